@@ -1,0 +1,68 @@
+// Package host says what a replica's logic may ask of the process around it.
+//
+// That logic is single-threaded and has no socket, goroutine or clock of its
+// own. It runs in turns: a message, a timer or the end of some work starts one,
+// and turns never overlap. A server takes them under a lock; the simulator
+// takes them from a seeded queue, and so runs the very same code.
+package host
+
+import (
+	"io"
+	"log/slog"
+	"time"
+
+	"referendum/federation"
+)
+
+// A Host is called only during a turn. No call blocks, and none calls back
+// before it has returned.
+type Host interface {
+	// Now returns the time since some moment, on a clock that never steps.
+	Now() time.Duration
+	// Wall returns this machine's time of day, which may be wrong.
+	Wall() time.Time
+	// After gives fn a turn in d from now, unless stop is called first.
+	After(d time.Duration, fn func()) (stop func())
+
+	// Send sends a message to another replica, of any office. It may be lost,
+	// late or repeated. Nobody may change body afterwards.
+	Send(to federation.ReplicaID, kind Kind, body []byte)
+	// Reply sends a frame to a voter, if still connected. Nobody may change
+	// frame afterwards.
+	Reply(conn Conn, frame []byte)
+	// Hangup closes a voter's connection once the frames before are sent.
+	// Nothing more is heard of conn, not even that it closed.
+	Hangup(conn Conn)
+
+	// Work runs work outside any turn, and then gives done a turn. Until then
+	// nothing else may touch what work touches.
+	Work(work, done func())
+
+	// Rand returns the source of all randomness.
+	Rand() io.Reader
+	// Log returns the operator's log.
+	Log() *slog.Logger
+}
+
+// A Conn names a voter's connection. It is never zero, and a process never
+// uses one twice.
+type Conn uint64
+
+// A Kind says which part of the receiving replica a message is for. The values
+// travel on peer links, so they never change.
+type Kind uint8
+
+// The kinds of message between replicas.
+const (
+	KindReplica  Kind = 1 // within an office: Raft and recovery
+	KindCosign   Kind = 2 // within an office: signatures of applied state
+	KindDoor     Kind = 3 // within an office: voters' frames, to and from the leader
+	KindToOffice Kind = 4 // from a relay
+	KindToRelay  Kind = 5 // from an office
+	KindToParent Kind = 6 // a child's seal
+	KindToChild  Kind = 7 // the parent's acknowledgement
+	KindPresence Kind = 8 // from an office to its relays and back: "are you there?"
+)
+
+// MaxMessage is the size in bytes of the largest body that Send carries.
+const MaxMessage = 48 << 20

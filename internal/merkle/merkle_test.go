@@ -1,0 +1,41 @@
+package merkle
+
+import (
+	"math/bits"
+	"testing"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"referendum/internal/wire"
+)
+
+// rootByDefinition follows RFC 6962, section 2.1.
+func rootByDefinition(leaves []Hash) Hash {
+	if len(leaves) == 1 {
+		return leaves[0]
+	}
+	k := 1 << (bits.Len(uint(len(leaves)-1)) - 1)
+	return tlog.NodeHash(rootByDefinition(leaves[:k]), rootByDefinition(leaves[k:]))
+}
+
+func TestTreesMatchTheDefinitionAndProveTheirLeaves(t *testing.T) {
+	for _, size := range []int{1, 2, 3, 7, 8, 33, 100, 20001} {
+		leaves := make([]Hash, size)
+		for i := range leaves {
+			leaves[i] = LeafHash(wire.AppendU32(nil, i))
+		}
+		tree := New(leaves)
+		if tree.Root() != rootByDefinition(leaves) {
+			t.Fatalf("size %d: wrong root", size)
+		}
+		for i := size - 1; i >= 0; i -= 1 + size/200 {
+			proof := ReadProof(wire.NewReader(AppendProof(nil, tree.Prove(i))))
+			if err := Check(proof, size, tree.Root(), i, leaves[i]); err != nil {
+				t.Fatalf("size %d, leaf %d: %v", size, i, err)
+			}
+			if Check(proof, size, tree.Root(), i, Hash{}) == nil {
+				t.Fatalf("size %d: proved a leaf that is not at %d", size, i)
+			}
+		}
+	}
+}

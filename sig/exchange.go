@@ -1,0 +1,29 @@
+package sig
+
+import (
+	circl "github.com/cloudflare/circl/dh/x25519"
+	"github.com/oasisprotocol/curve25519-voi/primitives/x25519"
+)
+
+// An ExchangeKey is an X25519 public key.
+type ExchangeKey = [32]byte
+
+// An Exchange is an X25519 key pair.
+type Exchange struct {
+	Secret [32]byte
+	Public ExchangeKey
+}
+
+// NewExchange returns the pair with the given secret, which X25519 clamps.
+func NewExchange(secret [32]byte) Exchange {
+	e := Exchange{Secret: secret}
+	x25519.ScalarBaseMult(&e.Public, &e.Secret)
+	return e
+}
+
+// Agree returns the secret shared with peer's owner. It reports false if peer
+// has small order, which would make the secret public.
+func (e *Exchange) Agree(peer ExchangeKey) (shared [32]byte, ok bool) {
+	ok = circl.Shared((*circl.Key)(&shared), (*circl.Key)(&e.Secret), (*circl.Key)(&peer))
+	return shared, ok
+}

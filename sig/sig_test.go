@@ -1,0 +1,91 @@
+package sig
+
+import (
+	"crypto/ecdh"
+	"crypto/ed25519"
+	"slices"
+	"testing"
+)
+
+func signed(i int) (PublicKey, Digest, Signature) {
+	key := NewKey([32]byte{byte(i), byte(i >> 8)})
+	d := Hash([32]byte{}, "test", []byte{byte(i)})
+	return key.Public(), d, key.Sign(d)
+}
+
+func TestStandardLibraryAcceptsSignatures(t *testing.T) {
+	k, d, s := signed(1)
+	if !ed25519.Verify(k[:], d[:], s[:]) {
+		t.Fatal("refused")
+	}
+}
+
+func TestBatchNamesExactlyTheForgeries(t *testing.T) {
+	forged := []int{0, 255, 256, 599}
+	var b Batch
+	for i := range 600 {
+		k, d, s := signed(i)
+		if slices.Contains(forged, i) {
+			d[0] ^= 1
+		}
+		b.Add(k, d, s)
+	}
+	if bad := b.Verify(); !slices.Equal(bad, forged) {
+		t.Fatalf("bad = %v, want %v", bad, forged)
+	}
+	if bad := b.Verify(); bad != nil {
+		t.Fatalf("an empty batch has bad claims %v", bad)
+	}
+}
+
+func TestSmallOrderKeySignsNothing(t *testing.T) {
+	// With the identity as key and as R, and s = 0, the equation holds for any digest.
+	k, s := PublicKey{1}, Signature{1}
+	var b Batch
+	b.Add(k, Digest{}, s)
+	b.Add(signed(1))
+	if bad := b.Verify(); k.Verify(Digest{}, s) || !slices.Equal(bad, []int{0}) {
+		t.Fatalf("accepted; the batch's bad claims are %v", bad)
+	}
+}
+
+func TestAgreeMatchesStandardLibrary(t *testing.T) {
+	a, b := NewExchange([32]byte{1, 2}), NewExchange([32]byte{3, 4})
+	secret, _ := ecdh.X25519().NewPrivateKey(a.Secret[:])
+	other, _ := ecdh.X25519().NewPrivateKey(b.Secret[:])
+	want, _ := secret.ECDH(other.PublicKey())
+	for _, memo := range []*Memo{nil, NewMemo(10)} {
+		ab, _ := memo.Agree(&a, b.Public)
+		ba, ok := memo.Agree(&b, a.Public)
+		if !ok || ab != ba || ab != [32]byte(want) {
+			t.Fatalf("agreed on %x and %x, want %x", ab, ba, want)
+		}
+		if _, ok := memo.Agree(&a, ExchangeKey{1}); ok {
+			t.Fatal("agreed with a key of small order")
+		}
+	}
+}
+
+func BenchmarkOperations(b *testing.B) {
+	k, d, s := signed(1)
+	key, e := NewKey(d), NewExchange(d)
+	var batch Batch
+	for name, op := range map[string]func(){
+		"sign":         func() { key.Sign(d) },
+		"verify":       func() { k.Verify(d, s) },
+		"new exchange": func() { NewExchange(d) },
+		"agree":        func() { e.Agree(e.Public) },
+		"verify 100": func() {
+			for range 100 {
+				batch.Add(k, d, s)
+			}
+			batch.Verify()
+		},
+	} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				op()
+			}
+		})
+	}
+}
