@@ -1,0 +1,77 @@
+package ohttp
+
+import (
+	"crypto/ecdh"
+	"crypto/hpke"
+	"crypto/rand"
+	"fmt"
+)
+
+// Gateway opens the envelopes sealed for one office. It is safe for concurrent use.
+type Gateway struct{ key hpke.PrivateKey }
+
+// NewGateway takes the office's X25519 secret key.
+func NewGateway(secret [32]byte) (*Gateway, error) {
+	private, err := ecdh.X25519().NewPrivateKey(secret[:])
+	if err != nil {
+		return nil, fmt.Errorf("gateway key: %w", err)
+	}
+	key, err := hpke.NewDHKEMPrivateKey(private)
+	if err != nil {
+		return nil, fmt.Errorf("gateway key: %w", err)
+	}
+	return &Gateway{key}, nil
+}
+
+// Responder seals the reply to one envelope.
+type Responder struct{ key replyKey }
+
+// Open decrypts an envelope, which it leaves unchanged. Anyone can replay an
+// envelope, so what the request asks for must be harmless to do twice.
+func (g *Gateway) Open(envelope []byte) (Request, *Responder, error) {
+	if len(envelope) < EnvelopeOverhead || string(envelope[:len(header)]) != header {
+		return Request{}, nil, fmt.Errorf("%w: not an envelope for this key and suite", ErrMalformed)
+	}
+	enc, sealed := envelope[len(header):][:encSize], envelope[len(header)+encSize:]
+	recipient, err := hpke.NewRecipient(enc, g.key, hpke.HKDFSHA256(), hpke.AES128GCM(), []byte(requestInfo))
+	if err != nil {
+		return Request{}, nil, ErrUndecryptable
+	}
+	message, err := recipient.Open(nil, sealed)
+	if err != nil {
+		return Request{}, nil, ErrUndecryptable
+	}
+	request, err := decodeRequest(message)
+	if err != nil {
+		return Request{}, nil, err
+	}
+	key, err := newReplyKey(recipient, enc)
+	if err != nil {
+		return Request{}, nil, err
+	}
+	return request, &Responder{key}, nil
+}
+
+// Seal encrypts response, first padded to a multiple of pad bytes.
+func (r *Responder) Seal(response Response, pad int) ([]byte, error) {
+	if err := checkSize(len(response.Body), pad); err != nil {
+		return nil, err
+	}
+	if response.Status < firstFinalStatus || response.Status > lastStatus {
+		return nil, fmt.Errorf("%w: status %d", ErrMalformed, response.Status)
+	}
+	var replyNonce [secretSize]byte
+	if _, err := rand.Read(replyNonce[:]); err != nil {
+		return nil, fmt.Errorf("draw the reply's nonce: %w", err)
+	}
+	return r.seal(replyNonce, response.encode(pad))
+}
+
+func (r *Responder) seal(replyNonce [secretSize]byte, message []byte) ([]byte, error) {
+	aead, nonce, err := r.key.cipher(replyNonce[:])
+	if err != nil {
+		return nil, fmt.Errorf("derive the reply's key: %w", err)
+	}
+	reply := append(make([]byte, 0, len(message)+ReplyOverhead), replyNonce[:]...)
+	return aead.Seal(reply, nonce, message, nil), nil
+}
