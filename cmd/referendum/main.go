@@ -1,0 +1,90 @@
+// Command referendum runs, uses and audits a federated vote. This package only
+// reads flags and prints; each command's file calls into the package that does
+// the work.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"runtime/debug"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+)
+
+// commands lists every command, in the order of the help text. The groups are
+// the keys of audiences.
+type commands struct {
+	Version kong.VersionFlag `help:"Print the version and exit."`
+}
+
+var audiences = kong.Groups{
+	"try":       "To try it out:",
+	"voters":    "For voters:",
+	"auditors":  "For the public and auditors:",
+	"officials": "For officials:",
+}
+
+const description = `Secret ballots in a tree of independent offices, with totals that anyone can recount.
+
+New here? Run "referendum demo".`
+
+// Exit statuses. An error can choose another by having an ExitCode method.
+const (
+	exitFailure     = 1
+	exitUsage       = 64 // EX_USAGE, which leaves the small numbers to the commands
+	exitInterrupted = 130
+)
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	// The first signal asks for a clean stop. A second one kills.
+	context.AfterFunc(ctx, stop)
+	os.Exit(run(ctx, os.Args[1:]))
+}
+
+func run(ctx context.Context, args []string) int {
+	parser := kong.Must(&commands{},
+		kong.Name("referendum"),
+		kong.Description(description),
+		audiences,
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, FlagsLast: true}),
+		kong.Vars{"version": "referendum " + version()},
+		kong.BindTo(ctx, (*context.Context)(nil)),
+	)
+	if len(args) == 0 {
+		args = []string{"--help"}
+	}
+	command, err := parser.Parse(args)
+	if err != nil {
+		fmt.Fprintf(os.Stderr, "referendum: %v\nRun it with --help to see what it takes.\n", err)
+		return exitUsage
+	}
+	if err := command.Run(); err != nil {
+		fmt.Fprintf(os.Stderr, "referendum: %v\n", err)
+		return exitCode(err)
+	}
+	return 0
+}
+
+func exitCode(err error) int {
+	var coded interface{ ExitCode() int }
+	switch {
+	case errors.As(err, &coded):
+		return coded.ExitCode()
+	case errors.Is(err, context.Canceled):
+		return exitInterrupted
+	}
+	return exitFailure
+}
+
+// version is the tag or commit that the Go toolchain stamped into the binary.
+func version() string {
+	if info, ok := debug.ReadBuildInfo(); ok {
+		return info.Main.Version
+	}
+	return "(unknown)"
+}

@@ -1,0 +1,127 @@
+package federation
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"referendum/sig"
+)
+
+// check applies every rule but those on relays to a linked manifest.
+func (m *Manifest) check() error {
+	if err := checkText("federation's name", m.Name, MaxNameBytes); err != nil {
+		return err
+	}
+	if err := m.Mixing.check(); err != nil {
+		return err
+	}
+	for i := range m.Offices {
+		if err := m.Offices[i].check(); err != nil {
+			return fmt.Errorf("office %s: %w", m.Offices[i].ID, err)
+		}
+	}
+	for i := range m.Referenda {
+		ref := &m.Referenda[i]
+		if err := ref.check(&m.Offices[ref.District]); err != nil {
+			return fmt.Errorf("referendum %s: %w", ref.ID, err)
+		}
+	}
+	return m.checkReplicaKeys()
+}
+
+func (o *Office) check() error {
+	if err := checkText("name", o.Name, MaxNameBytes); err != nil {
+		return err
+	}
+	for _, replica := range o.Replicas {
+		if err := CheckAddress(replica.Address); err != nil {
+			return err
+		}
+	}
+	switch {
+	case len(o.Replicas) != 3 && len(o.Replicas) != MaxReplicas:
+		return fmt.Errorf("it has %d replicas, and must have 3 or 5", len(o.Replicas))
+	case len(o.Officials) > MaxOfficials || repeats(o.Officials):
+		return fmt.Errorf("it must have at most %d officials, each with a key of their own", MaxOfficials)
+	case !o.Municipal() && len(o.Officials) < OfficialsQuorum:
+		return fmt.Errorf("it needs at least %d officials, or it could never record an office under it as failed", OfficialsQuorum)
+	case o.Municipal() && o.Gateway == [32]byte{}:
+		return errors.New("no office is under it, so it takes votes, but it has no gateway key")
+	case o.Municipal() && o.Electorate > MaxRoll:
+		return fmt.Errorf("its roll is over the limit of %d voters", MaxRoll)
+	}
+	return nil
+}
+
+func (ref *Referendum) check(district *Office) error {
+	if err := checkText("question", ref.Question, MaxQuestionBytes); err != nil {
+		return err
+	}
+	if len(ref.Options) < 2 || len(ref.Options) > MaxOptions {
+		return fmt.Errorf("it must have from 2 to %d options", MaxOptions)
+	}
+	for i, option := range ref.Options {
+		if err := checkText("option", option, MaxNameBytes); err != nil {
+			return err
+		}
+		if slices.ContainsFunc(ref.Options[:i], func(other string) bool { return strings.EqualFold(option, other) }) {
+			return fmt.Errorf("the option %q stands twice", option)
+		}
+	}
+	switch {
+	case !inRange(ref.Opens) || !inRange(ref.Closes):
+		return errors.New("its times must lie in the years 1970 to 2199")
+	case ref.Closes.UnixMilli() <= ref.Opens.UnixMilli():
+		return errors.New("it must open before it closes")
+	}
+	return ref.Rule.check(len(ref.Options), district)
+}
+
+// inRange keeps times to those whose nanoseconds fit in 64 bits.
+func inRange(t time.Time) bool {
+	year := t.UTC().Year()
+	return 1970 <= year && year < 2200
+}
+
+// checkReplicaKeys makes sure that a key names one replica. Otherwise one
+// server could sign as a majority, or be its own relay.
+func (m *Manifest) checkReplicaKeys() error {
+	owners := make(map[sig.PublicKey]int32, 3*len(m.Offices))
+	for i := range m.Offices {
+		for _, replica := range m.Offices[i].Replicas {
+			if other, taken := owners[replica.Key]; taken {
+				return fmt.Errorf("a replica of %s and one of %s have the same key", m.Offices[other].ID, m.Offices[i].ID)
+			}
+			owners[replica.Key] = int32(i)
+		}
+	}
+	return nil
+}
+
+func (m *Manifest) checkRelays() error {
+	for i := range m.Offices {
+		office := &m.Offices[i]
+		if office.Municipal() && len(office.Relays) < MinRelays {
+			return fmt.Errorf("office %s: it needs %d relays, so the federation needs a second office to run them", office.ID, MinRelays)
+		}
+		// An office that relayed for itself would see both ends of every ballot.
+		unfit := func(id ReplicaID) bool { return !m.HasReplica(id) || id.Office == i }
+		if slices.ContainsFunc(office.Relays, unfit) || repeats(office.Relays) {
+			return fmt.Errorf("office %s: its relays must be different replicas of other offices", office.ID)
+		}
+	}
+	return nil
+}
+
+// repeats reports whether a short list holds an item twice.
+func repeats[T comparable](items []T) bool {
+	for i, item := range items {
+		if slices.Contains(items[:i], item) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,128 @@
+package federation
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"unicode"
+
+	"referendum/sig"
+)
+
+// A credential's code is its office's id, then a secret and a checksum in
+// Crockford's base 32, which has no I, L, O or U.
+const (
+	codeAlphabet    = "0123456789ABCDEFGHJKMNPQRSTVWXYZ"
+	secretSymbols   = 20 // 100 bits
+	checksumSymbols = 4  // one typing error in a million passes
+	maxTypedBytes   = 400
+)
+
+var (
+	// ErrMistyped means that a code is not one that any office handed out.
+	ErrMistyped = errors.New("the code is mistyped")
+	// ErrForeignCredential means that a code's office is not in the manifest.
+	ErrForeignCredential = errors.New("the code is from an office that takes no part in this vote")
+)
+
+// A Credential is the secret that proves a voter to be on a roll. It has no
+// String method, so that its code is only ever written out on purpose.
+type Credential struct {
+	office string // folded id
+	secret [secretSymbols]byte
+}
+
+// NewCredential draws a credential for the office with the given id.
+func NewCredential(officeID string, random io.Reader) (Credential, error) {
+	var drawn [secretSymbols]byte
+	if _, err := io.ReadFull(random, drawn[:]); err != nil {
+		return Credential{}, fmt.Errorf("drawing a credential: %w", err)
+	}
+	c := Credential{office: FoldID(officeID)}
+	spell(c.secret[:], drawn[:])
+	return c, nil
+}
+
+// ParseCredential reads a code as a person typed it. It ignores case, spaces
+// and dashes, and after the office's id reads O as 0, and I and L as 1.
+func ParseCredential(code string) (Credential, error) {
+	if len(code) > maxTypedBytes {
+		return Credential{}, fmt.Errorf("%w: it is too long", ErrMistyped)
+	}
+	typed := FoldID(strings.Map(dropSeparator, code))
+	split := len(typed) - secretSymbols - checksumSymbols
+	if split < 1 {
+		return Credential{}, fmt.Errorf("%w: it is too short; type all of it, from the first character", ErrMistyped)
+	}
+	symbols := strings.Map(readLookalike, typed[split:])
+	c := Credential{office: typed[:split]}
+	copy(c.secret[:], symbols)
+	checksum := c.checksum()
+	if CheckID(c.office) != nil || strings.Trim(symbols, codeAlphabet) != "" ||
+		symbols[secretSymbols:] != string(checksum[:]) {
+		return Credential{}, fmt.Errorf("%w: compare each character with your letter", ErrMistyped)
+	}
+	return c, nil
+}
+
+// Code returns the credential as it is printed for the voter, as in
+// M0001-7Q2M-X0AD-93KE-WZ4T-B8HC-5RNF.
+func (c Credential) Code() string {
+	checksum := c.checksum()
+	return c.office + "-" + strings.Join(groupsOfFour(string(c.secret[:])+string(checksum[:])), "-")
+}
+
+// Key derives the key whose public half is on the roll. The office is part of
+// the derivation, so one guess at a secret is a guess at one roll only.
+func (c Credential) Key() sig.PrivateKey {
+	return sig.NewKey(c.digest("referendum credential key 1\n"))
+}
+
+// OfficeOf returns the municipal office that handed out a credential.
+func (m *Manifest) OfficeOf(c Credential) (int, error) {
+	office, found := m.offices[c.office]
+	if !found || !m.Offices[office].Municipal() {
+		return 0, fmt.Errorf("%w (%s)", ErrForeignCredential, c.office)
+	}
+	return office, nil
+}
+
+func (c Credential) checksum() (symbols [checksumSymbols]byte) {
+	digest := c.digest("referendum credential checksum 1\n")
+	spell(symbols[:], digest[:])
+	return symbols
+}
+
+func (c Credential) digest(label string) [32]byte {
+	text := append(make([]byte, 0, 128), label...)
+	text = append(append(text, c.office...), '\n')
+	return sha256.Sum256(append(text, c.secret[:]...))
+}
+
+// spell fills symbols from the low five bits of each byte.
+func spell(symbols, from []byte) {
+	for i := range symbols {
+		symbols[i] = codeAlphabet[from[i]%32]
+	}
+}
+
+// dropSeparator also drops the dashes, soft hyphens and zero-width spaces that
+// come with a code pasted from a word processor.
+func dropSeparator(c rune) rune {
+	if unicode.IsSpace(c) || unicode.In(c, unicode.Dash, unicode.Cf) {
+		return -1
+	}
+	return c
+}
+
+func readLookalike(c rune) rune {
+	switch c {
+	case 'O':
+		return '0'
+	case 'I', 'L':
+		return '1'
+	}
+	return c
+}

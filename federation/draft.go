@@ -1,0 +1,99 @@
+package federation
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"time"
+
+	"referendum/internal/merkle"
+	"referendum/sig"
+)
+
+// A Draft is a manifest that is not frozen yet. Offices and referenda keep
+// their places in it as their indexes.
+type Draft struct {
+	Name      string
+	Mixing    Mixing
+	Offices   []DraftOffice
+	Referenda []DraftReferendum
+}
+
+// A DraftOffice is what an office sends in, and its place in the tree.
+type DraftOffice struct {
+	ID, Name  string
+	Parent    string // an id; empty at the top
+	Replicas  []Replica
+	Officials []sig.PublicKey // an office with children needs OfficialsQuorum
+
+	// Only for a municipal office.
+	RollSize int
+	RollRoot merkle.Hash
+	Gateway  [32]byte
+}
+
+// A DraftReferendum is a [Referendum] whose district is still an id.
+type DraftReferendum struct {
+	ID, Question  string
+	District      string
+	Options       []string
+	Opens, Closes time.Time // kept to the millisecond
+	Rule          Rule
+}
+
+// Freeze checks the draft, chooses every municipal office's relays, and returns
+// the signed file for [ParseManifest]. Equal drafts and keys give equal files.
+func (d *Draft) Freeze(organiser sig.PrivateKey) ([]byte, error) {
+	m, err := d.resolve()
+	if err != nil {
+		return nil, err
+	}
+	if err := m.link(); err != nil {
+		return nil, err
+	}
+	if err := m.check(); err != nil {
+		return nil, err
+	}
+	assignRelays(m.Offices)
+	if err := m.checkRelays(); err != nil {
+		return nil, err
+	}
+	m.Organiser = organiser.Public()
+	m.signature = organiser.Sign(manifestDigest(sha256.Sum256(m.encodeUnsigned())))
+	frozen := m.Encode()
+	if len(frozen) > MaxManifestBytes {
+		return nil, fmt.Errorf("the manifest would be larger than %d bytes", MaxManifestBytes)
+	}
+	return frozen, nil
+}
+
+// resolve turns ids into indexes.
+func (d *Draft) resolve() (*Manifest, error) {
+	m := &Manifest{Name: d.Name, Mixing: d.Mixing}
+	index := make(map[string]int, len(d.Offices))
+	for i, o := range d.Offices {
+		index[o.ID] = i
+	}
+	for _, o := range d.Offices {
+		parent, found := index[o.Parent]
+		if o.Parent == "" {
+			parent = -1
+		} else if !found {
+			return nil, fmt.Errorf("office %s: its parent %q is not among the offices", o.ID, o.Parent)
+		}
+		m.Offices = append(m.Offices, Office{
+			ID: o.ID, Name: o.Name, Parent: parent, Replicas: o.Replicas, Officials: o.Officials,
+			Electorate: uint64(o.RollSize), RollRoot: o.RollRoot, Gateway: o.Gateway,
+		})
+	}
+	for _, ref := range d.Referenda {
+		district, found := index[ref.District]
+		if !found {
+			return nil, fmt.Errorf("referendum %s: its district %q is not among the offices", ref.ID, ref.District)
+		}
+		m.Referenda = append(m.Referenda, Referendum{
+			ID: ref.ID, Question: ref.Question, District: district, Options: ref.Options,
+			Opens: ref.Opens, Closes: ref.Closes, Rule: ref.Rule,
+		})
+	}
+	return m, nil
+}

@@ -1,0 +1,173 @@
+package federation
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"time"
+
+	"referendum/internal/wire"
+	"referendum/sig"
+)
+
+const (
+	manifestHeader = "referendum manifest\n"
+	formatVersion  = 1 // of manifests, rolls and secrets
+
+	purposeManifest sig.Purpose = "manifest"
+
+	noParent = 0xffff
+)
+
+// header starts a file with a line that says what it is, and the version.
+func header(line string) []byte { return wire.AppendU8([]byte(line), formatVersion) }
+
+func readHeader(data []byte, line string) *wire.Reader {
+	r := wire.NewReader(data)
+	if len(data) < len(line) || string(r.Take(len(line))) != line {
+		r.Fail("it does not start with the line %q", line[:len(line)-1])
+	}
+	r.Version(formatVersion)
+	return r
+}
+
+// ParseManifest reads a frozen manifest, and checks its rules and that the
+// organiser it names signed it. Only the fingerprint, compared with a trusted
+// copy, shows that this is the real organiser. The result does not alias data.
+func ParseManifest(data []byte) (*Manifest, error) {
+	m, err := parseManifest(data)
+	if err != nil {
+		return nil, fmt.Errorf("reading the manifest: %w", err)
+	}
+	return m, nil
+}
+
+func parseManifest(data []byte) (*Manifest, error) {
+	if len(data) > MaxManifestBytes {
+		return nil, fmt.Errorf("it is larger than %d bytes", MaxManifestBytes)
+	}
+	r := readHeader(data, manifestHeader)
+	m := readManifest(r)
+	if err := r.Done(); err != nil {
+		return nil, err
+	}
+	// One pass gives both the hash that is signed and the hash of the whole.
+	hash := sha256.New()
+	hash.Write(data[:len(data)-len(m.signature)])
+	if !m.Organiser.Verify(manifestDigest([32]byte(hash.Sum(nil))), m.signature) {
+		return nil, errors.New("the organiser's signature is false: the file was changed after it was frozen")
+	}
+	hash.Write(m.signature[:])
+	hash.Sum(m.Hash[:0])
+	if err := m.link(); err != nil {
+		return nil, err
+	}
+	if err := m.check(); err != nil {
+		return nil, err
+	}
+	return m, m.checkRelays()
+}
+
+func manifestDigest(unsignedHash [32]byte) sig.Digest { return sig.Hash(unsignedHash, purposeManifest) }
+
+// Encode returns the bytes that the manifest was parsed from.
+func (m *Manifest) Encode() []byte { return append(m.encodeUnsigned(), m.signature[:]...) }
+
+func (m *Manifest) encodeUnsigned() []byte {
+	b := appendKey(appendText(header(manifestHeader), m.Name), m.Organiser)
+	b = wire.AppendU16(wire.AppendU16(b, m.Mixing.Batch), m.Mixing.Floor)
+	b = wire.AppendU32(b, int(m.Mixing.Patience.Milliseconds()))
+	b = wire.AppendU32(b, int(m.Mixing.LastCall.Milliseconds()))
+	b = wire.AppendList(b, m.Offices, appendOffice)
+	return wire.AppendList(b, m.Referenda, appendReferendum)
+}
+
+func readManifest(r *wire.Reader) *Manifest {
+	m := &Manifest{
+		Name:      readText(r),
+		Organiser: readKey(r),
+		Mixing: Mixing{
+			Batch:    r.U16(),
+			Floor:    r.U16(),
+			Patience: time.Duration(r.U32()) * time.Millisecond,
+			LastCall: time.Duration(r.U32()) * time.Millisecond,
+		},
+		Offices:   wire.ReadList(r, MaxOffices, readOffice),
+		Referenda: wire.ReadList(r, MaxReferenda, readReferendum),
+	}
+	r.Fill(m.signature[:])
+	return m
+}
+
+func appendOffice(b []byte, o Office) []byte {
+	b = wire.AppendU16(appendText(appendText(b, o.ID), o.Name), o.Parent&noParent)
+	b = wire.AppendList(b, o.Replicas, func(b []byte, replica Replica) []byte {
+		return appendKey(appendText(b, replica.Address), replica.Key)
+	})
+	b = wire.AppendList(b, o.Officials, appendKey)
+	// Only a municipal office has relays, so their number says what follows.
+	b = wire.AppendList(b, o.Relays, func(b []byte, id ReplicaID) []byte {
+		return wire.AppendU8(wire.AppendU16(b, id.Office), id.Replica)
+	})
+	if len(o.Relays) == 0 {
+		return b
+	}
+	return append(append(wire.AppendU32(b, int(o.Electorate)), o.RollRoot[:]...), o.Gateway[:]...)
+}
+
+func readOffice(r *wire.Reader) Office {
+	o := Office{ID: readText(r), Name: readText(r), Parent: r.U16()}
+	if o.Parent == noParent {
+		o.Parent = -1
+	}
+	o.Replicas = wire.ReadList(r, MaxReplicas, func(r *wire.Reader) Replica {
+		return Replica{Address: readText(r), Key: readKey(r)}
+	})
+	o.Officials = wire.ReadList(r, MaxOfficials, readKey)
+	o.Relays = wire.ReadList(r, MaxRelays, func(r *wire.Reader) ReplicaID {
+		return ReplicaID{Office: r.U16(), Replica: r.U8()}
+	})
+	if len(o.Relays) > 0 {
+		o.Electorate = uint64(r.U32())
+		r.Fill(o.RollRoot[:])
+		r.Fill(o.Gateway[:])
+	}
+	return o
+}
+
+func appendReferendum(b []byte, ref Referendum) []byte {
+	b = wire.AppendU16(appendText(appendText(b, ref.ID), ref.Question), ref.District)
+	b = wire.AppendList(b, ref.Options, appendText)
+	b = wire.AppendU64(wire.AppendU64(b, uint64(ref.Opens.UnixMilli())), uint64(ref.Closes.UnixMilli()))
+	b = wire.AppendU8(wire.AppendU8(b, int(ref.Rule.Kind)), ref.Rule.Proposal)
+	return wire.AppendU8(wire.AppendList(b, ref.Rule.Blank, wire.AppendU8), ref.Rule.QuorumPercent)
+}
+
+func readReferendum(r *wire.Reader) Referendum {
+	return Referendum{
+		ID:       readText(r),
+		Question: readText(r),
+		District: r.U16(),
+		Options:  wire.ReadList(r, MaxOptions, readText),
+		Opens:    time.UnixMilli(int64(r.U64())).UTC(),
+		Closes:   time.UnixMilli(int64(r.U64())).UTC(),
+		Rule: Rule{
+			Kind:          RuleKind(r.U8()),
+			Proposal:      r.U8(),
+			Blank:         wire.ReadList(r, MaxOptions, (*wire.Reader).U8),
+			QuorumPercent: r.U8(),
+		},
+	}
+}
+
+func appendText(b []byte, text string) []byte { return wire.AppendBytes(b, []byte(text)) }
+
+// readText takes up to the longest text of all; check applies each one's own limit.
+func readText(r *wire.Reader) string { return string(r.Bytes(MaxQuestionBytes)) }
+
+func appendKey(b []byte, key sig.PublicKey) []byte { return append(b, key[:]...) }
+
+func readKey(r *wire.Reader) (key sig.PublicKey) {
+	r.Fill(key[:])
+	return key
+}

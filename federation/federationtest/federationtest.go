@@ -1,0 +1,218 @@
+// Package federationtest builds a whole federation in memory, with everybody's
+// secrets, from a short description and a seed. It is for tests and
+// simulations: whoever knows the seed knows every key.
+package federationtest
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"referendum/federation"
+	"referendum/internal/merkle"
+	"referendum/sig"
+)
+
+// The times of a referendum that names none.
+var (
+	Opens  = time.Date(2030, 3, 3, 8, 0, 0, 0, time.UTC)
+	Closes = Opens.Add(12 * time.Hour)
+)
+
+const officialsPerParent = federation.OfficialsQuorum + 1
+
+// A Spec describes a federation. Only Offices must be given.
+type Spec struct {
+	Seed    uint64
+	Offices []Office // their places here are their indexes in the manifest
+	// Referenda defaults to one, "federal". In each, an empty District means the
+	// top office, no Options means yes, no and blank, and zero times and a zero
+	// Rule mean Opens, Closes and federation.DefaultRule.
+	Referenda []federation.DraftReferendum
+	Replicas  int                               // of each office; default 3
+	Mixing    federation.Mixing                 // default federation.DefaultMixing
+	Address   func(federation.ReplicaID) string // default: names under .invalid
+}
+
+// An Office is one office of a Spec. It is municipal if no other names it as
+// its parent.
+type Office struct {
+	ID, Parent string
+	Voters     int
+}
+
+// Flat describes one municipal office for each roll size, M0, M1 and so on,
+// with those indexes, and after them their parent, TOP.
+func Flat(voters ...int) Spec {
+	var spec Spec
+	for i, count := range voters {
+		spec.Offices = append(spec.Offices, Office{ID: fmt.Sprint("M", i), Parent: "TOP", Voters: count})
+	}
+	spec.Offices = append(spec.Offices, Office{ID: "TOP"})
+	return spec
+}
+
+// Tree describes an even tree. TOP has index 0 and fanout[0] children, O-0, O-1
+// and so on, each of which has fanout[1], O-0-0 and so on, level by level. Every
+// leaf has the same number of voters.
+func Tree(voters int, fanout ...int) Spec {
+	offices := []Office{{ID: "TOP"}}
+	levelStart := 0
+	for _, children := range fanout {
+		level := offices[levelStart:]
+		levelStart = len(offices)
+		for _, parent := range level {
+			prefix := parent.ID
+			if parent.Parent == "" {
+				prefix = "O"
+			}
+			for i := range children {
+				offices = append(offices, Office{ID: fmt.Sprint(prefix, "-", i), Parent: parent.ID})
+			}
+		}
+	}
+	for i := levelStart; i < len(offices); i++ {
+		offices[i].Voters = voters
+	}
+	return Spec{Offices: offices}
+}
+
+// A Federation is a frozen manifest and all that its parties keep to
+// themselves. The outer index of every slice is the office.
+type Federation struct {
+	Manifest  *federation.Manifest
+	Frozen    []byte           // the manifest's file
+	Draft     federation.Draft // what was frozen
+	Organiser sig.PrivateKey
+
+	Secrets     [][]federation.Secrets
+	Officials   [][]sig.PrivateKey        // three at each parent
+	Rolls       []*federation.Roll        // nil at a parent
+	Credentials [][]federation.Credential // in the order of the roll
+}
+
+// New builds a federation, the same for the same spec. It panics if the spec
+// breaks a rule of the manifest.
+func New(spec Spec) *Federation {
+	f := &Federation{Draft: federation.Draft{Name: "Test Federation", Mixing: cmp.Or(spec.Mixing, federation.DefaultMixing())}}
+	random := rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, "federationtest ", spec.Seed)))
+	f.Organiser = sig.NewKey(sig.Random(random))
+	parents := make(map[string]bool)
+	for _, office := range spec.Offices {
+		parents[office.Parent] = true
+	}
+	for i, office := range spec.Offices {
+		f.addOffice(spec, i, parents[office.ID], random)
+	}
+	referenda := spec.Referenda
+	if len(referenda) == 0 {
+		referenda = []federation.DraftReferendum{{ID: "federal"}}
+	}
+	top := slices.IndexFunc(spec.Offices, func(o Office) bool { return o.Parent == "" })
+	for _, ref := range referenda {
+		f.Draft.Referenda = append(f.Draft.Referenda, withDefaults(ref, spec.Offices[top].ID))
+	}
+	f.Frozen = must(f.Draft.Freeze(f.Organiser))
+	f.Manifest = must(federation.ParseManifest(f.Frozen))
+	return f
+}
+
+func (f *Federation) addOffice(spec Spec, index int, parent bool, random *rand.ChaCha8) {
+	office := spec.Offices[index]
+	draft := federation.DraftOffice{ID: office.ID, Name: "Office " + office.ID, Parent: office.Parent}
+	gateway := sig.NewExchange(sig.Random(random))
+	secrets := make([]federation.Secrets, cmp.Or(spec.Replicas, 3))
+	for i := range secrets {
+		secrets[i] = federation.Secrets{Key: sig.NewKey(sig.Random(random)), Gateway: gateway.Secret}
+		address := fmt.Sprintf("replica%d.office%d.invalid:7100", i, index)
+		if spec.Address != nil {
+			address = spec.Address(federation.ReplicaID{Office: index, Replica: i})
+		}
+		draft.Replicas = append(draft.Replicas, federation.Replica{Address: address, Key: secrets[i].Key.Public()})
+	}
+	var (
+		officials   []sig.PrivateKey
+		roll        *federation.Roll
+		credentials []federation.Credential
+	)
+	if parent {
+		for range officialsPerParent {
+			key := sig.NewKey(sig.Random(random))
+			officials, draft.Officials = append(officials, key), append(draft.Officials, key.Public())
+		}
+	} else {
+		roll, credentials = newRoll(office, random)
+		draft.RollSize, draft.RollRoot, draft.Gateway = roll.Len(), roll.Root(), gateway.Public
+	}
+	f.Draft.Offices = append(f.Draft.Offices, draft)
+	f.Secrets, f.Officials = append(f.Secrets, secrets), append(f.Officials, officials)
+	f.Rolls, f.Credentials = append(f.Rolls, roll), append(f.Credentials, credentials)
+}
+
+func newRoll(office Office, random *rand.ChaCha8) (*federation.Roll, []federation.Credential) {
+	drawn := make([]federation.Credential, office.Voters)
+	for i := range drawn {
+		drawn[i] = must(federation.NewCredential(office.ID, random))
+	}
+	keys := make([]sig.PublicKey, len(drawn))
+	merkle.Spread(len(drawn), func(from, to int) {
+		for i := from; i < to; i++ {
+			key := drawn[i].Key()
+			keys[i] = key.Public()
+		}
+	})
+	roll := must(federation.NewRoll(keys))
+	ordered := make([]federation.Credential, len(drawn))
+	for i, key := range keys {
+		place, _ := roll.Index(key)
+		ordered[place] = drawn[i]
+	}
+	return roll, ordered
+}
+
+func withDefaults(ref federation.DraftReferendum, top string) federation.DraftReferendum {
+	ref.Question = cmp.Or(ref.Question, "Do you approve of "+ref.ID+"?")
+	ref.District = cmp.Or(ref.District, top)
+	ref.Opens, ref.Closes = cmp.Or(ref.Opens, Opens), cmp.Or(ref.Closes, Closes)
+	if ref.Options == nil {
+		ref.Options = []string{"yes", "no", "blank"}
+	}
+	if rule := ref.Rule; rule.Kind == federation.Majority && rule.Proposal == 0 && rule.Blank == nil {
+		ref.Rule = federation.DefaultRule(ref.Options)
+	}
+	return ref
+}
+
+// Office returns the index of the office with an id, and panics if there is none.
+func (f *Federation) Office(id string) int {
+	office, found := f.Manifest.OfficeIndex(id)
+	if !found {
+		panic("federationtest: no office " + id)
+	}
+	return office
+}
+
+// Signer returns the signer of one replica.
+func (f *Federation) Signer(office, replica int) *federation.Signer {
+	id := federation.ReplicaID{Office: office, Replica: replica}
+	return federation.NewSigner(f.Manifest, id, f.Secrets[office][replica].Key)
+}
+
+// Majority returns a statement signed by the smallest majority of an office.
+func (f *Federation) Majority(office int, purpose sig.Purpose, body []byte) federation.Statement {
+	s := federation.Statement{Office: office, Body: body}
+	for replica := range f.Manifest.Offices[office].Majority() {
+		s.Signatures = append(s.Signatures, f.Signer(office, replica).Statement(purpose, body).Signatures...)
+	}
+	return s
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic("federationtest: " + err.Error())
+	}
+	return value
+}

@@ -1,0 +1,183 @@
+// Package federation describes who takes part in a vote: the signed manifest
+// that all offices share, the rolls of eligible voters, the credentials that
+// voters hold, and the statements that an office's replicas sign.
+//
+// The package does no I/O. docs/manifest.md gives its formats byte by byte.
+package federation
+
+import (
+	"encoding/binary"
+	"encoding/hex"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"referendum/internal/merkle"
+	"referendum/sig"
+)
+
+// A ReplicaID names one replica by its place in the manifest.
+type ReplicaID struct{ Office, Replica int }
+
+// A Replica is one server process of an office.
+type Replica struct {
+	Address string        // host:port
+	Key     sig.PublicKey // signs statements, and is the pinned TLS key
+}
+
+// An Office is one node of the federation's tree.
+type Office struct {
+	ID, Name   string
+	Parent     int   // -1 at the top
+	Children   []int // ascending, which is also the order of the office's slots
+	Replicas   []Replica
+	Officials  []sig.PublicKey // OfficialsQuorum of them can record a child as failed
+	Electorate uint64          // the size of the roll, or the sum beneath
+	Referenda  []int           // those it holds a log or slots for, ascending
+
+	// Only a municipal office has these.
+	RollRoot merkle.Hash
+	Gateway  [32]byte // X25519 key for Oblivious HTTP, shared by its replicas
+	Relays   []ReplicaID
+}
+
+// Municipal reports whether the office is a leaf: one that takes votes.
+func (o *Office) Municipal() bool { return len(o.Children) == 0 }
+
+// Majority is the number of replicas that speak for the office.
+func (o *Office) Majority() int { return len(o.Replicas)/2 + 1 }
+
+// Slot returns the position of an office among o's children.
+func (o *Office) Slot(child int) (int, bool) { return slices.BinarySearch(o.Children, child) }
+
+// Holds reports whether the office takes part in a referendum.
+func (o *Office) Holds(referendum int) bool {
+	_, found := slices.BinarySearch(o.Referenda, referendum)
+	return found
+}
+
+// A Referendum is one question put to every voter under one office.
+type Referendum struct {
+	ID, Question  string
+	District      int // the office that publishes the final total
+	Options       []string
+	Opens, Closes time.Time
+	Rule          Rule
+}
+
+// Mixing is the policy by which every municipal office forms batches.
+type Mixing struct {
+	Batch    int           // a batch starts at once with this many voters
+	Floor    int           // no token is hidden among fewer
+	Patience time.Duration // after this wait, a smaller batch starts
+	LastCall time.Duration // whoever asks this long before a close is served
+}
+
+// DefaultMixing returns the policy to use unless there is a reason not to.
+func DefaultMixing() Mixing {
+	return Mixing{Batch: 100, Floor: 30, Patience: 10 * time.Second, LastCall: 8 * time.Second}
+}
+
+// A Manifest is all that the offices of a federation share. It comes from
+// [ParseManifest], is checked, and must not be changed.
+type Manifest struct {
+	Hash      [32]byte // SHA-256 of the whole file; every signature covers it
+	Name      string
+	Organiser sig.PublicKey
+	Mixing    Mixing
+	Offices   []Office
+	Referenda []Referendum
+	Top       int // the one office without a parent
+
+	signature sig.Signature
+	offices   map[string]int // by folded id
+	referenda map[string]int // by folded id
+}
+
+// OfficeIndex finds an office by its exact id.
+func (m *Manifest) OfficeIndex(id string) (int, bool) {
+	i, found := m.offices[FoldID(id)]
+	return i, found && m.Offices[i].ID == id
+}
+
+// ReferendumIndex finds a referendum by its exact id.
+func (m *Manifest) ReferendumIndex(id string) (int, bool) {
+	i, found := m.referenda[FoldID(id)]
+	return i, found && m.Referenda[i].ID == id
+}
+
+// HasOffice reports whether an index from outside names an office.
+func (m *Manifest) HasOffice(office int) bool { return office >= 0 && office < len(m.Offices) }
+
+// HasReplica reports whether an id from outside names a replica.
+func (m *Manifest) HasReplica(id ReplicaID) bool {
+	return m.HasOffice(id.Office) && id.Replica >= 0 && id.Replica < len(m.Offices[id.Office].Replicas)
+}
+
+// Replica returns the replica with an id that is known to exist.
+func (m *Manifest) Replica(id ReplicaID) Replica { return m.Offices[id.Office].Replicas[id.Replica] }
+
+// ReplicaName names a replica for people, as in "M0001/2".
+func (m *Manifest) ReplicaName(id ReplicaID) string {
+	return m.Offices[id.Office].ID + "/" + strconv.Itoa(id.Replica)
+}
+
+// FindReplica finds the replica that owns a key, by a scan of all of them.
+func (m *Manifest) FindReplica(key sig.PublicKey) (ReplicaID, bool) {
+	for office := range m.Offices {
+		for i, replica := range m.Offices[office].Replicas {
+			if replica.Key == key {
+				return ReplicaID{office, i}, true
+			}
+		}
+	}
+	return ReplicaID{}, false
+}
+
+// Covers reports whether office is district or lies beneath it.
+func (m *Manifest) Covers(district, office int) bool {
+	for office >= 0 && office != district {
+		office = m.Offices[office].Parent
+	}
+	return office >= 0
+}
+
+// Ancestors lists the offices above one, from its parent to the top.
+func (m *Manifest) Ancestors(office int) []int {
+	var above []int
+	for i := m.Offices[office].Parent; i >= 0; i = m.Offices[i].Parent {
+		above = append(above, i)
+	}
+	return above
+}
+
+// RelayOrder returns the relay that the members of a run use, followed by its
+// fallbacks. It depends on nothing but the run, so a voter's choice of relay
+// says nothing about the voter.
+func (m *Manifest) RelayOrder(office int, run [32]byte) []ReplicaID {
+	relays := m.Offices[office].Relays
+	if len(relays) == 0 {
+		return nil
+	}
+	// The end of a run id is a hash; its start is a term, which rarely changes.
+	first := binary.BigEndian.Uint64(run[24:]) % uint64(len(relays))
+	return slices.Concat(relays[first:], relays[:first])
+}
+
+// Fingerprint returns the manifest's hash in a form that people can compare.
+func (m *Manifest) Fingerprint() string { return Fingerprint(m.Hash) }
+
+// Fingerprint spells the first half of a hash in groups that can be read over
+// the telephone.
+func Fingerprint(hash [32]byte) string {
+	return strings.Join(groupsOfFour(hex.EncodeToString(hash[:16])), " ")
+}
+
+func groupsOfFour(text string) []string {
+	groups := make([]string, 0, len(text)/4)
+	for ; len(text) > 4; text = text[4:] {
+		groups = append(groups, text[:4])
+	}
+	return append(groups, text)
+}

@@ -1,0 +1,116 @@
+package federation
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"referendum/internal/merkle"
+	"referendum/internal/wire"
+	"referendum/sig"
+)
+
+const rollHeader = "referendum roll\n"
+
+// MaxRollBytes bounds an encoded roll.
+const MaxRollBytes = len(rollHeader) + 5 + MaxRoll*len(sig.PublicKey{})
+
+// ErrNotOnRoll means that a proof does not put a key on an office's roll.
+var ErrNotOnRoll = errors.New("not on the roll")
+
+// A Roll is the public keys of one office's credentials. They are sorted, so a
+// key's place says nothing about whose it is. A Roll is immutable.
+type Roll struct {
+	keys []sig.PublicKey
+	tree *merkle.Tree
+}
+
+// NewRoll returns the roll of the given keys, which must all differ.
+func NewRoll(keys []sig.PublicKey) (*Roll, error) {
+	sorted := slices.Clone(keys)
+	slices.SortFunc(sorted, compareKeys)
+	return sortedRoll(sorted)
+}
+
+// ParseRoll reads what [Roll.Encode] wrote. [Manifest.CheckRoll] tells whether
+// it is the roll that the manifest froze.
+func ParseRoll(data []byte) (*Roll, error) {
+	const keySize = len(sig.PublicKey{})
+	r := readHeader(data, rollHeader)
+	raw := r.Take(r.Count(MaxRoll) * keySize)
+	if err := r.Done(); err != nil {
+		return nil, fmt.Errorf("reading a roll: %w", err)
+	}
+	keys := make([]sig.PublicKey, len(raw)/keySize)
+	for i := range keys {
+		keys[i] = sig.PublicKey(raw[i*keySize:])
+	}
+	return sortedRoll(keys)
+}
+
+func sortedRoll(keys []sig.PublicKey) (*Roll, error) {
+	if len(keys) > MaxRoll {
+		return nil, fmt.Errorf("a roll of %d voters is over the limit of %d", len(keys), MaxRoll)
+	}
+	// A key that stood twice would be owed two tokens.
+	for i := 1; i < len(keys); i++ {
+		if compareKeys(keys[i-1], keys[i]) >= 0 {
+			return nil, fmt.Errorf("key %d of the roll is repeated or out of order", i)
+		}
+	}
+	leaves := make([]merkle.Hash, len(keys))
+	merkle.Spread(len(keys), func(from, to int) {
+		for i := from; i < to; i++ {
+			leaves[i] = merkle.LeafHash(keys[i][:])
+		}
+	})
+	return &Roll{keys: keys, tree: merkle.New(leaves)}, nil
+}
+
+func compareKeys(a, b sig.PublicKey) int { return bytes.Compare(a[:], b[:]) }
+
+// Encode returns the roll as it is stored and published.
+func (r *Roll) Encode() []byte {
+	b := slices.Grow(header(rollHeader), 4+len(r.keys)*len(sig.PublicKey{}))
+	return wire.AppendList(b, r.keys, appendKey)
+}
+
+// Len returns the number of voters.
+func (r *Roll) Len() int { return len(r.keys) }
+
+// Root returns the hash that the manifest holds.
+func (r *Roll) Root() merkle.Hash { return r.tree.Root() }
+
+// Tree returns the tree whose leaves are the keys.
+func (r *Roll) Tree() *merkle.Tree { return r.tree }
+
+// Index finds a key's place.
+func (r *Roll) Index(key sig.PublicKey) (int, bool) {
+	return slices.BinarySearchFunc(r.keys, key, compareKeys)
+}
+
+// Key returns the key at a place below Len.
+func (r *Roll) Key(index int) sig.PublicKey { return r.keys[index] }
+
+// Prove returns the proof of the key at a place below Len.
+func (r *Roll) Prove(index int) merkle.Proof { return r.tree.Prove(index) }
+
+// CheckRoll returns an error unless roll is the one frozen for an office.
+func (m *Manifest) CheckRoll(office int, roll *Roll) error {
+	o := &m.Offices[office]
+	if !o.Municipal() || uint64(roll.Len()) != o.Electorate || roll.Root() != o.RollRoot {
+		return fmt.Errorf("this is not the roll that the manifest holds for %s", o.ID)
+	}
+	return nil
+}
+
+// CheckRollProof returns [ErrNotOnRoll] unless the proof puts key at index on
+// an office's roll.
+func (m *Manifest) CheckRollProof(office int, key sig.PublicKey, index int, proof merkle.Proof) error {
+	o := &m.Offices[office]
+	if !o.Municipal() || merkle.Check(proof, int(o.Electorate), o.RollRoot, index, merkle.LeafHash(key[:])) != nil {
+		return fmt.Errorf("%w of %s", ErrNotOnRoll, o.ID)
+	}
+	return nil
+}
