@@ -12,7 +12,7 @@ import (
 
 // check applies every rule but those on relays to a linked manifest.
 func (m *Manifest) check() error {
-	if err := checkText("federation's name", m.Name, MaxNameBytes); err != nil {
+	if err := CheckText("federation's name", m.Name, MaxNameBytes); err != nil {
 		return err
 	}
 	if err := m.Mixing.check(); err != nil {
@@ -33,7 +33,7 @@ func (m *Manifest) check() error {
 }
 
 func (o *Office) check() error {
-	if err := checkText("name", o.Name, MaxNameBytes); err != nil {
+	if err := CheckText("name", o.Name, MaxNameBytes); err != nil {
 		return err
 	}
 	for _, replica := range o.Replicas {
@@ -57,14 +57,14 @@ func (o *Office) check() error {
 }
 
 func (ref *Referendum) check(district *Office) error {
-	if err := checkText("question", ref.Question, MaxQuestionBytes); err != nil {
+	if err := CheckText("question", ref.Question, MaxQuestionBytes); err != nil {
 		return err
 	}
 	if len(ref.Options) < 2 || len(ref.Options) > MaxOptions {
 		return fmt.Errorf("it must have from 2 to %d options", MaxOptions)
 	}
 	for i, option := range ref.Options {
-		if err := checkText("option", option, MaxNameBytes); err != nil {
+		if err := CheckText("option", option, MaxNameBytes); err != nil {
 			return err
 		}
 		if slices.ContainsFunc(ref.Options[:i], func(other string) bool { return strings.EqualFold(option, other) }) {

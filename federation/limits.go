@@ -68,9 +68,9 @@ func isAlphanumeric(c byte) bool {
 	return '0' <= c && c <= '9' || 'a' <= c && c <= 'z' || 'A' <= c && c <= 'Z'
 }
 
-// checkText accepts one line of text that looks on a page or a terminal like
-// what it is.
-func checkText(what, text string, limit int) error {
+// CheckText accepts one line of text, of at most limit bytes, that looks on a
+// page or a terminal like what it is. Its errors call the text what.
+func CheckText(what, text string, limit int) error {
 	switch {
 	case text == "":
 		return fmt.Errorf("the %s is empty", what)
