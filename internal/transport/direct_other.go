@@ -1,0 +1,12 @@
+//go:build !linux
+
+package transport
+
+import "net"
+
+// directIO has no short cut here: every write is left to a goroutine.
+type directIO struct{ conn net.Conn }
+
+func (d *directIO) init(conn net.Conn)         { d.conn = conn }
+func (d *directIO) read(p []byte) (int, error) { return d.conn.Read(p) }
+func (d *directIO) tryWrite([]byte) int        { return 0 }
