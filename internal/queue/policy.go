@@ -1,0 +1,50 @@
+package queue
+
+import (
+	"time"
+
+	"referendum/federation"
+)
+
+// due returns when a voter has waited long enough to start a short batch. From
+// last call on, patience shrinks to the grace for voters still connecting.
+func (q *Queue[V]) due(lanes Lanes, t *Ticket[V]) time.Time {
+	hurried := q.timetable.LastCall(lanes)
+	if t.Since.After(hurried) {
+		hurried = t.Since
+	}
+	return earlier(t.Since.Add(q.mixing.Patience), hurried.Add(q.timetable.grace))
+}
+
+// take returns how many of the ready voters start now, or else when to look
+// again.
+func (q *Queue[V]) take(lanes Lanes, ready []*Ticket[V], now time.Time, absent int) (int, time.Time) {
+	waiting, need := len(ready), q.Needed()
+	if waiting < q.mixing.Floor {
+		return 0, time.Time{}
+	}
+	full := max(q.mixing.Batch, need)
+	if due := q.due(lanes, ready[0]); waiting < full && now.Before(due) {
+		return 0, due
+	}
+	lastCall := q.timetable.LastCall(lanes)
+	final := lastCall.Add(q.timetable.grace)
+	if !now.Before(final) {
+		return evenShare(waiting, full, need), time.Time{}
+	}
+	coming := q.forecast.atLeast(now, lastCall.Sub(now), absent)
+	if take := min(full, waiting-max(need-coming, 0)); take >= need {
+		return take, time.Time{}
+	}
+	if absent == 0 && waiting <= federation.MaxBatch {
+		return waiting, time.Time{} // the whole roll has come, so waiting helps nobody
+	}
+	return 0, final
+}
+
+// evenShare splits the last voters into batches of like size, so that none is
+// left with too few. It would rather exceed a full batch than do that.
+func evenShare(waiting, full, need int) int {
+	parts := max(min((waiting+full-1)/full, waiting/need), 1)
+	return min((waiting+parts-1)/parts, federation.MaxBatch)
+}

@@ -1,0 +1,224 @@
+// Package queue decides when a municipal office starts a batch, and who is in
+// it. It has no clock: every call is told the office's time.
+//
+// A batch starts when it is full, or when its oldest voter's patience has run
+// out and enough wait to stay above the floor after dropouts. Near last call
+// the queue holds back as many voters as the final batch may lack.
+package queue
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"referendum/federation"
+)
+
+// Lanes is a set of an office's referenda, by their position in its list.
+type Lanes uint32
+
+// Has reports whether the set holds a position.
+func (l Lanes) Has(lane int) bool { return l&(1<<lane) != 0 }
+
+// Pick returns the items at the positions in l.
+func Pick[T any](l Lanes, items []T) []T {
+	var picked []T
+	for lane, item := range items {
+		if l.Has(lane) {
+			picked = append(picked, item)
+		}
+	}
+	return picked
+}
+
+// A Ticket is one voter's place. Its fields must not change while it waits.
+type Ticket[V any] struct {
+	Voter V
+	Since time.Time // when the voter first asked; the oldest go first
+	Spent Lanes     // referenda whose token the voter already has
+	Slow  bool      // the voter would hold up a batch of ordinary voters
+}
+
+// A Batch is voters who start a run together.
+type Batch[V any] struct {
+	Lanes   Lanes
+	Tickets []*Ticket[V]
+}
+
+// A Miss is a voter for whom no batch of some referenda will come.
+type Miss[V any] struct {
+	Ticket *Ticket[V]
+	Lanes  Lanes
+	OnTime bool // the voter asked by last call
+	Left   bool // nothing remains to wait for, so the ticket is out of the queue
+}
+
+// A Queue holds one office's waiting voters.
+type Queue[V any] struct {
+	mixing    federation.Mixing
+	timetable Timetable
+	open      Lanes
+	lines     []*line[V] // voters who want different lanes cannot share a run
+	length    int
+	forecast  forecast
+	losses    losses
+}
+
+// A line holds the tickets that want the same lanes, oldest first.
+type line[V any] struct {
+	lanes   Lanes
+	tickets []*Ticket[V]
+}
+
+// New returns the empty queue of an office.
+func New[V any](m *federation.Manifest, office int) *Queue[V] {
+	return &Queue[V]{mixing: m.Mixing, timetable: NewTimetable(m, office), losses: newLosses()}
+}
+
+// Len returns the number of voters waiting.
+func (q *Queue[V]) Len() int { return q.length }
+
+// Oldest returns when the longest wait began, if anyone waits.
+func (q *Queue[V]) Oldest() (since time.Time, ok bool) {
+	for _, l := range q.lines {
+		if len(l.tickets) > 0 && (!ok || l.tickets[0].Since.Before(since)) {
+			since, ok = l.tickets[0].Since, true
+		}
+	}
+	return since, ok
+}
+
+// Needed returns the fewest voters with which a batch starts before last call.
+func (q *Queue[V]) Needed() int { return q.losses.cover(q.mixing.Floor) }
+
+// Arrived counts a voter's first visit toward the forecast of arrivals.
+func (q *Queue[V]) Arrived(now time.Time) { q.forecast.observe(now) }
+
+// Ended tells the queue how many of a run's voters were lost on the way.
+func (q *Queue[V]) Ended(started, lost int) { q.losses.observe(started, lost) }
+
+// Open returns the referenda for which a batch could start, as of the last
+// call of Advance.
+func (q *Queue[V]) Open() Lanes { return q.open }
+
+// Add queues a ticket, which must want one of the Open lanes.
+func (q *Queue[V]) Add(t *Ticket[V]) {
+	l := q.line(t)
+	at := len(l.tickets)
+	for at > 0 && l.tickets[at-1].Since.After(t.Since) {
+		at--
+	}
+	l.tickets = slices.Insert(l.tickets, at, t)
+	q.length++
+}
+
+// Remove takes a ticket out, if it is waiting.
+func (q *Queue[V]) Remove(t *Ticket[V]) {
+	l := q.line(t)
+	if at := slices.Index(l.tickets, t); at >= 0 {
+		l.tickets = slices.Delete(l.tickets, at, at+1)
+		q.length--
+	}
+}
+
+func (q *Queue[V]) line(t *Ticket[V]) *line[V] {
+	lanes := q.open &^ t.Spent
+	for _, l := range q.lines {
+		if l.lanes == lanes {
+			return l
+		}
+	}
+	q.lines = append(q.lines, &line[V]{lanes: lanes})
+	return q.lines[len(q.lines)-1]
+}
+
+// Advance opens and ends lanes as the timetable says, and returns the voters
+// who have missed one. Referenda in closed end at once, whatever the time.
+func (q *Queue[V]) Advance(now time.Time, closed Lanes) []Miss[V] {
+	open := q.timetable.Open(now) &^ closed
+	if open == q.open {
+		return nil
+	}
+	var misses []Miss[V]
+	lines := q.lines
+	q.open, q.lines, q.length = open, nil, 0
+	for _, l := range lines {
+		for _, t := range l.tickets {
+			left := open&^t.Spent == 0
+			if lost := l.lanes &^ open; lost != 0 {
+				misses = append(misses, Miss[V]{t, lost, !t.Since.After(q.timetable.LastCall(lost)), left})
+			}
+			if !left {
+				q.Add(t)
+			}
+		}
+	}
+	return misses
+}
+
+// Next takes a batch out of the queue if one is due. Otherwise it returns when
+// to call Advance and Next again, should nobody come or go before then.
+// Absent is how many voters on the roll have no token and no ticket.
+func (q *Queue[V]) Next(now time.Time, absent int) (batch Batch[V], again time.Time) {
+	again = q.timetable.NextChange(now)
+	for _, l := range q.lines {
+		if len(l.tickets) < q.mixing.Floor {
+			continue
+		}
+		ready, slowDue := q.ready(l, now)
+		if len(ready) < len(l.tickets) {
+			again = earlier(again, slowDue)
+		}
+		take, due := q.take(l.lanes, ready, now, absent)
+		if take > 0 {
+			return Batch[V]{Lanes: l.lanes, Tickets: q.cut(l, ready, take)}, now
+		}
+		again = earlier(again, due)
+	}
+	return Batch[V]{}, again
+}
+
+// ready returns the tickets that may start now. Slow voters sit out until the
+// oldest of them is due, and then all go together, so that they hold up one
+// batch in each spell of patience and not every batch.
+func (q *Queue[V]) ready(l *line[V], now time.Time) (ready []*Ticket[V], slowDue time.Time) {
+	first := slices.IndexFunc(l.tickets, isSlow)
+	if first < 0 {
+		return l.tickets, time.Time{}
+	}
+	ready = slices.Clone(l.tickets)
+	if slowDue = q.due(l.lanes, l.tickets[first]); now.Before(slowDue) {
+		return slices.DeleteFunc(ready, isSlow), slowDue
+	}
+	slices.SortStableFunc(ready, func(a, b *Ticket[V]) int { return cmp.Compare(rank(a), rank(b)) })
+	return ready, slowDue
+}
+
+func isSlow[V any](t *Ticket[V]) bool { return t.Slow }
+
+func rank[V any](t *Ticket[V]) int {
+	if t.Slow {
+		return 0
+	}
+	return 1
+}
+
+// cut removes the first n of ready from the line.
+func (q *Queue[V]) cut(l *line[V], ready []*Ticket[V], n int) []*Ticket[V] {
+	taken := slices.Clone(ready[:n])
+	if slices.Equal(taken, l.tickets[:n]) {
+		l.tickets = slices.Delete(l.tickets, 0, n)
+	} else {
+		l.tickets = slices.DeleteFunc(l.tickets, func(t *Ticket[V]) bool { return slices.Contains(taken, t) })
+	}
+	q.length -= n
+	return taken
+}
+
+// earlier returns the earlier time. The zero time stands for never.
+func earlier(a, b time.Time) time.Time {
+	if a.IsZero() || !b.IsZero() && b.Before(a) {
+		return b
+	}
+	return a
+}

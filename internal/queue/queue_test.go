@@ -1,0 +1,116 @@
+package queue
+
+import (
+	"slices"
+	"testing"
+)
+
+const plenty = 100_000 // voters still absent
+
+func filled(voters int, since float64, windows ...[2]float64) *Queue[int] {
+	q := New[int](oneOffice(windows...), 0)
+	q.Advance(at(since), 0)
+	for i := range voters {
+		q.Arrived(at(since))
+		q.Add(&Ticket[int]{Voter: i, Since: at(since)})
+	}
+	return q
+}
+
+// sizes drains the batches that are due at one moment.
+func sizes(q *Queue[int], now float64, absent int) (all []int) {
+	q.Advance(at(now), 0)
+	for {
+		batch, _ := q.Next(at(now), absent)
+		if batch.Tickets == nil {
+			return all
+		}
+		all = append(all, len(batch.Tickets))
+	}
+}
+
+func TestWhenBatchesStart(t *testing.T) {
+	// The vote closes at 1000, so last call is at 992.
+	for name, c := range map[string]struct {
+		voters     int
+		since, now float64
+		absent     int
+		want       []int
+	}{
+		"full batches go at once":          {230, 1, 1, plenty, []int{100, 100}},
+		"a short one waits for patience":   {50, 1, 10.9, plenty, nil},
+		"and then goes":                    {50, 1, 11, plenty, []int{50}},
+		"but not without slack":            {31, 1, 500, plenty, nil},
+		"last call needs no slack":         {31, 1, 993, plenty, []int{31}},
+		"nothing goes below the floor":     {29, 1, 993, plenty, nil},
+		"a reserve stays for the last":     {110, 992, 992, plenty, []int{75}},
+		"the last are split evenly":        {110, 992, 993, plenty, []int{55, 55}},
+		"few absentees need a reserve too": {60, 1, 500, 20, nil},
+		"the whole roll does not wait":     {60, 1, 11, 0, []int{60}},
+	} {
+		if got := sizes(filled(c.voters, c.since, [2]float64{0, 1000}), c.now, c.absent); !slices.Equal(got, c.want) {
+			t.Errorf("%s: batches of %v, want %v", name, got, c.want)
+		}
+	}
+}
+
+func TestLastBatchMayExceedAFullOne(t *testing.T) {
+	q := filled(45, 1, [2]float64{0, 10})
+	q.mixing.Batch = 40
+	if got := sizes(q, 3, plenty); !slices.Equal(got, []int{45}) {
+		t.Errorf("batches of %v, want one of 45", got)
+	}
+}
+
+func TestReturningVoterGoesFirst(t *testing.T) {
+	q := filled(150, 5, [2]float64{0, 1000})
+	q.Add(&Ticket[int]{Voter: -1, Since: at(2)})
+	if batch, _ := q.Next(at(5), plenty); batch.Tickets[0].Voter != -1 {
+		t.Errorf("voter %d went first", batch.Tickets[0].Voter)
+	}
+}
+
+func TestSlowVotersShareOneBatch(t *testing.T) {
+	q := filled(0, 1, [2]float64{0, 1000})
+	slowIn := map[int]int{}
+	for i := range 1500 {
+		now := at(1 + float64(i)/100)
+		q.Arrived(now)
+		q.Add(&Ticket[int]{Since: now, Slow: i%150 == 0})
+		batch, _ := q.Next(now, plenty)
+		for _, ticket := range batch.Tickets {
+			if ticket.Slow {
+				slowIn[i]++
+			}
+		}
+	}
+	if len(slowIn) != 1 {
+		t.Errorf("slow voters by batch: %v, want all in one", slowIn)
+	}
+}
+
+func TestEndingLaneStrandsOnlyItsOwnBallots(t *testing.T) {
+	q := filled(5, 1, [2]float64{0, 20}, [2]float64{0, 100})
+	late := &Ticket[int]{Since: at(15), Spent: 0b10}
+	q.Add(late)
+	misses := q.Advance(at(18), 0)
+	if len(misses) != 6 || q.Len() != 5 {
+		t.Fatalf("%d misses and %d waiting, want 6 and 5", len(misses), q.Len())
+	}
+	for _, miss := range misses {
+		if isLate := miss.Ticket == late; miss.Lanes != 0b01 || miss.Left != isLate || miss.OnTime == isLate {
+			t.Errorf("miss %+v", miss)
+		}
+	}
+}
+
+func TestSlackFollowsDropouts(t *testing.T) {
+	q := filled(0, 1, [2]float64{0, 1000})
+	calm := q.Needed()
+	for range 20 {
+		q.Ended(100, 16)
+	}
+	if calm != 35 || q.Needed() < 42 {
+		t.Errorf("needed %d at first and %d after heavy losses", calm, q.Needed())
+	}
+}

@@ -1,0 +1,75 @@
+package queue
+
+import (
+	"time"
+
+	"referendum/federation"
+)
+
+const (
+	// maxGrace covers a voter who asked just before last call and is still
+	// connecting: three and a half round trips of 200 ms.
+	maxGrace = 750 * time.Millisecond
+	// maxRunTime is what a run and its casting are allowed before the close.
+	maxRunTime = 3 * time.Second
+)
+
+// A Timetable says when an office starts batches for each of its referenda.
+type Timetable struct {
+	windows []window
+	grace   time.Duration
+}
+
+type window struct{ opens, lastCall, lastStart time.Time }
+
+// NewTimetable returns the timetable of an office.
+func NewTimetable(m *federation.Manifest, office int) Timetable {
+	t := Timetable{grace: min(maxGrace, m.Mixing.LastCall/4)}
+	runTime := min(maxRunTime, m.Mixing.LastCall/2)
+	for _, referendum := range m.Offices[office].Referenda {
+		r := &m.Referenda[referendum]
+		t.windows = append(t.windows, window{r.Opens, r.Closes.Add(-m.Mixing.LastCall), r.Closes.Add(-runTime)})
+	}
+	return t
+}
+
+// Open returns the referenda for which a batch may start.
+func (t Timetable) Open(now time.Time) (open Lanes) {
+	for lane, w := range t.windows {
+		if !now.Before(w.opens) && now.Before(w.lastStart) {
+			open |= 1 << lane
+		}
+	}
+	return open
+}
+
+// NextOpening returns when the next referendum opens, or the zero time.
+func (t Timetable) NextOpening(now time.Time) (next time.Time) {
+	for _, w := range t.windows {
+		if w.opens.After(now) {
+			next = earlier(next, w.opens)
+		}
+	}
+	return next
+}
+
+// NextChange returns when Open will next change, or the zero time.
+func (t Timetable) NextChange(now time.Time) time.Time {
+	next := t.NextOpening(now)
+	for _, w := range t.windows {
+		if w.lastStart.After(now) {
+			next = earlier(next, w.lastStart)
+		}
+	}
+	return next
+}
+
+// LastCall returns the earliest last call of some referenda.
+func (t Timetable) LastCall(lanes Lanes) (first time.Time) {
+	for lane, w := range t.windows {
+		if lanes.Has(lane) {
+			first = earlier(first, w.lastCall)
+		}
+	}
+	return first
+}
