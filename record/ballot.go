@@ -1,0 +1,125 @@
+package record
+
+import (
+	"fmt"
+
+	"referendum/federation"
+	"referendum/internal/merkle"
+	"referendum/internal/wire"
+	"referendum/shuffle"
+	"referendum/sig"
+)
+
+const purposeBallot sig.Purpose = "ballot"
+
+// Sizes of the encodings, in bytes.
+const (
+	BallotSize = signedSize + len(sig.Signature{})
+	CastSize   = BallotSize + len(Salt{})
+
+	signedSize = 2 + len(shuffle.RunID{}) + 4 + len(sig.PublicKey{}) + 1
+)
+
+// A Ballot is one choice, signed by a token. Nothing in it names the voter.
+type Ballot struct {
+	Run        shuffle.RunID
+	Referendum int
+	Token      sig.PublicKey
+	Choice     int // position among the referendum's options
+	Signature  sig.Signature
+}
+
+// NewBallot signs a choice with a token's private key.
+func NewBallot(m *federation.Manifest, run shuffle.RunID, referendum int, token *sig.PrivateKey, choice int) Ballot {
+	b := Ballot{Run: run, Referendum: referendum, Token: token.Public(), Choice: choice}
+	b.Signature = token.Sign(b.Digest(m))
+	return b
+}
+
+// Tag returns the tag of the ballot's token.
+func (b *Ballot) Tag() shuffle.Tag { return shuffle.TagOf(b.Run, b.Referendum, b.Token) }
+
+// Digest returns what the token signs, for a sig.Batch.
+func (b *Ballot) Digest(m *federation.Manifest) sig.Digest {
+	var buffer [BallotSize]byte
+	return sig.Hash(m.Hash, purposeBallot, b.Append(buffer[:0])[:signedSize])
+}
+
+// CheckChoice makes sure that the office holds the ballot's referendum, and
+// that the choice is one of its options.
+func (b *Ballot) CheckChoice(m *federation.Manifest, office int) error {
+	if err := checkHolds(m, office, b.Referendum); err != nil {
+		return err
+	}
+	if referendum := &m.Referenda[b.Referendum]; b.Choice < 0 || b.Choice >= len(referendum.Options) {
+		return malformed("%s has no option number %d", referendum.ID, b.Choice)
+	}
+	return nil
+}
+
+// Check is CheckChoice, and also verifies the signature. Whether the token was
+// issued is for its batch to say.
+func (b *Ballot) Check(m *federation.Manifest, office int) error {
+	if err := b.CheckChoice(m, office); err != nil {
+		return err
+	}
+	if !b.Token.Verify(b.Digest(m), b.Signature) {
+		return fmt.Errorf("%w on the ballot", ErrSignature)
+	}
+	return nil
+}
+
+// Append appends the ballot as it stands in a sealed log.
+func (b *Ballot) Append(to []byte) []byte {
+	to = append(append(to, version, entryBallot), b.Run[:]...)
+	to = append(wire.AppendU32(to, b.Referendum), b.Token[:]...)
+	return append(wire.AppendU8(to, b.Choice), b.Signature[:]...)
+}
+
+// ReadBallot reads what Append wrote.
+func ReadBallot(r *wire.Reader) (b Ballot) {
+	readEntryHead(r, entryBallot)
+	r.Fill(b.Run[:])
+	b.Referendum = r.U32()
+	r.Fill(b.Token[:])
+	b.Choice = r.U8()
+	r.Fill(b.Signature[:])
+	return b
+}
+
+func (b *Ballot) leaf() merkle.Hash {
+	var buffer [BallotSize]byte
+	return merkle.LeafHash(b.Append(buffer[:0]))
+}
+
+// A Salt is a voter's random value that is never published.
+type Salt = [32]byte
+
+// A Cast is what a voter sends. A receipt shows its holder the hashes of other
+// casts in the same bundle; without the salt, those could be looked up in the
+// sealed log.
+type Cast struct {
+	Ballot
+	Salt Salt
+}
+
+// Append appends the ballot and then the salt.
+func (c *Cast) Append(to []byte) []byte { return append(c.Ballot.Append(to), c.Salt[:]...) }
+
+// Encode returns what Append appends.
+func (c *Cast) Encode() []byte { return c.Append(make([]byte, 0, CastSize)) }
+
+// ReadCast reads what Append wrote.
+func ReadCast(r *wire.Reader) Cast {
+	c := Cast{Ballot: ReadBallot(r)}
+	r.Fill(c.Salt[:])
+	return c
+}
+
+// ParseCast decodes what Encode made.
+func ParseCast(b []byte) (Cast, error) { return parse("ballot", b, ReadCast) }
+
+func (c *Cast) leaf() merkle.Hash {
+	var buffer [CastSize]byte
+	return merkle.LeafHash(c.Append(buffer[:0]))
+}

@@ -1,0 +1,150 @@
+package record
+
+import (
+	"maps"
+	"slices"
+
+	"referendum/federation"
+	"referendum/internal/merkle"
+	"referendum/shuffle"
+	"referendum/sig"
+)
+
+// A Standing says what a box makes of a ballot.
+type Standing uint8
+
+// The standings. The first two earn a receipt.
+const (
+	Fresh     Standing = iota // the token's first ballot
+	Repeated                  // byte for byte the ballot that the token has cast
+	TokenUsed                 // the token has cast another ballot
+	NoToken                   // the box has no such batch, token or option
+)
+
+// A Box gathers the batches and ballots of one referendum at one municipal
+// office. It sorts and hashes them as they come, so that sealing has little
+// left to do. A ballot takes about 160 bytes, with no pointer among them.
+type Box struct {
+	seal Seal // but for the size and root
+	runs map[shuffle.RunID]*lane
+}
+
+// A lane is one batch with its ballots.
+type lane struct {
+	Batch
+	leaf    merkle.Hash
+	ballots []slip        // by tag
+	leaves  []merkle.Hash // of the ballots, until the sealed log takes them
+}
+
+// A slip is what a ballot has that its batch and box do not.
+type slip struct {
+	tag       shuffle.Tag
+	token     sig.PublicKey
+	signature sig.Signature
+	choice    uint8
+}
+
+// NewBox returns an empty box for a referendum that the office holds.
+func NewBox(m *federation.Manifest, office, referendum int) *Box {
+	return &Box{
+		seal: Seal{
+			Referendum: referendum, Office: office, Electorate: m.Offices[office].Electorate,
+			Tally: Tally{Counts: make([]uint64, len(m.Referenda[referendum].Options))},
+		},
+		runs: make(map[shuffle.RunID]*lane),
+	}
+}
+
+// Issue adds a batch, unless the box has its run already.
+func (b *Box) Issue(batch Batch) {
+	if b.runs[batch.Run] != nil {
+		return
+	}
+	members := batch.Polynomial.Degree()
+	b.runs[batch.Run] = &lane{
+		Batch: batch, leaf: merkle.LeafHash(batch.Append(nil)),
+		ballots: make([]slip, 0, members), leaves: make([]merkle.Hash, 0, members),
+	}
+	b.seal.Tokens += uint64(members)
+}
+
+// Batch finds the batch of a run.
+func (b *Box) Batch(run shuffle.RunID) (Batch, bool) {
+	l := b.runs[run]
+	if l == nil {
+		return Batch{}, false
+	}
+	return l.Batch, true
+}
+
+// Tokens returns the number of tokens issued.
+func (b *Box) Tokens() uint64 { return b.seal.Tokens }
+
+// Check says what would become of a ballot, and changes nothing. It checks
+// everything but the signature.
+func (b *Box) Check(ballot *Ballot) Standing {
+	tag := ballot.Tag()
+	l, _, standing := b.place(ballot, tag)
+	if standing == Fresh && !l.Polynomial.IsRoot(tag) {
+		return NoToken
+	}
+	return standing
+}
+
+// Add keeps a ballot if it is its token's first. The caller has verified the
+// signature, and Check has not said NoToken: a restart adds every ballot again,
+// so Add leaves out the costly test of the polynomial.
+func (b *Box) Add(ballot *Ballot) Standing {
+	tag := ballot.Tag()
+	l, at, standing := b.place(ballot, tag)
+	if standing == Fresh {
+		l.ballots = slices.Insert(l.ballots, at, slip{tag, ballot.Token, ballot.Signature, uint8(ballot.Choice)})
+		l.leaves = slices.Insert(l.leaves, at, ballot.leaf())
+		b.seal.Counts[ballot.Choice]++
+	}
+	return standing
+}
+
+// place finds where a ballot is or belongs.
+func (b *Box) place(ballot *Ballot, tag shuffle.Tag) (l *lane, at int, standing Standing) {
+	l = b.runs[ballot.Run]
+	if l == nil || ballot.Referendum != b.seal.Referendum || ballot.Choice < 0 || ballot.Choice >= len(b.seal.Counts) {
+		return nil, 0, NoToken
+	}
+	at, found := l.find(tag)
+	switch {
+	case !found:
+		return l, at, Fresh
+	case l.ballot(at, ballot.Referendum) == *ballot:
+		return l, at, Repeated
+	}
+	// That includes a second signature of the same choice. A receipt for it
+	// would promise bytes that the sealed log does not have.
+	return l, at, TokenUsed
+}
+
+func (l *lane) find(tag shuffle.Tag) (int, bool) {
+	return slices.BinarySearchFunc(l.ballots, tag, func(s slip, tag shuffle.Tag) int { return CompareTags(s.tag, tag) })
+}
+
+func (l *lane) ballot(at, referendum int) Ballot {
+	s := &l.ballots[at]
+	return Ballot{Run: l.Run, Referendum: referendum, Token: s.token, Choice: int(s.choice), Signature: s.signature}
+}
+
+// Seal returns the sealed log, which shares the box's ballots. It is called
+// once, after the last Issue and Add. Check, Batch and Tokens go on working,
+// even while it runs on another goroutine.
+func (b *Box) Seal() *SealedLog {
+	log := &SealedLog{seal: b.seal, runs: slices.SortedFunc(maps.Keys(b.runs), CompareRuns)}
+	leaves := make([]merkle.Hash, 0, uint64(len(log.runs))+b.seal.Ballots())
+	for _, run := range log.runs {
+		l := b.runs[run]
+		log.lanes, log.starts = append(log.lanes, l), append(log.starts, len(leaves))
+		leaves, l.leaves = append(append(leaves, l.leaf), l.leaves...), nil
+	}
+	log.tree = merkle.New(leaves)
+	log.seal.Size, log.seal.Root = uint64(len(leaves)), log.tree.Root()
+	return log
+}

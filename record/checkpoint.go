@@ -1,0 +1,94 @@
+package record
+
+import (
+	"encoding/base64"
+	"encoding/binary"
+	"fmt"
+
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+	"golang.org/x/mod/sumdb/note"
+
+	"referendum/federation"
+	"referendum/sig"
+)
+
+// PurposeCheckpoint stands for signatures on a checkpoint's text. C2SP has them
+// made on the text itself, not on a labelled digest. They still serve for
+// nothing else: the text is longer than a digest, and names the manifest.
+const PurposeCheckpoint sig.Purpose = "checkpoint"
+
+// Origin returns the C2SP name of a sealed log, which is also the name of the
+// keys that sign its checkpoint.
+func Origin(m *federation.Manifest, office, referendum int) string {
+	return fmt.Sprintf("referendum/%x/%s/%s", m.Hash[:], m.Offices[office].ID, m.Referenda[referendum].ID)
+}
+
+// CheckpointText returns the C2SP checkpoint of a sealed log, unsigned.
+func (s *Seal) CheckpointText(m *federation.Manifest) []byte {
+	return fmt.Appendf(nil, "%s\n%d\n%s\n", Origin(m, s.Office, s.Referendum), s.Size, base64.StdEncoding.EncodeToString(s.Root[:]))
+}
+
+// SignCheckpoint signs a checkpoint's text.
+func SignCheckpoint(key *sig.PrivateKey, text []byte) sig.Signature {
+	return sig.Signature(ed25519.Sign(key[:], text))
+}
+
+// VerifyCheckpoint reports whether SignCheckpoint made s.
+func VerifyCheckpoint(key sig.PublicKey, text []byte, s sig.Signature) bool {
+	return ed25519.Verify(key[:], text, s[:])
+}
+
+// VerifierKey returns a replica's key as other C2SP programs take it.
+func VerifierKey(m *federation.Manifest, id federation.ReplicaID, referendum int) (string, error) {
+	key := m.Replica(id).Key
+	return note.NewEd25519VerifierKey(Origin(m, id.Office, referendum), key[:])
+}
+
+func (s *Seal) verifiers(m *federation.Manifest) ([]note.Verifier, error) {
+	verifiers := make([]note.Verifier, len(m.Offices[s.Office].Replicas))
+	for i := range verifiers {
+		key, err := VerifierKey(m, federation.ReplicaID{Office: s.Office, Replica: i}, s.Referendum)
+		if err != nil {
+			return nil, err
+		}
+		if verifiers[i], err = note.NewVerifier(key); err != nil {
+			return nil, err
+		}
+	}
+	return verifiers, nil
+}
+
+// Checkpoint returns the checkpoint as a C2SP signed note, given the replicas'
+// signatures on its text.
+func (s *Seal) Checkpoint(m *federation.Manifest, signatures []federation.ReplicaSignature) ([]byte, error) {
+	verifiers, err := s.verifiers(m)
+	if err != nil {
+		return nil, err
+	}
+	n := &note.Note{Text: string(s.CheckpointText(m))}
+	for _, signature := range signatures {
+		v := verifiers[signature.Replica]
+		raw := append(binary.BigEndian.AppendUint32(nil, v.KeyHash()), signature.Signature[:]...)
+		n.Sigs = append(n.Sigs, note.Signature{Name: v.Name(), Hash: v.KeyHash(), Base64: base64.StdEncoding.EncodeToString(raw)})
+	}
+	return note.Sign(n)
+}
+
+// CheckCheckpoint verifies that a signed note is the checkpoint of this seal's
+// log, and that a majority of its office signed it.
+func (s *Seal) CheckCheckpoint(m *federation.Manifest, checkpoint []byte) error {
+	verifiers, err := s.verifiers(m)
+	if err != nil {
+		return err
+	}
+	n, err := note.Open(checkpoint, note.VerifierList(verifiers...))
+	switch {
+	case err != nil:
+		return fmt.Errorf("%w on the checkpoint: %w", ErrSignature, err)
+	case len(n.Sigs) < m.Offices[s.Office].Majority():
+		return fmt.Errorf("%w: no majority signed the checkpoint", ErrSignature)
+	case n.Text != string(s.CheckpointText(m)):
+		return inconsistent("the checkpoint is not that of the seal")
+	}
+	return nil
+}

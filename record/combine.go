@@ -1,0 +1,133 @@
+package record
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math/bits"
+	"slices"
+
+	"referendum/federation"
+	"referendum/internal/merkle"
+	"referendum/internal/wire"
+	"referendum/sig"
+)
+
+// A Filling is the content of a parent's slot: one of the two, or neither
+// while the slot is empty.
+type Filling struct {
+	Seal        *SignedSeal
+	Declaration *Declaration
+}
+
+// Empty reports whether the parent still waits for this child.
+func (f Filling) Empty() bool { return f.Seal == nil && f.Declaration == nil }
+
+// Hash identifies what fills the slot. It is zero for an empty one.
+func (f Filling) Hash() merkle.Hash {
+	switch {
+	case f.Seal != nil:
+		return f.Seal.Hash
+	case f.Declaration != nil:
+		return f.Declaration.Hash()
+	}
+	return merkle.Hash{}
+}
+
+// The first byte of an encoded Filling.
+const (
+	slotEmpty = iota
+	slotSealed
+	slotFailed
+)
+
+// Append appends the filling with its signatures.
+func (f Filling) Append(b []byte) []byte {
+	switch {
+	case f.Seal != nil:
+		return f.Seal.Statement.Append(append(b, slotSealed))
+	case f.Declaration != nil:
+		return wire.AppendBytes(append(b, slotFailed), f.Declaration.Encode())
+	}
+	return append(b, slotEmpty)
+}
+
+// OpenFilling reads what Append wrote, and checks it as OpenSeal or
+// OpenDeclaration does. The memo may be nil.
+func OpenFilling(m *federation.Manifest, r *wire.Reader, memo *sig.Memo) (f Filling, err error) {
+	switch kind := r.U8(); kind {
+	case slotEmpty:
+	case slotSealed:
+		if statement := federation.ReadStatement(r); r.Err() == nil {
+			f.Seal, err = OpenSeal(m, statement, memo)
+		}
+	case slotFailed:
+		if text := r.Bytes(MaxDeclarationSize); r.Err() == nil {
+			f.Declaration, err = OpenDeclaration(m, text)
+		}
+	default:
+		r.Fail("unknown kind of slot %d", kind)
+	}
+	return f, cmp.Or(r.Err(), err)
+}
+
+// ErrWaiting means that a parent cannot seal, because a slot is empty.
+var ErrWaiting = errors.New("a slot is still empty")
+
+// Combine makes a parent's seal from one checked filling for each of its
+// children, in manifest order. Parents and auditors both call it.
+func Combine(m *federation.Manifest, referendum, office int, fillings []Filling) (*Seal, error) {
+	parent := &m.Offices[office]
+	if len(fillings) != len(parent.Children) {
+		return nil, inconsistent("%d slots for %d children", len(fillings), len(parent.Children))
+	}
+	s := &Seal{Referendum: referendum, Office: office, Size: uint64(len(fillings)), Electorate: parent.Electorate}
+	for i, child := range parent.Children {
+		if err := s.fill(m, child, fillings[i]); err != nil {
+			return nil, fmt.Errorf("slot of %s: %w", m.Offices[child].ID, err)
+		}
+	}
+	slices.SortFunc(s.Gaps, func(a, b Gap) int { return a.Office - b.Office })
+	var err error
+	if s.Tally, err = sumSlots(s.Slots, len(m.Referenda[referendum].Options)); err != nil {
+		return nil, err
+	}
+	s.Root = slotsRoot(m, s.Slots)
+	return s, nil
+}
+
+func (s *Seal) fill(m *federation.Manifest, child int, f Filling) error {
+	switch {
+	case f.Empty():
+		return ErrWaiting
+	case f.Declaration == nil && f.Seal.Office == child && f.Seal.Referendum == s.Referendum:
+		s.Slots = append(s.Slots, Slot{Office: child, Hash: f.Seal.Hash, Tally: f.Seal.Tally})
+		s.Gaps = append(s.Gaps, f.Seal.Gaps...)
+	case f.Seal == nil && f.Declaration.Office == child && f.Declaration.Referendum == s.Referendum:
+		s.Slots = append(s.Slots, Slot{Office: child, Failed: true, Hash: f.Declaration.Hash()})
+		s.Gaps = append(s.Gaps, Gap{Office: child, Electorate: m.Offices[child].Electorate})
+	default:
+		return inconsistent("filled for another office or referendum")
+	}
+	return nil
+}
+
+func sumSlots(slots []Slot, options int) (Tally, error) {
+	sum := Tally{Counts: make([]uint64, options)}
+	var overflow uint64
+	add := func(to *uint64, n uint64) {
+		var carry uint64
+		*to, carry = bits.Add64(*to, n, 0)
+		overflow |= carry
+	}
+	for _, slot := range slots {
+		add(&sum.Tokens, slot.Tokens)
+		for option, count := range slot.Counts {
+			add(&sum.Counts[option], count)
+		}
+	}
+	if overflow != 0 {
+		return Tally{}, inconsistent("the sum overflows")
+	}
+	return sum, nil
+}

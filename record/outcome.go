@@ -1,0 +1,138 @@
+package record
+
+import (
+	"fmt"
+	"time"
+
+	"referendum/federation"
+	"referendum/internal/merkle"
+	"referendum/internal/wire"
+	"referendum/shuffle"
+	"referendum/sig"
+)
+
+// PurposeOutcome labels the replicas' signatures on an encoded Outcome.
+const PurposeOutcome sig.Purpose = "outcome"
+
+// A Kind says how a run ended. The values are part of the format.
+type Kind uint8
+
+// The kinds of outcome. A run has one of the first three, and after Blame it
+// also has a Verdict.
+const (
+	Issued  Kind = 1 // the members have their tokens
+	Void    Kind = 2 // join again, and open nothing
+	Blame   Kind = 3 // void, and the members are to open their keys
+	Verdict Kind = 4 // blame is over: join again
+)
+
+// MaxHold is the longest that an outcome can have a relay hold envelopes.
+const MaxHold = 10 * time.Minute
+
+// An Outcome is what an office's log says about a run. Fields that its kind
+// does not use are not encoded.
+type Outcome struct {
+	Run  shuffle.RunID
+	Kind Kind
+
+	// For Issued.
+	Hold        time.Duration        // how long the relay holds envelopes, in whole milliseconds
+	Members     []int                // places in the roster of those who got tokens, ascending
+	Lanes       []int                // referenda, ascending
+	Polynomials []shuffle.Polynomial // one for each lane, of degree len(Members)
+
+	// For Verdict.
+	Evidence merkle.Hash // SHA-256 of the encoded evidence
+	Cheats   []int       // places in the roster, ascending
+}
+
+// Polynomial returns the polynomial of a referendum's lane.
+func (o *Outcome) Polynomial(referendum int) (shuffle.Polynomial, bool) {
+	for lane, r := range o.Lanes {
+		if r == referendum {
+			return o.Polynomials[lane], true
+		}
+	}
+	return shuffle.Polynomial{}, false
+}
+
+// Encode returns the body that replicas sign.
+func (o *Outcome) Encode() []byte {
+	b := append(append([]byte{version}, o.Run[:]...), byte(o.Kind))
+	switch o.Kind {
+	case Issued:
+		b = wire.AppendU32(b, int(min(max(o.Hold, 0), MaxHold).Milliseconds()))
+		b = wire.AppendList(b, o.Members, wire.AppendU8)
+		b = wire.AppendList(b, o.Lanes, wire.AppendU32)
+		for _, p := range o.Polynomials {
+			b = p.Append(b)
+		}
+	case Verdict:
+		b = wire.AppendList(append(b, o.Evidence[:]...), o.Cheats, wire.AppendU8)
+	case Void, Blame:
+	}
+	return b
+}
+
+// ParseOutcome decodes what Encode made.
+func ParseOutcome(body []byte) (Outcome, error) { return parse("outcome", body, readOutcome) }
+
+func readOutcome(r *wire.Reader) (o Outcome) {
+	r.Version(version)
+	r.Fill(o.Run[:])
+	switch o.Kind = Kind(r.U8()); o.Kind {
+	case Issued:
+		o.readIssue(r)
+	case Verdict:
+		r.Fill(o.Evidence[:])
+		o.Cheats = readAscending(r, federation.MaxBatch, federation.MaxBatch, (*wire.Reader).U8)
+	case Void, Blame:
+	default:
+		r.Fail("unknown kind %d", o.Kind)
+	}
+	return o
+}
+
+func (o *Outcome) readIssue(r *wire.Reader) {
+	if o.Hold = time.Duration(r.U32()) * time.Millisecond; o.Hold < 0 || o.Hold > MaxHold {
+		r.Fail("a hold of %v", o.Hold)
+	}
+	o.Members = readAscending(r, federation.MaxBatch, federation.MaxBatch, (*wire.Reader).U8)
+	o.Lanes = readAscending(r, federation.MaxLanes, federation.MaxReferenda, (*wire.Reader).U32)
+	for range o.Lanes {
+		p := shuffle.ReadPolynomial(r)
+		if p.Degree() != len(o.Members) {
+			r.Fail("%d tokens for %d members", p.Degree(), len(o.Members))
+		}
+		o.Polynomials = append(o.Polynomials, p)
+	}
+}
+
+// readAscending reads a list of at most limit distinct numbers below end.
+func readAscending(r *wire.Reader, limit, end int, each func(*wire.Reader) int) []int {
+	last := -1
+	return wire.ReadList(r, limit, func(r *wire.Reader) int {
+		n := each(r)
+		if n <= last || n >= end {
+			r.Fail("the number %d is out of order or out of range", n)
+		}
+		last = n
+		return n
+	})
+}
+
+// OpenOutcome decodes an encoded statement of an outcome, and checks that a
+// majority of the office signed it. The memo may be nil.
+func OpenOutcome(m *federation.Manifest, office int, signed []byte, memo *sig.Memo) (Outcome, error) {
+	statement, err := parse("outcome", signed, federation.ReadStatement)
+	if err != nil {
+		return Outcome{}, err
+	}
+	if statement.Office != office {
+		return Outcome{}, inconsistent("an outcome from another office")
+	}
+	if err := m.CheckMajority(PurposeOutcome, statement, memo); err != nil {
+		return Outcome{}, fmt.Errorf("outcome: %w", err)
+	}
+	return ParseOutcome(statement.Body)
+}

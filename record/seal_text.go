@@ -1,0 +1,100 @@
+package record
+
+import (
+	"bytes"
+	"fmt"
+	"strconv"
+
+	"referendum/federation"
+	"referendum/internal/merkle"
+)
+
+const (
+	sealLabel = "referendum seal v1"
+	// MaxSealSize bounds a seal's text: room for thousands of slots or gaps.
+	MaxSealSize = 1 << 20
+)
+
+// Text is the seal's one encoding, which replicas sign and parents hash.
+func (s *Seal) Text(m *federation.Manifest) []byte {
+	text := fmt.Appendf(heading(m, sealLabel, s.Referendum, s.Office),
+		"size %d\nroot %x\nelectorate %d\ntokens %d\ncounts", s.Size, s.Root[:], s.Electorate, s.Tokens)
+	text = appendCounts(text, s.Counts)
+	for _, slot := range s.Slots {
+		text = slot.appendLine(text, m)
+	}
+	for _, gap := range s.Gaps {
+		text = fmt.Appendf(text, "gap %s %d\n", m.Offices[gap.Office].ID, gap.Electorate)
+	}
+	return text
+}
+
+func (s Slot) appendLine(text []byte, m *federation.Manifest) []byte {
+	if s.Failed {
+		return fmt.Appendf(text, "failed %s %x\n", m.Offices[s.Office].ID, s.Hash[:])
+	}
+	return appendCounts(fmt.Appendf(text, "sealed %s %x %d", m.Offices[s.Office].ID, s.Hash[:], s.Tokens), s.Counts)
+}
+
+func appendCounts(text []byte, counts []uint64) []byte {
+	for _, count := range counts {
+		text = strconv.AppendUint(append(text, ' '), count, 10)
+	}
+	return append(text, '\n')
+}
+
+func slotsRoot(m *federation.Manifest, slots []Slot) merkle.Hash {
+	leaves := make([]merkle.Hash, len(slots))
+	for i, slot := range slots {
+		leaves[i] = merkle.LeafHash(slot.appendLine(nil, m))
+	}
+	return merkle.New(leaves).Root()
+}
+
+// ParseSeal reads a seal's text and checks it against the manifest: its slots
+// are the office's children, and its sums and bounds hold.
+func ParseSeal(m *federation.Manifest, text []byte) (*Seal, error) {
+	if len(text) > MaxSealSize {
+		return nil, malformed("a seal of %d bytes, over the limit of %d", len(text), MaxSealSize)
+	}
+	p := &textParser{m: m, what: "seal", rest: string(text)}
+	s := readSeal(p)
+	if p.err != nil {
+		return nil, p.err
+	}
+	// Writing it back refuses every second spelling at once: leading
+	// zeros, capitals, lines out of order, a missing final newline.
+	if !bytes.Equal(s.Text(m), text) {
+		return nil, malformed("the seal is not in canonical form")
+	}
+	if err := s.check(m); err != nil {
+		return nil, fmt.Errorf("seal of %s: %w", m.Offices[s.Office].ID, err)
+	}
+	return s, nil
+}
+
+func readSeal(p *textParser) *Seal {
+	s := &Seal{}
+	if s.Referendum, s.Office = p.heading(sealLabel); p.err != nil {
+		return nil
+	}
+	options := len(p.m.Referenda[s.Referendum].Options)
+	s.Size = p.key("size").number()
+	s.Root = p.key("root").hash()
+	s.Electorate = p.key("electorate").number()
+	s.Tokens = p.key("tokens").number()
+	s.Counts = p.key("counts").numbers(options)
+	for p.more() {
+		switch p.word() {
+		case "sealed":
+			s.Slots = append(s.Slots, Slot{Office: p.office(), Hash: p.hash(), Tally: Tally{p.number(), p.numbers(options)}})
+		case "failed":
+			s.Slots = append(s.Slots, Slot{Office: p.office(), Failed: true, Hash: p.hash()})
+		case "gap":
+			s.Gaps = append(s.Gaps, Gap{p.office(), p.number()})
+		default:
+			p.fail("unknown line")
+		}
+	}
+	return s
+}
