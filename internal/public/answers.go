@@ -1,0 +1,202 @@
+package public
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"time"
+
+	"referendum/federation"
+	"referendum/record"
+	"referendum/shuffle"
+	"referendum/sig"
+)
+
+func (h *Handler) readQuery(w http.ResponseWriter, r *http.Request, limit int) (q query, err error) {
+	q.Request = r
+	if id := r.PathValue("referendum"); id != "" {
+		var known bool
+		if q.referendum, known = h.manifest.ReferendumIndex(id); !known || !h.office.Holds(q.referendum) {
+			return q, fmt.Errorf("%w: %s holds no such referendum", ErrNotFound, h.office.ID)
+		}
+	}
+	if limit == 0 {
+		return q, nil
+	}
+	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(transferTime)) // every real connection has deadlines
+	if q.body, err = io.ReadAll(http.MaxBytesReader(w, r.Body, int64(limit))); err != nil {
+		return q, refused("the body must come whole, and have at most %d bytes", limit)
+	}
+	return q, nil
+}
+
+func (h *Handler) status(query) ([]byte, error) {
+	s, _ := locked(h, func(s Source) (Status, error) { return s.Status(), nil })
+	s.Version, s.Manifest = StatusVersion, manifestHex(h.manifest)
+	s.Office, s.Replica = h.office.ID, h.config.Signer.ID().Replica
+	return json.Marshal(s)
+}
+
+// serveRoll streams the file, because a roll can be far larger than maxUnsent.
+func (h *Handler) serveRoll(w http.ResponseWriter, r *http.Request) {
+	if !h.bulk.take() {
+		refuse(w, ErrBusy)
+		return
+	}
+	defer h.bulk.leave()
+	allowTransfer(w, int(h.office.Electorate)*len(sig.PublicKey{}))
+	w.Header()["Content-Type"], w.Header()["Cache-Control"] = binary, changing
+	http.ServeFile(w, r, h.config.RollFile)
+}
+
+// seal answers as soon as there is a seal, or when the wait asked for is over.
+func (h *Handler) seal(q query) ([]byte, error) {
+	wait, err := waitOf(q)
+	if err != nil {
+		return nil, err
+	}
+	if wait > 0 && h.polls.take() { // past the limit, a poll is answered at once
+		defer h.polls.leave()
+	} else {
+		wait = 0
+	}
+	over := time.After(wait)
+	for {
+		news := *h.news.Load() // taken before the look, so that none is missed
+		seal, err := locked(h, func(s Source) (federation.Statement, error) { return s.Seal(q.referendum) })
+		if err == nil {
+			return seal.Append(nil), nil
+		}
+		select {
+		case <-news:
+			continue
+		case <-over:
+		case <-h.closed:
+		case <-q.Context().Done():
+		}
+		return nil, err
+	}
+}
+
+func waitOf(q query) (time.Duration, error) {
+	text := q.URL.Query().Get("wait")
+	if text == "" {
+		return 0, nil
+	}
+	seconds, err := strconv.ParseUint(text, 10, 31)
+	if err != nil {
+		return 0, refused("wait must be a whole number of seconds")
+	}
+	return min(time.Duration(seconds)*time.Second, maxSealWait), nil
+}
+
+func (h *Handler) checkpoint(q query) ([]byte, error) {
+	return locked(h, func(s Source) ([]byte, error) { return s.Checkpoint(q.referendum) })
+}
+
+// log takes the lock only until it has once succeeded. It gives out nothing
+// before a majority has signed the seal.
+func (h *Handler) log(referendum int) (*record.SealedLog, error) {
+	if log := h.logs[referendum].Load(); log != nil {
+		return log, nil
+	}
+	log, err := locked(h, func(s Source) (*record.SealedLog, error) {
+		if _, err := s.Seal(referendum); err != nil {
+			return nil, err
+		}
+		return s.Log(referendum)
+	})
+	if err == nil {
+		h.logs[referendum].Store(log)
+	}
+	return log, err
+}
+
+func (h *Handler) tile(q query) ([]byte, error) {
+	log, err := h.log(q.referendum)
+	if err != nil {
+		return nil, err
+	}
+	if t, ok := parseTileName("tile/" + q.PathValue("tile")); ok {
+		if tile, found := log.Tile(t); found {
+			return tile, nil
+		}
+	}
+	return nil, fmt.Errorf("%w: the log has no such tile", ErrNotFound)
+}
+
+func (h *Handler) proof(q query) ([]byte, error) {
+	run, runErr := parseHash(q.PathValue("run"))
+	token, tokenErr := parseHash(q.PathValue("token"))
+	if err := cmp.Or(runErr, tokenErr); err != nil {
+		return nil, err
+	}
+	return h.prove(q.referendum, []Query{{run, token}})
+}
+
+func (h *Handler) proofs(q query) ([]byte, error) {
+	queries, err := parseQueries(q.body)
+	if err != nil {
+		return nil, refused("%v", err)
+	}
+	return h.prove(q.referendum, queries)
+}
+
+func (h *Handler) prove(referendum int, queries []Query) ([]byte, error) {
+	log, err := h.log(referendum)
+	if err != nil {
+		return nil, err
+	}
+	return encodeProofs(log, queries), nil
+}
+
+// ofRun answers with something that the Source finds on the disk by its run.
+func (h *Handler) ofRun(find func(Source, shuffle.RunID) (Read, error)) func(query) ([]byte, error) {
+	return func(q query) ([]byte, error) {
+		run, err := parseHash(q.PathValue("run"))
+		if err != nil {
+			return nil, err
+		}
+		read, err := locked(h, func(s Source) (Read, error) { return find(s, run) })
+		if err != nil {
+			return nil, err
+		}
+		return read()
+	}
+}
+
+func (h *Handler) verdicts(query) ([]byte, error) {
+	verdicts, err := locked(h, Source.Verdicts)
+	if err != nil {
+		return nil, err
+	}
+	return signList(h.config.Signer, verdictsName, verdicts, appendVerdict), nil
+}
+
+func (h *Handler) slots(q query) ([]byte, error) {
+	fillings, err := locked(h, func(s Source) ([]record.Filling, error) { return s.Fillings(q.referendum) })
+	if err != nil {
+		return nil, err
+	}
+	return encodeFillings(fillings), nil
+}
+
+func (h *Handler) conflicts(q query) ([]byte, error) {
+	seals, err := locked(h, func(s Source) ([]federation.Statement, error) { return s.Conflicts(q.referendum) })
+	if err != nil {
+		return nil, err
+	}
+	return signList(h.config.Signer, referendumName(h.manifest, q.referendum, conflictsName), seals, appendStatement), nil
+}
+
+func (h *Handler) declare(q query) ([]byte, error) {
+	_, err := locked(h, func(s Source) (struct{}, error) { return struct{}{}, s.Declare(q.body) })
+	if err != nil && !errors.Is(err, ErrNotReady) && !errors.Is(err, ErrBusy) {
+		return nil, refused("%v", err)
+	}
+	return nil, err
+}

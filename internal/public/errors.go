@@ -1,0 +1,73 @@
+package public
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+)
+
+// The reasons why a replica does not give what was asked for. A Source returns
+// the first four, and the Client returns them again on the other side.
+var (
+	// ErrNotReady means that the replica cannot answer for its office yet,
+	// because it is catching up or has no leader. Another replica may.
+	ErrNotReady = errors.New("the replica is not ready")
+	// ErrNotSealed means that the office has not sealed the referendum yet.
+	ErrNotSealed = errors.New("not sealed yet")
+	// ErrNotFound means that the office holds no such thing.
+	ErrNotFound = errors.New("not found")
+	// ErrBusy means that the replica is at one of its limits.
+	ErrBusy = errors.New("the replica is busy")
+	// ErrRefused means that the request itself is at fault.
+	ErrRefused = errors.New("refused")
+	// ErrUnreachable means that no answer came, or only part of one.
+	ErrUnreachable = errors.New("unreachable")
+)
+
+var statuses = []struct {
+	reason error
+	status int
+}{
+	{ErrRefused, http.StatusBadRequest},
+	{ErrNotFound, http.StatusNotFound},
+	{ErrNotSealed, http.StatusConflict},
+	{ErrBusy, http.StatusTooManyRequests},
+	{ErrNotReady, http.StatusServiceUnavailable},
+}
+
+// Absent reports whether err says that data could not be had. Any other error
+// from a Reader says that data was had, and is wrong.
+func Absent(err error) bool {
+	return errors.Is(err, ErrUnreachable) || statusOf(err) != http.StatusInternalServerError
+}
+
+// passing reports whether the same request may soon succeed.
+func passing(err error) bool {
+	return errors.Is(err, ErrUnreachable) || errors.Is(err, ErrNotReady) || errors.Is(err, ErrBusy)
+}
+
+func statusOf(err error) int {
+	for _, s := range statuses {
+		if errors.Is(err, s.reason) {
+			return s.status
+		}
+	}
+	return http.StatusInternalServerError
+}
+
+// errorOf undoes statusOf. The server's words are quoted, because they may end
+// up on a terminal.
+func errorOf(status int, words string) error {
+	words = strings.TrimSpace(words)
+	for _, s := range statuses {
+		switch {
+		case s.status != status:
+		case words == s.reason.Error():
+			return s.reason
+		default:
+			return fmt.Errorf("%w: %q", s.reason, strings.TrimPrefix(words, s.reason.Error()+": "))
+		}
+	}
+	return fmt.Errorf("%w: HTTP status %d: %q", ErrUnreachable, status, words)
+}

@@ -1,0 +1,87 @@
+package public
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"referendum/federation"
+)
+
+// The client's limits.
+const (
+	// silence is how long a replica may send nothing. It is longer than a busy
+	// replica keeps a request waiting.
+	silence      = 2*bulkWait + time.Second
+	maxErrorText = 400
+	// readStep is the most that is allocated on a server's word alone.
+	readStep = 1 << 20
+)
+
+var errSilent = errors.New("the replica fell silent")
+
+// A request is one HTTP request to one replica.
+type request struct {
+	to    federation.ReplicaID
+	name  string
+	body  []byte        // makes it a POST
+	wait  time.Duration // for a long poll
+	limit int           // on the answer's size
+}
+
+// exchange returns the body of a successful answer.
+func (c *Client) exchange(ctx context.Context, q request) ([]byte, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	watchdog := time.AfterFunc(silence+q.wait, func() { cancel(errSilent) })
+	defer watchdog.Stop()
+
+	response, err := c.send(ctx, q)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnreachable, err)
+	}
+	defer func() { _ = response.Body.Close() }()
+	if response.StatusCode/100 != 2 {
+		words, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorText)) // the status is enough
+		return nil, errorOf(response.StatusCode, string(words))
+	}
+	body := bytes.NewBuffer(make([]byte, 0, min(max(response.ContentLength, 0), readStep)+bytes.MinRead))
+	_, err = body.ReadFrom(watched{io.LimitReader(response.Body, int64(q.limit)+1), watchdog})
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("%w: %w", ErrUnreachable, err)
+	case body.Len() > q.limit:
+		return nil, fmt.Errorf("longer than the limit of %d bytes", q.limit)
+	}
+	return body.Bytes(), nil
+}
+
+func (c *Client) send(ctx context.Context, q request) (*http.Response, error) {
+	method, url := http.MethodGet, "https://"+c.manifest.Replica(q.to).Address+Prefix+q.name
+	if q.body != nil {
+		method = http.MethodPost
+	}
+	if q.wait > 0 {
+		url += fmt.Sprintf("?wait=%d", q.wait/time.Second)
+	}
+	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(q.body))
+	if err != nil {
+		return nil, err
+	}
+	return c.http.RoundTrip(request) // which, unlike an http.Client, follows no redirect
+}
+
+// watched puts off a watchdog for as long as bytes keep coming.
+type watched struct {
+	from     io.Reader
+	watchdog *time.Timer
+}
+
+func (w watched) Read(p []byte) (int, error) {
+	w.watchdog.Reset(silence)
+	return w.from.Read(p)
+}

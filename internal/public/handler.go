@@ -1,0 +1,242 @@
+package public
+
+import (
+	"encoding/hex"
+	"fmt"
+	"net/http"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"referendum/federation"
+	"referendum/record"
+)
+
+// A Config ties a Handler to its replica.
+type Config struct {
+	Signer   *federation.Signer
+	RollFile string // the encoded roll of a municipal office
+	Source   Source
+	Lock     sync.Locker // held for each call of the Source
+}
+
+// A Handler serves the public API of one replica.
+//
+// Totals come first. A seal or a status is answered at once. All that comes in
+// bulk waits its turn at a gate, and proofs and tiles are cut from the immutable
+// sealed log without the replica's lock.
+type Handler struct {
+	config   Config
+	manifest *federation.Manifest
+	office   *federation.Office
+	mux      *http.ServeMux
+
+	logs map[int]*atomic.Pointer[record.SealedLog] // by referendum; the map never changes
+
+	news      atomic.Pointer[chan struct{}] // closed and replaced when a seal may have come
+	closed    chan struct{}
+	closeOnce sync.Once
+
+	polls, bulk, gate quota
+	unsent            *semaphore.Weighted
+}
+
+// NewHandler returns the handler of all paths under Prefix. It takes the lock.
+func NewHandler(config Config) *Handler {
+	m := config.Signer.Manifest()
+	h := &Handler{
+		config: config, manifest: m, office: &m.Offices[config.Signer.ID().Office],
+		mux: http.NewServeMux(), logs: map[int]*atomic.Pointer[record.SealedLog]{},
+		closed: make(chan struct{}),
+		polls:  make(quota, maxPolls), bulk: make(quota, maxBulk), gate: newGate(),
+		unsent: semaphore.NewWeighted(maxUnsent),
+	}
+	for _, referendum := range h.office.Referenda {
+		h.logs[referendum] = new(atomic.Pointer[record.SealedLog])
+	}
+	h.news.Store(new(make(chan struct{})))
+	h.route()
+	config.Lock.Lock()
+	defer config.Lock.Unlock()
+	config.Source.OnSeal(func() { close(*h.news.Swap(new(make(chan struct{})))) })
+	return h
+}
+
+// Close ends the long polls, so that a server can shut down.
+func (h *Handler) Close() { h.closeOnce.Do(func() { close(h.closed) }) }
+
+// ServeHTTP implements http.Handler.
+func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	// All of it is public and none of it depends on who asks, so any page may
+	// read it.
+	header := w.Header()
+	header["Access-Control-Allow-Origin"] = anyOrigin
+	header["X-Content-Type-Options"] = noSniff
+	if r.Method == http.MethodOptions {
+		header.Set("Access-Control-Allow-Methods", "GET, POST")
+		header.Set("Access-Control-Allow-Headers", "Content-Type")
+		w.WriteHeader(http.StatusNoContent)
+		return
+	}
+	h.mux.ServeHTTP(w, r)
+}
+
+// Header values, shared because a single proof costs less than making them.
+var (
+	anyOrigin = []string{"*"}
+	noSniff   = []string{"nosniff"}
+
+	binary    = []string{"application/octet-stream"}
+	plainText = []string{"text/plain; charset=utf-8"}
+	jsonText  = []string{"application/json"}
+
+	changing = []string{"no-store"}
+	// A later vote may reuse an address and a referendum's id, so even what
+	// never changes is not cached for good.
+	final = []string{"public, max-age=3600"}
+)
+
+// A resource is one kind of thing that the handler serves.
+type resource struct {
+	contentType, cache []string
+	bulk               bool
+	maxRequest         int
+	answer             func(query) ([]byte, error)
+}
+
+// A query is a request that has been read whole.
+type query struct {
+	*http.Request
+	referendum int // one of the office's, if the path names any
+	body       []byte
+}
+
+func (h *Handler) route() {
+	const referendum = referendumDir + "{referendum}/"
+	get := func(name string, r resource) { h.handle("GET "+Prefix+name, r) }
+	post := func(name string, r resource) { h.handle("POST "+Prefix+name, r) }
+
+	get(statusName, resource{contentType: jsonText, answer: h.status})
+	get(manifestName, resource{bulk: true, answer: func(query) ([]byte, error) { return h.manifest.Encode(), nil }})
+	get(referendum+sealName, resource{answer: h.seal})
+	if !h.office.Municipal() {
+		get(referendum+slotsName, resource{bulk: true, answer: h.slots})
+		get(referendum+conflictsName, resource{bulk: true, answer: h.conflicts})
+		post(declareName, resource{maxRequest: record.MaxDeclarationSize, answer: h.declare})
+		return
+	}
+	h.mux.HandleFunc("GET "+Prefix+rollName, h.serveRoll)
+	get(transcriptDir+"{run}", resource{bulk: true, cache: final, answer: h.ofRun(Source.Transcript)})
+	get(verdictsName, resource{bulk: true, answer: h.verdicts})
+	get(blameDir+"{run}", resource{bulk: true, cache: final, answer: h.ofRun(Source.Blame)})
+	get(referendum+checkpointName, resource{contentType: plainText, answer: h.checkpoint})
+	get(referendum+"tile/{tile...}", resource{bulk: true, cache: final, answer: h.tile})
+	get(referendum+proofsName+"/{run}/{token}", resource{bulk: true, answer: h.proof})
+	post(referendum+proofsName, resource{bulk: true, maxRequest: maxQueriesSize, answer: h.proofs})
+}
+
+func (h *Handler) handle(pattern string, res resource) {
+	if res.contentType == nil {
+		res.contentType = binary
+	}
+	if res.cache == nil {
+		res.cache = changing
+	}
+	h.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
+		serve := h.serve
+		if res.bulk {
+			serve = h.serveBulk
+		}
+		if err := serve(w, r, &res); err != nil {
+			refuse(w, err)
+		}
+	})
+}
+
+func (h *Handler) serve(w http.ResponseWriter, r *http.Request, res *resource) error {
+	q, err := h.readQuery(w, r, res.maxRequest)
+	if err != nil {
+		return err
+	}
+	body, err := res.answer(q)
+	if err != nil {
+		return err
+	}
+	res.write(w, body)
+	return nil
+}
+
+// serveBulk holds the gate only while it computes, so that a slow client
+// cannot keep others out.
+func (h *Handler) serveBulk(w http.ResponseWriter, r *http.Request, res *resource) error {
+	if !h.bulk.take() {
+		return ErrBusy
+	}
+	defer h.bulk.leave()
+	q, err := h.readQuery(w, r, res.maxRequest)
+	if err != nil {
+		return err
+	}
+	body, err := h.gated(q, res)
+	if err != nil {
+		return err
+	}
+	size := min(int64(len(body)), maxUnsent)
+	if !h.unsent.TryAcquire(size) {
+		return ErrBusy
+	}
+	defer h.unsent.Release(size)
+	res.write(w, body)
+	return nil
+}
+
+func (h *Handler) gated(q query, res *resource) ([]byte, error) {
+	if !h.gate.await(q.Context(), bulkWait) {
+		return nil, ErrBusy
+	}
+	defer h.gate.leave()
+	return res.answer(q)
+}
+
+func (res *resource) write(w http.ResponseWriter, body []byte) {
+	allowTransfer(w, len(body))
+	header := w.Header()
+	header["Content-Type"], header["Cache-Control"] = res.contentType, res.cache
+	header["Content-Length"] = []string{strconv.Itoa(len(body))}
+	_, _ = w.Write(body) // a client that has gone needs no answer
+}
+
+// allowTransfer sets the time within which the client must take an answer.
+func allowTransfer(w http.ResponseWriter, size int) {
+	limit := transferTime * time.Duration(1+size/leastRate)
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(limit)) // every real connection has deadlines
+}
+
+func refuse(w http.ResponseWriter, err error) {
+	allowTransfer(w, 0)
+	status, words := statusOf(err), err.Error()
+	if status == http.StatusInternalServerError {
+		words = "the replica could not read its disk" // the error would name its files
+	}
+	if passing(err) {
+		w.Header().Set("Retry-After", "1")
+	}
+	w.Header()["Cache-Control"] = changing
+	http.Error(w, words, status)
+}
+
+// locked calls the Source under the replica's lock.
+func locked[T any](h *Handler, call func(Source) (T, error)) (T, error) {
+	h.config.Lock.Lock()
+	defer h.config.Lock.Unlock()
+	return call(h.config.Source)
+}
+
+func refused(format string, args ...any) error {
+	return fmt.Errorf("%w: %s", ErrRefused, fmt.Sprintf(format, args...))
+}
+
+func manifestHex(m *federation.Manifest) string { return hex.EncodeToString(m.Hash[:]) }

@@ -1,0 +1,64 @@
+package public
+
+import (
+	"context"
+	"runtime"
+	"time"
+)
+
+// The handler's limits. docs/api.md lists them too.
+const (
+	// MaxQueries is the most proofs in one request. It bounds one turn at the
+	// gate to about a millisecond.
+	MaxQueries = 256
+	// maxBulk is the most bulk requests that are waiting or being answered.
+	maxBulk = 1024
+	// bulkWait is the longest that a bulk request waits at the gate.
+	bulkWait = 2 * time.Second
+	// maxUnsent is the most bytes of bulk answers held for slow readers.
+	maxUnsent = 64 << 20
+	// maxPolls is the most long polls that wait for a seal.
+	maxPolls = 4096
+	// maxSealWait is the longest long poll.
+	maxSealWait = 30 * time.Second
+	// transferTime is what a client gets to send a request, or to take an
+	// answer of up to leastRate bytes. Larger answers get it again for each
+	// leastRate bytes.
+	transferTime = 10 * time.Second
+	leastRate    = 1 << 20
+)
+
+// A quota admits a fixed number of holders.
+type quota chan struct{}
+
+// take enters if there is room now.
+func (q quota) take() bool {
+	select {
+	case q <- struct{}{}:
+		return true
+	default:
+		return false
+	}
+}
+
+// await enters if there is room within d. Waiters enter in order of arrival.
+func (q quota) await(ctx context.Context, d time.Duration) bool {
+	if q.take() {
+		return true
+	}
+	select {
+	case q <- struct{}{}:
+		return true
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+	return false
+}
+
+func (q quota) leave() { <-q }
+
+// newGate returns the quota of bulk requests that may compute at once. It
+// leaves a core to the office if there is more than one. On a single core it
+// keeps the scheduler's queue short, so that the office's own work waits behind
+// one bulk request and not behind a thousand.
+func newGate() quota { return make(quota, max(1, runtime.GOMAXPROCS(0)-1)) }

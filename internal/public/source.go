@@ -1,0 +1,64 @@
+// Package public is the HTTP API that every replica offers to anyone, and the
+// client of that API. docs/api.md describes the endpoints.
+package public
+
+import (
+	"referendum/federation"
+	"referendum/record"
+	"referendum/shuffle"
+)
+
+// A Source is the replica behind a Handler. Its methods are called under the
+// process's one lock, so they return at once, and with values that never change
+// afterwards. A referendum is always one of the office's own.
+type Source interface {
+	// Status describes the replica, ready or not.
+	Status() Status
+
+	// OnSeal is called once, before any other method. From then on the replica
+	// calls notify, which does not block, whenever Seal may have a new answer:
+	// when a seal gets its majority, and when the replica becomes ready.
+	OnSeal(notify func())
+
+	// Seal returns the office's seal with the signatures of a majority, or
+	// ErrNotSealed or ErrNotReady.
+	Seal(referendum int) (federation.Statement, error)
+
+	// Checkpoint returns the C2SP checkpoint of a municipal office's sealed log,
+	// signed by a majority, or ErrNotSealed or ErrNotReady.
+	Checkpoint(referendum int) ([]byte, error)
+
+	// Log returns a municipal office's sealed log, or ErrNotSealed or
+	// ErrNotReady. It is called only after Seal has succeeded, and the handler
+	// keeps the result.
+	Log(referendum int) (*record.SealedLog, error)
+
+	// Transcript finds the encoded transcript of an issued run, or returns
+	// ErrNotFound or ErrNotReady.
+	Transcript(run shuffle.RunID) (Read, error)
+
+	// Verdicts returns the outcomes that ended a blame, in log order, or
+	// ErrNotReady. A slice that is only ever appended to may be shared.
+	Verdicts() ([]record.Outcome, error)
+
+	// Blame finds the encoded evidence of a run, or returns ErrNotFound or
+	// ErrNotReady.
+	Blame(run shuffle.RunID) (Read, error)
+
+	// Fillings returns what a parent office has recorded so far for each child, in
+	// manifest order, or ErrNotReady.
+	Fillings(referendum int) ([]record.Filling, error)
+
+	// Conflicts returns the children's seals that a parent office kept as
+	// evidence because their slot was already full, or ErrNotReady.
+	Conflicts(referendum int) ([]federation.Statement, error)
+
+	// Declare submits an encoded declaration of failure to a parent office's
+	// log. Nil means that it is valid and on its way, not that it is committed.
+	// Any error but ErrNotReady and ErrBusy is shown to the sender as a refusal.
+	Declare(declaration []byte) error
+}
+
+// A Read fetches bytes from the disk. It is called outside the lock, on any
+// goroutine.
+type Read func() ([]byte, error)

@@ -1,0 +1,68 @@
+package public
+
+import "time"
+
+// StatusVersion is the version of the JSON form of [Status].
+const StatusVersion = 1
+
+// Status is one replica's own account of its health. It is unsigned and only
+// for monitoring. It never holds a choice or a count of choices.
+type Status struct {
+	// The handler fills in these four; a Source may leave them empty.
+	Version  int    `json:"version"`
+	Manifest string `json:"manifest"` // the manifest's hash, in hex
+	Office   string `json:"office"`
+	Replica  int    `json:"replica"`
+
+	Ready   bool      `json:"ready"`
+	Waiting string    `json:"waiting,omitempty"` // what a replica that is not ready waits for
+	Leader  int       `json:"leader"`            // -1 if there is none
+	Term    uint64    `json:"term"`
+	Applied uint64    `json:"applied"` // index of the last log entry applied
+	Clock   time.Time `json:"clock"`   // this replica's own wall clock
+
+	Peers  Reach `json:"peers"`  // the office's other replicas
+	Relays Reach `json:"relays"` // the office's relays
+
+	Queue     QueueStatus        `json:"queue"`
+	Runs      RunStatus          `json:"runs"`
+	Referenda []ReferendumStatus `json:"referenda"`
+}
+
+// Reach says how many of a set of servers a replica has a working link to.
+type Reach struct {
+	Reachable int `json:"reachable"`
+	Total     int `json:"total"`
+}
+
+// QueueStatus describes the voters who wait for a batch. Only a leader has any.
+type QueueStatus struct {
+	Length       int   `json:"length"`
+	OldestWaitMS int64 `json:"oldest_wait_ms"`
+}
+
+// RunStatus counts runs of the shuffle.
+type RunStatus struct {
+	InFlight int    `json:"in_flight"`
+	Issued   uint64 `json:"issued"`
+	Void     uint64 `json:"void"`
+}
+
+// Phase is how far a referendum has come at one office.
+type Phase string
+
+// The phases, in the order in which they come.
+const (
+	Pending Phase = "pending" // not open yet
+	Open    Phase = "open"
+	Closed  Phase = "closed" // takes no more ballots, and has no signed seal yet
+	Sealed  Phase = "sealed"
+)
+
+// ReferendumStatus describes one referendum at one office.
+type ReferendumStatus struct {
+	ID           string   `json:"id"`
+	Phase        Phase    `json:"phase"`
+	TokensIssued uint64   `json:"tokens_issued"`       // at a municipal office
+	WaitsFor     []string `json:"waits_for,omitempty"` // ids of the children whose slots are empty
+}
