@@ -1,0 +1,91 @@
+package protocol
+
+import (
+	"referendum/internal/wire"
+	"referendum/shuffle"
+	"referendum/sig"
+)
+
+// A Watch tells the relay which run the connection is about.
+type Watch struct {
+	Office int
+	Run    shuffle.RunID
+}
+
+// Frame encodes w.
+func (w Watch) Frame() []byte {
+	return append(wire.AppendU32([]byte{byte(KindWatch)}, w.Office), w.Run[:]...)
+}
+
+// ParseWatch decodes the body of a frame.
+func ParseWatch(body []byte) (w Watch, err error) {
+	r := wire.NewReader(body)
+	w.Office = r.U32()
+	r.Fill(w.Run[:])
+	return w, r.Done()
+}
+
+// A Parcel is an Oblivious HTTP message, with a number of the voter's choosing
+// that pairs a reply with its envelope. The number stays at the relay. An empty
+// reply means that the office could not open the envelope.
+type Parcel struct {
+	ID   uint8
+	Body []byte
+}
+
+// Frame encodes p as KindEnvelope or KindReply.
+func (p Parcel) Frame(kind Kind) []byte { return append([]byte{byte(kind), p.ID}, p.Body...) }
+
+// ParseParcel decodes the body of a frame.
+func ParseParcel(body []byte) (p Parcel, err error) {
+	r := wire.NewReader(body)
+	p.ID, p.Body = uint8(r.U8()), r.Rest()
+	return p, r.Done()
+}
+
+// What an envelope may hold: a POST to one of these paths. The reply has status
+// StatusDone, or StatusRefused with a signed Refusal whose subject is the token.
+const (
+	// PathBallot takes a record.Cast, and answers with its record.Receipt.
+	PathBallot = "/v1/ballot"
+	// PathProof takes a ProofQuery, and answers with a record.Proof whose
+	// chain holds only the office's own seal.
+	PathProof = "/v1/proof"
+
+	StatusDone    = 200
+	StatusRefused = 409
+)
+
+// Sizes of envelopes and replies, in bytes.
+const (
+	// RequestPadding is the size of every request before it is encapsulated.
+	RequestPadding = 256
+	// ReplyPadding divides the size of every response before it is
+	// encapsulated. Each answer to a ballot fits in one such block, and each
+	// answer to a proof query is padded to ProofPadding.
+	ReplyPadding = 768
+	ProofPadding = 4 * ReplyPadding
+	// MaxEnvelope is the largest encapsulated request that a relay takes.
+	MaxEnvelope = 512
+)
+
+// A ProofQuery asks for the proof of one token's ballot.
+type ProofQuery struct {
+	Referendum int
+	Run        shuffle.RunID
+	Token      sig.PublicKey
+}
+
+// Encode encodes q.
+func (q ProofQuery) Encode() []byte {
+	return append(append(wire.AppendU32(nil, q.Referendum), q.Run[:]...), q.Token[:]...)
+}
+
+// ParseProofQuery decodes what Encode made.
+func ParseProofQuery(b []byte) (q ProofQuery, err error) {
+	r := wire.NewReader(b)
+	q.Referendum = r.U32()
+	r.Fill(q.Run[:])
+	r.Fill(q.Token[:])
+	return q, r.Done()
+}
