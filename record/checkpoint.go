@@ -1,6 +1,7 @@
 package record
 
 import (
+	"bytes"
 	"encoding/base64"
 	"encoding/binary"
 	"fmt"
@@ -74,20 +75,28 @@ func (s *Seal) Checkpoint(m *federation.Manifest, signatures []federation.Replic
 	return note.Sign(n)
 }
 
-// CheckCheckpoint verifies that a signed note is the checkpoint of this seal's
-// log, and that a majority of its office signed it.
+// CheckCheckpoint verifies that a signed note is what Checkpoint makes of this
+// seal and the signatures of a majority.
 func (s *Seal) CheckCheckpoint(m *federation.Manifest, checkpoint []byte) error {
 	verifiers, err := s.verifiers(m)
 	if err != nil {
 		return err
 	}
 	n, err := note.Open(checkpoint, note.VerifierList(verifiers...))
-	switch {
-	case err != nil:
+	if err != nil {
 		return fmt.Errorf("%w on the checkpoint: %w", ErrSignature, err)
-	case len(n.Sigs) < m.Offices[s.Office].Majority():
+	}
+	if len(n.Sigs) < m.Offices[s.Office].Majority() {
 		return fmt.Errorf("%w: no majority signed the checkpoint", ErrSignature)
-	case n.Text != string(s.CheckpointText(m)):
+	}
+	// A note's reader skips what it does not know. Writing the note back from
+	// the verified signatures alone leaves no byte that could change unnoticed.
+	for i := range n.Sigs {
+		raw, _ := base64.StdEncoding.DecodeString(n.Sigs[i].Base64) // Open has decoded it
+		n.Sigs[i].Base64 = base64.StdEncoding.EncodeToString(raw)
+	}
+	want, err := note.Sign(&note.Note{Text: string(s.CheckpointText(m)), Sigs: n.Sigs})
+	if err != nil || !bytes.Equal(want, checkpoint) {
 		return inconsistent("the checkpoint is not that of the seal")
 	}
 	return nil

@@ -11,8 +11,8 @@ import (
 
 const (
 	sealLabel = "referendum seal v1"
-	// MaxSealSize bounds a seal's text: room for thousands of slots or gaps.
-	MaxSealSize = 1 << 20
+	// MaxSealSize bounds a seal's text. It fits a parent of federation.MaxOffices children.
+	MaxSealSize = 12 << 20
 )
 
 // Text is the seal's one encoding, which replicas sign and parents hash.
