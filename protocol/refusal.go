@@ -21,10 +21,10 @@ const (
 	TimedOut
 	NotOpen
 	NotSealed
+	Superseded
 
 	Malformed
 	NotOnRoll
-	Superseded
 	Served
 	Closed
 	Stranded
