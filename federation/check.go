@@ -19,7 +19,7 @@ func (m *Manifest) check() error {
 		return err
 	}
 	for i := range m.Offices {
-		if err := m.Offices[i].check(); err != nil {
+		if err := m.Offices[i].check(m.Offices[i].Municipal()); err != nil {
 			return fmt.Errorf("office %s: %w", m.Offices[i].ID, err)
 		}
 	}
@@ -32,7 +32,7 @@ func (m *Manifest) check() error {
 	return m.checkReplicaKeys()
 }
 
-func (o *Office) check() error {
+func (o *Office) check(municipal bool) error {
 	if err := CheckText("name", o.Name, MaxNameBytes); err != nil {
 		return err
 	}
@@ -46,11 +46,11 @@ func (o *Office) check() error {
 		return fmt.Errorf("it has %d replicas, and must have 3 or 5", len(o.Replicas))
 	case len(o.Officials) > MaxOfficials || repeats(o.Officials):
 		return fmt.Errorf("it must have at most %d officials, each with a key of their own", MaxOfficials)
-	case !o.Municipal() && len(o.Officials) < OfficialsQuorum:
+	case !municipal && len(o.Officials) < OfficialsQuorum:
 		return fmt.Errorf("it needs at least %d officials, or it could never record an office under it as failed", OfficialsQuorum)
-	case o.Municipal() && o.Gateway == [32]byte{}:
+	case municipal && o.Gateway == [32]byte{}:
 		return errors.New("no office is under it, so it takes votes, but it has no gateway key")
-	case o.Municipal() && o.Electorate > MaxRoll:
+	case municipal && o.Electorate > MaxRoll:
 		return fmt.Errorf("its roll is over the limit of %d voters", MaxRoll)
 	}
 	return nil

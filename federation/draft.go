@@ -31,6 +31,26 @@ type DraftOffice struct {
 	Gateway  [32]byte
 }
 
+// Check applies the rules that an office must keep whatever the others are. It
+// takes an office with a gateway key for a municipal one.
+func (o DraftOffice) Check() error {
+	if err := CheckID(o.ID); err != nil {
+		return err
+	}
+	office := o.under(-1)
+	if err := office.check(o.Gateway != [32]byte{}); err != nil {
+		return fmt.Errorf("office %s: %w", o.ID, err)
+	}
+	return nil
+}
+
+func (o DraftOffice) under(parent int) Office {
+	return Office{
+		ID: o.ID, Name: o.Name, Parent: parent, Replicas: o.Replicas, Officials: o.Officials,
+		Electorate: uint64(o.RollSize), RollRoot: o.RollRoot, Gateway: o.Gateway,
+	}
+}
+
 // A DraftReferendum is a [Referendum] whose district is still an id.
 type DraftReferendum struct {
 	ID, Question  string
@@ -80,10 +100,7 @@ func (d *Draft) resolve() (*Manifest, error) {
 		} else if !found {
 			return nil, fmt.Errorf("office %s: its parent %q is not among the offices", o.ID, o.Parent)
 		}
-		m.Offices = append(m.Offices, Office{
-			ID: o.ID, Name: o.Name, Parent: parent, Replicas: o.Replicas, Officials: o.Officials,
-			Electorate: uint64(o.RollSize), RollRoot: o.RollRoot, Gateway: o.Gateway,
-		})
+		m.Offices = append(m.Offices, o.under(parent))
 	}
 	for _, ref := range d.Referenda {
 		district, found := index[ref.District]

@@ -20,7 +20,7 @@ const (
 	OfficialsQuorum  = 2 // officials who must sign a declaration of failure
 	MinRelays        = 3
 	MaxRelays        = 32
-	MaxRoll          = 1 << 24 // voters on one office's roll
+	MaxRoll          = 1 << 25 // voters on one office's roll
 
 	MaxReferenda = 10_000
 	MaxLanes     = 32 // referenda that one office takes part in

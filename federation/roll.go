@@ -72,9 +72,16 @@ func compareKeys(a, b sig.PublicKey) int { return bytes.Compare(a[:], b[:]) }
 
 // Encode returns the roll as it is stored and published.
 func (r *Roll) Encode() []byte {
-	b := slices.Grow(header(rollHeader), 4+len(r.keys)*len(sig.PublicKey{}))
-	return wire.AppendList(b, r.keys, appendKey)
+	b := slices.Grow(RollStart(r.Len()), r.Len()*len(sig.PublicKey{}))
+	for _, key := range r.keys {
+		b = appendKey(b, key)
+	}
+	return b
 }
+
+// RollStart returns what stands before the sorted keys in an encoded roll, for
+// a writer that cannot hold them all in memory.
+func RollStart(voters int) []byte { return wire.AppendU32(header(rollHeader), voters) }
 
 // Len returns the number of voters.
 func (r *Roll) Len() int { return len(r.keys) }

@@ -19,6 +19,14 @@ import (
 // the keys of audiences.
 type commands struct {
 	Version kong.VersionFlag `help:"Print the version and exit."`
+
+	Roll          rollCmd          `cmd:"" group:"officials" help:"Check a list of residents, or draw an office's credentials from it."`
+	Keygen        keygenCmd        `cmd:"" group:"officials" help:"Make the key of an official or of the organiser."`
+	Office        officeCmd        `cmd:"" group:"officials" help:"Make an office's keys, and its entry for the manifest."`
+	Manifest      manifestCmd      `cmd:"" group:"officials" help:"Freeze the manifest, or read one."`
+	Init          initCmd          `cmd:"" group:"officials" help:"Make a replica's directory."`
+	Check         checkCmd         `cmd:"" group:"officials" help:"Check keys, clocks, peers, relays and the empty box before opening."`
+	DeclareFailed declareFailedCmd `cmd:"" group:"officials" help:"Record an office as failed, so that totals go on without it."`
 }
 
 var audiences = kong.Groups{

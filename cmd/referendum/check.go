@@ -1,0 +1,66 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"referendum/internal/preflight"
+	"referendum/internal/public"
+	"referendum/internal/setup"
+)
+
+type checkCmd struct {
+	Manifest string   `default:"manifest" placeholder:"FILE" help:"The frozen manifest (default: ${default})."`
+	Office   []string `placeholder:"ID" help:"The offices to check (default: all)."`
+}
+
+func (c *checkCmd) Run(ctx context.Context) error {
+	m, err := setup.ReadManifest(c.Manifest)
+	if err != nil {
+		return err
+	}
+	offices, err := readEach(c.Office, func(id string) (int, error) { return setup.FindOffice(m, id) })
+	if err != nil {
+		return err
+	}
+	if len(offices) == 0 {
+		for office := range m.Offices {
+			offices = append(offices, office)
+		}
+	}
+	client := public.NewClient(m, public.ClientConfig{})
+	defer client.Close()
+	problems, err := preflight.Run(ctx, m, offices, client.Status)
+	if err != nil {
+		return err
+	}
+	fmt.Printf("%s, manifest %s\n", m.Name, m.Fingerprint())
+	printProblems(problems)
+	if len(problems) > 0 {
+		return errors.New("not ready to open")
+	}
+	fmt.Println("Ready to open.")
+	return nil
+}
+
+func printProblems(problems []preflight.Problem) {
+	has := func(topic preflight.Topic) bool {
+		return slices.ContainsFunc(problems, func(p preflight.Problem) bool { return p.Topic == topic })
+	}
+	for _, topic := range preflight.Topics {
+		verdict := "ok"
+		if has(topic) {
+			verdict = "FAILED"
+		} else if has(preflight.Keys) {
+			verdict = "not known for every replica"
+		}
+		fmt.Printf("  %-7s %s\n", topic, verdict)
+		for _, problem := range problems {
+			if problem.Topic == topic {
+				fmt.Printf("          %s\n", problem.Text)
+			}
+		}
+	}
+}

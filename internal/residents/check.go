@@ -1,0 +1,243 @@
+// Package residents reads a list of residents, as a spreadsheet saves it, and
+// draws one office's credentials from it. Lists of any length are read once, in
+// bounded memory. Names stop here: a roll holds only public keys.
+package residents
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+
+	"golang.org/x/text/encoding/htmlindex"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"referendum/federation"
+)
+
+// progressEvery is the number of rows between two reports of progress.
+const progressEvery = 8192
+
+// A List is a CSV file with the columns id, name and office, and perhaps others.
+type List struct {
+	Reader   io.Reader
+	Size     int64  // in bytes, if known; only for Progress
+	Encoding string // of a file without a byte-order mark; empty means UTF-8
+
+	// Fault, if set, is told of every fault, in the order of the lines.
+	Fault func(Fault)
+	// Progress, if set, is told now and then how far a stage has come.
+	Progress func(stage string, done, total int64)
+}
+
+// A Fault is one thing that is wrong with one line.
+type Fault struct {
+	Line    int
+	Problem string
+}
+
+func (f Fault) Error() string { return fmt.Sprintf("line %d: %s", f.Line, f.Problem) }
+
+// ErrFaulty means that the list has faults, and that List.Fault was told of all.
+var ErrFaulty = errors.New("the list has faults")
+
+// A Summary describes a list that has no faults.
+type Summary struct {
+	Residents int
+	Offices   map[string]int // residents by federation.FoldID of their office
+	// Hash is SHA-256 of a line "id TAB office TAB name LF" for each resident, in
+	// byte order. So it ignores the order of rows and how the file was saved.
+	Hash [32]byte
+}
+
+// Check reads a whole list.
+func Check(ctx context.Context, list List) (*Summary, error) {
+	s, err := newScan(list)
+	if err != nil {
+		return nil, err
+	}
+	return s.run(ctx, func(resident, row) error { return nil })
+}
+
+// A scan is one reading of a list.
+type scan struct {
+	list    List
+	input   countingReader
+	table   *table
+	summary Summary
+
+	byID, faults *sorter
+	faulty       bool
+}
+
+func newScan(list List) (*scan, error) {
+	encoding, err := htmlindex.Get(cmp.Or(list.Encoding, "utf-8"))
+	if err != nil {
+		return nil, fmt.Errorf("the encoding %q is unknown; windows-1252 and utf-16le are two that are known", list.Encoding)
+	}
+	s := &scan{list: list, input: countingReader{Reader: list.Reader}, summary: Summary{Offices: map[string]int{}}}
+	s.table, err = openTable(transform.NewReader(&s.input, unicode.BOMOverride(encoding.NewDecoder())))
+	return s, err
+}
+
+// run calls visit with each resident for as long as it has seen no fault.
+// Repeated ids come to light only at the end.
+func (s *scan) run(ctx context.Context, visit func(resident, row) error) (*Summary, error) {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	s.byID, s.faults = newSorter(ctx), newSorter(ctx)
+	if err := s.readRows(ctx, visit); err != nil {
+		return nil, err
+	}
+	if err := s.compareIDs(); err != nil {
+		return nil, err
+	}
+	switch {
+	case s.faulty:
+		return nil, s.listFaults()
+	case s.summary.Residents == 0:
+		return nil, errors.New("there is no resident below the header")
+	}
+	return &s.summary, nil
+}
+
+func (s *scan) readRows(ctx context.Context, visit func(resident, row) error) error {
+	var fault Fault
+	for rows := 0; ; rows++ {
+		if rows%progressEvery == 0 {
+			if s.progress("reading", s.input.count, s.list.Size); ctx.Err() != nil {
+				return ctx.Err()
+			}
+		}
+		r, err := s.table.next()
+		switch {
+		case err == nil:
+			if err := s.take(r, visit); err != nil {
+				return err
+			}
+		case errors.As(err, &fault):
+			s.report(fault)
+		case errors.Is(err, io.EOF):
+			return nil
+		default:
+			return err
+		}
+	}
+}
+
+func (s *scan) take(r row, visit func(resident, row) error) error {
+	if r.line <= s.table.headerLine {
+		// A title is passed over, but a resident never is, and sorting a sheet can
+		// move its header down.
+		if r.line < s.table.headerLine && s.table.cell(r, columnID) != "" && s.table.cell(r, columnOffice) != "" {
+			s.report(Fault{r.line, fmt.Sprintf("this looks like a resident, but the header comes later, on line %d", s.table.headerLine)})
+		}
+		return nil
+	}
+	person := s.table.resident(r, s.report)
+	if person[columnID] != "" {
+		// No cell holds a control character, so these sort by id and then by line.
+		s.byID.add(person[columnID] + "\t" + padded(r.line) + person[columnOffice] + "\t" + person[columnName])
+	}
+	s.summary.Residents++
+	if s.faulty {
+		return nil
+	}
+	office := federation.FoldID(person[columnOffice])
+	count, known := s.summary.Offices[office]
+	if !known && len(s.summary.Offices) == federation.MaxOffices {
+		return fmt.Errorf("line %d: the list names more than %d offices", r.line, federation.MaxOffices)
+	}
+	s.summary.Offices[office] = count + 1
+	return visit(person, r)
+}
+
+// compareIDs finds the repeated ids, which sorting has brought together, and
+// hashes the list on the way.
+func (s *scan) compareIDs() error {
+	var (
+		hash          = sha256.New()
+		text          []byte
+		lastID, first string
+		done          int64
+	)
+	err := s.byID.each(func(record string) error {
+		if done++; done%progressEvery == 0 {
+			s.progress("comparing ids", done, int64(s.summary.Residents))
+		}
+		id, rest, _ := strings.Cut(record, "\t")
+		if id == lastID {
+			s.report(Fault{unpadded(rest), fmt.Sprintf("the id %q is also on line %d", id, unpadded(first))})
+			return nil
+		}
+		lastID, first = id, rest
+		text = append(append(append(text[:0], record[:len(id)+1]...), rest[lineDigits:]...), '\n')
+		_, err := hash.Write(text)
+		return err
+	})
+	hash.Sum(s.summary.Hash[:0])
+	return err
+}
+
+// report keeps a fault for later, so that all can be listed in order however
+// many there are.
+func (s *scan) report(f Fault) {
+	s.faulty = true
+	s.faults.add(padded(f.Line) + f.Problem)
+}
+
+func (s *scan) listFaults() error {
+	var lines, last int
+	err := s.faults.each(func(record string) error {
+		fault := Fault{unpadded(record), record[lineDigits:]}
+		if fault.Line != last {
+			lines, last = lines+1, fault.Line
+		}
+		if s.list.Fault != nil {
+			s.list.Fault(fault)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return fmt.Errorf("%w, on %d of its lines", ErrFaulty, lines)
+}
+
+func (s *scan) progress(stage string, done, total int64) {
+	if s.list.Progress != nil {
+		s.list.Progress(stage, done, total)
+	}
+}
+
+// A line's number has a fixed width in a record, so that it sorts as text.
+const (
+	zeros      = "000000000000"
+	lineDigits = len(zeros)
+)
+
+func padded(line int) string {
+	digits := strconv.Itoa(line)
+	return zeros[len(digits):] + digits
+}
+
+func unpadded(record string) int {
+	line, _ := strconv.Atoi(record[:lineDigits]) // padded wrote it
+	return line
+}
+
+type countingReader struct {
+	io.Reader
+	count int64
+}
+
+func (r *countingReader) Read(p []byte) (int, error) {
+	n, err := r.Reader.Read(p)
+	r.count += int64(n)
+	return n, err
+}

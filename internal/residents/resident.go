@@ -1,0 +1,67 @@
+package residents
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"golang.org/x/text/unicode/norm"
+
+	"referendum/federation"
+)
+
+// The longest cells, in bytes. With the sorter's chunks they bound the memory.
+var maxCellBytes = [len(columnNames)]int{columnID: 64, columnName: 300, columnOffice: federation.MaxIDBytes}
+
+// rounded matches what a spreadsheet leaves of a long id that it took for a number.
+var rounded = regexp.MustCompile(`^\d([.,]\d+)?E\+\d+$`)
+
+// A resident is the id, name and office of one row. A faulty cell is left empty.
+type resident [len(columnNames)]string
+
+// resident reads a row below the header, and reports all that is wrong with it.
+func (t *table) resident(r row, report func(Fault)) (person resident) {
+	if len(r.cells) > len(t.header) {
+		report(Fault{r.line, fmt.Sprintf("%d cells, but the header has %d: a cell that holds the separator needs quotation marks", len(r.cells), len(t.header))})
+	}
+	if slices.ContainsFunc(r.cells, garbled) {
+		report(Fault{r.line, `not UTF-8 text: save the file as "CSV UTF-8", or name its encoding, such as --encoding windows-1252`})
+	}
+	for column := range person {
+		// The same letter can be stored whole, or as a letter and an accent.
+		cell := norm.NFC.String(t.cell(r, column))
+		if problem := checkCell(column, cell); problem != "" {
+			report(Fault{r.line, problem})
+		} else {
+			person[column] = cell
+		}
+	}
+	return person
+}
+
+func checkCell(column int, cell string) (problem string) {
+	name := columnNames[column]
+	switch {
+	case cell == "":
+		return "the " + name + " is empty"
+	case len(cell) > maxCellBytes[column]:
+		return fmt.Sprintf("the %s is longer than %d bytes", name, maxCellBytes[column])
+	case strings.ContainsFunc(cell, unicode.IsControl):
+		return fmt.Sprintf("the %s %q has a line break, a tab or another control character", name, cell)
+	case column == columnID && strings.ContainsFunc(cell, invisible):
+		return fmt.Sprintf("the id %+q has an invisible character, which could hide a repeat", cell)
+	case column == columnID && strings.Contains(cell, "E+") && rounded.MatchString(cell):
+		return fmt.Sprintf("the id %q was rounded by a spreadsheet: export the list again, with the ids as text", cell)
+	case column == columnOffice && federation.CheckID(cell) != nil:
+		return fmt.Sprintf("the office %q is not an office's id, which holds only A-Z, a-z, 0-9, - and _", cell)
+	}
+	return ""
+}
+
+// garbled also finds bytes that are not UTF-8, which read as this rune.
+func garbled(cell string) bool { return strings.ContainsRune(cell, utf8.RuneError) }
+
+func invisible(c rune) bool { return c >= utf8.RuneSelf && unicode.Is(unicode.Cf, c) }

@@ -1,0 +1,41 @@
+// Package spreadsheet writes CSV that is safe to open in a spreadsheet.
+package spreadsheet
+
+import (
+	"encoding/csv"
+	"io"
+	"strings"
+	"unicode"
+)
+
+// A Writer writes rows whose cells a spreadsheet never takes for formulas.
+type Writer struct {
+	csv   *csv.Writer
+	cells []string
+}
+
+// NewWriter returns a Writer that ends its lines as RFC 4180 asks.
+func NewWriter(w io.Writer) *Writer {
+	out := csv.NewWriter(w)
+	out.UseCRLF = true
+	return &Writer{csv: out}
+}
+
+// Write writes one row, with an apostrophe before each cell that starts like a
+// formula.
+func (w *Writer) Write(cells ...string) error {
+	w.cells = w.cells[:0]
+	for _, cell := range cells {
+		if start := strings.TrimLeftFunc(cell, unicode.IsSpace); strings.IndexAny(start, "=+-@＝＋－＠") == 0 {
+			cell = "'" + cell
+		}
+		w.cells = append(w.cells, cell)
+	}
+	return w.csv.Write(w.cells)
+}
+
+// Flush writes what is buffered, and returns the first error of any write.
+func (w *Writer) Flush() error {
+	w.csv.Flush()
+	return w.csv.Error()
+}
