@@ -16,6 +16,9 @@ import (
 	"slices"
 )
 
+// RelayPath, followed by an office's id, is where the office's relays take envelopes.
+const RelayPath = "/v1/oblivious/"
+
 // The media types of an envelope and of its reply.
 const (
 	RequestMediaType  = "message/ohttp-req"

@@ -24,7 +24,7 @@ const (
 	// The pause between two dials doubles from the first of these to the second.
 	// It stays short, because a replica that has restarted waits for all its peers.
 	minRedial = 25 * time.Millisecond
-	maxRedial = 400 * time.Millisecond
+	maxRedial = 200 * time.Millisecond
 )
 
 var errReplaced = errors.New("the peer has connected again")

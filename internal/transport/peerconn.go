@@ -32,7 +32,6 @@ var errSilent = errors.New("the peer does not answer")
 type peerConn struct {
 	*stream
 	ended  chan struct{}
-	cause  atomic.Pointer[error]
 	worked bool // the peer has sent something; for the reader only
 
 	wrote    atomic.Bool  // since the last pulse
@@ -62,18 +61,7 @@ func (c *peerConn) queue(head, body []byte) {
 }
 
 // Flush implements Flusher.
-func (c *peerConn) Flush() error {
-	err := c.flush()
-	if err != nil {
-		c.fail(err)
-	}
-	return err
-}
-
-func (c *peerConn) fail(cause error) {
-	c.cause.CompareAndSwap(nil, &cause)
-	c.socket.abort()
-}
+func (c *peerConn) Flush() error { return c.flush() }
 
 func (c *peerConn) pulse() {
 	if n := c.expected.Load(); n > 0 && c.expected.CompareAndSwap(n, n+1) && n >= patience {

@@ -88,13 +88,14 @@ func (s *socket) push() {
 }
 
 func (s *socket) drain(out *buffer, sent int) {
-	for closed := false; ; sent = 0 {
+	for ; ; sent = 0 {
 		err := s.writeAll(out.bytes[sent:])
 		out.release()
 		s.mu.Lock()
 		out, s.backlog = s.backlog, nil
 		s.closed = s.closed || err != nil
-		s.draining, closed = out != nil && err == nil, s.closed
+		s.draining = out != nil && err == nil
+		closed := s.closed
 		s.mu.Unlock()
 		if out == nil || err != nil {
 			if closed {

@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"net"
 	"sync"
+	"sync/atomic"
 
 	"referendum/protocol"
 )
@@ -17,6 +18,7 @@ const maxVoterBacklog = 2 * protocol.MaxServerFrame
 type stream struct {
 	tls    *tls.Conn
 	socket *socket
+	cause  atomic.Pointer[error] // of the first failure
 
 	flushing sync.Mutex // keeps the order when two goroutines flush
 
@@ -45,6 +47,11 @@ func (s *stream) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
+func (s *stream) fail(cause error) {
+	s.cause.CompareAndSwap(nil, &cause)
+	s.socket.abort()
+}
+
 // finish makes the next flush the last.
 func (s *stream) finish() {
 	s.mu.Lock()
@@ -65,7 +72,7 @@ func (s *stream) flush() error {
 		_, err := s.tls.Write(out.bytes)
 		out.release()
 		if err != nil {
-			s.socket.abort()
+			s.fail(err)
 			return err
 		}
 	}
