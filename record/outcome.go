@@ -37,13 +37,13 @@ type Outcome struct {
 
 	// For Issued.
 	Hold        time.Duration        // how long the relay holds envelopes, in whole milliseconds
-	Members     []int                // places in the roster of those who got tokens, ascending
+	Members     shuffle.Places       // those who got tokens
 	Lanes       []int                // referenda, ascending
-	Polynomials []shuffle.Polynomial // one for each lane, of degree len(Members)
+	Polynomials []shuffle.Polynomial // one for each lane, of degree Members.Len()
 
 	// For Verdict.
-	Evidence merkle.Hash // SHA-256 of the encoded evidence
-	Cheats   []int       // places in the roster, ascending
+	Evidence merkle.Hash     // SHA-256 of the encoded evidence
+	Cheats   []shuffle.Cheat // as shuffle.Blame finds them in the evidence
 }
 
 // Polynomial returns the polynomial of a referendum's lane.
@@ -62,13 +62,15 @@ func (o *Outcome) Encode() []byte {
 	switch o.Kind {
 	case Issued:
 		b = wire.AppendU32(b, int(min(max(o.Hold, 0), MaxHold).Milliseconds()))
-		b = wire.AppendList(b, o.Members, wire.AppendU8)
+		b = o.Members.Append(b)
 		b = wire.AppendList(b, o.Lanes, wire.AppendU32)
 		for _, p := range o.Polynomials {
 			b = p.Append(b)
 		}
 	case Verdict:
-		b = wire.AppendList(append(b, o.Evidence[:]...), o.Cheats, wire.AppendU8)
+		b = wire.AppendList(append(b, o.Evidence[:]...), o.Cheats, func(b []byte, c shuffle.Cheat) []byte {
+			return append(append(b, c.Credential[:]...), byte(c.Offence))
+		})
 	case Void, Blame:
 	}
 	return b
@@ -85,7 +87,7 @@ func readOutcome(r *wire.Reader) (o Outcome) {
 		o.readIssue(r)
 	case Verdict:
 		r.Fill(o.Evidence[:])
-		o.Cheats = readAscending(r, federation.MaxBatch, federation.MaxBatch, (*wire.Reader).U8)
+		o.Cheats = wire.ReadList(r, federation.MaxBatch, readCheat)
 	case Void, Blame:
 	default:
 		r.Fail("unknown kind %d", o.Kind)
@@ -97,28 +99,24 @@ func (o *Outcome) readIssue(r *wire.Reader) {
 	if o.Hold = time.Duration(r.U32()) * time.Millisecond; o.Hold < 0 || o.Hold > MaxHold {
 		r.Fail("a hold of %v", o.Hold)
 	}
-	o.Members = readAscending(r, federation.MaxBatch, federation.MaxBatch, (*wire.Reader).U8)
-	o.Lanes = readAscending(r, federation.MaxLanes, federation.MaxReferenda, (*wire.Reader).U32)
-	for range o.Lanes {
+	o.Members = shuffle.ReadPlaces(r)
+	o.Lanes = wire.ReadList(r, federation.MaxLanes, (*wire.Reader).U32)
+	for i, referendum := range o.Lanes {
+		if referendum >= federation.MaxReferenda || i > 0 && referendum <= o.Lanes[i-1] {
+			r.Fail("the lanes are out of order or out of range")
+		}
 		p := shuffle.ReadPolynomial(r)
-		if p.Degree() != len(o.Members) {
-			r.Fail("%d tokens for %d members", p.Degree(), len(o.Members))
+		if p.Degree() != o.Members.Len() {
+			r.Fail("%d tokens for %d members", p.Degree(), o.Members.Len())
 		}
 		o.Polynomials = append(o.Polynomials, p)
 	}
 }
 
-// readAscending reads a list of at most limit distinct numbers below end.
-func readAscending(r *wire.Reader, limit, end int, each func(*wire.Reader) int) []int {
-	last := -1
-	return wire.ReadList(r, limit, func(r *wire.Reader) int {
-		n := each(r)
-		if n <= last || n >= end {
-			r.Fail("the number %d is out of order or out of range", n)
-		}
-		last = n
-		return n
-	})
+func readCheat(r *wire.Reader) (c shuffle.Cheat) {
+	r.Fill(c.Credential[:])
+	c.Offence = shuffle.Offence(r.U8())
+	return c
 }
 
 // OpenOutcome decodes an encoded statement of an outcome, and checks that a

@@ -1,0 +1,111 @@
+package record_test
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"referendum/federation"
+	"referendum/federation/federationtest"
+	"referendum/record"
+	"referendum/record/recordtest"
+)
+
+const (
+	byMajority = iota
+	byQuorum
+	byDoubleMajority
+)
+
+// ruled has a referendum for each rule. Its options are yes, no and blank.
+func ruled(spec federationtest.Spec) *federationtest.Federation {
+	for _, rule := range []federation.Rule{{}, {Kind: federation.Quorum, QuorumPercent: 50}, {Kind: federation.DoubleMajority}} {
+		rule.Blank = []int{2}
+		spec.Referenda = append(spec.Referenda, federation.DraftReferendum{ID: rule.Kind.String(), Question: "Well?", Rule: rule})
+	}
+	return federationtest.New(spec)
+}
+
+// decide takes the counts of the municipal offices in order; nil is a failure.
+func decide(f *federationtest.Federation, referendum int, counts [][]uint64) record.Decision {
+	all := recordtest.RollUp(f, referendum, func(office int) (filling record.Filling) {
+		switch {
+		case !f.Manifest.Offices[office].Municipal():
+			return filling
+		case counts[0] == nil:
+			filling = recordtest.Failed(f, referendum, office, "flooded")
+		default:
+			filling = recordtest.Sealed(f, referendum, office, counts[0]...)
+		}
+		counts = counts[1:]
+		return filling
+	})
+	return record.Decide(f.Manifest, all[f.Manifest.Top].Seal.Seal)
+}
+
+func TestDecisionsAtTheirEdges(t *testing.T) {
+	f := ruled(federationtest.Flat(100, 100, 100, 11))
+	none := []uint64{0, 0, 0}
+	for name, c := range map[string]struct {
+		rule                int
+		counts              [][]uint64
+		passed, couldChange bool
+	}{
+		"no ballots":               {byMajority, [][]uint64{none, none, none, none}, false, false},
+		"a tie":                    {byMajority, [][]uint64{{5, 0, 0}, {0, 5, 0}, none, none}, false, false},
+		"blanks oppose nothing":    {byMajority, [][]uint64{{1, 0, 99}, none, none, none}, true, false},
+		"a gap that could tie":     {byMajority, [][]uint64{{11, 0, 0}, none, none, nil}, true, true},
+		"a gap too small":          {byMajority, [][]uint64{{12, 0, 0}, none, none, nil}, true, false},
+		"a tie would not pass":     {byMajority, [][]uint64{{0, 11, 0}, none, none, nil}, false, false},
+		"155 of 311":               {byQuorum, [][]uint64{{100, 0, 0}, {55, 0, 0}, none, none}, false, false},
+		"156 of 311, with a blank": {byQuorum, [][]uint64{{100, 0, 0}, {55, 0, 1}, none, none}, true, false},
+		"a gap could be quorum":    {byQuorum, [][]uint64{{100, 0, 0}, {45, 0, 0}, none, nil}, false, true},
+		"half the regions":         {byDoubleMajority, [][]uint64{{90, 0, 0}, {90, 0, 0}, {1, 1, 0}, none}, false, false},
+		"regions but not voters":   {byDoubleMajority, [][]uint64{{1, 0, 0}, {1, 0, 0}, {0, 3, 0}, {1, 0, 0}}, false, false},
+		"both majorities":          {byDoubleMajority, [][]uint64{{1, 0, 0}, {1, 0, 0}, {0, 2, 0}, {1, 0, 0}}, true, false},
+		"a failed region is lost":  {byDoubleMajority, [][]uint64{{90, 0, 0}, {90, 0, 0}, none, nil}, false, true},
+	} {
+		if d := decide(f, c.rule, c.counts); !d.Binding || d.Passed != c.passed || d.CouldChange != c.couldChange {
+			t.Errorf("%s: %+v", name, d)
+		}
+	}
+}
+
+func TestNoRuleAppliesBelowTheDistrict(t *testing.T) {
+	f := ruled(federationtest.Flat(100, 100))
+	if d := record.Decide(f.Manifest, recordtest.Sealed(f, byQuorum, 0, 2, 1, 0).Seal.Seal); d.Binding || !d.Passed {
+		t.Errorf("%+v", d)
+	}
+}
+
+// The claim that a gap could not have changed the outcome is held against every
+// way in which its voters could have voted.
+func TestCouldChangeAgreesWithTryingEveryVote(t *testing.T) {
+	const voters = 3
+	f, rng := ruled(federationtest.Tree(voters, 3, 2)), rand.New(random(6))
+	var votes [][]uint64
+	for i := range uint64(64) {
+		if yes, no, blank := i/16, i/4%4, i%4; yes+no+blank <= voters {
+			votes = append(votes, []uint64{yes, no, blank})
+		}
+	}
+	seen := make(map[[2]bool]bool)
+	for round := range 90 {
+		counts := make([][]uint64, 6)
+		for i := range counts {
+			counts[i] = votes[rng.IntN(len(votes))]
+		}
+		failed := rng.IntN(len(counts))
+		counts[failed] = nil
+		got, changed := decide(f, round%3, counts), false
+		for _, counts[failed] = range votes {
+			changed = changed || decide(f, round%3, counts).Passed != got.Passed
+		}
+		if got.CouldChange != changed {
+			t.Fatalf("rule %d, %v with office %d failed: %+v", round%3, counts, failed, got)
+		}
+		seen[[2]bool{got.Passed, changed}] = true
+	}
+	if len(seen) != 4 {
+		t.Errorf("only these cases came up: %v", seen)
+	}
+}

@@ -1,0 +1,100 @@
+package record_test
+
+import (
+	"bytes"
+	"errors"
+	"testing"
+
+	"referendum/internal/wire"
+	"referendum/record"
+)
+
+// canonical fuzzes a decoder: whatever it accepts must encode to the same bytes.
+func canonical[T any](f *testing.F, parse func([]byte) (T, error), encode func(T) []byte, seeds ...T) {
+	for _, seed := range seeds {
+		if _, err := parse(encode(seed)); err != nil {
+			f.Fatal(err)
+		}
+		f.Add(encode(seed))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if value, err := parse(data); err == nil && !bytes.Equal(encode(value), data) {
+			t.Fatalf("%x came back as %x", data, encode(value))
+		}
+	})
+}
+
+func FuzzCast(f *testing.F) {
+	canonical(f, record.ParseCast, func(c record.Cast) []byte { return c.Encode() }, casts(1)...)
+}
+
+func FuzzOutcome(f *testing.F) {
+	canonical(f, record.ParseOutcome, func(o record.Outcome) []byte { return o.Encode() }, outcomes()...)
+}
+
+func FuzzReceipt(f *testing.F) {
+	canonical(f, func(b []byte) (*record.Receipt, error) {
+		r, err := record.ParseReceipt(b)
+		if err == nil {
+			err = r.Check(manifest, nil)
+		}
+		return r, err
+	}, (*record.Receipt).Encode, receiptOf(fed, town, casts(3)))
+}
+
+func FuzzEntry(f *testing.F) {
+	batch, ballots := signedRun(random(1), 3)
+	canonical(f, record.ParseEntry, func(e record.Entry) []byte {
+		if e.Batch != nil {
+			return e.Batch.Append(nil)
+		}
+		return e.Ballot.Append(nil)
+	}, record.Entry{Batch: &batch}, record.Entry{Ballot: ballots[0]})
+}
+
+func FuzzSeal(f *testing.F) {
+	all := rollUp(withFailed(town))
+	canonical(f, func(b []byte) (*record.Seal, error) {
+		seal, err := record.ParseSeal(manifest, b)
+		if err == nil {
+			record.Decide(manifest, seal)
+		}
+		return seal, err
+	}, func(s *record.Seal) []byte { return s.Text(manifest) },
+		all[top].Seal.Seal, all[province].Seal.Seal, all[fed.Office("O-1-1")].Seal.Seal)
+}
+
+func FuzzDeclaration(f *testing.F) {
+	canonical(f, func(b []byte) (*record.Declaration, error) { return record.ParseDeclaration(manifest, b) },
+		(*record.Declaration).Encode, withFailed(town)[town].Declaration)
+}
+
+func FuzzFilling(f *testing.F) {
+	all := rollUp(withFailed(town))
+	canonical(f, func(b []byte) (record.Filling, error) {
+		r := wire.NewReader(b)
+		filling, err := record.OpenFilling(manifest, r, nil)
+		return filling, errors.Join(err, r.Done())
+	}, func(f record.Filling) []byte { return f.Append(nil) }, all[town], all[province], record.Filling{})
+}
+
+func FuzzProof(f *testing.F) {
+	canonical(f, func(b []byte) (*record.Proof, error) {
+		p, err := record.ParseProof(b)
+		if err == nil {
+			_, err = p.Check(manifest, nil)
+		}
+		return p, err
+	}, (*record.Proof).Encode, proofOf(provenBallot()))
+}
+
+func FuzzCheckpoint(f *testing.F) {
+	_, sealed := provenBallot()
+	good := checkpointOf(sealed.Seal.Seal, 0, 1)
+	f.Add(good)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if sealed.Seal.CheckCheckpoint(manifest, data) == nil && !bytes.HasPrefix(data, sealed.Seal.CheckpointText(manifest)) {
+			t.Fatalf("accepted %q", data)
+		}
+	})
+}

@@ -1,0 +1,120 @@
+package record_test
+
+import (
+	"bytes"
+	"errors"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"referendum/federation/federationtest"
+	"referendum/protocol"
+	"referendum/record"
+	"referendum/shuffle"
+	"referendum/sig"
+)
+
+func casts(n int) []record.Cast {
+	rng := random(4)
+	casts := make([]record.Cast, n)
+	for i := range casts {
+		token := sig.NewKey(sig.Random(rng))
+		casts[i] = record.Cast{Ballot: record.NewBallot(manifest, shuffle.RunID{1}, 0, &token, i%3), Salt: sig.Random(rng)}
+	}
+	return casts
+}
+
+func receiptOf(f *federationtest.Federation, office int, casts []record.Cast) *record.Receipt {
+	bundle := record.NewBundle(casts)
+	receipt, _ := bundle.Receipt(casts[0], f.Majority(office, record.PurposeReceipt, bundle.Body()))
+	return receipt
+}
+
+func TestABallotCannotBeAltered(t *testing.T) {
+	good := casts(1)[0]
+	refusesEveryChange(t, good.Ballot.Append(nil), func(b []byte) error {
+		entry, err := record.ParseEntry(b)
+		return errors.Join(err, entry.Ballot.Check(manifest, town))
+	})
+	token := sig.NewKey([32]byte{1})
+	if b := record.NewBallot(manifest, good.Run, 0, &token, 3); !errors.Is(b.Check(manifest, town), record.ErrMalformed) {
+		t.Error("a signed ballot for a fourth option of three passed")
+	}
+	if err := good.Check(federationtest.New(federationtest.Flat(40, 40)).Manifest, 0); !errors.Is(err, record.ErrSignature) {
+		t.Errorf("under another manifest: %v", err)
+	}
+}
+
+func TestAReceiptCannotBeAltered(t *testing.T) {
+	receipt := receiptOf(fed, town, casts(7))
+	refusesEveryChange(t, receipt.Encode(), func(b []byte) error {
+		r, err := record.ParseReceipt(b)
+		if err != nil {
+			return err
+		}
+		return r.Check(manifest, nil)
+	})
+	if receipt.Statement.Signatures = receipt.Statement.Signatures[:1]; receipt.Check(manifest, nil) == nil {
+		t.Error("one replica of three gave a receipt")
+	}
+}
+
+func TestABundleHidesOrderAndRepeats(t *testing.T) {
+	all := casts(9)
+	mixed := slices.Concat(all[4:], all, all[:2])
+	if !bytes.Equal(record.NewBundle(all).Body(), record.NewBundle(mixed).Body()) {
+		t.Error("order or repeats changed the bundle")
+	}
+	if _, ok := record.NewBundle(all[1:]).Receipt(all[0], receiptOf(fed, town, all).Statement); ok {
+		t.Error("a cast outside the bundle got a receipt")
+	}
+}
+
+func TestTheLargestReceiptFitsOneReply(t *testing.T) {
+	const framing = 16 // of a binary HTTP response
+	spec := federationtest.Flat(40, 40)
+	spec.Replicas = 5
+	if size := len(receiptOf(federationtest.New(spec), 0, casts(protocol.MaxBundle)).Encode()); size+framing > protocol.ReplyPadding {
+		t.Errorf("a receipt of %d bytes", size)
+	}
+}
+
+func outcomes() []record.Outcome {
+	batch, _ := quickRun(random(5), 3)
+	return []record.Outcome{
+		{
+			Run: batch.Run, Kind: record.Issued, Hold: 250 * time.Millisecond, Members: shuffle.AllPlaces(3),
+			Lanes: []int{0, 7}, Polynomials: []shuffle.Polynomial{batch.Polynomial, batch.Polynomial},
+		},
+		{Run: batch.Run, Kind: record.Void},
+		{Run: batch.Run, Kind: record.Blame},
+		{Run: batch.Run, Kind: record.Verdict, Evidence: batch.Transcript, Cheats: []shuffle.Cheat{{Credential: sig.PublicKey{4}, Offence: shuffle.WrongSeed}}},
+	}
+}
+
+func TestAnOutcomeCannotBeAltered(t *testing.T) {
+	for _, want := range outcomes() {
+		signed := fed.Majority(town, record.PurposeOutcome, want.Encode()).Append(nil)
+		if got, err := record.OpenOutcome(manifest, town, signed, nil); err != nil || !reflect.DeepEqual(got, want) {
+			t.Errorf("opened %+v, %v; want %+v", got, err, want)
+		}
+		if _, err := record.OpenOutcome(manifest, province, signed, nil); err == nil {
+			t.Error("another office's outcome passed")
+		}
+		refusesEveryChange(t, signed, func(b []byte) error {
+			_, err := record.OpenOutcome(manifest, town, b, nil)
+			return err
+		})
+	}
+}
+
+func TestAnOutcomeHasOneTokenForEachMember(t *testing.T) {
+	for _, members := range []int{0, 2, 4} {
+		o := outcomes()[0]
+		o.Members = shuffle.AllPlaces(members)
+		if _, err := record.ParseOutcome(o.Encode()); !errors.Is(err, record.ErrMalformed) {
+			t.Errorf("three tokens for %d members: %v", members, err)
+		}
+	}
+}

@@ -1,0 +1,60 @@
+// Package recordtest makes signed seals and declarations for tests of what
+// reads them. Its functions panic on input that breaks a rule.
+package recordtest
+
+import (
+	"referendum/federation/federationtest"
+	"referendum/record"
+)
+
+// Sign has a majority of its office sign a seal.
+func Sign(f *federationtest.Federation, seal *record.Seal) *record.SignedSeal {
+	return must(record.TrustSeal(f.Manifest, f.Majority(seal.Office, record.PurposeSeal, seal.Text(f.Manifest))))
+}
+
+// Sealed returns the seal of a municipal office in which every token was cast.
+// No log stands behind its root.
+func Sealed(f *federationtest.Federation, referendum, office int, counts ...uint64) record.Filling {
+	seal := &record.Seal{Referendum: referendum, Office: office, Electorate: f.Manifest.Offices[office].Electorate}
+	seal.Counts = counts
+	seal.Tokens, seal.Size = seal.Ballots(), seal.Ballots()+1
+	return record.Filling{Seal: Sign(f, seal)}
+}
+
+// Failed returns a declaration that the first two officials of the parent signed.
+func Failed(f *federationtest.Federation, referendum, office int, reason string) record.Filling {
+	d := must(record.NewDeclaration(f.Manifest, referendum, office, reason))
+	for i := 0; !d.Complete(); i++ {
+		d = must(d, d.Sign(f.Manifest, &f.Officials[f.Manifest.Offices[office].Parent][i]))
+	}
+	return record.Filling{Declaration: d}
+}
+
+// RollUp returns, by office, what fills each slot of a referendum. It asks given
+// about every office; where that is empty for a parent whose slots are all full,
+// the parent seals them.
+func RollUp(f *federationtest.Federation, referendum int, given func(office int) record.Filling) []record.Filling {
+	m := f.Manifest
+	all := make([]record.Filling, len(m.Offices))
+	var visit func(office int)
+	visit = func(office int) {
+		var slots []record.Filling
+		for _, child := range m.Offices[office].Children {
+			if visit(child); !all[child].Empty() {
+				slots = append(slots, all[child])
+			}
+		}
+		if all[office] = given(office); all[office].Empty() && slots != nil && len(slots) == len(m.Offices[office].Children) {
+			all[office].Seal = Sign(f, must(record.Combine(m, referendum, office, slots)))
+		}
+	}
+	visit(m.Referenda[referendum].District)
+	return all
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
