@@ -2,7 +2,7 @@ package public
 
 import (
 	"errors"
-	"fmt"
+	"slices"
 
 	"referendum/federation"
 	"referendum/internal/wire"
@@ -15,13 +15,6 @@ const version = 1
 
 // purposeList labels a replica's signature of a list that no seal covers.
 const purposeList sig.Purpose = "published list"
-
-// What a slot holds. The values are part of the format.
-const (
-	slotEmpty  = 0
-	slotSealed = 1
-	slotFailed = 2
-)
 
 // maxListItems bounds what a list's count can make a reader allocate.
 const maxListItems = 1 << 19
@@ -76,48 +69,29 @@ func readVerdict(r *wire.Reader) record.Outcome {
 }
 
 func encodeFillings(fillings []record.Filling) []byte {
-	return wire.AppendList([]byte{version}, fillings, func(b []byte, f record.Filling) []byte {
-		switch {
-		case f.Seal != nil:
-			return f.Seal.Statement.Append(append(b, slotSealed))
-		case f.Declaration != nil:
-			return wire.AppendBytes(append(b, slotFailed), f.Declaration.Encode())
-		}
-		return append(b, slotEmpty)
-	})
+	return wire.AppendList([]byte{version}, fillings, func(b []byte, f record.Filling) []byte { return f.Append(b) })
 }
 
 // openFillings checks that each filling is signed, and is in its own slot.
 func (r Reader) openFillings(referendum int, body []byte) ([]record.Filling, error) {
 	children := r.Manifest.Offices[r.Office].Children
-	next := 0
 	fillings, err := parseList(body, len(children), func(from *wire.Reader) record.Filling {
-		child := children[next]
-		next++
-		f, err := r.readFilling(from, child, referendum)
+		f, err := record.OpenFilling(r.Manifest, from, r.Memo)
 		if err != nil {
-			from.Fail("the slot of %s: %v", r.Manifest.Offices[child].ID, err)
+			from.Fail("%v", err)
 		}
 		return f
 	})
-	if err == nil && len(fillings) != len(children) {
-		err = fmt.Errorf("%d slots for %d children", len(fillings), len(children))
+	if err != nil {
+		return nil, err
 	}
-	return fillings, err
-}
-
-func (r Reader) readFilling(from *wire.Reader, child, referendum int) (f record.Filling, err error) {
-	switch kind := from.U8(); kind {
-	case slotEmpty:
-	case slotSealed:
-		f.Seal, err = r.openSeal(federation.ReadStatement(from), child, referendum)
-	case slotFailed:
-		f.Declaration, err = record.OpenDeclaration(r.Manifest, from.Bytes(record.MaxDeclarationSize))
-		if err == nil && (f.Declaration.Office != child || f.Declaration.Referendum != referendum) {
-			err = errors.New("the declaration is about another office or referendum")
+	if !slices.EqualFunc(fillings, children, func(f record.Filling, child int) bool {
+		if f.Seal != nil {
+			return f.Seal.Office == child && f.Seal.Referendum == referendum
 		}
-	default:
-		err = fmt.Errorf("unknown kind %d", kind)
+		return f.Empty() || f.Declaration.Office == child && f.Declaration.Referendum == referendum
+	}) {
+		return nil, errors.New("the slots are not the manifest's children, each once and in order")
 	}
-	return f, err
+	return fillings, nil
 }

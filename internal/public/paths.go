@@ -35,6 +35,12 @@ const (
 	proofsName     = "proofs"
 )
 
+// Grows reports whether a name is that of a list which can get longer even after
+// the seal.
+func Grows(name string) bool {
+	return name == verdictsName || strings.HasSuffix(name, "/"+conflictsName)
+}
+
 func runName(dir string, run shuffle.RunID) string { return dir + run.String() }
 
 func referendumName(m *federation.Manifest, referendum int, name string) string {

@@ -32,6 +32,17 @@ type Reader struct {
 	Get func(name string, limit int) ([]byte, error)
 }
 
+// Watched returns a Reader that shows see all the bytes that it gets.
+func (r Reader) Watched(see func(name string, body []byte)) Reader {
+	get := r.Get
+	r.Get = func(name string, limit int) ([]byte, error) {
+		body, err := get(name, limit)
+		see(name, body)
+		return body, err
+	}
+	return r
+}
+
 // read gets and opens one thing, and names it in any error.
 func read[T any](r Reader, name string, limit int, open func([]byte) (T, error)) (value T, err error) {
 	body, err := r.Get(name, limit)
@@ -124,7 +135,7 @@ func (r Reader) SealedFillings(seal *record.Seal) ([]record.Filling, error) {
 		switch {
 		case f.Empty():
 			return nil, fmt.Errorf("%w: its slot of %s is still empty", ErrNotReady, child)
-		case f.Seal != nil && f.Seal.Hash != slot.Hash, f.Declaration != nil && f.Declaration.Hash() != slot.Hash:
+		case f.Hash() != slot.Hash:
 			return nil, fmt.Errorf("the slot of %s does not hold what the seal says", child)
 		}
 	}

@@ -77,6 +77,8 @@ func (r Reader) Bundle(o *Outline, n int) ([][]byte, error) {
 	}
 	name := referendumName(r.Manifest, o.seal.Referendum, tileName(tileAt(o.seal, record.EntryLevel, n)))
 	return read(r, name, maxBundleSize, func(body []byte) ([][]byte, error) {
+		// Each entry is checked as it is cut, so that a damaged length is
+		// laid at the right entry too.
 		from, entries := wire.NewReader(body), make([][]byte, len(leaves))
 		for i := range entries {
 			if entries[i] = from.Take(from.U16()); merkle.LeafHash(entries[i]) != leaves[i] {

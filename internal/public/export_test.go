@@ -1,0 +1,43 @@
+package public
+
+import (
+	"strings"
+
+	"referendum/record"
+)
+
+var (
+	EncodeQueries = encodeQueries
+	ParseQueries  = parseQueries
+	EncodeProofs  = encodeProofs
+	OpenProofs    = openProofs
+)
+
+// GetTiles returns a Reader's Get for the tiles of one log.
+func GetTiles(log *record.SealedLog) func(name string, limit int) ([]byte, error) {
+	return func(name string, _ int) ([]byte, error) {
+		t, _ := parseTileName(name[strings.Index(name, "tile/"):])
+		if body, found := log.Tile(t); found {
+			return body, nil
+		}
+		return nil, ErrNotFound
+	}
+}
+
+// FillGate takes every place at the gate, as a flood of bulk requests does, and
+// returns what gives them back.
+func (h *Handler) FillGate() (release func()) { return h.gate.fill() }
+
+// FillQueue does the same with the places of those who wait at the gate.
+func (h *Handler) FillQueue() (release func()) { return h.bulk.fill() }
+
+func (q quota) fill() (release func()) {
+	for range cap(q) {
+		q <- struct{}{}
+	}
+	return func() {
+		for range cap(q) {
+			q.leave()
+		}
+	}
+}
