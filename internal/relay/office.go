@@ -1,0 +1,62 @@
+package relay
+
+import (
+	"slices"
+	"time"
+
+	"referendum/protocol"
+)
+
+// avoidFor is how long a replica that failed to answer is passed over, unless
+// it is heard from sooner.
+const avoidFor = 5 * time.Second
+
+// An office is what the relay knows of an office that it works for.
+type office struct {
+	index   int
+	large   bool
+	contact int             // the replica last heard from
+	turn    int             // counts bundles, which a large office's replicas share
+	avoided []time.Duration // until when, by replica
+
+	queries []parcel // proof queries that wait for their bundle
+}
+
+// office returns nil unless the manifest makes this replica a relay of the
+// office, whose index may come from outside.
+func (r *Relay) office(index int) *office {
+	o := r.offices[index]
+	if o == nil && r.manifest.HasOffice(index) {
+		if entry := &r.manifest.Offices[index]; slices.Contains(entry.Relays, r.self) {
+			o = &office{index: index, large: entry.Electorate >= protocol.LargeOffice, avoided: make([]time.Duration, len(entry.Replicas))}
+			o.turn = r.random.IntN(len(o.avoided))
+			r.offices[index] = o
+		}
+	}
+	return o
+}
+
+func (o *office) heard(replica int) { o.contact, o.avoided[replica] = replica, 0 }
+
+func (o *office) avoid(replica int, now time.Duration) { o.avoided[replica] = now + avoidFor }
+
+// pick returns the first replica from the given one on, round the ring, that is
+// not being avoided. If all are, it returns the given one.
+func (o *office) pick(from int, now time.Duration) int {
+	n := len(o.avoided)
+	for i := range n {
+		if replica := (from + i) % n; o.avoided[replica] <= now {
+			return replica
+		}
+	}
+	return from % n
+}
+
+// pickForBundle returns the replica that opens a new bundle.
+func (o *office) pickForBundle(preferred int, now time.Duration) int {
+	if o.large {
+		o.turn = o.pick(o.turn+1, now)
+		return o.turn
+	}
+	return o.pick(preferred, now)
+}

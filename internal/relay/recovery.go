@@ -1,0 +1,106 @@
+package relay
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"referendum/protocol"
+	"referendum/record"
+	"referendum/shuffle"
+)
+
+const (
+	// gatherStep spaces the messages with keys and openings. The office knows
+	// each member's round trip, so the exact time at which a key was complete
+	// would tell it which neighbours were still there to give shares.
+	gatherStep = 50 * time.Millisecond
+	// maxOpenings leaves room for junk, which only the office can tell from the rest.
+	maxOpenings = 2 * protocol.MaxBundle
+)
+
+// A recovery holds what members hand in for a run that has no tokens yet.
+type recovery struct {
+	shares    *shuffle.Recovery // nil until there is a status
+	keys      gathered
+	openings  gathered
+	gathering bool // a timer will send what is new
+}
+
+type gathered struct {
+	items [][]byte
+	sent  int
+}
+
+// takeStatus returns the frame for the watchers, or nil if there is nothing new.
+func (r *Relay) takeStatus(run *run, signed []byte) ([]byte, error) {
+	if run.recovery.shares != nil {
+		return nil, nil
+	}
+	shares, err := shuffle.NewRecovery(r.manifest, run.office.index, signed)
+	if err != nil {
+		return nil, err
+	}
+	if shares.Run() != run.id {
+		return nil, errOtherRun
+	}
+	run.recovery.shares = shares
+	return protocol.Frame(protocol.KindStatus, signed), nil
+}
+
+// takeShares keeps the shares here. Only a whole key goes on to the office.
+func (r *Relay) takeShares(run *run, body []byte) bool {
+	if run.recovery.shares == nil {
+		return true // they crossed with the outcome
+	}
+	keys, err := run.recovery.shares.AddShares(body)
+	if len(keys) > 0 {
+		run.recovery.keys.items = append(run.recovery.keys.items, keys...)
+		r.gather(run)
+	}
+	return err == nil
+}
+
+// takeOpening takes one opening from each connection, and only during blame.
+func (r *Relay) takeOpening(w *watcher, body []byte) bool {
+	if len(body) != shuffle.OpeningSize {
+		return false
+	}
+	openings := &w.run.recovery.openings
+	known := slices.ContainsFunc(openings.items, func(item []byte) bool { return bytes.Equal(item, body) })
+	if w.run.kind == record.Blame && !w.opened && !known && len(openings.items) < maxOpenings {
+		w.opened = true
+		openings.items = append(openings.items, body)
+		r.gather(w.run)
+	}
+	return true
+}
+
+func (r *Relay) gather(run *run) {
+	if run.recovery.gathering {
+		return
+	}
+	run.recovery.gathering = true
+	r.host.After(r.untilNext(gatherStep), func() {
+		run.recovery.gathering = false
+		r.sendRecovered(run, false)
+	})
+}
+
+// sendRecovered sends the new keys and openings. With again it sends those that
+// went before, in case they were lost.
+func (r *Relay) sendRecovered(run *run, again bool) {
+	r.sendGathered(run, protocol.TopicKeys, &run.recovery.keys, again)
+	r.sendGathered(run, protocol.TopicOpenings, &run.recovery.openings, again)
+}
+
+func (r *Relay) sendGathered(run *run, topic protocol.Topic, g *gathered, again bool) {
+	items := g.items[:g.sent]
+	if !again {
+		items, g.sent = g.items[g.sent:], len(g.items)
+	}
+	// Sorting forgets the order in which they came.
+	for part := range slices.Chunk(slices.SortedFunc(slices.Values(items), bytes.Compare), protocol.MaxBundle) {
+		r.send(run.office, run.source, protocol.Dispatch{Topic: topic, Run: run.id, Items: part})
+	}
+}
