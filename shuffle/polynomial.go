@@ -1,0 +1,115 @@
+package shuffle
+
+import (
+	"encoding/binary"
+	"encoding/hex"
+	"sync"
+
+	"referendum/federation"
+	"referendum/internal/wire"
+	"referendum/sig"
+)
+
+// A RunID names one run: its Raft term in 8 big-endian bytes, then the first
+// 24 bytes of its roster's hash.
+type RunID [32]byte
+
+// Term returns the only Raft term in which the run can be issued.
+func (r RunID) Term() uint64 { return binary.BigEndian.Uint64(r[:]) }
+
+// String returns the id in hexadecimal.
+func (r RunID) String() string { return hex.EncodeToString(r[:]) }
+
+// A Tag is what a token puts into the shuffle: a number below 2¹²⁷ − 1, big-endian.
+type Tag [elementSize]byte
+
+// TagOf returns a token's tag. It differs for each run and referendum, so a
+// token is good in one lane of one run only.
+func TagOf(run RunID, referendum int, token sig.PublicKey) (t Tag) {
+	var index [4]byte
+	d := sig.Hash(run, "tag", wire.AppendU32(index[:0], referendum), token[:])
+	elementOf(d[:]).append(t[:0])
+	return t
+}
+
+// A Polynomial is the result of one lane of a run. Its roots are the members'
+// tags. It has no more roots than its degree, which is the number of members,
+// so tokens cannot outnumber voters. The zero value is the constant 1.
+type Polynomial struct {
+	coefficients []element // highest power first, without the leading 1
+}
+
+// NewPolynomial returns the polynomial whose roots are the given tags.
+func NewPolynomial(tags []Tag) Polynomial {
+	c := append(make([]element, 0, len(tags)+1), one)
+	for _, tag := range tags {
+		x := elementOf(tag[:])
+		c = append(c, element{})
+		for i := len(c) - 1; i > 0; i-- {
+			c[i] = c[i].sub(c[i-1].mul(x))
+		}
+	}
+	return Polynomial{c[1:]}
+}
+
+// Degree returns the number of tokens issued.
+func (p Polynomial) Degree() int { return len(p.coefficients) }
+
+// IsRoot reports whether a token with this tag was issued.
+func (p Polynomial) IsRoot(tag Tag) bool {
+	x, y := elementOf(tag[:]), one
+	for _, c := range p.coefficients {
+		y = y.mul(x).add(c)
+	}
+	return y == element{} && canonical(tag[:])
+}
+
+// Append appends the degree in 16 bits and the coefficients after the leading 1.
+func (p Polynomial) Append(b []byte) []byte {
+	return appendElements(wire.AppendU16(b, p.Degree()), p.coefficients)
+}
+
+// ReadPolynomial reads what Append wrote.
+func ReadPolynomial(r *wire.Reader) Polynomial {
+	degree := r.U16()
+	b := r.Take(degree * elementSize)
+	if degree > federation.MaxBatch || !canonical(b) {
+		r.Fail("a polynomial's degree or a coefficient is out of range")
+	}
+	if r.Err() != nil {
+		return Polynomial{}
+	}
+	p := Polynomial{make([]element, degree)}
+	addBytes(p.coefficients, b)
+	return p
+}
+
+// inverses returns 1/k for every k that Newton's identities divide by.
+var inverses = sync.OnceValue(func() *[federation.MaxBatch + 2]element {
+	var table [federation.MaxBatch + 2]element
+	for k := 1; k < len(table); k++ {
+		table[k] = small(k).inverse()
+	}
+	return &table
+})
+
+// solve turns power sums s₁, s₂, … into the polynomial of that many members'
+// tags, by Newton's identities: k·cₖ = −(sₖ + c₁sₖ₋₁ + … + cₖ₋₁s₁).
+//
+// It reports false unless every coefficient past the last is zero. There is at
+// least one such, and whoever disturbs the sums without knowing the honest tags
+// can only keep it zero by leaving each of those tags a root.
+func solve(sums []element, members int) (Polynomial, bool) {
+	c, inverse := make([]element, 0, members), inverses()
+	for k, sum := range sums {
+		for i := range c {
+			sum = sum.add(c[i].mul(sums[k-1-i]))
+		}
+		if k < members {
+			c = append(c, element{}.sub(sum).mul(inverse[k+1]))
+		} else if sum != (element{}) {
+			return Polynomial{}, false
+		}
+	}
+	return Polynomial{c}, true
+}

@@ -1,0 +1,190 @@
+package shuffle
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	"referendum/federation"
+	"referendum/internal/merkle"
+	"referendum/internal/wire"
+	"referendum/sig"
+)
+
+const purposeRoster sig.Purpose = "roster"
+
+// MaxPace is the longest pace that a roster can state.
+const MaxPace = time.Minute
+
+// A Header is the part of a roster that the office signs. The run id is its
+// hash, so nothing in it can differ between two members whose pads cancel.
+type Header struct {
+	Term  uint64
+	Lanes []int         // referenda, ascending
+	Pace  time.Duration // the slowest member's round trip, as a hint for timers
+	Size  int           // places in the ring
+	root  merkle.Hash   // of the joins, by place
+}
+
+func (h *Header) append(b []byte) []byte {
+	b = wire.AppendU8(wire.AppendU64(b, h.Term), len(h.Lanes))
+	for _, referendum := range h.Lanes {
+		b = wire.AppendU32(b, referendum)
+	}
+	b = wire.AppendU16(wire.AppendU16(b, int(h.Pace.Milliseconds())), h.Size)
+	return append(b, h.root[:]...)
+}
+
+func readHeader(r *wire.Reader) (h Header) {
+	h.Term = r.U64()
+	h.Lanes = make([]int, r.U8())
+	for i := range h.Lanes {
+		h.Lanes[i] = r.U32()
+	}
+	h.Pace, h.Size = time.Duration(r.U16())*time.Millisecond, r.U16()
+	r.Fill(h.root[:])
+	if len(h.Lanes) == 0 || len(h.Lanes) > federation.MaxLanes ||
+		h.Size < federation.MinFloor || h.Size > federation.MaxBatch || h.Pace > MaxPace {
+		r.Fail("a roster's lanes, size or pace are out of range")
+		return Header{}
+	}
+	return h
+}
+
+// check returns an error unless the office may hold such a run.
+func (h *Header) check(m *federation.Manifest, office int) error {
+	if !m.HasOffice(office) || !m.Offices[office].Municipal() {
+		return invalid("office %d takes no votes", office)
+	}
+	if h.Size < m.Mixing.Floor || h.Size > federation.MaxBatch {
+		return invalid("a roster of %d is not between %d and %d", h.Size, m.Mixing.Floor, federation.MaxBatch)
+	}
+	if len(h.Lanes) == 0 {
+		return invalid("a roster has no lane")
+	}
+	for i, referendum := range h.Lanes {
+		if !m.Offices[office].Holds(referendum) || i > 0 && referendum <= h.Lanes[i-1] {
+			return invalid("lane %d is out of order or not the office's", i)
+		}
+	}
+	return nil
+}
+
+func (h *Header) shape(m *federation.Manifest, office int) shape {
+	s := shape{size: h.Size, lanes: len(h.Lanes)}
+	digest := m.StatementDigest(purposeRoster, office, h.append(nil))
+	binary.BigEndian.PutUint64(s.run[:], h.Term)
+	copy(s.run[8:], digest[:])
+	return s
+}
+
+// readSignedHeader reads a header as a statement, whose signature it leaves unchecked.
+func readSignedHeader(r *wire.Reader) (federation.Statement, Header) {
+	statement := federation.ReadStatement(r)
+	body := wire.NewReader(statement.Body)
+	h := readHeader(body)
+	if err := body.Done(); err != nil {
+		r.Fail("%v", err)
+	}
+	return statement, h
+}
+
+// A Roster seats a batch in a ring. It must not be changed.
+type Roster struct {
+	Header
+	Run   RunID
+	Joins []Join // by place
+
+	signed federation.Statement
+	tree   *merkle.Tree
+}
+
+// NewRoster signs a roster of joins whose signatures and credentials the caller
+// has checked. A hash of all the joins fixes their order, so that voters cannot
+// choose their neighbours, and those who fail together are spread round the ring.
+func NewRoster(signer *federation.Signer, term uint64, lanes []int, pace time.Duration, joins []Join) (*Roster, error) {
+	pace = min(max(pace, 0), MaxPace).Truncate(time.Millisecond)
+	r := &Roster{Header: Header{Term: term, Lanes: slices.Clone(lanes), Pace: pace, Size: len(joins)}}
+	r.seat(ringOrder(joins))
+	r.root = r.tree.Root()
+	r.signed = signer.Statement(purposeRoster, r.append(nil))
+	if err := r.finish(signer.Manifest()); err != nil {
+		return nil, err
+	}
+	return r, nil
+}
+
+func ringOrder(joins []Join) []Join {
+	all := joinTree(joins).Root()
+	lots := make([]leaf, len(joins))
+	for i := range joins {
+		lots[i] = leaf{i, sig.Hash(all, "ring order", joins[i].Credential[:])}
+	}
+	slices.SortFunc(lots, func(a, b leaf) int { return bytes.Compare(a.hash[:], b.hash[:]) })
+	ordered := make([]Join, len(joins))
+	for place, lot := range lots {
+		ordered[place] = joins[lot.index]
+	}
+	return ordered
+}
+
+func joinTree(joins []Join) *merkle.Tree {
+	leaves := make([]merkle.Hash, len(joins))
+	for i := range joins {
+		leaves[i] = joins[i].leaf()
+	}
+	return merkle.New(leaves)
+}
+
+func (r *Roster) seat(joins []Join) { r.Joins, r.tree = joins, joinTree(joins) }
+
+// finish checks the rules that a roster keeps, and works out its run id.
+func (r *Roster) finish(m *federation.Manifest) error {
+	if err := r.check(m, r.Office()); err != nil {
+		return err
+	}
+	if r.tree.Root() != r.root {
+		return invalid("the joins are not those of the signed roster")
+	}
+	r.Run = r.Header.shape(m, r.Office()).run
+	return checkJoins(r.Joins, r.Term)
+}
+
+// Office returns the office that signed the roster.
+func (r *Roster) Office() int { return r.signed.Office }
+
+func (r *Roster) shape() shape { return shape{r.Run, r.Size, len(r.Lanes)} }
+
+// Encode encodes the roster, for another replica.
+func (r *Roster) Encode() []byte {
+	b := r.signed.Append(wire.AppendU8(make([]byte, 0, 256+r.Size*joinSize), version))
+	for i := range r.Joins {
+		b = r.Joins[i].append(b)
+	}
+	return b
+}
+
+// ParseRoster decodes what Encode made, and checks the office's signature.
+func ParseRoster(m *federation.Manifest, b []byte) (*Roster, error) {
+	in := wire.NewReader(b)
+	in.Version(version)
+	r := new(Roster)
+	r.signed, r.Header = readSignedHeader(in)
+	joins := make([]Join, r.Size)
+	for i := range joins {
+		joins[i] = readJoin(in)
+	}
+	if err := in.Done(); err != nil {
+		return nil, fmt.Errorf("reading a roster: %w", err)
+	}
+	if err := m.CheckSigned(purposeRoster, r.signed, nil); err != nil {
+		return nil, err
+	}
+	r.seat(joins)
+	if err := r.finish(m); err != nil {
+		return nil, err
+	}
+	return r, nil
+}
