@@ -20,6 +20,9 @@ import (
 type commands struct {
 	Version kong.VersionFlag `help:"Print the version and exit."`
 
+	Audit   auditCmd   `cmd:"" group:"auditors" help:"Recount every total from public data, live or from an archive."`
+	Archive archiveCmd `cmd:"" group:"auditors" help:"Download all public data, to recount it offline."`
+
 	Roll          rollCmd          `cmd:"" group:"officials" help:"Check a list of residents, or draw an office's credentials from it."`
 	Keygen        keygenCmd        `cmd:"" group:"officials" help:"Make the key of an official or of the organiser."`
 	Office        officeCmd        `cmd:"" group:"officials" help:"Make an office's keys, and its entry for the manifest."`

@@ -15,6 +15,7 @@ import (
 	"referendum/internal/public"
 	"referendum/internal/transport"
 	"referendum/record"
+	"referendum/record/recordtest"
 )
 
 func TestProofsOfEveryBallot(t *testing.T) {
@@ -86,7 +87,7 @@ func TestClientRefusesAServerWithAnotherKey(t *testing.T) {
 func TestClientRefusesAnotherOfficesSeal(t *testing.T) {
 	n := start(t, 40)
 	log, _ := fill(n.Manifest, village, 40)
-	n.Offices[town].Referenda[federal].Seal = n.Sign(log.Seal())
+	n.Offices[town].Referenda[federal].Seal = recordtest.Sign(n.Federation, log.Seal())
 	if _, err := n.Client().Seal(t.Context(), town, federal); err == nil || public.Absent(err) {
 		t.Errorf("got %v, want wrong data", err)
 	}
@@ -180,7 +181,7 @@ func TestDeclare(t *testing.T) {
 		_, err := record.OpenDeclaration(n.Manifest, text)
 		return err
 	}
-	declaration := n.Declaration(village, federal)
+	declaration := recordtest.Failed(n.Federation, federal, village, "flooded").Declaration
 	if err := n.Client().Declare(t.Context(), top, declaration.Encode()); err != nil {
 		t.Error(err)
 	}
@@ -205,7 +206,7 @@ func TestTilesGiveBackEveryEntry(t *testing.T) {
 	n := start(t, 66_000)
 	for _, ballots := range []int{0, 1, 252, 253, 254, 506, 64_886, 64_887, 66_000} {
 		log, _ := fill(n.Manifest, town, ballots)
-		seal := n.Sign(log.Seal())
+		seal := recordtest.Sign(n.Federation, log.Seal())
 		entries := 0
 		r := public.Reader{Manifest: n.Manifest, Office: town, Get: public.GetTiles(log)}
 		outline, err := r.Outline(seal.Seal)

@@ -1,0 +1,111 @@
+package audit
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"referendum/internal/durable"
+	"referendum/internal/public"
+)
+
+// partSuffix marks a file that is still being written.
+const partSuffix = ".part"
+
+// Download copies all that an audit reads into the archive at dir, which it
+// creates if need be. It checks that each file is what its office signed, but
+// recounts nothing. Files that are there and sound are kept, so a second call
+// resumes a download that was cut, and mends a damaged one.
+//
+// The report's findings say what could not be copied.
+func Download(ctx context.Context, from Source, dir string, options Options) (*Report, error) {
+	archive, err := prepare(from, dir)
+	if err != nil {
+		return nil, err
+	}
+	ctx, abort := context.WithCancelCause(ctx)
+	defer abort(nil)
+	a := &auditor{source: &mirror{archive, from, abort}, manifest: archive.manifest, options: options, shallow: true}
+	return a.run(ctx)
+}
+
+// prepare opens or creates the archive of a source's vote.
+func prepare(from Source, dir string) (*Archive, error) {
+	if names, err := os.ReadDir(dir); err != nil || len(names) == 0 {
+		err := durable.CreateDir(dir, func(dir string) error {
+			if err := durable.WriteFile(filepath.Join(dir, formatFile), durable.Public, []byte(formatLine)); err != nil {
+				return err
+			}
+			if err := durable.WriteFile(filepath.Join(dir, manifestFile), durable.Public, from.Manifest().Encode()); err != nil {
+				return err
+			}
+			return os.Chmod(dir, publicDir)
+		})
+		if err != nil {
+			return nil, fmt.Errorf("creating the archive: %w", err)
+		}
+	}
+	archive, err := OpenArchive(dir)
+	if err != nil {
+		return nil, err
+	}
+	if archive.manifest.Hash != from.Manifest().Hash {
+		return nil, fmt.Errorf("%s is the archive of another vote, with the fingerprint %s", dir, archive.manifest.Fingerprint())
+	}
+	return archive, nil
+}
+
+const publicDir = 0o755
+
+// A mirror is a Source that fills its archive from another as it is read.
+type mirror struct {
+	*Archive
+	from  Source
+	abort context.CancelCauseFunc // a failed write is no office's fault, and ends the download
+}
+
+// Read implements Source.
+func (m *mirror) Read(ctx context.Context, office int, read func(public.Reader) error) error {
+	var files []file
+	recorded := func(r public.Reader) error {
+		files = nil
+		return read(r.Watched(func(name string, body []byte) { files = append(files, file{name, body}) }))
+	}
+	kept := m.Archive.Read(ctx, office, recorded) == nil
+	if kept && !slices.ContainsFunc(files, func(f file) bool { return public.Grows(f.name) }) {
+		return nil
+	}
+	if err := m.from.Read(ctx, office, recorded); err != nil {
+		if kept {
+			return m.Archive.Read(ctx, office, read)
+		}
+		return err
+	}
+	for _, f := range files {
+		if err := replaceFile(m.path(office, f.name), f.body); err != nil {
+			m.abort(fmt.Errorf("writing the archive: %w", err))
+			return err
+		}
+	}
+	return nil
+}
+
+type file struct {
+	name string
+	body []byte
+}
+
+// replaceFile never leaves half a file under the final name, which an audit
+// would call altered. It does not sync: what a power cut damages fails its
+// check, and is fetched again.
+func replaceFile(path string, body []byte) error {
+	if err := os.MkdirAll(filepath.Dir(path), publicDir); err != nil {
+		return err
+	}
+	if err := os.WriteFile(path+partSuffix, body, durable.Public); err != nil {
+		return err
+	}
+	return os.Rename(path+partSuffix, path)
+}

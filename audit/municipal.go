@@ -1,0 +1,131 @@
+package audit
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"sync"
+
+	"referendum/federation"
+	"referendum/internal/merkle"
+	"referendum/internal/public"
+	"referendum/record"
+	"referendum/shuffle"
+	"referendum/sig"
+)
+
+// A municipal is the audit of one municipal office.
+type municipal struct {
+	*auditor
+	office int
+	width  int // batches checked at once
+	roll   *federation.Roll
+
+	// runs remembers the transcripts that serve more than one referendum, so
+	// that each is read and checked once. It maps their hashes to *checkedRun.
+	runs sync.Map
+}
+
+// A checkedRun is what a transcript proves.
+type checkedRun struct {
+	id          shuffle.RunID
+	members     []int               // places on the roll
+	polynomials map[int]merkle.Hash // hashes, by referendum
+}
+
+func (a *auditor) checkMunicipal(ctx context.Context, office, width int) {
+	seals := a.soundSeals(office)
+	if len(seals) == 0 {
+		return
+	}
+	o := &municipal{auditor: a, office: office, width: width}
+	var err error
+	if o.roll, err = read(ctx, a, office, public.Reader.Roll); err != nil {
+		a.fail(place{office, noReferendum}, err)
+		return
+	}
+	for _, seal := range seals {
+		a.settle(seal, o.checkLog(ctx, seal))
+	}
+	if err := o.checkBlame(ctx); err != nil {
+		a.fail(place{office, noReferendum}, err)
+	}
+}
+
+// checkGroup checks all that a batch and its ballots can show by themselves.
+func (o *municipal) checkGroup(ctx context.Context, referendum int, g *group) (Batch, error) {
+	run, err := o.checkTranscript(ctx, g.batch)
+	if err != nil {
+		return Batch{}, g.at(0, err)
+	}
+	batch := Batch{Office: o.office, Referendum: referendum, Run: g.batch.Run, Entry: g.entry, Members: run.members, Ballots: g.ballots}
+	switch {
+	case o.shallow:
+		return batch, nil
+	case run.id != g.batch.Run || run.polynomials[referendum] != hashPolynomial(g.batch.Polynomial):
+		return batch, g.at(0, invalid("the batch's tokens are not those that its transcript gives"))
+	}
+	return batch, o.checkBallots(referendum, g)
+}
+
+// checkTranscript redoes the run of a batch. That shows its members to be on
+// the roll, to have signed, and to be no fewer than the floor.
+func (o *municipal) checkTranscript(ctx context.Context, batch *record.Batch) (*checkedRun, error) {
+	if run, known := o.runs.Load(batch.Transcript); known {
+		return run.(*checkedRun), nil
+	}
+	encoded, err := read(ctx, o.auditor, o.office, func(r public.Reader) ([]byte, error) { return r.Transcript(batch) })
+	if err != nil || o.shallow {
+		return &checkedRun{}, err
+	}
+	var issue shuffle.Result
+	transcript, err := shuffle.ParseTranscript(encoded)
+	if err == nil {
+		issue, err = transcript.Check(o.manifest, o.office, o.roll)
+	}
+	if err != nil {
+		return nil, invalid("the transcript of run %v: %w", batch.Run, err)
+	}
+	run := &checkedRun{id: issue.Run, members: issue.Voters, polynomials: map[int]merkle.Hash{}}
+	for lane, referendum := range issue.Lanes {
+		run.polynomials[referendum] = hashPolynomial(issue.Polynomials[lane])
+	}
+	if len(issue.Lanes) > 1 {
+		o.runs.Store(batch.Transcript, run)
+	}
+	return run, nil
+}
+
+func hashPolynomial(p shuffle.Polynomial) merkle.Hash { return sha256.Sum256(p.Append(nil)) }
+
+// checkBallots makes sure that each ballot is signed by a token of its batch.
+// Tags must ascend, so no token stands twice.
+func (o *municipal) checkBallots(referendum int, g *group) error {
+	var signatures sig.Batch
+	var last shuffle.Tag
+	for i := range g.ballots {
+		ballot := &g.ballots[i]
+		tag := ballot.Tag()
+		err := ballot.CheckChoice(o.manifest, o.office)
+		switch {
+		case err != nil:
+		case ballot.Referendum != referendum:
+			err = errors.New("the ballot is of another referendum")
+		case !g.batch.Polynomial.IsRoot(tag):
+			err = errors.New("the ballot's token was never issued")
+		case i > 0 && tag == last:
+			err = errors.New("the token is counted twice")
+		case i > 0 && record.CompareTags(last, tag) > 0:
+			err = errors.New("the ballot is out of order")
+		}
+		if err != nil {
+			return g.at(1+i, invalidError{err})
+		}
+		signatures.Add(ballot.Token, ballot.Digest(o.manifest), ballot.Signature)
+		last = tag
+	}
+	if bad := signatures.Verify(); bad != nil {
+		return g.at(1+bad[0], invalid("the ballot's signature is false"))
+	}
+	return nil
+}

@@ -1,0 +1,158 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"referendum/federation"
+	"referendum/internal/public"
+	"referendum/record"
+)
+
+// sealReaders is how many offices are asked for their seals at once.
+const sealReaders = 64
+
+type fetchedSeal struct {
+	seal *record.SignedSeal
+	err  error
+}
+
+// fetchSeals reads the seals of the given offices and of all above them.
+func (a *auditor) fetchSeals(ctx context.Context, offices []int) {
+	wanted := map[int]bool{}
+	for _, office := range offices {
+		for ; office >= 0; office = a.manifest.Offices[office].Parent {
+			wanted[office] = true
+		}
+	}
+	all := slices.Collect(maps.Keys(wanted))
+	a.seals = map[place]fetchedSeal{}
+	fetch := func(i int) (map[place]fetchedSeal, error) { return a.fetchSealsOf(ctx, all[i]), nil }
+	for seals := range inOrder(sealReaders, upTo(len(all)), fetch) {
+		maps.Copy(a.seals, seals)
+	}
+}
+
+func (a *auditor) fetchSealsOf(ctx context.Context, office int) map[place]fetchedSeal {
+	seals := map[place]fetchedSeal{}
+	var last fetchedSeal
+	for _, referendum := range a.referendaOf(office) {
+		if !errors.Is(last.err, public.ErrUnreachable) { // a dead office is waited for once
+			last.seal, last.err = read(ctx, a, office, func(r public.Reader) (*record.SignedSeal, error) { return r.Seal(referendum) })
+		}
+		seals[place{office, referendum}] = last
+	}
+	return seals
+}
+
+// entriesOf returns the number of log entries that an office's seals claim.
+func (a *auditor) entriesOf(office int) (entries int64) {
+	for _, referendum := range a.referendaOf(office) {
+		if seal := a.seals[place{office, referendum}].seal; seal != nil && a.manifest.Offices[office].Municipal() {
+			entries += int64(min(seal.Size, 2*federation.MaxRoll)) // no true log is longer
+		}
+	}
+	return entries
+}
+
+// excused reports whether the totals leave an office out, because it or an
+// office above it was recorded as failed.
+func (a *auditor) excused(at place) bool {
+	if at.referendum == noReferendum {
+		return !slices.ContainsFunc(a.referendaOf(at.office), func(r int) bool { return !a.excused(place{at.office, r}) })
+	}
+	for _, above := range a.manifest.Ancestors(at.office) {
+		if seal := a.seals[place{above, at.referendum}].seal; seal != nil {
+			if _, failed := seal.GapOver(a.manifest, at.office); failed {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// soundSeals returns the office's seals that are the very ones that its parent
+// counted, and records a finding for each other.
+func (a *auditor) soundSeals(office int) (seals []*record.SignedSeal) {
+	for _, referendum := range a.referendaOf(office) {
+		at := place{office, referendum}
+		own := a.seals[at]
+		if own.err == nil && !a.shallow {
+			own.err = a.checkCounted(own.seal)
+		}
+		if own.err != nil {
+			a.fail(at, own.err)
+			continue
+		}
+		seals = append(seals, own.seal)
+	}
+	return seals
+}
+
+func (a *auditor) checkCounted(seal *record.SignedSeal) error {
+	office := &a.manifest.Offices[seal.Office]
+	if seal.Office == a.manifest.Referenda[seal.Referendum].District {
+		return nil
+	}
+	parent := a.seals[place{office.Parent, seal.Referendum}].seal
+	if parent == nil {
+		return nil // which is a finding at the parent
+	}
+	if slot, _ := parent.Slot(seal.Office); slot.Failed {
+		return nil
+	}
+	if err := parent.CheckChild(a.manifest, seal); err != nil {
+		return invalidError{err}
+	}
+	return nil
+}
+
+func (a *auditor) checkParent(ctx context.Context, office int) {
+	for _, seal := range a.soundSeals(office) {
+		a.settle(seal, errors.Join(a.checkSlots(ctx, seal), a.checkConflicts(ctx, seal)))
+	}
+}
+
+// checkSlots adds up the children's signed seals again. The manifest, not the
+// parent, says who the children are, so each counts exactly once.
+func (a *auditor) checkSlots(ctx context.Context, seal *record.SignedSeal) error {
+	fillings, err := read(ctx, a, seal.Office, func(r public.Reader) ([]record.Filling, error) { return r.SealedFillings(seal.Seal) })
+	if err != nil || a.shallow {
+		return err
+	}
+	again, err := record.Combine(a.manifest, seal.Referendum, seal.Office, fillings)
+	if err != nil {
+		return invalidError{err}
+	}
+	if !slices.Equal(again.Text(a.manifest), seal.Statement.Body) {
+		return invalid("the total is not the sum of the children's seals")
+	}
+	for _, f := range fillings {
+		if d := f.Declaration; d != nil {
+			a.note(place{d.Office, d.Referendum}, "recorded as failed, with an electorate of %d: %q",
+				a.manifest.Offices[d.Office].Electorate, d.Reason)
+		}
+	}
+	return nil
+}
+
+// checkConflicts judges the seals that came to full slots. They change no
+// total, but two seals from one office prove that a majority of it lied.
+func (a *auditor) checkConflicts(ctx context.Context, seal *record.SignedSeal) error {
+	conflicts, err := read(ctx, a, seal.Office, func(r public.Reader) ([]*record.SignedSeal, error) { return r.Conflicts(seal.Referendum) })
+	if err != nil || a.shallow {
+		return err
+	}
+	for _, other := range conflicts {
+		at := place{other.Office, other.Referendum}
+		switch slot, _ := seal.Slot(other.Office); {
+		case slot.Failed:
+			a.note(at, "sealed %d ballots after it was recorded as failed; no total above counts them", other.Ballots())
+		case slot.Hash != other.Hash:
+			a.fail(at, invalid("signed two different seals: %x, which was counted, and %x", slot.Hash[:], other.Hash[:]))
+		}
+	}
+	return nil
+}

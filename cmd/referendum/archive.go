@@ -1,0 +1,45 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+
+	"referendum/audit"
+	"referendum/internal/setup"
+)
+
+type archiveCmd struct {
+	Dir      string `arg:"" type:"path" help:"The archive: a new directory, or one to resume."`
+	Manifest string `default:"manifest" placeholder:"FILE" help:"The frozen manifest (default: ${default})."`
+	auditScope
+}
+
+func (*archiveCmd) Help() string {
+	return `Copies all that "referendum audit" reads. If it is cut off, run it again: it keeps what it has.
+
+Exits with 0 if the archive is whole, 2 if an office serves altered or invalid data, and 3 if some data could not be had.`
+}
+
+func (c *archiveCmd) Run(ctx context.Context) error {
+	m, err := setup.ReadManifest(c.Manifest)
+	if err != nil {
+		return err
+	}
+	var bar progress
+	options, err := c.options(m, "Downloading", &bar)
+	if err != nil {
+		return err
+	}
+	report, err := audit.Download(ctx, c.client(m), c.Dir, options)
+	bar.clear()
+	if err != nil {
+		return err
+	}
+	printLines(os.Stdout, "", report.Findings)
+	fmt.Printf("%s holds %d ballots and %d seals, after %.1f s.\n", c.Dir, report.Ballots, len(report.Seals), report.Elapsed.Seconds())
+	if len(report.Findings) > 0 {
+		fmt.Println("It is not whole. Run the same command again to fetch the rest.")
+	}
+	return auditVerdict(report)
+}

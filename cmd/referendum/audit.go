@@ -1,0 +1,205 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"sync"
+	"time"
+
+	"referendum/audit"
+	"referendum/federation"
+	"referendum/internal/public"
+	"referendum/internal/setup"
+	"referendum/record"
+)
+
+type auditCmd struct {
+	Archive  string `arg:"" optional:"" type:"existingdir" help:"Recount this archive, offline. Without it, read from the offices."`
+	Manifest string `placeholder:"FILE" help:"The manifest that you trust. An archive must hold the same one. Without an archive, the default is manifest."`
+	auditScope
+	JSON bool `name:"json" help:"Print the result as JSON."`
+}
+
+// auditScope holds the flags that audit and archive share.
+type auditScope struct {
+	Referendum []string      `placeholder:"ID" help:"Only this referendum. May be repeated."`
+	Office     string        `placeholder:"ID" help:"Only this office and those beneath it."`
+	Patience   time.Duration `default:"10s" help:"How long to keep trying an office that does not answer."`
+}
+
+func (*auditCmd) Help() string {
+	return `Checks every roll, shuffle transcript, token, ballot and seal, and adds the totals up again.
+
+Exits with 0 if all is right, 2 if data is altered or invalid, and 3 if nothing is wrong but some data could not be had.`
+}
+
+func (c *auditCmd) Run(ctx context.Context) error {
+	source, err := c.source()
+	if err != nil {
+		return err
+	}
+	m := source.Manifest()
+	var bar progress
+	options, err := c.options(m, "Recounting", &bar)
+	if err != nil {
+		return err
+	}
+	report, err := audit.Run(ctx, source, options)
+	bar.clear()
+	if err != nil {
+		return err
+	}
+	if c.JSON {
+		err = printAuditJSON(os.Stdout, m, report)
+	} else {
+		c.print(os.Stdout, m, report)
+	}
+	return errors.Join(err, auditVerdict(report))
+}
+
+func (c *auditCmd) source() (audit.Source, error) {
+	if c.Archive == "" {
+		m, err := setup.ReadManifest(cmp.Or(c.Manifest, "manifest"))
+		if err != nil {
+			return nil, err
+		}
+		return c.client(m), nil
+	}
+	archive, err := audit.OpenArchive(c.Archive)
+	if err != nil || c.Manifest == "" {
+		return archive, err
+	}
+	trusted, err := setup.ReadManifest(c.Manifest)
+	if err != nil {
+		return nil, err
+	}
+	if got := archive.Manifest(); got.Hash != trusted.Hash {
+		return nil, auditError{fmt.Sprintf("the archive's manifest is %s, not %s", got.Fingerprint(), trusted.Fingerprint()), exitAuditWrong}
+	}
+	return archive, nil
+}
+
+// client warns once of each replica that serves bad data, because the audit
+// passes if another replica has it right.
+func (s *auditScope) client(m *federation.Manifest) *public.Client {
+	var warned sync.Map
+	return public.NewClient(m, public.ClientConfig{Patience: s.Patience, Rejected: func(id federation.ReplicaID, err error) {
+		if _, again := warned.LoadOrStore(id, true); !again {
+			fmt.Fprintf(os.Stderr, "warning: replica %s serves altered data: %v\n", m.ReplicaName(id), err)
+		}
+	}})
+}
+
+func (s *auditScope) options(m *federation.Manifest, stage string, bar *progress) (audit.Options, error) {
+	options := audit.Options{Progress: func(done, total int64) { bar.show(stage, done, total) }}
+	top := m.Top
+	if s.Office != "" {
+		var err error
+		if top, err = setup.FindOffice(m, s.Office); err != nil {
+			return options, err
+		}
+		options.Offices = func(office int) bool { return m.Covers(top, office) }
+	}
+	for _, id := range s.Referendum {
+		referendum, found := m.ReferendumIndex(id)
+		if !found {
+			return options, fmt.Errorf("the manifest has no referendum %q", id)
+		}
+		if district := m.Referenda[referendum].District; !m.Covers(top, district) && !m.Covers(district, top) {
+			return options, fmt.Errorf("%s takes no part in %s", s.Office, id)
+		}
+		options.Referenda = append(options.Referenda, referendum)
+	}
+	return options, nil
+}
+
+const (
+	exitAuditWrong      = 2
+	exitAuditIncomplete = 3
+)
+
+type auditError struct {
+	text string
+	code int
+}
+
+func (e auditError) Error() string { return e.text }
+func (e auditError) ExitCode() int { return e.code }
+
+func auditVerdict(report *audit.Report) error {
+	switch {
+	case report.Wrong():
+		return auditError{"FAILED: published data is altered or invalid", exitAuditWrong}
+	case len(report.Findings) > 0:
+		return auditError{"INCOMPLETE: nothing is wrong in what was read, but some data could not be had", exitAuditIncomplete}
+	}
+	return nil
+}
+
+func (c *auditCmd) print(w io.Writer, m *federation.Manifest, report *audit.Report) {
+	fmt.Fprintf(w, "%s\nManifest %s\n", m.Name, m.Fingerprint())
+	for _, seal := range report.Proven() {
+		if seal.Office == m.Referenda[seal.Referendum].District || m.Offices[seal.Office].ID == c.Office {
+			printRecounted(w, m, seal)
+		}
+	}
+	fmt.Fprintln(w)
+	printLines(w, "note: ", report.Notes)
+	printLines(w, "", report.Findings)
+	fmt.Fprintf(w, "Checked %d ballots in %d batches, %d seals and %d blames: %.1f MB in %.1f s, with %.1f s of CPU.\n",
+		report.Ballots, report.Batches, len(report.Seals), report.Blames,
+		float64(report.Bytes)/1e6, report.Elapsed.Seconds(), report.CPU.Seconds())
+	if len(report.Findings) == 0 {
+		fmt.Fprintln(w, "PASSED: every total above is exactly what its ballots add up to.")
+	}
+}
+
+func printRecounted(w io.Writer, m *federation.Manifest, seal *record.SignedSeal) {
+	referendum := &m.Referenda[seal.Referendum]
+	fmt.Fprintf(w, "\n%s, at %s: %s\n", referendum.ID, m.Offices[seal.Office].Name, referendum.Question)
+	for option, count := range seal.Counts {
+		fmt.Fprintf(w, "  %10d  %s\n", count, referendum.Options[option])
+	}
+	fmt.Fprintf(w, "  %10d  ballots, from %d tokens and an electorate of %d\n", seal.Ballots(), seal.Tokens, seal.Electorate)
+	if missing := seal.Missing(); missing > 0 {
+		fmt.Fprintf(w, "  %10d  voters are in offices recorded as failed\n", missing)
+	}
+}
+
+// printLines keeps a fault of every office from scrolling the gravest away.
+func printLines[T any](w io.Writer, prefix string, lines []T) {
+	const most = 40
+	for _, line := range lines[:min(len(lines), most)] {
+		fmt.Fprintf(w, "%s%v\n", prefix, line)
+	}
+	if len(lines) > most {
+		fmt.Fprintf(w, "%s... and %d more\n", prefix, len(lines)-most)
+	}
+}
+
+func printAuditJSON(w io.Writer, m *federation.Manifest, report *audit.Report) error {
+	totals := map[string]map[string]map[string]uint64{} // by referendum, office and option
+	for _, seal := range report.Proven() {
+		referendum, counts := &m.Referenda[seal.Referendum], map[string]uint64{}
+		for option, count := range seal.Counts {
+			counts[referendum.Options[option]] = count
+		}
+		if totals[referendum.ID] == nil {
+			totals[referendum.ID] = map[string]map[string]uint64{}
+		}
+		totals[referendum.ID][m.Offices[seal.Office].ID] = counts
+	}
+	encoder := json.NewEncoder(w)
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(map[string]any{
+		"version": 1, "manifest": fmt.Sprintf("%x", m.Hash), "passed": len(report.Findings) == 0,
+		"totals": totals, "findings": append([]audit.Finding{}, report.Findings...), "notes": append([]string{}, report.Notes...),
+		"ballots": report.Ballots, "batches": report.Batches, "blames": report.Blames, "bytes": report.Bytes,
+		"seconds": report.Elapsed.Seconds(), "cpu_seconds": report.CPU.Seconds(),
+	})
+}
