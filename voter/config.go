@@ -1,0 +1,102 @@
+package voter
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"referendum/federation"
+	"referendum/shuffle"
+	"referendum/sig"
+)
+
+// Choices maps a referendum's index in the manifest to the index of an option.
+type Choices map[int]int
+
+// Config says who votes, and how.
+type Config struct {
+	Manifest *federation.Manifest
+	// Office and Key come from a credential; see [NewConfig].
+	Office int
+	Key    sig.PrivateKey
+	// Choices may leave referenda out. Tokens for those stay in the wallet.
+	// It may be empty if the wallet has unfinished work.
+	Choices Choices
+	// Work is how long this device computes in the heaviest step of a run. A
+	// slow device declares it so that the office waits long enough.
+	Work time.Duration
+	// Rand is the source of keys and of jitter. Nil means crypto/rand.
+	Rand io.Reader
+	// Memo lets simulated voters share the results of identical checks. It may be nil.
+	Memo *sig.Memo
+}
+
+var (
+	// ErrChoice marks a choice that this voter cannot make.
+	ErrChoice = errors.New("invalid choice")
+	// ErrNoChoice means that neither the Config nor the wallet holds a choice.
+	ErrNoChoice = errors.New("nothing was chosen")
+)
+
+// NewConfig returns the Config, still without choices, for a credential.
+func NewConfig(m *federation.Manifest, credential federation.Credential) (Config, error) {
+	office, err := m.OfficeOf(credential)
+	if err != nil {
+		return Config{}, err
+	}
+	return Config{Manifest: m, Office: office, Key: credential.Key(), Choices: Choices{}}, nil
+}
+
+// Choose adds a choice, given by the referendum's id and the option's name.
+func (c *Config) Choose(referendumID, option string) error {
+	referendum, ok := c.Manifest.ReferendumIndex(referendumID)
+	if !ok || !c.office().Holds(referendum) {
+		return fmt.Errorf("%w: %q is not one of your referenda, which are %s", ErrChoice, referendumID, c.referendumIDs())
+	}
+	options := c.Manifest.Referenda[referendum].Options
+	choice := slices.Index(options, option)
+	if choice < 0 {
+		return fmt.Errorf("%w: %s has no option %q; its options are %s", ErrChoice, referendumID, option, strings.Join(options, ", "))
+	}
+	if earlier, ok := c.Choices[referendum]; ok && earlier != choice {
+		return fmt.Errorf("%w: both %q and %q were chosen in %s", ErrChoice, options[earlier], option, referendumID)
+	}
+	if c.Choices == nil {
+		c.Choices = Choices{}
+	}
+	c.Choices[referendum] = choice
+	return nil
+}
+
+func (c *Config) office() *federation.Office { return &c.Manifest.Offices[c.Office] }
+
+func (c *Config) member() shuffle.MemberConfig {
+	return shuffle.MemberConfig{Manifest: c.Manifest, Office: c.Office, Credential: c.Key, Rand: c.Rand, Memo: c.Memo}
+}
+
+func (c *Config) referendumIDs() string {
+	var ids []string
+	for _, referendum := range c.office().Referenda {
+		ids = append(ids, c.Manifest.Referenda[referendum].ID)
+	}
+	return strings.Join(ids, ", ")
+}
+
+func (c *Config) check() error {
+	if !c.Manifest.HasOffice(c.Office) || !c.office().Municipal() {
+		return fmt.Errorf("office %d is not a municipal office of this manifest", c.Office)
+	}
+	for _, referendum := range slices.Sorted(maps.Keys(c.Choices)) {
+		if !c.office().Holds(referendum) {
+			return fmt.Errorf("%w: office %s does not vote in referendum %d", ErrChoice, c.office().ID, referendum)
+		}
+		if r, choice := &c.Manifest.Referenda[referendum], c.Choices[referendum]; choice < 0 || choice >= len(r.Options) {
+			return fmt.Errorf("%w: %s has no option %d", ErrChoice, r.ID, choice)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,156 @@
+package voter
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"referendum/protocol"
+	"referendum/shuffle"
+	"referendum/sig"
+)
+
+// This file is the named leg: all that a voter says to its office as itself.
+
+const (
+	namedStagger = time.Second
+	// namedSilence, with the connection's own delay on top, is how long an
+	// office may say nothing before the voter turns to another replica.
+	namedSilence = protocol.NamedKeepAlive + time.Second/2
+	// longestWaitToOpen is how early a voter may come and still be kept waiting.
+	longestWaitToOpen = time.Minute
+)
+
+// startOver leaves a run to which no vector was sent. That costs nothing, since
+// only a vector spends an entitlement. The next keys are made here, because the
+// office times the answer to its Hello.
+func (s *Session) startOver() {
+	if s.step == awaitHello && s.member != nil {
+		return
+	}
+	s.relayed.close()
+	s.step, s.member, s.tokens = awaitHello, shuffle.NewMember(s.config.member()), nil
+}
+
+func (s *Session) fromOffice(line *line, kind protocol.Kind, body []byte) error {
+	if kind == protocol.KindHello && s.named.chosen == nil {
+		s.named.choose(line)
+		s.reach = s.now - line.dialled
+	}
+	line.deadline = s.now + namedSilence + s.reach
+	switch {
+	case kind == protocol.KindRefusal:
+		return s.refused(body)
+	case kind == protocol.KindQueued:
+		return s.queued(body)
+	case line != s.named.chosen:
+	case kind == protocol.KindHello:
+		return s.join(body)
+	case kind == protocol.KindInvitation && s.step == awaitInvitation:
+		return s.commit(body)
+	case kind == protocol.KindList && s.step == awaitList:
+		return s.sendVector(body)
+	case kind == protocol.KindList && s.step == awaitHello:
+		return nil // of a run that the relay has already said is past this step
+	}
+	return unexpected(kind)
+}
+
+func (s *Session) join(body []byte) error {
+	hello, err := protocol.ParseHello(body)
+	if err != nil {
+		return err
+	}
+	s.startOver()
+	signed, err := s.member.Join(hello.Term, hello.Nonce)
+	if err != nil {
+		return err
+	}
+	s.step = awaitInvitation
+	s.named.send(protocol.Join{Nonce: hello.Nonce, Work: s.config.Work, Waited: s.now - s.started, Body: signed}.Frame())
+	s.out.report(Progress{Stage: Joined, Replica: s.named.servers[s.named.chosen.server]})
+	return nil
+}
+
+func (s *Session) queued(body []byte) error {
+	queued, err := protocol.ParseQueued(body)
+	if err == nil && s.step == awaitInvitation {
+		s.named.failures = 0
+		s.out.report(Progress{Stage: Queued, Count: queued.Waiting, Needed: queued.Needed})
+	}
+	return err
+}
+
+func (s *Session) commit(invitation []byte) error {
+	commitment, err := s.member.Commit(invitation, s.newToken)
+	if err != nil {
+		return err
+	}
+	lanes := s.member.Lanes()
+	if !slices.ContainsFunc(s.wanted(), func(referendum int) bool { return slices.Contains(lanes, referendum) }) {
+		// Going on would spend entitlements that the voter did not ask to use.
+		s.deny(s.wanted(), ErrNotOffered)
+		s.finish()
+		return nil
+	}
+	s.run, s.step, s.named.failures = s.member.Run(), awaitList, 0
+	s.named.send(protocol.Frame(protocol.KindCommit, commitment))
+	s.out.report(Progress{Stage: Invited, Run: s.run, Referenda: lanes})
+	s.watch() // now, so that the relay's handshakes overlap the next two steps
+	return nil
+}
+
+func (s *Session) newToken(referendum int) sig.PublicKey {
+	t := Token{Referendum: referendum, Key: sig.NewKey(sig.Random(s.config.Rand)), Salt: sig.Random(s.config.Rand), Choice: NoChoice}
+	if choice, chosen := s.choices[referendum]; chosen {
+		t.Choice = choice
+	}
+	s.tokens = append(s.tokens, t)
+	return t.Key.Public()
+}
+
+func (s *Session) sendVector(list []byte) error {
+	vector, err := s.member.Vector(list)
+	if err != nil {
+		return err
+	}
+	for _, t := range s.tokens {
+		if t.Run = s.run; s.wallet.token(t.Referendum) == nil {
+			s.wallet.Tokens = append(s.wallet.Tokens, t)
+		}
+	}
+	s.wallet.Member, s.tokens, s.step = s.member.Encode(), nil, awaitOutcome
+	// A crash before the save leaves no trace, and one after it leaves a wallet
+	// that can ask the relay whether the vector arrived.
+	s.save()
+	s.named.send(protocol.Frame(protocol.KindVector, vector))
+	// Whatever the office says next, it must not learn who is still listening.
+	s.named.close()
+	s.out.report(Progress{Stage: Mixing, Run: s.run})
+	return nil
+}
+
+// refused returns the refusal if it is a reason to try again.
+func (s *Session) refused(body []byte) error {
+	c := &s.config
+	err := openRefusal(c.Manifest, c.Office, c.Key.Public(), body, c.Memo)
+	refusal, ok := errors.AsType[protocol.Refusal](err)
+	if !ok {
+		return err
+	}
+	s.out.report(Progress{Stage: Refused, Referenda: refusal.Referenda, Err: refusal})
+	if refusal.Code.Temporary() && (refusal.Code != protocol.NotOpen || refusal.RetryAfter <= longestWaitToOpen) {
+		return refusal
+	}
+	if len(refusal.Referenda) == 0 {
+		s.deny(s.wanted(), refusal)
+	}
+	s.deny(refusal.Referenda, refusal)
+	if refusal.Code != protocol.Stranded { // after which the office keeps the voter's place
+		s.deny(s.wanted(), ErrNotOffered)
+	}
+	if len(s.wanted()) == 0 {
+		s.finish()
+	}
+	return nil
+}

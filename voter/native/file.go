@@ -1,0 +1,89 @@
+package native
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/gofrs/flock"
+	"github.com/google/renameio/v2"
+
+	"referendum/internal/durable"
+	"referendum/voter"
+)
+
+// ErrLocked means that another program is voting with the same wallet.
+var ErrLocked = errors.New("another program is using the wallet")
+
+// A File is a [voter.Store] that only its owner can read.
+type File struct {
+	path string
+	lock *flock.Flock
+}
+
+// OpenFile takes the lock on the wallet at path, which need not exist yet. The
+// lock is a file of its own, because each save replaces the wallet's.
+func OpenFile(path string) (*File, error) {
+	if err := os.MkdirAll(filepath.Dir(path), durable.SecretDir); err != nil {
+		return nil, err
+	}
+	lock := flock.New(path+".lock", flock.SetPermissions(durable.Secret))
+	locked, err := lock.TryLock()
+	if err != nil {
+		return nil, err
+	}
+	if !locked {
+		return nil, fmt.Errorf("%w %s", ErrLocked, path)
+	}
+	return &File{path, lock}, nil
+}
+
+// Load implements [voter.Store].
+func (f *File) Load() ([]byte, error) {
+	wallet, err := ReadFile(f.path, voter.MaxWalletSize)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return wallet, err
+}
+
+// Save implements [voter.Store].
+func (f *File) Save(wallet []byte) error { return ReplaceFile(f.path, wallet) }
+
+// Close gives up the lock, as the end of the process also does.
+func (f *File) Close() error { return f.lock.Unlock() }
+
+// ReadFile reads a file of at most limit bytes.
+func ReadFile(path string, limit int) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	data, err := io.ReadAll(io.LimitReader(file, int64(limit)+1))
+	if len(data) > limit {
+		return nil, fmt.Errorf("%s is larger than %d bytes", path, limit)
+	}
+	return data, err
+}
+
+// ReplaceFile writes a secret file so that a crash leaves either all the old
+// content or all the new, and only the new once it has returned.
+func ReplaceFile(path string, data []byte) error {
+	dir := filepath.Dir(path)
+	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(dir), renameio.WithStaticPermissions(durable.Secret))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Cleanup() }() // it only removes a copy that was never put in place
+	if _, err := file.Write(data); err != nil {
+		return err
+	}
+	if err := file.CloseAtomicallyReplace(); err != nil {
+		return err
+	}
+	return durable.SyncDir(dir)
+}

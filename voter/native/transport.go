@@ -1,0 +1,58 @@
+// Package native gives package voter what it needs from an operating system:
+// connections to the keys that the manifest pins, and a wallet in a file.
+package native
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net"
+	"net/http"
+
+	"referendum/federation"
+	"referendum/internal/ohttp"
+	"referendum/internal/transport"
+	"referendum/protocol"
+	"referendum/voter"
+)
+
+// A Transport is a [voter.Transport] and a [voter.Web] over TLS. It keeps no
+// connection or TLS session from one call to the next, so many voters may
+// share one.
+type Transport struct {
+	Manifest *federation.Manifest
+	// DialTCP opens each connection, through a proxy for instance. It may be nil.
+	DialTCP func(ctx context.Context, network, address string) (net.Conn, error)
+}
+
+// Dial implements [voter.Transport].
+func (t Transport) Dial(ctx context.Context, to federation.ReplicaID, leg protocol.Leg) (voter.Conn, error) {
+	conn, err := transport.DialLeg(ctx, t.DialTCP, t.Manifest.Replica(to), leg)
+	if err != nil {
+		return nil, err
+	}
+	return conn, nil
+}
+
+// Fetch implements [voter.Web].
+func (t Transport) Fetch(ctx context.Context, from federation.ReplicaID, path string, envelope []byte) (int, []byte, error) {
+	replica, method := t.Manifest.Replica(from), http.MethodGet
+	if envelope != nil {
+		method = http.MethodPost
+	}
+	request, err := http.NewRequestWithContext(ctx, method, "https://"+replica.Address+path, bytes.NewReader(envelope))
+	if err != nil {
+		return 0, nil, err
+	}
+	if envelope != nil {
+		request.Header.Set("Content-Type", ohttp.RequestMediaType)
+	}
+	once := http.Transport{DialContext: t.DialTCP, TLSClientConfig: transport.ClientTLS(replica.Key), DisableKeepAlives: true}
+	response, err := once.RoundTrip(request)
+	if err != nil {
+		return 0, nil, err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(io.LimitReader(response.Body, voter.MaxAnswer))
+	return response.StatusCode, body, err
+}

@@ -1,0 +1,164 @@
+package voter
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"referendum/protocol"
+	"referendum/record"
+	"referendum/shuffle"
+)
+
+// This file is the relayed leg up to the outcome. Nothing sent on it is signed
+// by the credential or names it.
+
+const (
+	// relaySilence, with the connection's own delay on top, is how long a relay
+	// may say nothing. A voter who moves on alone is hidden among fewer, so it
+	// is longer than a busy relay is ever likely to take.
+	relaySilence = 2*protocol.RelayedKeepAlive + time.Second/2
+	// newsLimit is the least that a voter waits on a relay which is alive, but
+	// may be cut off from the office.
+	newsLimit = 8 * time.Second
+)
+
+var errNoNews = errors.New("the relay has no news from the office")
+
+// watch starts on the run's relays, in the order that all its members follow.
+func (s *Session) watch() {
+	l := &s.relayed
+	l.servers = s.config.Manifest.RelayOrder(s.config.Office, s.run)
+	l.first, l.failures, l.stagger = 0, 0, relaySilence+s.reach
+	l.open(s.now)
+}
+
+func (s *Session) relayConnected(line *line) {
+	s.relayed.choose(line)
+	s.reach = s.now - line.dialled
+	line.deadline = s.now + relaySilence + s.reach
+	s.expectNews()
+	s.relayed.send(protocol.Watch{Office: s.config.Office, Run: s.run}.Frame())
+	s.out.report(Progress{Stage: Watching, Run: s.run, Replica: s.relayed.servers[line.server]})
+	for i := range s.parcels {
+		s.parcels[i].sendAt = s.now
+	}
+	s.sendParcels()
+}
+
+// expectNews gives the relay time for the run's next step. The time grows with
+// each relay tried, so that no office is too slow to be waited for.
+func (s *Session) expectNews() {
+	wait := newsLimit*time.Duration(1+s.relayed.failures/len(s.relayed.servers)) + s.hold
+	if s.member != nil {
+		wait += 4 * s.member.Pace()
+	}
+	s.newsBy = s.now + wait
+}
+
+func (s *Session) fromRelay(kind protocol.Kind, body []byte) error {
+	s.relayed.chosen.deadline = s.now + relaySilence + s.reach
+	news := kind == protocol.KindStatus || kind == protocol.KindOutcome
+	switch {
+	case kind == protocol.KindWaiting, news && s.step == awaitReceipts:
+		return nil
+	case news && s.step == awaitList:
+		// The run is past its vectors, and a late one could be unmasked.
+		s.out.report(Progress{Stage: LeftOut, Run: s.run})
+		s.startOver()
+		return nil
+	case kind == protocol.KindStatus:
+		s.answerStatus(body)
+		return nil
+	case kind == protocol.KindOutcome:
+		return s.takeOutcome(body)
+	case kind == protocol.KindReply:
+		return s.takeReply(body)
+	}
+	return unexpected(kind)
+}
+
+// answerStatus passes over a status that the member refuses: the outcome, which
+// a majority signs, is still to come on the same connection.
+func (s *Session) answerStatus(body []byte) {
+	shares, err := s.member.Shares(body)
+	switch {
+	case errors.Is(err, shuffle.ErrLeftOut):
+		s.leave(LeftOut)
+	case err == nil && shares != nil:
+		s.relayed.send(protocol.Frame(protocol.KindShares, shares))
+	}
+}
+
+func (s *Session) takeOutcome(body []byte) error {
+	outcome, err := record.OpenOutcome(s.config.Manifest, s.config.Office, body, s.config.Memo)
+	if err != nil {
+		return err
+	}
+	if outcome.Run != s.run {
+		return errors.New("the outcome of another run")
+	}
+	switch outcome.Kind {
+	case record.Issued:
+		s.takeTokens(&outcome)
+	case record.Blame:
+		return s.openKeys()
+	default:
+		s.leave(Voided)
+	}
+	return nil
+}
+
+func (s *Session) takeTokens(outcome *record.Outcome) {
+	switch err := s.member.Issued(outcome.Members, outcome.Polynomials); {
+	case errors.Is(err, shuffle.ErrLeftOut):
+		s.leave(LeftOut)
+	case err != nil:
+		s.wallet.burn()
+		s.deny(s.wanted(), fmt.Errorf("%w: %w", ErrUnsafe, err))
+		s.leave(LeftOut)
+	default:
+		for i := range s.wallet.Tokens {
+			if t := &s.wallet.Tokens[i]; !t.Issued {
+				t.Issued, t.Choice = true, NoChoice
+			}
+		}
+		lanes := s.member.Lanes()
+		s.member, s.wallet.Member, s.hold, s.relayed.failures = nil, nil, outcome.Hold, 0
+		if !s.resumed {
+			s.deny(s.wanted(), ErrNotOffered)
+		}
+		s.out.report(Progress{Stage: Issued, Run: s.run, Referenda: lanes, Count: outcome.Members.Len()})
+		s.cast()
+	}
+}
+
+// openKeys lets blame clear this voter. The keys show which tokens were its
+// own, so those are destroyed on disk before the keys leave.
+func (s *Session) openKeys() error {
+	opening, err := s.member.Opening()
+	if err != nil {
+		return err
+	}
+	if s.step != awaitVerdict {
+		s.wallet.burn()
+		s.wallet.Member, s.step = s.member.Encode(), awaitVerdict
+		s.save()
+		s.out.report(Progress{Stage: Voided, Run: s.run, Blame: true})
+	}
+	s.relayed.send(protocol.Frame(protocol.KindOpening, opening))
+	s.expectNews()
+	return nil
+}
+
+// leave ends a run that is known to have given this voter nothing. That is the
+// only way from a sent vector back to the named leg.
+func (s *Session) leave(why Stage) {
+	s.wallet.burn()
+	s.member, s.wallet.Member, s.resumed = nil, nil, false
+	s.save()
+	if s.step != awaitVerdict {
+		s.out.report(Progress{Stage: why, Run: s.run})
+	}
+	s.advance()
+}

@@ -1,0 +1,219 @@
+package voter
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"referendum/federation"
+	"referendum/protocol"
+)
+
+// A Transport opens connections. Each must be a fresh one, which shares no
+// socket, TLS session or cookie with any other.
+type Transport interface {
+	// Dial connects to a replica. The context covers only the dialling.
+	Dial(ctx context.Context, to federation.ReplicaID, leg protocol.Leg) (Conn, error)
+}
+
+// A Conn carries whole frames in order. One goroutine calls Receive while
+// another calls Send and Close, neither of which may wait for the other end.
+type Conn interface {
+	Send(frame []byte) error
+	// Receive returns the next frame, which the caller may keep.
+	Receive() ([]byte, error)
+	// Close must still deliver what was sent, and makes Receive return.
+	Close() error
+}
+
+// A Store keeps one voter's wallet, for one user at a time.
+type Store interface {
+	// Load returns the wallet last saved, or nothing if there is none.
+	Load() ([]byte, error)
+	// Save replaces the wallet atomically, and returns once it would survive a crash.
+	Save(wallet []byte) error
+}
+
+// Vote gets tokens, casts the ballots and returns their results in manifest
+// order, carrying on from wherever the wallet in store had got to. It keeps
+// trying until every ballot has a final answer or ctx ends. Unless the
+// configuration or wallet is faulty, there are results even with an error.
+//
+// If report is not nil, it is called on the caller's goroutine.
+func Vote(ctx context.Context, config Config, transport Transport, store Store, report func(Progress)) ([]Result, error) {
+	wallet, err := store.Load()
+	if err != nil {
+		return nil, fmt.Errorf("loading the wallet: %w", err)
+	}
+	session, err := NewSession(config, wallet)
+	if err != nil {
+		return nil, err
+	}
+	d := &driver{
+		session: session, transport: transport, store: store, report: report,
+		started: time.Now(), timer: time.NewTimer(never),
+		links: map[Link]*connection{}, events: make(chan event), done: make(chan struct{}),
+	}
+	defer d.stop()
+	err = d.run(ctx)
+	return session.Results(), err
+}
+
+// A driver carries out a Session's effects with real connections and time.
+type driver struct {
+	session   *Session
+	transport Transport
+	store     Store
+	report    func(Progress)
+	started   time.Time
+	timer     *time.Timer
+	links     map[Link]*connection
+	events    chan event
+	done      chan struct{}
+}
+
+type connection struct {
+	conn   Conn // nil while dialling
+	cancel context.CancelFunc
+}
+
+// An event is a new connection, an error that ends one, or else a frame.
+type event struct {
+	link  Link
+	conn  Conn
+	err   error
+	frame []byte
+}
+
+func (d *driver) now() time.Duration { return time.Since(d.started) }
+
+func (d *driver) run(ctx context.Context) error {
+	effects := d.session.Start(d.now())
+	for {
+		if err := d.perform(ctx, effects); err != nil {
+			return err
+		}
+		if d.session.Done() {
+			return nil
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-d.timer.C:
+			effects = d.wake()
+		case e := <-d.events:
+			effects = d.deliver(e)
+		}
+	}
+}
+
+// wake puts the timer behind any event that is waiting. If this device was the
+// slow one, the server must not be taken for silent.
+func (d *driver) wake() []Effect {
+	select {
+	case e := <-d.events:
+		d.timer.Reset(0)
+		return d.deliver(e)
+	default:
+		return d.session.Timer(d.now())
+	}
+}
+
+func (d *driver) deliver(e event) []Effect {
+	link := d.links[e.link]
+	switch {
+	case link == nil:
+		if e.conn != nil {
+			_ = e.conn.Close() // the dial won its race with being cancelled
+		}
+		return nil
+	case e.conn != nil:
+		link.conn = e.conn
+		return d.session.Connected(d.now(), e.link)
+	case e.err != nil:
+		d.close(e.link)
+		return d.session.Closed(d.now(), e.link, e.err)
+	default:
+		return d.session.Frame(d.now(), e.link, e.frame)
+	}
+}
+
+func (d *driver) perform(ctx context.Context, effects []Effect) error {
+	for _, e := range effects {
+		// A report may end ctx, and a voter who has left must send nothing more.
+		if ctx.Err() != nil && (e.Action == Dial || e.Action == Send) {
+			return ctx.Err()
+		}
+		switch e.Action {
+		case Dial:
+			dialling, cancel := context.WithCancel(ctx)
+			d.links[e.Link] = &connection{cancel: cancel}
+			go d.connect(dialling, e.Link, e.To, e.Leg)
+		case Send:
+			if conn := d.links[e.Link].conn; conn.Send(e.Data) != nil {
+				_ = conn.Close() // its reader now reports the link as closed
+			}
+		case Close:
+			d.close(e.Link)
+		case Save:
+			if err := d.store.Save(e.Data); err != nil {
+				return fmt.Errorf("saving the wallet: %w", err)
+			}
+		case SetTimer:
+			d.timer.Reset(e.At - d.now())
+		case Report:
+			if d.report != nil {
+				d.report(*e.Progress)
+			}
+		}
+	}
+	return nil
+}
+
+// connect is the goroutine of one link: it dials, then reads until the end.
+func (d *driver) connect(ctx context.Context, link Link, to federation.ReplicaID, leg protocol.Leg) {
+	conn, err := d.transport.Dial(ctx, to, leg)
+	if err != nil {
+		d.post(event{link: link, err: err})
+		return
+	}
+	if !d.post(event{link: link, conn: conn}) {
+		_ = conn.Close()
+		return
+	}
+	for {
+		frame, err := conn.Receive()
+		if !d.post(event{link: link, frame: frame, err: err}) || err != nil {
+			return
+		}
+	}
+}
+
+func (d *driver) post(e event) bool {
+	select {
+	case d.events <- e:
+		return true
+	case <-d.done:
+		return false
+	}
+}
+
+func (d *driver) close(id Link) {
+	link := d.links[id]
+	if link == nil {
+		return
+	}
+	delete(d.links, id)
+	link.cancel()
+	if link.conn != nil {
+		_ = link.conn.Close() // nothing more is wanted from it
+	}
+}
+
+func (d *driver) stop() {
+	close(d.done)
+	d.timer.Stop()
+	for id := range d.links {
+		d.close(id)
+	}
+}
