@@ -31,6 +31,7 @@ type election struct {
 	heardAt   time.Duration // from the leader
 	excused   bool          // this silence has been put down to a stall once
 	tries     int           // campaigns since there was a leader
+	canvass   *pb.Message   // the last request for a pre-vote that came while there was a leader
 	beatEarly bool          // the leader has sent an extra heartbeat since its last
 }
 
@@ -100,6 +101,11 @@ func (r *Replica) watchLeader(leader int) {
 
 func (r *Replica) giveUpLeader(leader int) {
 	must(r.node.ForgetLeader())
+	// Whoever noticed first need not ask again.
+	if m := r.election.canvass; m != nil {
+		r.election.canvass = nil
+		must(r.node.Step(m))
+	}
 	rank := r.id.Replica
 	if rank > leader {
 		rank--
@@ -129,18 +135,31 @@ func (r *Replica) lostTouch(replica int) {
 // noteMessage looks at a peer's message before Raft does, and reports whether
 // Raft is to see it.
 func (r *Replica) noteMessage(from int, m *pb.Message) bool {
+	switch m.GetType() {
+	case pb.MsgApp, pb.MsgHeartbeat:
+		if e := &r.election; m.GetTerm() >= e.role.term {
+			e.heardAt, e.excused = r.host.Now(), false
+		}
+	case pb.MsgPreVote:
+		return r.noteCanvass(from, m)
+	}
+	return true
+}
+
+func (r *Replica) noteCanvass(from int, m *pb.Message) bool {
 	e := &r.election
-	switch kind := m.GetType(); {
-	case (kind == pb.MsgApp || kind == pb.MsgHeartbeat) && m.GetTerm() >= e.role.term:
-		e.heardAt, e.excused = r.host.Now(), false
-	case kind != pb.MsgPreVote:
-	case r.role().state == raft.StateLeader && !e.beatEarly:
-		e.beatEarly = true // the peer takes this leader for gone, or has just started
-		r.node.Tick()
-	case e.role.state == raft.StatePreCandidate && e.tries <= politeTries && from > r.id.Replica:
+	switch now := r.role(); {
+	case now.state == raft.StateLeader:
+		if !e.beatEarly { // the peer takes this leader for gone, or has just started
+			e.beatEarly = true
+			r.node.Tick()
+		}
+	case now.leader != NoLeader:
+		e.canvass = m
+	case now.state == raft.StatePreCandidate && e.tries <= politeTries && from > r.id.Replica:
 		// Two equals who each encouraged the other would split the vote.
 		theirs := position{term: m.GetLogTerm(), index: m.GetIndex()}
-		return theirs != r.log.history.last() || m.GetTerm() != e.role.term+1
+		return theirs != r.log.history.last() || m.GetTerm() != now.term+1
 	}
 	return true
 }

@@ -27,10 +27,10 @@ const (
 	bufferSize  = 32 << 10
 )
 
-var (
-	castagnoli = crc32.MakeTable(crc32.Castagnoli)
-	errDamaged = errors.New("a record is damaged")
-)
+// ErrDamaged is wrapped by the error of a read that found a wrong checksum.
+var ErrDamaged = errors.New("a record is damaged")
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // A record is the unit of both files. Its payload comes in two parts, so that a
 // large body is never copied behind its small head.
@@ -162,7 +162,7 @@ func (f *recordFile) read(at place) ([]byte, error) {
 	s := scanner{in: io.NewSectionReader(f.file, at.offset, at.size), offset: at.offset, end: at.offset + at.size}
 	payload, err := s.next(nil)
 	if err == nil && payload == nil {
-		err = fmt.Errorf("%w at byte %d; start the replica again to repair it", errDamaged, at.offset)
+		err = fmt.Errorf("%w at byte %d; start the replica again to repair it", ErrDamaged, at.offset)
 	}
 	return payload, f.wrap(err)
 }

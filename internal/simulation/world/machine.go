@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"slices"
 	"time"
 
@@ -69,10 +70,8 @@ func (m *Machine) Start() {
 	}
 	m.Note("starts")
 	w := m.world
-	p := &process{machine: m, rand: w.NewRand(), born: w.now - w.Between(0, time.Hour), log: slog.New(slog.DiscardHandler)}
-	if w.Logs {
-		p.log = slog.New(slog.NewTextHandler(p, &slog.HandlerOptions{ReplaceAttr: dropTime}))
-	}
+	p := &process{machine: m, rand: w.NewRand(), born: w.now - w.Between(0, time.Hour)}
+	p.log = slog.New(slog.NewTextHandler(p, &slog.HandlerOptions{Level: p, ReplaceAttr: dropTime}))
 	m.process, m.dark = p, false
 	program, err := m.boot(p, mount{m.Disk, p})
 	if err != nil {
@@ -221,6 +220,14 @@ func (p *process) Work(work, done func()) {
 			w.After(w.Between(0, 100*time.Microsecond), func() { p.turn(done) })
 		})
 	})
+}
+
+// Level turns the process's log off while nobody wants it.
+func (p *process) Level() slog.Level {
+	if p.machine.world.Logs {
+		return slog.LevelDebug
+	}
+	return math.MaxInt
 }
 
 // Write takes one line of the process's log.

@@ -44,7 +44,13 @@ func (w *World) NewStorm(offices [][]*Machine, gap time.Duration, status func(Pr
 	w.Weather = s.drawWeather()
 	for _, m := range slices.Concat(offices...) {
 		s.backUp(m, nil)
-		m.Stopped = func(error) { w.After(w.Between(0, s.span), m.Start) }
+		earlier := m.Stopped
+		m.Stopped = func(err error) {
+			if earlier != nil {
+				earlier(err)
+			}
+			w.After(w.Between(0, s.span), m.Start)
+		}
 	}
 	s.strike(gap)
 	return s

@@ -23,8 +23,6 @@ type World struct {
 	Rand *rand.Rand
 	// Weather may be changed at any time.
 	Weather Weather
-	// Tap, if set, sees every event. It must not change the body.
-	Tap func(Event)
 	// Logs says whether the machines' log lines are made, as events.
 	Logs bool
 	// AfterTurn, if set, is called after each turn that a machine survives.
@@ -36,6 +34,7 @@ type World struct {
 	planned  uint64
 	machines map[federation.ReplicaID]*Machine
 	cuts     map[route]int
+	taps     []func(Event)
 	digest   uint32
 }
 
@@ -138,6 +137,9 @@ type Event struct {
 	Address int
 }
 
+// Tap shows see every event from now on. It must not change an event's body.
+func (w *World) Tap(see func(Event)) { w.taps = append(w.taps, see) }
+
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 func (w *World) emit(e Event) {
@@ -145,8 +147,8 @@ func (w *World) emit(e Event) {
 	if e.Kind != Logged {
 		w.digest = crc32.Update(w.digest*31+uint32(w.now)+uint32(e.Kind), castagnoli, e.Body)
 	}
-	if w.Tap != nil {
-		w.Tap(e)
+	for _, see := range w.taps {
+		see(e)
 	}
 }
 
