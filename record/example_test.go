@@ -1,0 +1,57 @@
+package record_test
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"referendum/federation"
+	"referendum/record"
+	"referendum/shuffle"
+	"referendum/sig"
+)
+
+func repeated(b byte) (all [32]byte) {
+	for i := range all {
+		all[i] = b
+	}
+	return all
+}
+
+// The worked example in the manual is what the code makes. That also pins the
+// formats: a change to one needs a new version.
+func TestTheManualsExampleIsTrue(t *testing.T) {
+	m := &federation.Manifest{
+		Hash: repeated(0x11),
+		Offices: []federation.Office{
+			{ID: "P", Parent: -1, Children: []int{1, 2}, Electorate: 90, Referenda: []int{0}},
+			{ID: "A", Electorate: 50, Referenda: []int{0}},
+			{ID: "B", Electorate: 40, Referenda: []int{0}},
+		},
+		Referenda: []federation.Referendum{{ID: "rail", Options: []string{"yes", "no"}}},
+	}
+	token := sig.NewKey(repeated(0x33))
+	ballot := record.NewBallot(m, repeated(0x22), 0, &token, 1)
+	batch := record.Batch{Run: ballot.Run, Transcript: repeated(0x44), Polynomial: shuffle.NewPolynomial([]shuffle.Tag{ballot.Tag()})}
+	box := record.NewBox(m, 1, 0)
+	box.Issue(batch)
+	box.Add(&ballot)
+	seal := box.Seal().Seal()
+	failure := must(record.NewDeclaration(m, 0, 2, "The building was flooded."))
+	total := must(record.Combine(m, 0, 0, []record.Filling{
+		{Seal: &record.SignedSeal{Seal: seal, Hash: sha256.Sum256(seal.Text(m))}}, {Declaration: failure},
+	}))
+	manual := string(must(os.ReadFile("../docs/formats.md")))
+	for _, want := range []string{
+		fmt.Sprintf("token        %x\ntag          %x\ndigest       %x\nsignature    %x\ncoefficient  %x\n",
+			ballot.Token[:], ballot.Tag(), ballot.Digest(m), ballot.Signature[:], batch.Polynomial.Append(nil)[2:]),
+		string(seal.Text(m)), string(seal.CheckpointText(m)), string(failure.Encode()), string(total.Text(m)),
+		fmt.Sprintf("%x", m.StatementDigest(record.PurposeSeal, 1, seal.Text(m))),
+	} {
+		if !strings.Contains(manual, want) {
+			t.Errorf("docs/formats.md lacks\n%s", want)
+		}
+	}
+}
