@@ -3,12 +3,14 @@ package federation
 import (
 	"errors"
 	"fmt"
-	"io"
 
 	"referendum/sig"
 )
 
-const secretsHeader = "referendum secrets\n"
+const (
+	secretsHeader = "referendum secrets\n"
+	hiddenSecrets = "(secrets)"
+)
 
 // Secrets are all that one replica must keep to itself.
 type Secrets struct {
@@ -16,8 +18,11 @@ type Secrets struct {
 	Gateway [32]byte // X25519 secret of the office's gateway; unused above the municipal level
 }
 
-// Format hides the secrets from every verb of package fmt, and so from logs.
-func (Secrets) Format(f fmt.State, _ rune) { _, _ = io.WriteString(f, "(secrets)") }
+// Format hides the secrets from every verb of package fmt.
+func (Secrets) Format(f fmt.State, _ rune) { fmt.Fprint(f, hiddenSecrets) }
+
+// MarshalText hides the secrets from JSON, and so from structured logs.
+func (Secrets) MarshalText() ([]byte, error) { return []byte(hiddenSecrets), nil }
 
 // Encode returns the secrets as they are stored.
 func (s Secrets) Encode() []byte {

@@ -64,13 +64,14 @@ func Tree(voters int, fanout ...int) Spec {
 	for _, children := range fanout {
 		level := offices[levelStart:]
 		levelStart = len(offices)
+		digits := len(fmt.Sprint(children - 1)) // O-10 and O-1-0 would fold alike
 		for _, parent := range level {
 			prefix := parent.ID
 			if parent.Parent == "" {
 				prefix = "O"
 			}
 			for i := range children {
-				offices = append(offices, Office{ID: fmt.Sprint(prefix, "-", i), Parent: parent.ID})
+				offices = append(offices, Office{ID: fmt.Sprintf("%s-%0*d", prefix, digits, i), Parent: parent.ID})
 			}
 		}
 	}
