@@ -87,6 +87,9 @@ func (r Refusal) Sign(signer *federation.Signer) []byte {
 	return signer.Statement(purposeRefusal, body).Append(nil)
 }
 
+// Frame signs r for the named leg.
+func (r Refusal) Frame(signer *federation.Signer) []byte { return Frame(KindRefusal, r.Sign(signer)) }
+
 // CheckRefusal decodes what Sign made, and checks that office signed it.
 func CheckRefusal(m *federation.Manifest, office int, signed []byte, memo *sig.Memo) (Refusal, error) {
 	r := wire.NewReader(signed)

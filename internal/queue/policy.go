@@ -24,8 +24,10 @@ func (q *Queue[V]) take(lanes Lanes, ready []*Ticket[V], now time.Time, absent i
 		return 0, time.Time{}
 	}
 	full := max(q.mixing.Batch, need)
-	if due := q.due(lanes, ready[0]); waiting < full && now.Before(due) {
-		return 0, due
+	for _, due := range []time.Time{q.due(lanes, ready[0]), q.gathering} {
+		if waiting < full && now.Before(due) {
+			return 0, due
+		}
 	}
 	lastCall := q.timetable.LastCall(lanes)
 	final := lastCall.Add(q.timetable.grace)

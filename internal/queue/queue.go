@@ -56,10 +56,11 @@ type Miss[V any] struct {
 // A Queue holds one office's waiting voters.
 type Queue[V any] struct {
 	mixing    federation.Mixing
-	timetable Timetable
+	timetable timetable
 	open      Lanes
 	lines     []*line[V] // voters who want different lanes cannot share a run
 	length    int
+	gathering time.Time // no short batch starts before it
 	forecast  forecast
 	losses    losses
 }
@@ -72,7 +73,7 @@ type line[V any] struct {
 
 // New returns the empty queue of an office.
 func New[V any](m *federation.Manifest, office int) *Queue[V] {
-	return &Queue[V]{mixing: m.Mixing, timetable: NewTimetable(m, office), losses: newLosses()}
+	return &Queue[V]{mixing: m.Mixing, timetable: newTimetable(m, office), losses: newLosses()}
 }
 
 // Len returns the number of voters waiting.
@@ -100,6 +101,26 @@ func (q *Queue[V]) Ended(started, lost int) { q.losses.observe(started, lost) }
 // Open returns the referenda for which a batch could start, as of the last
 // call of Advance.
 func (q *Queue[V]) Open() Lanes { return q.open }
+
+// NextOpening returns when the next referendum opens, or the zero time.
+func (q *Queue[V]) NextOpening(now time.Time) time.Time { return q.timetable.NextOpening(now) }
+
+// Gather keeps short batches from starting before a time, because many voters
+// are known to be on their way.
+func (q *Queue[V]) Gather(until time.Time) {
+	if until.After(q.gathering) {
+		q.gathering = until
+	}
+}
+
+// Gathered says that they have all come.
+func (q *Queue[V]) Gathered() { q.gathering = time.Time{} }
+
+// Overdue moves the start of a wait back, if need be, so far that its patience
+// has run out.
+func (q *Queue[V]) Overdue(since, now time.Time) time.Time {
+	return earlier(since, now.Add(-q.mixing.Patience))
+}
 
 // Add queues a ticket, which must want one of the Open lanes.
 func (q *Queue[V]) Add(t *Ticket[V]) {

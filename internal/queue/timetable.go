@@ -14,17 +14,17 @@ const (
 	maxRunTime = 3 * time.Second
 )
 
-// A Timetable says when an office starts batches for each of its referenda.
-type Timetable struct {
+// A timetable says when an office starts batches for each of its referenda.
+type timetable struct {
 	windows []window
 	grace   time.Duration
 }
 
 type window struct{ opens, lastCall, lastStart time.Time }
 
-// NewTimetable returns the timetable of an office.
-func NewTimetable(m *federation.Manifest, office int) Timetable {
-	t := Timetable{grace: min(maxGrace, m.Mixing.LastCall/4)}
+// newTimetable returns the timetable of an office.
+func newTimetable(m *federation.Manifest, office int) timetable {
+	t := timetable{grace: min(maxGrace, m.Mixing.LastCall/4)}
 	runTime := min(maxRunTime, m.Mixing.LastCall/2)
 	for _, referendum := range m.Offices[office].Referenda {
 		r := &m.Referenda[referendum]
@@ -34,7 +34,7 @@ func NewTimetable(m *federation.Manifest, office int) Timetable {
 }
 
 // Open returns the referenda for which a batch may start.
-func (t Timetable) Open(now time.Time) (open Lanes) {
+func (t timetable) Open(now time.Time) (open Lanes) {
 	for lane, w := range t.windows {
 		if !now.Before(w.opens) && now.Before(w.lastStart) {
 			open |= 1 << lane
@@ -44,7 +44,7 @@ func (t Timetable) Open(now time.Time) (open Lanes) {
 }
 
 // NextOpening returns when the next referendum opens, or the zero time.
-func (t Timetable) NextOpening(now time.Time) (next time.Time) {
+func (t timetable) NextOpening(now time.Time) (next time.Time) {
 	for _, w := range t.windows {
 		if w.opens.After(now) {
 			next = earlier(next, w.opens)
@@ -54,7 +54,7 @@ func (t Timetable) NextOpening(now time.Time) (next time.Time) {
 }
 
 // NextChange returns when Open will next change, or the zero time.
-func (t Timetable) NextChange(now time.Time) time.Time {
+func (t timetable) NextChange(now time.Time) time.Time {
 	next := t.NextOpening(now)
 	for _, w := range t.windows {
 		if w.lastStart.After(now) {
@@ -65,7 +65,7 @@ func (t Timetable) NextChange(now time.Time) time.Time {
 }
 
 // LastCall returns the earliest last call of some referenda.
-func (t Timetable) LastCall(lanes Lanes) (first time.Time) {
+func (t timetable) LastCall(lanes Lanes) (first time.Time) {
 	for lane, w := range t.windows {
 		if lanes.Has(lane) {
 			first = earlier(first, w.lastCall)

@@ -1,0 +1,90 @@
+package ballotbox
+
+import (
+	"slices"
+
+	"referendum/internal/wire"
+	"referendum/protocol"
+	"referendum/record"
+	"referendum/sig"
+)
+
+// A Casting is a bundle after the log has dealt with it.
+type Casting struct {
+	Replica int
+	Number  uint64
+	// Saved are the casts whose ballots the box now holds, byte for byte.
+	Saved []record.Cast
+}
+
+// standing is record.Box.Check, for a ballot of any referendum.
+func (b *Box) standing(ballot *record.Ballot) (standing record.Standing, closed bool) {
+	lane, held := b.lane(ballot.Referendum)
+	if !held {
+		return record.NoToken, false
+	}
+	return b.lanes[lane].Check(ballot), b.closed.Has(lane)
+}
+
+// Refuses returns why a ballot can never be saved, or 0 if it is saved or may
+// yet be. It does not look at the signature. A refusal rests on what no later
+// entry undoes, so a replica that lags cannot give a wrong one.
+func (b *Box) Refuses(ballot *record.Ballot) protocol.Code {
+	switch standing, closed := b.standing(ballot); {
+	case standing == record.TokenUsed:
+		return protocol.TokenUsed
+	case standing == record.Fresh && closed:
+		return protocol.Closed
+	case standing != record.NoToken:
+		return 0
+	}
+	if _, ended := b.Outcome(ballot.Run); !ended {
+		return protocol.Unavailable
+	}
+	return protocol.BadBallot
+}
+
+// judgeBundle returns the ballots to add: those that are new and well signed.
+func (b *Box) judgeBundle(r *wire.Reader) []byte {
+	bundle := readBundle(r)
+	if r.Done() != nil {
+		return nil
+	}
+	var batch sig.Batch
+	fresh := make([]*record.Ballot, 0, len(bundle.Casts))
+	for i := range bundle.Casts {
+		ballot := &bundle.Casts[i].Ballot
+		if standing, closed := b.standing(ballot); standing == record.Fresh && !closed {
+			batch.Add(ballot.Token, ballot.Digest(b.manifest), ballot.Signature)
+			fresh = append(fresh, ballot)
+		}
+	}
+	forged := batch.Verify()
+	effect := head(kindBundle, len(fresh)*record.BallotSize)
+	for i, ballot := range fresh {
+		if !slices.Contains(forged, i) {
+			effect = ballot.Append(effect)
+		}
+	}
+	return effect
+}
+
+// applyBundle adds the ballots of an effect. Of two by one token the first
+// stays. With the entry at hand it also says which casts have earned a receipt.
+func (b *Box) applyBundle(entry []byte, effect *wire.Reader) *Casting {
+	for effect.Len() >= record.BallotSize {
+		ballot := record.ReadBallot(effect)
+		lane, _ := b.lane(ballot.Referendum)
+		b.lanes[lane].Add(&ballot)
+	}
+	r := wire.NewReader(entry)
+	if readKind(r) != kindBundle {
+		return nil
+	}
+	bundle := readBundle(r)
+	saved := slices.DeleteFunc(bundle.Casts, func(c record.Cast) bool {
+		standing, _ := b.standing(&c.Ballot)
+		return standing != record.Repeated
+	})
+	return &Casting{Replica: bundle.Replica, Number: bundle.Number, Saved: saved}
+}

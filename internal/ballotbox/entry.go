@@ -1,0 +1,83 @@
+package ballotbox
+
+import (
+	"time"
+
+	"referendum/internal/replica"
+	"referendum/internal/wire"
+	"referendum/protocol"
+	"referendum/record"
+	"referendum/shuffle"
+)
+
+// Entries and effects both start with the version and one of these kinds.
+const (
+	version = 1
+
+	kindRun    = 1
+	kindBundle = 2
+	kindClose  = 3
+)
+
+func head(kind, size int) []byte { return append(make([]byte, 0, 64+size), version, byte(kind)) }
+
+// readKind returns 0 for an empty entry or effect.
+func readKind(r *wire.Reader) int {
+	r.Version(version)
+	return r.U8()
+}
+
+// A Claim is what a leader proposes as the outcome of a run.
+type Claim struct {
+	Run  shuffle.RunID
+	Kind record.Kind
+	Hold time.Duration // for Issued
+	// Proof is the encoded transcript for Issued, and the encoded evidence for
+	// Verdict.
+	Proof []byte
+}
+
+// Entry encodes c for the log.
+func (c Claim) Entry() []byte {
+	b := append(append(head(kindRun, len(c.Proof)), c.Run[:]...), byte(c.Kind))
+	return append(wire.AppendU32(b, int(c.Hold.Milliseconds())), c.Proof...)
+}
+
+func readClaim(r *wire.Reader) (c Claim) {
+	r.Fill(c.Run[:])
+	c.Kind, c.Hold, c.Proof = record.Kind(r.U8()), time.Duration(r.U32())*time.Millisecond, r.Rest()
+	return c
+}
+
+// Proof returns the transcript or evidence in an entry that Claim.Entry made.
+func Proof(entry []byte) ([]byte, error) {
+	r := wire.NewReader(entry)
+	if readKind(r) != kindRun {
+		r.Fail("not the outcome of a run")
+	}
+	c := readClaim(r)
+	return c.Proof, r.Done()
+}
+
+// A Bundle is casts that one replica has taken from a relay.
+type Bundle struct {
+	Replica int    // the one that waits to hand out the receipts
+	Number  uint64 // its name for the bundle
+	Casts   []record.Cast
+}
+
+// Entry encodes b for the log.
+func (b Bundle) Entry() []byte {
+	entry := wire.AppendU64(wire.AppendU8(head(kindBundle, len(b.Casts)*record.CastSize), b.Replica), b.Number)
+	return wire.AppendList(entry, b.Casts, func(to []byte, c record.Cast) []byte { return c.Append(to) })
+}
+
+func readBundle(r *wire.Reader) Bundle {
+	return Bundle{Replica: r.U8(), Number: r.U64(), Casts: wire.ReadList(r, protocol.MaxBundle, record.ReadCast)}
+}
+
+// CloseEntry returns the entry that closes the referendum in a lane.
+func CloseEntry(lane int) []byte { return wire.AppendU8(head(kindClose, 0), lane) }
+
+// maxField bounds any part of an effect.
+const maxField = replica.MaxEntry

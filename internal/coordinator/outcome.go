@@ -1,0 +1,135 @@
+package coordinator
+
+import (
+	"time"
+
+	"referendum/internal/ballotbox"
+	"referendum/internal/queue"
+	"referendum/protocol"
+	"referendum/record"
+	"referendum/shuffle"
+	"referendum/sig"
+)
+
+// summed goes on from the vectors: to the relay if a key is missing, and
+// otherwise straight to the sum.
+func (r *run) summed(status []byte, err error) {
+	r.cut()
+	switch {
+	case err != nil:
+		r.propose(ballotbox.Claim{Kind: record.Void})
+	case status == nil:
+		r.decode()
+	default:
+		r.stage = keys
+		r.c.News.Status(r.id, status)
+		r.setTimer(r.c.Host.Now()+relayFailover+2*r.relayed(), r.decode)
+	}
+}
+
+// Relayed takes rebuilt keys or openings from a relay. An item that is false,
+// or that comes out of turn, is passed over.
+func (c *Coordinator) Relayed(d protocol.Dispatch) {
+	r := c.runs[d.Run]
+	switch {
+	case r == nil:
+	case r.stage == keys && d.Topic == protocol.TopicKeys:
+		for _, item := range d.Items {
+			_ = r.shuffle.AddKey(item)
+		}
+		if r.shuffle.Recovered() {
+			r.decode()
+		}
+	case r.stage == openings && d.Topic == protocol.TopicOpenings:
+		for _, item := range d.Items {
+			_ = r.shuffle.AddOpening(item)
+		}
+		if r.shuffle.Unopened() == 0 {
+			r.judge()
+		}
+	}
+}
+
+func (r *run) decode() {
+	var transcript []byte
+	var result shuffle.Result
+	var err error
+	r.work(func() { transcript, result, err = r.shuffle.Decode(r.c.Roll) }, func() {
+		claim := ballotbox.Claim{Run: r.id, Kind: record.Issued, Hold: r.relayed(), Proof: transcript}
+		switch {
+		case err != nil:
+			claim = ballotbox.Claim{Kind: record.Blame}
+		case r.tooLate(claim.Hold):
+			claim = ballotbox.Claim{Kind: record.Void}
+		default:
+			r.c.Box.TrustIssue(claim, result)
+		}
+		r.propose(claim)
+	})
+}
+
+// tooLate reports whether a token could not be cast before one of the run's
+// referenda closes. Such a token is better not issued.
+func (r *run) tooLate(hold time.Duration) bool {
+	cast := r.c.now().Add(hold + castMargin)
+	for _, referendum := range queue.Pick(r.lanes, r.c.referenda) {
+		if cast.After(r.c.manifest.Referenda[referendum].Closes) {
+			return true
+		}
+	}
+	return false
+}
+
+// propose puts a claim in the log. Members wait for an outcome, so it insists
+// for as long as this replica leads; after that the next term voids the run.
+func (r *run) propose(claim ballotbox.Claim) {
+	claim.Run = r.id
+	if r.c.Log.Propose(claim.Entry()) != nil {
+		r.setTimer(r.c.Host.Now()+retrySoon, func() { r.propose(claim) })
+	}
+}
+
+// applied takes the run's outcome from the log.
+func (r *run) applied(kind record.Kind) {
+	if kind == record.Blame {
+		r.stage = openings
+		r.setTimer(r.c.Host.Now()+openingTime+r.relayed(), r.judge)
+		return
+	}
+	var cleared []*voter
+	for place, v := range r.members {
+		switch {
+		case !r.shuffle.Members().Has(place) || r.silent[v.join.Credential]:
+			r.drop(v)
+		case kind == record.Issued:
+			delete(r.c.pasts, v.index)
+		case !r.c.Box.Cheated(v.index):
+			cleared = append(cleared, v)
+		}
+	}
+	if cleared != nil {
+		r.c.await(cleared, r.rejoinTime())
+	}
+	r.end()
+}
+
+// judge ends a blame with the openings that have come.
+func (r *run) judge() {
+	claim := ballotbox.Claim{Run: r.id, Kind: record.Verdict}
+	var verdict shuffle.Verdict
+	var err error
+	r.work(func() {
+		claim.Proof = r.shuffle.Evidence()
+		verdict, err = shuffle.Blame(r.c.manifest, claim.Proof)
+	}, func() {
+		if err == nil {
+			r.c.Box.TrustVerdict(claim, verdict)
+		}
+		r.silent = map[sig.PublicKey]bool{}
+		for _, credential := range verdict.Silent {
+			r.silent[credential] = true
+		}
+		r.c.Host.Log().Info("a run was jammed", "run", r.id, "cheats", len(verdict.Cheats), "silent", len(verdict.Silent), "error", err)
+		r.propose(claim)
+	})
+}

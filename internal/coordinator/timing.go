@@ -1,0 +1,103 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	"referendum/internal/door"
+)
+
+// A step waits for each member as long as that member needs, not for a fixed
+// time. A silent dropout with a short round trip then costs the batch nothing,
+// and a voter on a bad line is not cut.
+const (
+	maxRoundTrip = 5 * time.Second
+	maxWork      = 3 * time.Second
+	// slow is the allowance beyond which a voter is kept out of most batches.
+	slow = 600 * time.Millisecond
+	// baseSlack covers jitter on a quiet machine and network.
+	baseSlack = 100 * time.Millisecond
+	// stall is the extra time of a step that most have yet to answer. The fault
+	// is then more likely the office's than theirs.
+	stall = 1500 * time.Millisecond
+	// dialTrips is the round trips from an invitation to a member's first answer
+	// through the relay: half for the invitation, three to connect, and one and
+	// a half to ask, hear and answer.
+	dialTrips = 5
+	// relayFailover is what members need to give up on a relay and reach the next.
+	relayFailover = 4 * time.Second
+	// openingTime covers the wallet's write before an opening, and the relay's tick.
+	openingTime = 500 * time.Millisecond
+	// castMargin is what a bundle needs from the relay into the log.
+	castMargin = 300 * time.Millisecond
+)
+
+// fit sets what a voter's answers should and may take. The allowance grows
+// each time that the voter has been cut.
+func (v *voter) fit(a *door.Arrival, p *past) {
+	v.roundTrip = min(max(a.RoundTrip, 0), maxRoundTrip)
+	v.usual = v.roundTrip + min(max(a.Work, 0), maxWork)
+	v.allowed = v.usual + v.roundTrip/4
+	if p != nil && p.cuts > 0 {
+		v.allowed += baseSlack << min(p.cuts-1, 5)
+	}
+}
+
+// A stopwatch times the answers to one step.
+type stopwatch struct {
+	began     time.Duration
+	notBefore time.Duration   // the step goes on at least until then
+	late      []time.Duration // by how much each answer exceeded its usual time, ascending
+}
+
+func (s *stopwatch) answered(v *voter, now time.Duration) {
+	late := max(now-s.began-v.usual, 0)
+	at, _ := slices.BinarySearch(s.late, late)
+	s.late = slices.Insert(s.late, at, late)
+}
+
+// slack grows with the load, which makes everyone late alike. It leaves out the
+// latest tenth, so that a few voters cannot stretch a step by dawdling.
+func (s *stopwatch) slack() time.Duration {
+	if len(s.late) == 0 {
+		return baseSlack
+	}
+	return baseSlack + 2*s.late[(len(s.late)-1)*9/10]
+}
+
+// deadline returns when to stop waiting for the members who are pending.
+func (s *stopwatch) deadline(members []*voter) time.Duration {
+	var pending int
+	var longest time.Duration
+	for _, v := range members {
+		if v.pending {
+			pending, longest = pending+1, max(longest, v.allowed)
+		}
+	}
+	if pending > len(members)/4 {
+		longest += longest + stall
+	}
+	return max(s.began+longest+s.slack(), s.notBefore)
+}
+
+// relayed returns how long every member needs from now to hear through the
+// relay and answer. Those who are still connecting to it need longer.
+func (r *run) relayed() time.Duration {
+	var longest time.Duration
+	running := r.c.Host.Now() - r.invited
+	for place := range r.shuffle.Members().All() {
+		v := r.members[place]
+		longest = max(longest, v.allowed, v.allowed+(dialTrips-1)*v.roundTrip-running)
+	}
+	return longest + r.slack
+}
+
+// rejoinTime returns how long every member needs to hear that the run is void
+// and to reach the queue again.
+func (r *run) rejoinTime() time.Duration {
+	var longest time.Duration
+	for place := range r.shuffle.Members().All() {
+		longest = max(longest, r.members[place].roundTrip)
+	}
+	return r.relayed() + (dialTrips-2)*longest
+}

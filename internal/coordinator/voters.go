@@ -1,0 +1,175 @@
+package coordinator
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"referendum/internal/door"
+	"referendum/internal/queue"
+	"referendum/protocol"
+	"referendum/shuffle"
+)
+
+const (
+	// keepAliveEvery leaves the network a margin within protocol.NamedKeepAlive.
+	keepAliveEvery = 2 * time.Second
+	keepAliveTick  = 250 * time.Millisecond
+)
+
+// A seat is a voter's connection, at one of the office's doors.
+type seat struct {
+	door  int
+	nonce door.Nonce
+}
+
+// A voter is one join, from its admission to the end of its run.
+type voter struct {
+	seat
+	index  int // on the roll
+	join   shuffle.Join
+	ticket queue.Ticket[*voter]
+
+	roundTrip time.Duration
+	usual     time.Duration // what an answer should take: the round trip and the work
+	allowed   time.Duration // what it may take, before any slack for load
+	keepAlive time.Duration // when the next one is due
+
+	run     *run // nil while waiting
+	place   int
+	pending bool // the run waits for this voter's answer
+}
+
+// Note takes a note that a door sent in this term.
+func (c *Coordinator) Note(from int, note door.Note) {
+	s := seat{from, note.Nonce}
+	v := c.seats[s]
+	switch {
+	case note.Kind == door.Joined:
+		if arrival, err := door.ParseArrival(note.Body); err == nil && c.joins.add(s.nonce) {
+			c.arrive(s, &arrival)
+		}
+	case v == nil:
+	case note.Kind == door.Left:
+		c.leave(v)
+	case note.Kind == door.Answered && v.run != nil:
+		v.run.answer(v, note.Body)
+	}
+}
+
+// DoorDown gives up on the voters at a replica whose link has broken. Should it
+// be alive after all, it starts them over.
+func (c *Coordinator) DoorDown(replica int) {
+	lost := slices.DeleteFunc(slices.Collect(maps.Values(c.seats)), func(v *voter) bool { return v.door != replica })
+	slices.SortFunc(lost, func(a, b *voter) int { return a.index - b.index })
+	for _, v := range lost {
+		c.restart(v)
+		c.leave(v)
+	}
+}
+
+// leave deals with a voter whose connection is gone.
+func (c *Coordinator) leave(v *voter) {
+	delete(c.seats, v.seat)
+	if v.run != nil {
+		v.run.stopAwaiting(v)
+		return
+	}
+	c.queue.Remove(&v.ticket)
+	c.release(v)
+}
+
+// release frees a voter's credential for another join.
+func (c *Coordinator) release(v *voter) {
+	if c.present[v.index] == v {
+		delete(c.present, v.index)
+	}
+}
+
+func (c *Coordinator) tell(v *voter, frame []byte) {
+	c.Outbox.Add(v.door, door.Note{Kind: door.Tell, Nonce: v.nonce, Body: frame})
+}
+
+// dismiss refuses a voter who is still connected, and hangs up.
+func (c *Coordinator) dismiss(v *voter, refusal protocol.Refusal) {
+	if c.seats[v.seat] == v {
+		c.refuse(v, refusal)
+		delete(c.seats, v.seat)
+	}
+}
+
+func (c *Coordinator) refuse(v *voter, refusal protocol.Refusal) {
+	refusal.Subject = v.join.Credential
+	c.Outbox.Add(v.door, door.Note{Kind: door.Dismiss, Nonce: v.nonce, Body: refusal.Frame(c.Signer)})
+}
+
+// restart has the door ask a connected voter for a fresh join.
+func (c *Coordinator) restart(v *voter) {
+	if c.seats[v.seat] == v {
+		c.Outbox.Add(v.door, door.Note{Kind: door.Restart, Nonce: v.nonce})
+		delete(c.seats, v.seat)
+	}
+}
+
+// advance refuses the voters for whom a referendum's last batch has gone.
+func (c *Coordinator) advance(now time.Time) {
+	for _, miss := range c.queue.Advance(now, c.closing|c.Box.Closed()) {
+		v := miss.Ticket.Voter
+		refusal := protocol.Refusal{Code: protocol.Closed, Subject: v.join.Credential, Referenda: queue.Pick(miss.Lanes, c.referenda)}
+		if miss.OnTime {
+			refusal.Code = protocol.Stranded
+		}
+		if miss.Left {
+			c.dismiss(v, refusal)
+			c.release(v)
+		} else {
+			c.tell(v, refusal.Frame(c.Signer))
+		}
+	}
+}
+
+// keepAlive tells the voters who have heard nothing lately that they still
+// wait. It comes from the leader, not the door, so that silence also shows a
+// voter that their join was lost between the two.
+func (c *Coordinator) keepAlive() {
+	now := c.Host.Now()
+	var frame []byte
+	for len(c.quiet) > 0 && c.quiet[0].keepAlive <= now {
+		v := c.quiet[0]
+		c.quiet[0], c.quiet = nil, c.quiet[1:]
+		if c.seats[v.seat] != v {
+			continue
+		}
+		if frame == nil {
+			frame = protocol.Queued{Waiting: c.queue.Len(), Needed: c.queue.Needed()}.Frame()
+		}
+		c.tell(v, frame)
+		c.watch(v)
+	}
+	if len(c.quiet) > 0 {
+		c.wakeIn(max(c.quiet[0].keepAlive-now, keepAliveTick))
+	}
+}
+
+func (c *Coordinator) watch(v *voter) {
+	v.keepAlive = c.Host.Now() + keepAliveEvery
+	c.quiet = append(c.quiet, v)
+}
+
+// recentNonces remembers the latest joins, so that a note which a link repeats
+// is taken once. Nobody else can repeat one: a door takes one join for a nonce.
+type recentNonces struct{ young, old map[door.Nonce]struct{} }
+
+func (r *recentNonces) add(nonce door.Nonce) (fresh bool) {
+	const generation = 1 << 14
+	_, young := r.young[nonce]
+	_, old := r.old[nonce]
+	if young || old {
+		return false
+	}
+	if r.young == nil || len(r.young) == generation {
+		r.young, r.old = map[door.Nonce]struct{}{}, r.young
+	}
+	r.young[nonce] = struct{}{}
+	return true
+}

@@ -1,0 +1,239 @@
+// Package door is where voters meet their own office, by name. Every replica
+// has a door, so that all of them can share the cost of connections: it checks
+// a voter's join, passes the voter's frames to the leader, and cuts the
+// invitations of its own voters out of each roster. It runs in host turns.
+package door
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"referendum/federation"
+	"referendum/internal/host"
+	"referendum/internal/replica"
+	"referendum/protocol"
+	"referendum/shuffle"
+	"referendum/sig"
+)
+
+const (
+	// joinTime is how long a connection may stay without having joined.
+	joinTime = 10 * time.Second
+	// retryAfter is when a voter who found no leader may try again.
+	retryAfter = time.Second
+)
+
+// Config is what a Door needs of its replica.
+type Config struct {
+	Host   host.Host
+	Signer *federation.Signer
+	Roll   *federation.Roll
+	Outbox *Outbox
+}
+
+// A Door holds one replica's named connections.
+type Door struct {
+	Config
+
+	leader  int
+	term    uint64
+	guests  map[host.Conn]*guest
+	byNonce map[Nonce]*guest
+}
+
+// A guest is a connected voter.
+type guest struct {
+	conn     host.Conn
+	accepted time.Duration
+	nonce    Nonce
+	greeted  time.Duration
+	expect   protocol.Kind // the one frame that the voter may send now, or 0
+	stale    int           // frames that may still come in answer to an earlier hello
+	stop     func()        // of the timer that runs until the voter has joined
+}
+
+// New returns a door that knows no leader yet.
+func New(config Config) *Door {
+	return &Door{Config: config, leader: replica.NoLeader, guests: map[host.Conn]*guest{}, byNonce: map[Nonce]*guest{}}
+}
+
+// Follow points the door at a leader. A join holds in one term only, so all
+// who are connected start over.
+func (d *Door) Follow(leader int, term uint64) {
+	if leader == d.leader && term == d.term {
+		return
+	}
+	d.leader, d.term = leader, term
+	for _, conn := range slices.Sorted(maps.Keys(d.guests)) {
+		d.greet(d.guests[conn])
+	}
+}
+
+// Connected takes a new connection, which was accepted at the given time.
+func (d *Door) Connected(conn host.Conn, accepted time.Duration) {
+	g := &guest{conn: conn, accepted: accepted, stop: func() {}}
+	d.guests[conn] = g
+	d.greet(g)
+}
+
+// greet invites a join, or with no leader known lets the guest wait for one.
+func (d *Door) greet(g *guest) {
+	if g.expect != 0 {
+		g.stale++
+	}
+	delete(d.byNonce, g.nonce)
+	g.stop()
+	g.expect = 0
+	if d.leader == replica.NoLeader {
+		g.stop = d.Host.After(joinTime, func() { d.refuse(g, protocol.Unavailable, sig.PublicKey{}) })
+		return
+	}
+	random := sig.Random(d.Host.Rand())
+	g.nonce, g.greeted, g.expect = Nonce(random[:]), d.Host.Now(), protocol.KindJoin
+	g.stop = d.Host.After(joinTime, func() { d.refuse(g, protocol.TimedOut, sig.PublicKey{}) })
+	d.byNonce[g.nonce] = g
+	d.Host.Reply(g.conn, protocol.Hello{Term: d.term, Nonce: g.nonce}.Frame())
+}
+
+// Frame takes a voter's frame, and reports whether conn is one of the door's.
+func (d *Door) Frame(conn host.Conn, frame []byte) bool {
+	g := d.guests[conn]
+	if g == nil {
+		return false
+	}
+	kind, body := protocol.Split(frame)
+	switch {
+	case kind == 0 || kind != g.expect:
+		d.unexpected(g)
+	case kind == protocol.KindJoin:
+		d.join(g, body)
+	default:
+		g.expect = 0
+		d.Outbox.Add(d.leader, Note{Answered, g.nonce, frame})
+		if kind == protocol.KindVector {
+			// The office must not see when, or whether, a member goes away.
+			d.hangUp(g)
+		}
+	}
+	return true
+}
+
+func (d *Door) unexpected(g *guest) {
+	if g.stale > 0 {
+		g.stale--
+		return
+	}
+	d.tellLeft(g)
+	d.refuse(g, protocol.Malformed, sig.PublicKey{})
+}
+
+func (d *Door) join(g *guest, body []byte) {
+	now := d.Host.Now()
+	request, err := protocol.ParseJoin(body)
+	if err != nil || request.Nonce != g.nonce {
+		d.unexpected(g)
+		return
+	}
+	// The nonce makes a join good on this connection, once.
+	join, err := shuffle.ParseJoin(request.Body)
+	if err != nil || join.Nonce != g.nonce || join.Term != d.term {
+		d.refuse(g, protocol.Malformed, sig.PublicKey{})
+		return
+	}
+	voter, onRoll := d.Roll.Index(join.Credential)
+	if !onRoll {
+		d.refuse(g, protocol.NotOnRoll, join.Credential)
+		return
+	}
+	if join.Check(d.Signer.Manifest(), d.Signer.ID().Office) != nil {
+		d.refuse(g, protocol.Malformed, join.Credential)
+		return
+	}
+	g.stop()
+	g.expect, g.stale = 0, 0
+	arrival := Arrival{voter, now - g.greeted, request.Work, now - g.accepted, request.Waited, join}
+	d.Outbox.Add(d.leader, Note{Joined, g.nonce, arrival.Encode()})
+}
+
+// Disconnected takes the end of a connection, and reports whether it was one of
+// the door's.
+func (d *Door) Disconnected(conn host.Conn) bool {
+	g := d.guests[conn]
+	if g != nil {
+		d.tellLeft(g)
+		d.forget(g)
+	}
+	return g != nil
+}
+
+func (d *Door) tellLeft(g *guest) {
+	if d.byNonce[g.nonce] == g && g.expect != protocol.KindJoin {
+		d.Outbox.Add(d.leader, Note{Kind: Left, Nonce: g.nonce})
+	}
+}
+
+// Note takes a note from the leader of the current term.
+func (d *Door) Note(note Note) {
+	if note.Kind == Invite {
+		d.invite(note.Body)
+		return
+	}
+	g := d.byNonce[note.Nonce]
+	switch {
+	case g == nil:
+		// The leader missed that this voter left, or has not heard yet.
+		if note.Kind == Tell {
+			d.Outbox.Add(d.leader, Note{Kind: Left, Nonce: note.Nonce})
+		}
+	case note.Kind == Restart:
+		d.greet(g)
+	case note.Kind == Dismiss:
+		d.Host.Reply(g.conn, note.Body)
+		d.hangUp(g)
+	case note.Kind == Tell:
+		if kind, _ := protocol.Split(note.Body); kind == protocol.KindList {
+			g.expect = protocol.KindVector
+		}
+		d.Host.Reply(g.conn, note.Body)
+	}
+}
+
+// invite sends this door's members of a roster their invitations.
+func (d *Door) invite(encoded []byte) {
+	roster, err := shuffle.ParseRoster(d.Signer.Manifest(), encoded)
+	var invitations *shuffle.Invitations
+	if err == nil {
+		invitations, err = roster.Invitations(d.Roll)
+	}
+	if err != nil {
+		d.Host.Log().Error("the leader sent a bad roster", "error", err)
+		return
+	}
+	for place := range roster.Joins {
+		if g := d.byNonce[roster.Joins[place].Nonce]; g != nil && g.expect == 0 {
+			g.expect = protocol.KindCommit
+			d.Host.Reply(g.conn, protocol.Frame(protocol.KindInvitation, invitations.For(place)))
+		}
+	}
+}
+
+func (d *Door) refuse(g *guest, code protocol.Code, subject sig.PublicKey) {
+	refusal := protocol.Refusal{Code: code, Subject: subject}
+	if code.Temporary() {
+		refusal.RetryAfter = retryAfter
+	}
+	d.Host.Reply(g.conn, refusal.Frame(d.Signer))
+	d.hangUp(g)
+}
+
+func (d *Door) hangUp(g *guest) {
+	d.Host.Hangup(g.conn)
+	d.forget(g)
+}
+
+func (d *Door) forget(g *guest) {
+	g.stop()
+	delete(d.guests, g.conn)
+	delete(d.byNonce, g.nonce)
+}

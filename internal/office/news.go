@@ -1,0 +1,116 @@
+package office
+
+import (
+	"bytes"
+	"slices"
+
+	"referendum/federation"
+	"referendum/internal/door"
+	"referendum/internal/host"
+	"referendum/internal/replica"
+	"referendum/internal/wire"
+	"referendum/protocol"
+	"referendum/record"
+	"referendum/shuffle"
+	"referendum/sig"
+)
+
+// news tells relays what became of runs. An outcome is told only from applied
+// state, and only with the signatures of a majority.
+type news struct {
+	m    *municipal
+	live map[shuffle.RunID]*story // the leader's runs that have more to come
+}
+
+// A story is the latest word on a run, and the relays that follow it.
+type story struct {
+	relays []federation.ReplicaID
+	latest []byte // an encoded dispatch
+}
+
+func newNews(m *municipal) *news { return &news{m: m, live: map[shuffle.RunID]*story{}} }
+
+func (n *news) forget() { clear(n.live) }
+
+// Begin implements coordinator.News. The run's first relay is told unasked.
+func (n *news) Begin(run shuffle.RunID) {
+	node := n.m.node
+	n.live[run] = &story{relays: node.manifest.RelayOrder(node.id.Office, run)[:1:1]}
+}
+
+// Status implements coordinator.News.
+func (n *news) Status(run shuffle.RunID, status []byte) {
+	n.tell(n.live[run], protocol.TopicStatus, run, status)
+}
+
+// Abandon implements coordinator.News.
+func (n *news) Abandon(run shuffle.RunID) { delete(n.live, run) }
+
+func (n *news) tell(s *story, topic protocol.Topic, run shuffle.RunID, item []byte) {
+	s.latest = protocol.Dispatch{Topic: topic, Run: run, Items: [][]byte{item}}.Encode()
+	for _, relay := range s.relays {
+		n.m.node.host.Send(relay, host.KindToRelay, s.latest)
+	}
+}
+
+func (n *news) tellOutcome(s *story, run shuffle.RunID) func(federation.Statement) {
+	return func(signed federation.Statement) { n.tell(s, protocol.TopicOutcome, run, signed.Append(nil)) }
+}
+
+// applied signs an outcome. The leader collects the signatures, and tells it.
+func (n *news) applied(outcome *record.Outcome) {
+	s, cosign := n.live[outcome.Run], n.m.node.cosign
+	switch {
+	case s != nil:
+		if outcome.Kind != record.Blame {
+			delete(n.live, outcome.Run)
+		}
+		cosign.Collect(record.PurposeOutcome, outcome.Encode(), n.tellOutcome(s, outcome.Run))
+	case n.m.leader != replica.NoLeader && n.m.coordinator == nil:
+		cosign.Offer(record.PurposeOutcome, outcome.Encode(), n.m.leader)
+	}
+}
+
+// ask answers a relay's question about a run. Any replica can tell how a run
+// ended; only the leader knows more of one that has not.
+func (n *news) ask(relay federation.ReplicaID, run shuffle.RunID) {
+	m := n.m
+	outcome, ended := m.box.Outcome(run)
+	switch s := n.live[run]; {
+	case s != nil:
+		if !slices.Contains(s.relays, relay) {
+			s.relays = append(s.relays, relay)
+		}
+		if s.latest != nil {
+			m.node.host.Send(relay, host.KindToRelay, s.latest)
+		}
+	case ended && outcome.Kind != record.Blame:
+		m.node.cosign.Ask(record.PurposeOutcome, outcome.Encode(), n.tellOutcome(&story{relays: []federation.ReplicaID{relay}}, run))
+	case m.leader != replica.NoLeader && m.coordinator == nil:
+		question := wire.AppendU8(run[:], slices.Index(m.node.office().Relays, relay))
+		m.outbox.Add(m.leader, door.Note{Kind: door.Asked, Body: question})
+	}
+}
+
+// passedOn takes a relay's question from another replica.
+func (n *news) passedOn(question []byte) {
+	var run shuffle.RunID
+	r := wire.NewReader(question)
+	r.Fill(run[:])
+	if relay, relays := r.U8(), n.m.node.office().Relays; r.Done() == nil && relay < len(relays) {
+		n.ask(relays[relay], run)
+	}
+}
+
+// vouch reports whether this replica's applied state gives that very outcome.
+func (n *news) vouch(purpose sig.Purpose, body []byte) bool {
+	if purpose != record.PurposeOutcome || !n.m.ready {
+		return false
+	}
+	claimed, err := record.ParseOutcome(body)
+	if err != nil {
+		return false
+	}
+	outcome, ended := n.m.box.Outcome(claimed.Run)
+	return ended && bytes.Equal(outcome.Encode(), body)
+}

@@ -1,0 +1,92 @@
+package office
+
+import (
+	"slices"
+	"time"
+
+	"referendum/federation"
+	"referendum/internal/host"
+	"referendum/internal/public"
+)
+
+// The bodies of host.KindPresence.
+const (
+	ping = 1
+	pong = 2
+)
+
+// askEvery limits how often monitoring makes a replica call its peers and relays.
+const askEvery = 900 * time.Millisecond
+
+// presence finds out which of a replica's peers and relays answer. It asks only
+// when somebody wants to know, so it costs an idle replica nothing.
+type presence struct {
+	host     host.Host
+	contacts []contact // the office's other replicas, then its relays
+	peers    int
+	next     time.Duration // no round of pings starts before it
+}
+
+type contact struct {
+	id        federation.ReplicaID
+	owes      bool // the last ping has had no answer yet
+	reachable bool
+}
+
+func newPresence(h host.Host, m *federation.Manifest, self federation.ReplicaID) presence {
+	p, office := presence{host: h}, &m.Offices[self.Office]
+	for i := range office.Replicas {
+		if i != self.Replica {
+			p.contacts = append(p.contacts, contact{id: federation.ReplicaID{Office: self.Office, Replica: i}})
+		}
+	}
+	p.peers = len(p.contacts)
+	for _, relay := range office.Relays {
+		p.contacts = append(p.contacts, contact{id: relay})
+	}
+	return p
+}
+
+// ask pings everyone. Whoever left the last ping unanswered counts as gone.
+func (p *presence) ask() {
+	if p.host.Now() < p.next {
+		return
+	}
+	p.next = p.host.Now() + askEvery
+	for i := range p.contacts {
+		c := &p.contacts[i]
+		c.reachable, c.owes = c.reachable && !c.owes, true
+		p.host.Send(c.id, host.KindPresence, []byte{ping})
+	}
+}
+
+func (p *presence) peer(from federation.ReplicaID, body []byte) {
+	if slices.Equal(body, []byte{ping}) {
+		p.host.Send(from, host.KindPresence, []byte{pong})
+	}
+	p.heard(from, true)
+}
+
+func (p *presence) linkDown(id federation.ReplicaID) { p.heard(id, false) }
+
+func (p *presence) heard(id federation.ReplicaID, reachable bool) {
+	if i := slices.IndexFunc(p.contacts, func(c contact) bool { return c.id == id }); i >= 0 {
+		p.contacts[i].reachable, p.contacts[i].owes = reachable, false
+	}
+}
+
+// reach returns what the pings so far have shown, and sends new ones.
+func (p *presence) reach() (peers, relays public.Reach) {
+	p.ask()
+	return count(p.contacts[:p.peers]), count(p.contacts[p.peers:])
+}
+
+func count(contacts []contact) public.Reach {
+	reach := public.Reach{Total: len(contacts)}
+	for _, c := range contacts {
+		if c.reachable {
+			reach.Reachable++
+		}
+	}
+	return reach
+}
