@@ -16,7 +16,7 @@ import (
 	"slices"
 )
 
-// RelayPath, followed by an office's id, is where the office's relays take envelopes.
+// RelayPath and then an office's id is where that office's relays take envelopes.
 const RelayPath = "/v1/oblivious/"
 
 // The media types of an envelope and of its reply.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/hex"
 	"errors"
+	"net/http"
 	"testing"
 )
 
@@ -34,7 +35,7 @@ func exampleGateway() (*Gateway, [32]byte) {
 func TestAgreesWithRFC9458Example(t *testing.T) {
 	gateway, _ := exampleGateway()
 	request, responder, err := gateway.Open(unhex(exampleEnvelope))
-	if err != nil || request.Method != "GET" || request.Path != "/" || len(request.Body) != 0 {
+	if err != nil || request.Method != http.MethodGet || request.Path != "/" || len(request.Body) != 0 {
 		t.Fatalf("opened %+v, %v", request, err)
 	}
 	want := unhex(exampleReply)
@@ -56,7 +57,7 @@ func TestRoundTripHidesLengthWithinPad(t *testing.T) {
 			t.Fatalf("body of %d: envelope of %d, %v", size, len(envelope), err)
 		}
 		request, responder, err := gateway.Open(envelope)
-		if err != nil || request.Method != "POST" || request.Path != "/ballot" || !bytes.Equal(request.Body, body) {
+		if err != nil || request.Method != http.MethodPost || request.Path != "/ballot" || !bytes.Equal(request.Body, body) {
 			t.Fatalf("body of %d: opened %+v, %v", size, request, err)
 		}
 		reply := must(responder.Seal(Response{Status: 409, Body: body}, pad))

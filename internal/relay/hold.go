@@ -46,12 +46,12 @@ func (r *Relay) startHold(run *run) {
 	if run.holdStarted || run.kind != record.Issued || !run.wanted() {
 		return
 	}
-	wait := run.hold
+	end := run.watched + run.hold
 	if r.manifest.RelayOrder(run.office.index, run.id)[0] != r.self {
-		wait = max(wait, run.created+fallbackHolds*run.hold-r.host.Now())
+		end = run.watched + fallbackHolds*run.hold
 	}
 	run.holdStarted, run.releasing = true, true
-	r.host.After(wait, func() { r.release(run) })
+	r.host.After(max(run.hold, end-r.host.Now()), func() { r.release(run) })
 }
 
 func (r *Relay) release(run *run) {

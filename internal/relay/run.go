@@ -34,7 +34,7 @@ type run struct {
 	office   *office
 	id       shuffle.RunID
 	watchers []*watcher
-	created  time.Duration
+	watched  time.Duration // the tick after the first watcher came
 	used     time.Duration
 
 	news   [][]byte    // the frames that a new watcher needs
@@ -64,7 +64,7 @@ func (r *Relay) run(o *office, id shuffle.RunID) *run {
 		if len(r.runs) >= maxRuns {
 			return nil
 		}
-		found = &run{office: o, id: id, created: now, askAt: now, source: o.contact, askTo: o.contact}
+		found = &run{office: o, id: id, askAt: now, source: o.contact, askTo: o.contact}
 		r.runs[key] = found
 		r.runList = append(r.runList, found)
 		r.wake()

@@ -100,6 +100,9 @@ func (r *Relay) watch(w *watcher, body []byte) bool {
 	if w.run = r.run(o, watch.Run); w.run == nil {
 		return false
 	}
+	if w.run.watched == 0 {
+		w.run.watched = r.host.Now() + r.untilNext(tick)
+	}
 	w.run.watchers = append(w.run.watchers, w)
 	for _, frame := range w.run.news {
 		r.tell(w, frame)
