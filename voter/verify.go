@@ -135,18 +135,29 @@ func (v *verifier) climb(proof *record.Proof, above []ancestor) (Verification, e
 	if seal, _ := firstGap(v.manifest, above, proof.Seals[len(proof.Seals)-1].Office); seal != nil {
 		proof.Seals = append(proof.Seals, seal.Statement)
 	}
-	chain, err := proof.Check(v.manifest, v.memo)
+	found, err := CheckProof(v.manifest, proof, v.memo)
 	if err != nil {
-		return Verification{}, fmt.Errorf("%w: %w", ErrBroken, err)
+		return found, fmt.Errorf("%w: %w", ErrBroken, err)
 	}
-	found := Verification{Seals: chain.Seals, Proof: proof}
+	if found.Standing == Pending {
+		return pendingAt(found, found.Office, above[0].err)
+	}
+	return found, nil
+}
+
+// CheckProof says what a proof shows, with no network. The memo may be nil.
+func CheckProof(m *federation.Manifest, proof *record.Proof, memo *sig.Memo) (Verification, error) {
+	chain, err := proof.Check(m, memo)
+	if err != nil {
+		return Verification{}, err
+	}
+	top := chain.Seals[len(chain.Seals)-1].Office
+	found := Verification{Standing: Pending, Office: m.Offices[top].Parent, Seals: chain.Seals, Proof: proof}
 	switch {
 	case chain.Final:
-		found.Standing, found.Office = Counted, v.manifest.Referenda[v.ballot.Referendum].District
+		found.Standing, found.Office = Counted, top
 	case chain.Gap != nil:
 		found.Standing, found.Office = Uncounted, chain.Gap.Office
-	default:
-		return pendingAt(found, above[0].office, above[0].err)
 	}
 	return found, nil
 }

@@ -20,6 +20,9 @@ import (
 type commands struct {
 	Version kong.VersionFlag `help:"Print the version and exit."`
 
+	Vote   voteCmd   `cmd:"" group:"voters" help:"Get tokens, cast your ballots and keep the receipts."`
+	Verify verifyCmd `cmd:"" group:"voters" help:"Follow your receipts up to the total."`
+
 	Audit   auditCmd   `cmd:"" group:"auditors" help:"Recount every total from public data, live or from an archive."`
 	Archive archiveCmd `cmd:"" group:"auditors" help:"Download all public data, to recount it offline."`
 
