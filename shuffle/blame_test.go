@@ -142,7 +142,7 @@ func TestBlameNamesEachKindOfCheat(t *testing.T) {
 			// Honest voters drop out too: before committing, before their vector, and in blame.
 			_, _, err := b.Play([]int{15}, append(c.noVector, 2))
 			want(t, err, shuffle.ErrJammed)
-			silent := append(c.silent, 0, 39)
+			silent := append([]int{0, 39}, c.silent...)
 			checkVerdict(t, b, must(b.Open(silent...)), c.cheats, silent)
 
 			// Those who are not cheats rerun with fresh keys, and finish.

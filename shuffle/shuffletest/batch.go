@@ -136,7 +136,7 @@ func (b *Batch) each(places shuffle.Places, absent []int, do func(*Seat, int) er
 // Commit plays the commit step.
 func (b *Batch) Commit(absent ...int) error {
 	err := b.each(shuffle.AllPlaces(len(b.Seats)), absent, func(s *Seat, _ int) error {
-		body, err := s.Member.Commit(s.Invitation, s.NewToken)
+		body, err := s.Commit(s.Invitation, s.NewToken)
 		if err != nil {
 			return err
 		}
@@ -154,7 +154,7 @@ func (b *Batch) Vector(absent ...int) error {
 		if b.Lists[place] == nil {
 			return nil
 		}
-		body, err := s.Member.Vector(b.Lists[place])
+		body, err := s.Vector(b.Lists[place])
 		if err != nil {
 			return err
 		}

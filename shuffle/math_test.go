@@ -1,0 +1,150 @@
+package shuffle
+
+import (
+	"encoding/hex"
+	"math/big"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"referendum/internal/merkle"
+	"referendum/internal/wire"
+	"referendum/sig"
+)
+
+func TestFieldAgreesWithBigIntegers(t *testing.T) {
+	p := new(big.Int).Sub(new(big.Int).Lsh(big.NewInt(1), 127), big.NewInt(1))
+	random := rand.New(rand.NewPCG(1, 1))
+	words := []uint64{0, 1, 2, low63 - 1, low63, 1 << 63, 1<<64 - 2, 1<<64 - 1, random.Uint64(), random.Uint64(), random.Uint64()}
+	number := func(a element) *big.Int { return new(big.Int).SetBytes(a.append(nil)) }
+	agree := func(op string, got element, want *big.Int) {
+		if number(got).Cmp(want.Mod(want, p)) != 0 {
+			t.Fatalf("%s gave %v, want %v", op, number(got), want)
+		}
+	}
+	var values []element
+	for _, hi := range words {
+		for _, lo := range words {
+			values = append(values, reduce(hi, lo))
+			agree("reduce", reduce(hi, lo), number(element{hi, lo}))
+		}
+	}
+	for _, a := range values {
+		for _, b := range values {
+			agree("add", a.add(b), new(big.Int).Add(number(a), number(b)))
+			agree("sub", a.sub(b), new(big.Int).Sub(number(a), number(b)))
+			agree("mul", a.mul(b), new(big.Int).Mul(number(a), number(b)))
+		}
+		if a != (element{}) {
+			agree("inverse", a.inverse(), new(big.Int).ModInverse(number(a), p))
+		}
+	}
+}
+
+func TestATagHasOneSpelling(t *testing.T) {
+	tag := Tag{15: 5}
+	alias := Tag{0: 0x80, 15: 4} // 5 + p
+	if p := NewPolynomial([]Tag{tag}); !p.IsRoot(tag) || p.IsRoot(alias) || (Polynomial{}).IsRoot(tag) {
+		t.Fatal("wrong roots")
+	}
+}
+
+func TestAnyTwelveSharesRebuildAKeyAndElevenDoNot(t *testing.T) {
+	random := rand.New(rand.NewPCG(2, 2))
+	for range 50 {
+		var coefficients [threshold]element
+		for i := range coefficients {
+			coefficients[i] = reduce(random.Uint64(), random.Uint64())
+		}
+		var shares []share
+		for _, slot := range random.Perm(2 * reach)[:threshold] {
+			shares = append(shares, evaluate(&coefficients, slot))
+		}
+		if interpolate(shares, element{}) != coefficients[0] || interpolate(shares[1:], element{}) == coefficients[0] {
+			t.Fatal("wrong threshold")
+		}
+	}
+}
+
+func TestWeakKeysAreThoseThatAgreeOnNothing(t *testing.T) {
+	own := sig.NewExchange([32]byte{1, 2, 3})
+	pMinusOne, _ := hex.DecodeString("ecffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f")
+	keys := append(slices.Clone(smallOrder), sig.ExchangeKey(pMinusOne), own.Public, sig.ExchangeKey{2}, sig.ExchangeKey{9})
+	for _, key := range keys {
+		if _, ok := own.Agree(key); ok == weak(key) {
+			t.Errorf("%x: weak is %v", key, weak(key))
+		}
+		if key[31] |= 0x80; !weak(key) {
+			t.Errorf("%x is a second spelling", key)
+		}
+	}
+}
+
+func TestCrowdRuleCountsEveryWindowOfTheRing(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 3))
+	for range 3000 {
+		s, thin := AllPlaces(20+random.IntN(30)), false
+		for range random.IntN(s.size) {
+			s.remove(random.IntN(s.size))
+		}
+		for start := range s.size {
+			count := 0
+			for i := range reach {
+				if s.Has((start + i) % s.size) {
+					count++
+				}
+			}
+			thin = thin || count < survivors
+		}
+		if (s.checkCrowd(0) != nil) != thin {
+			t.Fatalf("%v: thin is %v", slices.Collect(s.All()), thin)
+		}
+	}
+}
+
+func TestMultiproofGivesTheRootOfAnyTree(t *testing.T) {
+	random := rand.New(rand.NewPCG(4, 4))
+	var hashes []merkle.Hash
+	for size := 1; size <= 130; size++ {
+		hashes = append(hashes, merkle.LeafHash([]byte{byte(size)}))
+		tree := merkle.New(hashes)
+		indexes := random.Perm(size)[:1+random.IntN(min(size, 24))]
+		slices.Sort(indexes)
+		var leaves []leaf
+		for _, index := range indexes {
+			leaves = append(leaves, leaf{index, hashes[index]})
+		}
+		proves := func(leaves ...leaf) bool {
+			r := wire.NewReader(appendMultiproof(nil, tree, 0, size, indexes))
+			return readMultiproof(r, 0, size, leaves) == tree.Root() && r.Done() == nil
+		}
+		if !proves(leaves...) {
+			t.Fatalf("%v of %d are not proved", indexes, size)
+		}
+		for _, index := range []int{indexes[len(indexes)-1], size} {
+			if proves(append(leaves, leaf{index: index})...) {
+				t.Fatalf("a false leaf at %d of %d rode along", index, size)
+			}
+		}
+	}
+}
+
+// The values are those in docs/shuffle.md, and were computed with Python and OpenSSL.
+func TestWorkedExample(t *testing.T) {
+	var run RunID
+	for i := range run {
+		run[i] = byte(i)
+	}
+	first, second := TagOf(run, 5, sig.PublicKey{}), TagOf(run, 6, sig.PublicKey{})
+	pad := newSum(shape{size: 1, lanes: 1})
+	pad.addPad(run, 0, 1)
+	for want, got := range map[string][]byte{
+		"399da8e3f15920a2f366325084e24b6f7436419134a3f22129d2719d95721d77":     slices.Concat(first[:], second[:]),
+		"0002522c158ada02ed3be2c75c11e5ab9718422a0a9b15ac4f7ecf7ff1dc1ff96a7f": NewPolynomial([]Tag{first, second}).Append(nil),
+		"729000b62a499fd0a9f39a6add2e7781705d76ae4ab99fe5a6f69b3148c2363e":     appendElements(nil, pad.elements),
+	} {
+		if hex.EncodeToString(got) != want {
+			t.Errorf("got %x, want %s", got, want)
+		}
+	}
+}
