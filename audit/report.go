@@ -100,7 +100,7 @@ func invalid(format string, args ...any) error { return invalidError{fmt.Errorf(
 
 func kindOf(err error) Kind {
 	switch {
-	case errors.As(err, new(invalidError)):
+	case errors.As(err, new(invalidError)), errors.Is(err, public.ErrInvalid):
 		return Invalid
 	case errors.Is(err, public.ErrNotSealed):
 		return Unsealed

@@ -25,6 +25,9 @@ var (
 	ErrUnreachable = errors.New("unreachable")
 )
 
+// ErrInvalid means that an office did sign a seal, and that it breaks a rule.
+var ErrInvalid = errors.New("the office signed what cannot be")
+
 var statuses = []struct {
 	reason error
 	status int

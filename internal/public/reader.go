@@ -79,11 +79,17 @@ func (r Reader) Seal(referendum int) (*record.SignedSeal, error) {
 }
 
 func (r Reader) openSeal(signed federation.Statement, office, referendum int) (*record.SignedSeal, error) {
-	seal, err := record.OpenSeal(r.Manifest, signed, r.Memo)
-	if err == nil && (seal.Office != office || seal.Referendum != referendum) {
-		return nil, errors.New("the seal is that of another office or referendum")
+	if err := r.Manifest.CheckMajority(record.PurposeSeal, signed, r.Memo); err != nil {
+		return nil, err
 	}
-	return seal, err
+	seal, err := record.TrustSeal(r.Manifest, signed)
+	switch {
+	case signed.Office != office || err == nil && seal.Referendum != referendum:
+		return nil, errors.New("the seal is that of another office or referendum")
+	case err != nil:
+		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	return seal, nil
 }
 
 // Checkpoint returns the signed C2SP checkpoint that goes with a municipal seal.

@@ -1,0 +1,134 @@
+package audit_test
+
+import (
+	"errors"
+	"net/http"
+	"os"
+	"path/filepath"
+
+	"strings"
+	"sync"
+	"testing"
+
+	"referendum/audit"
+	"referendum/federation"
+	"referendum/federation/federationtest"
+	"referendum/internal/public"
+	"referendum/internal/public/publictest"
+)
+
+// wrapOffice cuts the connection of each request to an office that allow refuses.
+func wrapOffice(n *publictest.Network, office int, allow func(*http.Request) bool) {
+	for i := range n.Manifest.Offices[office].Replicas {
+		n.Wrap(federation.ReplicaID{Office: office, Replica: i}, func(next http.Handler) http.Handler {
+			return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if !allow(r) {
+					panic(http.ErrAbortHandler)
+				}
+				next.ServeHTTP(w, r)
+			})
+		})
+	}
+}
+
+func TestDownloadResumesAfterACutAtAnyPoint(t *testing.T) {
+	n := finishedVote(t, townRuns()...)
+	var mu sync.Mutex
+	left, served := 0, map[string]int{}
+	wrapOffice(n, town, func(r *http.Request) bool {
+		mu.Lock()
+		defer mu.Unlock()
+		if left--; left >= 0 {
+			served[r.URL.Path]++
+		}
+		return left >= 0
+	})
+
+	dir := filepath.Join(t.TempDir(), "archive")
+	for allowed := 1; ; allowed++ {
+		mu.Lock()
+		left = allowed
+		mu.Unlock()
+		report := must(audit.Download(t.Context(), n.Client(), dir, audit.Options{}))
+		partial := recount(t, must(audit.OpenArchive(dir)))
+		if report.Wrong() || partial.Wrong() || (len(report.Findings) == 0) != (len(partial.Findings) == 0) {
+			t.Fatalf("the download found %v, and its audit %v", report.Findings, partial.Findings)
+		}
+		if len(report.Findings) == 0 {
+			break
+		}
+	}
+	for path, times := range served {
+		if times > 1 && !strings.Contains(path, "/tile/") && path != "/v1/verdicts" { // tiles come in pairs
+			t.Errorf("%s was fetched %d times", path, times)
+		}
+	}
+}
+
+func TestDownloadMendsDamageAndFollowsGrowingLists(t *testing.T) {
+	n := finishedVote(t, townRuns()[0])
+	verdicts := n.Offices[village].Judged
+	n.Offices[village].Judged = nil
+	dir := download(t, n.Client())
+	n.Offices[village].Judged = verdicts
+	if err := os.Truncate(filepath.Join(dir, "offices", "TOWN", "roll"), 100); err != nil {
+		t.Fatal(err)
+	}
+	wantFindings(t, recount(t, must(audit.OpenArchive(dir))), "altered: office TOWN: roll:")
+
+	n.StopOffice(province) // whose part is whole already
+	wantFindings(t, must(audit.Download(t.Context(), n.Client(), dir, audit.Options{})))
+	report := recount(t, must(audit.OpenArchive(dir)))
+	if wantFindings(t, report); report.Blames != 1 {
+		t.Errorf("the archive has %d blames, want 1", report.Blames)
+	}
+}
+
+func TestDownloadLeavesOtherDirectoriesAlone(t *testing.T) {
+	n := finishedVote(t)
+	occupied := t.TempDir()
+	if err := os.WriteFile(filepath.Join(occupied, "notes"), nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	other := public.NewClient(federationtest.New(federationtest.Flat(30, 30)).Manifest, public.ClientConfig{Dial: n.Dial})
+	future := download(t, n.Client())
+	if err := os.WriteFile(filepath.Join(future, "format"), []byte("referendum archive 2\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	for dir, want := range map[string]string{occupied: "not an archive", download(t, n.Client()): "another vote", future: "this program reads"} {
+		if _, err := audit.Download(t.Context(), other, dir, audit.Options{}); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+}
+
+func TestAFailedWriteIsNoOfficesFault(t *testing.T) {
+	n := finishedVote(t)
+	dir := download(t, n.Client())
+	office := filepath.Join(dir, "offices", "TOWN")
+	if err := errors.Join(os.RemoveAll(office), os.WriteFile(office, nil, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	if report, err := audit.Download(t.Context(), n.Client(), dir, audit.Options{}); err == nil || !strings.Contains(err.Error(), "writing the archive") {
+		t.Errorf("got %v, %v", report, err)
+	}
+}
+
+// The layout is a published format: docs/auditors.md describes it.
+func TestArchiveLayout(t *testing.T) {
+	files := load(t, download(t, finishedVote(t, townRuns()...).Client()))
+	verdict, _ := jammedRun()
+	for _, name := range []string{
+		"format", "manifest",
+		"offices/TOP/referenda/federal/seal", "offices/TOP/referenda/federal/slots", "offices/TOP/referenda/federal/conflicts",
+		"offices/TOWN/roll", "offices/TOWN/verdicts", "offices/TOWN/transcripts/" + townRuns()[0].Result.Run.String(),
+		"offices/TOWN/referenda/local/seal", "offices/TOWN/referenda/local/checkpoint",
+		"offices/TOWN/referenda/local/tile/0/000", "offices/TOWN/referenda/local/tile/1/000.p/1",
+		"offices/TOWN/referenda/local/tile/entries/000", "offices/TOWN/referenda/local/tile/entries/001.p/30",
+		"offices/VILLAGE/blame/" + verdict.Run.String(),
+	} {
+		if files[name] == nil {
+			t.Errorf("the archive has no %s", name)
+		}
+	}
+}

@@ -1,0 +1,167 @@
+package audit_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"testing"
+
+	"referendum/audit"
+	"referendum/federation"
+	"referendum/record"
+	"referendum/record/recordtest"
+)
+
+// Of the town's 292 voters, two drop out of each of three runs and one does not cast.
+const townBallots = 292 - 3*3
+
+func provenIn(report *audit.Report) (names []string) {
+	m := testFederation().Manifest
+	for _, seal := range report.Proven() {
+		names = append(names, fmt.Sprintf("%s/%s=%d", m.Referenda[seal.Referendum].ID, m.Offices[seal.Office].ID, seal.Ballots()))
+	}
+	return names
+}
+
+func TestRecountLiveAndFromAnArchive(t *testing.T) {
+	n := finishedVote(t, townRuns()...)
+	sources := map[string]audit.Source{"live": n.Client(), "archive": must(audit.OpenArchive(download(t, n.Client())))}
+	for name, source := range sources {
+		var mu sync.Mutex
+		var counts [2][3]uint64
+		var done, total int64
+		report := must(audit.Run(t.Context(), source, audit.Options{
+			Batch: func(b audit.Batch) {
+				mu.Lock()
+				defer mu.Unlock()
+				for _, ballot := range b.Ballots {
+					counts[b.Referendum][ballot.Choice]++
+				}
+			},
+			Progress: func(d, all int64) { done, total = d, all },
+		}))
+
+		wantFindings(t, report)
+		want := []string{"federal/TOP=283", "federal/P=283", "federal/TOWN=283", "federal/VILLAGE=0", "federal/ISLAND=0", "local/TOWN=283"}
+		if got := provenIn(report); !slices.Equal(got, want) {
+			t.Errorf("%s: proved %v, want %v", name, got, want)
+		}
+		if total := report.Seals[0]; !slices.Equal(counts[federal][:], total.Counts) {
+			t.Errorf("%s: saw the ballots %v, but the total is %v", name, counts[federal], total.Counts)
+		}
+		if report.Ballots != 2*townBallots || report.Batches != 6 || report.Blames != 1 || len(report.Notes) != 2 {
+			t.Errorf("%s: %+v", name, report)
+		}
+		if done != total || total != 2*(townBallots+3) {
+			t.Errorf("%s: progress ended at %d of %d", name, done, total)
+		}
+	}
+}
+
+func TestATranscriptIsReadOnceForAllItsReferenda(t *testing.T) {
+	client := finishedVote(t, townRuns()...).Client()
+	one := must(audit.Run(t.Context(), client, audit.Options{Referenda: []int{federal}}))
+	if both := recount(t, client); both.Bytes-one.Bytes > int64(len(townRuns()[1].transcript)) {
+		t.Errorf("read %d bytes for one referendum and %d for both", one.Bytes, both.Bytes)
+	}
+}
+
+func TestSharesAddUpToTheWhole(t *testing.T) {
+	client := finishedVote(t, townRuns()...).Client()
+	var joined audit.Report
+	for share := range 3 {
+		report := must(audit.Run(t.Context(), client, audit.Options{Offices: func(office int) bool { return office%3 == share }}))
+		wantFindings(t, report)
+		joined.Seals, joined.Ballots = append(joined.Seals, report.Seals...), joined.Ballots+report.Ballots
+	}
+	if whole := recount(t, client); len(joined.Proven()) != len(whole.Proven()) || joined.Ballots != whole.Ballots {
+		t.Errorf("the shares proved %v, and the whole %v", provenIn(&joined), provenIn(whole))
+	}
+}
+
+func TestUnreachableIsNotAltered(t *testing.T) {
+	n := finishedVote(t, townRuns()[0])
+	n.StopOffice(island) // which is recorded as failed, and owes nothing
+	n.Stop(federation.ReplicaID{Office: town})
+	wantFindings(t, recount(t, n.Client()))
+
+	n.StopOffice(village)
+	report := recount(t, n.Client())
+	wantFindings(t, report, "unreachable: office VILLAGE, referendum federal:")
+	if got, want := provenIn(report), []string{"federal/TOWN=19", "local/TOWN=19"}; report.Wrong() || !slices.Equal(got, want) {
+		t.Errorf("proved %v, want %v; wrong: %v", got, want, report.Wrong())
+	}
+}
+
+func TestUnsealedIsNotAltered(t *testing.T) {
+	n := finishedVote(t, townRuns()[0])
+	n.Offices[town].Referenda[local].Seal = nil
+	wantFindings(t, recount(t, n.Client()), "not sealed: office TOWN, referendum local:")
+}
+
+func TestAnInterruptedAuditGivesNoReport(t *testing.T) {
+	n := finishedVote(t, townRuns()[0])
+	ctx, cancel := context.WithCancel(t.Context())
+	wrapOffice(n, town, func(r *http.Request) bool {
+		if r.URL.Path == "/v1/roll" {
+			cancel()
+		}
+		return true
+	})
+	if report, err := audit.Run(ctx, n.Client(), audit.Options{}); !errors.Is(err, context.Canceled) {
+		t.Errorf("got %v, %v", report, err)
+	}
+}
+
+func TestTwoSealsFromOneOffice(t *testing.T) {
+	n := finishedVote(t, townRuns()[0])
+	first := n.Offices[town].Referenda[federal].Seal
+	sealRuns(n, town) // as if a new leader had lost the ballots
+	wantFindings(t, recount(t, n.Client()), "invalid: office TOWN, referendum federal: *does not hold this seal")
+
+	n.Offices[province].Referenda[federal].Conflicts = []federation.Statement{n.Offices[town].Referenda[federal].Seal.Statement}
+	sealRuns(n, town, townRuns()[0])
+	wantFindings(t, recount(t, n.Client()), fmt.Sprintf("invalid: office TOWN, referendum federal: signed two different seals: %x", first.Hash[:]))
+}
+
+func TestParentThatMisquotesAChild(t *testing.T) {
+	n := finishedVote(t, townRuns()[0])
+	published := n.Offices[top].Referenda[federal]
+	// The slot keeps the hash of the true seal, but one ballot changes sides.
+	quoted := *published.Fillings[0].Seal
+	quoted.Seal = new(*quoted.Seal)
+	quoted.Counts = []uint64{quoted.Counts[0] + 1, quoted.Counts[1] - 1, quoted.Counts[2]}
+	lie := must(record.Combine(n.Manifest, federal, top, []record.Filling{{Seal: &quoted}, published.Fillings[1]}))
+	published.Seal = recordtest.Sign(n.Federation, lie)
+
+	wantFindings(t, recount(t, n.Client()),
+		"invalid: office P, referendum federal: *misquotes",
+		"invalid: office TOP, referendum federal: the total is not the sum")
+}
+
+func TestParentThatCountsAChildTwiceOrNotAtAll(t *testing.T) {
+	for name, change := range map[string]func([]record.Slot) []record.Slot{
+		"twice":   func(slots []record.Slot) []record.Slot { return []record.Slot{slots[0], slots[0]} },
+		"dropped": func(slots []record.Slot) []record.Slot { return slots[:1] },
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := finishedVote(t, townRuns()[0])
+			published := n.Offices[province].Referenda[federal]
+			lie := *published.Seal.Seal
+			lie.Slots = change(lie.Slots)
+			published.Seal = &record.SignedSeal{Statement: n.Majority(province, record.PurposeSeal, lie.Text(n.Manifest))}
+			wantFindings(t, recount(t, n.Client()), "invalid: office P, referendum federal: *each once and in order")
+		})
+	}
+}
+
+func TestVerdictThatNamesAnHonestVoter(t *testing.T) {
+	n := finishedVote(t)
+	verdict := &n.Offices[village].Judged[0]
+	verdict.Cheats = slices.Clone(verdict.Cheats)
+	verdict.Cheats[0].Credential = n.Rolls[village].Key(25)
+	wantFindings(t, recount(t, n.Client()), "invalid: office VILLAGE: the verdict on run *does not name the cheats")
+}

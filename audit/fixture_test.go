@@ -1,0 +1,154 @@
+package audit_test
+
+import (
+	"crypto/sha256"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+
+	"referendum/audit"
+	"referendum/federation"
+	"referendum/federation/federationtest"
+	"referendum/internal/public/publictest"
+	"referendum/record"
+	"referendum/shuffle"
+	"referendum/shuffle/shuffletest"
+	"referendum/sig"
+)
+
+// The offices and referenda of the test federation. The town takes part in two
+// referenda, the village has a jammed run and no ballots, and the island is
+// recorded as failed and seals too late.
+const (
+	top, province, town, village, island = 0, 1, 2, 3, 4
+	federal, local                       = 0, 1
+)
+
+var testFederation = sync.OnceValue(func() *federationtest.Federation {
+	mixing := federation.DefaultMixing()
+	mixing.Floor = federation.MinFloor
+	return federationtest.New(federationtest.Spec{
+		Offices: []federationtest.Office{
+			{ID: "TOP"}, {ID: "P", Parent: "TOP"},
+			{ID: "TOWN", Parent: "P", Voters: 320}, {ID: "VILLAGE", Parent: "P", Voters: 30},
+			{ID: "ISLAND", Parent: "TOP", Voters: 30},
+		},
+		Referenda: []federation.DraftReferendum{{ID: "federal"}, {ID: "local", District: "TOWN"}},
+		Mixing:    mixing,
+	})
+})
+
+// A run is one shuffle, played by the real code.
+type run struct {
+	*shuffletest.Batch
+	shuffle.Result
+	transcript []byte
+}
+
+// play shuffles the voters from first on. One never commits, and one commits but
+// sends no vector.
+func play(f *federationtest.Federation, office, first, voters int, seed uint64) run {
+	config := shuffletest.Config{Federation: f, Office: office, Seed: seed, Memo: sig.NewMemo(1 << 14)}
+	config.Voters = shuffletest.First(first + voters)[first:]
+	r := run{Batch: must(shuffletest.NewBatch(config))}
+	var err error
+	if r.transcript, r.Result, err = r.Play([]int{3}, []int{11}); err != nil {
+		panic(err)
+	}
+	return r
+}
+
+func (r run) batch(lane int) record.Batch {
+	return record.Batch{Run: r.Result.Run, Transcript: record.HashTranscript(r.transcript), Polynomial: r.Polynomials[lane]}
+}
+
+// ballots returns a ballot for each member but the one at place 0.
+func (r run) ballots(lane int) (ballots []record.Ballot) {
+	for place := range r.Members.All() {
+		if place > 0 {
+			ballots = append(ballots, record.NewBallot(r.Federation.Manifest, r.Result.Run, r.Result.Lanes[lane], &r.Seats[place].Tokens[lane], place%3))
+		}
+	}
+	return ballots
+}
+
+// The town's runs: the first is small, and together they fill more than a tile.
+var townRuns = sync.OnceValue(func() []run {
+	f := testFederation()
+	return []run{play(f, town, 0, 22, 1), play(f, town, 22, 150, 1), play(f, town, 172, 120, 1)}
+})
+
+var jammedRun = sync.OnceValues(func() (record.Outcome, []byte) {
+	f := testFederation()
+	b := must(shuffletest.NewBatch(shuffletest.Config{Federation: f, Office: village, Voters: shuffletest.First(20)}))
+	b.Seats[7].Cheat(shuffle.WrongVector)
+	if _, _, err := b.Play(nil, nil); err == nil {
+		panic("the cheat did not jam the run")
+	}
+	evidence := must(b.Open())
+	cheats := []shuffle.Cheat{{Credential: b.Seats[7].Credential.Public(), Offence: shuffle.WrongVector}}
+	return record.Outcome{Run: b.Roster.Run, Kind: record.Verdict, Evidence: sha256.Sum256(evidence), Cheats: cheats}, evidence
+})
+
+// sealRuns has an office publish the logs of its runs in all its referenda.
+func sealRuns(n *publictest.Network, office int, runs ...run) {
+	for lane, referendum := range n.Manifest.Offices[office].Referenda {
+		box := record.NewBox(n.Manifest, office, referendum)
+		for _, r := range runs {
+			n.Offices[office].Transcripts[r.Result.Run] = r.transcript
+			box.Issue(r.batch(lane))
+			for _, ballot := range r.ballots(lane) {
+				box.Add(&ballot)
+			}
+		}
+		n.SealLog(box.Seal())
+	}
+}
+
+// finishedVote serves a vote with every kind of record, in which all is right.
+func finishedVote(t testing.TB, runs ...run) *publictest.Network {
+	n := publictest.Start(t, testFederation())
+	verdict, evidence := jammedRun()
+	n.Offices[village].Judged, n.Offices[village].Evidence[verdict.Run] = []record.Outcome{verdict}, evidence
+	sealRuns(n, town, runs...)
+	sealRuns(n, village)
+	n.SealParent(province, federal)
+	n.SealParent(top, federal)
+	sealRuns(n, island)
+	n.Offices[top].Referenda[federal].Conflicts = []federation.Statement{n.Offices[island].Referenda[federal].Seal.Statement}
+	return n
+}
+
+func download(t testing.TB, from audit.Source) (dir string) {
+	t.Helper()
+	dir = filepath.Join(t.TempDir(), "archive")
+	wantFindings(t, must(audit.Download(t.Context(), from, dir, audit.Options{})))
+	return dir
+}
+
+func recount(t testing.TB, source audit.Source) *audit.Report {
+	return must(audit.Run(t.Context(), source, audit.Options{}))
+}
+
+// wantFindings compares each finding with a pattern in which * stands for any
+// text, and after which anything may follow.
+func wantFindings(t testing.TB, report *audit.Report, patterns ...string) {
+	t.Helper()
+	ok := len(report.Findings) == len(patterns)
+	for i := 0; ok && i < len(patterns); i++ {
+		start, later, _ := strings.Cut(patterns[i], "*")
+		rest, starts := strings.CutPrefix(report.Findings[i].String(), start)
+		ok = starts && strings.Contains(rest, later)
+	}
+	if !ok {
+		t.Errorf("found %q, want %q", report.Findings, patterns)
+	}
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
