@@ -31,8 +31,9 @@ func (t *table) resident(r row, report func(Fault)) (person resident) {
 		report(Fault{r.line, `not UTF-8 text: save the file as "CSV UTF-8", or name its encoding, such as --encoding windows-1252`})
 	}
 	for column := range person {
-		// The same letter can be stored whole, or as a letter and an accent.
-		cell := norm.NFC.String(t.cell(r, column))
+		// What looks alike must compare alike: a letter can be stored whole or with
+		// a separate accent, and a space can be a no-break one.
+		cell := strings.ReplaceAll(norm.NFC.String(t.cell(r, column)), "\u00a0", " ")
 		if problem := checkCell(column, cell); problem != "" {
 			report(Fault{r.line, problem})
 		} else {

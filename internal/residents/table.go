@@ -9,6 +9,9 @@ import (
 	"io"
 	"slices"
 	"strings"
+
+	"golang.org/x/text/runes"
+	"golang.org/x/text/transform"
 )
 
 const (
@@ -50,6 +53,10 @@ func openTable(text io.Reader) (*table, error) {
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
+	if bytes.IndexByte(start, '\n') < 0 && bytes.IndexByte(start, '\r') >= 0 {
+		// A spreadsheet's "CSV (Macintosh)" ends each line in a bare carriage return.
+		return openTable(transform.NewReader(buffered, runes.Map(returnToNewline)))
+	}
 	t := &table{quota: &io.LimitedReader{R: buffered}}
 	for line := range bytes.Lines(start) {
 		t.headerLine++
@@ -65,6 +72,13 @@ func openTable(text io.Reader) (*table, error) {
 		}
 	}
 	return nil, noHeader(start)
+}
+
+func returnToNewline(c rune) rune {
+	if c == '\r' {
+		return '\n'
+	}
+	return c
 }
 
 func newCSV(r io.Reader, separator rune) *csv.Reader {
@@ -111,8 +125,6 @@ func noHeader(start []byte) error {
 		return errors.New("this is a workbook, not a CSV file: save it as \"CSV UTF-8\"")
 	case bytes.ContainsRune(first, 0):
 		return errors.New("this is not UTF-8 text: save it as \"CSV UTF-8\", or name its encoding, such as --encoding utf-16le")
-	case bytes.ContainsRune(bytes.TrimSpace(first), '\r'):
-		return errors.New("its lines end as on Mac OS 9, in a bare carriage return: save it as \"CSV UTF-8\"")
 	}
 	return fmt.Errorf("no line names the columns id, name and office; the first is %.100q", bytes.TrimSpace(first))
 }
