@@ -31,6 +31,7 @@ type commands struct {
 	Office        officeCmd        `cmd:"" group:"officials" help:"Make an office's keys, and its entry for the manifest."`
 	Manifest      manifestCmd      `cmd:"" group:"officials" help:"Freeze the manifest, or read one."`
 	Init          initCmd          `cmd:"" group:"officials" help:"Make a replica's directory."`
+	Serve         serveCmd         `cmd:"" group:"officials" help:"Run one replica."`
 	Check         checkCmd         `cmd:"" group:"officials" help:"Check keys, clocks, peers, relays and the empty box before opening."`
 	DeclareFailed declareFailedCmd `cmd:"" group:"officials" help:"Record an office as failed, so that totals go on without it."`
 }

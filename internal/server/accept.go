@@ -1,0 +1,105 @@
+package server
+
+import (
+	"errors"
+	"net"
+	"time"
+
+	"referendum/federation"
+	"referendum/internal/relay"
+	"referendum/internal/transport"
+	"referendum/protocol"
+)
+
+// acceptPause is the wait after a failed accept, which is mostly for want of files.
+const acceptPause = 50 * time.Millisecond
+
+// accept gives each connection a goroutine, until the listener is closed.
+func (s *server) accept(listener net.Listener) error {
+	for failing := false; ; {
+		conn, err := listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return err
+		}
+		if err != nil {
+			if !failing {
+				s.turns.log.Error("cannot accept connections", "cause", err)
+			}
+			failing = true
+			time.Sleep(acceptPause)
+			continue
+		}
+		failing = false
+		accepted, place := s.turns.Now(), s.limits.arriving.add(conn)
+		s.connections.Go(func() {
+			serve := s.greet(conn, accepted)
+			s.limits.arriving.remove(place)
+			if serve != nil {
+				serve()
+			}
+		})
+	}
+}
+
+// greet does the handshakes and returns what serves the connection from then
+// on, or closes it and returns nil. A failure is counted and never logged,
+// because its text holds the client's address.
+func (s *server) greet(conn net.Conn, accepted time.Duration) (serve func()) {
+	_ = conn.SetReadDeadline(time.Now().Add(transport.GreetingTimeout)) // a closed connection fails below
+	caller, err := s.identity.Greet(conn)
+	switch {
+	case err != nil:
+	case caller.IsPeer:
+		serve = func() { s.turns.peers.Serve(caller) }
+	case caller.IsVoter:
+		serve, err = s.greetVoter(caller, accepted)
+	default:
+		serve = s.greetHTTP(caller)
+	}
+	if err != nil {
+		s.badGreetings.Add(1)
+		_ = conn.Close()
+	}
+	if serve != nil {
+		_ = conn.SetReadDeadline(time.Time{})
+	}
+	return serve
+}
+
+func (s *server) greetVoter(caller *transport.Caller, accepted time.Duration) (serve func(), err error) {
+	socket, err := caller.Upgrade(s.maxFrame[caller.Leg])
+	if err != nil {
+		return nil, err
+	}
+	quota := &s.limits.legs[caller.Leg]
+	if !quota.take() {
+		// A page cannot read the status of a refused upgrade, so the office says
+		// no in a frame. On the relayed leg, a close means "try the next relay".
+		if caller.Leg == protocol.Named {
+			socket.Queue(s.overloaded)
+		}
+		return nil, socket.Close()
+	}
+	return func() {
+		defer quota.release()
+		s.turns.serveVoter(socket, caller.Leg, accepted)
+	}, nil
+}
+
+func (s *server) greetHTTP(caller *transport.Caller) (serve func()) {
+	conn := caller.HTTP()
+	if !s.limits.http.take() {
+		refuseHTTP(conn)
+		return nil
+	}
+	return func() { s.web.serve(conn) }
+}
+
+// maxFrames returns the size of the largest frame that a voter may send on each
+// leg. On the named leg it is a vector, whose size goes with the office's lanes.
+func maxFrames(office *federation.Office) (byLeg [2]int) {
+	const perLane, rest = protocol.MaxVoterFrame / federation.MaxLanes, 8 << 10
+	byLeg[protocol.Named] = min(protocol.MaxVoterFrame, rest+perLane*len(office.Referenda))
+	byLeg[protocol.Relayed] = relay.MaxFrame
+	return byLeg
+}

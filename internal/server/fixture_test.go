@@ -1,0 +1,230 @@
+package server
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"referendum/federation"
+	"referendum/federation/federationtest"
+	"referendum/internal/host"
+	"referendum/internal/public"
+	"referendum/internal/relay"
+	"referendum/internal/setup"
+	"referendum/internal/transport"
+	"referendum/protocol"
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// patience is far longer than any loaded machine needs.
+const patience = time.Minute
+
+func await[T any](t testing.TB, from <-chan T) T {
+	t.Helper()
+	select {
+	case value := <-from:
+		return value
+	case <-time.After(patience):
+		t.Fatal("nothing came")
+		panic("unreachable")
+	}
+}
+
+func eventually(t testing.TB, what string, done func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(patience); !done(); time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("gave up waiting until %s", what)
+		}
+	}
+}
+
+var errBroken = errors.New("the disk is broken")
+
+// A parrot is a node that greets each voter and repeats what it is told, apart
+// from a few commands.
+type parrot struct {
+	public.Source
+	host   host.Host
+	events chan string
+	status public.Status
+	err    error
+}
+
+func (p *parrot) note(event string) {
+	select {
+	case p.events <- event:
+	default:
+	}
+}
+
+func (p *parrot) Connected(conn host.Conn, leg protocol.Leg, _ time.Duration) {
+	p.host.Reply(conn, []byte(leg.Path()))
+}
+
+func (p *parrot) Frame(conn host.Conn, frame []byte) {
+	p.host.Reply(conn, frame)
+	switch string(frame) {
+	case "hang up":
+		p.host.Hangup(conn)
+	case "break":
+		p.err = errBroken
+	}
+	p.note("frame " + string(frame))
+}
+
+func (p *parrot) Oblivious(_ int, envelope []byte, done func([]byte, error)) {
+	refusals := map[string]error{"busy": relay.ErrBusy, "junk": relay.ErrUnopened, "silent": relay.ErrNoAnswer, "other": relay.ErrNotRelay}
+	p.host.After(0, func() { done(envelope, refusals[string(envelope)]) })
+}
+
+func (p *parrot) Peer(_ federation.ReplicaID, _ host.Kind, body []byte) {
+	p.note("peer " + string(body))
+}
+func (p *parrot) LinkDown(federation.ReplicaID) { p.note("link down") }
+func (p *parrot) Disconnected(host.Conn)        { p.note("disconnected") }
+func (p *parrot) Status() public.Status         { return p.status }
+func (p *parrot) OnSeal(func())                 {}
+func (p *parrot) Flush()                        {}
+func (p *parrot) Err() error                    { return p.err }
+
+func (p *parrot) Close() error {
+	p.note("closed")
+	return nil
+}
+
+// A cluster is a federation whose replicas all have a port on loopback.
+type cluster struct {
+	*federationtest.Federation
+	t         testing.TB
+	listeners map[federation.ReplicaID]net.Listener
+}
+
+func newCluster(t testing.TB) *cluster {
+	c := &cluster{t: t, listeners: map[federation.ReplicaID]net.Listener{}}
+	spec := federationtest.Flat(40)
+	spec.Address = func(id federation.ReplicaID) string {
+		listener := must((&net.ListenConfig{KeepAlive: -1}).Listen(t.Context(), "tcp", "127.0.0.1:0"))
+		t.Cleanup(func() { _ = listener.Close() })
+		c.listeners[id] = listener
+		return listener.Addr().String()
+	}
+	c.Federation = federationtest.New(spec)
+	return c
+}
+
+func (c *cluster) directory(id federation.ReplicaID) string {
+	contents := setup.Contents{Manifest: c.Manifest, Secrets: c.Secrets[id.Office][id.Replica], Roll: c.Rolls[id.Office]}
+	return must(setup.Write(filepath.Join(c.t.TempDir(), "replica"), contents)).Path
+}
+
+// A running replica is a server around a parrot.
+type running struct {
+	*parrot
+	cluster *cluster
+	replica federation.Replica
+	log     lockedBuffer
+	stop    context.CancelFunc
+	ended   chan error
+}
+
+func (c *cluster) start(replica, connections int) *running {
+	id := federation.ReplicaID{Replica: replica}
+	ctx, stop := context.WithCancel(context.Background())
+	r := &running{cluster: c, replica: c.Manifest.Replica(id), stop: stop, ended: make(chan error, 1)}
+	options := Options{
+		Dir: c.directory(id), Listener: c.listeners[id], Connections: connections, SharedProcess: true,
+		Log: slog.New(slog.NewJSONHandler(&r.log, &slog.HandlerOptions{Level: slog.LevelDebug})),
+	}
+	opened := make(chan *parrot, 1)
+	go func() {
+		r.ended <- run(ctx, options, func(h host.Host, _ *setup.Directory) (node, error) {
+			p := &parrot{host: h, events: make(chan string, 64), status: public.Status{Ready: true}}
+			opened <- p
+			return p, nil
+		})
+		close(r.ended)
+	}()
+	c.t.Cleanup(func() {
+		stop()
+		_ = await(c.t, r.ended)
+	})
+	r.parrot = await(c.t, opened)
+	return r
+}
+
+// turn runs fn in a turn of the replica.
+func (r *running) turn(fn func()) { r.host.(*turns).take(func(node) { fn() }) }
+
+// dial opens a leg and returns it with its first frame, which is nil if it was closed.
+func (r *running) dial(leg protocol.Leg) (*transport.WebSocket, []byte) {
+	t := r.cluster.t
+	socket := must(transport.DialLeg(t.Context(), nil, r.replica, leg))
+	t.Cleanup(func() { _ = socket.Close() })
+	first, _ := socket.Receive()
+	return socket, first
+}
+
+type answer struct {
+	status int
+	header http.Header
+	body   string
+}
+
+// request makes one request on a connection of its own, which then stays open.
+func (r *running) request(method, path, contentType, body string) answer {
+	t := r.cluster.t
+	request := must(http.NewRequestWithContext(t.Context(), method, "https://"+r.replica.Address+path, bytes.NewBufferString(body)))
+	request.Header.Set("Content-Type", contentType)
+	client := transport.HTTP(r.cluster.Manifest, nil)
+	t.Cleanup(client.CloseIdleConnections)
+	response, err := client.RoundTrip(request)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	return answer{response.StatusCode, response.Header, string(must(io.ReadAll(response.Body)))}
+}
+
+func (r *running) get(path string) answer { return r.request(http.MethodGet, path, "", "") }
+
+func (r *running) expect(events ...string) {
+	t := r.cluster.t
+	t.Helper()
+	for _, want := range events {
+		if got := await(t, r.events); got != want {
+			t.Fatalf("the node saw %q, want %q", got, want)
+		}
+	}
+}
+
+type lockedBuffer struct {
+	mu    sync.Mutex
+	bytes bytes.Buffer
+}
+
+func (b *lockedBuffer) Write(p []byte) (int, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.bytes.Write(p)
+}
+
+func (b *lockedBuffer) String() string {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.bytes.String()
+}

@@ -1,0 +1,103 @@
+package server
+
+import (
+	"container/list"
+	"fmt"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// DefaultConnections is the most connections that a replica holds for
+	// voters and the public together, unless it may open fewer files.
+	DefaultConnections = 18_000
+	minConnections     = 18
+	// spareFiles are kept for the disk and for links to peers.
+	spareFiles = 512
+
+	// retryAfter is how long a refused client is told to stay away.
+	retryAfter = 2 * time.Second
+)
+
+// limits divides the connections among their uses, so that a flood of one kind
+// leaves room for the others. Links to peers are bounded by the manifest.
+type limits struct {
+	arriving arrivals
+	legs     [2]quota // by protocol.Leg
+	http     quota
+}
+
+func newLimits(connections, files int) (*limits, error) {
+	if connections == 0 {
+		connections = min(DefaultConnections, files-spareFiles)
+	}
+	if connections < minConnections || connections > files-spareFiles {
+		return nil, fmt.Errorf("cannot hold %d connections: the least is %d, and the limit of %d open files leaves room for %d",
+			connections, minConnections, files, max(files-spareFiles, 0))
+	}
+	share := func(eighteenths int) int64 { return int64(connections * eighteenths / 18) }
+	return &limits{
+		arriving: arrivals{limit: int(share(2))},
+		legs:     [2]quota{{limit: share(9)}, {limit: share(6)}},
+		http:     quota{limit: share(1)},
+	}, nil
+}
+
+// A quota counts the connections of one use.
+type quota struct {
+	limit         int64
+	open, refused atomic.Int64
+}
+
+func (q *quota) take() bool {
+	if q.open.Add(1) > q.limit {
+		q.open.Add(-1)
+		q.refused.Add(1)
+		return false
+	}
+	return true
+}
+
+func (q *quota) release() { q.open.Add(-1) }
+
+// arrivals holds the connections that have not finished their handshakes. When
+// it is full the oldest goes, not the newest. An honest client is here for two
+// round trips, so idle connections cannot keep it, or a peer, from getting in.
+type arrivals struct {
+	limit   int
+	evicted atomic.Int64
+
+	mu    sync.Mutex
+	conns list.List
+}
+
+func (a *arrivals) add(conn net.Conn) *list.Element {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.conns.Len() >= a.limit {
+		a.evicted.Add(1)
+		a.evictOldest()
+	}
+	return a.conns.PushBack(conn)
+}
+
+func (a *arrivals) evictOldest() {
+	_ = a.conns.Remove(a.conns.Front()).(net.Conn).Close() // its goroutine gives up
+}
+
+// remove may be called again, and after an eviction.
+func (a *arrivals) remove(e *list.Element) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.conns.Remove(e)
+}
+
+func (a *arrivals) evictAll() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for a.conns.Len() > 0 {
+		a.evictOldest()
+	}
+}

@@ -1,0 +1,106 @@
+package server
+
+import (
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	dto "github.com/prometheus/client_model/go"
+
+	"referendum/internal/public"
+	"referendum/protocol"
+)
+
+// metricsAge is how long one reading is served. Anyone may ask, an office for
+// which this replica relays too. If it could watch the count of connections
+// change, it could tell by the timing which of its voters never came.
+const metricsAge = 10 * time.Second
+
+// metrics serves Prometheus metrics. It builds nothing until it is asked.
+type metrics struct {
+	server *server
+
+	mu      sync.Mutex
+	read    time.Time
+	reading []*dto.MetricFamily
+}
+
+func (m *metrics) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	promhttp.HandlerFor(m, promhttp.HandlerOpts{DisableCompression: true}).ServeHTTP(w, r)
+}
+
+// Gather implements prometheus.Gatherer.
+func (m *metrics) Gather() (_ []*dto.MetricFamily, err error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if time.Since(m.read) >= metricsAge {
+		registry := prometheus.NewRegistry()
+		registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), m)
+		m.reading, err = registry.Gather()
+		m.read = time.Now()
+	}
+	return m.reading, err
+}
+
+// Describe implements prometheus.Collector, as one that is not checked.
+func (*metrics) Describe(chan<- *prometheus.Desc) {}
+
+// Collect implements prometheus.Collector.
+func (m *metrics) Collect(out chan<- prometheus.Metric) {
+	status, _ := m.server.status()
+	sink(out).status(status, m.server.turns.self.Replica)
+	sink(out).edge(m.server)
+}
+
+type sink chan<- prometheus.Metric
+
+func (s sink) put(kind prometheus.ValueType, name, help string, value float64, labels prometheus.Labels) {
+	s <- prometheus.MustNewConstMetric(prometheus.NewDesc("referendum_"+name, help, nil, labels), kind, value)
+}
+
+const gauge, counter = prometheus.GaugeValue, prometheus.CounterValue
+
+func oneIf(b bool) float64 {
+	if b {
+		return 1
+	}
+	return 0
+}
+
+func (s sink) status(st public.Status, self int) {
+	s.put(gauge, "ready", "Whether the replica has caught up with its peers.", oneIf(st.Ready), nil)
+	s.put(gauge, "has_leader", "Whether the replica knows its office's leader.", oneIf(st.Ready && st.Leader >= 0), nil)
+	s.put(gauge, "leading", "Whether the replica is the leader.", oneIf(st.Ready && st.Leader == self), nil)
+	s.put(gauge, "term", "The Raft term.", float64(st.Term), nil)
+	s.put(gauge, "applied_index", "The last log entry applied.", float64(st.Applied), nil)
+	s.put(gauge, "peers_reachable", "The office's other replicas that answer.", float64(st.Peers.Reachable), nil)
+	s.put(gauge, "relays_reachable", "The office's relays that answer.", float64(st.Relays.Reachable), nil)
+	s.put(gauge, "queue_length", "Voters who wait for a batch.", float64(st.Queue.Length), nil)
+	s.put(gauge, "queue_oldest_seconds", "The wait of the first voter in the queue.", float64(st.Queue.OldestWaitMS)/1000, nil)
+	s.put(gauge, "runs_in_flight", "Runs that have no outcome yet.", float64(st.Runs.InFlight), nil)
+	for outcome, runs := range map[string]uint64{"issued": st.Runs.Issued, "void": st.Runs.Void} {
+		s.put(counter, "runs_total", "Runs by outcome.", float64(runs), prometheus.Labels{"outcome": outcome})
+	}
+	for _, r := range st.Referenda {
+		labels := prometheus.Labels{"referendum": r.ID}
+		s.put(counter, "tokens_issued_total", "Tokens issued.", float64(r.TokensIssued), labels)
+		s.put(gauge, "sealed", "Whether the office has sealed.", oneIf(r.Phase == public.Sealed), labels)
+		s.put(gauge, "empty_slots", "Children that a total waits for.", float64(len(r.WaitsFor)), labels)
+	}
+}
+
+func (s sink) edge(server *server) {
+	l := server.limits
+	for use, q := range map[string]*quota{"named": &l.legs[protocol.Named], "relayed": &l.legs[protocol.Relayed], "http": &l.http} {
+		labels := prometheus.Labels{"use": use}
+		s.put(gauge, "connections", "Open connections.", float64(q.open.Load()), labels)
+		s.put(gauge, "connections_limit", "The most connections at once.", float64(q.limit), labels)
+		s.put(counter, "connections_refused_total", "Connections refused at the limit.", float64(q.refused.Load()), labels)
+	}
+	s.put(gauge, "peer_connections", "Open connections to other replicas.", float64(server.turns.peers.Connections()), nil)
+	s.put(counter, "handshakes_failed_total", "Connections that ended before their handshakes did.", float64(server.badGreetings.Load()), nil)
+	s.put(counter, "handshakes_evicted_total", "Unfinished handshakes closed to make room.", float64(l.arriving.evicted.Load()), nil)
+}

@@ -1,0 +1,14 @@
+package server
+
+import (
+	"referendum/internal/host"
+	"referendum/internal/office"
+	"referendum/internal/replica"
+	"referendum/internal/setup"
+)
+
+func openOffice(h host.Host, dir *setup.Directory) (node, error) {
+	return office.Open(office.Config{
+		Host: h, Manifest: dir.Manifest, ID: dir.ID, Secrets: dir.Secrets, Roll: dir.Roll, Disk: replica.Dir(dir.DataDir()),
+	})
+}

@@ -1,0 +1,173 @@
+package server
+
+import (
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"referendum/federation"
+	"referendum/internal/host"
+	"referendum/internal/ohttp"
+	"referendum/protocol"
+)
+
+func TestAVoterIsHeardUntilEitherEndHangsUp(t *testing.T) {
+	r := newCluster(t).start(0, 0)
+	for _, leg := range []protocol.Leg{protocol.Named, protocol.Relayed} {
+		socket, first := r.dial(leg)
+		if string(first) != leg.Path() {
+			t.Errorf("%s reached the node as %q", leg.Path(), first)
+		}
+		_ = socket.Close()
+		r.expect("disconnected")
+	}
+
+	socket, _ := r.dial(protocol.Named)
+	socket.Queue([]byte("hang up"))
+	_ = socket.Send([]byte("too late"))
+	if last := must(socket.Receive()); string(last) != "hang up" {
+		t.Errorf("the last frame was %q", last)
+	}
+	if _, err := socket.Receive(); !errors.Is(err, io.EOF) {
+		t.Errorf("after the last frame: %v", err)
+	}
+	r.stop()
+	r.expect("frame hang up", "closed")
+}
+
+func TestStoppingClosesEverything(t *testing.T) {
+	r := newCluster(t).start(0, 0)
+	socket, _ := r.dial(protocol.Named)
+	silent := must(net.Dial("tcp", r.replica.Address))
+	defer silent.Close()
+	r.get("/healthz")
+	working, finish := make(chan bool), make(chan bool)
+	r.turn(func() {
+		r.host.Work(func() { working <- true; <-finish; r.note("worked") }, func() { r.note("a turn after the stop") })
+	})
+	await(t, working)
+
+	r.stop()
+	if _, err := socket.Receive(); err == nil {
+		t.Error("a voter is still connected")
+	}
+	close(finish)
+	r.expect("worked", "closed")
+	if err := await(t, r.ended); err != nil {
+		t.Error(err)
+	}
+	if n, err := silent.Read(make([]byte, 1)); err == nil {
+		t.Errorf("a silent connection is still open, and read %d bytes", n)
+	}
+}
+
+func TestAFailedNodeStopsTheServer(t *testing.T) {
+	r := newCluster(t).start(0, 0)
+	socket, _ := r.dial(protocol.Named)
+	socket.Queue([]byte("break"))
+	_ = socket.Send([]byte("too late"))
+	r.expect("frame break", "closed")
+	if err := await(t, r.ended); !errors.Is(err, errBroken) {
+		t.Errorf("Run returned %v", err)
+	}
+}
+
+func TestAStoppedTimerNeverGetsATurn(t *testing.T) {
+	r := newCluster(t).start(0, 0)
+	r.turn(func() {
+		stop := r.host.After(0, func() { r.note("stopped") })
+		time.Sleep(20 * time.Millisecond) // so that it has fired and waits for the lock
+		stop()
+		r.host.After(20*time.Millisecond, func() { r.note("kept") })
+	})
+	r.expect("kept")
+}
+
+func TestMessagesReachPeersAndOneself(t *testing.T) {
+	c := newCluster(t)
+	a, b := c.start(0, 0), c.start(1, 0)
+	a.turn(func() {
+		a.host.Send(federation.ReplicaID{Replica: 1}, host.KindReplica, []byte("to you"))
+		a.host.Send(federation.ReplicaID{}, host.KindReplica, []byte("to me"))
+	})
+	a.expect("peer to me")
+	b.expect("peer to you")
+	b.stop()
+	a.expect("link down")
+}
+
+func TestHealthAndMetrics(t *testing.T) {
+	r := newCluster(t).start(0, 0)
+	if a := r.get("/healthz"); a.status != http.StatusOK {
+		t.Errorf("a ready replica: %v", a)
+	}
+	r.turn(func() { r.status.Ready, r.status.Waiting = false, "replica 2 has not answered" })
+	if a := r.get("/healthz"); a.status != http.StatusServiceUnavailable || !strings.Contains(a.body, "replica 2") {
+		t.Errorf("a waiting replica: %v", a)
+	}
+	r.dial(protocol.Relayed)
+	body := r.get("/metrics").body
+	for _, line := range []string{"referendum_ready 0", `referendum_connections{use="relayed"} 1`, "go_goroutines"} {
+		if !strings.Contains(body, "\n"+line) {
+			t.Errorf("the metrics lack %q:\n%s", line, body)
+		}
+	}
+}
+
+func TestMetricsDoNotShowWhenAVoterComes(t *testing.T) {
+	r := newCluster(t).start(0, 0)
+	began := time.Now()
+	before := r.get("/metrics").body
+	r.dial(protocol.Relayed)
+	if after := r.get("/metrics").body; after != before && time.Since(began) < metricsAge {
+		t.Error("one connection changed the metrics at once")
+	}
+}
+
+func TestTheRelayResource(t *testing.T) {
+	r := newCluster(t).start(0, 0)
+	const path, media = ohttp.RelayPath + "M0", ohttp.RequestMediaType
+	for _, c := range []struct {
+		method, path, contentType, body string
+		want                            int
+	}{
+		{http.MethodPost, path, media, "envelope", http.StatusOK},
+		{http.MethodOptions, path, "", "", http.StatusNoContent},
+		{http.MethodPost, path + "9", media, "envelope", http.StatusNotFound},
+		{http.MethodPost, path, "text/plain", "envelope", http.StatusUnsupportedMediaType},
+		{http.MethodPost, path, media, strings.Repeat("x", protocol.MaxEnvelope+1), http.StatusRequestEntityTooLarge},
+		{http.MethodPost, path, media, "other", http.StatusNotFound},
+		{http.MethodPost, path, media, "junk", http.StatusBadRequest},
+		{http.MethodPost, path, media, "busy", http.StatusServiceUnavailable},
+		{http.MethodPost, path, media, "silent", http.StatusGatewayTimeout},
+	} {
+		a := r.request(c.method, c.path, c.contentType, c.body)
+		if a.status != c.want || a.header.Get("Access-Control-Allow-Origin") != "*" {
+			t.Errorf("%s of %.10q: %v, want status %d for any origin", c.method, c.body, a, c.want)
+		}
+		if c.want == http.StatusOK && (a.body != c.body || a.header.Get("Content-Type") != ohttp.ResponseMediaType) {
+			t.Errorf("the reply was %v", a)
+		}
+	}
+}
+
+func TestTheLogHoldsNoClientAddress(t *testing.T) {
+	r := newCluster(t).start(0, 0)
+	junk := must(net.Dial("tcp", r.replica.Address))
+	defer junk.Close()
+	must(io.WriteString(junk, "this is not TLS\r\n\r\n"))
+	_, _ = io.Copy(io.Discard, junk)
+	socket, _ := r.dial(protocol.Relayed)
+	_ = socket.Send(make([]byte, protocol.MaxVoterFrame))
+	r.expect("disconnected")
+	r.get("/nothing")
+	r.stop()
+	_ = await(t, r.ended)
+	if log := strings.ReplaceAll(r.log.String(), r.replica.Address, ""); strings.Contains(log, "127.0.0.1") || !strings.Contains(log, "stopped") {
+		t.Errorf("the log:\n%s", log)
+	}
+}

@@ -1,0 +1,205 @@
+package server
+
+import (
+	"crypto/rand"
+	"io"
+	"log/slog"
+	"sync"
+	"time"
+
+	"referendum/federation"
+	"referendum/internal/host"
+	"referendum/internal/public"
+	"referendum/internal/transport"
+	"referendum/protocol"
+)
+
+// A node is a replica's logic, as package office provides it.
+type node interface {
+	Peer(from federation.ReplicaID, kind host.Kind, body []byte)
+	LinkDown(peer federation.ReplicaID)
+	Connected(conn host.Conn, leg protocol.Leg, accepted time.Duration)
+	Frame(conn host.Conn, frame []byte)
+	Disconnected(conn host.Conn)
+	Oblivious(office int, envelope []byte, done func(reply []byte, err error))
+	Flush()
+	Err() error
+	Close() error
+	public.Source
+}
+
+// turns is the host.Host of a real process. Whichever goroutine has news takes
+// the lock and runs the node itself, so a message costs no hand-over. What the
+// node sends is only queued during the turn, and is encrypted and written by
+// the same goroutine once the lock is free.
+type turns struct {
+	manifest *federation.Manifest
+	self     federation.ReplicaID
+	peers    *transport.Peers
+	started  time.Time
+	wall     func() time.Time
+	log      *slog.Logger
+	fail     func(error) // stops the server
+	working  sync.WaitGroup
+
+	mu       sync.Mutex
+	node     node // nil before the start and after the stop
+	voters   map[host.Conn]*transport.WebSocket
+	lastConn host.Conn
+	unsent   []transport.Flusher
+	down     map[federation.ReplicaID]bool // whose loss has been logged
+}
+
+// Lock starts a turn.
+func (t *turns) Lock() { t.mu.Lock() }
+
+// Unlock ends a turn, and sends what it has queued.
+func (t *turns) Unlock() {
+	if t.node != nil {
+		t.node.Flush()
+		if err := t.node.Err(); err != nil {
+			t.node = nil // a failed replica takes no further turn
+			t.fail(err)
+		}
+	}
+	unsent := t.unsent
+	t.unsent = nil
+	t.mu.Unlock()
+	for _, f := range unsent {
+		_ = f.Flush() // the connection's reader reports a failure
+	}
+}
+
+// take runs fn in a turn, and reports false if the node has stopped. A panic
+// keeps the lock, so that nothing runs on the state that it leaves.
+func (t *turns) take(fn func(node)) bool {
+	t.Lock()
+	running := t.node != nil
+	if running {
+		fn(t.node)
+	}
+	t.Unlock()
+	return running
+}
+
+// stop takes the node out of service and closes every voter's connection.
+func (t *turns) stop() {
+	t.Lock()
+	t.node = nil
+	for conn := range t.voters {
+		t.Hangup(conn)
+	}
+	t.Unlock()
+	t.working.Wait()
+}
+
+func (t *turns) flushLater(f transport.Flusher) {
+	if n := len(t.unsent); n == 0 || t.unsent[n-1] != f {
+		t.unsent = append(t.unsent, f)
+	}
+}
+
+func (t *turns) Now() time.Duration { return time.Since(t.started) }
+func (t *turns) Wall() time.Time    { return t.wall() }
+func (t *turns) Rand() io.Reader    { return rand.Reader }
+func (t *turns) Log() *slog.Logger  { return t.log }
+
+func (t *turns) After(d time.Duration, fn func()) (stop func()) {
+	// The timer may have fired and be waiting for the lock, so stopping it is
+	// not enough.
+	timer := time.AfterFunc(d, func() {
+		t.take(func(node) {
+			if fn != nil {
+				fn()
+			}
+		})
+	})
+	return func() {
+		fn = nil
+		timer.Stop()
+	}
+}
+
+func (t *turns) Work(work, done func()) {
+	t.working.Go(func() {
+		work()
+		t.take(func(node) { done() })
+	})
+}
+
+func (t *turns) Send(to federation.ReplicaID, kind host.Kind, body []byte) {
+	if to == t.self {
+		t.After(0, func() { t.node.Peer(to, kind, body) })
+	} else if link := t.peers.Queue(to, transport.Message{Kind: kind, Body: body}); link != nil {
+		t.flushLater(link)
+	} else {
+		t.log.Error("dropped a message for a replica that has no business with this one", "to", to, "kind", kind)
+	}
+}
+
+func (t *turns) Reply(conn host.Conn, frame []byte) {
+	if socket := t.voters[conn]; socket != nil {
+		socket.Queue(frame)
+		t.flushLater(socket)
+	}
+}
+
+func (t *turns) Hangup(conn host.Conn) {
+	if socket := t.voters[conn]; socket != nil {
+		delete(t.voters, conn)
+		socket.QueueClose()
+		t.flushLater(socket)
+	}
+}
+
+// Receive implements transport.Receiver.
+func (t *turns) Receive(from federation.ReplicaID, messages []transport.Message) {
+	t.take(func(n node) {
+		if t.down[from] {
+			delete(t.down, from)
+			t.log.Info("link up", "peer", t.manifest.ReplicaName(from))
+		}
+		for _, m := range messages {
+			n.Peer(from, m.Kind, m.Body)
+		}
+	})
+}
+
+// LinkDown implements transport.Receiver.
+func (t *turns) LinkDown(peer federation.ReplicaID, cause error) {
+	t.take(func(n node) {
+		if !t.down[peer] {
+			t.down[peer] = true
+			t.log.Warn("link down", "peer", t.manifest.ReplicaName(peer), "cause", cause)
+		}
+		n.LinkDown(peer)
+	})
+}
+
+// serveVoter gives the node one leg of a voter, until either of them ends it.
+func (t *turns) serveVoter(socket *transport.WebSocket, leg protocol.Leg, accepted time.Duration) {
+	var conn host.Conn
+	open := t.take(func(n node) {
+		t.lastConn++
+		conn = t.lastConn
+		t.voters[conn] = socket
+		t.flushLater(socket) // the answer to the upgrade
+		n.Connected(conn, leg, accepted)
+	})
+	for open {
+		frame, err := socket.Receive()
+		open = false
+		t.take(func(n node) {
+			switch {
+			case t.voters[conn] == nil: // the node has hung up
+			case err != nil:
+				delete(t.voters, conn)
+				n.Disconnected(conn)
+			default:
+				n.Frame(conn, frame)
+				open = t.voters[conn] != nil
+			}
+		})
+	}
+	_ = socket.Close() // there is nobody left to tell
+}
