@@ -8,6 +8,7 @@ import (
 	"strings"
 	"unicode"
 
+	"referendum/internal/merkle"
 	"referendum/sig"
 )
 
@@ -78,6 +79,18 @@ func (c Credential) Code() string {
 // the derivation, so one guess at a secret is a guess at one roll only.
 func (c Credential) Key() sig.PrivateKey {
 	return sig.NewKey(c.digest("referendum credential key 1\n"))
+}
+
+// PublicKeys derives the public keys of many credentials, on all cores.
+func PublicKeys(credentials []Credential) []sig.PublicKey {
+	keys := make([]sig.PublicKey, len(credentials))
+	merkle.Spread(len(keys), func(from, to int) {
+		for i := from; i < to; i++ {
+			key := credentials[i].Key()
+			keys[i] = key.Public()
+		}
+	})
+	return keys
 }
 
 // OfficeOf returns the municipal office that handed out a credential.

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"referendum/federation"
-	"referendum/internal/merkle"
 	"referendum/sig"
 )
 
@@ -158,13 +157,7 @@ func newRoll(office Office, random *rand.ChaCha8) (*federation.Roll, []federatio
 	for i := range drawn {
 		drawn[i] = must(federation.NewCredential(office.ID, random))
 	}
-	keys := make([]sig.PublicKey, len(drawn))
-	merkle.Spread(len(drawn), func(from, to int) {
-		for i := from; i < to; i++ {
-			key := drawn[i].Key()
-			keys[i] = key.Public()
-		}
-	})
+	keys := federation.PublicKeys(drawn)
 	roll := must(federation.NewRoll(keys))
 	ordered := make([]federation.Credential, len(drawn))
 	for i, key := range keys {

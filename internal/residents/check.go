@@ -4,14 +4,14 @@
 package residents
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
-	"strconv"
-	"strings"
 
 	"golang.org/x/text/encoding/htmlindex"
 	"golang.org/x/text/encoding/unicode"
@@ -71,7 +71,7 @@ type scan struct {
 	table   *table
 	summary Summary
 
-	byID, faults *sorter
+	byID, faults sorter
 	faulty       bool
 }
 
@@ -88,18 +88,17 @@ func newScan(list List) (*scan, error) {
 // run calls visit with each resident for as long as it has seen no fault.
 // Repeated ids come to light only at the end.
 func (s *scan) run(ctx context.Context, visit func(resident, row) error) (*Summary, error) {
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
-	s.byID, s.faults = newSorter(ctx), newSorter(ctx)
+	defer s.byID.close()
+	defer s.faults.close()
 	if err := s.readRows(ctx, visit); err != nil {
 		return nil, err
 	}
-	if err := s.compareIDs(); err != nil {
+	if err := s.compareIDs(ctx); err != nil {
 		return nil, err
 	}
 	switch {
 	case s.faulty:
-		return nil, s.listFaults()
+		return nil, s.listFaults(ctx)
 	case s.summary.Residents == 0:
 		return nil, errors.New("there is no resident below the header")
 	}
@@ -142,7 +141,7 @@ func (s *scan) take(r row, visit func(resident, row) error) error {
 	person := s.table.resident(r, s.report)
 	if person[columnID] != "" {
 		// No cell holds a control character, so these sort by id and then by line.
-		s.byID.add(person[columnID] + "\t" + padded(r.line) + person[columnOffice] + "\t" + person[columnName])
+		s.byID.add(person[columnID], "\t", lineKey(r.line), person[columnOffice], "\t", person[columnName])
 	}
 	s.summary.Residents++
 	if s.faulty {
@@ -159,24 +158,24 @@ func (s *scan) take(r row, visit func(resident, row) error) error {
 
 // compareIDs finds the repeated ids, which sorting has brought together, and
 // hashes the list on the way.
-func (s *scan) compareIDs() error {
+func (s *scan) compareIDs(ctx context.Context) error {
 	var (
-		hash          = sha256.New()
-		text          []byte
-		lastID, first string
-		done          int64
+		hash         = sha256.New()
+		text, lastID []byte
+		first        int // the line on which lastID came first
+		done         int64
 	)
-	err := s.byID.each(func(record string) error {
+	err := s.byID.each(ctx, func(record []byte) error {
 		if done++; done%progressEvery == 0 {
 			s.progress("comparing ids", done, int64(s.summary.Residents))
 		}
-		id, rest, _ := strings.Cut(record, "\t")
-		if id == lastID {
-			s.report(Fault{unpadded(rest), fmt.Sprintf("the id %q is also on line %d", id, unpadded(first))})
+		id, rest, _ := bytes.Cut(record, []byte{'\t'})
+		if bytes.Equal(id, lastID) {
+			s.report(Fault{lineOf(rest), fmt.Sprintf("the id %q is also on line %d", id, first)})
 			return nil
 		}
-		lastID, first = id, rest
-		text = append(append(append(text[:0], record[:len(id)+1]...), rest[lineDigits:]...), '\n')
+		lastID, first = append(lastID[:0], id...), lineOf(rest)
+		text = append(append(append(text[:0], record[:len(id)+1]...), rest[lineBytes:]...), '\n')
 		_, err := hash.Write(text)
 		return err
 	})
@@ -188,13 +187,13 @@ func (s *scan) compareIDs() error {
 // many there are.
 func (s *scan) report(f Fault) {
 	s.faulty = true
-	s.faults.add(padded(f.Line) + f.Problem)
+	s.faults.add(lineKey(f.Line), f.Problem)
 }
 
-func (s *scan) listFaults() error {
+func (s *scan) listFaults(ctx context.Context) error {
 	var lines, last int
-	err := s.faults.each(func(record string) error {
-		fault := Fault{unpadded(record), record[lineDigits:]}
+	err := s.faults.each(ctx, func(record []byte) error {
+		fault := Fault{lineOf(record), string(record[lineBytes:])}
 		if fault.Line != last {
 			lines, last = lines+1, fault.Line
 		}
@@ -215,21 +214,17 @@ func (s *scan) progress(stage string, done, total int64) {
 	}
 }
 
-// A line's number has a fixed width in a record, so that it sorts as text.
-const (
-	zeros      = "000000000000"
-	lineDigits = len(zeros)
-)
+// lineBytes is the width of a line's number in a record. It is big-endian, so
+// records sort by it.
+const lineBytes = 8
 
-func padded(line int) string {
-	digits := strconv.Itoa(line)
-	return zeros[len(digits):] + digits
+func lineKey(line int) string {
+	var key [lineBytes]byte
+	binary.BigEndian.PutUint64(key[:], uint64(line))
+	return string(key[:])
 }
 
-func unpadded(record string) int {
-	line, _ := strconv.Atoi(record[:lineDigits]) // padded wrote it
-	return line
-}
+func lineOf(record []byte) int { return int(binary.BigEndian.Uint64(record)) }
 
 type countingReader struct {
 	io.Reader

@@ -11,7 +11,6 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/durable"
-	"referendum/internal/merkle"
 	"referendum/internal/spreadsheet"
 )
 
@@ -47,9 +46,8 @@ func Import(ctx context.Context, list List, office, dir string) (*Summary, error
 	if s.table.find(credentialColumn, 0) >= 0 {
 		return nil, errors.New("the list already has a column of credentials: import the list of residents, not the letters")
 	}
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
-	job := &importer{scan: s, office: federation.FoldID(office), keys: newSorter(ctx)}
+	job := &importer{scan: s, office: federation.FoldID(office)}
+	defer job.keys.close()
 	err = durable.CreateDir(dir, func(dir string) error {
 		writeLetters := func(w io.Writer) error { return job.writeLetters(ctx, w) }
 		if err := durable.Create(filepath.Join(dir, LettersName), durable.Secret, writeLetters); err != nil {
@@ -58,7 +56,7 @@ func Import(ctx context.Context, list List, office, dir string) (*Summary, error
 		if job.voters == 0 {
 			return fmt.Errorf("no resident in the list belongs to the office %s", office)
 		}
-		return durable.Create(filepath.Join(dir, RollName), durable.Public, job.writeRoll)
+		return durable.Create(filepath.Join(dir, RollName), durable.Public, func(w io.Writer) error { return job.writeRoll(ctx, w) })
 	})
 	if err != nil {
 		return nil, err
@@ -72,7 +70,7 @@ type importer struct {
 
 	letters *spreadsheet.Writer
 	drawn   []federation.Credential // those whose keys are not derived yet
-	keys    *sorter
+	keys    sorter
 	voters  int
 }
 
@@ -117,27 +115,23 @@ func (im *importer) enrol(person resident, r row) error {
 }
 
 func (im *importer) deriveKeys() {
-	merkle.Spread(len(im.drawn), func(from, to int) {
-		for _, credential := range im.drawn[from:to] {
-			key := credential.Key()
-			public := key.Public()
-			im.keys.add(string(public[:]))
-		}
-	})
+	for _, key := range federation.PublicKeys(im.drawn) {
+		im.keys.add(string(key[:]))
+	}
 	im.drawn = im.drawn[:0]
 }
 
 // writeRoll writes the keys sorted, which cuts their link with the list's order.
-func (im *importer) writeRoll(w io.Writer) error {
+func (im *importer) writeRoll(ctx context.Context, w io.Writer) error {
 	if _, err := w.Write(federation.RollStart(im.voters)); err != nil {
 		return err
 	}
 	var done int64
-	return im.keys.each(func(key string) error {
+	return im.keys.each(ctx, func(key []byte) error {
 		if done++; done%progressEvery == 0 {
 			im.scan.progress("writing the roll", done, int64(im.voters))
 		}
-		_, err := io.WriteString(w, key)
+		_, err := w.Write(key)
 		return err
 	})
 }

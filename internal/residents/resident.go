@@ -13,7 +13,7 @@ import (
 	"referendum/federation"
 )
 
-// The longest cells, in bytes. With the sorter's chunks they bound the memory.
+// The longest cells, in bytes.
 var maxCellBytes = [len(columnNames)]int{columnID: 64, columnName: 300, columnOffice: federation.MaxIDBytes}
 
 // rounded matches what a spreadsheet leaves of a long id that it took for a number.

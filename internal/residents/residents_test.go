@@ -139,7 +139,7 @@ func TestUnreadableListsNameTheCause(t *testing.T) {
 }
 
 func TestRepeatsAreFoundBeyondMemory(t *testing.T) {
-	const rows = 2*chunkRecords + 10
+	const rows = 2 * chunkBytes / 40 // each takes a little more
 	_, faults, err := check(t, generated(rows, "A")+"0000000000,Again,B\n")
 	if want := []Fault{{rows + 2, `the id "0000000000" is also on line 2`}}; !errors.Is(err, ErrFaulty) || !slices.Equal(faults, want) {
 		t.Errorf("got %v, %v", faults, err)
