@@ -1,0 +1,241 @@
+package ballotbox
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"referendum/federation/federationtest"
+	"referendum/internal/replica"
+	"referendum/protocol"
+	"referendum/record"
+	"referendum/shuffle"
+	"referendum/shuffle/shuffletest"
+	"referendum/sig"
+)
+
+var (
+	fed  = federationtest.New(federationtest.Flat(80, 40))
+	memo = sig.NewMemo(1 << 16)
+)
+
+// A script applies entries to a box, and keeps their effects.
+type script struct {
+	*Box
+	t       testing.TB
+	term    uint64
+	entries []replica.Entry
+	effects [][]byte
+}
+
+func newScript(t testing.TB) *script {
+	return &script{Box: New(fed.Manifest, 0, fed.Rolls[0]), t: t, term: 1}
+}
+
+func (s *script) commit(data []byte) Event {
+	e := replica.Entry{Index: uint64(len(s.entries) + 1), Term: s.term, Data: data}
+	effect := s.Judge(e)
+	s.entries, s.effects = append(s.entries, e), append(s.effects, effect)
+	return s.Apply(e, effect)
+}
+
+func (s *script) batch(seed uint64, voters []int) *shuffletest.Batch {
+	b, err := shuffletest.NewBatch(shuffletest.Config{Federation: fed, Voters: voters, Term: s.term, Seed: seed, Memo: memo})
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	return b
+}
+
+// shuffled plays a run in which place 0 sends no vector.
+func (s *script) shuffled(seed uint64, voters []int) (*shuffletest.Batch, Claim) {
+	b := s.batch(seed, voters)
+	transcript, _, err := b.Play(nil, []int{0})
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	return b, Claim{Run: b.Roster.Run, Kind: record.Issued, Hold: time.Second, Proof: transcript}
+}
+
+func (s *script) expect(run shuffle.RunID, want record.Kind) {
+	s.t.Helper()
+	if outcome, ended := s.Outcome(run); !ended || outcome.Kind != want {
+		s.t.Fatalf("the outcome is %d (ended: %v), want %d", outcome.Kind, ended, want)
+	}
+}
+
+func cast(b *shuffletest.Batch, place, choice int) record.Cast {
+	return record.Cast{Ballot: record.NewBallot(fed.Manifest, b.Roster.Run, 0, &b.Seats[place].Tokens[0], choice)}
+}
+
+func (s *script) cast(casts ...record.Cast) []record.Cast {
+	return s.commit(Bundle{Casts: casts}.Entry()).Casting.Saved
+}
+
+func TestAVoterGetsOneTokenAndTheMissingKeepTheirs(t *testing.T) {
+	s := newScript(t)
+	first, claim := s.shuffled(1, shuffletest.First(32))
+	s.commit(claim.Entry())
+	s.commit(claim.Entry())
+	s.expect(claim.Run, record.Issued)
+	missing, _ := fed.Rolls[0].Index(first.Roster.Joins[0].Credential)
+	if s.Tokens(0) != 31 || s.Unserved() != 49 || s.Spent(missing) != 0 {
+		t.Fatalf("%d tokens, %d unserved, the missing voter spent %b", s.Tokens(0), s.Unserved(), s.Spent(missing))
+	}
+	_, overlapping := s.shuffled(2, shuffletest.First(60)[28:])
+	s.commit(overlapping.Entry())
+	s.expect(overlapping.Run, record.Void)
+	if s.Tokens(0) != 31 {
+		t.Errorf("%d tokens after a run with spent voters", s.Tokens(0))
+	}
+}
+
+func TestARunAppliesOnlyInItsOwnTerm(t *testing.T) {
+	s := newScript(t)
+	_, claim := s.shuffled(1, shuffletest.First(32))
+	s.commit(nil)
+	if _, ended := s.Outcome(claim.Run); ended {
+		t.Fatal("the run ended before its term did")
+	}
+	s.term++
+	s.commit(claim.Entry())
+	s.expect(claim.Run, record.Void)
+	if s.Tokens(0) != 0 {
+		t.Errorf("%d tokens", s.Tokens(0))
+	}
+}
+
+func TestAFalseOrLateClaimVoidsItsRun(t *testing.T) {
+	for name, spoil := range map[string]func(*script, *Claim){
+		"an altered transcript": func(_ *script, c *Claim) { c.Proof[len(c.Proof)/2] ^= 1 },
+		"another run's":         func(_ *script, c *Claim) { c.Run[31] ^= 1 },
+		"after the close":       func(s *script, _ *Claim) { s.commit(CloseEntry(0)) },
+		"after a void":          func(s *script, c *Claim) { s.commit(Claim{Run: c.Run, Kind: record.Void}.Entry()) },
+	} {
+		s := newScript(t)
+		_, claim := s.shuffled(1, shuffletest.First(32))
+		spoil(s, &claim)
+		s.commit(claim.Entry())
+		if outcome, _ := s.Outcome(claim.Run); outcome.Kind != record.Void || s.Tokens(0) != 0 {
+			t.Errorf("%s: outcome %d with %d tokens", name, outcome.Kind, s.Tokens(0))
+		}
+	}
+}
+
+func TestATokensFirstBallotWins(t *testing.T) {
+	s := newScript(t)
+	b, claim := s.shuffled(1, shuffletest.First(32))
+	yes, no, late, unissued := cast(b, 1, 0), cast(b, 1, 1), cast(b, 2, 0), cast(b, 0, 0)
+	if code := s.Refuses(&yes.Ballot); code != protocol.Unavailable {
+		t.Errorf("before the run is applied: %v", code)
+	}
+	s.commit(claim.Entry())
+	forged := late
+	forged.Choice = 1
+	if saved := s.cast(forged, yes, no, unissued, cast(b, 3, 9)); !slices.Equal(saved, []record.Cast{yes}) {
+		t.Fatalf("saved %d casts, want the first of the token", len(saved))
+	}
+	if code := s.Refuses(&late.Ballot); code != 0 {
+		t.Errorf("a forgery cost its victim the ballot: %v", code)
+	}
+	box := s.commit(CloseEntry(0)).Closed
+	if saved := s.cast(late, no, yes); !slices.Equal(saved, []record.Cast{yes}) {
+		t.Errorf("after the close, saved %d casts, want the repeated one", len(saved))
+	}
+	for want, c := range map[protocol.Code]record.Cast{protocol.TokenUsed: no, protocol.Closed: late, protocol.BadBallot: unissued} {
+		if got := s.Refuses(&c.Ballot); got != want {
+			t.Errorf("refused with %q, want %q", got, want)
+		}
+	}
+	if counts := box.Seal().Seal().Counts; !slices.Equal(counts, []uint64{1, 0, 0}) {
+		t.Errorf("counts %v", counts)
+	}
+	if s.commit(CloseEntry(0)).Closed != nil {
+		t.Error("closed twice")
+	}
+}
+
+func TestAVerdictNamesTheCheatAndFollowsOnlyABlame(t *testing.T) {
+	s := newScript(t)
+	b := s.batch(1, shuffletest.First(32))
+	b.Seats[5].Cheat(shuffle.WrongVector)
+	if _, _, err := b.Play(nil, nil); err == nil {
+		t.Fatal("the run was not jammed")
+	}
+	evidence, err := b.Open()
+	if err != nil {
+		t.Fatal(err)
+	}
+	verdict := Claim{Run: b.Roster.Run, Kind: record.Verdict, Proof: evidence}
+	if s.commit(verdict.Entry()).Outcome != nil {
+		t.Fatal("a verdict without a blame")
+	}
+	s.commit(Claim{Run: verdict.Run, Kind: record.Blame}.Entry())
+	s.commit(verdict.Entry())
+	s.expect(verdict.Run, record.Verdict)
+	for place, join := range b.Roster.Joins {
+		if voter, _ := fed.Rolls[0].Index(join.Credential); s.Cheated(voter) != (place == 5) {
+			t.Errorf("place %d: cheated is %v", place, s.Cheated(voter))
+		}
+	}
+	index, _ := s.Entry(verdict.Run, record.Verdict)
+	if proof, err := Proof(s.entries[index-1].Data); err != nil || !bytes.Equal(proof, evidence) {
+		t.Errorf("the evidence is not in its entry: %v", err)
+	}
+}
+
+func TestABlameThatOutlivesItsTermIsVoid(t *testing.T) {
+	s := newScript(t)
+	run := shuffle.RunID{7: 1}
+	s.commit(Claim{Run: run, Kind: record.Blame}.Entry())
+	s.expect(run, record.Blame)
+	s.term++
+	s.commit(nil)
+	s.expect(run, record.Void)
+}
+
+func TestTheLeaderAndARestartReachTheSameState(t *testing.T) {
+	s := newScript(t)
+	b := s.batch(1, shuffletest.First(32))
+	transcript, result, err := b.Play([]int{3}, []int{0})
+	if err != nil {
+		t.Fatal(err)
+	}
+	claim := Claim{Run: result.Run, Kind: record.Issued, Hold: 1234567 * time.Microsecond, Proof: transcript}
+	s.commit(nil)
+	s.commit(claim.Entry())
+	s.cast(cast(b, 1, 0), cast(b, 2, 1))
+	want := s.commit(CloseEntry(0)).Closed.Seal().Seal()
+
+	leader := newScript(t)
+	leader.commit(nil)
+	leader.TrustIssue(claim, result)
+	if leader.commit(claim.Entry()); !bytes.Equal(leader.effects[1], s.effects[1]) {
+		t.Error("the leader's short cut gave another effect")
+	}
+	restarted := newScript(t)
+	var last Event
+	for i, e := range s.entries {
+		last = restarted.Apply(replica.Entry{Index: e.Index, Term: e.Term, Replayed: true}, s.effects[i])
+	}
+	if got := last.Closed.Seal().Seal(); got.Root != want.Root || !got.Equal(want.Tally) {
+		t.Errorf("sealed %+v after a restart, and %+v before", got, want)
+	}
+}
+
+// No entry, however damaged, issues tokens other than those of a real run.
+func FuzzEntry(f *testing.F) {
+	b, claim := newScript(f).shuffled(1, shuffletest.First(32))
+	f.Add(claim.Entry())
+	f.Add(Bundle{Casts: []record.Cast{cast(b, 1, 0)}}.Entry())
+	f.Add(CloseEntry(0))
+	f.Add(CloseEntry(200))
+	f.Fuzz(func(t *testing.T, entry []byte) {
+		s := newScript(t)
+		s.commit(entry)
+		if outcome, _ := s.Outcome(claim.Run); s.Tokens(0) != 0 && (s.Tokens(0) != 31 || outcome.Kind != record.Issued) {
+			t.Errorf("%d tokens", s.Tokens(0))
+		}
+	})
+}
