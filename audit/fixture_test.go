@@ -67,7 +67,7 @@ func (r run) batch(lane int) record.Batch {
 func (r run) ballots(lane int) (ballots []record.Ballot) {
 	for place := range r.Members.All() {
 		if place > 0 {
-			ballots = append(ballots, record.NewBallot(r.Federation.Manifest, r.Result.Run, r.Result.Lanes[lane], &r.Seats[place].Tokens[lane], place%3))
+			ballots = append(ballots, record.NewBallot(r.Federation.Manifest, r.Result.Run, r.Lanes[lane], &r.Seats[place].Tokens[lane], place%3))
 		}
 	}
 	return ballots

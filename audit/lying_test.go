@@ -154,6 +154,7 @@ func TestAnOfficeThatSignsALieIsCaught(t *testing.T) {
 }
 
 // The office changes a byte of a transcript, and signs a log with the new hash.
+// Every byte of the header is tried, and ever fewer after it.
 func TestAForgedTranscriptIsCaught(t *testing.T) {
 	first := townRuns()[0]
 	n := finishedVote(t, first)

@@ -53,24 +53,39 @@ func (a *auditor) checkMunicipal(ctx context.Context, office, width int) {
 }
 
 // checkGroup checks all that a batch and its ballots can show by themselves.
+// The members' signatures and the ballots' are verified in one go, which is
+// cheaper than in two.
 func (o *municipal) checkGroup(ctx context.Context, referendum int, g *group) (Batch, error) {
-	run, err := o.checkTranscript(ctx, g.batch)
+	var signatures sig.Batch
+	run, err := o.checkTranscript(ctx, g.batch, &signatures)
 	if err != nil {
 		return Batch{}, g.at(0, err)
 	}
 	batch := Batch{Office: o.office, Referendum: referendum, Run: g.batch.Run, Entry: g.entry, Members: run.members, Ballots: g.ballots}
-	switch {
-	case o.shallow:
+	if o.shallow {
 		return batch, nil
-	case run.id != g.batch.Run || run.polynomials[referendum] != hashPolynomial(g.batch.Polynomial):
+	}
+	if run.id != g.batch.Run || run.polynomials[referendum] != hashPolynomial(g.batch.Polynomial) {
 		return batch, g.at(0, invalid("the batch's tokens are not those that its transcript gives"))
 	}
-	return batch, o.checkBallots(referendum, g)
+	ofMembers := signatures.Len()
+	if err := o.checkBallots(referendum, g, &signatures); err != nil {
+		return batch, err
+	}
+	switch bad := signatures.Verify(); {
+	case bad != nil && bad[0] < ofMembers:
+		return batch, g.at(0, invalid("the transcript of run %v holds a false signature", run.id))
+	case bad != nil:
+		return batch, g.at(1+bad[0]-ofMembers, invalid("the ballot's signature is false"))
+	case len(run.polynomials) > 1:
+		o.runs.Store(g.batch.Transcript, run) // only now, with its signatures known to be true
+	}
+	return batch, nil
 }
 
 // checkTranscript redoes the run of a batch. That shows its members to be on
-// the roll, to have signed, and to be no fewer than the floor.
-func (o *municipal) checkTranscript(ctx context.Context, batch *record.Batch) (*checkedRun, error) {
+// the roll and no fewer than the floor. It leaves their signatures to the caller.
+func (o *municipal) checkTranscript(ctx context.Context, batch *record.Batch, signatures *sig.Batch) (*checkedRun, error) {
 	if run, known := o.runs.Load(batch.Transcript); known {
 		return run.(*checkedRun), nil
 	}
@@ -81,7 +96,7 @@ func (o *municipal) checkTranscript(ctx context.Context, batch *record.Batch) (*
 	var issue shuffle.Result
 	transcript, err := shuffle.ParseTranscript(encoded)
 	if err == nil {
-		issue, err = transcript.Check(o.manifest, o.office, o.roll)
+		issue, err = transcript.CheckWith(signatures, o.manifest, o.office, o.roll)
 	}
 	if err != nil {
 		return nil, invalid("the transcript of run %v: %w", batch.Run, err)
@@ -90,18 +105,14 @@ func (o *municipal) checkTranscript(ctx context.Context, batch *record.Batch) (*
 	for lane, referendum := range issue.Lanes {
 		run.polynomials[referendum] = hashPolynomial(issue.Polynomials[lane])
 	}
-	if len(issue.Lanes) > 1 {
-		o.runs.Store(batch.Transcript, run)
-	}
 	return run, nil
 }
 
 func hashPolynomial(p shuffle.Polynomial) merkle.Hash { return sha256.Sum256(p.Append(nil)) }
 
-// checkBallots makes sure that each ballot is signed by a token of its batch.
-// Tags must ascend, so no token stands twice.
-func (o *municipal) checkBallots(referendum int, g *group) error {
-	var signatures sig.Batch
+// checkBallots makes sure that each ballot has a token of its batch. Tags must
+// ascend, so no token stands twice. It leaves the signatures to the caller.
+func (o *municipal) checkBallots(referendum int, g *group, signatures *sig.Batch) error {
 	var last shuffle.Tag
 	for i := range g.ballots {
 		ballot := &g.ballots[i]
@@ -123,9 +134,6 @@ func (o *municipal) checkBallots(referendum int, g *group) error {
 		}
 		signatures.Add(ballot.Token, ballot.Digest(o.manifest), ballot.Signature)
 		last = tag
-	}
-	if bad := signatures.Verify(); bad != nil {
-		return g.at(1+bad[0], invalid("the ballot's signature is false"))
 	}
 	return nil
 }

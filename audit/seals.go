@@ -3,8 +3,9 @@ package audit
 import (
 	"context"
 	"errors"
-	"maps"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"referendum/federation"
 	"referendum/internal/public"
@@ -27,24 +28,28 @@ func (a *auditor) fetchSeals(ctx context.Context, offices []int) {
 			wanted[office] = true
 		}
 	}
-	all := slices.Collect(maps.Keys(wanted))
 	a.seals = map[place]fetchedSeal{}
-	fetch := func(i int) (map[place]fetchedSeal, error) { return a.fetchSealsOf(ctx, all[i]), nil }
-	for seals := range inOrder(sealReaders, upTo(len(all)), fetch) {
-		maps.Copy(a.seals, seals)
+	var readers errgroup.Group
+	readers.SetLimit(sealReaders)
+	for office := range wanted {
+		readers.Go(func() error {
+			a.fetchSealsOf(ctx, office)
+			return nil
+		})
 	}
+	_ = readers.Wait() // each error is kept with its place
 }
 
-func (a *auditor) fetchSealsOf(ctx context.Context, office int) map[place]fetchedSeal {
-	seals := map[place]fetchedSeal{}
+func (a *auditor) fetchSealsOf(ctx context.Context, office int) {
 	var last fetchedSeal
 	for _, referendum := range a.referendaOf(office) {
 		if !errors.Is(last.err, public.ErrUnreachable) { // a dead office is waited for once
 			last.seal, last.err = read(ctx, a, office, func(r public.Reader) (*record.SignedSeal, error) { return r.Seal(referendum) })
 		}
-		seals[place{office, referendum}] = last
+		a.mu.Lock()
+		a.seals[place{office, referendum}] = last
+		a.mu.Unlock()
 	}
-	return seals
 }
 
 // entriesOf returns the number of log entries that an office's seals claim.

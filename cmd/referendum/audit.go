@@ -79,7 +79,7 @@ func (c *auditCmd) source() (audit.Source, error) {
 		return nil, err
 	}
 	if got := archive.Manifest(); got.Hash != trusted.Hash {
-		return nil, auditError{fmt.Sprintf("the archive's manifest is %s, not %s", got.Fingerprint(), trusted.Fingerprint()), exitAuditWrong}
+		return nil, exitError{fmt.Sprintf("the archive's manifest is %s, not %s", got.Fingerprint(), trusted.Fingerprint()), exitAuditWrong}
 	}
 	return archive, nil
 }
@@ -123,20 +123,12 @@ const (
 	exitAuditIncomplete = 3
 )
 
-type auditError struct {
-	text string
-	code int
-}
-
-func (e auditError) Error() string { return e.text }
-func (e auditError) ExitCode() int { return e.code }
-
 func auditVerdict(report *audit.Report) error {
 	switch {
 	case report.Wrong():
-		return auditError{"FAILED: published data is altered or invalid", exitAuditWrong}
+		return exitError{"FAILED: published data is altered or invalid", exitAuditWrong}
 	case len(report.Findings) > 0:
-		return auditError{"INCOMPLETE: nothing is wrong in what was read, but some data could not be had", exitAuditIncomplete}
+		return exitError{"INCOMPLETE: nothing is wrong in what was read, but some data could not be had", exitAuditIncomplete}
 	}
 	return nil
 }

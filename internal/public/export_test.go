@@ -16,7 +16,7 @@ var (
 // GetTiles returns a Reader's Get for the tiles of one log.
 func GetTiles(log *record.SealedLog) func(name string, limit int) ([]byte, error) {
 	return func(name string, _ int) ([]byte, error) {
-		t, _ := parseTileName(name[strings.Index(name, "tile/"):])
+		t, _ := parseTileName(strings.TrimPrefix(name, "referenda/federal/"))
 		if body, found := log.Tile(t); found {
 			return body, nil
 		}
