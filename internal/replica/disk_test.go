@@ -54,9 +54,9 @@ func TestNothingIsAppliedBeforeItsSync(t *testing.T) {
 		if n.applied == 0 {
 			return
 		}
-		holders, data := 0, string(g.committed[n.applied-1].Data)
+		holders, data := 0, g.committed[n.applied-1].Data
 		for _, other := range g.machines {
-			if strings.Contains(string(other.Disk.Durable(replica.LogFile)), data) {
+			if other.Disk.HasSynced(data) {
 				holders++
 			} else if other == m {
 				t.Fatalf("replica %d applied %q before it synced it", n.id, data)
@@ -143,5 +143,30 @@ func TestDirServesOneProcess(t *testing.T) {
 	}
 	if _, err := dir.Open(replica.LogFile); err == nil || !strings.Contains(err.Error(), "in use") {
 		t.Errorf("opening the log twice gives %v", err)
+	}
+}
+
+// A failed sync leaves bytes that can be read and are not on the disk. A later
+// process must not build on them as they are.
+func TestFailedSyncLeavesNoHole(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.settle()
+	m := g.machines[1]
+	m.Disk.Mishap = func(_ string, op world.Op) world.Mishap {
+		if op == world.Sync {
+			return world.Fail
+		}
+		return world.None
+	}
+	g.commit("unsynced")
+	for range 2 {
+		g.await("replica 1 to stop", time.Second, func() bool { return g.node(1) == nil })
+		m.Start()
+	}
+	m.Disk.Mishap = nil
+	g.settle()
+	m.CutPower()
+	if !strings.Contains(string(m.Disk.Bytes(replica.LogFile)), "unsynced") {
+		t.Error("an applied entry did not survive a power cut")
 	}
 }

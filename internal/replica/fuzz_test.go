@@ -86,7 +86,7 @@ func TestNewLogIsAsDocumented(t *testing.T) {
 	}
 	label := append(append([]byte("referendum log\x00\x01"), manifests[3].Hash[:]...), 0, 0, 0, 1, 2)
 	want := appendRecord(appendRecord(nil, label), []byte{0: 1, 17: 1})
-	if got := disk.Durable(replica.LogFile); !bytes.Equal(got, want) {
+	if got := disk.Bytes(replica.LogFile); !bytes.Equal(got, want) || !disk.HasSynced(want) {
 		t.Errorf("the log is\n%x, want\n%x", got, want)
 	}
 }

@@ -15,7 +15,10 @@ import (
 const (
 	recordState = 1
 	recordEntry = 2
+	recordMark  = 3 // all before it had been synced when it was written
 )
+
+var mark = record{head: []byte{recordMark}}
 
 // maxRecent is how many bytes of synced entries may wait in memory to be applied.
 const maxRecent = 16 << 20
@@ -40,7 +43,9 @@ type diskLog struct {
 	recentBytes int
 
 	end     int64 // of the file, once all that is queued is written
-	synced  int64
+	synced  int64 // how far this process has read or synced it
+	marked  int64 // where the last mark was when the file was opened
+	started bool  // this process has begun its first write
 	queued  []record
 	waiting []func() // to call once all that is queued is durable
 	writing bool
@@ -116,6 +121,9 @@ func (l *diskLog) loadRecord(payload []byte, at place) error {
 	case recordState:
 		l.state = logState{term: r.U64(), vote: r.U64(), whole: r.Bool()}
 		return r.Done()
+	case recordMark:
+		l.marked = at.offset
+		return r.Done()
 	case recordEntry:
 		if p := readPosition(r); r.Err() == nil && l.history.admits(p) {
 			l.index(p, at)
@@ -133,7 +141,13 @@ func (l *diskLog) index(p position, at place) {
 	l.places = append(l.places[:p.index-1], at)
 }
 
+// queue adds a record to the next write. A write starts only after the one
+// before is synced, so each begins with a mark, except a process's first.
 func (l *diskLog) queue(rec record) place {
+	if l.started && len(l.queued) == 0 {
+		l.queued = append(l.queued, mark)
+		l.end += mark.size()
+	}
 	at := place{offset: l.end, size: rec.size()}
 	l.queued = append(l.queued, rec)
 	l.end += at.size
@@ -180,8 +194,16 @@ func (r *Replica) writeLog() {
 		finish()
 		return
 	}
-	l.writing = true
-	r.work(func() error { return l.file.writeAndSync(start, records) }, finish)
+	first := !l.started
+	l.started, l.writing = true, true
+	r.work(func() error {
+		if first { // an earlier process's last write may never have reached the disk
+			if err := l.file.rewrite(l.marked, start); err != nil {
+				return err
+			}
+		}
+		return l.file.writeAndSync(start, records)
+	}, finish)
 }
 
 // release forgets the synced entries that are applied, or too many to keep.

@@ -146,12 +146,18 @@ func (f *recordFile) writeAndSync(offset int64, records []record) error {
 	if err := f.write(offset, records); err != nil {
 		return err
 	}
-	if err := f.file.Sync(); err != nil {
-		// The kernel may go on showing bytes that it has given up writing.
-		// Without the cut, the next process would take them for durable.
-		return f.wrap(errors.Join(err, f.file.Truncate(offset)))
+	return f.wrap(f.file.Sync())
+}
+
+// rewrite writes the bytes between two offsets over themselves. After a failed
+// sync the kernel goes on showing bytes that it has given up writing, and the
+// next sync succeeds without them, unless they were written again.
+func (f *recordFile) rewrite(from, to int64) error {
+	if !f.labelled {
+		return nil
 	}
-	return nil
+	_, err := io.CopyN(io.NewOffsetWriter(f.file, from), io.NewSectionReader(f.file, from, to-from), to-from)
+	return f.wrap(err)
 }
 
 // A place is where a record lies in its file.

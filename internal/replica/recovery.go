@@ -191,7 +191,6 @@ func (r *Replica) copyFrom(next uint64) {
 	state := r.log.state
 	state.whole = true
 	r.log.setState(state)
-	// This sync also covers what an earlier process wrote and did not sync.
 	r.log.whenDurable(r.finishRecovery)
 }
 

@@ -47,6 +47,7 @@ type Disk struct {
 
 	machine *Machine
 	files   map[string]*file
+	synced  []byte // all that any sync has made durable, in order
 }
 
 type file struct {
@@ -65,12 +66,9 @@ func (d *Disk) Open(name string) (replica.File, error) { return mount{disk: d}.O
 // Bytes returns what a file holds. Nobody may change it.
 func (d *Disk) Bytes(name string) []byte { return d.file(name).data }
 
-// Durable returns what of a file is sure to survive a power cut. Nobody may
-// change it.
-func (d *Disk) Durable(name string) []byte {
-	f := d.file(name)
-	return f.durable[:min(f.clean, len(f.durable))]
-}
+// HasSynced reports whether a sync has ever made these bytes durable, whatever
+// became of them later.
+func (d *Disk) HasSynced(b []byte) bool { return bytes.Contains(d.synced, b) }
 
 func (d *Disk) file(name string) *file {
 	if d.files == nil {
@@ -218,6 +216,7 @@ func (h *handle) Sync() error {
 		f.durable = resize(f.durable, len(f.data))
 		if !fails {
 			copy(f.durable[f.clean:], f.data[f.clean:])
+			h.disk.synced = append(h.disk.synced, f.data[f.clean:]...)
 		}
 		f.clean = len(f.data)
 	})

@@ -102,7 +102,8 @@ func (w *World) NewRand() *rand.ChaCha8 {
 }
 
 // Digest sums up the time and content of every event so far but log lines. Two
-// runs of one seed must agree on it.
+// runs of one seed must agree on it. Of what passes through a relay only the
+// length counts, because crypto/hpke draws its own keys.
 func (w *World) Digest() uint32 { return w.digest }
 
 // An EventKind says what a machine saw or did.
@@ -145,7 +146,10 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 func (w *World) emit(e Event) {
 	e.At = w.now
 	if e.Kind != Logged {
-		w.digest = crc32.Update(w.digest*31+uint32(w.now)+uint32(e.Kind), castagnoli, e.Body)
+		w.digest = (w.digest*31+uint32(w.now))*31 + uint32(len(e.Body))<<4 + uint32(e.Kind)
+		if e.Leg != protocol.Relayed && e.Message != host.KindToOffice && e.Message != host.KindToRelay {
+			w.digest = crc32.Update(w.digest, castagnoli, e.Body)
+		}
 	}
 	for _, see := range w.taps {
 		see(e)
