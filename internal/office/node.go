@@ -168,6 +168,9 @@ func (n *Node) Flush() {
 	}
 }
 
+// Replica returns the replica's place in its office. Unlike Status it sends nothing.
+func (n *Node) Replica() replica.Status { return n.replica.Status() }
+
 // Err returns the error after which the process must stop, if there is one.
 func (n *Node) Err() error { return n.replica.Err() }
 
