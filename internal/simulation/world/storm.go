@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"referendum/internal/host"
 	"referendum/internal/replica"
 )
 
@@ -53,7 +54,22 @@ func (w *World) NewStorm(offices [][]*Machine, gap time.Duration, status func(Pr
 		}
 	}
 	s.strike(gap)
+	s.aim(Pick(w, []float64{0, 0.05, 0.2}))
 	return s
+}
+
+// aim strikes a share of the replicas that are in the act of sending their
+// peers something large, since few random moments are as delicate.
+func (s *Storm) aim(share float64) {
+	const large = 4 << 10
+	w := s.world
+	w.Tap(func(e Event) {
+		if !s.over && e.Kind == Sent && e.Message == host.KindReplica && len(e.Body) > large && w.Chance(share) {
+			m := w.machines[e.Machine]
+			i := slices.IndexFunc(s.offices, func(office []*Machine) bool { return slices.Contains(office, m) })
+			Pick(w, s.faults)(s, m, s.offices[i])
+		}
+	})
 }
 
 func (s *Storm) drawWeather() Weather {
