@@ -145,6 +145,9 @@ func listen(ctx context.Context, dir *setup.Directory, options Options) (listene
 			return nil, err
 		}
 	}
+	if listener, err = transport.Streamline(listener); err != nil {
+		return nil, fmt.Errorf("setting up the port: %w", err)
+	}
 	if options.WrapListener != nil {
 		listener = options.WrapListener(listener)
 	}

@@ -44,6 +44,7 @@ func TestStoppingClosesEverything(t *testing.T) {
 	socket, _ := r.dial(protocol.Named)
 	silent := must(net.Dial("tcp", r.replica.Address))
 	defer silent.Close()
+	must(silent.Write([]byte{22})) // the start of a handshake
 	r.get("/healthz")
 	working, finish := make(chan bool), make(chan bool)
 	r.turn(func() {

@@ -1,11 +1,19 @@
 package transport
 
 import (
+	"io"
 	"net"
+	"os"
 	"syscall"
+	"unsafe"
 )
 
-// directIO reaches the kernel's socket, if conn is a bare TCP connection.
+// directIO reads and writes the kernel's socket, if conn is a bare one.
+//
+// The socket never blocks, so the calls are made without telling the Go
+// scheduler. Telling it wakes its monitor thread, which then polls every 20 µs
+// until the process is idle again, and in a replica that sleeps between voters
+// that costs more than the calls do. Waiting is still left to the scheduler.
 type directIO struct {
 	conn net.Conn
 	raw  syscall.RawConn
@@ -14,21 +22,58 @@ type directIO struct {
 func (d *directIO) init(conn net.Conn) {
 	d.conn = conn
 	// A wrapper must see every byte, even one that embeds a TCP connection.
-	if tcp, ok := conn.(*net.TCPConn); ok {
-		d.raw, _ = tcp.SyscallConn() // it fails only for a nil connection
+	switch conn := conn.(type) {
+	case *net.TCPConn:
+		d.raw, _ = conn.SyscallConn() // it fails only for a nil connection
+	case *accepted:
+		d.raw = conn.raw
 	}
 }
 
-func (d *directIO) read(p []byte) (int, error) { return d.conn.Read(p) }
+func transfer(call, fd uintptr, p []byte) (int, syscall.Errno) {
+	for {
+		n, _, errno := syscall.RawSyscall(call, fd, uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)))
+		if errno == 0 {
+			return int(n), 0
+		} else if errno != syscall.EINTR {
+			return 0, errno
+		}
+	}
+}
+
+func (d *directIO) read(p []byte) (int, error) {
+	if d.raw == nil || len(p) == 0 {
+		return d.conn.Read(p)
+	}
+	var n int
+	var errno syscall.Errno
+	err := d.raw.Read(func(fd uintptr) bool {
+		n, errno = transfer(syscall.SYS_READ, fd, p)
+		return errno != syscall.EAGAIN
+	})
+	switch {
+	case err != nil:
+		return 0, readError(err)
+	case errno != 0:
+		return 0, readError(os.NewSyscallError("read", errno))
+	case n == 0:
+		return 0, io.EOF
+	}
+	return n, nil
+}
+
+// readError is a net.Error, by which crypto/tls and net/http know a deadline
+// from a broken connection.
+func readError(err error) error { return &net.OpError{Op: "read", Net: "tcp", Err: err} }
 
 // tryWrite returns how much of p the kernel took without waiting. An error
 // counts as nothing taken, and the ordinary write that follows will meet it again.
 func (d *directIO) tryWrite(p []byte) (sent int) {
 	if d.raw != nil {
 		_ = d.raw.Write(func(fd uintptr) bool {
-			sent, _ = syscall.Write(int(fd), p)
+			sent, _ = transfer(syscall.SYS_WRITE, fd, p)
 			return true
 		})
 	}
-	return max(sent, 0)
+	return sent
 }

@@ -10,3 +10,6 @@ type directIO struct{ conn net.Conn }
 func (d *directIO) init(conn net.Conn)         { d.conn = conn }
 func (d *directIO) read(p []byte) (int, error) { return d.conn.Read(p) }
 func (d *directIO) tryWrite([]byte) int        { return 0 }
+
+// Streamline returns listener as it is.
+func Streamline(listener net.Listener) (net.Listener, error) { return listener, nil }
