@@ -134,6 +134,11 @@ func TestClockIgnoresAMinority(t *testing.T) {
 			if behind := g.Wall().Sub(now); !ok || behind < 0 || behind > 2*time.Millisecond {
 				t.Errorf("with %d of %d clocks off by %v, the clock is %v behind (%v)", size/2, size, skew, behind, ok)
 			}
+			g.machines[size-1].Kill()
+			g.Run(time.Second)
+			if now, ok := g.node(0).Clock(); !ok || g.Wall().Sub(now).Abs() > 2*time.Millisecond {
+				t.Errorf("with a right clock gone, the time is %v and not %v (%v)", now, g.Wall(), ok)
+			}
 			g.machines[0].Isolate()
 			g.Run(3 * time.Second)
 			if _, ok := g.node(0).Clock(); ok {

@@ -115,16 +115,23 @@ func (r *Replica) heardLately() []peer {
 // reached, so that no minority can move it past the truth. It reports false if
 // too few were heard lately; only a leader hears them all.
 func (r *Replica) Clock() (time.Time, bool) {
-	clocks := []time.Time{r.host.Wall().Round(0)}
+	// Clocks are compared by what they read when the host's steady clock read 0.
+	now := r.host.Now()
+	origins := []time.Time{r.host.Wall().Round(0).Add(-now)}
 	for _, p := range r.heardLately() {
 		// The message's time on the way is left out, so this never runs ahead.
-		clocks = append(clocks, p.wall.Add(r.host.Now()-p.heardAt))
+		origins = append(origins, p.wall.Add(-p.heardAt))
 	}
-	if len(clocks) < r.majority() {
+	if len(origins) < r.majority() {
 		return time.Time{}, false
 	}
-	slices.SortFunc(clocks, time.Time.Compare)
-	return clocks[len(clocks)-r.majority()], true
+	slices.SortFunc(origins, time.Time.Compare)
+	// While a replica is silent, a single slow clock could turn the time back.
+	// Only all of them together may do that.
+	if origin := origins[len(origins)-r.majority()]; len(origins) == len(r.peers) || origin.After(r.origin) {
+		r.origin = origin
+	}
+	return r.origin.Add(now), true
 }
 
 func (r *Replica) random() uint64 {

@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -96,8 +97,9 @@ type Replica struct {
 
 	log     *diskLog
 	effects *effectFile
-	life    uint64 // random: tells this process from the replica's earlier ones
-	peers   []peer // by replica number; this replica's own is unused
+	life    uint64    // random: tells this process from the replica's earlier ones
+	peers   []peer    // by replica number; this replica's own is unused
+	origin  time.Time // of the majority's clock
 
 	recovery *recovery     // nil once the log is known to be current
 	node     *raft.RawNode // nil until the saved effects are replayed
