@@ -20,6 +20,11 @@ import (
 type commands struct {
 	Version kong.VersionFlag `help:"Print the version and exit."`
 
+	Rehearse        rehearseCmd        `cmd:"" group:"try" help:"Run a whole vote with simulated voters and faults, and check the promises."`
+	RehearsePrepare rehearsePrepareCmd `cmd:"" group:"try" help:"Make a scenario's rolls once, for a rehearsal on several machines."`
+	RehearseMerge   rehearseMergeCmd   `cmd:"" group:"try" help:"Merge the machines' partial reports into one."`
+	RehearseChild   rehearseChildCmd   `cmd:"" hidden:""`
+
 	Vote   voteCmd   `cmd:"" group:"voters" help:"Get tokens, cast your ballots and keep the receipts."`
 	Verify verifyCmd `cmd:"" group:"voters" help:"Follow your receipts up to the total."`
 

@@ -1,0 +1,38 @@
+package history
+
+import (
+	"cmp"
+	"strconv"
+
+	"referendum/protocol"
+)
+
+var refusalNames = map[protocol.Code]string{
+	protocol.Unavailable: "unavailable",
+	protocol.Overloaded:  "overloaded",
+	protocol.Reserved:    "reserved",
+	protocol.Backoff:     "backoff",
+	protocol.TimedOut:    "timed_out",
+	protocol.NotOpen:     "not_open",
+	protocol.NotSealed:   "not_sealed",
+	protocol.Malformed:   "malformed",
+	protocol.NotOnRoll:   "not_on_roll",
+	protocol.Superseded:  "superseded",
+	protocol.Served:      "served",
+	protocol.Closed:      "closed",
+	protocol.Stranded:    "stranded",
+	protocol.Blamed:      "blamed",
+	protocol.BadBallot:   "bad_ballot",
+	protocol.TokenUsed:   "token_used",
+	protocol.NotInLog:    "not_in_log",
+}
+
+// RefusalName returns the Detail of a refusal's event.
+func RefusalName(code protocol.Code) string {
+	return cmp.Or(refusalNames[code], "code_"+strconv.Itoa(int(code)))
+}
+
+// IsRefusal reports whether an event is a refusal with the given code.
+func (e *Event) IsRefusal(code protocol.Code) bool {
+	return e.What == Refused && e.Detail == RefusalName(code)
+}

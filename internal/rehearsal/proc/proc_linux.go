@@ -1,0 +1,86 @@
+package proc
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// tiedToParent also gives the child a process group of its own, so that Ctrl-C
+// reaches only the parent, which then stops its children in order.
+func tiedToParent() *syscall.SysProcAttr {
+	return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
+}
+
+// SetPaused stops the child where it is, or lets it go on.
+func (c *Child) SetPaused(paused bool) error {
+	if paused {
+		return c.process.Signal(syscall.SIGSTOP)
+	}
+	return c.process.Signal(syscall.SIGCONT)
+}
+
+// Cores lists the cores that this process may use.
+func Cores() (cores []int, err error) {
+	var set unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &set); err != nil {
+		return nil, err
+	}
+	for core := 0; len(cores) < set.Count(); core++ {
+		if set.IsSet(core) {
+			cores = append(cores, core)
+		}
+	}
+	return cores, nil
+}
+
+// onCores runs fn with the calling thread confined to the given cores, if any.
+func onCores(cores []int, fn func() error) error {
+	if len(cores) == 0 {
+		return fn()
+	}
+	var before, confined unix.CPUSet
+	for _, core := range cores {
+		confined.Set(core)
+	}
+	if err := errors.Join(unix.SchedGetaffinity(0, &before), unix.SchedSetaffinity(0, &confined)); err != nil {
+		return fmt.Errorf("pinning to cores %v: %w", cores, err)
+	}
+	return errors.Join(fn(), unix.SchedSetaffinity(0, &before))
+}
+
+func readUsage(pid int) (usage Usage, alive bool) {
+	// This is the clock of clock_getcpuclockid(3). /proc counts only in ticks.
+	var cpu unix.Timespec
+	if unix.ClockGettime(int32(^pid<<3|2), &cpu) != nil {
+		return Usage{}, false
+	}
+	status, _ := os.ReadFile("/proc/" + strconv.Itoa(pid) + "/status") // without it there is no peak
+	_, peak, _ := strings.Cut(string(status), "VmHWM:")
+	peak, _, _ = strings.Cut(peak, "kB")
+	kilobytes, _ := strconv.ParseInt(strings.TrimSpace(peak), 10, 64)
+	return Usage{CPU: time.Duration(cpu.Nano()), PeakRSS: kilobytes << 10}, true
+}
+
+// LoopbackDialer returns a dialer for loopback addresses whose connections come
+// from one of many source addresses. One pair of addresses has too few ports
+// for the voters of a large office.
+func LoopbackDialer(source uint16) *net.Dialer {
+	return &net.Dialer{
+		KeepAlive: -1,
+		LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 200, byte(source>>8), byte(source))},
+		// Leave the choice of port to connect, which knows the destination.
+		Control: func(_, _ string, conn syscall.RawConn) (err error) {
+			set := func(fd uintptr) { err = unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1) }
+			failed := conn.Control(set)
+			return errors.Join(failed, err)
+		},
+	}
+}

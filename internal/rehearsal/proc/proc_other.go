@@ -1,0 +1,26 @@
+//go:build !linux
+
+package proc
+
+import (
+	"errors"
+	"net"
+	"syscall"
+)
+
+var errNeedsLinux = errors.New("pausing and pinning a process need Linux")
+
+func tiedToParent() *syscall.SysProcAttr { return nil }
+
+// SetPaused needs Linux, where a paused child still dies with its parent.
+func (*Child) SetPaused(bool) error { return errNeedsLinux }
+
+// Cores needs Linux.
+func Cores() ([]int, error) { return nil, errNeedsLinux }
+
+func onCores(_ []int, fn func() error) error { return fn() }
+
+func readUsage(int) (usage Usage, alive bool) { return Usage{}, false }
+
+// LoopbackDialer returns a plain dialer: only Linux has many loopback addresses.
+func LoopbackDialer(uint16) *net.Dialer { return &net.Dialer{KeepAlive: -1} }

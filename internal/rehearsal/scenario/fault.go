@@ -1,0 +1,166 @@
+package scenario
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+)
+
+// An Action is what a fault does.
+type Action string
+
+// The actions.
+const (
+	Kill          Action = "kill"
+	Pause         Action = "pause"
+	Wipe          Action = "wipe"
+	Rewind        Action = "rewind"
+	Isolate       Action = "isolate"
+	CutUplink     Action = "cut_uplink"
+	Slow          Action = "slow"
+	Skew          Action = "skew"
+	DeclareFailed Action = "declare_failed"
+)
+
+var actions = []Action{Kill, Pause, Wipe, Rewind, Isolate, CutUplink, Slow, Skew, DeclareFailed}
+
+// Victims says which of an office's replicas a fault hits.
+type Victims string
+
+// The choices of victims.
+const (
+	Leader   Victims = "leader"
+	Follower Victims = "follower"
+	Majority Victims = "majority"
+	All      Victims = "all"
+)
+
+// A Fault is something that breaks at a given time.
+type Fault struct {
+	At       float64  `json:"at_s"`
+	Do       Action   `json:"do"`
+	Offices  Selector `json:"offices"`
+	Replicas Victims  `json:"replicas"`
+	For      *float64 `json:"for_s"` // nil: for good
+	CopyAt   *float64 `json:"copy_at_s"`
+	DelayMS  float64  `json:"delay_ms"`
+	By       float64  `json:"by_s"`
+}
+
+// A Selector picks offices by their ids, by an office above them, or at random
+// from one level.
+type Selector struct {
+	ids   []string
+	group group
+}
+
+type group struct {
+	Under string  `json:"under"`
+	Level string  `json:"level"`
+	Share float64 `json:"share"`
+}
+
+// UnmarshalJSON reads an id, a list of ids or a group.
+func (s *Selector) UnmarshalJSON(text []byte) error {
+	*s = Selector{}
+	switch {
+	case bytes.HasPrefix(text, []byte("{")):
+		s.group.Share = 1
+		return decodeStrictly(text, &s.group)
+	case bytes.HasPrefix(text, []byte("[")):
+		return json.Unmarshal(text, &s.ids)
+	}
+	s.ids = []string{""}
+	return json.Unmarshal(text, &s.ids[0])
+}
+
+func (s *Scenario) checkFault(f *Fault) error {
+	if f.Replicas == "" {
+		f.Replicas = All
+	}
+	switch {
+	case !slices.Contains(actions, f.Do):
+		return fmt.Errorf("do must be one of %q", actions)
+	case !slices.Contains([]Victims{Leader, Follower, Majority, All}, f.Replicas):
+		return errors.New("replicas must be leader, follower, majority or all")
+	case !isTime(f.At) || f.For != nil && !isTime(*f.For):
+		return errors.New("at_s and for_s must be from 0 to a day")
+	case (f.Do == Rewind) != (f.CopyAt != nil) || f.CopyAt != nil && (*f.CopyAt < 0 || *f.CopyAt > f.At):
+		return errors.New("rewind, and nothing else, takes a copy_at_s from 0 to at_s")
+	case (f.Do == Slow) != (f.DelayMS != 0) || !isTime(f.DelayMS):
+		return errors.New("slow, and nothing else, takes a positive delay_ms")
+	case (f.Do == Skew) != (f.By != 0) || !isTime(math.Abs(f.By)):
+		return errors.New("skew, and nothing else, takes a by_s of at most a day")
+	}
+	return s.checkSelector(f.Offices)
+}
+
+func (s *Scenario) checkSelector(selector Selector) error {
+	ids, group := selector.ids, selector.group
+	if group.Under != "" {
+		ids = []string{group.Under}
+	}
+	for _, id := range ids {
+		if _, err := s.OfficeIndex(id); err != nil {
+			return err
+		}
+	}
+	switch {
+	case len(ids) == 0 && group.Level == "":
+		return errors.New("offices must be an id, a list of ids, or give under or level")
+	case group.Level != "" && !slices.Contains(levels, group.Level):
+		return fmt.Errorf("the level must be one of %q", levels)
+	case !isShare(group.Share):
+		return errors.New("the share must be from 0 to 1")
+	}
+	return nil
+}
+
+// Targets returns the offices that a fault hits, ascending. A share is rounded
+// to the nearest number of offices, and hits at least one unless it is zero.
+func (s *Scenario) Targets(fault int) []int {
+	selector := s.Faults[fault].Offices
+	group := selector.group
+	var targets []int
+	for i, office := range s.Offices {
+		switch {
+		case selector.ids != nil && !slices.Contains(selector.ids, office.ID):
+		case group.Under != "" && !s.Under(s.index[group.Under], i):
+		case group.Level != "" && s.level(i) != group.Level:
+		default:
+			targets = append(targets, i)
+		}
+	}
+	if selector.ids != nil {
+		return targets
+	}
+	wanted := group.Share * float64(len(targets))
+	shuffle(s.stream(streamFault, fault, 0), targets)
+	targets = targets[:int(max(math.Round(wanted), math.Ceil(min(wanted, 1))))]
+	slices.Sort(targets)
+	return targets
+}
+
+// Victims returns the replicas that a fault hits in an office with the given leader.
+func (s *Scenario) Victims(fault, office, leader int) []int {
+	var followers []int
+	for replica := range s.Replicas {
+		if replica != leader {
+			followers = append(followers, replica)
+		}
+	}
+	shuffle(s.stream(streamFault, fault, 1+office), followers)
+	switch s.Faults[fault].Replicas {
+	case Leader:
+		return []int{leader}
+	case Follower:
+		return followers[:1]
+	case Majority:
+		return append(followers[:s.Replicas/2], leader)
+	default:
+		return append(followers, leader)
+	}
+}
