@@ -1,5 +1,5 @@
 // Package merkle keeps a finished RFC 6962 tree in memory, level by level, and
-// proves its leaves with golang.org/x/mod/sumdb/tlog.
+// proves its leaves. Hashing and checking are those of golang.org/x/mod/sumdb/tlog.
 package merkle
 
 import (
@@ -24,6 +24,7 @@ func LeafHash(entry []byte) Hash { return tlog.RecordHash(entry) }
 // A Tree is immutable and safe for concurrent use.
 type Tree struct {
 	levels [][]Hash // levels[l][i] is the root of the i-th complete subtree of 2^l leaves
+	edges  []*Hash  // edges[l] is the root of the leaves right of those, or nil if there are none
 	root   Hash
 }
 
@@ -39,8 +40,20 @@ func New(leaves []Hash) *Tree {
 		})
 		t.levels, below = append(t.levels, level), level
 	}
-	if len(leaves) > 0 {
-		t.root, _ = tlog.TreeHash(int64(len(leaves)), t) // ReadHashes never fails
+	// A level of odd length leaves its last subtree to the edge of the next.
+	var edge *Hash
+	for _, level := range t.levels {
+		t.edges = append(t.edges, edge)
+		switch last := len(level) - 1; {
+		case len(level)%2 == 0:
+		case edge == nil:
+			edge = &level[last]
+		default:
+			edge = new(tlog.NodeHash(level[last], *edge))
+		}
+	}
+	if edge != nil {
+		t.root = *edge
 	}
 	return t
 }
@@ -76,21 +89,21 @@ func (t *Tree) Level(l int) []Hash {
 	return t.levels[l]
 }
 
-// ReadHashes implements tlog.HashReader, for indexes inside the tree.
-func (t *Tree) ReadHashes(indexes []int64) ([]Hash, error) {
-	hashes := make([]Hash, len(indexes))
-	for i, index := range indexes {
-		level, n := tlog.SplitStoredHashIndex(index)
-		hashes[i] = t.levels[level][n]
-	}
-	return hashes, nil
-}
-
 // Prove returns the proof of a leaf. It panics if the tree has no such leaf.
+//
+// It reads each sibling straight from its level. tlog.ProveRecord would hash the
+// right edge again for each proof, and is several times slower.
 func (t *Tree) Prove(index int) Proof {
-	proof, err := tlog.ProveRecord(int64(t.Len()), int64(index), t)
-	if err != nil {
-		panic(err)
+	if index < 0 || index >= t.Len() {
+		panic("merkle: no such leaf")
+	}
+	proof := make(Proof, 0, len(t.levels))
+	for l, level := range t.levels {
+		if sibling := index>>l ^ 1; sibling < len(level) {
+			proof = append(proof, level[sibling])
+		} else if sibling == len(level) && t.edges[l] != nil {
+			proof = append(proof, *t.edges[l])
+		}
 	}
 	return proof
 }

@@ -19,7 +19,11 @@ func rootByDefinition(leaves []Hash) Hash {
 }
 
 func TestTreesMatchTheDefinitionAndProveTheirLeaves(t *testing.T) {
-	for _, size := range []int{1, 2, 3, 7, 8, 33, 100, 20001} {
+	sizes := []int{20001}
+	for size := range 130 {
+		sizes = append(sizes, size+1)
+	}
+	for _, size := range sizes {
 		leaves := make([]Hash, size)
 		for i := range leaves {
 			leaves[i] = LeafHash(wire.AppendU32(nil, i))
