@@ -28,6 +28,7 @@ type commands struct {
 	Vote   voteCmd   `cmd:"" group:"voters" help:"Get tokens, cast your ballots and keep the receipts."`
 	Verify verifyCmd `cmd:"" group:"voters" help:"Follow your receipts up to the total."`
 
+	Results resultsCmd `cmd:"" group:"auditors" help:"Print the sealed totals, or serve them as pages."`
 	Audit   auditCmd   `cmd:"" group:"auditors" help:"Recount every total from public data, live or from an archive."`
 	Archive archiveCmd `cmd:"" group:"auditors" help:"Download all public data, to recount it offline."`
 
@@ -38,6 +39,7 @@ type commands struct {
 	Init          initCmd          `cmd:"" group:"officials" help:"Make a replica's directory."`
 	Serve         serveCmd         `cmd:"" group:"officials" help:"Run one replica."`
 	Check         checkCmd         `cmd:"" group:"officials" help:"Check keys, clocks, peers, relays and the empty box before opening."`
+	Monitor       monitorCmd       `cmd:"" group:"officials" help:"Watch replicas, queues, turnout and whom a total waits for."`
 	DeclareFailed declareFailedCmd `cmd:"" group:"officials" help:"Record an office as failed, so that totals go on without it."`
 }
 

@@ -1,0 +1,70 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"golang.org/x/term"
+
+	"referendum/internal/monitor"
+	"referendum/internal/public"
+	"referendum/internal/setup"
+	"referendum/internal/web"
+)
+
+type monitorCmd struct {
+	Manifest string        `default:"manifest" placeholder:"FILE" help:"The frozen manifest (default: ${default})."`
+	Office   string        `placeholder:"ID" help:"Watch only this office and those beneath it."`
+	Watch    bool          `xor:"mode" help:"Keep printing, until interrupted."`
+	Listen   string        `xor:"mode" placeholder:"ADDR" help:"Serve the monitor as pages at this address, such as localhost:8081."`
+	Every    time.Duration `default:"5s" help:"The pause between two rounds of questions, with --watch or --listen."`
+}
+
+func (*monitorCmd) Help() string {
+	return `Asks every replica how it is, and changes nothing. It never sees a choice or a count of choices.`
+}
+
+func (c *monitorCmd) Validate() error {
+	if c.Every < time.Second {
+		return errors.New("--every must be at least 1s")
+	}
+	return nil
+}
+
+func (c *monitorCmd) Run(ctx context.Context) error {
+	m, err := setup.ReadManifest(c.Manifest)
+	if err != nil {
+		return err
+	}
+	root, err := setup.FindOffice(m, cmp.Or(c.Office, m.Offices[m.Top].ID))
+	if err != nil {
+		return err
+	}
+	client := public.NewClient(m, public.ClientConfig{})
+	defer client.Close()
+	switch {
+	case c.Listen != "":
+		return servePages(ctx, c.Listen, web.Monitor(ctx, client, root, c.Every))
+	case c.Watch:
+		return monitor.Watch(ctx, client, root, c.Every, redraw)
+	}
+	snapshot, err := monitor.Poll(ctx, client, root, nil)
+	if err != nil {
+		return err
+	}
+	return snapshot.View(root).WriteText(os.Stdout)
+}
+
+func redraw(s *monitor.Snapshot) error {
+	const clearScreen = "\x1b[H\x1b[2J"
+	if term.IsTerminal(int(os.Stdout.Fd())) {
+		fmt.Print(clearScreen)
+	} else {
+		defer fmt.Println()
+	}
+	return s.View(s.Root).WriteText(os.Stdout)
+}
