@@ -45,9 +45,9 @@ func (c *declareFailedCmd) sign(m *federation.Manifest) (*record.Declaration, er
 	if err != nil {
 		return nil, err
 	}
-	referendum, found := m.ReferendumIndex(c.Referendum)
-	if !found {
-		return nil, fmt.Errorf("the manifest has no referendum %q", c.Referendum)
+	referendum, err := findReferendum(m, c.Referendum)
+	if err != nil {
+		return nil, err
 	}
 	keys, err := readEach(c.Key, setup.ReadKey)
 	if err != nil {

@@ -1,0 +1,232 @@
+package main
+
+import (
+	"encoding/csv"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"referendum/federation"
+	"referendum/internal/public"
+	"referendum/internal/setup"
+	"referendum/voter"
+	"referendum/voter/native"
+)
+
+const (
+	residentsPerTown = 60
+	votersPerTown    = 50
+	// votingTime runs from the freeze to the close. A quiet machine needs a fifth
+	// of it.
+	votingTime = 30 * time.Second
+)
+
+// A vote is the running example of the guides, on real processes.
+type vote struct {
+	*shell
+	officials, voters, auditors *guide
+	manifest                    *federation.Manifest
+}
+
+// TestGuides holds a vote with the commands that the three guides give. On the
+// way one replica dies and is replaced, and one office is lost for good.
+func TestGuides(t *testing.T) {
+	if testing.Short() {
+		t.Skip("waits for a referendum to close")
+	}
+	t.Parallel()
+	v := &vote{shell: newShell(t), officials: readGuide(t, "officials.md"), voters: &guide{}, auditors: &guide{}}
+	v.prepare()
+	v.open()
+	v.castBallots()
+	v.loseMachines()
+	v.close()
+	v.recount()
+	v.checkNothingLeaked()
+	for _, g := range []*guide{v.officials, v.voters, v.auditors} {
+		g.checkAllRan(t)
+	}
+}
+
+// follow runs one section of a guide, with some words exchanged.
+func (v *vote) follow(g *guide, heading string, exchange ...string) string {
+	v.t.Helper()
+	return v.run(strings.NewReplacer(exchange...).Replace(g.take(v.t, "sh", heading)))
+}
+
+func (v *vote) expect(printed string, patterns ...string) {
+	v.t.Helper()
+	for _, pattern := range patterns {
+		if !regexp.MustCompile(pattern).MatchString(printed) {
+			v.t.Fatalf("%q is not in:\n%s", pattern, printed)
+		}
+	}
+}
+
+var towns = []string{"north", "south", "isle"}
+
+// as turns the guide's commands for NORTH into those of another office.
+func as(office string, more ...string) []string {
+	return append(more, "north", office, "NORTH", strings.ToUpper(office), "North", strings.ToUpper(office[:1])+office[1:])
+}
+
+func (v *vote) prepare() {
+	list := "id,name,office,street\n"
+	for i := range residentsPerTown * len(towns) {
+		list += fmt.Sprintf("%07d,Anna Rossi,%s,%d Quay Street\n", i, strings.ToUpper(towns[i%len(towns)]), i)
+	}
+	v.write("residents.csv", list)
+	v.expect(v.follow(v.officials, "Check the list of residents"), `Residents: +180`)
+	for _, town := range towns {
+		v.follow(v.officials, "Set up a municipal office", as(town)...)
+	}
+	v.follow(v.officials, "Set up an office above")
+
+	now := time.Now()
+	v.write("plan.toml", strings.NewReplacer(
+		"2031-03-02T08:00:00+01:00", now.Format(time.RFC3339),
+		"2031-03-02T20:00:00+01:00", now.Add(votingTime).Format(time.RFC3339),
+		"batch = 100", fmt.Sprint("batch = ", votersPerTown),
+	).Replace(v.officials.take(v.t, "toml", "Freeze the manifest")))
+	v.fingerprint = exampleFingerprint.FindString(v.follow(v.officials, "Freeze the manifest"))
+	for _, office := range append(towns, "lv") {
+		v.expect(v.follow(v.officials, "Accept the manifest", as(office)...), v.fingerprint, "just as it was sent in")
+	}
+	var err error
+	if v.manifest, err = setup.ReadManifest(filepath.Join(v.dir, "manifest")); err != nil {
+		v.t.Fatal(err)
+	}
+}
+
+func (v *vote) open() {
+	v.expectFailure("referendum check", `keys +FAILED`)
+	for i := range 3 {
+		replica := fmt.Sprint("replica-", i)
+		for _, town := range towns {
+			v.follow(v.officials, "Start a replica", as(town, "replica-0", replica)...)
+		}
+		v.follow(v.officials, "Start a replica", as("lv", "replica-0", replica, "--roll north/voters/roll", "")...)
+	}
+	v.await("the replicas", func() bool { return v.succeeds("referendum check") })
+	v.expect(v.follow(v.officials, "Check before opening"), "Ready to open")
+}
+
+func (v *vote) expectFailure(line, pattern string) {
+	v.t.Helper()
+	printed, status := v.try(line)
+	if v.expect(printed, pattern); status == 0 {
+		v.t.Fatalf("%s succeeded", line)
+	}
+}
+
+func (v *vote) codes(town string) (codes []string) {
+	file, err := os.Open(filepath.Join(v.dir, town, "voters", "letters.csv"))
+	if err != nil {
+		v.t.Fatal(err)
+	}
+	defer file.Close()
+	letters, err := csv.NewReader(file).ReadAll()
+	if err != nil {
+		v.t.Fatal(err)
+	}
+	for _, letter := range letters[1:] {
+		codes = append(codes, letter[len(letter)-1])
+	}
+	return codes
+}
+
+// castBallots fills one batch in each town, with 30 yes, 15 no and 5 blank. The
+// guide's reader is the first voter of NORTH, and all others are simulated.
+func (v *vote) castBallots() {
+	v.code = v.codes("north")[0]
+	var neighbours errgroup.Group
+	for _, town := range towns {
+		for i, code := range v.codes(town)[:votersPerTown] {
+			if code == v.code {
+				continue
+			}
+			option := []string{"yes", "yes", "yes", "yes", "yes", "yes", "no", "no", "no", "blank"}[i%10]
+			neighbours.Go(func() error { return v.neighbour(code, option) })
+		}
+	}
+	v.run("referendum vote rail=yes --receipts r\n")
+	if err := neighbours.Wait(); err != nil {
+		v.t.Fatal(err)
+	}
+	v.expectFailure("referendum check --office NORTH", `box +FAILED`)
+}
+
+func (v *vote) neighbour(code, option string) error {
+	credential, err := federation.ParseCredential(code)
+	if err != nil {
+		return err
+	}
+	config, err := voter.NewConfig(v.manifest, credential)
+	if err != nil {
+		return err
+	}
+	if err := config.Choose("rail", option); err != nil {
+		return err
+	}
+	results, err := voter.Vote(v.t.Context(), config, native.Transport{Manifest: v.manifest}, new(memoryWallet), nil)
+	if err != nil || results[0].State != voter.Saved {
+		return fmt.Errorf("a neighbour's ballot was not saved: %v, %w", results, err)
+	}
+	return nil
+}
+
+type memoryWallet []byte
+
+func (w *memoryWallet) Load() ([]byte, error) { return *w, nil }
+
+func (w *memoryWallet) Save(wallet []byte) error {
+	*w = wallet
+	return nil
+}
+
+// loseMachines ends with NORTH's majority resting on the replacement, so that
+// its seal shows that the replacement has every ballot.
+func (v *vote) loseMachines() {
+	v.stop("isle/", syscall.SIGKILL)
+	v.stop("north/replica-0", syscall.SIGKILL)
+	v.follow(v.officials, "Replace a dead replica")
+	client := public.NewClient(v.manifest, public.ClientConfig{})
+	defer client.Close()
+	north, _ := v.manifest.OfficeIndex("NORTH")
+	v.await("the replacement", func() bool {
+		status, err := client.Status(v.t.Context(), federation.ReplicaID{Office: north})
+		return err == nil && status.Ready
+	})
+	v.stop("north/replica-1", syscall.SIGTERM)
+}
+
+func (v *vote) close() {
+	// The officials of a parent can act only once its own clocks have passed the close.
+	time.Sleep(time.Until(v.manifest.Referenda[0].Closes))
+	v.await("the seal of NORTH", func() bool { return v.succeeds("referendum audit --office NORTH --patience 0s") })
+	v.expect(v.follow(v.officials, "Record an office as failed"), "not sent yet", "LV has recorded ISLE as failed")
+	v.await("the total", func() bool { return v.succeeds("referendum audit --patience 0s") })
+	v.expectFailure("referendum declare-failed NORTH --referendum rail --reason Slow --key chair.key --key deputy.key", "seal of NORTH reached LV first")
+}
+
+func (v *vote) recount() {
+	v.run("referendum verify r\nreferendum archive archive\nreferendum audit archive\n")
+}
+
+// checkNothingLeaked looks for names and codes wherever servers or the public
+// could see them.
+func (v *vote) checkNothingLeaked() {
+	v.stop("", syscall.SIGTERM)
+	v.write("logs", v.logs)
+	v.write("private", strings.Join(append(v.codes("north"), "Rossi", "Quay"), "\n"))
+	if found, status := v.try("grep -rlFf private logs manifest entries */replica-? */replacement-? archive"); status != 1 {
+		v.t.Errorf("grep exited with %d:\n%s", status, found)
+	}
+}
