@@ -1,0 +1,27 @@
+package results
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestOnlyAFinalAnswerIsKept(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		asked := 0
+		c := cache[int]{fetch: func(context.Context, key) (int, bool, error) {
+			asked++
+			return asked, asked == 2, nil
+		}}
+		for _, step := range []struct {
+			after time.Duration
+			want  int
+		}{{0, 1}, {freshFor / 2, 1}, {freshFor, 2}, {time.Hour, 2}} {
+			time.Sleep(step.after)
+			if got, _ := c.start(key{}).wait(t.Context()); got != step.want {
+				t.Errorf("after %v more, answer %d, want %d", step.after, got, step.want)
+			}
+		}
+	})
+}

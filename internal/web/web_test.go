@@ -1,0 +1,228 @@
+package web_test
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/net/html"
+
+	"referendum/federation/federationtest"
+	"referendum/internal/monitor"
+	"referendum/internal/public"
+	"referendum/internal/public/publictest"
+	"referendum/internal/web"
+	"referendum/record"
+	"referendum/record/recordtest"
+)
+
+const hostile = `<script>alert("x")</script>`
+
+// start serves a federation whose first referendum is sealed everywhere, but
+// for an office that failed and one that is late.
+func start(t testing.TB, f *federationtest.Federation, failed, late string) *publictest.Network {
+	n, rng := publictest.Start(t, f), rand.New(rand.NewPCG(1, 1))
+	all := recordtest.RollUp(f, 0, func(office int) record.Filling {
+		switch o := &f.Manifest.Offices[office]; {
+		case o.ID == failed:
+			return recordtest.Failed(f, 0, office, hostile)
+		case o.ID != late && o.Municipal():
+			return recordtest.Sealed(f, 0, office, o.Electorate/3+rng.Uint64N(o.Electorate/8), o.Electorate/4+rng.Uint64N(o.Electorate/8), o.Electorate/40)
+		}
+		return record.Filling{}
+	})
+	for office := range all {
+		published := n.Offices[office].Referenda[0]
+		published.Seal = all[office].Seal
+		for i, child := range f.Manifest.Offices[office].Children {
+			published.Fillings[i] = all[child]
+		}
+	}
+	return n
+}
+
+func hostileFederation() *federationtest.Federation {
+	f := federationtest.New(federationtest.Tree(100, 2, 2))
+	m := f.Manifest
+	m.Name, m.Referenda[0].Question, m.Referenda[0].Options[0] = hostile, hostile, hostile
+	for i := range m.Offices {
+		m.Offices[i].Name = hostile
+	}
+	return f
+}
+
+func get(handler http.Handler, path string) *httptest.ResponseRecorder {
+	w := httptest.NewRecorder()
+	handler.ServeHTTP(w, httptest.NewRequest(http.MethodGet, path, nil))
+	return w
+}
+
+// crawl mounts a site under a prefix, follows every link, and returns the
+// bodies by path. No page may hold a script, or a link that leaves the site.
+func crawl(t *testing.T, site http.Handler) map[string]string {
+	mounted, bodies := http.StripPrefix("/under", site), make(map[string]string)
+	var visit func(at *url.URL)
+	visit = func(at *url.URL) {
+		path := strings.TrimPrefix(at.Path, "/under")
+		if _, seen := bodies[path]; seen {
+			return
+		}
+		w := get(mounted, at.Path)
+		if bodies[path] = w.Body.String(); w.Code != http.StatusOK || at.Host != "" {
+			t.Fatalf("%v: %d %s", at, w.Code, w.Body)
+		}
+		if !strings.HasPrefix(w.Header().Get("Content-Type"), "text/html") {
+			return
+		}
+		for tokens := html.NewTokenizer(w.Body); tokens.Next() != html.ErrorToken; {
+			token := tokens.Token()
+			if token.Type == html.StartTagToken && token.Data == "script" {
+				t.Fatalf("%v has a script", at)
+			}
+			for _, attribute := range token.Attr {
+				if link, err := at.Parse(attribute.Val); attribute.Key == "href" && err == nil {
+					visit(link)
+				}
+			}
+		}
+	}
+	visit(&url.URL{Path: "/under/"})
+	return bodies
+}
+
+func wantText(t *testing.T, bodies map[string]string, path string, texts ...string) {
+	t.Helper()
+	for _, text := range texts {
+		if !strings.Contains(bodies[path], text) {
+			t.Errorf("%s lacks %q", path, text)
+		}
+	}
+}
+
+func TestEveryLevelHasAPageAndUsersTextStaysText(t *testing.T) {
+	n := start(t, hostileFederation(), "O-0-0", "")
+	bodies, seal := crawl(t, web.Results(n.Client())), n.Offices[0].Referenda[0].Seal
+	wantText(t, bodies, "/", "Passed", html.EscapeString(hostile))
+	wantText(t, bodies, "/federal/TOP", "Passed", "They could have changed the outcome", fmt.Sprintf("%x", seal.Hash[:]))
+	wantText(t, bodies, "/federal/TOP.seal", string(seal.Statement.Append(nil)))
+	wantText(t, bodies, "/federal/TOP.all.csv", "federal,O-1-1,")
+	wantText(t, bodies, "/federal/O-0-0", "Recorded as failed")
+	wantText(t, bodies, "/federal/O-1-1.json", `"state": "sealed"`)
+}
+
+func TestAPageWithoutASealShowsNoFigure(t *testing.T) {
+	site := web.Results(start(t, hostileFederation(), "", "O-0-0").Client())
+	bodies := crawl(t, site)
+	wantText(t, bodies, "/federal/TOP", "Not sealed yet", "waits for 1 of the 2 offices")
+	for _, path := range []string{"/", "/federal/O-0-0"} {
+		_, body, _ := strings.Cut(bodies[path], "<main>")
+		if !strings.Contains(body, "Not sealed yet") || strings.Contains(body, "%") {
+			t.Errorf("%s:%s", path, body)
+		}
+	}
+	for _, path := range []string{"/federal/TOP.seal", "/federal/TOP.", "/federal/TOP.all.", "/federal/NONE", "/none/TOP", "/federal"} {
+		if w := get(site, path); w.Code != http.StatusNotFound {
+			t.Errorf("%s: %d", path, w.Code)
+		}
+	}
+}
+
+func TestTheMonitorHasAPageForEveryOfficeAndNoChoice(t *testing.T) {
+	f := hostileFederation()
+	f.Manifest.Referenda[0].Options[0] = "an option"
+	n := start(t, f, "", "")
+	n.StopOffice(n.Office("O-1-0"))
+	site := web.Monitor(t.Context(), n.Client(), 0, time.Hour)
+	for strings.Contains(get(site, "/").Body.String(), "Asking the replicas") {
+		time.Sleep(10 * time.Millisecond)
+	}
+	bodies := crawl(t, site)
+	wantText(t, bodies, "/", "no replica answers")
+	wantText(t, bodies, "/O-1-0", "does not answer")
+	for path, body := range bodies {
+		if strings.Contains(body, "an option") {
+			t.Errorf("%s names an option", path)
+		}
+	}
+	if w := get(web.Monitor(t.Context(), n.Client(), n.Office("O-0"), time.Hour), "/O-1"); w.Code != http.StatusNotFound || len(bodies) != 8 {
+		t.Errorf("%d pages, and %d for an office that is not watched", len(bodies), w.Code)
+	}
+}
+
+func TestServeEndsWithItsContext(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	go func() {
+		defer cancel()
+		response, err := http.Get("http://" + listener.Addr().String())
+		if err != nil {
+			t.Error(err)
+			return
+		}
+		defer response.Body.Close()
+		if body, _ := io.ReadAll(response.Body); response.StatusCode != http.StatusNotFound {
+			t.Errorf("%d %s", response.StatusCode, body)
+		}
+	}()
+	if err := web.Serve(ctx, listener, http.NotFoundHandler()); err != nil {
+		t.Error(err)
+	}
+}
+
+// lanvale has the shape of the brief: 12 regions, 140 provinces and 1,800
+// municipal offices.
+func lanvale(voters int) federationtest.Spec {
+	spec := federationtest.Spec{Offices: []federationtest.Office{{ID: "TOP"}}}
+	for i := range 12 {
+		spec.Offices = append(spec.Offices, federationtest.Office{ID: fmt.Sprint("R", i), Parent: "TOP"})
+	}
+	for i := range 140 {
+		spec.Offices = append(spec.Offices, federationtest.Office{ID: fmt.Sprint("P", i), Parent: fmt.Sprint("R", i%12)})
+	}
+	for i := range 1800 {
+		spec.Offices = append(spec.Offices, federationtest.Office{ID: fmt.Sprint("M", i), Parent: fmt.Sprint("P", i%140), Voters: voters})
+	}
+	return spec
+}
+
+// Every replica is a TLS server on loopback, in this process, so the large
+// federation needs about 8,000 open files.
+func BenchmarkPages(b *testing.B) {
+	for _, spec := range []federationtest.Spec{federationtest.Tree(40, 2, 2), lanvale(40)} {
+		n := start(b, federationtest.New(spec), "", "")
+		run := func(name string, each func()) {
+			b.Run(fmt.Sprintf("%d offices/%s", len(spec.Offices), name), func(b *testing.B) {
+				for b.Loop() {
+					each()
+				}
+			})
+		}
+		first := func(path string) {
+			client := public.NewClient(n.Manifest, public.ClientConfig{Dial: n.Dial})
+			defer client.Close()
+			get(web.Results(client), path)
+		}
+		results, client := web.Results(n.Client()), n.Client()
+		run("first page", func() { first("/federal/TOP") })
+		run("later page", func() { get(results, "/federal/TOP") })
+		run("first full CSV", func() { first("/federal/TOP.all.csv") })
+		run("later full CSV", func() { get(results, "/federal/TOP.all.csv") })
+		run("monitor round", func() { _, _ = monitor.Poll(b.Context(), client, 0, nil) })
+		watching := web.Monitor(b.Context(), client, 0, time.Hour)
+		for strings.Contains(get(watching, "/").Body.String(), "Asking the replicas") {
+			time.Sleep(10 * time.Millisecond)
+		}
+		run("monitor page", func() { get(watching, "/") })
+	}
+}
