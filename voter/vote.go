@@ -34,6 +34,19 @@ type Store interface {
 	Save(wallet []byte) error
 }
 
+// Memory is a Store that lasts only as long as the process, for voters who are
+// simulated. The zero value holds no wallet.
+type Memory struct{ Wallet []byte }
+
+// Load implements [Store].
+func (m *Memory) Load() ([]byte, error) { return m.Wallet, nil }
+
+// Save implements [Store].
+func (m *Memory) Save(wallet []byte) error {
+	m.Wallet = wallet
+	return nil
+}
+
 // Vote gets tokens, casts the ballots and returns their results in manifest
 // order, carrying on from wherever the wallet in store had got to. It keeps
 // trying until every ballot has a final answer or ctx ends. Unless the

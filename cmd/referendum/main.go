@@ -27,6 +27,7 @@ type commands struct {
 
 	Vote   voteCmd   `cmd:"" group:"voters" help:"Get tokens, cast your ballots and keep the receipts."`
 	Verify verifyCmd `cmd:"" group:"voters" help:"Follow your receipts up to the total."`
+	Page   pageCmd   `cmd:"" group:"voters" help:"Serve the voting page, for voting in a browser."`
 
 	Results resultsCmd `cmd:"" group:"auditors" help:"Print the sealed totals, or serve them as pages."`
 	Audit   auditCmd   `cmd:"" group:"auditors" help:"Recount every total from public data, live or from an archive."`

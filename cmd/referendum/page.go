@@ -1,0 +1,60 @@
+package main
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"os"
+
+	"referendum/internal/page"
+	"referendum/internal/setup"
+	"referendum/internal/web"
+)
+
+type pageCmd struct {
+	Manifest string `default:"manifest" placeholder:"FILE" help:"The frozen manifest (default: ${default})."`
+	Listen   string `default:"127.0.0.1:8000" placeholder:"ADDRESS" help:"Where to serve (default: ${default})."`
+	Cert     string `and:"tls" placeholder:"FILE" help:"A certificate that browsers trust, in PEM. Without one, put an HTTPS proxy in front."`
+	Key      string `and:"tls" placeholder:"FILE" help:"The certificate's key, in PEM."`
+	Texts    string `type:"existingdir" placeholder:"DIR" help:"Translations, named like de.json."`
+	English  bool   `help:"Print the English texts, to start a translation from, and exit."`
+}
+
+func (*pageCmd) Help() string {
+	return `Browsers talk to the replicas directly, so each replica needs a certificate that they trust (see serve --cert).
+
+Do not run this at a municipal office: an office must not see when its own voters load the page.`
+}
+
+func (c *pageCmd) Run(ctx context.Context) error {
+	if c.English {
+		_, err := os.Stdout.Write(page.English())
+		return err
+	}
+	m, err := setup.ReadManifest(c.Manifest)
+	if err != nil {
+		return err
+	}
+	config := page.Config{Manifest: m}
+	if c.Texts != "" {
+		config.Texts = os.DirFS(c.Texts)
+	}
+	handler, err := page.New(config)
+	if err != nil {
+		return err
+	}
+	if c.Cert == "" {
+		return servePages(ctx, c.Listen, handler)
+	}
+	certificate, err := tls.LoadX509KeyPair(c.Cert, c.Key)
+	if err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", c.Listen)
+	if err != nil {
+		return err
+	}
+	fmt.Printf("Serving at https://%s/\n", listener.Addr())
+	return web.Serve(ctx, tls.NewListener(listener, &tls.Config{Certificates: []tls.Certificate{certificate}}), handler)
+}
