@@ -114,9 +114,10 @@ type cluster struct {
 	listeners map[federation.ReplicaID]net.Listener
 }
 
-func newCluster(t testing.TB) *cluster {
+func newCluster(t testing.TB) *cluster { return newClusterOf(t, federationtest.Flat(40)) }
+
+func newClusterOf(t testing.TB, spec federationtest.Spec) *cluster {
 	c := &cluster{t: t, listeners: map[federation.ReplicaID]net.Listener{}}
-	spec := federationtest.Flat(40)
 	spec.Address = func(id federation.ReplicaID) string {
 		listener := must((&net.ListenConfig{KeepAlive: -1}).Listen(t.Context(), "tcp", "127.0.0.1:0"))
 		t.Cleanup(func() { _ = listener.Close() })

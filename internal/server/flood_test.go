@@ -1,0 +1,80 @@
+package server
+
+import (
+	"context"
+	"crypto/tls"
+	"io"
+	"net/url"
+	"slices"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/gobwas/ws"
+
+	"referendum/federation"
+	"referendum/internal/transport"
+	"referendum/protocol"
+)
+
+// BenchmarkFlood offers a replica three times the voters' connections that it
+// takes by default, 1,000 a second. Each that gets in stays, and sends a largest
+// frame but for its last byte, which is the most memory that it can take up.
+func BenchmarkFlood(b *testing.B) {
+	for b.Loop() {
+		c, id := newCluster(b), federation.ReplicaID{}
+		server := c.spawn(id, orders{Parrot: true, CPUProfile: *serverProfile})
+		limits, sizes := must(newLimits(DefaultConnections, openFileLimit())), maxFrames(&c.Manifest.Offices[0])
+		ctx, leave := context.WithCancel(b.Context())
+		var mu sync.Mutex
+		var refusals []time.Duration
+		var clients sync.WaitGroup
+		for leg := range protocol.Leg(2) {
+			began := time.Now()
+			for i := range 3 * limits.legs[leg].limit {
+				due := began.Add(time.Duration(i) * time.Millisecond)
+				time.Sleep(time.Until(due))
+				clients.Go(func() {
+					if !squat(ctx, b, c.Manifest.Replica(id), leg, sizes[leg]) {
+						mu.Lock()
+						defer mu.Unlock()
+						refusals = append(refusals, time.Since(due))
+					}
+				})
+			}
+		}
+		clients.Wait()
+		leave()
+		eventually(b, "a voter gets in again", func() bool { return squat(b.Context(), b, c.Manifest.Replica(id), protocol.Named, 1) })
+		server.terminate()
+
+		slices.Sort(refusals)
+		b.ReportMetric(float64(len(refusals)), "refused")
+		b.ReportMetric(float64(refusals[len(refusals)*99/100].Microseconds())/1000, "refusal-p99-ms")
+		b.ReportMetric(float64(server.command.ProcessState.SysUsage().(*syscall.Rusage).Maxrss)/1024, "peak-MB")
+	}
+}
+
+// squat reports whether it got in. If so, it stays until ctx ends.
+func squat(ctx context.Context, b *testing.B, replica federation.Replica, leg protocol.Leg, size int) bool {
+	conn, err := (&tls.Dialer{Config: transport.ClientTLS(replica.Key)}).DialContext(ctx, "tcp", replica.Address)
+	if err != nil {
+		b.Error(err)
+		return false
+	}
+	var source io.Reader = conn
+	if early, _, _ := (ws.Dialer{}).Upgrade(conn, &url.URL{Host: replica.Address, Path: leg.Path()}); early != nil {
+		source = early
+	}
+	if first, _ := ws.ReadFrame(source); string(first.Payload) != leg.Path() {
+		_ = conn.Close()
+		return false
+	}
+	context.AfterFunc(ctx, func() { _ = conn.Close() })
+	frame := ws.MustCompileFrame(ws.MaskFrame(ws.NewBinaryFrame(make([]byte, size))))
+	if _, err := conn.Write(frame[:len(frame)-1]); err != nil {
+		b.Error(err)
+	}
+	return true
+}
