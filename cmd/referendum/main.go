@@ -20,6 +20,7 @@ import (
 type commands struct {
 	Version kong.VersionFlag `help:"Print the version and exit."`
 
+	Demo            demoCmd            `cmd:"" group:"try" help:"Start a small federation with simulated neighbours, and vote in it yourself."`
 	Rehearse        rehearseCmd        `cmd:"" group:"try" help:"Run a whole vote with simulated voters and faults, and check the promises."`
 	RehearsePrepare rehearsePrepareCmd `cmd:"" group:"try" help:"Make a scenario's rolls once, for a rehearsal on several machines."`
 	RehearseMerge   rehearseMergeCmd   `cmd:"" group:"try" help:"Merge the machines' partial reports into one."`

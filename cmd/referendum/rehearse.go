@@ -39,7 +39,7 @@ Exits with 0 only if the run ended and no promise was broken.`
 }
 
 func (c *rehearseCmd) Run(ctx context.Context) (err error) {
-	options := rehearsal.Options{Dir: c.Dir, Pins: c.Pin, Profiled: c.Profile, Progress: os.Stderr}
+	options := rehearsal.Options{Pins: c.Pin, Profiled: c.Profile, Progress: os.Stderr}
 	if options.Scenario, err = scenario.Read(c.Scenario); err != nil {
 		return err
 	}
@@ -53,12 +53,12 @@ func (c *rehearseCmd) Run(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	if c.Dir == "" {
-		if options.Dir, err = os.MkdirTemp("", "rehearsal"); err != nil {
-			return err
-		}
-		defer os.RemoveAll(options.Dir)
+	dir, discard, err := workDir(c.Dir)
+	if err != nil {
+		return err
 	}
+	defer discard()
+	options.Dir = dir
 	if c.Hosts == "" {
 		return rehearsal.Run(ctx, options, func(p *report.Partial) error { return conclude(c.Report, []*report.Partial{p}) })
 	}
@@ -70,6 +70,16 @@ func (c *rehearseCmd) Run(ctx context.Context) (err error) {
 		fmt.Printf("Machine %d found %d violations and %d problems. rehearse-merge gives the report.\n", p.Machine, len(p.Violations), len(p.Problems))
 		return writeTo(c.Report, p.Write)
 	})
+}
+
+// workDir returns the chosen directory, or else a new one that discard deletes.
+func workDir(chosen string) (dir string, discard func(), err error) {
+	if chosen != "" {
+		dir, err = filepath.Abs(chosen)
+		return dir, func() {}, err
+	}
+	dir, err = os.MkdirTemp("", "referendum")
+	return dir, func() { _ = os.RemoveAll(dir) }, err // at worst it stays behind
 }
 
 func (c *rehearseCmd) cluster() (*stage.Cluster, error) {

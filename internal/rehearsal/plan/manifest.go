@@ -44,7 +44,7 @@ func (p *Plan) Manifest(roots Roots, start time.Time) (*federation.Manifest, err
 	}
 	for _, q := range s.Referenda {
 		draft.Referenda = append(draft.Referenda, federation.DraftReferendum{
-			ID: q.ID, Question: "Do you approve of the proposal \"" + q.ID + "\"?", District: q.District,
+			ID: q.ID, Question: q.Wording, District: q.District,
 			Options: q.Options.Names, Rule: federation.DefaultRule(q.Options.Names),
 			Opens: start.Add(scenario.Duration(q.Opens)), Closes: start.Add(scenario.Duration(q.Closes)),
 		})

@@ -18,6 +18,8 @@ type Question struct {
 	CountsFile string  `json:"counts"`
 	Opens      float64 `json:"opens_s"`
 	Closes     float64 `json:"closes_s"`
+	// Wording is the question as voters read it.
+	Wording string `json:"-"`
 
 	counts map[int][]int // in a replay, each office's ballots for each option
 }
@@ -96,6 +98,7 @@ func (s *Scenario) prepareQuestion(referendum int, read readFile) error {
 	case q.CountsFile != "" && q.Options.shares != nil:
 		return errors.New("with counts, options must be a list of names")
 	}
+	q.Wording = fmt.Sprintf("Do you approve of the proposal %s?", q.ID)
 	for i := range s.Offices {
 		if s.Under(district, i) {
 			s.Offices[i].Referenda = append(s.Offices[i].Referenda, referendum)
