@@ -3,6 +3,7 @@ package shuffle
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"referendum/federation"
 	"referendum/internal/wire"
@@ -16,6 +17,7 @@ const purposeStatus sig.Purpose = "status"
 type status struct {
 	run     RunID
 	list    sig.Digest
+	gather  time.Duration
 	members Places
 	missing []dealer // those who committed and sent no vector, by ascending place
 }
@@ -28,7 +30,8 @@ type dealer struct {
 }
 
 func (s *status) encode() []byte {
-	b := wire.AppendU8(s.members.Append(slices.Concat(s.run[:], s.list[:])), len(s.missing))
+	b := appendHint(slices.Concat(s.run[:], s.list[:]), s.gather)
+	b = wire.AppendU8(s.members.Append(b), len(s.missing))
 	for _, d := range s.missing {
 		b = append(append(append(wire.AppendU16(b, d.place), d.credential[:]...), d.pad[:]...), d.hashes...)
 	}
@@ -56,7 +59,7 @@ func parseStatus(body []byte) (*status, error) {
 	r, s := wire.NewReader(body), new(status)
 	r.Fill(s.run[:])
 	r.Fill(s.list[:])
-	s.members = ReadPlaces(r)
+	s.gather, s.members = readHint(r), ReadPlaces(r)
 	s.missing = make([]dealer, r.U8())
 	for i := range s.missing {
 		d := &s.missing[i]
@@ -91,6 +94,9 @@ func NewRecovery(m *federation.Manifest, office int, status []byte) (*Recovery, 
 
 // Run returns the run that the status is of.
 func (r *Recovery) Run() RunID { return r.status.run }
+
+// Gather returns how long from the status the relay must keep keys back; see [Run].
+func (r *Recovery) Gather() time.Duration { return r.status.gather }
 
 // Keys returns all the items for [Run.AddKey] so far.
 func (r *Recovery) Keys() [][]byte { return slices.Clone(r.keys) }

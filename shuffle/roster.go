@@ -15,8 +15,25 @@ import (
 
 const purposeRoster sig.Purpose = "roster"
 
-// MaxPace is the longest pace that a roster can state.
-const MaxPace = time.Minute
+// maxHint is the longest time that a roster or a status can state.
+const maxHint = time.Minute
+
+// hint returns the nearest time that can be stated: whole milliseconds, rounded up.
+func hint(d time.Duration) time.Duration {
+	return (min(max(d, 0), maxHint) + time.Millisecond - 1).Truncate(time.Millisecond)
+}
+
+func appendHint(b []byte, d time.Duration) []byte {
+	return wire.AppendU16(b, int(hint(d).Milliseconds()))
+}
+
+func readHint(r *wire.Reader) time.Duration {
+	d := time.Duration(r.U16()) * time.Millisecond
+	if d > maxHint {
+		r.Fail("a time of %v is over the limit of %v", d, maxHint)
+	}
+	return d
+}
 
 // A Header is the part of a roster that the office signs. The run id is its
 // hash, so nothing in it can differ between two members whose pads cancel.
@@ -33,7 +50,7 @@ func (h *Header) append(b []byte) []byte {
 	for _, referendum := range h.Lanes {
 		b = wire.AppendU32(b, referendum)
 	}
-	b = wire.AppendU16(wire.AppendU16(b, int(h.Pace.Milliseconds())), h.Size)
+	b = wire.AppendU16(appendHint(b, h.Pace), h.Size)
 	return append(b, h.root[:]...)
 }
 
@@ -43,11 +60,10 @@ func readHeader(r *wire.Reader) (h Header) {
 	for i := range h.Lanes {
 		h.Lanes[i] = r.U32()
 	}
-	h.Pace, h.Size = time.Duration(r.U16())*time.Millisecond, r.U16()
+	h.Pace, h.Size = readHint(r), r.U16()
 	r.Fill(h.root[:])
-	if len(h.Lanes) == 0 || len(h.Lanes) > federation.MaxLanes ||
-		h.Size < federation.MinFloor || h.Size > federation.MaxBatch || h.Pace > MaxPace {
-		r.Fail("a roster's lanes, size or pace are out of range")
+	if len(h.Lanes) == 0 || len(h.Lanes) > federation.MaxLanes || h.Size < federation.MinFloor || h.Size > federation.MaxBatch {
+		r.Fail("a roster's lanes or size are out of range")
 		return Header{}
 	}
 	return h
@@ -105,8 +121,7 @@ type Roster struct {
 // has checked. A hash of all the joins fixes their order, so that voters cannot
 // choose their neighbours, and those who fail together are spread round the ring.
 func NewRoster(signer *federation.Signer, term uint64, lanes []int, pace time.Duration, joins []Join) (*Roster, error) {
-	pace = min(max(pace, 0), MaxPace).Truncate(time.Millisecond)
-	r := &Roster{Header: Header{Term: term, Lanes: slices.Clone(lanes), Pace: pace, Size: len(joins)}}
+	r := &Roster{Header: Header{Term: term, Lanes: slices.Clone(lanes), Pace: hint(pace), Size: len(joins)}}
 	r.seat(ringOrder(joins))
 	r.root = r.tree.Root()
 	r.signed = signer.Statement(purposeRoster, r.append(nil))

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"referendum/federation"
 	"referendum/federation/federationtest"
@@ -199,6 +200,7 @@ func TestRunRefusesMessagesOutOfPlace(t *testing.T) {
 
 func TestRelayPassesOverJunkAndRepeatedShares(t *testing.T) {
 	b := newBatch(40)
+	b.Run.Gather = 120 * time.Millisecond
 	check(t, b.Commit())
 	check(t, b.Vector(20))
 	recovery := must(shuffle.NewRecovery(town().Manifest, 0, b.Status))
@@ -212,8 +214,8 @@ func TestRelayPassesOverJunkAndRepeatedShares(t *testing.T) {
 		}
 	}
 	check(t, b.Run.AddKey(recovery.Keys()[0]))
-	if !b.Run.Recovered() || recovery.Run() != b.Roster.Run {
-		t.Fatal("not recovered")
+	if !b.Run.Recovered() || recovery.Run() != b.Roster.Run || recovery.Gather() != b.Run.Gather {
+		t.Fatal("not recovered, or the relay misread the status")
 	}
 	_, err := shuffle.NewRecovery(town().Manifest, 1, b.Status)
 	want(t, err, shuffle.ErrInvalid)
