@@ -175,19 +175,10 @@ func (v *vote) neighbour(code, option string) error {
 	if err := config.Choose("rail", option); err != nil {
 		return err
 	}
-	results, err := voter.Vote(v.t.Context(), config, native.Transport{Manifest: v.manifest}, new(memoryWallet), nil)
+	results, err := voter.Vote(v.t.Context(), config, native.Transport{Manifest: v.manifest}, new(voter.Memory), nil)
 	if err != nil || results[0].State != voter.Saved {
 		return fmt.Errorf("a neighbour's ballot was not saved: %v, %w", results, err)
 	}
-	return nil
-}
-
-type memoryWallet []byte
-
-func (w *memoryWallet) Load() ([]byte, error) { return *w, nil }
-
-func (w *memoryWallet) Save(wallet []byte) error {
-	*w = wallet
 	return nil
 }
 

@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/signal"
 	"runtime/debug"
+	"strings"
 	"syscall"
 
 	"github.com/alecthomas/kong"
@@ -88,7 +89,7 @@ func run(ctx context.Context, args []string) int {
 		return exitUsage
 	}
 	if err := command.Run(); err != nil {
-		fmt.Fprintf(os.Stderr, "referendum: %v\n", err)
+		fmt.Fprintln(os.Stderr, "referendum:", strings.ReplaceAll(err.Error(), context.Canceled.Error(), "interrupted"))
 		return exitCode(err)
 	}
 	return 0
