@@ -20,17 +20,22 @@ time from when a voter's batch could have started to when it did; it adds to `se
 | always a whole final batch | 0 | 0 | 1.83 s | 26.6 s | 15.5 s |
 | what is lacking if half the present rate goes on | 0 | 0 | 1.19 s | 19.6 s | 6.4 s |
 | what is lacking at the forecast less 1 standard deviation | 0.013% | 0.319% | 1.16 s | 13.8 s | 0.94 s |
-| **less 2** | **0.001%** | **0.106%** | **1.17 s** | **15.0 s** | **1.18 s** |
+| less 2 | 0.001% | 0.106% | 1.17 s | 15.0 s | 1.18 s |
 | less 3 | 0 | 0.013% | 1.18 s | 17.0 s | 1.92 s |
 | less 2, and a batch once held stays until last call | 0.001% | 0.095% | 1.17 s | 16.6 s | 1.02 s |
+| **less 2, and a held batch is not split in the last 10 s** | **0.001%** | **0.106%** | **1.17 s** | **15.7 s** | **1.05 s** |
 
 ## The choice
 
 A forecast from the last 64 arrivals, less two standard deviations, capped at half of the roll that
 has not come. A batch that is due takes everyone but the reserve, if that leaves it enough.
 
-The last row has the better delay, and we did not take it. It gains by keeping old voters waiting
-until a newcomer makes their batch look recent: the measure improves while people wait longer.
+Never splitting a held batch has the best delay, and we did not take it. Much of its gain comes from
+keeping old voters waiting until a newcomer makes their batch look recent: the measure improves while
+people wait longer. We first took plain "less 2". The first run of `town.json` then showed a batch of
+35 cut off a line of 70, a second before last call: it saved its members 1.5 s and halved the crowd
+that hid them. So a held line now stays whole within one spell of patience of last call. That also
+flatters the delay a little, and costs 0.7 s of the slowest waits.
 
 Three smaller rules came out of the same model:
 
@@ -49,3 +54,6 @@ percentile. In a real day they would not be.
 
 No forecast sees a cliff coming. If arrivals stop dead long before last call, the voters then
 waiting are stranded, and get a signed refusal. Only the second row prevents that, at ten times the delay.
+
+The cap by the absent has a price too. When nearly all of a small roll has voted, the last 40 or so
+wait for the few who have not come, or for last call, however far off that is.

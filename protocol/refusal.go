@@ -65,7 +65,7 @@ func (c Code) String() string {
 }
 
 // A Refusal is an office's signed no. On the named leg the office then hangs
-// up, except after Stranded when other referenda are still to come.
+// up, unless Stranded or Closed leaves the voter other referenda to wait for.
 type Refusal struct {
 	Code       Code
 	RetryAfter time.Duration // for a temporary code

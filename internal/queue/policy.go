@@ -18,29 +18,34 @@ func (q *Queue[V]) due(lanes Lanes, t *Ticket[V]) time.Time {
 
 // take returns how many of the ready voters start now, or else when to look
 // again.
-func (q *Queue[V]) take(lanes Lanes, ready []*Ticket[V], now time.Time, absent int) (int, time.Time) {
+func (q *Queue[V]) take(l *line[V], ready []*Ticket[V], now time.Time, absent int) (int, time.Time) {
 	waiting, need := len(ready), q.Needed()
 	if waiting < q.mixing.Floor {
 		return 0, time.Time{}
 	}
 	full := max(q.mixing.Batch, need)
-	for _, due := range []time.Time{q.due(lanes, ready[0]), q.gathering} {
+	for _, due := range []time.Time{q.due(l.lanes, ready[0]), q.gathering} {
 		if waiting < full && now.Before(due) {
 			return 0, due
 		}
 	}
-	lastCall := q.timetable.LastCall(lanes)
+	lastCall := q.timetable.LastCall(l.lanes)
 	final := lastCall.Add(q.timetable.grace)
 	if !now.Before(final) {
 		return evenShare(waiting, full, need), time.Time{}
 	}
 	coming := q.forecast.atLeast(now, lastCall.Sub(now), absent)
-	if take := min(full, waiting-max(need-coming, 0)); take >= need {
+	reserve := max(need-coming, 0)
+	// To split a line that has been held until this close to last call would
+	// save its oldest little time, and halve the crowd that hides them.
+	keepWhole := l.held && reserve > 0 && waiting < full && lastCall.Sub(now) < q.mixing.Patience
+	if take := min(full, waiting-reserve); take >= need && !keepWhole {
 		return take, time.Time{}
 	}
 	if absent == 0 && waiting <= federation.MaxBatch {
 		return waiting, time.Time{} // the whole roll has come, so waiting helps nobody
 	}
+	l.held = true
 	return 0, final
 }
 

@@ -69,6 +69,7 @@ type Queue[V any] struct {
 type line[V any] struct {
 	lanes   Lanes
 	tickets []*Ticket[V]
+	held    bool // a batch was due, and has waited for more voters
 }
 
 // New returns the empty queue of an office.
@@ -190,7 +191,7 @@ func (q *Queue[V]) Next(now time.Time, absent int) (batch Batch[V], again time.T
 		if len(ready) < len(l.tickets) {
 			again = earlier(again, slowDue)
 		}
-		take, due := q.take(l.lanes, ready, now, absent)
+		take, due := q.take(l, ready, now, absent)
 		if take > 0 {
 			return Batch[V]{Lanes: l.lanes, Tickets: q.cut(l, ready, take)}, now
 		}
@@ -232,7 +233,7 @@ func (q *Queue[V]) cut(l *line[V], ready []*Ticket[V], n int) []*Ticket[V] {
 	} else {
 		l.tickets = slices.DeleteFunc(l.tickets, func(t *Ticket[V]) bool { return slices.Contains(taken, t) })
 	}
-	q.length -= n
+	q.length, l.held = q.length-n, false
 	return taken
 }
 

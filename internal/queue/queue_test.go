@@ -62,6 +62,19 @@ func TestLastBatchMayExceedAFullOne(t *testing.T) {
 	}
 }
 
+func TestAHeldLineIsNotSplitJustBeforeLastCall(t *testing.T) {
+	q := filled(40, 970, [2]float64{0, 1000})
+	if got := sizes(q, 985, 20); got != nil {
+		t.Fatalf("batches of %v with no reserve left", got)
+	}
+	for range 40 {
+		q.Add(&Ticket[int]{Since: at(990)})
+	}
+	if early, last := sizes(q, 990, 20), sizes(q, 993, 20); early != nil || !slices.Equal(last, []int{80}) {
+		t.Errorf("batches of %v and then %v, want one of 80 at last call", early, last)
+	}
+}
+
 func TestReturningVoterGoesFirst(t *testing.T) {
 	q := filled(150, 5, [2]float64{0, 1000})
 	q.Add(&Ticket[int]{Voter: -1, Since: at(2)})
