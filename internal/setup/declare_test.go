@@ -21,8 +21,10 @@ func TestTwoOfficialsSignAtDifferentMachines(t *testing.T) {
 		err = SignDeclaration(m, d, []sig.PrivateKey{key}, file)
 		return d.Complete(), err
 	}
-	if must(sign("Flooded", officials[2])) || must(sign("Flooded", officials[2])) {
-		t.Error("one official was enough")
+	for times := 1; times <= 2; times++ {
+		if must(sign("Flooded", officials[2])) {
+			t.Errorf("one official was enough, by signing %d times", times)
+		}
 	}
 	_, err := sign("Flooded", f.Organiser)
 	wantError(t, err, "not that of an official")
