@@ -8,9 +8,11 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"referendum/audit"
 	"referendum/federation"
+	"referendum/internal/public"
 	"referendum/record"
 	"referendum/record/recordtest"
 )
@@ -84,9 +86,11 @@ func TestSharesAddUpToTheWhole(t *testing.T) {
 
 func TestUnreachableIsNotAltered(t *testing.T) {
 	n := finishedVote(t, townRuns()[0])
-	n.StopOffice(island) // which is recorded as failed, and owes nothing
+	n.StopOffice(island) // which is recorded as failed, and so is not waited for
 	n.Stop(federation.ReplicaID{Office: town})
-	wantFindings(t, recount(t, n.Client()))
+	patient := public.NewClient(n.Manifest, public.ClientConfig{Dial: n.Dial, Patience: time.Hour})
+	defer patient.Close()
+	wantFindings(t, recount(t, patient))
 
 	n.StopOffice(village)
 	report := recount(t, n.Client())

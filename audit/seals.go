@@ -3,6 +3,7 @@ package audit
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -20,7 +21,9 @@ type fetchedSeal struct {
 	err  error
 }
 
-// fetchSeals reads the seals of the given offices and of all above them.
+// fetchSeals reads the seals of the given offices and of all above them. It goes
+// down the tree a level at a time, so that it does not wait for an office that a
+// seal above it records as failed.
 func (a *auditor) fetchSeals(ctx context.Context, offices []int) {
 	wanted := map[int]bool{}
 	for _, office := range offices {
@@ -29,27 +32,40 @@ func (a *auditor) fetchSeals(ctx context.Context, offices []int) {
 		}
 	}
 	a.seals = map[place]fetchedSeal{}
-	var readers errgroup.Group
-	readers.SetLimit(sealReaders)
-	for office := range wanted {
-		readers.Go(func() error {
-			a.fetchSealsOf(ctx, office)
-			return nil
-		})
+	for level := []int{a.manifest.Top}; len(level) > 0; {
+		level = slices.DeleteFunc(level, func(office int) bool { return !wanted[office] })
+		fetched := make([]map[place]fetchedSeal, len(level))
+		var readers errgroup.Group
+		readers.SetLimit(sealReaders)
+		for i, office := range level {
+			readers.Go(func() error {
+				fetched[i] = a.fetchSealsOf(ctx, office)
+				return nil
+			})
+		}
+		_ = readers.Wait() // each error is kept with its place
+		var below []int
+		for i, office := range level {
+			maps.Copy(a.seals, fetched[i])
+			below = append(below, a.manifest.Offices[office].Children...)
+		}
+		level = below
 	}
-	_ = readers.Wait() // each error is kept with its place
 }
 
-func (a *auditor) fetchSealsOf(ctx context.Context, office int) {
+func (a *auditor) fetchSealsOf(ctx context.Context, office int) map[place]fetchedSeal {
+	if a.excused(place{office, noReferendum}) {
+		ctx = public.WithoutPatience(ctx)
+	}
+	seals := map[place]fetchedSeal{}
 	var last fetchedSeal
 	for _, referendum := range a.referendaOf(office) {
 		if !errors.Is(last.err, public.ErrUnreachable) { // a dead office is waited for once
 			last.seal, last.err = read(ctx, a, office, func(r public.Reader) (*record.SignedSeal, error) { return r.Seal(referendum) })
 		}
-		a.mu.Lock()
-		a.seals[place{office, referendum}] = last
-		a.mu.Unlock()
+		seals[place{office, referendum}] = last
 	}
+	return seals
 }
 
 // entriesOf returns the number of log entries that an office's seals claim.

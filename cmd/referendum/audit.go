@@ -106,9 +106,9 @@ func (s *auditScope) options(m *federation.Manifest, stage string, bar *progress
 		options.Offices = func(office int) bool { return m.Covers(top, office) }
 	}
 	for _, id := range s.Referendum {
-		referendum, found := m.ReferendumIndex(id)
-		if !found {
-			return options, fmt.Errorf("the manifest has no referendum %q", id)
+		referendum, err := findReferendum(m, id)
+		if err != nil {
+			return options, err
 		}
 		if district := m.Referenda[referendum].District; !m.Covers(top, district) && !m.Covers(district, top) {
 			return options, fmt.Errorf("%s takes no part in %s", s.Office, id)

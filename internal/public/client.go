@@ -78,11 +78,18 @@ func (c *Client) reader(ctx context.Context, id federation.ReplicaID, wait time.
 	}}
 }
 
+type impatient struct{}
+
+// WithoutPatience returns a context under which a Client asks each replica once.
+func WithoutPatience(ctx context.Context) context.Context {
+	return context.WithValue(ctx, impatient{}, true)
+}
+
 func (c *Client) try(ctx context.Context, office int, attempt func(federation.ReplicaID) error) error {
 	deadline := time.Now().Add(c.config.Patience)
 	for {
 		again, worst := c.round(ctx, office, attempt)
-		if !again || time.Now().After(deadline) {
+		if !again || ctx.Value(impatient{}) != nil || time.Now().After(deadline) {
 			return worst
 		}
 		if err := pause(ctx, retryPause); err != nil {
