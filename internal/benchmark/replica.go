@@ -1,0 +1,56 @@
+package main
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"runtime"
+	"runtime/pprof"
+	"strconv"
+	"time"
+
+	"referendum/internal/rehearsal/proc"
+	"referendum/internal/server"
+)
+
+// replicaCmd is `referendum serve` with a clock that can be set ahead, so that a
+// benchmark need not wait for the close, and a profiler that can be switched.
+type replicaCmd struct{}
+
+// replicaOrders are the first thing that a replica is told. After them, it is
+// told a file's name to start a CPU profile, and an empty name to end it.
+type replicaOrders struct {
+	Dir   string
+	Ahead time.Duration
+}
+
+func (replicaCmd) Run(ctx context.Context) error {
+	var orders replicaOrders
+	input, err := proc.Hear(os.Stdin, &orders)
+	if err != nil {
+		return err
+	}
+	// Use all the cores given, and not those that the roll's size suggests.
+	if err := os.Setenv("GOMAXPROCS", strconv.Itoa(runtime.NumCPU())); err != nil {
+		return err
+	}
+	return server.Run(proc.Follow(ctx, input, switchProfile), server.Options{
+		Dir:  orders.Dir,
+		Wall: func() time.Time { return time.Now().Add(orders.Ahead) },
+		Log:  slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelError})),
+	})
+}
+
+func switchProfile(path string) {
+	if path == "" {
+		pprof.StopCPUProfile()
+		return
+	}
+	file, err := os.Create(path) // open until the process ends
+	if err == nil {
+		err = pprof.StartCPUProfile(file)
+	}
+	if err != nil {
+		slog.Error("no profile", "error", err)
+	}
+}
