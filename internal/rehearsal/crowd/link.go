@@ -52,10 +52,7 @@ func (p *path) dialTCP(ctx context.Context, network, address string) (net.Conn, 
 	if err != nil {
 		return nil, err
 	}
-	if err := sleep(ctx, p.roundTrip); err != nil {
-		return nil, errors.Join(err, conn.Close())
-	}
-	return countedConn{conn, &p.bytes}, nil
+	return &countedConn{Conn: conn, bytes: &p.bytes, handshake: p.roundTrip}, nil
 }
 
 func sleep(ctx context.Context, d time.Duration) error {
@@ -67,18 +64,24 @@ func sleep(ctx context.Context, d time.Duration) error {
 	}
 }
 
+// A countedConn also adds the round trip of the TLS handshake.
 type countedConn struct {
 	net.Conn
-	bytes *atomic.Int64
+	bytes     *atomic.Int64
+	handshake time.Duration // until the first Read has waited it out
 }
 
-func (c countedConn) Read(b []byte) (int, error) {
+func (c *countedConn) Read(b []byte) (int, error) {
+	if c.handshake > 0 {
+		time.Sleep(c.handshake)
+		c.handshake = 0
+	}
 	n, err := c.Conn.Read(b)
 	c.bytes.Add(int64(n))
 	return n, err
 }
 
-func (c countedConn) Write(b []byte) (int, error) {
+func (c *countedConn) Write(b []byte) (int, error) {
 	n, err := c.Conn.Write(b)
 	c.bytes.Add(int64(n))
 	return n, err

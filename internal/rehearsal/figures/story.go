@@ -2,6 +2,7 @@ package figures
 
 import (
 	"crypto/sha256"
+	"maps"
 	"math"
 	"slices"
 
@@ -18,11 +19,10 @@ type Story struct {
 	kind                  scenario.Kind
 	arrival, began, ended float64
 	bytes                 int64
-	// owed are the referenda that they must get a receipt in to have voted:
+	inTime                bool // they came by the last call of some referendum
+	// owed are the referenda that they still need a receipt in to have voted:
 	// those that were open to them in time, and any that they got a token for.
-	owed     []int
-	inTime   bool    // they came by last call
-	lastCall float64 // the latest of their referenda's
+	owed map[int]claim
 
 	stays    []Stay
 	runs     map[RunKey]Run
@@ -37,13 +37,27 @@ type Story struct {
 
 	vanished, away bool // ever, and at the end
 	blamed         bool
-	cause          string // the last thing that went wrong
 
 	waiting bool    // the last stay is still going on
 	inRun   bool    // the last stay's run is, and they are answering
 	since   float64 // their arrival, or their return
 	late    bool    // they vanished after their last vector
 }
+
+// A claim is a voter's to a receipt in one referendum.
+type claim struct {
+	lastCall float64
+	cause    string // the last thing that went wrong
+}
+
+// The causes for which a voter is unserved, besides the name of a refusal.
+const (
+	droppedOut  = "dropped_out"
+	noAnswer    = "no_answer"
+	notOffered  = "not_in_batch" // their batch had no lane for the referendum
+	noReceipt   = "no_receipt"
+	clientError = "client_error"
+)
 
 type receipt struct {
 	at     float64
@@ -56,113 +70,51 @@ type receipt struct {
 func Tell(s *scenario.Scenario, v *history.Voter) *Story {
 	story := &Story{
 		office: v.Office, kind: v.Kind, arrival: v.Arrival, began: v.Began, ended: v.Ended, bytes: v.Bytes,
-		runs: map[RunKey]Run{}, since: v.Arrival, cause: "no_answer",
+		runs: map[RunKey]Run{}, since: v.Arrival, owed: map[int]claim{},
 	}
-	for referendum := range v.Choices {
-		lastCall := s.LastCall(referendum)
-		story.inTime, story.lastCall = story.inTime || v.Arrival <= lastCall, max(story.lastCall, lastCall)
-		if s.Referenda[referendum].Opens <= v.Arrival && v.Arrival <= lastCall {
-			story.owed = append(story.owed, referendum)
-		}
-	}
+	story.addClaims(s, v)
 	story.startWaiting(v.Arrival)
 	for i := range v.Events {
 		story.followQueue(s, &v.Events[i])
-		story.followVote(v, &v.Events[i])
+		story.followVote(s, v, &v.Events[i])
 	}
 	story.stopWaiting(v.Ended)
 	return story
 }
 
-// followQueue keeps track of when the voter waited, and of the runs they were in.
-func (story *Story) followQueue(s *scenario.Scenario, e *history.Event) {
-	switch e.What {
-	case history.Joined:
-		if story.inRun {
-			story.stays[len(story.stays)-1].Dropped = story.kind == scenario.Honest
+// addClaims notes what is owed on arrival. Whoever comes before anything is
+// open is owed what opens first.
+func (story *Story) addClaims(s *scenario.Scenario, v *history.Voter) {
+	from := math.Inf(1)
+	for referendum := range v.Choices {
+		if v.Arrival <= s.LastCall(referendum) {
+			from = min(from, max(s.Referenda[referendum].Opens, v.Arrival))
 		}
-		story.startWaiting(e.At)
-	case history.Invited:
-		story.enterRun(s, e)
-	case history.Issued:
-		story.inRun = false
-		story.learn(e, func(run *Run) { run.Issued = true })
-	case history.Voided:
-		story.learn(e, func(run *Run) { run.Void, run.Blamed = true, run.Blamed || e.Detail != "" })
-		story.startWaiting(e.At)
-	case history.LeftOut:
-		if story.inRun {
-			story.timedOut++
+	}
+	for referendum := range v.Choices {
+		if v.Arrival <= s.LastCall(referendum) && s.Referenda[referendum].Opens <= from {
+			story.inTime, story.owed[referendum] = true, claim{s.LastCall(referendum), noAnswer}
 		}
-		story.startWaiting(e.At)
-	case history.Refused:
-		if e.IsRefusal(protocol.TimedOut) {
-			story.timedOut++
-			story.startWaiting(e.At)
-		}
-	case history.Vanished:
-		story.inRun = false
-		story.stopWaiting(e.At)
-	case history.Returned:
-		story.since = e.At
-		story.startWaiting(e.At)
-	case history.Resumed:
-		story.stopWaiting(e.At)
 	}
-}
-
-func (story *Story) startWaiting(at float64) {
-	if !story.waiting {
-		arrived := floorMillis(story.since)
-		story.stays = append(story.stays, Stay{Arrived: arrived, Began: floorMillis(at) - arrived})
-	}
-	story.waiting, story.inRun = true, false
-}
-
-func (story *Story) stopWaiting(at float64) {
-	if stay := &story.stays[len(story.stays)-1]; story.waiting {
-		stay.Left = floorMillis(at) - stay.Arrived
-	}
-	story.waiting = false
-}
-
-func (story *Story) enterRun(s *scenario.Scenario, e *history.Event) {
-	lastCall := math.Inf(1)
-	for _, referendum := range e.Referenda {
-		lastCall = min(lastCall, s.LastCall(referendum))
-	}
-	story.learn(e, func(run *Run) { run.Start, run.Size, run.LastCall = floorMillis(e.At), e.Count, floorMillis(lastCall) })
-	story.startWaiting(e.At)
-	story.stays[len(story.stays)-1].Run = RunKey(keyOf(e.Run))
-	story.waiting, story.inRun = false, true
-	if story.invited = e.At; story.firstInvited == 0 {
-		story.firstInvited = e.At
-	}
-}
-
-func (story *Story) learn(e *history.Event, change func(*Run)) {
-	key := RunKey(keyOf(e.Run))
-	run := story.runs[key]
-	change(&run)
-	story.runs[key] = run
 }
 
 // followVote keeps track of what the voter got.
-func (story *Story) followVote(v *history.Voter, e *history.Event) {
+func (story *Story) followVote(s *scenario.Scenario, v *history.Voter, e *history.Event) {
 	switch e.What {
 	case history.Dialled:
 		story.relays = append(story.relays, federation.ReplicaID{Office: e.Server[0], Replica: e.Server[1]})
 	case history.Mixing:
 		story.mixing, story.late = e.At, false
 	case history.Issued:
-		story.addTokens(v, e)
+		story.addTokens(s, v, e)
 	case history.Receipted:
 		story.addReceipt(e)
 	case history.Refused:
-		story.refusals, story.cause = append(story.refusals, e.Detail), e.Detail
+		story.refusals = append(story.refusals, e.Detail)
+		story.setBack(e.Detail, e.Referenda)
 		story.blamed = story.blamed || e.IsRefusal(protocol.Blamed)
 	case history.Failed:
-		story.cause = "client_error"
+		story.setBack(clientError, nil)
 	case history.Vanished:
 		story.vanished, story.away, story.late = true, true, true
 	case history.Returned:
@@ -170,15 +122,29 @@ func (story *Story) followVote(v *history.Voter, e *history.Event) {
 	}
 }
 
-func (story *Story) addTokens(v *history.Voter, e *history.Event) {
+// setBack records what went wrong in some referenda, or in all if none is named.
+func (story *Story) setBack(cause string, referenda []int) {
+	for referendum, owed := range story.owed {
+		if len(referenda) == 0 || slices.Contains(referenda, referendum) {
+			story.owed[referendum] = claim{owed.lastCall, cause}
+		}
+	}
+}
+
+func (story *Story) addTokens(s *scenario.Scenario, v *history.Voter, e *history.Event) {
 	if story.issued > 0 {
 		return // the same tokens, seen again or by a second device
 	}
-	story.issued, story.cause = e.At, "no_receipt"
+	story.issued = e.At
+	for referendum, owed := range story.owed {
+		if !turnedAway(owed.cause) {
+			story.owed[referendum] = claim{owed.lastCall, notOffered}
+		}
+	}
 	for _, referendum := range e.Referenda {
 		story.members = append(story.members, e.Count)
-		if _, chosen := v.Choices[referendum]; chosen && !slices.Contains(story.owed, referendum) {
-			story.owed = append(story.owed, referendum)
+		if _, chosen := v.Choices[referendum]; chosen {
+			story.owed[referendum] = claim{s.LastCall(referendum), noReceipt}
 		}
 	}
 }
@@ -191,6 +157,7 @@ func (story *Story) addReceipt(e *history.Event) {
 	if slices.ContainsFunc(story.receipts, func(r receipt) bool { return r.token == signed.Cast.Token }) {
 		return
 	}
+	delete(story.owed, signed.Cast.Referendum)
 	root := sha256.Sum256(signed.Statement.Body)
 	story.receipts = append(story.receipts, receipt{
 		at: e.At, token: signed.Cast.Token, onTime: !story.late,
@@ -199,19 +166,26 @@ func (story *Story) addReceipt(e *history.Event) {
 }
 
 // voted reports whether the voter has a receipt for every ballot.
-func (story *Story) voted() bool {
-	return len(story.receipts) > 0 && !slices.ContainsFunc(story.owed, func(referendum int) bool {
-		return !slices.ContainsFunc(story.receipts, func(r receipt) bool { return r.bundle.Referendum == referendum })
-	})
-}
+func (story *Story) voted() bool { return len(story.owed) == 0 }
 
 func (story *Story) lastReceipt() float64 { return story.receipts[len(story.receipts)-1].at }
 
-// failure names the cause for which a voter has not voted.
+// failure names the cause for which a voter has not voted. A dropout has only
+// themselves to blame if they never came back, or were turned away after coming
+// back past last call.
 func (story *Story) failure() string {
-	turnedAway := story.cause == history.RefusalName(protocol.Closed) || story.cause == history.RefusalName(protocol.Stranded)
-	if story.away || story.vanished && story.returned > story.lastCall && turnedAway {
-		return "dropped_out"
+	if story.away {
+		return droppedOut
 	}
-	return story.cause
+	for _, referendum := range slices.Sorted(maps.Keys(story.owed)) {
+		owed := story.owed[referendum]
+		if tooLate := story.vanished && story.returned > owed.lastCall; !tooLate || !turnedAway(owed.cause) {
+			return owed.cause
+		}
+	}
+	return droppedOut
+}
+
+func turnedAway(cause string) bool {
+	return cause == notOffered || cause == history.RefusalName(protocol.Closed) || cause == history.RefusalName(protocol.Stranded)
 }
