@@ -146,7 +146,8 @@ func (s *Session) refused(body []byte) error {
 		s.deny(s.wanted(), refusal)
 	}
 	s.deny(refusal.Referenda, refusal)
-	if refusal.Code != protocol.Stranded { // after which the office keeps the voter's place
+	// After these two, the office keeps the voter's place for what closes later.
+	if refusal.Code != protocol.Stranded && refusal.Code != protocol.Closed {
 		s.deny(s.wanted(), ErrNotOffered)
 	}
 	if len(s.wanted()) == 0 {

@@ -187,6 +187,7 @@ func (v *verifier) fetchProof(ctx context.Context) (*record.Proof, error) {
 	query := protocol.ProofQuery{Referendum: v.ballot.Referendum, Run: v.ballot.Run, Token: v.ballot.Token}
 	path := ohttp.RelayPath + v.manifest.Offices[v.office].ID
 	relays := v.manifest.RelayOrder(v.office, v.ballot.Run)
+	relays = relays[:min(len(relays), federation.MinRelays)] // if so many fail, it is the office
 	return askAny(ctx, v.manifest, relays, func(ctx context.Context, relay federation.ReplicaID) (*record.Proof, error) {
 		e, err := newEnvelope(v.manifest, v.office, v.ballot.Token, protocol.PathProof, query.Encode())
 		if err != nil {

@@ -34,7 +34,7 @@ const (
 	// Batch is how many voters start a batch. Five can drop out of it.
 	Batch = 25
 
-	electorate = 1000
+	electorate = 5000
 	voting     = 12 * time.Hour
 )
 
@@ -53,8 +53,8 @@ type Federation struct {
 // Start starts a federation whose referenda are open, and stops it after the test.
 func Start(t testing.TB, referenda ...federation.DraftReferendum) *Federation {
 	dir, listeners := t.TempDir(), map[federation.ReplicaID]*net.TCPListener{}
-	spec := federationtest.Flat(electorate, electorate)
-	spec.Mixing = federation.Mixing{Batch: Batch, Floor: federation.MinFloor, Patience: time.Hour, LastCall: time.Minute}
+	spec := federationtest.Flat(electorate, 1)
+	spec.Mixing = federation.Mixing{Batch: Batch, Floor: federation.MinFloor, Patience: 5 * time.Second, LastCall: time.Minute}
 	opens := time.Now().Truncate(time.Hour)
 	for _, r := range referenda {
 		r.Opens, r.Closes = opens, opens.Add(voting)
@@ -116,8 +116,8 @@ func (f *Federation) CloseVote() {
 // Resident returns a credential of Home that nobody has used yet.
 func (f *Federation) Resident() federation.Credential { return f.Credentials[Home][f.used.Add(1)] }
 
-// KeepNeighbours keeps one voter too few for a batch waiting at Home, until stop
-// is called. Each votes for the first option of the first referendum.
+// KeepNeighbours keeps one voter too few for a full batch waiting at Home, until
+// stop is called. Each votes for the first option of the first referendum.
 func (f *Federation) KeepNeighbours() (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var neighbours sync.WaitGroup

@@ -1,6 +1,7 @@
 package page
 
 import (
+	"context"
 	"flag"
 	"fmt"
 	"io/fs"
@@ -12,10 +13,12 @@ import (
 	"strings"
 	"testing"
 
+	cdpbrowser "github.com/chromedp/cdproto/browser"
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
 
 	"referendum/federation"
+	"referendum/federation/federationtest"
 	"referendum/internal/livetest"
 	"referendum/internal/public"
 	"referendum/protocol"
@@ -42,14 +45,15 @@ func TestBrowser(t *testing.T) {
 		federation.DraftReferendum{ID: "park", Question: "Shall the old quarry become a park?"},
 		federation.DraftReferendum{ID: "odd", Question: markup, Options: []string{markup, strings.Repeat("long", 40)}})
 	s := &polling{Federation: f, browser: startBrowser(t, f.Certificate), client: buildClient(t)}
-	site := httptest.NewUnstartedServer(must(newHandler(Config{Manifest: f.Manifest}, s.client)))
-	site.StartTLS()
+	site := httptest.NewTLSServer(must(newHandler(Config{Manifest: f.Manifest}, s.client)))
 	defer site.Close()
 	s.url = site.URL
 
 	first, receipts := f.Resident().Code(), filepath.Join(t.TempDir(), "receipts.txt")
 	stopNeighbours := f.KeepNeighbours()
-	t.Run("by keyboard", func(t *testing.T) { s.voteByKeyboard(t, first, receipts) })
+	if !t.Run("by keyboard", func(t *testing.T) { s.voteByKeyboard(t, first, receipts) }) {
+		return // every other subtest would wait as long to fail
+	}
 	closings := []closing{
 		{protocol.KindJoin, true, false}, {protocol.KindCommit, true, false},
 		{protocol.KindVector, false, true}, {protocol.KindVector, true, true},
@@ -65,14 +69,17 @@ func TestBrowser(t *testing.T) {
 	f.CloseVote()
 	client := public.NewClient(f.Manifest, public.ClientConfig{})
 	defer client.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
 	for referendum := range f.Manifest.Referenda {
-		total := must(client.WaitSeal(t.Context(), f.Manifest.Top, referendum))
+		total := must(client.WaitSeal(ctx, f.Manifest.Top, referendum))
 		if want := uint64(len(closings) + 2); referendum == 0 && total.Counts[1] != want {
 			t.Errorf("the total has %d ballots from the browser, want %d", total.Counts[1], want)
 		}
 	}
 	t.Run("after the close", func(t *testing.T) { s.checkAfterClose(t, first, receipts) })
 	t.Run("traffic", s.checkTraffic)
+	t.Run("from the voter's own office", s.refuseOwnOffice)
 }
 
 func buildClient(t *testing.T) fs.FS {
@@ -103,19 +110,22 @@ func (s *polling) voteByKeyboard(t *testing.T, code, receipts string) {
 	p.at("done")
 	p.says("Your vote is saved")
 
-	// The link's file is caught where it is made, since the page may not fetch it.
-	p.until(`URL.createObjectURL = blob => (blob.text().then(text => window.file = text), "")`)
 	p.click("#more")
 	p.at("choose")
 	p.press(kb.Tab, " ", kb.Enter)
 	p.says("Your choice: " + markup)
 	p.press(kb.Tab, kb.Enter)
-	p.until("window.file")
-	file := []byte(evaluate[string](p, "window.file"))
-	if got, err := voter.OpenReceipts(s.Manifest, file); err != nil || len(got) != 3 {
-		t.Fatalf("the download holds %d receipts: %v", len(got), err)
-	}
-	must(0, os.WriteFile(receipts, file, 0o600))
+	p.at("done")
+
+	must(chromedp.CallBrowser(p.ctx, cdpbrowser.SetDownloadBehavior, cdpbrowser.SetDownloadBehaviorParams{
+		Behavior: cdpbrowser.SetDownloadBehaviorBehaviorAllow, DownloadPath: filepath.Dir(receipts),
+	}))
+	p.press(kb.Tab, kb.Enter)
+	p.await("downloaded", func() bool {
+		file, _ := os.ReadFile(receipts)
+		got, _ := voter.OpenReceipts(s.Manifest, file)
+		return len(got) == 3
+	})
 	p.click("#check")
 	p.says("has not sealed its count yet")
 }
@@ -230,4 +240,17 @@ func (s *polling) checkTraffic(t *testing.T) {
 	if joins == 0 {
 		t.Error("no traffic was recorded")
 	}
+}
+
+func (s *polling) refuseOwnOffice(t *testing.T) {
+	spec := federationtest.Flat(1, 1)
+	spec.Address = func(id federation.ReplicaID) string {
+		return fmt.Sprintf("office%d.test:%d", id.Office, 1+id.Replica)
+	}
+	f := federationtest.New(spec)
+	site := httptest.NewTLSServer(must(newHandler(Config{Manifest: f.Manifest}, s.client)))
+	defer site.Close()
+	p := s.open(t, strings.Replace(site.URL, "127.0.0.1", "office0.test", 1))
+	p.signIn(f.Credentials[0][0].Code())
+	p.says("comes from your own office")
 }

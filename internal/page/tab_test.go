@@ -23,7 +23,7 @@ import (
 var screenshots = flag.String("screenshots", "", "save a picture of each screen in this directory")
 
 // patience is far longer than any loaded machine needs.
-const patience = 20 * time.Second
+const patience = 2 * time.Minute
 
 func must[T any](value T, err error) T {
 	if err != nil {
@@ -41,14 +41,14 @@ type browser struct {
 	complaints []string
 }
 
-// startBrowser starts a Chromium that trusts one certificate, and can look up no name.
+// startBrowser starts a Chromium that trusts one certificate, and reaches only this machine.
 func startBrowser(t *testing.T, trusted tls.Certificate) *browser {
 	key := sha256.Sum256(must(x509.ParseCertificate(trusted.Certificate[0])).RawSubjectPublicKeyInfo)
 	options := append(chromedp.DefaultExecAllocatorOptions[:],
 		chromedp.ExecPath(findChromium(t)), chromedp.DisableGPU,
 		chromedp.Flag("no-sandbox", os.Geteuid() == 0),
 		chromedp.Flag("disable-component-update", true), chromedp.Flag("disable-quic", true),
-		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"),
+		chromedp.Flag("host-resolver-rules", "MAP office0.test 127.0.0.1, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"),
 		chromedp.Flag("accept-lang", "en"),
 		chromedp.Flag("ignore-certificate-errors-spki-list", base64.StdEncoding.EncodeToString(key[:])))
 	allocator, stopAllocator := chromedp.NewExecAllocator(context.Background(), options...)
@@ -139,9 +139,14 @@ func (p *tab) text() string { return evaluate[string](p, "document.body.innerTex
 
 func (p *tab) until(condition string) {
 	p.t.Helper()
-	for deadline := time.Now().Add(patience / 2); !evaluate[bool](p, "Boolean("+condition+")"); time.Sleep(20 * time.Millisecond) {
+	p.await(condition, func() bool { return evaluate[bool](p, "Boolean("+condition+")") })
+}
+
+func (p *tab) await(what string, done func() bool) {
+	p.t.Helper()
+	for deadline := time.Now().Add(patience / 2); !done(); time.Sleep(20 * time.Millisecond) {
 		if time.Now().After(deadline) {
-			p.t.Fatalf("still not %s on this page:\n%s", condition, p.text())
+			p.t.Fatalf("still not %s on this page:\n%s", what, p.text())
 		}
 	}
 }

@@ -8,7 +8,7 @@ import { chooseLanguage, text } from "./texts.js";
 
 /** @param {string} name */
 async function load(name) {
-  const response = await fetch(name, { credentials: "same-origin", referrerPolicy: "no-referrer" });
+  const response = await fetch(name);
   if (!response.ok) throw new Error(`${name}: ${response.status}`);
   return response;
 }

@@ -31,7 +31,8 @@ export function askCode() {
     "aria-describedby": "code-hint problem",
   });
   const signIn = async () => {
-    const voter = { code: code.value, visit: await referendumClient.signIn(code.value) };
+    const typed = code.value;
+    const voter = { code: typed, visit: await referendumClient.signIn(typed) };
     if (voter.visit.unfinished) await vote(voter, []);
     else if (voter.visit.questions.some((question) => question.result)) showResults(voter);
     else askChoices(voter, []);

@@ -1,0 +1,87 @@
+package main
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"path/filepath"
+	"testing"
+
+	"referendum/federation"
+	"referendum/internal/livetest"
+	"referendum/voter"
+	"referendum/voter/native"
+)
+
+type fullDisk struct{ voter.Memory }
+
+var errFullDisk = errors.New("the disk is full")
+
+func (*fullDisk) Save([]byte) error { return errFullDisk }
+
+func TestVoteAndVerify(t *testing.T) {
+	f := livetest.Start(t, federation.DraftReferendum{ID: "rail", Question: "Rail?"})
+	dir := t.TempDir()
+	in := func(name string) string { return filepath.Join(dir, name) }
+	exits := func(want int, command string, args ...string) {
+		t.Helper()
+		if got := run(t.Context(), append([]string{command, "--manifest", f.ManifestFile}, args...)); got != want {
+			t.Errorf("%s %v exited with %d, want %d", command, args, got, want)
+		}
+	}
+	vote := func(want int, who federation.Credential, wallet string, args ...string) {
+		t.Helper()
+		exits(want, "vote", append([]string{"--code", who.Code(), "--wallet", in(wallet)}, args...)...)
+	}
+	// begin votes with the package, to stop where no flag of the command can.
+	begin := func(ctx context.Context, who federation.Credential, store voter.Store, report func(voter.Progress)) error {
+		config, _ := voter.NewConfig(f.Manifest, who)
+		config.Choices[0] = 1
+		_, err := voter.Vote(ctx, config, native.Transport{Manifest: f.Manifest}, store, report)
+		return err
+	}
+	ann, bob := f.Resident(), f.Resident()
+	stranger, _ := federation.NewCredential(f.Manifest.Offices[livetest.Home].ID, rand.Reader)
+
+	exits(exitFailure, "vote", "--code", ann.Code()+"7", "--wallet", in("ann"), "rail=yes")
+	vote(exitFailure, ann, "ann", "rail=maybe")
+	vote(exitFailure, ann, "ann", "road=yes")
+	vote(exitNo, ann, "ann")
+	vote(exitNo, ann, "ann", "--timeout", "200ms", "rail=yes") // there is no batch to join
+	vote(exitNo, stranger, "stranger", "rail=yes")
+
+	stopNeighbours := f.KeepNeighbours()
+	if err := begin(t.Context(), ann, new(fullDisk), nil); !errors.Is(err, errFullDisk) {
+		t.Errorf("a full disk gave %v", err)
+	}
+	vote(0, ann, "ann", "rail=yes") // so none of that cost her the token
+	vote(exitNo, ann, "her other device", "rail=no")
+	vote(exitFailure, bob, "ann", "rail=no")
+	exits(exitNotKnown, "verify", in("ann.receipts"))
+
+	wallet, err := native.OpenFile(in("bob"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, kill := context.WithCancel(t.Context())
+	defer kill()
+	err = begin(ctx, bob, wallet, func(p voter.Progress) {
+		if p.Stage == voter.Cast {
+			kill()
+		}
+	})
+	if !errors.Is(err, context.Canceled) {
+		t.Errorf("stopping gave %v", err)
+	}
+	vote(exitFailure, bob, "bob") // it is locked
+	wallet.Close()
+	vote(exitNotKnown, bob, "bob", "--timeout", "1ns")
+	vote(0, bob, "bob")
+
+	stopNeighbours()
+	f.CloseVote()
+	exits(0, "verify", "--wait", "2m", "--proofs", in("proofs"), in("bob.receipts"))
+	exits(0, "verify", in("proofs/rail.proof"))
+	exits(exitFailure, "verify", in("bob"))
+	vote(exitNo, f.Resident(), "late", "rail=yes")
+}

@@ -1,0 +1,42 @@
+package voter_test
+
+import (
+	"testing"
+	"time"
+
+	"referendum/federation/federationtest"
+	"referendum/internal/simulation"
+	"referendum/voter"
+)
+
+// A timed session adds up the time spent on frames, which is where a voter's
+// work is.
+type timed struct {
+	simulation.Session
+	spent *time.Duration
+}
+
+func (s timed) Frame(now time.Duration, link voter.Link, frame []byte) []voter.Effect {
+	defer func(start time.Time) { *s.spent += time.Since(start) }(time.Now())
+	return s.Session.Frame(now, link, frame)
+}
+
+// BenchmarkLoneVoter reports what one device computes for one ballot in a batch
+// of 100, with no memo to share. It leaves out the two TLS handshakes.
+func BenchmarkLoneVoter(b *testing.B) {
+	const voters = 100
+	f := federationtest.New(federationtest.Flat(10*voters, 1))
+	var spent time.Duration
+	for b.Loop() {
+		s := simulation.New(simulation.Config{Federation: f, WrapSession: func(v *simulation.Voter, _ simulation.Session) simulation.Session {
+			return timed{must(voter.NewSession(voter.Config{Manifest: f.Manifest, Key: v.Credential, Choices: v.Choices}, nil)), &spent}
+		}})
+		for place := range voters {
+			s.AddVoter(simulation.Plan{Place: place, Choices: voter.Choices{0: yes}, Arrives: time.Second, RoundTrip: roundTrip})
+		}
+		if s.Run(5 * time.Second); !s.Voters[0].Done {
+			b.Fatal("the batch did not finish")
+		}
+	}
+	b.ReportMetric(float64(spent.Nanoseconds())/float64(b.N*voters), "ns/op")
+}

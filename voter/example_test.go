@@ -1,0 +1,33 @@
+package voter_test
+
+import (
+	"context"
+	"fmt"
+	"os"
+
+	"referendum/federation"
+	"referendum/voter"
+	"referendum/voter/native"
+)
+
+// This example needs a running vote, so it is compiled but not run. A real
+// program handles the errors that must panics on.
+func Example() {
+	ctx := context.Background()
+	m := must(federation.ParseManifest(must(os.ReadFile("manifest"))))
+	config := must(voter.NewConfig(m, must(federation.ParseCredential(os.Getenv("CODE")))))
+	if err := config.Choose("rail", "yes"); err != nil {
+		panic(err)
+	}
+	wallet := must(native.OpenFile("my.wallet"))
+	defer wallet.Close()
+	network := native.Transport{Manifest: m}
+
+	for _, result := range must(voter.Vote(ctx, config, network, wallet, nil)) {
+		fmt.Println(m.Referenda[result.Referendum].ID, result.State, result.Err)
+		if result.State == voter.Saved {
+			found := must(voter.Verify(ctx, m, result.Receipt, network, nil))
+			fmt.Println("counted:", found.Standing == voter.Counted) // not before the close
+		}
+	}
+}

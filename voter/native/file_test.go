@@ -1,0 +1,41 @@
+package native_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"referendum/voter/native"
+)
+
+func TestFile(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "new", "wallet")
+	file, err := native.OpenFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if wallet, err := file.Load(); wallet != nil || err != nil {
+		t.Fatalf("a new wallet holds %q, %v", wallet, err)
+	}
+	if _, err := native.OpenFile(path); !errors.Is(err, native.ErrLocked) {
+		t.Fatalf("a second user got %v", err)
+	}
+	// A wallet copied in from elsewhere may come with a looser mode.
+	if err := errors.Join(os.WriteFile(path, []byte("old"), 0o644), file.Save([]byte("new")), file.Close()); err != nil {
+		t.Fatal(err)
+	}
+	if info, err := os.Stat(path); err != nil || info.Mode() != 0o600 {
+		t.Errorf("the wallet is %v, %v", info, err)
+	}
+	if file, err = native.OpenFile(path); err != nil {
+		t.Fatal(err)
+	}
+	defer file.Close()
+	if wallet, err := file.Load(); string(wallet) != "new" || err != nil {
+		t.Errorf("the wallet holds %q, %v", wallet, err)
+	}
+	if _, err := native.ReadFile(path, 2); err == nil {
+		t.Error("a file over the limit was read")
+	}
+}

@@ -1,0 +1,251 @@
+package voter_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"referendum/federation"
+	"referendum/federation/federationtest"
+	"referendum/internal/ohttp"
+	"referendum/internal/simulation"
+	"referendum/protocol"
+	"referendum/shuffle"
+	"referendum/voter"
+)
+
+const (
+	home  = 0
+	batch = 30
+
+	rail, park, later = 0, 1, 2 // the referenda; the last opens after the others close
+	yes, no           = 0, 1
+
+	closes    = 10 * time.Minute
+	roundTrip = 50 * time.Millisecond
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+var lanvale = func() *federationtest.Federation {
+	spec := federationtest.Flat(400, 1, 1, 1)
+	spec.Mixing = federation.Mixing{Batch: batch, Floor: federation.MinFloor, Patience: 10 * time.Second, LastCall: time.Minute}
+	opens := federationtest.Opens
+	spec.Referenda = []federation.DraftReferendum{
+		{ID: "rail", Question: "Rail?", Opens: opens, Closes: opens.Add(closes)},
+		{ID: "park", Question: "Park?", Opens: opens, Closes: opens.Add(closes)},
+		{ID: "later", Question: "Later?", Opens: opens.Add(2 * closes), Closes: opens.Add(3 * closes)},
+	}
+	return federationtest.New(spec)
+}()
+
+// A town is real offices and voters in simulated time. Every effect of every
+// voter in it is held against the client's defences.
+type town struct {
+	*simulation.Simulation
+	t    *testing.T
+	used int // credentials
+	// relayFault excuses voters from starting at the first relay.
+	relayFault bool
+	// tamper may change each frame that a voter gets, and cut may end a voter's
+	// visit before an effect.
+	tamper func(*simulation.Voter, []byte) []byte
+	cut    func(*simulation.Voter, voter.Effect) bool
+	seen   map[*simulation.Voter][]voter.Progress
+}
+
+func newTown(t *testing.T) *town {
+	w := &town{t: t, seen: map[*simulation.Voter][]voter.Progress{}}
+	w.Simulation = simulation.New(simulation.Config{Seed: 1, Federation: lanvale, WrapSession: func(v *simulation.Voter, s simulation.Session) simulation.Session {
+		return &watched{Session: s, town: w, voter: v, legs: map[voter.Link]voter.Effect{}}
+	}})
+	w.Run(2 * time.Second)
+	return w
+}
+
+// vanish is the progress by which a cut reaches the simulation's voter.
+const vanish voter.Stage = 255
+
+// add adds a resident who has not come yet, with a plan that change may alter.
+func (w *town) add(change func(*simulation.Plan)) *simulation.Voter {
+	plan := simulation.Plan{Office: home, Place: w.used, RoundTrip: roundTrip, Returns: time.Second, Choices: voter.Choices{rail: yes, park: no}}
+	w.used++
+	if change != nil {
+		change(&plan)
+	}
+	watch := plan.Watch
+	plan.Watch = func(v *simulation.Voter, p voter.Progress) {
+		if p.Stage == vanish {
+			v.Vanish()
+			return
+		}
+		w.seen[v] = append(w.seen[v], p)
+		if watch != nil {
+			watch(v, p)
+		}
+	}
+	return w.AddVoter(plan)
+}
+
+// again brings a voter back with their wallet.
+func (w *town) again(v *simulation.Voter, choices voter.Choices) *simulation.Voter {
+	back := w.add(func(p *simulation.Plan) { p.Place, p.Choices = v.Place, choices })
+	back.Wallet = v.Wallet
+	return back
+}
+
+func (w *town) fill() {
+	waiting := 0
+	for _, v := range w.Voters {
+		if !v.Done {
+			waiting++
+		}
+	}
+	for range batch - waiting {
+		w.add(nil)
+	}
+}
+
+// serve tops up the queue with neighbours until the given voters are done, and
+// returns how long that took.
+func (w *town) serve(voters ...*simulation.Voter) time.Duration {
+	w.t.Helper()
+	start := w.Now()
+	done := func() bool { return !slices.ContainsFunc(voters, func(v *simulation.Voter) bool { return !v.Done }) }
+	for w.fill(); !w.RunUntil(5*time.Second, done); w.add(nil) {
+		if w.fill(); w.Now()-start > 2*time.Minute {
+			w.t.Fatal("the voters are still waiting: ", w.Err())
+		}
+	}
+	if err := w.Err(); err != nil {
+		w.t.Fatal(err)
+	}
+	return w.Now() - start
+}
+
+func (w *town) wantSaved(voters ...*simulation.Voter) {
+	w.t.Helper()
+	for _, v := range voters {
+		for referendum := range v.Choices {
+			if result := resultOf(v, referendum); result.State != voter.Saved || result.Receipt.Cast.Choice != result.Choice {
+				w.t.Errorf("voter %d: %+v", v.Number, result)
+			}
+		}
+	}
+}
+
+func resultOf(v *simulation.Voter, referendum int) voter.Result {
+	return v.Results[slices.IndexFunc(v.Results, func(r voter.Result) bool { return r.Referendum == referendum })]
+}
+
+func (w *town) count(v *simulation.Voter, stage voter.Stage) (n int) {
+	for _, p := range w.seen[v] {
+		if p.Stage == stage {
+			n++
+		}
+	}
+	return n
+}
+
+type watched struct {
+	simulation.Session
+	town  *town
+	voter *simulation.Voter
+	legs  map[voter.Link]voter.Effect // the dials of the open links
+	saved []byte
+	cast  bool
+	run   shuffle.RunID // last watched
+}
+
+func (s *watched) Start(now time.Duration) []voter.Effect {
+	s.saved = s.voter.Wallet
+	return s.pass(s.Session.Start(now))
+}
+
+func (s *watched) Connected(now time.Duration, link voter.Link) []voter.Effect {
+	return s.pass(s.Session.Connected(now, link))
+}
+
+func (s *watched) Frame(now time.Duration, link voter.Link, frame []byte) []voter.Effect {
+	if s.town.tamper != nil {
+		frame = s.town.tamper(s.voter, frame)
+	}
+	return s.pass(s.Session.Frame(now, link, frame))
+}
+
+func (s *watched) Closed(now time.Duration, link voter.Link, cause error) []voter.Effect {
+	return s.pass(s.Session.Closed(now, link, cause))
+}
+
+func (s *watched) Timer(now time.Duration) []voter.Effect { return s.pass(s.Session.Timer(now)) }
+
+func (s *watched) pass(effects []voter.Effect) []voter.Effect {
+	for i, e := range effects {
+		if s.town.cut != nil && s.town.cut(s.voter, e) {
+			return append(effects[:i], voter.Effect{Action: voter.Report, Progress: &voter.Progress{Stage: vanish}})
+		}
+		switch e.Action {
+		case voter.Save:
+			s.saved = e.Data
+		case voter.Close:
+			delete(s.legs, e.Link)
+		case voter.Dial:
+			s.legs[e.Link] = e
+			s.checkDial(e)
+		case voter.Send:
+			s.checkSend(e)
+		}
+	}
+	if len(s.wallet().Member) > 0 {
+		for _, dial := range s.legs {
+			s.require(dial.Leg != protocol.Named, "stays connected by name after its vector (leak 4)")
+		}
+	}
+	return effects
+}
+
+// wallet is what would be on the disk after a crash at this moment.
+func (s *watched) wallet() *voter.Wallet {
+	if len(s.saved) == 0 {
+		return new(voter.Wallet)
+	}
+	return must(voter.ParseWallet(s.saved))
+}
+
+func (s *watched) require(holds bool, fault string) {
+	if !holds {
+		s.town.t.Errorf("voter %d %s", s.voter.Number, fault)
+	}
+}
+
+func (s *watched) checkDial(e voter.Effect) {
+	s.require((e.To.Office == home) == (e.Leg == protocol.Named), "takes the wrong leg to its office (leak 1)")
+	if e.Leg == protocol.Named {
+		s.require(len(s.wallet().Member) == 0 && !s.cast, "comes by name without knowing that it was left out (leak 5)")
+	}
+}
+
+func (s *watched) checkSend(e voter.Effect) {
+	unissued := func(t voter.Token) bool { return !t.Issued }
+	switch kind, body := protocol.Split(e.Data); kind {
+	case protocol.KindWatch:
+		if run := must(protocol.ParseWatch(body)).Run; run != s.run && !s.town.relayFault {
+			s.run = run
+			s.require(s.legs[e.Link].To == lanvale.Manifest.RelayOrder(home, run)[0], "picks a relay of its own (leak 2)")
+		}
+	case protocol.KindVector:
+		w := s.wallet()
+		s.require(len(w.Member) > 0 && slices.ContainsFunc(w.Tokens, unissued), "sends a vector before saving its tokens")
+	case protocol.KindOpening:
+		s.require(!slices.ContainsFunc(s.wallet().Tokens, unissued), "opens its keys before burning its tokens (leak 6)")
+	case protocol.KindEnvelope:
+		s.cast = true
+		s.require(len(s.wallet().Member) == 0, "casts while it could still be made to open its keys (leak 6)")
+		s.require(len(body) == 1+protocol.RequestPadding+ohttp.EnvelopeOverhead, "sends an envelope of a telling size (leak 1)")
+	}
+}
