@@ -68,9 +68,9 @@ func TestDownloadResumesAfterACutAtAnyPoint(t *testing.T) {
 func TestDownloadMendsDamageAndFollowsGrowingLists(t *testing.T) {
 	n := finishedVote(t, townRuns()[0])
 	verdicts := n.Offices[village].Judged
-	n.Offices[village].Judged = nil
+	n.Offices[village].Change(func() { n.Offices[village].Judged = nil })
 	dir := download(t, n.Client())
-	n.Offices[village].Judged = verdicts
+	n.Offices[village].Change(func() { n.Offices[village].Judged = verdicts })
 	if err := os.Truncate(filepath.Join(dir, "offices", "TOWN", "roll"), 100); err != nil {
 		t.Fatal(err)
 	}

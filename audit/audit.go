@@ -89,7 +89,7 @@ func (a *auditor) run(ctx context.Context) (*Report, error) {
 	start, startCPU := time.Now(), processCPU()
 	var offices []int
 	for office := range a.manifest.Offices {
-		if (a.options.Offices == nil || a.options.Offices(office)) && len(a.referendaOf(office)) > 0 {
+		if a.selected(office) && len(a.referendaOf(office)) > 0 {
 			offices = append(offices, office)
 		}
 	}
@@ -111,6 +111,10 @@ func (a *auditor) run(ctx context.Context) (*Report, error) {
 	return r, nil
 }
 
+func (a *auditor) selected(office int) bool {
+	return a.options.Offices == nil || a.options.Offices(office)
+}
+
 func (a *auditor) referendaOf(office int) []int {
 	return slices.DeleteFunc(slices.Clone(a.manifest.Offices[office].Referenda), func(referendum int) bool {
 		return a.options.Referenda != nil && !slices.Contains(a.options.Referenda, referendum)
@@ -121,8 +125,8 @@ func (a *auditor) referendaOf(office int) []int {
 // largest first so that none is left to finish alone. The widths add up to a
 // fixed number, and that bounds the batches and the rolls in memory.
 func (a *auditor) checkOffices(ctx context.Context, offices []int) {
-	const entriesPerWorker = 1024
-	widest := max(8, 2*int64(runtime.GOMAXPROCS(0))) // more than the cores, to hide the network
+	const entriesPerWorker, votersPerWorker = 1 << 10, 1 << 14 // a roll takes room even if nobody voted
+	widest := max(8, 2*int64(runtime.GOMAXPROCS(0)))           // more than the cores, to hide the network
 	entries := map[int]int64{}
 	for _, office := range offices {
 		entries[office] = a.entriesOf(office)
@@ -134,17 +138,17 @@ func (a *auditor) checkOffices(ctx context.Context, offices []int) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	for _, office := range offices {
-		width := min(1+entries[office]/entriesPerWorker, widest)
+		width, check := int64(1), a.checkParent
+		if o := &a.manifest.Offices[office]; o.Municipal() {
+			width = min(1+max(entries[office]/entriesPerWorker, int64(o.Electorate/votersPerWorker)), widest)
+			check = func(ctx context.Context, office int) { a.checkMunicipal(ctx, office, int(width)) }
+		}
 		if room.Acquire(ctx, width) != nil {
 			return
 		}
 		running.Go(func() {
 			defer room.Release(width)
-			if a.manifest.Offices[office].Municipal() {
-				a.checkMunicipal(ctx, office, int(width))
-			} else {
-				a.checkParent(ctx, office)
-			}
+			check(ctx, office)
 		})
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -102,8 +103,17 @@ func TestUnreachableIsNotAltered(t *testing.T) {
 
 func TestUnsealedIsNotAltered(t *testing.T) {
 	n := finishedVote(t, townRuns()[0])
-	n.Offices[town].Referenda[local].Seal = nil
+	n.Offices[town].Change(func() { n.Offices[town].Referenda[local].Seal = nil })
 	wantFindings(t, recount(t, n.Client()), "not sealed: office TOWN, referendum local:")
+}
+
+func TestAPartSaysThatItsParentHasNoSeal(t *testing.T) {
+	n := finishedVote(t)
+	n.StopOffice(province)
+	report := must(audit.Run(t.Context(), n.Client(), audit.Options{Offices: func(office int) bool { return office == town }}))
+	if wantFindings(t, report); len(report.Notes) != 1 || !strings.Contains(report.Notes[0], "not compared with its parent's seal") {
+		t.Errorf("noted %q", report.Notes)
+	}
 }
 
 func TestAnInterruptedAuditGivesNoReport(t *testing.T) {
@@ -126,7 +136,7 @@ func TestTwoSealsFromOneOffice(t *testing.T) {
 	sealRuns(n, town) // as if a new leader had lost the ballots
 	wantFindings(t, recount(t, n.Client()), "invalid: office TOWN, referendum federal: *does not hold this seal")
 
-	n.Offices[province].Referenda[federal].Conflicts = []federation.Statement{n.Offices[town].Referenda[federal].Seal.Statement}
+	keepConflict(n, province, n.Offices[town].Referenda[federal].Seal)
 	sealRuns(n, town, townRuns()[0])
 	wantFindings(t, recount(t, n.Client()), fmt.Sprintf("invalid: office TOWN, referendum federal: signed two different seals: %x", first.Hash[:]))
 }
@@ -139,7 +149,7 @@ func TestParentThatMisquotesAChild(t *testing.T) {
 	quoted.Seal = new(*quoted.Seal)
 	quoted.Counts = []uint64{quoted.Counts[0] + 1, quoted.Counts[1] - 1, quoted.Counts[2]}
 	lie := must(record.Combine(n.Manifest, federal, top, []record.Filling{{Seal: &quoted}, published.Fillings[1]}))
-	published.Seal = recordtest.Sign(n.Federation, lie)
+	n.Offices[top].Change(func() { published.Seal = recordtest.Sign(n.Federation, lie) })
 
 	wantFindings(t, recount(t, n.Client()),
 		"invalid: office P, referendum federal: *misquotes",
@@ -156,7 +166,8 @@ func TestParentThatCountsAChildTwiceOrNotAtAll(t *testing.T) {
 			published := n.Offices[province].Referenda[federal]
 			lie := *published.Seal.Seal
 			lie.Slots = change(lie.Slots)
-			published.Seal = &record.SignedSeal{Statement: n.Majority(province, record.PurposeSeal, lie.Text(n.Manifest))}
+			signed := n.Majority(province, record.PurposeSeal, lie.Text(n.Manifest))
+			n.Offices[province].Change(func() { published.Seal = &record.SignedSeal{Statement: signed} })
 			wantFindings(t, recount(t, n.Client()), "invalid: office P, referendum federal: *each once and in order")
 		})
 	}
@@ -164,8 +175,9 @@ func TestParentThatCountsAChildTwiceOrNotAtAll(t *testing.T) {
 
 func TestVerdictThatNamesAnHonestVoter(t *testing.T) {
 	n := finishedVote(t)
-	verdict := &n.Offices[village].Judged[0]
+	verdict, _ := jammedRun()
 	verdict.Cheats = slices.Clone(verdict.Cheats)
 	verdict.Cheats[0].Credential = n.Rolls[village].Key(25)
+	n.Offices[village].Change(func() { n.Offices[village].Judged = []record.Outcome{verdict} })
 	wantFindings(t, recount(t, n.Client()), "invalid: office VILLAGE: the verdict on run *does not name the cheats")
 }

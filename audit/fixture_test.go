@@ -96,7 +96,7 @@ func sealRuns(n *publictest.Network, office int, runs ...run) {
 	for lane, referendum := range n.Manifest.Offices[office].Referenda {
 		box := record.NewBox(n.Manifest, office, referendum)
 		for _, r := range runs {
-			n.Offices[office].Transcripts[r.Result.Run] = r.transcript
+			n.Offices[office].Change(func() { n.Offices[office].Transcripts[r.Result.Run] = r.transcript })
 			box.Issue(r.batch(lane))
 			for _, ballot := range r.ballots(lane) {
 				box.Add(&ballot)
@@ -110,14 +110,20 @@ func sealRuns(n *publictest.Network, office int, runs ...run) {
 func finishedVote(t testing.TB, runs ...run) *publictest.Network {
 	n := publictest.Start(t, testFederation())
 	verdict, evidence := jammedRun()
-	n.Offices[village].Judged, n.Offices[village].Evidence[verdict.Run] = []record.Outcome{verdict}, evidence
+	o := n.Offices[village]
+	o.Change(func() { o.Judged, o.Evidence[verdict.Run] = []record.Outcome{verdict}, evidence })
 	sealRuns(n, town, runs...)
 	sealRuns(n, village)
 	n.SealParent(province, federal)
 	n.SealParent(top, federal)
 	sealRuns(n, island)
-	n.Offices[top].Referenda[federal].Conflicts = []federation.Statement{n.Offices[island].Referenda[federal].Seal.Statement}
+	keepConflict(n, top, n.Offices[island].Referenda[federal].Seal)
 	return n
+}
+
+func keepConflict(n *publictest.Network, parent int, seal *record.SignedSeal) {
+	o := n.Offices[parent]
+	o.Change(func() { o.Referenda[seal.Referendum].Conflicts = []federation.Statement{seal.Statement} })
 }
 
 func download(t testing.TB, from audit.Source) (dir string) {

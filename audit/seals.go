@@ -117,9 +117,13 @@ func (a *auditor) checkCounted(seal *record.SignedSeal) error {
 	if seal.Office == a.manifest.Referenda[seal.Referendum].District {
 		return nil
 	}
-	parent := a.seals[place{office.Parent, seal.Referendum}].seal
+	above := a.seals[place{office.Parent, seal.Referendum}]
+	parent := above.seal
 	if parent == nil {
-		return nil // which is a finding at the parent
+		if !a.selected(office.Parent) { // else it is a finding at the parent
+			a.note(place{seal.Office, seal.Referendum}, "not compared with its parent's seal: %v", above.err)
+		}
+		return nil
 	}
 	if slot, _ := parent.Slot(seal.Office); slot.Failed {
 		return nil

@@ -90,7 +90,7 @@ func (s *auditScope) client(m *federation.Manifest) *public.Client {
 	var warned sync.Map
 	return public.NewClient(m, public.ClientConfig{Patience: s.Patience, Rejected: func(id federation.ReplicaID, err error) {
 		if _, again := warned.LoadOrStore(id, true); !again {
-			fmt.Fprintf(os.Stderr, "warning: replica %s serves altered data: %v\n", m.ReplicaName(id), err)
+			fmt.Fprintf(os.Stderr, "warning: replica %s serves bad data: %v\n", m.ReplicaName(id), err)
 		}
 	}})
 }

@@ -87,7 +87,7 @@ func TestClientRefusesAServerWithAnotherKey(t *testing.T) {
 func TestClientRefusesAnotherOfficesSeal(t *testing.T) {
 	n := start(t, 40)
 	log, _ := fill(n.Manifest, village, 40)
-	n.Offices[town].Referenda[federal].Seal = recordtest.Sign(n.Federation, log.Seal())
+	n.Offices[town].Change(func() { n.Offices[town].Referenda[federal].Seal = recordtest.Sign(n.Federation, log.Seal()) })
 	if _, err := n.Client().Seal(t.Context(), town, federal); err == nil || public.Absent(err) {
 		t.Errorf("got %v, want wrong data", err)
 	}
@@ -159,7 +159,7 @@ func TestParentShowsSlotsAndConflicts(t *testing.T) {
 	n.SealParent(top, federal)
 	log, _ = fill(n.Manifest, village, 40)
 	late := n.SealLog(log)
-	n.Offices[top].Referenda[federal].Conflicts = []federation.Statement{late.Statement}
+	n.Offices[top].Change(func() { n.Offices[top].Referenda[federal].Conflicts = []federation.Statement{late.Statement} })
 
 	fillings, err = client.Fillings(t.Context(), top, federal)
 	if err != nil || fillings[0].Seal.Hash != counted.Hash || fillings[1].Declaration.Reason != "flooded" {
@@ -169,7 +169,7 @@ func TestParentShowsSlotsAndConflicts(t *testing.T) {
 		t.Errorf("Conflicts = %v, %v", seals, err)
 	}
 
-	slices.Reverse(n.Offices[top].Referenda[federal].Fillings)
+	n.Offices[top].Change(func() { n.Offices[top].Referenda[federal].Fillings = []record.Filling{fillings[1], fillings[0]} })
 	if _, err := client.Fillings(t.Context(), top, federal); err == nil || public.Absent(err) {
 		t.Errorf("with the slots swapped: %v, want wrong data", err)
 	}
@@ -177,10 +177,11 @@ func TestParentShowsSlotsAndConflicts(t *testing.T) {
 
 func TestDeclare(t *testing.T) {
 	n := start(t, 40)
-	n.Offices[top].OnDeclare = func(text []byte) error {
+	open := func(text []byte) error {
 		_, err := record.OpenDeclaration(n.Manifest, text)
 		return err
 	}
+	n.Offices[top].Change(func() { n.Offices[top].OnDeclare = open })
 	declaration := recordtest.Failed(n.Federation, federal, village, "flooded").Declaration
 	if err := n.Client().Declare(t.Context(), top, declaration.Encode()); err != nil {
 		t.Error(err)

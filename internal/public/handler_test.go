@@ -72,7 +72,7 @@ func TestStatusCodes(t *testing.T) {
 
 func TestUnsignedLogIsNotServed(t *testing.T) {
 	n := start(t, 40)
-	n.Offices[town].Referenda[federal].Log, _ = fill(n.Manifest, town, 40)
+	n.Offices[town].Change(func() { n.Offices[town].Referenda[federal].Log, _ = fill(n.Manifest, town, 40) })
 	if got := ask(t, n, town, "GET", federalPath+"tile/entries/000.p/41", ""); got.status != http.StatusConflict {
 		t.Errorf("got status %d before a majority had signed", got.status)
 	}

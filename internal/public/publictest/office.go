@@ -10,7 +10,7 @@ import (
 )
 
 // An Office is a public.Source made of plain data, shared by all the replicas of
-// one office. Whoever changes it while they serve holds its lock.
+// one office. A test changes it through Change.
 type Office struct {
 	sync.Mutex
 	Referenda   map[int]*Published
@@ -85,4 +85,11 @@ func find(in map[shuffle.RunID][]byte, run shuffle.RunID) (public.Read, error) {
 		return nil, public.ErrNotFound
 	}
 	return func() ([]byte, error) { return body, nil }, nil
+}
+
+// Change runs change while no replica looks at the office.
+func (o *Office) Change(change func()) {
+	o.Lock()
+	defer o.Unlock()
+	change()
 }

@@ -45,10 +45,10 @@ func (n *Network) SealParent(office, referendum int) *record.SignedSeal {
 
 func (n *Network) publish(p *Published) {
 	office := n.Offices[p.Seal.Office]
-	office.Lock()
-	defer office.Unlock()
-	office.Referenda[p.Seal.Referendum] = p
-	for _, notify := range office.listeners {
-		notify()
-	}
+	office.Change(func() {
+		office.Referenda[p.Seal.Referendum] = p
+		for _, notify := range office.listeners {
+			notify()
+		}
+	})
 }
