@@ -74,7 +74,8 @@ type Status struct {
 	// Leading says that this replica is the leader and has applied an entry of
 	// its own term, and so every entry of an earlier term that ever will be.
 	Leading bool
-	Applied uint64
+	// Applied and AppliedTerm name the last entry applied.
+	Applied, AppliedTerm uint64
 	// Reachable counts the replicas heard from lately, this one included. A
 	// follower hears only from its leader.
 	Reachable int
@@ -200,7 +201,7 @@ func (r *Replica) propose(data []byte) (err error) {
 // last given to [Machine.Changed].
 func (r *Replica) Status() Status {
 	s := r.status
-	s.Applied = r.applied
+	s.Applied, s.AppliedTerm = r.applied, r.appliedTerm
 	s.Reachable = 1 + len(r.heardLately())
 	switch {
 	case s.Ready:

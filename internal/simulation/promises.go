@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"referendum/federation"
+	"referendum/internal/replica"
 	"referendum/internal/simulation/world"
 	"referendum/internal/wire"
 	"referendum/protocol"
@@ -20,6 +21,7 @@ import (
 var (
 	ErrEarlyReceipt = errors.New("a receipt came before a majority had synced the ballot")
 	ErrBallotLost   = errors.New("a saved ballot is not in the sealed log")
+	ErrForked       = errors.New("two replicas applied different entries")
 	ErrTwoTokens    = errors.New("a voter has two tokens for one referendum")
 	ErrCountedTwice = errors.New("a token counts twice")
 	ErrTwoOutcomes  = errors.New("a run has two outcomes")
@@ -36,6 +38,7 @@ var (
 
 // promises is all that anybody has been told, none of which may be taken back.
 type promises struct {
+	applied  map[int]replica.Status // the furthest of each office
 	seals    map[place]*record.SignedSeal
 	slots    map[place]record.Filling // by the child's place
 	outcomes map[shuffle.RunID]record.Kind
@@ -55,7 +58,8 @@ type entitlement struct {
 
 func newPromises() promises {
 	return promises{
-		seals: map[place]*record.SignedSeal{}, slots: map[place]record.Filling{},
+		applied: map[int]replica.Status{},
+		seals:   map[place]*record.SignedSeal{}, slots: map[place]record.Filling{},
 		outcomes: map[shuffle.RunID]record.Kind{}, tokens: map[entitlement]shuffle.RunID{},
 		cast: map[record.Ballot]bool{}, saved: map[sig.PublicKey]record.Ballot{}, told: map[string]bool{},
 	}
@@ -80,6 +84,7 @@ func (s *Simulation) Slot(office, referendum int) record.Filling {
 // checkReplica holds what a replica would serve against all that any has served.
 func (s *Simulation) checkReplica(m *world.Machine) {
 	node, office := NodeOn(m), &s.Manifest.Offices[m.ID.Office]
+	s.checkApplied(m.ID.Office, node.Replica())
 	for _, referendum := range office.Referenda {
 		if !office.Municipal() {
 			fillings, _ := node.Fillings(referendum) // none, if it is not ready
@@ -90,6 +95,19 @@ func (s *Simulation) checkReplica(m *world.Machine) {
 		if signed, err := node.Seal(referendum); err == nil {
 			s.checkSeal(place{m.ID.Office, referendum}, signed)
 		}
+	}
+}
+
+// checkApplied relies on terms never falling along a log.
+func (s *Simulation) checkApplied(office int, now replica.Status) {
+	furthest := s.promises.applied[office]
+	if now.Applied <= furthest.Applied && now.AppliedTerm > furthest.AppliedTerm ||
+		now.Applied >= furthest.Applied && now.AppliedTerm < furthest.AppliedTerm {
+		s.violate(ErrForked, "office %d has entry %d of term %d, and entry %d of term %d",
+			office, furthest.Applied, furthest.AppliedTerm, now.Applied, now.AppliedTerm)
+	}
+	if now.Applied > furthest.Applied {
+		s.promises.applied[office] = now
 	}
 }
 

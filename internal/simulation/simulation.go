@@ -138,6 +138,11 @@ func (s *Simulation) StartStorm(gap time.Duration) *world.Storm {
 // Err returns the first promise that was broken.
 func (s *Simulation) Err() error { return s.err }
 
+// Pass lets time pass, until a promise is broken.
+func (s *Simulation) Pass(d time.Duration) {
+	s.RunUntil(max(d, 0), func() bool { return s.err != nil })
+}
+
 // Await runs until done, a broken promise or the limit, which also breaks one.
 func (s *Simulation) Await(what string, limit time.Duration, done func() bool) error {
 	if !s.RunUntil(limit, func() bool { return s.err != nil || done() }) {
@@ -151,7 +156,7 @@ func (s *Simulation) Await(what string, limit time.Duration, done func() bool) e
 // recounts.
 func (s *Simulation) Finish(patience time.Duration) error {
 	last := slices.MaxFunc(s.Manifest.Referenda, func(a, b federation.Referendum) int { return a.Closes.Compare(b.Closes) })
-	s.RunUntil(max(0, last.Closes.Sub(s.Wall())), func() bool { return s.err != nil })
+	s.Pass(last.Closes.Sub(s.Wall()))
 	if s.Await("the seals and the voters' answers", patience, func() bool { return s.allDone() && s.allSealed() }) == nil {
 		s.recount()
 	}

@@ -54,8 +54,8 @@ func newFederation(seed uint64, replicas, voters, others, depth int, closes ...t
 	return federationtest.New(spec)
 }
 
-func newSimulation(t *testing.T, seed uint64, f *federationtest.Federation) *simulation.Simulation {
-	s := simulation.New(simulation.Config{Seed: seed, Federation: f})
+func newSimulation(t *testing.T, c simulation.Config) *simulation.Simulation {
+	s := simulation.New(c)
 	if *trace {
 		s.Trace(t.Output())
 	}
@@ -109,7 +109,7 @@ func storm(t *testing.T, seed uint64) *simulation.Simulation {
 	closes := []time.Duration{16 * second, 24 * second, 40 * second}[pick(3)]
 	f := newFederation(seed, []int{3, 3, 3, 5}[pick(4)], []int{30, 30, 34, 54}[pick(4)], []int{0, 3}[pick(2)], []int{1, 1, 2}[pick(3)],
 		[]time.Duration{closes, closes + time.Duration(pick(3)-1)*4*second}[:1+pick(2)]...)
-	s := newSimulation(t, seed, f)
+	s := newSimulation(t, simulation.Config{Seed: seed, Federation: f})
 	for office := range s.Offices {
 		addCrowd(s, office, s.Between(second, 8*second))
 		if office != s.Manifest.Top && s.Chance(0.15) {
@@ -118,15 +118,15 @@ func storm(t *testing.T, seed uint64) *simulation.Simulation {
 	}
 	storm := s.StartStorm(world.Pick(s.World, []time.Duration{second / 10, second / 3, second}))
 	if closes < 40*second {
-		s.Run(closes + s.Between(-10*second, 4*second))
+		s.Pass(closes + s.Between(-10*second, 4*second))
 		storm.End()
 	} else {
-		s.Run(s.Between(4*second, 14*second))
+		s.Pass(s.Between(4*second, 14*second))
 		storm.End()
 		expectService(t, s)
 	}
 	if err := s.Finish(patience); err != nil {
-		t.Error(err)
+		t.Errorf("seed %d: %v", seed, err)
 	}
 	return s
 }

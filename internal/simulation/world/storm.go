@@ -15,8 +15,8 @@ type Storm struct {
 	world   *World
 	offices [][]*Machine
 	status  func(Program) replica.Status
-	faults  []func(*Storm, *Machine, []*Machine) // this storm's own mix
-	span    time.Duration                        // a fault lasts up to this long
+	faults  []fault       // this storm's own mix
+	span    time.Duration // a fault lasts up to this long
 
 	over    bool
 	endings []func()
@@ -24,10 +24,14 @@ type Storm struct {
 	damaged map[*Machine]Program // has lost data, and what ran then, which cannot repair it
 }
 
-var allFaults = []func(*Storm, *Machine, []*Machine){
+// A fault strikes a machine of an office.
+type fault func(s *Storm, m *Machine, office []*Machine)
+
+var allFaults = []fault{
 	(*Storm).kill, (*Storm).cutPower, (*Storm).pause, (*Storm).isolate, (*Storm).cutOneWay, (*Storm).split,
 	(*Storm).slow, (*Storm).skew, (*Storm).breakLink, (*Storm).restartOffice, (*Storm).mishap, (*Storm).mishap,
 	(*Storm).wipe, (*Storm).wipe, (*Storm).backUp, (*Storm).rewind, (*Storm).rewind, (*Storm).flip,
+	(*Storm).depose, (*Storm).ambush,
 }
 
 // NewStorm starts a storm that strikes about once in every gap. Each storm draws
@@ -54,21 +58,23 @@ func (w *World) NewStorm(offices [][]*Machine, gap time.Duration, status func(Pr
 		}
 	}
 	s.strike(gap)
-	s.aim(Pick(w, []float64{0, 0.05, 0.2}))
+	s.aim(w.Rand.IntN(3))
 	return s
 }
 
-// aim strikes a share of the replicas that are in the act of sending their
-// peers something large, since few random moments are as delicate.
-func (s *Storm) aim(share float64) {
-	const large = 4 << 10
+// aim strikes a few replicas in the act of sending their peers something large,
+// since few random moments are as delicate.
+func (s *Storm) aim(shots int) {
+	const large = 2 << 10
 	w := s.world
 	w.Tap(func(e Event) {
-		if !s.over && e.Kind == Sent && e.Message == host.KindReplica && len(e.Body) > large && w.Chance(share) {
-			m := w.machines[e.Machine]
-			i := slices.IndexFunc(s.offices, func(office []*Machine) bool { return slices.Contains(office, m) })
-			Pick(w, s.faults)(s, m, s.offices[i])
+		if s.over || shots == 0 || e.Kind != Sent || e.Message != host.KindReplica || len(e.Body) < large || !w.Chance(0.3) {
+			return
 		}
+		shots--
+		m := w.machines[e.Machine]
+		i := slices.IndexFunc(s.offices, func(office []*Machine) bool { return slices.Contains(office, m) })
+		Pick(w, []fault{Pick(w, s.faults), (*Storm).depose, (*Storm).ambush})(s, m, s.offices[i])
 	})
 }
 
@@ -119,7 +125,9 @@ func (s *Storm) End() {
 }
 
 // awhile has mend called after a while, or at the end of the storm.
-func (s *Storm) awhile(mend func()) {
+func (s *Storm) awhile(mend func()) { s.within(2*s.span, mend) }
+
+func (s *Storm) within(d time.Duration, mend func()) {
 	mended := false
 	once := func() {
 		if !mended {
@@ -128,124 +136,5 @@ func (s *Storm) awhile(mend func()) {
 		}
 	}
 	s.endings = append(s.endings, once)
-	s.world.After(s.world.Between(0, 2*s.span), once)
-}
-
-func (s *Storm) kill(m *Machine, _ []*Machine)     { m.Kill() }
-func (s *Storm) cutPower(m *Machine, _ []*Machine) { m.CutPower() }
-func (s *Storm) pause(m *Machine, _ []*Machine)    { s.awhile(m.Pause()) }
-func (s *Storm) isolate(m *Machine, _ []*Machine)  { s.awhile(m.Isolate()) }
-
-// cutOneWay cuts a route within the office, or all from it to one other.
-func (s *Storm) cutOneWay(m *Machine, office []*Machine) {
-	w := s.world
-	if w.Chance(0.7) {
-		s.awhile(w.Cut(m, Pick(w, office)))
-		return
-	}
-	other := Pick(w, s.offices)
-	for _, from := range office {
-		for _, to := range other {
-			s.awhile(w.Cut(from, to))
-		}
-	}
-}
-
-func (s *Storm) split(m *Machine, office []*Machine) {
-	w := s.world
-	side := []*Machine{m, Pick(w, office)}
-	for _, a := range side {
-		for _, b := range office {
-			if !slices.Contains(side, b) {
-				s.awhile(w.Cut(a, b))
-				s.awhile(w.Cut(b, a))
-			}
-		}
-	}
-}
-
-func (s *Storm) slow(m *Machine, _ []*Machine) {
-	lag := s.world.Between(0, 400*time.Millisecond)
-	m.Note("lags by %v", lag)
-	m.Lag += lag
-	s.awhile(func() { m.Lag -= lag })
-}
-
-// skew strikes only the first replicas, which usually lead, so that the wrong
-// clocks are a minority even among readings of different ages.
-func (s *Storm) skew(_ *Machine, office []*Machine) {
-	m, by := Pick(s.world, office[:len(office)/2]), s.world.Between(-time.Minute, time.Minute)
-	m.Note("has its clock moved by %v", by)
-	m.Skew += by
-	s.awhile(func() { m.Skew -= by })
-}
-
-// breakLink reports a link as broken although both ends live.
-func (s *Storm) breakLink(m *Machine, office []*Machine) {
-	for _, other := range office {
-		if other != m && other.process != nil && s.world.Chance(0.7) {
-			s.world.reportDown(m, other.process)
-		}
-	}
-}
-
-func (s *Storm) restartOffice(_ *Machine, office []*Machine) {
-	stop := Pick(s.world, []func(*Machine){(*Machine).Kill, (*Machine).CutPower})
-	for _, m := range office {
-		stop(m)
-	}
-}
-
-// mishap strikes one of the next few operations on the disk.
-func (s *Storm) mishap(m *Machine, _ []*Machine) {
-	left := s.world.Rand.IntN(8)
-	mishap := Pick(s.world, []Mishap{Fail, Fail, KillBefore, KillAfter, PowerCutBefore, PowerCutAfter})
-	m.Disk.Mishap = func(string, Op) Mishap {
-		if left--; left == -1 {
-			return mishap
-		}
-		return None
-	}
-}
-
-func (s *Storm) backUp(m *Machine, _ []*Machine) { s.images[m] = append(s.images[m], m.Disk.Image()) }
-
-func (s *Storm) wipe(m *Machine, office []*Machine) {
-	if s.mayDamage(m, office) {
-		m.Disk.Restore(nil)
-	}
-}
-
-func (s *Storm) rewind(m *Machine, office []*Machine) {
-	image := Pick(s.world, s.images[m])
-	s.backUp(m, office)
-	if s.mayDamage(m, office) {
-		m.Disk.Restore(image)
-	}
-}
-
-func (s *Storm) flip(m *Machine, office []*Machine) {
-	name := Pick(s.world, []string{replica.LogFile, replica.LogFile, replica.EffectsFile})
-	if size := len(m.Disk.Bytes(name)); size > 0 && s.mayDamage(m, office) {
-		m.Disk.Flip(name, s.world.Rand.IntN(8*size))
-	}
-}
-
-// mayDamage reports whether m can lose data and leave the damaged a minority,
-// and if so counts it among them.
-func (s *Storm) mayDamage(m *Machine, office []*Machine) bool {
-	others := 0
-	for _, other := range office {
-		struck, damaged := s.damaged[other]
-		if now := other.Program(); damaged && now != nil && now != struck && s.status(now).Ready {
-			delete(s.damaged, other)
-		} else if damaged && other != m {
-			others++
-		}
-	}
-	if others >= len(office)/2 {
-		return false
-	}
-	s.damaged[m] = m.Program()
-	return true
+	s.world.After(s.world.Between(0, d), once)
 }
