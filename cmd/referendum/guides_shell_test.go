@@ -85,10 +85,10 @@ type shell struct {
 }
 
 var (
-	exampleAddress     = regexp.MustCompile(`[a-z0-9]+\.example\.org:\d+|(localhost|127\.0\.0\.1):\d+`)
+	exampleAddress     = regexp.MustCompile(`[a-z0-9]+\.example\.org:\d+`)
 	exampleFingerprint = regexp.MustCompile(`[0-9a-f]{4}( [0-9a-f]{4}){7}`)
 	exampleCode        = regexp.MustCompile(`NORTH(-[0-9A-Z]{4}){6}`)
-	serverCommand      = regexp.MustCompile(`^referendum (serve|page) `)
+	serverCommand      = regexp.MustCompile(`^referendum serve `)
 )
 
 func newShell(t *testing.T) *shell {
@@ -120,12 +120,12 @@ func (s *shell) run(script string) (printed string) {
 	return printed
 }
 
-// try runs one command, with the voter's code waiting on standard input.
+// try runs one command, and returns what it printed and its exit status.
 func (s *shell) try(line string) (printed string, status int) {
 	ctx, cancel := context.WithTimeout(s.t.Context(), 2*time.Minute)
 	defer cancel()
 	cmd := s.command(ctx, line)
-	cmd.Stdin, cmd.WaitDelay = strings.NewReader(s.code+"\n"), time.Second
+	cmd.WaitDelay = time.Second
 	out, _ := cmd.CombinedOutput() // the status tells
 	s.t.Logf("$ %s\n%s", strings.TrimSpace(cmd.Args[2]), out)
 	return string(out), cmd.ProcessState.ExitCode()

@@ -42,12 +42,17 @@ func TestGuides(t *testing.T) {
 		t.Skip("waits for a referendum to close")
 	}
 	t.Parallel()
-	v := &vote{shell: newShell(t), officials: readGuide(t, "officials.md"), voters: &guide{}, auditors: &guide{}}
+	v := &vote{
+		shell:     newShell(t),
+		officials: readGuide(t, "officials.md"),
+		voters:    readGuide(t, "voters.md"),
+		auditors:  readGuide(t, "auditors.md"),
+	}
 	v.prepare()
 	v.open()
 	v.castBallots()
 	v.loseMachines()
-	v.close()
+	v.seal()
 	v.recount()
 	v.checkNothingLeaked()
 	for _, g := range []*guide{v.officials, v.voters, v.auditors} {
@@ -156,7 +161,7 @@ func (v *vote) castBallots() {
 			neighbours.Go(func() error { return v.neighbour(code, option) })
 		}
 	}
-	v.run("referendum vote rail=yes --receipts r\n")
+	v.expect(v.follow(v.voters, "Vote with the command"), "rail=yes: saved")
 	if err := neighbours.Wait(); err != nil {
 		v.t.Fatal(err)
 	}
@@ -198,7 +203,7 @@ func (v *vote) loseMachines() {
 	v.stop("north/replica-1", syscall.SIGTERM)
 }
 
-func (v *vote) close() {
+func (v *vote) seal() {
 	// The officials of a parent can act only once its own clocks have passed the close.
 	time.Sleep(time.Until(v.manifest.Referenda[0].Closes))
 	v.await("the seal of NORTH", func() bool { return v.succeeds("referendum audit --office NORTH --patience 0s") })
@@ -208,15 +213,20 @@ func (v *vote) close() {
 }
 
 func (v *vote) recount() {
-	v.run("referendum verify r\nreferendum archive archive\nreferendum audit archive\n")
+	total := []string{`60 +yes\s+30 +no\s+10 +blank`, "60 +voters are in offices recorded as failed", "PASSED"}
+	v.expect(v.follow(v.voters, "Check your receipts"), "counted in the total of Lanvale")
+	v.expect(v.follow(v.auditors, "Recount from the offices"), total...)
+	v.expect(v.follow(v.auditors, "Recount a part"), `"yes": 30`, `"passed": true`)
+	v.follow(v.auditors, "Download an archive")
+	v.stop("", syscall.SIGTERM)
+	v.expect(v.follow(v.auditors, "Recount an archive"), total...)
 }
 
 // checkNothingLeaked looks for names and codes wherever servers or the public
 // could see them.
 func (v *vote) checkNothingLeaked() {
-	v.stop("", syscall.SIGTERM)
 	v.write("logs", v.logs)
-	v.write("private", strings.Join(append(v.codes("north"), "Rossi", "Quay"), "\n"))
+	v.write("private", strings.Join(append(v.codes("north"), "Anna Rossi", "Quay Street"), "\n"))
 	if found, status := v.try("grep -rlFf private logs manifest entries */replica-? */replacement-? archive"); status != 1 {
 		v.t.Errorf("grep exited with %d:\n%s", status, found)
 	}
