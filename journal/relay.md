@@ -1,0 +1,54 @@
+# What the relay may say, and when
+
+## The problem
+
+The shuffle hides whose token is whose. The network can give it away again: a ballot that comes from the
+address that joined, or in the order of the voters' round trips, or late from the one voter whom the
+office saw leave. The office knows every member by name, with their round trip to the millisecond. So
+the relay has to hide times as well as addresses.
+
+One rule came out of it: **nothing that one voter does makes a message to the office at once.**
+`TestTheOfficeSeesTheSameWhoeverLeaves` compares all that the office gets, times included, with and
+without a voter who leaves.
+
+## Decisions
+
+These were settled by argument and by tests of what the office sees. Only the costs below were measured.
+
+| question | options | chosen, and why |
+| --- | --- | --- |
+| When a run's envelopes go | at once; when enough have come; after a time | After the time in the signed outcome. At once keeps the order of round trips. A count can be made up with junk, since the relay cannot read envelopes, and then a real ballot travels alone |
+| How members learn the outcome | each polls through the relay; the leader pushes and the relay asks for all | Push, and one question a second for the run. Forwarded polls count the members who are still there |
+| Who rebuilds a missing member's key | the office, from shares; the relay | The relay. A share names its holder, and so shows who stayed |
+| The envelopes of a voter who has left | dropped; sent | Sent. A bundle that is one short says that somebody left, and the vote is lost too |
+| A run with more than 512 envelopes | full bundles and a rest; equal parts | Equal parts, after the shuffle. A rest can be one ballot |
+| A bundle that is not answered | shuffle it again, with newcomers; send the same | The same. The difference between two tries would single out the newcomers |
+| Proof queries | their own WebSocket; plain RFC 9458 | Plain POSTs, which any Oblivious HTTP client can make. They need no hold, since they follow nothing done by name |
+
+## What we found on the way
+
+- **The hold must cover the dial.** With R the slowest round trip, an outcome without dropouts is at the
+  relay 2R after the invitations. But that voter dials the relay only on the invitation, and needs TCP,
+  TLS, the upgrade, the watch and the outcome before its envelope arrives, at 5R. A hold of one step
+  would have left the slowest voters to travel alone. The office now allows for the dial in the hold.
+- **The time of a rebuilt key is a leak.** A key is complete with the twelfth share, so its time is the
+  twelfth shortest round trip among the neighbours, and moves if a fast one has gone. Keys now leave on
+  a 50 ms tick. That blurs the leak and does not close it: the time still crosses a tick now and then.
+- **So is the start of the hold.** It first counted from the first watcher, if the outcome was there
+  before. That is the fastest member, and the office could have seen that it was missing. It now counts
+  from the next 250 ms tick.
+- **So are metrics.** A live count of relayed connections, on a public port, lets an office see whether
+  a connection comes at the moment that it expects one voter. A reading is now kept for 10 s.
+- **A fallback relay needs longer.** Its watchers must first notice a failure, so they come spread over
+  about five round trips. It holds twice as long. A colluder who watches the fallback early can still
+  use up that hold; the members then go with the stragglers, a second's worth at a time.
+- **Anyone can make up a run**, and an office may have to sign "void" for it. Questions are capped at 64
+  a tick, oldest first, so junk delays a real question and cannot starve it. The first relay is told
+  unasked, so most runs never depend on one.
+
+## Cost
+
+In `referendum rehearse scenarios/region.json` at 86a8830, on a 32-core Xeon 2.8 GHz VM busy with other
+work, the step from outcome to receipt, which is mostly the hold, took 0.75 s of a median service time of
+1.78 s. `anonymity.alone` was 0.008%. The relay's own logic does not show in a profile; its connections
+do ([transport.md](transport.md)).
