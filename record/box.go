@@ -69,15 +69,6 @@ func (b *Box) Issue(batch Batch) {
 	b.seal.Tokens += uint64(members)
 }
 
-// Batch finds the batch of a run.
-func (b *Box) Batch(run shuffle.RunID) (Batch, bool) {
-	l := b.runs[run]
-	if l == nil {
-		return Batch{}, false
-	}
-	return l.Batch, true
-}
-
 // Tokens returns the number of tokens issued.
 func (b *Box) Tokens() uint64 { return b.seal.Tokens }
 
@@ -134,8 +125,8 @@ func (l *lane) ballot(at, referendum int) Ballot {
 }
 
 // Seal returns the sealed log, which shares the box's ballots. It is called
-// once, after the last Issue and Add. Check, Batch and Tokens go on working,
-// even while it runs on another goroutine.
+// once, after the last Issue and Add. Check and Tokens go on working, even
+// while it runs on another goroutine.
 func (b *Box) Seal() *SealedLog {
 	log := &SealedLog{seal: b.seal, runs: slices.SortedFunc(maps.Keys(b.runs), CompareRuns)}
 	leaves := make([]merkle.Hash, 0, uint64(len(log.runs))+b.seal.Ballots())

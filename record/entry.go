@@ -38,8 +38,7 @@ func (b *Batch) Append(to []byte) []byte {
 	return b.Polynomial.Append(append(to, b.Transcript[:]...))
 }
 
-// ReadBatch reads what Append wrote.
-func ReadBatch(r *wire.Reader) (b Batch) {
+func readBatch(r *wire.Reader) (b Batch) {
 	readEntryHead(r, entryBatch)
 	r.Fill(b.Run[:])
 	r.Fill(b.Transcript[:])
@@ -56,7 +55,7 @@ type Entry struct {
 // ParseEntry decodes an entry of a sealed log.
 func ParseEntry(entry []byte) (Entry, error) {
 	if len(entry) > 1 && entry[1] == entryBatch {
-		batch, err := parse("batch", entry, ReadBatch)
+		batch, err := parse("batch", entry, readBatch)
 		if err != nil {
 			return Entry{}, err
 		}

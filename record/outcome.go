@@ -46,16 +46,6 @@ type Outcome struct {
 	Cheats   []shuffle.Cheat // as shuffle.Blame finds them in the evidence
 }
 
-// Polynomial returns the polynomial of a referendum's lane.
-func (o *Outcome) Polynomial(referendum int) (shuffle.Polynomial, bool) {
-	for lane, r := range o.Lanes {
-		if r == referendum {
-			return o.Polynomials[lane], true
-		}
-	}
-	return shuffle.Polynomial{}, false
-}
-
 // Encode returns the body that replicas sign.
 func (o *Outcome) Encode() []byte {
 	b := append(append([]byte{version}, o.Run[:]...), byte(o.Kind))

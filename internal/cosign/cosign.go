@@ -19,9 +19,6 @@ import (
 	"referendum/sig"
 )
 
-// Everyone stands for all the other replicas of the office.
-const Everyone = -1
-
 const (
 	// maxPapers bounds the bodies remembered, beside those insisted on. The
 	// busiest office signs a few hundred a second.
@@ -84,14 +81,10 @@ func New(config Config) *Collector {
 	}
 }
 
-// Offer signs a body and sends the signature to the replica that collects it,
-// or to Everyone.
+// Offer signs a body and sends the signature to the replica that collects it.
 func (c *Collector) Offer(purpose sig.Purpose, body []byte, to int) {
-	p := c.sign(purpose, body)
-	for _, peer := range c.peers() {
-		if to == peer || to == Everyone {
-			c.send(peer, p, nil)
-		}
+	if p := c.sign(purpose, body); slices.Contains(c.peers(), to) {
+		c.send(to, p, nil)
 	}
 }
 

@@ -112,7 +112,7 @@ func TestAReplicaThatWasBehindAnswersAsSoonAsItHasApplied(t *testing.T) {
 func TestALostOfferIsAskedFor(t *testing.T) {
 	o := newOffice(t, 3)
 	mend := o.Cut(o.machines[1], o.machines[0])
-	o.at(1).Offer(purpose, body, Everyone)
+	o.at(1).Offer(purpose, body, 0)
 	o.at(0).Collect(purpose, body, o.check)
 	o.expect(50*time.Millisecond, 0)
 	mend()

@@ -102,10 +102,10 @@ type Outcome struct {
 // Turnout returns the ballots of an area with a Count as a share of its whole electorate.
 func (a Area) Turnout() string { return figure.Percent(a.Count.Ballots, a.Electorate) }
 
-// Waiting returns the offices beneath that have no seal yet.
+// Waiting returns the children whose seals the office's total waits for.
 func (r *Result) Waiting() (waiting []Area) {
 	for _, a := range r.Beneath {
-		if a.State == NotSealed {
+		if r.Office.State == NotSealed && a.State == NotSealed && a.Parent == r.Office.ID {
 			waiting = append(waiting, a)
 		}
 	}

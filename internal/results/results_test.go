@@ -28,7 +28,7 @@ func start(t *testing.T, failed, late string) *publictest.Network {
 	spec.Referenda = []federation.DraftReferendum{{ID: "rail"}, {ID: "park", District: "O-1"}}
 	f := federationtest.New(spec)
 	n := publictest.Start(t, f)
-	all := recordtest.RollUp(f, 0, func(office int) record.Filling {
+	n.RollUp(0, func(office int) record.Filling {
 		switch o := &f.Manifest.Offices[office]; {
 		case o.ID == failed:
 			return recordtest.Failed(f, 0, office, "=flooded")
@@ -37,13 +37,6 @@ func start(t *testing.T, failed, late string) *publictest.Network {
 		}
 		return record.Filling{}
 	})
-	for office := range all {
-		published := n.Offices[office].Referenda[0]
-		published.Seal = all[office].Seal
-		for i, child := range f.Manifest.Offices[office].Children {
-			published.Fillings[i] = all[child]
-		}
-	}
 	return n
 }
 

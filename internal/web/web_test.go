@@ -30,7 +30,7 @@ const hostile = `<script>alert("x")</script>`
 // for an office that failed and one that is late.
 func start(t testing.TB, f *federationtest.Federation, failed, late string) *publictest.Network {
 	n, rng := publictest.Start(t, f), rand.New(rand.NewPCG(1, 1))
-	all := recordtest.RollUp(f, 0, func(office int) record.Filling {
+	n.RollUp(0, func(office int) record.Filling {
 		switch o := &f.Manifest.Offices[office]; {
 		case o.ID == failed:
 			return recordtest.Failed(f, 0, office, hostile)
@@ -39,13 +39,6 @@ func start(t testing.TB, f *federationtest.Federation, failed, late string) *pub
 		}
 		return record.Filling{}
 	})
-	for office := range all {
-		published := n.Offices[office].Referenda[0]
-		published.Seal = all[office].Seal
-		for i, child := range f.Manifest.Offices[office].Children {
-			published.Fillings[i] = all[child]
-		}
-	}
 	return n
 }
 
