@@ -69,6 +69,8 @@ func NewMember(config MemberConfig) *Member {
 	random := sig.Random(config.Rand)
 	m.padSecret = elementOf(random[:])
 	m.pad, m.mail = padKey(config.Credential.Public(), m.padSecret), sig.NewExchange(sig.Random(config.Rand))
+	config.Memo.Confide(&m.pad)
+	config.Memo.Confide(&m.mail)
 	return m
 }
 

@@ -1,9 +1,6 @@
 package sig
 
-import (
-	"bytes"
-	"sync"
-)
+import "sync"
 
 // A Memo lets the many voters of one process share work that is the same for
 // all: a check of one signature, or the two ends of one key agreement. It holds
@@ -72,20 +69,4 @@ func (m *Memo) Verify(k PublicKey, d Digest, s Signature) bool {
 		return k.Verify(d, s)
 	}
 	return Remember(m, Hash(d, "memo verify", k[:], s[:]), func() bool { return k.Verify(d, s) })
-}
-
-// Agree is e.Agree(peer), remembered for both ends.
-func (m *Memo) Agree(e *Exchange, peer ExchangeKey) (shared [32]byte, ok bool) {
-	if m == nil {
-		return e.Agree(peer)
-	}
-	low, high := e.Public, peer
-	if bytes.Compare(low[:], high[:]) > 0 {
-		low, high = high, low
-	}
-	shared = Remember(m, Hash(low, "memo agree", high[:]), func() [32]byte {
-		shared, _ := e.Agree(peer)
-		return shared
-	})
-	return shared, shared != [32]byte{}
 }

@@ -17,7 +17,7 @@ import (
 )
 
 // memoCapacity holds the checks of some seconds of a process's voters.
-const memoCapacity = 1 << 16
+const memoCapacity = 1 << 17
 
 // A Crowd is the voters of one process.
 type Crowd struct {

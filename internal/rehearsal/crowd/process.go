@@ -23,9 +23,11 @@ import (
 const Role = "voters"
 
 const (
-	// maxProcessors leaves room for the burst of a large office's batches, and
-	// keeps the threads of twenty processes in bounds.
-	maxProcessors = 16
+	// A process takes a processor for every so many voters in its busiest
+	// second. An idle one would only spin, and with too few the members of a
+	// batch would wait for each other, as real ones do not.
+	votersPerProcessor = 75
+	minProcessors      = 4
 	// gcPercent spends memory, which a generator has, to save CPU.
 	gcPercent = 400
 	// stopGrace lets a process record the voters that it abandons.
@@ -57,7 +59,7 @@ func Serve(ctx context.Context, stdin io.Reader, stdout io.Writer) error {
 	if err != nil {
 		return err
 	}
-	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), maxProcessors))
+	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), max(busiestSecond(o.Parties)/votersPerProcessor, minProcessors)))
 	debug.SetGCPercent(gcPercent)
 	if o.CPUProfile != "" {
 		profile, err := os.Create(o.CPUProfile)
@@ -73,6 +75,17 @@ func Serve(ctx context.Context, stdin io.Reader, stdout io.Writer) error {
 	to := history.NewWriter(stdout)
 	New(s, m, history.NewClock(o.Opens), to).Run(proc.Follow(ctx, input, func(struct{}) {}), o.Parties)
 	return to.Err()
+}
+
+func busiestSecond(parties []plan.Party) (most int) {
+	arrivals := map[int]int{}
+	for _, party := range parties {
+		for _, arrival := range party.Arrivals {
+			arrivals[int(arrival.At)]++
+			most = max(most, arrivals[int(arrival.At)])
+		}
+	}
+	return most
 }
 
 // A Process is a child that runs voters.

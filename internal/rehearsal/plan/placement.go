@@ -23,9 +23,9 @@ const (
 	// take small blocks, since a burst must fit one machine's cores.
 	machineBlock = 256
 	processBlock = 2048
-	// votersPerProcess keeps a process under 20,000 descriptors, even if all
-	// its voters wait at once, on both legs.
-	votersPerProcess = 9000
+	// votersPerProcess keeps a process under 20,000 descriptors even if all its
+	// voters wait at once, and a quarter of them are in runs, on two legs.
+	votersPerProcess = 16_000
 )
 
 // A Plan says what runs where. Equal scenarios and hosts give equal plans.

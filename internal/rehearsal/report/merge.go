@@ -160,10 +160,12 @@ func (r *Report) addTotals(s *scenario.Scenario, all *Partial) {
 	}
 	r.FailedOffices = distinct(r.FailedOffices)
 	for referendum, q := range s.Referenda {
-		if delay, came := delayOf(s, all, referendum); came {
-			r.EachTotal[q.ID], r.Total = round(delay), max(r.Total, round(delay))
-		} else if !r.Ended {
-			r.Total = figures.Unserved
+		delay, came := delayOf(s, all, referendum)
+		if !came {
+			delay = figures.Unserved
+		}
+		if r.EachTotal[q.ID] = round(delay); s.Topmost(referendum) {
+			r.Total = max(r.Total, round(delay))
 		}
 	}
 	slices.SortFunc(all.Faults, func(a, b history.Fault) int { return cmp.Or(a.Number-b.Number, a.Office-b.Office) })
@@ -174,7 +176,7 @@ func (r *Report) addTotals(s *scenario.Scenario, all *Partial) {
 }
 
 func delayOf(s *scenario.Scenario, all *Partial, referendum int) (delay float64, came bool) {
-	district, _ := s.OfficeIndex(s.Referenda[referendum].District) // checked when it was loaded
+	district := s.District(referendum)
 	total := figures.Total{
 		Referendum: referendum, District: district, Faults: all.Faults, Seen: map[int]float64{},
 		Failed: all.Totals[check.Place{Office: district, Referendum: referendum}].Failed,

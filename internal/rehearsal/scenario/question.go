@@ -77,6 +77,15 @@ func (s *Scenario) LastCall(referendum int) float64 {
 	return s.Referenda[referendum].Closes - s.Mixing.LastCall
 }
 
+// District returns the office that publishes a referendum's total.
+func (s *Scenario) District(referendum int) int { return s.index[s.Referenda[referendum].District] }
+
+// Topmost reports whether no other referendum has its district above this one's.
+func (s *Scenario) Topmost(referendum int) bool {
+	above := s.Offices[s.District(referendum)].Parent
+	return above < 0 || len(s.Offices[above].Referenda) == 0
+}
+
 // LastClose is the time at which the last referendum closes.
 func (s *Scenario) LastClose() (last float64) {
 	for _, q := range s.Referenda {
