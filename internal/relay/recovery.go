@@ -11,9 +11,8 @@ import (
 )
 
 const (
-	// gatherStep spaces the messages with keys and openings. The office knows
-	// each member's round trip, so the exact time at which a key was complete
-	// would tell it which neighbours were still there to give shares.
+	// gatherStep spaces the messages with openings, and with keys that were not
+	// complete by the time in the status.
 	gatherStep = 50 * time.Millisecond
 	// maxOpenings leaves room for junk, which only the office can tell from the rest.
 	maxOpenings = 2 * protocol.MaxBundle
@@ -45,6 +44,10 @@ func (r *Relay) takeStatus(run *run, signed []byte) ([]byte, error) {
 		return nil, errOtherRun
 	}
 	run.recovery.shares = shares
+	// The office knows each member's round trip, so the time at which a key was
+	// complete would tell it which neighbours were still there. Keys therefore
+	// wait for a time that the office itself chose.
+	r.gather(run, shares.Gather())
 	return protocol.Frame(protocol.KindStatus, signed), nil
 }
 
@@ -56,7 +59,7 @@ func (r *Relay) takeShares(run *run, body []byte) bool {
 	keys, err := run.recovery.shares.AddShares(body)
 	if len(keys) > 0 {
 		run.recovery.keys.items = append(run.recovery.keys.items, keys...)
-		r.gather(run)
+		r.gather(run, r.untilNext(gatherStep))
 	}
 	return err == nil
 }
@@ -71,17 +74,18 @@ func (r *Relay) takeOpening(w *watcher, body []byte) bool {
 	if w.run.kind == record.Blame && !w.opened && !known && len(openings.items) < maxOpenings {
 		w.opened = true
 		openings.items = append(openings.items, body)
-		r.gather(w.run)
+		r.gather(w.run, r.untilNext(gatherStep))
 	}
 	return true
 }
 
-func (r *Relay) gather(run *run) {
+// gather sends what is new after a wait, unless it is to be sent already.
+func (r *Relay) gather(run *run, wait time.Duration) {
 	if run.recovery.gathering {
 		return
 	}
 	run.recovery.gathering = true
-	r.host.After(r.untilNext(gatherStep), func() {
+	r.host.After(wait, func() {
 		run.recovery.gathering = false
 		r.sendRecovered(run, false)
 	})

@@ -45,9 +45,10 @@ func TestAWatcherHearsSomethingEverySecond(t *testing.T) {
 	}
 }
 
-func TestOnlyWholeKeysReachTheOffice(t *testing.T) {
+func TestOnlyWholeKeysReachTheOfficeAndNotBeforeItsTime(t *testing.T) {
 	batch := must(shuffletest.NewBatch(shuffletest.Config{Federation: testFederation(), Voters: shuffletest.First(36)}))
 	missing := []int{3, 20}
+	batch.Run.Gather = 320 * ms
 	if batch.Commit() != nil || batch.Vector(missing...) != nil {
 		t.Fatal("the run failed")
 	}
@@ -64,7 +65,7 @@ func TestOnlyWholeKeysReachTheOffice(t *testing.T) {
 		}
 	}
 	s.until(1100 * ms)
-	s.expect(protocol.TopicKeys, "50ms to 1: 2", "1s to 1: 2") // again, since no outcome came
+	s.expect(protocol.TopicKeys, "320ms to 1: 2", "1s to 1: 2") // again, since no outcome came
 	for _, key := range s.got(protocol.TopicKeys)[0].Items {
 		if err := batch.Run.AddKey(key); err != nil {
 			t.Error(err)
