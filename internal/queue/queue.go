@@ -157,7 +157,8 @@ func (q *Queue[V]) line(t *Ticket[V]) *line[V] {
 // Advance opens and ends lanes as the timetable says, and returns the voters
 // who have missed one. Referenda in closed end at once, whatever the time.
 func (q *Queue[V]) Advance(now time.Time, closed Lanes) []Miss[V] {
-	open := q.timetable.Open(now) &^ closed
+	// A lane that has opened stays open until its end, even if the clock steps back.
+	open := (q.open | q.timetable.Opened(now)) &^ (q.timetable.Ended(now) | closed)
 	if open == q.open {
 		return nil
 	}

@@ -127,3 +127,10 @@ func TestSlackFollowsDropouts(t *testing.T) {
 		t.Errorf("needed %d at first and %d after heavy losses", calm, q.Needed())
 	}
 }
+
+func TestAClockThatStepsBackStrandsNobody(t *testing.T) {
+	q := filled(5, 1, [2]float64{0, 1000})
+	if misses := q.Advance(at(-50), 0); misses != nil || q.Len() != 5 {
+		t.Errorf("%d misses, %d waiting", len(misses), q.Len())
+	}
+}

@@ -33,14 +33,23 @@ func newTimetable(m *federation.Manifest, office int) timetable {
 	return t
 }
 
-// Open returns the referenda for which a batch may start.
-func (t timetable) Open(now time.Time) (open Lanes) {
+// Opened returns the referenda whose opening time has come.
+func (t timetable) Opened(now time.Time) Lanes {
+	return t.where(func(w window) bool { return !now.Before(w.opens) })
+}
+
+// Ended returns the referenda for which it is too late to start a batch.
+func (t timetable) Ended(now time.Time) Lanes {
+	return t.where(func(w window) bool { return !now.Before(w.lastStart) })
+}
+
+func (t timetable) where(holds func(window) bool) (lanes Lanes) {
 	for lane, w := range t.windows {
-		if !now.Before(w.opens) && now.Before(w.lastStart) {
-			open |= 1 << lane
+		if holds(w) {
+			lanes |= 1 << lane
 		}
 	}
-	return open
+	return lanes
 }
 
 // NextOpening returns when the next referendum opens, or the zero time.
@@ -53,7 +62,7 @@ func (t timetable) NextOpening(now time.Time) (next time.Time) {
 	return next
 }
 
-// NextChange returns when Open will next change, or the zero time.
+// NextChange returns when a lane will next open or end, or the zero time.
 func (t timetable) NextChange(now time.Time) time.Time {
 	next := t.NextOpening(now)
 	for _, w := range t.windows {
