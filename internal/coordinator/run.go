@@ -166,6 +166,7 @@ func (r *run) endStep() {
 		return
 	}
 	var status []byte
+	r.shuffle.Gather = r.gatherTime()
 	r.work(func() { status, err = r.shuffle.CloseVectors() }, func() { r.summed(status, err) })
 }
 

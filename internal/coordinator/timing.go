@@ -92,6 +92,19 @@ func (r *run) relayed() time.Duration {
 	return longest + r.slack
 }
 
+// gatherTime returns how long four members in five need from now to return their
+// shares. Nearly every key has twelve by then, whoever has vanished.
+func (r *run) gatherTime() time.Duration {
+	needs := []time.Duration{0}
+	running := r.c.Host.Now() - r.invited
+	for place := range r.shuffle.Members().All() {
+		v := r.members[place]
+		needs = append(needs, v.usual+max(0, (dialTrips-1)*v.roundTrip-running))
+	}
+	slices.Sort(needs)
+	return needs[len(needs)*4/5]
+}
+
 // rejoinTime returns how long every member needs to hear that the run is void
 // and to reach the queue again.
 func (r *run) rejoinTime() time.Duration {
