@@ -70,8 +70,8 @@ func (v *visit) newDevice(number int) *device {
 }
 
 func (d *device) note(e history.Event) {
-	d.visit.mu.Lock()
-	defer d.visit.mu.Unlock()
+	d.mu.Lock()
+	defer d.mu.Unlock()
 	e.At, e.Device = cmp.Or(e.At, d.clock.Now()), d.number
 	d.record.Events = append(d.record.Events, e)
 }
