@@ -5,6 +5,9 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
 	"referendum/federation"
 	"referendum/internal/replica"
 	"referendum/internal/simulation/world"
@@ -37,6 +40,83 @@ func TestLostDiskWaitsForEveryPeer(t *testing.T) {
 			g.commit("new")
 			g.settle()
 		})
+	}
+}
+
+// raftMessage returns the message of Raft that an event holds, or nil.
+func raftMessage(e world.Event) *pb.Message {
+	const kindRaft, headerSize = 1, 26
+	m := new(pb.Message)
+	if e.Body[1] != kindRaft || proto.Unmarshal(e.Body[headerSize:], m) != nil {
+		return nil
+	}
+	return m
+}
+
+// Replica 2 votes for 1, and both lose their disks while the vote is on its way.
+// Nobody remembers that term, so 2 is free to vote in it again.
+func TestVoteOfADeadProcessDoesNotCount(t *testing.T) {
+	g := newGroup(t, 1, 5)
+	g.settle()
+	voter, vote := 2, []byte(nil) // only replica 1 may campaign, and only one peer hears it
+	g.Drop = func(e world.Event) bool {
+		switch m := raftMessage(e); {
+		case m.GetType() == pb.MsgVoteResp:
+			vote = e.Body
+			return true
+		case m.GetType() == pb.MsgVote:
+			return e.Peer.Replica != voter
+		default:
+			return m.GetType() == pb.MsgPreVote && e.Machine.Replica != 1
+		}
+	}
+	g.machines[0].Kill()
+	g.machines[0].Start()
+	g.await("the vote of 2", 10*time.Second, func() bool { return vote != nil })
+	late := vote
+	voter, vote = 3, nil
+	for _, m := range g.machines[1:3] {
+		m.Disk.Restore(nil)
+		m.Start()
+	}
+	g.await("the vote of 3", 10*time.Second, func() bool { return vote != nil })
+	g.machines[1].Turn(func() {
+		g.node(1).Replica.Peer(3, vote)
+		g.node(1).Replica.Peer(2, late)
+	})
+	if s := g.node(1).Status(); s.Term != 2 || s.Leader != replica.NoLeader {
+		t.Errorf("replica 1 says %+v", s)
+	}
+}
+
+// Replicas 0, 3 and 4 hold an entry. All three lose it, never more than two at a
+// time, and each is asked by 4 just while it is without.
+func TestLossThatMovesAheadOfTheProbes(t *testing.T) {
+	g := newGroup(t, 1, 5)
+	g.settle()
+	g.Run(time.Second)
+	rewind := map[int]func(){}
+	for i, m := range g.machines {
+		image := m.Disk.Image()
+		rewind[i] = func() {
+			m.Disk.Restore(image)
+			m.Start()
+		}
+	}
+	g.Drop = func(e world.Event) bool {
+		return raftMessage(e) != nil && (e.Peer.Replica == 1 || e.Peer.Replica == 2)
+	}
+	g.commit("precious")
+	mend := g.Cut(g.machines[0], g.machines[4])
+	rewind[3]()
+	rewind[4]()
+	g.await("replica 3", time.Second, func() bool { return g.node(3).Status().Ready })
+	g.Cut(g.machines[3], g.machines[0])
+	rewind[0]()
+	mend()
+	g.await("replica 4", 5*time.Second, func() bool { return g.node(4).Status().Ready })
+	if !strings.Contains(string(g.machines[4].Disk.Bytes(replica.LogFile)), "precious") {
+		t.Error("replica 4 has recovered without a committed entry")
 	}
 }
 

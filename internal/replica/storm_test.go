@@ -38,6 +38,12 @@ func storm(t *testing.T, seed uint64) *group {
 	if *trace {
 		g.Trace(t.Output())
 	}
+	events := 0
+	g.Tap(func(world.Event) {
+		if events++; events > 300_000 {
+			t.Fatal("messages go round without end")
+		}
+	})
 	gap := world.Pick(g.World, []time.Duration{10 * time.Millisecond, 100 * time.Millisecond, time.Second})
 	storm := g.NewStorm([][]*world.Machine{g.machines}, gap, statusOf)
 	for n := range 200 {

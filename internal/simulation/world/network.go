@@ -79,8 +79,9 @@ func (p *process) Send(id federation.ReplicaID, kind host.Kind, body []byte) {
 	if to == nil || len(body) > host.MaxMessage {
 		panic(fmt.Sprintf("%v sends %d bytes to %v", from.ID, len(body), id))
 	}
-	w.emit(Event{Kind: Sent, Machine: from.ID, Peer: id, Message: kind, Body: body})
-	if w.blocked(from, to) || w.Chance(w.Weather.Loss) {
+	sent := Event{Kind: Sent, Machine: from.ID, Peer: id, Message: kind, Body: body}
+	w.emit(sent)
+	if w.blocked(from, to) || w.Drop != nil && w.Drop(sent) || w.Chance(w.Weather.Loss) {
 		return
 	}
 	for again := true; again; again = w.Chance(w.Weather.Repeat) {

@@ -23,6 +23,8 @@ type World struct {
 	Rand *rand.Rand
 	// Weather may be changed at any time.
 	Weather Weather
+	// Drop, if set, is shown each message that is sent, and may have it lost.
+	Drop func(Event) bool
 	// Logs says whether the machines' log lines are made, as events.
 	Logs bool
 	// AfterTurn, if set, is called after each turn that a machine survives.
