@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -132,10 +133,22 @@ func (v *Voter) carryOut(this *visit, effects []voter.Effect) {
 		}
 		v.do(this, e)
 	}
-	if v.visit == this && this.Done() {
-		v.Done, v.Results = true, this.Results()
-		v.leave(false)
+	if v.visit != this || !this.Done() {
+		return
 	}
+	v.leave(false)
+	if results := this.Results(); slices.ContainsFunc(results, tooEarly) {
+		v.sim.After(time.Second+v.Returns, v.arrive)
+	} else {
+		v.Done, v.Results = true, results
+	}
+}
+
+// tooEarly reports whether the client gave up on a vote that is yet to open. Its
+// user then comes back.
+func tooEarly(result voter.Result) bool {
+	refusal, _ := errors.AsType[protocol.Refusal](result.Err)
+	return refusal.Code == protocol.NotOpen
 }
 
 func (v *Voter) diesBefore(e voter.Effect) bool {
