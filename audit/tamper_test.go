@@ -141,9 +141,13 @@ func FuzzArchiveFile(f *testing.F) {
 	f.Fuzz(func(t *testing.T, i uint, body []byte) {
 		name := names[i%uint(len(names))]
 		_, report := archive.auditWith(t, name, append([]byte{}, body...))
-		// Where several sign, their signatures may come in another order or number.
-		cosigned := slices.Contains([]string{"seal", "slots", "checkpoint"}, path.Base(name))
-		if len(report.Findings) == 0 && !slices.Equal(body, archive[name]) && !cosigned {
+		if len(report.Findings) > 0 || slices.Equal(body, archive[name]) {
+			return
+		}
+		// Other replicas may sign the same words, or sign in another order.
+		signed := slices.Contains([]string{"seal", "slots", "checkpoint", "verdicts", "conflicts"}, path.Base(name))
+		_, want := archive.auditWith(t, name, archive[name])
+		if !signed || !slices.Equal(provenIn(report), provenIn(want)) || !slices.Equal(report.Notes, want.Notes) || report.Blames != want.Blames {
 			t.Errorf("%s passes as %q", name, body)
 		}
 	})
