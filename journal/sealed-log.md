@@ -40,3 +40,10 @@ still checked by `tlog`, so the two keep each other honest.
 A hostile voter can make a second valid signature of the same choice. If that counted as a repeat, they would
 hold a receipt for bytes that the sealed log lacks, and could claim that the office dropped a ballot. So only
 a ballot that is the same to the byte gets a receipt again.
+
+## A size that hangs the verifier
+
+A seal's `size` first had only a lower bound. `tlog` finds the split of a tree by doubling, which by its
+source never ends for a size above 2⁶², so an office that signed such a seal could have hung whoever checked a
+proof against it. A log has one entry for each ballot and at most one batch for each token, and that is now the
+upper bound.

@@ -22,8 +22,10 @@ func (s *Seal) check(m *federation.Manifest) error {
 	if err := s.Tally.check(s.Electorate - s.Missing()); err != nil {
 		return err
 	}
-	if office.Municipal() && s.Size < s.Ballots() {
-		return inconsistent("%d ballots in a log of %d entries", s.Ballots(), s.Size)
+	// The other entries are batches, each with a token at least. That also keeps
+	// the size within an int.
+	if office.Municipal() && (s.Size < s.Ballots() || s.Size > s.Ballots()+s.Tokens) {
+		return inconsistent("%d ballots of %d tokens in a log of %d entries", s.Ballots(), s.Tokens, s.Size)
 	}
 	return nil
 }

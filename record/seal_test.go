@@ -56,6 +56,7 @@ func TestASealThatDoesNotAddUpIsRefusedWhoeverSigned(t *testing.T) {
 		"more ballots than tokens": {leaf, func(s *record.Seal) { s.Tokens-- }},
 		"more tokens than voters":  {leaf, func(s *record.Seal) { s.Tokens = 101 }},
 		"counts that wrap":         {leaf, func(s *record.Seal) { s.Counts = []uint64{math.MaxUint64, 2, 0} }},
+		"a log too long":           {leaf, func(s *record.Seal) { s.Size = math.MaxInt64 }},
 		"a log too short":          {leaf, func(s *record.Seal) { s.Size = 3 }},
 	} {
 		seal := must(record.ParseSeal(manifest, all[c.office].Seal.Statement.Body))

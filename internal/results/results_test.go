@@ -109,8 +109,11 @@ func TestASilentOfficeIsReadFromItsParentOrElseUnknown(t *testing.T) {
 
 func TestASealWithoutAMajorityIsNeverShown(t *testing.T) {
 	n := start(t, "", "")
-	statement := &n.Offices[n.Office("TOP")].Referenda[0].Seal.Statement
+	top := n.Offices[n.Office("TOP")]
+	top.Lock()
+	statement := &top.Referenda[0].Seal.Statement
 	statement.Signatures = statement.Signatures[:1]
+	top.Unlock()
 	if r := read(t, n, "TOP", results.Alone); r.Office.State != results.Unknown || r.Office.Count != nil {
 		t.Errorf("%+v", r.Office)
 	}

@@ -17,7 +17,7 @@ func Sign(f *federationtest.Federation, seal *record.Seal) *record.SignedSeal {
 func Sealed(f *federationtest.Federation, referendum, office int, counts ...uint64) record.Filling {
 	seal := &record.Seal{Referendum: referendum, Office: office, Electorate: f.Manifest.Offices[office].Electorate}
 	seal.Counts = counts
-	seal.Tokens, seal.Size = seal.Ballots(), seal.Ballots()+1
+	seal.Tokens, seal.Size = seal.Ballots(), seal.Ballots()+min(seal.Ballots(), 1)
 	return record.Filling{Seal: Sign(f, seal)}
 }
 
