@@ -3,6 +3,7 @@ package server
 import (
 	"errors"
 	"net"
+	"runtime"
 	"time"
 
 	"referendum/federation"
@@ -35,9 +36,15 @@ func (s *server) accept(listener net.Listener) error {
 			serve := s.greet(conn, accepted)
 			s.limits.arriving.remove(place)
 			if serve != nil {
-				serve()
+				// A handshake needs a deep stack and waiting does not. A new
+				// goroutine leaves this one's to the next handshake.
+				s.connections.Go(serve)
 			}
 		})
+		// Work in progress goes first. When newcomers come faster than the
+		// processor can greet them, they wait in the kernel's queue, and not in
+		// the scheduler's, ahead of Raft and of the voters who are in a run.
+		runtime.Gosched()
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -67,7 +68,7 @@ func squat(ctx context.Context, b *testing.B, replica federation.Replica, leg pr
 	if early, _, _ := (ws.Dialer{}).Upgrade(conn, &url.URL{Host: replica.Address, Path: leg.Path()}); early != nil {
 		source = early
 	}
-	if first, _ := ws.ReadFrame(source); string(first.Payload) != leg.Path() {
+	if first, _ := ws.ReadHeader(source); first.Length != int64(len(leg.Path())) { // not the parrot's greeting
 		_ = conn.Close()
 		return false
 	}
@@ -77,4 +78,34 @@ func squat(ctx context.Context, b *testing.B, replica federation.Replica, leg pr
 		b.Error(err)
 	}
 	return true
+}
+
+// BenchmarkEchoUnderHandshakes reports how long a voter who is already in waits
+// for an answer, while 1,000 clients shake hands as fast as the replica lets them.
+func BenchmarkEchoUnderHandshakes(b *testing.B) {
+	c, id := newCluster(b), federation.ReplicaID{}
+	server, replica := c.spawn(id, orders{Parrot: true, CPUProfile: *serverProfile}), c.Manifest.Replica(id)
+	socket := must(transport.DialLeg(b.Context(), nil, replica, protocol.Named))
+	must(socket.Receive())
+	ctx, leave := context.WithCancel(b.Context())
+	var clients sync.WaitGroup
+	var handshakes atomic.Int64
+	for range 1000 {
+		clients.Go(func() {
+			for ctx.Err() == nil {
+				if socket, err := transport.DialLeg(ctx, nil, replica, protocol.Relayed); err == nil {
+					handshakes.Add(1)
+					_ = socket.Close()
+				}
+			}
+		})
+	}
+	for b.Loop() {
+		_ = socket.Send([]byte("echo"))
+		must(socket.Receive())
+	}
+	b.ReportMetric(float64(handshakes.Load())/b.Elapsed().Seconds(), "handshakes/s")
+	leave()
+	clients.Wait()
+	server.terminate()
 }

@@ -10,24 +10,38 @@ import (
 	"runtime/pprof"
 	"syscall"
 
-	"referendum/federation"
+	"referendum/internal/setup"
 	"referendum/protocol"
 )
 
-// fitRuntime sizes the Go runtime to the office, except where the operator has
-// set GOMAXPROCS or GOGC. Each processor more than a replica needs is one more
-// thread that is woken to look for work and finds none.
-func fitRuntime(office *federation.Office) {
-	processors := 1
-	if office.Municipal() {
-		processors += int(office.Electorate / protocol.LargeOffice)
-	}
+// busyOffice is the electorate from which a replica spends memory to save on
+// collections. Most offices are smaller, and many may share a machine.
+const busyOffice = 20_000
+
+// fitRuntime sizes the Go runtime to an office's roll, except where the operator
+// has set GOMAXPROCS or GOGC. Each processor more than a replica needs is one
+// more thread that is woken to look for work and finds none.
+func fitRuntime(voters int) {
 	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(min(processors, runtime.GOMAXPROCS(0)))
+		runtime.SetDefaultGOMAXPROCS()
+		runtime.GOMAXPROCS(min(1+voters/protocol.LargeOffice, runtime.GOMAXPROCS(0)))
 	}
-	if os.Getenv("GOGC") == "" {
+	if os.Getenv("GOGC") == "" && voters >= busyOffice {
 		debug.SetGCPercent(200)
 	}
+}
+
+// openDirectory opens a replica's directory, and fits the runtime to it.
+func openDirectory(options Options) (*setup.Directory, error) {
+	if options.SharedProcess {
+		return setup.Open(options.Dir)
+	}
+	fitRuntime(0) // before the first collection starts a worker for every core
+	dir, err := setup.Open(options.Dir)
+	if err == nil && dir.Roll != nil {
+		fitRuntime(dir.Roll.Len())
+	}
+	return dir, err
 }
 
 // openFileLimit returns the most files that this process may open.

@@ -70,12 +70,9 @@ func run(ctx context.Context, options Options, open opener) (err error) {
 	if options.Listener != nil {
 		defer options.Listener.Close()
 	}
-	dir, err := setup.Open(options.Dir)
+	dir, err := openDirectory(options)
 	if err != nil {
 		return err
-	}
-	if !options.SharedProcess {
-		fitRuntime(&dir.Manifest.Offices[dir.ID.Office])
 	}
 	stopProfile, err := startProfile(options.CPUProfile)
 	if err != nil {

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"io"
 	"net"
+	"runtime"
 	"time"
 
 	"github.com/gobwas/ws"
@@ -41,6 +42,7 @@ type Caller struct {
 // of a request to tell a voter from other HTTP, so that a voter never costs
 // what net/http spends on a connection.
 func (id *Identity) Greet(conn net.Conn) (*Caller, error) {
+	growStack()
 	c := &Caller{stream: newStream(conn, tls.Server, id.server)}
 	if err := c.stream.tls.Handshake(); err != nil {
 		c.stream.socket.push() // the alert that says why
@@ -61,6 +63,15 @@ func (id *Identity) Greet(conn net.Conn) (*Caller, error) {
 		}
 	}
 	return c, nil
+}
+
+// growStack takes a goroutine's stack to the size that a handshake needs while
+// it is still shallow. Doubling it twice from deep in crypto/tls costs more.
+//
+//go:noinline
+func growStack() {
+	var frame [12 << 10]byte
+	runtime.KeepAlive(&frame)
 }
 
 func (c *Caller) request() io.Reader { return io.MultiReader(bytes.NewReader(c.start), c.stream.tls) }

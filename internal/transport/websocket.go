@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync/atomic"
 
 	"github.com/gobwas/ws"
 	"github.com/gobwas/ws/wsutil"
@@ -25,6 +26,7 @@ type WebSocket struct {
 	client bool
 	reader wsutil.Reader
 	pings  int
+	gone   atomic.Bool // the other end has closed, and waits for no answer
 }
 
 func newWebSocket(s *stream, source io.Reader, side ws.State, maxFrame int) *WebSocket {
@@ -79,6 +81,8 @@ func (w *WebSocket) control(header ws.Header, source io.Reader) error {
 		return err
 	}
 	if header.OpCode == ws.OpClose {
+		code, _ := ws.ParseCloseFrameData(body)
+		w.gone.Store(code == ws.StatusGoingAway)
 		return io.EOF
 	}
 	if w.pings++; w.pings > maxPings {
@@ -110,7 +114,8 @@ func (b *headerBuffer) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
-var goodbye = ws.NewCloseFrame(ws.NewCloseFrameBody(ws.StatusNormalClosure, ""))
+// goodbye says "going away", because this end does not wait for an answer to it.
+var goodbye = ws.NewCloseFrame(ws.NewCloseFrameBody(ws.StatusGoingAway, ""))
 
 // QueueClose makes the next Flush close the connection, behind what is queued.
 func (w *WebSocket) QueueClose() {
@@ -129,6 +134,9 @@ func (w *WebSocket) Send(frame []byte) error {
 
 // Close makes Receive return. What was sent before is still delivered.
 func (w *WebSocket) Close() error {
+	if w.gone.Load() {
+		return w.stream.socket.Close()
+	}
 	w.QueueClose()
 	return w.Flush()
 }
