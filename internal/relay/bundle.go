@@ -18,9 +18,14 @@ const (
 	// queryStep spaces the bundles of proof queries.
 	queryStep = 50 * time.Millisecond
 
-	// replyTimeout is how long a replica has to answer a bundle. Once each has
-	// had its turn they get twice that, since they may only be busy.
+	// A bundle moves on when its replica has said nothing at all for
+	// replyTimeout. One that answers other bundles is only busy, and gets
+	// busyTimeout: each try costs a replica the opening of every envelope, so
+	// eager retries would keep an overloaded office overloaded.
 	replyTimeout = 1500 * time.Millisecond
+	busyTimeout  = 6 * time.Second
+	// maxPause is the longest wait after a bundle has been declined.
+	maxPause = time.Second
 	// giveUp is how long a bundle is tried before its voters are sent elsewhere.
 	giveUp = 20 * time.Second
 )
@@ -49,6 +54,7 @@ type bundle struct {
 	replica int // that has it, or -1 between tries
 	next    int // to try
 	tries   int
+	sent    time.Duration
 	due     time.Duration
 }
 
@@ -100,24 +106,25 @@ func (r *Relay) dispatch(o *office, run shuffle.RunID, preferred int, parcels []
 	}
 }
 
+// round counts the times that every replica has been tried, up to 3.
+func (b *bundle) round() int { return min(b.tries/len(b.office.replicas), 3) }
+
 // try sends the same bundle each time, so a second try tells nothing new.
 func (r *Relay) try(b *bundle) {
 	now := r.host.Now()
 	b.replica = b.office.pick(b.next, now)
-	b.next, b.due = b.replica+1, now+replyTimeout
-	if b.tries++; b.tries > len(b.office.avoided) {
-		b.due += replyTimeout
-	}
+	b.next, b.sent, b.due = b.replica+1, now, now+min(replyTimeout<<b.round(), busyTimeout)
+	b.tries++
 	r.send(b.office, b.replica, b.message)
 }
 
 // reroute moves a bundle on from a replica that will not answer it. After one
-// round the tries wait for ticks, or an office without a leader would be flooded.
+// round the tries slow down, or an office without a leader would be flooded.
 func (r *Relay) reroute(b *bundle) {
-	if b.tries < len(b.office.avoided) {
+	if b.round() == 0 {
 		r.try(b)
 	} else {
-		b.replica, b.due = -1, 0
+		b.replica, b.due = -1, r.host.Now()+maxPause>>(3-b.round())-tick/2
 	}
 }
 
@@ -127,12 +134,16 @@ func (r *Relay) tendBundle(b *bundle, now time.Duration) bool {
 		r.fail(b.parcels, ErrNoAnswer)
 		return false
 	}
-	if now >= b.due {
-		if b.replica >= 0 {
-			b.office.avoid(b.replica, now)
-		}
-		r.try(b)
+	if now < b.due {
+		return true
 	}
+	if b.replica >= 0 {
+		if now-b.office.replicas[b.replica].heard < replyTimeout && now-b.sent < busyTimeout {
+			return true
+		}
+		b.office.avoid(b.replica, now)
+	}
+	r.try(b)
 	return true
 }
 

@@ -154,6 +154,27 @@ func TestTheSameBundleMovesOnUntilItIsAnswered(t *testing.T) {
 	s.expectIdle()
 }
 
+func TestABusyOfficeIsNotSentTheSameBundleAgainAndAgain(t *testing.T) {
+	slow := firstRelay(t)
+	castInOrder(slow, 2)
+	for slow.now < 8*time.Second {
+		slow.until(slow.now + time.Second)
+		slow.announce(record.Issued) // any sign of life
+	}
+	slow.expect(protocol.TopicBundle, "1.6s to 0: 2", "7.75s to 1: 2")
+
+	declining := firstRelay(t)
+	castInOrder(declining, 2)
+	for declining.now < giveUp {
+		last := declining.sent[len(declining.sent)-1]
+		declining.from(last.replica, protocol.Dispatch{Topic: protocol.TopicRetry, Bundle: last.Bundle})
+		declining.until(declining.now + 10*ms)
+	}
+	if tries := len(declining.got(protocol.TopicBundle)); tries > 9+int(giveUp/maxPause) {
+		t.Errorf("the bundle was sent %d times", tries)
+	}
+}
+
 func TestALargeOfficesReplicasShareTheBundles(t *testing.T) {
 	s := firstRelay(t)
 	s.office(0).large = true

@@ -13,14 +13,17 @@ const avoidFor = 5 * time.Second
 
 // An office is what the relay knows of an office that it works for.
 type office struct {
-	index   int
-	large   bool
-	contact int             // the replica last heard from
-	turn    int             // counts bundles, which a large office's replicas share
-	avoided []time.Duration // until when, by replica
+	index    int
+	large    bool
+	contact  int // the replica last heard from
+	turn     int // counts bundles, which a large office's replicas share
+	replicas []standing
 
 	queries []parcel // proof queries that wait for their bundle
 }
+
+// A standing says when a replica last spoke, and until when it is avoided.
+type standing struct{ heard, avoided time.Duration }
 
 // office returns nil unless the manifest makes this replica a relay of the
 // office, whose index may come from outside.
@@ -28,24 +31,26 @@ func (r *Relay) office(index int) *office {
 	o := r.offices[index]
 	if o == nil && r.manifest.HasOffice(index) {
 		if entry := &r.manifest.Offices[index]; slices.Contains(entry.Relays, r.self) {
-			o = &office{index: index, large: entry.Electorate >= protocol.LargeOffice, avoided: make([]time.Duration, len(entry.Replicas))}
-			o.turn = r.random.IntN(len(o.avoided))
+			o = &office{index: index, large: entry.Electorate >= protocol.LargeOffice, replicas: make([]standing, len(entry.Replicas))}
+			o.turn = r.random.IntN(len(o.replicas))
 			r.offices[index] = o
 		}
 	}
 	return o
 }
 
-func (o *office) heard(replica int) { o.contact, o.avoided[replica] = replica, 0 }
+func (o *office) heard(replica int, now time.Duration) {
+	o.contact, o.replicas[replica] = replica, standing{heard: now}
+}
 
-func (o *office) avoid(replica int, now time.Duration) { o.avoided[replica] = now + avoidFor }
+func (o *office) avoid(replica int, now time.Duration) { o.replicas[replica].avoided = now + avoidFor }
 
 // pick returns the first replica from the given one on, round the ring, that is
 // not being avoided. If all are, it returns the given one.
 func (o *office) pick(from int, now time.Duration) int {
-	n := len(o.avoided)
+	n := len(o.replicas)
 	for i := range n {
-		if replica := (from + i) % n; o.avoided[replica] <= now {
+		if replica := (from + i) % n; o.replicas[replica].avoided <= now {
 			return replica
 		}
 	}

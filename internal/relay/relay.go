@@ -61,7 +61,7 @@ func (r *Relay) Peer(from federation.ReplicaID, body []byte) {
 		r.host.Log().Warn("the relay dropped a message that is malformed or not for it", "peer", r.manifest.ReplicaName(from))
 		return
 	}
-	o.heard(from.Replica)
+	o.heard(from.Replica, r.host.Now())
 	switch d.Topic {
 	case protocol.TopicStatus, protocol.TopicOutcome:
 		if err := r.news(o, from.Replica, d); err != nil {
