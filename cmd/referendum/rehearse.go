@@ -21,6 +21,7 @@ type rehearseCmd struct {
 	Scenario string         `arg:"" optional:"" type:"existingfile" help:"The scenario. The default is a built-in town that takes half a minute."`
 	Dir      string         `placeholder:"DIR" help:"Keep the manifest, the replicas' disks and logs, and history.jsonl here. It replaces an earlier rehearsal there. Without it, nothing is kept."`
 	Report   string         `placeholder:"FILE" help:"Write the report here, as JSON. With --hosts, write this machine's partial report."`
+	Archive  string         `placeholder:"DIR" help:"Download the public data here at the end, for audit to recount offline."`
 	Seed     *int64         `placeholder:"N" help:"Use this seed in place of the scenario's."`
 	Pin      map[string]int `placeholder:"OFFICE=CORES" help:"Give each replica of an office that many cores of its own. May be repeated."`
 	Profile  []string       `placeholder:"OFFICE/N" help:"Write a CPU profile of a replica, or of \"voters\", into DIR. May be repeated."`
@@ -39,7 +40,7 @@ Exits with 0 only if the run ended and no promise was broken.`
 }
 
 func (c *rehearseCmd) Run(ctx context.Context) (err error) {
-	options := rehearsal.Options{Pins: c.Pin, Profiled: c.Profile, Progress: os.Stderr}
+	options := rehearsal.Options{Archive: c.Archive, Pins: c.Pin, Profiled: c.Profile, Progress: os.Stderr}
 	if options.Scenario, err = scenario.Read(c.Scenario); err != nil {
 		return err
 	}

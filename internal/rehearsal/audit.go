@@ -2,6 +2,7 @@ package rehearsal
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -45,6 +46,21 @@ func (r *run) audit(inTime, ctx context.Context) *check.Logs {
 	defer cancel()
 	_, _, _ = r.auditOnce(ctx, failed, logs) // what they do not show is no fault
 	return logs
+}
+
+// archive downloads the public data while the replicas are still up.
+func (r *run) archive(ctx context.Context) {
+	if r.options.Archive == "" {
+		return
+	}
+	r.say("Archiving.")
+	found, err := audit.Download(ctx, r.client, r.options.Archive, audit.Options{})
+	if err == nil && len(found.Findings) > 0 {
+		err = errors.New(found.Findings[0].String())
+	}
+	if err != nil {
+		r.problem(fmt.Errorf("the archive is not whole: %w", err))
+	}
 }
 
 // owesNothing reports whether no total counts an office.

@@ -37,6 +37,8 @@ const ProfileVoters = "voters"
 type Options struct {
 	Scenario scenario.Source
 	Dir      string
+	// Archive, if set, is a directory for all the offices' public data.
+	Archive string
 	// Program runs [Child], given a role as one more argument.
 	Program []string
 	// Cluster is nil for a rehearsal on this machine alone.

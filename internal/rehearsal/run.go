@@ -120,6 +120,7 @@ func (r *run) play(interrupted context.Context) (*report.Partial, error) {
 	auditors.Wait()
 	logs := r.audit(ctx, interrupted)
 	r.lookAgain(interrupted)
+	r.archive(interrupted)
 	if err := interrupted.Err(); err != nil {
 		return nil, fmt.Errorf("interrupted: %w", err)
 	}

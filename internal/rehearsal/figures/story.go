@@ -123,9 +123,11 @@ func (story *Story) followVote(s *scenario.Scenario, v *history.Voter, e *histor
 }
 
 // setBack records what went wrong in some referenda, or in all if none is named.
+// A stranded voter stays so, though the office says "closed" if they ask again.
 func (story *Story) setBack(cause string, referenda []int) {
 	for referendum, owed := range story.owed {
-		if len(referenda) == 0 || slices.Contains(referenda, referendum) {
+		named := len(referenda) == 0 || slices.Contains(referenda, referendum)
+		if named && owed.cause != history.RefusalName(protocol.Stranded) {
 			story.owed[referendum] = claim{owed.lastCall, cause}
 		}
 	}

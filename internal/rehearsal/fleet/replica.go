@@ -181,6 +181,9 @@ func (r *replica) usage() proc.Usage {
 func (r *replica) copyDisk(fault int) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if err := os.RemoveAll(r.copyDir(fault)); err != nil {
+		return err
+	}
 	paused := r.paused
 	return errors.Join(r.setPaused(true), os.CopyFS(r.copyDir(fault), os.DirFS(r.dataDir())), r.setPaused(paused))
 }

@@ -37,6 +37,7 @@ func Merge(partials []*Partial) (*Report, error) {
 	r.addVoters(all.Tally)
 	r.addBallots(s, all.Tally)
 	r.addTotals(s, all)
+	r.compareReplays(s, all.Totals)
 	r.addCosts(s, all)
 	return r, nil
 }
@@ -172,6 +173,23 @@ func (r *Report) addTotals(s *scenario.Scenario, all *Partial) {
 	r.FaultsDealt = []Fault{}
 	for _, f := range all.Faults {
 		r.FaultsDealt = append(r.FaultsDealt, Fault{round(f.From), string(f.Do), s.Offices[f.Office].ID, f.Replicas})
+	}
+}
+
+// compareReplays notes whether a replay gave its counts again. If not, no
+// promise need be broken: some voters may just not have been served.
+func (r *Report) compareReplays(s *scenario.Scenario, totals map[check.Place]check.Total) {
+	for referendum, q := range s.Referenda {
+		equal := 0
+		for office, counts := range q.Counts {
+			total := totals[check.Place{Office: office, Referendum: referendum}]
+			if slices.EqualFunc(total.Counts, counts, func(got uint64, want int) bool { return got == uint64(want) }) {
+				equal++
+			}
+		}
+		if q.Counts != nil {
+			r.Notes = append(r.Notes, fmt.Sprintf("the replay of %s gave exactly the given counts in %d of %d offices", q.ID, equal, len(q.Counts)))
+		}
 	}
 }
 

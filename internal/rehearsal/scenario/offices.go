@@ -2,11 +2,13 @@ package scenario
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 
 	"referendum/federation"
 )
@@ -48,8 +50,8 @@ func readTable(read readFile, name string, columns ...string) ([][]string, error
 	if err != nil {
 		return nil, err
 	}
-	if len(rows) == 0 || len(rows[0]) != len(columns) {
-		return nil, fmt.Errorf("the columns must be %q", columns)
+	if len(rows) == 0 {
+		return nil, errors.New("the file is empty")
 	}
 	table := make([][]string, len(rows)-1)
 	for _, column := range columns {
@@ -78,7 +80,7 @@ func (s *Scenario) readOffices(read readFile) error {
 			return fmt.Errorf("the id %q is repeated", row[0])
 		}
 		s.index[row[0]] = i
-		s.Offices = append(s.Offices, Office{ID: row[0], Name: row[2], Parent: -1, Municipal: true})
+		s.Offices = append(s.Offices, Office{ID: row[0], Name: cmp.Or(strings.TrimSpace(row[2]), row[0]), Parent: -1, Municipal: true})
 	}
 	if err := s.linkOffices(rows); err != nil {
 		return err

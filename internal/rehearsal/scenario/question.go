@@ -20,8 +20,8 @@ type Question struct {
 	Closes     float64 `json:"closes_s"`
 	// Wording is the question as voters read it.
 	Wording string `json:"-"`
-
-	counts map[int][]int // in a replay, each office's ballots for each option
+	// Counts has, in a replay, each office's ballots for each option.
+	Counts map[int][]int `json:"-"`
 }
 
 // Options are a referendum's options, in the order of the file.
@@ -128,14 +128,14 @@ func (s *Scenario) readCounts(referendum int, read readFile) error {
 	if err != nil {
 		return err
 	}
-	q.counts = map[int][]int{}
+	q.Counts = map[int][]int{}
 	for _, row := range rows {
 		index, err := s.OfficeIndex(row[0])
 		if err != nil {
 			return err
 		}
 		office := &s.Offices[index]
-		if !office.Municipal || !slices.Contains(office.Referenda, referendum) || q.counts[index] != nil {
+		if !office.Municipal || !slices.Contains(office.Referenda, referendum) || q.Counts[index] != nil {
 			return fmt.Errorf("%s is repeated, or is not a municipal office of the district", office.ID)
 		}
 		for _, cell := range row[1:] {
@@ -143,9 +143,9 @@ func (s *Scenario) readCounts(referendum int, read readFile) error {
 			if err != nil {
 				return fmt.Errorf("%s: %q is not a count", office.ID, cell)
 			}
-			q.counts[index] = append(q.counts[index], int(count))
+			q.Counts[index] = append(q.Counts[index], int(count))
 		}
-		if ballots := sum(q.counts[index]); ballots > office.Electorate {
+		if ballots := sum(q.Counts[index]); ballots > office.Electorate {
 			return fmt.Errorf("%s has %d ballots and only %d residents", office.ID, ballots, office.Electorate)
 		}
 	}

@@ -124,8 +124,8 @@ func (s *Scenario) checkSizes() error {
 		return fmt.Errorf("replicas is %d, and must be 3 or 5", s.Replicas)
 	case !isTime(s.Mixing.Patience) || !isTime(s.Mixing.LastCall):
 		return errors.New("mixing: patience_s and last_call_s must be from 0 to a day")
-	case s.Auditors.Proofs < 0 || s.Auditors.Concurrency < 1 || s.Auditors.Concurrency > 10_000:
-		return errors.New("auditors: proofs cannot be negative, and concurrency must be from 1 to 10,000")
+	case s.Auditors.Proofs < 0 || s.Auditors.Concurrency < 0 || s.Auditors.Concurrency > 10_000:
+		return errors.New("auditors: proofs cannot be negative, and concurrency must be at most 10,000")
 	}
 	return nil
 }

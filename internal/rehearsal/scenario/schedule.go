@@ -90,13 +90,13 @@ func (r *residents) remove(office, resident int) {
 
 // replays reports whether counts decide who comes to an office.
 func (s *Scenario) replays(office int) bool {
-	return slices.ContainsFunc(s.Offices[office].Referenda, func(r int) bool { return s.Referenda[r].counts != nil })
+	return slices.ContainsFunc(s.Offices[office].Referenda, func(r int) bool { return s.Referenda[r].Counts != nil })
 }
 
 // replayed is the number of voters that counts give an office.
 func (s *Scenario) replayed(office int) (voters int) {
 	for _, q := range s.Referenda {
-		voters = max(voters, sum(q.counts[office]))
+		voters = max(voters, sum(q.Counts[office]))
 	}
 	return voters
 }
@@ -173,14 +173,14 @@ func (s *Scenario) Voter(office, resident int) Voter {
 	}
 	for _, referendum := range s.Offices[office].Referenda {
 		q := &s.Referenda[referendum]
-		if q.counts == nil {
+		if q.Counts == nil {
 			v.Choices[referendum] = q.Options.draw(random)
 		} else if v.Kind == Ineligible {
 			v.Choices[referendum] = 0
 		}
 		// Residents take a replay's options in order. Their times are drawn apart.
 		before := 0
-		for option, count := range q.counts[office] {
+		for option, count := range q.Counts[office] {
 			if before <= resident && resident < before+count {
 				v.Choices[referendum] = option
 			}
