@@ -89,6 +89,37 @@ func TestVoteOfADeadProcessDoesNotCount(t *testing.T) {
 	}
 }
 
+// Replica 2 votes for 1, which needs one more vote, and then loses its disk.
+func TestRecoveredReplicaDoesNotVoteTwice(t *testing.T) {
+	g := newGroup(t, 1, 5)
+	g.settle()
+	var response *pb.Message
+	candidate := 1 // only it may campaign, and only replica 2 hears of the new term
+	g.Drop = func(e world.Event) bool {
+		switch m := raftMessage(e); m.GetType() {
+		case pb.MsgVoteResp:
+			response = m
+		case pb.MsgVote:
+			return e.Peer.Replica != 2
+		case pb.MsgPreVote:
+			return e.Machine.Replica != candidate || e.Peer.Replica < 3
+		}
+		return false
+	}
+	g.machines[0].Kill()
+	g.machines[0].Start()
+	g.await("the first vote", 10*time.Second, func() bool { return response != nil })
+	candidate, response = replica.NoLeader, nil
+	g.machines[2].Disk.Restore(nil)
+	g.machines[2].Start()
+	g.Run(time.Second)
+	candidate = 0
+	g.await("the second vote", 10*time.Second, func() bool { return response != nil })
+	if response.GetTerm() != 2 || !response.GetReject() {
+		t.Errorf("replica 2 answers %v", response)
+	}
+}
+
 // Replicas 0, 3 and 4 hold an entry. All three lose it, never more than two at a
 // time, and each is asked by 4 just while it is without.
 func TestLossThatMovesAheadOfTheProbes(t *testing.T) {
