@@ -88,6 +88,9 @@ func (p *parrot) Frame(conn host.Conn, frame []byte) {
 }
 
 func (p *parrot) Oblivious(_ int, envelope []byte, done func([]byte, error)) {
+	if string(envelope) == "panic" {
+		panic(errBroken)
+	}
 	refusals := map[string]error{"busy": relay.ErrBusy, "junk": relay.ErrUnopened, "silent": relay.ErrNoAnswer, "other": relay.ErrNotRelay}
 	p.host.After(0, func() { done(envelope, refusals[string(envelope)]) })
 }

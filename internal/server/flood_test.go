@@ -26,7 +26,7 @@ func BenchmarkFlood(b *testing.B) {
 	for b.Loop() {
 		c, id := newCluster(b), federation.ReplicaID{}
 		server := c.spawn(id, orders{Parrot: true, CPUProfile: *serverProfile})
-		limits, sizes := must(newLimits(DefaultConnections, openFileLimit())), maxFrames(&c.Manifest.Offices[0])
+		limits, sizes := must(newLimits(DefaultConnections, openFileLimit(), true)), maxFrames(&c.Manifest.Offices[0])
 		ctx, leave := context.WithCancel(b.Context())
 		var mu sync.Mutex
 		var refusals []time.Duration

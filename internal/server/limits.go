@@ -29,7 +29,7 @@ type limits struct {
 	http     quota
 }
 
-func newLimits(connections, files int) (*limits, error) {
+func newLimits(connections, files int, municipal bool) (*limits, error) {
 	if connections == 0 {
 		connections = min(DefaultConnections, files-spareFiles)
 	}
@@ -38,10 +38,14 @@ func newLimits(connections, files int) (*limits, error) {
 			connections, minConnections, files, max(files-spareFiles, 0))
 	}
 	share := func(eighteenths int) int64 { return int64(connections * eighteenths / 18) }
+	named, http := share(9), share(1)
+	if !municipal { // it has no voters, and everybody asks it for totals
+		named, http = http, named
+	}
 	return &limits{
 		arriving: arrivals{limit: int(share(2))},
-		legs:     [2]quota{{limit: share(9)}, {limit: share(6)}},
-		http:     quota{limit: share(1)},
+		legs:     [2]quota{{limit: named}, {limit: share(6)}},
+		http:     quota{limit: http},
 	}, nil
 }
 

@@ -71,11 +71,11 @@ func TestIdleConnectionsKeepNobodyOut(t *testing.T) {
 }
 
 func TestConnectionsMustFitTheFileLimit(t *testing.T) {
-	if l := must(newLimits(0, 1024)); l.legs[protocol.Named].limit != (1024-spareFiles)/2 {
+	if l := must(newLimits(0, 1024, true)); l.legs[protocol.Named].limit != (1024-spareFiles)/2 {
 		t.Errorf("with 1,024 files, %d voters are let in", l.legs[protocol.Named].limit)
 	}
 	for _, c := range [][2]int{{1000, 1024}, {5, 1024}, {-1, 1024}, {0, 256}} {
-		if _, err := newLimits(c[0], c[1]); err == nil {
+		if _, err := newLimits(c[0], c[1], true); err == nil {
 			t.Errorf("%d connections in %d files were accepted", c[0], c[1])
 		}
 	}

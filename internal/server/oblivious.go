@@ -52,7 +52,8 @@ func (s *server) relayQuery(w http.ResponseWriter, r *http.Request) {
 	answered := make(chan answer, 1)
 	done := func(reply []byte, err error) { answered <- answer{reply, err} }
 	if !s.turns.take(func(n node) { n.Oblivious(office, envelope, done) }) {
-		done(nil, relay.ErrBusy)
+		writeReply(w, nil, relay.ErrBusy)
+		return
 	}
 	select {
 	case a := <-answered:

@@ -92,11 +92,12 @@ func newServer(dir *setup.Directory, options Options) (*server, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &server{maxFrame: maxFrames(&dir.Manifest.Offices[dir.ID.Office])}
+	office := &dir.Manifest.Offices[dir.ID.Office]
+	s := &server{maxFrame: maxFrames(office)}
 	if s.identity, err = transport.NewIdentity(dir.Manifest, dir.ID, dir.Secrets.Key, browsers); err != nil {
 		return nil, err
 	}
-	if s.limits, err = newLimits(options.Connections, openFileLimit()); err != nil {
+	if s.limits, err = newLimits(options.Connections, openFileLimit(), office.Municipal()); err != nil {
 		return nil, err
 	}
 	refusal := protocol.Refusal{Code: protocol.Overloaded, RetryAfter: retryAfter}

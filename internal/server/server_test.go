@@ -77,6 +77,14 @@ func TestAFailedNodeStopsTheServer(t *testing.T) {
 	}
 }
 
+func TestAPanicOnAnHTTPGoroutineStopsTheServerToo(t *testing.T) {
+	r := newCluster(t).start(0, 0)
+	r.request(http.MethodPost, ohttp.RelayPath+"M0", ohttp.RequestMediaType, "panic")
+	if err := await(t, r.ended); err == nil || !strings.Contains(err.Error(), errBroken.Error()) {
+		t.Errorf("Run returned %v", err)
+	}
+}
+
 func TestAStoppedTimerNeverGetsATurn(t *testing.T) {
 	r := newCluster(t).start(0, 0)
 	r.turn(func() {

@@ -2,8 +2,10 @@ package server
 
 import (
 	"crypto/rand"
+	"fmt"
 	"io"
 	"log/slog"
+	"runtime/debug"
 	"sync"
 	"time"
 
@@ -55,13 +57,12 @@ func (t *turns) Lock() { t.mu.Lock() }
 
 // Unlock ends a turn, and sends what it has queued.
 func (t *turns) Unlock() {
-	if t.node != nil {
-		t.node.Flush()
-		if err := t.node.Err(); err != nil {
-			t.node = nil // a failed replica takes no further turn
-			t.fail(err)
+	t.call(func(n node) {
+		n.Flush()
+		if err := n.Err(); err != nil {
+			t.abandon(err)
 		}
-	}
+	})
 	unsent := t.unsent
 	t.unsent = nil
 	t.mu.Unlock()
@@ -70,16 +71,32 @@ func (t *turns) Unlock() {
 	}
 }
 
-// take runs fn in a turn, and reports false if the node has stopped. A panic
-// keeps the lock, so that nothing runs on the state that it leaves.
+// take runs fn in a turn, and reports false if the node has stopped.
 func (t *turns) take(fn func(node)) bool {
 	t.Lock()
-	running := t.node != nil
-	if running {
-		fn(t.node)
+	defer t.Unlock()
+	return t.call(fn)
+}
+
+// call stops the server if the node panics. Otherwise net/http would swallow a
+// panic on one of its goroutines, and the replica would go on in a broken state.
+func (t *turns) call(fn func(node)) (running bool) {
+	if t.node == nil {
+		return false
 	}
-	t.Unlock()
-	return running
+	defer func() {
+		if cause := recover(); cause != nil {
+			t.abandon(fmt.Errorf("panic: %v\n%s", cause, debug.Stack()))
+		}
+	}()
+	fn(t.node)
+	return true
+}
+
+// abandon gives the node no further turn, and stops the server.
+func (t *turns) abandon(cause error) {
+	t.node = nil
+	t.fail(cause)
 }
 
 // stop takes the node out of service and closes every voter's connection.

@@ -24,7 +24,7 @@ type DialFunc func(ctx context.Context, network, address string) (net.Conn, erro
 
 func (dial DialFunc) tcp(ctx context.Context, address string) (net.Conn, error) {
 	if dial == nil {
-		// Every protocol here notices silence by itself.
+		// Voters and auditors notice silence by themselves.
 		dial = (&net.Dialer{KeepAlive: -1}).DialContext
 	}
 	return dial(ctx, "tcp", address)

@@ -19,7 +19,7 @@ const (
 
 	// Whoever gets a message sends something back within two pulses. A peer that
 	// has sent nothing for patience pulses after a message is taken for dead.
-	// A link that nobody uses costs nothing.
+	// A link that nobody uses carries nothing.
 	pulse    = time.Second
 	patience = 5
 

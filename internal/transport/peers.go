@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"net"
 	"sync"
 	"time"
 
@@ -44,6 +45,10 @@ type Peers struct {
 
 // NewPeers returns the links of a replica, none of them connected yet.
 func NewPeers(identity *Identity, dial DialFunc, receiver Receiver) *Peers {
+	if dial == nil {
+		// TCP's keep-alive holds an unused link open through a firewall.
+		dial = (&net.Dialer{KeepAlive: time.Minute}).DialContext
+	}
 	return newPeers(identity, dial, receiver, pulse)
 }
 
