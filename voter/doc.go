@@ -12,6 +12,6 @@
 //
 // A voter has two kinds of connection, and anonymity rests on keeping them
 // apart. On the named leg, to its own office, it shows its credential and
-// never a token. On the relay leg it shows its tokens, sealed in envelopes,
+// never a token. On the relayed leg it shows its tokens, sealed in envelopes,
 // and never its credential.
 package voter

@@ -19,6 +19,10 @@ const (
 	namedSilence = protocol.NamedKeepAlive + time.Second/2
 	// longestWaitToOpen is how early a voter may come and still be kept waiting.
 	longestWaitToOpen = time.Minute
+	// askIfOpenEvery bounds a wait that was worked out on a clock that may be slow.
+	askIfOpenEvery = 3 * time.Second
+	// longestBackOff bounds the doubling of the wait at an overloaded office.
+	longestBackOff = 16 * time.Second
 )
 
 // startOver leaves a run to which no vector was sent. That costs nothing, since
@@ -75,7 +79,7 @@ func (s *Session) join(body []byte) error {
 func (s *Session) queued(body []byte) error {
 	queued, err := protocol.ParseQueued(body)
 	if err == nil && s.step == awaitInvitation {
-		s.named.failures = 0
+		s.named.failures, s.overloads = 0, 0
 		s.out.report(Progress{Stage: Queued, Count: queued.Waiting, Needed: queued.Needed})
 	}
 	return err
@@ -93,7 +97,8 @@ func (s *Session) commit(invitation []byte) error {
 		s.finish()
 		return nil
 	}
-	s.run, s.step, s.named.failures = s.member.Run(), awaitList, 0
+	s.run, s.step = s.member.Run(), awaitList
+	s.named.failures, s.overloads = 0, 0
 	s.named.send(protocol.Frame(protocol.KindCommit, commitment))
 	s.out.report(Progress{Stage: Invited, Run: s.run, Referenda: lanes})
 	s.watch() // now, so that the relay's handshakes overlap the next two steps
@@ -154,4 +159,25 @@ func (s *Session) refused(body []byte) error {
 		s.finish()
 	}
 	return nil
+}
+
+// standBack returns how long to stay away after a temporary refusal, and picks
+// the replica to ask then.
+func (s *Session) standBack(from *line, refusal protocol.Refusal) time.Duration {
+	if refusal.Code == protocol.Unavailable {
+		return 0 // another replica may be ready now
+	}
+	s.named.close()
+	s.named.next = from.server
+	switch refusal.Code {
+	case protocol.NotOpen:
+		return min(refusal.RetryAfter, askIfOpenEvery)
+	case protocol.Overloaded:
+		// Each try costs the office a handshake, so a steady rate of them would
+		// keep it overloaded.
+		s.named.next = s.named.after(from.server)
+		s.overloads++
+		return max(refusal.RetryAfter, min(refusal.RetryAfter<<min(s.overloads-1, 8), longestBackOff))
+	}
+	return refusal.RetryAfter
 }

@@ -46,6 +46,8 @@ type Session struct {
 	// against it, so that a voter far away is given longer than one nearby.
 	reach time.Duration
 
+	overloads int // refusals for overload since the office last took a join
+
 	step    step
 	member  *shuffle.Member
 	run     shuffle.RunID
@@ -244,10 +246,8 @@ func (s *Session) fail(l *leg, line *line, cause error) {
 		s.startOver()
 	}
 	wait := l.drop(line)
-	if refusal, ok := errors.AsType[protocol.Refusal](cause); ok && l == &s.named && refusal.Code != protocol.Unavailable {
-		// Every replica would say the same, so there is no use in asking another.
-		l.close()
-		l.next, wait = line.server, max(wait, refusal.RetryAfter)
+	if refusal, ok := errors.AsType[protocol.Refusal](cause); ok && l == &s.named {
+		wait = max(wait, s.standBack(line, refusal))
 	}
 	wait = s.jitter(wait)
 	l.dialAt = s.now + wait

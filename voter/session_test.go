@@ -188,8 +188,9 @@ func TestReturnAfterTheClose(t *testing.T) {
 	w.Run(closes + time.Minute)
 	w.wantSaved(cast)
 	wantRefusal(t, resultOf(mixed, rail), protocol.Closed)
-	if got := resultOf(queued, rail); got.State != voter.NotSaved || got.Err == nil {
-		t.Errorf("a voter without a token got %+v", got)
+	// This one is told that nothing is open, and the simulation will bring it back.
+	if last := w.seen[queued][len(w.seen[queued])-1]; last.Stage != voter.Refused || len(queued.Wallet) > 0 {
+		t.Errorf("a voter without a token ended with %+v", last)
 	}
 }
 
@@ -282,6 +283,36 @@ func TestEarlyCloseKeepsThePlaceForTheRest(t *testing.T) {
 		wantRefusal(t, resultOf(v, later), code)
 		if resultOf(v, rail).State != voter.Saved || w.count(v, voter.Joined) != 1 {
 			t.Errorf("after %q: %+v", code, w.seen[v])
+		}
+	}
+}
+
+func TestWaitAfterRefusals(t *testing.T) {
+	const second = time.Second
+	for _, c := range []struct {
+		code       protocol.Code
+		retryAfter time.Duration
+		waits      []time.Duration // before jitter
+		replicas   []int
+	}{
+		{protocol.Unavailable, second, []time.Duration{0, 0, second / 10}, []int{0, 1, 2}},
+		{protocol.Reserved, second, []time.Duration{second, second}, []int{0, 0}},
+		{protocol.NotOpen, 50 * second, []time.Duration{3 * second}, []int{0}},
+		{protocol.Overloaded, 3 * second, []time.Duration{3 * second, 6 * second, 12 * second, 16 * second}, []int{0, 1, 2, 0}},
+	} {
+		config := configOf(0)
+		config.Choices[rail] = yes
+		s, now := must(voter.NewSession(config, nil)), time.Duration(0)
+		refusal := protocol.Refusal{Code: c.code, RetryAfter: c.retryAfter}.Sign(lanvale.Signer(home, 0))
+		s.Start(now)
+		for i, want := range c.waits {
+			effects := s.Frame(now, voter.Link(i+1), protocol.Frame(protocol.KindRefusal, refusal))
+			retry := effects[slices.IndexFunc(effects, func(e voter.Effect) bool { return e.Progress != nil && e.Progress.Stage == voter.Retrying })].Progress
+			if retry.Wait < want || retry.Wait > want*5/4 || retry.Replica.Replica != c.replicas[i] {
+				t.Errorf("%v, number %d: %+v", c.code, i+1, retry)
+			}
+			now += retry.Wait
+			s.Timer(now)
 		}
 	}
 }

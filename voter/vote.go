@@ -120,16 +120,15 @@ func (d *driver) run(ctx context.Context) error {
 	}
 }
 
-// wake puts the timer behind any event that is waiting. If this device was the
+// wake puts the timer behind an event that is waiting. If this device was the
 // slow one, the server must not be taken for silent.
-func (d *driver) wake() []Effect {
+func (d *driver) wake() (effects []Effect) {
 	select {
 	case e := <-d.events:
-		d.timer.Reset(0)
-		return d.deliver(e)
+		effects = d.deliver(e)
 	default:
-		return d.session.Timer(d.now())
 	}
+	return append(effects, d.session.Timer(d.now())...)
 }
 
 func (d *driver) deliver(e event) []Effect {

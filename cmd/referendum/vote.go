@@ -16,6 +16,7 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/setup"
+	"referendum/protocol"
 	"referendum/voter"
 	"referendum/voter/native"
 )
@@ -155,6 +156,10 @@ func printResult(config voter.Config, result voter.Result) {
 	if result.Err != nil {
 		fmt.Printf(": %v", result.Err)
 	}
+	// An office that awaits a later referendum says NotOpen of a closed one too.
+	if refusal, _ := errors.AsType[protocol.Refusal](result.Err); refusal.Code == protocol.NotOpen || errors.Is(result.Err, voter.ErrNotOffered) {
+		fmt.Printf(" (%s is %s)", referendum.ID, openingHours(referendum))
+	}
 	fmt.Println()
 }
 
@@ -162,9 +167,12 @@ func printQuestions(m *federation.Manifest, office int) {
 	fmt.Printf("%s, at %s\nManifest %s\n", m.Name, m.Offices[office].Name, m.Fingerprint())
 	for _, i := range m.Offices[office].Referenda {
 		r := &m.Referenda[i]
-		fmt.Printf("\n%s: %s\n  options: %s\n  open from %s to %s\n", r.ID, r.Question, strings.Join(r.Options, ", "),
-			r.Opens.Local().Format(time.RFC1123), r.Closes.Local().Format(time.RFC1123))
+		fmt.Printf("\n%s: %s\n  options: %s\n  %s\n", r.ID, r.Question, strings.Join(r.Options, ", "), openingHours(r))
 	}
+}
+
+func openingHours(r *federation.Referendum) string {
+	return "open from " + r.Opens.Local().Format(time.RFC1123) + " to " + r.Closes.Local().Format(time.RFC1123)
 }
 
 func exampleChoice(m *federation.Manifest, office int) string {
