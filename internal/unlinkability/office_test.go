@@ -1,0 +1,268 @@
+package unlinkability
+
+import (
+	"bytes"
+	"encoding/base64"
+	"encoding/hex"
+	"math"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"referendum/internal/simulation/world"
+	"referendum/shuffle"
+)
+
+// defendedOffice is read before any test adds proof queries to the recording.
+var defendedOffice = sync.OnceValue(func() *officeView { return defended().officeView() })
+
+// atOffice scores an analysis of the office's recording, in the defended vote and in a control.
+func atOffice(t *testing.T, control *vote, analysis func(*vote) suspicion) {
+	t.Helper()
+	expect(t, defended().score(defendedOffice().batches, analysis(defended())), control.score(control.officeView().batches, analysis(control)))
+}
+
+func TestLeak1BallotFromTheAddressThatJoined(t *testing.T) {
+	atOffice(t, withoutRelay(), func(*vote) suspicion {
+		return func(_ *batch, x ballot) func(member) float64 {
+			tag := x.Tag()
+			return func(m member) float64 {
+				return truth(x.address == m.address || bytes.Contains(m.said, x.Token[:]) || bytes.Contains(m.said, tag[:]))
+			}
+		}
+	})
+}
+
+// slowness ranks a batch's members by round trip, from 0 to 1.
+func slowness(b *batch) map[int]float64 {
+	ranks := map[int]float64{}
+	for _, m := range b.members {
+		ranks[m.place] = fraction(b.members, m, func(m member) time.Duration { return m.roundTrip })
+	}
+	return ranks
+}
+
+// bySlowness suspects the member whose rank by round trip is nearest to the ballot's rank by key.
+func bySlowness(key func(*batch, ballot) int) suspicion {
+	ranks := map[*batch]map[int]float64{}
+	return func(b *batch, x ballot) func(member) float64 {
+		if ranks[b] == nil {
+			ranks[b] = slowness(b)
+		}
+		rank := fraction(b.ballots, x, func(x ballot) int { return key(b, x) })
+		return func(m member) float64 { return -math.Abs(ranks[b][m.place] - rank) }
+	}
+}
+
+func TestLeak2ChoiceOfRelay(t *testing.T) {
+	atOffice(t, withNearestRelay(), func(v *vote) suspicion {
+		orders := map[shuffle.RunID]map[int]int{}
+		return bySlowness(func(b *batch, x ballot) int {
+			if orders[b.run] == nil {
+				orders[b.run] = map[int]int{}
+				for i, relay := range v.Manifest.RelayOrder(office, b.run) {
+					orders[b.run][relay.Replica] = i
+				}
+			}
+			return orders[b.run][x.relay.Replica]
+		})
+	})
+}
+
+func TestLeak3OrderOfRoundTrips(t *testing.T) {
+	control := withoutHold()
+	t.Run("messages", func(t *testing.T) {
+		atOffice(t, control, func(*vote) suspicion { return bySlowness(func(_ *batch, x ballot) int { return x.order }) })
+	})
+	t.Run("disk", func(t *testing.T) {
+		atOffice(t, control, func(v *vote) suspicion {
+			offsets := v.diskOffsets()
+			return bySlowness(func(_ *batch, x ballot) int { return offsets[x.Token] })
+		})
+	})
+	// A hold that is too short would cut off just the slowest, which the ranks of
+	// all the others would drown.
+	t.Run("last ballots", func(t *testing.T) {
+		atOffice(t, control, func(*vote) suspicion {
+			return func(b *batch, x ballot) func(member) float64 {
+				if median := b.ballots[len(b.ballots)/2]; x.at <= median.at {
+					return nil
+				}
+				return func(m member) float64 { return float64(m.roundTrip) }
+			}
+		})
+	})
+}
+
+// diskOffsets returns where each token first stands on a replica's disk.
+func (v *vote) diskOffsets() map[[32]byte]int {
+	offsets, prefixes := map[[32]byte]int{}, map[[4]byte]bool{}
+	for token := range v.owners {
+		prefixes[[4]byte(token[:])] = true
+	}
+	for _, file := range v.Offices[office][0].Disk.Image() {
+		for at := range len(file) - 31 {
+			if token := file[at:]; prefixes[[4]byte(token)] && offsets[[32]byte(token)] == 0 {
+				offsets[[32]byte(token)] = at
+			}
+		}
+	}
+	return offsets
+}
+
+// askedFor returns the members who were asked for shares of a missing place's key.
+func askedFor(b *batch, missing int) []member {
+	return slices.DeleteFunc(slices.Clone(b.members), func(m member) bool {
+		apart := max(m.place-missing, missing-m.place)
+		return min(apart, b.size-apart) > 12
+	})
+}
+
+// ofLateBallots suspects the same members of each of a batch's late ballots.
+func ofLateBallots(absence func(*batch) map[int]float64) suspicion {
+	return func(b *batch, x ballot) func(member) float64 {
+		if !b.late(x) {
+			return nil
+		}
+		absent := absence(b)
+		return func(m member) float64 { return absent[m.place] }
+	}
+}
+
+// withheldShares suspects those who were asked for shares, and were not seen to return them.
+func withheldShares(b *batch) map[int]float64 {
+	absent := map[int]float64{}
+	for missing := range b.keys {
+		for _, m := range askedFor(b, missing) {
+			absent[m.place] = 1 - 2*truth(b.helpers[m.place])
+		}
+	}
+	return absent
+}
+
+func TestLeak4OneVanishesAndOneVotesLate(t *testing.T) {
+	t.Run("who returned shares", func(t *testing.T) {
+		atOffice(t, withSharesPassedOn(), func(*vote) suspicion { return ofLateBallots(withheldShares) })
+	})
+	t.Run("when keys came", func(t *testing.T) {
+		const relayTick = 50 * time.Millisecond
+		atOffice(t, withKeysAtOnce(), func(v *vote) suspicion {
+			if v == defended() {
+				return ofLateBallots(keyDelays(relayTick))
+			}
+			return ofLateBallots(keyDelays(time.Microsecond))
+		})
+	})
+	// That leak is too faint to show in a small vote, so this checks its defence directly.
+	t.Run("keys come when the office said", func(t *testing.T) {
+		var keys, punctual float64
+		for _, b := range defendedOffice().batches {
+			for _, came := range b.keys {
+				keys, punctual = keys+1, punctual+truth(came == b.keysDue())
+			}
+		}
+		if t.Logf("%.0f of %.0f", punctual, keys); punctual < 0.7*keys {
+			t.Error("keys come at times that depend on who answered")
+		}
+	})
+}
+
+// keyDelays works out when each neighbour's share was due at the relay. A key
+// that needed more than twelve of them shows that one of the first was absent,
+// and a key that came after just twelve shows that they were all there. The
+// relay's clock blurs the time.
+func keyDelays(blur time.Duration) func(*batch) map[int]float64 {
+	const dialTrips = 4 // from an invitation to a first answer at the relay, in the simulator
+	link := world.Calm.Message.Min
+	return func(b *batch) map[int]float64 {
+		absent := map[int]float64{}
+		usual := 1 - fraction(b.ballots, b.ballots[len(b.ballots)-1], func(x ballot) float64 { return truth(b.late(x)) })
+		for missing, came := range b.keys {
+			dueBy := func(at time.Duration) []member {
+				return slices.DeleteFunc(askedFor(b, missing), func(m member) bool {
+					return max(b.status+link+m.roundTrip, m.invited+dialTrips*m.roundTrip) > at-link
+				})
+			}
+			early, all := dueBy(came-blur), dueBy(came)
+			if len(early) < 12 && len(all) > 12 || came == b.keysDue() {
+				continue // the time says nothing
+			}
+			for _, m := range early {
+				absent[m.place] += float64(max(len(early)-11, 0))/float64(len(early)) - usual
+			}
+		}
+		return absent
+	}
+}
+
+// sinceContact suspects whoever called at the office most shortly before a time.
+func sinceContact(at time.Duration) func(member) float64 {
+	return func(m member) float64 {
+		before, _ := slices.BinarySearch(m.contacts, at+1)
+		return float64(m.contacts[before-1] - at)
+	}
+}
+
+func TestLeak5ReturningVoterAsksByName(t *testing.T) {
+	atOffice(t, withReturnByName(), func(*vote) suspicion {
+		return func(b *batch, x ballot) func(member) float64 {
+			if !b.late(x) {
+				return nil
+			}
+			return sinceContact(x.at)
+		}
+	})
+}
+
+func TestLeak6TokenOfAFailedRunUsedAgain(t *testing.T) {
+	atOffice(t, withTokensReused(), func(v *vote) suspicion {
+		return func(_ *batch, x ballot) func(member) float64 {
+			return func(m member) float64 { return truth(v.burnt[x.Token] == m.credential) }
+		}
+	})
+}
+
+// A third of 36 voters leave for good, and the other 24 would make a batch.
+func TestLeak9BatchTooSmall(t *testing.T) {
+	floor := defended().Manifest.Mixing.Floor
+	smallest := func(batches []*batch) int {
+		least := math.MaxInt
+		for _, b := range batches {
+			least = min(least, len(b.members))
+		}
+		return least
+	}
+	thin := hold(setting{voters: 36, leavers: 12, calm: true}).officeView().batches
+	control := hold(setting{voters: 36, leavers: 12, calm: true, floor: 1}).officeView().batches
+	t.Logf("defended: the smallest batch has %d, and the thin vote has %d batches; control: a batch of %d", smallest(defendedOffice().batches), len(thin), smallest(control))
+	if smallest(defendedOffice().batches) < floor || len(thin) > 0 {
+		t.Errorf("a token was hidden among fewer than %d", floor)
+	}
+	if smallest(control) >= floor {
+		t.Error("there is no small batch even without the floor")
+	}
+}
+
+func TestLogsNameNoTokenAndNoCredential(t *testing.T) {
+	v := defended()
+	var log strings.Builder
+	for _, e := range slices.Concat(v.atOffice, v.atRelays) {
+		if e.Kind == world.Logged {
+			log.Write(e.Body)
+		}
+	}
+	if log.Len() == 0 {
+		t.Fatal("nothing was logged")
+	}
+	for token, credential := range v.owners {
+		for _, key := range [][]byte{token[:12], credential[:12]} {
+			for _, text := range []string{hex.EncodeToString(key), base64.StdEncoding.EncodeToString(key)} {
+				if strings.Contains(log.String(), text) {
+					t.Fatalf("a log line holds %s", text)
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,224 @@
+package unlinkability
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"referendum/federation"
+	"referendum/internal/host"
+	"referendum/internal/ohttp"
+	"referendum/internal/simulation/world"
+	"referendum/internal/wire"
+	"referendum/protocol"
+	"referendum/record"
+	"referendum/shuffle"
+	"referendum/sig"
+)
+
+// An officeView is what an office's replicas know when they pool their
+// recordings, their gateway key and the public record. It reads nothing else.
+type officeView struct {
+	batches []*batch
+	queries map[sig.PublicKey]*arrival // for proofs, by token
+
+	manifest *federation.Manifest
+	gateway  *ohttp.Gateway
+	people   map[int]*person // by address
+	hello    map[line]time.Duration
+	runs     map[shuffle.RunID]*batch
+	seen     map[sig.PublicKey]bool // tokens
+	last     int                    // numbers arrivals
+}
+
+// A line is a connection to one of the office's replicas.
+type line struct {
+	replica int
+	conn    host.Conn
+}
+
+// A person is all that a voter has shown the office.
+type person struct {
+	address    int
+	credential sig.PublicKey
+	roundTrip  time.Duration
+	invited    time.Duration   // most recently
+	contacts   []time.Duration // connections and frames from its address
+	said       []byte
+}
+
+// A member is a person in a batch.
+type member struct {
+	*person
+	place int
+}
+
+// An arrival is how an envelope first reached the office.
+type arrival struct {
+	at      time.Duration
+	order   int
+	address int // of the sender, or -1 if a relay stood between
+	relay   federation.ReplicaID
+	company int // envelopes in its bundle
+}
+
+type ballot struct {
+	record.Cast
+	arrival
+}
+
+// A batch is an issued run.
+type batch struct {
+	run     shuffle.RunID
+	size    int // of its ring
+	members []member
+	ballots []ballot // in order of arrival
+
+	status  time.Duration         // when the status left
+	gather  time.Duration         // how long it told the relay to keep keys back
+	keys    map[int]time.Duration // when each missing place's key came
+	helpers map[int]bool          // places whose shares the office saw
+}
+
+func (v *vote) officeView() *officeView {
+	gateway := must(ohttp.NewGateway(v.Federation.Secrets[office][0].Gateway))
+	o := &officeView{
+		manifest: v.Manifest, gateway: gateway, queries: map[sig.PublicKey]*arrival{}, people: map[int]*person{},
+		hello: map[line]time.Duration{}, runs: map[shuffle.RunID]*batch{}, seen: map[sig.PublicKey]bool{},
+	}
+	for _, e := range v.atOffice {
+		switch e.Kind {
+		case world.Connected, world.FrameIn, world.FrameOut:
+			o.fromVoter(e)
+		case world.Sent, world.Received:
+			if d, err := protocol.ParseDispatch(e.Body); err == nil && (e.Message == host.KindToOffice || e.Message == host.KindToRelay) {
+				o.fromRelay(e, d)
+			}
+		}
+	}
+	byCredential := map[sig.PublicKey]*person{}
+	for _, p := range o.people {
+		byCredential[p.credential] = p
+	}
+	for _, b := range o.runs {
+		if len(b.ballots) == 0 {
+			continue
+		}
+		result := v.result(b.run)
+		for i, place := range slices.Collect(result.Members.All()) {
+			b.members = append(b.members, member{byCredential[v.Federation.Rolls[office].Key(result.Voters[i])], place})
+		}
+		b.size, o.batches = result.Members.Size(), append(o.batches, b)
+	}
+	slices.SortFunc(o.batches, func(a, b *batch) int { return cmp.Compare(a.ballots[0].order, b.ballots[0].order) })
+	return o
+}
+
+// result reads a run's members from its public transcript.
+func (v *vote) result(run shuffle.RunID) shuffle.Result {
+	transcript := must(shuffle.ParseTranscript(must(must(v.source().Transcript(run))())))
+	return must(transcript.Check(v.Manifest, office, v.Federation.Rolls[office]))
+}
+
+func (o *officeView) fromVoter(e world.Event) {
+	if o.people[e.Address] == nil {
+		o.people[e.Address] = &person{address: e.Address}
+	}
+	p := o.people[e.Address]
+	if e.Kind != world.FrameOut {
+		p.contacts, p.said = append(p.contacts, e.At), append(p.said, e.Body...)
+	}
+	switch kind, body := protocol.Split(e.Body); kind {
+	case protocol.KindHello:
+		o.hello[line{e.Machine.Replica, e.Conn}] = e.At
+	case protocol.KindJoin:
+		outer, _ := protocol.ParseJoin(body)
+		join, _ := shuffle.ParseJoin(outer.Body)
+		p.credential, p.roundTrip = join.Credential, e.At-o.hello[line{e.Machine.Replica, e.Conn}]
+	case protocol.KindInvitation:
+		p.invited = e.At
+	case protocol.KindEnvelope:
+		parcel, _ := protocol.ParseParcel(body)
+		o.open(parcel.Body, arrival{at: e.At, address: e.Address, company: 1})
+	}
+}
+
+func (o *officeView) fromRelay(e world.Event, d protocol.Dispatch) {
+	b := o.batch(d.Run)
+	for _, item := range d.Items {
+		place := wire.NewReader(item).U16()
+		switch d.Topic {
+		case protocol.TopicStatus:
+			b.status = cmp.Or(b.status, e.At)
+			b.gather = must(shuffle.NewRecovery(o.manifest, office, item)).Gather()
+		case protocol.TopicKeys:
+			b.keys[place] = cmp.Or(b.keys[place], e.At)
+		case topicShares:
+			b.helpers[place] = true
+		case protocol.TopicBundle:
+			o.open(item, arrival{at: e.At, address: -1, relay: e.Peer, company: len(d.Items)})
+		}
+	}
+}
+
+func (o *officeView) batch(run shuffle.RunID) *batch {
+	if o.runs[run] == nil {
+		o.runs[run] = &batch{run: run, keys: map[int]time.Duration{}, helpers: map[int]bool{}}
+	}
+	return o.runs[run]
+}
+
+func (o *officeView) open(envelope []byte, how arrival) {
+	request, _, err := o.gateway.Open(envelope)
+	if err != nil {
+		return
+	}
+	o.last++
+	how.order = o.last
+	if query, err := protocol.ParseProofQuery(request.Body); err == nil {
+		o.queries[query.Token] = &how
+	} else if cast, err := record.ParseCast(request.Body); err == nil && !o.seen[cast.Token] {
+		o.seen[cast.Token] = true
+		b := o.batch(cast.Run)
+		b.ballots = append(b.ballots, ballot{cast, how})
+	}
+}
+
+// keysDue returns when keys come that were complete within the gather time.
+func (b *batch) keysDue() time.Duration { return b.status + b.gather + 2*world.Calm.Message.Min }
+
+// late reports whether a ballot came a second or more after its batch's first.
+func (b *batch) late(x ballot) bool { return x.at >= b.ballots[0].at+time.Second }
+
+// A relayView is what an office's relays know when they pool their recordings.
+// They are also told whose address is whose.
+type relayView struct {
+	envelopes map[int][]byte // the last from each address
+	received  map[int]int    // the order in which they came
+	forwarded map[int]int    // and in which they went
+	sizes     map[protocol.Kind]map[int]bool
+}
+
+func (v *vote) relayView() *relayView {
+	r := &relayView{map[int][]byte{}, map[int]int{}, map[int]int{}, map[protocol.Kind]map[int]bool{protocol.KindEnvelope: {}, protocol.KindReply: {}}}
+	senders, sent := map[string]int{}, 0
+	for i, e := range v.atRelays {
+		switch kind, body := protocol.Split(e.Body); {
+		case e.Kind == world.FrameOut && kind == protocol.KindReply:
+			r.sizes[kind][len(body)] = true
+		case e.Kind == world.FrameIn && kind == protocol.KindEnvelope:
+			parcel, _ := protocol.ParseParcel(body)
+			r.sizes[kind][len(body)], senders[string(parcel.Body)] = true, e.Address
+			r.envelopes[e.Address], r.received[e.Address] = parcel.Body, i
+		case e.Kind == world.Sent && e.Message == host.KindToOffice:
+			d, _ := protocol.ParseDispatch(e.Body)
+			for _, item := range d.Items {
+				if address, ok := senders[string(item)]; ok {
+					sent++
+					r.forwarded[address] = cmp.Or(r.forwarded[address], sent)
+				}
+			}
+		}
+	}
+	return r
+}

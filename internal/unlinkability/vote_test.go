@@ -1,0 +1,268 @@
+package unlinkability
+
+import (
+	"flag"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"referendum/federation"
+	"referendum/federation/federationtest"
+	"referendum/internal/host"
+	"referendum/internal/simulation"
+	"referendum/internal/simulation/world"
+	"referendum/protocol"
+	"referendum/shuffle"
+	"referendum/sig"
+	"referendum/voter"
+)
+
+var (
+	voters = flag.Int("voters", 1200, "voters in the vote with every defence on")
+	seed   = flag.Uint64("seed", 1, "seed of every vote")
+)
+
+const (
+	office, relayOffice = 0, 1            // the second office's replicas are the first one's relays
+	downTime            = 2 * time.Second // of a replica that fails
+	arrivalGap          = 20 * time.Millisecond
+	fastest, slowest    = 20 * time.Millisecond, 200 * time.Millisecond
+)
+
+// A setting describes a vote. Only a control wraps anything.
+type setting struct {
+	voters  int
+	floor   int  // overrides the manifest's, behind its checks
+	calm    bool // no jammer, slow line or failover, but more dropouts and late voters
+	leavers int  // the first so many vanish for good in place of their commit
+
+	wrapRelay func(*vote, host.Host, simulation.Node) simulation.Node
+	wrapVoter func(*vote, *simulation.Voter, simulation.Session) simulation.Session
+}
+
+// shares returns the chance of dropping out at a step, and of voting late.
+func (s setting) shares() (dropout, late float64) {
+	switch {
+	case s.leavers > 0:
+		return 0, 0
+	case s.calm:
+		return 0.05, 0.08 // so that a small control has enough to guess
+	}
+	return 0.02, 0.04
+}
+
+// A vote is a finished simulation, with what each party saw and the truth.
+type vote struct {
+	*simulation.Simulation
+	atOffice, atRelays []world.Event
+
+	owners map[sig.PublicKey]sig.PublicKey // the credential behind each token that was cast
+	late   map[sig.PublicKey]bool          // credentials that vanished after their vector
+	// burnt holds each token that was in a run which did not issue it, with its
+	// owner. That is more than all opened keys and late vectors tell the office.
+	burnt map[sig.PublicKey]sig.PublicKey
+}
+
+// defended is the vote with every defence on.
+var defended = sync.OnceValue(func() *vote { return hold(setting{voters: *voters}) })
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func hold(s setting) *vote {
+	arrivals := time.Duration(s.voters) * arrivalGap
+	spec := federationtest.Flat(s.voters, 40)
+	spec.Seed = *seed
+	spec.Referenda = []federation.DraftReferendum{{ID: "rail", Question: "Rail?", Closes: federationtest.Opens.Add(arrivals.Round(time.Second) + time.Minute)}}
+	f := federationtest.New(spec)
+	if s.floor != 0 {
+		f.Manifest.Mixing.Floor = s.floor
+	}
+	v := &vote{owners: map[sig.PublicKey]sig.PublicKey{}, late: map[sig.PublicKey]bool{}, burnt: map[sig.PublicKey]sig.PublicKey{}}
+	v.Simulation = simulation.New(simulation.Config{
+		Seed: *seed, Federation: f,
+		WrapNode: func(id federation.ReplicaID, h host.Host, node simulation.Node) simulation.Node {
+			if id.Office == relayOffice && s.wrapRelay != nil {
+				return s.wrapRelay(v, h, node)
+			}
+			return node
+		},
+		WrapSession: func(who *simulation.Voter, session simulation.Session) simulation.Session {
+			if s.wrapVoter != nil {
+				session = s.wrapVoter(v, who, session)
+			}
+			return v.flaky(who, session, s)
+		},
+	})
+	v.Logs = true
+	v.Tap(func(e world.Event) {
+		switch e.Machine.Office {
+		case office:
+			v.atOffice = append(v.atOffice, e)
+		case relayOffice:
+			v.atRelays = append(v.atRelays, e)
+		}
+	})
+	v.invite(s)
+	if !s.calm {
+		v.planFailovers(arrivals)
+	}
+	return must(v, v.Finish(time.Minute))
+}
+
+// invite draws everything about a voter independently, so that nothing which
+// the office knows of one says whether it will be late.
+func (v *vote) invite(s setting) {
+	random := rand.New(rand.NewPCG(*seed, 1))
+	_, lateShare := s.shares()
+	for i, place := range random.Perm(s.voters) {
+		plan := simulation.Plan{
+			Office: office, Place: place, Choices: voter.Choices{0: random.IntN(2)},
+			Arrives:   time.Second + time.Duration(i)*arrivalGap,
+			RoundTrip: time.Duration(float64(fastest) * math.Pow(float64(slowest/fastest), random.Float64())),
+			Silent:    random.IntN(2) == 0,
+			Returns:   v.Between(2*time.Second, 10*time.Second),
+			Watch:     v.observe(random.Float64() < lateShare),
+		}
+		if !s.calm && i%400 == 150 {
+			plan.Offence = shuffle.WrongVector
+		}
+		if !s.calm && i%200 == 99 {
+			plan.RoundTrip = 1500 * time.Millisecond
+		}
+		v.AddVoter(plan)
+	}
+}
+
+// observe keeps the truth about a voter, and makes a late one vanish once.
+func (v *vote) observe(late bool) func(*simulation.Voter, voter.Progress) {
+	var pending []voter.Token
+	return func(who *simulation.Voter, p voter.Progress) {
+		credential := who.Credential.Public()
+		switch p.Stage {
+		case voter.Mixing:
+			for _, token := range pending {
+				v.burnt[token.Key.Public()] = credential
+			}
+			if wallet, err := voter.ParseWallet(who.Wallet); err == nil {
+				pending = wallet.Tokens
+			}
+			if v.late[credential] = late; late {
+				late = false
+				who.Vanish()
+			}
+		case voter.Cast:
+			v.owners[p.Ballot.Token] = credential
+		}
+	}
+}
+
+// flaky makes a voter drop out in place of a commit or a vector, now and then or for good.
+func (v *vote) flaky(who *simulation.Voter, session simulation.Session, s setting) simulation.Session {
+	dropout, _ := s.shares()
+	return filtered{session, func(effects []voter.Effect) []voter.Effect {
+		for i, e := range effects {
+			if kind := sentKind(e); kind != protocol.KindCommit && kind != protocol.KindVector {
+				continue
+			}
+			if who.Number < s.leavers {
+				who.Done, who.Returns = true, 24*time.Hour
+			} else if !v.Chance(dropout) {
+				continue
+			}
+			// What comes before, such as saving the wallet, still happens.
+			v.After(0, who.Vanish)
+			return effects[:i]
+		}
+		return effects
+	}}
+}
+
+// planFailovers stops a relay and the office's leader in turn, with a kill that
+// closes their connections or a power cut that does not.
+func (v *vote) planFailovers(arrivals time.Duration) {
+	const gap = 2 * downTime
+	for i := 1; time.Duration(i)*gap < arrivals; i++ {
+		v.After(time.Duration(i)*gap, func() {
+			m := world.Pick(v.World, v.Offices[relayOffice])
+			if i%2 == 0 {
+				m = v.Leader(office)
+			}
+			if m != nil {
+				world.Pick(v.World, []func(){m.Kill, m.CutPower})()
+				v.After(downTime, m.Start)
+			}
+		})
+	}
+}
+
+func (v *vote) relayFailed(from, to time.Duration) bool {
+	return slices.ContainsFunc(v.atRelays, func(e world.Event) bool { return e.Kind == world.Happened && from <= e.At && e.At <= to })
+}
+
+// source returns the office's public record.
+func (v *vote) source() simulation.Node { return simulation.NodeOn(v.Offices[office][0]) }
+
+func sentKind(e voter.Effect) protocol.Kind {
+	if e.Action != voter.Send {
+		return 0
+	}
+	kind, _ := protocol.Split(e.Data)
+	return kind
+}
+
+// filtered is a session whose effects pass through a function.
+type filtered struct {
+	simulation.Session
+	filter func([]voter.Effect) []voter.Effect
+}
+
+func (f filtered) Start(now time.Duration) []voter.Effect { return f.filter(f.Session.Start(now)) }
+func (f filtered) Timer(now time.Duration) []voter.Effect { return f.filter(f.Session.Timer(now)) }
+
+func (f filtered) Connected(now time.Duration, link voter.Link) []voter.Effect {
+	return f.filter(f.Session.Connected(now, link))
+}
+
+func (f filtered) Frame(now time.Duration, link voter.Link, frame []byte) []voter.Effect {
+	return f.filter(f.Session.Frame(now, link, frame))
+}
+
+func (f filtered) Closed(now time.Duration, link voter.Link, cause error) []voter.Effect {
+	return f.filter(f.Session.Closed(now, link, cause))
+}
+
+// Without these, the other tests could pass on a vote in which nothing went wrong.
+func TestTheVoteHasEveryKindOfTrouble(t *testing.T) {
+	v := defended()
+	o := v.officeView()
+	verdicts := must(v.source().Verdicts())
+	terms := map[uint64]bool{}
+	var ballots, late, alone, rebuilt int
+	for _, b := range o.batches {
+		terms[b.run.Term()] = true
+		rebuilt += len(b.keys)
+		for _, ballot := range b.ballots {
+			ballots++
+			if v.late[v.owners[ballot.Token]] {
+				late++
+			} else if ballot.company < 10 {
+				if alone++; !v.relayFailed(b.members[0].invited-downTime, ballot.at) {
+					t.Errorf("no relay failed, yet a ballot that was sent on time came with %d others", ballot.company-1)
+				}
+			}
+		}
+	}
+	t.Logf("%d ballots in %d batches over %d terms; %d blames, %d rebuilt keys, %d burnt tokens, %d late voters; %d on time and with fewer than 10",
+		ballots, len(o.batches), len(terms), len(verdicts), rebuilt, len(v.burnt), late, alone)
+	if slices.Contains([]int{len(terms) - 1, len(verdicts), rebuilt, len(v.burnt), late}, 0) {
+		t.Error("some kind of trouble is missing")
+	}
+}
