@@ -29,7 +29,7 @@ const (
 	MaxEnvelopes = 16_384
 	// giveUp is when a bundle that the log has not answered is forgotten. Its
 	// relay has long since sent it elsewhere.
-	giveUp = 5 * time.Second
+	giveUp = 10 * time.Second
 )
 
 // Config is what a Gateway needs of its replica.
@@ -52,15 +52,22 @@ type Gateway struct {
 	keys      *ohttp.Gateway
 	last      uint64          // the number of the latest job
 	submitted map[uint64]*job // waiting for the log, by number
-	envelopes int             // in all jobs
+	inHand    map[origin]*job
+	envelopes int // in all jobs
+}
+
+// An origin is a relay's own name for a bundle.
+type origin struct {
+	relay  federation.ReplicaID
+	bundle uint64
 }
 
 // A job is one bundle, from its arrival to its replies.
 type job struct {
-	relay    federation.ReplicaID
-	dispatch protocol.Dispatch
+	origin
+	run      shuffle.RunID
 	requests []request
-	entry    []byte
+	entry    []byte // while the job waits for the log
 	stop     func()
 }
 
@@ -72,19 +79,34 @@ func New(config Config) (*Gateway, error) {
 	}
 	// Numbers start at random, so no entry of an earlier process answers a job.
 	start := sig.Random(config.Host.Rand())
-	return &Gateway{Config: config, keys: keys, last: binary.BigEndian.Uint64(start[:]) >> 1, submitted: map[uint64]*job{}}, nil
+	return &Gateway{
+		Config: config, keys: keys, last: binary.BigEndian.Uint64(start[:]) >> 1,
+		submitted: map[uint64]*job{}, inHand: map[origin]*job{},
+	}, nil
 }
 
 // Take starts on a bundle from a relay.
 func (g *Gateway) Take(relay federation.ReplicaID, d protocol.Dispatch) {
+	from := origin{relay, d.Bundle}
+	if j := g.inHand[from]; j != nil {
+		// A relay asks again when the office is slow, which is no time to do the work twice.
+		g.send(j)
+		return
+	}
 	_, ended := g.Box.Outcome(d.Run)
 	if lagging := !ended && d.Run != (shuffle.RunID{}); lagging || g.envelopes+len(d.Items) > MaxEnvelopes {
 		Decline(g.Host, relay, d)
 		return
 	}
 	g.envelopes += len(d.Items)
-	j := &job{relay: relay, dispatch: d}
+	j := &job{origin: from, run: d.Run}
+	g.inHand[from] = j
 	g.Host.Work(func() { j.requests = g.open(d.Items) }, func() { g.submit(j) })
+}
+
+func (g *Gateway) drop(j *job) {
+	delete(g.inHand, j.origin)
+	g.envelopes -= len(j.requests)
 }
 
 // Decline tells a relay to take its bundle to another replica.
@@ -106,25 +128,27 @@ func (g *Gateway) submit(j *job) {
 		return
 	}
 	j.entry = bundle.Entry()
-	if g.Submit(j.entry) != nil {
-		g.envelopes -= len(j.requests)
-		Decline(g.Host, j.relay, j.dispatch)
-		return
-	}
 	g.submitted[bundle.Number] = j
 	j.stop = g.Host.After(giveUp, func() {
 		delete(g.submitted, bundle.Number)
-		g.envelopes -= len(j.requests)
+		g.drop(j)
 	})
+	g.send(j)
+}
+
+// send hands a job's entry to the leader. If there is none just now, the relay
+// may try elsewhere, while the job waits here for the next.
+func (g *Gateway) send(j *job) {
+	if j.entry != nil && g.Submit(j.entry) != nil {
+		Decline(g.Host, j.relay, protocol.Dispatch{Run: j.run, Bundle: j.bundle})
+	}
 }
 
 // Resubmit sends a new leader the bundles that the old one may have lost.
 // Applying a bundle twice changes nothing.
 func (g *Gateway) Resubmit() {
 	for _, number := range slices.Sorted(maps.Keys(g.submitted)) {
-		if g.Submit(g.submitted[number].entry) != nil {
-			return
-		}
+		g.send(g.submitted[number])
 	}
 }
 
@@ -143,6 +167,7 @@ func (g *Gateway) Applied(c *ballotbox.Casting) {
 		if j := g.submitted[c.Number]; j != nil {
 			delete(g.submitted, c.Number)
 			j.stop()
+			j.entry = nil
 			g.settle(j, tree, signed)
 			g.reply(j)
 		}

@@ -107,7 +107,7 @@ func (g *Gateway) settle(j *job, tree record.Bundle, signed federation.Statement
 
 // reply seals every request's answer, and sends them all to the relay.
 func (g *Gateway) reply(j *job) {
-	replies := protocol.Dispatch{Topic: protocol.TopicReplies, Run: j.dispatch.Run, Bundle: j.dispatch.Bundle}
+	replies := protocol.Dispatch{Topic: protocol.TopicReplies, Run: j.run, Bundle: j.bundle}
 	var message []byte
 	g.Host.Work(func() {
 		replies.Items = make([][]byte, len(j.requests))
@@ -116,7 +116,7 @@ func (g *Gateway) reply(j *job) {
 		}
 		message = replies.Encode()
 	}, func() {
-		g.envelopes -= len(j.requests)
+		g.drop(j)
 		g.Host.Send(j.relay, host.KindToRelay, message)
 	})
 }

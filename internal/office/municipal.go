@@ -12,6 +12,7 @@ import (
 	"referendum/internal/replica"
 	"referendum/protocol"
 	"referendum/record"
+	"referendum/shuffle"
 )
 
 // municipal is the part of a Node that takes votes. It is the replica's state
@@ -164,7 +165,8 @@ func (m *municipal) fromRelay(from federation.ReplicaID, body []byte) {
 	}
 	switch d, err := protocol.ParseDispatch(body); {
 	case err != nil:
-	case d.Topic == protocol.TopicBundle && !m.ready:
+	case d.Topic == protocol.TopicBundle && (!m.ready || m.leader == replica.NoLeader && d.Run != shuffle.RunID{}):
+		// Ballots need a leader. Proof queries, which name no run, do not.
 		gateway.Decline(m.node.host, from, d)
 	case d.Topic == protocol.TopicBundle:
 		m.gateway.Take(from, d)
