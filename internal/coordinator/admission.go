@@ -151,7 +151,7 @@ func (c *Coordinator) nothingOpen(spent queue.Lanes, now time.Time) protocol.Ref
 
 // since returns the time from which a voter counts as waiting.
 func (c *Coordinator) since(a *door.Arrival, p *past, now time.Time) time.Time {
-	waited := a.Connected
+	waited := a.Connected + min(a.RoundTrip*3/2, dialTime)
 	if c.Host.Now()-c.began < believeWaits && c.Term > 1 {
 		waited = max(waited, a.Waited)
 	}

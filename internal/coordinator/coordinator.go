@@ -23,7 +23,7 @@ import (
 // The limits of a leader. Beyond them voters are refused, with a time to retry.
 const (
 	MaxRuns    = 128
-	MaxWaiting = 4096
+	MaxWaiting = 16_384
 )
 
 const (
@@ -82,6 +82,8 @@ type Coordinator struct {
 	quiet   []*voter // seated voters, by when their next keep-alive is due
 	runs    map[shuffle.RunID]*run
 	closing queue.Lanes // referenda whose close has been proposed
+
+	lastCall lastCall
 
 	// offset turns the host's steady clock into the office's time.
 	offset time.Time
@@ -150,6 +152,7 @@ func (c *Coordinator) Flush() {
 	}
 	c.close(now)
 	c.advance(now)
+	c.callDoors(now)
 	for len(c.runs) < MaxRuns {
 		batch, again := c.queue.Next(now, c.Box.Unserved()-len(c.present))
 		if batch.Tickets == nil {

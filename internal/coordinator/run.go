@@ -34,7 +34,7 @@ type run struct {
 	invited time.Duration
 	pending int // members whose answer to this step is awaited
 	watch   stopwatch
-	slack   time.Duration // the most that a step has needed
+	slack   time.Duration // what the last step needed
 
 	deadline  time.Duration
 	stopTimer func()
@@ -158,7 +158,7 @@ func (r *run) work(work, done func()) {
 }
 
 func (r *run) endStep() {
-	r.slack = max(r.slack, r.watch.slack())
+	r.slack = r.watch.slack()
 	var err error
 	if r.stage == commits {
 		var lists [][]byte

@@ -56,13 +56,14 @@ func (s *stopwatch) answered(v *voter, now time.Duration) {
 	s.late = slices.Insert(s.late, at, late)
 }
 
-// slack grows with the load, which makes everyone late alike. It leaves out the
-// latest tenth, so that a few voters cannot stretch a step by dawdling.
+// slack grows with the load, which makes everyone late alike: it is the lateness
+// of nine answers in ten, and as much again as that exceeds the median. A few
+// voters cannot stretch it by dawdling.
 func (s *stopwatch) slack() time.Duration {
 	if len(s.late) == 0 {
 		return baseSlack
 	}
-	return baseSlack + 2*s.late[(len(s.late)-1)*9/10]
+	return baseSlack + 2*s.late[(len(s.late)-1)*9/10] - s.late[(len(s.late)-1)/2]
 }
 
 // deadline returns when to stop waiting for the members who are pending.

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 	"time"
@@ -49,6 +50,10 @@ func (c *Coordinator) Note(from int, note door.Note) {
 		if arrival, err := door.ParseArrival(note.Body); err == nil && c.joins.add(s.nonce) {
 			c.arrive(s, &arrival)
 		}
+	case note.Kind == door.Drained:
+		if bytes.Equal(note.Body, c.lastCall.name()) {
+			c.drained(from)
+		}
 	case v == nil:
 	case note.Kind == door.Left:
 		c.leave(v)
@@ -60,6 +65,7 @@ func (c *Coordinator) Note(from int, note door.Note) {
 // DoorDown gives up on the voters at a replica whose link has broken. Should it
 // be alive after all, it starts them over.
 func (c *Coordinator) DoorDown(replica int) {
+	c.drained(replica)
 	lost := slices.DeleteFunc(slices.Collect(maps.Values(c.seats)), func(v *voter) bool { return v.door != replica })
 	slices.SortFunc(lost, func(a, b *voter) int { return a.index - b.index })
 	for _, v := range lost {

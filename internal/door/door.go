@@ -22,6 +22,9 @@ const (
 	joinTime = 10 * time.Second
 	// retryAfter is when a voter who found no leader may try again.
 	retryAfter = time.Second
+
+	drainTime = 2 * time.Second
+	drainPoll = 15 * time.Millisecond
 )
 
 // Config is what a Door needs of its replica.
@@ -175,12 +178,11 @@ func (d *Door) tellLeft(g *guest) {
 
 // Note takes a note from the leader of the current term.
 func (d *Door) Note(note Note) {
-	if note.Kind == Invite {
+	switch g := d.byNonce[note.Nonce]; {
+	case note.Kind == Invite:
 		d.invite(note.Body)
-		return
-	}
-	g := d.byNonce[note.Nonce]
-	switch {
+	case note.Kind == Drain:
+		d.drain(d.term, d.Host.Now(), note.Body)
 	case g == nil:
 		// The leader missed that this voter left, or has not heard yet.
 		if note.Kind == Tell {
@@ -196,6 +198,23 @@ func (d *Door) Note(note Note) {
 			g.expect = protocol.KindVector
 		}
 		d.Host.Reply(g.conn, note.Body)
+	}
+}
+
+// drain tells the leader once everyone who had connected by some time has joined.
+// The leader does not wait long, so neither does the door.
+func (d *Door) drain(term uint64, by time.Duration, body []byte) {
+	if term != d.term || d.leader == replica.NoLeader || d.Host.Now() > by+drainTime {
+		return
+	}
+	joining := d.Host.Arriving(by)
+	for _, g := range d.guests {
+		joining = joining || g.expect == protocol.KindJoin && g.accepted <= by
+	}
+	if joining {
+		d.Host.After(drainPoll, func() { d.drain(term, by, body) })
+	} else {
+		d.Outbox.Add(d.leader, Note{Kind: Drained, Body: body})
 	}
 }
 

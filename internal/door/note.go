@@ -23,12 +23,14 @@ const (
 	Answered Kind = 2 // the voter's frame: a commit, or a vector and goodbye
 	Left     Kind = 3 // the voter's connection closed
 	Asked    Kind = 4 // a relay wants news of a run; no nonce
+	Drained  Kind = 5 // all who had connected before a Drain have joined or gone; its body
 
 	// To a door.
 	Invite  Kind = 16 // a roster, whose joins hold the nonces
 	Tell    Kind = 17 // a frame for the voter
 	Dismiss Kind = 18 // the same, and then hang up
 	Restart Kind = 19 // start the voter over with a new hello
+	Drain   Kind = 20 // last call has passed; no nonce
 )
 
 // ForDoor reports whether notes of this kind come from the leader.

@@ -33,6 +33,9 @@ type Host interface {
 	// Hangup closes a voter's connection once the frames before are sent.
 	// Nothing more is heard of conn, not even that it closed.
 	Hangup(conn Conn)
+	// Arriving reports whether a connection that was accepted by the given time
+	// is still in its handshakes.
+	Arriving(by time.Duration) bool
 
 	// Work runs work outside any turn, and then gives done a turn. Until then
 	// nothing else may touch what work touches.

@@ -38,7 +38,14 @@ func (d *day) play(arrivals []float64, lastCall float64, electorate int) {
 	now, absent := at(0), electorate
 	for {
 		d.stranded += len(q.Advance(now, 0))
+		settled := at(lastCall + 0.75) // as if someone far away came at the last moment
+		if !now.Before(settled) {
+			q.Settle(at(lastCall))
+		}
 		batch, again := q.Next(now, absent)
+		if now.Before(settled) {
+			again = earlier(again, settled)
+		}
 		if batch.Tickets != nil {
 			d.start(batch, now.Sub(epoch).Seconds(), lastCall)
 			continue

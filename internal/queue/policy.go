@@ -6,14 +6,22 @@ import (
 	"referendum/federation"
 )
 
-// due returns when a voter has waited long enough to start a short batch. From
-// last call on, patience shrinks to the grace for voters still connecting.
-func (q *Queue[V]) due(lanes Lanes, t *Ticket[V]) time.Time {
-	hurried := q.timetable.LastCall(lanes)
-	if t.Since.After(hurried) {
-		hurried = t.Since
+// final returns when the last batch of those who asked in time is due.
+func (q *Queue[V]) final(lastCall time.Time) time.Time {
+	if lastCall.After(q.settled) {
+		return lastCall.Add(q.timetable.grace)
 	}
-	return earlier(t.Since.Add(q.mixing.Patience), hurried.Add(q.timetable.grace))
+	return lastCall
+}
+
+// due returns when a voter has waited long enough to start a short batch. After
+// last call, patience shrinks to the grace.
+func (q *Queue[V]) due(lanes Lanes, t *Ticket[V]) time.Time {
+	lastCall := q.timetable.LastCall(lanes)
+	if t.Since.After(lastCall) {
+		return t.Since.Add(min(q.mixing.Patience, q.timetable.grace))
+	}
+	return earlier(t.Since.Add(q.mixing.Patience), q.final(lastCall))
 }
 
 // take returns how many of the ready voters start now, or else when to look
@@ -30,7 +38,7 @@ func (q *Queue[V]) take(l *line[V], ready []*Ticket[V], now time.Time, absent in
 		}
 	}
 	lastCall := q.timetable.LastCall(l.lanes)
-	final := lastCall.Add(q.timetable.grace)
+	final := q.final(lastCall)
 	if !now.Before(final) {
 		return evenShare(waiting, full, need), time.Time{}
 	}

@@ -60,6 +60,7 @@ type Queue[V any] struct {
 	open      Lanes
 	lines     []*line[V] // voters who want different lanes cannot share a run
 	length    int
+	settled   time.Time // all who asked by then have joined
 	gathering time.Time // no short batch starts before it
 	forecast  forecast
 	losses    losses
@@ -116,6 +117,19 @@ func (q *Queue[V]) Gather(until time.Time) {
 
 // Gathered says that they have all come.
 func (q *Queue[V]) Gathered() { q.gathering = time.Time{} }
+
+// Settle says that everyone who asked by a last call has joined, so that the
+// final batch need not wait out its grace.
+func (q *Queue[V]) Settle(lastCall time.Time) {
+	if lastCall.After(q.settled) {
+		q.settled = lastCall
+	}
+}
+
+// NextLastCall returns the first last call after a time, or the zero time.
+func (q *Queue[V]) NextLastCall(after time.Time) time.Time {
+	return q.timetable.LastCall(q.timetable.where(func(w window) bool { return w.lastCall.After(after) }))
+}
 
 // Overdue moves the start of a wait back, if need be, so far that its patience
 // has run out.

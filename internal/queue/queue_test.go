@@ -41,10 +41,10 @@ func TestWhenBatchesStart(t *testing.T) {
 		"a short one waits for patience":   {50, 1, 10.9, plenty, nil},
 		"and then goes":                    {50, 1, 11, plenty, []int{50}},
 		"but not without slack":            {31, 1, 500, plenty, nil},
-		"last call needs no slack":         {31, 1, 993, plenty, []int{31}},
-		"nothing goes below the floor":     {29, 1, 993, plenty, nil},
+		"last call needs no slack":         {31, 1, 994, plenty, []int{31}},
+		"nothing goes below the floor":     {29, 1, 994, plenty, nil},
 		"a reserve stays for the last":     {110, 992, 992, plenty, []int{75}},
-		"the last are split evenly":        {110, 992, 993, plenty, []int{55, 55}},
+		"the last are split evenly":        {110, 992, 994, plenty, []int{55, 55}},
 		"few absentees need a reserve too": {60, 1, 500, 20, nil},
 		"the whole roll does not wait":     {60, 1, 11, 0, []int{60}},
 	} {
@@ -57,7 +57,7 @@ func TestWhenBatchesStart(t *testing.T) {
 func TestLastBatchMayExceedAFullOne(t *testing.T) {
 	q := filled(45, 1, [2]float64{0, 10})
 	q.mixing.Batch = 40
-	if got := sizes(q, 3, plenty); !slices.Equal(got, []int{45}) {
+	if got := sizes(q, 4, plenty); !slices.Equal(got, []int{45}) {
 		t.Errorf("batches of %v, want one of 45", got)
 	}
 }
@@ -70,7 +70,7 @@ func TestAHeldLineIsNotSplitJustBeforeLastCall(t *testing.T) {
 	for range 40 {
 		q.Add(&Ticket[int]{Since: at(990)})
 	}
-	if early, last := sizes(q, 990, 20), sizes(q, 993, 20); early != nil || !slices.Equal(last, []int{80}) {
+	if early, last := sizes(q, 990, 20), sizes(q, 994, 20); early != nil || !slices.Equal(last, []int{80}) {
 		t.Errorf("batches of %v and then %v, want one of 80 at last call", early, last)
 	}
 }
@@ -132,5 +132,16 @@ func TestAClockThatStepsBackStrandsNobody(t *testing.T) {
 	q := filled(5, 1, [2]float64{0, 1000})
 	if misses := q.Advance(at(-50), 0); misses != nil || q.Len() != 5 {
 		t.Errorf("%d misses, %d waiting", len(misses), q.Len())
+	}
+}
+
+func TestTheFinalBatchWaitsForThoseStillConnecting(t *testing.T) {
+	q := filled(50, 990, [2]float64{0, 1000})
+	if got := sizes(q, 992.4, plenty); got != nil {
+		t.Fatalf("batches of %v within the grace", got)
+	}
+	q.Settle(q.NextLastCall(at(0)))
+	if got := sizes(q, 992.4, plenty); !slices.Equal(got, []int{50}) {
+		t.Errorf("batches of %v once everyone is in", got)
 	}
 }

@@ -7,9 +7,9 @@ import (
 )
 
 const (
-	// maxGrace covers a voter who asked just before last call and is still
-	// connecting: three and a half round trips of 200 ms.
-	maxGrace = 750 * time.Millisecond
+	// maxGrace is the longest wait for voters who asked just before last call
+	// and are still connecting, which takes three and a half round trips.
+	maxGrace = 1250 * time.Millisecond
 	// maxRunTime is what a run and its casting are allowed before the close.
 	maxRunTime = 3 * time.Second
 )

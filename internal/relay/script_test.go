@@ -77,9 +77,11 @@ func newScript(t testing.TB, id shuffle.RunID, place int, seed byte) *script {
 
 func firstRelay(t testing.TB) *script { return newScript(t, shuffle.RunID{1}, 0, 0) }
 
-func (s *script) Now() time.Duration { return s.now }
-func (s *script) Rand() io.Reader    { return s.rand }
-func (s *script) Log() *slog.Logger  { return slog.New(slog.DiscardHandler) }
+func (s *script) Now() time.Duration          { return s.now }
+func (s *script) Rand() io.Reader             { return s.rand }
+func (s *script) Log() *slog.Logger           { return slog.New(slog.DiscardHandler) }
+func (s *script) Arriving(time.Duration) bool { return false }
+
 func (s *script) Hangup(c host.Conn) { s.hungUp[c] = true }
 
 func (s *script) Reply(c host.Conn, frame []byte) { s.frames[c] = append(s.frames[c], frame) }

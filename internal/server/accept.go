@@ -31,7 +31,8 @@ func (s *server) accept(listener net.Listener) error {
 			continue
 		}
 		failing = false
-		accepted, place := s.turns.Now(), s.limits.arriving.add(conn)
+		accepted := s.turns.Now()
+		place := s.limits.arriving.add(arrival{conn, accepted})
 		s.connections.Go(func() {
 			serve := s.greet(conn, accepted)
 			s.limits.arriving.remove(place)
@@ -87,9 +88,10 @@ func (s *server) greetVoter(caller *transport.Caller, accepted time.Duration) (s
 		}
 		return nil, socket.Close()
 	}
+	conn := s.turns.admitVoter(socket, caller.Leg, accepted)
 	return func() {
 		defer quota.release()
-		s.turns.serveVoter(socket, caller.Leg, accepted)
+		s.turns.serveVoter(socket, conn)
 	}, nil
 }
 

@@ -77,7 +77,12 @@ type arrivals struct {
 	conns list.List
 }
 
-func (a *arrivals) add(conn net.Conn) *list.Element {
+type arrival struct {
+	net.Conn
+	accepted time.Duration
+}
+
+func (a *arrivals) add(conn arrival) *list.Element {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.conns.Len() >= a.limit {
@@ -89,6 +94,13 @@ func (a *arrivals) add(conn net.Conn) *list.Element {
 
 func (a *arrivals) evictOldest() {
 	_ = a.conns.Remove(a.conns.Front()).(net.Conn).Close() // its goroutine gives up
+}
+
+// anyBy reports whether the oldest was accepted by the given time.
+func (a *arrivals) anyBy(t time.Duration) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.conns.Len() > 0 && a.conns.Front().Value.(arrival).accepted <= t
 }
 
 // remove may be called again, and after an eviction.

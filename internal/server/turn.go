@@ -43,6 +43,7 @@ type turns struct {
 	log      *slog.Logger
 	fail     func(error) // stops the server
 	working  sync.WaitGroup
+	arriving *arrivals
 
 	mu       sync.Mutex
 	node     node // nil before the start and after the stop
@@ -193,17 +194,24 @@ func (t *turns) LinkDown(peer federation.ReplicaID, cause error) {
 	})
 }
 
-// serveVoter gives the node one leg of a voter, until either of them ends it.
-func (t *turns) serveVoter(socket *transport.WebSocket, leg protocol.Leg, accepted time.Duration) {
-	var conn host.Conn
-	open := t.take(func(n node) {
+// Arriving implements host.Host.
+func (t *turns) Arriving(by time.Duration) bool { return t.arriving.anyBy(by) }
+
+// admitVoter hands the node a new connection. It returns 0 if the node has stopped.
+func (t *turns) admitVoter(socket *transport.WebSocket, leg protocol.Leg, accepted time.Duration) (conn host.Conn) {
+	t.take(func(n node) {
 		t.lastConn++
 		conn = t.lastConn
 		t.voters[conn] = socket
 		t.flushLater(socket) // the answer to the upgrade
 		n.Connected(conn, leg, accepted)
 	})
-	for open {
+	return conn
+}
+
+// serveVoter passes on a voter's frames until either end hangs up.
+func (t *turns) serveVoter(socket *transport.WebSocket, conn host.Conn) {
+	for open := conn != 0; open; {
 		frame, err := socket.Receive()
 		open = false
 		t.take(func(n node) {

@@ -3,6 +3,7 @@ package world
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"time"
 
 	"referendum/federation"
@@ -38,6 +39,9 @@ const deadLink = 15 * time.Second
 // A Link is a voter's connection. Like TCP it keeps frames in order, and loses
 // none without losing all that follow.
 type Link struct {
+	accepted time.Duration // on the server's clock
+	arriving bool          // the handshakes are under way
+
 	client  Client
 	machine *Machine
 	leg     protocol.Leg
@@ -64,11 +68,12 @@ func (l *Link) accept() {
 	}
 	p.links = append(p.links, l)
 	l.process, l.conn = p, host.Conn(len(p.links))
-	accepted := p.Now()
+	l.accepted, l.arriving = p.Now(), true
 	l.up += l.client.RoundTrip // the handshakes
 	l.toServer(Connected, nil, func(s Server) {
 		l.toClient(l.client.Connected)
-		s.Connected(l.conn, l.leg, accepted)
+		l.arriving = false
+		s.Connected(l.conn, l.leg, l.accepted)
 	})
 }
 
@@ -165,6 +170,10 @@ func (p *process) Reply(conn host.Conn, frame []byte) {
 		l.emit(FrameOut, frame)
 		l.toClient(func() { l.client.Frame(bytes.Clone(frame)) })
 	}
+}
+
+func (p *process) Arriving(by time.Duration) bool {
+	return slices.ContainsFunc(p.links, func(l *Link) bool { return l.arriving && l.accepted <= by })
 }
 
 func (p *process) Hangup(conn host.Conn) {
