@@ -9,8 +9,12 @@ import (
 	"referendum/internal/rehearsal/scenario"
 )
 
-// busiest is how many replicas the report lists one by one.
-const busiest = 10
+const (
+	// busiest is how many replicas the report lists one by one.
+	busiest = 10
+	// tooLate is the generator's lag, in seconds, that shows a lack of cores.
+	tooLate = 0.1
+)
 
 func (r *Report) addCosts(s *scenario.Scenario, all *Partial) {
 	t, proofs, audit := all.Tally, all.Proofs, all.Audit
@@ -24,6 +28,9 @@ func (r *Report) addCosts(s *scenario.Scenario, all *Partial) {
 		LagP99:        round(t.Of(figures.Lag).Percentile(99)),
 		CPUMSPerVoter: per(1000*all.GeneratorCPU.Seconds(), t.Counts[figures.Visitors]),
 		BytesPerVoter: per(t.Counts[figures.Bytes], t.Counts[figures.Visitors]),
+	}
+	if r.Generator.LagP99 > tooLate {
+		r.Notes = append(r.Notes, "the generator lagged, so there were too few cores for this scenario, and the waits show it")
 	}
 	r.Server = serverOf(s, all.Replicas, t.Counts[figures.Saved])
 }

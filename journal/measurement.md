@@ -1,0 +1,70 @@
+# Measuring a vote
+
+All figures are from a 32-core Xeon 2.8 GHz VM that other jobs were loading, so compare only those in one table.
+"The probe" is town.csv with ten times the electorate, 600 voters a second for 14 s, two referenda, round trips of
+20 to 200 ms and 2% dropout.
+
+## When could a batch have started?
+
+The headline, `service_s`, runs from the moment when a voter's batch could have started. That moment is not observed,
+and each easy stand-in for it hides some of the system's own delay. One run of the probe on ten busy cores, with the
+first two rows computed from its history:
+
+| the start is | p50 | p99 | what it hides |
+| --- | --- | --- | --- |
+| the batch's first invitation | 1.72 s | 4.59 s | all time in the queue, so an office could look fast by starting late |
+| the arrival of its last member | 1.88 s | 5.28 s | slow handshakes, and any voter whom the office passes over |
+| the arrival of the n-th voter then waiting (kept) | 2.06 s | 5.52 s | |
+
+The last row also counts 23 unserved voters as 1e9. It needs every voter of an office, not only a batch's members, and
+that shaped the design for several machines. A machine reduces an office that it has whole to histograms. For an office
+whose voters are split, it sends each voter's spells in the queue, in whole milliseconds, and the merge does the sum.
+Splitting cannot be avoided: the capital alone takes more than one four-core machine of voters. With lanvale.json on
+128 such machines, 10 offices and 712,000 of the voters are split.
+
+Where the definitions left room, the reading that is harder on the system won:
+
+- No batch could start later than it did. Otherwise a short batch that starts early would earn negative time.
+- A fault excuses a wait only while it is in force, and at a relay only if the voter dialled that very replica. To know
+  which replica a "leader" fault hit, each machine asks for itself, and stops asking just before the fault is due.
+- A heal restarts the clock of `total_s` only if the fault left an office without a majority.
+- Memory is each process's peak. `slow` delays both directions.
+
+## Recounting from the voters' side
+
+The audit shows that a log keeps the rules. It cannot show that the log holds what voters sent. So each machine counts,
+by option, the ballots that its own voters cast and that are in the log, and the merge requires the seal to equal the
+sum. One small table then finds a stuffed ballot, though no machine has seen all the voters.
+
+gauntlet.json found a fault at once that the public scenarios cannot, since all their referenda close together: told
+that one referendum had closed, the client gave up the others too (67 of 1,068 voters). No promise was broken, and only
+`voters.unserved` showed it.
+
+## The generator's cost
+
+We planned on 3 ms of CPU for a voter, so that one machine could send the capital's surge of 6,300 a second. That was
+wrong by half or more. The probe, one process of voters:
+
+| generator | ms a voter | `service_s` p99 |
+| --- | --- | --- |
+| each agreement shared between its two ends, 16 processors | 7.5 | 2.03 s |
+| and found as (ab)G from both secrets, by a fixed-base product | 6.0 | 1.99 s |
+| the same on 4 processors | 5.1 | 3.01 s |
+| the same on 3, which are saturated | 4.4 | 5.55 s |
+
+Each row is one run. In the first, agreements were 17% of the profile, TLS handshakes 15%, system calls 14%, the
+scheduler 13%, allocation 9% and sealing envelopes 4%. Nothing else stood out. Fewer processors save CPU only by making
+the members of a batch wait for each other, which real voters do not, so a process gets one for every 75 voters in its
+busiest second. Skipping TLS or the envelopes would be cheaper, and would no longer rehearse the real client.
+
+So region.json needs most of this machine, and capital.json's surge needs more than one. On too few cores waits do not
+grow gently: steps time out, runs go void, their voters come again, and the extra work feeds itself. storm.json at a
+load average of 300 served 47% of its voters and gave its last total at 157 s, with no violation. The report now says so
+when the generator has lagged.
+
+## Faults without root
+
+Packet filters and network namespaces need root, and a proxy between replicas would tax every run. So a hidden command
+wraps the replica's dialer and listener, and only in offices that a network fault will hit. A cut holds bytes and then
+delivers them, as TCP does. It cannot drop a SYN: an isolated replica's kernel still accepts, and the silence begins
+with TLS. An accepted connection does not say who dialled it, so an uplink is cut in the dialers of both offices.
