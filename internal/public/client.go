@@ -20,7 +20,7 @@ const (
 	retryPause = 200 * time.Millisecond
 	// shunFor is how long a replica that failed is asked only after its peers.
 	shunFor      = 10 * time.Second
-	maxIdleConns = 512
+	maxIdleConns = 1024
 )
 
 // A ClientConfig holds the choices of a Client. The zero value works.

@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"net/http"
+	"runtime"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -198,6 +199,10 @@ func (h *Handler) gated(q query, res *resource) ([]byte, error) {
 		return nil, ErrBusy
 	}
 	defer h.gate.leave()
+	// Go runs what is ready in order of arrival. Stepping aside here sends the
+	// other bulk requests on to the gate, where they wait, so that whatever else
+	// is ready comes next and not after them all.
+	runtime.Gosched()
 	return res.answer(q)
 }
 
