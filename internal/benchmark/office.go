@@ -219,15 +219,9 @@ func (c cost) microseconds(n int) float64 { return c.total().Seconds() * 1e6 / f
 
 // measure runs a job. If the directory is kept, so is a profile of each replica.
 func (o *office) measure(ctx context.Context, name string, job func() error) (c cost, err error) {
-	profile := func(path func(replica int) string) {
-		for i, child := range o.children {
-			if o.keep {
-				_ = child.Tell(path(i)) // if it is gone, the job fails
-			}
-		}
+	if o.keep {
+		defer o.profile(name)()
 	}
-	profile(func(i int) string { return o.path(name, "-", i, ".prof") })
-	defer profile(func(int) string { return "" })
 	for i, child := range o.children {
 		c.cpu[i] = -child.Usage().CPU
 	}
@@ -241,6 +235,18 @@ func (o *office) measure(ctx context.Context, name string, job func() error) (c 
 		c.cpu[i] += child.Usage().CPU
 	}
 	return c, err
+}
+
+func (o *office) profile(name string) (stop func()) {
+	for i, child := range o.children {
+		_ = child.Tell(o.path(name, "-", i, ".prof")) // if it is gone, the job fails
+	}
+	return func() {
+		for _, child := range o.children {
+			_ = child.Tell("")
+		}
+		time.Sleep(time.Second) // for the files to be written, before anything kills a replica
+	}
 }
 
 // peakMB returns the most memory that any replica has held since it started.

@@ -47,8 +47,10 @@ func (c *proofsCmd) Run(ctx context.Context, out io.Writer) error {
 		}
 	}
 	fmt.Fprintf(out, "%d logs of %d entries\n", len(seals), seals[0].Size)
-	for _, size := range []int{1, 4, 16, public.MaxQueries} {
-		f := &flood{office: o, seals: seals, queries: queries, size: size}
+	reader := public.NewClient(o.Manifest, public.ClientConfig{})
+	defer reader.Close()
+	for _, size := range []int{1, 8, 32, public.MaxQueries} {
+		f := &flood{office: o, seals: seals, queries: queries, size: size, reader: reader}
 		took, err := o.measure(ctx, fmt.Sprint("proofs", size), func() error { return f.run(ctx, c.Auditors, c.For) })
 		if err != nil {
 			return err
@@ -67,6 +69,7 @@ type flood struct {
 	seals   []*record.SignedSeal
 	queries [][]public.Query // by referendum
 	size    int
+	reader  *public.Client // of the total, with connections of its own
 
 	proofs atomic.Int64
 	totals []time.Duration
@@ -108,7 +111,7 @@ func (f *flood) prove(ctx context.Context) error {
 func (f *flood) readTotal(ctx context.Context) error {
 	time.Sleep(10 * time.Millisecond)
 	start := time.Now()
-	_, err := f.client.Seal(ctx, municipal, 0)
+	_, err := f.reader.Seal(ctx, municipal, 0)
 	f.totals = append(f.totals, time.Since(start))
 	return err
 }
