@@ -8,6 +8,10 @@ import (
 )
 
 const (
+	heartbeat   = 500 * time.Millisecond
+	silence     = 3 * heartbeat // of a leader, before a follower gives it up
+	quorumBeats = 5             // a leader that hears no majority for this long steps down
+
 	// A timer this late means that this process was held up. The leader's
 	// messages may then be waiting unread, and get this long again to come in.
 	stall = 200 * time.Millisecond
@@ -123,7 +127,7 @@ func (r *Replica) lostTouch(replica int) {
 		return
 	}
 	r.node.ReportUnreachable(raftID(replica))
-	if heedLinks && r.role().leader == replica {
+	if r.role().leader == replica {
 		r.giveUpLeader(replica)
 	}
 }
