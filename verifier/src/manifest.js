@@ -1,0 +1,221 @@
+// The manifest and the rolls: docs/manifest.md.
+import { digest, sha256, signed } from "./crypto.js";
+import { about, must } from "./fault.js";
+import { ascending, between, distinct } from "./lists.js";
+import { rootOf } from "./merkle.js";
+import { decode, hex, plainText } from "./wire.js";
+
+/** @typedef {import("./wire.js").Reader} Reader */
+/**
+ * @typedef {object} Office
+ * @property {number} index
+ * @property {string} id
+ * @property {number} parent
+ * @property {Office[]} children
+ * @property {Office[]} path The office and its ancestors.
+ * @property {Buffer[]} replicas
+ * @property {Buffer[]} officials
+ * @property {{office: number, replica: number}[]} relays
+ * @property {{size: number, root: Buffer}} [roll]
+ * @property {number} electorate
+ */
+/** @typedef {{index: number, id: string, question: string, district: Office, options: string[]}} Referendum */
+/** @typedef {{hash: Buffer, floor: number, top: Office, byId: Map<string, Office>, referenda: Referendum[]}} Manifest */
+/** @typedef {Map<string, number>} Roll The roll index of each key, by its hex. */
+
+export const largestBatch = 200;
+const noParent = 0xffff;
+const day = 24 * 3600 * 1000;
+const rules = { majority: 0, quorum: 1, doubleMajority: 2 };
+
+/**
+ * Whether an office is another, or lies beneath it.
+ * @param {Office} office
+ * @param {Office} other
+ */
+export const within = (office, other) => office.path.includes(other);
+
+/**
+ * @param {Buffer} file
+ * @returns {Manifest}
+ */
+export function parseManifest(file) {
+  must(file.length <= 32 << 20, "the file is too large");
+  return decode(file, (r) => {
+    r.version("referendum manifest\n");
+    plainText(r.bytes(), 200);
+    const organiser = r.take(32);
+    const floor = readMixing(r);
+    const offices = r.list(readOffice);
+    const top = linkTree(offices);
+    const referenda = r.list(() => readReferendum(r, offices)).map((referendum, index) => ({ ...referendum, index }));
+    checkReferenda(referenda, offices);
+    const message = digest(sha256(r.since(0)), "manifest");
+    must(signed(organiser, message, r.take(64)), "the organiser's signature is false");
+    return { hash: sha256(file), floor, top, byId: new Map(offices.map((o) => [o.id, o])), referenda };
+  });
+}
+
+/**
+ * Checks the mixing rules, and gives the floor.
+ * @param {Reader} r
+ */
+function readMixing(r) {
+  const [batch, floor, patience, lastCall] = [r.u16(), r.u16(), r.u32(), r.u32()];
+  must(between(floor, 20, batch) && batch <= largestBatch, "the floor or the batch is out of range");
+  must(between(patience, 1, day) && between(lastCall, 1, day), "the patience or the last call is out of range");
+  return floor;
+}
+
+/**
+ * An id is safe as a file name, since it has neither a dot nor a slash.
+ * @param {Reader} r
+ */
+function readId(r) {
+  const id = r.bytes().toString("latin1");
+  must(/^[A-Za-z0-9][\w-]{0,31}$/.test(id), "an id is malformed");
+  return id;
+}
+
+/** @param {{id: string}} named */
+const folded = ({ id }) => id.toUpperCase().replace(/[-_]/g, "");
+
+/** @param {Reader} r */
+function readReplica(r) {
+  const [, port] = /^(?:[A-Za-z0-9.-]{1,253}|\[[0-9A-Fa-f:.]{1,45}\]):([1-9]\d*)$/.exec(r.bytes().toString("latin1")) ?? [];
+  must(Number(port) <= 65535, "an address is malformed");
+  return r.take(32);
+}
+
+/**
+ * @param {Reader} r
+ * @returns {Office} with what the tree gives left empty
+ */
+function readOffice(r) {
+  const id = readId(r);
+  plainText(r.bytes(), 200);
+  const parent = r.u16();
+  const replicas = r.list(readReplica);
+  const officials = r.list(() => r.take(32));
+  const relays = r.list(() => ({ office: r.u16(), replica: r.u8() }));
+  const roll = relays.length > 0 ? { size: r.u32(), root: r.take(32) } : undefined;
+  must(!roll || r.take(32).some((byte) => byte !== 0), "a gateway key is zero");
+  return { index: 0, id, parent, children: [], path: [], replicas, officials, relays, roll, electorate: 0 };
+}
+
+/**
+ * Fills in what follows from the parents, and gives the office at the top.
+ * @param {Office[]} offices
+ */
+function linkTree(offices) {
+  must(offices.length <= 20000, "there are too many offices");
+  const tops = offices.filter((o) => o.parent === noParent);
+  must(tops.length === 1, "there is not exactly one office at the top");
+  must(distinct(offices.map(folded)), "two offices' ids fold alike");
+  must(distinct(offices.flatMap((o) => o.replicas)), "a replica's key stands twice");
+  for (const [index, office] of offices.entries()) {
+    office.index = index;
+    for (let at = index; at !== noParent; at = offices[at].parent) {
+      must(offices[at] && office.path.length < 32, `office ${office.id} is not within 32 levels of the top`);
+      office.path.push(offices[at]);
+      offices[at].electorate += office.roll?.size ?? 0;
+    }
+    office.path[1]?.children.push(office);
+  }
+  for (const office of offices) about(`office ${office.id}`, () => checkOffice(office, offices));
+  return tops[0];
+}
+
+/**
+ * @param {Office} office
+ * @param {Office[]} offices
+ */
+function checkOffice({ index, replicas, officials, children, relays, electorate }, offices) {
+  must([3, 5].includes(replicas.length), "it has neither 3 nor 5 replicas");
+  must(officials.length <= 16 && distinct(officials), "its officials are too many, or one stands twice");
+  if (children.length > 0) {
+    must(officials.length >= 2 && relays.length === 0, "a parent needs two officials and no relays");
+    return;
+  }
+  must(between(relays.length, 3, 32), "it has not 3 to 32 relays");
+  must(distinct(relays.map((relay) => `${relay.office}/${relay.replica}`)), "a relay stands twice");
+  for (const { office, replica } of relays) {
+    must(office !== index && offices[office]?.replicas[replica], "a relay is not a replica of another office");
+  }
+  must(electorate <= 2 ** 25, "its roll is too large");
+}
+
+/**
+ * @param {Reader} r
+ * @param {Office[]} offices
+ */
+function readReferendum(r, offices) {
+  const id = readId(r);
+  return about(`referendum ${id}`, () => {
+    const question = plainText(r.bytes(), 4000);
+    const district = offices[r.u16()];
+    must(district, "its district is no office");
+    const options = r.list(() => plainText(r.bytes(), 200));
+    must(between(options.length, 2, 32), "it has not 2 to 32 options");
+    must(differByMoreThanCase(options), "two options differ only by case");
+    const [opens, closes] = [r.u64(), r.u64()];
+    must(opens < closes && closes < Date.UTC(2200, 0), "its times are out of order or range");
+    checkDecision(r, district, options.length);
+    return { id, question, district, options };
+  });
+}
+
+/**
+ * Unicode's simple case folding is to be had only from a pattern with the flags i and u.
+ * @param {string[]} texts
+ */
+function differByMoreThanCase(texts) {
+  return texts.every((text, i) => {
+    const pattern = new RegExp(`^${text.replace(/[\\^$.*+?()[\]{}|]/g, "\\$&")}$`, "iu");
+    return !texts.slice(0, i).some((earlier) => pattern.test(earlier));
+  });
+}
+
+/**
+ * @param {Reader} r
+ * @param {Office} district
+ * @param {number} options
+ */
+function checkDecision(r, district, options) {
+  const [rule, proposal, blanks, percent] = [r.u8(), r.u8(), r.list(() => r.u8()), r.u8()];
+  must(Object.values(rules).includes(rule), "its rule is unknown");
+  must(ascending(blanks) && blanks.every((blank) => blank < options), "its blank options are malformed");
+  must(proposal < options && !blanks.includes(proposal), "its proposal is blank or no option");
+  must(options - blanks.length >= 2, "no option stands against the proposal");
+  must(rule === rules.quorum ? between(percent, 1, 100) : percent === 0, "its percent does not fit its rule");
+  must(rule !== rules.doubleMajority || district.children.length > 0, "a double majority needs children");
+}
+
+/**
+ * @param {Referendum[]} referenda
+ * @param {Office[]} offices
+ */
+function checkReferenda(referenda, offices) {
+  must(between(referenda.length, 1, 10000), "there are not 1 to 10,000 referenda");
+  must(distinct(referenda.map(folded)), "two referenda's ids fold alike");
+  const held = offices.map(() => 0);
+  for (const { district } of referenda) held[district.index]++;
+  for (const { id, path } of offices) {
+    must(path.reduce((n, above) => n + held[above.index], 0) <= 32, `office ${id} takes part in too many referenda`);
+  }
+}
+
+/**
+ * @param {Office} office
+ * @param {Buffer} file
+ * @returns {Roll}
+ */
+export function parseRoll(office, file) {
+  const keys = decode(file, (r) => {
+    r.version("referendum roll\n");
+    return r.list(() => r.take(32));
+  });
+  must(keys.length === office.roll?.size && rootOf(keys).equals(office.roll.root), "it is not the manifest's roll");
+  must(keys.every((key, i) => i === 0 || keys[i - 1].compare(key) < 0), "its keys do not rise strictly");
+  return new Map(keys.map((key, index) => [hex(key), index]));
+}

@@ -1,0 +1,21 @@
+// RFC 6962 trees.
+import { sha256 } from "./crypto.js";
+import { times } from "./lists.js";
+
+/** @param {Buffer | string} entry */
+export const leafHash = (entry) => sha256("\x00", entry);
+
+/**
+ * Pairing from the left and carrying an odd hash upward gives the RFC's split at a power of two.
+ * @param {Buffer[]} hashes
+ * @returns {Buffer}
+ */
+export function rootOfHashes(hashes) {
+  if (hashes.length <= 1) return hashes[0] ?? sha256();
+  const parent = (/** @type {number} */ i) =>
+    2 * i + 1 < hashes.length ? sha256("\x01", hashes[2 * i], hashes[2 * i + 1]) : hashes[2 * i];
+  return rootOfHashes(times(Math.ceil(hashes.length / 2), parent));
+}
+
+/** @param {(Buffer | string)[]} entries */
+export const rootOf = (entries) => rootOfHashes(entries.map(leafHash));

@@ -1,0 +1,238 @@
+// Walks the tree of offices: "Writing another verifier" in docs/auditors.md.
+import { checkBlame, readVerdict } from "./blame.js";
+import { about, Fault, Missing, must } from "./fault.js";
+import { countLog } from "./log.js";
+import { parseRoll } from "./manifest.js";
+import { checkHolds, parseDeclaration, parseSeal, sameTotal } from "./seal.js";
+import { parseSignedList, readStatement } from "./statement.js";
+import { checkCheckpoint, readEntries } from "./tiles.js";
+import { checkTranscript } from "./transcript.js";
+import { decode, hex } from "./wire.js";
+
+/** @typedef {import("./archive.js").Folder} Folder */
+/** @typedef {import("./manifest.js").Manifest} Manifest */
+/** @typedef {import("./manifest.js").Office} Office */
+/** @typedef {import("./manifest.js").Referendum} Referendum */
+/** @typedef {import("./seal.js").Seal} Seal */
+/** @typedef {{kind: "wrong" | "missing" | "note", office: string, referendum?: string, entry?: number, text: string}} Finding */
+/**
+ * One office in one referendum.
+ * @typedef {object} Part
+ * @property {Office} office
+ * @property {Referendum} referendum
+ * @property {boolean} owed False at and beneath an office that is recorded as failed.
+ * @property {string} [known] The hash of a seal of this office that its parent has.
+ * @property {Seal} [seal]
+ * @property {Part[]} children In the order of the slots.
+ * @property {boolean} sound Whether the seal was found to follow from the office's log or slots.
+ */
+/** @typedef {ReturnType<typeof recount>} Report */
+
+/**
+ * Recounts every referendum. It gives a seal as a total only if all that it counts was recounted.
+ * @param {ReturnType<typeof import("./archive.js").openArchive>} archive
+ */
+export function recount({ m, offices }) {
+  const walk = new Walk(m, offices);
+  walk.visit(m.top, []);
+  const totals = walk.parts.flatMap((part) => (part.seal && proven(part) ? [{ referendum: part.referendum, seal: part.seal }] : []));
+  return { m, totals, findings: walk.findings, blames: walk.blames };
+}
+
+/**
+ * @param {Part} part
+ * @returns {boolean}
+ */
+const proven = ({ seal, sound, children }) => sound && !!seal?.slots.every((slot, i) => !slot.total || proven(children[i]));
+
+/**
+ * @param {Office} office
+ * @param {Referendum} referendum
+ * @param {boolean} owed
+ * @returns {Part}
+ */
+const newPart = (office, referendum, owed) => ({ office, referendum, owed, children: [], sound: false });
+
+/**
+ * @param {Part} part
+ * @param {Seal} seal
+ */
+function checkOnlySeal(part, seal) {
+  part.known ??= seal.hash;
+  must(part.known === seal.hash, `${part.office.id} signed two different seals`);
+}
+
+class Walk {
+  /** @type {Finding[]} */
+  findings = [];
+  /** @type {Part[]} */
+  parts = [];
+  blames = 0;
+
+  /**
+   * @param {Manifest} m
+   * @param {Folder} offices
+   */
+  constructor(m, offices) {
+    this.m = m;
+    this.offices = offices;
+  }
+
+  /**
+   * Runs a check, and turns its fault into a finding, so that the walk goes on.
+   * @template T
+   * @param {{office: Office, referendum?: Referendum, owed: boolean}} where
+   * @param {() => T} check
+   */
+  attempt({ office, referendum, owed }, check) {
+    try {
+      return check();
+    } catch (error) {
+      if (!(error instanceof Fault)) throw error;
+      const kind = error instanceof Missing ? "missing" : "wrong";
+      if (owed || kind === "wrong") {
+        this.findings.push({ kind, office: office.id, referendum: referendum?.id, entry: error.entry, text: error.message });
+      }
+      return undefined;
+    }
+  }
+
+  /**
+   * @param {Part} part
+   * @param {string} text
+   */
+  note({ office, referendum }, text) {
+    this.findings.push({ kind: "note", office: office.id, referendum: referendum.id, text });
+  }
+
+  /** @param {Part} part */
+  folderOf({ office, referendum }) {
+    return this.offices.folder(`${office.id}/referenda/${referendum.id}`);
+  }
+
+  /**
+   * @param {Office} office
+   * @param {Part[]} inherited Its parts in the referenda of the districts above it.
+   */
+  visit(office, inherited) {
+    const own = this.m.referenda.filter((referendum) => referendum.district === office);
+    const parts = [...inherited, ...own.map((referendum) => newPart(office, referendum, true))];
+    this.parts.push(...parts);
+    for (const part of parts) part.seal = this.attempt(part, () => this.readSeal(part));
+    if (office.children.length > 0) parts.forEach((part) => this.checkParent(part));
+    else if (parts.length > 0) this.checkMunicipal(office, parts);
+    office.children.forEach((child, slot) => this.visit(child, parts.map((part) => part.children[slot])));
+  }
+
+  /** @param {Part} part */
+  readSeal(part) {
+    return this.folderOf(part).parse("seal", (file) => {
+      const seal = parseSeal(this.m, part.referendum, part.office, decode(file, readStatement));
+      checkOnlySeal(part, seal);
+      return seal;
+    });
+  }
+
+  /** @param {Part} part */
+  checkParent(part) {
+    const { office, referendum, seal } = part;
+    part.children = office.children.map((child) => newPart(child, referendum, part.owed && !seal?.gaps.includes(child)));
+    if (!seal) return;
+    const folder = this.folderOf(part);
+    this.attempt(part, () => {
+      folder.parse("slots", (file) => decode(file, (r) => this.checkFillings(r, part, seal)));
+      part.sound = true;
+    });
+    this.attempt(part, () => folder.parse("conflicts", (file) => this.checkConflicts(part, file)));
+  }
+
+  /**
+   * @param {import("./wire.js").Reader} r
+   * @param {Part} part
+   * @param {Seal} seal
+   */
+  checkFillings(r, { referendum, children }, seal) {
+    r.version();
+    must(r.u32() === seal.slots.length, "there is not one filling for each child");
+    seal.slots.forEach((slot, i) =>
+      about(slot.child.id, () => {
+        must(r.u8() === (slot.total ? 1 : 2), "the filling is not of the slot's kind");
+        if (slot.total) {
+          checkHolds(seal, slot, parseSeal(this.m, referendum, slot.child, readStatement(r)));
+          children[i].known = slot.hash;
+          return;
+        }
+        const { hash, reason } = parseDeclaration(this.m, referendum, slot.child, r.bytes());
+        must(hash === slot.hash, "the slot names another declaration");
+        this.note(children[i], `recorded as failed, with an electorate of ${slot.child.electorate}: ${JSON.stringify(reason)}`);
+      }),
+    );
+  }
+
+  /**
+   * @param {Part} part
+   * @param {Buffer} file
+   */
+  checkConflicts({ office, referendum, children }, file) {
+    for (const statement of parseSignedList(this.m, office, `referenda/${referendum.id}/conflicts`, file, readStatement)) {
+      const child = children.find((part) => part.office.index === statement.office);
+      must(child, "a seal is not a child's");
+      checkOnlySeal(child, parseSeal(this.m, referendum, child.office, statement));
+      this.note(child, "its seal came to a full slot");
+    }
+  }
+
+  /**
+   * @param {Office} office
+   * @param {Part[]} parts
+   */
+  checkMunicipal(office, parts) {
+    const folder = this.offices.folder(office.id);
+    const where = { office, owed: parts.some((part) => part.owed) };
+    const roll = this.attempt(where, () => folder.parse("roll", (file) => parseRoll(office, file)));
+    if (roll) {
+      const issueOf = this.transcriptsOf(office, roll);
+      for (const part of parts) this.attempt(part, () => this.checkLog(part, issueOf));
+    }
+    const verdicts = this.attempt(where, () =>
+      folder.parse("verdicts", (file) => parseSignedList(this.m, office, "verdicts", file, readVerdict)),
+    );
+    for (const verdict of verdicts ?? []) {
+      this.attempt(where, () => {
+        folder.parse(`blame/${hex(verdict.run)}`, (file) => checkBlame(this.m, office, verdict, file));
+        this.blames++;
+      });
+    }
+  }
+
+  /**
+   * A run serves several referenda, so each transcript is checked once and remembered.
+   * @param {Office} office
+   * @param {import("./manifest.js").Roll} roll
+   * @returns {import("./log.js").Issues}
+   */
+  transcriptsOf(office, roll) {
+    const checked = new Map();
+    return (run) => {
+      const path = `transcripts/${hex(run)}`;
+      if (!checked.has(path)) {
+        checked.set(path, this.offices.folder(office.id).parse(path, (file) => checkTranscript(this.m, office, roll, file)));
+      }
+      return checked.get(path);
+    };
+  }
+
+  /**
+   * @param {Part} part
+   * @param {import("./log.js").Issues} issueOf
+   */
+  checkLog(part, issueOf) {
+    const { referendum, seal } = part;
+    if (!seal) return;
+    const log = this.folderOf(part);
+    this.attempt(part, () => log.parse("checkpoint", (file) => checkCheckpoint(this.m, referendum, seal, file)));
+    const total = countLog(this.m, referendum, readEntries(log, seal), issueOf);
+    must(sameTotal(total, seal), "the seal's total is not that of the entries");
+    part.sound = true;
+  }
+}

@@ -1,0 +1,63 @@
+// Prints a recount.
+import { sum } from "./lists.js";
+import { hex } from "./wire.js";
+
+/** @typedef {import("./recount.js").Report} Report */
+
+/**
+ * The exit status, as `referendum audit` gives it.
+ * @param {Report} report
+ */
+export function statusOf({ findings }) {
+  if (findings.some(({ kind }) => kind === "wrong")) return 2;
+  return findings.some(({ kind }) => kind === "missing") ? 3 : 0;
+}
+
+const lastLines = {
+  0: "PASSED: every total above is exactly what its ballots add up to.",
+  2: "FAILED: the archive was altered, or an office broke a rule.",
+  3: "INCOMPLETE: nothing is wrong, but the archive lacks files.",
+};
+
+/** @param {Report} report */
+export function asJson({ m, totals, findings, blames }) {
+  const rows = totals.map(({ referendum, seal }) => ({
+    referendum: referendum.id,
+    office: seal.office.id,
+    counts: Object.fromEntries(referendum.options.map((option, i) => [option, seal.counts[i]])),
+    tokens: seal.tokens,
+    electorate: seal.office.electorate,
+    gaps: seal.gaps.map((gap) => gap.id),
+  }));
+  return { version: 1, manifest: hex(m.hash), totals: rows, findings, blames };
+}
+
+/** @param {Report} report */
+export function asText(report) {
+  const fingerprint = hex(report.m.hash.subarray(0, 16)).replace(/.{4}(?=.)/g, "$& ");
+  const districts = report.totals.filter(({ referendum, seal }) => seal.office === referendum.district);
+  return [
+    `Manifest ${fingerprint}\n`,
+    ...districts.map(totalText),
+    ...report.findings.map(findingText),
+    `Recounted ${report.totals.length} seals and judged ${report.blames} blames.`,
+    lastLines[statusOf(report)],
+  ].join("\n");
+}
+
+/** @param {Report["totals"][number]} total */
+function totalText({ referendum, seal }) {
+  const row = (/** @type {number} */ n, /** @type {string} */ what) => `${String(n).padStart(12)}  ${what}\n`;
+  return [
+    `${referendum.id}, at ${seal.office.id}: ${referendum.question}\n`,
+    ...referendum.options.map((option, i) => row(seal.counts[i], option)),
+    row(sum(seal.counts), `ballots, from ${seal.tokens} tokens and an electorate of ${seal.office.electorate}`),
+    seal.gaps.length > 0 ? row(sum(seal.gaps.map((gap) => gap.electorate)), "voters are in offices recorded as failed") : "",
+  ].join("");
+}
+
+/** @param {import("./recount.js").Finding} finding */
+function findingText({ kind, office, referendum, entry, text }) {
+  const where = Object.entries({ office, referendum, entry }).filter(([, value]) => value !== undefined);
+  return `${kind}: ${where.map((pair) => pair.join(" ")).join(", ")}: ${text}`;
+}

@@ -1,0 +1,32 @@
+// Archives that were damaged by somebody who holds no key.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { sha256 } from "../src/crypto.js";
+import { cat } from "./federation.js";
+import { bothSay, flipped, written } from "./programs.js";
+import { publish } from "./publish.js";
+import { Shuffle } from "./shuffle.js";
+
+const jammed = new Shuffle({ term: 5, first: 50, size: 20 });
+const files = publish({ blames: [jammed.blame(jammed.evidence([]), {})] });
+
+for (const [path, content] of files) {
+  const [top, office] = path.split("/");
+  if (top !== "offices") continue;
+
+  test(`${path} is changed, cut, lengthened or missing`, (t) => {
+    const anywhere = sha256(path).readUInt32BE() % content.length;
+    for (const altered of [flipped(content, anywhere), content.subarray(0, -1), cat(content, "\n")]) {
+      assert.match(bothSay(written(t, new Map(files).set(path, altered)), 2), new RegExp(`wrong: office ${office}`));
+    }
+    const rest = new Map([...files].filter(([other]) => other !== path));
+    assert.match(bothSay(written(t, rest), 3), new RegExp(`missing: office ${office}`));
+  });
+}
+
+test("another office's file is refused", (t) => {
+  for (const path of ["roll", "verdicts", "referenda/rail/seal", "referenda/rail/checkpoint"]) {
+    const swapped = new Map(files).set(`offices/TOWN/${path}`, files.get(`offices/EMPTY/${path}`) ?? assert.fail());
+    assert.match(bothSay(written(t, swapped), 2), /wrong: office TOWN/);
+  }
+});

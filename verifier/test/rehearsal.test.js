@@ -1,0 +1,54 @@
+// The command, on the archive of a vote that the real program held.
+import assert from "node:assert/strict";
+import { cpSync, readFileSync, readdirSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { test } from "node:test";
+import { manifestFile } from "./federation.js";
+import { bothSay, flipped, referendum, rehearsal, verifier, written } from "./programs.js";
+
+const archive = join(rehearsal, "archive");
+
+test("the recount gives every office's total as the rehearsal's report and the audit do", () => {
+  const result = verifier(archive, "--manifest", join(archive, "manifest"), "--json");
+  assert.equal(result.status, 0, result.stdout + result.stderr);
+  /** @type {ReturnType<typeof import("../src/report.js").asJson>} */
+  const recounted = JSON.parse(result.stdout);
+  /** @type {Record<string, Record<string, unknown>>} */
+  const totals = {};
+  for (const row of recounted.totals) (totals[row.referendum] ??= {})[row.office] = row.counts;
+
+  const report = JSON.parse(readFileSync(join(rehearsal, "report.json"), "utf8"));
+  assert.deepEqual(totals, report.totals);
+  assert.deepEqual([...new Set(recounted.totals.flatMap((row) => row.gaps))], report.failed_offices);
+  const audit = JSON.parse(referendum("audit", archive, "--json").stdout);
+  assert.deepEqual(totals, audit.totals);
+  assert.equal(recounted.blames, audit.blames);
+});
+
+test("a changed choice is named by its office and entry", (t) => {
+  const copy = written(t, new Map());
+  cpSync(archive, copy, { recursive: true });
+  const bundles = join(copy, "offices/M0001/referenda/main/tile/entries");
+  const firstBundle = readdirSync(bundles, { recursive: true, encoding: "utf8" }).find((name) => /^000(\.p.\d+)?$/.test(name));
+  const path = join(bundles, firstBundle ?? assert.fail("M0001 has no ballots"));
+  const bundle = readFileSync(path);
+  writeFileSync(path, flipped(bundle, 2 + bundle.readUInt16BE() + 2 + 70));
+  const text = bothSay(copy, 2);
+  assert.match(text, /wrong: office M0001, referendum main, entry 1: it is not the sealed entry/);
+  assert.doesNotMatch(text, /^main, at LV/m);
+  assert.match(text, /^early, at R01/m);
+});
+
+test("the command does not start on another manifest, on no archive or on bad flags", (t) => {
+  const other = written(t, new Map([["manifest", manifestFile]]));
+  for (const [args, message] of /** @type {[string[], RegExp][]} */ ([
+    [[archive, "--manifest", join(other, "manifest")], /not the one that you trust/],
+    [[other], /format: the archive lacks it/],
+    [[], /name one archive/],
+    [[archive, "--fast"], /--fast/],
+  ])) {
+    const { status, stderr } = verifier(...args);
+    assert.equal(status, 1);
+    assert.match(stderr, message);
+  }
+});
