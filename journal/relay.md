@@ -13,7 +13,7 @@ without a voter who leaves.
 
 ## Decisions
 
-These were settled by argument and by tests of what the office sees. Only the costs below were measured.
+These were settled by argument and by tests of what the office sees. What was measured is further down.
 
 | question | options | chosen, and why |
 | --- | --- | --- |
@@ -42,11 +42,17 @@ These were settled by argument and by tests of what the office sees. Only the co
 - **So are metrics.** A live count of relayed connections, on a public port, lets an office see whether
   a connection comes at the moment that it expects one voter. A reading is now kept for 10 s.
 - **A fallback relay needs longer.** Its watchers must first notice a failure, so they come spread over
-  about five round trips. It holds twice as long. A colluder who watches the fallback early can still
+  as many as eight round trips. We guessed that twice the hold would do. With a relay's power cut every
+  4 s, the attack on arrival order then beat guessing by 10.5 and 7.0 standard deviations in two runs;
+  with three holds by 4.2 and 2.6; with four, which we use, by 3.9 and 2.5. What is left is mostly voters
+  with a round trip of 1.5 s. A colluder who watches the fallback early can still
   use up that hold; the members then go with the stragglers, a second's worth at a time.
 - **Anyone can make up a run**, and an office may have to sign "void" for it. Questions are capped at 64
   a tick, oldest first, so junk delays a real question and cannot starve it. The first relay is told
   unasked, so most runs never depend on one.
+- **Retries fed an overload.** A bundle first moved on after 1.5 s, and a declined one on every tick. In a
+  starved run of the capital, a follower spent 32% of its time opening envelopes, about ten times what they
+  needed. A replica that answers anything now gets 6 s, and declines back off to 1 s.
 
 ## Cost
 

@@ -10,7 +10,7 @@ import (
 // fallbackHolds is how many holds long a fallback relay waits from its first
 // watcher. The others have a failure to notice and a connection to make, so
 // they come spread over more round trips than a hold allows for.
-const fallbackHolds = 2
+const fallbackHolds = 4
 
 // takeEnvelope keeps an envelope until its run's next bundle.
 func (r *Relay) takeEnvelope(w *watcher, body []byte) bool {

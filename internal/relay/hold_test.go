@@ -126,8 +126,8 @@ func TestAFallbackRelayAsksAndHoldsAfresh(t *testing.T) {
 	s.push(2, protocol.TopicOutcome, s.signed(record.Issued))
 	s.until(1200 * ms)
 	s.cast(s.watcher(), 0)
-	s.until(2 * time.Second)
-	s.expect(protocol.TopicBundle, "1.45s to 2: 2")
+	s.until(3 * time.Second)
+	s.expect(protocol.TopicBundle, "2.65s to 2: 2")
 }
 
 func TestTheSameBundleMovesOnUntilItIsAnswered(t *testing.T) {
