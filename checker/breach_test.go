@@ -1,0 +1,190 @@
+package main
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// breaches are planted one at a time in the true record. The checker must name
+// the rule, in words that contain the second field. Changed data is not signed
+// anew, so other rules may break too; the checker goes on past those.
+var breaches = []struct {
+	rule  rule
+	words string
+	plant func(*record)
+}{
+	{ruleSigned, "no majority signed the seal", func(r *record) { flipLast(r.published("TOP", "seal").Data) }},
+	{ruleSigned, "no majority signed the outcome", func(r *record) { flipLast(r.seenOutcome().Signed) }},
+	{ruleSigned, "a ballot's signature is false", func(r *record) {
+		r.rewriteLog(func(log [][]byte) [][]byte { log[1][80] ^= 1; return log })
+	}},
+	{ruleReceipt, "no majority", func(r *record) {
+		e := find(r.voter(), "receipt")
+		reader := &reader{rest: e.Signed[1+167+4:]}
+		reader.path()
+		extra := len(reader.statement().signatures) - 1
+		e.Signed = e.Signed[:len(e.Signed)-65*extra]
+		e.Signed[len(e.Signed)-66] = 1
+	}},
+	{ruleReceipt, "does not lead to its root", func(r *record) { find(r.voter(), "receipt").Signed[140] ^= 1 }},
+	{ruleReceipt, "that they did not cast", func(r *record) { *find(r.voter(), "receipt") = *find(r.voters()[1], "receipt") }},
+	{ruleSaved, "lacks their saved ballot", func(r *record) {
+		r.rewriteLog(func(log [][]byte) [][]byte { return slices.DeleteFunc(log, r.isVotersBallot) })
+	}},
+	{ruleSaved, "lacks their saved ballot", func(r *record) {
+		r.rewriteLog(func(log [][]byte) [][]byte { log[slices.IndexFunc(log, r.isVotersBallot)][70] ^= 1; return log })
+	}},
+	{ruleProof, "no proof", func(r *record) { r.serveProofs(1) }},
+	{ruleEligible, "they got tokens", func(r *record) { r.voter().Kind = "ineligible" }},
+	{ruleEligible, "is not on the roll", func(r *record) { r.replaceMember(make([]byte, 32)) }},
+	{ruleEligible, "the roll is not the manifest's", func(r *record) { flipLast(r.file("archive/offices/A/roll").Data) }},
+	{ruleOneToken, "they got two tokens", func(r *record) {
+		r.happens(event{What: "issued", Run: make([]byte, 32), Count: 20, Referenda: []int{0}})
+	}},
+	{ruleOneToken, "has two tokens", func(r *record) { r.replaceMember(r.voters()[1].Credential) }},
+	{ruleOneToken, "tokens for", func(r *record) { r.resizeBatch(200) }},
+	{ruleCountedOnce, "is counted twice", func(r *record) {
+		r.rewriteLog(func(log [][]byte) [][]byte { return slices.Insert(log, 1, log[1]) })
+	}},
+	{ruleCountedOnce, "is repeated", func(r *record) {
+		r.rewriteLog(func(log [][]byte) [][]byte { return append(log, log[0]) })
+	}},
+	{ruleCountedOnce, "receipts for two ballots", func(r *record) { r.happens(*find(r.voters()[1], "receipt")) }},
+	{ruleNoStuffing, "did not issue token", func(r *record) {
+		r.rewriteLog(func(log [][]byte) [][]byte { log[1][40] ^= 1; return log })
+	}},
+	{ruleNoStuffing, "never came", func(r *record) {
+		gone := r.voter()
+		r.lines = slices.DeleteFunc(r.lines, func(l line) bool { return l.Voter == gone })
+	}},
+	{ruleNoStuffing, "sent it no vector", func(r *record) { find(r.voter(), "mixing").What = "retrying" }},
+	{ruleAsChosen, "they meant option", func(r *record) { r.voter().Choices[0] ^= 1 }},
+	{ruleExact, "its log gives", func(r *record) { r.published("A", "seal").Data = miscount(r.published("A", "seal").Data) }},
+	{ruleExact, "its slots give", func(r *record) { r.published("TOP", "seal").Data = miscount(r.published("TOP", "seal").Data) }},
+	{ruleExact, "its slots give", func(r *record) {
+		a := r.published("A", "seal").Data
+		r.published("P", "slots").Data = slices.Concat([]byte{1}, be32(2), []byte{1}, a, []byte{1}, a)
+	}},
+	{ruleFinal, "that a client got", func(r *record) { r.seenSeal().Hash[0] ^= 1 }},
+	{ruleFinal, "the seal from TOP/1", func(r *record) { r.answers(20, top, "seal", miscount(r.published("TOP", "seal").Data)) }},
+	{ruleFinal, "in its parent's slot", func(r *record) { r.published("P", "slots").Data = miscount(r.published("P", "slots").Data) }},
+	{ruleFinal, "the slot of P has changed", func(r *record) {
+		r.answers(20, top, "slots", slices.Concat([]byte{1}, be32(2), []byte{2}, be32(0), []byte{0}))
+	}},
+	{ruleWaits, "it sealed without B", func(r *record) {
+		r.published("P", "slots").Data = slices.Concat([]byte{1}, be32(2), []byte{1}, r.published("A", "seal").Data, []byte{0})
+	}},
+	{ruleWaits, "false or repeated", func(r *record) {
+		slots := r.published("TOP", "slots")
+		slots.Data = bytes.Replace(slots.Data, []byte("\nsignature 1 "), []byte("\nsignature 0 "), 1)
+	}},
+	{ruleWaits, "failed before the close", func(r *record) { r.answers(5, top, "slots", r.published("TOP", "slots").Data) }},
+	{ruleHours, "after the close is counted", func(r *record) { find(r.voter(), "cast").At = 15 }},
+	{ruleHours, "before referendum 0 opened", func(r *record) { find(r.voter(), "issued").At = -1 }},
+	{ruleNoCount, "the seal was served", func(r *record) { r.seenSeal().At = 13 }},
+	{ruleNoCount, "tile/entries/000 was served", func(r *record) { r.answers(5, townA, "tile/entries/000", nil) }},
+	{ruleNoCount, "the status is not as documented", func(r *record) {
+		r.answers(5, townA, "/v1/status", []byte(`{"referenda":[{"id":"rail","yes":3}]}`))
+	}},
+	{ruleNoCount, "a series is not documented", func(r *record) {
+		r.answers(5, townA, "/metrics", []byte(`referendum_tokens_issued_total{referendum="rail",option="yes"} 3`))
+	}},
+	{ruleNoCount, "it speaks of choices", func(r *record) { r.logs(`{"msg":"saved","choice":1}`) }},
+	{ruleRefusal, "refused as closed is counted", func(r *record) {
+		r.happens(event{At: 15, What: "refused", Detail: "closed", Final: true, Ballot: find(r.voter(), "cast").Ballot})
+	}},
+	{ruleRefusal, "as not_on_roll", func(r *record) { r.happens(event{What: "refused", Detail: "not_on_roll", Final: true}) }},
+	{ruleRefusal, "as stranded", func(r *record) {
+		r.happens(event{At: 3, What: "refused", Detail: "stranded", Final: true, Referenda: []int{0}})
+	}},
+	{ruleRefusal, "as served", func(r *record) { r.voter().Events = []event{{What: "refused", Detail: "served", Final: true}} }},
+	{ruleOutcome, "both issued tokens and was void", func(r *record) {
+		body := slices.Concat([]byte{1}, find(r.voter(), "issued").Run, []byte{voidForBlame})
+		r.lines = append(r.lines, line{Outcome: &sighting{Office: townA, Signed: slices.Concat(be32(townA), be32(len(body)), body, []byte{0})}})
+	}},
+	{ruleOutcome, "spent their entitlement", func(r *record) { r.happens(event{What: "left_out", Run: find(r.voter(), "issued").Run}) }},
+	{ruleOutcome, "the log lacks the tokens", func(r *record) {
+		r.rewriteLog(func(log [][]byte) [][]byte { flipLast(log[0]); return log })
+	}},
+	{ruleFloor, "hidden among 19", func(r *record) { find(r.voter(), "issued").Count = 19 }},
+	{ruleFloor, "are no crowd", func(r *record) { r.resizeBatch(19) }},
+	{ruleBlame, "names them", func(r *record) {
+		for _, l := range r.lines {
+			if l.Voter != nil && l.Voter.Kind == "jammer" {
+				l.Voter.Kind = "honest"
+			}
+		}
+	}},
+	{ruleBlame, "refused as a cheat", func(r *record) { r.happens(event{What: "refused", Detail: "blamed", Final: true}) }},
+	{ruleUnlinked, "sent their token by name", func(r *record) { r.happens(event{What: "leaked"}) }},
+	{ruleUnlinked, "while they might hold a token", func(r *record) { r.happens(event{What: "joined"}) }},
+	{ruleUnlinked, "not their relay", func(r *record) { find(r.voter(), "dialled").Server = server{townA, 0} }},
+	{ruleUnlinked, "it holds the token", func(r *record) { r.logs(fmt.Sprintf("token=%x", find(r.voter(), "cast").Ballot[38:70])) }},
+	{ruleUnlinked, "a client's address", func(r *record) { r.logs("joined from=127.200.0.9:4000") }},
+	{ruleUnlinked, "order of their tags", func(r *record) {
+		r.rewriteLog(func(log [][]byte) [][]byte { log[1], log[2] = log[2], log[1]; return log })
+	}},
+	{ruleStatus, "two leaders", func(r *record) {
+		r.answers(5, province, "/v1/status", []byte(`{"leader":1,"term":9}`))
+		r.answers(6, province, "/v1/status", []byte(`{"leader":2,"term":9}`))
+	}},
+	{ruleStatus, "with 999 tokens", func(r *record) {
+		r.answers(5, townA, "/v1/status", []byte(`{"referenda":[{"id":"rail","tokens_issued":999}]}`))
+	}},
+}
+
+func TestEachPlantedBreachIsFound(t *testing.T) {
+	planted := map[rule]bool{}
+	for _, breach := range breaches {
+		planted[breach.rule] = true
+		t.Run(string(breach.rule)+": "+breach.words, func(t *testing.T) {
+			r := load(t)
+			breach.plant(r)
+			found := r.check()
+			r.wantStatus(found, 2)
+			if said := strings.Join(found.examples[breach.rule], "\n"); !strings.Contains(said, breach.words) {
+				t.Errorf("the rule found only: %s", said)
+			}
+		})
+	}
+	for _, rule := range rules {
+		if !planted[rule] {
+			t.Errorf("no breach of %s is planted", rule)
+		}
+	}
+}
+
+func flipLast(b []byte) { b[len(b)-1] ^= 1 }
+
+func (r *record) isVotersBallot(entry []byte) bool {
+	return bytes.Equal(entry, find(r.voter(), "cast").Ballot)
+}
+
+func (r *record) seenOutcome() *sighting {
+	return r.lines[slices.IndexFunc(r.lines, func(l line) bool { return l.Outcome != nil })].Outcome
+}
+
+func (r *record) seenSeal() *sighting {
+	return r.lines[slices.IndexFunc(r.lines, func(l line) bool { return l.Seal != nil })].Seal
+}
+
+// replaceMember puts another credential in the voter's place in their run.
+func (r *record) replaceMember(credential []byte) {
+	file := r.file(fmt.Sprintf("archive/offices/A/transcripts/%x", find(r.voter(), "issued").Run))
+	file.Data = bytes.Replace(file.Data, r.voter().Credential, credential, 1)
+}
+
+func (r *record) resizeBatch(tokens int) {
+	r.rewriteLog(func(log [][]byte) [][]byte {
+		log[0] = slices.Concat(log[0][:66], be32(tokens)[2:], make([]byte, 16*tokens))
+		return log
+	})
+}
+
+func (r *record) logs(text string) {
+	log := r.file("replicas/A.0.log")
+	log.Data = append(log.Data, text+"\n"...)
+}
