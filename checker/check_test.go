@@ -150,8 +150,8 @@ func miscount(seal []byte) []byte {
 }
 
 // answers adds a watched answer, given so many seconds after the opening.
-func (r *record) answers(at time.Duration, o int, what string, body []byte) {
-	a := answer{Version: 1, At: r.lines[0].Start.Opens.Add(at * time.Second), Server: server{o, 1}, What: what, Status: 200, Body: body}
+func (r *record) answers(at int, o int, what string, body []byte) {
+	a := answer{Version: 1, At: r.lines[0].Start.Opens.Add(time.Duration(at) * time.Second), Server: server{o, 1}, What: what, Status: 200, Body: body}
 	if what[0] == '/' {
 		a.Referendum = -1
 	}

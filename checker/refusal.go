@@ -23,7 +23,8 @@ func (t *town) checkRefusal(v *visit, e event) {
 		t.checkRefusedBallot(v, e)
 		return
 	}
-	credential, truthful := key(v.Credential), true
+	credential := key(v.Credential)
+	var truthful bool
 	switch e.Detail {
 	case "not_on_roll":
 		truthful = v.Kind == "ineligible" && !t.onRoll(credential)
@@ -55,7 +56,7 @@ func (t *town) checkRefusedBallot(v *visit, e event) {
 		return
 	}
 	t.hold(ruleRefusal, !log.has(b), v, "a ballot that was refused as %s is counted", e.Detail)
-	truthful := false
+	var truthful bool
 	switch e.Detail {
 	case "token_used":
 		truthful = log.ballots[b.token()] != nil
