@@ -44,6 +44,9 @@ func (c *rehearseCmd) Run(ctx context.Context) (err error) {
 	if options.Scenario, err = scenario.Read(c.Scenario); err != nil {
 		return err
 	}
+	if len(c.Profile) > 0 && c.Dir == "" {
+		return errors.New("--profile needs --dir, to keep the profiles in")
+	}
 	options.Scenario.Seed = c.Seed
 	if options.Program, err = childProgram(); err != nil {
 		return err

@@ -154,7 +154,7 @@ func (r *run) conclude(logs *check.Logs) *report.Partial {
 	final := *p
 	final.Manifest, final.Machine, final.Machines, final.Recount = r.Manifest.Hash, r.Machine, len(r.Plan.Hosts), recount
 	final.Violations, final.Problems = report.Shorten(slices.Concat(p.Violations, broken)), report.Shorten(slices.Clone(p.Problems))
-	final.Whole = p.Whole && len(p.Problems) == 0
+	final.Whole = len(p.Problems) == 0
 	return &final
 }
 

@@ -21,6 +21,8 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"strconv"
+	"strings"
 	"time"
 
 	"referendum/internal/rehearsal/crowd"
@@ -72,6 +74,11 @@ func Run(ctx context.Context, o Options, deliver func(*report.Partial) error) er
 	if err != nil {
 		return err
 	}
+	for _, name := range o.Profiled {
+		if name != ProfileVoters && !namesReplica(s, name) {
+			return fmt.Errorf("there is no replica %q to profile", name)
+		}
+	}
 	r := newRun(o)
 	r.say("Making rolls and starting replicas for %d offices.", len(s.Offices))
 	r.Stage, err = stage.Set(ctx, stage.Config{
@@ -91,4 +98,11 @@ func Run(ctx context.Context, o Options, deliver func(*report.Partial) error) er
 	}
 	r.Clock.Await(ctx.Done(), r.Clock.Now()+o.Linger.Seconds())
 	return nil
+}
+
+func namesReplica(s *scenario.Scenario, name string) bool {
+	id, number, _ := strings.Cut(name, "/")
+	_, unknown := s.OfficeIndex(id)
+	replica, err := strconv.ParseUint(number, 10, 8)
+	return unknown == nil && err == nil && int(replica) < s.Replicas
 }

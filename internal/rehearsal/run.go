@@ -5,11 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
-	"slices"
 	"sync"
 
-	"referendum/federation"
 	"referendum/internal/public"
 	"referendum/internal/rehearsal/check"
 	"referendum/internal/rehearsal/crowd"
@@ -112,17 +109,17 @@ func (r *run) play(interrupted context.Context) (*report.Partial, error) {
 	background.Go(func() { r.Fleet.Play(ctx, r.faultBegun) })
 
 	var auditors sync.WaitGroup
+	defer auditors.Wait()
 	r.vote(ctx, func(total *record.SignedSeal) { auditors.Go(func() { r.fetchProofs(ctx, total) }) })
-	r.awaitLateEvents(ctx)
-	if interrupted.Err() == nil {
-		r.stopVoters(ctx)
+	if r.awaitLateEvents(ctx); interrupted.Err() != nil {
+		return nil, interrupted.Err()
 	}
-	auditors.Wait()
+	r.stopVoters(ctx)
+	auditors.Wait() // so that the audit has this process's CPU to itself
 	logs := r.audit(ctx, interrupted)
 	r.lookAgain(interrupted)
-	r.archive(interrupted)
-	if err := interrupted.Err(); err != nil {
-		return nil, fmt.Errorf("interrupted: %w", err)
+	if r.archive(interrupted); interrupted.Err() != nil {
+		return nil, interrupted.Err()
 	}
 	stop()
 	background.Wait()
@@ -207,73 +204,3 @@ func (r *run) awaitLateEvents(ctx context.Context) {
 	r.Clock.Await(ctx.Done(), until)
 }
 
-func (r *run) startVoters() error {
-	processes := r.Plan.Processes(r.Machine)
-	if r.Resumed && r.Clock.Now() > 0 && len(processes) > 0 {
-		r.problem(fmt.Errorf("machine %d was started again, and what its voters saw is lost", r.Machine))
-		return nil
-	}
-	r.update(func(p *report.Partial) { p.Whole = true })
-	for i, parties := range processes {
-		orders := crowd.Orders{Scenario: r.options.Scenario, ManifestFile: r.Dir.ManifestFile(), Opens: r.Opens, Parties: parties}
-		if i == 0 && slices.Contains(r.options.Profiled, ProfileVoters) {
-			orders.CPUProfile = filepath.Join(string(r.Dir), "voters.pprof")
-		}
-		process, err := crowd.Start(r.options.Program, r.SpareCores, orders, r.hear)
-		if err != nil {
-			return err
-		}
-		r.voters = append(r.voters, process)
-	}
-	return nil
-}
-
-// hear takes one record from a process of voters.
-func (r *run) hear(heard history.Record, line []byte) {
-	r.history.WriteLine(line)
-	if v := heard.Voter; v != nil {
-		story, witness := figures.Tell(r.Scenario, v), check.Testify(r.Scenario, v)
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		r.stories[v.Office], r.witnesses = append(r.stories[v.Office], story), append(r.witnesses, witness)
-	}
-}
-
-// stopVoters gives up on those who still have no answer, such as the voters of
-// an office that never came back.
-func (r *run) stopVoters(ctx context.Context) {
-	ctx, cancel := context.WithDeadline(ctx, r.Clock.At(r.Clock.Now()+lastWords))
-	defer cancel()
-	for _, process := range r.voters {
-		select {
-		case <-process.Done():
-		case <-ctx.Done():
-		}
-		cpu, err := process.Stop()
-		r.update(func(p *report.Partial) { p.GeneratorCPU, p.Whole = p.GeneratorCPU+cpu, p.Whole && err == nil })
-		if err != nil {
-			r.problem(err)
-		}
-	}
-}
-
-func (r *run) killVoters() {
-	for _, process := range r.voters {
-		process.Kill()
-	}
-}
-
-// failed reports whether a total leaves an office out.
-func (r *run) failed(office, referendum int) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return leftOut(r.Manifest, r.totals[referendum], office)
-}
-
-func leftOut(m *federation.Manifest, total *record.SignedSeal, office int) bool {
-	if total == nil {
-		return false
-	}
-	_, gap := total.GapOver(m, office)
-	return gap
-}

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"referendum/federation"
 	"referendum/internal/public"
 	"referendum/internal/rehearsal/history"
 	"referendum/internal/rehearsal/report"
@@ -117,4 +118,19 @@ func (r *run) lookAgain(ctx context.Context) {
 		})
 	}
 	_ = asking.Wait() // every Read fails, by design
+}
+
+// failed reports whether a total leaves an office out.
+func (r *run) failed(office, referendum int) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return leftOut(r.Manifest, r.totals[referendum], office)
+}
+
+func leftOut(m *federation.Manifest, total *record.SignedSeal, office int) bool {
+	if total == nil {
+		return false
+	}
+	_, gap := total.GapOver(m, office)
+	return gap
 }

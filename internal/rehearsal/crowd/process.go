@@ -7,7 +7,6 @@ import (
 	"io"
 	"os"
 	"runtime"
-	"runtime/debug"
 	"runtime/pprof"
 	"slices"
 	"time"
@@ -28,8 +27,10 @@ const (
 	// batch would wait for each other, as real ones do not.
 	votersPerProcessor = 75
 	minProcessors      = 4
-	// gcPercent spends memory, which a generator has, to save CPU.
-	gcPercent = 400
+	// ballast is never touched, and so takes no memory. It makes collections
+	// rare while the heap is small, and unlike a higher GOGC it does not
+	// multiply the heap of a process whose voters are all waiting.
+	ballast = 128 << 20
 	// stopGrace lets a process record the voters that it abandons.
 	stopGrace = 20 * time.Second
 )
@@ -60,7 +61,7 @@ func Serve(ctx context.Context, stdin io.Reader, stdout io.Writer) error {
 		return err
 	}
 	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), max(busiestSecond(o.Parties)/votersPerProcessor, minProcessors)))
-	debug.SetGCPercent(gcPercent)
+	defer runtime.KeepAlive(make([]byte, ballast))
 	if o.CPUProfile != "" {
 		profile, err := os.Create(o.CPUProfile)
 		if err != nil {

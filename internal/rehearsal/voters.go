@@ -1,0 +1,75 @@
+package rehearsal
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"referendum/internal/rehearsal/check"
+	"referendum/internal/rehearsal/crowd"
+	"referendum/internal/rehearsal/figures"
+	"referendum/internal/rehearsal/history"
+	"referendum/internal/rehearsal/report"
+)
+
+func (r *run) startVoters() error {
+	processes := r.Plan.Processes(r.Machine)
+	if r.Resumed && r.Clock.Now() > 0 && len(processes) > 0 {
+		r.problem(fmt.Errorf("machine %d was started again, and what its voters saw is lost", r.Machine))
+		return nil
+	}
+	for i, parties := range processes {
+		orders := crowd.Orders{Scenario: r.options.Scenario, ManifestFile: r.Dir.ManifestFile(), Opens: r.Opens, Parties: parties}
+		if i == 0 && slices.Contains(r.options.Profiled, ProfileVoters) {
+			orders.CPUProfile = filepath.Join(string(r.Dir), "voters.pprof")
+		}
+		process, err := crowd.Start(r.options.Program, r.SpareCores, orders, r.hear)
+		if err != nil {
+			return err
+		}
+		r.voters = append(r.voters, process)
+	}
+	return nil
+}
+
+// hear takes one record from a process of voters.
+func (r *run) hear(heard history.Record, line []byte) {
+	r.history.WriteLine(line)
+	if v := heard.Voter; v != nil {
+		story, witness := figures.Tell(r.Scenario, v), check.Testify(r.Scenario, v)
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.stories[v.Office], r.witnesses = append(r.stories[v.Office], story), append(r.witnesses, witness)
+	}
+}
+
+// stopVoters gives up on those who still have no answer, such as the voters of
+// an office that never came back.
+func (r *run) stopVoters(ctx context.Context) {
+	ctx, cancel := context.WithDeadline(ctx, r.Clock.At(r.Clock.Now()+lastWords))
+	defer cancel()
+	var stopping sync.WaitGroup
+	for _, process := range r.voters {
+		stopping.Go(func() {
+			select {
+			case <-process.Done():
+			case <-ctx.Done():
+			}
+			cpu, err := process.Stop()
+			r.update(func(p *report.Partial) { p.GeneratorCPU += cpu })
+			if err != nil {
+				r.problem(err)
+			}
+		})
+	}
+	stopping.Wait()
+}
+
+func (r *run) killVoters() {
+	for _, process := range r.voters {
+		process.Kill()
+	}
+}
+
