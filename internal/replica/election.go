@@ -73,6 +73,7 @@ func (r *Replica) wake() {
 	switch now := r.role(); {
 	case now.state == raft.StateLeader:
 		e.beatEarly = false
+		r.Clock() // so that the heartbeat passes on a fresh one
 		r.node.Tick()
 		r.setAlarm(heartbeat, r.wake)
 	case now.leader != NoLeader:

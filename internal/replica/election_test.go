@@ -147,3 +147,33 @@ func TestClockIgnoresAMinority(t *testing.T) {
 		}
 	}
 }
+
+func TestNewLeaderInheritsTheClock(t *testing.T) {
+	for _, size := range []int{3, 5} {
+		for slow := 1; slow < size; slow++ {
+			g := newGroup(t, 1, size)
+			g.machines[slow].Skew = -time.Hour
+			g.Run(2 * time.Second)
+			for _, m := range g.machines[:size/2] {
+				m.Kill()
+			}
+			now, ok := g.node(g.awaitLeader()).Clock()
+			if behind := g.Wall().Sub(now); !ok || behind < 0 || behind > 5*time.Millisecond {
+				t.Errorf("with replica %d of %d slow, the clock is %v behind (%v)", slow, size, behind, ok)
+			}
+		}
+	}
+}
+
+func TestClockFollowsACorrectionOfAll(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	for _, m := range g.machines {
+		m.Skew = time.Hour
+	}
+	g.Run(2 * time.Second)
+	g.machines[0].Kill()
+	g.machines[1].Skew, g.machines[2].Skew = 0, 0
+	if now, ok := g.node(g.awaitLeader()).Clock(); !ok || now.After(g.Wall()) {
+		t.Errorf("the time is %v and not %v (%v)", now, g.Wall(), ok)
+	}
+}

@@ -42,7 +42,7 @@ type peer struct {
 
 	heard   bool
 	heardAt time.Duration
-	wall    time.Time // its clock, in the message heard then
+	origin  time.Time // of its clock, by the message heard then
 }
 
 // header starts a message to a peer.
@@ -50,7 +50,7 @@ func (r *Replica) header(to, kind int) []byte {
 	b := append(make([]byte, 0, 64), messageVersion, byte(kind))
 	b = wire.AppendU64(b, r.peers[to].held)
 	b = wire.AppendU64(b, r.peers[to].issued)
-	return wire.AppendU64(b, uint64(r.host.Wall().UnixMicro()))
+	return r.appendClocks(b)
 }
 
 func (r *Replica) send(to int, body []byte) {
@@ -75,7 +75,8 @@ func (r *Replica) Peer(from int, body []byte) {
 
 func (r *Replica) receive(from int, in *wire.Reader) error {
 	in.Version(messageVersion)
-	kind, shown, issued, wall := in.U8(), in.U64(), in.U64(), in.U64()
+	kind, shown, issued := in.U8(), in.U64(), in.U64()
+	own, agreed := r.readClock(in), r.readClock(in)
 	if in.Err() != nil {
 		return in.Err()
 	}
@@ -83,7 +84,10 @@ func (r *Replica) receive(from int, in *wire.Reader) error {
 	p.held = issued
 	current := shown == p.issued
 	if current {
-		p.heard, p.heardAt, p.wall = true, r.host.Now(), time.UnixMicro(int64(wall))
+		p.heard, p.heardAt, p.origin = true, r.host.Now(), own
+		if from == r.status.Leader && !agreed.IsZero() {
+			r.origin = agreed // for when this replica leads, and that one is gone
+		}
 	}
 	switch kind {
 	case kindRaft, kindSubmit:
@@ -109,29 +113,6 @@ func (r *Replica) receive(from int, in *wire.Reader) error {
 func (r *Replica) heardLately() []peer {
 	now := r.host.Now()
 	return slices.DeleteFunc(slices.Clone(r.peers), func(p peer) bool { return !p.heard || now-p.heardAt > lately })
-}
-
-// Clock returns a time that the clocks of a majority of the replicas have
-// reached, so that no minority can move it past the truth. It reports false if
-// too few were heard lately; only a leader hears them all.
-func (r *Replica) Clock() (time.Time, bool) {
-	// Clocks are compared by what they read when the host's steady clock read 0.
-	now := r.host.Now()
-	origins := []time.Time{r.host.Wall().Round(0).Add(-now)}
-	for _, p := range r.heardLately() {
-		// The message's time on the way is left out, so this never runs ahead.
-		origins = append(origins, p.wall.Add(-p.heardAt))
-	}
-	if len(origins) < r.majority() {
-		return time.Time{}, false
-	}
-	slices.SortFunc(origins, time.Time.Compare)
-	// While a replica is silent, a single slow clock could turn the time back.
-	// Only all of them together may do that.
-	if origin := origins[len(origins)-r.majority()]; len(origins) == len(r.peers) || origin.After(r.origin) {
-		r.origin = origin
-	}
-	return r.origin.Add(now), true
 }
 
 func (r *Replica) random() uint64 {

@@ -1,0 +1,54 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"referendum/internal/wire"
+)
+
+// Clocks are kept as origins: what each read when this host's steady clock read
+// 0. A message's time on the way is left out, so an origin never runs ahead.
+
+// Clock returns a time that the clocks of a majority of the replicas have
+// reached, so that no minority can move it past the truth. It reports false if
+// too few were heard lately; only a leader hears them all.
+func (r *Replica) Clock() (time.Time, bool) {
+	now := r.host.Now()
+	origins := []time.Time{r.host.Wall().Round(0).Add(-now)}
+	for _, p := range r.heardLately() {
+		origins = append(origins, p.origin)
+	}
+	if len(origins) < r.majority() {
+		return time.Time{}, false
+	}
+	// The truth lies between two of the clocks, which are the same one if all
+	// were heard. Within that range the time goes on as it was last agreed, so
+	// that a slow clock does not take over when a right one falls silent.
+	slices.SortFunc(origins, time.Time.Compare)
+	if earliest := origins[len(origins)-r.majority()]; r.origin.Before(earliest) {
+		r.origin = earliest
+	}
+	if latest := origins[r.majority()-1]; r.origin.After(latest) {
+		r.origin = latest
+	}
+	return r.origin.Add(now), true
+}
+
+// appendClocks appends this replica's own time, and the majority's or 0.
+func (r *Replica) appendClocks(b []byte) []byte {
+	var agreed int64
+	if !r.origin.IsZero() {
+		agreed = r.origin.Add(r.host.Now()).UnixMicro()
+	}
+	return wire.AppendU64(wire.AppendU64(b, uint64(r.host.Wall().UnixMicro())), uint64(agreed))
+}
+
+// readClock returns the origin of a time in a message, or the zero time for 0.
+func (r *Replica) readClock(in *wire.Reader) time.Time {
+	micros := int64(in.U64())
+	if micros == 0 {
+		return time.Time{}
+	}
+	return time.UnixMicro(micros).Add(-r.host.Now())
+}
