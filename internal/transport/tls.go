@@ -31,8 +31,9 @@ var ErrWrongKey = errors.New("the other end does not hold the key in the manifes
 func ClientTLS(key sig.PublicKey) *tls.Config {
 	config := baseTLS()
 	config.ServerName = pinnedName
-	// Of the groups in crypto/tls, P-256 costs a server the least.
-	config.CurvePreferences = []tls.CurveID{tls.CurveP256}
+	// The default adds ML-KEM, at a quarter more for a connection. It would keep
+	// no ballot secret for longer, since the shuffle and envelopes rest on X25519.
+	config.CurvePreferences = []tls.CurveID{tls.X25519}
 	// This turns off only the search for a certificate authority. The handshake
 	// still proves that the server holds the key which is compared below.
 	config.InsecureSkipVerify = true
