@@ -67,8 +67,11 @@ func TestRecountLiveAndFromAnArchive(t *testing.T) {
 func TestATranscriptIsReadOnceForAllItsReferenda(t *testing.T) {
 	client := finishedVote(t, townRuns()...).Client()
 	one := must(audit.Run(t.Context(), client, audit.Options{Referenda: []int{federal}}))
-	if both := recount(t, client); both.Bytes-one.Bytes > int64(len(townRuns()[1].transcript)) {
-		t.Errorf("read %d bytes for one referendum and %d for both", one.Bytes, both.Bytes)
+	copied := must(audit.Download(t.Context(), client, t.TempDir(), audit.Options{}))
+	for name, both := range map[string]*audit.Report{"audit": recount(t, client), "download": copied} {
+		if both.Bytes-one.Bytes > int64(len(townRuns()[1].transcript)) {
+			t.Errorf("the %s read %d bytes for both referenda, and one alone has %d", name, both.Bytes, one.Bytes)
+		}
 	}
 }
 
@@ -139,6 +142,17 @@ func TestTwoSealsFromOneOffice(t *testing.T) {
 	keepConflict(n, province, n.Offices[town].Referenda[federal].Seal)
 	sealRuns(n, town, townRuns()[0])
 	wantFindings(t, recount(t, n.Client()), fmt.Sprintf("invalid: office TOWN, referendum federal: signed two different seals: %x", first.Hash[:]))
+}
+
+func TestTwoSealsFromAnOfficeRecordedAsFailed(t *testing.T) {
+	n := finishedVote(t)
+	const want = "invalid: office ISLAND, referendum federal: signed two different seals"
+	sealRuns(n, island, play(n.Federation, island, 0, 22, 1))
+	wantFindings(t, recount(t, n.Client()), want)
+
+	keepConflict(n, top, n.Offices[island].Referenda[federal].Seal)
+	n.StopOffice(island)
+	wantFindings(t, recount(t, n.Client()), want)
 }
 
 func TestParentThatMisquotesAChild(t *testing.T) {

@@ -7,12 +7,16 @@ import (
 	"path/filepath"
 	"slices"
 
+	"referendum/federation"
 	"referendum/internal/durable"
 	"referendum/internal/public"
 )
 
-// partSuffix marks a file that is still being written.
-const partSuffix = ".part"
+const (
+	// partSuffix marks a file that is still being written.
+	partSuffix = ".part"
+	publicDir  = 0o755
+)
 
 // Download copies all that an audit reads into the archive at dir, which it
 // creates if need be. It checks that each file is what its office signed, but
@@ -33,19 +37,8 @@ func Download(ctx context.Context, from Source, dir string, options Options) (*R
 
 // prepare opens or creates the archive of a source's vote.
 func prepare(from Source, dir string) (*Archive, error) {
-	if names, err := os.ReadDir(dir); err != nil || len(names) == 0 {
-		err := durable.CreateDir(dir, func(dir string) error {
-			if err := durable.WriteFile(filepath.Join(dir, formatFile), durable.Public, []byte(formatLine)); err != nil {
-				return err
-			}
-			if err := durable.WriteFile(filepath.Join(dir, manifestFile), durable.Public, from.Manifest().Encode()); err != nil {
-				return err
-			}
-			return os.Chmod(dir, publicDir)
-		})
-		if err != nil {
-			return nil, fmt.Errorf("creating the archive: %w", err)
-		}
+	if err := create(dir, from.Manifest()); err != nil {
+		return nil, fmt.Errorf("creating the archive: %w", err)
 	}
 	archive, err := OpenArchive(dir)
 	if err != nil {
@@ -57,7 +50,25 @@ func prepare(from Source, dir string) (*Archive, error) {
 	return archive, nil
 }
 
-const publicDir = 0o755
+// create starts an archive in a new or empty directory, or finishes a start that
+// was cut. It leaves any other directory alone.
+func create(dir string, m *federation.Manifest) error {
+	if err := os.MkdirAll(dir, publicDir); err != nil {
+		return err
+	}
+	names, err := os.ReadDir(dir)
+	switch {
+	case err != nil:
+	case len(names) == 0:
+		err = durable.WriteFile(filepath.Join(dir, formatFile), durable.Public, []byte(formatLine))
+	case len(names) > 1 || names[0].Name() != formatFile:
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(filepath.Join(dir, manifestFile), durable.Public, m.Encode())
+}
 
 // A mirror is a Source that fills its archive from another as it is read.
 type mirror struct {

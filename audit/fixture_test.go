@@ -123,7 +123,8 @@ func finishedVote(t testing.TB, runs ...run) *publictest.Network {
 
 func keepConflict(n *publictest.Network, parent int, seal *record.SignedSeal) {
 	o := n.Offices[parent]
-	o.Change(func() { o.Referenda[seal.Referendum].Conflicts = []federation.Statement{seal.Statement} })
+	published := o.Referenda[seal.Referendum]
+	o.Change(func() { published.Conflicts = append(published.Conflicts, seal.Statement) })
 }
 
 func download(t testing.TB, from audit.Source) (dir string) {

@@ -63,6 +63,7 @@ func (o *municipal) checkGroup(ctx context.Context, referendum int, g *group) (B
 	}
 	batch := Batch{Office: o.office, Referendum: referendum, Run: g.batch.Run, Entry: g.entry, Members: run.members, Ballots: g.ballots}
 	if o.shallow {
+		o.runs.Store(g.batch.Transcript, run)
 		return batch, nil
 	}
 	if run.id != g.batch.Run || run.polynomials[referendum] != hashPolynomial(g.batch.Polynomial) {

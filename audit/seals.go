@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"referendum/federation"
+	"referendum/internal/merkle"
 	"referendum/internal/public"
 	"referendum/record"
 )
@@ -61,11 +62,15 @@ func (a *auditor) fetchSealsOf(ctx context.Context, office int) map[place]fetche
 	var last fetchedSeal
 	for _, referendum := range a.referendaOf(office) {
 		if !errors.Is(last.err, public.ErrUnreachable) { // a dead office is waited for once
-			last.seal, last.err = read(ctx, a, office, func(r public.Reader) (*record.SignedSeal, error) { return r.Seal(referendum) })
+			last.seal, last.err = a.readSeal(ctx, place{office, referendum})
 		}
 		seals[place{office, referendum}] = last
 	}
 	return seals
+}
+
+func (a *auditor) readSeal(ctx context.Context, at place) (*record.SignedSeal, error) {
+	return read(ctx, a, at.office, func(r public.Reader) (*record.SignedSeal, error) { return r.Seal(at.referendum) })
 }
 
 // entriesOf returns the number of log entries that an office's seals claim.
@@ -170,14 +175,31 @@ func (a *auditor) checkConflicts(ctx context.Context, seal *record.SignedSeal) e
 	if err != nil || a.shallow {
 		return err
 	}
+	first := map[int]merkle.Hash{} // by child
 	for _, other := range conflicts {
 		at := place{other.Office, other.Referendum}
-		switch slot, _ := seal.Slot(other.Office); {
-		case slot.Failed:
+		slot, _ := seal.Slot(other.Office)
+		if _, seen := first[other.Office]; !seen {
+			first[other.Office] = slot.Hash
+			if slot.Failed {
+				first[other.Office] = a.lateSeal(ctx, other).Hash
+			}
+		}
+		if hash := first[other.Office]; hash != other.Hash {
+			a.fail(at, invalid("signed two different seals: %x and %x", hash[:], other.Hash[:]))
+		} else if slot.Failed {
 			a.note(at, "sealed %d ballots after it was recorded as failed; no total above counts them", other.Ballots())
-		case slot.Hash != other.Hash:
-			a.fail(at, invalid("signed two different seals: %x, which was counted, and %x", slot.Hash[:], other.Hash[:]))
 		}
 	}
 	return nil
+}
+
+// lateSeal returns the seal that an office recorded as failed shows itself, or
+// else the one that its parent kept.
+func (a *auditor) lateSeal(ctx context.Context, kept *record.SignedSeal) *record.SignedSeal {
+	own, err := a.readSeal(public.WithoutPatience(ctx), place{kept.Office, kept.Referendum})
+	if err != nil {
+		return kept
+	}
+	return own
 }

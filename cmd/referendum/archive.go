@@ -10,7 +10,7 @@ import (
 )
 
 type archiveCmd struct {
-	Dir      string `arg:"" type:"path" help:"The archive: a new directory, or one to resume."`
+	Dir      string `arg:"" type:"path" help:"A new or empty directory, or an archive to resume."`
 	Manifest string `default:"manifest" placeholder:"FILE" help:"The frozen manifest (default: ${default})."`
 	auditScope
 }
