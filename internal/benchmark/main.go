@@ -5,6 +5,7 @@
 //	go run ./internal/benchmark casting
 //	go run ./internal/benchmark growth
 //	go run ./internal/benchmark proofs
+//	go run ./internal/benchmark failover
 //
 // A rehearsal measures a whole federation instead.
 package main
@@ -21,10 +22,11 @@ import (
 )
 
 type commands struct {
-	Casting castingCmd `cmd:"" help:"Ballots saved per second, against etcd's writes on the same cores."`
-	Growth  growthCmd  `cmd:"" help:"Cost per ballot as an office fills, then its restart, seal, archive and audit."`
-	Proofs  proofsCmd  `cmd:"" help:"Inclusion proofs per server core, and what they do to a request for the total."`
-	Replica replicaCmd `cmd:"" hidden:""`
+	Casting  castingCmd  `cmd:"" help:"Ballots saved per second, against etcd's writes on the same cores."`
+	Growth   growthCmd   `cmd:"" help:"Cost per ballot as an office fills, then its restart, seal, archive and audit."`
+	Proofs   proofsCmd   `cmd:"" help:"Inclusion proofs per server core, and what they do to a request for the total."`
+	Failover failoverCmd `cmd:"" help:"Idle cost, the time to replace a leader, and needless elections."`
+	Replica  replicaCmd  `cmd:"" hidden:""`
 }
 
 func main() {
