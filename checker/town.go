@@ -2,7 +2,6 @@ package main
 
 import (
 	"bytes"
-	"fmt"
 	"slices"
 )
 
@@ -137,7 +136,8 @@ func (t *town) checkOrigins(log *sealedLog) {
 		}
 		at, cast := v.cast[*b]
 		t.hold(ruleNoStuffing, cast, v, "the log has a ballot of their token that they did not cast")
-		t.checkInTime(v, log.referendum, at)
+		late := at - t.closes(log.referendum)
+		t.hold(ruleHours, late <= t.slack || !t.keepsTime(t.office), v, "a ballot first sent %.3f s after the close is counted", late)
 		if v.saved[*b] {
 			saved = append(saved, b)
 		} else {
@@ -154,15 +154,4 @@ func (t *town) checkOrigins(log *sealedLog) {
 	if t.data.live != nil {
 		t.checkProofs(log, saved)
 	}
-}
-
-// checkInTime checks when a counted ballot was first sent. With one slow clock
-// an office may close late, as docs/storage.md allows.
-func (t *town) checkInTime(v *visit, q int, at float64) {
-	late := at - t.closes(q)
-	if late > t.slack && len(t.h.hit(t.office, "skew")) > 0 {
-		t.note(fmt.Sprintf("ballots taken after the close by %s, which had a wrong clock", t.name))
-		return
-	}
-	t.hold(ruleHours, late <= t.slack, v, "a ballot first sent %.3f s after the close is counted", late)
 }
