@@ -101,7 +101,8 @@ func (c *Coordinator) arrive(s seat, a *door.Arrival) {
 	}
 	p := c.pasts[v.index]
 	v.fit(a, p)
-	v.ticket = queue.Ticket[*voter]{Voter: v, Since: c.since(a, p, now), Spent: c.Box.Spent(v.index), Slow: v.allowed > slow}
+	c.roundTrips.add(v.roundTrip)
+	v.ticket = queue.Ticket[*voter]{Voter: v, Since: c.since(a, p, now), Spent: c.Box.Spent(v.index), Takes: v.takes()}
 	if earlier := c.present[v.index]; earlier != nil {
 		// The earlier connection may be dead, so the newer one gets the place.
 		c.dismiss(earlier, protocol.Refusal{Code: protocol.Superseded, RetryAfter: retrySuperseded})
@@ -151,7 +152,7 @@ func (c *Coordinator) nothingOpen(spent queue.Lanes, now time.Time) protocol.Ref
 
 // since returns the time from which a voter counts as waiting.
 func (c *Coordinator) since(a *door.Arrival, p *past, now time.Time) time.Time {
-	waited := a.Connected + min(a.RoundTrip*3/2, dialTime)
+	waited := a.Connected + min(a.RoundTrip*3/2, maxDialTime)
 	if c.Host.Now()-c.began < believeWaits && c.Term > 1 {
 		waited = max(waited, a.Waited)
 	}

@@ -83,7 +83,8 @@ type Coordinator struct {
 	runs    map[shuffle.RunID]*run
 	closing queue.Lanes // referenda whose close has been proposed
 
-	lastCall lastCall
+	lastCall   lastCall
+	roundTrips roundTrips
 
 	// offset turns the host's steady clock into the office's time.
 	offset time.Time

@@ -1,15 +1,34 @@
 package coordinator
 
 import (
+	"slices"
 	"time"
 
 	"referendum/internal/door"
 	"referendum/internal/wire"
 )
 
-// dialTime is how long after a voter starts to connect the office first sees
-// anything of them: a round trip and a half of up to 215 ms.
-const dialTime = 325 * time.Millisecond
+// The office first sees anything of a voter a round trip and a half after they
+// start to connect. It allows for that within these bounds.
+const (
+	minDialTime = 325 * time.Millisecond
+	maxDialTime = 900 * time.Millisecond
+)
+
+// roundTrips holds those of the latest voters.
+type roundTrips struct {
+	ring [64]time.Duration
+	next int
+}
+
+func (r *roundTrips) add(d time.Duration) { r.ring[r.next], r.next = d, (r.next+1)%len(r.ring) }
+
+// dialTime returns how long all but the very slowest take to be seen.
+func (r *roundTrips) dialTime() time.Duration {
+	sorted := r.ring
+	slices.Sort(sorted[:])
+	return min(max(sorted[len(sorted)*19/20]*5/3, minDialTime), maxDialTime)
+}
 
 // A lastCall is the leader asking its doors whether anyone who came in time is
 // still connecting. At most offices nobody is, and the final batch need not wait.
@@ -26,7 +45,11 @@ func (c *Coordinator) callDoors(now time.Time) {
 		if next.IsZero() {
 			return
 		}
-		if ask := next.Add(dialTime); now.Before(ask) {
+		ask := next.Add(minDialTime)
+		if !now.Before(ask) {
+			ask = next.Add(c.roundTrips.dialTime())
+		}
+		if now.Before(ask) {
 			c.wakeBy(ask, now)
 			return
 		}

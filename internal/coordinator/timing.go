@@ -13,8 +13,6 @@ import (
 const (
 	maxRoundTrip = 5 * time.Second
 	maxWork      = 3 * time.Second
-	// slow is the allowance beyond which a voter is kept out of most batches.
-	slow = 600 * time.Millisecond
 	// baseSlack covers jitter on a quiet machine and network.
 	baseSlack = 100 * time.Millisecond
 	// stall is the extra time of a step that most have yet to answer. The fault
@@ -46,8 +44,15 @@ func (v *voter) fit(a *door.Arrival, p *past) {
 	}
 }
 
+// takes returns how long a run with this voter lasts, up to its bundle's entry:
+// either the steps one after another, or the dial to the relay beside them.
+func (v *voter) takes() time.Duration {
+	return max(3*(v.allowed+baseSlack)+v.usual, v.allowed+baseSlack+(dialTrips-1)*v.roundTrip) + 2*castMargin
+}
+
 // A stopwatch times the answers to one step.
 type stopwatch struct {
+	final     bool // whoever is cut may find no other batch, so the slack counts twice
 	began     time.Duration
 	notBefore time.Duration   // the step goes on at least until then
 	late      []time.Duration // by how much each answer exceeded its usual time, ascending
@@ -83,6 +88,9 @@ func (s *stopwatch) deadline(members []*voter) time.Duration {
 	}
 	if fixedStep == 0 && pending > len(members)/4 {
 		longest += longest + stall
+	}
+	if s.final {
+		longest += s.slack()
 	}
 	return max(s.began+longest+s.slack(), s.notBefore)
 }

@@ -15,13 +15,17 @@ func (q *Queue[V]) final(lastCall time.Time) time.Time {
 }
 
 // due returns when a voter has waited long enough to start a short batch. After
-// last call, patience shrinks to the grace.
+// last call, patience shrinks to half the grace.
 func (q *Queue[V]) due(lanes Lanes, t *Ticket[V]) time.Time {
 	lastCall := q.timetable.LastCall(lanes)
 	if t.Since.After(lastCall) {
-		return t.Since.Add(min(q.mixing.Patience, q.timetable.grace))
+		return t.Since.Add(min(q.mixing.Patience, q.timetable.grace/2))
 	}
-	return earlier(t.Since.Add(q.mixing.Patience), q.final(lastCall))
+	due := earlier(t.Since.Add(q.mixing.Patience), q.final(lastCall))
+	if t.slow() { // the final batch may be too late for them
+		due = earlier(due, lastCall.Add(q.mixing.LastCall-t.Takes-maxRunTime))
+	}
+	return due
 }
 
 // take returns how many of the ready voters start now, or else when to look
@@ -47,7 +51,7 @@ func (q *Queue[V]) take(l *line[V], ready []*Ticket[V], now time.Time, absent in
 	// To split a line that has been held until this close to last call would
 	// save its oldest little time, and halve the crowd that hides them.
 	keepWhole := l.held && reserve > 0 && waiting < full && lastCall.Sub(now) < q.mixing.Patience
-	if take := min(full, waiting-reserve); take >= need && !keepWhole {
+	if take := min(full, waiting-reserve); take >= need && (!keepWhole || ready[0].slow()) {
 		return take, time.Time{}
 	}
 	if absent == 0 && waiting <= federation.MaxBatch {

@@ -7,7 +7,6 @@
 package queue
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -36,7 +35,8 @@ type Ticket[V any] struct {
 	Voter V
 	Since time.Time // when the voter first asked; the oldest go first
 	Spent Lanes     // referenda whose token the voter already has
-	Slow  bool      // the voter would hold up a batch of ordinary voters
+	// Takes is how long a run with this voter takes, up to its ballots.
+	Takes time.Duration
 }
 
 // A Batch is voters who start a run together.
@@ -99,6 +99,12 @@ func (q *Queue[V]) Arrived(now time.Time) { q.forecast.observe(now) }
 
 // Ended tells the queue how many of a run's voters were lost on the way.
 func (q *Queue[V]) Ended(started, lost int) { q.losses.observe(started, lost) }
+
+// Final reports whether last call has passed for one of the lanes, so that a
+// voter who is cut from a run of them may find no other.
+func (q *Queue[V]) Final(lanes Lanes, now time.Time) bool {
+	return !now.Before(q.timetable.LastCall(lanes))
+}
 
 // Open returns the referenda for which a batch could start, as of the last
 // call of Advance.
@@ -203,9 +209,7 @@ func (q *Queue[V]) Next(now time.Time, absent int) (batch Batch[V], again time.T
 			continue
 		}
 		ready, slowDue := q.ready(l, now)
-		if len(ready) < len(l.tickets) {
-			again = earlier(again, slowDue)
-		}
+		again = earlier(again, slowDue)
 		take, due := q.take(l, ready, now, absent)
 		if take > 0 {
 			return Batch[V]{Lanes: l.lanes, Tickets: q.cut(l, ready, take)}, now
@@ -216,29 +220,31 @@ func (q *Queue[V]) Next(now time.Time, absent int) (batch Batch[V], again time.T
 }
 
 // ready returns the tickets that may start now. Slow voters sit out until the
-// oldest of them is due, and then all go together, so that they hold up one
-// batch in each spell of patience and not every batch.
+// first of them is due, and then all go together, so that they hold up one
+// batch in each spell of patience and not every batch. One who could not finish
+// before the close sits out for good, or the whole batch would be too late.
 func (q *Queue[V]) ready(l *line[V], now time.Time) (ready []*Ticket[V], slowDue time.Time) {
-	first := slices.IndexFunc(l.tickets, isSlow)
-	if first < 0 {
+	if !slices.ContainsFunc(l.tickets, (*Ticket[V]).slow) {
 		return l.tickets, time.Time{}
 	}
-	ready = slices.Clone(l.tickets)
-	if slowDue = q.due(l.lanes, l.tickets[first]); now.Before(slowDue) {
-		return slices.DeleteFunc(ready, isSlow), slowDue
+	var slow []*Ticket[V]
+	closes := q.timetable.LastCall(l.lanes).Add(q.mixing.LastCall)
+	for _, t := range l.tickets {
+		switch {
+		case !t.slow():
+			ready = append(ready, t)
+		case now.Add(t.Takes).Before(closes):
+			slow, slowDue = append(slow, t), earlier(slowDue, q.due(l.lanes, t))
+		}
 	}
-	slices.SortStableFunc(ready, func(a, b *Ticket[V]) int { return cmp.Compare(rank(a), rank(b)) })
-	return ready, slowDue
+	if slow == nil || now.Before(slowDue) {
+		return ready, slowDue
+	}
+	return append(slow, ready...), time.Time{}
 }
 
-func isSlow[V any](t *Ticket[V]) bool { return t.Slow }
-
-func rank[V any](t *Ticket[V]) int {
-	if t.Slow {
-		return 0
-	}
-	return 1
-}
+// slow reports whether the voter would hold up a batch of ordinary voters.
+func (t *Ticket[V]) slow() bool { return t.Takes > maxRunTime }
 
 // cut removes the first n of ready from the line.
 func (q *Queue[V]) cut(l *line[V], ready []*Ticket[V], n int) []*Ticket[V] {

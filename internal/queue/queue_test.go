@@ -3,6 +3,7 @@ package queue
 import (
 	"slices"
 	"testing"
+	"time"
 )
 
 const plenty = 100_000 // voters still absent
@@ -89,16 +90,37 @@ func TestSlowVotersShareOneBatch(t *testing.T) {
 	for i := range 1500 {
 		now := at(1 + float64(i)/100)
 		q.Arrived(now)
-		q.Add(&Ticket[int]{Since: now, Slow: i%150 == 0})
+		ticket := &Ticket[int]{Since: now}
+		if i%150 == 0 {
+			ticket.Takes = 9 * time.Second
+		}
+		q.Add(ticket)
 		batch, _ := q.Next(now, plenty)
 		for _, ticket := range batch.Tickets {
-			if ticket.Slow {
+			if ticket.slow() {
 				slowIn[i]++
 			}
 		}
 	}
 	if len(slowIn) != 1 {
 		t.Errorf("slow voters by batch: %v, want all in one", slowIn)
+	}
+}
+
+func TestASlowVoterGoesEarlyAndNeverSpoilsTheFinalBatch(t *testing.T) {
+	for name, c := range map[string]struct {
+		others     int
+		since, now float64
+		want       []int
+	}{
+		"before patience has run out": {90, 985, 988, []int{56}},
+		"too late to finish":          {40, 991.5, 994, []int{40}},
+	} {
+		q := filled(c.others, c.since, [2]float64{0, 1000})
+		q.Add(&Ticket[int]{Since: at(c.since), Takes: 9 * time.Second})
+		if got := sizes(q, c.now, 2); !slices.Equal(got, c.want) {
+			t.Errorf("%s: batches of %v, want %v", name, got, c.want)
+		}
 	}
 }
 

@@ -9,8 +9,8 @@ import (
 const (
 	// maxGrace is the longest wait for voters who asked just before last call
 	// and are still connecting, which takes three and a half round trips.
-	maxGrace = 1250 * time.Millisecond
-	// maxRunTime is what a run and its casting are allowed before the close.
+	maxGrace = 2 * time.Second
+	// maxRunTime is what a run of ordinary voters takes at most, casting included.
 	maxRunTime = 3 * time.Second
 )
 
