@@ -134,31 +134,30 @@ func (s *Session) takeTokens(outcome *record.Outcome) {
 }
 
 // openKeys lets blame clear this voter. The keys show which tokens were its
-// own, so those are destroyed on disk before the keys leave.
+// own, so those are destroyed on disk before the keys leave. The voter then
+// joins again at once, and the office keeps the join until the verdict.
 func (s *Session) openKeys() error {
 	opening, err := s.member.Opening()
 	if err != nil {
 		return err
 	}
-	if s.step != awaitVerdict {
-		s.wallet.burn()
-		s.wallet.Member, s.step = s.member.Encode(), awaitVerdict
-		s.save()
-		s.out.report(Progress{Stage: Voided, Run: s.run, Blame: true})
-	}
+	s.forgetRun()
+	s.out.report(Progress{Stage: Voided, Run: s.run, Blame: true})
 	s.relayed.send(protocol.Frame(protocol.KindOpening, opening))
-	s.expectNews()
+	s.advance()
 	return nil
 }
 
-// leave ends a run that is known to have given this voter nothing. That is the
-// only way from a sent vector back to the named leg.
+// leave ends a run that is known to have given this voter nothing.
 func (s *Session) leave(why Stage) {
+	s.forgetRun()
+	s.out.report(Progress{Stage: why, Run: s.run})
+	s.advance()
+}
+
+// forgetRun is the only way from a sent vector back to the named leg.
+func (s *Session) forgetRun() {
 	s.wallet.burn()
 	s.member, s.wallet.Member, s.resumed = nil, nil, false
 	s.save()
-	if s.step != awaitVerdict {
-		s.out.report(Progress{Stage: why, Run: s.run})
-	}
-	s.advance()
 }

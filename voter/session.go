@@ -24,7 +24,6 @@ const (
 	awaitList
 	// From here on the named leg is closed, until the voter is known to be out.
 	awaitOutcome
-	awaitVerdict
 	awaitReceipts
 	finished
 )

@@ -92,6 +92,10 @@ func (c *Coordinator) arrive(s seat, a *door.Arrival) {
 	if a.Voter < 0 || a.Voter >= c.Roll.Len() || a.Join.Term != c.Term {
 		return
 	}
+	if earlier := c.present[a.Voter]; earlier != nil && earlier.run != nil && earlier.run.blame != nil {
+		earlier.rejoin = func() { c.arrive(s, a) }
+		return
+	}
 	now := c.now()
 	c.advance(now)
 	v := &voter{seat: s, index: a.Voter, join: a.Join}

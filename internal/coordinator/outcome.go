@@ -8,7 +8,6 @@ import (
 	"referendum/protocol"
 	"referendum/record"
 	"referendum/shuffle"
-	"referendum/sig"
 )
 
 // summed goes on from the vectors: to the relay if a key is missing, and
@@ -44,9 +43,7 @@ func (c *Coordinator) Relayed(d protocol.Dispatch) {
 		for _, item := range d.Items {
 			_ = r.shuffle.AddOpening(item)
 		}
-		if r.shuffle.Unopened() == 0 {
-			r.judge()
-		}
+		r.opened()
 	}
 }
 
@@ -92,14 +89,13 @@ func (r *run) propose(claim ballotbox.Claim) {
 // applied takes the run's outcome from the log.
 func (r *run) applied(kind record.Kind) {
 	if kind == record.Blame {
-		r.stage = openings
-		r.setTimer(r.c.Host.Now()+openingTime+r.relayed(), r.judge)
+		r.beginBlame()
 		return
 	}
 	var cleared []*voter
 	for place, v := range r.members {
 		switch {
-		case !r.shuffle.Members().Has(place) || r.silent[v.join.Credential]:
+		case !r.shuffle.Members().Has(place) || r.blame != nil && r.blame.silent[v.join.Credential]:
 			r.drop(v)
 		case kind == record.Issued:
 			delete(r.c.pasts, v.index)
@@ -108,28 +104,11 @@ func (r *run) applied(kind record.Kind) {
 		}
 	}
 	if cleared != nil {
-		r.c.await(cleared, r.rejoinTime())
+		wait := r.rejoinTime()
+		if r.blame != nil {
+			wait = max(r.blame.backBy-r.c.Host.Now(), 0)
+		}
+		r.c.await(cleared, wait)
 	}
 	r.end()
-}
-
-// judge ends a blame with the openings that have come.
-func (r *run) judge() {
-	claim := ballotbox.Claim{Run: r.id, Kind: record.Verdict}
-	var verdict shuffle.Verdict
-	var err error
-	r.work(func() {
-		claim.Proof = r.shuffle.Evidence()
-		verdict, err = shuffle.Blame(r.c.manifest, claim.Proof)
-	}, func() {
-		if err == nil {
-			r.c.Box.TrustVerdict(claim, verdict)
-		}
-		r.silent = map[sig.PublicKey]bool{}
-		for _, credential := range verdict.Silent {
-			r.silent[credential] = true
-		}
-		r.c.Host.Log().Info("a run was jammed", "run", r.id, "cheats", len(verdict.Cheats), "silent", len(verdict.Silent), "error", err)
-		r.propose(claim)
-	})
 }

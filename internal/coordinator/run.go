@@ -38,7 +38,7 @@ type run struct {
 
 	deadline  time.Duration
 	stopTimer func()
-	silent    map[sig.PublicKey]bool // members who did not open their keys in a blame
+	blame     *blame // nil unless the log has said that the run is jammed
 }
 
 // start signs a batch's roster, and has the doors invite its members.
@@ -235,4 +235,9 @@ func (r *run) end() {
 	r.c.queue.Ended(len(r.members), len(r.members)-r.shuffle.Members().Len())
 	delete(r.c.runs, r.id)
 	r.c.stale = true
+	for _, v := range r.members {
+		if v.rejoin != nil {
+			v.rejoin()
+		}
+	}
 }

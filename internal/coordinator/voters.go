@@ -38,7 +38,8 @@ type voter struct {
 
 	run     *run // nil while waiting
 	place   int
-	pending bool // the run waits for this voter's answer
+	pending bool   // the run waits for this voter's answer
+	rejoin  func() // admits the voter's next join, which waits for the run's verdict
 }
 
 // Note takes a note that a door sent in this term.
