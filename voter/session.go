@@ -87,7 +87,7 @@ func NewSession(config Config, wallet []byte) (*Session, error) {
 	}
 	s.named = leg{kind: protocol.Named, out: &s.out, dialAt: never, stagger: namedStagger, servers: replicasOf(config.Manifest, config.Office)}
 	s.relayed = leg{kind: protocol.Relayed, out: &s.out, dialAt: never}
-	if protocol.ShareLoad && config.office().Electorate >= protocol.LargeOffice {
+	if config.office().Electorate >= protocol.LargeOffice {
 		// Replica 0 usually leads, and so gets half a share.
 		s.named.first = int(s.random()%uint64(2*len(s.named.servers)-1)+1) / 2
 	}

@@ -36,9 +36,6 @@ func (v *voter) fit(a *door.Arrival, p *past) {
 	v.roundTrip = min(max(a.RoundTrip, 0), maxRoundTrip)
 	v.usual = v.roundTrip + min(max(a.Work, 0), maxWork)
 	v.allowed = v.usual + v.roundTrip/4
-	if fixedStep > 0 {
-		v.roundTrip, v.usual, v.allowed = fixedStep*2/5, fixedStep*2/5, fixedStep
-	}
 	if p != nil && p.cuts > 0 {
 		v.allowed += baseSlack << min(p.cuts-1, 5)
 	}
@@ -68,9 +65,6 @@ func (s *stopwatch) answered(v *voter, now time.Duration) {
 // of nine answers in ten, and as much again as that exceeds the median. A few
 // voters cannot stretch it by dawdling.
 func (s *stopwatch) slack() time.Duration {
-	if fixedStep > 0 {
-		return 0
-	}
 	if len(s.late) == 0 {
 		return baseSlack
 	}
@@ -86,7 +80,7 @@ func (s *stopwatch) deadline(members []*voter) time.Duration {
 			pending, longest = pending+1, max(longest, v.allowed)
 		}
 	}
-	if fixedStep == 0 && pending > len(members)/4 {
+	if pending > len(members)/4 {
 		longest += longest + stall
 	}
 	if s.final {

@@ -31,7 +31,7 @@ func (r *Relay) office(index int) *office {
 	o := r.offices[index]
 	if o == nil && r.manifest.HasOffice(index) {
 		if entry := &r.manifest.Offices[index]; slices.Contains(entry.Relays, r.self) {
-			o = &office{index: index, large: protocol.ShareLoad && entry.Electorate >= protocol.LargeOffice, replicas: make([]standing, len(entry.Replicas))}
+			o = &office{index: index, large: entry.Electorate >= protocol.LargeOffice, replicas: make([]standing, len(entry.Replicas))}
 			o.turn = r.random.IntN(len(o.replicas))
 			r.offices[index] = o
 		}
