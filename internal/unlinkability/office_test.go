@@ -21,7 +21,10 @@ var defendedOffice = sync.OnceValue(func() *officeView { return defended().offic
 // atOffice scores an analysis of the office's recording, in the defended vote and in a control.
 func atOffice(t *testing.T, control *vote, analysis func(*vote) suspicion) {
 	t.Helper()
-	expect(t, defended().score(defendedOffice().batches, analysis(defended())), control.score(control.officeView().batches, analysis(control)))
+	v, batches := defended(), defendedOffice().batches
+	suspect := analysis(v)
+	expect(t, v.score(batches, suspect), control.score(control.officeView().batches, analysis(control)))
+	t.Logf("where the relay did not fail: %v", v.score(slices.DeleteFunc(slices.Clone(batches), v.relayFailed), suspect))
 }
 
 func TestLeak1BallotFromTheAddressThatJoined(t *testing.T) {

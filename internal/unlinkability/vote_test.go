@@ -58,6 +58,7 @@ func (s setting) shares() (dropout, late float64) {
 type vote struct {
 	*simulation.Simulation
 	atOffice, atRelays []world.Event
+	outages            map[federation.ReplicaID][]time.Duration // when each began
 
 	owners map[sig.PublicKey]sig.PublicKey // the credential behind each token that was cast
 	late   map[sig.PublicKey]bool          // credentials that vanished after their vector
@@ -189,6 +190,7 @@ func (v *vote) flaky(who *simulation.Voter, session simulation.Session, s settin
 // closes their connections or a power cut that does not.
 func (v *vote) planFailovers(arrivals time.Duration) {
 	const gap = 2 * downTime
+	v.outages = map[federation.ReplicaID][]time.Duration{}
 	for i := 1; time.Duration(i)*gap < arrivals; i++ {
 		v.After(time.Duration(i)*gap, func() {
 			m := world.Pick(v.World, v.Offices[relayOffice])
@@ -197,14 +199,19 @@ func (v *vote) planFailovers(arrivals time.Duration) {
 			}
 			if m != nil {
 				world.Pick(v.World, []func(){m.Kill, m.CutPower})()
+				v.outages[m.ID] = append(v.outages[m.ID], v.Now())
 				v.After(downTime, m.Start)
 			}
 		})
 	}
 }
 
-func (v *vote) relayFailed(from, to time.Duration) bool {
-	return slices.ContainsFunc(v.atRelays, func(e world.Event) bool { return e.Kind == world.Happened && from <= e.At && e.At <= to })
+// relayFailed reports whether a batch's first relay was down at any time from
+// its invitations to its first ballot.
+func (v *vote) relayFailed(b *batch) bool {
+	return slices.ContainsFunc(v.outages[v.Manifest.RelayOrder(office, b.run)[0]], func(at time.Duration) bool {
+		return b.members[0].invited-downTime <= at && at <= b.ballots[0].at
+	})
 }
 
 // source returns the office's public record.
@@ -245,23 +252,23 @@ func TestTheVoteHasEveryKindOfTrouble(t *testing.T) {
 	o := v.officeView()
 	verdicts := must(v.source().Verdicts())
 	terms := map[uint64]bool{}
-	var ballots, late, alone, rebuilt int
+	var ballots, late, alone, rebuilt, moved int
 	for _, b := range o.batches {
 		terms[b.run.Term()] = true
-		rebuilt += len(b.keys)
+		rebuilt, moved = rebuilt+len(b.keys), moved+int(truth(v.relayFailed(b)))
 		for _, ballot := range b.ballots {
 			ballots++
 			if v.late[v.owners[ballot.Token]] {
 				late++
 			} else if ballot.company < 10 {
-				if alone++; !v.relayFailed(b.members[0].invited-downTime, ballot.at) {
-					t.Errorf("no relay failed, yet a ballot that was sent on time came with %d others", ballot.company-1)
+				if alone++; !v.relayFailed(b) {
+					t.Errorf("its relay did not fail, yet a ballot that was sent on time came with %d others", ballot.company-1)
 				}
 			}
 		}
 	}
-	t.Logf("%d ballots in %d batches over %d terms; %d blames, %d rebuilt keys, %d burnt tokens, %d late voters; %d on time and with fewer than 10",
-		ballots, len(o.batches), len(terms), len(verdicts), rebuilt, len(v.burnt), late, alone)
+	t.Logf("%d ballots in %d batches (%d lost their relay) over %d terms; %d blames, %d rebuilt keys, %d burnt tokens, %d late voters; %d on time and with fewer than 10",
+		ballots, len(o.batches), moved, len(terms), len(verdicts), rebuilt, len(v.burnt), late, alone)
 	if slices.Contains([]int{len(terms) - 1, len(verdicts), rebuilt, len(v.burnt), late}, 0) {
 		t.Error("some kind of trouble is missing")
 	}
