@@ -58,9 +58,14 @@ the members of a batch wait for each other, which real voters do not, so a proce
 busiest second. Skipping TLS or the envelopes would be cheaper, and would no longer rehearse the real client.
 
 So region.json needs most of this machine, and capital.json's surge needs more than one. On too few cores waits do not
-grow gently: steps time out, runs go void, their voters come again, and the extra work feeds itself. storm.json at a
-load average of 300 served 47% of its voters and gave its last total at 157 s, with no violation. The report now says so
-when the generator has lagged.
+grow gently: steps time out, runs go void, their voters come again, and the extra work feeds itself. storm.json, with
+other jobs on the machine, served 28% to 53% of its voters, with no violation. At a quarter of its rate the generator
+kept up, and 97.5% voted. The report now says so when the generator has lagged.
+
+A higher GOGC was the first way to make collections rare. Under overload, with every voter waiting, it took each process
+of voters past 2 GB, so an untouched ballast replaced it. One run fell to no receipts at all just after the `rewind`,
+and we suspected the harness's copy of the disk. It was not seen at that point of any other run, and the machine's disk
+was under pressure from other jobs then.
 
 ## Faults without root
 

@@ -113,7 +113,7 @@ func Start(program []string, cores []int, o Orders, each func(history.Record, []
 		defer close(p.done)
 		p.err = errors.Join(child.Tell(o), history.Read(records, each), records.Close())
 		if state := child.Wait(); !state.Success() {
-			p.err = errors.Join(p.err, fmt.Errorf("a process of voters failed (%v)", state))
+			p.err = errors.Join(p.err, fmt.Errorf("a process of voters failed (%v), so the figures lack some of its voters", state))
 		}
 	}()
 	return p, nil
