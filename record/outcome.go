@@ -29,6 +29,11 @@ const (
 // MaxHold is the longest that an outcome can have a relay hold envelopes.
 const MaxHold = 10 * time.Minute
 
+// FallbackHolds is how many holds long a fallback relay waits from its first
+// watcher. The others have a failure to notice and a connection to make, so
+// they come spread over more round trips than a hold allows for.
+const FallbackHolds = 4
+
 // An Outcome is what an office's log says about a run. Fields that its kind
 // does not use are not encoded.
 type Outcome struct {

@@ -50,6 +50,9 @@ func (s *Session) relayConnected(line *line) {
 // each relay tried, so that no office is too slow to be waited for.
 func (s *Session) expectNews() {
 	wait := newsLimit*time.Duration(1+s.relayed.failures/len(s.relayed.servers)) + s.hold
+	if line := s.relayed.chosen; line != nil && line.server > 0 {
+		wait += record.FallbackHolds * s.hold
+	}
 	if s.member != nil {
 		wait += 4 * s.member.Pace()
 	}
@@ -60,6 +63,9 @@ func (s *Session) fromRelay(kind protocol.Kind, body []byte) error {
 	s.relayed.chosen.deadline = s.now + relaySilence + s.reach
 	news := kind == protocol.KindStatus || kind == protocol.KindOutcome
 	switch {
+	case kind == protocol.KindOutcome && s.step == awaitReceipts && s.hold == 0:
+		s.learnHold(body)
+		return nil
 	case kind == protocol.KindWaiting, news && s.step == awaitReceipts:
 		return nil
 	case news && s.step == awaitList:
@@ -76,6 +82,16 @@ func (s *Session) fromRelay(kind protocol.Kind, body []byte) error {
 		return s.takeReply(body)
 	}
 	return unexpected(kind)
+}
+
+// learnHold tells a voter who had their tokens from an earlier visit how long the
+// relay may keep the envelopes.
+func (s *Session) learnHold(body []byte) {
+	outcome, err := record.OpenOutcome(s.config.Manifest, s.config.Office, body, s.config.Memo)
+	if err == nil && outcome.Run == s.run && outcome.Hold > 0 {
+		s.hold = outcome.Hold
+		s.expectNews()
+	}
 }
 
 // answerStatus passes over a status that the member refuses: the outcome, which

@@ -7,11 +7,6 @@ import (
 	"referendum/record"
 )
 
-// fallbackHolds is how many holds long a fallback relay waits from its first
-// watcher. The others have a failure to notice and a connection to make, so
-// they come spread over more round trips than a hold allows for.
-const fallbackHolds = 4
-
 // takeEnvelope keeps an envelope until its run's next bundle.
 func (r *Relay) takeEnvelope(w *watcher, body []byte) bool {
 	p, err := protocol.ParseParcel(body)
@@ -48,7 +43,7 @@ func (r *Relay) startHold(run *run) {
 	}
 	end := run.watched + run.hold
 	if r.manifest.RelayOrder(run.office.index, run.id)[0] != r.self {
-		end = run.watched + fallbackHolds*run.hold
+		end = run.watched + record.FallbackHolds*run.hold
 	}
 	run.holdStarted, run.releasing = true, true
 	r.host.After(max(run.hold, end-r.host.Now()), func() { r.release(run) })

@@ -178,7 +178,7 @@ func (s *script) expectIdle() {
 	for conn := range s.conns {
 		s.Disconnected(conn + 1)
 	}
-	s.until(s.now + fallbackHolds*record.MaxHold + giveUp + remember)
+	s.until(s.now + record.FallbackHolds*record.MaxHold + giveUp + remember)
 	if len(s.timers)+len(s.watchers)+len(s.runs)+len(s.bundles) > 0 || s.parcels != 0 {
 		s.t.Errorf("left: %d timers, %d watchers, %d runs, %d bundles, %d parcels",
 			len(s.timers), len(s.watchers), len(s.runs), len(s.bundles), s.parcels)
