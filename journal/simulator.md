@@ -1,0 +1,82 @@
+# The simulator
+
+## The problem
+
+The faults that break a promise need several things at once: a lagging replica, a lost disk and an absent
+leader, or a change of leader between a proposal and its commit. Real processes give a few such moments a
+minute, and never the same one twice.
+
+## Decisions
+
+| question | options | chosen, and why |
+| --- | --- | --- |
+| What runs | a model of the protocol; the real code on real goroutines with a fake clock; the real code in turns | In turns. A model proves the model, and Go's scheduler does not replay. So a replica's logic has no goroutine, socket or clock, and `internal/simulation/world` supplies them from a seed |
+| Cryptography | stubbed; real | Real. Blame, receipts and recounts are about signatures. Batches of 20 to 54 and shared key agreements keep a seed at about 0.12 s of a core |
+| Faults | an even mix; a mix drawn for each seed | Each seed draws a few kinds, and its own loss and delay. In an even mix, a fault that needs three wipes is rare |
+| Planted bugs | switches in the code; source patches | Patches, through `go test -overlay`. The product has no hook, and a patch that no longer fits fails its test |
+
+A storm is 6 to 20 replicas in two or three levels, 30 to 57 voters with dropouts, jammers, second devices
+and double casts, and officials who now and then declare an office failed just at the close. After every
+turn, what a replica would serve is held against all that any has served. After the storm, all must finish
+within 45 s, and the logs are recounted. Bare groups without votes have storms of their own, in
+`internal/replica`.
+
+Limits: a turn takes no time, so overload is not simulated. TLS, sockets and the HTTP API are left out, and
+so are proof queries. Envelopes differ from run to run, because crypto/hpke draws its own keys; only their
+lengths and times are compared when a replay is checked.
+
+## It can fail
+
+Storms that catch each planted bug, of seeds 1 to 300, at commit 7aeac61. `TestPlantedBugsAreCaught` runs
+storms until it sees the report in the last column.
+
+| planted bug | storms that fail | with the report |
+| --- | --- | --- |
+| A receipt before majority sync | 13 | 10: a receipt came before a majority had synced the ballot |
+| A vote before catching up | 14 | 8: two replicas applied different entries |
+| A run applied in a later term | 5 | 5: a run has two outcomes |
+| A slot overwritten | 9 | 9: a slot changed |
+| A token counted twice | 166 | 160: a token counts twice |
+
+The third takes two patches. Removing the check of the term does nothing alone, because no proposal is ever
+forwarded, so the patch also has a deposed leader pass its proposals on.
+
+**Wrong guess: that faults at random times would do.** They missed the third bug in 1,000 seeds. An office
+commits few entries in a storm, and a random moment is almost never next to one. Storms now also strike a
+replica as it sends an entry, and know two compound faults: deposing a leader that still believes it leads,
+and wiping the follower that kept up just as the leader goes away.
+
+**Wrong guess: that Raft would notice a fork.** It seldom does: a follower with a different committed entry
+acknowledges it as matching. The simulator now compares the terms of applied entries itself.
+
+## The close
+
+`TestLeaderFailsAtEachPointOfTheClose` counts every message and disk operation of a leader from the last
+ballot to the parent's acknowledgement: 38 at the leaf, 42 at its parent and 26 at the top. It kills, pauses,
+wipes and rewinds the leader at each, 424 runs in all, and then cuts the power of the whole federation. Each
+run gives one total, at every replica and after the restart. None has failed.
+
+## What it found
+
+Seeds name a run only at the commit where they were seen.
+
+| seeds | fault | fix |
+| --- | --- | --- |
+| 4502, bare | A failed sync left a hole in a recovered log | See [recovery.md](recovery.md) |
+| 65, 81, 749 | With one replica silent, a slow clock turned the office's time back to before the opening, and all who waited were refused for good | The time goes on as last agreed, and a vote that is not yet open strands nobody |
+| 656, 831 | Told by a slow clock that voting opens in most of a minute, voters slept through the vote | They ask again within 3 s |
+| 3654 | The same with over a minute, and the client gave up | None: the refusal is temporary, and says so. The simulated voter now comes back, as a person would |
+| 43903 | A fallback relay held envelopes for longer than voters would wait for it | Voters allow for its hold; `TestVotersOutwaitAFallbackRelay` |
+
+None of these lost a saved ballot or changed a total.
+
+It missed a late close under a new leader with one slow clock, which the independent checker found on real
+processes. The simulator checks that no seal comes early, but not that one comes on time during a fault.
+
+## Long runs
+
+On six cores of a busy 32-core Xeon 2.8 GHz VM, in blocks of `go test PACKAGE -run 'TestStorm$' -seeds A-B`.
+
+| package | commit | seeds | time | result |
+| --- | --- | --- | --- | --- |
+| `internal/simulation` | c6de2f4 | 1 to 50,000 | 18 min | 2,024,195 saved ballots and no broken promise. Seed 43903 did not finish in time, and passes with its fix. In 9,138 storms no ballot was saved, so those test only the close |
