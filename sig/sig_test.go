@@ -3,8 +3,12 @@ package sig
 import (
 	"crypto/ecdh"
 	"crypto/ed25519"
+	"crypto/sha512"
 	"slices"
 	"testing"
+
+	"github.com/oasisprotocol/curve25519-voi/curve"
+	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 )
 
 func signed(i int) (PublicKey, Digest, Signature) {
@@ -46,6 +50,33 @@ func TestSmallOrderKeySignsNothing(t *testing.T) {
 	b.Add(signed(1))
 	if bad := b.Verify(); k.Verify(Digest{}, s) || !slices.Equal(bad, []int{0}) {
 		t.Fatalf("accepted; the batch's bad claims are %v", bad)
+	}
+}
+
+// Signatures with a part of small order are where verifiers differ. Replicas
+// must not, whichever way each checks and whatever its batch's random weights.
+func TestBatchAndSingleAgreeOnTorsion(t *testing.T) {
+	secret, nonce := scalar.NewFromUint64(7), scalar.NewFromUint64(11)
+	point := func(s *scalar.Scalar, torsion *curve.EdwardsPoint) [32]byte {
+		p := new(curve.EdwardsPoint).MulBasepoint(curve.ED25519_BASEPOINT_TABLE, s)
+		return *new(curve.CompressedEdwardsY).SetEdwardsPoint(p.Add(p, torsion))
+	}
+	for i, inKey := range curve.EIGHT_TORSION {
+		for j, inNonce := range curve.EIGHT_TORSION {
+			for _, r := range []*scalar.Scalar{nonce, scalar.New()} {
+				k, d, first := PublicKey(point(secret, inKey)), Digest{1}, point(r, inNonce)
+				wide := sha512.Sum512(slices.Concat(first[:], k[:], d[:]))
+				sum, _ := scalar.NewFromBytesModOrderWide(wide[:])
+				second, _ := sum.Add(sum.Mul(sum, secret), r).MarshalBinary()
+				s := Signature(slices.Concat(first[:], second))
+				var b Batch
+				b.Add(k, d, s)
+				b.Add(signed(1))
+				if single, bad := k.Verify(d, s), b.Verify(); !single || bad != nil {
+					t.Errorf("torsion %d in the key and %d in the nonce: alone %v, and the batch refuses %v", i, j, single, bad)
+				}
+			}
+		}
 	}
 }
 
