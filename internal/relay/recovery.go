@@ -14,7 +14,8 @@ const (
 	// gatherStep spaces the messages with openings, and with keys that were not
 	// complete by the time in the status.
 	gatherStep = 50 * time.Millisecond
-	// maxOpenings leaves room for junk, which only the office can tell from the rest.
+	// maxOpenings is how many are kept for sending again. More are passed on all the
+	// same, since only the office can tell junk from the rest.
 	maxOpenings = 2 * protocol.MaxBundle
 )
 
@@ -70,8 +71,8 @@ func (r *Relay) takeOpening(w *watcher, body []byte) bool {
 		return false
 	}
 	openings := &w.run.recovery.openings
-	known := slices.ContainsFunc(openings.items, func(item []byte) bool { return bytes.Equal(item, body) })
-	if w.run.kind == record.Blame && !w.opened && !known && len(openings.items) < maxOpenings {
+	known := slices.ContainsFunc(openings.items[:min(len(openings.items), maxOpenings)], func(item []byte) bool { return bytes.Equal(item, body) })
+	if w.run.kind == record.Blame && !w.opened && !known {
 		w.opened = true
 		openings.items = append(openings.items, body)
 		r.gather(w.run, r.untilNext(gatherStep))
@@ -101,7 +102,8 @@ func (r *Relay) sendRecovered(run *run, again bool) {
 func (r *Relay) sendGathered(run *run, topic protocol.Topic, g *gathered, again bool) {
 	items := g.items[:g.sent]
 	if !again {
-		items, g.sent = g.items[g.sent:], len(g.items)
+		items, g.sent = g.items[g.sent:], min(len(g.items), maxOpenings)
+		g.items = g.items[:g.sent]
 	}
 	// Sorting forgets the order in which they came.
 	for part := range slices.Chunk(slices.SortedFunc(slices.Values(items), bytes.Compare), protocol.MaxBundle) {

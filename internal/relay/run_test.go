@@ -3,6 +3,7 @@ package relay
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -101,6 +102,24 @@ func TestOpeningsGoOnlyDuringBlameAndOnceForEachVoter(t *testing.T) {
 	}
 	if early, late := s.told(a, protocol.KindOutcome), s.told(s.watcher(), protocol.KindOutcome); len(early) != 2 || len(late) != 1 || !bytes.Equal(late[0], early[1]) {
 		t.Errorf("an early watcher got %d outcomes and a late one %d", len(early), len(late))
+	}
+}
+
+func TestJunkDoesNotCrowdOutAnOpening(t *testing.T) {
+	s := firstRelay(t)
+	s.announce(record.Blame)
+	var last []byte
+	for i := range maxOpenings + 1 {
+		last = fmt.Appendf(nil, "%0*d", shuffle.OpeningSize, i)
+		s.Frame(s.watcher(), protocol.Frame(protocol.KindOpening, last))
+	}
+	s.until(100 * ms)
+	passedOn := func(m sent) bool { return bytes.Equal(m.Items[len(m.Items)-1], last) }
+	if !slices.ContainsFunc(s.got(protocol.TopicOpenings), passedOn) {
+		t.Error("the last opening did not reach the office")
+	}
+	if kept := len(s.runList[0].recovery.openings.items); kept > maxOpenings {
+		t.Errorf("the relay keeps %d openings", kept)
 	}
 }
 
