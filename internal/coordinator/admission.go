@@ -15,6 +15,8 @@ const (
 	retryOverloaded = 2 * time.Second
 )
 
+var superseded = protocol.Refusal{Code: protocol.Superseded, RetryAfter: retrySuperseded}
+
 const (
 	// freeStrikes is how many runs a voter may leave unfinished without a delay.
 	freeStrikes = 2
@@ -23,6 +25,9 @@ const (
 	// about the time they spent with its predecessor. Later, the claim could
 	// only serve to cut the queue and to make batches small.
 	believeWaits = 15 * time.Second
+	// maxAwait bounds the wait for the members of a void run. It holds up every
+	// short batch, the final one too, and a slow member may never come.
+	maxAwait = 1500 * time.Millisecond
 )
 
 // A past is what the leader remembers of a voter who was in a run and has no
@@ -60,7 +65,7 @@ func (c *Coordinator) strike(v *voter) {
 // await keeps short batches from starting until the blameless members of a
 // void run are back, so that they rerun together, or until wait has passed.
 func (c *Coordinator) await(members []*voter, wait time.Duration) {
-	pasts := make([]*past, len(members))
+	pasts, wait := make([]*past, len(members)), min(wait, maxAwait)
 	for i, v := range members {
 		pasts[i] = c.pastOf(v)
 		if !pasts[i].awaited {
@@ -92,13 +97,13 @@ func (c *Coordinator) arrive(s seat, a *door.Arrival) {
 	if a.Voter < 0 || a.Voter >= c.Roll.Len() || a.Join.Term != c.Term {
 		return
 	}
-	if earlier := c.present[a.Voter]; earlier != nil && earlier.run != nil && earlier.run.blame != nil {
-		earlier.rejoin = func() { c.arrive(s, a) }
+	v := &voter{seat: s, index: a.Voter, join: a.Join}
+	if earlier := c.present[v.index]; earlier != nil && earlier.run != nil && earlier.run.blame != nil {
+		c.park(earlier, v, a)
 		return
 	}
 	now := c.now()
 	c.advance(now)
-	v := &voter{seat: s, index: a.Voter, join: a.Join}
 	if refusal := c.screen(v, now); refusal.Code != 0 {
 		c.refuse(v, refusal)
 		return
@@ -109,19 +114,48 @@ func (c *Coordinator) arrive(s seat, a *door.Arrival) {
 	v.ticket = queue.Ticket[*voter]{Voter: v, Since: c.since(a, p, now), Spent: c.Box.Spent(v.index), Takes: v.takes()}
 	if earlier := c.present[v.index]; earlier != nil {
 		// The earlier connection may be dead, so the newer one gets the place.
-		c.dismiss(earlier, protocol.Refusal{Code: protocol.Superseded, RetryAfter: retrySuperseded})
+		c.dismiss(earlier, superseded)
 		c.queue.Remove(&earlier.ticket)
+		c.release(earlier)
 		v.ticket.Since = earlier.ticket.Since
-	} else if p == nil {
+	}
+	if c.seen.Bit(v.index) == 0 {
+		// Only once, or one voter could pass for a rush and so end the hold-back.
+		c.seen.SetBit(&c.seen, v.index, 1)
 		c.queue.Arrived(now)
 	}
 	if p != nil {
 		c.stopAwaiting(p)
 	}
 	c.seats[s], c.present[v.index] = v, v
+	c.keys[v.join.Pad], c.keys[v.join.Mail] = true, true
 	c.queue.Add(&v.ticket)
 	c.watch(v)
 	c.stale = true
+}
+
+// A parked join waits for the verdict on its voter's last run.
+type parked struct {
+	*voter
+	arrival *door.Arrival
+}
+
+// park keeps the latest join of a member whose run is in blame. It has a seat,
+// so that it is kept alive and its leaving is noticed.
+func (c *Coordinator) park(member, v *voter, a *door.Arrival) {
+	if member.next != nil {
+		c.dismiss(member.next.voter, superseded)
+	}
+	member.next, c.seats[v.seat] = &parked{v, a}, v
+	c.watch(v)
+	c.stale = true
+}
+
+func (c *Coordinator) unpark(p *parked) {
+	if p != nil && c.seats[p.seat] == p.voter {
+		delete(c.seats, p.seat)
+		c.arrive(p.seat, p.arrival)
+	}
 }
 
 // screen returns the refusal that a join has earned, or one with code 0.
@@ -132,6 +166,9 @@ func (c *Coordinator) screen(v *voter, now time.Time) protocol.Refusal {
 		return protocol.Refusal{Code: protocol.Blamed}
 	case earlier != nil && earlier.run != nil:
 		return protocol.Refusal{Code: protocol.Reserved, RetryAfter: retryReserved}
+	case c.keys[v.join.Pad] || c.keys[v.join.Mail]:
+		// A roster with a key twice is not valid, which would cost its whole batch.
+		return protocol.Refusal{Code: protocol.Malformed}
 	case c.queue.Open()&^spent == 0:
 		return c.nothingOpen(spent, now)
 	case p != nil && p.notBefore > c.Host.Now():

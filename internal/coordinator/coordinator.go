@@ -8,6 +8,7 @@
 package coordinator
 
 import (
+	"math/big"
 	"time"
 
 	"referendum/federation"
@@ -18,6 +19,7 @@ import (
 	"referendum/internal/queue"
 	"referendum/record"
 	"referendum/shuffle"
+	"referendum/sig"
 )
 
 // The limits of a leader. Beyond them voters are refused, with a time to retry.
@@ -76,8 +78,10 @@ type Coordinator struct {
 
 	queue   *queue.Queue[*voter]
 	seats   map[seat]*voter
-	present map[int]*voter // waiting or reserved, by place on the roll
-	pasts   map[int]*past  // of voters who have been in a run without tokens
+	present map[int]*voter           // waiting or reserved, by place on the roll
+	pasts   map[int]*past            // of voters who have been in a run without tokens
+	keys    map[sig.ExchangeKey]bool // of those present
+	seen    big.Int                  // a bit for each place on the roll that has joined in this term
 	joins   recentNonces
 	quiet   []*voter // seated voters, by when their next keep-alive is due
 	runs    map[shuffle.RunID]*run
@@ -103,6 +107,7 @@ func New(config Config) *Coordinator {
 		Config: config, manifest: m, referenda: m.Offices[office].Referenda, began: config.Host.Now(),
 		queue: queue.New[*voter](m, office),
 		seats: map[seat]*voter{}, present: map[int]*voter{}, pasts: map[int]*past{}, runs: map[shuffle.RunID]*run{},
+		keys:   map[sig.ExchangeKey]bool{},
 		offset: config.Host.Wall().Add(-config.Host.Now()),
 		stale:  true,
 	}

@@ -20,9 +20,18 @@ func (r *run) summed(status []byte, err error) {
 	case status == nil:
 		r.decode()
 	default:
-		r.stage = keys
+		r.stage, r.keysDue = keys, r.c.Host.Now()+2*r.relayed()
 		r.c.News.Status(r.id, status)
-		r.setTimer(r.c.Host.Now()+relayFailover+2*r.relayed(), r.decode)
+		r.setTimer(r.keysDue+relayFailover, r.decode)
+	}
+}
+
+// RelayAsked says that a run's first relay is there and has watchers. Keys that
+// are overdue will then not come by a failover. After last call there is no time
+// to wait for them longer, or one dealer of false shares would strand its batch.
+func (c *Coordinator) RelayAsked(run shuffle.RunID) {
+	if r := c.runs[run]; r != nil && r.stage == keys && c.Host.Now() >= r.keysDue && c.queue.Final(r.lanes, c.now()) {
+		r.decode()
 	}
 }
 

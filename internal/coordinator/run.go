@@ -36,6 +36,7 @@ type run struct {
 	watch   stopwatch
 	slack   time.Duration // what the last step needed
 
+	keysDue   time.Duration // from a relay that does not fail
 	deadline  time.Duration
 	stopTimer func()
 	blame     *blame // nil unless the log has said that the run is jammed
@@ -236,8 +237,6 @@ func (r *run) end() {
 	delete(r.c.runs, r.id)
 	r.c.stale = true
 	for _, v := range r.members {
-		if v.rejoin != nil {
-			v.rejoin()
-		}
+		r.c.unpark(v.next)
 	}
 }

@@ -38,8 +38,8 @@ type voter struct {
 
 	run     *run // nil while waiting
 	place   int
-	pending bool   // the run waits for this voter's answer
-	rejoin  func() // admits the voter's next join, which waits for the run's verdict
+	pending bool    // the run waits for this voter's answer
+	next    *parked // the voter's next join, if it came during a blame
 }
 
 // Note takes a note that a door sent in this term.
@@ -90,6 +90,8 @@ func (c *Coordinator) leave(v *voter) {
 func (c *Coordinator) release(v *voter) {
 	if c.present[v.index] == v {
 		delete(c.present, v.index)
+		delete(c.keys, v.join.Pad)
+		delete(c.keys, v.join.Mail)
 	}
 }
 

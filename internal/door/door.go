@@ -149,7 +149,7 @@ func (d *Door) join(g *guest, body []byte) {
 		d.refuse(g, protocol.NotOnRoll, join.Credential)
 		return
 	}
-	if join.Check(d.Signer.Manifest(), d.Signer.ID().Office) != nil {
+	if d.isCredential(join.Pad) || d.isCredential(join.Mail) || join.Check(d.Signer.Manifest(), d.Signer.ID().Office) != nil {
 		d.refuse(g, protocol.Malformed, join.Credential)
 		return
 	}
@@ -157,6 +157,12 @@ func (d *Door) join(g *guest, body []byte) {
 	g.expect, g.stale = 0, 0
 	arrival := Arrival{voter, now - g.greeted, request.Work, now - g.accepted, request.Waited, join}
 	d.Outbox.Add(d.leader, Note{Joined, g.nonce, arrival.Encode()})
+}
+
+// isCredential reports whether a key would spoil a roster that seats its owner.
+func (d *Door) isCredential(key sig.ExchangeKey) bool {
+	_, onRoll := d.Roll.Index(key)
+	return onRoll
 }
 
 // Disconnected takes the end of a connection, and reports whether it was one of

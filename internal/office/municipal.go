@@ -26,12 +26,20 @@ type municipal struct {
 	gateway     *gateway.Gateway
 	news        *news
 	coordinator *coordinator.Coordinator // nil unless this replica leads
+	early       []earlyNote
 	logs        map[int]*record.SealedLog
 
 	ready   bool
 	leader  int
 	term    uint64
 	changed bool // the replica has called in since the last flush
+}
+
+// An earlyNote came in this term before the coordinator began. Followers know of
+// a leader, and send it joins, a sync or more before it has applied its first entry.
+type earlyNote struct {
+	from int
+	door.Note
 }
 
 func newMunicipal(n *Node, c Config) (*municipal, error) {
@@ -98,6 +106,9 @@ func (m *municipal) Changed(status replica.Status) {
 	if leader == m.leader && status.Term == m.term {
 		return
 	}
+	if status.Term != m.term {
+		m.early = nil
+	}
 	m.leader, m.term = leader, status.Term
 	m.outbox = door.Outbox{}
 	if status.Leading {
@@ -105,6 +116,10 @@ func (m *municipal) Changed(status replica.Status) {
 			Host: m.node.host, Signer: m.node.signer, Roll: m.roll, Box: m.box,
 			Log: m.node.replica, Outbox: &m.outbox, News: m.news, Term: m.term,
 		})
+		for _, note := range m.early {
+			m.coordinator.Note(note.from, note.Note)
+		}
+		m.early = nil
 		m.node.presence.ask() // so that the first run finds its relay's link open
 	}
 	m.door.Follow(leader, m.term)
@@ -149,11 +164,12 @@ func (m *municipal) take(from int, notes []door.Note) {
 			if from == m.leader {
 				m.door.Note(note)
 			}
-		case m.coordinator == nil:
-		case note.Kind == door.Asked:
+		case m.coordinator != nil && note.Kind == door.Asked:
 			m.news.passedOn(note.Body)
-		default:
+		case m.coordinator != nil:
 			m.coordinator.Note(from, note)
+		case len(m.early) < coordinator.MaxWaiting:
+			m.early = append(m.early, earlyNote{from, note})
 		}
 	}
 }

@@ -84,6 +84,9 @@ func (n *news) ask(relay federation.ReplicaID, run shuffle.RunID) {
 		if s.latest != nil {
 			m.node.host.Send(relay, host.KindToRelay, s.latest)
 		}
+		if relay == s.relays[0] {
+			m.coordinator.RelayAsked(run)
+		}
 	case ended && outcome.Kind != record.Blame:
 		m.node.cosign.Ask(record.PurposeOutcome, outcome.Encode(), n.tellOutcome(&story{relays: []federation.ReplicaID{relay}}, run))
 	case m.leader != replica.NoLeader && m.coordinator == nil:
