@@ -203,4 +203,3 @@ func (r *run) awaitLateEvents(ctx context.Context) {
 	}
 	r.Clock.Await(ctx.Done(), until)
 }
-

@@ -72,4 +72,3 @@ func (r *run) killVoters() {
 		process.Kill()
 	}
 }
-
