@@ -1,0 +1,53 @@
+# Serving proofs without delaying a total
+
+At the close, auditors ask for millions of inclusion proofs from the same replicas that are still sealing and
+rolling up. The aim was 40,000 proofs a second for each server core, and no total made later by them.
+
+All figures are from a 32-core Xeon 2.8 GHz VM that other work shared, so they vary by a third from run to run. The
+command was `go run ./internal/benchmark proofs --ballots 80000 --for 3s`: three replica processes of one core each,
+TLS on, logs of 10,000 entries, 256 requests under way, and every proof checked.
+
+## Proofs, not tiles
+
+With C2SP tiles alone, a client builds each proof from several tiles of 8 KB. A replica already has the whole tree in
+memory, so it cuts the path itself and sends about 600 bytes. Tiles stay, for those who want the whole log.
+
+| Proofs in a request | Proofs per server CPU-second, two runs |
+| --- | --- |
+| 1 | 12,200 and 16,600 |
+| 8 | 60,600 and 88,400 |
+| 32 | 103,000 and 193,000 |
+| 256 | 225,000 and 335,000 |
+
+A proof costs 3 to 4 µs and a request 60 to 80 µs. In the profile of single requests, finding the proof was 7%;
+system calls were 25%, and most of the rest was TLS and `net/http`. So the target is met with eight proofs to a
+request, and **missed for single ones**. Nothing in the handler can mend that. A server loop of our own in place of
+`net/http` might double it, and was not worth its code while a request can carry 256.
+
+That profile also had 23% in TLS handshakes. The client kept 512 idle connections, too few for 256 requests that rotate
+over three replicas. It now keeps 1,024.
+
+The seal is not part of the answer. It is the same for all of an office's ballots, so a client checks it and its
+chain once.
+
+## The gate did nothing at first
+
+Proofs are cut from the immutable sealed log without the replica's lock, and bulk requests pass a gate that leaves one
+processor free. We believed that on a single processor the gate would keep the scheduler's queue short.
+
+It did not. A request computes for about a millisecond and is never preempted, so it had always left the gate before the
+next came to it. Nobody ever waited there, and a request for the seal stood in Go's run queue behind every ready proof
+request. Raft's messages stand in the same queue. The unit test, which fills the gate by hand, could not see this; only a
+flood of real processes did.
+
+| At 256 proofs a request | A seal takes, p50 / p99 | Proofs per CPU-second |
+| --- | --- | --- |
+| The gate alone (97520ef) | 97 / 203 ms | 239,000 |
+| Its holder yields once (3858d05) | 4 / 14 ms | 225,000 |
+| Its holder sleeps after each 4 ms of work, so that the network is polled | 7 / 19 ms | 196,000 |
+
+When the holder yields, the other bulk requests run as far as the gate and park there, and all else overtakes them.
+Sleeping was no better, and needs a clock and a constant.
+
+A bulk request holds the gate only while it computes, not while it writes. Otherwise one slow reader would stop all
+proofs. Unsent answers have a byte limit of their own.
