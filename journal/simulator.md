@@ -38,12 +38,12 @@ storms until it sees the report in the last column.
 | A slot overwritten | 9 | 9: a slot changed |
 | A token counted twice | 166 | 160: a token counts twice |
 
-The third takes two patches. Removing the check of the term does nothing alone, because no proposal is ever
+The third takes two patches. Removing the check of the term cannot matter alone, because no proposal is ever
 forwarded, so the patch also has a deposed leader pass its proposals on.
 
-**Wrong guess: that faults at random times would do.** They missed the third bug in 1,000 seeds. An office
-commits few entries in a storm, and a random moment is almost never next to one. Storms now also strike a
-replica as it sends an entry, and know two compound faults: deposing a leader that still believes it leads,
+**Wrong guess: that single random faults would do.** They missed the third bug in 1,000 seeds. An office
+commits few entries in a storm, and the right fault almost never comes next to one. Storms now strike a
+replica as it sends an entry, mostly with one of two compound faults: deposing a leader that still believes it leads,
 and wiping the follower that kept up just as the leader goes away.
 
 **Wrong guess: that Raft would notice a fork.** It seldom does: a follower with a different committed entry
@@ -71,7 +71,7 @@ Seeds name a run only at the commit where they were seen.
 None of these lost a saved ballot or changed a total.
 
 It missed a late close under a new leader with one slow clock, which the independent checker found on real
-processes. The simulator checks that no seal comes early, but not that one comes on time during a fault.
+processes. Storms check that no seal comes early, but not that one comes on time during a fault.
 
 ## Long runs
 
@@ -80,3 +80,5 @@ On six cores of a busy 32-core Xeon 2.8 GHz VM, in blocks of `go test PACKAGE -r
 | package | commit | seeds | time | result |
 | --- | --- | --- | --- | --- |
 | `internal/simulation` | c6de2f4 | 1 to 50,000 | 18 min | 2,024,195 saved ballots and no broken promise. Seed 43903 did not finish in time, and passes with its fix. In 9,138 storms no ballot was saved, so those test only the close |
+| `internal/simulation` | b7adde1 | 50,001 to 65,000 | 4 min | 604,548 saved ballots; all pass |
+| `internal/replica` | b7adde1 | 1 to 20,000 | 1 min | All pass |
