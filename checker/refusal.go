@@ -13,8 +13,9 @@ func (t *town) checkRefusal(v *visit, e event) {
 	if e.Signed != nil {
 		signed, err := parseStatement(e.Signed)
 		code := (&reader{rest: signed.body}).u8()
-		t.hold(ruleSigned, err == nil && t.m.signedBy(signed, "refusal", t.office, 1) &&
-			code < len(refusalCodes) && refusalCodes[code] == e.Detail, v, "their office did not sign the refusal %s", e.Detail)
+		t.hold(ruleSigned, err == nil && t.m.signedBy(signed, "refusal", t.office, 1), v, "their office did not sign the refusal %s", e.Detail)
+		t.hold(ruleSigned, code < len(refusalCodes) && refusalCodes[code] == e.Detail, v,
+			"the history calls a refusal %s, and its signed bytes have the code %d", e.Detail, code)
 	}
 	if !e.Final {
 		return
