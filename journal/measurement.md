@@ -59,7 +59,7 @@ busiest second. Skipping TLS or the envelopes would be cheaper, and would no lon
 
 So region.json needs most of this machine, and capital.json's surge needs more than one. On too few cores waits do not
 grow gently: steps time out, runs go void, their voters come again, and the extra work feeds itself. storm.json, with
-other jobs on the machine, served 28% to 53% of its voters, with no violation. At a quarter of its rate the generator
+other jobs on the machine, served 28% to 70% of its voters on five seeds, with no violation. At a quarter of its rate the generator
 kept up, and 97.5% voted. The report now says so when the generator has lagged.
 
 A higher GOGC was the first way to make collections rare. Under overload, with every voter waiting, it took each process
