@@ -15,7 +15,8 @@ import (
 // too few were heard lately; only a leader hears them all.
 func (r *Replica) Clock() (time.Time, bool) {
 	now := r.host.Now()
-	origins := []time.Time{r.host.Wall().Round(0).Add(-now)}
+	own := r.host.Wall().Round(0).Add(-now)
+	origins := []time.Time{own}
 	for _, p := range r.heardLately() {
 		origins = append(origins, p.origin)
 	}
@@ -29,10 +30,25 @@ func (r *Replica) Clock() (time.Time, bool) {
 	if earliest := origins[len(origins)-r.majority()]; r.origin.Before(earliest) {
 		r.origin = earliest
 	}
-	if latest := origins[r.majority()-1]; r.origin.After(latest) {
+	if latest := origins[r.majority()-1]; r.believes(latest, own) && r.origin.After(latest) {
 		r.origin = latest
 	}
 	return r.origin.Add(now), true
+}
+
+// believes reports whether the time may go back to an origin. A message that lay
+// unread during a pause looks like a slow clock, so the time goes far behind this
+// replica's own only once fresh messages have had time to come.
+func (r *Replica) believes(origin, own time.Time) bool {
+	now := r.host.Now()
+	if r.doubted == 0 {
+		r.doubted = now
+	}
+	if r.origin.Sub(origin) > stall && r.origin.Sub(own) <= stall && now-r.doubted <= heartbeat+stall {
+		return false
+	}
+	r.doubted = 0
+	return true
 }
 
 // appendClocks appends this replica's own time, and the majority's or 0.

@@ -58,6 +58,7 @@ func (r *Replica) Flush() {
 
 func (r *Replica) flush() {
 	for budget := applyBytes; r.err == nil; {
+		r.proposeSubmitted()
 		r.handleReady()
 		r.writeLog()
 		r.announce()
@@ -167,7 +168,7 @@ func (r *Replica) receiveInRaft(from, kind int, body []byte) error {
 	}
 	if kind == kindSubmit {
 		// Whoever submits an entry does so again until it is applied.
-		if err := r.propose(body); err != nil {
+		if err := r.takeSubmitted(body); err != nil {
 			r.host.Log().Debug("dropped a submitted entry", "error", err)
 		}
 		return nil

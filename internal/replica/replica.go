@@ -88,6 +88,9 @@ type Config struct {
 	ID       federation.ReplicaID
 	Disk     Disk
 	Machine  Machine
+	// Admit, if set, is asked before the leader appends submitted entries. It may
+	// propose what must come ahead of them, or report false to keep them waiting.
+	Admit func() bool
 }
 
 // A Replica is one member of an office's Raft group.
@@ -95,12 +98,17 @@ type Replica struct {
 	host    host.Host
 	id      federation.ReplicaID
 	machine Machine
+	admit   func() bool
 
 	log     *diskLog
 	effects *effectFile
-	life    uint64    // random: tells this process from the replica's earlier ones
-	peers   []peer    // by replica number; this replica's own is unused
-	origin  time.Time // of the majority's clock
+	life    uint64        // random: tells this process from the replica's earlier ones
+	peers   []peer        // by replica number; this replica's own is unused
+	origin  time.Time     // of the majority's clock
+	doubted time.Duration // since when the clocks have been far behind it, or 0
+
+	submitted      [][]byte // wait at the leader to be admitted
+	submittedBytes int
 
 	recovery *recovery     // nil once the log is known to be current
 	node     *raft.RawNode // nil until the saved effects are replayed
@@ -141,7 +149,7 @@ func Open(c Config) (*Replica, error) {
 		return nil, err
 	}
 	r := &Replica{
-		host: c.Host, id: c.ID, machine: c.Machine, log: log, effects: effects,
+		host: c.Host, id: c.ID, machine: c.Machine, admit: c.Admit, log: log, effects: effects,
 		peers:  make([]peer, len(c.Manifest.Offices[c.ID.Office].Replicas)),
 		status: Status{Leader: NoLeader},
 	}
@@ -175,7 +183,7 @@ func (r *Replica) Submit(data []byte) error {
 	case leader == NoLeader || r.err != nil:
 		return ErrNoLeader
 	case leader == r.id.Replica:
-		return r.propose(data)
+		return r.takeSubmitted(data)
 	default:
 		r.send(leader, append(r.header(leader, kindSubmit), data...))
 		return nil
