@@ -170,9 +170,17 @@ func (c *Coordinator) Flush() {
 	c.keepAlive()
 }
 
+// CloseWhatIsDue reports whether a ballot may be proposed now: the office's time
+// is known, and every close that it has passed is in the log ahead of the ballot.
+func (c *Coordinator) CloseWhatIsDue() bool {
+	now, agreed := c.clock()
+	return agreed && c.close(now)
+}
+
 // close proposes the close of each referendum whose time a majority of clocks
-// has passed.
-func (c *Coordinator) close(now time.Time) {
+// has passed, and reports whether the log took them all.
+func (c *Coordinator) close(now time.Time) (done bool) {
+	done = true
 	for lane, referendum := range c.referenda {
 		switch closes := c.manifest.Referenda[referendum].Closes; {
 		case (c.closing | c.Box.Closed()).Has(lane):
@@ -182,8 +190,10 @@ func (c *Coordinator) close(now time.Time) {
 			c.closing |= 1 << lane
 		default:
 			c.wakeIn(retrySoon)
+			done = false
 		}
 	}
+	return done
 }
 
 func (c *Coordinator) wakeBy(t, now time.Time) {

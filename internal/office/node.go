@@ -68,7 +68,7 @@ func Open(c Config) (*Node, error) {
 		n.parent = rollup.NewParent(n.Publisher)
 		machine = n.parent
 	}
-	n.replica, err = replica.Open(replica.Config{Host: c.Host, Manifest: c.Manifest, ID: c.ID, Disk: c.Disk, Machine: machine})
+	n.replica, err = replica.Open(replica.Config{Host: c.Host, Manifest: c.Manifest, ID: c.ID, Disk: c.Disk, Machine: machine, Admit: n.admit})
 	if err != nil {
 		return nil, fmt.Errorf("replica %s: %w", c.Manifest.ReplicaName(c.ID), err)
 	}
@@ -79,6 +79,11 @@ func Open(c Config) (*Node, error) {
 }
 
 func (n *Node) office() *federation.Office { return &n.manifest.Offices[n.id.Office] }
+
+// admit keeps ballots behind any close that is due, however long the office was away.
+func (n *Node) admit() bool {
+	return n.municipal != nil && n.municipal.coordinator != nil && n.municipal.coordinator.CloseWhatIsDue()
+}
 
 func (n *Node) vouch(purpose sig.Purpose, body []byte) bool {
 	return n.municipal != nil && n.municipal.news.vouch(purpose, body)
