@@ -106,10 +106,17 @@ func exitCode(err error) int {
 	return exitFailure
 }
 
-// version is the tag or commit that the Go toolchain stamped into the binary.
+// release is the newest heading of CHANGELOG.md.
+const release = "0.1.0"
+
+// version adds the commit, if the Go toolchain stamped one into the binary.
 func version() string {
 	if info, ok := debug.ReadBuildInfo(); ok {
-		return info.Main.Version
+		for _, setting := range info.Settings {
+			if setting.Key == "vcs.revision" {
+				return fmt.Sprintf("%s (commit %.7s)", release, setting.Value)
+			}
+		}
 	}
-	return "(unknown)"
+	return release
 }

@@ -1,0 +1,21 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"regexp"
+	"testing"
+)
+
+func TestTheReleaseHasItsChangelogAndItsFixtures(t *testing.T) {
+	changelog, err := os.ReadFile("../../CHANGELOG.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if newest := regexp.MustCompile(`(?m)^## .*`).Find(changelog); string(newest) != "## "+release {
+		t.Errorf("the release is %s, and the changelog starts with %q", release, newest)
+	}
+	if _, err := os.Stat(filepath.Join("../../internal/compat/testdata", release)); err != nil {
+		t.Error(err)
+	}
+}
