@@ -87,8 +87,8 @@ func passed(t *testing.T, partials ...*report.Partial) *report.Report {
 	for _, voters := range r.Voters.Unserved {
 		accounted += voters
 	}
-	// How many vote depends on how busy the machine is, so this is only a floor.
-	if accounted != r.Voters.Arrived || 10*r.Voters.Voted < r.Voters.Arrived || r.Voters.Arrived == 0 {
+	// How many vote depends on how busy the machine is; that most do does not.
+	if accounted != r.Voters.Arrived || 2*r.Voters.Voted < r.Voters.Arrived || r.Voters.Arrived == 0 {
 		t.Errorf("voters: %+v", r.Voters)
 	}
 	return r
