@@ -30,9 +30,9 @@ type life struct {
 	vanished string // the step at which; only the client's own goroutine uses it
 	silent   atomic.Bool
 
-	mu      sync.Mutex
-	shift   *int   // from the replica that the client asks for to the one dialled
-	refusal []byte // the last that came on the named leg, as signed
+	mu       sync.Mutex
+	shift    *int     // from the replica that the client asks for to the one dialled
+	refusals [][]byte // as signed, from the named leg, that the client has yet to tell of
 	// The client tells of an invitation only once it has worked out its answer.
 	invitedAt  float64
 	rosterSize int

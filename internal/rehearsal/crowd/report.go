@@ -22,7 +22,7 @@ func (l *life) overhear(kind protocol.Kind, body []byte) {
 	defer l.mu.Unlock()
 	switch kind {
 	case protocol.KindRefusal:
-		l.refusal = body
+		l.refusals = append(l.refusals, body)
 	case protocol.KindInvitation:
 		header, _ := shuffle.InvitationHeader(body) // the client will refuse a bad one
 		l.invitedAt, l.rosterSize = l.clock.Now(), header.Size
@@ -89,10 +89,23 @@ func (l *life) refusalEvent(p voter.Progress) history.Event {
 		e.Ballot = p.Ballot.Append(nil)
 		return e
 	}
+	e.Signed = l.takeSigned(refusal)
+	return e
+}
+
+// takeSigned finds the frame behind a refusal. Frames are read ahead of the
+// client, and it passes over some, so neither the first nor the last will do.
+func (l *life) takeSigned(told protocol.Refusal) []byte {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	e.Signed = l.refusal
-	return e
+	for i, signed := range l.refusals {
+		refusal, err := protocol.CheckRefusal(l.config.Manifest, l.config.Office, signed, l.config.Memo)
+		if err == nil && refusal.Code == told.Code && refusal.Subject == told.Subject && slices.Equal(refusal.Referenda, told.Referenda) {
+			l.refusals = l.refusals[i+1:]
+			return signed
+		}
+	}
+	return nil
 }
 
 func serverOf(id federation.ReplicaID) *history.Server { return &history.Server{id.Office, id.Replica} }
