@@ -89,6 +89,7 @@ type Coordinator struct {
 
 	lastCall   lastCall
 	roundTrips roundTrips
+	pacer      pacer
 
 	// offset turns the host's steady clock into the office's time.
 	offset time.Time
@@ -159,13 +160,14 @@ func (c *Coordinator) Flush() {
 	c.close(now)
 	c.advance(now)
 	c.callDoors(now)
-	for len(c.runs) < MaxRuns {
+	for c.mayStart() {
 		batch, again := c.queue.Next(now, c.Box.Unserved()-len(c.present))
 		if batch.Tickets == nil {
 			c.wakeBy(again, now)
 			break
 		}
 		c.start(batch)
+		c.pacer.started(c.Host.Now())
 	}
 	c.keepAlive()
 }

@@ -8,6 +8,7 @@ package queue
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"referendum/federation"
@@ -70,6 +71,7 @@ type Queue[V any] struct {
 type line[V any] struct {
 	lanes   Lanes
 	tickets []*Ticket[V]
+	slow    int  // how many of them are
 	held    bool // a batch was due, and has waited for more voters
 }
 
@@ -146,12 +148,9 @@ func (q *Queue[V]) Overdue(since, now time.Time) time.Time {
 // Add queues a ticket, which must want one of the Open lanes.
 func (q *Queue[V]) Add(t *Ticket[V]) {
 	l := q.line(t)
-	at := len(l.tickets)
-	for at > 0 && l.tickets[at-1].Since.After(t.Since) {
-		at--
-	}
+	at := sort.Search(len(l.tickets), func(i int) bool { return l.tickets[i].Since.After(t.Since) })
 	l.tickets = slices.Insert(l.tickets, at, t)
-	q.length++
+	q.count(l, t, 1)
 }
 
 // Remove takes a ticket out, if it is waiting.
@@ -159,7 +158,14 @@ func (q *Queue[V]) Remove(t *Ticket[V]) {
 	l := q.line(t)
 	if at := slices.Index(l.tickets, t); at >= 0 {
 		l.tickets = slices.Delete(l.tickets, at, at+1)
-		q.length--
+		q.count(l, t, -1)
+	}
+}
+
+func (q *Queue[V]) count(l *line[V], t *Ticket[V], change int) {
+	q.length += change
+	if t.slow() {
+		l.slow += change
 	}
 }
 
@@ -224,7 +230,7 @@ func (q *Queue[V]) Next(now time.Time, absent int) (batch Batch[V], again time.T
 // batch in each spell of patience and not every batch. One who could not finish
 // before the close sits out for good, or the whole batch would be too late.
 func (q *Queue[V]) ready(l *line[V], now time.Time) (ready []*Ticket[V], slowDue time.Time) {
-	if !slices.ContainsFunc(l.tickets, (*Ticket[V]).slow) {
+	if l.slow == 0 {
 		return l.tickets, time.Time{}
 	}
 	var slow []*Ticket[V]
@@ -254,7 +260,10 @@ func (q *Queue[V]) cut(l *line[V], ready []*Ticket[V], n int) []*Ticket[V] {
 	} else {
 		l.tickets = slices.DeleteFunc(l.tickets, func(t *Ticket[V]) bool { return slices.Contains(taken, t) })
 	}
-	q.length, l.held = q.length-n, false
+	for _, t := range taken {
+		q.count(l, t, -1)
+	}
+	l.held = false
 	return taken
 }
 

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"runtime/debug"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"referendum/federation"
@@ -45,6 +46,11 @@ type turns struct {
 	working  sync.WaitGroup
 	arriving *arrivals
 
+	// Voters queue here for their turns, so that a peer, a timer or finished
+	// work waits for at most one of them and not for thousands.
+	voterLine sync.Mutex
+	waiting   atomic.Int32 // for a turn
+
 	mu       sync.Mutex
 	node     node // nil before the start and after the stop
 	voters   map[host.Conn]*transport.WebSocket
@@ -54,7 +60,11 @@ type turns struct {
 }
 
 // Lock starts a turn.
-func (t *turns) Lock() { t.mu.Lock() }
+func (t *turns) Lock() {
+	t.waiting.Add(1)
+	t.mu.Lock()
+	t.waiting.Add(-1)
+}
 
 // Unlock ends a turn, and sends what it has queued.
 func (t *turns) Unlock() {
@@ -77,6 +87,17 @@ func (t *turns) take(fn func(node)) bool {
 	t.Lock()
 	defer t.Unlock()
 	return t.call(fn)
+}
+
+// takeForVoter is take, behind everything that is not a voter's.
+func (t *turns) takeForVoter(fn func(node)) {
+	t.waiting.Add(1)
+	t.voterLine.Lock()
+	t.waiting.Add(-1)
+	t.Lock()
+	t.voterLine.Unlock()
+	defer t.Unlock()
+	t.call(fn)
 }
 
 // call stops the server if the node panics. Otherwise net/http would swallow a
@@ -199,7 +220,7 @@ func (t *turns) Arriving(by time.Duration) bool { return t.arriving.anyBy(by) }
 
 // admitVoter hands the node a new connection. It returns 0 if the node has stopped.
 func (t *turns) admitVoter(socket *transport.WebSocket, leg protocol.Leg, accepted time.Duration) (conn host.Conn) {
-	t.take(func(n node) {
+	t.takeForVoter(func(n node) {
 		t.lastConn++
 		conn = t.lastConn
 		t.voters[conn] = socket
@@ -214,7 +235,7 @@ func (t *turns) serveVoter(socket *transport.WebSocket, conn host.Conn) {
 	for open := conn != 0; open; {
 		frame, err := socket.Receive()
 		open = false
-		t.take(func(n node) {
+		t.takeForVoter(func(n node) {
 			switch {
 			case t.voters[conn] == nil: // the node has hung up
 			case err != nil:
