@@ -89,7 +89,6 @@ type Coordinator struct {
 
 	lastCall   lastCall
 	roundTrips roundTrips
-	pacer      pacer
 
 	// offset turns the host's steady clock into the office's time.
 	offset time.Time
@@ -160,14 +159,13 @@ func (c *Coordinator) Flush() {
 	c.close(now)
 	c.advance(now)
 	c.callDoors(now)
-	for c.mayStart() {
+	for len(c.runs) < MaxRuns {
 		batch, again := c.queue.Next(now, c.Box.Unserved()-len(c.present))
 		if batch.Tickets == nil {
 			c.wakeBy(again, now)
 			break
 		}
 		c.start(batch)
-		c.pacer.started(c.Host.Now())
 	}
 	c.keepAlive()
 }

@@ -55,8 +55,6 @@ func (c *Coordinator) Note(from int, note door.Note) {
 		if bytes.Equal(note.Body, c.lastCall.name()) {
 			c.drained(from)
 		}
-	case note.Kind == door.Behind:
-		c.pacer.slowDown()
 	case v == nil:
 	case note.Kind == door.Left:
 		c.leave(v)

@@ -226,9 +226,6 @@ func (d *Door) drain(term uint64, by time.Duration, body []byte) {
 
 // invite sends this door's members of a roster their invitations.
 func (d *Door) invite(encoded []byte) {
-	if d.Host.Busy() {
-		d.Outbox.Add(d.leader, Note{Kind: Behind})
-	}
 	roster, err := shuffle.ParseRoster(d.Signer.Manifest(), encoded)
 	var invitations *shuffle.Invitations
 	if err == nil {

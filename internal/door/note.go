@@ -24,7 +24,6 @@ const (
 	Left     Kind = 3 // the voter's connection closed
 	Asked    Kind = 4 // a relay wants news of a run; no nonce
 	Drained  Kind = 5 // all who had connected before a Drain have joined or gone; its body
-	Behind   Kind = 6 // a roster found this replica busy; no nonce
 
 	// To a door.
 	Invite  Kind = 16 // a roster, whose joins hold the nonces

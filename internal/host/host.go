@@ -40,8 +40,6 @@ type Host interface {
 	// Work runs work outside any turn, and then gives done a turn. Until then
 	// nothing else may touch what work touches.
 	Work(work, done func())
-	// Busy reports whether the process has more to do than it keeps up with.
-	Busy() bool
 
 	// Rand returns the source of all randomness.
 	Rand() io.Reader

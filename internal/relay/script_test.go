@@ -82,8 +82,6 @@ func (s *script) Rand() io.Reader             { return s.rand }
 func (s *script) Log() *slog.Logger           { return slog.New(slog.DiscardHandler) }
 func (s *script) Arriving(time.Duration) bool { return false }
 
-func (s *script) Busy() bool { return false }
-
 func (s *script) Hangup(c host.Conn) { s.hungUp[c] = true }
 
 func (s *script) Reply(c host.Conn, frame []byte) { s.frames[c] = append(s.frames[c], frame) }

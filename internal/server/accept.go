@@ -42,7 +42,7 @@ func (s *server) accept(listener net.Listener) error {
 				s.connections.Go(serve)
 			}
 		})
-		// When newcomers come faster than the
+		// Work in progress goes first. When newcomers come faster than the
 		// processor can greet them, they wait in the kernel's queue, and not in
 		// the scheduler's, ahead of Raft and of the voters who are in a run.
 		runtime.Gosched()

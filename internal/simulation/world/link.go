@@ -176,9 +176,6 @@ func (p *process) Arriving(by time.Duration) bool {
 	return slices.ContainsFunc(p.links, func(l *Link) bool { return l.arriving && l.accepted <= by })
 }
 
-// Busy is never true, as a simulated turn takes no time.
-func (p *process) Busy() bool { return false }
-
 func (p *process) Hangup(conn host.Conn) {
 	if l := p.links[conn-1]; !l.serverClosed {
 		l.emit(Disconnected, nil)
