@@ -1,6 +1,7 @@
 package ohttp
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 )
@@ -156,6 +157,9 @@ func (r *reader) content() ([]byte, error) {
 	if r.short {
 		return nil, fmt.Errorf("%w: cut short", ErrMalformed)
 	}
+	if !validFields(sections[0]) || !validFields(sections[2]) {
+		return nil, fmt.Errorf("%w: a bad field", ErrMalformed)
+	}
 	var padding byte
 	for _, b := range r.rest {
 		padding |= b
@@ -164,4 +168,16 @@ func (r *reader) content() ([]byte, error) {
 		return nil, fmt.Errorf("%w: padding is not zero", ErrMalformed)
 	}
 	return sections[1], nil
+}
+
+// validFields reports whether a section is whole field lines with names. None is
+// ever acted on, but an expectation must be refused (RFC 9458 section 5.1).
+func validFields(section []byte) bool {
+	for in := (reader{rest: section}); len(in.rest) > 0; {
+		name, _ := in.section(), in.section()
+		if in.short || len(name) == 0 || bytes.EqualFold(name, []byte("expect")) {
+			return false
+		}
+	}
+	return true
 }

@@ -17,6 +17,10 @@ func Seal(gatewayKey [32]byte, request Request, pad int) ([]byte, *Pending, erro
 	if err := checkSize(len(request.Method)+len(request.Path)+len(request.Body), pad); err != nil {
 		return nil, nil, err
 	}
+	return seal(gatewayKey, request.encode(pad))
+}
+
+func seal(gatewayKey [32]byte, message []byte) ([]byte, *Pending, error) {
 	public, err := hpke.DHKEM(ecdh.X25519()).NewPublicKey(gatewayKey[:])
 	if err != nil {
 		return nil, nil, fmt.Errorf("gateway key: %w", err)
@@ -25,7 +29,7 @@ func Seal(gatewayKey [32]byte, request Request, pad int) ([]byte, *Pending, erro
 	if err != nil {
 		return nil, nil, fmt.Errorf("gateway key: %w", err)
 	}
-	sealed, err := sender.Seal(nil, request.encode(pad))
+	sealed, err := sender.Seal(nil, message)
 	if err != nil {
 		return nil, nil, fmt.Errorf("seal an envelope: %w", err)
 	}

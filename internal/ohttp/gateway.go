@@ -46,6 +46,9 @@ type Responder struct{ key replyKey }
 
 // Open decrypts an envelope, which it leaves unchanged. Anyone can replay an
 // envelope, so what the request asks for must be harmless to do twice.
+//
+// An envelope that decrypts must get a sealed reply, whatever it holds (RFC 9458
+// section 5.2). So one with no valid request yields the zero Request, and no error.
 func (g *Gateway) Open(envelope []byte) (Request, *Responder, error) {
 	if len(envelope) < EnvelopeOverhead || string(envelope[:len(header)]) != header {
 		return Request{}, nil, fmt.Errorf("%w: not an envelope for this key and suite", ErrMalformed)
@@ -59,14 +62,11 @@ func (g *Gateway) Open(envelope []byte) (Request, *Responder, error) {
 	if err != nil {
 		return Request{}, nil, ErrUndecryptable
 	}
-	request, err := decodeRequest(message)
-	if err != nil {
-		return Request{}, nil, err
-	}
 	key, err := newReplyKey(recipient, enc)
 	if err != nil {
 		return Request{}, nil, err
 	}
+	request, _ := decodeRequest(message)
 	return request, &Responder{key}, nil
 }
 

@@ -104,14 +104,34 @@ func TestRefusals(t *testing.T) {
 	if _, _, err := Seal(public, Request{}, MaxMessage+1); !errors.Is(err, ErrTooLarge) {
 		t.Errorf("huge pad: %v", err)
 	}
+}
+
+func TestInvalidRequestGetsASealedReply(t *testing.T) {
+	gateway, public := exampleGateway()
 	for name, message := range map[string]string{
 		"empty":                "",
 		"indeterminate length": "02034745540000012f",
 		"body cut short":       exampleRequest + "0005ff",
 		"padding not zero":     exampleRequest + "0000000001",
+		"field cut short":      exampleRequest + "03016105",
+		"field with no name":   exampleRequest + "03000161",
+		"trailer cut short":    exampleRequest + "0000" + "020161",
+		"100-continue":         exampleRequest + hex.EncodeToString([]byte("\x14\x06expect\x0c100-continue")),
 	} {
 		if _, err := decodeRequest(unhex(message)); !errors.Is(err, ErrMalformed) {
 			t.Errorf("%s: %v", name, err)
+		}
+		envelope, pending, err := seal(public, unhex(message))
+		if err != nil {
+			t.Fatal(err)
+		}
+		request, responder, err := gateway.Open(envelope)
+		if err != nil || request.Method != "" || request.Path != "" || request.Body != nil {
+			t.Fatalf("%s: opened %+v, %v", name, request, err)
+		}
+		reply := must(responder.Seal(Response{Status: http.StatusConflict}, 0))
+		if response, err := pending.Open(reply); err != nil || response.Status != http.StatusConflict {
+			t.Errorf("%s: the client opened %+v, %v", name, response, err)
 		}
 	}
 }
