@@ -88,11 +88,6 @@ func ParseTranscript(b []byte) (*Transcript, error) {
 	return t, nil
 }
 
-// Run returns the id that the run has, if it is that office's.
-func (t *Transcript) Run(m *federation.Manifest, office int) RunID {
-	return t.header.shape(m, office).run
-}
-
 // Check recomputes the run's result, and checks that enough distinct voters on
 // the office's roll signed it. Whether they still had their entitlements is the
 // caller's to know.

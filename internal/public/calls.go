@@ -81,15 +81,6 @@ func (c *Client) Fillings(ctx context.Context, office, referendum int) (fillings
 	return fillings, err
 }
 
-// Conflicts returns the children's seals that came to a parent's full slots.
-func (c *Client) Conflicts(ctx context.Context, office, referendum int) (seals []*record.SignedSeal, err error) {
-	err = c.Read(ctx, office, func(r Reader) (err error) {
-		seals, err = r.Conflicts(referendum)
-		return err
-	})
-	return seals, err
-}
-
 // Declare hands an encoded declaration of failure to a parent office. Nil means
 // that it is on its way; Fillings shows whether it took the slot.
 func (c *Client) Declare(ctx context.Context, parent int, declaration []byte) error {

@@ -165,7 +165,12 @@ func TestParentShowsSlotsAndConflicts(t *testing.T) {
 	if err != nil || fillings[0].Seal.Hash != counted.Hash || fillings[1].Declaration.Reason != "flooded" {
 		t.Errorf("Fillings = %v, %v", fillings, err)
 	}
-	if seals, err := client.Conflicts(t.Context(), top, federal); err != nil || len(seals) != 1 || seals[0].Hash != late.Hash {
+	var seals []*record.SignedSeal
+	err = client.Read(t.Context(), top, func(r public.Reader) (err error) {
+		seals, err = r.Conflicts(federal)
+		return err
+	})
+	if err != nil || len(seals) != 1 || seals[0].Hash != late.Hash {
 		t.Errorf("Conflicts = %v, %v", seals, err)
 	}
 

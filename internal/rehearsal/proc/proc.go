@@ -76,9 +76,6 @@ func Start(c Command) (*Child, error) {
 // Tell sends the child a value.
 func (c *Child) Tell(value any) error { return json.NewEncoder(c.input).Encode(value) }
 
-// Exited is closed once the child has ended.
-func (c *Child) Exited() <-chan struct{} { return c.exited }
-
 // Wait waits for the child to end, and says how it did.
 func (c *Child) Wait() *os.ProcessState {
 	<-c.exited
@@ -116,12 +113,6 @@ func (c *Child) Usage() Usage {
 	default:
 		return Usage{}
 	}
-}
-
-// Own reads the accounts of this process.
-func Own() Usage {
-	usage, _ := readUsage(os.Getpid())
-	return usage
 }
 
 // An Input is the child's side of [Child.Tell].
