@@ -3,7 +3,6 @@ package shuffle
 import (
 	"fmt"
 	"math/bits"
-	"slices"
 
 	"referendum/federation"
 	"referendum/internal/merkle"
@@ -43,10 +42,8 @@ func (v *Invitations) For(place int) []byte {
 		b = wire.AppendU32(r.Joins[other].append(b), v.indexes[other])
 		places, indexes = append(places, other), append(indexes, v.indexes[other])
 	}
-	slices.Sort(places)
-	slices.Sort(indexes)
-	b = appendMultiproof(b, r.tree, 0, r.Size, places)
-	return appendMultiproof(b, v.roll.Tree(), 0, v.roll.Len(), indexes)
+	b = r.tree.AppendMultiproof(b, places)
+	return v.roll.Tree().AppendMultiproof(b, indexes)
 }
 
 // InvitationHeader reads the header of an invitation, and checks no signature.
@@ -78,18 +75,17 @@ func checkInvitation(c *MemberConfig, own *Join, body []byte) (*invitation, erro
 	if err := v.check(c.Manifest, c.Office); err != nil {
 		return nil, err
 	}
-	seated, enrolled := append(make([]leaf, 0, 2*reach+1), leaf{v.place, own.leaf()}), make([]leaf, 0, 2*reach)
+	seated := append(make([]merkle.Leaf, 0, 2*reach+1), merkle.Leaf{Index: v.place, Hash: own.leaf()})
+	enrolled := make([]merkle.Leaf, 0, 2*reach)
 	for _, other := range neighbours(v.place, v.Size) {
 		j := readJoin(r)
 		v.neighbours = append(v.neighbours, j)
-		seated = append(seated, leaf{other, j.leaf()})
-		enrolled = append(enrolled, leaf{r.U32(), merkle.LeafHash(j.Credential[:])})
+		seated = append(seated, merkle.Leaf{Index: other, Hash: j.leaf()})
+		enrolled = append(enrolled, merkle.Leaf{Index: r.U32(), Hash: merkle.LeafHash(j.Credential[:])})
 	}
-	slices.SortFunc(seated, byIndex)
-	slices.SortFunc(enrolled, byIndex)
 	office := &c.Manifest.Offices[c.Office]
-	rosterRoot := readMultiproof(r, 0, v.Size, seated)
-	rollRoot := readMultiproof(r, 0, int(office.Electorate), enrolled)
+	rosterRoot := merkle.ReadMultiproof(r, v.Size, seated)
+	rollRoot := merkle.ReadMultiproof(r, int(office.Electorate), enrolled)
 	switch err := r.Done(); {
 	case err != nil:
 		return nil, fmt.Errorf("reading an invitation: %w", err)

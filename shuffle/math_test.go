@@ -7,8 +7,6 @@ import (
 	"slices"
 	"testing"
 
-	"referendum/internal/merkle"
-	"referendum/internal/wire"
 	"referendum/sig"
 )
 
@@ -98,33 +96,6 @@ func TestCrowdRuleCountsEveryWindowOfTheRing(t *testing.T) {
 		}
 		if (s.checkCrowd(0) != nil) != thin {
 			t.Fatalf("%v: thin is %v", slices.Collect(s.All()), thin)
-		}
-	}
-}
-
-func TestMultiproofGivesTheRootOfAnyTree(t *testing.T) {
-	random := rand.New(rand.NewPCG(4, 4))
-	var hashes []merkle.Hash
-	for size := 1; size <= 130; size++ {
-		hashes = append(hashes, merkle.LeafHash([]byte{byte(size)}))
-		tree := merkle.New(hashes)
-		indexes := random.Perm(size)[:1+random.IntN(min(size, 24))]
-		slices.Sort(indexes)
-		var leaves []leaf
-		for _, index := range indexes {
-			leaves = append(leaves, leaf{index, hashes[index]})
-		}
-		proves := func(leaves ...leaf) bool {
-			r := wire.NewReader(appendMultiproof(nil, tree, 0, size, indexes))
-			return readMultiproof(r, 0, size, leaves) == tree.Root() && r.Done() == nil
-		}
-		if !proves(leaves...) {
-			t.Fatalf("%v of %d are not proved", indexes, size)
-		}
-		for _, index := range []int{indexes[len(indexes)-1], size} {
-			if proves(append(leaves, leaf{index: index})...) {
-				t.Fatalf("a false leaf at %d of %d rode along", index, size)
-			}
 		}
 	}
 }

@@ -133,14 +133,14 @@ func NewRoster(signer *federation.Signer, term uint64, lanes []int, pace time.Du
 
 func ringOrder(joins []Join) []Join {
 	all := joinTree(joins).Root()
-	lots := make([]leaf, len(joins))
+	lots := make([]merkle.Leaf, len(joins))
 	for i := range joins {
-		lots[i] = leaf{i, sig.Hash(all, "ring order", joins[i].Credential[:])}
+		lots[i] = merkle.Leaf{Index: i, Hash: sig.Hash(all, "ring order", joins[i].Credential[:])}
 	}
-	slices.SortFunc(lots, func(a, b leaf) int { return bytes.Compare(a.hash[:], b.hash[:]) })
+	slices.SortFunc(lots, func(a, b merkle.Leaf) int { return bytes.Compare(a.Hash[:], b.Hash[:]) })
 	ordered := make([]Join, len(joins))
 	for place, lot := range lots {
-		ordered[place] = joins[lot.index]
+		ordered[place] = joins[lot.Index]
 	}
 	return ordered
 }

@@ -2,6 +2,8 @@ package merkle
 
 import (
 	"math/bits"
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"golang.org/x/mod/sumdb/tlog"
@@ -39,6 +41,33 @@ func TestTreesMatchTheDefinitionAndProveTheirLeaves(t *testing.T) {
 			}
 			if Check(proof, size, tree.Root(), i, Hash{}) == nil {
 				t.Fatalf("size %d: proved a leaf that is not at %d", size, i)
+			}
+		}
+	}
+}
+
+func TestMultiproofGivesTheRootOfAnyTree(t *testing.T) {
+	random := rand.New(rand.NewPCG(4, 4))
+	var hashes []Hash
+	for size := 1; size <= 130; size++ {
+		hashes = append(hashes, LeafHash([]byte{byte(size)}))
+		tree := New(hashes)
+		indexes := random.Perm(size)[:1+random.IntN(min(size, 24))]
+		slices.Sort(indexes)
+		var leaves []Leaf
+		for _, index := range indexes {
+			leaves = append(leaves, Leaf{index, hashes[index]})
+		}
+		proves := func(leaves ...Leaf) bool {
+			r := wire.NewReader(tree.AppendMultiproof(nil, indexes))
+			return ReadMultiproof(r, size, leaves) == tree.Root() && r.Done() == nil
+		}
+		if !proves(leaves...) {
+			t.Fatalf("%v of %d are not proved", indexes, size)
+		}
+		for _, index := range []int{indexes[len(indexes)-1], size} {
+			if proves(append(leaves, Leaf{Index: index})...) {
+				t.Fatalf("a false leaf at %d of %d rode along", index, size)
 			}
 		}
 	}

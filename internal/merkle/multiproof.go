@@ -1,4 +1,4 @@
-package shuffle
+package merkle
 
 import (
 	"math/bits"
@@ -6,7 +6,6 @@ import (
 
 	"golang.org/x/mod/sumdb/tlog"
 
-	"referendum/internal/merkle"
 	"referendum/internal/wire"
 )
 
@@ -14,19 +13,33 @@ import (
 // largest subtree that holds none of them, from left to right, so no hash is
 // sent twice or sent when it can be computed.
 
-type leaf struct {
-	index int
-	hash  merkle.Hash
+// A Leaf is a hash at its place in a tree.
+type Leaf struct {
+	Index int
+	Hash  Hash
 }
 
-func byIndex(a, b leaf) int { return a.index - b.index }
+// AppendMultiproof appends the proof of the leaves at some distinct indexes,
+// which it sorts.
+func (t *Tree) AppendMultiproof(b []byte, indexes []int) []byte {
+	slices.Sort(indexes)
+	return appendMultiproof(b, t, 0, t.Len(), indexes)
+}
+
+// ReadMultiproof returns the root that a proof gives to a tree of the given
+// size with these leaves, which it sorts. Every leaf counts: one that is
+// repeated or outside the tree fails r.
+func ReadMultiproof(r *wire.Reader, size int, leaves []Leaf) Hash {
+	slices.SortFunc(leaves, func(a, b Leaf) int { return a.Index - b.Index })
+	return readMultiproof(r, 0, size, leaves)
+}
 
 // split returns where RFC 6962 divides the leaves from lo up to hi.
 func split(lo, hi int) int { return lo + 1<<(bits.Len(uint(hi-lo-1))-1) }
 
 // appendMultiproof appends the proof of some ascending indexes, in the subtree
 // over the leaves from lo up to hi.
-func appendMultiproof(b []byte, tree *merkle.Tree, lo, hi int, indexes []int) []byte {
+func appendMultiproof(b []byte, tree *Tree, lo, hi int, indexes []int) []byte {
 	switch {
 	case len(indexes) == 0:
 		root := subtreeRoot(tree, lo, hi)
@@ -39,7 +52,7 @@ func appendMultiproof(b []byte, tree *merkle.Tree, lo, hi int, indexes []int) []
 	return appendMultiproof(appendMultiproof(b, tree, lo, mid, indexes[:left]), tree, mid, hi, indexes[left:])
 }
 
-func subtreeRoot(tree *merkle.Tree, lo, hi int) merkle.Hash {
+func subtreeRoot(tree *Tree, lo, hi int) Hash {
 	if n := uint(hi - lo); n&(n-1) == 0 {
 		level := bits.TrailingZeros(n)
 		return tree.Level(level)[lo>>level]
@@ -48,22 +61,20 @@ func subtreeRoot(tree *merkle.Tree, lo, hi int) merkle.Hash {
 	return tlog.NodeHash(subtreeRoot(tree, lo, mid), subtreeRoot(tree, mid, hi))
 }
 
-// readMultiproof returns the root that a proof gives, for leaves in order of
-// index. Every leaf counts: one that is repeated or outside the tree fails r.
-func readMultiproof(r *wire.Reader, lo, hi int, leaves []leaf) (root merkle.Hash) {
+func readMultiproof(r *wire.Reader, lo, hi int, leaves []Leaf) (root Hash) {
 	switch {
 	case len(leaves) == 0:
 		r.Fill(root[:])
 		return root
 	case hi-lo == 1:
-		if len(leaves) != 1 || leaves[0].index != lo {
+		if len(leaves) != 1 || leaves[0].Index != lo {
 			r.Fail("a leaf is repeated or outside its tree")
 		}
-		return leaves[0].hash
+		return leaves[0].Hash
 	}
 	mid := split(lo, hi)
 	left := 0
-	for left < len(leaves) && leaves[left].index < mid {
+	for left < len(leaves) && leaves[left].Index < mid {
 		left++
 	}
 	return tlog.NodeHash(readMultiproof(r, lo, mid, leaves[:left]), readMultiproof(r, mid, hi, leaves[left:]))
