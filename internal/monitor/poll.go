@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"referendum/federation"
+	"referendum/internal/pause"
 	"referendum/internal/public"
 )
 
@@ -89,7 +90,7 @@ func ask(ctx context.Context, source Source, id federation.ReplicaID) answer {
 
 // Watch polls with a pause between rounds, and shows each round. It returns
 // nil when ctx ends, or else the first error of show.
-func Watch(ctx context.Context, source Source, root int, pause time.Duration, show func(*Snapshot) error) error {
+func Watch(ctx context.Context, source Source, root int, between time.Duration, show func(*Snapshot) error) error {
 	var last *Snapshot
 	for {
 		if last, _ = Poll(ctx, source, root, last); ctx.Err() != nil {
@@ -98,9 +99,7 @@ func Watch(ctx context.Context, source Source, root int, pause time.Duration, sh
 		if err := show(last); err != nil {
 			return err
 		}
-		select {
-		case <-time.After(pause):
-		case <-ctx.Done():
+		if pause.For(ctx, between) != nil {
 			return nil
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"referendum/federation"
+	"referendum/internal/pause"
 	"referendum/internal/public"
 )
 
@@ -141,13 +142,8 @@ func (c *check) askAgain(ctx context.Context, ask Ask) {
 			unsure[id] = true
 		}
 	}
-	if len(unsure) == 0 {
-		return
-	}
-	select {
-	case <-time.After(linkPause):
+	if len(unsure) > 0 && pause.For(ctx, linkPause) == nil {
 		maps.Copy(c.answers, askAll(ctx, unsure, ask))
-	case <-ctx.Done():
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"referendum/federation"
+	"referendum/internal/pause"
 	"referendum/record"
 )
 
@@ -57,7 +58,7 @@ func (c *Client) WaitSeal(ctx context.Context, office, referendum int) (*record.
 					found <- seal
 					return
 				}
-				if pause(ctx, retryPause) != nil {
+				if pause.For(ctx, retryPause) != nil {
 					return
 				}
 			}

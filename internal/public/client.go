@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"referendum/federation"
+	"referendum/internal/pause"
 	"referendum/internal/transport"
 	"referendum/sig"
 )
@@ -92,7 +93,7 @@ func (c *Client) try(ctx context.Context, office int, attempt func(federation.Re
 		if !again || ctx.Value(impatient{}) != nil || time.Now().After(deadline) {
 			return worst
 		}
-		if err := pause(ctx, retryPause); err != nil {
+		if err := pause.For(ctx, retryPause); err != nil {
 			return err
 		}
 	}
@@ -158,13 +159,4 @@ func (c *Client) order(office int) []federation.ReplicaID {
 		}
 	}
 	return slices.Concat(sound, shunned)
-}
-
-func pause(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/durable"
+	"referendum/internal/pause"
 	"referendum/record"
 	"referendum/sig"
 )
@@ -82,10 +83,8 @@ func SubmitDeclaration(ctx context.Context, m *federation.Manifest, to Parent, d
 			return record.Filling{}, refused
 		}
 		refused = to.Declare(ctx, parent, d.Encode())
-		select {
-		case <-time.After(resubmitEvery):
-		case <-ctx.Done():
-			return record.Filling{}, ctx.Err()
+		if err := pause.For(ctx, resubmitEvery); err != nil {
+			return record.Filling{}, err
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"referendum/federation"
+	"referendum/internal/pause"
 	"referendum/internal/rehearsal/proc"
 	"referendum/protocol"
 	"referendum/voter"
@@ -34,14 +35,14 @@ func (p *path) dial(ctx context.Context, to federation.ReplicaID, leg protocol.L
 		return nil, err
 	}
 	conn := newDistantConn(socket, p.roundTrip/2)
-	if err := sleep(ctx, p.roundTrip/2); err != nil {
+	if err := pause.For(ctx, p.roundTrip/2); err != nil {
 		return nil, errors.Join(err, conn.Close())
 	}
 	return conn, nil
 }
 
 func (p *path) dialTCP(ctx context.Context, network, address string) (net.Conn, error) {
-	if err := sleep(ctx, p.roundTrip*3/2); err != nil {
+	if err := pause.For(ctx, p.roundTrip*3/2); err != nil {
 		return nil, err
 	}
 	dialer := &net.Dialer{KeepAlive: -1}
@@ -53,15 +54,6 @@ func (p *path) dialTCP(ctx context.Context, network, address string) (net.Conn, 
 		return nil, err
 	}
 	return &countedConn{Conn: conn, bytes: &p.bytes, handshake: p.roundTrip}, nil
-}
-
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }
 
 // A countedConn also adds the round trip of the TLS handshake.
