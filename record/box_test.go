@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/mod/sumdb/tlog"
 
+	"referendum/internal/must"
 	"referendum/record"
 	"referendum/sig"
 )
@@ -83,7 +84,7 @@ func TestEntriesAreInCanonicalOrderAndProvable(t *testing.T) {
 	for index := range size {
 		width := min(size-index/256*256, 256)
 		bundle, _ := log.Tile(tlog.Tile{H: 8, L: record.EntryLevel, N: int64(index / 256), W: width})
-		entry := must(record.ParseEntry(must(record.SplitEntries(bundle, width))[index%256]))
+		entry := must.Get(record.ParseEntry(must.Get(record.SplitEntries(bundle, width))[index%256]))
 		if b := entry.Ballot; entry.Batch != nil {
 			if record.CompareRuns(batch.Run, entry.Batch.Run) >= 0 {
 				t.Fatalf("the batch at %d is out of order", index)

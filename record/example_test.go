@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"referendum/federation"
+	"referendum/internal/must"
 	"referendum/record"
 	"referendum/shuffle"
 	"referendum/sig"
@@ -39,11 +40,11 @@ func TestTheManualsExampleIsTrue(t *testing.T) {
 	box.Issue(batch)
 	box.Add(&ballot)
 	seal := box.Seal().Seal()
-	failure := must(record.NewDeclaration(m, 0, 2, "The building was flooded."))
-	total := must(record.Combine(m, 0, 0, []record.Filling{
+	failure := must.Get(record.NewDeclaration(m, 0, 2, "The building was flooded."))
+	total := must.Get(record.Combine(m, 0, 0, []record.Filling{
 		{Seal: &record.SignedSeal{Seal: seal, Hash: sha256.Sum256(seal.Text(m))}}, {Declaration: failure},
 	}))
-	manual := string(must(os.ReadFile("../docs/formats.md")))
+	manual := string(must.Get(os.ReadFile("../docs/formats.md")))
 	for _, want := range []string{
 		fmt.Sprintf("token        %x\ntag          %x\ndigest       %x\nsignature    %x\ncoefficient  %x\n",
 			ballot.Token[:], ballot.Tag(), ballot.Digest(m), ballot.Signature[:], batch.Polynomial.Append(nil)[2:]),

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"referendum/federation"
+	"referendum/internal/must"
 	"referendum/record"
 )
 
@@ -30,7 +31,7 @@ func checkpointOf(seal *record.Seal, replicas ...int) []byte {
 			Replica: replica, Signature: record.SignCheckpoint(&key, seal.CheckpointText(manifest)),
 		})
 	}
-	return must(seal.Checkpoint(manifest, signatures))
+	return must.Get(seal.Checkpoint(manifest, signatures))
 }
 
 func (s tiles) ReadCheckpoint(context.Context) ([]byte, error) {
@@ -58,7 +59,7 @@ func (s tiles) read(level int, n uint64, width uint8) ([]byte, error) {
 }
 
 func (s tiles) fsck(ctx context.Context) error {
-	verifier := must(note.NewVerifier(must(record.VerifierKey(manifest, federation.ReplicaID{Office: town, Replica: 2}, 0))))
+	verifier := must.Get(note.NewVerifier(must.Get(record.VerifierKey(manifest, federation.ReplicaID{Office: town, Replica: 2}, 0))))
 	hashBundle := func(raw []byte) (hashes [][]byte, err error) {
 		var bundle api.EntryBundle
 		err = bundle.UnmarshalText(raw)

@@ -98,10 +98,3 @@ func refusesEveryChange(t *testing.T, good []byte, check func([]byte) error) {
 		t.Fatal("accepted an extra byte")
 	}
 }
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"referendum/federation"
+	"referendum/internal/must"
 	"referendum/record"
 	"referendum/record/recordtest"
 	"referendum/sig"
@@ -59,7 +60,7 @@ func TestASealThatDoesNotAddUpIsRefusedWhoeverSigned(t *testing.T) {
 		"a log too long":           {leaf, func(s *record.Seal) { s.Size = math.MaxInt64 }},
 		"a log too short":          {leaf, func(s *record.Seal) { s.Size = 3 }},
 	} {
-		seal := must(record.ParseSeal(manifest, all[c.office].Seal.Statement.Body))
+		seal := must.Get(record.ParseSeal(manifest, all[c.office].Seal.Statement.Body))
 		c.change(seal)
 		signed := fed.Majority(c.office, record.PurposeSeal, seal.Text(manifest))
 		if _, err := record.OpenSeal(manifest, signed, sig.NewMemo(1)); !errors.Is(err, record.ErrInconsistent) {
@@ -73,7 +74,7 @@ func TestASealThatDoesNotAddUpIsRefusedWhoeverSigned(t *testing.T) {
 }
 
 func TestADeclarationTakesTwoOfTheParentsOfficials(t *testing.T) {
-	d := must(record.NewDeclaration(manifest, 0, town, "flooded"))
+	d := must.Get(record.NewDeclaration(manifest, 0, town, "flooded"))
 	if err := d.Sign(manifest, &fed.Officials[top][0]); !errors.Is(err, record.ErrNotOfficial) {
 		t.Errorf("an official of another office: %v", err)
 	}
@@ -88,7 +89,7 @@ func TestADeclarationTakesTwoOfTheParentsOfficials(t *testing.T) {
 	if d.Signatures = slices.Repeat(d.Signatures, 2); open([]byte(text)) == nil || open(d.Encode()) == nil {
 		t.Error("one official was enough")
 	}
-	d = must(record.ParseDeclaration(manifest, []byte(text)))
+	d = must.Get(record.ParseDeclaration(manifest, []byte(text)))
 	if err := d.Sign(manifest, &fed.Officials[province][0]); err != nil {
 		t.Fatal(err)
 	}
@@ -171,7 +172,7 @@ func TestAParentCannotMisquoteAChild(t *testing.T) {
 		"counts": func(s *record.Seal) { s.Slots[0].Counts[0]++ },
 		"gaps":   func(s *record.Seal) { s.Gaps = nil },
 	} {
-		seal := must(record.ParseSeal(manifest, all[top].Seal.Statement.Body))
+		seal := must.Get(record.ParseSeal(manifest, all[top].Seal.Statement.Body))
 		if change(seal); seal.CheckChild(manifest, all[province].Seal) == nil {
 			t.Errorf("other %s passed", name)
 		}

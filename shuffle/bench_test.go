@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"referendum/federation/federationtest"
+	"referendum/internal/must"
 	"referendum/shuffle"
 	"referendum/shuffle/shuffletest"
 	"referendum/sig"
@@ -62,7 +63,7 @@ func playTimed(spent meter, traffic map[string]int, memo *sig.Memo) {
 		spent.time("voter", func() {
 			member := shuffle.NewMember(shuffle.MemberConfig{Manifest: m, Credential: credential, Rand: rand.Reader, Memo: memo})
 			members[credential.Public()] = member
-			joins = append(joins, must(shuffle.ParseJoin(must(member.Join(1, [8]byte{})))))
+			joins = append(joins, must.Get(shuffle.ParseJoin(must.Get(member.Join(1, [8]byte{})))))
 		})
 	}
 	var roster *shuffle.Roster
@@ -74,9 +75,9 @@ func playTimed(spent meter, traffic map[string]int, memo *sig.Memo) {
 			joins[i].AddTo(&batch, m, 0)
 		}
 		batch.Verify()
-		roster = must(shuffle.NewRoster(signer, 1, []int{0}, 0, joins))
+		roster = must.Get(shuffle.NewRoster(signer, 1, []int{0}, 0, joins))
 		run = shuffle.NewRun(signer, roster)
-		invitations := must(roster.Invitations(roll))
+		invitations := must.Get(roster.Invitations(roll))
 		for place := range messages {
 			messages[place] = invitations.For(place)
 		}
@@ -85,8 +86,8 @@ func playTimed(spent meter, traffic map[string]int, memo *sig.Memo) {
 	exchange := func(gone int, answer func(*shuffle.Member, []byte) ([]byte, error), add func(int, []byte) error) {
 		for i := gone; i < benchSize; i++ {
 			place, reply := i*37%benchSize, []byte(nil)
-			spent.time("voter", func() { reply = must(answer(members[roster.Joins[place].Credential], messages[place])) })
-			spent.time("leader", func() { must(0, add(place, reply)) })
+			spent.time("voter", func() { reply = must.Get(answer(members[roster.Joins[place].Credential], messages[place])) })
+			spent.time("leader", func() { must.Do(add(place, reply)) })
 			traffic["down"] += len(messages[place])
 			traffic["up"] += len(reply)
 		}
@@ -94,42 +95,42 @@ func playTimed(spent meter, traffic map[string]int, memo *sig.Memo) {
 	exchange(2, func(member *shuffle.Member, invitation []byte) ([]byte, error) {
 		return member.Commit(invitation, func(int) sig.PublicKey { token := sig.NewKey(sig.Random(rand.Reader)); return token.Public() })
 	}, run.AddCommit)
-	spent.time("leader", func() { messages = must(run.CloseCommits()) })
+	spent.time("leader", func() { messages = must.Get(run.CloseCommits()) })
 	exchange(4, (*shuffle.Member).Vector, run.AddVector)
 
 	var status, transcript []byte
 	var recovery *shuffle.Recovery
 	var result shuffle.Result
-	spent.time("leader", func() { status = must(run.CloseVectors()) })
-	spent.time("relay", func() { recovery = must(shuffle.NewRecovery(m, 0, status)) })
+	spent.time("leader", func() { status = must.Get(run.CloseVectors()) })
+	spent.time("relay", func() { recovery = must.Get(shuffle.NewRecovery(m, 0, status)) })
 	for place := range run.Members().All() {
 		var shares []byte
-		spent.time("voter", func() { shares = must(members[roster.Joins[place].Credential].Shares(status)) })
+		spent.time("voter", func() { shares = must.Get(members[roster.Joins[place].Credential].Shares(status)) })
 		if shares != nil {
-			spent.time("relay", func() { must(recovery.AddShares(shares)) })
+			spent.time("relay", func() { must.Get(recovery.AddShares(shares)) })
 		}
 	}
 	spent.time("leader", func() {
 		for _, key := range recovery.Keys() {
-			must(0, run.AddKey(key))
+			must.Do(run.AddKey(key))
 		}
 		transcript, result, _ = run.Decode(roll)
 	})
-	spent.time("follower", func() { must(must(shuffle.ParseTranscript(transcript)).Check(m, 0, roll)) })
+	spent.time("follower", func() { must.Get(must.Get(shuffle.ParseTranscript(transcript)).Check(m, 0, roll)) })
 	for place := range result.Members.All() {
-		spent.time("voter", func() { must(0, members[roster.Joins[place].Credential].Issued(result.Members, result.Polynomials)) })
+		spent.time("voter", func() { must.Do(members[roster.Joins[place].Credential].Issued(result.Members, result.Polynomials)) })
 	}
 	traffic["transcript"] += len(transcript)
 }
 
 func BenchmarkBlame(b *testing.B) {
-	batch := must(shuffletest.NewBatch(shuffletest.Config{Federation: city(), Voters: benchVoters()}))
+	batch := must.Get(shuffletest.NewBatch(shuffletest.Config{Federation: city(), Voters: benchVoters()}))
 	batch.Seats[0].Cheat(shuffle.WrongVector)
 	_, _, err := batch.Play([]int{10, 20}, []int{30, 40})
 	want(b, err, shuffle.ErrJammed)
-	evidence := must(batch.Open())
+	evidence := must.Get(batch.Open())
 	for b.Loop() {
-		must(shuffle.Blame(city().Manifest, evidence))
+		must.Get(shuffle.Blame(city().Manifest, evidence))
 	}
 	b.ReportMetric(float64(len(evidence)), "evidence-B")
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"referendum/internal/must"
 	"referendum/protocol"
 	"referendum/shuffle"
 	"referendum/shuffle/shuffletest"
@@ -17,12 +18,12 @@ func alterVector(s *shuffletest.Seat, alter func(data []byte) []byte) {
 	s.Rewrite = func(frame []byte) []byte {
 		kind, body := protocol.Split(frame)
 		if kind == protocol.KindCommit {
-			commit := must(shuffle.ParseCommit(body))
+			commit := must.Get(shuffle.ParseCommit(body))
 			data = alter(s.Data())
 			commit.Bind(data)
 			return protocol.Frame(kind, commit.Sign(&s.Credential))
 		}
-		vector := must(shuffle.ParseVector(body))
+		vector := must.Get(shuffle.ParseVector(body))
 		vector.Data = data
 		return protocol.Frame(kind, vector.Sign(&s.Credential))
 	}
@@ -35,7 +36,7 @@ func dealJunk(s *shuffletest.Seat, slots ...int) {
 		if kind != protocol.KindCommit {
 			return nil
 		}
-		commit := must(shuffle.ParseCommit(body))
+		commit := must.Get(shuffle.ParseCommit(body))
 		for _, slot := range slots {
 			commit.Shares[slot] = s.DealJunk(slot)
 		}
@@ -143,7 +144,7 @@ func TestBlameNamesEachKindOfCheat(t *testing.T) {
 			_, _, err := b.Play([]int{15}, append(c.noVector, 2))
 			want(t, err, shuffle.ErrJammed)
 			silent := append([]int{0, 39}, c.silent...)
-			checkVerdict(t, b, must(b.Open(silent...)), c.cheats, silent)
+			checkVerdict(t, b, must.Get(b.Open(silent...)), c.cheats, silent)
 
 			// Those who are not cheats rerun with fresh keys, and finish.
 			config := b.Config
@@ -153,7 +154,7 @@ func TestBlameNamesEachKindOfCheat(t *testing.T) {
 					config.Voters = append(config.Voters, voter)
 				}
 			}
-			rerun := must(shuffletest.NewBatch(config))
+			rerun := must.Get(shuffletest.NewBatch(config))
 			transcript, _, err := rerun.Play(nil, nil)
 			check(t, err)
 			checkIssued(t, rerun, transcript)
@@ -177,7 +178,7 @@ func TestWithheldSharesBlameNobody(t *testing.T) {
 	check(t, b.Recover(silent...))
 	_, _, err := b.Decode()
 	want(t, err, shuffle.ErrJammed)
-	checkVerdict(t, b, must(b.Open(silent...)), nil, silent)
+	checkVerdict(t, b, must.Get(b.Open(silent...)), nil, silent)
 	if b.Run.Unopened() != len(silent) {
 		t.Fatalf("%d unopened", b.Run.Unopened())
 	}
@@ -201,7 +202,7 @@ func TestBlameNeverNamesAnHonestVoter(t *testing.T) {
 		want(t, err, shuffle.ErrJammed)
 		// Any number stay silent, or have their openings left out by the office.
 		silent := random.Perm(len(b.Seats))[:random.IntN(len(b.Seats))]
-		verdict := must(shuffle.Blame(town().Manifest, must(b.Open(silent...))))
+		verdict := must.Get(shuffle.Blame(town().Manifest, must.Get(b.Open(silent...))))
 		for _, cheat := range verdict.Cheats {
 			if !hostile[cheat.Credential] {
 				t.Fatalf("seed %d: an honest voter is named for a %v", seed, cheat.Offence)
@@ -214,11 +215,11 @@ func TestBlameNeverNamesAnHonestVoter(t *testing.T) {
 }
 
 func TestAlteredEvidenceIsRefused(t *testing.T) {
-	b := must(shuffletest.NewBatch(shuffletest.Config{Federation: town(), Voters: shuffletest.First(22), Lanes: []int{0}, Memo: memo}))
+	b := must.Get(shuffletest.NewBatch(shuffletest.Config{Federation: town(), Voters: shuffletest.First(22), Lanes: []int{0}, Memo: memo}))
 	dealJunk(b.Seats[5], span(0, 21)...)
 	_, _, err := b.Play([]int{1}, nil)
 	want(t, err, shuffle.ErrJammed)
-	evidence := must(b.Open(span(4, 18)...))
+	evidence := must.Get(b.Open(span(4, 18)...))
 	// A sample of the whole, and more closely the openings and the spoilt shares at its end.
 	for _, c := range []struct{ start, stride int }{{0, 101}, {len(evidence) - 540, 3}} {
 		flips(evidence[c.start:], c.stride, func(at int, changed []byte) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"testing"
 
+	"referendum/internal/must"
 	"referendum/internal/wire"
 	"referendum/protocol"
 	"referendum/shuffle"
@@ -64,7 +65,7 @@ func FuzzEvidence(f *testing.F) {
 	dealJunk(b.Seats[1], 0)
 	_, _, err := b.Play(nil, nil)
 	want(f, err, shuffle.ErrJammed)
-	f.Add(must(b.Open()))
+	f.Add(must.Get(b.Open()))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		verdict, _ := shuffle.Blame(town().Manifest, data)
 		for _, cheat := range verdict.Cheats {
@@ -85,13 +86,13 @@ func FuzzMessages(f *testing.F) {
 	}
 	check(f, sample.Commit())
 	check(f, sample.Vector(1))
-	recovery := must(shuffle.NewRecovery(town().Manifest, 0, sample.Status))
+	recovery := must.Get(shuffle.NewRecovery(town().Manifest, 0, sample.Status))
 	for _, s := range sample.Seats[2:] {
-		must(recovery.AddShares(must(s.Shares(sample.Status))))
+		must.Get(recovery.AddShares(must.Get(s.Shares(sample.Status))))
 	}
 	f.Add(sample.Seats[0].Invitation, uint8(0))
 	f.Add(sample.Lists[0], uint8(1))
-	for _, seed := range [][]byte{sample.Status, must(sample.Seats[0].Shares(sample.Status)), recovery.Keys()[0], must(sample.Seats[0].Opening())} {
+	for _, seed := range [][]byte{sample.Status, must.Get(sample.Seats[0].Shares(sample.Status)), recovery.Keys()[0], must.Get(sample.Seats[0].Opening())} {
 		f.Add(seed, uint8(2))
 	}
 	f.Fuzz(func(t *testing.T, data []byte, step uint8) {

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"referendum/federation"
+	"referendum/internal/must"
 	"referendum/protocol"
 	"referendum/shuffle"
 	"referendum/shuffle/shuffletest"
@@ -87,13 +88,13 @@ func TestLateVectorGivesAwayOnlyATokenThatIsNeverUsed(t *testing.T) {
 	b := newBatch(30)
 	check(t, b.Commit())
 	check(t, b.Vector(4))
-	late := must(b.Seats[4].Vector(b.Lists[4]))
+	late := must.Get(b.Seats[4].Vector(b.Lists[4]))
 	want(t, b.Run.AddVector(4, late), shuffle.ErrOutOfTurn)
 	check(t, b.Recover())
 	_, result, err := b.Decode()
 	check(t, err)
 
-	tag := b.Run.Unmask(must(shuffle.ParseVector(late)))
+	tag := b.Run.Unmask(must.Get(shuffle.ParseVector(late)))
 	if tag != tagOf(b, 4, 0) || result.Polynomials[0].IsRoot(tag) {
 		t.Fatal("the late vector should open, to a tag that was not issued")
 	}
@@ -137,7 +138,7 @@ func TestOneVoterCannotReplaceABatchsTokens(t *testing.T) {
 	}
 	var promised *shuffle.Vector
 	thief.Rewrite = func(frame []byte) []byte {
-		promised = must(shuffle.ParseVector(frame[1:]))
+		promised = must.Get(shuffle.ParseVector(frame[1:]))
 		promised.Data = data[0]
 		return protocol.Frame(protocol.KindVector, promised.Sign(&thief.Credential))
 	}
@@ -154,7 +155,7 @@ func TestOfficeCannotSwapAVectorInTheTranscript(t *testing.T) {
 	thief := b.Seats[19]
 	var sent *shuffle.Vector
 	check(t, b.Commit())
-	thief.Rewrite = func(frame []byte) []byte { sent = must(shuffle.ParseVector(frame[1:])); return frame }
+	thief.Rewrite = func(frame []byte) []byte { sent = must.Get(shuffle.ParseVector(frame[1:])); return frame }
 	check(t, b.Vector())
 	transcript, _, err := b.Decode()
 	check(t, err)
@@ -170,7 +171,7 @@ func TestOfficeCannotSwapAVectorInTheTranscript(t *testing.T) {
 
 func TestMemberRefusesAPackedOrReplayedRoster(t *testing.T) {
 	f := town()
-	earlier := must(shuffletest.NewBatch(shuffletest.Config{Federation: f, Voters: span(100, 20), Term: 6}))
+	earlier := must.Get(shuffletest.NewBatch(shuffletest.Config{Federation: f, Voters: span(100, 20), Term: 6}))
 	stranger := sig.NewKey([32]byte{9})
 	for name, forge := range map[string]func(h *shuffle.Header, joins []shuffle.Join) []shuffle.Join{
 		"a join replayed after a failover": func(_ *shuffle.Header, j []shuffle.Join) []shuffle.Join {
@@ -211,7 +212,7 @@ func TestMemberRefusesAPackedOrReplayedRoster(t *testing.T) {
 			b := newBatch(30)
 			header := b.Roster.Header
 			joins := forge(&header, slices.Clone(b.Roster.Joins))
-			invitations := must(shuffle.ForgeRoster(f.Signer(0, 0), header, joins).Invitations(f.Rolls[0]))
+			invitations := must.Get(shuffle.ForgeRoster(f.Signer(0, 0), header, joins).Invitations(f.Rolls[0]))
 			if _, err := b.Seats[0].Commit(invitations.For(0), b.Seats[0].NewToken); err == nil {
 				t.Fatal("the voter committed")
 			}
@@ -225,7 +226,7 @@ func TestMemberRefusesAPackedOrReplayedRoster(t *testing.T) {
 		for index := range f.Rolls[0].Len() - 1 {
 			keys = append(keys, f.Rolls[0].Key(index))
 		}
-		invitations := must(shuffle.ForgeRoster(f.Signer(0, 0), b.Roster.Header, joins).Invitations(must(federation.NewRoll(keys))))
+		invitations := must.Get(shuffle.ForgeRoster(f.Signer(0, 0), b.Roster.Header, joins).Invitations(must.Get(federation.NewRoll(keys))))
 		_, err := b.Seats[0].Commit(invitations.For(0), b.Seats[0].NewToken)
 		want(t, err, shuffle.ErrInvalid)
 	})
@@ -252,8 +253,8 @@ func TestMemberGivesNoSeedsForAListThatIsolatesIt(t *testing.T) {
 	want(t, err, shuffle.ErrInvalid)
 
 	// The thinnest list that it takes leaves it eight pads, and it takes only one list.
-	thin := must(s.Vector(shuffle.ForgeList(signer, b.Roster, 30, slices.Concat(span(18, 8), span(35, 8))...)))
-	if seeds := len(must(shuffle.ParseVector(thin)).Seeds); seeds != 16 {
+	thin := must.Get(s.Vector(shuffle.ForgeList(signer, b.Roster, 30, slices.Concat(span(18, 8), span(35, 8))...)))
+	if seeds := len(must.Get(shuffle.ParseVector(thin)).Seeds); seeds != 16 {
 		t.Fatalf("%d seeds", seeds)
 	}
 	_, err = s.Vector(b.Lists[30])
@@ -273,7 +274,7 @@ func TestMemberAnswersOneStatusOnly(t *testing.T) {
 	_, err := s.Shares(b.Run.ForgeStatus(span(31, 9)...))
 	want(t, err, shuffle.ErrVoid)
 	first := b.Run.ForgeStatus(31, 32)
-	if !slices.Equal(must(s.Shares(first)), must(s.Shares(first))) {
+	if !slices.Equal(must.Get(s.Shares(first)), must.Get(s.Shares(first))) {
 		t.Fatal("a fallback relay gets other shares")
 	}
 	_, err = s.Shares(b.Run.ForgeStatus(33, 34))

@@ -12,6 +12,7 @@ import (
 
 	"referendum/federation"
 	"referendum/federation/federationtest"
+	"referendum/internal/must"
 	"referendum/protocol"
 	"referendum/shuffle"
 	"referendum/shuffle/shuffletest"
@@ -30,13 +31,6 @@ var town = sync.OnceValue(func() *federationtest.Federation {
 // memo makes the many tests that seat the same voters quick.
 var memo = sig.NewMemo(1 << 16)
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 func check(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
@@ -52,7 +46,7 @@ func want(t testing.TB, got, want error) {
 }
 
 func newBatch(size int) *shuffletest.Batch {
-	return must(shuffletest.NewBatch(shuffletest.Config{Federation: town(), Voters: shuffletest.First(size), Term: 7, Memo: memo}))
+	return must.Get(shuffletest.NewBatch(shuffletest.Config{Federation: town(), Voters: shuffletest.First(size), Term: 7, Memo: memo}))
 }
 
 // span returns count places in a row.
@@ -138,7 +132,7 @@ func TestMemoChangesNoByte(t *testing.T) {
 	config.Memo = nil
 	with, _, err := shared.Play([]int{1}, []int{2})
 	check(t, err)
-	without, _, err := must(shuffletest.NewBatch(config)).Play([]int{1}, []int{2})
+	without, _, err := must.Get(shuffletest.NewBatch(config)).Play([]int{1}, []int{2})
 	if check(t, err); !bytes.Equal(with, without) {
 		t.Fatal("the transcripts differ")
 	}
@@ -181,16 +175,16 @@ func TestFalseSignatureOnlyCostsItsSenderThePlace(t *testing.T) {
 
 func TestRunRefusesMessagesOutOfPlace(t *testing.T) {
 	b := newBatch(30)
-	commit := must(b.Seats[0].Commit(b.Seats[0].Invitation, b.Seats[0].NewToken))
+	commit := must.Get(b.Seats[0].Commit(b.Seats[0].Invitation, b.Seats[0].NewToken))
 	want(t, b.Run.AddCommit(1, commit), shuffle.ErrInvalid)
 	want(t, b.Run.AddCommit(30, commit), shuffle.ErrOutOfTurn)
 	want(t, newBatch(31).Run.AddCommit(0, commit), shuffle.ErrInvalid)
 	check(t, b.Run.AddCommit(0, commit))
 	want(t, b.Run.AddCommit(0, commit), shuffle.ErrOutOfTurn)
 	check(t, b.Commit(0))
-	vector := must(b.Seats[0].Vector(b.Lists[0]))
+	vector := must.Get(b.Seats[0].Vector(b.Lists[0]))
 	want(t, b.Run.AddVector(1, vector), shuffle.ErrInvalid)
-	want(t, b.Run.AddOpening(must(b.Seats[0].Opening())), shuffle.ErrOutOfTurn)
+	want(t, b.Run.AddOpening(must.Get(b.Seats[0].Opening())), shuffle.ErrOutOfTurn)
 	check(t, b.Vector(0))
 	want(t, b.Run.AddKey(make([]byte, 19)), shuffle.ErrInvalid)
 	if b.Run.Recovered() {
@@ -203,12 +197,12 @@ func TestRelayPassesOverJunkAndRepeatedShares(t *testing.T) {
 	b.Run.Gather = 120 * time.Millisecond
 	check(t, b.Commit())
 	check(t, b.Vector(20))
-	recovery := must(shuffle.NewRecovery(town().Manifest, 0, b.Status))
+	recovery := must.Get(shuffle.NewRecovery(town().Manifest, 0, b.Status))
 	for i, place := range shuffle.Neighbours(20, 40) {
-		body := must(b.Seats[place].Shares(b.Status))
+		body := must.Get(b.Seats[place].Shares(b.Status))
 		junk := slices.Clone(body)
 		junk[len(junk)-1] ^= 1
-		keys := slices.Concat(must(recovery.AddShares(junk)), must(recovery.AddShares(body)), must(recovery.AddShares(body)))
+		keys := slices.Concat(must.Get(recovery.AddShares(junk)), must.Get(recovery.AddShares(body)), must.Get(recovery.AddShares(body)))
 		if (len(keys) == 1) != (i == 11) {
 			t.Fatalf("share %d gave %d keys", i+1, len(keys))
 		}
@@ -226,7 +220,7 @@ func TestRestoredMemberCastsOrOpensButNeverBoth(t *testing.T) {
 	_, result, err := b.Play(nil, nil)
 	check(t, err)
 	restore := func(m *shuffle.Member) *shuffle.Member {
-		return must(shuffle.RestoreMember(shuffle.MemberConfig{Manifest: town().Manifest}, m.Encode()))
+		return must.Get(shuffle.RestoreMember(shuffle.MemberConfig{Manifest: town().Manifest}, m.Encode()))
 	}
 	caster, opener := restore(b.Seats[0].Member), restore(b.Seats[0].Member)
 	check(t, caster.Issued(result.Members, result.Polynomials))
@@ -234,7 +228,7 @@ func TestRestoredMemberCastsOrOpensButNeverBoth(t *testing.T) {
 	want(t, err, shuffle.ErrOutOfTurn)
 	check(t, restore(caster).Issued(result.Members, result.Polynomials))
 
-	if !bytes.Equal(must(opener.Opening()), must(b.Seats[0].Opening())) {
+	if !bytes.Equal(must.Get(opener.Opening()), must.Get(b.Seats[0].Opening())) {
 		t.Fatal("the restored member opens other keys")
 	}
 	want(t, restore(opener).Issued(result.Members, result.Polynomials), shuffle.ErrLeftOut)
@@ -253,7 +247,7 @@ func flips(data []byte, stride int, try func(at int, changed []byte)) {
 }
 
 func TestNoByteOfATranscriptCanChange(t *testing.T) {
-	b := must(shuffletest.NewBatch(shuffletest.Config{Federation: town(), Voters: shuffletest.First(22), Lanes: []int{1}, Memo: memo}))
+	b := must.Get(shuffletest.NewBatch(shuffletest.Config{Federation: town(), Voters: shuffletest.First(22), Lanes: []int{1}, Memo: memo}))
 	transcript, _, err := b.Play([]int{1}, []int{0})
 	check(t, err)
 	// Every byte up to the second member, and a sample of the rest.
@@ -264,7 +258,7 @@ func TestNoByteOfATranscriptCanChange(t *testing.T) {
 			}
 		})
 	}
-	if _, err := must(shuffle.ParseTranscript(transcript)).Check(town().Manifest, 1, town().Rolls[0]); err == nil {
+	if _, err := must.Get(shuffle.ParseTranscript(transcript)).Check(town().Manifest, 1, town().Rolls[0]); err == nil {
 		t.Fatal("accepted as another office's")
 	}
 }

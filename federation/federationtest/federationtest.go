@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"referendum/federation"
+	"referendum/internal/must"
 	"referendum/sig"
 )
 
@@ -115,8 +116,8 @@ func New(spec Spec) *Federation {
 	for _, ref := range referenda {
 		f.Draft.Referenda = append(f.Draft.Referenda, withDefaults(ref, spec.Offices[top].ID))
 	}
-	f.Frozen = must(f.Draft.Freeze(f.Organiser))
-	f.Manifest = must(federation.ParseManifest(f.Frozen))
+	f.Frozen = must.Get(f.Draft.Freeze(f.Organiser))
+	f.Manifest = must.Get(federation.ParseManifest(f.Frozen))
 	return f
 }
 
@@ -155,10 +156,10 @@ func (f *Federation) addOffice(spec Spec, index int, parent bool, random *rand.C
 func newRoll(office Office, random *rand.ChaCha8) (*federation.Roll, []federation.Credential) {
 	drawn := make([]federation.Credential, office.Voters)
 	for i := range drawn {
-		drawn[i] = must(federation.NewCredential(office.ID, random))
+		drawn[i] = must.Get(federation.NewCredential(office.ID, random))
 	}
 	keys := federation.PublicKeys(drawn)
-	roll := must(federation.NewRoll(keys))
+	roll := must.Get(federation.NewRoll(keys))
 	ordered := make([]federation.Credential, len(drawn))
 	for i, key := range keys {
 		place, _ := roll.Index(key)
@@ -202,11 +203,4 @@ func (f *Federation) Majority(office int, purpose sig.Purpose, body []byte) fede
 		s.Signatures = append(s.Signatures, f.Signer(office, replica).Statement(purpose, body).Signatures...)
 	}
 	return s
-}
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic("federationtest: " + err.Error())
-	}
-	return value
 }

@@ -23,6 +23,7 @@ import (
 
 	"referendum/federation"
 	"referendum/federation/federationtest"
+	"referendum/internal/must"
 	"referendum/internal/setup"
 	"referendum/voter"
 	"referendum/voter/native"
@@ -61,7 +62,7 @@ func Start(t testing.TB, referenda ...federation.DraftReferendum) *Federation {
 		spec.Referenda = append(spec.Referenda, r)
 	}
 	spec.Address = func(id federation.ReplicaID) string {
-		listeners[id] = must(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+		listeners[id] = must.Get(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))
 		return listeners[id].Addr().String()
 	}
 	f := &Federation{Federation: federationtest.New(spec), ManifestFile: filepath.Join(dir, "manifest"), t: t}
@@ -70,7 +71,7 @@ func Start(t testing.TB, referenda ...federation.DraftReferendum) *Federation {
 	f.Certificate = writeCertificate(o.CertFile, o.KeyFile)
 	for id, listener := range listeners {
 		o.Dir = filepath.Join(dir, fmt.Sprint(id.Office, "-", id.Replica))
-		must(setup.Write(o.Dir, setup.Contents{Manifest: f.Manifest, Secrets: f.Secrets[id.Office][id.Replica], Roll: f.Rolls[id.Office]}))
+		must.Get(setup.Write(o.Dir, setup.Contents{Manifest: f.Manifest, Secrets: f.Secrets[id.Office][id.Replica], Roll: f.Rolls[id.Office]}))
 		f.start(o, listener)
 	}
 	return f
@@ -78,12 +79,12 @@ func Start(t testing.TB, referenda ...federation.DraftReferendum) *Federation {
 
 func (f *Federation) start(o options, listener *net.TCPListener) {
 	defer listener.Close()
-	socket := must(listener.File())
+	socket := must.Get(listener.File())
 	defer socket.Close()
-	child := exec.Command(must(os.Executable()))
-	child.Env = append(os.Environ(), optionsVariable+"="+string(must(json.Marshal(o))))
+	child := exec.Command(must.Get(os.Executable()))
+	child.Env = append(os.Environ(), optionsVariable+"="+string(must.Get(json.Marshal(o))))
 	child.ExtraFiles, child.Stderr = []*os.File{socket}, os.Stderr
-	stdin := must(child.StdinPipe())
+	stdin := must.Get(child.StdinPipe())
 	if err := child.Start(); err != nil {
 		f.t.Fatal(err)
 	}
@@ -102,14 +103,14 @@ func writeCertificate(certFile, keyFile string) tls.Certificate {
 	defer lender.Close()
 	certificate := lender.TLS.Certificates[0]
 	write(certFile, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate.Certificate[0]}))
-	write(keyFile, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: must(x509.MarshalPKCS8PrivateKey(certificate.PrivateKey))}))
+	write(keyFile, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: must.Get(x509.MarshalPKCS8PrivateKey(certificate.PrivateKey))}))
 	return certificate
 }
 
 // CloseVote moves every replica's clock past the close.
 func (f *Federation) CloseVote() {
 	for _, clock := range f.clocks {
-		must(fmt.Fprintln(clock, voting))
+		must.Get(fmt.Fprintln(clock, voting))
 	}
 }
 
@@ -124,7 +125,7 @@ func (f *Federation) KeepNeighbours() (stop func()) {
 	for range Batch - 1 {
 		neighbours.Go(func() {
 			for ctx.Err() == nil {
-				config := must(voter.NewConfig(f.Manifest, f.Resident()))
+				config := must.Get(voter.NewConfig(f.Manifest, f.Resident()))
 				config.Choices[0] = 0
 				results, err := voter.Vote(ctx, config, native.Transport{Manifest: f.Manifest}, new(voter.Memory), nil)
 				if ctx.Err() == nil && (err != nil || results[0].State != voter.Saved) {
@@ -142,11 +143,4 @@ func (f *Federation) KeepNeighbours() (stop func()) {
 	return stop
 }
 
-func write(path string, content []byte) { must(0, os.WriteFile(path, content, 0o600)) }
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
+func write(path string, content []byte) { must.Do(os.WriteFile(path, content, 0o600)) }

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"net/http"
 	"testing"
+
+	"referendum/internal/must"
 )
 
 // The worked example of RFC 9458, appendix A.
@@ -19,17 +21,10 @@ const (
 	exampleReply    = "c789e7151fcba46158ca84b04464910d86f9013e404feea014e7be4a441f234f857fbd"
 )
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
-func unhex(text string) []byte { return must(hex.DecodeString(text)) }
+func unhex(text string) []byte { return must.Get(hex.DecodeString(text)) }
 
 func exampleGateway() (*Gateway, [32]byte) {
-	return must(NewGateway([32]byte(unhex(exampleSecret)))), [32]byte(unhex(examplePublic))
+	return must.Get(NewGateway([32]byte(unhex(exampleSecret)))), [32]byte(unhex(examplePublic))
 }
 
 func TestAgreesWithRFC9458Example(t *testing.T) {
@@ -39,7 +34,7 @@ func TestAgreesWithRFC9458Example(t *testing.T) {
 		t.Fatalf("opened %+v, %v", request, err)
 	}
 	want := unhex(exampleReply)
-	if got := must(responder.seal([secretSize]byte(want), unhex(exampleResponse))); !bytes.Equal(got, want) {
+	if got := must.Get(responder.seal([secretSize]byte(want), unhex(exampleResponse))); !bytes.Equal(got, want) {
 		t.Errorf("reply is %x, want %x", got, want)
 	}
 	if response, err := (&Pending{responder.key}).Open(want); err != nil || response.Status != 200 {
@@ -60,7 +55,7 @@ func TestRoundTripHidesLengthWithinPad(t *testing.T) {
 		if err != nil || request.Method != http.MethodPost || request.Path != "/ballot" || !bytes.Equal(request.Body, body) {
 			t.Fatalf("body of %d: opened %+v, %v", size, request, err)
 		}
-		reply := must(responder.Seal(Response{Status: 409, Body: body}, pad))
+		reply := must.Get(responder.Seal(Response{Status: 409, Body: body}, pad))
 		response, err := pending.Open(reply)
 		if err != nil || len(reply) != padded+ReplyOverhead || response.Status != 409 || !bytes.Equal(response.Body, body) {
 			t.Fatalf("body of %d: reply of %d, %+v, %v", size, len(reply), response, err)
@@ -93,7 +88,7 @@ func TestAnyAlteredByteIsRefused(t *testing.T) {
 
 func TestRefusals(t *testing.T) {
 	gateway, public := exampleGateway()
-	if _, _, err := must(NewGateway([32]byte{1, 2})).Open(unhex(exampleEnvelope)); !errors.Is(err, ErrUndecryptable) {
+	if _, _, err := must.Get(NewGateway([32]byte{1, 2})).Open(unhex(exampleEnvelope)); !errors.Is(err, ErrUndecryptable) {
 		t.Errorf("another office's key: %v", err)
 	}
 	smallOrder := unhex(exampleEnvelope)
@@ -129,7 +124,7 @@ func TestInvalidRequestGetsASealedReply(t *testing.T) {
 		if err != nil || request.Method != "" || request.Path != "" || request.Body != nil {
 			t.Fatalf("%s: opened %+v, %v", name, request, err)
 		}
-		reply := must(responder.Seal(Response{Status: http.StatusConflict}, 0))
+		reply := must.Get(responder.Seal(Response{Status: http.StatusConflict}, 0))
 		if response, err := pending.Open(reply); err != nil || response.Status != http.StatusConflict {
 			t.Errorf("%s: the client opened %+v, %v", name, response, err)
 		}
@@ -150,13 +145,13 @@ func FuzzBinaryHTTP(f *testing.F) {
 	f.Fuzz(func(t *testing.T, message []byte) {
 		if request, err := decodeRequest(message); err == nil {
 			encoded := request.encode(0)
-			if again := must(decodeRequest(encoded)); !bytes.Equal(again.encode(0), encoded) {
+			if again := must.Get(decodeRequest(encoded)); !bytes.Equal(again.encode(0), encoded) {
 				t.Errorf("%+v came back as %+v", request, again)
 			}
 		}
 		if response, err := decodeResponse(message); err == nil {
 			encoded := response.encode(0)
-			if again := must(decodeResponse(encoded)); !bytes.Equal(again.encode(0), encoded) {
+			if again := must.Get(decodeResponse(encoded)); !bytes.Equal(again.encode(0), encoded) {
 				t.Errorf("%+v came back as %+v", response, again)
 			}
 		}
@@ -194,7 +189,7 @@ func BenchmarkGateway(b *testing.B) {
 	b.Run("reply", func(b *testing.B) {
 		response := Response{Status: 200, Body: make([]byte, 600)}
 		for b.Loop() {
-			must(responder.Seal(response, 1024))
+			must.Get(responder.Seal(response, 1024))
 		}
 	})
 }

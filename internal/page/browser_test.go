@@ -20,6 +20,7 @@ import (
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/livetest"
+	"referendum/internal/must"
 	"referendum/internal/public"
 	"referendum/protocol"
 	"referendum/voter"
@@ -45,7 +46,7 @@ func TestBrowser(t *testing.T) {
 		federation.DraftReferendum{ID: "park", Question: "Shall the old quarry become a park?"},
 		federation.DraftReferendum{ID: "odd", Question: markup, Options: []string{markup, strings.Repeat("long", 40)}})
 	s := &polling{Federation: f, browser: startBrowser(t, f.Certificate), client: buildClient(t)}
-	site := httptest.NewTLSServer(must(newHandler(Config{Manifest: f.Manifest}, s.client)))
+	site := httptest.NewTLSServer(must.Get(newHandler(Config{Manifest: f.Manifest}, s.client)))
 	defer site.Close()
 	s.url = site.URL
 
@@ -72,7 +73,7 @@ func TestBrowser(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
 	for referendum := range f.Manifest.Referenda {
-		total := must(client.WaitSeal(ctx, f.Manifest.Top, referendum))
+		total := must.Get(client.WaitSeal(ctx, f.Manifest.Top, referendum))
 		if want := uint64(len(closings) + 2); referendum == 0 && total.Counts[1] != want {
 			t.Errorf("the total has %d ballots from the browser, want %d", total.Counts[1], want)
 		}
@@ -117,7 +118,7 @@ func (s *polling) voteByKeyboard(t *testing.T, code, receipts string) {
 	p.press(kb.Tab, kb.Enter)
 	p.at("done")
 
-	must(chromedp.CallBrowser(p.ctx, cdpbrowser.SetDownloadBehavior, cdpbrowser.SetDownloadBehaviorParams{
+	must.Get(chromedp.CallBrowser(p.ctx, cdpbrowser.SetDownloadBehavior, cdpbrowser.SetDownloadBehaviorParams{
 		Behavior: cdpbrowser.SetDownloadBehaviorBehaviorAllow, DownloadPath: filepath.Dir(receipts),
 	}))
 	p.press(kb.Tab, kb.Enter)
@@ -169,7 +170,7 @@ func (s *polling) closeAndReturn(t *testing.T, c closing) {
 }
 
 func (s *polling) voteThroughBridge(t *testing.T) {
-	site := httptest.NewServer(must(newHandler(Config{Manifest: s.Manifest, Bridge: true}, s.client)))
+	site := httptest.NewServer(must.Get(newHandler(Config{Manifest: s.Manifest, Bridge: true}, s.client)))
 	defer site.Close()
 	p := s.open(t, site.URL+"#it")
 	p.signIn(s.Resident().Code())
@@ -248,7 +249,7 @@ func (s *polling) refuseOwnOffice(t *testing.T) {
 		return fmt.Sprintf("office%d.test:%d", id.Office, 1+id.Replica)
 	}
 	f := federationtest.New(spec)
-	site := httptest.NewTLSServer(must(newHandler(Config{Manifest: f.Manifest}, s.client)))
+	site := httptest.NewTLSServer(must.Get(newHandler(Config{Manifest: f.Manifest}, s.client)))
 	defer site.Close()
 	p := s.open(t, strings.Replace(site.URL, "127.0.0.1", "office0.test", 1))
 	p.signIn(f.Credentials[0][0].Code())

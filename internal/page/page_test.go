@@ -12,6 +12,7 @@ import (
 	"testing/fstest"
 
 	"referendum/federation/federationtest"
+	"referendum/internal/must"
 )
 
 var manifest = federationtest.New(federationtest.Flat(1, 1)).Manifest
@@ -23,7 +24,7 @@ func get(h http.Handler, path string) *httptest.ResponseRecorder {
 }
 
 func TestFiles(t *testing.T) {
-	h := must(New(Config{Manifest: manifest}))
+	h := must.Get(New(Config{Manifest: manifest}))
 	for _, path := range []string{"/", "/app.js", "/wasm_exec.js", "/client.wasm.gz", "/manifest", "/settings.json"} {
 		response := get(h, path)
 		header := response.Header()
@@ -45,7 +46,7 @@ func TestBridgeReachesOnlyReplicas(t *testing.T) {
 	stranger.Config.ConnState = func(net.Conn, http.ConnState) { t.Error("the bridge dialled a stranger") }
 	stranger.StartTLS()
 	defer stranger.Close()
-	h := must(New(Config{Manifest: manifest, Bridge: true}))
+	h := must.Get(New(Config{Manifest: manifest, Bridge: true}))
 	if code := get(h, "/bridge/"+stranger.Listener.Addr().String()+"/v1/status").Code; code != http.StatusBadGateway {
 		t.Errorf("got status %d", code)
 	}
@@ -53,10 +54,10 @@ func TestBridgeReachesOnlyReplicas(t *testing.T) {
 
 func TestBuiltInTranslationsAreWhole(t *testing.T) {
 	files := map[string][]byte{}
-	must(0, readFiles(files, embedded, "texts/*"))
+	must.Do(readFiles(files, embedded, "texts/*"))
 	keys := func(file []byte) []string {
 		var all texts
-		must(0, json.Unmarshal(file, &all))
+		must.Do(json.Unmarshal(file, &all))
 		return slices.Sorted(maps.Keys(all))
 	}
 	for name, file := range files {
@@ -70,7 +71,7 @@ func TestOperatorsTranslations(t *testing.T) {
 	read := func(name, content string) (map[string]texts, error) {
 		return readTexts(fstest.MapFS{name: {Data: []byte(content)}})
 	}
-	languages := must(read("pt-BR.json", `{"review.choice": "Sua escolha: {option}"}`))
+	languages := must.Get(read("pt-BR.json", `{"review.choice": "Sua escolha: {option}"}`))
 	if got := languages["pt-BR"]; got["review.choice"] != "Sua escolha: {option}" || got["leave"] != languages["en"]["leave"] {
 		t.Errorf("got %v", got)
 	}

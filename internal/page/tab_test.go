@@ -18,19 +18,14 @@ import (
 
 	"github.com/chromedp/cdproto/network"
 	"github.com/chromedp/chromedp"
+
+	"referendum/internal/must"
 )
 
 var screenshots = flag.String("screenshots", "", "save a picture of each screen in this directory")
 
 // patience is far longer than any loaded machine needs.
 const patience = 2 * time.Minute
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 // A browser is one Chromium profile, and what its tabs have sent.
 type browser struct {
@@ -43,7 +38,7 @@ type browser struct {
 
 // startBrowser starts a Chromium that trusts one certificate, and reaches only this machine.
 func startBrowser(t *testing.T, trusted tls.Certificate) *browser {
-	key := sha256.Sum256(must(x509.ParseCertificate(trusted.Certificate[0])).RawSubjectPublicKeyInfo)
+	key := sha256.Sum256(must.Get(x509.ParseCertificate(trusted.Certificate[0])).RawSubjectPublicKeyInfo)
 	options := append(chromedp.DefaultExecAllocatorOptions[:],
 		chromedp.ExecPath(findChromium(t)), chromedp.DisableGPU,
 		chromedp.Flag("no-sandbox", os.Geteuid() == 0),
@@ -177,8 +172,8 @@ func (p *tab) at(screen string) {
 
 func (p *tab) photograph(name string) {
 	if *screenshots != "" {
-		picture := must(chromedp.Run(p.ctx, chromedp.FullScreenshot(100)))
-		must(0, os.WriteFile(filepath.Join(*screenshots, name+".png"), picture, 0o644))
+		picture := must.Get(chromedp.Run(p.ctx, chromedp.FullScreenshot(100)))
+		must.Do(os.WriteFile(filepath.Join(*screenshots, name+".png"), picture, 0o644))
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"referendum/federation"
 	"referendum/federation/federationtest"
+	"referendum/internal/must"
 	"referendum/record"
 	"referendum/record/recordtest"
 	"referendum/sig"
@@ -17,12 +18,12 @@ func TestTwoOfficialsSignAtDifferentMachines(t *testing.T) {
 	f := federationtest.New(federationtest.Flat(1, 1))
 	m, officials, file := f.Manifest, f.Officials[2], filepath.Join(t.TempDir(), "declaration")
 	sign := func(reason string, key sig.PrivateKey) (complete bool, err error) {
-		d := must(record.NewDeclaration(m, 0, 1, reason))
+		d := must.Get(record.NewDeclaration(m, 0, 1, reason))
 		err = SignDeclaration(m, d, []sig.PrivateKey{key}, file)
 		return d.Complete(), err
 	}
 	for times := 1; times <= 2; times++ {
-		if must(sign("Flooded", officials[2])) {
+		if must.Get(sign("Flooded", officials[2])) {
 			t.Errorf("one official was enough, by signing %d times", times)
 		}
 	}
@@ -30,7 +31,7 @@ func TestTwoOfficialsSignAtDifferentMachines(t *testing.T) {
 	wantError(t, err, "not that of an official")
 	_, err = sign("Burnt", officials[0])
 	wantError(t, err, `because "Flooded"`)
-	if !must(sign("Flooded", officials[0])) {
+	if !must.Get(sign("Flooded", officials[0])) {
 		t.Error("two officials were not enough")
 	}
 }
@@ -69,10 +70,10 @@ func TestSubmitReportsWhatFilledTheSlot(t *testing.T) {
 	submit := func(script ...step) (record.Filling, error) {
 		return SubmitDeclaration(t.Context(), f.Manifest, &scriptedParent{m: f.Manifest, script: script}, declared.Declaration)
 	}
-	if got := must(submit(lose, commit)); got.Hash() != declared.Hash() {
+	if got := must.Get(submit(lose, commit)); got.Hash() != declared.Hash() {
 		t.Errorf("a lost declaration was not sent again: %+v", got)
 	}
-	if got := must(submit(sealFirst)); got.Seal == nil {
+	if got := must.Get(submit(sealFirst)); got.Seal == nil {
 		t.Errorf("the seal that came first was not reported: %+v", got)
 	}
 	if _, err := submit(refuse); !errors.Is(err, refusal) {

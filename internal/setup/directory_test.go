@@ -9,14 +9,8 @@ import (
 
 	"referendum/federation"
 	"referendum/federation/federationtest"
+	"referendum/internal/must"
 )
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 func put(t testing.TB, path string, data []byte) string {
 	t.Helper()
@@ -35,7 +29,7 @@ func wantError(t *testing.T, err error, want string) {
 
 func wantPrivate(t *testing.T, path string) {
 	t.Helper()
-	if mode := must(os.Stat(path)).Mode(); mode != fs.FileMode(0o600) {
+	if mode := must.Get(os.Stat(path)).Mode(); mode != fs.FileMode(0o600) {
 		t.Errorf("%s has mode %v", path, mode)
 	}
 }
@@ -46,12 +40,12 @@ func contents(f *federationtest.Federation, office, replica int) Contents {
 
 func TestADirectoryOpensAsItWasWritten(t *testing.T) {
 	f := federationtest.New(federationtest.Flat(3, 4))
-	first := must(Write(t.TempDir(), contents(f, 1, 0)))
+	first := must.Get(Write(t.TempDir(), contents(f, 1, 0)))
 	linked := Contents{Manifest: f.Manifest, Secrets: f.Secrets[1][2], ManifestFile: first.ManifestFile(), RollFile: first.RollFile()}
 	for id, c := range map[federation.ReplicaID]Contents{{Office: 1, Replica: 2}: linked, {Office: 2, Replica: 1}: contents(f, 2, 1)} {
 		path := filepath.Join(t.TempDir(), "replica")
-		must(Write(path, c))
-		d := must(Open(path))
+		must.Get(Write(path, c))
+		d := must.Get(Open(path))
 		if d.ID != id || d.Manifest.Hash != f.Manifest.Hash || d.Secrets != c.Secrets || (d.Roll == nil) != (id.Office == 2) {
 			t.Errorf("replica %v opened as %v", id, d.ID)
 		}
@@ -64,7 +58,7 @@ func TestADirectoryOpensAsItWasWritten(t *testing.T) {
 func TestOnlyANewOfficeGetsALog(t *testing.T) {
 	c := contents(federationtest.New(federationtest.Flat(3)), 0, 0)
 	for _, c.Replacement = range []bool{false, true} {
-		if files := must(os.ReadDir(must(Write(t.TempDir(), c)).DataDir())); (len(files) == 0) != c.Replacement {
+		if files := must.Get(os.ReadDir(must.Get(Write(t.TempDir(), c)).DataDir())); (len(files) == 0) != c.Replacement {
 			t.Errorf("replacement: %v, data: %v", c.Replacement, files)
 		}
 	}
@@ -83,7 +77,7 @@ func TestPartsOfAnotherManifestAreRefused(t *testing.T) {
 		secretsName:  {other.Secrets[0][0].Encode(), "belong to no replica"},
 		rollName:     {f.Rolls[1].Encode(), "not the roll"},
 	} {
-		d := must(Write(t.TempDir(), contents(f, 0, 0)))
+		d := must.Get(Write(t.TempDir(), contents(f, 0, 0)))
 		put(t, filepath.Join(d.Path, name), c.data)
 		_, err := Open(d.Path)
 		wantError(t, err, c.want)

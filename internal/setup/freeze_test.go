@@ -15,6 +15,7 @@ import (
 
 	"referendum/federation"
 	"referendum/federation/federationtest"
+	"referendum/internal/must"
 	"referendum/sig"
 )
 
@@ -50,8 +51,8 @@ func newCeremony(t *testing.T) ceremony {
 		for _, replica := range sent.Replicas {
 			office.Addresses = append(office.Addresses, replica.Address)
 		}
-		files := must(CreateOffice(filepath.Join(t.TempDir(), "keys"), office))
-		put(t, filepath.Join(c.entries, filepath.Base(files.Entry)), must(os.ReadFile(files.Entry)))
+		files := must.Get(CreateOffice(filepath.Join(t.TempDir(), "keys"), office))
+		put(t, filepath.Join(c.entries, filepath.Base(files.Entry)), must.Get(os.ReadFile(files.Entry)))
 		c.files[office.ID] = files
 	}
 	return c
@@ -64,16 +65,16 @@ func (c ceremony) freeze(t *testing.T, plan string) (*federation.Manifest, error
 
 func TestOfficesSendInOnlyPublicMaterial(t *testing.T) {
 	c := newCeremony(t)
-	m := must(c.freeze(t, samplePlan))
+	m := must.Get(c.freeze(t, samplePlan))
 	for id, files := range c.files {
-		sent := must(os.ReadFile(files.Entry))
-		if err := CheckEntry(m, must(ReadEntry(files.Entry))); err != nil {
+		sent := must.Get(os.ReadFile(files.Entry))
+		if err := CheckEntry(m, must.Get(ReadEntry(files.Entry))); err != nil {
 			t.Error(err)
 		}
 		for i, file := range files.Secrets {
 			wantPrivate(t, file)
-			secrets := must(ReadSecrets(file))
-			if name := m.ReplicaName(must(m.CheckSecrets(secrets))); name != fmt.Sprint(id, "/", i) {
+			secrets := must.Get(ReadSecrets(file))
+			if name := m.ReplicaName(must.Get(m.CheckSecrets(secrets))); name != fmt.Sprint(id, "/", i) {
 				t.Errorf("%s belongs to %s", file, name)
 			}
 			for _, secret := range [][32]byte{secrets.Key.Seed(), secrets.Gateway} {
@@ -87,22 +88,22 @@ func TestOfficesSendInOnlyPublicMaterial(t *testing.T) {
 
 func TestAnOfficeNoticesAChangedEntry(t *testing.T) {
 	c := newCeremony(t)
-	sent := must(ReadEntry(c.files["TOP"].Entry))
+	sent := must.Get(ReadEntry(c.files["TOP"].Entry))
 	forged := sent
 	forged.Officials = append(slices.Clone(sent.Officials), sig.PublicKey{1})
-	put(t, filepath.Join(c.entries, "TOP.json"), must(encodeEntry(forged)))
-	wantError(t, CheckEntry(must(c.freeze(t, samplePlan)), sent), "do not use this manifest")
+	put(t, filepath.Join(c.entries, "TOP.json"), must.Get(encodeEntry(forged)))
+	wantError(t, CheckEntry(must.Get(c.freeze(t, samplePlan)), sent), "do not use this manifest")
 }
 
 func TestThePlanBecomesTheManifest(t *testing.T) {
 	c := newCeremony(t)
-	m := must(c.freeze(t, samplePlan))
+	m := must.Get(c.freeze(t, samplePlan))
 	ref, opens := m.Referenda[0], time.Date(2031, 3, 2, 7, 0, 0, 0, time.UTC)
 	rule := federation.Rule{Kind: federation.Quorum, Proposal: 2, Blank: []int{0}, QuorumPercent: 40}
 	if !ref.Opens.Equal(opens) || ref.Closes.Sub(opens) != 12*time.Hour || !reflect.DeepEqual(ref.Rule, rule) || m.Mixing.Floor != 20 || m.Mixing.Batch != 100 {
 		t.Errorf("got %+v with %+v", ref, m.Mixing)
 	}
-	if fromWindows := must(c.freeze(t, "\ufeff"+strings.ReplaceAll(samplePlan, "\n", "\r\n"))); fromWindows.Hash != m.Hash {
+	if fromWindows := must.Get(c.freeze(t, "\ufeff"+strings.ReplaceAll(samplePlan, "\n", "\r\n"))); fromWindows.Hash != m.Hash {
 		t.Error("the same plan gave another manifest")
 	}
 	if CheckFingerprint(m, strings.ToUpper(strings.ReplaceAll(m.Fingerprint(), " ", ""))) != nil || CheckFingerprint(m, m.Fingerprint()[:4]) == nil {
@@ -143,9 +144,9 @@ func TestFaultyPlansAreRefused(t *testing.T) {
 func TestFaultyEntriesAreRefused(t *testing.T) {
 	c := newCeremony(t)
 	path := filepath.Join(c.entries, "M1.json")
-	sound := string(must(os.ReadFile(path)))
+	sound := string(must.Get(os.ReadFile(path)))
 	for want, text := range map[string]string{
-		"not an office's entry": string(must(os.ReadFile(c.files["M1"].Secrets[0]))),
+		"not an office's entry": string(must.Get(os.ReadFile(c.files["M1"].Secrets[0]))),
 		"a file of its own":     sound + sound,
 		"version 2":             strings.Replace(sound, `"version": 1`, `"version": 2`, 1),
 		"the same address":      strings.Replace(sound, "office1.", "office0.", 1),
@@ -158,7 +159,7 @@ func TestFaultyEntriesAreRefused(t *testing.T) {
 }
 
 func TestAFaultyOfficeGetsNoKeys(t *testing.T) {
-	roll, three := must(federation.NewRoll(nil)), []string{"a:1", "b:1", "c:1"}
+	roll, three := must.Get(federation.NewRoll(nil)), []string{"a:1", "b:1", "c:1"}
 	for want, office := range map[string]Office{
 		"needs a roll":         {ID: "A", Name: "A", Addresses: three},
 		"but not both":         {ID: "A", Name: "A", Addresses: three, Roll: roll, Officials: []sig.PublicKey{{1}, {2}}},
@@ -168,7 +169,7 @@ func TestAFaultyOfficeGetsNoKeys(t *testing.T) {
 	} {
 		dir := t.TempDir()
 		_, err := CreateOffice(filepath.Join(dir, "keys"), office)
-		if wantError(t, err, want); len(must(os.ReadDir(dir))) > 0 {
+		if wantError(t, err, want); len(must.Get(os.ReadDir(dir))) > 0 {
 			t.Errorf("%s: files were left", want)
 		}
 	}
@@ -183,7 +184,7 @@ func TestAPersonsKeyIsPrivateAndKept(t *testing.T) {
 	wantPrivate(t, secretFile)
 	_, _, err = CreateKey(name)
 	wantError(t, err, fs.ErrExist.Error())
-	if key := must(ReadKey(secretFile)); key.Public() != must(ReadPublicKey(publicFile)) {
+	if key := must.Get(ReadKey(secretFile)); key.Public() != must.Get(ReadPublicKey(publicFile)) {
 		t.Error("the two files are not one key")
 	}
 	_, err = ReadPublicKey(secretFile)
@@ -209,12 +210,12 @@ func FuzzParsePlan(f *testing.F) {
 
 func FuzzParseEntry(f *testing.F) {
 	for _, office := range federationtest.New(federationtest.Flat(1)).Draft.Offices {
-		f.Add(must(encodeEntry(office)))
+		f.Add(must.Get(encodeEntry(office)))
 	}
 	f.Fuzz(func(t *testing.T, text []byte) {
 		if office, err := parseEntry(text); err == nil {
-			encoded := must(encodeEntry(office))
-			if !bytes.Equal(must(encodeEntry(must(parseEntry(encoded)))), encoded) {
+			encoded := must.Get(encodeEntry(office))
+			if !bytes.Equal(must.Get(encodeEntry(must.Get(parseEntry(encoded)))), encoded) {
 				t.Errorf("%s does not read back", encoded)
 			}
 		}

@@ -9,14 +9,8 @@ import (
 
 	"referendum/federation"
 	"referendum/federation/federationtest"
+	"referendum/internal/must"
 )
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 // await fails the test only after far longer than any loaded machine needs.
 func await[T any](t testing.TB, from <-chan T) T {
@@ -40,7 +34,7 @@ type network struct {
 func newNetwork(t testing.TB, spec federationtest.Spec) *network {
 	n := &network{t: t, listeners: map[federation.ReplicaID]net.Listener{}}
 	spec.Address = func(id federation.ReplicaID) string {
-		listener := must(net.Listen("tcp", "127.0.0.1:0"))
+		listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
 		t.Cleanup(func() { _ = listener.Close() })
 		n.listeners[id] = listener
 		return listener.Addr().String()
@@ -50,7 +44,7 @@ func newNetwork(t testing.TB, spec federationtest.Spec) *network {
 }
 
 func (n *network) identity(id federation.ReplicaID, browsers *tls.Certificate) *Identity {
-	return must(NewIdentity(n.Manifest, id, n.Secrets[id.Office][id.Replica].Key, browsers))
+	return must.Get(NewIdentity(n.Manifest, id, n.Secrets[id.Office][id.Replica].Key, browsers))
 }
 
 // serve greets whoever comes to a replica's port, and closes the connection

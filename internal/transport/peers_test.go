@@ -12,6 +12,7 @@ import (
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/host"
+	"referendum/internal/must"
 )
 
 type arrival struct {
@@ -180,7 +181,7 @@ func TestOnlyRelatedReplicasOfTheSameManifestLink(t *testing.T) {
 	child := federation.ReplicaID{Office: n.Office("O-0")}
 	unrelated, stranger, outdated := n.identity(child, nil), n.identity(child, nil), n.identity(child, nil)
 	unrelated.certificate = n.identity(leaf, nil).certificate
-	stranger.certificate = must(selfSigned("stranger", n.Organiser))
+	stranger.certificate = must.Get(selfSigned("stranger", n.Organiser))
 	outdated.peerProtocol += "0"
 	for name, identity := range map[string]*Identity{"unrelated": unrelated, "stranger": stranger, "another manifest": outdated} {
 		caller := n.dialler(identity, time.Hour)

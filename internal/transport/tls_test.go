@@ -16,6 +16,7 @@ import (
 
 	"referendum/federation"
 	"referendum/federation/federationtest"
+	"referendum/internal/must"
 	"referendum/protocol"
 )
 
@@ -38,7 +39,7 @@ func TestClientsRefuseAnyKeyButThePinnedOne(t *testing.T) {
 	if _, err := DialLeg(t.Context(), nil, replica, protocol.Named); !errors.Is(err, ErrWrongKey) {
 		t.Errorf("a voter got %v", err)
 	}
-	request := must(http.NewRequestWithContext(t.Context(), http.MethodGet, "https://"+replica.Address, nil))
+	request := must.Get(http.NewRequestWithContext(t.Context(), http.MethodGet, "https://"+replica.Address, nil))
 	if _, err := HTTP(n.Manifest, nil).RoundTrip(request); !errors.Is(err, ErrWrongKey) { //nolint:bodyclose // there is none
 		t.Errorf("an HTTP client got %v", err)
 	}
@@ -52,12 +53,12 @@ func TestHTTPReachesOnlyReplicasAndHidesTheClient(t *testing.T) {
 	n.serve(first, n.identity(first, nil), tellAddress)
 	client := http.Client{Transport: HTTP(n.Manifest, nil)}
 	get := func(url string) (string, error) {
-		response, err := client.Do(must(http.NewRequestWithContext(t.Context(), http.MethodGet, url, nil)))
+		response, err := client.Do(must.Get(http.NewRequestWithContext(t.Context(), http.MethodGet, url, nil)))
 		if err != nil {
 			return "", err
 		}
 		defer response.Body.Close()
-		return string(must(io.ReadAll(response.Body))), nil
+		return string(must.Get(io.ReadAll(response.Body))), nil
 	}
 	address := n.Manifest.Replica(first).Address
 	if seen, err := get("https://" + address); err != nil || seen != ":0" {
@@ -78,11 +79,11 @@ func (ticketTrap) Get(string) (*tls.ClientSessionState, bool) { return nil, fals
 func (t ticketTrap) Put(_ string, s *tls.ClientSessionState)  { t <- s }
 
 func browserCertificate() (*tls.Certificate, *x509.CertPool) {
-	key := must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))
+	key := must.Get(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))
 	template := &x509.Certificate{DNSNames: []string{"vote.example"}, NotAfter: time.Now().Add(time.Hour)}
-	der := must(x509.CreateCertificate(rand.Reader, template, template, key.Public(), key))
+	der := must.Get(x509.CreateCertificate(rand.Reader, template, template, key.Public(), key))
 	roots := x509.NewCertPool()
-	roots.AddCert(must(x509.ParseCertificate(der)))
+	roots.AddCert(must.Get(x509.ParseCertificate(der)))
 	return &tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key}, roots
 }
 
@@ -98,9 +99,9 @@ func TestBothCertificatesShareAPortAndNeitherGivesATicket(t *testing.T) {
 	} {
 		tickets := make(ticketTrap, 8)
 		config.SessionTicketsDisabled, config.ClientSessionCache = false, tickets
-		conn := must(tls.Dial("tcp", replica.Address, config))
-		must(io.WriteString(conn, "GET / HTTP/1.0\r\n\r\n"))
-		if answer := must(io.ReadAll(conn)); len(answer) == 0 || len(tickets) > 0 {
+		conn := must.Get(tls.Dial("tcp", replica.Address, config))
+		must.Get(io.WriteString(conn, "GET / HTTP/1.0\r\n\r\n"))
+		if answer := must.Get(io.ReadAll(conn)); len(answer) == 0 || len(tickets) > 0 {
 			t.Errorf("%s: answer %q and %d tickets", name, answer, len(tickets))
 		}
 		_ = conn.Close()

@@ -15,6 +15,7 @@ import (
 
 	"referendum/federation"
 	"referendum/federation/federationtest"
+	"referendum/internal/must"
 	"referendum/protocol"
 )
 
@@ -61,13 +62,13 @@ func TestFramesOfEverySizeComeBackWhole(t *testing.T) {
 	for name, dial := range map[string]DialFunc{"bare": nil, "wrapped": wrapped} {
 		ended := make(chan error, 1)
 		_, replica := serveSockets(t, echo(ended))
-		socket := must(DialLeg(t.Context(), dial, replica, protocol.Relayed))
+		socket := must.Get(DialLeg(t.Context(), dial, replica, protocol.Relayed))
 		sizes := []int{0, 1, 125, 126, 16 << 10, 65535, 65536, testFrame}
 		for _, size := range sizes {
 			_ = socket.Send(randomBytes(size))
 		}
 		for _, size := range sizes {
-			if got := must(socket.Receive()); !bytes.Equal(got, randomBytes(size)) {
+			if got := must.Get(socket.Receive()); !bytes.Equal(got, randomBytes(size)) {
 				t.Errorf("%s: sent %d bytes and got back %d others", name, size, len(got))
 			}
 		}
@@ -89,7 +90,7 @@ func TestCloseDeliversWhatWasSent(t *testing.T) {
 			}
 			frames <- n
 		})
-		socket := must(DialLeg(t.Context(), dial, replica, protocol.Named))
+		socket := must.Get(DialLeg(t.Context(), dial, replica, protocol.Named))
 		for range 8 {
 			_ = socket.Send(randomBytes(testFrame))
 		}
@@ -114,7 +115,7 @@ func TestAVoterWhoDoesNotReadIsCutOffAndNeverWaitedFor(t *testing.T) {
 			}
 		}
 	})
-	socket := must(DialLeg(t.Context(), nil, replica, protocol.Named))
+	socket := must.Get(DialLeg(t.Context(), nil, replica, protocol.Named))
 	defer socket.Close()
 	_ = socket.Flush()
 	if err := await(t, ended); !errors.Is(err, ErrBacklog) {
@@ -134,9 +135,9 @@ func TestAnotherLibraryIsUnderstood(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer conn.CloseNow() //nolint:errcheck // the test is over
-	fragments := must(conn.Writer(t.Context(), websocket.MessageBinary))
-	must(fragments.Write([]byte("in two ")))
-	must(fragments.Write([]byte("fragments")))
+	fragments := must.Get(conn.Writer(t.Context(), websocket.MessageBinary))
+	must.Get(fragments.Write([]byte("in two ")))
+	must.Get(fragments.Write([]byte("fragments")))
 	_ = fragments.Close()
 	if _, got, err := conn.Read(t.Context()); err != nil || string(got) != "in two fragments" {
 		t.Errorf("got %q, %v", got, err)

@@ -4,12 +4,13 @@ package recordtest
 
 import (
 	"referendum/federation/federationtest"
+	"referendum/internal/must"
 	"referendum/record"
 )
 
 // Sign has a majority of its office sign a seal.
 func Sign(f *federationtest.Federation, seal *record.Seal) *record.SignedSeal {
-	return must(record.TrustSeal(f.Manifest, f.Majority(seal.Office, record.PurposeSeal, seal.Text(f.Manifest))))
+	return must.Get(record.TrustSeal(f.Manifest, f.Majority(seal.Office, record.PurposeSeal, seal.Text(f.Manifest))))
 }
 
 // Sealed returns the seal of a municipal office in which every token was cast.
@@ -23,9 +24,9 @@ func Sealed(f *federationtest.Federation, referendum, office int, counts ...uint
 
 // Failed returns a declaration that the first two officials of the parent signed.
 func Failed(f *federationtest.Federation, referendum, office int, reason string) record.Filling {
-	d := must(record.NewDeclaration(f.Manifest, referendum, office, reason))
+	d := must.Get(record.NewDeclaration(f.Manifest, referendum, office, reason))
 	for i := 0; !d.Complete(); i++ {
-		d = must(d, d.Sign(f.Manifest, &f.Officials[f.Manifest.Offices[office].Parent][i]))
+		d = must.Get(d, d.Sign(f.Manifest, &f.Officials[f.Manifest.Offices[office].Parent][i]))
 	}
 	return record.Filling{Declaration: d}
 }
@@ -45,16 +46,9 @@ func RollUp(f *federationtest.Federation, referendum int, given func(office int)
 			}
 		}
 		if all[office] = given(office); all[office].Empty() && slots != nil && len(slots) == len(m.Offices[office].Children) {
-			all[office].Seal = Sign(f, must(record.Combine(m, referendum, office, slots)))
+			all[office].Seal = Sign(f, must.Get(record.Combine(m, referendum, office, slots)))
 		}
 	}
 	visit(m.Referenda[referendum].District)
 	return all
-}
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
 }
