@@ -16,7 +16,7 @@ const rollHeader = "referendum roll\n"
 // MaxRollBytes bounds an encoded roll.
 const MaxRollBytes = len(rollHeader) + 5 + MaxRoll*len(sig.PublicKey{})
 
-// ErrNotOnRoll means that a proof does not put a key on an office's roll.
+// ErrNotOnRoll means that a key is not on an office's roll.
 var ErrNotOnRoll = errors.New("not on the roll")
 
 // A Roll is the public keys of one office's credentials. They are sorted, so a
@@ -100,24 +100,11 @@ func (r *Roll) Index(key sig.PublicKey) (int, bool) {
 // Key returns the key at a place below Len.
 func (r *Roll) Key(index int) sig.PublicKey { return r.keys[index] }
 
-// Prove returns the proof of the key at a place below Len.
-func (r *Roll) Prove(index int) merkle.Proof { return r.tree.Prove(index) }
-
 // CheckRoll returns an error unless roll is the one frozen for an office.
 func (m *Manifest) CheckRoll(office int, roll *Roll) error {
 	o := &m.Offices[office]
 	if !o.Municipal() || uint64(roll.Len()) != o.Electorate || roll.Root() != o.RollRoot {
 		return fmt.Errorf("this is not the roll that the manifest holds for %s", o.ID)
-	}
-	return nil
-}
-
-// CheckRollProof returns [ErrNotOnRoll] unless the proof puts key at index on
-// an office's roll.
-func (m *Manifest) CheckRollProof(office int, key sig.PublicKey, index int, proof merkle.Proof) error {
-	o := &m.Offices[office]
-	if !o.Municipal() || merkle.Check(proof, int(o.Electorate), o.RollRoot, index, merkle.LeafHash(key[:])) != nil {
-		return fmt.Errorf("%w of %s", ErrNotOnRoll, o.ID)
 	}
 	return nil
 }

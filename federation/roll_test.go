@@ -3,7 +3,6 @@ package federation_test
 import (
 	"bytes"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -13,7 +12,7 @@ import (
 	"referendum/sig"
 )
 
-func TestRollProvesItsKeysAndNoOthers(t *testing.T) {
+func TestRollHoldsItsKeysAndNoOthers(t *testing.T) {
 	f := federationtest.New(federationtest.Flat(37, 37))
 	m := f.Manifest
 	roll, err := federation.ParseRoll(f.Rolls[0].Encode())
@@ -22,21 +21,11 @@ func TestRollProvesItsKeysAndNoOthers(t *testing.T) {
 	}
 	for i, credential := range f.Credentials[0] {
 		secret := credential.Key()
-		key, proof := secret.Public(), roll.Prove(i)
-		if index, found := roll.Index(key); !found || index != i || m.CheckRollProof(0, key, i, proof) != nil {
-			t.Fatalf("voter %d is not proven", i)
+		if index, found := roll.Index(secret.Public()); !found || index != i || roll.Key(i) != secret.Public() {
+			t.Fatalf("voter %d is not at their place", i)
 		}
-		for name, err := range map[string]error{
-			"another office": m.CheckRollProof(1, key, i, proof),
-			"a parent":       m.CheckRollProof(m.Top, key, i, proof),
-			"another key":    m.CheckRollProof(0, f.Rolls[1].Key(i), i, proof),
-			"another place":  m.CheckRollProof(0, key, i+1, proof),
-			"no place":       m.CheckRollProof(0, key, -1, proof),
-			"a short proof":  m.CheckRollProof(0, key, i, proof[1:]),
-		} {
-			if !errors.Is(err, federation.ErrNotOnRoll) {
-				t.Errorf("voter %d, %s: %v", i, name, err)
-			}
+		if _, found := roll.Index(f.Rolls[1].Key(i)); found {
+			t.Errorf("voter %d of another office is on the roll", i)
 		}
 	}
 }

@@ -173,7 +173,7 @@ func TestServeEndsWithItsContext(t *testing.T) {
 	}
 }
 
-// lanvale has the shape of the brief: 12 regions, 140 provinces and 1,800
+// lanvale has the shape of scenarios/lanvale.csv: 12 regions, 140 provinces and 1,800
 // municipal offices.
 func lanvale(voters int) federationtest.Spec {
 	spec := federationtest.Spec{Offices: []federationtest.Office{{ID: "TOP"}}}
