@@ -24,7 +24,7 @@ import (
 
 // The limits of a leader. Beyond them voters are refused, with a time to retry.
 const (
-	MaxRuns    = 128
+	MaxRuns    = 64
 	MaxWaiting = 16_384
 )
 

@@ -3,7 +3,6 @@ package server
 import (
 	"errors"
 	"net"
-	"runtime"
 	"time"
 
 	"referendum/federation"
@@ -42,10 +41,7 @@ func (s *server) accept(listener net.Listener) error {
 				s.connections.Go(serve)
 			}
 		})
-		// Work in progress goes first. When newcomers come faster than the
-		// processor can greet them, they wait in the kernel's queue, and not in
-		// the scheduler's, ahead of Raft and of the voters who are in a run.
-		runtime.Gosched()
+		s.turns.catchUp()
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"runtime/debug"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"referendum/federation"
@@ -48,6 +49,7 @@ type turns struct {
 	// Voters queue here for their turns, so that a peer, a timer or finished
 	// work waits for at most one of them and not for thousands.
 	voterLine sync.Mutex
+	waiting   atomic.Int32 // for a turn
 
 	mu       sync.Mutex
 	node     node // nil before the start and after the stop
@@ -58,7 +60,11 @@ type turns struct {
 }
 
 // Lock starts a turn.
-func (t *turns) Lock() { t.mu.Lock() }
+func (t *turns) Lock() {
+	t.waiting.Add(1)
+	t.mu.Lock()
+	t.waiting.Add(-1)
+}
 
 // Unlock ends a turn, and sends what it has queued.
 func (t *turns) Unlock() {
@@ -85,7 +91,9 @@ func (t *turns) take(fn func(node)) bool {
 
 // takeForVoter is take, behind everything that is not a voter's.
 func (t *turns) takeForVoter(fn func(node)) {
+	t.waiting.Add(1)
 	t.voterLine.Lock()
+	t.waiting.Add(-1)
 	t.Lock()
 	t.voterLine.Unlock()
 	defer t.Unlock()
