@@ -59,9 +59,12 @@ func (a *auditor) fetchSealsOf(ctx context.Context, office int) map[place]fetche
 		ctx = public.WithoutPatience(ctx)
 	}
 	seals := map[place]fetchedSeal{}
+	// A dead office is waited for once. But that an archive lacks one seal says
+	// nothing of the others.
+	_, offline := a.source.(*Archive)
 	var last fetchedSeal
 	for _, referendum := range a.referendaOf(office) {
-		if !errors.Is(last.err, public.ErrUnreachable) { // a dead office is waited for once
+		if offline || !errors.Is(last.err, public.ErrUnreachable) {
 			last.seal, last.err = a.readSeal(ctx, place{office, referendum})
 		}
 		seals[place{office, referendum}] = last

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"os"
 	"path"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -151,4 +152,13 @@ func FuzzArchiveFile(f *testing.F) {
 			t.Errorf("%s passes as %q", name, body)
 		}
 	})
+}
+
+func TestAMissingSealHidesNoFaultOfAnotherReferendum(t *testing.T) {
+	dir := download(t, finishedVote(t, townRuns()...).Client())
+	referenda := filepath.Join(dir, "offices", "TOWN", "referenda")
+	must(0, os.Remove(filepath.Join(referenda, "federal", "seal")))
+	must(0, os.WriteFile(filepath.Join(referenda, "local", "checkpoint"), []byte("altered"), 0o600))
+	wantFindings(t, recount(t, must(audit.OpenArchive(dir))),
+		"altered: office TOWN, referendum local", "unreachable: office TOWN, referendum federal")
 }
