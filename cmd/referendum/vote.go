@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -57,8 +58,8 @@ func (c *voteCmd) Run(ctx context.Context) error {
 		c.Wallet = filepath.Join(dir, "referendum", fmt.Sprintf("%x.wallet", id[:8]))
 	}
 	c.Receipts = cmp.Or(c.Receipts, c.Wallet+".receipts")
-	if filepath.Clean(c.Receipts) == filepath.Clean(c.Wallet) {
-		return errors.New("the wallet and the receipts need a file each")
+	if err := c.checkReceiptsFile(m); err != nil {
+		return err
 	}
 	store, err := native.OpenFile(c.Wallet)
 	if err != nil {
@@ -109,6 +110,21 @@ func (c *voteCmd) config() (config voter.Config, err error) {
 		}
 	}
 	return config, nil
+}
+
+// checkReceiptsFile keeps the receipts from replacing a wallet, or any other file.
+func (c *voteCmd) checkReceiptsFile(m *federation.Manifest) error {
+	if filepath.Clean(c.Receipts) == filepath.Clean(c.Wallet) {
+		return errors.New("the wallet and the receipts need a file each")
+	}
+	file, err := native.ReadFile(c.Receipts, voter.MaxReceiptsSize)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && len(file) == 0 {
+		return nil
+	}
+	if _, err := voter.OpenReceipts(m, file); err != nil {
+		return fmt.Errorf("%s holds something other than receipts of this vote: give --receipts another name", c.Receipts)
+	}
+	return nil
 }
 
 func (c *voteCmd) code() string {

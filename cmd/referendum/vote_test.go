@@ -57,6 +57,7 @@ func TestVoteAndVerify(t *testing.T) {
 	vote(0, ann, "ann", "rail=yes") // so none of that cost her the token
 	vote(exitNo, ann, "her other device", "rail=no")
 	vote(exitFailure, bob, "ann", "rail=no")
+	vote(exitFailure, bob, "bob", "--receipts", in("ann"), "rail=no") // which would replace her wallet
 	exits(exitNotKnown, "verify", in("ann.receipts"))
 
 	wallet, err := native.OpenFile(in("bob"))
