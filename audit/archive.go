@@ -22,6 +22,8 @@ const (
 	formatLine = "referendum archive 1\n"
 )
 
+var errNoFile = fmt.Errorf("%w: there is no file", public.ErrUnreachable)
+
 // An Archive is a directory that holds all that an audit reads.
 type Archive struct {
 	dir      string
@@ -32,10 +34,12 @@ type Archive struct {
 // on it must compare that manifest's fingerprint with one that they trust.
 func OpenArchive(dir string) (*Archive, error) {
 	format, err := readFile(filepath.Join(dir, formatFile), 100)
-	if err != nil {
+	switch {
+	case errors.Is(err, errNoFile):
+		return nil, fmt.Errorf("%s is not an archive: it has no file %q", dir, formatFile)
+	case err != nil:
 		return nil, fmt.Errorf("%s is not an archive: %w", dir, err)
-	}
-	if string(format) != formatLine {
+	case string(format) != formatLine:
 		return nil, fmt.Errorf("%s has the format %q, but this program reads %q", dir, format, formatLine)
 	}
 	frozen, err := readFile(filepath.Join(dir, manifestFile), federation.MaxManifestBytes)
@@ -73,7 +77,7 @@ func readFile(path string, limit int) ([]byte, error) {
 	info, err := os.Stat(path)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		return nil, fmt.Errorf("%w: there is no file %s", public.ErrUnreachable, path)
+		return nil, fmt.Errorf("%w %s", errNoFile, path)
 	case err != nil:
 		return nil, fmt.Errorf("%w: %w", public.ErrUnreachable, err)
 	case !info.Mode().IsRegular() || info.Size() > int64(limit):

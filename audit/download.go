@@ -42,7 +42,7 @@ func prepare(from Source, dir string) (*Archive, error) {
 	}
 	archive, err := OpenArchive(dir)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w; give a new or empty directory", err)
 	}
 	if archive.manifest.Hash != from.Manifest().Hash {
 		return nil, fmt.Errorf("%s is the archive of another vote, with the fingerprint %s", dir, archive.manifest.Fingerprint())

@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/signal"
 	"runtime/debug"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -80,8 +81,11 @@ func run(ctx context.Context, args []string) int {
 		kong.Vars{"version": "referendum " + version()},
 		kong.BindTo(ctx, (*context.Context)(nil)),
 	)
-	if len(args) == 0 {
+	switch {
+	case len(args) == 0:
 		args = []string{"--help"}
+	case args[0] == "help" || args[0] == "version":
+		args = append(slices.Clone(args[1:]), "--"+args[0])
 	}
 	command, err := parser.Parse(args)
 	if err != nil {

@@ -36,7 +36,7 @@ func (c *manifestFreezeCmd) Run() error {
 }
 
 type manifestShowCmd struct {
-	File  string `arg:"" help:"The manifest."`
+	File  string `arg:"" optional:"" default:"manifest" help:"The frozen manifest (default: ${default})."`
 	Entry string `placeholder:"FILE" help:"An office's entry: check that the manifest holds it unchanged, and list its relays."`
 }
 

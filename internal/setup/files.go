@@ -1,7 +1,9 @@
 package setup
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 
 	"referendum/federation"
@@ -13,7 +15,11 @@ const maxSmallFile = 64 << 10
 
 // ReadManifest reads and checks a frozen manifest.
 func ReadManifest(path string) (*federation.Manifest, error) {
-	return parseFile(path, federation.MaxManifestBytes, federation.ParseManifest)
+	m, err := parseFile(path, federation.MaxManifestBytes, federation.ParseManifest)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("the manifest, which the vote's organiser publishes, is needed: %w", err)
+	}
+	return m, err
 }
 
 // ReadRoll reads a roll.

@@ -132,6 +132,7 @@ func TestFaultyPlansAreRefused(t *testing.T) {
 		{"version = 1", "version = 2", "version = 1"},
 		{"floor = 20", "floor = 19", "hides too little"},
 		{"floor = 20", `patience = "10"`, "with its unit"},
+		{"floor = 20", "patience = 10", "quotation marks"},
 		{`"yes"]`, `"ja"]`, "name the one that must win"},
 		{`["spoilt"]`, `["empty"]`, "not one of its options"},
 		{`"quorum"`, `"most"`, "not one of majority"},

@@ -82,6 +82,10 @@ func withLine(err error) error {
 		return fmt.Errorf("a setting is unknown:\n%s", unknown.String())
 	case errors.As(err, &broken):
 		line, _ := broken.Position()
+		if strings.Contains(err.Error(), "cannot decode") { // the rest names Go's types
+			return fmt.Errorf("line %d: the value is of the wrong kind. Texts and durations take quotation marks, "+
+				"numbers take none, and lists take brackets", line)
+		}
 		return fmt.Errorf("line %d: %w", line, err)
 	}
 	return err
