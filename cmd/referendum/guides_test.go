@@ -31,11 +31,11 @@ const (
 // A vote is the running example of the guides, on real processes.
 type vote struct {
 	*shell
-	officials, voters, auditors *guide
-	manifest                    *federation.Manifest
+	officials, voters, auditors, results *guide
+	manifest                             *federation.Manifest
 }
 
-// TestGuides holds a vote with the commands that the three guides give. On the
+// TestGuides holds a vote with the commands that the four guides give. On the
 // way one replica dies and is replaced, and one office is lost for good.
 func TestGuides(t *testing.T) {
 	if testing.Short() {
@@ -47,6 +47,7 @@ func TestGuides(t *testing.T) {
 		officials: readGuide(t, "officials.md"),
 		voters:    readGuide(t, "voters.md"),
 		auditors:  readGuide(t, "auditors.md"),
+		results:   readGuide(t, "results.md"),
 	}
 	v.prepare()
 	v.open()
@@ -55,7 +56,7 @@ func TestGuides(t *testing.T) {
 	v.seal()
 	v.recount()
 	v.checkNothingLeaked()
-	for _, g := range []*guide{v.officials, v.voters, v.auditors} {
+	for _, g := range []*guide{v.officials, v.voters, v.auditors, v.results} {
 		g.checkAllRan(t)
 	}
 }
@@ -215,6 +216,9 @@ func (v *vote) seal() {
 func (v *vote) recount() {
 	total := []string{`60 +yes\s+30 +no\s+10 +blank`, "60 +voters are in offices recorded as failed", "PASSED"}
 	v.expect(v.follow(v.voters, "Check your receipts"), "counted in the total of Lanvale")
+	v.expect(v.follow(v.results, "Results"), `Passed\. 60 for “yes” and 30 against`, "Recorded as failed: Flooded", `30 for “yes” and 15 against`)
+	v.expect(v.run("cat rail.csv"), `rail,SOUTH,South Town,LV,sealed,60,,yes,30,`)
+	v.expect(v.follow(v.results, "The monitor"), `down +ISLE`, `NORTH +North Town +2/3`)
 	v.expect(v.follow(v.auditors, "Recount from the offices"), total...)
 	v.expect(v.follow(v.auditors, "Recount a part"), `"yes": 30`, `"passed": true`)
 	v.follow(v.auditors, "Download an archive")
