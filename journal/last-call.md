@@ -1,0 +1,45 @@
+# The burst at last call, and the cost of a jam
+
+## The problem
+
+`baseline` had a median service of 1.6 s on `region.json` and a p99 of 4.65 s. The report's steps showed
+that the tail was not in the protocol: its commit step, one round trip, had a p99 of 1.2 s.
+
+The tail was the final batches. Every office started its own at the same instant, 750 ms after last
+call. That is about 9,000 voters where a normal second has 2,500, and they are 4% of a 90 s rush. On one
+machine the burst is some 50 CPU-seconds, most of it the simulated voters' own.
+
+## Options
+
+| option | result |
+| --- | --- |
+| Start all but the reserve at last call itself | In the queue's model the burst fell from 9,400 voters to 8,400, and those delayed over 1.2 s rose from 1,700 to 2,200. Dropped |
+| Dial the relay while still in the queue | Not built. By the steps' times it saves about 0.15 s at the median and nothing in the tail, and holds a second connection for every waiting voter |
+| **Ask the doors whether anyone is still connecting, and start as soon as nobody is** | Kept (8af33ec) |
+
+The grace exists for a voter who asked just before last call and needs three and a half round trips to
+join. But the office sees that voter's connection after one and a half. Most offices have no such voter,
+so they start after 325 ms, and the others at scattered times.
+
+`region.json` cut to 45 s of arrivals, which doubles the final batches' share; 32 cores, three
+alternating runs of each. The same commit also took less slack under load ([timeouts.md](timeouts.md)).
+
+| | service p99 | commit step p99 | receipt step p99 |
+| --- | --- | --- | --- |
+| 79d7db4 | 4.53, 4.14, 3.88 s | 1.30, 1.11, 0.94 s | 1.76, 1.45, 1.40 s |
+| 8f7daf0 | 2.99, 3.04, 2.88 s | 0.71, 0.71, 0.77 s | 1.06, 0.91, 0.88 s |
+
+The burst does not shrink with the rate of arrivals, only with the number of offices. All of Lanvale's
+offices at a quarter of its rate, on 192 cores that held the rush with ease, took up to 8 s over their
+commit step at last call, and 7,570 of a million voters were turned away. A rehearsal must be sized for
+the burst. Real voters bring their own processors, and real offices their own machines.
+
+## Jams
+
+One jammer in a thousand jams one batch in ten, so with jammers the p99 is the time of a jam and a rerun.
+At first a blame waited for every opening, and only then did its members dial the office again. Nearly
+every batch has a dropout, so nearly every blame waited out its deadline.
+
+Now (2608c59) the leader judges as soon as four in five have opened, since the keys of the rest can be
+rebuilt, and waits for more only if that finds nobody. Members join again as soon as they have opened,
+and the office keeps the join until the verdict. That also removed a state from the client.

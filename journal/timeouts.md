@@ -1,0 +1,45 @@
+# Fixed or fitted step timeouts
+
+## The problem
+
+With 2% dropout, half of it silent, two batches in three have a step that ends by its timeout. So the
+timeout is on nearly every voter's path. If it is short, it cuts honest voters on slow lines.
+
+## Options
+
+Both were built (3aa7161, build tag `fixedsteps`; the fixed one was removed in 3fa0215).
+
+- **Fixed:** 500 ms a step for everyone, and more for a voter who has been cut before.
+- **Fitted:** each member gets 1.25 of its own round trip, timed from hello to join, plus a slack that
+  follows how late the others in this step are.
+
+`region.json`'s offices at 1,500 voters/s for 50 s, on eight machines of 8 cores, one run each, 70,081 voters:
+
+| round trips | timeouts | service p50 | service p99 | honest voters cut | ballots sent alone | on time, yet turned away |
+| --- | --- | --- | --- | --- | --- | --- |
+| 20 to 200 ms | fixed | 2.00 s | 3.65 s | 79 | 0.01% | 84 |
+| | **fitted** | **1.54 s** | **3.43 s** | **2** | 0.03% | **5** |
+| 20 to 800 ms | fixed | 3.34 s | over 1% unserved | 10,637 | 8.83% | 1,472 |
+| | **fitted** | 4.31 s | 12.4 s | **0** | **0.00%** | **205** |
+
+## The choice
+
+Fitted. It is faster where lines are good, because a silent dropout with a short round trip costs
+nothing: the step was waiting for its slowest member anyway. Where lines are bad the fixed timeout has
+the better median, but only by throwing the slow out, and its hold is too short to hide those who stay.
+
+The price is that a voter can claim a slow line. That is bounded (5 s), and slow voters are grouped so
+that they hold up one batch in each spell of patience.
+
+## What went wrong
+
+- **The slack fed on itself.** It was first twice the lateness of the step's 90th percentile, and the
+  hold used the worst step's. When a machine was busy and a step came 0.8 s late, the relay then held
+  for 1.9 s more. The receipt step had a p99 of 1.8 s in `baseline`. The slack now adds the spread of
+  the lateness and not all of it again, and the hold uses the last step's.
+- **That cut too many at the end.** 11 to 29 honest voters of 102,000 were cut from their office's last
+  batch, after which there is no other. So after last call the slack counts twice.
+- **One slow voter could strand a whole office.** With a 1.5 s round trip in the final batch, the run
+  was too late to issue and all 35 lost their vote. A hostile voter could have done it on purpose. The
+  queue now knows how long a run takes with each voter, and leaves out whoever would make it too late.
+  That voter is then the one who is stranded, which we have not solved.
