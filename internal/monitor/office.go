@@ -6,7 +6,6 @@ import (
 	"strings"
 	"time"
 
-	"referendum/internal/preflight"
 	"referendum/internal/public"
 )
 
@@ -73,7 +72,7 @@ func (s *Snapshot) judge(office int) Office {
 		if problem := a.problem(); problem != "" {
 			problems = append(problems, fmt.Sprintf("replica %d %s", i, problem))
 		}
-		if a.err == nil && a.Ready {
+		if a.Err == nil && a.Ready {
 			o.hear(&a.Status)
 			led = led || a.Leader >= 0
 		}
@@ -82,7 +81,7 @@ func (s *Snapshot) judge(office int) Office {
 		problems = append(problems, fmt.Sprintf("a voter has waited %v in a queue of %d", o.OldestWait, o.Queue))
 	}
 	switch {
-	case !slices.ContainsFunc(s.answers[office], func(a answer) bool { return a.err == nil }):
+	case !slices.ContainsFunc(s.answers[office], func(a answer) bool { return a.Err == nil }):
 		o.Health, o.Down, problems = Down, 1, []string{"no replica answers"}
 	case o.Ready < uint64(listed.Majority()):
 		o.Health, o.Down = Down, 1
@@ -108,15 +107,14 @@ func (o *Office) hear(s *public.Status) {
 
 // problem quotes what a replica says, since it may go to a terminal.
 func (a *answer) problem() string {
-	// The clock was read at some time between the question and the answer.
-	switch ahead, behind := a.Clock.Sub(a.came), a.asked.Sub(a.Clock); {
-	case a.err != nil:
+	switch ahead, behind := a.Skew(); {
+	case a.Err != nil:
 		return "does not answer"
 	case !a.Ready:
 		return fmt.Sprintf("is not ready: %.200q", a.Waiting)
-	case ahead > preflight.MaxSkew:
+	case ahead > public.MaxSkew:
 		return fmt.Sprintf("has a clock %v ahead", ahead.Round(time.Second))
-	case behind > preflight.MaxSkew:
+	case behind > public.MaxSkew:
 		return fmt.Sprintf("has a clock %v behind", behind.Round(time.Second))
 	case a.noRelay && a.noRelayBefore:
 		return "reaches no relay"

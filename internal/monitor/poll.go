@@ -41,9 +41,7 @@ type Snapshot struct {
 }
 
 type answer struct {
-	public.Status
-	err         error
-	asked, came time.Time
+	public.Reading
 	// A replica tries its relays when it is asked how it is, and knows by the
 	// next time. So it is cut off from them only if it says so twice.
 	noRelay, noRelayBefore bool
@@ -80,12 +78,8 @@ func Poll(ctx context.Context, source Source, root int, before *Snapshot) (*Snap
 }
 
 func ask(ctx context.Context, source Source, id federation.ReplicaID) answer {
-	ctx, cancel := context.WithTimeout(ctx, askTimeout)
-	defer cancel()
-	a := answer{asked: time.Now()}
-	a.Status, a.err = source.Status(ctx, id)
-	a.came, a.noRelay = time.Now(), a.Relays.Total > 0 && a.Relays.Reachable == 0
-	return a
+	r := public.Ask(source.Status).Read(ctx, id, askTimeout)
+	return answer{Reading: r, noRelay: r.Relays.Total > 0 && r.Relays.Reachable == 0}
 }
 
 // Watch polls with a pause between rounds, and shows each round. It returns

@@ -113,8 +113,8 @@ func (s *Snapshot) View(office int) *View {
 func (s *Snapshot) replica(id federation.ReplicaID) Replica {
 	a := &s.answers[id.Office][id.Replica]
 	r := Replica{Name: s.Manifest.ReplicaName(id), Address: s.Manifest.Replica(id).Address, Problem: a.problem()}
-	if a.err != nil {
-		r.Problem += ": " + a.err.Error()
+	if a.Err != nil {
+		r.Problem += ": " + a.Err.Error()
 	} else {
 		r.Status, r.Leads = &a.Status, a.Ready && a.Leader == id.Replica
 	}

@@ -17,9 +17,6 @@ import (
 )
 
 const (
-	// MaxSkew is how far a replica's clock may be from the checking machine's.
-	MaxSkew = 2 * time.Second
-
 	askAtOnce  = 64
 	askTimeout = 10 * time.Second
 	linkPause  = time.Second
@@ -31,7 +28,7 @@ type Topic string
 // The topics.
 const (
 	Keys   Topic = "keys"   // every replica answers with its pinned key, under this manifest
-	Clocks Topic = "clocks" // every clock is within MaxSkew
+	Clocks Topic = "clocks" // every clock is within public.MaxSkew
 	Peers  Topic = "peers"  // every replica is ready, reaches the others and has a leader
 	Relays Topic = "relays" // every relay answers, and every replica reaches every relay
 	Parent Topic = "parent" // the office above answers
@@ -47,25 +44,14 @@ type Problem struct {
 	Text  string
 }
 
-// Ask fetches one replica's status, from the holder of its key in the manifest
-// and nobody else, as public.Client.Status does.
-type Ask func(context.Context, federation.ReplicaID) (public.Status, error)
-
-// An answer is a status and when it was asked for and came.
-type answer struct {
-	public.Status
-	err         error
-	asked, came time.Time
-}
-
 type check struct {
 	m        *federation.Manifest
-	answers  map[federation.ReplicaID]answer
+	answers  map[federation.ReplicaID]public.Reading
 	problems []Problem
 }
 
 // Run checks some offices, with the relays and parents that they depend on.
-func Run(ctx context.Context, m *federation.Manifest, offices []int, ask Ask) ([]Problem, error) {
+func Run(ctx context.Context, m *federation.Manifest, offices []int, ask public.Ask) ([]Problem, error) {
 	c := &check{m: m, answers: askAll(ctx, involved(m, offices), ask)}
 	c.askAgain(ctx, ask)
 	if ctx.Err() != nil {
@@ -109,20 +95,16 @@ func involved(m *federation.Manifest, offices []int) map[federation.ReplicaID]bo
 	return set
 }
 
-func askAll(ctx context.Context, ids map[federation.ReplicaID]bool, ask Ask) map[federation.ReplicaID]answer {
+func askAll(ctx context.Context, ids map[federation.ReplicaID]bool, ask public.Ask) map[federation.ReplicaID]public.Reading {
 	var (
-		answers = make(map[federation.ReplicaID]answer, len(ids))
+		answers = make(map[federation.ReplicaID]public.Reading, len(ids))
 		mutex   sync.Mutex
 		group   errgroup.Group
 	)
 	group.SetLimit(askAtOnce)
 	for id := range ids {
 		group.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, askTimeout)
-			defer cancel()
-			a := answer{asked: time.Now()}
-			a.Status, a.err = ask(ctx, id)
-			a.came = time.Now()
+			a := ask.Read(ctx, id, askTimeout)
 			mutex.Lock()
 			defer mutex.Unlock()
 			answers[id] = a
@@ -135,7 +117,7 @@ func askAll(ctx context.Context, ids map[federation.ReplicaID]bool, ask Ask) map
 
 // askAgain gives a second chance to replicas that miss a link. An idle replica
 // tries its links only when it is asked how it is, and knows a moment later.
-func (c *check) askAgain(ctx context.Context, ask Ask) {
+func (c *check) askAgain(ctx context.Context, ask public.Ask) {
 	unsure := make(map[federation.ReplicaID]bool)
 	for id, a := range c.answers {
 		if a.Peers.Reachable < a.Peers.Total || a.Relays.Reachable < a.Relays.Total {
@@ -155,14 +137,13 @@ func (c *check) report(topic Topic, id federation.ReplicaID, format string, args
 // terminal.
 func (c *check) replica(id federation.ReplicaID) {
 	a := c.answers[id]
-	if a.err != nil {
-		c.report(Keys, id, "at %s: %v", c.m.Replica(id).Address, a.err)
+	if a.Err != nil {
+		c.report(Keys, id, "at %s: %v", c.m.Replica(id).Address, a.Err)
 		return
 	}
-	// The clock was read at some time between the question and the answer.
-	if ahead := a.Clock.Sub(a.came); ahead > MaxSkew {
+	if ahead, behind := a.Skew(); ahead > public.MaxSkew {
 		c.report(Clocks, id, "is at least %v ahead of this machine", ahead.Round(time.Millisecond))
-	} else if behind := a.asked.Sub(a.Clock); behind > MaxSkew {
+	} else if behind > public.MaxSkew {
 		c.report(Clocks, id, "is at least %v behind this machine", behind.Round(time.Millisecond))
 	}
 	switch {
@@ -191,7 +172,7 @@ func (c *check) box(id federation.ReplicaID, s public.Status) {
 }
 
 func (c *check) dependency(topic Topic, office int, id federation.ReplicaID) {
-	if err := c.answers[id].err; err != nil {
+	if err := c.answers[id].Err; err != nil {
 		c.report(topic, id, "at %s, which %s needs: %v", c.m.Replica(id).Address, c.m.Offices[office].ID, err)
 	}
 }

@@ -1,6 +1,11 @@
 package public
 
-import "time"
+import (
+	"context"
+	"time"
+
+	"referendum/federation"
+)
 
 // StatusVersion is the version of the JSON form of [Status].
 const StatusVersion = 1
@@ -65,4 +70,34 @@ type ReferendumStatus struct {
 	Phase        Phase    `json:"phase"`
 	TokensIssued uint64   `json:"tokens_issued"`       // at a municipal office
 	WaitsFor     []string `json:"waits_for,omitempty"` // ids of the children whose slots are empty
+}
+
+// MaxSkew is how far a replica's clock may be from that of whoever checks on it.
+const MaxSkew = 2 * time.Second
+
+// Ask fetches one replica's status, from the holder of its key in the manifest
+// and nobody else, as [Client.Status] does.
+type Ask func(context.Context, federation.ReplicaID) (Status, error)
+
+// A Reading is a replica's status or the reason for none, and when it was taken.
+type Reading struct {
+	Status
+	Err         error
+	asked, came time.Time
+}
+
+// Read asks one replica, and gives it so long to answer.
+func (ask Ask) Read(ctx context.Context, id federation.ReplicaID, timeout time.Duration) Reading {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	r := Reading{asked: time.Now()}
+	r.Status, r.Err = ask(ctx, id)
+	r.came = time.Now()
+	return r
+}
+
+// Skew returns how far the replica's clock is at least ahead of this machine's,
+// and at least behind it. It was read between the question and the answer.
+func (r *Reading) Skew() (ahead, behind time.Duration) {
+	return r.Clock.Sub(r.came), r.asked.Sub(r.Clock)
 }
