@@ -76,8 +76,8 @@ func (m *Manifest) Encode() []byte { return append(m.encodeUnsigned(), m.signatu
 func (m *Manifest) encodeUnsigned() []byte {
 	b := appendKey(appendText(header(manifestHeader), m.Name), m.Organiser)
 	b = wire.AppendU16(wire.AppendU16(b, m.Mixing.Batch), m.Mixing.Floor)
-	b = wire.AppendU32(b, int(m.Mixing.Patience.Milliseconds()))
-	b = wire.AppendU32(b, int(m.Mixing.LastCall.Milliseconds()))
+	b = wire.AppendDuration(b, m.Mixing.Patience)
+	b = wire.AppendDuration(b, m.Mixing.LastCall)
 	b = wire.AppendList(b, m.Offices, appendOffice)
 	return wire.AppendList(b, m.Referenda, appendReferendum)
 }
@@ -89,8 +89,8 @@ func readManifest(r *wire.Reader) *Manifest {
 		Mixing: Mixing{
 			Batch:    r.U16(),
 			Floor:    r.U16(),
-			Patience: time.Duration(r.U32()) * time.Millisecond,
-			LastCall: time.Duration(r.U32()) * time.Millisecond,
+			Patience: r.Duration(),
+			LastCall: r.Duration(),
 		},
 		Offices:   wire.ReadList(r, MaxOffices, readOffice),
 		Referenda: wire.ReadList(r, MaxReferenda, readReferendum),

@@ -56,7 +56,7 @@ func (o *Outcome) Encode() []byte {
 	b := append(append([]byte{version}, o.Run[:]...), byte(o.Kind))
 	switch o.Kind {
 	case Issued:
-		b = wire.AppendU32(b, int(min(max(o.Hold, 0), MaxHold).Milliseconds()))
+		b = wire.AppendDuration(b, min(o.Hold, MaxHold))
 		b = o.Members.Append(b)
 		b = wire.AppendList(b, o.Lanes, wire.AppendU32)
 		for _, p := range o.Polynomials {
@@ -91,7 +91,7 @@ func readOutcome(r *wire.Reader) (o Outcome) {
 }
 
 func (o *Outcome) readIssue(r *wire.Reader) {
-	if o.Hold = time.Duration(r.U32()) * time.Millisecond; o.Hold < 0 || o.Hold > MaxHold {
+	if o.Hold = r.Duration(); o.Hold < 0 || o.Hold > MaxHold {
 		r.Fail("a hold of %v", o.Hold)
 	}
 	o.Members = shuffle.ReadPlaces(r)

@@ -40,12 +40,12 @@ type Claim struct {
 // Entry encodes c for the log.
 func (c Claim) Entry() []byte {
 	b := append(append(head(kindRun, len(c.Proof)), c.Run[:]...), byte(c.Kind))
-	return append(wire.AppendU32(b, int(c.Hold.Milliseconds())), c.Proof...)
+	return append(wire.AppendDuration(b, c.Hold), c.Proof...)
 }
 
 func readClaim(r *wire.Reader) (c Claim) {
 	r.Fill(c.Run[:])
-	c.Kind, c.Hold, c.Proof = record.Kind(r.U8()), time.Duration(r.U32())*time.Millisecond, r.Rest()
+	c.Kind, c.Hold, c.Proof = record.Kind(r.U8()), r.Duration(), r.Rest()
 	return c
 }
 

@@ -10,6 +10,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
+	"time"
 )
 
 // ErrMalformed is wrapped by every error that a Reader makes itself.
@@ -33,6 +35,11 @@ func AppendBool(b []byte, v bool) []byte {
 		return append(b, 1)
 	}
 	return append(b, 0)
+}
+
+// AppendDuration appends d as 32 bits of whole milliseconds, from 0 to 2^31-1.
+func AppendDuration(b []byte, d time.Duration) []byte {
+	return AppendU32(b, int(min(max(d.Milliseconds(), 0), math.MaxInt32)))
 }
 
 // AppendBytes appends v behind its 32-bit length.
@@ -97,6 +104,9 @@ func (r *Reader) U32() int { return int(r.uint(4)) }
 
 // U64 reads a 64-bit integer.
 func (r *Reader) U64() uint64 { return r.uint(8) }
+
+// Duration reads 32 bits of milliseconds.
+func (r *Reader) Duration() time.Duration { return time.Duration(r.U32()) * time.Millisecond }
 
 // Bool reads one byte, which must be 0 or 1.
 func (r *Reader) Bool() bool {
