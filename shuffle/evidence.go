@@ -21,19 +21,13 @@ type opening struct {
 }
 
 func (o opening) append(b []byte) []byte {
-	return append(o.pad.append(wire.AppendU16(b, o.place)), clamp(o.mail)...)
-}
-
-// clamp returns the one spelling of an X25519 secret that evidence may hold.
-func clamp(secret [32]byte) []byte {
-	secret[0] &= 248
-	secret[31] = secret[31]&127 | 64
-	return secret[:]
+	mail := sig.Clamp(o.mail) // the one spelling that evidence may hold
+	return append(o.pad.append(wire.AppendU16(b, o.place)), mail[:]...)
 }
 
 func readOpening(r *wire.Reader) opening {
 	o := opening{place: r.U16(), pad: readElement(r)}
-	if r.Fill(o.mail[:]); [32]byte(clamp(o.mail)) != o.mail {
+	if r.Fill(o.mail[:]); sig.Clamp(o.mail) != o.mail {
 		r.Fail("a mail secret is not clamped")
 	}
 	return o

@@ -27,3 +27,11 @@ func (e *Exchange) Agree(peer ExchangeKey) (shared [32]byte, ok bool) {
 	ok = circl.Shared((*circl.Key)(&shared), (*circl.Key)(&e.Secret), (*circl.Key)(&peer))
 	return shared, ok
 }
+
+// Clamp returns an X25519 secret with the bits fixed that X25519 ignores
+// (RFC 7748, section 5).
+func Clamp(secret [32]byte) [32]byte {
+	secret[0] &= 248
+	secret[31] = secret[31]&127 | 64
+	return secret
+}

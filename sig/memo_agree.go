@@ -43,10 +43,9 @@ func (m *Memo) agree(e *Exchange, peer ExchangeKey) (shared [32]byte) {
 	return *new(curve.MontgomeryPoint).SetEdwards(point)
 }
 
-// clamped returns the scalar that X25519 makes of a secret (RFC 7748, section 5).
+// clamped returns the scalar that X25519 makes of a secret.
 func clamped(secret [32]byte) *scalar.Scalar {
-	secret[0] &= 248
-	secret[31] = secret[31]&127 | 64
+	secret = Clamp(secret)
 	s, _ := scalar.NewFromBytesModOrder(secret[:]) // it fails only for another length
 	return s
 }
