@@ -178,6 +178,7 @@ func (s *server) run(ctx context.Context, dir *setup.Directory, options Options,
 	}
 	defer func() {
 		t.stop()
+		s.limits.arriving.evictAll() // only now, since a voter who was just admitted may still be among them
 		err = errors.Join(err, logic.Close())
 		t.log.Info("stopped")
 	}()
@@ -200,6 +201,5 @@ func (s *server) run(ctx context.Context, dir *setup.Directory, options Options,
 	api.Close()
 	s.web.stop()
 	loops.Wait()
-	s.limits.arriving.evictAll()
 	return err
 }
