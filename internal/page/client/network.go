@@ -124,7 +124,10 @@ func (s *socket) handle(event js.Value) {
 }
 
 func (s *socket) Send(frame []byte) error {
-	s.ws.Call("send", arrayOf(frame)) // after a close this does nothing, and Receive says so
+	// On a socket that is closing the browser would only complain. Receive tells of the close.
+	if s.ws.Get("readyState").Equal(s.ws.Get("OPEN")) {
+		s.ws.Call("send", arrayOf(frame))
+	}
 	return nil
 }
 
