@@ -16,6 +16,7 @@ import (
 	"referendum/federation"
 	"referendum/internal/public"
 	"referendum/internal/setup"
+	"referendum/sig"
 	"referendum/voter"
 	"referendum/voter/native"
 )
@@ -153,13 +154,14 @@ func (v *vote) codes(town string) (codes []string) {
 func (v *vote) castBallots() {
 	v.code = v.codes("north")[0]
 	var neighbours errgroup.Group
+	memo := sig.NewMemo(1 << 16)
 	for _, town := range towns {
 		for i, code := range v.codes(town)[:votersPerTown] {
 			if code == v.code {
 				continue
 			}
 			option := []string{"yes", "yes", "yes", "yes", "yes", "yes", "no", "no", "no", "blank"}[i%10]
-			neighbours.Go(func() error { return v.neighbour(code, option) })
+			neighbours.Go(func() error { return v.neighbour(code, option, memo) })
 		}
 	}
 	v.expect(v.follow(v.voters, "Vote with the command"), "rail=yes: saved")
@@ -169,7 +171,7 @@ func (v *vote) castBallots() {
 	v.expectFailure("referendum check --office NORTH", `box +FAILED`)
 }
 
-func (v *vote) neighbour(code, option string) error {
+func (v *vote) neighbour(code, option string, memo *sig.Memo) error {
 	credential, err := federation.ParseCredential(code)
 	if err != nil {
 		return err
@@ -178,6 +180,8 @@ func (v *vote) neighbour(code, option string) error {
 	if err != nil {
 		return err
 	}
+	// All neighbours compute at once on this machine, so each is a slow device.
+	config.Memo, config.Work = memo, 300*time.Millisecond
 	if err := config.Choose("rail", option); err != nil {
 		return err
 	}
