@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"referendum/federation"
+	"referendum/internal/cores"
 	"referendum/internal/public"
 	"referendum/internal/setup"
 	"referendum/sig"
@@ -43,6 +44,7 @@ func TestGuides(t *testing.T) {
 		t.Skip("waits for a referendum to close")
 	}
 	t.Parallel()
+	t.Cleanup(cores.Take())
 	v := &vote{
 		shell:     newShell(t),
 		officials: readGuide(t, "officials.md"),
@@ -185,9 +187,10 @@ func (v *vote) neighbour(code, option string, memo *sig.Memo) error {
 	if err := config.Choose("rail", option); err != nil {
 		return err
 	}
-	results, err := voter.Vote(v.t.Context(), config, native.Transport{Manifest: v.manifest}, new(voter.Memory), nil)
+	var story strings.Builder
+	results, err := voter.Vote(v.t.Context(), config, native.Transport{Manifest: v.manifest}, new(voter.Memory), narrate(&story, v.manifest))
 	if err != nil || results[0].State != voter.Saved {
-		return fmt.Errorf("a neighbour's ballot was not saved: %v, %w", results, err)
+		return fmt.Errorf("a neighbour's ballot was not saved: %v, %w\n%s", results, err, &story)
 	}
 	return nil
 }

@@ -19,6 +19,7 @@ import (
 
 	"referendum/federation"
 	"referendum/federation/federationtest"
+	"referendum/internal/cores"
 	"referendum/internal/livetest"
 	"referendum/internal/must"
 	"referendum/internal/public"
@@ -41,6 +42,7 @@ type polling struct {
 // TestBrowser takes voters through one vote, in the order of its subtests.
 func TestBrowser(t *testing.T) {
 	findChromium(t)
+	t.Cleanup(cores.Take())
 	f := livetest.Start(t,
 		federation.DraftReferendum{ID: "rail", Question: "Shall the federation build the coastal railway?"},
 		federation.DraftReferendum{ID: "park", Question: "Shall the old quarry become a park?"},

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"referendum/federation"
+	"referendum/internal/cores"
 	"referendum/internal/rehearsal/history"
 	"referendum/internal/rehearsal/plan"
 	"referendum/internal/rehearsal/report"
@@ -45,6 +46,7 @@ func TestMain(m *testing.M) {
 		}
 		return
 	}
+	defer cores.Take()()
 	m.Run()
 }
 

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"referendum/internal/cores"
 	"referendum/internal/rehearsal/fleet"
 	"referendum/voter"
 	"referendum/voter/native"
@@ -28,6 +29,7 @@ func TestANewcomerCanVoteWithEachCredential(t *testing.T) {
 	if testing.Short() {
 		t.Skip("a demo runs in real time")
 	}
+	t.Cleanup(cores.Take())
 	d, err := Start(t.Context(), Config{Dir: t.TempDir(), Open: 3 * time.Minute, Program: os.Args[:1], Problem: func(err error) { t.Error(err) }})
 	if err != nil {
 		t.Fatal(err)
