@@ -54,6 +54,7 @@ const (
 	KindOpening  Kind = 21 // to the relay
 	KindEnvelope Kind = 22 // to the relay: Parcel, an encapsulated request
 	KindReply    Kind = 23 // to the voter: Parcel, the encapsulated response
+	KindPassOn   Kind = 24 // to the voter, empty: the run is at the next relay; this one hangs up
 )
 
 // Limits on the size of a frame, in bytes.

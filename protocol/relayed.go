@@ -1,20 +1,35 @@
 package protocol
 
 import (
+	"time"
+
 	"referendum/internal/wire"
 	"referendum/shuffle"
 	"referendum/sig"
 )
 
-// A Watch tells the relay which run the connection is about.
+// A Watch tells the relay which run the connection is about. Its times keep
+// the members of a run together when a relay fails. A voter who comes back from
+// an earlier visit does not know them, and leaves both zero.
 type Watch struct {
 	Office int
 	Run    shuffle.RunID
+	// Since is how long ago, at most, the first member may have set out for this
+	// relay. A relay that was down in that time may have missed some, and passes
+	// the rest on. Zero means that it is to take the voter all the same.
+	Since time.Duration
+	// Spread is how far behind the slowest member may be, after a failover. It is
+	// zero at the run's first relay.
+	Spread time.Duration
 }
+
+// MaxSpreadHolds bounds the Spread that a relay honours, in holds of the run.
+const MaxSpreadHolds = 12
 
 // Frame encodes w.
 func (w Watch) Frame() []byte {
-	return append(wire.AppendU32([]byte{byte(KindWatch)}, w.Office), w.Run[:]...)
+	b := append(wire.AppendU32([]byte{byte(KindWatch)}, w.Office), w.Run[:]...)
+	return appendDuration(appendDuration(b, w.Since), w.Spread)
 }
 
 // ParseWatch decodes the body of a frame.
@@ -22,6 +37,7 @@ func ParseWatch(body []byte) (w Watch, err error) {
 	r := wire.NewReader(body)
 	w.Office = r.U32()
 	r.Fill(w.Run[:])
+	w.Since, w.Spread = readDuration(r), readDuration(r)
 	return w, r.Done()
 }
 

@@ -118,7 +118,12 @@ func (l *leg) dial(now time.Duration) {
 		if !slices.ContainsFunc(l.lines, func(other *line) bool { return other.server == server }) {
 			link := l.out.dial(l.kind, l.servers[server])
 			l.lines = append(l.lines, &line{link: link, server: server, dialled: now, deadline: now + dialLimit})
-			l.dialAt = now + l.stagger*time.Duration(len(l.lines))
+			l.dialAt = now + l.stagger
+			// On the relayed leg all members must keep one pace, whether they lost
+			// a relay in the dial or after it.
+			if l.kind == protocol.Named {
+				l.dialAt = now + l.stagger*time.Duration(len(l.lines))
+			}
 			return
 		}
 	}

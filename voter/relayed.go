@@ -23,7 +23,10 @@ const (
 	newsLimit = 8 * time.Second
 )
 
-var errNoNews = errors.New("the relay has no news from the office")
+var (
+	errNoNews   = errors.New("the relay has no news from the office")
+	errPassedOn = errors.New("the relay was down when the batch set out for it")
+)
 
 // watch starts on the run's relays, in the order that all its members follow.
 func (s *Session) watch() {
@@ -31,14 +34,17 @@ func (s *Session) watch() {
 	l.servers = s.config.Manifest.RelayOrder(s.config.Office, s.run)
 	l.first, l.failures, l.stagger = 0, 0, relaySilence+s.reach
 	l.open(s.now)
+	s.trail = trail{}
 }
 
 func (s *Session) relayConnected(line *line) {
 	s.relayed.choose(line)
 	s.reach = s.now - line.dialled
 	line.deadline = s.now + relaySilence + s.reach
+	watch := protocol.Watch{Office: s.config.Office, Run: s.run}
+	watch.Since, watch.Spread = s.trail.arrive(s.now, s.reach, line.server, len(s.relayed.servers))
 	s.expectNews()
-	s.relayed.send(protocol.Watch{Office: s.config.Office, Run: s.run}.Frame())
+	s.relayed.send(watch.Frame())
 	s.out.report(Progress{Stage: Watching, Run: s.run, Replica: s.relayed.servers[line.server]})
 	for i := range s.parcels {
 		s.parcels[i].sendAt = s.now
@@ -50,8 +56,8 @@ func (s *Session) relayConnected(line *line) {
 // each relay tried, so that no office is too slow to be waited for.
 func (s *Session) expectNews() {
 	wait := newsLimit*time.Duration(1+s.relayed.failures/len(s.relayed.servers)) + s.hold
-	if line := s.relayed.chosen; line != nil && line.server > 0 {
-		wait += record.FallbackHolds * s.hold
+	if line := s.relayed.chosen; line != nil && (line.server > 0 || s.trail.moved() || !s.trail.known) {
+		wait += protocol.MaxSpreadHolds * s.hold
 	}
 	if s.member != nil {
 		wait += 4 * s.member.Pace()
@@ -60,6 +66,11 @@ func (s *Session) expectNews() {
 }
 
 func (s *Session) fromRelay(kind protocol.Kind, body []byte) error {
+	if kind == protocol.KindPassOn {
+		s.trail.passedOn = true
+		return errPassedOn
+	}
+	s.trail.hear(s.now)
 	s.relayed.chosen.deadline = s.now + relaySilence + s.reach
 	news := kind == protocol.KindStatus || kind == protocol.KindOutcome
 	switch {

@@ -52,6 +52,7 @@ type Session struct {
 	run     shuffle.RunID
 	tokens  []Token // of the run, until the wallet takes them
 	parcels []parcel
+	trail   trail
 	newsBy  time.Duration // when a relay that only says it is there is given up
 	hold    time.Duration
 	resumed bool // the run was begun in an earlier visit

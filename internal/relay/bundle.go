@@ -71,7 +71,7 @@ func (r *Relay) Oblivious(office int, envelope []byte, done func(reply []byte, e
 		done(nil, ErrNotRelay)
 	case !validEnvelope(envelope):
 		done(nil, ErrUnopened)
-	case r.parcels >= maxParcels:
+	case !r.roomForParcel():
 		done(nil, ErrBusy)
 	default:
 		r.parcels++

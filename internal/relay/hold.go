@@ -2,16 +2,27 @@ package relay
 
 import (
 	"errors"
+	"math"
+	"time"
 
 	"referendum/protocol"
 	"referendum/record"
 )
 
+// closeMargin is left for a bundle to reach the log, and for this clock to be wrong.
+const closeMargin = time.Second
+
+// roomForParcel makes room, if need be, at the cost of a run that anyone could
+// have kept waiting: one that has no tokens, or that is said to have moved here.
+func (r *Relay) roomForParcel() bool {
+	return r.parcels < maxParcels || r.shed(func(run *run) bool { return len(run.held) > 0 && (!run.holdStarted || run.move.spread > 0) })
+}
+
 // takeEnvelope keeps an envelope until its run's next bundle.
 func (r *Relay) takeEnvelope(w *watcher, body []byte) bool {
 	p, err := protocol.ParseParcel(body)
 	run := w.run
-	if err != nil || !validEnvelope(p.Body) || w.unanswered >= maxUnanswered || r.parcels >= maxParcels || run.failed() {
+	if err != nil || !validEnvelope(p.Body) || w.unanswered >= maxUnanswered || run.failed() || !r.roomForParcel() || w.conn == 0 {
 		return false
 	}
 	if len(run.held) == 0 {
@@ -28,8 +39,7 @@ func (r *Relay) takeEnvelope(w *watcher, body []byte) bool {
 		}
 	}})
 	if run.holdStarted && !run.releasing {
-		run.releasing = true
-		r.host.After(r.untilNext(stragglerStep), func() { r.release(run) })
+		r.releaseAt(run, min(r.host.Now()+r.untilNext(stragglerStep), r.lastBundleTime(run)))
 	}
 	return true
 }
@@ -41,17 +51,54 @@ func (r *Relay) startHold(run *run) {
 	if run.holdStarted || run.kind != record.Issued || !run.wanted() {
 		return
 	}
-	end := run.watched + run.hold
-	if r.manifest.RelayOrder(run.office.index, run.id)[0] != r.self {
-		end = run.watched + record.FallbackHolds*run.hold
-	}
-	run.holdStarted, run.releasing = true, true
-	r.host.After(max(run.hold, end-r.host.Now()), func() { r.release(run) })
+	run.holdStarted, run.holdEnds = true, max(r.host.Now(), run.watched)+run.hold
+	r.releaseAt(run, r.holdEnd(run))
 }
 
-func (r *Relay) release(run *run) {
-	r.dispatch(run.office, run.id, run.source, run.held)
-	run.held, run.releasing = nil, false
+// holdEnd returns when the run's hold is over, on what its watchers have said so
+// far. A close cuts a failover's hold short: a voter who is hidden among fewer is
+// better off than one who is not counted.
+func (r *Relay) holdEnd(run *run) time.Duration {
+	var end time.Duration
+	switch m := run.move; {
+	case m.spread > 0:
+		end = m.began + min(m.spread, protocol.MaxSpreadHolds*run.hold)
+	case r.manifest.RelayOrder(run.office.index, run.id)[0] != r.self:
+		end = run.watched + record.FallbackHolds*run.hold
+	default:
+		return run.holdEnds // the office has fitted it to the close, on a better clock
+	}
+	return min(max(end, run.holdEnds), r.lastBundleTime(run))
+}
+
+// lastBundleTime returns when to send for the run's next close, which may be past.
+func (r *Relay) lastBundleTime(run *run) time.Duration {
+	last := time.Duration(math.MaxInt64)
+	for _, referendum := range run.lanes {
+		if referendum < len(r.manifest.Referenda) {
+			if left := r.manifest.Referenda[referendum].Closes.Sub(r.host.Wall()); left > 0 && left < 24*time.Hour {
+				last = min(last, r.host.Now()+left-closeMargin)
+			}
+		}
+	}
+	return last
+}
+
+// releaseAt sends what is held at the given time, or if that is past, on the next tick.
+func (r *Relay) releaseAt(run *run, at time.Duration) {
+	wait := at - r.host.Now()
+	if wait < 0 {
+		wait = r.untilNext(tick)
+	}
+	run.releasing = true
+	r.host.After(wait, func() {
+		if end := r.holdEnd(run); end > r.host.Now() {
+			r.releaseAt(run, end) // a later watcher has lengthened the hold
+			return
+		}
+		r.dispatch(run.office, run.id, run.source, run.held)
+		run.held, run.releasing, run.move.spread = nil, false, 0
+	})
 }
 
 func (r *Relay) failHeld(run *run, err error) {

@@ -28,6 +28,7 @@ type Relay struct {
 	manifest *federation.Manifest
 	self     federation.ReplicaID
 	random   *rand.Rand
+	started  time.Duration
 	ticking  bool
 
 	// The slices give an order to what the maps hold, so that no map's order
@@ -47,7 +48,7 @@ type Relay struct {
 func New(h host.Host, m *federation.Manifest, self federation.ReplicaID) *Relay {
 	random := rand.New(rand.NewChaCha8(sig.Random(h.Rand())))
 	return &Relay{
-		host: h, manifest: m, self: self, random: random,
+		host: h, manifest: m, self: self, random: random, started: h.Now(),
 		offices: map[int]*office{}, watchers: map[host.Conn]*watcher{}, runs: map[runKey]*run{},
 		lastBundle: random.Uint64(), // so that no answer from before a restart matches
 	}

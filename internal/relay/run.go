@@ -45,7 +45,11 @@ type run struct {
 
 	recovery recovery
 
+	move move
+
 	hold        time.Duration
+	lanes       []int
+	holdEnds    time.Duration // as the office asked, before any failover is allowed for
 	held        []parcel
 	heldSince   time.Duration
 	holdStarted bool
@@ -61,7 +65,7 @@ func (r *Relay) run(o *office, id shuffle.RunID) *run {
 	key, now := runKey{o.index, id}, r.host.Now()
 	found := r.runs[key]
 	if found == nil {
-		if len(r.runs) >= maxRuns {
+		if len(r.runs) >= maxRuns && !r.shed(func(run *run) bool { return run.kind != record.Issued || !run.wanted() }) {
 			return nil
 		}
 		found = &run{office: o, id: id, askAt: now, source: o.contact, askTo: o.contact}
@@ -71,6 +75,24 @@ func (r *Relay) run(o *office, id shuffle.RunID) *run {
 	}
 	found.used = now
 	return found
+}
+
+// shed drops the oldest run that is spare, and reports whether there was one.
+// Anyone can make up runs, but the office soon speaks for a real one. So junk
+// pushes out older junk, rather than keep real runs out.
+func (r *Relay) shed(spare func(*run) bool) bool {
+	i := slices.IndexFunc(r.runList, spare)
+	if i < 0 {
+		return false
+	}
+	run := r.runList[i]
+	r.failHeld(run, ErrBusy)
+	for _, w := range slices.Clone(run.watchers) {
+		r.hangup(w)
+	}
+	r.runList = slices.Delete(r.runList, i, i+1)
+	delete(r.runs, runKey{run.office.index, run.id})
+	return true
 }
 
 var errOtherRun = errors.New("it is not one item about the run that it names")
@@ -115,7 +137,7 @@ func (r *Relay) takeOutcome(run *run, signed []byte) ([]byte, error) {
 	case outcome.Kind == run.kind:
 		return nil, nil
 	}
-	run.kind, run.hold = outcome.Kind, outcome.Hold
+	run.kind, run.hold, run.lanes = outcome.Kind, outcome.Hold, outcome.Lanes
 	if run.final() {
 		run.news, run.recovery = nil, recovery{}
 	}
@@ -151,7 +173,7 @@ func (r *Relay) tendRun(run *run, now time.Duration) bool {
 	if !run.holdStarted && len(run.held) > 0 && now-run.heldSince >= giveUp {
 		r.failHeld(run, ErrNoAnswer)
 	}
-	if run.wanted() || run.releasing || run.news != nil && now-run.used < remember {
+	if run.wanted() || run.releasing || (run.news != nil || run.move.passedOn > 0) && now-run.used < remember {
 		return true
 	}
 	delete(r.runs, runKey{run.office.index, run.id})

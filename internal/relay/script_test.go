@@ -58,6 +58,7 @@ type script struct {
 	rand *rand.ChaCha8
 
 	now    time.Duration
+	zero   time.Time // on the wall clock
 	timers []timer
 	sent   []sent
 	frames map[host.Conn][][]byte
@@ -78,6 +79,7 @@ func newScript(t testing.TB, id shuffle.RunID, place int, seed byte) *script {
 func firstRelay(t testing.TB) *script { return newScript(t, shuffle.RunID{1}, 0, 0) }
 
 func (s *script) Now() time.Duration          { return s.now }
+func (s *script) Wall() time.Time             { return s.zero.Add(s.now) }
 func (s *script) Rand() io.Reader             { return s.rand }
 func (s *script) Log() *slog.Logger           { return slog.New(slog.DiscardHandler) }
 func (s *script) Arriving(time.Duration) bool { return false }
@@ -112,9 +114,12 @@ func (s *script) connect() host.Conn {
 	return s.conns
 }
 
-func (s *script) watcher() host.Conn {
+func (s *script) watcher() host.Conn { return s.member(0, 0) }
+
+// member is a watcher that knows how its batch is faring.
+func (s *script) member(since, spread time.Duration) host.Conn {
 	conn := s.connect()
-	s.Frame(conn, protocol.Watch{Run: s.id}.Frame())
+	s.Frame(conn, protocol.Watch{Run: s.id, Since: since, Spread: spread}.Frame())
 	return conn
 }
 

@@ -32,7 +32,10 @@ type watcher struct {
 	told       time.Duration
 }
 
-var waitingFrame = protocol.Frame(protocol.KindWaiting, nil)
+var (
+	waitingFrame = protocol.Frame(protocol.KindWaiting, nil)
+	passOnFrame  = protocol.Frame(protocol.KindPassOn, nil)
+)
 
 // Connected takes a new connection of the relayed leg.
 func (r *Relay) Connected(conn host.Conn) {
@@ -98,6 +101,10 @@ func (r *Relay) watch(w *watcher, body []byte) bool {
 		return false
 	}
 	if w.run = r.run(o, watch.Run); w.run == nil {
+		return false
+	}
+	if !r.admit(w.run, watch) {
+		r.tell(w, passOnFrame)
 		return false
 	}
 	if w.run.watched == 0 {

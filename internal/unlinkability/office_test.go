@@ -25,6 +25,10 @@ func atOffice(t *testing.T, control *vote, analysis func(*vote) suspicion) {
 	suspect := analysis(v)
 	expect(t, v.score(batches, suspect), control.score(control.officeView().batches, analysis(control)))
 	t.Logf("where the relay did not fail: %v", v.score(slices.DeleteFunc(slices.Clone(batches), v.relayFailed), suspect))
+	failed := v.score(slices.DeleteFunc(slices.Clone(batches), func(b *batch) bool { return !v.relayFailed(b) }), suspect)
+	if t.Logf("where it failed: %v", failed); failed.beatsGuessing() {
+		t.Error("the analysis beats guessing where a relay failed")
+	}
 }
 
 func TestLeak1BallotFromTheAddressThatJoined(t *testing.T) {

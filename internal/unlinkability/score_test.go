@@ -32,6 +32,8 @@ func (s score) z() float64 {
 	return s.excess / math.Sqrt(s.variance)
 }
 
+func (s score) beatsGuessing() bool { return s.z() > 4 || s.hits > s.chance+4*math.Sqrt(s.chance)+2 }
+
 func (s score) String() string {
 	return fmt.Sprintf("%.1f of %d right (%.1f by chance), z = %.1f", s.hits, s.ballots, s.chance, s.z())
 }
@@ -86,7 +88,7 @@ func (s *score) add(rows [][]float64, owners []int, n int) {
 func expect(t *testing.T, defended, control score) {
 	t.Helper()
 	t.Logf("defended: %v; control: %v", defended, control)
-	if defended.ballots == 0 || defended.z() > 4 || defended.hits > defended.chance+4*math.Sqrt(defended.chance)+2 {
+	if defended.ballots == 0 || defended.beatsGuessing() {
 		t.Error("the analysis beats guessing, or had nothing to guess")
 	}
 	if control.z() < 4 {

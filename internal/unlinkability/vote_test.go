@@ -37,6 +37,7 @@ type setting struct {
 	voters  int
 	floor   int  // overrides the manifest's, behind its checks
 	calm    bool // no jammer, slow line or failover, but more dropouts and late voters
+	steady  bool // nobody drops out or is late
 	leavers int  // the first so many vanish for good in place of their commit
 
 	wrapRelay func(*vote, host.Host, simulation.Node) simulation.Node
@@ -46,7 +47,7 @@ type setting struct {
 // shares returns the chance of dropping out at a step, and of voting late.
 func (s setting) shares() (dropout, late float64) {
 	switch {
-	case s.leavers > 0:
+	case s.leavers > 0, s.steady:
 		return 0, 0
 	case s.calm:
 		return 0.05, 0.08 // so that a small control has enough to guess
@@ -78,6 +79,16 @@ func must[T any](value T, err error) T {
 }
 
 func hold(s setting) *vote {
+	v := newVote(s)
+	v.invite(s)
+	if !s.calm {
+		v.planFailovers(time.Duration(s.voters) * arrivalGap)
+	}
+	return must(v, v.Finish(time.Minute))
+}
+
+// newVote sets up a vote to which nobody has come yet.
+func newVote(s setting) *vote {
 	arrivals := time.Duration(s.voters) * arrivalGap
 	spec := federationtest.Flat(s.voters, 40)
 	spec.Seed = *seed
@@ -111,11 +122,7 @@ func hold(s setting) *vote {
 			v.atRelays = append(v.atRelays, e)
 		}
 	})
-	v.invite(s)
-	if !s.calm {
-		v.planFailovers(arrivals)
-	}
-	return must(v, v.Finish(time.Minute))
+	return v
 }
 
 // invite draws everything about a voter independently, so that nothing which

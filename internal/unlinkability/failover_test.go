@@ -1,0 +1,88 @@
+package unlinkability
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"referendum/internal/simulation"
+	"referendum/internal/simulation/world"
+	"referendum/voter"
+)
+
+// An outage stops the relay at one place in a run's order, at a time from the
+// run's first invitation.
+type outage struct {
+	place    int
+	at, down time.Duration
+	stop     func(*world.Machine)
+}
+
+// withOutages holds a vote of one batch, and returns it with the time from its
+// first invitation to its last receipt.
+func withOutages(slowestTrip time.Duration, outages []outage) (v *vote, took time.Duration) {
+	const size = 40
+	v = newVote(setting{voters: size, steady: true})
+	var invited time.Duration
+	for place := range size {
+		truth := v.observe(false)
+		plan := simulation.Plan{
+			Office: office, Place: place, Choices: voter.Choices{0: 0},
+			Arrives: 10 * time.Second, RoundTrip: fastest + (slowest-fastest)*time.Duration(place)/size,
+		}
+		if place == 0 {
+			plan.RoundTrip, plan.Arrives = slowestTrip, time.Second // a slow voter waits longer for a batch
+		}
+		plan.Watch = func(who *simulation.Voter, p voter.Progress) {
+			truth(who, p)
+			if p.Stage == voter.Receipted {
+				took = v.Now() - invited
+			}
+			if p.Stage != voter.Invited || invited != 0 {
+				return
+			}
+			invited = v.Now()
+			for _, o := range outages {
+				m := v.Offices[relayOffice][v.Manifest.RelayOrder(office, p.Run)[o.place].Replica]
+				v.After(o.at, func() { o.stop(m) })
+				v.After(o.at+o.down, m.Start)
+			}
+		}
+		v.AddVoter(plan)
+	}
+	return must(v, v.Finish(time.Minute)), took
+}
+
+func TestABatchStaysTogetherWhenRelaysFail(t *testing.T) {
+	const s, ms = time.Second, time.Millisecond
+	kill, cut := (*world.Machine).Kill, (*world.Machine).CutPower
+	for name, outages := range map[string][]outage{
+		"killed in the dial":           {{0, 0, 30 * s, kill}},
+		"killed in the hold":           {{0, 700 * ms, 30 * s, kill}},
+		"dark in the dial":             {{0, 0, 30 * s, cut}},
+		"dark in the hold":             {{0, 700 * ms, 30 * s, cut}},
+		"dark in a long hold":          {{0, 4 * s, 2 * s, cut}},
+		"back from a kill in the dial": {{0, 0, 100 * ms, kill}},
+		"back from dark in the dial":   {{0, 0, 100 * ms, cut}},
+		"the fallback is back":         {{0, 300 * ms, 30 * s, cut}, {1, 0, 3100 * ms, kill}},
+		"two are dark":                 {{0, 300 * ms, 30 * s, cut}, {1, 0, 30 * s, cut}},
+		"each in turn":                 {{0, 300 * ms, s, kill}, {1, 1500 * ms, s, kill}, {2, 2700 * ms, s, kill}},
+	} {
+		for _, trip := range []time.Duration{slowest, 1500 * ms} {
+			t.Run(fmt.Sprint(name, "/", trip), func(t *testing.T) {
+				v, took := withOutages(trip, outages)
+				t.Log("took", took)
+				batches := v.officeView().batches
+				if len(batches) != 1 || len(batches[0].members) != len(v.Voters) {
+					t.Fatalf("the voters were not all in one batch")
+				}
+				if first := batches[0].ballots[0]; first.company != len(v.Voters) {
+					t.Errorf("the first bundle had %d of %d ballots", first.company, len(v.Voters))
+				}
+				if len(outages) == 1 && trip == slowest && took > 7*s {
+					t.Errorf("one outage kept ordinary voters for %v", took)
+				}
+			})
+		}
+	}
+}
