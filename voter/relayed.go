@@ -13,15 +13,9 @@ import (
 // This file is the relayed leg up to the outcome. Nothing sent on it is signed
 // by the credential or names it.
 
-const (
-	// relaySilence, with the connection's own delay on top, is how long a relay
-	// may say nothing. A voter who moves on alone is hidden among fewer, so it
-	// is longer than a busy relay is ever likely to take.
-	relaySilence = 2*protocol.RelayedKeepAlive + time.Second/2
-	// newsLimit is the least that a voter waits on a relay which is alive, but
-	// may be cut off from the office.
-	newsLimit = 8 * time.Second
-)
+// newsLimit is the least that a voter waits on a relay which is alive, but may
+// be cut off from the office.
+const newsLimit = 8 * time.Second
 
 var (
 	errNoNews   = errors.New("the relay has no news from the office")
@@ -32,7 +26,7 @@ var (
 func (s *Session) watch() {
 	l := &s.relayed
 	l.servers = s.config.Manifest.RelayOrder(s.config.Office, s.run)
-	l.first, l.failures, l.stagger = 0, 0, relaySilence+s.reach
+	l.first, l.failures, l.stagger = 0, 0, protocol.RelaySilence+s.reach
 	l.open(s.now)
 	s.trail = trail{}
 }
@@ -40,7 +34,7 @@ func (s *Session) watch() {
 func (s *Session) relayConnected(line *line) {
 	s.relayed.choose(line)
 	s.reach = s.now - line.dialled
-	line.deadline = s.now + relaySilence + s.reach
+	line.deadline = s.now + protocol.RelaySilence + s.reach
 	watch := protocol.Watch{Office: s.config.Office, Run: s.run}
 	watch.Since, watch.Spread = s.trail.arrive(s.now, s.reach, line.server, len(s.relayed.servers))
 	s.expectNews()
@@ -67,11 +61,11 @@ func (s *Session) expectNews() {
 
 func (s *Session) fromRelay(kind protocol.Kind, body []byte) error {
 	if kind == protocol.KindPassOn {
-		s.trail.passedOn = true
+		s.trail.passOn()
 		return errPassedOn
 	}
 	s.trail.hear(s.now)
-	s.relayed.chosen.deadline = s.now + relaySilence + s.reach
+	s.relayed.chosen.deadline = s.now + protocol.RelaySilence + s.reach
 	news := kind == protocol.KindStatus || kind == protocol.KindOutcome
 	switch {
 	case kind == protocol.KindOutcome && s.step == awaitReceipts && s.hold == 0:

@@ -15,9 +15,10 @@ type trail struct {
 
 	server    int           // the relay last connected to
 	arrived   bool          // at any relay
+	taken     bool          // by that relay
 	heard     time.Duration // from a relay that took the run, or else the invitation
 	left      int           // relays left since then
-	passedOn  bool          // by one of those
+	passedOn  bool          // by one of those, at its door
 	slowestBy time.Duration // when the slowest will have cast at the last relay; zero at the first
 	behind    time.Duration // how much of that was still to come at heard
 }
@@ -26,7 +27,10 @@ func (t *trail) moved() bool { return t.slowestBy > 0 }
 
 func (t *trail) hear(now time.Duration) {
 	t.heard, t.left, t.passedOn, t.behind = now, 0, false, t.slowestBy-now
+	t.taken = true
 }
+
+func (t *trail) passOn() { t.passedOn = t.passedOn || !t.taken }
 
 // arrive returns the times for the Watch on a new connection, which took reach to open.
 func (t *trail) arrive(now, reach time.Duration, server, servers int) (since, spread time.Duration) {
@@ -37,7 +41,7 @@ func (t *trail) arrive(now, reach time.Duration, server, servers int) (since, sp
 	if steps == 0 && t.arrived {
 		steps = servers
 	}
-	t.server, t.arrived, t.left = server, true, t.left+steps
+	t.server, t.arrived, t.taken, t.left = server, true, false, t.left+steps
 	// Nobody had cause to leave before the last frame was sent. Once every relay
 	// has had its turn, any that is up will have to do.
 	if t.left < servers {
@@ -51,8 +55,8 @@ func (t *trail) arrive(now, reach time.Duration, server, servers int) (since, sp
 	spread = max(t.behind, 4*t.pace) + time.Duration(t.left)*t.pace*12/5
 	switch {
 	case t.passedOn:
-		spread += relaySilence // others may have dialled that relay while it was dark
-	case now-t.heard >= relaySilence:
+		spread += protocol.RelaySilence // others may have dialled that relay while it was dark
+	case now-t.heard >= protocol.RelaySilence:
 		spread += protocol.RelayedKeepAlive // others may have had one more sign of life
 	}
 	t.slowestBy = now + spread

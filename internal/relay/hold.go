@@ -92,6 +92,7 @@ func (r *Relay) releaseAt(run *run, at time.Duration) {
 	}
 	run.releasing = true
 	r.host.After(wait, func() {
+		r.noticePause()
 		if end := r.holdEnd(run); end > r.host.Now() {
 			r.releaseAt(run, end) // a later watcher has lengthened the hold
 			return

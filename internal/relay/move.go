@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"slices"
 	"time"
 
 	"referendum/protocol"
@@ -16,6 +17,7 @@ const maxSince = time.Minute
 type move struct {
 	taken    bool          // the members are to stay here
 	direct   bool          // and this is the first relay that they tried
+	told     time.Duration // each of them has had a frame since
 	passedOn time.Duration // when they were first sent to the next relay instead
 
 	began  time.Duration // the tick after the first came from a relay that failed
@@ -38,7 +40,7 @@ func (r *Relay) admit(run *run, watch protocol.Watch) bool {
 			m.passedOn = now
 			return false
 		}
-		m.taken, m.direct = true, watch.Spread == 0
+		m.taken, m.direct, m.told = true, watch.Spread == 0, now
 	}
 	// No watcher can slow a run whose first relay is well.
 	if !m.direct && watch.Spread > 0 {
@@ -48,4 +50,35 @@ func (r *Relay) admit(run *run, watch protocol.Watch) bool {
 		m.spread = max(m.spread, watch.Spread)
 	}
 	return true
+}
+
+// noticePause acts on a tick that is long overdue. Members nearby give up on a
+// silent relay sooner than those far away, so once the first may have left, the
+// rest must follow them, and their envelopes must not go from here.
+func (r *Relay) noticePause() {
+	now := r.host.Now()
+	if !r.ticking || now-r.awake < protocol.RelaySilence-protocol.RelayedKeepAlive {
+		return
+	}
+	if now-r.awake >= protocol.RelaySilence {
+		r.started = now
+	}
+	r.awake = now
+	for _, run := range r.runList {
+		gone := run.holdStarted && !run.releasing
+		noTime := r.lastBundleTime(run) < now+protocol.RelaySilence
+		if !run.move.taken || gone || noTime || now-run.move.told < protocol.RelaySilence {
+			continue
+		}
+		run.move = move{passedOn: now}
+		for _, w := range slices.Clone(run.watchers) {
+			r.passOn(w)
+		}
+		r.failHeld(run, ErrNoAnswer)
+	}
+}
+
+func (r *Relay) passOn(w *watcher) {
+	r.tell(w, passOnFrame)
+	r.hangup(w)
 }

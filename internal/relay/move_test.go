@@ -119,3 +119,22 @@ func TestMadeUpRunsDoNotKeepARealOneOut(t *testing.T) {
 		s.expectIdle()
 	}
 }
+
+func TestARelayThatWakesFromALongPausePassesItsRunsOn(t *testing.T) {
+	for pause, moves := range map[time.Duration]bool{2 * time.Second: false, protocol.RelaySilence: true} {
+		s := firstRelay(t)
+		s.until(time.Second)
+		conn := s.member(100*ms, 0)
+		s.announce(record.Issued)
+		s.cast(conn, 0)
+		s.now += pause
+		for i := range s.timers {
+			s.timers[i].at = s.now
+		}
+		s.until(s.now + tick)
+		if bundles := len(s.got(protocol.TopicBundle)); s.passedOn(conn) != moves || (bundles == 0) != moves {
+			t.Errorf("after %v: passed on is %v, and %d bundles went", pause, s.passedOn(conn), bundles)
+		}
+		s.expectIdle()
+	}
+}

@@ -28,7 +28,8 @@ type Relay struct {
 	manifest *federation.Manifest
 	self     federation.ReplicaID
 	random   *rand.Rand
-	started  time.Duration
+	started  time.Duration // or woke from a long pause
+	awake    time.Duration // when the next tick was set
 	ticking  bool
 
 	// The slices give an order to what the maps hold, so that no map's order
@@ -103,12 +104,13 @@ func (r *Relay) untilNext(step time.Duration) time.Duration { return step - r.ho
 
 func (r *Relay) wake() {
 	if !r.ticking {
-		r.ticking = true
+		r.ticking, r.awake = true, r.host.Now()
 		r.host.After(r.untilNext(tick), r.tick)
 	}
 }
 
 func (r *Relay) tick() {
+	r.noticePause()
 	now := r.host.Now()
 	r.bundles = slices.DeleteFunc(r.bundles, func(b *bundle) bool { return !r.tendBundle(b, now) })
 	r.watcherList = slices.DeleteFunc(r.watcherList, func(w *watcher) bool { return !r.tendWatcher(w, now) })

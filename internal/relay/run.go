@@ -118,6 +118,8 @@ func (r *Relay) news(o *office, from int, d protocol.Dispatch) error {
 	if frame != nil {
 		run.askAt = r.host.Now() + askEvery
 		run.news = append(run.news, frame)
+		r.noticePause()
+		run.move.told = r.host.Now()
 		for _, w := range run.watchers {
 			r.tell(w, frame)
 		}
@@ -170,6 +172,10 @@ func (r *Relay) ask(now time.Duration) {
 
 // tendRun reports whether the run is worth keeping.
 func (r *Relay) tendRun(run *run, now time.Duration) bool {
+	run.move.told = now
+	for _, w := range run.watchers {
+		run.move.told = min(run.move.told, w.told)
+	}
 	if !run.holdStarted && len(run.held) > 0 && now-run.heldSince >= giveUp {
 		r.failHeld(run, ErrNoAnswer)
 	}

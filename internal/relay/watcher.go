@@ -103,8 +103,9 @@ func (r *Relay) watch(w *watcher, body []byte) bool {
 	if w.run = r.run(o, watch.Run); w.run == nil {
 		return false
 	}
+	r.noticePause()
 	if !r.admit(w.run, watch) {
-		r.tell(w, passOnFrame)
+		r.passOn(w)
 		return false
 	}
 	if w.run.watched == 0 {

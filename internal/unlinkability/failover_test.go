@@ -15,8 +15,11 @@ import (
 type outage struct {
 	place    int
 	at, down time.Duration
-	stop     func(*world.Machine)
+	stop     func(*world.Machine) (resume func())
 }
+
+func kill(m *world.Machine) func() { m.Kill(); return m.Start }
+func cut(m *world.Machine) func()  { m.CutPower(); return m.Start }
 
 // withOutages holds a vote of one batch, and returns it with the time from its
 // first invitation to its last receipt.
@@ -44,8 +47,7 @@ func withOutages(slowestTrip time.Duration, outages []outage) (v *vote, took tim
 			invited = v.Now()
 			for _, o := range outages {
 				m := v.Offices[relayOffice][v.Manifest.RelayOrder(office, p.Run)[o.place].Replica]
-				v.After(o.at, func() { o.stop(m) })
-				v.After(o.at+o.down, m.Start)
+				v.After(o.at, func() { v.After(o.down, o.stop(m)) })
 			}
 		}
 		v.AddVoter(plan)
@@ -55,7 +57,7 @@ func withOutages(slowestTrip time.Duration, outages []outage) (v *vote, took tim
 
 func TestABatchStaysTogetherWhenRelaysFail(t *testing.T) {
 	const s, ms = time.Second, time.Millisecond
-	kill, cut := (*world.Machine).Kill, (*world.Machine).CutPower
+	pause := (*world.Machine).Pause
 	for name, outages := range map[string][]outage{
 		"killed in the dial":           {{0, 0, 30 * s, kill}},
 		"killed in the hold":           {{0, 700 * ms, 30 * s, kill}},
@@ -64,6 +66,8 @@ func TestABatchStaysTogetherWhenRelaysFail(t *testing.T) {
 		"dark in a long hold":          {{0, 4 * s, 2 * s, cut}},
 		"back from a kill in the dial": {{0, 0, 100 * ms, kill}},
 		"back from dark in the dial":   {{0, 0, 100 * ms, cut}},
+		"paused in the dial":           {{0, 200 * ms, 2700 * ms, pause}},
+		"paused in the hold":           {{0, 700 * ms, 2500 * ms, pause}},
 		"the fallback is back":         {{0, 300 * ms, 30 * s, cut}, {1, 0, 3100 * ms, kill}},
 		"two are dark":                 {{0, 300 * ms, 30 * s, cut}, {1, 0, 30 * s, cut}},
 		"each in turn":                 {{0, 300 * ms, s, kill}, {1, 1500 * ms, s, kill}, {2, 2700 * ms, s, kill}},
