@@ -72,9 +72,9 @@ const (
 	RelayedKeepAlive = time.Second
 )
 
-// RelaySilence, with the connection's own delay on top, is how long a relay may
-// say nothing before a voter leaves it. One who moves on alone is hidden among
-// fewer, so it is longer than a busy relay is ever likely to take.
+// RelaySilence is how long a relay may say nothing, beyond the connection's own
+// delay, before a voter leaves it. One who moves on alone is hidden among fewer,
+// so it is longer than a busy relay is ever likely to take.
 const RelaySilence = 2*RelayedKeepAlive + time.Second/2
 
 // LargeOffice is the electorate from which an office's replicas share its

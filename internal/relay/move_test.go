@@ -56,8 +56,8 @@ func TestALateVoterDoesNotUseUpTheHoldOfAMovedRun(t *testing.T) {
 	s := firstRelay(t)
 	castInOrder(s, 1)
 	s.answer(s.got(protocol.TopicBundle)[0])
-	for i := range time.Duration(3) {
-		s.until(5*time.Second + i*time.Second)
+	for i := range 3 {
+		s.until(time.Duration(5+i) * time.Second)
 		s.cast(s.member(0, 3*time.Second), 0)
 	}
 	s.until(9 * time.Second)

@@ -1,7 +1,10 @@
 package unlinkability
 
 import (
+	"flag"
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +12,8 @@ import (
 	"referendum/internal/simulation/world"
 	"referendum/voter"
 )
+
+var trials = flag.Int("trials", 3, "batches in each case of random outages")
 
 // An outage stops the relay at one place in a run's order, at a time from the
 // run's first invitation.
@@ -87,6 +92,45 @@ func TestABatchStaysTogetherWhenRelaysFail(t *testing.T) {
 					t.Errorf("one outage kept ordinary voters for %v", took)
 				}
 			})
+		}
+	}
+}
+
+// A batch can still be split by a short pause, or if no relay stays up. Those
+// cases are only counted, and must still save every ballot.
+func TestRandomOutages(t *testing.T) {
+	for _, c := range []struct {
+		relays        int
+		paused, whole bool
+	}{{1, false, true}, {2, false, true}, {3, false, false}, {1, true, false}} {
+		for _, trip := range []time.Duration{slowest, 1500 * time.Millisecond} {
+			random, split, times := rand.New(rand.NewPCG(7, uint64(c.relays))), 0, []time.Duration{}
+			upTo := func(limit time.Duration) time.Duration { return time.Duration(random.Int64N(int64(limit))) }
+			for range *trials {
+				outages := make([]outage, c.relays)
+				for i := range outages {
+					outages[i] = outage{i, upTo(5*trip + time.Duration(3*i)*time.Second), upTo(6 * time.Second), kill}
+					if random.IntN(2) == 1 {
+						outages[i].stop = cut
+					}
+					if c.paused {
+						outages[i].stop = (*world.Machine).Pause
+					}
+				}
+				v, took := withOutages(trip, outages)
+				times = append(times, took)
+				for _, b := range v.officeView().batches {
+					split += int(truth(b.ballots[0].company != len(b.members)))
+					if len(b.ballots) != len(b.members) {
+						t.Errorf("%d members cast %d ballots", len(b.members), len(b.ballots))
+					}
+				}
+			}
+			slices.Sort(times)
+			t.Logf("%d relays, paused %v, slowest %v: %d split; median %v", c.relays, c.paused, trip, split, times[len(times)/2])
+			if c.whole && split > 0 {
+				t.Error("a batch was split although one of its relays stayed up")
+			}
 		}
 	}
 }
