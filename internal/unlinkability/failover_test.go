@@ -96,6 +96,22 @@ func TestABatchStaysTogetherWhenRelaysFail(t *testing.T) {
 	}
 }
 
+// drawOutages stops each of a run's first few relays at about the time that the batch may be there.
+func drawOutages(random *rand.Rand, relays int, paused bool, trip time.Duration) []outage {
+	upTo := func(limit time.Duration) time.Duration { return time.Duration(random.Int64N(int64(limit))) }
+	outages := make([]outage, relays)
+	for i := range outages {
+		outages[i] = outage{i, upTo(5*trip + time.Duration(3*i)*time.Second), upTo(6 * time.Second), kill}
+		if random.IntN(2) == 1 {
+			outages[i].stop = cut
+		}
+		if paused {
+			outages[i].stop = (*world.Machine).Pause
+		}
+	}
+	return outages
+}
+
 // A batch can still be split by a short pause, or if no relay stays up. Those
 // cases are only counted, and must still save every ballot.
 func TestRandomOutages(t *testing.T) {
@@ -105,19 +121,8 @@ func TestRandomOutages(t *testing.T) {
 	}{{1, false, true}, {2, false, true}, {3, false, false}, {1, true, false}} {
 		for _, trip := range []time.Duration{slowest, 1500 * time.Millisecond} {
 			random, split, times := rand.New(rand.NewPCG(7, uint64(c.relays))), 0, []time.Duration{}
-			upTo := func(limit time.Duration) time.Duration { return time.Duration(random.Int64N(int64(limit))) }
 			for range *trials {
-				outages := make([]outage, c.relays)
-				for i := range outages {
-					outages[i] = outage{i, upTo(5*trip + time.Duration(3*i)*time.Second), upTo(6 * time.Second), kill}
-					if random.IntN(2) == 1 {
-						outages[i].stop = cut
-					}
-					if c.paused {
-						outages[i].stop = (*world.Machine).Pause
-					}
-				}
-				v, took := withOutages(trip, outages)
+				v, took := withOutages(trip, drawOutages(random, c.relays, c.paused, trip))
 				times = append(times, took)
 				for _, b := range v.officeView().batches {
 					split += int(truth(b.ballots[0].company != len(b.members)))
