@@ -44,12 +44,17 @@ These were settled by argument and by tests of what the office sees. What was me
 - **A fallback relay needs longer.** Its watchers must first notice a failure, so they come spread over
   as many as eight round trips. We guessed that twice the hold would do. With a relay's power cut every
   4 s, the attack on arrival order then beat guessing by 10.5 and 7.0 standard deviations in two runs;
-  with three holds by 4.2 and 2.6; with four, which we use, by 3.9 and 2.5. What is left is mostly voters
-  with a round trip of 1.5 s. A colluder who watches the fallback early can still
-  use up that hold; the members then go with the stragglers, a second's worth at a time.
+  with three holds by 4.2 and 2.6; with four, which we use, by 3.9 and 2.5. Watchers now state the spread themselves
+  ([unlinkability.md](unlinkability.md)), and four holds remain for those who do not know it.
+- **That longer hold could run past the close**, since the office fits only the first relay's hold to it. It
+  now ends 1 s before, by the relay's own clock. The first relay's hold ignores that clock, so that a wrong one
+  cannot shorten it.
 - **Anyone can make up a run**, and an office may have to sign "void" for it. Questions are capped at 64
   a tick, oldest first, so junk delays a real question and cannot starve it. The first relay is told
-  unasked, so most runs never depend on one.
+  unasked, so most runs never depend on one. Envelopes for such runs were kept for 20 s, so about 50
+  connections a second could fill the relay. A full relay now drops its oldest run without tokens. A real run
+  is that for about a second, so by arithmetic it takes about 1,000 connections a second to push one out, and
+  about 100 to 400 if the run has moved here and waits longer.
 - **Retries fed an overload.** A bundle first moved on after 1.5 s, and a declined one on every tick. In a
   starved run of the capital, a follower spent 32% of its time opening envelopes, about ten times what they
   needed. A replica that answers anything now gets 6 s, and declines back off to 1 s.

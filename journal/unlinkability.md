@@ -49,12 +49,38 @@ With a relay losing power every 4 s, and 6,000 voters:
 
 It delays only runs whose relay has failed.
 
-## Not fixed: a batch split between relays
+## Found: a batch split between relays
 
-A relay that dies or returns while members are dialling can leave the fast ones at one relay and the slow at
-another. No hold mends that, and it is most of what remains. One large vote, just after the change above,
-reached z = 8.6 for the choice of relay, with 163 hits against 156 by chance.
+With four holds, three votes of 12,000 at `6a29178` still gave "the slowest cast the last ballots" 22 hits
+against 2.8 by chance, in batches whose relay failed. That figure hangs on a few batches: just before the change
+below, the same seeds gave 3 against 1.1, and 16 ballots on time that came with fewer than 10. So we listed the
+bundles of each such batch, in six votes of 4,000. Of 38 batches, 6 were split, and each had a member at 1.5 s:
 
-What we would try next: fit members' relay timeouts to the roster's pace rather than to their own round trips,
-so that they move together; and have the outcome name one relay for the envelopes, so that a batch which split
-during recovery is together again before it casts.
+- In one, the first relay came back between the fast members' dials and the slow one's.
+- Five met several outages and ended at their first relay again. Four holds of such a batch are about 20 s, long enough for the
+  fallback to fail too. Back at the first relay it got the short hold, or only the stragglers' tick.
+
+| option | why, or why not |
+| --- | --- |
+| The office tells the first relay when a run begins | Not built. It helps only the first relay, and the message can be lost or outlive a restart |
+| The outcome names a relay | Not built. That relay can fail after the outcome, and the outcome is a stored format |
+| Everyone gives up on a relay at the roster's pace | Not built. The slowest comes no sooner, and the dial still spreads them |
+| Each watcher says when its batch set out, and how far it may be spread (chosen) | No new message, and it works at every relay. A liar can slow only a run that has moved, or whose relay started in the last minute |
+
+Large votes see too few such batches, so `TestRandomOutages -trials 100` makes only those. Split batches of
+100, and the median from invitation to receipt:
+
+| outage | slowest at 0.2 s: before | after | slowest at 1.5 s: before | after |
+| --- | --- | --- | --- | --- |
+| one relay stops | 0, 5.9 s | 0, 5.5 s | 0, 26 s | 0, 19 s |
+| two stop | 5, 6.3 s | 0, 6.4 s | 17, 29 s | 0, 26 s |
+| three stop | 46, 7.6 s | 18, 11 s | 49, 29 s | 21, 34 s |
+| one is paused | 25, 5.9 s | 4, 5.7 s | 39, 25 s | 1, 18 s |
+
+The small cases showed two faults that the large vote does not reach. A voter with two dials under way waited
+twice as long before the third, and fell 2.5 s behind those who had lost a connection. And a paused relay woke
+to send the envelopes that it had, after half their senders had left; it now passes the whole run on.
+
+What is left is listed in [docs/privacy.md](../docs/privacy.md#when-a-relay-fails). When no relay stays up, members
+take whichever answers, since voting comes first. A short pause could lengthen the hold, but so would every
+stall of a busy relay; we did not try it.
