@@ -10,6 +10,7 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/durable"
+	"referendum/internal/pause"
 	"referendum/internal/setup"
 	"referendum/record"
 	"referendum/voter"
@@ -76,10 +77,8 @@ func verifyUntil(ctx context.Context, m *federation.Manifest, receipt *record.Re
 		if found.Standing != voter.Pending || errors.Is(err, voter.ErrBroken) || time.Now().After(until) {
 			return found, err
 		}
-		select {
-		case <-ctx.Done():
-			return found, ctx.Err()
-		case <-time.After(time.Second):
+		if err := pause.For(ctx, time.Second); err != nil {
+			return found, err
 		}
 	}
 }
