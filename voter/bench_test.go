@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"referendum/federation/federationtest"
+	"referendum/internal/must"
 	"referendum/internal/simulation"
 	"referendum/voter"
 )
@@ -29,7 +30,7 @@ func BenchmarkLoneVoter(b *testing.B) {
 	var spent time.Duration
 	for b.Loop() {
 		s := simulation.New(simulation.Config{Federation: f, WrapSession: func(v *simulation.Voter, _ simulation.Session) simulation.Session {
-			return timed{must(voter.NewSession(voter.Config{Manifest: f.Manifest, Key: v.Credential, Choices: v.Choices}, nil)), &spent}
+			return timed{must.Get(voter.NewSession(voter.Config{Manifest: f.Manifest, Key: v.Credential, Choices: v.Choices}, nil)), &spent}
 		}})
 		for place := range voters {
 			s.AddVoter(simulation.Plan{Place: place, Choices: voter.Choices{0: yes}, Arrives: time.Second, RoundTrip: roundTrip})

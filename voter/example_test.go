@@ -6,6 +6,7 @@ import (
 	"os"
 
 	"referendum/federation"
+	"referendum/internal/must"
 	"referendum/voter"
 	"referendum/voter/native"
 )
@@ -14,19 +15,19 @@ import (
 // program handles the errors that must panics on.
 func Example() {
 	ctx := context.Background()
-	m := must(federation.ParseManifest(must(os.ReadFile("manifest"))))
-	config := must(voter.NewConfig(m, must(federation.ParseCredential(os.Getenv("CODE")))))
+	m := must.Get(federation.ParseManifest(must.Get(os.ReadFile("manifest"))))
+	config := must.Get(voter.NewConfig(m, must.Get(federation.ParseCredential(os.Getenv("CODE")))))
 	if err := config.Choose("rail", "yes"); err != nil {
 		panic(err)
 	}
-	wallet := must(native.OpenFile("my.wallet"))
+	wallet := must.Get(native.OpenFile("my.wallet"))
 	defer wallet.Close()
 	network := native.Transport{Manifest: m}
 
-	for _, result := range must(voter.Vote(ctx, config, network, wallet, nil)) {
+	for _, result := range must.Get(voter.Vote(ctx, config, network, wallet, nil)) {
 		fmt.Println(m.Referenda[result.Referendum].ID, result.State, result.Err)
 		if result.State == voter.Saved {
-			found := must(voter.Verify(ctx, m, result.Receipt, network, nil))
+			found := must.Get(voter.Verify(ctx, m, result.Receipt, network, nil))
 			fmt.Println("counted:", found.Standing == voter.Counted) // not before the close
 		}
 	}

@@ -8,13 +8,14 @@ import (
 	"time"
 
 	"referendum/federation/federationtest"
+	"referendum/internal/must"
 	"referendum/protocol"
 	"referendum/sig"
 	"referendum/voter"
 )
 
 func configOf(place int) voter.Config {
-	return must(voter.NewConfig(lanvale.Manifest, lanvale.Credentials[home][place]))
+	return must.Get(voter.NewConfig(lanvale.Manifest, lanvale.Credentials[home][place]))
 }
 
 func someWallet() *voter.Wallet {
@@ -50,7 +51,7 @@ func TestChoose(t *testing.T) {
 // name, and a new wallet would be saved over the tokens.
 func TestUnusableWalletIsRefused(t *testing.T) {
 	good := someWallet().Encode()
-	must(voter.NewSession(configOf(0), good))
+	must.Get(voter.NewSession(configOf(0), good))
 	if _, err := voter.NewSession(configOf(1), good); !errors.Is(err, voter.ErrWallet) {
 		t.Errorf("somebody else's wallet gave %v", err)
 	}
@@ -123,7 +124,7 @@ func FuzzFrames(f *testing.F) {
 		if returning {
 			wallet = someWallet().Encode()
 		}
-		s := must(voter.NewSession(config, wallet))
+		s := must.Get(voter.NewSession(config, wallet))
 		s.Start(0)
 		s.Connected(0, 1)
 		s.Frame(0, 1, first)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"referendum/federation"
+	"referendum/internal/must"
 	"referendum/internal/simulation"
 	"referendum/internal/simulation/world"
 	"referendum/internal/wire"
@@ -181,7 +182,7 @@ func TestReturnAfterTheClose(t *testing.T) {
 	w.serve(w.add(nil))
 	for v, want := range map[*simulation.Voter]voter.State{mixed: voter.NotSaved, cast: voter.NotKnown} {
 		config := voter.Config{Manifest: w.Manifest, Office: home, Key: v.Credential}
-		if got := must(voter.NewSession(config, v.Wallet)).Results()[0]; got.State != want || got.Err != nil {
+		if got := must.Get(voter.NewSession(config, v.Wallet)).Results()[0]; got.State != want || got.Err != nil {
 			t.Errorf("the wallet of voter %d says %+v, want %v", v.Number, got, want)
 		}
 	}
@@ -234,9 +235,9 @@ func TestUnsafeOutcomes(t *testing.T) {
 					return frame
 				}
 				forged = true
-				outcome := must(record.OpenOutcome(w.Manifest, home, body, nil))
+				outcome := must.Get(record.OpenOutcome(w.Manifest, home, body, nil))
 				config := shuffle.MemberConfig{Manifest: w.Manifest, Office: home}
-				member := must(shuffle.RestoreMember(config, must(voter.ParseWallet(v.Wallet)).Member))
+				member := must.Get(shuffle.RestoreMember(config, must.Get(voter.ParseWallet(v.Wallet)).Member))
 				return c.forge(&outcome, member.Place()).Append([]byte{byte(kind)})
 			}
 			w.serve(v)
@@ -302,7 +303,7 @@ func TestWaitAfterRefusals(t *testing.T) {
 	} {
 		config := configOf(0)
 		config.Choices[rail] = yes
-		s, now := must(voter.NewSession(config, nil)), time.Duration(0)
+		s, now := must.Get(voter.NewSession(config, nil)), time.Duration(0)
 		refusal := protocol.Refusal{Code: c.code, RetryAfter: c.retryAfter}.Sign(lanvale.Signer(home, 0))
 		s.Start(now)
 		for i, want := range c.waits {

@@ -7,6 +7,7 @@ import (
 
 	"referendum/federation"
 	"referendum/federation/federationtest"
+	"referendum/internal/must"
 	"referendum/internal/ohttp"
 	"referendum/internal/simulation"
 	"referendum/protocol"
@@ -24,13 +25,6 @@ const (
 	closes    = 10 * time.Minute
 	roundTrip = 50 * time.Millisecond
 )
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 var lanvale = func() *federationtest.Federation {
 	spec := federationtest.Flat(400, 1, 1, 1)
@@ -214,7 +208,7 @@ func (s *watched) wallet() *voter.Wallet {
 	if len(s.saved) == 0 {
 		return new(voter.Wallet)
 	}
-	return must(voter.ParseWallet(s.saved))
+	return must.Get(voter.ParseWallet(s.saved))
 }
 
 func (s *watched) require(holds bool, fault string) {
@@ -234,7 +228,7 @@ func (s *watched) checkSend(e voter.Effect) {
 	unissued := func(t voter.Token) bool { return !t.Issued }
 	switch kind, body := protocol.Split(e.Data); kind {
 	case protocol.KindWatch:
-		if run := must(protocol.ParseWatch(body)).Run; run != s.run && !s.town.relayFault {
+		if run := must.Get(protocol.ParseWatch(body)).Run; run != s.run && !s.town.relayFault {
 			s.run = run
 			s.require(s.legs[e.Link].To == lanvale.Manifest.RelayOrder(home, run)[0], "picks a relay of its own (leak 2)")
 		}

@@ -9,6 +9,7 @@ import (
 
 	"referendum/federation"
 	"referendum/federation/federationtest"
+	"referendum/internal/must"
 	"referendum/internal/ohttp"
 	"referendum/protocol"
 	"referendum/record"
@@ -94,17 +95,17 @@ func (c *count) Fetch(_ context.Context, from federation.ReplicaID, path string,
 }
 
 func (c *count) answer(envelope []byte) []byte {
-	request, responder, err := must(ohttp.NewGateway(c.Secrets[c.town][0].Gateway)).Open(envelope)
-	query := must(protocol.ParseProofQuery(must(request, err).Body))
+	request, responder, err := must.Get(ohttp.NewGateway(c.Secrets[c.town][0].Gateway)).Open(envelope)
+	query := must.Get(protocol.ParseProofQuery(must.Get(request, err).Body))
 	refusal := protocol.Refusal{Code: protocol.NotSealed, Subject: query.Token}
 	if c.log != nil {
 		if inclusion, found := c.log.Prove(query.Run, query.Token); found {
 			proof := record.Proof{Inclusion: inclusion, Seals: []federation.Statement{recordtest.Sign(c.Federation, c.log.Seal()).Statement}}
-			return must(responder.Seal(ohttp.Response{Status: protocol.StatusDone, Body: proof.Encode()}, protocol.ProofPadding))
+			return must.Get(responder.Seal(ohttp.Response{Status: protocol.StatusDone, Body: proof.Encode()}, protocol.ProofPadding))
 		}
 		refusal.Code = protocol.NotInLog
 	}
-	return must(responder.Seal(ohttp.Response{Status: protocol.StatusRefused, Body: refusal.Sign(c.Signer(c.town, 0))}, protocol.ProofPadding))
+	return must.Get(responder.Seal(ohttp.Response{Status: protocol.StatusRefused, Body: refusal.Sign(c.Signer(c.town, 0))}, protocol.ProofPadding))
 }
 
 func TestVerify(t *testing.T) {
@@ -145,7 +146,7 @@ func TestVerify(t *testing.T) {
 			if got.Proof == nil {
 				return
 			}
-			offline, err := voter.CheckProof(c.Manifest, must(record.ParseProof(got.Proof.Encode())), nil)
+			offline, err := voter.CheckProof(c.Manifest, must.Get(record.ParseProof(got.Proof.Encode())), nil)
 			if err != nil || offline.Standing != got.Standing || offline.Office != got.Office {
 				t.Errorf("offline, the proof says %+v, %v", offline, err)
 			}

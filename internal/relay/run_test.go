@@ -10,6 +10,7 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/host"
+	"referendum/internal/must"
 	"referendum/protocol"
 	"referendum/record"
 	"referendum/shuffle"
@@ -47,7 +48,7 @@ func TestAWatcherHearsSomethingEverySecond(t *testing.T) {
 }
 
 func TestOnlyWholeKeysReachTheOfficeAndNotBeforeItsTime(t *testing.T) {
-	batch := must(shuffletest.NewBatch(shuffletest.Config{Federation: testFederation(), Voters: shuffletest.First(36)}))
+	batch := must.Get(shuffletest.NewBatch(shuffletest.Config{Federation: testFederation(), Voters: shuffletest.First(36)}))
 	missing := []int{3, 20}
 	batch.Run.Gather = 320 * ms
 	if batch.Commit() != nil || batch.Vector(missing...) != nil {
@@ -61,7 +62,7 @@ func TestOnlyWholeKeysReachTheOfficeAndNotBeforeItsTime(t *testing.T) {
 		}
 		s.until(s.now + ms)
 		conn := s.watcher()
-		if shares := must(seat.Shares(s.told(conn, protocol.KindStatus)[0])); shares != nil {
+		if shares := must.Get(seat.Shares(s.told(conn, protocol.KindStatus)[0])); shares != nil {
 			s.Frame(conn, protocol.Frame(protocol.KindShares, shares))
 		}
 	}

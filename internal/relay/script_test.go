@@ -14,6 +14,7 @@ import (
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/host"
+	"referendum/internal/must"
 	"referendum/protocol"
 	"referendum/record"
 	"referendum/shuffle"
@@ -23,13 +24,6 @@ const (
 	ms   = time.Millisecond
 	hold = 600 * ms
 )
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 // Office 0 is the one under test.
 var testFederation = sync.OnceValue(func() *federationtest.Federation {
@@ -95,7 +89,7 @@ func (s *script) After(d time.Duration, fn func()) func() {
 }
 
 func (s *script) Send(to federation.ReplicaID, _ host.Kind, body []byte) {
-	s.sent = append(s.sent, sent{s.now, to.Replica, must(protocol.ParseDispatch(body))})
+	s.sent = append(s.sent, sent{s.now, to.Replica, must.Get(protocol.ParseDispatch(body))})
 }
 
 // until lets time pass.

@@ -8,6 +8,7 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/host"
+	"referendum/internal/must"
 	"referendum/internal/simulation"
 	"referendum/internal/simulation/world"
 	"referendum/protocol"
@@ -39,7 +40,7 @@ type passer func(kind protocol.Kind, body []byte, recovery *shuffle.Recovery) (p
 
 func (r *chattyRelay) Peer(from federation.ReplicaID, kind host.Kind, body []byte) {
 	if d, err := protocol.ParseDispatch(body); err == nil && kind == host.KindToRelay && d.Topic == protocol.TopicStatus {
-		r.recoveries[d.Run] = must(shuffle.NewRecovery(r.manifest, office, d.Items[0]))
+		r.recoveries[d.Run] = must.Get(shuffle.NewRecovery(r.manifest, office, d.Items[0]))
 	}
 	r.Node.Peer(from, kind, body)
 }
@@ -47,7 +48,7 @@ func (r *chattyRelay) Peer(from federation.ReplicaID, kind host.Kind, body []byt
 func (r *chattyRelay) Frame(conn host.Conn, frame []byte) {
 	kind, body := protocol.Split(frame)
 	if kind == protocol.KindWatch {
-		r.runs[conn] = must(protocol.ParseWatch(body)).Run
+		r.runs[conn] = must.Get(protocol.ParseWatch(body)).Run
 	}
 	run := r.runs[conn]
 	if topic, items := r.pass(kind, body, r.recoveries[run]); len(items) > 0 {
@@ -69,7 +70,7 @@ func withoutHold() *vote {
 		if kind != protocol.KindEnvelope {
 			return 0, nil
 		}
-		return protocol.TopicBundle, [][]byte{must(protocol.ParseParcel(body)).Body}
+		return protocol.TopicBundle, [][]byte{must.Get(protocol.ParseParcel(body)).Body}
 	})
 }
 
@@ -89,7 +90,7 @@ func withKeysAtOnce() *vote {
 		if kind != protocol.KindShares {
 			return 0, nil
 		}
-		return protocol.TopicKeys, must(recovery.AddShares(body))
+		return protocol.TopicKeys, must.Get(recovery.AddShares(body))
 	})
 }
 
@@ -173,7 +174,7 @@ func withRandomness(rig func(who *simulation.Voter, usual io.Reader) io.Reader) 
 		r := &rigged{usual: v.NewRand()}
 		r.source, r.rig = r.usual, func() io.Reader { return rig(who, r.usual) }
 		config := voter.Config{Manifest: v.Manifest, Office: office, Key: who.Credential, Choices: who.Choices, Rand: r}
-		r.Session = must(voter.NewSession(config, who.Wallet))
+		r.Session = must.Get(voter.NewSession(config, who.Wallet))
 		return r
 	}})
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"referendum/internal/must"
 	"referendum/internal/simulation"
 	"referendum/internal/simulation/world"
 	"referendum/voter"
@@ -57,7 +58,7 @@ func withOutages(slowestTrip time.Duration, outages []outage) (v *vote, took tim
 		}
 		v.AddVoter(plan)
 	}
-	return must(v, v.Finish(time.Minute)), took
+	return must.Get(v, v.Finish(time.Minute)), took
 }
 
 func TestABatchStaysTogetherWhenRelaysFail(t *testing.T) {

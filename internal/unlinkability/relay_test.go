@@ -12,6 +12,7 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/merkle"
+	"referendum/internal/must"
 	"referendum/internal/ohttp"
 	"referendum/internal/simulation"
 	"referendum/internal/simulation/world"
@@ -25,7 +26,7 @@ import (
 
 func TestLeak7RelayMatchesThePublishedLog(t *testing.T) {
 	v, batches := defended(), defendedOffice().batches
-	relay, log := v.relayView(), must(v.source().Log(0))
+	relay, log := v.relayView(), must.Get(v.source().Log(0))
 	matches := func(order map[int]int, published func(ballot) int) score {
 		return v.score(batches, func(b *batch, x ballot) func(member) float64 {
 			rank := fraction(b.ballots, x, published)
@@ -65,8 +66,8 @@ func (v *vote) pairWithAccomplice(batches []*batch) score {
 	envelopes, beside := v.relayView().envelopes, map[int]merkle.Proof{}
 	for _, m := range batches[0].members {
 		own, pending, err := ohttp.Seal(v.Manifest.Offices[office].Gateway, request, protocol.RequestPadding)
-		reply := must(v.forward(v.Manifest.Offices[office].Relays[0], must(own, err), envelopes[m.address]))
-		beside[m.address] = must(record.ParseReceipt(must(pending.Open(reply)).Body)).Path
+		reply := must.Get(v.forward(v.Manifest.Offices[office].Relays[0], must.Get(own, err), envelopes[m.address]))
+		beside[m.address] = must.Get(record.ParseReceipt(must.Get(pending.Open(reply)).Body)).Path
 	}
 	return v.score(batches, func(_ *batch, x ballot) func(member) float64 {
 		unsalted := record.Cast{Ballot: x.Ballot}
@@ -124,7 +125,7 @@ func TestLeak8VoterFetchesItsProof(t *testing.T) {
 		for _, b := range batches {
 			for _, m := range b.members {
 				who := v.Voters[m.address]
-				verified := must(voter.Verify(t.Context(), v.Manifest, who.Results[0].Receipt, &web{vote: v, address: who.Number, direct: direct}, nil))
+				verified := must.Get(voter.Verify(t.Context(), v.Manifest, who.Results[0].Receipt, &web{vote: v, address: who.Number, direct: direct}, nil))
 				if verified.Standing != voter.Counted {
 					t.Fatalf("voter %d is not counted", who.Number)
 				}

@@ -7,6 +7,7 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/host"
+	"referendum/internal/must"
 	"referendum/internal/ohttp"
 	"referendum/internal/simulation/world"
 	"referendum/internal/wire"
@@ -81,7 +82,7 @@ type batch struct {
 }
 
 func (v *vote) officeView() *officeView {
-	gateway := must(ohttp.NewGateway(v.Federation.Secrets[office][0].Gateway))
+	gateway := must.Get(ohttp.NewGateway(v.Federation.Secrets[office][0].Gateway))
 	o := &officeView{
 		manifest: v.Manifest, gateway: gateway, queries: map[sig.PublicKey]*arrival{}, people: map[int]*person{},
 		hello: map[line]time.Duration{}, runs: map[shuffle.RunID]*batch{}, seen: map[sig.PublicKey]bool{},
@@ -116,8 +117,8 @@ func (v *vote) officeView() *officeView {
 
 // result reads a run's members from its public transcript.
 func (v *vote) result(run shuffle.RunID) shuffle.Result {
-	transcript := must(shuffle.ParseTranscript(must(must(v.source().Transcript(run))())))
-	return must(transcript.Check(v.Manifest, office, v.Federation.Rolls[office]))
+	transcript := must.Get(shuffle.ParseTranscript(must.Get(must.Get(v.source().Transcript(run))())))
+	return must.Get(transcript.Check(v.Manifest, office, v.Federation.Rolls[office]))
 }
 
 func (o *officeView) fromVoter(e world.Event) {
@@ -150,7 +151,7 @@ func (o *officeView) fromRelay(e world.Event, d protocol.Dispatch) {
 		switch d.Topic {
 		case protocol.TopicStatus:
 			b.status = cmp.Or(b.status, e.At)
-			b.gather = must(shuffle.NewRecovery(o.manifest, office, item)).Gather()
+			b.gather = must.Get(shuffle.NewRecovery(o.manifest, office, item)).Gather()
 		case protocol.TopicKeys:
 			b.keys[place] = cmp.Or(b.keys[place], e.At)
 		case topicShares:

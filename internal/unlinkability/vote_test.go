@@ -12,6 +12,7 @@ import (
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/host"
+	"referendum/internal/must"
 	"referendum/internal/simulation"
 	"referendum/internal/simulation/world"
 	"referendum/protocol"
@@ -71,20 +72,13 @@ type vote struct {
 // defended is the vote with every defence on.
 var defended = sync.OnceValue(func() *vote { return hold(setting{voters: *voters}) })
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 func hold(s setting) *vote {
 	v := newVote(s)
 	v.invite(s)
 	if !s.calm {
 		v.planFailovers(time.Duration(s.voters) * arrivalGap)
 	}
-	return must(v, v.Finish(time.Minute))
+	return must.Get(v, v.Finish(time.Minute))
 }
 
 // newVote sets up a vote to which nobody has come yet.
@@ -257,7 +251,7 @@ func (f filtered) Closed(now time.Duration, link voter.Link, cause error) []vote
 func TestTheVoteHasEveryKindOfTrouble(t *testing.T) {
 	v := defended()
 	o := v.officeView()
-	verdicts := must(v.source().Verdicts())
+	verdicts := must.Get(v.source().Verdicts())
 	terms := map[uint64]bool{}
 	var ballots, late, alone, rebuilt, moved int
 	for _, b := range o.batches {
