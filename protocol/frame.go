@@ -9,8 +9,6 @@ package protocol
 
 import (
 	"time"
-
-	"referendum/internal/wire"
 )
 
 // A Leg is one of a voter's two connections.
@@ -93,10 +91,3 @@ func Split(frame []byte) (Kind, []byte) {
 	}
 	return Kind(frame[0]), frame[1:]
 }
-
-// Durations travel as 32 bits of milliseconds.
-func appendDuration(b []byte, d time.Duration) []byte {
-	return wire.AppendU32(b, int(min(max(d.Milliseconds(), 0), 1<<31-1)))
-}
-
-func readDuration(r *wire.Reader) time.Duration { return time.Duration(r.U32()) * time.Millisecond }

@@ -37,14 +37,14 @@ type Join struct {
 
 // Frame encodes j.
 func (j Join) Frame() []byte {
-	return append(appendDuration(appendDuration(Frame(KindJoin, j.Nonce[:]), j.Work), j.Waited), j.Body...)
+	return append(wire.AppendDuration(wire.AppendDuration(Frame(KindJoin, j.Nonce[:]), j.Work), j.Waited), j.Body...)
 }
 
 // ParseJoin decodes the body of a frame.
 func ParseJoin(body []byte) (j Join, err error) {
 	r := wire.NewReader(body)
 	r.Fill(j.Nonce[:])
-	j.Work, j.Waited, j.Body = readDuration(r), readDuration(r), r.Rest()
+	j.Work, j.Waited, j.Body = r.Duration(), r.Duration(), r.Rest()
 	return j, r.Done()
 }
 

@@ -82,7 +82,7 @@ const (
 
 // Sign encodes r as a statement of one replica.
 func (r Refusal) Sign(signer *federation.Signer) []byte {
-	body := append(appendDuration([]byte{byte(r.Code)}, r.RetryAfter), r.Subject[:]...)
+	body := append(wire.AppendDuration([]byte{byte(r.Code)}, r.RetryAfter), r.Subject[:]...)
 	body = wire.AppendList(body, r.Referenda, wire.AppendU32)
 	return signer.Statement(purposeRefusal, body).Append(nil)
 }
@@ -104,7 +104,7 @@ func CheckRefusal(m *federation.Manifest, office int, signed []byte, memo *sig.M
 		return Refusal{}, err
 	}
 	r = wire.NewReader(statement.Body)
-	refusal := Refusal{Code: Code(r.U8()), RetryAfter: readDuration(r)}
+	refusal := Refusal{Code: Code(r.U8()), RetryAfter: r.Duration()}
 	r.Fill(refusal.Subject[:])
 	refusal.Referenda = wire.ReadList(r, maxReferenda, (*wire.Reader).U32)
 	return refusal, r.Done()

@@ -29,7 +29,7 @@ const MaxSpreadHolds = 12
 // Frame encodes w.
 func (w Watch) Frame() []byte {
 	b := append(wire.AppendU32([]byte{byte(KindWatch)}, w.Office), w.Run[:]...)
-	return appendDuration(appendDuration(b, w.Since), w.Spread)
+	return wire.AppendDuration(wire.AppendDuration(b, w.Since), w.Spread)
 }
 
 // ParseWatch decodes the body of a frame.
@@ -37,7 +37,7 @@ func ParseWatch(body []byte) (w Watch, err error) {
 	r := wire.NewReader(body)
 	w.Office = r.U32()
 	r.Fill(w.Run[:])
-	w.Since, w.Spread = readDuration(r), readDuration(r)
+	w.Since, w.Spread = r.Duration(), r.Duration()
 	return w, r.Done()
 }
 
