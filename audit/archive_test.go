@@ -13,6 +13,7 @@ import (
 	"referendum/audit"
 	"referendum/federation"
 	"referendum/federation/federationtest"
+	"referendum/internal/must"
 	"referendum/internal/public"
 	"referendum/internal/public/publictest"
 )
@@ -49,8 +50,8 @@ func TestDownloadResumesAfterACutAtAnyPoint(t *testing.T) {
 		mu.Lock()
 		left = allowed
 		mu.Unlock()
-		report := must(audit.Download(t.Context(), n.Client(), dir, audit.Options{}))
-		partial := recount(t, must(audit.OpenArchive(dir)))
+		report := must.Get(audit.Download(t.Context(), n.Client(), dir, audit.Options{}))
+		partial := recount(t, must.Get(audit.OpenArchive(dir)))
 		if report.Wrong() || partial.Wrong() || (len(report.Findings) == 0) != (len(partial.Findings) == 0) {
 			t.Fatalf("the download found %v, and its audit %v", report.Findings, partial.Findings)
 		}
@@ -74,11 +75,11 @@ func TestDownloadMendsDamageAndFollowsGrowingLists(t *testing.T) {
 	if err := os.Truncate(filepath.Join(dir, "offices", "TOWN", "roll"), 100); err != nil {
 		t.Fatal(err)
 	}
-	wantFindings(t, recount(t, must(audit.OpenArchive(dir))), "altered: office TOWN: roll:")
+	wantFindings(t, recount(t, must.Get(audit.OpenArchive(dir))), "altered: office TOWN: roll:")
 
 	n.StopOffice(province) // whose part is whole already
-	wantFindings(t, must(audit.Download(t.Context(), n.Client(), dir, audit.Options{})))
-	report := recount(t, must(audit.OpenArchive(dir)))
+	wantFindings(t, must.Get(audit.Download(t.Context(), n.Client(), dir, audit.Options{})))
+	report := recount(t, must.Get(audit.OpenArchive(dir)))
 	if wantFindings(t, report); report.Blames != 1 {
 		t.Errorf("the archive has %d blames, want 1", report.Blames)
 	}

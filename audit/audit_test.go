@@ -13,6 +13,7 @@ import (
 
 	"referendum/audit"
 	"referendum/federation"
+	"referendum/internal/must"
 	"referendum/internal/public"
 	"referendum/record"
 	"referendum/record/recordtest"
@@ -31,12 +32,12 @@ func provenIn(report *audit.Report) (names []string) {
 
 func TestRecountLiveAndFromAnArchive(t *testing.T) {
 	n := finishedVote(t, townRuns()...)
-	sources := map[string]audit.Source{"live": n.Client(), "archive": must(audit.OpenArchive(download(t, n.Client())))}
+	sources := map[string]audit.Source{"live": n.Client(), "archive": must.Get(audit.OpenArchive(download(t, n.Client())))}
 	for name, source := range sources {
 		var mu sync.Mutex
 		var counts [2][3]uint64
 		var done, total int64
-		report := must(audit.Run(t.Context(), source, audit.Options{
+		report := must.Get(audit.Run(t.Context(), source, audit.Options{
 			Batch: func(b audit.Batch) {
 				mu.Lock()
 				defer mu.Unlock()
@@ -66,8 +67,8 @@ func TestRecountLiveAndFromAnArchive(t *testing.T) {
 
 func TestATranscriptIsReadOnceForAllItsReferenda(t *testing.T) {
 	client := finishedVote(t, townRuns()...).Client()
-	one := must(audit.Run(t.Context(), client, audit.Options{Referenda: []int{federal}}))
-	copied := must(audit.Download(t.Context(), client, t.TempDir(), audit.Options{}))
+	one := must.Get(audit.Run(t.Context(), client, audit.Options{Referenda: []int{federal}}))
+	copied := must.Get(audit.Download(t.Context(), client, t.TempDir(), audit.Options{}))
 	for name, both := range map[string]*audit.Report{"audit": recount(t, client), "download": copied} {
 		if both.Bytes-one.Bytes > int64(len(townRuns()[1].transcript)) {
 			t.Errorf("the %s read %d bytes for both referenda, and one alone has %d", name, both.Bytes, one.Bytes)
@@ -79,7 +80,7 @@ func TestSharesAddUpToTheWhole(t *testing.T) {
 	client := finishedVote(t, townRuns()...).Client()
 	var joined audit.Report
 	for share := range 3 {
-		report := must(audit.Run(t.Context(), client, audit.Options{Offices: func(office int) bool { return office%3 == share }}))
+		report := must.Get(audit.Run(t.Context(), client, audit.Options{Offices: func(office int) bool { return office%3 == share }}))
 		wantFindings(t, report)
 		joined.Seals, joined.Ballots = append(joined.Seals, report.Seals...), joined.Ballots+report.Ballots
 	}
@@ -113,7 +114,7 @@ func TestUnsealedIsNotAltered(t *testing.T) {
 func TestAPartSaysThatItsParentHasNoSeal(t *testing.T) {
 	n := finishedVote(t)
 	n.StopOffice(province)
-	report := must(audit.Run(t.Context(), n.Client(), audit.Options{Offices: func(office int) bool { return office == town }}))
+	report := must.Get(audit.Run(t.Context(), n.Client(), audit.Options{Offices: func(office int) bool { return office == town }}))
 	if wantFindings(t, report); len(report.Notes) != 1 || !strings.Contains(report.Notes[0], "not compared with its parent's seal") {
 		t.Errorf("noted %q", report.Notes)
 	}
@@ -162,7 +163,7 @@ func TestParentThatMisquotesAChild(t *testing.T) {
 	quoted := *published.Fillings[0].Seal
 	quoted.Seal = new(*quoted.Seal)
 	quoted.Counts = []uint64{quoted.Counts[0] + 1, quoted.Counts[1] - 1, quoted.Counts[2]}
-	lie := must(record.Combine(n.Manifest, federal, top, []record.Filling{{Seal: &quoted}, published.Fillings[1]}))
+	lie := must.Get(record.Combine(n.Manifest, federal, top, []record.Filling{{Seal: &quoted}, published.Fillings[1]}))
 	n.Offices[top].Change(func() { published.Seal = recordtest.Sign(n.Federation, lie) })
 
 	wantFindings(t, recount(t, n.Client()),

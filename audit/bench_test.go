@@ -10,6 +10,7 @@ import (
 
 	"referendum/audit"
 	"referendum/federation/federationtest"
+	"referendum/internal/must"
 	"referendum/internal/public/publictest"
 )
 
@@ -39,7 +40,7 @@ func BenchmarkLargeOffice(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			var sum audit.Report
 			for b.Loop() {
-				report := must(job(b))
+				report := must.Get(job(b))
 				wantFindings(b, report)
 				sum.Ballots, sum.Bytes, sum.CPU = sum.Ballots+report.Ballots, sum.Bytes+report.Bytes, sum.CPU+report.CPU
 			}
@@ -49,7 +50,7 @@ func BenchmarkLargeOffice(b *testing.B) {
 		})
 	}
 	measure("audit-archive", func(b *testing.B) (*audit.Report, error) {
-		return audit.Run(b.Context(), must(audit.OpenArchive(dir)), audit.Options{})
+		return audit.Run(b.Context(), must.Get(audit.OpenArchive(dir)), audit.Options{})
 	})
 	measure("audit-live", func(b *testing.B) (*audit.Report, error) { return audit.Run(b.Context(), n.Client(), audit.Options{}) })
 	measure("download", func(b *testing.B) (*audit.Report, error) {

@@ -10,6 +10,7 @@ import (
 	"referendum/audit"
 	"referendum/federation"
 	"referendum/federation/federationtest"
+	"referendum/internal/must"
 	"referendum/internal/public/publictest"
 	"referendum/record"
 	"referendum/shuffle"
@@ -51,7 +52,7 @@ type run struct {
 func play(f *federationtest.Federation, office, first, voters int, seed uint64) run {
 	config := shuffletest.Config{Federation: f, Office: office, Seed: seed, Memo: sig.NewMemo(1 << 14)}
 	config.Voters = shuffletest.First(first + voters)[first:]
-	r := run{Batch: must(shuffletest.NewBatch(config))}
+	r := run{Batch: must.Get(shuffletest.NewBatch(config))}
 	var err error
 	if r.transcript, r.Result, err = r.Play([]int{3}, []int{11}); err != nil {
 		panic(err)
@@ -81,12 +82,12 @@ var townRuns = sync.OnceValue(func() []run {
 
 var jammedRun = sync.OnceValues(func() (record.Outcome, []byte) {
 	f := testFederation()
-	b := must(shuffletest.NewBatch(shuffletest.Config{Federation: f, Office: village, Voters: shuffletest.First(20)}))
+	b := must.Get(shuffletest.NewBatch(shuffletest.Config{Federation: f, Office: village, Voters: shuffletest.First(20)}))
 	b.Seats[7].Cheat(shuffle.WrongVector)
 	if _, _, err := b.Play(nil, nil); err == nil {
 		panic("the cheat did not jam the run")
 	}
-	evidence := must(b.Open())
+	evidence := must.Get(b.Open())
 	cheats := []shuffle.Cheat{{Credential: b.Seats[7].Credential.Public(), Offence: shuffle.WrongVector}}
 	return record.Outcome{Run: b.Roster.Run, Kind: record.Verdict, Evidence: sha256.Sum256(evidence), Cheats: cheats}, evidence
 })
@@ -130,12 +131,12 @@ func keepConflict(n *publictest.Network, parent int, seal *record.SignedSeal) {
 func download(t testing.TB, from audit.Source) (dir string) {
 	t.Helper()
 	dir = filepath.Join(t.TempDir(), "archive")
-	wantFindings(t, must(audit.Download(t.Context(), from, dir, audit.Options{})))
+	wantFindings(t, must.Get(audit.Download(t.Context(), from, dir, audit.Options{})))
 	return dir
 }
 
 func recount(t testing.TB, source audit.Source) *audit.Report {
-	return must(audit.Run(t.Context(), source, audit.Options{}))
+	return must.Get(audit.Run(t.Context(), source, audit.Options{}))
 }
 
 // wantFindings compares each finding with a pattern in which * stands for any
@@ -151,11 +152,4 @@ func wantFindings(t testing.TB, report *audit.Report, patterns ...string) {
 	if !ok {
 		t.Errorf("found %q, want %q", report.Findings, patterns)
 	}
-}
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
 }

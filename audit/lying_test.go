@@ -8,6 +8,7 @@ import (
 
 	"referendum/audit"
 	"referendum/internal/merkle"
+	"referendum/internal/must"
 	"referendum/internal/public/publictest"
 	"referendum/internal/wire"
 	"referendum/record"
@@ -172,5 +173,5 @@ func TestAForgedTranscriptIsCaught(t *testing.T) {
 func (f *forgery) audit(t *testing.T, n *publictest.Network, honest files) *audit.Report {
 	archive := maps.Clone(honest)
 	f.publish(n, archive)
-	return must(audit.Run(t.Context(), archive, audit.Options{Referenda: []int{local}}))
+	return must.Get(audit.Run(t.Context(), archive, audit.Options{Referenda: []int{local}}))
 }

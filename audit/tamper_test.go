@@ -14,6 +14,7 @@ import (
 
 	"referendum/audit"
 	"referendum/federation"
+	"referendum/internal/must"
 	"referendum/internal/public"
 	"referendum/sig"
 )
@@ -61,7 +62,7 @@ func (f files) auditWith(t testing.TB, name string, body []byte) (office string,
 	if strings.Contains(name, "/local/") {
 		options.Referenda = []int{local}
 	}
-	return office, must(audit.Run(t.Context(), changed, options))
+	return office, must.Get(audit.Run(t.Context(), changed, options))
 }
 
 func (f files) published() []string {
@@ -157,8 +158,8 @@ func FuzzArchiveFile(f *testing.F) {
 func TestAMissingSealHidesNoFaultOfAnotherReferendum(t *testing.T) {
 	dir := download(t, finishedVote(t, townRuns()...).Client())
 	referenda := filepath.Join(dir, "offices", "TOWN", "referenda")
-	must(0, os.Remove(filepath.Join(referenda, "federal", "seal")))
-	must(0, os.WriteFile(filepath.Join(referenda, "local", "checkpoint"), []byte("altered"), 0o600))
-	wantFindings(t, recount(t, must(audit.OpenArchive(dir))),
+	must.Do(os.Remove(filepath.Join(referenda, "federal", "seal")))
+	must.Do(os.WriteFile(filepath.Join(referenda, "local", "checkpoint"), []byte("altered"), 0o600))
+	wantFindings(t, recount(t, must.Get(audit.OpenArchive(dir))),
 		"altered: office TOWN, referendum local", "unreachable: office TOWN, referendum federal")
 }

@@ -11,6 +11,7 @@ import (
 
 	"referendum/audit"
 	"referendum/federation"
+	"referendum/internal/must"
 	"referendum/internal/setup"
 	"referendum/protocol"
 	"referendum/record"
@@ -19,7 +20,7 @@ import (
 )
 
 func TestEveryReleaseStillOpens(t *testing.T) {
-	manifests := must(filepath.Glob("testdata/*/manifest"))
+	manifests := must.Get(filepath.Glob("testdata/*/manifest"))
 	if len(manifests) == 0 {
 		t.Fatal("testdata holds no set")
 	}
@@ -40,40 +41,40 @@ func checkSet(t *testing.T, set string) {
 		{"voter's files", (*vote).checkVotersFiles},
 		{"replicas", (*vote).finishVote},
 		{"replicas from their logs alone", func(v *vote) {
-			for _, cache := range must(filepath.Glob(v.path("*", "replica-?", "data", "effects"))) {
-				must(0, os.Remove(cache))
+			for _, cache := range must.Get(filepath.Glob(v.path("*", "replica-?", "data", "effects"))) {
+				must.Do(os.Remove(cache))
 			}
 			v.finishVote()
 		}},
 	} {
 		t.Run(check.name, func(t *testing.T) {
 			dir := t.TempDir()
-			must(0, os.CopyFS(dir, os.DirFS(set)))
+			must.Do(os.CopyFS(dir, os.DirFS(set)))
 			check.run(openVote(t, dir))
 		})
 	}
 }
 
 func (v *vote) checkOfficialsFiles() {
-	organiser := must(setup.ReadKey(v.path("organiser.key")))
-	must(setup.Freeze(v.path("plan.toml"), v.path("entries"), organiser, v.path("again")))
+	organiser := must.Get(setup.ReadKey(v.path("organiser.key")))
+	must.Get(setup.Freeze(v.path("plan.toml"), v.path("entries"), organiser, v.path("again")))
 	if !bytes.Equal(v.read("again"), v.read("manifest")) {
 		v.t.Error("the plan, the entries and the organiser's key give another manifest")
 	}
 	for index, office := range v.m.Offices {
-		must(0, setup.CheckEntry(v.m, must(setup.ReadEntry(v.path("entries", office.ID+".json")))))
+		must.Do(setup.CheckEntry(v.m, must.Get(setup.ReadEntry(v.path("entries", office.ID+".json")))))
 		for i := range office.Replicas {
-			id := must(v.m.CheckSecrets(must(setup.ReadSecrets(v.secretsFile(office.ID, i)))))
+			id := must.Get(v.m.CheckSecrets(must.Get(setup.ReadSecrets(v.secretsFile(office.ID, i)))))
 			if id != (federation.ReplicaID{Office: index, Replica: i}) {
 				v.t.Errorf("the secrets of %s/%d are those of %s", office.ID, i, v.m.ReplicaName(id))
 			}
 		}
 		if office.Municipal() {
-			must(0, v.m.CheckRoll(index, must(setup.ReadRoll(v.path(office.ID, "voters", "roll")))))
-			must(0, v.m.CheckRoll(index, must(federation.NewRoll(federation.PublicKeys(v.credentials(office.ID))))))
+			must.Do(v.m.CheckRoll(index, must.Get(setup.ReadRoll(v.path(office.ID, "voters", "roll")))))
+			must.Do(v.m.CheckRoll(index, must.Get(federation.NewRoll(federation.PublicKeys(v.credentials(office.ID))))))
 		}
 	}
-	if !slices.Contains(v.m.Offices[v.m.Top].Officials, must(setup.ReadPublicKey(v.path("chair.pub")))) {
+	if !slices.Contains(v.m.Offices[v.m.Top].Officials, must.Get(setup.ReadPublicKey(v.path("chair.pub")))) {
 		v.t.Error("the chair is no official")
 	}
 	if !v.signIsleFailed(park, v.path("isle.declaration"), "clerk").Complete() {
@@ -83,11 +84,11 @@ func (v *vote) checkOfficialsFiles() {
 
 // auditArchive returns the seals of rail.
 func (v *vote) auditArchive() []*record.SignedSeal {
-	return v.audit(must(audit.OpenArchive(v.path("archive"))), rail, counted)
+	return v.audit(must.Get(audit.OpenArchive(v.path("archive"))), rail, counted)
 }
 
 func (v *vote) audit(source audit.Source, referendum int, want []uint64) []*record.SignedSeal {
-	report := must(audit.Run(v.ctx, source, audit.Options{Referenda: []int{referendum}}))
+	report := must.Get(audit.Run(v.ctx, source, audit.Options{Referenda: []int{referendum}}))
 	seals := report.Proven()
 	if len(report.Findings) > 0 || len(seals) != len(running) || report.Batches != 2 || report.Blames != 1 {
 		v.t.Fatalf("the audit gave %+v", report)
@@ -100,13 +101,13 @@ func (v *vote) audit(source audit.Source, referendum int, want []uint64) []*reco
 }
 
 func (v *vote) checkVotersFiles() {
-	proof := must(record.ParseProof(v.read("rail.proof")))
-	if found := must(voter.CheckProof(v.m, proof, nil)); found.Standing != voter.Counted {
+	proof := must.Get(record.ParseProof(v.read("rail.proof")))
+	if found := must.Get(voter.CheckProof(v.m, proof, nil)); found.Standing != voter.Counted {
 		v.t.Errorf("the proof shows %+v", found)
 	}
-	receipts := must(voter.OpenReceipts(v.m, v.read("finished.receipts")))
+	receipts := must.Get(voter.OpenReceipts(v.m, v.read("finished.receipts")))
 	config := v.config("NORTH", finishedVoter)
-	tokens := must(config.OpenWallet(v.read("finished.wallet"))).Tokens
+	tokens := must.Get(config.OpenWallet(v.read("finished.wallet"))).Tokens
 	if len(receipts) != 2 || len(tokens) != 2 || receipts[rail].Cast.Ballot != proof.Ballot {
 		v.t.Fatalf("the receipts are %+v, the tokens %+v, and the proof is of %+v", receipts, tokens, proof.Ballot)
 	}
@@ -115,7 +116,7 @@ func (v *vote) checkVotersFiles() {
 			v.t.Errorf("the wallet's token %d is not that of the receipt %+v", i, ballot)
 		}
 	}
-	if len(must(voter.ParseWallet(v.read("unfinished.wallet"))).Member) == 0 {
+	if len(must.Get(voter.ParseWallet(v.read("unfinished.wallet"))).Member) == 0 {
 		v.t.Error("the unfinished wallet holds no run")
 	}
 }
@@ -124,7 +125,7 @@ func (v *vote) checkVotersFiles() {
 func (v *vote) finishVote() {
 	v.start(v.m.Referenda[rail].Closes.Add(time.Hour))
 	for _, stored := range v.auditArchive() {
-		if seal := must(v.client.WaitSeal(v.ctx, stored.Office, rail)); seal.Hash != stored.Hash {
+		if seal := must.Get(v.client.WaitSeal(v.ctx, stored.Office, rail)); seal.Hash != stored.Hash {
 			v.t.Errorf("the seal is now\n%s\nand was\n%s", seal.Text(v.m), stored.Text(v.m))
 		}
 	}
@@ -134,8 +135,8 @@ func (v *vote) finishVote() {
 	want := slices.Clone(counted)
 	want[yes]++
 	v.audit(v.client, park, want)
-	for _, receipt := range append(must(voter.OpenReceipts(v.m, v.read("finished.receipts"))), late) {
-		if found := must(voter.Verify(v.ctx, v.m, receipt, v.transport(), nil)); found.Standing != voter.Counted {
+	for _, receipt := range append(must.Get(voter.OpenReceipts(v.m, v.read("finished.receipts"))), late) {
+		if found := must.Get(voter.Verify(v.ctx, v.m, receipt, v.transport(), nil)); found.Standing != voter.Counted {
 			v.t.Errorf("the receipt of %+v leads to %+v", receipt.Cast.Ballot, found)
 		}
 	}
@@ -144,7 +145,7 @@ func (v *vote) finishVote() {
 func (v *vote) checkNoSecondToken() {
 	config := v.config("NORTH", finishedVoter)
 	config.Choices[park] = no
-	result := must(voter.Vote(v.ctx, config, v.transport(), new(voter.Memory), nil))[0]
+	result := must.Get(voter.Vote(v.ctx, config, v.transport(), new(voter.Memory), nil))[0]
 	if refusal, _ := errors.AsType[protocol.Refusal](result.Err); refusal.Code != protocol.Served {
 		v.t.Errorf("a voter who came again without a wallet got %+v", result)
 	}
@@ -152,9 +153,9 @@ func (v *vote) checkNoSecondToken() {
 
 // resume returns the receipt for park. The ballot for rail comes too late.
 func (v *vote) resume() *record.Receipt {
-	wallet := must(native.OpenFile(v.path("unfinished.wallet")))
+	wallet := must.Get(native.OpenFile(v.path("unfinished.wallet")))
 	defer wallet.Close()
-	results := must(voter.Vote(v.ctx, v.config("NORTH", unfinishedVoter), v.transport(), wallet, nil))
+	results := must.Get(voter.Vote(v.ctx, v.config("NORTH", unfinishedVoter), v.transport(), wallet, nil))
 	if len(results) != 2 || results[rail].State != voter.NotSaved || results[park].State != voter.Saved {
 		v.t.Fatalf("the unfinished wallet gave %+v", results)
 	}

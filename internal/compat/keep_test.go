@@ -13,6 +13,7 @@ import (
 
 	"referendum/audit"
 	"referendum/federation"
+	"referendum/internal/must"
 	"referendum/internal/residents"
 	"referendum/internal/setup"
 	"referendum/protocol"
@@ -69,16 +70,16 @@ func TestKeep(t *testing.T) {
 	v.closeAndSeal(rail)
 	v.signIsleFailed(park, v.path("isle.declaration"), "chair")
 	v.write("finished.receipts", voter.EncodeReceipts(v.m, receipts))
-	v.write("rail.proof", must(voter.Verify(v.ctx, v.m, receipts[rail].Receipt, v.transport(), nil)).Proof.Encode())
-	must(audit.Download(v.ctx, v.client, v.path("archive"), audit.Options{Referenda: []int{rail}}))
+	v.write("rail.proof", must.Get(voter.Verify(v.ctx, v.m, receipts[rail].Receipt, v.transport(), nil)).Proof.Encode())
+	must.Get(audit.Download(v.ctx, v.client, v.path("archive"), audit.Options{Referenda: []int{rail}}))
 	v.stop()
 	if checkSet(t, v.dir); !t.Failed() {
-		must(0, os.CopyFS(kept, os.DirFS(v.dir)))
+		must.Do(os.CopyFS(kept, os.DirFS(v.dir)))
 	}
 }
 
 func (v *vote) write(name string, content []byte) {
-	must(0, os.WriteFile(v.path(name), content, 0o600))
+	must.Do(os.WriteFile(v.path(name), content, 0o600))
 }
 
 // setUp does what the officials' guide does.
@@ -86,11 +87,11 @@ func setUp(t *testing.T, dir string) *vote {
 	v := &vote{t: t, dir: dir}
 	for _, name := range []string{"organiser", "chair", "clerk"} {
 		_, _, err := setup.CreateKey(v.path(name))
-		must(0, err)
+		must.Do(err)
 	}
-	must(0, os.Mkdir(v.path("entries"), 0o700))
+	must.Do(os.Mkdir(v.path("entries"), 0o700))
 	v.createOffice(setup.Office{ID: "LV", Officials: []sig.PublicKey{
-		must(setup.ReadPublicKey(v.path("chair.pub"))), must(setup.ReadPublicKey(v.path("clerk.pub"))),
+		must.Get(setup.ReadPublicKey(v.path("chair.pub"))), must.Get(setup.ReadPublicKey(v.path("clerk.pub"))),
 	}})
 	rolls := map[string]*federation.Roll{}
 	for _, town := range []string{"NORTH", "SOUTH", "ISLE"} {
@@ -98,11 +99,11 @@ func setUp(t *testing.T, dir string) *vote {
 		v.createOffice(setup.Office{ID: town, Parent: "LV", Roll: rolls[town]})
 	}
 	v.write("plan.toml", []byte(plan))
-	m := must(setup.Freeze(v.path("plan.toml"), v.path("entries"), must(setup.ReadKey(v.path("organiser.key"))), v.path("manifest")))
+	m := must.Get(setup.Freeze(v.path("plan.toml"), v.path("entries"), must.Get(setup.ReadKey(v.path("organiser.key"))), v.path("manifest")))
 	for _, office := range running {
 		for i := range 3 {
-			secrets := must(setup.ReadSecrets(v.secretsFile(office, i)))
-			must(setup.Write(v.replicaDir(office, i), setup.Contents{Manifest: m, Secrets: secrets, Roll: rolls[office]}))
+			secrets := must.Get(setup.ReadSecrets(v.secretsFile(office, i)))
+			must.Get(setup.Write(v.replicaDir(office, i), setup.Contents{Manifest: m, Secrets: secrets, Roll: rolls[office]}))
 		}
 	}
 	return openVote(t, dir)
@@ -117,8 +118,8 @@ func (v *vote) drawRoll(town string) *federation.Roll {
 	for i := range residentsPerTown {
 		list += fmt.Sprintf("%04d,Resident %d,%s\n", i, i, town)
 	}
-	must(residents.Import(v.t.Context(), residents.List{Reader: strings.NewReader(list)}, town, v.path(town, "voters")))
-	return must(setup.ReadRoll(v.path(town, "voters", residents.RollName)))
+	must.Get(residents.Import(v.t.Context(), residents.List{Reader: strings.NewReader(list)}, town, v.path(town, "voters")))
+	return must.Get(setup.ReadRoll(v.path(town, "voters", residents.RollName)))
 }
 
 func (v *vote) createOffice(office setup.Office) {
@@ -126,8 +127,8 @@ func (v *vote) createOffice(office setup.Office) {
 	for i := range 3 {
 		office.Addresses = append(office.Addresses, fmt.Sprintf("%s%d.invalid:7100", strings.ToLower(office.ID), i))
 	}
-	files := must(setup.CreateOffice(v.path(office.ID, "keys"), office))
-	must(0, os.Rename(files.Entry, v.path("entries", filepath.Base(files.Entry))))
+	files := must.Get(setup.CreateOffice(v.path(office.ID, "keys"), office))
+	must.Do(os.Rename(files.Entry, v.path("entries", filepath.Base(files.Entry))))
 }
 
 // castBallots saves two voters' wallets, and returns the finished one's results.
@@ -141,13 +142,13 @@ func (v *vote) castBallots() (receipts []voter.Result) {
 			config.Choices = voter.Choices{rail: option, park: option}
 			switch {
 			case town == "NORTH" && line == finishedVoter:
-				honest.Go(func() { receipts = must(voter.Vote(ctx, config, v.transport(), &finished, nil)) })
+				honest.Go(func() { receipts = must.Get(voter.Vote(ctx, config, v.transport(), &finished, nil)) })
 			case town == "NORTH" && line == unfinishedVoter:
 				stopped.Go(func() { _, _ = voter.Vote(ctx, config, noRelay{v.transport()}, &unfinished, nil) })
 			case town == "SOUTH" && line == jammer:
 				stopped.Go(func() { _, _ = voter.Vote(ctx, config, jamming{v.transport(), config.Key}, new(voter.Memory), nil) })
 			default:
-				honest.Go(func() { must(voter.Vote(ctx, config, v.transport(), new(voter.Memory), nil)) })
+				honest.Go(func() { must.Get(voter.Vote(ctx, config, v.transport(), new(voter.Memory), nil)) })
 			}
 		}
 	}

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"referendum/federation"
+	"referendum/internal/must"
 	"referendum/internal/public"
 	"referendum/internal/server"
 	"referendum/internal/setup"
@@ -66,16 +67,16 @@ type vote struct {
 func openVote(t *testing.T, dir string) *vote {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	t.Cleanup(cancel)
-	return &vote{t: t, ctx: ctx, dir: dir, m: must(setup.ReadManifest(filepath.Join(dir, "manifest")))}
+	return &vote{t: t, ctx: ctx, dir: dir, m: must.Get(setup.ReadManifest(filepath.Join(dir, "manifest")))}
 }
 
 func (v *vote) path(names ...string) string {
 	return filepath.Join(v.dir, filepath.Join(names...))
 }
 
-func (v *vote) read(names ...string) []byte { return must(os.ReadFile(v.path(names...))) }
+func (v *vote) read(names ...string) []byte { return must.Get(os.ReadFile(v.path(names...))) }
 
-func (v *vote) office(id string) int { return must(setup.FindOffice(v.m, id)) }
+func (v *vote) office(id string) int { return must.Get(setup.FindOffice(v.m, id)) }
 
 func (v *vote) replicaDir(office string, replica int) string {
 	return v.path(office, fmt.Sprint("replica-", replica))
@@ -91,7 +92,7 @@ func (v *vote) start(at time.Time) {
 	var all []server.Options
 	for _, office := range running {
 		for i, replica := range v.m.Offices[v.office(office)].Replicas {
-			v.listeners[replica.Address] = must(net.Listen("tcp", "127.0.0.1:0"))
+			v.listeners[replica.Address] = must.Get(net.Listen("tcp", "127.0.0.1:0"))
 			all = append(all, server.Options{
 				Dir: v.replicaDir(office, i), Listener: v.listeners[replica.Address], Dial: v.dial, SharedProcess: true,
 				Wall: func() time.Time { return time.Now().Add(time.Duration(v.ahead.Load())) },
@@ -129,25 +130,25 @@ func (v *vote) transport() native.Transport { return native.Transport{Manifest: 
 
 // credentials reads a town's letters.
 func (v *vote) credentials(town string) (all []federation.Credential) {
-	for _, letter := range must(csv.NewReader(bytes.NewReader(v.read(town, "voters", "letters.csv"))).ReadAll())[1:] {
-		all = append(all, must(federation.ParseCredential(letter[len(letter)-1])))
+	for _, letter := range must.Get(csv.NewReader(bytes.NewReader(v.read(town, "voters", "letters.csv"))).ReadAll())[1:] {
+		all = append(all, must.Get(federation.ParseCredential(letter[len(letter)-1])))
 	}
 	return all
 }
 
 // config is that of a voter who has not chosen yet.
 func (v *vote) config(town string, line int) voter.Config {
-	return must(voter.NewConfig(v.m, v.credentials(town)[line]))
+	return must.Get(voter.NewConfig(v.m, v.credentials(town)[line]))
 }
 
 // signIsleFailed adds officials' signatures to those in the file, if one is named.
 func (v *vote) signIsleFailed(referendum int, file string, officials ...string) *record.Declaration {
 	var keys []sig.PrivateKey
 	for _, name := range officials {
-		keys = append(keys, must(setup.ReadKey(v.path(name+".key"))))
+		keys = append(keys, must.Get(setup.ReadKey(v.path(name+".key"))))
 	}
-	d := must(record.NewDeclaration(v.m, referendum, v.office("ISLE"), "Flooded"))
-	must(0, setup.SignDeclaration(v.m, d, keys, file))
+	d := must.Get(record.NewDeclaration(v.m, referendum, v.office("ISLE"), "Flooded"))
+	must.Do(setup.SignDeclaration(v.m, d, keys, file))
 	return d
 }
 
@@ -155,21 +156,14 @@ func (v *vote) signIsleFailed(referendum int, file string, officials ...string) 
 func (v *vote) closeAndSeal(referendum int) *record.SignedSeal {
 	v.setClocks(v.m.Referenda[referendum].Closes.Add(time.Minute))
 	for _, town := range running[:2] {
-		must(v.client.WaitSeal(v.ctx, v.office(town), referendum))
+		must.Get(v.client.WaitSeal(v.ctx, v.office(town), referendum))
 	}
 	d := v.signIsleFailed(referendum, "", "chair", "clerk")
 	for {
 		// The parent refuses until it has seen its own clocks pass the close.
 		if filling, err := setup.SubmitDeclaration(v.ctx, v.m, v.client, d); !errors.Is(err, public.ErrRefused) {
-			must(filling, err)
-			return must(v.client.WaitSeal(v.ctx, v.m.Top, referendum))
+			must.Get(filling, err)
+			return must.Get(v.client.WaitSeal(v.ctx, v.m.Top, referendum))
 		}
 	}
-}
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
 }
