@@ -1,0 +1,31 @@
+# The baseline
+
+The tag `baseline` is 3d8553b, the first commit that does the whole job: voters shuffle, cast and get
+receipts on real processes, offices seal, totals roll up and the audit recounts them. Later work is
+measured against it, in [docs/performance.md](../docs/performance.md).
+
+Three runs each of `referendum rehearse`, alone on one AMD EPYC VM with 32 cores. The capital's replicas
+had two cores each (`--pin M0001=2`). No run broke a promise.
+
+| | `region.json` | `capital.json` |
+| --- | --- | --- |
+| voted | 213,931 to 213,947 of 215,024 | 54,101 to 60,216 of 162,125 |
+| `service_s.p50` | 1.55 to 1.60 s | most were never served |
+| `service_s.p99` | 4.47, 4.65, 4.83 s | never served |
+| stranded | 64 | 0 to 6,392 |
+| tokens with no receipt | 0 | 8,871 to 14,999 voters |
+| `total_s` | 0.08 to 0.09 s | 128 s, 138 s, and once not within the run |
+| ballots a server CPU-second | 531 to 589 | 80 to 89 |
+| replica memory, median and most | 32 MB, 182 MB | 95 MB, 1,228 MB |
+| CPU for a simulated voter | 6.2 to 6.6 ms | 18 to 19 ms |
+
+## What it told us
+
+- The protocol's own time was as planned: about 1.3 s from invitation to receipt.
+- The region's tail was the burst of final batches ([last-call.md](last-call.md)).
+- The capital collapsed in its surge and never recovered ([overload.md](overload.md)).
+- We had guessed 1 ms of server CPU a voter, from the cost of the cryptography. It was 2.8 ms. Most of
+  it is connections: system calls, wake-ups and cold caches in processes that are nearly idle
+  ([transport.md](transport.md)).
+- The simulated voters cost more than twice what the servers do, so a rehearsal on one machine measures
+  them as much as the system.
