@@ -3,6 +3,7 @@ package relay
 import (
 	"errors"
 	"math"
+	"slices"
 	"time"
 
 	"referendum/protocol"
@@ -11,6 +12,10 @@ import (
 
 // closeMargin is left for a bundle to reach the log, and for this clock to be wrong.
 const closeMargin = time.Second
+
+// maxSpreadAfterClose bounds a failover's hold once no new ballot can be saved.
+// One very slow member could otherwise keep all from their answer for a minute.
+const maxSpreadAfterClose = 20 * time.Second
 
 // roomForParcel makes room, if need be, at the cost of a run that anyone could
 // have kept waiting: one that has no tokens, or that is said to have moved here.
@@ -63,12 +68,22 @@ func (r *Relay) holdEnd(run *run) time.Duration {
 	switch m := run.move; {
 	case m.spread > 0:
 		end = m.began + min(m.spread, protocol.MaxSpreadHolds*run.hold)
+		if r.over(run) {
+			end = min(end, m.began+maxSpreadAfterClose)
+		}
 	case r.manifest.RelayOrder(run.office.index, run.id)[0] != r.self:
 		end = run.watched + record.FallbackHolds*run.hold
 	default:
 		return run.holdEnds // the office has fitted it to the close, on a better clock
 	}
 	return min(max(end, run.holdEnds), r.lastBundleTime(run))
+}
+
+// over reports whether all of the run's referenda have closed, by this clock.
+func (r *Relay) over(run *run) bool {
+	return !slices.ContainsFunc(run.lanes, func(referendum int) bool {
+		return referendum >= len(r.manifest.Referenda) || r.host.Wall().Before(r.manifest.Referenda[referendum].Closes)
+	})
 }
 
 // lastBundleTime returns when to send for the run's next close, which may be past.

@@ -39,3 +39,12 @@ func TestVotersOutwaitAFallbackRelay(t *testing.T) {
 		t.Errorf("%d ballots were saved; error %v", saved(s), err)
 	}
 }
+
+// In this storm a batch with a very slow member changes relays after the close.
+func TestAFailoverAfterTheCloseIsAnsweredSoon(t *testing.T) {
+	t.Parallel()
+	s := storm(t, 105897)
+	if err := s.Finish(time.Second); err != nil {
+		t.Error(err)
+	}
+}
