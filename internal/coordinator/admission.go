@@ -20,7 +20,9 @@ var superseded = protocol.Refusal{Code: protocol.Superseded, RetryAfter: retrySu
 const (
 	// freeStrikes is how many runs a voter may leave unfinished without a delay.
 	freeStrikes = 2
-	maxBackoff  = time.Minute
+	// backAtOnce is how soon a voter who was cut, but never gone, joins again.
+	backAtOnce = 2 * time.Second
+	maxBackoff = time.Minute
 	// believeWaits is how long into a term a leader takes voters at their word
 	// about the time they spent with its predecessor. Later, the claim could
 	// only serve to cut the queue and to make batches small.
@@ -37,6 +39,7 @@ type past struct {
 	strikes   int           // runs left unfinished
 	cuts      int           // those of them in which the voter was too slow
 	notBefore time.Duration // end of the delay that the strikes have earned
+	cutAt     time.Duration // when the voter was last cut, until they are back
 	awaited   bool          // cleared in a void run, and expected back at once
 }
 
@@ -55,8 +58,9 @@ func (c *Coordinator) pastOf(v *voter) *past {
 func (c *Coordinator) strike(v *voter) {
 	p := c.pastOf(v)
 	if p.strikes++; v.pending {
-		p.cuts++
+		p.cuts, p.cutAt = p.cuts+1, c.Host.Now()
 	}
+	c.dropouts++
 	if over := p.strikes - freeStrikes; over > 0 {
 		p.notBefore = c.Host.Now() + min(time.Second<<min(over-1, 6), maxBackoff)
 	}
@@ -125,6 +129,10 @@ func (c *Coordinator) arrive(s seat, a *door.Arrival) {
 		c.queue.Arrived(now)
 	}
 	if p != nil {
+		if p.cutAt != 0 && c.Host.Now()-p.cutAt < backAtOnce {
+			c.dropouts-- // only slow
+		}
+		p.cutAt = 0
 		c.stopAwaiting(p)
 	}
 	c.seats[s], c.present[v.index] = v, v

@@ -92,6 +92,8 @@ type Coordinator struct {
 
 	// offset turns the host's steady clock into the office's time.
 	offset time.Time
+	// dropouts counts the times that a voter left a run and was not back at once.
+	dropouts int
 	// awaited counts the cleared of void runs who are on their way back.
 	awaited int
 

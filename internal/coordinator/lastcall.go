@@ -11,7 +11,7 @@ import (
 // The office first sees anything of a voter a round trip and a half after they
 // start to connect. It allows for that within these bounds.
 const (
-	minDialTime = 325 * time.Millisecond
+	minDialTime = 375 * time.Millisecond
 	maxDialTime = 900 * time.Millisecond
 )
 

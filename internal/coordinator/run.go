@@ -79,7 +79,7 @@ func (c *Coordinator) start(batch queue.Batch[*voter]) {
 
 // beginStep awaits an answer from every member who is still connected.
 func (r *run) beginStep(s stage) {
-	r.stage, r.pending, r.watch = s, 0, stopwatch{began: r.c.Host.Now(), final: r.c.queue.Final(r.lanes, r.c.now())}
+	r.stage, r.pending, r.watch = s, 0, r.newStopwatch()
 	for _, v := range r.members {
 		if v.pending = r.c.seats[v.seat] == v; v.pending {
 			r.pending++

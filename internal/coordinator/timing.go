@@ -49,10 +49,16 @@ func (v *voter) takes() time.Duration {
 
 // A stopwatch times the answers to one step.
 type stopwatch struct {
+	trusting  bool // nobody has dropped out here, so silence most likely means delay
 	final     bool // whoever is cut may find no other batch, so the slack counts twice
 	began     time.Duration
 	notBefore time.Duration   // the step goes on at least until then
 	late      []time.Duration // by how much each answer exceeded its usual time, ascending
+}
+
+func (r *run) newStopwatch() stopwatch {
+	final := r.c.queue.Final(r.lanes, r.c.now())
+	return stopwatch{began: r.c.Host.Now(), final: final, trusting: final && r.c.dropouts == 0}
 }
 
 func (s *stopwatch) answered(v *voter, now time.Duration) {
@@ -82,6 +88,9 @@ func (s *stopwatch) deadline(members []*voter) time.Duration {
 	}
 	if pending > len(members)/4 {
 		longest += longest + stall
+	}
+	if s.trusting {
+		longest += stall
 	}
 	if s.final {
 		longest += s.slack()
