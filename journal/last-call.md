@@ -34,6 +34,12 @@ offices at a quarter of its rate, on 192 cores that held the rush with ease, too
 commit step at last call, and 7,570 of a million voters were turned away. A rehearsal must be sized for
 the burst. Real voters bring their own processors, and real offices their own machines.
 
+The replay of Molise showed the other side. It has no dropouts, and its totals must be exact, yet on a busy
+machine it lost one voter of 128,185 at last call. We did not find out whether the voter was cut or came
+too late for the doors, and mended both (97d9348): the doors allow 375 ms, and an office that has seen nobody drop
+out waits 1.5 s longer before it cuts anyone from a final batch. Two further runs lost nobody, and the
+region's p99 stayed where it was (2.95 to 3.32 s before, 3.04 to 3.12 s after).
+
 ## Jams
 
 One jammer in a thousand jams one batch in ten, so with jammers the p99 is the time of a jam and a rerun.
@@ -43,3 +49,5 @@ every batch has a dropout, so nearly every blame waited out its deadline.
 Now (2608c59) the leader judges as soon as four in five have opened, since the keys of the rest can be
 rebuilt, and waits for more only if that finds nobody. Members join again as soon as they have opened,
 and the office keeps the join until the verdict. That also removed a state from the client.
+
+We did not time the old way at full size. In `lanvale.json` a rerun now adds 1.8 s at the 99th percentile.

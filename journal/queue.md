@@ -41,7 +41,7 @@ Three smaller rules came out of the same model:
 
 - From last call on, the rest are split into batches of like size. One may exceed the usual size
   (45 where a batch is 40), since the other way is to strand five.
-- The final batch starts 750 ms after last call, because a voter who asked at the last moment needs
+- In this model the final batch starts 750 ms after last call ([last-call.md](last-call.md) shortens that), because a voter who asked at the last moment needs
   three and a half round trips to get into the queue. That grace is the floor under the delay column.
 - The slack above the floor follows the losses of recent runs. A fixed 36 leaves a run at 8% dropout
   below the floor nearly half of the time.

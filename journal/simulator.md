@@ -82,3 +82,9 @@ On six cores of a busy 32-core Xeon 2.8 GHz VM, in blocks of `go test PACKAGE -r
 | `internal/simulation` | c6de2f4 | 1 to 50,000 | 18 min | 2,024,195 saved ballots and no broken promise. Seed 43903 did not finish in time, and passes with its fix. In 9,138 storms no ballot was saved, so those test only the close |
 | `internal/simulation` | b7adde1 | 50,001 to 65,000 | 4 min | 604,548 saved ballots; all pass |
 | `internal/replica` | b7adde1 | 1 to 20,000 | 1 min | All pass |
+
+## The sweep before the release
+
+Seeds 100,001 to 150,000 at b37f439 broke no promise, and one of them stalled: a batch with a very slow member
+changed relays after the close, and the new relay held its envelopes for 54 s. That hold is now bounded, and
+the seed is a test. All 50,000 pass at 97d9348.
