@@ -21,7 +21,7 @@ spare, save the 16%. With equal shares the leader had used 82 CPU-seconds to its
 ## Beyond capacity
 
 One run of `capital.json`, whose replicas shared their machines with all the relays, collapsed in the surge
-and never recovered. Half the voters were turned away. Worse, 8,654 had tokens and no receipt: their
+and never recovered. Only 56% of the voters were served. Worse, 8,654 had tokens and no receipt: their
 bundles waited 40 s behind handshakes, and the close came first.
 
 The accept loop already yielded to other goroutines after each connection, and on one core that was

@@ -2,7 +2,7 @@
 
 ## The problem
 
-With 2% dropout, half of it silent, two batches in three have a step that ends by its timeout. So the
+With 2% dropout, half of it silent, most batches have a step that ends by its timeout. So the
 timeout is on nearly every voter's path. If it is short, it cuts honest voters on slow lines.
 
 ## Options
