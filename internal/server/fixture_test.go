@@ -16,19 +16,13 @@ import (
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/host"
+	"referendum/internal/must"
 	"referendum/internal/public"
 	"referendum/internal/relay"
 	"referendum/internal/setup"
 	"referendum/internal/transport"
 	"referendum/protocol"
 )
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 // patience is far longer than any loaded machine needs.
 const patience = time.Minute
@@ -122,7 +116,7 @@ func newCluster(t testing.TB) *cluster { return newClusterOf(t, federationtest.F
 func newClusterOf(t testing.TB, spec federationtest.Spec) *cluster {
 	c := &cluster{t: t, listeners: map[federation.ReplicaID]net.Listener{}}
 	spec.Address = func(id federation.ReplicaID) string {
-		listener := must((&net.ListenConfig{KeepAlive: -1}).Listen(t.Context(), "tcp", "127.0.0.1:0"))
+		listener := must.Get((&net.ListenConfig{KeepAlive: -1}).Listen(t.Context(), "tcp", "127.0.0.1:0"))
 		t.Cleanup(func() { _ = listener.Close() })
 		c.listeners[id] = listener
 		return listener.Addr().String()
@@ -133,7 +127,7 @@ func newClusterOf(t testing.TB, spec federationtest.Spec) *cluster {
 
 func (c *cluster) directory(id federation.ReplicaID) string {
 	contents := setup.Contents{Manifest: c.Manifest, Secrets: c.Secrets[id.Office][id.Replica], Roll: c.Rolls[id.Office]}
-	return must(setup.Write(filepath.Join(c.t.TempDir(), "replica"), contents)).Path
+	return must.Get(setup.Write(filepath.Join(c.t.TempDir(), "replica"), contents)).Path
 }
 
 // A running replica is a server around a parrot.
@@ -177,7 +171,7 @@ func (r *running) turn(fn func()) { r.host.(*turns).take(func(node) { fn() }) }
 // dial opens a leg and returns it with its first frame, which is nil if it was closed.
 func (r *running) dial(leg protocol.Leg) (*transport.WebSocket, []byte) {
 	t := r.cluster.t
-	socket := must(transport.DialLeg(t.Context(), nil, r.replica, leg))
+	socket := must.Get(transport.DialLeg(t.Context(), nil, r.replica, leg))
 	t.Cleanup(func() { _ = socket.Close() })
 	first, _ := socket.Receive()
 	return socket, first
@@ -192,7 +186,7 @@ type answer struct {
 // request makes one request on a connection of its own, which then stays open.
 func (r *running) request(method, path, contentType, body string) answer {
 	t := r.cluster.t
-	request := must(http.NewRequestWithContext(t.Context(), method, "https://"+r.replica.Address+path, bytes.NewBufferString(body)))
+	request := must.Get(http.NewRequestWithContext(t.Context(), method, "https://"+r.replica.Address+path, bytes.NewBufferString(body)))
 	request.Header.Set("Content-Type", contentType)
 	client := transport.HTTP(r.cluster.Manifest, nil)
 	t.Cleanup(client.CloseIdleConnections)
@@ -201,7 +195,7 @@ func (r *running) request(method, path, contentType, body string) answer {
 		t.Fatal(err)
 	}
 	defer response.Body.Close()
-	return answer{response.StatusCode, response.Header, string(must(io.ReadAll(response.Body)))}
+	return answer{response.StatusCode, response.Header, string(must.Get(io.ReadAll(response.Body)))}
 }
 
 func (r *running) get(path string) answer { return r.request(http.MethodGet, path, "", "") }

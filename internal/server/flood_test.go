@@ -15,6 +15,7 @@ import (
 	"github.com/gobwas/ws"
 
 	"referendum/federation"
+	"referendum/internal/must"
 	"referendum/internal/transport"
 	"referendum/protocol"
 )
@@ -26,7 +27,7 @@ func BenchmarkFlood(b *testing.B) {
 	for b.Loop() {
 		c, id := newCluster(b), federation.ReplicaID{}
 		server := c.spawn(id, orders{Parrot: true, CPUProfile: *serverProfile})
-		limits, sizes := must(newLimits(DefaultConnections, openFileLimit(), true)), maxFrames(&c.Manifest.Offices[0])
+		limits, sizes := must.Get(newLimits(DefaultConnections, openFileLimit(), true)), maxFrames(&c.Manifest.Offices[0])
 		ctx, leave := context.WithCancel(b.Context())
 		var mu sync.Mutex
 		var refusals []time.Duration
@@ -85,8 +86,8 @@ func squat(ctx context.Context, b *testing.B, replica federation.Replica, leg pr
 func BenchmarkEchoUnderHandshakes(b *testing.B) {
 	c, id := newCluster(b), federation.ReplicaID{}
 	server, replica := c.spawn(id, orders{Parrot: true, CPUProfile: *serverProfile}), c.Manifest.Replica(id)
-	socket := must(transport.DialLeg(b.Context(), nil, replica, protocol.Named))
-	must(socket.Receive())
+	socket := must.Get(transport.DialLeg(b.Context(), nil, replica, protocol.Named))
+	must.Get(socket.Receive())
 	ctx, leave := context.WithCancel(b.Context())
 	var clients sync.WaitGroup
 	var handshakes atomic.Int64
@@ -102,7 +103,7 @@ func BenchmarkEchoUnderHandshakes(b *testing.B) {
 	}
 	for b.Loop() {
 		_ = socket.Send([]byte("echo"))
-		must(socket.Receive())
+		must.Get(socket.Receive())
 	}
 	b.ReportMetric(float64(handshakes.Load())/b.Elapsed().Seconds(), "handshakes/s")
 	leave()

@@ -7,6 +7,7 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/host"
+	"referendum/internal/must"
 	"referendum/protocol"
 )
 
@@ -23,7 +24,7 @@ func TestAFullOfficeRefusesWithATimeAndRecovers(t *testing.T) {
 		if refused := kind == protocol.KindRefusal; refused != (i >= 18) {
 			t.Fatalf("voter %d got %q", i, first)
 		} else if refused {
-			if refusal := must(protocol.CheckRefusal(c.Manifest, 0, body, nil)); refusal.Code != protocol.Overloaded || refusal.RetryAfter <= 0 {
+			if refusal := must.Get(protocol.CheckRefusal(c.Manifest, 0, body, nil)); refusal.Code != protocol.Overloaded || refusal.RetryAfter <= 0 {
 				t.Fatalf("voter %d got %+v", i, refusal)
 			}
 		}
@@ -53,7 +54,7 @@ func TestIdleConnectionsKeepNobodyOut(t *testing.T) {
 	r, peer := c.start(0, fewConnections), c.start(1, 0)
 	closed := make(chan error, 40)
 	for range cap(closed) {
-		conn := must(net.Dial("tcp", r.replica.Address))
+		conn := must.Get(net.Dial("tcp", r.replica.Address))
 		defer conn.Close()
 		go func() {
 			_, err := conn.Read(make([]byte, 1))
@@ -71,7 +72,7 @@ func TestIdleConnectionsKeepNobodyOut(t *testing.T) {
 }
 
 func TestConnectionsMustFitTheFileLimit(t *testing.T) {
-	if l := must(newLimits(0, 1024, true)); l.legs[protocol.Named].limit != (1024-spareFiles)/2 {
+	if l := must.Get(newLimits(0, 1024, true)); l.legs[protocol.Named].limit != (1024-spareFiles)/2 {
 		t.Errorf("with 1,024 files, %d voters are let in", l.legs[protocol.Named].limit)
 	}
 	for _, c := range [][2]int{{1000, 1024}, {5, 1024}, {-1, 1024}, {0, 256}} {

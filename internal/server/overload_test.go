@@ -10,6 +10,7 @@ import (
 
 	"referendum/federation"
 	"referendum/federation/federationtest"
+	"referendum/internal/must"
 	"referendum/internal/public"
 	"referendum/protocol"
 	"referendum/sig"
@@ -56,7 +57,7 @@ func TestAnOverloadedOfficeTurnsVotersAwayAndThenServesThem(t *testing.T) {
 	var saved, turnedAway atomic.Uint64
 	memo := sig.NewMemo(1 << 14)
 	for _, credential := range c.Credentials[0][:voters] {
-		config := must(voter.NewConfig(c.Manifest, credential))
+		config := must.Get(voter.NewConfig(c.Manifest, credential))
 		config.Choices[0], config.Memo = 0, memo
 		crowd.Go(func() {
 			results, _ := voter.Vote(ctx, config, native.Transport{Manifest: c.Manifest}, new(wallet), func(p voter.Progress) {

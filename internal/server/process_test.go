@@ -17,6 +17,7 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/host"
+	"referendum/internal/must"
 	"referendum/internal/setup"
 )
 
@@ -43,7 +44,7 @@ func TestMain(m *testing.M) {
 	port := os.NewFile(3, "port")
 	options := Options{
 		Dir: o.Dir, CPUProfile: o.CPUProfile, Connections: o.Connections,
-		Listener: must(net.FileListener(port)), Log: slog.New(slog.DiscardHandler),
+		Listener: must.Get(net.FileListener(port)), Log: slog.New(slog.DiscardHandler),
 	}
 	_ = port.Close()
 	if err := run(ctx, options, func(h host.Host, dir *setup.Directory) (node, error) {
@@ -67,19 +68,19 @@ type process struct {
 
 func (c *cluster) spawn(id federation.ReplicaID, o orders) *process {
 	o.Dir = c.directory(id)
-	port := must(c.listeners[id].(*net.TCPListener).File())
+	port := must.Get(c.listeners[id].(*net.TCPListener).File())
 	defer port.Close()
 	defer c.listeners[id].Close()
 	command := exec.CommandContext(c.t.Context(), os.Args[0])
-	command.Env = append(os.Environ(), ordersVariable+"="+string(must(json.Marshal(o))))
+	command.Env = append(os.Environ(), ordersVariable+"="+string(must.Get(json.Marshal(o))))
 	command.Stderr, command.ExtraFiles = os.Stderr, []*os.File{port}
-	must(command.StdinPipe())
-	out := bufio.NewScanner(must(command.StdoutPipe()))
+	must.Get(command.StdinPipe())
+	out := bufio.NewScanner(must.Get(command.StdoutPipe()))
 	if err := command.Start(); err != nil || !out.Scan() {
 		c.t.Fatal("the replica did not start: ", err)
 	}
 	c.t.Cleanup(func() { _ = command.Wait() })
-	return &process{c.t, command, time.Duration(must(strconv.Atoi(out.Text())))}
+	return &process{c.t, command, time.Duration(must.Get(strconv.Atoi(out.Text())))}
 }
 
 // terminate expects a clean stop, and returns the CPU time spent on serving.

@@ -11,6 +11,7 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/host"
+	"referendum/internal/must"
 	"referendum/internal/ohttp"
 	"referendum/protocol"
 )
@@ -29,7 +30,7 @@ func TestAVoterIsHeardUntilEitherEndHangsUp(t *testing.T) {
 	socket, _ := r.dial(protocol.Named)
 	socket.Queue([]byte("hang up"))
 	_ = socket.Send([]byte("too late"))
-	if last := must(socket.Receive()); string(last) != "hang up" {
+	if last := must.Get(socket.Receive()); string(last) != "hang up" {
 		t.Errorf("the last frame was %q", last)
 	}
 	if _, err := socket.Receive(); !errors.Is(err, io.EOF) {
@@ -42,9 +43,9 @@ func TestAVoterIsHeardUntilEitherEndHangsUp(t *testing.T) {
 func TestStoppingClosesEverything(t *testing.T) {
 	r := newCluster(t).start(0, 0)
 	socket, _ := r.dial(protocol.Named)
-	silent := must(net.Dial("tcp", r.replica.Address))
+	silent := must.Get(net.Dial("tcp", r.replica.Address))
 	defer silent.Close()
-	must(silent.Write([]byte{22})) // the start of a handshake
+	must.Get(silent.Write([]byte{22})) // the start of a handshake
 	r.get("/healthz")
 	working, finish := make(chan bool), make(chan bool)
 	r.turn(func() {
@@ -166,9 +167,9 @@ func TestTheRelayResource(t *testing.T) {
 
 func TestTheLogHoldsNoClientAddress(t *testing.T) {
 	r := newCluster(t).start(0, 0)
-	junk := must(net.Dial("tcp", r.replica.Address))
+	junk := must.Get(net.Dial("tcp", r.replica.Address))
 	defer junk.Close()
-	must(io.WriteString(junk, "this is not TLS\r\n\r\n"))
+	must.Get(io.WriteString(junk, "this is not TLS\r\n\r\n"))
 	_, _ = io.Copy(io.Discard, junk)
 	socket, _ := r.dial(protocol.Relayed)
 	_ = socket.Send(make([]byte, protocol.MaxVoterFrame))
