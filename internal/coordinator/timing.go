@@ -98,14 +98,19 @@ func (s *stopwatch) deadline(members []*voter) time.Duration {
 	return max(s.began+longest+s.slack(), s.notBefore)
 }
 
+// dialling returns how much longer a member needs to reach the relay, which it
+// began to dial when its invitation came.
+func (r *run) dialling(v *voter) time.Duration {
+	return max(r.invited+(dialTrips-1)*v.roundTrip-r.c.Host.Now(), 0)
+}
+
 // relayed returns how long every member needs from now to hear through the
 // relay and answer. Those who are still connecting to it need longer.
 func (r *run) relayed() time.Duration {
 	var longest time.Duration
-	running := r.c.Host.Now() - r.invited
 	for place := range r.shuffle.Members().All() {
 		v := r.members[place]
-		longest = max(longest, v.allowed, v.allowed+(dialTrips-1)*v.roundTrip-running)
+		longest = max(longest, v.allowed+r.dialling(v))
 	}
 	return longest + r.slack
 }
@@ -114,10 +119,9 @@ func (r *run) relayed() time.Duration {
 // shares. Nearly every key has twelve by then, whoever has vanished.
 func (r *run) gatherTime() time.Duration {
 	needs := []time.Duration{0}
-	running := r.c.Host.Now() - r.invited
 	for place := range r.shuffle.Members().All() {
 		v := r.members[place]
-		needs = append(needs, v.usual+max(0, (dialTrips-1)*v.roundTrip-running))
+		needs = append(needs, v.usual+r.dialling(v))
 	}
 	slices.Sort(needs)
 	return needs[len(needs)*4/5]
