@@ -23,6 +23,8 @@ const (
 	askIfOpenEvery = 3 * time.Second
 	// longestBackOff bounds the doubling of the wait at an overloaded office.
 	longestBackOff = 16 * time.Second
+	// blindBackOff is the first such wait of a voter who cannot read the office's.
+	blindBackOff = time.Second
 )
 
 // startOver leaves a run to which no vector was sent. That costs nothing, since
@@ -168,17 +170,22 @@ func (s *Session) standBack(from *line, refusal protocol.Refusal) time.Duration 
 	if refusal.Code == protocol.Unavailable {
 		return 0 // another replica may be ready now
 	}
+	if refusal.Code == protocol.Overloaded {
+		// Other dials go on, since each may hold a place in a replica's queue.
+		s.named.next = s.named.after(from.server)
+		return s.backOff(refusal.RetryAfter)
+	}
 	s.named.close()
 	s.named.next = from.server
-	switch refusal.Code {
-	case protocol.NotOpen:
+	if refusal.Code == protocol.NotOpen {
 		return min(refusal.RetryAfter, askIfOpenEvery)
-	case protocol.Overloaded:
-		// Each try costs the office a handshake, so a steady rate of them would
-		// keep it overloaded.
-		s.named.next = s.named.after(from.server)
-		s.overloads++
-		return max(refusal.RetryAfter, min(refusal.RetryAfter<<min(s.overloads-1, 8), longestBackOff))
 	}
 	return refusal.RetryAfter
+}
+
+// backOff doubles a wait with each refusal for overload. Every try costs the
+// office something, so a steady rate of them would keep it overloaded.
+func (s *Session) backOff(least time.Duration) time.Duration {
+	s.overloads++
+	return max(least, min(least<<min(s.overloads-1, 8), longestBackOff))
 }

@@ -2,6 +2,7 @@ package voter
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -12,9 +13,14 @@ import (
 // A Transport opens connections. Each must be a fresh one, which shares no
 // socket, TLS session or cookie with any other.
 type Transport interface {
-	// Dial connects to a replica. The context covers only the dialling.
+	// Dial connects to a replica. The context covers only the dialling. A
+	// replica that says it is busy gives a [protocol.Refusal] for overload.
 	Dial(ctx context.Context, to federation.ReplicaID, leg protocol.Leg) (Conn, error)
 }
+
+// ErrNoReason is what Dial returns on a platform that hides why a dial failed,
+// as browsers do. The voter then allows for an overloaded office.
+var ErrNoReason = errors.New("could not connect")
 
 // A Conn carries whole frames in order. One goroutine calls Receive while
 // another calls Send and Close, neither of which may wait for the other end.

@@ -3,6 +3,7 @@ package server
 import (
 	"errors"
 	"net"
+	"runtime"
 	"time"
 
 	"referendum/federation"
@@ -14,8 +15,11 @@ import (
 // acceptPause is the wait after a failed accept, which is mostly for want of files.
 const acceptPause = 50 * time.Millisecond
 
-// accept gives each connection a goroutine, until the listener is closed.
+// accept moves connections from the kernel's queue to the lobby, until the
+// listener is closed. It waits for nothing else, so that the kernel's queue, in
+// which nobody can be told anything, stays empty.
 func (s *server) accept(listener net.Listener) error {
+	defer s.lobby.close()
 	for failing := false; ; {
 		conn, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -30,19 +34,38 @@ func (s *server) accept(listener net.Listener) error {
 			continue
 		}
 		failing = false
-		accepted := s.turns.Now()
-		place := s.limits.arriving.add(arrival{conn, accepted})
-		s.connections.Go(func() {
-			serve := s.greet(conn, accepted)
-			s.limits.arriving.remove(place)
-			if serve != nil {
-				// A handshake needs a deep stack and waiting does not. A new
-				// goroutine leaves this one's to the next handshake.
-				s.connections.Go(serve)
-			}
-		})
-		s.turns.catchUp()
+		s.lobby.enter(conn, s.turns.Now())
 	}
+}
+
+// usher starts the handshakes of those in the lobby, as fast as work in progress
+// allows, until the lobby is closed.
+func (s *server) usher() {
+	for range s.lobby.bell {
+		for s.lobby.prune(s.turns.Now()) {
+			if s.turns.behind() {
+				time.Sleep(time.Millisecond)
+			} else if conn := s.lobby.next(s.turns.Now()); conn != nil {
+				s.shakeHands(conn)
+				runtime.Gosched()
+			}
+		}
+	}
+}
+
+// shakeHands gives a connection its goroutine.
+func (s *server) shakeHands(conn net.Conn) {
+	accepted := s.turns.Now()
+	place := s.limits.arriving.add(arrival{conn, accepted})
+	s.connections.Go(func() {
+		serve := s.greet(conn, accepted)
+		s.limits.arriving.remove(place)
+		if serve != nil {
+			// A handshake needs a deep stack and waiting does not. A new
+			// goroutine leaves this one's to the next handshake.
+			s.connections.Go(serve)
+		}
+	})
 }
 
 // greet does the handshakes and returns what serves the connection from then

@@ -14,7 +14,7 @@ const (
 	// voters and the public together, unless it may open fewer files.
 	DefaultConnections = 18_000
 	minConnections     = 18
-	// spareFiles are kept for the disk and for links to peers.
+	// spareFiles are kept for the disk, for links to peers and for the lobby.
 	spareFiles = 512
 
 	// retryAfter is how long a refused client is told to stay away.
@@ -47,6 +47,15 @@ func newLimits(connections, files int, municipal bool) (*limits, error) {
 		legs:     [2]quota{{limit: named}, {limit: share(6)}},
 		http:     quota{limit: http},
 	}, nil
+}
+
+// unused returns how many more connections the shares have room for.
+func (l *limits) unused() int {
+	n := l.arriving.room()
+	for _, q := range []*quota{&l.legs[0], &l.legs[1], &l.http} {
+		n += int(q.limit - q.open.Load())
+	}
+	return n
 }
 
 // A quota counts the connections of one use.
@@ -90,6 +99,12 @@ func (a *arrivals) add(conn arrival) *list.Element {
 		a.evictOldest()
 	}
 	return a.conns.PushBack(conn)
+}
+
+func (a *arrivals) room() int {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.limit - a.conns.Len()
 }
 
 func (a *arrivals) evictOldest() {

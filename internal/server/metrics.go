@@ -101,6 +101,8 @@ func (s sink) edge(server *server) {
 		s.put(counter, "connections_refused_total", "Connections refused at the limit.", float64(q.refused.Load()), labels)
 	}
 	s.put(gauge, "peer_connections", "Open connections to other replicas.", float64(server.turns.peers.Connections()), nil)
+	s.put(gauge, "handshakes_waiting", "Connections that wait for the processor.", float64(server.lobby.len()), nil)
+	s.put(counter, "handshakes_refused_total", "Connections told to come back, for want of processor time.", float64(server.lobby.refused.Load()), nil)
 	s.put(counter, "handshakes_failed_total", "Connections that ended before their handshakes did.", float64(server.badGreetings.Load()), nil)
 	s.put(counter, "handshakes_evicted_total", "Unfinished handshakes closed to make room.", float64(l.arriving.evicted.Load()), nil)
 }

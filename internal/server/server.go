@@ -51,6 +51,7 @@ type server struct {
 	identity   *transport.Identity
 	turns      *turns
 	limits     *limits
+	lobby      *lobby
 	web        *web
 	maxFrame   [2]int // by protocol.Leg
 	overloaded []byte // a refusal, signed once so that saying no is cheap
@@ -100,6 +101,7 @@ func newServer(dir *setup.Directory, options Options) (*server, error) {
 	if s.limits, err = newLimits(options.Connections, openFileLimit(), office.Municipal()); err != nil {
 		return nil, err
 	}
+	s.lobby = newLobby(s.limits.unused)
 	refusal := protocol.Refusal{Code: protocol.Overloaded, RetryAfter: retryAfter}
 	s.overloaded = protocol.Frame(protocol.KindRefusal, refusal.Sign(signerOf(dir)))
 	if options.Log == nil {
@@ -190,6 +192,7 @@ func (s *server) run(ctx context.Context, dir *setup.Directory, options Options,
 	var loops sync.WaitGroup
 	loops.Go(func() { fail(s.web.server.Serve(s.web)) })
 	loops.Go(func() { fail(s.accept(listener)) })
+	loops.Go(s.usher)
 	t.log.Info("serving", "address", listener.Addr().String(), "manifest", dir.Manifest.Fingerprint())
 
 	select {

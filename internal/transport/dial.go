@@ -45,16 +45,21 @@ func (dial DialFunc) open(ctx context.Context, address string, config *tls.Confi
 	}
 	if err != nil {
 		s.socket.abort()
-		return nil, fmt.Errorf("connecting to %s: %w", address, err)
+		return nil, fmt.Errorf("connecting to %s: %w", address, explain(err))
 	}
 	return s, nil
 }
 
 // DialLeg opens one leg of a voter. The connection is new, and the request has
 // the same header fields for every voter. The context covers only the dialling.
+// A replica that is too busy to shake hands gives a [protocol.Refusal].
 func DialLeg(ctx context.Context, dial DialFunc, to federation.Replica, leg protocol.Leg) (*WebSocket, error) {
 	var source io.Reader
-	s, err := dial.open(ctx, to.Address, ClientTLS(to.Key), func(s *stream) error {
+	config := ClientTLS(to.Key)
+	if leg == protocol.Relayed {
+		config.NextProtos = []string{relayedProtocol, "http/1.1"}
+	}
+	s, err := dial.open(ctx, to.Address, config, func(s *stream) error {
 		// The request waits in the socket until the answer is read, and so
 		// leaves together with the last message of the TLS handshake.
 		source = s.tls

@@ -6,6 +6,8 @@ import (
 	"os"
 	"syscall"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 // directIO reads and writes the kernel's socket, if conn is a bare one.
@@ -76,4 +78,42 @@ func (d *directIO) tryWrite(p []byte) (sent int) {
 		})
 	}
 	return sent
+}
+
+// discard throws away a ClientHello that has come, without waiting for one.
+func (d *directIO) discard() {
+	if d.raw != nil {
+		_ = d.raw.Control(func(fd uintptr) { // a closed connection has nothing left
+			var space [maxHello]byte
+			_, _ = transfer(syscall.SYS_READ, fd, space[:])
+		})
+	}
+}
+
+// peek returns what has come so far and leaves it to be read, if conn is a bare socket.
+func peek(conn net.Conn, space []byte) (come []byte, ok bool) {
+	var d directIO
+	if d.init(conn); d.raw == nil {
+		return nil, false
+	}
+	err := d.raw.Control(func(fd uintptr) {
+		n, _, errno := syscall.RawSyscall6(unix.SYS_RECVFROM, fd, uintptr(unsafe.Pointer(unsafe.SliceData(space))), uintptr(len(space)), unix.MSG_PEEK, 0, 0)
+		if errno == 0 {
+			come = space[:n]
+		}
+	})
+	return come, err == nil
+}
+
+// HasLeft reports whether the other end is known to have closed conn, even with
+// bytes still to be read.
+func HasLeft(conn net.Conn) (left bool) {
+	var d directIO
+	if d.init(conn); d.raw != nil {
+		_ = d.raw.Control(func(fd uintptr) { // the handshake meets the same error
+			n, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLRDHUP}}, 0)
+			left = n > 0
+		})
+	}
+	return left
 }

@@ -88,7 +88,7 @@ func NewIdentity(m *federation.Manifest, self federation.ReplicaID, key sig.Priv
 	if err != nil {
 		return nil, fmt.Errorf("making the replica's certificate: %w", err)
 	}
-	id := &Identity{manifest: m, self: self, certificate: certificate, peerProtocol: fmt.Sprintf("referendum-peer/1/%x", m.Hash)}
+	id := &Identity{manifest: m, self: self, certificate: certificate, peerProtocol: fmt.Sprintf(peerPrefix+"1/%x", m.Hash)}
 
 	pinned := serverTLS(certificate, "http/1.1")
 	peers := serverTLS(certificate, id.peerProtocol)

@@ -34,7 +34,7 @@ func (n network) Dial(ctx context.Context, to federation.ReplicaID, leg protocol
 	case <-s.opened:
 		return s, nil
 	case <-s.closed:
-		return nil, errors.New("the browser could not connect")
+		return nil, voter.ErrNoReason
 	case <-ctx.Done():
 		s.Close()
 		return nil, ctx.Err()

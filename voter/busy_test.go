@@ -1,0 +1,50 @@
+package voter_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"referendum/internal/must"
+	"referendum/protocol"
+	"referendum/voter"
+)
+
+func startVisit() *voter.Session {
+	config := configOf(0)
+	config.Choices[rail] = yes
+	s := must.Get(voter.NewSession(config, nil))
+	s.Start(0)
+	return s
+}
+
+func waitIn(effects []voter.Effect) time.Duration {
+	return effects[slices.IndexFunc(effects, func(e voter.Effect) bool { return e.Action == voter.Report })].Progress.Wait
+}
+
+func TestABusyReplicaCostsNoPlaceAtAnother(t *testing.T) {
+	s, busy := startVisit(), protocol.Refusal{Code: protocol.Overloaded, RetryAfter: 2 * time.Second}
+	s.Timer(time.Second) // the first dial is still queued, so a second starts
+	effects := s.Closed(time.Second, 2, busy)
+	if slices.ContainsFunc(effects, func(e voter.Effect) bool { return e.Action == voter.Dial || e.Action == voter.Close && e.Link == 1 }) {
+		t.Errorf("it dialled again or gave up its place: %+v", effects)
+	}
+	if wait := waitIn(effects); wait < busy.RetryAfter {
+		t.Errorf("it waits only %v", wait)
+	}
+}
+
+func TestABrowserBacksOffOnceEveryReplicaHasFailed(t *testing.T) {
+	s, now, link := startVisit(), time.Duration(0), voter.Link(0)
+	for _, seconds := range []int{1, 2, 4, 8, 16, 16} {
+		for _, want := range []time.Duration{0, 0, time.Duration(seconds) * time.Second} {
+			link++
+			wait := waitIn(s.Closed(now, link, voter.ErrNoReason))
+			if wait < want || wait > want*5/4 {
+				t.Fatalf("after dial %d it waits %v, want %v", link, wait, want)
+			}
+			now += wait
+			s.Timer(now)
+		}
+	}
+}
