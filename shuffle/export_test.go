@@ -103,6 +103,12 @@ func NewCoalition(r *Run, members []*Member, colluders []int) *Coalition {
 	return &Coalition{court: known, members: members}
 }
 
+// Learn adds the keys that a member of another run has opened, for the place at
+// which its join sits in this one.
+func (c *Coalition) Learn(place int, opener *Member) {
+	c.pads.opened[place], c.mails.opened[place] = &opener.pad, &opener.mail
+}
+
 // Exposed returns the places of those whose tags the coalition can tell from
 // the rest's. It rebuilds every key that it can, strips every pad that it then
 // knows, and looks for a proper group of honest members whose sum decodes.

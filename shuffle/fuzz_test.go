@@ -25,7 +25,7 @@ func FuzzStoredFormats(f *testing.F) {
 	check(f, err)
 	for _, seed := range [][]byte{
 		transcript, b.Roster.Encode(), b.Roster.Joins[0].Encode(), b.Seats[0].Encode(),
-		result.Polynomials[0].Append(nil), result.Members.Append(nil),
+		result.Polynomials[0].Append(nil), result.Members.Append(nil), b.Roster.Seating(),
 	} {
 		f.Add(seed)
 	}
@@ -39,6 +39,9 @@ func FuzzStoredFormats(f *testing.F) {
 		}
 		if roster, err := shuffle.ParseRoster(m, data); err == nil {
 			same(t, data, roster.Encode())
+		}
+		if _, err := shuffle.CheckSeating(m, 0, b.Roster.Run, data); err == nil {
+			same(t, data, b.Roster.Seating())
 		}
 		if join, err := shuffle.ParseJoin(data); err == nil {
 			same(t, data, join.Encode())

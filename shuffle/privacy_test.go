@@ -232,6 +232,45 @@ func TestMemberRefusesAPackedOrReplayedRoster(t *testing.T) {
 	})
 }
 
+// Neither the voter nor the transcript shows this lie. The seating does, and
+// package pledge has the other replicas look at it.
+func TestOpenedJoinsSeatedAgainGiveAwayANeighbour(t *testing.T) {
+	const victim = 30
+	f, b := town(), newBatch(60)
+	opened := must.Get(shuffletest.NewBatch(shuffletest.Config{Federation: f, Voters: span(100, 20), Term: b.Term}))
+	joins, stale := slices.Clone(b.Roster.Joins), make([]int, 12)
+	for i := range 6 {
+		stale[i], stale[6+i] = victim-1-2*i, victim+1+2*i
+	}
+	for i, place := range stale {
+		joins[place] = opened.Roster.Joins[i]
+	}
+	honest := b.Roster
+	b.Roster = shuffle.ForgeRoster(f.Signer(0, 0), honest.Header, joins)
+	b.Run = shuffle.NewRun(f.Signer(0, 0), b.Roster)
+	invitations := must.Get(b.Roster.Invitations(f.Rolls[0]))
+	for place, s := range b.Seats {
+		s.Invitation = invitations.For(place)
+	}
+	transcript, _, err := b.Play(stale, nil)
+	check(t, err)
+	checkIssued(t, b, transcript, stale...)
+
+	office := coalition(b, nil)
+	for i, place := range stale {
+		office.Learn(place, opened.Seats[i].Member)
+	}
+	if !slices.Contains(office.Exposed(nil), victim) {
+		t.Fatal("twelve opened mail keys did not expose the voter")
+	}
+	seated := must.Get(shuffle.CheckSeating(f.Manifest, 0, b.Roster.Run, b.Roster.Seating()))
+	if before := must.Get(shuffle.CheckSeating(f.Manifest, 0, opened.Roster.Run, opened.Roster.Seating())); seated[stale[0]] != before[0] {
+		t.Fatal("the seatings do not show that the join sat twice")
+	}
+	_, err = shuffle.CheckSeating(f.Manifest, 0, b.Roster.Run, honest.Seating())
+	want(t, err, shuffle.ErrInvalid)
+}
+
 func TestNoByteOfAnInvitationCanChange(t *testing.T) {
 	b := newBatch(30)
 	s := b.Seats[3]

@@ -1,6 +1,7 @@
 package shuffle
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -38,16 +39,27 @@ func (s *status) encode() []byte {
 	return b
 }
 
-// checkStatus decodes a status that a replica of the office signed.
-func checkStatus(m *federation.Manifest, office int, body []byte, memo *sig.Memo) (*status, error) {
+// StatusMembers reads the run and the members of a status, and checks no signature.
+func StatusMembers(body []byte) (RunID, Places, error) {
+	_, s, err := parseSignedStatus(body)
+	return s.run, s.members, err
+}
+
+func parseSignedStatus(body []byte) (federation.Statement, *status, error) {
 	outer := wire.NewReader(body)
 	signed := federation.ReadStatement(outer)
-	if err := outer.Done(); err != nil {
-		return nil, fmt.Errorf("reading a status: %w", err)
-	}
 	s, err := parseStatus(signed.Body)
+	if err = cmp.Or(outer.Done(), err); err != nil {
+		err = fmt.Errorf("reading a status: %w", err)
+	}
+	return signed, s, err
+}
+
+// checkStatus decodes a status that a replica of the office signed.
+func checkStatus(m *federation.Manifest, office int, body []byte, memo *sig.Memo) (*status, error) {
+	signed, s, err := parseSignedStatus(body)
 	if err != nil {
-		return nil, fmt.Errorf("reading a status: %w", err)
+		return nil, err
 	}
 	if err := checkStatement(m, office, purposeStatus, signed, memo); err != nil {
 		return nil, err

@@ -44,6 +44,9 @@ func NewRun(signer *federation.Signer, roster *Roster) *Run {
 	return &Run{signer: signer, present: Places{size: roster.Size}, keys: map[int]sig.Exchange{}, evidence: newEvidence(roster)}
 }
 
+// Roster returns the run's roster.
+func (r *Run) Roster() *Roster { return r.roster }
+
 // Members returns the places whose vector counts, once CloseVectors has been called.
 func (r *Run) Members() Places { return r.present }
 

@@ -72,8 +72,8 @@ type Event struct {
 func (b *Box) Judge(e replica.Entry) []byte {
 	r := wire.NewReader(e.Data)
 	switch readKind(r) {
-	case kindRun:
-		return b.judgeRun(e.Term, r)
+	case kindRun, kindSeated:
+		return b.judgeRun(e)
 	case kindBundle:
 		return b.judgeBundle(r)
 	case kindClose:

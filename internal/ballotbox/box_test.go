@@ -180,7 +180,7 @@ func TestAVerdictNamesTheCheatAndFollowsOnlyABlame(t *testing.T) {
 		}
 	}
 	index, _ := s.Entry(verdict.Run, record.Verdict)
-	if proof, err := Proof(s.entries[index-1].Data); err != nil || !bytes.Equal(proof, evidence) {
+	if claim, err := ParseClaim(s.entries[index-1].Data); err != nil || !bytes.Equal(claim.Proof, evidence) {
 		t.Errorf("the evidence is not in its entry: %v", err)
 	}
 }

@@ -17,6 +17,7 @@ const (
 	kindRun    = 1
 	kindBundle = 2
 	kindClose  = 3
+	kindSeated = 4 // an entry only: a run's seating, and then as kindRun
 )
 
 func head(kind, size int) []byte { return append(make([]byte, 0, 64+size), version, byte(kind)) }
@@ -35,28 +36,36 @@ type Claim struct {
 	// Proof is the encoded transcript for Issued, and the encoded evidence for
 	// Verdict.
 	Proof []byte
+	// Seating, for Issued, is not judged here. Each replica holds it against its
+	// pledges before it signs the outcome.
+	Seating []byte
 }
 
 // Entry encodes c for the log.
 func (c Claim) Entry() []byte {
-	b := append(append(head(kindRun, len(c.Proof)), c.Run[:]...), byte(c.Kind))
+	var b []byte
+	if c.Seating == nil {
+		b = head(kindRun, len(c.Proof))
+	} else {
+		b = wire.AppendBytes(head(kindSeated, len(c.Seating)+len(c.Proof)), c.Seating)
+	}
+	b = append(append(b, c.Run[:]...), byte(c.Kind))
 	return append(wire.AppendDuration(b, c.Hold), c.Proof...)
 }
 
-func readClaim(r *wire.Reader) (c Claim) {
-	r.Fill(c.Run[:])
-	c.Kind, c.Hold, c.Proof = record.Kind(r.U8()), r.Duration(), r.Rest()
-	return c
-}
-
-// Proof returns the transcript or evidence in an entry that Claim.Entry made.
-func Proof(entry []byte) ([]byte, error) {
+// ParseClaim decodes what Claim.Entry made.
+func ParseClaim(entry []byte) (c Claim, err error) {
 	r := wire.NewReader(entry)
-	if readKind(r) != kindRun {
+	switch readKind(r) {
+	case kindSeated:
+		c.Seating = r.Bytes(maxField)
+	case kindRun:
+	default:
 		r.Fail("not the outcome of a run")
 	}
-	c := readClaim(r)
-	return c.Proof, r.Done()
+	r.Fill(c.Run[:])
+	c.Kind, c.Hold, c.Proof = record.Kind(r.U8()), r.Duration(), r.Rest()
+	return c, r.Done()
 }
 
 // A Bundle is casts that one replica has taken from a relay.

@@ -8,6 +8,7 @@ import (
 	"referendum/federation"
 	"referendum/internal/merkle"
 	"referendum/internal/queue"
+	"referendum/internal/replica"
 	"referendum/internal/wire"
 	"referendum/record"
 	"referendum/shuffle"
@@ -84,11 +85,11 @@ func (b *Box) verdict(c Claim, v shuffle.Verdict) *ruling {
 }
 
 // judgeRun gives a run its next outcome. A claim that does not hold voids it.
-func (b *Box) judgeRun(term uint64, r *wire.Reader) []byte {
-	c := readClaim(r)
+func (b *Box) judgeRun(e replica.Entry) []byte {
+	c, err := ParseClaim(e.Data)
 	end := b.runs[c.Run]
 	inTurn := end == nil && c.Kind != record.Verdict || end != nil && end.Kind == record.Blame && c.Kind == record.Verdict
-	if r.Done() != nil || c.Run.Term() != term || !inTurn {
+	if err != nil || c.Run.Term() != e.Term || !inTurn {
 		return nil
 	}
 	u := b.trusted[c.Run]

@@ -48,9 +48,9 @@ type Log interface {
 // News is how a run's members hear of it once they are past their vectors.
 type News interface {
 	// Begin says that relays may now ask about a run.
-	Begin(run shuffle.RunID)
-	// Status publishes who is missing from it.
-	Status(run shuffle.RunID, status []byte)
+	Begin(roster *shuffle.Roster)
+	// Summed gives its members. The status, unless nil, says who is missing.
+	Summed(run shuffle.RunID, members shuffle.Places, status []byte)
 	// Abandon ends a run that will have no outcome, as no vector was asked for.
 	Abandon(run shuffle.RunID)
 }

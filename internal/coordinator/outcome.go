@@ -14,16 +14,17 @@ import (
 // otherwise straight to the sum.
 func (r *run) summed(status []byte, err error) {
 	r.cut()
-	switch {
-	case err != nil:
+	if err != nil {
 		r.propose(ballotbox.Claim{Kind: record.Void})
-	case status == nil:
-		r.decode()
-	default:
-		r.stage, r.keysDue = keys, r.c.Host.Now()+2*r.relayed()
-		r.c.News.Status(r.id, status)
-		r.setTimer(r.keysDue+relayFailover, r.decode)
+		return
 	}
+	r.c.News.Summed(r.id, r.shuffle.Members(), status)
+	if status == nil {
+		r.decode()
+		return
+	}
+	r.stage, r.keysDue = keys, r.c.Host.Now()+2*r.relayed()
+	r.setTimer(r.keysDue+relayFailover, r.decode)
 }
 
 // RelayAsked says that a run's first relay is there and has watchers. Keys that
@@ -61,7 +62,7 @@ func (r *run) decode() {
 	var result shuffle.Result
 	var err error
 	r.work(func() { transcript, result, err = r.shuffle.Decode(r.c.Roll) }, func() {
-		claim := ballotbox.Claim{Run: r.id, Kind: record.Issued, Hold: r.relayed(), Proof: transcript}
+		claim := ballotbox.Claim{Run: r.id, Kind: record.Issued, Hold: r.relayed(), Proof: transcript, Seating: r.shuffle.Roster().Seating()}
 		switch {
 		case err != nil:
 			claim = ballotbox.Claim{Kind: record.Blame}

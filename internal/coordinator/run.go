@@ -73,7 +73,7 @@ func (c *Coordinator) start(batch queue.Batch[*voter]) {
 		}
 	}
 	c.runs[r.id] = r
-	c.News.Begin(r.id)
+	c.News.Begin(roster)
 	r.beginStep(commits)
 }
 

@@ -57,14 +57,16 @@ type Kind uint8
 
 // The kinds of message between replicas.
 const (
-	KindReplica  Kind = 1 // within an office: Raft and recovery
-	KindCosign   Kind = 2 // within an office: signatures of applied state
-	KindDoor     Kind = 3 // within an office: voters' frames, to and from the leader
-	KindToOffice Kind = 4 // from a relay
-	KindToRelay  Kind = 5 // from an office
-	KindToParent Kind = 6 // a child's seal
-	KindToChild  Kind = 7 // the parent's acknowledgement
-	KindPresence Kind = 8 // from an office to its relays and back: "are you there?"
+	KindReplica  Kind = 1  // within an office: Raft and recovery
+	KindCosign   Kind = 2  // within an office: signatures of applied state
+	KindDoor     Kind = 3  // within an office: voters' frames, to and from the leader
+	KindToOffice Kind = 4  // from a relay
+	KindToRelay  Kind = 5  // from an office
+	KindToParent Kind = 6  // a child's seal
+	KindToChild  Kind = 7  // the parent's acknowledgement
+	KindPresence Kind = 8  // from an office to its relays and back: "are you there?"
+	KindPledge   Kind = 9  // to an office's replica: "will you stand by this news?"
+	KindToGate   Kind = 10 // its answer, to a relay
 )
 
 // MaxMessage is the size in bytes of the largest body that Send carries.

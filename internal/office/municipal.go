@@ -9,6 +9,7 @@ import (
 	"referendum/internal/door"
 	"referendum/internal/gateway"
 	"referendum/internal/host"
+	"referendum/internal/pledge"
 	"referendum/internal/replica"
 	"referendum/protocol"
 	"referendum/record"
@@ -25,6 +26,7 @@ type municipal struct {
 	outbox      door.Outbox
 	gateway     *gateway.Gateway
 	news        *news
+	pledges     *pledge.Book
 	coordinator *coordinator.Coordinator // nil unless this replica leads
 	early       []earlyNote
 	logs        map[int]*record.SealedLog
@@ -32,7 +34,8 @@ type municipal struct {
 	ready   bool
 	leader  int
 	term    uint64
-	changed bool // the replica has called in since the last flush
+	logTerm uint64 // of the last entry applied
+	changed bool   // the replica has called in since the last flush
 }
 
 // An earlyNote came in this term before the coordinator began. Followers know of
@@ -49,6 +52,10 @@ func newMunicipal(n *Node, c Config) (*municipal, error) {
 	}
 	m.door = door.New(door.Config{Host: c.Host, Signer: n.signer, Roll: c.Roll, Outbox: &m.outbox})
 	m.news = newNews(m)
+	m.pledges = pledge.NewBook(pledge.Config{
+		Host: c.Host, Manifest: c.Manifest, ID: c.ID, Outcome: m.box.Outcome,
+		Leader: func() int { return m.leader },
+	})
 	var err error
 	m.gateway, err = gateway.New(gateway.Config{
 		Host: c.Host, Signer: n.signer, Secret: c.Secrets.Gateway, Box: m.box, Cosign: n.cosign,
@@ -64,7 +71,9 @@ func (m *municipal) Judge(e replica.Entry) []byte { return m.box.Judge(e) }
 // Apply implements replica.Machine.
 func (m *municipal) Apply(e replica.Entry, effect []byte) {
 	m.changed = true
-	switch event := m.box.Apply(e, effect); {
+	event := m.box.Apply(e, effect)
+	m.holdToPledges(e, event.Outcome)
+	switch {
 	case event.Closed != nil:
 		m.seal(event.Closed)
 	case !m.ready:
@@ -76,6 +85,22 @@ func (m *municipal) Apply(e replica.Entry, effect []byte) {
 		}
 		m.news.applied(event.Outcome)
 	}
+}
+
+// holdToPledges shows the book an entry that was applied, and its outcome if any.
+func (m *municipal) holdToPledges(e replica.Entry, outcome *record.Outcome) {
+	if e.Term != m.logTerm {
+		m.logTerm = e.Term
+		m.pledges.Begin(e.Term)
+	}
+	if outcome == nil {
+		return
+	}
+	if outcome.Kind == record.Issued && !e.Inherited {
+		claim, _ := ballotbox.ParseClaim(e.Data) // as the box has
+		m.pledges.Seated(outcome, claim.Seating)
+	}
+	m.pledges.Applied(outcome)
 }
 
 // seal builds a closed referendum's log. No later entry changes the box, so

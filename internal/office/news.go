@@ -7,6 +7,7 @@ import (
 	"referendum/federation"
 	"referendum/internal/door"
 	"referendum/internal/host"
+	"referendum/internal/pledge"
 	"referendum/internal/replica"
 	"referendum/internal/wire"
 	"referendum/protocol"
@@ -24,6 +25,7 @@ type news struct {
 
 // A story is the latest word on a run, and the relays that follow it.
 type story struct {
+	roster *shuffle.Roster // nil once the run has ended
 	relays []federation.ReplicaID
 	latest []byte // an encoded dispatch
 }
@@ -33,39 +35,50 @@ func newNews(m *municipal) *news { return &news{m: m, live: map[shuffle.RunID]*s
 func (n *news) forget() { clear(n.live) }
 
 // Begin implements coordinator.News. The run's first relay is told unasked.
-func (n *news) Begin(run shuffle.RunID) {
+func (n *news) Begin(roster *shuffle.Roster) {
 	node := n.m.node
-	n.live[run] = &story{relays: node.manifest.RelayOrder(node.id.Office, run)[:1:1]}
+	n.live[roster.Run] = &story{roster: roster, relays: node.manifest.RelayOrder(node.id.Office, roster.Run)[:1:1]}
 }
 
-// Status implements coordinator.News.
-func (n *news) Status(run shuffle.RunID, status []byte) {
-	n.tell(n.live[run], protocol.TopicStatus, run, status)
+// Summed implements coordinator.News.
+func (n *news) Summed(run shuffle.RunID, members shuffle.Places, status []byte) {
+	n.m.pledges.Foretell(run, members)
+	if status != nil {
+		n.tell(n.live[run], pledge.News(protocol.TopicStatus, run, status, nil))
+	}
 }
 
 // Abandon implements coordinator.News.
 func (n *news) Abandon(run shuffle.RunID) { delete(n.live, run) }
 
-func (n *news) tell(s *story, topic protocol.Topic, run shuffle.RunID, item []byte) {
-	s.latest = protocol.Dispatch{Topic: topic, Run: run, Items: [][]byte{item}}.Encode()
+func (n *news) tell(s *story, dispatch []byte) {
+	s.latest = dispatch
 	for _, relay := range s.relays {
 		n.m.node.host.Send(relay, host.KindToRelay, s.latest)
 	}
 }
 
-func (n *news) tellOutcome(s *story, run shuffle.RunID) func(federation.Statement) {
-	return func(signed federation.Statement) { n.tell(s, protocol.TopicOutcome, run, signed.Append(nil)) }
+func (n *news) tellOutcome(s *story, outcome *record.Outcome) func(federation.Statement) {
+	var seating []byte
+	if outcome.Kind == record.Blame {
+		seating = s.roster.Seating()
+	}
+	return func(signed federation.Statement) {
+		n.tell(s, pledge.News(protocol.TopicOutcome, outcome.Run, signed.Append(nil), seating))
+	}
 }
 
 // applied signs an outcome. The leader collects the signatures, and tells it.
 func (n *news) applied(outcome *record.Outcome) {
 	s, cosign := n.live[outcome.Run], n.m.node.cosign
 	switch {
+	case !n.m.pledges.Signs(outcome):
+		delete(n.live, outcome.Run)
 	case s != nil:
 		if outcome.Kind != record.Blame {
 			delete(n.live, outcome.Run)
 		}
-		cosign.Collect(record.PurposeOutcome, outcome.Encode(), n.tellOutcome(s, outcome.Run))
+		cosign.Collect(record.PurposeOutcome, outcome.Encode(), n.tellOutcome(s, outcome))
 	case n.m.leader != replica.NoLeader && n.m.coordinator == nil:
 		cosign.Offer(record.PurposeOutcome, outcome.Encode(), n.m.leader)
 	}
@@ -87,8 +100,9 @@ func (n *news) ask(relay federation.ReplicaID, run shuffle.RunID) {
 		if relay == s.relays[0] {
 			m.coordinator.RelayAsked(run)
 		}
+	case ended && !m.pledges.Signs(&outcome):
 	case ended && outcome.Kind != record.Blame:
-		m.node.cosign.Ask(record.PurposeOutcome, outcome.Encode(), n.tellOutcome(&story{relays: []federation.ReplicaID{relay}}, run))
+		m.node.cosign.Ask(record.PurposeOutcome, outcome.Encode(), n.tellOutcome(&story{relays: []federation.ReplicaID{relay}}, &outcome))
 	case m.leader != replica.NoLeader && m.coordinator == nil:
 		question := wire.AppendU8(run[:], slices.Index(m.node.office().Relays, relay))
 		m.outbox.Add(m.leader, door.Note{Kind: door.Asked, Body: question})
@@ -115,5 +129,5 @@ func (n *news) vouch(purpose sig.Purpose, body []byte) bool {
 		return false
 	}
 	outcome, ended := n.m.box.Outcome(claimed.Run)
-	return ended && bytes.Equal(outcome.Encode(), body)
+	return ended && n.m.pledges.Signs(&outcome) && bytes.Equal(outcome.Encode(), body)
 }

@@ -10,6 +10,7 @@ import (
 	"referendum/federation"
 	"referendum/internal/cosign"
 	"referendum/internal/host"
+	"referendum/internal/pledge"
 	"referendum/internal/relay"
 	"referendum/internal/replica"
 	"referendum/internal/rollup"
@@ -39,6 +40,7 @@ type Node struct {
 	replica  *replica.Replica
 	cosign   *cosign.Collector
 	relay    *relay.Relay
+	gate     *pledge.Gate // in front of the relay
 	presence presence
 
 	// One of these is the state machine.
@@ -54,6 +56,7 @@ func Open(c Config) (*Node, error) {
 		relay:    relay.New(c.Host, c.Manifest, c.ID),
 		presence: newPresence(c.Host, c.Manifest, c.ID),
 	}
+	n.gate = pledge.NewGate(c.Host, c.Manifest, c.ID, n.relay.Peer)
 	n.cosign = cosign.New(cosign.Config{Host: c.Host, Signer: n.signer, Vouch: n.vouch})
 	n.Publisher = rollup.NewPublisher(n.cosign)
 
@@ -102,7 +105,11 @@ func (n *Node) Peer(from federation.ReplicaID, kind host.Kind, body []byte) {
 	case kind == host.KindToOffice && n.municipal != nil:
 		n.municipal.fromRelay(from, body)
 	case kind == host.KindToRelay:
-		n.relay.Peer(from, body)
+		n.gate.ToRelay(from, body)
+	case kind == host.KindToGate:
+		n.gate.Peer(from, body)
+	case kind == host.KindPledge && n.municipal != nil && n.municipal.ready:
+		n.municipal.pledges.Peer(from, body)
 	case kind == host.KindToParent && n.parent != nil:
 		n.parent.Peer(from, body)
 	case kind == host.KindToChild:
@@ -115,6 +122,7 @@ func (n *Node) Peer(from federation.ReplicaID, kind host.Kind, body []byte) {
 // LinkDown says that the link to a replica broke, or could not be made.
 func (n *Node) LinkDown(peer federation.ReplicaID) {
 	n.presence.linkDown(peer)
+	n.gate.LinkDown(peer)
 	n.relay.LinkDown(peer)
 	if peer.Office != n.id.Office {
 		return

@@ -102,7 +102,8 @@ func (n *Node) proof(run shuffle.RunID, kind record.Kind) (public.Read, error) {
 		if err != nil {
 			return nil, err
 		}
-		return ballotbox.Proof(entry)
+		claim, err := ballotbox.ParseClaim(entry)
+		return claim.Proof, err
 	}, nil
 }
 

@@ -126,7 +126,7 @@ func (r *Replica) applyNext() (size int) {
 	r.toApply[0] = nil
 	r.toApply = r.toApply[1:]
 	for _, stored := range m.GetEntries() {
-		e := Entry{Index: stored.GetIndex(), Term: stored.GetTerm(), Data: stored.GetData()}
+		e := Entry{Index: stored.GetIndex(), Term: stored.GetTerm(), Data: stored.GetData(), Inherited: stored.GetIndex() <= r.inherited}
 		effect := r.machine.Judge(e)
 		r.applied, r.appliedTerm = e.Index, e.Term
 		r.machine.Apply(e, effect)

@@ -249,7 +249,7 @@ func (r *Replica) finishRecovery() {
 		r.readyAt = max(r.readyAt, min(a.commit, r.log.history.shared(a.history)))
 	}
 	r.host.Log().Info("recovered", "term", r.log.state.term, "entries", len(r.log.places), "source", r.recovery.source)
-	r.recovery = nil
+	r.recovery, r.inherited = nil, r.log.history.last().index
 	r.replay(r.effects.file.scan())
 }
 

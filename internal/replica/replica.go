@@ -44,6 +44,9 @@ type Entry struct {
 	Data []byte
 	// Replayed says that the effect was saved by an earlier process.
 	Replayed bool
+	// Inherited says that the log held the entry when this process had recovered,
+	// so an earlier release may have written it.
+	Inherited bool
 }
 
 // A Machine is the state that the log builds. It sees every entry once, in
@@ -119,6 +122,7 @@ type Replica struct {
 	turnAsked   bool          // to go on with them
 	applied     uint64
 	appliedTerm uint64
+	inherited   uint64 // the last index of the recovered log
 	readyAt     uint64 // the index to apply before the replica is ready
 	status      Status // as last told to the machine
 

@@ -42,7 +42,7 @@ var plantedBugs = []struct {
 	}}},
 	// The term is not checked, and a deposed leader passes its proposals on.
 	{"a run applied in a later term", simulation.ErrTwoOutcomes, []patch{
-		{"internal/ballotbox/runs.go", " || c.Run.Term() != term", ""},
+		{"internal/ballotbox/runs.go", " || c.Run.Term() != e.Term", ""},
 		{
 			"internal/replica/replica.go",
 			"return ErrNotLeader\n\t}\n\treturn r.propose(data)",

@@ -75,7 +75,7 @@ type batch struct {
 	members []member
 	ballots []ballot // in order of arrival
 
-	status  time.Duration         // when the status left
+	status  time.Duration         // when the followers' pledges of the status left, a hop after it
 	gather  time.Duration         // how long it told the relay to keep keys back
 	keys    map[int]time.Duration // when each missing place's key came
 	helpers map[int]bool          // places whose shares the office saw
@@ -150,7 +150,7 @@ func (o *officeView) fromRelay(e world.Event, d protocol.Dispatch) {
 		place := wire.NewReader(item).U16()
 		switch d.Topic {
 		case protocol.TopicStatus:
-			b.status = cmp.Or(b.status, e.At)
+			b.status = cmp.Or(b.status, e.At+world.Calm.Message.Min)
 			b.gather = must.Get(shuffle.NewRecovery(o.manifest, office, item)).Gather()
 		case protocol.TopicKeys:
 			b.keys[place] = cmp.Or(b.keys[place], e.At)
