@@ -84,11 +84,33 @@ any order. The hash is there so that voters cannot choose their neighbours.
 **Cheats are made by rewriting frames.** `shuffletest.Cheat` sits between an honest client and the network,
 and signs what it alters. The member has no switch for misbehaving.
 
-## What a lying office can do
+## What a lying leader can do
 
-We went through what an office gains by telling members different things. Each member answers each step
-once, checks the crowd each time, and accepts only a status and an outcome that follow from the list it
-signed. That stops the cheap tricks, but not all. An office can still name a member missing to its
-neighbours, get its key, and issue the run with that member in it. Stopping that takes a second mask on each
-vector, which every run would need one more round to remove. We left it as a lie that leaves signed
-evidence; [docs/privacy.md](../docs/privacy.md) lists each such case.
+Each member answers each step once, checks the crowd each time, and accepts only a status and an outcome that
+follow from the list it signed. That stops the cheap tricks. Three lies were left, which we had put down to an
+office that lies as a whole. When we wrote them as tests, the leader managed each alone:
+
+| lie | what we had wrong |
+| --- | --- |
+| Name a member missing, get its key, and count it | Nothing. It needs a member who is away from the relay, which forgets a status once there is an outcome |
+| Give a run two outcomes | We thought that it took a lying majority. Raft trusts its leader: one changed byte in an append gives two followers different logs, and each makes a majority with the leader. Nor need keys be opened. If the rest hear *void*, the one ballot that comes is the victim's |
+| Seat joins again whose keys were opened | It takes 12 neighbours and not 24, since opened mail keys unseal the victim's shares. The transcript is valid, and the blame may come before or after. Followers take a blame without proof, so the leader needs no jammer |
+
+| option | why not |
+| --- | --- |
+| A second mask on each vector | One more round in every run, and a new transcript. It stops only the first lie |
+| The relay refuses an outcome that contradicts its status | The member who is away may come to another relay, or after this one has forgotten |
+| A majority signs the status, and the log checks the joins | Two majorities of three may share only the liar. Whatever rests on the log falls to the second lie |
+| All replicas sign | One dead replica stops the office |
+| Every replica that the relay can reach pledges, in memory | Chosen |
+
+Three replicas cannot outvote a liar while one of the others may be silent, so the choice was which to give up. With
+pledges a silent replica costs 500 ms once, and it takes a lie and a second fault together to link anybody.
+
+Transcripts hold no joins, so the entry that issues a run now also has their hashes: 3.3 kB beside a transcript of
+170 kB. A false seating does not void the run in the log. The log could not tell a liar's entry without one from
+an entry of release 0.1.0, and a replica can: it knows what it found at its start.
+
+Not solved: the leader states the hold and times the invitations, and can split a batch with either. We worked that
+out from the code, and have no test of it beyond the control without a hold in
+[docs/privacy.md](../docs/privacy.md).
