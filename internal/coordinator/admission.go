@@ -35,11 +35,14 @@ const (
 // A past is what the leader remembers of a voter who was in a run and has no
 // tokens from it.
 type past struct {
-	since     time.Time     // when the voter first asked
+	since     time.Time     // of the voter's last ticket
+	asked     time.Time     // when their last visit began
 	strikes   int           // runs left unfinished
 	cuts      int           // those of them in which the voter was too slow
 	notBefore time.Duration // end of the delay that the strikes have earned
 	cutAt     time.Duration // when the voter was last cut, until they are back
+	struckAt  time.Duration // when the last strike was earned
+	resumes   time.Duration // what they need to be seen again, if they must ask the relay first
 	awaited   bool          // cleared in a void run, and expected back at once
 }
 
@@ -49,7 +52,7 @@ func (c *Coordinator) pastOf(v *voter) *past {
 		p = &past{}
 		c.pasts[v.index] = p
 	}
-	p.since = v.ticket.Since
+	p.since, p.asked = v.ticket.Since, v.asked
 	return p
 }
 
@@ -59,6 +62,9 @@ func (c *Coordinator) strike(v *voter) {
 	p := c.pastOf(v)
 	if p.strikes++; v.pending {
 		p.cuts, p.cutAt = p.cuts+1, c.Host.Now()
+	}
+	if p.struckAt = c.Host.Now(); v.listed {
+		p.resumes = v.resumeTime()
 	}
 	c.dropouts++
 	if over := p.strikes - freeStrikes; over > 0 {
@@ -108,8 +114,9 @@ func (c *Coordinator) arrive(s seat, a *door.Arrival) {
 	}
 	now := c.now()
 	c.advance(now)
-	if refusal := c.screen(v, now); refusal.Code != 0 {
-		c.refuse(v, refusal)
+	v.asked = c.asked(a, now)
+	if refusals := c.screen(v, now); refusals != nil {
+		c.refuse(v, refusals...)
 		return
 	}
 	p := c.pasts[v.index]
@@ -126,18 +133,19 @@ func (c *Coordinator) arrive(s seat, a *door.Arrival) {
 	if c.seen.Bit(v.index) == 0 {
 		// Only once, or one voter could pass for a rush and so end the hold-back.
 		c.seen.SetBit(&c.seen, v.index, 1)
-		c.queue.Arrived(now)
+		c.queue.Arrived(c.dialled(a, now))
 	}
 	if p != nil {
 		if p.cutAt != 0 && c.Host.Now()-p.cutAt < backAtOnce {
 			c.dropouts-- // only slow
 		}
-		p.cutAt = 0
+		p.cutAt, p.resumes = 0, 0
 		c.stopAwaiting(p)
 	}
 	c.seats[s], c.present[v.index] = v, v
 	c.keys[v.join.Pad], c.keys[v.join.Mail] = true, true
 	c.queue.Add(&v.ticket)
+	c.inform(v, c.missed(v, c.queue.Over()&^v.ticket.Spent)...)
 	c.watch(v)
 	c.stale = true
 }
@@ -166,46 +174,55 @@ func (c *Coordinator) unpark(p *parked) {
 	}
 }
 
-// screen returns the refusal that a join has earned, or one with code 0.
-func (c *Coordinator) screen(v *voter, now time.Time) protocol.Refusal {
-	spent, earlier := c.Box.Spent(v.index), c.present[v.index]
-	switch p := c.pasts[v.index]; {
+// screen returns the refusals that a join has earned, if any.
+func (c *Coordinator) screen(v *voter, now time.Time) []protocol.Refusal {
+	var refusal protocol.Refusal
+	switch p, earlier := c.pasts[v.index], c.present[v.index]; {
 	case c.Box.Cheated(v.index):
-		return protocol.Refusal{Code: protocol.Blamed}
+		refusal = protocol.Refusal{Code: protocol.Blamed}
 	case earlier != nil && earlier.run != nil:
-		return protocol.Refusal{Code: protocol.Reserved, RetryAfter: retryReserved}
+		refusal = protocol.Refusal{Code: protocol.Reserved, RetryAfter: retryReserved}
 	case c.keys[v.join.Pad] || c.keys[v.join.Mail]:
 		// A roster with a key twice is not valid, which would cost its whole batch.
-		return protocol.Refusal{Code: protocol.Malformed}
-	case c.queue.Open()&^spent == 0:
-		return c.nothingOpen(spent, now)
+		refusal = protocol.Refusal{Code: protocol.Malformed}
+	case c.queue.Open()&^c.Box.Spent(v.index) == 0:
+		return c.nothingOpen(v, now)
 	case p != nil && p.notBefore > c.Host.Now():
-		return protocol.Refusal{Code: protocol.Backoff, RetryAfter: p.notBefore - c.Host.Now()}
+		refusal = protocol.Refusal{Code: protocol.Backoff, RetryAfter: p.notBefore - c.Host.Now()}
 	case earlier == nil && c.queue.Len() >= MaxWaiting:
-		return protocol.Refusal{Code: protocol.Overloaded, RetryAfter: retryOverloaded}
+		refusal = protocol.Refusal{Code: protocol.Overloaded, RetryAfter: retryOverloaded}
+	default:
+		return nil
 	}
-	return protocol.Refusal{}
+	return []protocol.Refusal{refusal}
 }
 
-// nothingOpen says why no batch can give a voter a token now.
-func (c *Coordinator) nothingOpen(spent queue.Lanes, now time.Time) protocol.Refusal {
-	opens := c.queue.NextOpening(now)
-	switch {
-	case spent&c.queue.Open() == 0 && !opens.IsZero():
-		return protocol.Refusal{Code: protocol.NotOpen, RetryAfter: opens.Sub(now)}
-	case spent != 0:
-		return protocol.Refusal{Code: protocol.Served, Referenda: queue.Pick(spent, c.referenda)}
-	}
-	return protocol.Refusal{Code: protocol.Closed, Referenda: c.referenda}
-}
-
-// since returns the time from which a voter counts as waiting.
-func (c *Coordinator) since(a *door.Arrival, p *past, now time.Time) time.Time {
+// dialled returns when a voter began to connect, to this leader or its predecessor.
+func (c *Coordinator) dialled(a *door.Arrival, now time.Time) time.Time {
 	waited := a.Connected + min(a.RoundTrip*3/2, maxDialTime)
 	if c.Host.Now()-c.began < believeWaits && c.Term > 1 {
 		waited = max(waited, a.Waited)
 	}
-	since := now.Add(-waited)
+	return now.Add(-waited)
+}
+
+// asked returns when a voter's visit began. Its own word counts as far back as
+// the office has known of it, and no further: a refusal that says "stranded" is
+// evidence against the office.
+func (c *Coordinator) asked(a *door.Arrival, now time.Time) time.Time {
+	if earlier := c.present[a.Voter]; earlier != nil {
+		return earlier.asked
+	}
+	known := a.Connected + min(a.RoundTrip, maxRoundTrip)*3/2
+	if p := c.pasts[a.Voter]; p != nil {
+		known = now.Sub(p.asked)
+	}
+	return now.Add(-max(now.Sub(c.dialled(a, now)), min(a.Waited+a.RoundTrip/2, known)))
+}
+
+// since returns the time from which a voter counts as waiting.
+func (c *Coordinator) since(a *door.Arrival, p *past, now time.Time) time.Time {
+	since := c.dialled(a, now)
 	switch oldest, anyone := c.queue.Oldest(); {
 	case p == nil:
 	case p.awaited:

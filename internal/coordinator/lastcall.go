@@ -15,6 +15,18 @@ const (
 	maxDialTime = 900 * time.Millisecond
 )
 
+// A dropout who may have sent a vector asks the relay before it dials the office.
+// The final batch allows for that too, for one who left lately and is not so
+// slow that it would miss the grace all the same.
+const (
+	maxResumeTime = 1400 * time.Millisecond
+	leftLately    = 30 * time.Second
+)
+
+// resumeTime returns how long after coming back such a dropout is first seen:
+// three round trips to reach the relay, one for its news, and the dial.
+func (v *voter) resumeTime() time.Duration { return v.roundTrip*11/2 + baseSlack/2 }
+
 // roundTrips holds those of the latest voters.
 type roundTrips struct {
 	ring [64]time.Duration
@@ -35,6 +47,9 @@ func (r *roundTrips) dialTime() time.Duration {
 type lastCall struct {
 	at    time.Time // the latest last call that has passed
 	doors int       // a bit for each replica that has yet to answer
+	// dropouts are those who may have come back just before the next last call.
+	// They are looked for once, and until then this is nil.
+	dropouts []*past
 }
 
 func (l *lastCall) name() []byte { return wire.AppendU64(nil, uint64(l.at.UnixNano())) }
@@ -47,7 +62,7 @@ func (c *Coordinator) callDoors(now time.Time) {
 		}
 		ask := next.Add(minDialTime)
 		if !now.Before(ask) {
-			ask = next.Add(c.roundTrips.dialTime())
+			ask = next.Add(max(c.roundTrips.dialTime(), c.resumeTime()))
 		}
 		if now.Before(ask) {
 			c.wakeBy(ask, now)
@@ -59,6 +74,23 @@ func (c *Coordinator) callDoors(now time.Time) {
 			c.Outbox.Add(replica, door.Note{Kind: door.Drain, Body: c.lastCall.name()})
 		}
 	}
+}
+
+// resumeTime returns how long the dropouts who are still away would need to be seen.
+func (c *Coordinator) resumeTime() (longest time.Duration) {
+	l := &c.lastCall
+	if l.dropouts == nil {
+		l.dropouts = []*past{}
+		for _, p := range c.pasts {
+			if p.resumes > 0 && p.resumes <= maxResumeTime && c.Host.Now()-p.struckAt < leftLately {
+				l.dropouts = append(l.dropouts, p)
+			}
+		}
+	}
+	for _, p := range l.dropouts {
+		longest = max(longest, p.resumes)
+	}
+	return longest
 }
 
 func (c *Coordinator) drained(replica int) {

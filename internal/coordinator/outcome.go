@@ -23,15 +23,16 @@ func (r *run) summed(status []byte, err error) {
 		r.decode()
 		return
 	}
-	r.stage, r.keysDue = keys, r.c.Host.Now()+2*r.relayed()
-	r.setTimer(r.keysDue+relayFailover, r.decode)
+	now := r.c.Host.Now()
+	r.stage, r.keysDue = keys, now+2*(r.gatherTime()+r.slack)
+	r.setTimer(now+2*r.relayed()+relayFailover, r.decode)
 }
 
 // RelayAsked says that a run's first relay is there and has watchers. Keys that
 // are overdue will then not come by a failover. After last call there is no time
 // to wait for them longer, or one dealer of false shares would strand its batch.
 func (c *Coordinator) RelayAsked(run shuffle.RunID) {
-	if r := c.runs[run]; r != nil && r.stage == keys && c.Host.Now() >= r.keysDue && c.queue.Final(r.lanes, c.now()) {
+	if r := c.runs[run]; r != nil && r.stage == keys && c.Host.Now() >= r.keysDue && c.queue.PastLastCall(r.lanes, c.now()) >= 0 {
 		r.decode()
 	}
 }

@@ -187,6 +187,7 @@ func (r *run) listed(lists [][]byte, err error) {
 	}
 	for place, list := range lists {
 		if list != nil {
+			r.members[place].listed = true
 			r.c.tell(r.members[place], protocol.Frame(protocol.KindList, list))
 		}
 	}

@@ -44,21 +44,27 @@ func (v *voter) fit(a *door.Arrival, p *past) {
 // takes returns how long a run with this voter lasts, up to its bundle's entry:
 // either the steps one after another, or the dial to the relay beside them.
 func (v *voter) takes() time.Duration {
-	return max(3*(v.allowed+baseSlack)+v.usual, v.allowed+baseSlack+(dialTrips-1)*v.roundTrip) + 2*castMargin
+	return max(3*(v.allowed+baseSlack)+v.usual, v.allowed+baseSlack+(dialTrips-1)*v.roundTrip) + castMargin
 }
 
 // A stopwatch times the answers to one step.
 type stopwatch struct {
-	trusting  bool // nobody has dropped out here, so silence most likely means delay
-	final     bool // whoever is cut may find no other batch, so the slack counts twice
-	began     time.Duration
-	notBefore time.Duration   // the step goes on at least until then
-	late      []time.Duration // by how much each answer exceeded its usual time, ascending
+	trustUntil time.Duration // silence most likely means delay, as nobody has dropped out here
+	final      bool          // whoever is cut may find no other batch, so the slack counts twice
+	began      time.Duration
+	notBefore  time.Duration   // the step goes on at least until then
+	late       []time.Duration // by how much each answer exceeded its usual time, ascending
 }
 
 func (r *run) newStopwatch() stopwatch {
-	final := r.c.queue.Final(r.lanes, r.c.now())
-	return stopwatch{began: r.c.Host.Now(), final: final, trusting: final && r.c.dropouts == 0}
+	c := r.c
+	past := c.queue.PastLastCall(r.lanes, c.now())
+	s := stopwatch{began: c.Host.Now(), final: past >= 0}
+	if s.final && c.dropouts == 0 {
+		// The rest of the time is kept for a rerun, or one cheat could dawdle it away.
+		s.trustUntil = s.began - past + c.manifest.Mixing.LastCall/3
+	}
+	return s
 }
 
 func (s *stopwatch) answered(v *voter, now time.Duration) {
@@ -89,13 +95,11 @@ func (s *stopwatch) deadline(members []*voter) time.Duration {
 	if pending > len(members)/4 {
 		longest += longest + stall
 	}
-	if s.trusting {
-		longest += stall
-	}
 	if s.final {
 		longest += s.slack()
 	}
-	return max(s.began+longest+s.slack(), s.notBefore)
+	due := s.began + longest + s.slack()
+	return max(due, min(due+stall, s.trustUntil), s.notBefore)
 }
 
 // dialling returns how much longer a member needs to reach the relay, which it

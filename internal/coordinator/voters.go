@@ -30,6 +30,7 @@ type voter struct {
 	index  int // on the roll
 	join   shuffle.Join
 	ticket queue.Ticket[*voter]
+	asked  time.Time // when this visit first reached for the office
 
 	roundTrip time.Duration
 	usual     time.Duration // what an answer should take: the round trip and the work
@@ -38,6 +39,7 @@ type voter struct {
 
 	run     *run // nil while waiting
 	place   int
+	listed  bool    // was sent the list, and so may have saved a vector
 	pending bool    // the run waits for this voter's answer
 	next    *parked // the voter's next join, if it came during a blame
 }
@@ -99,17 +101,31 @@ func (c *Coordinator) tell(v *voter, frame []byte) {
 	c.Outbox.Add(v.door, door.Note{Kind: door.Tell, Nonce: v.nonce, Body: frame})
 }
 
-// dismiss refuses a voter who is still connected, and hangs up.
-func (c *Coordinator) dismiss(v *voter, refusal protocol.Refusal) {
+// inform sends refusals that leave the connection open.
+func (c *Coordinator) inform(v *voter, refusals ...protocol.Refusal) {
+	for _, refusal := range refusals {
+		c.tell(v, c.signed(v, refusal))
+	}
+}
+
+// dismiss refuses a voter who is still connected.
+func (c *Coordinator) dismiss(v *voter, refusals ...protocol.Refusal) {
 	if c.seats[v.seat] == v {
-		c.refuse(v, refusal)
+		c.refuse(v, refusals...)
 		delete(c.seats, v.seat)
 	}
 }
 
-func (c *Coordinator) refuse(v *voter, refusal protocol.Refusal) {
+// refuse sends one refusal or more, and hangs up.
+func (c *Coordinator) refuse(v *voter, refusals ...protocol.Refusal) {
+	last := len(refusals) - 1
+	c.inform(v, refusals[:last]...)
+	c.Outbox.Add(v.door, door.Note{Kind: door.Dismiss, Nonce: v.nonce, Body: c.signed(v, refusals[last])})
+}
+
+func (c *Coordinator) signed(v *voter, refusal protocol.Refusal) []byte {
 	refusal.Subject = v.join.Credential
-	c.Outbox.Add(v.door, door.Note{Kind: door.Dismiss, Nonce: v.nonce, Body: refusal.Frame(c.Signer)})
+	return refusal.Frame(c.Signer)
 }
 
 // restart has the door ask a connected voter for a fresh join.
@@ -117,23 +133,6 @@ func (c *Coordinator) restart(v *voter) {
 	if c.seats[v.seat] == v {
 		c.Outbox.Add(v.door, door.Note{Kind: door.Restart, Nonce: v.nonce})
 		delete(c.seats, v.seat)
-	}
-}
-
-// advance refuses the voters for whom a referendum's last batch has gone.
-func (c *Coordinator) advance(now time.Time) {
-	for _, miss := range c.queue.Advance(now, c.closing|c.Box.Closed()) {
-		v := miss.Ticket.Voter
-		refusal := protocol.Refusal{Code: protocol.Closed, Subject: v.join.Credential, Referenda: queue.Pick(miss.Lanes, c.referenda)}
-		if miss.OnTime {
-			refusal.Code = protocol.Stranded
-		}
-		if miss.Left {
-			c.dismiss(v, refusal)
-			c.release(v)
-		} else {
-			c.tell(v, refusal.Frame(c.Signer))
-		}
 	}
 }
 

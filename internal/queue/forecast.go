@@ -2,6 +2,7 @@ package queue
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"referendum/federation"
@@ -11,29 +12,45 @@ import (
 // strands fewer voters and makes those of small offices wait longer.
 const caution = 2
 
+// remembered is how many arrivals a forecast goes by.
+const remembered = 64
+
 // A forecast estimates arrivals from the latest few.
 type forecast struct {
-	times [64]time.Time // a ring
-	seen  int
+	times []time.Time // ascending
 }
 
-func (f *forecast) observe(now time.Time) {
-	f.times[f.seen%len(f.times)] = now
-	f.seen++
+func (f *forecast) observe(at time.Time) {
+	i, _ := slices.BinarySearchFunc(f.times, at, time.Time.Compare)
+	if f.times = slices.Insert(f.times, i, at); len(f.times) > remembered {
+		f.times = slices.Delete(f.times, 0, 1)
+	}
+}
+
+// rate returns the arrivals a second. Measured up to now, it falls by itself
+// when they stop.
+func (f *forecast) rate(now time.Time) float64 {
+	if len(f.times) < 2 {
+		return 0
+	}
+	return float64(len(f.times)-1) / max(now.Sub(f.times[0]), time.Millisecond).Seconds()
+}
+
+// rateOfLate is a rougher rate, which sees within seconds that a rush is over.
+func (f *forecast) rateOfLate(now time.Time) float64 {
+	const latest = 8
+	return (&forecast{f.times[max(len(f.times)-latest, 0):]}).rate(now)
 }
 
 // atLeast returns a number of arrivals that the coming span will very likely
 // reach. No more can come than are absent, and not all of those will.
 func (f *forecast) atLeast(now time.Time, span time.Duration, absent int) int {
-	n := min(f.seen, len(f.times))
-	if n < 2 || span <= 0 {
+	mean := min(f.rate(now)*span.Seconds(), float64(absent)/2)
+	if mean <= 0 {
 		return 0
 	}
-	// Measured up to now, the rate falls by itself when arrivals stop.
-	observed := max(now.Sub(f.times[(f.seen-n)%len(f.times)]), time.Millisecond)
-	mean := min(float64(n-1)*span.Seconds()/observed.Seconds(), float64(absent)/2)
-	// The variance is Poisson's, plus that of a rate estimated from n arrivals.
-	deviation := math.Sqrt(mean + mean*mean/float64(n))
+	// The variance is Poisson's, plus that of a rate estimated from so few.
+	deviation := math.Sqrt(mean + mean*mean/float64(len(f.times)))
 	return int(max(mean-caution*deviation, 0))
 }
 

@@ -6,6 +6,9 @@ import (
 	"referendum/federation"
 )
 
+// Needed returns the fewest voters with which a batch starts before last call.
+func (q *Queue[V]) Needed() int { return q.losses.cover(q.mixing.Floor) }
+
 // final returns when the last batch of those who asked in time is due.
 func (q *Queue[V]) final(lastCall time.Time) time.Time {
 	if lastCall.After(q.settled) {
@@ -16,46 +19,50 @@ func (q *Queue[V]) final(lastCall time.Time) time.Time {
 
 // due returns when a voter has waited long enough to start a short batch. After
 // last call, patience shrinks to half the grace.
-func (q *Queue[V]) due(lanes Lanes, t *Ticket[V]) time.Time {
-	lastCall := q.timetable.LastCall(lanes)
+func (q *Queue[V]) due(lastCall time.Time, t *Ticket[V]) time.Time {
 	if t.Since.After(lastCall) {
 		return t.Since.Add(min(q.mixing.Patience, q.timetable.grace/2))
 	}
-	due := earlier(t.Since.Add(q.mixing.Patience), q.final(lastCall))
-	if t.slow() { // the final batch may be too late for them
-		due = earlier(due, lastCall.Add(q.mixing.LastCall-t.Takes-maxRunTime))
-	}
-	return due
+	return earlier(t.Since.Add(q.mixing.Patience), q.final(lastCall))
 }
 
-// take returns how many of the ready voters start now, or else when to look
-// again.
-func (q *Queue[V]) take(l *line[V], ready []*Ticket[V], now time.Time, absent int) (int, time.Time) {
-	waiting, need := len(ready), q.Needed()
+// shortBatchDue returns when the party may start though it is no full batch.
+func (q *Queue[V]) shortBatchDue(p *party[V], lastCall time.Time) time.Time {
+	due := q.due(lastCall, p.oldest)
+	if !p.hurry.IsZero() {
+		due = earlier(due, later(p.hurry, lastCall))
+	}
+	if q.gathering.IsZero() {
+		return due
+	}
+	// Nobody is waited for so long that those who are here could no longer finish.
+	return later(due, earlier(q.gathering, p.lastStart))
+}
+
+// take returns how many of the party start now, or else when to look again.
+func (q *Queue[V]) take(l *line[V], p *party[V], now time.Time, absent int) (int, time.Time) {
+	waiting, need := len(p.tickets), q.Needed()
 	if waiting < q.mixing.Floor {
 		return 0, time.Time{}
 	}
-	full := max(q.mixing.Batch, need)
-	for _, due := range []time.Time{q.due(l.lanes, ready[0]), q.gathering} {
-		if waiting < full && now.Before(due) {
-			return 0, due
-		}
+	lastCall, full := q.timetable.LastCall(l.lanes), max(q.mixing.Batch, need)
+	if due := q.shortBatchDue(p, lastCall); waiting < full && now.Before(due) {
+		return 0, due
 	}
-	lastCall := q.timetable.LastCall(l.lanes)
 	final := q.final(lastCall)
 	if !now.Before(final) {
 		return evenShare(waiting, full, need), time.Time{}
 	}
-	coming := q.forecast.atLeast(now, lastCall.Sub(now), absent)
-	reserve := max(need-coming, 0)
+	reserve := max(need-q.forecast.atLeast(now, lastCall.Sub(now), absent), 0)
 	// To split a line that has been held until this close to last call would
 	// save its oldest little time, and halve the crowd that hides them.
-	keepWhole := l.held && reserve > 0 && waiting < full && lastCall.Sub(now) < q.mixing.Patience
-	if take := min(full, waiting-reserve); take >= need && (!keepWhole || ready[0].slow()) {
+	keepWhole := l.held && reserve > 0 && waiting < full && lastCall.Sub(now) < q.mixing.Patience && p.slow == 0
+	if take := min(full, waiting-reserve); take >= need && !keepWhole {
 		return take, time.Time{}
 	}
-	if absent == 0 && waiting <= federation.MaxBatch {
-		return waiting, time.Time{} // the whole roll has come, so waiting helps nobody
+	// If the whole roll has come, waiting helps nobody.
+	if waiting <= federation.MaxBatch && (absent == 0 || q.worthHurrying(p, lastCall, now)) {
+		return waiting, time.Time{}
 	}
 	l.held = true
 	return 0, final

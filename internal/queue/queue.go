@@ -34,7 +34,7 @@ func Pick[T any](l Lanes, items []T) []T {
 // A Ticket is one voter's place. Its fields must not change while it waits.
 type Ticket[V any] struct {
 	Voter V
-	Since time.Time // when the voter first asked; the oldest go first
+	Since time.Time // from when the voter counts as waiting; the oldest go first
 	Spent Lanes     // referenda whose token the voter already has
 	// Takes is how long a run with this voter takes, up to its ballots.
 	Takes time.Duration
@@ -50,21 +50,20 @@ type Batch[V any] struct {
 type Miss[V any] struct {
 	Ticket *Ticket[V]
 	Lanes  Lanes
-	OnTime bool // the voter asked by last call
 	Left   bool // nothing remains to wait for, so the ticket is out of the queue
 }
 
 // A Queue holds one office's waiting voters.
 type Queue[V any] struct {
-	mixing    federation.Mixing
-	timetable timetable
-	open      Lanes
-	lines     []*line[V] // voters who want different lanes cannot share a run
-	length    int
-	settled   time.Time // all who asked by then have joined
-	gathering time.Time // no short batch starts before it
-	forecast  forecast
-	losses    losses
+	mixing     federation.Mixing
+	timetable  timetable
+	open, over Lanes
+	lines      []*line[V] // voters who want different lanes cannot share a run
+	length     int
+	settled    time.Time // all who asked by then have joined
+	gathering  time.Time // no short batch starts before it
+	forecast   forecast
+	losses     losses
 }
 
 // A line holds the tickets that want the same lanes, oldest first.
@@ -93,24 +92,32 @@ func (q *Queue[V]) Oldest() (since time.Time, ok bool) {
 	return since, ok
 }
 
-// Needed returns the fewest voters with which a batch starts before last call.
-func (q *Queue[V]) Needed() int { return q.losses.cover(q.mixing.Floor) }
-
-// Arrived counts a voter's first visit toward the forecast of arrivals.
-func (q *Queue[V]) Arrived(now time.Time) { q.forecast.observe(now) }
+// Arrived counts a voter's first visit toward the forecast of arrivals. It takes
+// the time at which they asked, so that those who come back to a new leader all
+// at once are no rush.
+func (q *Queue[V]) Arrived(asked time.Time) { q.forecast.observe(asked) }
 
 // Ended tells the queue how many of a run's voters were lost on the way.
 func (q *Queue[V]) Ended(started, lost int) { q.losses.observe(started, lost) }
 
-// Final reports whether last call has passed for one of the lanes, so that a
-// voter who is cut from a run of them may find no other.
-func (q *Queue[V]) Final(lanes Lanes, now time.Time) bool {
-	return !now.Before(q.timetable.LastCall(lanes))
+// PastLastCall returns the time since the first last call of some lanes, which
+// is negative before it. After it, a voter who is cut from a run may find no other.
+func (q *Queue[V]) PastLastCall(lanes Lanes, now time.Time) time.Duration {
+	return now.Sub(q.timetable.LastCall(lanes))
 }
 
 // Open returns the referenda for which a batch could start, as of the last
 // call of Advance.
 func (q *Queue[V]) Open() Lanes { return q.open }
+
+// Over returns the referenda for which no more batches will start, as of the
+// last call of Advance.
+func (q *Queue[V]) Over() Lanes { return q.over }
+
+// InTime returns the referenda whose last call a voter made, who asked at a time.
+func (q *Queue[V]) InTime(asked time.Time) Lanes {
+	return q.timetable.where(func(w window) bool { return !asked.After(w.lastCall) })
+}
 
 // NextOpening returns when the next referendum opens, or the zero time.
 func (q *Queue[V]) NextOpening(now time.Time) time.Time { return q.timetable.NextOpening(now) }
@@ -184,7 +191,8 @@ func (q *Queue[V]) line(t *Ticket[V]) *line[V] {
 // who have missed one. Referenda in closed end at once, whatever the time.
 func (q *Queue[V]) Advance(now time.Time, closed Lanes) []Miss[V] {
 	// A lane that has opened stays open until its end, even if the clock steps back.
-	open := (q.open | q.timetable.Opened(now)) &^ (q.timetable.Ended(now) | closed)
+	q.over = q.timetable.Ended(now) | closed
+	open := (q.open | q.timetable.Opened(now)) &^ q.over
 	if open == q.open {
 		return nil
 	}
@@ -195,7 +203,7 @@ func (q *Queue[V]) Advance(now time.Time, closed Lanes) []Miss[V] {
 		for _, t := range l.tickets {
 			left := open&^t.Spent == 0
 			if lost := l.lanes &^ open; lost != 0 {
-				misses = append(misses, Miss[V]{t, lost, !t.Since.After(q.timetable.LastCall(lost)), left})
+				misses = append(misses, Miss[V]{t, lost, left})
 			}
 			if !left {
 				q.Add(t)
@@ -214,43 +222,15 @@ func (q *Queue[V]) Next(now time.Time, absent int) (batch Batch[V], again time.T
 		if len(l.tickets) < q.mixing.Floor {
 			continue
 		}
-		ready, slowDue := q.ready(l, now)
-		again = earlier(again, slowDue)
-		take, due := q.take(l, ready, now, absent)
+		p := q.party(l, now, absent)
+		take, due := q.take(l, &p, now, absent)
 		if take > 0 {
-			return Batch[V]{Lanes: l.lanes, Tickets: q.cut(l, ready, take)}, now
+			return Batch[V]{Lanes: l.lanes, Tickets: q.cut(l, p.tickets, take)}, now
 		}
-		again = earlier(again, due)
+		again = earlier(again, earlier(p.again, due))
 	}
 	return Batch[V]{}, again
 }
-
-// ready returns the tickets that may start now. Slow voters sit out until the
-// first of them is due, and then all go together, so that they hold up one
-// batch in each spell of patience and not every batch. One who could not finish
-// before the close sits out for good, or the whole batch would be too late.
-func (q *Queue[V]) ready(l *line[V], now time.Time) (ready []*Ticket[V], slowDue time.Time) {
-	if l.slow == 0 {
-		return l.tickets, time.Time{}
-	}
-	var slow []*Ticket[V]
-	closes := q.timetable.LastCall(l.lanes).Add(q.mixing.LastCall)
-	for _, t := range l.tickets {
-		switch {
-		case !t.slow():
-			ready = append(ready, t)
-		case now.Add(t.Takes).Before(closes):
-			slow, slowDue = append(slow, t), earlier(slowDue, q.due(l.lanes, t))
-		}
-	}
-	if slow == nil || now.Before(slowDue) {
-		return ready, slowDue
-	}
-	return append(slow, ready...), time.Time{}
-}
-
-// slow reports whether the voter would hold up a batch of ordinary voters.
-func (t *Ticket[V]) slow() bool { return t.Takes > maxRunTime }
 
 // cut removes the first n of ready from the line.
 func (q *Queue[V]) cut(l *line[V], ready []*Ticket[V], n int) []*Ticket[V] {
@@ -270,6 +250,14 @@ func (q *Queue[V]) cut(l *line[V], ready []*Ticket[V], n int) []*Ticket[V] {
 // earlier returns the earlier time. The zero time stands for never.
 func earlier(a, b time.Time) time.Time {
 	if a.IsZero() || !b.IsZero() && b.Before(a) {
+		return b
+	}
+	return a
+}
+
+// later returns the later time.
+func later(a, b time.Time) time.Time {
+	if b.After(a) {
 		return b
 	}
 	return a

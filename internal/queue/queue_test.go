@@ -107,14 +107,19 @@ func TestSlowVotersShareOneBatch(t *testing.T) {
 	}
 }
 
-func TestASlowVoterGoesEarlyAndNeverSpoilsTheFinalBatch(t *testing.T) {
+// The vote closes at 1000, so a voter whose run takes 9 s must start by 991.
+func TestSlowVoterNearLastCall(t *testing.T) {
 	for name, c := range map[string]struct {
 		others     int
 		since, now float64
 		want       []int
 	}{
-		"before patience has run out": {90, 985, 988, []int{56}},
-		"too late to finish":          {40, 991.5, 994, []int{40}},
+		"no batch starts before the policy allows": {90, 985, 990.9, nil},
+		"one that is due takes them along":         {90, 975, 985, []int{56}},
+		"a held line stays while there is time":    {40, 900, 990, nil},
+		"and then goes whole":                      {40, 900, 990.9, []int{41}},
+		"but not below the floor":                  {28, 900, 990.9, nil},
+		"one who is too late is left out":          {40, 991.5, 994, []int{40}},
 	} {
 		q := filled(c.others, c.since, [2]float64{0, 1000})
 		q.Add(&Ticket[int]{Since: at(c.since), Takes: 9 * time.Second})
@@ -124,16 +129,52 @@ func TestASlowVoterGoesEarlyAndNeverSpoilsTheFinalBatch(t *testing.T) {
 	}
 }
 
+func TestASlowVoterDoesNotStrandThoseStillComing(t *testing.T) {
+	q := filled(0, 1, [2]float64{0, 1000})
+	q.Add(&Ticket[int]{Since: at(970), Takes: 9 * time.Second})
+	for i := range 50 {
+		since := at(980.9 + float64(i)/5)
+		q.Arrived(since)
+		q.Add(&Ticket[int]{Since: since})
+	}
+	if early, last := sizes(q, 990.9, plenty), sizes(q, 994, plenty); early != nil || !slices.Equal(last, []int{50}) {
+		t.Errorf("batches of %v and then %v, want one of 50 at last call", early, last)
+	}
+}
+
+func TestARerunStartsWhileItCanFinish(t *testing.T) {
+	q := filled(0, 1, [2]float64{0, 1000})
+	for range 40 {
+		q.Add(&Ticket[int]{Since: at(980), Takes: 1500 * time.Millisecond})
+	}
+	q.Gather(at(999))
+	if early, last := sizes(q, 998, plenty), sizes(q, 998.4, plenty); early != nil || !slices.Equal(last, []int{40}) {
+		t.Errorf("batches of %v and then %v, want one of 40 at the last start", early, last)
+	}
+}
+
+func TestVotersWhoComeBackTogetherAreNoRush(t *testing.T) {
+	q := filled(0, 1, [2]float64{0, 1000})
+	for i := range 40 { // one in two seconds, and in no order
+		asked := at(880 + float64(i*7%40)*2)
+		q.Arrived(asked)
+		q.Add(&Ticket[int]{Since: asked})
+	}
+	if got := sizes(q, 960, plenty); got != nil {
+		t.Errorf("batches of %v, though only 16 more are to be expected", got)
+	}
+}
+
 func TestEndingLaneStrandsOnlyItsOwnBallots(t *testing.T) {
 	q := filled(5, 1, [2]float64{0, 20}, [2]float64{0, 100})
 	late := &Ticket[int]{Since: at(15), Spent: 0b10}
 	q.Add(late)
-	misses := q.Advance(at(18), 0)
+	misses := q.Advance(at(19), 0)
 	if len(misses) != 6 || q.Len() != 5 {
 		t.Fatalf("%d misses and %d waiting, want 6 and 5", len(misses), q.Len())
 	}
 	for _, miss := range misses {
-		if isLate := miss.Ticket == late; miss.Lanes != 0b01 || miss.Left != isLate || miss.OnTime == isLate {
+		if isLate := miss.Ticket == late; miss.Lanes != 0b01 || miss.Left != isLate || q.InTime(miss.Ticket.Since).Has(0) == isLate {
 			t.Errorf("miss %+v", miss)
 		}
 	}

@@ -11,7 +11,9 @@ const (
 	// and are still connecting, which takes three and a half round trips.
 	maxGrace = 2 * time.Second
 	// maxRunTime is what a run of ordinary voters takes at most, casting included.
-	maxRunTime = 3 * time.Second
+	maxRunTime = 2700 * time.Millisecond
+	// minRunTime is what one takes at least.
+	minRunTime = time.Second
 )
 
 // A timetable says when an office starts batches for each of its referenda.
@@ -25,7 +27,7 @@ type window struct{ opens, lastCall, lastStart time.Time }
 // newTimetable returns the timetable of an office.
 func newTimetable(m *federation.Manifest, office int) timetable {
 	t := timetable{grace: min(maxGrace, m.Mixing.LastCall/4)}
-	runTime := min(maxRunTime, m.Mixing.LastCall/2)
+	runTime := min(minRunTime, m.Mixing.LastCall/2)
 	for _, referendum := range m.Offices[office].Referenda {
 		r := &m.Referenda[referendum]
 		t.windows = append(t.windows, window{r.Opens, r.Closes.Add(-m.Mixing.LastCall), r.Closes.Add(-runTime)})

@@ -17,7 +17,7 @@ import (
 var townMixing = federation.Mixing{Batch: 100, Floor: 30, Patience: 10 * time.Second, LastCall: 8 * time.Second}
 
 // newTown returns one municipal office, with one referendum.
-func newTown(t *testing.T, seed uint64, roll int, closes time.Duration) *simulation.Simulation {
+func newTown(t testing.TB, seed uint64, roll int, closes time.Duration) *simulation.Simulation {
 	return newSimulation(t, simulation.Config{Seed: seed, Federation: federationtest.New(federationtest.Spec{
 		Seed: seed, Replicas: 3, Mixing: townMixing,
 		Offices:   []federationtest.Office{{ID: "M", Parent: "P", Voters: roll}, {ID: "P"}},

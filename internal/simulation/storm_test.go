@@ -54,7 +54,7 @@ func newFederation(seed uint64, replicas, voters, others, depth int, closes ...t
 	return federationtest.New(spec)
 }
 
-func newSimulation(t *testing.T, c simulation.Config) *simulation.Simulation {
+func newSimulation(t testing.TB, c simulation.Config) *simulation.Simulation {
 	s := simulation.New(c)
 	if *trace {
 		s.Trace(t.Output())

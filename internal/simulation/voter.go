@@ -42,6 +42,7 @@ type Plan struct {
 	Returns        time.Duration // after this long, with only its wallet
 
 	Offence    shuffle.Offence // committed in every run, if set
+	FairRuns   int             // but for this many, which come first
 	DoubleCast bool            // copies the wallet, and casts other choices from the copy
 	// Watch, if set, sees the voter's progress. It may call Vanish.
 	Watch func(*Voter, voter.Progress)
@@ -196,7 +197,7 @@ func (v *Voter) dial(this *visit, e voter.Effect) {
 }
 
 func (v *Voter) send(this *visit, l link, frame []byte) {
-	if this.cheat != nil && l.leg == protocol.Named {
+	if this.cheat != nil && l.leg == protocol.Named && v.FairRuns == 0 {
 		frame = this.cheat.Outgoing(frame)
 	}
 	if frame != nil {
@@ -208,6 +209,9 @@ func (v *Voter) send(this *visit, l link, frame []byte) {
 func (v *Voter) report(p voter.Progress) {
 	v.last = p
 	v.sim.checkProgress(v, p)
+	if p.Stage == voter.Mixing && v.FairRuns > 0 {
+		v.FairRuns--
+	}
 	if p.Stage == voter.Mixing && v.DoubleCast {
 		v.DoubleCast = false
 		twin := v.Plan

@@ -1,0 +1,254 @@
+package simulation_test
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"referendum/federation"
+	"referendum/federation/federationtest"
+	"referendum/internal/simulation"
+	"referendum/protocol"
+	"referendum/shuffle"
+	"referendum/voter"
+)
+
+const (
+	townLastCall = 22 * time.Second
+	townCloses   = townLastCall + 8*time.Second
+	slowLine     = 1500 * time.Millisecond
+)
+
+// arriving sends one more voter, at a given time and on a given line.
+func arriving(s *simulation.Simulation, at, roundTrip time.Duration) *simulation.Voter {
+	plan := honest(s, leaf, len(s.Voters), 0)
+	plan.Arrives, plan.RoundTrip = at, roundTrip
+	return s.AddVoter(plan)
+}
+
+func expectRefusal(t *testing.T, v *simulation.Voter, referendum int, want protocol.Code) {
+	t.Helper()
+	result := v.Results[slices.IndexFunc(v.Results, func(r voter.Result) bool { return r.Referendum == referendum })]
+	if refusal, _ := errors.AsType[protocol.Refusal](result.Err); refusal.Code != want {
+		t.Errorf("voter %d was told of referendum %d: %v; want code %d", v.Number, referendum, result.Err, want)
+	}
+}
+
+func TestSlowVoterIsServedAtLastCall(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		others             int
+		until              time.Duration // the others come evenly up to then
+		arrives, roundTrip time.Duration
+	}{
+		"in a line that is held back":       {34, 12 * time.Second, time.Second, slowLine},
+		"in the last batch before that":     {95, townLastCall, 3 * time.Second, slowLine},
+		"in the final batch, where it fits": {40, townLastCall, 14 * time.Second, 1300 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newTown(t, 1, c.others+20, townCloses)
+			addHonest(s, c.others, 0, c.until)
+			arriving(s, c.arrives, c.roundTrip)
+			expectSaved(t, s, s.Voters)
+		})
+	}
+}
+
+// A dawdler sends its commit and its vector as late as it dares.
+type dawdler struct {
+	simulation.Session
+	wait time.Duration
+	held []voter.Effect
+	due  time.Duration
+}
+
+func (d *dawdler) Frame(now time.Duration, link voter.Link, frame []byte) []voter.Effect {
+	effects := d.Session.Frame(now, link, frame)
+	if d.held == nil {
+		if kind, _ := protocol.Split(frame); kind != protocol.KindInvitation && kind != protocol.KindList {
+			return effects
+		}
+		d.due = now + d.wait
+	}
+	d.held = append(d.held, effects...)
+	return []voter.Effect{{Action: voter.SetTimer, At: d.due}}
+}
+
+func (d *dawdler) Timer(now time.Duration) []voter.Effect {
+	held := d.held
+	d.held = nil
+	return append(held, d.Session.Timer(now)...)
+}
+
+func TestCheatsCannotRunOutTheClock(t *testing.T) {
+	t.Parallel()
+	const ms = time.Millisecond
+	for name, c := range map[string]struct {
+		offence            shuffle.Offence
+		cheats             int
+		roundTrip, dawdles time.Duration
+	}{
+		"four false vectors in turn":    {shuffle.WrongVector, 4, 100 * ms, 0},
+		"two false dealers in turn":     {shuffle.WrongShare, 2, 100 * ms, 0},
+		"a dawdler":                     {shuffle.WrongShare, 1, 100 * ms, 900 * ms},
+		"a longer dawdler":              {shuffle.WrongShare, 1, 100 * ms, 1600 * ms},
+		"a dealer on a slow line":       {shuffle.WrongShare, 1, 1200 * ms, 400 * ms},
+		"a dawdling jammer on the same": {shuffle.WrongVector, 1, 800 * ms, 1700 * ms},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newTown(t, 1, 200, townCloses)
+			voters := addFinalBatch(s)
+			for range c.cheats {
+				arriving(s, townLastCall-6*time.Second, c.roundTrip).Offence = c.offence
+			}
+			takeTurns(s, s.Voters[len(voters):], c.dawdles)
+			expectSaved(t, s, voters)
+		})
+	}
+}
+
+// takeTurns has each cheat play fair until as many runs have gone as cheats
+// stand before it.
+func takeTurns(s *simulation.Simulation, cheats []*simulation.Voter, dawdle time.Duration) {
+	for turn, v := range cheats {
+		v.FairRuns = turn
+	}
+	s.WrapSession = func(v *simulation.Voter, session simulation.Session) simulation.Session {
+		if dawdle > 0 && v.Offence != 0 {
+			return &dawdler{Session: session, wait: dawdle}
+		}
+		return session
+	}
+}
+
+// A voter who may have sent a vector must ask the relay before it joins again.
+func TestDropoutWhoIsBackByLastCallIsServed(t *testing.T) {
+	t.Parallel()
+	s := newTown(t, 1, 1000, townCloses)
+	dropout := arriving(s, time.Second, 200*time.Millisecond)
+	addHonest(s, 70, 0, 10*time.Second)
+	addHonest(s, 50, 15*time.Second, townLastCall-time.Second)
+	s.WrapSession = func(v *simulation.Voter, session simulation.Session) simulation.Session {
+		if v == dropout && v.Wallet == nil {
+			return vectorless{session}
+		}
+		return session
+	}
+	dropout.Watch = func(v *simulation.Voter, p voter.Progress) {
+		if v.Returns = townLastCall - s.Now(); p.Stage == voter.Mixing && v.Returns > 0 {
+			v.Vanish()
+		}
+	}
+	expectSaved(t, s, s.Voters)
+}
+
+// vectorless is a session whose vector never leaves the device.
+type vectorless struct{ simulation.Session }
+
+func (v vectorless) Frame(now time.Duration, link voter.Link, frame []byte) []voter.Effect {
+	return slices.DeleteFunc(v.Session.Frame(now, link, frame), func(e voter.Effect) bool {
+		kind, _ := protocol.Split(e.Data)
+		return e.Action == voter.Send && kind == protocol.KindVector
+	})
+}
+
+func TestVoterCutFromTheFinalBatchIsToldStranded(t *testing.T) {
+	t.Parallel()
+	s := newTown(t, 1, 200, townCloses)
+	voters := addFinalBatch(s)
+	late := arriving(s, townLastCall+2*time.Second, 20*time.Millisecond)
+	s.WrapSession = func(v *simulation.Voter, session simulation.Session) simulation.Session {
+		if v == voters[0] {
+			return &dawdler{Session: session, wait: 3 * time.Second}
+		}
+		return session
+	}
+	expectSaved(t, s, voters[1:])
+	expectRefusal(t, voters[0], 0, protocol.Stranded)
+	expectRefusal(t, late, 0, protocol.Closed)
+}
+
+func TestClosedReferendumIsRefusedWhateverElseIsOn(t *testing.T) {
+	t.Parallel()
+	for name, opens := range map[string]time.Duration{"another is open": 0, "another is yet to open": 30 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			at := federationtest.Opens.Add
+			s := newSimulation(t, simulation.Config{Seed: 1, Federation: federationtest.New(federationtest.Spec{
+				Seed: 1, Replicas: 3, Mixing: townMixing,
+				Offices: []federationtest.Office{{ID: "M", Parent: "P", Voters: 41}, {ID: "P"}},
+				Referenda: []federation.DraftReferendum{
+					{ID: "a", Question: "First?", Opens: at(0), Closes: at(10 * time.Second)},
+					{ID: "b", Question: "Second?", Opens: at(opens), Closes: at(50 * time.Second)},
+				},
+			})})
+			voters := addHonest(s, 41, 11*time.Second, 12*time.Second)
+			delete(voters[0].Choices, 1)
+			if err := s.Finish(patience); err != nil {
+				t.Fatal(err)
+			}
+			for _, v := range voters {
+				expectRefusal(t, v, 0, protocol.Closed)
+			}
+			if got := saved(s); got != len(voters)-1 {
+				t.Errorf("%d ballots were saved in the second referendum", got)
+			}
+		})
+	}
+}
+
+// An ending is what became of some offices' voters around last call.
+type ending struct {
+	voters, unserved, returned int // the last are the unserved dropouts who were back in time
+	times                      []time.Duration
+}
+
+// play runs the last seconds of an office of the given rate, with 2% dropout.
+func (e *ending) play(b *testing.B, seed uint64, rate float64) {
+	const lastCall = 45 * time.Second
+	s := newTown(b, seed, int(rate*120), lastCall+townMixing.LastCall)
+	s.Pass(time.Second)
+	back := map[*simulation.Voter]time.Duration{}
+	s.WrapSession = func(v *simulation.Voter, session simulation.Session) simulation.Session {
+		back[v] = s.Now()
+		return session
+	}
+	gap := func() time.Duration { return time.Duration(s.Rand.ExpFloat64() / rate * float64(time.Second)) }
+	for at := gap(); at < lastCall-time.Second; at += gap() {
+		v := arriving(s, at, time.Duration(20*math.Pow(10, s.Rand.Float64())*float64(time.Millisecond)))
+		v.Dropout, v.Returns = 0.02, s.Between(2*time.Second, 10*time.Second)
+		final := false
+		v.Watch = func(v *simulation.Voter, p voter.Progress) {
+			final = final || p.Stage == voter.Invited && s.Now() > lastCall
+			if p.Stage == voter.Receipted && final && back[v] < at+2*time.Second {
+				e.times = append(e.times, s.Now()-lastCall)
+			}
+		}
+	}
+	if err := s.Finish(patience); err != nil {
+		b.Fatal(err)
+	}
+	for _, v := range s.Voters {
+		if e.voters++; v.Results[0].State != voter.Saved && back[v] <= lastCall {
+			if e.unserved++; back[v] > v.Arrives+2*time.Second {
+				e.returned++
+			}
+		}
+	}
+}
+
+// BenchmarkLastCall reports who is left out at last call, and how long the final
+// batches take in virtual time. Each iteration is one office.
+func BenchmarkLastCall(b *testing.B) {
+	var e ending
+	for seed := range uint64(b.N) {
+		e.play(b, seed, []float64{2, 3, 5, 8, 12}[seed%5])
+	}
+	slices.Sort(e.times)
+	b.ReportMetric(float64(e.voters), "voters")
+	b.ReportMetric(float64(e.unserved), "unserved")
+	b.ReportMetric(float64(e.returned), "of-them-dropouts")
+	b.ReportMetric(e.times[len(e.times)/2].Seconds(), "final-p50-s")
+	b.ReportMetric(e.times[len(e.times)*3/4].Seconds(), "final-p75-s")
+}
