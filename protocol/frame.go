@@ -53,6 +53,7 @@ const (
 	KindEnvelope Kind = 22 // to the relay: Parcel, an encapsulated request
 	KindReply    Kind = 23 // to the voter: Parcel, the encapsulated response
 	KindPassOn   Kind = 24 // to the voter, empty: the run is at the next relay; this one hangs up
+	KindEcho     Kind = 25 // both ways, empty: a voter whose Watch has a Try sends it straight back
 )
 
 // Limits on the size of a frame, in bytes.

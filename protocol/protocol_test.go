@@ -33,6 +33,7 @@ var samples = []struct {
 	{Join{Work: time.Second, Waited: time.Minute, Body: []byte("join")}.Frame()[1:], recode(ParseJoin, bodyOf(Join.Frame))},
 	{Queued{Waiting: 3, Needed: 35}.Frame()[1:], recode(ParseQueued, bodyOf(Queued.Frame))},
 	{Watch{Office: 4, Run: shuffle.RunID{9}}.Frame()[1:], recode(ParseWatch, bodyOf(Watch.Frame))},
+	{Watch{Since: time.Second, Try: 2}.Frame()[1:], recode(ParseWatch, bodyOf(Watch.Frame))},
 	{[]byte{2, 'x'}, recode(ParseParcel, func(p Parcel) []byte { return p.Frame(KindReply)[1:] })},
 	{ProofQuery{Referendum: 1, Token: sig.PublicKey{5}}.Encode(), recode(ParseProofQuery, ProofQuery.Encode)},
 	{Dispatch{Topic: TopicBundle, Bundle: 8, Items: [][]byte{{1}, {}}}.Encode(), recode(ParseDispatch, Dispatch.Encode)},

@@ -10,7 +10,7 @@ import (
 
 // A Watch tells the relay which run the connection is about. Its times keep
 // the members of a run together when a relay fails. A voter who comes back from
-// an earlier visit does not know them, and leaves both zero.
+// an earlier visit does not know them, and leaves them zero.
 type Watch struct {
 	Office int
 	Run    shuffle.RunID
@@ -21,15 +21,32 @@ type Watch struct {
 	// Spread is how far behind the slowest member may be, after a failover. It is
 	// zero at the run's first relay.
 	Spread time.Duration
+	// Try counts the relays that the member has tried in this run, with this one.
+	// Whoever states it answers KindEcho. Zero is left out of the frame.
+	Try int
 }
 
-// MaxSpreadHolds bounds the Spread that a relay honours, in holds of the run.
-const MaxSpreadHolds = 12
+// MaxSpread bounds the Spread that a relay honours in a run with the given hold.
+func MaxSpread(hold time.Duration) time.Duration { return 12*hold + 2*RelaySilence }
+
+// MaxDelay bounds what a relay adds to a hold for time in which it was out of reach.
+const MaxDelay = 2 * RelaySilence
+
+// NewsLimit is how long a relay that is alive may go without word from the office,
+// after so many of the run's relays have failed. It grows with each round of them,
+// so that no office is too slow to be waited for.
+func NewsLimit(failures, relays int) time.Duration {
+	return 8 * time.Second * time.Duration(1+min(failures/relays, 100))
+}
 
 // Frame encodes w.
 func (w Watch) Frame() []byte {
 	b := append(wire.AppendU32([]byte{byte(KindWatch)}, w.Office), w.Run[:]...)
-	return wire.AppendDuration(wire.AppendDuration(b, w.Since), w.Spread)
+	b = wire.AppendDuration(wire.AppendDuration(b, w.Since), w.Spread)
+	if w.Try > 0 {
+		b = wire.AppendU32(b, w.Try)
+	}
+	return b
 }
 
 // ParseWatch decodes the body of a frame.
@@ -38,6 +55,11 @@ func ParseWatch(body []byte) (w Watch, err error) {
 	w.Office = r.U32()
 	r.Fill(w.Run[:])
 	w.Since, w.Spread = r.Duration(), r.Duration()
+	if r.Len() > 0 {
+		if w.Try = r.U32(); w.Try == 0 {
+			r.Fail("a try of zero")
+		}
+	}
 	return w, r.Done()
 }
 

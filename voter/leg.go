@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"slices"
@@ -38,6 +39,7 @@ type leg struct {
 	out     *outbox
 
 	stagger  time.Duration // how long a dial has before the next one starts
+	limit    time.Duration // and before it is given up, if that is not dialLimit
 	first    int           // index in servers of the one that last worked
 	next     int
 	dialAt   time.Duration
@@ -117,7 +119,7 @@ func (l *leg) dial(now time.Duration) {
 		l.next = l.after(server)
 		if !slices.ContainsFunc(l.lines, func(other *line) bool { return other.server == server }) {
 			link := l.out.dial(l.kind, l.servers[server])
-			l.lines = append(l.lines, &line{link: link, server: server, dialled: now, deadline: now + dialLimit})
+			l.lines = append(l.lines, &line{link: link, server: server, dialled: now, deadline: now + cmp.Or(l.limit, dialLimit)})
 			l.dialAt = now + l.stagger
 			// On the relayed leg all members must keep one pace, whether they lost
 			// a relay in the dial or after it.

@@ -13,13 +13,9 @@ import (
 // This file is the relayed leg up to the outcome. Nothing sent on it is signed
 // by the credential or names it.
 
-// newsLimit is the least that a voter waits on a relay which is alive, but may
-// be cut off from the office.
-const newsLimit = 8 * time.Second
-
 var (
 	errNoNews   = errors.New("the relay has no news from the office")
-	errPassedOn = errors.New("the relay was down when the batch set out for it")
+	errPassedOn = errors.New("the relay may have missed some of the batch")
 )
 
 // watch starts on the run's relays, in the order that all its members follow.
@@ -27,6 +23,10 @@ func (s *Session) watch() {
 	l := &s.relayed
 	l.servers = s.config.Manifest.RelayOrder(s.config.Office, s.run)
 	l.first, l.failures, l.stagger = 0, 0, protocol.RelaySilence+s.reach
+	if s.reach > 0 {
+		// A dial that hangs must not keep a member from a relay when its turn comes again.
+		l.limit = time.Duration(max(len(l.servers), 3)) * l.stagger
+	}
 	l.open(s.now)
 	s.trail = trail{}
 }
@@ -35,8 +35,8 @@ func (s *Session) relayConnected(line *line) {
 	s.relayed.choose(line)
 	s.reach = s.now - line.dialled
 	line.deadline = s.now + protocol.RelaySilence + s.reach
-	watch := protocol.Watch{Office: s.config.Office, Run: s.run}
-	watch.Since, watch.Spread = s.trail.arrive(s.now, s.reach, line.server, len(s.relayed.servers))
+	watch := s.trail.arrive(s.now, s.reach, line.server, len(s.relayed.servers))
+	watch.Office, watch.Run = s.config.Office, s.run
 	s.expectNews()
 	s.relayed.send(watch.Frame())
 	s.out.report(Progress{Stage: Watching, Run: s.run, Replica: s.relayed.servers[line.server]})
@@ -46,22 +46,25 @@ func (s *Session) relayConnected(line *line) {
 	s.sendParcels()
 }
 
-// expectNews gives the relay time for the run's next step. The time grows with
-// each relay tried, so that no office is too slow to be waited for.
+// expectNews gives the relay time for the run's next step. Members must not give
+// up one by one. So the wait for an outcome counts from a time that they share,
+// and the wait for a reply outlasts the relay's own, after which it sends all on.
 func (s *Session) expectNews() {
-	wait := newsLimit*time.Duration(1+s.relayed.failures/len(s.relayed.servers)) + s.hold
-	if line := s.relayed.chosen; line != nil && (line.server > 0 || s.trail.moved() || !s.trail.known) {
-		wait += protocol.MaxSpreadHolds * s.hold
-	}
-	if s.member != nil {
+	from, wait := s.now, protocol.NewsLimit(s.relayed.failures, len(s.relayed.servers))
+	if s.member == nil {
+		wait += 2*s.hold + protocol.MaxSpread(s.hold) + protocol.MaxDelay
+	} else {
 		wait += 4 * s.member.Pace()
+		if s.trail.try == 0 && s.trail.known {
+			from = s.trail.heard
+		}
 	}
-	s.newsBy = s.now + wait
+	s.newsBy = from + wait
 }
 
 func (s *Session) fromRelay(kind protocol.Kind, body []byte) error {
 	if kind == protocol.KindPassOn {
-		s.trail.passOn()
+		s.trail.passOn(s.now)
 		return errPassedOn
 	}
 	s.trail.hear(s.now)
@@ -70,6 +73,9 @@ func (s *Session) fromRelay(kind protocol.Kind, body []byte) error {
 	switch {
 	case kind == protocol.KindOutcome && s.step == awaitReceipts && s.hold == 0:
 		s.learnHold(body)
+		return nil
+	case kind == protocol.KindEcho:
+		s.relayed.send(protocol.Frame(protocol.KindEcho, nil))
 		return nil
 	case kind == protocol.KindWaiting, news && s.step == awaitReceipts:
 		return nil

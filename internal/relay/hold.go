@@ -17,6 +17,9 @@ const closeMargin = time.Second
 // One very slow member could otherwise keep all from their answer for a minute.
 const maxSpreadAfterClose = 20 * time.Second
 
+// redial is how much later a member comes whose first packet was lost.
+const redial = time.Second
+
 // roomForParcel makes room, if need be, at the cost of a run that anyone could
 // have kept waiting: one that has no tokens, or that is said to have moved here.
 func (r *Relay) roomForParcel() bool {
@@ -67,16 +70,17 @@ func (r *Relay) holdEnd(run *run) time.Duration {
 	var end time.Duration
 	switch m := run.move; {
 	case m.spread > 0:
-		end = m.began + min(m.spread, protocol.MaxSpreadHolds*run.hold)
+		end = m.began + min(m.spread, protocol.MaxSpread(run.hold))
 		if r.over(run) {
 			end = min(end, m.began+maxSpreadAfterClose)
 		}
 	case r.manifest.RelayOrder(run.office.index, run.id)[0] != r.self:
 		end = run.watched + record.FallbackHolds*run.hold
 	default:
-		return run.holdEnds // the office has fitted it to the close, on a better clock
+		// The office has fitted the hold itself to the close, on a better clock.
+		return max(run.holdEnds, min(run.holdEnds+run.delay(), r.lastBundleTime(run)))
 	}
-	return min(max(end, run.holdEnds), r.lastBundleTime(run))
+	return min(max(end, run.holdEnds)+run.delay(), r.lastBundleTime(run))
 }
 
 // over reports whether all of the run's referenda have closed, by this clock.
@@ -108,13 +112,29 @@ func (r *Relay) releaseAt(run *run, at time.Duration) {
 	run.releasing = true
 	r.host.After(wait, func() {
 		r.noticePause()
-		if end := r.holdEnd(run); end > r.host.Now() {
-			r.releaseAt(run, end) // a later watcher has lengthened the hold
-			return
+		r.release(run)
+	})
+}
+
+// release sends what is held, unless there is cause to think that members are still on their way.
+func (r *Relay) release(run *run) {
+	now, end, e := r.host.Now(), r.holdEnd(run), &run.ear
+	patient := e.heard > 0 && now < r.lastBundleTime(run)
+	switch {
+	case end > now:
+		r.releaseAt(run, end)
+	case patient && e.heard < end-pulse-leastPause:
+		r.releaseAt(run, now+r.untilNext(leastPause))
+	case patient && (run.thin() || e.waited && now < run.ear.lastCame+max(redial, run.hold)):
+		e.waited = true
+		r.releaseAt(run, min(now+r.untilNext(tick), r.lastBundleTime(run)))
+	default:
+		if len(run.held) > 0 {
+			run.released = now
 		}
 		r.dispatch(run.office, run.id, run.source, run.held)
-		run.held, run.releasing, run.move.spread = nil, false, 0
-	})
+		run.held, run.releasing, run.move.spread, run.ear = nil, false, 0, ear{}
+	}
 }
 
 func (r *Relay) failHeld(run *run, err error) {

@@ -7,25 +7,33 @@ import (
 	"referendum/protocol"
 )
 
-// maxSince bounds a watcher's word, so that a liar can have a run passed on only
-// by a relay that has just started.
-const maxSince = time.Minute
+const (
+	// maxSince bounds a watcher's word, so that a liar can have a run passed on only
+	// by a relay that has just started.
+	maxSince = time.Minute
+	// hurry is how near to a close members are sent round the relays only once.
+	hurry = 20 * time.Second
+)
 
 // A move is what the relay knows of how a run's members come to it. They fail
 // over at times that depend on their round trips, so a batch that reached the
 // office in parts would show it which ballots are the slower members'.
 type move struct {
-	taken    bool          // the members are to stay here
-	direct   bool          // and this is the first relay that they tried
-	told     time.Duration // each of them has had a frame since
-	passedOn time.Duration // when they were first sent to the next relay instead
+	taken  bool          // the members are to stay here
+	direct bool          // and this is the first relay that they tried
+	last   bool          // or they have tried so many that they are not to be sent on
+	told   time.Duration // each of them has had a frame since
+
+	passedOn bool // members have been sent to the next relay
+	try      int  // the latest try of any member who has been here
 
 	began  time.Duration // the tick after the first came from a relay that failed
 	spread time.Duration // how long after that the last may come; zero once they have gone
 }
 
-// admit reports whether a watcher may stay. The first member to come settles it
-// for all, so that a relay which has come back takes a run whole or not at all.
+// admit reports whether a watcher may stay. A relay takes a run whole or not at
+// all: one that has passed a member on takes the run only at a later try, which
+// shows that no other relay had taken it in between.
 func (r *Relay) admit(run *run, watch protocol.Watch) bool {
 	m, now := &run.move, r.host.Now()
 	if watch.Since == 0 && watch.Spread == 0 {
@@ -33,16 +41,18 @@ func (r *Relay) admit(run *run, watch protocol.Watch) bool {
 	}
 	if !m.taken {
 		setOut := now - min(watch.Since, maxSince)
-		if setOut < m.passedOn && m.passedOn > 0 {
-			return false
-		}
-		if setOut < r.started {
-			m.passedOn = now
+		m.last = watch.Since == 0 || watch.Try > run.office.relays && r.closing(run.office)
+		if !m.last && (setOut < r.started || m.passedOn && watch.Try <= m.try) {
+			m.passedOn, m.try = true, max(m.try, watch.Try)
 			return false
 		}
 		m.taken, m.direct, m.told = true, watch.Spread == 0, now
+		if setOut < r.pause.ended {
+			run.ear.lost += r.pause.length
+		}
 	}
-	// No watcher can slow a run whose first relay is well.
+	m.try = max(m.try, watch.Try)
+	// No watcher's word can slow a run whose first relay is well.
 	if !m.direct && watch.Spread > 0 {
 		if m.spread == 0 {
 			m.began = now + r.untilNext(tick)
@@ -52,30 +62,26 @@ func (r *Relay) admit(run *run, watch protocol.Watch) bool {
 	return true
 }
 
-// noticePause acts on a tick that is long overdue. Members nearby give up on a
-// silent relay sooner than those far away, so once the first may have left, the
-// rest must follow them, and their envelopes must not go from here.
-func (r *Relay) noticePause() {
-	now := r.host.Now()
-	if !r.ticking || now-r.awake < protocol.RelaySilence-protocol.RelayedKeepAlive {
-		return
+// closing reports whether one of an office's referenda is about to close, or has just closed.
+func (r *Relay) closing(o *office) bool {
+	return slices.ContainsFunc(r.manifest.Offices[o.index].Referenda, func(referendum int) bool {
+		return r.manifest.Referenda[referendum].Closes.Sub(r.host.Wall()).Abs() < hurry
+	})
+}
+
+// abandon sends all of a run's members to the next relay, and reports whether it
+// did. Those nearby give up on a relay sooner than those far away, so once the
+// first may have left, the rest must follow, and no envelope may go from here.
+func (r *Relay) abandon(run *run) bool {
+	if !run.move.taken || run.move.last || r.lastBundleTime(run) < r.host.Now()+protocol.RelaySilence {
+		return false
 	}
-	if now-r.awake >= protocol.RelaySilence {
-		r.started = now
+	run.move, run.ear = move{passedOn: true, try: run.move.try}, ear{}
+	for _, w := range slices.Clone(run.watchers) {
+		r.passOn(w)
 	}
-	r.awake = now
-	for _, run := range r.runList {
-		gone := run.holdStarted && !run.releasing
-		noTime := r.lastBundleTime(run) < now+protocol.RelaySilence
-		if !run.move.taken || gone || noTime || now-run.move.told < protocol.RelaySilence {
-			continue
-		}
-		run.move = move{passedOn: now}
-		for _, w := range slices.Clone(run.watchers) {
-			r.passOn(w)
-		}
-		r.failHeld(run, ErrNoAnswer)
-	}
+	r.failHeld(run, ErrNoAnswer)
+	return true
 }
 
 func (r *Relay) passOn(w *watcher) {

@@ -37,7 +37,7 @@ func TestARelayThatCameBackTakesARunWholeOrNotAtAll(t *testing.T) {
 }
 
 func TestAMovedRunIsHeldForTheLongestSpreadWithinALimit(t *testing.T) {
-	for spread, want := range map[time.Duration]string{ms: "2.25s to 0: 2", 4 * time.Second: "5.25s to 0: 2", time.Hour: "8.45s to 0: 2"} {
+	for spread, want := range map[time.Duration]string{ms: "2.25s to 0: 2", 4 * time.Second: "5.25s to 0: 2", time.Hour: "13.45s to 0: 2"} {
 		s := newScript(t, shuffle.RunID{1}, 1, 0)
 		s.announce(record.Issued)
 		s.until(time.Second)
@@ -131,7 +131,7 @@ func TestARelayThatWakesFromALongPausePassesItsRunsOn(t *testing.T) {
 		for i := range s.timers {
 			s.timers[i].at = s.now
 		}
-		s.until(s.now + tick)
+		s.until(s.now + pause)
 		if bundles := len(s.got(protocol.TopicBundle)); s.passedOn(conn) != moves || (bundles == 0) != moves {
 			t.Errorf("after %v: passed on is %v, and %d bundles went", pause, s.passedOn(conn), bundles)
 		}

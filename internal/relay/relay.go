@@ -29,7 +29,8 @@ type Relay struct {
 	self     federation.ReplicaID
 	random   *rand.Rand
 	started  time.Duration // or woke from a long pause
-	awake    time.Duration // when the next tick was set
+	awake    time.Duration // when the next pulse was set
+	pause    pause         // the last one
 	ticking  bool
 
 	// The slices give an order to what the maps hold, so that no map's order
@@ -39,6 +40,7 @@ type Relay struct {
 	watcherList []*watcher
 	runs        map[runKey]*run
 	runList     []*run
+	listening   []*run    // those whose watchers echo
 	bundles     []*bundle // sent and not answered
 
 	lastBundle uint64
@@ -48,11 +50,15 @@ type Relay struct {
 // New returns the relay of the replica self.
 func New(h host.Host, m *federation.Manifest, self federation.ReplicaID) *Relay {
 	random := rand.New(rand.NewChaCha8(sig.Random(h.Rand())))
-	return &Relay{
-		host: h, manifest: m, self: self, random: random, started: h.Now(),
+	r := &Relay{
+		host: h, manifest: m, self: self, random: random, started: h.Now(), awake: h.Now(),
 		offices: map[int]*office{}, watchers: map[host.Conn]*watcher{}, runs: map[runKey]*run{},
 		lastBundle: random.Uint64(), // so that no answer from before a restart matches
 	}
+	if slices.ContainsFunc(m.Offices, func(o federation.Office) bool { return slices.Contains(o.Relays, self) }) {
+		h.After(pulse, r.beat)
+	}
+	return r
 }
 
 // Peer takes a message of host.KindToRelay.
@@ -104,7 +110,7 @@ func (r *Relay) untilNext(step time.Duration) time.Duration { return step - r.ho
 
 func (r *Relay) wake() {
 	if !r.ticking {
-		r.ticking, r.awake = true, r.host.Now()
+		r.ticking = true
 		r.host.After(r.untilNext(tick), r.tick)
 	}
 }

@@ -45,7 +45,10 @@ type run struct {
 
 	recovery recovery
 
-	move move
+	move      move
+	ear       ear
+	listening bool
+	crowd     int // the members that the outcome names
 
 	hold        time.Duration
 	lanes       []int
@@ -53,7 +56,9 @@ type run struct {
 	held        []parcel
 	heldSince   time.Duration
 	holdStarted bool
-	releasing   bool // a timer will send what is held
+	released    time.Duration // when the last bundle went
+	issued      time.Duration // when the outcome came
+	releasing   bool          // a timer will send what is held
 }
 
 func (run *run) final() bool  { return run.kind != 0 && run.kind != record.Blame }
@@ -139,7 +144,8 @@ func (r *Relay) takeOutcome(run *run, signed []byte) ([]byte, error) {
 	case outcome.Kind == run.kind:
 		return nil, nil
 	}
-	run.kind, run.hold, run.lanes = outcome.Kind, outcome.Hold, outcome.Lanes
+	run.kind, run.hold, run.lanes, run.crowd = outcome.Kind, outcome.Hold, outcome.Lanes, outcome.Members.Len()
+	run.issued = r.host.Now()
 	if run.final() {
 		run.news, run.recovery = nil, recovery{}
 	}
@@ -176,10 +182,14 @@ func (r *Relay) tendRun(run *run, now time.Duration) bool {
 	for _, w := range run.watchers {
 		run.move.told = min(run.move.told, w.told)
 	}
+	if run.released > 0 && !run.releasing && now-run.released >= protocol.NewsLimit(run.move.try-1, run.office.relays) &&
+		slices.ContainsFunc(run.watchers, func(w *watcher) bool { return w.unanswered > 0 }) {
+		r.abandon(run) // another relay may still reach the office
+	}
 	if !run.holdStarted && len(run.held) > 0 && now-run.heldSince >= giveUp {
 		r.failHeld(run, ErrNoAnswer)
 	}
-	if run.wanted() || run.releasing || (run.news != nil || run.move.passedOn > 0) && now-run.used < remember {
+	if run.wanted() || run.releasing || (run.news != nil || run.move.passedOn) && now-run.used < remember {
 		return true
 	}
 	delete(r.runs, runKey{run.office.index, run.id})

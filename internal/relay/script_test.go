@@ -178,7 +178,7 @@ func (s *script) expectIdle() {
 		s.Disconnected(conn + 1)
 	}
 	s.until(s.now + record.FallbackHolds*record.MaxHold + giveUp + remember)
-	if len(s.timers)+len(s.watchers)+len(s.runs)+len(s.bundles) > 0 || s.parcels != 0 {
+	if len(s.timers) > 1 || len(s.listening)+len(s.watchers)+len(s.runs)+len(s.bundles) > 0 || s.parcels != 0 {
 		s.t.Errorf("left: %d timers, %d watchers, %d runs, %d bundles, %d parcels",
 			len(s.timers), len(s.watchers), len(s.runs), len(s.bundles), s.parcels)
 	}

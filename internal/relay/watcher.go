@@ -28,7 +28,9 @@ type watcher struct {
 	frames     int
 	unanswered int
 	opened     bool
+	echoes     bool
 	heard      time.Duration
+	echoed     time.Duration
 	told       time.Duration
 }
 
@@ -57,7 +59,7 @@ func (r *Relay) Disconnected(conn host.Conn) {
 	w.conn = 0
 	if run := w.run; run != nil {
 		run.watchers = slices.DeleteFunc(run.watchers, func(other *watcher) bool { return other == w })
-		run.used = r.host.Now()
+		run.used, run.ear.deserted = r.host.Now(), run.ear.cut && run.ear.lost >= protocol.RelayedKeepAlive
 	}
 }
 
@@ -86,6 +88,9 @@ func (r *Relay) take(w *watcher, frame []byte) bool {
 		return r.takeOpening(w, body)
 	case protocol.KindEnvelope:
 		return r.takeEnvelope(w, body)
+	case protocol.KindEcho:
+		r.takeEcho(w)
+		return w.echoes && len(body) == 0
 	default:
 		return false
 	}
@@ -115,6 +120,10 @@ func (r *Relay) watch(w *watcher, body []byte) bool {
 	for _, frame := range w.run.news {
 		r.tell(w, frame)
 	}
+	// A hold that is over needs no more evidence, unless the run has moved here since.
+	if w.echoes = watch.Try > 0; w.echoes && (w.run.released == 0 || w.run.move.spread > 0) {
+		r.enlist(w, watch.Since)
+	}
 	r.startHold(w.run)
 	return true
 }
@@ -138,6 +147,7 @@ func (r *Relay) tendWatcher(w *watcher, now time.Duration) bool {
 	switch silence := now - w.heard; {
 	case w.run == nil && silence >= watchTimeout, w.unanswered == 0 && silence >= idleTimeout:
 		r.hangup(w)
+	case w.run == nil: // it must not take the relay for well, if its Watch was lost or will be refused
 	case now+tick-w.told > protocol.RelayedKeepAlive: // the next tick would be too late
 		r.tell(w, waitingFrame)
 	}

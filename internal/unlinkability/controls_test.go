@@ -136,6 +136,7 @@ func withNearestRelay() *vote {
 		if e.Action == voter.Report {
 			runs[who.Number] = e.Progress.Run
 		}
+		makePlain(e) // or each relay would miss the rest of the batch, and pass its own on
 		if e.Action == voter.Dial && e.Leg == protocol.Relayed {
 			relays := v.Manifest.RelayOrder(office, runs[who.Number])
 			e.To = relays[int(math.Log10(float64(who.RoundTrip)/float64(fastest))*float64(len(relays)))]

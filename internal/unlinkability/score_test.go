@@ -38,6 +38,10 @@ func (s score) String() string {
 	return fmt.Sprintf("%.1f of %d right (%.1f by chance), z = %.1f", s.hits, s.ballots, s.chance, s.z())
 }
 
+func (s *score) merge(other score) {
+	*s = score{s.ballots + other.ballots, s.hits + other.hits, s.chance + other.chance, s.excess + other.excess, s.variance + other.variance}
+}
+
 func (v *vote) score(batches []*batch, suspect suspicion) (s score) {
 	for _, b := range batches {
 		var rows [][]float64

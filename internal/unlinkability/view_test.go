@@ -28,8 +28,8 @@ type officeView struct {
 	people   map[int]*person // by address
 	hello    map[line]time.Duration
 	runs     map[shuffle.RunID]*batch
-	seen     map[sig.PublicKey]bool // tokens
-	last     int                    // numbers arrivals
+	bundles  map[uint64]int
+	last     int // numbers arrivals
 }
 
 // A line is a connection to one of the office's replicas.
@@ -61,6 +61,7 @@ type arrival struct {
 	address int // of the sender, or -1 if a relay stood between
 	relay   federation.ReplicaID
 	company int // envelopes in its bundle
+	bundle  int // numbers the bundles; one that is sent again keeps its number
 }
 
 type ballot struct {
@@ -73,7 +74,8 @@ type batch struct {
 	run     shuffle.RunID
 	size    int // of its ring
 	members []member
-	ballots []ballot // in order of arrival
+	ballots []ballot                // in order of arrival
+	bundles map[sig.PublicKey][]int // all that each token came in
 
 	status  time.Duration         // when the followers' pledges of the status left, a hop after it
 	gather  time.Duration         // how long it told the relay to keep keys back
@@ -85,7 +87,7 @@ func (v *vote) officeView() *officeView {
 	gateway := must.Get(ohttp.NewGateway(v.Federation.Secrets[office][0].Gateway))
 	o := &officeView{
 		manifest: v.Manifest, gateway: gateway, queries: map[sig.PublicKey]*arrival{}, people: map[int]*person{},
-		hello: map[line]time.Duration{}, runs: map[shuffle.RunID]*batch{}, seen: map[sig.PublicKey]bool{},
+		hello: map[line]time.Duration{}, runs: map[shuffle.RunID]*batch{}, bundles: map[uint64]int{},
 	}
 	for _, e := range v.atOffice {
 		switch e.Kind {
@@ -157,14 +159,15 @@ func (o *officeView) fromRelay(e world.Event, d protocol.Dispatch) {
 		case topicShares:
 			b.helpers[place] = true
 		case protocol.TopicBundle:
-			o.open(item, arrival{at: e.At, address: -1, relay: e.Peer, company: len(d.Items)})
+			o.bundles[d.Bundle] = cmp.Or(o.bundles[d.Bundle], len(o.bundles)+1)
+			o.open(item, arrival{at: e.At, address: -1, relay: e.Peer, company: len(d.Items), bundle: o.bundles[d.Bundle]})
 		}
 	}
 }
 
 func (o *officeView) batch(run shuffle.RunID) *batch {
 	if o.runs[run] == nil {
-		o.runs[run] = &batch{run: run, keys: map[int]time.Duration{}, helpers: map[int]bool{}}
+		o.runs[run] = &batch{run: run, keys: map[int]time.Duration{}, helpers: map[int]bool{}, bundles: map[sig.PublicKey][]int{}}
 	}
 	return o.runs[run]
 }
@@ -178,11 +181,25 @@ func (o *officeView) open(envelope []byte, how arrival) {
 	how.order = o.last
 	if query, err := protocol.ParseProofQuery(request.Body); err == nil {
 		o.queries[query.Token] = &how
-	} else if cast, err := record.ParseCast(request.Body); err == nil && !o.seen[cast.Token] {
-		o.seen[cast.Token] = true
+	} else if cast, err := record.ParseCast(request.Body); err == nil {
 		b := o.batch(cast.Run)
-		b.ballots = append(b.ballots, ballot{cast, how})
+		before := b.bundles[cast.Token]
+		if len(before) == 0 {
+			b.ballots = append(b.ballots, ballot{cast, how})
+		}
+		if !slices.Contains(before, how.bundle) {
+			b.bundles[cast.Token] = append(before, how.bundle)
+		}
 	}
+}
+
+// part counts the ballots that came in just the same bundles as x. A ballot that
+// came twice stands out from those that came once.
+func (b *batch) part(x ballot) (size int) {
+	for _, bundles := range b.bundles {
+		size += int(truth(slices.Equal(bundles, b.bundles[x.Token])))
+	}
+	return size
 }
 
 // keysDue returns when keys come that were complete within the gather time.

@@ -110,7 +110,7 @@ func (l *Link) carry(last *time.Duration, arrive func()) {
 		})
 	}
 	if !l.dead {
-		*last = max(*last, w.now+l.client.RoundTrip/2+m.Lag)
+		*last = l.arrival(last)
 		w.After(*last-w.now, arrive)
 	}
 }

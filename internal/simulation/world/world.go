@@ -25,6 +25,8 @@ type World struct {
 	Weather Weather
 	// Drop, if set, is shown each message that is sent, and may have it lost.
 	Drop func(Event) bool
+	// Gaps must be added before the packets that they strike are sent.
+	Gaps []Gap
 	// Logs says whether the machines' log lines are made, as events.
 	Logs bool
 	// AfterTurn, if set, is called after each turn that a machine survives.

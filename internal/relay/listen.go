@@ -1,0 +1,157 @@
+package relay
+
+import (
+	"slices"
+	"time"
+
+	"referendum/protocol"
+)
+
+// A hold is just long enough for the slowest member, so it must count only time
+// in which the relay was running and voters could reach it. The relay takes its
+// own pulse to know the first, and has a few watchers echo it to know the second.
+const (
+	pulse = 100 * time.Millisecond
+	// leastPause is the lateness of a pulse that a hold's own slack need not cover.
+	leastPause = 25 * time.Millisecond
+
+	// witnesses is how many of a run's watchers echo, so that one may vanish. If
+	// none does, up to standIns are asked, and the first to answer take over.
+	witnesses = 2
+	standIns  = 16
+	// resend is the least that TCP waits before it sends a lost packet again.
+	resend = 200 * time.Millisecond
+	// cutOff is the time without an echo after which members may be leaving.
+	cutOff = protocol.RelaySilence / 2
+)
+
+// A pause is a time in which the relay did not run.
+type pause struct{ ended, length time.Duration }
+
+// An ear is the relay's evidence that a run's members can reach it.
+type ear struct {
+	witnesses []*watcher
+	heard     time.Duration // the last echo, or when the first is due; zero if none is
+	lost      time.Duration // by how much members may have been delayed
+	cut       bool          // packets have been lost
+	deserted  bool          // and since then a watcher has left, perhaps for the next relay
+
+	came     int // watchers so far
+	lastCame time.Duration
+	waited   bool // for a batch of which many were missing
+}
+
+var echoFrame = protocol.Frame(protocol.KindEcho, nil)
+
+// beat is the pulse. It never stops, since a pause can also delay members who
+// have yet to reach an idle relay.
+func (r *Relay) beat() {
+	r.noticePause()
+	r.awake = r.host.Now()
+	r.listening = slices.DeleteFunc(r.listening, func(run *run) bool {
+		run.listening = r.listen(run)
+		return !run.listening
+	})
+	r.host.After(pulse, r.beat)
+}
+
+// noticePause acts on a pulse that is overdue. It comes before whatever would
+// take a run or send its envelopes, since that may get its turn first.
+func (r *Relay) noticePause() {
+	now := r.host.Now()
+	late := now - r.awake - pulse
+	if late < leastPause {
+		return
+	}
+	if r.awake, r.pause = now-pulse, (pause{now, late}); late+pulse >= protocol.RelaySilence {
+		r.started = now
+	}
+	for _, run := range r.runList {
+		if run.ear.heard > 0 {
+			run.ear.heard += late
+		}
+		if run.wanted() && (now-run.move.told < protocol.RelaySilence || !r.abandon(run)) {
+			run.ear.lost += late
+		}
+	}
+}
+
+// enlist makes witnesses of a run's first watchers, which are its nearest.
+func (r *Relay) enlist(w *watcher, since time.Duration) {
+	run, e := w.run, &w.run.ear
+	if e.came++; e.came <= run.crowd || run.crowd == 0 {
+		e.lastCame = r.host.Now()
+	}
+	if len(e.witnesses) < witnesses {
+		e.witnesses = append(e.witnesses, w)
+	}
+	if e.heard == 0 {
+		e.heard = r.host.Now() + min(since, maxSince)/2 // which covers a round trip
+		r.askEcho(w)
+	}
+	if !run.listening {
+		run.listening, r.listening = true, append(r.listening, run)
+	}
+}
+
+// listen asks for the next echoes, and reports whether the run still needs them.
+func (r *Relay) listen(run *run) bool {
+	e, quiet := &run.ear, r.host.Now()-run.ear.heard
+	if e.heard == 0 || run.failed() || (quiet >= cutOff || e.deserted || r.elsewhere(run)) && r.abandon(run) {
+		return false
+	}
+	e.witnesses = slices.DeleteFunc(e.witnesses, func(w *watcher) bool { return w.conn == 0 || quiet > resend })
+	asked := e.witnesses
+	if len(asked) == 0 {
+		asked = slices.DeleteFunc(slices.Clone(run.watchers), func(w *watcher) bool { return !w.echoes })
+	}
+	if len(asked) == 0 || quiet >= cutOff {
+		e.heard = 0
+		return false
+	}
+	for _, w := range asked[:min(len(asked), standIns)] {
+		r.askEcho(w)
+	}
+	return true
+}
+
+func (r *Relay) askEcho(w *watcher) {
+	w.frames-- // the answer is not held against it
+	r.tell(w, echoFrame)
+}
+
+func (r *Relay) takeEcho(w *watcher) {
+	r.noticePause()
+	e, now := &w.run.ear, r.host.Now()
+	if e.heard == 0 {
+		return
+	}
+	// No witness got through for a while, and this one was late by a lost packet.
+	if quiet := now - e.heard; quiet >= resend && now-w.echoed >= pulse+resend-leastPause {
+		// TCP doubles its waits, so another member's may have been twice as long.
+		e.lost, e.cut = e.lost+2*(quiet-pulse), true
+	}
+	e.heard, w.echoed = now, now
+	if len(e.witnesses) < witnesses && !slices.Contains(e.witnesses, w) {
+		e.witnesses = append(e.witnesses, w)
+	}
+}
+
+// thin reports whether many members have yet to reach their first relay. Junk
+// can hide that, but cannot end a hold before its time.
+func (run *run) thin() bool { return run.move.direct && 4*run.ear.came < 3*run.crowd }
+
+// elsewhere reports whether many members are long overdue, and no more are coming.
+// They could not reach this relay when they dialled, and are at the next.
+func (r *Relay) elsewhere(run *run) bool {
+	return run.thin() && r.host.Now() >= max(run.issued+run.hold+run.delay(), run.ear.lastCame)+redial
+}
+
+// delay returns how much longer than planned the run's envelopes are held.
+func (run *run) delay() time.Duration {
+	delay := min(run.ear.lost, protocol.MaxDelay)
+	if run.ear.cut {
+		delay += run.hold // a far member waits longer before it sends again
+	}
+	return delay
+}
