@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -31,6 +32,7 @@ type pause struct{ ended, length time.Duration }
 // An ear is the relay's evidence that a run's members can reach it.
 type ear struct {
 	witnesses []*watcher
+	nearest   time.Duration // the shortest round trip of a first echo
 	heard     time.Duration // the last echo, or when the first is due; zero if none is
 	lost      time.Duration // by how much members may have been delayed
 	cut       bool          // packets have been lost
@@ -76,18 +78,23 @@ func (r *Relay) noticePause() {
 	}
 }
 
-// enlist makes witnesses of a run's first watchers, which are its nearest.
+// enlist counts a new watcher, and may make it a witness. Witnesses are a random
+// sample of the watchers so far, so that a silence does not show who has vanished.
 func (r *Relay) enlist(w *watcher, since time.Duration) {
-	run, e := w.run, &w.run.ear
+	run, e, now := w.run, &w.run.ear, r.host.Now()
 	if e.came++; e.came <= run.crowd || run.crowd == 0 {
-		e.lastCame = r.host.Now()
+		e.lastCame = now
 	}
+	if !w.echoes || len(e.witnesses) == witnesses && r.random.IntN(e.came) >= witnesses {
+		return
+	}
+	w.tried = now
+	r.askEcho(w)
 	if len(e.witnesses) < witnesses {
 		e.witnesses = append(e.witnesses, w)
 	}
 	if e.heard == 0 {
-		e.heard = r.host.Now() + min(since, maxSince)/2 // which covers a round trip
-		r.askEcho(w)
+		e.heard = now + min(since, maxSince)/2 // which covers a round trip
 	}
 	if !run.listening {
 		run.listening, r.listening = true, append(r.listening, run)
@@ -132,8 +139,19 @@ func (r *Relay) takeEcho(w *watcher) {
 		e.lost, e.cut = e.lost+2*(quiet-pulse), true
 	}
 	e.heard, w.echoed = now, now
-	if len(e.witnesses) < witnesses && !slices.Contains(e.witnesses, w) {
+	near := false
+	if w.tried > 0 {
+		// The echoes of a far watcher are old news, and would hide a cut.
+		trip := now - w.tried
+		e.nearest = min(trip, cmp.Or(e.nearest, trip))
+		near, w.tried = trip <= e.nearest+pulse, 0
+	}
+	switch {
+	case slices.Contains(e.witnesses, w):
+	case len(e.witnesses) < witnesses:
 		e.witnesses = append(e.witnesses, w)
+	case near:
+		e.witnesses[r.random.IntN(witnesses)] = w
 	}
 }
 

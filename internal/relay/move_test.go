@@ -127,10 +127,7 @@ func TestARelayThatWakesFromALongPausePassesItsRunsOn(t *testing.T) {
 		conn := s.member(100*ms, 0)
 		s.announce(record.Issued)
 		s.cast(conn, 0)
-		s.now += pause
-		for i := range s.timers {
-			s.timers[i].at = s.now
-		}
+		s.stall(pause)
 		s.until(s.now + pause)
 		if bundles := len(s.got(protocol.TopicBundle)); s.passedOn(conn) != moves || (bundles == 0) != moves {
 			t.Errorf("after %v: passed on is %v, and %d bundles went", pause, s.passedOn(conn), bundles)

@@ -149,6 +149,7 @@ func TestAVoterOutOfOrderIsHungUpOn(t *testing.T) {
 		"the relay's office": {protocol.Watch{Office: firstRelay(t).self.Office}.Frame()},
 		"an empty envelope":  {watch, envelope(0)},
 		"a large envelope":   {watch, envelope(protocol.MaxEnvelope + 1)},
+		"an unasked echo":    {watch, echoFrame},
 		"a short opening":    {watch, protocol.Frame(protocol.KindOpening, []byte{1})},
 		"too many envelopes": append([][]byte{watch}, slices.Repeat([][]byte{envelope(1)}, maxUnanswered+1)...),
 		"too many frames":    append([][]byte{watch}, slices.Repeat([][]byte{{byte(protocol.KindShares)}}, maxFrames)...),

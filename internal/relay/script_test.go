@@ -112,9 +112,7 @@ func (s *script) watcher() host.Conn { return s.member(0, 0) }
 
 // member is a watcher that knows how its batch is faring.
 func (s *script) member(since, spread time.Duration) host.Conn {
-	conn := s.connect()
-	s.Frame(conn, protocol.Watch{Run: s.id, Since: since, Spread: spread}.Frame())
-	return conn
+	return s.tries(since, spread, 0)
 }
 
 func envelopeOf(conn host.Conn, id uint8) []byte { return fmt.Appendf(nil, "%04d/%d", conn, id) }

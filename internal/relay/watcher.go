@@ -30,6 +30,7 @@ type watcher struct {
 	opened     bool
 	echoes     bool
 	heard      time.Duration
+	tried      time.Duration // when it was asked for its first echo, until that comes
 	echoed     time.Duration
 	told       time.Duration
 }
@@ -121,7 +122,7 @@ func (r *Relay) watch(w *watcher, body []byte) bool {
 		r.tell(w, frame)
 	}
 	// A hold that is over needs no more evidence, unless the run has moved here since.
-	if w.echoes = watch.Try > 0; w.echoes && (w.run.released == 0 || w.run.move.spread > 0) {
+	if w.echoes = watch.Try > 0; w.run.released == 0 || w.run.move.spread > 0 {
 		r.enlist(w, watch.Since)
 	}
 	r.startHold(w.run)
