@@ -37,7 +37,7 @@ type status struct {
 // documentedSeries matches the lines that docs/network.md allows in /metrics.
 var documentedSeries = regexp.MustCompile(`^(#|go_|process_|referendum_(` +
 	`(ready|has_leader|leading|term|applied_index|peers_reachable|relays_reachable|peer_connections|queue_length|` +
-	`queue_oldest_seconds|runs_in_flight|handshakes_failed_total|handshakes_evicted_total) |` +
+	`queue_oldest_seconds|runs_in_flight|handshakes_failed_total|handshakes_evicted_total|handshakes_waiting|handshakes_refused_total) |` +
 	`runs_total\{outcome="\w+"\} |(tokens_issued_total|sealed|empty_slots)\{referendum="[\w-]+"\} |` +
 	`connections(_limit|_refused_total)?\{use="\w+"\} ))`)
 

@@ -22,9 +22,10 @@ const (
 	// askIfOpenEvery bounds a wait that was worked out on a clock that may be slow.
 	askIfOpenEvery = 3 * time.Second
 	// longestBackOff bounds the doubling of the wait at an overloaded office.
-	longestBackOff = 16 * time.Second
-	// blindBackOff is the first such wait of a voter who cannot read the office's.
-	blindBackOff = time.Second
+	// Those refused most often must not get far fewer tries than newcomers.
+	longestBackOff = 8 * time.Second
+	// A voter who cannot read the refusals asks every replica on each try.
+	leastBlindBackOff, longestBlindBackOff = time.Second, 2 * longestBackOff
 )
 
 // startOver leaves a run to which no vector was sent. That costs nothing, since
@@ -173,7 +174,7 @@ func (s *Session) standBack(from *line, refusal protocol.Refusal) time.Duration 
 	if refusal.Code == protocol.Overloaded {
 		// Other dials go on, since each may hold a place in a replica's queue.
 		s.named.next = s.named.after(from.server)
-		return s.backOff(refusal.RetryAfter)
+		return s.backOff(refusal.RetryAfter, longestBackOff)
 	}
 	s.named.close()
 	s.named.next = from.server
@@ -185,7 +186,7 @@ func (s *Session) standBack(from *line, refusal protocol.Refusal) time.Duration 
 
 // backOff doubles a wait with each refusal for overload. Every try costs the
 // office something, so a steady rate of them would keep it overloaded.
-func (s *Session) backOff(least time.Duration) time.Duration {
+func (s *Session) backOff(least, longest time.Duration) time.Duration {
 	s.overloads++
-	return max(least, min(least<<min(s.overloads-1, 8), longestBackOff))
+	return max(least, min(least<<min(s.overloads-1, 8), longest))
 }

@@ -250,7 +250,8 @@ func (s *Session) fail(l *leg, line *line, cause error) {
 	if refusal, ok := errors.AsType[protocol.Refusal](cause); ok && l == &s.named {
 		wait = max(wait, s.standBack(line, refusal))
 	} else if errors.Is(cause, ErrNoReason) && l == &s.named && wait > 0 {
-		wait = max(wait, s.backOff(blindBackOff)) // every replica has failed, and may have said that it is busy
+		// Every replica has failed, and may have said that it is busy.
+		wait = max(wait, s.backOff(leastBlindBackOff, longestBlindBackOff))
 	}
 	wait = s.jitter(wait)
 	l.dialAt = s.now + wait

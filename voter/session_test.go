@@ -299,7 +299,7 @@ func TestWaitAfterRefusals(t *testing.T) {
 		{protocol.Unavailable, second, []time.Duration{0, 0, second / 10}, []int{0, 1, 2}},
 		{protocol.Reserved, second, []time.Duration{second, second}, []int{0, 0}},
 		{protocol.NotOpen, 50 * second, []time.Duration{3 * second}, []int{0}},
-		{protocol.Overloaded, 3 * second, []time.Duration{3 * second, 6 * second, 12 * second, 16 * second}, []int{0, 1, 2, 0}},
+		{protocol.Overloaded, 3 * second, []time.Duration{3 * second, 6 * second, 8 * second, 8 * second}, []int{0, 1, 2, 0}},
 	} {
 		config := configOf(0)
 		config.Choices[rail] = yes
