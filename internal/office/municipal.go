@@ -1,6 +1,7 @@
 package office
 
 import (
+	"errors"
 	"slices"
 
 	"referendum/federation"
@@ -32,6 +33,7 @@ type municipal struct {
 	logs        map[int]*record.SealedLog
 
 	ready   bool
+	aside   bool
 	leader  int
 	term    uint64
 	logTerm uint64 // of the last entry applied
@@ -59,10 +61,22 @@ func newMunicipal(n *Node, c Config) (*municipal, error) {
 	var err error
 	m.gateway, err = gateway.New(gateway.Config{
 		Host: c.Host, Signer: n.signer, Secret: c.Secrets.Gateway, Box: m.box, Cosign: n.cosign,
-		Submit: func(entry []byte) error { return n.replica.Submit(entry) },
+		Submit: m.submit,
 		Sealed: n.sealed,
 	})
 	return m, err
+}
+
+// serves reports whether the replica takes new voters and bundles.
+func (m *municipal) serves() bool { return m.ready && !m.aside }
+
+var errAside = errors.New("the replica's disk is stuck")
+
+func (m *municipal) submit(entry []byte) error {
+	if m.aside {
+		return errAside // it could not apply the entry, and so not hand out its receipts
+	}
+	return m.node.replica.Submit(entry)
 }
 
 // Judge implements replica.Machine.
@@ -118,6 +132,10 @@ func (m *municipal) Changed(status replica.Status) {
 	m.changed = true
 	if m.ready = status.Ready; m.ready {
 		m.node.Ready()
+	}
+	if status.Aside != m.aside {
+		m.aside = status.Aside
+		m.gateway.Resubmit() // while aside, that sends the bundles back to their relays
 	}
 	if m.coordinator != nil && (!status.Leading || status.Term != m.term) {
 		m.coordinator.Stop()
@@ -206,7 +224,7 @@ func (m *municipal) fromRelay(from federation.ReplicaID, body []byte) {
 	}
 	switch d, err := protocol.ParseDispatch(body); {
 	case err != nil:
-	case d.Topic == protocol.TopicBundle && (!m.ready || m.leader == replica.NoLeader && d.Run != shuffle.RunID{}):
+	case d.Topic == protocol.TopicBundle && (!m.serves() || m.leader == replica.NoLeader && d.Run != shuffle.RunID{}):
 		// Ballots need a leader. Proof queries, which name no run, do not.
 		gateway.Decline(m.node.host, from, d)
 	case d.Topic == protocol.TopicBundle:

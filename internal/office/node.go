@@ -138,10 +138,11 @@ func (n *Node) Connected(conn host.Conn, leg protocol.Leg, accepted time.Duratio
 	switch {
 	case leg == protocol.Relayed:
 		n.relay.Connected(conn)
-	case n.municipal != nil && n.municipal.ready:
+	case n.municipal != nil && n.municipal.serves():
 		n.municipal.door.Connected(conn, accepted)
 	default:
-		// A replica that has not caught up signs nothing, not even a refusal.
+		// A replica that has not caught up signs nothing, not even a refusal. One that
+		// is aside lets those who have joined finish, since a door needs no disk.
 		n.host.Hangup(conn)
 	}
 }

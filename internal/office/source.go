@@ -16,7 +16,7 @@ var _ public.Source = (*Node)(nil)
 // Status implements public.Source.
 func (n *Node) Status() public.Status {
 	r := n.replica.Status()
-	status := public.Status{Ready: r.Ready, Waiting: r.Waiting, Leader: r.Leader, Term: r.Term, Applied: r.Applied, Clock: n.host.Wall()}
+	status := public.Status{Ready: r.Ready && !r.Aside, Waiting: r.Waiting, Leader: r.Leader, Term: r.Term, Applied: r.Applied, Clock: n.host.Wall()}
 	status.Peers, status.Relays = n.presence.reach()
 	if m := n.municipal; m != nil {
 		status.Runs.Issued, status.Runs.Void = m.box.Runs()

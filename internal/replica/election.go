@@ -12,6 +12,12 @@ const (
 	silence     = 3 * heartbeat // of a leader, before a follower gives it up
 	quorumBeats = 5             // a leader that hears no majority for this long steps down
 
+	// Heartbeats are nearly all that an idle replica spends, so they become as rare
+	// as still lets one be lost. A shorter stall then unseats the leader, which is why
+	// they wait for longer than an office with voters takes between two batches.
+	idleBeat  = 700 * time.Millisecond
+	idleAfter = 15 * time.Second
+
 	// A timer this late means that this process was held up. The leader's
 	// messages may then be waiting unread, and get this long again to come in.
 	stall = 200 * time.Millisecond
@@ -33,6 +39,8 @@ type election struct {
 	tries     int           // campaigns since there was a leader
 	canvass   *pb.Message   // the last request for a pre-vote that came while there was a leader
 	beatEarly bool          // the leader has sent an extra heartbeat since its last
+	last      position      // of the leader's log at its last heartbeat
+	grewAt    time.Duration // the first heartbeat that found it there
 }
 
 type role struct {
@@ -75,16 +83,27 @@ func (r *Replica) wake() {
 		e.beatEarly = false
 		r.Clock() // so that the heartbeat passes on a fresh one
 		r.node.Tick()
-		r.setAlarm(heartbeat, r.wake)
+		r.setAlarm(r.nextBeat(), r.wake)
 	case now.leader != NoLeader:
 		r.watchLeader(now.leader)
 	default:
-		if r.status.Ready { // one with a backlog to apply would keep the office waiting
+		if r.status.Ready && !r.watch.aside { // one with a backlog or a stuck disk would keep the office waiting
 			must(r.node.Campaign())
 		}
 		r.setAlarm(r.jitter(backOff(canvassRetry, e.tries, 5)), r.wake)
 		e.tries++
 	}
+}
+
+func (r *Replica) nextBeat() time.Duration {
+	e, now := &r.election, r.host.Now()
+	if last := r.log.history.last(); last != e.last {
+		e.last, e.grewAt = last, now
+	}
+	if now-e.grewAt >= idleAfter {
+		return idleBeat
+	}
+	return heartbeat
 }
 
 func (r *Replica) watchLeader(leader int) {
@@ -136,8 +155,15 @@ func (r *Replica) lostTouch(replica int) {
 // noteMessage looks at a peer's message before Raft does, and reports whether
 // Raft is to see it.
 func (r *Replica) noteMessage(from int, m *pb.Message) bool {
+	if len(r.log.waiting) >= maxWaiting && m.GetType() != pb.MsgHeartbeat && m.GetType() != pb.MsgHeartbeatResp {
+		return false
+	}
 	switch m.GetType() {
 	case pb.MsgApp, pb.MsgHeartbeat:
+		if r.peers[from].aside { // Raft has no way for a leader to resign, so it counts as gone
+			r.lostTouch(from)
+			return false
+		}
 		if e := &r.election; m.GetTerm() >= e.role.term {
 			e.heardAt, e.excused = r.host.Now(), false
 		}

@@ -46,6 +46,22 @@ func TestFailover(t *testing.T) {
 	}
 }
 
+func TestIdleLeaderBeatsRarelyAndIsReplacedAsSoon(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.Run(20 * time.Second)
+	beats := 0
+	g.Tap(func(e world.Event) {
+		if e.Kind == world.Sent && e.Peer.Replica == 1 {
+			beats++
+		}
+	})
+	if g.Run(7 * time.Second); beats != 10 || len(g.leaders) != 1 {
+		t.Errorf("%d heartbeats in 7 s, and the leaders by term were %v", beats, g.leaders)
+	}
+	g.machines[0].Pause()
+	g.await("a successor", 1600*time.Millisecond, func() bool { return g.leader() > 0 })
+}
+
 func TestOneBadLinkUnseatsNobody(t *testing.T) {
 	g := newGroup(t, 1, 3)
 	g.settle()

@@ -196,6 +196,7 @@ func (r *Replica) writeLog() {
 	}
 	first := !l.started
 	l.started, l.writing = true, true
+	r.watchWrite()
 	r.work(func() error {
 		if first { // an earlier process's last write may never have reached the disk
 			if err := l.file.rewrite(l.marked, start); err != nil {
@@ -203,7 +204,10 @@ func (r *Replica) writeLog() {
 			}
 		}
 		return l.file.writeAndSync(start, records)
-	}, finish)
+	}, func() {
+		r.wrote()
+		finish()
+	})
 }
 
 // release forgets the synced entries that are applied, or too many to keep.

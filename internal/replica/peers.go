@@ -43,6 +43,8 @@ type peer struct {
 	heard   bool
 	heardAt time.Duration
 	origin  time.Time // of its clock, by the message heard then
+	lag     int       // of its disk, by the same
+	aside   bool
 }
 
 // header starts a message to a peer.
@@ -50,7 +52,7 @@ func (r *Replica) header(to, kind int) []byte {
 	b := append(make([]byte, 0, 64), messageVersion, byte(kind))
 	b = wire.AppendU64(b, r.peers[to].held)
 	b = wire.AppendU64(b, r.peers[to].issued)
-	return r.appendClocks(b)
+	return wire.AppendBool(wire.AppendU32(r.appendClocks(b), r.watch.lag()), r.watch.aside)
 }
 
 func (r *Replica) send(to int, body []byte) {
@@ -77,6 +79,7 @@ func (r *Replica) receive(from int, in *wire.Reader) error {
 	in.Version(messageVersion)
 	kind, shown, issued := in.U8(), in.U64(), in.U64()
 	own, agreed := r.readClock(in), r.readClock(in)
+	lag, aside := in.U32(), in.Bool()
 	if in.Err() != nil {
 		return in.Err()
 	}
@@ -85,6 +88,7 @@ func (r *Replica) receive(from int, in *wire.Reader) error {
 	current := shown == p.issued
 	if current {
 		p.heard, p.heardAt, p.origin = true, r.host.Now(), own
+		p.lag, p.aside = lag, aside
 		if from == r.status.Leader && !agreed.IsZero() {
 			r.origin = agreed // for when this replica leads, and that one is gone
 		}

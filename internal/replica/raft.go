@@ -153,7 +153,7 @@ func (r *Replica) announce() {
 	}
 	seen := r.election.role
 	s := Status{
-		Ready: true, Leader: seen.leader, Term: seen.term,
+		Ready: true, Aside: r.watch.aside, Leader: seen.leader, Term: seen.term,
 		Leading: seen.state == raft.StateLeader && r.appliedTerm == seen.term,
 	}
 	if s != r.status {

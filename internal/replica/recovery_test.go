@@ -45,7 +45,7 @@ func TestLostDiskWaitsForEveryPeer(t *testing.T) {
 
 // raftMessage returns the message of Raft that an event holds, or nil.
 func raftMessage(e world.Event) *pb.Message {
-	const kindRaft, headerSize = 1, 34
+	const kindRaft, headerSize = 1, 39
 	m := new(pb.Message)
 	if e.Body[1] != kindRaft || proto.Unmarshal(e.Body[headerSize:], m) != nil {
 		return nil

@@ -59,7 +59,7 @@ type Machine interface {
 	// Apply changes the state by the effect alone. It may keep the effect, but
 	// not change it.
 	Apply(e Entry, effect []byte)
-	// Changed reports a change of Ready, Leader, Term or Leading.
+	// Changed reports a change of Ready, Leader, Term, Leading or Aside.
 	Changed(Status)
 }
 
@@ -69,7 +69,10 @@ type Status struct {
 	// then knew to be committed. Until then it must sign and serve nothing.
 	// It never becomes false again.
 	Ready bool
-	// Waiting says in words why the replica is not ready.
+	// Aside says that the replica's disk is stuck and its peers' are not. What it
+	// has applied still holds, but it should leave new work to them.
+	Aside bool
+	// Waiting says in words why the replica is not ready, or is aside.
 	Waiting string
 	// Leader is the leader's number in the office, or NoLeader.
 	Leader int
@@ -117,6 +120,7 @@ type Replica struct {
 	node     *raft.RawNode // nil until the saved effects are replayed
 	election election
 	alarm    alarm
+	watch    watch
 
 	toApply     []*pb.Message // Raft's orders to apply entries
 	turnAsked   bool          // to go on with them
@@ -209,13 +213,15 @@ func (r *Replica) propose(data []byte) (err error) {
 	return errors.Join(err, r.err)
 }
 
-// Status returns the replica's status. Ready, Leader, Term and Leading are as
-// last given to [Machine.Changed].
+// Status returns the replica's status. Ready, Leader, Term, Leading and Aside are
+// as last given to [Machine.Changed].
 func (r *Replica) Status() Status {
 	s := r.status
 	s.Applied, s.AppliedTerm = r.applied, r.appliedTerm
 	s.Reachable = 1 + len(r.heardLately())
 	switch {
+	case s.Aside, !s.Ready && r.watch.looks >= stuckLooks:
+		s.Waiting = r.stuckFor()
 	case s.Ready:
 	case r.recovery != nil:
 		s.Waiting = r.recoveryWaitsFor()

@@ -66,7 +66,8 @@ func (l *liar) takeOver(control bool) {
 		l.Node, l.host = node, h
 		return l
 	}
-	s.WrapSession = func(_ *simulation.Voter, session simulation.Session) simulation.Session { return sideDoor{session} }
+	// Voters visit replica 1, so that the leader's part of a run is all in messages.
+	s.WrapSession = func(_ *simulation.Voter, session simulation.Session) simulation.Session { return sideDoor{session, 1} }
 	s.Drop = func(e world.Event) bool {
 		if e.Machine == liarID && e.Message == host.KindDoor {
 			_, notes, _ := door.ParseNotes(e.Body)
@@ -77,19 +78,6 @@ func (l *liar) takeOver(control bool) {
 		}
 		return control && e.Message == host.KindPledge || e.Machine == liarID && !l.lying && l.censor != nil && l.censor(e)
 	}
-}
-
-// A sideDoor visits replica 1, so that the leader's part of a run is all in messages.
-type sideDoor struct{ simulation.Session }
-
-func (d sideDoor) Start(now time.Duration) []voter.Effect {
-	effects := d.Session.Start(now)
-	for i, e := range effects {
-		if e.Action == voter.Dial && e.Leg == protocol.Named {
-			effects[i].To.Replica = 1
-		}
-	}
-	return effects
 }
 
 func (l *liar) Peer(from federation.ReplicaID, kind host.Kind, body []byte) {

@@ -45,9 +45,15 @@ type Disk struct {
 	// Mishap, if set, decides the fate of each operation of a process.
 	Mishap func(file string, op Op) Mishap
 
-	machine *Machine
-	files   map[string]*file
-	synced  []byte // all that any sync has made durable, in order
+	// Delay is added to all background work that syncs.
+	Delay Delay
+
+	hung          int
+	held          []func() // the ends of work that a hang keeps back
+	writes, syncs int
+	machine       *Machine
+	files         map[string]*file
+	synced        []byte // all that any sync has made durable, in order
 }
 
 type file struct {
@@ -78,6 +84,43 @@ func (d *Disk) file(name string) *file {
 		d.files[name] = &file{}
 	}
 	return d.files[name]
+}
+
+// Hang keeps all background work that writes from ending, until resume is called.
+// It outlasts the process.
+func (d *Disk) Hang() (resume func()) {
+	d.machine.Note("has its disk hang")
+	d.hung++
+	return func() {
+		d.machine.Note("has its disk answer")
+		d.hung--
+		held := d.held
+		d.held = nil
+		for _, done := range held {
+			d.answer(done)
+		}
+	}
+}
+
+func (d *Disk) answer(done func()) {
+	if d.hung > 0 {
+		d.held = append(d.held, done)
+	} else {
+		done()
+	}
+}
+
+// serve does some work, and calls done once the disk has answered what that asked of it.
+func (d *Disk) serve(work, done func()) {
+	writes, syncs, w := d.writes, d.syncs, d.machine.world
+	switch work(); {
+	case d.syncs > syncs && d.Delay != Delay{}:
+		w.After(d.Delay.draw(w), func() { d.answer(done) })
+	case d.writes > writes:
+		d.answer(done)
+	default:
+		done()
+	}
 }
 
 // An Image is a copy of a disk's files. The empty one is a wiped disk.
@@ -190,6 +233,7 @@ func (h *handle) ReadAt(p []byte, offset int64) (n int, err error) {
 }
 
 func (h *handle) WriteAt(p []byte, offset int64) (n int, err error) {
+	h.disk.writes++
 	err = h.do(Write, func(fails bool) {
 		f, at := h.file, int(offset)
 		if fails {
@@ -211,6 +255,7 @@ func (h *handle) Truncate(size int64) error {
 }
 
 func (h *handle) Sync() error {
+	h.disk.syncs++
 	return h.do(Sync, func(fails bool) {
 		f := h.file
 		f.durable = resize(f.durable, len(f.data))

@@ -116,6 +116,9 @@ func (s *Storm) mishap(m *Machine, _ []*Machine) {
 	}
 }
 
+// hang lasts long enough, half the time, for the replica to step aside.
+func (s *Storm) hang(m *Machine, _ []*Machine) { s.within(7*time.Second, m.Disk.Hang()) }
+
 func (s *Storm) backUp(m *Machine, _ []*Machine) { s.images[m] = append(s.images[m], m.Disk.Image()) }
 
 func (s *Storm) wipe(m *Machine, office []*Machine) {

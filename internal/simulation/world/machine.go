@@ -216,8 +216,9 @@ func (p *process) Work(work, done func()) {
 	w := p.machine.world
 	w.After(w.Weather.Work.draw(w), func() {
 		p.whenAwake(func() {
-			work()
-			w.After(w.Between(0, 100*time.Microsecond), func() { p.turn(done) })
+			p.machine.Disk.serve(work, func() {
+				w.After(w.Between(0, 100*time.Microsecond), func() { p.turn(done) })
+			})
 		})
 	})
 }

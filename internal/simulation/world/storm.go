@@ -31,7 +31,7 @@ var allFaults = []fault{
 	(*Storm).kill, (*Storm).cutPower, (*Storm).pause, (*Storm).isolate, (*Storm).cutOneWay, (*Storm).split,
 	(*Storm).slow, (*Storm).skew, (*Storm).breakLink, (*Storm).restartOffice, (*Storm).mishap, (*Storm).mishap,
 	(*Storm).wipe, (*Storm).wipe, (*Storm).backUp, (*Storm).rewind, (*Storm).rewind, (*Storm).flip,
-	(*Storm).depose, (*Storm).ambush,
+	(*Storm).depose, (*Storm).ambush, (*Storm).hang,
 }
 
 // NewStorm starts a storm that strikes about once in every gap. Each storm draws

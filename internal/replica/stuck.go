@@ -1,0 +1,102 @@
+package replica
+
+import (
+	"fmt"
+	"time"
+
+	"go.etcd.io/raft/v3"
+)
+
+const (
+	// A write is timed in looks at it, and not by the clock, so that a pause of
+	// the whole process does not pass for a hung disk.
+	lookEvery  = 500 * time.Millisecond
+	stuckLooks = 7 // at least 3 s
+	// outrun is how many times faster the others' disks must be. When all are slow,
+	// no other replica would do better.
+	outrun = 4
+
+	// maxWaiting bounds the answers that wait for a sync. Beyond it Raft sees only
+	// heartbeats, which need none.
+	maxWaiting = 1 << 14
+)
+
+// A watch finds out that the disk has stopped answering. Such a replica sends
+// heartbeats and takes work as ever, but applies nothing, so it must step aside.
+type watch struct {
+	set           bool // a timer will look
+	looks, before int  // that the write under way has had, and the one before it
+	aside         bool
+}
+
+// lag is how slow the disk is, in looks. It goes in every message to a peer.
+func (w *watch) lag() int { return max(w.looks, w.before) }
+
+func (r *Replica) watchWrite() {
+	if !r.watch.set {
+		r.watch.set = true
+		r.host.After(lookEvery, func() { r.guard(r.look) })
+	}
+}
+
+func (r *Replica) look() {
+	w := &r.watch
+	if w.set = false; !r.log.writing {
+		return
+	}
+	r.watchWrite()
+	if w.looks++; w.looks == stuckLooks {
+		r.host.Log().Warn(r.stuckFor())
+	}
+	if r.node != nil && w.lag() >= stuckLooks {
+		r.setAside(r.othersDoBetter())
+	}
+}
+
+// wrote ends the watch on a write. A disk that was slow must show a quick one, or
+// have nothing left to write, before its replica comes back.
+func (r *Replica) wrote() {
+	w := &r.watch
+	if w.before, w.looks = w.looks, 0; w.before < stuckLooks || len(r.log.queued) == 0 {
+		r.setAside(false)
+	}
+}
+
+// othersDoBetter reports whether the office is better off without this replica. A
+// leader needs a whole majority to take over. A follower stays in Raft, so it is
+// enough that the leader can take its voters and bundles.
+func (r *Replica) othersDoBetter() bool {
+	faster := func(p peer) bool { return !p.aside && outrun*p.lag <= r.watch.lag() }
+	switch leader := r.role().leader; leader {
+	case NoLeader:
+		return r.watch.aside
+	case r.id.Replica:
+		successors := 0
+		for _, p := range r.heardLately() {
+			if faster(p) {
+				successors++
+			}
+		}
+		return successors >= r.majority()
+	default:
+		return faster(r.peers[leader])
+	}
+}
+
+func (r *Replica) setAside(aside bool) {
+	if aside == r.watch.aside {
+		return
+	}
+	if r.watch.aside = aside; !aside {
+		r.host.Log().Info("the replica takes its part again")
+		return
+	}
+	r.host.Log().Error("the replica steps aside until its disk answers")
+	if r.role().state == raft.StateLeader {
+		r.node.Tick() // the heartbeat says so, and its followers elect another
+	}
+}
+
+func (r *Replica) stuckFor() string {
+	return fmt.Sprintf("a write to its disk has taken %v", time.Duration(r.watch.lag()-1)*lookEvery)
+}
