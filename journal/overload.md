@@ -48,8 +48,57 @@ saw a busy replica and started nothing.
 The last design also halved the runs that may overlap, to 64; we did not measure the two changes apart.
 
 The order that works is: ballots and runs under way, then new runs, then new connections. An overloaded
-office now serves voters at its full rate and burns no entitlement.
+office then serves voters at its full rate and burns no entitlement.
 
-The price is that it does not refuse quickly when CPU is what it lacks. A signed refusal needs a
-handshake, which is half the cost of serving the voter, so newcomers wait in the kernel's queue
-instead. The quick refusal with a time to retry comes only at the limits on connections and on the queue.
+The price was silence. A signed refusal needs a handshake, which is half the cost of serving the voter, so
+newcomers waited in the kernel's queue. At three times capacity that queue overflowed, and voters heard nothing
+for over a minute.
+
+## Refusing before the handshake
+
+Now the accept loop only empties the kernel's queue into a lobby (fb7c475). Handshakes start from there at the old
+pace. A newcomer who would wait too long gets five plain bytes in answer to the ClientHello.
+
+- **Refuse at the back of the line.** The first plan was to leave connections with the kernel, and refuse those whose
+  `TCP_INFO` showed a wait of 2 s. We did not build it: every refusal would take those 2 s, peers would wait in the same
+  line, and 4,096 places are under 2 s of the capital's surge. Since a refusal at the back is immediate, the wait that
+  we allow can be 4 s, which is about what that surge needs.
+- **The expected wait** is the line's length times the pace at which its first member got to the front. It needs no
+  figure for capacity. The first's wait alone lags: at three times capacity it shows 2 s when newcomers face 6 s.
+- **A voter who waits dials two more replicas**, after 1 s and 3 s, because a queue sounds like a dead replica. That
+  stays, for failover. But a dial that was given up no longer costs a handshake, and a refusal of one neither ends
+  the others nor starts a new one at once.
+- **Relayed legs** say so in their ALPN, all alike. An observer could already tell the legs apart by their sizes. A browser
+  cannot say it, so at an overloaded relay it may be refused and take the next, as it did after 2.5 s of silence.
+  Nothing checks the claim: it gains a place in the line, and no limit here withstands a determined flood.
+- **A second try gets no priority**, since a mark for it would tell voters apart. Each try has a newcomer's chance, so
+  the back-off must stay short.
+
+To offer three times capacity on eight cores we made the office small: `referendum rehearse --pin M0001=1`, and then its
+three replicas moved to one core beside two busy loops. It then serves 500 to 600 voters a second. The scenario has a
+roll of 300,000, round trips of 20 to 200 ms, and 100 voters a second, but 1,700 from 5 s to 25 s. Arrivals end at 91 s,
+and the vote at 100 s. The figures are from `history.jsonl`, on a 32-core Xeon VM shared with other work; each cell has one
+number a run.
+
+| | before (60f5fe7) | lobby, back-off to 16 s (fb7c475) | **to 8 s** (as in 3d9e0a1) | to 4 s |
+| --- | --- | --- | --- | --- |
+| receipts a second, 10 to 25 s | 398, 511 | 447, 360 | 483, 407 | 447 |
+| the same, 25 to 45 s | 379, 328 | 509, 444 | 529, 463 | 310 |
+| arrival to first refusal, p50 | none | 0.23, 0.29 s | 0.23, 0.24 s | 0.25 s |
+| the same, p99 | none | 3.3, 3.6 s | 3.3, 3.3 s | 3.3 s |
+| arrival to join, if never refused, p99 | 71, 71 s | 3.9, 5.7 s | 4.2, 3.6 s | 3.9 s |
+| `service_s.p99` | 73, 73 s | 73, 77 s | 62, 74 s | 80 s |
+| refusals | 0 | 119,192, 140,164 | 131,536, 160,780 | 271,221 |
+| voters of 40,489 who met the close | 0 | 7, 6 | 0, 0 | 28 |
+| tokens without a receipt | 0 | 0 | 0 | 0 |
+| peak memory of a replica | 171, 168 MB | 172, 165 MB | 166, 185 MB | 167 MB |
+| from the surge's end until 95% of newcomers are done in 4 s | over 63 s | 51, 55 s | 47, 59 s | over 63 s |
+
+The p99 of 3.3 s is of voters who held a place in one lobby while their dial after 3 s was refused at another. Counted
+from the dial, a refusal took 0.17 s at the median and 0.49 s at p99, nearly all of it the voter's distance (first run at 8 s).
+Nobody gave up, so recovery is mostly the time to serve some 23,000 voters left over. Before, the waiting dials also used up
+the load generator's descriptors, which spared the office some load.
+
+A short surge is still queued. At 220 voters a second, and 660 for 10 s, nobody was refused in five runs. Their
+`service_s.p99` was 2.1 to 3.9 s, and 2.1 to 6.9 s in five runs before. `BenchmarkLeg` shows no cost beyond its noise: 529 to 740 µs
+a connection at 1,000 a second, and 568 to 673 µs before. The capital itself was not part of these runs.
