@@ -79,7 +79,7 @@ func (s *socket) push() {
 	}
 	out := s.backlog
 	s.backlog = nil
-	if sent := s.direct.tryWrite(out.bytes); sent < out.len() {
+	if sent := s.tryWrite(out.bytes); sent < out.len() {
 		s.draining = true
 		go s.drain(out, sent)
 		return

@@ -128,6 +128,8 @@ type conn struct {
 	life *life
 	leg  protocol.Leg
 
+	reading sync.Mutex
+
 	mu    sync.Mutex
 	cheat *shuffletest.Cheat // a jammer's, on the named leg
 }
@@ -149,7 +151,7 @@ func (c *conn) Send(frame []byte) error {
 }
 
 func (c *conn) Receive() ([]byte, error) {
-	frame, err := c.Conn.Receive()
+	frame, err := c.next()
 	if err != nil {
 		return nil, err
 	}
@@ -162,6 +164,13 @@ func (c *conn) Receive() ([]byte, error) {
 	return frame, nil
 }
 
+// next lets Close take over the reading from a client that may still be at it.
+func (c *conn) next() ([]byte, error) {
+	c.reading.Lock()
+	defer c.reading.Unlock()
+	return c.Conn.Receive()
+}
+
 // Close leaves a silent dropout's connection open until the server hangs up.
 func (c *conn) Close() error {
 	if !c.life.silent.Load() {
@@ -171,7 +180,7 @@ func (c *conn) Close() error {
 		limit := time.AfterFunc(silenceLimit, func() { _ = c.Conn.Close() })
 		defer limit.Reset(0)
 		for {
-			if _, err := c.Conn.Receive(); err != nil {
+			if _, err := c.next(); err != nil {
 				return
 			}
 		}
