@@ -94,7 +94,12 @@ func (m *Member) Join(term uint64, nonce [8]byte) ([]byte, error) {
 	}
 	c := &m.config
 	m.join = Join{Credential: c.Credential.Public(), Pad: m.pad.Public, Mail: m.mail.Public, Term: term, Nonce: nonce}
-	m.join.Signature = c.Credential.Sign(m.join.digest(c.Manifest, c.Office))
+	digest := m.join.digest(c.Manifest, c.Office)
+	m.join.Signature = c.Credential.Sign(digest)
+	if c.Memo != nil {
+		// Its neighbours will all make this check, when a batch is waiting for them.
+		c.Memo.Verify(m.join.Credential, digest, m.join.Signature)
+	}
 	m.stage = joined
 	return m.join.Encode(), nil
 }

@@ -8,15 +8,9 @@ import "sync"
 //
 // It is safe for concurrent use and forgets old results. A nil *Memo remembers
 // nothing and does all the work.
-type Memo struct{ shards [memoShards]memoShard }
-
-const memoShards = 64
-
-// A shard keeps two generations, and drops the older when the newer is full.
-type memoShard struct {
-	sync.Mutex
-	capacity   int
-	new, older map[Digest]*memoCell
+type Memo struct {
+	results table[memoCell]
+	secrets table[confidant] // by public key
 }
 
 type memoCell struct {
@@ -25,12 +19,10 @@ type memoCell struct {
 }
 
 // NewMemo returns a Memo that keeps about the last capacity results, and at
-// most twice as many.
+// most twice as many. It keeps a quarter as many secrets, with their agreements.
 func NewMemo(capacity int) *Memo {
 	m := new(Memo)
-	for i := range m.shards {
-		m.shards[i].capacity = capacity/memoShards + 1
-	}
+	m.results.perShard, m.secrets.perShard = capacity/memoShards+1, capacity/4/memoShards+1
 	return m
 }
 
@@ -40,27 +32,42 @@ func Remember[T any](m *Memo, key Digest, compute func() T) T {
 	if m == nil {
 		return compute()
 	}
-	cell := m.shards[key[0]%memoShards].cell(key)
+	cell := m.results.find(key, func() *memoCell { return new(memoCell) })
 	cell.once.Do(func() { cell.value = compute() })
 	value, _ := cell.value.(T) // a nil error comes back as the zero value
 	return value
 }
 
-func (s *memoShard) cell(key Digest) *memoCell {
+const memoShards = 64
+
+// A table is a map that forgets. Each of its shards keeps two generations, and
+// drops the older when the newer is full.
+type table[V any] struct {
+	perShard int
+	shards   [memoShards]struct {
+		sync.Mutex
+		new, older map[[32]byte]*V
+	}
+}
+
+// find returns key's value. If it has none, it gets one from create, unless
+// create is nil.
+func (t *table[V]) find(key [32]byte, create func() *V) *V {
+	s := &t.shards[key[0]%memoShards]
 	s.Lock()
 	defer s.Unlock()
-	if c := s.new[key]; c != nil {
-		return c
+	if v := s.new[key]; v != nil {
+		return v
 	}
-	if c := s.older[key]; c != nil {
-		return c
+	if v := s.older[key]; v != nil || create == nil {
+		return v
 	}
-	if s.new == nil || len(s.new) >= s.capacity {
-		s.older, s.new = s.new, make(map[Digest]*memoCell)
+	if s.new == nil || len(s.new) >= t.perShard {
+		s.older, s.new = s.new, make(map[[32]byte]*V)
 	}
-	c := new(memoCell)
-	s.new[key] = c
-	return c
+	v := create()
+	s.new[key] = v
+	return v
 }
 
 // Verify is k.Verify(d, s), remembered.

@@ -2,50 +2,77 @@ package sig
 
 import (
 	"bytes"
+	"sync"
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 )
 
-// Agree is e.Agree(peer), remembered for both ends.
-func (m *Memo) Agree(e *Exchange, peer ExchangeKey) (shared [32]byte, ok bool) {
-	if m == nil {
-		return e.Agree(peer)
-	}
-	low, high := e.Public, peer
-	if bytes.Compare(low[:], high[:]) > 0 {
-		low, high = high, low
-	}
-	shared = Remember(m, Hash(low, "memo agree", high[:]), func() [32]byte { return m.agree(e, peer) })
-	return shared, shared != [32]byte{}
+// maxAgreements is the most that a confidant remembers.
+const maxAgreements = 64
+
+// A confidant is a key pair whose secret a Memo knows.
+type confidant struct {
+	secret scalar.Scalar
+
+	mu     sync.Mutex
+	agreed []agreement // with confidants whose public keys are higher
+}
+
+type agreement struct {
+	peer   ExchangeKey
+	shared [32]byte
 }
 
 // Confide tells the memo a secret, which makes agreements with its public key
 // quicker for the others who share the memo. Their results do not change.
 func (m *Memo) Confide(e *Exchange) {
 	if m != nil {
-		Remember(m, secretOf(e.Public), func() *scalar.Scalar { return clamped(e.Secret) })
+		m.confidant(e)
 	}
 }
 
-func secretOf(public ExchangeKey) Digest { return Hash(public, "memo secret") }
+func (m *Memo) confidant(e *Exchange) *confidant {
+	return m.secrets.find(e.Public, func() *confidant {
+		c, secret := new(confidant), Clamp(e.Secret)
+		_, _ = c.secret.SetBytesModOrder(secret[:]) // it fails only for another length
+		return c
+	})
+}
 
-// agree finds a(bG) as (ab)G if it knows both secrets. G has a table of its
-// multiples, so that takes a third of the time.
-func (m *Memo) agree(e *Exchange, peer ExchangeKey) (shared [32]byte) {
-	theirs := Remember(m, secretOf(peer), func() *scalar.Scalar { return nil })
+// Agree is e.Agree(peer), remembered for both ends if peer's secret was confided.
+func (m *Memo) Agree(e *Exchange, peer ExchangeKey) (shared [32]byte, ok bool) {
+	if m == nil {
+		return e.Agree(peer)
+	}
+	theirs := m.secrets.find(peer, nil)
 	if theirs == nil {
-		shared, _ = e.Agree(peer)
-		return shared
+		return e.Agree(peer)
 	}
-	product := clamped(e.Secret)
-	point := new(curve.EdwardsPoint).MulBasepoint(curve.ED25519_BASEPOINT_TABLE, product.Mul(product, theirs))
-	return *new(curve.MontgomeryPoint).SetEdwards(point)
+	if bytes.Compare(e.Public[:], peer[:]) < 0 {
+		return m.confidant(e).agree(theirs, peer), true
+	}
+	return theirs.agree(m.confidant(e), e.Public), true
 }
 
-// clamped returns the scalar that X25519 makes of a secret.
-func clamped(secret [32]byte) *scalar.Scalar {
-	secret = Clamp(secret)
-	s, _ := scalar.NewFromBytesModOrder(secret[:]) // it fails only for another length
-	return s
+// agree finds a(bG) as (ab)G. G has a table of its multiples, so that takes a
+// quarter of the time. If both ends ask at once, both work it out: that is rare,
+// and neither waits for a goroutine that may not be running.
+func (c *confidant) agree(other *confidant, key ExchangeKey) [32]byte {
+	c.mu.Lock()
+	agreed := c.agreed // entries never change
+	c.mu.Unlock()
+	for i := range agreed {
+		if agreed[i].peer == key {
+			return agreed[i].shared
+		}
+	}
+	point := new(curve.EdwardsPoint).MulBasepoint(curve.ED25519_BASEPOINT_TABLE, new(scalar.Scalar).Mul(&c.secret, &other.secret))
+	shared := *new(curve.MontgomeryPoint).SetEdwards(point)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.agreed) < maxAgreements {
+		c.agreed = append(c.agreed, agreement{key, shared})
+	}
+	return shared
 }

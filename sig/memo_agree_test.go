@@ -14,5 +14,8 @@ func TestAConfidedSecretChangesNoAgreement(t *testing.T) {
 		if got, ok := memo.Agree(&ours, theirs.Public); !ok || got != want {
 			t.Fatalf("got %x, want %x", got, want)
 		}
+		if got, ok := memo.Agree(&theirs, ours.Public); !ok || got != want {
+			t.Fatalf("the other end got %x, want %x", got, want)
+		}
 	}
 }
