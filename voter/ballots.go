@@ -45,7 +45,7 @@ func (s *Session) sendParcels() {
 			continue
 		}
 		var err error
-		if p.envelope, err = newEnvelope(s.config.Manifest, s.config.Office, p.cast.Token, protocol.PathBallot, p.cast.Encode()); err != nil {
+		if p.envelope, err = s.stock.envelope(s.config.Manifest, s.config.Office, p.cast.Token, protocol.PathBallot, p.cast.Encode()); err != nil {
 			s.fail(&s.relayed, line, err)
 			return
 		}

@@ -21,9 +21,36 @@ type envelope struct {
 	pending  *ohttp.Pending
 }
 
-func newEnvelope(m *federation.Manifest, office int, token sig.PublicKey, path string, body []byte) (*envelope, error) {
-	request := ohttp.Request{Method: "POST", Path: path, Body: body}
-	sealed, pending, err := ohttp.Seal(m.Offices[office].Gateway, request, protocol.RequestPadding)
+// A stock holds envelopes that are made before the voter queues, so that no relay
+// waits for their keys. Each is handed out once, and none is saved.
+type stock struct{ blanks []*ohttp.Blank }
+
+func (s *stock) fill(gateway [32]byte, count int) {
+	for len(s.blanks) < count {
+		blank, err := ohttp.NewBlank(gateway)
+		if err != nil {
+			return // blank meets the same error, and reports it
+		}
+		s.blanks = append(s.blanks, blank)
+	}
+}
+
+func (s *stock) blank(gateway [32]byte) (*ohttp.Blank, error) {
+	if len(s.blanks) == 0 {
+		return ohttp.NewBlank(gateway)
+	}
+	blank := s.blanks[0]
+	s.blanks = s.blanks[1:]
+	return blank, nil
+}
+
+// envelope seals a request in the next blank. The stock must be for that office.
+func (s *stock) envelope(m *federation.Manifest, office int, token sig.PublicKey, path string, body []byte) (*envelope, error) {
+	blank, err := s.blank(m.Offices[office].Gateway)
+	if err != nil {
+		return nil, fmt.Errorf("making an envelope: %w", err)
+	}
+	sealed, pending, err := blank.Seal(ohttp.Request{Method: "POST", Path: path, Body: body}, protocol.RequestPadding)
 	if err != nil {
 		return nil, fmt.Errorf("sealing an envelope: %w", err)
 	}

@@ -37,6 +37,7 @@ func (s *Session) startOver() {
 	}
 	s.relayed.close()
 	s.step, s.member, s.tokens = awaitHello, shuffle.NewMember(s.config.member()), nil
+	s.stock.fill(s.config.office().Gateway, len(s.wanted()))
 }
 
 func (s *Session) fromOffice(line *line, kind protocol.Kind, body []byte) error {

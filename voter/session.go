@@ -34,6 +34,7 @@ const (
 type Session struct {
 	config  Config
 	wallet  *Wallet
+	stock   stock
 	choices Choices       // the config's, overruled by those that the wallet has fixed
 	denied  map[int]error // why a referendum gets no token in this visit
 

@@ -51,10 +51,12 @@ type town struct {
 	tamper func(*simulation.Voter, []byte) []byte
 	cut    func(*simulation.Voter, voter.Effect) bool
 	seen   map[*simulation.Voter][]voter.Progress
+
+	envelopeKeys map[string]bool
 }
 
 func newTown(t *testing.T) *town {
-	w := &town{t: t, seen: map[*simulation.Voter][]voter.Progress{}}
+	w := &town{t: t, seen: map[*simulation.Voter][]voter.Progress{}, envelopeKeys: map[string]bool{}}
 	w.Simulation = simulation.New(simulation.Config{Seed: 1, Federation: lanvale, WrapSession: func(v *simulation.Voter, s simulation.Session) simulation.Session {
 		return &watched{Session: s, town: w, voter: v, legs: map[voter.Link]voter.Effect{}}
 	}})
@@ -239,6 +241,9 @@ func (s *watched) checkSend(e voter.Effect) {
 		s.require(!slices.ContainsFunc(s.wallet().Tokens, unissued), "opens its keys before burning its tokens (leak 6)")
 	case protocol.KindEnvelope:
 		s.cast = true
+		key := string(body[1:][:ohttp.EnvelopeOverhead-16]) // all before the ciphertext
+		s.require(!s.town.envelopeKeys[key], "seals two envelopes under one key (leak 1)")
+		s.town.envelopeKeys[key] = true
 		s.require(len(s.wallet().Member) == 0, "casts while it could still be made to open its keys (leak 6)")
 		s.require(len(body) == 1+protocol.RequestPadding+ohttp.EnvelopeOverhead, "sends an envelope of a telling size (leak 1)")
 	}

@@ -189,7 +189,7 @@ func (v *verifier) fetchProof(ctx context.Context) (*record.Proof, error) {
 	relays := v.manifest.RelayOrder(v.office, v.ballot.Run)
 	relays = relays[:min(len(relays), federation.MinRelays)] // if so many fail, it is the office
 	return askAny(ctx, v.manifest, relays, func(ctx context.Context, relay federation.ReplicaID) (*record.Proof, error) {
-		e, err := newEnvelope(v.manifest, v.office, v.ballot.Token, protocol.PathProof, query.Encode())
+		e, err := new(stock).envelope(v.manifest, v.office, v.ballot.Token, protocol.PathProof, query.Encode())
 		if err != nil {
 			return nil, err
 		}

@@ -3,6 +3,7 @@ package ohttp
 import (
 	"crypto/ecdh"
 	"crypto/hpke"
+	"errors"
 	"fmt"
 	"slices"
 )
@@ -10,34 +11,58 @@ import (
 // Pending opens the reply to one envelope.
 type Pending struct{ key replyKey }
 
-// Seal encrypts request for the holder of gatewayKey, under a fresh key each
-// time. The request is first padded to a multiple of pad bytes, so all requests
-// that fit in pad give envelopes of one length.
-func Seal(gatewayKey [32]byte, request Request, pad int) ([]byte, *Pending, error) {
-	if err := checkSize(len(request.Method)+len(request.Path)+len(request.Body), pad); err != nil {
-		return nil, nil, err
-	}
-	return seal(gatewayKey, request.encode(pad))
+// A Blank is an envelope that has its fresh key and no request yet. Making one
+// is nearly all the work of sealing.
+type Blank struct {
+	sender *hpke.Sender // nil once it is used
+	key    replyKey
 }
 
-func seal(gatewayKey [32]byte, message []byte) ([]byte, *Pending, error) {
+// NewBlank returns an envelope for the holder of gatewayKey.
+func NewBlank(gatewayKey [32]byte) (*Blank, error) {
 	public, err := hpke.DHKEM(ecdh.X25519()).NewPublicKey(gatewayKey[:])
 	if err != nil {
-		return nil, nil, fmt.Errorf("gateway key: %w", err)
+		return nil, fmt.Errorf("gateway key: %w", err)
 	}
 	enc, sender, err := hpke.NewSender(public, hpke.HKDFSHA256(), hpke.AES128GCM(), []byte(requestInfo))
 	if err != nil {
-		return nil, nil, fmt.Errorf("gateway key: %w", err)
-	}
-	sealed, err := sender.Seal(nil, message)
-	if err != nil {
-		return nil, nil, fmt.Errorf("seal an envelope: %w", err)
+		return nil, fmt.Errorf("gateway key: %w", err)
 	}
 	key, err := newReplyKey(sender, enc)
 	if err != nil {
+		return nil, err
+	}
+	return &Blank{sender, key}, nil
+}
+
+// Seal encrypts request for the holder of gatewayKey, in a new [Blank].
+func Seal(gatewayKey [32]byte, request Request, pad int) ([]byte, *Pending, error) {
+	blank, err := NewBlank(gatewayKey)
+	if err != nil {
 		return nil, nil, err
 	}
-	return slices.Concat([]byte(header), enc, sealed), &Pending{key}, nil
+	return blank.Seal(request, pad)
+}
+
+// Seal encrypts request, and works once: two envelopes with one key would be
+// known for one voter's. The request is first padded to a multiple of pad bytes,
+// so all requests that fit in pad give envelopes of one length.
+func (b *Blank) Seal(request Request, pad int) ([]byte, *Pending, error) {
+	if err := checkSize(len(request.Method)+len(request.Path)+len(request.Body), pad); err != nil {
+		return nil, nil, err
+	}
+	return b.seal(request.encode(pad))
+}
+
+func (b *Blank) seal(message []byte) ([]byte, *Pending, error) {
+	if b.sender == nil {
+		return nil, nil, errors.New("this envelope has been sealed before")
+	}
+	sealed, err := b.sender.Seal(nil, message)
+	if b.sender = nil; err != nil {
+		return nil, nil, fmt.Errorf("seal an envelope: %w", err)
+	}
+	return slices.Concat([]byte(header), b.key.enc[:], sealed), &Pending{b.key}, nil
 }
 
 // Open decrypts the gateway's reply. It may be called more than once, since an

@@ -63,6 +63,17 @@ func TestRoundTripHidesLengthWithinPad(t *testing.T) {
 	}
 }
 
+func TestABlankIsSealedOnce(t *testing.T) {
+	_, public := exampleGateway()
+	blank, request := must.Get(NewBlank(public)), Request{Method: "POST", Path: "/ballot"}
+	if _, _, err := blank.Seal(request, 64); err != nil {
+		t.Fatal(err)
+	}
+	if envelope, _, err := blank.Seal(request, 64); err == nil {
+		t.Errorf("a second envelope under the same key: %x", envelope)
+	}
+}
+
 func TestAnyAlteredByteIsRefused(t *testing.T) {
 	gateway, _ := exampleGateway()
 	envelope, reply := unhex(exampleEnvelope), unhex(exampleReply)
@@ -116,7 +127,7 @@ func TestInvalidRequestGetsASealedReply(t *testing.T) {
 		if _, err := decodeRequest(unhex(message)); !errors.Is(err, ErrMalformed) {
 			t.Errorf("%s: %v", name, err)
 		}
-		envelope, pending, err := seal(public, unhex(message))
+		envelope, pending, err := must.Get(NewBlank(public)).seal(unhex(message))
 		if err != nil {
 			t.Fatal(err)
 		}
