@@ -123,7 +123,7 @@ func (r *Relay) release(run *run) {
 	switch {
 	case end > now:
 		r.releaseAt(run, end)
-	case patient && e.heard < end-pulse-leastPause:
+	case patient && now-r.quiet(run) < end-pulse-leastPause:
 		r.releaseAt(run, now+r.untilNext(leastPause))
 	case patient && (run.thin() || e.waited && now < run.ear.lastCame+max(redial, run.hold)):
 		e.waited = true

@@ -36,7 +36,6 @@ type ear struct {
 	heard     time.Duration // the last echo, or when the first is due; zero if none is
 	lost      time.Duration // by how much members may have been delayed
 	cut       bool          // packets have been lost
-	deserted  bool          // and since then a watcher has left, perhaps for the next relay
 
 	came     int // watchers so far
 	lastCame time.Duration
@@ -68,6 +67,7 @@ func (r *Relay) noticePause() {
 	if r.awake, r.pause = now-pulse, (pause{now, late}); late+pulse >= protocol.RelaySilence {
 		r.started = now
 	}
+	r.echoed += late
 	for _, run := range r.runList {
 		if run.ear.heard > 0 {
 			run.ear.heard += late
@@ -104,7 +104,7 @@ func (r *Relay) enlist(w *watcher, since time.Duration) {
 // listen asks for the next echoes, and reports whether the run still needs them.
 func (r *Relay) listen(run *run) bool {
 	e, quiet := &run.ear, r.host.Now()-run.ear.heard
-	if e.heard == 0 || run.failed() || (quiet >= cutOff || e.deserted || r.elsewhere(run)) && r.abandon(run) {
+	if e.heard == 0 || run.failed() || (r.quiet(run) >= cutOff || r.elsewhere(run)) && r.abandon(run) {
 		return false
 	}
 	e.witnesses = slices.DeleteFunc(e.witnesses, func(w *watcher) bool { return w.conn == 0 || quiet > resend })
@@ -122,6 +122,19 @@ func (r *Relay) listen(run *run) bool {
 	return true
 }
 
+// quiet returns how long the relay has had no sign that a run's members can reach
+// it. An echo in any run is one, so that a busy relay is seldom misled by a late one.
+func (r *Relay) quiet(run *run) time.Duration { return r.host.Now() - max(run.ear.heard, r.echoed) }
+
+func (r *Relay) noticeCut() {
+	for _, run := range r.listening {
+		if e, quiet := &run.ear, r.quiet(run); e.heard > 0 && quiet >= resend {
+			// TCP doubles its waits, so another member's may have been twice as long.
+			e.lost, e.cut = e.lost+2*(quiet-pulse), true
+		}
+	}
+}
+
 func (r *Relay) askEcho(w *watcher) {
 	w.frames-- // the answer is not held against it
 	r.tell(w, echoFrame)
@@ -130,15 +143,14 @@ func (r *Relay) askEcho(w *watcher) {
 func (r *Relay) takeEcho(w *watcher) {
 	r.noticePause()
 	e, now := &w.run.ear, r.host.Now()
+	if now-r.echoed >= resend && now-w.echoed >= pulse+resend-leastPause {
+		r.noticeCut() // nobody got through for a while, and this one was late by a lost packet
+	}
+	r.echoed, w.echoed = now, now
 	if e.heard == 0 {
 		return
 	}
-	// No witness got through for a while, and this one was late by a lost packet.
-	if quiet := now - e.heard; quiet >= resend && now-w.echoed >= pulse+resend-leastPause {
-		// TCP doubles its waits, so another member's may have been twice as long.
-		e.lost, e.cut = e.lost+2*(quiet-pulse), true
-	}
-	e.heard, w.echoed = now, now
+	e.heard = now
 	near := false
 	if w.tried > 0 {
 		// The echoes of a far watcher are old news, and would hide a cut.

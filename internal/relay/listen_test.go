@@ -65,11 +65,6 @@ func TestAHoldCountsOnlyTimeInWhichTheRelayCouldBeReached(t *testing.T) {
 			gone := c.runList[0].ear.witnesses[0].conn
 			c.silent = func(conn host.Conn) bool { return conn == gone }
 		}, []string{"1.85s to 0: 30"}},
-		"one leaves after a cut": {func(c *crowd) {
-			c.until(c.now + 900*ms)
-			c.echoUntil(c.now + 100*ms)
-			c.Disconnected(7)
-		}, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newCrowd(firstRelay(t), 30)

@@ -31,6 +31,7 @@ type Relay struct {
 	started  time.Duration // or woke from a long pause
 	awake    time.Duration // when the next pulse was set
 	pause    pause         // the last one
+	echoed   time.Duration // when any watcher last echoed
 	ticking  bool
 
 	// The slices give an order to what the maps hold, so that no map's order

@@ -60,7 +60,7 @@ func (r *Relay) Disconnected(conn host.Conn) {
 	w.conn = 0
 	if run := w.run; run != nil {
 		run.watchers = slices.DeleteFunc(run.watchers, func(other *watcher) bool { return other == w })
-		run.used, run.ear.deserted = r.host.Now(), run.ear.cut && run.ear.lost >= protocol.RelayedKeepAlive
+		run.used = r.host.Now()
 	}
 }
 
