@@ -2,6 +2,7 @@ package federation
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -24,6 +25,28 @@ var ErrNotOnRoll = errors.New("not on the roll")
 type Roll struct {
 	keys []sig.PublicKey
 	tree *merkle.Tree
+	// starts[s] is the place of the first key in section s or later. A search of a
+	// whole large roll would miss the processor's cache at most of its steps.
+	starts []uint32
+}
+
+// sectionKeys is how many keys a section of the roll has on average.
+const sectionKeys = 4
+
+// section divides the range of keys evenly, and in their order.
+func section(key sig.PublicKey, sections int) int {
+	return int(uint64(binary.BigEndian.Uint32(key[:])) * uint64(sections) >> 32)
+}
+
+func sectionStarts(keys []sig.PublicKey) []uint32 {
+	starts := make([]uint32, len(keys)/sectionKeys+2)
+	for _, key := range keys {
+		starts[section(key, len(starts)-1)+1]++
+	}
+	for s := 1; s < len(starts); s++ {
+		starts[s] += starts[s-1]
+	}
+	return starts
 }
 
 // NewRoll returns the roll of the given keys, which must all differ.
@@ -65,7 +88,7 @@ func sortedRoll(keys []sig.PublicKey) (*Roll, error) {
 			leaves[i] = merkle.LeafHash(keys[i][:])
 		}
 	})
-	return &Roll{keys: keys, tree: merkle.New(leaves)}, nil
+	return &Roll{keys: keys, tree: merkle.New(leaves), starts: sectionStarts(keys)}, nil
 }
 
 func compareKeys(a, b sig.PublicKey) int { return bytes.Compare(a[:], b[:]) }
@@ -94,7 +117,9 @@ func (r *Roll) Tree() *merkle.Tree { return r.tree }
 
 // Index finds a key's place.
 func (r *Roll) Index(key sig.PublicKey) (int, bool) {
-	return slices.BinarySearchFunc(r.keys, key, compareKeys)
+	s := section(key, len(r.starts)-1)
+	place, found := slices.BinarySearchFunc(r.keys[r.starts[s]:r.starts[s+1]], key, compareKeys)
+	return int(r.starts[s]) + place, found
 }
 
 // Key returns the key at a place below Len.

@@ -30,6 +30,25 @@ func TestRollHoldsItsKeysAndNoOthers(t *testing.T) {
 	}
 }
 
+func TestRollFindsKeysThatAreNotSpreadEvenly(t *testing.T) {
+	var keys []sig.PublicKey
+	for i := range 40 {
+		edge := byte(i / 20 * 0xff)
+		keys = append(keys, sig.PublicKey{edge, edge, edge, edge, byte(i)})
+	}
+	for size := range len(keys) + 1 {
+		roll, err := federation.NewRoll(keys[:size])
+		if err != nil {
+			t.Fatal(err)
+		}
+		for i, key := range keys {
+			if index, found := roll.Index(key); found != (i < size) || index != min(i, size) {
+				t.Fatalf("on a roll of %d, key %d is at %d (found: %v)", size, i, index, found)
+			}
+		}
+	}
+}
+
 func TestRollRefusesRepeatsAndDisorder(t *testing.T) {
 	low, high := sig.PublicKey{1}, sig.PublicKey{2}
 	if _, err := federation.NewRoll([]sig.PublicKey{low, high, low}); err == nil {

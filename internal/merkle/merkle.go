@@ -98,14 +98,24 @@ func (t *Tree) Prove(index int) Proof {
 		panic("merkle: no such leaf")
 	}
 	proof := make(Proof, 0, len(t.levels))
-	for l, level := range t.levels {
-		if sibling := index>>l ^ 1; sibling < len(level) {
-			proof = append(proof, level[sibling])
-		} else if sibling == len(level) && t.edges[l] != nil {
-			proof = append(proof, *t.edges[l])
+	for l := range t.levels {
+		if hash := t.sibling(l, index); hash != nil {
+			proof = append(proof, *hash)
 		}
 	}
 	return proof
+}
+
+// sibling returns the hash beside a leaf's path at a level, or nil if the tree
+// ends before it.
+func (t *Tree) sibling(l, index int) *Hash {
+	switch level, i := t.levels[l], index>>l^1; {
+	case i < len(level):
+		return &level[i]
+	case i == len(level):
+		return t.edges[l]
+	}
+	return nil
 }
 
 // Check returns an error unless proof puts leaf at index in the tree with the

@@ -19,11 +19,32 @@ type Leaf struct {
 	Hash  Hash
 }
 
-// AppendMultiproof appends the proof of the leaves at some distinct indexes,
-// which it sorts.
+// AppendMultiproof appends the proof of the leaves at one or more distinct
+// indexes, which it sorts.
 func (t *Tree) AppendMultiproof(b []byte, indexes []int) []byte {
 	slices.Sort(indexes)
-	return appendMultiproof(b, t, 0, t.Len(), indexes)
+	// A leaf adds the siblings of its path below where that meets the path of the
+	// leaf before, on its left, and of the leaf after, on its right. Bit l of its
+	// index is set where the sibling is on the left.
+	all := uint(1)<<len(t.levels) - 1
+	left := all
+	for i, index := range indexes {
+		right := all
+		if i+1 < len(indexes) {
+			right = 1<<bits.Len(uint(index^indexes[i+1])>>1) - 1
+		}
+		for levels := uint(index) & left; levels != 0; {
+			l := bits.Len(levels) - 1
+			b, levels = append(b, t.sibling(l, index)[:]...), levels&^(1<<l)
+		}
+		for levels := ^uint(index) & right; levels != 0; levels &= levels - 1 {
+			if hash := t.sibling(bits.TrailingZeros(levels), index); hash != nil {
+				b = append(b, hash[:]...)
+			}
+		}
+		left = right
+	}
+	return b
 }
 
 // ReadMultiproof returns the root that a proof gives to a tree of the given
@@ -36,30 +57,6 @@ func ReadMultiproof(r *wire.Reader, size int, leaves []Leaf) Hash {
 
 // split returns where RFC 6962 divides the leaves from lo up to hi.
 func split(lo, hi int) int { return lo + 1<<(bits.Len(uint(hi-lo-1))-1) }
-
-// appendMultiproof appends the proof of some ascending indexes, in the subtree
-// over the leaves from lo up to hi.
-func appendMultiproof(b []byte, tree *Tree, lo, hi int, indexes []int) []byte {
-	switch {
-	case len(indexes) == 0:
-		root := subtreeRoot(tree, lo, hi)
-		return append(b, root[:]...)
-	case hi-lo == 1:
-		return b
-	}
-	mid := split(lo, hi)
-	left, _ := slices.BinarySearch(indexes, mid)
-	return appendMultiproof(appendMultiproof(b, tree, lo, mid, indexes[:left]), tree, mid, hi, indexes[left:])
-}
-
-func subtreeRoot(tree *Tree, lo, hi int) Hash {
-	if n := uint(hi - lo); n&(n-1) == 0 {
-		level := bits.TrailingZeros(n)
-		return tree.Level(level)[lo>>level]
-	}
-	mid := split(lo, hi)
-	return tlog.NodeHash(subtreeRoot(tree, lo, mid), subtreeRoot(tree, mid, hi))
-}
 
 func readMultiproof(r *wire.Reader, lo, hi int, leaves []Leaf) (root Hash) {
 	switch {
