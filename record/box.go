@@ -83,6 +83,13 @@ func (b *Box) Check(ballot *Ballot) Standing {
 	return standing
 }
 
+// Used reports whether a ballot's token has cast this ballot or another. It
+// costs much less than Check.
+func (b *Box) Used(ballot *Ballot) bool {
+	_, _, standing := b.place(ballot, ballot.Tag())
+	return standing == Repeated || standing == TokenUsed
+}
+
 // Add keeps a ballot if it is its token's first. The caller has verified the
 // signature, and Check has not said NoToken: a restart adds every ballot again,
 // so Add leaves out the costly test of the polynomial.

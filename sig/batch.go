@@ -18,7 +18,7 @@ type claim struct {
 
 // batchSpan is the most signatures in one equation. A longer one saves little,
 // and one forgery in it sends all its signatures through the slow check.
-const batchSpan = 256
+const batchSpan = 1024
 
 var verifiers = sync.Pool{New: func() any { return ed25519.NewBatchVerifier() }}
 
@@ -33,16 +33,11 @@ func (b *Batch) Len() int { return len(b.claims) }
 // Verify returns the false claims, by the order in which they were added, and
 // empties the batch. It returns nil if all are true.
 func (b *Batch) Verify() (bad []int) {
-	v := verifiers.Get().(*ed25519.BatchVerifier)
-	defer verifiers.Put(v)
-	for start := 0; start < len(b.claims); start += batchSpan {
-		span := b.claims[start:min(start+batchSpan, len(b.claims))]
-		v.Reset().ForceNoPublicKeyExpansion()
-		for i := range span {
-			v.Add(span[i].key[:], span[i].digest[:], span[i].signature[:])
-		}
-		_, valid := v.Verify(nil)
-		for i, ok := range valid {
+	// Equations of like length cost less than full ones and a short one.
+	n, equations := len(b.claims), (len(b.claims)+batchSpan-1)/batchSpan
+	for e := range equations {
+		start := n * e / equations
+		for i, ok := range verify(b.claims[start : n*(e+1)/equations]) {
 			if !ok {
 				bad = append(bad, start+i)
 			}
@@ -50,4 +45,18 @@ func (b *Batch) Verify() (bad []int) {
 	}
 	b.claims = b.claims[:0]
 	return bad
+}
+
+func verify(span []claim) (valid []bool) {
+	if c := &span[0]; len(span) == 1 {
+		return []bool{c.key.Verify(c.digest, c.signature)} // a quarter less than an equation of one
+	}
+	v := verifiers.Get().(*ed25519.BatchVerifier)
+	defer verifiers.Put(v)
+	v.Reset().ForceNoPublicKeyExpansion()
+	for i := range span {
+		v.Add(span[i].key[:], span[i].digest[:], span[i].signature[:])
+	}
+	_, valid = v.Verify(nil)
+	return valid
 }

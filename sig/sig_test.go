@@ -25,9 +25,9 @@ func TestStandardLibraryAcceptsSignatures(t *testing.T) {
 }
 
 func TestBatchNamesExactlyTheForgeries(t *testing.T) {
-	forged := []int{0, 255, 256, 599}
+	forged := []int{0, 549, 550, 1099} // at the ends of two equations
 	var b Batch
-	for i := range 600 {
+	for i := range 1100 {
 		k, d, s := signed(i)
 		if slices.Contains(forged, i) {
 			d[0] ^= 1

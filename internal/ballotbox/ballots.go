@@ -6,7 +6,6 @@ import (
 	"referendum/internal/wire"
 	"referendum/protocol"
 	"referendum/record"
-	"referendum/sig"
 )
 
 // A Casting is a bundle after the log has dealt with it.
@@ -44,25 +43,11 @@ func (b *Box) Refuses(ballot *record.Ballot) protocol.Code {
 	return protocol.BadBallot
 }
 
-// judgeBundle returns the ballots to add: those that are new and well signed.
-func (b *Box) judgeBundle(r *wire.Reader) []byte {
-	bundle := readBundle(r)
-	if r.Done() != nil {
-		return nil
-	}
-	var batch sig.Batch
-	fresh := make([]*record.Ballot, 0, len(bundle.Casts))
-	for i := range bundle.Casts {
-		ballot := &bundle.Casts[i].Ballot
+// judgeBundle takes well signed ballots, and returns those to add.
+func (b *Box) judgeBundle(ballots []*record.Ballot) []byte {
+	effect := head(kindBundle, len(ballots)*record.BallotSize)
+	for _, ballot := range ballots {
 		if standing, closed := b.standing(ballot); standing == record.Fresh && !closed {
-			batch.Add(ballot.Token, ballot.Digest(b.manifest), ballot.Signature)
-			fresh = append(fresh, ballot)
-		}
-	}
-	forged := batch.Verify()
-	effect := head(kindBundle, len(fresh)*record.BallotSize)
-	for i, ballot := range fresh {
-		if !slices.Contains(forged, i) {
 			effect = ballot.Append(effect)
 		}
 	}
@@ -82,6 +67,9 @@ func (b *Box) applyBundle(entry []byte, effect *wire.Reader) *Casting {
 		return nil
 	}
 	bundle := readBundle(r)
+	if r.Done() != nil {
+		return nil
+	}
 	saved := slices.DeleteFunc(bundle.Casts, func(c record.Cast) bool {
 		standing, _ := b.standing(&c.Ballot)
 		return standing != record.Repeated

@@ -33,6 +33,9 @@ type Box struct {
 	issued  uint64
 	blames  []record.Outcome
 	trusted map[shuffle.RunID]*ruling // what this replica worked out as leader
+
+	findings map[uint64]*finding // of entries examined and not yet judged, by index
+	wary     int                 // examinations left in which entries are checked apart
 }
 
 // An ending is the latest word of the log on a run.
@@ -49,6 +52,8 @@ func New(m *federation.Manifest, office int, roll *federation.Roll) *Box {
 		cheats:  map[int]bool{},
 		runs:    map[shuffle.RunID]*ending{},
 		trusted: map[shuffle.RunID]*ruling{},
+
+		findings: map[uint64]*finding{},
 	}
 	for _, referendum := range b.referenda() {
 		b.lanes = append(b.lanes, record.NewBox(m, office, referendum))
@@ -70,12 +75,12 @@ type Event struct {
 // Judge returns an entry's effect, which is empty if the entry changes nothing.
 // An entry that does not parse changes nothing, at every replica alike.
 func (b *Box) Judge(e replica.Entry) []byte {
-	r := wire.NewReader(e.Data)
+	r, f := wire.NewReader(e.Data), b.finding(e)
 	switch readKind(r) {
 	case kindRun, kindSeated:
-		return b.judgeRun(e)
+		return b.judgeRun(e, f.ruling)
 	case kindBundle:
-		return b.judgeBundle(r)
+		return b.judgeBundle(f.ballots)
 	case kindClose:
 		if lane := r.U8(); r.Done() == nil && lane < len(b.lanes) && !b.closed.Has(lane) {
 			return e.Data

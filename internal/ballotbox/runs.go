@@ -84,41 +84,19 @@ func (b *Box) verdict(c Claim, v shuffle.Verdict) *ruling {
 	return u
 }
 
-// judgeRun gives a run its next outcome. A claim that does not hold voids it.
-func (b *Box) judgeRun(e replica.Entry) []byte {
+// judgeRun gives a run its next outcome. A claim that does not hold, and so has
+// no ruling, voids it.
+func (b *Box) judgeRun(e replica.Entry, u *ruling) []byte {
 	c, err := ParseClaim(e.Data)
 	end := b.runs[c.Run]
 	inTurn := end == nil && c.Kind != record.Verdict || end != nil && end.Kind == record.Blame && c.Kind == record.Verdict
 	if err != nil || c.Run.Term() != e.Term || !inTurn {
 		return nil
 	}
-	u := b.trusted[c.Run]
-	if u == nil || u.outcome.Kind != c.Kind {
-		u = b.examine(c)
-	}
 	if u == nil || u.outcome.Run != c.Run || c.Kind == record.Issued && !b.mayIssue(u) {
 		u = &ruling{outcome: record.Outcome{Run: c.Run, Kind: record.Void}}
 	}
 	return u.effect()
-}
-
-// examine checks a claim's proof, and returns nil if it is false.
-func (b *Box) examine(c Claim) *ruling {
-	switch c.Kind {
-	case record.Void, record.Blame:
-		return &ruling{outcome: record.Outcome{Run: c.Run, Kind: c.Kind}}
-	case record.Issued:
-		if t, err := shuffle.ParseTranscript(c.Proof); err == nil {
-			if result, err := t.Check(b.manifest, b.office, b.roll); err == nil {
-				return issue(c, result)
-			}
-		}
-	case record.Verdict:
-		if v, err := shuffle.Blame(b.manifest, c.Proof); err == nil && v.Office == b.office {
-			return b.verdict(c, v)
-		}
-	}
-	return nil
 }
 
 // mayIssue reports whether every lane is open and every member still entitled.

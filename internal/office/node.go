@@ -60,18 +60,18 @@ func Open(c Config) (*Node, error) {
 	n.cosign = cosign.New(cosign.Config{Host: c.Host, Signer: n.signer, Vouch: n.vouch})
 	n.Publisher = rollup.NewPublisher(n.cosign)
 
-	var machine replica.Machine
+	config := replica.Config{Host: c.Host, Manifest: c.Manifest, ID: c.ID, Disk: c.Disk, Admit: n.admit}
 	var err error
 	if n.office().Municipal() {
 		if n.municipal, err = newMunicipal(n, c); err != nil {
 			return nil, err
 		}
-		machine = n.municipal
+		config.Machine, config.Examine = n.municipal, n.municipal.box.Examine
 	} else {
 		n.parent = rollup.NewParent(n.Publisher)
-		machine = n.parent
+		config.Machine = n.parent
 	}
-	n.replica, err = replica.Open(replica.Config{Host: c.Host, Manifest: c.Manifest, ID: c.ID, Disk: c.Disk, Machine: machine, Admit: n.admit})
+	n.replica, err = replica.Open(config)
 	if err != nil {
 		return nil, fmt.Errorf("replica %s: %w", c.Manifest.ReplicaName(c.ID), err)
 	}

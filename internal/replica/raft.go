@@ -17,7 +17,7 @@ const (
 	inflightBytes  = 32 << 20 // sent to a follower and not acknowledged
 	inflightCount  = 1024
 	unappliedBytes = 128 << 20 // proposed and not applied
-	applyBytes     = 1 << 20   // applied in one turn, so that a backlog blocks nothing
+	applyBytes     = 1 << 20   // applied together, so that a backlog blocks nothing
 )
 
 // Raft keeps 0 for "nobody".
@@ -65,7 +65,7 @@ func (r *Replica) flush() {
 		if r.node != nil && r.node.HasReady() || !r.log.writing && len(r.log.waiting) > 0 {
 			continue
 		}
-		if len(r.toApply) == 0 {
+		if len(r.toApply) == 0 || r.examining {
 			break
 		}
 		if budget <= 0 {
@@ -116,33 +116,6 @@ func (r *Replica) deliver(messages ...*pb.Message) {
 		b, err := proto.MarshalOptions{}.MarshalAppend(r.header(to, kindRaft), m)
 		must(err)
 		r.send(to, b)
-	}
-}
-
-// applyNext applies the next entries, which Raft hands over only once they are
-// committed and synced here, and returns their size.
-func (r *Replica) applyNext() (size int) {
-	m := r.toApply[0]
-	r.toApply[0] = nil
-	r.toApply = r.toApply[1:]
-	for _, stored := range m.GetEntries() {
-		e := Entry{Index: stored.GetIndex(), Term: stored.GetTerm(), Data: stored.GetData(), Inherited: stored.GetIndex() <= r.inherited}
-		effect := r.machine.Judge(e)
-		r.applied, r.appliedTerm = e.Index, e.Term
-		r.machine.Apply(e, effect)
-		r.saveEffect(positionOf(stored), effect)
-		r.announce()
-		size += len(e.Data)
-	}
-	r.deliver(m.GetResponses()...)
-	return size
-}
-
-// applyLater asks for another turn, whose Flush goes on applying.
-func (r *Replica) applyLater() {
-	if !r.turnAsked {
-		r.turnAsked = true
-		r.host.After(0, func() { r.turnAsked = false })
 	}
 }
 

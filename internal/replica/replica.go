@@ -97,6 +97,9 @@ type Config struct {
 	// Admit, if set, is asked before the leader appends submitted entries. It may
 	// propose what must come ahead of them, or report false to keep them waiting.
 	Admit func() bool
+	// Examine, if set, sees committed entries before the machine does. It may return
+	// work to be done outside any turn, and the entries then wait for it.
+	Examine func([]Entry) (work func())
 }
 
 // A Replica is one member of an office's Raft group.
@@ -105,6 +108,7 @@ type Replica struct {
 	id      federation.ReplicaID
 	machine Machine
 	admit   func() bool
+	examine func([]Entry) (work func())
 
 	log     *diskLog
 	effects *effectFile
@@ -124,6 +128,7 @@ type Replica struct {
 
 	toApply     []*pb.Message // Raft's orders to apply entries
 	turnAsked   bool          // to go on with them
+	examining   bool          // earlier entries wait for work outside the turn
 	applied     uint64
 	appliedTerm uint64
 	inherited   uint64 // the last index of the recovered log
@@ -157,7 +162,7 @@ func Open(c Config) (*Replica, error) {
 		return nil, err
 	}
 	r := &Replica{
-		host: c.Host, id: c.ID, machine: c.Machine, admit: c.Admit, log: log, effects: effects,
+		host: c.Host, id: c.ID, machine: c.Machine, admit: c.Admit, examine: c.Examine, log: log, effects: effects,
 		peers:  make([]peer, len(c.Manifest.Offices[c.ID.Office].Replicas)),
 		status: Status{Leader: NoLeader},
 	}
