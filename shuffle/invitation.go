@@ -3,6 +3,7 @@ package shuffle
 import (
 	"fmt"
 	"math/bits"
+	"slices"
 
 	"referendum/federation"
 	"referendum/internal/merkle"
@@ -32,11 +33,14 @@ func (r *Roster) Invitations(roll *federation.Roll) (*Invitations, error) {
 }
 
 // For returns the invitation of the member at a place.
-func (v *Invitations) For(place int) []byte {
+func (v *Invitations) For(place int) []byte { return v.Append(nil, place) }
+
+// Append appends what For returns.
+func (v *Invitations) Append(b []byte, place int) []byte {
 	r := v.roster
 	// Each neighbour takes a join, and a path up the roll until it meets another's.
 	path := max(bits.Len(uint(v.roll.Len()))-4, 1) * len(merkle.Hash{})
-	b := wire.AppendU16(r.signed.Append(make([]byte, 0, 768+2*reach*(joinSize+path))), place)
+	b = wire.AppendU16(r.signed.Append(slices.Grow(b, 768+2*reach*(joinSize+path))), place)
 	places, indexes := append(make([]int, 0, 2*reach+1), place), make([]int, 0, 2*reach)
 	for _, other := range neighbours(place, r.Size) {
 		b = wire.AppendU32(r.Joins[other].append(b), v.indexes[other])

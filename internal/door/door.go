@@ -43,6 +43,10 @@ type Door struct {
 	term    uint64
 	guests  map[host.Conn]*guest
 	byNonce map[Nonce]*guest
+
+	held     []letter
+	nextPost time.Duration // lies in the past by what is left of a burst
+	stopPost func()
 }
 
 // A guest is a connected voter.
@@ -58,7 +62,10 @@ type guest struct {
 
 // New returns a door that knows no leader yet.
 func New(config Config) *Door {
-	return &Door{Config: config, leader: replica.NoLeader, guests: map[host.Conn]*guest{}, byNonce: map[Nonce]*guest{}}
+	return &Door{
+		Config: config, leader: replica.NoLeader, guests: map[host.Conn]*guest{}, byNonce: map[Nonce]*guest{},
+		nextPost: -postBurst * postEvery, stopPost: func() {},
+	}
 }
 
 // Follow points the door at a leader. A join holds in one term only, so all
@@ -68,6 +75,7 @@ func (d *Door) Follow(leader int, term uint64) {
 		return
 	}
 	d.leader, d.term = leader, term
+	d.takeHeld()
 	for _, conn := range slices.Sorted(maps.Keys(d.guests)) {
 		d.greet(d.guests[conn])
 	}
@@ -113,7 +121,7 @@ func (d *Door) Frame(conn host.Conn, frame []byte) bool {
 		d.join(g, body)
 	default:
 		g.expect = 0
-		d.Outbox.Add(d.leader, Note{Answered, g.nonce, frame})
+		d.tell(letter{Note: Note{Answered, g.nonce, frame}})
 		if kind == protocol.KindVector {
 			// The office must not see when, or whether, a member goes away.
 			d.hangUp(g)
@@ -149,14 +157,14 @@ func (d *Door) join(g *guest, body []byte) {
 		d.refuse(g, protocol.NotOnRoll, join.Credential)
 		return
 	}
-	if d.isCredential(join.Pad) || d.isCredential(join.Mail) || join.Check(d.Signer.Manifest(), d.Signer.ID().Office) != nil {
+	if d.isCredential(join.Pad) || d.isCredential(join.Mail) {
 		d.refuse(g, protocol.Malformed, join.Credential)
 		return
 	}
 	g.stop()
 	g.expect, g.stale = 0, 0
-	arrival := Arrival{voter, now - g.greeted, request.Work, now - g.accepted, request.Waited, join}
-	d.Outbox.Add(d.leader, Note{Joined, g.nonce, arrival.Encode()})
+	arrival := &Arrival{Voter: voter, RoundTrip: now - g.greeted, Work: request.Work, Waited: request.Waited, Join: join}
+	d.tell(letter{Note{Kind: Joined, Nonce: g.nonce}, g, arrival})
 }
 
 // isCredential reports whether a key would spoil a roster that seats its owner.
@@ -178,7 +186,7 @@ func (d *Door) Disconnected(conn host.Conn) bool {
 
 func (d *Door) tellLeft(g *guest) {
 	if d.byNonce[g.nonce] == g && g.expect != protocol.KindJoin {
-		d.Outbox.Add(d.leader, Note{Kind: Left, Nonce: g.nonce})
+		d.tell(letter{Note: Note{Kind: Left, Nonce: g.nonce}})
 	}
 }
 
@@ -192,7 +200,7 @@ func (d *Door) Note(note Note) {
 	case g == nil:
 		// The leader missed that this voter left, or has not heard yet.
 		if note.Kind == Tell {
-			d.Outbox.Add(d.leader, Note{Kind: Left, Nonce: note.Nonce})
+			d.tell(letter{Note: Note{Kind: Left, Nonce: note.Nonce}})
 		}
 	case note.Kind == Restart:
 		d.greet(g)
@@ -220,7 +228,7 @@ func (d *Door) drain(term uint64, by time.Duration, body []byte) {
 	if joining {
 		d.Host.After(drainPoll, func() { d.drain(term, by, body) })
 	} else {
-		d.Outbox.Add(d.leader, Note{Kind: Drained, Body: body})
+		d.tell(letter{Note: Note{Kind: Drained, Body: body}})
 	}
 }
 
@@ -238,7 +246,7 @@ func (d *Door) invite(encoded []byte) {
 	for place := range roster.Joins {
 		if g := d.byNonce[roster.Joins[place].Nonce]; g != nil && g.expect == 0 {
 			g.expect = protocol.KindCommit
-			d.Host.Reply(g.conn, protocol.Frame(protocol.KindInvitation, invitations.For(place)))
+			d.Host.Reply(g.conn, invitations.Append(protocol.Frame(protocol.KindInvitation, nil), place))
 		}
 	}
 }
