@@ -56,7 +56,7 @@ func (s *Session) expectNews() {
 	} else {
 		wait += 4 * s.member.Pace()
 		if s.trail.try == 0 && s.trail.known {
-			from = s.trail.heard
+			from = max(from, s.trail.heard+s.member.Pace()*12/5) // when the slowest has connected
 		}
 	}
 	s.newsBy = from + wait
