@@ -128,7 +128,11 @@ func BenchmarkBlame(b *testing.B) {
 	batch.Seats[0].Cheat(shuffle.WrongVector)
 	_, _, err := batch.Play([]int{10, 20}, []int{30, 40})
 	want(b, err, shuffle.ErrJammed)
-	evidence := must.Get(batch.Open())
+	var silent []int
+	for place := 1; place < benchSize; place += 6 { // the leader judges once four in five have opened
+		silent = append(silent, place)
+	}
+	evidence := must.Get(batch.Open(silent...))
 	for b.Loop() {
 		must.Get(shuffle.Blame(city().Manifest, evidence))
 	}

@@ -77,40 +77,15 @@ func Blame(m *federation.Manifest, encoded []byte) (Verdict, error) {
 	return v, nil
 }
 
-// A court is evidence, and the keys that have come out of it.
+// A court is evidence, and all that has come out of it.
 type court struct {
 	*evidence
 	pads, mails keyring
-}
-
-// A keyring works out what two places agreed on, from the secret of either.
-type keyring struct {
-	public []sig.ExchangeKey
-	opened []*sig.Exchange
-	agreed map[[2]int][32]byte
-}
-
-func newKeyring(size int) keyring {
-	return keyring{make([]sig.ExchangeKey, size), make([]*sig.Exchange, size), map[[2]int][32]byte{}}
-}
-
-// agree reports false if neither key is open. An honest place's public key is
-// that of its secret, so either secret gives what it computed itself.
-func (k *keyring) agree(a, b int) ([32]byte, bool) {
-	both := [2]int{min(a, b), max(a, b)}
-	agreed, ok := k.agreed[both]
-	if k.opened[a] == nil {
-		a, b = b, a
-	}
-	if !ok && k.opened[a] != nil {
-		agreed, ok = k.opened[a].Agree(k.public[b])
-		k.agreed[both] = agreed
-	}
-	return agreed, ok
+	dealtWell   Places
 }
 
 func newCourt(e *evidence) (*court, error) {
-	c := &court{e, newKeyring(e.roster.Size), newKeyring(e.roster.Size)}
+	c := &court{evidence: e, pads: newKeyring(e.roster.Size), mails: newKeyring(e.roster.Size)}
 	for place, o := range e.openings {
 		join := &e.roster.Joins[place]
 		c.pads.public[place], c.mails.public[place] = join.Pad, join.Mail
@@ -123,12 +98,26 @@ func newCourt(e *evidence) (*court, error) {
 		}
 		c.pads.opened[place], c.mails.opened[place] = &pad, &mail
 	}
+	c.useKeys()
 	return c, nil
+}
+
+// useKeys draws all that it can from the opened keys. The shares come first: each
+// pad key that they rebuild makes its agreements cheaper.
+func (c *court) useKeys() {
+	c.mails.agreeAll()
+	c.dealtWell = Places{size: c.roster.Size}
+	for dealer := range placesOf(c.commits).All() {
+		if c.spoilt[dealer] == nil && c.checkShares(dealer) {
+			c.dealtWell.add(dealer)
+		}
+	}
+	c.pads.agreeAll()
 }
 
 // judge returns the offence of a place that committed, or zero.
 func (c *court) judge(place int) Offence {
-	if c.spoilt[place] != nil || !c.dealtWell(place) {
+	if !c.dealtWell.Has(place) {
 		return WrongShare
 	}
 	if c.vectors[place] == nil || c.pads.opened[place] == nil {
@@ -137,13 +126,13 @@ func (c *court) judge(place int) Offence {
 	return c.judgeVector(place)
 }
 
-// dealtWell checks the shares that the opened mail keys reveal. If there are
+// checkShares checks the shares that the opened mail keys reveal. If there are
 // enough, they rebuild the dealer's pad key, so silence does not hide a vector.
-func (c *court) dealtWell(dealer int) bool {
+func (c *court) checkShares(dealer int) bool {
 	commit, join := c.commits[dealer], &c.roster.Joins[dealer]
-	var shares []share
+	shares := make([]share, 0, 2*reach)
 	for slot, holder := range neighbours(dealer, c.roster.Size) {
-		if agreed, ok := c.mails.agree(dealer, holder); ok {
+		if agreed, ok := c.mails.agreement(dealer, holder); ok {
 			s := openShare(commit.Shares[slot].Sealed, commit.Run, dealer, holder, slot, agreed)
 			if s.hash(commit.Run, dealer) != commit.Shares[slot].Hash {
 				return false
@@ -159,9 +148,7 @@ func (c *court) dealtWell(dealer int) bool {
 		return false
 	}
 	c.pads.opened[dealer] = &key
-	return !slices.ContainsFunc(shares[threshold:], func(s share) bool {
-		return interpolate(shares[:threshold], small(s.slot+1)) != s.value
-	})
+	return onOnePolynomial(shares)
 }
 
 // judgeVector strips the pads from the vector of a place whose pad key is open.
@@ -169,7 +156,7 @@ func (c *court) judgeVector(place int) Offence {
 	vector, given := newSum(c.roster.shape()), c.vectors[place].Seeds
 	addBytes(vector.elements, c.vectors[place].Data)
 	for _, other := range neighbours(place, c.roster.Size) {
-		agreed, _ := c.pads.agree(place, other)
+		agreed, _ := c.pads.agreement(place, other)
 		seed := padSeed(c.roster.Run, place, other, agreed)
 		if c.commits[other] == nil {
 			if given[0] != seed {

@@ -129,9 +129,7 @@ func (c *Coalition) Exposed(colluders []int) (exposed []int) {
 
 func (c *Coalition) rebuildAll() {
 	for range 3 {
-		for place := range placesOf(c.commits).All() {
-			c.dealtWell(place)
-		}
+		c.useKeys()
 		for place, key := range c.pads.opened {
 			if c.OneKey && key != nil {
 				c.mails.opened[place] = &c.members[place].mail
@@ -152,7 +150,7 @@ func (c *Coalition) strip(start int) (Places, *sum) {
 			if c.commits[other] == nil {
 				total.removePad(given[0], place, other)
 				given = given[1:]
-			} else if agreed, ok := c.pads.agree(place, other); ok {
+			} else if agreed, ok := c.pads.agreement(place, other); ok {
 				total.removePad(padSeed(c.roster.Run, place, other, agreed), place, other)
 			} else if !group.Has(other) {
 				group.add(other)

@@ -58,8 +58,29 @@ func TestAnyTwelveSharesRebuildAKeyAndElevenDoNot(t *testing.T) {
 		for _, slot := range random.Perm(2 * reach)[:threshold] {
 			shares = append(shares, evaluate(&coefficients, slot))
 		}
-		if interpolate(shares, element{}) != coefficients[0] || interpolate(shares[1:], element{}) == coefficients[0] {
+		if interpolate(shares) != coefficients[0] || interpolate(shares[1:]) == coefficients[0] {
 			t.Fatal("wrong threshold")
+		}
+	}
+}
+
+func TestOneWrongShareAmongMoreThanTwelveIsNoticed(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 3))
+	for range 200 {
+		var coefficients [threshold]element
+		for i := range coefficients {
+			coefficients[i] = reduce(random.Uint64(), random.Uint64())
+		}
+		var shares []share
+		for _, slot := range slices.Sorted(slices.Values(random.Perm(2 * reach)[:threshold+random.IntN(reach+1)])) {
+			shares = append(shares, evaluate(&coefficients, slot))
+		}
+		if !onOnePolynomial(shares) {
+			t.Fatalf("%d true shares were refused", len(shares))
+		}
+		wrong := &shares[random.IntN(len(shares))]
+		if wrong.value = wrong.value.add(one); onOnePolynomial(shares) != (len(shares) == threshold) {
+			t.Fatalf("a wrong share among %d was misjudged", len(shares))
 		}
 	}
 }

@@ -2,6 +2,7 @@ package shuffle
 
 import (
 	"crypto/subtle"
+	"slices"
 
 	"referendum/internal/wire"
 	"referendum/sig"
@@ -33,16 +34,16 @@ func evaluate(coefficients *[threshold]element, slot int) share {
 	return share{slot, y}
 }
 
-// interpolate returns the value at x of the polynomial through shares, whose
+// interpolate returns the value at zero of the polynomial through shares, whose
 // slots must differ. It keeps the sum as a fraction, to invert only once.
-func interpolate(shares []share, x element) element {
+func interpolate(shares []share) element {
 	numerator, denominator := element{}, one
 	for i, s := range shares {
 		above, below := s.value, one
 		for j, t := range shares {
 			if j != i {
-				above = above.mul(x.sub(small(t.slot + 1)))
-				below = below.mul(small(s.slot).sub(small(t.slot)))
+				above = above.mul(small(t.slot + 1))
+				below = below.mul(small(t.slot).sub(small(s.slot)))
 			}
 		}
 		numerator = numerator.mul(below).add(above.mul(denominator))
@@ -51,10 +52,27 @@ func interpolate(shares []share, x element) element {
 	return numerator.mul(denominator.inverse())
 }
 
+// onOnePolynomial reports whether threshold or more shares, by ascending slot, lie
+// on a polynomial of degree below threshold. Each round of divided differences
+// lowers the degree by one, so then threshold rounds leave only zeros.
+func onOnePolynomial(shares []share) bool {
+	d, inverse := make([]element, len(shares)), inverses()
+	for i, s := range shares {
+		d[i] = s.value
+	}
+	for round := 1; round <= threshold; round++ {
+		for i := range len(d) - 1 {
+			d[i] = d[i+1].sub(d[i]).mul(inverse[shares[i+round].slot-shares[i].slot])
+		}
+		d = d[:len(d)-1]
+	}
+	return !slices.ContainsFunc(d, func(e element) bool { return e != element{} })
+}
+
 // rebuild returns the pad secret and key that the first threshold shares give.
 // It reports false if that is not the key that the dealer joined with.
 func rebuild(shares []share, credential sig.PublicKey, pad sig.ExchangeKey) (element, sig.Exchange, bool) {
-	secret := interpolate(shares[:threshold], element{})
+	secret := interpolate(shares[:threshold])
 	key := padKey(credential, secret)
 	return secret, key, key.Public == pad
 }

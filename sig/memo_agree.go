@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"sync"
 
-	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 )
 
@@ -33,11 +32,7 @@ func (m *Memo) Confide(e *Exchange) {
 }
 
 func (m *Memo) confidant(e *Exchange) *confidant {
-	return m.secrets.find(e.Public, func() *confidant {
-		c, secret := new(confidant), Clamp(e.Secret)
-		_, _ = c.secret.SetBytesModOrder(secret[:]) // it fails only for another length
-		return c
-	})
+	return m.secrets.find(e.Public, func() *confidant { return &confidant{secret: *e.scalar()} })
 }
 
 // Agree is e.Agree(peer), remembered for both ends if peer's secret was confided.
@@ -55,9 +50,8 @@ func (m *Memo) Agree(e *Exchange, peer ExchangeKey) (shared [32]byte, ok bool) {
 	return theirs.agree(m.confidant(e), e.Public), true
 }
 
-// agree finds a(bG) as (ab)G. G has a table of its multiples, so that takes a
-// quarter of the time. If both ends ask at once, both work it out: that is rare,
-// and neither waits for a goroutine that may not be running.
+// agree remembers an agreement. If both ends ask at once, both work it out: that
+// is rare, and neither waits for a goroutine that may not be running.
 func (c *confidant) agree(other *confidant, key ExchangeKey) [32]byte {
 	c.mu.Lock()
 	agreed := c.agreed // entries never change
@@ -67,8 +61,7 @@ func (c *confidant) agree(other *confidant, key ExchangeKey) [32]byte {
 			return agreed[i].shared
 		}
 	}
-	point := new(curve.EdwardsPoint).MulBasepoint(curve.ED25519_BASEPOINT_TABLE, new(scalar.Scalar).Mul(&c.secret, &other.secret))
-	shared := *new(curve.MontgomeryPoint).SetEdwards(point)
+	shared := agreeOpened(&c.secret, &other.secret)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if len(c.agreed) < maxAgreements {

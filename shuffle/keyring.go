@@ -1,0 +1,54 @@
+package shuffle
+
+import "referendum/sig"
+
+// A keyring works out what neighbours agreed on, from the secret of either. An
+// opened secret is that of its place's public key, so either one gives what an
+// honest place computed itself.
+type keyring struct {
+	public []sig.ExchangeKey
+	opened []*sig.Exchange
+	agreed map[[2]int][32]byte
+}
+
+func newKeyring(size int) keyring {
+	return keyring{make([]sig.ExchangeKey, size), make([]*sig.Exchange, size), make(map[[2]int][32]byte, size*reach)}
+}
+
+func ascending(a, b int) [2]int { return [2]int{min(a, b), max(a, b)} }
+
+// agreement returns what agreeAll found. It reports false if neither key was open.
+func (k *keyring) agreement(a, b int) ([32]byte, bool) {
+	agreed, ok := k.agreed[ascending(a, b)]
+	return agreed, ok
+}
+
+// agreeAll works out each agreement once. That is most of the cost of a blame.
+func (k *keyring) agreeAll() {
+	for place, own := range k.opened {
+		if own == nil {
+			k.agreeWithUnopened(place)
+			continue
+		}
+		for _, other := range neighbours(place, len(k.opened)) {
+			if other > place && k.opened[other] != nil {
+				k.agreed[ascending(place, other)] = sig.AgreeOpened(own, k.opened[other])
+			}
+		}
+	}
+}
+
+// agreeWithUnopened uses the secrets of a place's neighbours. A roster holds no
+// key of small order, so each gives an agreement.
+func (k *keyring) agreeWithUnopened(place int) {
+	var others []int
+	var secrets []*sig.Exchange
+	for _, other := range neighbours(place, len(k.opened)) {
+		if k.opened[other] != nil {
+			others, secrets = append(others, other), append(secrets, k.opened[other])
+		}
+	}
+	for i, agreed := range sig.AgreeEach(secrets, k.public[place]) {
+		k.agreed[ascending(place, others[i])] = agreed
+	}
+}
