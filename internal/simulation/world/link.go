@@ -56,6 +56,9 @@ type Link struct {
 // Dial opens a voter's connection to a machine that runs a [Server].
 func (w *World) Dial(to federation.ReplicaID, leg protocol.Leg, client Client) *Link {
 	l := &Link{client: client, machine: w.machines[to], leg: leg}
+	if w.FullDials {
+		l.up = w.now + client.RoundTrip*3/2
+	}
 	l.carry(&l.up, l.accept)
 	return l
 }

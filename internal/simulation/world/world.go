@@ -27,6 +27,9 @@ type World struct {
 	Drop func(Event) bool
 	// Gaps must be added before the packets that they strike are sent.
 	Gaps []Gap
+	// FullDials makes a voter's dial take three round trips, as TCP, TLS and the
+	// WebSocket upgrade do. Otherwise it takes two.
+	FullDials bool
 	// Logs says whether the machines' log lines are made, as events.
 	Logs bool
 	// AfterTurn, if set, is called after each turn that a machine survives.
