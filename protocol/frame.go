@@ -42,6 +42,7 @@ const (
 	KindList       Kind = 6 // to the voter
 	KindVector     Kind = 7 // to the office, which then hangs up
 	KindRefusal    Kind = 8 // to the voter: a signed Refusal
+	KindRelay      Kind = 9 // to a voter whose Join is Early: Relay
 
 	// The relayed leg.
 	KindWatch    Kind = 16 // to the relay, first and once: Watch

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"referendum/internal/wire"
+	"referendum/shuffle"
 )
 
 // A Hello invites one join. It comes first, and again whenever the voter must
@@ -33,11 +34,16 @@ type Join struct {
 	Work   time.Duration // what the device needs to compute one step of the shuffle
 	Waited time.Duration // since the voter first tried to reach the office
 	Body   []byte        // the signed join of package shuffle
+	Early  bool          // the voter takes KindRelay. False is left out of the frame
 }
 
 // Frame encodes j.
 func (j Join) Frame() []byte {
-	return append(wire.AppendDuration(wire.AppendDuration(Frame(KindJoin, j.Nonce[:]), j.Work), j.Waited), j.Body...)
+	b := append(wire.AppendDuration(wire.AppendDuration(Frame(KindJoin, j.Nonce[:]), j.Work), j.Waited), j.Body...)
+	if j.Early {
+		b = append(b, 1)
+	}
+	return b
 }
 
 // ParseJoin decodes the body of a frame.
@@ -45,6 +51,9 @@ func ParseJoin(body []byte) (j Join, err error) {
 	r := wire.NewReader(body)
 	r.Fill(j.Nonce[:])
 	j.Work, j.Waited, j.Body = r.Duration(), r.Duration(), r.Rest()
+	if j.Early = len(j.Body) == shuffle.JoinSize+1 && j.Body[shuffle.JoinSize] == 1; j.Early {
+		j.Body = j.Body[:shuffle.JoinSize]
+	}
 	return j, r.Done()
 }
 
@@ -64,4 +73,25 @@ func ParseQueued(body []byte) (q Queued, err error) {
 	r := wire.NewReader(body)
 	q.Waiting, q.Needed = r.U32(), r.U32()
 	return q, r.Done()
+}
+
+// A Relay tells a waiting voter which relay to dial now, because a batch is about
+// to start. It is a hint: the voter uses that connection only if the run id picks
+// the same relay, and sends nothing on it until then.
+type Relay struct {
+	Index int // among the office's relays in the manifest
+}
+
+// EarlyLife is how long after its dial such a connection may still be used. A
+// relay waits longer than that for the Watch.
+const EarlyLife = 20 * time.Second
+
+// Frame encodes r.
+func (r Relay) Frame() []byte { return wire.AppendU8([]byte{byte(KindRelay)}, r.Index) }
+
+// ParseRelay decodes the body of a frame.
+func ParseRelay(body []byte) (Relay, error) {
+	r := wire.NewReader(body)
+	index := r.U8()
+	return Relay{index}, r.Done()
 }

@@ -31,6 +31,8 @@ var samples = []struct {
 }{
 	{Hello{Term: 7, Nonce: [8]byte{1}}.Frame()[1:], recode(ParseHello, bodyOf(Hello.Frame))},
 	{Join{Work: time.Second, Waited: time.Minute, Body: []byte("join")}.Frame()[1:], recode(ParseJoin, bodyOf(Join.Frame))},
+	{Join{Body: make([]byte, shuffle.JoinSize), Early: true}.Frame()[1:], recode(ParseJoin, bodyOf(Join.Frame))},
+	{Relay{Index: 2}.Frame()[1:], recode(ParseRelay, bodyOf(Relay.Frame))},
 	{Queued{Waiting: 3, Needed: 35}.Frame()[1:], recode(ParseQueued, bodyOf(Queued.Frame))},
 	{Watch{Office: 4, Run: shuffle.RunID{9}}.Frame()[1:], recode(ParseWatch, bodyOf(Watch.Frame))},
 	{Watch{Since: time.Second, Try: 2}.Frame()[1:], recode(ParseWatch, bodyOf(Watch.Frame))},

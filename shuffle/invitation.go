@@ -40,7 +40,7 @@ func (v *Invitations) Append(b []byte, place int) []byte {
 	r := v.roster
 	// Each neighbour takes a join, and a path up the roll until it meets another's.
 	path := max(bits.Len(uint(v.roll.Len()))-4, 1) * len(merkle.Hash{})
-	b = wire.AppendU16(r.signed.Append(slices.Grow(b, 768+2*reach*(joinSize+path))), place)
+	b = wire.AppendU16(r.signed.Append(slices.Grow(b, 768+2*reach*(JoinSize+path))), place)
 	places, indexes := append(make([]int, 0, 2*reach+1), place), make([]int, 0, 2*reach)
 	for _, other := range neighbours(place, r.Size) {
 		b = wire.AppendU32(r.Joins[other].append(b), v.indexes[other])

@@ -22,7 +22,8 @@ type Join struct {
 	Signature sig.Signature
 }
 
-const joinSize = 3*32 + 8 + 8 + len(sig.Signature{})
+// JoinSize is the size in bytes of an encoded Join.
+const JoinSize = 3*32 + 8 + 8 + len(sig.Signature{})
 
 // ParseJoin decodes a join and refuses weak keys. It does not check the signature.
 func ParseJoin(body []byte) (Join, error) {
@@ -35,7 +36,7 @@ func ParseJoin(body []byte) (Join, error) {
 }
 
 // Encode encodes j.
-func (j *Join) Encode() []byte { return j.append(make([]byte, 0, joinSize)) }
+func (j *Join) Encode() []byte { return j.append(make([]byte, 0, JoinSize)) }
 
 // Check returns an error unless the credential signed j for that office.
 func (j *Join) Check(m *federation.Manifest, office int) error {
@@ -51,12 +52,12 @@ func (j *Join) AddTo(batch *sig.Batch, m *federation.Manifest, office int) {
 }
 
 func (j *Join) digest(m *federation.Manifest, office int) sig.Digest {
-	var buffer [joinSize]byte
+	var buffer [JoinSize]byte
 	return sig.Hash(m.Hash, "join", j.appendUnsigned(wire.AppendU32(buffer[:0], office)))
 }
 
 func (j *Join) leaf() merkle.Hash {
-	var buffer [joinSize]byte
+	var buffer [JoinSize]byte
 	return merkle.LeafHash(j.append(buffer[:0]))
 }
 

@@ -131,6 +131,21 @@ func NewRoster(signer *federation.Signer, term uint64, lanes []int, pace time.Du
 	return r, nil
 }
 
+// Through returns a roster like r whose run has the given relay first. Its pace
+// is longer by the few milliseconds that it takes for the run id to pick that
+// relay. Should none do, it returns r.
+func (r *Roster) Through(signer *federation.Signer, relay federation.ReplicaID) *Roster {
+	const mostAdded = 250 * time.Millisecond
+	m, steered := signer.Manifest(), *r
+	for ; steered.Pace <= min(r.Pace+mostAdded, maxHint); steered.Pace += time.Millisecond {
+		if steered.Run = steered.Header.shape(m, r.Office()).run; m.RelayOrder(r.Office(), steered.Run)[0] == relay {
+			steered.signed = signer.Statement(purposeRoster, steered.append(nil))
+			return &steered
+		}
+	}
+	return r
+}
+
 func ringOrder(joins []Join) []Join {
 	all := joinTree(joins).Root()
 	lots := make([]merkle.Leaf, len(joins))
@@ -174,7 +189,7 @@ func (r *Roster) shape() shape { return shape{r.Run, r.Size, len(r.Lanes)} }
 
 // Encode encodes the roster, for another replica.
 func (r *Roster) Encode() []byte {
-	b := r.signed.Append(wire.AppendU8(make([]byte, 0, 256+r.Size*joinSize), version))
+	b := r.signed.Append(wire.AppendU8(make([]byte, 0, 256+r.Size*JoinSize), version))
 	for i := range r.Joins {
 		b = r.Joins[i].append(b)
 	}

@@ -118,16 +118,20 @@ func (l *leg) dial(now time.Duration) {
 		server := l.next
 		l.next = l.after(server)
 		if !slices.ContainsFunc(l.lines, func(other *line) bool { return other.server == server }) {
-			link := l.out.dial(l.kind, l.servers[server])
-			l.lines = append(l.lines, &line{link: link, server: server, dialled: now, deadline: now + cmp.Or(l.limit, dialLimit)})
-			l.dialAt = now + l.stagger
-			// On the relayed leg all members must keep one pace, whether they lost
-			// a relay in the dial or after it.
-			if l.kind == protocol.Named {
-				l.dialAt = now + l.stagger*time.Duration(len(l.lines))
-			}
+			l.add(&line{link: l.out.dial(l.kind, l.servers[server]), server: server, dialled: now}, now)
 			return
 		}
+	}
+}
+
+// add starts the clock of a dial, and of the one that will follow it.
+func (l *leg) add(dial *line, now time.Duration) {
+	dial.deadline = now + cmp.Or(l.limit, dialLimit)
+	l.lines, l.dialAt = append(l.lines, dial), now+l.stagger
+	// On the relayed leg all members must keep one pace, whether they lost
+	// a relay in the dial or after it.
+	if l.kind == protocol.Named {
+		l.dialAt = now + l.stagger*time.Duration(len(l.lines))
 	}
 }
 

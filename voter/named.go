@@ -36,6 +36,7 @@ func (s *Session) startOver() {
 		return
 	}
 	s.relayed.close()
+	s.dropEarly()
 	s.step, s.member, s.tokens = awaitHello, shuffle.NewMember(s.config.member()), nil
 	s.stock.fill(s.config.office().Gateway, len(s.wanted()))
 }
@@ -54,6 +55,8 @@ func (s *Session) fromOffice(line *line, kind protocol.Kind, body []byte) error 
 	case line != s.named.chosen:
 	case kind == protocol.KindHello:
 		return s.join(body)
+	case kind == protocol.KindRelay:
+		return s.dialEarly(body)
 	case kind == protocol.KindInvitation && s.step == awaitInvitation:
 		return s.commit(body)
 	case kind == protocol.KindList && s.step == awaitList:
@@ -75,7 +78,7 @@ func (s *Session) join(body []byte) error {
 		return err
 	}
 	s.step = awaitInvitation
-	s.named.send(protocol.Join{Nonce: hello.Nonce, Work: s.config.Work, Waited: s.now - s.started, Body: signed}.Frame())
+	s.named.send(protocol.Join{Nonce: hello.Nonce, Work: s.config.Work, Waited: s.now - s.started, Body: signed, Early: true}.Frame())
 	s.out.report(Progress{Stage: Joined, Replica: s.named.servers[s.named.chosen.server]})
 	return nil
 }
@@ -107,6 +110,7 @@ func (s *Session) commit(invitation []byte) error {
 	s.out.report(Progress{Stage: Invited, Run: s.run, Referenda: lanes})
 	s.watch() // now, so that the relay's handshakes overlap the next two steps
 	s.trail = trail{known: true, pace: s.member.Pace(), heard: s.now}
+	s.useEarly()
 	return nil
 }
 

@@ -42,6 +42,7 @@ type Session struct {
 	started, now   time.Duration
 	timer          time.Duration // as last set
 	named, relayed leg
+	early          *early // nil unless a relay has been dialled for a run that is yet to start
 	// reach is how long the last connection took to open. Silence is judged
 	// against it, so that a voter far away is given longer than one nearby.
 	reach time.Duration
@@ -116,6 +117,8 @@ func (s *Session) Connected(now time.Duration, link Link) []Effect {
 	s.now = now
 	if line := s.relayed.find(link); line != nil {
 		s.relayConnected(line)
+	} else if s.early.has(link) {
+		s.early.open, s.early.reach = true, now-s.early.dialled
 	}
 	return s.flush()
 }
@@ -139,6 +142,8 @@ func (s *Session) Closed(now time.Duration, link Link, cause error) []Effect {
 	s.now = now
 	if l, line := s.find(link); line != nil {
 		s.fail(l, line, cmp.Or(cause, errHungUp))
+	} else if s.early.has(link) {
+		s.dropEarly()
 	}
 	return s.flush()
 }
@@ -210,6 +215,7 @@ func (s *Session) advance() {
 func (s *Session) finish() {
 	s.named.close()
 	s.relayed.close()
+	s.dropEarly()
 	s.step = finished
 }
 

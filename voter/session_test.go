@@ -317,3 +317,23 @@ func TestWaitAfterRefusals(t *testing.T) {
 		}
 	}
 }
+
+// The town checks that the voter watches at the relay that the run id picks.
+func TestARelayHintDoesNotPickTheRelay(t *testing.T) {
+	w, misled := newTown(t), false
+	v := w.add(nil)
+	w.tamper = func(to *simulation.Voter, frame []byte) []byte {
+		if kind, body := protocol.Split(frame); to == v && kind == protocol.KindRelay {
+			misled = true
+			return protocol.Relay{Index: (must.Get(protocol.ParseRelay(body)).Index + 1) % federation.MinRelays}.Frame()
+		}
+		return frame
+	}
+	for range batch - 5 {
+		w.add(nil)
+	}
+	w.Run(15 * time.Second)
+	if w.wantSaved(v); !misled {
+		t.Error("the office named no relay")
+	}
+}

@@ -64,6 +64,7 @@ type Config struct {
 	Log    Log
 	Outbox *door.Outbox
 	News   News
+	Relays Relays
 	Term   uint64
 }
 
@@ -89,6 +90,7 @@ type Coordinator struct {
 
 	lastCall   lastCall
 	roundTrips roundTrips
+	next       nextRelay
 
 	// offset turns the host's steady clock into the office's time.
 	offset time.Time
@@ -162,15 +164,19 @@ func (c *Coordinator) Flush() {
 	c.advance(now)
 	c.callDoors(now)
 	for len(c.runs) < MaxRuns {
-		batch, again := c.queue.Next(now, c.Box.Unserved()-len(c.present))
+		batch, again := c.queue.Next(now, c.absent())
 		if batch.Tickets == nil {
 			c.wakeBy(again, now)
 			break
 		}
 		c.start(batch)
 	}
+	c.announce(now)
 	c.keepAlive()
 }
+
+// absent counts the voters on the roll who have no token and no join.
+func (c *Coordinator) absent() int { return c.Box.Unserved() - len(c.present) }
 
 // CloseWhatIsDue reports whether a ballot may be proposed now: the office's time
 // is known, and every close that it has passed is in the log ahead of the ballot.

@@ -61,6 +61,7 @@ func (c *Coordinator) start(batch queue.Batch[*voter]) {
 		}
 		return
 	}
+	roster = c.steer(roster)
 	r := &run{c: c, id: roster.Run, lanes: batch.Lanes, shuffle: shuffle.NewRun(c.Signer, roster), invited: c.Host.Now(), stopTimer: func() {}}
 	encoded, doors := roster.Encode(), 0
 	for place := range roster.Joins {
@@ -73,6 +74,7 @@ func (c *Coordinator) start(batch queue.Batch[*voter]) {
 		}
 	}
 	c.runs[r.id] = r
+	c.takeTurns()
 	c.News.Begin(roster)
 	r.beginStep(commits)
 }

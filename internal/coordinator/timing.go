@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -36,6 +37,9 @@ func (v *voter) fit(a *door.Arrival, p *past) {
 	v.roundTrip = min(max(a.RoundTrip, 0), maxRoundTrip)
 	v.usual = v.roundTrip + min(max(a.Work, 0), maxWork)
 	v.allowed = v.usual + v.roundTrip/4
+	if a.Early {
+		v.early = earlyDials
+	}
 	if p != nil && p.cuts > 0 {
 		v.allowed += baseSlack << min(p.cuts-1, 5)
 	}
@@ -103,20 +107,21 @@ func (s *stopwatch) deadline(members []*voter) time.Duration {
 }
 
 // dialling returns how much longer a member needs to reach the relay, which it
-// began to dial when its invitation came.
+// began to dial when it was told to, or else when its invitation came.
 func (r *run) dialling(v *voter) time.Duration {
-	return max(r.invited+(dialTrips-1)*v.roundTrip-r.c.Host.Now(), 0)
+	return max(cmp.Or(v.dialled, r.invited)+(dialTrips-1)*v.roundTrip-r.c.Host.Now(), 0)
 }
 
 // relayed returns how long every member needs from now to hear through the
-// relay and answer. Those who are still connecting to it need longer.
-func (r *run) relayed() time.Duration {
-	var longest time.Duration
+// relay and answer. Those who are still connecting to it need longer. The office
+// must not learn whose early connection was lost, so it also leaves everyone the
+// bare time for a dial at the invitation.
+func (r *run) relayed() (longest time.Duration) {
 	for place := range r.shuffle.Members().All() {
 		v := r.members[place]
-		longest = max(longest, v.allowed+r.dialling(v))
+		longest = max(longest, v.allowed+r.dialling(v)+r.slack, r.invited+dialTrips*v.roundTrip-r.c.Host.Now())
 	}
-	return longest + r.slack
+	return longest
 }
 
 // gatherTime returns how long four members in five need from now to return their

@@ -37,6 +37,9 @@ type voter struct {
 	allowed   time.Duration // what it may take, before any slack for load
 	keepAlive time.Duration // when the next one is due
 
+	early   int           // how many more times the voter may be told to dial a relay
+	dialled time.Duration // when it was told to dial the next run's, or its own run's; else zero
+
 	run     *run // nil while waiting
 	place   int
 	listed  bool    // was sent the list, and so may have saved a vector

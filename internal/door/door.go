@@ -163,7 +163,7 @@ func (d *Door) join(g *guest, body []byte) {
 	}
 	g.stop()
 	g.expect, g.stale = 0, 0
-	arrival := &Arrival{Voter: voter, RoundTrip: now - g.greeted, Work: request.Work, Waited: request.Waited, Join: join}
+	arrival := &Arrival{Voter: voter, RoundTrip: now - g.greeted, Work: request.Work, Waited: request.Waited, Early: request.Early, Join: join}
 	d.tell(letter{Note{Kind: Joined, Nonce: g.nonce}, g, arrival})
 }
 

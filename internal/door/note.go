@@ -94,6 +94,7 @@ type Arrival struct {
 	Work      time.Duration // as the voter states it
 	Connected time.Duration // how long ago the door accepted the connection
 	Waited    time.Duration // as the voter states it
+	Early     bool          // the voter will dial a relay when told
 	Join      shuffle.Join
 }
 
@@ -103,7 +104,7 @@ func (a *Arrival) Encode() []byte {
 	for _, d := range []time.Duration{a.RoundTrip, a.Work, a.Connected, a.Waited} {
 		b = wire.AppendU64(b, uint64(d))
 	}
-	return append(b, a.Join.Encode()...)
+	return append(wire.AppendBool(b, a.Early), a.Join.Encode()...)
 }
 
 // ParseArrival decodes what Encode made.
@@ -113,6 +114,7 @@ func ParseArrival(b []byte) (a Arrival, err error) {
 	for _, d := range []*time.Duration{&a.RoundTrip, &a.Work, &a.Connected, &a.Waited} {
 		*d = time.Duration(r.U64())
 	}
+	a.Early = r.Bool()
 	join := r.Rest()
 	if err := r.Done(); err != nil {
 		return a, err

@@ -157,7 +157,7 @@ func (m *municipal) Changed(status replica.Status) {
 	if status.Leading {
 		m.coordinator = coordinator.New(coordinator.Config{
 			Host: m.node.host, Signer: m.node.signer, Roll: m.roll, Box: m.box,
-			Log: m.node.replica, Outbox: &m.outbox, News: m.news, Term: m.term,
+			Log: m.node.replica, Outbox: &m.outbox, News: m.news, Relays: &m.node.presence, Term: m.term,
 		})
 		for _, note := range m.early {
 			m.coordinator.Note(note.from, note.Note)

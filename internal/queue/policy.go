@@ -39,9 +39,9 @@ func (q *Queue[V]) shortBatchDue(p *party[V], lastCall time.Time) time.Time {
 	return later(due, earlier(q.gathering, p.lastStart))
 }
 
-// take returns how many of the party start now, or else when to look again.
-func (q *Queue[V]) take(l *line[V], p *party[V], now time.Time, absent int) (int, time.Time) {
-	waiting, need := len(p.tickets), q.Needed()
+// take returns how many of a party of so many start now, or else when to look again.
+func (q *Queue[V]) take(l *line[V], p *party[V], waiting int, now time.Time, absent int) (int, time.Time) {
+	need := q.Needed()
 	if waiting < q.mixing.Floor {
 		return 0, time.Time{}
 	}

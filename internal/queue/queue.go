@@ -223,7 +223,7 @@ func (q *Queue[V]) Next(now time.Time, absent int) (batch Batch[V], again time.T
 			continue
 		}
 		p := q.party(l, now, absent)
-		take, due := q.take(l, &p, now, absent)
+		take, due := q.take(l, &p, len(p.tickets), now, absent)
 		if take > 0 {
 			return Batch[V]{Lanes: l.lanes, Tickets: q.cut(l, p.tickets, take)}, now
 		}

@@ -78,6 +78,14 @@ func (r *Relay) noticePause() {
 	}
 }
 
+// unreadSince returns the earliest time at which a frame that is read now may have come.
+func (r *Relay) unreadSince() time.Duration {
+	if now := r.host.Now(); now > r.pause.ended+pulse {
+		return now
+	}
+	return r.pause.ended - r.pause.length - pulse
+}
+
 // enlist counts a new watcher, and may make it a witness. Witnesses are a random
 // sample of the watchers so far, so that a silence does not show who has vanished.
 func (r *Relay) enlist(w *watcher, since time.Duration) {

@@ -15,10 +15,10 @@ const (
 	// MaxFrame is the size in bytes of the largest frame from a voter.
 	MaxFrame = 8 << 10
 
-	maxFrames     = 1024                    // in all
-	maxUnanswered = 2 * federation.MaxLanes // envelopes
-	watchTimeout  = 10 * time.Second        // for the first frame
-	idleTimeout   = 2 * time.Minute         // without a frame, while no envelope waits
+	maxFrames     = 1024                       // in all
+	maxUnanswered = 2 * federation.MaxLanes    // envelopes
+	watchTimeout  = protocol.EarlyLife * 3 / 2 // for the first frame
+	idleTimeout   = 2 * time.Minute            // without a frame, while no envelope waits
 )
 
 // A watcher is a voter's connection.
@@ -117,6 +117,7 @@ func (r *Relay) watch(w *watcher, body []byte) bool {
 	if w.run.watched == 0 {
 		w.run.watched = r.host.Now() + r.untilNext(tick)
 	}
+	w.told = max(w.told, r.unreadSince()) // its voter counts silence from the Watch, however early it dialled
 	w.run.watchers = append(w.run.watchers, w)
 	for _, frame := range w.run.news {
 		r.tell(w, frame)

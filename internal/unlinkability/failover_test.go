@@ -62,7 +62,9 @@ type trial struct {
 	slowest time.Duration // the round trip of one member; the others' are evenly spread
 	outages []outage
 	left    time.Duration // from the arrival of most members to the close, if that is near
-	plain   bool          // the control: watchers tell the relay nothing of their batch
+	// prepare, if set, sees the vote before it starts.
+	prepare func(*vote)
+	plain   bool // the control: watchers tell the relay nothing of their batch
 }
 
 // run returns the vote, and the time from its first invitation to its last receipt.
@@ -71,7 +73,9 @@ func (c trial) run() (v *vote, took time.Duration) {
 	if c.plain {
 		s.wrapVoter = plainWatches
 	}
-	v = newVote(s)
+	if v = newVote(s); c.prepare != nil {
+		c.prepare(v)
+	}
 	arrives := 10 * time.Second
 	if c.left > 0 {
 		arrives = v.Manifest.Referenda[0].Closes.Sub(v.Wall()) - c.left

@@ -2,6 +2,7 @@ package unlinkability
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/base64"
 	"encoding/hex"
 	"math"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"referendum/internal/simulation/world"
+	"referendum/protocol"
 	"referendum/shuffle"
 )
 
@@ -165,15 +167,29 @@ func TestLeak4OneVanishesAndOneVotesLate(t *testing.T) {
 	// That leak is too faint to show in a small vote, so this checks its defence directly.
 	t.Run("keys come when the office said", func(t *testing.T) {
 		var keys, punctual float64
+		told := defended().statusTimes()
 		for _, b := range defendedOffice().batches {
 			for _, came := range b.keys {
-				keys, punctual = keys+1, punctual+truth(came == b.keysDue())
+				keys, punctual = keys+1, punctual+truth(came == told[b.run]+b.gather+world.Calm.Message.Min)
 			}
 		}
 		if t.Logf("%.0f of %.0f", punctual, keys); punctual < 0.7*keys {
 			t.Error("keys come at times that depend on who answered")
 		}
 	})
+}
+
+// statusTimes returns when a relay first passed on each run's status. It may have
+// waited for the pledge of a replica that is down, but never for a voter.
+func (v *vote) statusTimes() map[shuffle.RunID]time.Duration {
+	told := map[shuffle.RunID]time.Duration{}
+	for _, e := range v.atRelays {
+		if kind, body := protocol.Split(e.Body); e.Kind == world.FrameOut && kind == protocol.KindStatus {
+			run, _, _ := shuffle.StatusMembers(body)
+			told[run] = cmp.Or(told[run], e.At)
+		}
+	}
+	return told
 }
 
 // keyDelays works out when each neighbour's share was due at the relay. A key

@@ -130,7 +130,7 @@ func TestRandomOutages(t *testing.T) {
 func TestRandomOutagesAreCaughtWithoutTheDefence(t *testing.T) {
 	t.Parallel()
 	k := trouble{relays: 3, faults: []fault{kill, dark, cut, cutIn, cutOut}, least: blink, most: long}
-	f := k.measure(slowest, max(*trials, 12), true)
+	f := k.measure(slowest, max(*trials, 48), true)
 	if t.Log(f); max(f.later.z(), f.smaller.z()) < 4 {
 		t.Error("the analyses fail even without the defence")
 	}

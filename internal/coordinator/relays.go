@@ -1,0 +1,115 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	"referendum/federation"
+	"referendum/protocol"
+	"referendum/shuffle"
+)
+
+// The leader picks the next run's relay before the run starts, and has the voters
+// dial it. No step then waits for a dial, and no run sets out for a relay that is
+// known to be down.
+const (
+	// lead covers an ordinary voter's dial, and finding out that a relay is silent.
+	// It is no longer, because handshakes that come together cost the relay less.
+	lead = time.Second
+	// All offices start their final batches together, so each dials for its own at
+	// another of finalLeads times before last call.
+	finalLeads    = 16
+	finalLeadStep = 300 * time.Millisecond
+	// trustEarly leaves a margin within protocol.EarlyLife for the invitation's way.
+	trustEarly = protocol.EarlyLife - maxRoundTrip
+	// earlyDials bounds the connections that one join can waste.
+	earlyDials = 2
+)
+
+// Relays says which of the office's relays answer.
+type Relays interface {
+	// Probe reports whether a relay seems well, and since when. It also asks
+	// the relay, for the next call.
+	Probe(relay int) (since time.Duration, well bool)
+}
+
+// nextRelay is the relay of the next run.
+type nextRelay struct {
+	index int
+	told  []*voter // who were told to dial it, the earliest first
+}
+
+func (c *Coordinator) relays() []federation.ReplicaID {
+	return c.manifest.Offices[c.Signer.ID().Office].Relays
+}
+
+// announce names the relay to the voters who are about to start.
+func (c *Coordinator) announce(now time.Time) {
+	finalLead := lead + time.Duration(c.Signer.ID().Office%finalLeads)*finalLeadStep
+	soon := c.queue.Soon(now, lead, finalLead, c.absent())
+	if len(soon)+len(c.next.told) == 0 {
+		return
+	}
+	c.checkRelay()
+	for _, ticket := range soon {
+		if v := ticket.Voter; v.dialled == 0 && v.early > 0 {
+			v.dialled, v.early, c.next.told = c.Host.Now(), v.early-1, append(c.next.told, v)
+			c.tell(v, protocol.Relay{Index: c.next.index}.Frame())
+		}
+	}
+	c.wakeIn(keepAliveTick) // to probe again
+}
+
+// checkRelay moves on from a relay that is not well, if another is. It counts on
+// no connection that may have been lost, or that its voter will find too old.
+func (c *Coordinator) checkRelay() {
+	since, well := c.Relays.Probe(c.next.index)
+	if !well {
+		c.moveOn()
+	}
+	stale := max(since, c.Host.Now()-trustEarly)
+	c.forgetDials(func(v *voter) bool { return v.dialled < stale })
+}
+
+// moveOn takes the next relay that is well, if there is one.
+func (c *Coordinator) moveOn() {
+	relays := len(c.relays())
+	for step := 1; step < relays; step++ {
+		index := (c.next.index + step) % relays
+		if _, well := c.Relays.Probe(index); well {
+			c.forgetDials(everyone)
+			c.next.index = index
+			return
+		}
+	}
+}
+
+// forgetDials stops counting on the early connections of some waiting voters.
+func (c *Coordinator) forgetDials(lost func(*voter) bool) {
+	c.next.told = slices.DeleteFunc(c.next.told, func(v *voter) bool {
+		if v.run == nil && lost(v) {
+			v.dialled = 0
+		}
+		return v.run != nil || v.dialled == 0 || c.present[v.index] != v
+	})
+}
+
+func everyone(*voter) bool { return true }
+
+// steer returns the roster whose run has the next relay.
+func (c *Coordinator) steer(roster *shuffle.Roster) *shuffle.Roster {
+	c.checkRelay()
+	relay := c.relays()[c.next.index]
+	roster = roster.Through(c.Signer, relay)
+	if c.manifest.RelayOrder(roster.Office(), roster.Run)[0] != relay {
+		c.forgetDials(everyone)
+	}
+	return roster
+}
+
+// takeTurns spreads runs over the relays, as far as that wastes no connection.
+func (c *Coordinator) takeTurns() {
+	if c.forgetDials(func(*voter) bool { return false }); len(c.next.told) == 0 {
+		c.moveOn()
+	}
+}

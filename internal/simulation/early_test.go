@@ -1,0 +1,157 @@
+package simulation_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"referendum/federation"
+	"referendum/internal/must"
+	"referendum/internal/simulation"
+	"referendum/internal/simulation/world"
+	"referendum/protocol"
+	"referendum/voter"
+)
+
+// relayUse is what the relays and voters of a town have seen.
+type relayUse struct {
+	dials   int
+	bundles map[federation.ReplicaID][]int // their sizes
+	waited  int                            // voters who were still dialling at their invitation
+	moved   int                            // times that a voter gave up on a server
+}
+
+func watchRelays(s *simulation.Simulation) *relayUse {
+	s.FullDials = true
+	use := &relayUse{bundles: map[federation.ReplicaID][]int{}}
+	s.Tap(func(e world.Event) {
+		if e.Kind == world.Connected && e.Leg == protocol.Relayed {
+			use.dials++
+		} else if d, err := protocol.ParseDispatch(e.Body); err == nil && e.Kind == world.Sent && d.Topic == protocol.TopicBundle {
+			use.bundles[e.Machine] = append(use.bundles[e.Machine], len(d.Items))
+		}
+	})
+	for _, v := range s.Voters {
+		var invited time.Duration
+		v.Watch = func(_ *simulation.Voter, p voter.Progress) {
+			switch {
+			case p.Stage == voter.Invited:
+				invited = s.Now()
+			case p.Stage == voter.Watching && s.Now() > invited:
+				use.waited++
+			case p.Stage == voter.Retrying:
+				use.moved++
+			}
+		}
+	}
+	return use
+}
+
+func (u *relayUse) smallestBundle() int {
+	smallest := protocol.MaxBundle
+	for _, sizes := range u.bundles {
+		smallest = min(smallest, slices.Min(sizes))
+	}
+	return smallest
+}
+
+func TestVotersReachTheRelayBeforeTheirInvitation(t *testing.T) {
+	t.Parallel()
+	const crowd, rush = 350, 20 * time.Second
+	s := newTown(t, 1, 2*crowd, rush+townMixing.LastCall)
+	voters := addHonest(s, crowd, time.Second, rush)
+	use := watchRelays(s)
+	expectSaved(t, s, voters)
+	if use.waited > crowd/10 || use.dials != crowd {
+		t.Errorf("%d voters made %d dials, and %d were invited before theirs was over", crowd, use.dials, use.waited)
+	}
+	if len(use.bundles) != federation.MinRelays || use.smallestBundle() < townMixing.Floor {
+		t.Errorf("want whole batches from every relay, got %v", use.bundles)
+	}
+}
+
+func TestRunsAvoidARelayThatIsDown(t *testing.T) {
+	t.Parallel()
+	const crowd, rush = 250, 20 * time.Second
+	for name, stop := range map[string]func(*world.Machine){"killed": (*world.Machine).Kill, "dark": (*world.Machine).CutPower} {
+		t.Run(name, func(t *testing.T) {
+			s := newTown(t, 1, 2*crowd, rush+townMixing.LastCall)
+			voters := addHonest(s, crowd, time.Second, rush)
+			for _, id := range s.Manifest.Offices[leaf].Relays[:2] {
+				s.After(2*time.Second, func() { stop(s.Offices[id.Office][id.Replica]) })
+				s.After(rush+townMixing.LastCall, s.Offices[id.Office][id.Replica].Start)
+			}
+			use := watchRelays(s)
+			if expectSaved(t, s, voters); use.moved > 0 {
+				t.Errorf("voters had to leave a relay %d times", use.moved)
+			}
+		})
+	}
+}
+
+// The queue keeps expecting the voter who would make a batch, and nobody comes.
+func TestALongWaitWastesFewDials(t *testing.T) {
+	t.Parallel()
+	const crowd, quiet = 34, 3 * time.Minute
+	s := newTown(t, 1, 1000, 2*quiet)
+	addHonest(s, crowd, time.Second, 10*time.Second)
+	addHonest(s, crowd, quiet, quiet+time.Second)
+	use := watchRelays(s)
+	expectSaved(t, s, s.Voters)
+	if use.dials > 4*crowd || use.moved > 0 || use.smallestBundle() < townMixing.Floor {
+		t.Errorf("%+v", use)
+	}
+}
+
+// firstRelease is a client that knows only the frames of release 0.1.0.
+type firstRelease struct {
+	simulation.Session
+	t *testing.T
+}
+
+func (f firstRelease) Connected(now time.Duration, link voter.Link) []voter.Effect {
+	return f.strip(f.Session.Connected(now, link))
+}
+
+func (f firstRelease) Frame(now time.Duration, link voter.Link, frame []byte) []voter.Effect {
+	if kind, _ := protocol.Split(frame); kind > protocol.KindRefusal && kind < protocol.KindWatch || kind > protocol.KindPassOn {
+		f.t.Errorf("it was sent a frame of kind %d", kind)
+	}
+	return f.strip(f.Session.Frame(now, link, frame))
+}
+
+func (firstRelease) strip(effects []voter.Effect) []voter.Effect {
+	for i, e := range effects {
+		switch kind, body := protocol.Split(e.Data); {
+		case e.Action != voter.Send:
+		case kind == protocol.KindJoin:
+			j := must.Get(protocol.ParseJoin(body))
+			effects[i].Data = protocol.Join{Nonce: j.Nonce, Work: j.Work, Waited: j.Waited, Body: j.Body}.Frame()
+		case kind == protocol.KindWatch:
+			w := must.Get(protocol.ParseWatch(body))
+			effects[i].Data = protocol.Watch{Office: w.Office, Run: w.Run, Since: w.Since, Spread: w.Spread}.Frame()
+		}
+	}
+	return effects
+}
+
+// The oldest clients are also the slowest here, so the hold has to cover their dials.
+func TestClientsOfTheFirstReleaseVoteWithTheRest(t *testing.T) {
+	t.Parallel()
+	const crowd = 60
+	s := newTown(t, 1, crowd, 30*time.Second)
+	voters := addHonest(s, crowd, time.Second, 5*time.Second)
+	for _, v := range voters[:crowd/10] {
+		v.RoundTrip = 400 * time.Millisecond
+	}
+	s.WrapSession = func(v *simulation.Voter, session simulation.Session) simulation.Session {
+		if v.Number < crowd/10 {
+			return firstRelease{session, t}
+		}
+		return session
+	}
+	use := watchRelays(s)
+	if expectSaved(t, s, voters); use.smallestBundle() != crowd || use.waited != crowd/10 {
+		t.Errorf("%+v", use)
+	}
+}
