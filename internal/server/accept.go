@@ -61,9 +61,7 @@ func (s *server) shakeHands(conn net.Conn) {
 		serve := s.greet(conn, accepted)
 		s.limits.arriving.remove(place)
 		if serve != nil {
-			// A handshake needs a deep stack and waiting does not. A new
-			// goroutine leaves this one's to the next handshake.
-			s.connections.Go(serve)
+			serve()
 		}
 	})
 }
@@ -107,11 +105,13 @@ func (s *server) greetVoter(caller *transport.Caller, accepted time.Duration) (s
 		}
 		return nil, socket.Close()
 	}
-	conn := s.turns.admitVoter(socket, caller.Leg, accepted)
-	return func() {
-		defer quota.release()
-		s.turns.serveVoter(socket, conn)
-	}, nil
+	v := &leg{socket: socket, conn: s.turns.admitVoter(socket, caller.Leg, accepted)}
+	s.connections.Add(1)
+	v.ended = func() {
+		quota.release()
+		s.connections.Done()
+	}
+	return func() { s.turns.serveVoter(v) }, nil
 }
 
 func (s *server) greetHTTP(caller *transport.Caller) (serve func()) {

@@ -20,5 +20,5 @@ func (t *turns) behind() bool { return t.backlog() > maxBacklog*runtime.GOMAXPRO
 func (t *turns) backlog() int {
 	runnable := []runtimemetrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
 	runtimemetrics.Read(runnable)
-	return int(runnable[0].Value.Uint64()) + int(t.waiting.Load())
+	return int(runnable[0].Value.Uint64()) + int(t.waiting.Load()) + t.speakers.len()
 }

@@ -163,9 +163,15 @@ func (s *server) run(ctx context.Context, dir *setup.Directory, options Options,
 	defer listener.Close()
 
 	t := s.turns
+	if t.alarm, err = newAlarm(); err != nil {
+		return err
+	}
+	defer t.alarm.close() // after the node has stopped, so nothing sets it any more
+	go t.keepTime()
 	failed, fail := context.WithCancelCause(context.Background())
 	defer fail(nil)
 	t.fail, t.peers = fail, transport.NewPeers(s.identity, options.Dial, t)
+	defer t.speakers.start(t.hear)()
 	defer s.connections.Wait()
 	defer t.peers.Close()
 

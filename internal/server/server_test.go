@@ -2,7 +2,9 @@ package server
 
 import (
 	"errors"
+	"fmt"
 	"io"
+	"math"
 	"net"
 	"net/http"
 	"strings"
@@ -95,6 +97,24 @@ func TestAStoppedTimerNeverGetsATurn(t *testing.T) {
 		r.host.After(20*time.Millisecond, func() { r.note("kept") })
 	})
 	r.expect("kept")
+}
+
+func TestTimersGetTheirTurnsInOrderAndNeverEarly(t *testing.T) {
+	r := newCluster(t).start(0, 0)
+	after := func(d time.Duration) (stop func()) {
+		due := r.host.Now() + d
+		return r.host.After(d, func() { r.note(fmt.Sprint(d, r.host.Now() >= due)) })
+	}
+	r.turn(func() { after(math.MaxInt64 / 2) })
+	r.turn(func() {
+		after(0)
+		stop := after(time.Millisecond)
+		after(10 * time.Millisecond)
+		after(30 * time.Millisecond)
+		stop()
+		stop()
+	})
+	r.expect("0s true", "10ms true", "30ms true")
 }
 
 func TestMessagesReachPeersAndOneself(t *testing.T) {

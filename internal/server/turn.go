@@ -45,11 +45,13 @@ type turns struct {
 	fail     func(error) // stops the server
 	working  sync.WaitGroup
 	arriving *arrivals
+	alarm    *alarm
 
 	// Voters queue here for their turns, so that a peer, a timer or finished
 	// work waits for at most one of them and not for thousands.
 	voterLine sync.Mutex
 	waiting   atomic.Int32 // for a turn
+	speakers  speakers
 
 	mu       sync.Mutex
 	node     node // nil before the start and after the stop
@@ -57,6 +59,9 @@ type turns struct {
 	lastConn host.Conn
 	unsent   []transport.Flusher
 	down     map[federation.ReplicaID]bool // whose loss has been logged
+	timers   timers
+	alarmAt  time.Duration // what the alarm is set for, if not zero
+	ringing  bool          // keepTime is sure to take another turn
 }
 
 // Lock starts a turn.
@@ -74,6 +79,7 @@ func (t *turns) Unlock() {
 			t.abandon(err)
 		}
 	})
+	t.setAlarm()
 	unsent := t.unsent
 	t.unsent = nil
 	t.mu.Unlock()
@@ -143,22 +149,6 @@ func (t *turns) Wall() time.Time    { return t.wall() }
 func (t *turns) Rand() io.Reader    { return rand.Reader }
 func (t *turns) Log() *slog.Logger  { return t.log }
 
-func (t *turns) After(d time.Duration, fn func()) (stop func()) {
-	// The timer may have fired and be waiting for the lock, so stopping it is
-	// not enough.
-	timer := time.AfterFunc(d, func() {
-		t.take(func(node) {
-			if fn != nil {
-				fn()
-			}
-		})
-	})
-	return func() {
-		fn = nil
-		timer.Stop()
-	}
-}
-
 func (t *turns) Work(work, done func()) {
 	t.working.Go(func() {
 		work()
@@ -217,35 +207,3 @@ func (t *turns) LinkDown(peer federation.ReplicaID, cause error) {
 
 // Arriving implements host.Host.
 func (t *turns) Arriving(by time.Duration) bool { return t.arriving.anyBy(by) }
-
-// admitVoter hands the node a new connection. It returns 0 if the node has stopped.
-func (t *turns) admitVoter(socket *transport.WebSocket, leg protocol.Leg, accepted time.Duration) (conn host.Conn) {
-	t.takeForVoter(func(n node) {
-		t.lastConn++
-		conn = t.lastConn
-		t.voters[conn] = socket
-		t.flushLater(socket) // the answer to the upgrade
-		n.Connected(conn, leg, accepted)
-	})
-	return conn
-}
-
-// serveVoter passes on a voter's frames until either end hangs up.
-func (t *turns) serveVoter(socket *transport.WebSocket, conn host.Conn) {
-	for open := conn != 0; open; {
-		frame, err := socket.Receive()
-		open = false
-		t.takeForVoter(func(n node) {
-			switch {
-			case t.voters[conn] == nil: // the node has hung up
-			case err != nil:
-				delete(t.voters, conn)
-				n.Disconnected(conn)
-			default:
-				n.Frame(conn, frame)
-				open = t.voters[conn] != nil
-			}
-		})
-	}
-	_ = socket.Close() // there is nobody left to tell
-}

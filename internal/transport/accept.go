@@ -21,8 +21,6 @@ const (
 	HTTPIdleTimeout = 30 * time.Second
 	// MaxRequestHead is the most bytes in the line and header of a request.
 	MaxRequestHead = 8 << 10
-	// MaxUnclosed is the most descriptors that a listener keeps of ended connections.
-	MaxUnclosed = 64
 )
 
 // A Caller is a connection that has finished its TLS handshake and shown what

@@ -25,7 +25,7 @@ const (
 	// record's header, which is all that crypto/tls shows of a strange answer.
 	busyNotice = "BUSY"
 
-	// maxHello is how much of a ClientHello is looked at or thrown away.
+	// maxHello is how much of a ClientHello is looked at.
 	maxHello = 4 << 10
 )
 
@@ -46,7 +46,7 @@ func IsNewcomer(conn net.Conn) bool {
 func TurnAway(conn net.Conn, retryAfter time.Duration) {
 	var direct directIO
 	direct.init(conn)
-	direct.discard() // bytes left unread would cause a reset, which may overtake the notice
+	direct.discard()
 	direct.tryWrite(append([]byte(busyNotice), '0'+byte(min(max(retryAfter/time.Second, 1), 9))))
 	_ = conn.Close() // there is nobody to tell
 }

@@ -18,7 +18,9 @@ import (
 // that costs more than the calls do. Waiting is still left to the scheduler.
 type directIO struct {
 	conn net.Conn
-	raw  syscall.RawConn
+	raw  interface{ Control(func(fd uintptr)) error }
+	tcp  syscall.RawConn // if Go's poller has the socket
+	last bool            // the connection is closed after the next write
 }
 
 func (d *directIO) init(conn net.Conn) {
@@ -26,39 +28,52 @@ func (d *directIO) init(conn net.Conn) {
 	// A wrapper must see every byte, even one that embeds a TCP connection.
 	switch conn := conn.(type) {
 	case *net.TCPConn:
-		d.raw, _ = conn.SyscallConn() // it fails only for a nil connection
+		d.tcp, _ = conn.SyscallConn() // it fails only for a nil connection
+		d.raw = d.tcp
 	case *accepted:
-		d.raw = conn.raw
+		d.raw = conn
 	}
 }
 
-func transfer(call, fd uintptr, p []byte) (int, syscall.Errno) {
+// rawCall makes a system call that does not wait, on n items at p.
+func rawCall(call, fd uintptr, p unsafe.Pointer, n, flags int) (int, syscall.Errno) {
 	for {
-		n, _, errno := syscall.RawSyscall(call, fd, uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)))
+		done, _, errno := syscall.RawSyscall6(call, fd, uintptr(p), uintptr(n), uintptr(flags), 0, 0)
 		if errno == 0 {
-			return int(n), 0
+			return int(done), 0
 		} else if errno != syscall.EINTR {
 			return 0, errno
 		}
 	}
 }
 
+func transfer(call, fd uintptr, p []byte, flags int) (int, syscall.Errno) {
+	return rawCall(call, fd, unsafe.Pointer(unsafe.SliceData(p)), len(p), flags)
+}
+
 func (d *directIO) read(p []byte) (int, error) {
-	if d.raw == nil || len(p) == 0 {
+	if d.tcp == nil || len(p) == 0 {
 		return d.conn.Read(p)
 	}
 	var n int
 	var errno syscall.Errno
-	err := d.raw.Read(func(fd uintptr) bool {
-		n, errno = transfer(syscall.SYS_READ, fd, p)
+	err := d.tcp.Read(func(fd uintptr) bool {
+		n, errno = transfer(unix.SYS_RECVFROM, fd, p, 0)
 		return errno != syscall.EAGAIN
 	})
-	switch {
-	case err != nil:
+	if err != nil {
 		return 0, readError(err)
+	}
+	return readResult(n, errno, len(p))
+}
+
+func readResult(n int, errno syscall.Errno, asked int) (int, error) {
+	switch {
+	case errno == syscall.EAGAIN:
+		return 0, ErrNotYet
 	case errno != 0:
 		return 0, readError(os.NewSyscallError("read", errno))
-	case n == 0:
+	case n == 0 && asked > 0:
 		return 0, io.EOF
 	}
 	return n, nil
@@ -70,25 +85,28 @@ func readError(err error) error { return &net.OpError{Op: "read", Net: "tcp", Er
 
 // tryWrite returns how much of p the kernel took without waiting. An error
 // counts as nothing taken, and the ordinary write that follows will meet it again.
-func (d *directIO) tryWrite(p []byte) (sent int) {
-	if d.raw != nil {
-		_ = d.raw.Write(func(fd uintptr) bool {
-			sent, _ = transfer(syscall.SYS_WRITE, fd, p)
-			return true
-		})
+func (d *directIO) tryWrite(p []byte) int {
+	if d.raw == nil {
+		return 0
 	}
+	flags, sent := unix.MSG_NOSIGNAL, 0
+	if d.last {
+		flags |= unix.MSG_MORE // so that these bytes and the end share a packet
+	}
+	_ = d.raw.Control(func(fd uintptr) { sent, _ = transfer(unix.SYS_SENDTO, fd, p, flags) })
 	return sent
 }
 
-// discard throws away a ClientHello that has come, without waiting for one.
+// discard throws away what has come, without waiting for more.
 func (d *directIO) discard() {
 	if d.raw != nil {
-		_ = d.raw.Control(func(fd uintptr) { // a closed connection has nothing left
-			var space [maxHello]byte
-			_, _ = transfer(syscall.SYS_READ, fd, space[:])
-		})
+		_ = d.raw.Control(discard) // a closed connection has nothing left
 	}
 }
+
+// discard comes before a close. Bytes left unread would cause a reset, which may
+// overtake the last that were written.
+func discard(fd uintptr) { _, _ = rawCall(unix.SYS_RECVFROM, fd, nil, maxVoterBacklog, unix.MSG_TRUNC) }
 
 // peek returns what has come so far and leaves it to be read, if conn is a bare socket.
 func peek(conn net.Conn, space []byte) (come []byte, ok bool) {
@@ -97,10 +115,8 @@ func peek(conn net.Conn, space []byte) (come []byte, ok bool) {
 		return nil, false
 	}
 	err := d.raw.Control(func(fd uintptr) {
-		n, _, errno := syscall.RawSyscall6(unix.SYS_RECVFROM, fd, uintptr(unsafe.Pointer(unsafe.SliceData(space))), uintptr(len(space)), unix.MSG_PEEK, 0, 0)
-		if errno == 0 {
-			come = space[:n]
-		}
+		n, _ := transfer(unix.SYS_RECVFROM, fd, space, unix.MSG_PEEK)
+		come = space[:n]
 	})
 	return come, err == nil
 }

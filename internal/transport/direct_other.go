@@ -5,7 +5,10 @@ package transport
 import "net"
 
 // directIO has no short cut here: every write is left to a goroutine.
-type directIO struct{ conn net.Conn }
+type directIO struct {
+	conn net.Conn
+	last bool
+}
 
 func (d *directIO) init(conn net.Conn)         { d.conn = conn }
 func (d *directIO) read(p []byte) (int, error) { return d.conn.Read(p) }

@@ -5,17 +5,13 @@ import (
 	"errors"
 	"net"
 	"os"
-	"sync"
-	"sync/atomic"
 	"syscall"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-// Descriptors of ended connections are closed together, after closeDelay or once
-// there are MaxUnclosed, since each close wakes the thread that directIO lets sleep.
-const closeDelay = 2 * time.Second
+// usualFiles is how many descriptors a replica makes room for when it starts.
+const usualFiles = 16 << 10
 
 // Streamline takes over a TCP listener and returns one that costs less for each
 // connection, and never learns where a connection comes from. Any other kind of
@@ -34,6 +30,9 @@ func Streamline(listener net.Listener) (net.Listener, error) {
 	if l.raw, err = file.SyscallConn(); err == nil {
 		err = l.configure()
 	}
+	if err == nil {
+		l.poller, err = newPoller()
+	}
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
@@ -44,14 +43,16 @@ type leanListener struct {
 	file    *os.File
 	raw     syscall.RawConn
 	address net.Addr
-	closed  atomic.Bool
-
-	mu       sync.Mutex
-	unclosed []*os.File
+	poller  *poller
 }
 
 func (l *leanListener) configure() (err error) {
 	controlErr := l.raw.Control(func(fd uintptr) {
+		// The kernel doubles a process's table of descriptors with a wait of many
+		// milliseconds, which had better be now than among a batch's handshakes.
+		if high, err := unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, usualFiles-1); err == nil {
+			_ = unix.Close(high) // nothing was written
+		}
 		err = errors.Join(
 			// Connections inherit this.
 			unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NODELAY, 1),
@@ -65,17 +66,20 @@ func (l *leanListener) configure() (err error) {
 func (l *leanListener) Addr() net.Addr { return l.address }
 
 func (l *leanListener) Close() error {
-	l.closed.Store(true)
-	l.closeEnded()
+	defer l.poller.release()
 	return l.file.Close()
 }
 
 func (l *leanListener) Accept() (net.Conn, error) {
-	var conn uintptr
+	var c *accepted
 	var errno syscall.Errno
 	err := l.raw.Read(func(fd uintptr) bool {
+		var conn uintptr
 		for errno = syscall.EINTR; errno == syscall.EINTR || errno == syscall.ECONNABORTED; {
 			conn, _, errno = syscall.RawSyscall6(unix.SYS_ACCEPT4, fd, 0, 0, unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0, 0)
+		}
+		if errno == 0 {
+			c = l.poller.adopt(int32(conn)) // Close waits for this function, so the poller is open
 		}
 		return errno != syscall.EAGAIN
 	})
@@ -85,53 +89,5 @@ func (l *leanListener) Accept() (net.Conn, error) {
 	case errno != 0:
 		return nil, os.NewSyscallError("accept", errno)
 	}
-	c := &accepted{File: os.NewFile(conn, "connection"), listener: l}
-	c.raw, _ = c.SyscallConn() // it fails only for a nil file
 	return c, nil
-}
-
-func (l *leanListener) closeLater(file *os.File) {
-	l.mu.Lock()
-	l.unclosed = append(l.unclosed, file)
-	n := len(l.unclosed)
-	l.mu.Unlock()
-	if n >= MaxUnclosed || l.closed.Load() {
-		l.closeEnded()
-	} else if n == 1 {
-		time.AfterFunc(closeDelay, l.closeEnded)
-	}
-}
-
-func (l *leanListener) closeEnded() {
-	l.mu.Lock()
-	files := l.unclosed
-	l.unclosed = nil
-	l.mu.Unlock()
-	for _, file := range files {
-		_ = file.Close() // the connection has already ended
-	}
-}
-
-// An accepted connection has no addresses.
-type accepted struct {
-	*os.File
-	raw      syscall.RawConn
-	listener *leanListener
-	closed   atomic.Bool
-}
-
-func (*accepted) LocalAddr() net.Addr  { return &net.TCPAddr{} }
-func (*accepted) RemoteAddr() net.Addr { return &net.TCPAddr{} }
-
-// Close ends the connection now, for the other end and for whoever reads or
-// writes it here.
-func (c *accepted) Close() error {
-	if c.closed.Swap(true) {
-		return net.ErrClosed
-	}
-	err := c.raw.Control(func(fd uintptr) {
-		_, _, _ = syscall.RawSyscall(unix.SYS_SHUTDOWN, fd, unix.SHUT_RDWR, 0) // it fails if the other end has reset it
-	})
-	c.listener.closeLater(c.File)
-	return err
 }

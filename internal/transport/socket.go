@@ -16,12 +16,34 @@ const (
 // ErrBacklog means that the other end reads too slowly for what it is sent.
 var ErrBacklog = errors.New("too much is waiting to be sent")
 
+// ErrNotYet means that reading would have to wait. See [WebSocket.WhenReadable].
+var ErrNotYet error = notYet{}
+
+// notYet is a temporary net.Error, after which crypto/tls goes on where it was.
+type notYet struct{}
+
+func (notYet) Error() string   { return "nothing more has come yet" }
+func (notYet) Timeout() bool   { return false }
+func (notYet) Temporary() bool { return true }
+
+// A notifier is a connection that can be read with no goroutine waiting on it.
+type notifier interface {
+	// readNow is Read, but gives ErrNotYet where that would wait.
+	readNow(p []byte) (int, error)
+	// whenReadable calls notify once, as soon as readNow is worth trying.
+	whenReadable(notify func())
+}
+
 // A socket is a connection whose writes never wait. They gather in a backlog
 // until push or the next Read, so that several TLS records share one system
 // call. Whatever the kernel does not take at once is left to a goroutine.
 type socket struct {
 	net.Conn
 	direct directIO
+
+	// For the reader only. With a notifier, Read does not wait either.
+	notifier notifier
+	mayRead  bool
 
 	mu       sync.Mutex
 	limit    int // bytes of backlog
@@ -39,7 +61,14 @@ func newSocket(conn net.Conn, limit int) *socket {
 
 func (s *socket) Read(p []byte) (int, error) {
 	s.push()
-	return s.direct.read(p)
+	switch {
+	case s.notifier == nil:
+		return s.direct.read(p)
+	case !s.mayRead: // one read a notice, so that no flood holds the reader
+		return 0, ErrNotYet
+	}
+	s.mayRead = false
+	return s.notifier.readNow(p)
 }
 
 func (s *socket) Write(p []byte) (int, error) {
@@ -74,6 +103,10 @@ func (s *socket) SetWriteDeadline(t time.Time) error {
 func (s *socket) push() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.pushLocked()
+}
+
+func (s *socket) pushLocked() {
 	if s.draining || s.backlog == nil {
 		return
 	}
@@ -122,9 +155,9 @@ func (s *socket) writeAll(p []byte) error {
 
 // Close ends reading now, and the connection once the backlog is sent.
 func (s *socket) Close() error {
-	s.push()
 	s.mu.Lock()
-	s.closed = true
+	s.closed, s.direct.last = true, true
+	s.pushLocked()
 	draining := s.draining
 	s.mu.Unlock()
 	if draining {

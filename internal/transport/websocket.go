@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 
 	"github.com/gobwas/ws"
-	"github.com/gobwas/ws/wsutil"
 )
 
 // maxPings is the most pings and pongs that one connection may send. Neither
@@ -24,63 +23,84 @@ var ErrFrame = errors.New("unacceptable WebSocket message")
 type WebSocket struct {
 	stream *stream
 	client bool
-	reader wsutil.Reader
-	pings  int
 	gone   atomic.Bool // the other end has closed, and waits for no answer
+
+	// For the reader only. It can stop at any byte, and go on later.
+	frames     frameReader
+	maxFrame   int
+	message    []byte
+	fragmented bool
+	pings      int
 }
 
 func newWebSocket(s *stream, source io.Reader, side ws.State, maxFrame int) *WebSocket {
-	w := &WebSocket{stream: s, client: side.ClientSide()}
-	w.reader = wsutil.Reader{Source: source, State: side, MaxFrameSize: int64(maxFrame), OnIntermediate: w.control}
-	return w
+	return &WebSocket{stream: s, client: side.ClientSide(), frames: frameReader{source: source}, maxFrame: maxFrame}
+}
+
+// WhenReadable calls notify once, on any goroutine, when Receive is worth calling.
+// From then on Receive gives ErrNotYet where it would wait, and only then is it
+// time to call this again. It does nothing and reports false for a connection
+// that needs a goroutine to wait on it. notify must not wait.
+func (w *WebSocket) WhenReadable(notify func()) bool {
+	socket := w.stream.socket
+	conn, ok := socket.Conn.(notifier)
+	if !ok {
+		return false
+	}
+	first := socket.notifier == nil
+	socket.notifier, socket.mayRead = conn, true
+	if first {
+		notify() // crypto/tls may hold bytes that came with the request
+	} else {
+		conn.whenReadable(notify)
+	}
+	return true
 }
 
 // Receive returns the next frame, or io.EOF once the other end has said goodbye.
 func (w *WebSocket) Receive() ([]byte, error) {
 	for {
-		header, err := w.reader.NextFrame()
+		header, body, err := w.frames.next(w.check)
 		switch {
-		case errors.Is(err, wsutil.ErrFrameTooLarge):
-			return nil, w.tooLarge()
 		case err != nil:
 			return nil, err
-		case header.OpCode == ws.OpBinary:
-			return w.readMessage(header)
-		case !header.OpCode.IsControl():
-			return nil, fmt.Errorf("%w: it is not binary", ErrFrame)
+		case header.OpCode.IsControl():
+			if err := w.control(header.OpCode, body); err != nil {
+				return nil, err
+			}
+			continue
+		case w.fragmented:
+			body = append(w.message, body...)
 		}
-		if err := w.control(header, &w.reader); err != nil {
-			return nil, err
+		if w.message, w.fragmented = nil, !header.Fin; header.Fin {
+			return body, nil
 		}
+		w.message = body
 	}
 }
 
-func (w *WebSocket) readMessage(first ws.Header) ([]byte, error) {
-	if first.Fin {
-		frame := make([]byte, first.Length)
-		_, err := io.ReadFull(&w.reader, frame)
-		return frame, err
+// check comes before any room is made for a body.
+func (w *WebSocket) check(header ws.Header) error {
+	state := ws.StateServerSide
+	if w.client {
+		state = ws.StateClientSide
 	}
-	frame, err := io.ReadAll(io.LimitReader(&w.reader, w.reader.MaxFrameSize+1))
-	switch {
-	case errors.Is(err, wsutil.ErrFrameTooLarge), int64(len(frame)) > w.reader.MaxFrameSize:
-		return nil, w.tooLarge()
-	case err == nil && w.reader.State.Fragmented():
-		return nil, io.ErrUnexpectedEOF // closed between two fragments
+	if w.fragmented {
+		state = state.Set(ws.StateFragmented)
 	}
-	return frame, err
-}
-
-func (w *WebSocket) tooLarge() error {
-	return fmt.Errorf("%w: it is over %d bytes", ErrFrame, w.reader.MaxFrameSize)
-}
-
-func (w *WebSocket) control(header ws.Header, source io.Reader) error {
-	body := make([]byte, header.Length) // at most 125, which the reader has checked
-	if _, err := io.ReadFull(source, body); err != nil {
+	switch err := ws.CheckHeader(header, state); {
+	case err != nil, header.OpCode.IsControl(): // which has at most 125 bytes
 		return err
+	case header.OpCode == ws.OpText:
+		return fmt.Errorf("%w: it is not binary", ErrFrame)
+	case header.Length > int64(w.maxFrame-len(w.message)):
+		return fmt.Errorf("%w: it is over %d bytes", ErrFrame, w.maxFrame)
 	}
-	if header.OpCode == ws.OpClose {
+	return nil
+}
+
+func (w *WebSocket) control(op ws.OpCode, body []byte) error {
+	if op == ws.OpClose {
 		code, _ := ws.ParseCloseFrameData(body)
 		w.gone.Store(code == ws.StatusGoingAway)
 		return io.EOF
@@ -88,7 +108,7 @@ func (w *WebSocket) control(header ws.Header, source io.Reader) error {
 	if w.pings++; w.pings > maxPings {
 		return fmt.Errorf("%w: more than %d pings", ErrFrame, maxPings)
 	}
-	if header.OpCode == ws.OpPing {
+	if op == ws.OpPing {
 		w.queue(ws.NewPongFrame(body))
 		return w.Flush()
 	}

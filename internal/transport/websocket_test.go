@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"slices"
 	"testing"
 
 	"github.com/coder/websocket"
@@ -155,14 +156,33 @@ func TestAnotherLibraryIsUnderstood(t *testing.T) {
 
 // readAll returns what a server makes of the bytes that follow an upgrade.
 func readAll(input []byte, maxFrame int) (frames [][]byte, err error) {
+	return readFrom(bytes.NewReader(input), maxFrame)
+}
+
+// halting gives ErrNotYet before every byte.
+type halting struct {
+	io.Reader
+	halted bool
+}
+
+func (h *halting) Read(p []byte) (int, error) {
+	if h.halted = !h.halted; h.halted {
+		return 0, ErrNotYet
+	}
+	return h.Reader.Read(p[:1])
+}
+
+func readFrom(source io.Reader, maxFrame int) (frames [][]byte, err error) {
 	closed, _ := net.Pipe()
 	_ = closed.Close()
 	s := &stream{socket: newSocket(closed, 0), last: true}
-	socket := newWebSocket(s, bytes.NewReader(input), ws.StateServerSide, maxFrame)
+	socket := newWebSocket(s, source, ws.StateServerSide, maxFrame)
 	socket.pings = maxPings // so that nothing is written
 	for {
 		frame, err := socket.Receive()
-		if err != nil {
+		if errors.Is(err, ErrNotYet) {
+			continue
+		} else if err != nil {
 			return frames, err
 		}
 		frames = append(frames, frame)
@@ -196,9 +216,13 @@ func TestBrokenMessagesAreNeverDelivered(t *testing.T) {
 func FuzzWebSocket(f *testing.F) {
 	f.Add(masked(ws.OpBinary, true, "frame"))
 	f.Add(append(masked(ws.OpBinary, false, "fra"), masked(ws.OpContinuation, true, "me")...))
+	f.Add(append(masked(ws.OpBinary, true, string(randomBytes(130))), masked(ws.OpBinary, true, "")...))
 	f.Add([]byte{0x82, 0xff, 0x7f, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0, 0, 0, 0})
 	f.Fuzz(func(t *testing.T, input []byte) {
 		frames, _ := readAll(input, 200)
+		if slowly, _ := readFrom(&halting{Reader: bytes.NewReader(input)}, 200); !slices.EqualFunc(slowly, frames, bytes.Equal) {
+			t.Errorf("at once the frames are %q, and byte by byte %q", frames, slowly)
+		}
 		for _, frame := range frames {
 			if len(frame) > min(200, len(input)) {
 				t.Errorf("a frame of %d bytes came from %d", len(frame), len(input))

@@ -1,0 +1,110 @@
+package transport
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net"
+	"testing"
+
+	"golang.org/x/net/nettest"
+
+	"referendum/federation/federationtest"
+	"referendum/internal/must"
+	"referendum/protocol"
+)
+
+// acceptedPair returns both ends of a connection whose listener has been closed.
+func acceptedPair() (client, server net.Conn) {
+	listener := must.Get(Streamline(must.Get(net.Listen("tcp", "127.0.0.1:0"))))
+	defer listener.Close()
+	client = must.Get(net.Dial("tcp", listener.Addr().String()))
+	must.Get(client.Write([]byte{0})) // it is not accepted before it speaks
+	server = must.Get(listener.Accept())
+	must.Get(server.Read(make([]byte, 1)))
+	return client, server
+}
+
+func TestAnAcceptedConnectionIsLikeAnyOther(t *testing.T) {
+	nettest.TestConn(t, func() (server, client net.Conn, stop func(), err error) {
+		client, server = acceptedPair()
+		return server, client, func() { _, _ = client.Close(), server.Close() }, nil
+	})
+}
+
+func TestAWriteWaitsForRoomAndIsDeliveredThoughBytesWereLeftUnread(t *testing.T) {
+	client, server := acceptedPair()
+	defer client.Close()
+	must.Get(client.Write([]byte("never read")))
+	sent := randomBytes(16 << 20)
+	go func() {
+		_, _ = server.Write(sent) // the reader sees what is missing
+		_ = server.Close()
+	}()
+	if got, err := io.ReadAll(client); err != nil || !bytes.Equal(got, sent) {
+		t.Errorf("%d bytes of %d came, and then %v", len(got), len(sent), err)
+	}
+}
+
+// The last frames and the end may come with one notice, and none follows.
+func TestALegThatNobodyWaitsOnIsReadToItsEnd(t *testing.T) {
+	sizes := []int{0, 126, 40_000, testFrame, 1}
+	for name, end := range map[string]func(client *WebSocket){
+		"a goodbye":    func(client *WebSocket) { _ = client.Close() },
+		"no goodbye":   func(client *WebSocket) { _ = client.stream.socket.Close() },
+		"closing here": nil,
+	} {
+		client, server := legPair(t)
+		for _, size := range sizes {
+			_ = client.Send(randomBytes(size))
+		}
+		if end != nil {
+			end(client)
+		}
+		notices := make(chan bool, 1)
+		expect := func() { server.WhenReadable(func() { notices <- true }) }
+		receive := func() ([]byte, error) {
+			for {
+				if frame, err := server.Receive(); !errors.Is(err, ErrNotYet) {
+					return frame, err
+				}
+				expect()
+				await(t, notices)
+			}
+		}
+		expect()
+		await(t, notices)
+		for _, size := range sizes {
+			if frame, err := receive(); err != nil || !bytes.Equal(frame, randomBytes(size)) {
+				t.Fatalf("%s: sent %d bytes, got %d and %v", name, size, len(frame), err)
+			}
+		}
+		if end == nil {
+			if _, err := server.Receive(); !errors.Is(err, ErrNotYet) {
+				t.Fatalf("with nothing to read: %v", err)
+			}
+			expect()
+			_ = server.Close()
+			await(t, notices)
+		}
+		if _, err := receive(); err == nil {
+			t.Errorf("%s: a frame came after the end", name)
+		}
+	}
+}
+
+func legPair(t *testing.T) (client, server *WebSocket) {
+	n := newNetwork(t, federationtest.Flat(40))
+	listener := must.Get(Streamline(n.listeners[first]))
+	defer listener.Close()
+	upgraded := make(chan *WebSocket)
+	go func() {
+		server := must.Get(must.Get(n.identity(first, nil).Greet(must.Get(listener.Accept()))).Upgrade(testFrame))
+		_ = server.Flush()
+		upgraded <- server
+	}()
+	client = must.Get(DialLeg(t.Context(), nil, n.Manifest.Replica(first), protocol.Named))
+	server = await(t, upgraded)
+	t.Cleanup(func() { _, _ = client.Close(), server.Close() })
+	return client, server
+}
