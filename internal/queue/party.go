@@ -1,6 +1,7 @@
 package queue
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -85,9 +86,14 @@ func (q *Queue[V]) callSlow(p *party[V], slow []*Ticket[V], hurry, lastCall, now
 	}
 }
 
+// quickestLast orders the party by how long a run with each would take.
+func (p *party[V]) quickestLast() {
+	p.tickets = slices.SortedStableFunc(slices.Values(p.tickets), func(a, b *Ticket[V]) int { return cmp.Compare(b.Takes, a.Takes) })
+}
+
 // worthHurrying reports whether a line that has no reserve to spare should go
 // whole, at the last moment that its slow voters can. Whoever asks in the time
-// that is left will be stranded in their place, so it must be likely to save more.
+// that is left will be stranded in their place, so it must be likely to save twice as many.
 func (q *Queue[V]) worthHurrying(p *party[V], lastCall, now time.Time) bool {
 	if p.slow == 0 || now.Before(p.hurry) {
 		return false
@@ -98,5 +104,5 @@ func (q *Queue[V]) worthHurrying(p *party[V], lastCall, now time.Time) bool {
 			saved++
 		}
 	}
-	return q.forecast.rateOfLate(now)*lastCall.Add(connecting).Sub(now).Seconds() < float64(saved)
+	return q.forecast.rateOfLate(now)*lastCall.Add(connecting).Sub(now).Seconds() < float64(saved)/2
 }

@@ -23,15 +23,12 @@ func (q *Queue[V]) due(lastCall time.Time, t *Ticket[V]) time.Time {
 	if t.Since.After(lastCall) {
 		return t.Since.Add(min(q.mixing.Patience, q.timetable.grace/2))
 	}
-	return earlier(t.Since.Add(q.mixing.Patience), q.final(lastCall))
+	return earlier(t.Since.Add(q.mixing.Patience), lastCall)
 }
 
 // shortBatchDue returns when the party may start though it is no full batch.
 func (q *Queue[V]) shortBatchDue(p *party[V], lastCall time.Time) time.Time {
 	due := q.due(lastCall, p.oldest)
-	if !p.hurry.IsZero() {
-		due = earlier(due, later(p.hurry, lastCall))
-	}
 	if q.gathering.IsZero() {
 		return due
 	}
@@ -58,6 +55,9 @@ func (q *Queue[V]) take(l *line[V], p *party[V], waiting int, now time.Time, abs
 	// save its oldest little time, and halve the crowd that hides them.
 	keepWhole := l.held && reserve > 0 && waiting < full && lastCall.Sub(now) < q.mixing.Patience && p.slow == 0
 	if take := min(full, waiting-reserve); take >= need && !keepWhole {
+		if take+reserve == waiting && !now.Before(lastCall) {
+			p.quickestLast() // a run is as slow as its slowest, so they make up for the wait
+		}
 		return take, time.Time{}
 	}
 	// If the whole roll has come, waiting helps nobody.

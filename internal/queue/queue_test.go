@@ -142,6 +142,20 @@ func TestASlowVoterDoesNotStrandThoseStillComing(t *testing.T) {
 	}
 }
 
+func TestTheQuickestWaitForThoseStillConnecting(t *testing.T) {
+	q := filled(0, 990, [2]float64{0, 1000})
+	for i := range 80 {
+		q.Add(&Ticket[int]{Voter: i, Since: at(990), Takes: time.Second + time.Duration(i)*time.Millisecond})
+	}
+	if early, _ := q.Next(at(991.9), plenty); early.Tickets != nil {
+		t.Fatal("a short batch started before last call")
+	}
+	batch, _ := q.Next(at(992), plenty)
+	if quick := func(t *Ticket[int]) bool { return t.Voter < 35 }; len(batch.Tickets) != 45 || slices.ContainsFunc(batch.Tickets, quick) {
+		t.Errorf("%d started at last call, want the 45 slowest", len(batch.Tickets))
+	}
+}
+
 func TestARerunStartsWhileItCanFinish(t *testing.T) {
 	q := filled(0, 1, [2]float64{0, 1000})
 	for range 40 {

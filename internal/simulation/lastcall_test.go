@@ -200,29 +200,30 @@ func TestClosedReferendumIsRefusedWhateverElseIsOn(t *testing.T) {
 
 // An ending is what became of some offices' voters around last call.
 type ending struct {
-	voters, unserved, returned int // the last are the unserved dropouts who were back in time
-	times                      []time.Duration
+	voters   int
+	unserved int             // who came, or came back, by last call
+	gaveUp   int             // dropouts who came back later, and found no batch
+	service  []time.Duration // in the final batches, as a rehearsal reports it
 }
 
 // play runs the last seconds of an office of the given rate, with 2% dropout.
 func (e *ending) play(b *testing.B, seed uint64, rate float64) {
 	const lastCall = 45 * time.Second
 	s := newTown(b, seed, int(rate*120), lastCall+townMixing.LastCall)
-	s.Pass(time.Second)
-	back := map[*simulation.Voter]time.Duration{}
+	came, could := map[*simulation.Voter]time.Duration{}, map[shuffle.RunID]time.Duration{}
 	s.WrapSession = func(v *simulation.Voter, session simulation.Session) simulation.Session {
-		back[v] = s.Now()
+		came[v] = s.Now()
 		return session
 	}
 	gap := func() time.Duration { return time.Duration(s.Rand.ExpFloat64() / rate * float64(time.Second)) }
-	for at := gap(); at < lastCall-time.Second; at += gap() {
+	for at := gap(); at < lastCall; at += gap() {
 		v := arriving(s, at, time.Duration(20*math.Pow(10, s.Rand.Float64())*float64(time.Millisecond)))
 		v.Dropout, v.Returns = 0.02, s.Between(2*time.Second, 10*time.Second)
-		final := false
 		v.Watch = func(v *simulation.Voter, p voter.Progress) {
-			final = final || p.Stage == voter.Invited && s.Now() > lastCall
-			if p.Stage == voter.Receipted && final && back[v] < at+2*time.Second {
-				e.times = append(e.times, s.Now()-lastCall)
+			if p.Stage == voter.Invited && s.Now() > lastCall {
+				could[p.Run] = max(could[p.Run], came[v], lastCall)
+			} else if p.Stage == voter.Receipted && could[p.Run] > 0 && came[v] == at {
+				e.service = append(e.service, s.Now()-could[p.Run])
 			}
 		}
 	}
@@ -230,10 +231,12 @@ func (e *ending) play(b *testing.B, seed uint64, rate float64) {
 		b.Fatal(err)
 	}
 	for _, v := range s.Voters {
-		if e.voters++; v.Results[0].State != voter.Saved && back[v] <= lastCall {
-			if e.unserved++; back[v] > v.Arrives+2*time.Second {
-				e.returned++
-			}
+		switch e.voters++; {
+		case v.Results[0].State == voter.Saved:
+		case came[v] <= lastCall:
+			e.unserved++
+		default:
+			e.gaveUp++
 		}
 	}
 }
@@ -243,12 +246,12 @@ func (e *ending) play(b *testing.B, seed uint64, rate float64) {
 func BenchmarkLastCall(b *testing.B) {
 	var e ending
 	for seed := range uint64(b.N) {
-		e.play(b, seed, []float64{2, 3, 5, 8, 12}[seed%5])
+		e.play(b, seed, []float64{2, 4, 7, 12, 25}[seed%5])
 	}
-	slices.Sort(e.times)
+	slices.Sort(e.service)
 	b.ReportMetric(float64(e.voters), "voters")
 	b.ReportMetric(float64(e.unserved), "unserved")
-	b.ReportMetric(float64(e.returned), "of-them-dropouts")
-	b.ReportMetric(e.times[len(e.times)/2].Seconds(), "final-p50-s")
-	b.ReportMetric(e.times[len(e.times)*3/4].Seconds(), "final-p75-s")
+	b.ReportMetric(float64(e.gaveUp), "dropped-out")
+	b.ReportMetric(e.service[len(e.service)/2].Seconds(), "final-p50-s")
+	b.ReportMetric(e.service[len(e.service)*3/4].Seconds(), "final-p75-s")
 }
