@@ -1,8 +1,8 @@
 # Measuring unlinkability
 
 [docs/privacy.md](../docs/privacy.md) has the method and the current results. This is how the measurement
-was chosen, and the two leaks that it found. Every figure is from `go test ./internal/unlinkability -v`, in
-simulated time.
+was chosen, and the leaks that it found. Unless a rehearsal is named, figures are from
+`go test ./internal/unlinkability -v`, in simulated time.
 
 ## Ranks, not only hits
 
@@ -65,7 +65,7 @@ bundles of each such batch, in six votes of 4,000. Of 38 batches, 6 were split, 
 | The office tells the first relay when a run begins | Not built. It helps only the first relay, and the message can be lost or outlive a restart |
 | The outcome names a relay | Not built. That relay can fail after the outcome, and the outcome is a stored format |
 | Everyone gives up on a relay at the roster's pace | Not built. The slowest comes no sooner, and the dial still spreads them |
-| Each watcher says when its batch set out, and how far it may be spread (chosen) | No new message, and it works at every relay. A liar can slow only a run that has moved, or whose relay started in the last minute |
+| Each watcher says when its batch set out, and how far it may be spread (chosen) | No new message, and it works at every relay. By its word a liar can slow only a run that has moved, or whose relay started or paused in the last minute |
 
 Large votes see too few such batches, so `TestRandomOutages -trials 100` makes only those. Split batches of
 100, and the median from invitation to receipt:
@@ -81,6 +81,49 @@ The small cases showed two faults that the large vote does not reach. A voter wi
 twice as long before the third, and fell 2.5 s behind those who had lost a connection. And a paused relay woke
 to send the envelopes that it had, after half their senders had left; it now passes the whole run on.
 
-What is left is listed in [docs/privacy.md](../docs/privacy.md#when-a-relay-fails). When no relay stays up, members
-take whichever answers, since voting comes first. A short pause could lengthen the hold, but so would every
-stall of a busy relay; we did not try it.
+## Found: cuts, short pauses, and the loss of every relay
+
+That left three relays failing and short pauses, and we had never measured a cut. The simulator's isolation breaks every
+connection that it touches, so we added a cut that only loses packets, which come again on TCP's timers. We also
+began to count a token that reaches the office twice. Cuts proved the worst case by far.
+
+| option | why, or why not |
+| --- | --- |
+| Every member acts as if it had the slowest round trip, so that any split is random | Not built. Handshakes cannot be slowed, so members still meet a cut in different states. Aligning the dials delays every run's shares, and puts all members as near the end of the hold as the slowest |
+| The relay waits for every member | Not built. A member who vanishes after the vector would delay the whole batch, and junk can make up the count |
+| The hold counts only time in which the relay ran and was heard, and a relay that passed a member on needs a later try (chosen) | Nothing waits when nothing fails. It costs an idle relay ten wakes a second, and a run two echoes each 100 ms and about ten more, whatever its size |
+
+Split batches of 300, from `TestRandomOutages -trials 300`. Before is `60f5fe7` with the new test:
+
+| outage | slowest at 0.2 s: before | after | slowest at 1.5 s: before | after |
+| --- | --- | --- | --- | --- |
+| three stop | 26 | 0 | 45 | 0 |
+| one pauses | 27 | 0 | 1 | 0 |
+| three stop or pause | 32 | 0 | 22 | 0 |
+| cut from the office | 8 | 0 | 0 | 0 |
+| cut from voters | 167 | 5 | 140 | 5 |
+| the same, under 0.1 s | 67 | 34 | 1 | 0 |
+| three of any kind | 88 | 15 | 81 | 9 |
+| one stops near the close | 0 | 0 | 32 | 30 |
+
+The median after one relay stops stayed at 5.5 s. After three it rose from 9.2 to 11.2 s, for the extra round, and after a
+cut from 4.2 to 5.5 s. Near the close 1,004 of 24,000 voters were refused, against 1,005 before.
+
+What we got wrong on the way:
+
+- **A relay sent signs of life before it had read the watch.** A slow member took one for being admitted, and so understated to
+  the next relay how long ago its batch had set out.
+- **The witnesses were at first the two nearest members.** An office with a colluder as one of them could then tell from a
+  silence that the other had vanished. They are now drawn at random.
+- **We counted members who had cast, to see whether many were missing.** A batch of which half vanished with their tokens
+  was then held into an outage of its office, and lost. The relay now counts those who have reached it.
+- **Overload looks like a cut.** A rule moved a run when a watcher left after a late echo. With the capital's offices
+  overloaded on 12 cores, it moved runs 226 times, and late echoes alone 33 times. Without the rule, and with an echo in any
+  run taken as proof for all, 2 were moved. Removed in `9614a1f`.
+
+We rehearsed the old and the new code side by side on a shortened `scenarios/capital.json`, on 12 cores of a 32-core Xeon VM busy with other
+work. With room to spare the p99 was 3.39 s and 3.40 s, and in another run 99% of holds ended within 9 ms of their time. In a surge that overloaded both,
+it was 13.3 s and 14.5 s. Where both collapsed, the new code served 12% fewer voters, and left 1.2% of ballots alone against 3.8%. We did not
+find out how much of that loss is the longer holds and how much the echoes.
+
+What is left is listed in [docs/privacy.md](../docs/privacy.md#when-a-relay-fails).
