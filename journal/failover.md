@@ -34,11 +34,49 @@ new leader's first entry, and is polled every 10 ms.
 
 Slow timers won. They lose only when a leader falls silent with its links intact, by a pause, a cut or a
 loss of power, and that second fits the targets. Short timers would keep about 51 cores busy across an idle
-federation, against 9. An idle leader is at the limit of 0.2%, not under it.
+federation, against 9.
 
 The stalls are made with SIGSTOP and only stand in for a crowded machine. We also ran town.json under each
 design, both at once on one shared core. Neither held a needless election, and both rehearsals failed
 because their voters starved, so that run settles nothing.
+
+## A rarer heartbeat when idle
+
+That left an idle leader at the limit of 0.2%. Its main thread woke ten times a second, at about 150 µs a time, so
+only fewer wakes could help.
+
+We first tried a heartbeat every 700 ms at all times, the rarest that lets one be lost in 1.5 s. The leader fell from
+0.21% to 0.17%, in one run of each. But 78 stalls then caused an election where they had caused none, and two
+simulated tests of faults missed their time limits. So the leader slows down only after 15 s without an entry.
+
+`go run ./internal/benchmark failover --for 120s`, five runs of each side by side on the same VM:
+
+| | always 500 ms | 700 ms when idle |
+| --- | --- | --- |
+| Idle leader, median and range | 0.17% (0.15 to 0.19) | 0.14% (0.13 to 0.15) |
+| The same over the first 30 s only | 0.16% (0.14 to 0.18) | 0.15% (0.14 to 0.18) |
+
+Runs made alone read higher and vary more: 0.18% to 0.21% before, and 0.18% in one run of 60 s after. In that pair of runs a
+killed leader was replaced in 16 and 15 ms, a paused one in 1,306 and 1,255 ms, and 142 stalls caused no election in either.
+A trace showed one cause of the spread. Two replicas that dial each other at once keep both connections, and each then carries a
+sign of life every second.
+
+## A disk that hangs
+
+Syncs run beside the turns, so a leader whose disk hangs goes on sending heartbeats. Its followers even commit its
+entries. But it applies none, so no run ends and no bundle that it took gets receipts.
+
+| option | why not |
+| --- | --- |
+| Stop the process after a timeout | A restarted replica needs all its peers, and its own disk. A common slowness would stop every replica |
+| Step down after a timeout | If all disks are slow, each new leader does the same |
+| Raft's transfer of leadership | It needs forced votes, which get round the followers' rule of helping no rival |
+| Step aside when the peers' disks are four times as fast | Chosen. Each message says how slow its sender's disk is, so it needs none of its own |
+
+Followers treat a leader that says it is aside as one whose link broke. In the simulator a successor leads within 3.6 s
+of the first stuck write. With a disk hung for good in the middle of a vote, the slowest voter who was not held
+back for the final batch took 5.1 to 6.5 s over six seeds
+(`go test ./internal/simulation -v -run WhileADiskHangs`). We did not make a real disk hang.
 
 ## What we found on the way
 
@@ -52,4 +90,3 @@ because their voters starved, so that run settles nothing.
   when it gives up the leader itself.
 - **A follower that was held up itself** wakes with its timer overdue and the leader's heartbeats unread.
   It waits 200 ms more, once.
-- **Not solved:** a leader whose disk hangs without an error goes on sending heartbeats, and is not replaced.

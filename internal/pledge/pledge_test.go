@@ -106,7 +106,9 @@ func newScene() *scene {
 	for i := range m.Offices[0].Replicas {
 		s.replicas = append(s.replicas, add(federation.ReplicaID{Replica: i}))
 	}
-	s.relay = add(m.RelayOrder(0, run().Roster.Run)[0])
+	for _, id := range slices.Backward(m.RelayOrder(0, run().Roster.Run)) {
+		s.relay = add(id)
+	}
 	return s
 }
 
