@@ -22,7 +22,9 @@ const (
 	// members of a batch share a process, and with it their checks. Machines
 	// take small blocks, since a burst must fit one machine's cores.
 	machineBlock = 256
-	processBlock = 2048
+	processBlock = 4000
+	// tripsToJoin is the round trips of a dial, and the join's way to the office.
+	tripsToJoin = 3.5
 	// votersPerProcess keeps a process under 20,000 descriptors even if all its
 	// voters wait at once, and a quarter of them are in runs, on two legs.
 	votersPerProcess = 16_000
@@ -142,7 +144,7 @@ func (p *Plan) Shared(office int) bool {
 	return slices.ContainsFunc(p.crowds[office], func(machine int) bool { return machine != p.Auditor(office) })
 }
 
-// A Party is some of one office's voters, in order of arrival.
+// A Party is some of one office's voters.
 type Party struct {
 	Office   int
 	Arrivals []scenario.Arrival
@@ -151,12 +153,35 @@ type Party struct {
 // Party returns those of an office's voters that a machine runs.
 func (p *Plan) Party(machine, office int) Party {
 	party, machines := Party{Office: office}, p.crowds[office]
-	for i, arrival := range p.Schedule[office] {
+	if !p.Visits(machine, office) {
+		return party
+	}
+	for i, arrival := range p.inQueueOrder(office) {
 		if machines[i/machineBlock%len(machines)] == machine {
 			party.Arrivals = append(party.Arrivals, arrival)
 		}
 	}
 	return party
+}
+
+// inQueueOrder returns an office's voters in the order in which their joins
+// should reach it, which is what makes them members of one batch. In a busy
+// office that order differs from the order of arrival by thousands of places.
+func (p *Plan) inQueueOrder(office int) []scenario.Arrival {
+	type joiner struct {
+		scenario.Arrival
+		joins float64
+	}
+	joiners := make([]joiner, len(p.Schedule[office]))
+	for i, arrival := range p.Schedule[office] {
+		joiners[i] = joiner{arrival, arrival.At + tripsToJoin*p.Scenario.Voter(office, arrival.Resident).RoundTrip.Seconds()}
+	}
+	slices.SortFunc(joiners, func(a, b joiner) int { return cmp.Or(cmp.Compare(a.joins, b.joins), a.Resident-b.Resident) })
+	arrivals := make([]scenario.Arrival, len(joiners))
+	for i := range joiners {
+		arrivals[i] = joiners[i].Arrival
+	}
+	return arrivals
 }
 
 // Processes deals a machine's voters among processes.
