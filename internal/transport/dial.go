@@ -54,6 +54,7 @@ func (dial DialFunc) open(ctx context.Context, address string, config *tls.Confi
 // the same header fields for every voter. The context covers only the dialling.
 // A replica that is too busy to shake hands gives a [protocol.Refusal].
 func DialLeg(ctx context.Context, dial DialFunc, to federation.Replica, leg protocol.Leg) (*WebSocket, error) {
+	growStack()
 	var source io.Reader
 	config := ClientTLS(to.Key)
 	if leg == protocol.Relayed {

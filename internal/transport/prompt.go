@@ -14,7 +14,8 @@ type Prompt interface {
 
 // Promptly returns conn as a Prompt, for a wrapper to build on. What the kernel
 // does not take at once waits as a leg's frames do, within the same limits, and
-// is still sent after Close.
+// is still sent after Close. What is given to Write leaves with the next Post, Read
+// or Close.
 func Promptly(conn net.Conn) Prompt { return promptSocket{newSocket(conn, maxVoterBacklog)} }
 
 type promptSocket struct{ *socket }

@@ -171,16 +171,23 @@ func (l *line) deliver() {
 			l.sender.Reset(wait)
 			return
 		}
-		l.pass(l.outgoing[0])
+		next := l.outgoing[0]
 		l.outgoing = slices.Delete(l.outgoing, 0, 1)
+		if len(l.outgoing) > 0 && l.outgoing[0].err != nil && time.Until(l.outgoing[0].due) <= 0 {
+			next.err, l.outgoing = l.outgoing[0].err, nil
+		}
+		l.pass(next)
 	}
 }
 
 func (l *line) pass(p packet) {
-	if p.err != nil {
-		_ = l.Prompt.Close() // nobody is left to tell
+	if l.bytes.Add(int64(len(p.data))); p.err == nil {
+		l.Prompt.Post(p.data)
 		return
 	}
-	l.bytes.Add(int64(len(p.data)))
-	l.Prompt.Post(p.data)
+	// As from a real voter, the last bytes and the close leave together.
+	if len(p.data) > 0 {
+		_, _ = l.Prompt.Write(p.data) // nobody is left to tell
+	}
+	_ = l.Prompt.Close()
 }

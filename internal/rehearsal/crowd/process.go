@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"runtime"
 	"runtime/pprof"
 	"slices"
 	"time"
@@ -21,19 +20,8 @@ import (
 // Role is the argument by which a child knows that it is to call [Serve].
 const Role = "voters"
 
-const (
-	// A process takes a processor for every so many voters in its busiest
-	// second. An idle one would only spin, and with too few the members of a
-	// batch would wait for each other, as real ones do not.
-	votersPerProcessor = 75
-	minProcessors      = 4
-	// ballast is never touched, and so takes no memory. It makes collections
-	// rare while the heap is small, and unlike a higher GOGC it does not
-	// multiply the heap of a process whose voters are all waiting.
-	ballast = 128 << 20
-	// stopGrace lets a process record the voters that it abandons.
-	stopGrace = 20 * time.Second
-)
+// stopGrace lets a process record the voters that it abandons.
+const stopGrace = 20 * time.Second
 
 // Orders are all that a process of voters is told.
 type Orders struct {
@@ -60,8 +48,7 @@ func Serve(ctx context.Context, stdin io.Reader, stdout io.Writer) error {
 	if err != nil {
 		return err
 	}
-	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), max(busiestSecond(o.Parties)/votersPerProcessor, minProcessors)))
-	defer runtime.KeepAlive(make([]byte, ballast))
+	defer tune(o.Parties)()
 	if o.CPUProfile != "" {
 		profile, err := os.Create(o.CPUProfile)
 		if err != nil {
@@ -76,17 +63,6 @@ func Serve(ctx context.Context, stdin io.Reader, stdout io.Writer) error {
 	to := history.NewWriter(stdout)
 	New(s, m, history.NewClock(o.Opens), to).Run(proc.Follow(ctx, input, func(struct{}) {}), o.Parties)
 	return to.Err()
-}
-
-func busiestSecond(parties []plan.Party) (most int) {
-	arrivals := map[int]int{}
-	for _, party := range parties {
-		for _, arrival := range party.Arrivals {
-			arrivals[int(arrival.At)]++
-			most = max(most, arrivals[int(arrival.At)])
-		}
-	}
-	return most
 }
 
 // A Process is a child that runs voters.
@@ -104,7 +80,9 @@ func Start(program []string, cores []int, o Orders, each func(history.Record, []
 		return nil, err
 	}
 	defer stdout.Close()
-	child, err := proc.Start(proc.Command{Args: append(slices.Clone(program), Role), Stdout: stdout, Stderr: os.Stderr, Cores: cores})
+	child, err := proc.Start(proc.Command{
+		Args: append(slices.Clone(program), Role), Env: []string{keepStacks}, Stdout: stdout, Stderr: os.Stderr, Cores: cores,
+	})
 	if err != nil {
 		return nil, errors.Join(err, records.Close())
 	}

@@ -26,6 +26,7 @@ type Usage struct {
 // A Command describes a child.
 type Command struct {
 	Args           []string // the program first
+	Env            []string // in addition to this process's
 	Stdout, Stderr *os.File
 	Cores          []int // if set, the only ones that it runs on
 }
@@ -55,6 +56,7 @@ var spawner = sync.OnceValue(func() chan<- func() {
 func Start(c Command) (*Child, error) {
 	command := exec.Command(c.Args[0], c.Args[1:]...) //nolint:gosec,noctx // this program again; Child ends it
 	command.Stdout, command.Stderr, command.SysProcAttr = c.Stdout, c.Stderr, tiedToParent()
+	command.Env = append(os.Environ(), c.Env...)
 	input, err := command.StdinPipe()
 	if err != nil {
 		return nil, err
