@@ -37,22 +37,53 @@ func (o *municipal) checkLog(ctx context.Context, seal *record.SignedSeal) error
 	bundles := inOrder(o.width/2+1, upTo(outline.Bundles()), func(n int) ([][]byte, error) {
 		return read(ctx, o.auditor, o.office, func(r public.Reader) ([][]byte, error) { return r.Bundle(outline, n) })
 	})
-	check := func(g *group) (Batch, error) { return o.checkGroup(ctx, seal.Referendum, g) }
+	check := func(some []*group) ([]Batch, error) { return o.checkGroups(ctx, seal.Referendum, some) }
 
 	count := newRecount(o.manifest, seal.Seal)
-	for batch, err := range inOrder(o.width, groups(bundles), check) {
-		if err == nil && !o.shallow {
-			err = count.add(batch)
+	for batches, fault := range inOrder(o.width, gather(groups(bundles)), check) {
+		for _, batch := range batches {
+			if !o.shallow {
+				if err := count.add(batch); err != nil {
+					return err
+				}
+			}
+			o.count(batch)
 		}
-		if err != nil {
-			return err
+		if fault != nil {
+			return fault
 		}
-		o.count(batch)
 	}
 	if o.shallow {
 		return nil
 	}
 	return count.matchSeal()
+}
+
+// tokensAtOnce is the most tokens in the groups that are checked together. Each
+// has two signatures, and more than 1,024 in an equation save nothing.
+const tokensAtOnce = 512
+
+// gather puts consecutive groups together. An error follows those before it.
+func gather(groups iter.Seq2[*group, error]) iter.Seq2[[]*group, error] {
+	return func(yield func([]*group, error) bool) {
+		var some []*group
+		tokens := 0
+		for g, err := range groups {
+			if err != nil {
+				_ = yield(some, nil) && yield(nil, err)
+				return
+			}
+			size := max(1, g.batch.Polynomial.Degree()) // a false batch may claim none
+			if tokens += size; tokens > tokensAtOnce {
+				if !yield(some, nil) {
+					return
+				}
+				some, tokens = nil, size
+			}
+			some = append(some, g)
+		}
+		yield(some, nil)
+	}
 }
 
 // groups cuts a log into its groups, and checks the order of the batches.

@@ -1,6 +1,7 @@
 package audit_test
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"slices"
@@ -116,6 +117,28 @@ func TestAnOfficeThatSignsALieIsCaught(t *testing.T) {
 			*f = forgery{}
 			f.add(other[1])
 			f.add(other[0])
+		}},
+		{"a choice changed in a later batch", ", entry 25: the ballot's signature is false", func(f *forgery) {
+			*f = forgery{}
+			f.add(other[0])
+			f.add(other[1])
+			f.entries[25].Ballot.Choice = (f.entries[25].Ballot.Choice + 1) % 3
+		}},
+		{"a choice changed, and a later batch at fault too", ", entry 19: the ballot's signature is false", func(f *forgery) {
+			*f = forgery{}
+			f.add(other[0])
+			f.add(other[1])
+			f.entries[19].Ballot.Choice = (f.entries[19].Ballot.Choice + 1) % 3
+			f.entries[26] = f.entries[25]
+		}},
+		{"a member's false signature in a later batch", ", entry 20: the transcript of run *holds a false signature", func(f *forgery) {
+			forged := other[1]
+			forged.transcript = slices.Clone(forged.transcript)
+			member := forged.Roster.Joins[slices.Collect(forged.Result.Members.All())[0]].Credential
+			forged.transcript[bytes.Index(forged.transcript, member[:])+len(member)] ^= 1
+			*f = forgery{}
+			f.add(other[0])
+			f.add(forged)
 		}},
 		{"two tokens for one voter", ", entry 20: voter *gets a second token", func(f *forgery) {
 			*f = forgery{}

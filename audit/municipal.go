@@ -18,7 +18,7 @@ import (
 type municipal struct {
 	*auditor
 	office int
-	width  int // batches checked at once
+	width  int // jobs at once
 	roll   *federation.Roll
 
 	// runs remembers the transcripts that serve more than one referendum, so
@@ -52,36 +52,57 @@ func (a *auditor) checkMunicipal(ctx context.Context, office, width int) {
 	}
 }
 
-// checkGroup checks all that a batch and its ballots can show by themselves.
-// The members' signatures and the ballots' are verified in one go, which is
-// cheaper than in two.
-func (o *municipal) checkGroup(ctx context.Context, referendum int, g *group) (Batch, error) {
+// A checkedGroup has passed, but for its signatures. Among the claims of a
+// sig.Batch, its members' come just before ballotsFrom, and its ballots' from there.
+type checkedGroup struct {
+	*group
+	run         *checkedRun
+	ballotsFrom int
+}
+
+// checkGroups returns the batches before the first fault, and that fault. All
+// their signatures are verified in one go, since a longer equation is cheaper.
+func (o *municipal) checkGroups(ctx context.Context, referendum int, groups []*group) (batches []Batch, fault error) {
 	var signatures sig.Batch
-	run, err := o.checkTranscript(ctx, g.batch, &signatures)
-	if err != nil {
-		return Batch{}, g.at(0, err)
+	var checked []checkedGroup
+	for _, g := range groups {
+		c, err := o.checkGroup(ctx, referendum, g, &signatures)
+		if fault = err; err != nil {
+			break
+		}
+		checked = append(checked, c)
 	}
-	batch := Batch{Office: o.office, Referendum: referendum, Run: g.batch.Run, Entry: g.entry, Members: run.members, Ballots: g.ballots}
-	if o.shallow {
-		o.runs.Store(g.batch.Transcript, run)
-		return batch, nil
+	bad := signatures.Verify()
+	for _, c := range checked {
+		switch {
+		case bad != nil && bad[0] < c.ballotsFrom:
+			return batches, c.at(0, invalid("the transcript of run %v holds a false signature", c.run.id))
+		case bad != nil && bad[0] < c.ballotsFrom+len(c.ballots):
+			return batches, c.at(1+bad[0]-c.ballotsFrom, invalid("the ballot's signature is false"))
+		case o.shallow || len(c.run.polynomials) > 1:
+			o.runs.Store(c.batch.Transcript, c.run) // only now, with its signatures known to be true
+		}
+		batches = append(batches, Batch{
+			Office: o.office, Referendum: referendum, Run: c.batch.Run, Entry: c.entry, Members: c.run.members, Ballots: c.ballots,
+		})
 	}
-	if run.id != g.batch.Run || run.polynomials[referendum] != hashPolynomial(g.batch.Polynomial) {
-		return batch, g.at(0, invalid("the batch's tokens are not those that its transcript gives"))
+	return batches, fault
+}
+
+// checkGroup checks all that a batch and its ballots can show by themselves. It
+// leaves the signatures to the caller.
+func (o *municipal) checkGroup(ctx context.Context, referendum int, g *group, signatures *sig.Batch) (checkedGroup, error) {
+	run, err := o.checkTranscript(ctx, g.batch, signatures)
+	c := checkedGroup{g, run, signatures.Len()}
+	switch {
+	case err != nil:
+		return c, g.at(0, err)
+	case o.shallow:
+		return c, nil
+	case run.id != g.batch.Run || run.polynomials[referendum] != hashPolynomial(g.batch.Polynomial):
+		return c, g.at(0, invalid("the batch's tokens are not those that its transcript gives"))
 	}
-	ofMembers := signatures.Len()
-	if err := o.checkBallots(referendum, g, &signatures); err != nil {
-		return batch, err
-	}
-	switch bad := signatures.Verify(); {
-	case bad != nil && bad[0] < ofMembers:
-		return batch, g.at(0, invalid("the transcript of run %v holds a false signature", run.id))
-	case bad != nil:
-		return batch, g.at(1+bad[0]-ofMembers, invalid("the ballot's signature is false"))
-	case len(run.polynomials) > 1:
-		o.runs.Store(g.batch.Transcript, run) // only now, with its signatures known to be true
-	}
-	return batch, nil
+	return c, o.checkBallots(referendum, g, signatures)
 }
 
 // checkTranscript redoes the run of a batch. That shows its members to be on
