@@ -13,7 +13,7 @@ machine the burst is some 50 CPU-seconds, most of it the simulated voters' own.
 
 | option | result |
 | --- | --- |
-| Start all but the reserve at last call itself | In the queue's model the burst fell from 9,400 voters to 8,400, and those delayed over 1.2 s rose from 1,700 to 2,200. Dropped |
+| Start all but the reserve at last call itself | In the queue's model the burst fell from 9,400 voters to 8,400, and those delayed over 1.2 s rose from 1,700 to 2,200. Dropped then; see below for a form that pays |
 | Dial the relay while still in the queue | Not built. By the steps' times it saves about 0.15 s at the median and nothing in the tail, and holds a second connection for every waiting voter |
 | **Ask the doors whether anyone is still connecting, and start as soon as nobody is** | Kept (8af33ec) |
 
@@ -39,6 +39,30 @@ machine it lost one voter of 128,185 at last call. We did not find out whether t
 too late for the doors, and mended both (97d9348): the doors allow 375 ms, and an office that has seen nobody drop
 out waits 1.5 s longer before it cuts anyone from a final batch. Two further runs lost nobody, and the
 region's p99 stayed where it was (2.95 to 3.32 s before, 3.04 to 3.12 s after).
+
+## Dropouts who are back just in time
+
+Three to six voters of the region were turned away in each run. Most had dropped out after saving a vector, and came back
+just before last call. Such a voter must ask the relay before it may dial the office, so it is first seen after five and a
+half round trips, not one and a half. The office knows who is away, and their round trips.
+
+`go test ./internal/simulation -run '^$' -bench LastCall -benchtime 250x`: 250 offices of 2 to 25 voters a second, 111,914
+voters, in virtual time. The final batches' 75th percentile is about the region's p99. All rows are from before relays were dialled early.
+
+| option | on time, yet unserved | final batches' service, p50 | p75 |
+| --- | --- | --- | --- |
+| Do not wait for them | 2 | 1.56 s | 1.60 s |
+| The whole line waits while such a dropout is away | 0 | 1.57 s | 1.71 s |
+| Only a reserve of the quickest waits, in any line that can fill two batches | 0 | 1.55 s | 1.63 s |
+| **The same, but a line that was held back stays whole** | **0** | **1.56 s** | **1.64 s** |
+
+A run is as slow as its slowest member, so a batch of short round trips makes up for its wait. A held line stays whole
+for the reason in [queue.md](queue.md). Nine rehearsals of a quarter of the region on 8 cores of a busy machine could not tell the first three apart:
+their p99 ran from 3.3 to 5.7 s.
+
+We did not build the other way, which is to void a final run when such a voter appears and rerun it. At 2% a step,
+the rerun of 50 would lose two voters to serve one. For the same reason an honest voter who is cut from the final batch stays
+unserved. They used to be told *closed*, and are now told *stranded*, so a report counts them there.
 
 ## Jams
 

@@ -11,7 +11,7 @@ Holding voters back cures that and makes them wait. The question was how many, a
 
 ## Options
 
-Ten seeds each. "Fading" lets arrivals fall to 30% of the peak over the last third. "Delay" is the
+Ten seeds each, before the model had dropouts. "Fading" lets arrivals fall to 30% of the peak over the last third. "Delay" is the
 time from when a voter's batch could have started to when it did; it adds to `service_s` as it stands.
 
 | what is held back | stranded, steady | stranded, fading | wait p50 | wait p99 | delay p99 |
@@ -54,6 +54,12 @@ percentile. In a real day they would not be.
 
 No forecast sees a cliff coming. If arrivals stop dead long before last call, the voters then
 waiting are stranded, and get a signed refusal. Only the second row prevents that, at ten times the delay.
+A forecast that reacts faster would not help, because the batch that leaves too few behind starts
+before the silence does.
+
+The forecast once counted a voter at the time of the join. After a failover everyone joins again within a
+second, which looked like a rush and ended the hold-back. It now counts the time at which each asked
+(`TestVotersWhoComeBackTogetherAreNoRush`).
 
 The cap by the absent has a price too. When nearly all of a small roll has voted, the last 40 or so
 wait for the few who have not come, or for last call, however far off that is.

@@ -42,4 +42,42 @@ that they hold up one batch in each spell of patience.
 - **One slow voter could strand a whole office.** With a 1.5 s round trip in the final batch, the run
   was too late to issue and all 35 lost their vote. A hostile voter could have done it on purpose. The
   queue now knows how long a run takes with each voter, and leaves out whoever would make it too late.
-  That voter is then the one who is stranded, which we have not solved.
+  That voter was then the one who was stranded: see below.
+
+## Slow voters at last call
+
+A run with a 1.5 s voter needs five round trips from the invitation and 0.3 s, which is 7.8 of the 8 s.
+The final batch starts 0.4 s after last call. So such a voter needs an earlier batch, if only the one
+that leaves its reserve behind at last call itself.
+
+| option | result |
+| --- | --- |
+| Start a short batch for them before anyone's patience has run out | What we first did. The mixing policy does not allow it. Removed |
+| Shorten the hold to fit the close | Not built. A ballot that just misses the hold travels alone, and the office knows who was slow |
+| **Have them take the last batch that is sure to come** | Kept. Before, they sat out their own patience and watched it leave |
+| **Let a held line go whole at their last start** | Kept, if that saves twice as many as are expected still to ask. At one for one it stranded 8 ordinary voters where this strands 2 |
+
+In the simulator, 60 offices of 1 to 12 voters a second for 45 s, with 14,156 voters and no dropouts:
+
+| | slow voters left out, of 278 | others left out | all on lines of 0.3 to 1.5 s: left out |
+| --- | --- | --- | --- |
+| before | 94 | 0 | 861 |
+| with both rules | 74 | 2 | 596 |
+| **and with the relay dialled before the invitation** | **41** | **5** | **611** |
+
+A tenth of the slow voters ask in the last 4.5 s, and are still connecting at last call. The others who are left out
+wait in a busy office whose line cannot fill two batches. There either they or the last to ask must
+lose, and only a longer last call serves both.
+
+## Cheats against the clock
+
+We believed that one cheat could not strand a final batch. A sweep in the simulator over the cheat's
+offence, round trip (0.1 to 1.5 s) and dawdling (0 to 1.8 s a step) stranded all 40 honest voters in 155 of 468
+cases. There were three causes, and with them mended it is none.
+
+- The 1.5 s that an office without dropouts adds to each step was the cheat's to use. It now ends a third of the way to the close.
+- A key that cannot be rebuilt was waited for by the slowest member's pace. It is now by that of four in five.
+- No batch started in the last 3 s, though a run of voters within 200 ms takes 1.6 s. Each voter now has a last start of their own.
+
+Cheats who take turns cost a run each. The final batch now outlasts four false vectors (three before) or
+two dealers of false shares (one before). `TestCheatsCannotRunOutTheClock` keeps the cases.

@@ -48,7 +48,11 @@ func (v *voter) fit(a *door.Arrival, p *past) {
 // takes returns how long a run with this voter lasts, up to its bundle's entry:
 // either the steps one after another, or the dial to the relay beside them.
 func (v *voter) takes() time.Duration {
-	return max(3*(v.allowed+baseSlack)+v.usual, v.allowed+baseSlack+(dialTrips-1)*v.roundTrip) + castMargin
+	dial := v.allowed + baseSlack + (dialTrips-1)*v.roundTrip
+	if v.early > 0 {
+		dial = dialTrips * v.roundTrip // the bare time that relayed leaves
+	}
+	return max(3*(v.allowed+baseSlack)+v.usual, dial) + castMargin
 }
 
 // A stopwatch times the answers to one step.

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"referendum/federation"
 )
 
 const (
@@ -12,6 +14,9 @@ const (
 	leeway = 200 * time.Millisecond
 	// connecting is how long a usual voter takes from asking to joining.
 	connecting = 300 * time.Millisecond
+	// maxParty bounds the look down a long line. It is a batch and its reserve,
+	// with room to spare, so that those behind make no difference to the next start.
+	maxParty = 3 * federation.MaxBatch
 )
 
 // A party is those of a line who may start now.
@@ -52,6 +57,9 @@ func (q *Queue[V]) party(l *line[V], now time.Time, absent int) party[V] {
 	var slow []*Ticket[V]
 	var hurry time.Time
 	for _, t := range l.tickets {
+		if max(len(slow), len(p.tickets)) == maxParty {
+			break
+		}
 		switch last := q.lastStart(t, closes); {
 		case now.After(last):
 		case t.slow():
@@ -69,12 +77,13 @@ func (q *Queue[V]) party(l *line[V], now time.Time, absent int) party[V] {
 	return p
 }
 
-// callSlow puts the slow voters at the head of the party if the first of them is
-// due, or if no later batch is sure to leave them time for a rerun.
+// callSlow puts the slow voters at the head of the party if they fill a batch,
+// if the first of them is due, or if no later batch is sure to leave them time
+// for a rerun.
 func (q *Queue[V]) callSlow(p *party[V], slow []*Ticket[V], hurry, lastCall, now time.Time, absent int) {
 	inGoodTime := hurry.Add(-maxRunTime)
 	p.again = earlier(q.due(lastCall, slow[0]), inGoodTime)
-	if now.Before(p.again) && q.forecast.atLeast(now, inGoodTime.Sub(now), absent) >= q.mixing.Batch+q.Needed() {
+	if len(slow) < q.mixing.Batch && now.Before(p.again) && q.forecast.atLeast(now, inGoodTime.Sub(now), absent) >= q.mixing.Batch+q.Needed() {
 		return
 	}
 	if p.oldest == nil || len(slow) >= q.mixing.Floor || slow[0].Since.Before(p.oldest.Since) {

@@ -107,6 +107,16 @@ func TestSlowVotersShareOneBatch(t *testing.T) {
 	}
 }
 
+func TestAFullBatchOfSlowVotersGoesAtOnce(t *testing.T) {
+	q := filled(64, 1, [2]float64{0, 1000})
+	for range 1050 {
+		q.Add(&Ticket[int]{Since: at(1), Takes: 9 * time.Second})
+	}
+	if got := sizes(q, 1, plenty); len(got) != 10 || q.Len() != 64+50 {
+		t.Errorf("batches of %v leave %d waiting, want ten full ones of the slow", got, q.Len())
+	}
+}
+
 // The vote closes at 1000, so a voter whose run takes 9 s must start by 991.
 func TestSlowVoterNearLastCall(t *testing.T) {
 	for name, c := range map[string]struct {

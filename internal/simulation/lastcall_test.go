@@ -40,16 +40,17 @@ func TestSlowVoterIsServedAtLastCall(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
 		others             int
-		until              time.Duration // the others come evenly up to then
+		from, until        time.Duration // the others come evenly between these
 		arrives, roundTrip time.Duration
 	}{
-		"in a line that is held back":       {34, 12 * time.Second, time.Second, slowLine},
-		"in the last batch before that":     {95, townLastCall, 3 * time.Second, slowLine},
-		"in the final batch, where it fits": {40, townLastCall, 14 * time.Second, 1300 * time.Millisecond},
+		"in a line that is held back":        {34, 0, 12 * time.Second, time.Second, slowLine},
+		"in the last batch before that":      {95, 0, townLastCall, 3 * time.Second, slowLine},
+		"at last call, ahead of the reserve": {80, 14 * time.Second, townLastCall, 15 * time.Second, slowLine},
+		"in the final batch, where it fits":  {40, 0, townLastCall, 14 * time.Second, 1300 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newTown(t, 1, c.others+20, townCloses)
-			addHonest(s, c.others, 0, c.until)
+			addHonest(s, c.others, c.from, c.until)
 			arriving(s, c.arrives, c.roundTrip)
 			expectSaved(t, s, s.Voters)
 		})
