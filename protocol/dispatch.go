@@ -21,6 +21,7 @@ const (
 	TopicOutcome Topic = 6 // one item, the body of a KindOutcome frame
 	TopicReplies Topic = 7 // an item for each envelope of the bundle, in order; empty if it did not open
 	TopicRetry   Topic = 8 // no items: "send that bundle to another replica"
+	TopicLeads   Topic = 9 // no items or run: "this replica has begun to lead"
 )
 
 // MaxBundle is the most items in a Dispatch, and so the most envelopes in a bundle.

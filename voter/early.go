@@ -23,7 +23,7 @@ type early struct {
 
 func (e *early) has(link Link) bool { return e != nil && e.link == link }
 
-func (s *Session) dialEarly(body []byte) error {
+func (s *Session) takeRelay(body []byte) error {
 	named, err := protocol.ParseRelay(body)
 	if err != nil || s.step != awaitInvitation {
 		return err
@@ -32,10 +32,13 @@ func (s *Session) dialEarly(body []byte) error {
 	if named.Index >= len(relays) {
 		return fmt.Errorf("the office has no relay %d", named.Index)
 	}
-	s.dropEarly()
-	relay := relays[named.Index]
-	s.early = &early{line: line{link: s.out.dial(protocol.Relayed, relay), dialled: s.now}, relay: relay}
+	s.dialEarly(relays[named.Index])
 	return nil
+}
+
+func (s *Session) dialEarly(relay federation.ReplicaID) {
+	s.dropEarly()
+	s.early = &early{line: line{link: s.out.dial(protocol.Relayed, relay), dialled: s.now}, relay: relay}
 }
 
 func (s *Session) dropEarly() {

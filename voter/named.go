@@ -56,7 +56,7 @@ func (s *Session) fromOffice(line *line, kind protocol.Kind, body []byte) error 
 	case kind == protocol.KindHello:
 		return s.join(body)
 	case kind == protocol.KindRelay:
-		return s.dialEarly(body)
+		return s.takeRelay(body)
 	case kind == protocol.KindInvitation && s.step == awaitInvitation:
 		return s.commit(body)
 	case kind == protocol.KindList && s.step == awaitList:

@@ -3,8 +3,11 @@ package voter
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
+	"referendum/federation"
+	"referendum/internal/wire"
 	"referendum/protocol"
 	"referendum/record"
 	"referendum/shuffle"
@@ -131,9 +134,20 @@ func (s *Session) takeOutcome(body []byte) error {
 	case record.Blame:
 		return s.openKeys()
 	default:
+		s.preferSigner(body)
 		s.leave(Voided)
 	}
 	return nil
+}
+
+// preferSigner picks the replica to join at from those that have just signed an
+// outcome. A run is mostly void because its leader has failed, and that is where
+// the voter is likely to have joined.
+func (s *Session) preferSigner(outcome []byte) {
+	signatures := federation.ReadStatement(wire.NewReader(outcome)).Signatures
+	if !slices.ContainsFunc(signatures, func(by federation.ReplicaSignature) bool { return by.Replica == s.named.first }) {
+		s.named.first = signatures[s.random()%uint64(len(signatures))].Replica
+	}
 }
 
 func (s *Session) takeTokens(outcome *record.Outcome) {
@@ -171,7 +185,9 @@ func (s *Session) openKeys() error {
 	s.forgetRun()
 	s.out.report(Progress{Stage: Voided, Run: s.run, Blame: true})
 	s.relayed.send(protocol.Frame(protocol.KindOpening, opening))
-	s.advance()
+	if s.advance(); s.step == awaitHello {
+		s.dialEarly(s.relayed.servers[0]) // the office uses it for the rerun too
+	}
 	return nil
 }
 

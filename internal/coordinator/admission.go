@@ -27,9 +27,6 @@ const (
 	// about the time they spent with its predecessor. Later, the claim could
 	// only serve to cut the queue and to make batches small.
 	believeWaits = 15 * time.Second
-	// maxAwait bounds the wait for the members of a void run. It holds up every
-	// short batch, the final one too, and a slow member may never come.
-	maxAwait = 1500 * time.Millisecond
 )
 
 // A past is what the leader remembers of a voter who was in a run and has no
@@ -43,7 +40,7 @@ type past struct {
 	cutAt     time.Duration // when the voter was last cut, until they are back
 	struckAt  time.Duration // when the last strike was earned
 	resumes   time.Duration // what they need to be seen again, if they must ask the relay first
-	awaited   bool          // cleared in a void run, and expected back at once
+	awaited   *absence      // if cleared in a void run, and expected back at once
 }
 
 func (c *Coordinator) pastOf(v *voter) *past {
@@ -69,36 +66,6 @@ func (c *Coordinator) strike(v *voter) {
 	c.dropouts++
 	if over := p.strikes - freeStrikes; over > 0 {
 		p.notBefore = c.Host.Now() + min(time.Second<<min(over-1, 6), maxBackoff)
-	}
-}
-
-// await keeps short batches from starting until the blameless members of a
-// void run are back, so that they rerun together, or until wait has passed.
-func (c *Coordinator) await(members []*voter, wait time.Duration) {
-	pasts, wait := make([]*past, len(members)), min(wait, maxAwait)
-	for i, v := range members {
-		pasts[i] = c.pastOf(v)
-		if !pasts[i].awaited {
-			pasts[i].awaited = true
-			c.awaited++
-		}
-	}
-	c.queue.Gather(c.now().Add(wait))
-	c.after(wait, func() {
-		for _, p := range pasts {
-			c.stopAwaiting(p)
-		}
-	})
-}
-
-func (c *Coordinator) stopAwaiting(p *past) {
-	if !p.awaited {
-		return
-	}
-	p.awaited = false
-	if c.awaited--; c.awaited == 0 {
-		c.queue.Gathered()
-		c.stale = true
 	}
 }
 
@@ -134,13 +101,14 @@ func (c *Coordinator) arrive(s seat, a *door.Arrival) {
 		// Only once, or one voter could pass for a rush and so end the hold-back.
 		c.seen.SetBit(&c.seen, v.index, 1)
 		c.queue.Arrived(c.dialled(a, now))
+		c.regather(a, now)
 	}
 	if p != nil {
 		if p.cutAt != 0 && c.Host.Now()-p.cutAt < backAtOnce {
 			c.dropouts-- // only slow
 		}
 		p.cutAt, p.resumes = 0, 0
-		c.stopAwaiting(p)
+		c.welcomeBack(v, p)
 	}
 	c.seats[s], c.present[v.index] = v, v
 	c.keys[v.join.Pad], c.keys[v.join.Mail] = true, true
@@ -225,7 +193,7 @@ func (c *Coordinator) since(a *door.Arrival, p *past, now time.Time) time.Time {
 	since := c.dialled(a, now)
 	switch oldest, anyone := c.queue.Oldest(); {
 	case p == nil:
-	case p.awaited:
+	case p.awaited != nil:
 		// Their last batch was due, so this one is.
 		return c.queue.Overdue(p.since, now)
 	case anyone && oldest.Before(since):

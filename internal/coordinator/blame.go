@@ -15,8 +15,8 @@ import (
 // waiting out the deadline. Four in five are almost always enough, since the
 // keys of the rest can be rebuilt. So the leader tries with those first.
 type blame struct {
-	backBy  time.Duration // when the members should all have joined again
-	tried   bool          // with only some of the openings
+	began   time.Duration
+	tried   bool // with only some of the openings
 	judging bool
 	final   bool                   // no more openings are waited for
 	silent  map[sig.PublicKey]bool // members who were waited for in vain
@@ -24,7 +24,9 @@ type blame struct {
 
 func (r *run) beginBlame() {
 	now := r.c.Host.Now()
-	r.stage, r.blame = openings, &blame{backBy: now + r.rejoinTime()}
+	r.stage, r.blame = openings, &blame{began: now}
+	r.expectBack()
+	r.c.useRelay(r.relay) // which the members dial again as they open their keys
 	r.setTimer(now+openingTime+r.relayed(), func() {
 		r.blame.final = true
 		r.opened()

@@ -34,9 +34,6 @@ const (
 	recheck = time.Second
 	// retrySoon is the pause after the log or the clock was not to be had.
 	retrySoon = 50 * time.Millisecond
-	// regather is how long a new leader lets the old one's voters come back
-	// before it starts a short batch without them.
-	regather = 750 * time.Millisecond
 )
 
 // A Log is what a Coordinator needs of its replica.
@@ -96,8 +93,8 @@ type Coordinator struct {
 	offset time.Time
 	// dropouts counts the times that a voter left a run and was not back at once.
 	dropouts int
-	// awaited counts the cleared of void runs who are on their way back.
-	awaited int
+	// away holds the cleared of void runs who are on their way back.
+	away []*absence
 
 	stale    bool // the queue has changed since it was last looked at
 	wakeAt   time.Duration

@@ -115,11 +115,10 @@ func (r *run) applied(kind record.Kind) {
 		}
 	}
 	if cleared != nil {
-		wait := r.rejoinTime()
-		if r.blame != nil {
-			wait = max(r.blame.backBy-r.c.Host.Now(), 0)
+		if r.blame == nil {
+			r.expectBack()
 		}
-		r.c.await(cleared, wait)
+		r.await(cleared)
 	}
 	r.end()
 }

@@ -36,7 +36,7 @@ type Relays interface {
 // nextRelay is the relay of the next run.
 type nextRelay struct {
 	index int
-	told  []*voter // who were told to dial it, the earliest first
+	told  []*voter // who are waiting, and have dialled it
 }
 
 func (c *Coordinator) relays() []federation.ReplicaID {
@@ -53,11 +53,16 @@ func (c *Coordinator) announce(now time.Time) {
 	c.checkRelay()
 	for _, ticket := range soon {
 		if v := ticket.Voter; v.dialled == 0 && v.early > 0 {
-			v.dialled, v.early, c.next.told = c.Host.Now(), v.early-1, append(c.next.told, v)
+			c.countOn(v, c.Host.Now())
 			c.tell(v, protocol.Relay{Index: c.next.index}.Frame())
 		}
 	}
 	c.wakeIn(keepAliveTick) // to probe again
+}
+
+// countOn notes that a waiting voter was given cause to dial the next relay.
+func (c *Coordinator) countOn(v *voter, since time.Duration) {
+	v.dialled, v.early, c.next.told = since, v.early-1, append(c.next.told, v)
 }
 
 // checkRelay moves on from a relay that is not well, if another is. It counts on
@@ -77,10 +82,16 @@ func (c *Coordinator) moveOn() {
 	for step := 1; step < relays; step++ {
 		index := (c.next.index + step) % relays
 		if _, well := c.Relays.Probe(index); well {
-			c.forgetDials(everyone)
-			c.next.index = index
+			c.useRelay(index)
 			return
 		}
+	}
+}
+
+func (c *Coordinator) useRelay(index int) {
+	if index != c.next.index {
+		c.forgetDials(everyone)
+		c.next.index = index
 	}
 }
 
@@ -99,17 +110,18 @@ func everyone(*voter) bool { return true }
 // steer returns the roster whose run has the next relay.
 func (c *Coordinator) steer(roster *shuffle.Roster) *shuffle.Roster {
 	c.checkRelay()
-	relay := c.relays()[c.next.index]
-	roster = roster.Through(c.Signer, relay)
-	if c.manifest.RelayOrder(roster.Office(), roster.Run)[0] != relay {
-		c.forgetDials(everyone)
-	}
+	roster = roster.Through(c.Signer, c.relays()[c.next.index])
+	c.useRelay(c.firstRelay(roster)) // the same, unless no pace would do
 	return roster
+}
+
+func (c *Coordinator) firstRelay(roster *shuffle.Roster) int {
+	return slices.Index(c.relays(), c.manifest.RelayOrder(roster.Office(), roster.Run)[0])
 }
 
 // takeTurns spreads runs over the relays, as far as that wastes no connection.
 func (c *Coordinator) takeTurns() {
-	if c.forgetDials(func(*voter) bool { return false }); len(c.next.told) == 0 {
+	if c.forgetDials(func(*voter) bool { return false }); len(c.next.told)+len(c.away) == 0 {
 		c.moveOn()
 	}
 }

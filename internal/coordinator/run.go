@@ -30,6 +30,7 @@ type run struct {
 	shuffle *shuffle.Run
 	members []*voter // by place
 	stage   stage
+	relay   int // the first, among the office's
 
 	invited time.Duration
 	pending int // members whose answer to this step is awaited
@@ -63,6 +64,7 @@ func (c *Coordinator) start(batch queue.Batch[*voter]) {
 	}
 	roster = c.steer(roster)
 	r := &run{c: c, id: roster.Run, lanes: batch.Lanes, shuffle: shuffle.NewRun(c.Signer, roster), invited: c.Host.Now(), stopTimer: func() {}}
+	r.relay = c.next.index
 	encoded, doors := roster.Encode(), 0
 	for place := range roster.Joins {
 		v := byCredential[roster.Joins[place].Credential]
@@ -219,13 +221,12 @@ func (r *run) drop(v *voter) {
 func (r *run) abandon() {
 	r.c.News.Abandon(r.id)
 	var rest []*voter
-	var longest time.Duration
 	for place := range r.shuffle.Members().All() {
 		v := r.members[place]
-		rest, longest = append(rest, v), max(longest, v.allowed)
+		rest, v.due = append(rest, v), r.c.Host.Now()+v.allowed+r.slack
 		r.c.restart(v)
 	}
-	r.c.await(rest, longest+r.slack)
+	r.await(rest)
 	r.end()
 }
 

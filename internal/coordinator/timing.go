@@ -116,14 +116,17 @@ func (r *run) dialling(v *voter) time.Duration {
 	return max(cmp.Or(v.dialled, r.invited)+(dialTrips-1)*v.roundTrip-r.c.Host.Now(), 0)
 }
 
-// relayed returns how long every member needs from now to hear through the
-// relay and answer. Those who are still connecting to it need longer. The office
-// must not learn whose early connection was lost, so it also leaves everyone the
-// bare time for a dial at the invitation.
+// answerTime returns how long a member needs from now to hear through the relay
+// and answer. One who is still connecting to it needs longer.
+func (r *run) answerTime(v *voter) time.Duration { return v.allowed + r.dialling(v) + r.slack }
+
+// relayed returns how long every member needs for that. The office must not learn
+// whose early connection was lost, so it also leaves everyone the bare time for a
+// dial at the invitation.
 func (r *run) relayed() (longest time.Duration) {
 	for place := range r.shuffle.Members().All() {
 		v := r.members[place]
-		longest = max(longest, v.allowed+r.dialling(v)+r.slack, r.invited+dialTrips*v.roundTrip-r.c.Host.Now())
+		longest = max(longest, r.answerTime(v), r.invited+dialTrips*v.roundTrip-r.c.Host.Now())
 	}
 	return longest
 }
@@ -138,14 +141,4 @@ func (r *run) gatherTime() time.Duration {
 	}
 	slices.Sort(needs)
 	return needs[len(needs)*4/5]
-}
-
-// rejoinTime returns how long every member needs to hear that the run is void
-// and to reach the queue again.
-func (r *run) rejoinTime() time.Duration {
-	var longest time.Duration
-	for place := range r.shuffle.Members().All() {
-		longest = max(longest, r.members[place].roundTrip)
-	}
-	return r.relayed() + (dialTrips-2)*longest
 }

@@ -42,9 +42,10 @@ type voter struct {
 
 	run     *run // nil while waiting
 	place   int
-	listed  bool    // was sent the list, and so may have saved a vector
-	pending bool    // the run waits for this voter's answer
-	next    *parked // the voter's next join, if it came during a blame
+	due     time.Duration // back in the queue, once the run is void
+	listed  bool          // was sent the list, and so may have saved a vector
+	pending bool          // the run waits for this voter's answer
+	next    *parked       // the voter's next join, if it came during a blame
 }
 
 // Note takes a note that a door sent in this term.

@@ -163,7 +163,7 @@ func (m *municipal) Changed(status replica.Status) {
 			m.coordinator.Note(note.from, note.Note)
 		}
 		m.early = nil
-		m.node.presence.ask() // so that the first run finds its relay's link open
+		m.news.lead()
 	}
 	m.door.Follow(leader, m.term)
 	m.gateway.Resubmit()

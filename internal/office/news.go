@@ -34,6 +34,12 @@ func newNews(m *municipal) *news { return &news{m: m, live: map[shuffle.RunID]*s
 
 func (n *news) forget() { clear(n.live) }
 
+// lead tells the relays of a new term, whose start has voided the runs that they
+// wait for. It also opens the links that the next runs will need.
+func (n *news) lead() {
+	n.tell(&story{relays: n.m.node.office().Relays}, protocol.Dispatch{Topic: protocol.TopicLeads}.Encode())
+}
+
 // Begin implements coordinator.News. The run's first relay is told unasked.
 func (n *news) Begin(roster *shuffle.Roster) {
 	node := n.m.node

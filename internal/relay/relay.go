@@ -82,9 +82,22 @@ func (r *Relay) Peer(from federation.ReplicaID, body []byte) {
 		if b := r.findBundle(o, d); b != nil && b.replica == from.Replica {
 			r.reroute(b)
 		}
+	case protocol.TopicLeads:
+		r.newLeader(o, from.Replica)
 	default:
 		r.host.Log().Warn("the relay dropped a message of an unknown topic", "peer", r.manifest.ReplicaName(from))
 	}
+}
+
+// newLeader asks at once about the office's unfinished runs, which are now void.
+// The office has chosen the time, so it shows nothing of any voter.
+func (r *Relay) newLeader(o *office, leader int) {
+	for _, run := range r.runList {
+		if run.office == o {
+			run.askTo = leader
+		}
+	}
+	r.ask(func(run *run) bool { return run.office == o })
 }
 
 // LinkDown sends elsewhere what was on its way to peer.
@@ -122,7 +135,7 @@ func (r *Relay) tick() {
 	r.bundles = slices.DeleteFunc(r.bundles, func(b *bundle) bool { return !r.tendBundle(b, now) })
 	r.watcherList = slices.DeleteFunc(r.watcherList, func(w *watcher) bool { return !r.tendWatcher(w, now) })
 	r.runList = slices.DeleteFunc(r.runList, func(run *run) bool { return !r.tendRun(run, now) })
-	r.ask(now)
+	r.ask(func(run *run) bool { return run.askAt <= now })
 	r.ticking = false
 	if len(r.bundles)+len(r.watcherList)+len(r.runList) > 0 {
 		r.wake()

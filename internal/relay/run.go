@@ -159,10 +159,11 @@ func (r *Relay) takeOutcome(run *run, signed []byte) ([]byte, error) {
 // run however many watch it, and those first that have waited longest. The
 // leader tells the first relay unasked, so this is for fallbacks, for voters who
 // come back, and for messages that were lost.
-func (r *Relay) ask(now time.Duration) {
+func (r *Relay) ask(isDue func(*run) bool) {
+	now := r.host.Now()
 	var due []*run
 	for _, run := range r.runList {
-		if run.wanted() && !run.final() && run.askAt <= now {
+		if run.wanted() && !run.final() && isDue(run) {
 			due = append(due, run)
 		}
 	}

@@ -1,6 +1,7 @@
 package simulation_test
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"referendum/internal/simulation"
 	"referendum/internal/simulation/world"
 	"referendum/protocol"
+	"referendum/shuffle"
 	"referendum/voter"
 )
 
@@ -153,5 +155,79 @@ func TestClientsOfTheFirstReleaseVoteWithTheRest(t *testing.T) {
 	use := watchRelays(s)
 	if expectSaved(t, s, voters); use.smallestBundle() != crowd || use.waited != crowd/10 {
 		t.Errorf("%+v", use)
+	}
+}
+
+// oneBatch returns a town in which one batch comes long before last call.
+func oneBatch(t *testing.T) (*simulation.Simulation, []*simulation.Voter) {
+	const crowd = 60
+	s := newTown(t, 1, 1000, 90*time.Second)
+	return s, addHonest(s, crowd, time.Second, 5*time.Second)
+}
+
+// secondRun times the gap from the first word that a run is void to the next invitation.
+func secondRun(s *simulation.Simulation) (gap func() time.Duration) {
+	var voided, invited time.Duration
+	for _, v := range s.Voters {
+		watch := v.Watch
+		v.Watch = func(v *simulation.Voter, p voter.Progress) {
+			if watch(v, p); p.Stage == voter.Voided {
+				voided = cmp.Or(voided, s.Now())
+			} else if p.Stage == voter.Invited && voided > 0 {
+				invited = cmp.Or(invited, s.Now())
+			}
+		}
+	}
+	return func() time.Duration { return invited - voided }
+}
+
+// The slowest needs four round trips of 200 ms to hear of the jam and join again.
+func TestARerunStartsWhenItsSlowestIsBack(t *testing.T) {
+	t.Parallel()
+	s, voters := oneBatch(t)
+	jammer, dropout := voters[0], voters[1]
+	use := watchRelays(s)
+	jammer.Offence, dropout.RoundTrip, dropout.Returns = shuffle.WrongVector, 20*time.Millisecond, 2*time.Minute
+	dropout.Watch = func(v *simulation.Voter, p voter.Progress) {
+		if p.Stage == voter.Mixing {
+			v.Done = true
+			v.Vanish()
+		}
+	}
+	gap := secondRun(s)
+	expectSaved(t, s, voters[2:])
+	if gap() > 4*200*time.Millisecond+20*time.Millisecond || use.waited > 0 || use.smallestBundle() != len(voters)-2 {
+		t.Errorf("the rerun began after %v: %+v", gap(), use)
+	}
+}
+
+func TestMembersRejoinPastALeaderThatHasGoneDark(t *testing.T) {
+	t.Parallel()
+	s, voters := oneBatch(t)
+	s.FullDials = true
+	var leader *world.Machine
+	var elected, voided time.Duration
+	for _, v := range voters {
+		v.Watch = func(_ *simulation.Voter, p voter.Progress) {
+			if p.Stage == voter.Voided {
+				voided = cmp.Or(voided, s.Now())
+			}
+		}
+	}
+	s.Tap(func(e world.Event) {
+		switch kind, _ := protocol.Split(e.Body); {
+		case e.Kind == world.FrameOut && kind == protocol.KindList && leader == nil:
+			leader = s.Leader(leaf)
+			s.After(time.Millisecond, leader.CutPower)
+			s.After(20*time.Second, leader.Start)
+		case leader != nil && elected == 0 && s.Leader(leaf) != nil && s.Leader(leaf) != leader:
+			elected = s.Now()
+		}
+	})
+	gap := secondRun(s)
+	expectSaved(t, s, voters)
+	// The relay waits half a second for the dark replica's pledge.
+	if voided-elected > 550*time.Millisecond || gap() > time.Second {
+		t.Errorf("the run was void %v after the election, and the next began %v later", voided-elected, gap())
 	}
 }

@@ -29,6 +29,7 @@ type rush struct {
 const (
 	rushLength = 90 * time.Second
 	relayDials = figures.Count("relay_dials")
+	rerun      = figures.Measure("twice") // from the first of two invitations to the receipt
 )
 
 // BenchmarkService gives a rehearsal's figures in simulated time, and so the part
@@ -63,8 +64,8 @@ func BenchmarkService(b *testing.B) {
 				all.Merge(tally)
 			}
 			service := all.Of(figures.Service)
-			b.ReportMetric(all.Of(figures.StepStart).Percentile(50), "start-p50-s")
-			b.ReportMetric(all.Of(figures.StepStart).Percentile(99), "start-p99-s")
+			b.ReportMetric(all.Of(rerun).Percentile(50), "rerun-p50-s")
+			b.ReportMetric(all.Of(rerun).Percentile(90), "rerun-p90-s")
 			b.ReportMetric(service.Percentile(50), "p50-s")
 			b.ReportMetric(service.Percentile(90), "p90-s")
 			b.ReportMetric(service.Percentile(99), "p99-s")
@@ -168,10 +169,15 @@ func (n *noted) note(p *voter.Progress, body []byte) {
 			bundle.OnTime++
 			q.Stays[n.stays[0]].Measure, q.Stays[n.stays[0]].Receipt = figures.Service, d.now()-n.arrived
 		}
-		q.Bundles[key] = bundle
+		seen := q.Runs[run]
+		seen.Issued = true
+		q.Bundles[key], q.Runs[run] = bundle, seen
+		if n.timed && len(n.stays) == 2 {
+			d.tally.Of(rerun).Add(float64(d.now()-q.Runs[q.Stays[n.stays[0]].Run].Start) / 1000)
+		}
 	case !n.timed:
-	case p.Stage == voter.LeftOut, refusal.Code == protocol.TimedOut:
-		d.tally.Counts[figures.TimedOut]++
+	case (p.Stage == voter.LeftOut || refusal.Code == protocol.TimedOut) && n.stays != nil:
+		q.Stays[n.stays[len(n.stays)-1]].Dropped = true
 	case p.Stage == voter.Refused && !refusal.Code.Temporary():
 		d.tally.Counts[figures.Stranded]++
 	}

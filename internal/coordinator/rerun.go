@@ -1,0 +1,103 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	"referendum/internal/door"
+)
+
+const (
+	// maxAwait bounds the wait for the members of a void run. It holds up every
+	// short batch, the final one too, and a slow member may never come.
+	maxAwait = 1500 * time.Millisecond
+	// rejoinTrips is the round trips of a new connection to the office.
+	rejoinTrips = 3
+
+	// A new leader lets the old one's voters come back before it starts a short
+	// batch without them: for regather, and then for as long as they keep coming.
+	regather    = 750 * time.Millisecond
+	regatherGap = 150 * time.Millisecond
+	maxRegather = 2500 * time.Millisecond
+)
+
+// An absence is that of a blameless member of a void run, until it joins again.
+type absence struct {
+	due time.Duration // by its own round trip
+	// few is how many may be away for each to be waited for only until it is due.
+	// When more are, the fault is likely to be the office's.
+	few int
+
+	relay   int           // that it dials for the rerun
+	dialled time.Duration // when it was given cause to, or zero
+}
+
+// expectBack notes when each member should have heard that the run is void, and
+// have joined again.
+func (r *run) expectBack() {
+	for place := range r.shuffle.Members().All() {
+		v := r.members[place]
+		v.due = r.c.Host.Now() + r.answerTime(v) + rejoinTrips*v.roundTrip
+	}
+}
+
+// await keeps short batches from starting until these members are back or
+// overdue, so that they rerun together.
+func (r *run) await(members []*voter) {
+	c, now := r.c, r.c.Host.Now()
+	var wait time.Duration
+	few, spare := len(members)/8, time.Duration(0)
+	if c.queue.PastLastCall(r.lanes, c.now()) >= 0 {
+		few, spare = 0, r.slack // whoever is left behind may find no other batch
+	}
+	pasts := make([]*past, len(members))
+	for i, v := range members {
+		a := &absence{due: min(v.due+spare, now+maxAwait), few: few}
+		if r.blame != nil {
+			a.relay, a.dialled = r.relay, r.blame.began
+		}
+		pasts[i], wait = c.pastOf(v), max(wait, a.due-now)
+		c.stopAwaiting(pasts[i])
+		pasts[i].awaited, c.away = a, append(c.away, a)
+	}
+	c.queue.Gather(c.now().Add(wait))
+	c.after(wait, func() {
+		for _, p := range pasts {
+			c.stopAwaiting(p)
+		}
+	})
+}
+
+// welcomeBack takes the join of a voter who has a past.
+func (c *Coordinator) welcomeBack(v *voter, p *past) {
+	if a := p.awaited; a != nil && a.dialled > 0 && a.relay == c.next.index && v.early > 0 {
+		c.countOn(v, a.dialled)
+	}
+	c.stopAwaiting(p)
+}
+
+func (c *Coordinator) stopAwaiting(p *past) {
+	back := p.awaited
+	if back == nil {
+		return
+	}
+	p.awaited, c.away = nil, slices.DeleteFunc(c.away, func(a *absence) bool { return a == back })
+	var last time.Duration
+	for _, a := range c.away {
+		if last = max(last, a.due); len(c.away) > a.few {
+			return
+		}
+	}
+	c.queue.Gathered()
+	if wait := last - c.Host.Now(); wait > 0 {
+		c.queue.Gather(c.now().Add(wait))
+	}
+	c.stale = true
+}
+
+// regather waits for more of the last leader's voters, if this is one of them.
+func (c *Coordinator) regather(a *door.Arrival, now time.Time) {
+	if led := c.Host.Now() - c.began; led < maxRegather && a.Waited > led {
+		c.queue.Gather(now.Add(regatherGap))
+	}
+}
