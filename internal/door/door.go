@@ -44,9 +44,9 @@ type Door struct {
 	guests  map[host.Conn]*guest
 	byNonce map[Nonce]*guest
 
-	held     []letter
-	nextPost time.Duration // lies in the past by what is left of a burst
-	stopPost func()
+	held      []letter
+	busyUntil time.Duration // lies in the past by what is left of a burst
+	stopPost  func()
 }
 
 // A guest is a connected voter.
@@ -64,7 +64,7 @@ type guest struct {
 func New(config Config) *Door {
 	return &Door{
 		Config: config, leader: replica.NoLeader, guests: map[host.Conn]*guest{}, byNonce: map[Nonce]*guest{},
-		nextPost: -postBurst * postEvery, stopPost: func() {},
+		busyUntil: -burst * busyGap, stopPost: func() {},
 	}
 }
 

@@ -12,11 +12,14 @@ import (
 // joins are then checked in one batch, and many notes share a message, a system
 // call and a turn of the leader.
 const (
-	// postEvery is how often a busy door posts, and so the longest that a note waits.
-	postEvery = 5 * time.Millisecond
-	// postBurst is how many notes a door that was quiet posts one by one. All of
-	// a small office's run fits in it.
-	postBurst = 400
+	// A door is busy while its notes come less than busyGap apart on average. Fewer
+	// would not repay the timer.
+	busyGap = time.Millisecond
+	// burst is how many notes a quiet door takes before it counts as busy. All of a
+	// small office's run fits in it.
+	burst = 400
+	// holdFor is the longest that a note waits.
+	holdFor = 15 * time.Millisecond
 	// maxHeld is the most notes that wait.
 	maxHeld = 256
 )
@@ -32,17 +35,18 @@ type letter struct {
 // tell sends the leader a note, behind all earlier ones.
 func (d *Door) tell(l letter) {
 	d.held = append(d.held, l)
-	if wait := d.nextPost - d.Host.Now(); wait <= 0 || len(d.held) == maxHeld {
+	now := d.Host.Now()
+	d.busyUntil = min(max(d.busyUntil, now-burst*busyGap)+busyGap, now+holdFor)
+	if d.busyUntil <= now || len(d.held) == maxHeld {
 		d.post()
 	} else if len(d.held) == 1 {
-		d.stopPost = d.Host.After(wait, d.post)
+		d.stopPost = d.Host.After(holdFor, d.post)
 	}
 }
 
 // post passes on the notes that wait. The leader never hears of a false join.
 func (d *Door) post() {
 	now, held := d.Host.Now(), d.takeHeld()
-	d.nextPost = min(max(d.nextPost, now-postBurst*postEvery), now) + postEvery
 	var batch sig.Batch
 	for _, l := range held {
 		if l.arrival != nil {

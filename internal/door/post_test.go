@@ -80,31 +80,36 @@ func (p *porch) rush(n int) int {
 func TestOnlyABusyDoorHoldsNotesAndOnlySoMany(t *testing.T) {
 	p := newPorch()
 	for range 2 {
-		if posted := p.rush(postBurst + maxHeld); posted != postBurst+1 {
-			t.Fatalf("%d notes left at once, want %d", posted, postBurst+1)
+		if posted := p.rush(burst + maxHeld - 1); posted != burst {
+			t.Fatalf("%d notes left at once, want %d", posted, burst)
 		}
 		if posted := p.rush(1); posted != maxHeld {
 			t.Fatalf("%d notes left when the door was full, want %d", posted, maxHeld)
 		}
 		p.wait(time.Minute)
 	}
+	for i := range 2 * burst {
+		if p.wait(busyGap); p.rush(1) != 1 {
+			t.Fatalf("note %d of a steady stream was held", i)
+		}
+	}
 }
 
 func TestAFalseJoinIsRefusedAndThoseCheckedWithItGoOnInOrder(t *testing.T) {
 	p := newPorch()
-	p.rush(postBurst + 1)
+	p.rush(burst)
 	first, forger := p.join(0, false), p.join(0, true)
 	p.Disconnected(first)
 	p.join(1, false)
 	if notes := p.Outbox.Take(leader); notes != nil {
 		t.Fatalf("%d notes did not wait", len(notes))
 	}
-	p.wait(postEvery)
+	p.wait(holdFor)
 	var kinds []Kind
 	for _, note := range p.Outbox.Take(leader) {
 		if kinds = append(kinds, note.Kind); note.Kind == Joined {
 			arrival := must.Get(ParseArrival(note.Body))
-			if err := arrival.Join.Check(fed.Manifest, 0); err != nil || arrival.Connected != postEvery {
+			if err := arrival.Join.Check(fed.Manifest, 0); err != nil || arrival.Connected != holdFor {
 				t.Errorf("a join that connected %v ago: %v", arrival.Connected, err)
 			}
 		}
@@ -119,10 +124,10 @@ func TestAFalseJoinIsRefusedAndThoseCheckedWithItGoOnInOrder(t *testing.T) {
 
 func TestANewLeaderGetsNoNoteOfTheOldTerm(t *testing.T) {
 	p := newPorch()
-	p.rush(postBurst + 1)
+	p.rush(burst)
 	p.join(0, false)
 	p.Follow(leader, 2)
-	p.wait(postEvery)
+	p.wait(holdFor)
 	if notes := p.Outbox.Take(leader); notes != nil {
 		t.Errorf("the leader got %d notes", len(notes))
 	}
