@@ -14,7 +14,7 @@ machine the burst is some 50 CPU-seconds, most of it the simulated voters' own.
 | option | result |
 | --- | --- |
 | Start all but the reserve at last call itself | In the queue's model the burst fell from 9,400 voters to 8,400, and those delayed over 1.2 s rose from 1,700 to 2,200. Dropped then; see below for a form that pays |
-| Dial the relay while still in the queue | Not built. By the steps' times it saves about 0.15 s at the median and nothing in the tail, and holds a second connection for every waiting voter |
+| Dial the relay while still in the queue | Put off at first, since by the steps' times it saves 0.15 s at the median and nothing in the tail. Built later, for the handshakes that it takes out of the burst ([round-trips.md](round-trips.md)) |
 | **Ask the doors whether anyone is still connecting, and start as soon as nobody is** | Kept (8af33ec) |
 
 The grace exists for a voter who asked just before last call and needs three and a half round trips to
@@ -74,4 +74,5 @@ Now (2608c59) the leader judges as soon as four in five have opened, since the k
 rebuilt, and waits for more only if that finds nobody. Members join again as soon as they have opened,
 and the office keeps the join until the verdict. That also removed a state from the client.
 
-We did not time the old way at full size. In `lanvale.json` a rerun now adds 1.8 s at the 99th percentile.
+We did not time the old way at full size. In `lanvale.json` at b37f439 a rerun added 1.8 s at the 99th percentile.
+[round-trips.md](round-trips.md) has what was done about that.

@@ -30,7 +30,8 @@ These were settled by argument and by tests of what the office sees. What was me
 - **The hold must cover the dial.** With R the slowest round trip, an outcome without dropouts is at the
   relay 2R after the invitations. But that voter dials the relay only on the invitation, and needs TCP,
   TLS, the upgrade, the watch and the outcome before its envelope arrives, at 5R. A hold of one step
-  would have left the slowest voters to travel alone. The office now allows for the dial in the hold.
+  would have left the slowest voters to travel alone. The office allows for the dial in the hold, even now that most voters
+  dial earlier ([round-trips.md](round-trips.md)).
 - **The time of a rebuilt key is a leak.** A key is complete with the twelfth share, so its time is the
   twelfth shortest round trip among the neighbours, and moves if a fast one has gone. We first sent keys
   on a 50 ms tick and took that to be enough. It was not: on recordings of 15,000 voters, the attack in
