@@ -55,6 +55,7 @@ const (
 	KindReply    Kind = 23 // to the voter: Parcel, the encapsulated response
 	KindPassOn   Kind = 24 // to the voter, empty: the run is at the next relay; this one hangs up
 	KindEcho     Kind = 25 // both ways, empty: a voter whose Watch has a Try sends it straight back
+	KindWithheld Kind = 26 // to such a voter, empty: a close has sent its batch on without it; the relay hangs up
 )
 
 // Limits on the size of a frame, in bytes.

@@ -55,6 +55,16 @@ func (s *Session) sendParcels() {
 	}
 }
 
+// withheld ends the visit without trying another relay, which would pass the
+// ballots on alone. The wallet keeps them, so a relay that lies costs only a visit.
+func (s *Session) withheld() {
+	for _, p := range s.parcels {
+		s.denied[p.cast.Referendum] = ErrWithheld
+	}
+	s.out.report(Progress{Stage: Withheld, Run: s.run, Err: ErrWithheld})
+	s.finish()
+}
+
 func (s *Session) nextParcel() time.Duration {
 	at := never
 	for i := range s.parcels {

@@ -80,6 +80,9 @@ func (s *Session) fromRelay(kind protocol.Kind, body []byte) error {
 	case kind == protocol.KindEcho:
 		s.relayed.send(protocol.Frame(protocol.KindEcho, nil))
 		return nil
+	case kind == protocol.KindWithheld && s.step == awaitReceipts && s.trail.known:
+		s.withheld()
+		return nil
 	case kind == protocol.KindWaiting, news && s.step == awaitReceipts:
 		return nil
 	case news && s.step == awaitList:

@@ -18,6 +18,9 @@ var (
 	ErrAnotherVisit = errors.New("this visit finished an earlier one; come back a little later for this referendum")
 	// ErrUnsafe means that the office issued tokens that the voter must not use.
 	ErrUnsafe = errors.New("the batch would not have kept the ballot secret")
+	// ErrWithheld means that a relay failed just before the close, and the rest of the
+	// batch went on without this ballot. Another visit sends it all the same.
+	ErrWithheld = errors.New("the ballot missed its batch at the close, and was kept back because the office could have guessed whose it is")
 )
 
 // A State says what became of a ballot.
@@ -46,7 +49,7 @@ type Result struct {
 	Choice  int
 	State   State
 	Receipt *record.Receipt // if Saved
-	Err     error           // why it is NotSaved; nil if the visit was cut short
+	Err     error           // why it is NotSaved, or ErrWithheld; nil if the visit was cut short
 }
 
 // Results says what has become of each ballot so far, in manifest order.

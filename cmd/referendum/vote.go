@@ -144,6 +144,8 @@ func (c *voteCmd) conclude(config voter.Config, results []voter.Result) error {
 	for _, result := range results {
 		printResult(config, result)
 		switch {
+		case errors.Is(result.Err, voter.ErrWithheld):
+			verdict = exitError{"kept back: the same command sends it anyway, alone and probably after the close", exitNotKnown}
 		case result.State == voter.NotKnown:
 			verdict = exitError{"not known yet: run the same command again to find out, even after the close", exitNotKnown}
 		case result.State == voter.Saved || verdict != nil:

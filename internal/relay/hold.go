@@ -33,6 +33,10 @@ func (r *Relay) takeEnvelope(w *watcher, body []byte) bool {
 	if err != nil || !validEnvelope(p.Body) || w.unanswered >= maxUnanswered || run.failed() || !r.roomForParcel() || w.conn == 0 {
 		return false
 	}
+	if r.leftBehind(w) {
+		r.tell(w, withheldFrame)
+		return false
+	}
 	if len(run.held) == 0 {
 		run.heldSince = r.host.Now()
 	}
@@ -63,25 +67,56 @@ func (r *Relay) startHold(run *run) {
 	r.releaseAt(run, r.holdEnd(run))
 }
 
-// holdEnd returns when the run's hold is over, on what its watchers have said so
-// far. A close cuts a failover's hold short: a voter who is hidden among fewer is
-// better off than one who is not counted.
-func (r *Relay) holdEnd(run *run) time.Duration {
-	var end time.Duration
-	switch m := run.move; {
-	case m.spread > 0:
-		end = m.began + min(m.spread, protocol.MaxSpread(run.hold))
-		if r.over(run) {
-			end = min(end, m.began+maxSpreadAfterClose)
-		}
-	case r.manifest.RelayOrder(run.office.index, run.id)[0] != r.self:
-		end = run.watched + record.FallbackHolds*run.hold
-	default:
-		// The office has fitted the hold itself to the close, on a better clock.
-		return max(run.holdEnds, min(run.holdEnds+run.delay(), r.lastBundleTime(run)))
+// fullHold returns when every member should have cast, on what the run's watchers
+// have said so far.
+func (r *Relay) fullHold(run *run) time.Duration {
+	end := run.holdEnds
+	if m := run.move; m.spread > 0 {
+		end = max(end, m.began+min(m.spread, protocol.MaxSpread(run.hold)))
+	} else if !r.first(run) {
+		end = max(end, run.watched+record.FallbackHolds*run.hold)
 	}
-	return min(max(end, run.holdEnds)+run.delay(), r.lastBundleTime(run))
+	return end + run.delay()
 }
+
+func (r *Relay) first(run *run) bool {
+	return r.manifest.RelayOrder(run.office.index, run.id)[0] == r.self
+}
+
+// holdEnd returns when the run's envelopes are to go. A close cuts a lengthened
+// hold short, since waiting for the slowest would lose everybody's ballots.
+func (r *Relay) holdEnd(run *run) time.Duration {
+	end := min(r.fullHold(run), r.lastBundleTime(run))
+	switch m := run.move; {
+	case m.spread > 0 && r.over(run):
+		return min(end, max(m.began+maxSpreadAfterClose, run.holdEnds)+run.delay())
+	case m.spread == 0 && r.first(run):
+		return max(end, run.holdEnds) // which the office has fitted to the close, on a better clock
+	}
+	return end
+}
+
+// few reports whether fewer than half of the members have cast. Those are the
+// nearest, so a hold is not cut short for them.
+func (run *run) few() bool {
+	cast := 0
+	for _, w := range run.watchers {
+		if w.unanswered > 0 {
+			cast++
+		}
+	}
+	return 2*cast < run.crowd
+}
+
+// stillComing reports whether a hold that a close cuts short is worth half its margin.
+func (r *Relay) stillComing(run *run) bool {
+	now := r.host.Now()
+	return run.ear.came < run.crowd && now < run.ear.lastCame+tick && now-closeMargin/2 < r.lastBundleTime(run)
+}
+
+// leftBehind reports whether a watcher is a member whose batch has gone without
+// it. The office could guess that a ballot which followed was the slowest member's.
+func (r *Relay) leftBehind(w *watcher) bool { return w.echoes && r.host.Now() < w.run.shut }
 
 // over reports whether all of the run's referenda have closed, by this clock.
 func (r *Relay) over(run *run) bool {
@@ -128,8 +163,13 @@ func (r *Relay) release(run *run) {
 	case patient && (run.thin() || e.waited && now < run.ear.lastCame+max(redial, run.hold)):
 		e.waited = true
 		r.releaseAt(run, min(now+r.untilNext(tick), r.lastBundleTime(run)))
+	case run.released == 0 && now < r.fullHold(run) && (run.few() || r.stillComing(run)):
+		r.releaseAt(run, now+r.untilNext(pulse))
 	default:
 		if len(run.held) > 0 {
+			if run.released == 0 {
+				run.shut = r.fullHold(run)
+			}
 			run.released = now
 		}
 		r.dispatch(run.office, run.id, run.source, run.held)

@@ -112,7 +112,7 @@ func (r *Relay) enlist(w *watcher, since time.Duration) {
 // listen asks for the next echoes, and reports whether the run still needs them.
 func (r *Relay) listen(run *run) bool {
 	e, quiet := &run.ear, r.host.Now()-run.ear.heard
-	if e.heard == 0 || run.failed() || (r.quiet(run) >= cutOff || r.elsewhere(run)) && r.abandon(run) {
+	if e.heard == 0 || run.failed() || (r.quiet(run) >= cutOff || r.elsewhere(run)) && r.mayMove(run) && r.abandon(run) {
 		return false
 	}
 	e.witnesses = slices.DeleteFunc(e.witnesses, func(w *watcher) bool { return w.conn == 0 || quiet > resend })

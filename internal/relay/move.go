@@ -73,7 +73,7 @@ func (r *Relay) closing(o *office) bool {
 // did. Those nearby give up on a relay sooner than those far away, so once the
 // first may have left, the rest must follow, and no envelope may go from here.
 func (r *Relay) abandon(run *run) bool {
-	if !run.move.taken || run.move.last || r.lastBundleTime(run) < r.host.Now()+protocol.RelaySilence {
+	if !run.move.taken || run.move.last {
 		return false
 	}
 	run.move, run.ear = move{passedOn: true, try: run.move.try}, ear{}
@@ -82,6 +82,11 @@ func (r *Relay) abandon(run *run) bool {
 	}
 	r.failHeld(run, ErrNoAnswer)
 	return true
+}
+
+// mayMove reports whether there is time to abandon a run on a mere suspicion.
+func (r *Relay) mayMove(run *run) bool {
+	return r.host.Now()+protocol.RelaySilence <= r.lastBundleTime(run)
 }
 
 func (r *Relay) passOn(w *watcher) {

@@ -57,6 +57,7 @@ type run struct {
 	heldSince   time.Duration
 	holdStarted bool
 	released    time.Duration // when the last bundle went
+	shut        time.Duration // when the first would have gone, had no close cut its hold short
 	issued      time.Duration // when the outcome came
 	releasing   bool          // a timer will send what is held
 }
@@ -184,7 +185,7 @@ func (r *Relay) tendRun(run *run, now time.Duration) bool {
 		run.move.told = min(run.move.told, w.told)
 	}
 	if run.released > 0 && !run.releasing && now-run.released >= protocol.NewsLimit(run.move.try-1, run.office.relays) &&
-		slices.ContainsFunc(run.watchers, func(w *watcher) bool { return w.unanswered > 0 }) {
+		slices.ContainsFunc(run.watchers, func(w *watcher) bool { return w.unanswered > 0 }) && r.mayMove(run) {
 		r.abandon(run) // another relay may still reach the office
 	}
 	if !run.holdStarted && len(run.held) > 0 && now-run.heldSince >= giveUp {

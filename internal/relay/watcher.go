@@ -36,8 +36,9 @@ type watcher struct {
 }
 
 var (
-	waitingFrame = protocol.Frame(protocol.KindWaiting, nil)
-	passOnFrame  = protocol.Frame(protocol.KindPassOn, nil)
+	waitingFrame  = protocol.Frame(protocol.KindWaiting, nil)
+	withheldFrame = protocol.Frame(protocol.KindWithheld, nil)
+	passOnFrame   = protocol.Frame(protocol.KindPassOn, nil)
 )
 
 // Connected takes a new connection of the relayed leg.

@@ -161,8 +161,10 @@ func (s *Simulation) checkResult(v *Voter, result voter.Result, log *record.Seal
 		}
 		return
 	}
+	// An earlier relay may have passed on a ballot that a later one withholds.
+	unsure := result.State == voter.NotKnown && errors.Is(result.Err, voter.ErrWithheld)
 	for _, ballot := range v.cast {
-		if counted[ballot.Token] == ballot {
+		if counted[ballot.Token] == ballot && !unsure {
 			s.violate(ErrFalseAnswer, "voter %d's ballot counts, and is %v: %v", v.Number, result.State, result.Err)
 		}
 	}

@@ -1,6 +1,7 @@
 package unlinkability
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -164,5 +165,19 @@ func TestABatchStaysTogetherWhenRelaysFail(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestABallotThatMissesItsBatchAtTheCloseIsWithheld(t *testing.T) {
+	t.Parallel()
+	v, _ := trial{slowest: verySlow, left: 11 * time.Second, outages: []outage{{0, 5 * time.Second, time.Minute, kill}}}.run()
+	for _, who := range v.Voters {
+		result := who.Results[0]
+		if slow := who.RoundTrip == verySlow; slow != errors.Is(result.Err, voter.ErrWithheld) || slow == (result.State == voter.Saved) {
+			t.Errorf("a voter at %v ended as %v: %v", who.RoundTrip, result.State, result.Err)
+		}
+	}
+	if b := v.officeView().batches[0]; len(b.members) != trialSize || len(b.ballots) != trialSize-1 {
+		t.Errorf("the office saw %d ballots of %d members", len(b.ballots), len(b.members))
 	}
 }

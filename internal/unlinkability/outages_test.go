@@ -28,6 +28,7 @@ type trouble struct {
 	// An outage lasts from least to most, and half are in the first quarter of that range.
 	least, most time.Duration
 	closing     bool // the batch sets out shortly before the close
+	last        bool // and as late as the office allows
 	whole       bool // no batch may be split
 }
 
@@ -39,7 +40,9 @@ func (k trouble) draw(random *rand.Rand, trip time.Duration) trial {
 		down := k.least + time.Duration(math.Pow(random.Float64(), 2)*float64(k.most-k.least))
 		c.outages = append(c.outages, outage{i, upTo(6*trip + time.Duration(3*i)*time.Second), down, k.faults[random.IntN(len(k.faults))]})
 	}
-	if k.closing {
+	if k.last {
+		c.left = 3*time.Second + 5*trip + upTo(2*time.Second+5*trip)
+	} else if k.closing {
 		c.left = 5*time.Second + 5*trip + upTo(3*time.Second+10*trip)
 	}
 	return c
@@ -64,7 +67,11 @@ func (f *finding) add(v *vote, took time.Duration) {
 	}
 	for _, b := range v.officeView().batches {
 		f.batches++
-		f.split += int(truth(b.part(b.ballots[0]) != len(b.members)))
+		// Ballots that never reach the office show it nothing, if half the batch does.
+		if size := b.part(b.ballots[0]); size == len(b.ballots) && 2*size >= len(b.members) {
+			continue
+		}
+		f.split++
 		ranks := slowness(b)
 		last := slices.MaxFunc(b.members, func(a, b member) int { return int(a.roundTrip - b.roundTrip) })
 		for _, x := range b.ballots {
@@ -110,7 +117,8 @@ func TestRandomOutages(t *testing.T) {
 		{name: "cut from voters", relays: 1, faults: cuts, least: blink, most: long},
 		{name: "cut for a blink", relays: 1, faults: cuts, most: blink},
 		{name: "three of any kind", relays: 3, faults: append([]fault{kill, dark, pause, cutFromOffice}, cuts...), most: long},
-		{name: "one stops near the close", relays: 1, faults: stops, most: long, closing: true},
+		{name: "one stops near the close", relays: 1, faults: stops, most: long, closing: true, whole: true},
+		{name: "one stops or pauses at the close", relays: 1, faults: []fault{kill, dark, pause}, most: long, closing: true, last: true, whole: true},
 	} {
 		for _, trip := range []time.Duration{slowest, verySlow} {
 			t.Run(fmt.Sprint(k.name, "/", trip), func(t *testing.T) {

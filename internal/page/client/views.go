@@ -78,7 +78,7 @@ var refusalKeys = map[protocol.Code]string{
 
 var errorKeys = map[error]string{
 	federation.ErrMistyped: "mistyped", federation.ErrForeignCredential: "foreign",
-	voter.ErrNotOffered: "notOffered", voter.ErrAnotherVisit: "anotherVisit", voter.ErrUnsafe: "unsafe",
+	voter.ErrNotOffered: "notOffered", voter.ErrAnotherVisit: "anotherVisit", voter.ErrUnsafe: "unsafe", voter.ErrWithheld: "withheld",
 	voter.ErrWallet: "wallet", voter.ErrReceipt: "receipt", errStorage: "storage", errOwnOffice: "ownOffice",
 }
 

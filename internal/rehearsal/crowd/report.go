@@ -74,6 +74,8 @@ func (l *life) eventOf(p voter.Progress) (e history.Event, kept bool) {
 		}
 	case voter.Refused:
 		e = l.refusalEvent(p)
+	case voter.Withheld:
+		e = history.Event{What: history.Failed, Detail: p.Err.Error()}
 	case voter.Retrying:
 		e = history.Event{What: history.Retrying, Server: serverOf(p.Replica), Detail: p.Err.Error()}
 	}
