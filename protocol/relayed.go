@@ -29,6 +29,10 @@ type Watch struct {
 // MaxSpread bounds the Spread that a relay honours in a run with the given hold.
 func MaxSpread(hold time.Duration) time.Duration { return 12*hold + 2*RelaySilence }
 
+// LeastSlack is what every step and hold allows for jitter, beyond a round trip and
+// a quarter of the slowest member.
+const LeastSlack = 100 * time.Millisecond
+
 // MaxDelay bounds what a relay adds to a hold for time in which it was out of reach.
 const MaxDelay = 2 * RelaySilence
 

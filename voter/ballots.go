@@ -20,11 +20,12 @@ type parcel struct {
 // cast sends the ballots of the run's tokens, each in an envelope of its own.
 func (s *Session) cast() {
 	s.step, s.hasCast = awaitReceipts, true
+	sendAt := s.now + s.headStart()
 	for i := range s.wallet.Tokens {
 		t := &s.wallet.Tokens[i]
 		if choice, chosen := s.choices[t.Referendum]; chosen && t.Run == s.run && !t.answered() {
 			t.Choice = choice
-			s.parcels = append(s.parcels, parcel{id: uint8(len(s.parcels)), cast: t.cast(s.config.Manifest), sendAt: s.now})
+			s.parcels = append(s.parcels, parcel{id: uint8(len(s.parcels)), cast: t.cast(s.config.Manifest), sendAt: sendAt})
 		}
 	}
 	// This fixes the choices, and takes the run's keys off the disk, so that no
@@ -36,6 +37,20 @@ func (s *Session) cast() {
 	}
 	s.expectNews()
 	s.sendParcels()
+}
+
+// headStart returns how much sooner than the slowest member's this voter's envelopes
+// would reach the first relay. It waits that long, so that all arrive together, and
+// a lost packet is as likely to make a near member late as a far one.
+func (s *Session) headStart() time.Duration {
+	line, roundTrip := s.relayed.chosen, s.reach/3
+	// An outcome that came straight after the Watch may be old, and the hold nearly over.
+	if !s.trail.known || s.trail.try > 0 || line == nil || s.now-line.dialled <= s.reach+roundTrip*5/4 {
+		return 0
+	}
+	// The pace may be that of one who has dropped out, so the hold bounds it.
+	slowest := min(s.trail.pace, s.hold-protocol.LeastSlack) * 4 / 5
+	return max(slowest-s.config.Work-roundTrip, 0)
 }
 
 func (s *Session) sendParcels() {

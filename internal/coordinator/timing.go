@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"referendum/internal/door"
+	"referendum/protocol"
 )
 
 // A step waits for each member as long as that member needs, not for a fixed
@@ -15,7 +16,7 @@ const (
 	maxRoundTrip = 5 * time.Second
 	maxWork      = 3 * time.Second
 	// baseSlack covers jitter on a quiet machine and network.
-	baseSlack = 100 * time.Millisecond
+	baseSlack = protocol.LeastSlack
 	// stall is the extra time of a step that most have yet to answer. The fault
 	// is then more likely the office's than theirs.
 	stall = 1500 * time.Millisecond
