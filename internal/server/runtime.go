@@ -6,23 +6,11 @@ import (
 	"math"
 	"os"
 	"runtime"
-	"runtime/debug"
-	runtimemetrics "runtime/metrics"
 	"runtime/pprof"
 	"syscall"
 
 	"referendum/internal/setup"
 	"referendum/protocol"
-)
-
-const (
-	// busyOffice is the electorate from which a replica spends memory to save on
-	// collections. Most offices are smaller, and many may share a machine.
-	busyOffice = 20_000
-	// The heap grows by at most maxGarbage bytes between collections, unless
-	// that is less than leastGrowth percent of it.
-	maxGarbage  = 192 << 20
-	leastGrowth = 25
 )
 
 // fitProcessors suits the Go scheduler to an office's roll. Each processor more
@@ -32,23 +20,6 @@ func fitProcessors(voters int) {
 		runtime.SetDefaultGOMAXPROCS()
 		runtime.GOMAXPROCS(min(1+voters/protocol.LargeOffice, runtime.GOMAXPROCS(0)))
 	}
-}
-
-// A pacer keeps the collector's percentage as high as maxGarbage allows. A fixed
-// memory limit would not do, since an office's ballots may outgrow any.
-type pacer struct{ most, current int }
-
-// pace runs again after each collection, for the life of the process.
-func (p *pacer) pace() {
-	live := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
-	runtimemetrics.Read(live)
-	// A change stops the world, so it goes in steps.
-	steps := 100 * maxGarbage / leastGrowth / (1<<20 + live[0].Value.Uint64() + live[1].Value.Uint64())
-	if percent := min(max(int(steps), 1)*leastGrowth, p.most); percent != p.current {
-		p.current = percent
-		debug.SetGCPercent(percent)
-	}
-	runtime.AddCleanup(new([64]byte), (*pacer).pace, p)
 }
 
 // openDirectory opens a replica's directory, and fits the Go runtime to it,
@@ -62,17 +33,12 @@ func openDirectory(options Options) (*setup.Directory, error) {
 	if err != nil {
 		return nil, err
 	}
-	voters, percent := 0, 100
+	voters := 0
 	if dir.Roll != nil {
 		voters = dir.Roll.Len()
 	}
-	if voters >= busyOffice {
-		percent = 200
-	}
 	fitProcessors(voters)
-	if os.Getenv("GOGC") == "" {
-		(&pacer{most: percent}).pace()
-	}
+	newPacer(os.Getenv("GOGC") != "").pace()
 	return dir, nil
 }
 
