@@ -4,6 +4,7 @@
 package transport
 
 import (
+	"crypto"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/tls"
@@ -11,8 +12,11 @@ import (
 	"crypto/x509/pkix"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"time"
+
+	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
 	"referendum/federation"
 	"referendum/sig"
@@ -33,7 +37,8 @@ func ClientTLS(key sig.PublicKey) *tls.Config {
 	config.ServerName = pinnedName
 	// The default adds ML-KEM, at a quarter more for a connection. It would keep
 	// no ballot secret for longer, since the shuffle and envelopes rest on X25519.
-	config.CurvePreferences = []tls.CurveID{tls.X25519}
+	// Of the two plain curves, Go makes a P-256 key in a fraction of the time.
+	config.CurvePreferences = []tls.CurveID{tls.CurveP256}
 	// This turns off only the search for a certificate authority. The handshake
 	// still proves that the server holds the key which is compared below.
 	config.InsecureSkipVerify = true
@@ -133,7 +138,14 @@ func selfSigned(name string, key sig.PrivateKey) (tls.Certificate, error) {
 		NotAfter:  time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC), // RFC 5280's "no expiry"
 	}
 	der, err := x509.CreateCertificate(rand.Reader, template, template, private.Public(), private)
-	return tls.Certificate{Certificate: [][]byte{der}, PrivateKey: private}, err
+	return tls.Certificate{Certificate: [][]byte{der}, PrivateKey: signer{private}}, err
+}
+
+// A signer makes the same signatures as crypto/ed25519, in half the time.
+type signer struct{ ed25519.PrivateKey }
+
+func (s signer) Sign(_ io.Reader, message []byte, _ crypto.SignerOpts) ([]byte, error) {
+	return voi.Sign(voi.PrivateKey(s.PrivateKey), message), nil
 }
 
 func (id *Identity) peerTLS(to federation.ReplicaID) *tls.Config {
