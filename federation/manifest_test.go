@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"runtime"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -167,6 +168,27 @@ func TestRelaysAreSpreadOverOtherProvinces(t *testing.T) {
 	order := m.RelayOrder(capital, [32]byte{31: 9})
 	if relays := m.Offices[capital].Relays; !slices.Equal(order, slices.Concat(relays[2:], relays[:2])) {
 		t.Errorf("the order %v is not %v from its third on", order, relays)
+	}
+}
+
+func TestSmallOfficesShareRelaysButNeverManyAtOne(t *testing.T) {
+	for _, c := range []struct{ perProvince, roll, most int }{{10, 1000, 6}, {4, 1000, 3}, {10, 24_000, 2}} {
+		f := federationtest.New(federationtest.Tree(1, 3, c.perProvince))
+		for i := range f.Draft.Offices {
+			if office := &f.Draft.Offices[i]; office.RollSize > 0 {
+				office.RollSize = c.roll
+			}
+		}
+		served := map[federation.ReplicaID]int{}
+		for _, office := range freeze(t, f).Offices {
+			for _, relay := range office.Relays {
+				served[relay]++
+			}
+		}
+		// Without sharing, three relays an office fall on two replicas an office.
+		if most := slices.Max(slices.Collect(maps.Values(served))); most != c.most {
+			t.Errorf("%+v: a relay serves %d offices", c, most)
+		}
 	}
 }
 
