@@ -41,8 +41,47 @@ Two Ed25519 signatures a ballot, the member's and the token's, are most of it.
 | Members and ballots in two equations (4926e51) | 14,300 to 15,000 |
 | In one (cc64195) | 15,700 to 16,500 |
 
+An equation now takes the batches of up to 512 tokens (0a1f0dc). At the best of 15 tries, a signature costs 18.4 µs
+among 60, 14.9 among 200, 12.8 among 1,000 and 12.5 among 4,000. On the archive below that gave about a tenth, for 2 to
+3 MB more a core.
+
 A transcript serves all the referenda of its run, and is checked once. `GOGC=400` doubled the memory, and any gain was
 lost in the noise.
+
+## Jammed runs
+
+With one voter in 1,000 jamming, the audit of Lanvale did 7,700 ballots per CPU-second, half its usual rate. We rehearsed
+one office with such jammers (`"arrivals": [[0, 250], [30, 250]]`, `--archive`): 7,422 ballots, 79 batches, 6 blames. In the
+profile of its audit, blame was 59%, and four fifths of that was 2,400 X25519 ladders of 41 µs a run. The leader and each
+follower pay the same before a rerun.
+
+We had guessed that each pair's agreement was worked out twice. It was not. We had also benchmarked a run in which all open
+their keys, where in real evidence 77 to 90 of 100 do, because the leader judges early. So there are two cases (d469e03):
+
+| Agreement | Way | Cost |
+| --- | --- | --- |
+| Both secrets are known | Multiply them, and use the base point's table | 12 µs |
+| One is known | Make a table for the other key, which serves all its neighbours. A key on the twist keeps the ladder | 12 µs, and the table |
+
+Shares are judged first, so that rebuilt pad keys count as known. Divided differences check the surplus shares, in place
+of an interpolation for each. A fuzz test holds both shortcuts to the ladder's result, on keys that a cheat could choose.
+
+Four cores, old and new in turn, while the machine's load was 35 to 80:
+
+| | Before | Cheaper blame | And longer equations |
+| --- | --- | --- | --- |
+| A blame, `go test ./shuffle -run - -bench Blame` | 94 to 115 ms | 42 to 61 ms | |
+| The audit of that archive, ballots per CPU-second | 6,100 to 7,100 | 7,800 to 10,600 | 9,000 to 11,500 |
+
+So with such jammers the aim of 12,000 is **still missed**. Half of a blame is now the 2,400 multiplications by table.
+What we left:
+
+- **One inversion for all of them** would save 3 µs of the 12, but our library hides a point's coordinates.
+  `filippo.io/edwards25519` shows them, and takes 12.9 µs for the multiplication alone.
+- **A wider table** would be curve arithmetic of our own.
+- **Judging sums of neighbours,** whose pads cancel, needs few agreements. But two cheats can cancel too, so verdicts would change.
+- **Auditing only those whom a verdict names** takes 48 agreements a cheat. It would still catch a false accusation, but
+  no longer an office that spares a cheat.
 
 ## Small and large
 

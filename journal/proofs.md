@@ -21,14 +21,32 @@ memory, so it cuts the path itself and sends about 600 bytes. Tiles stay, for th
 
 A proof costs 3 to 4 µs and a request 60 to 80 µs. In the profile of single requests, finding the proof was 7%;
 system calls were 25%, and most of the rest was TLS and `net/http`. So the target is met with eight proofs to a
-request, and **missed for single ones**. Nothing in the handler can mend that. A server loop of our own in place of
-`net/http` might double it, and was not worth its code while a request can carry 256.
+request, and **missed for single ones**. Nothing in the handler can mend that, and [no other server did](#a-leaner-server).
 
 That profile also had 23% in TLS handshakes. The client kept 512 idle connections, too few for 256 requests that rotate
 over three replicas. It now keeps 1,024.
 
 The seal is not part of the answer. It is the same for all of an office's ballots, so a client checks it and its
 chain once.
+
+## A leaner server
+
+We tried two throwaway servers in the replica, under the same benchmark with one proof to a request. Both called the
+gate and the proof directly. The floor has no HTTP server at all: one TLS read, a search for the body, and one write, with
+no deadline and no check. Six runs each, in turn, at 0a1f0dc, where HTTP already uses the direct socket calls:
+
+| Server | Proofs per server CPU-second |
+| --- | --- |
+| `net/http`, as shipped | 15,700 to 19,300 |
+| `fasthttp` 1.80, with the other paths through its `net/http` adaptor | 18,900 to 33,700 |
+| The floor | 27,600 to 39,900 |
+
+Even the floor does not reach 40,000, so no HTTP library can on this machine. `fasthttp` gained about half. It made the
+binary 4.8 MB larger, and the long polls, the roll's stream and each limit would have had to be done again for it. Eight
+proofs to a request gain far more for nothing, so we kept `net/http`.
+
+A loop of our own round `http.ReadRequest` was tried only in a toy server with a fixed answer. There it took 23 to 31 µs
+a request, between the floor's 15 to 19 and `net/http`'s 31 to 44, before any of the checks that a server owes.
 
 ## The gate did nothing at first
 

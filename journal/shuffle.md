@@ -41,7 +41,7 @@ roll of 12,200 loses two voters at each of the two steps. All figures are per vo
 | received / sent on the named leg | 11.3 / 2.6 kB |
 | transcript | 1.7 kB |
 
-A blame takes 97 ms, and its evidence is 282 kB. X25519 is most of a voter's time and of blame's.
+A blame takes [about 45 ms](audit.md#jammed-runs), and its evidence is 282 kB. X25519 is most of a voter's time and of blame's.
 
 ## Decisions
 

@@ -47,18 +47,23 @@ func TestATagHasOneSpelling(t *testing.T) {
 	}
 }
 
+// randomShares returns a secret and some of its shares, in any order.
+func randomShares(random *rand.Rand, count int) (secret element, shares []share) {
+	var coefficients [threshold]element
+	for i := range coefficients {
+		coefficients[i] = reduce(random.Uint64(), random.Uint64())
+	}
+	for _, slot := range random.Perm(2 * reach)[:count] {
+		shares = append(shares, evaluate(&coefficients, slot))
+	}
+	return coefficients[0], shares
+}
+
 func TestAnyTwelveSharesRebuildAKeyAndElevenDoNot(t *testing.T) {
 	random := rand.New(rand.NewPCG(2, 2))
 	for range 50 {
-		var coefficients [threshold]element
-		for i := range coefficients {
-			coefficients[i] = reduce(random.Uint64(), random.Uint64())
-		}
-		var shares []share
-		for _, slot := range random.Perm(2 * reach)[:threshold] {
-			shares = append(shares, evaluate(&coefficients, slot))
-		}
-		if interpolate(shares) != coefficients[0] || interpolate(shares[1:]) == coefficients[0] {
+		secret, shares := randomShares(random, threshold)
+		if interpolate(shares) != secret || interpolate(shares[1:]) == secret {
 			t.Fatal("wrong threshold")
 		}
 	}
@@ -67,14 +72,8 @@ func TestAnyTwelveSharesRebuildAKeyAndElevenDoNot(t *testing.T) {
 func TestOneWrongShareAmongMoreThanTwelveIsNoticed(t *testing.T) {
 	random := rand.New(rand.NewPCG(3, 3))
 	for range 200 {
-		var coefficients [threshold]element
-		for i := range coefficients {
-			coefficients[i] = reduce(random.Uint64(), random.Uint64())
-		}
-		var shares []share
-		for _, slot := range slices.Sorted(slices.Values(random.Perm(2 * reach)[:threshold+random.IntN(reach+1)])) {
-			shares = append(shares, evaluate(&coefficients, slot))
-		}
+		_, shares := randomShares(random, threshold+random.IntN(reach+1))
+		slices.SortFunc(shares, func(a, b share) int { return a.slot - b.slot })
 		if !onOnePolynomial(shares) {
 			t.Fatalf("%d true shares were refused", len(shares))
 		}
