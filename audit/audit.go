@@ -12,13 +12,13 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"referendum/federation"
 	"referendum/internal/public"
+	"referendum/internal/self"
 	"referendum/record"
 	"referendum/shuffle"
 )
@@ -86,7 +86,7 @@ func Run(ctx context.Context, source Source, options Options) (*Report, error) {
 }
 
 func (a *auditor) run(ctx context.Context) (*Report, error) {
-	start, startCPU := time.Now(), processCPU()
+	start, startCPU := time.Now(), self.CPU()
 	var offices []int
 	for office := range a.manifest.Offices {
 		if a.selected(office) && len(a.referendaOf(office)) > 0 {
@@ -107,7 +107,7 @@ func (a *auditor) run(ctx context.Context) (*Report, error) {
 		return cmp.Or(cmp.Compare(x.Kind, y.Kind), cmp.Compare(x.String(), y.String()))
 	})
 	slices.Sort(r.Notes)
-	r.Bytes, r.Elapsed, r.CPU = a.bytes.Load(), time.Since(start), processCPU()-startCPU
+	r.Bytes, r.Elapsed, r.CPU = a.bytes.Load(), time.Since(start), self.CPU()-startCPU
 	return r, nil
 }
 
@@ -212,10 +212,4 @@ func (a *auditor) update(change func(*Report)) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	change(&a.report)
-}
-
-func processCPU() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // cannot fail with these arguments
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

@@ -8,6 +8,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"referendum/internal/self"
 )
 
 // usualFiles is how many descriptors a replica makes room for when it starts.
@@ -48,11 +50,7 @@ type leanListener struct {
 
 func (l *leanListener) configure() (err error) {
 	controlErr := l.raw.Control(func(fd uintptr) {
-		// The kernel doubles a process's table of descriptors with a wait of many
-		// milliseconds, which had better be now than among a batch's handshakes.
-		if high, err := unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, usualFiles-1); err == nil {
-			_ = unix.Close(high) // nothing was written
-		}
+		self.ExpectDescriptors(fd, usualFiles)
 		err = errors.Join(
 			// Connections inherit this.
 			unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NODELAY, 1),

@@ -4,17 +4,20 @@ import (
 	"math"
 	"runtime"
 	"runtime/metrics"
-	"syscall"
 	"time"
+
+	"referendum/internal/self"
 )
 
 const (
 	leastProcessors = 2
 	governEvery     = 10 * time.Millisecond
 	// headroom is the processors to have for each core in use.
-	headroom = 1.75
+	headroom = 1.5
+	// backlog goroutines for each processor must be waiting before there are more.
+	backlog = 3
 	// calmLooks is how long a need for processors is remembered.
-	calmLooks = 20
+	calmLooks = 3
 )
 
 // A governor picks the number of processors. With too few, the members of a batch
@@ -32,7 +35,7 @@ func (g *governor) look(cores float64, waiting int) {
 	need := min(max(int(math.Ceil(cores*headroom)), leastProcessors), g.most)
 	g.looks, g.needed = g.looks+1, max(g.needed, need)
 	switch {
-	case need > g.processors && waiting > g.processors:
+	case need > g.processors && waiting > backlog*g.processors:
 		g.processors, g.looks = need, 0
 	case g.looks >= calmLooks:
 		g.processors, g.looks, g.needed = min(g.processors, g.needed), 0, 0
@@ -44,13 +47,13 @@ func govern(done <-chan struct{}) {
 	waiting := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
 	ticker := time.NewTicker(governEvery)
 	defer ticker.Stop()
-	for then, before := time.Now(), ownCPU(); ; {
+	for then, before := time.Now(), self.CPU(); ; {
 		select {
 		case <-done:
 			return
 		case <-ticker.C:
 		}
-		now, used := time.Now(), ownCPU()
+		now, used := time.Now(), self.CPU()
 		if now.Sub(then) < governEvery/2 {
 			continue // the last tick was late, and so short a time tells nothing
 		}
@@ -59,10 +62,4 @@ func govern(done <-chan struct{}) {
 		runtime.GOMAXPROCS(g.processors)
 		then, before = now, used
 	}
-}
-
-func ownCPU() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // cannot fail with these arguments
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

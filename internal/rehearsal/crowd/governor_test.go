@@ -10,9 +10,9 @@ func TestProcessorsFollowTheCoresThatAProcessGets(t *testing.T) {
 		looks, want    int
 	}{
 		{"quiet", 0.5, 32, calmLooks, leastProcessors},
-		{"a burst", 100, 32, 5, 32},
+		{"a burst", 100, 32, 7, 32},
 		{"quiet again", 0.5, 32, 2 * calmLooks, leastProcessors},
-		{"a burst on a full machine", 100, 4, 5 * calmLooks, 7},
+		{"a burst on a full machine", 100, 4, 20, 6},
 	} {
 		for range phase.looks {
 			gets := min(phase.wants, phase.offered, float64(g.processors))

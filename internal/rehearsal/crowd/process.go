@@ -48,7 +48,7 @@ func Serve(ctx context.Context, stdin io.Reader, stdout io.Writer) error {
 	if err != nil {
 		return err
 	}
-	defer tune(o.Parties)()
+	defer tune()()
 	if o.CPUProfile != "" {
 		profile, err := os.Create(o.CPUProfile)
 		if err != nil {

@@ -20,9 +20,10 @@ const (
 const (
 	// The voters of a large office are dealt out in blocks, so that most
 	// members of a batch share a process, and with it their checks. Machines
-	// take small blocks, since a burst must fit one machine's cores.
+	// take small blocks, since a burst must fit one machine's cores. A process
+	// has the descriptors for a whole block in runs at once.
 	machineBlock = 256
-	processBlock = 4000
+	processBlock = votersPerProcess / 2
 	// tripsToJoin is the round trips of a dial, and the join's way to the office.
 	tripsToJoin = 3.5
 	// votersPerProcess keeps a process under 20,000 descriptors even if all its
@@ -199,6 +200,9 @@ func (p *Plan) Processes(machine int) [][]Party {
 	slices.SortStableFunc(blocks, func(a, b Party) int { return cmp.Compare(len(b.Arrivals), len(a.Arrivals)) })
 	for _, block := range blocks {
 		smallest := slices.Index(sizes, slices.Min(sizes))
+		if sizes[smallest]+len(block.Arrivals) > votersPerProcess {
+			smallest, processes, sizes = len(sizes), append(processes, nil), append(sizes, 0)
+		}
 		processes[smallest] = append(processes[smallest], block)
 		sizes[smallest] += len(block.Arrivals)
 	}

@@ -1,8 +1,10 @@
 package plan
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -69,6 +71,34 @@ func TestPlacement(t *testing.T) {
 	busiest := p.Machine(federation.ReplicaID{Office: largest})
 	if len(p.Replicas(busiest)) > 5 || voters[onlyVoters] < 2*scheduled/len(p.Hosts) {
 		t.Errorf("the largest office's leader shares its machine with %v; voters are spread as %v", p.Replicas(busiest), voters)
+	}
+}
+
+func TestABatchSharesAProcessThatHasDescriptorsForIt(t *testing.T) {
+	p := planOf(t, "capital", "alone 32")
+	capital, _ := p.Scenario.OfficeIndex("M0001")
+	type joiner struct {
+		at      float64
+		process int
+	}
+	var queue []joiner
+	for process, parties := range p.Processes(0) {
+		voters := 0
+		for _, party := range parties {
+			voters += len(party.Arrivals)
+			for _, arrival := range party.Arrivals {
+				if party.Office == capital {
+					queue = append(queue, joiner{arrival.At + 3.5*p.Scenario.Voter(capital, arrival.Resident).RoundTrip.Seconds(), process})
+				}
+			}
+		}
+		if voters > votersPerProcess {
+			t.Errorf("process %d has %d voters", process, voters)
+		}
+	}
+	slices.SortFunc(queue, func(a, b joiner) int { return cmp.Compare(a.at, b.at) })
+	if turns := slices.CompactFunc(queue, func(a, b joiner) bool { return a.process == b.process }); len(turns) > len(queue)/processBlock+1 {
+		t.Errorf("the %d joins come from processes in %d turns", len(queue), len(turns))
 	}
 }
 

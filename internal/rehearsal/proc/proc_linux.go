@@ -72,14 +72,6 @@ func readUsage(pid int) (usage Usage, alive bool) {
 // PreferHugePages asks the kernel to back some memory with huge pages, if it has any.
 func PreferHugePages(memory []byte) { _ = unix.Madvise(memory, unix.MADV_HUGEPAGE) } // it is only a hint
 
-// ExpectDescriptors makes room for so many descriptors. Each time that the kernel
-// has to enlarge their table, all who open a socket wait for many milliseconds.
-func ExpectDescriptors(count int) {
-	if fd, err := unix.FcntlInt(0, unix.F_DUPFD_CLOEXEC, count); err == nil { // else they wait
-		_ = unix.Close(fd) // it is a copy
-	}
-}
-
 // LoopbackDialer returns a dialer for loopback addresses whose connections come
 // from one of many source addresses. One pair of addresses has too few ports
 // for the voters of a large office.

@@ -25,8 +25,5 @@ func readUsage(int) (usage Usage, alive bool) { return Usage{}, false }
 // PreferHugePages does nothing here.
 func PreferHugePages([]byte) {}
 
-// ExpectDescriptors does nothing here.
-func ExpectDescriptors(int) {}
-
 // LoopbackDialer returns a plain dialer: only Linux has many loopback addresses.
 func LoopbackDialer(uint16) *net.Dialer { return &net.Dialer{KeepAlive: -1} }
