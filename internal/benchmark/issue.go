@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"referendum/federation"
+	"referendum/internal/pause"
 	"referendum/internal/transport"
 	"referendum/protocol"
 	"referendum/record"
@@ -78,7 +79,7 @@ type member struct {
 func (o *office) shuffle(ctx context.Context, v *member, door int) (outcome record.Outcome, err error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	conn, err := transport.DialLeg(ctx, nil, o.Manifest.Replica(federation.ReplicaID{Office: municipal, Replica: door}), protocol.Named)
+	conn, err := o.dial(ctx, door)
 	if err != nil {
 		return outcome, err
 	}
@@ -100,6 +101,17 @@ func (o *office) shuffle(ctx context.Context, v *member, door int) (outcome reco
 		return outcome, err
 	}
 	return outcome, v.Issued(outcome.Members, outcome.Polynomials)
+}
+
+// dial connects a voter to a door, and comes back when an overloaded one says.
+func (o *office) dial(ctx context.Context, door int) (*transport.WebSocket, error) {
+	for {
+		conn, err := transport.DialLeg(ctx, nil, o.Manifest.Replica(federation.ReplicaID{Office: municipal, Replica: door}), protocol.Named)
+		refusal, refused := errors.AsType[protocol.Refusal](err)
+		if !refused || pause.For(ctx, refusal.RetryAfter) != nil {
+			return conn, err
+		}
+	}
 }
 
 // answer returns the frame that answers one from the office, if any does.
