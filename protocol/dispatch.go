@@ -11,10 +11,11 @@ type Topic uint8
 // The topics. The values are part of the format.
 const (
 	// From a relay to an office.
-	TopicAsk      Topic = 1 // no items: "what news of this run?"
-	TopicKeys     Topic = 2 // an item for each rebuilt key
-	TopicOpenings Topic = 3 // an item for each opening
-	TopicBundle   Topic = 4 // an item for each envelope
+	TopicAsk      Topic = 1  // no items: "what news of this run?"
+	TopicKeys     Topic = 2  // an item for each rebuilt key
+	TopicOpenings Topic = 3  // an item for each opening
+	TopicBundle   Topic = 4  // an item for each envelope
+	TopicDoubt    Topic = 10 // no items: "a key is not whole, and a share of it was false"
 
 	// From an office to a relay.
 	TopicStatus  Topic = 5 // one item, the body of a KindStatus frame

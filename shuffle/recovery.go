@@ -93,6 +93,7 @@ type Recovery struct {
 	status *status
 	shares [][]share // of each missing member, up to threshold
 	keys   [][]byte
+	missed []int // for each missing member, shares that missed their hashes
 }
 
 // NewRecovery starts a recovery from a status that the office signed.
@@ -101,7 +102,7 @@ func NewRecovery(m *federation.Manifest, office int, status []byte) (*Recovery, 
 	if err != nil {
 		return nil, err
 	}
-	return &Recovery{status: s, shares: make([][]share, len(s.missing))}, nil
+	return &Recovery{status: s, shares: make([][]share, len(s.missing)), missed: make([]int, len(s.missing))}, nil
 }
 
 // Run returns the run that the status is of.
@@ -112,6 +113,17 @@ func (r *Recovery) Gather() time.Duration { return r.status.gather }
 
 // Keys returns all the items for [Run.AddKey] so far.
 func (r *Recovery) Keys() [][]byte { return slices.Clone(r.keys) }
+
+// Doubtful reports whether a key is not whole, and a share of it was false. It may
+// then never be. Shares that are only slow to come give no such sign.
+func (r *Recovery) Doubtful() bool {
+	for i, have := range r.shares {
+		if r.missed[i] > 0 && len(have) < threshold {
+			return true
+		}
+	}
+	return false
+}
 
 // AddShares takes what [Member.Shares] returned, and returns the items that it
 // completes. Shares are not signed, and need not be: only one that matches its
@@ -144,7 +156,11 @@ func (r *Recovery) AddShares(body []byte) (keys [][]byte, err error) {
 func (r *Recovery) add(i int, s share) {
 	d, have := &r.status.missing[i], r.shares[i]
 	at, known := slices.BinarySearchFunc(have, s, func(a, b share) int { return a.slot - b.slot })
-	if known || len(have) == threshold || s.hash(r.Run(), d.place) != shareBlock(d.hashes[s.slot*elementSize:]) {
+	if known || len(have) == threshold {
+		return
+	}
+	if s.hash(r.Run(), d.place) != shareBlock(d.hashes[s.slot*elementSize:]) {
+		r.missed[i]++
 		return
 	}
 	have = slices.Insert(have, at, s)

@@ -28,15 +28,6 @@ func (r *run) summed(status []byte, err error) {
 	r.setTimer(now+2*r.relayed()+relayFailover, r.decode)
 }
 
-// RelayAsked says that a run's first relay is there and has watchers. Keys that
-// are overdue will then not come by a failover. After last call there is no time
-// to wait for them longer, or one dealer of false shares would strand its batch.
-func (c *Coordinator) RelayAsked(run shuffle.RunID) {
-	if r := c.runs[run]; r != nil && r.stage == keys && c.Host.Now() >= r.keysDue && c.queue.PastLastCall(r.lanes, c.now()) >= 0 {
-		r.decode()
-	}
-}
-
 // Relayed takes rebuilt keys or openings from a relay. An item that is false,
 // or that comes out of turn, is passed over.
 func (c *Coordinator) Relayed(d protocol.Dispatch) {
@@ -48,6 +39,12 @@ func (c *Coordinator) Relayed(d protocol.Dispatch) {
 			_ = r.shuffle.AddKey(item)
 		}
 		if r.shuffle.Recovered() {
+			r.decode()
+		}
+	case r.stage == keys && d.Topic == protocol.TopicDoubt:
+		// After last call there is no time to wait for a dealer of false shares. Keys
+		// that are only late are still waited for, since a rerun adds to an overload.
+		if c.Host.Now() >= r.keysDue && c.queue.PastLastCall(r.lanes, c.now()) >= 0 {
 			r.decode()
 		}
 	case r.stage == openings && d.Topic == protocol.TopicOpenings:

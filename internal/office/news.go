@@ -103,9 +103,6 @@ func (n *news) ask(relay federation.ReplicaID, run shuffle.RunID) {
 		if s.latest != nil {
 			m.node.host.Send(relay, host.KindToRelay, s.latest)
 		}
-		if relay == s.relays[0] {
-			m.coordinator.RelayAsked(run)
-		}
 	case ended && !m.pledges.Signs(&outcome):
 	case ended && outcome.Kind != record.Blame:
 		m.node.cosign.Ask(record.PurposeOutcome, outcome.Encode(), n.tellOutcome(&story{relays: []federation.ReplicaID{relay}}, &outcome))

@@ -97,6 +97,9 @@ func (r *Relay) gather(run *run, wait time.Duration) {
 func (r *Relay) sendRecovered(run *run, again bool) {
 	r.sendGathered(run, protocol.TopicKeys, &run.recovery.keys, again)
 	r.sendGathered(run, protocol.TopicOpenings, &run.recovery.openings, again)
+	if shares := run.recovery.shares; again && run.kind == 0 && shares != nil && shares.Doubtful() {
+		r.send(run.office, run.source, protocol.Dispatch{Topic: protocol.TopicDoubt, Run: run.id})
+	}
 }
 
 func (r *Relay) sendGathered(run *run, topic protocol.Topic, g *gathered, again bool) {

@@ -57,18 +57,19 @@ func TestSlowVoterIsServedAtLastCall(t *testing.T) {
 	}
 }
 
-// A dawdler sends its commit and its vector as late as it dares.
+// A dawdler answers some kinds of frame late.
 type dawdler struct {
 	simulation.Session
-	wait time.Duration
-	held []voter.Effect
-	due  time.Duration
+	after []protocol.Kind
+	wait  time.Duration
+	held  []voter.Effect
+	due   time.Duration
 }
 
 func (d *dawdler) Frame(now time.Duration, link voter.Link, frame []byte) []voter.Effect {
 	effects := d.Session.Frame(now, link, frame)
 	if d.held == nil {
-		if kind, _ := protocol.Split(frame); kind != protocol.KindInvitation && kind != protocol.KindList {
+		if kind, _ := protocol.Split(frame); !slices.Contains(d.after, kind) {
 			return effects
 		}
 		d.due = now + d.wait
@@ -118,10 +119,36 @@ func takeTurns(s *simulation.Simulation, cheats []*simulation.Voter, dawdle time
 	}
 	s.WrapSession = func(v *simulation.Voter, session simulation.Session) simulation.Session {
 		if dawdle > 0 && v.Offence != 0 {
-			return &dawdler{Session: session, wait: dawdle}
+			return &dawdler{Session: session, after: []protocol.Kind{protocol.KindInvitation, protocol.KindList}, wait: dawdle}
 		}
 		return session
 	}
+}
+
+// Under overload everybody's shares are late, and a rerun would only add to it.
+func TestLateSharesAfterLastCallJamNoRun(t *testing.T) {
+	t.Parallel()
+	s := newTown(t, 1, 200, townCloses)
+	voters := addFinalBatch(s)
+	for _, v := range voters {
+		v.Watch = func(_ *simulation.Voter, p voter.Progress) {
+			if p.Stage == voter.Voided {
+				t.Error("a run was void")
+			}
+		}
+	}
+	dropout := arriving(s, townLastCall-6*time.Second, 20*time.Millisecond)
+	dropout.Returns, dropout.Watch = 15*time.Second, func(v *simulation.Voter, p voter.Progress) {
+		if p.Stage == voter.Mixing {
+			t.Error("the dropout sent its vector")
+		} else if p.Stage == voter.Invited {
+			v.Vanish()
+		}
+	}
+	s.WrapSession = func(_ *simulation.Voter, session simulation.Session) simulation.Session {
+		return &dawdler{Session: session, after: []protocol.Kind{protocol.KindStatus}, wait: 1200 * time.Millisecond}
+	}
+	expectSaved(t, s, voters)
 }
 
 // A voter who may have sent a vector must ask the relay before it joins again.
