@@ -18,7 +18,11 @@ func (t *turns) behind() bool { return t.backlog() > maxBacklog*runtime.GOMAXPRO
 // backlog counts those who wait for a turn too. They are not runnable, so with
 // several processors a replica can be far behind and still look idle.
 func (t *turns) backlog() int {
-	runnable := []runtimemetrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
-	runtimemetrics.Read(runnable)
-	return int(runnable[0].Value.Uint64()) + int(t.waiting.Load()) + t.speakers.len()
+	return int(runtimeMetric("/sched/goroutines/runnable:goroutines")) + int(t.waiting.Load()) + t.speakers.len()
+}
+
+func runtimeMetric(name string) uint64 {
+	sample := []runtimemetrics.Sample{{Name: name}}
+	runtimemetrics.Read(sample)
+	return sample[0].Value.Uint64()
 }

@@ -3,7 +3,6 @@ package server
 import (
 	"runtime"
 	"runtime/debug"
-	runtimemetrics "runtime/metrics"
 	"time"
 	"unsafe"
 )
@@ -21,8 +20,10 @@ const (
 	maxGarbage  = 192 << 20
 	leastGrowth = 25
 
-	// gatherEvery is the least time between two calls of gatherPages.
-	gatherEvery = 2 * time.Second
+	// Gathering pages interrupts every processor, so it waits until the process
+	// has grown by gatherStep bytes, or until gatherEvery has passed.
+	gatherStep  = 4 << 20
+	gatherEvery = 30 * time.Second
 )
 
 // A pacer fits the heap to how busy the replica is.
@@ -31,6 +32,7 @@ type pacer struct {
 	most, current  int
 	cycle          time.Duration // between collections, lately
 	last, gathered time.Time
+	gatheredSize   uint64
 }
 
 func newPacer(fixed bool) *pacer {
@@ -53,20 +55,16 @@ func (p *pacer) growth(cycle time.Duration, live uint64) int {
 
 // pace runs again after each collection, for the life of the process.
 func (p *pacer) pace() {
-	live := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
-	runtimemetrics.Read(live)
-	now := time.Now()
-	if percent := p.growth(now.Sub(p.last), live[0].Value.Uint64()+live[1].Value.Uint64()); percent != p.current && !p.fixed {
+	now, live := time.Now(), runtimeMetric("/gc/heap/live:bytes")+runtimeMetric("/gc/scan/stack:bytes")
+	if percent := p.growth(now.Sub(p.last), live); percent != p.current && !p.fixed {
 		p.current = percent
 		debug.SetGCPercent(percent)
 	}
-	if p.last = now; now.Sub(p.gathered) >= gatherEvery {
-		var inHeap unsafe.Pointer
-		if p.cycle < busyCycle || p.most > calmGrowth {
-			inHeap = unsafe.Pointer(p)
-		}
-		p.gathered = now
-		gatherPages(inHeap)
+	p.last = now
+	size := runtimeMetric("/memory/classes/total:bytes") - runtimeMetric("/memory/classes/heap/released:bytes")
+	if busy := p.cycle < busyCycle || p.most > calmGrowth; busy && (size >= p.gatheredSize+gatherStep || now.Sub(p.gathered) >= gatherEvery) {
+		p.gathered, p.gatheredSize = now, size
+		gatherPages(unsafe.Pointer(p))
 	}
 	runtime.AddCleanup(new([64]byte), (*pacer).pace, p)
 }

@@ -38,6 +38,7 @@ func openDirectory(options Options) (*setup.Directory, error) {
 		voters = dir.Roll.Len()
 	}
 	fitProcessors(voters)
+	gatherPages(nil)
 	newPacer(os.Getenv("GOGC") != "").pace()
 	return dir, nil
 }
