@@ -47,9 +47,9 @@ These were settled by argument and by tests of what the office sees. What was me
   4 s, the attack on arrival order then beat guessing by 10.5 and 7.0 standard deviations in two runs;
   with three holds by 4.2 and 2.6; with four, which we use, by 3.9 and 2.5. Watchers now state the spread themselves
   ([unlinkability.md](unlinkability.md)), and four holds remain for those who do not know it.
-- **A hold must not count time in which the relay was paused or out of reach.** It now takes its own pulse, and two watchers
+- **A hold must not count time in which the relay was paused or out of reach.** It now takes its own pulse, and three watchers
   echo it ([unlinkability.md](unlinkability.md#found-cuts-short-pauses-and-the-loss-of-every-relay)). The time of a bundle then depends on
-  voters only if both witnesses fall silent, or a quarter of the batch never comes.
+  voters only if all the witnesses fall silent, or a quarter of the batch never comes.
 - **A fallback's longer hold could run past the close**, since the office fits only the first relay's hold to it. It
   now ends 1 s before, by the relay's own clock. The first relay's hold ignores that clock, so that a wrong one
   cannot shorten it.

@@ -91,7 +91,7 @@ began to count a token that reaches the office twice. Cuts proved the worst case
 | --- | --- |
 | Every member acts as if it had the slowest round trip, so that any split is random | Not built. Handshakes cannot be slowed, so members still meet a cut in different states. Aligning the dials delays every run's shares, and puts all members as near the end of the hold as the slowest |
 | The relay waits for every member | Not built. A member who vanishes after the vector would delay the whole batch, and junk can make up the count |
-| The hold counts only time in which the relay ran and was heard, and a relay that passed a member on needs a later try (chosen) | Nothing waits when nothing fails. It costs an idle relay ten wakes a second, and a run two echoes each 100 ms and about ten more, whatever its size |
+| The hold counts only time in which the relay ran and was heard, and a relay that passed a member on needs a later try (chosen) | Nothing waits when nothing fails. It costs an idle relay ten wakes a second, and a run three echoes each 100 ms and about ten more, whatever its size |
 
 Split batches of 300, from `TestRandomOutages -trials 300`. Before is `60f5fe7` with the new test:
 

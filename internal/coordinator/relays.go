@@ -76,16 +76,17 @@ func (c *Coordinator) checkRelay() {
 	c.forgetDials(func(v *voter) bool { return v.dialled < stale })
 }
 
-// moveOn takes the next relay that is well, if there is one.
-func (c *Coordinator) moveOn() {
+// moveOn takes the next relay that is well, and reports whether there was one.
+func (c *Coordinator) moveOn() bool {
 	relays := len(c.relays())
 	for step := 1; step < relays; step++ {
 		index := (c.next.index + step) % relays
 		if _, well := c.Relays.Probe(index); well {
 			c.useRelay(index)
-			return
+			return true
 		}
 	}
+	return false
 }
 
 func (c *Coordinator) useRelay(index int) {
@@ -119,9 +120,13 @@ func (c *Coordinator) firstRelay(roster *shuffle.Roster) int {
 	return slices.Index(c.relays(), c.manifest.RelayOrder(roster.Office(), roster.Run)[0])
 }
 
-// takeTurns spreads runs over the relays, as far as that wastes no connection.
+// takeTurns spreads runs over the relays, as far as that wastes no connection. If
+// none seems well, the leader is probably the one that lags, so it uses them all.
 func (c *Coordinator) takeTurns() {
-	if c.forgetDials(func(*voter) bool { return false }); len(c.next.told)+len(c.away) == 0 {
-		c.moveOn()
+	if c.forgetDials(func(*voter) bool { return false }); len(c.next.told)+len(c.away) > 0 || c.moveOn() {
+		return
+	}
+	if _, well := c.Relays.Probe(c.next.index); !well {
+		c.useRelay((c.next.index + 1) % len(c.relays()))
 	}
 }

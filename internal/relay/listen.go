@@ -16,9 +16,9 @@ const (
 	// leastPause is the lateness of a pulse that a hold's own slack need not cover.
 	leastPause = 25 * time.Millisecond
 
-	// witnesses is how many of a run's watchers echo, so that one may vanish. If
+	// witnesses is how many of a run's watchers echo, so that two may vanish. If
 	// none does, up to standIns are asked, and the first to answer take over.
-	witnesses = 2
+	witnesses = 3
 	standIns  = 16
 	// resend is the least that TCP waits before it sends a lost packet again.
 	resend = 200 * time.Millisecond

@@ -95,7 +95,7 @@ func TestWitnessesAreFewAndDrawnAtRandom(t *testing.T) {
 			asked += n
 		}
 	}
-	if amongFirst < 25 || amongFirst > 55 || asked > seeds*size {
+	if third := seeds * witnesses / 3; amongFirst < third-15 || amongFirst > third+15 || asked > seeds*witnesses*size/2 {
 		t.Errorf("%d of %d witnesses were in the first third, and %d echoes were asked for", amongFirst, seeds*witnesses, asked)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"referendum/federation"
+	"referendum/internal/host"
 	"referendum/internal/must"
 	"referendum/internal/simulation"
 	"referendum/internal/simulation/world"
@@ -88,6 +89,20 @@ func TestRunsAvoidARelayThatIsDown(t *testing.T) {
 				t.Errorf("voters had to leave a relay %d times", use.moved)
 			}
 		})
+	}
+}
+
+// A leader that is far behind reads every answer to its probes too late.
+func TestRunsUseEveryRelayWhenNoneSeemsWell(t *testing.T) {
+	t.Parallel()
+	const crowd, rush = 700, 14 * time.Second
+	s := newTown(t, 1, 2*crowd, rush+townMixing.LastCall)
+	s.Drop = func(e world.Event) bool { return e.Message == host.KindPresence }
+	voters := addHonest(s, crowd, time.Second, rush)
+	use := watchRelays(s)
+	s.After(rush/3, func() { clear(use.bundles) }) // by when every relay has been probed
+	if expectSaved(t, s, voters); len(use.bundles) != federation.MinRelays {
+		t.Errorf("the bundles were %v", use.bundles)
 	}
 }
 
