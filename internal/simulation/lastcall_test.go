@@ -139,9 +139,10 @@ func TestLateSharesAfterLastCallJamNoRun(t *testing.T) {
 	}
 	dropout := arriving(s, townLastCall-6*time.Second, 20*time.Millisecond)
 	dropout.Returns, dropout.Watch = 15*time.Second, func(v *simulation.Voter, p voter.Progress) {
-		if p.Stage == voter.Mixing {
+		switch p.Stage {
+		case voter.Mixing:
 			t.Error("the dropout sent its vector")
-		} else if p.Stage == voter.Invited {
+		case voter.Invited:
 			v.Vanish()
 		}
 	}
@@ -189,7 +190,7 @@ func TestVoterCutFromTheFinalBatchIsToldStranded(t *testing.T) {
 	late := arriving(s, townLastCall+2*time.Second, 20*time.Millisecond)
 	s.WrapSession = func(v *simulation.Voter, session simulation.Session) simulation.Session {
 		if v == voters[0] {
-			return &dawdler{Session: session, wait: 3 * time.Second}
+			return &dawdler{Session: session, after: []protocol.Kind{protocol.KindInvitation, protocol.KindList}, wait: 3 * time.Second}
 		}
 		return session
 	}
