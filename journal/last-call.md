@@ -76,3 +76,10 @@ and the office keeps the join until the verdict. That also removed a state from 
 
 We did not time the old way at full size. In `lanvale.json` at b37f439 a rerun added 1.8 s at the 99th percentile.
 [round-trips.md](round-trips.md) has what was done about that.
+
+## Late keys are not false keys
+
+To outlast a dealer of false shares, the leader stopped waiting for a missing key after last call as soon as the relay showed that it
+was there. On one overloaded machine everybody's shares are late, and a shortened `capital.json` then voided 150 to 180 runs and stranded
+8,500 to 18,000 of 97,000 voters. The simulator has no processor to overload, so it had shown nothing. The relay now says whether it has seen a
+false share of a key that is not whole, and only that ends the wait (`3bb885c`).

@@ -89,7 +89,7 @@ began to count a token that reaches the office twice. Cuts proved the worst case
 
 | option | why, or why not |
 | --- | --- |
-| Every member acts as if it had the slowest round trip, so that any split is random | Not built. Handshakes cannot be slowed, so members still meet a cut in different states. Aligning the dials delays every run's shares, and puts all members as near the end of the hold as the slowest |
+| Every member acts as if it had the slowest round trip, so that any split is random | Not built at first, and later for envelopes alone (below). Handshakes cannot be slowed, so members still meet a cut in different states. Aligning the dials delays every run's shares, and puts all members as near the end of the hold as the slowest |
 | The relay waits for every member | Not built. A member who vanishes after the vector would delay the whole batch, and junk can make up the count |
 | The hold counts only time in which the relay ran and was heard, and a relay that passed a member on needs a later try (chosen) | Nothing waits when nothing fails. It costs an idle relay ten wakes a second, and a run three echoes each 100 ms and about ten more, whatever its size |
 
@@ -125,5 +125,37 @@ We rehearsed the old and the new code side by side on a shortened `scenarios/cap
 work. With room to spare the p99 was 3.39 s and 3.40 s, and in another run 99% of holds ended within 9 ms of their time. In a surge that overloaded both,
 it was 13.3 s and 14.5 s. Where both collapsed, the new code served 12% fewer voters, and left 1.2% of ballots alone against 3.8%. We did not
 find out how much of that loss is the longer holds and how much the echoes.
+
+## Found: the close left the slowest voter alone
+
+A close cut a failover's hold short, on the ground that a voter who is hidden among fewer is better off than one who is not
+counted. The trials showed that the slowest voter mostly got the worst of both. Its ballot came alone and too late,
+so the office opened it, refused it, and knew whose it was. The promises allow a refusal under faults, and never a link.
+
+| option | why, or why not |
+| --- | --- |
+| The client sends nothing after the close, by its own clock | Not built. Clocks are wrong, and a batch whose replies were lost could no longer fetch its receipts |
+| Keep back nine others as cover | Not built. They would lose their votes |
+| Cut a hold short only for half the batch or more, and withhold the rest (chosen, `df4bb73`) | Only the relay knows that a batch has gone. The voter is told, and may send the ballot all the same |
+
+A new kind of trial, with batches as late as the office allows, found one more cause. A relay that woke from a pause near the close
+kept its run, although the nearer members had left for the next relay, and so the office saw their tokens twice. It now passes the run on.
+
+| 300 batches each | split, before | after | voters without a receipt, before | after |
+| --- | --- | --- | --- | --- |
+| a relay stops near the close, slowest at 0.2 s | 0 | 0 | 982 | 982 |
+| the same, at 1.5 s | 28 | 0 | 19 | 28 |
+| a relay stops or pauses at the last moment, 0.2 s | 60 | 0 | 3,042 | 3,169 |
+| the same, at 1.5 s | 68 | 0 | 68 | 102 |
+
+## Envelopes that arrive together
+
+Once voters dialled the relay early, the objection to slowing everybody to the slowest's pace no longer held for the
+envelopes. A member now waits out its head start (`374eeb4`), so a short cut meets all of a batch's envelopes or none. Splits by
+a cut of under 0.1 s fell from 34 to 3 in 300. With a member at 1.5 s they rose from 0 to 2.
+
+We feared for `anonymity.alone`, since everybody is now as near the end of the hold as the slowest. `region.json` ran three times each
+way, alternately, on a 32-core EPYC VM whose host was busy. In the calmest pair the p99 was 2.60 s both ways, and no ballot was alone. In
+the others 0.003% and 0.16% were without the wait, and 0.02% and 0.03% with it.
 
 What is left is listed in [docs/privacy.md](../docs/privacy.md#when-a-relay-fails).
