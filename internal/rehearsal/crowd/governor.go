@@ -12,34 +12,36 @@ import (
 const (
 	leastProcessors = 2
 	governEvery     = 10 * time.Millisecond
-	// headroom is the processors to have for each core in use.
-	headroom = 1.5
-	// backlog goroutines for each processor must be waiting before there are more.
+	// A process is behind when so many goroutines wait for each processor.
 	backlog = 3
-	// calmLooks is how long a need for processors is remembered.
+	// After calmLooks without being behind, it keeps only so many processors for
+	// each core that it has used.
 	calmLooks = 3
+	headroom  = 1.5
 )
 
 // A governor picks the number of processors. With too few, the members of a batch
 // wait for each other, as real ones do not. But an idle one is woken for nothing
-// whenever a goroutine is, and on a full machine more of them only crowd out the
-// replicas. So it follows the cores that the process really gets.
+// whenever a goroutine is, which takes a fifth of a quiet process's CPU.
 type governor struct {
 	processors, most int
-	looks, needed    int // since the number last rose or was reviewed
+	calm             int     // looks, since it was behind or gave processors back
+	peak             float64 // cores in those looks
 }
 
 // look takes the cores used since the last look, and the number of goroutines
 // that wait for a processor.
 func (g *governor) look(cores float64, waiting int) {
-	need := min(max(int(math.Ceil(cores*headroom)), leastProcessors), g.most)
-	g.looks, g.needed = g.looks+1, max(g.needed, need)
+	g.calm, g.peak = g.calm+1, max(g.peak, cores)
 	switch {
-	case need > g.processors && waiting > backlog*g.processors:
-		g.processors, g.looks = need, 0
-	case g.looks >= calmLooks:
-		g.processors, g.looks, g.needed = min(g.processors, g.needed), 0, 0
+	case waiting > backlog*g.processors:
+		g.processors = min(2*g.processors, waiting/backlog, g.most)
+	case g.calm >= calmLooks:
+		g.processors = min(g.processors, max(int(math.Ceil(g.peak*headroom)), leastProcessors))
+	default:
+		return
 	}
+	g.calm, g.peak = 0, 0
 }
 
 func govern(done <-chan struct{}) {

@@ -2,7 +2,7 @@ package crowd
 
 import "testing"
 
-func TestProcessorsFollowTheCoresThatAProcessGets(t *testing.T) {
+func TestProcessorsFollowTheBacklog(t *testing.T) {
 	g := governor{processors: 32, most: 32}
 	for _, phase := range []struct {
 		name           string
@@ -10,9 +10,10 @@ func TestProcessorsFollowTheCoresThatAProcessGets(t *testing.T) {
 		looks, want    int
 	}{
 		{"quiet", 0.5, 32, calmLooks, leastProcessors},
-		{"a burst", 100, 32, 7, 32},
+		{"a burst", 100, 32, 4, 32},
+		{"busy but not behind", 4, 32, 2 * calmLooks, 6},
 		{"quiet again", 0.5, 32, 2 * calmLooks, leastProcessors},
-		{"a burst on a full machine", 100, 4, 20, 6},
+		{"a burst on a full machine", 100, 1, 4, 32},
 	} {
 		for range phase.looks {
 			gets := min(phase.wants, phase.offered, float64(g.processors))
