@@ -100,6 +100,10 @@ func (p *parrot) Flush()                        {}
 func (p *parrot) Err() error                    { return p.err }
 
 func (p *parrot) Close() error {
+	if lock := &p.host.(*turns).mu; lock.TryLock() { // a real node stops its timers here
+		lock.Unlock()
+		p.note("closed outside a turn")
+	}
 	p.note("closed")
 	return nil
 }

@@ -187,7 +187,9 @@ func (s *server) run(ctx context.Context, dir *setup.Directory, options Options,
 	defer func() {
 		t.stop()
 		s.limits.arriving.evictAll() // only now, since a voter who was just admitted may still be among them
+		t.Lock()                     // closing stops timers, which only a turn may touch
 		err = errors.Join(err, logic.Close())
+		t.Unlock()
 		t.log.Info("stopped")
 	}()
 
