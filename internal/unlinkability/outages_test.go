@@ -12,7 +12,7 @@ import (
 	"referendum/voter"
 )
 
-var trials = flag.Int("trials", 2, "batches in each case of random outages")
+var trials = flag.Int("trials", 3, "batches in each case of random outages")
 
 const (
 	// blink is the longest cut that can fall between a relay's echoes.
