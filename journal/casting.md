@@ -1,4 +1,4 @@
-# Casting alone, and growth
+# Casting alone, a busy office, and growth
 
 A rehearsal mixes every cost. These two benchmarks take one office by itself, as three replica processes on cores of
 their own, with TLS, syncing and every check on. The benchmark plays the voters and the relay. It has tokens issued by
@@ -14,43 +14,91 @@ The target was twice the durable writes per second of etcd on the same three cor
 TLS, is loaded through its own client, and gets the best of 256, 1,000 and 3,000 writers.
 `go run ./internal/benchmark casting`, with 240,000 ballots in bundles of about 100, 30 bundles under way:
 
-| Run | Ballots/s | CPU of all replicas for a ballot | etcd puts/s | Ratio |
+| Code | Ballots/s | CPU of all replicas for a ballot | etcd puts/s | Ratio |
 | --- | --- | --- | --- | --- |
-| before 42e5f3a | 13,700 | 192 µs | 8,900 | 1.54 |
-| before 42e5f3a | 11,400 | 225 µs | 7,600 | 1.50 |
-| after | 18,600 | 141 µs | 13,000 | 1.43 |
-| after | 16,600 | 155 µs | 11,900 | 1.40 |
+| before 42e5f3a | 13,700; 11,400 | 192; 225 µs | 8,900; 7,600 | 1.54; 1.50 |
+| after it | 18,600; 16,600 | 141; 155 µs | 13,000; 11,900 | 1.43; 1.40 |
+| 19bfa93, changed to check each entry alone and in the turn | 13,400; 16,000 | 175; 157 µs | 9,200; 9,100 | 1.45; 1.77 |
+| 19bfa93 | 15,500; 17,800 | 162; 148 µs | 9,100; 9,200 | 1.72; 1.93 |
 
-**The target is missed.** The log is not the reason: system calls, syncs included, are 3% of the CPU. A put has no
-cryptography, and a ballot has this:
+Each row is two runs. Those of the last two rows ran in pairs, on the two halves of the machine. In the second pair the
+halves were swapped, and the code was 0ccb93f.
+
+**The target is missed.** A put has no cryptography, and a ballot has this:
 
 | Share of the three replicas' CPU | |
 | --- | --- |
-| The token's signature, verified in batches at each of the three | 46% |
-| Opening the envelope, at one: X25519 | 19% |
-| The rest of HPKE, mostly key derivation | 12% |
-| Applying, receipts, sealing the replies, Raft and TLS | 23% |
+| The token's signature, verified in batches at each of the three. Half of that is unpacking two points | 38% |
+| Opening the envelope, at one: X25519 | 25% |
+| The rest of opening it, mostly key derivation | 11% |
+| Applying, receipts, sealing the replies, Raft and TLS | 26% |
 
-What we tried:
+The replicas are also idle for about a tenth of the time. A thread in `fsync` keeps its Go processor until the runtime
+notices, and a replica on one core has no other: it syncs 55 to 90 times a second, for a millisecond or more
+each. And bundles go to the replicas in turn, so the slowest core sets the pace.
 
 | Change | Result |
 | --- | --- |
 | Every replica takes bundles, against only the first (`--doors 1`) | 11,400 against 7,600 ballots/s. Kept |
-| X25519 from circl, given to `crypto/hpke` as an `ecdh.KeyExchanger` (42e5f3a) | Its share fell from 30% to 19%, and back to back the rate rose from 11,400 to 12,500. Kept. The later runs above do not show it in the ratio |
+| X25519 from circl, given to `crypto/hpke` as an `ecdh.KeyExchanger` (42e5f3a) | Its share fell from 30% to 19%, and the rate rose from 11,400 to 12,500. Kept. It takes 30 µs, the standard library 35 and curve25519-voi 38 |
+| Check committed entries outside the turn, and together those that commit meanwhile (9613ad0) | The last two rows above. Kept. With two cores a replica, 24,500 to 29,000 ballots/s on a loaded machine; an earlier run without it gave 18,000 |
+| One Go processor more than there are cores | 21,900 and 22,900 ballots/s against 19,400, and replicas up to 99% busy. But a capital on one core a replica took 6 to 15% more CPU, and its p99 rose from 3.4 and 6.5 s to 13.9 and 10.0 s. Dropped |
+| The leader gathers bundles for 15 or 30 ms, for fewer syncs and longer batches | Means of 18,000 and 18,300 against 16,900, where runs of one variant differ by half. Dropped |
+| Open one bundle at a time; or yield before each piece of background work | 19,500 against 19,400; 16,100 against 16,900. Dropped |
+| Evaluate a batch's polynomial in two chains | 0.67 µs against 0.91, which is under 1% of a ballot. Dropped |
 | 90 bundles under way, against 30 | 11,600 against 11,500 ballots/s, and three times the wait |
 | Bundles of 400, against 100 | 17,900 against 16,600, which is within the noise |
 
-What is left to try:
+What is left:
 
-- Let one replica verify a signature and the others trust it. That would save about 30% of the CPU and come close to the
-  target, but then one faulty replica could put a forged ballot under a majority's seal. We keep the check.
-- Derive HPKE's constant hashes once, and not for each envelope. It needs our own HPKE, for part of 12%.
-- The replicas were busy only 82 to 89% of the time. We did not find out whether they wait for syncs or lose their cores
-  to other work on the machine.
+- Let one replica verify a signature and the others trust it. That would save a quarter of the CPU and meet the target, but
+  then one faulty replica could put a forged ballot under a majority's seal. We keep the check.
+- Derive HPKE's constant hashes once, and without allocating. Neither `crypto/hpke` nor circl allows it, so it needs our own
+  HPKE, for part of 11%.
+- Sync through the kernel's asynchronous interface, which would free the processor. It is raw system calls on the path
+  that every receipt rests on, for a tenth at most.
 
-With two cores a replica the rate rose only by about half, to 18,000 a second. Signatures are verified while an entry is
-applied, so 55% of the CPU is under each replica's one lock. Verifying when an entry is appended, off that lock, would lift
-this ceiling. It is nine times the busiest office's 2,000 voters a second, so we left it.
+### How long a batch of signatures should be
+
+The least of seven runs on one core, with curve25519-voi:
+
+| Signatures together | alone | 1 | 2 | 4 | 16 | 96 | 256 | 800 | 3,200 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| µs each | 34 | 47 | 32 | 25 | 21 | 17 | 15 | 13 | 13 |
+
+So an equation takes up to 1,024, and a lone signature is not made into one. A false signature sends its whole equation
+through the slow check. After one, a replica goes back to checking entry by entry for a while, so that a forger slows only
+the bundles that hold its ballots.
+
+We expected a gain from keeping a credential's unpacked point between its commit and its vector. There is none: the library's
+expanded key costs 5.7 µs and saves 3 each time. Nor was anything checked twice: a join is verified at its door, a commit at the
+leader, and a vector and a ballot once at each replica. A commit's check cannot wait for a jam, because blame needs it signed.
+
+## A busy office
+
+The capital needed under 0.28 ms a voter at each replica. We rehearsed a short form of it: a roll of a million, two referenda,
+and 1,400 voters a second for 20 s. A replica's CPU for the same work differed by a fifth from one core to another, which first
+showed us a gain of 10% and then a loss. So two rehearsals ran at once, with their replicas pinned to the **same** two cores, which
+together they about filled. One ran 0ccb93f, and the other the same with entries checked in the turn and no gathering at the doors.
+
+| Two such pairs | Without | With |
+| --- | --- | --- |
+| CPU of the three replicas | 26.6; 32.3 s | 25.9; 30.9 s |
+| Of a follower's CPU, judging entries under the lock | 20; 21% | 0.5; 1% |
+| `service_s.p50` | 2.90; 2.53 s | 2.49; 2.28 s |
+| `service_s.p99` | 5.13; 4.65 s | 4.08; 4.95 s |
+
+**The gain in CPU is 3 to 4%, and the target is missed:** a voter still costs a replica 0.35 to 0.41 ms on this machine. Signatures are
+22% of that, and opening envelopes 10%. Both are as the libraries give them. Batches grow with the load, so a surge should gain more;
+one machine cannot make its voters. Six small offices at 150 voters a second in all showed no difference: 389 against 384 ballots a
+CPU-second, and a p99 of 2.20 against 2.22 s.
+
+| Change | Result |
+| --- | --- |
+| A door posts its notes to the leader every 5 ms, and checks the joins among them together (a6ca467) | At 1,000 voters a second it gathered two joins, and the timer cost what they saved. Replaced |
+| It holds them for 15 ms, and only above 1,000 notes a second (ef10d14) | At 1,500 voters a second, on cores with room to spare, a follower's joins and its writes to the leader took 0.8 s in place of 1.8, of 16 in all. The leader's reads took 0.2 s in place of 0.6. The median voter waited 0.04 s longer. Kept |
+| A table of where each section of the roll starts (1e3506e) | A lookup among a million takes 0.3 to 0.9 µs, against 1.2 to 1.6. It costs a byte a voter. Kept |
+| Multiproofs read from the tree's levels, without recursion (1e3506e) | 4 to 7 µs an invitation, against 11 to 12. Kept |
 
 ## Growth
 
