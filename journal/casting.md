@@ -42,7 +42,7 @@ each. And bundles go to the replicas in turn, so the slowest core sets the pace.
 | Every replica takes bundles, against only the first (`--doors 1`) | 11,400 against 7,600 ballots/s. Kept |
 | X25519 from circl, given to `crypto/hpke` as an `ecdh.KeyExchanger` (42e5f3a) | Its share fell from 30% to 19%, and the rate rose from 11,400 to 12,500. Kept. It takes 30 µs, the standard library 35 and curve25519-voi 38 |
 | Check committed entries outside the turn, and together those that commit meanwhile (9613ad0) | The last two rows above. Kept. With two cores a replica, 24,500 to 29,000 ballots/s on a loaded machine; an earlier run without it gave 18,000 |
-| One Go processor more than there are cores | 21,900 and 22,900 ballots/s against 19,400, and replicas up to 99% busy. But a capital on one core a replica took 6 to 15% more CPU, and its p99 rose from 3.4 and 6.5 s to 13.9 and 10.0 s. Dropped |
+| One Go processor more than there are cores | 21,900 and 22,900 ballots/s against 19,400, and replicas up to 99% busy. But a capital on one core a replica took 10 and 13% more CPU in two pairs of runs, and served worse, though its simulated voters lagged too. Dropped |
 | The leader gathers bundles for 15 or 30 ms, for fewer syncs and longer batches | Means of 18,000 and 18,300 against 16,900, where runs of one variant differ by half. Dropped |
 | Open one bundle at a time; or yield before each piece of background work | 19,500 against 19,400; 16,100 against 16,900. Dropped |
 | Evaluate a batch's polynomial in two chains | 0.67 µs against 0.91, which is under 1% of a ballot. Dropped |
@@ -96,7 +96,7 @@ CPU-second, and a p99 of 2.20 against 2.22 s.
 | Change | Result |
 | --- | --- |
 | A door posts its notes to the leader every 5 ms, and checks the joins among them together (a6ca467) | At 1,000 voters a second it gathered two joins, and the timer cost what they saved. Replaced |
-| It holds them for 15 ms, and only above 1,000 notes a second (ef10d14) | At 1,500 voters a second, on cores with room to spare, a follower's joins and its writes to the leader took 0.8 s in place of 1.8, of 16 in all. The leader's reads took 0.2 s in place of 0.6. The median voter waited 0.04 s longer. Kept |
+| It holds them for 15 ms, and only above 1,000 notes a second (ef10d14) | At 1,500 voters a second, on cores with room to spare, a follower's joins and its writes to other replicas took 0.8 s in place of 1.8, of 16 in all. The leader's reads took 0.2 s in place of 0.6. The median voter waited 0.04 s longer. Kept |
 | A table of where each section of the roll starts (1e3506e) | A lookup among a million takes 0.3 to 0.9 µs, against 1.2 to 1.6. It costs a byte a voter. Kept |
 | Multiproofs read from the tree's levels, without recursion (1e3506e) | 4 to 7 µs an invitation, against 11 to 12. Kept |
 
