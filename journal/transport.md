@@ -13,6 +13,10 @@ ran at the same time, and figures from different tables do not compare. Unless i
 the median of three runs of `go test ./internal/server -run '^$' -bench Leg`: the server's CPU time in µs
 for one connection with three exchanges, and no work on their content.
 
+"Ballots" are ballots a server CPU-second in `referendum rehearse` on a slice of `scenarios/region.json`: every
+sixth or twelfth office at its usual rate, for 30 to 60 s, the variants side by side on eight cores. Each is one
+run, and a difference under 2% is noise.
+
 ## The shape
 
 - **One lock, and no goroutine for the logic.** The goroutine that read a message takes the turn. What
@@ -49,6 +53,62 @@ and 403, and d1ecf99 took 1,019 and 450 (medians of seven; the latter also colle
 
 So a replica takes one processor, and one more for each 200,000 voters.
 
+## Fewer wake-ups
+
+A voter caused 21 context switches and 17 page faults at the servers (`perf stat`), and the scheduler and its
+monitor were 17% of the profile.
+
+| step (2ee0112) | ballots |
+| --- | --- |
+| before | 482 |
+| one kernel timer for all of a replica's timers | 516 |
+| and a poller of our own, with no goroutine for a voter | 529 |
+
+- **Go's timers** wake a sleeping process twice, because its poller counts whole milliseconds, and they wake the
+  monitor thread too. A relay has 14 timers a second. A `timerfd` in Go's poller wakes it once.
+- **The poller** is one epoll file inside Go's. It saves the read that finds nothing, a stack for each voter, and
+  the wake-ups from a connection that was shut down but not yet closed, since it can close at once. crypto/tls
+  goes on after a temporary error, and so does our frame reader. We expected 5% from it and got half.
+- **The price** is that the monitor now sleeps until a write to disk, a collection or the links' pulse each second.
+  Until then nothing interrupts long background work on a replica with one processor. That pulse stays a Go
+  timer for this reason.
+
+With the changes below as well, a voter causes 15 switches and 6 faults.
+
+## Pages
+
+The profile then had one look-up in a small map at 0.4%. Such costs are misses, and we guessed that many are of
+address translation, which is slow in a VM. This one has no counters to confirm it.
+
+| | ballots | median replica |
+| --- | --- | --- |
+| small pages | 456 | 28.8 MB |
+| every heap on huge pages | 479 | 29.8 MB |
+| and the program's code and constants | 511 | 32.5 MB |
+| *another run:* small pages | 458 | 28.3 MB |
+| busy heaps, code and constants | 480 | 30.0 MB |
+| busy heaps and code (8af84f1) | 481 | 27.0 MB |
+
+Code is resident anyway, so it costs no memory. Gathering a page took some 3 ms here, where the hypervisor takes
+free memory back. That is paid once: over 60 s, the heaps' share of the gain was 439 ballots against 427.
+
+## Fewer, busier relays
+
+We expected busy relays to be cheaper for each connection. But a batch comes as a burst to any relay. What sharing
+saves is more likely the pulse, the links and the cold start of relays that have nothing to do.
+
+| relays are | ballots |
+| --- | --- |
+| spread evenly (before 835f0a2) | 519 |
+| filled to 40,000 voters | 545 |
+| *smaller offices:* spread evenly | 423 |
+| filled to 40,000 voters or six offices, with the faster handshake (835f0a2) | 460 |
+
+The region has 90 relays where it had 208. An office has as many as before, each of another office, so its
+voters trust no more parties. But a corrupt relay now has up to six offices that it could collude with, where the
+most was four, and its failure moves a third of the runs of each. We set the limit at six, and at a quarter of a
+small federation, for that reason and because all final batches come at once.
+
 ## Key exchange and signer
 
 At 1,000 a second, medians of seven:
@@ -60,10 +120,10 @@ At 1,000 a second, medians of seven:
 | X25519MLKEM768, Go's default | 514 |
 | P-256, signing with curve25519-voi | 382 |
 
-We first chose P-256, because Go has a table for its base point and none for X25519's. It made no
-difference, and X25519 is what the rest of the system rests on. The faster signer's runs ranged from 356
-to 509, so it is within the noise and was left out. Session tickets would save the signature, and are ruled
-out: a ticket names the voter's earlier connection.
+Go has a table for P-256's base point and none for X25519's. This benchmark could not tell the two apart, nor
+the signers, and we first kept X25519 and Go's signer. Profiles of whole rehearsals could: the key exchange fell
+from 6.6% of the servers' time to 3.7%, and signing from 2.6% to 1.7%. Together they gave 500 ballots against 493,
+and 489 against 472 (17f0925). Session tickets would save the signature, and are ruled out: a ticket names the voter's earlier connection.
 
 ## Overload
 
@@ -86,9 +146,13 @@ An idle replica has 23 MB resident, of which 17 MB is the program's file and is 
 `scenarios/region.json` the median peak was 33 MB with `GOGC=200`. With 100 for rolls under 20,000, and one
 processor from the start, it was 29 MB on the same scenario cut to 30 s of arrivals.
 
-## Tried and dropped: waking less often
+The roll is a poor guide, since a village's replica may be a busy relay. `GOGC=400` for all gave 471 ballots against
+455, for 8 MB more at the median. Giving it only to those that collect often gave 474 against 460. The median on the
+whole region is 29 MB.
 
-If sleeping and waking is the cost, a replica could look at the network only every 10 ms. To learn the most
+## Tried and dropped
+
+**Waking less often.** If sleeping and waking is the cost, a replica could look at the network only every 10 ms. To learn the most
 that this could give, we patched a copy of the runtime's poller to do so.
 
 | ballots a server CPU-second, 30 s of arrivals, one run each | as it is | every 10 ms |
@@ -96,14 +160,28 @@ that this could give, we patched a copy of the runtime's poller to do so.
 | capital | 686 | 750 |
 | region | 466 | 413, on a busier machine |
 
-In the benchmark it gave 970 against 1,019 at 50 a second, and 475 against 450 at 1,000. That does not pay
-for an event loop of our own, or for 5 ms more on every exchange.
+We tried again with our own poller, which dozed after any two events close together: 532 ballots against 515 with
+2 ms, 556 with 5 ms, and 526 against 493 with 10 ms. The median service rose by 10, 20 and 110 ms, since Raft waits
+too. The wait comes before the cost, so it was left out.
+
+| also tried | gain | why not |
+| --- | --- | --- |
+| A timer slack of 1 ms, which slows the monitor's polling | 458 ballots against 439 | A Go program that links libc cannot set it for that thread without starting itself again. It would also delay the hand-over at each sync |
+| Profile-guided optimisation, from 36 replicas' profiles | 503 against 494 | Within the noise, and a fresh build with it takes 90 CPU-seconds |
+| Answering on the connection last heard from, where two replicas dialled at once | none at an idle leader | |
 
 ## Where that leaves the targets
 
-They are missed: 513 ballots a CPU-second on the whole of `region.json` (86a8830) against 1,000, and 686 on
-the short capital against 2,000. At a middling office's leader, connections and their system calls are a
-little under half of the profile, and opening envelopes and checking signatures, at three replicas, most of
-the rest. A relay spent 1.0 ms on each of the capital's voters, which is that whole budget. Tuning will not
-close such a gap. The next thing to try is fewer, busier relays, since a connection costs less than half as
-much at 1,000 a second as at 50; after that, measuring on hardware where a wake-up does not leave a VM.
+They are missed. These pairs are one tree with and without the timer, poller, pages, handshake and relays above.
+
+| ballots a server CPU-second | without | with |
+| --- | --- | --- |
+| a sixth of the region, side by side | 422 | 518 |
+| the whole region for 25 s, one after the other, beside other work | 394 | 432 |
+| the capital at 900 voters a second for 25 s, one after the other | 577 | 748 |
+| µs in `BenchmarkLeg` at 50 a second, two runs | 1,717 and 1,776 | 1,607 and 1,636 |
+| at 1,000 a second | 804 and 843 | 466 and 547 |
+
+What remains is flat. The TLS handshake is 19%, of which public keys are 5%. Sleeping and waking is 17%, and
+sending 10%, which on loopback includes the voter's receiving. Tuning will not double the figure. That would take fewer
+exchanges for each voter, or the few milliseconds of waiting that we declined.
