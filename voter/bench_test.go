@@ -10,15 +10,22 @@ import (
 	"referendum/voter"
 )
 
-// A timed session adds up the time spent on frames, which is where a voter's
-// work is.
+// A timed session adds up the time spent at the start and on frames, which is
+// where a voter's work is.
 type timed struct {
 	simulation.Session
 	spent *time.Duration
 }
 
+func (s timed) Start(now time.Duration) []voter.Effect {
+	defer s.count(time.Now())
+	return s.Session.Start(now)
+}
+
+func (s timed) count(start time.Time) { *s.spent += time.Since(start) }
+
 func (s timed) Frame(now time.Duration, link voter.Link, frame []byte) []voter.Effect {
-	defer func(start time.Time) { *s.spent += time.Since(start) }(time.Now())
+	defer s.count(time.Now())
 	return s.Session.Frame(now, link, frame)
 }
 
