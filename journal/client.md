@@ -44,6 +44,18 @@ have been. Worse, the run's keys stayed on disk after the ballot had left, so a 
 outcome for an issued run could have a returning voter open them. A second save now drops the keys and fixes
 the choices before any envelope leaves. It falls inside the relay's hold.
 
+## Work that can be done before the queue
+
+An envelope's key costs two X25519 operations, and they fell between the outcome and the relay's bundle, which is
+the one deadline that a slow phone must not miss. They depend on nothing but the manifest, so the client now makes
+one `ohttp.Blank` for each ballot before it dials. A blank seals once, is never saved, and a resent ballot gets a
+new one. In a profile of simulated voters, taking the outcome fell from 6.0% of their CPU to 1.6%.
+
+Tokens were made early too, and that was undone. A token's key is one fixed-base product among the 48 agreements of
+the commit step, and "a token is made for one invitation" is easier to argue than a stock that outlives a void run.
+The agreements cannot move, since the roster's hash picks the neighbours. So a lone client's total is unchanged, at
+2.2 ms for the shuffle (`go test ./shuffle -run none -bench Run -cpu 1`).
+
 ## One visit, one purpose
 
 A voter who returns to cast a late ballot may also want a token for a referendum that has opened since. Doing

@@ -52,15 +52,43 @@ wrong by half or more. The probe, one process of voters:
 | the same on 4 processors | 5.1 | 3.01 s |
 | the same on 3, which are saturated | 4.4 | 5.55 s |
 
-Each row is one run. In the first, agreements were 17% of the profile, TLS handshakes 15%, system calls 14%, the
-scheduler 13%, allocation 9% and sealing envelopes 4%. Nothing else stood out. Fewer processors save CPU only by making
-the members of a batch wait for each other, which real voters do not, so a process gets one for every 75 voters in its
-busiest second. Skipping TLS or the envelopes would be cheaper, and would no longer rehearse the real client.
+Each row is one run. Fewer processors save CPU partly by making the members of a batch wait for each other, which real
+voters do not. Skipping TLS or the envelopes would be cheaper, and would no longer rehearse the real client.
 
-So region.json needs most of this machine, and capital.json's surge needs more than one. On too few cores waits do not
-grow gently: steps time out, runs go void, their voters come again, and the extra work feeds itself. storm.json, with
-other jobs on the machine, served 28% to 70% of its voters on five seeds, with no violation. At a quarter of its rate the generator
-kept up, and 97.5% voted. The report now says so when the generator has lagged.
+A second attempt at 3 ms also failed. It took region.json from 6.1 ms a voter to between 4.1 and 4.7 in four runs. The
+figure is highest on a quiet machine, where each wake-up must rouse an idle core, so only runs side by side or one
+after the other tell anything. Each row is one such pair, of 200 voters a second or of 25 s of region.json:
+
+| change | ms a voter | |
+| --- | --- | --- |
+| the delay kept under TLS by the leg's own reader, not by two more goroutines and a channel | 5.10 to 4.97 | kept |
+| huge pages for the heap; a voter allocates 250 kB, much of it in `crypto/tls` | 3.91 to 3.61 | kept |
+| stacks never shrunk | 4.99 to 4.77 | kept |
+| processors that double when goroutines wait and are given back after 30 ms, against a fixed 4 | 5.18 to 4.91 | kept |
+| processors limited to 1.5 for each core that the process gets | 4.85 to 4.28 | removed in 1e61882 |
+| the same, down to one processor | 4.85 to 3.87 | 30 ms more at p50, and 60 ms at p99 |
+
+We expected most from the first row, since its goroutines had 10% of the profile. Nearly all of that was the kernel's
+own work of sending. The fifth row cost no time on a quiet machine. But a process that shares its cores never gets
+enough of them to earn more, and beside other work its p99 was 10 s where a fixed 4 gave 2.8 s.
+
+What is left is flat: the scheduler a fifth, TLS handshakes a fifth, the kernel's TCP a sixth, agreements a tenth.
+Larger tables of multiples would make agreements quicker, but no library offers them. `filippo.io/edwards25519` takes
+11.7 µs for the product where curve25519-voi takes 8.0. Reading a voter's history takes the parent 23 µs.
+
+The capital had two faults of its own. The memo held agreements and secrets in one table, so at the surge's rate it
+forgot a secret within a second or two. And voters were dealt to processes in order of arrival, while batches form in
+order of joining, three and a half round trips later. Secrets now have their own table, and blocks of 8,000 follow the
+expected joins. That holds only while the machine keeps up: in the surge joins come out of order, and the slow
+agreements were 9 to 11% of the profile with blocks of 4,000. Running the voters at a lower priority made it worse.
+
+At 2,100 voters a second the capital takes 10 cores for its voters and 5 for its replicas, so its surge needs about 45,
+and the kernel left a sixth of the 32 idle even with 60 threads waiting.
+
+On too few cores waits do not grow gently: steps time out, runs go void, their voters come again, and the extra work
+feeds itself. storm.json, with other jobs on the machine, served 28% to 70% of its voters on five seeds, with no
+violation. At a quarter of its rate the generator kept up, and 97.5% voted. The report now says so when the generator
+has lagged.
 
 A higher GOGC was the first way to make collections rare. Under overload, with every voter waiting, it took each process
 of voters past 2 GB, so an untouched ballast replaced it. One run fell to no receipts at all just after the `rewind`,
