@@ -101,6 +101,16 @@ var breaches = []struct {
 		r.happens(event{At: 3, What: "refused", Detail: "stranded", Final: true, Referenda: []int{0}})
 	}},
 	{ruleRefusal, "as served", func(r *record) { r.voter().Events = []event{{What: "refused", Detail: "served", Final: true}} }},
+	{ruleSigned, "did not sign the refusal reserved", func(r *record) { r.happens(event{What: "refused", Detail: "reserved"}) }},
+	{ruleSigned, "is another voter's", func(r *record) { r.happens(*find(r.refusedAs("served"), "refused")) }},
+	{ruleRefusal, "mistook whether", func(r *record) { find(r.refusedAs("served"), "refused").Final = false }},
+	{ruleRefusal, "no time to retry", func(r *record) {
+		r.happens(event{What: "refused", Detail: "overloaded", Signed: find(r.refusedAs("served"), "refused").Signed})
+	}},
+	{ruleTold, "neither a token nor a refusal", func(r *record) { r.voter().Events = []event{{At: 1, What: "joined"}} }},
+	{ruleTold, "were told closed", func(r *record) {
+		r.voter().Events = []event{{At: 1, What: "joined"}, {At: 13, What: "refused", Detail: "closed", Final: true, Referenda: []int{0}, Signed: []byte{0}}}
+	}},
 	{ruleOutcome, "both issued tokens and was void", func(r *record) {
 		body := slices.Concat([]byte{1}, find(r.voter(), "issued").Run, []byte{voidForBlame})
 		r.lines = append(r.lines, line{Outcome: &sighting{Office: townA, Signed: slices.Concat(be32(townA), be32(len(body)), body, []byte{0})}})
@@ -127,6 +137,17 @@ var breaches = []struct {
 	{ruleUnlinked, "order of their tags", func(r *record) {
 		r.rewriteLog(func(log [][]byte) [][]byte { log[1], log[2] = log[2], log[1]; return log })
 	}},
+	{ruleRelay, "the first relay of run", func(r *record) { find(r.voter(), "mixing").Run[31]++ }},
+	{ruleRelay, "kept a relay's connection", func(r *record) { find(r.voter(), "invited").At += 30 }},
+	{ruleWhole, "came in parts of [1 ", func(r *record) {
+		v := r.voter()
+		receipt, relay := find(v, "receipt").Signed, find(v, "dialled").Server
+		*find(v, "receipt") = event{What: "receipt", Signed: slices.Concat(receipt[:1+167+4], []byte{0}, be32(townA), be32(37), make([]byte, 38))}
+		r.lines = append(r.lines, line{Fault: &fault{Do: "pause", Office: relay[0], Replicas: relay[1:], To: 20}})
+	}},
+	{ruleWithheld, "with no close near", func(r *record) { r.happens(withheldAt(5)) }},
+	{ruleWithheld, "a withheld ballot again", func(r *record) { r.happens(withheldAt(13.5)); r.happens(*find(r.voter(), "cast")) }},
+	{ruleWithheld, "sent once and withheld is counted", func(r *record) { *find(r.voter(), "receipt") = withheldAt(13.5) }},
 	{ruleStatus, "two leaders", func(r *record) {
 		r.answers(5, province, "/v1/status", []byte(`{"leader":1,"term":9}`))
 		r.answers(6, province, "/v1/status", []byte(`{"leader":2,"term":9}`))
@@ -158,6 +179,15 @@ func TestEachPlantedBreachIsFound(t *testing.T) {
 }
 
 func flipLast(b []byte) { b[len(b)-1] ^= 1 }
+
+func withheldAt(at float64) event { return event{At: at, What: "failed", Detail: "it was kept back"} }
+
+// refusedAs gives a voter of town A whose last refusal is of a kind.
+func (r *record) refusedAs(detail string) *voter {
+	return r.lines[slices.IndexFunc(r.lines, func(l line) bool {
+		return l.Voter != nil && l.Voter.Office == townA && find(l.Voter, "refused") != nil && find(l.Voter, "refused").Detail == detail
+	})].Voter
+}
 
 func (r *record) isVotersBallot(entry []byte) bool {
 	return bytes.Equal(entry, find(r.voter(), "cast").Ballot)

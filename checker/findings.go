@@ -27,10 +27,14 @@ const (
 	ruleHours       rule = "hours"
 	ruleNoCount     rule = "no-running-count"
 	ruleRefusal     rule = "refusal"
+	ruleTold        rule = "told"
 	ruleOutcome     rule = "outcome"
 	ruleFloor       rule = "floor"
 	ruleBlame       rule = "blame"
 	ruleUnlinked    rule = "unlinked"
+	ruleRelay       rule = "relay"
+	ruleWhole       rule = "whole"
+	ruleWithheld    rule = "withheld"
 	ruleStatus      rule = "status"
 
 	// missing is no breach: data that a promise needs could not be had.
@@ -39,8 +43,8 @@ const (
 
 var rules = []rule{
 	ruleSigned, ruleReceipt, ruleSaved, ruleProof, ruleEligible, ruleOneToken, ruleCountedOnce, ruleNoStuffing,
-	ruleAsChosen, ruleExact, ruleFinal, ruleWaits, ruleHours, ruleNoCount, ruleRefusal, ruleOutcome, ruleFloor,
-	ruleBlame, ruleUnlinked, ruleStatus,
+	ruleAsChosen, ruleExact, ruleFinal, ruleWaits, ruleHours, ruleNoCount, ruleRefusal, ruleTold, ruleOutcome,
+	ruleFloor, ruleBlame, ruleUnlinked, ruleRelay, ruleWhole, ruleWithheld, ruleStatus,
 }
 
 // maxExamples is how many findings of one rule are spelt out.

@@ -34,12 +34,19 @@ type voter struct {
 	Office, Resident int
 	Credential       []byte
 	Kind             string
+	Began            float64
+	RTT              float64 `json:"rtt_ms"`
 	Choices          map[int]int
 	Events           []event
 }
 
 func (v *voter) String() string {
 	return fmt.Sprintf("office number %d, resident %d (%s)", v.Office, v.Resident, v.Kind)
+}
+
+// first gives the place of a voter's first event of a kind, or -1.
+func (v *voter) first(what string) int {
+	return slices.IndexFunc(v.Events, func(e event) bool { return e.What == what })
 }
 
 type event struct {
@@ -65,6 +72,8 @@ type fault struct {
 	Replicas []int
 	From, To float64
 }
+
+func (f *fault) during(from, to float64) bool { return f.From <= to && f.To >= from }
 
 // history is the records of some machines, by office.
 type history struct {

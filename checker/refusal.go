@@ -8,14 +8,13 @@ var refusalCodes = []string{
 	"malformed", "not_on_roll", "served", "closed", "stranded", "blamed", "bad_ballot", "token_used", "not_in_log",
 }
 
+const firstFinalCode = 9
+
 // checkRefusal checks that a final refusal tells the truth.
 func (t *town) checkRefusal(v *visit, e event) {
-	if e.Signed != nil {
-		signed, err := parseStatement(e.Signed)
-		code := (&reader{rest: signed.body}).u8()
-		t.hold(ruleSigned, err == nil && t.m.signedBy(signed, "refusal", t.office, 1), v, "their office did not sign the refusal %s", e.Detail)
-		t.hold(ruleSigned, code < len(refusalCodes) && refusalCodes[code] == e.Detail, v,
-			"the history calls a refusal %s, and its signed bytes have the code %d", e.Detail, code)
+	t.hold(ruleRefusal, e.Final == (slices.Index(refusalCodes, e.Detail) >= firstFinalCode), v, "the client mistook whether %s is final", e.Detail)
+	if e.Signed != nil || e.Ballot == nil {
+		t.checkSignedRefusal(v, e)
 	}
 	if !e.Final {
 		return
@@ -31,7 +30,7 @@ func (t *town) checkRefusal(v *visit, e event) {
 		truthful = v.Kind == "ineligible" && !t.onRoll(credential)
 	case "blamed":
 		t.hold(ruleBlame, v.Kind == "jammer", v, "they were refused as a cheat")
-		truthful = t.cheats[credential] || len(t.logs) == 0
+		truthful = t.cheats[credential] || !t.hasVerdicts
 	case "served":
 		truthful = len(v.mixed) > 0
 		for _, q := range e.Referenda {
@@ -47,6 +46,21 @@ func (t *town) checkRefusal(v *visit, e event) {
 		truthful = v.Kind == "jammer" && e.Detail == "malformed"
 	}
 	t.hold(ruleRefusal, truthful, v, "they were refused at %.3f s as %s %v, without cause", e.At, e.Detail, e.Referenda)
+}
+
+func (t *town) checkSignedRefusal(v *visit, e event) {
+	signed, err := parseStatement(e.Signed)
+	r := &reader{rest: signed.body}
+	code, retry, whom := r.u8(), r.u32(), r.key()
+	var referenda []int
+	for range r.count() {
+		referenda = append(referenda, r.u32())
+	}
+	t.hold(ruleSigned, err == nil && t.m.signedBy(signed, "refusal", t.office, 1), v, "their office did not sign the refusal %s", e.Detail)
+	t.hold(ruleSigned, r.end() == nil && code < len(refusalCodes) && refusalCodes[code] == e.Detail && slices.Equal(referenda, e.Referenda), v,
+		"the history has a refusal as %s %v, and its signed bytes have the code %d %v", e.Detail, e.Referenda, code, referenda)
+	t.hold(ruleSigned, whom == key(v.Credential) || whom == key{} && !e.Final || e.Ballot != nil, v, "the refusal %s is another voter's", e.Detail)
+	t.hold(ruleRefusal, e.Detail != "overloaded" || retry > 0, v, "a full office named no time to retry")
 }
 
 func (t *town) checkRefusedBallot(v *visit, e event) {

@@ -25,11 +25,25 @@ stop_jobs() {
 }
 trap stop_jobs EXIT
 
+# confine DIR PID puts all replicas of an office called TIGHT on one core, so that
+# a few cores of voters can overload it. A replica is known by its open log.
+confine() {
+	local core process
+	[ -d "$1/replicas/TIGHT.0" ] || return 0
+	core=$(taskset -cp $$ | grep -o '[0-9]*$')
+	for process in $(pgrep -P "$2"); do
+		if readlink /proc/"$process"/fd/* | grep '/replicas/TIGHT\.[0-9]/data/log$' >/dev/null; then
+			taskset -acp "$core" "$process" >/dev/null
+		fi
+	done
+}
+
 # rehearse SCENARIO DIR leaves a history, an archive and the watched answers.
 rehearse() {
 	"$referendum" rehearse "$1" --dir "$2" --archive "$2/archive" ${SEED:+--seed "$SEED"} >"$2.rehearsal" 2>&1 &
 	local rehearsal=$! status=0
 	until [ -s "$2/history.jsonl" ] || ! kill -0 $rehearsal 2>/dev/null; do sleep 0.2; done
+	confine "$2" $rehearsal
 	"$checker" watch "$2" &
 	wait $rehearsal || status=$?
 	stop_jobs

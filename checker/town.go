@@ -17,6 +17,7 @@ type town struct {
 	visits      map[key]*visit     // by credential
 	owners      map[key]*visit     // by token
 	cheats      map[key]bool
+	hasVerdicts bool                       // the published list could be had
 	fates       map[key]*[verdict + 1]bool // the kinds of outcome seen of each run
 }
 
@@ -44,6 +45,7 @@ func (c *checker) checkTown(o int) {
 	for _, v := range t.visits {
 		t.checkVisit(v)
 	}
+	t.checkBatchesWhole()
 	for _, log := range t.logs {
 		t.checkOrigins(log)
 	}
@@ -84,6 +86,7 @@ func (t *town) checkOutcomes() {
 	}
 	for _, log := range t.logs {
 		if file, err := t.data.get(t.office, "verdicts"); t.owed(log.slot, err) {
+			t.hasVerdicts = true
 			r := t.signedList(t.office, "verdicts", file)
 			for range r.count() {
 				t.sawOutcome(r.bytes())

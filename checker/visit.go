@@ -2,6 +2,7 @@ package main
 
 import (
 	"slices"
+	"strings"
 )
 
 // visit is what one voter's devices sent and got back.
@@ -11,13 +12,14 @@ type visit struct {
 	tokens map[int]key        // by referendum, the run that gave them a token
 	cast   map[ballot]float64 // when each ballot was first sent
 	saved  map[ballot]bool
+	bundle map[int]key // by referendum, the root of their receipt
 }
 
 // follow gathers a voter's events, and makes the checks that need no log.
 func (t *town) follow(voter *voter) *visit {
-	v := &visit{voter, map[key]bool{}, map[int]key{}, map[ballot]float64{}, map[ballot]bool{}}
+	v := &visit{voter, map[key]bool{}, map[int]key{}, map[ballot]float64{}, map[ballot]bool{}, map[int]key{}}
 	var pending [2]bool // a device has sent a vector, and not heard that it came to nothing
-	for _, e := range v.Events {
+	for i, e := range v.Events {
 		switch e.What {
 		case "joined":
 			t.hold(ruleUnlinked, !pending[e.Device], v, "they joined by name at %.3f s, while they might hold a token", e.At)
@@ -27,6 +29,7 @@ func (t *town) follow(voter *voter) *visit {
 			t.hold(ruleUnlinked, false, v, "they sent their token by name")
 		case "mixing":
 			v.mixed[key(e.Run)], pending[e.Device] = true, true
+			t.checkFirstRelay(v, i)
 		case "left_out", "voided":
 			pending[e.Device] = false
 		case "issued":
@@ -35,8 +38,14 @@ func (t *town) follow(voter *voter) *visit {
 			t.sentBallot(v, e)
 		case "receipt":
 			t.gotReceipt(v, e)
+		case "retrying":
+			if strings.Contains(e.Detail, "more voters than it can take") {
+				t.note("times that a full office turned a voter away")
+			}
 		case "failed":
-			t.note("clients that failed: " + e.Detail)
+			if !e.withheld() {
+				t.note("clients that failed: " + e.Detail)
+			}
 		}
 	}
 	return v
@@ -77,7 +86,8 @@ func (t *town) gotReceipt(v *visit, e event) {
 	size, root := body.u32(), body.key()
 	t.hold(ruleReceipt, r.end() == nil && body.end() == nil && included(cast, index, path, size, root), v, "a receipt does not lead to its root")
 	t.hold(ruleReceipt, t.m.signedByMajority(signed, "receipt", t.office), v, "no majority of their office signed a receipt")
-	v.saved[ballot(cast)] = true
+	b := ballot(cast)
+	v.saved[b], v.bundle[b.referendum()] = true, root
 }
 
 // checkVisit holds a visit against the sealed logs.
@@ -109,6 +119,8 @@ func (t *town) checkVisit(v *visit) {
 			t.checkRefusal(v, e)
 		}
 	}
+	t.checkTold(v)
+	t.checkWithheld(v)
 	t.noteService(v, receipts)
 }
 
@@ -131,11 +143,8 @@ func (t *town) checkIssued(v *visit, e event) {
 // noteService counts the honest voters who asked by last call, never dropped
 // out, and have no receipt. Under faults and overload that breaks no promise.
 func (t *town) noteService(v *visit, receipts map[int]int) {
-	did := func(what string) int {
-		return slices.IndexFunc(v.Events, func(e event) bool { return e.What == what })
-	}
-	joined := did("joined")
-	if v.Kind != "honest" || joined < 0 || did("vanished") >= 0 {
+	joined := v.first("joined")
+	if v.Kind != "honest" || joined < 0 || v.first("vanished") >= 0 {
 		return
 	}
 	for q := range t.logs {
@@ -146,6 +155,8 @@ func (t *town) noteService(v *visit, receipts map[int]int) {
 		for _, e := range v.Events {
 			if e.What == "refused" && e.Final && (e.Ballot != nil || len(e.Referenda) == 0 || slices.Contains(e.Referenda, q)) {
 				why = e.Detail
+			} else if e.withheld() {
+				why = "withheld"
 			}
 		}
 		if _, ok := v.tokens[q]; ok {

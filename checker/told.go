@@ -1,0 +1,45 @@
+package main
+
+import "slices"
+
+// checkTold checks that a voter who stayed to the end has a token or a reason
+// for each referendum that was open when they last asked.
+func (t *town) checkTold(v *visit) {
+	if v.Kind != "honest" || v.first("joined") < 0 || slices.Contains([]string{"vanished", "abandoned", "failed"}, v.Events[len(v.Events)-1].What) {
+		return
+	}
+	var asked float64
+	reasons := map[int]event{}
+	for _, e := range v.Events {
+		if e.What == "joined" {
+			asked = e.At
+		}
+		for _, q := range e.Referenda {
+			if _, told := reasons[q]; !told && e.What == "refused" && e.Final && e.Signed != nil {
+				reasons[q] = e
+			}
+		}
+	}
+	for _, q := range t.m.held(t.office) {
+		if _, has := v.tokens[q]; has || asked < t.opens(q)+t.slack {
+			continue
+		}
+		if reason, told := reasons[q]; t.hold(ruleTold, told, v, "they got neither a token nor a refusal in referendum %d", q) {
+			t.checkReason(v, q, reason)
+		}
+	}
+}
+
+// checkReason checks that "stranded" goes to those who asked by last call, and
+// "closed" to the rest. A dropout asks anew, and a fault at the office can hold
+// up a join or lose its time.
+func (t *town) checkReason(v *visit, q int, reason event) {
+	lastCall := t.closes(q) - t.m.lastCall
+	inTime := v.Events[v.first("joined")].At+v.RTT/1000 < lastCall-t.slack
+	wrong := reason.Detail == "closed" && inTime && v.first("vanished") < 0 || reason.Detail == "stranded" && v.Began > lastCall+t.slack
+	if !slices.ContainsFunc(t.h.offices[t.office].faults, func(f *fault) bool { return f.during(v.Began, reason.At) }) {
+		t.hold(ruleTold, !wrong, v, "they began at %.3f s and were told %s, with last call at %.3f s", v.Began, reason.Detail, lastCall)
+	} else if wrong {
+		t.note("voters told closed for stranded, or the reverse, after a fault at their office")
+	}
+}
