@@ -108,8 +108,7 @@ func (s *Session) commit(invitation []byte) error {
 	s.named.failures, s.overloads = 0, 0
 	s.named.send(protocol.Frame(protocol.KindCommit, commitment))
 	s.out.report(Progress{Stage: Invited, Run: s.run, Referenda: lanes})
-	s.watch() // now, so that the relay's handshakes overlap the next two steps
-	s.trail = trail{known: true, pace: s.member.Pace(), heard: s.now}
+	s.watch(trail{known: true, pace: s.member.Pace(), heard: s.now}) // now, so that the relay's handshakes overlap the next two steps
 	s.useEarly()
 	return nil
 }

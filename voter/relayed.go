@@ -22,22 +22,22 @@ var (
 )
 
 // watch starts on the run's relays, in the order that all its members follow.
-func (s *Session) watch() {
+func (s *Session) watch(from trail) {
 	l := &s.relayed
+	s.trail = from
 	l.servers = s.config.Manifest.RelayOrder(s.config.Office, s.run)
-	l.first, l.failures, l.stagger = 0, 0, protocol.RelaySilence+s.reach
+	l.first, l.failures, l.stagger = 0, 0, s.trail.patience(s.reach)
 	if s.reach > 0 {
 		// A dial that hangs must not keep a member from a relay when its turn comes again.
 		l.limit = time.Duration(max(len(l.servers), 3)) * l.stagger
 	}
 	l.open(s.now)
-	s.trail = trail{}
 }
 
 func (s *Session) relayConnected(line *line) {
 	s.relayed.choose(line)
 	s.reach = s.now - line.dialled
-	line.deadline = s.now + protocol.RelaySilence + s.reach
+	line.deadline = s.now + s.trail.patience(s.reach)
 	watch := s.trail.arrive(s.now, s.reach, line.server, len(s.relayed.servers))
 	watch.Office, watch.Run = s.config.Office, s.run
 	s.expectNews()
@@ -59,7 +59,7 @@ func (s *Session) expectNews() {
 	} else {
 		wait += 4 * s.member.Pace()
 		if s.trail.try == 0 && s.trail.known {
-			from = max(from, s.trail.heard+s.member.Pace()*12/5) // when the slowest has connected
+			from = max(from, s.trail.heard+s.trail.dialTime()) // when the slowest has connected
 		}
 	}
 	s.newsBy = from + wait
@@ -71,7 +71,7 @@ func (s *Session) fromRelay(kind protocol.Kind, body []byte) error {
 		return errPassedOn
 	}
 	s.trail.hear(s.now)
-	s.relayed.chosen.deadline = s.now + protocol.RelaySilence + s.reach
+	s.relayed.chosen.deadline = s.now + s.trail.patience(s.reach)
 	news := kind == protocol.KindStatus || kind == protocol.KindOutcome
 	switch {
 	case kind == protocol.KindOutcome && s.step == awaitReceipts && s.hold == 0:

@@ -108,7 +108,7 @@ func (s *Session) Start(now time.Duration) []Effect {
 	// tie this voter to the late ballot that follows, so ask the relay.
 	s.run, s.step, s.resumed = s.member.Run(), awaitOutcome, true
 	s.out.report(Progress{Stage: Resumed, Run: s.run})
-	s.watch()
+	s.watch(trail{})
 	return s.flush()
 }
 
@@ -196,7 +196,7 @@ func (s *Session) advance() {
 		if _, chosen := s.choices[t.Referendum]; chosen && !t.answered() {
 			s.run = t.Run
 			s.out.report(Progress{Stage: Resumed, Run: s.run})
-			s.watch()
+			s.watch(trail{})
 			s.cast()
 			return
 		}

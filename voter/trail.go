@@ -27,6 +27,19 @@ type trail struct {
 	behind    time.Duration         // how much of that was still to come at heard
 }
 
+// dialTime returns how long the slowest member needs to connect: three round trips.
+func (t *trail) dialTime() time.Duration { return t.pace * 12 / 5 }
+
+// patience returns how long a relay may be silent, for a voter whose last connection took
+// reach to open. A wait at a busy server must not count, or that member would leave
+// later than the spread allows, and the office knows who has waited at its door.
+func (t *trail) patience(reach time.Duration) time.Duration {
+	if t.known {
+		reach = min(reach, t.dialTime())
+	}
+	return protocol.RelaySilence + reach
+}
+
 func (t *trail) hear(now time.Duration) {
 	t.heard, t.left, t.passedOn, t.behind = now, 0, false, t.slowestBy-now
 }
@@ -65,7 +78,7 @@ func (t *trail) arrive(now, reach time.Duration, server, servers int) (watch pro
 // trips to notice, connect and cast, and three more for each relay that it waits
 // for or is passed on by, which is each of them once at the most.
 func (t *trail) spread(now time.Duration, servers int) time.Duration {
-	spread := max(t.behind, 4*t.pace) + time.Duration(min(t.left, servers))*t.pace*12/5
+	spread := max(t.behind, 4*t.pace) + time.Duration(min(t.left, servers))*t.dialTime()
 	switch {
 	case t.left >= servers:
 		spread += 2 * protocol.RelaySilence // others may have met each relay when it was dark
