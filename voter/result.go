@@ -18,8 +18,8 @@ var (
 	ErrAnotherVisit = errors.New("this visit finished an earlier one; come back a little later for this referendum")
 	// ErrUnsafe means that the office issued tokens that the voter must not use.
 	ErrUnsafe = errors.New("the batch would not have kept the ballot secret")
-	// ErrWithheld means that a relay failed just before the close, and the rest of the
-	// batch went on without this ballot. Another visit sends it all the same.
+	// ErrWithheld means that a fault or an overload held the batch up until a close,
+	// and it went on without this ballot. Another visit sends it all the same.
 	ErrWithheld = errors.New("the ballot missed its batch at the close, and was kept back because the office could have guessed whose it is")
 )
 

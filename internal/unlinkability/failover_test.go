@@ -181,3 +181,26 @@ func TestABallotThatMissesItsBatchAtTheCloseIsWithheld(t *testing.T) {
 		t.Errorf("the office saw %d ballots of %d members", len(b.ballots), len(b.members))
 	}
 }
+
+// keptWaiting is a session whose first dial took long, as at a busy door.
+type keptWaiting struct{ simulation.Session }
+
+func (s keptWaiting) Start(now time.Duration) []voter.Effect {
+	return s.Session.Start(now - 3500*time.Millisecond)
+}
+
+func TestAWaitAtTheDoorDoesNotPartAMemberFromItsBatch(t *testing.T) {
+	t.Parallel()
+	v, _ := trial{slowest: slowest, prepare: func(v *vote) {
+		strikeEarly(outage{down: 8 * time.Second, strike: pause})(v)
+		v.WrapSession = func(who *simulation.Voter, s simulation.Session) simulation.Session {
+			if who.Place == trialSize-1 {
+				return keptWaiting{s}
+			}
+			return s
+		}
+	}}.run()
+	if b := v.officeView().batches[0]; b.part(b.ballots[0]) != trialSize {
+		t.Errorf("the first ballot's part had %d of %d ballots", b.part(b.ballots[0]), trialSize)
+	}
+}

@@ -11,6 +11,7 @@ import (
 	"referendum/internal/rehearsal/scenario"
 	"referendum/protocol"
 	"referendum/record"
+	"referendum/voter"
 )
 
 // A Story is one voter's events, boiled down to what the figures need.
@@ -56,6 +57,7 @@ const (
 	noAnswer    = "no_answer"
 	notOffered  = "not_in_batch" // their batch had no lane for the referendum
 	noReceipt   = "no_receipt"
+	withheld    = "withheld"
 	clientError = "client_error"
 )
 
@@ -114,7 +116,11 @@ func (story *Story) followVote(s *scenario.Scenario, v *history.Voter, e *histor
 		story.setBack(e.Detail, e.Referenda)
 		story.blamed = story.blamed || e.IsRefusal(protocol.Blamed)
 	case history.Failed:
-		story.setBack(clientError, nil)
+		if e.Detail == voter.ErrWithheld.Error() {
+			story.setBack(withheld, nil)
+		} else {
+			story.setBack(clientError, nil)
+		}
 	case history.Vanished:
 		story.vanished, story.away, story.late = true, true, true
 	case history.Returned:
