@@ -69,6 +69,7 @@ func (t *town) nearClose(from, to, last float64) bool {
 type passage struct {
 	from, to float64             // the first vector, and the last answer
 	bundles  map[int]map[key]int // by referendum and root, how many of them
+	moved    bool                // somebody left the first relay
 	round    bool                // somebody went round all the relays
 }
 
@@ -100,7 +101,7 @@ func (p *passage) add(v *visit, sinceVector []event, relays int) {
 			dials++
 		}
 	}
-	p.round = p.round || dials >= relays
+	p.moved, p.round = p.moved || dials > 0, p.round || dials >= relays
 	for q, root := range v.bundle {
 		if p.bundles[q] == nil {
 			p.bundles[q] = map[key]int{}
@@ -123,7 +124,7 @@ func (p *passage) parts() (sizes []int) {
 	return sizes
 }
 
-// checkBatchesWhole checks that a relay's failure splits no batch, but for the
+// checkBatchesWhole checks that a failover splits no batch, but for the
 // causes that docs/privacy.md admits.
 func (t *town) checkBatchesWhole() {
 	for run, p := range t.passages() {
@@ -131,12 +132,12 @@ func (t *town) checkBatchesWhole() {
 		var cause string
 		switch {
 		case len(parts) == 1:
-		case len(faults) == 0:
+		case len(faults) == 0 && !p.moved:
 			cause = "members who were late"
 		case slices.Contains(faults, "isolate"):
 			cause = "a relay that was cut off"
 		case t.nearClose(p.from, p.to, holdEndsBefore), p.round && t.nearClose(p.from, p.to, lastRounds):
-			cause = "a relay's failure near a close"
+			cause = "a failover near a close"
 		}
 		if cause != "" {
 			t.note("batches split by " + cause)
