@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"referendum/protocol"
+	"referendum/record"
 )
 
 const (
@@ -22,6 +23,7 @@ type move struct {
 	taken  bool          // the members are to stay here
 	direct bool          // and this is the first relay that they tried
 	last   bool          // or they have tried so many that they are not to be sent on
+	since  time.Duration // when the first of them came
 	told   time.Duration // each of them has had a frame since
 
 	passedOn bool // members have been sent to the next relay
@@ -46,7 +48,7 @@ func (r *Relay) admit(run *run, watch protocol.Watch) bool {
 			m.passedOn, m.try = true, max(m.try, watch.Try)
 			return false
 		}
-		m.taken, m.direct, m.told = true, watch.Spread == 0, now
+		m.taken, m.direct, m.since, m.told = true, watch.Spread == 0, now, now
 		if setOut < r.pause.ended {
 			run.ear.lost += r.pause.length
 		}
@@ -82,6 +84,17 @@ func (r *Relay) abandon(run *run) bool {
 	}
 	r.failHeld(run, ErrNoAnswer)
 	return true
+}
+
+// gaveUp reports whether a watcher who has left may have gone to the next relay for
+// want of news. The outcome can come between the nearer members' leaving and the others'.
+func (r *Relay) gaveUp(w *watcher) bool {
+	run, waitedUntil := w.run, r.host.Now()
+	if run.kind == record.Issued {
+		waitedUntil = run.issued
+	}
+	return w.echoes && w.unanswered == 0 && run.released == 0 && !run.failed() &&
+		waitedUntil-run.move.since >= protocol.NewsLimit(run.move.try-1, run.office.relays)
 }
 
 // mayMove reports whether there is time to abandon a run on a mere suspicion.

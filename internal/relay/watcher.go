@@ -61,7 +61,9 @@ func (r *Relay) Disconnected(conn host.Conn) {
 	w.conn = 0
 	if run := w.run; run != nil {
 		run.watchers = slices.DeleteFunc(run.watchers, func(other *watcher) bool { return other == w })
-		run.used = r.host.Now()
+		if run.used = r.host.Now(); r.gaveUp(w) {
+			r.abandon(run)
+		}
 	}
 }
 

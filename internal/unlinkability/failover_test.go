@@ -204,3 +204,32 @@ func TestAWaitAtTheDoorDoesNotPartAMemberFromItsBatch(t *testing.T) {
 		t.Errorf("the first ballot's part had %d of %d ballots", b.part(b.ballots[0]), trialSize)
 	}
 }
+
+// invitedSooner is a session whose invitation came before the others', as from a quicker door.
+type invitedSooner struct{ simulation.Session }
+
+func (s invitedSooner) Frame(now time.Duration, link voter.Link, frame []byte) []voter.Effect {
+	if kind, _ := protocol.Split(frame); kind == protocol.KindInvitation {
+		now -= 500 * time.Millisecond
+	}
+	return s.Session.Frame(now, link, frame)
+}
+
+// Members give up a relay that has no news, and the news may come when only some have left.
+func TestABatchStaysTogetherWhenItsOutcomeComesAsItLeaves(t *testing.T) {
+	t.Parallel()
+	late := []outage{{at: 100 * time.Millisecond, down: 9300 * time.Millisecond, strike: cutFromOffice}}
+	for trip := 290 * time.Millisecond; trip < 350*time.Millisecond; trip += 20 * time.Millisecond { // which sets when they leave
+		v, _ := trial{slowest: trip, outages: late, prepare: func(v *vote) {
+			v.WrapSession = func(who *simulation.Voter, s simulation.Session) simulation.Session {
+				if who.Place%8 == 1 {
+					return invitedSooner{s}
+				}
+				return s
+			}
+		}}.run()
+		if b := v.officeView().batches[0]; b.part(b.ballots[0]) != trialSize {
+			t.Errorf("with a member at %v, the first ballot's part had %d of %d ballots", trip, b.part(b.ballots[0]), trialSize)
+		}
+	}
+}
