@@ -64,6 +64,7 @@ func New(h host.Host, m *federation.Manifest, self federation.ReplicaID) *Relay 
 
 // Peer takes a message of host.KindToRelay.
 func (r *Relay) Peer(from federation.ReplicaID, body []byte) {
+	r.noticePause() // replies must not reach only those who have outwaited a pause
 	o := r.office(from.Office)
 	d, err := protocol.ParseDispatch(body)
 	if o == nil || err != nil {

@@ -140,6 +140,7 @@ func TestABatchStaysTogetherWhenRelaysFail(t *testing.T) {
 		"paused in the hold":           {{0, 700 * ms, 2500 * ms, pause}},
 		"paused before any watcher":    {{0, 0, 2900 * ms, pause}},
 		"paused for a moment":          {{0, 500 * ms, 800 * ms, pause}},
+		"paused as the replies come":   {{0, 7614 * ms, 3316 * ms, pause}},
 		"cut off for a moment":         {{0, 600 * ms, 400 * ms, cut}},
 		"deaf in the hold":             {{0, 700 * ms, 2 * s, cutIn}},
 		"mute in the dial":             {{0, 200 * ms, 2 * s, cutOut}},
