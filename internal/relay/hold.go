@@ -88,24 +88,25 @@ func (r *Relay) first(run *run) bool {
 func (r *Relay) holdEnd(run *run) time.Duration {
 	end := min(r.fullHold(run), r.lastBundleTime(run))
 	switch m := run.move; {
-	case m.spread > 0 && r.over(run):
-		return min(end, max(m.began+maxSpreadAfterClose, run.holdEnds)+run.delay())
 	case m.spread == 0 && r.first(run):
 		return max(end, run.holdEnds) // which the office has fitted to the close, on a better clock
+	case r.over(run):
+		return min(end, max(max(m.began, run.watched)+maxSpreadAfterClose, run.holdEnds)+run.delay())
 	}
 	return end
 }
 
 // few reports whether fewer than half of the members have cast. Those are the
-// nearest, so a hold is not cut short for them.
+// nearest, so a hold is not cut short for them, unless all are back from an earlier
+// visit and so apart from their batch in any case.
 func (run *run) few() bool {
-	cast := 0
+	cast, live := 0, false
 	for _, w := range run.watchers {
 		if w.unanswered > 0 {
-			cast++
+			cast, live = cast+1, live || w.echoes
 		}
 	}
-	return 2*cast < run.crowd
+	return live && 2*cast < run.crowd
 }
 
 // stillComing reports whether a hold that a close cuts short is worth half its margin.
@@ -163,7 +164,7 @@ func (r *Relay) release(run *run) {
 	case patient && (run.thin() || e.waited && now < run.ear.lastCame+max(redial, run.hold)):
 		e.waited = true
 		r.releaseAt(run, min(now+r.untilNext(tick), r.lastBundleTime(run)))
-	case run.released == 0 && now < r.fullHold(run) && (run.few() || r.stillComing(run)):
+	case run.released == 0 && now < r.fullHold(run) && !r.over(run) && (run.few() || r.stillComing(run)):
 		r.releaseAt(run, now+r.untilNext(pulse))
 	default:
 		if len(run.held) > 0 {

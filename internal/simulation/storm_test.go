@@ -131,6 +131,12 @@ func storm(t *testing.T, seed uint64) *simulation.Simulation {
 	return s
 }
 
+// Once a relay kept the ballots of five returning voters past the close, and for a minute more.
+func TestStormWithFewAtAFallbackNearTheClose(t *testing.T) {
+	t.Parallel()
+	storm(t, 148879)
+}
+
 // expectService steadies the voters long before last call. The office then has
 // no excuse for leaving as many as fill a batch without a receipt.
 func expectService(t *testing.T, s *simulation.Simulation) {
