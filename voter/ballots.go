@@ -48,10 +48,6 @@ func (s *Session) headStart() time.Duration {
 	if !s.trail.known || s.trail.try > 0 || line == nil || s.now-line.dialled <= s.reach+roundTrip*5/4 {
 		return 0
 	}
-	// A hold longer than any dial needs shows that answers have been late. A wait could then be too.
-	if s.hold > 4*s.trail.pace+protocol.LeastSlack {
-		return 0
-	}
 	// The pace may be that of one who has dropped out, so the hold bounds it.
 	slowest := min(s.trail.pace, s.hold-protocol.LeastSlack) * 4 / 5
 	return max(slowest-s.config.Work-roundTrip, 0)
