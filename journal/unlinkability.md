@@ -158,4 +158,20 @@ We feared for `anonymity.alone`, since everybody is now as near the end of the h
 way, alternately, on a 32-core EPYC VM whose host was busy. In the calmest pair the p99 was 2.60 s both ways, and no ballot was alone. In
 the others 0.003% and 0.16% were without the wait, and 0.02% and 0.03% with it.
 
+On a machine that the capital's surge overloads, 0.56 to 1.03% of ballots came alone, where 0.01 to 0.53% had at `60f5fe7`. We guessed that the wait
+ends late there too, and left it out whenever the hold showed lateness (`8eb9773`). Three alternating runs gave 0.15 to 0.53% against 0.19 to
+1.09%, so we took that back. We do not know the cause.
+
+## Found on real processes
+
+The simulator has no processor to overload and no door to wait at. The checker's record of overloaded offices showed two more splits, and each
+now has a simulated case.
+
+- A member gave a silent relay as long as its last connection had taken, which included 3.5 s in the office's lobby. It left a paused relay
+  after the rest, and cast alone. The roster's pace now bounds that time (`c80d489`).
+- The outcome came after some members had given up their relay for want of news, and before the others had. The relay now passes the run on when the first of them leaves (`622803b`).
+
+One storm in 50,000 then showed a cost of waiting for half the batch: a fallback relay with only five returning voters kept them past the close, and for
+a minute more. The rule now applies only if a member is on time (`329b302`).
+
 What is left is listed in [docs/privacy.md](../docs/privacy.md#when-a-relay-fails).
