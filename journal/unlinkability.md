@@ -148,6 +148,8 @@ kept its run, although the nearer members had left for the next relay, and so th
 | a relay stops or pauses at the last moment, 0.2 s | 60 | 0 | 3,042 | 3,169 |
 | the same, at 1.5 s | 68 | 0 | 68 | 102 |
 
+In the third row the voters come after last call, and many miss the batch whatever the relay does.
+
 ## Envelopes that arrive together
 
 Once voters dialled the relay early, the objection to slowing everybody to the slowest's pace no longer held for the
