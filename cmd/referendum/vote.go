@@ -174,7 +174,6 @@ func printResult(config voter.Config, result voter.Result) {
 	if result.Err != nil {
 		fmt.Printf(": %v", result.Err)
 	}
-	// An office that awaits a later referendum says NotOpen of a closed one too.
 	if refusal, _ := errors.AsType[protocol.Refusal](result.Err); refusal.Code == protocol.NotOpen || errors.Is(result.Err, voter.ErrNotOffered) {
 		fmt.Printf(" (%s is %s)", referendum.ID, openingHours(referendum))
 	}
