@@ -17,7 +17,6 @@ type town struct {
 	visits      map[key]*visit     // by credential
 	owners      map[key]*visit     // by token
 	cheats      map[key]bool
-	lastFull    float64                    // when the office last turned a voter away
 	hasVerdicts bool                       // the published list could be had
 	fates       map[key]*[verdict + 1]bool // the kinds of outcome seen of each run
 }

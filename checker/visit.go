@@ -40,7 +40,6 @@ func (t *town) follow(voter *voter) *visit {
 			t.gotReceipt(v, e)
 		case "retrying":
 			if strings.Contains(e.Detail, "more voters than it can take") {
-				t.lastFull = max(t.lastFull, e.At)
 				t.note("times that a full office turned a voter away")
 			}
 		case "failed":
