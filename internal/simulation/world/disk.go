@@ -48,8 +48,7 @@ type Disk struct {
 	// Delay is added to all background work that syncs.
 	Delay Delay
 
-	hung          int
-	held          []func() // the ends of work that a hang keeps back
+	hang          stall // of the ends of work
 	writes, syncs int
 	machine       *Machine
 	files         map[string]*file
@@ -90,23 +89,10 @@ func (d *Disk) file(name string) *file {
 // It outlasts the process.
 func (d *Disk) Hang() (resume func()) {
 	d.machine.Note("has its disk hang")
-	d.hung++
+	answer := d.hang.stop()
 	return func() {
 		d.machine.Note("has its disk answer")
-		d.hung--
-		held := d.held
-		d.held = nil
-		for _, done := range held {
-			d.answer(done)
-		}
-	}
-}
-
-func (d *Disk) answer(done func()) {
-	if d.hung > 0 {
-		d.held = append(d.held, done)
-	} else {
-		done()
+		answer()
 	}
 }
 
@@ -115,9 +101,9 @@ func (d *Disk) serve(work, done func()) {
 	writes, syncs, w := d.writes, d.syncs, d.machine.world
 	switch work(); {
 	case d.syncs > syncs && d.Delay != Delay{}:
-		w.After(d.Delay.draw(w), func() { d.answer(done) })
+		w.After(d.Delay.draw(w), func() { d.hang.do(done) })
 	case d.writes > writes:
-		d.answer(done)
+		d.hang.do(done)
 	default:
 		done()
 	}

@@ -105,15 +105,10 @@ func (m *Machine) Pause() (resume func()) {
 		return func() {}
 	}
 	m.Note("is paused")
-	p.paused++
+	wake := p.pause.stop()
 	return func() {
 		m.Note("resumes")
-		p.paused--
-		held := p.held
-		p.held = nil
-		for _, fn := range held {
-			p.whenAwake(fn)
-		}
+		wake()
 	}
 }
 
@@ -132,8 +127,7 @@ type process struct {
 	log     *slog.Logger
 	born    time.Duration
 
-	paused int
-	held   []func()
+	pause stall
 
 	linked []*process // those it has exchanged messages with
 	links  []*Link    // voters' connections: number n at n-1
@@ -142,13 +136,11 @@ type process struct {
 func (p *process) alive() bool { return p.machine.process == p }
 
 func (p *process) whenAwake(fn func()) {
-	switch {
-	case !p.alive():
-	case p.paused > 0:
-		p.held = append(p.held, fn)
-	default:
-		fn()
-	}
+	p.pause.do(func() {
+		if p.alive() {
+			fn()
+		}
+	})
 }
 
 func (p *process) turn(fn func()) {
