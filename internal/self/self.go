@@ -1,7 +1,8 @@
-// Package self deals with the kernel about the calling process.
+// Package self deals with the kernel and the Go runtime about the calling process.
 package self
 
 import (
+	"runtime/metrics"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -14,11 +15,24 @@ func CPU() time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-// ExpectDescriptors makes room for count descriptors, given any that is open. The
+// Metric reads one of the runtime's counts.
+func Metric(name string) uint64 {
+	sample := []metrics.Sample{{Name: name}}
+	metrics.Read(sample)
+	return sample[0].Value.Uint64()
+}
+
+// Runnable returns how many goroutines wait for a processor.
+func Runnable() int { return int(Metric("/sched/goroutines/runnable:goroutines")) }
+
+// usualFiles is how many descriptors a busy replica or process of voters holds.
+const usualFiles = 16 << 10
+
+// ExpectDescriptors makes room for usualFiles descriptors, given any that is open. The
 // kernel doubles their table with a wait of many milliseconds, which had better be
 // now than among a batch's handshakes.
-func ExpectDescriptors(open uintptr, count int) {
-	if high, err := unix.FcntlInt(open, unix.F_DUPFD_CLOEXEC, count-1); err == nil {
+func ExpectDescriptors(open uintptr) {
+	if high, err := unix.FcntlInt(open, unix.F_DUPFD_CLOEXEC, usualFiles-1); err == nil {
 		_ = unix.Close(high) // nothing was written
 	}
 }

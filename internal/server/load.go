@@ -2,7 +2,8 @@ package server
 
 import (
 	"runtime"
-	runtimemetrics "runtime/metrics"
+
+	"referendum/internal/self"
 )
 
 // maxBacklog is how many goroutines, for each processor, may have work and not
@@ -18,11 +19,5 @@ func (t *turns) behind() bool { return t.backlog() > maxBacklog*runtime.GOMAXPRO
 // backlog counts those who wait for a turn too. They are not runnable, so with
 // several processors a replica can be far behind and still look idle.
 func (t *turns) backlog() int {
-	return int(runtimeMetric("/sched/goroutines/runnable:goroutines")) + int(t.waiting.Load()) + t.speakers.len()
-}
-
-func runtimeMetric(name string) uint64 {
-	sample := []runtimemetrics.Sample{{Name: name}}
-	runtimemetrics.Read(sample)
-	return sample[0].Value.Uint64()
+	return self.Runnable() + int(t.waiting.Load()) + t.speakers.len()
 }

@@ -5,6 +5,8 @@ import (
 	"runtime/debug"
 	"time"
 	"unsafe"
+
+	"referendum/internal/self"
 )
 
 const (
@@ -55,13 +57,13 @@ func (p *pacer) growth(cycle time.Duration, live uint64) int {
 
 // pace runs again after each collection, for the life of the process.
 func (p *pacer) pace() {
-	now, live := time.Now(), runtimeMetric("/gc/heap/live:bytes")+runtimeMetric("/gc/scan/stack:bytes")
+	now, live := time.Now(), self.Metric("/gc/heap/live:bytes")+self.Metric("/gc/scan/stack:bytes")
 	if percent := p.growth(now.Sub(p.last), live); percent != p.current && !p.fixed {
 		p.current = percent
 		debug.SetGCPercent(percent)
 	}
 	p.last = now
-	size := runtimeMetric("/memory/classes/total:bytes") - runtimeMetric("/memory/classes/heap/released:bytes")
+	size := self.Metric("/memory/classes/total:bytes") - self.Metric("/memory/classes/heap/released:bytes")
 	if busy := p.cycle < busyCycle || p.most > calmGrowth; busy && (size >= p.gatheredSize+gatherStep || now.Sub(p.gathered) >= gatherEvery) {
 		p.gathered, p.gatheredSize = now, size
 		gatherPages(unsafe.Pointer(p))

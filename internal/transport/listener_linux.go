@@ -12,9 +12,6 @@ import (
 	"referendum/internal/self"
 )
 
-// usualFiles is how many descriptors a replica makes room for when it starts.
-const usualFiles = 16 << 10
-
 // Streamline takes over a TCP listener and returns one that costs less for each
 // connection, and never learns where a connection comes from. Any other kind of
 // listener is returned as it is.
@@ -50,7 +47,7 @@ type leanListener struct {
 
 func (l *leanListener) configure() (err error) {
 	controlErr := l.raw.Control(func(fd uintptr) {
-		self.ExpectDescriptors(fd, usualFiles)
+		self.ExpectDescriptors(fd)
 		err = errors.Join(
 			// Connections inherit this.
 			unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NODELAY, 1),

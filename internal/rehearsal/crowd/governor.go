@@ -3,7 +3,6 @@ package crowd
 import (
 	"math"
 	"runtime"
-	"runtime/metrics"
 	"time"
 
 	"referendum/internal/self"
@@ -46,7 +45,6 @@ func (g *governor) look(cores float64, waiting int) {
 
 func govern(done <-chan struct{}) {
 	g := governor{processors: runtime.GOMAXPROCS(0), most: runtime.GOMAXPROCS(0)}
-	waiting := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
 	ticker := time.NewTicker(governEvery)
 	defer ticker.Stop()
 	for then, before := time.Now(), self.CPU(); ; {
@@ -59,8 +57,7 @@ func govern(done <-chan struct{}) {
 		if now.Sub(then) < governEvery/2 {
 			continue // the last tick was late, and so short a time tells nothing
 		}
-		metrics.Read(waiting)
-		g.look(float64(used-before)/float64(now.Sub(then)), int(waiting[0].Value.Uint64()))
+		g.look(float64(used-before)/float64(now.Sub(then)), self.Runnable())
 		runtime.GOMAXPROCS(g.processors)
 		then, before = now, used
 	}

@@ -20,13 +20,11 @@ const (
 	ballastSize = 192 << 20
 	// hugeHeap is how much of the heap is to have huge pages.
 	hugeHeap = 512 << 20
-	// usualFiles is the descriptors to make room for.
-	usualFiles = 16 << 10
 )
 
 // tune prepares this process for its voters, and returns what ends that.
 func tune() (end func()) {
-	self.ExpectDescriptors(uintptr(syscall.Stdin), usualFiles)
+	self.ExpectDescriptors(uintptr(syscall.Stdin))
 	ballast := make([]byte, ballastSize)
 	// Once this is collected, the heap grows into its addresses, which are the
 	// lowest that are free.
