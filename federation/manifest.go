@@ -160,9 +160,15 @@ func (m *Manifest) RelayOrder(office int, run [32]byte) []ReplicaID {
 	if len(relays) == 0 {
 		return nil
 	}
-	// The end of a run id is a hash; its start is a term, which rarely changes.
-	first := binary.BigEndian.Uint64(run[24:]) % uint64(len(relays))
+	first := m.FirstRelay(office, run)
 	return slices.Concat(relays[first:], relays[:first])
+}
+
+// FirstRelay returns the place, among a municipal office's relays, of the one with
+// which [Manifest.RelayOrder] starts.
+func (m *Manifest) FirstRelay(office int, run [32]byte) int {
+	// The end of a run id is a hash; its start is a term, which rarely changes.
+	return int(binary.BigEndian.Uint64(run[24:]) % uint64(len(m.Offices[office].Relays)))
 }
 
 // Fingerprint returns the manifest's hash in a form that people can compare.

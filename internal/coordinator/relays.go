@@ -112,12 +112,8 @@ func everyone(*voter) bool { return true }
 func (c *Coordinator) steer(roster *shuffle.Roster) *shuffle.Roster {
 	c.checkRelay()
 	roster = roster.Through(c.Signer, c.relays()[c.next.index])
-	c.useRelay(c.firstRelay(roster)) // the same, unless no pace would do
+	c.useRelay(c.manifest.FirstRelay(roster.Office(), roster.Run)) // the same, unless no pace would do
 	return roster
-}
-
-func (c *Coordinator) firstRelay(roster *shuffle.Roster) int {
-	return slices.Index(c.relays(), c.manifest.RelayOrder(roster.Office(), roster.Run)[0])
 }
 
 // takeTurns spreads runs over the relays, as far as that wastes no connection. If

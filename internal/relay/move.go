@@ -94,7 +94,12 @@ func (r *Relay) gaveUp(w *watcher) bool {
 		waitedUntil = run.issued
 	}
 	return w.echoes && w.unanswered == 0 && run.released == 0 && !run.failed() &&
-		waitedUntil-run.move.since >= protocol.NewsLimit(run.move.try-1, run.office.relays)
+		waitedUntil-run.move.since >= run.newsLimit()
+}
+
+// newsLimit is the least that the run's members wait for word from the office, at their latest try.
+func (run *run) newsLimit() time.Duration {
+	return protocol.NewsLimit(run.move.try-1, run.office.relays)
 }
 
 // mayMove reports whether there is time to abandon a run on a mere suspicion.

@@ -184,7 +184,7 @@ func (r *Relay) tendRun(run *run, now time.Duration) bool {
 	for _, w := range run.watchers {
 		run.move.told = min(run.move.told, w.told)
 	}
-	if run.released > 0 && !run.releasing && now-run.released >= protocol.NewsLimit(run.move.try-1, run.office.relays) &&
+	if run.released > 0 && !run.releasing && now-run.released >= run.newsLimit() &&
 		slices.ContainsFunc(run.watchers, func(w *watcher) bool { return w.unanswered > 0 }) && r.mayMove(run) {
 		r.abandon(run) // another relay may still reach the office
 	}
