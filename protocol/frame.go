@@ -40,22 +40,23 @@ const (
 	KindInvitation Kind = 4 // to the voter
 	KindCommit     Kind = 5 // to the office
 	KindList       Kind = 6 // to the voter
-	KindVector     Kind = 7 // to the office, which then hangs up
+	KindVector     Kind = 7 // to the office, once the relay holds the Deposit
 	KindRefusal    Kind = 8 // to the voter: a signed Refusal
-	KindRelay      Kind = 9 // to a voter whose Join is Early: Relay
+	KindRelay      Kind = 9 // to the voter: Relay
 
 	// The relayed leg.
-	KindWatch    Kind = 16 // to the relay, first and once: Watch
+	KindWatch    Kind = 16 // to the relay, first, and again for the rerun of a failed run: Watch
 	KindWaiting  Kind = 17 // to the voter, empty: the relay is there
 	KindStatus   Kind = 18 // to the voter
 	KindShares   Kind = 19 // to the relay
 	KindOutcome  Kind = 20 // to the voter: a federation.Statement of a record.Outcome
 	KindOpening  Kind = 21 // to the relay
-	KindEnvelope Kind = 22 // to the relay: Parcel, an encapsulated request
+	KindEnvelope Kind = 22 // to the relay: Parcel, an encapsulated request that was not deposited
 	KindReply    Kind = 23 // to the voter: Parcel, the encapsulated response
-	KindPassOn   Kind = 24 // to the voter, empty: the run is at the next relay; this one hangs up
-	KindEcho     Kind = 25 // both ways, empty: a voter whose Watch has a Try sends it straight back
-	KindWithheld Kind = 26 // to such a voter, empty: a close has sent its batch on without it; the relay hangs up
+	KindWithheld Kind = 26 // to the voter, empty: the run's bundle lacks an envelope that it claims
+	KindDeposit  Kind = 27 // to the run's first relay: Deposit
+	KindHeld     Kind = 28 // to the voter, empty: the relay holds its Deposit
+	KindClaim    Kind = 29 // to the relay: Parcel, which asks for the reply to a deposited envelope
 )
 
 // Limits on the size of a frame, in bytes.
@@ -74,8 +75,7 @@ const (
 )
 
 // RelaySilence is how long a relay may say nothing, beyond the connection's own
-// delay, before a voter leaves it. One who moves on alone is hidden among fewer,
-// so it is longer than a busy relay is ever likely to take.
+// delay, before a voter leaves it.
 const RelaySilence = 2*RelayedKeepAlive + time.Second/2
 
 // LargeOffice is the electorate from which an office's replicas share its

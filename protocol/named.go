@@ -8,7 +8,8 @@ import (
 )
 
 // A Hello invites one join. It comes first, and again whenever the voter must
-// start over with fresh keys before having sent a vector.
+// start over with fresh keys. One who has sent a vector answers it only after
+// learning, through the relay, that the run gave them nothing.
 type Hello struct {
 	Term  uint64
 	Nonce [8]byte
@@ -34,26 +35,21 @@ type Join struct {
 	Work   time.Duration // what the device needs to compute one step of the shuffle
 	Waited time.Duration // since the voter first tried to reach the office
 	Body   []byte        // the signed join of package shuffle
-	Early  bool          // the voter takes KindRelay. False is left out of the frame
+	Pass   Pass
 }
 
 // Frame encodes j.
 func (j Join) Frame() []byte {
 	b := append(wire.AppendDuration(wire.AppendDuration(Frame(KindJoin, j.Nonce[:]), j.Work), j.Waited), j.Body...)
-	if j.Early {
-		b = append(b, 1)
-	}
-	return b
+	return append(b, j.Pass[:]...)
 }
 
 // ParseJoin decodes the body of a frame.
 func ParseJoin(body []byte) (j Join, err error) {
 	r := wire.NewReader(body)
 	r.Fill(j.Nonce[:])
-	j.Work, j.Waited, j.Body = r.Duration(), r.Duration(), r.Rest()
-	if j.Early = len(j.Body) == shuffle.JoinSize+1 && j.Body[shuffle.JoinSize] == 1; j.Early {
-		j.Body = j.Body[:shuffle.JoinSize]
-	}
+	j.Work, j.Waited, j.Body = r.Duration(), r.Duration(), r.Take(shuffle.JoinSize)
+	r.Fill(j.Pass[:])
 	return j, r.Done()
 }
 

@@ -3,38 +3,18 @@ package protocol
 import (
 	"time"
 
+	"referendum/federation"
+	"referendum/internal/ohttp"
 	"referendum/internal/wire"
 	"referendum/shuffle"
 	"referendum/sig"
 )
 
-// A Watch tells the relay which run the connection is about. Its times keep
-// the members of a run together when a relay fails. A voter who comes back from
-// an earlier visit does not know them, and leaves them zero.
+// A Watch tells the relay which run the connection is about.
 type Watch struct {
 	Office int
 	Run    shuffle.RunID
-	// Since is how long ago, at most, the first member may have set out for this
-	// relay. A relay that was down in that time may have missed some, and passes
-	// the rest on. Zero means that it is to take the voter all the same.
-	Since time.Duration
-	// Spread is how far behind the slowest member may be, after a failover. It is
-	// zero at the run's first relay.
-	Spread time.Duration
-	// Try counts the relays that the member has tried in this run, with this one.
-	// Whoever states it answers KindEcho. Zero is left out of the frame.
-	Try int
 }
-
-// MaxSpread bounds the Spread that a relay honours in a run with the given hold.
-func MaxSpread(hold time.Duration) time.Duration { return 12*hold + 2*RelaySilence }
-
-// LeastSlack is what every step and hold allows for jitter, beyond a round trip and
-// a quarter of the slowest member.
-const LeastSlack = 100 * time.Millisecond
-
-// MaxDelay bounds what a relay adds to a hold for time in which it was out of reach.
-const MaxDelay = 2 * RelaySilence
 
 // NewsLimit is how long a relay that is alive may go without word from the office,
 // after so many of the run's relays have failed. It grows with each round of them,
@@ -45,12 +25,7 @@ func NewsLimit(failures, relays int) time.Duration {
 
 // Frame encodes w.
 func (w Watch) Frame() []byte {
-	b := append(wire.AppendU32([]byte{byte(KindWatch)}, w.Office), w.Run[:]...)
-	b = wire.AppendDuration(wire.AppendDuration(b, w.Since), w.Spread)
-	if w.Try > 0 {
-		b = wire.AppendU32(b, w.Try)
-	}
-	return b
+	return append(wire.AppendU32([]byte{byte(KindWatch)}, w.Office), w.Run[:]...)
 }
 
 // ParseWatch decodes the body of a frame.
@@ -58,24 +33,48 @@ func ParseWatch(body []byte) (w Watch, err error) {
 	r := wire.NewReader(body)
 	w.Office = r.U32()
 	r.Fill(w.Run[:])
-	w.Since, w.Spread = r.Duration(), r.Duration()
-	if r.Len() > 0 {
-		if w.Try = r.U32(); w.Try == 0 {
-			r.Fail("a try of zero")
-		}
-	}
 	return w, r.Done()
+}
+
+// A Pass is a random value that a voter gives the office with its join, and the
+// relay with its deposit. It keeps other voters from using up that voter's place.
+type Pass [16]byte
+
+// A Deposit leaves a voter's ballots with its run's first relay, before its vector.
+// The relay sends them only if the run is issued with that place as a member.
+type Deposit struct {
+	Place     int
+	Pass      Pass
+	Envelopes []Parcel // each of EnvelopeSize bytes
+}
+
+// Frame encodes d.
+func (d Deposit) Frame() []byte {
+	b := append(wire.AppendU16([]byte{byte(KindDeposit)}, d.Place), d.Pass[:]...)
+	return wire.AppendList(b, d.Envelopes, func(b []byte, p Parcel) []byte { return append(append(b, p.ID), p.Body...) })
+}
+
+// ParseDeposit decodes the body of a frame.
+func ParseDeposit(body []byte) (d Deposit, err error) {
+	r := wire.NewReader(body)
+	d.Place = r.U16()
+	r.Fill(d.Pass[:])
+	d.Envelopes = wire.ReadList(r, federation.MaxLanes, func(r *wire.Reader) Parcel {
+		return Parcel{ID: uint8(r.U8()), Body: r.Take(EnvelopeSize)}
+	})
+	return d, r.Done()
 }
 
 // A Parcel is an Oblivious HTTP message, with a number of the voter's choosing
 // that pairs a reply with its envelope. The number stays at the relay. An empty
-// reply means that the office could not open the envelope.
+// reply means that the office could not open the envelope. In a claim, the body
+// is only the label of an envelope that was deposited.
 type Parcel struct {
 	ID   uint8
 	Body []byte
 }
 
-// Frame encodes p as KindEnvelope or KindReply.
+// Frame encodes p as KindEnvelope, KindClaim or KindReply.
 func (p Parcel) Frame(kind Kind) []byte { return append([]byte{byte(kind), p.ID}, p.Body...) }
 
 // ParseParcel decodes the body of a frame.
@@ -102,6 +101,8 @@ const (
 const (
 	// RequestPadding is the size of every request before it is encapsulated.
 	RequestPadding = 256
+	// EnvelopeSize is its size afterwards.
+	EnvelopeSize = RequestPadding + ohttp.EnvelopeOverhead
 	// ReplyPadding divides the size of every response before it is
 	// encapsulated. Each answer to a ballot fits in one such block, and each
 	// answer to a proof query is padded to ProofPadding.

@@ -26,13 +26,8 @@ const (
 	Verdict Kind = 4 // blame is over: join again
 )
 
-// MaxHold is the longest that an outcome can have a relay hold envelopes.
+// MaxHold bounds an outcome's Hold.
 const MaxHold = 10 * time.Minute
-
-// FallbackHolds is how many holds long a fallback relay waits from its first
-// watcher. The others have a failure to notice and a connection to make, so
-// they come spread over more round trips than a hold allows for.
-const FallbackHolds = 4
 
 // An Outcome is what an office's log says about a run. Fields that its kind
 // does not use are not encoded.
@@ -41,7 +36,7 @@ type Outcome struct {
 	Kind Kind
 
 	// For Issued.
-	Hold        time.Duration        // how long the relay holds envelopes, in whole milliseconds
+	Hold        time.Duration        // zero, but in outcomes stored before release 0.3.0; nothing acts on it
 	Members     shuffle.Places       // those who got tokens
 	Lanes       []int                // referenda, ascending
 	Polynomials []shuffle.Polynomial // one for each lane, of degree Members.Len()

@@ -114,7 +114,7 @@ func TestCrowdRuleCountsEveryWindowOfTheRing(t *testing.T) {
 			}
 			thin = thin || count < survivors
 		}
-		if (s.checkCrowd(0) != nil) != thin {
+		if (s.CheckCrowd(0) != nil) != thin {
 			t.Fatalf("%v: thin is %v", slices.Collect(s.All()), thin)
 		}
 	}

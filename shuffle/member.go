@@ -198,7 +198,7 @@ func (m *Member) checkList(body []byte) (l list, sealed []byte, err error) {
 	}
 	// The answer gives up a seed for each neighbour who is not on the list, so
 	// this is what stops a list from stripping the vector bare.
-	return l, sealed, l.committed.checkCrowd(m.config.Manifest.Mixing.Floor)
+	return l, sealed, l.committed.CheckCrowd(m.config.Manifest.Mixing.Floor)
 }
 
 // Shares answers a status with the member's shares of its missing neighbours'
@@ -268,7 +268,7 @@ func (m *Member) Issued(members Places, polynomials []Polynomial) error {
 	case m.stage == answered && members != m.named:
 		return invalid("the outcome names other members than the status did")
 	}
-	if err := members.checkCrowd(m.config.Manifest.Mixing.Floor); err != nil {
+	if err := members.CheckCrowd(m.config.Manifest.Mixing.Floor); err != nil {
 		return err
 	}
 	for lane, p := range polynomials {

@@ -139,9 +139,9 @@ func (s Places) around(place int) (n int) {
 	return n
 }
 
-// checkCrowd returns ErrVoid unless the places in s hide each other: there are
+// CheckCrowd returns ErrVoid unless the places in s hide each other: there are
 // floor of them, and their pads still tie them together if any seven collude.
-func (s Places) checkCrowd(floor int) error {
+func (s Places) CheckCrowd(floor int) error {
 	if s.Len() < floor {
 		return fmt.Errorf("%w: %d voters remain, and the floor is %d", ErrVoid, s.Len(), floor)
 	}

@@ -109,7 +109,7 @@ func (t *Transcript) CheckWith(batch *sig.Batch, m *federation.Manifest, office 
 	if err := t.header.check(m, office); err != nil {
 		return Result{}, err
 	}
-	if err := t.members.checkCrowd(m.Mixing.Floor); err != nil {
+	if err := t.members.CheckCrowd(m.Mixing.Floor); err != nil {
 		return Result{}, err
 	}
 	s := t.header.shape(m, office)

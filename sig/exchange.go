@@ -21,6 +21,19 @@ func NewExchange(secret [32]byte) Exchange {
 	return e
 }
 
+// Exchange returns the X25519 pair that goes with a signing key.
+func (k *PrivateKey) Exchange() Exchange {
+	return NewExchange([32]byte(x25519.EdPrivateKeyToX25519(k[:])))
+}
+
+// Exchange returns the public key of [PrivateKey.Exchange]. It reports false if k
+// is no point of the curve.
+func (k PublicKey) Exchange() (key ExchangeKey, ok bool) {
+	converted, ok := x25519.EdPublicKeyToX25519(k[:])
+	copy(key[:], converted)
+	return key, ok
+}
+
 // Agree returns the secret shared with peer's owner. It reports false if peer
 // has small order, which would make the secret public.
 func (e *Exchange) Agree(peer ExchangeKey) (shared [32]byte, ok bool) {

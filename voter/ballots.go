@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"referendum/internal/ohttp"
 	"referendum/protocol"
 	"referendum/record"
 )
@@ -13,19 +14,77 @@ import (
 type parcel struct {
 	id       uint8
 	cast     record.Cast
-	envelope *envelope     // as last sent
-	sendAt   time.Duration // never, while the reply is awaited
+	envelope *envelope // as last sent
+	// deposited ballots are never sent again, which would tell them from the rest
+	// of their batch. Their replies are claimed.
+	deposited bool
+	sendAt    time.Duration // never, while the reply is awaited
 }
 
-// cast sends the ballots of the run's tokens, each in an envelope of its own.
+// A deposit is what a member has for the relay and from the office, while its vector waits for both.
+type deposit struct {
+	frame []byte
+	list  []byte // nil until it has come
+}
+
+func (s *Session) addParcel(t *Token, sendAt time.Duration) *parcel {
+	id := uint8(slices.Index(s.config.office().Referenda, t.Referendum))
+	s.parcels = append(s.parcels, parcel{id: id, cast: t.cast(s.config.Manifest), sendAt: sendAt})
+	return &s.parcels[len(s.parcels)-1]
+}
+
+func (s *Session) seal(p *parcel) (err error) {
+	p.envelope, err = s.stock.envelope(s.config.Manifest, s.config.Office, p.cast.Token, protocol.PathBallot, p.cast.Encode())
+	return err
+}
+
+// prepareDeposit seals the ballots of the run's tokens, each in an envelope of its own.
+func (s *Session) prepareDeposit() error {
+	d := protocol.Deposit{Place: s.member.Place(), Pass: s.pass}
+	for i := range s.tokens {
+		if t := &s.tokens[i]; t.Choice != NoChoice {
+			p := s.addParcel(t, never)
+			if err := s.seal(p); err != nil {
+				return err
+			}
+			p.deposited, t.Deposit = true, p.envelope.pending.Encode()
+			d.Envelopes = append(d.Envelopes, protocol.Parcel{ID: p.id, Body: p.envelope.sealed})
+		}
+	}
+	s.deposit = &deposit{frame: d.Frame()}
+	return nil
+}
+
+func (s *Session) sendDeposit() {
+	s.relayed.send(s.deposit.frame)
+	for i := range s.parcels {
+		s.reportSent(Deposited, &s.parcels[i])
+	}
+}
+
+func (s *Session) reportSent(stage Stage, p *parcel) {
+	s.out.report(Progress{Stage: stage, Run: s.run, Ballot: new(p.cast.Ballot), Replica: s.relayed.servers[s.relayed.chosen.server]})
+}
+
+// awaitDeposited takes up the run's ballots that an earlier visit deposited.
+func (s *Session) awaitDeposited() {
+	for i := range s.wallet.Tokens {
+		if t := &s.wallet.Tokens[i]; t.Run == s.run && t.deposited() && !t.answered() {
+			p := s.addParcel(t, never)
+			pending := ohttp.RestorePending([ohttp.PendingSize]byte(t.Deposit))
+			p.deposited, p.envelope = true, &envelope{manifest: s.config.Manifest, office: s.config.Office, token: p.cast.Token, pending: pending}
+		}
+	}
+}
+
+// cast awaits the replies of an issued run, and sends its ballots that were not deposited.
 func (s *Session) cast() {
 	s.step, s.hasCast = awaitReceipts, true
-	sendAt := s.now + s.headStart()
 	for i := range s.wallet.Tokens {
 		t := &s.wallet.Tokens[i]
-		if choice, chosen := s.choices[t.Referendum]; chosen && t.Run == s.run && !t.answered() {
+		if choice, chosen := s.choices[t.Referendum]; chosen && t.Run == s.run && !t.deposited() && !t.answered() {
 			t.Choice = choice
-			s.parcels = append(s.parcels, parcel{id: uint8(len(s.parcels)), cast: t.cast(s.config.Manifest), sendAt: sendAt})
+			s.addParcel(t, s.now)
 		}
 	}
 	// This fixes the choices, and takes the run's keys off the disk, so that no
@@ -39,43 +98,34 @@ func (s *Session) cast() {
 	s.sendParcels()
 }
 
-// headStart returns how much sooner than the slowest member's this voter's envelopes
-// would reach the first relay. It waits that long, so that all arrive together, and
-// a lost packet is as likely to make a near member late as a far one.
-func (s *Session) headStart() time.Duration {
-	line, roundTrip := s.relayed.chosen, s.reach/3
-	// An outcome that came straight after the Watch may be old, and the hold nearly over.
-	if !s.trail.known || s.trail.try > 0 || line == nil || s.now-line.dialled <= s.reach+roundTrip*5/4 {
-		return 0
-	}
-	// The pace may be that of one who has dropped out, so the hold bounds it.
-	slowest := min(s.trail.pace, s.hold-protocol.LeastSlack) * 4 / 5
-	return max(slowest-s.config.Work-roundTrip, 0)
-}
-
 func (s *Session) sendParcels() {
 	for i := range s.parcels {
 		p, line := &s.parcels[i], s.relayed.chosen
 		if line == nil || p.sendAt > s.now {
 			continue
 		}
-		var err error
-		if p.envelope, err = s.stock.envelope(s.config.Manifest, s.config.Office, p.cast.Token, protocol.PathBallot, p.cast.Encode()); err != nil {
+		if p.sendAt = never; p.deposited {
+			label := p.envelope.pending.Label()
+			s.relayed.send(protocol.Parcel{ID: p.id, Body: label[:]}.Frame(protocol.KindClaim))
+			continue
+		}
+		if err := s.seal(p); err != nil {
 			s.fail(&s.relayed, line, err)
 			return
 		}
-		p.sendAt = never
 		s.relayed.send(protocol.Parcel{ID: p.id, Body: p.envelope.sealed}.Frame(protocol.KindEnvelope))
-		s.out.report(Progress{Stage: Cast, Run: s.run, Ballot: new(p.cast.Ballot), Replica: s.relayed.servers[line.server]})
+		s.reportSent(Cast, p)
 	}
 }
 
-// withheld ends the visit without trying another relay, which would pass the
-// ballots on alone. The wallet keeps them, so a relay that lies costs only a visit.
+// withheld ends the visit, because ballots that were sent now would come in the
+// order of their voters' round trips. The next visit sends them, so a server that
+// lies costs only a visit.
 func (s *Session) withheld() {
 	for _, p := range s.parcels {
-		s.denied[p.cast.Referendum] = ErrWithheld
+		s.denied[p.cast.Referendum], s.wallet.token(p.cast.Referendum).Deposit = ErrWithheld, nil
 	}
+	s.save()
 	s.out.report(Progress{Stage: Withheld, Run: s.run, Err: ErrWithheld})
 	s.finish()
 }
@@ -94,8 +144,8 @@ func (s *Session) takeReply(body []byte) error {
 		return err
 	}
 	i := slices.IndexFunc(s.parcels, func(p parcel) bool { return p.id == reply.ID && p.sendAt == never })
-	if i < 0 {
-		return nil // answered already
+	if i < 0 || s.step != awaitReceipts {
+		return nil // answered already, or ahead of the outcome
 	}
 	p := &s.parcels[i]
 	token, progress := s.wallet.token(p.cast.Referendum), Progress{Run: s.run, Ballot: new(p.cast.Ballot)}

@@ -48,8 +48,15 @@ func (s *Session) dropEarly() {
 	}
 }
 
+// keepRelay makes the relayed leg's connection the early one of the next run.
+func (s *Session) keepRelay() {
+	l := &s.relayed
+	s.early = &early{line: line{link: l.chosen.link, dialled: s.now}, relay: l.servers[l.chosen.server], open: true, reach: s.reach}
+	l.lines = nil
+	l.close()
+}
+
 // useEarly puts the early connection in place of the relayed leg's first dial.
-// Its timers count from now, as those of members who have none do.
 func (s *Session) useEarly() {
 	e, l := s.early, &s.relayed
 	if e == nil {

@@ -1,7 +1,6 @@
 package voter
 
 import (
-	"cmp"
 	"errors"
 	"math"
 	"slices"
@@ -39,7 +38,6 @@ type leg struct {
 	out     *outbox
 
 	stagger  time.Duration // how long a dial has before the next one starts
-	limit    time.Duration // and before it is given up, if that is not dialLimit
 	first    int           // index in servers of the one that last worked
 	next     int
 	dialAt   time.Duration
@@ -126,13 +124,8 @@ func (l *leg) dial(now time.Duration) {
 
 // add starts the clock of a dial, and of the one that will follow it.
 func (l *leg) add(dial *line, now time.Duration) {
-	dial.deadline = now + cmp.Or(l.limit, dialLimit)
-	l.lines, l.dialAt = append(l.lines, dial), now+l.stagger
-	// On the relayed leg all members must keep one pace, whether they lost
-	// a relay in the dial or after it.
-	if l.kind == protocol.Named {
-		l.dialAt = now + l.stagger*time.Duration(len(l.lines))
-	}
+	dial.deadline, l.lines = now+dialLimit, append(l.lines, dial)
+	l.dialAt = now + l.stagger*time.Duration(len(l.lines))
 }
 
 // overdue returns a line that has been silent for too long, or nil.

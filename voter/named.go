@@ -36,8 +36,8 @@ func (s *Session) startOver() {
 		return
 	}
 	s.relayed.close()
-	s.dropEarly()
-	s.step, s.member, s.tokens = awaitHello, shuffle.NewMember(s.config.member()), nil
+	s.step, s.member, s.held = awaitHello, shuffle.NewMember(s.config.member()), false
+	s.tokens, s.deposit, s.parcels = nil, nil, nil
 	s.stock.fill(s.config.office().Gateway, len(s.wanted()))
 }
 
@@ -48,6 +48,9 @@ func (s *Session) fromOffice(line *line, kind protocol.Kind, body []byte) error 
 	}
 	line.deadline = s.now + namedSilence + s.reach
 	switch {
+	case s.step == awaitOutcome:
+		s.overhear(kind, body)
+		return nil
 	case kind == protocol.KindRefusal:
 		return s.refused(body)
 	case kind == protocol.KindQueued:
@@ -60,14 +63,25 @@ func (s *Session) fromOffice(line *line, kind protocol.Kind, body []byte) error 
 	case kind == protocol.KindInvitation && s.step == awaitInvitation:
 		return s.commit(body)
 	case kind == protocol.KindList && s.step == awaitList:
-		return s.sendVector(body)
+		s.deposit.list = body
+		return s.sendVector()
 	case kind == protocol.KindList && s.step == awaitHello:
 		return nil // of a run that the relay has already said is past this step
 	}
 	return unexpected(kind)
 }
 
+// overhear keeps the hello of a rerun. It is no proof that the run is over, so the
+// voter answers only once the relay has said so. If that relay does not soon, it
+// has probably failed.
+func (s *Session) overhear(kind protocol.Kind, body []byte) {
+	if kind == protocol.KindHello {
+		s.hello, s.newsBy = body, min(s.newsBy, s.now+newsAfterHello+s.reach)
+	}
+}
+
 func (s *Session) join(body []byte) error {
+	s.hello = nil
 	hello, err := protocol.ParseHello(body)
 	if err != nil {
 		return err
@@ -77,8 +91,9 @@ func (s *Session) join(body []byte) error {
 	if err != nil {
 		return err
 	}
-	s.step = awaitInvitation
-	s.named.send(protocol.Join{Nonce: hello.Nonce, Work: s.config.Work, Waited: s.now - s.started, Body: signed, Early: true}.Frame())
+	random := sig.Random(s.config.Rand)
+	s.step, s.pass = awaitInvitation, protocol.Pass(random[:])
+	s.named.send(protocol.Join{Nonce: hello.Nonce, Work: s.config.Work, Waited: s.now - s.started, Body: signed, Pass: s.pass}.Frame())
 	s.out.report(Progress{Stage: Joined, Replica: s.named.servers[s.named.chosen.server]})
 	return nil
 }
@@ -104,41 +119,46 @@ func (s *Session) commit(invitation []byte) error {
 		s.finish()
 		return nil
 	}
-	s.run, s.step = s.member.Run(), awaitList
-	s.named.failures, s.overloads = 0, 0
-	s.named.send(protocol.Frame(protocol.KindCommit, commitment))
+	s.run = s.member.Run()
+	if err := s.prepareDeposit(); err != nil {
+		return err
+	}
+	s.step, s.named.failures, s.overloads = awaitList, 0, 0
 	s.out.report(Progress{Stage: Invited, Run: s.run, Referenda: lanes})
-	s.watch(trail{known: true, pace: s.member.Pace(), heard: s.now}) // now, so that the relay's handshakes overlap the next two steps
+	s.watch()
 	s.useEarly()
+	s.named.send(protocol.Frame(protocol.KindCommit, commitment))
 	return nil
 }
 
 func (s *Session) newToken(referendum int) sig.PublicKey {
-	t := Token{Referendum: referendum, Key: sig.NewKey(sig.Random(s.config.Rand)), Salt: sig.Random(s.config.Rand), Choice: NoChoice}
+	t := Token{Run: s.member.Run(), Referendum: referendum, Key: sig.NewKey(sig.Random(s.config.Rand)), Salt: sig.Random(s.config.Rand), Choice: NoChoice}
 	if choice, chosen := s.choices[referendum]; chosen {
 		t.Choice = choice
 	}
-	s.tokens = append(s.tokens, t)
+	if s.wallet.token(referendum) == nil {
+		s.tokens = append(s.tokens, t)
+	}
 	return t.Key.Public()
 }
 
-func (s *Session) sendVector(list []byte) error {
-	vector, err := s.member.Vector(list)
+// sendVector answers the list, once the relay holds the ballots. That order is
+// what keeps a batch whole: whoever is a member has its ballots in the bundle.
+func (s *Session) sendVector() error {
+	if !s.held || s.deposit.list == nil {
+		return nil
+	}
+	vector, err := s.member.Vector(s.deposit.list)
 	if err != nil {
 		return err
 	}
-	for _, t := range s.tokens {
-		if t.Run = s.run; s.wallet.token(t.Referendum) == nil {
-			s.wallet.Tokens = append(s.wallet.Tokens, t)
-		}
-	}
-	s.wallet.Member, s.tokens, s.step = s.member.Encode(), nil, awaitOutcome
+	s.wallet.Member, s.wallet.Tokens = s.member.Encode(), append(s.wallet.Tokens, s.tokens...)
+	s.tokens, s.deposit, s.step = nil, nil, awaitOutcome
 	// A crash before the save leaves no trace, and one after it leaves a wallet
 	// that can ask the relay whether the vector arrived.
 	s.save()
 	s.named.send(protocol.Frame(protocol.KindVector, vector))
-	// Whatever the office says next, it must not learn who is still listening.
-	s.named.close()
+	s.allowFallbacks()
 	s.out.report(Progress{Stage: Mixing, Run: s.run})
 	return nil
 }

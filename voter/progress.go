@@ -21,13 +21,14 @@ const (
 	Resumed                    // found Run in the wallet, and carries on with it
 	Watching                   // asked the relay Replica for news of Run
 	Issued                     // holds tokens for Referenda, hidden among Count members
-	Cast                       // sent Ballot through the relay Replica
+	Cast                       // sent Ballot, which it had not deposited, through the relay Replica
 	Receipted                  // Ballot is saved, and Receipt proves it
 	LeftOut                    // Run goes on without this voter, who joins again
 	Voided                     // Run is void, and the voter joins again; Blame if it opened its keys
 	Refused                    // Err is the office's protocol.Refusal, of Ballot if that is set
 	Retrying                   // gave up on Replica because of Err, and tries another after Wait
-	Withheld                   // the relay kept the ballots back, and the visit is over; Err is ErrWithheld
+	Withheld                   // the relay denies having the ballots, and the visit is over; Err is ErrWithheld
+	Deposited                  // left Ballot with the relay Replica; it counts if Run is issued with this voter in it
 )
 
 // Progress tells the user what has just happened. It holds choices and tokens,

@@ -16,79 +16,72 @@ import (
 // This file is the relayed leg up to the outcome. Nothing sent on it is signed
 // by the credential or names it.
 
-var (
-	errNoNews   = errors.New("the relay has no news from the office")
-	errPassedOn = errors.New("the relay may have missed some of the batch")
-)
+var errNoNews = errors.New("the relay has no news from the office")
 
-// watch starts on the run's relays, in the order that all its members follow.
-func (s *Session) watch(from trail) {
+// newsAfterHello is how long a run's outcome may lag behind the hello of its rerun.
+const newsAfterHello = 300 * time.Millisecond
+
+// watch starts on the run's relays. A deposit can go only to the first.
+func (s *Session) watch() {
 	l := &s.relayed
-	s.trail = from
 	l.servers = s.config.Manifest.RelayOrder(s.config.Office, s.run)
-	l.first, l.failures, l.stagger = 0, 0, s.trail.patience(s.reach)
-	if s.reach > 0 {
-		// A dial that hangs must not keep a member from a relay when its turn comes again.
-		l.limit = time.Duration(max(len(l.servers), 3)) * l.stagger
+	if s.deposit != nil {
+		l.servers = l.servers[:1]
 	}
+	l.first, l.failures, l.stagger = 0, 0, protocol.RelaySilence+s.reach
 	l.open(s.now)
+}
+
+// allowFallbacks lets the relayed leg go on from the first relay, since any can
+// tell how the run ended and fetch the replies.
+func (s *Session) allowFallbacks() {
+	l := &s.relayed
+	l.servers, l.failures = s.config.Manifest.RelayOrder(s.config.Office, s.run), 0
+	l.next = l.after(0)
+	s.expectNews()
 }
 
 func (s *Session) relayConnected(line *line) {
 	s.relayed.choose(line)
 	s.reach = s.now - line.dialled
-	line.deadline = s.now + s.trail.patience(s.reach)
-	watch := s.trail.arrive(s.now, s.reach, line.server, len(s.relayed.servers))
-	watch.Office, watch.Run = s.config.Office, s.run
+	line.deadline = s.now + protocol.RelaySilence + s.reach
 	s.expectNews()
-	s.relayed.send(watch.Frame())
+	s.relayed.send(protocol.Watch{Office: s.config.Office, Run: s.run}.Frame())
 	s.out.report(Progress{Stage: Watching, Run: s.run, Replica: s.relayed.servers[line.server]})
+	if s.deposit != nil {
+		s.sendDeposit()
+		return
+	}
 	for i := range s.parcels {
 		s.parcels[i].sendAt = s.now
 	}
 	s.sendParcels()
 }
 
-// expectNews gives the relay time for the run's next step. Members must not give
-// up one by one. So the wait for an outcome counts from a time that they share,
-// and the wait for a reply outlasts the relay's own, after which it sends all on.
+// expectNews gives the relay time for the run's next step.
 func (s *Session) expectNews() {
-	from, wait := s.now, protocol.NewsLimit(s.relayed.failures, len(s.relayed.servers))
-	if s.member == nil {
-		wait += 2*s.hold + protocol.MaxSpread(s.hold) + protocol.MaxDelay
-	} else {
-		wait += 4 * s.member.Pace()
-		if s.trail.try == 0 && s.trail.known {
-			from = max(from, s.trail.heard+s.trail.dialTime()) // when the slowest has connected
-		}
+	s.newsBy = s.now + protocol.NewsLimit(s.relayed.failures, len(s.relayed.servers))
+	if s.member != nil {
+		s.newsBy += 4 * s.member.Pace()
 	}
-	s.newsBy = from + wait
 }
 
 func (s *Session) fromRelay(kind protocol.Kind, body []byte) error {
-	if kind == protocol.KindPassOn {
-		s.trail.passOn(s.now)
-		return errPassedOn
-	}
-	s.trail.hear(s.now)
-	s.relayed.chosen.deadline = s.now + s.trail.patience(s.reach)
+	s.relayed.chosen.deadline = s.now + protocol.RelaySilence + s.reach
 	news := kind == protocol.KindStatus || kind == protocol.KindOutcome
 	switch {
-	case kind == protocol.KindOutcome && s.step == awaitReceipts && s.hold == 0:
-		s.learnHold(body)
-		return nil
-	case kind == protocol.KindEcho:
-		s.relayed.send(protocol.Frame(protocol.KindEcho, nil))
-		return nil
-	case kind == protocol.KindWithheld && s.step == awaitReceipts && s.trail.known:
-		s.withheld()
-		return nil
 	case kind == protocol.KindWaiting, news && s.step == awaitReceipts:
 		return nil
+	case kind == protocol.KindHeld && s.step == awaitList:
+		s.held = true
+		s.check(&s.named, s.named.chosen, s.sendVector())
+		return nil
 	case news && s.step == awaitList:
-		// The run is past its vectors, and a late one could be unmasked.
-		s.out.report(Progress{Stage: LeftOut, Run: s.run})
-		s.startOver()
+		// Until the deposit is held, news may be of the last run on this connection.
+		if s.held {
+			s.out.report(Progress{Stage: LeftOut, Run: s.run})
+			s.startOver()
+		}
 		return nil
 	case kind == protocol.KindStatus:
 		s.answerStatus(body)
@@ -97,18 +90,11 @@ func (s *Session) fromRelay(kind protocol.Kind, body []byte) error {
 		return s.takeOutcome(body)
 	case kind == protocol.KindReply:
 		return s.takeReply(body)
+	case kind == protocol.KindWithheld && s.step == awaitReceipts:
+		s.withheld()
+		return nil
 	}
 	return unexpected(kind)
-}
-
-// learnHold tells a voter who had their tokens from an earlier visit how long the
-// relay may keep the envelopes.
-func (s *Session) learnHold(body []byte) {
-	outcome, err := record.OpenOutcome(s.config.Manifest, s.config.Office, body, s.config.Memo)
-	if err == nil && outcome.Run == s.run && outcome.Hold > 0 {
-		s.hold = outcome.Hold
-		s.expectNews()
-	}
 }
 
 // answerStatus passes over a status that the member refuses: the outcome, which
@@ -118,23 +104,21 @@ func (s *Session) answerStatus(body []byte) {
 	switch {
 	case errors.Is(err, shuffle.ErrLeftOut):
 		s.leave(LeftOut)
-	case err == nil && shares != nil:
+	case err == nil && shares != nil && s.held:
 		s.relayed.send(protocol.Frame(protocol.KindShares, shares))
 	}
 }
 
 func (s *Session) takeOutcome(body []byte) error {
 	outcome, err := record.OpenOutcome(s.config.Manifest, s.config.Office, body, s.config.Memo)
-	if err != nil {
+	switch {
+	case err != nil:
 		return err
-	}
-	if outcome.Run != s.run {
+	case outcome.Run != s.run:
 		return errors.New("the outcome of another run")
-	}
-	switch outcome.Kind {
-	case record.Issued:
+	case outcome.Kind == record.Issued:
 		s.takeTokens(&outcome)
-	case record.Blame:
+	case outcome.Kind == record.Blame && s.held:
 		return s.openKeys()
 	default:
 		s.preferSigner(body)
@@ -163,12 +147,11 @@ func (s *Session) takeTokens(outcome *record.Outcome) {
 		s.leave(LeftOut)
 	default:
 		for i := range s.wallet.Tokens {
-			if t := &s.wallet.Tokens[i]; !t.Issued {
-				t.Issued, t.Choice = true, NoChoice
-			}
+			s.wallet.Tokens[i].Issued = true
 		}
+		s.closeNamed()
 		lanes := s.member.Lanes()
-		s.member, s.wallet.Member, s.hold, s.relayed.failures = nil, nil, outcome.Hold, 0
+		s.member, s.wallet.Member, s.relayed.failures = nil, nil, 0
 		if !s.resumed {
 			s.deny(s.wanted(), ErrNotOffered)
 		}
@@ -188,9 +171,8 @@ func (s *Session) openKeys() error {
 	s.forgetRun()
 	s.out.report(Progress{Stage: Voided, Run: s.run, Blame: true})
 	s.relayed.send(protocol.Frame(protocol.KindOpening, opening))
-	if s.advance(); s.step == awaitHello {
-		s.dialEarly(s.relayed.servers[0]) // the office uses it for the rerun too
-	}
+	s.keepRelay() // the office uses it for the rerun too
+	s.advance()
 	return nil
 }
 
@@ -204,6 +186,7 @@ func (s *Session) leave(why Stage) {
 // forgetRun is the only way from a sent vector back to the named leg.
 func (s *Session) forgetRun() {
 	s.wallet.burn()
-	s.member, s.wallet.Member, s.resumed = nil, nil, false
+	s.member, s.wallet.Member, s.parcels, s.resumed, s.held = nil, nil, nil, false, false
+	s.settleChoices()
 	s.save()
 }

@@ -18,9 +18,9 @@ var (
 	ErrAnotherVisit = errors.New("this visit finished an earlier one; come back a little later for this referendum")
 	// ErrUnsafe means that the office issued tokens that the voter must not use.
 	ErrUnsafe = errors.New("the batch would not have kept the ballot secret")
-	// ErrWithheld means that a fault or an overload held the batch up until a close,
-	// and it went on without this ballot. Another visit sends it all the same.
-	ErrWithheld = errors.New("the ballot missed its batch at the close, and was kept back because the office could have guessed whose it is")
+	// ErrWithheld means that a relay says the batch's bundle lacks this ballot, which
+	// only a server that lies can cause. Another visit sends it all the same, alone.
+	ErrWithheld = errors.New("the relay says that the batch went without this ballot, which was not sent again because the office could have guessed whose it is")
 )
 
 // A State says what became of a ballot.
@@ -58,7 +58,7 @@ func (s *Session) Results() []Result {
 	for _, referendum := range slices.Sorted(maps.Keys(s.choices)) {
 		result := Result{Referendum: referendum, Choice: s.choices[referendum], Err: s.denied[referendum]}
 		switch t := s.wallet.token(referendum); {
-		case t == nil || !t.Issued:
+		case t == nil || !t.Issued && !t.deposited():
 		case t.Receipt != nil:
 			result.State, result.Receipt = Saved, t.Receipt
 		case t.Refused != 0:

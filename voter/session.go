@@ -22,7 +22,7 @@ const (
 	awaitHello step = iota
 	awaitInvitation
 	awaitList
-	// From here on the named leg is closed, until the voter is known to be out.
+	// From here on the voter says nothing by name, until it is known to be out.
 	awaitOutcome
 	awaitReceipts
 	finished
@@ -52,13 +52,17 @@ type Session struct {
 	step    step
 	member  *shuffle.Member
 	run     shuffle.RunID
-	tokens  []Token // of the run, until the wallet takes them
+	pass    protocol.Pass
+	tokens  []Token  // of the run, until the wallet takes them
+	deposit *deposit // of the run, until the vector goes
+	// held says that the relay has confirmed the deposit on the present connection.
+	// Only that relay knows whether the ballots have left, so only it gets any secret.
+	held    bool
+	hello   []byte // for a rerun, if it came before the outcome
 	parcels []parcel
-	trail   trail
 	newsBy  time.Duration // when a relay that only says it is there is given up
-	hold    time.Duration
-	resumed bool // the run was begun in an earlier visit
-	hasCast bool // this visit has had tokens, so it asks for no more
+	resumed bool          // the run was begun in an earlier visit
+	hasCast bool          // this visit has had tokens, so it asks for no more
 }
 
 // NewSession starts a visit from a saved wallet, which is empty the first time.
@@ -79,13 +83,7 @@ func NewSession(config Config, wallet []byte) (*Session, error) {
 			return nil, fmt.Errorf("%w: %w", ErrWallet, err)
 		}
 	}
-	maps.Copy(s.choices, config.Choices)
-	for _, t := range s.wallet.Tokens {
-		if _, chosen := s.choices[t.Referendum]; t.Choice != NoChoice && (t.Issued || !chosen) {
-			s.choices[t.Referendum] = t.Choice
-		}
-	}
-	if len(s.choices) == 0 {
+	if s.settleChoices(); len(s.choices) == 0 {
 		return nil, ErrNoChoice
 	}
 	s.named = leg{kind: protocol.Named, out: &s.out, dialAt: never, stagger: namedStagger, servers: replicasOf(config.Manifest, config.Office)}
@@ -97,6 +95,16 @@ func NewSession(config Config, wallet []byte) (*Session, error) {
 	return s, nil
 }
 
+// settleChoices lets the wallet overrule the config where a ballot may count already.
+func (s *Session) settleChoices() {
+	maps.Copy(s.choices, s.config.Choices)
+	for _, t := range s.wallet.Tokens {
+		if _, chosen := s.choices[t.Referendum]; t.Choice != NoChoice && (t.Issued || t.deposited() || !chosen) {
+			s.choices[t.Referendum] = t.Choice
+		}
+	}
+}
+
 // Start begins the visit. It is called once, before any other event.
 func (s *Session) Start(now time.Duration) []Effect {
 	s.started, s.now = now, now
@@ -105,10 +113,11 @@ func (s *Session) Start(now time.Duration) []Effect {
 		return s.flush()
 	}
 	// The vector may have been sent. Asking the office about it by name would
-	// tie this voter to the late ballot that follows, so ask the relay.
+	// tie this voter to any late ballot that follows, so ask the relay.
 	s.run, s.step, s.resumed = s.member.Run(), awaitOutcome, true
 	s.out.report(Progress{Stage: Resumed, Run: s.run})
-	s.watch(trail{})
+	s.awaitDeposited()
+	s.watch()
 	return s.flush()
 }
 
@@ -196,7 +205,8 @@ func (s *Session) advance() {
 		if _, chosen := s.choices[t.Referendum]; chosen && !t.answered() {
 			s.run = t.Run
 			s.out.report(Progress{Stage: Resumed, Run: s.run})
-			s.watch(trail{})
+			s.awaitDeposited()
+			s.watch()
 			s.cast()
 			return
 		}
@@ -209,7 +219,17 @@ func (s *Session) advance() {
 		return
 	}
 	s.startOver()
-	s.named.open(s.now)
+	if hello := s.hello; hello != nil {
+		s.check(&s.named, s.named.chosen, s.join(hello))
+	} else {
+		s.named.open(s.now)
+	}
+}
+
+// closeNamed leaves the office, and with it any offer of a rerun.
+func (s *Session) closeNamed() {
+	s.named.close()
+	s.hello = nil
 }
 
 func (s *Session) finish() {
@@ -250,8 +270,15 @@ func (s *Session) check(l *leg, line *line, err error) {
 
 // fail gives up a line and arranges the next dial.
 func (s *Session) fail(l *leg, line *line, cause error) {
-	if line == s.named.chosen {
+	switch line {
+	case s.named.chosen:
+		if s.step == awaitOutcome {
+			s.closeNamed()
+			return
+		}
 		s.startOver()
+	case s.relayed.chosen:
+		s.held = false
 	}
 	wait := l.drop(line)
 	if refusal, ok := errors.AsType[protocol.Refusal](cause); ok && l == &s.named {

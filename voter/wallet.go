@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"referendum/federation"
+	"referendum/internal/ohttp"
 	"referendum/internal/wire"
 	"referendum/protocol"
 	"referendum/record"
@@ -14,7 +15,9 @@ import (
 )
 
 const (
-	walletVersion = 1
+	walletVersion = 2
+	// firstWallet is the version whose tokens have no Deposit.
+	firstWallet = 1
 	// MaxWalletSize is far more than a wallet with every lane in use takes.
 	MaxWalletSize = 1 << 20
 
@@ -46,9 +49,11 @@ type Token struct {
 	Salt       record.Salt
 	// Issued is false while the token's run has no known outcome.
 	Issued bool
-	// Choice may be NoChoice. Any other is fixed once the token is Issued, since
-	// the ballot may then have left, and every retry must send the same one.
-	Choice  int
+	// Choice may be NoChoice. Any other is fixed once the token is Issued or has a
+	// Deposit, since the ballot may then count, and every retry must be of the same one.
+	Choice int
+	// Deposit is the key to the reply, if the ballot was left with the run's relay.
+	Deposit []byte
 	Receipt *record.Receipt // once the ballot is saved
 	Refused protocol.Code   // once the office has refused it for good
 }
@@ -66,6 +71,7 @@ func appendToken(b []byte, t Token) []byte {
 	b = wire.AppendU32(append(b, t.Run[:]...), t.Referendum)
 	b = wire.AppendU8(append(append(b, seed[:]...), t.Salt[:]...), t.Choice-NoChoice)
 	b = wire.AppendU8(wire.AppendBool(b, t.Issued), int(t.Refused))
+	b = wire.AppendBytes(b, t.Deposit)
 	if t.Receipt == nil {
 		return wire.AppendBytes(b, nil)
 	}
@@ -79,10 +85,13 @@ func ParseWallet(b []byte) (*Wallet, error) {
 	}
 	w := new(Wallet)
 	r := wire.NewReader(b)
-	r.Version(walletVersion)
+	version := r.U8()
+	if version != walletVersion && version != firstWallet {
+		r.Fail("format version %d, but this program reads versions up to %d", version, walletVersion)
+	}
 	r.Fill(w.Owner[:])
 	w.Member = r.Bytes(MaxWalletSize)
-	w.Tokens = wire.ReadList(r, federation.MaxLanes, readToken)
+	w.Tokens = wire.ReadList(r, federation.MaxLanes, func(r *wire.Reader) Token { return readToken(r, version) })
 	body := b[:len(b)-r.Len()]
 	var checksum sig.Digest
 	if r.Fill(checksum[:]); checksum != sig.Hash([32]byte{}, purposeChecksum, body) {
@@ -94,7 +103,7 @@ func ParseWallet(b []byte) (*Wallet, error) {
 	return w, nil
 }
 
-func readToken(r *wire.Reader) (t Token) {
+func readToken(r *wire.Reader, version int) (t Token) {
 	var seed [32]byte
 	r.Fill(t.Run[:])
 	t.Referendum = r.U32()
@@ -102,6 +111,12 @@ func readToken(r *wire.Reader) (t Token) {
 	r.Fill(t.Salt[:])
 	t.Key, t.Choice = sig.NewKey(seed), r.U8()+NoChoice
 	t.Issued, t.Refused = r.Bool(), protocol.Code(r.U8())
+	if version != firstWallet {
+		t.Deposit = r.Bytes(ohttp.PendingSize)
+	}
+	if t.deposited() && (len(t.Deposit) != ohttp.PendingSize || t.Choice == NoChoice) {
+		r.Fail("a deposit without its key or its choice")
+	}
 	if receipt := r.Bytes(MaxWalletSize); len(receipt) > 0 {
 		var err error
 		if t.Receipt, err = record.ParseReceipt(receipt); err != nil {
@@ -151,6 +166,8 @@ func (w *Wallet) token(referendum int) *Token {
 func (w *Wallet) burn() {
 	w.Tokens = slices.DeleteFunc(w.Tokens, func(t Token) bool { return !t.Issued })
 }
+
+func (t *Token) deposited() bool { return len(t.Deposit) > 0 }
 
 // answered reports whether the office has had its last word on the token.
 func (t *Token) answered() bool { return t.Receipt != nil || t.Refused != 0 }

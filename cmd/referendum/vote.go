@@ -145,7 +145,7 @@ func (c *voteCmd) conclude(config voter.Config, results []voter.Result) error {
 		printResult(config, result)
 		switch {
 		case errors.Is(result.Err, voter.ErrWithheld):
-			verdict = exitError{"kept back: the same command sends it anyway, alone and probably after the close", exitNotKnown}
+			verdict = exitError{"kept back: the same command sends it anyway, alone", exitNotKnown}
 		case result.State == voter.NotKnown:
 			verdict = exitError{"not known yet: run the same command again to find out, even after the close", exitNotKnown}
 		case result.State == voter.Saved || verdict != nil:
@@ -228,6 +228,8 @@ func describe(m *federation.Manifest, p voter.Progress) string {
 		return "Carrying on from your last visit."
 	case voter.Issued:
 		return fmt.Sprintf("Your tokens are hidden among those of %d voters.", p.Count)
+	case voter.Deposited:
+		return "Leaving your sealed ballots with the relay " + m.ReplicaName(p.Replica) + "."
 	case voter.Cast:
 		return "Casting through the relay " + m.ReplicaName(p.Replica) + "."
 	case voter.LeftOut, voter.Voided:

@@ -77,7 +77,7 @@ type Event struct {
 func (b *Box) Judge(e replica.Entry) []byte {
 	r, f := wire.NewReader(e.Data), b.finding(e)
 	switch readKind(r) {
-	case kindRun, kindSeated:
+	case kindRun, kindSeated, kindIssue:
 		return b.judgeRun(e, f.ruling)
 	case kindBundle:
 		return b.judgeBundle(f.ballots)

@@ -17,7 +17,8 @@ const (
 	kindRun    = 1
 	kindBundle = 2
 	kindClose  = 3
-	kindSeated = 4 // an entry only: a run's seating, and then as kindRun
+	kindSeated = 4 // an entry only, of release 0.2.0: a run's seating, and then as kindRun
+	kindIssue  = 5 // an entry only: a run's seating and its spare, and then as kindRun
 )
 
 func head(kind, size int) []byte { return append(make([]byte, 0, 64+size), version, byte(kind)) }
@@ -32,13 +33,15 @@ func readKind(r *wire.Reader) int {
 type Claim struct {
 	Run  shuffle.RunID
 	Kind record.Kind
-	Hold time.Duration // for Issued
+	Hold time.Duration // see record.Outcome
 	// Proof is the encoded transcript for Issued, and the encoded evidence for
 	// Verdict.
 	Proof []byte
 	// Seating, for Issued, is not judged here. Each replica holds it against its
 	// pledges before it signs the outcome.
 	Seating []byte
+	// Spare, for Issued, is the run's bundle as only its relays can read it.
+	Spare []byte
 }
 
 // Entry encodes c for the log.
@@ -47,7 +50,7 @@ func (c Claim) Entry() []byte {
 	if c.Seating == nil {
 		b = head(kindRun, len(c.Proof))
 	} else {
-		b = wire.AppendBytes(head(kindSeated, len(c.Seating)+len(c.Proof)), c.Seating)
+		b = wire.AppendBytes(wire.AppendBytes(head(kindIssue, len(c.Seating)+len(c.Spare)+len(c.Proof)), c.Seating), c.Spare)
 	}
 	b = append(append(b, c.Run[:]...), byte(c.Kind))
 	return append(wire.AppendDuration(b, c.Hold), c.Proof...)
@@ -57,6 +60,8 @@ func (c Claim) Entry() []byte {
 func ParseClaim(entry []byte) (c Claim, err error) {
 	r := wire.NewReader(entry)
 	switch readKind(r) {
+	case kindIssue:
+		c.Seating, c.Spare = r.Bytes(maxField), r.Bytes(protocol.MaxSpare)
 	case kindSeated:
 		c.Seating = r.Bytes(maxField)
 	case kindRun:

@@ -1,8 +1,6 @@
 package coordinator
 
 import (
-	"time"
-
 	"referendum/internal/ballotbox"
 	"referendum/record"
 	"referendum/shuffle"
@@ -15,7 +13,6 @@ import (
 // waiting out the deadline. Four in five are almost always enough, since the
 // keys of the rest can be rebuilt. So the leader tries with those first.
 type blame struct {
-	began   time.Duration
 	tried   bool // with only some of the openings
 	judging bool
 	final   bool                   // no more openings are waited for
@@ -23,11 +20,13 @@ type blame struct {
 }
 
 func (r *run) beginBlame() {
-	now := r.c.Host.Now()
-	r.stage, r.blame = openings, &blame{began: now}
-	r.expectBack()
-	r.c.useRelay(r.relay) // which the members dial again as they open their keys
-	r.setTimer(now+openingTime+r.relayed(), func() {
+	r.stage, r.blame = openings, &blame{}
+	r.expectBack(0)
+	for place := range r.shuffle.Members().All() {
+		r.c.restart(r.members[place])
+	}
+	r.c.useRelay(r.relay) // to which the members stay connected
+	r.setTimer(r.c.Host.Now()+openingTime+r.allAnswer(), func() {
 		r.blame.final = true
 		r.opened()
 	})
@@ -55,8 +54,6 @@ func (r *run) opened() {
 
 // rule proposes the verdict. Should the evidence not hold, the log voids the run.
 func (r *run) rule(claim ballotbox.Claim, verdict shuffle.Verdict, err error) {
-	r.stopTimer()
-	r.stage = busy
 	if err == nil {
 		r.c.Box.TrustVerdict(claim, verdict)
 	}

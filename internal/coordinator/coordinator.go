@@ -17,6 +17,7 @@ import (
 	"referendum/internal/host"
 	"referendum/internal/public"
 	"referendum/internal/queue"
+	"referendum/protocol"
 	"referendum/record"
 	"referendum/shuffle"
 	"referendum/sig"
@@ -50,6 +51,8 @@ type News interface {
 	Summed(run shuffle.RunID, members shuffle.Places, status []byte)
 	// Abandon ends a run that will have no outcome, as no vector was asked for.
 	Abandon(run shuffle.RunID)
+	// Send sends a relay what is for it alone.
+	Send(relay federation.ReplicaID, d protocol.Dispatch)
 }
 
 // Config is what a Coordinator works with.

@@ -3,18 +3,29 @@ package coordinator
 import (
 	"time"
 
+	"referendum/federation"
 	"referendum/internal/ballotbox"
+	"referendum/internal/door"
 	"referendum/internal/queue"
+	"referendum/internal/wire"
 	"referendum/protocol"
 	"referendum/record"
 	"referendum/shuffle"
 )
 
+// A decoded run waits for its relay's spare.
+type decoded struct {
+	claim  ballotbox.Claim
+	result shuffle.Result
+}
+
 // summed goes on from the vectors: to the relay if a key is missing, and
 // otherwise straight to the sum.
 func (r *run) summed(status []byte, err error) {
-	r.cut()
-	if err != nil {
+	if err != nil && r.pending > len(r.members)/2 {
+		r.lost = true // members send no vector until the relay has their ballots
+	}
+	if r.cut(); err != nil || r.lost {
 		r.propose(ballotbox.Claim{Kind: record.Void})
 		return
 	}
@@ -24,13 +35,13 @@ func (r *run) summed(status []byte, err error) {
 		return
 	}
 	now := r.c.Host.Now()
-	r.stage, r.keysDue = keys, now+2*(r.gatherTime()+r.slack)
-	r.setTimer(now+2*r.relayed()+relayFailover, r.decode)
+	r.stage, r.keysDue = keys, now+2*(r.mostAnswer()+r.slack)
+	r.setTimer(now+2*r.allAnswer()+busyRelay, r.decode)
 }
 
-// Relayed takes rebuilt keys or openings from a relay. An item that is false,
-// or that comes out of turn, is passed over.
-func (c *Coordinator) Relayed(d protocol.Dispatch) {
+// Relayed takes what a relay has for a run. An item that is false, or that comes
+// out of turn, is passed over.
+func (c *Coordinator) Relayed(from federation.ReplicaID, d protocol.Dispatch) {
 	r := c.runs[d.Run]
 	switch {
 	case r == nil:
@@ -47,6 +58,8 @@ func (c *Coordinator) Relayed(d protocol.Dispatch) {
 		if c.Host.Now() >= r.keysDue && c.queue.PastLastCall(r.lanes, c.now()) >= 0 {
 			r.decode()
 		}
+	case r.stage == spare && d.Topic == protocol.TopicPacked && from == c.relays()[r.relay]:
+		r.packed(d.Items)
 	case r.stage == openings && d.Topic == protocol.TopicOpenings:
 		for _, item := range d.Items {
 			_ = r.shuffle.AddOpening(item)
@@ -56,27 +69,47 @@ func (c *Coordinator) Relayed(d protocol.Dispatch) {
 }
 
 func (r *run) decode() {
-	var transcript []byte
-	var result shuffle.Result
+	d := decoded{claim: ballotbox.Claim{Run: r.id, Kind: record.Issued}}
 	var err error
-	r.work(func() { transcript, result, err = r.shuffle.Decode(r.c.Roll) }, func() {
-		claim := ballotbox.Claim{Run: r.id, Kind: record.Issued, Hold: r.relayed(), Proof: transcript, Seating: r.shuffle.Roster().Seating()}
+	r.work(func() {
+		d.claim.Proof, d.result, err = r.shuffle.Decode(r.c.Roll)
+		d.claim.Seating = r.shuffle.Roster().Seating()
+	}, func() {
 		switch {
+		case r.lost:
+			r.propose(ballotbox.Claim{Kind: record.Void})
 		case err != nil:
-			claim = ballotbox.Claim{Kind: record.Blame}
-		case r.tooLate(claim.Hold):
-			claim = ballotbox.Claim{Kind: record.Void}
+			r.propose(ballotbox.Claim{Kind: record.Blame})
 		default:
-			r.c.Box.TrustIssue(claim, result)
+			r.stage, r.decoded = spare, d
+			r.setTimer(r.c.Host.Now()+2*r.link+busyRelay, r.loseRelay)
+			r.askSpare()
 		}
-		r.propose(claim)
 	})
 }
 
-// tooLate reports whether a token could not be cast before one of the run's
-// referenda closes. Such a token is better not issued.
-func (r *run) tooLate(hold time.Duration) bool {
-	cast := r.c.now().Add(hold + castMargin)
+func (r *run) askSpare() { r.toRelay(protocol.TopicPack, r.shuffle.Members().Append(nil)) }
+
+// packed issues the run, now that its ballots no longer depend on one relay.
+func (r *run) packed(items [][]byte) {
+	// A relay that started after the invitations may have taken only some deposits.
+	if len(items) != 2 || wire.NewReader(items[1]).Duration() < r.c.Host.Now()-r.invited {
+		r.loseRelay()
+		return
+	}
+	claim := r.decoded.claim
+	if claim.Spare = items[0]; r.tooLate() {
+		claim = ballotbox.Claim{Kind: record.Void}
+	} else {
+		r.c.Box.TrustIssue(claim, r.decoded.result)
+	}
+	r.propose(claim)
+}
+
+// tooLate reports whether the ballots could not reach the log before one of the
+// run's referenda closes. Such tokens are better not issued.
+func (r *run) tooLate() bool {
+	cast := r.c.now().Add(r.link + castMargin)
 	for _, referendum := range queue.Pick(r.lanes, r.c.referenda) {
 		if cast.After(r.c.manifest.Referenda[referendum].Closes) {
 			return true
@@ -88,7 +121,9 @@ func (r *run) tooLate(hold time.Duration) bool {
 // propose puts a claim in the log. Members wait for an outcome, so it insists
 // for as long as this replica leads; after that the next term voids the run.
 func (r *run) propose(claim ballotbox.Claim) {
-	claim.Run = r.id
+	r.stopTimer()
+	r.stopWatching()
+	r.stage, claim.Run = busy, r.id
 	if r.c.Log.Propose(claim.Entry()) != nil {
 		r.setTimer(r.c.Host.Now()+retrySoon, func() { r.propose(claim) })
 	}
@@ -96,26 +131,71 @@ func (r *run) propose(claim ballotbox.Claim) {
 
 // applied takes the run's outcome from the log.
 func (r *run) applied(kind record.Kind) {
-	if kind == record.Blame {
+	switch kind {
+	case record.Blame:
 		r.beginBlame()
 		return
-	}
-	var cleared []*voter
-	for place, v := range r.members {
-		switch {
-		case !r.shuffle.Members().Has(place) || r.blame != nil && r.blame.silent[v.join.Credential]:
-			r.drop(v)
-		case kind == record.Issued:
-			delete(r.c.pasts, v.index)
-		case !r.c.Box.Cheated(v.index):
-			cleared = append(cleared, v)
-		}
-	}
-	if cleared != nil {
-		if r.blame == nil {
-			r.expectBack()
-		}
-		r.await(cleared)
+	case record.Issued:
+		r.issued()
+	case record.Void:
+		// Members may have to hear of it from another relay, or join at another door.
+		r.expectBack(dialTrips)
+		r.rerun()
+	case record.Verdict:
+		r.rerun()
 	}
 	r.end()
+}
+
+func (r *run) issued() {
+	c := r.c
+	for place, v := range r.members {
+		if !r.shuffle.Members().Has(place) {
+			r.drop(v)
+			continue
+		}
+		delete(c.pasts, v.index)
+		c.unseat(v, door.Done)
+	}
+}
+
+// toRelay sends the run's first relay a message.
+func (r *run) toRelay(topic protocol.Topic, items ...[]byte) {
+	r.c.News.Send(r.c.relays()[r.relay], protocol.Dispatch{Topic: topic, Run: r.id, Items: items})
+}
+
+// How a run notices that its relay has gone silent.
+const (
+	firstCheck = time.Second
+	checkEvery = 250 * time.Millisecond
+	// silentChecks in a row find it so. Counting them spares a relay the blame for this process's own pause.
+	silentChecks = 3
+)
+
+// watchRelay gives up the run if its relay has not answered a probe for a while.
+func (r *run) watchRelay(last Health, silent int) {
+	health := r.c.Relays.Probe(r.relay)
+	if silent++; health.Well || health.Since != last.Since {
+		silent = 0
+	}
+	if silent == silentChecks {
+		r.loseRelay()
+		return
+	}
+	if r.stage == spare {
+		r.askSpare() // in case a message was lost
+	}
+	r.stopWatching = r.c.after(checkEvery, func() { r.watchRelay(health, silent) })
+}
+
+// loseRelay voids a run whose deposits may be lost. A step that is at work finds out when it is done.
+func (r *run) loseRelay() {
+	r.lost = true
+	switch r.stage {
+	case commits, vectors:
+		r.endStep()
+	case keys, spare:
+		r.propose(ballotbox.Claim{Kind: record.Void})
+	case busy, openings:
+	}
 }

@@ -28,9 +28,15 @@ const (
 
 // Relays says which of the office's relays answer.
 type Relays interface {
-	// Probe reports whether a relay seems well, and since when. It also asks
-	// the relay, for the next call.
-	Probe(relay int) (since time.Duration, well bool)
+	// Probe says how a relay seems. It also asks the relay, for the next call.
+	Probe(relay int) Health
+}
+
+// Health is what probes have shown of a relay.
+type Health struct {
+	Well      bool
+	Since     time.Duration // when it was last heard after a failure
+	RoundTrip time.Duration
 }
 
 // nextRelay is the relay of the next run.
@@ -53,7 +59,7 @@ func (c *Coordinator) announce(now time.Time) {
 	c.checkRelay()
 	for _, ticket := range soon {
 		if v := ticket.Voter; v.dialled == 0 && v.early > 0 {
-			c.countOn(v, c.Host.Now())
+			c.countOn(v)
 			c.tell(v, protocol.Relay{Index: c.next.index}.Frame())
 		}
 	}
@@ -61,18 +67,18 @@ func (c *Coordinator) announce(now time.Time) {
 }
 
 // countOn notes that a waiting voter was given cause to dial the next relay.
-func (c *Coordinator) countOn(v *voter, since time.Duration) {
-	v.dialled, v.early, c.next.told = since, v.early-1, append(c.next.told, v)
+func (c *Coordinator) countOn(v *voter) {
+	v.dialled, v.early, c.next.told = c.Host.Now(), v.early-1, append(c.next.told, v)
 }
 
 // checkRelay moves on from a relay that is not well, if another is. It counts on
 // no connection that may have been lost, or that its voter will find too old.
 func (c *Coordinator) checkRelay() {
-	since, well := c.Relays.Probe(c.next.index)
-	if !well {
+	health := c.Relays.Probe(c.next.index)
+	if !health.Well {
 		c.moveOn()
 	}
-	stale := max(since, c.Host.Now()-trustEarly)
+	stale := max(health.Since, c.Host.Now()-trustEarly)
 	c.forgetDials(func(v *voter) bool { return v.dialled < stale })
 }
 
@@ -81,7 +87,7 @@ func (c *Coordinator) moveOn() bool {
 	relays := len(c.relays())
 	for step := 1; step < relays; step++ {
 		index := (c.next.index + step) % relays
-		if _, well := c.Relays.Probe(index); well {
+		if c.Relays.Probe(index).Well {
 			c.useRelay(index)
 			return true
 		}
@@ -100,7 +106,7 @@ func (c *Coordinator) useRelay(index int) {
 func (c *Coordinator) forgetDials(lost func(*voter) bool) {
 	c.next.told = slices.DeleteFunc(c.next.told, func(v *voter) bool {
 		if v.run == nil && lost(v) {
-			v.dialled = 0
+			v.dialled, v.linked = 0, false
 		}
 		return v.run != nil || v.dialled == 0 || c.present[v.index] != v
 	})
@@ -122,7 +128,7 @@ func (c *Coordinator) takeTurns() {
 	if c.forgetDials(func(*voter) bool { return false }); len(c.next.told)+len(c.away) > 0 || c.moveOn() {
 		return
 	}
-	if _, well := c.Relays.Probe(c.next.index); !well {
+	if !c.Relays.Probe(c.next.index).Well {
 		c.useRelay((c.next.index + 1) % len(c.relays()))
 	}
 }

@@ -11,8 +11,6 @@ const (
 	// maxAwait bounds the wait for the members of a void run. It holds up every
 	// short batch, the final one too, and a slow member may never come.
 	maxAwait = 1500 * time.Millisecond
-	// rejoinTrips is the round trips of a new connection to the office.
-	rejoinTrips = 3
 
 	// A new leader lets the old one's voters come back before it starts a short
 	// batch without them: for regather, and then for as long as they keep coming.
@@ -28,16 +26,38 @@ type absence struct {
 	// When more are, the fault is likely to be the office's.
 	few int
 
-	relay   int           // that it dials for the rerun
-	dialled time.Duration // when it was given cause to, or zero
+	keeps int // the relay to which it stays connected after a blame, or else -1
 }
 
 // expectBack notes when each member should have heard that the run is void, and
-// have joined again.
-func (r *run) expectBack() {
-	for place := range r.shuffle.Members().All() {
-		v := r.members[place]
-		v.due = r.c.Host.Now() + r.answerTime(v) + rejoinTrips*v.roundTrip
+// have joined again, given so many round trips for new connections.
+func (r *run) expectBack(trips time.Duration) {
+	for _, v := range r.members {
+		v.due = r.c.Host.Now() + r.answerTime(v) + trips*v.roundTrip
+	}
+}
+
+// rerun has the blameless of a run without tokens start over, and drops the others.
+func (r *run) rerun() {
+	c := r.c
+	var cleared []*voter
+	for place, v := range r.members {
+		switch answered := r.shuffle.Members().Has(place); {
+		case !answered && (!r.lost || !c.seated(v)), r.blame != nil && r.blame.silent[v.join.Credential]:
+			r.drop(v)
+		case !c.Box.Cheated(v.index):
+			if !answered && v.listed {
+				c.pastOf(v).cuts++ // more time for the next deposit, in case all relays are slow
+			}
+			c.restart(v)
+			cleared = append(cleared, v)
+		}
+	}
+	if r.lost && c.next.index == r.relay {
+		c.moveOn()
+	}
+	if cleared != nil {
+		r.await(cleared)
 	}
 }
 
@@ -52,9 +72,9 @@ func (r *run) await(members []*voter) {
 	}
 	pasts := make([]*past, len(members))
 	for i, v := range members {
-		a := &absence{due: min(v.due+spare, now+maxAwait), few: few}
+		a := &absence{due: min(v.due+spare, now+maxAwait), few: few, keeps: -1}
 		if r.blame != nil {
-			a.relay, a.dialled = r.relay, r.blame.began
+			a.keeps = r.relay
 		}
 		pasts[i], wait = c.pastOf(v), max(wait, a.due-now)
 		c.stopAwaiting(pasts[i])
@@ -70,8 +90,9 @@ func (r *run) await(members []*voter) {
 
 // welcomeBack takes the join of a voter who has a past.
 func (c *Coordinator) welcomeBack(v *voter, p *past) {
-	if a := p.awaited; a != nil && a.dialled > 0 && a.relay == c.next.index && v.early > 0 {
-		c.countOn(v, a.dialled)
+	if a := p.awaited; a != nil && a.keeps == c.next.index {
+		c.countOn(v)
+		v.linked = true
 	}
 	c.stopAwaiting(p)
 }

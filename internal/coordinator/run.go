@@ -18,6 +18,7 @@ const (
 	commits
 	vectors
 	keys
+	spare
 	openings
 )
 
@@ -30,16 +31,21 @@ type run struct {
 	shuffle *shuffle.Run
 	members []*voter // by place
 	stage   stage
-	relay   int // the first, among the office's
+
+	relay        int           // the first, among the office's
+	link         time.Duration // the round trip to it
+	lost         bool          // it has failed, which is no member's fault
+	stopWatching func()
 
 	invited time.Duration
 	pending int // members whose answer to this step is awaited
 	watch   stopwatch
 	slack   time.Duration // what the last step needed
 
-	keysDue   time.Duration // from a relay that does not fail
+	keysDue   time.Duration // from a relay that is not overloaded
 	deadline  time.Duration
 	stopTimer func()
+	decoded   decoded
 	blame     *blame // nil unless the log has said that the run is jammed
 }
 
@@ -64,11 +70,11 @@ func (c *Coordinator) start(batch queue.Batch[*voter]) {
 	}
 	roster = c.steer(roster)
 	r := &run{c: c, id: roster.Run, lanes: batch.Lanes, shuffle: shuffle.NewRun(c.Signer, roster), invited: c.Host.Now(), stopTimer: func() {}}
-	r.relay = c.next.index
-	encoded, doors := roster.Encode(), 0
+	r.relay, r.link = c.next.index, min(c.Relays.Probe(c.next.index).RoundTrip, maxRoundTrip)
+	encoded, doors, passes := roster.Encode(), 0, make([][]byte, len(joins))
 	for place := range roster.Joins {
 		v := byCredential[roster.Joins[place].Credential]
-		v.run, v.place = r, place
+		v.run, v.place, passes[place] = r, place, v.pass[:]
 		r.members = append(r.members, v)
 		if doors&(1<<v.door) == 0 {
 			doors |= 1 << v.door
@@ -78,6 +84,8 @@ func (c *Coordinator) start(batch queue.Batch[*voter]) {
 	c.runs[r.id] = r
 	c.takeTurns()
 	c.News.Begin(roster)
+	r.toRelay(protocol.TopicBegin, passes...)
+	r.stopWatching = c.after(firstCheck, func() { r.watchRelay(Health{}, 0) })
 	r.beginStep(commits)
 }
 
@@ -85,8 +93,11 @@ func (c *Coordinator) start(batch queue.Batch[*voter]) {
 func (r *run) beginStep(s stage) {
 	r.stage, r.pending, r.watch = s, 0, r.newStopwatch()
 	for _, v := range r.members {
-		if v.pending = r.c.seats[v.seat] == v; v.pending {
+		if v.pending = r.c.seated(v); v.pending {
 			r.pending++
+		}
+		if s == vectors {
+			v.depositing = r.depositing(v)
 		}
 	}
 	r.deadline = 0
@@ -102,7 +113,6 @@ func (r *run) answer(v *voter, frame []byte) {
 		err = r.shuffle.AddCommit(v.place, body)
 	case r.stage == vectors && kind == protocol.KindVector:
 		err = r.shuffle.AddVector(v.place, body)
-		delete(r.c.seats, v.seat) // the door has hung up
 	default:
 		return
 	}
@@ -171,37 +181,30 @@ func (r *run) endStep() {
 		return
 	}
 	var status []byte
-	r.shuffle.Gather = r.gatherTime()
 	r.work(func() { status, err = r.shuffle.CloseVectors() }, func() { r.summed(status, err) })
 }
 
 // listed sends out the list. Whoever did not commit can get no token from this
 // run, and is free to join again at once.
 func (r *run) listed(lists [][]byte, err error) {
-	r.cut()
-	void := err != nil
-	for place, v := range r.members {
-		if void && !r.shuffle.Members().Has(place) || !void && lists[place] == nil {
-			r.drop(v)
-		}
-	}
-	if void {
+	if r.cut(); err != nil || r.lost {
 		r.abandon()
 		return
 	}
-	for place, list := range lists {
-		if list != nil {
-			r.members[place].listed = true
-			r.c.tell(r.members[place], protocol.Frame(protocol.KindList, list))
+	for place, v := range r.members {
+		if v.listed = lists[place] != nil; v.listed {
+			r.c.tell(v, protocol.Frame(protocol.KindList, lists[place]))
+		} else {
+			r.drop(v)
 		}
 	}
 	r.beginStep(vectors)
 }
 
-// cut hangs up on the members whom a step has waited for in vain.
+// cut hangs up on the members whom a step has waited for in vain, unless the relay is to blame.
 func (r *run) cut() {
 	for _, v := range r.members {
-		if v.pending {
+		if v.pending && !r.lost {
 			r.c.dismiss(v, protocol.Refusal{Code: protocol.TimedOut})
 		}
 	}
@@ -216,28 +219,26 @@ func (r *run) drop(v *voter) {
 	}
 }
 
-// abandon ends a run that lost too many before its list went out. No vector can
-// exist, so the log need not hear of it, and the rest start over where they sit.
+// abandon ends a run before its list has gone out. No vector can exist, so the
+// log need not hear of it.
 func (r *run) abandon() {
 	r.c.News.Abandon(r.id)
-	var rest []*voter
-	for place := range r.shuffle.Members().All() {
-		v := r.members[place]
-		rest, v.due = append(rest, v), r.c.Host.Now()+v.allowed+r.slack
-		r.c.restart(v)
-	}
-	r.await(rest)
+	r.expectBack(0)
+	r.rerun()
 	r.end()
 }
 
 // end frees every credential that the run still reserves.
 func (r *run) end() {
 	r.stopTimer()
+	r.stopWatching()
 	r.stage = busy
 	for _, v := range r.members {
 		r.c.release(v)
 	}
-	r.c.queue.Ended(len(r.members), len(r.members)-r.shuffle.Members().Len())
+	if !r.lost {
+		r.c.queue.Ended(len(r.members), len(r.members)-r.shuffle.Members().Len())
+	}
 	delete(r.c.runs, r.id)
 	r.c.stale = true
 	for _, v := range r.members {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"referendum/internal/door"
-	"referendum/protocol"
 )
 
 // A step waits for each member as long as that member needs, not for a fixed
@@ -16,16 +15,15 @@ const (
 	maxRoundTrip = 5 * time.Second
 	maxWork      = 3 * time.Second
 	// baseSlack covers jitter on a quiet machine and network.
-	baseSlack = protocol.LeastSlack
+	baseSlack = 100 * time.Millisecond
 	// stall is the extra time of a step that most have yet to answer. The fault
 	// is then more likely the office's than theirs.
 	stall = 1500 * time.Millisecond
-	// dialTrips is the round trips from an invitation to a member's first answer
-	// through the relay: half for the invitation, three to connect, and one and
-	// a half to ask, hear and answer.
-	dialTrips = 5
-	// relayFailover is what members need to give up on a relay and reach the next.
-	relayFailover = 4 * time.Second
+	// dialTrips is the round trips from cause to dial to the first frame at the
+	// other end: half to hear, three to connect and half to send.
+	dialTrips = 4
+	// busyRelay is the extra time of a relay that answers probes, but not a run's needs.
+	busyRelay = 4 * time.Second
 	// openingTime covers the wallet's write before an opening, and the relay's tick.
 	openingTime = 500 * time.Millisecond
 	// castMargin is what a bundle needs from the relay into the log.
@@ -38,9 +36,7 @@ func (v *voter) fit(a *door.Arrival, p *past) {
 	v.roundTrip = min(max(a.RoundTrip, 0), maxRoundTrip)
 	v.usual = v.roundTrip + min(max(a.Work, 0), maxWork)
 	v.allowed = v.usual + v.roundTrip/4
-	if a.Early {
-		v.early = earlyDials
-	}
+	v.pass, v.early = a.Pass, earlyDials
 	if p != nil && p.cuts > 0 {
 		v.allowed += baseSlack << min(p.cuts-1, 5)
 	}
@@ -49,11 +45,7 @@ func (v *voter) fit(a *door.Arrival, p *past) {
 // takes returns how long a run with this voter lasts, up to its bundle's entry:
 // either the steps one after another, or the dial to the relay beside them.
 func (v *voter) takes() time.Duration {
-	dial := v.allowed + baseSlack + (dialTrips-1)*v.roundTrip
-	if v.early > 0 {
-		dial = dialTrips * v.roundTrip // the bare time that relayed leaves
-	}
-	return max(3*(v.allowed+baseSlack)+v.usual, dial) + castMargin
+	return max(3*(v.allowed+baseSlack), (dialTrips+1)*v.roundTrip) + castMargin
 }
 
 // A stopwatch times the answers to one step.
@@ -77,7 +69,7 @@ func (r *run) newStopwatch() stopwatch {
 }
 
 func (s *stopwatch) answered(v *voter, now time.Duration) {
-	late := max(now-s.began-v.usual, 0)
+	late := max(now-s.began-v.depositing-v.usual, 0)
 	at, _ := slices.BinarySearch(s.late, late)
 	s.late = slices.Insert(s.late, at, late)
 }
@@ -98,7 +90,7 @@ func (s *stopwatch) deadline(members []*voter) time.Duration {
 	var longest time.Duration
 	for _, v := range members {
 		if v.pending {
-			pending, longest = pending+1, max(longest, v.allowed)
+			pending, longest = pending+1, max(longest, v.depositing+v.allowed)
 		}
 	}
 	if pending > len(members)/4 {
@@ -111,35 +103,36 @@ func (s *stopwatch) deadline(members []*voter) time.Duration {
 	return max(due, min(due+stall, s.trustUntil), s.notBefore)
 }
 
-// dialling returns how much longer a member needs to reach the relay, which it
-// began to dial when it was told to, or else when its invitation came.
-func (r *run) dialling(v *voter) time.Duration {
-	return max(cmp.Or(v.dialled, r.invited)+(dialTrips-1)*v.roundTrip-r.c.Host.Now(), 0)
+// depositing returns how much longer a member needs until the relay can confirm its
+// deposit, for which its vector waits. It began to dial the relay when it was told
+// to, or else when its invitation came. Its way there is at worst that by the office.
+func (r *run) depositing(v *voter) time.Duration {
+	trip := v.roundTrip + r.link
+	held := r.invited + trip
+	if !v.linked {
+		held = max(held, cmp.Or(v.dialled, r.invited)+dialTrips*trip)
+	}
+	return max(held+r.link-r.c.Host.Now(), 0)
 }
 
-// answerTime returns how long a member needs from now to hear through the relay
-// and answer. One who is still connecting to it needs longer.
-func (r *run) answerTime(v *voter) time.Duration { return v.allowed + r.dialling(v) + r.slack }
+// answerTime returns how long a member needs to hear through the relay and answer.
+func (r *run) answerTime(v *voter) time.Duration { return v.allowed + 2*r.link + r.slack }
 
-// relayed returns how long every member needs for that. The office must not learn
-// whose early connection was lost, so it also leaves everyone the bare time for a
-// dial at the invitation.
-func (r *run) relayed() (longest time.Duration) {
+// allAnswer returns how long every member needs for that.
+func (r *run) allAnswer() (longest time.Duration) {
 	for place := range r.shuffle.Members().All() {
-		v := r.members[place]
-		longest = max(longest, r.answerTime(v), r.invited+dialTrips*v.roundTrip-r.c.Host.Now())
+		longest = max(longest, r.answerTime(r.members[place]))
 	}
 	return longest
 }
 
-// gatherTime returns how long four members in five need from now to return their
-// shares. Nearly every key has twelve by then, whoever has vanished.
-func (r *run) gatherTime() time.Duration {
+// mostAnswer returns how long four members in five usually need. Nearly every key
+// has twelve shares by then.
+func (r *run) mostAnswer() time.Duration {
 	needs := []time.Duration{0}
 	for place := range r.shuffle.Members().All() {
-		v := r.members[place]
-		needs = append(needs, v.usual+r.dialling(v))
+		needs = append(needs, r.members[place].usual)
 	}
 	slices.Sort(needs)
-	return needs[len(needs)*4/5]
+	return needs[len(needs)*4/5] + 2*r.link
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"referendum/federation"
 	"referendum/internal/door"
 	"referendum/internal/queue"
 	"referendum/protocol"
@@ -29,6 +30,7 @@ type voter struct {
 	seat
 	index  int // on the roll
 	join   shuffle.Join
+	pass   protocol.Pass
 	ticket queue.Ticket[*voter]
 	asked  time.Time // when this visit first reached for the office
 
@@ -37,8 +39,10 @@ type voter struct {
 	allowed   time.Duration // what it may take, before any slack for load
 	keepAlive time.Duration // when the next one is due
 
-	early   int           // how many more times the voter may be told to dial a relay
-	dialled time.Duration // when it was told to dial the next run's, or its own run's; else zero
+	early      int           // how many more times the voter may be told to dial a relay
+	dialled    time.Duration // when it was told to dial the next run's, or its own run's; else zero
+	linked     bool          // it kept that connection from its last run
+	depositing time.Duration // what its deposit still needed when the list went out
 
 	run     *run // nil while waiting
 	place   int
@@ -69,9 +73,20 @@ func (c *Coordinator) Note(from int, note door.Note) {
 	}
 }
 
-// DoorDown gives up on the voters at a replica whose link has broken. Should it
-// be alive after all, it starts them over.
-func (c *Coordinator) DoorDown(replica int) {
+// LinkDown gives up on what depends on a replica whose link has broken.
+func (c *Coordinator) LinkDown(peer federation.ReplicaID) {
+	if peer.Office == c.Signer.ID().Office {
+		c.doorDown(peer.Replica)
+	}
+	for _, r := range slices.SortedFunc(maps.Values(c.runs), func(a, b *run) int { return bytes.Compare(a.id[:], b.id[:]) }) {
+		if c.relays()[r.relay] == peer {
+			r.loseRelay()
+		}
+	}
+}
+
+// doorDown gives up on a replica's voters. Should it be alive after all, it starts them over.
+func (c *Coordinator) doorDown(replica int) {
 	c.drained(replica)
 	lost := slices.DeleteFunc(slices.Collect(maps.Values(c.seats)), func(v *voter) bool { return v.door != replica })
 	slices.SortFunc(lost, func(a, b *voter) int { return a.index - b.index })
@@ -114,7 +129,7 @@ func (c *Coordinator) inform(v *voter, refusals ...protocol.Refusal) {
 
 // dismiss refuses a voter who is still connected.
 func (c *Coordinator) dismiss(v *voter, refusals ...protocol.Refusal) {
-	if c.seats[v.seat] == v {
+	if c.seated(v) {
 		c.refuse(v, refusals...)
 		delete(c.seats, v.seat)
 	}
@@ -133,9 +148,14 @@ func (c *Coordinator) signed(v *voter, refusal protocol.Refusal) []byte {
 }
 
 // restart has the door ask a connected voter for a fresh join.
-func (c *Coordinator) restart(v *voter) {
-	if c.seats[v.seat] == v {
-		c.Outbox.Add(v.door, door.Note{Kind: door.Restart, Nonce: v.nonce})
+func (c *Coordinator) restart(v *voter) { c.unseat(v, door.Restart) }
+
+func (c *Coordinator) seated(v *voter) bool { return c.seats[v.seat] == v }
+
+// unseat ends a connected voter's stay with a note to its door.
+func (c *Coordinator) unseat(v *voter, kind door.Kind) {
+	if c.seated(v) {
+		c.Outbox.Add(v.door, door.Note{Kind: kind, Nonce: v.nonce})
 		delete(c.seats, v.seat)
 	}
 }
@@ -149,7 +169,7 @@ func (c *Coordinator) keepAlive() {
 	for len(c.quiet) > 0 && c.quiet[0].keepAlive <= now {
 		v := c.quiet[0]
 		c.quiet[0], c.quiet = nil, c.quiet[1:]
-		if c.seats[v.seat] != v {
+		if !c.seated(v) {
 			continue
 		}
 		if frame == nil {

@@ -5,6 +5,7 @@
 package door
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -55,6 +56,7 @@ type guest struct {
 	accepted time.Duration
 	nonce    Nonce
 	greeted  time.Duration
+	quickest time.Duration // of its joins, after their hellos
 	expect   protocol.Kind // the one frame that the voter may send now, or 0
 	stale    int           // frames that may still come in answer to an earlier hello
 	stop     func()        // of the timer that runs until the voter has joined
@@ -122,10 +124,6 @@ func (d *Door) Frame(conn host.Conn, frame []byte) bool {
 	default:
 		g.expect = 0
 		d.tell(letter{Note: Note{Answered, g.nonce, frame}})
-		if kind == protocol.KindVector {
-			// The office must not see when, or whether, a member goes away.
-			d.hangUp(g)
-		}
 	}
 	return true
 }
@@ -163,7 +161,9 @@ func (d *Door) join(g *guest, body []byte) {
 	}
 	g.stop()
 	g.expect, g.stale = 0, 0
-	arrival := &Arrival{Voter: voter, RoundTrip: now - g.greeted, Work: request.Work, Waited: request.Waited, Early: request.Early, Join: join}
+	// The join for a rerun also waits for the relay's news, which is no part of the round trip.
+	g.quickest = min(now-g.greeted, cmp.Or(g.quickest, now-g.greeted))
+	arrival := &Arrival{Voter: voter, RoundTrip: g.quickest, Work: request.Work, Waited: request.Waited, Pass: request.Pass, Join: join}
 	d.tell(letter{Note{Kind: Joined, Nonce: g.nonce}, g, arrival})
 }
 
@@ -204,6 +204,8 @@ func (d *Door) Note(note Note) {
 		}
 	case note.Kind == Restart:
 		d.greet(g)
+	case note.Kind == Done:
+		d.hangUp(g)
 	case note.Kind == Dismiss:
 		d.Host.Reply(g.conn, note.Body)
 		d.hangUp(g)

@@ -20,7 +20,7 @@ type Kind uint8
 const (
 	// To the leader.
 	Joined   Kind = 1 // an encoded Arrival
-	Answered Kind = 2 // the voter's frame: a commit, or a vector and goodbye
+	Answered Kind = 2 // the voter's frame: a commit or a vector
 	Left     Kind = 3 // the voter's connection closed
 	Asked    Kind = 4 // a relay wants news of a run; no nonce
 	Drained  Kind = 5 // all who had connected before a Drain have joined or gone; its body
@@ -31,6 +31,7 @@ const (
 	Dismiss Kind = 18 // the same, and then hang up
 	Restart Kind = 19 // start the voter over with a new hello
 	Drain   Kind = 20 // last call has passed; no nonce
+	Done    Kind = 21 // the voter has its tokens: hang up
 )
 
 // ForDoor reports whether notes of this kind come from the leader.
@@ -94,7 +95,7 @@ type Arrival struct {
 	Work      time.Duration // as the voter states it
 	Connected time.Duration // how long ago the door accepted the connection
 	Waited    time.Duration // as the voter states it
-	Early     bool          // the voter will dial a relay when told
+	Pass      protocol.Pass
 	Join      shuffle.Join
 }
 
@@ -104,7 +105,7 @@ func (a *Arrival) Encode() []byte {
 	for _, d := range []time.Duration{a.RoundTrip, a.Work, a.Connected, a.Waited} {
 		b = wire.AppendU64(b, uint64(d))
 	}
-	return append(wire.AppendBool(b, a.Early), a.Join.Encode()...)
+	return append(append(b, a.Pass[:]...), a.Join.Encode()...)
 }
 
 // ParseArrival decodes what Encode made.
@@ -114,7 +115,7 @@ func ParseArrival(b []byte) (a Arrival, err error) {
 	for _, d := range []*time.Duration{&a.RoundTrip, &a.Work, &a.Connected, &a.Waited} {
 		*d = time.Duration(r.U64())
 	}
-	a.Early = r.Bool()
+	r.Fill(a.Pass[:])
 	join := r.Rest()
 	if err := r.Done(); err != nil {
 		return a, err

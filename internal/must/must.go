@@ -1,4 +1,4 @@
-// Package must turns errors into panics, for tests and their fixtures.
+// Package must turns errors into panics: in tests, and where only a bug could cause one.
 package must
 
 // Get returns value, or panics with err.

@@ -231,7 +231,9 @@ func (m *municipal) fromRelay(from federation.ReplicaID, body []byte) {
 		m.gateway.Take(from, d)
 	case d.Topic == protocol.TopicAsk && m.ready:
 		m.news.ask(from, d.Run)
+	case d.Topic == protocol.TopicAskSpare:
+		m.news.sendSpare(from, d.Run)
 	case m.coordinator != nil:
-		m.coordinator.Relayed(d)
+		m.coordinator.Relayed(from, d)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"referendum/federation"
+	"referendum/internal/ballotbox"
 	"referendum/internal/door"
 	"referendum/internal/host"
 	"referendum/internal/pledge"
@@ -52,6 +53,11 @@ func (n *news) Summed(run shuffle.RunID, members shuffle.Places, status []byte) 
 	if status != nil {
 		n.tell(n.live[run], pledge.News(protocol.TopicStatus, run, status, nil))
 	}
+}
+
+// Send implements coordinator.News.
+func (n *news) Send(relay federation.ReplicaID, d protocol.Dispatch) {
+	n.m.node.host.Send(relay, host.KindToRelay, d.Encode())
 }
 
 // Abandon implements coordinator.News.
@@ -110,6 +116,22 @@ func (n *news) ask(relay federation.ReplicaID, run shuffle.RunID) {
 		question := wire.AppendU8(run[:], slices.Index(m.node.office().Relays, relay))
 		m.outbox.Add(m.leader, door.Note{Kind: door.Asked, Body: question})
 	}
+}
+
+// sendSpare gives a relay the spare of an issued run. If this replica cannot, the
+// relay asks the next.
+func (n *news) sendSpare(relay federation.ReplicaID, run shuffle.RunID) {
+	node := n.m.node
+	read, err := node.claimed(run, record.Issued, func(c ballotbox.Claim) []byte { return c.Spare })
+	if err != nil {
+		return
+	}
+	var spare []byte
+	node.host.Work(func() { spare, err = read() }, func() {
+		if err == nil {
+			n.Send(relay, protocol.Dispatch{Topic: protocol.TopicSpare, Run: run, Items: [][]byte{spare}})
+		}
+	})
 }
 
 // passedOn takes a relay's question from another replica.

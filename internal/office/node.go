@@ -53,7 +53,7 @@ func Open(c Config) (*Node, error) {
 	n := &Node{
 		host: c.Host, manifest: c.Manifest, id: c.ID,
 		signer:   federation.NewSigner(c.Manifest, c.ID, c.Secrets.Key),
-		relay:    relay.New(c.Host, c.Manifest, c.ID),
+		relay:    relay.New(c.Host, c.Manifest, c.ID, &c.Secrets.Key),
 		presence: newPresence(c.Host, c.Manifest, c.ID),
 	}
 	n.gate = pledge.NewGate(c.Host, c.Manifest, c.ID, n.relay.Peer)
@@ -124,12 +124,11 @@ func (n *Node) LinkDown(peer federation.ReplicaID) {
 	n.presence.linkDown(peer)
 	n.gate.LinkDown(peer)
 	n.relay.LinkDown(peer)
-	if peer.Office != n.id.Office {
-		return
+	if peer.Office == n.id.Office {
+		n.replica.LinkDown(peer.Replica)
 	}
-	n.replica.LinkDown(peer.Replica)
 	if n.municipal != nil && n.municipal.coordinator != nil {
-		n.municipal.coordinator.DoorDown(peer.Replica)
+		n.municipal.coordinator.LinkDown(peer)
 	}
 }
 

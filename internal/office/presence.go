@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"referendum/federation"
+	"referendum/internal/coordinator"
 	"referendum/internal/host"
 	"referendum/internal/public"
 )
@@ -38,10 +39,11 @@ type contact struct {
 	owes      bool // the last ping has had no answer yet
 	reachable bool
 
-	probed  time.Duration
-	probing bool          // that probe has had no answer yet
-	failed  bool          // a probe or the link has, and nothing was heard since
-	mended  time.Duration // when it was last heard after a failure
+	probed    time.Duration
+	probing   bool          // that probe has had no answer yet
+	failed    bool          // a probe or the link has, and nothing was heard since
+	mended    time.Duration // when it was last heard after a failure
+	roundTrip time.Duration // of the last probe that was answered in time
 }
 
 func newPresence(h host.Host, m *federation.Manifest, self federation.ReplicaID) presence {
@@ -83,6 +85,9 @@ func (p *presence) linkDown(id federation.ReplicaID) { p.heard(id, false) }
 func (p *presence) heard(id federation.ReplicaID, reachable bool) {
 	if i := slices.IndexFunc(p.contacts, func(c contact) bool { return c.id == id }); i >= 0 {
 		c := &p.contacts[i]
+		if c.probing && reachable {
+			c.roundTrip = p.host.Now() - c.probed
+		}
 		if c.failed {
 			c.mended = p.host.Now()
 		}
@@ -91,7 +96,7 @@ func (p *presence) heard(id federation.ReplicaID, reachable bool) {
 }
 
 // Probe implements coordinator.Relays.
-func (p *presence) Probe(relay int) (since time.Duration, well bool) {
+func (p *presence) Probe(relay int) coordinator.Health {
 	c, now := &p.contacts[p.peers+relay], p.host.Now()
 	if c.probing && now-c.probed >= probeTimeout {
 		c.probing, c.failed = false, true
@@ -100,7 +105,7 @@ func (p *presence) Probe(relay int) (since time.Duration, well bool) {
 		c.probing, c.probed = true, now
 		p.host.Send(c.id, host.KindPresence, []byte{ping})
 	}
-	return c.mended, !c.failed
+	return coordinator.Health{Well: !c.failed, Since: c.mended, RoundTrip: c.roundTrip}
 }
 
 // reach returns what the pings so far have shown, and sends new ones.

@@ -81,13 +81,19 @@ func (n *Node) ballotBox() (*ballotbox.Box, error) {
 }
 
 // Transcript implements public.Source.
-func (n *Node) Transcript(run shuffle.RunID) (public.Read, error) { return n.proof(run, record.Issued) }
+func (n *Node) Transcript(run shuffle.RunID) (public.Read, error) {
+	return n.claimed(run, record.Issued, proofOf)
+}
 
 // Blame implements public.Source.
-func (n *Node) Blame(run shuffle.RunID) (public.Read, error) { return n.proof(run, record.Verdict) }
+func (n *Node) Blame(run shuffle.RunID) (public.Read, error) {
+	return n.claimed(run, record.Verdict, proofOf)
+}
 
-// proof finds the entry of a run's outcome, which stays on disk until it is read.
-func (n *Node) proof(run shuffle.RunID, kind record.Kind) (public.Read, error) {
+func proofOf(c ballotbox.Claim) []byte { return c.Proof }
+
+// claimed finds a part of the entry of a run's outcome, which stays on disk until it is read.
+func (n *Node) claimed(run shuffle.RunID, kind record.Kind, part func(ballotbox.Claim) []byte) (public.Read, error) {
 	box, err := n.ballotBox()
 	if err != nil {
 		return nil, err
@@ -103,7 +109,7 @@ func (n *Node) proof(run shuffle.RunID, kind record.Kind) (public.Read, error) {
 			return nil, err
 		}
 		claim, err := ballotbox.ParseClaim(entry)
-		return claim.Proof, err
+		return part(claim), err
 	}, nil
 }
 

@@ -11,6 +11,32 @@ import (
 // Pending opens the reply to one envelope.
 type Pending struct{ key replyKey }
 
+// PendingSize is the size in bytes of an encoded Pending.
+const PendingSize = encSize + secretSize
+
+// Encode encodes p, secret included, so that a reply can be opened after a restart.
+func (p *Pending) Encode() []byte { return slices.Concat(p.key.enc[:], p.key.secret[:]) }
+
+// RestorePending returns what Encode saved.
+func RestorePending(saved [PendingSize]byte) *Pending {
+	return &Pending{replyKey{[encSize]byte(saved[:encSize]), [secretSize]byte(saved[encSize:])}}
+}
+
+// A Label is the fresh public key at the head of an envelope. It tells envelopes
+// apart, and says nothing of what they hold.
+type Label [encSize]byte
+
+// Label returns the label of p's envelope.
+func (p *Pending) Label() Label { return p.key.enc }
+
+// LabelOf returns an envelope's label, which is zero if it is too short for one.
+func LabelOf(envelope []byte) Label {
+	if len(envelope) < EnvelopeOverhead {
+		return Label{}
+	}
+	return Label(envelope[len(header):])
+}
+
 // A Blank is an envelope that has its fresh key and no request yet. Making one
 // is nearly all the work of sealing.
 type Blank struct {

@@ -13,8 +13,6 @@ const (
 	// maxParcels is the most envelopes that the relay has in its care.
 	maxParcels = 1 << 16
 
-	// stragglerStep spaces the bundles of envelopes that missed their hold.
-	stragglerStep = time.Second
 	// queryStep spaces the bundles of proof queries.
 	queryStep = 50 * time.Millisecond
 
@@ -62,8 +60,8 @@ func validEnvelope(envelope []byte) bool {
 	return len(envelope) > 0 && len(envelope) <= protocol.MaxEnvelope
 }
 
-// Oblivious sends a proof query to an office, and calls done once. No hold is
-// needed: a query comes after the seal, and follows nothing done by name.
+// Oblivious sends a proof query to an office, and calls done once. It needs
+// no crowd: a query comes after the seal, and follows nothing done by name.
 func (r *Relay) Oblivious(office int, envelope []byte, done func(reply []byte, err error)) {
 	o := r.office(office)
 	switch {

@@ -15,12 +15,12 @@ const avoidFor = 5 * time.Second
 type office struct {
 	index    int
 	large    bool
-	relays   int
 	contact  int // the replica last heard from
 	turn     int // counts bundles, which a large office's replicas share
 	replicas []standing
 
-	queries []parcel // proof queries that wait for their bundle
+	queries  []parcel  // proof queries that wait for their bundle
+	spareKey *spareKey // nil until it is needed
 }
 
 // A standing says when a replica last spoke, and until when it is avoided.
@@ -32,7 +32,7 @@ func (r *Relay) office(index int) *office {
 	o := r.offices[index]
 	if o == nil && r.manifest.HasOffice(index) {
 		if entry := &r.manifest.Offices[index]; slices.Contains(entry.Relays, r.self) {
-			o = &office{index: index, relays: len(entry.Relays), large: entry.Electorate >= protocol.LargeOffice, replicas: make([]standing, len(entry.Replicas))}
+			o = &office{index: index, large: entry.Electorate >= protocol.LargeOffice, replicas: make([]standing, len(entry.Replicas))}
 			o.turn = r.random.IntN(len(o.replicas))
 			r.offices[index] = o
 		}

@@ -1,11 +1,11 @@
-// Package relay stands between the members of a run and their office, once the
-// office has heard the last from them by name. It sees where voters connect
-// from but cannot read their envelopes. The office can read them, but learns
-// from the relay neither who sent one, nor when, nor who is still there.
+// Package relay carries a run's ballots to their office. It sees where voters
+// connect from but cannot read their envelopes. The office can read them, but
+// does not learn who sent which.
 //
-// To that end nothing that one voter does makes a message to the office at once.
-// Everything goes for a whole run, at times that the office could have told in
-// advance. The package runs in host turns.
+// That rests on one rule: a voter deposits its envelopes here before it sends its
+// vector. So when a run is issued, every member's envelopes are in hand, and they
+// go as one shuffled bundle. A voter who is slow, cut off or gone is either in
+// that bundle or not a member. The package runs in host turns.
 package relay
 
 import (
@@ -27,11 +27,9 @@ type Relay struct {
 	host     host.Host
 	manifest *federation.Manifest
 	self     federation.ReplicaID
+	key      *sig.PrivateKey
 	random   *rand.Rand
-	started  time.Duration // or woke from a long pause
-	awake    time.Duration // when the next pulse was set
-	pause    pause         // the last one
-	echoed   time.Duration // when any watcher last echoed
+	started  time.Duration
 	ticking  bool
 
 	// The slices give an order to what the maps hold, so that no map's order
@@ -41,30 +39,25 @@ type Relay struct {
 	watcherList []*watcher
 	runs        map[runKey]*run
 	runList     []*run
-	listening   []*run    // those whose watchers echo
 	bundles     []*bundle // sent and not answered
 
 	lastBundle uint64
-	parcels    int // envelopes held or in a bundle
+	parcels    int // envelopes that wait for a bundle or are in one
+	kept       int // deposited envelopes, and the replies that take their place
 }
 
-// New returns the relay of the replica self.
-func New(h host.Host, m *federation.Manifest, self federation.ReplicaID) *Relay {
+// New returns the relay of the replica self, whose key opens spares.
+func New(h host.Host, m *federation.Manifest, self federation.ReplicaID, key *sig.PrivateKey) *Relay {
 	random := rand.New(rand.NewChaCha8(sig.Random(h.Rand())))
-	r := &Relay{
-		host: h, manifest: m, self: self, random: random, started: h.Now(), awake: h.Now(),
+	return &Relay{
+		host: h, manifest: m, self: self, key: key, random: random, started: h.Now(),
 		offices: map[int]*office{}, watchers: map[host.Conn]*watcher{}, runs: map[runKey]*run{},
 		lastBundle: random.Uint64(), // so that no answer from before a restart matches
 	}
-	if slices.ContainsFunc(m.Offices, func(o federation.Office) bool { return slices.Contains(o.Relays, self) }) {
-		h.After(pulse, r.beat)
-	}
-	return r
 }
 
 // Peer takes a message of host.KindToRelay.
 func (r *Relay) Peer(from federation.ReplicaID, body []byte) {
-	r.noticePause() // replies must not reach only those who have outwaited a pause
 	o := r.office(from.Office)
 	d, err := protocol.ParseDispatch(body)
 	if o == nil || err != nil {
@@ -73,10 +66,14 @@ func (r *Relay) Peer(from federation.ReplicaID, body []byte) {
 	}
 	o.heard(from.Replica, r.host.Now())
 	switch d.Topic {
+	case protocol.TopicBegin:
+		err = r.begin(o, from.Replica, d)
 	case protocol.TopicStatus, protocol.TopicOutcome:
-		if err := r.news(o, from.Replica, d); err != nil {
-			r.host.Log().Warn("the relay dropped news of a run", "peer", r.manifest.ReplicaName(from), "cause", err)
-		}
+		err = r.news(o, from.Replica, d)
+	case protocol.TopicPack:
+		err = r.pack(o, from.Replica, d)
+	case protocol.TopicSpare:
+		err = r.takeSpare(o, d)
 	case protocol.TopicReplies:
 		r.answered(o, d)
 	case protocol.TopicRetry:
@@ -88,10 +85,12 @@ func (r *Relay) Peer(from federation.ReplicaID, body []byte) {
 	default:
 		r.host.Log().Warn("the relay dropped a message of an unknown topic", "peer", r.manifest.ReplicaName(from))
 	}
+	if err != nil {
+		r.host.Log().Warn("the relay dropped news of a run", "peer", r.manifest.ReplicaName(from), "cause", err)
+	}
 }
 
 // newLeader asks at once about the office's unfinished runs, which are now void.
-// The office has chosen the time, so it shows nothing of any voter.
 func (r *Relay) newLeader(o *office, leader int) {
 	for _, run := range r.runList {
 		if run.office == o {
@@ -131,7 +130,6 @@ func (r *Relay) wake() {
 }
 
 func (r *Relay) tick() {
-	r.noticePause()
 	now := r.host.Now()
 	r.bundles = slices.DeleteFunc(r.bundles, func(b *bundle) bool { return !r.tendBundle(b, now) })
 	r.watcherList = slices.DeleteFunc(r.watcherList, func(w *watcher) bool { return !r.tendWatcher(w, now) })

@@ -10,13 +10,14 @@ import (
 )
 
 // Limits on one connection. Whoever passes one is hung up on, which an honest
-// voter takes as "try the next relay".
+// voter takes as "try again".
 const (
-	// MaxFrame is the size in bytes of the largest frame from a voter.
-	MaxFrame = 8 << 10
+	// MaxFrame is the size in bytes of the largest frame from a voter. It fits a
+	// deposit for every lane.
+	MaxFrame = 10 << 10
 
 	maxFrames     = 1024                       // in all
-	maxUnanswered = 2 * federation.MaxLanes    // envelopes
+	maxUnanswered = 2 * federation.MaxLanes    // envelopes, and as many claims
 	watchTimeout  = protocol.EarlyLife * 3 / 2 // for the first frame
 	idleTimeout   = 2 * time.Minute            // without a frame, while no envelope waits
 )
@@ -24,22 +25,24 @@ const (
 // A watcher is a voter's connection.
 type watcher struct {
 	conn       host.Conn // zero once closed
-	run        *run      // nil until it has said which
 	frames     int
 	unanswered int
-	opened     bool
-	echoes     bool
 	heard      time.Duration
-	tried      time.Duration // when it was asked for its first echo, until that comes
-	echoed     time.Duration
 	told       time.Duration
+	watching
 }
 
-var (
-	waitingFrame  = protocol.Frame(protocol.KindWaiting, nil)
-	withheldFrame = protocol.Frame(protocol.KindWithheld, nil)
-	passOnFrame   = protocol.Frame(protocol.KindPassOn, nil)
-)
+// watching is a watcher's part in one run.
+type watching struct {
+	run     *run              // nil until it has said which
+	deposit *protocol.Deposit // if it has sent one
+	held    bool              // and was told that it is in its locker
+	claims  []claim
+	behind  bool // it has not been sent the run's latest outcome
+	opened  bool
+}
+
+var waitingFrame = protocol.Frame(protocol.KindWaiting, nil)
 
 // Connected takes a new connection of the relayed leg.
 func (r *Relay) Connected(conn host.Conn) {
@@ -53,17 +56,17 @@ func (r *Relay) Connected(conn host.Conn) {
 // Disconnected forgets a connection. Its envelopes still go: were they taken
 // back, the office could see that their sender had left.
 func (r *Relay) Disconnected(conn host.Conn) {
-	w := r.watchers[conn]
-	if w == nil {
-		return
+	if w := r.watchers[conn]; w != nil {
+		delete(r.watchers, conn)
+		w.conn = 0
+		r.leaveRun(w)
 	}
-	delete(r.watchers, conn)
-	w.conn = 0
+}
+
+func (r *Relay) leaveRun(w *watcher) {
 	if run := w.run; run != nil {
 		run.watchers = slices.DeleteFunc(run.watchers, func(other *watcher) bool { return other == w })
-		if run.used = r.host.Now(); r.gaveUp(w) {
-			r.abandon(run)
-		}
+		run.used = r.host.Now()
 	}
 }
 
@@ -81,22 +84,21 @@ func (r *Relay) Frame(conn host.Conn, frame []byte) {
 
 // take reports whether the frame was in order.
 func (r *Relay) take(w *watcher, frame []byte) bool {
-	kind, body := protocol.Split(frame)
-	if w.run == nil {
-		return kind == protocol.KindWatch && r.watch(w, body)
-	}
-	switch kind {
-	case protocol.KindShares:
-		return r.takeShares(w.run, body)
-	case protocol.KindOpening:
-		return r.takeOpening(w, body)
-	case protocol.KindEnvelope:
-		return r.takeEnvelope(w, body)
-	case protocol.KindEcho:
-		r.takeEcho(w)
-		return w.echoes && len(body) == 0
-	default:
+	switch kind, body := protocol.Split(frame); {
+	case kind == protocol.KindWatch:
+		return (w.run == nil || w.run.failed()) && r.watch(w, body)
+	case w.run == nil:
 		return false
+	case kind == protocol.KindDeposit:
+		return r.takeDeposit(w, body)
+	case kind == protocol.KindShares:
+		return r.takeShares(w.run, body)
+	case kind == protocol.KindOpening:
+		return r.takeOpening(w, body)
+	case kind == protocol.KindClaim:
+		return r.takeClaim(w, body)
+	default:
+		return kind == protocol.KindEnvelope && r.takeEnvelope(w, body)
 	}
 }
 
@@ -109,28 +111,25 @@ func (r *Relay) watch(w *watcher, body []byte) bool {
 	if o == nil {
 		return false
 	}
-	if w.run = r.run(o, watch.Run); w.run == nil {
+	r.leaveRun(w)
+	if w.watching = (watching{run: r.run(o, watch.Run)}); w.run == nil {
 		return false
 	}
-	r.noticePause()
-	if !r.admit(w.run, watch) {
-		r.passOn(w)
-		return false
-	}
-	if w.run.watched == 0 {
-		w.run.watched = r.host.Now() + r.untilNext(tick)
-	}
-	w.told = max(w.told, r.unreadSince()) // its voter counts silence from the Watch, however early it dialled
 	w.run.watchers = append(w.run.watchers, w)
-	for _, frame := range w.run.news {
-		r.tell(w, frame)
+	if w.run.status != nil {
+		r.tell(w, w.run.status)
 	}
-	// A hold that is over needs no more evidence, unless the run has moved here since.
-	if w.echoes = watch.Try > 0; w.run.released == 0 || w.run.move.spread > 0 {
-		r.enlist(w, watch.Since)
-	}
-	r.startHold(w.run)
+	w.behind = w.run.outcome != nil
+	r.catchUp(w)
 	return true
+}
+
+// catchUp sends a watcher the run's outcome, if it has yet to hear it.
+func (r *Relay) catchUp(w *watcher) {
+	if w.behind {
+		w.behind = false
+		r.tell(w, w.run.outcome)
+	}
 }
 
 func (r *Relay) tell(w *watcher, frame []byte) {
@@ -149,11 +148,11 @@ func (r *Relay) hangup(w *watcher) {
 
 // tendWatcher reports whether w is still connected.
 func (r *Relay) tendWatcher(w *watcher, now time.Duration) bool {
+	r.catchUp(w)
 	switch silence := now - w.heard; {
 	case w.run == nil && silence >= watchTimeout, w.unanswered == 0 && silence >= idleTimeout:
 		r.hangup(w)
-	case w.run == nil: // it must not take the relay for well, if its Watch was lost or will be refused
-	case now+tick-w.told > protocol.RelayedKeepAlive: // the next tick would be too late
+	case w.run != nil && now+tick-w.told > protocol.RelayedKeepAlive: // the next tick would be too late
 		r.tell(w, waitingFrame)
 	}
 	return w.conn != 0

@@ -8,7 +8,6 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/host"
-	"referendum/internal/must"
 	"referendum/internal/simulation"
 	"referendum/internal/simulation/world"
 	"referendum/protocol"
@@ -116,59 +115,6 @@ func TestALongWaitWastesFewDials(t *testing.T) {
 	use := watchRelays(s)
 	expectSaved(t, s, s.Voters)
 	if use.dials > 4*crowd || use.moved > 0 || use.smallestBundle() < townMixing.Floor {
-		t.Errorf("%+v", use)
-	}
-}
-
-// firstRelease is a client that knows only the frames of release 0.1.0.
-type firstRelease struct {
-	simulation.Session
-	t *testing.T
-}
-
-func (f firstRelease) Connected(now time.Duration, link voter.Link) []voter.Effect {
-	return f.strip(f.Session.Connected(now, link))
-}
-
-func (f firstRelease) Frame(now time.Duration, link voter.Link, frame []byte) []voter.Effect {
-	if kind, _ := protocol.Split(frame); kind > protocol.KindRefusal && kind < protocol.KindWatch || kind > protocol.KindPassOn {
-		f.t.Errorf("it was sent a frame of kind %d", kind)
-	}
-	return f.strip(f.Session.Frame(now, link, frame))
-}
-
-func (firstRelease) strip(effects []voter.Effect) []voter.Effect {
-	for i, e := range effects {
-		switch kind, body := protocol.Split(e.Data); {
-		case e.Action != voter.Send:
-		case kind == protocol.KindJoin:
-			j := must.Get(protocol.ParseJoin(body))
-			effects[i].Data = protocol.Join{Nonce: j.Nonce, Work: j.Work, Waited: j.Waited, Body: j.Body}.Frame()
-		case kind == protocol.KindWatch:
-			w := must.Get(protocol.ParseWatch(body))
-			effects[i].Data = protocol.Watch{Office: w.Office, Run: w.Run, Since: w.Since, Spread: w.Spread}.Frame()
-		}
-	}
-	return effects
-}
-
-// The oldest clients are also the slowest here, so the hold has to cover their dials.
-func TestClientsOfTheFirstReleaseVoteWithTheRest(t *testing.T) {
-	t.Parallel()
-	const crowd = 60
-	s := newTown(t, 1, crowd, 30*time.Second)
-	voters := addHonest(s, crowd, time.Second, 5*time.Second)
-	for _, v := range voters[:crowd/10] {
-		v.RoundTrip = 400 * time.Millisecond
-	}
-	s.WrapSession = func(v *simulation.Voter, session simulation.Session) simulation.Session {
-		if v.Number < crowd/10 {
-			return firstRelease{session, t}
-		}
-		return session
-	}
-	use := watchRelays(s)
-	if expectSaved(t, s, voters); use.smallestBundle() != crowd || use.waited != crowd/10 {
 		t.Errorf("%+v", use)
 	}
 }

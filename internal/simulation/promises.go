@@ -30,6 +30,7 @@ var (
 	ErrEarlySeal    = errors.New("a seal came before the close")
 	ErrWrongTotal   = errors.New("a seal does not match what lies beneath it")
 	ErrLinked       = errors.New("one leg carried what belongs on the other")
+	ErrSplit        = errors.New("a run's bundle lacks a member's ballot")
 	ErrFalseBlame   = errors.New("an honest voter was blamed")
 	ErrFalseAnswer  = errors.New("a voter was told something untrue")
 	ErrStopped      = errors.New("a replica stopped with nothing wrong with its disk")
@@ -175,14 +176,21 @@ func (s *Simulation) checkProgress(v *Voter, p voter.Progress) {
 		for _, referendum := range p.Referenda {
 			s.checkToken(entitlement{place{v.Office, referendum}, v.Place}, p.Run)
 		}
-	case voter.Cast:
+	case voter.Cast, voter.Deposited:
 		s.promises.cast[*p.Ballot], v.cast = true, append(v.cast, *p.Ballot)
-		credential := v.Credential.Public()
-		if bytes.Contains(v.said[protocol.Named], p.Ballot.Token[:]) || bytes.Contains(v.said[protocol.Relayed], credential[:]) {
-			s.violate(ErrLinked, "voter %d", v.Number)
-		}
+		s.checkLegs(v, p.Ballot.Token)
 	case voter.Receipted:
+		s.checkLegs(v, p.Ballot.Token)
 		s.checkReceipt(v, *p.Ballot)
+	case voter.Withheld:
+		s.violate(ErrSplit, "voter %d's was not in it", v.Number)
+	}
+}
+
+func (s *Simulation) checkLegs(v *Voter, token sig.PublicKey) {
+	credential := v.Credential.Public()
+	if bytes.Contains(v.said[protocol.Named], token[:]) || bytes.Contains(v.said[protocol.Relayed], credential[:]) {
+		s.violate(ErrLinked, "voter %d", v.Number)
 	}
 }
 

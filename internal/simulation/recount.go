@@ -161,11 +161,8 @@ func (s *Simulation) checkResult(v *Voter, result voter.Result, log *record.Seal
 		}
 		return
 	}
-	withheld := result.State == voter.NotKnown && errors.Is(result.Err, voter.ErrWithheld)
-	for i, ballot := range v.cast {
-		// Only the last sending was withheld. An earlier one may have got through.
-		sentAgain := slices.Contains(v.cast[:i], ballot) || slices.Contains(v.cast[i+1:], ballot)
-		if counted[ballot.Token] == ballot && (!withheld || !sentAgain) {
+	for _, ballot := range v.cast {
+		if counted[ballot.Token] == ballot {
 			s.violate(ErrFalseAnswer, "voter %d's ballot counts, and is %v: %v", v.Number, result.State, result.Err)
 		}
 	}

@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"bytes"
 	"errors"
 	"maps"
 	"slices"
@@ -14,6 +13,7 @@ import (
 	"referendum/shuffle/shuffletest"
 	"referendum/sig"
 	"referendum/voter"
+	"referendum/voter/votertest"
 )
 
 // A Session is one visit of a voter: a *voter.Session, or a wrapper of one.
@@ -155,7 +155,7 @@ func tooEarly(result voter.Result) bool {
 func (v *Voter) diesBefore(e voter.Effect) bool {
 	if e.Action == voter.Send {
 		switch kind, _ := protocol.Split(e.Data); kind {
-		case protocol.KindCommit, protocol.KindVector, protocol.KindShares, protocol.KindOpening, protocol.KindEnvelope:
+		case protocol.KindCommit, protocol.KindVector, protocol.KindShares, protocol.KindOpening, protocol.KindDeposit, protocol.KindEnvelope:
 			return v.sim.Chance(v.Dropout)
 		}
 	}
@@ -219,7 +219,7 @@ func (v *Voter) report(p voter.Progress) {
 		for referendum, choice := range v.Choices {
 			twin.Choices[referendum] = (choice + 1) % len(v.sim.Manifest.Referenda[referendum].Options)
 		}
-		v.sim.AddVoter(twin).Wallet = bytes.Clone(v.Wallet)
+		v.sim.AddVoter(twin).Wallet = votertest.Undecided(v.Wallet)
 	}
 	if v.Watch != nil {
 		v.Watch(v, p)

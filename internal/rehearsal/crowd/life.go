@@ -106,7 +106,7 @@ var shuffleSteps = map[protocol.Kind]string{
 // vanishesAt decides whether the voter vanishes instead of sending a frame.
 func (l *life) vanishesAt(kind protocol.Kind) bool {
 	step := shuffleSteps[kind]
-	if kind == protocol.KindEnvelope && l.mayBalk {
+	if kind == protocol.KindDeposit && l.mayBalk {
 		step, l.mayBalk = "cast", false
 	}
 	behaviour := l.scenario.Voters

@@ -42,7 +42,7 @@ func (l *life) report(p voter.Progress) {
 		l.castAgain(l.outer)
 	case l.twin && (p.Stage == voter.LeftOut || p.Stage == voter.Voided):
 		l.end() // the first device joins again, and starts another twin
-	case p.Stage == voter.Cast && slices.ContainsFunc(l.named, func(frame []byte) bool { return bytes.Contains(frame, p.Ballot.Token[:]) }):
+	case p.Stage == voter.Receipted && slices.ContainsFunc(l.named, func(frame []byte) bool { return bytes.Contains(frame, p.Ballot.Token[:]) }):
 		l.note(history.Event{What: history.Leaked, Ballot: p.Ballot.Append(nil)})
 	}
 }
@@ -63,6 +63,8 @@ func (l *life) eventOf(p voter.Progress) (e history.Event, kept bool) {
 		e = history.Event{What: history.Issued, Run: p.Run[:], Count: p.Count, Referenda: p.Referenda}
 	case voter.Cast:
 		e = history.Event{What: history.Cast, Ballot: p.Ballot.Append(nil)}
+	case voter.Deposited:
+		e = history.Event{What: history.Cast, Ballot: p.Ballot.Append(nil), Server: serverOf(p.Replica), Detail: history.Deposit}
 	case voter.Receipted:
 		e = history.Event{What: history.Receipted, Signed: p.Receipt.Encode()}
 	case voter.LeftOut:

@@ -12,6 +12,7 @@ import (
 	"referendum/internal/rehearsal/scenario"
 	"referendum/sig"
 	"referendum/voter"
+	"referendum/voter/votertest"
 )
 
 // A visit is one person, from their arrival until all their devices are done.
@@ -109,10 +110,10 @@ func (d *device) awaitReturn(ctx context.Context) bool {
 }
 
 // castAgain starts a second device on a copy of the wallet, with every choice
-// changed. It follows the same run, and so casts at the same moment.
+// changed. It follows the same run, and casts as soon as that is issued.
 func (d *device) castAgain(ctx context.Context) {
 	twin := d.newDevice(1)
-	twin.twin, twin.wallet, twin.config.Choices = true, d.wallet, voter.Choices{}
+	twin.twin, twin.wallet, twin.config.Choices = true, votertest.Undecided(d.wallet), voter.Choices{}
 	for referendum, choice := range d.Choices {
 		twin.config.Choices[referendum] = (choice + 1) % len(d.manifest.Referenda[referendum].Options)
 	}

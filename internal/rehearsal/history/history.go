@@ -71,7 +71,7 @@ const (
 	Dialled   What = "dialled"   // Server, a relay
 	Mixing    What = "mixing"    // Run
 	Issued    What = "issued"    // Run, Count, Referenda
-	Cast      What = "cast"      // Ballot
+	Cast      What = "cast"      // Ballot; Server and Detail if it is a Deposit
 	Receipted What = "receipt"   // Signed
 	LeftOut   What = "left_out"  // Run
 	Voided    What = "voided"    // Run, Detail "blame" if keys were opened
@@ -84,6 +84,9 @@ const (
 	Failed    What = "failed"    // Detail: the client stopped with an error
 	Abandoned What = "abandoned" // the rehearsal ended first
 )
+
+// Deposit marks a ballot that was left with the relay before its run's vector.
+const Deposit = "deposit"
 
 // An Event is something that one of a voter's devices did or learnt.
 type Event struct {

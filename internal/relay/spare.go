@@ -1,0 +1,124 @@
+package relay
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/ecdh"
+	"crypto/hpke"
+	"errors"
+	"fmt"
+	"slices"
+
+	"referendum/federation"
+	"referendum/internal/must"
+	"referendum/internal/wire"
+	"referendum/protocol"
+	"referendum/shuffle"
+	"referendum/sig"
+)
+
+// A spare is a run's shuffled bundle, encrypted for the office's relays. It is in
+// the log entry that issues the run. So if the first relay fails, any other can
+// send the very same bundle, and no member has to send its ballot again.
+
+const (
+	spareVersion = 1
+	spareLabel   = "referendum/1 spare key"
+	// maxWrap is more than the size in bytes of a key that is sealed for one relay.
+	maxWrap = 128
+)
+
+// A spareKey encrypts this process's spares for one office.
+type spareKey struct {
+	aead cipher.AEAD
+	head []byte // the version, and the key as sealed for each relay
+}
+
+func newSpareKey(m *federation.Manifest, office int, secret [32]byte) *spareKey {
+	head := wire.AppendList([]byte{spareVersion}, m.Offices[office].Relays, func(b []byte, relay federation.ReplicaID) []byte {
+		return wire.AppendBytes(b, wrap(m.Offices[relay.Office].Replicas[relay.Replica].Key, secret))
+	})
+	return &spareKey{spareCipher(secret), head}
+}
+
+// wrap returns nothing for a key that is no point of the curve. No replica can run with one.
+func wrap(to sig.PublicKey, secret [32]byte) []byte {
+	exchange, _ := to.Exchange()
+	public := must.Get(hpke.DHKEM(ecdh.X25519()).NewPublicKey(exchange[:]))
+	wrapped, _ := hpke.Seal(public, hpke.HKDFSHA256(), hpke.AES128GCM(), []byte(spareLabel), secret[:])
+	return wrapped
+}
+
+func spareCipher(secret [32]byte) cipher.AEAD {
+	return must.Get(cipher.NewGCMWithRandomNonce(must.Get(aes.NewCipher(secret[:]))))
+}
+
+// subject ties a spare to its run and members, so it opens only for an outcome with just those.
+func (run *run) subject() []byte { return run.members.Append(slices.Clone(run.id[:])) }
+
+// pack answers the leader's request for a spare. That is also the relay's word
+// that it still has the deposits, without which the run is not issued.
+func (r *Relay) pack(o *office, from int, d protocol.Dispatch) error {
+	in := wire.NewReader(slices.Concat(d.Items...))
+	members := shuffle.ReadPlaces(in)
+	if err := in.Done(); err != nil {
+		return err
+	}
+	answer := protocol.Dispatch{Topic: protocol.TopicPacked, Run: d.Run}
+	if run := r.runs[runKey{o.index, d.Run}]; run != nil && run.lockers != nil {
+		if err := r.fixMembers(run, members); err != nil {
+			return err
+		}
+		if o.spareKey == nil {
+			o.spareKey = newSpareKey(r.manifest, o.index, sig.Random(r.host.Rand()))
+		}
+		spare := o.spareKey.aead.Seal(slices.Clone(o.spareKey.head), nil, slices.Concat(r.deposited(run)...), run.subject())
+		run.packed, answer.Items = true, [][]byte{spare, wire.AppendDuration(nil, r.host.Now()-r.started)}
+	}
+	r.send(o, from, answer)
+	return nil
+}
+
+// lacksSpare reports whether a member waits for the reply to a bundle that is not here.
+func (run *run) lacksSpare() bool {
+	return run.issued() && run.ballots == nil && slices.ContainsFunc(run.watchers, (*watcher).claiming)
+}
+
+// takeSpare takes the spare that was asked for. If it does not open, the claims
+// are refused.
+func (r *Relay) takeSpare(o *office, d protocol.Dispatch) error {
+	run := r.runs[runKey{o.index, d.Run}]
+	if run == nil || !run.lacksSpare() {
+		return nil
+	}
+	envelopes, err := r.openSpare(run, slices.Concat(d.Items...))
+	if err != nil {
+		for _, w := range run.watchers {
+			r.refuseClaims(w)
+		}
+		return fmt.Errorf("its spare: %w", err)
+	}
+	if r.roomToKeep(len(envelopes)) {
+		r.setBallots(run, envelopes)
+		r.answerAll(run)
+	}
+	return nil
+}
+
+func (r *Relay) openSpare(run *run, spare []byte) ([][]byte, error) {
+	in := wire.NewReader(spare)
+	in.Version(spareVersion)
+	wraps := wire.ReadList(in, federation.MaxRelays, func(in *wire.Reader) []byte { return in.Bytes(maxWrap) })
+	sealed, relays := in.Rest(), r.manifest.Offices[run.office.index].Relays
+	if in.Done() != nil || len(wraps) != len(relays) {
+		return nil, errors.New("it is not of a known version, with a key for each relay")
+	}
+	exchange := r.key.Exchange()
+	private := must.Get(hpke.DHKEM(ecdh.X25519()).NewPrivateKey(exchange.Secret[:]))
+	secret, err := hpke.Open(private, hpke.HKDFSHA256(), hpke.AES128GCM(), []byte(spareLabel), wraps[slices.Index(relays, r.self)])
+	if err != nil || len(secret) != 32 {
+		return nil, errors.New("its key is not for this relay")
+	}
+	plain, err := spareCipher([32]byte(secret)).Open(nil, nil, sealed, run.subject())
+	return slices.Collect(slices.Chunk(plain, protocol.EnvelopeSize)), err
+}

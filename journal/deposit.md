@@ -1,0 +1,39 @@
+# Ballots before vectors
+
+## The problem
+
+The office knows every member's round trip. So whenever a batch's ballots reach it in parts, and the parts follow
+the round trips, it can guess whose they are. The relay used to hold envelopes for as long as the slowest member
+should need, and two releases went into making that time right: echoes, a pulse, spreads, passing runs on, head
+starts, withheld ballots ([unlinkability.md](unlinkability.md)). At `dd8f3e1` a cut between voters and a relay still split up to 76 batches of 300, and
+lost packets, a slow relay, overload and a leader that lied about time each split some. The cause was the same
+every time. After the run is issued, a relay cannot tell a late member from one who has vanished.
+
+## Options
+
+| option | why, or why not |
+| --- | --- |
+| Wait for every member | Most batches have a silent dropout, so nearly all would wait out a limit, and a longer cut still splits them |
+| Keep some ballots back as cover for stragglers | Dilutes the guess and does not end it, and delays the cover |
+| Withhold every ballot that is late | Loses votes to a lost packet |
+| **Deposit the envelopes at the relay before the vector** | Chosen. Lateness then decides who is a member, which is public anyway, and never which ballots travel together |
+| Send the envelopes by name, wrapped for the relay, and drop the relayed leg | Not built. It would save a connection for each voter, which is most of the servers' cost. But the office would hold every ballot under its voter's name, one key away, and the voter would hear the status and the blame from the very party that they guard against |
+
+[round-trips.md](round-trips.md) had rejected early envelopes on two grounds. Both were real, and both could be met.
+
+- **The voter can no longer check the outcome before its ballot leaves.** The relay checks in its place: it acts on one set of
+  members, which must be a crowd. That asks nothing new of it, since a relay that helps the office can link every voter in any case.
+- **A member who is named missing has cast a token that the office can read.** A deposit names its place, and the relay destroys those of non-members.
+
+## The parts, and what each replaced
+
+| question | options | chosen, and why |
+| --- | --- | --- |
+| How the office knows that a member's deposit is in | the relay reports places; the vector waits for the relay's word | The vector waits. A report can be filled by junk or cut short by a lying leader, unless deposits are signed. The wait costs a round trip, but only for a voter who had no early connection |
+| Who may fill a place | anyone; a signature; a pass | A random pass, which the voter gives the office with its join. Without it one voter could fill every place and void the run. A lying office can misuse it only to keep a voter out |
+| The relay fails after the run is issued | members send their ballots again; the log has a spare | A spare: the shuffled bundle, encrypted for all the office's relays. Sending again brings the whole problem back. The leader asks for it only after the sum has decoded, so a jammed run has none |
+| A member misses its reply | it casts again; it claims the reply; all get the bundle's leaves | It claims the reply by its envelope's label. A second cast shows the office a late token. Leaves would be smaller, but refusals would need a new form |
+| A member who casts or opens its keys, never both | trust the pledges; tie both to one connection | One connection. A member gives shares and openings only where its deposit was confirmed, and that relay never passes a blame after it has made a spare. With pledges alone, a lying majority could have linked a whole batch where it could link one voter before |
+
+No ballot comes late any more, so three defences had nothing left to defend, and went: rebuilt keys leave as soon as
+they are whole, the office keeps a member's connection until the outcome, and a rerun uses both connections again.
