@@ -33,7 +33,6 @@ const (
 // tokens from it.
 type past struct {
 	since     time.Time     // of the voter's last ticket
-	asked     time.Time     // when their last visit began
 	strikes   int           // runs left unfinished
 	cuts      int           // those of them in which the voter was too slow
 	notBefore time.Duration // end of the delay that the strikes have earned
@@ -49,7 +48,7 @@ func (c *Coordinator) pastOf(v *voter) *past {
 		p = &past{}
 		c.pasts[v.index] = p
 	}
-	p.since, p.asked = v.ticket.Since, v.asked
+	p.since = v.ticket.Since
 	return p
 }
 
@@ -69,19 +68,22 @@ func (c *Coordinator) strike(v *voter) {
 	}
 }
 
-// arrive queues a join, or refuses it.
+// arrive takes a join from a door.
 func (c *Coordinator) arrive(s seat, a *door.Arrival) {
-	if a.Voter < 0 || a.Voter >= c.Roll.Len() || a.Join.Term != c.Term {
-		return
+	if a.Voter >= 0 && a.Voter < c.Roll.Len() && a.Join.Term == c.Term {
+		c.admit(s, a, c.asked(a))
 	}
-	v := &voter{seat: s, index: a.Voter, join: a.Join}
+}
+
+// admit queues a join, or refuses it.
+func (c *Coordinator) admit(s seat, a *door.Arrival, asked time.Time) {
+	v := &voter{seat: s, index: a.Voter, join: a.Join, asked: asked}
 	if earlier := c.present[v.index]; earlier != nil && earlier.run != nil && earlier.run.blame != nil {
 		c.park(earlier, v, a)
 		return
 	}
 	now := c.now()
 	c.advance(now)
-	v.asked = c.asked(a, now)
 	if refusals := c.screen(v, now); refusals != nil {
 		c.refuse(v, refusals...)
 		return
@@ -96,6 +98,9 @@ func (c *Coordinator) arrive(s seat, a *door.Arrival) {
 		c.queue.Remove(&earlier.ticket)
 		c.release(earlier)
 		v.ticket.Since = earlier.ticket.Since
+		if earlier.asked.Before(v.asked) {
+			v.asked = earlier.asked
+		}
 	}
 	if c.seen.Bit(v.index) == 0 {
 		// Only once, or one voter could pass for a rush and so end the hold-back.
@@ -138,7 +143,7 @@ func (c *Coordinator) park(member, v *voter, a *door.Arrival) {
 func (c *Coordinator) unpark(p *parked) {
 	if p != nil && c.seats[p.seat] == p.voter {
 		delete(c.seats, p.seat)
-		c.arrive(p.seat, p.arrival)
+		c.admit(p.seat, p.arrival, p.asked)
 	}
 }
 
@@ -174,18 +179,12 @@ func (c *Coordinator) dialled(a *door.Arrival, now time.Time) time.Time {
 	return now.Add(-waited)
 }
 
-// asked returns when a voter's visit began. Its own word counts as far back as
-// the office has known of it, and no further: a refusal that says "stranded" is
-// evidence against the office.
-func (c *Coordinator) asked(a *door.Arrival, now time.Time) time.Time {
-	if earlier := c.present[a.Voter]; earlier != nil {
-		return earlier.asked
-	}
-	known := a.Connected + min(a.RoundTrip, maxRoundTrip)*3/2
-	if p := c.pasts[a.Voter]; p != nil {
-		known = now.Sub(p.asked)
-	}
-	return now.Add(-max(now.Sub(c.dialled(a, now)), min(a.Waited+a.RoundTrip/2, known)))
+// asked returns when the visit began whose join has just come. Only the voter
+// knows how long they were kept waiting, turned away or in void runs. Their word
+// is taken, because it picks the wording of a refusal and changes nobody's turn.
+// The age of the connection makes up for a join that its door read late.
+func (c *Coordinator) asked(a *door.Arrival) time.Time {
+	return c.now().Add(-max(a.Waited+a.RoundTrip/2, a.Connected))
 }
 
 // since returns the time from which a voter counts as waiting.
