@@ -83,3 +83,31 @@ To outlast a dealer of false shares, the leader stopped waiting for a missing ke
 was there. On one overloaded machine everybody's shares are late, and a shortened `capital.json` then voided 150 to 180 runs and stranded
 8,500 to 18,000 of 97,000 voters. The simulator has no processor to overload, so it had shown nothing. The relay now says whether it has seen a
 false share of a key that is not whole, and only that ends the wait (`3bb885c`).
+
+## Stranded or closed
+
+The leader used to believe a voter's stated wait only as far back as it had known of them, so that *stranded* would be
+evidence against the office. But it knows nothing of time in a lobby, of being turned away, or of an earlier term. It also
+dated a join that had waited for a verdict from the verdict. All of these told honest voters *closed*.
+
+| option | result |
+| --- | --- |
+| Date a connection from its entry to the lobby | Not built. It misses those who were turned away, or who were with another leader |
+| **Take the voter's word, as of when the join reaches the leader** | Kept (f756286). It decides only the wording: a place in the queue still goes by what the office saw. The price is that *stranded* does not prove when its holder asked |
+
+In the simulator, 100 seeds of 25 voters who begin within 2 s of last call. Wrong *closed* is of the 1,182 who began over 0.1 s
+before it, and wrong *stranded* of the 1,190 who began over 0.1 s after.
+
+| around last call | wrong *closed*, before | after | wrong *stranded*, before | after |
+| --- | --- | --- | --- | --- |
+| voters kept out for up to 4 s | 911 | 0 | 0 | 0 |
+| the leader killed; paused for 3 s; isolated | 3; 2; 3 | 0 | 0 | 0 |
+| the leader paused for 0.7 s | 0 | 5 | 13 | 0 |
+| the same, with the voters at a follower | 25 | 25 | 0 | 0 |
+| the leader's messages 0.3 s late | 0 | 1 | 266 | 43 |
+| a follower's 0.5 s late, with the voters there | 176 | 38 | 6 | 0 |
+
+`overload.json` with seed 7501 did not break the rule `told` in seven runs of the old code. With its rush drawn out to 38 s and
+arrivals to 46 s, seeds 7501 to 7503 broke it 187, 131 and 465 times before, all with a wrong *closed*. After, they broke it 2, 0 and 2 times,
+with *stranded* for voters who began 0.11 to 0.27 s late. What is left is the time that messages take between replicas, and that a door
+cannot tell which half of a round trip was slow.
