@@ -28,6 +28,8 @@ const (
 	openingTime = 500 * time.Millisecond
 	// castMargin is what a bundle needs from the relay into the log.
 	castMargin = 300 * time.Millisecond
+	// rerunTime is what ordinary voters need after their vectors for a blame and a rerun.
+	rerunTime = 2900 * time.Millisecond
 )
 
 // fit sets what a voter's answers should and may take. The allowance grows
@@ -43,9 +45,12 @@ func (v *voter) fit(a *door.Arrival, p *past) {
 }
 
 // takes returns how long a run with this voter lasts, up to its bundle's entry:
-// either the steps one after another, or the dial to the relay beside them.
+// either the steps one after another, or the dial to the relay beside them. A slow
+// voter dials long before, and needs only its own two steps. It must leave time
+// for a rerun, since it may be a cheat.
 func (v *voter) takes() time.Duration {
-	return max(3*(v.allowed+baseSlack), (dialTrips+1)*v.roundTrip) + castMargin
+	step := v.allowed + baseSlack
+	return min(max(3*step, (dialTrips+1)*v.roundTrip)+castMargin, 2*step+rerunTime)
 }
 
 // A stopwatch times the answers to one step.
@@ -53,6 +58,8 @@ type stopwatch struct {
 	trustUntil time.Duration // silence most likely means delay, as nobody has dropped out here
 	final      bool          // whoever is cut may find no other batch, so the slack counts twice
 	began      time.Duration
+	slowUntil  time.Duration // a batch that can do without its slow members waits no longer for them
+	floor      int
 	notBefore  time.Duration   // the step goes on at least until then
 	late       []time.Duration // by how much each answer exceeded its usual time, ascending
 }
@@ -60,7 +67,8 @@ type stopwatch struct {
 func (r *run) newStopwatch() stopwatch {
 	c := r.c
 	past := c.queue.PastLastCall(r.lanes, c.now())
-	s := stopwatch{began: c.Host.Now(), final: past >= 0}
+	s := stopwatch{began: c.Host.Now(), final: past >= 0, floor: c.manifest.Mixing.Floor}
+	s.slowUntil = s.began - past + c.manifest.Mixing.LastCall - rerunTime
 	if s.final && c.dropouts == 0 {
 		// The rest of the time is kept for a rerun, or one cheat could dawdle it away.
 		s.trustUntil = s.began - past + c.manifest.Mixing.LastCall/3
@@ -87,14 +95,21 @@ func (s *stopwatch) slack() time.Duration {
 // deadline returns when to stop waiting for the members who are pending.
 func (s *stopwatch) deadline(members []*voter) time.Duration {
 	var pending int
-	var longest time.Duration
+	var longest, clipped time.Duration
 	for _, v := range members {
-		if v.pending {
-			pending, longest = pending+1, max(longest, v.depositing+v.allowed)
+		if !v.pending {
+			continue
 		}
+		needs := v.depositing + v.allowed
+		if pending, longest = pending+1, max(longest, needs); v.ticket.Slow() {
+			needs = min(needs, s.slowUntil-s.began)
+		}
+		clipped = max(clipped, needs)
 	}
 	if pending > len(members)/4 {
 		longest += longest + stall
+	} else if len(s.late) >= s.floor {
+		longest = clipped
 	}
 	if s.final {
 		longest += s.slack()

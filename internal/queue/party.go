@@ -35,13 +35,13 @@ type party[V any] struct {
 	again     time.Time // when the party will want another look
 }
 
-// slow reports whether the voter would hold up a batch of ordinary voters.
-func (t *Ticket[V]) slow() bool { return t.Takes > maxRunTime }
+// Slow reports whether the voter would hold up a batch of ordinary voters.
+func (t *Ticket[V]) Slow() bool { return t.Takes > maxRunTime }
 
 // lastStart returns when a run with this voter must start, to end by a close.
 // An ordinary voter may try for half of last call, however short that is.
 func (q *Queue[V]) lastStart(t *Ticket[V], closes time.Time) time.Time {
-	if t.slow() {
+	if t.Slow() {
 		return closes.Add(-t.Takes)
 	}
 	return closes.Add(-min(t.Takes, q.mixing.LastCall/2))
@@ -62,7 +62,7 @@ func (q *Queue[V]) party(l *line[V], now time.Time, absent int) party[V] {
 		}
 		switch last := q.lastStart(t, closes); {
 		case now.After(last):
-		case t.slow():
+		case t.Slow():
 			slow, hurry = append(slow, t), earlier(hurry, last.Add(-leeway))
 		default:
 			p.tickets, p.lastStart = append(p.tickets, t), earlier(p.lastStart, last.Add(-leeway))

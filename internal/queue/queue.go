@@ -171,7 +171,7 @@ func (q *Queue[V]) Remove(t *Ticket[V]) {
 
 func (q *Queue[V]) count(l *line[V], t *Ticket[V], change int) {
 	q.length += change
-	if t.slow() {
+	if t.Slow() {
 		l.slow += change
 	}
 }

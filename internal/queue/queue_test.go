@@ -97,7 +97,7 @@ func TestSlowVotersShareOneBatch(t *testing.T) {
 		q.Add(ticket)
 		batch, _ := q.Next(now, plenty)
 		for _, ticket := range batch.Tickets {
-			if ticket.slow() {
+			if ticket.Slow() {
 				slowIn[i]++
 			}
 		}

@@ -40,6 +40,7 @@ func newVote(t *testing.T) (*simulation.Simulation, *simulation.Voter) {
 		s.AddVoter(plan)
 	}
 	last := s.Voters[0]
+	castLater(s, last)
 	last.Watch = func(v *simulation.Voter, p voter.Progress) {
 		if v.Returns = closesAfter - 500*time.Millisecond - s.Now(); p.Stage == voter.Issued && v.Returns > 0 {
 			v.Vanish()

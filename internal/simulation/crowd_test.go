@@ -7,10 +7,13 @@ import (
 
 	"referendum/federation"
 	"referendum/federation/federationtest"
+	"referendum/internal/must"
 	"referendum/internal/simulation"
 	"referendum/internal/simulation/world"
+	"referendum/protocol"
 	"referendum/shuffle"
 	"referendum/voter"
+	"referendum/voter/votertest"
 )
 
 // townMixing is what a manifest has by default.
@@ -149,4 +152,39 @@ func TestJoinsThatComeBeforeTheLeaderIsReadyAreKept(t *testing.T) {
 	if lost > 0 || s.Leader(leaf) != s.Offices[leaf][1] {
 		t.Errorf("%d voters had to dial again, and replica %d leads", lost, s.Leader(leaf).ID.Replica)
 	}
+}
+
+// castLater has voters deposit no ballot, so that one who vanishes with its token
+// casts when it comes back.
+func castLater(s *simulation.Simulation, voters ...*simulation.Voter) {
+	returned := map[*simulation.Voter]bool{}
+	s.WrapSession = func(v *simulation.Voter, session simulation.Session) simulation.Session {
+		if !slices.Contains(voters, v) || returned[v] {
+			return session
+		}
+		returned[v] = true
+		return undecided{session}
+	}
+}
+
+type undecided struct{ simulation.Session }
+
+func (u undecided) Connected(now time.Duration, link voter.Link) []voter.Effect {
+	return u.strip(u.Session.Connected(now, link))
+}
+
+func (u undecided) Frame(now time.Duration, link voter.Link, frame []byte) []voter.Effect {
+	return u.strip(u.Session.Frame(now, link, frame))
+}
+
+func (undecided) strip(effects []voter.Effect) []voter.Effect {
+	for i, e := range effects {
+		if kind, body := protocol.Split(e.Data); e.Action == voter.Save {
+			effects[i].Data = votertest.Undecided(e.Data)
+		} else if e.Action == voter.Send && kind == protocol.KindDeposit {
+			deposit := must.Get(protocol.ParseDeposit(body))
+			effects[i].Data = protocol.Deposit{Place: deposit.Place, Pass: deposit.Pass}.Frame()
+		}
+	}
+	return effects
 }

@@ -26,6 +26,7 @@ func TestOutageDoesNotPutOffTheClose(t *testing.T) {
 			for seed := range uint64(4) {
 				s := newTown(t, seed, 40, closes)
 				voters := addHonest(s, 40, time.Second, 2*time.Second)
+				castLater(s, voters[:20]...)
 				for _, v := range voters[:20] {
 					v.Watch = func(v *simulation.Voter, p voter.Progress) {
 						// It keeps its token until after the close.

@@ -30,7 +30,6 @@ var (
 	ErrEarlySeal    = errors.New("a seal came before the close")
 	ErrWrongTotal   = errors.New("a seal does not match what lies beneath it")
 	ErrLinked       = errors.New("one leg carried what belongs on the other")
-	ErrSplit        = errors.New("a run's bundle lacks a member's ballot")
 	ErrFalseBlame   = errors.New("an honest voter was blamed")
 	ErrFalseAnswer  = errors.New("a voter was told something untrue")
 	ErrStopped      = errors.New("a replica stopped with nothing wrong with its disk")
@@ -182,8 +181,6 @@ func (s *Simulation) checkProgress(v *Voter, p voter.Progress) {
 	case voter.Receipted:
 		s.checkLegs(v, p.Ballot.Token)
 		s.checkReceipt(v, *p.Ballot)
-	case voter.Withheld:
-		s.violate(ErrSplit, "voter %d's was not in it", v.Number)
 	}
 }
 

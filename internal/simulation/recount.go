@@ -162,7 +162,8 @@ func (s *Simulation) checkResult(v *Voter, result voter.Result, log *record.Seal
 		return
 	}
 	for _, ballot := range v.cast {
-		if counted[ballot.Token] == ballot {
+		// A voter who has met a lie is told that it cannot know.
+		if counted[ballot.Token] == ballot && !errors.Is(result.Err, voter.ErrWithheld) {
 			s.violate(ErrFalseAnswer, "voter %d's ballot counts, and is %v: %v", v.Number, result.State, result.Err)
 		}
 	}

@@ -1,11 +1,13 @@
 package simulation_test
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"testing/cryptotest"
 	"time"
 
 	"referendum/federation"
@@ -128,10 +130,15 @@ func storm(t *testing.T, seed uint64) *simulation.Simulation {
 	if err := s.Finish(patience); err != nil {
 		t.Errorf("seed %d: %v", seed, err)
 	}
+	for _, v := range s.Voters {
+		if slices.ContainsFunc(v.Results, func(r voter.Result) bool { return errors.Is(r.Err, voter.ErrWithheld) }) {
+			t.Errorf("seed %d: no server lied, yet the bundle lacks a ballot of voter %d", seed, v.Number)
+		}
+	}
 	return s
 }
 
-// Once a relay kept the ballots of five returning voters past the close, and for a minute more.
+// In this storm five returning voters are at a fallback relay just before the close.
 func TestStormWithFewAtAFallbackNearTheClose(t *testing.T) {
 	t.Parallel()
 	storm(t, 148879)
@@ -174,10 +181,15 @@ func TestStorm(t *testing.T) {
 }
 
 func TestStormReplaysExactly(t *testing.T) {
-	t.Parallel()
 	for seed := range uint64(8) {
-		if a, b := storm(t, seed).Digest(), storm(t, seed).Digest(); a != b {
-			t.Errorf("seed %d ran as %08x and then as %08x", seed, a, b)
+		replay := func(keys uint64) *simulation.Simulation {
+			cryptotest.SetGlobalRandom(t, keys)
+			return storm(t, seed)
+		}
+		first, again, otherKeys := replay(1), replay(1), replay(2)
+		if first.Digest() != again.Digest() || first.Course() != otherKeys.Course() {
+			t.Errorf("seed %d ran as %08x and then as %08x; its course was %08x, and %08x with other envelopes",
+				seed, first.Digest(), again.Digest(), first.Course(), otherKeys.Course())
 		}
 	}
 }

@@ -36,7 +36,8 @@ type Plan struct {
 	RoundTrip     time.Duration
 
 	// Dropout is the chance that the device dies in place of a message of the
-	// shuffle or a ballot, and Crash the chance of that before any other step.
+	// shuffle or a ballot, of whose deposits only the first counts, as in a
+	// rehearsal. Crash is the chance of that before any other step.
 	Dropout, Crash float64
 	Silent         bool          // a dead device leaves its connections open
 	Returns        time.Duration // after this long, with only its wallet
@@ -57,11 +58,12 @@ type Voter struct {
 	Done       bool
 	Results    []voter.Result // once Done
 
-	sim   *Simulation
-	visit *visit // nil while it is away
-	last  voter.Progress
-	cast  []record.Ballot
-	said  [2][]byte // all that it has sent on each leg
+	sim       *Simulation
+	visit     *visit // nil while it is away
+	last      voter.Progress
+	cast      []record.Ballot
+	deposited bool
+	said      [2][]byte // all that it has sent on each leg
 }
 
 type visit struct {
@@ -155,8 +157,13 @@ func tooEarly(result voter.Result) bool {
 func (v *Voter) diesBefore(e voter.Effect) bool {
 	if e.Action == voter.Send {
 		switch kind, _ := protocol.Split(e.Data); kind {
-		case protocol.KindCommit, protocol.KindVector, protocol.KindShares, protocol.KindOpening, protocol.KindDeposit, protocol.KindEnvelope:
+		case protocol.KindCommit, protocol.KindVector, protocol.KindShares, protocol.KindOpening, protocol.KindEnvelope:
 			return v.sim.Chance(v.Dropout)
+		case protocol.KindDeposit:
+			first := !v.deposited
+			if v.deposited = true; first {
+				return v.sim.Chance(v.Dropout)
+			}
 		}
 	}
 	return v.sim.Chance(v.Crash)

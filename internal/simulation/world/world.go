@@ -43,6 +43,7 @@ type World struct {
 	cuts     map[route]int
 	taps     []func(Event)
 	digest   uint32
+	course   uint32
 }
 
 // New returns an empty world in calm weather, whose clock reads epoch.
@@ -109,9 +110,13 @@ func (w *World) NewRand() *rand.ChaCha8 {
 }
 
 // Digest sums up the time and content of every event so far but log lines. Two
-// runs of one seed must agree on it. Of what passes through a relay only the
-// length counts, because crypto/hpke draws its own keys.
+// runs of one seed agree on it if crypto/rand is seeded too, as crypto/hpke draws
+// its own keys.
 func (w *World) Digest() uint32 { return w.digest }
+
+// Course is Digest with only the length of each content. Two runs of one seed
+// always agree on it.
+func (w *World) Course() uint32 { return w.course }
 
 // An EventKind says what a machine saw or did.
 type EventKind uint8
@@ -153,10 +158,8 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 func (w *World) emit(e Event) {
 	e.At = w.now
 	if e.Kind != Logged {
-		w.digest = (w.digest*31+uint32(w.now))*31 + uint32(len(e.Body))<<4 + uint32(e.Kind)
-		if e.Leg != protocol.Relayed && e.Message != host.KindToOffice && e.Message != host.KindToRelay {
-			w.digest = crc32.Update(w.digest, castagnoli, e.Body)
-		}
+		w.course = (w.course*31+uint32(w.now))*31 + uint32(len(e.Body))<<4 + uint32(e.Kind)
+		w.digest = crc32.Update(w.digest^w.course, castagnoli, e.Body)
 	}
 	for _, see := range w.taps {
 		see(e)
