@@ -111,3 +111,6 @@ before it, and wrong *stranded* of the 1,190 who began over 0.1 s after.
 arrivals to 46 s, seeds 7501 to 7503 broke it 187, 131 and 465 times before, all with a wrong *closed*. After, they broke it 2, 0 and 2 times,
 with *stranded* for voters who began 0.11 to 0.27 s late. What is left is the time that messages take between replicas, and that a door
 cannot tell which half of a round trip was slow.
+
+So the door now stamps a join with its own clock, which the leader believes unless it is over 1 s ahead of the office's. Seeds 7501 to 7504
+then broke the rule no more, and in the table 25, 38 and 43 became 0, 4 and 0.

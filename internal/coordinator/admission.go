@@ -27,6 +27,8 @@ const (
 	// about the time they spent with its predecessor. Later, the claim could
 	// only serve to cut the queue and to make batches small.
 	believeWaits = 15 * time.Second
+	// maxClockLag is how far overload may put the office's time behind a right clock.
+	maxClockLag = time.Second
 )
 
 // A past is what the leader remembers of a voter who was in a run and has no
@@ -184,7 +186,13 @@ func (c *Coordinator) dialled(a *door.Arrival, now time.Time) time.Time {
 // is taken, because it picks the wording of a refusal and changes nobody's turn.
 // The age of the connection makes up for a join that its door read late.
 func (c *Coordinator) asked(a *door.Arrival) time.Time {
-	return c.now().Add(-max(a.Waited+a.RoundTrip/2, a.Connected))
+	// The door's clock leaves out the join's way here, and does not lag under load
+	// as the office's does. If it is slow, a latecomer is at worst told stranded.
+	read := a.Read
+	if now := c.now(); read.Sub(now) > maxClockLag {
+		read = now
+	}
+	return read.Add(-max(a.Waited+a.RoundTrip/2, a.Connected))
 }
 
 // since returns the time from which a voter counts as waiting.

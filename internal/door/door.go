@@ -163,7 +163,7 @@ func (d *Door) join(g *guest, body []byte) {
 	g.expect, g.stale = 0, 0
 	// The join for a rerun also waits for the relay's news, which is no part of the round trip.
 	g.quickest = min(now-g.greeted, cmp.Or(g.quickest, now-g.greeted))
-	arrival := &Arrival{Voter: voter, RoundTrip: g.quickest, Work: request.Work, Waited: request.Waited, Pass: request.Pass, Join: join}
+	arrival := &Arrival{Voter: voter, RoundTrip: g.quickest, Work: request.Work, Waited: request.Waited, Read: d.Host.Wall(), Pass: request.Pass, Join: join}
 	d.tell(letter{Note{Kind: Joined, Nonce: g.nonce}, g, arrival})
 }
 

@@ -95,6 +95,7 @@ type Arrival struct {
 	Work      time.Duration // as the voter states it
 	Connected time.Duration // how long ago the door accepted the connection
 	Waited    time.Duration // as the voter states it
+	Read      time.Time     // when the door read the join, by its own clock
 	Pass      protocol.Pass
 	Join      shuffle.Join
 }
@@ -105,6 +106,7 @@ func (a *Arrival) Encode() []byte {
 	for _, d := range []time.Duration{a.RoundTrip, a.Work, a.Connected, a.Waited} {
 		b = wire.AppendU64(b, uint64(d))
 	}
+	b = wire.AppendU64(b, uint64(a.Read.UnixMicro()))
 	return append(append(b, a.Pass[:]...), a.Join.Encode()...)
 }
 
@@ -115,6 +117,7 @@ func ParseArrival(b []byte) (a Arrival, err error) {
 	for _, d := range []*time.Duration{&a.RoundTrip, &a.Work, &a.Connected, &a.Waited} {
 		*d = time.Duration(r.U64())
 	}
+	a.Read = time.UnixMicro(int64(r.U64()))
 	r.Fill(a.Pass[:])
 	join := r.Rest()
 	if err := r.Done(); err != nil {

@@ -37,6 +37,7 @@ func newPorch() *porch {
 }
 
 func (p *porch) Now() time.Duration              { return p.now }
+func (p *porch) Wall() time.Time                 { return time.Time{}.Add(p.now) }
 func (p *porch) Rand() io.Reader                 { return p.rand }
 func (p *porch) Reply(c host.Conn, frame []byte) { p.heard[c] = frame }
 func (p *porch) Hangup(host.Conn)                {}

@@ -108,3 +108,13 @@ func TestStatedWaitMovesNobodyForward(t *testing.T) {
 		t.Errorf("a short batch started after %v", least)
 	}
 }
+
+func TestWayToTheLeaderDoesNotChangeTheRefusal(t *testing.T) {
+	t.Parallel()
+	s := newTown(t, 1, 40, townCloses)
+	s.WrapSession = func(_ *simulation.Voter, session simulation.Session) simulation.Session {
+		return sideDoor{session, 2}
+	}
+	s.After(townLastCall-100*time.Millisecond, func() { s.After(700*time.Millisecond, s.Leader(leaf).Pause()) })
+	expectTold(t, s, aroundLastCall(s))
+}
