@@ -3,9 +3,11 @@ package protocol
 import (
 	"bytes"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
+	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/shuffle"
 	"referendum/sig"
@@ -25,17 +27,22 @@ func bodyOf[T any](frame func(T) []byte) func(T) []byte {
 	return func(value T) []byte { return frame(value)[1:] }
 }
 
+func depositOf(envelopes, size int) []byte {
+	parcels := slices.Repeat([]Parcel{{ID: 3, Body: bytes.Repeat([]byte{7}, size)}}, envelopes)
+	return Deposit{Place: 199, Pass: Pass{1}, Envelopes: parcels}.Frame()[1:]
+}
+
 var samples = []struct {
 	body   []byte
 	recode codec
 }{
 	{Hello{Term: 7, Nonce: [8]byte{1}}.Frame()[1:], recode(ParseHello, bodyOf(Hello.Frame))},
-	{Join{Work: time.Second, Waited: time.Minute, Body: []byte("join")}.Frame()[1:], recode(ParseJoin, bodyOf(Join.Frame))},
-	{Join{Body: make([]byte, shuffle.JoinSize), Early: true}.Frame()[1:], recode(ParseJoin, bodyOf(Join.Frame))},
+	{Join{Work: time.Second, Waited: time.Minute, Body: make([]byte, shuffle.JoinSize), Pass: Pass{15: 6}}.Frame()[1:], recode(ParseJoin, bodyOf(Join.Frame))},
 	{Relay{Index: 2}.Frame()[1:], recode(ParseRelay, bodyOf(Relay.Frame))},
 	{Queued{Waiting: 3, Needed: 35}.Frame()[1:], recode(ParseQueued, bodyOf(Queued.Frame))},
 	{Watch{Office: 4, Run: shuffle.RunID{9}}.Frame()[1:], recode(ParseWatch, bodyOf(Watch.Frame))},
-	{Watch{Since: time.Second, Try: 2}.Frame()[1:], recode(ParseWatch, bodyOf(Watch.Frame))},
+	{Deposit{}.Frame()[1:], recode(ParseDeposit, bodyOf(Deposit.Frame))},
+	{depositOf(2, EnvelopeSize), recode(ParseDeposit, bodyOf(Deposit.Frame))},
 	{[]byte{2, 'x'}, recode(ParseParcel, func(p Parcel) []byte { return p.Frame(KindReply)[1:] })},
 	{ProofQuery{Referendum: 1, Token: sig.PublicKey{5}}.Encode(), recode(ParseProofQuery, ProofQuery.Encode)},
 	{Dispatch{Topic: TopicBundle, Bundle: 8, Items: [][]byte{{1}, {}}}.Encode(), recode(ParseDispatch, Dispatch.Encode)},
@@ -48,6 +55,22 @@ func TestMessagesSurviveEncoding(t *testing.T) {
 		}
 		if _, err := sample.recode(nil); err == nil {
 			t.Errorf("sample %d: an empty body was accepted", i)
+		}
+	}
+}
+
+func TestADepositHasAtMostAnEnvelopeForEachLaneAndAllOfOneSize(t *testing.T) {
+	for _, c := range []struct {
+		envelopes, size int
+		ok              bool
+	}{
+		{federation.MaxLanes, EnvelopeSize, true},
+		{federation.MaxLanes + 1, EnvelopeSize, false},
+		{1, EnvelopeSize - 1, false},
+		{1, EnvelopeSize + 1, false},
+	} {
+		if _, err := ParseDeposit(depositOf(c.envelopes, c.size)); (err == nil) != c.ok {
+			t.Errorf("%d envelopes of %d bytes: %v", c.envelopes, c.size, err)
 		}
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"time"
 
 	"referendum/federation"
 	"referendum/federation/federationtest"
@@ -194,7 +193,6 @@ func TestRunRefusesMessagesOutOfPlace(t *testing.T) {
 
 func TestRelayPassesOverJunkAndRepeatedShares(t *testing.T) {
 	b := newBatch(40)
-	b.Run.Gather = 120 * time.Millisecond
 	check(t, b.Commit())
 	check(t, b.Vector(20))
 	recovery := must.Get(shuffle.NewRecovery(town().Manifest, 0, b.Status))
@@ -203,13 +201,18 @@ func TestRelayPassesOverJunkAndRepeatedShares(t *testing.T) {
 		junk := slices.Clone(body)
 		junk[len(junk)-1] ^= 1
 		keys := slices.Concat(must.Get(recovery.AddShares(junk)), must.Get(recovery.AddShares(body)), must.Get(recovery.AddShares(body)))
-		if (len(keys) == 1) != (i == 11) {
+		if (len(keys) == 1) != (i == 11) || recovery.Done() != (i >= 11) {
 			t.Fatalf("share %d gave %d keys", i+1, len(keys))
 		}
 	}
 	check(t, b.Run.AddKey(recovery.Keys()[0]))
-	if !b.Run.Recovered() || recovery.Run() != b.Roster.Run || recovery.Gather() != b.Run.Gather {
+	if !b.Run.Recovered() || recovery.Run() != b.Roster.Run || recovery.Members() != b.Run.Members() {
 		t.Fatal("not recovered, or the relay misread the status")
+	}
+	for place := range 40 {
+		if recovery.Concerns(place) != (place == 20 || slices.Contains(shuffle.Neighbours(20, 40), place)) {
+			t.Errorf("the status concerns place %d: %v", place, recovery.Concerns(place))
+		}
 	}
 	_, err := shuffle.NewRecovery(town().Manifest, 1, b.Status)
 	want(t, err, shuffle.ErrInvalid)

@@ -8,6 +8,7 @@ import (
 
 	"referendum/federation/federationtest"
 	"referendum/internal/replica"
+	"referendum/internal/wire"
 	"referendum/protocol"
 	"referendum/record"
 	"referendum/shuffle"
@@ -224,10 +225,36 @@ func TestTheLeaderAndARestartReachTheSameState(t *testing.T) {
 	}
 }
 
+// entriesOf returns a claim's entry in each kind that a log may hold.
+func entriesOf(c Claim) map[int][]byte {
+	c.Seating, c.Spare = nil, nil
+	bare := c.Entry()
+	c.Seating, c.Spare = []byte("seating"), []byte("spare")
+	seated := append(wire.AppendBytes([]byte{1, 4}, c.Seating), bare[2:]...)
+	return map[int][]byte{1: bare, 4: seated, 5: c.Entry()}
+}
+
+func TestARunIsIssuedByAnEntryOfAnyRelease(t *testing.T) {
+	_, claim := newScript(t).shuffled(1, shuffletest.First(32))
+	extras := map[int]string{1: "/", 4: "seating/", 5: "seating/spare"}
+	for kind, entry := range entriesOf(claim) {
+		got, err := ParseClaim(entry)
+		if err != nil || int(entry[1]) != kind || string(got.Seating)+"/"+string(got.Spare) != extras[kind] {
+			t.Errorf("kind %d has seating %q and spare %q: %v", kind, got.Seating, got.Spare, err)
+		}
+		s := newScript(t)
+		if s.commit(entry); s.Tokens(0) != 31 {
+			t.Errorf("kind %d issued %d tokens", kind, s.Tokens(0))
+		}
+	}
+}
+
 // No entry, however damaged, issues tokens other than those of a real run.
 func FuzzEntry(f *testing.F) {
 	b, claim := newScript(f).shuffled(1, shuffletest.First(32))
-	f.Add(claim.Entry())
+	for _, entry := range entriesOf(claim) {
+		f.Add(entry)
+	}
 	f.Add(Bundle{Casts: []record.Cast{cast(b, 1, 0)}}.Entry())
 	f.Add(CloseEntry(0))
 	f.Add(CloseEntry(200))

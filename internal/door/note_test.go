@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"referendum/protocol"
 	"referendum/shuffle"
 	"referendum/sig"
 )
@@ -20,7 +21,7 @@ func FuzzNotes(f *testing.F) {
 
 func FuzzArrival(f *testing.F) {
 	join := shuffle.Join{Pad: sig.NewExchange([32]byte{1: 1}).Public, Mail: sig.NewExchange([32]byte{1: 2}).Public, Term: 4}
-	want := Arrival{Voter: 7, RoundTrip: time.Millisecond, Work: 2, Connected: 3, Waited: time.Hour, Read: time.UnixMicro(5), Join: join}
+	want := Arrival{Voter: 7, RoundTrip: time.Millisecond, Work: 2, Connected: 3, Waited: time.Hour, Read: time.UnixMicro(5), Pass: protocol.Pass{15: 5}, Join: join}
 	if got, err := ParseArrival(want.Encode()); err != nil || got != want {
 		f.Fatalf("got %+v, %v", got, err)
 	}

@@ -149,6 +149,25 @@ func TestInformationalResponsesAndFieldsAreSkipped(t *testing.T) {
 	}
 }
 
+func TestARestoredPendingKnowsItsEnvelopeAndOpensTheReply(t *testing.T) {
+	gateway, public := exampleGateway()
+	envelope, pending, err := Seal(public, Request{Method: "POST", Path: "/ballot"}, 256)
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, responder, err := gateway.Open(envelope)
+	if err != nil {
+		t.Fatal(err)
+	}
+	restored := RestorePending([PendingSize]byte(pending.Encode()))
+	if response, err := restored.Open(must.Get(responder.Seal(Response{Status: 200}, 64))); err != nil || response.Status != 200 {
+		t.Errorf("opened %+v, %v", response, err)
+	}
+	if label := LabelOf(envelope); label != restored.Label() || label == LabelOf(unhex(exampleEnvelope)) || LabelOf([]byte(header)) != (Label{}) {
+		t.Errorf("the envelope has label %x, and its sender expects %x", label, restored.Label())
+	}
+}
+
 func FuzzBinaryHTTP(f *testing.F) {
 	f.Add(unhex(exampleRequest))
 	f.Add(unhex(exampleResponse))
