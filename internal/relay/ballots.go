@@ -144,10 +144,17 @@ func (r *Relay) takeEnvelope(w *watcher, body []byte) bool {
 	return true
 }
 
-// roomForParcel makes room, if need be, at the cost of a run that anyone could
-// have kept waiting: one that has neither begun here nor been issued.
+// roomForParcel makes room, if need be, at the cost of envelopes that anyone
+// could have left waiting: those of a run that is not issued.
 func (r *Relay) roomForParcel() bool {
-	return r.parcels < maxParcels || r.shed(func(run *run) bool { return len(run.late) > 0 && run.lockers == nil && !run.issued() })
+	for r.parcels >= maxParcels {
+		i := slices.IndexFunc(r.runList, func(run *run) bool { return len(run.late) > 0 && !run.issued() })
+		if i < 0 {
+			return false
+		}
+		r.failLate(r.runList[i], ErrBusy)
+	}
+	return true
 }
 
 func (r *Relay) tendLate(run *run, now time.Duration) {

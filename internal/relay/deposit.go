@@ -136,6 +136,8 @@ func (r *Relay) deposited(run *run) (envelopes [][]byte) {
 }
 
 // settleDeposits sends the envelopes of an issued run's members, and destroys all others.
+// Lockers that made no spare may have been opened after a restart, and hold only
+// part of the bundle. The spare in the log has all of it.
 func (r *Relay) settleDeposits(run *run, outcome *record.Outcome) error {
 	switch {
 	case outcome.Kind == record.Blame && run.packed:
@@ -145,7 +147,7 @@ func (r *Relay) settleDeposits(run *run, outcome *record.Outcome) error {
 			return err
 		}
 	}
-	if r.keep(run, 0); outcome.Kind == record.Issued && run.lockers != nil {
+	if r.keep(run, 0); outcome.Kind == record.Issued && run.packed {
 		r.setBallots(run, r.deposited(run))
 		r.post(run)
 	}

@@ -146,6 +146,7 @@ func (r *Relay) takeOutcome(run *run, signed []byte) error {
 	for _, w := range run.watchers {
 		if w.behind = true; run.sending == 0 {
 			r.catchUp(w)
+			r.answer(w)
 		}
 	}
 	return nil

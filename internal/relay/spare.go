@@ -53,8 +53,11 @@ func spareCipher(secret [32]byte) cipher.AEAD {
 	return must.Get(cipher.NewGCMWithRandomNonce(must.Get(aes.NewCipher(secret[:]))))
 }
 
-// subject ties a spare to its run and members, so it opens only for an outcome with just those.
-func (run *run) subject() []byte { return run.members.Append(slices.Clone(run.id[:])) }
+// subject ties a spare to its run and members, so it opens only for an outcome with
+// just those. It covers the head too, so it opens at every relay or at none.
+func (run *run) subject(head []byte) []byte {
+	return run.members.Append(slices.Concat(head, run.id[:]))
+}
 
 // pack answers the leader's request for a spare. That is also the relay's word
 // that it still has the deposits, without which the run is not issued.
@@ -72,7 +75,8 @@ func (r *Relay) pack(o *office, from int, d protocol.Dispatch) error {
 		if o.spareKey == nil {
 			o.spareKey = newSpareKey(r.manifest, o.index, sig.Random(r.host.Rand()))
 		}
-		spare := o.spareKey.aead.Seal(slices.Clone(o.spareKey.head), nil, slices.Concat(r.deposited(run)...), run.subject())
+		head := o.spareKey.head
+		spare := o.spareKey.aead.Seal(slices.Clone(head), nil, slices.Concat(r.deposited(run)...), run.subject(head))
 		run.packed, answer.Items = true, [][]byte{spare, wire.AppendDuration(nil, r.host.Now()-r.started)}
 	}
 	r.send(o, from, answer)
@@ -119,6 +123,6 @@ func (r *Relay) openSpare(run *run, spare []byte) ([][]byte, error) {
 	if err != nil || len(secret) != 32 {
 		return nil, errors.New("its key is not for this relay")
 	}
-	plain, err := spareCipher([32]byte(secret)).Open(nil, nil, sealed, run.subject())
+	plain, err := spareCipher([32]byte(secret)).Open(nil, nil, sealed, run.subject(spare[:len(spare)-len(sealed)]))
 	return slices.Collect(slices.Chunk(plain, protocol.EnvelopeSize)), err
 }

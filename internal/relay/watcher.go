@@ -17,6 +17,7 @@ const (
 	MaxFrame = 10 << 10
 
 	maxFrames     = 1024                       // in all
+	maxWatches    = 16                         // a run and its reruns
 	maxUnanswered = 2 * federation.MaxLanes    // envelopes, and as many claims
 	watchTimeout  = protocol.EarlyLife * 3 / 2 // for the first frame
 	idleTimeout   = 2 * time.Minute            // without a frame, while no envelope waits
@@ -26,6 +27,7 @@ const (
 type watcher struct {
 	conn       host.Conn // zero once closed
 	frames     int
+	watches    int
 	unanswered int
 	heard      time.Duration
 	told       time.Duration
@@ -86,7 +88,8 @@ func (r *Relay) Frame(conn host.Conn, frame []byte) {
 func (r *Relay) take(w *watcher, frame []byte) bool {
 	switch kind, body := protocol.Split(frame); {
 	case kind == protocol.KindWatch:
-		return (w.run == nil || w.run.failed()) && r.watch(w, body)
+		w.watches++
+		return w.watches <= maxWatches && (w.run == nil || w.run.failed()) && r.watch(w, body)
 	case w.run == nil:
 		return false
 	case kind == protocol.KindDeposit:

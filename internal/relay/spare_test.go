@@ -1,0 +1,154 @@
+package relay
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"referendum/federation"
+	"referendum/internal/must"
+	"referendum/internal/wire"
+	"referendum/protocol"
+	"referendum/record"
+	"referendum/shuffle"
+)
+
+// spareOf returns what the first relay makes of a run with two lanes.
+func spareOf(t testing.TB, members shuffle.Places) []byte {
+	s := firstRelay(t)
+	s.fill(2)
+	return s.spare(members)
+}
+
+func TestEveryRelayCanSendTheBundleFromItsSpare(t *testing.T) {
+	members := without(3)
+	spare := spareOf(t, members)
+	if bytes.Contains(spare, []byte("envelope")) {
+		t.Error("the office can read the spare")
+	}
+	for place := range testFederation().Manifest.Offices[0].Relays {
+		s := newScript(t, shuffle.RunID{1}, place, 1)
+		conn, other := s.claimant(5), s.claimant(6)
+		s.until(tick)
+		s.expect(protocol.TopicAsk, "250ms to 0: 0")
+		s.announceIssue(members)
+		s.until(1600 * ms)
+		s.expect(protocol.TopicAskSpare, "500ms to 0: 0", "1.5s to 1: 0")
+		s.push(1, protocol.TopicSpare, spare)
+		s.push(0, protocol.TopicSpare, spare)
+		s.expectBundle(members, 2)
+		s.answer(s.last())
+		s.expectReplies(conn, 5, 1)
+		s.expectReplies(other, 6, 1)
+		s.expectTold(s.claimant(3), "outcome withheld")
+		s.expect(protocol.TopicBundle, "1.6s to 0: 70")
+		s.expectIdle()
+	}
+}
+
+func TestASpareIsTakenOnlyForAClaim(t *testing.T) {
+	s := secondRelay(t)
+	s.watcher()
+	s.announce(record.Issued)
+	s.push(0, protocol.TopicSpare, spareOf(t, everyone))
+	if s.until(5 * time.Second); len(s.sent) > 0 || s.kept > 0 {
+		t.Errorf("it sent %d messages, and keeps %d envelopes", len(s.sent), s.kept)
+	}
+}
+
+func TestASpareOpensOnlyUnchangedAndForItsRunAndMembers(t *testing.T) {
+	first := firstRelay(t)
+	first.open(ring)
+	first.deposit(depositOf(5, 1))
+	spare := first.spare(everyone)
+	refused := func(s *script, spare []byte) {
+		t.Helper()
+		conn := s.claimant(5)
+		s.push(0, protocol.TopicSpare, spare)
+		s.expectTold(conn, "outcome withheld")
+		s.expect(protocol.TopicBundle)
+	}
+	for id, members := range map[shuffle.RunID]shuffle.Places{{1}: without(3), {2}: everyone} {
+		s := newScript(t, id, 1, 0)
+		s.announceIssue(members)
+		refused(s, spare)
+	}
+	s := secondRelay(t)
+	s.announce(record.Issued)
+	for i := range spare {
+		changed := slices.Clone(spare)
+		changed[i] ^= 1
+		if refused(s, changed); t.Failed() {
+			t.Fatalf("byte %d may change", i)
+		}
+		refused(s, spare[:i])
+	}
+	conn := s.claimant(5)
+	s.push(0, protocol.TopicSpare, spare)
+	s.answer(s.last())
+	s.expectReplies(conn, 5, 1)
+}
+
+func TestTheLargestSpareFitsItsLimit(t *testing.T) {
+	s := firstRelay(t)
+	s.open(federation.MaxBatch)
+	for place := range federation.MaxBatch {
+		s.deposit(depositOf(place, federation.MaxLanes))
+	}
+	size := len(s.spare(shuffle.AllPlaces(federation.MaxBatch)))
+	if size < federation.MaxBatch*federation.MaxLanes*protocol.EnvelopeSize || size+federation.MaxRelays*maxWrap > protocol.MaxSpare {
+		t.Errorf("it has %d bytes", size)
+	}
+}
+
+func TestARestartedRelayOwnsUpToItsLoss(t *testing.T) {
+	s := firstRelay(t)
+	s.fill(1)
+	s.until(time.Second)
+	s.start(s.self)
+	s.spare(everyone)
+	s.expect(protocol.TopicPacked, "1s to 0: 0")
+
+	s.open(ring) // a late copy
+	s.until(1300 * ms)
+	s.spare(everyone)
+	if up := wire.NewReader(s.last().Items[1]).Duration(); up != 300*ms {
+		t.Errorf("it says that it started %v ago", up)
+	}
+}
+
+func TestARelayThatRestartedAfterItsSpareSendsThatAndNotWhatItHasSince(t *testing.T) {
+	s := firstRelay(t)
+	s.fill(2)
+	spare := s.spare(everyone)
+	s.start(s.self)
+	s.open(ring) // a late copy
+	held, back := s.deposit(depositOf(4, 2)), s.claimant(5)
+	s.announce(record.Issued)
+	s.until(tick)
+	s.push(0, protocol.TopicSpare, spare)
+	s.expectBundle(everyone, 2)
+	s.answer(s.last())
+	s.expectReplies(held, 4, 2)
+	s.expectTold(back, "outcome reply")
+	s.expectIdle()
+}
+
+// Whatever opens gives the envelopes that the first relay packed.
+func FuzzSpare(f *testing.F) {
+	s := secondRelay(f)
+	s.announce(record.Issued)
+	first := firstRelay(f)
+	first.open(ring)
+	first.deposit(depositOf(5, 2))
+	spare := first.spare(everyone)
+	want := must.Get(s.openSpare(s.runList[0], spare))
+	f.Add(spare)
+	f.Add([]byte{spareVersion, 0, 0, 0, 0})
+	f.Fuzz(func(t *testing.T, spare []byte) {
+		if got, err := s.openSpare(s.runList[0], spare); err == nil && !sameSet(got, want) {
+			t.Errorf("%x opened to %q", spare, got)
+		}
+	})
+}
