@@ -118,6 +118,12 @@ func (s *Session) sendParcels() {
 	}
 }
 
+// claiming reports whether a deposited ballot awaits its reply. Only such a ballot
+// can be withheld, or one relay could turn a voter away on every visit.
+func (s *Session) claiming() bool {
+	return slices.ContainsFunc(s.parcels, func(p parcel) bool { return p.deposited })
+}
+
 // withheld ends the visit, because ballots that were sent now would come in the
 // order of their voters' round trips. The next visit sends them, so a server that
 // lies costs only a visit.
@@ -155,12 +161,13 @@ func (s *Session) takeReply(body []byte) error {
 		token.Receipt, progress.Stage, progress.Receipt = receipt, Receipted, receipt
 	case refused && (refusal.Code == protocol.Closed || refusal.Code == protocol.TokenUsed):
 		token.Refused, progress.Stage, progress.Err = refusal.Code, Refused, refusal
-	case refused && refusal.Code.Temporary():
+	case refused && refusal.Code.Temporary() && !p.deposited:
 		p.sendAt = s.now + max(refusal.RetryAfter, leastPause)
 		return nil
 	default:
 		// A majority signed for this token, so one replica's other refusals are
-		// no reason to give it up.
+		// no reason to give it up. A relay keeps the reply to a deposited ballot, so
+		// only another relay can get a new one.
 		return err
 	}
 	s.out.report(progress)

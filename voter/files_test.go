@@ -9,6 +9,8 @@ import (
 
 	"referendum/federation/federationtest"
 	"referendum/internal/must"
+	"referendum/internal/ohttp"
+	"referendum/internal/wire"
 	"referendum/protocol"
 	"referendum/sig"
 	"referendum/voter"
@@ -21,7 +23,7 @@ func configOf(place int) voter.Config {
 func someWallet() *voter.Wallet {
 	config := configOf(0)
 	return &voter.Wallet{Owner: config.WalletID(), Tokens: []voter.Token{
-		{Referendum: rail, Key: sig.NewKey([32]byte{7}), Issued: true, Choice: yes, Receipt: receiptOf(lanvale, home, yes)},
+		{Referendum: rail, Key: sig.NewKey([32]byte{7}), Issued: true, Choice: yes, Receipt: receiptOf(lanvale, home, yes), Deposit: make([]byte, ohttp.PendingSize)},
 		{Referendum: park, Key: sig.NewKey([32]byte{8}), Issued: true, Choice: voter.NoChoice},
 	}}
 }
@@ -89,13 +91,53 @@ func TestReceiptsFile(t *testing.T) {
 	}
 }
 
-func FuzzParseWallet(f *testing.F) {
-	f.Add(someWallet().Encode())
-	f.Add(new(voter.Wallet).Encode())
-	f.Fuzz(func(t *testing.T, b []byte) {
-		if w, err := voter.ParseWallet(b); err == nil && !bytes.Equal(w.Encode(), b) {
-			t.Error("a wallet has two encodings")
+func withChecksum(body []byte) []byte {
+	checksum := sig.Hash([32]byte{}, "wallet checksum", body)
+	return append(bytes.Clone(body), checksum[:]...)
+}
+
+// firstVersion encodes a wallet as version 1 did, which had no deposits.
+func firstVersion(w *voter.Wallet) []byte {
+	b := wire.AppendBytes(append([]byte{1}, w.Owner[:]...), w.Member)
+	return withChecksum(wire.AppendList(b, w.Tokens, func(b []byte, t voter.Token) []byte {
+		seed, receipt := t.Key.Seed(), []byte(nil)
+		if t.Receipt != nil {
+			receipt = t.Receipt.Encode()
 		}
+		b = append(append(wire.AppendU32(append(b, t.Run[:]...), t.Referendum), seed[:]...), t.Salt[:]...)
+		return wire.AppendBytes(wire.AppendU8(wire.AppendBool(wire.AppendU8(b, t.Choice+1), t.Issued), int(t.Refused)), receipt)
+	}))
+}
+
+func TestADepositNeedsItsKeyAndItsChoice(t *testing.T) {
+	for name, spoil := range map[string]func(*voter.Token){
+		"a short key": func(t *voter.Token) { t.Deposit = t.Deposit[1:] },
+		"a long key":  func(t *voter.Token) { t.Deposit = append(t.Deposit, 0) },
+		"no choice":   func(t *voter.Token) { t.Choice = voter.NoChoice },
+	} {
+		w := someWallet()
+		spoil(&w.Tokens[0])
+		if _, err := voter.ParseWallet(w.Encode()); !errors.Is(err, voter.ErrWallet) {
+			t.Errorf("%s gave %v", name, err)
+		}
+	}
+}
+
+// FuzzParseWallet adds the checksum itself, or no change would get past that.
+func FuzzParseWallet(f *testing.F) {
+	for _, b := range [][]byte{someWallet().Encode(), new(voter.Wallet).Encode(), firstVersion(someWallet())} {
+		f.Add(b[:len(b)-len(sig.Digest{})])
+	}
+	f.Fuzz(func(t *testing.T, body []byte) {
+		b := withChecksum(body)
+		w, err := voter.ParseWallet(b)
+		if err != nil {
+			return
+		}
+		if !bytes.Equal(w.Encode(), b) && !bytes.Equal(firstVersion(w), b) {
+			t.Error("a wallet has two encodings of one version")
+		}
+		_, _ = voter.NewSession(configOf(0), b) // it must not panic
 	})
 }
 
@@ -118,6 +160,7 @@ func FuzzFrames(f *testing.F) {
 	f.Add(false, protocol.Queued{}.Frame(), protocol.Frame(protocol.KindList, nil))
 	f.Add(true, protocol.Frame(protocol.KindOutcome, nil), protocol.Parcel{}.Frame(protocol.KindReply))
 	f.Add(true, protocol.Frame(protocol.KindStatus, nil), []byte{})
+	f.Add(true, protocol.Frame(protocol.KindHeld, nil), protocol.Frame(protocol.KindWithheld, nil))
 	f.Fuzz(func(t *testing.T, returning bool, first, second []byte) {
 		config, wallet := configOf(0), []byte(nil)
 		config.Choices, config.Rand = voter.Choices{park: yes}, rand.NewChaCha8([32]byte{})

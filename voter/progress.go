@@ -17,6 +17,7 @@ const (
 	Joined    Stage = iota + 1 // asked Replica for a place in a batch
 	Queued                     // Count voters are waiting, and a batch needs Needed
 	Invited                    // is on the roster of Run, whose lanes are Referenda
+	Deposited                  // left Ballot with the relay Replica; it counts if Run is issued with this voter in it
 	Mixing                     // the wallet is saved and the vector sent
 	Resumed                    // found Run in the wallet, and carries on with it
 	Watching                   // asked the relay Replica for news of Run
@@ -28,7 +29,6 @@ const (
 	Refused                    // Err is the office's protocol.Refusal, of Ballot if that is set
 	Retrying                   // gave up on Replica because of Err, and tries another after Wait
 	Withheld                   // the relay denies having the ballots, and the visit is over; Err is ErrWithheld
-	Deposited                  // left Ballot with the relay Replica; it counts if Run is issued with this voter in it
 )
 
 // Progress tells the user what has just happened. It holds choices and tokens,

@@ -90,7 +90,7 @@ func (s *Session) fromRelay(kind protocol.Kind, body []byte) error {
 		return s.takeOutcome(body)
 	case kind == protocol.KindReply:
 		return s.takeReply(body)
-	case kind == protocol.KindWithheld && s.step == awaitReceipts:
+	case kind == protocol.KindWithheld && s.step == awaitReceipts && s.claiming():
 		s.withheld()
 		return nil
 	}

@@ -16,20 +16,21 @@ var (
 	// ErrAnotherVisit means that the voter must come again for a token. Asking by
 	// name just as a late ballot arrives would tell the office whose it is.
 	ErrAnotherVisit = errors.New("this visit finished an earlier one; come back a little later for this referendum")
-	// ErrUnsafe means that the office issued tokens that the voter must not use.
-	ErrUnsafe = errors.New("the batch would not have kept the ballot secret")
+	// ErrUnsafe means that a majority of the office signed an outcome that breaks the
+	// shuffle's rules. The voter drops its tokens, but the relay may have sent the deposit.
+	ErrUnsafe = errors.New("the office broke the rules that keep a ballot secret")
 	// ErrWithheld means that a relay says the batch's bundle lacks this ballot, which
 	// only a server that lies can cause. Another visit sends it all the same, alone.
-	ErrWithheld = errors.New("the relay says that the batch went without this ballot, which was not sent again because the office could have guessed whose it is")
+	ErrWithheld = errors.New("the relay says that the batch went without this ballot, which was then kept back because the office could have guessed whose it is")
 )
 
 // A State says what became of a ballot.
 type State uint8
 
 const (
-	// NotSaved means that no office holds the ballot: it was refused or never sent.
+	// NotSaved means that the ballot does not count: it was refused, or its run gave no token.
 	NotSaved State = iota
-	// NotKnown means that the ballot may have been sent and no answer has come.
+	// NotKnown means that the ballot may count, and no answer has come.
 	// Voting again with the same wallet finds out, even after the close.
 	NotKnown
 	// Saved means that a majority of the office's replicas signed a receipt.
@@ -44,7 +45,7 @@ func (s State) String() string {
 // A Result is what became of the voter's ballot in one referendum.
 type Result struct {
 	Referendum int
-	// Choice is the option on the ballot. Once a ballot may have been sent it
+	// Choice is the option on the ballot. While a ballot may count it
 	// cannot be changed, so this can differ from the choice last asked for.
 	Choice  int
 	State   State

@@ -51,6 +51,8 @@ func TestKilledAtEveryStep(t *testing.T) {
 }
 
 func TestFailover(t *testing.T) {
+	// No voter sees the moment at which the relay sends the ballots.
+	const atBundle voter.Stage = 254
 	leader := func(w *town, _ voter.Progress) *world.Machine { return w.Leader(home) }
 	relay := func(w *town, p voter.Progress) *world.Machine {
 		id := w.Manifest.RelayOrder(home, p.Run)[0]
@@ -69,7 +71,7 @@ func TestFailover(t *testing.T) {
 	// The limit is on the simulated time that the fault adds for a whole batch.
 	for _, c := range []struct {
 		name   string
-		at     voter.Stage // zero for before anybody comes
+		at     voter.Stage // zero for before anybody comes, or atBundle
 		target func(*town, voter.Progress) *world.Machine
 		fault  func(*town, *world.Machine)
 		limit  time.Duration
@@ -78,13 +80,17 @@ func TestFailover(t *testing.T) {
 		{"leader killed in the queue", voter.Joined, leader, kill, time.Second},
 		{"leader killed at the commit", voter.Invited, leader, kill, time.Second},
 		{"leader killed at the vector", voter.Mixing, leader, kill, 2 * time.Second},
-		{"leader killed at the ballot", voter.Cast, leader, kill, 2 * time.Second},
+		{"leader killed at the ballot", atBundle, leader, kill, 2 * time.Second},
 		{"leader paused before", 0, leader, pause, 4 * time.Second},
 		{"leader paused in the queue", voter.Joined, leader, pause, 5 * time.Second},
 		{"relay killed at the commit", voter.Invited, relay, kill, 2 * time.Second},
-		{"relay killed at the ballot", voter.Cast, relay, kill, 2 * time.Second},
+		{"relay killed at the deposit", voter.Deposited, relay, kill, 2 * time.Second},
+		{"relay killed at the vector", voter.Mixing, relay, kill, 2 * time.Second},
+		{"relay killed at the ballot", atBundle, relay, kill, 2 * time.Second},
 		{"relay paused at the commit", voter.Invited, relay, pause, 4 * time.Second},
-		{"relay paused at the ballot", voter.Cast, relay, pause, 4 * time.Second},
+		{"relay paused at the deposit", voter.Deposited, relay, pause, 4 * time.Second},
+		{"relay paused at the vector", voter.Mixing, relay, pause, 4 * time.Second},
+		{"relay paused at the ballot", atBundle, relay, pause, 4 * time.Second},
 		{"relay cut off from the office", voter.Invited, relay, cutOff, 10 * time.Second},
 	} {
 		t.Run(c.name, func(t *testing.T) {
@@ -96,6 +102,7 @@ func TestFailover(t *testing.T) {
 				}
 			}
 			strike(nil, voter.Progress{})
+			w.onBundle(func(run shuffle.RunID) { strike(nil, voter.Progress{Stage: atBundle, Run: run}) })
 			w.add(func(p *simulation.Plan) { p.Watch = strike })
 			w.fill()
 			voters := slices.Clone(w.Voters)
@@ -178,17 +185,18 @@ func TestReturnAfterTheClose(t *testing.T) {
 			}
 		})
 	}
-	queued, mixed, cast := vanishAt(voter.Invited), vanishAt(voter.Mixing), vanishAt(voter.Cast)
+	queued, missing, mixed, issued := vanishAt(voter.Invited), vanishAt(0), vanishAt(voter.Mixing), vanishAt(voter.Issued)
+	w.cut = func(v *simulation.Voter, e voter.Effect) bool { return v == missing && sends(e, protocol.KindVector) }
 	w.serve(w.add(nil))
-	for v, want := range map[*simulation.Voter]voter.State{mixed: voter.NotSaved, cast: voter.NotKnown} {
+	for _, v := range []*simulation.Voter{missing, mixed, issued} {
 		config := voter.Config{Manifest: w.Manifest, Office: home, Key: v.Credential}
-		if got := must.Get(voter.NewSession(config, v.Wallet)).Results()[0]; got.State != want || got.Err != nil {
-			t.Errorf("the wallet of voter %d says %+v, want %v", v.Number, got, want)
+		if got := must.Get(voter.NewSession(config, v.Wallet)).Results()[0]; got.State != voter.NotKnown || got.Err != nil {
+			t.Errorf("the wallet of voter %d says %+v", v.Number, got)
 		}
 	}
 	w.Run(closes + time.Minute)
-	w.wantSaved(cast)
-	wantRefusal(t, resultOf(mixed, rail), protocol.Closed)
+	w.wantSaved(mixed, issued)
+	wantRefusal(t, resultOf(missing, rail), protocol.Closed)
 	// This one is told that nothing is open, and the simulation will bring it back.
 	if last := w.seen[queued][len(w.seen[queued])-1]; last.Stage != voter.Refused || len(queued.Wallet) > 0 {
 		t.Errorf("a voter without a token ended with %+v", last)

@@ -1,17 +1,21 @@
 package voter_test
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 	"time"
 
 	"referendum/federation"
 	"referendum/federation/federationtest"
+	"referendum/internal/host"
 	"referendum/internal/must"
 	"referendum/internal/ohttp"
 	"referendum/internal/simulation"
+	"referendum/internal/simulation/world"
 	"referendum/protocol"
 	"referendum/shuffle"
+	"referendum/sig"
 	"referendum/voter"
 )
 
@@ -46,6 +50,8 @@ type town struct {
 	used int // credentials
 	// relayFault excuses voters from starting at the first relay.
 	relayFault bool
+	// relayLies keeps the simulation from hearing of a withheld ballot, which it takes for a fault.
+	relayLies bool
 	// tamper may change each frame that a voter gets, and cut may end a voter's
 	// visit before an effect.
 	tamper func(*simulation.Voter, []byte) []byte
@@ -53,10 +59,11 @@ type town struct {
 	seen   map[*simulation.Voter][]voter.Progress
 
 	envelopeKeys map[string]bool
+	deposits     map[sig.PublicKey]bool // the tokens whose ballots have been deposited
 }
 
 func newTown(t *testing.T) *town {
-	w := &town{t: t, seen: map[*simulation.Voter][]voter.Progress{}, envelopeKeys: map[string]bool{}}
+	w := &town{t: t, seen: map[*simulation.Voter][]voter.Progress{}, envelopeKeys: map[string]bool{}, deposits: map[sig.PublicKey]bool{}}
 	w.Simulation = simulation.New(simulation.Config{Seed: 1, Federation: lanvale, WrapSession: func(v *simulation.Voter, s simulation.Session) simulation.Session {
 		return &watched{Session: s, town: w, voter: v, legs: map[voter.Link]voter.Effect{}}
 	}})
@@ -124,6 +131,22 @@ func (w *town) serve(voters ...*simulation.Voter) time.Duration {
 	return w.Now() - start
 }
 
+// onBundle calls then just after a relay has sent a run's ballots.
+func (w *town) onBundle(then func(shuffle.RunID)) {
+	w.Tap(func(e world.Event) {
+		if e.Kind != world.Sent || e.Message != host.KindToOffice {
+			return
+		}
+		if d := must.Get(protocol.ParseDispatch(e.Body)); d.Topic == protocol.TopicBundle {
+			w.After(0, func() { then(d.Run) })
+		}
+	})
+}
+
+func sends(e voter.Effect, kind protocol.Kind) bool {
+	return e.Action == voter.Send && protocol.Kind(e.Data[0]) == kind
+}
+
 func (w *town) wantSaved(voters ...*simulation.Voter) {
 	w.t.Helper()
 	for _, v := range voters {
@@ -148,14 +171,25 @@ func (w *town) count(v *simulation.Voter, stage voter.Stage) (n int) {
 	return n
 }
 
+// stages lists what a voter has been through.
+func (w *town) stages(v *simulation.Voter) (stages []voter.Stage) {
+	for _, p := range w.seen[v] {
+		stages = append(stages, p.Stage)
+	}
+	return stages
+}
+
 type watched struct {
 	simulation.Session
 	town  *town
 	voter *simulation.Voter
 	legs  map[voter.Link]voter.Effect // the dials of the open links
 	saved []byte
-	cast  bool
+	cast  bool          // it has tokens, or has sent a ballot
 	run   shuffle.RunID // last watched
+
+	deposit []byte     // for that run
+	held    voter.Link // on which the relay has confirmed it
 }
 
 func (s *watched) Start(now time.Duration) []voter.Effect {
@@ -170,6 +204,9 @@ func (s *watched) Connected(now time.Duration, link voter.Link) []voter.Effect {
 func (s *watched) Frame(now time.Duration, link voter.Link, frame []byte) []voter.Effect {
 	if s.town.tamper != nil {
 		frame = s.town.tamper(s.voter, frame)
+	}
+	if kind, _ := protocol.Split(frame); kind == protocol.KindHeld {
+		s.held = link
 	}
 	return s.pass(s.Session.Frame(now, link, frame))
 }
@@ -195,14 +232,18 @@ func (s *watched) pass(effects []voter.Effect) []voter.Effect {
 			s.checkDial(e)
 		case voter.Send:
 			s.checkSend(e)
+		case voter.Report:
+			s.checkReport(e.Progress)
 		}
 	}
-	if len(s.wallet().Member) > 0 {
+	if s.cast {
 		for _, dial := range s.legs {
-			s.require(dial.Leg != protocol.Named, "stays connected by name after its vector (leak 4)")
+			s.require(dial.Leg != protocol.Named, "stays connected by name with its tokens (leak 4)")
 		}
 	}
-	return effects
+	return slices.DeleteFunc(effects, func(e voter.Effect) bool {
+		return s.town.relayLies && e.Action == voter.Report && e.Progress.Stage == voter.Withheld
+	})
 }
 
 // wallet is what would be on the disk after a crash at this moment.
@@ -226,25 +267,72 @@ func (s *watched) checkDial(e voter.Effect) {
 	}
 }
 
+func (s *watched) checkReport(p *voter.Progress) {
+	switch p.Stage {
+	case voter.Issued:
+		s.cast = true
+	case voter.Deposited:
+		s.town.deposits[p.Ballot.Token] = true
+	case voter.Withheld:
+		for _, t := range s.wallet().Tokens {
+			delete(s.town.deposits, t.Key.Public())
+		}
+	case voter.Cast:
+		s.require(!s.town.deposits[p.Ballot.Token], "sends a ballot that it has deposited")
+	}
+}
+
 func (s *watched) checkSend(e voter.Effect) {
 	unissued := func(t voter.Token) bool { return !t.Issued }
-	switch kind, body := protocol.Split(e.Data); kind {
+	kind, body := protocol.Split(e.Data)
+	if s.legs[e.Link].Leg == protocol.Named && kind != protocol.KindVector {
+		s.require(len(s.wallet().Member) == 0, "speaks by name without knowing how its run ended (leak 4)")
+	}
+	switch kind {
 	case protocol.KindWatch:
-		if run := must.Get(protocol.ParseWatch(body)).Run; run != s.run && !s.town.relayFault {
-			s.run = run
-			s.require(s.legs[e.Link].To == lanvale.Manifest.RelayOrder(home, run)[0], "picks a relay of its own (leak 2)")
+		run := must.Get(protocol.ParseWatch(body)).Run
+		if s.held = 0; run != s.run {
+			s.run, s.deposit = run, nil
+			s.require(s.town.relayFault || s.atFirstRelay(e), "picks a relay of its own (leak 2)")
 		}
+	case protocol.KindDeposit:
+		s.checkDeposit(e)
 	case protocol.KindVector:
 		w := s.wallet()
 		s.require(len(w.Member) > 0 && slices.ContainsFunc(w.Tokens, unissued), "sends a vector before saving its tokens")
+		_, open := s.legs[s.held]
+		s.require(open, "sends a vector before the relay holds its ballots")
+	case protocol.KindShares:
+		s.require(e.Link == s.held, "gives shares to a relay that does not hold its ballots")
 	case protocol.KindOpening:
+		s.require(e.Link == s.held, "opens its keys to a relay that does not hold its ballots")
 		s.require(!slices.ContainsFunc(s.wallet().Tokens, unissued), "opens its keys before burning its tokens (leak 6)")
 	case protocol.KindEnvelope:
 		s.cast = true
-		key := string(body[1:][:ohttp.EnvelopeOverhead-16]) // all before the ciphertext
-		s.require(!s.town.envelopeKeys[key], "seals two envelopes under one key (leak 1)")
-		s.town.envelopeKeys[key] = true
+		s.checkEnvelope(body[1:])
 		s.require(len(s.wallet().Member) == 0, "casts while it could still be made to open its keys (leak 6)")
-		s.require(len(body) == 1+protocol.RequestPadding+ohttp.EnvelopeOverhead, "sends an envelope of a telling size (leak 1)")
 	}
+}
+
+func (s *watched) atFirstRelay(e voter.Effect) bool {
+	return s.legs[e.Link].To == lanvale.Manifest.RelayOrder(home, s.run)[0]
+}
+
+func (s *watched) checkDeposit(e voter.Effect) {
+	s.require(s.atFirstRelay(e), "deposits at a relay of its own (leak 2)")
+	if s.deposit != nil {
+		s.require(bytes.Equal(s.deposit, e.Data), "makes two deposits for one run")
+		return
+	}
+	s.deposit = e.Data
+	for _, p := range must.Get(protocol.ParseDeposit(e.Data[1:])).Envelopes {
+		s.checkEnvelope(p.Body)
+	}
+}
+
+func (s *watched) checkEnvelope(sealed []byte) {
+	key := string(sealed[:ohttp.EnvelopeOverhead-16]) // all before the ciphertext
+	s.require(!s.town.envelopeKeys[key], "seals two envelopes under one key (leak 1)")
+	s.town.envelopeKeys[key] = true
+	s.require(len(sealed) == protocol.EnvelopeSize, "sends an envelope of a telling size (leak 1)")
 }

@@ -1,0 +1,227 @@
+package voter_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"referendum/internal/must"
+	"referendum/internal/simulation"
+	"referendum/protocol"
+	"referendum/shuffle"
+	"referendum/voter"
+)
+
+// The town holds every voter to the rules of the deposit. These tests bring about
+// the cases in which a voter could break them.
+
+var waiting = protocol.Frame(protocol.KindWaiting, nil)
+
+// replace puts another frame in place of the first of a kind that v gets.
+func (w *town) replace(v *simulation.Voter, kind protocol.Kind, with []byte) {
+	w.tamper = func(to *simulation.Voter, frame []byte) []byte {
+		if got, _ := protocol.Split(frame); to != v || got != kind {
+			return frame
+		}
+		w.tamper = nil
+		return with
+	}
+}
+
+// record returns the effects that v will have, without cutting any.
+func (w *town) record(v *simulation.Voter) *[]voter.Effect {
+	effects := new([]voter.Effect)
+	w.cut = func(of *simulation.Voter, e voter.Effect) bool {
+		if of == v {
+			*effects = append(*effects, e)
+		}
+		return false
+	}
+	return effects
+}
+
+func sent(effects []voter.Effect, kind protocol.Kind) (n int) {
+	for _, e := range effects {
+		if sends(e, kind) {
+			n++
+		}
+	}
+	return n
+}
+
+// leavesAt adds a voter who leaves for good at a stage, and keeps only the wallet.
+func (w *town) leavesAt(stage voter.Stage, choices voter.Choices) *simulation.Voter {
+	return w.add(func(p *simulation.Plan) {
+		p.Returns, p.Choices = 100*closes, choices
+		p.Watch = func(v *simulation.Voter, progress voter.Progress) {
+			if progress.Stage == stage {
+				v.Done = true
+				v.Vanish()
+			}
+		}
+	})
+}
+
+func (w *town) addJammer() {
+	w.add(func(p *simulation.Plan) { p.Offence = shuffle.WrongVector })
+}
+
+func TestNoVectorUntilTheRelayHoldsTheDeposit(t *testing.T) {
+	w := newTown(t)
+	v := w.add(nil)
+	effects := w.record(v)
+	w.replace(v, protocol.KindHeld, waiting)
+	w.serve(v)
+	if w.wantSaved(v); sent(*effects, protocol.KindCommit) != 2 || sent(*effects, protocol.KindVector) != 1 {
+		t.Errorf("want no vector in the first of two runs: %+v", w.stages(v))
+	}
+}
+
+func TestTheSameDepositGoesOnANewConnection(t *testing.T) {
+	w := newTown(t)
+	v := w.add(func(p *simulation.Plan) {
+		p.Watch = func(v *simulation.Voter, progress voter.Progress) {
+			if progress.Stage == voter.Invited && w.count(v, voter.Invited) == 1 {
+				w.After(10*roundTrip, w.Leader(home).Pause()) // which leaves time to dial again
+			}
+		}
+	})
+	effects := w.record(v)
+	w.replace(v, protocol.KindHeld, nil)
+	w.serve(v)
+	if w.wantSaved(v); sent(*effects, protocol.KindDeposit) != 2 || w.count(v, voter.Invited) != 1 {
+		t.Errorf("want two deposits in one run: %+v", w.stages(v))
+	}
+}
+
+func TestSecretsGoOnlyWhereTheDepositIsHeld(t *testing.T) {
+	for name, c := range map[string]struct {
+		news, secret protocol.Kind
+		trouble      func(*town)
+	}{
+		"shares": {protocol.KindStatus, protocol.KindShares, func(w *town) {
+			dropout := w.leavesAt(0, voter.Choices{rail: yes})
+			next := w.cut
+			w.cut = func(v *simulation.Voter, e voter.Effect) bool {
+				return next(v, e) || v == dropout && sends(e, protocol.KindVector)
+			}
+		}},
+		"opening": {protocol.KindOutcome, protocol.KindOpening, (*town).addJammer},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for moves, want := range map[bool]int{false: 1, true: 0} {
+				w := newTown(t)
+				w.add(func(p *simulation.Plan) { p.RoundTrip = 10 * roundTrip }) // for whom the run waits
+				v := w.add(nil)
+				effects := w.record(v)
+				if c.trouble(w); moves {
+					w.replace(v, c.news, nil)
+				}
+				w.serve(v)
+				if w.wantSaved(v); sent(*effects, c.secret) != want {
+					t.Errorf("sent %d, want %d: %+v", sent(*effects, c.secret), want, w.stages(v))
+				}
+			}
+		})
+	}
+}
+
+func TestADepositedBallotIsClaimedAndKeepsItsChoice(t *testing.T) {
+	for _, stage := range []voter.Stage{voter.Mixing, voter.Issued} {
+		for _, away := range []time.Duration{0, time.Minute} { // by then the relay needs the spare
+			w := newTown(t)
+			gone := w.leavesAt(stage, voter.Choices{rail: yes, park: no})
+			w.serve(gone)
+			w.Run(away)
+			back := w.again(gone, voter.Choices{rail: no})
+			effects := w.record(back)
+			w.serve(back)
+			if w.wantSaved(back); resultOf(back, rail).Choice != yes || resultOf(back, park).State != voter.Saved {
+				t.Errorf("got %+v", back.Results)
+			}
+			if sent(*effects, protocol.KindClaim) != 2 || sent(*effects, protocol.KindEnvelope)+sent(*effects, protocol.KindDeposit) > 0 {
+				t.Errorf("want two claims and no ballot: %+v", w.stages(back))
+			}
+		}
+	}
+}
+
+func TestAChoiceIsFreeAgainAfterAVoidRun(t *testing.T) {
+	w := newTown(t)
+	gone := w.leavesAt(voter.Mixing, voter.Choices{rail: yes})
+	w.addJammer()
+	w.serve(gone)
+	config := configOf(gone.Place)
+	config.Choices[rail] = no
+	if got := must.Get(voter.NewSession(config, gone.Wallet)).Results()[0]; got.Choice != yes || got.State != voter.NotKnown {
+		t.Errorf("before the outcome is known, the wallet says %+v", got)
+	}
+	back := w.again(gone, config.Choices)
+	w.serve(back)
+	if w.wantSaved(back); resultOf(back, rail).Choice != no || w.count(back, voter.Voided) == 0 {
+		t.Errorf("got %+v after %+v", back.Results, w.stages(back))
+	}
+}
+
+func TestATokenWithoutAChoiceIsCastLater(t *testing.T) {
+	w := newTown(t)
+	gone := w.leavesAt(voter.Mixing, voter.Choices{rail: yes})
+	w.serve(gone)
+	back := w.again(gone, voter.Choices{rail: yes, park: no})
+	w.serve(back)
+	if w.wantSaved(back); w.count(gone, voter.Deposited) != 1 || w.count(back, voter.Cast) != 1 || w.count(back, voter.Joined) > 0 {
+		t.Errorf("want one ballot deposited and one cast: %+v, then %+v", w.stages(gone), w.stages(back))
+	}
+}
+
+func TestWithheldEndsTheVisitAndTheNextCasts(t *testing.T) {
+	withheld := protocol.Frame(protocol.KindWithheld, nil)
+	w := newTown(t)
+	v := w.add(nil)
+	w.relayLies = true
+	w.replace(v, protocol.KindReply, withheld)
+	w.serve(v)
+	for _, result := range v.Results {
+		if result.State != voter.NotKnown || !errors.Is(result.Err, voter.ErrWithheld) || w.count(v, voter.Cast) > 0 {
+			t.Errorf("got %+v after %+v", result, w.stages(v))
+		}
+	}
+
+	back := w.again(v, voter.Choices{rail: no, park: no})
+	w.replace(back, protocol.KindReply, withheld) // a relay that says so again is left
+	w.serve(back)
+	if w.wantSaved(back); resultOf(back, rail).Choice != yes || w.count(back, voter.Cast) == 0 || w.count(back, voter.Watching) != 2 {
+		t.Errorf("got %+v after %+v", back.Results, w.stages(back))
+	}
+}
+
+func TestTheRerunUsesBothConnectionsAgain(t *testing.T) {
+	w := newTown(t)
+	v := w.add(nil)
+	effects := w.record(v)
+	w.addJammer()
+	w.serve(v)
+	w.wantSaved(v)
+	opened := slices.IndexFunc(*effects, func(e voter.Effect) bool { return sends(e, protocol.KindOpening) })
+	if opened < 0 || slices.ContainsFunc((*effects)[opened:], func(e voter.Effect) bool { return e.Action == voter.Dial }) {
+		t.Errorf("want a blame, and no dial after it: %+v", w.stages(v))
+	}
+}
+
+// A wallet of version 1 has deposited nothing, so its choices are not fixed yet.
+func TestAWalletOfVersion1StillVotes(t *testing.T) {
+	w := newTown(t)
+	gone := w.leavesAt(voter.Mixing, voter.Choices{rail: yes})
+	w.serve(gone)
+	wallet := must.Get(voter.ParseWallet(gone.Wallet))
+	wallet.Tokens = slices.DeleteFunc(wallet.Tokens, func(t voter.Token) bool { return t.Referendum != park })
+	wallet.Tokens[0].Choice = yes
+
+	back := w.again(gone, voter.Choices{park: no})
+	back.Wallet = firstVersion(wallet)
+	w.serve(back)
+	if w.wantSaved(back); resultOf(back, park).Choice != no || w.count(back, voter.Cast) != 1 || back.Wallet[0] != 2 {
+		t.Errorf("got %+v after %+v", back.Results, w.stages(back))
+	}
+}
