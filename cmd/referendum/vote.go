@@ -40,7 +40,7 @@ const (
 func (*voteCmd) Help() string {
 	return `Waits for a batch of other voters, gets tokens that nobody can trace to you, and casts your ballots. You may stop it at any moment: run it again and it carries on.
 
-Exits with 0 if every ballot is saved, 2 if one is not saved, and 3 if one was sent and its fate is not known yet.`
+Exits with 0 if every ballot is saved, 2 if one is not saved, and 3 if one may count and its fate is not known yet.`
 }
 
 func (c *voteCmd) Run(ctx context.Context) error {

@@ -59,11 +59,14 @@ func TestBrowser(t *testing.T) {
 	}
 	closings := []closing{
 		{protocol.KindJoin, true, false}, {protocol.KindCommit, true, false},
+		{protocol.KindDeposit, false, false}, {protocol.KindDeposit, true, false},
 		{protocol.KindVector, false, true}, {protocol.KindVector, true, true},
-		{protocol.KindEnvelope, false, true}, {protocol.KindEnvelope, true, true},
 	}
 	for _, c := range closings {
 		t.Run(fmt.Sprintf("tab closed at kind %d sent %t", c.kind, c.sent), func(t *testing.T) { s.closeAndReturn(t, c) })
+	}
+	for _, sent := range []bool{false, true} {
+		t.Run(fmt.Sprintf("tab closed at a later ballot sent %t", sent), func(t *testing.T) { s.closeAtLaterBallot(t, sent) })
 	}
 	t.Run("through the bridge in Italian", s.voteThroughBridge)
 	stopNeighbours()
@@ -76,7 +79,7 @@ func TestBrowser(t *testing.T) {
 	defer cancel()
 	for referendum := range f.Manifest.Referenda {
 		total := must.Get(client.WaitSeal(ctx, f.Manifest.Top, referendum))
-		if want := uint64(len(closings) + 2); referendum == 0 && total.Counts[1] != want {
+		if want := uint64(len(closings) + 4); referendum == 0 && total.Counts[1] != want {
 			t.Errorf("the total has %d ballots from the browser, want %d", total.Counts[1], want)
 		}
 	}
@@ -149,14 +152,18 @@ type closing struct {
 	resumes bool // the wallet then remembers the choice
 }
 
-func (s *polling) closeAndReturn(t *testing.T, c closing) {
-	code := s.Resident().Code()
-	p := s.open(t, s.url)
-	// The page is stopped dead at that moment, however long closing the tab takes.
+// stopAt stops the page dead at that moment, however long closing the tab takes.
+func (p *tab) stopAt(c closing) {
 	p.until(fmt.Sprintf(`((send) => WebSocket.prototype.send = function (frame) {
 		if (!window.stopped && (frame[0] != %[1]d || %[2]t)) send.call(this, frame);
 		if (frame[0] == %[1]d) window.stopped = IDBDatabase.prototype.transaction = () => ({objectStore: () => ({put() {}})});
 	})(WebSocket.prototype.send)`, c.kind, c.sent))
+}
+
+func (s *polling) closeAndReturn(t *testing.T, c closing) {
+	code := s.Resident().Code()
+	p := s.open(t, s.url)
+	p.stopAt(c)
 	p.signIn(code)
 	p.voteNo()
 	p.until("window.stopped")
@@ -169,6 +176,28 @@ func (s *polling) closeAndReturn(t *testing.T, c closing) {
 	}
 	p.says("Your vote is saved")
 	p.says("Your choice: no")
+}
+
+// closeAtLaterBallot answers a question after the shuffle, so that its ballot is not deposited.
+func (s *polling) closeAtLaterBallot(t *testing.T, sent bool) {
+	code := s.Resident().Code()
+	p := s.open(t, s.url)
+	p.stopAt(closing{kind: protocol.KindEnvelope, sent: sent})
+	p.signIn(code)
+	p.voteNo()
+	p.at("done")
+	p.click("#more")
+	p.at("choose")
+	p.click(`input[name="q-park"][value="yes"]`)
+	p.click("#review")
+	p.click("#cast")
+	p.until("window.stopped")
+	p.close()
+
+	p = s.open(t, s.url)
+	p.signIn(code)
+	p.says("Your vote is saved")
+	p.says("Your choice: yes")
 }
 
 func (s *polling) voteThroughBridge(t *testing.T) {

@@ -67,8 +67,9 @@ type problem struct {
 }
 
 var stageNames = map[voter.Stage]string{
-	voter.Joined: "joined", voter.Queued: "queued", voter.Invited: "invited", voter.Resumed: "resumed",
-	voter.Issued: "issued", voter.Cast: "cast", voter.LeftOut: "again", voter.Voided: "again", voter.Retrying: "retrying",
+	voter.Joined: "joined", voter.Queued: "queued", voter.Invited: "invited", voter.Deposited: "deposited",
+	voter.Resumed: "resumed", voter.Issued: "issued", voter.Cast: "cast",
+	voter.LeftOut: "again", voter.Voided: "again", voter.Retrying: "retrying",
 }
 
 var refusalKeys = map[protocol.Code]string{

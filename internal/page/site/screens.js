@@ -8,7 +8,9 @@ import { explain, text } from "./texts.js";
 /** @typedef {{code: string, visit: Visit}} Voter */
 
 /** The step of the waiting screen that each stage belongs to. */
-const stepOf = new Map([["joined", 0], ["queued", 0], ["again", 0], ["invited", 1], ["resumed", 1], ["issued", 2], ["cast", 2]]);
+const stepOf = new Map([
+  ["joined", 0], ["queued", 0], ["again", 0], ["invited", 1], ["deposited", 1], ["resumed", 1], ["issued", 2], ["cast", 2],
+]);
 const maxReceiptsSize = 1 << 20;
 
 /**
