@@ -33,7 +33,7 @@ var mixing = federation.Mixing{Batch: 100, Floor: 80, Patience: 100 * time.Milli
 type tokens map[shuffle.RunID][][]sig.PrivateKey
 
 // issue has voters shuffle at the office until they hold at least so many tokens.
-// They are real members who never drop out, and stop short of casting.
+// They are real members who never drop out, and deposit nothing.
 func (o *office) issue(ctx context.Context, count int) (tokens, error) {
 	// The last to come may be too few for a batch, so nobody waits for them.
 	credentials := o.Credentials[municipal][o.joined:][:count/len(o.Manifest.Referenda)+mixing.Batch]

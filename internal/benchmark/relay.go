@@ -1,7 +1,9 @@
 package main
 
 import (
+	"bytes"
 	"context"
+	"crypto/rand"
 	"errors"
 	"net"
 	"sync"
@@ -11,17 +13,20 @@ import (
 	"referendum/federation/federationtest"
 	"referendum/internal/host"
 	"referendum/internal/transport"
+	"referendum/internal/wire"
 	"referendum/protocol"
 	"referendum/record"
 	"referendum/shuffle"
 )
 
-// A relay stands in for all the office's relays, on real peer links. It holds
-// nothing back: it only hears outcomes, and sends the bundles that it is given.
+// A relay stands in for all the office's relays, on real peer links. It takes no
+// deposits, so that casting can be measured apart from issuing. It answers probes,
+// packs spares of the real size, hears outcomes, and sends the bundles that it is given.
 type relay struct {
 	manifest  *federation.Manifest
 	listeners []net.Listener
 	peers     []*transport.Peers
+	started   time.Time
 
 	mu      sync.Mutex
 	runs    map[shuffle.RunID]*ending
@@ -30,15 +35,16 @@ type relay struct {
 }
 
 func startRelay(f *federationtest.Federation, listeners []net.Listener) (*relay, error) {
-	r := &relay{manifest: f.Manifest, listeners: listeners, runs: map[shuffle.RunID]*ending{}, answers: map[uint64]chan protocol.Dispatch{}}
+	r := &relay{manifest: f.Manifest, listeners: listeners, started: time.Now(), runs: map[shuffle.RunID]*ending{}, answers: map[uint64]chan protocol.Dispatch{}}
 	for i, listener := range listeners {
 		identity, err := transport.NewIdentity(f.Manifest, federation.ReplicaID{Office: parent, Replica: i}, f.Secrets[parent][i].Key, nil)
 		if err != nil {
 			return nil, err
 		}
-		peers := transport.NewPeers(identity, nil, r)
-		r.peers = append(r.peers, peers)
-		go acceptPeers(listener, identity, peers)
+		p := &post{relay: r}
+		p.links = transport.NewPeers(identity, nil, p)
+		r.peers = append(r.peers, p.links)
+		go acceptPeers(listener, identity, p.links)
 	}
 	return r, nil
 }
@@ -65,28 +71,62 @@ func (r *relay) close() {
 	}
 }
 
+// A post is one of the relays, to its peers.
+type post struct {
+	*relay
+	links *transport.Peers
+}
+
+// The bodies of host.KindPresence.
+var ping, pong = []byte{1}, []byte{2}
+
+// spareOverhead is about what a spare has besides its envelopes, with three relays.
+const spareOverhead = 300
+
 // LinkDown implements transport.Receiver. A bundle that it loses times out.
-func (*relay) LinkDown(federation.ReplicaID, error) {}
+func (*post) LinkDown(federation.ReplicaID, error) {}
 
 // Receive implements transport.Receiver.
-func (r *relay) Receive(_ federation.ReplicaID, messages []transport.Message) {
+func (p *post) Receive(from federation.ReplicaID, messages []transport.Message) {
 	for _, message := range messages {
-		d, err := protocol.ParseDispatch(message.Body)
-		switch {
+		switch d, err := protocol.ParseDispatch(message.Body); {
+		case message.Kind == host.KindPresence && bytes.Equal(message.Body, ping):
+			p.tell(from, host.KindPresence, pong)
 		case message.Kind != host.KindToRelay || err != nil:
-		case d.Topic == protocol.TopicOutcome && len(d.Items) == 1:
-			end := r.endingOf(d.Run)
-			end.once.Do(func() {
-				end.outcome, end.err = record.OpenOutcome(r.manifest, municipal, d.Items[0], nil)
-				close(end.known)
-			})
-		case d.Topic == protocol.TopicReplies || d.Topic == protocol.TopicRetry:
-			r.mu.Lock()
-			if answer := r.answers[d.Bundle]; answer != nil {
-				delete(r.answers, d.Bundle)
-				answer <- d
-			}
-			r.mu.Unlock()
+		case d.Topic == protocol.TopicPack && len(d.Items) == 1:
+			p.tell(from, host.KindToOffice, p.pack(d).Encode())
+		default:
+			p.hear(d)
+		}
+	}
+}
+
+func (p *post) tell(to federation.ReplicaID, kind host.Kind, body []byte) {
+	_ = p.links.Queue(to, transport.Message{Kind: kind, Body: body}).Flush() // the office asks again
+}
+
+// pack answers a request for a spare. The office cannot read one, so noise will do.
+func (r *relay) pack(d protocol.Dispatch) protocol.Dispatch {
+	members := shuffle.ReadPlaces(wire.NewReader(d.Items[0]))
+	spare := make([]byte, spareOverhead+members.Len()*len(r.manifest.Referenda)*protocol.EnvelopeSize)
+	rand.Read(spare)
+	return protocol.Dispatch{Topic: protocol.TopicPacked, Run: d.Run, Items: [][]byte{spare, wire.AppendDuration(nil, time.Since(r.started))}}
+}
+
+func (r *relay) hear(d protocol.Dispatch) {
+	switch {
+	case d.Topic == protocol.TopicOutcome && len(d.Items) == 1:
+		end := r.endingOf(d.Run)
+		end.once.Do(func() {
+			end.outcome, end.err = record.OpenOutcome(r.manifest, municipal, d.Items[0], nil)
+			close(end.known)
+		})
+	case d.Topic == protocol.TopicReplies || d.Topic == protocol.TopicRetry:
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		if answer := r.answers[d.Bundle]; answer != nil {
+			delete(r.answers, d.Bundle)
+			answer <- d
 		}
 	}
 }
