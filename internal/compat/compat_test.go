@@ -84,7 +84,17 @@ func (v *vote) checkOfficialsFiles() {
 
 // auditArchive returns the seals of rail.
 func (v *vote) auditArchive() []*record.SignedSeal {
-	return v.audit(must.Get(audit.OpenArchive(v.path("archive"))), rail, counted)
+	want := countedWithout
+	if v.deposited() {
+		want = countedWith
+	}
+	return v.audit(must.Get(audit.OpenArchive(v.path("archive"))), rail, want)
+}
+
+// deposited reports whether the unfinished voter left its ballots with a relay, as
+// voters do from release 0.3.0 on.
+func (v *vote) deposited() bool {
+	return len(must.Get(voter.ParseWallet(v.read("unfinished.wallet"))).Tokens[rail].Deposit) > 0
 }
 
 func (v *vote) audit(source audit.Source, referendum int, want []uint64) []*record.SignedSeal {
@@ -132,9 +142,7 @@ func (v *vote) finishVote() {
 	v.checkNoSecondToken()
 	late := v.resume()
 	v.closeAndSeal(park)
-	want := slices.Clone(counted)
-	want[yes]++
-	v.audit(v.client, park, want)
+	v.audit(v.client, park, countedWith)
 	for _, receipt := range append(must.Get(voter.OpenReceipts(v.m, v.read("finished.receipts"))), late) {
 		if found := must.Get(voter.Verify(v.ctx, v.m, receipt, v.transport(), nil)); found.Standing != voter.Counted {
 			v.t.Errorf("the receipt of %+v leads to %+v", receipt.Cast.Ballot, found)
@@ -151,12 +159,17 @@ func (v *vote) checkNoSecondToken() {
 	}
 }
 
-// resume returns the receipt for park. The ballot for rail comes too late.
+// resume returns the receipt for park. The ballot for rail comes too late, unless
+// it was deposited. Then both receipts come by way of the spare in the log.
 func (v *vote) resume() *record.Receipt {
+	want := voter.NotSaved
+	if v.deposited() {
+		want = voter.Saved
+	}
 	wallet := must.Get(native.OpenFile(v.path("unfinished.wallet")))
 	defer wallet.Close()
 	results := must.Get(voter.Vote(v.ctx, v.config("NORTH", unfinishedVoter), v.transport(), wallet, nil))
-	if len(results) != 2 || results[rail].State != voter.NotSaved || results[park].State != voter.Saved {
+	if len(results) != 2 || results[rail].State != want || results[park].State != voter.Saved {
 		v.t.Fatalf("the unfinished wallet gave %+v", results)
 	}
 	return results[park].Receipt

@@ -2,7 +2,6 @@ package compat
 
 import (
 	"context"
-	"errors"
 	"flag"
 	"fmt"
 	"os"
@@ -144,7 +143,7 @@ func (v *vote) castBallots() (receipts []voter.Result) {
 			case town == "NORTH" && line == finishedVoter:
 				honest.Go(func() { receipts = must.Get(voter.Vote(ctx, config, v.transport(), &finished, nil)) })
 			case town == "NORTH" && line == unfinishedVoter:
-				stopped.Go(func() { _, _ = voter.Vote(ctx, config, noRelay{v.transport()}, &unfinished, nil) })
+				stopped.Go(func() { _, _ = voter.Vote(ctx, config, noOutcome{v.transport()}, &unfinished, nil) })
 			case town == "SOUTH" && line == jammer:
 				stopped.Go(func() { _, _ = voter.Vote(ctx, config, jamming{v.transport(), config.Key}, new(voter.Memory), nil) })
 			default:
@@ -160,14 +159,26 @@ func (v *vote) castBallots() (receipts []voter.Result) {
 	return receipts
 }
 
-// noRelay lets a voter take part in a run, and never hear how it ended.
-type noRelay struct{ native.Transport }
+// noOutcome lets a voter take part in a run, and never hear how it ended.
+type noOutcome struct{ native.Transport }
 
-func (n noRelay) Dial(ctx context.Context, to federation.ReplicaID, leg protocol.Leg) (voter.Conn, error) {
-	if leg == protocol.Relayed {
-		return nil, errors.New("no relay")
+func (n noOutcome) Dial(ctx context.Context, to federation.ReplicaID, leg protocol.Leg) (voter.Conn, error) {
+	conn, err := n.Transport.Dial(ctx, to, leg)
+	if err != nil {
+		return nil, err
 	}
-	return n.Transport.Dial(ctx, to, leg)
+	return deafConn{conn}, nil
+}
+
+type deafConn struct{ voter.Conn }
+
+func (c deafConn) Receive() ([]byte, error) {
+	for {
+		frame, err := c.Conn.Receive()
+		if kind, _ := protocol.Split(frame); kind != protocol.KindOutcome {
+			return frame, err
+		}
+	}
 }
 
 // jamming spoils a voter's vector, so that a blame is stored too.

@@ -47,8 +47,8 @@ var (
 	running = []string{"NORTH", "SOUTH", "LV"}
 	// The voters choose these in turn, by the line of their letter.
 	choices = []int{yes, yes, yes, no, blank}
-	// counted is what both towns cast, less the unfinished voter and the jammer.
-	counted = []uint64{28, 10, 10}
+	// What both towns cast, less the jammer, with the unfinished voter and without.
+	countedWith, countedWithout = []uint64{29, 10, 10}, []uint64{28, 10, 10}
 )
 
 // A vote is a set's directory, and its replicas if they run.
