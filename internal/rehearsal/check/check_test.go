@@ -106,6 +106,10 @@ func TestEachBrokenPromiseIsFound(t *testing.T) {
 		{once, "got two tokens", func(v *vote) { v.add(issued(otherRun, 20)) }},
 		{once, "(ineligible) got a token", func(v *vote) { v.voters[0].Kind = scenario.Ineligible }},
 		{once, "receipts for two ballots", func(v *vote) { v.voters[0].Kind = scenario.DoubleCast; v.add(casting(ballot(0, 0))...) }},
+		{once, "two ballots in the log", func(v *vote) {
+			v.voters[1].Events = append(v.voters[1].Events, casting(ballot(2, 0))[0])
+			v.voters = slices.Delete(v.voters, 2, 3)
+		}},
 		{once, "21 ballots from 20 tokens", func(v *vote) { v.batch.Ballots = append(v.batch.Ballots, first) }},
 		{once, "does not have that batch", func(v *vote) { v.batch.Run = otherRun }},
 		{once, "19 eligible voters came", func(v *vote) { v.Came[town] = 19 }},

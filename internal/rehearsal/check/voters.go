@@ -131,10 +131,12 @@ func Voters(s *scenario.Scenario, witnesses []*Witness, logs *Logs, audited func
 				f.add(once, at, "%s has receipts for two ballots", w)
 			}
 		}
-		for _, ballot := range w.cast {
+		logged := slices.DeleteFunc(slices.Clone(w.cast), func(ballot Ballot) bool { return !logs.holds(w.Office, ballot) })
+		for i, ballot := range logged {
 			at := Place{w.Office, ballot.Referendum}
-			if !logs.holds(w.Office, ballot) {
-				continue
+			// A deposit can count though its voter never hears of a token.
+			if slices.ContainsFunc(logged[:i], func(other Ballot) bool { return other.Referendum == ballot.Referendum }) {
+				f.add(once, at, "%s has two ballots in the log", w)
 			}
 			recount.add(at, len(s.Referenda[at.Referendum].Options.Names), ballot.Choice, 1)
 			if slices.Contains(w.refused, ballot) {

@@ -42,8 +42,18 @@ func (l *life) report(p voter.Progress) {
 		l.castAgain(l.outer)
 	case l.twin && (p.Stage == voter.LeftOut || p.Stage == voter.Voided):
 		l.end() // the first device joins again, and starts another twin
-	case p.Stage == voter.Receipted && slices.ContainsFunc(l.named, func(frame []byte) bool { return bytes.Contains(frame, p.Ballot.Token[:]) }):
-		l.note(history.Event{What: history.Leaked, Ballot: p.Ballot.Append(nil)})
+	case (p.Stage == voter.Deposited || p.Stage == voter.Cast) && !slices.Contains(l.ballots, *p.Ballot):
+		l.ballots = append(l.ballots, *p.Ballot)
+	}
+}
+
+// noteLeaks looks for each ballot's token in all that the device has sent by name,
+// whether before that ballot or after it.
+func (d *device) noteLeaks() {
+	for _, ballot := range d.ballots {
+		if slices.ContainsFunc(d.named, func(frame []byte) bool { return bytes.Contains(frame, ballot.Token[:]) }) {
+			d.note(history.Event{What: history.Leaked, Ballot: ballot.Append(nil)})
+		}
 	}
 }
 

@@ -3,11 +3,25 @@ package crowd
 import (
 	"bytes"
 	"testing"
+	"time"
 
 	"referendum/federation/federationtest"
+	"referendum/internal/rehearsal/history"
 	"referendum/protocol"
+	"referendum/record"
+	"referendum/sig"
 	"referendum/voter"
 )
+
+func TestATokenSentByNameIsFoundWithoutAReceipt(t *testing.T) {
+	d := &device{visit: &visit{Crowd: &Crowd{clock: history.NewClock(time.Now())}}}
+	l, ballot := newLife(t.Context(), d), record.Ballot{Token: sig.PublicKey{1, 2, 3}}
+	l.report(voter.Progress{Stage: voter.Deposited, Ballot: &ballot})
+	d.named = append(d.named, protocol.Frame(protocol.KindVector, ballot.Token[:]))
+	if d.noteLeaks(); len(d.record.Events) != 2 || d.record.Events[1].What != history.Leaked {
+		t.Errorf("the events are %+v", d.record.Events)
+	}
+}
 
 func TestEachRefusalKeepsItsOwnSignedBytes(t *testing.T) {
 	f := federationtest.New(federationtest.Flat(30, 30))

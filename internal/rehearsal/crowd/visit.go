@@ -10,6 +10,7 @@ import (
 	"referendum/internal/rehearsal/history"
 	"referendum/internal/rehearsal/plan"
 	"referendum/internal/rehearsal/scenario"
+	"referendum/record"
 	"referendum/sig"
 	"referendum/voter"
 	"referendum/voter/votertest"
@@ -58,9 +59,10 @@ type device struct {
 	wallet []byte
 	// twin marks the device that casts another's tokens again. It never vanishes.
 	twin bool
-	// mayBalk says that the voter has not yet had the chance to vanish before casting.
+	// mayBalk says that the voter has not yet had the chance to vanish in place of a deposit.
 	mayBalk bool
-	named   [][]byte // the frames sent by name, until tokens are cast
+	named   [][]byte        // the frames sent by name
+	ballots []record.Ballot // deposited or cast
 }
 
 func (v *visit) newDevice(number int) *device {
@@ -78,6 +80,7 @@ func (d *device) note(e history.Event) {
 }
 
 func (d *device) run(ctx context.Context) {
+	defer d.noteLeaks()
 	for {
 		l := newLife(ctx, d)
 		_, err := voter.Vote(l.ctx, d.config, l, l, l.report)
@@ -110,7 +113,8 @@ func (d *device) awaitReturn(ctx context.Context) bool {
 }
 
 // castAgain starts a second device on a copy of the wallet, with every choice
-// changed. It follows the same run, and casts as soon as that is issued.
+// changed. It follows the same run, and casts as soon as that is issued, since a
+// place takes only one deposit.
 func (d *device) castAgain(ctx context.Context) {
 	twin := d.newDevice(1)
 	twin.twin, twin.wallet, twin.config.Choices = true, votertest.Undecided(d.wallet), voter.Choices{}

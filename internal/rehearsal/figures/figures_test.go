@@ -114,6 +114,16 @@ func TestServiceCountsFromTheFirstBatchWhenItIsRerun(t *testing.T) {
 	}
 }
 
+func TestARunThatEndsBeforeItsVectorsIsVoid(t *testing.T) {
+	voters := batch(1, 100, 1, 0.01, 2)
+	for _, v := range voters {
+		v.Events = append(append(v.Events[:2], history.Event{At: 4, What: history.Joined}), served(2, 100, 5)...)
+	}
+	if n := tally(t, Circumstances{}, voters...).Counts; n[RunsIssued] != 1 || n[RunsVoid] != 1 || n[TimedOut] != 0 {
+		t.Errorf("counts: %v", n)
+	}
+}
+
 func TestWhoCountsWhere(t *testing.T) {
 	refused := func(why string) history.Event { return history.Event{At: 105, What: history.Refused, Detail: why} }
 	vanished := history.Event{At: 13, What: history.Vanished}

@@ -119,7 +119,7 @@ func (t *Tally) AddQueue(mixing scenario.Mixing, q *Queue) {
 	}
 	for _, run := range q.Runs {
 		t.countIf(RunsIssued, run.Issued)
-		t.countIf(RunsVoid, run.Void)
+		t.countIf(RunsVoid, run.Void || !run.Issued) // members hear no outcome before their vectors
 		t.countIf(RunsBlamed, run.Blamed)
 	}
 	for _, bundle := range q.Bundles {

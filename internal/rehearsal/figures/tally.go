@@ -40,9 +40,9 @@ const (
 	// The steps that make up a voter's Service.
 	StepStart   Measure = "start"   // until the first batch has started
 	StepRerun   Measure = "rerun"   // from the first invitation to the last
-	StepCommit  Measure = "commit"  // until the vector is sent
+	StepCommit  Measure = "commit"  // until the deposit is held and the vector sent
 	StepOutcome Measure = "outcome" // until tokens are issued
-	StepReceipt Measure = "receipt" // until the last receipt, the relay's hold included
+	StepReceipt Measure = "receipt" // until the last receipt
 )
 
 // Steps lists the steps in order.
