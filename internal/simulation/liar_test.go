@@ -12,6 +12,7 @@ import (
 	"referendum/internal/door"
 	"referendum/internal/host"
 	"referendum/internal/must"
+	"referendum/internal/ohttp"
 	"referendum/internal/pledge"
 	"referendum/internal/simulation"
 	"referendum/internal/simulation/world"
@@ -21,6 +22,7 @@ import (
 	"referendum/shuffle"
 	"referendum/sig"
 	"referendum/voter"
+	"referendum/voter/votertest"
 )
 
 // A liar is replica 0, which leads. It runs the real code, and the test adds to
@@ -32,31 +34,60 @@ type liar struct {
 	signer *federation.Signer
 
 	// censor, if set, reports whether to keep back a message of the real code.
-	censor  func(world.Event) bool
+	censor func(world.Event) bool
+	// alter, if set, may change what the real code tells a relay, or is told by one.
+	// It reports whether the dispatch is to go on.
+	alter func(relay federation.ReplicaID, d *protocol.Dispatch) bool
+	// client, if set, is put in front of each voter's visit.
+	client func(*simulation.Voter, simulation.Session) simulation.Session
+	// patient has it overlook broken links, and wait seconds for each answer.
+	patient bool
+
 	roster  *shuffle.Roster // of the first run
 	last    *shuffle.Roster
 	frames  [][]byte // its commits and vectors
 	relayed map[protocol.Topic][][]byte
 	cosigns [][]byte
 	lying   bool
+	bundles [][]sig.PublicKey // the first run's tokens, as they reached any replica
+}
+
+func newLiar(t *testing.T, pledges bool) *liar {
+	l := &liar{s: newTown(t, 1, 200, 90*time.Second), relayed: map[protocol.Topic][][]byte{}}
+	l.takeOver(pledges)
+	l.s.Tap(l.readBundle)
+	return l
 }
 
 // eachWay plays a lie twice. With the followers' pledges it must fail. The control
 // keeps those from being asked for, and shows that nothing else stops it.
 func eachWay(t *testing.T, lie func(*liar) (linked bool)) {
 	t.Parallel()
-	for _, control := range []bool{true, false} {
-		l := &liar{s: newTown(t, 1, 200, 90*time.Second), relayed: map[protocol.Topic][][]byte{}}
-		l.takeOver(control)
-		if linked := lie(l); linked != control {
-			t.Errorf("linked: %v; without pledges: %v", linked, control)
+	for _, pledges := range []bool{false, true} {
+		if linked := lie(newLiar(t, pledges)); linked == pledges {
+			t.Errorf("linked: %v; with pledges: %v", linked, pledges)
 		}
+	}
+}
+
+// despite plays a lie that must fail with pledges or without. It must succeed if the
+// voters are also careless in the given way.
+func despite(t *testing.T, careless func(*liar), lie func(*liar) (linked bool)) {
+	t.Parallel()
+	for _, pledges := range []bool{false, true} {
+		if lie(newLiar(t, pledges)) {
+			t.Errorf("linked; with pledges: %v", pledges)
+		}
+	}
+	l := newLiar(t, false)
+	if careless(l); !lie(l) {
+		t.Error("the lie fails even in the control")
 	}
 }
 
 var liarID = federation.ReplicaID{Office: leaf}
 
-func (l *liar) takeOver(control bool) {
+func (l *liar) takeOver(pledges bool) {
 	s := l.s
 	l.signer = s.Federation.Signer(leaf, 0)
 	s.WrapNode = func(id federation.ReplicaID, h host.Host, node simulation.Node) simulation.Node {
@@ -67,7 +98,12 @@ func (l *liar) takeOver(control bool) {
 		return l
 	}
 	// Voters visit replica 1, so that the leader's part of a run is all in messages.
-	s.WrapSession = func(_ *simulation.Voter, session simulation.Session) simulation.Session { return sideDoor{session, 1} }
+	s.WrapSession = func(v *simulation.Voter, session simulation.Session) simulation.Session {
+		if l.client != nil {
+			session = l.client(v, session)
+		}
+		return sideDoor{session, 1}
+	}
 	s.Drop = func(e world.Event) bool {
 		if e.Machine == liarID && e.Message == host.KindDoor {
 			_, notes, _ := door.ParseNotes(e.Body)
@@ -76,8 +112,51 @@ func (l *liar) takeOver(control bool) {
 				l.roster = cmp.Or(l.roster, l.last)
 			}
 		}
-		return control && e.Message == host.KindPledge || e.Machine == liarID && !l.lying && l.censor != nil && l.censor(e)
+		if !pledges && e.Message == host.KindPledge {
+			return true
+		}
+		return e.Machine == liarID && !l.lying && (l.censor != nil && l.censor(e) || l.rewrites(e))
 	}
+}
+
+// rewrites reports whether it has dealt with a message of the real code to a relay.
+func (l *liar) rewrites(e world.Event) bool {
+	if e.Message != host.KindToRelay || l.alter == nil {
+		return false
+	}
+	if d := must.Get(protocol.ParseDispatch(bytes.Clone(e.Body))); l.alter(e.Peer, &d) {
+		l.send(e.Peer, e.Message, d.Encode())
+	}
+	return true
+}
+
+func (l *liar) LinkDown(peer federation.ReplicaID) {
+	if !l.patient {
+		l.Node.LinkDown(peer)
+	}
+}
+
+// readBundle stands for the other replicas, which are curious and share what they see.
+func (l *liar) readBundle(e world.Event) {
+	if e.Kind != world.Received || e.Message != host.KindToOffice {
+		return
+	}
+	d := must.Get(protocol.ParseDispatch(e.Body))
+	if d.Topic != protocol.TopicBundle || d.Run != l.roster.Run {
+		return
+	}
+	gateway := must.Get(ohttp.NewGateway(l.s.Federation.Secrets[leaf][0].Gateway))
+	var tokens []sig.PublicKey
+	for _, envelope := range d.Items {
+		request, _, err := gateway.Open(envelope)
+		tokens = append(tokens, must.Get(record.ParseCast(must.Get(request, err).Body)).Token)
+	}
+	l.bundles = append(l.bundles, tokens)
+}
+
+// sawFew reports whether some tokens of the first run came without a crowd.
+func (l *liar) sawFew() bool {
+	return slices.ContainsFunc(l.bundles, func(tokens []sig.PublicKey) bool { return len(tokens) < l.s.Manifest.Mixing.Floor })
 }
 
 func (l *liar) Peer(from federation.ReplicaID, kind host.Kind, body []byte) {
@@ -89,16 +168,25 @@ func (l *liar) Peer(from federation.ReplicaID, kind host.Kind, body []byte) {
 	case host.KindToOffice:
 		d := must.Get(protocol.ParseDispatch(body))
 		l.relayed[d.Topic] = append(l.relayed[d.Topic], d.Items...)
+		if l.alter != nil && !l.alter(from, &d) {
+			return
+		}
+		body = d.Encode()
 	case host.KindDoor:
 		if from.Replica == 2 {
 			return // that door has no voters, and would say that the liar's have left
 		}
-		_, notes, _ := door.ParseNotes(body)
-		for _, note := range notes {
+		term, notes, _ := door.ParseNotes(body)
+		for i, note := range notes {
 			if note.Kind == door.Answered {
 				l.frames = append(l.frames, note.Body)
+			} else if note.Kind == door.Joined && l.patient {
+				arrival := must.Get(door.ParseArrival(note.Body))
+				arrival.Work = 3 * time.Second
+				notes[i].Body = arrival.Encode()
 			}
 		}
+		body = door.EncodeNotes(term, notes)
 	}
 	l.Node.Peer(from, kind, body)
 }
@@ -109,21 +197,56 @@ func (l *liar) send(to federation.ReplicaID, kind host.Kind, body []byte) {
 	l.lying = false
 }
 
+func (l *liar) relays() []federation.ReplicaID { return l.s.Manifest.RelayOrder(leaf, l.roster.Run) }
+
+// about reports whether a dispatch is of the first run, and on that topic.
+func (l *liar) about(d *protocol.Dispatch, topic protocol.Topic) bool {
+	return d.Topic == topic && (l.roster == nil || d.Run == l.roster.Run)
+}
+
+func packed(spare []byte) [][]byte { return [][]byte{spare, wire.AppendDuration(nil, time.Hour)} }
+
+// skipSpare has the first run issued with a made-up spare, so that its relay is bound by none.
+func (l *liar) skipSpare(spare []byte) {
+	l.alter = func(relay federation.ReplicaID, d *protocol.Dispatch) bool {
+		if l.about(d, protocol.TopicPack) {
+			answer := protocol.Dispatch{Topic: protocol.TopicPacked, Run: d.Run, Items: packed(spare)}
+			l.host.After(0, func() { l.Node.Peer(relay, host.KindToOffice, answer.Encode()) })
+		}
+		return !l.about(d, protocol.TopicPack)
+	}
+}
+
 func (l *liar) tell(topic protocol.Topic, signed, seating []byte) {
-	l.send(l.s.Manifest.RelayOrder(leaf, l.roster.Run)[0], host.KindToRelay, pledge.News(topic, l.roster.Run, signed, seating))
+	l.send(l.relays()[0], host.KindToRelay, pledge.News(topic, l.roster.Run, signed, seating))
 }
 
 // addVictim sends a batch, whose first voter is away from its vector until the
-// relay has forgotten the run. The result says whether that voter has cast.
-func (l *liar) addVictim() (victim *simulation.Voter, cast *bool) {
-	victim, cast = addHonest(l.s, 40, time.Second, 2*time.Second)[0], new(bool)
+// relay has forgotten the run. If it is undecided, it makes its choice only then, as for
+// a referendum that it left out. Such a ballot is not the relay's to destroy.
+func (l *liar) addVictim(undecided bool) *simulation.Voter {
+	victim := addHonest(l.s, 40, time.Second, 2*time.Second)[0]
 	victim.Returns = 50 * time.Second
 	victim.Watch = func(v *simulation.Voter, p voter.Progress) {
-		if *cast = *cast || p.Stage == voter.Cast && p.Run == l.roster.Run; p.Stage == voter.Mixing {
-			v.Vanish()
+		if p.Stage != voter.Mixing {
+			return
+		}
+		if v.Vanish(); undecided {
+			v.Wallet = votertest.Undecided(v.Wallet)
 		}
 	}
-	return victim, cast
+	return victim
+}
+
+// againstEachVictim plays a lie that only pledges stop if the victim is undecided. The
+// relay's own rules must keep back a ballot that was deposited.
+func againstEachVictim(t *testing.T, lie func(l *liar, undecided bool) (linked bool)) {
+	eachWay(t, func(l *liar) bool { return lie(l, true) })
+	for _, pledges := range []bool{false, true} {
+		if lie(newLiar(t, pledges), false) {
+			t.Errorf("a deposited ballot was linked; with pledges: %v", pledges)
+		}
+	}
 }
 
 // statusWithout signs the status that the run would have had without one vector.
@@ -158,8 +281,9 @@ func (l *liar) issuing(e world.Event) (kindAt int, found bool) {
 func TestLeaderCannotNameAMemberMissingAndCountIt(t *testing.T) {
 	for name, delay := range map[string]time.Duration{"status first": 0, "outcome signed first": 100 * time.Millisecond} {
 		t.Run(name, func(t *testing.T) {
-			eachWay(t, func(l *liar) bool {
-				victim, cast := l.addVictim()
+			againstEachVictim(t, func(l *liar, undecided bool) bool {
+				victim := l.addVictim(undecided)
+				l.skipSpare(nil)
 				var began time.Duration
 				l.censor = func(e world.Event) bool {
 					if _, found := l.issuing(e); began == 0 && (found || e.Message == host.KindPledge) {
@@ -173,7 +297,7 @@ func TestLeaderCannotNameAMemberMissingAndCountIt(t *testing.T) {
 					l.muffleFollowers()
 				}
 				l.s.Run(80 * time.Second)
-				return len(l.relayed[protocol.TopicKeys]) > 0 && *cast
+				return len(l.relayed[protocol.TopicKeys]) > 0 && len(l.bundles) > 0
 			})
 		})
 	}
@@ -192,20 +316,11 @@ func (l *liar) muffleFollowers() {
 func TestLeaderCannotGiveARunTwoOutcomes(t *testing.T) {
 	for name, kind := range map[string]record.Kind{"void": record.Void, "blame": record.Blame} {
 		t.Run(name, func(t *testing.T) {
-			eachWay(t, func(l *liar) bool {
-				_, cast := l.addVictim()
-				l.muffleFollowers()
-				forked, toldOthers := false, 0
-				l.censor = func(e world.Event) bool {
-					if at, found := l.issuing(e); found && e.Peer.Replica == 2 {
-						other := slices.Clone(e.Body)
-						other[at], forked = byte(kind), true
-						l.send(e.Peer, e.Message, other)
-						l.s.After(100*time.Millisecond, func() { l.tellOutcome(kind, 2) })
-						return true
-					}
-					return e.Message == host.KindPledge || forked && e.Message == host.KindToRelay && l.s.Now() < 20*time.Second
-				}
+			againstEachVictim(t, func(l *liar, undecided bool) bool {
+				l.addVictim(undecided)
+				l.skipSpare(nil)
+				l.fork(kind, func(signed []byte) { l.tell(protocol.TopicOutcome, signed, l.roster.Seating()) })
+				toldOthers := 0
 				for _, v := range l.s.Voters[1:] {
 					v.Watch = func(_ *simulation.Voter, p voter.Progress) {
 						if p.Stage == voter.Voided {
@@ -214,14 +329,31 @@ func TestLeaderCannotGiveARunTwoOutcomes(t *testing.T) {
 					}
 				}
 				l.s.Run(80 * time.Second)
-				return toldOthers > 0 && *cast
+				return toldOthers > 0 && len(l.bundles) > 0
 			})
 		})
 	}
 }
 
-// tellOutcome adds the liar's signature to the one that a follower has offered.
-func (l *liar) tellOutcome(kind record.Kind, follower int) {
+// fork has the first run issued at one follower, and end otherwise at the other. It hands
+// that second outcome to use, and tells the relays nothing else for a while.
+func (l *liar) fork(kind record.Kind, use func(signed []byte)) {
+	l.muffleFollowers()
+	forked := false
+	l.censor = func(e world.Event) bool {
+		if at, found := l.issuing(e); found && e.Peer.Replica == 2 {
+			other := slices.Clone(e.Body)
+			other[at], forked = byte(kind), true
+			l.send(e.Peer, e.Message, other)
+			l.s.After(100*time.Millisecond, func() { use(l.signOutcome(kind, 2)) })
+			return true
+		}
+		return e.Message == host.KindPledge || forked && e.Message == host.KindToRelay && l.s.Now() < 20*time.Second
+	}
+}
+
+// signOutcome adds the liar's signature to the one that a follower has offered.
+func (l *liar) signOutcome(kind record.Kind, follower int) []byte {
 	outcome := record.Outcome{Run: l.roster.Run, Kind: kind}
 	signed := l.signer.Statement(record.PurposeOutcome, outcome.Encode())
 	digest := l.s.Manifest.StatementDigest(record.PurposeOutcome, leaf, signed.Body)
@@ -229,7 +361,7 @@ func (l *liar) tellOutcome(kind record.Kind, follower int) {
 	theirs := federation.ReplicaSignature{Replica: follower}
 	wire.NewReader(offer[bytes.Index(offer, digest[:])+len(digest):]).Fill(theirs.Signature[:])
 	signed.Signatures = append(signed.Signatures, theirs)
-	l.tell(protocol.TopicOutcome, signed.Append(nil), l.roster.Seating())
+	return signed.Append(nil)
 }
 
 // TestOpenedJoinsSeatedAgainGiveAwayANeighbour, in package shuffle, shows what the
@@ -267,4 +399,185 @@ func (l *liar) seatAgain(joins []shuffle.Join) {
 		notes = append(notes, door.Note{Kind: door.Joined, Nonce: door.Nonce(join.Pad[:]), Body: arrival.Encode()})
 	}
 	l.Node.Peer(federation.ReplicaID{Office: leaf, Replica: 2}, host.KindDoor, door.EncodeNotes(l.roster.Term, notes))
+}
+
+// A meddler is a visit in which the test may add to each step's effects.
+type meddler struct {
+	simulation.Session
+	connected func(now time.Duration, link voter.Link) []voter.Effect // to a relay, for a run
+	frame     func(link voter.Link, frame []byte) []voter.Effect
+}
+
+func (m meddler) Connected(now time.Duration, link voter.Link) []voter.Effect {
+	effects := m.Session.Connected(now, link)
+	if m.connected != nil && slices.ContainsFunc(effects, func(e voter.Effect) bool { return e.Action == voter.Send }) {
+		effects = append(effects, m.connected(now, link)...)
+	}
+	return effects
+}
+
+func (m meddler) Frame(now time.Duration, link voter.Link, frame []byte) (effects []voter.Effect) {
+	if m.frame != nil {
+		effects = m.frame(link, frame)
+	}
+	return append(effects, m.Session.Frame(now, link, frame)...)
+}
+
+// openAnywhere has voters open their keys at any relay that shows them a blame.
+func openAnywhere(l *liar) {
+	l.client = func(v *simulation.Voter, session simulation.Session) simulation.Session {
+		return meddler{Session: session, frame: func(link voter.Link, frame []byte) []voter.Effect {
+			kind, body := protocol.Split(frame)
+			if outcome, err := record.OpenOutcome(l.s.Manifest, leaf, body, l.s.Memo); kind != protocol.KindOutcome || err != nil || outcome.Kind != record.Blame {
+				return nil
+			}
+			config := shuffle.MemberConfig{Manifest: l.s.Manifest, Office: leaf, Credential: v.Credential}
+			member := must.Get(shuffle.RestoreMember(config, must.Get(voter.ParseWallet(v.Wallet)).Member))
+			return []voter.Effect{{Action: voter.Send, Link: link, Data: protocol.Frame(protocol.KindOpening, must.Get(member.Opening()))}}
+		}}
+	}
+}
+
+// With the keys and the bundle, the liar would link the whole batch. It shows the blame
+// to every relay, and the members go on to the next when the first has no news.
+func TestLeaderCannotHaveKeysOpenedAfterASpare(t *testing.T) {
+	despite(t, openAnywhere, func(l *liar) bool {
+		addHonest(l.s, 40, time.Second, 2*time.Second)
+		l.fork(record.Blame, func(signed []byte) {
+			for _, relay := range l.relays() {
+				l.send(relay, host.KindToRelay, pledge.News(protocol.TopicOutcome, l.roster.Run, signed, l.roster.Seating()))
+			}
+		})
+		l.s.Run(21 * time.Second)
+		ask := protocol.Dispatch{Topic: protocol.TopicAsk, Run: l.roster.Run}
+		l.s.Offices[leaf][0].Turn(func() { l.Node.Peer(l.relays()[0], host.KindToOffice, ask.Encode()) })
+		l.s.Run(10 * time.Second)
+		return len(l.relayed[protocol.TopicOpenings]) > 0 && len(l.bundles) > 0
+	})
+}
+
+// skipHeld has voters send their vectors without the relay's word.
+func skipHeld(l *liar) {
+	l.client = func(_ *simulation.Voter, session simulation.Session) simulation.Session {
+		return meddler{Session: session, connected: func(now time.Duration, link voter.Link) []voter.Effect {
+			return session.Frame(now, link, protocol.Frame(protocol.KindHeld, nil))
+		}}
+	}
+}
+
+// The liar wants a bundle that holds only the first place's ballot.
+func TestLeaderCannotThinABundleWithWrongPasses(t *testing.T) {
+	despite(t, skipHeld, func(l *liar) bool {
+		addHonest(l.s, 40, time.Second, 2*time.Second)
+		l.alter = func(_ federation.ReplicaID, d *protocol.Dispatch) bool {
+			if l.about(d, protocol.TopicBegin) {
+				for _, pass := range d.Items[1:] {
+					pass[0]++
+				}
+			}
+			return true
+		}
+		l.s.Run(60 * time.Second)
+		return l.sawFew()
+	})
+}
+
+// visitAgain has a voter come back after it was told that its ballot is withheld. The
+// real client then sends that ballot alone, so this control needs only a user who
+// tries again. docs/privacy.md lists it among the limits.
+func visitAgain(l *liar) {
+	l.client = func(v *simulation.Voter, session simulation.Session) simulation.Session {
+		return meddler{Session: session, frame: func(_ voter.Link, frame []byte) []voter.Effect {
+			if frame[0] == byte(protocol.KindWithheld) {
+				l.s.After(time.Second, func() { l.s.AddVoter(v.Plan).Wallet = v.Wallet })
+			}
+			return nil
+		}}
+	}
+}
+
+func TestLeaderCannotGetABallotAloneWithABadSpare(t *testing.T) {
+	for name, lie := range map[string]func(*liar){
+		"false":   func(l *liar) { l.skipSpare([]byte("junk")) },
+		"missing": func(l *liar) { l.skipSpare(nil) },
+		"for other members": func(l *liar) {
+			l.alter = func(_ federation.ReplicaID, d *protocol.Dispatch) bool {
+				if l.about(d, protocol.TopicPack) {
+					_, fewer, err := shuffle.StatusMembers(l.statusWithout(l.s.Voters[0].Credential.Public()))
+					d.Items = [][]byte{must.Get(fewer, err).Append(nil)}
+				}
+				return true
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			despite(t, visitAgain, func(l *liar) bool {
+				l.addVictim(false)
+				lie(l)
+				l.s.Run(80 * time.Second)
+				return l.sawFew()
+			})
+		})
+	}
+}
+
+// A false hello makes the liar's choice of member leave the first relay. The next has
+// been told to begin the run and to pack it, and so takes its empty lockers for the bundle.
+func TestLeaderCannotGetABallotAloneWithAFalseHello(t *testing.T) {
+	despite(t, visitAgain, func(l *liar) bool {
+		victim := addHonest(l.s, 40, time.Second, 2*time.Second)[0]
+		var began time.Duration
+		l.alter = func(_ federation.ReplicaID, d *protocol.Dispatch) bool {
+			if !l.about(d, protocol.TopicPack) {
+				return true
+			}
+			if began == 0 {
+				began = l.s.Now()
+				begin := protocol.Dispatch{Topic: protocol.TopicBegin, Run: d.Run, Items: [][]byte{make([]byte, len(protocol.Pass{}))}}
+				l.send(l.relays()[1], host.KindToRelay, begin.Encode())
+				l.send(l.relays()[1], host.KindToRelay, d.Encode())
+				place := slices.IndexFunc(l.roster.Joins, func(join shuffle.Join) bool { return join.Credential == victim.Credential.Public() })
+				hello := door.Note{Kind: door.Restart, Nonce: l.roster.Joins[place].Nonce}
+				l.send(federation.ReplicaID{Office: leaf, Replica: 1}, host.KindDoor, door.EncodeNotes(l.roster.Term, []door.Note{hello}))
+			}
+			return l.s.Now() > began+2*time.Second
+		}
+		victim.Watch = func(_ *simulation.Voter, p voter.Progress) {
+			if p.Stage == voter.Joined && began != 0 {
+				t.Error("the victim answered the hello by name")
+			}
+		}
+		l.s.Run(60 * time.Second)
+		return l.sawFew()
+	})
+}
+
+// This is a limit, which docs/privacy.md states. The relay restarts when only a slow member's
+// deposit is still to come. The liar begins the run there again, and overlooks the restart.
+func TestLiarAndARelayThatRestartsLinkAVoter(t *testing.T) {
+	t.Parallel()
+	for _, restarts := range []bool{false, true} {
+		l := newLiar(t, true)
+		addHonest(l.s, 1, 0, time.Second)[0].RoundTrip = 1500 * time.Millisecond
+		addHonest(l.s, 39, 8*time.Second, 8*time.Second)
+		var begin []byte
+		l.patient, l.alter = true, func(_ federation.ReplicaID, d *protocol.Dispatch) bool {
+			if l.about(d, protocol.TopicBegin) {
+				begin = d.Encode()
+			} else if l.about(d, protocol.TopicPacked) && len(d.Items) > 0 {
+				d.Items = packed(d.Items[0])
+			}
+			return true
+		}
+		l.s.RunUntil(time.Minute, func() bool { return len(l.frames) == 40+39 })
+		relay := l.relays()[0]
+		if m := l.s.Offices[relay.Office][relay.Replica]; restarts {
+			m.Kill()
+			m.Start()
+		}
+		l.send(relay, host.KindToRelay, begin)
+		if l.s.Run(30 * time.Second); l.sawFew() != restarts || len(l.bundles) == 0 {
+			t.Errorf("linked: %v, in %d bundles; the relay restarts: %v", l.sawFew(), len(l.bundles), restarts)
+		}
+	}
 }
