@@ -4,6 +4,7 @@ import (
 	"io"
 	"math"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"referendum/federation"
@@ -58,15 +59,75 @@ func (r *chattyRelay) Frame(conn host.Conn, frame []byte) {
 	r.Node.Frame(conn, frame)
 }
 
-func withChattyRelays(voters int, pass passer) *vote {
-	return hold(setting{voters: voters, calm: true, wrapRelay: func(v *vote, h host.Host, node simulation.Node) simulation.Node {
+func withChattyRelays(voters int, client wrapper, pass passer) *vote {
+	return hold(setting{voters: voters, calm: true, wrapVoter: client, wrapRelay: func(v *vote, h host.Host, node simulation.Node) simulation.Node {
 		return &chattyRelay{node, h, v.Manifest, pass, map[host.Conn]shuffle.RunID{}, map[shuffle.RunID]*shuffle.Recovery{}}
 	}})
 }
 
-// withoutHold has relays forward each envelope as it comes.
-func withoutHold() *vote {
-	return withChattyRelays(controlVoters, func(kind protocol.Kind, body []byte, _ *shuffle.Recovery) (protocol.Topic, [][]byte) {
+// A caster is a voter who sends its envelope itself, once it knows that the run is
+// issued, wherever the real one would claim the reply.
+type caster struct {
+	deposits bool // as the real one does; otherwise its deposit is empty
+
+	envelope []byte // as a frame
+	issued   bool
+	owes     bool // it is to send the envelope once the run is issued
+	link     voter.Link
+}
+
+func (c *caster) filter(effects []voter.Effect) (out []voter.Effect) {
+	claimed := false
+	for _, e := range effects {
+		switch sentKind(e) {
+		case protocol.KindWatch:
+			c.link = e.Link
+		case protocol.KindDeposit:
+			d := must.Get(protocol.ParseDeposit(e.Data[1:]))
+			if c.envelope, c.issued = d.Envelopes[0].Frame(protocol.KindEnvelope), false; !c.deposits {
+				e.Data = protocol.Deposit{Place: d.Place, Pass: d.Pass}.Frame()
+			}
+		case protocol.KindClaim:
+			claimed = true
+			continue
+		}
+		out = append(out, e)
+		c.issued = c.issued || reports(e, voter.Issued)
+		claimed = claimed || reports(e, voter.Issued) && !c.deposits
+	}
+	if c.owes = c.owes || claimed; c.owes && c.issued {
+		c.owes, out = false, append(out, voter.Effect{Action: voter.Send, Link: c.link, Data: c.envelope})
+	}
+	return out
+}
+
+func reports(e voter.Effect, stage voter.Stage) bool {
+	return e.Action == voter.Report && e.Progress.Stage == stage
+}
+
+func casters(deposits bool) wrapper {
+	all := map[int]*caster{}
+	return func(_ *vote, who *simulation.Voter, s simulation.Session) simulation.Session {
+		if all[who.Number] == nil {
+			all[who.Number] = &caster{deposits: deposits}
+		}
+		return filtered{s, all[who.Number].filter}
+	}
+}
+
+// castAfterOutcome has voters deposit nothing, and cast when they hear the outcome.
+func castAfterOutcome() wrapper { return casters(false) }
+
+// castAgain has a voter who missed its reply send its envelope again.
+func castAgain() wrapper { return casters(true) }
+
+var withSecondCasts = sync.OnceValue(func() *vote {
+	return hold(setting{voters: controlVoters, calm: true, wrapVoter: castAgain()})
+})
+
+// withoutDeposits has voters cast after the outcome, and relays forward each envelope as it comes.
+func withoutDeposits() *vote {
+	return withChattyRelays(controlVoters, castAfterOutcome(), func(kind protocol.Kind, body []byte, _ *shuffle.Recovery) (protocol.Topic, [][]byte) {
 		if kind != protocol.KindEnvelope {
 			return 0, nil
 		}
@@ -74,9 +135,10 @@ func withoutHold() *vote {
 	})
 }
 
-// withSharesPassedOn has relays show the office who returned shares.
+// withSharesPassedOn has relays show the office who returned shares. Like the
+// next control, it needs late voters who cast again, or there is no ballot to link.
 func withSharesPassedOn() *vote {
-	return withChattyRelays(2*controlVoters, func(kind protocol.Kind, body []byte, _ *shuffle.Recovery) (protocol.Topic, [][]byte) {
+	return withChattyRelays(2*controlVoters, castAgain(), func(kind protocol.Kind, body []byte, _ *shuffle.Recovery) (protocol.Topic, [][]byte) {
 		if kind != protocol.KindShares {
 			return 0, nil
 		}
@@ -86,7 +148,7 @@ func withSharesPassedOn() *vote {
 
 // withKeysAtOnce has relays send each key on its twelfth share.
 func withKeysAtOnce() *vote {
-	return withChattyRelays(5*controlVoters, func(kind protocol.Kind, body []byte, recovery *shuffle.Recovery) (protocol.Topic, [][]byte) {
+	return withChattyRelays(5*controlVoters, castAgain(), func(kind protocol.Kind, body []byte, recovery *shuffle.Recovery) (protocol.Topic, [][]byte) {
 		if kind != protocol.KindShares {
 			return 0, nil
 		}
@@ -94,25 +156,35 @@ func withKeysAtOnce() *vote {
 	})
 }
 
-// withEffects has each voter's effects changed or added to by alter.
-func withEffects(alter func(v *vote, who *simulation.Voter, e *voter.Effect)) *vote {
+// withErrand has each voter, who is otherwise the given client, do something more
+// at a stage. The errand is given the voter's envelope, as a frame.
+func withErrand(client wrapper, stage voter.Stage, errand func(v *vote, who *simulation.Voter, run shuffle.RunID, envelope []byte)) *vote {
+	envelopes := map[int][]byte{}
 	return hold(setting{voters: controlVoters, calm: true, wrapVoter: func(v *vote, who *simulation.Voter, s simulation.Session) simulation.Session {
-		return filtered{s, func(effects []voter.Effect) []voter.Effect {
-			for i := range effects {
-				alter(v, who, &effects[i])
+		s = filtered{s, func(effects []voter.Effect) []voter.Effect {
+			for _, e := range effects {
+				if sentKind(e) == protocol.KindDeposit {
+					envelopes[who.Number] = must.Get(protocol.ParseDeposit(e.Data[1:])).Envelopes[0].Frame(protocol.KindEnvelope)
+				} else if reports(e, stage) {
+					errand(v, who, e.Progress.Run, envelopes[who.Number])
+				}
 			}
 			return effects
 		}}
+		if client != nil {
+			s = client(v, who, s)
+		}
+		return s
 	}})
 }
 
-// tellOffice connects from a voter's address to its own office, and sends a frame if there is one.
-func (v *vote) tellOffice(who *simulation.Voter, leg protocol.Leg, frame []byte) {
+// call connects from a voter's address to a replica, and sends it some frames.
+func (v *vote) call(who *simulation.Voter, to federation.ReplicaID, leg protocol.Leg, frames ...[]byte) {
 	var link *world.Link
-	link = v.Dial(federation.ReplicaID{Office: office}, leg, world.Client{
+	link = v.Dial(to, leg, world.Client{
 		Address: who.Number, RoundTrip: fastest, Frame: func([]byte) {}, Closed: func(error) {},
 		Connected: func() {
-			if frame != nil {
+			for _, frame := range frames {
 				link.Send(frame)
 			}
 			link.Close()
@@ -120,36 +192,27 @@ func (v *vote) tellOffice(who *simulation.Voter, leg protocol.Leg, frame []byte)
 	})
 }
 
-// withoutRelay has voters hand their envelopes to the office themselves.
+// withoutRelay has voters also hand their envelopes to the office themselves.
 func withoutRelay() *vote {
-	return withEffects(func(v *vote, who *simulation.Voter, e *voter.Effect) {
-		if sentKind(*e) == protocol.KindEnvelope {
-			v.tellOffice(who, protocol.Relayed, e.Data)
-		}
+	return withErrand(nil, voter.Issued, func(v *vote, who *simulation.Voter, _ shuffle.RunID, envelope []byte) {
+		v.call(who, federation.ReplicaID{Office: office}, protocol.Relayed, envelope)
 	})
 }
 
-// withNearestRelay has voters choose a relay by where they live, which shows in their round trip.
+// withNearestRelay has voters also cast at a relay that they choose by where they
+// live, which shows in their round trip.
 func withNearestRelay() *vote {
-	runs := map[int]shuffle.RunID{}
-	return withEffects(func(v *vote, who *simulation.Voter, e *voter.Effect) {
-		if e.Action == voter.Report {
-			runs[who.Number] = e.Progress.Run
-		}
-		makePlain(e) // or each relay would miss the rest of the batch, and pass its own on
-		if e.Action == voter.Dial && e.Leg == protocol.Relayed {
-			relays := v.Manifest.RelayOrder(office, runs[who.Number])
-			e.To = relays[int(math.Log10(float64(who.RoundTrip)/float64(fastest))*float64(len(relays)))]
-		}
+	return withErrand(nil, voter.Issued, func(v *vote, who *simulation.Voter, run shuffle.RunID, envelope []byte) {
+		relays := v.Manifest.RelayOrder(office, run)
+		nearest := relays[int(math.Log10(float64(who.RoundTrip)/float64(fastest))*float64(len(relays)))]
+		v.call(who, nearest, protocol.Relayed, protocol.Watch{Office: office, Run: run}.Frame(), envelope)
 	})
 }
 
-// withReturnByName has a voter who comes back call at the office first.
+// withReturnByName has a voter who comes back call at the office, and cast again.
 func withReturnByName() *vote {
-	return withEffects(func(v *vote, who *simulation.Voter, e *voter.Effect) {
-		if e.Action == voter.Report && e.Progress.Stage == voter.Resumed {
-			v.tellOffice(who, protocol.Named, nil)
-		}
+	return withErrand(castAgain(), voter.Resumed, func(v *vote, who *simulation.Voter, _ shuffle.RunID, _ []byte) {
+		v.call(who, federation.ReplicaID{Office: office}, protocol.Named)
 	})
 }
 

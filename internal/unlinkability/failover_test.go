@@ -1,15 +1,16 @@
 package unlinkability
 
 import (
-	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
-	"referendum/internal/must"
 	"referendum/internal/simulation"
 	"referendum/internal/simulation/world"
 	"referendum/protocol"
+	"referendum/sig"
 	"referendum/voter"
 )
 
@@ -65,14 +66,20 @@ type trial struct {
 	left    time.Duration // from the arrival of most members to the close, if that is near
 	// prepare, if set, sees the vote before it starts.
 	prepare func(*vote)
-	plain   bool // the control: watchers tell the relay nothing of their batch
+	client  wrapper // a control's
+	memo    *sig.Memo
+	// away says how long each of some members is gone after its vector, by place.
+	away map[int]time.Duration
+	// company has as many voters again come, and as many stay at home. The office then
+	// keeps a final batch in reserve, which takes whoever is left out of the first.
+	company bool
 }
 
-// run returns the vote, and the time from its first invitation to its last receipt.
+// run returns the vote, and the time from its first invitation to its batch's last receipt.
 func (c trial) run() (v *vote, took time.Duration) {
-	s := setting{voters: trialSize, steady: true}
-	if c.plain {
-		s.wrapVoter = plainWatches
+	s := setting{voters: trialSize, steady: true, wrapVoter: c.client, memo: c.memo}
+	if c.company {
+		s.voters = 3 * trialSize
 	}
 	if v = newVote(s); c.prepare != nil {
 		c.prepare(v)
@@ -82,18 +89,19 @@ func (c trial) run() (v *vote, took time.Duration) {
 		arrives = v.Manifest.Referenda[0].Closes.Sub(v.Wall()) - c.left
 	}
 	var invited time.Duration
-	for place := range trialSize {
-		truth := v.observe(false)
+	for place := range min(s.voters, 2*trialSize) {
+		truth := v.observe(c.away[place] > 0)
 		plan := simulation.Plan{
 			Office: office, Place: place, Choices: voter.Choices{0: 0},
-			Arrives: arrives, RoundTrip: fastest + (slowest-fastest)*time.Duration(place)/trialSize,
+			Arrives: arrives + time.Duration(place/trialSize)*time.Second, Returns: c.away[place],
+			RoundTrip: fastest + (slowest-fastest)*time.Duration(place%trialSize)/trialSize,
 		}
 		if place == 0 {
 			plan.RoundTrip, plan.Arrives = c.slowest, arrives-9*time.Second // a slow voter waits longer for a batch
 		}
 		plan.Watch = func(who *simulation.Voter, p voter.Progress) {
 			truth(who, p)
-			if p.Stage == voter.Receipted {
+			if p.Stage == voter.Receipted && place < trialSize {
 				took = v.Now() - invited
 			}
 			if p.Stage != voter.Invited || invited != 0 {
@@ -106,23 +114,22 @@ func (c trial) run() (v *vote, took time.Duration) {
 		}
 		v.AddVoter(plan)
 	}
-	return must.Get(v, v.Finish(time.Minute)), took
+	_ = v.Finish(time.Minute + slices.Max(append(slices.Collect(maps.Values(c.away)), 0))) // v.Err keeps it
+	return v, took
 }
 
-func plainWatches(_ *vote, _ *simulation.Voter, s simulation.Session) simulation.Session {
-	return filtered{s, func(effects []voter.Effect) []voter.Effect {
-		for i := range effects {
-			makePlain(&effects[i])
-		}
-		return effects
-	}}
-}
-
-// makePlain has a Watch name only its run.
-func makePlain(e *voter.Effect) {
-	if sentKind(*e) == protocol.KindWatch {
-		watch := must.Get(protocol.ParseWatch(e.Data[1:]))
-		e.Data = protocol.Watch{Office: watch.Office, Run: watch.Run}.Frame()
+// expectOneBatch fails unless every voter's ballot came in one batch, and that whole.
+func expectOneBatch(t *testing.T, v *vote) {
+	t.Helper()
+	if err := v.Err(); err != nil {
+		t.Fatal(err)
+	}
+	o := v.officeView()
+	if len(o.batches) != 1 || len(o.batches[0].members) != len(v.Voters) {
+		t.Error("the voters were not all in one batch")
+	}
+	if o.strays > 0 || slices.ContainsFunc(o.batches, (*batch).split) {
+		t.Error("a token came apart from its batch")
 	}
 }
 
@@ -130,19 +137,19 @@ func TestABatchStaysTogetherWhenRelaysFail(t *testing.T) {
 	const s, ms = time.Second, time.Millisecond
 	for name, outages := range map[string][]outage{
 		"killed in the dial":           {{0, 0, 30 * s, kill}},
-		"killed in the hold":           {{0, 700 * ms, 30 * s, kill}},
+		"killed at the vectors":        {{0, 700 * ms, 30 * s, kill}},
 		"dark in the dial":             {{0, 0, 30 * s, dark}},
-		"dark in the hold":             {{0, 700 * ms, 30 * s, dark}},
-		"dark in a long hold":          {{0, 4 * s, 2 * s, dark}},
+		"dark at the vectors":          {{0, 700 * ms, 30 * s, dark}},
+		"dark at a slow vector":        {{0, 4 * s, 2 * s, dark}},
 		"back from a kill in the dial": {{0, 0, 100 * ms, kill}},
 		"back from dark in the dial":   {{0, 0, 100 * ms, dark}},
 		"paused in the dial":           {{0, 200 * ms, 2700 * ms, pause}},
-		"paused in the hold":           {{0, 700 * ms, 2500 * ms, pause}},
+		"paused at the vectors":        {{0, 700 * ms, 2500 * ms, pause}},
 		"paused before any watcher":    {{0, 0, 2900 * ms, pause}},
 		"paused for a moment":          {{0, 500 * ms, 800 * ms, pause}},
-		"paused as the replies come":   {{0, 7614 * ms, 3316 * ms, pause}},
+		"paused late":                  {{0, 7614 * ms, 3316 * ms, pause}},
 		"cut off for a moment":         {{0, 600 * ms, 400 * ms, cut}},
-		"deaf in the hold":             {{0, 700 * ms, 2 * s, cutIn}},
+		"deaf at the vectors":          {{0, 700 * ms, 2 * s, cutIn}},
 		"mute in the dial":             {{0, 200 * ms, 2 * s, cutOut}},
 		"the fallback is back":         {{0, 300 * ms, 30 * s, dark}, {1, 0, 3100 * ms, kill}},
 		"two are dark":                 {{0, 300 * ms, 30 * s, dark}, {1, 0, 30 * s, dark}},
@@ -154,13 +161,7 @@ func TestABatchStaysTogetherWhenRelaysFail(t *testing.T) {
 				t.Parallel()
 				v, took := trial{slowest: trip, outages: outages}.run()
 				t.Log("took", took)
-				batches := v.officeView().batches
-				if len(batches) != 1 || len(batches[0].members) != len(v.Voters) {
-					t.Fatalf("the voters were not all in one batch")
-				}
-				if b := batches[0]; b.part(b.ballots[0]) != len(v.Voters) {
-					t.Errorf("the first ballot's part had %d of %d ballots", b.part(b.ballots[0]), len(v.Voters))
-				}
+				expectOneBatch(t, v)
 				if len(outages) == 1 && trip == slowest && took > 7*s {
 					t.Errorf("one outage kept ordinary voters for %v", took)
 				}
@@ -169,17 +170,19 @@ func TestABatchStaysTogetherWhenRelaysFail(t *testing.T) {
 	}
 }
 
-func TestABallotThatMissesItsBatchAtTheCloseIsWithheld(t *testing.T) {
+func TestAMemberTooSlowForTheCloseLeavesNoBallotBehind(t *testing.T) {
 	t.Parallel()
 	v, _ := trial{slowest: verySlow, left: 11 * time.Second, outages: []outage{{0, 5 * time.Second, time.Minute, kill}}}.run()
+	if err := v.Err(); err != nil {
+		t.Fatal(err)
+	}
 	for _, who := range v.Voters {
-		result := who.Results[0]
-		if slow := who.RoundTrip == verySlow; slow != errors.Is(result.Err, voter.ErrWithheld) || slow == (result.State == voter.Saved) {
+		if result := who.Results[0]; result.State != voter.Saved && (who.RoundTrip != verySlow || result.State != voter.NotSaved) {
 			t.Errorf("a voter at %v ended as %v: %v", who.RoundTrip, result.State, result.Err)
 		}
 	}
-	if b := v.officeView().batches[0]; len(b.members) != trialSize || len(b.ballots) != trialSize-1 {
-		t.Errorf("the office saw %d ballots of %d members", len(b.ballots), len(b.members))
+	if o := v.officeView(); o.strays > 0 || slices.ContainsFunc(o.batches, (*batch).split) {
+		t.Error("a token came apart from its batch")
 	}
 }
 
@@ -201,9 +204,7 @@ func TestAWaitAtTheDoorDoesNotPartAMemberFromItsBatch(t *testing.T) {
 			return s
 		}
 	}}.run()
-	if b := v.officeView().batches[0]; b.part(b.ballots[0]) != trialSize {
-		t.Errorf("the first ballot's part had %d of %d ballots", b.part(b.ballots[0]), trialSize)
-	}
+	expectOneBatch(t, v)
 }
 
 // invitedSooner is a session whose invitation came before the others', as from a quicker door.
@@ -229,8 +230,6 @@ func TestABatchStaysTogetherWhenItsOutcomeComesAsItLeaves(t *testing.T) {
 				return s
 			}
 		}}.run()
-		if b := v.officeView().batches[0]; b.part(b.ballots[0]) != trialSize {
-			t.Errorf("with a member at %v, the first ballot's part had %d of %d ballots", trip, b.part(b.ballots[0]), trialSize)
-		}
+		expectOneBatch(t, v)
 	}
 }

@@ -2,7 +2,6 @@ package unlinkability
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/base64"
 	"encoding/hex"
 	"math"
@@ -13,7 +12,6 @@ import (
 	"time"
 
 	"referendum/internal/simulation/world"
-	"referendum/protocol"
 	"referendum/shuffle"
 )
 
@@ -38,7 +36,8 @@ func TestLeak1BallotFromTheAddressThatJoined(t *testing.T) {
 		return func(_ *batch, x ballot) func(member) float64 {
 			tag := x.Tag()
 			return func(m member) float64 {
-				return truth(x.address == m.address || bytes.Contains(m.said, x.Token[:]) || bytes.Contains(m.said, tag[:]))
+				direct := slices.ContainsFunc(x.arrivals, func(a arrival) bool { return a.address == m.address })
+				return truth(direct || bytes.Contains(m.said, x.Token[:]) || bytes.Contains(m.said, tag[:]))
 			}
 		}
 	})
@@ -75,13 +74,13 @@ func TestLeak2ChoiceOfRelay(t *testing.T) {
 					orders[b.run][relay.Replica] = i
 				}
 			}
-			return orders[b.run][x.relay.Replica]
+			return orders[b.run][x.last().relay.Replica]
 		})
 	})
 }
 
 func TestLeak3OrderOfRoundTrips(t *testing.T) {
-	control := withoutHold()
+	control := withoutDeposits()
 	t.Run("messages", func(t *testing.T) {
 		atOffice(t, control, func(*vote) suspicion { return bySlowness(func(_ *batch, x ballot) int { return x.order }) })
 	})
@@ -91,12 +90,12 @@ func TestLeak3OrderOfRoundTrips(t *testing.T) {
 			return bySlowness(func(_ *batch, x ballot) int { return offsets[x.Token] })
 		})
 	})
-	// A hold that is too short would cut off just the slowest, which the ranks of
-	// all the others would drown.
+	// The ranks of all the others would drown a leak of just the slowest.
 	t.Run("last ballots", func(t *testing.T) {
 		atOffice(t, control, func(*vote) suspicion {
 			return func(b *batch, x ballot) func(member) float64 {
-				if median := b.ballots[len(b.ballots)/2]; x.at <= median.at {
+				prompt, _ := slices.BinarySearchFunc(b.ballots, b.ballots[0].at+time.Second, func(x ballot, at time.Duration) int { return int(x.at - at) })
+				if i := b.index[x.Token]; i < prompt-2*lastFew || i >= prompt {
 					return nil
 				}
 				return func(m member) float64 { return float64(m.roundTrip) }
@@ -151,73 +150,40 @@ func withheldShares(b *batch) map[int]float64 {
 	return absent
 }
 
+// hungUp suspects those whose connection closed between their vector and the spare.
+func hungUp(b *batch) map[int]float64 {
+	absent := map[int]float64{}
+	for _, m := range b.members {
+		absent[m.place] = truth(m.hungUp <= b.packed)
+	}
+	return absent
+}
+
 func TestLeak4OneVanishesAndOneVotesLate(t *testing.T) {
+	t.Run("who hung up", func(t *testing.T) {
+		atOffice(t, withSecondCasts(), func(*vote) suspicion { return ofLateBallots(hungUp) })
+	})
 	t.Run("who returned shares", func(t *testing.T) {
 		atOffice(t, withSharesPassedOn(), func(*vote) suspicion { return ofLateBallots(withheldShares) })
 	})
 	t.Run("when keys came", func(t *testing.T) {
-		const relayTick = 50 * time.Millisecond
-		atOffice(t, withKeysAtOnce(), func(v *vote) suspicion {
-			if v == defended() {
-				return ofLateBallots(keyDelays(relayTick))
-			}
-			return ofLateBallots(keyDelays(time.Microsecond))
-		})
+		atOffice(t, withKeysAtOnce(), func(*vote) suspicion { return ofLateBallots(keyDelays) })
 	})
-	// That leak is too faint to show in a small vote, so this checks its defence directly.
-	t.Run("keys come when the office said", func(t *testing.T) {
-		var keys, punctual float64
-		told := defended().statusTimes()
-		for _, b := range defendedOffice().batches {
-			for _, came := range b.keys {
-				keys, punctual = keys+1, punctual+truth(came == told[b.run]+b.gather+world.Calm.Message.Min)
-			}
-		}
-		if t.Logf("%.0f of %.0f", punctual, keys); punctual < 0.7*keys {
-			t.Error("keys come at times that depend on who answered")
-		}
-	})
-}
-
-// statusTimes returns when a relay first passed on each run's status. It may have
-// waited for the pledge of a replica that is down, but never for a voter.
-func (v *vote) statusTimes() map[shuffle.RunID]time.Duration {
-	told := map[shuffle.RunID]time.Duration{}
-	for _, e := range v.atRelays {
-		if kind, body := protocol.Split(e.Body); e.Kind == world.FrameOut && kind == protocol.KindStatus {
-			run, _, _ := shuffle.StatusMembers(body)
-			told[run] = cmp.Or(told[run], e.At)
-		}
-	}
-	return told
 }
 
 // keyDelays works out when each neighbour's share was due at the relay. A key
 // that needed more than twelve of them shows that one of the first was absent,
-// and a key that came after just twelve shows that they were all there. The
-// relay's clock blurs the time.
-func keyDelays(blur time.Duration) func(*batch) map[int]float64 {
-	const dialTrips = 4 // from an invitation to a first answer at the relay, in the simulator
-	link := world.Calm.Message.Min
-	return func(b *batch) map[int]float64 {
-		absent := map[int]float64{}
-		usual := 1 - fraction(b.ballots, b.ballots[len(b.ballots)-1], func(x ballot) float64 { return truth(b.late(x)) })
-		for missing, came := range b.keys {
-			dueBy := func(at time.Duration) []member {
-				return slices.DeleteFunc(askedFor(b, missing), func(m member) bool {
-					return max(b.status+link+m.roundTrip, m.invited+dialTrips*m.roundTrip) > at-link
-				})
-			}
-			early, all := dueBy(came-blur), dueBy(came)
-			if len(early) < 12 && len(all) > 12 || came == b.keysDue() {
-				continue // the time says nothing
-			}
-			for _, m := range early {
-				absent[m.place] += float64(max(len(early)-11, 0))/float64(len(early)) - usual
-			}
+// and a key that came after just twelve shows that they were all there.
+func keyDelays(b *batch) map[int]float64 {
+	link, absent := world.Calm.Message.Min, map[int]float64{}
+	_, usual := setting{calm: true}.shares()
+	for missing, came := range b.keys {
+		early := slices.DeleteFunc(askedFor(b, missing), func(m member) bool { return b.status+link+m.roundTrip > came-link-time.Microsecond })
+		for _, m := range early {
+			absent[m.place] += float64(max(len(early)-11, 0))/float64(len(early)) - usual
 		}
-		return absent
 	}
+	return absent
 }
 
 // sinceContact suspects whoever called at the office most shortly before a time.
@@ -234,7 +200,7 @@ func TestLeak5ReturningVoterAsksByName(t *testing.T) {
 			if !b.late(x) {
 				return nil
 			}
-			return sinceContact(x.at)
+			return sinceContact(x.last().at)
 		}
 	})
 }

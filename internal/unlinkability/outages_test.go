@@ -1,6 +1,7 @@
 package unlinkability
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"math"
@@ -9,13 +10,13 @@ import (
 	"testing"
 	"time"
 
+	"referendum/sig"
 	"referendum/voter"
 )
 
 var trials = flag.Int("trials", 3, "batches in each case of random outages")
 
 const (
-	// blink is the longest cut that can fall between a relay's echoes.
 	blink = 100 * time.Millisecond
 	long  = 6 * time.Second
 )
@@ -29,7 +30,6 @@ type trouble struct {
 	least, most time.Duration
 	closing     bool // the batch sets out shortly before the close
 	last        bool // and as late as the office allows
-	whole       bool // no batch may be split
 }
 
 // draw strikes each of a run's first few relays at about the time that the batch may be there.
@@ -50,10 +50,10 @@ func (k trouble) draw(random *rand.Rand, trip time.Duration) trial {
 
 // A finding is what the office makes of the batches of many trials.
 type finding struct {
-	batches, split, refused int
-	// slowestApart counts the batches whose slowest member was in a part of fewer
-	// than 10, and anyApart is the mean of that count over all members.
-	slowestApart, anyApart float64
+	batches, split, strays, again, refused int
+	lost                                   []int // the trials with a refusal
+	why                                    error // of the last refusal
+	err                                    error
 	// later suspects the slower members of the ballots that came later or again,
 	// and smaller the fastest and slowest members of those in a minority.
 	later, smaller score
@@ -61,25 +61,29 @@ type finding struct {
 }
 
 func (f *finding) add(v *vote, took time.Duration) {
-	f.times = append(f.times, took)
+	f.times, f.err = append(f.times, took), cmp.Or(f.err, v.Err())
+	refused := f.refused
 	for _, who := range v.Voters {
-		f.refused += int(truth(who.Results[0].State != voter.Saved))
+		if who.Done && who.Results[0].State == voter.Saved {
+			continue
+		}
+		if f.refused++; who.Done {
+			f.why = who.Results[0].Err
+		}
 	}
-	for _, b := range v.officeView().batches {
-		f.batches++
-		// Ballots that never reach the office show it nothing, if half the batch does.
-		if size := b.part(b.ballots[0]); size == len(b.ballots) && 2*size >= len(b.members) {
+	if f.refused > refused {
+		f.lost = append(f.lost, len(f.times)-1)
+	}
+	o := v.officeView()
+	f.strays += o.strays
+	for _, b := range o.batches {
+		f.batches, f.again = f.batches+1, f.again+int(truth(len(b.ballots[0].arrivals) > 1))
+		if !b.split() {
 			continue
 		}
 		f.split++
 		ranks := slowness(b)
-		last := slices.MaxFunc(b.members, func(a, b member) int { return int(a.roundTrip - b.roundTrip) })
-		for _, x := range b.ballots {
-			apart := truth(b.part(x) < 10)
-			f.anyApart += apart / float64(len(b.members))
-			f.slowestApart += apart * truth(v.owners[x.Token] == last.credential)
-		}
-		f.later.merge(v.score([]*batch{b}, bySlowness(func(b *batch, x ballot) int { return slices.Max(b.bundles[x.Token]) })))
+		f.later.merge(v.score([]*batch{b}, bySlowness(func(_ *batch, x ballot) int { return x.last().bundle })))
 		f.smaller.merge(v.score([]*batch{b}, func(b *batch, x ballot) func(member) float64 {
 			return func(m member) float64 { return truth(2*b.part(x) < len(b.members)) * math.Abs(ranks[m.place]-0.5) }
 		}))
@@ -88,57 +92,66 @@ func (f *finding) add(v *vote, took time.Duration) {
 
 func (f *finding) String() string {
 	slices.Sort(f.times)
-	return fmt.Sprintf("%d of %d split; apart: the slowest %.0f, any member %.1f; z = %.1f later, %.1f smaller; %d refused; median %v",
-		f.split, f.batches, f.slowestApart, f.anyApart, f.later.z(), f.smaller.z(), f.refused, f.times[len(f.times)/2].Round(100*time.Millisecond))
+	return fmt.Sprintf("%d of %d split (z = %.1f later, %.1f smaller); %d came again; %d refused in %d trials; median %v",
+		f.split, f.batches, f.later.z(), f.smaller.z(), f.again, f.refused, len(f.lost), f.times[len(f.times)/2].Round(100*time.Millisecond))
 }
 
-func (k trouble) measure(trip time.Duration, trials int, plain bool) *finding {
-	f, random := new(finding), rand.New(rand.NewPCG(*seed, uint64(k.relays)))
+// measure runs trials that are drawn from one stream of the seed.
+func measure(trials int, stream uint64, draw func(*rand.Rand) trial) *finding {
+	f, random, memo := new(finding), rand.New(rand.NewPCG(*seed, stream)), sig.NewMemo(1<<14)
 	for range trials {
-		c := k.draw(random, trip)
-		c.plain = plain
+		c := draw(random)
+		c.memo = memo
 		f.add(c.run())
 	}
 	return f
 }
 
-// The kinds that are not whole are those of which docs/privacy.md says that they
-// can split a batch. They are measured, and must still save every ballot that
-// has time to come.
+// expectWhole measures a kind of trial without a very slow member, and with one. No
+// token may come apart from its batch, and only a close may cost a ballot.
+func expectWhole(t *testing.T, k trouble, stream uint64, draw func(random *rand.Rand, trip time.Duration) trial) {
+	t.Helper()
+	for _, trip := range []time.Duration{slowest, verySlow} {
+		t.Run(fmt.Sprint(k.name, "/", trip), func(t *testing.T) {
+			t.Parallel()
+			f := measure(*trials, stream, func(random *rand.Rand) trial { return draw(random, trip) })
+			if t.Log(f); f.split+f.strays > 0 || f.err != nil {
+				t.Errorf("a token came apart from its batch, or a promise was broken: %v", f.err)
+			}
+			if f.refused > 0 && !k.closing {
+				t.Errorf("ballots were lost in trials %v: %v", f.lost, f.why)
+			}
+		})
+	}
+}
+
 func TestRandomOutages(t *testing.T) {
 	stops, cuts := []fault{kill, dark}, []fault{cut, cutIn, cutOut}
 	for _, k := range []trouble{
-		{name: "one stops", relays: 1, faults: stops, most: long, whole: true},
-		{name: "two stop", relays: 2, faults: stops, most: long, whole: true},
-		{name: "three stop", relays: 3, faults: stops, most: long, whole: true},
-		{name: "one pauses", relays: 1, faults: []fault{pause}, most: long, whole: true},
-		{name: "three stop or pause", relays: 3, faults: []fault{kill, dark, pause}, most: long, whole: true},
-		{name: "cut from the office", relays: 1, faults: []fault{cutFromOffice}, most: 2 * long, whole: true},
+		{name: "one stops", relays: 1, faults: stops, most: long},
+		{name: "two stop", relays: 2, faults: stops, most: long},
+		{name: "three stop", relays: 3, faults: stops, most: long},
+		{name: "one pauses", relays: 1, faults: []fault{pause}, most: long},
+		{name: "three stop or pause", relays: 3, faults: []fault{kill, dark, pause}, most: long},
+		{name: "cut from the office", relays: 1, faults: []fault{cutFromOffice}, most: 2 * long},
 		{name: "cut from voters", relays: 1, faults: cuts, least: blink, most: long},
 		{name: "cut for a blink", relays: 1, faults: cuts, most: blink},
 		{name: "three of any kind", relays: 3, faults: append([]fault{kill, dark, pause, cutFromOffice}, cuts...), most: long},
-		{name: "one stops near the close", relays: 1, faults: stops, most: long, closing: true, whole: true},
-		{name: "one stops or pauses at the close", relays: 1, faults: []fault{kill, dark, pause}, most: long, closing: true, last: true, whole: true},
+		{name: "one stops near the close", relays: 1, faults: stops, most: long, closing: true},
+		{name: "one stops or pauses at the close", relays: 1, faults: []fault{kill, dark, pause}, most: long, closing: true, last: true},
 	} {
-		for _, trip := range []time.Duration{slowest, verySlow} {
-			t.Run(fmt.Sprint(k.name, "/", trip), func(t *testing.T) {
-				t.Parallel()
-				f := k.measure(trip, *trials, false)
-				if t.Log(f); k.whole && f.split > 0 {
-					t.Error("a batch was split")
-				}
-				if f.refused > 0 && !k.closing {
-					t.Error("a ballot was lost")
-				}
-			})
-		}
+		expectWhole(t, k, uint64(k.relays), k.draw)
 	}
 }
 
 func TestRandomOutagesAreCaughtWithoutTheDefence(t *testing.T) {
 	t.Parallel()
 	k := trouble{relays: 3, faults: []fault{kill, dark, cut, cutIn, cutOut}, least: blink, most: long}
-	f := k.measure(slowest, max(*trials, 48), true)
+	f := measure(max(*trials, 48), uint64(k.relays), func(random *rand.Rand) trial {
+		c := k.draw(random, slowest)
+		c.client = castAfterOutcome()
+		return c
+	})
 	if t.Log(f); max(f.later.z(), f.smaller.z()) < 4 {
 		t.Error("the analyses fail even without the defence")
 	}

@@ -52,7 +52,7 @@ func TestLeak7RelayMatchesThePublishedLog(t *testing.T) {
 		unsalted := withoutSalt()
 		expect(t, v.pairWithAccomplice(batches[:1]), unsalted.pairWithAccomplice(unsalted.officeView().batches[:1]))
 	})
-	if len(relay.sizes[protocol.KindEnvelope]) != 1 || len(relay.sizes[protocol.KindReply]) != 1 {
+	if len(relay.sizes[protocol.KindDeposit]) != 1 || len(relay.sizes[protocol.KindReply]) != 1 {
 		t.Errorf("envelopes or replies differ in size: %v", relay.sizes)
 	}
 }

@@ -2,6 +2,7 @@ package unlinkability
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -21,6 +22,7 @@ import (
 // recordings, their gateway key and the public record. It reads nothing else.
 type officeView struct {
 	batches []*batch
+	strays  int                        // tokens that came of runs which were not issued
 	queries map[sig.PublicKey]*arrival // for proofs, by token
 
 	manifest *federation.Manifest
@@ -31,6 +33,8 @@ type officeView struct {
 	bundles  map[uint64]int
 	last     int // numbers arrivals
 }
+
+const never = time.Duration(math.MaxInt64)
 
 // A line is a connection to one of the office's replicas.
 type line struct {
@@ -46,6 +50,8 @@ type person struct {
 	invited    time.Duration   // most recently
 	contacts   []time.Duration // connections and frames from its address
 	said       []byte
+	vector     line          // on which its last vector came
+	hungUp     time.Duration // when that line closed
 }
 
 // A member is a person in a batch.
@@ -54,31 +60,33 @@ type member struct {
 	place int
 }
 
-// An arrival is how an envelope first reached the office.
+// An arrival is how an envelope reached the office.
 type arrival struct {
 	at      time.Duration
 	order   int
 	address int // of the sender, or -1 if a relay stood between
 	relay   federation.ReplicaID
-	company int // envelopes in its bundle
 	bundle  int // numbers the bundles; one that is sent again keeps its number
 }
 
 type ballot struct {
 	record.Cast
-	arrival
+	arrival            // the first
+	arrivals []arrival // one for each bundle that it came in
 }
+
+func (x ballot) last() arrival { return x.arrivals[len(x.arrivals)-1] }
 
 // A batch is an issued run.
 type batch struct {
 	run     shuffle.RunID
 	size    int // of its ring
 	members []member
-	ballots []ballot                // in order of arrival
-	bundles map[sig.PublicKey][]int // all that each token came in
+	ballots []ballot              // in order of arrival
+	index   map[sig.PublicKey]int // in ballots, by token
 
 	status  time.Duration         // when the followers' pledges of the status left, a hop after it
-	gather  time.Duration         // how long it told the relay to keep keys back
+	packed  time.Duration         // when the spare came
 	keys    map[int]time.Duration // when each missing place's key came
 	helpers map[int]bool          // places whose shares the office saw
 }
@@ -93,6 +101,10 @@ func (v *vote) officeView() *officeView {
 		switch e.Kind {
 		case world.Connected, world.FrameIn, world.FrameOut:
 			o.fromVoter(e)
+		case world.Disconnected:
+			if p := o.people[e.Address]; p != nil && p.vector == (line{e.Machine.Replica, e.Conn}) {
+				p.hungUp = e.At
+			}
 		case world.Sent, world.Received:
 			if d, err := protocol.ParseDispatch(e.Body); err == nil && (e.Message == host.KindToOffice || e.Message == host.KindToRelay) {
 				o.fromRelay(e, d)
@@ -105,6 +117,10 @@ func (v *vote) officeView() *officeView {
 	}
 	for _, b := range o.runs {
 		if len(b.ballots) == 0 {
+			continue
+		}
+		if _, err := v.source().Transcript(b.run); err != nil {
+			o.strays += len(b.ballots)
 			continue
 		}
 		result := v.result(b.run)
@@ -140,9 +156,11 @@ func (o *officeView) fromVoter(e world.Event) {
 		p.credential, p.roundTrip = join.Credential, e.At-o.hello[line{e.Machine.Replica, e.Conn}]
 	case protocol.KindInvitation:
 		p.invited = e.At
+	case protocol.KindVector:
+		p.vector, p.hungUp = line{e.Machine.Replica, e.Conn}, never
 	case protocol.KindEnvelope:
 		parcel, _ := protocol.ParseParcel(body)
-		o.open(parcel.Body, arrival{at: e.At, address: e.Address, company: 1})
+		o.open(parcel.Body, arrival{at: e.At, address: e.Address})
 	}
 }
 
@@ -153,21 +171,22 @@ func (o *officeView) fromRelay(e world.Event, d protocol.Dispatch) {
 		switch d.Topic {
 		case protocol.TopicStatus:
 			b.status = cmp.Or(b.status, e.At+world.Calm.Message.Min)
-			b.gather = must.Get(shuffle.NewRecovery(o.manifest, office, item)).Gather()
+		case protocol.TopicPacked:
+			b.packed = cmp.Or(b.packed, e.At)
 		case protocol.TopicKeys:
 			b.keys[place] = cmp.Or(b.keys[place], e.At)
 		case topicShares:
 			b.helpers[place] = true
 		case protocol.TopicBundle:
 			o.bundles[d.Bundle] = cmp.Or(o.bundles[d.Bundle], len(o.bundles)+1)
-			o.open(item, arrival{at: e.At, address: -1, relay: e.Peer, company: len(d.Items), bundle: o.bundles[d.Bundle]})
+			o.open(item, arrival{at: e.At, address: -1, relay: e.Peer, bundle: o.bundles[d.Bundle]})
 		}
 	}
 }
 
 func (o *officeView) batch(run shuffle.RunID) *batch {
 	if o.runs[run] == nil {
-		o.runs[run] = &batch{run: run, keys: map[int]time.Duration{}, helpers: map[int]bool{}, bundles: map[sig.PublicKey][]int{}}
+		o.runs[run] = &batch{run: run, keys: map[int]time.Duration{}, helpers: map[int]bool{}, index: map[sig.PublicKey]int{}}
 	}
 	return o.runs[run]
 }
@@ -183,30 +202,42 @@ func (o *officeView) open(envelope []byte, how arrival) {
 		o.queries[query.Token] = &how
 	} else if cast, err := record.ParseCast(request.Body); err == nil {
 		b := o.batch(cast.Run)
-		before := b.bundles[cast.Token]
-		if len(before) == 0 {
-			b.ballots = append(b.ballots, ballot{cast, how})
+		if _, known := b.index[cast.Token]; !known {
+			b.index[cast.Token], b.ballots = len(b.ballots), append(b.ballots, ballot{Cast: cast, arrival: how})
 		}
-		if !slices.Contains(before, how.bundle) {
-			b.bundles[cast.Token] = append(before, how.bundle)
+		if x := &b.ballots[b.index[cast.Token]]; !slices.ContainsFunc(x.arrivals, how.sameBundle) {
+			x.arrivals = append(x.arrivals, how)
 		}
 	}
 }
+
+func (a arrival) sameBundle(other arrival) bool { return a.bundle == other.bundle }
 
 // part counts the ballots that came in just the same bundles as x. A ballot that
 // came twice stands out from those that came once.
 func (b *batch) part(x ballot) (size int) {
-	for _, bundles := range b.bundles {
-		size += int(truth(slices.Equal(bundles, b.bundles[x.Token])))
+	for _, other := range b.ballots {
+		size += int(truth(slices.EqualFunc(x.arrivals, other.arrivals, arrival.sameBundle)))
 	}
 	return size
 }
 
-// keysDue returns when keys come that were complete within the gather time.
-func (b *batch) keysDue() time.Duration { return b.status + b.gather + 2*world.Calm.Message.Min }
+// split reports whether any bundle held some of the batch's ballots and not all.
+func (b *batch) split() bool {
+	return len(b.ballots) != len(b.members) || b.part(b.ballots[0]) != len(b.members)
+}
 
-// late reports whether a ballot came a second or more after its batch's first.
-func (b *batch) late(x ballot) bool { return x.at >= b.ballots[0].at+time.Second }
+// lastFew is how many of a batch's ballots an analysis takes for the last.
+const lastFew = 4
+
+// late reports whether a ballot came a second or more after its batch's first. In
+// a batch that is whole, the last few of its last bundle are the only ones to suspect.
+func (b *batch) late(x ballot) bool {
+	if b.split() {
+		return x.last().at >= b.ballots[0].at+time.Second
+	}
+	return fraction(b.ballots, x, func(x ballot) int { return -x.last().order }) < lastFew/float64(len(b.ballots))
+}
 
 // A relayView is what an office's relays know when they pool their recordings.
 // They are also told whose address is whose.
@@ -218,14 +249,14 @@ type relayView struct {
 }
 
 func (v *vote) relayView() *relayView {
-	r := &relayView{map[int][]byte{}, map[int]int{}, map[int]int{}, map[protocol.Kind]map[int]bool{protocol.KindEnvelope: {}, protocol.KindReply: {}}}
+	r := &relayView{map[int][]byte{}, map[int]int{}, map[int]int{}, map[protocol.Kind]map[int]bool{protocol.KindDeposit: {}, protocol.KindReply: {}}}
 	senders, sent := map[string]int{}, 0
 	for i, e := range v.atRelays {
 		switch kind, body := protocol.Split(e.Body); {
 		case e.Kind == world.FrameOut && kind == protocol.KindReply:
 			r.sizes[kind][len(body)] = true
-		case e.Kind == world.FrameIn && kind == protocol.KindEnvelope:
-			parcel, _ := protocol.ParseParcel(body)
+		case e.Kind == world.FrameIn && kind == protocol.KindDeposit:
+			parcel := must.Get(protocol.ParseDeposit(body)).Envelopes[0]
 			r.sizes[kind][len(body)], senders[string(parcel.Body)] = true, e.Address
 			r.envelopes[e.Address], r.received[e.Address] = parcel.Body, i
 		case e.Kind == world.Sent && e.Message == host.KindToOffice:

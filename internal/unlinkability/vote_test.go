@@ -36,14 +36,18 @@ const (
 // A setting describes a vote. Only a control wraps anything.
 type setting struct {
 	voters  int
-	floor   int  // overrides the manifest's, behind its checks
-	calm    bool // no jammer, slow line or failover, but more dropouts and late voters
-	steady  bool // nobody drops out or is late
-	leavers int  // the first so many vanish for good in place of their commit
+	floor   int       // overrides the manifest's, behind its checks
+	calm    bool      // no jammer, slow line or failover, but more dropouts and late voters
+	steady  bool      // nobody drops out or is late
+	memo    *sig.Memo // may be shared by votes that follow one another
+	leavers int       // the first so many vanish for good in place of their commit
 
 	wrapRelay func(*vote, host.Host, simulation.Node) simulation.Node
-	wrapVoter func(*vote, *simulation.Voter, simulation.Session) simulation.Session
+	wrapVoter wrapper
 }
+
+// A wrapper is put in front of each visit of each voter.
+type wrapper func(*vote, *simulation.Voter, simulation.Session) simulation.Session
 
 // shares returns the chance of dropping out at a step, and of voting late.
 func (s setting) shares() (dropout, late float64) {
@@ -62,7 +66,7 @@ type vote struct {
 	atOffice, atRelays []world.Event
 	outages            map[federation.ReplicaID][]time.Duration // when each began
 
-	owners map[sig.PublicKey]sig.PublicKey // the credential behind each token that was cast
+	owners map[sig.PublicKey]sig.PublicKey // the credential behind each token that was deposited
 	late   map[sig.PublicKey]bool          // credentials that vanished after their vector
 	// burnt holds each token that was in a run which did not issue it, with its
 	// owner. That is more than all opened keys and late vectors tell the office.
@@ -93,7 +97,7 @@ func newVote(s setting) *vote {
 	}
 	v := &vote{owners: map[sig.PublicKey]sig.PublicKey{}, late: map[sig.PublicKey]bool{}, burnt: map[sig.PublicKey]sig.PublicKey{}}
 	v.Simulation = simulation.New(simulation.Config{
-		Seed: *seed, Federation: f,
+		Seed: *seed, Federation: f, Memo: s.memo,
 		WrapNode: func(id federation.ReplicaID, h host.Host, node simulation.Node) simulation.Node {
 			if id.Office == relayOffice && s.wrapRelay != nil {
 				return s.wrapRelay(v, h, node)
@@ -160,7 +164,7 @@ func (v *vote) observe(late bool) func(*simulation.Voter, voter.Progress) {
 				late = false
 				who.Vanish()
 			}
-		case voter.Cast:
+		case voter.Deposited:
 			v.owners[p.Ballot.Token] = credential
 		}
 	}
@@ -208,10 +212,10 @@ func (v *vote) planFailovers(arrivals time.Duration) {
 }
 
 // relayFailed reports whether a batch's first relay was down at any time from
-// its invitations to its first ballot.
+// its invitations to its last bundle.
 func (v *vote) relayFailed(b *batch) bool {
 	return slices.ContainsFunc(v.outages[v.Manifest.RelayOrder(office, b.run)[0]], func(at time.Duration) bool {
-		return b.members[0].invited-downTime <= at && at <= b.ballots[0].at
+		return b.members[0].invited-downTime <= at && at <= b.ballots[0].last().at
 	})
 }
 
@@ -250,27 +254,30 @@ func (f filtered) Closed(now time.Duration, link voter.Link, cause error) []vote
 // Without these, the other tests could pass on a vote in which nothing went wrong.
 func TestTheVoteHasEveryKindOfTrouble(t *testing.T) {
 	v := defended()
-	o := v.officeView()
+	o := defendedOffice()
 	verdicts := must.Get(v.source().Verdicts())
 	terms := map[uint64]bool{}
-	var ballots, late, alone, rebuilt, moved int
+	var ballots, late, rebuilt, again int
 	for _, b := range o.batches {
 		terms[b.run.Term()] = true
-		rebuilt, moved = rebuilt+len(b.keys), moved+int(truth(v.relayFailed(b)))
-		for _, ballot := range b.ballots {
-			ballots++
-			if v.late[v.owners[ballot.Token]] {
-				late++
-			} else if ballot.company < 10 {
-				if alone++; !v.relayFailed(b) {
-					t.Errorf("its relay did not fail, yet a ballot that was sent on time came with %d others", ballot.company-1)
-				}
-			}
+		ballots, rebuilt, again = ballots+len(b.ballots), rebuilt+len(b.keys), again+int(truth(len(b.ballots[0].arrivals) > 1))
+		for _, m := range b.members {
+			late += int(truth(v.late[m.credential]))
 		}
 	}
-	t.Logf("%d ballots in %d batches (%d lost their relay) over %d terms; %d blames, %d rebuilt keys, %d burnt tokens, %d late voters; %d on time and with fewer than 10",
-		ballots, len(o.batches), moved, len(terms), len(verdicts), rebuilt, len(v.burnt), late, alone)
+	t.Logf("%d ballots in %d batches (%d came again from a spare) over %d terms; %d blames, %d rebuilt keys, %d burnt tokens, %d late voters",
+		ballots, len(o.batches), again, len(terms), len(verdicts), rebuilt, len(v.burnt), late)
 	if slices.Contains([]int{len(terms) - 1, len(verdicts), rebuilt, len(v.burnt), late}, 0) {
 		t.Error("some kind of trouble is missing")
+	}
+}
+
+func TestNoTokenComesApartFromItsBatch(t *testing.T) {
+	o := defendedOffice()
+	if i := slices.IndexFunc(o.batches, (*batch).split); i >= 0 || o.strays > 0 {
+		t.Errorf("batch %d is split, or %d tokens came of runs that were not issued", i, o.strays)
+	}
+	if !slices.ContainsFunc(withSecondCasts().officeView().batches, (*batch).split) {
+		t.Error("no batch is split even without the defence")
 	}
 }

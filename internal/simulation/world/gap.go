@@ -12,6 +12,8 @@ type Gap struct {
 	Machine     *Machine
 	From, Until time.Duration // on the world's clock
 	In, Out     bool
+	Addresses   []int   // of the only voters whom it strikes, if any are given
+	Passes      float64 // the share of packets that get through all the same
 }
 
 // The waits before a lost packet is first sent again, as in Linux.
@@ -22,11 +24,13 @@ const (
 
 // through returns when a packet passes the machine's door that is first there at
 // the given time, and needs the given directions.
-func (m *Machine) through(at, timeout time.Duration, in, out bool) time.Duration {
+func (l *Link) through(at, timeout time.Duration, in, out bool) time.Duration {
+	w := l.machine.world
 	lost := func(g Gap) bool {
-		return g.Machine == m && g.From <= at && at < g.Until && (in && g.In || out && g.Out)
+		return g.Machine == l.machine && g.From <= at && at < g.Until && (in && g.In || out && g.Out) &&
+			(g.Addresses == nil || slices.Contains(g.Addresses, l.client.Address)) && !w.Chance(g.Passes)
 	}
-	for ; slices.ContainsFunc(m.world.Gaps, lost); timeout *= 2 {
+	for ; slices.ContainsFunc(w.Gaps, lost); timeout *= 2 {
 		at += timeout
 	}
 	return at
@@ -39,9 +43,9 @@ func (l *Link) arrival(last *time.Duration) time.Duration {
 	now, way, timeout := m.world.now, trip/2+m.Lag, trip+max(trip, leastTimeout)
 	switch {
 	case last == &l.down:
-		return max(*last, m.through(now, timeout, false, true)+way)
+		return max(*last, l.through(now, timeout, false, true)+way)
 	case l.process == nil:
-		return m.through(max(*last, now+way), synTimeout, true, true)
+		return l.through(max(*last, now+way), synTimeout, true, true)
 	}
-	return m.through(max(*last, now+way), timeout, true, false)
+	return l.through(max(*last, now+way), timeout, true, false)
 }
