@@ -581,3 +581,29 @@ func TestLiarAndARelayThatRestartsLinkAVoter(t *testing.T) {
 		}
 	}
 }
+
+// This is a limit too. The liar spoils the reply to one token, whose owner then claims it
+// at the next relay. That relay's first question comes a few of the owner's round trips later.
+func TestLiarTimesTheOwnerOfASpoiltReply(t *testing.T) {
+	t.Parallel()
+	const slow = 1500 * time.Millisecond
+	for owner := range 4 {
+		l := newLiar(t, true)
+		addHonest(l.s, 1, 0, time.Second)[0].RoundTrip = slow
+		addHonest(l.s, 39, 8*time.Second, 8*time.Second)
+		var spoilt, asked time.Duration
+		l.alter = func(relay federation.ReplicaID, d *protocol.Dispatch) bool {
+			if d.Topic == protocol.TopicReplies && spoilt == 0 {
+				token := must.Get(voter.ParseWallet(l.s.Voters[owner].Wallet)).Tokens[0].Key.Public()
+				d.Items[slices.Index(l.bundles[0], token)][0]++
+				spoilt = l.s.Now()
+			} else if d.Topic == protocol.TopicAsk && relay != l.relays()[0] {
+				asked = cmp.Or(asked, l.s.Now())
+			}
+			return true
+		}
+		if l.s.Run(time.Minute); asked == 0 || asked-spoilt > slow != (owner == 0) {
+			t.Errorf("the owner's round trip is %v, and the next relay asked after %v", l.s.Voters[owner].RoundTrip, asked-spoilt)
+		}
+	}
+}
