@@ -2,7 +2,8 @@
 
 [docs/privacy.md](../docs/privacy.md) has the method and the current results. This is how the measurement
 was chosen, and the leaks that it found. Unless a rehearsal is named, figures are from
-`go test ./internal/unlinkability -v`, in simulated time.
+`go test ./internal/unlinkability -v`, in simulated time. All but the first and last sections are of the design
+in which a relay held envelopes for a time, which [deposits](deposit.md) replaced.
 
 ## Ranks, not only hits
 
@@ -176,4 +177,33 @@ now has a simulated case.
 One storm in 50,000 then showed a cost of waiting for half the batch: a fallback relay with only five returning voters kept them past the close, and for
 a minute more. The rule now applies only if a member is on time (`329b302`).
 
-What is left is listed in [docs/privacy.md](../docs/privacy.md#when-a-relay-fails).
+## With deposits
+
+The same trials and seeds, 300 of each, before (`dd8f3e1`) and after (`f41bcc8`). Each cell is for a slowest member at 0.2 s, and at 1.5 s.
+A split now means any bundle that lacks a member's ballot, where half a batch used to pass. Before, no voter was refused in any of these rows.
+
+| outage | split, before | after | median, before | after | voters refused, after |
+| --- | --- | --- | --- | --- | --- |
+| one relay stops | 0, 0 | 0, 0 | 2.8 s, 18 s | 0.6 s, 9.7 s | 0, 0 |
+| three stop | 0, 0 | 0, 0 | 9.3 s, 31 s | 0.6 s, 11.5 s | 6, 2 |
+| one pauses | 0, 0 | 0, 0 | 2.5 s, 9.6 s | 0.6 s, 6.1 s | 67, 0 |
+| cut from the office | 0, 0 | 0, 0 | 4.3 s, 9.9 s | 0.6 s, 6.1 s | 0, 0 |
+| cut from voters | 3, 1 | 0, 0 | 5.6 s, 17 s | 0.6 s, 6.1 s | 97, 45 |
+| the same, under 0.1 s | 3, 2 | 0, 0 | 1.1 s, 8.4 s | 0.6 s, 6.1 s | 70, 2 |
+| the same, from before the invitation | 26, 76 | 0, 0 | 5.6 s, 17 s | 2.6 s, 6.2 s | 306, 42 |
+| three of any kind | 15, 8 | 0, 0 | 4.3 s, 17 s | 0.6 s, 6.1 s | 81, 13 |
+
+The medians flatter the change. A run now takes 0.6 s, and outages are drawn over 1.2 s, so about half come when it is over. That is why
+new trials strike at the moments when ballots change hands.
+
+The price is in the last column. A lost packet used to make a ballot late. Now it leaves its voter out, and in a town of 40 there is no second batch.
+
+In three votes of 12,000, no analysis had a z above 2.2 before, or above 2.3 after. The late voters' ballots used to come apart from their batches, and now none of
+35,873 does. So the analyses of late ballots had nothing to guess, and got the last four of each bundle. Their controls need voters who cast again.
+The check that keys come at a stated time went with that defence.
+
+The controls "without pledges" stopped succeeding, because the relay destroys the deposits of a run that it was told another story of. Pledges
+still have two jobs. They protect a token that is cast outside the bundle, and they alone stop opened joins from being seated again.
+
+Reading the new code for what still travels alone found four links, each of which has a test: a withheld ballot's second visit, a liar with a relay that
+restarts, a spoilt reply, and a proof query on a voter's return. They are listed in [docs/privacy.md](../docs/privacy.md#what-one-liar-can-still-do).
