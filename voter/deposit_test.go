@@ -29,6 +29,23 @@ func (w *town) replace(v *simulation.Voter, kind protocol.Kind, with []byte) {
 	}
 }
 
+// moveToNextRelay spoils the first frame of a kind that v gets, so that it leaves its
+// relay. That frame is then the first thing that the next relay says.
+func (w *town) moveToNextRelay(v *simulation.Voter, kind protocol.Kind) {
+	var kept []byte
+	w.tamper = func(to *simulation.Voter, frame []byte) []byte {
+		switch got, _ := protocol.Split(frame); {
+		case to == v && kept == nil && got == kind:
+			kept = frame
+			return nil
+		case to == v && kept != nil && got >= protocol.KindWatch && w.count(v, voter.Watching) == 2:
+			w.tamper = nil
+			return kept
+		}
+		return frame
+	}
+}
+
 // record returns the effects that v will have, without cutting any.
 func (w *town) record(v *simulation.Voter) *[]voter.Effect {
 	effects := new([]voter.Effect)
@@ -95,6 +112,21 @@ func TestTheSameDepositGoesOnANewConnection(t *testing.T) {
 	}
 }
 
+func TestARunThatIsVoidBeforeItsListIsLeftAtOnce(t *testing.T) {
+	w := newTown(t)
+	v := w.add(func(p *simulation.Plan) {
+		p.Watch = func(v *simulation.Voter, progress voter.Progress) {
+			if progress.Stage == voter.Invited && w.count(v, voter.Invited) == 1 {
+				w.Leader(home).Pause()
+			}
+		}
+	})
+	w.serve(v)
+	if w.wantSaved(v); w.count(v, voter.Voided) != 1 || w.count(v, voter.LeftOut)+w.count(v, voter.Retrying) > 0 {
+		t.Errorf("want a void run, and no wait for the silent leader: %+v", w.stages(v))
+	}
+}
+
 func TestSecretsGoOnlyWhereTheDepositIsHeld(t *testing.T) {
 	for name, c := range map[string]struct {
 		news, secret protocol.Kind
@@ -116,7 +148,7 @@ func TestSecretsGoOnlyWhereTheDepositIsHeld(t *testing.T) {
 				v := w.add(nil)
 				effects := w.record(v)
 				if c.trouble(w); moves {
-					w.replace(v, c.news, nil)
+					w.moveToNextRelay(v, c.news)
 				}
 				w.serve(v)
 				if w.wantSaved(v); sent(*effects, c.secret) != want {

@@ -79,8 +79,7 @@ func (s *Session) fromRelay(kind protocol.Kind, body []byte) error {
 	case news && s.step == awaitList:
 		// Until the deposit is held, news may be of the last run on this connection.
 		if s.held {
-			s.out.report(Progress{Stage: LeftOut, Run: s.run})
-			s.startOver()
+			s.missRun(kind, body)
 		}
 		return nil
 	case kind == protocol.KindStatus:
@@ -95,6 +94,22 @@ func (s *Session) fromRelay(kind protocol.Kind, body []byte) error {
 		return nil
 	}
 	return unexpected(kind)
+}
+
+// missRun leaves a run that is past its vectors without this voter's. If it is void
+// and the office has not said so itself, its leader has probably failed.
+func (s *Session) missRun(kind protocol.Kind, body []byte) {
+	why := LeftOut
+	if kind == protocol.KindOutcome {
+		outcome, err := record.OpenOutcome(s.config.Manifest, s.config.Office, body, s.config.Memo)
+		if err == nil && outcome.Kind == record.Void {
+			why = Voided
+			s.preferSigner(body)
+			s.named.open(s.now)
+		}
+	}
+	s.out.report(Progress{Stage: why, Run: s.run})
+	s.startOver()
 }
 
 // answerStatus passes over a status that the member refuses: the outcome, which
