@@ -67,7 +67,7 @@ func TestVoteAndVerify(t *testing.T) {
 	ctx, kill := context.WithCancel(t.Context())
 	defer kill()
 	err = begin(ctx, bob, wallet, func(p voter.Progress) {
-		if p.Stage == voter.Issued {
+		if p.Stage == voter.Mixing {
 			kill()
 		}
 	})
