@@ -35,5 +35,17 @@ every time. After the run is issued, a relay cannot tell a late member from one 
 | A member misses its reply | it casts again; it claims the reply; all get the bundle's leaves | It claims the reply by its envelope's label. A second cast shows the office a late token. Leaves would be smaller, but refusals would need a new form |
 | A member who casts or opens its keys, never both | trust the pledges; tie both to one connection | One connection. A member gives shares and openings only where its deposit was confirmed, and that relay never passes a blame after it has made a spare. With pledges alone, a lying majority could have linked a whole batch where it could link one voter before |
 
-No ballot comes late any more, so three defences had nothing left to defend, and went: rebuilt keys leave as soon as
-they are whole, the office keeps a member's connection until the outcome, and a rerun uses both connections again.
+## What we got wrong
+
+The first version is `33faae2`. An independent review of it found these.
+
+- **We let the office see who leaves.** No ballot came late any more, so we kept the named connection open for a quick rerun, and sent
+  rebuilt keys as soon as they were whole. But a voter who returns after the relay has forgotten the run makes it send the bundle again. If that voter
+  then checks their receipt, the query names a token just after a signal that only a known leaver can have caused. Both defences are back.
+- **A false spare was answered with *withheld*.** One lying replica could so make a voter of its choice cast again, alone. The first relay now signs the spare, and a false one is passed over.
+- **The leader checked that the relay had not restarted,** which a lying leader need not do. A deposit now says how long ago its invitation came, and the relay refuses one that is older than itself.
+- **We fitted the vector's deadline to the dial, with 100 ms of slack.** That is less than one retransmission. A cut of under 0.1 s then left members out, and in a town of 40, which has no second
+  batch, it stranded 70 voters in 38 trials of 300. A longer deadline would have been paid by most batches, for their silent dropouts. So a voter whose vector waits for the relay keeps telling the office so,
+  and gets up to 2 s more. If it still has no word and no later batch is likely, the run is void and moves to another relay.
+- **A cheat on a slow line could run out the final batch's clock,** since its vector was now due after five of its round trips. Slow voters now dial 6 s ahead, and a
+  batch that can do without them stops waiting when only a rerun's time is left.

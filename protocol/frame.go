@@ -40,13 +40,13 @@ const (
 	KindInvitation Kind = 4 // to the voter
 	KindCommit     Kind = 5 // to the office
 	KindList       Kind = 6 // to the voter
-	KindVector     Kind = 7 // to the office, once the relay holds the Deposit
+	KindVector     Kind = 7 // to the office, once the relay holds the Deposit; it then hangs up
 	KindRefusal    Kind = 8 // to the voter: a signed Refusal
 	KindRelay      Kind = 9 // to the voter: Relay
 
 	// The relayed leg.
 	KindWatch    Kind = 16 // to the relay, first, and again for the rerun of a failed run: Watch
-	KindWaiting  Kind = 17 // to the voter, empty: the relay is there
+	KindWaiting  Kind = 17 // to the voter, empty: the relay is there. Also to the office, while a vector waits for KindHeld
 	KindStatus   Kind = 18 // to the voter
 	KindShares   Kind = 19 // to the relay
 	KindOutcome  Kind = 20 // to the voter: a federation.Statement of a record.Outcome

@@ -8,8 +8,7 @@ import (
 )
 
 // A Hello invites one join. It comes first, and again whenever the voter must
-// start over with fresh keys. One who has sent a vector answers it only after
-// learning, through the relay, that the run gave them nothing.
+// start over with fresh keys before having sent a vector.
 type Hello struct {
 	Term  uint64
 	Nonce [8]byte
@@ -70,6 +69,10 @@ func ParseQueued(body []byte) (q Queued, err error) {
 	q.Waiting, q.Needed = r.U32(), r.U32()
 	return q, r.Done()
 }
+
+// WaitingGap is the time from a voter's nth KindWaiting in a run to its next. It
+// grows, so that a relay's overload does not become the office's.
+func WaitingGap(n int) time.Duration { return 200 * time.Millisecond << min(max(n-2, 0), 2) }
 
 // A Relay tells a waiting voter which relay to dial now, because a batch is about
 // to start. It is a hint: the voter uses that connection only if the run id picks

@@ -20,7 +20,7 @@ type Watch struct {
 // after so many of the run's relays have failed. It grows with each round of them,
 // so that no office is too slow to be waited for.
 func NewsLimit(failures, relays int) time.Duration {
-	return 8 * time.Second * time.Duration(1+min(failures/relays, 100))
+	return 6 * time.Second * time.Duration(1+min(failures/relays, 100))
 }
 
 // Frame encodes w.
@@ -43,15 +43,18 @@ type Pass [16]byte
 // A Deposit leaves a voter's ballots with its run's first relay, before its vector.
 // The relay sends them only if the run is issued with that place as a member.
 type Deposit struct {
-	Place     int
-	Pass      Pass
+	Place int
+	Pass  Pass
+	// Since is the time since the invitation. A relay that has started in that time
+	// may have lost the others' deposits, and takes none.
+	Since     time.Duration
 	Envelopes []Parcel // each of EnvelopeSize bytes
 }
 
 // Frame encodes d.
 func (d Deposit) Frame() []byte {
 	b := append(wire.AppendU16([]byte{byte(KindDeposit)}, d.Place), d.Pass[:]...)
-	return wire.AppendList(b, d.Envelopes, func(b []byte, p Parcel) []byte { return append(append(b, p.ID), p.Body...) })
+	return wire.AppendList(wire.AppendDuration(b, d.Since), d.Envelopes, func(b []byte, p Parcel) []byte { return append(append(b, p.ID), p.Body...) })
 }
 
 // ParseDeposit decodes the body of a frame.
@@ -59,6 +62,7 @@ func ParseDeposit(body []byte) (d Deposit, err error) {
 	r := wire.NewReader(body)
 	d.Place = r.U16()
 	r.Fill(d.Pass[:])
+	d.Since = r.Duration()
 	d.Envelopes = wire.ReadList(r, federation.MaxLanes, func(r *wire.Reader) Parcel {
 		return Parcel{ID: uint8(r.U8()), Body: r.Take(EnvelopeSize)}
 	})

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"referendum/federation"
 	"referendum/internal/wire"
@@ -17,6 +18,7 @@ const purposeStatus sig.Purpose = "status"
 type status struct {
 	run     RunID
 	list    sig.Digest
+	gather  time.Duration
 	members Places
 	missing []dealer // those who committed and sent no vector, by ascending place
 }
@@ -29,7 +31,7 @@ type dealer struct {
 }
 
 func (s *status) encode() []byte {
-	b := slices.Concat(s.run[:], s.list[:])
+	b := appendHint(slices.Concat(s.run[:], s.list[:]), s.gather)
 	b = wire.AppendU8(s.members.Append(b), len(s.missing))
 	for _, d := range s.missing {
 		b = append(append(append(wire.AppendU16(b, d.place), d.credential[:]...), d.pad[:]...), d.hashes...)
@@ -69,7 +71,7 @@ func parseStatus(body []byte) (*status, error) {
 	r, s := wire.NewReader(body), new(status)
 	r.Fill(s.run[:])
 	r.Fill(s.list[:])
-	s.members = ReadPlaces(r)
+	s.gather, s.members = readHint(r), ReadPlaces(r)
 	s.missing = make([]dealer, r.U8())
 	for i := range s.missing {
 		d := &s.missing[i]
@@ -85,12 +87,12 @@ func parseStatus(body []byte) (*status, error) {
 	return s, r.Done()
 }
 
-// A Recovery is the relay's side of a run. It rebuilds the pad keys of the missing.
+// A Recovery is the relay's side of a run. It rebuilds the pad keys of the
+// missing, so that the office learns the keys but not who was there to help.
 type Recovery struct {
 	status *status
 	shares [][]share // of each missing member, up to threshold
 	keys   [][]byte
-	spoilt bool
 	missed []int // for each missing member, shares that missed their hashes
 }
 
@@ -106,6 +108,9 @@ func NewRecovery(m *federation.Manifest, office int, status []byte) (*Recovery, 
 // Run returns the run that the status is of.
 func (r *Recovery) Run() RunID { return r.status.run }
 
+// Gather returns how long from the status the relay must keep keys back; see [Run].
+func (r *Recovery) Gather() time.Duration { return r.status.gather }
+
 // Members returns the places whose vector came.
 func (r *Recovery) Members() Places { return r.status.members }
 
@@ -115,9 +120,6 @@ func (r *Recovery) Concerns(place int) bool {
 	return !r.status.members.Has(place) ||
 		slices.ContainsFunc(r.status.missing, func(d dealer) bool { return adjacent(place, d.place, r.status.members.size) })
 }
-
-// Done reports whether the office needs no more: every key is whole, or one is spoilt.
-func (r *Recovery) Done() bool { return r.spoilt || len(r.keys) == len(r.status.missing) }
 
 // Keys returns all the items for [Run.AddKey] so far.
 func (r *Recovery) Keys() [][]byte { return slices.Clone(r.keys) }
@@ -179,6 +181,5 @@ func (r *Recovery) add(i int, s share) {
 	if secret, _, ok := rebuild(have, d.credential, d.pad); ok {
 		item = keyItem{dealer: d.place, secret: secret}
 	}
-	r.spoilt = r.spoilt || item.spoilt != nil
 	r.keys = append(r.keys, item.append(nil))
 }

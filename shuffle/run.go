@@ -3,6 +3,7 @@ package shuffle
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"referendum/federation"
 	"referendum/internal/wire"
@@ -24,6 +25,12 @@ const (
 // waited long enough. The Add methods are cheap and keep the bytes that they
 // are given; the signatures are checked together when the step closes.
 type Run struct {
+	// Gather, set before CloseVectors, is how long the status tells the relay to
+	// keep keys back. It should be enough for most members to answer. A key sent
+	// on its twelfth share would tell the office, which knows every round trip,
+	// whether one of the twelve fastest neighbours has vanished.
+	Gather time.Duration
+
 	signer  *federation.Signer
 	step    step
 	present Places // who has answered the step under way, or the last one
@@ -142,7 +149,7 @@ func (r *Run) CloseVectors() ([]byte, error) {
 }
 
 func (r *Run) signStatus() []byte {
-	s := status{run: r.roster.Run, list: r.list.digest(), members: r.present}
+	s := status{run: r.roster.Run, list: r.list.digest(), gather: r.Gather, members: r.present}
 	for place := range r.missing().All() {
 		d := dealer{place: place, credential: r.roster.Joins[place].Credential, pad: r.roster.Joins[place].Pad}
 		for _, dealt := range r.commits[place].Shares {
@@ -199,6 +206,8 @@ func (r *Run) Decode(roll *federation.Roll) ([]byte, Result, error) {
 		return nil, Result{}, ErrOutOfTurn
 	}
 	r.step = takingOpenings
+	// A proof of spoilt shares tells which members were there to return them, so
+	// a run in which the office has seen one must never be issued.
 	if len(r.keys) < r.missing().Len() || r.anySpoilt() {
 		return nil, Result{}, fmt.Errorf("%w: the key of a missing member was not rebuilt", ErrJammed)
 	}

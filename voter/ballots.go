@@ -2,6 +2,7 @@ package voter
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -23,9 +24,26 @@ type parcel struct {
 
 // A deposit is what a member has for the relay and from the office, while its vector waits for both.
 type deposit struct {
-	frame []byte
-	list  []byte // nil until it has come
+	protocol.Deposit
+	invited time.Duration
+	list    []byte // nil until it has come
+
+	waits    int // times that the office has been told that the vector waits
+	nextWait time.Duration
 }
+
+func (d *deposit) sayAt() time.Duration {
+	if d == nil || d.waits == 0 {
+		return never
+	}
+	return d.nextWait
+}
+
+// errSpoilt marks a false reply to a deposited ballot, which only a lie can cause.
+var errSpoilt = errors.New("a false reply")
+
+// spoiltPause bounds the random wait after one. It is long beside any dial.
+const spoiltPause = 30 * time.Second
 
 func (s *Session) addParcel(t *Token, sendAt time.Duration) *parcel {
 	id := uint8(slices.Index(s.config.office().Referenda, t.Referendum))
@@ -51,12 +69,13 @@ func (s *Session) prepareDeposit() error {
 			d.Envelopes = append(d.Envelopes, protocol.Parcel{ID: p.id, Body: p.envelope.sealed})
 		}
 	}
-	s.deposit = &deposit{frame: d.Frame()}
+	s.deposit = &deposit{Deposit: d, invited: s.now}
 	return nil
 }
 
 func (s *Session) sendDeposit() {
-	s.relayed.send(s.deposit.frame)
+	s.deposit.Since = s.now - s.deposit.invited
+	s.relayed.send(s.deposit.Frame())
 	for i := range s.parcels {
 		s.reportSent(Deposited, &s.parcels[i])
 	}
@@ -161,13 +180,15 @@ func (s *Session) takeReply(body []byte) error {
 		token.Receipt, progress.Stage, progress.Receipt = receipt, Receipted, receipt
 	case refused && (refusal.Code == protocol.Closed || refusal.Code == protocol.TokenUsed):
 		token.Refused, progress.Stage, progress.Err = refusal.Code, Refused, refusal
-	case refused && refusal.Code.Temporary() && !p.deposited:
+	case p.deposited:
+		// A relay keeps the reply, so only another relay can get a new one.
+		return fmt.Errorf("%w: %w", errSpoilt, err)
+	case refused && refusal.Code.Temporary():
 		p.sendAt = s.now + max(refusal.RetryAfter, leastPause)
 		return nil
 	default:
 		// A majority signed for this token, so one replica's other refusals are
-		// no reason to give it up. A relay keeps the reply to a deposited ballot, so
-		// only another relay can get a new one.
+		// no reason to give it up.
 		return err
 	}
 	s.out.report(progress)

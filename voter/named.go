@@ -48,9 +48,6 @@ func (s *Session) fromOffice(line *line, kind protocol.Kind, body []byte) error 
 	}
 	line.deadline = s.now + namedSilence + s.reach
 	switch {
-	case s.step == awaitOutcome:
-		s.overhear(kind, body)
-		return nil
 	case kind == protocol.KindRefusal:
 		return s.refused(body)
 	case kind == protocol.KindQueued:
@@ -63,7 +60,9 @@ func (s *Session) fromOffice(line *line, kind protocol.Kind, body []byte) error 
 	case kind == protocol.KindInvitation && s.step == awaitInvitation:
 		return s.commit(body)
 	case kind == protocol.KindList && s.step == awaitList:
-		s.deposit.list = body
+		if s.deposit.list = body; !s.held {
+			s.sayWaiting()
+		}
 		return s.sendVector()
 	case kind == protocol.KindList && s.step == awaitHello:
 		return nil // of a run that the relay has already said is past this step
@@ -71,17 +70,7 @@ func (s *Session) fromOffice(line *line, kind protocol.Kind, body []byte) error 
 	return unexpected(kind)
 }
 
-// overhear keeps the hello of a rerun. It is no proof that the run is over, so the
-// voter answers only once the relay has said so. If that relay does not soon, it
-// has probably failed.
-func (s *Session) overhear(kind protocol.Kind, body []byte) {
-	if kind == protocol.KindHello {
-		s.hello, s.newsBy = body, min(s.newsBy, s.now+newsAfterHello+s.reach)
-	}
-}
-
 func (s *Session) join(body []byte) error {
-	s.hello = nil
 	hello, err := protocol.ParseHello(body)
 	if err != nil {
 		return err
@@ -142,6 +131,14 @@ func (s *Session) newToken(referendum int) sig.PublicKey {
 	return t.Key.Public()
 }
 
+// sayWaiting keeps the office from taking a voter whose deposit is held up for a dropout.
+func (s *Session) sayWaiting() {
+	d := s.deposit
+	d.waits++
+	d.nextWait = s.now + protocol.WaitingGap(d.waits)
+	s.named.send(protocol.Frame(protocol.KindWaiting, nil))
+}
+
 // sendVector answers the list, once the relay holds the ballots. That order is
 // what keeps a batch whole: whoever is a member has its ballots in the bundle.
 func (s *Session) sendVector() error {
@@ -158,6 +155,8 @@ func (s *Session) sendVector() error {
 	// that can ask the relay whether the vector arrived.
 	s.save()
 	s.named.send(protocol.Frame(protocol.KindVector, vector))
+	// Whatever the office says next, it must not learn who is still listening.
+	s.named.close()
 	s.allowFallbacks()
 	s.out.report(Progress{Stage: Mixing, Run: s.run})
 	return nil

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"referendum/federation"
 	"referendum/internal/wire"
@@ -17,9 +16,6 @@ import (
 // by the credential or names it.
 
 var errNoNews = errors.New("the relay has no news from the office")
-
-// newsAfterHello is how long a run's outcome may lag behind the hello of its rerun.
-const newsAfterHello = 300 * time.Millisecond
 
 // watch starts on the run's relays. A deposit can go only to the first.
 func (s *Session) watch() {
@@ -121,6 +117,7 @@ func (s *Session) answerStatus(body []byte) {
 		s.leave(LeftOut)
 	case err == nil && shares != nil && s.held:
 		s.relayed.send(protocol.Frame(protocol.KindShares, shares))
+		s.expectNews()
 	}
 }
 
@@ -164,7 +161,6 @@ func (s *Session) takeTokens(outcome *record.Outcome) {
 		for i := range s.wallet.Tokens {
 			s.wallet.Tokens[i].Issued = true
 		}
-		s.closeNamed()
 		lanes := s.member.Lanes()
 		s.member, s.wallet.Member, s.relayed.failures = nil, nil, 0
 		if !s.resumed {

@@ -20,7 +20,7 @@ var (
 	// shuffle's rules. The voter drops its tokens, but the relay may have sent the deposit.
 	ErrUnsafe = errors.New("the office broke the rules that keep a ballot secret")
 	// ErrWithheld means that a relay says the batch's bundle lacks this ballot, which
-	// only a server that lies can cause. Another visit sends it all the same, alone.
+	// only a relay that lies can cause. Another visit sends it all the same, alone.
 	ErrWithheld = errors.New("the relay says that the batch went without this ballot, which was then kept back because the office could have guessed whose it is")
 )
 

@@ -22,7 +22,7 @@ const (
 	awaitHello step = iota
 	awaitInvitation
 	awaitList
-	// From here on the voter says nothing by name, until it is known to be out.
+	// From here on the named leg is closed, until the voter is known to be out.
 	awaitOutcome
 	awaitReceipts
 	finished
@@ -58,7 +58,6 @@ type Session struct {
 	// held says that the relay has confirmed the deposit on the present connection.
 	// Only that relay knows whether the ballots have left, so only it gets any secret.
 	held    bool
-	hello   []byte // for a rerun, if it came before the outcome
 	parcels []parcel
 	newsBy  time.Duration // when a relay that only says it is there is given up
 	resumed bool          // the run was begun in an earlier visit
@@ -168,6 +167,9 @@ func (s *Session) Timer(now time.Duration) []Effect {
 	if s.relayed.chosen != nil && s.newsBy <= now {
 		s.fail(&s.relayed, s.relayed.chosen, errNoNews)
 	}
+	if s.deposit.sayAt() <= now {
+		s.sayWaiting()
+	}
 	s.sendParcels()
 	return s.flush()
 }
@@ -187,7 +189,7 @@ func (s *Session) find(link Link) (*leg, *line) {
 func (s *Session) flush() []Effect {
 	s.named.dial(s.now)
 	s.relayed.dial(s.now)
-	at := min(s.named.deadline(), s.relayed.deadline())
+	at := min(s.named.deadline(), s.relayed.deadline(), s.deposit.sayAt())
 	if s.relayed.chosen != nil {
 		at = min(at, s.newsBy, s.nextParcel())
 	}
@@ -219,17 +221,7 @@ func (s *Session) advance() {
 		return
 	}
 	s.startOver()
-	if hello := s.hello; hello != nil {
-		s.check(&s.named, s.named.chosen, s.join(hello))
-	} else {
-		s.named.open(s.now)
-	}
-}
-
-// closeNamed leaves the office, and with it any offer of a rerun.
-func (s *Session) closeNamed() {
-	s.named.close()
-	s.hello = nil
+	s.named.open(s.now)
 }
 
 func (s *Session) finish() {
@@ -272,10 +264,6 @@ func (s *Session) check(l *leg, line *line, err error) {
 func (s *Session) fail(l *leg, line *line, cause error) {
 	switch line {
 	case s.named.chosen:
-		if s.step == awaitOutcome {
-			s.closeNamed()
-			return
-		}
 		s.startOver()
 	case s.relayed.chosen:
 		s.held = false
@@ -286,6 +274,10 @@ func (s *Session) fail(l *leg, line *line, cause error) {
 	} else if errors.Is(cause, ErrNoReason) && l == &s.named && wait > 0 {
 		// Every replica has failed, and may have said that it is busy.
 		wait = max(wait, s.backOff(leastBlindBackOff, longestBlindBackOff))
+	}
+	if errors.Is(cause, errSpoilt) {
+		// When the next relay asks for the run would tell the office this voter's round trip.
+		wait += time.Duration(s.random() % uint64(spoiltPause))
 	}
 	wait = s.jitter(wait)
 	l.dialAt = s.now + wait

@@ -21,10 +21,7 @@ type blame struct {
 
 func (r *run) beginBlame() {
 	r.stage, r.blame = openings, &blame{}
-	r.expectBack(0)
-	for place := range r.shuffle.Members().All() {
-		r.c.restart(r.members[place])
-	}
+	r.expectBack()
 	r.c.useRelay(r.relay) // to which the members stay connected
 	r.setTimer(r.c.Host.Now()+openingTime+r.allAnswer(), func() {
 		r.blame.final = true

@@ -5,7 +5,6 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/ballotbox"
-	"referendum/internal/door"
 	"referendum/internal/queue"
 	"referendum/internal/wire"
 	"referendum/protocol"
@@ -22,9 +21,8 @@ type decoded struct {
 // summed goes on from the vectors: to the relay if a key is missing, and
 // otherwise straight to the sum.
 func (r *run) summed(status []byte, err error) {
-	if err != nil && r.pending > len(r.members)/2 {
-		r.lost = true // members send no vector until the relay has their ballots
-	}
+	// Members send no vector until the relay has their ballots.
+	r.lost = r.lost || err != nil && r.pending > len(r.members)/2 || r.wouldStrand()
 	if r.cut(); err != nil || r.lost {
 		r.propose(ballotbox.Claim{Kind: record.Void})
 		return
@@ -35,8 +33,22 @@ func (r *run) summed(status []byte, err error) {
 		return
 	}
 	now := r.c.Host.Now()
-	r.stage, r.keysDue = keys, now+2*(r.mostAnswer()+r.slack)
+	r.stage, r.keysDue = keys, now+2*(r.shuffle.Gather+r.link+r.slack)
 	r.setTimer(now+2*r.allAnswer()+busyRelay, r.decode)
+}
+
+// wouldStrand reports whether going on would leave out voters whom the relay has
+// failed, and for whom no later batch is likely. A voter has that said of it once,
+// and only while there is time for two more runs, since it may be a cheat.
+func (r *run) wouldStrand() bool {
+	c, now, failed := r.c, r.c.now(), 0
+	for _, v := range r.members {
+		if p := c.pasts[v.index]; v.pending && v.stuck && (p == nil || p.cuts == 0) {
+			failed++
+		}
+	}
+	return failed > 0 && c.queue.PastLastCall(r.lanes, now) < c.manifest.Mixing.LastCall-2*rerunTime &&
+		!c.queue.Promises(r.lanes, failed, now, c.absent())
 }
 
 // Relayed takes what a relay has for a run. An item that is false, or that comes
@@ -138,8 +150,7 @@ func (r *run) applied(kind record.Kind) {
 	case record.Issued:
 		r.issued()
 	case record.Void:
-		// Members may have to hear of it from another relay, or join at another door.
-		r.expectBack(dialTrips)
+		r.expectBack()
 		r.rerun()
 	case record.Verdict:
 		r.rerun()
@@ -148,14 +159,12 @@ func (r *run) applied(kind record.Kind) {
 }
 
 func (r *run) issued() {
-	c := r.c
 	for place, v := range r.members {
-		if !r.shuffle.Members().Has(place) {
+		if r.shuffle.Members().Has(place) {
+			delete(r.c.pasts, v.index)
+		} else {
 			r.drop(v)
-			continue
 		}
-		delete(c.pasts, v.index)
-		c.unseat(v, door.Done)
 	}
 }
 

@@ -106,7 +106,7 @@ func (c *Coordinator) useRelay(index int) {
 func (c *Coordinator) forgetDials(lost func(*voter) bool) {
 	c.next.told = slices.DeleteFunc(c.next.told, func(v *voter) bool {
 		if v.run == nil && lost(v) {
-			v.dialled, v.linked = 0, false
+			v.dialled = 0
 		}
 		return v.run != nil || v.dialled == 0 || c.present[v.index] != v
 	})

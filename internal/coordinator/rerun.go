@@ -5,12 +5,15 @@ import (
 	"time"
 
 	"referendum/internal/door"
+	"referendum/protocol"
 )
 
 const (
 	// maxAwait bounds the wait for the members of a void run. It holds up every
 	// short batch, the final one too, and a slow member may never come.
 	maxAwait = 1500 * time.Millisecond
+	// rejoinTrips is the round trips of a new connection.
+	rejoinTrips = 3
 
 	// A new leader lets the old one's voters come back before it starts a short
 	// batch without them: for regather, and then for as long as they keep coming.
@@ -30,10 +33,18 @@ type absence struct {
 }
 
 // expectBack notes when each member should have heard that the run is void, and
-// have joined again, given so many round trips for new connections.
-func (r *run) expectBack(trips time.Duration) {
+// have joined again. One who has sent a vector hears it from a relay, which may have
+// to be the next, and then needs a new connection.
+func (r *run) expectBack() {
 	for _, v := range r.members {
-		v.due = r.c.Host.Now() + r.answerTime(v) + trips*v.roundTrip
+		need := r.answerTime(v)
+		if !r.c.seated(v) {
+			need += rejoinTrips * v.roundTrip
+		}
+		if need = min(need, maxAwait); r.lost && v.listed && !r.c.seated(v) {
+			need += protocol.RelaySilence + min(2*dialTrips*v.roundTrip, maxAwait)
+		}
+		v.due = r.c.Host.Now() + need
 	}
 }
 
@@ -68,11 +79,11 @@ func (r *run) await(members []*voter) {
 	var wait time.Duration
 	few, spare := len(members)/8, time.Duration(0)
 	if c.queue.PastLastCall(r.lanes, c.now()) >= 0 {
-		few, spare = 0, r.slack // whoever is left behind may find no other batch
+		few, spare = 0, min(r.slack, maxAwait) // whoever is left behind may find no other batch
 	}
 	pasts := make([]*past, len(members))
 	for i, v := range members {
-		a := &absence{due: min(v.due+spare, now+maxAwait), few: few, keeps: -1}
+		a := &absence{due: v.due + spare, few: few, keeps: -1}
 		if r.blame != nil {
 			a.keeps = r.relay
 		}
@@ -92,7 +103,6 @@ func (r *run) await(members []*voter) {
 func (c *Coordinator) welcomeBack(v *voter, p *past) {
 	if a := p.awaited; a != nil && a.keeps == c.next.index {
 		c.countOn(v)
-		v.linked = true
 	}
 	c.stopAwaiting(p)
 }

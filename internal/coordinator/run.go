@@ -96,9 +96,7 @@ func (r *run) beginStep(s stage) {
 		if v.pending = r.c.seated(v); v.pending {
 			r.pending++
 		}
-		if s == vectors {
-			v.depositing = r.depositing(v)
-		}
+		v.needs = v.allowed
 	}
 	r.deadline = 0
 	r.review()
@@ -113,6 +111,10 @@ func (r *run) answer(v *voter, frame []byte) {
 		err = r.shuffle.AddCommit(v.place, body)
 	case r.stage == vectors && kind == protocol.KindVector:
 		err = r.shuffle.AddVector(v.place, body)
+		delete(r.c.seats, v.seat) // the door has hung up
+	case r.stage == vectors && kind == protocol.KindWaiting:
+		r.watch.waits(v, r.c.Host.Now(), r.link)
+		return
 	default:
 		return
 	}
@@ -181,6 +183,7 @@ func (r *run) endStep() {
 		return
 	}
 	var status []byte
+	r.shuffle.Gather = r.gatherTime()
 	r.work(func() { status, err = r.shuffle.CloseVectors() }, func() { r.summed(status, err) })
 }
 
@@ -223,7 +226,7 @@ func (r *run) drop(v *voter) {
 // log need not hear of it.
 func (r *run) abandon() {
 	r.c.News.Abandon(r.id)
-	r.expectBack(0)
+	r.expectBack()
 	r.rerun()
 	r.end()
 }

@@ -1,11 +1,11 @@
 package coordinator
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"referendum/internal/door"
+	"referendum/protocol"
 )
 
 // A step waits for each member as long as that member needs, not for a fixed
@@ -22,6 +22,9 @@ const (
 	// dialTrips is the round trips from cause to dial to the first frame at the
 	// other end: half to hear, three to connect and half to send.
 	dialTrips = 4
+	// depositPatience is the extra time of a deposit that is held up. TCP sends a lost
+	// packet again at least twice in it, and the first of a dial once.
+	depositPatience = 2 * time.Second
 	// busyRelay is the extra time of a relay that answers probes, but not a run's needs.
 	busyRelay = 4 * time.Second
 	// openingTime covers the wallet's write before an opening, and the relay's tick.
@@ -60,6 +63,7 @@ type stopwatch struct {
 	began      time.Duration
 	slowUntil  time.Duration // a batch that can do without its slow members waits no longer for them
 	floor      int
+	answers    int
 	notBefore  time.Duration   // the step goes on at least until then
 	late       []time.Duration // by how much each answer exceeded its usual time, ascending
 }
@@ -77,9 +81,29 @@ func (r *run) newStopwatch() stopwatch {
 }
 
 func (s *stopwatch) answered(v *voter, now time.Duration) {
-	late := max(now-s.began-v.depositing-v.usual, 0)
-	at, _ := slices.BinarySearch(s.late, late)
-	s.late = slices.Insert(s.late, at, late)
+	s.answers++
+	s.heard(v, now)
+}
+
+// heard times a member's first word in the step.
+func (s *stopwatch) heard(v *voter, now time.Duration) {
+	if v.waits == 0 {
+		late := max(now-s.began-v.usual, 0)
+		at, _ := slices.BinarySearch(s.late, late)
+		s.late = slices.Insert(s.late, at, late)
+	}
+}
+
+// waits gives more time to a member who says that its vector waits for the relay.
+// It must keep saying so, and so a dropout is soon known from a lost packet. A
+// dial at the invitation always fits; the way there is at worst that by the office.
+func (s *stopwatch) waits(v *voter, now, link time.Duration) {
+	s.heard(v, now)
+	v.waits++
+	dial := (dialTrips + 1) * (v.allowed + link)
+	limit := max(dial, min(dial+depositPatience, s.slowUntil-s.began))
+	next := now - s.began + protocol.WaitingGap(v.waits)
+	v.needs, v.stuck = min(next, limit), next >= limit
 }
 
 // slack grows with the load, which makes everyone late alike: it is the lateness
@@ -94,21 +118,24 @@ func (s *stopwatch) slack() time.Duration {
 
 // deadline returns when to stop waiting for the members who are pending.
 func (s *stopwatch) deadline(members []*voter) time.Duration {
-	var pending int
+	var silent int
 	var longest, clipped time.Duration
 	for _, v := range members {
 		if !v.pending {
 			continue
 		}
-		needs := v.depositing + v.allowed
-		if pending, longest = pending+1, max(longest, needs); v.ticket.Slow() {
+		if v.waits == 0 {
+			silent++
+		}
+		needs := v.needs
+		if longest = max(longest, needs); v.ticket.Slow() {
 			needs = min(needs, s.slowUntil-s.began)
 		}
 		clipped = max(clipped, needs)
 	}
-	if pending > len(members)/4 {
+	if silent > len(members)/4 {
 		longest += longest + stall
-	} else if len(s.late) >= s.floor {
+	} else if s.answers >= s.floor {
 		longest = clipped
 	}
 	if s.final {
@@ -116,18 +143,6 @@ func (s *stopwatch) deadline(members []*voter) time.Duration {
 	}
 	due := s.began + longest + s.slack()
 	return max(due, min(due+stall, s.trustUntil), s.notBefore)
-}
-
-// depositing returns how much longer a member needs until the relay can confirm its
-// deposit, for which its vector waits. It began to dial the relay when it was told
-// to, or else when its invitation came. Its way there is at worst that by the office.
-func (r *run) depositing(v *voter) time.Duration {
-	trip := v.roundTrip + r.link
-	held := r.invited + trip
-	if !v.linked {
-		held = max(held, cmp.Or(v.dialled, r.invited)+dialTrips*trip)
-	}
-	return max(held+r.link-r.c.Host.Now(), 0)
 }
 
 // answerTime returns how long a member needs to hear through the relay and answer.
@@ -141,13 +156,13 @@ func (r *run) allAnswer() (longest time.Duration) {
 	return longest
 }
 
-// mostAnswer returns how long four members in five usually need. Nearly every key
-// has twelve shares by then.
-func (r *run) mostAnswer() time.Duration {
+// gatherTime returns how long four members in five need to return their shares.
+// Nearly every key has twelve by then, whoever has vanished.
+func (r *run) gatherTime() time.Duration {
 	needs := []time.Duration{0}
 	for place := range r.shuffle.Members().All() {
 		needs = append(needs, r.members[place].usual)
 	}
 	slices.Sort(needs)
-	return needs[len(needs)*4/5] + 2*r.link
+	return needs[len(needs)*4/5]
 }

@@ -39,16 +39,17 @@ type voter struct {
 	allowed   time.Duration // what it may take, before any slack for load
 	keepAlive time.Duration // when the next one is due
 
-	early      int           // how many more times the voter may be told to dial a relay
-	dialled    time.Duration // when it was told to dial the next run's, or its own run's; else zero
-	linked     bool          // it kept that connection from its last run
-	depositing time.Duration // what its deposit still needed when the list went out
+	early   int           // how many more times the voter may be told to dial a relay
+	dialled time.Duration // when it was told to dial the next run's, or its own run's; else zero
 
 	run     *run // nil while waiting
 	place   int
 	due     time.Duration // back in the queue, once the run is void
 	listed  bool          // was sent the list, and so may have saved a vector
 	pending bool          // the run waits for this voter's answer
+	waits   int           // times that it has said that its vector waits for the relay
+	needs   time.Duration // for its next word, from the start of the step
+	stuck   bool          // it has waited for the relay as long as it may
 	next    *parked       // the voter's next join, if it came during a blame
 }
 
@@ -148,17 +149,14 @@ func (c *Coordinator) signed(v *voter, refusal protocol.Refusal) []byte {
 }
 
 // restart has the door ask a connected voter for a fresh join.
-func (c *Coordinator) restart(v *voter) { c.unseat(v, door.Restart) }
-
-func (c *Coordinator) seated(v *voter) bool { return c.seats[v.seat] == v }
-
-// unseat ends a connected voter's stay with a note to its door.
-func (c *Coordinator) unseat(v *voter, kind door.Kind) {
+func (c *Coordinator) restart(v *voter) {
 	if c.seated(v) {
-		c.Outbox.Add(v.door, door.Note{Kind: kind, Nonce: v.nonce})
+		c.Outbox.Add(v.door, door.Note{Kind: door.Restart, Nonce: v.nonce})
 		delete(c.seats, v.seat)
 	}
 }
+
+func (c *Coordinator) seated(v *voter) bool { return c.seats[v.seat] == v }
 
 // keepAlive tells the voters who have heard nothing lately that they still
 // wait. It comes from the leader, not the door, so that silence also shows a

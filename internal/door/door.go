@@ -5,7 +5,6 @@
 package door
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -23,6 +22,9 @@ const (
 	joinTime = 10 * time.Second
 	// retryAfter is when a voter who found no leader may try again.
 	retryAfter = time.Second
+
+	// maxWaits is more than a voter says in several runs whose relays all fail.
+	maxWaits = 256
 
 	drainTime = 2 * time.Second
 	drainPoll = 15 * time.Millisecond
@@ -56,9 +58,9 @@ type guest struct {
 	accepted time.Duration
 	nonce    Nonce
 	greeted  time.Duration
-	quickest time.Duration // of its joins, after their hellos
 	expect   protocol.Kind // the one frame that the voter may send now, or 0
 	stale    int           // frames that may still come in answer to an earlier hello
+	waits    int           // times that the voter has said that it waits for the relay
 	stop     func()        // of the timer that runs until the voter has joined
 }
 
@@ -117,6 +119,11 @@ func (d *Door) Frame(conn host.Conn, frame []byte) bool {
 	}
 	kind, body := protocol.Split(frame)
 	switch {
+	case kind == protocol.KindWaiting && len(body) == 0 && g.waits < maxWaits:
+		// At any other time, it has crossed with a new hello.
+		if g.waits++; g.expect == protocol.KindVector {
+			d.tell(letter{Note: Note{Answered, g.nonce, frame}})
+		}
 	case kind == 0 || kind != g.expect:
 		d.unexpected(g)
 	case kind == protocol.KindJoin:
@@ -124,6 +131,10 @@ func (d *Door) Frame(conn host.Conn, frame []byte) bool {
 	default:
 		g.expect = 0
 		d.tell(letter{Note: Note{Answered, g.nonce, frame}})
+		if kind == protocol.KindVector {
+			// The office must not see when, or whether, a member goes away.
+			d.hangUp(g)
+		}
 	}
 	return true
 }
@@ -161,9 +172,7 @@ func (d *Door) join(g *guest, body []byte) {
 	}
 	g.stop()
 	g.expect, g.stale = 0, 0
-	// The join for a rerun also waits for the relay's news, which is no part of the round trip.
-	g.quickest = min(now-g.greeted, cmp.Or(g.quickest, now-g.greeted))
-	arrival := &Arrival{Voter: voter, RoundTrip: g.quickest, Work: request.Work, Waited: request.Waited, Read: d.Host.Wall(), Pass: request.Pass, Join: join}
+	arrival := &Arrival{Voter: voter, RoundTrip: now - g.greeted, Work: request.Work, Waited: request.Waited, Read: d.Host.Wall(), Pass: request.Pass, Join: join}
 	d.tell(letter{Note{Kind: Joined, Nonce: g.nonce}, g, arrival})
 }
 
@@ -204,8 +213,6 @@ func (d *Door) Note(note Note) {
 		}
 	case note.Kind == Restart:
 		d.greet(g)
-	case note.Kind == Done:
-		d.hangUp(g)
 	case note.Kind == Dismiss:
 		d.Host.Reply(g.conn, note.Body)
 		d.hangUp(g)

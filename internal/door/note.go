@@ -20,7 +20,7 @@ type Kind uint8
 const (
 	// To the leader.
 	Joined   Kind = 1 // an encoded Arrival
-	Answered Kind = 2 // the voter's frame: a commit or a vector
+	Answered Kind = 2 // the voter's frame: a commit, waiting, or a vector and goodbye
 	Left     Kind = 3 // the voter's connection closed
 	Asked    Kind = 4 // a relay wants news of a run; no nonce
 	Drained  Kind = 5 // all who had connected before a Drain have joined or gone; its body
@@ -31,7 +31,6 @@ const (
 	Dismiss Kind = 18 // the same, and then hang up
 	Restart Kind = 19 // start the voter over with a new hello
 	Drain   Kind = 20 // last call has passed; no nonce
-	Done    Kind = 21 // the voter has its tokens: hang up
 )
 
 // ForDoor reports whether notes of this kind come from the leader.

@@ -9,6 +9,11 @@ import (
 // Needed returns the fewest voters with which a batch starts before last call.
 func (q *Queue[V]) Needed() int { return q.losses.cover(q.mixing.Floor) }
 
+// Promises reports whether so many more voters would very likely get a batch by last call.
+func (q *Queue[V]) Promises(lanes Lanes, more int, now time.Time, absent int) bool {
+	return q.length+more+q.forecast.atLeast(now, -q.PastLastCall(lanes, now), absent) >= q.Needed()
+}
+
 // final returns when the last batch of those who asked in time is due.
 func (q *Queue[V]) final(lastCall time.Time) time.Time {
 	if lastCall.After(q.settled) {

@@ -14,10 +14,10 @@ import (
 // the voters. A member who lost its connection claims its reply by the envelope's
 // label. The office then sees nothing, or the whole bundle again.
 
-// A ballot is one envelope of a run's bundle, and then the reply to it.
-type ballot struct {
-	order           int
-	envelope, reply []byte // the envelope is nil once it is answered
+// ballots is a run's bundle, and then the replies to it.
+type ballots struct {
+	envelopes [][]byte // nil once all are answered
+	replies   map[ohttp.Label][]byte
 }
 
 // A claim asks for a ballot's reply, under the voter's own number for it.
@@ -33,30 +33,26 @@ func (run *run) issued() bool { return run.kind == record.Issued }
 func (w *watcher) claiming() bool { return len(w.claims) > 0 }
 
 func (r *Relay) setBallots(run *run, envelopes [][]byte) {
-	run.ballots = make(map[ohttp.Label]*ballot, len(envelopes))
-	for i, envelope := range envelopes {
-		run.ballots[ohttp.LabelOf(envelope)] = &ballot{order: i, envelope: envelope}
+	run.ballots = &ballots{envelopes, make(map[ohttp.Label][]byte, len(envelopes))}
+	for _, envelope := range envelopes {
+		run.ballots.replies[ohttp.LabelOf(envelope)] = nil
 	}
-	r.keep(run, len(run.ballots))
+	r.keep(run, len(envelopes))
 }
 
-// post sends the envelopes of the run's bundle that have no reply.
+// post sends the run's bundle. It goes whole every time, also if a part was answered.
 func (r *Relay) post(run *run) {
-	var unanswered []*ballot
-	for _, b := range run.ballots {
-		if b.envelope != nil {
-			unanswered = append(unanswered, b)
-		}
-	}
-	slices.SortFunc(unanswered, func(a, b *ballot) int { return a.order - b.order })
-	parcels := make([]parcel, len(unanswered))
-	for i, b := range unanswered {
-		parcels[i] = parcel{b.envelope, func(reply []byte, err error) {
-			if run.sending--; errors.Is(err, ErrNoAnswer) {
+	b, failed := run.ballots, false
+	parcels := make([]parcel, len(b.envelopes))
+	for i, envelope := range b.envelopes {
+		parcels[i] = parcel{envelope, func(reply []byte, err error) {
+			b.replies[ohttp.LabelOf(envelope)], failed = reply, failed || errors.Is(err, ErrNoAnswer)
+			switch run.sending--; {
+			case run.sending > 0:
+			case failed:
 				r.sendAway(run)
-				return
-			}
-			if b.envelope, b.reply = nil, reply; run.sending == 0 {
+			default:
+				b.envelopes = nil
 				r.answerAll(run)
 			}
 		}}
@@ -100,23 +96,17 @@ func (r *Relay) answer(w *watcher) {
 		w.claims = nil // the outcome tells it so
 	}
 	for ; w.claiming(); w.claims = w.claims[1:] {
-		switch b := run.ballots[w.claims[0].label]; {
-		case b == nil:
-			r.refuseClaims(w)
+		switch reply, found := run.ballots.replies[w.claims[0].label]; {
+		case !found:
+			w.claims = nil
+			r.tell(w, withheldFrame)
 			return
-		case b.envelope != nil:
+		case run.ballots.envelopes != nil:
 			r.post(run)
 			return
 		default:
-			r.tell(w, protocol.Parcel{ID: w.claims[0].id, Body: b.reply}.Frame(protocol.KindReply))
+			r.tell(w, protocol.Parcel{ID: w.claims[0].id, Body: reply}.Frame(protocol.KindReply))
 		}
-	}
-}
-
-func (r *Relay) refuseClaims(w *watcher) {
-	if w.claiming() {
-		w.claims = nil
-		r.tell(w, withheldFrame)
 	}
 }
 

@@ -22,6 +22,7 @@ const maxKept = 1 << 16
 
 var (
 	errPasses       = errors.New("it does not give a pass for each place of a ring")
+	errNotFirst     = errors.New("it begins a run that has another first relay")
 	errOtherMembers = errors.New("it names other members than earlier news did")
 	errPacked       = errors.New("it asks for the keys of a run whose ballots have left")
 )
@@ -42,6 +43,9 @@ func (r *Relay) begin(o *office, from int, d protocol.Dispatch) error {
 		slices.ContainsFunc(d.Items, func(pass []byte) bool { return len(pass) != len(protocol.Pass{}) }) {
 		return errPasses
 	}
+	if r.first(o, d.Run) != r.self {
+		return errNotFirst
+	}
 	run := r.run(o, d.Run)
 	if run == nil || run.lockers != nil || run.shut() {
 		return nil
@@ -58,13 +62,17 @@ func (r *Relay) begin(o *office, from int, d protocol.Dispatch) error {
 	return nil
 }
 
+func (r *Relay) first(o *office, id shuffle.RunID) federation.ReplicaID {
+	return r.manifest.RelayOrder(o.index, id)[0]
+}
+
 // shut reports whether it is too late for a deposit to make anyone a member.
 func (run *run) shut() bool { return run.kind != 0 || run.members.Size() > 0 }
 
 // takeDeposit takes one deposit for each Watch. It may come before the run has begun here.
 func (r *Relay) takeDeposit(w *watcher, body []byte) bool {
 	deposit, err := protocol.ParseDeposit(body)
-	if err != nil || w.deposit != nil {
+	if err != nil || w.deposit != nil || deposit.Since > r.host.Now()-r.started {
 		return false
 	}
 	w.deposit = &deposit

@@ -116,7 +116,7 @@ func TestJunkDoesNotCrowdOutAnOpening(t *testing.T) {
 	if !slices.ContainsFunc(s.got(protocol.TopicOpenings), passedOn) {
 		t.Error("the last opening did not reach the office")
 	}
-	if kept := len(s.runList[0].recovery.openings); kept > maxOpenings {
+	if kept := len(s.runList[0].recovery.openings.items); kept > maxOpenings {
 		t.Errorf("the relay keeps %d openings", kept)
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"referendum/internal/ohttp"
 	"referendum/protocol"
 	"referendum/record"
 	"referendum/shuffle"
@@ -55,7 +54,7 @@ type run struct {
 
 	// ballots is the run's bundle. It is nil until the run is issued, and at
 	// another relay than the first until the spare has come.
-	ballots map[ohttp.Label]*ballot
+	ballots *ballots
 	sending int // of its envelopes that the office has yet to answer
 
 	late      []parcel // envelopes that were not deposited
@@ -174,7 +173,7 @@ func (r *Relay) ask(isDue func(*run) bool) {
 		// Half a tick early, so that a timer's lateness never skips one.
 		run.askTo, run.askAt, asks = to+1, now+askEvery-tick/2, asks+cost
 		r.send(run.office, to, protocol.Dispatch{Topic: topic, Run: run.id})
-		r.sendRecovered(run)
+		r.sendRecovered(run, true)
 	}
 }
 

@@ -11,19 +11,21 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/must"
+	"referendum/internal/ohttp"
 	"referendum/internal/wire"
 	"referendum/protocol"
 	"referendum/shuffle"
 	"referendum/sig"
 )
 
-// A spare is a run's shuffled bundle, encrypted for the office's relays. It is in
-// the log entry that issues the run. So if the first relay fails, any other can
-// send the very same bundle, and no member has to send its ballot again.
+// A spare is a run's shuffled bundle, encrypted for the office's relays and signed
+// by the first. It is in the log entry that issues the run. So if that relay fails, any
+// other can send the very same bundle, and no member has to send its ballot again.
 
 const (
-	spareVersion = 1
-	spareLabel   = "referendum/1 spare key"
+	spareVersion             = 1
+	spareLabel               = "referendum/1 spare key"
+	purposeSpare sig.Purpose = "spare"
 	// maxWrap is more than the size in bytes of a key that is sealed for one relay.
 	maxWrap = 128
 )
@@ -53,10 +55,26 @@ func spareCipher(secret [32]byte) cipher.AEAD {
 	return must.Get(cipher.NewGCMWithRandomNonce(must.Get(aes.NewCipher(secret[:]))))
 }
 
-// subject ties a spare to its run and members, so it opens only for an outcome with
-// just those. It covers the head too, so it opens at every relay or at none.
-func (run *run) subject(head []byte) []byte {
-	return run.members.Append(slices.Concat(head, run.id[:]))
+// digest ties a spare to its run and members, so it serves only an outcome with just those.
+func (r *Relay) digest(run *run, unsigned []byte) sig.Digest {
+	return sig.Hash(r.manifest.Hash, purposeSpare, run.id[:], run.members.Append(nil), unsigned)
+}
+
+// makeSpare pads the bundle as if every member had as many envelopes as the one
+// with most, since the office sees its size also in runs that it then voids.
+func (r *Relay) makeSpare(run *run) []byte {
+	o, most := run.office, 0
+	if o.spareKey == nil {
+		o.spareKey = newSpareKey(r.manifest, o.index, sig.Random(r.host.Rand()))
+	}
+	for _, l := range run.lockers {
+		most = max(most, len(l.envelopes))
+	}
+	plain := make([]byte, run.members.Len()*most*protocol.EnvelopeSize)
+	copy(plain, slices.Concat(r.deposited(run)...))
+	unsigned := o.spareKey.aead.Seal(slices.Clone(o.spareKey.head), nil, plain, nil)
+	signature := r.key.Sign(r.digest(run, unsigned))
+	return append(unsigned, signature[:]...)
 }
 
 // pack answers the leader's request for a spare. That is also the relay's word
@@ -72,12 +90,7 @@ func (r *Relay) pack(o *office, from int, d protocol.Dispatch) error {
 		if err := r.fixMembers(run, members); err != nil {
 			return err
 		}
-		if o.spareKey == nil {
-			o.spareKey = newSpareKey(r.manifest, o.index, sig.Random(r.host.Rand()))
-		}
-		head := o.spareKey.head
-		spare := o.spareKey.aead.Seal(slices.Clone(head), nil, slices.Concat(r.deposited(run)...), run.subject(head))
-		run.packed, answer.Items = true, [][]byte{spare, wire.AppendDuration(nil, r.host.Now()-r.started)}
+		run.packed, answer.Items = true, [][]byte{r.makeSpare(run), wire.AppendDuration(nil, r.host.Now()-r.started)}
 	}
 	r.send(o, from, answer)
 	return nil
@@ -88,8 +101,8 @@ func (run *run) lacksSpare() bool {
 	return run.issued() && run.ballots == nil && slices.ContainsFunc(run.watchers, (*watcher).claiming)
 }
 
-// takeSpare takes the spare that was asked for. If it does not open, the claims
-// are refused.
+// takeSpare takes the spare that was asked for. If it is false, the next replica
+// is asked. To tell the voters would let one replica make them cast again.
 func (r *Relay) takeSpare(o *office, d protocol.Dispatch) error {
 	run := r.runs[runKey{o.index, d.Run}]
 	if run == nil || !run.lacksSpare() {
@@ -97,9 +110,6 @@ func (r *Relay) takeSpare(o *office, d protocol.Dispatch) error {
 	}
 	envelopes, err := r.openSpare(run, slices.Concat(d.Items...))
 	if err != nil {
-		for _, w := range run.watchers {
-			r.refuseClaims(w)
-		}
 		return fmt.Errorf("its spare: %w", err)
 	}
 	if r.roomToKeep(len(envelopes)) {
@@ -110,7 +120,11 @@ func (r *Relay) takeSpare(o *office, d protocol.Dispatch) error {
 }
 
 func (r *Relay) openSpare(run *run, spare []byte) ([][]byte, error) {
-	in := wire.NewReader(spare)
+	first, end := r.first(run.office, run.id), len(spare)-len(sig.Signature{})
+	if end < 0 || !r.manifest.Offices[first.Office].Replicas[first.Replica].Key.Verify(r.digest(run, spare[:end]), sig.Signature(spare[end:])) {
+		return nil, errors.New("the run's first relay did not sign it for these members")
+	}
+	in := wire.NewReader(spare[:end])
 	in.Version(spareVersion)
 	wraps := wire.ReadList(in, federation.MaxRelays, func(in *wire.Reader) []byte { return in.Bytes(maxWrap) })
 	sealed, relays := in.Rest(), r.manifest.Offices[run.office.index].Relays
@@ -123,6 +137,7 @@ func (r *Relay) openSpare(run *run, spare []byte) ([][]byte, error) {
 	if err != nil || len(secret) != 32 {
 		return nil, errors.New("its key is not for this relay")
 	}
-	plain, err := spareCipher([32]byte(secret)).Open(nil, nil, sealed, run.subject(spare[:len(spare)-len(sealed)]))
-	return slices.Collect(slices.Chunk(plain, protocol.EnvelopeSize)), err
+	plain, err := spareCipher([32]byte(secret)).Open(nil, nil, sealed, nil)
+	isPadding := func(envelope []byte) bool { return ohttp.LabelOf(envelope) == ohttp.Label{} }
+	return slices.DeleteFunc(slices.Collect(slices.Chunk(plain, protocol.EnvelopeSize)), isPadding), err
 }

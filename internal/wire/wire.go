@@ -105,8 +105,15 @@ func (r *Reader) U32() int { return int(r.uint(4)) }
 // U64 reads a 64-bit integer.
 func (r *Reader) U64() uint64 { return r.uint(8) }
 
-// Duration reads 32 bits of milliseconds.
-func (r *Reader) Duration() time.Duration { return time.Duration(r.U32()) * time.Millisecond }
+// Duration reads what AppendDuration wrote.
+func (r *Reader) Duration() time.Duration {
+	ms := r.uint(4)
+	if ms > math.MaxInt32 {
+		r.Fail("a time of %d ms is over the limit", ms)
+		return 0
+	}
+	return time.Duration(ms) * time.Millisecond
+}
 
 // Bool reads one byte, which must be 0 or 1.
 func (r *Reader) Bool() bool {
