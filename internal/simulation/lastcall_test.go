@@ -43,10 +43,12 @@ func TestSlowVoterIsServedAtLastCall(t *testing.T) {
 		from, until        time.Duration // the others come evenly between these
 		arrives, roundTrip time.Duration
 	}{
-		"in a line that is held back":        {34, 0, 12 * time.Second, time.Second, slowLine},
-		"in the last batch before that":      {95, 0, townLastCall, 3 * time.Second, slowLine},
-		"at last call, ahead of the reserve": {80, 14 * time.Second, townLastCall, 15 * time.Second, slowLine},
-		"in the final batch, where it fits":  {40, 0, townLastCall, 14 * time.Second, 1300 * time.Millisecond},
+		"in a line that is held back":             {34, 0, 12 * time.Second, time.Second, slowLine},
+		"in the last batch before that":           {95, 0, townLastCall, 3 * time.Second, slowLine},
+		"at last call, ahead of the reserve":      {80, 14 * time.Second, townLastCall, 15 * time.Second, slowLine},
+		"in the final batch, where it fits":       {40, 0, townLastCall, 14 * time.Second, 1300 * time.Millisecond},
+		"in the final batch, asking just in time": {40, 0, townLastCall, townLastCall - 8*time.Second, slowLine},
+		"in the final batch of a busy office":     {330, 0, townLastCall, townLastCall - 8*time.Second, slowLine},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newTown(t, 1, c.others+20, townCloses)
@@ -94,6 +96,7 @@ func TestCheatsCannotRunOutTheClock(t *testing.T) {
 	}{
 		"four false vectors in turn":    {shuffle.WrongVector, 4, 100 * ms, 0},
 		"two false dealers in turn":     {shuffle.WrongShare, 2, 100 * ms, 0},
+		"three false dealers in turn":   {shuffle.WrongShare, 3, 100 * ms, 0},
 		"a dawdler":                     {shuffle.WrongShare, 1, 100 * ms, 900 * ms},
 		"a longer dawdler":              {shuffle.WrongShare, 1, 100 * ms, 1600 * ms},
 		"a dealer on a slow line":       {shuffle.WrongShare, 1, 1200 * ms, 400 * ms},
