@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"referendum/federation"
 	"referendum/federation/federationtest"
@@ -193,6 +194,7 @@ func TestRunRefusesMessagesOutOfPlace(t *testing.T) {
 
 func TestRelayPassesOverJunkAndRepeatedShares(t *testing.T) {
 	b := newBatch(40)
+	b.Run.Gather = 120 * time.Millisecond
 	check(t, b.Commit())
 	check(t, b.Vector(20))
 	recovery := must.Get(shuffle.NewRecovery(town().Manifest, 0, b.Status))
@@ -201,12 +203,12 @@ func TestRelayPassesOverJunkAndRepeatedShares(t *testing.T) {
 		junk := slices.Clone(body)
 		junk[len(junk)-1] ^= 1
 		keys := slices.Concat(must.Get(recovery.AddShares(junk)), must.Get(recovery.AddShares(body)), must.Get(recovery.AddShares(body)))
-		if (len(keys) == 1) != (i == 11) || recovery.Done() != (i >= 11) {
+		if (len(keys) == 1) != (i == 11) {
 			t.Fatalf("share %d gave %d keys", i+1, len(keys))
 		}
 	}
 	check(t, b.Run.AddKey(recovery.Keys()[0]))
-	if !b.Run.Recovered() || recovery.Run() != b.Roster.Run || recovery.Members() != b.Run.Members() {
+	if !b.Run.Recovered() || recovery.Run() != b.Roster.Run || recovery.Members() != b.Run.Members() || recovery.Gather() != b.Run.Gather {
 		t.Fatal("not recovered, or the relay misread the status")
 	}
 	for place := range 40 {

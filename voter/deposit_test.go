@@ -228,7 +228,7 @@ func TestWithheldEndsTheVisitAndTheNextCasts(t *testing.T) {
 	}
 }
 
-func TestTheRerunUsesBothConnectionsAgain(t *testing.T) {
+func TestTheRerunKeepsTheRelayAndDialsTheOfficeAfresh(t *testing.T) {
 	w := newTown(t)
 	v := w.add(nil)
 	effects := w.record(v)
@@ -236,8 +236,12 @@ func TestTheRerunUsesBothConnectionsAgain(t *testing.T) {
 	w.serve(v)
 	w.wantSaved(v)
 	opened := slices.IndexFunc(*effects, func(e voter.Effect) bool { return sends(e, protocol.KindOpening) })
-	if opened < 0 || slices.ContainsFunc((*effects)[opened:], func(e voter.Effect) bool { return e.Action == voter.Dial }) {
-		t.Errorf("want a blame, and no dial after it: %+v", w.stages(v))
+	if opened < 0 {
+		t.Fatalf("want a blame: %+v", w.stages(v))
+	}
+	dials := slices.DeleteFunc((*effects)[opened:], func(e voter.Effect) bool { return e.Action != voter.Dial })
+	if len(dials) != 1 || dials[0].Leg != protocol.Named {
+		t.Errorf("want one dial after the blame, to the office: %+v", dials)
 	}
 }
 

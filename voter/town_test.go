@@ -188,6 +188,7 @@ type watched struct {
 	cast  bool          // it has tokens, or has sent a ballot
 	run   shuffle.RunID // last watched
 
+	invited time.Duration
 	deposit []byte     // for that run
 	held    voter.Link // on which the relay has confirmed it
 }
@@ -269,6 +270,8 @@ func (s *watched) checkDial(e voter.Effect) {
 
 func (s *watched) checkReport(p *voter.Progress) {
 	switch p.Stage {
+	case voter.Invited:
+		s.invited = s.town.Now()
 	case voter.Issued:
 		s.cast = true
 	case voter.Deposited:
@@ -320,12 +323,14 @@ func (s *watched) atFirstRelay(e voter.Effect) bool {
 
 func (s *watched) checkDeposit(e voter.Effect) {
 	s.require(s.atFirstRelay(e), "deposits at a relay of its own (leak 2)")
-	if s.deposit != nil {
-		s.require(bytes.Equal(s.deposit, e.Data), "makes two deposits for one run")
+	d := must.Get(protocol.ParseDeposit(e.Data[1:]))
+	s.require(d.Since == (s.town.Now()-s.invited).Truncate(time.Millisecond), "misstates the time since its invitation")
+	if d.Since = 0; s.deposit != nil {
+		s.require(bytes.Equal(s.deposit, d.Frame()), "makes two deposits for one run")
 		return
 	}
-	s.deposit = e.Data
-	for _, p := range must.Get(protocol.ParseDeposit(e.Data[1:])).Envelopes {
+	s.deposit = d.Frame()
+	for _, p := range d.Envelopes {
 		s.checkEnvelope(p.Body)
 	}
 }

@@ -77,7 +77,7 @@ func TestJunkInADepositCostsOnlyItsSender(t *testing.T) {
 	if replies := s.told(cheat, protocol.KindReply); len(replies) != federation.MaxLanes || len(replies[0]) != 1 {
 		t.Errorf("the cheat got %q", replies)
 	}
-	s.expect(protocol.TopicBundle, "0s to 0: 2")
+	s.expect(protocol.TopicBundle, "0s to 0: 33")
 	s.expectIdle()
 }
 

@@ -94,9 +94,9 @@ func TestOpeningsGoOnlyDuringBlameAndOnceForEachVoter(t *testing.T) {
 	s.announce(record.Blame) // a late copy
 	open(b, 4)
 	s.until(5 * time.Second)
-	s.expect(protocol.TopicOpenings, "25ms to 0: 2")
-	if items := s.got(protocol.TopicOpenings)[0].Items; items[0][0] != 2 || items[1][0] != 1 {
-		t.Errorf("the office got %v", items)
+	s.expect(protocol.TopicOpenings, "50ms to 0: 2")
+	if items := s.got(protocol.TopicOpenings)[0].Items; items[0][0] != 1 || items[1][0] != 2 {
+		t.Errorf("want them sorted, and not in the order of their coming: %v", items)
 	}
 	if early, late := s.told(a, protocol.KindOutcome), s.told(s.watcher(), protocol.KindOutcome); len(early) != 2 || len(late) != 1 || !bytes.Equal(late[0], early[1]) {
 		t.Errorf("an early watcher got %d outcomes and a late one %d", len(early), len(late))

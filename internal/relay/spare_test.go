@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"referendum/federation"
+	"referendum/internal/host"
 	"referendum/internal/must"
 	"referendum/internal/wire"
 	"referendum/protocol"
@@ -62,29 +63,29 @@ func TestASpareOpensOnlyUnchangedAndForItsRunAndMembers(t *testing.T) {
 	first.open(ring)
 	first.deposit(depositOf(5, 1))
 	spare := first.spare(everyone)
-	refused := func(s *script, spare []byte) {
+	// The voter is not told, or one replica could make it cast again.
+	passedOver := func(s *script, conn host.Conn, spare []byte) {
 		t.Helper()
-		conn := s.claimant(5)
 		s.push(0, protocol.TopicSpare, spare)
-		s.expectTold(conn, "outcome withheld")
+		s.expectTold(conn, "outcome")
 		s.expect(protocol.TopicBundle)
 	}
 	for id, members := range map[shuffle.RunID]shuffle.Places{{1}: without(3), {2}: everyone} {
 		s := newScript(t, id, 1, 0)
 		s.announceIssue(members)
-		refused(s, spare)
+		passedOver(s, s.claimant(5), spare)
 	}
 	s := secondRelay(t)
 	s.announce(record.Issued)
+	conn := s.claimant(5)
 	for i := range spare {
 		changed := slices.Clone(spare)
 		changed[i] ^= 1
-		if refused(s, changed); t.Failed() {
+		if passedOver(s, conn, changed); t.Failed() {
 			t.Fatalf("byte %d may change", i)
 		}
-		refused(s, spare[:i])
+		passedOver(s, conn, spare[:i])
 	}
-	conn := s.claimant(5)
 	s.push(0, protocol.TopicSpare, spare)
 	s.answer(s.last())
 	s.expectReplies(conn, 5, 1)
