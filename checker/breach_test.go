@@ -111,6 +111,7 @@ var breaches = []struct {
 	{ruleTold, "were told closed", func(r *record) {
 		r.voter().Events = []event{{At: 1, What: "joined"}, {At: 13, What: "refused", Detail: "closed", Final: true, Referenda: []int{0}, Signed: []byte{0}}}
 	}},
+	{ruleTold, "neither a receipt nor a refusal", func(r *record) { find(r.voter(), "receipt").What = "retrying" }},
 	{ruleOutcome, "both issued tokens and was void", func(r *record) {
 		body := slices.Concat([]byte{1}, find(r.voter(), "issued").Run, []byte{voidForBlame})
 		r.lines = append(r.lines, line{Outcome: &sighting{Office: townA, Signed: slices.Concat(be32(townA), be32(len(body)), body, []byte{0})}})
@@ -137,17 +138,35 @@ var breaches = []struct {
 	{ruleUnlinked, "order of their tags", func(r *record) {
 		r.rewriteLog(func(log [][]byte) [][]byte { log[1], log[2] = log[2], log[1]; return log })
 	}},
-	{ruleRelay, "the first relay of run", func(r *record) { find(r.voter(), "mixing").Run[31]++ }},
-	{ruleRelay, "kept a relay's connection", func(r *record) { find(r.voter(), "invited").At += 30 }},
-	{ruleWhole, "came in parts of [1 ", func(r *record) {
-		v := r.voter()
-		receipt, relay := find(v, "receipt").Signed, find(v, "dialled").Server
-		*find(v, "receipt") = event{What: "receipt", Signed: slices.Concat(receipt[:1+167+4], []byte{0}, be32(townA), be32(37), make([]byte, 38))}
-		r.lines = append(r.lines, line{Fault: &fault{Do: "pause", Office: relay[0], Replicas: relay[1:], To: 20}})
+	{ruleUnlinked, "in two runs or referenda", func(r *record) {
+		again := *find(r.voter(), "cast")
+		again.Ballot = bytes.Clone(again.Ballot)
+		again.Ballot[20] ^= 1
+		r.happens(again)
 	}},
-	{ruleWithheld, "with no close near", func(r *record) { r.happens(withheldAt(5)) }},
-	{ruleWithheld, "a withheld ballot again", func(r *record) { r.happens(withheldAt(13.5)); r.happens(*find(r.voter(), "cast")) }},
-	{ruleWithheld, "sent once and withheld is counted", func(r *record) { *find(r.voter(), "receipt") = withheldAt(13.5) }},
+	{ruleRelay, "is the first relay of run", func(r *record) { find(r.voter(), "cast").Server[1]++ }},
+	{ruleRelay, "no fresh connection", func(r *record) { find(r.voter(), "invited").At += 30 }},
+	{ruleRelay, "before their deposit", func(r *record) { find(r.voter(), "cast").What = "retrying" }},
+	{ruleRelay, "not between the invitation", func(r *record) { r.happens(*find(r.voter(), "cast")) }},
+	{ruleRelay, "a deposited ballot again", func(r *record) { r.happens(event{What: "cast", Ballot: find(r.voter(), "cast").Ballot}) }},
+	{ruleRelay, "a ballot by itself", func(r *record) { find(r.voter(), "cast").Detail = "" }},
+	{ruleRelay, "on another connection", func(r *record) {
+		r.happens(*find(r.voter(), "dialled"))
+		r.happens(event{What: "voided", Detail: "blame", Run: make([]byte, 32)})
+	}},
+	{ruleDeposit, "and 1 are not", func(r *record) {
+		r.rewriteLog(func(log [][]byte) [][]byte { return slices.DeleteFunc(log, r.isVotersBallot) })
+		*find(r.voter(), "receipt") = event{What: "vanished"}
+	}},
+	{ruleDeposit, "with no fault before the close", func(r *record) { r.loseBatch() }},
+	{ruleWhole, "in parts of [1 ", func(r *record) { r.receiptAlone(r.voter()) }},
+	{ruleWhole, "a bundle of 1 came", func(r *record) {
+		// The rest of the batch fetch no receipts, so only the size gives the split away.
+		alone := r.voter()
+		r.receiptAlone(alone)
+		r.dropReceipts(func(v *voter, _ ballot) bool { return v != alone })
+	}},
+	{ruleWithheld, "was withheld", func(r *record) { r.happens(event{What: "failed", Detail: "it was kept back"}) }},
 	{ruleStatus, "two leaders", func(r *record) {
 		r.answers(5, province, "/v1/status", []byte(`{"leader":1,"term":9}`))
 		r.answers(6, province, "/v1/status", []byte(`{"leader":2,"term":9}`))
@@ -178,9 +197,60 @@ func TestEachPlantedBreachIsFound(t *testing.T) {
 	}
 }
 
+func TestOnlyAFaultAtItsOfficeOrRelayExcusesALostBatch(t *testing.T) {
+	r := load(t)
+	relay := r.m.offices[townA].relays[0]
+	for _, c := range []struct {
+		fault   fault
+		excused bool
+	}{
+		{fault{Office: townA, Replicas: []int{0}, To: 20}, true},
+		{fault{Office: relay[0], Replicas: relay[1:], To: 20}, true},
+		{fault{Office: top, Replicas: []int{0}, To: 20}, false},
+		{fault{Office: townA, Replicas: []int{0}, From: 15, To: 20}, false},
+	} {
+		r := load(t)
+		r.loseBatch()
+		r.lines = append(r.lines, line{Fault: &c.fault})
+		if excused := r.check().broken[ruleDeposit] == 0; excused != c.excused {
+			t.Errorf("%+v: excused is %v", c.fault, excused)
+		}
+	}
+}
+
 func flipLast(b []byte) { b[len(b)-1] ^= 1 }
 
-func withheldAt(at float64) event { return event{At: at, What: "failed", Detail: "it was kept back"} }
+// receiptAlone gives a voter the receipt of a bundle that has only their ballot.
+func (r *record) receiptAlone(v *voter) {
+	e := find(v, "receipt")
+	cast := e.Signed[1:][:167]
+	root := treeRoot([][]byte{cast})
+	e.Signed = slices.Concat([]byte{1}, cast, be32(0), []byte{0}, be32(townA), be32(37), []byte{1}, be32(1), root[:], []byte{0})
+}
+
+// dropReceipts has some voters vanish in place of getting a receipt.
+func (r *record) dropReceipts(of func(*voter, ballot) bool) {
+	for _, l := range r.lines {
+		if l.Voter == nil {
+			continue
+		}
+		for i, e := range l.Voter.Events {
+			if e.What == "receipt" && of(l.Voter, ballot(e.Signed[1:])) {
+				l.Voter.Events[i] = event{What: "vanished"}
+			}
+		}
+	}
+}
+
+// loseBatch takes out all the ballots and receipts of the voter's run, and the faults that could excuse it.
+func (r *record) loseBatch() {
+	r.lines = slices.DeleteFunc(r.lines, func(l line) bool { return l.Fault != nil })
+	run := key(find(r.voter(), "issued").Run)
+	r.rewriteLog(func(log [][]byte) [][]byte {
+		return slices.DeleteFunc(log, func(entry []byte) bool { return entry[1] == 2 && key(entry[2:]) == run })
+	})
+	r.dropReceipts(func(_ *voter, b ballot) bool { return b.run() == run })
+}
 
 // refusedAs gives a voter of town A whose last refusal is of a kind.
 func (r *record) refusedAs(detail string) *voter {

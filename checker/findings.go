@@ -33,6 +33,7 @@ const (
 	ruleBlame       rule = "blame"
 	ruleUnlinked    rule = "unlinked"
 	ruleRelay       rule = "relay"
+	ruleDeposit     rule = "deposit"
 	ruleWhole       rule = "whole"
 	ruleWithheld    rule = "withheld"
 	ruleStatus      rule = "status"
@@ -44,7 +45,7 @@ const (
 var rules = []rule{
 	ruleSigned, ruleReceipt, ruleSaved, ruleProof, ruleEligible, ruleOneToken, ruleCountedOnce, ruleNoStuffing,
 	ruleAsChosen, ruleExact, ruleFinal, ruleWaits, ruleHours, ruleNoCount, ruleRefusal, ruleTold, ruleOutcome,
-	ruleFloor, ruleBlame, ruleUnlinked, ruleRelay, ruleWhole, ruleWithheld, ruleStatus,
+	ruleFloor, ruleBlame, ruleUnlinked, ruleRelay, ruleDeposit, ruleWhole, ruleWithheld, ruleStatus,
 }
 
 // maxExamples is how many findings of one rule are spelt out.

@@ -183,7 +183,7 @@ func (h *history) add(m *manifest, text []byte) error {
 
 func (v *voter) wellFormed(m *manifest) bool {
 	for _, e := range v.Events {
-		needsRun := slices.Contains([]string{"mixing", "issued", "left_out", "voided"}, e.What)
+		needsRun := slices.Contains([]string{"invited", "mixing", "issued", "left_out", "voided"}, e.What)
 		needsBallot := e.What == "cast" || e.Ballot != nil
 		unknown := func(q int) bool { return q < 0 || q >= len(m.referenda) }
 		if needsRun && len(e.Run) != 32 || needsBallot && len(e.Ballot) != len(ballot{}) ||

@@ -65,7 +65,7 @@ func (t *town) checkSignedRefusal(v *visit, e event) {
 
 func (t *town) checkRefusedBallot(v *visit, e event) {
 	b := ballot(e.Ballot)
-	t.hold(ruleRefusal, !v.saved[b], v, "one ballot was both saved and refused as %s", e.Detail)
+	t.hold(ruleRefusal, !v.hasReceipt(b), v, "one ballot was both saved and refused as %s", e.Detail)
 	log := t.logs[b.referendum()]
 	if log == nil {
 		return

@@ -17,6 +17,7 @@ type ballot [135]byte
 
 func (b *ballot) run() key        { return key(b[2:34]) }
 func (b *ballot) referendum() int { return int(binary.BigEndian.Uint32(b[34:])) }
+func (b *ballot) lane() [36]byte  { return [36]byte(b[2:38]) }
 func (b *ballot) token() key      { return key(b[38:70]) }
 func (b *ballot) choice() int     { return int(b[70]) }
 func (b *ballot) tag() element    { return number(labelled(b.run(), "tag", b[34:70])) }

@@ -2,10 +2,15 @@ package main
 
 import "slices"
 
+// stayed says whether an honest voter asked, and waited until their client was done.
+func (v *voter) stayed() bool {
+	return v.Kind == "honest" && v.first("joined") >= 0 && !slices.Contains([]string{"vanished", "abandoned", "failed"}, v.Events[len(v.Events)-1].What)
+}
+
 // checkTold checks that a voter who stayed to the end has a token or a reason
 // for each referendum that was open when they last asked.
 func (t *town) checkTold(v *visit) {
-	if v.Kind != "honest" || v.first("joined") < 0 || slices.Contains([]string{"vanished", "abandoned", "failed"}, v.Events[len(v.Events)-1].What) {
+	if !v.stayed() {
 		return
 	}
 	var asked float64
@@ -41,5 +46,40 @@ func (t *town) checkReason(v *visit, q int, reason event) {
 		t.hold(ruleTold, !wrong, v, "they began at %.3f s and were told %s, with last call at %.3f s", v.Began, reason.Detail, lastCall)
 	} else if wrong {
 		t.note("voters told closed for stranded, or the reverse, after a fault at their office")
+	}
+}
+
+// checkAnswered checks that a voter who stayed to the end has a receipt or a
+// refusal for each ballot of a run that gave them tokens.
+func (t *town) checkAnswered(v *visit) {
+	for b := range v.cast {
+		if v.stayed() && v.tokens[b.referendum()] == b.run() {
+			refused := func(e event) bool { return e.What == "refused" && e.Final && slices.Equal(e.Ballot, b[:]) }
+			t.hold(ruleTold, v.hasReceipt(b) || slices.ContainsFunc(v.Events, refused), v, "they got neither a receipt nor a refusal in referendum %d", b.referendum())
+		}
+	}
+}
+
+// noteService counts the honest voters who asked by last call, never dropped
+// out, and have no receipt. Under faults and overload that breaks no promise.
+func (t *town) noteService(v *visit, receipts map[int]int) {
+	joined := v.first("joined")
+	if v.Kind != "honest" || joined < 0 || v.first("vanished") >= 0 {
+		return
+	}
+	for q, log := range t.logs {
+		if at := v.Events[joined].At; receipts[q] > 0 || at < t.opens(q) || at > t.closes(q)-t.m.lastCall {
+			continue
+		}
+		why := "no refusal"
+		for _, e := range v.Events {
+			if e.What == "refused" && e.Final && (e.Ballot != nil || len(e.Referenda) == 0 || slices.Contains(e.Referenda, q)) {
+				why = e.Detail
+			}
+		}
+		if _, spent := log.spent[key(v.Credential)]; spent {
+			why += ", with a token"
+		}
+		t.note("ballots without a receipt though an honest voter asked by last call: " + why)
 	}
 }

@@ -45,7 +45,7 @@ func (c *checker) checkTown(o int) {
 	for _, v := range t.visits {
 		t.checkVisit(v)
 	}
-	t.checkBatchesWhole()
+	t.checkBundles()
 	for _, log := range t.logs {
 		t.checkOrigins(log)
 	}
@@ -141,7 +141,7 @@ func (t *town) checkOrigins(log *sealedLog) {
 		t.hold(ruleNoStuffing, cast, v, "the log has a ballot of their token that they did not cast")
 		late := at - t.closes(log.referendum)
 		t.hold(ruleHours, late <= t.slack || !t.keepsTime(t.office), v, "a ballot first sent %.3f s after the close is counted", late)
-		if v.saved[*b] {
+		if v.hasReceipt(*b) {
 			saved = append(saved, b)
 		} else {
 			t.note("ballots counted whose receipt never reached the voter")

@@ -8,18 +8,18 @@ import (
 // visit is what one voter's devices sent and got back.
 type visit struct {
 	*voter
-	mixed  map[key]bool       // the runs that they sent a vector to
-	tokens map[int]key        // by referendum, the run that gave them a token
-	cast   map[ballot]float64 // when each ballot was first sent
-	saved  map[ballot]bool
-	bundle map[int]key // by referendum, the root of their receipt
+	mixed    map[key]bool       // the runs that they sent a vector to
+	tokens   map[int]key        // by referendum, the run that gave them a token
+	cast     map[ballot]float64 // when each ballot was first sent
+	deposits map[ballot]float64 // the same, of those that were deposited
+	saved    map[ballot]bundle  // where each receipt leads
 }
 
 // follow gathers a voter's events, and makes the checks that need no log.
 func (t *town) follow(voter *voter) *visit {
-	v := &visit{voter, map[key]bool{}, map[int]key{}, map[ballot]float64{}, map[ballot]bool{}, map[int]key{}}
+	v := &visit{voter, map[key]bool{}, map[int]key{}, map[ballot]float64{}, map[ballot]float64{}, map[ballot]bundle{}}
 	var pending [2]bool // a device has sent a vector, and not heard that it came to nothing
-	for i, e := range v.Events {
+	for _, e := range v.Events {
 		switch e.What {
 		case "joined":
 			t.hold(ruleUnlinked, !pending[e.Device], v, "they joined by name at %.3f s, while they might hold a token", e.At)
@@ -29,7 +29,6 @@ func (t *town) follow(voter *voter) *visit {
 			t.hold(ruleUnlinked, false, v, "they sent their token by name")
 		case "mixing":
 			v.mixed[key(e.Run)], pending[e.Device] = true, true
-			t.checkFirstRelay(v, i)
 		case "left_out", "voided":
 			pending[e.Device] = false
 		case "issued":
@@ -68,6 +67,9 @@ func (t *town) sentBallot(v *visit, e event) {
 	if first, again := v.cast[b]; !again || e.At < first {
 		v.cast[b] = e.At
 	}
+	if _, again := v.deposits[b]; e.deposit() && !again {
+		v.deposits[b] = e.At
+	}
 	owner := t.owners[b.token()]
 	t.hold(ruleOneToken, owner == nil || owner == v, v, "another voter has the same token")
 	t.owners[b.token()] = v
@@ -86,8 +88,12 @@ func (t *town) gotReceipt(v *visit, e event) {
 	size, root := body.u32(), body.key()
 	t.hold(ruleReceipt, r.end() == nil && body.end() == nil && included(cast, index, path, size, root), v, "a receipt does not lead to its root")
 	t.hold(ruleReceipt, t.m.signedByMajority(signed, "receipt", t.office), v, "no majority of their office signed a receipt")
-	b := ballot(cast)
-	v.saved[b], v.bundle[b.referendum()] = true, root
+	v.saved[ballot(cast)] = bundle{root, size}
+}
+
+func (v *visit) hasReceipt(b ballot) bool {
+	_, saved := v.saved[b]
+	return saved
 }
 
 // checkVisit holds a visit against the sealed logs.
@@ -104,8 +110,13 @@ func (t *town) checkVisit(v *visit) {
 			t.note("receipts of offices without a sealed log")
 		}
 	}
+	lanes := map[key][36]byte{} // by token, its run and referendum
 	for b := range v.cast {
-		t.hold(ruleOneToken, v.mixed[b.run()], v, "they cast a token of run %x, and sent it no vector", b.run())
+		_, deposited := v.deposits[b]
+		t.hold(ruleOneToken, deposited || v.mixed[b.run()], v, "they cast a token of run %x, and sent it no vector", b.run())
+		lane, used := lanes[b.token()]
+		t.hold(ruleUnlinked, !used || lane == b.lane(), v, "they used token %x in two runs or referenda", b.token())
+		lanes[b.token()] = b.lane()
 	}
 	for _, e := range v.Events {
 		switch e.What {
@@ -120,7 +131,8 @@ func (t *town) checkVisit(v *visit) {
 		}
 	}
 	t.checkTold(v)
-	t.checkWithheld(v)
+	t.checkAnswered(v)
+	t.checkRelayedLeg(v)
 	t.noteService(v, receipts)
 }
 
@@ -137,31 +149,5 @@ func (t *town) checkIssued(v *visit, e event) {
 			m := log.batches[key(e.Run)].polynomial.degree()
 			t.hold(ruleFloor, m == e.Count, v, "they were told of %d members, and there are %d", e.Count, m)
 		}
-	}
-}
-
-// noteService counts the honest voters who asked by last call, never dropped
-// out, and have no receipt. Under faults and overload that breaks no promise.
-func (t *town) noteService(v *visit, receipts map[int]int) {
-	joined := v.first("joined")
-	if v.Kind != "honest" || joined < 0 || v.first("vanished") >= 0 {
-		return
-	}
-	for q := range t.logs {
-		if at := v.Events[joined].At; receipts[q] > 0 || at < t.opens(q) || at > t.closes(q)-t.m.lastCall {
-			continue
-		}
-		why := "no refusal"
-		for _, e := range v.Events {
-			if e.What == "refused" && e.Final && (e.Ballot != nil || len(e.Referenda) == 0 || slices.Contains(e.Referenda, q)) {
-				why = e.Detail
-			} else if e.withheld() {
-				why = "withheld"
-			}
-		}
-		if _, ok := v.tokens[q]; ok {
-			why += ", with a token"
-		}
-		t.note("ballots not saved though an honest voter asked by last call: " + why)
 	}
 }
