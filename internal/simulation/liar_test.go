@@ -3,6 +3,7 @@ package simulation_test
 import (
 	"bytes"
 	"cmp"
+	"io"
 	"slices"
 	"testing"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"referendum/internal/must"
 	"referendum/internal/ohttp"
 	"referendum/internal/pledge"
+	"referendum/internal/relay"
 	"referendum/internal/simulation"
 	"referendum/internal/simulation/world"
 	"referendum/internal/wire"
@@ -40,6 +42,8 @@ type liar struct {
 	alter func(relay federation.ReplicaID, d *protocol.Dispatch) bool
 	// client, if set, is put in front of each voter's visit.
 	client func(*simulation.Voter, simulation.Session) simulation.Session
+	// relay, if set, is put in front of each of the office's relays.
+	relay func(federation.ReplicaID, host.Host, simulation.Node) simulation.Node
 	// patient has it overlook broken links, and wait seconds for each answer.
 	patient bool
 
@@ -52,8 +56,10 @@ type liar struct {
 	bundles [][]sig.PublicKey // the first run's tokens, as they reached any replica
 }
 
-func newLiar(t *testing.T, pledges bool) *liar {
-	l := &liar{s: newTown(t, 1, 200, 90*time.Second), relayed: map[protocol.Topic][][]byte{}}
+func newLiar(t *testing.T, pledges bool) *liar { return seededLiar(t, 1, pledges) }
+
+func seededLiar(t *testing.T, seed uint64, pledges bool) *liar {
+	l := &liar{s: newTown(t, seed, 200, 90*time.Second), relayed: map[protocol.Topic][][]byte{}}
 	l.takeOver(pledges)
 	l.s.Tap(l.readBundle)
 	return l
@@ -71,7 +77,7 @@ func eachWay(t *testing.T, lie func(*liar) (linked bool)) {
 }
 
 // despite plays a lie that must fail with pledges or without. It must succeed if the
-// voters are also careless in the given way.
+// voters or the relays are also careless in the given way.
 func despite(t *testing.T, careless func(*liar), lie func(*liar) (linked bool)) {
 	t.Parallel()
 	for _, pledges := range []bool{false, true} {
@@ -91,6 +97,9 @@ func (l *liar) takeOver(pledges bool) {
 	s := l.s
 	l.signer = s.Federation.Signer(leaf, 0)
 	s.WrapNode = func(id federation.ReplicaID, h host.Host, node simulation.Node) simulation.Node {
+		if id.Office != leaf && l.relay != nil {
+			return l.relay(id, h, node)
+		}
 		if id != liarID {
 			return node
 		}
@@ -296,6 +305,11 @@ func TestLeaderCannotNameAMemberMissingAndCountIt(t *testing.T) {
 				if delay > 0 {
 					l.muffleFollowers()
 				}
+				// The others give up, so that the relay forgets which members it was told.
+				for _, v := range l.s.Voters[1:] {
+					v.Returns = time.Hour
+					l.s.After(25*time.Second, v.Vanish)
+				}
 				l.s.Run(80 * time.Second)
 				return len(l.relayed[protocol.TopicKeys]) > 0 && len(l.bundles) > 0
 			})
@@ -482,10 +496,9 @@ func TestLeaderCannotThinABundleWithWrongPasses(t *testing.T) {
 	})
 }
 
-// visitAgain has a voter come back after it was told that its ballot is withheld. The
-// real client then sends that ballot alone, so this control needs only a user who
-// tries again. docs/privacy.md lists it among the limits.
-func visitAgain(l *liar) {
+// visitAgain has a voter who is told that its ballot is withheld come back. The real
+// client then sends that ballot alone, so no lie of the office may bring that word about.
+func (l *liar) visitAgain() {
 	l.client = func(v *simulation.Voter, session simulation.Session) simulation.Session {
 		return meddler{Session: session, frame: func(_ voter.Link, frame []byte) []voter.Effect {
 			if frame[0] == byte(protocol.KindWithheld) {
@@ -494,6 +507,36 @@ func visitAgain(l *liar) {
 			return nil
 		}}
 	}
+}
+
+// A hastyRelay tells those who claim a reply that it is withheld, once a spare has not brought it.
+type hastyRelay struct {
+	simulation.Node
+	host   host.Host
+	claims []host.Conn
+}
+
+func withholdAtABadSpare(l *liar) {
+	l.relay = func(_ federation.ReplicaID, h host.Host, node simulation.Node) simulation.Node {
+		return &hastyRelay{Node: node, host: h}
+	}
+}
+
+func (r *hastyRelay) Frame(conn host.Conn, frame []byte) {
+	if frame[0] == byte(protocol.KindClaim) {
+		r.claims = append(r.claims, conn)
+	}
+	r.Node.Frame(conn, frame)
+}
+
+func (r *hastyRelay) Peer(from federation.ReplicaID, kind host.Kind, body []byte) {
+	if d, err := protocol.ParseDispatch(body); err == nil && kind == host.KindToRelay && d.Topic == protocol.TopicSpare {
+		for _, conn := range r.claims {
+			r.host.After(time.Second, func() { r.host.Reply(conn, protocol.Frame(protocol.KindWithheld, nil)) })
+		}
+		r.claims = nil
+	}
+	r.Node.Peer(from, kind, body)
 }
 
 func TestLeaderCannotGetABallotAloneWithABadSpare(t *testing.T) {
@@ -511,7 +554,8 @@ func TestLeaderCannotGetABallotAloneWithABadSpare(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			despite(t, visitAgain, func(l *liar) bool {
+			despite(t, withholdAtABadSpare, func(l *liar) bool {
+				l.visitAgain()
 				l.addVictim(false)
 				lie(l)
 				l.s.Run(80 * time.Second)
@@ -521,10 +565,39 @@ func TestLeaderCannotGetABallotAloneWithABadSpare(t *testing.T) {
 	}
 }
 
-// A false hello makes the liar's choice of member leave the first relay. The next has
-// been told to begin the run and to pack it, and so takes its empty lockers for the bundle.
+// A standIn is a node whose relay is another.
+type standIn struct {
+	simulation.Node
+	relay *relay.Relay
+}
+
+func (n standIn) Connected(conn host.Conn, _ protocol.Leg, _ time.Duration) { n.relay.Connected(conn) }
+func (n standIn) Frame(conn host.Conn, frame []byte)                        { n.relay.Frame(conn, frame) }
+func (n standIn) Disconnected(conn host.Conn)                               { n.relay.Disconnected(conn) }
+
+func (n standIn) Peer(from federation.ReplicaID, kind host.Kind, body []byte) {
+	if kind == host.KindToRelay {
+		n.relay.Peer(from, body)
+	} else {
+		n.Node.Peer(from, kind, body)
+	}
+}
+
+// beginAnywhere has each relay take itself for the first of every run.
+func beginAnywhere(l *liar) {
+	l.relay = func(id federation.ReplicaID, h host.Host, node simulation.Node) simulation.Node {
+		alone := *l.s.Manifest
+		alone.Offices = slices.Clone(alone.Offices)
+		alone.Offices[leaf].Relays = []federation.ReplicaID{id}
+		return standIn{node, relay.New(h, &alone, id, &l.s.Federation.Secrets[id.Office][id.Replica].Key)}
+	}
+}
+
+// The liar has the second relay begin the run and pack its empty lockers. A false hello
+// cannot drive a member there, since the named leg is closed. So the victim goes by itself.
 func TestLeaderCannotGetABallotAloneWithAFalseHello(t *testing.T) {
-	despite(t, visitAgain, func(l *liar) bool {
+	despite(t, beginAnywhere, func(l *liar) bool {
+		l.visitAgain()
 		victim := addHonest(l.s, 40, time.Second, 2*time.Second)[0]
 		var began time.Duration
 		l.alter = func(_ federation.ReplicaID, d *protocol.Dispatch) bool {
@@ -539,71 +612,167 @@ func TestLeaderCannotGetABallotAloneWithAFalseHello(t *testing.T) {
 				place := slices.IndexFunc(l.roster.Joins, func(join shuffle.Join) bool { return join.Credential == victim.Credential.Public() })
 				hello := door.Note{Kind: door.Restart, Nonce: l.roster.Joins[place].Nonce}
 				l.send(federation.ReplicaID{Office: leaf, Replica: 1}, host.KindDoor, door.EncodeNotes(l.roster.Term, []door.Note{hello}))
+				l.cutOff(victim, began+time.Second, time.Minute)
 			}
 			return l.s.Now() > began+2*time.Second
 		}
+		moved := false
 		victim.Watch = func(_ *simulation.Voter, p voter.Progress) {
-			if p.Stage == voter.Joined && began != 0 {
-				t.Error("the victim answered the hello by name")
+			moved = moved || p.Stage == voter.Watching && p.Replica == l.relays()[1]
+			if began != 0 && (p.Stage == voter.Joined || p.Stage == voter.Retrying && l.s.Now() < began+time.Second) {
+				t.Error("the victim heeded the hello")
 			}
 		}
-		l.s.Run(60 * time.Second)
+		if l.s.Run(60 * time.Second); !moved {
+			t.Error("the victim never came to the second relay")
+		}
 		return l.sawFew()
 	})
 }
 
-// This is a limit, which docs/privacy.md states. The relay restarts when only a slow member's
-// deposit is still to come. The liar begins the run there again, and overlooks the restart.
-func TestLiarAndARelayThatRestartsLinkAVoter(t *testing.T) {
-	t.Parallel()
-	for _, restarts := range []bool{false, true} {
-		l := newLiar(t, true)
-		addHonest(l.s, 1, 0, time.Second)[0].RoundTrip = 1500 * time.Millisecond
-		addHonest(l.s, 39, 8*time.Second, 8*time.Second)
-		var begin []byte
-		l.patient, l.alter = true, func(_ federation.ReplicaID, d *protocol.Dispatch) bool {
-			if l.about(d, protocol.TopicBegin) {
-				begin = d.Encode()
-			} else if l.about(d, protocol.TopicPacked) && len(d.Items) > 0 {
-				d.Items = packed(d.Items[0])
-			}
-			return true
+// cutOff has nothing pass between a voter and the first relay for a while.
+func (l *liar) cutOff(v *simulation.Voter, from, until time.Duration) {
+	l.s.Gaps = append(l.s.Gaps, world.Gap{Machine: l.firstRelay(), From: from, Until: until, In: true, Out: true, Addresses: []int{v.Number}})
+}
+
+func (l *liar) firstRelay() *world.Machine {
+	return l.s.Offices[l.relays()[0].Office][l.relays()[0].Replica]
+}
+
+// addSlowVictim sends a batch whose first voter has a very slow line.
+func (l *liar) addSlowVictim() *simulation.Voter {
+	addHonest(l.s, 1, 0, time.Second)[0].RoundTrip = 1500 * time.Millisecond
+	addHonest(l.s, 39, 8*time.Second, 8*time.Second)
+	return l.s.Voters[0]
+}
+
+// overlookRestarts has the liar go on with a run whose relay has lost the deposits.
+// It returns a way to begin the run there again.
+func (l *liar) overlookRestarts() (beginAgain func()) {
+	var begin []byte
+	l.patient, l.alter = true, func(_ federation.ReplicaID, d *protocol.Dispatch) bool {
+		if l.about(d, protocol.TopicBegin) {
+			begin = d.Encode()
+		} else if l.about(d, protocol.TopicPacked) && len(d.Items) > 0 {
+			d.Items = packed(d.Items[0])
 		}
+		return true
+	}
+	return func() { l.send(l.relays()[0], host.KindToRelay, begin) }
+}
+
+// undated is a visit whose deposits do not say how long ago the invitation came.
+type undated struct{ simulation.Session }
+
+func undateDeposits(l *liar) {
+	l.client = func(_ *simulation.Voter, session simulation.Session) simulation.Session { return undated{session} }
+}
+
+func (u undated) Connected(now time.Duration, link voter.Link) []voter.Effect {
+	effects := u.Session.Connected(now, link)
+	for i, e := range effects {
+		if kind, body := protocol.Split(e.Data); e.Action == voter.Send && kind == protocol.KindDeposit {
+			deposit := must.Get(protocol.ParseDeposit(body))
+			deposit.Since = 0
+			effects[i].Data = deposit.Frame()
+		}
+	}
+	return effects
+}
+
+// The relay restarts when only a slow member's vector is still to come. The liar begins the
+// run there again, for a bundle that holds just that member's ballot.
+func TestLeaderCannotThinABundleWhenItsRelayRestarts(t *testing.T) {
+	despite(t, undateDeposits, func(l *liar) bool {
+		l.addSlowVictim()
+		beginAgain := l.overlookRestarts()
 		l.s.RunUntil(time.Minute, func() bool { return len(l.frames) == 40+39 })
-		relay := l.relays()[0]
-		if m := l.s.Offices[relay.Office][relay.Replica]; restarts {
-			m.Kill()
-			m.Start()
-		}
-		l.send(relay, host.KindToRelay, begin)
-		if l.s.Run(30 * time.Second); l.sawFew() != restarts || len(l.bundles) == 0 {
-			t.Errorf("linked: %v, in %d bundles; the relay restarts: %v", l.sawFew(), len(l.bundles), restarts)
-		}
+		l.firstRelay().Kill()
+		l.firstRelay().Start()
+		beginAgain()
+		l.s.Run(30 * time.Second)
+		return l.sawFew()
+	})
+}
+
+// unpaused is a visit that draws only zeros while it takes a reply, and so does not
+// pause after a false one.
+type unpaused struct {
+	simulation.Session
+	usual  io.Reader
+	zeroed bool
+}
+
+func skipPause(l *liar) {
+	l.client = func(v *simulation.Voter, _ simulation.Session) simulation.Session {
+		u := &unpaused{usual: l.s.NewRand()}
+		config := voter.Config{Manifest: l.s.Manifest, Office: leaf, Key: v.Credential, Choices: v.Choices, Rand: u, Memo: l.s.Memo}
+		u.Session = must.Get(voter.NewSession(config, v.Wallet))
+		return u
 	}
 }
 
-// This is a limit too. The liar spoils the reply to one token, whose owner then claims it
-// at the next relay. That relay's first question comes a few of the owner's round trips later.
-func TestLiarTimesTheOwnerOfASpoiltReply(t *testing.T) {
+func (u *unpaused) Read(b []byte) (int, error) {
+	if clear(b); u.zeroed {
+		return len(b), nil
+	}
+	return u.usual.Read(b)
+}
+
+func (u *unpaused) Frame(now time.Duration, link voter.Link, frame []byte) []voter.Effect {
+	u.zeroed = frame[0] == byte(protocol.KindReply)
+	defer func() { u.zeroed = false }()
+	return u.Session.Frame(now, link, frame)
+}
+
+// spoil falsifies the first reply to a voter's token. It returns how much later
+// another relay asks about the run.
+func (l *liar) spoil(owner *simulation.Voter) time.Duration {
+	var spoilt, asked time.Duration
+	l.alter = func(from federation.ReplicaID, d *protocol.Dispatch) bool {
+		if d.Topic == protocol.TopicReplies && spoilt == 0 {
+			token := must.Get(voter.ParseWallet(owner.Wallet)).Tokens[0].Key.Public()
+			d.Items[slices.Index(l.bundles[0], token)][0]++
+			spoilt = l.s.Now()
+		} else if d.Topic == protocol.TopicAsk && from != l.relays()[0] {
+			asked = cmp.Or(asked, l.s.Now())
+		}
+		return true
+	}
+	l.s.RunUntil(80*time.Second, func() bool { return owner.Done })
+	return asked - spoilt
+}
+
+// The owner of a spoilt reply claims it at the next relay. Without a pause, that
+// relay's first question would come a few of the owner's round trips later.
+func TestLeaderCannotTimeTheOwnerOfASpoiltReply(t *testing.T) {
 	t.Parallel()
-	const slow = 1500 * time.Millisecond
-	for owner := range 4 {
-		l := newLiar(t, true)
-		addHonest(l.s, 1, 0, time.Second)[0].RoundTrip = slow
-		addHonest(l.s, 39, 8*time.Second, 8*time.Second)
-		var spoilt, asked time.Duration
-		l.alter = func(relay federation.ReplicaID, d *protocol.Dispatch) bool {
-			if d.Topic == protocol.TopicReplies && spoilt == 0 {
-				token := must.Get(voter.ParseWallet(l.s.Voters[owner].Wallet)).Tokens[0].Key.Public()
-				d.Items[slices.Index(l.bundles[0], token)][0]++
-				spoilt = l.s.Now()
-			} else if d.Topic == protocol.TopicAsk && relay != l.relays()[0] {
-				asked = cmp.Or(asked, l.s.Now())
+	const votes = 12
+	// told returns the share of pairs in which the very slow owner took longer than an ordinary one.
+	told := func(prepare func(*liar)) (share float64) {
+		var delays [2][]time.Duration // by owner
+		for seed := range 2 * votes {
+			l, owner := seededLiar(t, uint64(seed), true), seed%2
+			prepare(l)
+			l.addSlowVictim()
+			delay, results := l.spoil(l.s.Voters[owner]), l.s.Voters[owner].Results
+			if delay <= 0 || len(results) == 0 || results[0].State != voter.Saved {
+				t.Fatalf("seed %d: the next relay asked after %v, and the owner has %v", seed, delay, results)
 			}
-			return true
+			delays[owner] = append(delays[owner], delay)
 		}
-		if l.s.Run(time.Minute); asked == 0 || asked-spoilt > slow != (owner == 0) {
-			t.Errorf("the owner's round trip is %v, and the next relay asked after %v", l.s.Voters[owner].RoundTrip, asked-spoilt)
+		for _, slow := range delays[0] {
+			for _, ordinary := range delays[1] {
+				if slow > ordinary {
+					share++
+				}
+			}
 		}
+		return share / votes / votes
+	}
+	// Guessing gives a half, and passes nine tenths once in 2,000 times.
+	usual, control := told(func(*liar) {}), told(skipPause)
+	if t.Logf("defended: %.2f; control: %.2f", usual, control); usual > 0.9 || control < 1 {
+		t.Error("the delay tells the owner, or fails to even in the control")
 	}
 }

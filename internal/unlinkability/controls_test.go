@@ -4,6 +4,7 @@ import (
 	"io"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -121,8 +122,24 @@ func castAfterOutcome() wrapper { return casters(false) }
 // castAgain has a voter who missed its reply send its envelope again.
 func castAgain() wrapper { return casters(true) }
 
-var withSecondCasts = sync.OnceValue(func() *vote {
-	return hold(setting{voters: controlVoters, calm: true, wrapVoter: castAgain()})
+// keepListening has a voter hold a connection to its office for as long as its
+// visit lasts, as it would if the office did not hang up after the vector.
+func keepListening(_ *vote, _ *simulation.Voter, s simulation.Session) simulation.Session {
+	dial := []voter.Effect{{Action: voter.Dial, Link: math.MaxInt16, Leg: protocol.Relayed, To: federation.ReplicaID{Office: office}}}
+	return filtered{s, func(effects []voter.Effect) []voter.Effect {
+		if slices.ContainsFunc(effects, func(e voter.Effect) bool { return reports(e, voter.Joined) }) {
+			effects, dial = append(effects, dial...), nil
+		}
+		return effects
+	}}
+}
+
+// withListeners has voters keep listening, and cast again when they come back.
+var withListeners = sync.OnceValue(func() *vote {
+	again := castAgain()
+	return hold(setting{voters: controlVoters, calm: true, wrapVoter: func(v *vote, who *simulation.Voter, s simulation.Session) simulation.Session {
+		return again(v, who, keepListening(v, who, s))
+	}})
 })
 
 // withoutDeposits has voters cast after the outcome, and relays forward each envelope as it comes.
@@ -147,14 +164,14 @@ func withSharesPassedOn() *vote {
 }
 
 // withKeysAtOnce has relays send each key on its twelfth share.
-func withKeysAtOnce() *vote {
+var withKeysAtOnce = sync.OnceValue(func() *vote {
 	return withChattyRelays(5*controlVoters, castAgain(), func(kind protocol.Kind, body []byte, recovery *shuffle.Recovery) (protocol.Topic, [][]byte) {
 		if kind != protocol.KindShares {
 			return 0, nil
 		}
 		return protocol.TopicKeys, must.Get(recovery.AddShares(body))
 	})
-}
+})
 
 // withErrand has each voter, who is otherwise the given client, do something more
 // at a stage. The errand is given the voter's envelope, as a frame.

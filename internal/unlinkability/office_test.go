@@ -2,6 +2,7 @@ package unlinkability
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/base64"
 	"encoding/hex"
 	"math"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"referendum/internal/simulation/world"
+	"referendum/protocol"
 	"referendum/shuffle"
 )
 
@@ -150,18 +152,20 @@ func withheldShares(b *batch) map[int]float64 {
 	return absent
 }
 
-// hungUp suspects those whose connection closed between their vector and the spare.
+// hungUp suspects those who had most connections end between their vector and the spare.
 func hungUp(b *batch) map[int]float64 {
 	absent := map[int]float64{}
 	for _, m := range b.members {
-		absent[m.place] = truth(m.hungUp <= b.packed)
+		for _, at := range m.hangUps {
+			absent[m.place] += truth(m.vector <= at && at <= b.packed)
+		}
 	}
 	return absent
 }
 
 func TestLeak4OneVanishesAndOneVotesLate(t *testing.T) {
 	t.Run("who hung up", func(t *testing.T) {
-		atOffice(t, withSecondCasts(), func(*vote) suspicion { return ofLateBallots(hungUp) })
+		atOffice(t, withListeners(), func(*vote) suspicion { return ofLateBallots(hungUp) })
 	})
 	t.Run("who returned shares", func(t *testing.T) {
 		atOffice(t, withSharesPassedOn(), func(*vote) suspicion { return ofLateBallots(withheldShares) })
@@ -169,6 +173,55 @@ func TestLeak4OneVanishesAndOneVotesLate(t *testing.T) {
 	t.Run("when keys came", func(t *testing.T) {
 		atOffice(t, withKeysAtOnce(), func(*vote) suspicion { return ofLateBallots(keyDelays) })
 	})
+	// No ballot comes late, so those analyses would fail even if the office knew who had
+	// left. A later proof query could still be matched with that, so the rest check it directly.
+	alike := func(t *testing.T, control *vote, absence func(*batch) map[int]float64) {
+		t.Helper()
+		expect(t, defended().findLeavers(defendedOffice().batches, absence), control.findLeavers(control.officeView().batches, absence))
+	}
+	t.Run("hang-ups hide who left", func(t *testing.T) { alike(t, withListeners(), hungUp) })
+	t.Run("keys hide who left", func(t *testing.T) { alike(t, withKeysAtOnce(), keyDelays) })
+	t.Run("keys come when the office said", func(t *testing.T) {
+		usual, control := defended().punctualKeys(defendedOffice()), withKeysAtOnce().punctualKeys(withKeysAtOnce().officeView())
+		if t.Logf("defended: %.0f%%; control: %.0f%%", 100*usual, 100*control); usual < 0.7 {
+			t.Error("keys come at times that depend on who answered")
+		}
+		if control >= 0.7 {
+			t.Error("keys are punctual even without the defence")
+		}
+	})
+}
+
+// findLeavers scores an analysis that is simply told which ballots are of members
+// who vanished after their vector.
+func (v *vote) findLeavers(batches []*batch, absence func(*batch) map[int]float64) score {
+	return v.score(batches, func(b *batch, x ballot) func(member) float64 {
+		if !v.late[v.owners[x.Token]] {
+			return nil
+		}
+		absent := absence(b)
+		return func(m member) float64 { return absent[m.place] }
+	})
+}
+
+// punctualKeys returns the share of rebuilt keys that came just when their status said.
+// That counts from when a relay first passed the status on. It may have waited for
+// the pledge of a replica that is down, but never for a voter.
+func (v *vote) punctualKeys(o *officeView) float64 {
+	told := map[shuffle.RunID]time.Duration{}
+	for _, e := range v.atRelays {
+		if kind, body := protocol.Split(e.Body); e.Kind == world.FrameOut && kind == protocol.KindStatus {
+			run, _, _ := shuffle.StatusMembers(body)
+			told[run] = cmp.Or(told[run], e.At)
+		}
+	}
+	var keys, punctual float64
+	for _, b := range o.batches {
+		for _, came := range b.keys {
+			keys, punctual = keys+1, punctual+truth(came == told[b.run]+b.gather+world.Calm.Message.Min)
+		}
+	}
+	return punctual / max(keys, 1)
 }
 
 // keyDelays works out when each neighbour's share was due at the relay. A key

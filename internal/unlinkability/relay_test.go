@@ -143,21 +143,23 @@ func TestLeak8VoterFetchesItsProof(t *testing.T) {
 	expect(t, verify(defended(), defendedOffice().batches[:3], false), verify(control, control.officeView().batches[:1], true))
 }
 
-// This is a limit, which docs/privacy.md states. The office saw one member hang up. Its
-// return has the bundle sent again, and the proof query that follows names its token.
-func TestAVoterWhoReturnsAndChecksAtOnceIsLinked(t *testing.T) {
+// A member's return has the bundle sent again, and a proof query that follows at once
+// names its token. So the office must not have seen who left.
+func TestAVoterWhoReturnsAndChecksAtOnceIsNotLinked(t *testing.T) {
 	t.Parallel()
 	const returner = 7
-	v, _ := trial{slowest: slowest, away: map[int]time.Duration{returner: 90 * time.Second}}.run()
-	must.Get(voter.Verify(t.Context(), v.Manifest, v.Voters[returner].Results[0].Receipt, &web{vote: v, address: returner}, nil))
-	o := v.officeView()
-	found := v.score(o.batches, func(b *batch, x ballot) func(member) float64 {
-		if query := o.queries[x.Token]; query == nil || query.at > x.last().at+time.Second {
-			return nil
-		}
-		return func(m member) float64 { return hungUp(b)[m.place] }
-	})
-	if found.hits != 1 {
-		t.Errorf("the limit is gone: %v", found)
+	find := func(client wrapper) score {
+		v, _ := trial{slowest: slowest, client: client, away: map[int]time.Duration{returner: 90 * time.Second}}.run()
+		must.Get(voter.Verify(t.Context(), v.Manifest, v.Voters[returner].Results[0].Receipt, &web{vote: v, address: returner}, nil))
+		o := v.officeView()
+		return v.score(o.batches, func(b *batch, x ballot) func(member) float64 {
+			if query := o.queries[x.Token]; query == nil || query.at > x.last().at+time.Second {
+				return nil
+			}
+			return func(m member) float64 { return hungUp(b)[m.place] }
+		})
+	}
+	if usual, control := find(nil), find(keepListening); usual.ballots != 1 || usual.hits != usual.chance || control.hits != 1 {
+		t.Errorf("defended: %v; control: %v", usual, control)
 	}
 }

@@ -2,7 +2,6 @@ package unlinkability
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -28,13 +27,12 @@ type officeView struct {
 	manifest *federation.Manifest
 	gateway  *ohttp.Gateway
 	people   map[int]*person // by address
+	opened   map[line]time.Duration
 	hello    map[line]time.Duration
 	runs     map[shuffle.RunID]*batch
 	bundles  map[uint64]int
 	last     int // numbers arrivals
 }
-
-const never = time.Duration(math.MaxInt64)
 
 // A line is a connection to one of the office's replicas.
 type line struct {
@@ -50,8 +48,9 @@ type person struct {
 	invited    time.Duration   // most recently
 	contacts   []time.Duration // connections and frames from its address
 	said       []byte
-	vector     line          // on which its last vector came
-	hungUp     time.Duration // when that line closed
+	vector     time.Duration   // when its last one came
+	hangUps    []time.Duration // when connections ended, but for those of a visit before
+	visit      time.Duration   // when it opened the connection of its last join
 }
 
 // A member is a person in a batch.
@@ -86,6 +85,7 @@ type batch struct {
 	index   map[sig.PublicKey]int // in ballots, by token
 
 	status  time.Duration         // when the followers' pledges of the status left, a hop after it
+	gather  time.Duration         // how long the status has the relay keep keys back
 	packed  time.Duration         // when the spare came
 	keys    map[int]time.Duration // when each missing place's key came
 	helpers map[int]bool          // places whose shares the office saw
@@ -95,15 +95,15 @@ func (v *vote) officeView() *officeView {
 	gateway := must.Get(ohttp.NewGateway(v.Federation.Secrets[office][0].Gateway))
 	o := &officeView{
 		manifest: v.Manifest, gateway: gateway, queries: map[sig.PublicKey]*arrival{}, people: map[int]*person{},
-		hello: map[line]time.Duration{}, runs: map[shuffle.RunID]*batch{}, bundles: map[uint64]int{},
+		opened: map[line]time.Duration{}, hello: map[line]time.Duration{}, runs: map[shuffle.RunID]*batch{}, bundles: map[uint64]int{},
 	}
 	for _, e := range v.atOffice {
 		switch e.Kind {
 		case world.Connected, world.FrameIn, world.FrameOut:
 			o.fromVoter(e)
 		case world.Disconnected:
-			if p := o.people[e.Address]; p != nil && p.vector == (line{e.Machine.Replica, e.Conn}) {
-				p.hungUp = e.At
+			if p := o.people[e.Address]; p != nil && o.opened[line{e.Machine.Replica, e.Conn}] >= p.visit {
+				p.hangUps = append(p.hangUps, e.At)
 			}
 		case world.Sent, world.Received:
 			if d, err := protocol.ParseDispatch(e.Body); err == nil && (e.Message == host.KindToOffice || e.Message == host.KindToRelay) {
@@ -144,6 +144,9 @@ func (o *officeView) fromVoter(e world.Event) {
 		o.people[e.Address] = &person{address: e.Address}
 	}
 	p := o.people[e.Address]
+	if e.Kind == world.Connected {
+		o.opened[line{e.Machine.Replica, e.Conn}] = e.At
+	}
 	if e.Kind != world.FrameOut {
 		p.contacts, p.said = append(p.contacts, e.At), append(p.said, e.Body...)
 	}
@@ -153,11 +156,12 @@ func (o *officeView) fromVoter(e world.Event) {
 	case protocol.KindJoin:
 		outer, _ := protocol.ParseJoin(body)
 		join, _ := shuffle.ParseJoin(outer.Body)
+		p.visit = o.opened[line{e.Machine.Replica, e.Conn}]
 		p.credential, p.roundTrip = join.Credential, e.At-o.hello[line{e.Machine.Replica, e.Conn}]
 	case protocol.KindInvitation:
 		p.invited = e.At
 	case protocol.KindVector:
-		p.vector, p.hungUp = line{e.Machine.Replica, e.Conn}, never
+		p.vector = e.At
 	case protocol.KindEnvelope:
 		parcel, _ := protocol.ParseParcel(body)
 		o.open(parcel.Body, arrival{at: e.At, address: e.Address})
@@ -171,6 +175,7 @@ func (o *officeView) fromRelay(e world.Event, d protocol.Dispatch) {
 		switch d.Topic {
 		case protocol.TopicStatus:
 			b.status = cmp.Or(b.status, e.At+world.Calm.Message.Min)
+			b.gather = must.Get(shuffle.NewRecovery(o.manifest, office, item)).Gather()
 		case protocol.TopicPacked:
 			b.packed = cmp.Or(b.packed, e.At)
 		case protocol.TopicKeys:

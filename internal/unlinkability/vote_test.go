@@ -277,7 +277,7 @@ func TestNoTokenComesApartFromItsBatch(t *testing.T) {
 	if i := slices.IndexFunc(o.batches, (*batch).split); i >= 0 || o.strays > 0 {
 		t.Errorf("batch %d is split, or %d tokens came of runs that were not issued", i, o.strays)
 	}
-	if !slices.ContainsFunc(withSecondCasts().officeView().batches, (*batch).split) {
+	if !slices.ContainsFunc(withListeners().officeView().batches, (*batch).split) {
 		t.Error("no batch is split even without the defence")
 	}
 }
