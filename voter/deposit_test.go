@@ -228,6 +228,40 @@ func TestWithheldEndsTheVisitAndTheNextCasts(t *testing.T) {
 	}
 }
 
+// A prompt claim at the next relay would show the office the owner's round trip.
+func TestASpoiltReplyIsFollowedByARandomPause(t *testing.T) {
+	w := newTown(t)
+	w.fill()
+	voters := slices.Clone(w.Voters)
+	spoilt, pauses := map[*simulation.Voter]time.Duration{}, map[*simulation.Voter]time.Duration{}
+	w.tamper = func(v *simulation.Voter, frame []byte) []byte {
+		if kind, _ := protocol.Split(frame); kind == protocol.KindReply && spoilt[v] == 0 {
+			spoilt[v], frame = w.Now(), slices.Clone(frame)
+			frame[len(frame)-1] ^= 1
+		}
+		return frame
+	}
+	w.cut = func(v *simulation.Voter, e voter.Effect) bool {
+		if _, seen := pauses[v]; !seen && spoilt[v] > 0 && e.Action == voter.Dial {
+			pauses[v] = w.Now() - spoilt[v]
+		}
+		return false
+	}
+	w.RunUntil(time.Minute, func() bool { return len(pauses) == batch })
+	var thirds [3]int
+	for _, pause := range pauses {
+		if pause >= 30*time.Second {
+			t.Fatalf("a pause of %v", pause)
+		}
+		thirds[pause/(10*time.Second)]++
+	}
+	if len(pauses) != batch || slices.Min(thirds[:]) < 4 {
+		t.Errorf("of %d pauses, %v are in each third of 30 s", len(pauses), thirds)
+	}
+	w.serve(voters...)
+	w.wantSaved(voters...)
+}
+
 func TestTheRerunKeepsTheRelayAndDialsTheOfficeAfresh(t *testing.T) {
 	w := newTown(t)
 	v := w.add(nil)

@@ -228,7 +228,7 @@ func (s *Session) finish() {
 	s.named.close()
 	s.relayed.close()
 	s.dropEarly()
-	s.step = finished
+	s.step, s.deposit = finished, nil
 }
 
 // wanted lists the chosen referenda that have no token and may still get one.
@@ -275,11 +275,10 @@ func (s *Session) fail(l *leg, line *line, cause error) {
 		// Every replica has failed, and may have said that it is busy.
 		wait = max(wait, s.backOff(leastBlindBackOff, longestBlindBackOff))
 	}
-	if errors.Is(cause, errSpoilt) {
+	if wait = s.jitter(wait); errors.Is(cause, errSpoilt) {
 		// When the next relay asks for the run would tell the office this voter's round trip.
 		wait += time.Duration(s.random() % uint64(spoiltPause))
 	}
-	wait = s.jitter(wait)
 	l.dialAt = s.now + wait
 	s.out.report(Progress{Stage: Retrying, Replica: l.servers[line.server], Wait: wait, Err: cause})
 }

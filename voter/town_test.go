@@ -237,6 +237,9 @@ func (s *watched) pass(effects []voter.Effect) []voter.Effect {
 			s.checkReport(e.Progress)
 		}
 	}
+	if s.Done() { // a driver's timer may cross with the last frame
+		s.require(len(s.Session.Timer(s.town.Now()+time.Minute)) == 0, "acts after its visit")
+	}
 	if s.cast {
 		for _, dial := range s.legs {
 			s.require(dial.Leg != protocol.Named, "stays connected by name with its tokens (leak 4)")
