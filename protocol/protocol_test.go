@@ -29,7 +29,7 @@ func bodyOf[T any](frame func(T) []byte) func(T) []byte {
 
 func depositOf(envelopes, size int) []byte {
 	parcels := slices.Repeat([]Parcel{{ID: 3, Body: bytes.Repeat([]byte{7}, size)}}, envelopes)
-	return Deposit{Place: 199, Pass: Pass{1}, Envelopes: parcels}.Frame()[1:]
+	return Deposit{Place: 199, Pass: Pass{1}, Since: time.Second, Envelopes: parcels}.Frame()[1:]
 }
 
 var samples = []struct {

@@ -26,6 +26,39 @@ func TestADepositIsHeldOnceItsRunHasBegun(t *testing.T) {
 	s.expectIdle()
 }
 
+func TestOnlyARunsFirstRelayTakesDeposits(t *testing.T) {
+	for place := 1; place < len(testFederation().Manifest.Offices[0].Relays); place++ {
+		s := newScript(t, shuffle.RunID{1}, place, 0)
+		early := s.deposit(depositOf(0, 1))
+		s.open(ring)
+		s.expectTold(early, "")
+		s.expectTold(s.deposit(depositOf(1, 1)), "")
+		if s.kept != 0 || s.issue(everyone) != nil {
+			t.Errorf("relay %d keeps %d envelopes, or makes a spare", place, s.kept)
+		}
+		s.expect(protocol.TopicBundle)
+		s.expectIdle()
+	}
+}
+
+// Otherwise a leader could begin the run again, and get a bundle of the last few deposits.
+func TestARelayTakesNoDepositThatWasInvitedBeforeItStarted(t *testing.T) {
+	for since, want := range map[time.Duration]string{0: "held", 300 * ms: "held", 301 * ms: "hangup", time.Second: "hangup"} {
+		s := firstRelay(t)
+		s.until(time.Minute)
+		s.start(s.self)
+		s.until(time.Minute + 300*ms)
+		before, after := depositOf(0, 1), depositOf(1, 1) // the office begins the run
+		before.Since, after.Since = since, since
+		early := s.deposit(before)
+		s.open(ring)
+		s.expectTold(early, want)
+		if s.expectTold(s.deposit(after), want); (s.kept == 0) != (want == "hangup") {
+			t.Errorf("invited %v ago: it keeps %d envelopes", since, s.kept)
+		}
+	}
+}
+
 func TestADepositNeedsItsPlacesPass(t *testing.T) {
 	s := firstRelay(t)
 	stolen := depositOf(1, 1)

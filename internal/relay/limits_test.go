@@ -163,6 +163,7 @@ func FuzzRelay(f *testing.F) {
 	f.Add(slices.Concat(step(1, watch), step(3, []byte{3}), step(2, protocol.Dispatch{Topic: protocol.TopicRetry}.Encode())))
 	f.Add([]byte{6, 0, 7, 1, 0, 7, 0, 8, 0, 3, 1, 0, 9, 1, 0, 10, 0})
 	f.Add([]byte{9, 0, 3, 1, 0, 11, 0, 10, 0})
+	f.Add(slices.Concat(step(6, nil), step(0, watch), step(0, depositOf(0, 0).Frame()), step(0, claimOf(1, 0)), step(8, nil), step(3, []byte{1})))
 	spare := spareOf(f, everyone)
 	f.Fuzz(func(t *testing.T, input []byte) {
 		s := firstRelay(t)

@@ -15,26 +15,35 @@ import (
 	"referendum/shuffle/shuffletest"
 )
 
+// gather is how long a status has the relay keep keys back.
+const gather = 320 * ms
+
 // withMissing returns the first relay of a real run, whose status is ready.
 func withMissing(t *testing.T, missing ...int) (*script, *shuffletest.Batch) {
 	batch := must.Get(shuffletest.NewBatch(shuffletest.Config{Federation: testFederation(), Voters: shuffletest.First(ring)}))
+	batch.Run.Gather = gather
 	if batch.Commit() != nil || batch.Vector(missing...) != nil {
 		t.Fatal("the run failed")
 	}
 	return newScript(t, batch.Roster.Run, 0, 0), batch
 }
 
+// giveShares has the places in [from, to) answer the status, if they were sent it.
+func (s *script) giveShares(batch *shuffletest.Batch, voters []host.Conn, from, to int) {
+	for place := from; place < to; place++ {
+		if told := s.told(voters[place], protocol.KindStatus); len(told) > 0 && batch.Run.Members().Has(place) {
+			s.Frame(voters[place], protocol.Frame(protocol.KindShares, must.Get(batch.Seats[place].Shares(told[0]))))
+		}
+	}
+}
+
 func TestOnlyWholeKeysReachTheOfficeAndAllAtOnce(t *testing.T) {
 	s, batch := withMissing(t, 3, 20)
 	voters := s.fill(1)
 	s.push(1, protocol.TopicStatus, batch.Status)
-	for place := range without(3, 20).All() {
-		for _, status := range s.told(voters[place], protocol.KindStatus) {
-			s.Frame(voters[place], protocol.Frame(protocol.KindShares, must.Get(batch.Seats[place].Shares(status))))
-		}
-	}
+	s.giveShares(batch, voters, 0, ring)
 	s.until(1100 * ms)
-	s.expect(protocol.TopicKeys, "0s to 1: 2", "1s to 1: 2") // again, since no outcome came
+	s.expect(protocol.TopicKeys, "320ms to 1: 2", "1s to 1: 2") // again, since no outcome came
 	for _, key := range s.got(protocol.TopicKeys)[0].Items {
 		if err := batch.Run.AddKey(key); err != nil {
 			t.Error(err)
@@ -44,6 +53,23 @@ func TestOnlyWholeKeysReachTheOfficeAndAllAtOnce(t *testing.T) {
 		t.Errorf("with the relay's keys: %v", err)
 	}
 	s.expectIdle()
+}
+
+// When a key became whole would tell the office which neighbours were still there.
+func TestKeysWaitForTheirStatedTimeAndThenForAFixedStep(t *testing.T) {
+	for whole, want := range map[time.Duration]string{
+		0: "320ms", gather - ms: "320ms", gather + ms: "350ms", 349 * ms: "350ms", 351 * ms: "400ms",
+	} {
+		s, batch := withMissing(t, 3)
+		voters := s.fill(1)
+		s.push(0, protocol.TopicStatus, batch.Status)
+		s.giveShares(batch, voters, 0, 12) // one too few
+		s.until(whole)
+		s.giveShares(batch, voters, 12, ring)
+		s.push(0, protocol.TopicLeads) // nor can the office hurry them by making the relay ask
+		s.until(900 * ms)
+		s.expect(protocol.TopicKeys, want+" to 0: 1")
+	}
 }
 
 func TestAFalseShareIsReportedAsDoubt(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	"referendum/protocol"
 	"referendum/record"
 	"referendum/shuffle"
+	"referendum/sig"
 )
 
 // spareOf returns what the first relay makes of a run with two lanes.
@@ -91,6 +92,30 @@ func TestASpareOpensOnlyUnchangedAndForItsRunAndMembers(t *testing.T) {
 	s.expectReplies(conn, 5, 1)
 }
 
+// signedBy puts a replica's signature under a spare for the script's one run.
+func (s *script) signedBy(by federation.ReplicaID, unsigned []byte) []byte {
+	signature := s.f.Secrets[by.Office][by.Replica].Key.Sign(s.digest(s.runList[0], unsigned))
+	return slices.Concat(unsigned, signature[:])
+}
+
+func unsigned(spare []byte) []byte { return spare[:len(spare)-len(sig.Signature{})] }
+
+// Anyone can encrypt a bundle for the relays. One that lacks a ballot would have it withheld.
+func TestOnlyTheFirstRelaysSignatureMakesASpare(t *testing.T) {
+	s, empty := secondRelay(t), firstRelay(t)
+	empty.open(ring)
+	s.announce(record.Issued)
+	conn, relays := s.claimant(5), s.manifest.RelayOrder(0, s.id)
+	for _, forger := range append(relays[1:], federation.ReplicaID{}) {
+		s.push(0, protocol.TopicSpare, s.signedBy(forger, unsigned(empty.spare(everyone))))
+	}
+	s.until(1300 * ms)
+	s.expectTold(conn, "outcome")
+	s.expect(protocol.TopicAskSpare, "250ms to 0: 0", "1.25s to 1: 0")
+	s.push(1, protocol.TopicSpare, s.signedBy(relays[0], unsigned(spareOf(t, everyone))))
+	s.expectBundle(everyone, 2)
+}
+
 func TestTheLargestSpareFitsItsLimit(t *testing.T) {
 	s := firstRelay(t)
 	s.open(federation.MaxBatch)
@@ -136,7 +161,8 @@ func TestARelayThatRestartedAfterItsSpareSendsThatAndNotWhatItHasSince(t *testin
 	s.expectIdle()
 }
 
-// Whatever opens gives the envelopes that the first relay packed.
+// Whatever opens gives the envelopes that the first relay packed. Each input is
+// also tried under that relay's signature, or none would get as far as the parser.
 func FuzzSpare(f *testing.F) {
 	s := secondRelay(f)
 	s.announce(record.Issued)
@@ -146,10 +172,14 @@ func FuzzSpare(f *testing.F) {
 	spare := first.spare(everyone)
 	want := must.Get(s.openSpare(s.runList[0], spare))
 	f.Add(spare)
+	f.Add(unsigned(spare))
+	f.Add(first.runList[0].office.spareKey.head)
 	f.Add([]byte{spareVersion, 0, 0, 0, 0})
-	f.Fuzz(func(t *testing.T, spare []byte) {
-		if got, err := s.openSpare(s.runList[0], spare); err == nil && !sameSet(got, want) {
-			t.Errorf("%x opened to %q", spare, got)
+	f.Fuzz(func(t *testing.T, input []byte) {
+		for _, spare := range [][]byte{input, s.signedBy(first.self, input)} {
+			if got, err := s.openSpare(s.runList[0], spare); err == nil && !sameSet(got, want) {
+				t.Errorf("%x opened to %q", spare, got)
+			}
 		}
 	})
 }
