@@ -119,6 +119,45 @@ func TestALongWaitWastesFewDials(t *testing.T) {
 	}
 }
 
+// earlierRelease is a client whose join is that of release 0.1.0 or 0.2.0, without a pass.
+type earlierRelease struct {
+	simulation.Session
+	tail []byte
+}
+
+func (r earlierRelease) Frame(now time.Duration, link voter.Link, frame []byte) []voter.Effect {
+	effects := r.Session.Frame(now, link, frame)
+	for i, e := range effects {
+		if kind, _ := protocol.Split(e.Data); e.Action == voter.Send && kind == protocol.KindJoin {
+			effects[i].Data = slices.Concat(e.Data[:len(e.Data)-len(protocol.Pass{})], r.tail)
+		}
+	}
+	return effects
+}
+
+// Such a client would cast outside its batch's bundle, so it must get no token.
+func TestClientsOfEarlierReleasesAreRefusedAndCanVoteAfterAnUpgrade(t *testing.T) {
+	t.Parallel()
+	s := newTown(t, 1, 60, 30*time.Second)
+	earlier := addHonest(s, 2, time.Second, 2*time.Second)
+	voters := addHonest(s, 50, time.Second, 5*time.Second)
+	for _, v := range earlier {
+		plan := v.Plan
+		plan.Arrives = 4 * time.Second
+		voters = append(slices.Clone(voters), s.AddVoter(plan))
+	}
+	s.WrapSession = func(v *simulation.Voter, session simulation.Session) simulation.Session {
+		if v.Number < len(earlier) {
+			return earlierRelease{session, []byte{1}[:v.Number]}
+		}
+		return session
+	}
+	expectSaved(t, s, voters)
+	for _, v := range earlier {
+		expectRefusal(t, v, 0, protocol.Malformed)
+	}
+}
+
 // oneBatch returns a town in which one batch comes long before last call.
 func oneBatch(t *testing.T) (*simulation.Simulation, []*simulation.Voter) {
 	const crowd = 60

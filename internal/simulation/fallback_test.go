@@ -23,6 +23,9 @@ func TestTheSpareStandsInForARelayThatDies(t *testing.T) {
 				plan.RoundTrip = 2 * time.Second
 			}
 			plan.Watch = func(v *simulation.Voter, p voter.Progress) {
+				if p.Stage == voter.Watching && p.Replica == s.Manifest.RelayOrder(leaf, p.Run)[2] {
+					t.Errorf("at %v voter %d has left a relay that works", s.Now(), v.Number)
+				}
 				if p.Stage == voter.Mixing && place%2 == 1 {
 					v.Vanish()
 				} else if p.Stage == voter.Cast || p.Stage == voter.Voided {

@@ -124,7 +124,7 @@ func TestLimitARelaySeesWhoChoseInAReferendum(t *testing.T) {
 		}
 	})
 	expectSaved(t, s, voters)
-	if ballots, choice := published(s, 1); !slices.Equal(choosers, []int{0}) || ballots != 1 || choice != voters[0].Choices[1] {
+	if ballots, choice := published(s, 1); !slices.Equal(slices.Compact(choosers), []int{0}) || ballots != 1 || choice != voters[0].Choices[1] {
 		t.Errorf("the limit is gone: %d ballots, of %v", ballots, choosers)
 	}
 }

@@ -21,6 +21,7 @@ import (
 var (
 	ErrEarlyReceipt = errors.New("a receipt came before a majority had synced the ballot")
 	ErrBallotLost   = errors.New("a saved ballot is not in the sealed log")
+	ErrWithheld     = errors.New("a batch's bundle lacks a member's ballot")
 	ErrForked       = errors.New("two replicas applied different entries")
 	ErrTwoTokens    = errors.New("a voter has two tokens for one referendum")
 	ErrCountedTwice = errors.New("a token counts twice")
@@ -178,6 +179,8 @@ func (s *Simulation) checkProgress(v *Voter, p voter.Progress) {
 	case voter.Cast, voter.Deposited:
 		s.promises.cast[*p.Ballot], v.cast = true, append(v.cast, *p.Ballot)
 		s.checkLegs(v, p.Ballot.Token)
+	case voter.Withheld:
+		s.violate(ErrWithheld, "that of voter %d", v.Number)
 	case voter.Receipted:
 		s.checkLegs(v, p.Ballot.Token)
 		s.checkReceipt(v, *p.Ballot)

@@ -162,8 +162,7 @@ func (s *Simulation) checkResult(v *Voter, result voter.Result, log *record.Seal
 		return
 	}
 	for _, ballot := range v.cast {
-		// A voter who has met a lie is told that it cannot know.
-		if counted[ballot.Token] == ballot && !errors.Is(result.Err, voter.ErrWithheld) {
+		if counted[ballot.Token] == ballot {
 			s.violate(ErrFalseAnswer, "voter %d's ballot counts, and is %v: %v", v.Number, result.State, result.Err)
 		}
 	}

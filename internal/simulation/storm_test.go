@@ -1,7 +1,6 @@
 package simulation_test
 
 import (
-	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -129,11 +128,6 @@ func storm(t *testing.T, seed uint64) *simulation.Simulation {
 	}
 	if err := s.Finish(patience); err != nil {
 		t.Errorf("seed %d: %v", seed, err)
-	}
-	for _, v := range s.Voters {
-		if slices.ContainsFunc(v.Results, func(r voter.Result) bool { return errors.Is(r.Err, voter.ErrWithheld) }) {
-			t.Errorf("seed %d: no server lied, yet the bundle lacks a ballot of voter %d", seed, v.Number)
-		}
 	}
 	return s
 }

@@ -114,8 +114,8 @@ func (w *World) NewRand() *rand.ChaCha8 {
 // its own keys.
 func (w *World) Digest() uint32 { return w.digest }
 
-// Course is Digest with only the length of each content. Two runs of one seed
-// always agree on it.
+// Course is Digest with only the length of what may hold an envelope or a spare.
+// Two runs of one seed always agree on it.
 func (w *World) Course() uint32 { return w.course }
 
 // An EventKind says what a machine saw or did.
@@ -159,6 +159,9 @@ func (w *World) emit(e Event) {
 	e.At = w.now
 	if e.Kind != Logged {
 		w.course = (w.course*31+uint32(w.now))*31 + uint32(len(e.Body))<<4 + uint32(e.Kind)
+		if e.Leg != protocol.Relayed && e.Message != host.KindToOffice && e.Message != host.KindToRelay && e.Message != host.KindReplica {
+			w.course = crc32.Update(w.course, castagnoli, e.Body)
+		}
 		w.digest = crc32.Update(w.digest^w.course, castagnoli, e.Body)
 	}
 	for _, see := range w.taps {
