@@ -12,8 +12,6 @@ const (
 	// maxAwait bounds the wait for the members of a void run. It holds up every
 	// short batch, the final one too, and a slow member may never come.
 	maxAwait = 1500 * time.Millisecond
-	// rejoinTrips is the round trips of a new connection.
-	rejoinTrips = 3
 
 	// A new leader lets the old one's voters come back before it starts a short
 	// batch without them: for regather, and then for as long as they keep coming.
@@ -39,7 +37,7 @@ func (r *run) expectBack() {
 	for _, v := range r.members {
 		need := r.answerTime(v)
 		if !r.c.seated(v) {
-			need += rejoinTrips * v.roundTrip
+			need += v.redial
 		}
 		if need = min(need, maxAwait); r.lost && v.listed && !r.c.seated(v) {
 			need += protocol.RelaySilence + min(2*dialTrips*v.roundTrip, maxAwait)

@@ -39,6 +39,7 @@ const (
 // each time that the voter has been cut.
 func (v *voter) fit(a *door.Arrival, p *past) {
 	v.roundTrip = min(max(a.RoundTrip, 0), maxRoundTrip)
+	v.redial = v.roundTrip + min(max(a.Connected, v.roundTrip), 2*v.roundTrip)
 	v.usual = v.roundTrip + min(max(a.Work, 0), maxWork)
 	v.allowed = v.usual + v.roundTrip/4
 	v.pass, v.early = a.Pass, earlyDials

@@ -35,6 +35,7 @@ type voter struct {
 	asked  time.Time // when this visit first reached for the office
 
 	roundTrip time.Duration
+	redial    time.Duration // what a new connection takes: two round trips, or a browser's three
 	usual     time.Duration // what an answer should take: the round trip and the work
 	allowed   time.Duration // what it may take, before any slack for load
 	keepAlive time.Duration // when the next one is due

@@ -85,11 +85,27 @@ func (d *Door) Follow(leader int, term uint64) {
 	}
 }
 
-// Connected takes a new connection, which was accepted at the given time.
-func (d *Door) Connected(conn host.Conn, accepted time.Duration) {
-	g := &guest{conn: conn, accepted: accepted, stop: func() {}}
+// Term returns the term in which voters may join, or zero if no leader is known.
+func (d *Door) Term() uint64 {
+	if d.leader == replica.NoLeader {
+		return 0
+	}
+	return d.term
+}
+
+// Connected takes a new connection.
+func (d *Door) Connected(conn host.Conn, opening host.Opening) {
+	g := &guest{conn: conn, accepted: opening.Accepted, stop: func() {}}
 	d.guests[conn] = g
-	d.greet(g)
+	switch hello := opening.Hello; {
+	case hello.Term == 0:
+		d.greet(g)
+	case hello.Term == d.Term() && d.byNonce[hello.Nonce] == nil:
+		d.awaitJoin(g, hello.Nonce, opening.Accepted)
+	default:
+		g.stale++ // its join is on the way
+		d.greet(g)
+	}
 }
 
 // greet invites a join, or with no leader known lets the guest wait for one.
@@ -105,10 +121,14 @@ func (d *Door) greet(g *guest) {
 		return
 	}
 	random := sig.Random(d.Host.Rand())
-	g.nonce, g.greeted, g.expect = Nonce(random[:]), d.Host.Now(), protocol.KindJoin
-	g.stop = d.Host.After(joinTime, func() { d.refuse(g, protocol.TimedOut, sig.PublicKey{}) })
-	d.byNonce[g.nonce] = g
+	d.awaitJoin(g, Nonce(random[:]), d.Host.Now())
 	d.Host.Reply(g.conn, protocol.Hello{Term: d.term, Nonce: g.nonce}.Frame())
+}
+
+func (d *Door) awaitJoin(g *guest, nonce Nonce, greeted time.Duration) {
+	g.nonce, g.greeted, g.expect = nonce, greeted, protocol.KindJoin
+	g.stop = d.Host.After(joinTime, func() { d.refuse(g, protocol.TimedOut, sig.PublicKey{}) })
+	d.byNonce[nonce] = g
 }
 
 // Frame takes a voter's frame, and reports whether conn is one of the door's.

@@ -59,15 +59,18 @@ func (p *porch) wait(d time.Duration) {
 
 func (p *porch) join(voter int, forged bool) host.Conn {
 	p.conns++
-	p.Connected(p.conns, p.now)
-	hello := must.Get(protocol.ParseHello(p.heard[p.conns][1:]))
+	p.Connected(p.conns, host.Opening{Accepted: p.now})
+	p.answer(p.conns, must.Get(protocol.ParseHello(p.heard[p.conns][1:])), voter, forged)
+	return p.conns
+}
+
+func (p *porch) answer(conn host.Conn, hello protocol.Hello, voter int, forged bool) {
 	member := shuffle.NewMember(shuffle.MemberConfig{Manifest: fed.Manifest, Credential: fed.Credentials[0][voter].Key(), Rand: p.rand})
 	body := must.Get(member.Join(hello.Term, hello.Nonce))
 	if forged {
 		body[len(body)-32] ^= 1
 	}
-	p.Frame(p.conns, protocol.Join{Nonce: hello.Nonce, Body: body}.Frame())
-	return p.conns
+	p.Frame(conn, protocol.Join{Nonce: hello.Nonce, Body: body}.Frame())
 }
 
 // rush makes the door post n notes, and returns how many left at once.

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"referendum/federation"
+	"referendum/protocol"
 )
 
 // A Host is called only during a turn. No call blocks, and none calls back
@@ -50,6 +51,14 @@ type Host interface {
 // A Conn names a voter's connection. It is never zero, and a process never
 // uses one twice.
 type Conn uint64
+
+// An Opening is how a voter's connection began.
+type Opening struct {
+	Leg      protocol.Leg
+	Accepted time.Duration
+	// Hello is what the handshake told the voter at that time, unless its term is zero.
+	Hello protocol.Hello
+}
 
 // A Kind says which part of the receiving replica a message is for. The values
 // travel on peer links, so they never change.

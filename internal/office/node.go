@@ -5,7 +5,6 @@ package office
 
 import (
 	"fmt"
-	"time"
 
 	"referendum/federation"
 	"referendum/internal/cosign"
@@ -132,13 +131,21 @@ func (n *Node) LinkDown(peer federation.ReplicaID) {
 	}
 }
 
-// Connected takes a voter's connection, accepted at the given host time.
-func (n *Node) Connected(conn host.Conn, leg protocol.Leg, accepted time.Duration) {
+// JoinTerm returns the term in which a new connection may join at once, or zero.
+func (n *Node) JoinTerm() uint64 {
+	if n.municipal == nil || !n.municipal.serves() {
+		return 0
+	}
+	return n.municipal.door.Term()
+}
+
+// Connected takes a voter's connection.
+func (n *Node) Connected(conn host.Conn, opening host.Opening) {
 	switch {
-	case leg == protocol.Relayed:
+	case opening.Leg == protocol.Relayed:
 		n.relay.Connected(conn)
 	case n.municipal != nil && n.municipal.serves():
-		n.municipal.door.Connected(conn, accepted)
+		n.municipal.door.Connected(conn, opening)
 	default:
 		// A replica that has not caught up signs nothing, not even a refusal. One that
 		// is aside lets those who have joined finish, since a door needs no disk.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"referendum/federation"
+	"referendum/internal/host"
 	"referendum/internal/relay"
 	"referendum/internal/transport"
 	"referendum/protocol"
@@ -105,7 +106,7 @@ func (s *server) greetVoter(caller *transport.Caller, accepted time.Duration) (s
 		}
 		return nil, socket.Close()
 	}
-	v := &leg{socket: socket, conn: s.turns.admitVoter(socket, caller.Leg, accepted)}
+	v := &leg{socket: socket, conn: s.turns.admitVoter(socket, host.Opening{Leg: caller.Leg, Accepted: accepted, Hello: caller.Hello})}
 	s.connections.Add(1)
 	v.ended = func() {
 		quota.release()

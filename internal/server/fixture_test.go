@@ -66,8 +66,10 @@ func (p *parrot) note(event string) {
 	}
 }
 
-func (p *parrot) Connected(conn host.Conn, leg protocol.Leg, _ time.Duration) {
-	p.host.Reply(conn, []byte(leg.Path()))
+func (p *parrot) JoinTerm() uint64 { return 0 }
+
+func (p *parrot) Connected(conn host.Conn, opening host.Opening) {
+	p.host.Reply(conn, []byte(opening.Leg.Path()))
 }
 
 func (p *parrot) Frame(conn host.Conn, frame []byte) {

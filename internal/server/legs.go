@@ -4,11 +4,9 @@ import (
 	"errors"
 	"runtime"
 	"sync"
-	"time"
 
 	"referendum/internal/host"
 	"referendum/internal/transport"
-	"referendum/protocol"
 )
 
 // A leg is a voter's connection, after its handshakes.
@@ -20,13 +18,13 @@ type leg struct {
 }
 
 // admitVoter hands the node a new connection. It returns 0 if the node has stopped.
-func (t *turns) admitVoter(socket *transport.WebSocket, kind protocol.Leg, accepted time.Duration) (conn host.Conn) {
+func (t *turns) admitVoter(socket *transport.WebSocket, opening host.Opening) (conn host.Conn) {
 	t.takeForVoter(func(n node) {
 		t.lastConn++
 		conn = t.lastConn
 		t.voters[conn] = socket
-		t.flushLater(socket) // the answer to the upgrade
-		n.Connected(conn, kind, accepted)
+		t.flushLater(socket) // the answer to a browser's upgrade
+		n.Connected(conn, opening)
 	})
 	return conn
 }

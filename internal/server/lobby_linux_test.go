@@ -98,7 +98,7 @@ func TestAFullLobbyKeepsSeatsForWorkUnderWay(t *testing.T) {
 	for _, c := range []struct {
 		hello string
 		seats int
-	}{{"hello", spareSeats * 7 / 8}, {"referendum-relayed", spareSeats}} {
+	}{{"hello", spareSeats * 7 / 8}, {"referendum-relayed/1", spareSeats}} {
 		for refused := l.refused.Load(); l.refused.Load() == refused && l.len() <= spareSeats; {
 			_, conn := newConn(t, port, c.hello)
 			l.enter(conn, 0)

@@ -111,7 +111,7 @@ func newServer(dir *setup.Directory, options Options) (*server, error) {
 		options.Wall = time.Now
 	}
 	s.turns = &turns{
-		manifest: dir.Manifest, self: dir.ID, started: time.Now(), wall: options.Wall, arriving: &s.limits.arriving,
+		manifest: dir.Manifest, self: dir.ID, identity: s.identity, started: time.Now(), wall: options.Wall, arriving: &s.limits.arriving,
 		log:    options.Log.With("replica", dir.Manifest.ReplicaName(dir.ID)),
 		voters: map[host.Conn]*transport.WebSocket{}, down: map[federation.ReplicaID]bool{},
 	}

@@ -14,14 +14,14 @@ import (
 	"referendum/internal/host"
 	"referendum/internal/public"
 	"referendum/internal/transport"
-	"referendum/protocol"
 )
 
 // A node is a replica's logic, as package office provides it.
 type node interface {
 	Peer(from federation.ReplicaID, kind host.Kind, body []byte)
 	LinkDown(peer federation.ReplicaID)
-	Connected(conn host.Conn, leg protocol.Leg, accepted time.Duration)
+	JoinTerm() uint64
+	Connected(conn host.Conn, opening host.Opening)
 	Frame(conn host.Conn, frame []byte)
 	Disconnected(conn host.Conn)
 	Oblivious(office int, envelope []byte, done func(reply []byte, err error))
@@ -38,6 +38,7 @@ type node interface {
 type turns struct {
 	manifest *federation.Manifest
 	self     federation.ReplicaID
+	identity *transport.Identity
 	peers    *transport.Peers
 	started  time.Time
 	wall     func() time.Time
@@ -75,6 +76,7 @@ func (t *turns) Lock() {
 func (t *turns) Unlock() {
 	t.call(func(n node) {
 		n.Flush()
+		t.identity.ShowTerm(n.JoinTerm())
 		if err := n.Err(); err != nil {
 			t.abandon(err)
 		}

@@ -571,9 +571,9 @@ type standIn struct {
 	relay *relay.Relay
 }
 
-func (n standIn) Connected(conn host.Conn, _ protocol.Leg, _ time.Duration) { n.relay.Connected(conn) }
-func (n standIn) Frame(conn host.Conn, frame []byte)                        { n.relay.Frame(conn, frame) }
-func (n standIn) Disconnected(conn host.Conn)                               { n.relay.Disconnected(conn) }
+func (n standIn) Connected(conn host.Conn, _ host.Opening) { n.relay.Connected(conn) }
+func (n standIn) Frame(conn host.Conn, frame []byte)       { n.relay.Frame(conn, frame) }
+func (n standIn) Disconnected(conn host.Conn)              { n.relay.Disconnected(conn) }
 
 func (n standIn) Peer(from federation.ReplicaID, kind host.Kind, body []byte) {
 	if kind == host.KindToRelay {

@@ -78,7 +78,6 @@ func BenchmarkService(b *testing.B) {
 
 func (r rush) play(t testing.TB, seed uint64, rate float64) *figures.Tally {
 	s := newTown(t, seed, int(2*rate*rushLength.Seconds()), rushLength+townMixing.LastCall)
-	s.FullDials = true
 	d := &diary{s, figures.NewQueue(), figures.NewTally(), maphash.MakeSeed(), map[int]bool{}}
 	s.Tap(func(e world.Event) {
 		if e.Kind == world.Connected && e.Leg == protocol.Relayed {
@@ -89,7 +88,7 @@ func (r rush) play(t testing.TB, seed uint64, rate float64) *figures.Tally {
 	for at := 2 * time.Second; at < rushLength; at += gap() {
 		plan := honest(s, leaf, len(s.Voters), 0)
 		plan.Arrives, plan.RoundTrip = at, time.Duration(float64(20*time.Millisecond)*math.Pow(10, s.Rand.Float64()))
-		plan.Dropout, plan.Returns = 0.02, s.Between(2*time.Second, 10*time.Second)
+		plan.Native, plan.Dropout, plan.Returns = true, 0.02, s.Between(2*time.Second, 10*time.Second)
 		if s.Chance(r.jammers) {
 			plan.Offence = shuffle.WrongVector
 		}

@@ -81,6 +81,7 @@ func addCrowd(s *simulation.Simulation, office int, within time.Duration) {
 	dropout := world.Pick(s.World, []float64{0, 0.02, 0.04})
 	for place := range s.Federation.Credentials[office] {
 		plan := honest(s, office, place, within)
+		plan.Native = place%2 == 1
 		plan.Dropout, plan.Crash, plan.DoubleCast = dropout, dropout/10, s.Chance(0.05)
 		if s.Chance(0.005) {
 			plan.Offence = world.Pick(s.World, []shuffle.Offence{shuffle.WrongVector, shuffle.WrongSeed, shuffle.WrongShare})

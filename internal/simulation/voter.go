@@ -34,6 +34,7 @@ type Plan struct {
 	Choices       voter.Choices
 	Arrives       time.Duration // from now
 	RoundTrip     time.Duration
+	Native        bool // it dials as a program does, and not as a browser
 
 	// Dropout is the chance that the device dies in place of a message of the
 	// shuffle or a ballot, of whose deposits only the first counts, as in a
@@ -191,7 +192,7 @@ func (v *Voter) do(this *visit, e voter.Effect) {
 func (v *Voter) dial(this *visit, e voter.Effect) {
 	s := v.sim
 	this.links[e.Link] = link{leg: e.Leg, Link: s.Dial(e.To, e.Leg, world.Client{
-		Address: v.Number, RoundTrip: v.RoundTrip,
+		Address: v.Number, RoundTrip: v.RoundTrip, Native: v.Native,
 		Connected: func() { v.carryOut(this, this.Connected(s.Now(), e.Link)) },
 		Closed:    func(err error) { v.carryOut(this, this.Closed(s.Now(), e.Link, err)) },
 		Frame: func(frame []byte) {

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"runtime"
+	"slices"
 	"time"
 
 	"github.com/gobwas/ws"
@@ -31,9 +32,10 @@ type Caller struct {
 	Peer    federation.ReplicaID
 	IsVoter bool
 	Leg     protocol.Leg
+	Hello   protocol.Hello // what the handshake has told a voter, unless its term is zero
 
 	stream *stream
-	start  []byte // the first bytes of the request
+	start  []byte // the first bytes of the request, if there is one
 }
 
 // Greet does the server's side of the handshake on conn. It reads just enough
@@ -41,13 +43,20 @@ type Caller struct {
 // what net/http spends on a connection.
 func (id *Identity) Greet(conn net.Conn) (*Caller, error) {
 	growStack()
-	c := &Caller{stream: newStream(conn, tls.Server, id.server)}
+	face := id.face.Load()
+	c := &Caller{stream: newStream(conn, tls.Server, face.config)}
 	if err := c.stream.tls.Handshake(); err != nil {
 		c.stream.socket.push() // the alert that says why
 		return nil, err
 	}
-	if state := c.stream.tls.ConnectionState(); state.NegotiatedProtocol == id.peerProtocol {
+	state := c.stream.tls.ConnectionState()
+	if state.NegotiatedProtocol == id.peerProtocol {
 		c.Peer, c.IsPeer = id.peerOf(state)
+		return c, nil
+	}
+	if leg := slices.Index(legProtocols[:], state.NegotiatedProtocol); leg >= 0 {
+		c.IsVoter, c.Leg = true, protocol.Leg(leg)
+		c.Hello = helloOf(&state, c.Leg, face.term)
 		return c, nil
 	}
 	// The shortest request, "GET / HTTP/1.0" and two line ends, is this long.
@@ -74,10 +83,14 @@ func growStack() {
 
 func (c *Caller) request() io.Reader { return io.MultiReader(bytes.NewReader(c.start), c.stream.tls) }
 
-// Upgrade reads a voter's request and queues the answer, which leaves with the
+// Upgrade returns a voter's leg. It answers a browser's request with the
 // first Flush. Any origin may connect: a leg carries no cookie or other ambient
 // authority for a strange page to borrow.
 func (c *Caller) Upgrade(maxFrame int) (*WebSocket, error) {
+	socket := newWebSocket(c.stream, c.stream.tls, ws.StateServerSide, maxFrame)
+	if c.start == nil {
+		return socket, nil
+	}
 	exchange := struct {
 		io.Reader
 		io.Writer
@@ -86,7 +99,7 @@ func (c *Caller) Upgrade(maxFrame int) (*WebSocket, error) {
 		_ = c.stream.flush() // the status that says why
 		return nil, err
 	}
-	return newWebSocket(c.stream, c.stream.tls, ws.StateServerSide, maxFrame), nil
+	return socket, nil
 }
 
 // HTTP returns the connection for net/http to serve. Its writes wait as usual.

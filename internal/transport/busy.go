@@ -17,9 +17,6 @@ import (
 const (
 	// peerPrefix begins the ALPN name of a link between replicas.
 	peerPrefix = "referendum-peer/"
-	// relayedProtocol is an ALPN name that a relayed leg offers, and no server
-	// picks. It is the same for every voter.
-	relayedProtocol = "referendum-relayed"
 
 	// busyNotice and one digit, the seconds to stay away, take the place of a
 	// record's header, which is all that crypto/tls shows of a strange answer.
@@ -38,7 +35,7 @@ func IsNewcomer(conn net.Conn) bool {
 	space := hellos.Get().(*[maxHello]byte)
 	defer hellos.Put(space)
 	hello, ok := peek(conn, space[:])
-	return ok && !bytes.Contains(hello, []byte(peerPrefix)) && !bytes.Contains(hello, []byte(relayedProtocol))
+	return ok && !bytes.Contains(hello, []byte(peerPrefix)) && !bytes.Contains(hello, []byte(legProtocols[protocol.Relayed]))
 }
 
 // TurnAway answers a ClientHello with the time to stay away, from 1 to 9 s, and

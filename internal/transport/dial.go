@@ -1,21 +1,15 @@
 package transport
 
 import (
-	"bytes"
 	"context"
 	"crypto/tls"
 	"fmt"
-	"io"
 	"net"
 	"net/http"
-	"net/url"
 	"sync"
 	"time"
 
-	"github.com/gobwas/ws"
-
 	"referendum/federation"
-	"referendum/protocol"
 )
 
 // A DialFunc opens a TCP connection, as net.Dialer's DialContext does. A nil
@@ -48,34 +42,6 @@ func (dial DialFunc) open(ctx context.Context, address string, config *tls.Confi
 		return nil, fmt.Errorf("connecting to %s: %w", address, explain(err))
 	}
 	return s, nil
-}
-
-// DialLeg opens one leg of a voter. The connection is new, and the request has
-// the same header fields for every voter. The context covers only the dialling.
-// A replica that is too busy to shake hands gives a [protocol.Refusal].
-func DialLeg(ctx context.Context, dial DialFunc, to federation.Replica, leg protocol.Leg) (*WebSocket, error) {
-	growStack()
-	var source io.Reader
-	config := ClientTLS(to.Key)
-	if leg == protocol.Relayed {
-		config.NextProtos = []string{relayedProtocol, "http/1.1"}
-	}
-	s, err := dial.open(ctx, to.Address, config, func(s *stream) error {
-		// The request waits in the socket until the answer is read, and so
-		// leaves together with the last message of the TLS handshake.
-		source = s.tls
-		early, _, err := ws.Dialer{}.Upgrade(s.tls, &url.URL{Scheme: "wss", Host: to.Address, Path: leg.Path()})
-		if early != nil {
-			frames, _ := early.Peek(early.Buffered())
-			source = io.MultiReader(bytes.NewReader(bytes.Clone(frames)), s.tls)
-			ws.PutReader(early)
-		}
-		return err
-	})
-	if err != nil {
-		return nil, err
-	}
-	return newWebSocket(s, source, ws.StateClientSide, protocol.MaxServerFrame), nil
 }
 
 // HTTP returns a transport for URLs that begin with "https://" and the address

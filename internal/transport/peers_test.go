@@ -12,7 +12,6 @@ import (
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/host"
-	"referendum/internal/must"
 )
 
 type arrival struct {
@@ -181,7 +180,8 @@ func TestOnlyRelatedReplicasOfTheSameManifestLink(t *testing.T) {
 	child := federation.ReplicaID{Office: n.Office("O-0")}
 	unrelated, stranger, outdated := n.identity(child, nil), n.identity(child, nil), n.identity(child, nil)
 	unrelated.certificate = n.identity(leaf, nil).certificate
-	stranger.certificate = must.Get(selfSigned("stranger", n.Organiser))
+	stranger.key = n.Organiser
+	stranger.certificate = stranger.selfSigned("")
 	outdated.peerProtocol += "0"
 	for name, identity := range map[string]*Identity{"unrelated": unrelated, "stranger": stranger, "another manifest": outdated} {
 		caller := n.dialler(identity, time.Hour)

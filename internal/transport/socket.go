@@ -44,6 +44,7 @@ type socket struct {
 	// For the reader only. With a notifier, Read does not wait either.
 	notifier notifier
 	mayRead  bool
+	corked   bool // Read leaves the backlog to the next push
 
 	mu       sync.Mutex
 	limit    int // bytes of backlog
@@ -60,7 +61,9 @@ func newSocket(conn net.Conn, limit int) *socket {
 }
 
 func (s *socket) Read(p []byte) (int, error) {
-	s.push()
+	if !s.corked {
+		s.push()
+	}
 	switch {
 	case s.notifier == nil:
 		return s.direct.read(p)

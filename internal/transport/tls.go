@@ -14,11 +14,15 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strconv"
+	"sync/atomic"
 	"time"
 
 	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
 	"referendum/federation"
+	"referendum/internal/must"
+	"referendum/protocol"
 	"referendum/sig"
 )
 
@@ -80,7 +84,15 @@ type Identity struct {
 	// peerProtocol is the ALPN name of a peer link. It holds the link's version
 	// and the manifest's hash, so replicas that differ in either never talk.
 	peerProtocol string
-	server       *tls.Config
+	key          sig.PrivateKey
+	browsers     *tls.Certificate
+	face         atomic.Pointer[face]
+}
+
+// A face is what new connections are shown.
+type face struct {
+	term   uint64
+	config *tls.Config
 }
 
 // NewIdentity returns the identity of the replica that holds key. If browsers is
@@ -89,14 +101,21 @@ func NewIdentity(m *federation.Manifest, self federation.ReplicaID, key sig.Priv
 	if key.Public() != m.Replica(self).Key {
 		return nil, fmt.Errorf("the manifest pins another key for %s", m.ReplicaName(self))
 	}
-	certificate, err := selfSigned(m.ReplicaName(self), key)
-	if err != nil {
-		return nil, fmt.Errorf("making the replica's certificate: %w", err)
-	}
-	id := &Identity{manifest: m, self: self, certificate: certificate, peerProtocol: fmt.Sprintf(peerPrefix+"1/%x", m.Hash)}
+	id := &Identity{manifest: m, self: self, key: key, browsers: browsers, peerProtocol: fmt.Sprintf(peerPrefix+"1/%x", m.Hash)}
+	id.certificate = id.selfSigned("")
+	id.ShowTerm(0)
+	return id, nil
+}
 
-	pinned := serverTLS(certificate, "http/1.1")
-	peers := serverTLS(certificate, id.peerProtocol)
+// ShowTerm has new named legs invited to join in a term, or not yet if it is zero.
+// Calls must not overlap.
+func (id *Identity) ShowTerm(term uint64) {
+	if shown := id.face.Load(); shown != nil && shown.term == term {
+		return
+	}
+	pinned := serverTLS(id.certificate, legProtocols[protocol.Relayed], "http/1.1")
+	named := serverTLS(id.selfSigned(strconv.FormatUint(term, 10)), legProtocols[protocol.Named])
+	peers := serverTLS(id.certificate, id.peerProtocol)
 	peers.ClientAuth = tls.RequireAnyClientCert
 	peers.VerifyConnection = func(state tls.ConnectionState) error {
 		if _, ok := id.peerOf(state); !ok {
@@ -104,41 +123,43 @@ func NewIdentity(m *federation.Manifest, self federation.ReplicaID, key sig.Priv
 		}
 		return nil
 	}
-	id.server = serverTLS(certificate, "http/1.1")
-	if browsers != nil {
-		id.server.Certificates = []tls.Certificate{*browsers}
+	config := serverTLS(id.certificate, "http/1.1")
+	if id.browsers != nil {
+		config.Certificates = []tls.Certificate{*id.browsers}
 	}
-	id.server.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		switch {
 		case slices.Contains(hello.SupportedProtos, id.peerProtocol):
 			return peers, nil
-		case hello.ServerName == pinnedName:
-			return pinned, nil
+		case hello.ServerName != pinnedName:
+			return config, nil
+		case slices.Contains(hello.SupportedProtos, legProtocols[protocol.Named]):
+			return named, nil
 		}
-		return id.server, nil
+		return pinned, nil
 	}
-	return id, nil
+	id.face.Store(&face{term, config})
 }
 
-func serverTLS(certificate tls.Certificate, protocol string) *tls.Config {
+func serverTLS(certificate tls.Certificate, protocols ...string) *tls.Config {
 	config := baseTLS()
 	config.Certificates = []tls.Certificate{certificate}
-	config.NextProtos = []string{protocol}
+	config.NextProtos = protocols
 	return config
 }
 
-// selfSigned wraps key in a certificate of which nothing but the key is read.
+// selfSigned wraps the key in a certificate of which nothing else is read but the term.
 // The key also signs statements, but those are digests of 32 bytes, and all
 // that TLS and X.509 sign is longer, so neither can pass for the other.
-func selfSigned(name string, key sig.PrivateKey) (tls.Certificate, error) {
-	private := ed25519.PrivateKey(key[:])
+func (id *Identity) selfSigned(term string) tls.Certificate {
+	private := ed25519.PrivateKey(id.key[:])
 	template := &x509.Certificate{
-		Subject:   pkix.Name{CommonName: name},
+		Subject:   pkix.Name{CommonName: id.manifest.ReplicaName(id.self), SerialNumber: term},
 		NotBefore: time.Unix(0, 0),
 		NotAfter:  time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC), // RFC 5280's "no expiry"
 	}
-	der, err := x509.CreateCertificate(rand.Reader, template, template, private.Public(), private)
-	return tls.Certificate{Certificate: [][]byte{der}, PrivateKey: signer{private}}, err
+	der := must.Get(x509.CreateCertificate(rand.Reader, template, template, private.Public(), private))
+	return tls.Certificate{Certificate: [][]byte{der}, PrivateKey: signer{private}}
 }
 
 // A signer makes the same signatures as crypto/ed25519, in half the time.

@@ -26,6 +26,7 @@ type WebSocket struct {
 	gone   atomic.Bool // the other end has closed, and waits for no answer
 
 	// For the reader only. It can stop at any byte, and go on later.
+	unread     []byte // a frame that came with the handshake
 	frames     frameReader
 	maxFrame   int
 	message    []byte
@@ -59,6 +60,10 @@ func (w *WebSocket) WhenReadable(notify func()) bool {
 
 // Receive returns the next frame, or io.EOF once the other end has said goodbye.
 func (w *WebSocket) Receive() ([]byte, error) {
+	if frame := w.unread; frame != nil {
+		w.unread = nil
+		return frame, nil
+	}
 	for {
 		header, body, err := w.frames.next(w.check)
 		switch {

@@ -17,24 +17,23 @@ import (
 // read later.
 const bytesInFlight = 1 << 20
 
-// A line is a connection to a server that is far away. Its first Read waits for
-// the round trip of the TLS handshake. Once it is open, it delivers everything,
-// in order, half a round trip after it was sent.
+// A line is a connection to a server that is far away. It delivers everything, in
+// order, half a round trip after it was sent. Only the voter's first packet passes
+// at once, since the dial has waited for it.
 //
 // It has no goroutine. Whoever reads it also takes in what comes meanwhile, so a
 // reader who is busy elsewhere can only make the way longer.
 type line struct {
 	transport.Prompt
-	roundTrip time.Duration
-	bytes     *atomic.Int64
+	delay time.Duration
+	bytes *atomic.Int64
 
 	// These are the reader's.
-	greeted  bool
 	incoming []packet
 	held     int // bytes in incoming
 
 	mu       sync.Mutex
-	delay    time.Duration // zero until it is open
+	begun    bool
 	outgoing []packet
 	sender   *time.Timer // set for the first of outgoing
 	wakeAt   time.Time   // the reader's deadline
@@ -49,25 +48,10 @@ type packet struct {
 }
 
 func newLine(near transport.Prompt, roundTrip time.Duration, bytes *atomic.Int64) *line {
-	return &line{Prompt: near, roundTrip: roundTrip, bytes: bytes}
-}
-
-// open is for the reader to call when the server has answered the upgrade. It
-// returns once that answer has come all the way, or the line is closed.
-func (l *line) open() {
-	l.mu.Lock()
-	l.delay = l.roundTrip / 2
-	l.mu.Unlock()
-	space := make([]byte, 256)
-	for due := time.Now().Add(l.delay); time.Now().Before(due) && l.listen(space, due); {
-	}
+	return &line{Prompt: near, delay: roundTrip / 2, bytes: bytes}
 }
 
 func (l *line) Read(p []byte) (int, error) {
-	if !l.greeted {
-		l.greeted = true
-		time.Sleep(l.roundTrip)
-	}
 	for len(l.incoming) == 0 || time.Now().Before(l.incoming[0].due) {
 		var due time.Time
 		if len(l.incoming) > 0 {
@@ -149,7 +133,8 @@ func (l *line) Close() error {
 }
 
 func (l *line) send(p packet) {
-	if l.delay == 0 {
+	if !l.begun || l.delay == 0 {
+		l.begun = true
 		l.pass(p)
 		return
 	}

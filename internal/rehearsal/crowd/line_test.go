@@ -25,10 +25,7 @@ func openLine(t *testing.T) (voter *line, server net.Conn) {
 	})
 	go func() { must.Get(io.CopyN(server, server, 5)) }()
 	voter.Post([]byte("hello"))
-	expect(t, voter, "hello", began, roundTrip)
-	if voter.open(); time.Since(began) != roundTrip*3/2 {
-		t.Errorf("the handshakes after TCP's took %v", time.Since(began))
-	}
+	expect(t, voter, "hello", began, roundTrip/2) // the dial has waited for the other half
 	return voter, server
 }
 

@@ -25,29 +25,18 @@ type path struct {
 	bytes     atomic.Int64
 }
 
-// dial takes three round trips, as TCP, TLS and the WebSocket upgrade would.
-// The server accepts after one and a half of them, and has the upgrade after
-// two and a half.
+// dial takes a round trip for TCP, and the line adds one for TLS.
 func (p *path) dial(ctx context.Context, to federation.ReplicaID, leg protocol.Leg) (voter.Conn, error) {
-	var far *line
-	conn, err := native.Transport{Manifest: p.manifest, DialTCP: func(ctx context.Context, network, address string) (net.Conn, error) {
+	return native.Transport{Manifest: p.manifest, DialTCP: func(ctx context.Context, network, address string) (net.Conn, error) {
 		near, err := p.dialTCP(ctx, network, address)
 		if err != nil {
 			return nil, err
 		}
-		far = newLine(transport.Promptly(near), p.roundTrip, &p.bytes)
-		return far, nil
+		return newLine(transport.Promptly(near), p.roundTrip, &p.bytes), nil
 	}}.Dial(ctx, to, leg)
-	if err != nil {
-		return nil, err
-	}
-	stop := context.AfterFunc(ctx, func() { _ = conn.Close() }) // the dial reports why
-	if far.open(); !stop() {
-		return nil, ctx.Err()
-	}
-	return conn, nil
 }
 
+// dialTCP connects when the voter's first bytes would reach the server.
 func (p *path) dialTCP(ctx context.Context, network, address string) (net.Conn, error) {
 	if err := pause.For(ctx, p.roundTrip*3/2); err != nil {
 		return nil, err

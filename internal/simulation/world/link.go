@@ -2,6 +2,7 @@ package world
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"slices"
 	"time"
@@ -13,7 +14,8 @@ import (
 
 // A Server is a Program that takes voters' connections.
 type Server interface {
-	Connected(c host.Conn, leg protocol.Leg, accepted time.Duration)
+	JoinTerm() uint64
+	Connected(c host.Conn, opening host.Opening)
 	Frame(c host.Conn, frame []byte)
 	Disconnected(c host.Conn)
 }
@@ -22,6 +24,9 @@ type Server interface {
 type Client struct {
 	Address   int // only for the tap
 	RoundTrip time.Duration
+	// Native is true for a program, which needs only TCP's and TLS's round trips, and
+	// finds the hello in the handshake.
+	Native    bool
 	Connected func()
 	Frame     func([]byte)
 	Closed    func(error)
@@ -56,7 +61,7 @@ type Link struct {
 // Dial opens a voter's connection to a machine that runs a [Server].
 func (w *World) Dial(to federation.ReplicaID, leg protocol.Leg, client Client) *Link {
 	l := &Link{client: client, machine: w.machines[to], leg: leg}
-	if w.FullDials {
+	if w.FullDials || client.Native {
 		l.up = w.now + client.RoundTrip*3/2
 	}
 	l.carry(&l.up, l.accept)
@@ -72,12 +77,34 @@ func (l *Link) accept() {
 	p.links = append(p.links, l)
 	l.process, l.conn = p, host.Conn(len(p.links))
 	l.accepted, l.arriving = p.Now(), true
+	if l.client.Native {
+		p.turn(l.shakeHands)
+		return
+	}
 	l.up += l.client.RoundTrip // the handshakes
 	l.toServer(Connected, nil, func(s Server) {
 		l.toClient(l.client.Connected)
-		l.arriving = false
-		s.Connected(l.conn, l.leg, l.accepted)
+		l.connect(s, protocol.Hello{})
 	})
+}
+
+// shakeHands lets a program's end of the link open half a round trip before the server's.
+func (l *Link) shakeHands() {
+	w := l.machine.world
+	var hello protocol.Hello
+	l.toClient(l.client.Connected)
+	if term := l.process.program.(Server).JoinTerm(); term != 0 && l.leg == protocol.Named {
+		hello.Term = term
+		binary.BigEndian.PutUint64(hello.Nonce[:], w.Rand.Uint64())
+		l.process.Reply(l.conn, hello.Frame())
+	}
+	l.up = max(l.up, w.now+l.client.RoundTrip)
+	l.toServer(Connected, nil, func(s Server) { l.connect(s, hello) })
+}
+
+func (l *Link) connect(s Server, hello protocol.Hello) {
+	l.arriving = false
+	s.Connected(l.conn, host.Opening{Leg: l.leg, Accepted: l.accepted, Hello: hello})
 }
 
 // Send sends a frame to the server. The client must have been told Connected.
@@ -176,7 +203,7 @@ func (p *process) Reply(conn host.Conn, frame []byte) {
 }
 
 func (p *process) Arriving(by time.Duration) bool {
-	return slices.ContainsFunc(p.links, func(l *Link) bool { return l.arriving && l.accepted <= by })
+	return slices.ContainsFunc(p.links, func(l *Link) bool { return l.arriving && !l.serverClosed && l.accepted <= by })
 }
 
 func (p *process) Hangup(conn host.Conn) {

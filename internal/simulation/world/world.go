@@ -27,7 +27,7 @@ type World struct {
 	Drop func(Event) bool
 	// Gaps must be added before the packets that they strike are sent.
 	Gaps []Gap
-	// FullDials makes a voter's dial take three round trips, as TCP, TLS and the
+	// FullDials makes a browser's dial take three round trips, as TCP, TLS and the
 	// WebSocket upgrade do. Otherwise it takes two.
 	FullDials bool
 	// Logs says whether the machines' log lines are made, as events.

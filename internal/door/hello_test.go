@@ -1,0 +1,45 @@
+package door
+
+import (
+	"testing"
+	"time"
+
+	"referendum/internal/host"
+	"referendum/internal/must"
+	"referendum/internal/replica"
+	"referendum/protocol"
+)
+
+func TestAHelloInTheHandshakeHoldsOnlyInItsTermAndOnItsConnection(t *testing.T) {
+	const roundTrip = 80 * time.Millisecond
+	shown := protocol.Hello{Term: 1, Nonce: Nonce{7}}
+	for name, c := range map[string]struct {
+		before func(*porch)
+		taken  bool
+	}{
+		"the same term":  {func(*porch) {}, true},
+		"a later term":   {func(p *porch) { p.Follow(leader, 2) }, false},
+		"no leader":      {func(p *porch) { p.Follow(replica.NoLeader, 1) }, false},
+		"a nonce in use": {func(p *porch) { p.Connected(9, host.Opening{Hello: shown}) }, false},
+	} {
+		p := newPorch()
+		c.before(p)
+		p.wait(roundTrip)
+		p.Connected(1, host.Opening{Hello: shown})
+		p.answer(1, shown, 0, false)
+		notes := p.Outbox.Take(leader)
+		if c.taken {
+			if len(notes) != 1 || must.Get(ParseArrival(notes[0].Body)).RoundTrip != roundTrip || p.heard[1] != nil {
+				t.Errorf("%s: the leader got %v, and the voter %v", name, notes, p.heard[1])
+			}
+			continue
+		}
+		if p.Follow(leader, 2); len(notes) != 0 {
+			t.Errorf("%s: the join was taken", name)
+		}
+		p.answer(1, must.Get(protocol.ParseHello(p.heard[1][1:])), 0, false)
+		if notes := p.Outbox.Take(leader); len(notes) != 1 || notes[0].Kind != Joined {
+			t.Errorf("%s: after a new hello the leader got %v", name, notes)
+		}
+	}
+}
