@@ -24,8 +24,8 @@ const (
 )
 
 // resumeTime returns how long after coming back such a dropout is first seen:
-// three round trips to reach the relay, one for its news, and the dial.
-func (v *voter) resumeTime() time.Duration { return v.roundTrip*11/2 + baseSlack/2 }
+// a connection to the relay, a round trip for its news, and the dial.
+func (v *voter) resumeTime() time.Duration { return v.redial + v.roundTrip*5/2 + baseSlack/2 }
 
 // roundTrips holds those of the latest voters.
 type roundTrips struct {
