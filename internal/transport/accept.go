@@ -51,6 +51,7 @@ func (id *Identity) Greet(conn net.Conn) (*Caller, error) {
 	}
 	state := c.stream.tls.ConnectionState()
 	if state.NegotiatedProtocol == id.peerProtocol {
+		hasten(conn)
 		c.Peer, c.IsPeer = id.peerOf(state)
 		return c, nil
 	}
@@ -105,6 +106,7 @@ func (c *Caller) Upgrade(maxFrame int) (*WebSocket, error) {
 // HTTP returns the connection for net/http to serve. Its writes wait as usual.
 func (c *Caller) HTTP() net.Conn {
 	socket := c.stream.socket
+	hasten(socket.Conn)
 	socket.mu.Lock()
 	defer socket.mu.Unlock()
 	socket.blocking = true

@@ -16,7 +16,7 @@ const (
 	hasEnded = unix.EPOLLRDHUP | unix.EPOLLHUP | unix.EPOLLERR
 )
 
-// An accepted connection is a bare descriptor, and has no addresses. No call on
+// An accepted connection, or the port itself, is a bare descriptor, and has no addresses. No call on
 // the descriptor waits, so each is made under the lock, and none after Close.
 type accepted struct {
 	poller *poller
@@ -25,6 +25,7 @@ type accepted struct {
 	mu      sync.Mutex
 	changed sync.Cond
 	closed  bool
+	epoll   int    // the poller's that has it
 	watched uint32 // the events that the poller tells of
 	ended   bool   // the other end sends no more
 	in, out direction
@@ -74,10 +75,24 @@ func (c *accepted) watch(events uint32) {
 	if c.watched == 0 {
 		op = unix.EPOLL_CTL_ADD
 	}
-	if c.watched |= events; c.poller.watch(c, op, c.watched) != nil {
+	if c.watched |= events; watch(c.epoll, op, int(c.fd), c.watched) != nil {
 		c.close() // it would wait for ever
 		c.changed.Broadcast()
 	}
+}
+
+// hasten keeps a connection that is no voter's from waiting while the poller dozes.
+func hasten(conn net.Conn) {
+	c, ok := conn.(*accepted)
+	if !ok {
+		return
+	}
+	c.change(func() {
+		if c.watched != 0 && !c.closed {
+			_ = watch(c.epoll, unix.EPOLL_CTL_DEL, int(c.fd), 0) // it is there
+		}
+		c.epoll, c.watched = c.poller.prompt, 0
+	})
 }
 
 // await returns nil once a call in that direction is worth making.

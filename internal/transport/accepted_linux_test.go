@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"testing"
+	"time"
 
 	"golang.org/x/net/nettest"
 
@@ -107,4 +108,48 @@ func legPair(t *testing.T) (client, server *WebSocket) {
 	server = await(t, upgraded)
 	t.Cleanup(func() { _, _ = client.Close(), server.Close() })
 	return client, server
+}
+
+// Bursts and pauses take the poller in and out of its doze, which must lose no event.
+func TestEveryByteIsHeardInBurstsAndPauses(t *testing.T) {
+	const callers, rounds = 16, 40
+	listener := must.Get(Streamline(must.Get(net.Listen("tcp", "127.0.0.1:0"))))
+	defer listener.Close()
+	go func() {
+		for n := 0; ; n++ {
+			conn, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			go func() {
+				defer conn.Close()
+				if _, _ = io.CopyN(conn, conn, 2); n%4 == 0 {
+					hasten(conn)
+				}
+				_, _ = io.Copy(conn, conn)
+			}()
+		}
+	}()
+	done := make(chan error)
+	for caller := range callers {
+		go func() {
+			conn := must.Get(net.Dial("tcp", listener.Addr().String()))
+			defer conn.Close()
+			var err error
+			for round := 0; round < rounds*(caller+1)/callers && err == nil; round++ {
+				time.Sleep(doze * time.Duration((round+caller)%4) / 2)
+				got := []byte{byte(round)}
+				must.Get(conn.Write(got))
+				if _, err = conn.Read(got); err == nil && got[0] != byte(round) {
+					err = errors.New("another byte came back")
+				}
+			}
+			done <- err
+		}()
+	}
+	for range callers {
+		if err := await(t, done); err != nil {
+			t.Error(err)
+		}
+	}
 }

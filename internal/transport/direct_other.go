@@ -22,3 +22,5 @@ func HasLeft(net.Conn) bool { return false }
 
 // Streamline returns listener as it is.
 func Streamline(listener net.Listener) (net.Listener, error) { return listener, nil }
+
+func hasten(net.Conn) {}

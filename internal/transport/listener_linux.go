@@ -21,68 +21,63 @@ func Streamline(listener net.Listener) (net.Listener, error) {
 		return listener, nil
 	}
 	defer tcp.Close() // the copy of its descriptor keeps the port
-	file, err := tcp.File()
+	raw, err := tcp.SyscallConn()
 	if err != nil {
 		return nil, err
 	}
-	l := &leanListener{file: file, address: tcp.Addr()}
-	if l.raw, err = file.SyscallConn(); err == nil {
-		err = l.configure()
-	}
-	if err == nil {
-		l.poller, err = newPoller()
-	}
+	poller, err := newPoller()
 	if err != nil {
-		return nil, errors.Join(err, file.Close())
+		return nil, err
 	}
-	return l, nil
+	defer poller.release() // the port is one of its connections
+	var port int
+	controlErr := raw.Control(func(fd uintptr) { port, err = configure(fd) })
+	if err = cmp.Or(controlErr, err); err != nil {
+		return nil, err
+	}
+	return &leanListener{poller.adopt(int32(port)), tcp.Addr()}, nil
+}
+
+// configure sets a listening socket up, and returns a copy of its descriptor.
+func configure(fd uintptr) (int, error) {
+	self.ExpectDescriptors(fd)
+	err := errors.Join(
+		// Connections inherit this.
+		unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NODELAY, 1),
+		// The client speaks first, so one wake-up serves for both.
+		unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_DEFER_ACCEPT, 1),
+	)
+	if err != nil {
+		return 0, err
+	}
+	return unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0)
 }
 
 type leanListener struct {
-	file    *os.File
-	raw     syscall.RawConn
+	port    *accepted
 	address net.Addr
-	poller  *poller
-}
-
-func (l *leanListener) configure() (err error) {
-	controlErr := l.raw.Control(func(fd uintptr) {
-		self.ExpectDescriptors(fd)
-		err = errors.Join(
-			// Connections inherit this.
-			unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NODELAY, 1),
-			// The client speaks first, so one wake-up serves for both.
-			unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_DEFER_ACCEPT, 1),
-		)
-	})
-	return cmp.Or(controlErr, err)
 }
 
 func (l *leanListener) Addr() net.Addr { return l.address }
-
-func (l *leanListener) Close() error {
-	defer l.poller.release()
-	return l.file.Close()
-}
+func (l *leanListener) Close() error   { return l.port.Close() }
 
 func (l *leanListener) Accept() (net.Conn, error) {
-	var c *accepted
-	var errno syscall.Errno
-	err := l.raw.Read(func(fd uintptr) bool {
-		var conn uintptr
-		for errno = syscall.EINTR; errno == syscall.EINTR || errno == syscall.ECONNABORTED; {
-			conn, _, errno = syscall.RawSyscall6(unix.SYS_ACCEPT4, fd, 0, 0, unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0, 0)
+	port := l.port
+	port.mu.Lock()
+	defer port.mu.Unlock()
+	for {
+		if err := port.await(&port.in, canRead); err != nil {
+			return nil, err
 		}
-		if errno == 0 {
-			c = l.poller.adopt(int32(conn)) // Close waits for this function, so the poller is open
+		conn, _, errno := syscall.RawSyscall6(unix.SYS_ACCEPT4, uintptr(port.fd), 0, 0, unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0, 0)
+		switch errno {
+		case 0:
+			return port.poller.adopt(int32(conn)), nil
+		case syscall.EAGAIN:
+			port.in.spent = true
+		case syscall.EINTR, syscall.ECONNABORTED:
+		default:
+			return nil, os.NewSyscallError("accept", errno)
 		}
-		return errno != syscall.EAGAIN
-	})
-	switch {
-	case err != nil: // there is no deadline, so the file was closed
-		return nil, net.ErrClosed
-	case errno != 0:
-		return nil, os.NewSyscallError("accept", errno)
 	}
-	return c, nil
 }

@@ -5,18 +5,29 @@ import (
 	"os"
 	"sync"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-// A poller tells a listener's connections when they can be read or written.
+// doze is how long voters' packets wait for each other while they come closer
+// together than that. Waking for each one costs more than the work that it brings.
+const doze = 5 * time.Millisecond
+
+// A poller tells a listener and its connections when they can be read or written.
 //
 // Go's own tells only a goroutine that waits, and each voter would need one.
 // This one is a single file in Go's, so the process still sleeps in one place.
 type poller struct {
 	file *os.File
-	fd   int
+	// The file watches links, HTTP and the other two. The crowd watches voters and newcomers.
+	prompt, crowd, timer int
+
+	// These are run's.
+	events [128]unix.EpollEvent
+	heard  time.Time // from the crowd
+	dozing bool
 
 	mu       sync.Mutex
 	conns    map[int32]*accepted // by descriptor
@@ -24,35 +35,71 @@ type poller struct {
 }
 
 func newPoller() (*poller, error) {
-	fd, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	p := &poller{conns: map[int32]*accepted{}}
+	var errs [3]error
+	p.prompt, errs[0] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	p.crowd, errs[1] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	p.timer, errs[2] = unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC)
+	err := errors.Join(
+		errors.Join(errs[:]...),
+		unix.SetNonblock(p.prompt, true), // or os.NewFile would not poll it
+		watch(p.prompt, unix.EPOLL_CTL_ADD, p.crowd, unix.EPOLLIN),
+		watch(p.prompt, unix.EPOLL_CTL_ADD, p.timer, unix.EPOLLIN),
+	)
 	if err != nil {
-		return nil, os.NewSyscallError("epoll_create1", err)
+		_, _, _ = unix.Close(p.prompt), unix.Close(p.crowd), unix.Close(p.timer)
+		return nil, err
 	}
-	if err := unix.SetNonblock(fd, true); err != nil { // or os.NewFile would not poll it
-		return nil, errors.Join(err, unix.Close(fd))
-	}
-	p := &poller{file: os.NewFile(uintptr(fd), "poller"), fd: fd, conns: map[int32]*accepted{}}
+	p.file = os.NewFile(uintptr(p.prompt), "poller")
 	go p.run()
 	return p, nil
 }
 
 func (p *poller) run() {
-	raw, _ := p.file.SyscallConn() // it fails only for a nil file
-	events := make([]unix.EpollEvent, 128)
-	_ = raw.Read(func(fd uintptr) bool { // it ends when the file is closed
-		for {
-			n, errno := rawCall(unix.SYS_EPOLL_PWAIT, fd, unsafe.Pointer(&events[0]), len(events), 0)
-			for _, event := range events[:n] {
-				// A late event may meet a newer connection, which then looks once in vain.
-				if c := p.conn(event.Fd); c != nil {
-					c.hear(event.Events)
-				}
-			}
-			if errno != 0 || n < len(events) {
-				return false
+	raw, _ := p.file.SyscallConn()    // it fails only for a nil file
+	_ = raw.Read(func(uintptr) bool { // it ends when the file is closed
+		if _, crowd := p.tell(p.prompt); crowd {
+			p.tellCrowd()
+		}
+		return false
+	})
+	_, _ = unix.Close(p.crowd), unix.Close(p.timer)
+}
+
+// tell passes on all of an epoll's events. It returns how many were connections',
+// and whether there were others.
+func (p *poller) tell(epoll int) (told int, others bool) {
+	for n := len(p.events); n == len(p.events); {
+		n, _ = rawCall(unix.SYS_EPOLL_PWAIT, uintptr(epoll), unsafe.Pointer(&p.events[0]), len(p.events), 0)
+		for _, event := range p.events[:n] {
+			// A late event may meet a newer connection, which then looks once in vain.
+			if c := p.conn(event.Fd); c != nil {
+				c.hear(event.Events)
+				told++
+			} else {
+				others = true
 			}
 		}
-	})
+	}
+	return told, others
+}
+
+// tellCrowd passes on the voters' events, and dozes if more are likely to follow.
+func (p *poller) tellCrowd() {
+	told, _ := p.tell(p.crowd)
+	now := time.Now()
+	busy := told > 1 || told == 1 && !p.dozing && now.Sub(p.heard) < doze/2
+	if p.heard = now; busy {
+		at := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(doze))}
+		_, _, _ = syscall.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(p.timer), 0, uintptr(unsafe.Pointer(&at)), 0, 0, 0) // a positive time is never refused
+	}
+	if busy != p.dozing {
+		events := uint32(unix.EPOLLIN)
+		if p.dozing = busy; busy {
+			events = 0
+		}
+		_ = watch(p.prompt, unix.EPOLL_CTL_MOD, p.crowd, events) // a change needs no memory
+	}
 }
 
 func (p *poller) conn(fd int32) *accepted {
@@ -62,7 +109,7 @@ func (p *poller) conn(fd int32) *accepted {
 }
 
 func (p *poller) adopt(fd int32) *accepted {
-	c := &accepted{poller: p, fd: fd}
+	c := &accepted{poller: p, epoll: p.crowd, fd: fd}
 	c.changed.L = &c.mu
 	p.change(func() { p.conns[fd] = c })
 	return c
@@ -82,10 +129,10 @@ func (p *poller) change(fn func()) {
 	}
 }
 
-// watch changes the events that c hears of. One that holds already is told too.
-func (p *poller) watch(c *accepted, op int, events uint32) error {
-	event := unix.EpollEvent{Events: events | unix.EPOLLET, Fd: c.fd}
-	_, _, errno := syscall.RawSyscall6(unix.SYS_EPOLL_CTL, uintptr(p.fd), uintptr(op), uintptr(c.fd), uintptr(unsafe.Pointer(&event)), 0, 0)
+// watch changes the events of fd that an epoll hears of. One that holds already is told too.
+func watch(epoll, op, fd int, events uint32) error {
+	event := unix.EpollEvent{Events: events | unix.EPOLLET, Fd: int32(fd)}
+	_, _, errno := syscall.RawSyscall6(unix.SYS_EPOLL_CTL, uintptr(epoll), uintptr(op), uintptr(fd), uintptr(unsafe.Pointer(&event)), 0, 0)
 	if errno != 0 {
 		return os.NewSyscallError("epoll_ctl", errno)
 	}
