@@ -93,6 +93,9 @@ func ParseParcel(body []byte) (p Parcel, err error) {
 const (
 	// PathBallot takes a record.Cast, and answers with its record.Receipt.
 	PathBallot = "/v1/ballot"
+	// PathBlank takes and answers nothing. It stands in a deposit for a ballot that
+	// has no choice, so that the relay cannot tell in which referenda a voter chose.
+	PathBlank = "/v1/blank"
 	// PathProof takes a ProofQuery, and answers with a record.Proof whose
 	// chain holds only the office's own seal.
 	PathProof = "/v1/proof"

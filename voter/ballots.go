@@ -19,6 +19,7 @@ type parcel struct {
 	// deposited ballots are never sent again, which would tell them from the rest
 	// of their batch. Their replies are claimed.
 	deposited bool
+	blank     bool          // it stands for no ballot, and is treated as one in all that a relay sees
 	sendAt    time.Duration // never, while the reply is awaited
 }
 
@@ -45,29 +46,36 @@ var errSpoilt = errors.New("a false reply")
 // spoiltPause bounds the random wait after one. It is long beside any dial.
 const spoiltPause = 30 * time.Second
 
+// addParcel numbers parcels in turn, so that one which is sent later does not show its referendum.
 func (s *Session) addParcel(t *Token, sendAt time.Duration) *parcel {
-	id := uint8(slices.Index(s.config.office().Referenda, t.Referendum))
-	s.parcels = append(s.parcels, parcel{id: id, cast: t.cast(s.config.Manifest), sendAt: sendAt})
-	return &s.parcels[len(s.parcels)-1]
+	p := parcel{id: uint8(len(s.parcels)), blank: t.Choice == NoChoice, sendAt: sendAt}
+	if !p.blank {
+		p.cast = t.cast(s.config.Manifest)
+	}
+	s.parcels = append(s.parcels, p)
+	return &s.parcels[p.id]
 }
 
 func (s *Session) seal(p *parcel) (err error) {
-	p.envelope, err = s.stock.envelope(s.config.Manifest, s.config.Office, p.cast.Token, protocol.PathBallot, p.cast.Encode())
+	path, body := protocol.PathBallot, p.cast.Encode()
+	if p.blank {
+		path, body = protocol.PathBlank, nil
+	}
+	p.envelope, err = s.stock.envelope(s.config.Manifest, s.config.Office, p.cast.Token, path, body)
 	return err
 }
 
-// prepareDeposit seals the ballots of the run's tokens, each in an envelope of its own.
+// prepareDeposit seals an envelope for each of the run's tokens.
 func (s *Session) prepareDeposit() error {
 	d := protocol.Deposit{Place: s.member.Place(), Pass: s.pass}
 	for i := range s.tokens {
-		if t := &s.tokens[i]; t.Choice != NoChoice {
-			p := s.addParcel(t, never)
-			if err := s.seal(p); err != nil {
-				return err
-			}
-			p.deposited, t.Deposit = true, p.envelope.pending.Encode()
-			d.Envelopes = append(d.Envelopes, protocol.Parcel{ID: p.id, Body: p.envelope.sealed})
+		t := &s.tokens[i]
+		p := s.addParcel(t, never)
+		if err := s.seal(p); err != nil {
+			return err
 		}
+		p.deposited, t.Deposit = true, p.envelope.pending.Encode()
+		d.Envelopes = append(d.Envelopes, protocol.Parcel{ID: p.id, Body: p.envelope.sealed})
 	}
 	s.deposit = &deposit{Deposit: d, invited: s.now}
 	return nil
@@ -77,7 +85,9 @@ func (s *Session) sendDeposit() {
 	s.deposit.Since = s.now - s.deposit.invited
 	s.relayed.send(s.deposit.Frame())
 	for i := range s.parcels {
-		s.reportSent(Deposited, &s.parcels[i])
+		if p := &s.parcels[i]; !p.blank {
+			s.reportSent(Deposited, p)
+		}
 	}
 }
 
@@ -85,10 +95,14 @@ func (s *Session) reportSent(stage Stage, p *parcel) {
 	s.out.report(Progress{Stage: stage, Run: s.run, Ballot: new(p.cast.Ballot), Replica: s.relayed.servers[s.relayed.chosen.server]})
 }
 
-// awaitDeposited takes up the run's ballots that an earlier visit deposited.
+// awaitDeposited takes up what an earlier visit deposited for the run, unless its ballots are all answered.
 func (s *Session) awaitDeposited() {
+	awaited := func(t Token) bool { return t.Run == s.run && len(t.Deposit) > 0 && !t.answered() }
+	if !slices.ContainsFunc(s.wallet.Tokens, func(t Token) bool { return awaited(t) && t.deposited() }) {
+		return
+	}
 	for i := range s.wallet.Tokens {
-		if t := &s.wallet.Tokens[i]; t.Run == s.run && t.deposited() && !t.answered() {
+		if t := &s.wallet.Tokens[i]; awaited(*t) {
 			p := s.addParcel(t, never)
 			pending := ohttp.RestorePending([ohttp.PendingSize]byte(t.Deposit))
 			p.deposited, p.envelope = true, &envelope{manifest: s.config.Manifest, office: s.config.Office, token: p.cast.Token, pending: pending}
@@ -102,7 +116,7 @@ func (s *Session) cast() {
 	for i := range s.wallet.Tokens {
 		t := &s.wallet.Tokens[i]
 		if choice, chosen := s.choices[t.Referendum]; chosen && t.Run == s.run && !t.deposited() && !t.answered() {
-			t.Choice = choice
+			t.Choice, t.Deposit = choice, nil
 			s.addParcel(t, s.now)
 		}
 	}
@@ -148,7 +162,9 @@ func (s *Session) claiming() bool {
 // lies costs only a visit.
 func (s *Session) withheld() {
 	for _, p := range s.parcels {
-		s.denied[p.cast.Referendum], s.wallet.token(p.cast.Referendum).Deposit = ErrWithheld, nil
+		if !p.blank {
+			s.denied[p.cast.Referendum], s.wallet.token(p.cast.Referendum).Deposit = ErrWithheld, nil
+		}
 	}
 	s.save()
 	s.out.report(Progress{Stage: Withheld, Run: s.run, Err: ErrWithheld})
@@ -173,6 +189,13 @@ func (s *Session) takeReply(body []byte) error {
 		return nil // answered already, or ahead of the outcome
 	}
 	p := &s.parcels[i]
+	if p.blank {
+		if _, err := p.envelope.open(reply.Body, s.config.Memo); err != nil {
+			return fmt.Errorf("%w: %w", errSpoilt, err)
+		}
+		s.removeParcel(i)
+		return nil
+	}
 	token, progress := s.wallet.token(p.cast.Referendum), Progress{Run: s.run, Ballot: new(p.cast.Ballot)}
 	receipt, err := s.openReceipt(p, reply.Body)
 	switch refusal, refused := errors.AsType[protocol.Refusal](err); {
@@ -193,10 +216,14 @@ func (s *Session) takeReply(body []byte) error {
 	}
 	s.out.report(progress)
 	s.save()
+	s.removeParcel(i)
+	return nil
+}
+
+func (s *Session) removeParcel(i int) {
 	if s.parcels = slices.Delete(s.parcels, i, i+1); len(s.parcels) == 0 {
 		s.advance()
 	}
-	return nil
 }
 
 func (s *Session) openReceipt(p *parcel, reply []byte) (*record.Receipt, error) {

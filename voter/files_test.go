@@ -109,11 +109,10 @@ func firstVersion(w *voter.Wallet) []byte {
 	}))
 }
 
-func TestADepositNeedsItsKeyAndItsChoice(t *testing.T) {
+func TestADepositNeedsItsKey(t *testing.T) {
 	for name, spoil := range map[string]func(*voter.Token){
 		"a short key": func(t *voter.Token) { t.Deposit = t.Deposit[1:] },
 		"a long key":  func(t *voter.Token) { t.Deposit = append(t.Deposit, 0) },
-		"no choice":   func(t *voter.Token) { t.Choice = voter.NoChoice },
 	} {
 		w := someWallet()
 		spoil(&w.Tokens[0])

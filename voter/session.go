@@ -60,6 +60,7 @@ type Session struct {
 	held    bool
 	parcels []parcel
 	newsBy  time.Duration // when a relay that only says it is there is given up
+	pause   time.Duration // after a spoilt reply
 	resumed bool          // the run was begun in an earlier visit
 	hasCast bool          // this visit has had tokens, so it asks for no more
 }
@@ -277,7 +278,9 @@ func (s *Session) fail(l *leg, line *line, cause error) {
 	}
 	if wait = s.jitter(wait); errors.Is(cause, errSpoilt) {
 		// When the next relay asks for the run would tell the office this voter's round trip.
-		wait += time.Duration(s.random() % uint64(spoiltPause))
+		// So would the shortest of many pauses, were each drawn afresh.
+		s.pause = cmp.Or(s.pause, time.Duration(s.random()%uint64(spoiltPause)))
+		wait += s.pause
 	}
 	l.dialAt = s.now + wait
 	s.out.report(Progress{Stage: Retrying, Replica: l.servers[line.server], Wait: wait, Err: cause})

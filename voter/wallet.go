@@ -53,6 +53,7 @@ type Token struct {
 	// Deposit, since the ballot may then count, and every retry must be of the same one.
 	Choice int
 	// Deposit is the key to the reply, if the ballot was left with the run's relay.
+	// With NoChoice, a blank was left in its place.
 	Deposit []byte
 	Receipt *record.Receipt // once the ballot is saved
 	Refused protocol.Code   // once the office has refused it for good
@@ -114,8 +115,8 @@ func readToken(r *wire.Reader, version int) (t Token) {
 	if version != firstWallet {
 		t.Deposit = r.Bytes(ohttp.PendingSize)
 	}
-	if t.deposited() && (len(t.Deposit) != ohttp.PendingSize || t.Choice == NoChoice) {
-		r.Fail("a deposit without its key or its choice")
+	if len(t.Deposit) != 0 && len(t.Deposit) != ohttp.PendingSize {
+		r.Fail("a deposit without its key")
 	}
 	if receipt := r.Bytes(MaxWalletSize); len(receipt) > 0 {
 		var err error
@@ -167,7 +168,7 @@ func (w *Wallet) burn() {
 	w.Tokens = slices.DeleteFunc(w.Tokens, func(t Token) bool { return !t.Issued })
 }
 
-func (t *Token) deposited() bool { return len(t.Deposit) > 0 }
+func (t *Token) deposited() bool { return len(t.Deposit) > 0 && t.Choice != NoChoice }
 
 // answered reports whether the office has had its last word on the token.
 func (t *Token) answered() bool { return t.Receipt != nil || t.Refused != 0 }

@@ -187,7 +187,7 @@ func (c *Coordinator) dialled(a *door.Arrival, now time.Time) time.Time {
 // The age of the connection makes up for a join that its door read late.
 func (c *Coordinator) asked(a *door.Arrival) time.Time {
 	// The door's clock leaves out the join's way here, and does not lag under load
-	// as the office's does. If it is slow, a latecomer is at worst told stranded.
+	// as the office's does.
 	read := a.Read
 	if now := c.now(); read.Sub(now) > maxClockLag {
 		read = now

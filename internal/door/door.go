@@ -36,6 +36,8 @@ type Config struct {
 	Signer *federation.Signer
 	Roll   *federation.Roll
 	Outbox *Outbox
+	// Clock returns the office's time, or an earlier one.
+	Clock func() time.Time
 }
 
 // A Door holds one replica's named connections.
@@ -192,8 +194,18 @@ func (d *Door) join(g *guest, body []byte) {
 	}
 	g.stop()
 	g.expect, g.stale = 0, 0
-	arrival := &Arrival{Voter: voter, RoundTrip: now - g.greeted, Work: request.Work, Waited: request.Waited, Read: d.Host.Wall(), Pass: request.Pass, Join: join}
+	arrival := &Arrival{Voter: voter, RoundTrip: now - g.greeted, Work: request.Work, Waited: request.Waited, Read: d.wall(), Pass: request.Pass, Join: join}
 	d.tell(letter{Note{Kind: Joined, Nonce: g.nonce}, g, arrival})
+}
+
+// wall returns this machine's time of day, unless that is slow. The office's time
+// lags under load, but never leads.
+func (d *Door) wall() time.Time {
+	wall := d.Host.Wall()
+	if office := d.Clock(); office.After(wall) {
+		return office
+	}
+	return wall
 }
 
 // isCredential reports whether a key would spoil a roster that seats its owner.

@@ -43,3 +43,14 @@ func TestAHelloInTheHandshakeHoldsOnlyInItsTermAndOnItsConnection(t *testing.T) 
 		}
 	}
 }
+
+func TestASlowClockDoesNotDateAJoin(t *testing.T) {
+	for behind, want := range map[time.Duration]time.Duration{time.Hour: time.Hour, -time.Second: 0} {
+		p := newPorch()
+		p.behind = behind
+		p.join(0, false)
+		if read := must.Get(ParseArrival(p.Outbox.Take(leader)[0].Body)).Read; read.Sub(p.Wall()) != want {
+			t.Errorf("a door that is %v behind dates a join %v after its own time", behind, read.Sub(p.Wall()))
+		}
+	}
+}

@@ -24,6 +24,7 @@ type porch struct {
 	*Door
 	rand   *rand.ChaCha8
 	now    time.Duration
+	behind time.Duration // its clock, against the office's
 	timers map[*func()]time.Duration
 	heard  map[host.Conn][]byte // the last frame
 	conns  host.Conn
@@ -31,7 +32,7 @@ type porch struct {
 
 func newPorch() *porch {
 	p := &porch{rand: rand.NewChaCha8([32]byte{}), timers: map[*func()]time.Duration{}, heard: map[host.Conn][]byte{}}
-	p.Door = New(Config{Host: p, Signer: fed.Signer(0, 0), Roll: fed.Rolls[0], Outbox: &Outbox{}})
+	p.Door = New(Config{Host: p, Signer: fed.Signer(0, 0), Roll: fed.Rolls[0], Outbox: &Outbox{}, Clock: func() time.Time { return p.Wall().Add(p.behind) }})
 	p.Follow(leader, 1)
 	return p
 }

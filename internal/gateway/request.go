@@ -18,7 +18,7 @@ import (
 const retryAfter = 500 * time.Millisecond
 
 // A request is an opened envelope. It ends with one of receipt, proof and
-// refusal set, unless it did not open and so has no responder.
+// refusal set, unless it is blank, or did not open and so has no responder.
 type request struct {
 	responder *ohttp.Responder
 	cast      *record.Cast
@@ -51,6 +51,8 @@ func parse(opened ohttp.Request) request {
 		if cast, err := record.ParseCast(opened.Body); err == nil {
 			return request{cast: &cast}
 		}
+	case opened.Path == protocol.PathBlank:
+		return request{}
 	case opened.Path == protocol.PathProof:
 		if query, err := protocol.ParseProofQuery(opened.Body); err == nil {
 			return request{query: &query}
@@ -139,7 +141,7 @@ func (r *request) seal(signer *federation.Signer) []byte {
 		response.Body = r.receipt.Encode()
 	case r.proof != nil:
 		response.Body = r.proof.Encode()
-	default:
+	case r.refusal != 0:
 		refusal := protocol.Refusal{Code: r.refusal, Subject: token}
 		if refusal.Code.Temporary() {
 			refusal.RetryAfter = retryAfter

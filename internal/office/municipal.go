@@ -3,6 +3,7 @@ package office
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"referendum/federation"
 	"referendum/internal/ballotbox"
@@ -52,7 +53,9 @@ func newMunicipal(n *Node, c Config) (*municipal, error) {
 		node: n, roll: c.Roll, box: ballotbox.New(c.Manifest, c.ID.Office, c.Roll),
 		logs: map[int]*record.SealedLog{}, leader: replica.NoLeader,
 	}
-	m.door = door.New(door.Config{Host: c.Host, Signer: n.signer, Roll: c.Roll, Outbox: &m.outbox})
+	m.door = door.New(door.Config{
+		Host: c.Host, Signer: n.signer, Roll: c.Roll, Outbox: &m.outbox, Clock: func() time.Time { return n.replica.LastAgreed() },
+	})
 	m.news = newNews(m)
 	m.pledges = pledge.NewBook(pledge.Config{
 		Host: c.Host, Manifest: c.Manifest, ID: c.ID, Outcome: m.box.Outcome,

@@ -74,6 +74,9 @@ func Open(c Config) (*Node, error) {
 	if err != nil {
 		return nil, fmt.Errorf("replica %s: %w", c.Manifest.ReplicaName(c.ID), err)
 	}
+	if !n.replica.Unused() {
+		n.relay.Restarted()
+	}
 	if n.parent != nil {
 		n.parent.Attach(n.replica)
 	}
@@ -114,7 +117,7 @@ func (n *Node) Peer(from federation.ReplicaID, kind host.Kind, body []byte) {
 	case kind == host.KindToChild:
 		n.Publisher.Peer(from, body)
 	case kind == host.KindPresence:
-		n.presence.peer(from, body)
+		n.presence.peer(from, body, colleague || n.relay.TakesDeposits())
 	}
 }
 

@@ -73,8 +73,9 @@ func (p *presence) ask() {
 	}
 }
 
-func (p *presence) peer(from federation.ReplicaID, body []byte) {
-	if slices.Equal(body, []byte{ping}) {
+// peer takes a message. A relay that is of no use yet must not answer, so that leaders pass it over.
+func (p *presence) peer(from federation.ReplicaID, body []byte, answer bool) {
+	if answer && slices.Equal(body, []byte{ping}) {
 		p.host.Send(from, host.KindPresence, []byte{pong})
 	}
 	p.heard(from, true)

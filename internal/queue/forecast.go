@@ -54,6 +54,12 @@ func (f *forecast) atLeast(now time.Time, span time.Duration, absent int) int {
 	return int(max(mean-caution*deviation, 0))
 }
 
+// outrunsRoll reports whether arrivals cannot go on as they are for the whole span.
+// The forecast is then only a guess at the turnout.
+func (f *forecast) outrunsRoll(now time.Time, span time.Duration, absent int) bool {
+	return f.rate(now)*span.Seconds() > float64(absent)/2
+}
+
 // losses estimates the share of a run's voters who do not finish it.
 type losses struct{ started, lost float64 }
 

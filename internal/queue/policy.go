@@ -56,6 +56,9 @@ func (q *Queue[V]) take(l *line[V], p *party[V], waiting int, now time.Time, abs
 		return evenShare(waiting, full, need), time.Time{}
 	}
 	reserve := max(need-q.forecast.atLeast(now, lastCall.Sub(now), absent), 0)
+	if reserve > 0 && waiting >= 2*need && q.forecast.outrunsRoll(now, lastCall.Sub(now), absent) {
+		reserve = need // the line can spare a whole final batch, which needs nobody else to come
+	}
 	// To split a line that has been held until this close to last call would
 	// save its oldest little time, and halve the crowd that hides them.
 	keepWhole := l.held && reserve > 0 && waiting < full && lastCall.Sub(now) < q.mixing.Patience && p.slow == 0

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"slices"
+	"time"
 
 	"referendum/federation"
 	"referendum/internal/ohttp"
@@ -35,6 +36,16 @@ type locker struct {
 }
 
 var heldFrame = protocol.Frame(protocol.KindHeld, nil)
+
+// missedAfter is how long ordinary voters may take to notice that their relay is gone.
+const missedAfter = protocol.RelaySilence + 1500*time.Millisecond
+
+// Restarted says that an earlier process may have held deposits. Until their voters
+// have missed it they still send vectors, so a deposit taken now could be their run's only one.
+func (r *Relay) Restarted() { r.opened += missedAfter }
+
+// TakesDeposits reports whether a run that starts now can use this relay.
+func (r *Relay) TakesDeposits() bool { return r.host.Now() >= r.opened }
 
 // begin opens a run's lockers. The office says this once, so a relay that has
 // lost some deposits takes no more, and the run is void.
@@ -70,9 +81,10 @@ func (r *Relay) first(o *office, id shuffle.RunID) federation.ReplicaID {
 func (run *run) shut() bool { return run.kind != 0 || run.members.Size() > 0 }
 
 // takeDeposit takes one deposit for each Watch. It may come before the run has begun here.
+// It must not be so old that the run's other deposits may have been lost or forgotten.
 func (r *Relay) takeDeposit(w *watcher, body []byte) bool {
 	deposit, err := protocol.ParseDeposit(body)
-	if err != nil || w.deposit != nil || deposit.Since > r.host.Now()-r.started {
+	if err != nil || w.deposit != nil || deposit.Since > r.host.Now()-r.opened || deposit.Since >= remember {
 		return false
 	}
 	w.deposit = &deposit

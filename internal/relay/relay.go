@@ -29,7 +29,7 @@ type Relay struct {
 	self     federation.ReplicaID
 	key      *sig.PrivateKey
 	random   *rand.Rand
-	started  time.Duration
+	opened   time.Duration // for deposits
 	ticking  bool
 
 	// The slices give an order to what the maps hold, so that no map's order
@@ -50,7 +50,7 @@ type Relay struct {
 func New(h host.Host, m *federation.Manifest, self federation.ReplicaID, key *sig.PrivateKey) *Relay {
 	random := rand.New(rand.NewChaCha8(sig.Random(h.Rand())))
 	return &Relay{
-		host: h, manifest: m, self: self, key: key, random: random, started: h.Now(),
+		host: h, manifest: m, self: self, key: key, random: random, opened: h.Now(),
 		offices: map[int]*office{}, watchers: map[host.Conn]*watcher{}, runs: map[runKey]*run{},
 		lastBundle: random.Uint64(), // so that no answer from before a restart matches
 	}

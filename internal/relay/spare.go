@@ -90,7 +90,7 @@ func (r *Relay) pack(o *office, from int, d protocol.Dispatch) error {
 		if err := r.fixMembers(run, members); err != nil {
 			return err
 		}
-		run.packed, answer.Items = true, [][]byte{r.makeSpare(run), wire.AppendDuration(nil, r.host.Now()-r.started)}
+		run.packed, answer.Items = true, [][]byte{r.makeSpare(run), wire.AppendDuration(nil, max(r.host.Now()-r.opened, 0))}
 	}
 	r.send(o, from, answer)
 	return nil

@@ -36,6 +36,10 @@ func (r *Replica) Clock() (time.Time, bool) {
 	return r.origin.Add(now), true
 }
 
+// LastAgreed goes on from the majority's time as it was last known here, which for
+// a follower is its leader's word. Before that it is long past.
+func (r *Replica) LastAgreed() time.Time { return r.origin.Add(r.host.Now()) }
+
 // believes reports whether the time may go back to an origin. A message that lay
 // unread during a pause looks like a slow clock, so the time goes far behind this
 // replica's own only once fresh messages have had time to come.

@@ -178,6 +178,9 @@ func Open(c Config) (*Replica, error) {
 	return r, nil
 }
 
+// Unused reports whether the disk is still as Init left it.
+func (r *Replica) Unused() bool { return r.log.state == logState{whole: true} }
+
 // Propose appends an entry to the leader's log. It is never forwarded, so it is
 // committed in Status().Term or not at all. Nobody may change data afterwards.
 func (r *Replica) Propose(data []byte) error {
