@@ -22,7 +22,7 @@ func TestADepositIsHeldOnceItsRunHasBegun(t *testing.T) {
 	s.open(ring)
 	s.open(ring)
 	s.expectTold(early, "held")
-	s.expectTold(s.deposit(depositOf(1, 0)), "held") // of a voter who has yet to choose
+	s.expectTold(s.deposit(depositOf(1, 0)), "held")
 	s.expectIdle()
 }
 
@@ -56,6 +56,44 @@ func TestARelayTakesNoDepositThatWasInvitedBeforeItStarted(t *testing.T) {
 		if s.expectTold(s.deposit(after), want); (s.kept == 0) != (want == "hangup") {
 			t.Errorf("invited %v ago: it keeps %d envelopes", since, s.kept)
 		}
+	}
+}
+
+// Until then the voters of the process before may not have missed it, and still send vectors.
+func TestARestartedRelayTakesOnlyDepositsThatWereInvited4sLater(t *testing.T) {
+	for _, c := range []struct {
+		age, since time.Duration
+		open       bool
+		want       string
+	}{
+		{0, 0, false, "hangup"},
+		{3999 * ms, 0, false, "hangup"},
+		{4000 * ms, 0, true, "held"},
+		{5000 * ms, 1000 * ms, true, "held"},
+		{5000 * ms, 1001 * ms, true, "hangup"},
+	} {
+		s := firstRelay(t)
+		s.until(time.Minute)
+		s.start(s.self)
+		s.Restarted()
+		s.until(time.Minute + c.age)
+		s.open(ring)
+		d := depositOf(0, 1)
+		d.Since = c.since
+		if s.expectTold(s.deposit(d), c.want); s.TakesDeposits() != c.open {
+			t.Errorf("%v after a restart, it says that it takes deposits: %v", c.age, !c.open)
+		}
+	}
+}
+
+func TestARelayTakesNoDepositThatIsOlderThanItsMemory(t *testing.T) {
+	for since, want := range map[time.Duration]string{remember - ms: "held", remember: "hangup"} {
+		s := firstRelay(t)
+		s.until(time.Hour)
+		s.open(ring)
+		d := depositOf(0, 1)
+		d.Since = since
+		s.expectTold(s.deposit(d), want)
 	}
 }
 
