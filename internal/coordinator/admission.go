@@ -120,6 +120,7 @@ func (c *Coordinator) admit(s seat, a *door.Arrival, asked time.Time) {
 	c.seats[s], c.present[v.index] = v, v
 	c.keys[v.join.Pad], c.keys[v.join.Mail] = true, true
 	c.queue.Add(&v.ticket)
+	c.awaitSlack(now)
 	c.inform(v, c.missed(v, c.queue.Over()&^v.ticket.Spent)...)
 	c.watch(v)
 	c.stale = true

@@ -18,6 +18,9 @@ const (
 	regather    = 750 * time.Millisecond
 	regatherGap = 150 * time.Millisecond
 	maxRegather = 2500 * time.Millisecond
+
+	// slackGap is how long a batch without slack waits for one more voter.
+	slackGap = 300 * time.Millisecond
 )
 
 // An absence is that of a blameless member of a void run, until it joins again.
@@ -128,5 +131,13 @@ func (c *Coordinator) stopAwaiting(p *past) {
 func (c *Coordinator) regather(a *door.Arrival, now time.Time) {
 	if led := c.Host.Now() - c.began; led < maxRegather && a.Waited > led {
 		c.queue.Gather(now.Add(regatherGap))
+	}
+}
+
+// awaitSlack keeps a batch from starting at the bare floor, as it may after last
+// call, while voters are still coming. One dropout would void it.
+func (c *Coordinator) awaitSlack(now time.Time) {
+	if waiting := c.queue.Len(); waiting < c.queue.Needed() && c.queue.PastLastCall(c.queue.Open(), now) >= 0 {
+		c.queue.Gather(now.Add(slackGap))
 	}
 }
