@@ -133,6 +133,7 @@ func (v *vote) invite(s setting) {
 			Office: office, Place: place, Choices: voter.Choices{0: random.IntN(2)},
 			Arrives:   time.Second + time.Duration(i)*arrivalGap,
 			RoundTrip: time.Duration(float64(fastest) * math.Pow(float64(slowest/fastest), random.Float64())),
+			Native:    place%2 == 0,
 			Silent:    random.IntN(2) == 0,
 			Returns:   v.Between(2*time.Second, 10*time.Second),
 			Watch:     v.observe(random.Float64() < lateShare),
