@@ -52,6 +52,7 @@ func (s *Session) addParcel(t *Token, sendAt time.Duration) *parcel {
 	if !p.blank {
 		p.cast = t.cast(s.config.Manifest)
 	}
+	p.cast.Referendum = t.Referendum
 	s.parcels = append(s.parcels, p)
 	return &s.parcels[p.id]
 }
@@ -193,6 +194,9 @@ func (s *Session) takeReply(body []byte) error {
 		if _, err := p.envelope.open(reply.Body, s.config.Memo); err != nil {
 			return fmt.Errorf("%w: %w", errSpoilt, err)
 		}
+		// The relay can time this write, and sees what a later visit claims.
+		s.wallet.token(p.cast.Referendum).Deposit = nil
+		s.save()
 		s.removeParcel(i)
 		return nil
 	}

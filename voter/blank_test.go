@@ -172,3 +172,45 @@ func TestAWithheldBlankCostsNothingAndIsNeverSent(t *testing.T) {
 		}
 	}
 }
+
+// A write to disk is slow enough for the relay to count them by when the voter hangs up.
+func TestABlankIsSavedAsOftenAsABallot(t *testing.T) {
+	var saves []int
+	for _, choices := range everyWay {
+		w := newTown(t)
+		v := w.add(func(p *simulation.Plan) { p.Choices = choices })
+		effects := w.record(v)
+		w.serve(v)
+		saves = append(saves, len(slices.DeleteFunc(*effects, func(e voter.Effect) bool { return e.Action != voter.Save })))
+	}
+	if len(slices.Compact(slices.Clone(saves))) != 1 {
+		t.Errorf("the wallet was saved %v times", saves)
+	}
+}
+
+func TestAnAnsweredBlankIsNotClaimedAgain(t *testing.T) {
+	for _, choices := range []voter.Choices{{rail: yes, park: no}, {park: no}} {
+		w := newTown(t)
+		v := w.add(func(p *simulation.Plan) { p.Choices = choices })
+		w.onReply(v, park, func([]byte) []byte {
+			w.After(0, v.Vanish)
+			return waiting
+		})
+		effects := w.record(v)
+		w.serve(v)
+		if w.wantSaved(v); w.count(v, voter.Resumed) != 1 || sent(*effects, protocol.KindClaim) != 1 {
+			t.Errorf("with %v, want one claim on a second visit: %+v", choices, w.stages(v))
+		}
+	}
+}
+
+func TestBlanksHaveTheirKeysBeforeTheVoterQueues(t *testing.T) {
+	for _, choices := range everyWay {
+		config := configOf(0)
+		config.Choices = choices
+		session := must.Get(voter.NewSession(config, nil))
+		if session.Start(0); session.Stocked() != len(lanvale.Manifest.Offices[home].Referenda) {
+			t.Errorf("with %v, %d envelopes are ready", choices, session.Stocked())
+		}
+	}
+}

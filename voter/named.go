@@ -38,7 +38,8 @@ func (s *Session) startOver() {
 	s.relayed.close()
 	s.step, s.member, s.held = awaitHello, shuffle.NewMember(s.config.member()), false
 	s.tokens, s.deposit, s.parcels = nil, nil, nil
-	s.stock.fill(s.config.office().Gateway, len(s.wanted()))
+	// Blanks need their keys as early as ballots, or a deposit's delay would count them.
+	s.stock.fill(s.config.office().Gateway, len(s.config.office().Referenda)-len(s.wallet.Tokens))
 }
 
 func (s *Session) fromOffice(line *line, kind protocol.Kind, body []byte) error {
