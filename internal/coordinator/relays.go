@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"referendum/federation"
+	"referendum/internal/queue"
 	"referendum/protocol"
 	"referendum/shuffle"
 )
@@ -57,6 +58,7 @@ func (c *Coordinator) announce(now time.Time) {
 		return
 	}
 	c.checkRelay()
+	c.renewSlowDials(now)
 	for _, ticket := range soon {
 		if v := ticket.Voter; v.dialled == 0 && v.early > 0 {
 			c.countOn(v)
@@ -64,6 +66,15 @@ func (c *Coordinator) announce(now time.Time) {
 		}
 	}
 	c.wakeIn(keepAliveTick) // to probe again
+}
+
+// renewSlowDials stops counting on a slow voter's connection that would be too old
+// for the final batch, while there is still time to make another.
+func (c *Coordinator) renewSlowDials(now time.Time) {
+	if left := c.queue.NextLastCall(now).Sub(now); 0 < left && left <= queue.SlowLead {
+		stale := c.Host.Now() + left + queue.MaxGrace - trustEarly
+		c.forgetDials(func(v *voter) bool { return v.dialled < stale && v.ticket.Slow() })
+	}
 }
 
 // countOn notes that a waiting voter was given cause to dial the next relay.

@@ -11,11 +11,11 @@ import (
 // tooSoon is the least notice that is of any use to a voter.
 const tooSoon = 150 * time.Millisecond
 
-// slowLead is the notice that a slow voter needs: a dial at a round trip of 1.5 s.
-const slowLead = 6 * time.Second
+// SlowLead is the notice that a slow voter needs: a dial at a round trip of 1.5 s.
+const SlowLead = 6 * time.Second
 
 // Soon returns the voters who are likely to start within lead, or in a final batch
-// whose last call is within finalLead, and the slow within slowLead. It gives at most two batches of a line, and
+// whose last call is within finalLead, and the slow within SlowLead. It gives at most two batches of a line, and
 // none while batches fill at once. It changes nothing.
 func (q *Queue[V]) Soon(now time.Time, lead, finalLead time.Duration, absent int) (soon []*Ticket[V]) {
 	rate := q.forecast.rate(now)
@@ -27,7 +27,7 @@ func (q *Queue[V]) Soon(now time.Time, lead, finalLead time.Duration, absent int
 		if len(l.tickets) == 0 {
 			continue
 		}
-		soon = append(soon, q.slowSoon(l, now, atMost(rate, slowLead, absent))...)
+		soon = append(soon, q.slowSoon(l, now, atMost(rate, SlowLead, absent))...)
 		if lastCall := q.timetable.LastCall(l.lanes); lastCall.Sub(now) <= finalLead {
 			soon = append(soon, q.finalists(l, atMost(rate, max(lastCall.Sub(now), lead), absent))...)
 		} else if p := q.party(l, then, absent); p.oldest != nil {
@@ -47,13 +47,22 @@ func (q *Queue[V]) finalists(l *line[V], coming int) []*Ticket[V] {
 	return l.tickets[:min(len(l.tickets), 2*federation.MaxBatch)]
 }
 
-// slowSoon returns a line's slow voters, if the first of them may be called within slowLead.
+// slowSoon returns a line's slow voters, if the first of them may be called within SlowLead.
 func (q *Queue[V]) slowSoon(l *line[V], now time.Time, coming int) []*Ticket[V] {
 	if l.slow == 0 {
 		return nil
 	}
 	slow := slices.DeleteFunc(slices.Clone(q.finalists(l, coming)), func(t *Ticket[V]) bool { return !t.Slow() })
-	if len(slow) == 0 || q.due(q.timetable.LastCall(l.lanes), slow[0]).Sub(now) > slowLead {
+	if len(slow) == 0 {
+		return nil
+	}
+	// A held line may wait until last call. Its slow voters must not use up their
+	// dials before then, since the final batch cannot wait for a fresh one.
+	called := q.timetable.LastCall(l.lanes)
+	if !l.held {
+		called = q.due(called, slow[0])
+	}
+	if called.Sub(now) > SlowLead {
 		return nil
 	}
 	return slow

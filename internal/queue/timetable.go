@@ -7,9 +7,9 @@ import (
 )
 
 const (
-	// maxGrace is the longest wait for voters who asked just before last call
+	// MaxGrace is the longest wait for voters who asked just before last call
 	// and are still connecting, which takes three and a half round trips.
-	maxGrace = 2 * time.Second
+	MaxGrace = 2 * time.Second
 	// maxRunTime is what a run of ordinary voters takes at most, casting included.
 	maxRunTime = 2700 * time.Millisecond
 	// minRunTime is what one takes at least.
@@ -26,7 +26,7 @@ type window struct{ opens, lastCall, lastStart time.Time }
 
 // newTimetable returns the timetable of an office.
 func newTimetable(m *federation.Manifest, office int) timetable {
-	t := timetable{grace: min(maxGrace, m.Mixing.LastCall/4)}
+	t := timetable{grace: min(MaxGrace, m.Mixing.LastCall/4)}
 	runTime := min(minRunTime, m.Mixing.LastCall/2)
 	for _, referendum := range m.Offices[office].Referenda {
 		r := &m.Referenda[referendum]

@@ -119,6 +119,20 @@ func TestALongWaitWastesFewDials(t *testing.T) {
 	}
 }
 
+// The final batch cannot wait for a slow voter's dial, so a long wait must leave it one to make early.
+func TestASlowVoterWhoIsHeldForTheFinalBatchDialsInTime(t *testing.T) {
+	t.Parallel()
+	for closes := 30 * time.Second; closes <= 90*time.Second; closes += 3 * time.Second {
+		s := newTown(t, 1, 60, closes)
+		slow := addHonest(s, 45, time.Second, 2*time.Second)[0]
+		slow.RoundTrip = 1500 * time.Millisecond
+		use := watchRelays(s)
+		if expectSaved(t, s, s.Voters); use.waited > 0 {
+			t.Errorf("with the close at %v, %d were still dialling at their invitation", closes, use.waited)
+		}
+	}
+}
+
 // earlierRelease is a client whose join is that of release 0.1.0 or 0.2.0, without a pass.
 type earlierRelease struct {
 	simulation.Session
