@@ -2,7 +2,7 @@
 
 [docs/privacy.md](../docs/privacy.md) has the method and the current results. This is how the measurement
 was chosen, and the leaks that it found. Unless a rehearsal is named, figures are from
-`go test ./internal/unlinkability -v`, in simulated time. All but the first and last sections are of the design
+`go test ./internal/unlinkability -v`, in simulated time. The sections after the first and before "With deposits" are of the design
 in which a relay held envelopes for a time, which [deposits](deposit.md) replaced.
 
 ## Ranks, not only hits
@@ -240,3 +240,23 @@ At `dd8f3e1` a run's first *watch* stood in for the deposit.
 | at every deposit | 36 | 23,756 | 38 | 23,758 |
 
 Each failure is one voter. The three that we traced had been invited six or seven times, and ran out of time while backing off. The test's seed is a lucky one, and any change of timing may need another.
+
+## The third review of deposits
+
+`371de44` took up the first three remedies above, and blanks. Each lie now fails, and succeeds in its control. Two controls failed at first for a wrong
+reason: a restarted relay answers no probe, so the liar's own honest code voided the run. The defended case had passed for that reason too. The liar now answers its own probes.
+
+Two lies are left, since both are beyond a curious office: a first relay that keeps one deposit, and a leader that logs a false spare.
+
+**A blank must also take as long as a ballot.** The simulator has no processor and no disk, so we found these by reading. Keys were made ahead only for
+ballots, so each blank delayed the deposit. Only a receipt was saved, so the hang-up counted a voter's choices in disk writes, and an answered blank was claimed again after a crash.
+All three now match. Checking a receipt's signatures still has no counterpart.
+
+**The slow member was stranded by its early dials, and not by the outage.** With a final batch in reserve, the lagging relay stranded 2 voters where it had 2,392, and lost
+packets still 17. Each was the member at 1.5 s, waiting for last call. It had been told to dial early twice by then, so it dialled at the invitation, and the final batch
+does not wait that long. With no fault at all, in a town of 45, that happened for 12 of 16 closing times from 30 to 90 s. A held line now keeps a dial for the 6 s before last call.
+
+One refusal is left in 1,800 trials of bad lines. Lost packets delayed a join, so the office took the voter's round trip for too long, and never invited it. The voter had 30 s
+to spare, in which a fresh hello would have timed it again. We did not build that.
+
+On seeds 7 to 9, with half of the voters dialling as programs, no analysis had a z above 1.5 over a whole vote, or above 2.5 in a part. None of 16,761 batches in outages was split.
