@@ -23,6 +23,10 @@ const (
 	// retryAfter is when a voter who found no leader may try again.
 	retryAfter = time.Second
 
+	// doubtful is a round trip that would keep its voter out of a final batch. It is
+	// timed again, since one lost packet may have caused it.
+	doubtful = 1600 * time.Millisecond
+
 	// maxWaits is more than a voter says in several runs whose relays all fail.
 	maxWaits = 256
 
@@ -60,6 +64,7 @@ type guest struct {
 	accepted time.Duration
 	nonce    Nonce
 	greeted  time.Duration
+	doubted  time.Duration // the first round trip, if it was doubtful
 	expect   protocol.Kind // the one frame that the voter may send now, or 0
 	stale    int           // frames that may still come in answer to an earlier hello
 	waits    int           // times that the voter has said that it waits for the relay
@@ -194,7 +199,15 @@ func (d *Door) join(g *guest, body []byte) {
 	}
 	g.stop()
 	g.expect, g.stale = 0, 0
-	arrival := &Arrival{Voter: voter, RoundTrip: now - g.greeted, Work: request.Work, Waited: request.Waited, Read: d.wall(), Pass: request.Pass, Join: join}
+	roundTrip := now - g.greeted
+	if g.doubted != 0 {
+		roundTrip = min(roundTrip, g.doubted)
+	} else if roundTrip > doubtful {
+		g.doubted = roundTrip
+		d.greet(g)
+		return
+	}
+	arrival := &Arrival{Voter: voter, RoundTrip: roundTrip, Work: request.Work, Waited: request.Waited, Read: d.wall(), Pass: request.Pass, Join: join}
 	d.tell(letter{Note{Kind: Joined, Nonce: g.nonce}, g, arrival})
 }
 

@@ -54,3 +54,17 @@ func TestASlowClockDoesNotDateAJoin(t *testing.T) {
 		}
 	}
 }
+
+func TestADoubtfulRoundTripIsTimedOnceMore(t *testing.T) {
+	for second, want := range map[time.Duration]time.Duration{time.Second: time.Second, 3 * time.Second: 2 * time.Second} {
+		p := newPorch()
+		p.Connected(1, host.Opening{})
+		for _, roundTrip := range []time.Duration{2 * time.Second, second} {
+			p.wait(roundTrip)
+			p.answer(1, must.Get(protocol.ParseHello(p.heard[1][1:])), 0, false)
+		}
+		if notes := p.Outbox.Take(leader); len(notes) != 1 || must.Get(ParseArrival(notes[0].Body)).RoundTrip != want {
+			t.Errorf("with a second round trip of %v the leader got %v", second, notes)
+		}
+	}
+}
