@@ -111,6 +111,11 @@ var breaches = []struct {
 	{ruleTold, "were told closed", func(r *record) {
 		r.voter().Events = []event{{At: 1, What: "joined"}, {At: 13, What: "refused", Detail: "closed", Final: true, Referenda: []int{0}, Signed: []byte{0}}}
 	}},
+	{ruleTold, "were told stranded", func(r *record) {
+		r.lines = append(r.lines, line{Fault: &fault{Do: "skew", Office: townA, Replicas: []int{0}, To: 20}})
+		v := r.voter()
+		v.Began, v.Events = 13, []event{{At: 13, What: "joined"}, {At: 13, What: "refused", Detail: "stranded", Final: true, Referenda: []int{0}, Signed: []byte{0}}}
+	}},
 	{ruleTold, "neither a receipt nor a refusal", func(r *record) { find(r.voter(), "receipt").What = "retrying" }},
 	{ruleOutcome, "both issued tokens and was void", func(r *record) {
 		body := slices.Concat([]byte{1}, find(r.voter(), "issued").Run, []byte{voidForBlame})

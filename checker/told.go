@@ -37,12 +37,15 @@ func (t *town) checkTold(v *visit) {
 
 // checkReason checks that "stranded" goes to those who asked by last call, and
 // "closed" to the rest. A dropout asks anew, and a fault at the office can hold
-// up a join or lose its time.
+// up a join or lose its time. A minority's wrong clock can only make it later.
 func (t *town) checkReason(v *visit, q int, reason event) {
 	lastCall := t.closes(q) - t.m.lastCall
 	inTime := v.Events[v.first("joined")].At+v.RTT/1000 < lastCall-t.slack
 	wrong := reason.Detail == "closed" && inTime && v.first("vanished") < 0 || reason.Detail == "stranded" && v.Began > lastCall+t.slack
-	if !slices.ContainsFunc(t.h.offices[t.office].faults, func(f *fault) bool { return f.during(v.Began, reason.At) }) {
+	excuses := func(f *fault) bool {
+		return f.during(v.Began, reason.At) && (f.Do != "skew" || reason.Detail != "stranded" || !t.keepsTime(t.office))
+	}
+	if !slices.ContainsFunc(t.h.offices[t.office].faults, excuses) {
 		t.hold(ruleTold, !wrong, v, "they began at %.3f s and were told %s, with last call at %.3f s", v.Began, reason.Detail, lastCall)
 	} else if wrong {
 		t.note("voters told closed for stranded, or the reverse, after a fault at their office")
