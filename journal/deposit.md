@@ -49,3 +49,26 @@ The first version is `33faae2`. An independent review of it found these.
   and gets up to 2 s more. If it still has no word and no later batch is likely, the run is void and moves to another relay.
 - **A cheat on a slow line could run out the final batch's clock,** since its vector was now due after five of its round trips. Slow voters now dial 6 s ahead, and a
   batch that can do without them stops waiting when only a rerun's time is left.
+
+A second review, of `d4a2a2d`, found these. All but the last two are mended in `371de44`.
+
+- **A deposit showed the relay in which referenda its voter chose.** If only one member chose in one, the sealed log gave the choice away. Envelopes had always shown
+  this, and no analysis had voters who skip a question. Every lane now gets an envelope, blank or not.
+- **"Older than the relay" was not old enough.** A relay that lost power could be back before its voters missed it, or could be stalled until it forgot a run. A lying leader
+  then began the run again for one member. Signed deposits would end that for good, at a signature for each voter. We took two margins of time, which cost a restarted relay 4 s.
+- **The shortest of many random pauses is no longer random.** The pause is drawn once.
+- **A lying first relay can keep one deposit and drop the rest.** To cast those again unasked would defeat it except near the close, and would let a relay make any ballot travel alone
+  without its voter's knowing. We left it.
+- **A lying leader can log a false spare.** Followers could check its signature, but the older kinds of entry have no spare and must stay readable. It links nobody, and a leader has other ways to deny a vote.
+
+## What it costs
+
+Voters who got a receipt in `checker/scenarios`, over seeds 113 and 9101 to 9103, side by side. Both have faults throughout the last 10 s before each close.
+
+| | 0.2.0 | deposits | and a batch at the floor waits 300 ms (702ffd3) |
+| --- | --- | --- | --- |
+| `endgame`, of 19,776 | 18,022 | 17,525 | 17,778 |
+| `shared`, of 23,132 | 22,129 | 22,024 | 22,338 |
+
+A failing relay now voids a run where it used to split one, so there are more reruns, and those near a close may not finish. The histories showed that
+members who trickled back started batch after batch of exactly 30, which one dropout voids. Making those wait won most of the loss back. `endgame` still serves 1.4% fewer.

@@ -63,3 +63,9 @@ second, which looked like a rush and ended the hold-back. It now counts the time
 
 The cap by the absent has a price too. When nearly all of a small roll has voted, the last 40 or so
 wait for the few who have not come, or for last call, however far off that is.
+
+## A reserve that cannot vote alone
+
+In trials of 80 voters where nobody else comes, a rerun took 54 and left 26, on the forecast that nine more would come. Capping the forecast at a quarter of the absent
+cured that, but held the first 40 of a village of 200 until last call. So the cap stays, and only a line that can spare a whole final batch keeps one, when the forecast rests on the cap.
+The trials then refused 19 voters where they had refused 2,438.

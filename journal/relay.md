@@ -1,5 +1,7 @@
 # What the relay may say, and when
 
+The hold that is described here has since given way to [deposits](deposit.md). The other decisions stand.
+
 ## The problem
 
 The shuffle hides whose token is whose. The network can give it away again: a ballot that comes from the

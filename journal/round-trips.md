@@ -91,3 +91,30 @@ about how often both of a run's two witnesses drop out, so there are now three.
 | Hand envelopes to the relay before the outcome | R of every run | The voter could no longer check the crowd before it casts, and a member who is named missing would have cast a token that the office can read |
 | Near a close, shorten the hold rather than void the run | the rerun | Built and taken out before it was committed. A slow voter who was told late would cast alone |
 | Shorter waits for a silent relay or leader | up to 2 s of a loss of power | A voter who leaves a relay too soon is hidden among fewer, and more signs of life cost every voter CPU |
+
+## Opening a leg in two round trips
+
+With [deposits](deposit.md) the vector waits for the relay, so the last slow voter to join, who has had no time to dial early, sets the pace of most runs. Before building
+anything we made the simulator's dial shorter, to see what each round trip is worth. One iteration of `BenchmarkService` each.
+
+| service, s | calm: p50 | p99 | with jammers: p50 | p99 | a rerun's p50 |
+| --- | --- | --- | --- | --- | --- |
+| WebSocket upgrades on both legs | 1.21 | 1.78 | 1.24 | 3.10 | 2.54 |
+| the relayed leg one round trip shorter | 1.03 | 1.68 | 1.06 | 2.97 | 2.02 |
+| two shorter, as if the hello named the relay too | 0.97 | 1.73 | 0.98 | 2.66 | 1.84 |
+| **both legs one shorter (f405d9b)** | 0.92 | 1.69 | 0.98 | 2.43 | 1.95 |
+
+The upgrade carries nothing that a program needs, so ALPN names the leg. That alone gains nothing on the named leg, where the hello came with the upgrade's answer. A join needs
+the term and a nonce first, and crypto/tls lets a server send nothing before the client's last message.
+
+| where the hello could go | why, or why not |
+| --- | --- |
+| Nowhere: a join without a term | Neighbours check the term, against joins that are replayed after their keys were opened |
+| A stapled OCSP response | Free for each connection, but a misuse that some library would one day check |
+| **The term in the certificate, the nonce from the exporter** | Chosen. One certificate a term, and the join is bound to its connection |
+
+We had rejected this above, because the hello is how the office times a voter. The handshake times it as well. Browsers keep the old way, and the rehearsal's voters take the new one,
+so its figures are a program's. Its model of a line became simpler: it now delays every packet, and knows nothing of the handshakes.
+
+**Tried and dropped:** keeping newcomers from filling a batch ahead of the last members of a rerun, who then wait seconds for the next. They are the slowest 3% of reruns, but
+over six iterations the p99 was 2.52 s with and without.

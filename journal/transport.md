@@ -170,9 +170,30 @@ too. The wait comes before the cost, so it was left out.
 | Profile-guided optimisation, from 36 replicas' profiles | 503 against 494 | Within the noise, and a fresh build with it takes 90 CPU-seconds |
 | Answering on the connection last heard from, where two replicas dialled at once | none at an idle leader | |
 
-## Where that leaves the targets
+## Dozing, for voters only
 
-They are missed. These pairs are one tree with and without the timer, poller, pages, handshake and relays above.
+The doze above was dropped because Raft waited too. Since 17200de voters and newcomers have an epoll file of their own inside the poller's, which is switched off for a time when two of
+their events come close together. Links and HTTP are heard at once. These are from a Zen 5 VM, each row side by side: ballots a server CPU-second, and the median service.
+
+| doze | none | 4 or 5 ms | 10 ms | 20 ms |
+| --- | --- | --- | --- | --- |
+| a quarter of the region | 653; 1.00 s | 677; 1.01 s | 704; 1.02 s | 745; 1.05 s |
+| the capital at 2,100 voters/s | 1,232; 1.17 s | 1,459; 1.19 s | | |
+| the same on two cores a replica, one after the other | 1,317; 1.18 s | | 1,552; 1.32 s | |
+
+We took 5 ms, since the wait comes before the cost and the capital has most of its gain by then. A run passes through the doze about four times.
+
+| also tried on that machine | result |
+| --- | --- |
+| Look before a second `accept`, and no memory profile | 693 and 657 against 688 and 649, and no less memory |
+| And no huge pages for heaps | 707 and 663. On the Xeon they had gained as much, so they stay |
+| Profile-guided optimisation again | 681 and 640 |
+| A calm heap that grows by 75% | The median replica had 30.4 MB against 30.2 |
+| The relay hangs up with the last reply, to save a wake-up | Not built. Late shares would draw a reset, which can cut off the replies |
+
+## Where that left the targets before the doze
+
+They were missed. These pairs are one tree with and without the timer, poller, pages, handshake and relays above.
 
 | ballots a server CPU-second | without | with |
 | --- | --- | --- |
