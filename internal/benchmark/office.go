@@ -12,6 +12,7 @@ import (
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/public"
+	"referendum/internal/rehearsal/plan"
 	"referendum/internal/rehearsal/proc"
 	"referendum/internal/setup"
 	"referendum/record"
@@ -115,9 +116,12 @@ func (o *office) freeze(s shape, voters int) error {
 	return nil
 }
 
+// listenLocally takes an address of its own, so that no other connection takes a
+// port while its replica is down.
 func listenLocally(n int) (listeners []net.Listener, err error) {
+	address := net.JoinHostPort(plan.Local().Name, "0")
 	for range n {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		listener, err := net.Listen("tcp", address)
 		if err != nil {
 			return nil, err
 		}
