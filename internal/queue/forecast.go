@@ -42,22 +42,22 @@ func (f *forecast) rateOfLate(now time.Time) float64 {
 	return (&forecast{f.times[max(len(f.times)-latest, 0):]}).rate(now)
 }
 
-// atLeast returns a number of arrivals that the coming span will very likely
-// reach. No more can come than are absent, and not all of those will.
+// expected returns the mean of the arrivals in the coming span. No more can come than are
+// absent, and not all of those will. If that caps it, it is only a guess at the turnout.
+func (f *forecast) expected(now time.Time, span time.Duration, absent int) (mean float64, capped bool) {
+	byRate, byRoll := f.rate(now)*span.Seconds(), float64(absent)/2
+	return min(byRate, byRoll), byRate > byRoll
+}
+
+// atLeast returns a number of arrivals that the coming span will very likely reach.
 func (f *forecast) atLeast(now time.Time, span time.Duration, absent int) int {
-	mean := min(f.rate(now)*span.Seconds(), float64(absent)/2)
+	mean, _ := f.expected(now, span, absent)
 	if mean <= 0 {
 		return 0
 	}
 	// The variance is Poisson's, plus that of a rate estimated from so few.
 	deviation := math.Sqrt(mean + mean*mean/float64(len(f.times)))
 	return int(max(mean-caution*deviation, 0))
-}
-
-// outrunsRoll reports whether arrivals cannot go on as they are for the whole span.
-// The forecast is then only a guess at the turnout.
-func (f *forecast) outrunsRoll(now time.Time, span time.Duration, absent int) bool {
-	return f.rate(now)*span.Seconds() > float64(absent)/2
 }
 
 // losses estimates the share of a run's voters who do not finish it.

@@ -56,7 +56,7 @@ func (q *Queue[V]) take(l *line[V], p *party[V], waiting int, now time.Time, abs
 		return evenShare(waiting, full, need), time.Time{}
 	}
 	reserve := max(need-q.forecast.atLeast(now, lastCall.Sub(now), absent), 0)
-	if reserve > 0 && waiting >= 2*need && q.forecast.outrunsRoll(now, lastCall.Sub(now), absent) {
+	if _, guessed := q.forecast.expected(now, lastCall.Sub(now), absent); guessed && reserve > 0 && waiting >= 2*need {
 		reserve = need // the line can spare a whole final batch, which needs nobody else to come
 	}
 	// To split a line that has been held until this close to last call would

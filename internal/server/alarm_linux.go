@@ -8,6 +8,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"referendum/internal/self"
 )
 
 // An alarm wakes the one goroutine that waits for it, sometimes for nothing.
@@ -30,12 +32,8 @@ func newAlarm() (*alarm, error) {
 	return a, nil
 }
 
-// set replaces the time to ring, and must not follow close. The call never
-// waits, so the scheduler is not told of it.
-func (a *alarm) set(d time.Duration) {
-	at := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(d))}
-	_, _, _ = syscall.RawSyscall6(unix.SYS_TIMERFD_SETTIME, a.fd, 0, uintptr(unsafe.Pointer(&at)), 0, 0, 0) // a positive time is never refused
-}
+// set replaces the time to ring, and must not follow close.
+func (a *alarm) set(d time.Duration) { self.SetTimer(a.fd, d) }
 
 func (a *alarm) ring() { _ = a.file.SetReadDeadline(time.Unix(1, 0)) } // it fails only after close
 

@@ -9,6 +9,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"referendum/internal/self"
 )
 
 // doze is how long voters' packets wait for each other while they come closer
@@ -90,8 +92,7 @@ func (p *poller) tellCrowd() {
 	now := time.Now()
 	busy := told > 1 || told == 1 && !p.dozing && now.Sub(p.heard) < doze/2
 	if p.heard = now; busy {
-		at := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(doze))}
-		_, _, _ = syscall.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(p.timer), 0, uintptr(unsafe.Pointer(&at)), 0, 0, 0) // a positive time is never refused
+		self.SetTimer(uintptr(p.timer), doze)
 	}
 	if busy != p.dozing {
 		events := uint32(unix.EPOLLIN)
