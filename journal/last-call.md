@@ -114,3 +114,6 @@ cannot tell which half of a round trip was slow.
 
 So the door now stamps a join with its own clock, which the leader believes unless it is over 1 s ahead of the office's. Seeds 7501 to 7504
 then broke the rule no more, and in the table 25, 38 and 43 became 0, 4 and 0.
+
+That stamp was itself wrong where a door's clock was an hour slow: the checker's `clocks` told 486 latecomers *stranded*, where release 0.2.0 told none. The leader cannot tell a slow
+clock from a join that was long on its way, but the door can, since it hears the office's time. It now takes the later of the two, and two runs had no such case.

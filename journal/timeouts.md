@@ -81,3 +81,8 @@ cases. There were three causes, and with them mended it is none.
 
 Cheats who take turns cost a run each. The final batch now outlasts four false vectors (three before) or
 two dealers of false shares (one before). `TestCheatsCannotRunOutTheClock` keeps the cases.
+
+## Timing a voter twice
+
+A voter is timed once, at its join, so one lost packet made a 1.5 s line look too slow for the final batch. That was the last refusal in 300 trials with a fifth of the packets lost.
+A round trip over 1.6 s is now timed again, and the trials refuse nobody. Timing everyone twice would cost every voter a round trip, and was not built.
