@@ -50,7 +50,7 @@ The first version is `33faae2`. An independent review of it found these.
 - **A cheat on a slow line could run out the final batch's clock,** since its vector was now due after five of its round trips. Slow voters now dial 6 s ahead, and a
   batch that can do without them stops waiting when only a rerun's time is left.
 
-A second review, of `d4a2a2d`, found these. All but the last two are mended in `371de44`.
+A second review, of `d4a2a2d`, found these. All but the last two are mended in `371de44`, and the first of those [later](#a-relay-that-keeps-one-deposit).
 
 - **A deposit showed the relay in which referenda its voter chose.** If only one member chose in one, the sealed log gave the choice away. Envelopes had always shown
   this, and no analysis had voters who skip a question. Every lane now gets an envelope, blank or not.
@@ -58,8 +58,29 @@ A second review, of `d4a2a2d`, found these. All but the last two are mended in `
   then began the run again for one member. Signed deposits would end that for good, at a signature for each voter. We took two margins of time, which cost a restarted relay 4 s.
 - **The shortest of many random pauses is no longer random.** The pause is drawn once.
 - **A lying first relay can keep one deposit and drop the rest.** To cast those again unasked would defeat it except near the close, and would let a relay make any ballot travel alone
-  without its voter's knowing. We left it.
+  without its voter's knowing. We left it at first.
 - **A lying leader can log a false spare.** Followers could check its signature, but the older kinds of entry have no spare and must stay readable. It links nobody, and a leader has other ways to deny a vote.
+
+## A relay that keeps one deposit
+
+Release 0.3.0 let one lying server read a choice, and a test showed it.
+
+| option | why, or why not |
+| --- | --- |
+| The dropped voters cast again, after a random pause | The relay decides when each of them learns of it. Near the close it tells its victim first |
+| The office opens the bundle before it issues the run | It would see the ballots of void runs, and a rerun without one member gives that member away by subtraction |
+| A second relay checks the spare against hashes that voters sign | One more round trip for every run, and a second party who knows whose envelope is whose |
+| The office holds lone ballots until a crowd has come | Works with casting again, but is state that must outlive a failover |
+| **The office refuses a deposit whose bundle lacks a crowd** | Chosen. No state, no message and no signature more |
+
+We expected blanks to need a signature, since a relay can seal as many as it likes. They need only name their token. A token is secret until the
+close, and its tag is checked in a microsecond. The crowd is half the floor, so that 15 members who deposit junk cannot stop a batch of 30.
+
+Reading that code again showed a second loss. A relay could answer with a spare of junk and send no bundle, and its voters would wait for ever.
+The leader now checks the signature, and a signed spare that does not open counts as empty.
+
+Followers still do not check it. A lying leader would write an older kind of entry, which has no spare. Refusing those kinds after the first spare leaves the
+office's first leader free, and only a new version of the manifest could say that a vote has no old entries. Such a leader can as well leave a bundle out of the log.
 
 ## What it costs
 

@@ -32,6 +32,7 @@ const (
 	BadBallot
 	TokenUsed
 	NotInLog
+	NoCrowd
 )
 
 var reasons = map[Code]string{
@@ -52,6 +53,7 @@ var reasons = map[Code]string{
 	BadBallot:   "the ballot's token, choice or signature is not valid",
 	TokenUsed:   "the token has already cast a different ballot",
 	NotInLog:    "the sealed log has no ballot of this token",
+	NoCrowd:     "the relay sent the ballot without the rest of its batch",
 }
 
 // Temporary reports whether asking again can succeed.

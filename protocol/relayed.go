@@ -93,8 +93,11 @@ func ParseParcel(body []byte) (p Parcel, err error) {
 const (
 	// PathBallot takes a record.Cast, and answers with its record.Receipt.
 	PathBallot = "/v1/ballot"
-	// PathBlank takes and answers nothing. It stands in a deposit for a ballot that
-	// has no choice, so that the relay cannot tell in which referenda a voter chose.
+	// PathDeposit is PathBallot for a cast that is to count only among a crowd of its batch.
+	PathDeposit = "/v1/deposit"
+	// PathBlank stands in a deposit for a ballot that has no choice, so that the relay
+	// cannot tell in which referenda a voter chose. It answers nothing. It takes a
+	// ProofQuery that names the unused token, which then adds to the crowd.
 	PathBlank = "/v1/blank"
 	// PathProof takes a ProofQuery, and answers with a record.Proof whose
 	// chain holds only the office's own seal.

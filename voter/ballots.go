@@ -52,7 +52,7 @@ func (s *Session) addParcel(t *Token, sendAt time.Duration) *parcel {
 	if !p.blank {
 		p.cast = t.cast(s.config.Manifest)
 	}
-	p.cast.Referendum = t.Referendum
+	p.cast.Run, p.cast.Referendum, p.cast.Token = t.Run, t.Referendum, t.Key.Public()
 	s.parcels = append(s.parcels, p)
 	return &s.parcels[p.id]
 }
@@ -60,7 +60,9 @@ func (s *Session) addParcel(t *Token, sendAt time.Duration) *parcel {
 func (s *Session) seal(p *parcel) (err error) {
 	path, body := protocol.PathBallot, p.cast.Encode()
 	if p.blank {
-		path, body = protocol.PathBlank, nil
+		path, body = protocol.PathBlank, protocol.ProofQuery{Referendum: p.cast.Referendum, Run: p.cast.Run, Token: p.cast.Token}.Encode()
+	} else if p.deposited {
+		path = protocol.PathDeposit
 	}
 	p.envelope, err = s.stock.envelope(s.config.Manifest, s.config.Office, p.cast.Token, path, body)
 	return err
@@ -72,10 +74,11 @@ func (s *Session) prepareDeposit() error {
 	for i := range s.tokens {
 		t := &s.tokens[i]
 		p := s.addParcel(t, never)
+		p.deposited = true
 		if err := s.seal(p); err != nil {
 			return err
 		}
-		p.deposited, t.Deposit = true, p.envelope.pending.Encode()
+		t.Deposit = p.envelope.pending.Encode()
 		d.Envelopes = append(d.Envelopes, protocol.Parcel{ID: p.id, Body: p.envelope.sealed})
 	}
 	s.deposit = &deposit{Deposit: d, invited: s.now}
@@ -192,7 +195,7 @@ func (s *Session) takeReply(body []byte) error {
 	p := &s.parcels[i]
 	if p.blank {
 		if _, err := p.envelope.open(reply.Body, s.config.Memo); err != nil {
-			return fmt.Errorf("%w: %w", errSpoilt, err)
+			return s.spoilt(err)
 		}
 		// The relay can time this write, and sees what a later visit claims.
 		s.wallet.token(p.cast.Referendum).Deposit = nil
@@ -208,8 +211,7 @@ func (s *Session) takeReply(body []byte) error {
 	case refused && (refusal.Code == protocol.Closed || refusal.Code == protocol.TokenUsed):
 		token.Refused, progress.Stage, progress.Err = refusal.Code, Refused, refusal
 	case p.deposited:
-		// A relay keeps the reply, so only another relay can get a new one.
-		return fmt.Errorf("%w: %w", errSpoilt, err)
+		return s.spoilt(err)
 	case refused && refusal.Code.Temporary():
 		p.sendAt = s.now + max(refusal.RetryAfter, leastPause)
 		return nil
@@ -222,6 +224,16 @@ func (s *Session) takeReply(body []byte) error {
 	s.save()
 	s.removeParcel(i)
 	return nil
+}
+
+// spoilt gives up a relay that has a bad reply to a deposit. It keeps that reply, so only
+// another can get a new one. If the bundle still lacks its crowd then, it always will.
+func (s *Session) spoilt(cause error) error {
+	if refusal, _ := errors.AsType[protocol.Refusal](cause); refusal.Code == protocol.NoCrowd && s.pause > 0 {
+		s.withheld()
+		return nil
+	}
+	return fmt.Errorf("%w: %w", errSpoilt, cause)
 }
 
 func (s *Session) removeParcel(i int) {

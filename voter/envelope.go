@@ -23,34 +23,34 @@ type envelope struct {
 
 // A stock holds envelopes that are made before the voter queues, so that no relay
 // waits for their keys. Each is handed out once, and none is saved.
-type stock struct{ blanks []*ohttp.Blank }
+type stock struct{ unsealed []*ohttp.Unsealed }
 
 func (s *stock) fill(gateway [32]byte, count int) {
-	for len(s.blanks) < count {
-		blank, err := ohttp.NewBlank(gateway)
+	for len(s.unsealed) < count {
+		next, err := ohttp.NewUnsealed(gateway)
 		if err != nil {
-			return // blank meets the same error, and reports it
+			return // next meets the same error, and reports it
 		}
-		s.blanks = append(s.blanks, blank)
+		s.unsealed = append(s.unsealed, next)
 	}
 }
 
-func (s *stock) blank(gateway [32]byte) (*ohttp.Blank, error) {
-	if len(s.blanks) == 0 {
-		return ohttp.NewBlank(gateway)
+func (s *stock) next(gateway [32]byte) (*ohttp.Unsealed, error) {
+	if len(s.unsealed) == 0 {
+		return ohttp.NewUnsealed(gateway)
 	}
-	blank := s.blanks[0]
-	s.blanks = s.blanks[1:]
-	return blank, nil
+	next := s.unsealed[0]
+	s.unsealed = s.unsealed[1:]
+	return next, nil
 }
 
-// envelope seals a request in the next blank. The stock must be for that office.
+// envelope seals a request in the next envelope. The stock must be for that office.
 func (s *stock) envelope(m *federation.Manifest, office int, token sig.PublicKey, path string, body []byte) (*envelope, error) {
-	blank, err := s.blank(m.Offices[office].Gateway)
+	next, err := s.next(m.Offices[office].Gateway)
 	if err != nil {
 		return nil, fmt.Errorf("making an envelope: %w", err)
 	}
-	sealed, pending, err := blank.Seal(ohttp.Request{Method: "POST", Path: path, Body: body}, protocol.RequestPadding)
+	sealed, pending, err := next.Seal(ohttp.Request{Method: "POST", Path: path, Body: body}, protocol.RequestPadding)
 	if err != nil {
 		return nil, fmt.Errorf("sealing an envelope: %w", err)
 	}

@@ -28,7 +28,7 @@ const (
 	Voided                     // Run is void, and the voter joins again; Blame if it opened its keys
 	Refused                    // Err is the office's protocol.Refusal, of Ballot if that is set
 	Retrying                   // gave up on Replica because of Err, and tries another after Wait
-	Withheld                   // the relay denies having the ballots, and the visit is over; Err is ErrWithheld
+	Withheld                   // the ballots were parted from their batch, and the visit is over; Err is ErrWithheld
 )
 
 // Progress tells the user what has just happened. It holds choices and tokens,

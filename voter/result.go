@@ -19,9 +19,9 @@ var (
 	// ErrUnsafe means that a majority of the office signed an outcome that breaks the
 	// shuffle's rules. The voter drops its tokens, but the relay may have sent the deposit.
 	ErrUnsafe = errors.New("the office broke the rules that keep a ballot secret")
-	// ErrWithheld means that a relay says the batch's bundle lacks this ballot, which
-	// only a relay that lies can cause. Another visit sends it all the same, alone.
-	ErrWithheld = errors.New("the relay says that the batch went without this ballot, which was then kept back because the office could have guessed whose it is")
+	// ErrWithheld means that the ballot and its batch were parted, which only a
+	// server that lies can cause. Another visit sends it all the same, alone.
+	ErrWithheld = errors.New("the ballot was parted from its batch, and was then kept back because a server could have guessed whose it is")
 )
 
 // A State says what became of a ballot.

@@ -6,6 +6,8 @@ import (
 	"referendum/internal/wire"
 	"referendum/protocol"
 	"referendum/record"
+	"referendum/shuffle"
+	"referendum/sig"
 )
 
 // A Casting is a bundle after the log has dealt with it.
@@ -43,6 +45,18 @@ func (b *Box) Refuses(ballot *record.Ballot) protocol.Code {
 	return protocol.BadBallot
 }
 
+// Holds reports whether that very ballot is saved.
+func (b *Box) Holds(ballot *record.Ballot) bool {
+	standing, _ := b.standing(ballot)
+	return standing == record.Repeated
+}
+
+// IsToken reports whether a run has issued a token, used or not.
+func (b *Box) IsToken(run shuffle.RunID, referendum int, token sig.PublicKey) bool {
+	standing, _ := b.standing(&record.Ballot{Run: run, Referendum: referendum, Token: token})
+	return standing != record.NoToken
+}
+
 // judgeBundle takes well signed ballots, and returns those to add.
 func (b *Box) judgeBundle(ballots []*record.Ballot) []byte {
 	effect := head(kindBundle, len(ballots)*record.BallotSize)
@@ -70,9 +84,6 @@ func (b *Box) applyBundle(entry []byte, effect *wire.Reader) *Casting {
 	if r.Done() != nil {
 		return nil
 	}
-	saved := slices.DeleteFunc(bundle.Casts, func(c record.Cast) bool {
-		standing, _ := b.standing(&c.Ballot)
-		return standing != record.Repeated
-	})
+	saved := slices.DeleteFunc(bundle.Casts, func(c record.Cast) bool { return !b.Holds(&c.Ballot) })
 	return &Casting{Replica: bundle.Replica, Number: bundle.Number, Saved: saved}
 }

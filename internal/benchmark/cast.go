@@ -67,7 +67,7 @@ func (o *office) fill(b *bundle, referendum int, members [][]sig.PrivateKey) err
 	for i, keys := range members {
 		choice := i % len(o.Manifest.Referenda[referendum].Options)
 		cast := record.Cast{Ballot: record.NewBallot(o.Manifest, b.run, referendum, &keys[referendum], choice), Salt: sig.Random(rand.Reader)}
-		request := ohttp.Request{Method: http.MethodPost, Path: protocol.PathBallot, Body: cast.Encode()}
+		request := ohttp.Request{Method: http.MethodPost, Path: protocol.PathDeposit, Body: cast.Encode()}
 		envelope, pending, err := ohttp.Seal(o.Manifest.Offices[municipal].Gateway, request, protocol.RequestPadding)
 		if err != nil {
 			return err

@@ -17,6 +17,7 @@ import (
 	"referendum/protocol"
 	"referendum/record"
 	"referendum/shuffle"
+	"referendum/sig"
 )
 
 // A relay stands in for all the office's relays, on real peer links. It takes no
@@ -41,7 +42,7 @@ func startRelay(f *federationtest.Federation, listeners []net.Listener) (*relay,
 		if err != nil {
 			return nil, err
 		}
-		p := &post{relay: r}
+		p := &post{relay: r, key: &f.Secrets[parent][i].Key}
 		p.links = transport.NewPeers(identity, nil, p)
 		r.peers = append(r.peers, p.links)
 		go acceptPeers(listener, identity, p.links)
@@ -74,14 +75,15 @@ func (r *relay) close() {
 // A post is one of the relays, to its peers.
 type post struct {
 	*relay
+	key   *sig.PrivateKey
 	links *transport.Peers
 }
 
 // The bodies of host.KindPresence.
 var ping, pong = []byte{1}, []byte{2}
 
-// spareOverhead is about what a spare has besides its envelopes, with three relays.
-const spareOverhead = 300
+// spareOverhead is about what a spare has besides its envelopes and signature, with three relays.
+const spareOverhead = 240
 
 // LinkDown implements transport.Receiver. A bundle that it loses times out.
 func (*post) LinkDown(federation.ReplicaID, error) {}
@@ -106,11 +108,12 @@ func (p *post) tell(to federation.ReplicaID, kind host.Kind, body []byte) {
 }
 
 // pack answers a request for a spare. The office cannot read one, so noise will do.
-func (r *relay) pack(d protocol.Dispatch) protocol.Dispatch {
+func (p *post) pack(d protocol.Dispatch) protocol.Dispatch {
 	members := shuffle.ReadPlaces(wire.NewReader(d.Items[0]))
-	spare := make([]byte, spareOverhead+members.Len()*len(r.manifest.Referenda)*protocol.EnvelopeSize)
+	spare := make([]byte, spareOverhead+members.Len()*len(p.manifest.Referenda)*protocol.EnvelopeSize)
 	rand.Read(spare)
-	return protocol.Dispatch{Topic: protocol.TopicPacked, Run: d.Run, Items: [][]byte{spare, wire.AppendDuration(nil, time.Since(r.started))}}
+	spare = protocol.SignSpare(p.manifest, p.key, d.Run, members, spare)
+	return protocol.Dispatch{Topic: protocol.TopicPacked, Run: d.Run, Items: [][]byte{spare, wire.AppendDuration(nil, time.Since(p.started))}}
 }
 
 func (r *relay) hear(d protocol.Dispatch) {

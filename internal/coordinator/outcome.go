@@ -109,6 +109,12 @@ func (r *run) packed(items [][]byte) {
 		r.loseRelay()
 		return
 	}
+	// With a false spare the ballots would be lost, and no other relay could say so.
+	if _, err := protocol.CheckSpare(r.c.manifest, r.c.Signer.ID().Office, r.id, r.shuffle.Members(), items[0]); err != nil {
+		r.c.Host.Log().Error("a relay sent a false spare", "relay", r.c.manifest.ReplicaName(r.c.relays()[r.relay]))
+		r.loseRelay()
+		return
+	}
 	claim := r.decoded.claim
 	if claim.Spare = items[0]; r.tooLate() {
 		claim = ballotbox.Claim{Kind: record.Void}

@@ -118,8 +118,9 @@ func Decline(h host.Host, relay federation.ReplicaID, d protocol.Dispatch) {
 func (g *Gateway) submit(j *job) {
 	g.last++
 	bundle := ballotbox.Bundle{Replica: g.Signer.ID().Replica, Number: g.last}
+	crowds := g.crowdsOf(j.requests)
 	for i := range j.requests {
-		if r := &j.requests[i]; g.screen(r) {
+		if r := &j.requests[i]; g.screen(r, crowds) {
 			bundle.Casts = append(bundle.Casts, *r.cast)
 		}
 	}

@@ -22,6 +22,8 @@ const retryAfter = 500 * time.Millisecond
 type request struct {
 	responder *ohttp.Responder
 	cast      *record.Cast
+	deposited bool // it is to be taken only among a crowd
+	blank     protocol.ProofQuery
 	query     *protocol.ProofQuery
 
 	receipt *record.Receipt
@@ -47,12 +49,13 @@ func (g *Gateway) open(envelopes [][]byte) []request {
 func parse(opened ohttp.Request) request {
 	switch {
 	case opened.Method != http.MethodPost:
-	case opened.Path == protocol.PathBallot:
+	case opened.Path == protocol.PathBallot, opened.Path == protocol.PathDeposit:
 		if cast, err := record.ParseCast(opened.Body); err == nil {
-			return request{cast: &cast}
+			return request{cast: &cast, deposited: opened.Path == protocol.PathDeposit}
 		}
 	case opened.Path == protocol.PathBlank:
-		return request{}
+		blank, err := protocol.ParseProofQuery(opened.Body) // one that names no token has no part in a crowd
+		return request{blank: blank, deposited: err == nil}
 	case opened.Path == protocol.PathProof:
 		if query, err := protocol.ParseProofQuery(opened.Body); err == nil {
 			return request{query: &query}
@@ -63,15 +66,17 @@ func parse(opened ohttp.Request) request {
 
 // screen answers a request from applied state if it can, and reports whether
 // the request is a ballot that must go through the log.
-func (g *Gateway) screen(r *request) bool {
+func (g *Gateway) screen(r *request, in crowds) bool {
 	if r.query != nil {
 		r.proof, r.refusal = g.prove(r.query)
 	}
-	if r.cast == nil {
-		return false
+	if r.cast != nil {
+		r.refusal = g.Box.Refuses(&r.cast.Ballot)
 	}
-	r.refusal = g.Box.Refuses(&r.cast.Ballot)
-	return r.refusal == 0
+	if r.refusal == 0 && g.exposed(r, in) {
+		r.refusal = protocol.NoCrowd
+	}
+	return r.cast != nil && r.refusal == 0
 }
 
 func (g *Gateway) prove(query *protocol.ProofQuery) (*record.Proof, protocol.Code) {

@@ -37,15 +37,15 @@ func LabelOf(envelope []byte) Label {
 	return Label(envelope[len(header):])
 }
 
-// A Blank is an envelope that has its fresh key and no request yet. Making one
+// An Unsealed envelope has its fresh key and no request yet. Making one
 // is nearly all the work of sealing.
-type Blank struct {
+type Unsealed struct {
 	sender *hpke.Sender // nil once it is used
 	key    replyKey
 }
 
-// NewBlank returns an envelope for the holder of gatewayKey.
-func NewBlank(gatewayKey [32]byte) (*Blank, error) {
+// NewUnsealed returns an envelope for the holder of gatewayKey.
+func NewUnsealed(gatewayKey [32]byte) (*Unsealed, error) {
 	public, err := hpke.DHKEM(ecdh.X25519()).NewPublicKey(gatewayKey[:])
 	if err != nil {
 		return nil, fmt.Errorf("gateway key: %w", err)
@@ -58,29 +58,29 @@ func NewBlank(gatewayKey [32]byte) (*Blank, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Blank{sender, key}, nil
+	return &Unsealed{sender, key}, nil
 }
 
-// Seal encrypts request for the holder of gatewayKey, in a new [Blank].
+// Seal encrypts request for the holder of gatewayKey, in a new [Unsealed].
 func Seal(gatewayKey [32]byte, request Request, pad int) ([]byte, *Pending, error) {
-	blank, err := NewBlank(gatewayKey)
+	next, err := NewUnsealed(gatewayKey)
 	if err != nil {
 		return nil, nil, err
 	}
-	return blank.Seal(request, pad)
+	return next.Seal(request, pad)
 }
 
 // Seal encrypts request, and works once: two envelopes with one key would be
 // known for one voter's. The request is first padded to a multiple of pad bytes,
 // so all requests that fit in pad give envelopes of one length.
-func (b *Blank) Seal(request Request, pad int) ([]byte, *Pending, error) {
+func (b *Unsealed) Seal(request Request, pad int) ([]byte, *Pending, error) {
 	if err := checkSize(len(request.Method)+len(request.Path)+len(request.Body), pad); err != nil {
 		return nil, nil, err
 	}
 	return b.seal(request.encode(pad))
 }
 
-func (b *Blank) seal(message []byte) ([]byte, *Pending, error) {
+func (b *Unsealed) seal(message []byte) ([]byte, *Pending, error) {
 	if b.sender == nil {
 		return nil, nil, errors.New("this envelope has been sealed before")
 	}

@@ -63,13 +63,13 @@ func TestRoundTripHidesLengthWithinPad(t *testing.T) {
 	}
 }
 
-func TestABlankIsSealedOnce(t *testing.T) {
+func TestAnEnvelopeIsSealedOnce(t *testing.T) {
 	_, public := exampleGateway()
-	blank, request := must.Get(NewBlank(public)), Request{Method: "POST", Path: "/ballot"}
-	if _, _, err := blank.Seal(request, 64); err != nil {
+	next, request := must.Get(NewUnsealed(public)), Request{Method: "POST", Path: "/ballot"}
+	if _, _, err := next.Seal(request, 64); err != nil {
 		t.Fatal(err)
 	}
-	if envelope, _, err := blank.Seal(request, 64); err == nil {
+	if envelope, _, err := next.Seal(request, 64); err == nil {
 		t.Errorf("a second envelope under the same key: %x", envelope)
 	}
 }
@@ -127,7 +127,7 @@ func TestInvalidRequestGetsASealedReply(t *testing.T) {
 		if _, err := decodeRequest(unhex(message)); !errors.Is(err, ErrMalformed) {
 			t.Errorf("%s: %v", name, err)
 		}
-		envelope, pending, err := must.Get(NewBlank(public)).seal(unhex(message))
+		envelope, pending, err := must.Get(NewUnsealed(public)).seal(unhex(message))
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -16,9 +16,12 @@ import (
 
 // ballots is a run's bundle, and then the replies to it.
 type ballots struct {
-	envelopes [][]byte // nil once all are answered
-	replies   map[ohttp.Label][]byte
+	lanes   []lane // nil once all are answered
+	replies map[ohttp.Label][]byte
 }
+
+// A lane holds the members' envelopes for one referendum, in a random order.
+type lane = [][]byte
 
 // A claim asks for a ballot's reply, under the voter's own number for it.
 type claim struct {
@@ -32,33 +35,51 @@ func (run *run) issued() bool { return run.kind == record.Issued }
 
 func (w *watcher) claiming() bool { return len(w.claims) > 0 }
 
-func (r *Relay) setBallots(run *run, envelopes [][]byte) {
-	run.ballots = &ballots{envelopes, make(map[ohttp.Label][]byte, len(envelopes))}
+func (r *Relay) setBallots(run *run, lanes []lane) {
+	envelopes := slices.Concat(lanes...)
+	run.ballots = &ballots{lanes, make(map[ohttp.Label][]byte, len(envelopes))}
 	for _, envelope := range envelopes {
 		run.ballots.replies[ohttp.LabelOf(envelope)] = nil
 	}
 	r.keep(run, len(envelopes))
 }
 
+// parts divides a bundle that is too large for one message into some of like size.
+// It cuts no lane, since the office wants a crowd in each.
+func (b *ballots) parts() (parts [][][]byte) {
+	total := len(slices.Concat(b.lanes...))
+	size := total / max(messagesFor(total), 1)
+	for _, l := range b.lanes {
+		if last := len(parts) - 1; last >= 0 && len(parts[last]) < size && len(parts[last])+len(l) <= protocol.MaxBundle {
+			parts[last] = append(parts[last], l...)
+		} else {
+			parts = append(parts, slices.Clone(l))
+		}
+	}
+	return parts
+}
+
 // post sends the run's bundle. It goes whole every time, also if a part was answered.
 func (r *Relay) post(run *run) {
 	b, failed := run.ballots, false
-	parcels := make([]parcel, len(b.envelopes))
-	for i, envelope := range b.envelopes {
-		parcels[i] = parcel{envelope, func(reply []byte, err error) {
-			b.replies[ohttp.LabelOf(envelope)], failed = reply, failed || errors.Is(err, ErrNoAnswer)
-			switch run.sending--; {
-			case run.sending > 0:
-			case failed:
-				r.sendAway(run)
-			default:
-				b.envelopes = nil
-				r.answerAll(run)
-			}
-		}}
+	for _, part := range b.parts() {
+		var parcels []parcel
+		for _, envelope := range part {
+			parcels = append(parcels, parcel{envelope, func(reply []byte, err error) {
+				b.replies[ohttp.LabelOf(envelope)], failed = reply, failed || errors.Is(err, ErrNoAnswer)
+				switch run.sending--; {
+				case run.sending > 0:
+				case failed:
+					r.sendAway(run)
+				default:
+					b.lanes = nil
+					r.answerAll(run)
+				}
+			}})
+		}
+		run.sending, r.parcels = run.sending+len(parcels), r.parcels+len(parcels)
+		r.dispatch(run.office, run.id, run.source, parcels)
 	}
-	run.sending, r.parcels = len(parcels), r.parcels+len(parcels)
-	r.dispatch(run.office, run.id, run.source, parcels)
 }
 
 // sendAway hangs up on a run's watchers, since another relay may still reach the office.
@@ -101,7 +122,7 @@ func (r *Relay) answer(w *watcher) {
 			w.claims = nil
 			r.tell(w, withheldFrame)
 			return
-		case run.ballots.envelopes != nil:
+		case run.ballots.lanes != nil:
 			r.post(run)
 			return
 		default:

@@ -82,12 +82,14 @@ func (r *Relay) Oblivious(office int, envelope []byte, done func(reply []byte, e
 	}
 }
 
+func messagesFor(envelopes int) int { return (envelopes + protocol.MaxBundle - 1) / protocol.MaxBundle }
+
 // dispatch sends parcels in a random order, in as few bundles as they fit and
 // of equal size, so that none is left in a small remainder.
 func (r *Relay) dispatch(o *office, run shuffle.RunID, preferred int, parcels []parcel) {
 	r.random.Shuffle(len(parcels), func(i, j int) { parcels[i], parcels[j] = parcels[j], parcels[i] })
 	now := r.host.Now()
-	for left := (len(parcels) + protocol.MaxBundle - 1) / protocol.MaxBundle; left > 0; left-- {
+	for left := messagesFor(len(parcels)); left > 0; left-- {
 		size := len(parcels) / left
 		r.lastBundle++
 		b := &bundle{

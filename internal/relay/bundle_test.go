@@ -1,7 +1,10 @@
 package relay
 
 import (
+	"bytes"
+	"fmt"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -24,8 +27,14 @@ func TestALargeRunLeavesNoSmallBundleAndIsAnsweredAsAWhole(t *testing.T) {
 	s := firstRelay(t)
 	conn := s.fill(lanes)[0]
 	s.issue(everyone)
-	s.expect(protocol.TopicBundle, "0s to 0: 270", "0s to 0: 270")
+	s.expect(protocol.TopicBundle, "0s to 0: 288", "0s to 0: 252")
 	for _, bundle := range s.got(protocol.TopicBundle) {
+		for lane := range lanes {
+			ofLane := func(envelope []byte) bool { return bytes.Contains(envelope, fmt.Appendf(nil, "/%d ", lane)) }
+			if others := len(slices.DeleteFunc(slices.Clone(bundle.Items), ofLane)); others != len(bundle.Items) && others != len(bundle.Items)-ring {
+				t.Errorf("lane %d is cut", lane)
+			}
+		}
 		s.expectReplies(conn, 0, 0)
 		s.answer(bundle)
 	}

@@ -142,17 +142,23 @@ func (r *Relay) fixMembers(run *run, members shuffle.Places) error {
 	return nil
 }
 
-// deposited returns the members' envelopes, in a random order.
-func (r *Relay) deposited(run *run) (envelopes [][]byte) {
+// deposited returns the members' envelopes. A deposit lists them in the order of the run's lanes.
+func (r *Relay) deposited(run *run) (lanes []lane) {
 	for place, l := range run.lockers {
-		if run.members.Has(place) {
-			for _, p := range l.envelopes {
-				envelopes = append(envelopes, p.Body)
+		if !run.members.Has(place) {
+			continue
+		}
+		for i, p := range l.envelopes {
+			if i == len(lanes) {
+				lanes = append(lanes, nil)
 			}
+			lanes[i] = append(lanes[i], p.Body)
 		}
 	}
-	r.random.Shuffle(len(envelopes), func(i, j int) { envelopes[i], envelopes[j] = envelopes[j], envelopes[i] })
-	return envelopes
+	for _, l := range lanes {
+		r.random.Shuffle(len(l), func(i, j int) { l[i], l[j] = l[j], l[i] })
+	}
+	return lanes
 }
 
 // settleDeposits sends the envelopes of an issued run's members, and destroys all others.

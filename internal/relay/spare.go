@@ -23,9 +23,8 @@ import (
 // other can send the very same bundle, and no member has to send its ballot again.
 
 const (
-	spareVersion             = 1
-	spareLabel               = "referendum/1 spare key"
-	purposeSpare sig.Purpose = "spare"
+	spareVersion = 1
+	spareLabel   = "referendum/1 spare key"
 	// maxWrap is more than the size in bytes of a key that is sealed for one relay.
 	maxWrap = 128
 )
@@ -55,27 +54,23 @@ func spareCipher(secret [32]byte) cipher.AEAD {
 	return must.Get(cipher.NewGCMWithRandomNonce(must.Get(aes.NewCipher(secret[:]))))
 }
 
-// digest ties a spare to its run and members, so it serves only an outcome with just those.
-func (r *Relay) digest(run *run, unsigned []byte) sig.Digest {
-	return sig.Hash(r.manifest.Hash, purposeSpare, run.id[:], run.members.Append(nil), unsigned)
-}
-
-// makeSpare pads the bundle as if every member had as many envelopes as the one
-// with most, since the office sees its size also in runs that it then voids.
+// makeSpare pads each lane as if every member had an envelope in it, since the
+// office sees the size also in runs that it then voids.
 func (r *Relay) makeSpare(run *run) []byte {
-	o, most := run.office, 0
+	o, lanes := run.office, r.deposited(run)
 	if o.spareKey == nil {
 		o.spareKey = newSpareKey(r.manifest, o.index, sig.Random(r.host.Rand()))
 	}
-	for _, l := range run.lockers {
-		most = max(most, len(l.envelopes))
+	plain := make([]byte, len(lanes)*run.laneSize())
+	for i, l := range lanes {
+		copy(plain[i*run.laneSize():], slices.Concat(l...))
 	}
-	plain := make([]byte, run.members.Len()*most*protocol.EnvelopeSize)
-	copy(plain, slices.Concat(r.deposited(run)...))
 	unsigned := o.spareKey.aead.Seal(slices.Clone(o.spareKey.head), nil, plain, nil)
-	signature := r.key.Sign(r.digest(run, unsigned))
-	return append(unsigned, signature[:]...)
+	return protocol.SignSpare(r.manifest, r.key, run.id, run.members, unsigned)
 }
+
+// laneSize is the size in bytes of one lane of the run's spare.
+func (run *run) laneSize() int { return run.members.Len() * protocol.EnvelopeSize }
 
 // pack answers the leader's request for a spare. That is also the relay's word
 // that it still has the deposits, without which the run is not issued.
@@ -102,29 +97,30 @@ func (run *run) lacksSpare() bool {
 }
 
 // takeSpare takes the spare that was asked for. If it is false, the next replica
-// is asked. To tell the voters would let one replica make them cast again.
+// is asked. To tell the voters would let one replica make them cast again. One that
+// is signed and unreadable is the first relay's lie, and holds nobody's ballot.
 func (r *Relay) takeSpare(o *office, d protocol.Dispatch) error {
 	run := r.runs[runKey{o.index, d.Run}]
 	if run == nil || !run.lacksSpare() {
 		return nil
 	}
-	envelopes, err := r.openSpare(run, slices.Concat(d.Items...))
+	unsigned, err := protocol.CheckSpare(r.manifest, o.index, run.id, run.members, slices.Concat(d.Items...))
 	if err != nil {
 		return fmt.Errorf("its spare: %w", err)
 	}
-	if r.roomToKeep(len(envelopes)) {
-		r.setBallots(run, envelopes)
+	lanes, err := r.openSpare(run, unsigned)
+	if r.roomToKeep(len(lanes) * run.members.Len()) {
+		r.setBallots(run, lanes)
 		r.answerAll(run)
+	}
+	if err != nil {
+		return fmt.Errorf("the spare that %s signed: %w", r.manifest.ReplicaName(r.first(o, run.id)), err)
 	}
 	return nil
 }
 
-func (r *Relay) openSpare(run *run, spare []byte) ([][]byte, error) {
-	first, end := r.first(run.office, run.id), len(spare)-len(sig.Signature{})
-	if end < 0 || !r.manifest.Offices[first.Office].Replicas[first.Replica].Key.Verify(r.digest(run, spare[:end]), sig.Signature(spare[end:])) {
-		return nil, errors.New("the run's first relay did not sign it for these members")
-	}
-	in := wire.NewReader(spare[:end])
+func (r *Relay) openSpare(run *run, unsigned []byte) (lanes []lane, err error) {
+	in := wire.NewReader(unsigned)
 	in.Version(spareVersion)
 	wraps := wire.ReadList(in, federation.MaxRelays, func(in *wire.Reader) []byte { return in.Bytes(maxWrap) })
 	sealed, relays := in.Rest(), r.manifest.Offices[run.office.index].Relays
@@ -139,5 +135,8 @@ func (r *Relay) openSpare(run *run, spare []byte) ([][]byte, error) {
 	}
 	plain, err := spareCipher([32]byte(secret)).Open(nil, nil, sealed, nil)
 	isPadding := func(envelope []byte) bool { return ohttp.LabelOf(envelope) == ohttp.Label{} }
-	return slices.DeleteFunc(slices.Collect(slices.Chunk(plain, protocol.EnvelopeSize)), isPadding), err
+	for padded := range slices.Chunk(plain, run.laneSize()) {
+		lanes = append(lanes, slices.DeleteFunc(slices.Collect(slices.Chunk(padded, protocol.EnvelopeSize)), isPadding))
+	}
+	return lanes, err
 }

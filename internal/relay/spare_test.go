@@ -94,8 +94,7 @@ func TestASpareOpensOnlyUnchangedAndForItsRunAndMembers(t *testing.T) {
 
 // signedBy puts a replica's signature under a spare for the script's one run.
 func (s *script) signedBy(by federation.ReplicaID, unsigned []byte) []byte {
-	signature := s.f.Secrets[by.Office][by.Replica].Key.Sign(s.digest(s.runList[0], unsigned))
-	return slices.Concat(unsigned, signature[:])
+	return protocol.SignSpare(s.manifest, &s.f.Secrets[by.Office][by.Replica].Key, s.id, s.runList[0].members, slices.Clone(unsigned))
 }
 
 func unsigned(spare []byte) []byte { return spare[:len(spare)-len(sig.Signature{})] }
@@ -170,14 +169,22 @@ func FuzzSpare(f *testing.F) {
 	first.open(ring)
 	first.deposit(depositOf(5, 2))
 	spare := first.spare(everyone)
-	want := must.Get(s.openSpare(s.runList[0], spare))
+	open := func(spare []byte) ([][]byte, error) {
+		unsigned, err := protocol.CheckSpare(s.manifest, 0, s.id, everyone, spare)
+		if err != nil {
+			return nil, err
+		}
+		lanes, err := s.openSpare(s.runList[0], unsigned)
+		return slices.Concat(lanes...), err
+	}
+	want := must.Get(open(spare))
 	f.Add(spare)
 	f.Add(unsigned(spare))
 	f.Add(first.runList[0].office.spareKey.head)
 	f.Add([]byte{spareVersion, 0, 0, 0, 0})
 	f.Fuzz(func(t *testing.T, input []byte) {
 		for _, spare := range [][]byte{input, s.signedBy(first.self, input)} {
-			if got, err := s.openSpare(s.runList[0], spare); err == nil && !sameSet(got, want) {
+			if got, err := open(spare); err == nil && !sameSet(got, want) {
 				t.Errorf("%x opened to %q", spare, got)
 			}
 		}

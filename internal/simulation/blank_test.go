@@ -50,7 +50,8 @@ func TestARelayCannotSeeWhoChoseInAReferendum(t *testing.T) {
 			}
 		})
 		s.Run(70 * time.Second)
-		if ballots, choice := published(s, 1); ballots != 1 || choice != voters[0].Choices[1] {
+		// Without blanks that ballot has no crowd, and is refused.
+		if ballots, choice := published(s, 1); blanks && (ballots != 1 || choice != voters[0].Choices[1]) || !blanks && ballots > 0 {
 			t.Errorf("the sealed log has %d ballots", ballots)
 		}
 		for i, frames := range seen[1:] {

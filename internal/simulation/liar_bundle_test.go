@@ -92,10 +92,17 @@ func TestLeaderCannotGetABallotAloneWithABadSpare(t *testing.T) {
 		"false":   func(l *liar) { l.skipSpare([]byte("junk")) },
 		"missing": func(l *liar) { l.skipSpare(nil) },
 		"for other members": func(l *liar) {
-			l.alter = func(_ federation.ReplicaID, d *protocol.Dispatch) bool {
-				if l.about(d, protocol.TopicPack) {
+			var request protocol.Dispatch
+			l.alter = func(relay federation.ReplicaID, d *protocol.Dispatch) bool {
+				switch {
+				case l.about(d, protocol.TopicPack):
 					_, fewer, err := shuffle.StatusMembers(l.statusWithout(l.s.Voters[0].Credential.Public()))
-					d.Items = [][]byte{must.Get(fewer, err).Append(nil)}
+					request, d.Items = *d, [][]byte{must.Get(fewer, err).Append(nil)}
+				case l.about(d, protocol.TopicPacked):
+					l.forgeSpare(relay, request, nil)
+					return false
+				case l.about(d, protocol.TopicSpare):
+					d.Items = l.relayed[protocol.TopicPacked][:1]
 				}
 				return true
 			}

@@ -210,11 +210,20 @@ func packed(spare []byte) [][]byte { return [][]byte{spare, wire.AppendDuration(
 func (l *liar) skipSpare(spare []byte) {
 	l.alter = func(relay federation.ReplicaID, d *protocol.Dispatch) bool {
 		if l.about(d, protocol.TopicPack) {
-			answer := protocol.Dispatch{Topic: protocol.TopicPacked, Run: d.Run, Items: packed(spare)}
-			l.host.After(0, func() { l.Node.Peer(relay, host.KindToOffice, answer.Encode()) })
+			l.host.After(0, func() { l.forgeSpare(relay, *d, spare) })
 		}
 		return !l.about(d, protocol.TopicPack)
 	}
+}
+
+// forgeSpare answers the liar's own request for a spare. Its real code would see that
+// the relay has not signed, and so is shown the liar's key for the relay's meanwhile.
+func (l *liar) forgeSpare(relay federation.ReplicaID, request protocol.Dispatch, spare []byte) {
+	own, theirs := &l.s.Federation.Secrets[leaf][0].Key, &l.s.Manifest.Offices[relay.Office].Replicas[relay.Replica].Key
+	defer func(key sig.PublicKey) { *theirs = key }(*theirs)
+	*theirs = own.Public()
+	spare = protocol.SignSpare(l.s.Manifest, own, request.Run, shuffle.ReadPlaces(wire.NewReader(request.Items[0])), slices.Clone(spare))
+	l.Node.Peer(relay, host.KindToOffice, protocol.Dispatch{Topic: protocol.TopicPacked, Run: request.Run, Items: packed(spare)}.Encode())
 }
 
 func (l *liar) tell(topic protocol.Topic, signed, seating []byte) {

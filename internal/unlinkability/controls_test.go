@@ -23,6 +23,8 @@ import (
 
 const (
 	controlVoters = 300
+	// noFloor is so low that an office saves a deposited ballot which comes alone.
+	noFloor = 2
 	// topicShares is what a relay would use if it passed shares on.
 	topicShares protocol.Topic = 200
 )
@@ -60,10 +62,11 @@ func (r *chattyRelay) Frame(conn host.Conn, frame []byte) {
 	r.Node.Frame(conn, frame)
 }
 
-func withChattyRelays(voters int, client wrapper, pass passer) *vote {
-	return hold(setting{voters: voters, calm: true, wrapVoter: client, wrapRelay: func(v *vote, h host.Host, node simulation.Node) simulation.Node {
+func withChattyRelays(s setting, pass passer) *vote {
+	s.calm, s.wrapRelay = true, func(v *vote, h host.Host, node simulation.Node) simulation.Node {
 		return &chattyRelay{node, h, v.Manifest, pass, map[host.Conn]shuffle.RunID{}, map[shuffle.RunID]*shuffle.Recovery{}}
-	}})
+	}
+	return hold(s)
 }
 
 // A caster is a voter who sends its envelope itself, once it knows that the run is
@@ -144,7 +147,7 @@ var withListeners = sync.OnceValue(func() *vote {
 
 // withoutDeposits has voters cast after the outcome, and relays forward each envelope as it comes.
 func withoutDeposits() *vote {
-	return withChattyRelays(controlVoters, castAfterOutcome(), func(kind protocol.Kind, body []byte, _ *shuffle.Recovery) (protocol.Topic, [][]byte) {
+	return withChattyRelays(setting{voters: controlVoters, wrapVoter: castAfterOutcome(), floor: noFloor}, func(kind protocol.Kind, body []byte, _ *shuffle.Recovery) (protocol.Topic, [][]byte) {
 		if kind != protocol.KindEnvelope {
 			return 0, nil
 		}
@@ -155,7 +158,7 @@ func withoutDeposits() *vote {
 // withSharesPassedOn has relays show the office who returned shares. Like the
 // next control, it needs late voters who cast again, or there is no ballot to link.
 func withSharesPassedOn() *vote {
-	return withChattyRelays(2*controlVoters, castAgain(), func(kind protocol.Kind, body []byte, _ *shuffle.Recovery) (protocol.Topic, [][]byte) {
+	return withChattyRelays(setting{voters: 2 * controlVoters, wrapVoter: castAgain()}, func(kind protocol.Kind, body []byte, _ *shuffle.Recovery) (protocol.Topic, [][]byte) {
 		if kind != protocol.KindShares {
 			return 0, nil
 		}
@@ -165,7 +168,7 @@ func withSharesPassedOn() *vote {
 
 // withKeysAtOnce has relays send each key on its twelfth share.
 var withKeysAtOnce = sync.OnceValue(func() *vote {
-	return withChattyRelays(5*controlVoters, castAgain(), func(kind protocol.Kind, body []byte, recovery *shuffle.Recovery) (protocol.Topic, [][]byte) {
+	return withChattyRelays(setting{voters: 5 * controlVoters, wrapVoter: castAgain()}, func(kind protocol.Kind, body []byte, recovery *shuffle.Recovery) (protocol.Topic, [][]byte) {
 		if kind != protocol.KindShares {
 			return 0, nil
 		}

@@ -25,6 +25,7 @@ var refusalNames = map[protocol.Code]string{
 	protocol.BadBallot:   "bad_ballot",
 	protocol.TokenUsed:   "token_used",
 	protocol.NotInLog:    "not_in_log",
+	protocol.NoCrowd:     "no_crowd",
 }
 
 // RefusalName returns the Detail of a refusal's event.

@@ -1,0 +1,214 @@
+package simulation_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"referendum/federation"
+	"referendum/internal/host"
+	"referendum/internal/must"
+	"referendum/internal/ohttp"
+	"referendum/internal/simulation"
+	"referendum/internal/simulation/world"
+	"referendum/internal/wire"
+	"referendum/protocol"
+	"referendum/shuffle"
+	"referendum/voter"
+)
+
+// These are the lies of a run's first relay.
+
+// noFloor is so low that an office saves a deposited ballot which comes alone.
+const noFloor = 2
+
+// published counts a referendum's ballots in the sealed log, and returns the choice of the last.
+func published(s *simulation.Simulation, referendum int) (ballots, choice int) {
+	log := must.Get(simulation.NodeOn(s.Offices[leaf][0]).Log(referendum))
+	for _, v := range s.Voters {
+		if v.Wallet == nil {
+			continue
+		}
+		for _, token := range must.Get(voter.ParseWallet(v.Wallet)).Tokens {
+			if proof, found := log.Prove(token.Run, token.Key.Public()); found {
+				ballots, choice = ballots+1, proof.Ballot.Choice
+			}
+		}
+	}
+	return ballots, choice
+}
+
+// expectingLies keeps the simulation from hearing of a withheld ballot, which it takes for a fault.
+type expectingLies struct{ simulation.Session }
+
+func (e expectingLies) Frame(now time.Duration, link voter.Link, frame []byte) []voter.Effect {
+	return slices.DeleteFunc(e.Session.Frame(now, link, frame), func(e voter.Effect) bool {
+		return e.Action == voter.Report && e.Progress.Stage == voter.Withheld
+	})
+}
+
+// A pickyRelay confirms every deposit, and keeps only those of its victims.
+type pickyRelay struct {
+	simulation.Node
+	fromVictim *bool // the frame in hand
+	// stuffing takes the place of another voter's envelope.
+	stuffing func() []protocol.Parcel
+}
+
+func (r pickyRelay) Frame(conn host.Conn, frame []byte) {
+	if kind, body := protocol.Split(frame); kind == protocol.KindDeposit && !*r.fromVictim {
+		deposit := must.Get(protocol.ParseDeposit(body))
+		label := ohttp.LabelOf(deposit.Envelopes[0].Body)
+		r.Node.Frame(conn, protocol.Deposit{Place: deposit.Place, Pass: deposit.Pass, Envelopes: r.stuffing()}.Frame())
+		frame = protocol.Parcel{Body: label[:]}.Frame(protocol.KindClaim)
+	}
+	r.Node.Frame(conn, frame)
+}
+
+// A pickyVote is a batch of 40 whose relay keeps the deposits of the first few.
+type pickyVote struct {
+	*simulation.Simulation
+	run      shuffle.RunID
+	envelope []byte // of a victim
+	stuffing func(*pickyVote) []byte
+}
+
+func newPickyVote(t *testing.T, victims int, stuffing func(*pickyVote) []byte) *pickyVote {
+	p, fromVictim := &pickyVote{Simulation: newTown(t, 1, 40, 2*time.Minute), stuffing: stuffing}, false
+	addHonest(p.Simulation, 40, time.Second, 2*time.Second)
+	p.Tap(func(e world.Event) {
+		fromVictim = e.Address < victims
+		switch kind, body := protocol.Split(e.Body); {
+		case e.Kind != world.FrameIn:
+		case kind == protocol.KindWatch:
+			p.run = must.Get(protocol.ParseWatch(body)).Run
+		case kind == protocol.KindDeposit && fromVictim:
+			p.envelope = must.Get(protocol.ParseDeposit(body)).Envelopes[0].Body
+		}
+	})
+	p.WrapNode = func(_ federation.ReplicaID, _ host.Host, node simulation.Node) simulation.Node {
+		return pickyRelay{node, &fromVictim, p.stuff}
+	}
+	p.WrapSession = func(_ *simulation.Voter, s simulation.Session) simulation.Session { return expectingLies{s} }
+	return p
+}
+
+func (p *pickyVote) stuff() []protocol.Parcel {
+	if envelope := p.stuffing(p); envelope != nil {
+		return []protocol.Parcel{{Body: envelope}}
+	}
+	return nil
+}
+
+func nothing(*pickyVote) []byte { return nil }
+
+func TestARelayCannotReadAChoiceByKeepingOneDeposit(t *testing.T) {
+	t.Parallel()
+	made := 0
+	for name, stuffing := range map[string]func(*pickyVote) []byte{
+		"alone":        nothing,
+		"among copies": func(p *pickyVote) []byte { return p.envelope },
+		"among made-up blanks": func(p *pickyVote) []byte {
+			made++
+			blank := ohttp.Request{Method: "POST", Path: protocol.PathBlank, Body: protocol.ProofQuery{Run: p.run, Token: [32]byte{byte(made)}}.Encode()}
+			envelope, _, err := ohttp.Seal(p.Manifest.Offices[leaf].Gateway, blank, protocol.RequestPadding)
+			return must.Get(envelope, err)
+		},
+	} {
+		for floor, want := range map[int]int{townMixing.Floor: 0, noFloor: 1} {
+			p := newPickyVote(t, 1, stuffing)
+			p.Manifest.Mixing.Floor = floor
+			p.Run(130 * time.Second)
+			if ballots, _ := published(p.Simulation, 0); ballots != want || p.Err() != nil {
+				t.Errorf("%s, with a floor of %d: the sealed log has %d ballots; %v", name, floor, ballots, p.Err())
+			}
+		}
+	}
+}
+
+func TestARelayMustKeepHalfAFloorOfDeposits(t *testing.T) {
+	t.Parallel()
+	half := townMixing.Floor / 2
+	for victims, want := range map[int]int{half - 1: 0, half: half} {
+		p := newPickyVote(t, victims, nothing)
+		p.Run(130 * time.Second)
+		if ballots, _ := published(p.Simulation, 0); ballots != want {
+			t.Errorf("of %d deposits, the sealed log has %d", victims, ballots)
+		}
+	}
+}
+
+// expectWithheldAndThenSaved has a batch told, by 60 s, that its ballots are withheld, and visit again.
+func expectWithheldAndThenSaved(t *testing.T, s *simulation.Simulation) {
+	t.Helper()
+	s.Run(60 * time.Second)
+	for _, v := range slices.Clone(s.Voters) {
+		if !v.Done || !errors.Is(v.Results[0].Err, voter.ErrWithheld) {
+			t.Fatalf("voter %d was told %+v", v.Number, v.Results)
+		}
+		s.AddVoter(v.Plan).Wallet = v.Wallet
+	}
+	s.Run(70 * time.Second)
+	for _, v := range s.Voters[len(s.Voters)/2:] {
+		if !v.Done || v.Results[0].State != voter.Saved {
+			t.Errorf("on its second visit, voter %d was told %+v", v.Number, v.Results)
+		}
+	}
+	if seal := s.Seal(leaf, 0); s.Err() != nil || seal == nil || int(seal.Ballots()) != len(s.Voters)/2 {
+		t.Errorf("the seal is %+v; %v", seal, s.Err())
+	}
+}
+
+func TestAPickyRelayCostsItsBatchOnlyAVisit(t *testing.T) {
+	t.Parallel()
+	expectWithheldAndThenSaved(t, newPickyVote(t, 1, nothing).Simulation)
+}
+
+// spoilSpare has the first relay that is asked for a spare answer with what junk
+// returns. It then drops the deposits.
+func spoilSpare(s *simulation.Simulation, junk func(relay federation.ReplicaID, request protocol.Dispatch) []byte) {
+	lied := false
+	s.WrapSession = func(_ *simulation.Voter, s simulation.Session) simulation.Session { return expectingLies{s} }
+	s.WrapNode = func(id federation.ReplicaID, h host.Host, node simulation.Node) simulation.Node {
+		return peerFilter{node, func(from federation.ReplicaID, d protocol.Dispatch) bool {
+			if d.Topic != protocol.TopicPack || lied {
+				return true
+			}
+			lied = true
+			h.Send(from, host.KindToOffice, protocol.Dispatch{Topic: protocol.TopicPacked, Run: d.Run, Items: packed(junk(id, d))}.Encode())
+			return false
+		}}
+	}
+}
+
+// A peerFilter passes on to a relay only the dispatches that pass says.
+type peerFilter struct {
+	simulation.Node
+	pass func(from federation.ReplicaID, d protocol.Dispatch) bool
+}
+
+func (f peerFilter) Peer(from federation.ReplicaID, kind host.Kind, body []byte) {
+	if d, err := protocol.ParseDispatch(body); err != nil || kind != host.KindToRelay || f.pass(from, d) {
+		f.Node.Peer(from, kind, body)
+	}
+}
+
+func TestARelaysUnsignedSpareCostsOnlyARerun(t *testing.T) {
+	t.Parallel()
+	s := newTown(t, 1, 40, 2*time.Minute)
+	voters := addHonest(s, 40, time.Second, 2*time.Second)
+	spoilSpare(s, func(federation.ReplicaID, protocol.Dispatch) []byte { return make([]byte, 1000) })
+	expectSaved(t, s, voters)
+}
+
+func TestARelaysUnreadableSpareCostsOnlyAVisit(t *testing.T) {
+	t.Parallel()
+	s := newTown(t, 1, 40, 2*time.Minute)
+	addHonest(s, 40, time.Second, 2*time.Second)
+	spoilSpare(s, func(relay federation.ReplicaID, d protocol.Dispatch) []byte {
+		members := shuffle.ReadPlaces(wire.NewReader(d.Items[0]))
+		return protocol.SignSpare(s.Manifest, &s.Federation.Secrets[relay.Office][relay.Replica].Key, d.Run, members, []byte("junk"))
+	})
+	expectWithheldAndThenSaved(t, s)
+}
