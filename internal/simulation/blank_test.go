@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"referendum/federation"
 	"referendum/internal/simulation"
 	"referendum/internal/simulation/world"
 	"referendum/protocol"
@@ -19,11 +20,17 @@ type unblanked struct {
 }
 
 func (u unblanked) Connected(now time.Duration, link voter.Link) []voter.Effect {
-	return editDeposits(u.Session.Connected(now, link), func(d *protocol.Deposit) {
-		d.Envelopes = slices.DeleteFunc(d.Envelopes, func(p protocol.Parcel) bool {
-			_, chosen := u.choices[int(p.ID)]
-			return !chosen
-		})
+	return editDeposits(u.Session.Connected(now, link), u.dropBlanks)
+}
+
+func (u unblanked) Frame(now time.Duration, link voter.Link, frame []byte) []voter.Effect {
+	return editDeposits(u.Session.Frame(now, link, frame), u.dropBlanks)
+}
+
+func (u unblanked) dropBlanks(d *protocol.Deposit) {
+	d.Envelopes = slices.DeleteFunc(d.Envelopes, func(p protocol.Parcel) bool {
+		_, chosen := u.choices[int(p.ID)]
+		return !chosen
 	})
 }
 
@@ -31,13 +38,21 @@ func (u unblanked) Connected(now time.Duration, link voter.Link) []voter.Effect 
 // to whoever can tell which member that is.
 func TestARelayCannotSeeWhoChoseInAReferendum(t *testing.T) {
 	t.Parallel()
-	for _, blanks := range []bool{true, false} {
+	for _, c := range []struct {
+		blanks         bool
+		floor, ballots int
+	}{
+		{true, federation.MinFloor, 1},
+		{false, noFloor, 1},
+		{false, federation.MinFloor, 0}, // the other lane's crowd does not count
+	} {
 		s := newSimulation(t, simulation.Config{Federation: newFederation(1, 3, 24, 0, 1, time.Minute, time.Minute)})
+		s.Manifest.Mixing.Floor = c.floor
 		voters := addHonest(s, 24, time.Second, 2*time.Second)
 		for _, v := range voters[1:] {
 			delete(v.Choices, 1)
 		}
-		if !blanks {
+		if !c.blanks {
 			s.WrapSession = func(v *simulation.Voter, session simulation.Session) simulation.Session {
 				return unblanked{session, v.Choices}
 			}
@@ -50,13 +65,12 @@ func TestARelayCannotSeeWhoChoseInAReferendum(t *testing.T) {
 			}
 		})
 		s.Run(70 * time.Second)
-		// Without blanks that ballot has no crowd, and is refused.
-		if ballots, choice := published(s, 1); blanks && (ballots != 1 || choice != voters[0].Choices[1]) || !blanks && ballots > 0 {
-			t.Errorf("the sealed log has %d ballots", ballots)
+		if ballots, choice := published(s, 1); ballots != c.ballots || ballots > 0 && choice != voters[0].Choices[1] {
+			t.Errorf("%+v: the sealed log has %d ballots", c, ballots)
 		}
 		for i, frames := range seen[1:] {
-			if slices.Equal(frames, seen[0]) != blanks {
-				t.Errorf("with blanks: %v; the chooser's frames are %q, and voter %d's %q", blanks, seen[0], i+1, frames)
+			if slices.Equal(frames, seen[0]) != c.blanks {
+				t.Errorf("with blanks: %v; the chooser's frames are %q, and voter %d's %q", c.blanks, seen[0], i+1, frames)
 			}
 		}
 	}

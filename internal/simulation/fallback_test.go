@@ -1,9 +1,12 @@
 package simulation_test
 
 import (
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
+	"referendum/federation"
 	"referendum/internal/host"
 	"referendum/internal/simulation"
 	"referendum/internal/simulation/world"
@@ -43,6 +46,37 @@ func TestTheSpareStandsInForARelayThatDies(t *testing.T) {
 		})
 		if err := s.Finish(patience); err != nil || saved(s) != 24 || first == nil {
 			t.Errorf("after topic %d, %d ballots were saved; error %v", last, saved(s), err)
+		}
+	}
+}
+
+// The bundle needs two messages, from the first relay or from the spare. Each would
+// hold too few of some lane's tokens if it were cut anywhere. Most envelopes are blanks.
+func TestEveryLaneOfALargeBundleKeepsItsCrowd(t *testing.T) {
+	t.Parallel()
+	const members, lanes = 24, federation.MaxLanes
+	for _, dies := range []bool{false, true} {
+		s := newSimulation(t, simulation.Config{Federation: newFederation(1, 3, members, 0, 1, slices.Repeat([]time.Duration{time.Minute}, lanes)...)})
+		for _, v := range addHonest(s, members, time.Second, 2*time.Second) {
+			maps.DeleteFunc(v.Choices, func(referendum, _ int) bool { return referendum%members != v.Number })
+		}
+		messages := 0
+		s.Tap(func(e world.Event) {
+			switch d, err := protocol.ParseDispatch(e.Body); {
+			case err != nil || e.Kind != world.Received || e.Message != host.KindToOffice:
+			case d.Topic == protocol.TopicPacked && dies:
+				s.After(0, s.Offices[e.Peer.Office][e.Peer.Replica].Kill)
+			case d.Topic == protocol.TopicBundle:
+				messages++
+			}
+		})
+		if err := s.Finish(patience); err != nil || messages != 2 {
+			t.Fatalf("if the first relay dies: %v; %d messages; error %v", dies, messages, err)
+		}
+		for referendum := range lanes {
+			if ballots := s.Seal(leaf, referendum).Ballots(); ballots != 1 {
+				t.Errorf("if the first relay dies: %v; referendum %d has %d ballots", dies, referendum, ballots)
+			}
 		}
 	}
 }

@@ -127,6 +127,36 @@ func TestARelayCannotReadAChoiceByKeepingOneDeposit(t *testing.T) {
 	}
 }
 
+// The relay puts the envelopes of an earlier batch in the place of all but the last voter's.
+func TestARelayCannotMakeACrowdOfAnotherBatch(t *testing.T) {
+	t.Parallel()
+	for floor, want := range map[int]int{townMixing.Floor: 40, noFloor: 41} {
+		s, kept := newTown(t, 1, 200, 2*time.Minute), false
+		s.Manifest.Mixing.Floor, s.Manifest.Mixing.Batch = floor, 40
+		addHonest(s, 40, time.Second, 2*time.Second)
+		addHonest(s, 40, 30*time.Second, 31*time.Second)
+		var earlier [][]protocol.Parcel
+		s.Tap(func(e world.Event) {
+			kept = e.Address < 40 || e.Address == 79
+			if kind, body := protocol.Split(e.Body); e.Kind == world.FrameIn && kind == protocol.KindDeposit && e.Address < 40 {
+				earlier = append(earlier, must.Get(protocol.ParseDeposit(slices.Clone(body))).Envelopes)
+			}
+		})
+		replay := func() (next []protocol.Parcel) {
+			next, earlier = earlier[0], earlier[1:]
+			return next
+		}
+		s.WrapNode = func(_ federation.ReplicaID, _ host.Host, node simulation.Node) simulation.Node {
+			return pickyRelay{node, &kept, replay}
+		}
+		s.WrapSession = func(_ *simulation.Voter, s simulation.Session) simulation.Session { return expectingLies{s} }
+		s.Run(130 * time.Second)
+		if ballots, _ := published(s, 0); ballots != want || s.Err() != nil {
+			t.Errorf("with a floor of %d, the sealed log has %d ballots; %v", floor, ballots, s.Err())
+		}
+	}
+}
+
 func TestARelayMustKeepHalfAFloorOfDeposits(t *testing.T) {
 	t.Parallel()
 	half := townMixing.Floor / 2

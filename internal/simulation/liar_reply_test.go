@@ -9,6 +9,7 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/must"
+	"referendum/internal/ohttp"
 	"referendum/internal/simulation"
 	"referendum/protocol"
 	"referendum/voter"
@@ -177,5 +178,28 @@ func TestLeaderLearnsNoMoreBySpoilingAReplyOverAndOver(t *testing.T) {
 		if shortest := slices.Min(play(redrawPauses)); (shortest >= slowDial) != (owner == 0) {
 			t.Errorf("the lie fails even in the control: owner %d took at least %v", owner, shortest)
 		}
+	}
+}
+
+// A voter who believed the first such refusal would send its ballot alone on the next visit.
+func TestOneFalseNoCrowdCostsOnlyAPause(t *testing.T) {
+	t.Parallel()
+	l := newLiar(t, true)
+	voters := addHonest(l.s, 40, time.Second, 2*time.Second)
+	gateway := must.Get(ohttp.NewGateway(l.s.Federation.Secrets[leaf][0].Gateway))
+	var envelope []byte
+	lied := false
+	l.alter = func(_ federation.ReplicaID, d *protocol.Dispatch) bool {
+		if d.Topic == protocol.TopicBundle {
+			envelope = d.Items[0]
+		} else if d.Topic == protocol.TopicReplies && !lied {
+			_, responder, err := gateway.Open(envelope)
+			refusal := ohttp.Response{Status: protocol.StatusRefused, Body: protocol.Refusal{Code: protocol.NoCrowd}.Sign(l.signer)}
+			d.Items[0], lied = must.Get(must.Get(responder, err).Seal(refusal, protocol.ReplyPadding)), true
+		}
+		return true
+	}
+	if expectSaved(t, l.s, voters); !lied || l.sawFew() {
+		t.Errorf("lied: %v; a ballot came alone: %v", lied, l.sawFew())
 	}
 }

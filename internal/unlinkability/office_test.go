@@ -83,6 +83,11 @@ func TestLeak2ChoiceOfRelay(t *testing.T) {
 
 func TestLeak3OrderOfRoundTrips(t *testing.T) {
 	control := withoutDeposits()
+	for _, b := range control.officeView().batches {
+		if len(b.members) < defended().Manifest.Mixing.Floor {
+			t.Errorf("the control has a batch of %d, which is a leak of its own", len(b.members))
+		}
+	}
 	t.Run("messages", func(t *testing.T) {
 		atOffice(t, control, func(*vote) suspicion { return bySlowness(func(_ *batch, x ballot) int { return x.order }) })
 	})
