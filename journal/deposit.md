@@ -76,6 +76,14 @@ Release 0.3.0 let one lying server read a choice, and a test showed it.
 We expected blanks to need a signature, since a relay can seal as many as it likes. They need only name their token. A token is secret until the
 close, and its tag is checked in a microsecond. The crowd is half the floor, so that 15 members who deposit junk cannot stop a batch of 30.
 
+The first version (`7e587e1`) let a refused voter come again and cast alone, so that the lie cost only a visit. An independent review broke it three ways.
+
+| what it found | what changed |
+| --- | --- |
+| The relay garbles the other deposits and keeps their labels. Only its victim is told to come again, and is then alone in the log | A ballot that is sent again needs a crowd too, of those that are saved. So a relay can now cost a batch its vote, and we prefer that to a choice read. A claim names the whole envelope |
+| One replica says *no crowd* twice, and the ballot comes alone. It then refuses that as *unavailable*, and times the retries to within 15 ms of the owner's round trip | No word of the office makes a voter send a ballot again. Every bad reply is followed by the random pause. The timing had been open for choices of a later visit since the first release |
+| After the bundle, the relay sends each envelope alone. A saved ballot got its receipt and a blank was refused, which showed who had chosen | Both are refused, and a bundle of blanks waits for the log like any other |
+
 Reading that code again showed a second loss. A relay could answer with a spare of junk and send no bundle, and its voters would wait for ever.
 The leader now checks the signature, and a signed spare that does not open counts as empty.
 

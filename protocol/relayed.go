@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"crypto/sha256"
 	"time"
 
 	"referendum/federation"
@@ -72,7 +73,7 @@ func ParseDeposit(body []byte) (d Deposit, err error) {
 // A Parcel is an Oblivious HTTP message, with a number of the voter's choosing
 // that pairs a reply with its envelope. The number stays at the relay. An empty
 // reply means that the office could not open the envelope. In a claim, the body
-// is only the label of an envelope that was deposited.
+// is the label of an envelope that was deposited, which its Fingerprint may follow.
 type Parcel struct {
 	ID   uint8
 	Body []byte
@@ -86,6 +87,15 @@ func ParseParcel(body []byte) (p Parcel, err error) {
 	r := wire.NewReader(body)
 	p.ID, p.Body = uint8(r.U8()), r.Rest()
 	return p, r.Done()
+}
+
+// A Fingerprint tells an envelope from any that a relay could put in its place.
+type Fingerprint [16]byte
+
+// FingerprintOf returns the start of an envelope's SHA-256.
+func FingerprintOf(envelope []byte) Fingerprint {
+	sum := sha256.Sum256(envelope)
+	return Fingerprint(sum[:])
 }
 
 // What an envelope may hold: a POST to one of these paths. The reply has status

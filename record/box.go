@@ -72,6 +72,14 @@ func (b *Box) Issue(batch Batch) {
 // Tokens returns the number of tokens issued.
 func (b *Box) Tokens() uint64 { return b.seal.Tokens }
 
+// Saved returns the number of ballots that a run's tokens have cast.
+func (b *Box) Saved(run shuffle.RunID) int {
+	if l := b.runs[run]; l != nil {
+		return len(l.ballots)
+	}
+	return 0
+}
+
 // Check says what would become of a ballot, and changes nothing. It checks
 // everything but the signature.
 func (b *Box) Check(ballot *Ballot) Standing {

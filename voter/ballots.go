@@ -19,8 +19,8 @@ type parcel struct {
 	// deposited ballots are never sent again, which would tell them from the rest
 	// of their batch. Their replies are claimed.
 	deposited bool
-	blank     bool          // it stands for no ballot, and is treated as one in all that a relay sees
-	sendAt    time.Duration // never, while the reply is awaited
+	blank     bool // it stands for no ballot, and is treated as one in all that a relay sees
+	asked     bool // its reply is awaited on the present connection
 }
 
 // A deposit is what a member has for the relay and from the office, while its vector waits for both.
@@ -40,15 +40,15 @@ func (d *deposit) sayAt() time.Duration {
 	return d.nextWait
 }
 
-// errSpoilt marks a false reply to a deposited ballot, which only a lie can cause.
+// errSpoilt marks a bad reply to a ballot, which only a lie can cause.
 var errSpoilt = errors.New("a false reply")
 
 // spoiltPause bounds the random wait after one. It is long beside any dial.
 const spoiltPause = 30 * time.Second
 
 // addParcel numbers parcels in turn, so that one which is sent later does not show its referendum.
-func (s *Session) addParcel(t *Token, sendAt time.Duration) *parcel {
-	p := parcel{id: uint8(len(s.parcels)), blank: t.Choice == NoChoice, sendAt: sendAt}
+func (s *Session) addParcel(t *Token, asked bool) *parcel {
+	p := parcel{id: uint8(len(s.parcels)), blank: t.Choice == NoChoice, asked: asked}
 	if !p.blank {
 		p.cast = t.cast(s.config.Manifest)
 	}
@@ -61,7 +61,7 @@ func (s *Session) seal(p *parcel) (err error) {
 	path, body := protocol.PathBallot, p.cast.Encode()
 	if p.blank {
 		path, body = protocol.PathBlank, protocol.ProofQuery{Referendum: p.cast.Referendum, Run: p.cast.Run, Token: p.cast.Token}.Encode()
-	} else if p.deposited {
+	} else if p.deposited || s.wallet.token(p.cast.Referendum).Withheld {
 		path = protocol.PathDeposit
 	}
 	p.envelope, err = s.stock.envelope(s.config.Manifest, s.config.Office, p.cast.Token, path, body)
@@ -73,12 +73,12 @@ func (s *Session) prepareDeposit() error {
 	d := protocol.Deposit{Place: s.member.Place(), Pass: s.pass}
 	for i := range s.tokens {
 		t := &s.tokens[i]
-		p := s.addParcel(t, never)
+		p := s.addParcel(t, true)
 		p.deposited = true
 		if err := s.seal(p); err != nil {
 			return err
 		}
-		t.Deposit = p.envelope.pending.Encode()
+		t.Deposit, t.Fingerprint = p.envelope.pending.Encode(), protocol.FingerprintOf(p.envelope.sealed)
 		d.Envelopes = append(d.Envelopes, protocol.Parcel{ID: p.id, Body: p.envelope.sealed})
 	}
 	s.deposit = &deposit{Deposit: d, invited: s.now}
@@ -107,7 +107,7 @@ func (s *Session) awaitDeposited() {
 	}
 	for i := range s.wallet.Tokens {
 		if t := &s.wallet.Tokens[i]; awaited(*t) {
-			p := s.addParcel(t, never)
+			p := s.addParcel(t, true)
 			pending := ohttp.RestorePending([ohttp.PendingSize]byte(t.Deposit))
 			p.deposited, p.envelope = true, &envelope{manifest: s.config.Manifest, office: s.config.Office, token: p.cast.Token, pending: pending}
 		}
@@ -121,7 +121,7 @@ func (s *Session) cast() {
 		t := &s.wallet.Tokens[i]
 		if choice, chosen := s.choices[t.Referendum]; chosen && t.Run == s.run && !t.deposited() && !t.answered() {
 			t.Choice, t.Deposit = choice, nil
-			s.addParcel(t, s.now)
+			s.addParcel(t, false)
 		}
 	}
 	// This fixes the choices, and takes the run's keys off the disk, so that no
@@ -138,12 +138,12 @@ func (s *Session) cast() {
 func (s *Session) sendParcels() {
 	for i := range s.parcels {
 		p, line := &s.parcels[i], s.relayed.chosen
-		if line == nil || p.sendAt > s.now {
+		if line == nil || p.asked {
 			continue
 		}
-		if p.sendAt = never; p.deposited {
-			label := p.envelope.pending.Label()
-			s.relayed.send(protocol.Parcel{ID: p.id, Body: label[:]}.Frame(protocol.KindClaim))
+		if p.asked = true; p.deposited {
+			label, fingerprint := p.envelope.pending.Label(), s.wallet.token(p.cast.Referendum).Fingerprint
+			s.relayed.send(protocol.Parcel{ID: p.id, Body: append(label[:], fingerprint[:]...)}.Frame(protocol.KindClaim))
 			continue
 		}
 		if err := s.seal(p); err != nil {
@@ -161,26 +161,27 @@ func (s *Session) claiming() bool {
 	return slices.ContainsFunc(s.parcels, func(p parcel) bool { return p.deposited })
 }
 
-// withheld ends the visit, because ballots that were sent now would come in the
-// order of their voters' round trips. The next visit sends them, so a server that
-// lies costs only a visit.
+// withheld ends the visit, because ballots that were sent now would come in the order of
+// their voters' round trips. The next visit sends them, to count if a crowd of their batch has.
 func (s *Session) withheld() {
 	for _, p := range s.parcels {
-		if !p.blank {
-			s.denied[p.cast.Referendum], s.wallet.token(p.cast.Referendum).Deposit = ErrWithheld, nil
+		if t := s.wallet.token(p.cast.Referendum); p.deposited && !p.blank {
+			t.Deposit, t.Withheld = nil, true
 		}
 	}
 	s.save()
-	s.out.report(Progress{Stage: Withheld, Run: s.run, Err: ErrWithheld})
-	s.finish()
+	s.giveUp()
 }
 
-func (s *Session) nextParcel() time.Duration {
-	at := never
-	for i := range s.parcels {
-		at = min(at, s.parcels[i].sendAt)
+// giveUp ends the visit without an answer to its ballots.
+func (s *Session) giveUp() {
+	for _, p := range s.parcels {
+		if !p.blank {
+			s.denied[p.cast.Referendum] = ErrWithheld
+		}
 	}
-	return at
+	s.out.report(Progress{Stage: Withheld, Run: s.run, Err: ErrWithheld})
+	s.finish()
 }
 
 func (s *Session) takeReply(body []byte) error {
@@ -188,7 +189,7 @@ func (s *Session) takeReply(body []byte) error {
 	if err != nil {
 		return err
 	}
-	i := slices.IndexFunc(s.parcels, func(p parcel) bool { return p.id == reply.ID && p.sendAt == never })
+	i := slices.IndexFunc(s.parcels, func(p parcel) bool { return p.id == reply.ID && p.asked })
 	if i < 0 || s.step != awaitReceipts {
 		return nil // answered already, or ahead of the outcome
 	}
@@ -210,15 +211,10 @@ func (s *Session) takeReply(body []byte) error {
 		token.Receipt, progress.Stage, progress.Receipt = receipt, Receipted, receipt
 	case refused && (refusal.Code == protocol.Closed || refusal.Code == protocol.TokenUsed):
 		token.Refused, progress.Stage, progress.Err = refusal.Code, Refused, refusal
-	case p.deposited:
-		return s.spoilt(err)
-	case refused && refusal.Code.Temporary():
-		p.sendAt = s.now + max(refusal.RetryAfter, leastPause)
-		return nil
 	default:
 		// A majority signed for this token, so one replica's other refusals are
 		// no reason to give it up.
-		return err
+		return s.spoilt(err)
 	}
 	s.out.report(progress)
 	s.save()
@@ -226,11 +222,11 @@ func (s *Session) takeReply(body []byte) error {
 	return nil
 }
 
-// spoilt gives up a relay that has a bad reply to a deposit. It keeps that reply, so only
-// another can get a new one. If the bundle still lacks its crowd then, it always will.
+// spoilt gives up a relay that has a bad reply, since only another can get a new one.
+// If there is still no crowd then, only other members' visits can bring one.
 func (s *Session) spoilt(cause error) error {
 	if refusal, _ := errors.AsType[protocol.Refusal](cause); refusal.Code == protocol.NoCrowd && s.pause > 0 {
-		s.withheld()
+		s.giveUp()
 		return nil
 	}
 	return fmt.Errorf("%w: %w", errSpoilt, cause)

@@ -291,7 +291,7 @@ func TestAWalletOfVersion1StillVotes(t *testing.T) {
 	back := w.again(gone, voter.Choices{park: no})
 	back.Wallet = firstVersion(wallet)
 	w.serve(back)
-	if w.wantSaved(back); resultOf(back, park).Choice != no || w.count(back, voter.Cast) != 1 || back.Wallet[0] != 2 {
+	if w.wantSaved(back); resultOf(back, park).Choice != no || w.count(back, voter.Cast) != 1 || back.Wallet[0] != 3 {
 		t.Errorf("got %+v after %+v", back.Results, w.stages(back))
 	}
 }

@@ -49,7 +49,7 @@ func (s *Session) relayConnected(line *line) {
 		return
 	}
 	for i := range s.parcels {
-		s.parcels[i].sendAt = s.now
+		s.parcels[i].asked = false
 	}
 	s.sendParcels()
 }

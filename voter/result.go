@@ -20,7 +20,7 @@ var (
 	// shuffle's rules. The voter drops its tokens, but the relay may have sent the deposit.
 	ErrUnsafe = errors.New("the office broke the rules that keep a ballot secret")
 	// ErrWithheld means that the ballot and its batch were parted, which only a
-	// server that lies can cause. Another visit sends it all the same, alone.
+	// server that lies can cause. Another visit tries again, and may send it alone.
 	ErrWithheld = errors.New("the ballot was parted from its batch, and was then kept back because a server could have guessed whose it is")
 )
 

@@ -171,7 +171,6 @@ func (s *Session) Timer(now time.Duration) []Effect {
 	if s.deposit.sayAt() <= now {
 		s.sayWaiting()
 	}
-	s.sendParcels()
 	return s.flush()
 }
 
@@ -192,7 +191,7 @@ func (s *Session) flush() []Effect {
 	s.relayed.dial(s.now)
 	at := min(s.named.deadline(), s.relayed.deadline(), s.deposit.sayAt())
 	if s.relayed.chosen != nil {
-		at = min(at, s.newsBy, s.nextParcel())
+		at = min(at, s.newsBy)
 	}
 	if at < s.timer {
 		s.timer = at

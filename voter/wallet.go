@@ -15,9 +15,9 @@ import (
 )
 
 const (
-	walletVersion = 2
-	// firstWallet is the version whose tokens have no Deposit.
-	firstWallet = 1
+	walletVersion = 3
+	// The versions that brought a token's Deposit, and its Fingerprint and Withheld.
+	walletWithDeposit, walletWithFingerprint = 2, 3
 	// MaxWalletSize is far more than a wallet with every lane in use takes.
 	MaxWalletSize = 1 << 20
 
@@ -55,8 +55,12 @@ type Token struct {
 	// Deposit is the key to the reply, if the ballot was left with the run's relay.
 	// With NoChoice, a blank was left in its place.
 	Deposit []byte
-	Receipt *record.Receipt // once the ballot is saved
-	Refused protocol.Code   // once the office has refused it for good
+	// Fingerprint is that of the deposited envelope, or zero if it is not known.
+	Fingerprint protocol.Fingerprint
+	// Withheld says that the deposit was not in its batch's bundle.
+	Withheld bool
+	Receipt  *record.Receipt // once the ballot is saved
+	Refused  protocol.Code   // once the office has refused it for good
 }
 
 // Encode encodes the wallet, with a checksum.
@@ -72,7 +76,7 @@ func appendToken(b []byte, t Token) []byte {
 	b = wire.AppendU32(append(b, t.Run[:]...), t.Referendum)
 	b = wire.AppendU8(append(append(b, seed[:]...), t.Salt[:]...), t.Choice-NoChoice)
 	b = wire.AppendU8(wire.AppendBool(b, t.Issued), int(t.Refused))
-	b = wire.AppendBytes(b, t.Deposit)
+	b = wire.AppendBool(append(wire.AppendBytes(b, t.Deposit), t.Fingerprint[:]...), t.Withheld)
 	if t.Receipt == nil {
 		return wire.AppendBytes(b, nil)
 	}
@@ -87,7 +91,7 @@ func ParseWallet(b []byte) (*Wallet, error) {
 	w := new(Wallet)
 	r := wire.NewReader(b)
 	version := r.U8()
-	if version != walletVersion && version != firstWallet {
+	if version < 1 || version > walletVersion {
 		r.Fail("format version %d, but this program reads versions up to %d", version, walletVersion)
 	}
 	r.Fill(w.Owner[:])
@@ -112,8 +116,12 @@ func readToken(r *wire.Reader, version int) (t Token) {
 	r.Fill(t.Salt[:])
 	t.Key, t.Choice = sig.NewKey(seed), r.U8()+NoChoice
 	t.Issued, t.Refused = r.Bool(), protocol.Code(r.U8())
-	if version != firstWallet {
+	if version >= walletWithDeposit {
 		t.Deposit = r.Bytes(ohttp.PendingSize)
+	}
+	if version >= walletWithFingerprint {
+		r.Fill(t.Fingerprint[:])
+		t.Withheld = r.Bool()
 	}
 	if len(t.Deposit) != 0 && len(t.Deposit) != ohttp.PendingSize {
 		r.Fail("a deposit without its key")

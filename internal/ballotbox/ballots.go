@@ -51,6 +51,14 @@ func (b *Box) Holds(ballot *record.Ballot) bool {
 	return standing == record.Repeated
 }
 
+// Saved returns the number of a run's ballots that are saved in a referendum.
+func (b *Box) Saved(run shuffle.RunID, referendum int) int {
+	if lane, held := b.lane(referendum); held {
+		return b.lanes[lane].Saved(run)
+	}
+	return 0
+}
+
 // IsToken reports whether a run has issued a token, used or not.
 func (b *Box) IsToken(run shuffle.RunID, referendum int, token sig.PublicKey) bool {
 	standing, _ := b.standing(&record.Ballot{Run: run, Referendum: referendum, Token: token})

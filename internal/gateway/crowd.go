@@ -8,8 +8,8 @@ import (
 
 // A relay knows whose each envelope is, and can read the sealed log. If it passed on
 // one deposit of a batch and dropped the rest, that log would show it the voter's choice.
-// So a deposited ballot is taken only in a bundle that has a crowd of its lane's tokens.
-// A relay cannot make one up: before the close only its voter knows a token.
+// So a deposited ballot is taken only among a crowd of its lane's tokens, in its bundle
+// or saved already. A relay cannot make one up: before the close only its voter knows a token.
 
 // A lane is one referendum's part of a run.
 type lane struct {
@@ -47,9 +47,9 @@ func (r *request) shown() protocol.ProofQuery {
 	return r.blank
 }
 
-// exposed reports whether saving a ballot could show its choice to the relay. A blank
-// is judged alike, or its voter's next step would show the relay that it was one.
+// exposed reports whether saving a ballot could show its choice to the relay. A blank,
+// and a ballot that is saved, are judged alike, or a voter's next step would show the relay which it had.
 func (g *Gateway) exposed(r *request, in crowds) bool {
 	shown := r.shown()
-	return r.deposited && len(in[lane{shown.Run, shown.Referendum}]) < g.leastCrowd() && (r.cast == nil || !g.Box.Holds(&r.cast.Ballot))
+	return r.deposited && max(len(in[lane{shown.Run, shown.Referendum}]), g.Box.Saved(shown.Run, shown.Referendum)) < g.leastCrowd()
 }

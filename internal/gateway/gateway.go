@@ -124,7 +124,8 @@ func (g *Gateway) submit(j *job) {
 			bundle.Casts = append(bundle.Casts, *r.cast)
 		}
 	}
-	if len(bundle.Casts) == 0 {
+	// Blanks wait for the log too, or a relay could time which envelopes hold a ballot.
+	if len(bundle.Casts) == 0 && !slices.ContainsFunc(j.requests, request.isTakenBlank) {
 		g.reply(j)
 		return
 	}

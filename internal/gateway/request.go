@@ -31,6 +31,8 @@ type request struct {
 	refusal protocol.Code
 }
 
+func (r request) isTakenBlank() bool { return r.cast == nil && r.deposited && r.refusal == 0 }
+
 // open runs outside any turn.
 func (g *Gateway) open(envelopes [][]byte) []request {
 	requests := make([]request, len(envelopes))

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"referendum/internal/ohttp"
+	"referendum/internal/wire"
 	"referendum/protocol"
 	"referendum/record"
 )
@@ -17,7 +18,13 @@ import (
 // ballots is a run's bundle, and then the replies to it.
 type ballots struct {
 	lanes   []lane // nil once all are answered
-	replies map[ohttp.Label][]byte
+	replies map[ohttp.Label]reply
+}
+
+// A reply is the office's answer to one envelope of a bundle, once that is in.
+type reply struct {
+	to   protocol.Fingerprint
+	body []byte
 }
 
 // A lane holds the members' envelopes for one referendum, in a random order.
@@ -27,6 +34,7 @@ type lane = [][]byte
 type claim struct {
 	id    uint8
 	label ohttp.Label
+	print protocol.Fingerprint // zero if any will do
 }
 
 var withheldFrame = protocol.Frame(protocol.KindWithheld, nil)
@@ -37,9 +45,9 @@ func (w *watcher) claiming() bool { return len(w.claims) > 0 }
 
 func (r *Relay) setBallots(run *run, lanes []lane) {
 	envelopes := slices.Concat(lanes...)
-	run.ballots = &ballots{lanes, make(map[ohttp.Label][]byte, len(envelopes))}
+	run.ballots = &ballots{lanes, make(map[ohttp.Label]reply, len(envelopes))}
 	for _, envelope := range envelopes {
-		run.ballots.replies[ohttp.LabelOf(envelope)] = nil
+		run.ballots.replies[ohttp.LabelOf(envelope)] = reply{}
 	}
 	r.keep(run, len(envelopes))
 }
@@ -65,8 +73,8 @@ func (r *Relay) post(run *run) {
 	for _, part := range b.parts() {
 		var parcels []parcel
 		for _, envelope := range part {
-			parcels = append(parcels, parcel{envelope, func(reply []byte, err error) {
-				b.replies[ohttp.LabelOf(envelope)], failed = reply, failed || errors.Is(err, ErrNoAnswer)
+			parcels = append(parcels, parcel{envelope, func(body []byte, err error) {
+				b.replies[ohttp.LabelOf(envelope)], failed = reply{protocol.FingerprintOf(envelope), body}, failed || errors.Is(err, ErrNoAnswer)
 				switch run.sending--; {
 				case run.sending > 0:
 				case failed:
@@ -90,11 +98,15 @@ func (r *Relay) sendAway(run *run) {
 }
 
 func (r *Relay) takeClaim(w *watcher, body []byte) bool {
-	p, err := protocol.ParseParcel(body)
-	if err != nil || len(p.Body) != len(ohttp.Label{}) || len(w.claims) >= maxUnanswered {
+	in := wire.NewReader(body)
+	c := claim{id: uint8(in.U8())}
+	if in.Fill(c.label[:]); in.Len() > 0 {
+		in.Fill(c.print[:])
+	}
+	if in.Done() != nil || len(w.claims) >= maxUnanswered {
 		return false
 	}
-	w.claims = append(w.claims, claim{p.ID, ohttp.Label(p.Body)})
+	w.claims = append(w.claims, c)
 	r.answer(w)
 	return true
 }
@@ -117,16 +129,17 @@ func (r *Relay) answer(w *watcher) {
 		w.claims = nil // the outcome tells it so
 	}
 	for ; w.claiming(); w.claims = w.claims[1:] {
-		switch reply, found := run.ballots.replies[w.claims[0].label]; {
-		case !found:
+		c := w.claims[0]
+		switch reply, found := run.ballots.replies[c.label]; {
+		case found && run.ballots.lanes != nil:
+			r.post(run)
+			return
+		case !found || c.print != reply.to && c.print != (protocol.Fingerprint{}):
 			w.claims = nil
 			r.tell(w, withheldFrame)
 			return
-		case run.ballots.lanes != nil:
-			r.post(run)
-			return
 		default:
-			r.tell(w, protocol.Parcel{ID: w.claims[0].id, Body: reply}.Frame(protocol.KindReply))
+			r.tell(w, protocol.Parcel{ID: c.id, Body: reply.body}.Frame(protocol.KindReply))
 		}
 	}
 }

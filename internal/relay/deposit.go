@@ -107,7 +107,7 @@ func (r *Relay) store(w *watcher) bool {
 		return false
 	}
 	for _, p := range d.Envelopes {
-		w.claims = append(w.claims, claim{p.ID, ohttp.LabelOf(p.Body)})
+		w.claims = append(w.claims, claim{id: p.ID, label: ohttp.LabelOf(p.Body)})
 	}
 	w.held = true
 	r.tell(w, heldFrame)

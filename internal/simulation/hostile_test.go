@@ -184,7 +184,7 @@ func TestGarbledFramesHarmOnlyTheirSender(t *testing.T) {
 		garblers, rest := voters[:30], voters[30:]
 		s.WrapSession = func(v *simulation.Voter, session simulation.Session) simulation.Session {
 			if slices.Contains(garblers, v) {
-				return garbler{session, s}
+				return expectingLies{garbler{session, s}} // a deposit that it has garbled is not in the bundle
 			}
 			return session
 		}

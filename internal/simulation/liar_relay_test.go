@@ -169,30 +169,57 @@ func TestARelayMustKeepHalfAFloorOfDeposits(t *testing.T) {
 	}
 }
 
-// expectWithheldAndThenSaved has a batch told, by 60 s, that its ballots are withheld, and visit again.
-func expectWithheldAndThenSaved(t *testing.T, s *simulation.Simulation) {
+// visitTwice has a batch vote, and all who are told that their ballots are withheld
+// come back. It returns how many did, and how many ballots the office then seals.
+func visitTwice(t *testing.T, s *simulation.Simulation) (withheld, sealed int) {
 	t.Helper()
 	s.Run(60 * time.Second)
 	for _, v := range slices.Clone(s.Voters) {
-		if !v.Done || !errors.Is(v.Results[0].Err, voter.ErrWithheld) {
-			t.Fatalf("voter %d was told %+v", v.Number, v.Results)
-		}
-		s.AddVoter(v.Plan).Wallet = v.Wallet
-	}
-	s.Run(70 * time.Second)
-	for _, v := range s.Voters[len(s.Voters)/2:] {
-		if !v.Done || v.Results[0].State != voter.Saved {
-			t.Errorf("on its second visit, voter %d was told %+v", v.Number, v.Results)
+		if v.Done && errors.Is(v.Results[0].Err, voter.ErrWithheld) {
+			withheld++
+			s.AddVoter(v.Plan).Wallet = v.Wallet
 		}
 	}
-	if seal := s.Seal(leaf, 0); s.Err() != nil || seal == nil || int(seal.Ballots()) != len(s.Voters)/2 {
-		t.Errorf("the seal is %+v; %v", seal, s.Err())
+	s.Run(90 * time.Second)
+	if i := slices.IndexFunc(s.Voters, func(v *simulation.Voter) bool { return !v.Done }); i >= 0 || s.Err() != nil {
+		t.Fatalf("voter %d has no answer; %v", i, s.Err())
 	}
+	return withheld, int(s.Seal(leaf, 0).Ballots())
 }
 
-func TestAPickyRelayCostsItsBatchOnlyAVisit(t *testing.T) {
+// A garblingRelay changes the deposits of all but its victims, and leaves their labels.
+type garblingRelay struct {
+	simulation.Node
+	fromVictim *bool
+}
+
+func (r garblingRelay) Frame(conn host.Conn, frame []byte) {
+	if kind, _ := protocol.Split(frame); kind == protocol.KindDeposit && !*r.fromVictim {
+		frame = slices.Clone(frame)
+		frame[len(frame)-1]++
+	}
+	r.Node.Frame(conn, frame)
+}
+
+func newGarbledVote(t *testing.T, victims int) *simulation.Simulation {
+	s, fromVictim := newPickyVote(t, victims, nothing).Simulation, false
+	s.Tap(func(e world.Event) { fromVictim = e.Address < victims })
+	s.WrapNode = func(_ federation.ReplicaID, _ host.Host, node simulation.Node) simulation.Node {
+		return garblingRelay{node, &fromVictim}
+	}
+	return s
+}
+
+// If the relay has left no crowd, a second visit must not put one ballot in the log either.
+func TestWithheldBallotsAreSavedOnTheNextVisitIfACrowdIs(t *testing.T) {
 	t.Parallel()
-	expectWithheldAndThenSaved(t, newPickyVote(t, 1, nothing).Simulation)
+	for kept, want := range map[int][2]int{1: {40, 0}, townMixing.Floor / 2: {25, 40}} {
+		for name, s := range map[string]*simulation.Simulation{"dropped": newPickyVote(t, kept, nothing).Simulation, "garbled": newGarbledVote(t, kept)} {
+			if withheld, sealed := visitTwice(t, s); [2]int{withheld, sealed} != want {
+				t.Errorf("all but %d %s: %d withheld and %d sealed, want %v", kept, name, withheld, sealed, want)
+			}
+		}
+	}
 }
 
 // spoilSpare has the first relay that is asked for a spare answer with what junk
@@ -232,7 +259,7 @@ func TestARelaysUnsignedSpareCostsOnlyARerun(t *testing.T) {
 	expectSaved(t, s, voters)
 }
 
-func TestARelaysUnreadableSpareCostsOnlyAVisit(t *testing.T) {
+func TestVotersAreToldOfAnUnreadableSpare(t *testing.T) {
 	t.Parallel()
 	s := newTown(t, 1, 40, 2*time.Minute)
 	addHonest(s, 40, time.Second, 2*time.Second)
@@ -240,5 +267,7 @@ func TestARelaysUnreadableSpareCostsOnlyAVisit(t *testing.T) {
 		members := shuffle.ReadPlaces(wire.NewReader(d.Items[0]))
 		return protocol.SignSpare(s.Manifest, &s.Federation.Secrets[relay.Office][relay.Replica].Key, d.Run, members, []byte("junk"))
 	})
-	expectWithheldAndThenSaved(t, s)
+	if withheld, _ := visitTwice(t, s); withheld != 40 {
+		t.Errorf("%d were told", withheld)
+	}
 }

@@ -181,7 +181,6 @@ func TestLeaderLearnsNoMoreBySpoilingAReplyOverAndOver(t *testing.T) {
 	}
 }
 
-// A voter who believed the first such refusal would send its ballot alone on the next visit.
 func TestOneFalseNoCrowdCostsOnlyAPause(t *testing.T) {
 	t.Parallel()
 	l := newLiar(t, true)
