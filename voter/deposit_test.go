@@ -295,3 +295,20 @@ func TestAWalletOfVersion1StillVotes(t *testing.T) {
 		t.Errorf("got %+v after %+v", back.Results, w.stages(back))
 	}
 }
+
+// A wallet of version 2 has no fingerprints, for a ballot or a blank.
+func TestAWalletOfVersion2StillClaimsItsReceipt(t *testing.T) {
+	for _, away := range []time.Duration{0, time.Minute} { // by then the relay needs the spare
+		w := newTown(t)
+		gone := w.leavesAt(voter.Mixing, voter.Choices{rail: yes})
+		w.serve(gone)
+		w.Run(away)
+		back := w.again(gone, voter.Choices{rail: no})
+		back.Wallet = olderVersion(2, must.Get(voter.ParseWallet(gone.Wallet)))
+		effects := w.record(back)
+		w.serve(back)
+		if w.wantSaved(back); resultOf(back, rail).Choice != yes || sent(*effects, protocol.KindClaim) != 2 || sent(*effects, protocol.KindEnvelope) > 0 {
+			t.Errorf("got %+v after %+v", back.Results, w.stages(back))
+		}
+	}
+}

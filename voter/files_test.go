@@ -97,15 +97,22 @@ func withChecksum(body []byte) []byte {
 }
 
 // firstVersion encodes a wallet as version 1 did, which had no deposits.
-func firstVersion(w *voter.Wallet) []byte {
-	b := wire.AppendBytes(append([]byte{1}, w.Owner[:]...), w.Member)
+func firstVersion(w *voter.Wallet) []byte { return olderVersion(1, w) }
+
+// olderVersion also knows version 2, which had no fingerprints.
+func olderVersion(version byte, w *voter.Wallet) []byte {
+	b := wire.AppendBytes(append([]byte{version}, w.Owner[:]...), w.Member)
 	return withChecksum(wire.AppendList(b, w.Tokens, func(b []byte, t voter.Token) []byte {
 		seed, receipt := t.Key.Seed(), []byte(nil)
 		if t.Receipt != nil {
 			receipt = t.Receipt.Encode()
 		}
 		b = append(append(wire.AppendU32(append(b, t.Run[:]...), t.Referendum), seed[:]...), t.Salt[:]...)
-		return wire.AppendBytes(wire.AppendU8(wire.AppendBool(wire.AppendU8(b, t.Choice+1), t.Issued), int(t.Refused)), receipt)
+		b = wire.AppendU8(wire.AppendBool(wire.AppendU8(b, t.Choice+1), t.Issued), int(t.Refused))
+		if version == 2 {
+			b = wire.AppendBytes(b, t.Deposit)
+		}
+		return wire.AppendBytes(b, receipt)
 	}))
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"referendum/federation"
+	"referendum/internal/host"
 	"referendum/protocol"
 	"referendum/record"
 )
@@ -45,6 +46,24 @@ func TestAClaimOfAnUnknownReplySendsTheWholeBundleAgain(t *testing.T) {
 	s.answer(s.last())
 	s.expectReplies(again, 7, 1)
 	s.expectIdle()
+}
+
+func TestAClaimNeedsNoFingerprintButMustNotHaveAnother(t *testing.T) {
+	s := firstRelay(t)
+	s.fill(1)
+	s.issue(everyone)
+	s.answer(s.last())
+	own, other := protocol.FingerprintOf(envelopeOf(7, 0)), protocol.FingerprintOf(envelopeOf(8, 0))
+	claim := func(fingerprint []byte) host.Conn {
+		conn := s.watcher()
+		s.Frame(conn, append(claimOf(7, 0), fingerprint...))
+		return conn
+	}
+	for _, fingerprint := range [][]byte{nil, make([]byte, len(own)), own[:]} {
+		s.expectReplies(claim(fingerprint), 7, 1)
+	}
+	s.expectTold(claim(other[:]), "outcome withheld")
+	s.expectTold(claim(own[1:]), "outcome hangup")
 }
 
 func TestAClaimOnAnEmptyBundleIsRefused(t *testing.T) {

@@ -156,14 +156,21 @@ func TestJoinsDuringABlameDoNotPileUp(t *testing.T) {
 type garbler struct {
 	simulation.Session
 	s *simulation.Simulation
+	// spoilt says that it has garbled a deposit, whose envelope the bundle may then lack.
+	spoilt bool
 }
 
-func (g garbler) Frame(now time.Duration, link voter.Link, frame []byte) []voter.Effect {
-	effects := g.Session.Frame(now, link, frame)
+func (g *garbler) Frame(now time.Duration, link voter.Link, frame []byte) []voter.Effect {
+	session := g.Session
+	if g.spoilt {
+		session = expectingLies{session}
+	}
+	effects := session.Frame(now, link, frame)
 	for i, e := range effects {
 		if e.Action != voter.Send || g.s.Chance(0.6) {
 			continue
 		}
+		g.spoilt = g.spoilt || e.Data[0] == byte(protocol.KindDeposit)
 		switch at := g.s.Rand.IntN(len(e.Data)); g.s.Rand.IntN(3) {
 		case 0:
 			effects[i].Data = e.Data[:at+1]
@@ -184,7 +191,7 @@ func TestGarbledFramesHarmOnlyTheirSender(t *testing.T) {
 		garblers, rest := voters[:30], voters[30:]
 		s.WrapSession = func(v *simulation.Voter, session simulation.Session) simulation.Session {
 			if slices.Contains(garblers, v) {
-				return expectingLies{garbler{session, s}} // a deposit that it has garbled is not in the bundle
+				return &garbler{Session: session, s: s}
 			}
 			return session
 		}

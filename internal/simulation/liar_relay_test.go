@@ -171,6 +171,7 @@ func TestARelayMustKeepHalfAFloorOfDeposits(t *testing.T) {
 
 // visitTwice has a batch vote, and all who are told that their ballots are withheld
 // come back. It returns how many did, and how many ballots the office then seals.
+// Each of those must have its receipt, and every other voter must know that it has none.
 func visitTwice(t *testing.T, s *simulation.Simulation) (withheld, sealed int) {
 	t.Helper()
 	s.Run(60 * time.Second)
@@ -184,7 +185,18 @@ func visitTwice(t *testing.T, s *simulation.Simulation) (withheld, sealed int) {
 	if i := slices.IndexFunc(s.Voters, func(v *simulation.Voter) bool { return !v.Done }); i >= 0 || s.Err() != nil {
 		t.Fatalf("voter %d has no answer; %v", i, s.Err())
 	}
-	return withheld, int(s.Seal(leaf, 0).Ballots())
+	saved, sealed := 0, int(s.Seal(leaf, 0).Ballots())
+	for _, v := range s.Voters {
+		if result := v.Results[0]; result.State == voter.Saved {
+			saved++
+		} else if result.State != voter.NotKnown || !errors.Is(result.Err, voter.ErrWithheld) {
+			t.Errorf("voter %d was told %+v", v.Number, result)
+		}
+	}
+	if saved != sealed {
+		t.Errorf("%d receipts for %d ballots", saved, sealed)
+	}
+	return withheld, sealed
 }
 
 // A garblingRelay changes the deposits of all but its victims, and leaves their labels.
@@ -267,7 +279,7 @@ func TestVotersAreToldOfAnUnreadableSpare(t *testing.T) {
 		members := shuffle.ReadPlaces(wire.NewReader(d.Items[0]))
 		return protocol.SignSpare(s.Manifest, &s.Federation.Secrets[relay.Office][relay.Replica].Key, d.Run, members, []byte("junk"))
 	})
-	if withheld, _ := visitTwice(t, s); withheld != 40 {
-		t.Errorf("%d were told", withheld)
+	if withheld, sealed := visitTwice(t, s); withheld != 40 || sealed != 0 {
+		t.Errorf("%d were told, and %d sealed", withheld, sealed)
 	}
 }

@@ -2,16 +2,19 @@ package simulation_test
 
 import (
 	"cmp"
+	"errors"
 	"io"
 	"slices"
 	"testing"
 	"time"
 
 	"referendum/federation"
+	"referendum/internal/host"
 	"referendum/internal/must"
 	"referendum/internal/ohttp"
 	"referendum/internal/simulation"
 	"referendum/protocol"
+	"referendum/record"
 	"referendum/voter"
 )
 
@@ -200,5 +203,116 @@ func TestOneFalseNoCrowdCostsOnlyAPause(t *testing.T) {
 	}
 	if expectSaved(t, l.s, voters); !lied || l.sawFew() {
 		t.Errorf("lied: %v; a ballot came alone: %v", lied, l.sawFew())
+	}
+}
+
+// attractBundles has the liar repeat the first outcome to every relay, so that each takes its bundles to it.
+// It stops when alter is cleared.
+func (l *liar) attractBundles() {
+	var push func()
+	alter := l.alter
+	l.alter = func(relay federation.ReplicaID, d *protocol.Dispatch) bool {
+		if push == nil && d.Topic == protocol.TopicOutcome {
+			news := d.Encode()
+			push = func() {
+				if l.alter == nil {
+					return
+				}
+				for _, to := range l.relays() {
+					l.send(to, host.KindToRelay, news)
+				}
+				l.host.After(time.Second, push)
+			}
+			l.host.After(0, push)
+		}
+		return alter(relay, d)
+	}
+}
+
+// refuse has the liar answer with a refusal each ballot for which why gives a code.
+// That is told when the ballot came.
+func (l *liar) refuse(why func(path string, cast record.Cast, came time.Duration) protocol.Code) {
+	gateway := must.Get(ohttp.NewGateway(l.s.Federation.Secrets[leaf][0].Gateway))
+	var envelopes [][]byte
+	var came time.Duration
+	l.alter = func(_ federation.ReplicaID, d *protocol.Dispatch) bool {
+		if d.Topic == protocol.TopicBundle {
+			envelopes, came = d.Items, l.s.Now()
+		}
+		if d.Topic != protocol.TopicReplies {
+			return true
+		}
+		for i, envelope := range envelopes {
+			request, responder, err := gateway.Open(envelope)
+			cast := must.Get(record.ParseCast(must.Get(request, err).Body))
+			if code := why(request.Path, cast, came); code != 0 {
+				refusal := protocol.Refusal{Code: code, Subject: cast.Token}.Sign(l.signer)
+				d.Items[i] = must.Get(responder.Seal(ohttp.Response{Status: protocol.StatusRefused, Body: refusal}, protocol.ReplyPadding))
+			}
+		}
+		return true
+	}
+	l.attractBundles()
+}
+
+// The second refusal ends the visit. The next one claims the reply, and sends nothing.
+func TestLeaderCannotGetABallotAloneBySayingNoCrowd(t *testing.T) {
+	t.Parallel()
+	l := newLiar(t, true)
+	owner := addHonest(l.s, 40, time.Second, 2*time.Second)[0]
+	l.client = func(_ *simulation.Voter, s simulation.Session) simulation.Session { return expectingLies{s} }
+	l.refuse(func(_ string, cast record.Cast, _ time.Duration) protocol.Code {
+		if cast.Token == must.Get(voter.ParseWallet(owner.Wallet)).Tokens[0].Key.Public() {
+			return protocol.NoCrowd
+		}
+		return 0
+	})
+	if !l.s.RunUntil(time.Minute, func() bool { return owner.Done }) || !errors.Is(owner.Results[0].Err, voter.ErrWithheld) {
+		t.Fatalf("the owner was told %+v", owner.Results)
+	}
+	l.alter = nil
+	l.s.Run(time.Minute) // in which the relays forget the refusals
+	again := l.s.AddVoter(owner.Plan)
+	again.Wallet = owner.Wallet
+	if !l.s.RunUntil(time.Minute, func() bool { return again.Done }) || again.Results[0].State != voter.Saved || l.s.Err() != nil {
+		t.Errorf("on its second visit, the owner was told %+v; %v", again.Results, l.s.Err())
+	}
+	if l.sawFew() {
+		t.Error("a ballot came alone")
+	}
+}
+
+// Sent again at once, the ballot would be back a few of its owner's round trips after each refusal.
+func TestLeaderCannotTimeALateBallotByRefusingItOverAndOver(t *testing.T) {
+	t.Parallel()
+	const votes, refusals, slack = 4, 8, time.Second
+	// spread returns how much the shortest delay differs between votes whose owners are alike.
+	spread := func(prepare func(*liar)) time.Duration {
+		var shortest []time.Duration
+		for seed := range uint64(votes) {
+			l := seededLiar(t, seed, true)
+			prepare(l)
+			l.addVictim(true).RoundTrip = 50 * time.Millisecond
+			var refused time.Duration
+			var delays []time.Duration
+			l.refuse(func(path string, _ record.Cast, came time.Duration) protocol.Code {
+				if path != protocol.PathBallot {
+					return 0
+				}
+				if refused > 0 {
+					delays = append(delays, came-refused)
+				}
+				refused = l.s.Now()
+				return protocol.Unavailable
+			})
+			if !l.s.RunUntil(10*time.Minute, func() bool { return len(delays) >= refusals }) || slices.Min(delays) < delays[0]-slack {
+				t.Fatalf("seed %d: the first delay is not the shortest of many: %v", seed, delays)
+			}
+			shortest = append(shortest, slices.Min(delays))
+		}
+		return slices.Max(shortest) - slices.Min(shortest)
+	}
+	if usual, control := spread(func(*liar) {}), spread(skipPause); usual < 5*slack || control > slack {
+		t.Errorf("the delays differ by %v, and by %v in the control", usual, control)
 	}
 }
