@@ -4,7 +4,6 @@ import (
 	"runtime"
 	"runtime/debug"
 	"time"
-	"unsafe"
 
 	"referendum/internal/self"
 )
@@ -21,20 +20,14 @@ const (
 	// not do, since an office's ballots may outgrow any.
 	maxGarbage  = 192 << 20
 	leastGrowth = 25
-
-	// Gathering pages interrupts every processor, so it waits until the process
-	// has grown by gatherStep bytes, or until gatherEvery has passed.
-	gatherStep  = 4 << 20
-	gatherEvery = 30 * time.Second
 )
 
 // A pacer fits the heap to how busy the replica is.
 type pacer struct {
-	fixed          bool // the operator has set the collector's percentage
-	most, current  int
-	cycle          time.Duration // between collections, lately
-	last, gathered time.Time
-	gatheredSize   uint64
+	fixed         bool // the operator has set the collector's percentage
+	most, current int
+	cycle         time.Duration // between collections, lately
+	last          time.Time
 }
 
 func newPacer(fixed bool) *pacer {
@@ -63,10 +56,5 @@ func (p *pacer) pace() {
 		debug.SetGCPercent(percent)
 	}
 	p.last = now
-	size := self.Metric("/memory/classes/total:bytes") - self.Metric("/memory/classes/heap/released:bytes")
-	if busy := p.cycle < busyCycle || p.most > calmGrowth; busy && (size >= p.gatheredSize+gatherStep || now.Sub(p.gathered) >= gatherEvery) {
-		p.gathered, p.gatheredSize = now, size
-		gatherPages(unsafe.Pointer(p))
-	}
 	runtime.AddCleanup(new([64]byte), (*pacer).pace, p)
 }

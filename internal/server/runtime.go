@@ -38,7 +38,7 @@ func openDirectory(options Options) (*setup.Directory, error) {
 		voters = dir.Roll.Len()
 	}
 	fitProcessors(voters)
-	gatherPages(nil)
+	gatherPages()
 	newPacer(os.Getenv("GOGC") != "").pace()
 	return dir, nil
 }
