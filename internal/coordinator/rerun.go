@@ -92,7 +92,11 @@ func (r *run) await(members []*voter) {
 		c.stopAwaiting(pasts[i])
 		pasts[i].awaited, c.away = a, append(c.away, a)
 	}
-	c.queue.Gather(c.now().Add(wait))
+	if r.blame != nil {
+		c.queue.Reunite(c.now().Add(wait))
+	} else {
+		c.queue.Gather(c.now().Add(wait))
+	}
 	c.after(wait, func() {
 		for _, p := range pasts {
 			c.stopAwaiting(p)
@@ -120,10 +124,11 @@ func (c *Coordinator) stopAwaiting(p *past) {
 			return
 		}
 	}
-	c.queue.Gathered()
+	var by time.Time
 	if wait := last - c.Host.Now(); wait > 0 {
-		c.queue.Gather(c.now().Add(wait))
+		by = c.now().Add(wait)
 	}
+	c.queue.Expect(by)
 	c.stale = true
 }
 

@@ -125,6 +125,15 @@ func (r *run) answer(v *voter, frame []byte) {
 	r.stopAwaiting(v)
 }
 
+// left takes the end of a member's connection. It shows that voters drop out here,
+// so the silence of others need not be delay.
+func (r *run) left(v *voter) {
+	if v.pending {
+		r.watch.trustUntil = 0
+	}
+	r.stopAwaiting(v)
+}
+
 // stopAwaiting takes a member off the list of those whom the step waits for.
 func (r *run) stopAwaiting(v *voter) {
 	if v.pending && (r.stage == commits || r.stage == vectors) {

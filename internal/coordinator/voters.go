@@ -102,7 +102,7 @@ func (c *Coordinator) doorDown(replica int) {
 func (c *Coordinator) leave(v *voter) {
 	delete(c.seats, v.seat)
 	if v.run != nil {
-		v.run.stopAwaiting(v)
+		v.run.left(v)
 		return
 	}
 	c.queue.Remove(&v.ticket)

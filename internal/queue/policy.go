@@ -6,6 +6,9 @@ import (
 	"referendum/federation"
 )
 
+// nextSoon is a wait for the next batch that is not worth sparing a rerun's last members.
+const nextSoon = 300 * time.Millisecond
+
 // Needed returns the fewest voters with which a batch starts before last call.
 func (q *Queue[V]) Needed() int { return q.losses.cover(q.mixing.Floor) }
 
@@ -49,6 +52,9 @@ func (q *Queue[V]) take(l *line[V], p *party[V], waiting int, now time.Time, abs
 	}
 	lastCall, full := q.timetable.LastCall(l.lanes), max(q.mixing.Batch, need)
 	if due := q.shortBatchDue(p, lastCall); waiting < full && now.Before(due) {
+		return 0, due
+	}
+	if due := earlier(q.reunion, p.lastStart); now.Before(q.reunion) && now.Before(due) && float64(waiting)+q.forecast.rate(now)*nextSoon.Seconds() < float64(2*full) {
 		return 0, due
 	}
 	final := q.final(lastCall)

@@ -62,6 +62,7 @@ type Queue[V any] struct {
 	length     int
 	settled    time.Time // all who asked by then have joined
 	gathering  time.Time // no short batch starts before it
+	reunion    time.Time // nor a full one that would leave those on their way a long wait
 	forecast   forecast
 	losses     losses
 }
@@ -130,8 +131,19 @@ func (q *Queue[V]) Gather(until time.Time) {
 	}
 }
 
-// Gathered says that they have all come.
-func (q *Queue[V]) Gathered() { q.gathering = time.Time{} }
+// Reunite is Gather for the members of a jammed run, who are only moments away.
+// Newcomers are not to fill a batch with the first of them, and leave out the last.
+func (q *Queue[V]) Reunite(until time.Time) {
+	q.Gather(until)
+	q.reunion = until
+}
+
+// Expect brings forward the time by which they will all have come.
+func (q *Queue[V]) Expect(by time.Time) {
+	if q.gathering = by; by.Before(q.reunion) {
+		q.reunion = by
+	}
+}
 
 // Settle says that everyone who asked by a last call has joined, so that the
 // final batch need not wait out its grace.
