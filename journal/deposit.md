@@ -84,6 +84,10 @@ The first version (`7e587e1`) let a refused voter come again and cast alone, so 
 | One replica says *no crowd* twice, and the ballot comes alone. It then refuses that as *unavailable*, and times the retries to within 15 ms of the owner's round trip | No word of the office makes a voter send a ballot again. Every bad reply is followed by the random pause. The timing had been open for choices of a later visit since the first release |
 | After the bundle, the relay sends each envelope alone. A saved ballot got its receipt and a blank was refused, which showed who had chosen | Both are refused, and a bundle of blanks waits for the log like any other |
 
+A second review, of `af7a773`, found that blanks were too good a crowd. Only those who chose come back after a *withheld*, so the relay learns who left a blank, and sends
+its victim with those. Blanks now help only a bundle that lacks at most seven members. It also timed a lone ballot by stalling, so any failure now brings the pause.
+The rule has a price that we accept: 16 members of 30 who deposit junk cost the other 14 their vote. So many could also unmask them.
+
 Reading that code again showed a second loss. A relay could answer with a spare of junk and send no bundle, and its voters would wait for ever.
 The leader now checks the signature, and a signed spare that does not open counts as empty.
 

@@ -161,6 +161,11 @@ func (s *Session) claiming() bool {
 	return slices.ContainsFunc(s.parcels, func(p parcel) bool { return p.deposited })
 }
 
+// sentAlone reports whether a ballot that was not deposited awaits its reply.
+func (s *Session) sentAlone() bool {
+	return slices.ContainsFunc(s.parcels, func(p parcel) bool { return p.asked && !p.deposited })
+}
+
 // withheld ends the visit, because ballots that were sent now would come in the order of
 // their voters' round trips. The next visit sends them, to count if a crowd of their batch has.
 func (s *Session) withheld() {

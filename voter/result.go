@@ -19,8 +19,8 @@ var (
 	// ErrUnsafe means that a majority of the office signed an outcome that breaks the
 	// shuffle's rules. The voter drops its tokens, but the relay may have sent the deposit.
 	ErrUnsafe = errors.New("the office broke the rules that keep a ballot secret")
-	// ErrWithheld means that the ballot and its batch were parted, which only a
-	// server that lies can cause. Another visit tries again, and may send it alone.
+	// ErrWithheld means that the ballot and its batch were parted, which takes a server
+	// that lies, or many members who cheat. Another visit tries again, and may send it alone.
 	ErrWithheld = errors.New("the ballot was parted from its batch, and was then kept back because a server could have guessed whose it is")
 )
 

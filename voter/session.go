@@ -262,6 +262,7 @@ func (s *Session) check(l *leg, line *line, err error) {
 
 // fail gives up a line and arranges the next dial.
 func (s *Session) fail(l *leg, line *line, cause error) {
+	timed := errors.Is(cause, errSpoilt) || line == s.relayed.chosen && s.sentAlone()
 	switch line {
 	case s.named.chosen:
 		s.startOver()
@@ -275,8 +276,8 @@ func (s *Session) fail(l *leg, line *line, cause error) {
 		// Every replica has failed, and may have said that it is busy.
 		wait = max(wait, s.backOff(leastBlindBackOff, longestBlindBackOff))
 	}
-	if wait = s.jitter(wait); errors.Is(cause, errSpoilt) {
-		// When the next relay asks for the run would tell the office this voter's round trip.
+	if wait = s.jitter(wait); timed {
+		// When the next relay asks for the run, or brings a lone ballot again, would tell the office this voter's round trip.
 		// So would the shortest of many pauses, were each drawn afresh.
 		s.pause = cmp.Or(s.pause, time.Duration(s.random()%uint64(spoiltPause)))
 		wait += s.pause

@@ -8,8 +8,13 @@ import (
 
 // A relay knows whose each envelope is, and can read the sealed log. If it passed on
 // one deposit of a batch and dropped the rest, that log would show it the voter's choice.
-// So a deposited ballot is taken only among a crowd of its lane's tokens, in its bundle
-// or saved already. A relay cannot make one up: before the close only its voter knows a token.
+// So a deposit is taken only among a crowd: enough ballots of its lane, or nearly all
+// the batch if few have chosen. A relay cannot make one up, since before the close only
+// its voter knows a token.
+
+// maxLacking is how many members may deposit junk without stopping a lane in which few
+// have chosen. It is the most colluders that a batch is meant to withstand.
+const maxLacking = 7
 
 // A lane is one referendum's part of a run.
 type lane struct {
@@ -17,24 +22,36 @@ type lane struct {
 	referendum int
 }
 
-// crowds holds the tokens that a bundle has shown, in ballots and in blanks.
-type crowds map[lane]map[sig.PublicKey]bool
+// A crowd is what a bundle has shown of a lane, as far as it had to be counted.
+type crowd struct {
+	tokens  map[sig.PublicKey]bool
+	ballots int // the other tokens came in blanks
+	enough  bool
+}
 
-// leastCrowd is well under the floor, or a few members who deposit junk could stop their batch.
-func (g *Gateway) leastCrowd() int { return g.Signer.Manifest().Mixing.Floor / 2 }
+type crowds map[lane]*crowd
 
-// crowdsOf stops counting a lane once it has its crowd.
+// leastBallots is well under the floor, or a few members who deposit junk could stop their batch.
+func (g *Gateway) leastBallots() int { return g.Signer.Manifest().Mixing.Floor / 2 }
+
 func (g *Gateway) crowdsOf(requests []request) crowds {
 	found := crowds{}
 	for i := range requests {
 		shown := requests[i].shown()
 		l := lane{shown.Run, shown.Referendum}
-		if len(found[l]) < g.leastCrowd() && g.Box.IsToken(shown.Run, shown.Referendum, shown.Token) {
-			if found[l] == nil {
-				found[l] = map[sig.PublicKey]bool{}
-			}
-			found[l][shown.Token] = true
+		c := found[l]
+		if c == nil {
+			c = &crowd{tokens: map[sig.PublicKey]bool{}, enough: g.Box.Saved(l.run, l.referendum) >= g.leastBallots()}
+			found[l] = c
 		}
+		if c.enough || c.tokens[shown.Token] || !g.Box.IsToken(l.run, l.referendum, shown.Token) {
+			continue
+		}
+		if c.tokens[shown.Token] = true; requests[i].cast != nil {
+			c.ballots++
+		}
+		outcome, _ := g.Box.Outcome(l.run)
+		c.enough = c.ballots >= g.leastBallots() || len(c.tokens) >= outcome.Members.Len()-maxLacking
 	}
 	return found
 }
@@ -51,5 +68,5 @@ func (r *request) shown() protocol.ProofQuery {
 // and a ballot that is saved, are judged alike, or a voter's next step would show the relay which it had.
 func (g *Gateway) exposed(r *request, in crowds) bool {
 	shown := r.shown()
-	return r.deposited && max(len(in[lane{shown.Run, shown.Referendum}]), g.Box.Saved(shown.Run, shown.Referendum)) < g.leastCrowd()
+	return r.deposited && !in[lane{shown.Run, shown.Referendum}].enough
 }

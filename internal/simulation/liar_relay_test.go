@@ -283,3 +283,70 @@ func TestVotersAreToldOfAnUnreadableSpare(t *testing.T) {
 		t.Errorf("%d were told, and %d sealed", withheld, sealed)
 	}
 }
+
+// A laneKeeper passes on the first referendum, and says that the second is withheld.
+type laneKeeper struct {
+	simulation.Node
+	h     host.Host
+	first *host.Host
+}
+
+func (r laneKeeper) Frame(conn host.Conn, frame []byte) {
+	if kind, body := protocol.Split(frame); kind == protocol.KindDeposit {
+		d := must.Get(protocol.ParseDeposit(body))
+		label := ohttp.LabelOf(d.Envelopes[1].Body)
+		d.Envelopes, *r.first = d.Envelopes[:1], r.h
+		r.Node.Frame(conn, d.Frame())
+		frame = protocol.Parcel{ID: 1, Body: label[:]}.Frame(protocol.KindClaim)
+	}
+	r.Node.Frame(conn, frame)
+}
+
+func TestARelayCannotMakeACrowdOfTheBlanksThatItKnows(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		s := newSimulation(t, simulation.Config{Seed: seed, Federation: newFederation(seed, 3, 24, 0, 1, 3*time.Minute, 3*time.Minute)})
+		voters := slices.Clone(addHonest(s, 24, time.Second, 2*time.Second))
+		for _, v := range voters[15:] { // 15 of 24 choose in the second referendum
+			delete(v.Choices, 1)
+		}
+		var relay host.Host
+		var run shuffle.RunID
+		kept, cameBack := map[int][]byte{}, map[int]bool{} // by address; all that the relay itself sees
+		s.Tap(func(e world.Event) {
+			switch kind, body := protocol.Split(slices.Clone(e.Body)); {
+			case e.Kind != world.FrameIn:
+			case kind == protocol.KindWatch:
+				run = must.Get(protocol.ParseWatch(body)).Run
+			case kind == protocol.KindDeposit:
+				kept[e.Address] = must.Get(protocol.ParseDeposit(body)).Envelopes[1].Body
+			case kind == protocol.KindEnvelope && e.Machine == s.Manifest.RelayOrder(leaf, run)[0]:
+				cameBack[s.Voters[e.Address].Place] = true // the same device
+			}
+		})
+		s.WrapNode = func(_ federation.ReplicaID, h host.Host, n simulation.Node) simulation.Node {
+			return laneKeeper{n, h, &relay}
+		}
+		s.WrapSession = func(_ *simulation.Voter, s simulation.Session) simulation.Session { return expectingLies{s} }
+		s.Run(30 * time.Second)
+		for _, v := range voters {
+			if slices.ContainsFunc(v.Results, func(r voter.Result) bool { return errors.Is(r.Err, voter.ErrWithheld) }) {
+				s.AddVoter(v.Plan).Wallet = v.Wallet
+			}
+		}
+		s.Run(60 * time.Second)
+		items := [][]byte{kept[0]}
+		for address := range 24 {
+			if !cameBack[address] {
+				items = append(items, kept[address])
+			}
+		}
+		relay.After(0, func() {
+			relay.Send(federation.ReplicaID{Office: leaf}, host.KindToOffice, protocol.Dispatch{Topic: protocol.TopicBundle, Run: run, Bundle: 1 << 40, Items: items}.Encode())
+		})
+		s.Run(100 * time.Second)
+		if sealed := s.Seal(leaf, 1).Ballots(); sealed == 1 || len(items) < s.Manifest.Mixing.Floor/2 || s.Err() != nil {
+			t.Errorf("seed %d: of a bundle of %d, %d ballots are sealed; %v", seed, len(items), sealed, s.Err())
+		}
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"io"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -314,5 +315,31 @@ func TestLeaderCannotTimeALateBallotByRefusingItOverAndOver(t *testing.T) {
 	}
 	if usual, control := spread(func(*liar) {}), spread(skipPause); usual < 5*slack || control > slack {
 		t.Errorf("the delays differ by %v, and by %v in the control", usual, control)
+	}
+}
+
+// The liar takes a late ballot and never answers it, so that its owner gives up one relay after another.
+func TestLeaderCannotTimeALateBallotByStalling(t *testing.T) {
+	t.Parallel()
+	var gaps []time.Duration
+	for seed := range uint64(4) {
+		l := seededLiar(t, seed, true)
+		l.addVictim(true).RoundTrip = 50 * time.Millisecond
+		came := map[federation.ReplicaID]time.Duration{}
+		l.alter = func(relay federation.ReplicaID, d *protocol.Dispatch) bool {
+			lone := d.Topic == protocol.TopicBundle && len(d.Items) == 1
+			if lone && came[relay] == 0 {
+				came[relay] = l.s.Now()
+			}
+			return !lone
+		}
+		l.attractBundles()
+		if !l.s.RunUntil(3*time.Minute, func() bool { return len(came) == 2 }) {
+			t.Fatalf("seed %d: the ballot came through %d relays", seed, len(came))
+		}
+		gaps = append(gaps, l.s.Now()-slices.Min(slices.Collect(maps.Values(came))))
+	}
+	if slices.Max(gaps)-slices.Min(gaps) < 5*time.Second {
+		t.Errorf("owners who are alike came again after %v", gaps)
 	}
 }
