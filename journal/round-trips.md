@@ -116,5 +116,19 @@ the term and a nonce first, and crypto/tls lets a server send nothing before the
 We had rejected this above, because the hello is how the office times a voter. The handshake times it as well. Browsers keep the old way, and the rehearsal's voters take the new one,
 so its figures are a program's. Its model of a line became simpler: it now delays every packet, and knows nothing of the handshakes.
 
-**Tried and dropped:** keeping newcomers from filling a batch ahead of the last members of a rerun, who then wait seconds for the next. They are the slowest 3% of reruns, but
-over six iterations the p99 was 2.52 s with and without.
+## A rerun's last members
+
+We first tried keeping newcomers from filling a batch ahead of the last members of a rerun, saw no change in the simulator's p99, and dropped it. A rehearsal's history
+showed that this was wrong. In nearly every jam at a busy office, 8 to 39 members came back just after a full batch had left, and waited up to 2.9 s for the next. They were 1.1% of all voters, and so the p99.
+
+A full batch now waits for them, unless the next would fill within 300 ms. It does so only after a blame, whose members are half a second away. After a relay's failure they may be seconds away.
+
+| one voter in 1,000 jams: service p99 | before | after |
+| --- | --- | --- |
+| `BenchmarkService`, six iterations | 2.52 s | 2.38 s |
+| a quarter of the region, side by side, seed 6 | 2.81 s | 2.60 s |
+| the same, seed 7 | 3.38 s | 3.26 s |
+
+A rerun's median rose from 1.86 to 1.97 s in the simulator, and everybody's p90 by 0.02 s. With seed 7, villages that hold their final batch back are 0.9% by themselves.
+
+The same history showed final batches that waited 1.5 s for a silent member, on the ground that nobody had dropped out there, while other members had hung up in that very step. One who hangs up now ends that wait.

@@ -232,3 +232,24 @@ func TestTheFinalBatchWaitsForThoseStillConnecting(t *testing.T) {
 		t.Errorf("batches of %v once everyone is in", got)
 	}
 }
+
+func TestAFullBatchWaitsForARerunsLastMembersUnlessAnotherIsNear(t *testing.T) {
+	for name, c := range map[string]struct {
+		voters int
+		then   func(*Queue[int])
+		now    float64
+		want   []int
+	}{
+		"it waits":                 {110, func(*Queue[int]) {}, 20.5, nil},
+		"until they are overdue":   {110, func(*Queue[int]) {}, 21, []int{100}},
+		"or have all come":         {110, func(q *Queue[int]) { q.Expect(time.Time{}) }, 20.5, []int{100}},
+		"and for no other cause":   {110, func(q *Queue[int]) { q.Gather(at(25)) }, 21, []int{100}},
+		"only the last batch does": {210, func(*Queue[int]) {}, 20.5, []int{100}},
+	} {
+		q := filled(c.voters, 15, [2]float64{0, 1000})
+		q.Reunite(at(21))
+		if c.then(q); !slices.Equal(sizes(q, c.now, plenty), c.want) {
+			t.Errorf("%s: want batches of %v", name, c.want)
+		}
+	}
+}

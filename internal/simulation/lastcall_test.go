@@ -287,3 +287,28 @@ func BenchmarkLastCall(b *testing.B) {
 	b.ReportMetric(e.service[len(e.service)/2].Seconds(), "final-p50-s")
 	b.ReportMetric(e.service[len(e.service)*3/4].Seconds(), "final-p75-s")
 }
+
+// An office that has seen nobody drop out takes silence in its final batch for delay.
+func TestSilenceIsNotWaitedOutOnceAMemberHasLeft(t *testing.T) {
+	t.Parallel()
+	for _, oneLeaves := range []bool{false, true} {
+		s := newTown(t, 1, 200, 14*time.Second)
+		voters := addHonest(s, 40, time.Second, 2*time.Second)
+		var invited, listed time.Duration
+		for i, v := range voters {
+			v.Silent, v.Returns = i == 0, time.Hour
+			v.Watch = func(v *simulation.Voter, p voter.Progress) {
+				switch {
+				case p.Stage == voter.Invited && (i == 0 || i == 1 && oneLeaves):
+					invited = s.Now()
+					v.Vanish()
+				case p.Stage == voter.Mixing:
+					listed = s.Now()
+				}
+			}
+		}
+		if s.Run(13 * time.Second); listed == 0 || (listed-invited < time.Second) != oneLeaves {
+			t.Errorf("one leaves: %v; invited at %v and listed at %v", oneLeaves, invited, listed)
+		}
+	}
+}
