@@ -46,6 +46,7 @@ type office struct {
 	relay  *relay
 	client *public.Client
 	joined int // voters taken from the roll so far
+	jobs   int // measured so far
 }
 
 // startOffice starts an office whose roll is large enough for so many ballots.
@@ -221,10 +222,10 @@ func (c cost) total() time.Duration { return c.cpu[0] + c.cpu[1] + c.cpu[2] }
 // microseconds returns the CPU of all replicas for each of n things.
 func (c cost) microseconds(n int) float64 { return c.total().Seconds() * 1e6 / float64(n) }
 
-// measure runs a job. If the directory is kept, so is a profile of each replica.
+// measure runs a job. If the directory is kept, so are each replica's profiles.
 func (o *office) measure(ctx context.Context, name string, job func() error) (c cost, err error) {
-	if o.keep {
-		defer o.profile(name)()
+	if o.jobs++; o.keep {
+		defer o.profile(fmt.Sprintf("%02d-%s", o.jobs, name))()
 	}
 	for i, child := range o.children {
 		c.cpu[i] = -child.Usage().CPU
@@ -243,7 +244,7 @@ func (o *office) measure(ctx context.Context, name string, job func() error) (c 
 
 func (o *office) profile(name string) (stop func()) {
 	for i, child := range o.children {
-		_ = child.Tell(o.path(name, "-", i, ".prof")) // if it is gone, the job fails
+		_ = child.Tell(o.path(name, "-", i)) // if it is gone, the job fails
 	}
 	return func() {
 		for _, child := range o.children {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"io"
 	"log/slog"
 	"os"
 	"runtime"
@@ -18,7 +19,7 @@ import (
 type replicaCmd struct{}
 
 // replicaOrders are the first thing that a replica is told. After them, it is
-// told a file's name to start a CPU profile, and an empty name to end it.
+// told a name for its profiles to start them, and an empty name to end them.
 type replicaOrders struct {
 	Dir   string
 	Ahead time.Duration
@@ -34,21 +35,30 @@ func (replicaCmd) Run(ctx context.Context) error {
 	if err := os.Setenv("GOMAXPROCS", strconv.Itoa(runtime.NumCPU())); err != nil {
 		return err
 	}
-	return server.Run(proc.Follow(ctx, input, switchProfile), server.Options{
+	return server.Run(proc.Follow(ctx, input, new(profiler).switchTo), server.Options{
 		Dir:  orders.Dir,
 		Wall: func() time.Time { return time.Now().Add(orders.Ahead) },
 		Log:  slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelError})),
 	})
 }
 
-func switchProfile(path string) {
-	if path == "" {
+// A profiler writes a CPU profile, and at its end one of the heap.
+type profiler struct{ name string }
+
+func (p *profiler) switchTo(name string) {
+	if name == "" {
 		pprof.StopCPUProfile()
+		p.write(".heap", pprof.WriteHeapProfile)
 		return
 	}
-	file, err := os.Create(path) // open until the process ends
+	p.name = name
+	p.write(".prof", pprof.StartCPUProfile)
+}
+
+func (p *profiler) write(suffix string, profile func(io.Writer) error) {
+	file, err := os.Create(p.name + suffix) // open until the process ends
 	if err == nil {
-		err = pprof.StartCPUProfile(file)
+		err = profile(file)
 	}
 	if err != nil {
 		slog.Error("no profile", "error", err)
