@@ -94,6 +94,9 @@ func (b *Box) Check(ballot *Ballot) Standing {
 // Used reports whether a ballot's token has cast this ballot or another. It
 // costs much less than Check.
 func (b *Box) Used(ballot *Ballot) bool {
+	if l := b.runs[ballot.Run]; l == nil || len(l.ballots) == 0 {
+		return false // as for most, since a batch's ballots come together
+	}
 	_, _, standing := b.place(ballot, ballot.Tag())
 	return standing == Repeated || standing == TokenUsed
 }

@@ -79,10 +79,12 @@ func (b *Box) judgeBundle(ballots []*record.Ballot) []byte {
 // applyBundle adds the ballots of an effect. Of two by one token the first
 // stays. With the entry at hand it also says which casts have earned a receipt.
 func (b *Box) applyBundle(entry []byte, effect *wire.Reader) *Casting {
+	added := 0
 	for effect.Len() >= record.BallotSize {
 		ballot := record.ReadBallot(effect)
-		lane, _ := b.lane(ballot.Referendum)
-		b.lanes[lane].Add(&ballot)
+		if lane, _ := b.lane(ballot.Referendum); b.lanes[lane].Add(&ballot) == record.Fresh {
+			added++
+		}
 	}
 	r := wire.NewReader(entry)
 	if readKind(r) != kindBundle {
@@ -92,6 +94,10 @@ func (b *Box) applyBundle(entry []byte, effect *wire.Reader) *Casting {
 	if r.Done() != nil {
 		return nil
 	}
-	saved := slices.DeleteFunc(bundle.Casts, func(c record.Cast) bool { return !b.Holds(&c.Ballot) })
+	// Each ballot added came from a cast of its own, so as a rule none need be looked up.
+	saved := bundle.Casts
+	if added < len(saved) {
+		saved = slices.DeleteFunc(saved, func(c record.Cast) bool { return !b.Holds(&c.Ballot) })
+	}
 	return &Casting{Replica: bundle.Replica, Number: bundle.Number, Saved: saved}
 }

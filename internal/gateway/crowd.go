@@ -44,7 +44,7 @@ func (g *Gateway) crowdsOf(requests []request) crowds {
 			c = &crowd{tokens: map[sig.PublicKey]bool{}, enough: g.Box.Saved(l.run, l.referendum) >= g.leastBallots()}
 			found[l] = c
 		}
-		if c.enough || c.tokens[shown.Token] || !g.Box.IsToken(l.run, l.referendum, shown.Token) {
+		if c.enough || c.tokens[shown.Token] || !g.hasToken(&requests[i]) {
 			continue
 		}
 		if c.tokens[shown.Token] = true; requests[i].cast != nil {
@@ -54,6 +54,13 @@ func (g *Gateway) crowdsOf(requests []request) crowds {
 		c.enough = c.ballots >= g.leastBallots() || len(c.tokens) >= outcome.Members.Len()-maxLacking
 	}
 	return found
+}
+
+// hasToken reports whether a request shows a token that was issued. The box has been
+// asked about each ballot, and has refused any that does not.
+func (g *Gateway) hasToken(r *request) bool {
+	shown := r.shown()
+	return r.cast != nil && r.refusal == 0 || g.Box.IsToken(shown.Run, shown.Referendum, shown.Token)
 }
 
 // shown returns the token of a ballot or a blank, and otherwise one that no run has.

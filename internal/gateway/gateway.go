@@ -117,13 +117,7 @@ func Decline(h host.Host, relay federation.ReplicaID, d protocol.Dispatch) {
 // submit answers what applied state can answer, and sends the rest to the log.
 func (g *Gateway) submit(j *job) {
 	g.last++
-	bundle := ballotbox.Bundle{Replica: g.Signer.ID().Replica, Number: g.last}
-	crowds := g.crowdsOf(j.requests)
-	for i := range j.requests {
-		if r := &j.requests[i]; g.screen(r, crowds) {
-			bundle.Casts = append(bundle.Casts, *r.cast)
-		}
-	}
+	bundle := ballotbox.Bundle{Replica: g.Signer.ID().Replica, Number: g.last, Casts: g.screen(j.requests)}
 	// Blanks wait for the log too, or a relay could time which envelopes hold a ballot.
 	if len(bundle.Casts) == 0 && !slices.ContainsFunc(j.requests, request.isTakenBlank) {
 		g.reply(j)

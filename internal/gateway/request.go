@@ -66,19 +66,27 @@ func parse(opened ohttp.Request) request {
 	return request{refusal: protocol.Malformed}
 }
 
-// screen answers a request from applied state if it can, and reports whether
-// the request is a ballot that must go through the log.
-func (g *Gateway) screen(r *request, in crowds) bool {
-	if r.query != nil {
-		r.proof, r.refusal = g.prove(r.query)
+// screen answers from applied state the requests that it can, and returns the
+// casts that must go through the log.
+func (g *Gateway) screen(requests []request) []record.Cast {
+	for i := range requests {
+		if r := &requests[i]; r.query != nil {
+			r.proof, r.refusal = g.prove(r.query)
+		} else if r.cast != nil {
+			r.refusal = g.Box.Refuses(&r.cast.Ballot)
+		}
 	}
-	if r.cast != nil {
-		r.refusal = g.Box.Refuses(&r.cast.Ballot)
+	crowds, casts := g.crowdsOf(requests), make([]record.Cast, 0, len(requests))
+	for i := range requests {
+		switch r := &requests[i]; {
+		case r.refusal != 0:
+		case g.exposed(r, crowds):
+			r.refusal = protocol.NoCrowd
+		case r.cast != nil:
+			casts = append(casts, *r.cast)
+		}
 	}
-	if r.refusal == 0 && g.exposed(r, in) {
-		r.refusal = protocol.NoCrowd
-	}
-	return r.cast != nil && r.refusal == 0
+	return casts
 }
 
 func (g *Gateway) prove(query *protocol.ProofQuery) (*record.Proof, protocol.Code) {
