@@ -27,6 +27,11 @@ const (
 type Box struct {
 	seal Seal // but for the size and root
 	runs map[shuffle.RunID]*lane
+
+	// Room for later lanes. Each collection of garbage visits every object, so a
+	// large box has few.
+	slips  []slip
+	leaves []merkle.Hash
 }
 
 // A lane is one batch with its ballots.
@@ -61,12 +66,26 @@ func (b *Box) Issue(batch Batch) {
 	if b.runs[batch.Run] != nil {
 		return
 	}
-	members := batch.Polynomial.Degree()
+	members, ahead := batch.Polynomial.Degree(), min(len(b.runs)/8, maxLanesAhead)
 	b.runs[batch.Run] = &lane{
 		Batch: batch, leaf: merkle.LeafHash(batch.Append(nil)),
-		ballots: make([]slip, 0, members), leaves: make([]merkle.Hash, 0, members),
+		ballots: carve(&b.slips, members, ahead), leaves: carve(&b.leaves, members, ahead),
 	}
 	b.seal.Tokens += uint64(members)
+}
+
+// maxLanesAhead bounds the room that a box has not used yet.
+const maxLanesAhead = 63
+
+// carve returns an empty slice that can hold n, taken from room. If that is too
+// small it makes a new one, for so many more such slices ahead.
+func carve[T any](room *[]T, n, ahead int) []T {
+	if len(*room) < n {
+		*room = make([]T, n*(1+ahead))
+	}
+	part := (*room)[:0:n]
+	*room = (*room)[n:]
+	return part
 }
 
 // Tokens returns the number of tokens issued.
@@ -153,7 +172,7 @@ func (b *Box) Seal() *SealedLog {
 		log.lanes, log.starts = append(log.lanes, l), append(log.starts, len(leaves))
 		leaves, l.leaves = append(append(leaves, l.leaf), l.leaves...), nil
 	}
-	log.tree = merkle.New(leaves)
+	log.tree, b.leaves = merkle.New(leaves), nil
 	log.seal.Size, log.seal.Root = uint64(len(leaves)), log.tree.Root()
 	return log
 }

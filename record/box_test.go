@@ -55,7 +55,7 @@ func TestTheSealIgnoresTheOrderOfArrival(t *testing.T) {
 	rng := random(3)
 	var batches []record.Batch
 	var ballots []record.Ballot
-	for range 3 {
+	for range 40 { // enough for lanes to share their memory
 		batch, cast := quickRun(rng, 30)
 		batches, ballots = append(batches, batch), append(ballots, cast[:25]...)
 	}
