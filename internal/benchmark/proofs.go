@@ -20,6 +20,7 @@ type proofsCmd struct {
 	shape
 	Ballots  int           `default:"240000" help:"Ballots in the office."`
 	Auditors int           `default:"256" help:"Requests under way at once."`
+	Sizes    []int         `default:"1,8,32,256" help:"Proofs in a request, for each measurement."`
 	For      time.Duration `default:"4s" help:"How long each size of request is measured."`
 }
 
@@ -49,7 +50,7 @@ func (c *proofsCmd) Run(ctx context.Context, out io.Writer) error {
 	fmt.Fprintf(out, "%d logs of %d entries\n", len(seals), seals[0].Size)
 	reader := public.NewClient(o.Manifest, public.ClientConfig{})
 	defer reader.Close()
-	for _, size := range []int{1, 8, 32, public.MaxQueries} {
+	for _, size := range c.Sizes {
 		f := &flood{office: o, seals: seals, queries: queries, size: size, reader: reader}
 		took, err := o.measure(ctx, fmt.Sprint("proofs", size), func() error { return f.run(ctx, c.Auditors, c.For) })
 		if err != nil {
