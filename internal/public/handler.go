@@ -104,6 +104,7 @@ var (
 type resource struct {
 	contentType, cache []string
 	bulk               bool
+	proves             bool // the work goes with the size of the request's body
 	maxRequest         int
 	answer             func(query) ([]byte, error)
 }
@@ -135,8 +136,8 @@ func (h *Handler) route() {
 	get(blameDir+"{run}", resource{bulk: true, cache: final, answer: h.ofRun(Source.Blame)})
 	get(referendum+checkpointName, resource{contentType: plainText, answer: h.checkpoint})
 	get(referendum+"tile/{tile...}", resource{bulk: true, cache: final, answer: h.tile})
-	get(referendum+proofsName+"/{run}/{token}", resource{bulk: true, answer: h.proof})
-	post(referendum+proofsName, resource{bulk: true, maxRequest: maxQueriesSize, answer: h.proofs})
+	get(referendum+proofsName+"/{run}/{token}", resource{bulk: true, proves: true, answer: h.proof})
+	post(referendum+proofsName, resource{bulk: true, proves: true, maxRequest: maxQueriesSize, answer: h.proofs})
 }
 
 func (h *Handler) handle(pattern string, res resource) {
@@ -202,7 +203,9 @@ func (h *Handler) gated(q query, res *resource) ([]byte, error) {
 	// Go runs what is ready in order of arrival. Stepping aside here sends the
 	// other bulk requests on to the gate, where they wait, so that whatever else
 	// is ready comes next and not after them all.
-	runtime.Gosched()
+	if !res.proves || len(q.body) > fewQueriesSize {
+		runtime.Gosched()
+	}
 	return res.answer(q)
 }
 

@@ -13,7 +13,11 @@ import (
 )
 
 const (
-	maxQueriesSize = 5 + MaxQueries*(len(shuffle.RunID{})+len(sig.PublicKey{}))
+	querySize      = len(shuffle.RunID{}) + len(sig.PublicKey{})
+	maxQueriesSize = 5 + MaxQueries*querySize
+	// So few proofs cost less than reading their request did, so it is not worth
+	// stepping aside for them at the gate.
+	fewQueriesSize = 5 + 4*querySize
 	// A path has at most 32 hashes, because an index has 32 bits.
 	maxProofsSize = 5 + MaxQueries*(1+record.BallotSize+5+32*tlog.HashSize)
 )
