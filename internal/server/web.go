@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -42,7 +43,14 @@ func (s *server) routes(api http.Handler) http.Handler {
 	mux.HandleFunc("OPTIONS "+ohttp.RelayPath+"{office}", allowQueries)
 	mux.HandleFunc("GET /healthz", s.health)
 	mux.Handle("GET /metrics", &metrics{server: s})
-	return mux
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		// The API has a mux of its own, and matching a path twice would add up to 5% to a request.
+		if path := r.URL.Path; strings.HasPrefix(path, public.Prefix) && !strings.HasPrefix(path, ohttp.RelayPath) {
+			api.ServeHTTP(w, r)
+		} else {
+			mux.ServeHTTP(w, r)
+		}
+	})
 }
 
 func newWeb(handler http.Handler, quota *quota, log *slog.Logger) *web {
@@ -57,9 +65,13 @@ func newWeb(handler http.Handler, quota *quota, log *slog.Logger) *web {
 		IdleTimeout:       transport.HTTPIdleTimeout,
 		MaxHeaderBytes:    transport.MaxRequestHead,
 		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelError),
-		ConnState: func(_ net.Conn, state http.ConnState) {
-			if state == http.StateClosed {
+		ConnState: func(conn net.Conn, state http.ConnState) {
+			switch state {
+			case http.StateIdle:
+				conn.(*webConn).answered()
+			case http.StateClosed:
 				quota.release()
+			default:
 			}
 		},
 	}
@@ -78,7 +90,7 @@ func (w *web) serve(conn net.Conn) {
 func (w *web) Accept() (net.Conn, error) {
 	select {
 	case conn := <-w.conns:
-		return conn, nil
+		return &webConn{Conn: conn, stopping: w.closed}, nil
 	case <-w.closed:
 		return nil, net.ErrClosed
 	}
