@@ -22,6 +22,7 @@ memory, so it cuts the path itself and sends about 600 bytes. Tiles stay, for th
 A proof costs 3 to 4 µs and a request 60 to 80 µs. In the profile of single requests, finding the proof was 7%;
 system calls were 25%, and most of the rest was TLS and `net/http`. So the target is met with eight proofs to a
 request, and **missed for single ones**. Nothing in the handler can mend that, and [no other server did](#a-leaner-server).
+[Pipelining](#single-proofs-again) later did, for the clients that use it.
 
 That profile also had 23% in TLS handshakes. The client kept 512 idle connections, too few for 256 requests that rotate
 over three replicas. It now keeps 1,024.
@@ -69,3 +70,67 @@ Sleeping was no better, and needs a clock and a constant.
 
 A bulk request holds the gate only while it computes, not while it writes. Otherwise one slow reader would stop all
 proofs. Unsent answers have a byte limit of their own.
+
+## Single proofs again
+
+These figures are from eight cores of a Zen 5 VM, while other work loaded the rest. The same program gave 17,000 to 40,000
+single proofs a CPU-second within half an hour, so only figures in one table compare. All are proofs per server CPU-second.
+
+A request took about 25 µs. Sending was 19% of that, receiving and polling 7%, the proof 7%, reading the request 8% and
+writing its header 7%. The rest was flat. With hundreds of connections, much of it is probably cache misses; the VM has no
+counters to confirm that.
+
+The benchmark's first measurement also pays once for 768 handshakes and for a heap that grows. In one profile, gathering
+huge pages was 9% of it. So it is often a fifth lower than the same measurement repeated at once.
+
+### What we tried
+
+Each cell has the range of three or four runs, made in turn.
+
+| | first 3 s | next 3 s | |
+| --- | --- | --- | --- |
+| As it was | 25,300 to 35,600 | 32,300 to 37,900 | |
+| No yield at the gate for a few proofs | 32,500 to 44,200 | 35,800 to 42,700 | kept |
+| and one timer for a connection, not one for each wait | 27,600 to 37,200 | 37,800 to 38,800 | no gain |
+| *Later:* as it was | 27,500 to 34,900 | 32,000 to 43,500 | |
+| No yield, and one mux for the API's paths, not two | 26,100 to 43,100 | 43,600 to 49,700 | kept |
+| and the client opens at most 32 connections to a replica | 45,500 to 49,300 | 42,600 to 50,100 | dropped |
+| and, in place of that, a loop of our own round `http.ReadRequest` | 42,100 to 51,900 | 50,700 to 58,700 | dropped |
+| *One run each:* as it was | 30,600 | 40,800 | |
+| HTTP/2 from `net/http` | 20,700 | 21,000 | dropped |
+
+- **HTTP/2** was our first guess, since its requests can share reads and writes. Go's server still spent 22% on writes, and
+  each request got a new goroutine, whose stack had to grow (11%), and went through several channels (13%).
+- **Fewer connections** would have met the target on paper. But that only throttles the benchmark's 256 auditors, who share a
+  client. Auditors on different machines gain nothing, and long polls would wait for a connection. A limit of 64 requests to an
+  office, for proofs alone, gave 36,400 and 40,600, and one of 32 gave 30,800 to 46,000.
+- **Our own loop** had none of a server's checks, and gained a fifth. With them it would be a second HTTP server.
+
+### Pipelining
+
+HTTP/1.1 lets a client send requests without waiting, and `net/http` answers them in order, but with a write for each.
+Now the connection holds those answers until no request is left. It does so only once its client has been seen to
+pipeline, and for at most 20 ms, so that a long poll keeps no earlier answer back.
+
+The first version sent what it held at each read, and gave 55,000 to 60,000. The kernel's counters showed one answer to a
+packet: TLS hands over one record to a read, and the client had made a record of each request. Now the connection first
+takes what TLS already has, and a packet has about six answers. That gave 72,000 and 73,400.
+
+Such a client never waits for the network, so its connection yields after each answer.
+
+Go's client does not pipeline, nor does curl. `audit` reads tiles and the rehearsal asks for up to 256 proofs at once, so neither
+needs it, and only the benchmark has a client that does. Its 256 auditors each ask for one proof, wait, and check it.
+
+| Six runs each, in turn; one of the old failed in its set-up | Before | After | A seal takes, p50 before / after |
+| --- | --- | --- | --- |
+| Our client, in the first 3 s | 24,200 to 26,200 | 18,700 to 30,600; median 28,500 | 1.7 to 2.1 / 1.3 to 3.1 ms |
+| A connection for each auditor | 29,100 to 37,500 | 36,600 to 42,300 | 1.7 to 2.2 / 2.3 to 2.8 ms |
+| 16 auditors to a connection, pipelined | 35,400 to 50,200 | 61,700 to 72,300 | 1.2 to 1.6 / 0.8 to 0.9 ms |
+
+An earlier series, with the yield after the work and only for over 4 KiB, ran while the machine was slower. Its rows went from
+17,200–25,500 to 20,700–27,500, from 25,300–34,900 to 29,200–42,400, and from 38,800–49,900 to 56,500–72,500. It may have
+cost larger requests 5%, so they yield before their work, as they did.
+
+So the target is met for single proofs that are pipelined, and **still missed without that**, except on a quiet machine
+that has warmed up. Without the yield, a seal waits about 1 ms longer in a flood of single proofs, and its p99 in
+the first row went from 19–33 ms to 24–70 ms.
