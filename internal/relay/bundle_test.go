@@ -87,7 +87,7 @@ func TestABusyOfficeIsNotSentTheSameBundleAgainAndAgain(t *testing.T) {
 	}
 }
 
-func TestALargeOfficesReplicasShareTheBundles(t *testing.T) {
+func TestALargeOfficesFollowersShareTheBundles(t *testing.T) {
 	s := firstRelay(t)
 	s.office(0).large = true
 	sendBundle(s)
@@ -99,7 +99,7 @@ func TestALargeOfficesReplicasShareTheBundles(t *testing.T) {
 	for _, bundle := range s.got(protocol.TopicBundle) {
 		used[bundle.replica] = true
 	}
-	if len(used) != 3 {
+	if len(used) != 2 || used[0] {
 		t.Errorf("three bundles went to %v", used)
 	}
 }

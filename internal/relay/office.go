@@ -16,7 +16,7 @@ type office struct {
 	index    int
 	large    bool
 	contact  int // the replica last heard from
-	turn     int // counts bundles, which a large office's replicas share
+	turn     int // counts bundles, which a large office's followers share
 	replicas []standing
 
 	queries  []parcel  // proof queries that wait for their bundle
@@ -58,11 +58,14 @@ func (o *office) pick(from int, now time.Duration) int {
 	return from % n
 }
 
-// pickForBundle returns the replica that opens a new bundle.
-func (o *office) pickForBundle(preferred int, now time.Duration) int {
-	if o.large {
-		o.turn = o.pick(o.turn+1, now)
-		return o.turn
+// pickForBundle returns the replica that opens a new bundle. The one that told of the
+// run most likely leads, and in a large office has enough to do.
+func (o *office) pickForBundle(told int, now time.Duration) int {
+	if !o.large {
+		return o.pick(told, now)
 	}
-	return o.pick(preferred, now)
+	if o.turn = o.pick(o.turn+1, now); o.turn == told {
+		o.turn = o.pick(o.turn+1, now)
+	}
+	return o.turn
 }
