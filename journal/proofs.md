@@ -22,7 +22,7 @@ memory, so it cuts the path itself and sends about 600 bytes. Tiles stay, for th
 A proof costs 3 to 4 µs and a request 60 to 80 µs. In the profile of single requests, finding the proof was 7%;
 system calls were 25%, and most of the rest was TLS and `net/http`. So the target is met with eight proofs to a
 request, and **missed for single ones**. Nothing in the handler can mend that, and [no other server did](#a-leaner-server).
-[Pipelining](#single-proofs-again) later did, for the clients that use it.
+We [tried again](#single-proofs-again) on a faster machine.
 
 That profile also had 23% in TLS handshakes. The client kept 512 idle connections, too few for 256 requests that rotate
 over three replicas. It now keeps 1,024.
@@ -106,20 +106,20 @@ Each cell has the range of three or four runs, made in turn.
   office, for proofs alone, gave 36,400 and 40,600, and one of 32 gave 30,800 to 46,000.
 - **Our own loop** had none of a server's checks, and gained a fifth. With them it would be a second HTTP server.
 
-### Pipelining
+### Pipelining, built and removed
 
 HTTP/1.1 lets a client send requests without waiting, and `net/http` answers them in order, but with a write for each.
-Now the connection holds those answers until no request is left. It does so only once its client has been seen to
-pipeline, and for at most 20 ms, so that a long poll keeps no earlier answer back.
+In `b6167dc` the connection held those answers until no request was left. It did so only once its client had been seen to
+pipeline, and for at most 20 ms, so that a long poll kept no earlier answer back.
 
 The first version sent what it held at each read, and gave 55,000 to 60,000. The kernel's counters showed one answer to a
-packet: TLS hands over one record to a read, and the client had made a record of each request. Now the connection first
-takes what TLS already has, and a packet has about six answers. That gave 72,000 and 73,400.
+packet: TLS hands over one record to a read, and the client had made a record of each request. Once the connection first
+took what TLS already had, a packet had about six answers. That gave 72,000 and 73,400.
 
-Such a client never waits for the network, so its connection yields after each answer.
+Such a client never waits for the network, so its connection yielded after each answer.
 
 Go's client does not pipeline, nor does curl. `audit` reads tiles and the rehearsal asks for up to 256 proofs at once, so neither
-needs it, and only the benchmark has a client that does. Its 256 auditors each ask for one proof, wait, and check it.
+needs it, and only the benchmark had a client that did (`c28cc54`). Its 256 auditors each asked for one proof, waited, and checked it.
 
 | Six runs each, in turn; one of the old failed in its set-up | Before | After | A seal takes, p50 before / after |
 | --- | --- | --- | --- |
@@ -131,6 +131,6 @@ An earlier series, with the yield after the work and only for over 4 KiB, ran wh
 17,200–25,500 to 20,700–27,500, from 25,300–34,900 to 29,200–42,400, and from 38,800–49,900 to 56,500–72,500. It may have
 cost larger requests 5%, so they yield before their work, as they did.
 
-So the target is met for single proofs that are pipelined, and **still missed without that**, except on a quiet machine
-that has warmed up. Without the yield, a seal waits about 1 ms longer in a flood of single proofs, and its p99 in
+That met the target for a client that nobody has, and it leant on how `net/http` happens to read. A client that can pipeline can
+as well ask for eight proofs at once, for half the cost again. So it went. Without the yield, a seal waits about 1 ms longer in a flood of single proofs, and its p99 in
 the first row went from 19–33 ms to 24–70 ms.

@@ -38,30 +38,6 @@ func TestProofsOfEveryBallot(t *testing.T) {
 	}
 }
 
-func TestAReaderChecksASingleProof(t *testing.T) {
-	n := start(t, 40)
-	log, queries := fill(n.Manifest, town, 40)
-	seal := n.SealLog(log)
-	forged := *seal.Seal
-	forged.Root[0]++
-	err := n.Client().Read(t.Context(), town, func(r public.Reader) error {
-		if proof, err := r.Proof(&forged, queries[7]); err == nil {
-			t.Errorf("%v passed for another root", proof)
-		}
-		if proof, err := r.Proof(seal.Seal, public.Query{Run: queries[7].Run}); proof != nil || err != nil {
-			t.Errorf("a token that cast nothing got %v, %v", proof, err)
-		}
-		proof, err := r.Proof(seal.Seal, queries[7])
-		if proof == nil || proof.Ballot.Token != queries[7].Token {
-			t.Errorf("got %v", proof)
-		}
-		return err
-	})
-	if err != nil {
-		t.Error(err)
-	}
-}
-
 func TestClientGoesOnPastDeadAndLyingReplicas(t *testing.T) {
 	n := start(t, 300)
 	log, queries := fill(n.Manifest, town, 300)

@@ -43,10 +43,6 @@ func Grows(name string) bool {
 
 func runName(dir string, run shuffle.RunID) string { return dir + run.String() }
 
-func proofName(q Query) string {
-	return runName(proofsName+"/", q.Run) + "/" + hex.EncodeToString(q.Token[:])
-}
-
 func referendumName(m *federation.Manifest, referendum int, name string) string {
 	return referendumDir + m.Referenda[referendum].ID + "/" + name
 }

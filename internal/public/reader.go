@@ -99,19 +99,6 @@ func (r Reader) Checkpoint(seal *record.Seal) ([]byte, error) {
 	})
 }
 
-// Proof returns the proof of one ballot in the log behind a seal, or nil if the
-// office does not find it. An archive holds no proofs.
-func (r Reader) Proof(seal *record.Seal, q Query) (*record.Inclusion, error) {
-	name := referendumName(r.Manifest, seal.Referendum, proofName(q))
-	return read(r, name, maxProofsSize, func(body []byte) (*record.Inclusion, error) {
-		proofs, err := openProofs(seal, []Query{q}, body)
-		if err != nil {
-			return nil, err
-		}
-		return proofs[0], nil
-	})
-}
-
 // Transcript returns the encoded transcript of a batch.
 func (r Reader) Transcript(batch *record.Batch) ([]byte, error) {
 	return r.hashed(runName(transcriptDir, batch.Run), batch.Transcript)

@@ -65,13 +65,9 @@ func newWeb(handler http.Handler, quota *quota, log *slog.Logger) *web {
 		IdleTimeout:       transport.HTTPIdleTimeout,
 		MaxHeaderBytes:    transport.MaxRequestHead,
 		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelError),
-		ConnState: func(conn net.Conn, state http.ConnState) {
-			switch state {
-			case http.StateIdle:
-				conn.(*webConn).answered()
-			case http.StateClosed:
+		ConnState: func(_ net.Conn, state http.ConnState) {
+			if state == http.StateClosed {
 				quota.release()
-			default:
 			}
 		},
 	}
@@ -90,7 +86,7 @@ func (w *web) serve(conn net.Conn) {
 func (w *web) Accept() (net.Conn, error) {
 	select {
 	case conn := <-w.conns:
-		return &webConn{Conn: conn, stopping: w.closed}, nil
+		return conn, nil
 	case <-w.closed:
 		return nil, net.ErrClosed
 	}
