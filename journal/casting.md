@@ -33,8 +33,8 @@ halves were swapped, and the code was 0ccb93f.
 | The rest of opening it, mostly key derivation | 11% |
 | Applying, receipts, sealing the replies, Raft and TLS | 26% |
 
-The replicas are also idle for about a tenth of the time. A thread in `fsync` keeps its Go processor until the runtime
-notices, and a replica on one core has no other: it syncs 55 to 90 times a second, for a millisecond or more
+The replicas were also idle for about a tenth of the time. A thread in `fsync` kept its Go processor until the runtime
+noticed, and a replica on one core has no other: it syncs 55 to 90 times a second, for a millisecond or more
 each. And bundles go to the replicas in turn, so the slowest core sets the pace.
 
 | Change | Result |
@@ -55,8 +55,30 @@ What is left:
   then one faulty replica could put a forged ballot under a majority's seal. We keep the check.
 - Derive HPKE's constant hashes once, and without allocating. Neither `crypto/hpke` nor circl allows it, so it needs our own
   HPKE, for part of 11%.
-- Sync through the kernel's asynchronous interface, which would free the processor. It is raw system calls on the path
-  that every receipt rests on, for a tenth at most.
+
+### A second try, on Zen 5
+
+Here etcd makes up to 21,500 puts a second, so twice that leaves 68 µs for a ballot. It took 84, and 57 of those are the
+libraries' curve arithmetic: X25519 once at 23.5 µs, and a signature three times at 11.3. We found 2 µs and the idle time.
+
+| Alternating runs | Ballots/s | µs a ballot | Replicas busy | etcd puts/s | Ratio |
+| --- | --- | --- | --- | --- | --- |
+| 7e587e1 | 30,700; 30,700; 33,000 | 91; 92; 87 | 93 to 97% | 19,200; 20,400; 19,000 | 1.60; 1.51; 1.74 |
+| 775ef2b | 33,300; 35,800; 28,800 | 89; 83; 99 | 93 to 100% | 17,500; 16,600; 13,700 | 1.91; 2.16; 2.10 |
+| 7e587e1, on a busier host | 21,500; 27,600; 26,600 | 128; 100; 103 | 89 to 93% | 15,300; 15,200; 15,600 | 1.40; 1.82; 1.71 |
+| with the same changes | 24,900; 23,800; 24,900 | 111; 119; 114 | 83 to 99% | 14,500; 17,500; 16,500 | 1.72; 1.36; 1.51 |
+
+**The target is still missed.** The two ratios above 2 came when etcd was slow. Against its 21,500, our best run is 1.67.
+
+| Change | Result |
+| --- | --- |
+| Tell the runtime that `fsync` will block, so that it hands the processor on at once (bd2cb67) | The busiest replica went from 93 to 97% busy to 94 to 100%. It needs `go:linkname`, to two functions that the runtime promises to keep. Small offices pay nothing: three pairs of the town, each pair run at once, gave 706, 579 and 710 ballots a CPU-second against 715, 571 and 713. Kept |
+| Hash a token twice at a replica and not four times, and test a crowd's tokens once (9262c55) | About 2 µs by the profile, which runs cannot resolve. Old and new at once on the same cores took 120 and 121 µs, then 115 and 108. Kept |
+| A build guided by a profile | The cost outside curve arithmetic was 0.49 and 0.43 of that inside, against 0.47 and 0.51. Within the noise, and a profile goes stale. Dropped |
+| `GOAMD64=v3` | 11.2 µs a signature against 11.3, and X25519 23.5 against 24.1. Dropped |
+| X25519 from the standard library, from curve25519-voi, or through its vectorised Edwards form | 34 µs each, against circl's 24. Dropped |
+| narya-ed25519, for signatures with AVX-512 | Not tried: our module proxy does not serve it |
+| Sync through the kernel's asynchronous interface | Not tried: the first row frees the processor with the same `fsync` |
 
 ### How long a batch of signatures should be
 
@@ -118,3 +140,28 @@ All 16 seals were out 0.24 s after the close.
 Memory was the surprise: 600 bytes more for each ballot, where a restarted replica peaked at 644 MB in all. The collector
 was set to let the heap triple between cycles, which suits a small office, and yet it took under 1% of the CPU here, since
 ballots hold no pointers. d1ecf99 bounds that garbage. The table is from before it; after it the peak was 682 MB.
+
+### Why the cost seemed to rise on Zen 5
+
+One run there rose from 91 to 102 µs for casting and from 63 to 82 for issuing, and peaked at 1,026 MB. We suspected the bound on
+garbage. `--dir` now keeps a CPU and a heap profile of every step, and they show four things.
+
+- **Casting's rise was the host's.** X25519, whose work is fixed, swings by as much from step to step, and with the total.
+- **Issuing's rise is mostly the virtual machine's.** A step writes 1.1 GB of logs, and `pwrite` went from 5 to 13 µs a ballot. Plain `dd`
+  does the same, from 0.3 to 2.7 s a GB, with 90% of that in zeroing new pages for the page cache. We take it that the host backs them on first use.
+- **The collector adds a little:** 3.3 µs to issuing and 1.5 to casting, since each cycle visits every batch. So the guess was mostly wrong, and the bound stays.
+- **The peak is the leader's.** While it issues, about 300 MB of transcripts and frames of ended runs stay reachable, where a follower's whole heap is 50 MB at the first step.
+
+| Change | Result |
+| --- | --- |
+| Allocate the ballots of up to 64 batches together (775ef2b) | The collector's rise is 2 µs in issuing and 1 in casting, in one profiled run. Kept |
+| Drop all but the log's last 64 MB from the page cache | `pwrite` stays at 2 to 3 µs, and issuing went from 58 to 54. But a restart reads the disk, and took 7.4 s against 2.2. On a slower disk that would miss its 10 s. Dropped |
+| An ended run lets go of its shuffle and transcript, and a link's buffer doubles as it grows | The last row below. Growing that buffer had been half of all that issuing allocated |
+
+Each figure is the first step and the last, of ten. The last two rows ran alternately.
+
+| Code | Issuing, µs | Casting, µs | Peak, MB | Restart, s | Seal, s |
+| --- | --- | --- | --- | --- | --- |
+| 7e587e1 | 75, 74 | 91, 93 | 1,033 | 2.1 | 0.22 |
+| 775ef2b | 62, 69; 51, 69; 59, 59 | 116, 111; 88, 105; 94, 86 | 1,012; 1,046; 1,080 | 2.7; 2.5; 2.5 | 0.19 to 0.22 |
+| and the last change | 54, 55; 60, 64; 47, 58 | 104, 87; 93, 101; 89, 93 | 712; 695; 703 | 2.5; 3.1; 3.0 | 0.18 to 0.20 |
