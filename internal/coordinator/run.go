@@ -252,6 +252,7 @@ func (r *run) end() {
 		r.c.queue.Ended(len(r.members), len(r.members)-r.shuffle.Members().Len())
 	}
 	delete(r.c.runs, r.id)
+	r.shuffle, r.decoded = nil, decoded{} // megabytes, and a voter may still point here
 	r.c.stale = true
 	for _, v := range r.members {
 		r.c.unpark(v.next)

@@ -3,6 +3,7 @@ package transport
 import (
 	"errors"
 	"net"
+	"slices"
 	"sync"
 	"time"
 )
@@ -190,6 +191,9 @@ func (b *buffer) len() int {
 func (b *buffer) append(p []byte) *buffer {
 	if b == nil {
 		b = buffers.Get().(*buffer)
+	}
+	if len(p) > cap(b.bytes)-len(b.bytes) { // append alone would copy a long message five times
+		b.bytes = slices.Grow(b.bytes, max(len(p), len(b.bytes)))
 	}
 	b.bytes = append(b.bytes, p...)
 	return b
