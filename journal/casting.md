@@ -33,8 +33,8 @@ halves were swapped, and the code was 0ccb93f.
 | The rest of opening it, mostly key derivation | 11% |
 | Applying, receipts, sealing the replies, Raft and TLS | 26% |
 
-The replicas were also idle for about a tenth of the time. A thread in `fsync` kept its Go processor until the runtime
-noticed, and a replica on one core has no other: it syncs 55 to 90 times a second, for a millisecond or more
+The replicas are also idle for about a tenth of the time. A thread in `fsync` keeps its Go processor until the runtime
+notices, and a replica on one core has no other: it syncs 55 to 90 times a second, for a millisecond or more
 each. And bundles go to the replicas in turn, so the slowest core sets the pace.
 
 | Change | Result |
@@ -59,7 +59,7 @@ What is left:
 ### A second try, on Zen 5
 
 Here etcd makes up to 21,500 puts a second, so twice that leaves 68 µs for a ballot. It took 84, and 57 of those are the
-libraries' curve arithmetic: X25519 once at 23.5 µs, and a signature three times at 11.3. We found 2 µs and the idle time.
+libraries' curve arithmetic: X25519 once at 23.5 µs, and a signature three times at 11.3. We found 2 µs.
 
 | Alternating runs | Ballots/s | µs a ballot | Replicas busy | etcd puts/s | Ratio |
 | --- | --- | --- | --- | --- | --- |
@@ -72,13 +72,13 @@ libraries' curve arithmetic: X25519 once at 23.5 µs, and a signature three time
 
 | Change | Result |
 | --- | --- |
-| Tell the runtime that `fsync` will block, so that it hands the processor on at once (bd2cb67) | The busiest replica went from 93 to 97% busy to 94 to 100%. It needs `go:linkname`, to two functions that the runtime promises to keep. Small offices pay nothing: three pairs of the town, each pair run at once, gave 706, 579 and 710 ballots a CPU-second against 715, 571 and 713. Kept |
+| Tell the runtime that `fsync` will block, so that it hands the processor on at once (bd2cb67) | The busiest replica went from 93 to 97% busy to 94 to 100%. Small offices pay nothing: three pairs of the town, each pair run at once, gave 706, 579 and 710 ballots a CPU-second against 715, 571 and 713. Removed: it reached into the runtime with `go:linkname`, on the path that every receipt rests on, for a gain that only this benchmark could see |
 | Hash a token twice at a replica and not four times, and test a crowd's tokens once (9262c55) | About 2 µs by the profile, which runs cannot resolve. Old and new at once on the same cores took 120 and 121 µs, then 115 and 108. Kept |
 | A build guided by a profile | The cost outside curve arithmetic was 0.49 and 0.43 of that inside, against 0.47 and 0.51. Within the noise, and a profile goes stale. Dropped |
 | `GOAMD64=v3` | 11.2 µs a signature against 11.3, and X25519 23.5 against 24.1. Dropped |
 | X25519 from the standard library, from curve25519-voi, or through its vectorised Edwards form | 34 µs each, against circl's 24. Dropped |
-| narya-ed25519, for signatures with AVX-512 | Not tried: our module proxy does not serve it |
-| Sync through the kernel's asynchronous interface | Not tried: the first row frees the processor with the same `fsync` |
+| narya-ed25519, for signatures with AVX-512 | Not tried: we could not get the module |
+| Sync through the kernel's asynchronous interface | Not tried: it could gain no more than the first row |
 
 ### How long a batch of signatures should be
 
@@ -122,6 +122,12 @@ CPU-second, and a p99 of 2.20 against 2.22 s.
 | A table of where each section of the roll starts (1e3506e) | A lookup among a million takes 0.3 to 0.9 µs, against 1.2 to 1.6. It costs a byte a voter. Kept |
 | Multiproofs read from the tree's levels, without recursion (1e3506e) | 4 to 7 µs an invitation, against 11 to 12. Kept |
 
+### The surge
+
+The capital's surge is 6,300 voters a second. On nine machines its p99 had been 5.30, 1.90 and 1.74 s, and we took the slow run for one on cold machines. On slower machines every run was slow, 4.1 to 7.2 s,
+first or not. The leader's two cores were full, where a follower had room. Of its time, commits and vectors took 13%, the pads of rebuilt keys 9%, and opening its third of the bundles 9%.
+Only the last can go elsewhere, so relays now send a large office's bundles to its followers (97dde0c).
+
 ## Growth
 
 `go run ./internal/benchmark growth --referenda 16 --cores 2` fills one office in ten steps. Its 2 million ballots are those
@@ -156,7 +162,7 @@ garbage. `--dir` now keeps a CPU and a heap profile of every step, and they show
 | --- | --- |
 | Allocate the ballots of up to 64 batches together (775ef2b) | The collector's rise is 2 µs in issuing and 1 in casting, in one profiled run. Kept |
 | Drop all but the log's last 64 MB from the page cache | `pwrite` stays at 2 to 3 µs, and issuing went from 58 to 54. But a restart reads the disk, and took 7.4 s against 2.2. On a slower disk that would miss its 10 s. Dropped |
-| An ended run lets go of its shuffle and transcript, and a link's buffer doubles as it grows | The last row below. Growing that buffer had been half of all that issuing allocated |
+| An ended run lets go of its shuffle and transcript, and a link's buffer doubles as it grows (9f7f3b6) | The last row below. Growing that buffer had been half of all that issuing allocated |
 
 Each figure is the first step and the last, of ten. The last two rows ran alternately.
 
