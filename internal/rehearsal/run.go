@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"sync"
 
@@ -27,6 +28,8 @@ const (
 	// lateHeal is how far off a heal may be for the run to wait for it, so that
 	// it can see what a replica says once it is back.
 	lateHeal = 10
+	// noticedStep is the least change of the machine's clock that the report mentions.
+	noticedStep = 0.1
 )
 
 // A run is one machine's part of a rehearsal.
@@ -151,6 +154,9 @@ func (r *run) vote(ctx context.Context, published func(*record.SignedSeal)) {
 	r.say("Voting is open, and closes after %g s.", r.Scenario.LastClose())
 	before := r.Fleet.Usage()
 	r.awaitTotals(ctx, published)
+	if step := r.Clock.Step().Seconds(); math.Abs(step) > noticedStep {
+		r.note("the clock of machine %d was set by %+.1f s during the vote, so its offices closed at another time than its voters and checks expected", r.Machine, step)
+	}
 	for id, after := range r.Fleet.Usage() {
 		cost := report.ReplicaCost{Office: id.Office, Replica: id.Replica, CPU: after.CPU - before[id].CPU, PeakRSS: after.PeakRSS}
 		r.update(func(p *report.Partial) { p.Replicas = append(p.Replicas, cost) })

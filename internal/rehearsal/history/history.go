@@ -148,6 +148,12 @@ func NewClock(opens time.Time) Clock {
 // Now returns the seconds since the opening, rounded up to a microsecond.
 func (c Clock) Now() float64 { return math.Ceil(time.Since(c.opens).Seconds()*1e6) / 1e6 }
 
+// Step returns by how much the machine's time of day has been set forward since NewClock.
+func (c Clock) Step() time.Duration {
+	now := time.Now()
+	return now.Round(0).Sub(c.opens.Round(0)) - now.Sub(c.opens)
+}
+
 // At returns the moment at which the clock reads seconds.
 func (c Clock) At(seconds float64) time.Time { return c.opens.Add(scenario.Duration(seconds)) }
 
