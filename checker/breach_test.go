@@ -171,6 +171,22 @@ var breaches = []struct {
 		r.receiptAlone(alone)
 		r.dropReceipts(func(v *voter, _ ballot) bool { return v != alone })
 	}},
+	{ruleWhole, "in parts of [1 ", func(r *record) {
+		// Even a bundle that must be split keeps each lane together.
+		run := find(r.voter(), "issued").Run
+		r.rewriteLog(func(log [][]byte) [][]byte {
+			i := slices.IndexFunc(log, func(entry []byte) bool { return entry[1] == 1 && bytes.Equal(entry[2:34], run) })
+			log[i] = slices.Concat(log[i][:66], be32(maxBundle + 1)[2:], make([]byte, 16*(maxBundle+1)))
+			return log
+		})
+		r.receiptAlone(r.voter())
+	}},
+	{ruleCrowd, "refused as no crowd", func(r *record) {
+		r.happens(event{What: "refused", Detail: "no_crowd", Ballot: find(r.voter(), "cast").Ballot})
+	}},
+	{ruleCrowd, "refused as no crowd", func(r *record) { r.happens(event{What: "retrying", Detail: "refused: no crowd"}) }},
+	{ruleCrowd, "among only 1 ballots", func(r *record) { r.thinBatch(1) }},
+	{ruleCrowd, "among only 9 ballots", func(r *record) { r.thinBatch(r.m.floor/2 - 1) }},
 	{ruleWithheld, "was withheld", func(r *record) { r.happens(event{What: "failed", Detail: "it was kept back"}) }},
 	{ruleStatus, "two leaders", func(r *record) {
 		r.answers(5, province, "/v1/status", []byte(`{"leader":1,"term":9}`))
@@ -223,6 +239,14 @@ func TestOnlyAFaultAtItsOfficeOrRelayExcusesALostBatch(t *testing.T) {
 	}
 }
 
+func TestHalfTheFloorIsACrowd(t *testing.T) {
+	r := load(t)
+	r.thinBatch(r.m.floor / 2)
+	if found := r.check(); found.broken[ruleCrowd] > 0 {
+		t.Error(found.examples[ruleCrowd])
+	}
+}
+
 func flipLast(b []byte) { b[len(b)-1] ^= 1 }
 
 // receiptAlone gives a voter the receipt of a bundle that has only their ballot.
@@ -255,6 +279,20 @@ func (r *record) loseBatch() {
 		return slices.DeleteFunc(log, func(entry []byte) bool { return entry[1] == 2 && key(entry[2:]) == run })
 	})
 	r.dropReceipts(func(_ *voter, b ballot) bool { return b.run() == run })
+}
+
+// thinBatch leaves so many ballots of the voter's run in the log, their own among them.
+func (r *record) thinBatch(ballots int) {
+	run := key(find(r.voter(), "issued").Run)
+	r.rewriteLog(func(log [][]byte) [][]byte {
+		return slices.DeleteFunc(log, func(entry []byte) bool {
+			if entry[1] != 2 || key(entry[2:]) != run || r.isVotersBallot(entry) {
+				return false
+			}
+			ballots--
+			return ballots <= 0
+		})
+	})
 }
 
 // refusedAs gives a voter of town A whose last refusal is of a kind.

@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-// maxBundle is the most envelopes in a bundle. More are split evenly; see docs/network.md.
+// maxBundle is the most envelopes in a bundle. More are split by whole lanes; see docs/network.md.
 const maxBundle = 512
 
 // bundle is the tree of casts that a receipt leads to.
@@ -16,10 +16,10 @@ type bundle struct {
 
 // passage is what became of the ballots that a run's members deposited.
 type passage struct {
-	began        float64     // the first deposit
-	taken, lost  map[int]int // by referendum, how many the office took and how many it did not
-	sent, saved  int         // in all referenda
-	receiptsFrom map[bundle]int
+	began        float64                // the first deposit
+	taken, lost  map[int]int            // by referendum, how many the office took and how many it did not
+	sent         int                    // in all referenda
+	receiptsFrom map[int]map[bundle]int // by referendum
 }
 
 // passages follows the deposits of every member, also of one who vanished or cheated.
@@ -34,17 +34,19 @@ func (t *town) passages() map[key]*passage {
 			}
 			p := runs[b.run()]
 			if p == nil {
-				p = &passage{began: at, taken: map[int]int{}, lost: map[int]int{}, receiptsFrom: map[bundle]int{}}
+				p = &passage{began: at, taken: map[int]int{}, lost: map[int]int{}, receiptsFrom: map[int]map[bundle]int{}}
 				runs[b.run()] = p
 			}
 			p.began = min(p.began, at)
 			p.sent++
 			if hasReceipt {
-				p.receiptsFrom[from]++
+				if p.receiptsFrom[b.referendum()] == nil {
+					p.receiptsFrom[b.referendum()] = map[bundle]int{}
+				}
+				p.receiptsFrom[b.referendum()][from]++
 			}
 			switch {
 			case hasReceipt || log.has(b):
-				p.saved++
 				p.taken[b.referendum()]++
 			case log.ballots[b.token()] == nil: // and so no second device came first
 				p.lost[b.referendum()]++
@@ -59,11 +61,12 @@ func (t *town) passages() map[key]*passage {
 // since it has the size of its bundle.
 func (t *town) checkBundles() {
 	for run, p := range t.passages() {
-		sent := max(p.sent, t.tokensOf(run)) // a history may lack some members
-		parts := (sent + maxBundle - 1) / maxBundle
-		t.hold(ruleWhole, len(p.receiptsFrom) <= parts, t.name, "the receipts of run %x are in parts of %v", run, slices.Sorted(maps.Values(p.receiptsFrom)))
-		for from := range p.receiptsFrom {
-			t.hold(ruleWhole, from.size >= sent/parts-(sent-p.saved), t.name, "a bundle of %d came from run %x, which saved %d deposits", from.size, run, p.saved)
+		if max(p.sent, t.tokensOf(run)) <= maxBundle { // a history may lack some members
+			t.checkWhole(run, p, slices.Collect(maps.Keys(p.taken))...)
+		} else {
+			for q := range p.taken {
+				t.checkWhole(run, p, q)
+			}
 		}
 		for q := range p.taken {
 			t.hold(ruleDeposit, p.lost[q] == 0, t.at(slot{t.office, q}), "%d deposits of run %x's members are counted, and %d are not", p.taken[q], run, p.lost[q])
@@ -74,6 +77,21 @@ func (t *town) checkBundles() {
 				t.note("batches whose ballots missed the close after a fault")
 			}
 		}
+	}
+}
+
+// checkWhole checks that a run's deposits in some referenda came in one bundle.
+func (t *town) checkWhole(run key, p *passage, referenda ...int) {
+	saved, parts := 0, map[bundle]int{}
+	for _, q := range referenda {
+		saved += p.taken[q]
+		for from, receipts := range p.receiptsFrom[q] {
+			parts[from] += receipts
+		}
+	}
+	t.hold(ruleWhole, len(parts) <= 1, t.name, "the receipts of run %x in referenda %v are in parts of %v", run, referenda, slices.Sorted(maps.Values(parts)))
+	for from := range parts {
+		t.hold(ruleWhole, from.size >= saved, t.name, "a bundle of %d came from run %x, which saved %d deposits in referenda %v", from.size, run, saved, referenda)
 	}
 }
 

@@ -35,6 +35,7 @@ const (
 	ruleRelay       rule = "relay"
 	ruleDeposit     rule = "deposit"
 	ruleWhole       rule = "whole"
+	ruleCrowd       rule = "crowd"
 	ruleWithheld    rule = "withheld"
 	ruleStatus      rule = "status"
 
@@ -45,7 +46,7 @@ const (
 var rules = []rule{
 	ruleSigned, ruleReceipt, ruleSaved, ruleProof, ruleEligible, ruleOneToken, ruleCountedOnce, ruleNoStuffing,
 	ruleAsChosen, ruleExact, ruleFinal, ruleWaits, ruleHours, ruleNoCount, ruleRefusal, ruleTold, ruleOutcome,
-	ruleFloor, ruleBlame, ruleUnlinked, ruleRelay, ruleDeposit, ruleWhole, ruleWithheld, ruleStatus,
+	ruleFloor, ruleBlame, ruleUnlinked, ruleRelay, ruleDeposit, ruleWhole, ruleCrowd, ruleWithheld, ruleStatus,
 }
 
 // maxExamples is how many findings of one rule are spelt out.

@@ -12,6 +12,9 @@ const firstFinalCode = 9
 
 // checkRefusal checks that a final refusal tells the truth.
 func (t *town) checkRefusal(v *visit, e event) {
+	if e.noCrowd() {
+		return // checkCrowd reports it, final or not
+	}
 	t.hold(ruleRefusal, e.Final == (slices.Index(refusalCodes, e.Detail) >= firstFinalCode), v, "the client mistook whether %s is final", e.Detail)
 	if e.Signed != nil || e.Ballot == nil {
 		t.checkSignedRefusal(v, e)

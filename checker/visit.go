@@ -133,6 +133,7 @@ func (t *town) checkVisit(v *visit) {
 	t.checkTold(v)
 	t.checkAnswered(v)
 	t.checkRelayedLeg(v)
+	t.checkCrowd(v)
 	t.noteService(v, receipts)
 }
 
