@@ -85,7 +85,9 @@ The first version (`7e587e1`) let a refused voter come again and cast alone, so 
 | After the bundle, the relay sends each envelope alone. A saved ballot got its receipt and a blank was refused, which showed who had chosen | Both are refused, and a bundle of blanks waits for the log like any other |
 
 A second review, of `af7a773`, found that blanks were too good a crowd. Only those who chose come back after a *withheld*, so the relay learns who left a blank, and sends
-its victim with those. Blanks now help only a bundle that lacks at most seven members. It also timed a lone ballot by stalling, so any failure now brings the pause.
+its victim with those. Blanks now help only a bundle that lacks at most seven members. It also timed a lone ballot by stalling, so a stall now brings the pause too.
+At first every failure did, and a third review lost 6 late ballots of 8 to a relay's crash 10 s before the close. That review also showed what is left: with at most eight who chose, a relay can still
+have one ballot sealed alone, and the threshold tells it whether one member chose at all.
 The rule has a price that we accept: 16 members of 30 who deposit junk cost the other 14 their vote. So many could also unmask them.
 
 Reading that code again showed a second loss. A relay could answer with a spare of junk and send no bundle, and its voters would wait for ever.

@@ -262,7 +262,8 @@ func (s *Session) check(l *leg, line *line, err error) {
 
 // fail gives up a line and arranges the next dial.
 func (s *Session) fail(l *leg, line *line, cause error) {
-	timed := errors.Is(cause, errSpoilt) || line == s.relayed.chosen && s.sentAlone()
+	// An office can bring these about. A relay's crash is not worth a pause, which may outlast the vote.
+	timed := errors.Is(cause, errSpoilt) || line == s.relayed.chosen && s.sentAlone() && (errors.Is(cause, errNoNews) || s.pause > 0)
 	switch line {
 	case s.named.chosen:
 		s.startOver()

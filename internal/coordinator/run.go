@@ -128,9 +128,7 @@ func (r *run) answer(v *voter, frame []byte) {
 // left takes the end of a member's connection. It shows that voters drop out here,
 // so the silence of others need not be delay.
 func (r *run) left(v *voter) {
-	if v.pending {
-		r.watch.trustUntil = 0
-	}
+	r.watch.sawLeaver = r.watch.sawLeaver || v.pending
 	r.stopAwaiting(v)
 }
 

@@ -60,6 +60,7 @@ func (v *voter) takes() time.Duration {
 // A stopwatch times the answers to one step.
 type stopwatch struct {
 	trustUntil time.Duration // silence most likely means delay, as nobody has dropped out here
+	sawLeaver  bool          // in this step, so that holds only while the run needs the silent for its floor
 	final      bool          // whoever is cut may find no other batch, so the slack counts twice
 	began      time.Duration
 	slowUntil  time.Duration // a batch that can do without its slow members waits no longer for them
@@ -143,7 +144,10 @@ func (s *stopwatch) deadline(members []*voter) time.Duration {
 		longest += s.slack()
 	}
 	due := s.began + longest + s.slack()
-	return max(due, min(due+stall, s.trustUntil), s.notBefore)
+	if !s.sawLeaver || s.answers < s.floor {
+		due = max(due, min(due+stall, s.trustUntil))
+	}
+	return max(due, s.notBefore)
 }
 
 // answerTime returns how long a member needs to hear through the relay and answer.

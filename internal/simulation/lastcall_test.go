@@ -312,3 +312,48 @@ func TestSilenceIsNotWaitedOutOnceAMemberHasLeft(t *testing.T) {
 		}
 	}
 }
+
+func TestAFinalBatchAtTheFloorWaitsForALateMemberThoughAnotherHasLeft(t *testing.T) {
+	t.Parallel()
+	s := newTown(t, 1, 200, 14*time.Second)
+	voters := addHonest(s, townMixing.Floor, time.Second, 2*time.Second)
+	leaver := arriving(s, time.Second, 20*time.Millisecond)
+	leaver.Returns, leaver.Watch = time.Hour, func(v *simulation.Voter, p voter.Progress) {
+		if p.Stage == voter.Invited {
+			v.Vanish()
+		}
+	}
+	s.WrapSession = func(v *simulation.Voter, session simulation.Session) simulation.Session {
+		if v == voters[0] {
+			return &dawdler{Session: session, after: []protocol.Kind{protocol.KindInvitation}, wait: time.Second}
+		}
+		return session
+	}
+	if s.Run(30 * time.Second); s.Seal(leaf, 0).Ballots() != uint64(townMixing.Floor) {
+		t.Errorf("%d ballots are sealed", s.Seal(leaf, 0).Ballots())
+	}
+}
+
+// The pause that keeps an office from timing a lone ballot would outlast the vote.
+func TestALateBallotSurvivesItsRelayNearTheClose(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		s := newSimulation(t, simulation.Config{Seed: seed, Federation: newFederation(seed, 3, 24, 0, 1, time.Minute, time.Minute)})
+		first := addHonest(s, 24, time.Second, 2*time.Second)[0]
+		delete(first.Choices, 1)
+		s.Run(55 * time.Second)
+		var relay *federation.ReplicaID
+		plan := first.Plan
+		plan.Arrives, plan.Choices, plan.Watch = 0, voter.Choices{1: 0}, func(_ *simulation.Voter, p voter.Progress) {
+			if p.Stage == voter.Cast {
+				relay = &p.Replica
+			}
+		}
+		s.AddVoter(plan).Wallet = first.Wallet
+		s.RunUntil(time.Minute, func() bool { return relay != nil })
+		s.Offices[relay.Office][relay.Replica].Kill()
+		if s.Run(time.Minute); s.Seal(leaf, 1).Ballots() != 24 {
+			t.Errorf("seed %d: %d ballots are sealed", seed, s.Seal(leaf, 1).Ballots())
+		}
+	}
+}
