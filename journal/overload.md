@@ -102,3 +102,20 @@ the load generator's descriptors, which spared the office some load.
 A short surge is still queued. At 220 voters a second, and 660 for 10 s, nobody was refused in five runs. Their
 `service_s.p99` was 2.1 to 3.9 s, and 2.1 to 6.9 s in five runs before. `BenchmarkLeg` shows no cost beyond its noise: 529 to 740 µs
 a connection at 1,000 a second, and 568 to 673 µs before. The capital itself was not part of these runs.
+
+## A surge that never ended
+
+With its relays on machines of one core, the capital did not recover from its surge. It served about 1,200 voters a second from then on, and stranded a third of all. On larger machines we had never seen it.
+
+The history showed that runs had gone to 2 or 3 relays in each 4 s, of 18. The leader stayed with a relay as long as any waiting voter had dialled it, and with a backlog somebody always had. So 64 runs
+queued at one core, each took 5 s, and that kept the backlog up. Now a relay with six runs is passed over whatever that wastes, and an office with a backlog names no relay ahead.
+The same seed then served everybody, at a p99 of 4.09 s.
+
+## Tokens just before the close
+
+The checker's `overload` had five batches issued in the last 300 ms that are allowed, whose bundles then took over a second. All 471 deposits were refused as *closed*.
+
+| option | the same seed |
+| --- | --- |
+| Stop issuing earlier, by four times the log's delay | One batch was still lost, since the delay was in opening the bundle. A margin that covered it would have voided about eight batches that did count |
+| **The close waits up to 3 s for the bundle of an issued run** | None was lost. Those ballots were deposited in time, and no other passes meanwhile. It delays a total only where a bundle is late |

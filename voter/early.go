@@ -51,7 +51,7 @@ func (s *Session) dropEarly() {
 // keepRelay makes the relayed leg's connection the early one of the next run.
 func (s *Session) keepRelay() {
 	l := &s.relayed
-	s.early = &early{line: line{link: l.chosen.link, dialled: s.now}, relay: l.servers[l.chosen.server], open: true, reach: s.reach}
+	s.early = &early{line: line{link: l.chosen.link, dialled: l.chosen.dialled}, relay: l.servers[l.chosen.server], open: true, reach: s.reach}
 	l.lines = nil
 	l.close()
 }
@@ -70,7 +70,6 @@ func (s *Session) useEarly() {
 	s.early, l.next = nil, l.after(0)
 	l.add(&e.line, s.now)
 	if e.open {
-		e.dialled = s.now - e.reach
-		s.relayConnected(&e.line)
+		s.relayConnected(&e.line, e.reach)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"referendum/federation"
 	"referendum/internal/wire"
@@ -37,9 +38,9 @@ func (s *Session) allowFallbacks() {
 	s.expectNews()
 }
 
-func (s *Session) relayConnected(line *line) {
+func (s *Session) relayConnected(line *line, reach time.Duration) {
 	s.relayed.choose(line)
-	s.reach = s.now - line.dialled
+	s.reach = reach
 	line.deadline = s.now + protocol.RelaySilence + s.reach
 	s.expectNews()
 	s.relayed.send(protocol.Watch{Office: s.config.Office, Run: s.run}.Frame())

@@ -125,7 +125,7 @@ func (s *Session) Start(now time.Duration) []Effect {
 func (s *Session) Connected(now time.Duration, link Link) []Effect {
 	s.now = now
 	if line := s.relayed.find(link); line != nil {
-		s.relayConnected(line)
+		s.relayConnected(line, now-line.dialled)
 	} else if s.early.has(link) {
 		s.early.open, s.early.reach = true, now-s.early.dialled
 	}

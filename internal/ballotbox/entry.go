@@ -90,6 +90,16 @@ func readBundle(r *wire.Reader) Bundle {
 	return Bundle{Replica: r.U8(), Number: r.U64(), Casts: wire.ReadList(r, protocol.MaxBundle, record.ReadCast)}
 }
 
+// CastsOf returns the casts of a bundle's entry, and none for any other.
+func CastsOf(entry []byte) []record.Cast {
+	if r := wire.NewReader(entry); readKind(r) == kindBundle {
+		if casts := readBundle(r).Casts; r.Done() == nil {
+			return casts
+		}
+	}
+	return nil
+}
+
 // CloseEntry returns the entry that closes the referendum in a lane.
 func CloseEntry(lane int) []byte { return wire.AppendU8(head(kindClose, 0), lane) }
 

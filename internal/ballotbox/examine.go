@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"referendum/internal/replica"
-	"referendum/internal/wire"
 	"referendum/record"
 	"referendum/shuffle"
 	"referendum/sig"
@@ -68,12 +67,8 @@ func (b *Box) finding(e replica.Entry) *finding {
 // question returns a finding that holds all that an entry has to prove. It leaves
 // out only ballots that no later state can take.
 func (b *Box) question(entry []byte) *finding {
-	if r := wire.NewReader(entry); readKind(r) == kindBundle {
-		f, casts := &finding{}, readBundle(r).Casts
-		if r.Done() != nil {
-			return f
-		}
-		f.ballots = make([]*record.Ballot, 0, len(casts))
+	if casts := CastsOf(entry); len(casts) > 0 {
+		f := &finding{ballots: make([]*record.Ballot, 0, len(casts))}
 		for i := range casts {
 			ballot := &casts[i].Ballot
 			if lane, held := b.lane(ballot.Referendum); held && !b.closed.Has(lane) && !b.lanes[lane].Used(ballot) {

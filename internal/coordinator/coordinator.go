@@ -86,6 +86,7 @@ type Coordinator struct {
 	joins   recentNonces
 	quiet   []*voter // seated voters, by when their next keep-alive is due
 	runs    map[shuffle.RunID]*run
+	bundles map[shuffle.RunID]awaited
 	closing queue.Lanes // referenda whose close has been proposed
 
 	lastCall   lastCall
@@ -111,7 +112,7 @@ func New(config Config) *Coordinator {
 		Config: config, manifest: m, referenda: m.Offices[office].Referenda, began: config.Host.Now(),
 		queue: queue.New[*voter](m, office),
 		seats: map[seat]*voter{}, present: map[int]*voter{}, pasts: map[int]*past{}, runs: map[shuffle.RunID]*run{},
-		keys:   map[sig.ExchangeKey]bool{},
+		keys: map[sig.ExchangeKey]bool{}, bundles: map[shuffle.RunID]awaited{},
 		offset: config.Host.Wall().Add(-config.Host.Now()),
 		stale:  true,
 	}
@@ -177,32 +178,6 @@ func (c *Coordinator) Flush() {
 
 // absent counts the voters on the roll who have no token and no join.
 func (c *Coordinator) absent() int { return c.Box.Unserved() - len(c.present) }
-
-// CloseWhatIsDue reports whether a ballot may be proposed now: the office's time
-// is known, and every close that it has passed is in the log ahead of the ballot.
-func (c *Coordinator) CloseWhatIsDue() bool {
-	now, agreed := c.clock()
-	return agreed && c.close(now)
-}
-
-// close proposes the close of each referendum whose time a majority of clocks
-// has passed, and reports whether the log took them all.
-func (c *Coordinator) close(now time.Time) (done bool) {
-	done = true
-	for lane, referendum := range c.referenda {
-		switch closes := c.manifest.Referenda[referendum].Closes; {
-		case (c.closing | c.Box.Closed()).Has(lane):
-		case now.Before(closes):
-			c.wakeBy(closes, now)
-		case c.Log.Propose(ballotbox.CloseEntry(lane)) == nil:
-			c.closing |= 1 << lane
-		default:
-			c.wakeIn(retrySoon)
-			done = false
-		}
-	}
-	return done
-}
 
 func (c *Coordinator) wakeBy(t, now time.Time) {
 	if !t.IsZero() {

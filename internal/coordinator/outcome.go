@@ -165,6 +165,7 @@ func (r *run) applied(kind record.Kind) {
 }
 
 func (r *run) issued() {
+	r.c.awaitBundle(r)
 	for place, v := range r.members {
 		if r.shuffle.Members().Has(place) {
 			delete(r.c.pasts, v.index)

@@ -25,6 +25,8 @@ const (
 	trustEarly = protocol.EarlyLife - maxRoundTrip
 	// earlyDials bounds the connections that one join can waste.
 	earlyDials = 2
+	// runsPerRelay under way at once bring it some 600 connections a second.
+	runsPerRelay = 6
 )
 
 // Relays says which of the office's relays answer.
@@ -133,13 +135,23 @@ func (c *Coordinator) steer(roster *shuffle.Roster) *shuffle.Roster {
 	return roster
 }
 
-// takeTurns spreads runs over the relays, as far as that wastes no connection. If
-// none seems well, the leader is probably the one that lags, so it uses them all.
+// takeTurns spreads runs over the relays, as far as that wastes no connection or one
+// has too many. If none seems well, the leader is probably the one that lags, so it uses them all.
 func (c *Coordinator) takeTurns() {
-	if c.forgetDials(func(*voter) bool { return false }); len(c.next.told)+len(c.away) > 0 || c.moveOn() {
+	c.forgetDials(func(*voter) bool { return false })
+	if len(c.next.told)+len(c.away) > 0 && c.runsAt(c.next.index) < runsPerRelay || c.moveOn() {
 		return
 	}
 	if !c.Relays.Probe(c.next.index).Well {
 		c.useRelay((c.next.index + 1) % len(c.relays()))
 	}
+}
+
+func (c *Coordinator) runsAt(relay int) (runs int) {
+	for _, r := range c.runs {
+		if r.relay == relay {
+			runs++
+		}
+	}
+	return runs
 }

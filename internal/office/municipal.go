@@ -95,6 +95,9 @@ func (m *municipal) Apply(e replica.Entry, effect []byte) {
 		m.seal(event.Closed)
 	case !m.ready:
 	case event.Casting != nil:
+		if m.coordinator != nil {
+			m.coordinator.Cast(event.Casting)
+		}
 		m.gateway.Applied(event.Casting)
 	case event.Outcome != nil:
 		if m.coordinator != nil {

@@ -86,8 +86,8 @@ func Open(c Config) (*Node, error) {
 func (n *Node) office() *federation.Office { return &n.manifest.Offices[n.id.Office] }
 
 // admit keeps ballots behind any close that is due, however long the office was away.
-func (n *Node) admit() bool {
-	return n.municipal != nil && n.municipal.coordinator != nil && n.municipal.coordinator.CloseWhatIsDue()
+func (n *Node) admit(entry []byte) bool {
+	return n.municipal != nil && n.municipal.coordinator != nil && n.municipal.coordinator.Admits(entry)
 }
 
 func (n *Node) vouch(purpose sig.Purpose, body []byte) bool {

@@ -16,10 +16,10 @@ const SlowLead = 6 * time.Second
 
 // Soon returns the voters who are likely to start within lead, or in a final batch
 // whose last call is within finalLead, and the slow within SlowLead. It gives at most two batches of a line, and
-// none while batches fill at once. It changes nothing.
+// none while batches fill at once, from arrivals or a backlog. It changes nothing.
 func (q *Queue[V]) Soon(now time.Time, lead, finalLead time.Duration, absent int) (soon []*Ticket[V]) {
 	rate := q.forecast.rate(now)
-	if rate*tooSoon.Seconds() >= float64(q.mixing.Batch) {
+	if rate*tooSoon.Seconds() >= float64(q.mixing.Batch) || q.length > maxParty {
 		return nil
 	}
 	then := now.Add(lead)

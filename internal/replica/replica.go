@@ -94,9 +94,9 @@ type Config struct {
 	ID       federation.ReplicaID
 	Disk     Disk
 	Machine  Machine
-	// Admit, if set, is asked before the leader appends submitted entries. It may
-	// propose what must come ahead of them, or report false to keep them waiting.
-	Admit func() bool
+	// Admit, if set, is asked before the leader appends a submitted entry. It may
+	// propose what must come ahead of it, or report false to keep it waiting.
+	Admit func(entry []byte) bool
 	// Examine, if set, sees committed entries before the machine does. It may return
 	// work to be done outside any turn, and the entries then wait for it.
 	Examine func([]Entry) (work func())
@@ -107,7 +107,7 @@ type Replica struct {
 	host    host.Host
 	id      federation.ReplicaID
 	machine Machine
-	admit   func() bool
+	admit   func(entry []byte) bool
 	examine func([]Entry) (work func())
 
 	log     *diskLog

@@ -1,6 +1,10 @@
 package replica
 
-import "go.etcd.io/raft/v3"
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+)
 
 // maxSubmitted is how many bytes of entries may wait to be admitted.
 const maxSubmitted = 2 * MaxEntry
@@ -16,13 +20,14 @@ func (r *Replica) takeSubmitted(data []byte) error {
 // proposeSubmitted appends the entries that wait, once they are admitted. At a
 // replica that does not lead they are lost, as any submitted entry may be.
 func (r *Replica) proposeSubmitted() {
-	if len(r.submitted) == 0 || r.role().state == raft.StateLeader && r.admit != nil && !r.admit() {
-		return
-	}
-	for _, data := range r.submitted {
+	r.submitted = slices.DeleteFunc(r.submitted, func(data []byte) bool {
+		if r.role().state == raft.StateLeader && r.admit != nil && !r.admit(data) {
+			return false
+		}
 		if err := r.propose(data); err != nil {
 			r.host.Log().Debug("dropped a submitted entry", "error", err)
 		}
-	}
-	r.submitted, r.submittedBytes = nil, 0
+		r.submittedBytes -= len(data)
+		return true
+	})
 }

@@ -3,13 +3,16 @@ package simulation_test
 import (
 	"errors"
 	"math"
+	"maps"
 	"slices"
 	"testing"
 	"time"
 
 	"referendum/federation"
 	"referendum/federation/federationtest"
+	"referendum/internal/host"
 	"referendum/internal/simulation"
+	"referendum/internal/simulation/world"
 	"referendum/protocol"
 	"referendum/shuffle"
 	"referendum/voter"
@@ -355,5 +358,62 @@ func TestALateBallotSurvivesItsRelayNearTheClose(t *testing.T) {
 		if s.Run(time.Minute); s.Seal(leaf, 1).Ballots() != 24 {
 			t.Errorf("seed %d: %d ballots are sealed", seed, s.Seal(leaf, 1).Ballots())
 		}
+	}
+}
+
+// A laggard is an office's replica that is slow to come to any bundle.
+type laggard struct {
+	simulation.Node
+	host host.Host
+	wait func() time.Duration
+}
+
+func (l laggard) Peer(from federation.ReplicaID, kind host.Kind, body []byte) {
+	if d, err := protocol.ParseDispatch(body); err == nil && kind == host.KindToOffice && d.Topic == protocol.TopicBundle {
+		body = slices.Clone(body)
+		l.host.After(l.wait(), func() { l.Node.Peer(from, kind, body) })
+		return
+	}
+	l.Node.Peer(from, kind, body)
+}
+
+func TestTheCloseWaitsAWhileForAnIssuedRunsBundle(t *testing.T) {
+	t.Parallel()
+	for late, want := range map[time.Duration]uint64{500 * time.Millisecond: 40, 4 * time.Second: 0} {
+		s := newTown(t, 1, 200, townCloses)
+		addHonest(s, 40, townCloses-3500*time.Millisecond, townCloses-3400*time.Millisecond)
+		s.WrapNode = func(_ federation.ReplicaID, h host.Host, node simulation.Node) simulation.Node {
+			return laggard{node, h, func() time.Duration { return townCloses + late - s.Now() }}
+		}
+		s.Run(townCloses + 3*time.Second)
+		if seal := s.Seal(leaf, 0); seal == nil || seal.Tokens != 40 || seal.Ballots() != want || s.Err() != nil {
+			t.Errorf("with the bundle %v after the close, the seal is %+v; %v", late, seal, s.Err())
+		}
+	}
+}
+
+// The members of a jammed run stay connected to its relay, which must not get every run until they are back.
+func TestARushIsSpreadOverTheRelaysDuringARerun(t *testing.T) {
+	t.Parallel()
+	s := newTown(t, 1, 5000, 5*time.Minute)
+	jammed := addHonest(s, 100, time.Second, 2*time.Second)
+	for _, v := range jammed {
+		v.RoundTrip = 450 * time.Millisecond
+	}
+	voided := false
+	jammed[0].Offence, jammed[1].Watch = shuffle.WrongVector, func(_ *simulation.Voter, p voter.Progress) { voided = voided || p.Stage == voter.Voided }
+	s.RunUntil(time.Minute, func() bool { return voided })
+	for _, v := range addHonest(s, 1100, 400*time.Millisecond, 500*time.Millisecond) {
+		v.RoundTrip = 50 * time.Millisecond
+	}
+	runs := map[federation.ReplicaID]int{}
+	s.Tap(func(e world.Event) {
+		if d, err := protocol.ParseDispatch(e.Body); err == nil && e.Kind == world.Received && e.Message == host.KindToRelay && d.Topic == protocol.TopicBegin {
+			runs[e.Machine]++
+		}
+	})
+	s.Run(time.Second)
+	if counts := slices.Sorted(maps.Values(runs)); len(counts) < 2 || counts[len(counts)-1] > 6 {
+		t.Errorf("the relays had %v runs", counts)
 	}
 }
