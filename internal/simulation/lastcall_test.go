@@ -2,8 +2,8 @@ package simulation_test
 
 import (
 	"errors"
-	"math"
 	"maps"
+	"math"
 	"slices"
 	"testing"
 	"time"
