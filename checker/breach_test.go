@@ -83,6 +83,7 @@ var breaches = []struct {
 	}},
 	{ruleWaits, "failed before the close", func(r *record) { r.answers(5, top, "slots", r.published("TOP", "slots").Data) }},
 	{ruleHours, "after the close is counted", func(r *record) { find(r.voter(), "cast").At = 15 }},
+	{ruleHours, "after the close got a token", func(r *record) { find(r.voter(), "mixing").At = 15 }},
 	{ruleHours, "before referendum 0 opened", func(r *record) { find(r.voter(), "issued").At = -1 }},
 	{ruleNoCount, "the seal was served", func(r *record) { r.seenSeal().At = 13 }},
 	{ruleNoCount, "tile/entries/000 was served", func(r *record) { r.answers(5, townA, "tile/entries/000", nil) }},

@@ -120,6 +120,8 @@ func (t *town) checkVisit(v *visit) {
 	}
 	for _, e := range v.Events {
 		switch e.What {
+		case "mixing":
+			t.checkMixedInTime(v, e)
 		case "issued":
 			t.checkIssued(v, e)
 		case "left_out", "voided":
@@ -140,6 +142,17 @@ func (t *town) checkVisit(v *visit) {
 func (log *sealedLog) has(b ballot) bool {
 	logged := log.ballots[b.token()]
 	return logged != nil && *logged == b
+}
+
+// checkMixedInTime checks that a vector which spent an entitlement was sent before
+// the close. The close waits for bundles, but never for a run that is not yet issued.
+func (t *town) checkMixedInTime(v *visit, e event) {
+	for q, log := range t.logs {
+		if log.spent[key(v.Credential)] == key(e.Run) {
+			late := e.At - t.closes(q)
+			t.hold(ruleHours, late <= t.slack || !t.keepsTime(t.office), v, "a vector sent %.3f s after the close got a token in referendum %d", late, q)
+		}
+	}
 }
 
 func (t *town) checkIssued(v *visit, e event) {
