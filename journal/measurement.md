@@ -101,3 +101,9 @@ Packet filters and network namespaces need root, and a proxy between replicas wo
 wraps the replica's dialer and listener, and only in offices that a network fault will hit. A cut holds bytes and then
 delivers them, as TCP does. It cannot drop a SYN: an isolated replica's kernel still accepts, and the silence begins
 with TLS. An accepted connection does not say who dialled it, so an uplink is cut in the dialers of both offices.
+
+## A clock that jumps
+
+Two timed runs of the region, one of each release, reported seals from before the close, by 1 and 22 s. Their host had been starved, and two more runs had voters refused as *closed* with a total in no time.
+We take it that the virtual machine's time of day was set forward, since offices close by that and the rehearsal times by a steady clock. We could not confirm it afterwards, so the report now says when
+the two clocks have parted. Those runs were discarded.

@@ -132,4 +132,5 @@ A full batch now waits for them, unless the next would fill within 300 ms. It do
 A rerun's median rose from 1.86 to 1.97 s in the simulator, and everybody's p90 by 0.02 s. With seed 7, villages that hold their final batch back are 0.9% by themselves.
 
 The same history showed final batches that waited 1.5 s for a silent member, on the ground that nobody had dropped out there, while other members had hung up in that very step. One who hangs up now ends that wait.
+On the whole region that took the p99 from 1.80 to 1.53 s with one seed, and changed nothing with another.
 An honest member who is a second late is then cut, as at any office that has seen a dropout. A review showed that this could void a batch at the floor, so that one still waits.

@@ -186,7 +186,7 @@ We took 5 ms, since the wait comes before the cost and the capital has most of i
 | also tried on that machine | result |
 | --- | --- |
 | Look before a second `accept`, and no memory profile | 693 and 657 against 688 and 649, and no less memory |
-| And no huge pages for heaps | 707 and 663. On the Xeon they had gained as much, so they stayed at first. A later profile had 5% in gathering them, and two more pairs gave 692 and 667 against 674 and 646, so they went |
+| And no huge pages for heaps | 707 and 663. On the Xeon they had gained as much, so they stayed at first. A later profile had 5% in gathering them, and two more pairs gave 692 and 667 against 674 and 646, so they went. On Zen 3 the whole region shows no difference |
 | The capital keeps one relay for ten runs, to keep it warm | 1,176 and 1,138 against 1,212 and 1,085, at half its usual rate |
 | Profile-guided optimisation again | 681 and 640 |
 | A calm heap that grows by 75% | The median replica had 30.4 MB against 30.2 |
