@@ -40,7 +40,7 @@ func (o *office) issue(ctx context.Context, count int) (tokens, error) {
 	o.joined += len(credentials)
 
 	var mu sync.Mutex
-	issued, memo := tokens{}, sig.NewMemo(1<<16)
+	issued, whole, memo := tokens{}, tokens{}, sig.NewMemo(1<<16)
 	ctx, enough := context.WithCancel(ctx)
 	defer enough()
 	group, ctx := errgroup.WithContext(ctx)
@@ -58,6 +58,7 @@ func (o *office) issue(ctx context.Context, count int) (tokens, error) {
 			defer mu.Unlock()
 			issued[v.Run()] = append(issued[v.Run()], v.tokens)
 			if members := outcome.Members.Len(); len(issued[v.Run()]) == members {
+				whole[v.Run()] = issued[v.Run()]
 				if count -= members * len(v.tokens); count <= 0 {
 					enough()
 				}
@@ -68,7 +69,7 @@ func (o *office) issue(ctx context.Context, count int) (tokens, error) {
 	if err := group.Wait(); count > 0 {
 		return nil, err
 	}
-	return issued, nil
+	return whole, nil // an office refuses a bundle that has only a few of its batch
 }
 
 type member struct {
