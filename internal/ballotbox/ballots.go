@@ -59,6 +59,10 @@ func (b *Box) Saved(run shuffle.RunID, referendum int) int {
 	return 0
 }
 
+// LeastCrowd returns the fewest ballots of a run that make a crowd. It is well under
+// the floor, or a few members who deposit junk could stop their batch.
+func (b *Box) LeastCrowd() int { return b.manifest.Mixing.Floor / 2 }
+
 // IsToken reports whether a run has issued a token, used or not.
 func (b *Box) IsToken(run shuffle.RunID, referendum int, token sig.PublicKey) bool {
 	standing, _ := b.standing(&record.Ballot{Run: run, Referendum: referendum, Token: token})

@@ -37,7 +37,7 @@ func (c *Coordinator) Cast(casting *ballotbox.Casting) {
 
 // isAwaited tells a run's deposits from ballots that come alone, and may be late.
 func (c *Coordinator) isAwaited(casts []record.Cast) bool {
-	return len(casts) >= c.manifest.Mixing.Floor/2 && c.bundles[casts[0].Run].until > c.Host.Now() &&
+	return len(casts) >= c.Box.LeastCrowd() && c.bundles[casts[0].Run].until > c.Host.Now() &&
 		!slices.ContainsFunc(casts, func(cast record.Cast) bool { return cast.Run != casts[0].Run })
 }
 

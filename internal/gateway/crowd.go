@@ -31,9 +31,6 @@ type crowd struct {
 
 type crowds map[lane]*crowd
 
-// leastBallots is well under the floor, or a few members who deposit junk could stop their batch.
-func (g *Gateway) leastBallots() int { return g.Signer.Manifest().Mixing.Floor / 2 }
-
 func (g *Gateway) crowdsOf(requests []request) crowds {
 	found := crowds{}
 	for i := range requests {
@@ -41,7 +38,7 @@ func (g *Gateway) crowdsOf(requests []request) crowds {
 		l := lane{shown.Run, shown.Referendum}
 		c := found[l]
 		if c == nil {
-			c = &crowd{tokens: map[sig.PublicKey]bool{}, enough: g.Box.Saved(l.run, l.referendum) >= g.leastBallots()}
+			c = &crowd{tokens: map[sig.PublicKey]bool{}, enough: g.Box.Saved(l.run, l.referendum) >= g.Box.LeastCrowd()}
 			found[l] = c
 		}
 		if c.enough || c.tokens[shown.Token] || !g.hasToken(&requests[i]) {
@@ -51,7 +48,7 @@ func (g *Gateway) crowdsOf(requests []request) crowds {
 			c.ballots++
 		}
 		outcome, _ := g.Box.Outcome(l.run)
-		c.enough = c.ballots >= g.leastBallots() || len(c.tokens) >= outcome.Members.Len()-maxLacking
+		c.enough = c.ballots >= g.Box.LeastCrowd() || len(c.tokens) >= outcome.Members.Len()-maxLacking
 	}
 	return found
 }

@@ -98,12 +98,12 @@ func (r *Relay) sendAway(run *run) {
 }
 
 func (r *Relay) takeClaim(w *watcher, body []byte) bool {
-	in := wire.NewReader(body)
-	c := claim{id: uint8(in.U8())}
+	p, err := protocol.ParseParcel(body)
+	c, in := claim{id: p.ID}, wire.NewReader(p.Body)
 	if in.Fill(c.label[:]); in.Len() > 0 {
 		in.Fill(c.print[:])
 	}
-	if in.Done() != nil || len(w.claims) >= maxUnanswered {
+	if err != nil || in.Done() != nil || len(w.claims) >= maxUnanswered {
 		return false
 	}
 	w.claims = append(w.claims, c)
