@@ -118,7 +118,7 @@ func TestAFailedWriteIsNoOfficesFault(t *testing.T) {
 // The layout is a published format: docs/auditors.md describes it.
 func TestArchiveLayout(t *testing.T) {
 	files := load(t, download(t, finishedVote(t, townRuns()...).Client()))
-	verdict, _ := jammedRun()
+	verdict, _ := jammedRun(testFederation())
 	for _, name := range []string{
 		"format", "manifest",
 		"offices/TOP/referenda/federal/seal", "offices/TOP/referenda/federal/slots", "offices/TOP/referenda/federal/conflicts",

@@ -190,7 +190,7 @@ func TestParentThatCountsAChildTwiceOrNotAtAll(t *testing.T) {
 
 func TestVerdictThatNamesAnHonestVoter(t *testing.T) {
 	n := finishedVote(t)
-	verdict, _ := jammedRun()
+	verdict, _ := jammedRun(testFederation())
 	verdict.Cheats = slices.Clone(verdict.Cheats)
 	verdict.Cheats[0].Credential = n.Rolls[village].Key(25)
 	n.Offices[village].Change(func() { n.Offices[village].Judged = []record.Outcome{verdict} })

@@ -26,7 +26,11 @@ const (
 	federal, local                       = 0, 1
 )
 
-var testFederation = sync.OnceValue(func() *federationtest.Federation {
+var testFederation = sync.OnceValue(func() *federationtest.Federation { return federationUnder(federation.Version) })
+
+var firstFederation = sync.OnceValue(func() *federationtest.Federation { return federationUnder(federation.FirstVersion) })
+
+func federationUnder(version int) *federationtest.Federation {
 	mixing := federation.DefaultMixing()
 	mixing.Floor = federation.MinFloor
 	return federationtest.New(federationtest.Spec{
@@ -36,9 +40,9 @@ var testFederation = sync.OnceValue(func() *federationtest.Federation {
 			{ID: "ISLAND", Parent: "TOP", Voters: 30},
 		},
 		Referenda: []federation.DraftReferendum{{ID: "federal"}, {ID: "local", District: "TOWN"}},
-		Mixing:    mixing,
+		Mixing:    mixing, Version: version,
 	})
-})
+}
 
 // A run is one shuffle, played by the real code.
 type run struct {
@@ -80,8 +84,7 @@ var townRuns = sync.OnceValue(func() []run {
 	return []run{play(f, town, 0, 22, 1), play(f, town, 22, 150, 1), play(f, town, 172, 120, 1)}
 })
 
-var jammedRun = sync.OnceValues(func() (record.Outcome, []byte) {
-	f := testFederation()
+func jammedRun(f *federationtest.Federation) (record.Outcome, []byte) {
 	b := must.Get(shuffletest.NewBatch(shuffletest.Config{Federation: f, Office: village, Voters: shuffletest.First(20)}))
 	b.Seats[7].Cheat(shuffle.WrongVector)
 	if _, _, err := b.Play(nil, nil); err == nil {
@@ -90,7 +93,7 @@ var jammedRun = sync.OnceValues(func() (record.Outcome, []byte) {
 	evidence := must.Get(b.Open())
 	cheats := []shuffle.Cheat{{Credential: b.Seats[7].Credential.Public(), Offence: shuffle.WrongVector}}
 	return record.Outcome{Run: b.Roster.Run, Kind: record.Verdict, Evidence: sha256.Sum256(evidence), Cheats: cheats}, evidence
-})
+}
 
 // sealRuns has an office publish the logs of its runs in all its referenda.
 func sealRuns(n *publictest.Network, office int, runs ...run) {
@@ -109,8 +112,12 @@ func sealRuns(n *publictest.Network, office int, runs ...run) {
 
 // finishedVote serves a vote with every kind of record, in which all is right.
 func finishedVote(t testing.TB, runs ...run) *publictest.Network {
-	n := publictest.Start(t, testFederation())
-	verdict, evidence := jammedRun()
+	return voteOf(t, testFederation(), runs...)
+}
+
+func voteOf(t testing.TB, f *federationtest.Federation, runs ...run) *publictest.Network {
+	n := publictest.Start(t, f)
+	verdict, evidence := jammedRun(f)
 	o := n.Offices[village]
 	o.Change(func() { o.Judged, o.Evidence[verdict.Run] = []record.Outcome{verdict}, evidence })
 	sealRuns(n, town, runs...)

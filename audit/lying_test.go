@@ -8,13 +8,13 @@ import (
 	"testing"
 
 	"referendum/audit"
+	"referendum/federation/federationtest"
 	"referendum/internal/merkle"
 	"referendum/internal/must"
 	"referendum/internal/public/publictest"
 	"referendum/internal/wire"
 	"referendum/record"
 	"referendum/shuffle"
-	"referendum/sig"
 )
 
 // A forgery is the town's log of the local referendum, before all its replicas
@@ -81,10 +81,15 @@ func (f *forgery) resign(r run, entry, referendum, choice int) record.Entry {
 
 // Each forgery starts from an honest log: the batch, then 19 ballots of 20 tokens.
 func TestAnOfficeThatSignsALieIsCaught(t *testing.T) {
-	first := townRuns()[0]
-	n := finishedVote(t, first)
+	t.Run("version 1", func(t *testing.T) { catchLies(t, firstFederation()) })
+	t.Run("version 2", func(t *testing.T) { catchLies(t, testFederation()) })
+}
+
+func catchLies(t *testing.T, fed *federationtest.Federation) {
+	first := play(fed, town, 0, 22, 1)
+	n := voteOf(t, fed, first)
 	honest := load(t, download(t, n.Client()))
-	m, invented := n.Manifest, sig.NewKey([32]byte{1})
+	m, invented := n.Manifest, record.NewTokenKey(n.Manifest, first.Result.Run, local, [32]byte{1})
 	stuffed := record.Entry{Ballot: record.NewBallot(m, first.Result.Run, local, &invented, 0)}
 	inOrder := func(runs ...run) []run {
 		return slices.SortedFunc(slices.Values(runs), func(a, b run) int { return record.CompareRuns(a.Result.Run, b.Result.Run) })

@@ -53,12 +53,14 @@ func (a *auditor) checkMunicipal(ctx context.Context, office, width int) {
 }
 
 // A checkedGroup has passed, but for its signatures. Among the claims of a
-// sig.Batch, its members' come just before ballotsFrom, and its ballots' from there.
+// sig.Batch, its members' come just before ballotsFrom, and any of its ballots' from there to end.
 type checkedGroup struct {
 	*group
-	run         *checkedRun
-	ballotsFrom int
+	run              *checkedRun
+	ballotsFrom, end int
 }
+
+var errForged = errors.New("the ballot's signature is false")
 
 // checkGroups returns the batches before the first fault, and that fault. All
 // their signatures are verified in one go, since a longer equation is cheaper.
@@ -70,6 +72,7 @@ func (o *municipal) checkGroups(ctx context.Context, referendum int, groups []*g
 		if fault = err; err != nil {
 			break
 		}
+		c.end = signatures.Len()
 		checked = append(checked, c)
 	}
 	bad := signatures.Verify()
@@ -77,8 +80,8 @@ func (o *municipal) checkGroups(ctx context.Context, referendum int, groups []*g
 		switch {
 		case bad != nil && bad[0] < c.ballotsFrom:
 			return batches, c.at(0, invalid("the transcript of run %v holds a false signature", c.run.id))
-		case bad != nil && bad[0] < c.ballotsFrom+len(c.ballots):
-			return batches, c.at(1+bad[0]-c.ballotsFrom, invalid("the ballot's signature is false"))
+		case bad != nil && bad[0] < c.end:
+			return batches, c.at(1+bad[0]-c.ballotsFrom, invalidError{errForged})
 		case o.shallow || len(c.run.polynomials) > 1:
 			o.runs.Store(c.batch.Transcript, c.run) // only now, with its signatures known to be true
 		}
@@ -93,7 +96,7 @@ func (o *municipal) checkGroups(ctx context.Context, referendum int, groups []*g
 // leaves the signatures to the caller.
 func (o *municipal) checkGroup(ctx context.Context, referendum int, g *group, signatures *sig.Batch) (checkedGroup, error) {
 	run, err := o.checkTranscript(ctx, g.batch, signatures)
-	c := checkedGroup{g, run, signatures.Len()}
+	c := checkedGroup{group: g, run: run, ballotsFrom: signatures.Len()}
 	switch {
 	case err != nil:
 		return c, g.at(0, err)
@@ -133,7 +136,7 @@ func (o *municipal) checkTranscript(ctx context.Context, batch *record.Batch, si
 func hashPolynomial(p shuffle.Polynomial) merkle.Hash { return sha256.Sum256(p.Append(nil)) }
 
 // checkBallots makes sure that each ballot has a token of its batch. Tags must
-// ascend, so no token stands twice. It leaves the signatures to the caller.
+// ascend, so no token stands twice. It may leave signatures to the caller.
 func (o *municipal) checkBallots(referendum int, g *group, signatures *sig.Batch) error {
 	var last shuffle.Tag
 	for i := range g.ballots {
@@ -150,11 +153,12 @@ func (o *municipal) checkBallots(referendum int, g *group, signatures *sig.Batch
 			err = errors.New("the token is counted twice")
 		case i > 0 && record.CompareTags(last, tag) > 0:
 			err = errors.New("the ballot is out of order")
+		case ballot.CheckSignature(o.manifest, signatures) != nil:
+			err = errForged
 		}
 		if err != nil {
 			return g.at(1+i, invalidError{err})
 		}
-		signatures.Add(ballot.Token, ballot.Digest(o.manifest), ballot.Signature)
 		last = tag
 	}
 	return nil

@@ -1,6 +1,7 @@
 package audit_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io/fs"
@@ -39,7 +40,12 @@ func load(t testing.TB, dir string) files {
 // memo spares the thousands of audits below from checking the same seals.
 var memo = sig.NewMemo(1 << 10)
 
-func (f files) Manifest() *federation.Manifest { return testFederation().Manifest }
+func (f files) Manifest() *federation.Manifest {
+	if bytes.Equal(f["manifest"], firstFederation().Frozen) {
+		return firstFederation().Manifest
+	}
+	return testFederation().Manifest
+}
 
 func (f files) Read(_ context.Context, office int, read func(public.Reader) error) error {
 	return read(public.Reader{Manifest: f.Manifest(), Office: office, Memo: memo, Get: func(name string, _ int) ([]byte, error) {

@@ -1,6 +1,7 @@
 package federation
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"time"
@@ -12,6 +13,7 @@ import (
 // A Draft is a manifest that is not frozen yet. Offices and referenda keep
 // their places in it as their indexes.
 type Draft struct {
+	Version   int // zero for the latest
 	Name      string
 	Mixing    Mixing
 	Offices   []DraftOffice
@@ -88,7 +90,10 @@ func (d *Draft) Freeze(organiser sig.PrivateKey) ([]byte, error) {
 
 // resolve turns ids into indexes.
 func (d *Draft) resolve() (*Manifest, error) {
-	m := &Manifest{Name: d.Name, Mixing: d.Mixing}
+	m := &Manifest{Version: cmp.Or(d.Version, Version), Name: d.Name, Mixing: d.Mixing}
+	if m.Version < FirstVersion || m.Version > Version {
+		return nil, fmt.Errorf("there is no manifest of version %d", m.Version)
+	}
 	index := make(map[string]int, len(d.Offices))
 	for i, o := range d.Offices {
 		index[o.ID] = i

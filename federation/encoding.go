@@ -10,9 +10,17 @@ import (
 	"referendum/sig"
 )
 
+// The versions of a manifest. They are laid out alike, and differ in two rules of the vote.
+const (
+	// FirstVersion has tokens that are Ed25519 keys, and only a run's leader checks its spare.
+	FirstVersion = 1
+	// Version is that of a new manifest.
+	Version = 2
+)
+
 const (
 	manifestHeader = "referendum manifest\n"
-	formatVersion  = 1 // of manifests, rolls and secrets
+	formatVersion  = 1 // of rolls and secrets
 
 	purposeManifest sig.Purpose = "manifest"
 
@@ -20,15 +28,14 @@ const (
 )
 
 // header starts a file with a line that says what it is, and the version.
-func header(line string) []byte { return wire.AppendU8([]byte(line), formatVersion) }
+func header(line string, version int) []byte { return wire.AppendU8([]byte(line), version) }
 
-func readHeader(data []byte, line string) *wire.Reader {
-	r := wire.NewReader(data)
+func readHeader(data []byte, line string, latest int) (r *wire.Reader, version int) {
+	r = wire.NewReader(data)
 	if len(data) < len(line) || string(r.Take(len(line))) != line {
 		r.Fail("it does not start with the line %q", line[:len(line)-1])
 	}
-	r.Version(formatVersion)
-	return r
+	return r, r.VersionUpTo(latest)
 }
 
 // ParseManifest reads a frozen manifest, and checks its rules and that the
@@ -46,8 +53,8 @@ func parseManifest(data []byte) (*Manifest, error) {
 	if len(data) > MaxManifestBytes {
 		return nil, fmt.Errorf("it is larger than %d bytes", MaxManifestBytes)
 	}
-	r := readHeader(data, manifestHeader)
-	m := readManifest(r)
+	r, version := readHeader(data, manifestHeader, Version)
+	m := readManifest(r, version)
 	if err := r.Done(); err != nil {
 		return nil, err
 	}
@@ -74,7 +81,7 @@ func manifestDigest(unsignedHash [32]byte) sig.Digest { return sig.Hash(unsigned
 func (m *Manifest) Encode() []byte { return append(m.encodeUnsigned(), m.signature[:]...) }
 
 func (m *Manifest) encodeUnsigned() []byte {
-	b := appendKey(appendText(header(manifestHeader), m.Name), m.Organiser)
+	b := appendKey(appendText(header(manifestHeader, m.Version), m.Name), m.Organiser)
 	b = wire.AppendU16(wire.AppendU16(b, m.Mixing.Batch), m.Mixing.Floor)
 	b = wire.AppendDuration(b, m.Mixing.Patience)
 	b = wire.AppendDuration(b, m.Mixing.LastCall)
@@ -82,8 +89,9 @@ func (m *Manifest) encodeUnsigned() []byte {
 	return wire.AppendList(b, m.Referenda, appendReferendum)
 }
 
-func readManifest(r *wire.Reader) *Manifest {
+func readManifest(r *wire.Reader, version int) *Manifest {
 	m := &Manifest{
+		Version:   version,
 		Name:      readText(r),
 		Organiser: readKey(r),
 		Mixing: Mixing{

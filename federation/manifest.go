@@ -83,6 +83,7 @@ func DefaultMixing() Mixing {
 // [ParseManifest], is checked, and must not be changed.
 type Manifest struct {
 	Hash      [32]byte // SHA-256 of the whole file; every signature covers it
+	Version   int
 	Name      string
 	Organiser sig.PublicKey
 	Mixing    Mixing

@@ -13,6 +13,7 @@ import (
 
 	"referendum/federation"
 	"referendum/federation/federationtest"
+	"referendum/internal/must"
 	"referendum/sig"
 )
 
@@ -56,8 +57,12 @@ func TestManifestDerivesTheTree(t *testing.T) {
 
 // If this fails, the format has changed: raise its version, and mend docs/manifest.md.
 func TestManifestFormatIsStable(t *testing.T) {
-	if got, want := uneven().Manifest.Fingerprint(), "244f 64fc cad8 1996 bc8b ca41 6ec5 0658"; got != want {
-		t.Errorf("got %s, want %s", got, want)
+	f := uneven()
+	for version, want := range map[int]string{1: "244f 64fc cad8 1996 bc8b ca41 6ec5 0658", 2: "e805 4983 154f d7b6 0697 d32c 07a7 7dd0"} {
+		f.Draft.Version = version
+		if m := must.Get(federation.ParseManifest(must.Get(f.Draft.Freeze(f.Organiser)))); m.Version != version || m.Fingerprint() != want {
+			t.Errorf("got version %d and %s, want %d and %s", m.Version, m.Fingerprint(), version, want)
+		}
 	}
 }
 

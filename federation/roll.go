@@ -60,7 +60,7 @@ func NewRoll(keys []sig.PublicKey) (*Roll, error) {
 // it is the roll that the manifest froze.
 func ParseRoll(data []byte) (*Roll, error) {
 	const keySize = len(sig.PublicKey{})
-	r := readHeader(data, rollHeader)
+	r, _ := readHeader(data, rollHeader, formatVersion)
 	raw := r.Take(r.Count(MaxRoll) * keySize)
 	if err := r.Done(); err != nil {
 		return nil, fmt.Errorf("reading a roll: %w", err)
@@ -104,7 +104,7 @@ func (r *Roll) Encode() []byte {
 
 // RollStart returns what stands before the sorted keys in an encoded roll, for
 // a writer that cannot hold them all in memory.
-func RollStart(voters int) []byte { return wire.AppendU32(header(rollHeader), voters) }
+func RollStart(voters int) []byte { return wire.AppendU32(header(rollHeader, formatVersion), voters) }
 
 // Len returns the number of voters.
 func (r *Roll) Len() int { return len(r.keys) }

@@ -1,16 +1,12 @@
 package record
 
 import (
-	"fmt"
-
 	"referendum/federation"
 	"referendum/internal/merkle"
 	"referendum/internal/wire"
 	"referendum/shuffle"
 	"referendum/sig"
 )
-
-const purposeBallot sig.Purpose = "ballot"
 
 // Sizes of the encodings, in bytes.
 const (
@@ -29,21 +25,8 @@ type Ballot struct {
 	Signature  sig.Signature
 }
 
-// NewBallot signs a choice with a token's private key.
-func NewBallot(m *federation.Manifest, run shuffle.RunID, referendum int, token *sig.PrivateKey, choice int) Ballot {
-	b := Ballot{Run: run, Referendum: referendum, Token: token.Public(), Choice: choice}
-	b.Signature = token.Sign(b.Digest(m))
-	return b
-}
-
 // Tag returns the tag of the ballot's token.
 func (b *Ballot) Tag() shuffle.Tag { return shuffle.TagOf(b.Run, b.Referendum, b.Token) }
-
-// Digest returns what the token signs, for a sig.Batch.
-func (b *Ballot) Digest(m *federation.Manifest) sig.Digest {
-	var buffer [BallotSize]byte
-	return sig.Hash(m.Hash, purposeBallot, b.Append(buffer[:0])[:signedSize])
-}
 
 // CheckChoice makes sure that the office holds the ballot's referendum, and
 // that the choice is one of its options.
@@ -63,10 +46,11 @@ func (b *Ballot) Check(m *federation.Manifest, office int) error {
 	if err := b.CheckChoice(m, office); err != nil {
 		return err
 	}
-	if !b.Token.Verify(b.Digest(m), b.Signature) {
-		return fmt.Errorf("%w on the ballot", ErrSignature)
+	var later sig.Batch
+	if err := b.CheckSignature(m, &later); err != nil || later.Verify() == nil {
+		return err
 	}
-	return nil
+	return errForged
 }
 
 // Append appends the ballot as it stands in a sealed log.

@@ -11,7 +11,6 @@ import (
 	"referendum/internal/must"
 	"referendum/record"
 	"referendum/shuffle"
-	"referendum/sig"
 )
 
 func repeated(b byte) (all [32]byte) {
@@ -25,7 +24,7 @@ func repeated(b byte) (all [32]byte) {
 // formats: a change to one needs a new version.
 func TestTheManualsExampleIsTrue(t *testing.T) {
 	m := &federation.Manifest{
-		Hash: repeated(0x11),
+		Hash: repeated(0x11), Version: federation.Version,
 		Offices: []federation.Office{
 			{ID: "P", Parent: -1, Children: []int{1, 2}, Electorate: 90, Referenda: []int{0}},
 			{ID: "A", Electorate: 50, Referenda: []int{0}},
@@ -33,7 +32,7 @@ func TestTheManualsExampleIsTrue(t *testing.T) {
 		},
 		Referenda: []federation.Referendum{{ID: "rail", Options: []string{"yes", "no"}}},
 	}
-	token := sig.NewKey(repeated(0x33))
+	token := record.NewTokenKey(m, repeated(0x22), 0, repeated(0x33))
 	ballot := record.NewBallot(m, repeated(0x22), 0, &token, 1)
 	batch := record.Batch{Run: ballot.Run, Transcript: repeated(0x44), Polynomial: shuffle.NewPolynomial([]shuffle.Tag{ballot.Tag()})}
 	box := record.NewBox(m, 1, 0)
@@ -44,10 +43,14 @@ func TestTheManualsExampleIsTrue(t *testing.T) {
 	total := must.Get(record.Combine(m, 0, 0, []record.Filling{
 		{Seal: &record.SignedSeal{Seal: seal, Hash: sha256.Sum256(seal.Text(m))}}, {Declaration: failure},
 	}))
+	first := *m
+	first.Version, token = federation.FirstVersion, record.FirstTokenKey(token.Seed)
+	signed := record.NewBallot(&first, ballot.Run, 0, &token, 1)
 	manual := string(must.Get(os.ReadFile("../docs/formats.md")))
 	for _, want := range []string{
-		fmt.Sprintf("token        %x\ntag          %x\ndigest       %x\nsignature    %x\ncoefficient  %x\n",
-			ballot.Token[:], ballot.Tag(), ballot.Digest(m), ballot.Signature[:], batch.Polynomial.Append(nil)[2:]),
+		fmt.Sprintf("token        %x\ntag          %x\nsignature    %x\ncoefficient  %x\n",
+			ballot.Token[:], ballot.Tag(), ballot.Signature[:], batch.Polynomial.Append(nil)[2:]),
+		fmt.Sprintf("token        %x\nsignature    %x\n", signed.Token[:], signed.Signature[:]),
 		string(seal.Text(m)), string(seal.CheckpointText(m)), string(failure.Encode()), string(total.Text(m)),
 		fmt.Sprintf("%x", m.StatementDigest(record.PurposeSeal, 1, seal.Text(m))),
 	} {

@@ -27,7 +27,7 @@ func random(seed byte) *rand.ChaCha8 { return rand.NewChaCha8([32]byte{seed}) }
 func signedRun(rng *rand.ChaCha8, n int) (record.Batch, []record.Ballot) {
 	run, ballots := shuffle.RunID(sig.Random(rng)), make([]record.Ballot, n)
 	for i := range ballots {
-		token := sig.NewKey(sig.Random(rng))
+		token := record.NewTokenKey(manifest, run, 0, sig.Random(rng))
 		ballots[i] = record.NewBallot(manifest, run, 0, &token, i%3)
 	}
 	return batchOf(run, ballots), ballots

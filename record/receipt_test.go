@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/protocol"
 	"referendum/record"
@@ -19,7 +20,7 @@ func casts(n int) []record.Cast {
 	rng := random(4)
 	casts := make([]record.Cast, n)
 	for i := range casts {
-		token := sig.NewKey(sig.Random(rng))
+		token := record.NewTokenKey(manifest, shuffle.RunID{1}, 0, sig.Random(rng))
 		casts[i] = record.Cast{Ballot: record.NewBallot(manifest, shuffle.RunID{1}, 0, &token, i%3), Salt: sig.Random(rng)}
 	}
 	return casts
@@ -32,17 +33,25 @@ func receiptOf(f *federationtest.Federation, office int, casts []record.Cast) *r
 }
 
 func TestABallotCannotBeAltered(t *testing.T) {
-	good := casts(1)[0]
-	refusesEveryChange(t, good.Ballot.Append(nil), func(b []byte) error {
-		entry, err := record.ParseEntry(b)
-		return errors.Join(err, entry.Ballot.Check(manifest, town))
-	})
-	token := sig.NewKey([32]byte{1})
-	if b := record.NewBallot(manifest, good.Run, 0, &token, 3); !errors.Is(b.Check(manifest, town), record.ErrMalformed) {
-		t.Error("a signed ballot for a fourth option of three passed")
-	}
-	if err := good.Check(federationtest.New(federationtest.Flat(40, 40)).Manifest, 0); !errors.Is(err, record.ErrSignature) {
-		t.Errorf("under another manifest: %v", err)
+	for _, version := range []int{federation.FirstVersion, federation.Version} {
+		spec := federationtest.Flat(40, 40)
+		spec.Version = version
+		m := federationtest.New(spec).Manifest
+		token := record.NewTokenKey(m, shuffle.RunID{1}, 0, [32]byte{1})
+		for choice := range 3 {
+			good := record.NewBallot(m, shuffle.RunID{1}, 0, &token, choice)
+			refusesEveryChange(t, good.Append(nil), func(b []byte) error {
+				entry, err := record.ParseEntry(b)
+				return errors.Join(err, entry.Ballot.Check(m, 0))
+			})
+			spec.Seed++
+			if err := good.Check(federationtest.New(spec).Manifest, 0); !errors.Is(err, record.ErrSignature) {
+				t.Errorf("version %d, under another manifest: %v", version, err)
+			}
+		}
+		if b := record.NewBallot(m, shuffle.RunID{1}, 0, &token, 3); !errors.Is(b.Check(m, 0), record.ErrMalformed) {
+			t.Errorf("version %d: a signed ballot for a fourth option of three passed", version)
+		}
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"referendum/federation"
 	"referendum/internal/must"
 	"referendum/internal/simulation"
 	"referendum/protocol"
@@ -281,7 +282,7 @@ func TestTheRerunKeepsTheRelayAndDialsTheOfficeAfresh(t *testing.T) {
 
 // A wallet of version 1 has deposited nothing, so its choices are not fixed yet.
 func TestAWalletOfVersion1StillVotes(t *testing.T) {
-	w := newTown(t)
+	w := townOf(t, lanvaleUnder(federation.FirstVersion))
 	gone := w.leavesAt(voter.Mixing, voter.Choices{rail: yes})
 	w.serve(gone)
 	wallet := must.Get(voter.ParseWallet(gone.Wallet))
@@ -291,7 +292,7 @@ func TestAWalletOfVersion1StillVotes(t *testing.T) {
 	back := w.again(gone, voter.Choices{park: no})
 	back.Wallet = firstVersion(wallet)
 	w.serve(back)
-	if w.wantSaved(back); resultOf(back, park).Choice != no || w.count(back, voter.Cast) != 1 || back.Wallet[0] != 3 {
+	if w.wantSaved(back); resultOf(back, park).Choice != no || w.count(back, voter.Cast) != 1 || back.Wallet[0] != 4 {
 		t.Errorf("got %+v after %+v", back.Results, w.stages(back))
 	}
 }
@@ -299,7 +300,7 @@ func TestAWalletOfVersion1StillVotes(t *testing.T) {
 // A wallet of version 2 has no fingerprints, for a ballot or a blank.
 func TestAWalletOfVersion2StillClaimsItsReceipt(t *testing.T) {
 	for _, away := range []time.Duration{0, time.Minute} { // by then the relay needs the spare
-		w := newTown(t)
+		w := townOf(t, lanvaleUnder(federation.FirstVersion))
 		gone := w.leavesAt(voter.Mixing, voter.Choices{rail: yes})
 		w.serve(gone)
 		w.Run(away)

@@ -12,6 +12,7 @@ import (
 	"referendum/internal/ohttp"
 	"referendum/internal/wire"
 	"referendum/protocol"
+	"referendum/record"
 	"referendum/sig"
 	"referendum/voter"
 )
@@ -23,8 +24,8 @@ func configOf(place int) voter.Config {
 func someWallet() *voter.Wallet {
 	config := configOf(0)
 	return &voter.Wallet{Owner: config.WalletID(), Tokens: []voter.Token{
-		{Referendum: rail, Key: sig.NewKey([32]byte{7}), Issued: true, Choice: yes, Receipt: receiptOf(lanvale, home, yes), Deposit: make([]byte, ohttp.PendingSize)},
-		{Referendum: park, Key: sig.NewKey([32]byte{8}), Issued: true, Choice: voter.NoChoice},
+		{Referendum: rail, Key: record.FirstTokenKey([32]byte{7}), Issued: true, Choice: yes, Receipt: receiptOf(lanvale, home, yes), Deposit: make([]byte, ohttp.PendingSize)},
+		{Referendum: park, Key: record.FirstTokenKey([32]byte{8}), Issued: true, Choice: voter.NoChoice},
 	}}
 }
 
@@ -99,18 +100,21 @@ func withChecksum(body []byte) []byte {
 // firstVersion encodes a wallet as version 1 did, which had no deposits.
 func firstVersion(w *voter.Wallet) []byte { return olderVersion(1, w) }
 
-// olderVersion also knows version 2, which had no fingerprints.
+// olderVersion also knows versions 2, which had no fingerprints, and 3, which had only a token's seed.
 func olderVersion(version byte, w *voter.Wallet) []byte {
 	b := wire.AppendBytes(append([]byte{version}, w.Owner[:]...), w.Member)
 	return withChecksum(wire.AppendList(b, w.Tokens, func(b []byte, t voter.Token) []byte {
-		seed, receipt := t.Key.Seed(), []byte(nil)
+		seed, receipt := t.Key.Seed, []byte(nil)
 		if t.Receipt != nil {
 			receipt = t.Receipt.Encode()
 		}
 		b = append(append(wire.AppendU32(append(b, t.Run[:]...), t.Referendum), seed[:]...), t.Salt[:]...)
 		b = wire.AppendU8(wire.AppendBool(wire.AppendU8(b, t.Choice+1), t.Issued), int(t.Refused))
-		if version == 2 {
+		if version >= 2 {
 			b = wire.AppendBytes(b, t.Deposit)
+		}
+		if version >= 3 {
+			b = wire.AppendBool(append(b, t.Fingerprint[:]...), t.Withheld)
 		}
 		return wire.AppendBytes(b, receipt)
 	}))
@@ -131,7 +135,7 @@ func TestADepositNeedsItsKey(t *testing.T) {
 
 // FuzzParseWallet adds the checksum itself, or no change would get past that.
 func FuzzParseWallet(f *testing.F) {
-	for _, b := range [][]byte{someWallet().Encode(), new(voter.Wallet).Encode(), firstVersion(someWallet())} {
+	for _, b := range [][]byte{someWallet().Encode(), new(voter.Wallet).Encode(), firstVersion(someWallet()), olderVersion(3, someWallet())} {
 		f.Add(b[:len(b)-len(sig.Digest{})])
 	}
 	f.Fuzz(func(t *testing.T, body []byte) {
@@ -140,7 +144,7 @@ func FuzzParseWallet(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if !bytes.Equal(w.Encode(), b) && !bytes.Equal(firstVersion(w), b) {
+		if !bytes.Equal(w.Encode(), b) && !bytes.Equal(olderVersion(b[0], w), b) {
 			t.Error("a wallet has two encodings of one version")
 		}
 		_, _ = voter.NewSession(configOf(0), b) // it must not panic

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"referendum/protocol"
+	"referendum/record"
 	"referendum/shuffle"
 	"referendum/sig"
 )
@@ -122,7 +123,8 @@ func (s *Session) commit(invitation []byte) error {
 }
 
 func (s *Session) newToken(referendum int) sig.PublicKey {
-	t := Token{Run: s.member.Run(), Referendum: referendum, Key: sig.NewKey(sig.Random(s.config.Rand)), Salt: sig.Random(s.config.Rand), Choice: NoChoice}
+	key := record.NewTokenKey(s.config.Manifest, s.member.Run(), referendum, sig.Random(s.config.Rand))
+	t := Token{Run: s.member.Run(), Referendum: referendum, Key: key, Salt: sig.Random(s.config.Rand), Choice: NoChoice}
 	if choice, chosen := s.choices[referendum]; chosen {
 		t.Choice = choice
 	}

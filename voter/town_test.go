@@ -30,8 +30,11 @@ const (
 	roundTrip = 50 * time.Millisecond
 )
 
-var lanvale = func() *federationtest.Federation {
+var lanvale = lanvaleUnder(federation.Version)
+
+func lanvaleUnder(version int) *federationtest.Federation {
 	spec := federationtest.Flat(400, 1, 1, 1)
+	spec.Version = version
 	spec.Mixing = federation.Mixing{Batch: batch, Floor: federation.MinFloor, Patience: 10 * time.Second, LastCall: time.Minute}
 	opens := federationtest.Opens
 	spec.Referenda = []federation.DraftReferendum{
@@ -40,7 +43,7 @@ var lanvale = func() *federationtest.Federation {
 		{ID: "later", Question: "Later?", Opens: opens.Add(2 * closes), Closes: opens.Add(3 * closes)},
 	}
 	return federationtest.New(spec)
-}()
+}
 
 // A town is real offices and voters in simulated time. Every effect of every
 // voter in it is held against the client's defences.
@@ -62,9 +65,11 @@ type town struct {
 	deposits     map[sig.PublicKey]bool // the tokens whose ballots have been deposited
 }
 
-func newTown(t *testing.T) *town {
+func newTown(t *testing.T) *town { return townOf(t, lanvale) }
+
+func townOf(t *testing.T, f *federationtest.Federation) *town {
 	w := &town{t: t, seen: map[*simulation.Voter][]voter.Progress{}, envelopeKeys: map[string]bool{}, deposits: map[sig.PublicKey]bool{}}
-	w.Simulation = simulation.New(simulation.Config{Seed: 1, Federation: lanvale, WrapSession: func(v *simulation.Voter, s simulation.Session) simulation.Session {
+	w.Simulation = simulation.New(simulation.Config{Seed: 1, Federation: f, WrapSession: func(v *simulation.Voter, s simulation.Session) simulation.Session {
 		return &watched{Session: s, town: w, voter: v, legs: map[voter.Link]voter.Effect{}}
 	}})
 	w.Run(2 * time.Second)
@@ -321,7 +326,7 @@ func (s *watched) checkSend(e voter.Effect) {
 }
 
 func (s *watched) atFirstRelay(e voter.Effect) bool {
-	return s.legs[e.Link].To == lanvale.Manifest.RelayOrder(home, s.run)[0]
+	return s.legs[e.Link].To == s.town.Manifest.RelayOrder(home, s.run)[0]
 }
 
 func (s *watched) checkDeposit(e voter.Effect) {

@@ -15,7 +15,6 @@ import (
 	"referendum/record"
 	"referendum/record/recordtest"
 	"referendum/shuffle"
-	"referendum/sig"
 	"referendum/voter"
 )
 
@@ -31,7 +30,7 @@ type count struct {
 }
 
 func receiptOf(f *federationtest.Federation, office, choice int) *record.Receipt {
-	token := sig.NewKey([32]byte{7})
+	token := record.NewTokenKey(f.Manifest, shuffle.RunID{1}, 0, [32]byte{7})
 	cast := record.Cast{Ballot: record.NewBallot(f.Manifest, shuffle.RunID{1}, 0, &token, choice)}
 	bundle := record.NewBundle([]record.Cast{cast})
 	receipt, _ := bundle.Receipt(cast, f.Majority(office, record.PurposeReceipt, bundle.Body()))

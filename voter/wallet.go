@@ -15,9 +15,9 @@ import (
 )
 
 const (
-	walletVersion = 3
-	// The versions that brought a token's Deposit, and its Fingerprint and Withheld.
-	walletWithDeposit, walletWithFingerprint = 2, 3
+	walletVersion = 4
+	// The versions that brought a token's Deposit, its Fingerprint and Withheld, and the token itself beside its seed.
+	walletWithDeposit, walletWithFingerprint, walletWithToken = 2, 3, 4
 	// MaxWalletSize is far more than a wallet with every lane in use takes.
 	MaxWalletSize = 1 << 20
 
@@ -45,7 +45,7 @@ type Wallet struct {
 type Token struct {
 	Run        shuffle.RunID
 	Referendum int
-	Key        sig.PrivateKey
+	Key        record.TokenKey
 	Salt       record.Salt
 	// Issued is false while the token's run has no known outcome.
 	Issued bool
@@ -72,11 +72,11 @@ func (w *Wallet) Encode() []byte {
 }
 
 func appendToken(b []byte, t Token) []byte {
-	seed := t.Key.Seed()
 	b = wire.AppendU32(append(b, t.Run[:]...), t.Referendum)
-	b = wire.AppendU8(append(append(b, seed[:]...), t.Salt[:]...), t.Choice-NoChoice)
+	b = wire.AppendU8(append(append(b, t.Key.Seed[:]...), t.Salt[:]...), t.Choice-NoChoice)
 	b = wire.AppendU8(wire.AppendBool(b, t.Issued), int(t.Refused))
 	b = wire.AppendBool(append(wire.AppendBytes(b, t.Deposit), t.Fingerprint[:]...), t.Withheld)
+	b = append(b, t.Key.Token[:]...)
 	if t.Receipt == nil {
 		return wire.AppendBytes(b, nil)
 	}
@@ -90,10 +90,7 @@ func ParseWallet(b []byte) (*Wallet, error) {
 	}
 	w := new(Wallet)
 	r := wire.NewReader(b)
-	version := r.U8()
-	if version < 1 || version > walletVersion {
-		r.Fail("format version %d, but this program reads versions up to %d", version, walletVersion)
-	}
+	version := r.VersionUpTo(walletVersion)
 	r.Fill(w.Owner[:])
 	w.Member = r.Bytes(MaxWalletSize)
 	w.Tokens = wire.ReadList(r, federation.MaxLanes, func(r *wire.Reader) Token { return readToken(r, version) })
@@ -109,12 +106,11 @@ func ParseWallet(b []byte) (*Wallet, error) {
 }
 
 func readToken(r *wire.Reader, version int) (t Token) {
-	var seed [32]byte
 	r.Fill(t.Run[:])
 	t.Referendum = r.U32()
-	r.Fill(seed[:])
+	r.Fill(t.Key.Seed[:])
 	r.Fill(t.Salt[:])
-	t.Key, t.Choice = sig.NewKey(seed), r.U8()+NoChoice
+	t.Choice = r.U8() + NoChoice
 	t.Issued, t.Refused = r.Bool(), protocol.Code(r.U8())
 	if version >= walletWithDeposit {
 		t.Deposit = r.Bytes(ohttp.PendingSize)
@@ -122,6 +118,11 @@ func readToken(r *wire.Reader, version int) (t Token) {
 	if version >= walletWithFingerprint {
 		r.Fill(t.Fingerprint[:])
 		t.Withheld = r.Bool()
+	}
+	if version >= walletWithToken {
+		r.Fill(t.Key.Token[:])
+	} else {
+		t.Key = record.FirstTokenKey(t.Key.Seed)
 	}
 	if len(t.Deposit) != 0 && len(t.Deposit) != ohttp.PendingSize {
 		r.Fail("a deposit without its key")
@@ -181,7 +182,7 @@ func (t *Token) deposited() bool { return len(t.Deposit) > 0 && t.Choice != NoCh
 // answered reports whether the office has had its last word on the token.
 func (t *Token) answered() bool { return t.Receipt != nil || t.Refused != 0 }
 
-// cast returns the token's ballot. Ed25519 is deterministic, so it is the same
+// cast returns the token's ballot. Signing is deterministic, so it is the same
 // on every visit.
 func (t *Token) cast(m *federation.Manifest) record.Cast {
 	return record.Cast{Ballot: record.NewBallot(m, t.Run, t.Referendum, &t.Key, t.Choice), Salt: t.Salt}

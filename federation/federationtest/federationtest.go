@@ -27,6 +27,7 @@ const officialsPerParent = federation.OfficialsQuorum + 1
 // A Spec describes a federation. Only Offices must be given.
 type Spec struct {
 	Seed    uint64
+	Version int      // of the manifest; default the latest
 	Offices []Office // their places here are their indexes in the manifest
 	// Referenda defaults to one, "federal". In each, an empty District means the
 	// top office, no Options means yes, no and blank, and zero times and a zero
@@ -98,7 +99,7 @@ type Federation struct {
 // New builds a federation, the same for the same spec. It panics if the spec
 // breaks a rule of the manifest.
 func New(spec Spec) *Federation {
-	f := &Federation{Draft: federation.Draft{Name: "Test Federation", Mixing: cmp.Or(spec.Mixing, federation.DefaultMixing())}}
+	f := &Federation{Draft: federation.Draft{Version: spec.Version, Name: "Test Federation", Mixing: cmp.Or(spec.Mixing, federation.DefaultMixing())}}
 	random := rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, "federationtest ", spec.Seed)))
 	f.Organiser = sig.NewKey(sig.Random(random))
 	parents := make(map[string]bool)

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/replica"
 	"referendum/internal/wire"
@@ -17,21 +18,30 @@ import (
 )
 
 var (
-	fed  = federationtest.New(federationtest.Flat(80, 40))
-	memo = sig.NewMemo(1 << 16)
+	fed, firstFed = fedUnder(federation.Version), fedUnder(federation.FirstVersion)
+	memo          = sig.NewMemo(1 << 16)
 )
+
+func fedUnder(version int) *federationtest.Federation {
+	spec := federationtest.Flat(80, 40)
+	spec.Version = version
+	return federationtest.New(spec)
+}
 
 // A script applies entries to a box, and keeps their effects.
 type script struct {
 	*Box
+	fed     *federationtest.Federation
 	t       testing.TB
 	term    uint64
 	entries []replica.Entry
 	effects [][]byte
 }
 
-func newScript(t testing.TB) *script {
-	return &script{Box: New(fed.Manifest, 0, fed.Rolls[0]), t: t, term: 1}
+func newScript(t testing.TB) *script { return scriptOf(t, fed) }
+
+func scriptOf(t testing.TB, fed *federationtest.Federation) *script {
+	return &script{Box: New(fed.Manifest, 0, fed.Rolls[0]), fed: fed, t: t, term: 1}
 }
 
 func (s *script) commit(data []byte) Event {
@@ -42,7 +52,7 @@ func (s *script) commit(data []byte) Event {
 }
 
 func (s *script) batch(seed uint64, voters []int) *shuffletest.Batch {
-	b, err := shuffletest.NewBatch(shuffletest.Config{Federation: fed, Voters: voters, Term: s.term, Seed: seed, Memo: memo})
+	b, err := shuffletest.NewBatch(shuffletest.Config{Federation: s.fed, Voters: voters, Term: s.term, Seed: seed, Memo: memo})
 	if err != nil {
 		s.t.Fatal(err)
 	}
@@ -52,11 +62,24 @@ func (s *script) batch(seed uint64, voters []int) *shuffletest.Batch {
 // shuffled plays a run in which place 0 sends no vector.
 func (s *script) shuffled(seed uint64, voters []int) (*shuffletest.Batch, Claim) {
 	b := s.batch(seed, voters)
-	transcript, _, err := b.Play(nil, []int{0})
+	transcript, result, err := b.Play(nil, []int{0})
 	if err != nil {
 		s.t.Fatal(err)
 	}
-	return b, Claim{Run: b.Roster.Run, Kind: record.Issued, Hold: time.Second, Proof: transcript}
+	return b, s.issuing(transcript, result)
+}
+
+func (s *script) issuing(transcript []byte, result shuffle.Result) Claim {
+	return Claim{
+		Run: result.Run, Kind: record.Issued, Hold: 1234567 * time.Microsecond, Proof: transcript,
+		Seating: []byte("seating"), Spare: s.spare(0, result.Run, result.Members),
+	}
+}
+
+// spare is signed by the relay at a place in the run's order.
+func (s *script) spare(place int, run shuffle.RunID, members shuffle.Places) []byte {
+	relay := s.manifest.RelayOrder(0, run)[place]
+	return protocol.SignSpare(s.manifest, &s.fed.Secrets[relay.Office][relay.Replica].Key, run, members, []byte("spare"))
 }
 
 func (s *script) expect(run shuffle.RunID, want record.Kind) {
@@ -67,7 +90,7 @@ func (s *script) expect(run shuffle.RunID, want record.Kind) {
 }
 
 func cast(b *shuffletest.Batch, place, choice int) record.Cast {
-	return record.Cast{Ballot: record.NewBallot(fed.Manifest, b.Roster.Run, 0, &b.Seats[place].Tokens[0], choice)}
+	return record.Cast{Ballot: record.NewBallot(b.Federation.Manifest, b.Roster.Run, 0, &b.Seats[place].Tokens[0], choice)}
 }
 
 func (s *script) cast(casts ...record.Cast) []record.Cast {
@@ -109,10 +132,17 @@ func TestARunAppliesOnlyInItsOwnTerm(t *testing.T) {
 
 func TestAFalseOrLateClaimVoidsItsRun(t *testing.T) {
 	for name, spoil := range map[string]func(*script, *Claim){
-		"an altered transcript": func(_ *script, c *Claim) { c.Proof[len(c.Proof)/2] ^= 1 },
-		"another run's":         func(_ *script, c *Claim) { c.Run[31] ^= 1 },
-		"after the close":       func(s *script, _ *Claim) { s.commit(CloseEntry(0)) },
-		"after a void":          func(s *script, c *Claim) { s.commit(Claim{Run: c.Run, Kind: record.Void}.Entry()) },
+		"an altered transcript":     func(_ *script, c *Claim) { c.Proof[len(c.Proof)/2] ^= 1 },
+		"another run's":             func(_ *script, c *Claim) { c.Run[31] ^= 1 },
+		"an altered spare":          func(_ *script, c *Claim) { c.Spare[0] ^= 1 },
+		"no spare":                  func(_ *script, c *Claim) { c.Seating, c.Spare = nil, nil },
+		"a spare for other members": func(s *script, c *Claim) { c.Spare = s.spare(0, c.Run, shuffle.AllPlaces(32)) },
+		"another relay's spare": func(s *script, c *Claim) {
+			b, _ := s.shuffled(1, shuffletest.First(32))
+			c.Spare = s.spare(1, c.Run, b.Run.Members())
+		},
+		"after the close": func(s *script, _ *Claim) { s.commit(CloseEntry(0)) },
+		"after a void":    func(s *script, c *Claim) { s.commit(Claim{Run: c.Run, Kind: record.Void}.Entry()) },
 	} {
 		s := newScript(t)
 		_, claim := s.shuffled(1, shuffletest.First(32))
@@ -203,7 +233,7 @@ func TestTheLeaderAndARestartReachTheSameState(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	claim := Claim{Run: result.Run, Kind: record.Issued, Hold: 1234567 * time.Microsecond, Proof: transcript}
+	claim := s.issuing(transcript, result)
 	s.commit(nil)
 	s.commit(claim.Entry())
 	s.cast(cast(b, 1, 0), cast(b, 2, 1))
@@ -235,14 +265,14 @@ func entriesOf(c Claim) map[int][]byte {
 }
 
 func TestARunIsIssuedByAnEntryOfAnyRelease(t *testing.T) {
-	_, claim := newScript(t).shuffled(1, shuffletest.First(32))
+	_, claim := scriptOf(t, firstFed).shuffled(1, shuffletest.First(32))
 	extras := map[int]string{1: "/", 4: "seating/", 5: "seating/spare"}
 	for kind, entry := range entriesOf(claim) {
 		got, err := ParseClaim(entry)
 		if err != nil || int(entry[1]) != kind || string(got.Seating)+"/"+string(got.Spare) != extras[kind] {
 			t.Errorf("kind %d has seating %q and spare %q: %v", kind, got.Seating, got.Spare, err)
 		}
-		s := newScript(t)
+		s := scriptOf(t, firstFed)
 		if s.commit(entry); s.Tokens(0) != 31 {
 			t.Errorf("kind %d issued %d tokens", kind, s.Tokens(0))
 		}
@@ -255,6 +285,7 @@ func FuzzEntry(f *testing.F) {
 	for _, entry := range entriesOf(claim) {
 		f.Add(entry)
 	}
+	f.Add(claim.Entry())
 	f.Add(Bundle{Casts: []record.Cast{cast(b, 1, 0)}}.Entry())
 	f.Add(CloseEntry(0))
 	f.Add(CloseEntry(200))

@@ -3,7 +3,9 @@ package ballotbox
 import (
 	"slices"
 
+	"referendum/federation"
 	"referendum/internal/replica"
+	"referendum/protocol"
 	"referendum/record"
 	"referendum/shuffle"
 	"referendum/sig"
@@ -97,9 +99,8 @@ func (b *Box) settle(findings []*finding) {
 		if f.claim != nil {
 			f.ruling = b.checkClaim(*f.claim, &batch)
 		}
-		for _, ballot := range f.ballots {
-			batch.Add(ballot.Token, ballot.Digest(b.manifest), ballot.Signature)
-		}
+		// Either each that stays has a place in the batch, or none has.
+		f.ballots = slices.DeleteFunc(f.ballots, func(ballot *record.Ballot) bool { return ballot.CheckSignature(b.manifest, &batch) != nil })
 		f.end = batch.Len()
 	}
 	forged := batch.Verify()
@@ -125,9 +126,19 @@ func (b *Box) checkClaim(c Claim, batch *sig.Batch) *ruling {
 			return b.verdict(c, v)
 		}
 	} else if t, err := shuffle.ParseTranscript(c.Proof); err == nil && c.Kind == record.Issued {
-		if result, err := t.CheckWith(batch, b.manifest, b.office, b.roll); err == nil {
+		if result, err := t.CheckWith(batch, b.manifest, b.office, b.roll); err == nil && b.hasSpare(c, result.Members) {
 			return issue(c, result)
 		}
 	}
 	return nil
+}
+
+// hasSpare keeps a leader from spending entitlements on a run whose ballots no relay
+// holds. The logs of a vote of the first version may have runs without a spare.
+func (b *Box) hasSpare(c Claim, members shuffle.Places) bool {
+	if b.manifest.Version == federation.FirstVersion {
+		return true
+	}
+	_, err := protocol.CheckSpare(b.manifest, b.office, c.Run, members, c.Spare)
+	return err == nil
 }

@@ -5,13 +5,19 @@ import (
 	"slices"
 	"testing"
 
+	"referendum/federation/federationtest"
 	"referendum/record"
 	"referendum/shuffle/shuffletest"
 )
 
 // Replicas examine different groups of entries together, and must still agree.
 func TestEffectsDoNotDependOnWhatIsExaminedTogether(t *testing.T) {
-	alone := newScript(t)
+	examineInGroups(t, fed)
+	examineInGroups(t, firstFed)
+}
+
+func examineInGroups(t *testing.T, fed *federationtest.Federation) {
+	alone := scriptOf(t, fed)
 	b, claim := alone.shuffled(1, shuffletest.First(32))
 	unsigned, unsignedClaim := alone.shuffled(2, shuffletest.First(64)[32:])
 	credential := unsigned.Roster.Joins[31].Credential
@@ -36,7 +42,7 @@ func TestEffectsDoNotDependOnWhatIsExaminedTogether(t *testing.T) {
 	}
 
 	for size := 1; size <= len(alone.entries); size++ {
-		together := newScript(t)
+		together := scriptOf(t, fed)
 		for group := range slices.Chunk(alone.entries, size) {
 			if work := together.Examine(group); work != nil {
 				work()

@@ -63,7 +63,7 @@ func (o *office) prepare(ctx context.Context, ballots int) (l load, issuing cost
 	return l, issuing, group.Wait()
 }
 
-func (o *office) fill(b *bundle, referendum int, members [][]sig.PrivateKey) error {
+func (o *office) fill(b *bundle, referendum int, members [][]record.TokenKey) error {
 	for i, keys := range members {
 		choice := i % len(o.Manifest.Referenda[referendum].Options)
 		cast := record.Cast{Ballot: record.NewBallot(o.Manifest, b.run, referendum, &keys[referendum], choice), Salt: sig.Random(rand.Reader)}

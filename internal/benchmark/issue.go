@@ -30,7 +30,7 @@ const (
 var mixing = federation.Mixing{Batch: 100, Floor: 80, Patience: 100 * time.Millisecond, LastCall: time.Second}
 
 // A tokens value holds the tokens of each run, by member and then referendum.
-type tokens map[shuffle.RunID][][]sig.PrivateKey
+type tokens map[shuffle.RunID][][]record.TokenKey
 
 // issue has voters shuffle at the office until they hold at least so many tokens.
 // They are real members who never drop out, and deposit nothing.
@@ -74,7 +74,7 @@ func (o *office) issue(ctx context.Context, count int) (tokens, error) {
 
 type member struct {
 	*shuffle.Member
-	tokens []sig.PrivateKey
+	tokens []record.TokenKey
 }
 
 func (o *office) shuffle(ctx context.Context, v *member, door int) (outcome record.Outcome, err error) {
@@ -127,8 +127,8 @@ func (v *member) answer(m *federation.Manifest, frame []byte) ([]byte, error) {
 		// Hundreds of voters share this process, so each is a slow device.
 		return protocol.Join{Nonce: hello.Nonce, Work: 3 * time.Second, Body: join}.Frame(), err
 	case protocol.KindInvitation:
-		commit, err := v.Commit(body, func(int) sig.PublicKey {
-			v.tokens = append(v.tokens, sig.NewKey(sig.Random(rand.Reader)))
+		commit, err := v.Commit(body, func(referendum int) sig.PublicKey {
+			v.tokens = append(v.tokens, record.NewTokenKey(m, v.Run(), referendum, sig.Random(rand.Reader)))
 			return v.tokens[len(v.tokens)-1].Public()
 		})
 		return protocol.Frame(protocol.KindCommit, commit), err

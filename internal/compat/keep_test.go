@@ -25,7 +25,7 @@ import (
 
 var release = flag.String("release", "", "make testdata/VERSION with today's code")
 
-const plan = `version = 1
+const plan = `version = 2
 name = "Lanvale Federation"
 
 [mixing]

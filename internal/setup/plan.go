@@ -13,11 +13,9 @@ import (
 	"referendum/federation"
 )
 
-const planVersion = 1
-
 // A plan is the part of the manifest that the organiser writes, in TOML.
 type plan struct {
-	Version int    `toml:"version"`
+	Version int    `toml:"version"` // the manifest's too
 	Name    string `toml:"name"`
 	Mixing  struct {
 		Batch    int    `toml:"batch"`
@@ -52,8 +50,8 @@ func parsePlan(text []byte) (*federation.Draft, error) {
 	if err := toml.NewDecoder(bytes.NewReader(withoutBOM(text))).DisallowUnknownFields().Decode(&p); err != nil {
 		return nil, withLine(err)
 	}
-	if p.Version != planVersion {
-		return nil, fmt.Errorf("the plan must start with the line: version = %d", planVersion)
+	if p.Version < federation.FirstVersion || p.Version > federation.Version {
+		return nil, fmt.Errorf("the plan must start with the line: version = %d", federation.Version)
 	}
 	patience, err1 := time.ParseDuration(p.Mixing.Patience)
 	lastCall, err2 := time.ParseDuration(p.Mixing.LastCall)
@@ -61,8 +59,9 @@ func parsePlan(text []byte) (*federation.Draft, error) {
 		return nil, errors.New(`patience and last_call must each be a number with its unit, such as "10s" or "5m"`)
 	}
 	draft := &federation.Draft{
-		Name:   p.Name,
-		Mixing: federation.Mixing{Batch: p.Mixing.Batch, Floor: p.Mixing.Floor, Patience: patience, LastCall: lastCall},
+		Version: p.Version,
+		Name:    p.Name,
+		Mixing:  federation.Mixing{Batch: p.Mixing.Batch, Floor: p.Mixing.Floor, Patience: patience, LastCall: lastCall},
 	}
 	for _, planned := range p.Referenda {
 		ref, err := planned.draft()

@@ -21,8 +21,12 @@ var townMixing = federation.Mixing{Batch: 100, Floor: 30, Patience: 10 * time.Se
 
 // newTown returns one municipal office, with one referendum.
 func newTown(t testing.TB, seed uint64, roll int, closes time.Duration) *simulation.Simulation {
+	return townUnder(t, federation.Version, seed, roll, closes)
+}
+
+func townUnder(t testing.TB, version int, seed uint64, roll int, closes time.Duration) *simulation.Simulation {
 	return newSimulation(t, simulation.Config{Seed: seed, Federation: federationtest.New(federationtest.Spec{
-		Seed: seed, Replicas: 3, Mixing: townMixing,
+		Seed: seed, Version: version, Replicas: 3, Mixing: townMixing,
 		Offices:   []federationtest.Office{{ID: "M", Parent: "P", Voters: roll}, {ID: "P"}},
 		Referenda: []federation.DraftReferendum{{ID: "q", Question: "Shall it pass?", Opens: federationtest.Opens, Closes: federationtest.Opens.Add(closes)}},
 	})})

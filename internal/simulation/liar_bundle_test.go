@@ -120,6 +120,28 @@ func TestLeaderCannotGetABallotAloneWithABadSpare(t *testing.T) {
 	}
 }
 
+// The followers void the run. The liar goes on saying that its members are served,
+// so they vote once it has gone.
+func TestALeadersFalseSpareSpendsNoEntitlement(t *testing.T) {
+	t.Parallel()
+	for _, spare := range [][]byte{nil, []byte("junk")} {
+		l := newLiar(t, federation.Version, true)
+		voters := addHonest(l.s, 40, time.Second, 2*time.Second)
+		l.skipSpare(spare)
+		l.s.After(20*time.Second, l.s.Offices[leaf][0].Kill)
+		for _, v := range voters {
+			again := v.Plan
+			again.Arrives += 30 * time.Second
+			l.s.AddVoter(again)
+		}
+		l.s.Run(2 * time.Minute)
+		_, err := simulation.NodeOn(l.s.Offices[leaf][1]).Transcript(l.roster.Run)
+		if seal := l.s.Seal(leaf, 0); err == nil || seal.Ballots() != 40 || seal.Tokens != 40 {
+			t.Errorf("%d ballots of %d tokens, and the first run's transcript: %v", seal.Ballots(), seal.Tokens, err)
+		}
+	}
+}
+
 // beginAnywhere has each relay take itself for the first of every run.
 func beginAnywhere(l *liar) {
 	l.relay = func(id federation.ReplicaID, h host.Host, node simulation.Node) simulation.Node {

@@ -23,14 +23,13 @@ import (
 
 // These lies give one run two stories, to have a member's keys and its ballot as well.
 
-// eachWay plays a lie twice. With the followers' pledges it must fail. The control
+// eachWay plays a lie that the followers' pledges must stop. The control
 // keeps those from being asked for, and shows that nothing else stops it.
 func eachWay(t *testing.T, lie func(*liar) (linked bool)) {
 	t.Parallel()
-	for _, pledges := range []bool{false, true} {
-		if linked := lie(newLiar(t, pledges)); linked == pledges {
-			t.Errorf("linked: %v; with pledges: %v", linked, pledges)
-		}
+	neverLinks(t, lie, true)
+	if !lie(newLiar(t, federation.FirstVersion, false)) {
+		t.Error("the lie fails even in the control")
 	}
 }
 
@@ -38,11 +37,7 @@ func eachWay(t *testing.T, lie func(*liar) (linked bool)) {
 // relay's own rules must keep back a ballot that was deposited.
 func againstEachVictim(t *testing.T, lie func(l *liar, undecided bool) (linked bool)) {
 	eachWay(t, func(l *liar) bool { return lie(l, true) })
-	for _, pledges := range []bool{false, true} {
-		if lie(newLiar(t, pledges), false) {
-			t.Errorf("a deposited ballot was linked; with pledges: %v", pledges)
-		}
-	}
+	neverLinks(t, func(l *liar) bool { return lie(l, false) }, false, true)
 }
 
 // issuing reports whether a message holds the entry that issues the first run,

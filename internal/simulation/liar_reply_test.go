@@ -171,7 +171,7 @@ func TestLeaderLearnsNoMoreBySpoilingAReplyOverAndOver(t *testing.T) {
 	const slowDial, tick = 3 * 1500 * time.Millisecond, 250 * time.Millisecond
 	for owner := range 2 { // the very slow member, and an ordinary one
 		play := func(prepare func(*liar)) []time.Duration {
-			l := newLiar(t, true)
+			l := newLiar(t, federation.Version, true)
 			prepare(l)
 			l.addSlowVictim()
 			return l.spoilAll(l.s.Voters[owner], 20*time.Minute)
@@ -187,7 +187,7 @@ func TestLeaderLearnsNoMoreBySpoilingAReplyOverAndOver(t *testing.T) {
 
 func TestOneFalseNoCrowdCostsOnlyAPause(t *testing.T) {
 	t.Parallel()
-	l := newLiar(t, true)
+	l := newLiar(t, federation.Version, true)
 	voters := addHonest(l.s, 40, time.Second, 2*time.Second)
 	gateway := must.Get(ohttp.NewGateway(l.s.Federation.Secrets[leaf][0].Gateway))
 	var envelope []byte
@@ -259,7 +259,7 @@ func (l *liar) refuse(why func(path string, cast record.Cast, came time.Duration
 // The second refusal ends the visit. The next one claims the reply, and sends nothing.
 func TestLeaderCannotGetABallotAloneBySayingNoCrowd(t *testing.T) {
 	t.Parallel()
-	l := newLiar(t, true)
+	l := newLiar(t, federation.Version, true)
 	owner := addHonest(l.s, 40, time.Second, 2*time.Second)[0]
 	l.client = func(_ *simulation.Voter, s simulation.Session) simulation.Session { return expectingLies{s} }
 	l.refuse(func(_ string, cast record.Cast, _ time.Duration) protocol.Code {

@@ -54,10 +54,18 @@ type liar struct {
 	bundles [][]sig.PublicKey // the first run's tokens, as they reached any replica
 }
 
-func newLiar(t *testing.T, pledges bool) *liar { return seededLiar(t, 1, pledges) }
+// versions are those of the manifest. Controls run under the first, since the
+// second stops some lies earlier, at their false spare.
+var versions = []int{federation.FirstVersion, federation.Version}
+
+func newLiar(t *testing.T, version int, pledges bool) *liar { return liarUnder(t, version, 1, pledges) }
 
 func seededLiar(t *testing.T, seed uint64, pledges bool) *liar {
-	l := &liar{s: newTown(t, seed, 200, 90*time.Second), relayed: map[protocol.Topic][][]byte{}}
+	return liarUnder(t, federation.Version, seed, pledges)
+}
+
+func liarUnder(t *testing.T, version int, seed uint64, pledges bool) *liar {
+	l := &liar{s: townUnder(t, version, seed, 200, 90*time.Second), relayed: map[protocol.Topic][][]byte{}}
 	l.takeOver(pledges)
 	l.s.Tap(l.readBundle)
 	return l
@@ -67,14 +75,22 @@ func seededLiar(t *testing.T, seed uint64, pledges bool) *liar {
 // voters or the relays are also careless in the given way.
 func despite(t *testing.T, careless func(*liar), lie func(*liar) (linked bool)) {
 	t.Parallel()
-	for _, pledges := range []bool{false, true} {
-		if lie(newLiar(t, pledges)) {
-			t.Errorf("linked; with pledges: %v", pledges)
-		}
-	}
-	l := newLiar(t, false)
+	neverLinks(t, lie, false, true)
+	l := newLiar(t, federation.FirstVersion, false)
 	if careless(l); !lie(l) {
 		t.Error("the lie fails even in the control")
+	}
+}
+
+// neverLinks plays a lie under each version of the manifest, with pledges as given.
+func neverLinks(t *testing.T, lie func(*liar) (linked bool), pledges ...bool) {
+	t.Helper()
+	for _, version := range versions {
+		for _, pledged := range pledges {
+			if lie(newLiar(t, version, pledged)) {
+				t.Errorf("linked under version %d; with pledges: %v", version, pledged)
+			}
+		}
 	}
 }
 

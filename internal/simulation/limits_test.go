@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"referendum/federation"
 	"referendum/internal/simulation"
 	"referendum/protocol"
 	"referendum/voter"
@@ -13,9 +14,9 @@ import (
 // These tests show limits that docs/privacy.md states. Each fails once its limit is gone.
 
 // The followers apply the entry without checking its spare, so the entitlements are spent.
-func TestLimitAFalseSpareLosesABatch(t *testing.T) {
+func TestLimitAFalseSpareLosesABatchUnderTheFirstManifest(t *testing.T) {
 	t.Parallel()
-	l := newLiar(t, true)
+	l := newLiar(t, federation.FirstVersion, true)
 	voters := addHonest(l.s, 40, time.Second, 2*time.Second)
 	l.skipSpare([]byte("junk"))
 	l.s.Run(2 * time.Minute)

@@ -253,8 +253,8 @@ func (r *rigged) Frame(now time.Duration, link voter.Link, frame []byte) []voter
 	return r.Session.Frame(now, link, frame)
 }
 
-func withRandomness(rig func(who *simulation.Voter, usual io.Reader) io.Reader) *vote {
-	return hold(setting{voters: controlVoters, wrapVoter: func(v *vote, who *simulation.Voter, _ simulation.Session) simulation.Session {
+func withRandomness(version int, rig func(who *simulation.Voter, usual io.Reader) io.Reader) *vote {
+	return hold(setting{voters: controlVoters, version: version, wrapVoter: func(v *vote, who *simulation.Voter, _ simulation.Session) simulation.Session {
 		r := &rigged{usual: v.NewRand()}
 		r.source, r.rig = r.usual, func() io.Reader { return rig(who, r.usual) }
 		config := voter.Config{Manifest: v.Manifest, Office: office, Key: who.Credential, Choices: who.Choices, Rand: r}
@@ -263,9 +263,10 @@ func withRandomness(rig func(who *simulation.Voter, usual io.Reader) io.Reader) 
 	}})
 }
 
-// withTokensReused has each voter bring the same token to every run.
+// withTokensReused has each voter bring the same token to every run. Only the first
+// manifest lets it, since later tokens depend on their run.
 func withTokensReused() *vote {
-	return withRandomness(func(who *simulation.Voter, _ io.Reader) io.Reader { return rand.NewChaCha8(who.Credential.Seed()) })
+	return withRandomness(federation.FirstVersion, func(who *simulation.Voter, _ io.Reader) io.Reader { return rand.NewChaCha8(who.Credential.Seed()) })
 }
 
 type zeros struct{}
@@ -274,7 +275,7 @@ func (zeros) Read(b []byte) (int, error) { clear(b); return len(b), nil }
 
 // withoutSalt has every salt be zero. A voter draws its token, and then its salt.
 func withoutSalt() *vote {
-	return withRandomness(func(_ *simulation.Voter, usual io.Reader) io.Reader {
+	return withRandomness(federation.Version, func(_ *simulation.Voter, usual io.Reader) io.Reader {
 		return io.MultiReader(io.LimitReader(usual, 32), io.LimitReader(zeros{}, 32), usual)
 	})
 }

@@ -36,6 +36,7 @@ const (
 // A setting describes a vote. Only a control wraps anything.
 type setting struct {
 	voters  int
+	version int       // of the manifest; zero for the latest
 	floor   int       // overrides the manifest's, behind its checks
 	calm    bool      // no jammer, slow line or failover, but more dropouts and late voters
 	steady  bool      // nobody drops out or is late
@@ -89,7 +90,7 @@ func hold(s setting) *vote {
 func newVote(s setting) *vote {
 	arrivals := time.Duration(s.voters) * arrivalGap
 	spec := federationtest.Flat(s.voters, 40)
-	spec.Seed = *seed
+	spec.Seed, spec.Version = *seed, s.version
 	spec.Referenda = []federation.DraftReferendum{{ID: "rail", Question: "Rail?", Closes: federationtest.Opens.Add(arrivals.Round(time.Second) + time.Minute)}}
 	f := federationtest.New(spec)
 	if s.floor != 0 {

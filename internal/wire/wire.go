@@ -131,6 +131,15 @@ func (r *Reader) Version(want int) {
 	}
 }
 
+// VersionUpTo reads one byte, which must be from 1 to latest.
+func (r *Reader) VersionUpTo(latest int) int {
+	v := r.U8()
+	if v < 1 || v > latest {
+		r.Fail("format version %d, but this program reads versions up to %d", v, latest)
+	}
+	return v
+}
+
 // Count reads a 32-bit count of at most limit items. Each item takes at least
 // a byte, so a count beyond the input is refused before anyone allocates for it.
 func (r *Reader) Count(limit int) int {

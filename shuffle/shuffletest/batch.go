@@ -6,8 +6,10 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/protocol"
+	"referendum/record"
 	"referendum/shuffle"
 	"referendum/sig"
 )
@@ -39,13 +41,14 @@ type Batch struct {
 type Seat struct {
 	*shuffle.Member
 	Credential sig.PrivateKey
-	Tokens     []sig.PrivateKey // by lane, after Commit
+	Tokens     []record.TokenKey // by lane, after Commit
 	Invitation []byte
 	// Rewrite, if set, returns what to send instead of a frame on the named leg,
 	// or nil to send nothing.
 	Rewrite func(frame []byte) []byte
 
-	rand *rand.ChaCha8
+	manifest *federation.Manifest
+	rand     *rand.ChaCha8
 }
 
 // First returns the roll indexes from 0 up to n.
@@ -65,7 +68,7 @@ func NewBatch(c Config) (*Batch, error) {
 	}
 	seats, joins := map[sig.PublicKey]*Seat{}, make([]shuffle.Join, len(c.Voters))
 	for i, voter := range c.Voters {
-		s := &Seat{Credential: f.Credentials[c.Office][voter].Key()}
+		s := &Seat{Credential: f.Credentials[c.Office][voter].Key(), manifest: f.Manifest}
 		s.rand = rand.NewChaCha8(sig.Hash(s.Credential.Public(), "test seat", fmt.Append(nil, c.Seed)))
 		s.Member = shuffle.NewMember(shuffle.MemberConfig{
 			Manifest: f.Manifest, Office: c.Office, Credential: s.Credential, Rand: s.rand, Memo: c.Memo,
@@ -97,8 +100,8 @@ func NewBatch(c Config) (*Batch, error) {
 }
 
 // NewToken makes and keeps the seat's token for the next lane.
-func (s *Seat) NewToken(int) sig.PublicKey {
-	token := sig.NewKey(sig.Random(s.rand))
+func (s *Seat) NewToken(referendum int) sig.PublicKey {
+	token := record.NewTokenKey(s.manifest, s.Run(), referendum, sig.Random(s.rand))
 	s.Tokens = append(s.Tokens, token)
 	return token.Public()
 }
