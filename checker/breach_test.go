@@ -21,6 +21,17 @@ var breaches = []struct {
 	{ruleSigned, "a ballot's signature is false", func(r *record) {
 		r.rewriteLog(func(log [][]byte) [][]byte { log[1][80] ^= 1; return log })
 	}},
+	{ruleSigned, "a ballot's signature is false", func(r *record) {
+		r.rewriteLog(func(log [][]byte) [][]byte { flipLast(log[1]); return log })
+	}},
+	{ruleSigned, "a ballot's signature is false", func(r *record) {
+		r.rewriteLog(func(log [][]byte) [][]byte {
+			b := (*ballot)(log[1])
+			*b = r.m.climbed(*b, 1-b.choice())
+			return log
+		})
+	}},
+	{ruleSigned, "a ballot's signature is false", func(r *record) { r.m.version = 3 - r.m.version }},
 	{ruleReceipt, "no majority", func(r *record) {
 		e := find(r.voter(), "receipt")
 		reader := &reader{rest: e.Signed[1+167+4:]}
@@ -202,15 +213,18 @@ func TestEachPlantedBreachIsFound(t *testing.T) {
 	planted := map[rule]bool{}
 	for _, breach := range breaches {
 		planted[breach.rule] = true
-		t.Run(string(breach.rule)+": "+breach.words, func(t *testing.T) {
-			r := load(t)
-			breach.plant(r)
-			found := r.check()
-			r.wantStatus(found, 2)
-			if said := strings.Join(found.examples[breach.rule], "\n"); !strings.Contains(said, breach.words) {
-				t.Errorf("the rule found only: %s", said)
-			}
-		})
+		for _, version := range versions {
+			t.Run(fmt.Sprintf("version %d, %s: %s", version, breach.rule, breach.words), func(t *testing.T) {
+				t.Parallel()
+				r := loadVersion(t, version)
+				breach.plant(r)
+				found := r.check()
+				r.wantStatus(found, 2)
+				if said := strings.Join(found.examples[breach.rule], "\n"); !strings.Contains(said, breach.words) {
+					t.Errorf("the rule found only: %s", said)
+				}
+			})
+		}
 	}
 	for _, rule := range rules {
 		if !planted[rule] {

@@ -4,6 +4,7 @@ import (
 	"archive/zip"
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"io"
 	"io/fs"
 	"maps"
@@ -23,7 +24,7 @@ const (
 	top, province, townA, townB = 0, 1, 2, 3
 )
 
-// record is the rehearsal in testdata/small.zip, ready to be tampered with.
+// record is a rehearsal of testdata/small.json, ready to be tampered with.
 type record struct {
 	*testing.T
 	m     *manifest
@@ -32,9 +33,16 @@ type record struct {
 	live  func(o int, path string, body []byte) ([]byte, error)
 }
 
-func load(t *testing.T) *record {
+// versions are those of the manifest. There is a record under each.
+var versions = []int{1, 2}
+
+func recordFile(version int) string { return fmt.Sprintf("testdata/small-v%d.zip", version) }
+
+func load(t *testing.T) *record { return loadVersion(t, 2) }
+
+func loadVersion(t *testing.T, version int) *record {
 	r := &record{T: t, files: fstest.MapFS{}}
-	packed, err := zip.OpenReader("testdata/small.zip")
+	packed, err := zip.OpenReader(recordFile(version))
 	r.must(err)
 	defer packed.Close()
 	for _, file := range packed.File {
@@ -49,6 +57,9 @@ func load(t *testing.T) *record {
 	}
 	r.m, err = findManifest([]fs.FS{r.files})
 	r.must(err)
+	if r.m.version != version {
+		t.Fatalf("%s has a manifest of version %d", recordFile(version), r.m.version)
+	}
 	return r
 }
 
@@ -194,13 +205,15 @@ func (r *record) serveProofs(skew int) {
 }
 
 func TestATrueRecordPassesAndMeetsEveryRule(t *testing.T) {
-	r := load(t)
-	r.serveProofs(0)
-	found := r.check()
-	r.wantStatus(found, 0)
-	for _, rule := range rules {
-		if found.checked[rule] == 0 {
-			t.Errorf("the record has no case of the rule %s", rule)
+	for _, version := range versions {
+		r := loadVersion(t, version)
+		r.serveProofs(0)
+		found := r.check()
+		r.wantStatus(found, 0)
+		for _, rule := range rules {
+			if found.checked[rule] == 0 {
+				t.Errorf("the record of version %d has no case of the rule %s", version, rule)
+			}
 		}
 	}
 }
@@ -273,7 +286,7 @@ func TestTilePathsFollowC2SP(t *testing.T) {
 
 // FuzzDecoders shows that damaged data is refused, and never crashes a reader.
 func FuzzDecoders(f *testing.F) {
-	packed, err := zip.OpenReader("testdata/small.zip")
+	packed, err := zip.OpenReader(recordFile(2))
 	if err != nil {
 		f.Fatal(err)
 	}

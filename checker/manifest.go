@@ -17,6 +17,7 @@ const noParent = 0xffff
 var cofactored = &ed25519.Options{Verify: &ed25519.VerifyOptions{AllowSmallOrderR: true}}
 
 type manifest struct {
+	version   int // 1 or 2, which decides the kind of token
 	hash      key
 	floor     int
 	lastCall  float64 // seconds before a close
@@ -62,7 +63,11 @@ func findManifest(dirs []fs.FS) (*manifest, error) {
 
 func parseManifest(file []byte) (*manifest, error) {
 	m, r := &manifest{hash: sha256.Sum256(file)}, &reader{rest: file}
-	r.expect("referendum manifest\n\x01")
+	r.expect("referendum manifest\n")
+	m.version = r.u8()
+	if !r.bad && m.version != 1 && m.version != 2 {
+		return nil, fmt.Errorf("manifest: version %d is unknown", m.version)
+	}
 	r.text()
 	organiser := r.key()
 	r.u16()

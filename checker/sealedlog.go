@@ -2,25 +2,11 @@ package main
 
 import (
 	"bytes"
-	"crypto/rand"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
 	"strconv"
-
-	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 )
-
-// ballot is as in docs/formats.md.
-type ballot [135]byte
-
-func (b *ballot) run() key        { return key(b[2:34]) }
-func (b *ballot) referendum() int { return int(binary.BigEndian.Uint32(b[34:])) }
-func (b *ballot) lane() [36]byte  { return [36]byte(b[2:38]) }
-func (b *ballot) token() key      { return key(b[38:70]) }
-func (b *ballot) choice() int     { return int(b[70]) }
-func (b *ballot) tag() element    { return number(labelled(b.run(), "tag", b[34:70])) }
 
 type batch struct {
 	run        key
@@ -137,7 +123,6 @@ func (t *town) checkMembers(log *sealedLog, b *batch, hash key) error {
 
 func (t *town) checkBallots(log *sealedLog, of *batch) {
 	where := t.at(log.slot) + place(fmt.Sprintf(", run %x", of.run))
-	signatures := ed25519.NewBatchVerifier().ForceNoPublicKeyExpansion()
 	var last element
 	for i, b := range of.ballots {
 		token, tag := b.token(), b.tag()
@@ -147,9 +132,8 @@ func (t *town) checkBallots(log *sealedLog, of *batch) {
 		last = tag
 		t.hold(ruleNoStuffing, b.run() == of.run && b.referendum() == log.referendum && of.polynomial.hasRoot(tag) &&
 			b.choice() < len(t.m.referenda[log.referendum].options), where, "the batch did not issue token %x for this ballot", token)
-		signatures.AddWithOptions(token[:], labelled(t.m.hash, "ballot", b[:71]), b[71:], cofactored)
 	}
-	t.hold(ruleSigned, len(of.ballots) == 0 || signatures.VerifyBatchOnly(rand.Reader), where, "a ballot's signature is false")
+	t.hold(ruleSigned, t.m.signedByTokens(of.ballots...), where, "a ballot's signature is false")
 }
 
 // checkProofs asks the running office to prove each saved ballot.
