@@ -1,5 +1,5 @@
 // Counts the entries of a sealed log: checks 1 to 6 of "Sealed log" in docs/formats.md.
-import { digest, signed } from "./crypto.js";
+import { readBallot, signedByToken } from "./ballot.js";
 import { atEntry, must } from "./fault.js";
 import { isRoot, readElement, tagOf } from "./field.js";
 import { times } from "./lists.js";
@@ -70,8 +70,8 @@ class Count {
 
   /** @param {Reader} r */
   addBallot(r) {
-    const [run, referendum, token, choice] = [r.take(32), r.u32(), r.take(32), r.u8()];
-    const message = digest(this.m.hash, "ballot", r.since(0));
+    const ballot = readBallot(r);
+    const { run, referendum, token, choice } = ballot;
     const { batch } = this;
     must(batch?.run.equals(run), "the ballot does not follow its batch");
     must(referendum === this.referendum.index, "the ballot is of another referendum");
@@ -80,7 +80,7 @@ class Count {
     must(batch && isRoot(batch.polynomial, tag), "the batch did not issue the token");
     must(tag !== batch.lastTag, "the token is counted twice");
     must(tag > batch.lastTag, "the ballot is out of order");
-    must(signed(token, message, r.take(64)), "the ballot's signature is false");
+    must(signedByToken(this.m, this.counts.length, ballot), "the ballot's signature is false");
     batch.lastTag = tag;
     this.counts[choice]++;
   }

@@ -20,7 +20,7 @@ import { decode, hex, plainText } from "./wire.js";
  * @property {number} electorate
  */
 /** @typedef {{index: number, id: string, question: string, district: Office, options: string[]}} Referendum */
-/** @typedef {{hash: Buffer, floor: number, top: Office, byId: Map<string, Office>, referenda: Referendum[]}} Manifest */
+/** @typedef {{version: number, hash: Buffer, floor: number, top: Office, byId: Map<string, Office>, referenda: Referendum[]}} Manifest */
 /** @typedef {Map<string, number>} Roll The roll index of each key, by its hex. */
 
 export const largestBatch = 200;
@@ -42,7 +42,7 @@ export const within = (office, other) => office.path.includes(other);
 export function parseManifest(file) {
   must(file.length <= 32 << 20, "the file is too large");
   return decode(file, (r) => {
-    r.version("referendum manifest\n");
+    const version = r.version("referendum manifest\n", 2);
     plainText(r.bytes(), 200);
     const organiser = r.take(32);
     const floor = readMixing(r);
@@ -52,7 +52,7 @@ export function parseManifest(file) {
     checkReferenda(referenda, offices);
     const message = digest(sha256(r.since(0)), "manifest");
     must(signed(organiser, message, r.take(64)), "the organiser's signature is false");
-    return { hash: sha256(file), floor, top, byId: new Map(offices.map((o) => [o.id, o])), referenda };
+    return { version, hash: sha256(file), floor, top, byId: new Map(offices.map((o) => [o.id, o])), referenda };
   });
 }
 

@@ -57,9 +57,11 @@ export class Reader {
   }
 
   /** @param {string} [header] What a file starts with. */
-  version(header = "") {
+  version(header = "", latest = 1) {
     must(this.take(header.length).toString() === header, "the header is wrong");
-    must(this.u8() === 1, "the version is unknown");
+    const version = this.u8();
+    must(between(version, 1, latest), "the version is unknown");
+    return version;
   }
 }
 

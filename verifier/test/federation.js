@@ -3,6 +3,8 @@
 //   TOP ─┬─ MID ─┬─ TOWN    has the ballots
 //        │       └─ ISLE    is recorded as failed
 //        └─ EMPTY           has an empty log
+//
+// Its manifest is of version 2, or of MANIFEST_VERSION. `npm test` runs the tests under each.
 import { sign } from "node:crypto";
 import { digest, importSecret, publicOf, sha256 } from "../src/crypto.js";
 import { times } from "../src/lists.js";
@@ -69,8 +71,10 @@ const rail = cat(
   ...[u64(1000), u64(2000), u8(0), u8(0), list([u8(2)]), u8(0)],
 );
 
+export const version = Number(process.env.MANIFEST_VERSION ?? 2);
+
 export const unsignedManifest = cat(
-  ...["referendum manifest\n", u8(1), bytes("A test"), keyOf("organiser").key],
+  ...["referendum manifest\n", u8(version), bytes("A test"), keyOf("organiser").key],
   ...[u16(40), u16(20), u32(1000), u32(1000), list(ids.map(officeBytes)), list([rail])],
 );
 

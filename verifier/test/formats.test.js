@@ -1,24 +1,16 @@
-// The docs' worked examples, and the corners that no small vote reaches.
+// The worked example of a shuffle, and the corners that no small vote reaches.
 import assert from "node:assert/strict";
-import { createHash } from "node:crypto";
 import { join } from "node:path";
 import { test } from "node:test";
-import { ed25519, ED25519_TORSION_SUBGROUP } from "@noble/curves/ed25519.js";
-import { bytesToNumberLE, numberToBytesLE } from "@noble/curves/utils.js";
-import { digest, sha256, signed } from "../src/crypto.js";
+import { sha256 } from "../src/crypto.js";
 import { Fault } from "../src/fault.js";
-import { elementBytes, polynomialOf, tagOf, VectorSum } from "../src/field.js";
+import { polynomialOf, tagOf, VectorSum } from "../src/field.js";
 import { times } from "../src/lists.js";
 import { parseManifest } from "../src/manifest.js";
 import { tilesOf } from "../src/tiles.js";
-import { hex, u32, u8 } from "../src/wire.js";
+import { hex, u8 } from "../src/wire.js";
 import { bytes, cat, manifestFile, signManifest, unsignedManifest } from "./federation.js";
-import { bothSay, flipped, referendum, written } from "./programs.js";
-import { honestRuns, publish } from "./publish.js";
-
-const { Point } = ed25519;
-const order = Point.Fn.ORDER;
-const torsion = ED25519_TORSION_SUBGROUP.map((point) => Point.fromHex(point));
+import { flipped, referendum, written } from "./programs.js";
 
 test("the worked example of shuffle.md", () => {
   const run = Buffer.from(times(32, (i) => i));
@@ -31,51 +23,9 @@ test("the worked example of shuffle.md", () => {
   assert.deepEqual(pad.lanes(), [[0x729000b62a499fd0a9f39a6add2e7781n, 0x705d76ae4ab99fe5a6f69b3148c2363en]]);
 });
 
-test("the worked example of formats.md", () => {
-  const [run, token] = [Buffer.alloc(32, 0x22), Buffer.from(ed25519.getPublicKey(Buffer.alloc(32, 0x33)))];
-  assert.equal(hex(elementBytes(tagOf(run, 0, token))), "703d36631409f87508f8c0115cfa9dfb");
-  const message = digest(Buffer.alloc(32, 0x11), "ballot", u8(1), u8(2), run, u32(0), token, u8(1));
-  assert.equal(hex(message), "2857efef9205d3ddc8543c348da851cef73758a977624c1eaa6a5ea2a4a9d31a");
-});
-
 test("tiles beyond the first thousand are named in groups", () => {
   const paths = [...tilesOf(0, 4321 * 256 + 9)].map((tile) => tile.path);
   assert.deepEqual([paths[7], paths[1000], paths[4321]], ["tile/0/007", "tile/0/x001/000", "tile/0/x004/321.p/9"]);
-});
-
-/**
- * A signature whose R is given as it is spelt, and is taken to be of small order.
- * @param {Buffer} key
- * @param {bigint} scalar
- * @param {Buffer} message
- * @param {Uint8Array} r
- */
-function oddSignature(key, scalar, message, r, addToS = 0n) {
-  const k = bytesToNumberLE(createHash("sha512").update(r).update(key).update(message).digest());
-  return Buffer.concat([r, numberToBytesLE(((k * scalar) % order) + addToS, 32)]);
-}
-
-test("both programs take the same odd signatures of a hostile voter", (t) => {
-  const [shuffle] = honestRuns;
-  const [{ key, seed }] = shuffle.tokens;
-  const { scalar } = ed25519.utils.getExtendedPublicKey(seed);
-  const unreducedIdentity = numberToBytesLE(Point.Fp.ORDER + 1n, 32);
-  const negativeZero = numberToBytesLE(2n ** 255n + 1n, 32);
-  for (const [r, addToS, status] of /** @type {[Uint8Array, bigint, number][]} */ ([
-    ...torsion.map((point) => [point.toBytes(), 0n, 0]),
-    [Point.ZERO.toBytes(), order, 2],
-    [unreducedIdentity, 0n, 2],
-    [negativeZero, 0n, 2],
-  ])) {
-    const odd = shuffle.ballot({ key, sign: (message) => oddSignature(key, scalar, message, r, addToS) }, 0);
-    bothSay(written(t, publish({ runs: [shuffle], entries: (e) => (e[1] = odd) })), status);
-  }
-});
-
-test("a key of small order signs nothing", () => {
-  const keys = [...torsion.map((point) => point.toBytes()), numberToBytesLE(Point.Fp.ORDER + 1n, 32)];
-  const forgery = Buffer.concat([Point.ZERO.toBytes(), Buffer.alloc(32)]);
-  for (const key of keys) assert(!signed(Buffer.from(key), sha256(), forgery));
 });
 
 /** @param {Buffer} file */
@@ -105,6 +55,11 @@ function bothTake(t, offset, put, removed = 1) {
   assert.equal(isManifest(file), shown.status === 0, `${hex(put)} at ${offset}: ${shown.stderr}`);
   return shown.status === 0;
 }
+
+test("both programs take manifests of versions 1 and 2, and no others", (t) => {
+  const taken = [0, 1, 2, 3, 255].filter((version) => bothTake(t, "referendum manifest\n".length, u8(version)));
+  assert.deepEqual(taken, [1, 2]);
+});
 
 test("both programs take the same addresses and options", (t) => {
   /** @type {(from: string[], to: string[]) => boolean} */

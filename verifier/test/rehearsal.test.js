@@ -1,21 +1,28 @@
 // The command, on the archive of a vote that the real program held.
 import assert from "node:assert/strict";
-import { cpSync, readFileSync, readdirSync, writeFileSync } from "node:fs";
+import { cpSync, existsSync, readFileSync, readdirSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
+import { openArchive } from "../src/archive.js";
 import { manifestFile } from "./federation.js";
 import { bothSay, flipped, referendum, rehearsal, verifier, written } from "./programs.js";
 
 const archive = join(rehearsal, "archive");
+
+/** @param {ReturnType<typeof import("../src/report.js").asJson>} recounted */
+function totalsOf(recounted) {
+  /** @type {Record<string, Record<string, unknown>>} */
+  const totals = {};
+  for (const row of recounted.totals) (totals[row.referendum] ??= {})[row.office] = row.counts;
+  return totals;
+}
 
 test("the recount gives every office's total as the rehearsal's report and the audit do", () => {
   const result = verifier(archive, "--manifest", join(archive, "manifest"), "--json");
   assert.equal(result.status, 0, result.stdout + result.stderr);
   /** @type {ReturnType<typeof import("../src/report.js").asJson>} */
   const recounted = JSON.parse(result.stdout);
-  /** @type {Record<string, Record<string, unknown>>} */
-  const totals = {};
-  for (const row of recounted.totals) (totals[row.referendum] ??= {})[row.office] = row.counts;
+  const totals = totalsOf(recounted);
 
   const report = JSON.parse(readFileSync(join(rehearsal, "report.json"), "utf8"));
   assert.deepEqual(totals, report.totals);
@@ -23,6 +30,20 @@ test("the recount gives every office's total as the rehearsal's report and the a
   const audit = JSON.parse(referendum("audit", archive, "--json").stdout);
   assert.deepEqual(totals, audit.totals);
   assert.equal(recounted.blames, audit.blames);
+});
+
+test("the rehearsal's manifest is of version 2", () => assert.equal(openArchive(archive).m.version, 2));
+
+test("the archives of earlier releases are recounted as the audit does", () => {
+  const releases = join(import.meta.dirname, "../../internal/compat/testdata");
+  const archives = readdirSync(releases).map((release) => join(releases, release, "archive")).filter((dir) => existsSync(dir));
+  assert(archives.some((dir) => openArchive(dir).m.version === 1));
+  for (const dir of archives) {
+    // Each lacks the files of its second referendum.
+    assert.match(bothSay(dir, 3), /^rail, at LV/m);
+    const totals = totalsOf(JSON.parse(verifier(dir, "--json").stdout));
+    assert.deepEqual(totals.rail, JSON.parse(referendum("audit", dir, "--json").stdout).totals.rail);
+  }
 });
 
 test("a changed choice is named by its office and entry", (t) => {

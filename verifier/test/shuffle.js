@@ -9,12 +9,14 @@ import { rootOf } from "../src/merkle.js";
 import { Run } from "../src/run.js";
 import { decode, u16, u32, u8 } from "../src/wire.js";
 import { bytes, cat, indexOf, keyOf, m, statement, u64 } from "./federation.js";
+import { ballotOf, ed25519Token, ladder } from "./token.js";
 
 /**
  * @typedef {object} Plan
  * @property {number} term It makes the run's id, and orders the batches.
  * @property {number} first The number of the voter at place 0. The others follow.
  * @property {number} [size]
+ * @property {number} [tokenVersion] The version of manifest whose kind of token the voters make.
  * @property {number[]} [absent] Places that never commit.
  * @property {number[]} [missing] Places that commit and send no vector.
  * @property {Record<number, "unhashed share" | "stray share" | "other secret" | "wrong seed" | "two tokens">} [cheats]
@@ -35,23 +37,34 @@ function makeVoter(term, number) {
   const [padKey, mailKey] = [publicOf(pad), publicOf(mail)];
   const unsigned = cat(credential.key, padKey, mailKey, u64(term), u64(0));
   const join = cat(unsigned, credential.sign(digest(m.hash, "join", u32(indexOf("TOWN")), unsigned)));
-  return { credential, dealing, mailSecret, pad, mail, padKey, mailKey, join, token: keyOf(`${name} token`) };
+  return { credential, dealing, mailSecret, pad, mail, padKey, mailKey, join, name };
 }
 
 export class Shuffle {
   /** @param {Plan} plan */
-  constructor({ term, first, size = 24, absent = [], missing = [], cheats = {} }) {
+  constructor({ term, first, size = 24, tokenVersion = m.version, absent = [], missing = [], cheats = {} }) {
+    this.tokenVersion = tokenVersion;
     this.cheats = cheats;
     this.voters = times(size, (place) => makeVoter(term, first + place));
     this.header = cat(u64(term), u8(1), u32(0), u16(0), u16(size), rootOf(this.voters.map((voter) => voter.join)));
     const town = m.byId.get("TOWN");
     assert(town);
     this.run = decode(this.header, (r) => new Run(m, town, r));
+    this.tokenAt = this.voters.map(({ name }) => this.token(`${name} token`));
     this.committed = times(size, (place) => place).filter((place) => !absent.includes(place));
     this.members = this.committed.filter((place) => !missing.includes(place));
     this.data = times(size, (place) => this.vectorData(place));
     this.listHash = this.run.listHash(new Map(this.committed.map((place) => [place, this.vectorHash(place)])));
-    this.tokens = this.members.map((place) => this.voters[place].token).sort((a, b) => Number(this.tag(a) - this.tag(b)));
+    this.tokens = this.members.map((place) => this.tokenAt[place]).sort((a, b) => Number(this.tag(a) - this.tag(b)));
+  }
+
+  /**
+   * @param {string} name It makes the secret.
+   * @returns {import("./token.js").Token}
+   */
+  token(name) {
+    if (this.tokenVersion === 1) return ed25519Token(m.hash, keyOf(name));
+    return ladder(m.hash, this.run.id, 0, m.referenda[0].options.length, sha256(name));
   }
 
   /** @param {{key: Buffer}} token */
@@ -69,7 +82,7 @@ export class Shuffle {
 
   /** @param {number} place */
   vectorData(place) {
-    const tags = [this.tag(this.voters[place].token), ...(this.cheats[place] === "two tokens" ? [7n] : [])];
+    const tags = [this.tag(this.tokenAt[place]), ...(this.cheats[place] === "two tokens" ? [7n] : [])];
     const vector = this.run.emptySum();
     for (const tag of tags) vector.add(cat(...times(this.run.size + 1, (i) => elementBytes(tag ** BigInt(i + 1) % p))));
     // To put a pad in is to take out the neighbour's.
@@ -113,12 +126,11 @@ export class Shuffle {
   }
 
   /**
-   * @param {Omit<import("./federation.js").Key, "seed">} token
+   * @param {Omit<import("./token.js").Token, "seed">} token
    * @param {number} choice
    */
   ballot(token, choice, referendum = 0) {
-    const unsigned = cat(u8(1), u8(2), this.run.id, u32(referendum), token.key, u8(choice));
-    return cat(unsigned, token.sign(digest(m.hash, "ballot", unsigned)));
+    return ballotOf(this.run.id, referendum, token, choice);
   }
 
   /**
