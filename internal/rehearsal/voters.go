@@ -48,8 +48,12 @@ func (r *run) hear(heard history.Record, line []byte) {
 // stopVoters gives up on those who still have no answer, such as the voters of
 // an office that never came back.
 func (r *run) stopVoters(ctx context.Context) {
-	ctx, cancel := context.WithDeadline(ctx, r.Clock.At(r.Clock.Now()+lastWords))
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	go func() {
+		r.awaitSilence(ctx)
+		cancel()
+	}()
 	var stopping sync.WaitGroup
 	for _, process := range r.voters {
 		stopping.Go(func() {
@@ -65,6 +69,22 @@ func (r *run) stopVoters(ctx context.Context) {
 		})
 	}
 	stopping.Wait()
+}
+
+// awaitSilence returns once no visit has ended for a while. An overloaded office
+// can need far longer than that to refuse its whole backlog.
+func (r *run) awaitSilence(ctx context.Context) {
+	for heard, before := 0, -1; heard != before; {
+		before = r.heard()
+		r.Clock.Await(ctx.Done(), r.Clock.Now()+lastWords)
+		heard = r.heard()
+	}
+}
+
+func (r *run) heard() int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return len(r.witnesses)
 }
 
 func (r *run) killVoters() {
