@@ -12,7 +12,7 @@ import (
 
 // The versions of a manifest. They are laid out alike, and differ in two rules of the vote.
 const (
-	// FirstVersion has tokens that are Ed25519 keys, and only a run's leader checks its spare.
+	// FirstVersion has only tokens that are Ed25519 keys, and only a run's leader checks its spare.
 	FirstVersion = 1
 	// Version is that of a new manifest.
 	Version = 2

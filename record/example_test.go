@@ -50,7 +50,7 @@ func TestTheManualsExampleIsTrue(t *testing.T) {
 	for _, want := range []string{
 		fmt.Sprintf("token        %x\ntag          %x\nsignature    %x\ncoefficient  %x\n",
 			ballot.Token[:], ballot.Tag(), ballot.Signature[:], batch.Polynomial.Append(nil)[2:]),
-		fmt.Sprintf("token        %x\nsignature    %x\n", signed.Token[:], signed.Signature[:]),
+		fmt.Sprintf("token        %x\ntag          %x\nsignature    %x\n", signed.Token[:], signed.Tag(), signed.Signature[:]),
 		string(seal.Text(m)), string(seal.CheckpointText(m)), string(failure.Encode()), string(total.Text(m)),
 		fmt.Sprintf("%x", m.StatementDigest(record.PurposeSeal, 1, seal.Text(m))),
 	} {

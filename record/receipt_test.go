@@ -5,6 +5,7 @@ import (
 	"errors"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -33,12 +34,12 @@ func receiptOf(f *federationtest.Federation, office int, casts []record.Cast) *r
 }
 
 func TestABallotCannotBeAltered(t *testing.T) {
-	for _, version := range []int{federation.FirstVersion, federation.Version} {
-		spec := federationtest.Flat(40, 40)
-		spec.Version = version
+	for _, c := range []struct{ version, options int }{{1, 3}, {2, 3}, {2, 8}, {2, 9}} {
+		spec, version := federationtest.Flat(40, 40), c.version
+		spec.Version, spec.Referenda = version, []federation.DraftReferendum{{ID: "q", Options: strings.Split("abcdefghi"[:c.options], "")}}
 		m := federationtest.New(spec).Manifest
 		token := record.NewTokenKey(m, shuffle.RunID{1}, 0, [32]byte{1})
-		for choice := range 3 {
+		for choice := range c.options {
 			good := record.NewBallot(m, shuffle.RunID{1}, 0, &token, choice)
 			refusesEveryChange(t, good.Append(nil), func(b []byte) error {
 				entry, err := record.ParseEntry(b)
@@ -49,8 +50,8 @@ func TestABallotCannotBeAltered(t *testing.T) {
 				t.Errorf("version %d, under another manifest: %v", version, err)
 			}
 		}
-		if b := record.NewBallot(m, shuffle.RunID{1}, 0, &token, 3); !errors.Is(b.Check(m, 0), record.ErrMalformed) {
-			t.Errorf("version %d: a signed ballot for a fourth option of three passed", version)
+		if b := record.NewBallot(m, shuffle.RunID{1}, 0, &token, c.options); !errors.Is(b.Check(m, 0), record.ErrMalformed) {
+			t.Errorf("version %d: a signed ballot for an option past the last passed", version)
 		}
 	}
 }

@@ -9,15 +9,12 @@ import (
 	"referendum/sig"
 )
 
-// A token is the public key of a [sig.Ladder]. Under a manifest of version 1 it
-// is an Ed25519 key, which takes thirty times as long to check.
-
 const (
 	purposeToken  sig.Purpose = "token"
 	purposeBallot sig.Purpose = "ballot"
 )
 
-// A TokenKey is a token with its secret. It must sign no more than one choice.
+// A TokenKey is a token with its secret.
 type TokenKey struct {
 	Seed  [32]byte
 	Token sig.PublicKey
@@ -25,10 +22,10 @@ type TokenKey struct {
 
 // NewTokenKey returns the key that a random seed gives, for one run and referendum.
 func NewTokenKey(m *federation.Manifest, run shuffle.RunID, referendum int, seed [32]byte) TokenKey {
-	if m.Version == federation.FirstVersion {
-		return FirstTokenKey(seed)
+	if menu, ok := menuOf(m, run, referendum); ok {
+		return TokenKey{seed, menu.Public(seed)}
 	}
-	return TokenKey{seed, ladder(m, run, referendum).Public(seed)}
+	return FirstTokenKey(seed)
 }
 
 // FirstTokenKey is NewTokenKey under any manifest of version 1.
@@ -40,22 +37,24 @@ func FirstTokenKey(seed [32]byte) TokenKey {
 // Public returns the token.
 func (k *TokenKey) Public() sig.PublicKey { return k.Token }
 
-func ladder(m *federation.Manifest, run shuffle.RunID, referendum int) sig.Ladder {
-	var number [4]byte
-	return sig.Ladder{
-		Scope:   sig.Hash(m.Hash, purposeToken, run[:], wire.AppendU32(number[:0], referendum)),
-		Options: len(m.Referenda[referendum].Options),
+// menuOf returns the menu whose keys a run's tokens are. It reports false if they
+// are Ed25519 keys, which take twenty times as long to check.
+func menuOf(m *federation.Manifest, run shuffle.RunID, referendum int) (sig.Menu, bool) {
+	if m.Version == federation.FirstVersion || len(m.Referenda[referendum].Options) > sig.MenuOptions {
+		return sig.Menu{}, false
 	}
+	var number [4]byte
+	return sig.Hash(m.Hash, purposeToken, run[:], wire.AppendU32(number[:0], referendum)), true
 }
 
 // NewBallot signs a choice with a token of that run and referendum.
 func NewBallot(m *federation.Manifest, run shuffle.RunID, referendum int, token *TokenKey, choice int) Ballot {
 	b := Ballot{Run: run, Referendum: referendum, Token: token.Token, Choice: choice}
-	if m.Version == federation.FirstVersion {
+	if menu, ok := menuOf(m, run, referendum); ok {
+		b.Signature = menu.Sign(token.Seed, choice)
+	} else {
 		key := sig.NewKey(token.Seed)
 		b.Signature = key.Sign(b.digest(m))
-	} else {
-		b.Signature = ladder(m, run, referendum).Sign(token.Seed, choice)
 	}
 	return b
 }
@@ -65,12 +64,12 @@ func (b *Ballot) digest(m *federation.Manifest) sig.Digest {
 	return sig.Hash(m.Hash, purposeBallot, b.Append(buffer[:0])[:signedSize])
 }
 
-// CheckSignature takes a ballot of one of the manifest's referenda. Under a manifest
-// of version 1 it only adds the signature to later, and the caller must verify that.
+// CheckSignature takes a ballot of one of the manifest's referenda. An Ed25519
+// signature it only adds to later, and the caller must verify that.
 func (b *Ballot) CheckSignature(m *federation.Manifest, later *sig.Batch) error {
-	if m.Version == federation.FirstVersion {
+	if menu, ok := menuOf(m, b.Run, b.Referendum); !ok {
 		later.Add(b.Token, b.digest(m), b.Signature)
-	} else if !ladder(m, b.Run, b.Referendum).Verify(b.Token, b.Choice, b.Signature) {
+	} else if !menu.Verify(b.Token, b.Choice, b.Signature) {
 		return errForged
 	}
 	return nil

@@ -67,7 +67,7 @@ func (c *manifestShowCmd) Run() error {
 
 func printManifest(m *federation.Manifest) {
 	organiser, _ := m.Organiser.MarshalText() // never fails
-	fmt.Printf("%s\nFingerprint: %s\nOrganiser:   %s\n", m.Name, m.Fingerprint(), organiser)
+	fmt.Printf("%s\nFingerprint: %s\nOrganiser:   %s\nVersion:     %d\n", m.Name, m.Fingerprint(), organiser, m.Version)
 	fmt.Printf("Offices:     %d\nVoters:      %d\n", len(m.Offices), m.Offices[m.Top].Electorate)
 	fmt.Printf("Mixing:      batch %d, floor %d, patience %v, last call %v\n", m.Mixing.Batch, m.Mixing.Floor, m.Mixing.Patience, m.Mixing.LastCall)
 	for _, ref := range m.Referenda {

@@ -132,8 +132,12 @@ func TestARunAppliesOnlyInItsOwnTerm(t *testing.T) {
 
 func TestAFalseOrLateClaimVoidsItsRun(t *testing.T) {
 	for name, spoil := range map[string]func(*script, *Claim){
-		"an altered transcript":     func(_ *script, c *Claim) { c.Proof[len(c.Proof)/2] ^= 1 },
-		"another run's":             func(_ *script, c *Claim) { c.Run[31] ^= 1 },
+		"an altered transcript": func(_ *script, c *Claim) { c.Proof[len(c.Proof)/2] ^= 1 },
+		"another run's": func(s *script, c *Claim) {
+			b, _ := s.shuffled(1, shuffletest.First(32))
+			c.Run[31] ^= 1
+			c.Spare = s.spare(0, c.Run, b.Run.Members())
+		},
 		"an altered spare":          func(_ *script, c *Claim) { c.Spare[0] ^= 1 },
 		"no spare":                  func(_ *script, c *Claim) { c.Seating, c.Spare = nil, nil },
 		"a spare for other members": func(s *script, c *Claim) { c.Spare = s.spare(0, c.Run, shuffle.AllPlaces(32)) },
@@ -281,19 +285,25 @@ func TestARunIsIssuedByAnEntryOfAnyRelease(t *testing.T) {
 
 // No entry, however damaged, issues tokens other than those of a real run.
 func FuzzEntry(f *testing.F) {
-	b, claim := newScript(f).shuffled(1, shuffletest.First(32))
-	for _, entry := range entriesOf(claim) {
-		f.Add(entry)
+	feds, runs := []*federationtest.Federation{firstFed, fed}, map[*federationtest.Federation]shuffle.RunID{}
+	for _, fed := range feds {
+		b, claim := scriptOf(f, fed).shuffled(1, shuffletest.First(32))
+		for _, entry := range entriesOf(claim) {
+			f.Add(entry)
+		}
+		f.Add(claim.Entry())
+		f.Add(Bundle{Casts: []record.Cast{cast(b, 1, 0)}}.Entry())
+		runs[fed] = claim.Run
 	}
-	f.Add(claim.Entry())
-	f.Add(Bundle{Casts: []record.Cast{cast(b, 1, 0)}}.Entry())
 	f.Add(CloseEntry(0))
 	f.Add(CloseEntry(200))
 	f.Fuzz(func(t *testing.T, entry []byte) {
-		s := newScript(t)
-		s.commit(entry)
-		if outcome, _ := s.Outcome(claim.Run); s.Tokens(0) != 0 && (s.Tokens(0) != 31 || outcome.Kind != record.Issued) {
-			t.Errorf("%d tokens", s.Tokens(0))
+		for _, fed := range feds {
+			s := scriptOf(t, fed)
+			s.commit(entry)
+			if outcome, _ := s.Outcome(runs[fed]); s.Tokens(0) != 0 && (s.Tokens(0) != 31 || outcome.Kind != record.Issued) {
+				t.Errorf("%d tokens", s.Tokens(0))
+			}
 		}
 	})
 }

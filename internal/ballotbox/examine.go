@@ -18,8 +18,6 @@ type finding struct {
 	ruling *ruling // of a claim whose proof holds
 
 	ballots []*record.Ballot // of a bundle, less the forged and the surely spent
-
-	first, end int // its signatures, among those of a batch
 }
 
 // waryFor is how many examinations after a false signature check each entry by
@@ -94,28 +92,35 @@ func (b *Box) question(entry []byte) *finding {
 // settle checks some findings, with all their signatures in one batch.
 func (b *Box) settle(findings []*finding) {
 	var batch sig.Batch
+	var signers []signer // of each signature in the batch
 	for _, f := range findings {
-		f.first = batch.Len()
 		if f.claim != nil {
 			f.ruling = b.checkClaim(*f.claim, &batch)
+			signers = append(signers, slices.Repeat([]signer{{finding: f}}, batch.Len()-len(signers))...)
 		}
-		// Either each that stays has a place in the batch, or none has.
-		f.ballots = slices.DeleteFunc(f.ballots, func(ballot *record.Ballot) bool { return ballot.CheckSignature(b.manifest, &batch) != nil })
-		f.end = batch.Len()
-	}
-	forged := batch.Verify()
-	if forged == nil {
-		return
-	}
-	b.wary = waryFor
-	for _, f := range findings {
-		for ; len(forged) > 0 && forged[0] < f.end; forged = forged[1:] {
-			if f.ruling = nil; f.claim == nil {
-				f.ballots[forged[0]-f.first] = nil
+		for i, ballot := range f.ballots {
+			if ballot.CheckSignature(b.manifest, &batch) != nil {
+				f.ballots[i] = nil
+			} else if batch.Len() > len(signers) {
+				signers = append(signers, signer{f, i})
 			}
 		}
+	}
+	for _, forged := range batch.Verify() {
+		s := signers[forged]
+		if s.ruling, b.wary = nil, waryFor; s.claim == nil {
+			s.ballots[s.ballot] = nil
+		}
+	}
+	for _, f := range findings {
 		f.ballots = slices.DeleteFunc(f.ballots, func(ballot *record.Ballot) bool { return ballot == nil })
 	}
+}
+
+// A signer is a member of a finding's claim, or else one of its ballots.
+type signer struct {
+	*finding
+	ballot int
 }
 
 // checkClaim returns nil if a claim's proof is false. A ruling stands only if the

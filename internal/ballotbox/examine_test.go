@@ -3,8 +3,10 @@ package ballotbox
 import (
 	"bytes"
 	"slices"
+	"strings"
 	"testing"
 
+	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/record"
 	"referendum/shuffle/shuffletest"
@@ -54,5 +56,27 @@ func examineInGroups(t *testing.T, fed *federationtest.Federation) {
 		if !slices.EqualFunc(together.effects, alone.effects, bytes.Equal) || len(together.findings) != 0 {
 			t.Errorf("in groups of %d: other effects, or %d findings left over", size, len(together.findings))
 		}
+	}
+}
+
+// One kind of token is checked at once, and the other later with the batch.
+func TestABundleOfBothKindsOfTokenLosesOnlyItsForgeries(t *testing.T) {
+	spec := federationtest.Flat(80, 40)
+	spec.Referenda = []federation.DraftReferendum{{ID: "few"}, {ID: "many", Options: strings.Split("abcdefghi", "")}}
+	s := scriptOf(t, federationtest.New(spec))
+	b, claim := s.shuffled(1, shuffletest.First(32))
+	s.commit(claim.Entry())
+	var casts, want []record.Cast
+	for i := range 30 {
+		c := record.Cast{Ballot: record.NewBallot(s.manifest, claim.Run, i%2, &b.Seats[1+i].Tokens[i%2], 0)}
+		if i%3 == 2 {
+			c.Choice = 1
+		} else {
+			want = append(want, c)
+		}
+		casts = append(casts, c)
+	}
+	if saved := s.cast(casts...); !slices.Equal(saved, want) {
+		t.Errorf("saved %d casts, want the %d that were not altered", len(saved), len(want))
 	}
 }

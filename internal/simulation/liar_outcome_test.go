@@ -34,7 +34,7 @@ func eachWay(t *testing.T, lie func(*liar) (linked bool)) {
 }
 
 // againstEachVictim plays a lie that only pledges stop if the victim is undecided. The
-// relay's own rules must keep back a ballot that was deposited.
+// liar has no true spare, so the relay's own rules must keep back a ballot that was deposited.
 func againstEachVictim(t *testing.T, lie func(l *liar, undecided bool) (linked bool)) {
 	eachWay(t, func(l *liar) bool { return lie(l, true) })
 	neverLinks(t, func(l *liar) bool { return lie(l, false) }, false, true)
@@ -96,22 +96,37 @@ func TestLeaderCannotGiveARunTwoOutcomes(t *testing.T) {
 	for name, kind := range map[string]record.Kind{"void": record.Void, "blame": record.Blame} {
 		t.Run(name, func(t *testing.T) {
 			againstEachVictim(t, func(l *liar, undecided bool) bool {
-				l.addVictim(undecided)
 				l.skipSpare(nil)
-				l.fork(kind, func(signed []byte) { l.tell(protocol.TopicOutcome, signed, l.roster.Seating()) })
-				toldOthers := 0
-				for _, v := range l.s.Voters[1:] {
-					v.Watch = func(_ *simulation.Voter, p voter.Progress) {
-						if p.Stage == voter.Voided {
-							toldOthers++
-						}
-					}
-				}
-				l.s.Run(80 * time.Second)
-				return toldOthers > 0 && len(l.bundles) > 0
+				return l.tellTwoOutcomes(kind, undecided)
 			})
 		})
 	}
+}
+
+// With a true spare, which every replica accepts, only pledges stop the lie.
+func TestLeaderCannotVoidARunThatItIssues(t *testing.T) {
+	t.Parallel()
+	for _, undecided := range []bool{false, true} {
+		lie := func(l *liar) bool { return l.tellTwoOutcomes(record.Void, undecided) }
+		if neverLinks(t, lie, true); !lie(newLiar(t, federation.Version, false)) {
+			t.Error("the lie fails even in the control")
+		}
+	}
+}
+
+func (l *liar) tellTwoOutcomes(kind record.Kind, undecided bool) (linked bool) {
+	l.addVictim(undecided)
+	l.fork(kind, func(signed []byte) { l.tell(protocol.TopicOutcome, signed, l.roster.Seating()) })
+	toldOthers := 0
+	for _, v := range l.s.Voters[1:] {
+		v.Watch = func(_ *simulation.Voter, p voter.Progress) {
+			if p.Stage == voter.Voided {
+				toldOthers++
+			}
+		}
+	}
+	l.s.Run(80 * time.Second)
+	return toldOthers > 0 && len(l.bundles) > 0
 }
 
 // fork has the first run issued at one follower, and end otherwise at the other. It hands

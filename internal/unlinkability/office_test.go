@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"referendum/federation"
 	"referendum/internal/simulation/world"
 	"referendum/protocol"
 	"referendum/shuffle"
@@ -263,12 +264,16 @@ func TestLeak5ReturningVoterAsksByName(t *testing.T) {
 	})
 }
 
+// Under the later manifest a token depends on its run, so only the first can show a reuse.
 func TestLeak6TokenOfAFailedRunUsedAgain(t *testing.T) {
-	atOffice(t, withTokensReused(), func(v *vote) suspicion {
+	analysis := func(v *vote) suspicion {
 		return func(_ *batch, x ballot) func(member) float64 {
 			return func(m member) float64 { return truth(v.burnt[x.Token] == m.credential) }
 		}
-	})
+	}
+	control, first := withTokensReused(), hold(setting{voters: *voters, version: federation.FirstVersion})
+	atOffice(t, control, analysis)
+	expect(t, first.score(first.officeView().batches, analysis(first)), control.score(control.officeView().batches, analysis(control)))
 }
 
 // A third of 36 voters leave for good, and the other 24 would make a batch.

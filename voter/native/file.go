@@ -30,6 +30,12 @@ func OpenFile(path string) (*File, error) {
 	if err := os.MkdirAll(filepath.Dir(path), durable.SecretDir); err != nil {
 		return nil, err
 	}
+	// Saving over a link would leave its target behind, as a stale copy of the tokens.
+	if target, err := filepath.EvalSymlinks(path); err == nil {
+		path = target
+	} else if _, missing := os.Lstat(path); missing == nil {
+		return nil, fmt.Errorf("the wallet %s is a link to nothing: %w", path, err)
+	}
 	lock := flock.New(path+".lock", flock.SetPermissions(durable.Secret))
 	locked, err := lock.TryLock()
 	if err != nil {

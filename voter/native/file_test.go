@@ -2,10 +2,12 @@ package native_test
 
 import (
 	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"testing"
 
+	"referendum/internal/must"
 	"referendum/voter/native"
 )
 
@@ -37,5 +39,21 @@ func TestFile(t *testing.T) {
 	}
 	if _, err := native.ReadFile(path, 2); err == nil {
 		t.Error("a file over the limit was read")
+	}
+}
+
+func TestALinkIsTheWalletThatItNames(t *testing.T) {
+	dir := t.TempDir()
+	target, link := filepath.Join(dir, "target"), filepath.Join(dir, "link")
+	must.Do(os.Symlink(target, link))
+	if _, err := native.OpenFile(link); !errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("a link to nothing gave %v", err)
+	}
+	must.Do(os.WriteFile(target, []byte("old"), 0o600))
+	linked := must.Get(native.OpenFile(link))
+	defer linked.Close()
+	must.Do(linked.Save([]byte("new")))
+	if _, err := native.OpenFile(target); !errors.Is(err, native.ErrLocked) || string(must.Get(os.ReadFile(target))) != "new" {
+		t.Errorf("the target is stale, or opening it gave %v", err)
 	}
 }
