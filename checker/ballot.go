@@ -18,35 +18,50 @@ func (b *ballot) token() key      { return key(b[38:70]) }
 func (b *ballot) choice() int     { return int(b[70]) }
 func (b *ballot) tag() element    { return number(labelled(b.run(), "tag", b[34:70])) }
 
+// A menu has a secret for each of menuSize options. Secrets and nodes have nodeSize bytes.
+const menuSize, nodeSize = 8, 16
+
 // signedByTokens says whether every ballot has its token's signature. The
 // manifest alone says what kind of key a token is: a ballot does not show it.
 func (m *manifest) signedByTokens(ballots ...*ballot) bool {
-	if m.version != 1 {
-		return !slices.ContainsFunc(ballots, func(b *ballot) bool { return !m.signedByLadder(b) })
-	}
-	signatures := ed25519.NewBatchVerifier().ForceNoPublicKeyExpansion()
+	signatures, empty := ed25519.NewBatchVerifier().ForceNoPublicKeyExpansion(), true
 	for _, b := range ballots {
-		signatures.AddWithOptions(b[38:70], labelled(m.hash, "ballot", b[:71]), b[71:], cofactored)
+		if b.referendum() >= len(m.referenda) {
+			return false
+		}
+		switch options := len(m.referenda[b.referendum()].options); {
+		case b.choice() >= options:
+			return false
+		case m.version == 1 || options > menuSize:
+			signatures.AddWithOptions(b[38:70], labelled(m.hash, "ballot", b[:71]), b[71:], cofactored)
+			empty = false
+		case m.menuRoot(b) != b.token():
+			return false
+		}
 	}
-	return len(ballots) == 0 || signatures.VerifyBatchOnly(rand.Reader)
+	return empty || signatures.VerifyBatchOnly(rand.Reader)
 }
 
-func (m *manifest) signedByLadder(b *ballot) bool {
-	if b.referendum() >= len(m.referenda) {
-		return false
+// menuScope is S of docs/formats.md. It ties a token to its vote, run and referendum.
+func (m *manifest) menuScope(b *ballot) key { return key(labelled(m.hash, "token", b[2:38])) }
+
+// menuRoot hashes a ballot's secret up its path, to the token that it signs for.
+func (m *manifest) menuRoot(b *ballot) key {
+	scope, path := m.menuScope(b), b[71+nodeSize:]
+	beneath := b[71 : 71+nodeSize]
+	for n := menuSize + b.choice(); n > 1; n /= 2 {
+		node, sibling := menuNode(scope, n, beneath), path[:nodeSize]
+		if n%2 == 0 {
+			beneath = slices.Concat(node, sibling)
+		} else {
+			beneath = slices.Concat(sibling, node)
+		}
+		path = path[nodeSize:]
 	}
-	scope, last := m.ladderScope(b), len(m.referenda[b.referendum()].options)-1
-	return b.choice() <= last && b.token() == key(labelled(scope, "ladder top",
-		climb(scope, 0, b[71:103], b.choice(), last), climb(scope, 1, b[103:], last-b.choice(), last)))
+	return key(labelled(scope, "option root", beneath))
 }
 
-// ladderScope is S of docs/formats.md. It ties a token to its vote, run and referendum.
-func (m *manifest) ladderScope(b *ballot) key { return key(labelled(m.hash, "token", b[2:38])) }
-
-// climb hashes a rung of one chain of a ladder from its height up to another.
-func climb(scope key, chain byte, rung []byte, from, to int) []byte {
-	for height := from + 1; height <= to; height++ {
-		rung = labelled(scope, "ladder rung", []byte{chain, byte(height)}, rung)
-	}
-	return rung
+// menuNode is node n, made from the secret or the two nodes beneath it.
+func menuNode(scope key, n int, beneath []byte) []byte {
+	return labelled(scope, "option node", []byte{byte(n)}, beneath)[:nodeSize]
 }

@@ -16,8 +16,8 @@ var examples = map[int]struct{ token, signature string }{
 		"647288454bc0baf9a9723706df24e526b79b48706aa1f6c251874a8d8bf0abd68ac76fff8af3bb6fc68d1e544f2b5be667a88273bb9e9eb380c398556e523104",
 	},
 	2: {
-		"cebb72492f908a12dcc70137a116fd740dffda4aa71e496a3c90841e0d8c31a7",
-		"adf689f3c5f240fe63b91b107cd4ba03a42d5f1e9013cc6c187586fb66fa80e34e080baf8e9d7d3acc640d3d906e83488347b8b651482b8252ed1720617a144c",
+		"123bf65d888f27896d2ed9874b8b7b92ec861d0e00f6aa117847857e4e82a0d6",
+		"5912f97f3a60d7c253fb2bfd947faca36b83c6afa88f3abc4e8689a763cfd151b67b1d4755455751dd8ea70997de9ac9c1b445cb813b96b589cce68e9aacd77e",
 	},
 }
 
@@ -42,35 +42,50 @@ func exampleBallot(t *testing.T, version int) ballot {
 	return ballot(slices.Concat([]byte{1, 2}, repeated(0x22), be32(0), unhex(t, e.token), []byte{1}, unhex(t, e.signature)))
 }
 
-// signedWithLadder is the ballot of the worked example's voter, with any choice.
-func (m *manifest) signedWithLadder(choice int) ballot {
-	b := ballot{1, 2}
-	copy(b[2:], repeated(0x22))
-	scope, last := m.ladderScope(&b), len(m.referenda[0].options)-1
-	rung := func(chain byte, height int) []byte {
-		return climb(scope, chain, labelled(scope, "ladder foot", []byte{chain}, repeated(0x33)), 0, height)
+// menuOf gives the secrets and nodes of the worked example's voter, for a ballot's run and referendum.
+func (m *manifest) menuOf(b *ballot) (secrets [8][]byte, nodes [16][]byte) {
+	scope := m.menuScope(b)
+	for i := range secrets {
+		secrets[i] = labelled(scope, "option secret", []byte{byte(i)}, repeated(0x33))[:16]
+		nodes[8+i] = menuNode(scope, 8+i, secrets[i])
 	}
-	token := labelled(scope, "ladder top", rung(0, last), rung(1, last))
-	copy(b[38:], slices.Concat(token, []byte{byte(choice)}, rung(0, choice), rung(1, last-choice)))
+	for n := 7; n >= 2; n-- {
+		nodes[n] = menuNode(scope, n, slices.Concat(nodes[2*n], nodes[2*n+1]))
+	}
+	return secrets, nodes
+}
+
+func unsignedBallot(referendum, choice int) ballot {
+	return ballot(slices.Concat([]byte{1, 2}, repeated(0x22), be32(referendum), repeated(0), []byte{byte(choice)}, make([]byte, 64)))
+}
+
+// withMenu is a ballot of the worked example's voter, whose token is a menu.
+func (m *manifest) withMenu(referendum, choice int) ballot {
+	b := unsignedBallot(referendum, choice)
+	secrets, nodes := m.menuOf(&b)
+	a := 8 + choice
+	copy(b[38:], labelled(m.menuScope(&b), "option root", nodes[2], nodes[3]))
+	copy(b[71:], slices.Concat(secrets[choice], nodes[a^1], nodes[a/2^1], nodes[a/4^1]))
 	return b
 }
 
-// climbed is the most that a stranger can do for another choice: one half of
-// the signature can be climbed, and the other would have to go down.
-func (m *manifest) climbed(b ballot, choice int) ballot {
-	scope, last := m.ladderScope(&b), len(m.referenda[b.referendum()].options)-1
-	copy(b[71:], climb(scope, 0, b[71:103], b.choice(), choice))
-	copy(b[103:], climb(scope, 1, b[103:], last-b.choice(), last-choice))
-	b[70] = byte(choice)
+// withEd25519 is the same, with the other kind of token.
+func (m *manifest) withEd25519(referendum, choice int) ballot {
+	b, secret := unsignedBallot(referendum, choice), ed25519.NewKeyFromSeed(repeated(0x33))
+	copy(b[38:], secret[32:])
+	copy(b[71:], ed25519.Sign(secret, labelled(m.hash, "ballot", b[:71])))
 	return b
 }
 
 func TestTheWorkedExample(t *testing.T) {
-	b := exampleManifest(2, 2).signedWithLadder(1)
+	b := exampleManifest(2, 2).withMenu(0, 1)
 	if b != exampleBallot(t, 2) {
 		t.Errorf("the ballot is %x", b)
 	}
-	if b.tag() != number(unhex(t, "38cdfc831ebf4aafed1bdab65b93e9ad")) || !polynomial(unhex(t, "4732037ce140b55012e42549a46c1652")).hasRoot(b.tag()) {
+	if old := exampleManifest(1, 2).withEd25519(0, 1); old != exampleBallot(t, 1) {
+		t.Errorf("under version 1 the ballot is %x", old)
+	}
+	if b.tag() != number(unhex(t, "38e94ed355c11b8924d6528993117bcb")) || !polynomial(unhex(t, "4716b12caa3ee476db29ad766cee8434")).hasRoot(b.tag()) {
 		t.Errorf("the tag is %x", b.tag())
 	}
 }
@@ -98,31 +113,60 @@ func TestABallotIsValidOnlyAsItIsAndUnderItsOwnManifest(t *testing.T) {
 	}
 }
 
-func TestALadderSignsOneChoiceHoweverItIsClimbed(t *testing.T) {
-	for _, options := range []int{2, 3, 4, 32} {
-		m := exampleManifest(2, options)
-		for choice := range options {
-			for other := range options + 1 {
-				b := m.climbed(m.signedWithLadder(choice), other)
-				if valid := m.signedByTokens(&b); valid != (other == choice) {
-					t.Errorf("from %d to %d of %d options: valid is %v", choice, other, options, valid)
+func TestTheManifestSetsTheKindOfTokenForEveryOption(t *testing.T) {
+	for _, version := range versions {
+		for _, options := range []int{2, 3, 7, 8, 9, 32} {
+			m, menus := exampleManifest(version, options), version == 2 && options <= 8
+			// A menu has secrets for options that do not exist, and a key signs anything.
+			for choice := range 256 {
+				if b := m.withEd25519(0, choice); m.signedByTokens(&b) != (!menus && choice < options) {
+					t.Errorf("version %d, option %d of %d: an Ed25519 key is misjudged", version, choice, options)
+				}
+			}
+			for choice := range 8 {
+				if b := m.withMenu(0, choice); m.signedByTokens(&b) != (menus && choice < options) {
+					t.Errorf("version %d, option %d of %d: a menu is misjudged", version, choice, options)
 				}
 			}
 		}
 	}
 }
 
-func TestALadderSignsNoChoiceBeyondTheLast(t *testing.T) {
-	m := exampleManifest(2, 2)
-	b := m.signedWithLadder(1)
-	b[70] = 2
-	// A hostile voter makes a token whose second chain starts beneath the foot.
-	below := repeated(0x55)
-	scope := m.ladderScope(&b)
-	copy(b[103:], below)
-	copy(b[38:], labelled(scope, "ladder top", b[71:103], climb(scope, 1, below, -1, 1)))
-	if m.signedByTokens(&b) {
-		t.Error("it is valid")
+// A stranger who has seen the ballots of all other options knows every node, and every secret but one.
+func TestAMenuSignsAChoiceOnlyWithItsSecret(t *testing.T) {
+	m := exampleManifest(2, 8)
+	for choice := range 8 {
+		b := m.withMenu(0, choice)
+		secrets, nodes := m.menuOf(&b)
+		for i, guess := range slices.Concat(secrets[:], nodes[2:]) {
+			forged := b
+			if copy(forged[71:], guess); m.signedByTokens(&forged) != (i == choice) {
+				t.Errorf("option %d with guess %d is misjudged", choice, i)
+			}
+		}
+		for other := range 256 {
+			if b[70] = byte(other); m.signedByTokens(&b) != (other == choice) {
+				t.Errorf("the signature of option %d is misjudged for option %d", choice, other)
+			}
+		}
+	}
+}
+
+func TestBothKindsOfTokenAreCheckedTogether(t *testing.T) {
+	m := exampleManifest(2, 8)
+	m.referenda[1].options = make([]string, 9)
+	menu, keyed := m.withMenu(0, 7), m.withEd25519(1, 8)
+	if !m.signedByTokens(&menu, &keyed) || !m.signedByTokens(&keyed, &menu) {
+		t.Error("true ballots are refused")
+	}
+	for _, b := range []ballot{menu, keyed} {
+		for i := 2; i < len(b); i++ {
+			altered := b
+			altered[i] ^= 1
+			if m.signedByTokens(&menu, &altered, &keyed) {
+				t.Errorf("referendum %d: byte %d may change", b.referendum(), i)
+			}
+		}
 	}
 }
 

@@ -25,11 +25,7 @@ var breaches = []struct {
 		r.rewriteLog(func(log [][]byte) [][]byte { flipLast(log[1]); return log })
 	}},
 	{ruleSigned, "a ballot's signature is false", func(r *record) {
-		r.rewriteLog(func(log [][]byte) [][]byte {
-			b := (*ballot)(log[1])
-			*b = r.m.climbed(*b, 1-b.choice())
-			return log
-		})
+		r.rewriteLog(func(log [][]byte) [][]byte { log[1][70] ^= 1; return log })
 	}},
 	{ruleSigned, "a ballot's signature is false", func(r *record) { r.m.version = 3 - r.m.version }},
 	{ruleReceipt, "no majority", func(r *record) {
