@@ -1,6 +1,11 @@
 // A ballot and its signature: "Ballot" in docs/formats.md.
 import { digest, signed } from "./crypto.js";
+import { times } from "./lists.js";
 import { u32, u8 } from "./wire.js";
+
+/** A menu has a secret for each of so many options. */
+const menuSize = 8;
+const nodeSize = 16;
 
 /** @typedef {ReturnType<typeof readBallot>} Ballot */
 
@@ -18,14 +23,14 @@ export function readBallot(r) {
  */
 export function signedByToken(m, options, { run, referendum, token, choice, unsigned, signature }) {
   if (choice >= options) return false;
-  if (m.version === 1) return signed(token, digest(m.hash, "ballot", unsigned), signature);
+  if (m.version === 1 || options > menuSize) return signed(token, digest(m.hash, "ballot", unsigned), signature);
 
   const scope = digest(m.hash, "token", run, u32(referendum));
-  const last = options - 1;
-  const tops = [choice, last - choice].map((height, chain) => {
-    let rung = signature.subarray(32 * chain, 32 * (chain + 1));
-    while (height < last) rung = digest(scope, "ladder rung", u8(chain), u8(++height), rung);
-    return rung;
-  });
-  return digest(scope, "ladder top", ...tops).equals(token);
+  let [beneath, ...path] = times(4, (i) => signature.subarray(nodeSize * i, nodeSize * (i + 1)));
+  for (const [height, sibling] of path.entries()) {
+    const n = (menuSize + choice) >> height;
+    const node = digest(scope, "option node", u8(n), beneath).subarray(0, nodeSize);
+    beneath = Buffer.concat(n % 2 === 0 ? [node, sibling] : [sibling, node]);
+  }
+  return digest(scope, "option root", beneath).equals(token);
 }

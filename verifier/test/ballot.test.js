@@ -1,4 +1,4 @@
-// The signatures of ballots: ladders under a manifest of version 2, and Ed25519 under one of version 1.
+// The signatures of ballots: menus under a manifest of version 2 with at most eight options, and Ed25519 otherwise.
 import assert from "node:assert/strict";
 import { createHash } from "node:crypto";
 import { test } from "node:test";
@@ -9,11 +9,11 @@ import { digest, sha256, signed } from "../src/crypto.js";
 import { elementBytes, polynomialOf, tagOf } from "../src/field.js";
 import { times } from "../src/lists.js";
 import { decode, hex, u32, u8 } from "../src/wire.js";
-import { cat, m } from "./federation.js";
+import { cat, keyOf, m, optionCount, takesMenus } from "./federation.js";
 import { bothSay, flipped, written } from "./programs.js";
 import { honestRuns, publish } from "./publish.js";
 import { Shuffle } from "./shuffle.js";
-import { ballotOf, ed25519Token, ladder } from "./token.js";
+import { ballotOf, ed25519Token, menu } from "./token.js";
 
 const { Point } = ed25519;
 const order = Point.Fn.ORDER;
@@ -30,8 +30,8 @@ const examples = {
     "647288454bc0baf9a9723706df24e526b79b48706aa1f6c251874a8d8bf0abd68ac76fff8af3bb6fc68d1e544f2b5be667a88273bb9e9eb380c398556e523104",
   ),
   2: spelt(
-    "cebb72492f908a12dcc70137a116fd740dffda4aa71e496a3c90841e0d8c31a7",
-    "adf689f3c5f240fe63b91b107cd4ba03a42d5f1e9013cc6c187586fb66fa80e34e080baf8e9d7d3acc640d3d906e83488347b8b651482b8252ed1720617a144c",
+    "123bf65d888f27896d2ed9874b8b7b92ec861d0e00f6aa117847857e4e82a0d6",
+    "5912f97f3a60d7c253fb2bfd947faca36b83c6afa88f3abc4e8689a763cfd151b67b1d4755455751dd8ea70997de9ac9c1b445cb813b96b589cce68e9aacd77e",
   ),
 };
 
@@ -45,26 +45,15 @@ const valid = (entry, version, options = 2, manifestHash = hash) =>
     return signedByToken({ version, hash: manifestHash }, options, readBallot(r));
   });
 
-/**
- * The most that a stranger can do for another choice: one half can be climbed, and the other would have to go down.
- * @param {Buffer} ballot
- * @param {ReturnType<typeof ladder>["step"]} step
- * @param {number} options
- * @param {number} choice
- */
-function climbed(ballot, step, options, choice) {
-  const halves = [ballot.subarray(71, 103), ballot.subarray(103)];
-  for (let height = ballot[70] + 1; height <= choice; height++) halves[0] = step(0, height, halves[0]);
-  for (let height = options - ballot[70]; height < options - choice; height++) halves[1] = step(1, height, halves[1]);
-  return cat(ballot.subarray(0, 70), u8(choice), ...halves);
-}
+/** @type {(ballot: Buffer, choice: number) => Buffer} The same signature under another choice. */
+const moved = (ballot, choice) => cat(ballot.subarray(0, 70), u8(choice), ballot.subarray(71));
 
 test("the worked example of formats.md", () => {
-  const token = ladder(hash, run, 0, 2, seed);
+  const token = menu(hash, run, 0, seed);
   assert.deepEqual(ballotOf(run, 0, token, 1), examples[2]);
   const tag = tagOf(run, 0, token.key);
-  assert.equal(hex(elementBytes(tag)), "38cdfc831ebf4aafed1bdab65b93e9ad");
-  assert.deepEqual(polynomialOf([tag, tag ** 2n], 1), [0x4732037ce140b55012e42549a46c1652n]);
+  assert.equal(hex(elementBytes(tag)), "38e94ed355c11b8924d6528993117bcb");
+  assert.deepEqual(polynomialOf([tag, tag ** 2n], 1), [0x4716b12caa3ee476db29ad766cee8434n]);
 });
 
 test("the worked example under version 1", () => {
@@ -85,50 +74,63 @@ for (const version of [1, 2]) {
   });
 }
 
-test("a ladder's signature is valid for its own choice alone, however it is climbed", () => {
-  for (const options of [2, 3, 4, 32]) {
-    const token = ladder(hash, run, 0, options, seed);
-    for (const choice of times(options, (i) => i)) {
-      const ballot = ballotOf(run, 0, token, choice);
-      for (const other of [...times(options + 1, (i) => i), 255]) {
-        const forged = climbed(ballot, token.step, options, other);
-        assert.equal(valid(forged, 2, options), other === choice, `${choice} to ${other} of ${options}`);
+test("the manifest sets the kind of token, for every option", () => {
+  const [tree, pair] = [menu(hash, run, 0, seed), ed25519Token(hash, keyOf("a token"))];
+  for (const version of [1, 2]) {
+    for (const options of [2, 3, 7, 8, 9, 32]) {
+      const menus = version === 2 && options <= 8;
+      // A menu has secrets for options that do not exist, and a key signs anything.
+      for (const choice of times(33, (i) => i)) {
+        const where = `version ${version}, option ${choice} of ${options}`;
+        assert.equal(valid(ballotOf(run, 0, tree, choice), version, options), menus && choice < options, where);
+        assert.equal(valid(ballotOf(run, 0, pair, choice), version, options), !menus && choice < options, where);
       }
-      assert(!valid(cat(ballot.subarray(0, 71), ballot.subarray(103), ballot.subarray(71, 103)), 2, options));
-      assert(!valid(ballot, 2, options + 1));
     }
   }
 });
 
-test("a ladder signs no choice beyond the last, even one that starts beneath the foot", () => {
-  const { step } = ladder(hash, run, 0, 2, seed);
-  const key = digest(digest(hash, "token", run, u32(0)), "ladder top", seed, step(1, 1, step(1, 0, seed)));
-  assert(!valid(ballotOf(run, 0, { key, sign: () => cat(seed, seed) }, 2), 2));
+// A stranger who has seen the ballots of all other options knows every node, and every secret but one.
+test("a menu signs a choice only with its secret", () => {
+  const token = menu(hash, run, 0, seed);
+  const guesses = [...times(8, token.secret), ...times(14, (i) => token.node(2 + i))];
+  for (const choice of times(8, (i) => i)) {
+    const ballot = ballotOf(run, 0, token, choice);
+    for (const [i, guess] of guesses.entries()) {
+      assert.equal(valid(cat(ballot.subarray(0, 71), guess, ballot.subarray(87)), 2, 8), i === choice, `${choice} with guess ${i}`);
+    }
+    for (const other of times(256, (i) => i)) assert.equal(valid(moved(ballot, other), 2, 8), other === choice, `${choice} to ${other}`);
+    for (let offset = 2; offset < ballot.length; offset++) assert(!valid(flipped(ballot, offset), 2, 8), `${choice}, byte ${offset}`);
+  }
 });
 
 const falseSignature = /wrong: office TOWN, referendum rail, entry 1: the ballot's signature is false/;
 
-test("both programs refuse a ballot with either half of its signature altered", (t) => {
-  for (const offset of [71, 102, 103, 134]) {
+test("both programs refuse a ballot with any quarter of its signature altered", (t) => {
+  for (const offset of [71, 86, 87, 102, 103, 118, 119, 134]) {
     assert.match(bothSay(written(t, publish({ entries: (e) => (e[1] = flipped(e[1], offset)) })), 2), falseSignature);
   }
 });
 
-test("both programs refuse tokens of the other version's kind, though their batch issued them", (t) => {
-  const runs = [new Shuffle({ term: 1, first: 0, tokenVersion: 3 - m.version })];
+test("both programs refuse tokens of the wrong kind, though their batch issued them", (t) => {
+  const runs = [new Shuffle({ term: 1, first: 0, menus: !takesMenus })];
   assert.match(bothSay(written(t, publish({ runs })), 2), falseSignature);
 });
 
-test("both programs refuse a signature that was climbed to another choice", { skip: m.version !== 2 }, (t) => {
+test("both programs take each option, and refuse its signature for another", (t) => {
   const [shuffle] = honestRuns;
-  const token = ladder(m.hash, shuffle.run.id, 0, 3, shuffle.tokens[0].seed);
-  for (const from of [0, 1, 2]) {
-    for (const to of [0, 1, 2]) {
-      const files = publish({ entries: (e) => (e[1] = climbed(shuffle.ballot(token, from), token.step, 3, to)) });
+  for (const from of times(optionCount, (i) => i)) {
+    for (const to of times(3, (i) => (from + i) % optionCount)) {
+      const files = publish({ entries: (e) => (e[1] = moved(shuffle.ballot(shuffle.tokens[0], from), to)) });
       const text = bothSay(written(t, files), from === to ? 0 : 2);
       if (from !== to) assert.match(text, falseSignature);
     }
   }
+});
+
+test("both programs refuse a choice beyond the last, though its token signed it", (t) => {
+  const [shuffle] = honestRuns;
+  const files = publish({ entries: (e) => (e[1] = shuffle.ballot(shuffle.tokens[0], optionCount)) });
+  assert.match(bothSay(written(t, files), 2), /wrong: office TOWN, referendum rail, entry 1: /);
 });
 
 /**
@@ -143,7 +145,7 @@ function oddSignature(key, scalar, message, r, addToS = 0n) {
   return Buffer.concat([r, numberToBytesLE(((k * scalar) % order) + addToS, 32)]);
 }
 
-test("both programs take the same odd signatures of a hostile voter", { skip: m.version !== 1 }, (t) => {
+test("both programs take the same odd signatures of a hostile voter", { skip: takesMenus }, (t) => {
   const [shuffle] = honestRuns;
   const [{ key, seed }] = shuffle.tokens;
   const { scalar } = ed25519.utils.getExtendedPublicKey(seed);

@@ -4,7 +4,8 @@
 //        │       └─ ISLE    is recorded as failed
 //        └─ EMPTY           has an empty log
 //
-// Its manifest is of version 2, or of MANIFEST_VERSION. `npm test` runs the tests under each.
+// Its manifest is of version 2, or of MANIFEST_VERSION. Its referendum has three options, or OPTION_COUNT.
+// `npm test` runs the tests under each version, and those of ballots with eight and nine options too.
 import { sign } from "node:crypto";
 import { digest, importSecret, publicOf, sha256 } from "../src/crypto.js";
 import { times } from "../src/lists.js";
@@ -66,12 +67,16 @@ function officeBytes(id, index) {
   return cat(head, list([]), list(times(3, (i) => cat(u16(0), u8(i)))), u32(electorates[id]), rootOf(rollOf(id)), gateway);
 }
 
+export const optionCount = Number(process.env.OPTION_COUNT ?? 3);
+const options = times(optionCount, (i) => ["yes", "no", "blank"][i] ?? `plan${i}`);
+
 const rail = cat(
-  ...[bytes("rail"), bytes("Build it?"), u16(0), list(["yes", "no", "blank"].map(bytes))],
+  ...[bytes("rail"), bytes("Build it?"), u16(0), list(options.map(bytes))],
   ...[u64(1000), u64(2000), u8(0), u8(0), list([u8(2)]), u8(0)],
 );
 
 export const version = Number(process.env.MANIFEST_VERSION ?? 2);
+export const takesMenus = version === 2 && optionCount <= 8;
 
 export const unsignedManifest = cat(
   ...["referendum manifest\n", u8(version), bytes("A test"), keyOf("organiser").key],

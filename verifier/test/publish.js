@@ -5,7 +5,7 @@ import { kinds } from "../src/log.js";
 import { leafHash, rootOf } from "../src/merkle.js";
 import { hashTiles, keyId, tilesOf } from "../src/tiles.js";
 import { hex, u16, u8 } from "../src/wire.js";
-import { bytes, cat, electorates, keyOf, list, m, manifestFile, rollOf, signedList, statement } from "./federation.js";
+import { bytes, cat, electorates, keyOf, list, m, manifestFile, optionCount, rollOf, signedList, statement } from "./federation.js";
 import { Shuffle } from "./shuffle.js";
 
 /**
@@ -66,7 +66,7 @@ class Publisher {
     const entries = runs.flatMap((shuffle, i) => {
       const transcript = (i === 0 && this.story.transcript?.(shuffle.transcript())) || shuffle.transcript();
       this.put("TOWN", `transcripts/${hex(shuffle.run.id)}`, transcript);
-      return [shuffle.batch(transcript), ...shuffle.tokens.map((token, n) => shuffle.ballot(token, n % 3))];
+      return [shuffle.batch(transcript), ...shuffle.tokens.map((token, n) => shuffle.ballot(token, n % optionCount))];
     });
     this.story.entries?.(entries);
     for (const { run, evidence } of blames) this.put("TOWN", `blame/${hex(run)}`, evidence);
@@ -90,7 +90,7 @@ class Publisher {
     const notes = times(2, (i) => keyOf(`${id} replica ${i}`)).map(({ key, sign }) => cat(keyId(origin, key), sign(text)));
     this.put(id, "referenda/rail/checkpoint", cat(text, "\n", ...notes.map((note) => `— ${origin} ${note.toString("base64")}\n`)));
     const tokens = sum(entries.filter((e) => e[1] === kinds.batch).map((e) => e.readUInt16BE(66)));
-    const counts = times(3, (option) => entries.filter((e) => e[1] !== kinds.batch && e[70] % 3 === option).length);
+    const counts = times(optionCount, (option) => entries.filter((e) => e[1] !== kinds.batch && e[70] % optionCount === option).length);
     return this.seal(id, sealText(id, entries, [tokens, ...counts]));
   }
 
@@ -128,7 +128,7 @@ class Publisher {
     this.put(id, "referenda/rail/conflicts", signedList(id, "referenda/rail/conflicts", conflicts));
     const honest = children.map((child) => child.line);
     const lines = this.story.slots?.[id]?.(honest) ?? honest;
-    const total = times(4, (i) => sum(lines.map((line) => Number(line.split(" ")[3 + i] ?? 0))));
+    const total = times(1 + optionCount, (i) => sum(lines.map((line) => Number(line.split(" ")[3 + i] ?? 0))));
     return this.seal(id, `${sealText(id, lines, total)}${lines.join("")}gap ISLE ${electorates.ISLE}\n`);
   }
 }

@@ -8,15 +8,15 @@ import { times } from "../src/lists.js";
 import { rootOf } from "../src/merkle.js";
 import { Run } from "../src/run.js";
 import { decode, u16, u32, u8 } from "../src/wire.js";
-import { bytes, cat, indexOf, keyOf, m, statement, u64 } from "./federation.js";
-import { ballotOf, ed25519Token, ladder } from "./token.js";
+import { bytes, cat, indexOf, keyOf, m, statement, takesMenus, u64 } from "./federation.js";
+import { ballotOf, ed25519Token, menu } from "./token.js";
 
 /**
  * @typedef {object} Plan
  * @property {number} term It makes the run's id, and orders the batches.
  * @property {number} first The number of the voter at place 0. The others follow.
  * @property {number} [size]
- * @property {number} [tokenVersion] The version of manifest whose kind of token the voters make.
+ * @property {boolean} [menus] Whether the voters' tokens are menus, or else Ed25519 keys.
  * @property {number[]} [absent] Places that never commit.
  * @property {number[]} [missing] Places that commit and send no vector.
  * @property {Record<number, "unhashed share" | "stray share" | "other secret" | "wrong seed" | "two tokens">} [cheats]
@@ -42,8 +42,8 @@ function makeVoter(term, number) {
 
 export class Shuffle {
   /** @param {Plan} plan */
-  constructor({ term, first, size = 24, tokenVersion = m.version, absent = [], missing = [], cheats = {} }) {
-    this.tokenVersion = tokenVersion;
+  constructor({ term, first, size = 24, menus = takesMenus, absent = [], missing = [], cheats = {} }) {
+    this.menus = menus;
     this.cheats = cheats;
     this.voters = times(size, (place) => makeVoter(term, first + place));
     this.header = cat(u64(term), u8(1), u32(0), u16(0), u16(size), rootOf(this.voters.map((voter) => voter.join)));
@@ -63,8 +63,7 @@ export class Shuffle {
    * @returns {import("./token.js").Token}
    */
   token(name) {
-    if (this.tokenVersion === 1) return ed25519Token(m.hash, keyOf(name));
-    return ladder(m.hash, this.run.id, 0, m.referenda[0].options.length, sha256(name));
+    return this.menus ? menu(m.hash, this.run.id, 0, sha256(name)) : ed25519Token(m.hash, keyOf(name));
   }
 
   /** @param {{key: Buffer}} token */

@@ -17,19 +17,17 @@ export const ed25519Token = (manifestHash, pair) => ({ ...pair, sign: (unsigned)
  * @param {Buffer} manifestHash
  * @param {Buffer} run
  * @param {number} referendum
- * @param {number} options
  * @param {Buffer} seed
  */
-export function ladder(manifestHash, run, referendum, options, seed) {
+export function menu(manifestHash, run, referendum, seed) {
   const scope = digest(manifestHash, "token", run, u32(referendum));
-  /** @type {(chain: number, height: number, below: Buffer) => Buffer} Anybody can take this step. */
-  const step = (chain, height, below) => digest(scope, "ladder rung", u8(chain), u8(height), below);
-  /** @type {(chain: number, height: number) => Buffer} Beneath the foot it gives the foot, for a choice that is no option. */
-  const rung = (chain, height) =>
-    height > 0 ? step(chain, height, rung(chain, height - 1)) : digest(scope, "ladder foot", u8(chain), seed);
-  const key = digest(scope, "ladder top", ...times(2, (chain) => rung(chain, options - 1)));
-  const sign = (/** @type {Buffer} */ unsigned) => cat(rung(0, unsigned[70]), rung(1, options - 1 - unsigned[70]));
-  return { key, seed, sign, step };
+  /** @type {(purpose: string, n: number, ...data: Buffer[]) => Buffer} */
+  const h = (purpose, n, ...data) => digest(scope, purpose, u8(n), ...data).subarray(0, 16);
+  const secret = (/** @type {number} */ i) => h("option secret", i, seed);
+  /** @type {(n: number) => Buffer} */
+  const node = (n) => (n >= 8 ? h("option node", n, secret(n - 8)) : h("option node", n, node(2 * n), node(2 * n + 1)));
+  const sign = (/** @type {Buffer} */ unsigned) => cat(secret(unsigned[70]), ...times(3, (up) => node(((8 + unsigned[70]) >> up) ^ 1)));
+  return { key: digest(scope, "option root", node(2), node(3)), seed, sign, secret, node };
 }
 
 /**
