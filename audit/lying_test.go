@@ -105,6 +105,10 @@ func catchLies(t *testing.T, fed *federationtest.Federation) {
 		{"a choice changed", ", entry 5: the ballot's signature is false", func(f *forgery) {
 			f.entries[5].Ballot.Choice = (f.entries[5].Ballot.Choice + 1) % 3
 		}},
+		{"a choice changed, and a later ballot at fault too", ", entry 5: the ballot's signature is false", func(f *forgery) {
+			f.entries[5].Ballot.Choice = (f.entries[5].Ballot.Choice + 1) % 3
+			f.entries[9] = f.entries[8]
+		}},
 		{"an invented token", ", entry 20: the ballot's token was never issued", func(f *forgery) { f.entries = append(f.entries, stuffed) }},
 		{"a ballot repeated", ", entry 6: the token is counted twice", func(f *forgery) { f.entries[6] = f.entries[5] }},
 		{"a token with two choices", ", entry 6: the token is counted twice", func(f *forgery) {

@@ -52,28 +52,28 @@ func (a *auditor) checkMunicipal(ctx context.Context, office, width int) {
 	}
 }
 
-// A checkedGroup has passed, but for its signatures. Among the claims of a
+// A checkedGroup has been checked up to any fault, but for its signatures. Among the claims of a
 // sig.Batch, its members' come just before ballotsFrom, and any of its ballots' from there to end.
 type checkedGroup struct {
 	*group
 	run              *checkedRun
 	ballotsFrom, end int
+	fault            error
 }
 
 var errForged = errors.New("the ballot's signature is false")
 
 // checkGroups returns the batches before the first fault, and that fault. All
 // their signatures are verified in one go, since a longer equation is cheaper.
-func (o *municipal) checkGroups(ctx context.Context, referendum int, groups []*group) (batches []Batch, fault error) {
+func (o *municipal) checkGroups(ctx context.Context, referendum int, groups []*group) (batches []Batch, _ error) {
 	var signatures sig.Batch
 	var checked []checkedGroup
 	for _, g := range groups {
 		c, err := o.checkGroup(ctx, referendum, g, &signatures)
-		if fault = err; err != nil {
+		c.end, c.fault = signatures.Len(), err
+		if checked = append(checked, c); err != nil {
 			break
 		}
-		c.end = signatures.Len()
-		checked = append(checked, c)
 	}
 	bad := signatures.Verify()
 	for _, c := range checked {
@@ -82,6 +82,8 @@ func (o *municipal) checkGroups(ctx context.Context, referendum int, groups []*g
 			return batches, c.at(0, invalid("the transcript of run %v holds a false signature", c.run.id))
 		case bad != nil && bad[0] < c.end:
 			return batches, c.at(1+bad[0]-c.ballotsFrom, invalidError{errForged})
+		case c.fault != nil:
+			return batches, c.fault
 		case o.shallow || len(c.run.polynomials) > 1:
 			o.runs.Store(c.batch.Transcript, c.run) // only now, with its signatures known to be true
 		}
@@ -89,7 +91,7 @@ func (o *municipal) checkGroups(ctx context.Context, referendum int, groups []*g
 			Office: o.office, Referendum: referendum, Run: c.batch.Run, Entry: c.entry, Members: c.run.members, Ballots: c.ballots,
 		})
 	}
-	return batches, fault
+	return batches, nil
 }
 
 // checkGroup checks all that a batch and its ballots can show by themselves. It

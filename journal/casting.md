@@ -10,6 +10,8 @@ figures of one run compare well.
 
 ## Against etcd
 
+This section is from when a token was an Ed25519 key. [tokens.md](tokens.md) has what then met the target.
+
 The target was twice the durable writes per second of etcd on the same three cores and disk. etcd 3.4.23 runs without
 TLS, is loaded through its own client, and gets the best of 256, 1,000 and 3,000 writers.
 `go run ./internal/benchmark casting`, with 240,000 ballots in bundles of about 100, 30 bundles under way:

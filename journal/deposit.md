@@ -93,8 +93,8 @@ The rule has a price that we accept: 16 members of 30 who deposit junk cost the 
 Reading that code again showed a second loss. A relay could answer with a spare of junk and send no bundle, and its voters would wait for ever.
 The leader now checks the signature, and a signed spare that does not open counts as empty.
 
-Followers still do not check it. A lying leader would write an older kind of entry, which has no spare. Refusing those kinds after the first spare leaves the
-office's first leader free, and only a new version of the manifest could say that a vote has no old entries. Such a leader can as well leave a bundle out of the log.
+Followers did not check it. A lying leader would write an older kind of entry, which has no spare. Refusing those kinds after the first spare leaves the
+office's first leader free, and only a new version of the manifest could say that a vote has no old entries. [Version 2 does](tokens.md). Such a leader can still leave a bundle out of the log.
 
 ## What it costs
 

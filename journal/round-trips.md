@@ -90,6 +90,8 @@ about how often both of a run's two witnesses drop out, so there are now three.
 | Name the relay in the hello | up to 0.15 s of a hold, when a slow voter joins last | The door does not yet know whether the client takes the frame |
 | Hand envelopes to the relay before the outcome | R of every run | The voter could no longer check the crowd before it casts, and a member who is named missing would have cast a token that the office can read |
 | Near a close, shorten the hold rather than void the run | the rerun | Built and taken out before it was committed. A slow voter who was told late would cast alone |
+| Invite a final batch at last call, and start over if somebody then joins | 0.2 to 0.4 s of the region's p99 | Starting over is one more step at which 2% drop out, too late to come back. That is some 30 votes in the region |
+| Leave the pad key at the relay, sealed for the office, so that a dropout's needs no shares | 0.07 s of most runs | A second way to recover keys, beside the one that is still needed for those who never reach the relay |
 | Shorter waits for a silent relay or leader | up to 2 s of a loss of power | A voter who leaves a relay too soon is hidden among fewer, and more signs of life cost every voter CPU |
 
 ## Opening a leg in two round trips

@@ -128,3 +128,15 @@ func TestAnOutcomeHasOneTokenForEachMember(t *testing.T) {
 		}
 	}
 }
+
+// The tokens that one seed gives in the second referendum of a manifest.
+func TestEightOptionsAreTheMostOfAMenu(t *testing.T) {
+	seed, run := [32]byte{1}, shuffle.RunID{2}
+	menu := sig.Menu(sig.Hash([32]byte{}, "token", run[:], []byte{0, 0, 0, 1}))
+	for options, want := range map[int]sig.PublicKey{8: menu.Public(seed), 9: record.FirstTokenKey(seed).Token} {
+		m := &federation.Manifest{Version: 2, Referenda: []federation.Referendum{{}, {Options: make([]string, options)}}}
+		if got := record.NewTokenKey(m, run, 1, seed).Token; got != want {
+			t.Errorf("with %d options the token is %x, want %x", options, got, want)
+		}
+	}
+}

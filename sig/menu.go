@@ -17,7 +17,8 @@ const (
 )
 
 // A node is half a hash, so that a secret and its path fill a Signature. Forging
-// one takes a second preimage of 128 bits. Nodes are numbered as in a heap.
+// one takes a second preimage, which is about as hard as hitting a token's tag.
+// Nodes are numbered as in a heap.
 type node [16]byte
 
 // Public returns the public key of a secret seed.

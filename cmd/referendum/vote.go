@@ -57,15 +57,16 @@ func (c *voteCmd) Run(ctx context.Context) error {
 		id := config.WalletID()
 		c.Wallet = filepath.Join(dir, "referendum", fmt.Sprintf("%x.wallet", id[:8]))
 	}
-	c.Receipts = cmp.Or(c.Receipts, c.Wallet+".receipts")
-	if err := c.checkReceiptsFile(m); err != nil {
-		return err
-	}
 	store, err := native.OpenFile(c.Wallet)
 	if err != nil {
 		return err
 	}
 	defer store.Close()
+	c.Wallet = store.Path()
+	c.Receipts = cmp.Or(c.Receipts, c.Wallet+".receipts")
+	if err := c.checkReceiptsFile(m); err != nil {
+		return err
+	}
 	if c.Timeout > 0 {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, c.Timeout)
@@ -114,7 +115,10 @@ func (c *voteCmd) config() (config voter.Config, err error) {
 
 // checkReceiptsFile keeps the receipts from replacing a wallet, or any other file.
 func (c *voteCmd) checkReceiptsFile(m *federation.Manifest) error {
-	if filepath.Clean(c.Receipts) == filepath.Clean(c.Wallet) {
+	switch resolved, err := native.Resolve(c.Receipts); {
+	case err != nil:
+		return err
+	case resolved == c.Wallet:
 		return errors.New("the wallet and the receipts need a file each")
 	}
 	file, err := native.ReadFile(c.Receipts, voter.MaxReceiptsSize)
@@ -156,6 +160,10 @@ func (c *voteCmd) conclude(config voter.Config, results []voter.Result) error {
 		}
 	}
 	if receipts := voter.EncodeReceipts(config.Manifest, results); receipts != nil {
+		// On a file system that ignores case, only now can it show that they are one file.
+		if err := c.checkReceiptsFile(config.Manifest); err != nil {
+			return err
+		}
 		if err := native.ReplaceFile(c.Receipts, receipts); err != nil {
 			return fmt.Errorf("the receipts are in the wallet, but could not be copied: %w", err)
 		}

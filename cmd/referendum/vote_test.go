@@ -4,11 +4,13 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"os"
 	"path/filepath"
 	"testing"
 
 	"referendum/federation"
 	"referendum/internal/livetest"
+	"referendum/internal/must"
 	"referendum/voter"
 	"referendum/voter/native"
 )
@@ -58,6 +60,8 @@ func TestVoteAndVerify(t *testing.T) {
 	vote(exitNo, ann, "her other device", "rail=no")
 	vote(exitFailure, bob, "ann", "rail=no")
 	vote(exitFailure, bob, "bob", "--receipts", in("ann"), "rail=no") // which would replace her wallet
+	must.Do(os.Symlink(in("."), in("here")))
+	vote(exitFailure, bob, "bob", "--receipts", in("here/bob"), "rail=no") // or his own, which is not there yet
 	exits(exitNotKnown, "verify", in("ann.receipts"))
 
 	wallet, err := native.OpenFile(in("bob"))

@@ -30,11 +30,9 @@ func OpenFile(path string) (*File, error) {
 	if err := os.MkdirAll(filepath.Dir(path), durable.SecretDir); err != nil {
 		return nil, err
 	}
-	// Saving over a link would leave its target behind, as a stale copy of the tokens.
-	if target, err := filepath.EvalSymlinks(path); err == nil {
-		path = target
-	} else if _, missing := os.Lstat(path); missing == nil {
-		return nil, fmt.Errorf("the wallet %s is a link to nothing: %w", path, err)
+	path, err := Resolve(path)
+	if err != nil {
+		return nil, err
 	}
 	lock := flock.New(path+".lock", flock.SetPermissions(durable.Secret))
 	locked, err := lock.TryLock()
@@ -46,6 +44,23 @@ func OpenFile(path string) (*File, error) {
 	}
 	return &File{path, lock}, nil
 }
+
+// Resolve returns the absolute name, with no symbolic link in it, of a file that need
+// not exist yet. Its directory must.
+func Resolve(path string) (string, error) {
+	dir, name := filepath.Split(path)
+	if _, err := os.Lstat(path); err == nil {
+		dir, name = path, ""
+	}
+	dir, err := filepath.EvalSymlinks(dir)
+	if err != nil {
+		return "", fmt.Errorf("%s leads nowhere: %w", path, err)
+	}
+	return filepath.Abs(filepath.Join(dir, name))
+}
+
+// Path returns the wallet's name, as [Resolve] gives it.
+func (f *File) Path() string { return f.path }
 
 // Load implements [voter.Store].
 func (f *File) Load() ([]byte, error) {
@@ -77,8 +92,13 @@ func ReadFile(path string, limit int) ([]byte, error) {
 }
 
 // ReplaceFile writes a secret file so that a crash leaves either all the old
-// content or all the new, and only the new once it has returned.
+// content or all the new, and only the new once it has returned. It follows
+// a link, whose target would otherwise stay behind as a stale copy.
 func ReplaceFile(path string, data []byte) error {
+	path, err := Resolve(path)
+	if err != nil {
+		return err
+	}
 	dir := filepath.Dir(path)
 	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(dir), renameio.WithStaticPermissions(durable.Secret))
 	if err != nil {
