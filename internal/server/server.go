@@ -141,7 +141,10 @@ func listen(ctx context.Context, dir *setup.Directory, options Options) (listene
 		}
 		// TCP's own keep-alive would cost four system calls a voter, and every
 		// protocol here notices silence by itself.
-		if listener, err = (&net.ListenConfig{KeepAlive: -1}).Listen(ctx, "tcp", address); err != nil {
+		config := net.ListenConfig{KeepAlive: -1}
+		// Go's default puts a second socket round the port, which every accept passes.
+		config.SetMultipathTCP(false)
+		if listener, err = config.Listen(ctx, "tcp", address); err != nil {
 			return nil, err
 		}
 	}

@@ -126,10 +126,15 @@ func peek(conn net.Conn, space []byte) (come []byte, ok bool) {
 func HasLeft(conn net.Conn) (left bool) {
 	var d directIO
 	if d.init(conn); d.raw != nil {
-		_ = d.raw.Control(func(fd uintptr) { // the handshake meets the same error
-			n, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLRDHUP}}, 0)
-			left = n > 0
-		})
+		_ = d.raw.Control(func(fd uintptr) { left = look(int32(fd), unix.POLLRDHUP) > 0 }) // the handshake meets the same error
 	}
 	return left
+}
+
+// look returns 1 if one of poll's events holds for fd now, 0 if none does, and -1
+// if it could not tell.
+func look(fd int32, events int16) int {
+	asked, now := unix.PollFd{Fd: fd, Events: events}, unix.Timespec{}
+	n, _, _ := syscall.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&asked)), 1, uintptr(unsafe.Pointer(&now)), 0, 0, 0)
+	return int(n)
 }

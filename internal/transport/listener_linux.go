@@ -72,6 +72,8 @@ func (l *leanListener) Accept() (net.Conn, error) {
 		conn, _, errno := syscall.RawSyscall6(unix.SYS_ACCEPT4, uintptr(port.fd), 0, 0, unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0, 0)
 		switch errno {
 		case 0:
+			// An accept that finds nobody has made a socket all the same.
+			port.in.spent = look(port.fd, unix.POLLIN) == 0
 			return port.poller.adopt(int32(conn)), nil
 		case syscall.EAGAIN:
 			port.in.spent = true
