@@ -106,7 +106,7 @@ func (s *speakers) add(v *leg) {
 	s.added.Signal()
 }
 
-func (s *speakers) next() (v *leg) {
+func (s *speakers) next() *leg {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for len(s.line) == 0 {
@@ -115,9 +115,7 @@ func (s *speakers) next() (v *leg) {
 		}
 		s.added.Wait()
 	}
-	v, s.line[0] = s.line[0], nil
-	s.line = s.line[1:]
-	return v
+	return shift(&s.line)
 }
 
 func (s *speakers) len() int {

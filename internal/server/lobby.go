@@ -55,11 +55,19 @@ func (l *line) push(conn net.Conn, now time.Duration) {
 	l.seats = append(l.seats, seat{conn, now, len(l.seats)})
 }
 
-func (l *line) pop() net.Conn {
-	conn := l.seats[0].conn
-	l.seats[0] = seat{}
-	l.seats = l.seats[1:]
-	return conn
+func (l *line) pop() net.Conn { return shift(&l.seats).conn }
+
+// shift takes the first out of a queue. One that becomes empty keeps its room, since
+// most hold only one at a time.
+func shift[T any](queue *[]T) T {
+	first := (*queue)[0]
+	clear((*queue)[:1])
+	if len(*queue) == 1 {
+		*queue = (*queue)[:0]
+	} else {
+		*queue = (*queue)[1:]
+	}
+	return first
 }
 
 // waited returns how long the first in the line has been there.

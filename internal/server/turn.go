@@ -82,8 +82,9 @@ func (t *turns) Unlock() {
 		}
 	})
 	t.setAlarm()
-	unsent := t.unsent
-	t.unsent = nil
+	unsent := append(make([]transport.Flusher, 0, 4), t.unsent...) // on the stack, for most turns
+	clear(t.unsent)
+	t.unsent = t.unsent[:0]
 	t.mu.Unlock()
 	for _, f := range unsent {
 		_ = f.Flush() // the connection's reader reports a failure

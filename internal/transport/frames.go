@@ -12,7 +12,8 @@ type frameReader struct {
 	source io.Reader
 
 	head       [ws.MaxHeaderSize]byte
-	have, used int // bytes of head
+	have, used int                    // bytes of head
+	scratch    [ws.MaxHeaderSize]byte // for the library
 
 	header ws.Header
 	body   []byte // nil until the header is whole
@@ -23,7 +24,7 @@ type frameReader struct {
 func (r *frameReader) next(check func(ws.Header) error) (_ ws.Header, body []byte, err error) {
 	if r.body == nil {
 		r.used = 0
-		if r.header, err = ws.ReadHeader(r); err == nil {
+		if r.header, err = ws.ReadHeaderBuffer(r, r.scratch[:]); err == nil {
 			err = check(r.header)
 		}
 		if err != nil {

@@ -32,12 +32,13 @@ type poller struct {
 	dozing bool
 
 	mu       sync.Mutex
-	conns    map[int32]*accepted // by descriptor
+	conns    []*accepted // by descriptor
+	open     int         // how many of those are not nil
 	released bool
 }
 
 func newPoller() (*poller, error) {
-	p := &poller{conns: map[int32]*accepted{}}
+	p := new(poller)
 	var errs [3]error
 	p.prompt, errs[0] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	p.crowd, errs[1] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
@@ -106,18 +107,30 @@ func (p *poller) tellCrowd() {
 func (p *poller) conn(fd int32) *accepted {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if int(fd) >= len(p.conns) {
+		return nil
+	}
 	return p.conns[fd]
 }
 
 func (p *poller) adopt(fd int32) *accepted {
 	c := &accepted{poller: p, epoll: p.crowd, fd: fd}
 	c.changed.L = &c.mu
-	p.change(func() { p.conns[fd] = c })
+	p.change(func() {
+		p.conns = append(p.conns, make([]*accepted, max(int(fd)+1-len(p.conns), 0))...)
+		p.conns[fd] = c
+		p.open++
+	})
 	return c
 }
 
 // forget comes before the descriptor is closed, and so before its number is used again.
-func (p *poller) forget(fd int32) { p.change(func() { delete(p.conns, fd) }) }
+func (p *poller) forget(fd int32) {
+	p.change(func() {
+		p.conns[fd] = nil
+		p.open--
+	})
+}
 
 // release closes the poller once it has no connections.
 func (p *poller) release() { p.change(func() { p.released = true }) }
@@ -125,7 +138,7 @@ func (p *poller) release() { p.change(func() { p.released = true }) }
 func (p *poller) change(fn func()) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if fn(); p.released && len(p.conns) == 0 {
+	if fn(); p.released && p.open == 0 {
 		go p.file.Close() // it waits for run, which may need the caller's locks
 	}
 }
