@@ -14,7 +14,7 @@ const maxVoterBacklog = 2 * protocol.MaxServerFrame
 
 // A stream is a TLS connection that is written in two steps, neither of which
 // waits for the other end. Queueing only copies, so it is fit for a turn.
-// Flushing encrypts all that was queued and makes one system call.
+// Flushing encrypts all that was queued and makes one system call, unless it is long.
 type stream struct {
 	tls    *tls.Conn
 	socket *socket
@@ -59,6 +59,20 @@ func (s *stream) finish() {
 	s.last = true
 }
 
+// encrypt leaves p in the socket's backlog. A long message goes on its way piece by
+// piece, so that one borrowed buffer does for all of it.
+func (s *stream) encrypt(p []byte) error {
+	const piece = maxPooled / 2
+	for ; len(p) > piece; p = p[piece:] {
+		if _, err := s.tls.Write(p[:piece]); err != nil {
+			return err
+		}
+		s.socket.push()
+	}
+	_, err := s.tls.Write(p)
+	return err
+}
+
 // flush sends what was queued. After an error the stream is closed, so its
 // reader learns of it too.
 func (s *stream) flush() error {
@@ -69,7 +83,7 @@ func (s *stream) flush() error {
 	s.queued = nil
 	s.mu.Unlock()
 	if out != nil {
-		_, err := s.tls.Write(out.bytes)
+		err := s.encrypt(out.bytes)
 		out.release()
 		if err != nil {
 			s.fail(err)
