@@ -30,6 +30,9 @@ type accepted struct {
 	ended   bool   // the other end sends no more
 	in, out direction
 	notify  func() // see whenReadable
+
+	timer *time.Timer // wakes whoever waits
+	rings time.Time   // when it will, or zero
 }
 
 type direction struct {
@@ -101,13 +104,8 @@ func (c *accepted) await(d *direction, events uint32) error {
 		if c.watch(events); c.closed {
 			break
 		}
-		if d.deadline.IsZero() {
-			c.changed.Wait()
-			continue
-		}
-		timer := time.AfterFunc(time.Until(d.deadline), func() { c.change(func() {}) })
+		c.wakeBy(d.deadline)
 		c.changed.Wait()
-		timer.Stop()
 	}
 	switch {
 	case c.closed:
@@ -116,6 +114,25 @@ func (c *accepted) await(d *direction, events uint32) error {
 		return os.ErrDeadlineExceeded
 	}
 	return nil
+}
+
+// wakeBy leaves alone a timer that rings too early. HTTP moves its deadlines on with
+// every request, and so sets the timer only when it has rung.
+func (c *accepted) wakeBy(deadline time.Time) {
+	if deadline.IsZero() || !c.rings.IsZero() && !c.rings.After(deadline) {
+		return
+	}
+	c.stopTimer()
+	c.rings = deadline
+	c.timer = time.AfterFunc(time.Until(deadline), func() { c.change(c.stopTimer) })
+}
+
+// stopTimer must be followed by a broadcast or by wakeBy, so that no deadline is missed.
+func (c *accepted) stopTimer() {
+	if c.timer != nil {
+		c.timer.Stop()
+		c.timer, c.rings = nil, time.Time{}
+	}
 }
 
 func (c *accepted) Read(p []byte) (int, error) {
@@ -148,6 +165,7 @@ func (c *accepted) read(p []byte, wait bool) (int, error) {
 // whenReadable implements notifier.
 func (c *accepted) whenReadable(notify func()) {
 	c.change(func() {
+		c.stopTimer() // that of the handshake would wake the process for nothing
 		if c.notify = notify; !c.closed {
 			c.watch(canRead)
 		}
@@ -210,6 +228,7 @@ func (c *accepted) Close() (err error) {
 
 func (c *accepted) close() {
 	c.closed = true
+	c.stopTimer()
 	c.poller.forget(c.fd)
 	discard(uintptr(c.fd))
 	_, _, _ = syscall.RawSyscall(unix.SYS_CLOSE, uintptr(c.fd), 0, 0) // a socket is closed whatever this returns
