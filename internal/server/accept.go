@@ -58,7 +58,9 @@ func (s *server) usher() {
 func (s *server) shakeHands(conn net.Conn) {
 	accepted := s.turns.Now()
 	place := s.limits.arriving.add(arrival{conn, accepted})
-	s.connections.Go(func() {
+	s.connections.Add(1)
+	s.turns.crew.do(func() {
+		defer s.connections.Done()
 		serve := s.greet(conn, accepted)
 		s.limits.arriving.remove(place)
 		if serve != nil {

@@ -174,6 +174,7 @@ func (s *server) run(ctx context.Context, dir *setup.Directory, options Options,
 	failed, fail := context.WithCancelCause(context.Background())
 	defer fail(nil)
 	t.fail, t.peers = fail, transport.NewPeers(s.identity, options.Dial, t)
+	defer t.crew.stop()
 	defer t.speakers.start(t.hear)()
 	defer s.connections.Wait()
 	defer t.peers.Close()

@@ -45,6 +45,7 @@ type turns struct {
 	log      *slog.Logger
 	fail     func(error) // stops the server
 	working  sync.WaitGroup
+	crew     crew
 	arriving *arrivals
 	alarm    *alarm
 
@@ -153,7 +154,9 @@ func (t *turns) Rand() io.Reader    { return rand.Reader }
 func (t *turns) Log() *slog.Logger  { return t.log }
 
 func (t *turns) Work(work, done func()) {
-	t.working.Go(func() {
+	t.working.Add(1)
+	t.crew.do(func() {
+		defer t.working.Done()
 		work()
 		t.take(func(node) { done() })
 	})
