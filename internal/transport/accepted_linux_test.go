@@ -110,6 +110,26 @@ func legPair(t *testing.T) (client, server *WebSocket) {
 	return client, server
 }
 
+func TestADozeFitsThePaceOfEvents(t *testing.T) {
+	for _, c := range []struct {
+		what       string
+		events     int
+		span, want time.Duration
+	}{
+		{"nothing came", 0, 0, 0},
+		{"a lone packet", 1, time.Second, 0},
+		{"two after a long sleep", 2, time.Hour, 0},
+		{"a batch tails off", 2, longestDoze, 0},
+		{"a batch", 5, longestDoze, longestDoze},
+		{"two batches", 12, 12 * time.Millisecond, 8 * time.Millisecond},
+		{"a rush", 100, shortestDoze, shortestDoze},
+	} {
+		if got := dozeAfter(c.events, c.span); got != c.want {
+			t.Errorf("%s: a doze of %v, want %v", c.what, got, c.want)
+		}
+	}
+}
+
 // Bursts and pauses take the poller in and out of its doze, which must lose no event.
 func TestEveryByteIsHeardInBurstsAndPauses(t *testing.T) {
 	const callers, rounds = 16, 40
@@ -137,7 +157,7 @@ func TestEveryByteIsHeardInBurstsAndPauses(t *testing.T) {
 			defer conn.Close()
 			var err error
 			for round := 0; round < rounds*(caller+1)/callers && err == nil; round++ {
-				time.Sleep(doze * time.Duration((round+caller)%4) / 2)
+				time.Sleep(shortestDoze * time.Duration((round+caller)%4) / 2)
 				got := []byte{byte(round)}
 				must.Get(conn.Write(got))
 				if _, err = conn.Read(got); err == nil && got[0] != byte(round) {

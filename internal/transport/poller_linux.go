@@ -13,9 +13,22 @@ import (
 	"referendum/internal/self"
 )
 
-// doze is how long voters' packets wait for each other while they come closer
-// together than that. Waking for each one costs more than the work that it brings.
-const doze = 5 * time.Millisecond
+// While voters' packets come less than closeGap apart, they wait for each other.
+// Waking for each one costs more than the work that it brings. A doze is as long
+// as company of them take to come, since more would share little more.
+const (
+	closeGap                  = 4 * time.Millisecond
+	company                   = 8
+	shortestDoze, longestDoze = 5 * time.Millisecond, 12 * time.Millisecond
+)
+
+// dozeAfter returns how long to doze after so many events in a span of time, or zero.
+func dozeAfter(events int, span time.Duration) time.Duration {
+	if span >= closeGap*time.Duration(events) {
+		return 0
+	}
+	return min(max(company*span/time.Duration(events), shortestDoze), longestDoze)
+}
 
 // A poller tells a listener and its connections when they can be read or written.
 //
@@ -91,7 +104,8 @@ func (p *poller) tell(epoll int) (told int, others bool) {
 func (p *poller) tellCrowd() {
 	told, _ := p.tell(p.crowd)
 	now := time.Now()
-	busy := told > 1 || told == 1 && !p.dozing && now.Sub(p.heard) < doze/2
+	doze := dozeAfter(told, now.Sub(p.heard))
+	busy := doze > 0
 	if p.heard = now; busy {
 		self.SetTimer(uintptr(p.timer), doze)
 	}
