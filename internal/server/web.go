@@ -56,12 +56,10 @@ func (s *server) routes(api http.Handler) http.Handler {
 func newWeb(handler http.Handler, quota *quota, log *slog.Logger) *web {
 	w := &web{quota: quota, conns: make(chan net.Conn), closed: make(chan struct{})}
 	w.server = &http.Server{
-		Handler: http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
-			_ = http.NewResponseController(out).SetWriteDeadline(time.Now().Add(requestTimeout)) // else the write fails
-			handler.ServeHTTP(out, r)
-		}),
+		Handler:           handler,
 		ReadHeaderTimeout: transport.GreetingTimeout,
 		ReadTimeout:       requestTimeout,
+		WriteTimeout:      requestTimeout,
 		IdleTimeout:       transport.HTTPIdleTimeout,
 		MaxHeaderBytes:    transport.MaxRequestHead,
 		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelError),

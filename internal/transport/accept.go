@@ -82,7 +82,7 @@ func growStack() {
 	runtime.KeepAlive(&frame)
 }
 
-func (c *Caller) request() io.Reader { return io.MultiReader(bytes.NewReader(c.start), c.stream.tls) }
+func (c *Caller) request() *httpConn { return &httpConn{c.stream.tls, c.start} }
 
 // Upgrade returns a voter's leg. It answers a browser's request with the
 // first Flush. Any origin may connect: a leg carries no cookie or other ambient
@@ -110,15 +110,22 @@ func (c *Caller) HTTP() net.Conn {
 	socket.mu.Lock()
 	defer socket.mu.Unlock()
 	socket.blocking = true
-	return httpConn{c.stream.tls, c.request()}
+	return c.request()
 }
 
 type httpConn struct {
 	net.Conn
-	request io.Reader
+	start []byte // what Greet has read, and nobody else yet
 }
 
-func (c httpConn) Read(p []byte) (int, error) { return c.request.Read(p) }
+func (c *httpConn) Read(p []byte) (int, error) {
+	if len(c.start) == 0 {
+		return c.Conn.Read(p)
+	}
+	n := copy(p, c.start)
+	c.start = c.start[n:]
+	return n, nil
+}
 
 // RemoteAddr hides the client's address, so that no handler or log can keep it.
-func (httpConn) RemoteAddr() net.Addr { return &net.TCPAddr{} }
+func (*httpConn) RemoteAddr() net.Addr { return &net.TCPAddr{} }

@@ -100,20 +100,20 @@ func hasten(conn net.Conn) {
 
 // await returns nil once a call in that direction is worth making.
 func (c *accepted) await(d *direction, events uint32) error {
-	for c.mustWait(d) {
-		if c.watch(events); c.closed {
-			break
+	for {
+		switch {
+		case c.closed:
+			return net.ErrClosed
+		case d.expired():
+			return os.ErrDeadlineExceeded
+		case !d.spent:
+			return nil
 		}
-		c.wakeBy(d.deadline)
-		c.changed.Wait()
+		if c.watch(events); !c.closed {
+			c.wakeBy(d.deadline)
+			c.changed.Wait()
+		}
 	}
-	switch {
-	case c.closed:
-		return net.ErrClosed
-	case d.expired():
-		return os.ErrDeadlineExceeded
-	}
-	return nil
 }
 
 // wakeBy leaves alone a timer that rings too early. HTTP moves its deadlines on with

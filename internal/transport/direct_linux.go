@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"errors"
 	"io"
 	"net"
 	"os"
@@ -81,7 +82,12 @@ func readResult(n int, errno syscall.Errno, asked int) (int, error) {
 
 // readError is a net.Error, by which crypto/tls and net/http know a deadline
 // from a broken connection.
-func readError(err error) error { return &net.OpError{Op: "read", Net: "tcp", Err: err} }
+func readError(err error) error {
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		return os.ErrDeadlineExceeded // it is one already, and net/http meets it in every request
+	}
+	return &net.OpError{Op: "read", Net: "tcp", Err: err}
+}
 
 // tryWrite returns how much of p the kernel took without waiting. An error
 // counts as nothing taken, and the ordinary write that follows will meet it again.
