@@ -50,15 +50,20 @@ func (c *proofsCmd) Run(ctx context.Context, out io.Writer) error {
 	fmt.Fprintf(out, "%d logs of %d entries\n", len(seals), seals[0].Size)
 	reader := public.NewClient(o.Manifest, public.ClientConfig{})
 	defer reader.Close()
-	for _, size := range c.Sizes {
+	// The first measurement pays for the auditors' handshakes, so it is made again.
+	for i, size := range slices.Concat(c.Sizes[:min(len(c.Sizes), 1)], c.Sizes) {
+		connections := "warm"
+		if i == 0 {
+			connections = "new"
+		}
 		f := &flood{office: o, seals: seals, queries: queries, size: size, reader: reader}
-		took, err := o.measure(ctx, fmt.Sprint("proofs", size), func() error { return f.run(ctx, c.Auditors, c.For) })
+		took, err := o.measure(ctx, fmt.Sprint("proofs", size, connections), func() error { return f.run(ctx, c.Auditors, c.For) })
 		if err != nil {
 			return err
 		}
 		proofs := float64(f.proofs.Load())
-		fmt.Fprintf(out, "%3d a request: %.0f proofs per server CPU-second, %.0f/s, replicas busy %s; a total takes %s\n",
-			size, proofs/took.total().Seconds(), proofs/took.elapsed.Seconds(), took.busy(), percentiles(f.totals))
+		fmt.Fprintf(out, "%3d a request, %4s connections: %.0f proofs per server CPU-second, %.0f/s, replicas busy %s; a total takes %s\n",
+			size, connections, proofs/took.total().Seconds(), proofs/took.elapsed.Seconds(), took.busy(), percentiles(f.totals))
 	}
 	return nil
 }
