@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"os"
 	"testing"
 	"time"
 
@@ -31,6 +32,25 @@ func TestAnAcceptedConnectionIsLikeAnyOther(t *testing.T) {
 		client, server = acceptedPair()
 		return server, client, func() { _, _ = client.Close(), server.Close() }, nil
 	})
+}
+
+// One timer serves all of a connection's waits, and may have been set for another.
+func TestADeadlineIsKeptWhateverTheTimerWasSetFor(t *testing.T) {
+	for _, earlier := range []time.Duration{time.Millisecond, time.Hour} {
+		client, server := acceptedPair()
+		conn := server.(*accepted)
+		conn.change(func() { conn.wakeBy(time.Now().Add(earlier)) })
+		_ = server.SetReadDeadline(time.Now().Add(20 * time.Millisecond))
+		failed := make(chan error)
+		go func() {
+			_, err := server.Read(make([]byte, 1))
+			failed <- err
+		}()
+		if err := await(t, failed); !errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Errorf("after a timer of %v: %v", earlier, err)
+		}
+		_, _ = client.Close(), server.Close()
+	}
 }
 
 func TestAWriteWaitsForRoomAndIsDeliveredThoughBytesWereLeftUnread(t *testing.T) {
