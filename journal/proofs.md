@@ -134,3 +134,18 @@ cost larger requests 5%, so they yield before their work, as they did.
 That met the target for a client that nobody has, and it leant on how `net/http` happens to read. A client that can pipeline can
 as well ask for eight proofs at once, for half the cost again. So it went. Without the yield, a seal waits about 1 ms longer in a flood of single proofs, and its p99 in
 the first row went from 19–33 ms to 24–70 ms.
+
+### What is ours in a request
+
+On a slower day a request took 29 to 36 µs. The kernel's sending was 26% of it and the proof 10%. What we add round `net/http` came to about 8%.
+
+| share of the profile | before | after |
+| --- | --- | --- |
+| Waiting for the connection: one timer that is left to ring early, and one look at the clock | 3.4% | 2.2% |
+| The read that `net/http` starts and cancels in each request: no error is allocated, and a reader less lies in its way | 2.9% | 1.6% |
+
+The benchmark cannot see that much. Four pairs side by side gave 27,200 to 29,400 before and 26,400 to 29,900 after on warm connections, and
+20,600 to 25,300 and 25,000 to 29,300 on new ones. It now prints both figures, labelled. Both missed the target that day.
+
+The new connections are more than the 768 that 256 auditors can use. Go's client dials whenever it has no idle connection, even if another comes free first, and one run opened
+over 1,100. In one profile handshakes were still 6% of the second measurement. We left that, since a limit on connections would make long polls wait.

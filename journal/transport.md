@@ -192,6 +192,49 @@ We took 5 ms, since the wait comes before the cost and the capital has most of i
 | A calm heap that grows by 75% | The median replica had 30.4 MB against 30.2 |
 | The relay hangs up with the last reply, to save a wake-up | Not built. Late shares would draw a reset, which can cut off the replies |
 
+## A doze that fits the pace
+
+In a quarter of the region a voter caused 11.5 sends, 15 reads, 26 calls of `epoll_pwait`, 10 context switches and 7 page faults at the servers.
+Of the sends, 2 are handshakes and about 2 are on links. The rest are frames: *queued*, *relay*, invitation, list, *held* and the outcome with its replies about
+once each, *waiting* 0.7 times and *status* 0.4 times. With hardly any voters the same replicas use a tenth of the CPU, most of it for Raft's heartbeats.
+
+A batch's packets come 2 to 4 ms apart. A doze of 5 ms often caught only one of them and ended, and so had cost a wake-up for nothing. Now the poller dozes while the
+mean gap is under 4 ms, for as long as eight packets take, from 5 to 12 ms. Each row is side by side with the fixed 5 ms, on sixteen cores of the Zen 5 VM. A median moves by 10 ms by chance.
+
+| a quarter of the region | runs | ballots | median service |
+| --- | --- | --- | --- |
+| fixed 10 ms | 5 | +4 to 5% | -2 to +20 ms |
+| fixed 15 ms, but 5 after a dozen packets | 2 | +6 to 8% | 0 ms; other runs of 15 ms gave up to +30 |
+| fitted, up to 20 ms | 3 | +9 to 12% | +21 to 30 ms |
+| **fitted, up to 12 ms** | 4 | +8 to 11% | -19 to +11 ms |
+
+Smaller things went in with it. They are shares of the profile, since no run can tell 1%. Without the doze they gave 588 and 569 ballots against 574 and 555.
+
+| | before | after |
+| --- | --- | --- |
+| Handshakes and background work reuse up to 32 goroutines: growing stacks | 1.2% | 0.25% |
+| No multipath TCP, which Go turns on for listeners, and a look before each further `accept`: accepting | 3.0% | 2.2% |
+| A slice for the poller's map, and queues that keep their room: the poller | 3.5% | 2.9% |
+| A long message is sent in pieces of 32 KiB: the backlog | 0.8% | 0.5% |
+
+| all of it | before | after | median service before, after |
+| --- | --- | --- | --- |
+| a third of the region, with its largest office; four pairs side by side | 553 to 606 | 613 to 666 | 0 to 20 ms more |
+| the whole region, one run each in turn | 731 | 748 | 1.10 s, 1.13 s |
+| the capital at 1,100 voters/s; three pairs side by side | 900 to 912 | 962 to 979 | 1.20 s, 1.21 s |
+| at 900 voters/s, both on the same two cores a replica; two pairs | 874 and 895 | 945 and 964 | 0 and 10 ms more |
+| at 2,100 voters/s on two cores a replica; five runs each in turn | 1,053 to 1,132 | 1,100 to 1,127 | 1.26 to 1.31 s, 1.29 to 1.31 s |
+
+The last row gains nothing that can be told from noise, and seems to lose some 25 ms. The simulated voters lagged by 50 to 90 ms there, and we did not find the cause.
+
+| also tried | result |
+| --- | --- |
+| A doze for five packets, to spare the capital's relays | The region gained 7 to 10% where eight gave 10 to 12%, and the last row above still lost 30 to 40 ms |
+| A second, slower doze of 30 ms for the port, or for relayed legs | 697 and 702 against 686, for a third epoll file |
+| One of 200 ms for a relayed leg that has had its reply | 694 against 686, and the transport would have to know frames |
+| A reset in place of a close, once the voter has said goodbye | 614 against 616 |
+| Fewer processors than six for the capital at 1,100 voters/s | One gave 13% more, two 5% and three 4%. At its peak it needs two, which is what a pinned replica has, and a seal wants all. So they are not fitted to the load |
+
 ## Where that left the targets before the doze
 
 They were missed. These pairs are one tree with and without the timer, poller, pages, handshake and relays above.
