@@ -125,6 +125,8 @@ var breaches = []struct {
 		v.Began, v.Events = 13, []event{{At: 13, What: "joined"}, {At: 13, What: "refused", Detail: "stranded", Final: true, Referenda: []int{0}, Signed: []byte{0}}}
 	}},
 	{ruleTold, "neither a receipt nor a refusal", func(r *record) { find(r.voter(), "receipt").What = "retrying" }},
+	{ruleTold, "had no answer", func(r *record) { r.abandon() }},
+	{ruleTold, "stopped with an error", func(r *record) { r.happens(event{What: "failed", Detail: "unexpected frame"}) }},
 	{ruleOutcome, "both issued tokens and was void", func(r *record) {
 		body := slices.Concat([]byte{1}, find(r.voter(), "issued").Run, []byte{voidForBlame})
 		r.lines = append(r.lines, line{Outcome: &sighting{Office: townA, Signed: slices.Concat(be32(townA), be32(len(body)), body, []byte{0})}})
@@ -250,6 +252,26 @@ func TestOnlyAFaultAtItsOfficeOrRelayExcusesALostBatch(t *testing.T) {
 	}
 }
 
+func TestOnlyARecentFaultAtTheirOfficeOrRelayExcusesAVoterWithoutAnAnswer(t *testing.T) {
+	relay := load(t).m.offices[townA].relays[0]
+	for _, c := range []struct {
+		fault   fault
+		excused bool
+	}{
+		{fault{Office: townA, Replicas: []int{0, 1, 2}, To: 1e9}, true},
+		{fault{Office: relay[0], Replicas: relay[1:], To: abandonedAt - longestDial + 1}, true},
+		{fault{Office: townA, Replicas: []int{0}, To: abandonedAt - longestDial - 1}, false},
+		{fault{Office: top, Replicas: []int{0}, To: 1e9}, false},
+	} {
+		r := load(t)
+		r.abandon()
+		r.lines = append(r.lines, line{Fault: &c.fault})
+		if excused := r.check().broken[ruleTold] == 0; excused != c.excused {
+			t.Errorf("%+v: excused is %v", c.fault, excused)
+		}
+	}
+}
+
 func TestHalfTheFloorIsACrowd(t *testing.T) {
 	r := load(t)
 	r.thinBatch(r.m.floor / 2)
@@ -290,6 +312,14 @@ func (r *record) loseBatch() {
 		return slices.DeleteFunc(log, func(entry []byte) bool { return entry[1] == 2 && key(entry[2:]) == run })
 	})
 	r.dropReceipts(func(_ *voter, b ballot) bool { return b.run() == run })
+}
+
+const abandonedAt = 30
+
+// abandon leaves the voter waiting for their receipt, and takes out the faults that could excuse it.
+func (r *record) abandon() {
+	r.lines = slices.DeleteFunc(r.lines, func(l line) bool { return l.Fault != nil })
+	*find(r.voter(), "receipt") = event{At: abandonedAt, What: "abandoned"}
 }
 
 // thinBatch leaves so many ballots of the voter's run in the log, their own among them.

@@ -2,9 +2,31 @@ package main
 
 import "slices"
 
+// longestDial is how many seconds a client may go on waiting for a server that
+// has since recovered; see docs/voters.md.
+const longestDial = 15
+
 // stayed says whether an honest voter asked, and waited until their client was done.
 func (v *voter) stayed() bool {
 	return v.Kind == "honest" && v.first("joined") >= 0 && !slices.Contains([]string{"vanished", "abandoned", "failed"}, v.Events[len(v.Events)-1].What)
+}
+
+// checkEnded checks the honest voters who neither left nor saw their client
+// finish. Only a recent fault excuses the want of an answer, and none an error.
+// One machine's history may lack the fault.
+func (t *town) checkEnded(v *visit) {
+	if v.Kind != "honest" {
+		return
+	}
+	for _, e := range v.Events {
+		switch {
+		case e.What == "abandoned":
+			t.hold(ruleTold, !t.h.whole || t.troubled(e.At-longestDial, e.At), v, "they had no answer at %.3f s, with no fault in the last %d s", e.At, longestDial)
+			t.note("honest voters left without an answer")
+		case e.What == "failed" && !e.withheld():
+			t.hold(ruleTold, false, v, "their client stopped with an error: %s", e.Detail)
+		}
+	}
 }
 
 // checkTold checks that a voter who stayed to the end has a token or a reason

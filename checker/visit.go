@@ -132,6 +132,7 @@ func (t *town) checkVisit(v *visit) {
 			t.checkRefusal(v, e)
 		}
 	}
+	t.checkEnded(v)
 	t.checkTold(v)
 	t.checkAnswered(v)
 	t.checkRelayedLeg(v)
