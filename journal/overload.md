@@ -119,3 +119,6 @@ The checker's `overload` had five batches issued in the last 300 ms that are all
 | --- | --- |
 | Stop issuing earlier, by four times the log's delay | One batch was still lost, since the delay was in opening the bundle. A margin that covered it would have voided about eight batches that did count |
 | **The close waits up to 3 s for the bundle of an issued run** | None was lost. Those ballots were deposited in time, and no other passes meanwhile. It delays a total only where a bundle is late |
+
+Later, one run in seven lost a batch of 96 all the same: its bundle took over 3 s. Voiding such runs would cost their members the same vote, so the wait now grows with what bundles have lately taken.
+The same check found runs that waited for a missing key until 15 s past the close, while their members had no answer. A run is now void as soon as it is too late.

@@ -11,41 +11,51 @@ import (
 	"referendum/shuffle"
 )
 
-// bundleGrace is how long after a run is issued its bundle may hold up a close. Its
-// ballots were deposited in time, and under overload need far more than castMargin.
-const bundleGrace = 3 * time.Second
+// An issued run's bundle may hold up a close for bundleGrace, and four times as long as
+// bundles have lately taken. Its ballots were deposited in time, and under overload need
+// far more than castMargin.
+const bundleGrace, longestGrace = 3 * time.Second, 15 * time.Second
 
 // An awaited bundle is that of an issued run, and is not in the log yet.
 type awaited struct {
-	lanes queue.Lanes
-	until time.Duration
+	lanes  queue.Lanes
+	issued time.Duration
 }
 
 func (c *Coordinator) awaitBundle(r *run) {
 	now := c.Host.Now()
-	maps.DeleteFunc(c.bundles, func(_ shuffle.RunID, b awaited) bool { return b.until <= now })
-	c.bundles[r.id] = awaited{r.lanes, now + bundleGrace}
+	maps.DeleteFunc(c.bundles, func(_ shuffle.RunID, b awaited) bool { return b.issued+longestGrace <= now })
+	c.bundles[r.id] = awaited{r.lanes, now}
+}
+
+// graceLeft returns how much longer a bundle may hold up a close.
+func (c *Coordinator) graceLeft(b awaited) time.Duration {
+	return b.issued + min(bundleGrace+4*c.bundlesTake, longestGrace) - c.Host.Now()
 }
 
 // Cast takes a bundle that the log has applied.
 func (c *Coordinator) Cast(casting *ballotbox.Casting) {
-	if c.isAwaited(casting.Saved) {
+	if b, ok := c.awaitedOf(casting.Saved); ok {
+		c.bundlesTake += (c.Host.Now() - b.issued - c.bundlesTake) / 4
 		delete(c.bundles, casting.Saved[0].Run)
 		c.stale = true
 	}
 }
 
-// isAwaited tells a run's deposits from ballots that come alone, and may be late.
-func (c *Coordinator) isAwaited(casts []record.Cast) bool {
-	return len(casts) >= c.Box.LeastCrowd() && c.bundles[casts[0].Run].until > c.Host.Now() &&
-		!slices.ContainsFunc(casts, func(cast record.Cast) bool { return cast.Run != casts[0].Run })
+// awaitedOf tells a run's deposits from ballots that come alone, and may be late.
+func (c *Coordinator) awaitedOf(casts []record.Cast) (b awaited, ok bool) {
+	if len(casts) < c.Box.LeastCrowd() || slices.ContainsFunc(casts, func(cast record.Cast) bool { return cast.Run != casts[0].Run }) {
+		return b, false
+	}
+	b, ok = c.bundles[casts[0].Run]
+	return b, ok
 }
 
 // heldFor returns how much longer a lane's close waits for bundles.
 func (c *Coordinator) heldFor(lane int) (wait time.Duration) {
 	for _, b := range c.bundles {
 		if b.lanes.Has(lane) {
-			wait = max(wait, b.until-c.Host.Now())
+			wait = max(wait, c.graceLeft(b))
 		}
 	}
 	return wait
@@ -55,7 +65,11 @@ func (c *Coordinator) heldFor(lane int) (wait time.Duration) {
 // and every close that it has passed is in the log ahead of the entry, or waits for it.
 func (c *Coordinator) Admits(entry []byte) bool {
 	now, agreed := c.clock()
-	return agreed && (c.close(now) || c.isAwaited(ballotbox.CastsOf(entry)))
+	if !agreed || c.close(now) {
+		return agreed
+	}
+	b, ok := c.awaitedOf(ballotbox.CastsOf(entry))
+	return ok && c.graceLeft(b) > 0
 }
 
 // close proposes the close of each referendum whose time a majority of clocks

@@ -89,6 +89,8 @@ type Coordinator struct {
 	bundles map[shuffle.RunID]awaited
 	closing queue.Lanes // referenda whose close has been proposed
 
+	bundlesTake time.Duration // lately, from a run's issue into the log
+
 	lastCall   lastCall
 	roundTrips roundTrips
 	next       nextRelay

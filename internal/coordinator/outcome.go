@@ -188,13 +188,14 @@ const (
 	silentChecks = 3
 )
 
-// watchRelay gives up the run if its relay has not answered a probe for a while.
+// watchRelay gives up the run if its relay has not answered a probe for a while,
+// or once it is too late for the run to be issued.
 func (r *run) watchRelay(last Health, silent int) {
 	health := r.c.Relays.Probe(r.relay)
 	if silent++; health.Well || health.Since != last.Since {
 		silent = 0
 	}
-	if silent == silentChecks {
+	if silent == silentChecks || r.tooLate() {
 		r.loseRelay()
 		return
 	}

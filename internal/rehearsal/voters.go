@@ -74,10 +74,11 @@ func (r *run) stopVoters(ctx context.Context) {
 // awaitSilence returns once no visit has ended for a while. An overloaded office
 // can need far longer than that to refuse its whole backlog.
 func (r *run) awaitSilence(ctx context.Context) {
-	for heard, before := 0, -1; heard != before; {
-		before = r.heard()
-		r.Clock.Await(ctx.Done(), r.Clock.Now()+lastWords)
-		heard = r.heard()
+	for wait := float64(lastWords); ; wait = longestBackOff {
+		before := r.heard()
+		if r.Clock.Await(ctx.Done(), r.Clock.Now()+wait); r.heard() == before {
+			return
+		}
 	}
 }
 

@@ -392,6 +392,51 @@ func TestTheCloseWaitsAWhileForAnIssuedRunsBundle(t *testing.T) {
 	}
 }
 
+func TestTheCloseWaitsLongerWhereBundlesAreSlow(t *testing.T) {
+	t.Parallel()
+	for earlier, want := range map[time.Duration]uint64{0: 40, 3 * time.Second: 80} {
+		s := newTown(t, 1, 400, townCloses)
+		addHonest(s, 40, time.Second, 2*time.Second)
+		addHonest(s, 40, townCloses-3500*time.Millisecond, townCloses-3400*time.Millisecond)
+		s.WrapNode = func(_ federation.ReplicaID, h host.Host, node simulation.Node) simulation.Node {
+			return laggard{node, h, func() time.Duration {
+				if s.Now() < townCloses-3500*time.Millisecond {
+					return earlier
+				}
+				return townCloses + 2*time.Second - s.Now()
+			}}
+		}
+		s.Run(townCloses + 4*time.Second)
+		if seal := s.Seal(leaf, 0); seal == nil || seal.Tokens != 80 || seal.Ballots() != want || s.Err() != nil {
+			t.Errorf("after a bundle that took %v, the seal is %+v; %v", earlier, seal, s.Err())
+		}
+	}
+}
+
+func TestARunThatStillLacksAKeyAtTheCloseIsAnsweredAtOnce(t *testing.T) {
+	t.Parallel()
+	s := newTown(t, 1, 200, townCloses)
+	voters := addHonest(s, 40, townCloses-3500*time.Millisecond, townCloses-3400*time.Millisecond)
+	voters[0].Returns, voters[0].Watch = time.Hour, func(v *simulation.Voter, p voter.Progress) {
+		if p.Stage == voter.Deposited {
+			s.After(v.RoundTrip/4, v.Vanish) // after its commit, and before its vector
+		}
+	}
+	lost := 0
+	s.Drop = func(e world.Event) bool {
+		d, err := protocol.ParseDispatch(e.Body)
+		drop := err == nil && e.Message == host.KindToOffice && d.Topic == protocol.TopicKeys
+		if drop {
+			lost++
+		}
+		return drop
+	}
+	s.Run(townCloses + 1500*time.Millisecond)
+	if lost == 0 || slices.ContainsFunc(voters[1:], func(v *simulation.Voter) bool { return !v.Done }) {
+		t.Errorf("%d keys were lost, and some members have no answer", lost)
+	}
+}
+
 // The members of a jammed run stay connected to its relay, which must not get every run until they are back.
 func TestARushIsSpreadOverTheRelaysDuringARerun(t *testing.T) {
 	t.Parallel()
