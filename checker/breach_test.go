@@ -243,12 +243,18 @@ func TestOnlyAFaultAtItsOfficeOrRelayExcusesALostBatch(t *testing.T) {
 		{fault{Office: top, Replicas: []int{0}, To: 20}, false},
 		{fault{Office: townA, Replicas: []int{0}, From: 15, To: 20}, false},
 	} {
-		r := load(t)
-		r.loseBatch()
-		r.lines = append(r.lines, line{Fault: &c.fault})
-		if excused := r.check().broken[ruleDeposit] == 0; excused != c.excused {
-			t.Errorf("%+v: excused is %v", c.fault, excused)
-		}
+		expectExcuse(t, ruleDeposit, (*record).loseBatch, c.fault, c.excused)
+	}
+}
+
+// expectExcuse plants a breach beside a fault.
+func expectExcuse(t *testing.T, broken rule, plant func(*record), f fault, want bool) {
+	t.Helper()
+	r := load(t)
+	plant(r)
+	r.lines = append(r.lines, line{Fault: &f})
+	if excused := r.check().broken[broken] == 0; excused != want {
+		t.Errorf("%+v: excused is %v", f, excused)
 	}
 }
 
@@ -263,12 +269,7 @@ func TestOnlyARecentFaultAtTheirOfficeOrRelayExcusesAVoterWithoutAnAnswer(t *tes
 		{fault{Office: townA, Replicas: []int{0}, To: abandonedAt - longestDial - 1}, false},
 		{fault{Office: top, Replicas: []int{0}, To: 1e9}, false},
 	} {
-		r := load(t)
-		r.abandon()
-		r.lines = append(r.lines, line{Fault: &c.fault})
-		if excused := r.check().broken[ruleTold] == 0; excused != c.excused {
-			t.Errorf("%+v: excused is %v", c.fault, excused)
-		}
+		expectExcuse(t, ruleTold, (*record).abandon, c.fault, c.excused)
 	}
 }
 

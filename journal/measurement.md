@@ -107,3 +107,11 @@ with TLS. An accepted connection does not say who dialled it, so an uplink is cu
 Two timed runs of the region, one of each release, reported seals from before the close, by 1 and 22 s. Their host had been starved, and two more runs had voters refused as *closed* with a total in no time.
 We take it that the virtual machine's time of day was set forward, since offices close by that and the rehearsal times by a steady clock. We could not confirm it afterwards, so the report now says when
 the two clocks have parted. Those runs were discarded.
+
+## Two rehearsals that said nothing of the product
+
+A run on one machine once showed seals before the close, in two releases alike, and we suspected that its clock had been set. Setting a clock by 2 s during a rehearsal
+gives 20 violations, and the report's note names the cause.
+
+Lanvale on 49 machines of eight cores collapsed twice. At half the arrivals it kept them 49% busy, tunnels included, so the full rate could never have fitted. Once the simulated voters lag
+they time out and come back, and their machines stay full. A first run at half had a p99 of 24 s, with one machine 95% busy where the others were 50%, mostly in the kernel. Without that machine it was 3.8 s.

@@ -17,7 +17,7 @@ Times are for one ballot on one Zen 5 core, from `go test ./sig -bench .`.
 | The same, and the voter sends its points unpacked | about 6 µs, by the profile | | Not built. The fast library cannot take a point in that form |
 | A hash of the choice and a secret | one hash | one hash | Not built. The choice would be fixed before the shuffle, so no question could be left for later |
 | Two chains of hashes, Winternitz's signature of one digit (5e07ef1) | 0.5 µs; 4.8 with 32 options | 1.9 µs | Built, and replaced in dbf3295 |
-| **The root of a tree over one secret for each option** | 0.6 µs | 6 µs | Chosen, for up to eight options |
+| **The root of a tree over one secret for each option** | 0.6 µs | 7 µs | Chosen, for up to eight options |
 
 The chains came first, since they fill the 64 bytes of the old signature for any number of options. We knew that two signed choices give away those between them, and had
 written it down as a rule for clients. A review then broke that rule with an honest client: copy a wallet in which a question is open, vote *yes* from one copy and *blank*
