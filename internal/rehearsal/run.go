@@ -25,8 +25,6 @@ const (
 	timeLimit = 120
 	// lastWords is how long a rehearsal waits for one more voter's answer, once all totals are in.
 	lastWords = 5
-	// longestBackOff takes its place once one has come, and is more than a refused voter stays away.
-	longestBackOff = 12
 	// lateHeal is how far off a heal may be for the run to wait for it, so that
 	// it can see what a replica says once it is back.
 	lateHeal = 10

@@ -74,9 +74,9 @@ func (r *run) stopVoters(ctx context.Context) {
 // awaitSilence returns once no visit has ended for a while. An overloaded office
 // can need far longer than that to refuse its whole backlog.
 func (r *run) awaitSilence(ctx context.Context) {
-	for wait := float64(lastWords); ; wait = longestBackOff {
+	for {
 		before := r.heard()
-		if r.Clock.Await(ctx.Done(), r.Clock.Now()+wait); r.heard() == before {
+		if r.Clock.Await(ctx.Done(), r.Clock.Now()+lastWords); r.heard() == before {
 			return
 		}
 	}
