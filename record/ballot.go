@@ -47,10 +47,10 @@ func (b *Ballot) Check(m *federation.Manifest, office int) error {
 		return err
 	}
 	var later sig.Batch
-	if err := b.CheckSignature(m, &later); err != nil || later.Verify() == nil {
-		return err
+	if b.CheckSignature(m, &later) != nil || later.Verify() != nil {
+		return errForged
 	}
-	return errForged
+	return nil
 }
 
 // Append appends the ballot as it stands in a sealed log.

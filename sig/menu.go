@@ -26,7 +26,7 @@ func (m Menu) Public(seed [32]byte) PublicKey { return m.keyOf(0, m.Sign(seed, 0
 
 // Sign signs an option below MenuOptions.
 func (m Menu) Sign(seed [32]byte, option int) (s Signature) {
-	secret := m.hash(purposeOptionSecret, option, seed[:])
+	secret := m.secret(seed, option)
 	filled := copy(s[:], secret[:])
 	for n := MenuOptions + option%MenuOptions; n > 1; n /= 2 {
 		sibling := m.node(seed, n^1)
@@ -40,9 +40,13 @@ func (m Menu) Verify(k PublicKey, option int, s Signature) bool {
 	return 0 <= option && option < MenuOptions && m.keyOf(option, s) == k
 }
 
+func (m Menu) secret(seed [32]byte, option int) node {
+	return m.hash(purposeOptionSecret, option, seed[:])
+}
+
 func (m Menu) node(seed [32]byte, n int) node {
 	if n >= MenuOptions {
-		secret := m.hash(purposeOptionSecret, n-MenuOptions, seed[:])
+		secret := m.secret(seed, n-MenuOptions)
 		return m.hash(purposeOptionNode, n, secret[:])
 	}
 	left, right := m.node(seed, 2*n), m.node(seed, 2*n+1)

@@ -90,12 +90,8 @@ func (b *Box) applyBundle(entry []byte, effect *wire.Reader) *Casting {
 			added++
 		}
 	}
-	r := wire.NewReader(entry)
-	if readKind(r) != kindBundle {
-		return nil
-	}
-	bundle := readBundle(r)
-	if r.Done() != nil {
+	bundle, ok := parseBundle(entry)
+	if !ok {
 		return nil
 	}
 	// Each ballot added came from a cast of its own, so as a rule none need be looked up.

@@ -86,18 +86,21 @@ func (b Bundle) Entry() []byte {
 	return wire.AppendList(entry, b.Casts, func(to []byte, c record.Cast) []byte { return c.Append(to) })
 }
 
-func readBundle(r *wire.Reader) Bundle {
-	return Bundle{Replica: r.U8(), Number: r.U64(), Casts: wire.ReadList(r, protocol.MaxBundle, record.ReadCast)}
+// parseBundle reports false for any other entry.
+func parseBundle(entry []byte) (Bundle, bool) {
+	if r := wire.NewReader(entry); readKind(r) == kindBundle {
+		b := Bundle{Replica: r.U8(), Number: r.U64(), Casts: wire.ReadList(r, protocol.MaxBundle, record.ReadCast)}
+		if r.Done() == nil {
+			return b, true
+		}
+	}
+	return Bundle{}, false
 }
 
 // CastsOf returns the casts of a bundle's entry, and none for any other.
 func CastsOf(entry []byte) []record.Cast {
-	if r := wire.NewReader(entry); readKind(r) == kindBundle {
-		if casts := readBundle(r).Casts; r.Done() == nil {
-			return casts
-		}
-	}
-	return nil
+	b, _ := parseBundle(entry)
+	return b.Casts
 }
 
 // CloseEntry returns the entry that closes the referendum in a lane.
