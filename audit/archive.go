@@ -9,7 +9,7 @@ import (
 	"path/filepath"
 
 	"referendum/federation"
-	"referendum/internal/public"
+	"referendum/internal/server/public"
 )
 
 // The top of an archive. Under officesDir, each office has a directory with the

@@ -13,9 +13,9 @@ import (
 	"referendum/audit"
 	"referendum/federation"
 	"referendum/federation/federationtest"
-	"referendum/internal/must"
-	"referendum/internal/public"
-	"referendum/internal/public/publictest"
+	"referendum/internal/base/must"
+	"referendum/internal/server/public"
+	"referendum/internal/server/public/publictest"
 )
 
 // wrapOffice cuts the connection of each request to an office that allow refuses.

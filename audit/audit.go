@@ -17,8 +17,8 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"referendum/federation"
-	"referendum/internal/public"
-	"referendum/internal/self"
+	"referendum/internal/base/self"
+	"referendum/internal/server/public"
 	"referendum/record"
 	"referendum/shuffle"
 )

@@ -13,8 +13,8 @@ import (
 
 	"referendum/audit"
 	"referendum/federation"
-	"referendum/internal/must"
-	"referendum/internal/public"
+	"referendum/internal/base/must"
+	"referendum/internal/server/public"
 	"referendum/record"
 	"referendum/record/recordtest"
 )

@@ -10,8 +10,8 @@ import (
 
 	"referendum/audit"
 	"referendum/federation/federationtest"
-	"referendum/internal/must"
-	"referendum/internal/public/publictest"
+	"referendum/internal/base/must"
+	"referendum/internal/server/public/publictest"
 )
 
 var benchVoters = flag.Int("voters", 20_000, "voters of the one large office in the benchmarks")

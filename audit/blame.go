@@ -4,7 +4,7 @@ import (
 	"context"
 	"slices"
 
-	"referendum/internal/public"
+	"referendum/internal/server/public"
 	"referendum/record"
 	"referendum/shuffle"
 )

@@ -8,8 +8,8 @@ import (
 	"slices"
 
 	"referendum/federation"
-	"referendum/internal/durable"
-	"referendum/internal/public"
+	"referendum/internal/base/durable"
+	"referendum/internal/server/public"
 )
 
 const (

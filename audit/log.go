@@ -5,7 +5,7 @@ import (
 	"errors"
 	"iter"
 
-	"referendum/internal/public"
+	"referendum/internal/server/public"
 	"referendum/record"
 )
 

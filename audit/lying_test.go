@@ -9,12 +9,12 @@ import (
 
 	"referendum/audit"
 	"referendum/federation/federationtest"
-	"referendum/internal/merkle"
-	"referendum/internal/must"
-	"referendum/internal/public/publictest"
-	"referendum/internal/wire"
+	"referendum/internal/base/must"
+	"referendum/internal/server/public/publictest"
+	"referendum/merkle"
 	"referendum/record"
 	"referendum/shuffle"
+	"referendum/wire"
 )
 
 // A forgery is the town's log of the local referendum, before all its replicas

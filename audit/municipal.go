@@ -7,8 +7,8 @@ import (
 	"sync"
 
 	"referendum/federation"
-	"referendum/internal/merkle"
-	"referendum/internal/public"
+	"referendum/internal/server/public"
+	"referendum/merkle"
 	"referendum/record"
 	"referendum/shuffle"
 	"referendum/sig"

@@ -2,7 +2,7 @@ package audit
 
 import (
 	"referendum/federation"
-	"referendum/internal/public"
+	"referendum/internal/server/public"
 	"referendum/record"
 )
 

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"referendum/internal/public"
+	"referendum/internal/server/public"
 	"referendum/record"
 )
 

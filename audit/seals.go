@@ -9,8 +9,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"referendum/federation"
-	"referendum/internal/merkle"
-	"referendum/internal/public"
+	"referendum/internal/server/public"
+	"referendum/merkle"
 	"referendum/record"
 )
 

@@ -15,8 +15,8 @@ import (
 
 	"referendum/audit"
 	"referendum/federation"
-	"referendum/internal/must"
-	"referendum/internal/public"
+	"referendum/internal/base/must"
+	"referendum/internal/server/public"
 	"referendum/sig"
 )
 

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"unicode"
 
-	"referendum/internal/merkle"
+	"referendum/merkle"
 	"referendum/sig"
 )
 

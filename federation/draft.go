@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"referendum/internal/merkle"
+	"referendum/merkle"
 	"referendum/sig"
 )
 

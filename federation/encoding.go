@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"time"
 
-	"referendum/internal/wire"
 	"referendum/sig"
+	"referendum/wire"
 )
 
 // The versions of a manifest. They are laid out alike, and differ in two rules of the vote.

@@ -13,7 +13,7 @@ import (
 	"strings"
 	"time"
 
-	"referendum/internal/merkle"
+	"referendum/merkle"
 	"referendum/sig"
 )
 

@@ -13,7 +13,7 @@ import (
 
 	"referendum/federation"
 	"referendum/federation/federationtest"
-	"referendum/internal/must"
+	"referendum/internal/base/must"
 	"referendum/sig"
 )
 

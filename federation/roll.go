@@ -7,9 +7,9 @@ import (
 	"fmt"
 	"slices"
 
-	"referendum/internal/merkle"
-	"referendum/internal/wire"
+	"referendum/merkle"
 	"referendum/sig"
+	"referendum/wire"
 )
 
 const rollHeader = "referendum roll\n"

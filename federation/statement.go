@@ -4,8 +4,8 @@ import (
 	"errors"
 	"fmt"
 
-	"referendum/internal/wire"
 	"referendum/sig"
+	"referendum/wire"
 )
 
 // MaxStatementBytes bounds the body of a statement.

@@ -11,7 +11,7 @@ import (
 
 	"referendum/federation"
 	"referendum/federation/federationtest"
-	"referendum/internal/wire"
+	"referendum/wire"
 )
 
 func TestOnlyAMajorityOfDistinctReplicasSpeaksForAnOffice(t *testing.T) {

@@ -86,7 +86,7 @@ What we left:
 ## Small and large
 
 The commands themselves on 16 cores. The large office is what
-`go run ./internal/benchmark growth --referenda 16 --cores 2 --dir DIR` leaves behind, served again.
+`go run ./internal/lab/benchmark growth --referenda 16 --cores 2 --dir DIR` leaves behind, served again.
 
 | Input | Command | Time | CPU | Peak memory |
 | --- | --- | --- | --- | --- |

@@ -14,7 +14,7 @@ This section is from when a token was an Ed25519 key. [tokens.md](tokens.md) has
 
 The target was twice the durable writes per second of etcd on the same three cores and disk. etcd 3.4.23 runs without
 TLS, is loaded through its own client, and gets the best of 256, 1,000 and 3,000 writers.
-`go run ./internal/benchmark casting`, with 240,000 ballots in bundles of about 100, 30 bundles under way:
+`go run ./internal/lab/benchmark casting`, with 240,000 ballots in bundles of about 100, 30 bundles under way:
 
 | Code | Ballots/s | CPU of all replicas for a ballot | etcd puts/s | Ratio |
 | --- | --- | --- | --- | --- |
@@ -132,7 +132,7 @@ Only the last can go elsewhere, so relays now send a large office's bundles to i
 
 ## Growth
 
-`go run ./internal/benchmark growth --referenda 16 --cores 2` fills one office in ten steps. Its 2 million ballots are those
+`go run ./internal/lab/benchmark growth --referenda 16 --cores 2` fills one office in ten steps. Its 2 million ballots are those
 of 125,000 voters in 16 referenda that close together, because 2 million real shuffles would take over an hour of CPU. So it
 has the full log, memory and sealing work, but neither a roll nor a single tree of 2 million.
 

@@ -19,7 +19,7 @@ Both use pre-votes, so a majority must have lost the leader.
 
 ## Measured
 
-`go run ./internal/benchmark failover`, with and without `-tags brisk`, on the replica of 7ae9edb. Each is
+`go run ./internal/lab/benchmark failover`, with and without `-tags brisk`, on the replica of 7ae9edb. Each is
 one run of three real processes with TLS and syncing, a core each, on a 32-core Xeon 2.8 GHz VM that was
 busy with other work. The two ran side by side. A failover ends when a surviving replica has applied the
 new leader's first entry, and is polled every 10 ms.
@@ -49,7 +49,7 @@ We first tried a heartbeat every 700 ms at all times, the rarest that lets one b
 0.21% to 0.17%, in one run of each. But 78 stalls then caused an election where they had caused none, and two
 simulated tests of faults missed their time limits. So the leader slows down only after 15 s without an entry.
 
-`go run ./internal/benchmark failover --for 120s`, five runs of each side by side on the same VM:
+`go run ./internal/lab/benchmark failover --for 120s`, five runs of each side by side on the same VM:
 
 | | always 500 ms | 700 ms when idle |
 | --- | --- | --- |
@@ -76,7 +76,7 @@ entries. But it applies none, so no run ends and no bundle that it took gets rec
 Followers treat a leader that says it is aside as one whose link broke. In the simulator a successor leads within 3.6 s
 of the first stuck write. With a disk hung for good in the middle of a vote, the slowest voter who was not held
 back for the final batch took 5.1 to 6.5 s over six seeds
-(`go test ./internal/simulation -v -run WhileADiskHangs`). We did not make a real disk hang.
+(`go test ./internal/lab/simulation -v -run WhileADiskHangs`). We did not make a real disk hang.
 
 ## What we found on the way
 

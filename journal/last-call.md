@@ -46,7 +46,7 @@ Three to six voters of the region were turned away in each run. Most had dropped
 just before last call. Such a voter must ask the relay before it may dial the office, so it is first seen after five and a
 half round trips, not one and a half. The office knows who is away, and their round trips.
 
-`go test ./internal/simulation -run '^$' -bench LastCall -benchtime 250x`: 250 offices of 2 to 25 voters a second, 111,914
+`go test ./internal/lab/simulation -run '^$' -bench LastCall -benchtime 250x`: 250 offices of 2 to 25 voters a second, 111,914
 voters, in virtual time. The final batches' 75th percentile is about the region's p99. All rows are from before relays were dialled early.
 
 | option | on time, yet unserved | final batches' service, p50 | p75 |

@@ -4,7 +4,7 @@ At the close, auditors ask for millions of inclusion proofs from the same replic
 rolling up. The aim was 40,000 proofs a second for each server core, and no total made later by them.
 
 All figures are from a 32-core Xeon 2.8 GHz VM that other work shared, so they vary by a third from run to run. The
-command was `go run ./internal/benchmark proofs --ballots 80000 --for 3s`: three replica processes of one core each,
+command was `go run ./internal/lab/benchmark proofs --ballots 80000 --for 3s`: three replica processes of one core each,
 TLS on, logs of 10,000 entries, 256 requests under way, and every proof checked.
 
 ## Proofs, not tiles

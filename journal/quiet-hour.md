@@ -22,7 +22,7 @@ have gone. That is the service p99.
 ## Can the queue hold back less for nothing?
 
 No. The queue's model, with dropouts and void runs added, gives much the same hour
-(`go test ./internal/queue -run '^$' -bench Policy/quiet -benchtime 200x`, the rule changed for each row). It
+(`go test ./internal/node/municipal/queue -run '^$' -bench Policy/quiet -benchtime 200x`, the rule changed for each row). It
 leaves out offices that stay below the floor. In "fading", arrivals fall to 30% over the last third. All rows had later reruns
 after last call than the queue has now; with those mended the second row strands 0.016% and 0.25%.
 

@@ -13,7 +13,7 @@ most advanced log. That exact protocol had never been run.
 ## Options, on the same storms
 
 Each row is the built protocol with one part taken out by a source overlay, under
-`go test ./internal/replica -run 'TestStorm$' -seeds 1-2000`. Half the seeds have three replicas and half
+`go test ./internal/node/replica -run 'TestStorm$' -seeds 1-2000`. Half the seeds have three replicas and half
 five. The runs were at the code of commit 370b890, on a 32-core Xeon 2.8 GHz VM.
 
 | variant | storms that fail, of 2,000 | scripted test that fails |

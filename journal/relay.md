@@ -37,7 +37,7 @@ These were settled by argument and by tests of what the office sees. What was me
 - **The time of a rebuilt key is a leak.** A key is complete with the twelfth share, so its time is the
   twelfth shortest round trip among the neighbours, and moves if a fast one has gone. We first sent keys
   on a 50 ms tick and took that to be enough. It was not: on recordings of 15,000 voters, the attack in
-  `internal/unlinkability` beat guessing by 5.3 to 6.2 standard deviations. The status now states how long
+  `internal/lab/unlinkability` beat guessing by 5.3 to 6.2 standard deviations. The status now states how long
   the relay is to gather keys, and the attack scores between -0.6 and 1.0.
 - **So is the start of the hold.** It first counted from the first watcher, if the outcome was there
   before. That is the fastest member, and the office could have seen that it was missing. It now counts

@@ -25,7 +25,7 @@ All gave the same fingerprint, the shell pipeline included.
 
 The library passes each record through channels, as a string of its own. Its profile was led by `select`, channel
 locks and the collector, with the sort itself under a tenth. The guess that the `select` on our side was to blame was
-wrong, as the second row shows. `internal/residents/sorter.go` does the job in under 200 lines for 40% of the CPU, and
+wrong, as the second row shows. `internal/officials/residents/sorter.go` does the job in under 200 lines for 40% of the CPU, and
 also sorts the faults by line and the roll's keys. Three million rows with one id took 51 MB.
 
 ## What spreadsheets do

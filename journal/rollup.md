@@ -28,7 +28,7 @@ options, and that parent could never have sealed, so the limit is now 12 MiB.
 ## Who pushes to whom
 
 Three ways, each a change of a line or two in `Publisher.push` and its callers; only the winner was
-committed. They ran on real parent replicas in the simulated world of `internal/rollup/tree_test.go`:
+committed. They ran on real parent replicas in the simulated world of `internal/node/rollup/tree_test.go`:
 49 offices in four levels, messages taking 8 to 12 ms, 20 seeds. Each cell is the median and the worst
 simulated time to the top seal. Handshakes take no time there, which favours the second row.
 
@@ -58,7 +58,7 @@ may be wrong. So the leader holds a declaration back until a majority's clocks h
 
 ## Collecting signatures
 
-Receipts, outcomes and seals share `internal/cosign`. Peers send their signatures unasked when they apply an
+Receipts, outcomes and seals share `internal/node/cosign`. Peers send their signatures unasked when they apply an
 entry, so a majority takes one hop. A peer that is asked for something it has not applied yet remembers who
 asked, and answers when it gets there, so a lagging follower costs its lag and not a timer.
 

@@ -13,7 +13,7 @@ median of 1.45 s and a p99 of 2.1 to 2.3 s, where the region on 15 machines has 
 takes the true three here.
 
 ```
-go test ./internal/simulation -run '^$' -bench Service -benchtime 1x
+go test ./internal/lab/simulation -run '^$' -bench Service -benchtime 1x
 ```
 
 In the last four cases a server stops for 5 s, five times in the 90 s, and the figures are over all voters. Each is one
@@ -41,7 +41,7 @@ the share of voters who drop out at their commit, and up to 6% more when leaders
 
 **The hold cannot simply trust the early connection.** We first let it, for a median of 1.30 s. Then we cut a relay off from voters
 around the time of the early dial, in single batches of 40
-(`go test ./internal/unlinkability -v -run BeforeTheInvitation -trials 100`). Members who had to dial again
+(`go test ./internal/lab/unlinkability -v -run BeforeTheInvitation -trials 100`). Members who had to dial again
 missed a hold that had no time for it: 11 batches of 60 were split, at z = 7.1. The hold now also lasts until five round trips
 after the invitation, with no slack, and a voter replaces a dial that hangs. That split 7 of 100, where voters who ignore the hint had 15.
 With one member at 1.5 s both had 17. It costs 0.03 s of the median.

@@ -10,7 +10,7 @@ minute, and never the same one twice.
 
 | question | options | chosen, and why |
 | --- | --- | --- |
-| What runs | a model of the protocol; the real code on real goroutines with a fake clock; the real code in turns | In turns. A model proves the model, and Go's scheduler does not replay. So a replica's logic has no goroutine, socket or clock, and `internal/simulation/world` supplies them from a seed |
+| What runs | a model of the protocol; the real code on real goroutines with a fake clock; the real code in turns | In turns. A model proves the model, and Go's scheduler does not replay. So a replica's logic has no goroutine, socket or clock, and `internal/lab/simulation/world` supplies them from a seed |
 | Cryptography | stubbed; real | Real. Blame, receipts and recounts are about signatures. Batches of 20 to 54 and shared key agreements keep a seed at about 0.12 s of a core |
 | Faults | an even mix; a mix drawn for each seed | Each seed draws a few kinds, and its own loss and delay. In an even mix, a fault that needs three wipes is rare |
 | Planted bugs | switches in the code; source patches | Patches, through `go test -overlay`. The product has no hook, and a patch that no longer fits fails its test |
@@ -19,7 +19,7 @@ A storm is 6 to 20 replicas in two or three levels, 30 to 57 voters with dropout
 and double casts, and officials who now and then declare an office failed just at the close. After every
 turn, what a replica would serve is held against all that any has served. After the storm, all must finish
 within 45 s, and the logs are recounted. Bare groups without votes have storms of their own, in
-`internal/replica`.
+`internal/node/replica`.
 
 Limits: a turn takes no time, so overload is not simulated. TLS, sockets and the HTTP API are left out, and
 so are proof queries. Envelopes differ from run to run, because crypto/hpke draws its own keys; only their
@@ -79,9 +79,9 @@ On six cores of a busy 32-core Xeon 2.8 GHz VM, in blocks of `go test PACKAGE -r
 
 | package | commit | seeds | time | result |
 | --- | --- | --- | --- | --- |
-| `internal/simulation` | c6de2f4 | 1 to 50,000 | 18 min | 2,024,195 saved ballots and no broken promise. Seed 43903 did not finish in time, and passes with its fix. In 9,138 storms no ballot was saved, so those test only the close |
-| `internal/simulation` | b7adde1 | 50,001 to 65,000 | 4 min | 604,548 saved ballots; all pass |
-| `internal/replica` | b7adde1 | 1 to 20,000 | 1 min | All pass |
+| `internal/lab/simulation` | c6de2f4 | 1 to 50,000 | 18 min | 2,024,195 saved ballots and no broken promise. Seed 43903 did not finish in time, and passes with its fix. In 9,138 storms no ballot was saved, so those test only the close |
+| `internal/lab/simulation` | b7adde1 | 50,001 to 65,000 | 4 min | 604,548 saved ballots; all pass |
+| `internal/node/replica` | b7adde1 | 1 to 20,000 | 1 min | All pass |
 
 ## The sweep before the release
 

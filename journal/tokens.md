@@ -31,7 +31,7 @@ refuse a run without a true spare, which [older logs had ruled out](deposit.md#a
 
 ## The result
 
-`go run ./internal/benchmark casting` on Zen 3, the two commits in turn. etcd is 3.4.23, at its best of three loads.
+`go run ./internal/lab/benchmark casting` on Zen 3, the two commits in turn. etcd is 3.4.23, at its best of three loads.
 
 | | ballots a second | µs a ballot | etcd's puts a second | ratio |
 | --- | --- | --- | --- | --- |

@@ -2,7 +2,7 @@
 
 [docs/privacy.md](../docs/privacy.md) has the method and the current results. This is how the measurement
 was chosen, and the leaks that it found. Unless a rehearsal is named, figures are from
-`go test ./internal/unlinkability -v`, in simulated time. The sections after the first and before "With deposits" are of the design
+`go test ./internal/lab/unlinkability -v`, in simulated time. The sections after the first and before "With deposits" are of the design
 in which a relay held envelopes for a time, which [deposits](deposit.md) replaced.
 
 ## Ranks, not only hits

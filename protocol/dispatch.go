@@ -1,8 +1,8 @@
 package protocol
 
 import (
-	"referendum/internal/wire"
 	"referendum/shuffle"
+	"referendum/wire"
 )
 
 // A Topic says what a Dispatch is about.

@@ -3,8 +3,8 @@ package protocol
 import (
 	"time"
 
-	"referendum/internal/wire"
 	"referendum/shuffle"
+	"referendum/wire"
 )
 
 // A Hello invites one join. It comes first, and again whenever the voter must

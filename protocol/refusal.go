@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"referendum/federation"
-	"referendum/internal/wire"
 	"referendum/sig"
+	"referendum/wire"
 )
 
 // A Code says why an office refused.

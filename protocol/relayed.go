@@ -5,10 +5,10 @@ import (
 	"time"
 
 	"referendum/federation"
-	"referendum/internal/ohttp"
-	"referendum/internal/wire"
+	"referendum/internal/server/ohttp"
 	"referendum/shuffle"
 	"referendum/sig"
+	"referendum/wire"
 )
 
 // A Watch tells the relay which run the connection is about.

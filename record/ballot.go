@@ -2,10 +2,10 @@ package record
 
 import (
 	"referendum/federation"
-	"referendum/internal/merkle"
-	"referendum/internal/wire"
+	"referendum/merkle"
 	"referendum/shuffle"
 	"referendum/sig"
+	"referendum/wire"
 )
 
 // Sizes of the encodings, in bytes.

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"referendum/federation"
-	"referendum/internal/merkle"
+	"referendum/merkle"
 	"referendum/shuffle"
 	"referendum/sig"
 )

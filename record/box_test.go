@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/mod/sumdb/tlog"
 
-	"referendum/internal/must"
+	"referendum/internal/base/must"
 	"referendum/record"
 	"referendum/sig"
 )

@@ -8,9 +8,9 @@ import (
 	"slices"
 
 	"referendum/federation"
-	"referendum/internal/merkle"
-	"referendum/internal/wire"
+	"referendum/merkle"
 	"referendum/sig"
+	"referendum/wire"
 )
 
 // A Filling is the content of a parent's slot: one of the two, or neither

@@ -9,7 +9,7 @@ import (
 	"slices"
 
 	"referendum/federation"
-	"referendum/internal/merkle"
+	"referendum/merkle"
 	"referendum/sig"
 )
 

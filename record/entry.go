@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"crypto/sha256"
 
-	"referendum/internal/merkle"
-	"referendum/internal/wire"
+	"referendum/merkle"
 	"referendum/shuffle"
+	"referendum/wire"
 )
 
 // The second byte of an entry of a sealed log.

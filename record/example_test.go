@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"referendum/federation"
-	"referendum/internal/must"
+	"referendum/internal/base/must"
 	"referendum/record"
 	"referendum/shuffle"
 )

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 
-	"referendum/internal/wire"
+	"referendum/wire"
 )
 
 var (

@@ -13,7 +13,7 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"referendum/federation"
-	"referendum/internal/must"
+	"referendum/internal/base/must"
 	"referendum/record"
 )
 

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"testing"
 
-	"referendum/internal/wire"
 	"referendum/record"
+	"referendum/wire"
 )
 
 // canonical fuzzes a decoder: whatever it accepts must encode to the same bytes.

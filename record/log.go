@@ -6,10 +6,10 @@ import (
 
 	"golang.org/x/mod/sumdb/tlog"
 
-	"referendum/internal/merkle"
-	"referendum/internal/wire"
+	"referendum/merkle"
 	"referendum/shuffle"
 	"referendum/sig"
+	"referendum/wire"
 )
 
 // The shape of C2SP tiles.

@@ -5,10 +5,10 @@ import (
 	"time"
 
 	"referendum/federation"
-	"referendum/internal/merkle"
-	"referendum/internal/wire"
+	"referendum/merkle"
 	"referendum/shuffle"
 	"referendum/sig"
+	"referendum/wire"
 )
 
 // PurposeOutcome labels the replicas' signatures on an encoded Outcome.

@@ -4,9 +4,9 @@ import (
 	"fmt"
 
 	"referendum/federation"
-	"referendum/internal/merkle"
-	"referendum/internal/wire"
+	"referendum/merkle"
 	"referendum/sig"
+	"referendum/wire"
 )
 
 // An Inclusion puts a ballot in its office's sealed log.

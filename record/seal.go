@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"referendum/federation"
-	"referendum/internal/merkle"
+	"referendum/merkle"
 	"referendum/sig"
 )
 

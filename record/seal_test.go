@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"referendum/federation"
-	"referendum/internal/must"
+	"referendum/internal/base/must"
 	"referendum/record"
 	"referendum/record/recordtest"
 	"referendum/sig"

@@ -6,7 +6,7 @@ import (
 	"strconv"
 
 	"referendum/federation"
-	"referendum/internal/merkle"
+	"referendum/merkle"
 )
 
 const (

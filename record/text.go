@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"referendum/federation"
-	"referendum/internal/merkle"
+	"referendum/merkle"
 )
 
 // heading returns the four lines that open a seal or a declaration.

@@ -4,9 +4,9 @@ import (
 	"fmt"
 
 	"referendum/federation"
-	"referendum/internal/wire"
 	"referendum/shuffle"
 	"referendum/sig"
+	"referendum/wire"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"referendum/federation/federationtest"
-	"referendum/internal/must"
+	"referendum/internal/base/must"
 	"referendum/shuffle"
 	"referendum/shuffle/shuffletest"
 	"referendum/sig"

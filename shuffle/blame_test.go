@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"referendum/internal/must"
+	"referendum/internal/base/must"
 	"referendum/protocol"
 	"referendum/shuffle"
 	"referendum/shuffle/shuffletest"

@@ -3,8 +3,8 @@ package shuffle
 import (
 	"fmt"
 
-	"referendum/internal/wire"
 	"referendum/sig"
+	"referendum/wire"
 )
 
 // A Commit fixes a member's vector before anyone has seen another's, and deals

@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"referendum/federation"
-	"referendum/internal/wire"
 	"referendum/sig"
+	"referendum/wire"
 )
 
 // OpeningSize is the length of what [Member.Opening] returns.

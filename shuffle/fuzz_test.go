@@ -4,11 +4,11 @@ import (
 	"bytes"
 	"testing"
 
-	"referendum/internal/must"
-	"referendum/internal/wire"
+	"referendum/internal/base/must"
 	"referendum/protocol"
 	"referendum/shuffle"
 	"referendum/shuffle/shuffletest"
+	"referendum/wire"
 )
 
 // same fails if something decoded from data encodes to other bytes.

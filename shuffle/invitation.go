@@ -6,9 +6,9 @@ import (
 	"slices"
 
 	"referendum/federation"
-	"referendum/internal/merkle"
-	"referendum/internal/wire"
+	"referendum/merkle"
 	"referendum/sig"
+	"referendum/wire"
 )
 
 // Invitations cuts each member's part out of a roster: the signed header, its

@@ -6,9 +6,9 @@ import (
 	"slices"
 
 	"referendum/federation"
-	"referendum/internal/merkle"
-	"referendum/internal/wire"
+	"referendum/merkle"
 	"referendum/sig"
+	"referendum/wire"
 )
 
 // A Join asks for a place in one run.

@@ -6,8 +6,8 @@ import (
 	"sync"
 
 	"referendum/federation"
-	"referendum/internal/wire"
 	"referendum/sig"
+	"referendum/wire"
 )
 
 // A RunID names one run: its Raft term in 8 big-endian bytes, then the first

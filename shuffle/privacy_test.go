@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"referendum/federation"
-	"referendum/internal/must"
+	"referendum/internal/base/must"
 	"referendum/protocol"
 	"referendum/shuffle"
 	"referendum/shuffle/shuffletest"

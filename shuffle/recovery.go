@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"referendum/federation"
-	"referendum/internal/wire"
 	"referendum/sig"
+	"referendum/wire"
 )
 
 const purposeStatus sig.Purpose = "status"

@@ -6,7 +6,7 @@ import (
 	"math/bits"
 
 	"referendum/federation"
-	"referendum/internal/wire"
+	"referendum/wire"
 )
 
 const (

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"referendum/federation"
-	"referendum/internal/merkle"
-	"referendum/internal/wire"
+	"referendum/merkle"
 	"referendum/sig"
+	"referendum/wire"
 )
 
 const purposeRoster sig.Purpose = "roster"

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"referendum/federation"
-	"referendum/internal/wire"
 	"referendum/sig"
+	"referendum/wire"
 )
 
 // A step is what a run is collecting.

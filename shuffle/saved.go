@@ -3,8 +3,8 @@ package shuffle
 import (
 	"fmt"
 
-	"referendum/internal/wire"
 	"referendum/sig"
+	"referendum/wire"
 )
 
 // Encode returns what a member who has answered the list needs in order to read

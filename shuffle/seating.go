@@ -4,8 +4,8 @@ import (
 	"fmt"
 
 	"referendum/federation"
-	"referendum/internal/merkle"
-	"referendum/internal/wire"
+	"referendum/merkle"
+	"referendum/wire"
 )
 
 // Seating returns the roster's header and the hash of each join. It shows which

@@ -4,8 +4,8 @@ import (
 	"crypto/subtle"
 	"slices"
 
-	"referendum/internal/wire"
 	"referendum/sig"
+	"referendum/wire"
 )
 
 // A share is one point of the polynomial of degree threshold−1 whose value at

@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"referendum/federation"
-	"referendum/internal/wire"
 	"referendum/sig"
+	"referendum/wire"
 )
 
 // A Transcript proves that a run's polynomials are those of its members, each of

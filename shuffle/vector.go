@@ -4,8 +4,8 @@ import (
 	"fmt"
 
 	"referendum/federation"
-	"referendum/internal/wire"
 	"referendum/sig"
+	"referendum/wire"
 )
 
 const maxVectorSize = federation.MaxLanes * (federation.MaxBatch + 1) * elementSize

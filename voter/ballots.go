@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"referendum/internal/ohttp"
+	"referendum/internal/server/ohttp"
 	"referendum/protocol"
 	"referendum/record"
 )

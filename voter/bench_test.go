@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"referendum/federation/federationtest"
-	"referendum/internal/must"
-	"referendum/internal/simulation"
+	"referendum/internal/base/must"
+	"referendum/internal/lab/simulation"
 	"referendum/voter"
 )
 

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"referendum/internal/must"
-	"referendum/internal/simulation"
+	"referendum/internal/base/must"
+	"referendum/internal/lab/simulation"
 	"referendum/protocol"
 	"referendum/voter"
 )

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"referendum/internal/must"
+	"referendum/internal/base/must"
 	"referendum/protocol"
 	"referendum/voter"
 )

@@ -5,7 +5,7 @@ import (
 	"fmt"
 
 	"referendum/federation"
-	"referendum/internal/ohttp"
+	"referendum/internal/server/ohttp"
 	"referendum/protocol"
 	"referendum/sig"
 )

@@ -6,7 +6,7 @@ import (
 	"os"
 
 	"referendum/federation"
-	"referendum/internal/must"
+	"referendum/internal/base/must"
 	"referendum/voter"
 	"referendum/voter/native"
 )

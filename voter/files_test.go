@@ -8,13 +8,13 @@ import (
 	"time"
 
 	"referendum/federation/federationtest"
-	"referendum/internal/must"
-	"referendum/internal/ohttp"
-	"referendum/internal/wire"
+	"referendum/internal/base/must"
+	"referendum/internal/server/ohttp"
 	"referendum/protocol"
 	"referendum/record"
 	"referendum/sig"
 	"referendum/voter"
+	"referendum/wire"
 )
 
 func configOf(place int) voter.Config {

@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"referendum/federation"
-	"referendum/internal/wire"
 	"referendum/protocol"
 	"referendum/record"
 	"referendum/shuffle"
+	"referendum/wire"
 )
 
 // This file is the relayed leg up to the outcome. Nothing sent on it is signed

@@ -7,14 +7,14 @@ import (
 	"time"
 
 	"referendum/federation"
-	"referendum/internal/must"
-	"referendum/internal/simulation"
-	"referendum/internal/simulation/world"
-	"referendum/internal/wire"
+	"referendum/internal/base/must"
+	"referendum/internal/lab/simulation"
+	"referendum/internal/lab/simulation/world"
 	"referendum/protocol"
 	"referendum/record"
 	"referendum/shuffle"
 	"referendum/voter"
+	"referendum/wire"
 )
 
 // TestKilledAtEveryStep kills a voter before its first effect, another before

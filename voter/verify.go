@@ -9,11 +9,11 @@ import (
 	"time"
 
 	"referendum/federation"
-	"referendum/internal/ohttp"
-	"referendum/internal/wire"
+	"referendum/internal/server/ohttp"
 	"referendum/protocol"
 	"referendum/record"
 	"referendum/sig"
+	"referendum/wire"
 )
 
 // A Web makes HTTPS requests to replicas, with no cookie or referrer, and never

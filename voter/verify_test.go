@@ -9,8 +9,8 @@ import (
 
 	"referendum/federation"
 	"referendum/federation/federationtest"
-	"referendum/internal/must"
-	"referendum/internal/ohttp"
+	"referendum/internal/base/must"
+	"referendum/internal/server/ohttp"
 	"referendum/protocol"
 	"referendum/record"
 	"referendum/record/recordtest"

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"referendum/internal/simulation"
+	"referendum/internal/lab/simulation"
 	"referendum/protocol"
 	"referendum/voter"
 )

@@ -6,12 +6,12 @@ import (
 	"slices"
 
 	"referendum/federation"
-	"referendum/internal/ohttp"
-	"referendum/internal/wire"
+	"referendum/internal/server/ohttp"
 	"referendum/protocol"
 	"referendum/record"
 	"referendum/shuffle"
 	"referendum/sig"
+	"referendum/wire"
 )
 
 const (

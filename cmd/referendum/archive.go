@@ -6,7 +6,7 @@ import (
 	"os"
 
 	"referendum/audit"
-	"referendum/internal/setup"
+	"referendum/internal/officials/setup"
 )
 
 type archiveCmd struct {

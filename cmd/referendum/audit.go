@@ -13,8 +13,8 @@ import (
 
 	"referendum/audit"
 	"referendum/federation"
-	"referendum/internal/public"
-	"referendum/internal/setup"
+	"referendum/internal/officials/setup"
+	"referendum/internal/server/public"
 	"referendum/record"
 )
 

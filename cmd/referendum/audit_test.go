@@ -8,7 +8,7 @@ import (
 
 	"referendum/audit"
 	"referendum/federation/federationtest"
-	"referendum/internal/public/publictest"
+	"referendum/internal/server/public/publictest"
 	"referendum/record"
 )
 

@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"slices"
 
-	"referendum/internal/preflight"
-	"referendum/internal/public"
-	"referendum/internal/setup"
+	"referendum/internal/officials/preflight"
+	"referendum/internal/officials/setup"
+	"referendum/internal/server/public"
 )
 
 type checkCmd struct {

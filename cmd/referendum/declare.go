@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"referendum/federation"
-	"referendum/internal/public"
-	"referendum/internal/setup"
+	"referendum/internal/officials/setup"
+	"referendum/internal/server/public"
 	"referendum/record"
 )
 

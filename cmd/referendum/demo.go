@@ -10,9 +10,9 @@ import (
 	"strings"
 	"time"
 
-	"referendum/internal/rehearsal/demo"
-	"referendum/internal/results"
+	"referendum/internal/lab/rehearsal/demo"
 	"referendum/internal/web"
+	"referendum/internal/web/results"
 )
 
 type demoCmd struct {

@@ -14,9 +14,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"referendum/federation"
-	"referendum/internal/cores"
-	"referendum/internal/public"
-	"referendum/internal/setup"
+	"referendum/internal/lab/cores"
+	"referendum/internal/officials/setup"
+	"referendum/internal/server/public"
 	"referendum/sig"
 	"referendum/voter"
 	"referendum/voter/native"

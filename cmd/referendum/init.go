@@ -3,7 +3,7 @@ package main
 import (
 	"fmt"
 
-	"referendum/internal/setup"
+	"referendum/internal/officials/setup"
 )
 
 type initCmd struct {

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"referendum/federation"
-	"referendum/internal/setup"
+	"referendum/internal/officials/setup"
 )
 
 type manifestCmd struct {

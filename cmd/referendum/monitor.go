@@ -10,9 +10,9 @@ import (
 
 	"golang.org/x/term"
 
-	"referendum/internal/monitor"
-	"referendum/internal/public"
-	"referendum/internal/setup"
+	"referendum/internal/officials/monitor"
+	"referendum/internal/officials/setup"
+	"referendum/internal/server/public"
 	"referendum/internal/web"
 )
 

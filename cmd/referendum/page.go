@@ -7,9 +7,9 @@ import (
 	"net"
 	"os"
 
-	"referendum/internal/page"
-	"referendum/internal/setup"
+	"referendum/internal/officials/setup"
 	"referendum/internal/web"
+	"referendum/internal/web/page"
 )
 
 type pageCmd struct {

@@ -10,11 +10,11 @@ import (
 	"path/filepath"
 	"time"
 
-	"referendum/internal/rehearsal"
-	"referendum/internal/rehearsal/plan"
-	"referendum/internal/rehearsal/report"
-	"referendum/internal/rehearsal/scenario"
-	"referendum/internal/rehearsal/stage"
+	"referendum/internal/lab/rehearsal"
+	"referendum/internal/lab/rehearsal/plan"
+	"referendum/internal/lab/rehearsal/report"
+	"referendum/internal/lab/rehearsal/scenario"
+	"referendum/internal/lab/rehearsal/stage"
 )
 
 type rehearseCmd struct {

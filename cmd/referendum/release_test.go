@@ -15,7 +15,7 @@ func TestTheReleaseHasItsChangelogAndItsFixtures(t *testing.T) {
 	if newest := regexp.MustCompile(`(?m)^## .*`).Find(changelog); string(newest) != "## "+release {
 		t.Errorf("the release is %s, and the changelog starts with %q", release, newest)
 	}
-	if _, err := os.Stat(filepath.Join("../../internal/compat/testdata", release)); err != nil {
+	if _, err := os.Stat(filepath.Join("../../internal/lab/compat/testdata", release)); err != nil {
 		t.Error(err)
 	}
 }

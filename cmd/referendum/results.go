@@ -9,10 +9,10 @@ import (
 	"os"
 
 	"referendum/federation"
-	"referendum/internal/public"
-	"referendum/internal/results"
-	"referendum/internal/setup"
+	"referendum/internal/officials/setup"
+	"referendum/internal/server/public"
 	"referendum/internal/web"
+	"referendum/internal/web/results"
 )
 
 type resultsCmd struct {

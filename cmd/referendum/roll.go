@@ -10,8 +10,8 @@ import (
 	"strings"
 
 	"referendum/federation"
-	"referendum/internal/residents"
-	"referendum/internal/setup"
+	"referendum/internal/officials/residents"
+	"referendum/internal/officials/setup"
 )
 
 type rollCmd struct {

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"referendum/federation"
-	"referendum/internal/durable"
-	"referendum/internal/pause"
-	"referendum/internal/setup"
+	"referendum/internal/base/durable"
+	"referendum/internal/base/pause"
+	"referendum/internal/officials/setup"
 	"referendum/record"
 	"referendum/voter"
 	"referendum/voter/native"

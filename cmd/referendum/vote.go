@@ -16,7 +16,7 @@ import (
 	"golang.org/x/term"
 
 	"referendum/federation"
-	"referendum/internal/setup"
+	"referendum/internal/officials/setup"
 	"referendum/protocol"
 	"referendum/voter"
 	"referendum/voter/native"

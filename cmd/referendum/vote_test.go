@@ -9,8 +9,8 @@ import (
 	"testing"
 
 	"referendum/federation"
-	"referendum/internal/livetest"
-	"referendum/internal/must"
+	"referendum/internal/base/must"
+	"referendum/internal/lab/livetest"
 	"referendum/voter"
 	"referendum/voter/native"
 )

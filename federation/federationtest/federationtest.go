@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"referendum/federation"
-	"referendum/internal/must"
+	"referendum/internal/base/must"
 	"referendum/sig"
 )
 

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"referendum/federation"
-	"referendum/internal/host"
-	"referendum/internal/relay"
-	"referendum/internal/transport"
+	"referendum/internal/node/host"
+	"referendum/internal/node/relay"
+	"referendum/internal/server/transport"
 	"referendum/protocol"
 )
 

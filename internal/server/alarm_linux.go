@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"referendum/internal/self"
+	"referendum/internal/base/self"
 )
 
 // An alarm wakes the one goroutine that waits for it, sometimes for nothing.

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"referendum/federation"
-	"referendum/internal/transport"
+	"referendum/internal/server/transport"
 	"referendum/protocol"
 )
 

@@ -15,12 +15,12 @@ import (
 
 	"referendum/federation"
 	"referendum/federation/federationtest"
-	"referendum/internal/host"
-	"referendum/internal/must"
-	"referendum/internal/public"
-	"referendum/internal/relay"
-	"referendum/internal/setup"
-	"referendum/internal/transport"
+	"referendum/internal/base/must"
+	"referendum/internal/node/host"
+	"referendum/internal/node/relay"
+	"referendum/internal/officials/setup"
+	"referendum/internal/server/public"
+	"referendum/internal/server/transport"
 	"referendum/protocol"
 )
 

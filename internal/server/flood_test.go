@@ -15,8 +15,8 @@ import (
 	"github.com/gobwas/ws"
 
 	"referendum/federation"
-	"referendum/internal/must"
-	"referendum/internal/transport"
+	"referendum/internal/base/must"
+	"referendum/internal/server/transport"
 	"referendum/protocol"
 )
 

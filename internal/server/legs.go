@@ -5,8 +5,8 @@ import (
 	"runtime"
 	"sync"
 
-	"referendum/internal/host"
-	"referendum/internal/transport"
+	"referendum/internal/node/host"
+	"referendum/internal/server/transport"
 )
 
 // A leg is a voter's connection, after its handshakes.

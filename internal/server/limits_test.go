@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"referendum/federation"
-	"referendum/internal/host"
-	"referendum/internal/must"
+	"referendum/internal/base/must"
+	"referendum/internal/node/host"
 	"referendum/protocol"
 )
 

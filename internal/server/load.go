@@ -3,7 +3,7 @@ package server
 import (
 	"runtime"
 
-	"referendum/internal/self"
+	"referendum/internal/base/self"
 )
 
 // maxBacklog is how many goroutines, for each processor, may have work and not

@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"referendum/internal/transport"
+	"referendum/internal/server/transport"
 )
 
 const (

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"referendum/federation"
-	"referendum/internal/host"
-	"referendum/internal/must"
-	"referendum/internal/transport"
+	"referendum/internal/base/must"
+	"referendum/internal/node/host"
+	"referendum/internal/server/transport"
 	"referendum/protocol"
 	"referendum/voter"
 	"referendum/voter/native"

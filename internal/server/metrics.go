@@ -10,7 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	dto "github.com/prometheus/client_model/go"
 
-	"referendum/internal/public"
+	"referendum/internal/server/public"
 	"referendum/protocol"
 )
 

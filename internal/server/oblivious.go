@@ -5,8 +5,8 @@ import (
 	"io"
 	"net/http"
 
-	"referendum/internal/ohttp"
-	"referendum/internal/relay"
+	"referendum/internal/node/relay"
+	"referendum/internal/server/ohttp"
 	"referendum/protocol"
 )
 

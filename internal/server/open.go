@@ -1,10 +1,10 @@
 package server
 
 import (
-	"referendum/internal/host"
-	"referendum/internal/office"
-	"referendum/internal/replica"
-	"referendum/internal/setup"
+	"referendum/internal/node/host"
+	"referendum/internal/node/office"
+	"referendum/internal/node/replica"
+	"referendum/internal/officials/setup"
 )
 
 func openOffice(h host.Host, dir *setup.Directory) (node, error) {

@@ -10,8 +10,8 @@ import (
 
 	"referendum/federation"
 	"referendum/federation/federationtest"
-	"referendum/internal/must"
-	"referendum/internal/public"
+	"referendum/internal/base/must"
+	"referendum/internal/server/public"
 	"referendum/protocol"
 	"referendum/sig"
 	"referendum/voter"

@@ -5,7 +5,7 @@ import (
 	"runtime/debug"
 	"time"
 
-	"referendum/internal/self"
+	"referendum/internal/base/self"
 )
 
 const (

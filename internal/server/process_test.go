@@ -16,9 +16,9 @@ import (
 	"time"
 
 	"referendum/federation"
-	"referendum/internal/host"
-	"referendum/internal/must"
-	"referendum/internal/setup"
+	"referendum/internal/base/must"
+	"referendum/internal/node/host"
+	"referendum/internal/officials/setup"
 )
 
 // ordersVariable makes the test binary a replica, which the kernel then

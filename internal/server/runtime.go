@@ -9,7 +9,7 @@ import (
 	"runtime/pprof"
 	"syscall"
 
-	"referendum/internal/setup"
+	"referendum/internal/officials/setup"
 	"referendum/protocol"
 )
 

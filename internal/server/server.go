@@ -15,10 +15,10 @@ import (
 	"time"
 
 	"referendum/federation"
-	"referendum/internal/host"
-	"referendum/internal/public"
-	"referendum/internal/setup"
-	"referendum/internal/transport"
+	"referendum/internal/node/host"
+	"referendum/internal/officials/setup"
+	"referendum/internal/server/public"
+	"referendum/internal/server/transport"
 	"referendum/protocol"
 )
 

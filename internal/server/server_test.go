@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"referendum/federation"
-	"referendum/internal/host"
-	"referendum/internal/must"
-	"referendum/internal/ohttp"
+	"referendum/internal/base/must"
+	"referendum/internal/node/host"
+	"referendum/internal/server/ohttp"
 	"referendum/protocol"
 )
 

@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"referendum/federation"
-	"referendum/internal/host"
-	"referendum/internal/public"
-	"referendum/internal/transport"
+	"referendum/internal/node/host"
+	"referendum/internal/server/public"
+	"referendum/internal/server/transport"
 )
 
 // A node is a replica's logic, as package office provides it.

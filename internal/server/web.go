@@ -13,9 +13,9 @@ import (
 	"sync"
 	"time"
 
-	"referendum/internal/ohttp"
-	"referendum/internal/public"
-	"referendum/internal/transport"
+	"referendum/internal/server/ohttp"
+	"referendum/internal/server/public"
+	"referendum/internal/server/transport"
 )
 
 const (

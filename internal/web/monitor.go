@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"referendum/internal/monitor"
+	"referendum/internal/officials/monitor"
 )
 
 type monitorSite struct {

@@ -5,8 +5,8 @@ import (
 	"net/http"
 	"strings"
 
-	"referendum/internal/public"
-	"referendum/internal/results"
+	"referendum/internal/server/public"
+	"referendum/internal/web/results"
 )
 
 // unsealedRefresh is how often, in seconds, a page without a count reloads.

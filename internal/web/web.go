@@ -21,7 +21,7 @@ import (
 	"golang.org/x/net/netutil"
 
 	"referendum/federation"
-	"referendum/internal/figure"
+	"referendum/internal/base/figure"
 )
 
 // The limits of Serve.

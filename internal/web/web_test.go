@@ -16,9 +16,9 @@ import (
 	"golang.org/x/net/html"
 
 	"referendum/federation/federationtest"
-	"referendum/internal/monitor"
-	"referendum/internal/public"
-	"referendum/internal/public/publictest"
+	"referendum/internal/officials/monitor"
+	"referendum/internal/server/public"
+	"referendum/internal/server/public/publictest"
 	"referendum/internal/web"
 	"referendum/record"
 	"referendum/record/recordtest"

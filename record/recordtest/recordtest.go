@@ -4,7 +4,7 @@ package recordtest
 
 import (
 	"referendum/federation/federationtest"
-	"referendum/internal/must"
+	"referendum/internal/base/must"
 	"referendum/record"
 )
 

@@ -35,7 +35,7 @@ test("the recount gives every office's total as the rehearsal's report and the a
 test("the rehearsal's manifest is of version 2", () => assert.equal(openArchive(archive).m.version, 2));
 
 test("the archives of earlier releases are recounted as the audit does", () => {
-  const releases = join(import.meta.dirname, "../../internal/compat/testdata");
+  const releases = join(import.meta.dirname, "../../internal/lab/compat/testdata");
   const archives = readdirSync(releases).map((release) => join(releases, release, "archive")).filter((dir) => existsSync(dir));
   assert(archives.some((dir) => openArchive(dir).m.version === 1));
   for (const dir of archives) {

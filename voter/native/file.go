@@ -11,7 +11,7 @@ import (
 	"github.com/gofrs/flock"
 	"github.com/google/renameio/v2"
 
-	"referendum/internal/durable"
+	"referendum/internal/base/durable"
 	"referendum/voter"
 )
 

@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"referendum/internal/must"
+	"referendum/internal/base/must"
 	"referendum/voter/native"
 )
 

@@ -10,8 +10,8 @@ import (
 	"net/http"
 
 	"referendum/federation"
-	"referendum/internal/ohttp"
-	"referendum/internal/transport"
+	"referendum/internal/server/ohttp"
+	"referendum/internal/server/transport"
 	"referendum/protocol"
 	"referendum/voter"
 )

@@ -2,7 +2,7 @@
 package votertest
 
 import (
-	"referendum/internal/must"
+	"referendum/internal/base/must"
 	"referendum/voter"
 )
 

@@ -1,0 +1,176 @@
+package compat
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"referendum/audit"
+	"referendum/federation"
+	"referendum/internal/base/must"
+	"referendum/internal/officials/setup"
+	"referendum/protocol"
+	"referendum/record"
+	"referendum/voter"
+	"referendum/voter/native"
+)
+
+func TestEveryReleaseStillOpens(t *testing.T) {
+	manifests := must.Get(filepath.Glob("testdata/*/manifest"))
+	if len(manifests) == 0 {
+		t.Fatal("testdata holds no set")
+	}
+	for _, manifest := range manifests {
+		set := filepath.Dir(manifest)
+		t.Run(filepath.Base(set), func(t *testing.T) { checkSet(t, set) })
+	}
+}
+
+// checkSet gives each check a copy of its own, since most of them write.
+func checkSet(t *testing.T, set string) {
+	for _, check := range []struct {
+		name string
+		run  func(*vote)
+	}{
+		{"officials' files", (*vote).checkOfficialsFiles},
+		{"archive", func(v *vote) { v.auditArchive() }},
+		{"voter's files", (*vote).checkVotersFiles},
+		{"replicas", (*vote).finishVote},
+		{"replicas from their logs alone", func(v *vote) {
+			for _, cache := range must.Get(filepath.Glob(v.path("*", "replica-?", "data", "effects"))) {
+				must.Do(os.Remove(cache))
+			}
+			v.finishVote()
+		}},
+	} {
+		t.Run(check.name, func(t *testing.T) {
+			dir := t.TempDir()
+			must.Do(os.CopyFS(dir, os.DirFS(set)))
+			check.run(openVote(t, dir))
+		})
+	}
+}
+
+func (v *vote) checkOfficialsFiles() {
+	organiser := must.Get(setup.ReadKey(v.path("organiser.key")))
+	must.Get(setup.Freeze(v.path("plan.toml"), v.path("entries"), organiser, v.path("again")))
+	if !bytes.Equal(v.read("again"), v.read("manifest")) {
+		v.t.Error("the plan, the entries and the organiser's key give another manifest")
+	}
+	for index, office := range v.m.Offices {
+		must.Do(setup.CheckEntry(v.m, must.Get(setup.ReadEntry(v.path("entries", office.ID+".json")))))
+		for i := range office.Replicas {
+			id := must.Get(v.m.CheckSecrets(must.Get(setup.ReadSecrets(v.secretsFile(office.ID, i)))))
+			if id != (federation.ReplicaID{Office: index, Replica: i}) {
+				v.t.Errorf("the secrets of %s/%d are those of %s", office.ID, i, v.m.ReplicaName(id))
+			}
+		}
+		if office.Municipal() {
+			must.Do(v.m.CheckRoll(index, must.Get(setup.ReadRoll(v.path(office.ID, "voters", "roll")))))
+			must.Do(v.m.CheckRoll(index, must.Get(federation.NewRoll(federation.PublicKeys(v.credentials(office.ID))))))
+		}
+	}
+	if !slices.Contains(v.m.Offices[v.m.Top].Officials, must.Get(setup.ReadPublicKey(v.path("chair.pub")))) {
+		v.t.Error("the chair is no official")
+	}
+	if !v.signIsleFailed(park, v.path("isle.declaration"), "clerk").Complete() {
+		v.t.Error("the chair's signature is not in the declaration")
+	}
+}
+
+// auditArchive returns the seals of rail.
+func (v *vote) auditArchive() []*record.SignedSeal {
+	want := countedWithout
+	if v.deposited() {
+		want = countedWith
+	}
+	return v.audit(must.Get(audit.OpenArchive(v.path("archive"))), rail, want)
+}
+
+// deposited reports whether the unfinished voter left its ballots with a relay, as
+// voters do from release 0.3.0 on.
+func (v *vote) deposited() bool {
+	return len(must.Get(voter.ParseWallet(v.read("unfinished.wallet"))).Tokens[rail].Deposit) > 0
+}
+
+func (v *vote) audit(source audit.Source, referendum int, want []uint64) []*record.SignedSeal {
+	report := must.Get(audit.Run(v.ctx, source, audit.Options{Referenda: []int{referendum}}))
+	seals := report.Proven()
+	if len(report.Findings) > 0 || len(seals) != len(running) || report.Batches != 2 || report.Blames != 1 {
+		v.t.Fatalf("the audit gave %+v", report)
+	}
+	total := seals[slices.IndexFunc(seals, func(s *record.SignedSeal) bool { return s.Office == v.m.Top })]
+	if !slices.Equal(total.Counts, want) || total.Missing() != residentsPerTown {
+		v.t.Errorf("the total is %v with %d voters missing, want %v and %d", total.Counts, total.Missing(), want, residentsPerTown)
+	}
+	return seals
+}
+
+func (v *vote) checkVotersFiles() {
+	proof := must.Get(record.ParseProof(v.read("rail.proof")))
+	if found := must.Get(voter.CheckProof(v.m, proof, nil)); found.Standing != voter.Counted {
+		v.t.Errorf("the proof shows %+v", found)
+	}
+	receipts := must.Get(voter.OpenReceipts(v.m, v.read("finished.receipts")))
+	config := v.config("NORTH", finishedVoter)
+	tokens := must.Get(config.OpenWallet(v.read("finished.wallet"))).Tokens
+	if len(receipts) != 2 || len(tokens) != 2 || receipts[rail].Cast.Ballot != proof.Ballot {
+		v.t.Fatalf("the receipts are %+v, the tokens %+v, and the proof is of %+v", receipts, tokens, proof.Ballot)
+	}
+	for i, token := range tokens {
+		if ballot := receipts[i].Cast.Ballot; token.Choice != yes || token.Key.Public() != ballot.Token || token.Receipt.Cast != receipts[i].Cast {
+			v.t.Errorf("the wallet's token %d is not that of the receipt %+v", i, ballot)
+		}
+	}
+	if len(must.Get(voter.ParseWallet(v.read("unfinished.wallet"))).Member) == 0 {
+		v.t.Error("the unfinished wallet holds no run")
+	}
+}
+
+// finishVote starts the replicas from their disks, and takes the vote to its end.
+func (v *vote) finishVote() {
+	v.start(v.m.Referenda[rail].Closes.Add(time.Hour))
+	for _, stored := range v.auditArchive() {
+		if seal := must.Get(v.client.WaitSeal(v.ctx, stored.Office, rail)); seal.Hash != stored.Hash {
+			v.t.Errorf("the seal is now\n%s\nand was\n%s", seal.Text(v.m), stored.Text(v.m))
+		}
+	}
+	v.checkNoSecondToken()
+	late := v.resume()
+	v.closeAndSeal(park)
+	v.audit(v.client, park, countedWith)
+	for _, receipt := range append(must.Get(voter.OpenReceipts(v.m, v.read("finished.receipts"))), late) {
+		if found := must.Get(voter.Verify(v.ctx, v.m, receipt, v.transport(), nil)); found.Standing != voter.Counted {
+			v.t.Errorf("the receipt of %+v leads to %+v", receipt.Cast.Ballot, found)
+		}
+	}
+}
+
+func (v *vote) checkNoSecondToken() {
+	config := v.config("NORTH", finishedVoter)
+	config.Choices[park] = no
+	result := must.Get(voter.Vote(v.ctx, config, v.transport(), new(voter.Memory), nil))[0]
+	if refusal, _ := errors.AsType[protocol.Refusal](result.Err); refusal.Code != protocol.Served {
+		v.t.Errorf("a voter who came again without a wallet got %+v", result)
+	}
+}
+
+// resume returns the receipt for park. The ballot for rail comes too late, unless
+// it was deposited. Then both receipts come by way of the spare in the log.
+func (v *vote) resume() *record.Receipt {
+	want := voter.NotSaved
+	if v.deposited() {
+		want = voter.Saved
+	}
+	wallet := must.Get(native.OpenFile(v.path("unfinished.wallet")))
+	defer wallet.Close()
+	results := must.Get(voter.Vote(v.ctx, v.config("NORTH", unfinishedVoter), v.transport(), wallet, nil))
+	if len(results) != 2 || results[rail].State != want || results[park].State != voter.Saved {
+		v.t.Fatalf("the unfinished wallet gave %+v", results)
+	}
+	return results[park].Receipt
+}

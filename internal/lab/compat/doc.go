@@ -1,0 +1,14 @@
+// Package compat holds the files that each release wrote, and tests that
+// today's code still reads them. It has no code outside its tests.
+//
+// testdata/VERSION is one small vote, stopped between its two closes: the
+// officials' files, nine replicas' directories, two wallets, receipts, a proof
+// and an archive. Its keys were drawn for it alone, and protect nothing.
+//
+// A set is never changed. A new release adds its own beside the others:
+//
+//	go test ./internal/lab/compat -run TestKeep -release 0.3.0
+//
+// If a test fails on an earlier set, a format has changed. Give the new format
+// a new version, go on reading the old one, and say so in CHANGELOG.md.
+package compat

@@ -1,0 +1,146 @@
+// Package livetest runs a small federation as real processes, for the tests of
+// voters' programs. A test closes the vote when it is ready to, by moving the
+// replicas' clocks, so that no test races a deadline.
+package livetest
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"encoding/pem"
+	"fmt"
+	"io"
+	"net"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"referendum/federation"
+	"referendum/federation/federationtest"
+	"referendum/internal/base/must"
+	"referendum/internal/officials/setup"
+	"referendum/voter"
+	"referendum/voter/native"
+)
+
+const (
+	// Home is the office at which everybody votes. It has one sibling, and a parent.
+	Home = 0
+	// Batch is how many voters start a batch. Five can drop out of it.
+	Batch = 25
+
+	electorate = 5000
+	voting     = 12 * time.Hour
+)
+
+// A Federation is nine running replicas.
+type Federation struct {
+	*federationtest.Federation
+	ManifestFile string
+	// Certificate is the one that replicas show to browsers.
+	Certificate tls.Certificate
+
+	t      testing.TB
+	clocks []io.Writer
+	used   atomic.Int64 // credentials
+}
+
+// Start starts a federation whose referenda are open, and stops it after the test.
+func Start(t testing.TB, referenda ...federation.DraftReferendum) *Federation {
+	dir, listeners := t.TempDir(), map[federation.ReplicaID]*net.TCPListener{}
+	spec := federationtest.Flat(electorate, 1)
+	spec.Mixing = federation.Mixing{Batch: Batch, Floor: federation.MinFloor, Patience: 5 * time.Second, LastCall: time.Minute}
+	opens := time.Now().Truncate(time.Hour)
+	for _, r := range referenda {
+		r.Opens, r.Closes = opens, opens.Add(voting)
+		spec.Referenda = append(spec.Referenda, r)
+	}
+	spec.Address = func(id federation.ReplicaID) string {
+		listeners[id] = must.Get(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+		return listeners[id].Addr().String()
+	}
+	f := &Federation{Federation: federationtest.New(spec), ManifestFile: filepath.Join(dir, "manifest"), t: t}
+	write(f.ManifestFile, f.Frozen)
+	o := options{CertFile: filepath.Join(dir, "cert"), KeyFile: filepath.Join(dir, "key")}
+	f.Certificate = writeCertificate(o.CertFile, o.KeyFile)
+	for id, listener := range listeners {
+		o.Dir = filepath.Join(dir, fmt.Sprint(id.Office, "-", id.Replica))
+		must.Get(setup.Write(o.Dir, setup.Contents{Manifest: f.Manifest, Secrets: f.Secrets[id.Office][id.Replica], Roll: f.Rolls[id.Office]}))
+		f.start(o, listener)
+	}
+	return f
+}
+
+func (f *Federation) start(o options, listener *net.TCPListener) {
+	defer listener.Close()
+	socket := must.Get(listener.File())
+	defer socket.Close()
+	child := exec.Command(must.Get(os.Executable()))
+	child.Env = append(os.Environ(), optionsVariable+"="+string(must.Get(json.Marshal(o))))
+	child.ExtraFiles, child.Stderr = []*os.File{socket}, os.Stderr
+	stdin := must.Get(child.StdinPipe())
+	if err := child.Start(); err != nil {
+		f.t.Fatal(err)
+	}
+	f.clocks = append(f.clocks, stdin)
+	f.t.Cleanup(func() {
+		stdin.Close()
+		if err := child.Wait(); err != nil {
+			f.t.Errorf("replica %s: %v", filepath.Base(o.Dir), err)
+		}
+	})
+}
+
+// writeCertificate borrows the certificate that package httptest has for 127.0.0.1.
+func writeCertificate(certFile, keyFile string) tls.Certificate {
+	lender := httptest.NewTLSServer(nil)
+	defer lender.Close()
+	certificate := lender.TLS.Certificates[0]
+	write(certFile, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate.Certificate[0]}))
+	write(keyFile, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: must.Get(x509.MarshalPKCS8PrivateKey(certificate.PrivateKey))}))
+	return certificate
+}
+
+// CloseVote moves every replica's clock past the close.
+func (f *Federation) CloseVote() {
+	for _, clock := range f.clocks {
+		must.Get(fmt.Fprintln(clock, voting))
+	}
+}
+
+// Resident returns a credential of Home that nobody has used yet.
+func (f *Federation) Resident() federation.Credential { return f.Credentials[Home][f.used.Add(1)] }
+
+// KeepNeighbours keeps one voter too few for a full batch waiting at Home, until
+// stop is called. Each votes for the first option of the first referendum.
+func (f *Federation) KeepNeighbours() (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var neighbours sync.WaitGroup
+	for range Batch - 1 {
+		neighbours.Go(func() {
+			for ctx.Err() == nil {
+				config := must.Get(voter.NewConfig(f.Manifest, f.Resident()))
+				config.Choices[0] = 0
+				results, err := voter.Vote(ctx, config, native.Transport{Manifest: f.Manifest}, new(voter.Memory), nil)
+				if ctx.Err() == nil && (err != nil || results[0].State != voter.Saved) {
+					f.t.Errorf("a neighbour could not vote: %v, %v", results, err)
+					return
+				}
+			}
+		})
+	}
+	stop = func() {
+		cancel()
+		neighbours.Wait()
+	}
+	f.t.Cleanup(stop)
+	return stop
+}
+
+func write(path string, content []byte) { must.Do(os.WriteFile(path, content, 0o600)) }

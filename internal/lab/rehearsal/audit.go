@@ -1,0 +1,173 @@
+package rehearsal
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"referendum/audit"
+	"referendum/internal/lab/rehearsal/check"
+	"referendum/internal/lab/rehearsal/figures"
+	"referendum/internal/lab/rehearsal/report"
+	"referendum/record"
+)
+
+// lastLook bounds an audit that nothing depends on: that of offices recorded as
+// failed, or of a run that has had its time.
+const lastLook = 20 * time.Second
+
+// audit recounts this machine's share, which is what the report measures. Then
+// it reads the other logs that its voters' receipts must be held against.
+func (r *run) audit(inTime, ctx context.Context) *check.Logs {
+	r.say("Auditing.")
+	var share, visited, failed []int
+	for office := range r.Manifest.Offices {
+		switch {
+		case !r.Plan.Visits(r.Machine, office):
+		case r.owesNothing(office):
+			failed = append(failed, office)
+		case r.Plan.Auditor(office) == r.Machine:
+			share = append(share, office)
+		default:
+			visited = append(visited, office)
+		}
+	}
+	logs := check.NewLogs()
+	if inTime.Err() != nil {
+		failed = slices.Concat(share, visited, failed)
+	} else {
+		work := r.auditFully(inTime, share, logs)
+		r.update(func(p *report.Partial) { p.Audit = work })
+		r.auditFully(inTime, visited, logs)
+	}
+	ctx, cancel := context.WithTimeout(ctx, lastLook)
+	defer cancel()
+	_, _, _ = r.auditOnce(ctx, failed, logs) // what they do not show is no fault
+	return logs
+}
+
+// archive downloads the public data while the replicas are still up.
+func (r *run) archive(ctx context.Context) {
+	if r.options.Archive == "" {
+		return
+	}
+	r.say("Archiving.")
+	found, err := audit.Download(ctx, r.client, r.options.Archive, audit.Options{})
+	if err == nil && len(found.Findings) > 0 {
+		err = errors.New(found.Findings[0].String())
+	}
+	if err != nil {
+		r.problem(fmt.Errorf("the archive is not whole: %w", err))
+	}
+}
+
+// owesNothing reports whether no total counts an office.
+func (r *run) owesNothing(office int) bool {
+	return !slices.ContainsFunc(r.Manifest.Offices[office].Referenda, func(referendum int) bool { return r.owes(office, referendum) })
+}
+
+func (r *run) owes(office, referendum int) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	total := r.totals[referendum]
+	return total != nil && !leftOut(r.Manifest, total, office)
+}
+
+// auditFully audits offices until none is left whose data could not be had.
+func (r *run) auditFully(ctx context.Context, offices []int, logs *check.Logs) report.AuditWork {
+	var work report.AuditWork
+	began := time.Now()
+	for len(offices) > 0 {
+		found, missing, err := r.auditOnce(ctx, offices, logs)
+		if err == nil {
+			work.Bytes, work.CPU, offices = work.Bytes+found.Bytes, work.CPU+found.CPU, missing
+			for _, seal := range found.Seals {
+				if r.Manifest.Offices[seal.Office].Municipal() && !slices.Contains(missing, seal.Office) {
+					work.Ballots += int64(seal.Ballots())
+				}
+			}
+		}
+		if len(offices) > 0 && !r.Clock.Await(ctx.Done(), r.Clock.Now()+retryPause) {
+			r.problem(fmt.Errorf("%d offices, %s among them, could not be audited in time", len(offices), r.Manifest.Offices[offices[0]].ID))
+			break
+		}
+	}
+	work.Elapsed = time.Since(began)
+	return work
+}
+
+// auditOnce returns the offices that owe data which could not be had.
+func (r *run) auditOnce(ctx context.Context, offices []int, logs *check.Logs) (found *audit.Report, missing []int, err error) {
+	chosen := func(office int) bool { return slices.Contains(offices, office) }
+	if found, err = audit.Run(ctx, r.client, audit.Options{Offices: chosen, Batch: logs.Add}); err != nil {
+		return nil, nil, err
+	}
+	for _, seal := range found.Seals {
+		r.sighted(seal)
+		r.audited[check.Place{Office: seal.Office, Referendum: seal.Referendum}] = seal
+	}
+	for _, finding := range found.Findings {
+		office, _ := r.Manifest.OfficeIndex(finding.Office)
+		referendum, named := r.Manifest.ReferendumIndex(finding.Referendum)
+		if finding.Kind <= audit.Altered {
+			r.violation("the audit: " + finding.String())
+		} else if (!named || r.owes(office, referendum)) && !slices.Contains(missing, office) {
+			missing = append(missing, office)
+		}
+	}
+	return found, missing, nil
+}
+
+// conclude checks and counts all that this machine's voters saw.
+func (r *run) conclude(logs *check.Logs) *report.Partial {
+	p := r.partial
+	circumstances := figures.Circumstances{Peak: r.Scenario.Peak(), Faults: r.faults}
+	for office, stories := range r.stories {
+		circumstances.Failed = r.writtenOff(office)
+		queue := figures.NewQueue()
+		for _, story := range stories {
+			p.Tally.AddStory(story, circumstances, queue)
+		}
+		if r.Plan.Shared(office) {
+			p.Queues[office] = queue
+		} else {
+			p.Tally.AddQueue(r.Scenario.Mixing, queue)
+		}
+	}
+	for office, arrivals := range r.Plan.Schedule {
+		if len(arrivals) > 0 && r.Plan.Auditor(office) == r.Machine && !r.writtenOff(office) {
+			p.Tally.AddIdealFill(r.Scenario, office, arrivals)
+		}
+	}
+	for at, seal := range r.audited {
+		if r.Plan.Auditor(at.Office) == r.Machine {
+			r.addTotal(at, seal, logs)
+		}
+	}
+	broken, recount := check.Voters(r.Scenario, r.witnesses, logs, func(at check.Place) bool { return r.audited[at] != nil })
+
+	// A replica may still crash, and so add to the problems: return a copy.
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	final := *p
+	final.Manifest, final.Machine, final.Machines, final.Recount = r.Manifest.Hash, r.Machine, len(r.Plan.Hosts), recount
+	final.Violations, final.Problems = report.Shorten(slices.Concat(p.Violations, broken)), report.Shorten(slices.Clone(p.Problems))
+	final.Whole = len(p.Problems) == 0
+	return &final
+}
+
+func (r *run) addTotal(at check.Place, seal *record.SignedSeal, logs *check.Logs) {
+	p := r.partial
+	p.Totals[at], p.Came[at.Office] = check.TotalOf(seal.Seal), 0
+	for _, arrival := range r.Plan.Schedule[at.Office] {
+		if arrival.Resident < r.Scenario.Offices[at.Office].Electorate {
+			p.Came[at.Office]++
+		}
+	}
+	ballots, unanimous := logs.Unanimity(at)
+	p.Tally.Counts[figures.Logged] += int64(ballots)
+	p.Tally.Counts[figures.Unanimous] += int64(unanimous)
+	r.violation(check.Batches(r.Scenario, logs, at)...)
+}

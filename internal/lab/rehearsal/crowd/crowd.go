@@ -1,0 +1,64 @@
+// Package crowd simulates voters. Each is the real client, with real
+// cryptography and TLS, behind a network path of its own. The voters of one
+// process share a [sig.Memo], which changes no byte that they send.
+package crowd
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+
+	"referendum/federation"
+	"referendum/internal/lab/rehearsal/history"
+	"referendum/internal/lab/rehearsal/plan"
+	"referendum/internal/lab/rehearsal/scenario"
+	"referendum/sig"
+)
+
+// memoCapacity holds the checks of some seconds of a process's voters.
+const memoCapacity = 1 << 17
+
+// A Crowd is the voters of one process.
+type Crowd struct {
+	scenario *scenario.Scenario
+	manifest *federation.Manifest
+	clock    history.Clock
+	history  *history.Writer
+	memo     *sig.Memo
+}
+
+// New returns a Crowd that writes what its voters see to a history.
+func New(s *scenario.Scenario, m *federation.Manifest, clock history.Clock, to *history.Writer) *Crowd {
+	return &Crowd{scenario: s, manifest: m, clock: clock, history: to, memo: sig.NewMemo(memoCapacity)}
+}
+
+// Run starts each voter at their time, however slow the system is, and returns
+// when all have finished. Once ctx ends, the rest are recorded as abandoned.
+func (c *Crowd) Run(ctx context.Context, parties []plan.Party) {
+	type comer struct {
+		office int
+		scenario.Arrival
+	}
+	var comers []comer
+	for _, party := range parties {
+		for _, arrival := range party.Arrivals {
+			comers = append(comers, comer{party.Office, arrival})
+		}
+	}
+	slices.SortFunc(comers, func(a, b comer) int { return cmp.Compare(a.At, b.At) })
+	var visits sync.WaitGroup
+	for _, next := range comers {
+		c.clock.Await(ctx.Done(), next.At)
+		visits.Go(func() { c.Visit(ctx, next.office, next.Arrival) })
+	}
+	visits.Wait()
+}
+
+// noteOutcome records an outcome that a voter has received, unless another has.
+func (c *Crowd) noteOutcome(office int, signed []byte) {
+	sig.Remember(c.memo, sig.Hash(c.manifest.Hash, "outcome seen", signed), func() bool {
+		c.history.Write(history.Record{Outcome: &history.Outcome{At: c.clock.Now(), Office: office, Signed: signed}})
+		return true
+	})
+}

@@ -1,0 +1,178 @@
+package crowd
+
+import (
+	"bytes"
+	"errors"
+	"net"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"referendum/internal/server/transport"
+)
+
+// bytesInFlight is the most that a line holds on their way in. More are only
+// read later.
+const bytesInFlight = 1 << 20
+
+// A line is a connection to a server that is far away. It delivers everything, in
+// order, half a round trip after it was sent. Only the voter's first packet passes
+// at once, since the dial has waited for it.
+//
+// It has no goroutine. Whoever reads it also takes in what comes meanwhile, so a
+// reader who is busy elsewhere can only make the way longer.
+type line struct {
+	transport.Prompt
+	delay time.Duration
+	bytes *atomic.Int64
+
+	// These are the reader's.
+	incoming []packet
+	held     int // bytes in incoming
+
+	mu       sync.Mutex
+	begun    bool
+	outgoing []packet
+	sender   *time.Timer // set for the first of outgoing
+	wakeAt   time.Time   // the reader's deadline
+	closed   bool
+}
+
+// A packet is some bytes on their way, and with an error it is the last.
+type packet struct {
+	data []byte
+	err  error
+	due  time.Time
+}
+
+func newLine(near transport.Prompt, roundTrip time.Duration, bytes *atomic.Int64) *line {
+	return &line{Prompt: near, delay: roundTrip / 2, bytes: bytes}
+}
+
+func (l *line) Read(p []byte) (int, error) {
+	for len(l.incoming) == 0 || time.Now().Before(l.incoming[0].due) {
+		var due time.Time
+		if len(l.incoming) > 0 {
+			due = l.incoming[0].due
+		}
+		if !l.listen(p, due) {
+			return 0, net.ErrClosed
+		}
+	}
+	return l.take(p)
+}
+
+// listen waits for one packet, but not past until unless that is zero. It
+// reports false if the line is closed.
+func (l *line) listen(space []byte, until time.Time) bool {
+	if !l.setWake(until) {
+		return false
+	}
+	if n := len(l.incoming); n > 0 && l.incoming[n-1].err != nil || l.held >= bytesInFlight {
+		time.Sleep(time.Until(until))
+		return true
+	}
+	n, err := l.Prompt.Read(space)
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		return true
+	}
+	l.bytes.Add(int64(n))
+	l.incoming, l.held = append(l.incoming, packet{bytes.Clone(space[:n]), err, time.Now().Add(l.delay)}), l.held+n
+	return true
+}
+
+func (l *line) setWake(at time.Time) (open bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.closed && !at.Equal(l.wakeAt) {
+		l.wakeAt = at
+		_ = l.SetReadDeadline(at) // the read meets the same error
+	}
+	return !l.closed
+}
+
+// take reads from the first packet. An error stays, for every later Read.
+func (l *line) take(p []byte) (int, error) {
+	first := &l.incoming[0]
+	n := copy(p, first.data)
+	if first.data, l.held = first.data[n:], l.held-n; n == 0 {
+		return 0, first.err
+	}
+	if len(first.data) == 0 && first.err == nil {
+		l.incoming = slices.Delete(l.incoming, 0, 1)
+	}
+	return n, nil
+}
+
+func (l *line) Write(p []byte) (int, error) {
+	l.Post(p)
+	return len(p), nil
+}
+
+func (l *line) Post(p []byte) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.closed {
+		l.send(packet{data: p})
+	}
+}
+
+// Close ends reading now, and the connection when the server would learn of it.
+func (l *line) Close() error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.closed {
+		return net.ErrClosed
+	}
+	l.closed = true
+	err := l.SetReadDeadline(time.Unix(1, 0))
+	l.send(packet{err: net.ErrClosed})
+	return err
+}
+
+func (l *line) send(p packet) {
+	if !l.begun || l.delay == 0 {
+		l.begun = true
+		l.pass(p)
+		return
+	}
+	p.data, p.due = bytes.Clone(p.data), time.Now().Add(l.delay)
+	switch l.outgoing = append(l.outgoing, p); {
+	case l.sender == nil:
+		l.sender = time.AfterFunc(l.delay, l.deliver)
+	case len(l.outgoing) == 1:
+		l.sender.Reset(l.delay)
+	}
+}
+
+// deliver passes on all that has come the whole way.
+func (l *line) deliver() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for len(l.outgoing) > 0 {
+		if wait := time.Until(l.outgoing[0].due); wait > 0 {
+			l.sender.Reset(wait)
+			return
+		}
+		next := l.outgoing[0]
+		l.outgoing = slices.Delete(l.outgoing, 0, 1)
+		if len(l.outgoing) > 0 && l.outgoing[0].err != nil && time.Until(l.outgoing[0].due) <= 0 {
+			next.err, l.outgoing = l.outgoing[0].err, nil
+		}
+		l.pass(next)
+	}
+}
+
+func (l *line) pass(p packet) {
+	if l.bytes.Add(int64(len(p.data))); p.err == nil {
+		l.Prompt.Post(p.data)
+		return
+	}
+	// As from a real voter, the last bytes and the close leave together.
+	if len(p.data) > 0 {
+		_, _ = l.Prompt.Write(p.data) // nobody is left to tell
+	}
+	_ = l.Prompt.Close()
+}

@@ -1,0 +1,92 @@
+package crowd
+
+import (
+	"errors"
+	"io"
+	"net"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"referendum/internal/base/must"
+	"referendum/internal/server/transport"
+)
+
+const roundTrip = 200 * time.Millisecond
+
+// openLine returns both ends of a line whose handshakes are over.
+func openLine(t *testing.T) (voter *line, server net.Conn) {
+	near, server := net.Pipe()
+	voter, began := newLine(transport.Promptly(near), roundTrip, new(atomic.Int64)), time.Now()
+	t.Cleanup(func() {
+		_, _ = voter.Close(), server.Close()
+		time.Sleep(roundTrip)
+	})
+	go func() { must.Get(io.CopyN(server, server, 5)) }()
+	voter.Post([]byte("hello"))
+	expect(t, voter, "hello", began, roundTrip/2) // the dial has waited for the other half
+	return voter, server
+}
+
+func expect(t *testing.T, from io.Reader, want string, since time.Time, after time.Duration) {
+	t.Helper()
+	got := make([]byte, len(want))
+	if _, err := io.ReadFull(from, got); err != nil || string(got) != want || time.Since(since) != after {
+		t.Errorf("got %q, %v after %v; want %q after %v", got, err, time.Since(since), want, after)
+	}
+}
+
+func TestEveryExchangeTakesOneRoundTrip(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		voter, server := openLine(t)
+		began, gap := time.Now(), roundTrip/8
+		go func() { _, _ = io.Copy(server, server) }()
+		go func() {
+			for _, part := range []string{"a", "b", "c"} {
+				voter.Post([]byte(part))
+				voter.Post([]byte(part))
+				time.Sleep(gap)
+			}
+		}()
+		for i, want := range []string{"aa", "bb", "cc"} {
+			expect(t, voter, want, began, roundTrip+time.Duration(i)*gap)
+		}
+		if got := voter.bytes.Load(); got != 2*int64(len("helloaabbcc")) {
+			t.Errorf("counted %d bytes", got)
+		}
+	})
+}
+
+func TestWhatIsSentBeforeACloseStillArrives(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		voter, server := openLine(t)
+		began := time.Now()
+		go func() {
+			voter.Post([]byte("vector"))
+			must.Do(voter.Close())
+		}()
+		if _, err := voter.Read(make([]byte, 1)); !errors.Is(err, net.ErrClosed) || time.Since(began) != 0 {
+			t.Errorf("the voter's Read gave %v after %v", err, time.Since(began))
+		}
+		if got, err := io.ReadAll(server); err != nil || string(got) != "vector" || time.Since(began) != roundTrip/2 {
+			t.Errorf("the server had %q, %v after %v", got, err, time.Since(began))
+		}
+	})
+}
+
+func TestAServersCloseTakesAsLongAsItsLastWords(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		voter, server := openLine(t)
+		began := time.Now()
+		go func() {
+			must.Get(server.Write([]byte("refusal")))
+			time.Sleep(roundTrip / 4)
+			must.Do(server.Close())
+		}()
+		expect(t, voter, "refusal", began, roundTrip/2)
+		if _, err := voter.Read(make([]byte, 1)); err == nil || time.Since(began) != roundTrip*3/4 {
+			t.Errorf("the end was %v after %v", err, time.Since(began))
+		}
+	})
+}

@@ -1,0 +1,125 @@
+package crowd
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"referendum/federation"
+	"referendum/internal/lab/rehearsal/history"
+	"referendum/internal/lab/rehearsal/scenario"
+	"referendum/protocol"
+	"referendum/shuffle"
+	"referendum/voter"
+)
+
+// overhear keeps what the history needs of a frame, and the client does not tell.
+func (l *life) overhear(kind protocol.Kind, body []byte) {
+	if kind == protocol.KindOutcome {
+		l.noteOutcome(l.config.Office, body)
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch kind {
+	case protocol.KindRefusal:
+		l.refusals = append(l.refusals, body)
+	case protocol.KindInvitation:
+		header, _ := shuffle.InvitationHeader(body) // the client will refuse a bad one
+		l.invitedAt, l.rosterSize = l.clock.Now(), header.Size
+	}
+}
+
+// report turns the client's progress into the history's events.
+func (l *life) report(p voter.Progress) {
+	if l.vanished != "" && p.Stage != voter.Invited {
+		return // the client only thinks that it sent something
+	}
+	if e, kept := l.eventOf(p); kept {
+		l.note(e)
+	}
+	switch {
+	case p.Stage == voter.Mixing && l.Kind == scenario.DoubleCast && !l.twin:
+		l.castAgain(l.outer)
+	case l.twin && (p.Stage == voter.LeftOut || p.Stage == voter.Voided):
+		l.end() // the first device joins again, and starts another twin
+	case (p.Stage == voter.Deposited || p.Stage == voter.Cast) && !slices.Contains(l.ballots, *p.Ballot):
+		l.ballots = append(l.ballots, *p.Ballot)
+	}
+}
+
+// noteLeaks looks for each ballot's token in all that the device has sent by name,
+// whether before that ballot or after it.
+func (d *device) noteLeaks() {
+	for _, ballot := range d.ballots {
+		if slices.ContainsFunc(d.named, func(frame []byte) bool { return bytes.Contains(frame, ballot.Token[:]) }) {
+			d.note(history.Event{What: history.Leaked, Ballot: ballot.Append(nil)})
+		}
+	}
+}
+
+func (l *life) eventOf(p voter.Progress) (e history.Event, kept bool) {
+	switch p.Stage {
+	case voter.Joined:
+		e = history.Event{What: history.Joined, Server: serverOf(p.Replica)}
+	case voter.Invited:
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		e = history.Event{What: history.Invited, At: l.invitedAt, Run: p.Run[:], Count: l.rosterSize, Referenda: p.Referenda}
+	case voter.Mixing:
+		e = history.Event{What: history.Mixing, Run: p.Run[:]}
+	case voter.Resumed:
+		e = history.Event{What: history.Resumed, Run: p.Run[:]}
+	case voter.Issued:
+		e = history.Event{What: history.Issued, Run: p.Run[:], Count: p.Count, Referenda: p.Referenda}
+	case voter.Cast:
+		e = history.Event{What: history.Cast, Ballot: p.Ballot.Append(nil)}
+	case voter.Deposited:
+		e = history.Event{What: history.Cast, Ballot: p.Ballot.Append(nil), Server: serverOf(p.Replica), Detail: history.Deposit}
+	case voter.Receipted:
+		e = history.Event{What: history.Receipted, Signed: p.Receipt.Encode()}
+	case voter.LeftOut:
+		e = history.Event{What: history.LeftOut, Run: p.Run[:]}
+	case voter.Voided:
+		e = history.Event{What: history.Voided, Run: p.Run[:]}
+		if p.Blame {
+			e.Detail = "blame"
+		}
+	case voter.Refused:
+		e = l.refusalEvent(p)
+	case voter.Withheld:
+		e = history.Event{What: history.Failed, Detail: p.Err.Error()}
+	case voter.Retrying:
+		e = history.Event{What: history.Retrying, Server: serverOf(p.Replica), Detail: p.Err.Error()}
+	}
+	return e, e.What != ""
+}
+
+func (l *life) refusalEvent(p voter.Progress) history.Event {
+	refusal, _ := errors.AsType[protocol.Refusal](p.Err)
+	e := history.Event{
+		What: history.Refused, Detail: history.RefusalName(refusal.Code), Final: !refusal.Code.Temporary(), Referenda: refusal.Referenda,
+	}
+	if p.Ballot != nil {
+		e.Ballot = p.Ballot.Append(nil)
+		return e
+	}
+	e.Signed = l.takeSigned(refusal)
+	return e
+}
+
+// takeSigned finds the frame behind a refusal. Frames are read ahead of the
+// client, and it passes over some, so neither the first nor the last will do.
+func (l *life) takeSigned(told protocol.Refusal) []byte {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for i, signed := range l.refusals {
+		refusal, err := protocol.CheckRefusal(l.config.Manifest, l.config.Office, signed, l.config.Memo)
+		if err == nil && refusal.Code == told.Code && refusal.Subject == told.Subject && slices.Equal(refusal.Referenda, told.Referenda) {
+			l.refusals = l.refusals[i+1:]
+			return signed
+		}
+	}
+	return nil
+}
+
+func serverOf(id federation.ReplicaID) *history.Server { return &history.Server{id.Office, id.Replica} }

@@ -1,0 +1,125 @@
+package crowd
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+
+	"referendum/internal/lab/rehearsal/history"
+	"referendum/internal/lab/rehearsal/plan"
+	"referendum/internal/lab/rehearsal/scenario"
+	"referendum/record"
+	"referendum/sig"
+	"referendum/voter"
+	"referendum/voter/votertest"
+)
+
+// A visit is one person, from their arrival until all their devices are done.
+type visit struct {
+	*Crowd
+	scenario.Voter
+	key     sig.PrivateKey
+	path    path
+	devices sync.WaitGroup
+
+	mu     sync.Mutex
+	record history.Voter
+}
+
+// Visit plays one person, from now on, and records what they saw.
+func (c *Crowd) Visit(ctx context.Context, office int, arrival scenario.Arrival) {
+	began, person := c.clock.Now(), c.scenario.Voter(office, arrival.Resident)
+	key := plan.Credential(c.manifest.Offices[office].ID, arrival.Resident).Key()
+	v := &visit{
+		Crowd: c, Voter: person, key: key,
+		path: path{manifest: c.manifest, roundTrip: person.RoundTrip, source: uint16(1 + rand.IntN(250))},
+		record: history.Voter{
+			Office: office, Resident: arrival.Resident, Credential: key.Public(), Kind: person.Kind, Choices: person.Choices,
+			Arrival: arrival.At, Began: began, RoundTripMS: float64(person.RoundTrip.Microseconds()) / 1000,
+		},
+	}
+	if person.Kind == scenario.DoubleRequest {
+		v.devices.Go(func() { v.newDevice(1).run(ctx) })
+	}
+	v.newDevice(0).run(ctx)
+	v.devices.Wait()
+	v.record.Ended, v.record.Bytes = c.clock.Now(), v.path.bytes.Load()
+	c.history.Write(history.Record{Voter: &v.record})
+}
+
+// A device is one of a voter's phones. Its wallet is all that it keeps from one
+// life to the next.
+type device struct {
+	*visit
+	number int
+	config voter.Config
+	whims  *rand.Rand
+	wallet []byte
+	// twin marks the device that casts another's tokens again. It never vanishes.
+	twin bool
+	// mayBalk says that the voter has not yet had the chance to vanish in place of a deposit.
+	mayBalk bool
+	named   [][]byte        // the frames sent by name
+	ballots []record.Ballot // deposited or cast
+}
+
+func (v *visit) newDevice(number int) *device {
+	return &device{
+		visit: v, number: number, whims: v.scenario.Whims(v.record.Office, v.record.Resident, number), mayBalk: true,
+		config: voter.Config{Manifest: v.manifest, Office: v.record.Office, Key: v.key, Choices: v.Choices, Memo: v.memo},
+	}
+}
+
+func (d *device) note(e history.Event) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	e.At, e.Device = cmp.Or(e.At, d.clock.Now()), d.number
+	d.record.Events = append(d.record.Events, e)
+}
+
+func (d *device) run(ctx context.Context) {
+	defer d.noteLeaks()
+	for {
+		l := newLife(ctx, d)
+		_, err := voter.Vote(l.ctx, d.config, l, l, l.report)
+		l.finish()
+		switch {
+		case l.vanished != "":
+			d.note(history.Event{What: history.Vanished, Detail: l.vanished})
+			if d.awaitReturn(ctx) {
+				d.note(history.Event{What: history.Returned})
+				continue
+			}
+		case ctx.Err() != nil && err != nil:
+			d.note(history.Event{What: history.Abandoned})
+		case err != nil && !errors.Is(err, context.Canceled):
+			d.note(history.Event{What: history.Failed, Detail: err.Error()})
+		}
+		return
+	}
+}
+
+// awaitReturn waits for a dropout to come back, and reports whether they do.
+// One whose time comes after the last close has nothing to come back for.
+func (d *device) awaitReturn(ctx context.Context) bool {
+	away := d.scenario.Voters.Return
+	if away == nil {
+		return false
+	}
+	at := d.clock.Now() + away[0] + d.whims.Float64()*(away[1]-away[0])
+	return at < d.scenario.LastClose() && d.clock.Await(ctx.Done(), at)
+}
+
+// castAgain starts a second device on a copy of the wallet, with every choice
+// changed. It follows the same run, and casts as soon as that is issued, since a
+// place takes only one deposit.
+func (d *device) castAgain(ctx context.Context) {
+	twin := d.newDevice(1)
+	twin.twin, twin.wallet, twin.config.Choices = true, votertest.Undecided(d.wallet), voter.Choices{}
+	for referendum, choice := range d.Choices {
+		twin.config.Choices[referendum] = (choice + 1) % len(d.manifest.Referenda[referendum].Options)
+	}
+	d.devices.Go(func() { twin.run(ctx) })
+}

@@ -1,0 +1,199 @@
+package figures
+
+import (
+	"crypto/sha256"
+	"maps"
+	"math"
+	"slices"
+
+	"referendum/federation"
+	"referendum/internal/lab/rehearsal/history"
+	"referendum/internal/lab/rehearsal/scenario"
+	"referendum/protocol"
+	"referendum/record"
+	"referendum/voter"
+)
+
+// A Story is one voter's events, boiled down to what the figures need.
+type Story struct {
+	office                int
+	kind                  scenario.Kind
+	arrival, began, ended float64
+	bytes                 int64
+	inTime                bool // they came by the last call of some referendum
+	// owed are the referenda that they still need a receipt in to have voted:
+	// those that were open to them in time, and any that they got a token for.
+	owed map[int]claim
+
+	stays    []Stay
+	runs     map[RunKey]Run
+	relays   []federation.ReplicaID
+	members  []int // of each token's batch
+	receipts []receipt
+	refusals []string
+	timedOut int
+
+	// The last time that each of these happened, but for firstInvited.
+	firstInvited, invited, mixing, issued, returned float64
+
+	vanished, away bool // ever, and at the end
+	blamed         bool
+
+	waiting bool    // the last stay is still going on
+	inRun   bool    // the last stay's run is, and they are answering
+	since   float64 // their arrival, or their return
+	late    bool    // they vanished after their last vector
+}
+
+// A claim is a voter's to a receipt in one referendum.
+type claim struct {
+	lastCall float64
+	cause    string // the last thing that went wrong
+}
+
+// The causes for which a voter is unserved, besides the name of a refusal.
+const (
+	droppedOut  = "dropped_out"
+	noAnswer    = "no_answer"
+	notOffered  = "not_in_batch" // their batch had no lane for the referendum
+	noReceipt   = "no_receipt"
+	withheld    = "withheld"
+	clientError = "client_error"
+)
+
+type receipt struct {
+	at     float64
+	bundle BundleKey
+	token  [32]byte
+	onTime bool
+}
+
+// Tell reads a voter's record.
+func Tell(s *scenario.Scenario, v *history.Voter) *Story {
+	story := &Story{
+		office: v.Office, kind: v.Kind, arrival: v.Arrival, began: v.Began, ended: v.Ended, bytes: v.Bytes,
+		runs: map[RunKey]Run{}, since: v.Arrival, owed: map[int]claim{},
+	}
+	story.addClaims(s, v)
+	story.startWaiting(v.Arrival)
+	for i := range v.Events {
+		story.followQueue(s, &v.Events[i])
+		story.followVote(s, v, &v.Events[i])
+	}
+	story.stopWaiting(v.Ended)
+	return story
+}
+
+// addClaims notes what is owed on arrival. Whoever comes before anything is
+// open is owed what opens first.
+func (story *Story) addClaims(s *scenario.Scenario, v *history.Voter) {
+	from := math.Inf(1)
+	for referendum := range v.Choices {
+		if v.Arrival <= s.LastCall(referendum) {
+			from = min(from, max(s.Referenda[referendum].Opens, v.Arrival))
+		}
+	}
+	for referendum := range v.Choices {
+		if v.Arrival <= s.LastCall(referendum) && s.Referenda[referendum].Opens <= from {
+			story.inTime, story.owed[referendum] = true, claim{s.LastCall(referendum), noAnswer}
+		}
+	}
+}
+
+// followVote keeps track of what the voter got.
+func (story *Story) followVote(s *scenario.Scenario, v *history.Voter, e *history.Event) {
+	switch e.What {
+	case history.Dialled:
+		story.relays = append(story.relays, federation.ReplicaID{Office: e.Server[0], Replica: e.Server[1]})
+	case history.Mixing:
+		story.mixing, story.late = e.At, false
+	case history.Issued:
+		story.addTokens(s, v, e)
+	case history.Receipted:
+		story.addReceipt(e)
+	case history.Refused:
+		story.refusals = append(story.refusals, e.Detail)
+		story.setBack(e.Detail, e.Referenda)
+		story.blamed = story.blamed || e.IsRefusal(protocol.Blamed)
+	case history.Failed:
+		if e.Detail == voter.ErrWithheld.Error() {
+			story.setBack(withheld, nil)
+		} else {
+			story.setBack(clientError, nil)
+		}
+	case history.Vanished:
+		story.vanished, story.away, story.late = true, true, true
+	case history.Returned:
+		story.returned, story.away = e.At, false
+	}
+}
+
+// setBack records what went wrong in some referenda, or in all if none is named.
+// A stranded voter stays so, though the office says "closed" if they ask again.
+func (story *Story) setBack(cause string, referenda []int) {
+	for referendum, owed := range story.owed {
+		named := len(referenda) == 0 || slices.Contains(referenda, referendum)
+		if named && owed.cause != history.RefusalName(protocol.Stranded) {
+			story.owed[referendum] = claim{owed.lastCall, cause}
+		}
+	}
+}
+
+func (story *Story) addTokens(s *scenario.Scenario, v *history.Voter, e *history.Event) {
+	if story.issued > 0 {
+		return // the same tokens, seen again or by a second device
+	}
+	story.issued = e.At
+	for referendum, owed := range story.owed {
+		if !turnedAway(owed.cause) {
+			story.owed[referendum] = claim{owed.lastCall, notOffered}
+		}
+	}
+	for _, referendum := range e.Referenda {
+		story.members = append(story.members, e.Count)
+		if _, chosen := v.Choices[referendum]; chosen {
+			story.owed[referendum] = claim{s.LastCall(referendum), noReceipt}
+		}
+	}
+}
+
+func (story *Story) addReceipt(e *history.Event) {
+	signed, err := record.ParseReceipt(e.Signed)
+	if err != nil {
+		return // package check reports it
+	}
+	if slices.ContainsFunc(story.receipts, func(r receipt) bool { return r.token == signed.Cast.Token }) {
+		return
+	}
+	delete(story.owed, signed.Cast.Referendum)
+	root := sha256.Sum256(signed.Statement.Body)
+	story.receipts = append(story.receipts, receipt{
+		at: e.At, token: signed.Cast.Token, onTime: !story.late,
+		bundle: BundleKey{RunKey(keyOf(signed.Cast.Run[:])), signed.Cast.Referendum, keyOf(root[:])},
+	})
+}
+
+// voted reports whether the voter has a receipt for every ballot.
+func (story *Story) voted() bool { return len(story.owed) == 0 }
+
+func (story *Story) lastReceipt() float64 { return story.receipts[len(story.receipts)-1].at }
+
+// failure names the cause for which a voter has not voted. A dropout has only
+// themselves to blame if they never came back, or were turned away after coming
+// back past last call.
+func (story *Story) failure() string {
+	if story.away {
+		return droppedOut
+	}
+	for _, referendum := range slices.Sorted(maps.Keys(story.owed)) {
+		owed := story.owed[referendum]
+		if tooLate := story.vanished && story.returned > owed.lastCall; !tooLate || !turnedAway(owed.cause) {
+			return owed.cause
+		}
+	}
+	return droppedOut
+}
+
+func turnedAway(cause string) bool {
+	return cause == notOffered || cause == history.RefusalName(protocol.Closed) || cause == history.RefusalName(protocol.Stranded)
+}

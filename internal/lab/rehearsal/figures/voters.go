@@ -1,0 +1,111 @@
+package figures
+
+import (
+	"slices"
+
+	"referendum/federation"
+	"referendum/internal/lab/rehearsal/history"
+	"referendum/internal/lab/rehearsal/scenario"
+	"referendum/protocol"
+)
+
+// Circumstances are what a voter's figures depend on, besides their own story.
+type Circumstances struct {
+	Peak   []scenario.Window
+	Faults map[int][]history.Fault // by office
+	Failed bool                    // a total names their office, or one above it, as failed
+}
+
+// AddStory adds one voter. What depends on the office's other voters goes into
+// its Queue, for [Tally.AddQueue].
+func (t *Tally) AddStory(story *Story, c Circumstances, q *Queue) {
+	t.Counts[Visitors]++
+	t.Counts[Bytes] += story.bytes
+	t.Of(Lag).Add(story.began - story.arrival)
+	t.addBallots(story, c.Peak, q)
+	for key, run := range story.runs {
+		q.addRun(key, run)
+	}
+	if story.kind == scenario.Ineligible {
+		return
+	}
+	stays := slices.Clone(story.stays)
+	if story.kind == scenario.Honest {
+		t.addHonest(story, c, &stays[0])
+	}
+	q.Stays = append(q.Stays, stays...)
+}
+
+func (t *Tally) addBallots(story *Story, peak []scenario.Window, q *Queue) {
+	for _, members := range story.members {
+		t.Of(Members).Add(float64(members))
+	}
+	for _, r := range story.receipts {
+		t.Counts[Saved]++
+		t.Timeline[int(r.at)]++
+		t.countIf(SavedAtPeak, slices.ContainsFunc(peak, func(w scenario.Window) bool { return w.From <= r.at && r.at < w.To }))
+		bundle := Bundle{Ballots: 1}
+		if r.onTime {
+			bundle.OnTime = 1
+		}
+		q.addBundle(r.bundle, bundle)
+	}
+}
+
+func (t *Tally) addHonest(story *Story, c Circumstances, first *Stay) {
+	t.Counts[TimedOut] += int64(story.timedOut)
+	t.countIf(BlamedHonest, story.blamed)
+	for _, name := range story.refusals {
+		t.Refusals[name]++
+	}
+	if !story.inTime || c.Failed {
+		return
+	}
+	t.Counts[Arrived]++
+	t.countIf(Dropouts, story.vanished)
+	switch cause := story.failure(); {
+	case story.voted():
+		t.addVoted(story, c, first)
+	case cause == history.RefusalName(protocol.Stranded):
+		t.Counts[Stranded]++
+	default:
+		t.Unserved[cause]++
+		if !story.vanished {
+			t.Of(c.measure(story, story.ended)).Add(Unserved)
+		}
+	}
+}
+
+func (t *Tally) addVoted(story *Story, c Circumstances, first *Stay) {
+	done := story.lastReceipt()
+	t.Counts[Voted]++
+	t.Of(Wait).Add(done - story.arrival)
+	if story.vanished {
+		t.Of(Return).Add(done - story.returned)
+		return
+	}
+	first.Measure, first.Receipt = c.measure(story, done), ceilMillis(done)-first.Arrived
+	if first.Measure == Service {
+		t.Of(StepRerun).Add(story.invited - story.firstInvited)
+		t.Of(StepCommit).Add(story.mixing - story.invited)
+		t.Of(StepOutcome).Add(story.issued - story.mixing)
+		t.Of(StepReceipt).Add(done - story.issued)
+	}
+}
+
+// measure says which service time a voter counts in. They met a fault if one
+// was in force, at some time between their arrival and until, at any replica of
+// their office or at a relay that they dialled. The recovery that follows a
+// fault's end is not part of it.
+func (c Circumstances) measure(story *Story, until float64) Measure {
+	during := func(f history.Fault) bool { return len(f.Replicas) > 0 && f.From <= until && story.arrival <= f.To }
+	atRelay := func(relay federation.ReplicaID) bool {
+		return slices.ContainsFunc(c.Faults[relay.Office], func(f history.Fault) bool {
+			return during(f) && slices.Contains(f.Replicas, relay.Replica)
+		})
+	}
+	if slices.ContainsFunc(c.Faults[story.office], during) || slices.ContainsFunc(story.relays, atRelay) {
+		return ServiceFaulted
+	}
+	return Service
+}

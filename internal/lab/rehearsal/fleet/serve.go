@@ -1,0 +1,41 @@
+package fleet
+
+import (
+	"context"
+	"io"
+
+	"referendum/internal/lab/rehearsal/hazard"
+	"referendum/internal/lab/rehearsal/proc"
+	"referendum/internal/server"
+)
+
+// Role is the argument by which a child knows that it is to call [Serve].
+const Role = "replica"
+
+// orders are the first thing that a replica's process is told. All that
+// follows are new conditions.
+type orders struct {
+	Dir, Listen string
+	CPUProfile  string
+	// Exposed says that a fault of the network may come. Other replicas keep
+	// bare sockets, so that their cost is that of a real server.
+	Exposed    bool
+	Conditions hazard.Conditions
+}
+
+// Serve runs the replica that stdin describes, until stdin ends.
+func Serve(ctx context.Context, stdin io.Reader) error {
+	var o orders
+	input, err := proc.Hear(stdin, &o)
+	if err != nil {
+		return err
+	}
+	world := hazard.NewWorld(o.Conditions)
+	options := server.Options{
+		Dir: o.Dir, Listen: o.Listen, CPUProfile: o.CPUProfile, Wall: world.Wall,
+	}
+	if o.Exposed {
+		options.Dial, options.WrapListener = world.Dial, world.Listener
+	}
+	return server.Run(proc.Follow(ctx, input, world.Set), options)
+}

@@ -1,0 +1,220 @@
+// Package history defines history.jsonl: what the clients of a rehearsal sent
+// and got back. The report is computed from these records, and another program
+// can check the promises from them. docs/history.md gives the format.
+//
+// Offices, referenda and options are given by their places in the manifest.
+// Times are seconds from the opening, and bytes are in base64.
+package history
+
+import (
+	"bufio"
+	"encoding/json"
+	"fmt"
+	"io"
+	"math"
+	"sync"
+	"time"
+
+	"referendum/internal/lab/rehearsal/scenario"
+	"referendum/sig"
+)
+
+// Version is the version of the format.
+const Version = 1
+
+// maxLine bounds a record, with room for the start of the largest federation.
+const maxLine = 64 << 20
+
+// A Record is one line. Exactly one of its fields is set.
+type Record struct {
+	Start   *Start   `json:"start,omitempty"`
+	Voter   *Voter   `json:"voter,omitempty"`
+	Outcome *Outcome `json:"outcome,omitempty"`
+	Seal    *Seal    `json:"seal,omitempty"`
+	Fault   *Fault   `json:"fault,omitempty"`
+}
+
+// Start is the first record.
+type Start struct {
+	Version   int       `json:"version"`
+	Manifest  []byte    `json:"manifest"` // its hash
+	Opens     time.Time `json:"opens"`
+	Seed      int64     `json:"seed"`
+	Machine   int       `json:"machine"`
+	Machines  int       `json:"machines"`
+	Offices   []string  `json:"offices"`
+	Referenda []string  `json:"referenda"`
+}
+
+// A Voter is one person's whole visit.
+type Voter struct {
+	Office      int           `json:"office"`
+	Resident    int           `json:"resident"`
+	Credential  sig.PublicKey `json:"credential"`
+	Kind        scenario.Kind `json:"kind"`
+	Arrival     float64       `json:"arrival"` // by the schedule
+	Began       float64       `json:"began"`   // when the generator got to it
+	Ended       float64       `json:"ended"`
+	RoundTripMS float64       `json:"rtt_ms"`
+	Choices     map[int]int   `json:"choices"`
+	Bytes       int64         `json:"bytes"` // sent and received, TLS included
+	Events      []Event       `json:"events"`
+}
+
+// What names a kind of event.
+type What string
+
+// The kinds of event, with the fields that each one sets.
+const (
+	Joined    What = "joined"    // Server
+	Invited   What = "invited"   // Run, Count, Referenda
+	Dialled   What = "dialled"   // Server, a relay
+	Mixing    What = "mixing"    // Run
+	Issued    What = "issued"    // Run, Count, Referenda
+	Cast      What = "cast"      // Ballot; Server and Detail if it is a Deposit
+	Receipted What = "receipt"   // Signed
+	LeftOut   What = "left_out"  // Run
+	Voided    What = "voided"    // Run, Detail "blame" if keys were opened
+	Refused   What = "refused"   // Detail, Final, Signed, and Ballot or Referenda
+	Retrying  What = "retrying"  // Server, Detail
+	Vanished  What = "vanished"  // Detail
+	Returned  What = "returned"  //
+	Resumed   What = "resumed"   // Run
+	Leaked    What = "leaked"    // Ballot, whose token was in a message sent by name
+	Failed    What = "failed"    // Detail: the client stopped with an error
+	Abandoned What = "abandoned" // the rehearsal ended first
+)
+
+// Deposit marks a ballot that was left with the relay before its run's vector.
+const Deposit = "deposit"
+
+// An Event is something that one of a voter's devices did or learnt.
+type Event struct {
+	At        float64 `json:"at"`
+	What      What    `json:"what"`
+	Device    int     `json:"device,omitempty"`
+	Server    *Server `json:"server,omitempty"`
+	Run       []byte  `json:"run,omitempty"`
+	Count     int     `json:"count,omitempty"`
+	Referenda []int   `json:"referenda,omitempty"`
+	Ballot    []byte  `json:"ballot,omitempty"` // as in a sealed log
+	Signed    []byte  `json:"signed,omitempty"` // as the office sent it
+	Final     bool    `json:"final,omitempty"`
+	Detail    string  `json:"detail,omitempty"`
+}
+
+// A Server is an office and one of its replicas.
+type Server [2]int
+
+// An Outcome is a signed outcome of a run, when a process first saw it.
+type Outcome struct {
+	At     float64 `json:"at"`
+	Office int     `json:"office"`
+	Signed []byte  `json:"signed"`
+}
+
+// A Seal is a signed seal that a client fetched and verified.
+type Seal struct {
+	At         float64 `json:"at"`
+	Office     int     `json:"office"`
+	Referendum int     `json:"referendum"`
+	Hash       []byte  `json:"hash"`
+	Signed     []byte  `json:"signed,omitempty"` // only with the first sighting of a hash
+}
+
+// A Fault is one of the scenario's faults at one office.
+type Fault struct {
+	Number   int             `json:"number"` // from 0, in the scenario's order
+	Do       scenario.Action `json:"do"`
+	Office   int             `json:"office"`
+	Replicas []int           `json:"replicas"`
+	From     float64         `json:"from"`
+	To       float64         `json:"to"` // Never, if it is for good
+}
+
+// Never is the end of a fault that is for good.
+const Never = 1e9
+
+// A Clock tells the time of a rehearsal.
+type Clock struct{ opens time.Time }
+
+// NewClock returns the clock that reads zero at opens. It goes on evenly even
+// if the machine's time of day is set afterwards.
+func NewClock(opens time.Time) Clock {
+	now := time.Now()
+	return Clock{now.Add(opens.Round(0).Sub(now))}
+}
+
+// Now returns the seconds since the opening, rounded up to a microsecond.
+func (c Clock) Now() float64 { return math.Ceil(time.Since(c.opens).Seconds()*1e6) / 1e6 }
+
+// Step returns by how much the machine's time of day has been set forward since NewClock.
+func (c Clock) Step() time.Duration {
+	now := time.Now()
+	return now.Round(0).Sub(c.opens.Round(0)) - now.Sub(c.opens)
+}
+
+// At returns the moment at which the clock reads seconds.
+func (c Clock) At(seconds float64) time.Time { return c.opens.Add(scenario.Duration(seconds)) }
+
+// Await waits until the clock reads seconds, or reports false if done comes first.
+func (c Clock) Await(done <-chan struct{}, seconds float64) bool {
+	timer := time.NewTimer(time.Until(c.At(seconds)))
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+		return true
+	case <-done:
+		return false
+	}
+}
+
+// A Writer writes whole records for any number of goroutines.
+type Writer struct {
+	mu  sync.Mutex
+	to  io.Writer
+	err error
+}
+
+// NewWriter returns a Writer.
+func NewWriter(to io.Writer) *Writer { return &Writer{to: to} }
+
+// Write writes a record.
+func (w *Writer) Write(r Record) {
+	line, _ := json.Marshal(r) // a Record has nothing that JSON cannot hold
+	w.WriteLine(line)
+}
+
+// WriteLine writes a record that is encoded already.
+func (w *Writer) WriteLine(line []byte) {
+	line = append(line[:len(line):len(line)], '\n')
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.err == nil {
+		_, w.err = w.to.Write(line)
+	}
+}
+
+// Err returns the first error in writing.
+func (w *Writer) Err() error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.err
+}
+
+// Read calls each with every record, and with its line, which it must not keep.
+func Read(from io.Reader, each func(r Record, line []byte)) error {
+	lines := bufio.NewScanner(from)
+	lines.Buffer(make([]byte, 64<<10), maxLine)
+	for number := 1; lines.Scan(); number++ {
+		var r Record
+		if err := json.Unmarshal(lines.Bytes(), &r); err != nil {
+			return fmt.Errorf("line %d of the history: %w", number, err)
+		}
+		if r.Start != nil && r.Start.Version != Version {
+			return fmt.Errorf("a history of version %d, but this program reads version %d", r.Start.Version, Version)
+		}
+		each(r, lines.Bytes())
+	}
+	return lines.Err()
+}

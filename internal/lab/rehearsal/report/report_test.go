@@ -1,0 +1,96 @@
+package report
+
+import (
+	"bytes"
+	"encoding/json"
+	"strings"
+	"testing"
+
+	"referendum/internal/lab/rehearsal/figures"
+	"referendum/internal/lab/rehearsal/history"
+	"referendum/internal/lab/rehearsal/scenario"
+)
+
+func partials(t testing.TB) []*Partial {
+	t.Helper()
+	source, err := scenario.Read("")
+	if err != nil {
+		t.Fatal(err)
+	}
+	return []*Partial{
+		{Scenario: source, Machine: 0, Machines: 2, Tally: figures.NewTally(), Seen: []history.Seal{{At: 25, Hash: []byte{1}}}},
+		{Scenario: source, Machine: 1, Machines: 2, Tally: figures.NewTally(), Seen: []history.Seal{{At: 24.5, Hash: []byte{1}}}},
+	}
+}
+
+func TestTheReportHasEveryDocumentedField(t *testing.T) {
+	r, err := Merge(partials(t))
+	if err != nil || !r.Passed() || r.Total != 0.5 {
+		t.Fatalf("%+v, %v", r, err)
+	}
+	text, err := json.Marshal(r)
+	var fields map[string]any
+	if err != nil || json.Unmarshal(text, &fields) != nil {
+		t.Fatal(err)
+	}
+	for path := range strings.FieldsSeq(`violations totals failed_offices total_s
+		voters.arrived voters.voted voters.stranded voters.unserved voters.timed_out ballots.saved ballots.per_s
+		wait_s.p50 ideal_fill_s.p99 service_s.p99 service_faulted_s.max return_s.p50
+		anonymity.min anonymity.p1 anonymity.p50 anonymity.unanimous anonymity.alone runs.issued runs.void runs.blamed_honest
+		proofs.verified proofs.per_s proofs.p99_ms audit.ballots_per_cpu_s audit.seconds audit.bytes
+		server.processes server.ballots_per_cpu_s server.rss_mb_p50 server.rss_mb_max
+		generator.lag_p99_s generator.cpu_ms_per_voter generator.bytes_per_voter`) {
+		var value any = fields
+		for name := range strings.SplitSeq(path, ".") {
+			object, _ := value.(map[string]any)
+			value = object[name]
+		}
+		if value == nil {
+			t.Errorf("%s is missing", path)
+		}
+	}
+}
+
+func TestWhatOneMachineFoundFailsTheWhole(t *testing.T) {
+	for name, spoil := range map[string]func(*Partial){
+		"a violation":      func(p *Partial) { p.Violations = []string{"lost"} },
+		"a problem":        func(p *Partial) { p.Problems = []string{"no total"} },
+		"a different seal": func(p *Partial) { p.Seen[0].Hash = []byte{2} },
+	} {
+		both := partials(t)
+		spoil(both[1])
+		if r, err := Merge(both); err != nil || r.Passed() {
+			t.Errorf("%s passed: %v", name, err)
+		}
+	}
+}
+
+func TestPartialsThatDoNotBelongTogetherAreRefused(t *testing.T) {
+	for name, spoil := range map[string]func(*Partial){
+		"another manifest": func(p *Partial) { p.Manifest[0] = 1 },
+		"the same machine": func(p *Partial) { p.Machine = 0 },
+	} {
+		both := partials(t)
+		spoil(both[1])
+		if _, err := Merge(both); err == nil {
+			t.Errorf("%s was merged", name)
+		}
+	}
+}
+
+func FuzzReadPartial(f *testing.F) {
+	var file bytes.Buffer
+	if err := partials(f)[0].Write(&file); err != nil {
+		f.Fatal(err)
+	}
+	sound := file.Bytes()
+	f.Add(sound)
+	f.Add(sound[:len(sound)-1])
+	f.Add([]byte("{}"))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		_, err := ReadPartial(bytes.NewReader(data))
+		if bytes.HasPrefix(sound, data) && (err == nil) != (len(data) == len(sound)) {
+			t.Errorf("%d bytes of %d gave %v", len(data), len(sound), err)
+		}
+	})
+}

@@ -1,0 +1,89 @@
+package report
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"text/tabwriter"
+
+	"referendum/internal/lab/rehearsal/figures"
+)
+
+// printedLines is how many lines of each list the table shows.
+const printedLines = 10
+
+// Print writes a short table of the report.
+func (r *Report) Print(to io.Writer) error {
+	table := tabwriter.NewWriter(to, 0, 0, 2, ' ', 0)
+	row := func(name, format string, args ...any) {
+		fmt.Fprintf(table, "%s\t%s\n", name, fmt.Sprintf(format, args...))
+	}
+	v := r.Voters
+	row("voters", "%d arrived, %d voted, %d stranded, %d timed out; unserved: %s", v.Arrived, v.Voted, v.Stranded, v.TimedOut, pairs(v.Unserved))
+	row("ballots", "%d saved, %.0f a second at the peak", r.Ballots.Saved, r.Ballots.PerSecond)
+	row("service_s", "%v", r.Service)
+	for _, step := range figures.Steps {
+		row("  "+string(step), "%v", r.Steps[string(step)])
+	}
+	row("service_faulted_s", "%v", r.ServiceFaulted)
+	row("wait_s", "%v", r.Wait)
+	row("ideal_fill_s", "%v", r.IdealFill)
+	row("return_s", "%v", r.Return)
+	a := r.Anonymity
+	row("anonymity", "min %.0f, p1 %.0f, p50 %.0f; %.2f%% unanimous, %.2f%% alone", a.Min, a.P1, a.P50, 100*a.Unanimous, 100*a.Alone)
+	row("runs", "%d issued, %d void, %d honest voters blamed", r.Runs.Issued, r.Runs.Void, r.Runs.BlamedHonest)
+	row("total_s", "%s", seconds(r.Total))
+	row("proofs", "%d verified, %.0f a second, p99 %.1f ms a request", r.Proofs.Verified, r.Proofs.PerSecond, r.Proofs.P99MS)
+	row("audit", "%.0f ballots a CPU-second, %.1f s, %.1f MB", r.Audit.BallotsPerCPUSecond, r.Audit.Seconds, megabytes(r.Audit.Bytes))
+	s := r.Server
+	row("server", "%d processes, %.0f ballots a CPU-second, RSS p50 %.0f MB, max %.0f MB", s.Processes, s.BallotsPerCPUSecond, s.RSSP50, s.RSSMax)
+	g := r.Generator
+	row("generator", "lag p99 %.3f s; %.2f ms of CPU and %.0f bytes a voter", g.LagP99, g.CPUMSPerVoter, g.BytesPerVoter)
+	if len(r.FailedOffices) > 0 {
+		row("failed_offices", "%s", strings.Join(r.FailedOffices, ", "))
+	}
+	row("violations", "%d", len(r.Violations))
+	if err := table.Flush(); err != nil {
+		return err
+	}
+	printList(to, "note", r.Notes)
+	printList(to, "PROBLEM", r.Problems)
+	printList(to, "VIOLATION", r.Violations)
+	return nil
+}
+
+func (t Times) String() string {
+	if t.Count == 0 {
+		return "nobody"
+	}
+	return fmt.Sprintf("p50 %s, p99 %s, max %s, of %d", seconds(t.P50), seconds(t.P99), seconds(t.Max), t.Count)
+}
+
+func seconds(s float64) string {
+	if s >= figures.Unserved {
+		return "never"
+	}
+	return fmt.Sprintf("%.2f", s)
+}
+
+func pairs(counts map[string]int64) string {
+	if len(counts) == 0 {
+		return "none"
+	}
+	var parts []string
+	for _, name := range slices.Sorted(maps.Keys(counts)) {
+		parts = append(parts, fmt.Sprintf("%d %s", counts[name], name))
+	}
+	return strings.Join(parts, ", ")
+}
+
+func printList(to io.Writer, label string, lines []string) {
+	for _, line := range lines[:min(len(lines), printedLines)] {
+		fmt.Fprintf(to, "%s: %s\n", label, line)
+	}
+	if len(lines) > printedLines {
+		fmt.Fprintf(to, "%s: and %d more in the report\n", label, len(lines)-printedLines)
+	}
+}

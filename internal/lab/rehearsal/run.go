@@ -1,0 +1,211 @@
+package rehearsal
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"sync"
+
+	"referendum/internal/lab/rehearsal/check"
+	"referendum/internal/lab/rehearsal/crowd"
+	"referendum/internal/lab/rehearsal/figures"
+	"referendum/internal/lab/rehearsal/history"
+	"referendum/internal/lab/rehearsal/report"
+	"referendum/internal/lab/rehearsal/stage"
+	"referendum/internal/server/public"
+	"referendum/record"
+	"referendum/sig"
+)
+
+// Times, in seconds.
+const (
+	// timeLimit is how long after its last event a run may take to end.
+	timeLimit = 120
+	// lastWords is how long a rehearsal waits for one more voter's answer, once all totals are in.
+	lastWords = 5
+	// lateHeal is how far off a heal may be for the run to wait for it, so that
+	// it can see what a replica says once it is back.
+	lateHeal = 10
+	// noticedStep is the least change of the machine's clock that the report mentions.
+	noticedStep = 0.1
+)
+
+// A run is one machine's part of a rehearsal.
+type run struct {
+	*stage.Stage
+	options Options
+	client  *public.Client
+	history *history.Writer
+	voters  []*crowd.Process
+	// auditors has a place for each request for proofs that may be under way.
+	auditors chan struct{}
+	// votersIn counts each referendum's voters, on this machine and on all.
+	votersIn []struct{ here, everywhere int }
+
+	mu        sync.Mutex
+	partial   *report.Partial
+	stories   map[int][]*figures.Story // by office
+	witnesses []*check.Witness
+	faults    map[int][]history.Fault            // by office
+	totals    map[int]*record.SignedSeal         // by referendum
+	sightings map[[32]byte]bool                  // by the seal's hash
+	audited   map[check.Place]*record.SignedSeal // those that passed
+}
+
+func newRun(o Options) *run {
+	return &run{
+		options: o, stories: map[int][]*figures.Story{}, faults: map[int][]history.Fault{},
+		totals: map[int]*record.SignedSeal{}, sightings: map[[32]byte]bool{}, audited: map[check.Place]*record.SignedSeal{},
+		partial: &report.Partial{
+			Scenario: o.Scenario, Tally: figures.NewTally(), Queues: map[int]*figures.Queue{},
+			Totals: map[check.Place]check.Total{}, Came: map[int]uint64{},
+		},
+	}
+}
+
+func (r *run) say(format string, args ...any) { fmt.Fprintf(r.options.Progress, format+"\n", args...) }
+
+// update changes what the run has found.
+func (r *run) update(change func(*report.Partial)) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	change(r.partial)
+}
+
+// problem records a reason why the run has not ended as it should.
+func (r *run) problem(err error) {
+	r.update(func(p *report.Partial) { p.Problems = append(p.Problems, err.Error()) })
+}
+
+func (r *run) violation(lines ...string) {
+	r.update(func(p *report.Partial) { p.Violations = append(p.Violations, lines...) })
+}
+
+func (r *run) note(format string, args ...any) {
+	r.update(func(p *report.Partial) { p.Notes = append(p.Notes, fmt.Sprintf(format, args...)) })
+}
+
+// play goes from the opening to the partial report. It fails only if it is
+// interrupted or cannot start: what goes wrong later is in the report.
+func (r *run) play(interrupted context.Context) (*report.Partial, error) {
+	file, err := os.OpenFile(r.Dir.HistoryFile(), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	r.history = history.NewWriter(file)
+	r.history.Write(history.Record{Start: r.startRecord()})
+	r.client = public.NewClient(r.Manifest, public.ClientConfig{Memo: sig.NewMemo(1 << 12)})
+	defer r.client.Close()
+	r.shareAuditors()
+
+	var background sync.WaitGroup
+	defer background.Wait()
+	ctx, stop := context.WithDeadline(interrupted, r.Clock.At(r.Scenario.LastEvent()+timeLimit))
+	defer stop()
+	defer r.killVoters()
+	if err := r.startVoters(); err != nil {
+		return nil, err
+	}
+	background.Go(func() { r.Fleet.Play(ctx, r.faultBegun) })
+
+	var auditors sync.WaitGroup
+	defer auditors.Wait()
+	r.vote(ctx, func(total *record.SignedSeal) { auditors.Go(func() { r.fetchProofs(ctx, total) }) })
+	if r.awaitLateEvents(ctx); interrupted.Err() != nil {
+		return nil, interrupted.Err()
+	}
+	r.stopVoters(ctx)
+	auditors.Wait() // so that the audit has this process's CPU to itself
+	logs := r.audit(ctx, interrupted)
+	r.lookAgain(interrupted)
+	if r.archive(interrupted); interrupted.Err() != nil {
+		return nil, interrupted.Err()
+	}
+	stop()
+	background.Wait()
+	if err := errors.Join(r.history.Err(), file.Sync()); err != nil {
+		r.problem(fmt.Errorf("writing the history: %w", err))
+	}
+	return r.conclude(logs), nil
+}
+
+func (r *run) startRecord() *history.Start {
+	start := &history.Start{
+		Version: history.Version, Manifest: r.Manifest.Hash[:], Opens: r.Opens, Seed: r.Scenario.Seed,
+		Machine: r.Machine, Machines: len(r.Plan.Hosts),
+	}
+	for _, office := range r.Scenario.Offices {
+		start.Offices = append(start.Offices, office.ID)
+	}
+	for _, q := range r.Scenario.Referenda {
+		start.Referenda = append(start.Referenda, q.ID)
+	}
+	return start
+}
+
+// vote lasts from the opening until every total is in, and keeps the replicas'
+// accounts for just that time.
+func (r *run) vote(ctx context.Context, published func(*record.SignedSeal)) {
+	r.checkReady(ctx)
+	r.Clock.Await(ctx.Done(), 0)
+	r.say("Voting is open, and closes after %g s.", r.Scenario.LastClose())
+	before := r.Fleet.Usage()
+	r.awaitTotals(ctx, published)
+	if step := r.Clock.Step().Seconds(); math.Abs(step) > noticedStep {
+		r.note("the clock of machine %d was set by %+.1f s during the vote, so its offices closed at another time than its voters and checks expected", r.Machine, step)
+	}
+	for id, after := range r.Fleet.Usage() {
+		cost := report.ReplicaCost{Office: id.Office, Replica: id.Replica, CPU: after.CPU - before[id].CPU, PeakRSS: after.PeakRSS}
+		r.update(func(p *report.Partial) { p.Replicas = append(p.Replicas, cost) })
+	}
+}
+
+// checkReady notes a machine that is late. The others do not wait for it.
+func (r *run) checkReady(ctx context.Context) {
+	if r.Cluster == nil {
+		return
+	}
+	ctx, cancel := context.WithDeadline(ctx, r.Clock.At(0))
+	defer cancel()
+	switch {
+	case r.Resumed:
+		r.note("machine %d was started again at %.1f s; its replicas' CPU counts from then", r.Machine, r.Clock.Now())
+	case r.Fleet.AwaitReady(ctx) != nil:
+		r.note("machine %d was not ready when voting opened", r.Machine)
+	default:
+		r.say("Ready, %.1f s before voting opens.", -r.Clock.Now())
+	}
+}
+
+func (r *run) faultBegun(fault history.Fault) {
+	r.history.Write(history.Record{Fault: &fault})
+	r.update(func(p *report.Partial) {
+		r.faults[fault.Office] = append(r.faults[fault.Office], fault)
+		if r.Plan.Auditor(fault.Office) == r.Machine {
+			p.Faults = append(p.Faults, fault)
+		}
+	})
+}
+
+// awaitLateEvents waits for the arrivals and faults that come after the totals.
+func (r *run) awaitLateEvents(ctx context.Context) {
+	last := r.Clock.Now()
+	for _, arrivals := range r.Plan.Schedule {
+		if len(arrivals) > 0 {
+			last = max(last, arrivals[len(arrivals)-1].At)
+		}
+	}
+	for _, fault := range r.Scenario.Faults {
+		last = max(last, fault.At)
+	}
+	until := last
+	for _, fault := range r.Scenario.Faults {
+		if fault.For != nil && fault.At+*fault.For < last+lateHeal {
+			until = max(until, fault.At+*fault.For+1) // and a second to start in
+		}
+	}
+	r.Clock.Await(ctx.Done(), until)
+}

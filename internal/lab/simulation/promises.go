@@ -1,0 +1,218 @@
+package simulation
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"referendum/federation"
+	"referendum/internal/lab/simulation/world"
+	"referendum/internal/node/replica"
+	"referendum/protocol"
+	"referendum/record"
+	"referendum/shuffle"
+	"referendum/sig"
+	"referendum/voter"
+	"referendum/wire"
+)
+
+// What a simulation can find. Every error that it returns wraps one of these.
+var (
+	ErrEarlyReceipt = errors.New("a receipt came before a majority had synced the ballot")
+	ErrBallotLost   = errors.New("a saved ballot is not in the sealed log")
+	ErrWithheld     = errors.New("a batch's bundle lacks a member's ballot")
+	ErrForked       = errors.New("two replicas applied different entries")
+	ErrTwoTokens    = errors.New("a voter has two tokens for one referendum")
+	ErrCountedTwice = errors.New("a token counts twice")
+	ErrTwoOutcomes  = errors.New("a run has two outcomes")
+	ErrSlotChanged  = errors.New("a slot changed")
+	ErrSealChanged  = errors.New("a seal changed")
+	ErrEarlySeal    = errors.New("a seal came before the close")
+	ErrWrongTotal   = errors.New("a seal does not match what lies beneath it")
+	ErrLinked       = errors.New("one leg carried what belongs on the other")
+	ErrFalseBlame   = errors.New("an honest voter was blamed")
+	ErrFalseAnswer  = errors.New("a voter was told something untrue")
+	ErrStopped      = errors.New("a replica stopped with nothing wrong with its disk")
+	ErrStuck        = errors.New("the federation is stuck")
+)
+
+// promises is all that anybody has been told, none of which may be taken back.
+type promises struct {
+	applied  map[int]replica.Status // the furthest of each office
+	seals    map[place]*record.SignedSeal
+	slots    map[place]record.Filling // by the child's place
+	outcomes map[shuffle.RunID]record.Kind
+	tokens   map[entitlement]shuffle.RunID
+	cast     map[record.Ballot]bool
+	saved    map[sig.PublicKey]record.Ballot // by token
+	told     map[string]bool                 // outcome frames already checked
+}
+
+// A place is one referendum at one office.
+type place struct{ office, referendum int }
+
+type entitlement struct {
+	place
+	voter int // on the roll
+}
+
+func newPromises() promises {
+	return promises{
+		applied: map[int]replica.Status{},
+		seals:   map[place]*record.SignedSeal{}, slots: map[place]record.Filling{},
+		outcomes: map[shuffle.RunID]record.Kind{}, tokens: map[entitlement]shuffle.RunID{},
+		cast: map[record.Ballot]bool{}, saved: map[sig.PublicKey]record.Ballot{}, told: map[string]bool{},
+	}
+}
+
+func (s *Simulation) violate(promise error, format string, args ...any) {
+	if s.err == nil {
+		s.err = fmt.Errorf("at %v, %w: %s", s.Now(), promise, fmt.Sprintf(format, args...))
+	}
+}
+
+// Seal returns the seal that an office has published, or nil.
+func (s *Simulation) Seal(office, referendum int) *record.SignedSeal {
+	return s.promises.seals[place{office, referendum}]
+}
+
+// Slot returns what an office's parent has recorded for it.
+func (s *Simulation) Slot(office, referendum int) record.Filling {
+	return s.promises.slots[place{office, referendum}]
+}
+
+// checkReplica holds what a replica would serve against all that any has served.
+func (s *Simulation) checkReplica(m *world.Machine) {
+	node, office := NodeOn(m), &s.Manifest.Offices[m.ID.Office]
+	s.checkApplied(m.ID.Office, node.Replica())
+	for _, referendum := range office.Referenda {
+		if !office.Municipal() {
+			fillings, _ := node.Fillings(referendum) // none, if it is not ready
+			for i, f := range fillings {
+				s.checkSlot(place{office.Children[i], referendum}, f)
+			}
+		}
+		if signed, err := node.Seal(referendum); err == nil {
+			s.checkSeal(place{m.ID.Office, referendum}, signed)
+		}
+	}
+}
+
+// checkApplied relies on terms never falling along a log.
+func (s *Simulation) checkApplied(office int, now replica.Status) {
+	furthest := s.promises.applied[office]
+	if now.Applied <= furthest.Applied && now.AppliedTerm > furthest.AppliedTerm ||
+		now.Applied >= furthest.Applied && now.AppliedTerm < furthest.AppliedTerm {
+		s.violate(ErrForked, "office %d has entry %d of term %d, and entry %d of term %d",
+			office, furthest.Applied, furthest.AppliedTerm, now.Applied, now.AppliedTerm)
+	}
+	if now.Applied > furthest.Applied {
+		s.promises.applied[office] = now
+	}
+}
+
+func (s *Simulation) checkSlot(child place, f record.Filling) {
+	first, filled := s.promises.slots[child]
+	switch {
+	case f.Empty():
+	case !filled:
+		s.promises.slots[child] = f
+	case f.Hash() != first.Hash():
+		s.violate(ErrSlotChanged, "that of %+v", child)
+	}
+}
+
+func (s *Simulation) checkSeal(at place, signed federation.Statement) {
+	if first := s.promises.seals[at]; first != nil {
+		if !bytes.Equal(first.Statement.Body, signed.Body) {
+			s.violate(ErrSealChanged, "from\n%s\nto\n%s", first.Statement.Body, signed.Body)
+		}
+		return
+	}
+	seal, err := record.OpenSeal(s.Manifest, signed, s.Memo)
+	if err != nil {
+		s.violate(ErrWrongTotal, "%+v: %v", at, err)
+		return
+	}
+	s.promises.seals[at] = seal
+	if s.Wall().Before(s.Manifest.Referenda[at.referendum].Closes) {
+		s.violate(ErrEarlySeal, "%+v", at)
+	}
+}
+
+// checkEvent reads the outcomes that relays pass to voters.
+func (s *Simulation) checkEvent(e world.Event) {
+	kind, body := protocol.Split(e.Body)
+	if e.Kind != world.FrameOut || kind != protocol.KindOutcome || s.promises.told[string(body)] {
+		return
+	}
+	s.promises.told[string(body)] = true
+	signed := federation.ReadStatement(wire.NewReader(body))
+	outcome, err := record.OpenOutcome(s.Manifest, signed.Office, body, s.Memo)
+	if err != nil {
+		s.violate(ErrFalseAnswer, "an outcome: %v", err)
+		return
+	}
+	for _, cheat := range outcome.Cheats {
+		if !slices.ContainsFunc(s.Voters, func(v *Voter) bool { return v.Offence != 0 && v.Credential.Public() == cheat.Credential }) {
+			s.violate(ErrFalseBlame, "for offence %v", cheat.Offence)
+		}
+	}
+	s.checkOutcome(outcome.Run, outcome.Kind)
+}
+
+// checkOutcome lets a blame end in a verdict, or be cut short by a new leader.
+func (s *Simulation) checkOutcome(run shuffle.RunID, kind record.Kind) {
+	if first, known := s.promises.outcomes[run]; known && (first == record.Issued) != (kind == record.Issued) {
+		s.violate(ErrTwoOutcomes, "of kinds %d and %d", first, kind)
+	}
+	s.promises.outcomes[run] = kind
+}
+
+func (s *Simulation) checkProgress(v *Voter, p voter.Progress) {
+	switch p.Stage {
+	case voter.Issued:
+		for _, referendum := range p.Referenda {
+			s.checkToken(entitlement{place{v.Office, referendum}, v.Place}, p.Run)
+		}
+	case voter.Cast, voter.Deposited:
+		s.promises.cast[*p.Ballot], v.cast = true, append(v.cast, *p.Ballot)
+		s.checkLegs(v, p.Ballot.Token)
+	case voter.Withheld:
+		s.violate(ErrWithheld, "that of voter %d", v.Number)
+	case voter.Receipted:
+		s.checkLegs(v, p.Ballot.Token)
+		s.checkReceipt(v, *p.Ballot)
+	}
+}
+
+func (s *Simulation) checkLegs(v *Voter, token sig.PublicKey) {
+	credential := v.Credential.Public()
+	if bytes.Contains(v.said[protocol.Named], token[:]) || bytes.Contains(v.said[protocol.Relayed], credential[:]) {
+		s.violate(ErrLinked, "voter %d", v.Number)
+	}
+}
+
+func (s *Simulation) checkToken(e entitlement, run shuffle.RunID) {
+	if first, issued := s.promises.tokens[e]; issued && first != run {
+		s.violate(ErrTwoTokens, "%+v", e)
+	}
+	s.promises.tokens[e] = run
+}
+
+func (s *Simulation) checkReceipt(v *Voter, ballot record.Ballot) {
+	holders := 0
+	for _, m := range s.Offices[v.Office] {
+		if m.Disk.HasSynced(ballot.Signature[:]) {
+			holders++
+		}
+	}
+	if holders < s.Manifest.Offices[v.Office].Majority() {
+		s.violate(ErrEarlyReceipt, "voter %d's is on %d disks", v.Number, holders)
+	}
+	if first, saved := s.promises.saved[ballot.Token]; saved && first != ballot {
+		s.violate(ErrCountedTwice, "voter %d has receipts for two ballots", v.Number)
+	}
+	s.promises.saved[ballot.Token] = ballot
+}

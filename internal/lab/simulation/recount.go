@@ -1,0 +1,174 @@
+package simulation
+
+import (
+	"errors"
+	"slices"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"referendum/internal/server/public"
+	"referendum/protocol"
+	"referendum/record"
+	"referendum/shuffle"
+	"referendum/sig"
+	"referendum/voter"
+)
+
+// recount holds every seal against what lies beneath it, and against what the
+// voters did and were told. It leaves out an office that is down for good.
+func (s *Simulation) recount() {
+	transcripts := map[shuffle.RunID]shuffle.Result{}
+	for o := range s.Manifest.Offices {
+		office := &s.Manifest.Offices[o]
+		for _, referendum := range office.Referenda {
+			switch at := (place{o, referendum}); {
+			case len(s.Running(o)) == 0:
+			case office.Municipal():
+				s.recountLog(at, transcripts)
+			default:
+				s.recountSlots(at)
+			}
+		}
+	}
+}
+
+func (s *Simulation) recountSlots(at place) {
+	sum := record.Tally{Counts: make([]uint64, len(s.Manifest.Referenda[at.referendum].Options))}
+	for _, child := range s.Manifest.Offices[at.office].Children {
+		switch slot, own := s.Slot(child, at.referendum), s.Seal(child, at.referendum); {
+		case slot.Declaration != nil:
+		case slot.Seal == nil || own != nil && own.Hash != slot.Seal.Hash:
+			s.violate(ErrWrongTotal, "%+v does not hold the seal of office %d", at, child)
+		default:
+			sum.Tokens += slot.Seal.Tokens
+			for i, count := range slot.Seal.Counts {
+				sum.Counts[i] += count
+			}
+		}
+	}
+	s.checkTally(at, sum)
+}
+
+func (s *Simulation) checkTally(at place, want record.Tally) {
+	if got := s.promises.seals[at].Tally; !got.Equal(want) {
+		s.violate(ErrWrongTotal, "%+v says %+v, not %+v", at, got, want)
+	}
+}
+
+func (s *Simulation) recountLog(at place, transcripts map[shuffle.RunID]shuffle.Result) {
+	log, entries, err := readLog(s.Running(at.office)[0], at.referendum)
+	if err != nil {
+		s.violate(ErrWrongTotal, "%+v: %v", at, err)
+		return
+	}
+	tally := record.Tally{Counts: make([]uint64, len(s.Manifest.Referenda[at.referendum].Options))}
+	counted := map[sig.PublicKey]record.Ballot{}
+	for _, entry := range entries {
+		if entry.Batch != nil {
+			tally.Tokens += uint64(s.recountBatch(at, entry.Batch.Run, transcripts))
+			continue
+		}
+		ballot := entry.Ballot
+		if _, twice := counted[ballot.Token]; twice {
+			s.violate(ErrCountedTwice, "in the log of %+v", at)
+		}
+		if !s.promises.cast[ballot] {
+			s.violate(ErrWrongTotal, "%+v holds a ballot that nobody cast", at)
+		}
+		counted[ballot.Token] = ballot
+		tally.Counts[ballot.Choice]++
+	}
+	s.checkTally(at, tally)
+	for _, v := range s.Voters {
+		for _, result := range v.Results {
+			if at == (place{v.Office, result.Referendum}) {
+				s.checkResult(v, result, log, counted)
+			}
+		}
+	}
+}
+
+func readLog(source public.Source, referendum int) (*record.SealedLog, []record.Entry, error) {
+	log, err := source.Log(referendum)
+	if err != nil {
+		return nil, nil, err
+	}
+	var entries []record.Entry
+	for size := int(log.Seal().Size); len(entries) < size; {
+		width := min(record.TileWidth, size-len(entries))
+		tile, _ := log.Tile(tlog.Tile{H: record.TileHeight, L: record.EntryLevel, N: int64(len(entries) / record.TileWidth), W: width})
+		encoded, err := record.SplitEntries(tile, width)
+		if err != nil {
+			return nil, nil, err
+		}
+		for _, b := range encoded {
+			entry, err := record.ParseEntry(b)
+			if err != nil {
+				return nil, nil, err
+			}
+			entries = append(entries, entry)
+		}
+	}
+	return log, entries, nil
+}
+
+// recountBatch checks a batch by its transcript, and returns its size.
+func (s *Simulation) recountBatch(at place, run shuffle.RunID, checked map[shuffle.RunID]shuffle.Result) int {
+	s.checkOutcome(run, record.Issued)
+	result, known := checked[run]
+	var err error
+	// A replica's copy may have a flipped bit that nothing has read yet.
+	for _, node := range s.Running(at.office) {
+		if !known {
+			result, err = s.checkTranscript(node, at.office, run)
+			known = err == nil
+		}
+	}
+	if err != nil {
+		s.violate(ErrWrongTotal, "a transcript of %+v: %v", at, err)
+	}
+	checked[run] = result
+	for _, member := range result.Voters {
+		s.checkToken(entitlement{at, member}, run)
+	}
+	return len(result.Voters)
+}
+
+func (s *Simulation) checkTranscript(source public.Source, office int, run shuffle.RunID) (shuffle.Result, error) {
+	read, err := source.Transcript(run)
+	if err != nil {
+		return shuffle.Result{}, err
+	}
+	encoded, err := read()
+	if err != nil {
+		return shuffle.Result{}, err
+	}
+	transcript, err := shuffle.ParseTranscript(encoded)
+	if err != nil {
+		return shuffle.Result{}, err
+	}
+	return transcript.Check(s.Manifest, office, s.Federation.Rolls[office])
+}
+
+// checkResult holds a voter's final answer against the sealed log.
+func (s *Simulation) checkResult(v *Voter, result voter.Result, log *record.SealedLog, counted map[sig.PublicKey]record.Ballot) {
+	at := place{v.Office, result.Referendum}
+	if result.State == voter.Saved {
+		ballot := result.Receipt.Cast.Ballot
+		proof, found := log.Prove(ballot.Run, ballot.Token)
+		if !found || proof.Ballot != ballot || proof.Check(s.promises.seals[at].Seal) != nil {
+			s.violate(ErrBallotLost, "that of voter %d", v.Number)
+		}
+		return
+	}
+	for _, ballot := range v.cast {
+		if counted[ballot.Token] == ballot {
+			s.violate(ErrFalseAnswer, "voter %d's ballot counts, and is %v: %v", v.Number, result.State, result.Err)
+		}
+	}
+	refusal, _ := errors.AsType[protocol.Refusal](result.Err)
+	if _, issued := s.promises.tokens[entitlement{at, v.Place}]; refusal.Code == protocol.Served && !issued &&
+		slices.Contains(refusal.Referenda, result.Referendum) {
+		s.violate(ErrFalseAnswer, "voter %d has no token, and was refused as served", v.Number)
+	}
+}

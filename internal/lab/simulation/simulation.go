@@ -1,0 +1,197 @@
+// Package simulation runs a whole federation, real offices and real voters, in
+// a [world.World], and checks the promises after every step.
+//
+// It is for tests, and no command imports it. A seed that fails is replayed,
+// with its faults and logs, by
+//
+//	go test ./internal/lab/simulation -run TestStorm$ -seeds 1234 -trace
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"referendum/federation"
+	"referendum/federation/federationtest"
+	"referendum/internal/lab/simulation/world"
+	"referendum/internal/node/host"
+	"referendum/internal/node/office"
+	"referendum/internal/node/replica"
+	"referendum/internal/server/public"
+	"referendum/sig"
+)
+
+// A Node is what runs on each machine: an *office.Node, or a wrapper of one.
+type Node interface {
+	world.Program
+	world.Server
+	public.Source
+	Replica() replica.Status
+}
+
+// Config describes a simulation. Only Federation must be given.
+type Config struct {
+	Seed       uint64
+	Federation *federationtest.Federation
+	// Memo shares the voters' checks and key agreements. Simulations of one seed
+	// can share one, and so save most of their work.
+	Memo *sig.Memo
+	// WrapNode and WrapSession let a test put a variant in front of the real thing.
+	WrapNode    func(federation.ReplicaID, host.Host, Node) Node
+	WrapSession func(*Voter, Session) Session
+}
+
+// A Simulation is a federation whose clock starts at [federationtest.Opens].
+type Simulation struct {
+	*world.World
+	Config
+	Manifest *federation.Manifest
+	Offices  [][]*world.Machine // by office and replica
+	Voters   []*Voter
+
+	promises promises
+	err      error
+}
+
+// New sets up every replica. They start with the first step.
+func New(c Config) *Simulation {
+	if c.Memo == nil {
+		const rememberedChecks = 1 << 12
+		c.Memo = sig.NewMemo(rememberedChecks)
+	}
+	s := &Simulation{
+		World: world.New(c.Seed, federationtest.Opens), Config: c, Manifest: c.Federation.Manifest,
+		promises: newPromises(),
+	}
+	s.Offices = make([][]*world.Machine, len(s.Manifest.Offices))
+	for o := range s.Offices {
+		for i := range s.Manifest.Offices[o].Replicas {
+			s.Offices[o] = append(s.Offices[o], s.addMachine(federation.ReplicaID{Office: o, Replica: i}))
+		}
+	}
+	s.AfterTurn = s.checkReplica
+	s.Tap(s.checkEvent)
+	return s
+}
+
+func (s *Simulation) addMachine(id federation.ReplicaID) *world.Machine {
+	m := s.Add(id, func(h host.Host, disk replica.Disk) (world.Program, error) {
+		node, err := office.Open(office.Config{
+			Host: h, Manifest: s.Manifest, ID: id, Disk: disk,
+			Secrets: s.Federation.Secrets[id.Office][id.Replica], Roll: s.Federation.Rolls[id.Office],
+		})
+		if err != nil {
+			return nil, err
+		}
+		if s.WrapNode != nil {
+			return s.WrapNode(id, h, node), nil
+		}
+		return node, nil
+	})
+	m.Stopped = func(err error) {
+		if err != nil && !errors.Is(err, world.ErrDisk) && !errors.Is(err, replica.ErrDamaged) {
+			s.violate(ErrStopped, "%s: %v", s.Manifest.ReplicaName(id), err)
+		}
+	}
+	if err := replica.Init(m.Disk, s.Manifest, id); err != nil {
+		s.violate(ErrStopped, "%v", err)
+	}
+	s.After(0, m.Start)
+	return m
+}
+
+// NodeOn returns what runs on a machine, or nil.
+func NodeOn(m *world.Machine) Node {
+	node, _ := m.Program().(Node)
+	return node
+}
+
+// Running returns the replicas of an office that are up.
+func (s *Simulation) Running(office int) (nodes []Node) {
+	for _, m := range s.Offices[office] {
+		if node := NodeOn(m); node != nil {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
+// Leader returns the machine that leads an office's highest term, or nil.
+func (s *Simulation) Leader(office int) (leader *world.Machine) {
+	var term uint64
+	for _, m := range s.Offices[office] {
+		if node := NodeOn(m); node != nil && node.Replica().Leading && node.Replica().Term > term {
+			leader, term = m, node.Replica().Term
+		}
+	}
+	return leader
+}
+
+// StartStorm starts random faults in all offices, about one in every gap.
+func (s *Simulation) StartStorm(gap time.Duration) *world.Storm {
+	return s.NewStorm(s.Offices, gap, func(p world.Program) replica.Status { return p.(Node).Replica() })
+}
+
+// Err returns the first promise that was broken.
+func (s *Simulation) Err() error { return s.err }
+
+// Pass lets time pass, until a promise is broken.
+func (s *Simulation) Pass(d time.Duration) {
+	s.RunUntil(max(d, 0), func() bool { return s.err != nil })
+}
+
+// Await runs until done, a broken promise or the limit, which also breaks one.
+func (s *Simulation) Await(what string, limit time.Duration, done func() bool) error {
+	if !s.RunUntil(limit, func() bool { return s.err != nil || done() }) {
+		s.violate(ErrStuck, "waited %v for %s%s", limit, what, s.describe())
+	}
+	return s.err
+}
+
+// Finish runs past the last close, until every running replica serves its seals
+// and every voter has a final answer. It allows patience for that, and then
+// recounts.
+func (s *Simulation) Finish(patience time.Duration) error {
+	last := slices.MaxFunc(s.Manifest.Referenda, func(a, b federation.Referendum) int { return a.Closes.Compare(b.Closes) })
+	s.Pass(last.Closes.Sub(s.Wall()))
+	if s.Await("the seals and the voters' answers", patience, func() bool { return s.allDone() && s.allSealed() }) == nil {
+		s.recount()
+	}
+	return s.err
+}
+
+func (s *Simulation) allDone() bool {
+	return !slices.ContainsFunc(s.Voters, func(v *Voter) bool { return !v.Done })
+}
+
+func (s *Simulation) allSealed() bool {
+	for o := range s.Offices {
+		for _, node := range s.Running(o) {
+			for _, referendum := range s.Manifest.Offices[o].Referenda {
+				if _, err := node.Seal(referendum); err != nil {
+					return false
+				}
+			}
+		}
+	}
+	return true
+}
+
+// describe says where everybody stands, for an error.
+func (s *Simulation) describe() string {
+	var b strings.Builder
+	for _, m := range slices.Concat(s.Offices...) {
+		if node := NodeOn(m); node != nil {
+			fmt.Fprintf(&b, "\n%s: %+v %+v", s.Manifest.ReplicaName(m.ID), node.Replica(), node.Status().Referenda)
+		}
+	}
+	for _, v := range s.Voters {
+		if !v.Done {
+			fmt.Fprintf(&b, "\nvoter %d: stage %d, %v", v.Number, v.last.Stage, v.last.Err)
+		}
+	}
+	return b.String()
+}

@@ -1,0 +1,190 @@
+package simulation_test
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"testing/cryptotest"
+	"time"
+
+	"referendum/federation"
+	"referendum/federation/federationtest"
+	"referendum/internal/lab/simulation"
+	"referendum/internal/lab/simulation/world"
+	"referendum/record/recordtest"
+	"referendum/shuffle"
+	"referendum/voter"
+)
+
+var (
+	seeds = world.Seeds{From: 1, To: 200}
+	trace = flag.Bool("trace", false, "print the faults and logs of each simulation")
+)
+
+func init() { flag.Var(&seeds, "seeds", "the storms to run, as FIRST-LAST or one number") }
+
+const (
+	// patience is how long after the close and the last fault all must be over.
+	patience = 45 * time.Second
+	lastCall = 6 * time.Second
+)
+
+// newFederation puts a municipal office, M, under depth parents. Its first
+// parent has another child, N, with others on its roll, unless that is 0.
+func newFederation(seed uint64, replicas, voters, others, depth int, closes ...time.Duration) *federationtest.Federation {
+	spec := federationtest.Spec{
+		Seed: seed, Replicas: replicas, Offices: []federationtest.Office{{ID: "M", Parent: "P1", Voters: voters}},
+		Mixing: federation.Mixing{Batch: 24, Floor: federation.MinFloor, Patience: 2 * time.Second, LastCall: lastCall},
+	}
+	for level := 1; level <= depth; level++ {
+		spec.Offices = append(spec.Offices, federationtest.Office{ID: fmt.Sprint("P", level), Parent: fmt.Sprint("P", level+1)})
+	}
+	spec.Offices[depth].Parent = ""
+	if others > 0 {
+		spec.Offices = append(spec.Offices, federationtest.Office{ID: "N", Parent: "P1", Voters: others})
+	}
+	for i, after := range closes {
+		referendum := federation.DraftReferendum{ID: fmt.Sprint("q", i), Question: "Shall it pass?", Opens: federationtest.Opens, Closes: federationtest.Opens.Add(after)}
+		if i > 0 {
+			referendum.District = "M"
+		}
+		spec.Referenda = append(spec.Referenda, referendum)
+	}
+	return federationtest.New(spec)
+}
+
+func newSimulation(t testing.TB, c simulation.Config) *simulation.Simulation {
+	s := simulation.New(c)
+	if *trace {
+		s.Trace(t.Output())
+	}
+	return s
+}
+
+// honest plans an ordinary voter who comes within the given time.
+func honest(s *simulation.Simulation, office, place int, within time.Duration) simulation.Plan {
+	plan := simulation.Plan{
+		Office: office, Place: place, Choices: voter.Choices{},
+		Arrives: s.Between(0, within), RoundTrip: s.Between(10*time.Millisecond, 200*time.Millisecond),
+		Silent: s.Chance(0.5), Returns: s.Between(0, 4*time.Second),
+	}
+	for _, referendum := range s.Manifest.Offices[office].Referenda {
+		plan.Choices[referendum] = s.Rand.IntN(len(s.Manifest.Referenda[referendum].Options))
+	}
+	return plan
+}
+
+// addCrowd sends an office's whole roll to vote, some of it badly.
+func addCrowd(s *simulation.Simulation, office int, within time.Duration) {
+	dropout := world.Pick(s.World, []float64{0, 0.02, 0.04})
+	for place := range s.Federation.Credentials[office] {
+		plan := honest(s, office, place, within)
+		plan.Native = place%2 == 1
+		plan.Dropout, plan.Crash, plan.DoubleCast = dropout, dropout/10, s.Chance(0.05)
+		if s.Chance(0.005) {
+			plan.Offence = world.Pick(s.World, []shuffle.Offence{shuffle.WrongVector, shuffle.WrongSeed, shuffle.WrongShare})
+		}
+		s.AddVoter(plan)
+		if s.Chance(0.05) {
+			second := honest(s, office, place, 0)
+			second.Arrives, second.Offence = plan.Arrives, plan.Offence
+			s.AddVoter(second)
+		}
+	}
+}
+
+// declare has the officials record an office as failed, at a random replica of
+// its parent, which may refuse.
+func declare(s *simulation.Simulation, office int) {
+	m := world.Pick(s.World, s.Offices[s.Manifest.Offices[office].Parent])
+	text := recordtest.Failed(s.Federation, 0, office, "no word from it").Declaration.Encode()
+	m.Turn(func() { m.Note("is told that office %d failed: %v", office, simulation.NodeOn(m).Declare(text)) })
+}
+
+// storm runs one seed. The seed picks the federation, the crowd, the faults and
+// when they end.
+func storm(t *testing.T, seed uint64) *simulation.Simulation {
+	const second = time.Second
+	pick := rand.New(rand.NewPCG(seed, 1)).IntN
+	closes := []time.Duration{16 * second, 24 * second, 40 * second}[pick(3)]
+	f := newFederation(seed, []int{3, 3, 3, 5}[pick(4)], []int{30, 30, 34, 54}[pick(4)], []int{0, 3}[pick(2)], []int{1, 1, 2}[pick(3)],
+		[]time.Duration{closes, closes + time.Duration(pick(3)-1)*4*second}[:1+pick(2)]...)
+	s := newSimulation(t, simulation.Config{Seed: seed, Federation: f})
+	for office := range s.Offices {
+		addCrowd(s, office, s.Between(second, 8*second))
+		if office != s.Manifest.Top && s.Chance(0.15) {
+			s.After(closes+s.Between(-second/10, second/10), func() { declare(s, office) })
+		}
+	}
+	storm := s.StartStorm(world.Pick(s.World, []time.Duration{second / 10, second / 3, second}))
+	if closes < 40*second {
+		s.Pass(closes + s.Between(-10*second, 4*second))
+		storm.End()
+	} else {
+		s.Pass(s.Between(4*second, 14*second))
+		storm.End()
+		expectService(t, s)
+	}
+	if err := s.Finish(patience); err != nil {
+		t.Errorf("seed %d: %v", seed, err)
+	}
+	return s
+}
+
+// In this storm five returning voters are at a fallback relay just before the close.
+func TestStormWithFewAtAFallbackNearTheClose(t *testing.T) {
+	t.Parallel()
+	storm(t, 148879)
+}
+
+// expectService steadies the voters long before last call. The office then has
+// no excuse for leaving as many as fill a batch without a receipt.
+func expectService(t *testing.T, s *simulation.Simulation) {
+	for _, v := range s.Voters {
+		v.Dropout, v.Crash = 0, 0
+	}
+	if s.Finish(patience) != nil {
+		return
+	}
+	served, jammers := map[int]bool{}, false
+	for _, v := range s.Voters {
+		jammers = jammers || v.Offence != 0
+		if v.Office == 0 && slices.ContainsFunc(v.Results, func(r voter.Result) bool { return r.State == voter.Saved }) {
+			served[v.Place] = true
+		}
+	}
+	if left := len(s.Federation.Credentials[0]) - len(served); left >= federation.MinFloor && !jammers {
+		t.Errorf("%d voters were not served in calm weather", left)
+	}
+}
+
+func saved(s *simulation.Simulation) (ballots int) {
+	for _, v := range s.Voters {
+		for _, result := range v.Results {
+			if result.State == voter.Saved {
+				ballots++
+			}
+		}
+	}
+	return ballots
+}
+
+func TestStorm(t *testing.T) {
+	seeds.Each(t, func(t *testing.T, seed uint64) { t.Logf("%d ballots were saved", saved(storm(t, seed))) })
+}
+
+func TestStormReplaysExactly(t *testing.T) {
+	for seed := range uint64(8) {
+		replay := func(keys uint64) *simulation.Simulation {
+			cryptotest.SetGlobalRandom(t, keys)
+			return storm(t, seed)
+		}
+		first, again, otherKeys := replay(1), replay(1), replay(2)
+		if first.Digest() != again.Digest() || first.Course() != otherKeys.Course() {
+			t.Errorf("seed %d ran as %08x and then as %08x; its course was %08x, and %08x with other envelopes",
+				seed, first.Digest(), again.Digest(), first.Course(), otherKeys.Course())
+		}
+	}
+}

@@ -1,0 +1,235 @@
+package simulation
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"referendum/internal/lab/simulation/world"
+	"referendum/protocol"
+	"referendum/record"
+	"referendum/shuffle"
+	"referendum/shuffle/shuffletest"
+	"referendum/sig"
+	"referendum/voter"
+	"referendum/voter/votertest"
+)
+
+// A Session is one visit of a voter: a *voter.Session, or a wrapper of one.
+type Session interface {
+	Start(now time.Duration) []voter.Effect
+	Connected(now time.Duration, link voter.Link) []voter.Effect
+	Frame(now time.Duration, link voter.Link, frame []byte) []voter.Effect
+	Closed(now time.Duration, link voter.Link, cause error) []voter.Effect
+	Timer(now time.Duration) []voter.Effect
+	Done() bool
+	Results() []voter.Result
+}
+
+// A Plan says who a voter is, and how they behave. Two plans for one place on
+// the roll are one voter with two devices.
+type Plan struct {
+	Office, Place int
+	Choices       voter.Choices
+	Arrives       time.Duration // from now
+	RoundTrip     time.Duration
+	Native        bool // it dials as a program does, and not as a browser
+
+	// Dropout is the chance that the device dies in place of a message of the
+	// shuffle or a ballot, of whose deposits only the first counts, as in a
+	// rehearsal. Crash is the chance of that before any other step.
+	Dropout, Crash float64
+	Silent         bool          // a dead device leaves its connections open
+	Returns        time.Duration // after this long, with only its wallet
+
+	Offence    shuffle.Offence // committed in every run, if set
+	FairRuns   int             // but for this many, which come first
+	DoubleCast bool            // copies the wallet, and casts other choices from the copy
+	// Watch, if set, sees the voter's progress. It may call Vanish.
+	Watch func(*Voter, voter.Progress)
+}
+
+// A Voter is one device, which visits until it has a final answer.
+type Voter struct {
+	Plan
+	Number     int // its place in Simulation.Voters, and its address in the tap
+	Credential sig.PrivateKey
+	Wallet     []byte // as last saved
+	Done       bool
+	Results    []voter.Result // once Done
+
+	sim       *Simulation
+	visit     *visit // nil while it is away
+	last      voter.Progress
+	cast      []record.Ballot
+	deposited bool
+	said      [2][]byte // all that it has sent on each leg
+}
+
+type visit struct {
+	Session
+	links     map[voter.Link]link
+	stopTimer func()
+	cheat     *shuffletest.Cheat
+}
+
+type link struct {
+	*world.Link
+	leg protocol.Leg
+}
+
+// AddVoter adds a voter who arrives as planned.
+func (s *Simulation) AddVoter(plan Plan) *Voter {
+	v := &Voter{Plan: plan, Number: len(s.Voters), Credential: s.Federation.Credentials[plan.Office][plan.Place].Key(), sim: s}
+	s.Voters = append(s.Voters, v)
+	s.After(plan.Arrives, v.arrive)
+	return v
+}
+
+func (v *Voter) arrive() {
+	s := v.sim
+	session, err := voter.NewSession(voter.Config{
+		Manifest: s.Manifest, Office: v.Office, Key: v.Credential, Choices: v.Choices, Rand: s.NewRand(), Memo: s.Memo,
+	}, v.Wallet)
+	if err != nil {
+		s.violate(ErrStuck, "voter %d cannot start: %v", v.Number, err)
+		return
+	}
+	this := &visit{Session: session, links: map[voter.Link]link{}, stopTimer: func() {}}
+	if s.WrapSession != nil {
+		this.Session = s.WrapSession(v, session)
+	}
+	if v.Offence != 0 {
+		this.cheat = shuffletest.NewCheat(v.Credential, v.Offence)
+	}
+	v.visit = this
+	v.carryOut(this, this.Start(s.Now()))
+}
+
+// Vanish kills the device, which returns as planned.
+func (v *Voter) Vanish() {
+	if v.visit != nil {
+		v.leave(v.Silent)
+		v.sim.After(v.Returns, v.arrive)
+	}
+}
+
+func (v *Voter) leave(silently bool) {
+	v.visit.stopTimer()
+	for _, id := range slices.Sorted(maps.Keys(v.visit.links)) {
+		if l := v.visit.links[id]; silently {
+			l.Abandon()
+		} else {
+			l.Close()
+		}
+	}
+	v.visit = nil
+}
+
+func (v *Voter) carryOut(this *visit, effects []voter.Effect) {
+	for _, e := range effects {
+		if v.diesBefore(e) {
+			v.Vanish()
+		}
+		if v.visit != this {
+			return
+		}
+		v.do(this, e)
+	}
+	if v.visit != this || !this.Done() {
+		return
+	}
+	v.leave(false)
+	if results := this.Results(); slices.ContainsFunc(results, tooEarly) {
+		v.sim.After(time.Second+v.Returns, v.arrive)
+	} else {
+		v.Done, v.Results = true, results
+	}
+}
+
+// tooEarly reports whether the client gave up on a vote that is yet to open. Its
+// user then comes back.
+func tooEarly(result voter.Result) bool {
+	refusal, _ := errors.AsType[protocol.Refusal](result.Err)
+	return refusal.Code == protocol.NotOpen
+}
+
+func (v *Voter) diesBefore(e voter.Effect) bool {
+	if e.Action == voter.Send {
+		switch kind, _ := protocol.Split(e.Data); kind {
+		case protocol.KindCommit, protocol.KindVector, protocol.KindShares, protocol.KindOpening, protocol.KindEnvelope:
+			return v.sim.Chance(v.Dropout)
+		case protocol.KindDeposit:
+			first := !v.deposited
+			if v.deposited = true; first {
+				return v.sim.Chance(v.Dropout)
+			}
+		}
+	}
+	return v.sim.Chance(v.Crash)
+}
+
+func (v *Voter) do(this *visit, e voter.Effect) {
+	s := v.sim
+	switch e.Action {
+	case voter.Dial:
+		v.dial(this, e)
+	case voter.Send:
+		v.send(this, this.links[e.Link], e.Data)
+	case voter.Close:
+		this.links[e.Link].Close()
+	case voter.Save:
+		v.Wallet = e.Data
+	case voter.SetTimer:
+		this.stopTimer()
+		this.stopTimer = s.After(e.At-s.Now(), func() { v.carryOut(this, this.Timer(s.Now())) })
+	case voter.Report:
+		v.report(*e.Progress)
+	}
+}
+
+func (v *Voter) dial(this *visit, e voter.Effect) {
+	s := v.sim
+	this.links[e.Link] = link{leg: e.Leg, Link: s.Dial(e.To, e.Leg, world.Client{
+		Address: v.Number, RoundTrip: v.RoundTrip, Native: v.Native,
+		Connected: func() { v.carryOut(this, this.Connected(s.Now(), e.Link)) },
+		Closed:    func(err error) { v.carryOut(this, this.Closed(s.Now(), e.Link, err)) },
+		Frame: func(frame []byte) {
+			if this.cheat != nil && e.Leg == protocol.Named {
+				this.cheat.Incoming(frame)
+			}
+			v.carryOut(this, this.Frame(s.Now(), e.Link, frame))
+		},
+	})}
+}
+
+func (v *Voter) send(this *visit, l link, frame []byte) {
+	if this.cheat != nil && l.leg == protocol.Named && v.FairRuns == 0 {
+		frame = this.cheat.Outgoing(frame)
+	}
+	if frame != nil {
+		v.said[l.leg] = append(v.said[l.leg], frame...)
+		l.Send(frame)
+	}
+}
+
+func (v *Voter) report(p voter.Progress) {
+	v.last = p
+	v.sim.checkProgress(v, p)
+	if p.Stage == voter.Mixing && v.FairRuns > 0 {
+		v.FairRuns--
+	}
+	if p.Stage == voter.Mixing && v.DoubleCast {
+		v.DoubleCast = false
+		twin := v.Plan
+		twin.Arrives, twin.Choices = 0, voter.Choices{}
+		for referendum, choice := range v.Choices {
+			twin.Choices[referendum] = (choice + 1) % len(v.sim.Manifest.Referenda[referendum].Options)
+		}
+		v.sim.AddVoter(twin).Wallet = votertest.Undecided(v.Wallet)
+	}
+	if v.Watch != nil {
+		v.Watch(v, p)
+	}
+}

@@ -1,0 +1,162 @@
+package world
+
+import (
+	"slices"
+	"time"
+
+	"referendum/internal/node/replica"
+)
+
+func (s *Storm) kill(m *Machine, _ []*Machine)     { m.Kill() }
+func (s *Storm) cutPower(m *Machine, _ []*Machine) { m.CutPower() }
+func (s *Storm) pause(m *Machine, _ []*Machine)    { s.awhile(m.Pause()) }
+func (s *Storm) isolate(m *Machine, _ []*Machine)  { s.awhile(m.Isolate()) }
+
+// cutOneWay cuts a route within the office, or all from it to one other.
+func (s *Storm) cutOneWay(m *Machine, office []*Machine) {
+	w := s.world
+	if w.Chance(0.7) {
+		s.awhile(w.Cut(m, Pick(w, office)))
+		return
+	}
+	other := Pick(w, s.offices)
+	for _, from := range office {
+		for _, to := range other {
+			s.awhile(w.Cut(from, to))
+		}
+	}
+}
+
+func (s *Storm) split(m *Machine, office []*Machine) {
+	w := s.world
+	side := []*Machine{m, Pick(w, office)}
+	for _, a := range side {
+		for _, b := range office {
+			if !slices.Contains(side, b) {
+				s.awhile(w.Cut(a, b))
+				s.awhile(w.Cut(b, a))
+			}
+		}
+	}
+}
+
+func (s *Storm) slow(m *Machine, _ []*Machine) {
+	lag := s.world.Between(0, 400*time.Millisecond)
+	m.Note("lags by %v", lag)
+	m.Lag += lag
+	s.awhile(func() { m.Lag -= lag })
+}
+
+// skew strikes only the first replicas, which usually lead, so that the wrong
+// clocks are a minority even among readings of different ages.
+func (s *Storm) skew(_ *Machine, office []*Machine) {
+	m, by := Pick(s.world, office[:len(office)/2]), s.world.Between(-time.Minute, time.Minute)
+	m.Note("has its clock moved by %v", by)
+	m.Skew += by
+	s.awhile(func() { m.Skew -= by })
+}
+
+// breakLink reports a link as broken although both ends live.
+func (s *Storm) breakLink(m *Machine, office []*Machine) {
+	for _, other := range office {
+		if other != m && other.process != nil && s.world.Chance(0.7) {
+			s.world.reportDown(m, other.process)
+		}
+	}
+}
+
+// depose resets a machine's links and keeps them down for a moment, so that a
+// leader is replaced while it still believes that it leads.
+func (s *Storm) depose(m *Machine, office []*Machine) {
+	for _, other := range office {
+		if other != m && other.process != nil {
+			s.world.reportDown(m, other.process)
+		}
+	}
+	s.within(time.Second, m.Isolate())
+}
+
+// ambush lets a minority fall behind a machine. Then that machine goes away, and
+// another, which kept up with it, loses its disk.
+func (s *Storm) ambush(m *Machine, office []*Machine) {
+	w := s.world
+	others := slices.DeleteFunc(slices.Clone(office), func(other *Machine) bool { return other == m })
+	w.Rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	var mends []func()
+	for _, behind := range others[:len(office)/2] {
+		mends = append(mends, w.Cut(m, behind))
+	}
+	s.within(time.Second, func() {
+		for _, mend := range mends {
+			mend()
+		}
+		if !s.over {
+			s.within(5*time.Second, m.Isolate())
+			Pick(w, []fault{(*Storm).wipe, (*Storm).rewind})(s, others[len(others)-1], office)
+		}
+	})
+}
+
+func (s *Storm) restartOffice(_ *Machine, office []*Machine) {
+	stop := Pick(s.world, []func(*Machine){(*Machine).Kill, (*Machine).CutPower})
+	for _, m := range office {
+		stop(m)
+	}
+}
+
+// mishap strikes one of the next few operations on the disk.
+func (s *Storm) mishap(m *Machine, _ []*Machine) {
+	left := s.world.Rand.IntN(8)
+	mishap := Pick(s.world, []Mishap{Fail, Fail, KillBefore, KillAfter, PowerCutBefore, PowerCutAfter})
+	m.Disk.Mishap = func(string, Op) Mishap {
+		if left--; left == -1 {
+			return mishap
+		}
+		return None
+	}
+}
+
+// hang lasts long enough, half the time, for the replica to step aside.
+func (s *Storm) hang(m *Machine, _ []*Machine) { s.within(7*time.Second, m.Disk.Hang()) }
+
+func (s *Storm) backUp(m *Machine, _ []*Machine) { s.images[m] = append(s.images[m], m.Disk.Image()) }
+
+func (s *Storm) wipe(m *Machine, office []*Machine) {
+	if s.mayDamage(m, office) {
+		m.Disk.Restore(nil)
+	}
+}
+
+func (s *Storm) rewind(m *Machine, office []*Machine) {
+	image := Pick(s.world, s.images[m])
+	s.backUp(m, office)
+	if s.mayDamage(m, office) {
+		m.Disk.Restore(image)
+	}
+}
+
+func (s *Storm) flip(m *Machine, office []*Machine) {
+	name := Pick(s.world, []string{replica.LogFile, replica.LogFile, replica.EffectsFile})
+	if size := len(m.Disk.Bytes(name)); size > 0 && s.mayDamage(m, office) {
+		m.Disk.Flip(name, s.world.Rand.IntN(8*size))
+	}
+}
+
+// mayDamage reports whether m can lose data and leave the damaged a minority,
+// and if so counts it among them.
+func (s *Storm) mayDamage(m *Machine, office []*Machine) bool {
+	others := 0
+	for _, other := range office {
+		struck, damaged := s.damaged[other]
+		if now := other.Program(); damaged && now != nil && now != struck && s.status(now).Ready {
+			delete(s.damaged, other)
+		} else if damaged && other != m {
+			others++
+		}
+	}
+	if others >= len(office)/2 {
+		return false
+	}
+	s.damaged[m] = m.Program()
+	return true
+}

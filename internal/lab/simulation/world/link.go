@@ -1,0 +1,214 @@
+package world
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"time"
+
+	"referendum/federation"
+	"referendum/internal/node/host"
+	"referendum/protocol"
+)
+
+// A Server is a Program that takes voters' connections.
+type Server interface {
+	JoinTerm() uint64
+	Connected(c host.Conn, opening host.Opening)
+	Frame(c host.Conn, frame []byte)
+	Disconnected(c host.Conn)
+}
+
+// A Client is the voter's end of a connection. After Closed it hears no more.
+type Client struct {
+	Address   int // only for the tap
+	RoundTrip time.Duration
+	// Native is true for a program, which needs only TCP's and TLS's round trips, and
+	// finds the hello in the handshake.
+	Native    bool
+	Connected func()
+	Frame     func([]byte)
+	Closed    func(error)
+}
+
+// The ways in which a connection ends for its client.
+var (
+	ErrRefused = errors.New("connection refused")
+	ErrBroken  = errors.New("connection broken")
+)
+
+// deadLink is how long the ends take to notice that nothing gets through.
+const deadLink = 15 * time.Second
+
+// A Link is a voter's connection. Like TCP it keeps frames in order, and loses
+// none without losing all that follow.
+type Link struct {
+	accepted time.Duration // on the server's clock
+	arriving bool          // the handshakes are under way
+
+	client  Client
+	machine *Machine
+	leg     protocol.Leg
+	process *process // nil until it is accepted
+	conn    host.Conn
+
+	up, down                   time.Duration // when the last frame each way arrives
+	clientClosed, serverClosed bool
+	dead                       bool
+}
+
+// Dial opens a voter's connection to a machine that runs a [Server].
+func (w *World) Dial(to federation.ReplicaID, leg protocol.Leg, client Client) *Link {
+	l := &Link{client: client, machine: w.machines[to], leg: leg}
+	if w.FullDials || client.Native {
+		l.up = w.now + client.RoundTrip*3/2
+	}
+	l.carry(&l.up, l.accept)
+	return l
+}
+
+func (l *Link) accept() {
+	p := l.machine.process
+	if p == nil {
+		l.closeClient(ErrRefused)
+		return
+	}
+	p.links = append(p.links, l)
+	l.process, l.conn = p, host.Conn(len(p.links))
+	l.accepted, l.arriving = p.Now(), true
+	if l.client.Native {
+		p.turn(l.shakeHands)
+		return
+	}
+	l.up += l.client.RoundTrip // the handshakes
+	l.toServer(Connected, nil, func(s Server) {
+		l.toClient(l.client.Connected)
+		l.connect(s, protocol.Hello{})
+	})
+}
+
+// shakeHands lets a program's end of the link open half a round trip before the server's.
+func (l *Link) shakeHands() {
+	w := l.machine.world
+	var hello protocol.Hello
+	l.toClient(l.client.Connected)
+	if term := l.process.program.(Server).JoinTerm(); term != 0 && l.leg == protocol.Named {
+		hello.Term = term
+		binary.BigEndian.PutUint64(hello.Nonce[:], w.Rand.Uint64())
+		l.process.Reply(l.conn, hello.Frame())
+	}
+	l.up = max(l.up, w.now+l.client.RoundTrip)
+	l.toServer(Connected, nil, func(s Server) { l.connect(s, hello) })
+}
+
+func (l *Link) connect(s Server, hello protocol.Hello) {
+	l.arriving = false
+	s.Connected(l.conn, host.Opening{Leg: l.leg, Accepted: l.accepted, Hello: hello})
+}
+
+// Send sends a frame to the server. The client must have been told Connected.
+func (l *Link) Send(frame []byte) {
+	if !l.clientClosed {
+		l.toServer(FrameIn, frame, func(s Server) { s.Frame(l.conn, bytes.Clone(frame)) })
+	}
+}
+
+// Close closes the connection once the frames before are delivered.
+func (l *Link) Close() {
+	if l.clientClosed {
+		return
+	}
+	l.clientClosed = true
+	l.carry(&l.up, func() { l.carry(&l.up, l.closeServer) }) // behind the handshakes, if they are under way
+}
+
+// Abandon leaves the connection open, with nobody at the client's end.
+func (l *Link) Abandon() {
+	l.clientClosed = true
+	l.machine.world.After(deadLink, l.closeServer)
+}
+
+// carry has something arrive at one end, behind all that is on its way there.
+func (l *Link) carry(last *time.Duration, arrive func()) {
+	m, w := l.machine, l.machine.world
+	if !l.dead && (m.dark || m.isolated > 0) {
+		l.dead = true
+		w.After(deadLink, func() {
+			l.tellClosed(ErrBroken)
+			l.closeServer()
+		})
+	}
+	if !l.dead {
+		*last = l.arrival(last)
+		w.After(*last-w.now, arrive)
+	}
+}
+
+func (l *Link) toServer(kind EventKind, body []byte, fn func(Server)) {
+	l.carry(&l.up, func() { l.serverTurn(kind, body, fn) })
+}
+
+func (l *Link) serverTurn(kind EventKind, body []byte, fn func(Server)) {
+	if p := l.process; p != nil {
+		p.turn(func() {
+			if !l.serverClosed {
+				l.emit(kind, body)
+				fn(p.program.(Server))
+			}
+		})
+	}
+}
+
+func (l *Link) toClient(fn func()) {
+	l.carry(&l.down, func() {
+		if !l.clientClosed {
+			fn()
+		}
+	})
+}
+
+func (l *Link) closeServer() {
+	l.serverTurn(Disconnected, nil, func(s Server) {
+		l.serverClosed = true
+		s.Disconnected(l.conn)
+	})
+}
+
+func (l *Link) closeClient(err error) { l.toClient(func() { l.tellClosed(err) }) }
+
+func (l *Link) tellClosed(err error) {
+	if !l.clientClosed {
+		l.clientClosed = true
+		l.client.Closed(err)
+	}
+}
+
+func (l *Link) serverDied() {
+	if !l.serverClosed {
+		l.serverClosed = true
+		l.closeClient(ErrBroken)
+	}
+}
+
+func (l *Link) emit(kind EventKind, body []byte) {
+	l.machine.world.emit(Event{Kind: kind, Machine: l.machine.ID, Conn: l.conn, Leg: l.leg, Address: l.client.Address, Body: body})
+}
+
+func (p *process) Reply(conn host.Conn, frame []byte) {
+	if l := p.links[conn-1]; !l.serverClosed {
+		l.emit(FrameOut, frame)
+		l.toClient(func() { l.client.Frame(bytes.Clone(frame)) })
+	}
+}
+
+func (p *process) Arriving(by time.Duration) bool {
+	return slices.ContainsFunc(p.links, func(l *Link) bool { return l.arriving && !l.serverClosed && l.accepted <= by })
+}
+
+func (p *process) Hangup(conn host.Conn) {
+	if l := p.links[conn-1]; !l.serverClosed {
+		l.emit(Disconnected, nil)
+		l.serverDied()
+	}
+}

@@ -1,0 +1,283 @@
+// Package cosign gathers the signatures of a majority of one office's replicas.
+//
+// A replica signs a body only if it derived that body from its own applied
+// state, never because a peer showed it. So a majority's statement means that
+// a majority holds the log entries behind it, and that each computed the same
+// bytes from them.
+//
+// All methods run in host turns. A done function may be called before the
+// method that took it returns.
+package cosign
+
+import (
+	"slices"
+	"time"
+
+	"referendum/federation"
+	"referendum/internal/node/host"
+	"referendum/record"
+	"referendum/sig"
+)
+
+const (
+	// maxPapers bounds the bodies remembered, beside those insisted on. The
+	// busiest office signs a few hundred a second.
+	maxPapers = 4096
+	// maxWaiters bounds the callers that wait for one body.
+	maxWaiters = 256
+
+	// Signatures normally come unasked. These pace the asking when they do not.
+	firstRetry = 200 * time.Millisecond
+	lastRetry  = time.Second
+	// maxAsks is how often peers are asked before a collection is given up.
+	maxAsks = 30
+)
+
+// Config is what a Collector needs.
+type Config struct {
+	Host   host.Host
+	Signer *federation.Signer
+	// Vouch, which may be nil, is asked about a body that a peer wants signed and
+	// that this replica has not offered lately: does my applied state say this?
+	Vouch func(purpose sig.Purpose, body []byte) bool
+}
+
+// A Collector is one replica's end of the exchange.
+type Collector struct {
+	Config
+	self   federation.ReplicaID
+	office *federation.Office
+
+	papers map[sig.Digest]*paper
+	order  []sig.Digest // oldest first
+}
+
+// A paper holds the signatures of one body.
+type paper struct {
+	digest     sig.Digest
+	signatures [federation.MaxReplicas]sig.Signature
+	has        replicaSet
+	verified   replicaSet
+	wanted     replicaSet // asked for this replica's signature before it had signed
+	kept       bool
+	collection *collection
+}
+
+type collection struct {
+	purpose sig.Purpose
+	body    []byte
+	waiters []func(federation.Statement)
+	stop    func()
+}
+
+type replicaSet [federation.MaxReplicas]bool
+
+// New returns a Collector that remembers nothing yet.
+func New(config Config) *Collector {
+	self := config.Signer.ID()
+	return &Collector{
+		Config: config, self: self, office: &config.Signer.Manifest().Offices[self.Office],
+		papers: make(map[sig.Digest]*paper),
+	}
+}
+
+// Offer signs a body and sends the signature to the replica that collects it.
+func (c *Collector) Offer(purpose sig.Purpose, body []byte, to int) {
+	if p := c.sign(purpose, body); slices.Contains(c.peers(), to) {
+		c.send(to, p, nil)
+	}
+}
+
+// Collect signs a body that the peers are expected to Offer, and calls done
+// once with the signatures of the smallest majority. If they are slow it asks
+// them, and after about 30 s it gives up without a call.
+func (c *Collector) Collect(purpose sig.Purpose, body []byte, done func(federation.Statement)) {
+	c.collect(c.sign(purpose, body), purpose, body, done)
+}
+
+// Ask is Collect for a body that the peers have no reason to offer, such as an
+// old one. It asks them at once.
+func (c *Collector) Ask(purpose sig.Purpose, body []byte, done func(federation.Statement)) {
+	p := c.sign(purpose, body)
+	asking := p.collection != nil
+	if c.collect(p, purpose, body, done); p.collection != nil && !asking {
+		c.ask(p)
+	}
+}
+
+// Insist is Ask that never gives up, and that remembers this replica's
+// signature for good. It is for the few bodies that end a referendum.
+func (c *Collector) Insist(purpose sig.Purpose, body []byte, done func(federation.Statement)) {
+	c.sign(purpose, body).kept = true
+	c.Ask(purpose, body, done)
+}
+
+// Peer takes a message of host.KindCosign.
+func (c *Collector) Peer(from federation.ReplicaID, raw []byte) {
+	msg, err := parseMessage(raw)
+	if err != nil || from.Office != c.self.Office || from == c.self {
+		c.Host.Log().Warn("dropped a stray signature", "from", c.Signer.Manifest().ReplicaName(from), "error", err)
+		return
+	}
+	p := c.paper(msg.digest)
+	if !p.verified[from.Replica] {
+		p.signatures[from.Replica], p.has[from.Replica] = msg.signature, true
+	}
+	switch {
+	case !msg.asks:
+	case p.has[c.self.Replica]:
+		c.send(from.Replica, p, nil)
+	default:
+		// If this replica is only behind, it answers the moment it catches up.
+		p.wanted[from.Replica] = true
+		if c.Vouch != nil && c.Vouch(msg.purpose, msg.body) {
+			c.sign(msg.purpose, msg.body)
+		}
+	}
+	c.finish(p)
+}
+
+// sign returns the body's paper, with this replica's signature on it.
+func (c *Collector) sign(purpose sig.Purpose, body []byte) *paper {
+	p := c.paper(c.Signer.Manifest().StatementDigest(purpose, c.self.Office, body))
+	self := c.self.Replica
+	if p.has[self] {
+		return p
+	}
+	if key := c.Signer.Key(); purpose == record.PurposeCheckpoint {
+		p.signatures[self] = record.SignCheckpoint(&key, body)
+	} else {
+		p.signatures[self] = key.Sign(p.digest)
+	}
+	p.has[self], p.verified[self] = true, true
+	for peer, wanted := range p.wanted {
+		if wanted {
+			c.send(peer, p, nil)
+		}
+	}
+	return p
+}
+
+func (c *Collector) verify(p *paper, replica int) bool {
+	key := c.office.Replicas[replica].Key
+	if p.collection.purpose == record.PurposeCheckpoint {
+		return record.VerifyCheckpoint(key, p.collection.body, p.signatures[replica])
+	}
+	return key.Verify(p.digest, p.signatures[replica])
+}
+
+func (c *Collector) paper(digest sig.Digest) *paper {
+	if p := c.papers[digest]; p != nil {
+		return p
+	}
+	if len(c.order) == maxPapers {
+		if oldest := c.papers[c.order[0]]; !oldest.kept {
+			oldest.end()
+			delete(c.papers, oldest.digest)
+		}
+		c.order = c.order[1:]
+	}
+	p := &paper{digest: digest}
+	c.papers[digest], c.order = p, append(c.order, digest)
+	return p
+}
+
+func (p *paper) end() {
+	if p.collection != nil && p.collection.stop != nil {
+		p.collection.stop()
+	}
+	p.collection = nil
+}
+
+func (c *Collector) collect(p *paper, purpose sig.Purpose, body []byte, done func(federation.Statement)) {
+	if p.collection == nil {
+		p.collection = &collection{purpose: purpose, body: body}
+	}
+	if len(p.collection.waiters) == maxWaiters {
+		p.collection.waiters = p.collection.waiters[1:]
+	}
+	p.collection.waiters = append(p.collection.waiters, done)
+	if c.finish(p); p.collection != nil && p.collection.stop == nil {
+		c.retry(p, firstRetry, maxAsks)
+	}
+}
+
+func (c *Collector) retry(p *paper, wait time.Duration, asksLeft int) {
+	p.collection.stop = c.Host.After(wait, func() {
+		if asksLeft <= 0 && !p.kept {
+			p.end()
+			return
+		}
+		c.ask(p)
+		c.retry(p, min(2*wait, lastRetry), asksLeft-1)
+	})
+}
+
+func (c *Collector) ask(p *paper) {
+	for _, peer := range c.peers() {
+		if !p.has[peer] {
+			c.send(peer, p, p.collection)
+		}
+	}
+}
+
+// finish ends the paper's collection if it has a majority.
+func (c *Collector) finish(p *paper) {
+	if p.collection == nil {
+		return
+	}
+	signatures := c.majority(p)
+	if signatures == nil {
+		return
+	}
+	ended := p.collection
+	p.end()
+	for _, done := range ended.waiters {
+		done(federation.Statement{Office: c.self.Office, Body: ended.body, Signatures: signatures})
+	}
+}
+
+// majority verifies no more signatures than a majority needs. It returns them
+// by ascending replica, or nil if there are too few.
+func (c *Collector) majority(p *paper) []federation.ReplicaSignature {
+	signers := []int{c.self.Replica}
+	for _, peer := range c.peers() {
+		if len(signers) == c.office.Majority() || !p.has[peer] {
+			continue
+		}
+		if !p.verified[peer] && !c.verify(p, peer) {
+			c.Host.Log().Warn("a peer sent a false signature", "replica", peer, "purpose", p.collection.purpose)
+			p.has[peer] = false
+			continue
+		}
+		signers, p.verified[peer] = append(signers, peer), true
+	}
+	if len(signers) < c.office.Majority() {
+		return nil
+	}
+	slices.Sort(signers)
+	signatures := make([]federation.ReplicaSignature, len(signers))
+	for i, replica := range signers {
+		signatures[i] = federation.ReplicaSignature{Replica: replica, Signature: p.signatures[replica]}
+	}
+	return signatures
+}
+
+func (c *Collector) peers() []int {
+	peers := make([]int, 0, federation.MaxReplicas)
+	for replica := range c.office.Replicas {
+		if replica != c.self.Replica {
+			peers = append(peers, replica)
+		}
+	}
+	return peers
+}
+
+// send sends this replica's signature, and with a collection asks for the peer's.
+func (c *Collector) send(peer int, p *paper, ask *collection) {
+	msg := message{digest: p.digest, signature: p.signatures[c.self.Replica]}
+	if ask != nil {
+		msg.asks, msg.purpose, msg.body = true, ask.purpose, ask.body
+	}
+	c.Host.Send(federation.ReplicaID{Office: c.self.Office, Replica: peer}, host.KindCosign, msg.encode())
+}

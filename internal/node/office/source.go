@@ -1,0 +1,147 @@
+package office
+
+import (
+	"errors"
+
+	"referendum/federation"
+	"referendum/internal/node/municipal/ballotbox"
+	"referendum/internal/server/public"
+	"referendum/record"
+	"referendum/shuffle"
+)
+
+// Seals and checkpoints come from the embedded publisher.
+var _ public.Source = (*Node)(nil)
+
+// Status implements public.Source.
+func (n *Node) Status() public.Status {
+	r := n.replica.Status()
+	status := public.Status{Ready: r.Ready && !r.Aside, Waiting: r.Waiting, Leader: r.Leader, Term: r.Term, Applied: r.Applied, Clock: n.host.Wall()}
+	status.Peers, status.Relays = n.presence.reach()
+	if m := n.municipal; m != nil {
+		status.Runs.Issued, status.Runs.Void = m.box.Runs()
+		if m.coordinator != nil {
+			status.Queue, status.Runs.InFlight = m.coordinator.Status()
+		}
+	}
+	for lane, referendum := range n.office().Referenda {
+		status.Referenda = append(status.Referenda, n.referendumStatus(lane, referendum))
+	}
+	return status
+}
+
+func (n *Node) referendumStatus(lane, referendum int) public.ReferendumStatus {
+	r, now := &n.manifest.Referenda[referendum], n.host.Wall()
+	status, closed := public.ReferendumStatus{ID: r.ID}, !now.Before(r.Closes)
+	if n.municipal != nil {
+		status.TokensIssued, closed = n.municipal.box.Tokens(lane), n.municipal.box.Closed().Has(lane)
+	} else {
+		status.WaitsFor = n.parent.WaitsFor(referendum)
+	}
+	switch _, err := n.Seal(referendum); {
+	case err == nil:
+		status.Phase = public.Sealed
+	case closed:
+		status.Phase = public.Closed
+	case now.Before(r.Opens):
+		status.Phase = public.Pending
+	default:
+		status.Phase = public.Open
+	}
+	return status
+}
+
+// Log implements public.Source.
+func (n *Node) Log(referendum int) (*record.SealedLog, error) {
+	log, _, err := n.sealed(referendum)
+	return log, err
+}
+
+// sealed returns a log only once a majority has signed its seal.
+func (n *Node) sealed(referendum int) (*record.SealedLog, federation.Statement, error) {
+	if n.municipal == nil || !n.office().Holds(referendum) {
+		return nil, federation.Statement{}, public.ErrNotFound
+	}
+	seal, err := n.Seal(referendum)
+	if err != nil {
+		return nil, seal, err
+	}
+	return n.municipal.logs[referendum], seal, nil
+}
+
+// ballotBox returns the state of a municipal replica that has caught up.
+func (n *Node) ballotBox() (*ballotbox.Box, error) {
+	switch {
+	case n.municipal == nil:
+		return nil, public.ErrNotFound
+	case !n.municipal.ready:
+		return nil, public.ErrNotReady
+	}
+	return n.municipal.box, nil
+}
+
+// Transcript implements public.Source.
+func (n *Node) Transcript(run shuffle.RunID) (public.Read, error) {
+	return n.claimed(run, record.Issued, proofOf)
+}
+
+// Blame implements public.Source.
+func (n *Node) Blame(run shuffle.RunID) (public.Read, error) {
+	return n.claimed(run, record.Verdict, proofOf)
+}
+
+func proofOf(c ballotbox.Claim) []byte { return c.Proof }
+
+// claimed finds a part of the entry of a run's outcome, which stays on disk until it is read.
+func (n *Node) claimed(run shuffle.RunID, kind record.Kind, part func(ballotbox.Claim) []byte) (public.Read, error) {
+	box, err := n.ballotBox()
+	if err != nil {
+		return nil, err
+	}
+	index, found := box.Entry(run, kind)
+	if !found {
+		return nil, public.ErrNotFound
+	}
+	read := n.replica.Entry(index)
+	return func() ([]byte, error) {
+		entry, err := read()
+		if err != nil {
+			return nil, err
+		}
+		claim, err := ballotbox.ParseClaim(entry)
+		return part(claim), err
+	}, nil
+}
+
+// Verdicts implements public.Source.
+func (n *Node) Verdicts() ([]record.Outcome, error) {
+	box, err := n.ballotBox()
+	if err != nil {
+		return nil, err
+	}
+	return box.Verdicts(), nil
+}
+
+// Fillings implements public.Source.
+func (n *Node) Fillings(referendum int) ([]record.Filling, error) {
+	if n.parent == nil {
+		return nil, public.ErrNotFound
+	}
+	return n.parent.Fillings(referendum)
+}
+
+// Conflicts implements public.Source.
+func (n *Node) Conflicts(referendum int) ([]federation.Statement, error) {
+	if n.parent == nil {
+		return nil, public.ErrNotFound
+	}
+	return n.parent.Conflicts(referendum)
+}
+
+// Declare implements public.Source.
+func (n *Node) Declare(declaration []byte) error {
+	if n.parent == nil {
+		return errors.New("a municipal office has no children to record as failed")
+	}
+	return n.parent.Declare(declaration)
+}

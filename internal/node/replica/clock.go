@@ -1,0 +1,74 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"referendum/wire"
+)
+
+// Clocks are kept as origins: what each read when this host's steady clock read
+// 0. A message's time on the way is left out, so an origin never runs ahead.
+
+// Clock returns a time that the clocks of a majority of the replicas have
+// reached, so that no minority can move it past the truth. It reports false if
+// too few were heard lately; only a leader hears them all.
+func (r *Replica) Clock() (time.Time, bool) {
+	now := r.host.Now()
+	own := r.host.Wall().Round(0).Add(-now)
+	origins := []time.Time{own}
+	for _, p := range r.heardLately() {
+		origins = append(origins, p.origin)
+	}
+	if len(origins) < r.majority() {
+		return time.Time{}, false
+	}
+	// The truth lies between two of the clocks, which are the same one if all
+	// were heard. Within that range the time goes on as it was last agreed, so
+	// that a slow clock does not take over when a right one falls silent.
+	slices.SortFunc(origins, time.Time.Compare)
+	if earliest := origins[len(origins)-r.majority()]; r.origin.Before(earliest) {
+		r.origin = earliest
+	}
+	if latest := origins[r.majority()-1]; r.believes(latest, own) && r.origin.After(latest) {
+		r.origin = latest
+	}
+	return r.origin.Add(now), true
+}
+
+// LastAgreed goes on from the majority's time as it was last known here, which for
+// a follower is its leader's word. Before that it is long past.
+func (r *Replica) LastAgreed() time.Time { return r.origin.Add(r.host.Now()) }
+
+// believes reports whether the time may go back to an origin. A message that lay
+// unread during a pause looks like a slow clock, so the time goes far behind this
+// replica's own only once fresh messages have had time to come.
+func (r *Replica) believes(origin, own time.Time) bool {
+	now := r.host.Now()
+	if r.doubted == 0 {
+		r.doubted = now
+	}
+	if r.origin.Sub(origin) > stall && r.origin.Sub(own) <= stall && now-r.doubted <= heartbeat+stall {
+		return false
+	}
+	r.doubted = 0
+	return true
+}
+
+// appendClocks appends this replica's own time, and the majority's or 0.
+func (r *Replica) appendClocks(b []byte) []byte {
+	var agreed int64
+	if !r.origin.IsZero() {
+		agreed = r.origin.Add(r.host.Now()).UnixMicro()
+	}
+	return wire.AppendU64(wire.AppendU64(b, uint64(r.host.Wall().UnixMicro())), uint64(agreed))
+}
+
+// readClock returns the origin of a time in a message, or the zero time for 0.
+func (r *Replica) readClock(in *wire.Reader) time.Time {
+	micros := int64(in.U64())
+	if micros == 0 {
+		return time.Time{}
+	}
+	return time.UnixMicro(micros).Add(-r.host.Now())
+}

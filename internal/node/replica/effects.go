@@ -1,0 +1,118 @@
+package replica
+
+import (
+	"fmt"
+	"time"
+
+	"referendum/wire"
+)
+
+const (
+	effectsDelay = time.Second // an effect waits this long for others to share its write
+	replayBytes  = 1 << 20     // replayed in one turn
+)
+
+// An effectFile saves the effect of each applied entry, in order. It is only a
+// cache and is never synced: what a crash takes from it is judged again.
+type effectFile struct {
+	file    *recordFile
+	end     int64 // known once the file is replayed
+	queued  []record
+	due     bool // a timer will write what is queued
+	writing bool
+}
+
+// A savedEffect is the payload of one record.
+type savedEffect struct {
+	position
+	effect []byte
+}
+
+// readEffects reads about limit bytes of effects, and reports whether more may
+// follow.
+func (f *effectFile) readEffects(s *scanner, limit int64) (effects []savedEffect, more bool, err error) {
+	for end := s.offset + limit; s.offset < end; {
+		payload, err := s.next(nil)
+		if payload == nil {
+			return effects, false, f.file.wrap(err)
+		}
+		r := wire.NewReader(payload)
+		effects = append(effects, savedEffect{position: readPosition(r), effect: r.Rest()})
+		if r.Err() != nil {
+			return nil, false, f.file.wrap(r.Err())
+		}
+	}
+	return effects, true, nil
+}
+
+// last returns the last entry that has a saved effect.
+func (f *effectFile) last() (last position, err error) {
+	for s, more := f.file.scan(), true; more; {
+		var effects []savedEffect
+		if effects, more, err = f.readEffects(s, replayBytes); len(effects) > 0 {
+			last = effects[len(effects)-1].position
+		}
+	}
+	return last, err
+}
+
+// replay applies the saved effects, some in each turn, and then joins Raft.
+func (r *Replica) replay(s *scanner) {
+	var effects []savedEffect
+	var more bool
+	r.work(func() (err error) {
+		effects, more, err = r.effects.readEffects(s, replayBytes)
+		return err
+	}, func() {
+		for _, saved := range effects {
+			if saved.index != r.applied+1 || !r.log.history.holds(saved.position) {
+				r.fail(fmt.Errorf("entry %d was applied here and no replica has it now: "+
+					"a majority of the office's disks has lost data", saved.index))
+				return
+			}
+			r.applied, r.appliedTerm = saved.index, saved.term
+			r.machine.Apply(Entry{Index: saved.index, Term: saved.term, Replayed: true, Inherited: true}, saved.effect)
+		}
+		if more {
+			r.replay(s)
+			return
+		}
+		r.effects.end = s.offset
+		r.joinRaft()
+	})
+}
+
+func (r *Replica) saveEffect(p position, effect []byte) {
+	r.effects.queued = append(r.effects.queued, record{head: appendPosition(nil, p), body: effect})
+	r.writeEffectsSoon()
+}
+
+func (r *Replica) writeEffectsSoon() {
+	f := r.effects
+	if f.writing || f.due || len(f.queued) == 0 {
+		return
+	}
+	f.due = true
+	r.host.After(effectsDelay, func() { r.guard(r.writeEffects) })
+}
+
+func (r *Replica) writeEffects() {
+	f := r.effects
+	records, start := f.queued, f.end
+	for _, rec := range records {
+		f.end += rec.size()
+	}
+	f.queued, f.due, f.writing = nil, false, true
+	r.work(func() error { return f.file.write(start, records) }, func() {
+		f.writing = false
+		r.writeEffectsSoon()
+	})
+}
+
+// finish writes what is queued, unless it would have to wait for another write.
+func (f *effectFile) finish() error {
+	if f.writing || len(f.queued) == 0 {
+		return nil
+	}
+	return f.file.write(f.end, f.queued)
+}

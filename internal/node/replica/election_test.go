@@ -1,0 +1,195 @@
+package replica_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"referendum/internal/lab/simulation/world"
+	"referendum/internal/node/replica"
+)
+
+// All times in this file are simulated.
+
+func TestReplicaZeroLeadsFirst(t *testing.T) {
+	for seed := range uint64(40) {
+		g := newGroup(t, seed, 3+2*int(seed%2))
+		for _, m := range g.machines {
+			m.Kill()
+			g.After(g.Between(0, 2*time.Second), m.Start)
+		}
+		if leader := g.awaitLeader(); leader != 0 {
+			t.Errorf("seed %d: replica %d leads", seed, leader)
+		}
+	}
+}
+
+func TestFailover(t *testing.T) {
+	for name, c := range map[string]struct {
+		fault func(*world.Machine)
+		limit time.Duration
+	}{
+		"killed":   {(*world.Machine).Kill, 60 * time.Millisecond},
+		"paused":   {func(m *world.Machine) { m.Pause() }, 1600 * time.Millisecond},
+		"isolated": {func(m *world.Machine) { m.Isolate() }, 1600 * time.Millisecond},
+	} {
+		for seed := range uint64(100) {
+			g := newGroup(t, seed, 3+2*int(seed%2))
+			g.Weather.Message.Max = 3 * time.Millisecond
+			g.commit("before")
+			g.Run(g.Between(0, time.Second))
+			g.propose(0, "in flight")
+			g.Run(g.Between(0, 3*time.Millisecond))
+			c.fault(g.machines[0])
+			g.await("a successor to the "+name+" leader", c.limit, func() bool { return g.leader() > 0 })
+		}
+	}
+}
+
+func TestIdleLeaderBeatsRarelyAndIsReplacedAsSoon(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.Run(20 * time.Second)
+	beats := 0
+	g.Tap(func(e world.Event) {
+		if e.Kind == world.Sent && e.Peer.Replica == 1 {
+			beats++
+		}
+	})
+	if g.Run(7 * time.Second); beats != 10 || len(g.leaders) != 1 {
+		t.Errorf("%d heartbeats in 7 s, and the leaders by term were %v", beats, g.leaders)
+	}
+	g.machines[0].Pause()
+	g.await("a successor", 1600*time.Millisecond, func() bool { return g.leader() > 0 })
+}
+
+func TestOneBadLinkUnseatsNobody(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.settle()
+	mend := g.cutOff(0, 1)
+	g.machines[1].Turn(func() { g.node(1).Replica.LinkDown(0) })
+	g.Run(time.Minute)
+	mend()
+	g.commit("a")
+	g.settle()
+	if len(g.leaders) != 1 {
+		t.Errorf("the leaders by term were %v", g.leaders)
+	}
+}
+
+// A machine that is suspended with all three replicas on it wakes with every
+// timer overdue.
+func TestCommonStallUnseatsNobody(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.settle()
+	for range 10 {
+		for _, m := range g.machines {
+			g.After(5*time.Second+g.Between(0, 100*time.Millisecond), m.Pause())
+		}
+		g.Run(8 * time.Second)
+	}
+	if len(g.leaders) != 1 {
+		t.Errorf("the leaders by term were %v", g.leaders)
+	}
+}
+
+func TestCutOffLeaderStepsDown(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.settle()
+	g.machines[0].Isolate()
+	g.await("replica 0 to step down", 5100*time.Millisecond, func() bool { return !g.node(0).Status().Leading })
+	if err := g.node(0).Propose([]byte("a")); !errors.Is(err, replica.ErrNotLeader) {
+		t.Errorf("Propose gives %v", err)
+	}
+	if err := g.node(0).Submit([]byte("a")); !errors.Is(err, replica.ErrNoLeader) {
+		t.Errorf("Submit gives %v", err)
+	}
+}
+
+// The leader's sync runs beside the followers', and they hear of the commit at once.
+func TestCommitTakesOneSyncAndOneRoundTrip(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.settle()
+	const hop, sync = 10 * time.Millisecond, 30 * time.Millisecond
+	g.Weather = world.Weather{Message: world.Delay{Min: hop, Max: hop}, Work: world.Delay{Min: sync, Max: sync}}
+	g.Run(time.Second)
+	g.propose(0, "a")
+	g.await("the leader to apply", 2*hop+sync+time.Millisecond, func() bool { return g.node(0).applied == 2 })
+	g.await("the followers to apply", hop+time.Millisecond, func() bool { return g.node(1).applied == 2 && g.node(2).applied == 2 })
+}
+
+func TestOnlySubmitIsForwarded(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.settle()
+	g.machines[1].Turn(func() {
+		if err := g.node(1).Propose([]byte("proposed")); !errors.Is(err, replica.ErrNotLeader) {
+			t.Errorf("Propose gives %v", err)
+		}
+		if err := g.node(1).Submit(nil); !errors.Is(err, replica.ErrEntrySize) {
+			t.Errorf("Submit of nothing gives %v", err)
+		}
+		if err := g.node(1).Submit([]byte("submitted")); err != nil {
+			t.Error(err)
+		}
+	})
+	g.Run(time.Second)
+	if !g.isCommitted("submitted") || g.isCommitted("proposed") {
+		t.Errorf("committed: %v", g.committed)
+	}
+}
+
+func TestClockIgnoresAMinority(t *testing.T) {
+	for _, size := range []int{3, 5} {
+		for _, skew := range []time.Duration{-time.Hour, time.Hour} {
+			g := newGroup(t, 1, size)
+			for _, m := range g.machines[:size/2] {
+				m.Skew = skew
+			}
+			g.settle()
+			g.Run(1234 * time.Millisecond)
+			now, ok := g.node(0).Clock()
+			if behind := g.Wall().Sub(now); !ok || behind < 0 || behind > 2*time.Millisecond {
+				t.Errorf("with %d of %d clocks off by %v, the clock is %v behind (%v)", size/2, size, skew, behind, ok)
+			}
+			g.machines[size-1].Kill()
+			g.Run(time.Second)
+			if now, ok := g.node(0).Clock(); !ok || g.Wall().Sub(now).Abs() > 2*time.Millisecond {
+				t.Errorf("with a right clock gone, the time is %v and not %v (%v)", now, g.Wall(), ok)
+			}
+			g.machines[0].Isolate()
+			g.Run(3 * time.Second)
+			if _, ok := g.node(0).Clock(); ok {
+				t.Error("a replica on its own has a majority's clock")
+			}
+		}
+	}
+}
+
+func TestNewLeaderInheritsTheClock(t *testing.T) {
+	for _, size := range []int{3, 5} {
+		for slow := 1; slow < size; slow++ {
+			g := newGroup(t, 1, size)
+			g.machines[slow].Skew = -time.Hour
+			g.Run(2 * time.Second)
+			for _, m := range g.machines[:size/2] {
+				m.Kill()
+			}
+			now, ok := g.node(g.awaitLeader()).Clock()
+			if behind := g.Wall().Sub(now); !ok || behind < 0 || behind > 5*time.Millisecond {
+				t.Errorf("with replica %d of %d slow, the clock is %v behind (%v)", slow, size, behind, ok)
+			}
+		}
+	}
+}
+
+func TestClockFollowsACorrectionOfAll(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	for _, m := range g.machines {
+		m.Skew = time.Hour
+	}
+	g.Run(2 * time.Second)
+	g.machines[0].Kill()
+	g.machines[1].Skew, g.machines[2].Skew = 0, 0
+	if now, ok := g.node(g.awaitLeader()).Clock(); !ok || now.After(g.Wall()) {
+		t.Errorf("the time is %v and not %v (%v)", now, g.Wall(), ok)
+	}
+}

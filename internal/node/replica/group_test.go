@@ -1,0 +1,199 @@
+package replica_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"referendum/federation"
+	"referendum/federation/federationtest"
+	"referendum/internal/lab/simulation/world"
+	"referendum/internal/node/host"
+	"referendum/internal/node/replica"
+)
+
+// manifests has one with offices of three replicas, and one with five.
+var manifests = map[int]*federation.Manifest{3: newManifest(3), 5: newManifest(5)}
+
+func newManifest(replicas int) *federation.Manifest {
+	spec := federationtest.Flat(40)
+	spec.Replicas = replicas
+	return federationtest.New(spec).Manifest
+}
+
+// A group is one office's replicas in a simulated world. It checks at every
+// step what a replica promises its machine.
+type group struct {
+	*world.World
+	t        testing.TB
+	machines []*world.Machine
+
+	committed []replica.Entry   // as first applied anywhere
+	leaders   map[uint64]int    // by term
+	proposed  map[string]uint64 // the term in which each entry was proposed
+	errs      []error           // with which processes stopped
+}
+
+func newGroup(t testing.TB, seed uint64, size int) *group {
+	g := &group{World: world.New(seed, federationtest.Opens), t: t, leaders: map[uint64]int{}, proposed: map[string]uint64{}}
+	for i := range size {
+		id := federation.ReplicaID{Replica: i}
+		m := g.Add(id, func(h host.Host, disk replica.Disk) (world.Program, error) {
+			n := &notebook{group: g, id: i}
+			var err error
+			n.Replica, err = replica.Open(replica.Config{Host: h, Manifest: manifests[size], ID: id, Disk: disk, Machine: n})
+			return n, err
+		})
+		m.Stopped = func(err error) {
+			if err != nil {
+				g.errs = append(g.errs, err)
+			}
+		}
+		if err := replica.Init(m.Disk, manifests[size], id); err != nil {
+			t.Fatal(err)
+		}
+		g.machines = append(g.machines, m)
+	}
+	for _, m := range g.machines {
+		m.Start()
+	}
+	return g
+}
+
+// A notebook is a machine whose effects are its entries.
+type notebook struct {
+	*replica.Replica
+	group           *group
+	id              int
+	applied, judged int
+}
+
+func (n *notebook) Peer(from federation.ReplicaID, _ host.Kind, body []byte) {
+	n.Replica.Peer(from.Replica, body)
+}
+
+func (n *notebook) LinkDown(peer federation.ReplicaID) { n.Replica.LinkDown(peer.Replica) }
+
+func (n *notebook) Judge(e replica.Entry) []byte {
+	g := n.group
+	n.judged++
+	if term, ok := g.proposed[string(e.Data)]; ok && term != e.Term {
+		g.t.Fatalf("%.40q was proposed in term %d and applied in term %d", e.Data, term, e.Term)
+	}
+	return e.Data
+}
+
+func (n *notebook) Apply(e replica.Entry, effect []byte) {
+	g := n.group
+	if n.applied++; e.Index != uint64(n.applied) {
+		g.t.Fatalf("replica %d applies entry %d in place of %d", n.id, e.Index, n.applied)
+	}
+	if n.applied > len(g.committed) {
+		g.committed = append(g.committed, e)
+	}
+	if first := g.committed[e.Index-1]; first.Term != e.Term || !bytes.Equal(first.Data, effect) {
+		g.t.Fatalf("replica %d applies %.40q of term %d as entry %d, which was %.40q of term %d",
+			n.id, effect, e.Term, e.Index, first.Data, first.Term)
+	}
+}
+
+func (n *notebook) Changed(s replica.Status) {
+	g := n.group
+	if s.Leader == replica.NoLeader {
+		return
+	}
+	if other, ok := g.leaders[s.Term]; ok && other != s.Leader {
+		g.t.Fatalf("term %d has the leaders %d and %d", s.Term, other, s.Leader)
+	}
+	g.leaders[s.Term] = s.Leader
+}
+
+func statusOf(p world.Program) replica.Status { return p.(*notebook).Status() }
+
+// node returns a running replica, or nil.
+func (g *group) node(i int) *notebook {
+	n, _ := g.machines[i].Program().(*notebook)
+	return n
+}
+
+// leader returns the replica that leads the highest term, or NoLeader.
+func (g *group) leader() int {
+	leader, term := replica.NoLeader, uint64(0)
+	for i := range g.machines {
+		if n := g.node(i); n != nil && n.Status().Leading && n.Status().Term > term {
+			leader, term = i, n.Status().Term
+		}
+	}
+	return leader
+}
+
+func (g *group) await(what string, limit time.Duration, done func() bool) {
+	g.t.Helper()
+	if !g.RunUntil(limit, done) {
+		var state strings.Builder
+		for i := range g.machines {
+			if n := g.node(i); n != nil {
+				fmt.Fprintf(&state, "\n%d: %+v", i, n.Status())
+			}
+		}
+		g.t.Fatalf("waited %v for %s; errors: %v%s", limit, what, errors.Join(g.errs...), &state)
+	}
+}
+
+func (g *group) awaitLeader() int {
+	g.t.Helper()
+	g.await("a leader", 10*time.Second, func() bool { return g.leader() != replica.NoLeader })
+	return g.leader()
+}
+
+// propose offers an entry to a replica, which may refuse it.
+func (g *group) propose(i int, data string) {
+	n := g.node(i)
+	g.machines[i].Turn(func() {
+		if n.Propose([]byte(data)) == nil {
+			g.proposed[data] = n.Status().Term
+		}
+	})
+}
+
+func (g *group) isCommitted(data string) bool {
+	return slices.ContainsFunc(g.committed, func(e replica.Entry) bool { return string(e.Data) == data })
+}
+
+func (g *group) commit(entries ...string) {
+	g.t.Helper()
+	for _, data := range entries {
+		g.propose(g.awaitLeader(), data)
+		g.await("a commit", 10*time.Second, func() bool { return g.isCommitted(data) })
+	}
+}
+
+// settle waits until every replica is ready and has applied all that any ever did.
+func (g *group) settle() {
+	g.t.Helper()
+	g.await("all replicas to catch up", 30*time.Second, func() bool {
+		for i := range g.machines {
+			if n := g.node(i); n == nil || !n.Status().Ready || n.applied < len(g.committed) {
+				return false
+			}
+		}
+		return g.leader() != replica.NoLeader
+	})
+}
+
+// cutOff cuts a replica off from some others, both ways.
+func (g *group) cutOff(i int, others ...int) (mend func()) {
+	var mends []func()
+	for _, j := range others {
+		mends = append(mends, g.Cut(g.machines[i], g.machines[j]), g.Cut(g.machines[j], g.machines[i]))
+	}
+	return func() {
+		for _, mend := range mends {
+			mend()
+		}
+	}
+}

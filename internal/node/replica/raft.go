@@ -1,0 +1,181 @@
+package replica
+
+import (
+	"fmt"
+	"io"
+	"log"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"referendum/wire"
+)
+
+const (
+	appendBytes    = 1 << 20  // in one message, unless a single entry is larger
+	inflightBytes  = 32 << 20 // sent to a follower and not acknowledged
+	inflightCount  = 1024
+	unappliedBytes = 128 << 20 // proposed and not applied
+	applyBytes     = 1 << 20   // applied together, so that a backlog blocks nothing
+)
+
+// Raft keeps 0 for "nobody".
+func raftID(replica int) uint64 { return uint64(replica) + 1 }
+func replicaOf(id uint64) int   { return int(id) - 1 }
+
+// joinRaft starts Raft on a log that is current and synced.
+func (r *Replica) joinRaft() {
+	node, err := raft.NewRawNode(&raft.Config{
+		ID:                        raftID(r.id.Replica),
+		Storage:                   storage{log: r.log, replicas: len(r.peers), commit: max(r.applied, r.readyAt)},
+		Applied:                   r.applied,
+		AsyncStorageWrites:        true,
+		HeartbeatTick:             1,
+		ElectionTick:              quorumBeats,
+		CheckQuorum:               true,
+		PreVote:                   true,
+		DisableProposalForwarding: true,
+		MaxSizePerMsg:             appendBytes,
+		MaxInflightMsgs:           inflightCount,
+		MaxInflightBytes:          inflightBytes,
+		MaxUncommittedEntriesSize: unappliedBytes,
+		MaxCommittedSizePerReady:  applyBytes,
+		Logger:                    quietLogger{&raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}},
+	})
+	must(err)
+	r.node = node
+	r.awaitFirstLeader()
+}
+
+// Flush ends a turn: it sends, writes and applies what the turn has made due.
+func (r *Replica) Flush() {
+	if err := r.readErr.Load(); err != nil {
+		r.fail(*err)
+	}
+	r.guard(r.flush)
+}
+
+func (r *Replica) flush() {
+	for budget := applyBytes; r.err == nil; {
+		r.proposeSubmitted()
+		r.handleReady()
+		r.writeLog()
+		r.announce()
+		if r.node != nil && r.node.HasReady() || !r.log.writing && len(r.log.waiting) > 0 {
+			continue
+		}
+		if len(r.toApply) == 0 || r.examining {
+			break
+		}
+		if budget <= 0 {
+			r.applyLater()
+			break
+		}
+		budget -= r.applyNext()
+	}
+	r.log.release(r.applied)
+}
+
+// handleReady passes on Raft's messages. With asynchronous storage, Raft holds
+// back every vote and acknowledgement, its own included, as a response to a
+// write. All else may leave at once, so a leader syncs while its followers do.
+func (r *Replica) handleReady() {
+	for r.node != nil && r.node.HasReady() {
+		ready := r.node.Ready()
+		for _, m := range ready.Messages {
+			switch m.GetTo() {
+			case raft.LocalAppendThread:
+				r.store(m)
+			case raft.LocalApplyThread:
+				r.toApply = append(r.toApply, m)
+			default:
+				r.deliver(m)
+			}
+		}
+		r.noteRole()
+	}
+}
+
+func (r *Replica) store(m *pb.Message) {
+	// The term goes first, so that no torn write leaves an entry ahead of it.
+	if s := (logState{term: m.GetTerm(), vote: m.GetVote(), whole: true}); m.Term != nil && s != r.log.state {
+		r.log.setState(s)
+	}
+	r.log.put(m.GetEntries()...)
+	r.log.whenDurable(func() { r.deliver(m.GetResponses()...) })
+}
+
+func (r *Replica) deliver(messages ...*pb.Message) {
+	for _, m := range messages {
+		to := replicaOf(m.GetTo())
+		if to == r.id.Replica {
+			must(r.node.Step(m))
+			continue
+		}
+		b, err := proto.MarshalOptions{}.MarshalAppend(r.header(to, kindRaft), m)
+		must(err)
+		r.send(to, b)
+	}
+}
+
+// announce tells the machine of a new status.
+func (r *Replica) announce() {
+	if r.node == nil || r.applied < r.readyAt {
+		return
+	}
+	seen := r.election.role
+	s := Status{
+		Ready: true, Aside: r.watch.aside, Leader: seen.leader, Term: seen.term,
+		Leading: seen.state == raft.StateLeader && r.appliedTerm == seen.term,
+	}
+	if s != r.status {
+		r.status = s
+		r.machine.Changed(r.Status())
+	}
+}
+
+func (r *Replica) receiveInRaft(from, kind int, body []byte) error {
+	if r.node == nil {
+		return nil
+	}
+	if kind == kindSubmit {
+		// Whoever submits an entry does so again until it is applied.
+		if err := r.takeSubmitted(body); err != nil {
+			r.host.Log().Debug("dropped a submitted entry", "error", err)
+		}
+		return nil
+	}
+	m := new(pb.Message)
+	if err := proto.Unmarshal(body, m); err != nil {
+		return err
+	}
+	if m.GetFrom() != raftID(from) || m.GetTo() != raftID(r.id.Replica) || !wellFormed(m) {
+		return fmt.Errorf("%w: an unexpected %v", wire.ErrMalformed, m.GetType())
+	}
+	if !r.noteMessage(from, m) {
+		return nil
+	}
+	return r.node.Step(m)
+}
+
+// wellFormed accepts only what replicas send each other: no snapshots, changes
+// of membership or forwarded proposals.
+func wellFormed(m *pb.Message) bool {
+	before := position{term: m.GetLogTerm(), index: m.GetIndex()}
+	for _, e := range m.GetEntries() {
+		p := positionOf(e)
+		if e.GetType() != pb.EntryNormal || len(e.GetData()) > MaxEntry ||
+			p.index == 0 || p.index != before.index+1 || p.term < max(before.term, 1) || p.term > m.GetTerm() {
+			return false
+		}
+		before = p
+	}
+	switch m.GetType() {
+	case pb.MsgApp, pb.MsgAppResp, pb.MsgHeartbeat, pb.MsgHeartbeatResp,
+		pb.MsgPreVote, pb.MsgPreVoteResp, pb.MsgVote, pb.MsgVoteResp:
+		return m.GetTerm() > 0 && len(m.GetContext()) == 0
+	default:
+		return false
+	}
+}

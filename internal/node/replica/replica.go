@@ -1,0 +1,292 @@
+// Package replica keeps one office's log the same on its three or five
+// replicas, and feeds it to a state machine. It knows nothing of votes.
+//
+// Consensus is go.etcd.io/raft. Raft trusts its disk, and a replica cannot know
+// that its disk is current, so every start begins with a recovery in which the
+// replica takes no part in Raft; see recovery.go.
+//
+// All methods run in the turns of a [host.Host]. docs/storage.md gives the
+// formats and what each failure leads to.
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"referendum/federation"
+	"referendum/internal/node/host"
+)
+
+// MaxEntry is the size in bytes of the largest entry, and of the largest effect.
+const MaxEntry = 24 << 20
+
+// NoLeader is [Status.Leader] while no leader is known.
+const NoLeader = -1
+
+// The reasons why an entry is not taken.
+var (
+	ErrNotLeader = errors.New("this replica does not lead its office")
+	ErrNoLeader  = errors.New("the office has no leader at the moment")
+	ErrBusy      = errors.New("too many entries are waiting to be committed")
+	ErrEntrySize = fmt.Errorf("an entry must have 1 to %d bytes", MaxEntry)
+)
+
+// An Entry is a committed entry of the log, which this replica has synced.
+type Entry struct {
+	Index, Term uint64
+	// Data is empty in the entry with which a leader begins its term, and in a
+	// replay. Nobody may change it.
+	Data []byte
+	// Replayed says that the effect was saved by an earlier process.
+	Replayed bool
+	// Inherited says that the log held the entry when this process had recovered,
+	// so an earlier release may have written it.
+	Inherited bool
+}
+
+// A Machine is the state that the log builds. It sees every entry once, in
+// order, from index 1. Its methods may call any of the replica's but Flush.
+type Machine interface {
+	// Judge does the costly, deterministic checks of an entry against applied
+	// state, changes nothing, and returns the entry's small effect. Effects are
+	// saved, so a restart does not judge the same entries again.
+	Judge(e Entry) (effect []byte)
+	// Apply changes the state by the effect alone. It may keep the effect, but
+	// not change it.
+	Apply(e Entry, effect []byte)
+	// Changed reports a change of Ready, Leader, Term, Leading or Aside.
+	Changed(Status)
+}
+
+// Status is what a replica knows of its place in the office.
+type Status struct {
+	// Ready says that the replica has recovered, and has applied what its peers
+	// then knew to be committed. Until then it must sign and serve nothing.
+	// It never becomes false again.
+	Ready bool
+	// Aside says that the replica's disk is stuck and its peers' are not. What it
+	// has applied still holds, but it should leave new work to them.
+	Aside bool
+	// Waiting says in words why the replica is not ready, or is aside.
+	Waiting string
+	// Leader is the leader's number in the office, or NoLeader.
+	Leader int
+	Term   uint64
+	// Leading says that this replica is the leader and has applied an entry of
+	// its own term, and so every entry of an earlier term that ever will be.
+	Leading bool
+	// Applied and AppliedTerm name the last entry applied.
+	Applied, AppliedTerm uint64
+	// Reachable counts the replicas heard from lately, this one included. A
+	// follower hears only from its leader.
+	Reachable int
+}
+
+// Config says which replica to open.
+type Config struct {
+	Host     host.Host
+	Manifest *federation.Manifest
+	ID       federation.ReplicaID
+	Disk     Disk
+	Machine  Machine
+	// Admit, if set, is asked before the leader appends a submitted entry. It may
+	// propose what must come ahead of it, or report false to keep it waiting.
+	Admit func(entry []byte) bool
+	// Examine, if set, sees committed entries before the machine does. It may return
+	// work to be done outside any turn, and the entries then wait for it.
+	Examine func([]Entry) (work func())
+}
+
+// A Replica is one member of an office's Raft group.
+type Replica struct {
+	host    host.Host
+	id      federation.ReplicaID
+	machine Machine
+	admit   func(entry []byte) bool
+	examine func([]Entry) (work func())
+
+	log     *diskLog
+	effects *effectFile
+	life    uint64        // random: tells this process from the replica's earlier ones
+	peers   []peer        // by replica number; this replica's own is unused
+	origin  time.Time     // of the majority's clock
+	doubted time.Duration // since when the clocks have been far behind it, or 0
+
+	submitted      [][]byte // wait at the leader to be admitted
+	submittedBytes int
+
+	recovery *recovery     // nil once the log is known to be current
+	node     *raft.RawNode // nil until the saved effects are replayed
+	election election
+	alarm    alarm
+	watch    watch
+
+	toApply     []*pb.Message // Raft's orders to apply entries
+	turnAsked   bool          // to go on with them
+	examining   bool          // earlier entries wait for work outside the turn
+	applied     uint64
+	appliedTerm uint64
+	inherited   uint64 // the last index of the recovered log
+	readyAt     uint64 // the index to apply before the replica is ready
+	status      Status // as last told to the machine
+
+	err     error
+	readErr atomic.Pointer[error] // a failure outside any turn
+}
+
+// Init prepares the empty disk of a replica of a new office. Nothing else
+// creates a group: a replica opened on an empty disk knows that it was wiped.
+func Init(disk Disk, m *federation.Manifest, id federation.ReplicaID) error {
+	log, effects, err := openFiles(disk, m, id)
+	if err != nil {
+		return err
+	}
+	if log.file.size > 0 || effects.file.size > 0 {
+		err = errors.New("the replica already has a log")
+	} else {
+		err = log.file.writeAndSync(log.end, []record{stateRecord(logState{whole: true})})
+	}
+	return errors.Join(err, log.file.close(), effects.file.close())
+}
+
+// Open reads and checks the whole log, and starts to recover. It counts as a
+// turn, and does not call the machine.
+func Open(c Config) (*Replica, error) {
+	log, effects, err := openFiles(c.Disk, c.Manifest, c.ID)
+	if err != nil {
+		return nil, err
+	}
+	r := &Replica{
+		host: c.Host, id: c.ID, machine: c.Machine, admit: c.Admit, examine: c.Examine, log: log, effects: effects,
+		peers:  make([]peer, len(c.Manifest.Offices[c.ID.Office].Replicas)),
+		status: Status{Leader: NoLeader},
+	}
+	if err := r.load(); err != nil {
+		return nil, errors.Join(err, r.Close())
+	}
+	r.life = r.random()
+	for i := range r.peers {
+		r.peers[i].issued = r.random()
+	}
+	r.recovery = &recovery{}
+	r.beginRound()
+	return r, nil
+}
+
+// Unused reports whether the disk is still as Init left it.
+func (r *Replica) Unused() bool { return r.log.state == logState{whole: true} }
+
+// Propose appends an entry to the leader's log. It is never forwarded, so it is
+// committed in Status().Term or not at all. Nobody may change data afterwards.
+func (r *Replica) Propose(data []byte) error {
+	if !r.status.Leading || r.err != nil || r.role().term != r.status.Term {
+		return ErrNotLeader
+	}
+	return r.propose(data)
+}
+
+// Submit sends an entry to the leader, wherever that is. The entry may be lost,
+// or committed more than once and in any term.
+func (r *Replica) Submit(data []byte) error {
+	switch leader := r.status.Leader; {
+	case len(data) == 0 || len(data) > MaxEntry:
+		return ErrEntrySize
+	case leader == NoLeader || r.err != nil:
+		return ErrNoLeader
+	case leader == r.id.Replica:
+		return r.takeSubmitted(data)
+	default:
+		r.send(leader, append(r.header(leader, kindSubmit), data...))
+		return nil
+	}
+}
+
+func (r *Replica) propose(data []byte) (err error) {
+	if len(data) == 0 || len(data) > MaxEntry {
+		return ErrEntrySize
+	}
+	if r.role().state != raft.StateLeader {
+		return ErrNotLeader
+	}
+	r.guard(func() {
+		if r.node.Propose(data) != nil {
+			err = ErrBusy
+		}
+	})
+	return errors.Join(err, r.err)
+}
+
+// Status returns the replica's status. Ready, Leader, Term, Leading and Aside are
+// as last given to [Machine.Changed].
+func (r *Replica) Status() Status {
+	s := r.status
+	s.Applied, s.AppliedTerm = r.applied, r.appliedTerm
+	s.Reachable = 1 + len(r.heardLately())
+	switch {
+	case s.Aside, !s.Ready && r.watch.looks >= stuckLooks:
+		s.Waiting = r.stuckFor()
+	case s.Ready:
+	case r.recovery != nil:
+		s.Waiting = r.recoveryWaitsFor()
+	default:
+		s.Waiting = fmt.Sprintf("applying its log: at entry %d of %d", r.applied, max(r.applied, r.readyAt))
+	}
+	return s
+}
+
+// Entry returns a function that reads an applied entry's data from the disk.
+// The function may be called at any time, outside any turn. If it finds damage,
+// the replica stops at its next turn, and repairs itself when started again.
+func (r *Replica) Entry(index uint64) func() ([]byte, error) {
+	if index == 0 || index > r.applied {
+		return func() ([]byte, error) { return nil, fmt.Errorf("entry %d is not applied", index) }
+	}
+	at := r.log.places[index-1]
+	return func() ([]byte, error) {
+		e, err := r.log.readAt(at)
+		if err != nil {
+			r.readErr.Store(&err)
+		}
+		return e.GetData(), err
+	}
+}
+
+// Err returns the error that stopped the replica. A stopped replica sends,
+// writes and applies nothing more, and its process must end.
+func (r *Replica) Err() error { return r.err }
+
+// Close stops the replica and closes its files.
+func (r *Replica) Close() error {
+	var err error
+	if r.err == nil {
+		err = r.effects.finish()
+	}
+	r.fail(errors.New("the replica is closed"))
+	return errors.Join(err, r.log.file.close(), r.effects.file.close())
+}
+
+func (r *Replica) fail(err error) {
+	if r.err == nil {
+		r.err = err
+		r.alarm.cancel()
+	}
+}
+
+// work does disk work outside the turn, and then done, unless it failed. No
+// failure is retried: after a failed sync, nobody knows what the disk holds.
+func (r *Replica) work(work func() error, done func()) {
+	var err error
+	r.host.Work(func() { err = work() }, func() {
+		if err != nil {
+			r.fail(err)
+		}
+		r.guard(done)
+	})
+}
+
+func (r *Replica) majority() int { return len(r.peers)/2 + 1 }

@@ -1,0 +1,66 @@
+package replica_test
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"referendum/internal/lab/simulation/world"
+	"referendum/internal/node/replica"
+)
+
+var (
+	seeds = world.Seeds{From: 1, To: 300}
+	trace = flag.Bool("trace", false, "print the faults and logs of each storm")
+)
+
+func init() { flag.Var(&seeds, "seeds", "the storms to run, as FIRST-LAST or one number") }
+
+// TestStorm drives a bare group through all faults. Without any cryptography a
+// seed takes milliseconds, so this finds the rare faults of recovery.
+func TestStorm(t *testing.T) {
+	seeds.Each(t, func(t *testing.T, seed uint64) { storm(t, seed) })
+}
+
+func TestStormReplaysExactly(t *testing.T) {
+	for seed := range uint64(10) {
+		if a, b := storm(t, seed).Digest(), storm(t, seed).Digest(); a != b {
+			t.Errorf("seed %d ran as %08x and then as %08x", seed, a, b)
+		}
+	}
+}
+
+func storm(t *testing.T, seed uint64) *group {
+	g := newGroup(t, seed, 3+2*int(seed%2))
+	if *trace {
+		g.Trace(t.Output())
+	}
+	events := 0
+	g.Tap(func(world.Event) {
+		if events++; events > 300_000 {
+			t.Fatal("messages go round without end")
+		}
+	})
+	gap := world.Pick(g.World, []time.Duration{10 * time.Millisecond, 100 * time.Millisecond, time.Second})
+	storm := g.NewStorm([][]*world.Machine{g.machines}, gap, statusOf)
+	for n := range 200 {
+		g.Run(g.Between(0, gap))
+		for i := range g.machines {
+			g.propose(i, fmt.Sprintf("entry %d at %d%s", n, i, strings.Repeat(".", g.Rand.IntN(200))))
+		}
+	}
+	storm.End()
+	g.Run(4 * time.Second) // the last stray message arrives
+	g.settle()
+	g.commit("after the storm")
+	g.settle()
+	for _, err := range g.errs {
+		if !errors.Is(err, world.ErrDisk) && !errors.Is(err, replica.ErrDamaged) {
+			t.Errorf("a replica stopped: %v", err)
+		}
+	}
+	return g
+}

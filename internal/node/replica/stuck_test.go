@@ -1,0 +1,99 @@
+package replica_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"referendum/internal/lab/simulation/world"
+)
+
+// keepBusy offers every replica an entry ten times a second, for a while.
+func (g *group) keepBusy(d time.Duration) {
+	for end := g.Now() + d; g.Now() < end; g.Run(100 * time.Millisecond) {
+		for i := range g.machines {
+			g.propose(i, fmt.Sprint("entry at ", g.Now(), " from ", i))
+		}
+	}
+}
+
+func TestHungLeaderIsReplacedAndComesBack(t *testing.T) {
+	for seed := range uint64(40) {
+		g := newGroup(t, seed, 3+2*int(seed%2))
+		g.commit("before")
+		g.Run(g.Between(0, time.Second))
+		resume := g.machines[0].Disk.Hang()
+		g.propose(0, "in flight")
+		g.await("a successor", 3600*time.Millisecond, func() bool { return g.leader() > 0 })
+		g.keepBusy(5 * time.Second)
+		if s := g.node(0).Status(); !s.Aside || s.Leading || !strings.Contains(s.Waiting, "disk") {
+			t.Fatalf("the hung replica says %+v", s)
+		}
+		resume()
+		g.settle()
+		if s := g.node(0).Status(); s.Aside || len(g.leaders) != 2 || !g.isCommitted("in flight") {
+			t.Fatalf("it then says %+v, and the leaders by term were %v", s, g.leaders)
+		}
+	}
+}
+
+func TestHungFollowerDoesNotTakeOver(t *testing.T) {
+	g := newGroup(t, 1, 5)
+	g.settle()
+	g.machines[1].Disk.Hang()
+	g.keepBusy(4 * time.Second)
+	g.machines[0].Kill()
+	if !g.node(1).Status().Aside || g.awaitLeader() == 1 || len(g.leaders) != 2 {
+		t.Errorf("it says %+v, and the leaders by term were %v", g.node(1).Status(), g.leaders)
+	}
+}
+
+func TestSlowDisksCauseNoStormOfElections(t *testing.T) {
+	const s = time.Second
+	for name, c := range map[string]struct {
+		slow      int // the first replicas
+		delay     world.Delay
+		elections int
+	}{
+		"the leader's is slow":      {1, world.Delay{Min: s, Max: 5 * s / 2}, 0},
+		"the leader's is very slow": {1, world.Delay{Min: 2 * s, Max: 8 * s}, 1},
+		"a majority is very slow":   {2, world.Delay{Min: 4 * s, Max: 8 * s}, 0},
+		"all are very slow":         {3, world.Delay{Min: 2 * s, Max: 8 * s}, 0},
+	} {
+		for seed := range uint64(5) {
+			g := newGroup(t, seed, 3)
+			g.settle()
+			for _, m := range g.machines[:c.slow] {
+				m.Disk.Delay = c.delay
+			}
+			g.keepBusy(time.Minute)
+			if len(g.leaders) != 1+c.elections || len(g.committed) < 400 {
+				t.Errorf("%s, seed %d: %d entries, and the leaders by term were %v", name, seed, len(g.committed), g.leaders)
+			}
+		}
+	}
+}
+
+// Nobody could do better, so the office goes on where it was.
+func TestCommonHangUnseatsNobody(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.settle()
+	for _, m := range g.machines {
+		g.After(20*time.Second+g.Between(0, time.Second), m.Disk.Hang())
+	}
+	g.keepBusy(25 * time.Second)
+	if g.settle(); len(g.leaders) != 1 {
+		t.Errorf("the leaders by term were %v", g.leaders)
+	}
+}
+
+func TestSlowReplicaStillMakesAMajority(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.settle()
+	g.machines[2].Kill()
+	g.machines[1].Disk.Delay = world.Delay{Min: 4 * time.Second, Max: 4 * time.Second}
+	if g.keepBusy(30 * time.Second); len(g.committed) < 200 || len(g.leaders) != 1 {
+		t.Errorf("%d entries, and the leaders by term were %v", len(g.committed), g.leaders)
+	}
+}

@@ -1,0 +1,171 @@
+package rollup
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"referendum/federation"
+	"referendum/internal/node/host"
+	"referendum/internal/node/replica"
+	"referendum/internal/server/public"
+	"referendum/record"
+)
+
+// maxProposals bounds what a replica holds for one slot, of seals and of
+// declarations each, so that neither can crowd out the other.
+const maxProposals = 2
+
+var errAlreadySealed = errors.New("its seal has arrived, so it cannot be recorded as failed")
+
+// A proposal is a checked filling on its way into the log. The replica that
+// has it keeps it until its own applied state settles it, so a change of leader
+// loses nothing and the child need not notice.
+type proposal struct {
+	filling  record.Filling
+	encoded  []byte
+	proposed uint64                 // the last term in which this replica, as leader, proposed it
+	pushers  []federation.ReplicaID // the child's replicas that wait for an acknowledgement
+}
+
+// Peer takes a message of host.KindToParent: a child's seal, or whatever
+// another replica of this office passes on to its leader.
+func (p *Parent) Peer(from federation.ReplicaID, body []byte) {
+	passedOn := from.Office == p.self.Office
+	if _, isChild := p.publisher.office().Slot(from.Office); !isChild && !passedOn {
+		p.host.Log().Warn("dropped a seal from an office that is no child", "from", p.m.ReplicaName(from))
+		return
+	}
+	f, s, err := p.open(body)
+	if err != nil {
+		// Nothing is remembered of it, so it cannot block the child's true seal.
+		p.host.Log().Warn("refused a seal", "from", p.m.ReplicaName(from), "error", err)
+	}
+	if s == nil || !passedOn && (f.Seal == nil || f.Seal.Office != from.Office) {
+		return
+	}
+	if !s.takes(f) {
+		if !passedOn {
+			p.acknowledge(from, s, f)
+		}
+		return
+	}
+	if held := p.hold(s, f); held != nil && !passedOn && !slices.Contains(held.pushers, from) {
+		held.pushers = append(held.pushers, from)
+	}
+}
+
+// Declare implements public.Source.
+func (p *Parent) Declare(text []byte) error {
+	d, err := record.OpenDeclaration(p.m, text)
+	if err != nil {
+		return err
+	}
+	f := record.Filling{Declaration: d}
+	s, err := p.slot(f)
+	switch referendum := &p.m.Referenda[d.Referendum]; {
+	case err != nil:
+		return err
+	case !p.status.Ready:
+		return public.ErrNotReady
+	case s.filling.Seal != nil:
+		return fmt.Errorf("%s: %w", p.m.Offices[d.Office].ID, errAlreadySealed)
+	case s.filling.Declaration != nil:
+		return nil
+	case p.host.Wall().Before(referendum.Closes):
+		return fmt.Errorf("%s is open until %s, and no office is recorded as failed before then",
+			referendum.ID, referendum.Closes.Format(time.RFC3339))
+	case p.hold(s, f) == nil:
+		return public.ErrBusy
+	}
+	return nil
+}
+
+// hold returns the slot's proposal of f, and sends it off if it is new. It
+// returns nil if there is no room.
+func (p *Parent) hold(s *slot, f record.Filling) *proposal {
+	alike := 0
+	for _, held := range s.proposals {
+		if held.filling.Hash() == f.Hash() {
+			return held
+		}
+		if (held.filling.Seal == nil) == (f.Seal == nil) {
+			alike++
+		}
+	}
+	if alike == maxProposals {
+		return nil
+	}
+	if !slices.Contains(p.busy, s) {
+		p.busy = append(p.busy, s)
+	}
+	held := &proposal{filling: f, encoded: encodeFilling(f)}
+	s.proposals = append(s.proposals, held)
+	p.forward(held)
+	p.resendLater()
+	return held
+}
+
+// forward proposes at the leader, and elsewhere passes on to the leader.
+func (p *Parent) forward(held *proposal) {
+	switch leader := p.status.Leader; {
+	case !p.status.Ready || leader == replica.NoLeader:
+	case leader != p.self.Replica:
+		p.host.Send(federation.ReplicaID{Office: p.self.Office, Replica: leader}, host.KindToParent, held.encoded)
+	case held.proposed == p.status.Term:
+		// A leader keeps its entry for as long as it keeps its term.
+	case p.due(held.filling) && p.log.Propose(held.encoded) == nil:
+		held.proposed = p.status.Term
+	}
+}
+
+// due keeps a declaration out of the log until a majority's clocks have passed
+// the close, so that one fast clock cannot write off an office that is open.
+func (p *Parent) due(f record.Filling) bool {
+	if f.Declaration == nil {
+		return true
+	}
+	now, known := p.log.Clock()
+	return known && !now.Before(p.m.Referenda[f.Declaration.Referendum].Closes)
+}
+
+// settle drops the proposals that can no longer change the slot.
+func (p *Parent) settle(s *slot) {
+	s.proposals = slices.DeleteFunc(s.proposals, func(held *proposal) bool {
+		if s.takes(held.filling) {
+			return false
+		}
+		for _, pusher := range held.pushers {
+			p.acknowledge(pusher, s, held.filling)
+		}
+		return true
+	})
+}
+
+func (p *Parent) acknowledge(to federation.ReplicaID, s *slot, f record.Filling) {
+	if p.status.Ready {
+		p.host.Send(to, host.KindToChild, ack{f.Seal.Referendum, f.Seal.Hash, s.filling.Hash() == f.Seal.Hash}.encode())
+	}
+}
+
+func (p *Parent) resend() {
+	p.busy = slices.DeleteFunc(p.busy, func(s *slot) bool { return len(s.proposals) == 0 })
+	for _, s := range p.busy {
+		for _, held := range s.proposals {
+			p.forward(held)
+		}
+	}
+}
+
+func (p *Parent) resendLater() {
+	if p.resending || len(p.busy) == 0 {
+		return
+	}
+	p.resending = true
+	p.host.After(resendEvery, func() {
+		p.resending = false
+		p.resend()
+		p.resendLater()
+	})
+}

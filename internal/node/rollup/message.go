@@ -1,0 +1,61 @@
+// Package rollup carries seals up the tree of offices.
+//
+// Every office has a [Publisher], which gets a majority's signatures on a seal
+// and pushes it to the parent office. Every office with children is a [Parent],
+// a replicated state machine with one write-once slot for each referendum and
+// child. Both run in host turns.
+//
+// While nothing fails, each step is set off by the one before. Timers only
+// repeat what was lost, and repeating is always harmless.
+package rollup
+
+import (
+	"time"
+
+	"referendum/federation"
+	"referendum/merkle"
+	"referendum/record"
+	"referendum/sig"
+	"referendum/wire"
+)
+
+const version = 1
+
+// resendEvery paces whatever has had no answer. It is also the longest that a
+// total waits after a cut link has healed.
+const resendEvery = 250 * time.Millisecond
+
+// encodeFilling returns a message of host.KindToParent, which is also the entry
+// of the parent's log. With an empty filling it only opens the link.
+func encodeFilling(f record.Filling) []byte { return f.Append([]byte{version}) }
+
+func openFilling(m *federation.Manifest, b []byte, memo *sig.Memo) (record.Filling, error) {
+	r := wire.NewReader(b)
+	r.Version(version)
+	f, err := record.OpenFilling(m, r, memo)
+	if err != nil {
+		return record.Filling{}, err
+	}
+	return f, r.Done()
+}
+
+// An ack is a message of host.KindToChild. It says that the seal's slot is
+// full in the parent's applied state, so that pushing can stop.
+type ack struct {
+	referendum int
+	seal       merkle.Hash
+	counted    bool // the slot holds this very seal
+}
+
+func (a ack) encode() []byte {
+	return wire.AppendBool(append(wire.AppendU32([]byte{version}, a.referendum), a.seal[:]...), a.counted)
+}
+
+func parseAck(b []byte) (a ack, err error) {
+	r := wire.NewReader(b)
+	r.Version(version)
+	a.referendum = r.U32()
+	r.Fill(a.seal[:])
+	a.counted = r.Bool()
+	return a, r.Done()
+}

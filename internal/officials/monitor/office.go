@@ -1,0 +1,135 @@
+package monitor
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"referendum/internal/server/public"
+)
+
+// longWait is how many times the manifest's patience a voter may wait before
+// the office is marked.
+const longWait = 3
+
+// A Health is how an office is doing. A higher one is worse.
+type Health int
+
+// The degrees of health.
+const (
+	Well    Health = iota
+	Warning        // it works, but something needs looking into
+	Down           // it has no ready majority or no leader, as far as can be seen
+)
+
+func (h Health) String() string { return [...]string{"well", "warning", "down"}[h] }
+
+// An Office is one office's health, with sums over it and all beneath it.
+type Office struct {
+	Index    int
+	ID, Name string
+	Health   Health
+	Problem  string // why it is not Well
+	Sums
+
+	status *public.Status // of its most advanced ready replica, or nil
+}
+
+// Sums add up a part of the federation.
+type Sums struct {
+	Offices, Warnings, Down uint64
+	Replicas, Ready         uint64
+	Queue                   uint64 // voters waiting for a batch
+	OldestWait              time.Duration
+	InFlight, Issued, Void  uint64 // runs
+}
+
+func (s *Sums) add(t Sums) {
+	s.Offices, s.Warnings, s.Down = s.Offices+t.Offices, s.Warnings+t.Warnings, s.Down+t.Down
+	s.Replicas, s.Ready = s.Replicas+t.Replicas, s.Ready+t.Ready
+	s.Queue, s.OldestWait = s.Queue+t.Queue, max(s.OldestWait, t.OldestWait)
+	s.InFlight, s.Issued, s.Void = s.InFlight+t.InFlight, s.Issued+t.Issued, s.Void+t.Void
+}
+
+// sum fills in an office and all beneath it.
+func (s *Snapshot) sum(office int) Sums {
+	o := s.judge(office)
+	for _, child := range s.Manifest.Offices[office].Children {
+		o.add(s.sum(child))
+	}
+	s.offices[office] = o
+	return o.Sums
+}
+
+func (s *Snapshot) judge(office int) Office {
+	listed := &s.Manifest.Offices[office]
+	o := Office{Index: office, ID: listed.ID, Name: listed.Name, Sums: Sums{Offices: 1, Replicas: uint64(len(listed.Replicas))}}
+	var problems []string
+	led := false
+	for i := range s.answers[office] {
+		a := &s.answers[office][i]
+		if problem := a.problem(); problem != "" {
+			problems = append(problems, fmt.Sprintf("replica %d %s", i, problem))
+		}
+		if a.Err == nil && a.Ready {
+			o.hear(&a.Status)
+			led = led || a.Leader >= 0
+		}
+	}
+	if o.OldestWait > longWait*s.Manifest.Mixing.Patience {
+		problems = append(problems, fmt.Sprintf("a voter has waited %v in a queue of %d", o.OldestWait, o.Queue))
+	}
+	switch {
+	case !slices.ContainsFunc(s.answers[office], func(a answer) bool { return a.Err == nil }):
+		o.Health, o.Down, problems = Down, 1, []string{"no replica answers"}
+	case o.Ready < uint64(listed.Majority()):
+		o.Health, o.Down = Down, 1
+	case !led:
+		o.Health, o.Down, problems = Down, 1, slices.Insert(problems, 0, "it has no leader")
+	case len(problems) > 0:
+		o.Health, o.Warnings = Warning, 1
+	}
+	o.Problem = strings.Join(problems, "; ")
+	return o
+}
+
+// hear takes the highest of each figure. The replicas share one log, so adding
+// them would count each run three times, and only the leader has a queue.
+func (o *Office) hear(s *public.Status) {
+	if o.Ready++; o.status == nil || s.Applied > o.status.Applied {
+		o.status = s
+	}
+	o.Queue, o.InFlight = max(o.Queue, uint64(max(s.Queue.Length, 0))), max(o.InFlight, uint64(max(s.Runs.InFlight, 0)))
+	o.OldestWait = max(o.OldestWait, (time.Duration(s.Queue.OldestWaitMS) * time.Millisecond).Round(100*time.Millisecond))
+	o.Issued, o.Void = max(o.Issued, s.Runs.Issued), max(o.Void, s.Runs.Void)
+}
+
+// problem quotes what a replica says, since it may go to a terminal.
+func (a *answer) problem() string {
+	switch ahead, behind := a.Skew(); {
+	case a.Err != nil:
+		return "does not answer"
+	case !a.Ready:
+		return fmt.Sprintf("is not ready: %.200q", a.Waiting)
+	case ahead > public.MaxSkew:
+		return fmt.Sprintf("has a clock %v ahead", ahead.Round(time.Second))
+	case behind > public.MaxSkew:
+		return fmt.Sprintf("has a clock %v behind", behind.Round(time.Second))
+	case a.noRelay && a.noRelayBefore:
+		return "reaches no relay"
+	}
+	return ""
+}
+
+// referendum returns what the office says of one, or nil if it says nothing.
+func (o *Office) referendum(id string) *public.ReferendumStatus {
+	if o.status != nil {
+		for i := range o.status.Referenda {
+			if r := &o.status.Referenda[i]; r.ID == id {
+				return r
+			}
+		}
+	}
+	return nil
+}

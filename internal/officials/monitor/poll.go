@@ -1,0 +1,100 @@
+// Package monitor watches replicas for those who run a vote: their health,
+// queues and runs, the turnout, and whom each total waits for.
+//
+// It reads only public.Status, which is each replica's own unsigned word and
+// holds no choice. So it cannot show a running count.
+package monitor
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"referendum/federation"
+	"referendum/internal/base/pause"
+	"referendum/internal/server/public"
+)
+
+const (
+	// askAtOnce is high enough that hundreds of silent replicas add one
+	// askTimeout to a round, and stays well below the usual limit of 1,024 files.
+	askAtOnce  = 256
+	askTimeout = 4 * time.Second
+)
+
+// A Source is what a monitor needs of a public.Client.
+type Source interface {
+	Manifest() *federation.Manifest
+	Status(context.Context, federation.ReplicaID) (public.Status, error)
+}
+
+// A Snapshot is what one round of questions found. It never changes.
+type Snapshot struct {
+	Manifest *federation.Manifest
+	Root     int // it covers this office and those beneath
+	At       time.Time
+	Took     time.Duration
+
+	answers [][]answer // by office and replica
+	offices []Office
+}
+
+type answer struct {
+	public.Reading
+	// A replica tries its relays when it is asked how it is, and knows by the
+	// next time. So it is cut off from them only if it says so twice.
+	noRelay, noRelayBefore bool
+}
+
+// Poll asks every replica at or beneath an office once. The round before, which
+// may be nil, tells a lasting fault from a replica that has just started. It
+// fails only if ctx ends.
+func Poll(ctx context.Context, source Source, root int, before *Snapshot) (*Snapshot, error) {
+	m := source.Manifest()
+	s := &Snapshot{Manifest: m, Root: root, At: time.Now(), answers: make([][]answer, len(m.Offices))}
+	var group errgroup.Group
+	group.SetLimit(askAtOnce)
+	for office := range m.Offices {
+		if !m.Covers(root, office) {
+			continue
+		}
+		s.answers[office] = make([]answer, len(m.Offices[office].Replicas))
+		for i := range s.answers[office] {
+			group.Go(func() error {
+				a := ask(ctx, source, federation.ReplicaID{Office: office, Replica: i})
+				a.noRelayBefore = before != nil && before.answers[office][i].noRelay
+				s.answers[office][i] = a
+				return ctx.Err()
+			})
+		}
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	s.Took, s.offices = time.Since(s.At), make([]Office, len(m.Offices))
+	s.sum(root)
+	return s, nil
+}
+
+func ask(ctx context.Context, source Source, id federation.ReplicaID) answer {
+	r := public.Ask(source.Status).Read(ctx, id, askTimeout)
+	return answer{Reading: r, noRelay: r.Relays.Total > 0 && r.Relays.Reachable == 0}
+}
+
+// Watch polls with a pause between rounds, and shows each round. It returns
+// nil when ctx ends, or else the first error of show.
+func Watch(ctx context.Context, source Source, root int, between time.Duration, show func(*Snapshot) error) error {
+	var last *Snapshot
+	for {
+		if last, _ = Poll(ctx, source, root, last); ctx.Err() != nil {
+			return nil
+		}
+		if err := show(last); err != nil {
+			return err
+		}
+		if pause.For(ctx, between) != nil {
+			return nil
+		}
+	}
+}

@@ -1,0 +1,56 @@
+package monitor
+
+import (
+	"fmt"
+	"io"
+	"text/tabwriter"
+	"time"
+
+	"referendum/internal/base/figure"
+)
+
+// WriteText writes the view for a terminal.
+func (v *View) WriteText(out io.Writer) error {
+	w, n := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0), figure.Count
+	fmt.Fprintf(w, "%s (%s) at %s\n", v.Name, v.ID, v.At.Format(time.TimeOnly+" MST"))
+	fmt.Fprintf(w, "Offices %s, with a warning %s, down %s. Replicas ready %s of %s.\n",
+		n(v.Offices), n(v.Warnings), n(v.Down), n(v.Ready), n(v.Replicas))
+	fmt.Fprintf(w, "Voters waiting %s, the longest for %v. Runs in flight %s, issued %s, void %s.\n",
+		n(v.Queue), v.OldestWait, n(v.InFlight), n(v.Issued), n(v.Void))
+
+	if len(v.Attention.Items) > 0 {
+		fmt.Fprintln(w, "\nNeeds attention:")
+		v.Attention.write(w, func(o *Office) { fmt.Fprintf(w, "  %v\t%s\t%s\t%s\n", o.Health, o.ID, o.Name, o.Problem) })
+	}
+	for _, p := range v.Referenda {
+		if len(p.Waits.Items) > 0 {
+			fmt.Fprintf(w, "\nThe total of %s at %s waits for:\n", p.ID, p.Office.ID)
+			p.Waits.write(w, func(h Holdup) { fmt.Fprintf(w, "  %s\t%s\t%s\n", h.ID, h.Name, h.Why) })
+		}
+	}
+	if len(v.Children) > 0 {
+		fmt.Fprintln(w, "\noffice\tname\tready\twarnings\tdown\tqueue\twait\tvoid runs\tturnout\tphase")
+	}
+	for _, c := range v.Children {
+		turnout, phase := "–", "–"
+		if c.Progress != nil {
+			turnout, phase = c.Progress.Turnout(), c.Progress.Phase
+		}
+		fmt.Fprintf(w, "%s\t%s\t%d/%d\t%d\t%d\t%d\t%v\t%d\t%s\t%s\n",
+			c.ID, c.Name, c.Ready, c.Replicas, c.Warnings, c.Down, c.Queue, c.OldestWait, c.Void, turnout, phase)
+	}
+	fmt.Fprintln(w, "\nreferendum\tat\tphase\tturnout\tmunicipal offices sealed")
+	for _, p := range v.Referenda {
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s of %s\n", p.ID, p.Office.ID, p.Phase, p.Turnout(), n(p.Sealed), n(p.Municipal))
+	}
+	return w.Flush()
+}
+
+func (l List[T]) write(w io.Writer, line func(T)) {
+	for _, item := range l.Items {
+		line(item)
+	}
+	if l.More > 0 {
+		fmt.Fprintf(w, "  and %d more\n", l.More)
+	}
+}

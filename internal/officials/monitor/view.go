@@ -1,0 +1,189 @@
+package monitor
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"referendum/federation"
+	"referendum/internal/base/figure"
+	"referendum/internal/server/public"
+)
+
+// maxListed bounds each list of offices in trouble, so that a failure of
+// hundreds still fits a screen. The views of the children have the rest.
+const maxListed = 12
+
+// A View is a snapshot from one office downward.
+type View struct {
+	*Office
+	At        time.Time
+	Took      time.Duration
+	Own       []Replica // this office's replicas
+	Children  []Child
+	Attention List[*Office] // at any depth, the worst first
+	Referenda []Progress
+}
+
+// A List is the start of a longer one.
+type List[T any] struct {
+	Items []T
+	More  int
+}
+
+func firstOf[T any](items []T) List[T] {
+	n := min(len(items), maxListed)
+	return List[T]{items[:n], len(items) - n}
+}
+
+// A Replica is one process.
+type Replica struct {
+	Name, Address string
+	Problem       string
+	Status        *public.Status // nil if it did not answer
+	Leads         bool
+}
+
+// A Child is one office directly beneath, with all that lies under it.
+type Child struct {
+	*Office
+	All      []*Office // itself and its descendants
+	Progress *Progress // in the first referendum of the view that it holds, or nil
+}
+
+// Progress is how far a referendum has come in a part of the federation.
+type Progress struct {
+	ID                 string
+	Office             *Office // the top of that part
+	Phase              string  // at that office
+	Tokens, Electorate uint64
+	Municipal, Sealed  uint64
+	Unheard            uint64       // municipal offices that the figures lack
+	Waits              List[Holdup] // after the close
+}
+
+// A Holdup is an office that a total waits for, and that itself waits for nobody.
+type Holdup struct {
+	*Office
+	Why string
+}
+
+// Turnout returns the share of the electorate that has tokens.
+func (p Progress) Turnout() string {
+	switch share := figure.Percent(p.Tokens, p.Electorate); p.Unheard {
+	case 0:
+		return share
+	case p.Municipal:
+		return "not known"
+	default:
+		return share + " or more"
+	}
+}
+
+// View returns the view from an office that the snapshot covers.
+func (s *Snapshot) View(office int) *View {
+	m := s.Manifest
+	v := &View{Office: &s.offices[office], At: s.At, Took: s.Took}
+	for i := range s.answers[office] {
+		v.Own = append(v.Own, s.replica(federation.ReplicaID{Office: office, Replica: i}))
+	}
+	referenda := s.referendaAround(office)
+	for _, referendum := range referenda {
+		top := office
+		if district := m.Referenda[referendum].District; m.Covers(office, district) {
+			top = district
+		}
+		v.Referenda = append(v.Referenda, s.progress(referendum, top))
+	}
+	for _, child := range m.Offices[office].Children {
+		c := Child{Office: &s.offices[child], All: s.under(child)}
+		if len(referenda) > 0 && m.Offices[child].Holds(referenda[0]) {
+			c.Progress = new(s.progress(referenda[0], child))
+		}
+		v.Children = append(v.Children, c)
+	}
+	troubled := slices.DeleteFunc(s.under(office), func(o *Office) bool { return o.Health == Well })
+	slices.SortStableFunc(troubled, func(a, b *Office) int {
+		return cmp.Or(cmp.Compare(b.Health, a.Health), cmp.Compare(m.Offices[b.Index].Electorate, m.Offices[a.Index].Electorate))
+	})
+	v.Attention = firstOf(troubled)
+	return v
+}
+
+func (s *Snapshot) replica(id federation.ReplicaID) Replica {
+	a := &s.answers[id.Office][id.Replica]
+	r := Replica{Name: s.Manifest.ReplicaName(id), Address: s.Manifest.Replica(id).Address, Problem: a.problem()}
+	if a.Err != nil {
+		r.Problem += ": " + a.Err.Error()
+	} else {
+		r.Status, r.Leads = &a.Status, a.Ready && a.Leader == id.Replica
+	}
+	return r
+}
+
+// under lists an office and its descendants, each before its own.
+func (s *Snapshot) under(office int) []*Office {
+	all := []*Office{&s.offices[office]}
+	for _, child := range s.Manifest.Offices[office].Children {
+		all = append(all, s.under(child)...)
+	}
+	return all
+}
+
+// referendaAround lists those held at or beneath an office, the widest first.
+func (s *Snapshot) referendaAround(office int) (referenda []int) {
+	m := s.Manifest
+	for i := range m.Referenda {
+		if m.Offices[office].Holds(i) || m.Covers(office, m.Referenda[i].District) {
+			referenda = append(referenda, i)
+		}
+	}
+	electorate := func(referendum int) uint64 { return m.Offices[m.Referenda[referendum].District].Electorate }
+	slices.SortStableFunc(referenda, func(a, b int) int { return cmp.Compare(electorate(b), electorate(a)) })
+	return referenda
+}
+
+func (s *Snapshot) progress(referendum, office int) Progress {
+	m, q := s.Manifest, &s.Manifest.Referenda[referendum]
+	p := Progress{ID: q.ID, Office: &s.offices[office], Phase: "not known", Electorate: m.Offices[office].Electorate}
+	for _, o := range s.under(office) {
+		if !m.Offices[o.Index].Municipal() {
+			continue
+		}
+		p.Municipal++
+		if r := o.referendum(q.ID); r == nil {
+			p.Unheard++
+		} else if p.Tokens += min(r.TokensIssued, m.Offices[o.Index].Electorate); r.Phase == public.Sealed {
+			p.Sealed++
+		}
+	}
+	r := p.Office.referendum(q.ID)
+	if r != nil && slices.Contains([]public.Phase{public.Pending, public.Open, public.Closed, public.Sealed}, r.Phase) {
+		p.Phase = string(r.Phase)
+	}
+	if s.At.After(q.Closes) && p.Phase != string(public.Sealed) {
+		p.Waits = firstOf(s.holdups(q.ID, office))
+	}
+	return p
+}
+
+// holdups follows the empty slots down to the offices that are the cause.
+func (s *Snapshot) holdups(referendum string, office int) (found []Holdup) {
+	o := &s.offices[office]
+	r := o.referendum(referendum)
+	switch {
+	case r != nil && r.Phase == public.Sealed:
+		return []Holdup{{o, "has sealed, but its parent does not have the seal"}}
+	case o.Health == Down || r == nil:
+		return []Holdup{{o, "is down"}}
+	}
+	for _, child := range s.Manifest.Offices[office].Children {
+		if slices.Contains(r.WaitsFor, s.offices[child].ID) {
+			found = append(found, s.holdups(referendum, child)...)
+		}
+	}
+	if found == nil {
+		return []Holdup{{o, "has not sealed"}}
+	}
+	return found
+}

@@ -1,0 +1,178 @@
+// Package preflight is the check before opening. It asks replicas how they are,
+// and says what would keep an office from taking or counting votes.
+package preflight
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"referendum/federation"
+	"referendum/internal/base/pause"
+	"referendum/internal/server/public"
+)
+
+const (
+	askAtOnce  = 64
+	askTimeout = 10 * time.Second
+	linkPause  = time.Second
+)
+
+// A Topic is one of the things that are checked.
+type Topic string
+
+// The topics.
+const (
+	Keys   Topic = "keys"   // every replica answers with its pinned key, under this manifest
+	Clocks Topic = "clocks" // every clock is within public.MaxSkew
+	Peers  Topic = "peers"  // every replica is ready, reaches the others and has a leader
+	Relays Topic = "relays" // every relay answers, and every replica reaches every relay
+	Parent Topic = "parent" // the office above answers
+	Box    Topic = "box"    // no token is issued, so there is no ballot, and nothing has closed
+)
+
+// Topics lists all topics, in the order of a report.
+var Topics = []Topic{Keys, Clocks, Peers, Relays, Parent, Box}
+
+// A Problem is one thing to mend before opening.
+type Problem struct {
+	Topic Topic
+	Text  string
+}
+
+type check struct {
+	m        *federation.Manifest
+	answers  map[federation.ReplicaID]public.Reading
+	problems []Problem
+}
+
+// Run checks some offices, with the relays and parents that they depend on.
+func Run(ctx context.Context, m *federation.Manifest, offices []int, ask public.Ask) ([]Problem, error) {
+	c := &check{m: m, answers: askAll(ctx, involved(m, offices), ask)}
+	c.askAgain(ctx, ask)
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	for _, office := range offices {
+		for _, id := range replicas(m, office) {
+			c.replica(id)
+		}
+		for _, relay := range m.Offices[office].Relays {
+			c.dependency(Relays, office, relay)
+		}
+		for _, above := range replicas(m, m.Offices[office].Parent) {
+			c.dependency(Parent, office, above)
+		}
+	}
+	return c.problems, nil
+}
+
+func replicas(m *federation.Manifest, office int) []federation.ReplicaID {
+	if office < 0 {
+		return nil
+	}
+	ids := make([]federation.ReplicaID, len(m.Offices[office].Replicas))
+	for i := range ids {
+		ids[i] = federation.ReplicaID{Office: office, Replica: i}
+	}
+	return ids
+}
+
+func involved(m *federation.Manifest, offices []int) map[federation.ReplicaID]bool {
+	set := make(map[federation.ReplicaID]bool)
+	for _, office := range offices {
+		o := &m.Offices[office]
+		for _, ids := range [][]federation.ReplicaID{replicas(m, office), replicas(m, o.Parent), o.Relays} {
+			for _, id := range ids {
+				set[id] = true
+			}
+		}
+	}
+	return set
+}
+
+func askAll(ctx context.Context, ids map[federation.ReplicaID]bool, ask public.Ask) map[federation.ReplicaID]public.Reading {
+	var (
+		answers = make(map[federation.ReplicaID]public.Reading, len(ids))
+		mutex   sync.Mutex
+		group   errgroup.Group
+	)
+	group.SetLimit(askAtOnce)
+	for id := range ids {
+		group.Go(func() error {
+			a := ask.Read(ctx, id, askTimeout)
+			mutex.Lock()
+			defer mutex.Unlock()
+			answers[id] = a
+			return nil
+		})
+	}
+	_ = group.Wait() // each error is in its answer
+	return answers
+}
+
+// askAgain gives a second chance to replicas that miss a link. An idle replica
+// tries its links only when it is asked how it is, and knows a moment later.
+func (c *check) askAgain(ctx context.Context, ask public.Ask) {
+	unsure := make(map[federation.ReplicaID]bool)
+	for id, a := range c.answers {
+		if a.Peers.Reachable < a.Peers.Total || a.Relays.Reachable < a.Relays.Total {
+			unsure[id] = true
+		}
+	}
+	if len(unsure) > 0 && pause.For(ctx, linkPause) == nil {
+		maps.Copy(c.answers, askAll(ctx, unsure, ask))
+	}
+}
+
+func (c *check) report(topic Topic, id federation.ReplicaID, format string, args ...any) {
+	c.problems = append(c.problems, Problem{topic, c.m.ReplicaName(id) + " " + fmt.Sprintf(format, args...)})
+}
+
+// replica judges one answer. What a replica says is quoted, since it goes to a
+// terminal.
+func (c *check) replica(id federation.ReplicaID) {
+	a := c.answers[id]
+	if a.Err != nil {
+		c.report(Keys, id, "at %s: %v", c.m.Replica(id).Address, a.Err)
+		return
+	}
+	if ahead, behind := a.Skew(); ahead > public.MaxSkew {
+		c.report(Clocks, id, "is at least %v ahead of this machine", ahead.Round(time.Millisecond))
+	} else if behind > public.MaxSkew {
+		c.report(Clocks, id, "is at least %v behind this machine", behind.Round(time.Millisecond))
+	}
+	switch {
+	case !a.Ready:
+		c.report(Peers, id, "is not ready: %q", a.Waiting)
+	case a.Peers.Reachable < a.Peers.Total:
+		c.report(Peers, id, "reaches %d of its %d peers", a.Peers.Reachable, a.Peers.Total)
+	case a.Leader < 0:
+		c.report(Peers, id, "knows of no leader")
+	}
+	if a.Relays.Reachable < a.Relays.Total {
+		c.report(Relays, id, "reaches %d of its %d relays", a.Relays.Reachable, a.Relays.Total)
+	}
+	c.box(id, a.Status)
+}
+
+func (c *check) box(id federation.ReplicaID, s public.Status) {
+	for _, ref := range s.Referenda {
+		switch {
+		case ref.TokensIssued > 0:
+			c.report(Box, id, "has issued %d tokens in %q", ref.TokensIssued, ref.ID)
+		case ref.Phase == public.Closed || ref.Phase == public.Sealed:
+			c.report(Box, id, "has closed %q", ref.ID)
+		}
+	}
+}
+
+func (c *check) dependency(topic Topic, office int, id federation.ReplicaID) {
+	if err := c.answers[id].Err; err != nil {
+		c.report(topic, id, "at %s, which %s needs: %v", c.m.Replica(id).Address, c.m.Offices[office].ID, err)
+	}
+}

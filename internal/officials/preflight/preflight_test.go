@@ -1,0 +1,65 @@
+package preflight
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"referendum/federation"
+	"referendum/federation/federationtest"
+	"referendum/internal/server/public"
+)
+
+func healthy() public.Status {
+	return public.Status{
+		Ready: true, Clock: time.Now(),
+		Peers: public.Reach{Reachable: 2, Total: 2}, Relays: public.Reach{Reachable: 3, Total: 3},
+		Referenda: []public.ReferendumStatus{{ID: "federal", Phase: public.Pending}},
+	}
+}
+
+func TestEachFaultIsReportedUnderItsTopic(t *testing.T) {
+	m := federationtest.New(federationtest.Flat(1, 1)).Manifest
+	type status = public.Status
+	var asked atomic.Int32
+	for name, c := range map[string]struct {
+		replica string
+		spoil   func(*status) // nil: it does not answer
+		want    []Topic
+	}{
+		"all is well":     {"M0/1", func(*status) {}, nil},
+		"replica down":    {"M0/1", nil, []Topic{Keys}},
+		"relay down":      {"M1/2", nil, []Topic{Relays}},
+		"parent down":     {"TOP/0", nil, []Topic{Parent}},
+		"clock ahead":     {"M0/1", func(s *status) { s.Clock = s.Clock.Add(time.Hour) }, []Topic{Clocks}},
+		"clock behind":    {"M0/1", func(s *status) { s.Clock = s.Clock.Add(-time.Hour) }, []Topic{Clocks}},
+		"not ready":       {"M0/1", func(s *status) { s.Ready = false }, []Topic{Peers}},
+		"no leader":       {"M0/1", func(s *status) { s.Leader = -1 }, []Topic{Peers}},
+		"links missing":   {"M0/1", func(s *status) { s.Peers.Reachable, s.Relays.Reachable = 1, 2 }, []Topic{Peers, Relays}},
+		"links come late": {"M0/1", func(s *status) { s.Peers.Reachable = int(asked.Add(1)) }, nil},
+		"a token issued":  {"M0/1", func(s *status) { s.Referenda[0].TokensIssued = 30 }, []Topic{Box}},
+		"sealed already":  {"M0/1", func(s *status) { s.Referenda[0].Phase = public.Sealed }, []Topic{Box}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			problems, err := Run(t.Context(), m, []int{0}, func(_ context.Context, id federation.ReplicaID) (status, error) {
+				s := healthy()
+				if m.ReplicaName(id) == c.replica {
+					if c.spoil == nil {
+						return status{}, errors.New("no answer")
+					}
+					c.spoil(&s)
+				}
+				return s, nil
+			})
+			matches := func(p Problem, topic Topic) bool { return p.Topic == topic && strings.HasPrefix(p.Text, c.replica) }
+			if err != nil || !slices.EqualFunc(problems, c.want, matches) {
+				t.Errorf("got %v, %v; want %v", problems, err, c.want)
+			}
+		})
+	}
+}

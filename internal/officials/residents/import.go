@@ -1,0 +1,137 @@
+package residents
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"slices"
+
+	"referendum/federation"
+	"referendum/internal/base/durable"
+	"referendum/internal/base/spreadsheet"
+)
+
+// The files that Import makes.
+const (
+	RollName    = "roll"
+	LettersName = "letters.csv"
+)
+
+const (
+	credentialColumn = "credential"
+	// byteOrderMark makes a spreadsheet read the letters as UTF-8.
+	byteOrderMark = "\ufeff"
+	// keysAtOnce is how many credentials' keys are derived together, on all cores.
+	keysAtOnce = 1 << 16
+)
+
+// Import checks a whole list, and draws a credential for each resident of one
+// office. It makes a new directory with the roll, which is public, and the
+// letters for a mail merge, which are secret: the list's own columns and each
+// resident's credential. After any fault or error there is no directory.
+//
+// It serves one office only, so that no two offices' credentials are ever in
+// one place.
+func Import(ctx context.Context, list List, office, dir string) (*Summary, error) {
+	if err := federation.CheckID(office); err != nil {
+		return nil, err
+	}
+	s, err := newScan(list)
+	if err != nil {
+		return nil, err
+	}
+	if s.table.find(credentialColumn, 0) >= 0 {
+		return nil, errors.New("the list already has a column of credentials: import the list of residents, not the letters")
+	}
+	job := &importer{scan: s, office: federation.FoldID(office)}
+	defer job.keys.close()
+	err = durable.CreateDir(dir, func(dir string) error {
+		writeLetters := func(w io.Writer) error { return job.writeLetters(ctx, w) }
+		if err := durable.Create(filepath.Join(dir, LettersName), durable.Secret, writeLetters); err != nil {
+			return err
+		}
+		if job.voters == 0 {
+			return fmt.Errorf("no resident in the list belongs to the office %s", office)
+		}
+		return durable.Create(filepath.Join(dir, RollName), durable.Public, func(w io.Writer) error { return job.writeRoll(ctx, w) })
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &s.summary, nil
+}
+
+type importer struct {
+	scan   *scan
+	office string // folded
+
+	letters *spreadsheet.Writer
+	drawn   []federation.Credential // those whose keys are not derived yet
+	keys    sorter
+	voters  int
+}
+
+func (im *importer) writeLetters(ctx context.Context, w io.Writer) error {
+	if _, err := io.WriteString(w, byteOrderMark); err != nil {
+		return err
+	}
+	im.letters = spreadsheet.NewWriter(w)
+	// A letter's template finds its fields by name, however the list spelt them.
+	header := slices.Clone(im.scan.table.header)
+	for column, place := range im.scan.table.columns {
+		header[place] = columnNames[column]
+	}
+	if err := im.letters.Write(append(header, credentialColumn)...); err != nil {
+		return err
+	}
+	if _, err := im.scan.run(ctx, im.enrol); err != nil {
+		return err
+	}
+	im.deriveKeys()
+	return im.letters.Flush()
+}
+
+func (im *importer) enrol(person resident, r row) error {
+	if federation.FoldID(person[columnOffice]) != im.office {
+		return nil
+	}
+	if im.voters++; im.voters > federation.MaxRoll {
+		return fmt.Errorf("a roll holds at most %d voters", federation.MaxRoll)
+	}
+	credential, err := federation.NewCredential(im.office, rand.Reader)
+	if err != nil {
+		return err
+	}
+	if im.drawn = append(im.drawn, credential); len(im.drawn) == keysAtOnce {
+		im.deriveKeys()
+	}
+	cells := make([]string, len(im.scan.table.header)+1)
+	copy(cells, r.cells)
+	cells[len(cells)-1] = credential.Code()
+	return im.letters.Write(cells...)
+}
+
+func (im *importer) deriveKeys() {
+	for _, key := range federation.PublicKeys(im.drawn) {
+		im.keys.add(string(key[:]))
+	}
+	im.drawn = im.drawn[:0]
+}
+
+// writeRoll writes the keys sorted, which cuts their link with the list's order.
+func (im *importer) writeRoll(ctx context.Context, w io.Writer) error {
+	if _, err := w.Write(federation.RollStart(im.voters)); err != nil {
+		return err
+	}
+	var done int64
+	return im.keys.each(ctx, func(key []byte) error {
+		if done++; done%progressEvery == 0 {
+			im.scan.progress("writing the roll", done, int64(im.voters))
+		}
+		_, err := w.Write(key)
+		return err
+	})
+}

@@ -1,0 +1,137 @@
+// Package setup is what officials do before and around a vote: make keys,
+// assemble the manifest, and lay out each replica's directory.
+package setup
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"referendum/federation"
+	"referendum/internal/base/durable"
+	"referendum/internal/node/replica"
+)
+
+// What a replica's directory holds.
+const (
+	manifestName = "manifest"
+	secretsName  = "secrets"
+	rollName     = "roll"
+	dataName     = "data"
+)
+
+// A Directory is one replica's directory, read and checked.
+type Directory struct {
+	Path     string
+	Manifest *federation.Manifest
+	ID       federation.ReplicaID
+	Secrets  federation.Secrets
+	Roll     *federation.Roll // nil above the municipal level
+}
+
+// ManifestFile returns the path of the frozen manifest.
+func (d *Directory) ManifestFile() string { return filepath.Join(d.Path, manifestName) }
+
+// RollFile returns the path of the roll, which only a municipal office has.
+func (d *Directory) RollFile() string { return filepath.Join(d.Path, rollName) }
+
+// DataDir returns the directory that belongs to package replica.
+func (d *Directory) DataDir() string { return filepath.Join(d.Path, dataName) }
+
+// Contents are what goes into a replica's directory.
+type Contents struct {
+	Manifest *federation.Manifest
+	Secrets  federation.Secrets // they say which replica this is
+	Roll     *federation.Roll   // only at a municipal office
+
+	// ManifestFile and RollFile name files that already hold the manifest and
+	// the roll. They are hard-linked, which lets thousands of replicas on one
+	// machine share a copy. With RollFile, Roll may be nil.
+	ManifestFile, RollFile string
+
+	// Replacement leaves the data empty, so that the replica takes its log
+	// from its peers. Without it, the replica starts a new office.
+	Replacement bool
+}
+
+// Write makes a replica's directory. The path must be new or an empty directory.
+func Write(path string, c Contents) (*Directory, error) {
+	id, err := c.Manifest.CheckSecrets(c.Secrets)
+	if err != nil {
+		return nil, err
+	}
+	d := &Directory{Path: path, Manifest: c.Manifest, ID: id, Secrets: c.Secrets, Roll: c.Roll}
+	if c.Roll != nil || c.RollFile == "" {
+		if err := d.checkRoll(); err != nil {
+			return nil, err
+		}
+	}
+	if err := makeEmptyDir(path); err != nil {
+		return nil, err
+	}
+	if err := linkOrCreate(c.ManifestFile, d.ManifestFile(), c.Manifest.Encode); err != nil {
+		return nil, err
+	}
+	if d.municipal() {
+		if err := linkOrCreate(c.RollFile, d.RollFile(), c.Roll.Encode); err != nil {
+			return nil, err
+		}
+	}
+	if err := d.makeData(c.Replacement); err != nil {
+		return nil, err
+	}
+	// The secrets come last, so that a directory left half made never opens.
+	return d, durable.WriteFile(filepath.Join(path, secretsName), durable.Secret, c.Secrets.Encode())
+}
+
+func (d *Directory) makeData(replacement bool) error {
+	if err := os.Mkdir(d.DataDir(), durable.SecretDir); err != nil || replacement {
+		return err
+	}
+	return replica.Init(replica.Dir(d.DataDir()), d.Manifest, d.ID)
+}
+
+// Open reads a replica's directory. It refuses secrets or a roll that were made
+// for another manifest.
+func Open(path string) (*Directory, error) {
+	d := &Directory{Path: path}
+	switch err := d.read(); {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil, fmt.Errorf("%s is not a replica's directory, as `referendum init` makes it: %w", path, err)
+	case err != nil:
+		return nil, fmt.Errorf("opening the replica in %s: %w", path, err)
+	}
+	return d, nil
+}
+
+func (d *Directory) read() (err error) {
+	if d.Manifest, err = parseFile(d.ManifestFile(), federation.MaxManifestBytes, federation.ParseManifest); err != nil {
+		return err
+	}
+	if d.Secrets, err = ReadSecrets(filepath.Join(d.Path, secretsName)); err != nil {
+		return err
+	}
+	if d.ID, err = d.Manifest.CheckSecrets(d.Secrets); err != nil {
+		return err
+	}
+	if d.municipal() {
+		if d.Roll, err = ReadRoll(d.RollFile()); err != nil {
+			return err
+		}
+	}
+	return d.checkRoll()
+}
+
+func (d *Directory) municipal() bool { return d.Manifest.Offices[d.ID.Office].Municipal() }
+
+func (d *Directory) checkRoll() error {
+	switch {
+	case d.Roll != nil:
+		return d.Manifest.CheckRoll(d.ID.Office, d.Roll)
+	case d.municipal():
+		return fmt.Errorf("%s takes votes, so its replicas need its roll", d.Manifest.Offices[d.ID.Office].ID)
+	}
+	return nil
+}

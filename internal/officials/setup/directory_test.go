@@ -1,0 +1,89 @@
+package setup
+
+import (
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"referendum/federation"
+	"referendum/federation/federationtest"
+	"referendum/internal/base/must"
+)
+
+func put(t testing.TB, path string, data []byte) string {
+	t.Helper()
+	if err := os.WriteFile(path, data, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+func wantError(t *testing.T, err error, want string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), want) {
+		t.Errorf("got %v, want an error with %q", err, want)
+	}
+}
+
+func wantPrivate(t *testing.T, path string) {
+	t.Helper()
+	if mode := must.Get(os.Stat(path)).Mode(); mode != fs.FileMode(0o600) {
+		t.Errorf("%s has mode %v", path, mode)
+	}
+}
+
+func contents(f *federationtest.Federation, office, replica int) Contents {
+	return Contents{Manifest: f.Manifest, Secrets: f.Secrets[office][replica], Roll: f.Rolls[office]}
+}
+
+func TestADirectoryOpensAsItWasWritten(t *testing.T) {
+	f := federationtest.New(federationtest.Flat(3, 4))
+	first := must.Get(Write(t.TempDir(), contents(f, 1, 0)))
+	linked := Contents{Manifest: f.Manifest, Secrets: f.Secrets[1][2], ManifestFile: first.ManifestFile(), RollFile: first.RollFile()}
+	for id, c := range map[federation.ReplicaID]Contents{{Office: 1, Replica: 2}: linked, {Office: 2, Replica: 1}: contents(f, 2, 1)} {
+		path := filepath.Join(t.TempDir(), "replica")
+		must.Get(Write(path, c))
+		d := must.Get(Open(path))
+		if d.ID != id || d.Manifest.Hash != f.Manifest.Hash || d.Secrets != c.Secrets || (d.Roll == nil) != (id.Office == 2) {
+			t.Errorf("replica %v opened as %v", id, d.ID)
+		}
+		wantPrivate(t, filepath.Join(path, secretsName))
+		_, err := Write(path, c)
+		wantError(t, err, "not empty")
+	}
+}
+
+func TestOnlyANewOfficeGetsALog(t *testing.T) {
+	c := contents(federationtest.New(federationtest.Flat(3)), 0, 0)
+	for _, c.Replacement = range []bool{false, true} {
+		if files := must.Get(os.ReadDir(must.Get(Write(t.TempDir(), c)).DataDir())); (len(files) == 0) != c.Replacement {
+			t.Errorf("replacement: %v, data: %v", c.Replacement, files)
+		}
+	}
+}
+
+func TestPartsOfAnotherManifestAreRefused(t *testing.T) {
+	spec := federationtest.Flat(3, 3)
+	f := federationtest.New(spec)
+	spec.Seed++
+	other := federationtest.New(spec)
+	for name, c := range map[string]struct {
+		data []byte
+		want string
+	}{
+		manifestName: {other.Frozen, "belong to no replica"},
+		secretsName:  {other.Secrets[0][0].Encode(), "belong to no replica"},
+		rollName:     {f.Rolls[1].Encode(), "not the roll"},
+	} {
+		d := must.Get(Write(t.TempDir(), contents(f, 0, 0)))
+		put(t, filepath.Join(d.Path, name), c.data)
+		_, err := Open(d.Path)
+		wantError(t, err, c.want)
+	}
+	_, err := Write(t.TempDir(), Contents{Manifest: f.Manifest, Secrets: f.Secrets[0][0]})
+	wantError(t, err, "need its roll")
+	_, err = Open(t.TempDir())
+	wantError(t, err, "not a replica's directory")
+}

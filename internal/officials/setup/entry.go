@@ -1,0 +1,133 @@
+package setup
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"reflect"
+	"strings"
+
+	"referendum/federation"
+	"referendum/merkle"
+	"referendum/sig"
+)
+
+const (
+	entrySuffix  = ".json"
+	entryVersion = 1
+)
+
+// An entry is all that an office sends to the organiser. None of it is secret.
+type entry struct {
+	Version   int             `json:"version"`
+	ID        string          `json:"id"`
+	Name      string          `json:"name"`
+	Parent    string          `json:"parent,omitempty"`
+	Replicas  []entryReplica  `json:"replicas"`
+	Officials []sig.PublicKey `json:"officials,omitempty"`
+	Voters    int             `json:"voters,omitzero"`
+	RollRoot  merkle.Hash     `json:"roll_root,omitzero"`
+	Gateway   sig.PublicKey   `json:"gateway,omitzero"` // an X25519 key, spelt like the others
+}
+
+type entryReplica struct {
+	Address string        `json:"address"`
+	Key     sig.PublicKey `json:"key"`
+}
+
+func encodeEntry(o federation.DraftOffice) ([]byte, error) {
+	e := entry{
+		Version: entryVersion, ID: o.ID, Name: o.Name, Parent: o.Parent, Officials: o.Officials,
+		Voters: o.RollSize, RollRoot: o.RollRoot, Gateway: o.Gateway,
+	}
+	for _, replica := range o.Replicas {
+		e.Replicas = append(e.Replicas, entryReplica(replica))
+	}
+	text, err := json.MarshalIndent(e, "", "  ")
+	return append(text, '\n'), err
+}
+
+func parseEntry(text []byte) (federation.DraftOffice, error) {
+	var e entry
+	decoder := json.NewDecoder(bytes.NewReader(withoutBOM(text)))
+	decoder.DisallowUnknownFields()
+	switch err := decoder.Decode(&e); {
+	case err != nil:
+		return federation.DraftOffice{}, fmt.Errorf("this is not an office's entry, as `referendum office` writes it: %w", err)
+	case decoder.More():
+		return federation.DraftOffice{}, errors.New("something follows the office's entry: each needs a file of its own")
+	case e.Version != entryVersion:
+		return federation.DraftOffice{}, fmt.Errorf("an entry of version %d, but this program reads version %d", e.Version, entryVersion)
+	}
+	o := federation.DraftOffice{
+		ID: e.ID, Name: e.Name, Parent: e.Parent, Officials: e.Officials,
+		RollSize: e.Voters, RollRoot: e.RollRoot, Gateway: e.Gateway,
+	}
+	for _, replica := range e.Replicas {
+		o.Replicas = append(o.Replicas, federation.Replica(replica))
+	}
+	return o, checkEntry(o, o.Gateway != [32]byte{})
+}
+
+// ReadEntry reads what one office sent in.
+func ReadEntry(path string) (federation.DraftOffice, error) {
+	return parseFile(path, maxSmallFile, parseEntry)
+}
+
+// readEntries reads every entry in a directory, and reports all that are faulty.
+func readEntries(dir string) ([]federation.DraftOffice, error) {
+	files, err := os.ReadDir(dir)
+	if err != nil {
+		return nil, err
+	}
+	var offices []federation.DraftOffice
+	var faults []error
+	for _, file := range files {
+		// An entry that was passed over would be an office left out of the vote, so
+		// all is read but the hidden files that desktops leave behind.
+		if !strings.HasPrefix(file.Name(), ".") {
+			office, err := ReadEntry(filepath.Join(dir, file.Name()))
+			offices, faults = append(offices, office), append(faults, err)
+		}
+	}
+	if len(offices) == 0 {
+		return nil, fmt.Errorf("%s holds no office's entry", dir)
+	}
+	return offices, errors.Join(faults...)
+}
+
+// CheckEntry returns an error unless the manifest holds an office just as the
+// office sent it in.
+func CheckEntry(m *federation.Manifest, sent federation.DraftOffice) error {
+	index, err := FindOffice(m, sent.ID)
+	if err != nil {
+		return err
+	}
+	o := &m.Offices[index]
+	frozen := federation.DraftOffice{ID: o.ID, Name: o.Name, Replicas: o.Replicas, Officials: o.Officials}
+	if o.Parent >= 0 {
+		frozen.Parent = m.Offices[o.Parent].ID
+	}
+	if o.Municipal() {
+		frozen.RollSize, frozen.RollRoot, frozen.Gateway = int(o.Electorate), o.RollRoot, o.Gateway
+	}
+	if !reflect.DeepEqual(frozen, sent) {
+		return fmt.Errorf("the manifest does not hold %s as it was sent in: do not use this manifest", sent.ID)
+	}
+	return nil
+}
+
+// FindOffice returns the index of an office whose id a person gave.
+func FindOffice(m *federation.Manifest, id string) (int, error) {
+	index, found := m.OfficeIndex(id)
+	if !found {
+		return 0, fmt.Errorf("the manifest has no office %q", id)
+	}
+	return index, nil
+}
+
+// withoutBOM drops the mark that editors on Windows put before UTF-8.
+func withoutBOM(text []byte) []byte { return bytes.TrimPrefix(text, []byte("\ufeff")) }

@@ -1,0 +1,70 @@
+package setup
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+
+	"referendum/federation"
+	"referendum/internal/base/durable"
+)
+
+// maxSmallFile bounds every file that holds keys or describes one office.
+const maxSmallFile = 64 << 10
+
+// ReadManifest reads and checks a frozen manifest.
+func ReadManifest(path string) (*federation.Manifest, error) {
+	m, err := parseFile(path, federation.MaxManifestBytes, federation.ParseManifest)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("the manifest, which the vote's organiser publishes, is needed: %w", err)
+	}
+	return m, err
+}
+
+// ReadRoll reads a roll.
+func ReadRoll(path string) (*federation.Roll, error) {
+	return parseFile(path, federation.MaxRollBytes, federation.ParseRoll)
+}
+
+// ReadSecrets reads one replica's secrets.
+func ReadSecrets(path string) (federation.Secrets, error) {
+	return parseFile(path, maxSmallFile, federation.ParseSecrets)
+}
+
+func parseFile[T any](path string, limit int, parse func([]byte) (T, error)) (value T, err error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return value, err
+	}
+	if !info.Mode().IsRegular() || info.Size() > int64(limit) {
+		return value, fmt.Errorf("%s is not a plain file of at most %d bytes", path, limit)
+	}
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return value, err
+	}
+	if value, err = parse(data); err != nil {
+		return value, fmt.Errorf("%s: %w", path, err)
+	}
+	return value, nil
+}
+
+func linkOrCreate(existing, path string, encode func() []byte) error {
+	if existing != "" {
+		return os.Link(existing, path)
+	}
+	return durable.WriteFile(path, durable.Public, encode())
+}
+
+// makeEmptyDir makes a private directory, or accepts one that is empty.
+func makeEmptyDir(path string) error {
+	if err := os.MkdirAll(path, durable.SecretDir); err != nil {
+		return err
+	}
+	entries, err := os.ReadDir(path)
+	if err == nil && len(entries) > 0 {
+		return fmt.Errorf("%s is not empty, and nothing in it is ever written over", path)
+	}
+	return err
+}

@@ -1,0 +1,224 @@
+package setup
+
+import (
+	"bytes"
+	"encoding/base64"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"referendum/federation"
+	"referendum/federation/federationtest"
+	"referendum/internal/base/must"
+	"referendum/sig"
+)
+
+const samplePlan = `version = 2
+name = "Lanvale"
+
+[mixing]
+floor = 20
+
+[[referendum]]
+id = "rail"
+question = "Shall the railway be built?"
+district = "TOP"
+options = ["spoilt", "no", "yes"]
+blank = ["spoilt"]
+opens = 2031-03-02T08:00:00+01:00
+closes = "2031-03-02T19:00:00Z"
+rule = "quorum"
+quorum_percent = 40
+`
+
+// A ceremony is two towns and their parent, each with its own directory.
+type ceremony struct {
+	entries string
+	files   map[string]OfficeFiles
+}
+
+func newCeremony(t *testing.T) ceremony {
+	c := ceremony{entries: t.TempDir(), files: map[string]OfficeFiles{}}
+	f := federationtest.New(federationtest.Flat(19, 39))
+	for i, sent := range f.Draft.Offices {
+		office := Office{ID: sent.ID, Name: sent.Name, Parent: sent.Parent, Roll: f.Rolls[i], Officials: sent.Officials}
+		for _, replica := range sent.Replicas {
+			office.Addresses = append(office.Addresses, replica.Address)
+		}
+		files := must.Get(CreateOffice(filepath.Join(t.TempDir(), "keys"), office))
+		put(t, filepath.Join(c.entries, filepath.Base(files.Entry)), must.Get(os.ReadFile(files.Entry)))
+		c.files[office.ID] = files
+	}
+	return c
+}
+
+func (c ceremony) freeze(t *testing.T, plan string) (*federation.Manifest, error) {
+	dir := t.TempDir()
+	return Freeze(put(t, filepath.Join(dir, "plan"), []byte(plan)), c.entries, sig.NewKey([32]byte{1}), filepath.Join(dir, "manifest"))
+}
+
+func TestOfficesSendInOnlyPublicMaterial(t *testing.T) {
+	c := newCeremony(t)
+	m := must.Get(c.freeze(t, samplePlan))
+	for id, files := range c.files {
+		sent := must.Get(os.ReadFile(files.Entry))
+		if err := CheckEntry(m, must.Get(ReadEntry(files.Entry))); err != nil {
+			t.Error(err)
+		}
+		for i, file := range files.Secrets {
+			wantPrivate(t, file)
+			secrets := must.Get(ReadSecrets(file))
+			if name := m.ReplicaName(must.Get(m.CheckSecrets(secrets))); name != fmt.Sprint(id, "/", i) {
+				t.Errorf("%s belongs to %s", file, name)
+			}
+			for _, secret := range [][32]byte{secrets.Key.Seed(), secrets.Gateway} {
+				if bytes.Contains(sent, base64.StdEncoding.AppendEncode(nil, secret[:])) {
+					t.Errorf("the entry of %s holds a secret", id)
+				}
+			}
+		}
+	}
+}
+
+func TestAnOfficeNoticesAChangedEntry(t *testing.T) {
+	c := newCeremony(t)
+	sent := must.Get(ReadEntry(c.files["TOP"].Entry))
+	forged := sent
+	forged.Officials = append(slices.Clone(sent.Officials), sig.PublicKey{1})
+	put(t, filepath.Join(c.entries, "TOP.json"), must.Get(encodeEntry(forged)))
+	wantError(t, CheckEntry(must.Get(c.freeze(t, samplePlan)), sent), "do not use this manifest")
+}
+
+func TestThePlanBecomesTheManifest(t *testing.T) {
+	c := newCeremony(t)
+	m := must.Get(c.freeze(t, samplePlan))
+	ref, opens := m.Referenda[0], time.Date(2031, 3, 2, 7, 0, 0, 0, time.UTC)
+	rule := federation.Rule{Kind: federation.Quorum, Proposal: 2, Blank: []int{0}, QuorumPercent: 40}
+	if !ref.Opens.Equal(opens) || ref.Closes.Sub(opens) != 12*time.Hour || !reflect.DeepEqual(ref.Rule, rule) || m.Mixing.Floor != 20 || m.Mixing.Batch != 100 {
+		t.Errorf("got %+v with %+v", ref, m.Mixing)
+	}
+	if fromWindows := must.Get(c.freeze(t, "\ufeff"+strings.ReplaceAll(samplePlan, "\n", "\r\n"))); fromWindows.Hash != m.Hash {
+		t.Error("the same plan gave another manifest")
+	}
+	if CheckFingerprint(m, strings.ToUpper(strings.ReplaceAll(m.Fingerprint(), " ", ""))) != nil || CheckFingerprint(m, m.Fingerprint()[:4]) == nil {
+		t.Error("a fingerprint must match in full, whatever its case and spaces")
+	}
+	warnings := strings.Join(Warnings(m, opens.AddDate(1, 0, 0)), "\n")
+	for _, want := range []string{"M0 has 19 voters, but no batch", "M1 has 39 voters, and none can vote unless", "rail has closed"} {
+		if !strings.Contains(warnings, want) {
+			t.Errorf("no warning %q in:\n%s", want, warnings)
+		}
+	}
+	if got := CompareRolls(m, map[string]int{"M0": 19, "M1": 38, "MI": 1}); len(got) != 2 || got[0][:3] != "M1 " || got[1][:3] != "MI " {
+		t.Errorf("the rolls differ in %q", got)
+	}
+}
+
+func TestFaultyPlansAreRefused(t *testing.T) {
+	c := newCeremony(t)
+	for _, edit := range []struct{ from, to, want string }{
+		{"08:00:00+01:00", "08:00:00", "with its zone"},
+		{"T08:00:00+01:00", "", "with its zone"},
+		{"19:00:00Z", "19:00:00", "with its zone"},
+		{"opens =", "# opens =", "opens is missing"},
+		{"quorum_percent", "quorom", "quorom"},
+		{`"Lanvale"`, "Lanvale", "line 2"},
+		{"version = 2", "version = 3", "version = 2"},
+		{"floor = 20", "floor = 19", "hides too little"},
+		{"floor = 20", `patience = "10"`, "with its unit"},
+		{"floor = 20", "patience = 10", "quotation marks"},
+		{`"yes"]`, `"ja"]`, "name the one that must win"},
+		{`["spoilt"]`, `["empty"]`, "not one of its options"},
+		{`"quorum"`, `"most"`, "not one of majority"},
+	} {
+		_, err := c.freeze(t, strings.Replace(samplePlan, edit.from, edit.to, 1))
+		wantError(t, err, edit.want)
+	}
+}
+
+func TestFaultyEntriesAreRefused(t *testing.T) {
+	c := newCeremony(t)
+	path := filepath.Join(c.entries, "M1.json")
+	sound := string(must.Get(os.ReadFile(path)))
+	for want, text := range map[string]string{
+		"not an office's entry": string(must.Get(os.ReadFile(c.files["M1"].Secrets[0]))),
+		"a file of its own":     sound + sound,
+		"version 2":             strings.Replace(sound, `"version": 1`, `"version": 2`, 1),
+		"the same address":      strings.Replace(sound, "office1.", "office0.", 1),
+		"M0 and M0 must differ": strings.Replace(sound, `"M1"`, `"M0"`, 1),
+	} {
+		put(t, path, []byte(text))
+		_, err := c.freeze(t, samplePlan)
+		wantError(t, err, want)
+	}
+}
+
+func TestAFaultyOfficeGetsNoKeys(t *testing.T) {
+	roll, three := must.Get(federation.NewRoll(nil)), []string{"a:1", "b:1", "c:1"}
+	for want, office := range map[string]Office{
+		"needs a roll":         {ID: "A", Name: "A", Addresses: three},
+		"but not both":         {ID: "A", Name: "A", Addresses: three, Roll: roll, Officials: []sig.PublicKey{{1}, {2}}},
+		"at least 2 officials": {ID: "A", Name: "A", Addresses: three, Officials: []sig.PublicKey{{1}}},
+		"3 or 5":               {ID: "A", Name: "A", Addresses: three[:2], Roll: roll},
+		"must start with":      {ID: "../A", Name: "A", Addresses: three, Roll: roll},
+	} {
+		dir := t.TempDir()
+		_, err := CreateOffice(filepath.Join(dir, "keys"), office)
+		if wantError(t, err, want); len(must.Get(os.ReadDir(dir))) > 0 {
+			t.Errorf("%s: files were left", want)
+		}
+	}
+}
+
+func TestAPersonsKeyIsPrivateAndKept(t *testing.T) {
+	name := filepath.Join(t.TempDir(), "clerk")
+	secretFile, publicFile, err := CreateKey(name)
+	if err != nil {
+		t.Fatal(err)
+	}
+	wantPrivate(t, secretFile)
+	_, _, err = CreateKey(name)
+	wantError(t, err, fs.ErrExist.Error())
+	if key := must.Get(ReadKey(secretFile)); key.Public() != must.Get(ReadPublicKey(publicFile)) {
+		t.Error("the two files are not one key")
+	}
+	_, err = ReadPublicKey(secretFile)
+	wantError(t, err, "not a public key")
+}
+
+func FuzzParsePlan(f *testing.F) {
+	seed := federationtest.New(federationtest.Flat(1, 1))
+	f.Add([]byte(samplePlan))
+	f.Fuzz(func(t *testing.T, text []byte) {
+		draft, err := parsePlan(text)
+		if err != nil {
+			return
+		}
+		draft.Offices = seed.Draft.Offices
+		if frozen, err := draft.Freeze(seed.Organiser); err == nil {
+			if _, err := federation.ParseManifest(frozen); err != nil {
+				t.Errorf("a frozen plan does not parse: %v", err)
+			}
+		}
+	})
+}
+
+func FuzzParseEntry(f *testing.F) {
+	for _, office := range federationtest.New(federationtest.Flat(1)).Draft.Offices {
+		f.Add(must.Get(encodeEntry(office)))
+	}
+	f.Fuzz(func(t *testing.T, text []byte) {
+		if office, err := parseEntry(text); err == nil {
+			encoded := must.Get(encodeEntry(office))
+			if !bytes.Equal(must.Get(encodeEntry(must.Get(parseEntry(encoded)))), encoded) {
+				t.Errorf("%s does not read back", encoded)
+			}
+		}
+	})
+}

@@ -1,0 +1,95 @@
+package setup
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"path/filepath"
+
+	"referendum/federation"
+	"referendum/internal/base/durable"
+	"referendum/sig"
+)
+
+// An Office is what its officials decide before they make its keys.
+type Office struct {
+	ID, Name  string
+	Parent    string   // empty at the top
+	Addresses []string // one for each replica
+
+	Roll      *federation.Roll // of a municipal office
+	Officials []sig.PublicKey  // of any other
+}
+
+// OfficeFiles are the paths of what [CreateOffice] made.
+type OfficeFiles struct {
+	Entry   string   // public: goes to the organiser
+	Secrets []string // one for each replica, to go to its machine
+}
+
+// CreateOffice makes one office's keys in a new directory.
+func CreateOffice(dir string, office Office) (OfficeFiles, error) {
+	draft, secrets := office.drawKeys()
+	if err := checkEntry(draft, office.Roll != nil); err != nil {
+		return OfficeFiles{}, err
+	}
+	entry, err := encodeEntry(draft)
+	if err != nil {
+		return OfficeFiles{}, err
+	}
+	files := OfficeFiles{Entry: filepath.Join(dir, office.ID+entrySuffix)}
+	err = durable.CreateDir(dir, func(unfinished string) error {
+		for i := range secrets {
+			name := fmt.Sprintf("replica-%d.secrets", i)
+			files.Secrets = append(files.Secrets, filepath.Join(dir, name))
+			if err := durable.WriteFile(filepath.Join(unfinished, name), durable.Secret, secrets[i].Encode()); err != nil {
+				return err
+			}
+		}
+		return durable.WriteFile(filepath.Join(unfinished, office.ID+entrySuffix), durable.Public, entry)
+	})
+	return files, err
+}
+
+func (o Office) drawKeys() (federation.DraftOffice, []federation.Secrets) {
+	draft := federation.DraftOffice{ID: o.ID, Name: o.Name, Parent: o.Parent, Officials: o.Officials}
+	var gateway sig.Exchange
+	if o.Roll != nil {
+		gateway = sig.NewExchange(sig.Random(rand.Reader))
+		draft.RollSize, draft.RollRoot, draft.Gateway = o.Roll.Len(), o.Roll.Root(), gateway.Public
+	}
+	secrets := make([]federation.Secrets, len(o.Addresses))
+	for i, address := range o.Addresses {
+		secrets[i] = federation.Secrets{Key: sig.NewKey(sig.Random(rand.Reader)), Gateway: gateway.Secret}
+		draft.Replicas = append(draft.Replicas, federation.Replica{Address: address, Key: secrets[i].Key.Public()})
+	}
+	return draft, secrets
+}
+
+// checkEntry finds an office's mistakes before its entry travels.
+func checkEntry(draft federation.DraftOffice, municipal bool) error {
+	switch {
+	case municipal && len(draft.Officials) > 0:
+		return errors.New("an office has either a roll, or officials who watch over the offices under it, but not both")
+	case !municipal && len(draft.Officials) == 0:
+		return errors.New("an office needs a roll if it takes votes, and otherwise the keys of two or more officials")
+	}
+	if err := draft.Check(); err != nil {
+		return err
+	}
+	return checkAddresses([]federation.DraftOffice{draft})
+}
+
+func checkAddresses(offices []federation.DraftOffice) error {
+	users := make(map[string]string)
+	for _, office := range offices {
+		for i, replica := range office.Replicas {
+			name := fmt.Sprintf("%s/%d", office.ID, i)
+			if other, taken := users[replica.Address]; taken {
+				return fmt.Errorf("the replicas %s and %s have the same address, %s", other, name, replica.Address)
+			}
+			users[replica.Address] = name
+		}
+	}
+	return nil
+}

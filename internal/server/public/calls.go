@@ -1,0 +1,121 @@
+package public
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+
+	"referendum/federation"
+	"referendum/internal/base/pause"
+	"referendum/record"
+)
+
+const maxStatusSize = 1 << 20
+
+// Status asks one replica, once, how it is.
+func (c *Client) Status(ctx context.Context, id federation.ReplicaID) (Status, error) {
+	body, err := c.exchange(ctx, request{to: id, name: statusName, limit: maxStatusSize})
+	if err != nil {
+		return Status{}, err
+	}
+	var s Status
+	if err := json.Unmarshal(body, &s); err != nil {
+		return Status{}, fmt.Errorf("status: %w", err)
+	}
+	switch {
+	case s.Version != StatusVersion:
+		return Status{}, fmt.Errorf("a status of version %d, but this program reads version %d", s.Version, StatusVersion)
+	case s.Manifest != manifestHex(c.manifest):
+		return Status{}, errors.New("the replica runs under another manifest")
+	}
+	return s, nil
+}
+
+// Seal returns an office's seal, or an error that is ErrNotSealed if the office
+// says that it has none yet.
+func (c *Client) Seal(ctx context.Context, office, referendum int) (seal *record.SignedSeal, err error) {
+	err = c.Read(ctx, office, func(r Reader) (err error) {
+		seal, err = r.Seal(referendum)
+		return err
+	})
+	return seal, err
+}
+
+// WaitSeal returns an office's seal the moment that any replica has it. It
+// gives up only when ctx ends.
+func (c *Client) WaitSeal(ctx context.Context, office, referendum int) (*record.SignedSeal, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	replicas := len(c.manifest.Offices[office].Replicas)
+	found := make(chan *record.SignedSeal, replicas)
+	for replica := range replicas {
+		r := c.reader(ctx, federation.ReplicaID{Office: office, Replica: replica}, maxSealWait)
+		go func() {
+			for {
+				if seal, err := r.Seal(referendum); err == nil {
+					found <- seal
+					return
+				}
+				if pause.For(ctx, retryPause) != nil {
+					return
+				}
+			}
+		}()
+	}
+	select {
+	case seal := <-found:
+		return seal, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// Fillings returns what a parent office has recorded so far for each child.
+// One replica answers, which may lag.
+func (c *Client) Fillings(ctx context.Context, office, referendum int) (fillings []record.Filling, err error) {
+	err = c.Read(ctx, office, func(r Reader) (err error) {
+		fillings, err = r.Fillings(referendum)
+		return err
+	})
+	return fillings, err
+}
+
+// Declare hands an encoded declaration of failure to a parent office. Nil means
+// that it is on its way; Fillings shows whether it took the slot.
+func (c *Client) Declare(ctx context.Context, parent int, declaration []byte) error {
+	return c.try(ctx, parent, func(id federation.ReplicaID) error {
+		_, err := c.exchange(ctx, request{to: id, name: declareName, body: declaration, limit: maxErrorText})
+		return err
+	})
+}
+
+// Proofs fetches the proofs of any number of ballots in the log behind a seal,
+// and checks each against it. A ballot that the office does not find gets nil.
+//
+// The office sees who asks. A voter asks for their own proof through a relay.
+func (c *Client) Proofs(ctx context.Context, seal *record.SignedSeal, queries []Query) ([]*record.Inclusion, error) {
+	proofs := make([]*record.Inclusion, 0, len(queries))
+	for some := range slices.Chunk(queries, MaxQueries) {
+		q := request{
+			name:  referendumName(c.manifest, seal.Referendum, proofsName),
+			body:  encodeQueries(some),
+			limit: maxProofsSize,
+		}
+		err := c.try(ctx, seal.Office, func(id federation.ReplicaID) error {
+			q.to = id
+			body, err := c.exchange(ctx, q)
+			if err != nil {
+				return err
+			}
+			checked, err := openProofs(seal.Seal, some, body)
+			proofs = append(proofs, checked...)
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return proofs, nil
+}

@@ -1,0 +1,162 @@
+package public
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"referendum/federation"
+	"referendum/internal/base/pause"
+	"referendum/internal/server/transport"
+	"referendum/sig"
+)
+
+const (
+	// retryPause is the wait between two rounds of an office's replicas.
+	retryPause = 200 * time.Millisecond
+	// shunFor is how long a replica that failed is asked only after its peers.
+	shunFor      = 10 * time.Second
+	maxIdleConns = 1024
+)
+
+// A ClientConfig holds the choices of a Client. The zero value works.
+type ClientConfig struct {
+	// Dial makes TCP connections. It may be nil.
+	Dial transport.DialFunc
+	// Patience is how long to keep trying an office whose replicas are all
+	// unreachable, busy or not ready. Zero means that each is asked once.
+	Patience time.Duration
+	// Memo shares signature checks with others in the process. It may be nil.
+	Memo *sig.Memo
+	// Rejected, if set, is told of each answer that failed its checks, even
+	// if another replica then gave a good one. Calls may overlap.
+	Rejected func(from federation.ReplicaID, err error)
+}
+
+// A Client reads what the offices of a federation publish. It talks only to
+// holders of the manifest's keys, checks all that it returns, and moves on to
+// an office's next replica when one fails. It is safe for concurrent use.
+type Client struct {
+	manifest *federation.Manifest
+	config   ClientConfig
+	http     *http.Transport
+
+	turn    atomic.Uint32                          // spreads requests over an office's replicas
+	shunned [][federation.MaxReplicas]atomic.Int64 // by office and replica: until when, in Unix nanoseconds
+}
+
+// NewClient returns a Client of the manifest's offices.
+func NewClient(m *federation.Manifest, config ClientConfig) *Client {
+	c := &Client{manifest: m, config: config, shunned: make([][federation.MaxReplicas]atomic.Int64, len(m.Offices))}
+	c.http = transport.HTTP(m, config.Dial)
+	c.http.MaxIdleConns, c.http.MaxIdleConnsPerHost = maxIdleConns, maxIdleConns
+	c.turn.Store(rand.Uint32())
+	return c
+}
+
+// Manifest returns the manifest that the client checks against.
+func (c *Client) Manifest() *federation.Manifest { return c.manifest }
+
+// Close drops the idle connections.
+func (c *Client) Close() { c.http.CloseIdleConnections() }
+
+// Read calls read with a Reader of one of the office's replicas after another,
+// until it succeeds. Otherwise it returns the most telling of their errors.
+func (c *Client) Read(ctx context.Context, office int, read func(Reader) error) error {
+	return c.try(ctx, office, func(id federation.ReplicaID) error { return read(c.reader(ctx, id, 0)) })
+}
+
+// reader returns a Reader of one replica, which may take up to wait to have
+// what is asked for.
+func (c *Client) reader(ctx context.Context, id federation.ReplicaID, wait time.Duration) Reader {
+	return Reader{Manifest: c.manifest, Office: id.Office, Memo: c.config.Memo, Get: func(name string, limit int) ([]byte, error) {
+		return c.exchange(ctx, request{to: id, name: name, wait: wait, limit: limit})
+	}}
+}
+
+type impatient struct{}
+
+// WithoutPatience returns a context under which a Client asks each replica once.
+func WithoutPatience(ctx context.Context) context.Context {
+	return context.WithValue(ctx, impatient{}, true)
+}
+
+func (c *Client) try(ctx context.Context, office int, attempt func(federation.ReplicaID) error) error {
+	deadline := time.Now().Add(c.config.Patience)
+	for {
+		again, worst := c.round(ctx, office, attempt)
+		if !again || ctx.Value(impatient{}) != nil || time.Now().After(deadline) {
+			return worst
+		}
+		if err := pause.For(ctx, retryPause); err != nil {
+			return err
+		}
+	}
+}
+
+// round asks each replica at most once. Another round is worth it only if fewer
+// than a majority gave a definite answer.
+func (c *Client) round(ctx context.Context, office int, attempt func(federation.ReplicaID) error) (again bool, worst error) {
+	definite := 0
+	for _, id := range c.order(office) {
+		err := attempt(id)
+		if err == nil {
+			return false, nil
+		}
+		if ctx.Err() != nil {
+			return false, ctx.Err()
+		}
+		c.noteFailure(id, err)
+		if !passing(err) {
+			definite++
+		}
+		if worst == nil || gravity(err) > gravity(worst) {
+			worst = fmt.Errorf("replica %s: %w", c.manifest.ReplicaName(id), err)
+		}
+	}
+	return definite < c.manifest.Offices[office].Majority(), worst
+}
+
+// gravity ranks errors: wrong data says more than a plain no, and a plain no
+// more than silence.
+func gravity(err error) int {
+	switch {
+	case passing(err):
+		return 0
+	case Absent(err):
+		return 1
+	}
+	return 2
+}
+
+func (c *Client) noteFailure(id federation.ReplicaID, err error) {
+	wrong := !Absent(err)
+	if wrong && c.config.Rejected != nil {
+		c.config.Rejected(id, err)
+	}
+	if wrong || errors.Is(err, ErrUnreachable) || errors.Is(err, ErrNotReady) {
+		c.shunned[id.Office][id.Replica].Store(time.Now().Add(shunFor).UnixNano())
+	}
+}
+
+// order lists an office's replicas from a different one each time, with those
+// that failed lately at the end.
+func (c *Client) order(office int) []federation.ReplicaID {
+	n := len(c.manifest.Offices[office].Replicas)
+	first, now := int(c.turn.Add(1)%uint32(n)), time.Now().UnixNano()
+	var sound, shunned []federation.ReplicaID
+	for i := range n {
+		id := federation.ReplicaID{Office: office, Replica: (first + i) % n}
+		if c.shunned[office][id.Replica].Load() > now {
+			shunned = append(shunned, id)
+		} else {
+			sound = append(sound, id)
+		}
+	}
+	return slices.Concat(sound, shunned)
+}

@@ -1,0 +1,99 @@
+package public_test
+
+import (
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"referendum/federation"
+	"referendum/federation/federationtest"
+	"referendum/internal/server/public"
+	"referendum/internal/server/public/publictest"
+	"referendum/internal/server/transport"
+	"referendum/record"
+	"referendum/shuffle"
+	"referendum/sig"
+)
+
+// The offices and the referendum of start's federation.
+const (
+	town, village, top = 0, 1, 2
+	federal            = 0
+
+	federalPath = "/v1/referenda/federal/"
+)
+
+func start(t testing.TB, voters int) *publictest.Network {
+	return publictest.Start(t, federationtest.New(federationtest.Flat(voters, 40)))
+}
+
+// fill returns a log of ballots in batches of 100, and the query for each. The
+// API does not look at signatures, so the ballots have none.
+func fill(m *federation.Manifest, office, ballots int) (*record.SealedLog, []public.Query) {
+	random := rand.NewChaCha8([32]byte{byte(office)})
+	box := record.NewBox(m, office, federal)
+	var queries []public.Query
+	for len(queries) < ballots {
+		run := shuffle.RunID(sig.Random(random))
+		cast := make([]record.Ballot, min(100, ballots-len(queries)))
+		tags := make([]shuffle.Tag, len(cast))
+		for i := range cast {
+			cast[i] = record.Ballot{Run: run, Token: sig.Random(random), Choice: i % 3}
+			tags[i] = cast[i].Tag()
+		}
+		box.Issue(record.Batch{Run: run, Polynomial: shuffle.NewPolynomial(tags)})
+		for _, ballot := range cast {
+			box.Add(&ballot)
+			queries = append(queries, public.Query{Run: run, Token: ballot.Token})
+		}
+	}
+	return box.Seal(), queries
+}
+
+func replica(office, i int) federation.ReplicaID {
+	return federation.ReplicaID{Office: office, Replica: i}
+}
+
+// An answer is a whole HTTP response.
+type answer struct {
+	status int
+	header http.Header
+	body   string
+}
+
+// ask sends one plain request to an office's first replica.
+func ask(t *testing.T, n *publictest.Network, office int, method, path, body string) answer {
+	t.Helper()
+	url := "https://" + n.Manifest.Replica(replica(office, 0)).Address + path
+	request, err := http.NewRequestWithContext(t.Context(), method, url, strings.NewReader(body))
+	if err != nil {
+		t.Fatal(err)
+	}
+	web := transport.HTTP(n.Manifest, n.Dial)
+	defer web.CloseIdleConnections()
+	response, err := web.RoundTrip(request)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	got, err := io.ReadAll(response.Body)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return answer{response.StatusCode, response.Header, string(got)}
+}
+
+// altering changes the last byte of every answer.
+func altering(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		recorder := httptest.NewRecorder()
+		next.ServeHTTP(recorder, r)
+		body := recorder.Body.Bytes()
+		body[len(body)-1] ^= 1
+		w.WriteHeader(recorder.Code)
+		_, _ = w.Write(body)
+	})
+}

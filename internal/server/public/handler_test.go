@@ -1,0 +1,136 @@
+package public_test
+
+import (
+	"encoding/hex"
+	"errors"
+	"net/http"
+	"strings"
+	"testing"
+
+	"referendum/internal/server/public"
+	"referendum/internal/server/public/publictest"
+)
+
+func TestStatusCodes(t *testing.T) {
+	n := start(t, 300)
+	log, queries := fill(n.Manifest, town, 300)
+	n.SealLog(log)
+	run, token := queries[0].Run.String(), hex.EncodeToString(queries[0].Token[:])
+	one, tooMany := string(public.EncodeQueries(queries[:1])), string(public.EncodeQueries(queries))
+
+	for _, c := range []struct {
+		office             int
+		method, path, body string
+		want               int
+	}{
+		{town, "GET", "/v1/status", "", 200},
+		{town, "GET", "/v1/manifest", "", 200},
+		{town, "GET", "/v1/roll", "", 200},
+		{town, "GET", "/v1/verdicts", "", 200},
+		{town, "GET", federalPath + "seal?wait=999", "", 200},
+		{town, "GET", federalPath + "checkpoint", "", 200},
+		{town, "GET", federalPath + "tile/0/000", "", 200},
+		{town, "GET", federalPath + "tile/entries/001.p/47", "", 200},
+		{town, "GET", federalPath + "proofs/" + run + "/" + token, "", 200},
+		{town, "POST", federalPath + "proofs", one, 200},
+		{town, "OPTIONS", federalPath + "proofs", "", 204},
+
+		{town, "GET", federalPath + "seal?wait=-1", "", 400},
+		{town, "GET", federalPath + "proofs/" + run + "/zz", "", 400},
+		{town, "GET", "/v1/transcripts/" + run[1:], "", 400},
+		{town, "POST", federalPath + "proofs", one[1:], 400},
+		{town, "POST", federalPath + "proofs", tooMany, 400},
+		{top, "POST", "/v1/declarations", strings.Repeat("x", 5000), 400},
+
+		{town, "GET", "/v1/referenda/other/seal", "", 404},
+		{town, "GET", "/v1/transcripts/" + run, "", 404},
+		{town, "GET", "/v1/blame/" + run, "", 404},
+		{town, "GET", federalPath + "tile/0/001", "", 404},
+		{town, "GET", federalPath + "tile/data/000", "", 404},
+		{town, "GET", federalPath + "tile/99/000", "", 404},
+		{town, "GET", federalPath + "slots", "", 404},
+		{town, "GET", "/v1/secrets", "", 404},
+		{top, "GET", "/v1/roll", "", 404},
+		{top, "GET", federalPath + "tile/0/000", "", 404},
+		{town, "DELETE", federalPath + "seal", "", 405},
+
+		// Nothing of a log is served before its seal.
+		{village, "GET", federalPath + "seal", "", 409},
+		{village, "GET", federalPath + "checkpoint", "", 409},
+		{village, "GET", federalPath + "tile/entries/000.p/1", "", 409},
+		{village, "POST", federalPath + "proofs", one, 409},
+	} {
+		got := ask(t, n, c.office, c.method, c.path, c.body)
+		if got.status != c.want {
+			t.Errorf("%s %s: %d %.80q, want %d", c.method, c.path, got.status, got.body, c.want)
+		}
+		if got.header.Get("Access-Control-Allow-Origin") != "*" || got.header.Get("Set-Cookie") != "" {
+			t.Errorf("%s %s: header %v", c.method, c.path, got.header)
+		}
+	}
+}
+
+func TestUnsignedLogIsNotServed(t *testing.T) {
+	n := start(t, 40)
+	n.Offices[town].Change(func() { n.Offices[town].Referenda[federal].Log, _ = fill(n.Manifest, town, 40) })
+	if got := ask(t, n, town, "GET", federalPath+"tile/entries/000.p/41", ""); got.status != http.StatusConflict {
+		t.Errorf("got status %d before a majority had signed", got.status)
+	}
+}
+
+func handlerOf(n *publictest.Network, office int) (handler *public.Handler) {
+	n.Wrap(replica(office, 0), func(h http.Handler) http.Handler {
+		handler = h.(*public.Handler)
+		return h
+	})
+	return handler
+}
+
+func TestTotalsPassAFloodOfProofs(t *testing.T) {
+	n := start(t, 40)
+	log, queries := fill(n.Manifest, town, 40)
+	n.SealLog(log)
+	handler, body := handlerOf(n, town), string(public.EncodeQueries(queries))
+
+	for name, flood := range map[string]func() func(){"gate": handler.FillGate, "queue": handler.FillQueue} {
+		release := flood()
+		for _, path := range []string{"/v1/status", federalPath + "seal", federalPath + "checkpoint"} {
+			if got := ask(t, n, town, "GET", path, ""); got.status != http.StatusOK {
+				t.Errorf("%s full: %s got status %d", name, path, got.status)
+			}
+		}
+		got := ask(t, n, town, "POST", federalPath+"proofs", body)
+		if got.status != http.StatusTooManyRequests || got.header.Get("Retry-After") == "" {
+			t.Errorf("%s full: proofs got %d %v, want a refusal with a time to retry", name, got.status, got.header)
+		}
+		release()
+		if got := ask(t, n, town, "POST", federalPath+"proofs", body); got.status != http.StatusOK {
+			t.Errorf("%s free again: proofs got status %d", name, got.status)
+		}
+	}
+}
+
+func TestProofsDoNotTakeTheReplicasLock(t *testing.T) {
+	n := start(t, 40)
+	log, queries := fill(n.Manifest, town, 40)
+	seal := n.SealLog(log)
+	n.Stop(replica(town, 1))
+	n.Stop(replica(town, 2))
+	client := n.Client()
+	_, first := client.Proofs(t.Context(), seal, queries)
+
+	n.Offices[town].Lock()
+	defer n.Offices[town].Unlock()
+	_, second := client.Proofs(t.Context(), seal, queries)
+	if err := errors.Join(first, second); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestCloseEndsLongPolls(t *testing.T) {
+	n := start(t, 40)
+	handlerOf(n, town).Close()
+	if got := ask(t, n, town, "GET", federalPath+"seal?wait=30", ""); got.status != http.StatusConflict {
+		t.Errorf("got status %d", got.status)
+	}
+}

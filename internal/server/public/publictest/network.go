@@ -1,0 +1,173 @@
+// Package publictest serves the public API of a whole federation on loopback,
+// from data that a test puts together. The handlers and the TLS are the real
+// ones; there is no log, no voter and no clock behind them.
+package publictest
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"referendum/federation"
+	"referendum/federation/federationtest"
+	"referendum/internal/server/public"
+	"referendum/internal/server/transport"
+	"referendum/record"
+	"referendum/shuffle"
+)
+
+// A Network is the replicas of a federation, until the test ends.
+type Network struct {
+	*federationtest.Federation
+	Offices []*Office
+
+	t        testing.TB
+	replicas map[string]*replica // by the manifest's address
+}
+
+type replica struct {
+	server  *http.Server
+	address string // on loopback
+	stopped atomic.Bool
+
+	mu      sync.Mutex
+	handler http.Handler
+}
+
+// Start starts every replica of a federation, with nothing sealed.
+func Start(t testing.TB, f *federationtest.Federation) *Network {
+	n := &Network{Federation: f, t: t, replicas: map[string]*replica{}}
+	dir := t.TempDir()
+	for index, office := range f.Manifest.Offices {
+		source := &Office{
+			Referenda:   map[int]*Published{},
+			Transcripts: map[shuffle.RunID][]byte{}, Evidence: map[shuffle.RunID][]byte{},
+		}
+		for _, referendum := range office.Referenda {
+			source.Referenda[referendum] = &Published{Fillings: make([]record.Filling, len(office.Children))}
+		}
+		n.Offices = append(n.Offices, source)
+		rollFile := filepath.Join(dir, office.ID)
+		if office.Municipal() {
+			n.check(os.WriteFile(rollFile, f.Rolls[index].Encode(), 0o600))
+		}
+		for i := range office.Replicas {
+			n.start(public.Config{Signer: f.Signer(index, i), RollFile: rollFile, Source: source, Lock: source})
+		}
+	}
+	return n
+}
+
+func (n *Network) start(config public.Config) {
+	id := config.Signer.ID()
+	identity, err := transport.NewIdentity(n.Manifest, id, config.Signer.Key(), nil)
+	n.check(err)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	n.check(err)
+	r := &replica{address: listener.Addr().String(), handler: public.NewHandler(config)}
+	r.server = &http.Server{Handler: r}
+	n.replicas[n.Manifest.Replica(id).Address] = r
+	go func() { _ = r.server.Serve(greeter{listener, identity}) }() // which ends with the Close below
+	n.t.Cleanup(func() { n.Stop(id) })
+}
+
+func (r *replica) ServeHTTP(w http.ResponseWriter, request *http.Request) {
+	r.mu.Lock()
+	handler := r.handler
+	r.mu.Unlock()
+	handler.ServeHTTP(w, request)
+}
+
+// A greeter hands out connections that speak TLS as a replica does.
+type greeter struct {
+	net.Listener
+	identity *transport.Identity
+}
+
+func (g greeter) Accept() (net.Conn, error) {
+	conn, err := g.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return &greeted{conn, sync.OnceValues(func() (net.Conn, error) {
+		caller, err := g.identity.Greet(conn)
+		if err != nil {
+			return nil, err
+		}
+		return caller.HTTP(), nil
+	})}, nil
+}
+
+// greeted does the handshake at the first read, so that a connection that is
+// never used holds up no other.
+type greeted struct {
+	net.Conn
+	secure func() (net.Conn, error)
+}
+
+func (g *greeted) Read(p []byte) (int, error) {
+	conn, err := g.secure()
+	if err != nil {
+		return 0, err
+	}
+	return conn.Read(p)
+}
+
+func (g *greeted) Write(p []byte) (int, error) {
+	conn, err := g.secure()
+	if err != nil {
+		return 0, err
+	}
+	return conn.Write(p)
+}
+
+// Dial is a transport.DialFunc that reaches the replicas and nothing else.
+func (n *Network) Dial(ctx context.Context, network, address string) (net.Conn, error) {
+	r, found := n.replicas[address]
+	if !found || r.stopped.Load() {
+		return nil, errors.New("connection refused")
+	}
+	return new(net.Dialer).DialContext(ctx, network, r.address)
+}
+
+// Client returns a client that asks each replica once.
+func (n *Network) Client() *public.Client {
+	client := public.NewClient(n.Manifest, public.ClientConfig{Dial: n.Dial})
+	n.t.Cleanup(client.Close)
+	return client
+}
+
+// Stop stops a replica for good.
+func (n *Network) Stop(id federation.ReplicaID) {
+	r := n.replicas[n.Manifest.Replica(id).Address]
+	r.stopped.Store(true)
+	_ = r.server.Close() // a second Close may fail
+}
+
+// StopOffice stops all the replicas of an office.
+func (n *Network) StopOffice(office int) {
+	for i := range n.Manifest.Offices[office].Replicas {
+		n.Stop(federation.ReplicaID{Office: office, Replica: i})
+	}
+}
+
+// Wrap puts something in front of a replica's handler.
+func (n *Network) Wrap(id federation.ReplicaID, wrap func(http.Handler) http.Handler) {
+	r := n.replicas[n.Manifest.Replica(id).Address]
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.handler = wrap(r.handler)
+}
+
+func (n *Network) check(err error) {
+	n.t.Helper()
+	if err != nil {
+		n.t.Fatal(err)
+	}
+}

@@ -1,0 +1,95 @@
+package publictest
+
+import (
+	"sync"
+
+	"referendum/federation"
+	"referendum/internal/server/public"
+	"referendum/record"
+	"referendum/shuffle"
+)
+
+// An Office is a public.Source made of plain data, shared by all the replicas of
+// one office. A test changes it through Change.
+type Office struct {
+	sync.Mutex
+	Referenda   map[int]*Published
+	Transcripts map[shuffle.RunID][]byte
+	Evidence    map[shuffle.RunID][]byte
+	Judged      []record.Outcome
+	// OnDeclare receives what is submitted to a parent.
+	OnDeclare func(declaration []byte) error
+
+	listeners []func()
+}
+
+// Published is what an office has of one referendum.
+type Published struct {
+	Seal       *record.SignedSeal // nil until it is sealed
+	Checkpoint []byte
+	Log        *record.SealedLog
+	Fillings   []record.Filling
+	Conflicts  []federation.Statement
+}
+
+// Status implements public.Source.
+func (o *Office) Status() public.Status { return public.Status{Ready: true} }
+
+// OnSeal implements public.Source.
+func (o *Office) OnSeal(notify func()) { o.listeners = append(o.listeners, notify) }
+
+// Seal implements public.Source.
+func (o *Office) Seal(referendum int) (federation.Statement, error) {
+	if seal := o.Referenda[referendum].Seal; seal != nil {
+		return seal.Statement, nil
+	}
+	return federation.Statement{}, public.ErrNotSealed
+}
+
+// Checkpoint implements public.Source.
+func (o *Office) Checkpoint(referendum int) ([]byte, error) {
+	_, err := o.Seal(referendum)
+	return o.Referenda[referendum].Checkpoint, err
+}
+
+// Log implements public.Source.
+func (o *Office) Log(referendum int) (*record.SealedLog, error) {
+	return o.Referenda[referendum].Log, nil
+}
+
+// Transcript implements public.Source.
+func (o *Office) Transcript(run shuffle.RunID) (public.Read, error) { return find(o.Transcripts, run) }
+
+// Verdicts implements public.Source.
+func (o *Office) Verdicts() ([]record.Outcome, error) { return o.Judged, nil }
+
+// Blame implements public.Source.
+func (o *Office) Blame(run shuffle.RunID) (public.Read, error) { return find(o.Evidence, run) }
+
+// Fillings implements public.Source.
+func (o *Office) Fillings(referendum int) ([]record.Filling, error) {
+	return o.Referenda[referendum].Fillings, nil
+}
+
+// Conflicts implements public.Source.
+func (o *Office) Conflicts(referendum int) ([]federation.Statement, error) {
+	return o.Referenda[referendum].Conflicts, nil
+}
+
+// Declare implements public.Source.
+func (o *Office) Declare(declaration []byte) error { return o.OnDeclare(declaration) }
+
+func find(in map[shuffle.RunID][]byte, run shuffle.RunID) (public.Read, error) {
+	body, found := in[run]
+	if !found {
+		return nil, public.ErrNotFound
+	}
+	return func() ([]byte, error) { return body, nil }, nil
+}
+
+// Change runs change while no replica looks at the office.
+func (o *Office) Change(change func()) {
+	o.Lock()
+	defer o.Unlock()
+	change()
+}

@@ -1,0 +1,135 @@
+package transport
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"sync/atomic"
+	"time"
+
+	"referendum/internal/node/host"
+)
+
+const (
+	// headSize is that of a message's kind and 32-bit length. A head of zeros
+	// is a sign of life, which is sent only when one is owed.
+	headSize = 5
+
+	// Whoever gets a message sends something back within two pulses. A peer that
+	// has sent nothing for patience pulses after a message is taken for dead.
+	// A link that nobody uses carries nothing.
+	pulse    = time.Second
+	patience = 5
+
+	maxTogether = 256 // messages handed over in one call
+)
+
+var errSilent = errors.New("the peer does not answer")
+
+// A peerConn is one connection of a link.
+type peerConn struct {
+	*stream
+	ended  chan struct{}
+	worked bool // the peer has sent something; for the reader only
+
+	wrote    atomic.Bool  // since the last pulse
+	owes     atomic.Bool  // a message, or part of one, has come since the last write
+	expected atomic.Int32 // zero, or one more than the pulses since an unanswered write
+	inBody   bool         // for the reader only
+}
+
+func (l *link) newConn(s *stream) *peerConn {
+	s.socket.mu.Lock()
+	defer s.socket.mu.Unlock()
+	s.socket.limit = l.limits.backlog
+	return &peerConn{stream: s, ended: make(chan struct{})}
+}
+
+func messageHead(m Message) (head [headSize]byte) {
+	head[0] = byte(m.Kind)
+	binary.BigEndian.PutUint32(head[1:], uint32(len(m.Body)))
+	return head
+}
+
+func (c *peerConn) queue(head, body []byte) {
+	c.stream.queue(head, body)
+	c.wrote.Store(true)
+	c.owes.Store(false)
+	c.expected.CompareAndSwap(0, 1)
+}
+
+// Flush implements Flusher.
+func (c *peerConn) Flush() error { return c.flush() }
+
+func (c *peerConn) pulse() {
+	if n := c.expected.Load(); n > 0 && c.expected.CompareAndSwap(n, n+1) && n >= patience {
+		c.fail(errSilent)
+	} else if !c.wrote.Swap(false) && c.owes.Swap(false) {
+		c.stream.queue(make([]byte, headSize), nil)
+		_ = c.Flush() // the reader reports a failure
+	}
+}
+
+// Read takes any bytes as a sign of life, so that a long message on a slow line
+// is not mistaken for silence at either end.
+func (c *peerConn) Read(p []byte) (int, error) {
+	n, err := c.tls.Read(p)
+	if n > 0 {
+		c.worked = true
+		c.expected.Store(0)
+		if c.inBody {
+			c.owes.Store(true)
+		}
+	}
+	return n, err
+}
+
+// read hands over messages until the connection ends, and returns why it did.
+func (c *peerConn) read(limit int, receive func([]Message)) error {
+	source := bufio.NewReader(c)
+	var messages []Message
+	for {
+		m, err := readMessage(source, limit, &c.inBody)
+		if err != nil {
+			c.fail(err)
+			return *c.cause.Load()
+		}
+		if m.Kind != 0 {
+			c.owes.Store(true)
+			messages = append(messages, m)
+		}
+		if len(messages) == maxTogether || len(messages) > 0 && !holdsMessage(source) {
+			receive(messages)
+			clear(messages)
+			messages = messages[:0]
+		}
+	}
+}
+
+func readMessage(source *bufio.Reader, limit int, inBody *bool) (Message, error) {
+	head, err := source.Peek(headSize)
+	if err != nil {
+		return Message{}, err
+	}
+	kind, size := host.Kind(head[0]), int64(binary.BigEndian.Uint32(head[1:]))
+	if size > int64(limit) {
+		return Message{}, fmt.Errorf("the peer sent a message of %d bytes, over the limit of %d", size, limit)
+	}
+	_, _ = source.Discard(headSize) // they are buffered
+	m := Message{kind, make([]byte, size)}
+	*inBody = true
+	_, err = io.ReadFull(source, m.Body)
+	*inBody = false
+	return m, err
+}
+
+// holdsMessage reports whether a whole message can be read without waiting.
+func holdsMessage(source *bufio.Reader) bool {
+	if source.Buffered() < headSize {
+		return false
+	}
+	head, _ := source.Peek(headSize)
+	return int64(source.Buffered()-headSize) >= int64(binary.BigEndian.Uint32(head[1:]))
+}

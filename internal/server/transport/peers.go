@@ -1,0 +1,141 @@
+package transport
+
+import (
+	"context"
+	"net"
+	"sync"
+	"time"
+
+	"referendum/federation"
+	"referendum/internal/node/host"
+)
+
+// A Message is what one replica sends to another.
+type Message struct {
+	Kind host.Kind
+	Body []byte
+}
+
+// A Receiver takes what comes over the links. It is called on many goroutines.
+type Receiver interface {
+	// Receive takes messages that arrived together. It may keep their bodies.
+	Receive(from federation.ReplicaID, messages []Message)
+	// LinkDown says that a connection broke or a dial failed. No message is
+	// lost without this call following, unless Peers is closed.
+	LinkDown(peer federation.ReplicaID, cause error)
+}
+
+// A Flusher sends what was queued on it, without waiting for the other end.
+type Flusher interface{ Flush() error }
+
+// Peers keeps a replica's links to the others. A link is dialled when there is
+// first something to say, and then serves both ways.
+type Peers struct {
+	identity *Identity
+	dial     DialFunc
+	receiver Receiver
+
+	ctx     context.Context
+	cancel  context.CancelFunc
+	running sync.WaitGroup
+
+	mu    sync.Mutex
+	links map[federation.ReplicaID]*link // at most one for each related replica
+}
+
+// NewPeers returns the links of a replica, none of them connected yet.
+func NewPeers(identity *Identity, dial DialFunc, receiver Receiver) *Peers {
+	if dial == nil {
+		// TCP's keep-alive holds an unused link open through a firewall.
+		dial = (&net.Dialer{KeepAlive: time.Minute}).DialContext
+	}
+	return newPeers(identity, dial, receiver, pulse)
+}
+
+func newPeers(identity *Identity, dial DialFunc, receiver Receiver, pulse time.Duration) *Peers {
+	p := &Peers{identity: identity, dial: dial, receiver: receiver, links: map[federation.ReplicaID]*link{}}
+	p.ctx, p.cancel = context.WithCancel(context.Background())
+	p.running.Go(func() { p.watch(pulse) })
+	return p
+}
+
+// Queue adds a message to those that the result's Flush sends. It returns nil
+// for a replica that has no business with this one.
+func (p *Peers) Queue(to federation.ReplicaID, m Message) Flusher {
+	l := p.link(to)
+	if l == nil {
+		return nil
+	}
+	return l.queue(m)
+}
+
+// Serve reads from a peer that has called, until the connection ends.
+func (p *Peers) Serve(c *Caller) {
+	l := p.link(c.Peer)
+	l.serve(l.newConn(c.stream), &l.accepted)
+}
+
+func (p *Peers) link(peer federation.ReplicaID) *link {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	l := p.links[peer]
+	if l == nil && p.identity.related(peer) {
+		l = &link{peers: p, peer: peer, limits: betweenOffices}
+		if peer.Office == p.identity.self.Office {
+			l.limits = withinOffice
+		}
+		p.links[peer] = l
+	}
+	return l
+}
+
+// spawn runs fn on a goroutine that Close waits for, unless Close has begun.
+func (p *Peers) spawn(fn func()) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.ctx.Err() == nil {
+		p.running.Go(fn)
+	}
+}
+
+// conns lists the open connections.
+func (p *Peers) conns() (conns []*peerConn) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, l := range p.links {
+		for _, c := range []*peerConn{l.accepted.Load(), l.dialled.Load()} {
+			if c != nil {
+				conns = append(conns, c)
+			}
+		}
+	}
+	return conns
+}
+
+// Connections counts the open connections.
+func (p *Peers) Connections() int { return len(p.conns()) }
+
+// watch counts pulses and not time, so that a process which was itself paused
+// does not wake to find all its peers overdue.
+func (p *Peers) watch(pulse time.Duration) {
+	ticker := time.NewTicker(pulse)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-p.ctx.Done():
+			return
+		case <-ticker.C:
+			for _, c := range p.conns() {
+				c.pulse()
+			}
+		}
+	}
+}
+
+// Close ends every link, and makes every Serve return.
+func (p *Peers) Close() {
+	p.mu.Lock()
+	p.cancel()
+	p.mu.Unlock()
+	p.running.Wait()
+}

@@ -1,0 +1,212 @@
+package transport
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"io"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"referendum/federation"
+	"referendum/federation/federationtest"
+	"referendum/internal/node/host"
+)
+
+type arrival struct {
+	from federation.ReplicaID
+	Message
+}
+
+// A testPeer is a replica's links and all that they have reported.
+type testPeer struct {
+	*Peers
+	arrivals chan arrival
+	downs    chan error
+}
+
+func (p *testPeer) Receive(from federation.ReplicaID, messages []Message) {
+	for _, m := range messages {
+		p.arrivals <- arrival{from, m}
+	}
+}
+
+func (p *testPeer) LinkDown(_ federation.ReplicaID, cause error) { p.downs <- cause }
+
+func (p *testPeer) send(to federation.ReplicaID, body []byte) {
+	_ = p.Queue(to, Message{host.KindReplica, body}).Flush()
+}
+
+func (n *network) dialler(identity *Identity, pulse time.Duration) *testPeer {
+	p := &testPeer{arrivals: make(chan arrival, 10_000), downs: make(chan error, 10_000)}
+	p.Peers = newPeers(identity, nil, p, pulse)
+	n.t.Cleanup(p.Close)
+	return p
+}
+
+func (n *network) peer(id federation.ReplicaID) *testPeer {
+	identity := n.identity(id, nil)
+	p := n.dialler(identity, time.Hour)
+	n.serve(id, identity, p.Serve)
+	return p
+}
+
+func TestALinkCarriesMessagesInOrderBothWays(t *testing.T) {
+	n := newNetwork(t, federationtest.Flat(40))
+	a, b := n.peer(first), n.peer(second)
+	sizes := []int{0, 1, 4091, 4096, 70_000, 12 << 20, 3}
+	for _, size := range sizes {
+		a.send(second, randomBytes(size))
+	}
+	for _, size := range sizes {
+		if got := await(t, b.arrivals); got.from != first || got.Kind != host.KindReplica || !bytes.Equal(got.Body, randomBytes(size)) {
+			t.Fatalf("sent %d bytes, got %d from %v", size, len(got.Body), got.from)
+		}
+	}
+	b.send(first, []byte("back"))
+	if got := await(t, a.arrivals); got.from != second || string(got.Body) != "back" {
+		t.Errorf("got %v", got)
+	}
+	if a.Connections() != 1 || len(a.downs)+len(b.downs) > 0 {
+		t.Errorf("%d connections and %d losses", a.Connections(), len(a.downs)+len(b.downs))
+	}
+}
+
+func TestNothingIsLostWhenBothEndsDialAtOnce(t *testing.T) {
+	for range 20 {
+		n := newNetwork(t, federationtest.Flat(40))
+		a, b := n.peer(first), n.peer(second)
+		for range 50 {
+			a.send(second, nil)
+			b.send(first, nil)
+		}
+		for range 50 {
+			await(t, a.arrivals)
+			await(t, b.arrivals)
+		}
+		if len(a.downs)+len(b.downs) > 0 {
+			t.Fatal("a link was reported down")
+		}
+	}
+}
+
+func TestARefusedDialIsReportedAndTriedAgain(t *testing.T) {
+	n := newNetwork(t, federationtest.Flat(40))
+	a, identity := n.peer(first), n.identity(second, nil)
+	b := n.dialler(identity, time.Hour)
+	var up atomic.Bool
+	n.serve(second, identity, func(c *Caller) {
+		if up.Load() {
+			b.Serve(c)
+		}
+	})
+	for range 3 {
+		a.send(second, []byte("lost"))
+		_ = await(t, a.downs)
+	}
+	up.Store(true)
+	a.send(second, []byte("kept"))
+	if got := await(t, b.arrivals); string(got.Body) != "kept" {
+		t.Errorf("got %q", got.Body)
+	}
+}
+
+func TestARestartedPeerIsReportedBeforeItsNextMessage(t *testing.T) {
+	n := newNetwork(t, federationtest.Flat(40))
+	a := n.peer(first)
+	for life := range 3 {
+		// The earlier lives never close their connections, as after a power cut.
+		n.dialler(n.identity(second, nil), time.Hour).send(first, nil)
+		if await(t, a.arrivals); len(a.downs) != life || a.Connections() != 1 {
+			t.Errorf("in life %d: %d losses and %d connections", life, len(a.downs), a.Connections())
+		}
+	}
+}
+
+func TestASilentPeerIsTakenForDead(t *testing.T) {
+	n := newNetwork(t, federationtest.Flat(40))
+	n.serve(second, n.identity(second, nil), func(c *Caller) { _, _ = io.Copy(io.Discard, c.stream.tls) })
+	a := n.dialler(n.identity(first, nil), time.Millisecond)
+	a.send(second, nil)
+	if err := await(t, a.downs); !errors.Is(err, errSilent) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAPeerWithNothingToSayIsNot(t *testing.T) {
+	n := newNetwork(t, federationtest.Flat(40))
+	a, b := n.peer(first), n.peer(second)
+	a.send(second, nil)
+	await(t, b.arrivals)
+	sender := a.conns()[0]
+	b.conns()[0].pulse()
+	for deadline := time.Now().Add(time.Minute); sender.expected.Load() != 0; time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("no sign of life came")
+		}
+	}
+	for range 3 * patience {
+		sender.pulse()
+	}
+	a.send(second, []byte("still there"))
+	if await(t, b.arrivals); len(a.downs)+len(a.arrivals) > 0 {
+		t.Errorf("%d losses and %d messages", len(a.downs), len(a.arrivals))
+	}
+}
+
+func TestAPeerThatDoesNotReadFillsOnlyItsBacklog(t *testing.T) {
+	n := newNetwork(t, federationtest.Flat(40))
+	parent := federation.ReplicaID{Office: 1}
+	n.serve(parent, n.identity(parent, nil), func(*Caller) { <-t.Context().Done() })
+	a := n.peer(first)
+	body := make([]byte, 1<<20)
+	for len(a.downs) == 0 {
+		a.send(parent, body)
+	}
+	if err := <-a.downs; !errors.Is(err, ErrBacklog) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestOnlyRelatedReplicasOfTheSameManifestLink(t *testing.T) {
+	n := newNetwork(t, federationtest.Tree(40, 2, 2))
+	leaf, top := federation.ReplicaID{Office: n.Office("O-0-0")}, federation.ReplicaID{Office: n.Office("TOP")}
+	server := n.peer(top)
+	if n.peer(leaf).Queue(top, Message{}) != nil {
+		t.Error("a leaf has a link to its grandparent")
+	}
+
+	child := federation.ReplicaID{Office: n.Office("O-0")}
+	unrelated, stranger, outdated := n.identity(child, nil), n.identity(child, nil), n.identity(child, nil)
+	unrelated.certificate = n.identity(leaf, nil).certificate
+	stranger.key = n.Organiser
+	stranger.certificate = stranger.selfSigned("")
+	outdated.peerProtocol += "0"
+	for name, identity := range map[string]*Identity{"unrelated": unrelated, "stranger": stranger, "another manifest": outdated} {
+		caller := n.dialler(identity, time.Hour)
+		caller.send(top, nil)
+		if _ = await(t, caller.downs); len(server.arrivals) > 0 {
+			t.Errorf("%s: the message was taken", name)
+		}
+	}
+}
+
+func FuzzPeerMessages(f *testing.F) {
+	f.Add([]byte{1, 0, 0, 0, 2, 'h', 'i', 0, 0, 0, 0, 0})
+	f.Add([]byte{1, 255, 255, 255, 255})
+	f.Fuzz(func(t *testing.T, input []byte) {
+		var again []byte
+		for source := bufio.NewReader(bytes.NewReader(input)); ; {
+			m, err := readMessage(source, 100, new(bool))
+			if err != nil {
+				break
+			}
+			head := messageHead(m)
+			again = append(append(again, head[:]...), m.Body...)
+		}
+		if !bytes.HasPrefix(input, again) {
+			t.Errorf("%x was read as %x", input, again)
+		}
+	})
+}

@@ -1,0 +1,198 @@
+// Package transport carries bytes between voters, auditors and replicas. Every
+// connection is TLS 1.3 to a key that the manifest pins, so no certificate
+// authority is trusted. docs/network.md describes the links and their limits.
+package transport
+
+import (
+	"crypto"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+
+	"referendum/federation"
+	"referendum/internal/base/must"
+	"referendum/protocol"
+	"referendum/sig"
+)
+
+// pinnedName is the server name by which a client asks for the pinned key, and
+// not for the certificate that an operator keeps for browsers.
+const pinnedName = "pinned.invalid"
+
+// ErrWrongKey means that the other end is not the replica that the manifest names.
+var ErrWrongKey = errors.New("the other end does not hold the key in the manifest")
+
+// ClientTLS returns a configuration that accepts only the holder of key. It
+// keeps no sessions and shows no certificate, so nothing in one handshake
+// points to another.
+func ClientTLS(key sig.PublicKey) *tls.Config {
+	config := baseTLS()
+	config.ServerName = pinnedName
+	// The default adds ML-KEM, at a quarter more for a connection. It would keep
+	// no ballot secret for longer, since the shuffle and envelopes rest on X25519.
+	// Of the two plain curves, Go makes a P-256 key in a fraction of the time.
+	config.CurvePreferences = []tls.CurveID{tls.CurveP256}
+	// This turns off only the search for a certificate authority. The handshake
+	// still proves that the server holds the key which is compared below.
+	config.InsecureSkipVerify = true
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		if shown, ok := keyOf(state); !ok || shown != key {
+			return ErrWrongKey
+		}
+		return nil
+	}
+	return config
+}
+
+func baseTLS() *tls.Config {
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13,
+		// A ticket would let a server recognise a voter who comes back.
+		SessionTicketsDisabled: true,
+		// Messages are useless until whole, so small first records gain nothing.
+		DynamicRecordSizingDisabled: true,
+	}
+}
+
+func keyOf(state tls.ConnectionState) (sig.PublicKey, bool) {
+	if len(state.PeerCertificates) == 0 {
+		return sig.PublicKey{}, false
+	}
+	key, ok := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
+	if !ok {
+		return sig.PublicKey{}, false
+	}
+	return sig.PublicKey(key), true
+}
+
+// An Identity is how one replica shows itself, to clients and to its peers.
+type Identity struct {
+	manifest    *federation.Manifest
+	self        federation.ReplicaID
+	certificate tls.Certificate
+	// peerProtocol is the ALPN name of a peer link. It holds the link's version
+	// and the manifest's hash, so replicas that differ in either never talk.
+	peerProtocol string
+	key          sig.PrivateKey
+	browsers     *tls.Certificate
+	face         atomic.Pointer[face]
+}
+
+// A face is what new connections are shown.
+type face struct {
+	term   uint64
+	config *tls.Config
+}
+
+// NewIdentity returns the identity of the replica that holds key. If browsers is
+// not nil, it is shown to every client that does not ask for the pinned key.
+func NewIdentity(m *federation.Manifest, self federation.ReplicaID, key sig.PrivateKey, browsers *tls.Certificate) (*Identity, error) {
+	if key.Public() != m.Replica(self).Key {
+		return nil, fmt.Errorf("the manifest pins another key for %s", m.ReplicaName(self))
+	}
+	id := &Identity{manifest: m, self: self, key: key, browsers: browsers, peerProtocol: fmt.Sprintf(peerPrefix+"1/%x", m.Hash)}
+	id.certificate = id.selfSigned("")
+	id.ShowTerm(0)
+	return id, nil
+}
+
+// ShowTerm has new named legs invited to join in a term, or not yet if it is zero.
+// Calls must not overlap.
+func (id *Identity) ShowTerm(term uint64) {
+	if shown := id.face.Load(); shown != nil && shown.term == term {
+		return
+	}
+	pinned := serverTLS(id.certificate, legProtocols[protocol.Relayed], "http/1.1")
+	named := serverTLS(id.selfSigned(strconv.FormatUint(term, 10)), legProtocols[protocol.Named])
+	peers := serverTLS(id.certificate, id.peerProtocol)
+	peers.ClientAuth = tls.RequireAnyClientCert
+	peers.VerifyConnection = func(state tls.ConnectionState) error {
+		if _, ok := id.peerOf(state); !ok {
+			return ErrWrongKey
+		}
+		return nil
+	}
+	config := serverTLS(id.certificate, "http/1.1")
+	if id.browsers != nil {
+		config.Certificates = []tls.Certificate{*id.browsers}
+	}
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		switch {
+		case slices.Contains(hello.SupportedProtos, id.peerProtocol):
+			return peers, nil
+		case hello.ServerName != pinnedName:
+			return config, nil
+		case slices.Contains(hello.SupportedProtos, legProtocols[protocol.Named]):
+			return named, nil
+		}
+		return pinned, nil
+	}
+	id.face.Store(&face{term, config})
+}
+
+func serverTLS(certificate tls.Certificate, protocols ...string) *tls.Config {
+	config := baseTLS()
+	config.Certificates = []tls.Certificate{certificate}
+	config.NextProtos = protocols
+	return config
+}
+
+// selfSigned wraps the key in a certificate of which nothing else is read but the term.
+// The key also signs statements, but those are digests of 32 bytes, and all
+// that TLS and X.509 sign is longer, so neither can pass for the other.
+func (id *Identity) selfSigned(term string) tls.Certificate {
+	private := ed25519.PrivateKey(id.key[:])
+	template := &x509.Certificate{
+		Subject:   pkix.Name{CommonName: id.manifest.ReplicaName(id.self), SerialNumber: term},
+		NotBefore: time.Unix(0, 0),
+		NotAfter:  time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC), // RFC 5280's "no expiry"
+	}
+	der := must.Get(x509.CreateCertificate(rand.Reader, template, template, private.Public(), private))
+	return tls.Certificate{Certificate: [][]byte{der}, PrivateKey: signer{private}}
+}
+
+// A signer makes the same signatures as crypto/ed25519, in half the time.
+type signer struct{ ed25519.PrivateKey }
+
+func (s signer) Sign(_ io.Reader, message []byte, _ crypto.SignerOpts) ([]byte, error) {
+	return voi.Sign(voi.PrivateKey(s.PrivateKey), message), nil
+}
+
+func (id *Identity) peerTLS(to federation.ReplicaID) *tls.Config {
+	config := ClientTLS(id.manifest.Replica(to).Key)
+	config.Certificates = []tls.Certificate{id.certificate}
+	config.NextProtos = []string{id.peerProtocol}
+	return config
+}
+
+// peerOf names the replica at the other end, if it has business with this one.
+func (id *Identity) peerOf(state tls.ConnectionState) (federation.ReplicaID, bool) {
+	key, ok := keyOf(state)
+	if !ok {
+		return federation.ReplicaID{}, false
+	}
+	peer, ok := id.manifest.FindReplica(key)
+	return peer, ok && id.related(peer)
+}
+
+// related reports whether peer is of the same office, the parent or a child, or
+// whether either of the two relays for the other's office.
+func (id *Identity) related(peer federation.ReplicaID) bool {
+	if peer == id.self || !id.manifest.HasReplica(peer) {
+		return false
+	}
+	ours, theirs := &id.manifest.Offices[id.self.Office], &id.manifest.Offices[peer.Office]
+	return ours == theirs || ours.Parent == peer.Office || theirs.Parent == id.self.Office ||
+		slices.Contains(ours.Relays, peer) || slices.Contains(theirs.Relays, id.self)
+}

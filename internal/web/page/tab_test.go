@@ -1,0 +1,188 @@
+package page
+
+import (
+	"context"
+	"crypto/sha256"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/base64"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/chromedp/cdproto/network"
+	"github.com/chromedp/chromedp"
+
+	"referendum/internal/base/must"
+)
+
+var screenshots = flag.String("screenshots", "", "save a picture of each screen in this directory")
+
+// patience is far longer than any loaded machine needs.
+const patience = 2 * time.Minute
+
+// A browser is one Chromium profile, and what its tabs have sent.
+type browser struct {
+	ctx context.Context
+
+	mu         sync.Mutex
+	requests   []string // URLs, of WebSockets too
+	complaints []string
+}
+
+// startBrowser starts a Chromium that trusts one certificate, and reaches only this machine.
+func startBrowser(t *testing.T, trusted tls.Certificate) *browser {
+	key := sha256.Sum256(must.Get(x509.ParseCertificate(trusted.Certificate[0])).RawSubjectPublicKeyInfo)
+	options := append(chromedp.DefaultExecAllocatorOptions[:],
+		chromedp.ExecPath(findChromium(t)), chromedp.DisableGPU,
+		chromedp.Flag("no-sandbox", os.Geteuid() == 0),
+		chromedp.Flag("disable-component-update", true), chromedp.Flag("disable-quic", true),
+		chromedp.Flag("host-resolver-rules", "MAP office0.test 127.0.0.1, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"),
+		chromedp.Flag("accept-lang", "en"),
+		chromedp.Flag("ignore-certificate-errors-spki-list", base64.StdEncoding.EncodeToString(key[:])))
+	allocator, stopAllocator := chromedp.NewExecAllocator(context.Background(), options...)
+	t.Cleanup(stopAllocator)
+	ctx, stop := chromedp.NewContext(allocator)
+	t.Cleanup(stop)
+	if err := chromedp.Do(ctx); err != nil {
+		t.Fatal(err)
+	}
+	return &browser{ctx: ctx}
+}
+
+func findChromium(t *testing.T) string {
+	for _, name := range []string{"chromium", "chromium-browser", "google-chrome"} {
+		if path, err := exec.LookPath(name); err == nil {
+			return path
+		}
+	}
+	t.Skip("there is no Chromium on PATH")
+	return ""
+}
+
+func (b *browser) record(event any) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	var headers network.Headers
+	switch e := event.(type) {
+	case *network.EventRequestWillBeSent:
+		b.requests = append(b.requests, e.Request.URL)
+	case *network.EventWebSocketCreated:
+		b.requests = append(b.requests, e.URL)
+	case *network.EventRequestWillBeSentExtraInfo:
+		headers = e.Headers
+	case *network.EventWebSocketWillSendHandshakeRequest:
+		headers = e.Request.Headers
+	}
+	for name := range headers {
+		if strings.EqualFold(name, "cookie") || strings.EqualFold(name, "referer") {
+			b.complaints = append(b.complaints, fmt.Sprint("a request had the headers ", headers))
+		}
+	}
+}
+
+// A tab is as wide as a small phone.
+type tab struct {
+	t     *testing.T
+	ctx   context.Context
+	close func()
+}
+
+func (b *browser) open(t *testing.T, url string) *tab {
+	ctx, closeTab := chromedp.NewContext(b.ctx, chromedp.WithListener(b.record))
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	p := &tab{t, ctx, func() { closeTab(); cancel() }}
+	t.Cleanup(p.close)
+	console := chromedp.Console(ctx)
+	go func() {
+		for message, err := range console {
+			if err == nil && message.Source != "network" { // which reports each "not sealed yet"
+				b.mu.Lock()
+				b.complaints = append(b.complaints, message.Text)
+				b.mu.Unlock()
+			}
+		}
+	}()
+	p.do(chromedp.EmulateViewport(360, 640), chromedp.Navigate(url))
+	p.at("code")
+	return p
+}
+
+func (p *tab) do(steps ...chromedp.Action[chromedp.Void]) {
+	p.t.Helper()
+	if err := chromedp.Do(p.ctx, steps...); err != nil {
+		p.t.Fatal(err)
+	}
+}
+
+func evaluate[T any](p *tab, expression string) T {
+	p.t.Helper()
+	value, err := chromedp.Run(p.ctx, chromedp.Evaluate[T](expression))
+	if err != nil {
+		p.t.Fatalf("%s: %v", expression, err)
+	}
+	return value
+}
+
+func (p *tab) text() string { return evaluate[string](p, "document.body.innerText") }
+
+func (p *tab) until(condition string) {
+	p.t.Helper()
+	p.await(condition, func() bool { return evaluate[bool](p, "Boolean("+condition+")") })
+}
+
+func (p *tab) await(what string, done func() bool) {
+	p.t.Helper()
+	for deadline := time.Now().Add(patience / 2); !done(); time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			p.t.Fatalf("still not %s on this page:\n%s", what, p.text())
+		}
+	}
+}
+
+func (p *tab) says(words string) {
+	p.t.Helper()
+	p.until(fmt.Sprintf("document.body.innerText.includes(%q)", words))
+}
+
+// at waits for a screen, and checks what every screen owes to a phone and to a
+// screen reader.
+func (p *tab) at(screen string) {
+	p.t.Helper()
+	p.until(fmt.Sprintf(`document.querySelector("[data-name=%s]")`, screen))
+	for fault, test := range map[string]string{
+		"scrolls sideways":                 "document.documentElement.scrollWidth > innerWidth",
+		"has not focused its heading":      `document.activeElement.tagName != "H1"`,
+		"has a control without a name":     `[...document.querySelectorAll("input, button, a, progress")].some(c => !(c.labels?.[0]?.innerText || c.ariaLabel || c.innerText))`,
+		"shows a key in place of a text":   `/\b(code|choose|review|wait|done|file|check|problem|about)\.[a-z]/.test(document.body.innerText)`,
+		"has made markup of a user's text": `document.querySelector("img, b") != null`,
+	} {
+		if evaluate[bool](p, test) {
+			p.t.Errorf("the screen %q %s", screen, fault)
+		}
+	}
+	p.photograph(screen)
+}
+
+func (p *tab) photograph(name string) {
+	if *screenshots != "" {
+		picture := must.Get(chromedp.Run(p.ctx, chromedp.FullScreenshot(100)))
+		must.Do(os.WriteFile(filepath.Join(*screenshots, name+".png"), picture, 0o644))
+	}
+}
+
+func (p *tab) press(keys ...string) {
+	p.t.Helper()
+	p.do(chromedp.KeyEvent(strings.Join(keys, "")))
+}
+
+func (p *tab) click(selector string) {
+	p.t.Helper()
+	p.do(chromedp.Click(chromedp.CSS(selector)))
+}
