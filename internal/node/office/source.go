@@ -8,6 +8,7 @@ import (
 	"referendum/internal/server/public"
 	"referendum/record"
 	"referendum/shuffle"
+	"referendum/sig"
 )
 
 // Seals and checkpoints come from the embedded publisher.
@@ -111,6 +112,19 @@ func (n *Node) claimed(run shuffle.RunID, kind record.Kind, part func(ballotbox.
 		claim, err := ballotbox.ParseClaim(entry)
 		return part(claim), err
 	}, nil
+}
+
+// Voted implements public.Source.
+func (n *Node) Voted(credential sig.PublicKey) ([]int, error) {
+	box, err := n.ballotBox()
+	if err != nil {
+		return nil, err
+	}
+	voter, onRoll := n.municipal.roll.Index(credential)
+	if !onRoll {
+		return nil, public.ErrNotFound
+	}
+	return n.office().ReferendaOf(federation.Lanes(box.Spent(voter))), nil
 }
 
 // Verdicts implements public.Source.

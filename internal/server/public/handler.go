@@ -132,6 +132,7 @@ func (h *Handler) route() {
 	}
 	h.mux.HandleFunc("GET "+Prefix+rollName, h.serveRoll)
 	get(transcriptDir+"{run}", resource{bulk: true, cache: final, answer: h.ofRun(Source.Transcript)})
+	get(votedDir+"{credential}", resource{contentType: jsonText, answer: h.voted})
 	get(verdictsName, resource{bulk: true, answer: h.verdicts})
 	get(blameDir+"{run}", resource{bulk: true, cache: final, answer: h.ofRun(Source.Blame)})
 	get(referendum+checkpointName, resource{contentType: plainText, answer: h.checkpoint})

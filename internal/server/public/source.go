@@ -6,6 +6,7 @@ import (
 	"referendum/federation"
 	"referendum/record"
 	"referendum/shuffle"
+	"referendum/sig"
 )
 
 // A Source is the replica behind a Handler. Its methods are called under the
@@ -36,6 +37,10 @@ type Source interface {
 	// Transcript finds the encoded transcript of an issued run, or returns
 	// ErrNotFound or ErrNotReady.
 	Transcript(run shuffle.RunID) (Read, error)
+
+	// Voted returns the referenda in which a credential has its token, or
+	// ErrNotFound if it is not on the roll, or ErrNotReady.
+	Voted(credential sig.PublicKey) ([]int, error)
 
 	// Verdicts returns the outcomes that ended a blame, in log order, or
 	// ErrNotReady. A slice that is only ever appended to may be shared.

@@ -7,6 +7,7 @@ import (
 	"referendum/internal/server/public"
 	"referendum/record"
 	"referendum/shuffle"
+	"referendum/sig"
 )
 
 // An Office is a public.Source made of plain data, shared by all the replicas of
@@ -16,6 +17,7 @@ type Office struct {
 	Referenda   map[int]*Published
 	Transcripts map[shuffle.RunID][]byte
 	Evidence    map[shuffle.RunID][]byte
+	Tokens      map[sig.PublicKey][]int // the referenda, by credential
 	Judged      []record.Outcome
 	// OnDeclare receives what is submitted to a parent.
 	OnDeclare func(declaration []byte) error
@@ -59,6 +61,15 @@ func (o *Office) Log(referendum int) (*record.SealedLog, error) {
 
 // Transcript implements public.Source.
 func (o *Office) Transcript(run shuffle.RunID) (public.Read, error) { return find(o.Transcripts, run) }
+
+// Voted implements public.Source.
+func (o *Office) Voted(credential sig.PublicKey) ([]int, error) {
+	referenda, onRoll := o.Tokens[credential]
+	if !onRoll {
+		return nil, public.ErrNotFound
+	}
+	return referenda, nil
+}
 
 // Verdicts implements public.Source.
 func (o *Office) Verdicts() ([]record.Outcome, error) { return o.Judged, nil }

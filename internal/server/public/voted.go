@@ -1,0 +1,23 @@
+package public
+
+import "encoding/json"
+
+const votedDir = "voted/"
+
+// voted lets a voter's device say early that a code has been used. It tells
+// nothing new, because the transcripts name every batch's members.
+func (h *Handler) voted(q query) ([]byte, error) {
+	credential, err := parseHash(q.PathValue("credential"))
+	if err != nil {
+		return nil, err
+	}
+	referenda, err := locked(h, func(s Source) ([]int, error) { return s.Voted(credential) })
+	if err != nil {
+		return nil, err
+	}
+	ids := []string{}
+	for _, referendum := range referenda {
+		ids = append(ids, h.manifest.Referenda[referendum].ID)
+	}
+	return json.Marshal(map[string][]string{"referenda": ids})
+}
