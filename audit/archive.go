@@ -8,8 +8,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"referendum/api"
 	"referendum/federation"
-	"referendum/internal/server/public"
 )
 
 // The top of an archive. Under officesDir, each office has a directory with the
@@ -22,7 +22,7 @@ const (
 	formatLine = "referendum archive 1\n"
 )
 
-var errNoFile = fmt.Errorf("%w: there is no file", public.ErrUnreachable)
+var errNoFile = fmt.Errorf("%w: there is no file", api.ErrUnreachable)
 
 // An Archive is a directory that holds all that an audit reads.
 type Archive struct {
@@ -57,17 +57,17 @@ func OpenArchive(dir string) (*Archive, error) {
 func (a *Archive) Manifest() *federation.Manifest { return a.manifest }
 
 // Read implements Source.
-func (a *Archive) Read(ctx context.Context, office int, read func(public.Reader) error) error {
+func (a *Archive) Read(ctx context.Context, office int, read func(api.Reader) error) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	return read(public.Reader{Manifest: a.manifest, Office: office, Get: func(name string, limit int) ([]byte, error) {
+	return read(api.Reader{Manifest: a.manifest, Office: office, Get: func(name string, limit int) ([]byte, error) {
 		return readFile(a.path(office, name), limit)
 	}})
 }
 
 // path stays inside the archive, because ids and names hold no dots or slashes
-// but those that package public puts there.
+// but those that package api puts there.
 func (a *Archive) path(office int, name string) string {
 	return filepath.Join(a.dir, officesDir, a.manifest.Offices[office].ID, filepath.FromSlash(name))
 }
@@ -79,13 +79,13 @@ func readFile(path string, limit int) ([]byte, error) {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil, fmt.Errorf("%w %s", errNoFile, path)
 	case err != nil:
-		return nil, fmt.Errorf("%w: %w", public.ErrUnreachable, err)
+		return nil, fmt.Errorf("%w: %w", api.ErrUnreachable, err)
 	case !info.Mode().IsRegular() || info.Size() > int64(limit):
 		return nil, fmt.Errorf("not a plain file of at most %d bytes", limit)
 	}
 	body, err := os.ReadFile(path)
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", public.ErrUnreachable, err)
+		return nil, fmt.Errorf("%w: %w", api.ErrUnreachable, err)
 	}
 	return body, nil
 }

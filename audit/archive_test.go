@@ -10,11 +10,11 @@ import (
 	"sync"
 	"testing"
 
+	"referendum/api/remote"
 	"referendum/audit"
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
-	"referendum/internal/server/public"
 	"referendum/internal/server/public/publictest"
 )
 
@@ -91,7 +91,7 @@ func TestDownloadLeavesOtherDirectoriesAlone(t *testing.T) {
 	if err := os.WriteFile(filepath.Join(occupied, "notes"), nil, 0o600); err != nil {
 		t.Fatal(err)
 	}
-	other := public.NewClient(federationtest.New(federationtest.Flat(30, 30)).Manifest, public.ClientConfig{Dial: n.Dial})
+	other := remote.NewClient(federationtest.New(federationtest.Flat(30, 30)).Manifest, remote.ClientConfig{Dial: n.Dial})
 	future := download(t, n.Client())
 	if err := os.WriteFile(filepath.Join(future, "format"), []byte("referendum archive 2\n"), 0o600); err != nil {
 		t.Fatal(err)

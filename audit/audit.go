@@ -16,20 +16,20 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"referendum/api"
 	"referendum/federation"
 	"referendum/internal/base/self"
-	"referendum/internal/server/public"
 	"referendum/record"
 	"referendum/shuffle"
 )
 
-// A Source holds what the offices published. It is a *public.Client or an
+// A Source holds what the offices published. It is a *remote.Client or an
 // *Archive.
 type Source interface {
 	Manifest() *federation.Manifest
 	// Read calls read with one copy of an office's data after another, until
 	// it succeeds.
-	Read(ctx context.Context, office int, read func(public.Reader) error) error
+	Read(ctx context.Context, office int, read func(api.Reader) error) error
 }
 
 // Options narrow an audit, and watch it. The zero value audits everything.
@@ -155,8 +155,8 @@ func (a *auditor) checkOffices(ctx context.Context, offices []int) {
 
 // read returns the result of the first copy of an office's data that satisfies
 // get.
-func read[T any](ctx context.Context, a *auditor, office int, get func(public.Reader) (T, error)) (value T, err error) {
-	err = a.source.Read(ctx, office, func(r public.Reader) (err error) {
+func read[T any](ctx context.Context, a *auditor, office int, get func(api.Reader) (T, error)) (value T, err error) {
+	err = a.source.Read(ctx, office, func(r api.Reader) (err error) {
 		value, err = get(r.Watched(func(_ string, body []byte) { a.bytes.Add(int64(len(body))) }))
 		return err
 	})
@@ -173,7 +173,7 @@ func (a *auditor) fail(at place, err error) {
 	if at.referendum != noReferendum {
 		f.Referendum = a.manifest.Referenda[at.referendum].ID
 	}
-	if entry, ok := errors.AsType[public.EntryError](err); ok {
+	if entry, ok := errors.AsType[api.EntryError](err); ok {
 		f.Entry = &entry.Index
 	}
 	a.update(func(r *Report) { r.Findings = append(r.Findings, f) })

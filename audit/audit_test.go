@@ -11,10 +11,10 @@ import (
 	"testing"
 	"time"
 
+	"referendum/api/remote"
 	"referendum/audit"
 	"referendum/federation"
 	"referendum/internal/base/must"
-	"referendum/internal/server/public"
 	"referendum/record"
 	"referendum/record/recordtest"
 )
@@ -93,7 +93,7 @@ func TestUnreachableIsNotAltered(t *testing.T) {
 	n := finishedVote(t, townRuns()[0])
 	n.StopOffice(island) // which is recorded as failed, and so is not waited for
 	n.Stop(federation.ReplicaID{Office: town})
-	patient := public.NewClient(n.Manifest, public.ClientConfig{Dial: n.Dial, Patience: time.Hour})
+	patient := remote.NewClient(n.Manifest, remote.ClientConfig{Dial: n.Dial, Patience: time.Hour})
 	defer patient.Close()
 	wantFindings(t, recount(t, patient))
 

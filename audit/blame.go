@@ -4,7 +4,7 @@ import (
 	"context"
 	"slices"
 
-	"referendum/internal/server/public"
+	"referendum/api"
 	"referendum/record"
 	"referendum/shuffle"
 )
@@ -12,7 +12,7 @@ import (
 // checkBlame judges each jammed run again, so that no office can keep a voter
 // out by calling them a cheat without proof.
 func (o *municipal) checkBlame(ctx context.Context) error {
-	verdicts, err := read(ctx, o.auditor, o.office, public.Reader.Verdicts)
+	verdicts, err := read(ctx, o.auditor, o.office, api.Reader.Verdicts)
 	if err != nil {
 		return err
 	}
@@ -27,7 +27,7 @@ func (o *municipal) checkBlame(ctx context.Context) error {
 }
 
 func (o *municipal) checkVerdict(ctx context.Context, published *record.Outcome) error {
-	evidence, err := read(ctx, o.auditor, o.office, func(r public.Reader) ([]byte, error) { return r.Evidence(published) })
+	evidence, err := read(ctx, o.auditor, o.office, func(r api.Reader) ([]byte, error) { return r.Evidence(published) })
 	if err != nil || o.shallow {
 		return err
 	}

@@ -7,9 +7,9 @@ import (
 	"path/filepath"
 	"slices"
 
+	"referendum/api"
 	"referendum/federation"
 	"referendum/internal/base/durable"
-	"referendum/internal/server/public"
 )
 
 const (
@@ -78,14 +78,14 @@ type mirror struct {
 }
 
 // Read implements Source.
-func (m *mirror) Read(ctx context.Context, office int, read func(public.Reader) error) error {
+func (m *mirror) Read(ctx context.Context, office int, read func(api.Reader) error) error {
 	var files []file
-	recorded := func(r public.Reader) error {
+	recorded := func(r api.Reader) error {
 		files = nil
 		return read(r.Watched(func(name string, body []byte) { files = append(files, file{name, body}) }))
 	}
 	kept := m.Archive.Read(ctx, office, recorded) == nil
-	if kept && !slices.ContainsFunc(files, func(f file) bool { return public.Grows(f.name) }) {
+	if kept && !slices.ContainsFunc(files, func(f file) bool { return api.Grows(f.name) }) {
 		return nil
 	}
 	if err := m.from.Read(ctx, office, recorded); err != nil {

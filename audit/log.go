@@ -5,7 +5,7 @@ import (
 	"errors"
 	"iter"
 
-	"referendum/internal/server/public"
+	"referendum/api"
 	"referendum/record"
 )
 
@@ -19,23 +19,23 @@ type group struct {
 // at lays an error at one of the group's entries: 0 is the batch, 1 its first
 // ballot.
 func (g *group) at(offset int, err error) error {
-	return public.EntryError{Index: g.entry + offset, Err: err}
+	return api.EntryError{Index: g.entry + offset, Err: err}
 }
 
 // checkLog recounts one sealed log. Bundles are fetched side by side, cut into
 // groups in order, checked side by side and counted in order. It stops at the
 // first fault.
 func (o *municipal) checkLog(ctx context.Context, seal *record.SignedSeal) error {
-	_, err := read(ctx, o.auditor, o.office, func(r public.Reader) ([]byte, error) { return r.Checkpoint(seal.Seal) })
+	_, err := read(ctx, o.auditor, o.office, func(r api.Reader) ([]byte, error) { return r.Checkpoint(seal.Seal) })
 	if err != nil {
 		return err
 	}
-	outline, err := read(ctx, o.auditor, o.office, func(r public.Reader) (*public.Outline, error) { return r.Outline(seal.Seal) })
+	outline, err := read(ctx, o.auditor, o.office, func(r api.Reader) (*api.Outline, error) { return r.Outline(seal.Seal) })
 	if err != nil {
 		return err
 	}
 	bundles := inOrder(o.width/2+1, upTo(outline.Bundles()), func(n int) ([][]byte, error) {
-		return read(ctx, o.auditor, o.office, func(r public.Reader) ([][]byte, error) { return r.Bundle(outline, n) })
+		return read(ctx, o.auditor, o.office, func(r api.Reader) ([][]byte, error) { return r.Bundle(outline, n) })
 	})
 	check := func(some []*group) ([]Batch, error) { return o.checkGroups(ctx, seal.Referendum, some) }
 
@@ -99,7 +99,7 @@ func groups(bundles iter.Seq2[[][]byte, error]) iter.Seq2[*group, error] {
 			for _, entry := range bundle {
 				next, err := extend(open, index, entry)
 				if err != nil {
-					yield(nil, public.EntryError{Index: index, Err: invalidError{err}})
+					yield(nil, api.EntryError{Index: index, Err: invalidError{err}})
 					return
 				}
 				if open != nil && next != open && !yield(open, nil) {

@@ -6,8 +6,8 @@ import (
 	"errors"
 	"sync"
 
+	"referendum/api"
 	"referendum/federation"
-	"referendum/internal/server/public"
 	"referendum/merkle"
 	"referendum/record"
 	"referendum/shuffle"
@@ -40,7 +40,7 @@ func (a *auditor) checkMunicipal(ctx context.Context, office, width int) {
 	}
 	o := &municipal{auditor: a, office: office, width: width}
 	var err error
-	if o.roll, err = read(ctx, a, office, public.Reader.Roll); err != nil {
+	if o.roll, err = read(ctx, a, office, api.Reader.Roll); err != nil {
 		a.fail(place{office, noReferendum}, err)
 		return
 	}
@@ -116,7 +116,7 @@ func (o *municipal) checkTranscript(ctx context.Context, batch *record.Batch, si
 	if run, known := o.runs.Load(batch.Transcript); known {
 		return run.(*checkedRun), nil
 	}
-	encoded, err := read(ctx, o.auditor, o.office, func(r public.Reader) ([]byte, error) { return r.Transcript(batch) })
+	encoded, err := read(ctx, o.auditor, o.office, func(r api.Reader) ([]byte, error) { return r.Transcript(batch) })
 	if err != nil || o.shallow {
 		return &checkedRun{}, err
 	}

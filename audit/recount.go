@@ -1,8 +1,8 @@
 package audit
 
 import (
+	"referendum/api"
 	"referendum/federation"
-	"referendum/internal/server/public"
 	"referendum/record"
 )
 
@@ -24,7 +24,7 @@ func newRecount(m *federation.Manifest, seal *record.Seal) *recount {
 func (c *recount) add(b Batch) error {
 	for _, voter := range b.Members {
 		if c.served[voter] {
-			return public.EntryError{Index: b.Entry, Err: invalid("voter %d of the roll gets a second token", voter)}
+			return api.EntryError{Index: b.Entry, Err: invalid("voter %d of the roll gets a second token", voter)}
 		}
 		c.served[voter] = true
 	}

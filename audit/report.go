@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"referendum/internal/server/public"
+	"referendum/api"
 	"referendum/record"
 )
 
@@ -100,11 +100,11 @@ func invalid(format string, args ...any) error { return invalidError{fmt.Errorf(
 
 func kindOf(err error) Kind {
 	switch {
-	case errors.As(err, new(invalidError)), errors.Is(err, public.ErrInvalid):
+	case errors.As(err, new(invalidError)), errors.Is(err, api.ErrInvalid):
 		return Invalid
-	case errors.Is(err, public.ErrNotSealed):
+	case errors.Is(err, api.ErrNotSealed):
 		return Unsealed
-	case public.Absent(err):
+	case api.Absent(err):
 		return Unreachable
 	}
 	return Altered

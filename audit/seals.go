@@ -8,8 +8,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"referendum/api"
+	"referendum/api/remote"
 	"referendum/federation"
-	"referendum/internal/server/public"
 	"referendum/merkle"
 	"referendum/record"
 )
@@ -56,7 +57,7 @@ func (a *auditor) fetchSeals(ctx context.Context, offices []int) {
 
 func (a *auditor) fetchSealsOf(ctx context.Context, office int) map[place]fetchedSeal {
 	if a.excused(place{office, noReferendum}) {
-		ctx = public.WithoutPatience(ctx)
+		ctx = remote.WithoutPatience(ctx)
 	}
 	seals := map[place]fetchedSeal{}
 	// A dead office is waited for once. But that an archive lacks one seal says
@@ -64,7 +65,7 @@ func (a *auditor) fetchSealsOf(ctx context.Context, office int) map[place]fetche
 	_, offline := a.source.(*Archive)
 	var last fetchedSeal
 	for _, referendum := range a.referendaOf(office) {
-		if offline || !errors.Is(last.err, public.ErrUnreachable) {
+		if offline || !errors.Is(last.err, api.ErrUnreachable) {
 			last.seal, last.err = a.readSeal(ctx, place{office, referendum})
 		}
 		seals[place{office, referendum}] = last
@@ -73,7 +74,7 @@ func (a *auditor) fetchSealsOf(ctx context.Context, office int) map[place]fetche
 }
 
 func (a *auditor) readSeal(ctx context.Context, at place) (*record.SignedSeal, error) {
-	return read(ctx, a, at.office, func(r public.Reader) (*record.SignedSeal, error) { return r.Seal(at.referendum) })
+	return read(ctx, a, at.office, func(r api.Reader) (*record.SignedSeal, error) { return r.Seal(at.referendum) })
 }
 
 // entriesOf returns the number of log entries that an office's seals claim.
@@ -151,7 +152,7 @@ func (a *auditor) checkParent(ctx context.Context, office int) {
 // checkSlots adds up the children's signed seals again. The manifest, not the
 // parent, says who the children are, so each counts exactly once.
 func (a *auditor) checkSlots(ctx context.Context, seal *record.SignedSeal) error {
-	fillings, err := read(ctx, a, seal.Office, func(r public.Reader) ([]record.Filling, error) { return r.SealedFillings(seal.Seal) })
+	fillings, err := read(ctx, a, seal.Office, func(r api.Reader) ([]record.Filling, error) { return r.SealedFillings(seal.Seal) })
 	if err != nil || a.shallow {
 		return err
 	}
@@ -174,7 +175,7 @@ func (a *auditor) checkSlots(ctx context.Context, seal *record.SignedSeal) error
 // checkConflicts judges the seals that came to full slots. They change no
 // total, but two seals from one office prove that a majority of it lied.
 func (a *auditor) checkConflicts(ctx context.Context, seal *record.SignedSeal) error {
-	conflicts, err := read(ctx, a, seal.Office, func(r public.Reader) ([]*record.SignedSeal, error) { return r.Conflicts(seal.Referendum) })
+	conflicts, err := read(ctx, a, seal.Office, func(r api.Reader) ([]*record.SignedSeal, error) { return r.Conflicts(seal.Referendum) })
 	if err != nil || a.shallow {
 		return err
 	}
@@ -200,7 +201,7 @@ func (a *auditor) checkConflicts(ctx context.Context, seal *record.SignedSeal) e
 // lateSeal returns the seal that an office recorded as failed shows itself, or
 // else the one that its parent kept.
 func (a *auditor) lateSeal(ctx context.Context, kept *record.SignedSeal) *record.SignedSeal {
-	own, err := a.readSeal(public.WithoutPatience(ctx), place{kept.Office, kept.Referendum})
+	own, err := a.readSeal(remote.WithoutPatience(ctx), place{kept.Office, kept.Referendum})
 	if err != nil {
 		return kept
 	}

@@ -13,10 +13,10 @@ import (
 	"strings"
 	"testing"
 
+	"referendum/api"
 	"referendum/audit"
 	"referendum/federation"
 	"referendum/internal/base/must"
-	"referendum/internal/server/public"
 	"referendum/sig"
 )
 
@@ -47,12 +47,12 @@ func (f files) Manifest() *federation.Manifest {
 	return testFederation().Manifest
 }
 
-func (f files) Read(_ context.Context, office int, read func(public.Reader) error) error {
-	return read(public.Reader{Manifest: f.Manifest(), Office: office, Memo: memo, Get: func(name string, _ int) ([]byte, error) {
+func (f files) Read(_ context.Context, office int, read func(api.Reader) error) error {
+	return read(api.Reader{Manifest: f.Manifest(), Office: office, Memo: memo, Get: func(name string, _ int) ([]byte, error) {
 		if body, found := f[path.Join("offices", f.Manifest().Offices[office].ID, name)]; found {
 			return body, nil
 		}
-		return nil, public.ErrUnreachable
+		return nil, api.ErrUnreachable
 	}})
 }
 

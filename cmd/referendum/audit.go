@@ -11,10 +11,10 @@ import (
 	"sync"
 	"time"
 
+	"referendum/api/remote"
 	"referendum/audit"
 	"referendum/federation"
 	"referendum/internal/officials/setup"
-	"referendum/internal/server/public"
 	"referendum/record"
 )
 
@@ -86,9 +86,9 @@ func (c *auditCmd) source() (audit.Source, error) {
 
 // client warns once of each replica that serves bad data, because the audit
 // passes if another replica has it right.
-func (s *auditScope) client(m *federation.Manifest) *public.Client {
+func (s *auditScope) client(m *federation.Manifest) *remote.Client {
 	var warned sync.Map
-	return public.NewClient(m, public.ClientConfig{Patience: s.Patience, Rejected: func(id federation.ReplicaID, err error) {
+	return remote.NewClient(m, remote.ClientConfig{Patience: s.Patience, Rejected: func(id federation.ReplicaID, err error) {
 		if _, again := warned.LoadOrStore(id, true); !again {
 			fmt.Fprintf(os.Stderr, "warning: replica %s serves bad data: %v\n", m.ReplicaName(id), err)
 		}

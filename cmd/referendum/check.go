@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"slices"
 
+	"referendum/api/remote"
 	"referendum/internal/officials/preflight"
 	"referendum/internal/officials/setup"
-	"referendum/internal/server/public"
 )
 
 type checkCmd struct {
@@ -30,7 +30,7 @@ func (c *checkCmd) Run(ctx context.Context) error {
 			offices = append(offices, office)
 		}
 	}
-	client := public.NewClient(m, public.ClientConfig{})
+	client := remote.NewClient(m, remote.ClientConfig{})
 	defer client.Close()
 	problems, err := preflight.Run(ctx, m, offices, client.Status)
 	if err != nil {

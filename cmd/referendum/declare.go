@@ -6,9 +6,10 @@ import (
 	"fmt"
 	"time"
 
+	"referendum/api"
+	"referendum/api/remote"
 	"referendum/federation"
 	"referendum/internal/officials/setup"
-	"referendum/internal/server/public"
 	"referendum/record"
 )
 
@@ -63,13 +64,13 @@ func (c *declareFailedCmd) sign(m *federation.Manifest) (*record.Declaration, er
 func (c *declareFailedCmd) submit(ctx context.Context, m *federation.Manifest, d *record.Declaration) error {
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
-	client := public.NewClient(m, public.ClientConfig{Patience: c.Timeout / 2})
+	client := remote.NewClient(m, remote.ClientConfig{Patience: c.Timeout / 2})
 	defer client.Close()
 	office := &m.Offices[d.Office]
 	parent := m.Offices[office.Parent].ID
 	filling, err := setup.SubmitDeclaration(ctx, m, client, d)
 	switch {
-	case errors.Is(err, public.ErrRefused):
+	case errors.Is(err, api.ErrRefused):
 		return fmt.Errorf("%s did not record the declaration: %w", parent, err)
 	case err != nil:
 		return fmt.Errorf("it is not known whether %s has recorded the declaration, and it is safe to run this again: %w", parent, err)

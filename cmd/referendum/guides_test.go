@@ -13,10 +13,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"referendum/api/remote"
 	"referendum/federation"
 	"referendum/internal/lab/cores"
 	"referendum/internal/officials/setup"
-	"referendum/internal/server/public"
 	"referendum/sig"
 	"referendum/voter"
 	"referendum/voter/native"
@@ -201,7 +201,7 @@ func (v *vote) loseMachines() {
 	v.stop("isle/", syscall.SIGKILL)
 	v.stop("north/replica-0", syscall.SIGKILL)
 	v.follow(v.officials, "Replace a dead replica")
-	client := public.NewClient(v.manifest, public.ClientConfig{})
+	client := remote.NewClient(v.manifest, remote.ClientConfig{})
 	defer client.Close()
 	north, _ := v.manifest.OfficeIndex("NORTH")
 	v.await("the replacement", func() bool {

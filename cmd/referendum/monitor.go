@@ -10,9 +10,9 @@ import (
 
 	"golang.org/x/term"
 
+	"referendum/api/remote"
 	"referendum/internal/officials/monitor"
 	"referendum/internal/officials/setup"
-	"referendum/internal/server/public"
 	"referendum/internal/web"
 )
 
@@ -44,7 +44,7 @@ func (c *monitorCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	client := public.NewClient(m, public.ClientConfig{})
+	client := remote.NewClient(m, remote.ClientConfig{})
 	defer client.Close()
 	switch {
 	case c.Listen != "":

@@ -8,9 +8,9 @@ import (
 	"net/http"
 	"os"
 
+	"referendum/api/remote"
 	"referendum/federation"
 	"referendum/internal/officials/setup"
-	"referendum/internal/server/public"
 	"referendum/internal/web"
 	"referendum/internal/web/results"
 )
@@ -35,7 +35,7 @@ func (c *resultsCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	client := public.NewClient(m, public.ClientConfig{})
+	client := remote.NewClient(m, remote.ClientConfig{})
 	defer client.Close()
 	if c.Listen != "" {
 		return servePages(ctx, c.Listen, web.Results(client))

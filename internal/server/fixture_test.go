@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"referendum/api"
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
@@ -55,7 +56,7 @@ type parrot struct {
 	public.Source
 	host   host.Host
 	events chan string
-	status public.Status
+	status api.Status
 	err    error
 }
 
@@ -96,7 +97,7 @@ func (p *parrot) Peer(_ federation.ReplicaID, _ host.Kind, body []byte) {
 }
 func (p *parrot) LinkDown(federation.ReplicaID) { p.note("link down") }
 func (p *parrot) Disconnected(host.Conn)        { p.note("disconnected") }
-func (p *parrot) Status() public.Status         { return p.status }
+func (p *parrot) Status() api.Status            { return p.status }
 func (p *parrot) OnSeal(func())                 {}
 func (p *parrot) Flush()                        {}
 func (p *parrot) Err() error                    { return p.err }
@@ -157,7 +158,7 @@ func (c *cluster) start(replica, connections int) *running {
 	opened := make(chan *parrot, 1)
 	go func() {
 		r.ended <- run(ctx, options, func(h host.Host, _ *setup.Directory) (node, error) {
-			p := &parrot{host: h, events: make(chan string, 64), status: public.Status{Ready: true}}
+			p := &parrot{host: h, events: make(chan string, 64), status: api.Status{Ready: true}}
 			opened <- p
 			return p, nil
 		})

@@ -10,7 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	dto "github.com/prometheus/client_model/go"
 
-	"referendum/internal/server/public"
+	"referendum/api"
 	"referendum/protocol"
 )
 
@@ -70,7 +70,7 @@ func oneIf(b bool) float64 {
 	return 0
 }
 
-func (s sink) status(st public.Status, self int) {
+func (s sink) status(st api.Status, self int) {
 	s.put(gauge, "ready", "Whether the replica has caught up with its peers.", oneIf(st.Ready), nil)
 	s.put(gauge, "has_leader", "Whether the replica knows its office's leader.", oneIf(st.Ready && st.Leader >= 0), nil)
 	s.put(gauge, "leading", "Whether the replica is the leader.", oneIf(st.Ready && st.Leader == self), nil)
@@ -87,7 +87,7 @@ func (s sink) status(st public.Status, self int) {
 	for _, r := range st.Referenda {
 		labels := prometheus.Labels{"referendum": r.ID}
 		s.put(counter, "tokens_issued_total", "Tokens issued.", float64(r.TokensIssued), labels)
-		s.put(gauge, "sealed", "Whether the office has sealed.", oneIf(r.Phase == public.Sealed), labels)
+		s.put(gauge, "sealed", "Whether the office has sealed.", oneIf(r.Phase == api.Sealed), labels)
 		s.put(gauge, "empty_slots", "Children that a total waits for.", float64(len(r.WaitsFor)), labels)
 	}
 }

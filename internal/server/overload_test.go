@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
+	"referendum/api/remote"
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
-	"referendum/internal/server/public"
 	"referendum/protocol"
 	"referendum/sig"
 	"referendum/voter"
@@ -42,7 +42,7 @@ func TestAnOverloadedOfficeTurnsVotersAwayAndThenServesThem(t *testing.T) {
 			c.spawn(federation.ReplicaID{Replica: replica}, orders{Connections: 2 * perReplica}),
 			c.spawn(federation.ReplicaID{Office: 1, Replica: replica}, orders{}))
 	}
-	client := public.NewClient(c.Manifest, public.ClientConfig{})
+	client := remote.NewClient(c.Manifest, remote.ClientConfig{})
 	tokens := func() uint64 {
 		status, err := client.Status(t.Context(), federation.ReplicaID{})
 		if err != nil || !status.Ready {

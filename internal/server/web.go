@@ -13,8 +13,8 @@ import (
 	"sync"
 	"time"
 
+	"referendum/api"
 	"referendum/internal/server/ohttp"
-	"referendum/internal/server/public"
 	"referendum/internal/server/transport"
 )
 
@@ -36,17 +36,17 @@ type web struct {
 	once   sync.Once
 }
 
-func (s *server) routes(api http.Handler) http.Handler {
+func (s *server) routes(publicAPI http.Handler) http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle(public.Prefix, api)
+	mux.Handle(api.Prefix, publicAPI)
 	mux.HandleFunc("POST "+ohttp.RelayPath+"{office}", s.relayQuery)
 	mux.HandleFunc("OPTIONS "+ohttp.RelayPath+"{office}", allowQueries)
 	mux.HandleFunc("GET /healthz", s.health)
 	mux.Handle("GET /metrics", &metrics{server: s})
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		// The API has a mux of its own, and matching a path twice would add up to 5% to a request.
-		if path := r.URL.Path; strings.HasPrefix(path, public.Prefix) && !strings.HasPrefix(path, ohttp.RelayPath) {
-			api.ServeHTTP(w, r)
+		if path := r.URL.Path; strings.HasPrefix(path, api.Prefix) && !strings.HasPrefix(path, ohttp.RelayPath) {
+			publicAPI.ServeHTTP(w, r)
 		} else {
 			mux.ServeHTTP(w, r)
 		}
@@ -136,7 +136,7 @@ func (s *server) health(w http.ResponseWriter, _ *http.Request) {
 	}
 }
 
-func (s *server) status() (status public.Status, running bool) {
+func (s *server) status() (status api.Status, running bool) {
 	running = s.turns.take(func(n node) { status = n.Status() })
 	return status, running
 }

@@ -5,7 +5,7 @@ import (
 	"net/http"
 	"strings"
 
-	"referendum/internal/server/public"
+	"referendum/api/remote"
 	"referendum/internal/web/results"
 )
 
@@ -19,7 +19,7 @@ type resultsSite struct {
 
 // Results returns the results pages of the client's federation. docs/results.md
 // lists their paths.
-func Results(client *public.Client) http.Handler {
+func Results(client *remote.Client) http.Handler {
 	s := resultsSite{newSite(client.Manifest()), results.NewReader(client)}
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /{$}", s.index)

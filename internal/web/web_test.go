@@ -15,9 +15,9 @@ import (
 
 	"golang.org/x/net/html"
 
+	"referendum/api/remote"
 	"referendum/federation/federationtest"
 	"referendum/internal/officials/monitor"
-	"referendum/internal/server/public"
 	"referendum/internal/server/public/publictest"
 	"referendum/internal/web"
 	"referendum/record"
@@ -202,7 +202,7 @@ func BenchmarkPages(b *testing.B) {
 			})
 		}
 		first := func(path string) {
-			client := public.NewClient(n.Manifest, public.ClientConfig{Dial: n.Dial})
+			client := remote.NewClient(n.Manifest, remote.ClientConfig{Dial: n.Dial})
 			defer client.Close()
 			get(web.Results(client), path)
 		}

@@ -9,8 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"referendum/api"
 	"referendum/federation"
-	"referendum/internal/server/public"
 )
 
 type failoverCmd struct {
@@ -50,7 +50,7 @@ func (c *failoverCmd) Run(ctx context.Context, out io.Writer) error {
 	return c.stall(ctx, o, out)
 }
 
-func (o *office) status(ctx context.Context, replica int) (public.Status, error) {
+func (o *office) status(ctx context.Context, replica int) (api.Status, error) {
 	return o.client.Status(ctx, federation.ReplicaID{Office: municipal, Replica: replica})
 }
 

@@ -9,12 +9,13 @@ import (
 	"path/filepath"
 	"time"
 
+	"referendum/api"
+	"referendum/api/remote"
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/lab/rehearsal/plan"
 	"referendum/internal/lab/rehearsal/proc"
 	"referendum/internal/officials/setup"
-	"referendum/internal/server/public"
 	"referendum/record"
 )
 
@@ -44,7 +45,7 @@ type office struct {
 	ahead    time.Duration // of the replicas' clocks
 
 	relay  *relay
-	client *public.Client
+	client *remote.Client
 	joined int // voters taken from the roll so far
 	jobs   int // measured so far
 }
@@ -104,7 +105,7 @@ func (o *office) freeze(s shape, voters int) error {
 		})
 	}
 	o.Federation = federationtest.New(spec)
-	o.client = public.NewClient(o.Manifest, public.ClientConfig{Patience: patience})
+	o.client = remote.NewClient(o.Manifest, remote.ClientConfig{Patience: patience})
 	if o.relay, err = startRelay(o.Federation, listeners[replicas:]); err != nil {
 		return err
 	}
@@ -164,7 +165,7 @@ func (o *office) kill(which ...int) {
 // toward the next measurement.
 func (o *office) settle(ctx context.Context) error {
 	return poll(ctx, func() error {
-		var first public.Status
+		var first api.Status
 		for i := range replicas {
 			status, err := o.client.Status(ctx, federation.ReplicaID{Office: municipal, Replica: i})
 			if i == 0 {

@@ -12,7 +12,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"referendum/internal/server/public"
+	"referendum/api"
+	"referendum/api/remote"
 	"referendum/record"
 )
 
@@ -41,14 +42,14 @@ func (c *proofsCmd) Run(ctx context.Context, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	queries := make([][]public.Query, len(seals))
+	queries := make([][]api.Query, len(seals))
 	for _, b := range l {
 		for _, cast := range b.casts {
-			queries[cast.Referendum] = append(queries[cast.Referendum], public.Query{Run: cast.Run, Token: cast.Token})
+			queries[cast.Referendum] = append(queries[cast.Referendum], api.Query{Run: cast.Run, Token: cast.Token})
 		}
 	}
 	fmt.Fprintf(out, "%d logs of %d entries\n", len(seals), seals[0].Size)
-	reader := public.NewClient(o.Manifest, public.ClientConfig{})
+	reader := remote.NewClient(o.Manifest, remote.ClientConfig{})
 	defer reader.Close()
 	// The first measurement pays for the auditors' handshakes, so it is made again.
 	for i, size := range slices.Concat(c.Sizes[:min(len(c.Sizes), 1)], c.Sizes) {
@@ -73,9 +74,9 @@ func (c *proofsCmd) Run(ctx context.Context, out io.Writer) error {
 type flood struct {
 	*office
 	seals   []*record.SignedSeal
-	queries [][]public.Query // by referendum
+	queries [][]api.Query // by referendum
 	size    int
-	reader  *public.Client // of the total, with connections of its own
+	reader  *remote.Client // of the total, with connections of its own
 
 	proofs atomic.Int64
 	totals []time.Duration
@@ -102,7 +103,7 @@ func (f *flood) run(ctx context.Context, auditors int, duration time.Duration) e
 
 func (f *flood) prove(ctx context.Context) error {
 	referendum := rand.IntN(len(f.seals))
-	asked := make([]public.Query, f.size)
+	asked := make([]api.Query, f.size)
 	for i := range asked {
 		asked[i] = f.queries[referendum][rand.IntN(len(f.queries[referendum]))]
 	}

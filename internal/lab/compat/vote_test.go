@@ -15,11 +15,12 @@ import (
 	"testing"
 	"time"
 
+	"referendum/api"
+	"referendum/api/remote"
 	"referendum/federation"
 	"referendum/internal/base/must"
 	"referendum/internal/officials/setup"
 	"referendum/internal/server"
-	"referendum/internal/server/public"
 	"referendum/record"
 	"referendum/sig"
 	"referendum/voter"
@@ -60,7 +61,7 @@ type vote struct {
 
 	listeners map[string]net.Listener // by the manifest's address
 	ahead     atomic.Int64            // how far the replicas' clocks are from this machine's
-	client    *public.Client
+	client    *remote.Client
 	stop      func()
 }
 
@@ -109,7 +110,7 @@ func (v *vote) start(at time.Time) {
 			}
 		})
 	}
-	v.client = public.NewClient(v.m, public.ClientConfig{Dial: v.dial, Patience: time.Minute})
+	v.client = remote.NewClient(v.m, remote.ClientConfig{Dial: v.dial, Patience: time.Minute})
 	v.stop = func() {
 		v.client.Close()
 		cancel()
@@ -161,7 +162,7 @@ func (v *vote) closeAndSeal(referendum int) *record.SignedSeal {
 	d := v.signIsleFailed(referendum, "", "chair", "clerk")
 	for {
 		// The parent refuses until it has seen its own clocks pass the close.
-		if filling, err := setup.SubmitDeclaration(v.ctx, v.m, v.client, d); !errors.Is(err, public.ErrRefused) {
+		if filling, err := setup.SubmitDeclaration(v.ctx, v.m, v.client, d); !errors.Is(err, api.ErrRefused) {
 			must.Get(filling, err)
 			return must.Get(v.client.WaitSeal(v.ctx, v.m.Top, referendum))
 		}

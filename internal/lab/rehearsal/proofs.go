@@ -9,10 +9,10 @@ import (
 	"slices"
 	"sync"
 
+	"referendum/api"
 	"referendum/internal/lab/rehearsal/check"
 	"referendum/internal/lab/rehearsal/figures"
 	"referendum/internal/lab/rehearsal/report"
-	"referendum/internal/server/public"
 	"referendum/record"
 )
 
@@ -98,7 +98,7 @@ func (r *run) sample(total *record.SignedSeal, wanted int) (requests []request) 
 		}
 	}
 	for office, ballots := range byOffice {
-		for some := range slices.Chunk(ballots, public.MaxQueries) {
+		for some := range slices.Chunk(ballots, api.MaxQueries) {
 			requests = append(requests, request{office: office, ballots: some})
 		}
 	}
@@ -131,9 +131,9 @@ func (r *run) prove(ctx context.Context, q request, chain func() (*record.Signed
 	if err != nil {
 		return err
 	}
-	queries := make([]public.Query, len(q.ballots))
+	queries := make([]api.Query, len(q.ballots))
 	for i, ballot := range q.ballots {
-		queries[i] = public.Query{Run: ballot.Run, Token: ballot.Token}
+		queries[i] = api.Query{Run: ballot.Run, Token: ballot.Token}
 	}
 	proofs, err := insist(ctx, r, func() ([]*record.Inclusion, error) { return r.client.Proofs(ctx, seal, queries) })
 	if err != nil {
@@ -159,7 +159,7 @@ func (r *run) prove(ctx context.Context, q request, chain func() (*record.Signed
 func insist[T any](ctx context.Context, r *run, call func() (T, error)) (T, error) {
 	for {
 		value, err := call()
-		if err == nil || !public.Absent(err) || !r.Clock.Await(ctx.Done(), r.Clock.Now()+retryPause) {
+		if err == nil || !api.Absent(err) || !r.Clock.Await(ctx.Done(), r.Clock.Now()+retryPause) {
 			return value, err
 		}
 	}

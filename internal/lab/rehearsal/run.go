@@ -8,13 +8,13 @@ import (
 	"os"
 	"sync"
 
+	"referendum/api/remote"
 	"referendum/internal/lab/rehearsal/check"
 	"referendum/internal/lab/rehearsal/crowd"
 	"referendum/internal/lab/rehearsal/figures"
 	"referendum/internal/lab/rehearsal/history"
 	"referendum/internal/lab/rehearsal/report"
 	"referendum/internal/lab/rehearsal/stage"
-	"referendum/internal/server/public"
 	"referendum/record"
 	"referendum/sig"
 )
@@ -36,7 +36,7 @@ const (
 type run struct {
 	*stage.Stage
 	options Options
-	client  *public.Client
+	client  *remote.Client
 	history *history.Writer
 	voters  []*crowd.Process
 	// auditors has a place for each request for proofs that may be under way.
@@ -97,7 +97,7 @@ func (r *run) play(interrupted context.Context) (*report.Partial, error) {
 	defer file.Close()
 	r.history = history.NewWriter(file)
 	r.history.Write(history.Record{Start: r.startRecord()})
-	r.client = public.NewClient(r.Manifest, public.ClientConfig{Memo: sig.NewMemo(1 << 12)})
+	r.client = remote.NewClient(r.Manifest, remote.ClientConfig{Memo: sig.NewMemo(1 << 12)})
 	defer r.client.Close()
 	r.shareAuditors()
 

@@ -9,10 +9,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"referendum/api"
 	"referendum/federation"
 	"referendum/internal/lab/rehearsal/history"
 	"referendum/internal/lab/rehearsal/report"
-	"referendum/internal/server/public"
 	"referendum/record"
 )
 
@@ -107,13 +107,13 @@ func (r *run) lookAgain(ctx context.Context) {
 		asking.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, patience)
 			defer cancel()
-			return r.client.Read(ctx, office, func(replica public.Reader) error {
+			return r.client.Read(ctx, office, func(replica api.Reader) error {
 				for _, referendum := range r.Manifest.Offices[office].Referenda {
 					if seal, err := replica.Seal(referendum); err == nil {
 						r.sighted(seal)
 					}
 				}
-				return public.ErrNotFound // which moves on to the next replica
+				return api.ErrNotFound // which moves on to the next replica
 			})
 		})
 	}

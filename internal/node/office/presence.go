@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
+	"referendum/api"
 	"referendum/federation"
 	"referendum/internal/node/host"
 	"referendum/internal/node/municipal/coordinator"
-	"referendum/internal/server/public"
 )
 
 // The bodies of host.KindPresence.
@@ -110,13 +110,13 @@ func (p *presence) Probe(relay int) coordinator.Health {
 }
 
 // reach returns what the pings so far have shown, and sends new ones.
-func (p *presence) reach() (peers, relays public.Reach) {
+func (p *presence) reach() (peers, relays api.Reach) {
 	p.ask()
 	return count(p.contacts[:p.peers]), count(p.contacts[p.peers:])
 }
 
-func count(contacts []contact) public.Reach {
-	reach := public.Reach{Total: len(contacts)}
+func count(contacts []contact) api.Reach {
+	reach := api.Reach{Total: len(contacts)}
 	for _, c := range contacts {
 		if c.reachable {
 			reach.Reachable++

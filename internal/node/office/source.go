@@ -3,21 +3,21 @@ package office
 import (
 	"errors"
 
+	"referendum/api"
 	"referendum/federation"
 	"referendum/internal/node/municipal/ballotbox"
-	"referendum/internal/server/public"
 	"referendum/record"
 	"referendum/shuffle"
 	"referendum/sig"
 )
 
-// Seals and checkpoints come from the embedded publisher.
-var _ public.Source = (*Node)(nil)
+// A Node is the Source of package public. Seals and checkpoints come from the
+// embedded publisher.
 
 // Status implements public.Source.
-func (n *Node) Status() public.Status {
+func (n *Node) Status() api.Status {
 	r := n.replica.Status()
-	status := public.Status{Ready: r.Ready && !r.Aside, Waiting: r.Waiting, Leader: r.Leader, Term: r.Term, Applied: r.Applied, Clock: n.host.Wall()}
+	status := api.Status{Ready: r.Ready && !r.Aside, Waiting: r.Waiting, Leader: r.Leader, Term: r.Term, Applied: r.Applied, Clock: n.host.Wall()}
 	status.Peers, status.Relays = n.presence.reach()
 	if m := n.municipal; m != nil {
 		status.Runs.Issued, status.Runs.Void = m.box.Runs()
@@ -31,9 +31,9 @@ func (n *Node) Status() public.Status {
 	return status
 }
 
-func (n *Node) referendumStatus(lane, referendum int) public.ReferendumStatus {
+func (n *Node) referendumStatus(lane, referendum int) api.ReferendumStatus {
 	r, now := &n.manifest.Referenda[referendum], n.host.Wall()
-	status, closed := public.ReferendumStatus{ID: r.ID}, !now.Before(r.Closes)
+	status, closed := api.ReferendumStatus{ID: r.ID}, !now.Before(r.Closes)
 	if n.municipal != nil {
 		status.TokensIssued, closed = n.municipal.box.Tokens(lane), n.municipal.box.Closed().Has(lane)
 	} else {
@@ -41,13 +41,13 @@ func (n *Node) referendumStatus(lane, referendum int) public.ReferendumStatus {
 	}
 	switch _, err := n.Seal(referendum); {
 	case err == nil:
-		status.Phase = public.Sealed
+		status.Phase = api.Sealed
 	case closed:
-		status.Phase = public.Closed
+		status.Phase = api.Closed
 	case now.Before(r.Opens):
-		status.Phase = public.Pending
+		status.Phase = api.Pending
 	default:
-		status.Phase = public.Open
+		status.Phase = api.Open
 	}
 	return status
 }
@@ -61,7 +61,7 @@ func (n *Node) Log(referendum int) (*record.SealedLog, error) {
 // sealed returns a log only once a majority has signed its seal.
 func (n *Node) sealed(referendum int) (*record.SealedLog, federation.Statement, error) {
 	if n.municipal == nil || !n.office().Holds(referendum) {
-		return nil, federation.Statement{}, public.ErrNotFound
+		return nil, federation.Statement{}, api.ErrNotFound
 	}
 	seal, err := n.Seal(referendum)
 	if err != nil {
@@ -74,34 +74,34 @@ func (n *Node) sealed(referendum int) (*record.SealedLog, federation.Statement, 
 func (n *Node) ballotBox() (*ballotbox.Box, error) {
 	switch {
 	case n.municipal == nil:
-		return nil, public.ErrNotFound
+		return nil, api.ErrNotFound
 	case !n.municipal.ready:
-		return nil, public.ErrNotReady
+		return nil, api.ErrNotReady
 	}
 	return n.municipal.box, nil
 }
 
 // Transcript implements public.Source.
-func (n *Node) Transcript(run shuffle.RunID) (public.Read, error) {
+func (n *Node) Transcript(run shuffle.RunID) (func() ([]byte, error), error) {
 	return n.claimed(run, record.Issued, proofOf)
 }
 
 // Blame implements public.Source.
-func (n *Node) Blame(run shuffle.RunID) (public.Read, error) {
+func (n *Node) Blame(run shuffle.RunID) (func() ([]byte, error), error) {
 	return n.claimed(run, record.Verdict, proofOf)
 }
 
 func proofOf(c ballotbox.Claim) []byte { return c.Proof }
 
 // claimed finds a part of the entry of a run's outcome, which stays on disk until it is read.
-func (n *Node) claimed(run shuffle.RunID, kind record.Kind, part func(ballotbox.Claim) []byte) (public.Read, error) {
+func (n *Node) claimed(run shuffle.RunID, kind record.Kind, part func(ballotbox.Claim) []byte) (func() ([]byte, error), error) {
 	box, err := n.ballotBox()
 	if err != nil {
 		return nil, err
 	}
 	index, found := box.Entry(run, kind)
 	if !found {
-		return nil, public.ErrNotFound
+		return nil, api.ErrNotFound
 	}
 	read := n.replica.Entry(index)
 	return func() ([]byte, error) {
@@ -122,7 +122,7 @@ func (n *Node) Voted(credential sig.PublicKey) ([]int, error) {
 	}
 	voter, onRoll := n.municipal.roll.Index(credential)
 	if !onRoll {
-		return nil, public.ErrNotFound
+		return nil, api.ErrNotFound
 	}
 	return n.office().ReferendaOf(federation.Lanes(box.Spent(voter))), nil
 }
@@ -139,7 +139,7 @@ func (n *Node) Verdicts() ([]record.Outcome, error) {
 // Fillings implements public.Source.
 func (n *Node) Fillings(referendum int) ([]record.Filling, error) {
 	if n.parent == nil {
-		return nil, public.ErrNotFound
+		return nil, api.ErrNotFound
 	}
 	return n.parent.Fillings(referendum)
 }
@@ -147,7 +147,7 @@ func (n *Node) Fillings(referendum int) ([]record.Filling, error) {
 // Conflicts implements public.Source.
 func (n *Node) Conflicts(referendum int) ([]federation.Statement, error) {
 	if n.parent == nil {
-		return nil, public.ErrNotFound
+		return nil, api.ErrNotFound
 	}
 	return n.parent.Conflicts(referendum)
 }

@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
+	"referendum/api"
 	"referendum/federation"
 	"referendum/internal/node/host"
 	"referendum/internal/node/replica"
-	"referendum/internal/server/public"
 	"referendum/record"
 )
 
@@ -68,7 +68,7 @@ func (p *Parent) Declare(text []byte) error {
 	case err != nil:
 		return err
 	case !p.status.Ready:
-		return public.ErrNotReady
+		return api.ErrNotReady
 	case s.filling.Seal != nil:
 		return fmt.Errorf("%s: %w", p.m.Offices[d.Office].ID, errAlreadySealed)
 	case s.filling.Declaration != nil:
@@ -77,7 +77,7 @@ func (p *Parent) Declare(text []byte) error {
 		return fmt.Errorf("%s is open until %s, and no office is recorded as failed before then",
 			referendum.ID, referendum.Closes.Format(time.RFC3339))
 	case p.hold(s, f) == nil:
-		return public.ErrBusy
+		return api.ErrBusy
 	}
 	return nil
 }

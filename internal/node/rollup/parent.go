@@ -4,10 +4,10 @@ import (
 	"bytes"
 	"time"
 
+	"referendum/api"
 	"referendum/federation"
 	"referendum/internal/node/host"
 	"referendum/internal/node/replica"
-	"referendum/internal/server/public"
 	"referendum/record"
 	"referendum/sig"
 )
@@ -129,7 +129,7 @@ func (p *Parent) WaitsFor(referendum int) []string {
 // Fillings implements public.Source.
 func (p *Parent) Fillings(referendum int) ([]record.Filling, error) {
 	if !p.status.Ready {
-		return nil, public.ErrNotReady
+		return nil, api.ErrNotReady
 	}
 	return p.sheets[referendum].fillings(), nil
 }
@@ -137,7 +137,7 @@ func (p *Parent) Fillings(referendum int) ([]record.Filling, error) {
 // Conflicts implements public.Source.
 func (p *Parent) Conflicts(referendum int) ([]federation.Statement, error) {
 	if !p.status.Ready {
-		return nil, public.ErrNotReady
+		return nil, api.ErrNotReady
 	}
 	var statements []federation.Statement
 	for _, s := range p.sheets[referendum].slots {

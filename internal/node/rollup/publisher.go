@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
+	"referendum/api"
 	"referendum/federation"
 	"referendum/internal/node/cosign"
 	"referendum/internal/node/host"
-	"referendum/internal/server/public"
 	"referendum/record"
 )
 
@@ -99,7 +99,7 @@ func (p *Publisher) Seal(referendum int) (federation.Statement, error) {
 // Checkpoint implements public.Source.
 func (p *Publisher) Checkpoint(referendum int) ([]byte, error) {
 	if !p.office().Municipal() {
-		return nil, public.ErrNotFound
+		return nil, api.ErrNotFound
 	}
 	pub, err := p.complete(referendum)
 	if err != nil {
@@ -114,9 +114,9 @@ func (p *Publisher) complete(referendum int) (*publication, error) {
 	pub := p.published[referendum]
 	switch {
 	case !p.ready:
-		return nil, public.ErrNotReady
+		return nil, api.ErrNotReady
 	case pub == nil || pub.signed == nil || p.office().Municipal() && pub.checkpoint == nil:
-		return nil, public.ErrNotSealed
+		return nil, api.ErrNotSealed
 	}
 	return pub, nil
 }

@@ -8,11 +8,11 @@ import (
 	"testing"
 	"time"
 
+	"referendum/api"
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/lab/simulation/world"
 	"referendum/internal/node/replica"
-	"referendum/internal/server/public"
 	"referendum/record"
 	"referendum/record/recordtest"
 )
@@ -41,7 +41,7 @@ func TestTheTotalWaitsForNoTimer(t *testing.T) {
 		spec.Replicas = replicas
 		tr := newTree(t, 1, federationtest.New(spec))
 		tr.Run(closesAfter - time.Millisecond)
-		if _, err := tr.node(town, 0).Seal(0); !errors.Is(err, public.ErrNotSealed) {
+		if _, err := tr.node(town, 0).Seal(0); !errors.Is(err, api.ErrNotSealed) {
 			t.Errorf("before the close: %v", err)
 		}
 		wantOffices(t, tr.total(noTimer), 4)

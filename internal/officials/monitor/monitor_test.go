@@ -7,20 +7,20 @@ import (
 	"testing"
 	"time"
 
+	"referendum/api"
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/officials/monitor"
-	"referendum/internal/server/public"
 )
 
 // replicas answer as healthy ones do in a vote that has closed and is sealed,
 // unless the test changes the answer, or silences it by returning false.
 type replicas struct {
 	*federationtest.Federation
-	change func(name string, s *public.Status) (answers bool)
+	change func(name string, s *api.Status) (answers bool)
 }
 
-func newReplicas(change func(string, *public.Status) bool, fanout ...int) replicas {
+func newReplicas(change func(string, *api.Status) bool, fanout ...int) replicas {
 	spec := federationtest.Tree(100, fanout...)
 	closes := time.Now().Add(-time.Minute)
 	spec.Referenda = []federation.DraftReferendum{{ID: "rail", Opens: closes.Add(-time.Hour), Closes: closes}}
@@ -29,13 +29,13 @@ func newReplicas(change func(string, *public.Status) bool, fanout ...int) replic
 
 func (r replicas) Manifest() *federation.Manifest { return r.Federation.Manifest }
 
-func (r replicas) Status(_ context.Context, id federation.ReplicaID) (public.Status, error) {
-	s := public.Status{Ready: true, Clock: time.Now(), Referenda: []public.ReferendumStatus{{ID: "rail", Phase: public.Sealed}}}
+func (r replicas) Status(_ context.Context, id federation.ReplicaID) (api.Status, error) {
+	s := api.Status{Ready: true, Clock: time.Now(), Referenda: []api.ReferendumStatus{{ID: "rail", Phase: api.Sealed}}}
 	if r.Manifest().Offices[id.Office].Municipal() {
-		s.Relays, s.Runs, s.Referenda[0].TokensIssued = public.Reach{Reachable: 3, Total: 3}, public.RunStatus{Issued: 2, Void: 1}, 60
+		s.Relays, s.Runs, s.Referenda[0].TokensIssued = api.Reach{Reachable: 3, Total: 3}, api.RunStatus{Issued: 2, Void: 1}, 60
 	}
 	if !r.change(r.Manifest().ReplicaName(id), &s) {
-		return public.Status{}, public.ErrUnreachable
+		return api.Status{}, api.ErrUnreachable
 	}
 	return s, nil
 }
@@ -49,12 +49,12 @@ func (r replicas) poll(t *testing.T, before *monitor.Snapshot) *monitor.Snapshot
 }
 
 func TestEachFaultIsNamedAndTheWorstComesFirst(t *testing.T) {
-	r := newReplicas(func(name string, s *public.Status) bool {
+	r := newReplicas(func(name string, s *api.Status) bool {
 		switch office, _, _ := strings.Cut(name, "/"); {
 		case name == "O-0/1":
 			s.Clock = s.Clock.Add(time.Hour)
 		case name == "O-1/0":
-			s.Queue = public.QueueStatus{Length: 4, OldestWaitMS: 60_000}
+			s.Queue = api.QueueStatus{Length: 4, OldestWaitMS: 60_000}
 		case name == "O-2/2":
 			s.Relays.Reachable = 0
 		case name == "O-3/1":
@@ -90,10 +90,10 @@ warning O-2: replica 2 reaches no relay`
 
 func TestATotalIsTracedToTheOfficesThatHoldItUp(t *testing.T) {
 	waits := map[string][]string{"TOP": {"O-0", "O-1", "no such office"}, "O-0": {"O-0-0", "O-0-1"}, "O-0-1": nil}
-	v := newReplicas(func(name string, s *public.Status) bool {
+	v := newReplicas(func(name string, s *api.Status) bool {
 		office, _, _ := strings.Cut(name, "/")
 		if children, waiting := waits[office]; waiting {
-			s.Referenda[0].Phase, s.Referenda[0].WaitsFor = public.Closed, children
+			s.Referenda[0].Phase, s.Referenda[0].WaitsFor = api.Closed, children
 		}
 		return office != "O-0-0"
 	}, 3, 2).poll(t, nil).View(0)
@@ -108,7 +108,7 @@ func TestATotalIsTracedToTheOfficesThatHoldItUp(t *testing.T) {
 }
 
 func TestHundredsOfFailuresFitAScreen(t *testing.T) {
-	v := newReplicas(func(name string, _ *public.Status) bool { return strings.Count(name, "-") < 2 }, 12, 25).poll(t, nil).View(0)
+	v := newReplicas(func(name string, _ *api.Status) bool { return strings.Count(name, "-") < 2 }, 12, 25).poll(t, nil).View(0)
 	var text strings.Builder
 	if err := v.WriteText(&text); err != nil || strings.Count(text.String(), "\n") > 40 || !strings.Contains(text.String(), "and 288 more") {
 		t.Errorf("%v\n%s", err, &text)

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"referendum/internal/server/public"
+	"referendum/api"
 )
 
 // longWait is how many times the manifest's patience a voter may wait before
@@ -33,7 +33,7 @@ type Office struct {
 	Problem  string // why it is not Well
 	Sums
 
-	status *public.Status // of its most advanced ready replica, or nil
+	status *api.Status // of its most advanced ready replica, or nil
 }
 
 // Sums add up a part of the federation.
@@ -96,7 +96,7 @@ func (s *Snapshot) judge(office int) Office {
 
 // hear takes the highest of each figure. The replicas share one log, so adding
 // them would count each run three times, and only the leader has a queue.
-func (o *Office) hear(s *public.Status) {
+func (o *Office) hear(s *api.Status) {
 	if o.Ready++; o.status == nil || s.Applied > o.status.Applied {
 		o.status = s
 	}
@@ -112,9 +112,9 @@ func (a *answer) problem() string {
 		return "does not answer"
 	case !a.Ready:
 		return fmt.Sprintf("is not ready: %.200q", a.Waiting)
-	case ahead > public.MaxSkew:
+	case ahead > api.MaxSkew:
 		return fmt.Sprintf("has a clock %v ahead", ahead.Round(time.Second))
-	case behind > public.MaxSkew:
+	case behind > api.MaxSkew:
 		return fmt.Sprintf("has a clock %v behind", behind.Round(time.Second))
 	case a.noRelay && a.noRelayBefore:
 		return "reaches no relay"
@@ -123,7 +123,7 @@ func (a *answer) problem() string {
 }
 
 // referendum returns what the office says of one, or nil if it says nothing.
-func (o *Office) referendum(id string) *public.ReferendumStatus {
+func (o *Office) referendum(id string) *api.ReferendumStatus {
 	if o.status != nil {
 		for i := range o.status.Referenda {
 			if r := &o.status.Referenda[i]; r.ID == id {

@@ -1,7 +1,7 @@
 // Package monitor watches replicas for those who run a vote: their health,
 // queues and runs, the turnout, and whom each total waits for.
 //
-// It reads only public.Status, which is each replica's own unsigned word and
+// It reads only api.Status, which is each replica's own unsigned word and
 // holds no choice. So it cannot show a running count.
 package monitor
 
@@ -11,9 +11,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"referendum/api"
 	"referendum/federation"
 	"referendum/internal/base/pause"
-	"referendum/internal/server/public"
 )
 
 const (
@@ -23,10 +23,10 @@ const (
 	askTimeout = 4 * time.Second
 )
 
-// A Source is what a monitor needs of a public.Client.
+// A Source is what a monitor needs of a remote.Client.
 type Source interface {
 	Manifest() *federation.Manifest
-	Status(context.Context, federation.ReplicaID) (public.Status, error)
+	Status(context.Context, federation.ReplicaID) (api.Status, error)
 }
 
 // A Snapshot is what one round of questions found. It never changes.
@@ -41,7 +41,7 @@ type Snapshot struct {
 }
 
 type answer struct {
-	public.Reading
+	api.Reading
 	// A replica tries its relays when it is asked how it is, and knows by the
 	// next time. So it is cut off from them only if it says so twice.
 	noRelay, noRelayBefore bool
@@ -78,7 +78,7 @@ func Poll(ctx context.Context, source Source, root int, before *Snapshot) (*Snap
 }
 
 func ask(ctx context.Context, source Source, id federation.ReplicaID) answer {
-	r := public.Ask(source.Status).Read(ctx, id, askTimeout)
+	r := api.Ask(source.Status).Read(ctx, id, askTimeout)
 	return answer{Reading: r, noRelay: r.Relays.Total > 0 && r.Relays.Reachable == 0}
 }
 

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"referendum/api"
 	"referendum/federation"
 	"referendum/internal/base/figure"
-	"referendum/internal/server/public"
 )
 
 // maxListed bounds each list of offices in trouble, so that a failure of
@@ -40,7 +40,7 @@ func firstOf[T any](items []T) List[T] {
 type Replica struct {
 	Name, Address string
 	Problem       string
-	Status        *public.Status // nil if it did not answer
+	Status        *api.Status // nil if it did not answer
 	Leads         bool
 }
 
@@ -153,15 +153,15 @@ func (s *Snapshot) progress(referendum, office int) Progress {
 		p.Municipal++
 		if r := o.referendum(q.ID); r == nil {
 			p.Unheard++
-		} else if p.Tokens += min(r.TokensIssued, m.Offices[o.Index].Electorate); r.Phase == public.Sealed {
+		} else if p.Tokens += min(r.TokensIssued, m.Offices[o.Index].Electorate); r.Phase == api.Sealed {
 			p.Sealed++
 		}
 	}
 	r := p.Office.referendum(q.ID)
-	if r != nil && slices.Contains([]public.Phase{public.Pending, public.Open, public.Closed, public.Sealed}, r.Phase) {
+	if r != nil && slices.Contains([]api.Phase{api.Pending, api.Open, api.Closed, api.Sealed}, r.Phase) {
 		p.Phase = string(r.Phase)
 	}
-	if s.At.After(q.Closes) && p.Phase != string(public.Sealed) {
+	if s.At.After(q.Closes) && p.Phase != string(api.Sealed) {
 		p.Waits = firstOf(s.holdups(q.ID, office))
 	}
 	return p
@@ -172,7 +172,7 @@ func (s *Snapshot) holdups(referendum string, office int) (found []Holdup) {
 	o := &s.offices[office]
 	r := o.referendum(referendum)
 	switch {
-	case r != nil && r.Phase == public.Sealed:
+	case r != nil && r.Phase == api.Sealed:
 		return []Holdup{{o, "has sealed, but its parent does not have the seal"}}
 	case o.Health == Down || r == nil:
 		return []Holdup{{o, "is down"}}

@@ -11,9 +11,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"referendum/api"
 	"referendum/federation"
 	"referendum/internal/base/pause"
-	"referendum/internal/server/public"
 )
 
 const (
@@ -28,7 +28,7 @@ type Topic string
 // The topics.
 const (
 	Keys   Topic = "keys"   // every replica answers with its pinned key, under this manifest
-	Clocks Topic = "clocks" // every clock is within public.MaxSkew
+	Clocks Topic = "clocks" // every clock is within api.MaxSkew
 	Peers  Topic = "peers"  // every replica is ready, reaches the others and has a leader
 	Relays Topic = "relays" // every relay answers, and every replica reaches every relay
 	Parent Topic = "parent" // the office above answers
@@ -46,12 +46,12 @@ type Problem struct {
 
 type check struct {
 	m        *federation.Manifest
-	answers  map[federation.ReplicaID]public.Reading
+	answers  map[federation.ReplicaID]api.Reading
 	problems []Problem
 }
 
 // Run checks some offices, with the relays and parents that they depend on.
-func Run(ctx context.Context, m *federation.Manifest, offices []int, ask public.Ask) ([]Problem, error) {
+func Run(ctx context.Context, m *federation.Manifest, offices []int, ask api.Ask) ([]Problem, error) {
 	c := &check{m: m, answers: askAll(ctx, involved(m, offices), ask)}
 	c.askAgain(ctx, ask)
 	if ctx.Err() != nil {
@@ -95,9 +95,9 @@ func involved(m *federation.Manifest, offices []int) map[federation.ReplicaID]bo
 	return set
 }
 
-func askAll(ctx context.Context, ids map[federation.ReplicaID]bool, ask public.Ask) map[federation.ReplicaID]public.Reading {
+func askAll(ctx context.Context, ids map[federation.ReplicaID]bool, ask api.Ask) map[federation.ReplicaID]api.Reading {
 	var (
-		answers = make(map[federation.ReplicaID]public.Reading, len(ids))
+		answers = make(map[federation.ReplicaID]api.Reading, len(ids))
 		mutex   sync.Mutex
 		group   errgroup.Group
 	)
@@ -117,7 +117,7 @@ func askAll(ctx context.Context, ids map[federation.ReplicaID]bool, ask public.A
 
 // askAgain gives a second chance to replicas that miss a link. An idle replica
 // tries its links only when it is asked how it is, and knows a moment later.
-func (c *check) askAgain(ctx context.Context, ask public.Ask) {
+func (c *check) askAgain(ctx context.Context, ask api.Ask) {
 	unsure := make(map[federation.ReplicaID]bool)
 	for id, a := range c.answers {
 		if a.Peers.Reachable < a.Peers.Total || a.Relays.Reachable < a.Relays.Total {
@@ -141,9 +141,9 @@ func (c *check) replica(id federation.ReplicaID) {
 		c.report(Keys, id, "at %s: %v", c.m.Replica(id).Address, a.Err)
 		return
 	}
-	if ahead, behind := a.Skew(); ahead > public.MaxSkew {
+	if ahead, behind := a.Skew(); ahead > api.MaxSkew {
 		c.report(Clocks, id, "is at least %v ahead of this machine", ahead.Round(time.Millisecond))
-	} else if behind > public.MaxSkew {
+	} else if behind > api.MaxSkew {
 		c.report(Clocks, id, "is at least %v behind this machine", behind.Round(time.Millisecond))
 	}
 	switch {
@@ -160,12 +160,12 @@ func (c *check) replica(id federation.ReplicaID) {
 	c.box(id, a.Status)
 }
 
-func (c *check) box(id federation.ReplicaID, s public.Status) {
+func (c *check) box(id federation.ReplicaID, s api.Status) {
 	for _, ref := range s.Referenda {
 		switch {
 		case ref.TokensIssued > 0:
 			c.report(Box, id, "has issued %d tokens in %q", ref.TokensIssued, ref.ID)
-		case ref.Phase == public.Closed || ref.Phase == public.Sealed:
+		case ref.Phase == api.Closed || ref.Phase == api.Sealed:
 			c.report(Box, id, "has closed %q", ref.ID)
 		}
 	}

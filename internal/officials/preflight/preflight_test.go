@@ -9,22 +9,22 @@ import (
 	"testing"
 	"time"
 
+	"referendum/api"
 	"referendum/federation"
 	"referendum/federation/federationtest"
-	"referendum/internal/server/public"
 )
 
-func healthy() public.Status {
-	return public.Status{
+func healthy() api.Status {
+	return api.Status{
 		Ready: true, Clock: time.Now(),
-		Peers: public.Reach{Reachable: 2, Total: 2}, Relays: public.Reach{Reachable: 3, Total: 3},
-		Referenda: []public.ReferendumStatus{{ID: "federal", Phase: public.Pending}},
+		Peers: api.Reach{Reachable: 2, Total: 2}, Relays: api.Reach{Reachable: 3, Total: 3},
+		Referenda: []api.ReferendumStatus{{ID: "federal", Phase: api.Pending}},
 	}
 }
 
 func TestEachFaultIsReportedUnderItsTopic(t *testing.T) {
 	m := federationtest.New(federationtest.Flat(1, 1)).Manifest
-	type status = public.Status
+	type status = api.Status
 	var asked atomic.Int32
 	for name, c := range map[string]struct {
 		replica string
@@ -42,7 +42,7 @@ func TestEachFaultIsReportedUnderItsTopic(t *testing.T) {
 		"links missing":   {"M0/1", func(s *status) { s.Peers.Reachable, s.Relays.Reachable = 1, 2 }, []Topic{Peers, Relays}},
 		"links come late": {"M0/1", func(s *status) { s.Peers.Reachable = int(asked.Add(1)) }, nil},
 		"a token issued":  {"M0/1", func(s *status) { s.Referenda[0].TokensIssued = 30 }, []Topic{Box}},
-		"sealed already":  {"M0/1", func(s *status) { s.Referenda[0].Phase = public.Sealed }, []Topic{Box}},
+		"sealed already":  {"M0/1", func(s *status) { s.Referenda[0].Phase = api.Sealed }, []Topic{Box}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -59,7 +59,7 @@ func takeSignatures(m *federation.Manifest, d *record.Declaration, file string) 
 	return nil
 }
 
-// A Parent is the office above the one that failed. A public.Client is one.
+// A Parent is the office above the one that failed. A remote.Client is one.
 type Parent interface {
 	Declare(ctx context.Context, parent int, declaration []byte) error
 	Fillings(ctx context.Context, parent, referendum int) ([]record.Filling, error)

@@ -2,6 +2,7 @@ package public
 
 import (
 	"cmp"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"strconv"
 	"time"
 
+	"referendum/api"
 	"referendum/federation"
 	"referendum/record"
 	"referendum/shuffle"
@@ -21,7 +23,7 @@ func (h *Handler) readQuery(w http.ResponseWriter, r *http.Request, limit int) (
 	if id := r.PathValue("referendum"); id != "" {
 		var known bool
 		if q.referendum, known = h.manifest.ReferendumIndex(id); !known || !h.office.Holds(q.referendum) {
-			return q, fmt.Errorf("%w: %s holds no such referendum", ErrNotFound, h.office.ID)
+			return q, fmt.Errorf("%w: %s holds no such referendum", api.ErrNotFound, h.office.ID)
 		}
 	}
 	if limit == 0 {
@@ -35,8 +37,8 @@ func (h *Handler) readQuery(w http.ResponseWriter, r *http.Request, limit int) (
 }
 
 func (h *Handler) status(query) ([]byte, error) {
-	s, _ := locked(h, func(s Source) (Status, error) { return s.Status(), nil })
-	s.Version, s.Manifest = StatusVersion, manifestHex(h.manifest)
+	s, _ := locked(h, func(s Source) (api.Status, error) { return s.Status(), nil })
+	s.Version, s.Manifest = api.StatusVersion, h.vote
 	s.Office, s.Replica = h.office.ID, h.config.Signer.ID().Replica
 	return json.Marshal(s)
 }
@@ -44,7 +46,7 @@ func (h *Handler) status(query) ([]byte, error) {
 // serveRoll streams the file, because a roll can be far larger than maxUnsent.
 func (h *Handler) serveRoll(w http.ResponseWriter, r *http.Request) {
 	if !h.bulk.take() {
-		refuse(w, ErrBusy)
+		refuse(w, api.ErrBusy)
 		return
 	}
 	defer h.bulk.leave()
@@ -91,7 +93,7 @@ func waitOf(q query) (time.Duration, error) {
 	if err != nil {
 		return 0, refused("wait must be a whole number of seconds")
 	}
-	return min(time.Duration(seconds)*time.Second, maxSealWait), nil
+	return min(time.Duration(seconds)*time.Second, api.MaxSealWait), nil
 }
 
 func (h *Handler) checkpoint(q query) ([]byte, error) {
@@ -121,12 +123,12 @@ func (h *Handler) tile(q query) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if t, ok := parseTileName("tile/" + q.PathValue("tile")); ok {
+	if t, ok := api.ParseTileName("tile/" + q.PathValue("tile")); ok {
 		if tile, found := log.Tile(t); found {
 			return tile, nil
 		}
 	}
-	return nil, fmt.Errorf("%w: the log has no such tile", ErrNotFound)
+	return nil, fmt.Errorf("%w: the log has no such tile", api.ErrNotFound)
 }
 
 func (h *Handler) proof(q query) ([]byte, error) {
@@ -135,23 +137,23 @@ func (h *Handler) proof(q query) ([]byte, error) {
 	if err := cmp.Or(runErr, tokenErr); err != nil {
 		return nil, err
 	}
-	return h.prove(q.referendum, []Query{{run, token}})
+	return h.prove(q.referendum, []api.Query{{Run: run, Token: token}})
 }
 
 func (h *Handler) proofs(q query) ([]byte, error) {
-	queries, err := parseQueries(q.body)
+	queries, err := api.ParseQueries(q.body)
 	if err != nil {
 		return nil, refused("%v", err)
 	}
 	return h.prove(q.referendum, queries)
 }
 
-func (h *Handler) prove(referendum int, queries []Query) ([]byte, error) {
+func (h *Handler) prove(referendum int, queries []api.Query) ([]byte, error) {
 	log, err := h.log(referendum)
 	if err != nil {
 		return nil, err
 	}
-	return encodeProofs(log, queries), nil
+	return api.EncodeProofs(log, queries), nil
 }
 
 // ofRun answers with something that the Source finds on the disk by its run.
@@ -174,7 +176,7 @@ func (h *Handler) verdicts(query) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return signList(h.config.Signer, verdictsName, verdicts, appendVerdict), nil
+	return api.SignVerdicts(h.config.Signer, verdicts), nil
 }
 
 func (h *Handler) slots(q query) ([]byte, error) {
@@ -182,7 +184,7 @@ func (h *Handler) slots(q query) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return encodeFillings(fillings), nil
+	return api.EncodeFillings(fillings), nil
 }
 
 func (h *Handler) conflicts(q query) ([]byte, error) {
@@ -190,13 +192,22 @@ func (h *Handler) conflicts(q query) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return signList(h.config.Signer, referendumName(h.manifest, q.referendum, conflictsName), seals, appendStatement), nil
+	return api.SignConflicts(h.config.Signer, q.referendum, seals), nil
 }
 
 func (h *Handler) declare(q query) ([]byte, error) {
 	_, err := locked(h, func(s Source) (struct{}, error) { return struct{}{}, s.Declare(q.body) })
-	if err != nil && !errors.Is(err, ErrNotReady) && !errors.Is(err, ErrBusy) {
+	if err != nil && !errors.Is(err, api.ErrNotReady) && !errors.Is(err, api.ErrBusy) {
 		return nil, refused("%v", err)
 	}
 	return nil, err
+}
+
+// parseHash reads the 32 bytes of a run id or a token from a path.
+func parseHash(text string) ([32]byte, error) {
+	b, err := hex.DecodeString(text)
+	if err != nil || len(b) != 32 {
+		return [32]byte{}, fmt.Errorf("%w: want 64 hexadecimal digits", api.ErrRefused)
+	}
+	return [32]byte(b), nil
 }

@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"referendum/api"
+	"referendum/api/remote"
 	"referendum/federation"
 	"referendum/internal/server/public"
 	"referendum/internal/server/transport"
@@ -22,7 +24,7 @@ func TestProofsOfEveryBallot(t *testing.T) {
 	n := start(t, 1000)
 	log, queries := fill(n.Manifest, town, 1000)
 	seal := n.SealLog(log)
-	stranger := public.Query{Run: queries[0].Run}
+	stranger := api.Query{Run: queries[0].Run}
 
 	proofs, err := n.Client().Proofs(t.Context(), seal, append(slices.Clone(queries), stranger))
 	if err != nil {
@@ -46,7 +48,7 @@ func TestClientGoesOnPastDeadAndLyingReplicas(t *testing.T) {
 	n.Wrap(replica(town, 1), altering)
 
 	var rejected []federation.ReplicaID
-	client := public.NewClient(n.Manifest, public.ClientConfig{
+	client := remote.NewClient(n.Manifest, remote.ClientConfig{
 		Dial:     n.Dial,
 		Rejected: func(id federation.ReplicaID, _ error) { rejected = append(rejected, id) },
 	})
@@ -64,11 +66,11 @@ func TestClientGoesOnPastDeadAndLyingReplicas(t *testing.T) {
 	}
 
 	n.Stop(replica(town, 2))
-	if _, err := client.Proofs(t.Context(), want, queries); err == nil || public.Absent(err) {
+	if _, err := client.Proofs(t.Context(), want, queries); err == nil || api.Absent(err) {
 		t.Errorf("with only the liar left: %v, want wrong data", err)
 	}
 	n.Stop(replica(town, 1))
-	if _, err := client.Seal(t.Context(), town, federal); !errors.Is(err, public.ErrUnreachable) {
+	if _, err := client.Seal(t.Context(), town, federal); !errors.Is(err, api.ErrUnreachable) {
 		t.Errorf("with nobody left: %v, want ErrUnreachable", err)
 	}
 }
@@ -78,7 +80,7 @@ func TestClientRefusesAServerWithAnotherKey(t *testing.T) {
 	elsewhere := func(ctx context.Context, network, _ string) (net.Conn, error) {
 		return n.Dial(ctx, network, n.Manifest.Replica(replica(village, 0)).Address)
 	}
-	client := public.NewClient(n.Manifest, public.ClientConfig{Dial: elsewhere})
+	client := remote.NewClient(n.Manifest, remote.ClientConfig{Dial: elsewhere})
 	if _, err := client.Status(t.Context(), replica(town, 0)); !errors.Is(err, transport.ErrWrongKey) {
 		t.Errorf("got %v, want ErrWrongKey", err)
 	}
@@ -88,7 +90,7 @@ func TestClientRefusesAnotherOfficesSeal(t *testing.T) {
 	n := start(t, 40)
 	log, _ := fill(n.Manifest, village, 40)
 	n.Offices[town].Change(func() { n.Offices[town].Referenda[federal].Seal = recordtest.Sign(n.Federation, log.Seal()) })
-	if _, err := n.Client().Seal(t.Context(), town, federal); err == nil || public.Absent(err) {
+	if _, err := n.Client().Seal(t.Context(), town, federal); err == nil || api.Absent(err) {
 		t.Errorf("got %v, want wrong data", err)
 	}
 }
@@ -109,10 +111,10 @@ func TestPatienceOutlastsABusyOffice(t *testing.T) {
 			})
 		})
 	}
-	if _, err := n.Client().Seal(t.Context(), town, federal); !errors.Is(err, public.ErrBusy) {
+	if _, err := n.Client().Seal(t.Context(), town, federal); !errors.Is(err, api.ErrBusy) {
 		t.Errorf("without patience: %v, want ErrBusy", err)
 	}
-	patient := public.NewClient(n.Manifest, public.ClientConfig{Dial: n.Dial, Patience: time.Minute})
+	patient := remote.NewClient(n.Manifest, remote.ClientConfig{Dial: n.Dial, Patience: time.Minute})
 	defer patient.Close()
 	if _, err := patient.Seal(t.Context(), town, federal); err != nil {
 		t.Errorf("with patience: %v", err)
@@ -122,7 +124,7 @@ func TestPatienceOutlastsABusyOffice(t *testing.T) {
 func TestWaitSealIsWokenByTheSeal(t *testing.T) {
 	n := start(t, 40)
 	client := n.Client()
-	if _, err := client.Seal(t.Context(), town, federal); !errors.Is(err, public.ErrNotSealed) {
+	if _, err := client.Seal(t.Context(), town, federal); !errors.Is(err, api.ErrNotSealed) {
 		t.Fatalf("before the close: %v, want ErrNotSealed", err)
 	}
 	n.Stop(replica(town, 0))
@@ -166,7 +168,7 @@ func TestParentShowsSlotsAndConflicts(t *testing.T) {
 		t.Errorf("Fillings = %v, %v", fillings, err)
 	}
 	var seals []*record.SignedSeal
-	err = client.Read(t.Context(), top, func(r public.Reader) (err error) {
+	err = client.Read(t.Context(), top, func(r api.Reader) (err error) {
 		seals, err = r.Conflicts(federal)
 		return err
 	})
@@ -175,7 +177,7 @@ func TestParentShowsSlotsAndConflicts(t *testing.T) {
 	}
 
 	n.Offices[top].Change(func() { n.Offices[top].Referenda[federal].Fillings = []record.Filling{fillings[1], fillings[0]} })
-	if _, err := client.Fillings(t.Context(), top, federal); err == nil || public.Absent(err) {
+	if _, err := client.Fillings(t.Context(), top, federal); err == nil || api.Absent(err) {
 		t.Errorf("with the slots swapped: %v, want wrong data", err)
 	}
 }
@@ -193,8 +195,25 @@ func TestDeclare(t *testing.T) {
 	}
 	declaration.Signatures = declaration.Signatures[:1]
 	err := n.Client().Declare(t.Context(), top, declaration.Encode())
-	if !errors.Is(err, public.ErrRefused) || !strings.Contains(err.Error(), "needs 2 officials") {
+	if !errors.Is(err, api.ErrRefused) || !strings.Contains(err.Error(), "needs 2 officials") {
 		t.Errorf("with one signature: %v", err)
+	}
+}
+
+func TestClientNamesServersThatRunAnotherVote(t *testing.T) {
+	n := start(t, 40)
+	log, _ := fill(n.Manifest, town, 40)
+	n.SealLog(log)
+	earlier := *n.Manifest // the same servers and keys
+	earlier.Hash[0]++
+	client := remote.NewClient(&earlier, remote.ClientConfig{Dial: n.Dial})
+	defer client.Close()
+	_, sealErr := client.Seal(t.Context(), town, federal)
+	_, statusErr := client.Status(t.Context(), replica(town, 0))
+	for _, err := range []error{sealErr, statusErr} {
+		if !errors.Is(err, api.ErrOtherVote) || !api.Absent(err) || !strings.Contains(err.Error(), n.Manifest.Fingerprint()) {
+			t.Errorf("got %v, want ErrOtherVote with the other vote's fingerprint", err)
+		}
 	}
 }
 
@@ -214,7 +233,7 @@ func TestTilesGiveBackEveryEntry(t *testing.T) {
 		log, _ := fill(n.Manifest, town, ballots)
 		seal := recordtest.Sign(n.Federation, log.Seal())
 		entries := 0
-		r := public.Reader{Manifest: n.Manifest, Office: town, Get: public.GetTiles(log)}
+		r := api.Reader{Manifest: n.Manifest, Office: town, Get: public.GetTiles(log)}
 		outline, err := r.Outline(seal.Seal)
 		for i := 0; err == nil && i < outline.Bundles(); i++ {
 			var bundle [][]byte
@@ -232,7 +251,7 @@ func TestEveryHashTileIsChecked(t *testing.T) {
 	log, _ := fill(n.Manifest, town, 66_000)
 	tiles := public.GetTiles(log)
 	for _, altered := range []string{"0/000", "0/260.p/100", "1/000", "1/001.p/4", "2/000.p/1"} {
-		r := public.Reader{Manifest: n.Manifest, Office: town, Get: func(name string, limit int) ([]byte, error) {
+		r := api.Reader{Manifest: n.Manifest, Office: town, Get: func(name string, limit int) ([]byte, error) {
 			body, err := tiles(name, limit)
 			if strings.HasSuffix(name, "tile/"+altered) {
 				body[0] ^= 1
@@ -243,7 +262,7 @@ func TestEveryHashTileIsChecked(t *testing.T) {
 		if err == nil {
 			_, err = r.Bundle(outline, 0)
 		}
-		if err == nil || public.Absent(err) {
+		if err == nil || api.Absent(err) {
 			t.Errorf("tile %s altered: %v", altered, err)
 		}
 	}

@@ -3,24 +3,18 @@ package public
 import (
 	"strings"
 
+	"referendum/api"
 	"referendum/record"
-)
-
-var (
-	EncodeQueries = encodeQueries
-	ParseQueries  = parseQueries
-	EncodeProofs  = encodeProofs
-	OpenProofs    = openProofs
 )
 
 // GetTiles returns a Reader's Get for the tiles of one log.
 func GetTiles(log *record.SealedLog) func(name string, limit int) ([]byte, error) {
 	return func(name string, _ int) ([]byte, error) {
-		t, _ := parseTileName(strings.TrimPrefix(name, "referenda/federal/"))
+		t, _ := api.ParseTileName(strings.TrimPrefix(name, "referenda/federal/"))
 		if body, found := log.Tile(t); found {
 			return body, nil
 		}
-		return nil, ErrNotFound
+		return nil, api.ErrNotFound
 	}
 }
 

@@ -8,9 +8,9 @@ import (
 	"strings"
 	"testing"
 
+	"referendum/api"
 	"referendum/federation"
 	"referendum/federation/federationtest"
-	"referendum/internal/server/public"
 	"referendum/internal/server/public/publictest"
 	"referendum/internal/server/transport"
 	"referendum/record"
@@ -32,10 +32,10 @@ func start(t testing.TB, voters int) *publictest.Network {
 
 // fill returns a log of ballots in batches of 100, and the query for each. The
 // API does not look at signatures, so the ballots have none.
-func fill(m *federation.Manifest, office, ballots int) (*record.SealedLog, []public.Query) {
+func fill(m *federation.Manifest, office, ballots int) (*record.SealedLog, []api.Query) {
 	random := rand.NewChaCha8([32]byte{byte(office)})
 	box := record.NewBox(m, office, federal)
-	var queries []public.Query
+	var queries []api.Query
 	for len(queries) < ballots {
 		run := shuffle.RunID(sig.Random(random))
 		cast := make([]record.Ballot, min(100, ballots-len(queries)))
@@ -47,7 +47,7 @@ func fill(m *federation.Manifest, office, ballots int) (*record.SealedLog, []pub
 		box.Issue(record.Batch{Run: run, Polynomial: shuffle.NewPolynomial(tags)})
 		for _, ballot := range cast {
 			box.Add(&ballot)
-			queries = append(queries, public.Query{Run: run, Token: ballot.Token})
+			queries = append(queries, api.Query{Run: run, Token: ballot.Token})
 		}
 	}
 	return box.Seal(), queries

@@ -6,14 +6,14 @@ import (
 	"net/http/httptest"
 	"testing"
 
+	"referendum/api"
 	"referendum/federation"
-	"referendum/internal/server/public"
 )
 
 func FuzzQueries(f *testing.F) {
-	f.Add(public.EncodeQueries(make([]public.Query, 3)))
+	f.Add(api.EncodeQueries(make([]api.Query, 3)))
 	f.Fuzz(func(t *testing.T, body []byte) {
-		if queries, err := public.ParseQueries(body); err == nil && !bytes.Equal(public.EncodeQueries(queries), body) {
+		if queries, err := api.ParseQueries(body); err == nil && !bytes.Equal(api.EncodeQueries(queries), body) {
 			t.Error("two encodings of the same queries")
 		}
 	})
@@ -22,9 +22,9 @@ func FuzzQueries(f *testing.F) {
 func FuzzProofs(f *testing.F) {
 	log, queries := fill(start(f, 40).Manifest, town, 40)
 	queries = queries[:2]
-	f.Add(public.EncodeProofs(log, queries))
+	f.Add(api.EncodeProofs(log, queries))
 	f.Fuzz(func(t *testing.T, body []byte) {
-		proofs, _ := public.OpenProofs(log.Seal(), queries, body)
+		proofs, _ := api.OpenProofs(log.Seal(), queries, body)
 		for i, proof := range proofs {
 			want, _ := log.Prove(queries[i].Run, queries[i].Token)
 			if proof != nil && !bytes.Equal(proof.Append(nil), want.Append(nil)) {
@@ -49,7 +49,7 @@ func FuzzReader(f *testing.F) {
 		}
 	}
 	f.Fuzz(func(t *testing.T, body []byte) {
-		r := public.Reader{Manifest: n.Manifest, Office: top, Get: func(string, int) ([]byte, error) { return body, nil }}
+		r := api.Reader{Manifest: n.Manifest, Office: top, Get: func(string, int) ([]byte, error) { return body, nil }}
 		if got, err := r.Seal(federal); err == nil && got.Hash != seal.Hash {
 			t.Error("accepted a false seal")
 		}
@@ -73,11 +73,11 @@ func FuzzRequests(f *testing.F) {
 	handler := handlerOf(n, town)
 	f.Add("referenda/federal/tile/entries/001.p/47", []byte(nil))
 	f.Add("transcripts/"+queries[0].Run.String(), []byte(nil))
-	f.Add("referenda/federal/proofs", public.EncodeQueries(queries[:2]))
+	f.Add("referenda/federal/proofs", api.EncodeQueries(queries[:2]))
 	f.Fuzz(func(t *testing.T, name string, body []byte) {
 		for _, method := range []string{http.MethodGet, http.MethodPost} {
 			request, recorder := httptest.NewRequest(method, "/", bytes.NewReader(body)), httptest.NewRecorder()
-			request.URL.Path = public.Prefix + name
+			request.URL.Path = api.Prefix + name
 			if handler.ServeHTTP(recorder, request); recorder.Code >= 500 {
 				t.Errorf("%s %q: status %d", method, name, recorder.Code)
 			}

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"referendum/api"
 	"referendum/federation"
 	"referendum/record"
 )
@@ -32,6 +33,7 @@ type Config struct {
 type Handler struct {
 	config   Config
 	manifest *federation.Manifest
+	vote     string // the manifest's hash, in hex
 	office   *federation.Office
 	mux      *http.ServeMux
 
@@ -49,7 +51,7 @@ type Handler struct {
 func NewHandler(config Config) *Handler {
 	m := config.Signer.Manifest()
 	h := &Handler{
-		config: config, manifest: m, office: &m.Offices[config.Signer.ID().Office],
+		config: config, manifest: m, vote: hex.EncodeToString(m.Hash[:]), office: &m.Offices[config.Signer.ID().Office],
 		mux: http.NewServeMux(), logs: map[int]*atomic.Pointer[record.SealedLog]{},
 		closed: make(chan struct{}),
 		polls:  make(quota, maxPolls), bulk: make(quota, maxBulk), gate: newGate(),
@@ -80,6 +82,10 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		header.Set("Access-Control-Allow-Methods", "GET, POST")
 		header.Set("Access-Control-Allow-Headers", "Content-Type")
 		w.WriteHeader(http.StatusNoContent)
+		return
+	}
+	if vote := r.URL.Query().Get(api.ManifestParameter); vote != "" && vote != h.vote {
+		refuse(w, fmt.Errorf("%w: its manifest has the fingerprint %s", api.ErrOtherVote, h.manifest.Fingerprint()))
 		return
 	}
 	h.mux.ServeHTTP(w, r)
@@ -117,28 +123,28 @@ type query struct {
 }
 
 func (h *Handler) route() {
-	const referendum = referendumDir + "{referendum}/"
-	get := func(name string, r resource) { h.handle("GET "+Prefix+name, r) }
-	post := func(name string, r resource) { h.handle("POST "+Prefix+name, r) }
+	const referendum = api.ReferendumDir + "{referendum}/"
+	get := func(name string, r resource) { h.handle("GET "+api.Prefix+name, r) }
+	post := func(name string, r resource) { h.handle("POST "+api.Prefix+name, r) }
 
-	get(statusName, resource{contentType: jsonText, answer: h.status})
-	get(manifestName, resource{bulk: true, answer: func(query) ([]byte, error) { return h.manifest.Encode(), nil }})
-	get(referendum+sealName, resource{answer: h.seal})
+	get(api.StatusName, resource{contentType: jsonText, answer: h.status})
+	get(api.ManifestName, resource{bulk: true, answer: func(query) ([]byte, error) { return h.manifest.Encode(), nil }})
+	get(referendum+api.SealName, resource{answer: h.seal})
 	if !h.office.Municipal() {
-		get(referendum+slotsName, resource{bulk: true, answer: h.slots})
-		get(referendum+conflictsName, resource{bulk: true, answer: h.conflicts})
-		post(declareName, resource{maxRequest: record.MaxDeclarationSize, answer: h.declare})
+		get(referendum+api.SlotsName, resource{bulk: true, answer: h.slots})
+		get(referendum+api.ConflictsName, resource{bulk: true, answer: h.conflicts})
+		post(api.DeclareName, resource{maxRequest: record.MaxDeclarationSize, answer: h.declare})
 		return
 	}
-	h.mux.HandleFunc("GET "+Prefix+rollName, h.serveRoll)
-	get(transcriptDir+"{run}", resource{bulk: true, cache: final, answer: h.ofRun(Source.Transcript)})
+	h.mux.HandleFunc("GET "+api.Prefix+api.RollName, h.serveRoll)
+	get(api.TranscriptDir+"{run}", resource{bulk: true, cache: final, answer: h.ofRun(Source.Transcript)})
 	get(votedDir+"{credential}", resource{contentType: jsonText, answer: h.voted})
-	get(verdictsName, resource{bulk: true, answer: h.verdicts})
-	get(blameDir+"{run}", resource{bulk: true, cache: final, answer: h.ofRun(Source.Blame)})
-	get(referendum+checkpointName, resource{contentType: plainText, answer: h.checkpoint})
+	get(api.VerdictsName, resource{bulk: true, answer: h.verdicts})
+	get(api.BlameDir+"{run}", resource{bulk: true, cache: final, answer: h.ofRun(Source.Blame)})
+	get(referendum+api.CheckpointName, resource{contentType: plainText, answer: h.checkpoint})
 	get(referendum+"tile/{tile...}", resource{bulk: true, cache: final, answer: h.tile})
-	get(referendum+proofsName+"/{run}/{token}", resource{bulk: true, proves: true, answer: h.proof})
-	post(referendum+proofsName, resource{bulk: true, proves: true, maxRequest: maxQueriesSize, answer: h.proofs})
+	get(referendum+api.ProofsName+"/{run}/{token}", resource{bulk: true, proves: true, answer: h.proof})
+	post(referendum+api.ProofsName, resource{bulk: true, proves: true, maxRequest: api.MaxQueriesSize, answer: h.proofs})
 }
 
 func (h *Handler) handle(pattern string, res resource) {
@@ -176,7 +182,7 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request, res *resource) e
 // cannot keep others out.
 func (h *Handler) serveBulk(w http.ResponseWriter, r *http.Request, res *resource) error {
 	if !h.bulk.take() {
-		return ErrBusy
+		return api.ErrBusy
 	}
 	defer h.bulk.leave()
 	q, err := h.readQuery(w, r, res.maxRequest)
@@ -189,7 +195,7 @@ func (h *Handler) serveBulk(w http.ResponseWriter, r *http.Request, res *resourc
 	}
 	size := min(int64(len(body)), maxUnsent)
 	if !h.unsent.TryAcquire(size) {
-		return ErrBusy
+		return api.ErrBusy
 	}
 	defer h.unsent.Release(size)
 	res.write(w, body)
@@ -198,13 +204,13 @@ func (h *Handler) serveBulk(w http.ResponseWriter, r *http.Request, res *resourc
 
 func (h *Handler) gated(q query, res *resource) ([]byte, error) {
 	if !h.gate.await(q.Context(), bulkWait) {
-		return nil, ErrBusy
+		return nil, api.ErrBusy
 	}
 	defer h.gate.leave()
 	// Go runs what is ready in order of arrival. Stepping aside here sends the
 	// other bulk requests on to the gate, where they wait, so that whatever else
 	// is ready comes next and not after them all.
-	if !res.proves || len(q.body) > fewQueriesSize {
+	if !res.proves || len(q.body) > api.FewQueriesSize {
 		runtime.Gosched()
 	}
 	return res.answer(q)
@@ -226,11 +232,11 @@ func allowTransfer(w http.ResponseWriter, size int) {
 
 func refuse(w http.ResponseWriter, err error) {
 	allowTransfer(w, 0)
-	status, words := statusOf(err), err.Error()
+	status, words := api.StatusOf(err), err.Error()
 	if status == http.StatusInternalServerError {
 		words = "the replica could not read its disk" // the error would name its files
 	}
-	if passing(err) {
+	if api.Passing(err) {
 		w.Header().Set("Retry-After", "1")
 	}
 	w.Header()["Cache-Control"] = changing
@@ -245,7 +251,5 @@ func locked[T any](h *Handler, call func(Source) (T, error)) (T, error) {
 }
 
 func refused(format string, args ...any) error {
-	return fmt.Errorf("%w: %s", ErrRefused, fmt.Sprintf(format, args...))
+	return fmt.Errorf("%w: %s", api.ErrRefused, fmt.Sprintf(format, args...))
 }
-
-func manifestHex(m *federation.Manifest) string { return hex.EncodeToString(m.Hash[:]) }

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"referendum/api"
 	"referendum/internal/server/public"
 	"referendum/internal/server/public/publictest"
 )
@@ -16,7 +17,7 @@ func TestStatusCodes(t *testing.T) {
 	log, queries := fill(n.Manifest, town, 300)
 	n.SealLog(log)
 	run, token := queries[0].Run.String(), hex.EncodeToString(queries[0].Token[:])
-	one, tooMany := string(public.EncodeQueries(queries[:1])), string(public.EncodeQueries(queries))
+	one, tooMany := string(api.EncodeQueries(queries[:1])), string(api.EncodeQueries(queries))
 
 	for _, c := range []struct {
 		office             int
@@ -90,7 +91,7 @@ func TestTotalsPassAFloodOfProofs(t *testing.T) {
 	n := start(t, 40)
 	log, queries := fill(n.Manifest, town, 40)
 	n.SealLog(log)
-	handler, body := handlerOf(n, town), string(public.EncodeQueries(queries))
+	handler, body := handlerOf(n, town), string(api.EncodeQueries(queries))
 
 	for name, flood := range map[string]func() func(){"gate": handler.FillGate, "queue": handler.FillQueue} {
 		release := flood()

@@ -8,9 +8,6 @@ import (
 
 // The handler's limits. docs/api.md lists them too.
 const (
-	// MaxQueries is the most proofs in one request. It bounds one turn at the
-	// gate to about a millisecond.
-	MaxQueries = 256
 	// maxBulk is the most bulk requests that are waiting or being answered.
 	maxBulk = 1024
 	// bulkWait is the longest that a bulk request waits at the gate.
@@ -19,8 +16,6 @@ const (
 	maxUnsent = 64 << 20
 	// maxPolls is the most long polls that wait for a seal.
 	maxPolls = 4096
-	// maxSealWait is the longest long poll.
-	maxSealWait = 30 * time.Second
 	// transferTime is what a client gets to send a request, or to take an
 	// answer of up to leastRate bytes. Larger answers get it again for each
 	// leastRate bytes.

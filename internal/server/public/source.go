@@ -1,8 +1,9 @@
-// Package public is the HTTP API that every replica offers to anyone, and the
-// client of that API. docs/api.md describes the endpoints.
+// Package public serves the HTTP API that every replica offers to anyone.
+// Package api has its names and formats, and docs/api.md describes it.
 package public
 
 import (
+	"referendum/api"
 	"referendum/federation"
 	"referendum/record"
 	"referendum/shuffle"
@@ -14,7 +15,7 @@ import (
 // afterwards. A referendum is always one of the office's own.
 type Source interface {
 	// Status describes the replica, ready or not.
-	Status() Status
+	Status() api.Status
 
 	// OnSeal is called once, before any other method. From then on the replica
 	// calls notify, which does not block, whenever Seal may have a new answer:
@@ -66,4 +67,4 @@ type Source interface {
 
 // A Read fetches bytes from the disk. It is called outside the lock, on any
 // goroutine.
-type Read func() ([]byte, error)
+type Read = func() ([]byte, error)

@@ -17,12 +17,12 @@ import (
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
 
+	"referendum/api/remote"
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
 	"referendum/internal/lab/cores"
 	"referendum/internal/lab/livetest"
-	"referendum/internal/server/public"
 	"referendum/protocol"
 	"referendum/voter"
 )
@@ -73,7 +73,7 @@ func TestBrowser(t *testing.T) {
 	t.Run("waiting", s.waitAlone)
 
 	f.CloseVote()
-	client := public.NewClient(f.Manifest, public.ClientConfig{})
+	client := remote.NewClient(f.Manifest, remote.ClientConfig{})
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()

@@ -8,8 +8,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"referendum/api"
+	"referendum/api/remote"
 	"referendum/federation"
-	"referendum/internal/server/public"
 	"referendum/record"
 )
 
@@ -40,7 +41,7 @@ type Reader struct {
 }
 
 // NewReader returns a Reader of the client's federation.
-func NewReader(client *public.Client) *Reader {
+func NewReader(client *remote.Client) *Reader {
 	r := &Reader{m: client.Manifest()}
 	r.seals.fetch = func(ctx context.Context, k key) (*record.SignedSeal, bool, error) {
 		seal, err := client.Seal(ctx, k.office, k.referendum)
@@ -210,7 +211,7 @@ func (r *Reader) failed(office int, f record.Filling) Area {
 
 // absent tells "there is no seal" from "nobody said".
 func (r *Reader) absent(office int, err error) Area {
-	if err == nil || errors.Is(err, public.ErrNotSealed) {
+	if err == nil || errors.Is(err, api.ErrNotSealed) {
 		return newArea(r.m, office, NotSealed)
 	}
 	a := newArea(r.m, office, Unknown)

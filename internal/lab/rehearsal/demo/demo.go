@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"referendum/api/remote"
 	"referendum/federation"
 	"referendum/internal/lab/rehearsal/crowd"
 	"referendum/internal/lab/rehearsal/fleet"
@@ -20,7 +21,6 @@ import (
 	"referendum/internal/lab/rehearsal/plan"
 	"referendum/internal/lab/rehearsal/scenario"
 	"referendum/internal/lab/rehearsal/stage"
-	"referendum/internal/server/public"
 	"referendum/internal/web"
 	"referendum/internal/web/page"
 )
@@ -85,7 +85,7 @@ type Demo struct {
 	ManifestFile string
 	// Credentials are of residents whom no neighbour plays, a few for each town.
 	Credentials []federation.Credential
-	Client      *public.Client
+	Client      *remote.Client
 	// Pages serves the voting page, the results and the monitor.
 	Pages http.Handler
 
@@ -106,7 +106,7 @@ func Start(ctx context.Context, c Config) (*Demo, error) {
 	}
 	d := &Demo{
 		Manifest: set.Manifest, ManifestFile: set.Dir.ManifestFile(), Credentials: spareCredentials(set.Plan),
-		Client: public.NewClient(set.Manifest, public.ClientConfig{}), stage: set,
+		Client: remote.NewClient(set.Manifest, remote.ClientConfig{}), stage: set,
 	}
 	ctx, d.stop = context.WithCancel(ctx)
 	neighbours := crowd.New(s, set.Manifest, set.Clock, history.NewWriter(io.Discard))

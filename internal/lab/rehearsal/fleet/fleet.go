@@ -16,12 +16,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"referendum/api/remote"
 	"referendum/federation"
 	"referendum/internal/lab/rehearsal/history"
 	"referendum/internal/lab/rehearsal/plan"
 	"referendum/internal/lab/rehearsal/proc"
 	"referendum/internal/officials/setup"
-	"referendum/internal/server/public"
 )
 
 // Config describes one machine's part of a federation.
@@ -53,7 +53,7 @@ type Options struct {
 // A Fleet is the replicas of one machine.
 type Fleet struct {
 	Config
-	client    *public.Client
+	client    *remote.Client
 	replicas  map[federation.ReplicaID]*replica
 	startedAt float64
 }
@@ -62,7 +62,7 @@ type Fleet struct {
 // even if there is an error.
 func Start(ctx context.Context, c Config) (*Fleet, error) {
 	f := &Fleet{
-		Config: c, client: public.NewClient(c.Manifest, public.ClientConfig{}),
+		Config: c, client: remote.NewClient(c.Manifest, remote.ClientConfig{}),
 		replicas: map[federation.ReplicaID]*replica{}, startedAt: c.Clock.Now(),
 	}
 	if err := os.MkdirAll(c.Dir, 0o750); err != nil {

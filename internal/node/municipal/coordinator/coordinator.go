@@ -11,12 +11,12 @@ import (
 	"math/big"
 	"time"
 
+	"referendum/api"
 	"referendum/federation"
 	"referendum/internal/node/host"
 	"referendum/internal/node/municipal/ballotbox"
 	"referendum/internal/node/municipal/door"
 	"referendum/internal/node/municipal/queue"
-	"referendum/internal/server/public"
 	"referendum/protocol"
 	"referendum/record"
 	"referendum/shuffle"
@@ -208,8 +208,8 @@ func (c *Coordinator) Applied(outcome *record.Outcome) {
 }
 
 // Status describes the queue, and counts the runs under way.
-func (c *Coordinator) Status() (public.QueueStatus, int) {
-	status := public.QueueStatus{Length: c.queue.Len()}
+func (c *Coordinator) Status() (api.QueueStatus, int) {
+	status := api.QueueStatus{Length: c.queue.Len()}
 	if since, ok := c.queue.Oldest(); ok {
 		status.OldestWaitMS = c.now().Sub(since).Milliseconds()
 	}

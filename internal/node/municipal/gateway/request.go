@@ -5,10 +5,10 @@ import (
 	"net/http"
 	"time"
 
+	"referendum/api"
 	"referendum/federation"
 	"referendum/internal/node/host"
 	"referendum/internal/server/ohttp"
-	"referendum/internal/server/public"
 	"referendum/protocol"
 	"referendum/record"
 	"referendum/sig"
@@ -92,7 +92,7 @@ func (g *Gateway) screen(requests []request) []record.Cast {
 func (g *Gateway) prove(query *protocol.ProofQuery) (*record.Proof, protocol.Code) {
 	log, seal, err := g.Sealed(query.Referendum)
 	switch {
-	case errors.Is(err, public.ErrNotFound):
+	case errors.Is(err, api.ErrNotFound):
 		return nil, protocol.Malformed
 	case err != nil:
 		return nil, protocol.NotSealed

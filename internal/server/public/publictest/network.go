@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"referendum/api/remote"
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/server/public"
@@ -137,8 +138,8 @@ func (n *Network) Dial(ctx context.Context, network, address string) (net.Conn, 
 }
 
 // Client returns a client that asks each replica once.
-func (n *Network) Client() *public.Client {
-	client := public.NewClient(n.Manifest, public.ClientConfig{Dial: n.Dial})
+func (n *Network) Client() *remote.Client {
+	client := remote.NewClient(n.Manifest, remote.ClientConfig{Dial: n.Dial})
 	n.t.Cleanup(client.Close)
 	return client
 }

@@ -3,6 +3,7 @@ package publictest
 import (
 	"sync"
 
+	"referendum/api"
 	"referendum/federation"
 	"referendum/internal/server/public"
 	"referendum/record"
@@ -35,7 +36,7 @@ type Published struct {
 }
 
 // Status implements public.Source.
-func (o *Office) Status() public.Status { return public.Status{Ready: true} }
+func (o *Office) Status() api.Status { return api.Status{Ready: true} }
 
 // OnSeal implements public.Source.
 func (o *Office) OnSeal(notify func()) { o.listeners = append(o.listeners, notify) }
@@ -45,7 +46,7 @@ func (o *Office) Seal(referendum int) (federation.Statement, error) {
 	if seal := o.Referenda[referendum].Seal; seal != nil {
 		return seal.Statement, nil
 	}
-	return federation.Statement{}, public.ErrNotSealed
+	return federation.Statement{}, api.ErrNotSealed
 }
 
 // Checkpoint implements public.Source.
@@ -66,7 +67,7 @@ func (o *Office) Transcript(run shuffle.RunID) (public.Read, error) { return fin
 func (o *Office) Voted(credential sig.PublicKey) ([]int, error) {
 	referenda, onRoll := o.Tokens[credential]
 	if !onRoll {
-		return nil, public.ErrNotFound
+		return nil, api.ErrNotFound
 	}
 	return referenda, nil
 }
@@ -93,7 +94,7 @@ func (o *Office) Declare(declaration []byte) error { return o.OnDeclare(declarat
 func find(in map[shuffle.RunID][]byte, run shuffle.RunID) (public.Read, error) {
 	body, found := in[run]
 	if !found {
-		return nil, public.ErrNotFound
+		return nil, api.ErrNotFound
 	}
 	return func() ([]byte, error) { return body, nil }, nil
 }

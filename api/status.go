@@ -1,4 +1,4 @@
-package public
+package api
 
 import (
 	"context"
@@ -13,7 +13,7 @@ const StatusVersion = 1
 // Status is one replica's own account of its health. It is unsigned and only
 // for monitoring. It never holds a choice or a count of choices.
 type Status struct {
-	// The handler fills in these four; a Source may leave them empty.
+	// These four say who answers.
 	Version  int    `json:"version"`
 	Manifest string `json:"manifest"` // the manifest's hash, in hex
 	Office   string `json:"office"`
@@ -76,7 +76,7 @@ type ReferendumStatus struct {
 const MaxSkew = 2 * time.Second
 
 // Ask fetches one replica's status, from the holder of its key in the manifest
-// and nobody else, as [Client.Status] does.
+// and nobody else, as the Status method of a remote.Client does.
 type Ask func(context.Context, federation.ReplicaID) (Status, error)
 
 // A Reading is a replica's status or the reason for none, and when it was taken.

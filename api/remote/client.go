@@ -1,15 +1,19 @@
-package public
+// Package remote reads the public API of a running federation over the network.
+// It is apart from package api so that api needs no HTTP.
+package remote
 
 import (
 	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"slices"
 	"sync/atomic"
 	"time"
 
+	"referendum/api"
 	"referendum/federation"
 	"referendum/internal/base/pause"
 	"referendum/internal/server/transport"
@@ -27,7 +31,7 @@ const (
 // A ClientConfig holds the choices of a Client. The zero value works.
 type ClientConfig struct {
 	// Dial makes TCP connections. It may be nil.
-	Dial transport.DialFunc
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 	// Patience is how long to keep trying an office whose replicas are all
 	// unreachable, busy or not ready. Zero means that each is asked once.
 	Patience time.Duration
@@ -67,14 +71,14 @@ func (c *Client) Close() { c.http.CloseIdleConnections() }
 
 // Read calls read with a Reader of one of the office's replicas after another,
 // until it succeeds. Otherwise it returns the most telling of their errors.
-func (c *Client) Read(ctx context.Context, office int, read func(Reader) error) error {
+func (c *Client) Read(ctx context.Context, office int, read func(api.Reader) error) error {
 	return c.try(ctx, office, func(id federation.ReplicaID) error { return read(c.reader(ctx, id, 0)) })
 }
 
 // reader returns a Reader of one replica, which may take up to wait to have
 // what is asked for.
-func (c *Client) reader(ctx context.Context, id federation.ReplicaID, wait time.Duration) Reader {
-	return Reader{Manifest: c.manifest, Office: id.Office, Memo: c.config.Memo, Get: func(name string, limit int) ([]byte, error) {
+func (c *Client) reader(ctx context.Context, id federation.ReplicaID, wait time.Duration) api.Reader {
+	return api.Reader{Manifest: c.manifest, Office: id.Office, Memo: c.config.Memo, Get: func(name string, limit int) ([]byte, error) {
 		return c.exchange(ctx, request{to: id, name: name, wait: wait, limit: limit})
 	}}
 }
@@ -112,7 +116,7 @@ func (c *Client) round(ctx context.Context, office int, attempt func(federation.
 			return false, ctx.Err()
 		}
 		c.noteFailure(id, err)
-		if !passing(err) {
+		if !api.Passing(err) {
 			definite++
 		}
 		if worst == nil || gravity(err) > gravity(worst) {
@@ -126,20 +130,20 @@ func (c *Client) round(ctx context.Context, office int, attempt func(federation.
 // more than silence.
 func gravity(err error) int {
 	switch {
-	case passing(err):
+	case api.Passing(err):
 		return 0
-	case Absent(err):
+	case api.Absent(err):
 		return 1
 	}
 	return 2
 }
 
 func (c *Client) noteFailure(id federation.ReplicaID, err error) {
-	wrong := !Absent(err)
+	wrong := !api.Absent(err)
 	if wrong && c.config.Rejected != nil {
 		c.config.Rejected(id, err)
 	}
-	if wrong || errors.Is(err, ErrUnreachable) || errors.Is(err, ErrNotReady) {
+	if wrong || errors.Is(err, api.ErrUnreachable) || errors.Is(err, api.ErrNotReady) {
 		c.shunned[id.Office][id.Replica].Store(time.Now().Add(shunFor).UnixNano())
 	}
 }

@@ -1,4 +1,4 @@
-package public
+package remote
 
 import (
 	"bytes"
@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"time"
 
+	"referendum/api"
 	"referendum/federation"
 )
 
@@ -16,7 +17,7 @@ import (
 const (
 	// silence is how long a replica may send nothing. It is longer than a busy
 	// replica keeps a request waiting.
-	silence      = 2*bulkWait + time.Second
+	silence      = 5 * time.Second
 	maxErrorText = 400
 	// readStep is the most that is allocated on a server's word alone.
 	readStep = 1 << 20
@@ -42,18 +43,18 @@ func (c *Client) exchange(ctx context.Context, q request) ([]byte, error) {
 
 	response, err := c.send(ctx, q)
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrUnreachable, err)
+		return nil, fmt.Errorf("%w: %w", api.ErrUnreachable, err)
 	}
 	defer func() { _ = response.Body.Close() }()
 	if response.StatusCode/100 != 2 {
 		words, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorText)) // the status is enough
-		return nil, errorOf(response.StatusCode, string(words))
+		return nil, api.ErrorOf(response.StatusCode, string(words))
 	}
 	body := bytes.NewBuffer(make([]byte, 0, min(max(response.ContentLength, 0), readStep)+bytes.MinRead))
 	_, err = body.ReadFrom(watched{io.LimitReader(response.Body, int64(q.limit)+1), watchdog})
 	switch {
 	case err != nil:
-		return nil, fmt.Errorf("%w: %w", ErrUnreachable, err)
+		return nil, fmt.Errorf("%w: %w", api.ErrUnreachable, err)
 	case body.Len() > q.limit:
 		return nil, fmt.Errorf("longer than the limit of %d bytes", q.limit)
 	}
@@ -61,12 +62,12 @@ func (c *Client) exchange(ctx context.Context, q request) ([]byte, error) {
 }
 
 func (c *Client) send(ctx context.Context, q request) (*http.Response, error) {
-	method, url := http.MethodGet, "https://"+c.manifest.Replica(q.to).Address+Prefix+q.name
+	method, url := http.MethodGet, "https://"+c.manifest.Replica(q.to).Address+api.Path(c.manifest, q.name)
 	if q.body != nil {
 		method = http.MethodPost
 	}
 	if q.wait > 0 {
-		url += fmt.Sprintf("?wait=%d", q.wait/time.Second)
+		url += fmt.Sprintf("&wait=%d", q.wait/time.Second)
 	}
 	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(q.body))
 	if err != nil {

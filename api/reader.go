@@ -1,4 +1,4 @@
-package public
+package api
 
 import (
 	"crypto/sha256"
@@ -58,7 +58,7 @@ func read[T any](r Reader, name string, limit int, open func([]byte) (T, error))
 // Roll returns the roll of a municipal office.
 func (r Reader) Roll() (*federation.Roll, error) {
 	limit := 64 + int(r.Manifest.Offices[r.Office].Electorate)*len(sig.PublicKey{})
-	return read(r, rollName, limit, func(body []byte) (*federation.Roll, error) {
+	return read(r, RollName, limit, func(body []byte) (*federation.Roll, error) {
 		roll, err := federation.ParseRoll(body)
 		if err != nil {
 			return nil, err
@@ -69,7 +69,7 @@ func (r Reader) Roll() (*federation.Roll, error) {
 
 // Seal returns the office's seal.
 func (r Reader) Seal(referendum int) (*record.SignedSeal, error) {
-	return read(r, referendumName(r.Manifest, referendum, sealName), maxSealSize, func(body []byte) (*record.SignedSeal, error) {
+	return read(r, ReferendumName(r.Manifest, referendum, SealName), maxSealSize, func(body []byte) (*record.SignedSeal, error) {
 		signed, err := parseStatement(body)
 		if err != nil {
 			return nil, err
@@ -94,22 +94,22 @@ func (r Reader) openSeal(signed federation.Statement, office, referendum int) (*
 
 // Checkpoint returns the signed C2SP checkpoint that goes with a municipal seal.
 func (r Reader) Checkpoint(seal *record.Seal) ([]byte, error) {
-	return read(r, referendumName(r.Manifest, seal.Referendum, checkpointName), maxCheckpointSize, func(body []byte) ([]byte, error) {
+	return read(r, ReferendumName(r.Manifest, seal.Referendum, CheckpointName), maxCheckpointSize, func(body []byte) ([]byte, error) {
 		return body, seal.CheckCheckpoint(r.Manifest, body)
 	})
 }
 
 // Transcript returns the encoded transcript of a batch.
 func (r Reader) Transcript(batch *record.Batch) ([]byte, error) {
-	return r.hashed(runName(transcriptDir, batch.Run), batch.Transcript)
+	return r.hashed(runName(TranscriptDir, batch.Run), batch.Transcript)
 }
 
 // Verdicts returns the outcomes that ended a blame at a municipal office.
-func (r Reader) Verdicts() ([]record.Outcome, error) { return readList(r, verdictsName, readVerdict) }
+func (r Reader) Verdicts() ([]record.Outcome, error) { return readList(r, VerdictsName, readVerdict) }
 
 // Evidence returns the encoded evidence behind a verdict.
 func (r Reader) Evidence(verdict *record.Outcome) ([]byte, error) {
-	return r.hashed(runName(blameDir, verdict.Run), verdict.Evidence)
+	return r.hashed(runName(BlameDir, verdict.Run), verdict.Evidence)
 }
 
 func (r Reader) hashed(name string, hash merkle.Hash) ([]byte, error) {
@@ -123,7 +123,7 @@ func (r Reader) hashed(name string, hash merkle.Hash) ([]byte, error) {
 
 // Fillings returns what a parent has recorded so far for each child.
 func (r Reader) Fillings(referendum int) ([]record.Filling, error) {
-	return read(r, referendumName(r.Manifest, referendum, slotsName), maxSlotsSize, func(body []byte) ([]record.Filling, error) {
+	return read(r, ReferendumName(r.Manifest, referendum, SlotsName), maxSlotsSize, func(body []byte) ([]record.Filling, error) {
 		return r.openFillings(referendum, body)
 	})
 }
@@ -150,7 +150,7 @@ func (r Reader) SealedFillings(seal *record.Seal) ([]record.Filling, error) {
 
 // Conflicts returns the children's seals that came to a parent's full slots.
 func (r Reader) Conflicts(referendum int) ([]*record.SignedSeal, error) {
-	name := referendumName(r.Manifest, referendum, conflictsName)
+	name := ReferendumName(r.Manifest, referendum, ConflictsName)
 	statements, err := readList(r, name, federation.ReadStatement)
 	if err != nil {
 		return nil, err

@@ -1,4 +1,4 @@
-package public
+package api
 
 import (
 	"errors"
@@ -56,9 +56,16 @@ func parseStatement(body []byte) (federation.Statement, error) {
 	return federation.ReadStatement(r), r.Done()
 }
 
-func appendStatement(b []byte, s federation.Statement) []byte { return s.Append(b) }
+// SignConflicts encodes what [Reader.Conflicts] reads.
+func SignConflicts(signer *federation.Signer, referendum int, seals []federation.Statement) []byte {
+	name := ReferendumName(signer.Manifest(), referendum, ConflictsName)
+	return signList(signer, name, seals, func(b []byte, s federation.Statement) []byte { return s.Append(b) })
+}
 
-func appendVerdict(b []byte, o record.Outcome) []byte { return wire.AppendBytes(b, o.Encode()) }
+// SignVerdicts encodes what [Reader.Verdicts] reads.
+func SignVerdicts(signer *federation.Signer, verdicts []record.Outcome) []byte {
+	return signList(signer, VerdictsName, verdicts, func(b []byte, o record.Outcome) []byte { return wire.AppendBytes(b, o.Encode()) })
+}
 
 func readVerdict(r *wire.Reader) record.Outcome {
 	verdict, err := record.ParseOutcome(r.Bytes(r.Len()))
@@ -68,7 +75,8 @@ func readVerdict(r *wire.Reader) record.Outcome {
 	return verdict
 }
 
-func encodeFillings(fillings []record.Filling) []byte {
+// EncodeFillings encodes what [Reader.Fillings] reads.
+func EncodeFillings(fillings []record.Filling) []byte {
 	return wire.AppendList([]byte{version}, fillings, func(b []byte, f record.Filling) []byte { return f.Append(b) })
 }
 

@@ -1,12 +1,12 @@
-package public
+package remote
 
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"slices"
 
+	"referendum/api"
 	"referendum/federation"
 	"referendum/internal/base/pause"
 	"referendum/record"
@@ -15,20 +15,17 @@ import (
 const maxStatusSize = 1 << 20
 
 // Status asks one replica, once, how it is.
-func (c *Client) Status(ctx context.Context, id federation.ReplicaID) (Status, error) {
-	body, err := c.exchange(ctx, request{to: id, name: statusName, limit: maxStatusSize})
+func (c *Client) Status(ctx context.Context, id federation.ReplicaID) (api.Status, error) {
+	body, err := c.exchange(ctx, request{to: id, name: api.StatusName, limit: maxStatusSize})
 	if err != nil {
-		return Status{}, err
+		return api.Status{}, err
 	}
-	var s Status
+	var s api.Status
 	if err := json.Unmarshal(body, &s); err != nil {
-		return Status{}, fmt.Errorf("status: %w", err)
+		return api.Status{}, fmt.Errorf("status: %w", err)
 	}
-	switch {
-	case s.Version != StatusVersion:
-		return Status{}, fmt.Errorf("a status of version %d, but this program reads version %d", s.Version, StatusVersion)
-	case s.Manifest != manifestHex(c.manifest):
-		return Status{}, errors.New("the replica runs under another manifest")
+	if s.Version != api.StatusVersion {
+		return api.Status{}, fmt.Errorf("a status of version %d, but this program reads version %d", s.Version, api.StatusVersion)
 	}
 	return s, nil
 }
@@ -36,7 +33,7 @@ func (c *Client) Status(ctx context.Context, id federation.ReplicaID) (Status, e
 // Seal returns an office's seal, or an error that is ErrNotSealed if the office
 // says that it has none yet.
 func (c *Client) Seal(ctx context.Context, office, referendum int) (seal *record.SignedSeal, err error) {
-	err = c.Read(ctx, office, func(r Reader) (err error) {
+	err = c.Read(ctx, office, func(r api.Reader) (err error) {
 		seal, err = r.Seal(referendum)
 		return err
 	})
@@ -51,7 +48,7 @@ func (c *Client) WaitSeal(ctx context.Context, office, referendum int) (*record.
 	replicas := len(c.manifest.Offices[office].Replicas)
 	found := make(chan *record.SignedSeal, replicas)
 	for replica := range replicas {
-		r := c.reader(ctx, federation.ReplicaID{Office: office, Replica: replica}, maxSealWait)
+		r := c.reader(ctx, federation.ReplicaID{Office: office, Replica: replica}, api.MaxSealWait)
 		go func() {
 			for {
 				if seal, err := r.Seal(referendum); err == nil {
@@ -75,7 +72,7 @@ func (c *Client) WaitSeal(ctx context.Context, office, referendum int) (*record.
 // Fillings returns what a parent office has recorded so far for each child.
 // One replica answers, which may lag.
 func (c *Client) Fillings(ctx context.Context, office, referendum int) (fillings []record.Filling, err error) {
-	err = c.Read(ctx, office, func(r Reader) (err error) {
+	err = c.Read(ctx, office, func(r api.Reader) (err error) {
 		fillings, err = r.Fillings(referendum)
 		return err
 	})
@@ -86,7 +83,7 @@ func (c *Client) Fillings(ctx context.Context, office, referendum int) (fillings
 // that it is on its way; Fillings shows whether it took the slot.
 func (c *Client) Declare(ctx context.Context, parent int, declaration []byte) error {
 	return c.try(ctx, parent, func(id federation.ReplicaID) error {
-		_, err := c.exchange(ctx, request{to: id, name: declareName, body: declaration, limit: maxErrorText})
+		_, err := c.exchange(ctx, request{to: id, name: api.DeclareName, body: declaration, limit: maxErrorText})
 		return err
 	})
 }
@@ -95,13 +92,13 @@ func (c *Client) Declare(ctx context.Context, parent int, declaration []byte) er
 // and checks each against it. A ballot that the office does not find gets nil.
 //
 // The office sees who asks. A voter asks for their own proof through a relay.
-func (c *Client) Proofs(ctx context.Context, seal *record.SignedSeal, queries []Query) ([]*record.Inclusion, error) {
+func (c *Client) Proofs(ctx context.Context, seal *record.SignedSeal, queries []api.Query) ([]*record.Inclusion, error) {
 	proofs := make([]*record.Inclusion, 0, len(queries))
-	for some := range slices.Chunk(queries, MaxQueries) {
+	for some := range slices.Chunk(queries, api.MaxQueries) {
 		q := request{
-			name:  referendumName(c.manifest, seal.Referendum, proofsName),
-			body:  encodeQueries(some),
-			limit: maxProofsSize,
+			name:  api.ReferendumName(c.manifest, seal.Referendum, api.ProofsName),
+			body:  api.EncodeQueries(some),
+			limit: api.MaxProofsSize,
 		}
 		err := c.try(ctx, seal.Office, func(id federation.ReplicaID) error {
 			q.to = id
@@ -109,7 +106,7 @@ func (c *Client) Proofs(ctx context.Context, seal *record.SignedSeal, queries []
 			if err != nil {
 				return err
 			}
-			checked, err := openProofs(seal.Seal, some, body)
+			checked, err := api.OpenProofs(seal.Seal, some, body)
 			proofs = append(proofs, checked...)
 			return err
 		})

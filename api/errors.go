@@ -1,14 +1,13 @@
-package public
+package api
 
 import (
 	"errors"
 	"fmt"
-	"net/http"
 	"strings"
 )
 
-// The reasons why a replica does not give what was asked for. A Source returns
-// the first four, and the Client returns them again on the other side.
+// The reasons why a replica does not give what was asked for. A client returns
+// the very reason that the replica gave.
 var (
 	// ErrNotReady means that the replica cannot answer for its office yet,
 	// because it is catching up or has no leader. Another replica may.
@@ -21,6 +20,9 @@ var (
 	ErrBusy = errors.New("the replica is busy")
 	// ErrRefused means that the request itself is at fault.
 	ErrRefused = errors.New("refused")
+	// ErrOtherVote means that the replica runs under another manifest than the
+	// client's, as it does once the same servers hold the next vote.
+	ErrOtherVote = errors.New("the server runs another vote")
 	// ErrUnreachable means that no answer came, or only part of one.
 	ErrUnreachable = errors.New("unreachable")
 )
@@ -28,40 +30,45 @@ var (
 // ErrInvalid means that an office did sign a seal, and that it breaks a rule.
 var ErrInvalid = errors.New("the office signed what cannot be")
 
+const statusInternalError = 500
+
+// statuses gives each reason its HTTP status.
 var statuses = []struct {
 	reason error
 	status int
 }{
-	{ErrRefused, http.StatusBadRequest},
-	{ErrNotFound, http.StatusNotFound},
-	{ErrNotSealed, http.StatusConflict},
-	{ErrBusy, http.StatusTooManyRequests},
-	{ErrNotReady, http.StatusServiceUnavailable},
+	{ErrRefused, 400},
+	{ErrNotFound, 404},
+	{ErrNotSealed, 409},
+	{ErrOtherVote, 412},
+	{ErrBusy, 429},
+	{ErrNotReady, 503},
 }
 
 // Absent reports whether err says that data could not be had. Any other error
 // from a Reader says that data was had, and is wrong.
 func Absent(err error) bool {
-	return errors.Is(err, ErrUnreachable) || statusOf(err) != http.StatusInternalServerError
+	return errors.Is(err, ErrUnreachable) || StatusOf(err) != statusInternalError
 }
 
-// passing reports whether the same request may soon succeed.
-func passing(err error) bool {
+// Passing reports whether the same request may soon succeed.
+func Passing(err error) bool {
 	return errors.Is(err, ErrUnreachable) || errors.Is(err, ErrNotReady) || errors.Is(err, ErrBusy)
 }
 
-func statusOf(err error) int {
+// StatusOf returns the HTTP status with which a replica gives an error.
+func StatusOf(err error) int {
 	for _, s := range statuses {
 		if errors.Is(err, s.reason) {
 			return s.status
 		}
 	}
-	return http.StatusInternalServerError
+	return statusInternalError
 }
 
-// errorOf undoes statusOf. The server's words are quoted, because they may end
+// ErrorOf undoes StatusOf. The server's words are quoted, because they may end
 // up on a terminal.
-func errorOf(status int, words string) error {
+func ErrorOf(status int, words string) error {
 	words = strings.TrimSpace(words)
 	for _, s := range statuses {
 		switch {

@@ -1,4 +1,4 @@
-package public
+package api
 
 import (
 	"errors"
@@ -75,7 +75,7 @@ func (r Reader) Bundle(o *Outline, n int) ([][]byte, error) {
 	if merkle.New(leaves).Root() != o.roots[n] {
 		return nil, fmt.Errorf("%s does not lead to the seal's root", tileName(tileAt(o.seal, 0, n)))
 	}
-	name := referendumName(r.Manifest, o.seal.Referendum, tileName(tileAt(o.seal, record.EntryLevel, n)))
+	name := ReferendumName(r.Manifest, o.seal.Referendum, tileName(tileAt(o.seal, record.EntryLevel, n)))
 	return read(r, name, maxBundleSize, func(body []byte) ([][]byte, error) {
 		// Each entry is checked as it is cut, so that a damaged length is
 		// laid at the right entry too.
@@ -105,7 +105,7 @@ func (r Reader) level(seal *record.Seal, level int) (all []merkle.Hash, err erro
 // hashes reads one hash tile, unchecked but for its size.
 func (r Reader) hashes(seal *record.Seal, level, n int) ([]merkle.Hash, error) {
 	tile := tileAt(seal, level, n)
-	return read(r, referendumName(r.Manifest, seal.Referendum, tileName(tile)), tile.W*tlog.HashSize, func(body []byte) ([]merkle.Hash, error) {
+	return read(r, ReferendumName(r.Manifest, seal.Referendum, tileName(tile)), tile.W*tlog.HashSize, func(body []byte) ([]merkle.Hash, error) {
 		from, hashes := wire.NewReader(body), make([]merkle.Hash, tile.W)
 		for i := range hashes {
 			from.Fill(hashes[i][:])

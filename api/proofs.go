@@ -1,4 +1,4 @@
-package public
+package api
 
 import (
 	"fmt"
@@ -13,13 +13,15 @@ import (
 )
 
 const (
+	// MaxQueries is the most proofs in one request.
+	MaxQueries     = 256
 	querySize      = len(shuffle.RunID{}) + len(sig.PublicKey{})
-	maxQueriesSize = 5 + MaxQueries*querySize
+	MaxQueriesSize = 5 + MaxQueries*querySize
 	// So few proofs cost less than reading their request did, so it is not worth
 	// stepping aside for them at the gate.
-	fewQueriesSize = 5 + 4*querySize
+	FewQueriesSize = 5 + 4*querySize
 	// A path has at most 32 hashes, because an index has 32 bits.
-	maxProofsSize = 5 + MaxQueries*(1+record.BallotSize+5+32*tlog.HashSize)
+	MaxProofsSize = 5 + MaxQueries*(1+record.BallotSize+5+32*tlog.HashSize)
 )
 
 // A Query names the ballot of one token.
@@ -28,13 +30,13 @@ type Query struct {
 	Token sig.PublicKey
 }
 
-func encodeQueries(queries []Query) []byte {
+func EncodeQueries(queries []Query) []byte {
 	return wire.AppendList([]byte{version}, queries, func(b []byte, q Query) []byte {
 		return append(append(b, q.Run[:]...), q.Token[:]...)
 	})
 }
 
-func parseQueries(body []byte) ([]Query, error) {
+func ParseQueries(body []byte) ([]Query, error) {
 	return parseList(body, MaxQueries, func(r *wire.Reader) (q Query) {
 		r.Fill(q.Run[:])
 		r.Fill(q.Token[:])
@@ -42,9 +44,9 @@ func parseQueries(body []byte) ([]Query, error) {
 	})
 }
 
-// encodeProofs answers each query with whether the log has the ballot, and if
+// EncodeProofs answers each query with whether the log has the ballot, and if
 // so with its inclusion.
-func encodeProofs(log *record.SealedLog, queries []Query) []byte {
+func EncodeProofs(log *record.SealedLog, queries []Query) []byte {
 	each := 1 + record.BallotSize + 5 + bits.Len64(log.Seal().Size)*tlog.HashSize
 	b := append(make([]byte, 0, 5+len(queries)*each), version)
 	return wire.AppendList(b, queries, func(b []byte, q Query) []byte {
@@ -56,9 +58,9 @@ func encodeProofs(log *record.SealedLog, queries []Query) []byte {
 	})
 }
 
-// openProofs decodes what encodeProofs made, and checks that each proof is of
+// OpenProofs decodes what EncodeProofs made, and checks that each proof is of
 // the ballot asked for and leads to the seal's root.
-func openProofs(seal *record.Seal, queries []Query, body []byte) ([]*record.Inclusion, error) {
+func OpenProofs(seal *record.Seal, queries []Query, body []byte) ([]*record.Inclusion, error) {
 	proofs, err := parseList(body, len(queries), func(r *wire.Reader) *record.Inclusion {
 		if !r.Bool() {
 			return nil
