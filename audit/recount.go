@@ -30,7 +30,7 @@ func (c *recount) add(b Batch) error {
 	}
 	c.tally.Tokens += uint64(len(b.Members))
 	for i := range b.Ballots {
-		c.tally.Counts[b.Ballots[i].Choice]++
+		c.tally.Count(b.Ballots[i].Choice)
 	}
 	return nil
 }

@@ -21,21 +21,37 @@ type Ballot struct {
 	Run        shuffle.RunID
 	Referendum int
 	Token      sig.PublicKey
-	Choice     int // position among the referendum's options
+	Choice     int // position among the referendum's options, or NoAnswer
 	Signature  sig.Signature
+}
+
+// NoAnswer returns the choice of a voter who was shown a question and skipped it.
+// Such a ballot is final, is counted apart, and adds to no turnout or quorum. It
+// is valid under a manifest of version 3 or later.
+func NoAnswer(m *federation.Manifest, referendum int) int {
+	return len(m.Referenda[referendum].Options)
+}
+
+// Choices returns how many choices a ballot has: the options, and NoAnswer where
+// that is valid.
+func Choices(m *federation.Manifest, referendum int) int {
+	if secondSeal(m) {
+		return NoAnswer(m, referendum) + 1
+	}
+	return len(m.Referenda[referendum].Options)
 }
 
 // Tag returns the tag of the ballot's token.
 func (b *Ballot) Tag() shuffle.Tag { return shuffle.TagOf(b.Run, b.Referendum, b.Token) }
 
 // CheckChoice makes sure that the office holds the ballot's referendum, and
-// that the choice is one of its options.
+// that the choice is one of its Choices.
 func (b *Ballot) CheckChoice(m *federation.Manifest, office int) error {
 	if err := checkHolds(m, office, b.Referendum); err != nil {
 		return err
 	}
-	if referendum := &m.Referenda[b.Referendum]; b.Choice < 0 || b.Choice >= len(referendum.Options) {
-		return malformed("%s has no option number %d", referendum.ID, b.Choice)
+	if b.Choice < 0 || b.Choice >= Choices(m, b.Referendum) {
+		return malformed("%s has no option number %d", m.Referenda[b.Referendum].ID, b.Choice)
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package record
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 
@@ -25,8 +26,11 @@ const (
 // office. It sorts and hashes them as they come, so that sealing has little
 // left to do. A ballot takes about 160 bytes, with no pointer among them.
 type Box struct {
-	seal Seal // but for the size and root
-	runs map[shuffle.RunID]*lane
+	seal    Seal // but for the size and root
+	runs    map[shuffle.RunID]*lane
+	choices int
+
+	notServed map[sig.PublicKey][]byte // entries, by credential
 
 	// Room for later lanes. Each collection of garbage visits every object, so a
 	// large box has few.
@@ -55,9 +59,10 @@ func NewBox(m *federation.Manifest, office, referendum int) *Box {
 	return &Box{
 		seal: Seal{
 			Referendum: referendum, Office: office, Electorate: m.Offices[office].Electorate,
-			Tally: Tally{Counts: make([]uint64, len(m.Referenda[referendum].Options))},
+			Tally: NewTally(m, referendum),
 		},
-		runs: make(map[shuffle.RunID]*lane),
+		runs: make(map[shuffle.RunID]*lane), choices: Choices(m, referendum),
+		notServed: make(map[sig.PublicKey][]byte),
 	}
 }
 
@@ -129,15 +134,27 @@ func (b *Box) Add(ballot *Ballot) Standing {
 	if standing == Fresh {
 		l.ballots = slices.Insert(l.ballots, at, slip{tag, ballot.Token, ballot.Signature, uint8(ballot.Choice)})
 		l.leaves = slices.Insert(l.leaves, at, ballot.leaf())
-		b.seal.Counts[ballot.Choice]++
+		b.seal.Count(ballot.Choice)
 	}
 	return standing
+}
+
+// NotServed keeps the request of a voter who asked in time and was not served,
+// unless the box has one of that credential. The caller has checked that the
+// credential is entitled, that it signed the request with this referendum among
+// its lanes, and that it has no token and will get none. The manifest must be of
+// version 3 or later.
+func (b *Box) NotServed(q federation.Request) {
+	if b.notServed[q.Credential] == nil {
+		b.notServed[q.Credential] = RequestEntry(&q)
+		b.seal.NotServed++
+	}
 }
 
 // place finds where a ballot is or belongs.
 func (b *Box) place(ballot *Ballot, tag shuffle.Tag) (l *lane, at int, standing Standing) {
 	l = b.runs[ballot.Run]
-	if l == nil || ballot.Referendum != b.seal.Referendum || ballot.Choice < 0 || ballot.Choice >= len(b.seal.Counts) {
+	if l == nil || ballot.Referendum != b.seal.Referendum || ballot.Choice < 0 || ballot.Choice >= b.choices {
 		return nil, 0, NoToken
 	}
 	at, found := l.find(tag)
@@ -162,15 +179,19 @@ func (l *lane) ballot(at, referendum int) Ballot {
 }
 
 // Seal returns the sealed log, which shares the box's ballots. It is called
-// once, after the last Issue and Add. Check and Tokens go on working, even
+// once, after all else that changes the box. Check and Tokens go on working, even
 // while it runs on another goroutine.
 func (b *Box) Seal() *SealedLog {
 	log := &SealedLog{seal: b.seal, runs: slices.SortedFunc(maps.Keys(b.runs), CompareRuns)}
-	leaves := make([]merkle.Hash, 0, uint64(len(log.runs))+b.seal.Ballots())
+	log.tail = slices.SortedFunc(maps.Values(b.notServed), bytes.Compare)
+	leaves := make([]merkle.Hash, 0, uint64(len(log.runs)+len(log.tail))+b.seal.Saved())
 	for _, run := range log.runs {
 		l := b.runs[run]
 		log.lanes, log.starts = append(log.lanes, l), append(log.starts, len(leaves))
 		leaves, l.leaves = append(append(leaves, l.leaf), l.leaves...), nil
+	}
+	for _, entry := range log.tail {
+		leaves = append(leaves, merkle.LeafHash(entry))
 	}
 	log.tree, b.leaves = merkle.New(leaves), nil
 	log.seal.Size, log.seal.Root = uint64(len(leaves)), log.tree.Root()

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math/bits"
 	"slices"
 
 	"referendum/federation"
@@ -114,20 +113,10 @@ func (s *Seal) fill(m *federation.Manifest, child int, f Filling) error {
 
 func sumSlots(slots []Slot, options int) (Tally, error) {
 	sum := Tally{Counts: make([]uint64, options)}
-	var overflow uint64
-	add := func(to *uint64, n uint64) {
-		var carry uint64
-		*to, carry = bits.Add64(*to, n, 0)
-		overflow |= carry
-	}
 	for _, slot := range slots {
-		add(&sum.Tokens, slot.Tokens)
-		for option, count := range slot.Counts {
-			add(&sum.Counts[option], count)
+		if err := sum.Add(slot.Tally); err != nil {
+			return Tally{}, err
 		}
-	}
-	if overflow != 0 {
-		return Tally{}, inconsistent("the sum overflows")
 	}
 	return sum, nil
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 
+	"referendum/federation"
 	"referendum/merkle"
 	"referendum/shuffle"
 	"referendum/wire"
@@ -11,8 +12,9 @@ import (
 
 // The second byte of an entry of a sealed log.
 const (
-	entryBatch  = 1
-	entryBallot = 2
+	entryBatch   = 1
+	entryBallot  = 2
+	entryRequest = 4
 )
 
 func readEntryHead(r *wire.Reader, want int) {
@@ -46,24 +48,48 @@ func readBatch(r *wire.Reader) (b Batch) {
 	return b
 }
 
-// An Entry of a sealed log is a batch or, if Batch is nil, a ballot.
+// RequestEntry returns the entry that shows a voter who was not served.
+func RequestEntry(q *federation.Request) []byte {
+	return q.Append(append(make([]byte, 0, 2+federation.RequestSize), version, entryRequest))
+}
+
+func readRequest(r *wire.Reader) federation.Request {
+	readEntryHead(r, entryRequest)
+	return federation.ReadRequest(r)
+}
+
+// An Entry of a sealed log is a ballot, unless one of its pointers is set.
 type Entry struct {
-	Batch  *Batch
-	Ballot Ballot
+	Batch   *Batch
+	Request *federation.Request // of a voter who was not served
+	Ballot  Ballot
 }
 
 // ParseEntry decodes an entry of a sealed log.
 func ParseEntry(entry []byte) (Entry, error) {
-	if len(entry) > 1 && entry[1] == entryBatch {
-		batch, err := parse("batch", entry, readBatch)
-		if err != nil {
-			return Entry{}, err
-		}
-		return Entry{Batch: &batch}, nil
+	var e Entry
+	var err error
+	switch kindOf(entry) {
+	case entryBatch:
+		e.Batch, err = parse("batch", entry, func(r *wire.Reader) *Batch { return new(readBatch(r)) })
+	case entryRequest:
+		e.Request, err = parse("request", entry, func(r *wire.Reader) *federation.Request { return new(readRequest(r)) })
+	default:
+		e.Ballot, err = parse("ballot", entry, ReadBallot)
 	}
-	ballot, err := parse("ballot", entry, ReadBallot)
-	return Entry{Ballot: ballot}, err
+	return e, err
 }
+
+func kindOf(entry []byte) byte {
+	if len(entry) < 2 {
+		return 0
+	}
+	return entry[1]
+}
+
+// InTail reports whether an entry is of a kind that follows a log's last ballot.
+// Those entries ascend as bytes.
+func InTail(entry []byte) bool { return kindOf(entry) > entryBallot }
 
 // CompareRuns gives the order of the batches in a sealed log. Past the term, a
 // run's id is a hash, so the order says nothing about the time of day.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"referendum/federation"
 	"referendum/wire"
 )
 
@@ -22,6 +23,11 @@ var (
 
 // version opens each binary format of this package.
 const version = 1
+
+// secondSeal reports whether a vote has seals of version 2. Only those count
+// "no answer" and the voters who were not served, and only their logs go on
+// after the last ballot.
+func secondSeal(m *federation.Manifest) bool { return m.Version >= 3 }
 
 func malformed(format string, args ...any) error {
 	return fmt.Errorf("%w: %s", ErrMalformed, fmt.Sprintf(format, args...))

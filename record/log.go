@@ -21,13 +21,14 @@ const (
 )
 
 // A SealedLog is a box after the close, in canonical order: each batch, then
-// its ballots. It never changes, and is safe for concurrent use.
+// its ballots, and last the tail. It never changes, and is safe for concurrent use.
 type SealedLog struct {
 	seal   Seal
 	tree   *merkle.Tree
 	runs   []shuffle.RunID // ascending
 	lanes  []*lane         // in the same order
 	starts []int           // the index of each lane's batch entry
+	tail   [][]byte        // the encoded entries after the last ballot
 }
 
 // Seal returns the log's seal, which the caller must not change.
@@ -77,7 +78,9 @@ func (l *SealedLog) entries(first, n int) []byte {
 			i++
 		}
 		head := len(bundle)
-		if at := index - l.starts[i-1]; at == 0 {
+		if inTail := index - (int(l.seal.Size) - len(l.tail)); inTail >= 0 {
+			bundle = append(append(bundle, 0, 0), l.tail[inTail]...)
+		} else if at := index - l.starts[i-1]; at == 0 {
 			bundle = l.lanes[i-1].Append(append(bundle, 0, 0))
 		} else {
 			ballot := l.lanes[i-1].ballot(at-1, l.seal.Referendum)

@@ -13,41 +13,6 @@ import (
 // PurposeSeal labels the replicas' signatures on a seal's text.
 const PurposeSeal sig.Purpose = "seal"
 
-// A Tally is what a seal counts.
-type Tally struct {
-	Tokens uint64   // tokens issued
-	Counts []uint64 // ballots for each option, in manifest order
-}
-
-// Ballots is the sum of the counts. It cannot overflow in a checked seal.
-func (t Tally) Ballots() uint64 {
-	var sum uint64
-	for _, count := range t.Counts {
-		sum += count
-	}
-	return sum
-}
-
-// Equal reports whether both tallies hold the same numbers.
-func (t Tally) Equal(u Tally) bool {
-	return t.Tokens == u.Tokens && slices.Equal(t.Counts, u.Counts)
-}
-
-// check enforces ballots <= tokens <= electorate without wrapping around.
-func (t Tally) check(electorate uint64) error {
-	if t.Tokens > electorate {
-		return inconsistent("%d tokens for an electorate of %d", t.Tokens, electorate)
-	}
-	left := t.Tokens
-	for _, count := range t.Counts {
-		if count > left {
-			return inconsistent("more ballots than the %d tokens issued", t.Tokens)
-		}
-		left -= count
-	}
-	return nil
-}
-
 // A Seal is an office's final word on one referendum. A municipal office
 // seals its log, a parent seals its slots. There is no partial seal.
 type Seal struct {

@@ -24,8 +24,8 @@ func (s *Seal) check(m *federation.Manifest) error {
 	}
 	// The other entries are batches, each with a token at least. That also keeps
 	// the size within an int.
-	if office.Municipal() && (s.Size < s.Ballots() || s.Size > s.Ballots()+s.Tokens) {
-		return inconsistent("%d ballots of %d tokens in a log of %d entries", s.Ballots(), s.Tokens, s.Size)
+	if least := s.Saved() + s.NotServed; office.Municipal() && (s.Size < least || s.Size > least+s.Tokens) {
+		return inconsistent("%d ballots of %d tokens in a log of %d entries", s.Saved(), s.Tokens, s.Size)
 	}
 	return nil
 }

@@ -9,17 +9,24 @@ import (
 	"referendum/merkle"
 )
 
-const (
-	sealLabel = "referendum seal v1"
-	// MaxSealSize bounds a seal's text. It fits a parent of federation.MaxOffices children.
-	MaxSealSize = 12 << 20
-)
+// MaxSealSize bounds a seal's text. It fits a parent of federation.MaxOffices children.
+const MaxSealSize = 12 << 20
+
+func sealLabel(m *federation.Manifest) string {
+	if secondSeal(m) {
+		return "referendum seal v2"
+	}
+	return "referendum seal v1"
+}
 
 // Text is the seal's one encoding, which replicas sign and parents hash.
 func (s *Seal) Text(m *federation.Manifest) []byte {
-	text := fmt.Appendf(heading(m, sealLabel, s.Referendum, s.Office),
+	text := fmt.Appendf(heading(m, sealLabel(m), s.Referendum, s.Office),
 		"size %d\nroot %x\nelectorate %d\ntokens %d\ncounts", s.Size, s.Root[:], s.Electorate, s.Tokens)
-	text = appendCounts(text, s.Counts)
+	text = append(appendNumbers(text, s.Counts...), '\n')
+	if secondSeal(m) {
+		text = fmt.Appendf(text, "no-answer %d\nnot-served %d\n", s.NoAnswer, s.NotServed)
+	}
 	for _, slot := range s.Slots {
 		text = slot.appendLine(text, m)
 	}
@@ -33,14 +40,18 @@ func (s Slot) appendLine(text []byte, m *federation.Manifest) []byte {
 	if s.Failed {
 		return fmt.Appendf(text, "failed %s %x\n", m.Offices[s.Office].ID, s.Hash[:])
 	}
-	return appendCounts(fmt.Appendf(text, "sealed %s %x %d", m.Offices[s.Office].ID, s.Hash[:], s.Tokens), s.Counts)
-}
-
-func appendCounts(text []byte, counts []uint64) []byte {
-	for _, count := range counts {
-		text = strconv.AppendUint(append(text, ' '), count, 10)
+	text = appendNumbers(fmt.Appendf(text, "sealed %s %x %d", m.Offices[s.Office].ID, s.Hash[:], s.Tokens), s.Counts...)
+	if secondSeal(m) {
+		text = appendNumbers(text, s.NoAnswer, s.NotServed)
 	}
 	return append(text, '\n')
+}
+
+func appendNumbers(text []byte, numbers ...uint64) []byte {
+	for _, n := range numbers {
+		text = strconv.AppendUint(append(text, ' '), n, 10)
+	}
+	return text
 }
 
 func slotsRoot(m *federation.Manifest, slots []Slot) merkle.Hash {
@@ -75,7 +86,7 @@ func ParseSeal(m *federation.Manifest, text []byte) (*Seal, error) {
 
 func readSeal(p *textParser) *Seal {
 	s := &Seal{}
-	if s.Referendum, s.Office = p.heading(sealLabel); p.err != nil {
+	if s.Referendum, s.Office = p.heading(sealLabel(p.m)); p.err != nil {
 		return nil
 	}
 	options := len(p.m.Referenda[s.Referendum].Options)
@@ -84,10 +95,17 @@ func readSeal(p *textParser) *Seal {
 	s.Electorate = p.key("electorate").number()
 	s.Tokens = p.key("tokens").number()
 	s.Counts = p.key("counts").numbers(options)
+	if secondSeal(p.m) {
+		s.NoAnswer, s.NotServed = p.key("no-answer").number(), p.key("not-served").number()
+	}
 	for p.more() {
 		switch p.word() {
 		case "sealed":
-			s.Slots = append(s.Slots, Slot{Office: p.office(), Hash: p.hash(), Tally: Tally{p.number(), p.numbers(options)}})
+			slot := Slot{Office: p.office(), Hash: p.hash(), Tally: Tally{Tokens: p.number(), Counts: p.numbers(options)}}
+			if secondSeal(p.m) {
+				slot.NoAnswer, slot.NotServed = p.number(), p.number()
+			}
+			s.Slots = append(s.Slots, slot)
 		case "failed":
 			s.Slots = append(s.Slots, Slot{Office: p.office(), Failed: true, Hash: p.hash()})
 		case "gap":

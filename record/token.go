@@ -40,7 +40,7 @@ func (k *TokenKey) Public() sig.PublicKey { return k.Token }
 // menuOf returns the menu whose keys a run's tokens are. It reports false if they
 // are Ed25519 keys, which take twenty times as long to check.
 func menuOf(m *federation.Manifest, run shuffle.RunID, referendum int) (sig.Menu, bool) {
-	if m.Version == federation.FirstVersion || len(m.Referenda[referendum].Options) > sig.MenuOptions {
+	if m.Version == federation.FirstVersion || Choices(m, referendum) > sig.MenuOptions {
 		return sig.Menu{}, false
 	}
 	var number [4]byte

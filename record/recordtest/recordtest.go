@@ -16,9 +16,13 @@ func Sign(f *federationtest.Federation, seal *record.Seal) *record.SignedSeal {
 // Sealed returns the seal of a municipal office in which every token was cast.
 // No log stands behind its root.
 func Sealed(f *federationtest.Federation, referendum, office int, counts ...uint64) record.Filling {
-	seal := &record.Seal{Referendum: referendum, Office: office, Electorate: f.Manifest.Offices[office].Electorate}
-	seal.Counts = counts
-	seal.Tokens, seal.Size = seal.Ballots(), seal.Ballots()+min(seal.Ballots(), 1)
+	return SealedTally(f, referendum, office, record.Tally{Counts: counts})
+}
+
+// SealedTally is Sealed for a whole tally, whose Tokens it fills in.
+func SealedTally(f *federationtest.Federation, referendum, office int, tally record.Tally) record.Filling {
+	seal := &record.Seal{Referendum: referendum, Office: office, Electorate: f.Manifest.Offices[office].Electorate, Tally: tally}
+	seal.Tokens, seal.Size = seal.Saved(), seal.Saved()+min(seal.Saved(), 1)+seal.NotServed
 	return record.Filling{Seal: Sign(f, seal)}
 }
 

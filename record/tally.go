@@ -1,0 +1,89 @@
+package record
+
+import (
+	"math/bits"
+	"slices"
+
+	"referendum/federation"
+)
+
+// A Tally is what a seal counts.
+type Tally struct {
+	Tokens   uint64   // tokens issued
+	Counts   []uint64 // ballots for each option, in manifest order
+	NoAnswer uint64   // ballots of voters who skipped the question
+	// NotServed counts the eligible voters who asked in time and got no token.
+	// The sealed logs hold their signed requests.
+	NotServed uint64
+}
+
+// NewTally returns a referendum's empty tally.
+func NewTally(m *federation.Manifest, referendum int) Tally {
+	return Tally{Counts: make([]uint64, len(m.Referenda[referendum].Options))}
+}
+
+// Count adds a ballot whose choice has been checked.
+func (t *Tally) Count(choice int) {
+	if choice == len(t.Counts) {
+		t.NoAnswer++
+	} else {
+		t.Counts[choice]++
+	}
+}
+
+// Ballots is the turnout: the sum of the counts, without NoAnswer. It cannot
+// overflow in a checked seal.
+func (t Tally) Ballots() uint64 {
+	var sum uint64
+	for _, count := range t.Counts {
+		sum += count
+	}
+	return sum
+}
+
+// Saved is the number of ballots in the sealed logs, NoAnswer included.
+func (t Tally) Saved() uint64 { return t.Ballots() + t.NoAnswer }
+
+// Equal reports whether both tallies hold the same numbers.
+func (t Tally) Equal(u Tally) bool {
+	return t.Tokens == u.Tokens && t.NoAnswer == u.NoAnswer && t.NotServed == u.NotServed && slices.Equal(t.Counts, u.Counts)
+}
+
+// Add adds a tally of the same referendum. After an error, t is of no use.
+func (t *Tally) Add(u Tally) error {
+	var overflow uint64
+	add := func(to *uint64, n uint64) {
+		var carry uint64
+		*to, carry = bits.Add64(*to, n, 0)
+		overflow |= carry
+	}
+	add(&t.Tokens, u.Tokens)
+	add(&t.NoAnswer, u.NoAnswer)
+	add(&t.NotServed, u.NotServed)
+	for option, count := range u.Counts {
+		add(&t.Counts[option], count)
+	}
+	if overflow != 0 {
+		return inconsistent("the sum overflows")
+	}
+	return nil
+}
+
+// check enforces saved ballots <= tokens <= electorate - not served, without
+// wrapping around.
+func (t Tally) check(electorate uint64) error {
+	if t.Tokens > electorate {
+		return inconsistent("%d tokens for an electorate of %d", t.Tokens, electorate)
+	}
+	if t.NotServed > electorate-t.Tokens {
+		return inconsistent("%d voters not served, where %d have no token", t.NotServed, electorate-t.Tokens)
+	}
+	left := t.Tokens
+	for _, count := range append(slices.Clip(t.Counts), t.NoAnswer) {
+		if count > left {
+			return inconsistent("more ballots than the %d tokens issued", t.Tokens)
+		}
+		left -= count
+	}
+	return nil
+}
