@@ -170,7 +170,7 @@ func TestBothKindsOfTokenAreCheckedTogether(t *testing.T) {
 	}
 }
 
-func TestOnlyManifestsOfVersions1And2AreRead(t *testing.T) {
+func TestAManifestIsReadOnlyUnderAVersionWithItsLayout(t *testing.T) {
 	r := load(t)
 	file := r.files["manifest"].Data
 	unsigned, organiser := file[:len(file)-64], ed25519.NewKeyFromSeed(repeated(1))
@@ -178,7 +178,7 @@ func TestOnlyManifestsOfVersions1And2AreRead(t *testing.T) {
 	afterVersion := &reader{rest: unsigned[versionAt+1:]}
 	afterVersion.text()
 	copy(afterVersion.take(32), organiser[32:])
-	for version := range 4 {
+	for version := range 5 {
 		unsigned[versionAt] = byte(version)
 		_, err := parseManifest(slices.Concat(unsigned, ed25519.Sign(organiser, labelled(sha256.Sum256(unsigned), "manifest"))))
 		if (err == nil) != slices.Contains(versions, version) {

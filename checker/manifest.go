@@ -17,10 +17,11 @@ const noParent = 0xffff
 var cofactored = &ed25519.Options{Verify: &ed25519.VerifyOptions{AllowSmallOrderR: true}}
 
 type manifest struct {
-	version   int // 1 or 2, which decides the kind of token
+	version   int // 1 to 3; the first has another kind of token
 	hash      key
 	floor     int
 	lastCall  float64 // seconds before a close
+	overtime  float64 // seconds from a close to the hard stop; zero before version 3
 	offices   []office
 	referenda []referendum
 
@@ -65,7 +66,7 @@ func parseManifest(file []byte) (*manifest, error) {
 	m, r := &manifest{hash: sha256.Sum256(file)}, &reader{rest: file}
 	r.expect("referendum manifest\n")
 	m.version = r.u8()
-	if !r.bad && m.version != 1 && m.version != 2 {
+	if !r.bad && (m.version < 1 || m.version > 3) {
 		return nil, fmt.Errorf("manifest: version %d is unknown", m.version)
 	}
 	r.text()
@@ -74,11 +75,14 @@ func parseManifest(file []byte) (*manifest, error) {
 	m.floor = r.u16()
 	r.u32()
 	m.lastCall = float64(r.u32()) / 1000
-	for range r.count() {
-		m.offices = append(m.offices, readOffice(r))
+	if m.version >= 3 {
+		m.overtime = float64(r.u32()) / 1000
 	}
 	for range r.count() {
-		m.referenda = append(m.referenda, readReferendum(r))
+		m.offices = append(m.offices, readOffice(r, m.version))
+	}
+	for range r.count() {
+		m.referenda = append(m.referenda, readReferendum(r, m.version))
 	}
 	signature := r.take(64)
 	if err := r.end(); err != nil {
@@ -90,7 +94,7 @@ func parseManifest(file []byte) (*manifest, error) {
 	return m, m.link()
 }
 
-func readOffice(r *reader) office {
+func readOffice(r *reader, version int) office {
 	o := office{id: r.text()}
 	r.text()
 	o.parent = r.u16()
@@ -107,10 +111,17 @@ func readOffice(r *reader) office {
 		o.electorate, o.rollRoot = r.u32(), r.key()
 		r.key()
 	}
+	if len(o.relays) > 0 && version >= 3 {
+		for range r.count() { // the places that it counts: id, name and voters
+			r.text()
+			r.text()
+			r.u32()
+		}
+	}
 	return o
 }
 
-func readReferendum(r *reader) referendum {
+func readReferendum(r *reader, version int) referendum {
 	q := referendum{id: r.text()}
 	r.text()
 	q.district = r.u16()
@@ -121,6 +132,16 @@ func readReferendum(r *reader) referendum {
 	r.take(2)
 	r.bytes()
 	r.u8()
+	if version >= 3 {
+		r.text()
+		for range r.count() { // the translations: language, question and options
+			r.text()
+			r.text()
+			for range r.count() {
+				r.text()
+			}
+		}
+	}
 	return q
 }
 

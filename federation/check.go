@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"referendum/sig"
@@ -15,7 +14,7 @@ func (m *Manifest) check() error {
 	if err := CheckText("federation's name", m.Name, MaxNameBytes); err != nil {
 		return err
 	}
-	if err := m.Mixing.check(); err != nil {
+	if err := m.Mixing.check(m.Version); err != nil {
 		return err
 	}
 	for i := range m.Offices {
@@ -25,7 +24,7 @@ func (m *Manifest) check() error {
 	}
 	for i := range m.Referenda {
 		ref := &m.Referenda[i]
-		if err := ref.check(&m.Offices[ref.District]); err != nil {
+		if err := ref.check(&m.Offices[ref.District], m.Version); err != nil {
 			return fmt.Errorf("referendum %s: %w", ref.ID, err)
 		}
 	}
@@ -53,23 +52,29 @@ func (o *Office) check(municipal bool) error {
 	case municipal && o.Electorate > MaxRoll:
 		return fmt.Errorf("its roll is over the limit of %d voters", MaxRoll)
 	}
+	return o.checkPlaces(municipal)
+}
+
+func (o *Office) checkPlaces(municipal bool) error {
+	if len(o.Places) > MaxPlaces || len(o.Places) > 0 && !municipal {
+		return fmt.Errorf("only an office that takes votes can count other places, and at most %d", MaxPlaces)
+	}
+	left := o.Electorate
+	for _, place := range o.Places {
+		if err := CheckText("name", place.Name, MaxNameBytes); err != nil {
+			return fmt.Errorf("place %s: %w", place.ID, err)
+		}
+		if place.Voters < 0 || uint64(place.Voters) > left {
+			return errors.New("the places that it counts have more voters than its roll")
+		}
+		left -= uint64(place.Voters)
+	}
 	return nil
 }
 
-func (ref *Referendum) check(district *Office) error {
-	if err := CheckText("question", ref.Question, MaxQuestionBytes); err != nil {
+func (ref *Referendum) check(district *Office, version int) error {
+	if err := ref.checkWordings(version); err != nil {
 		return err
-	}
-	if len(ref.Options) < 2 || len(ref.Options) > MaxOptions {
-		return fmt.Errorf("it must have from 2 to %d options", MaxOptions)
-	}
-	for i, option := range ref.Options {
-		if err := CheckText("option", option, MaxNameBytes); err != nil {
-			return err
-		}
-		if slices.ContainsFunc(ref.Options[:i], func(other string) bool { return strings.EqualFold(option, other) }) {
-			return fmt.Errorf("the option %q stands twice", option)
-		}
 	}
 	switch {
 	case !inRange(ref.Opens) || !inRange(ref.Closes):

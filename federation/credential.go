@@ -93,7 +93,8 @@ func PublicKeys(credentials []Credential) []sig.PublicKey {
 	return keys
 }
 
-// OfficeOf returns the municipal office that handed out a credential.
+// OfficeOf returns the municipal office that takes a credential's votes: the one
+// that handed it out, or the one that counts its place.
 func (m *Manifest) OfficeOf(c Credential) (int, error) {
 	office, found := m.offices[c.office]
 	if !found || !m.Offices[office].Municipal() {

@@ -13,9 +13,8 @@ import (
 // A Draft is a manifest that is not frozen yet. Offices and referenda keep
 // their places in it as their indexes.
 type Draft struct {
-	Version   int // zero for the latest
 	Name      string
-	Mixing    Mixing
+	Mixing    Mixing // a zero Overtime stands for the default
 	Offices   []DraftOffice
 	Referenda []DraftReferendum
 }
@@ -31,6 +30,7 @@ type DraftOffice struct {
 	RollSize int
 	RollRoot merkle.Hash
 	Gateway  [32]byte
+	Places   []Place // the roll must hold their voters too
 }
 
 // Check applies the rules that an office must keep whatever the others are. It
@@ -49,7 +49,7 @@ func (o DraftOffice) Check() error {
 func (o DraftOffice) under(parent int) Office {
 	return Office{
 		ID: o.ID, Name: o.Name, Parent: parent, Replicas: o.Replicas, Officials: o.Officials,
-		Electorate: uint64(o.RollSize), RollRoot: o.RollRoot, Gateway: o.Gateway,
+		Electorate: uint64(o.RollSize), RollRoot: o.RollRoot, Gateway: o.Gateway, Places: o.Places,
 	}
 }
 
@@ -60,10 +60,14 @@ type DraftReferendum struct {
 	Options       []string
 	Opens, Closes time.Time // kept to the millisecond
 	Rule          Rule
+
+	Language     string
+	Translations []Wording
 }
 
 // Freeze checks the draft, chooses every municipal office's relays, and returns
-// the signed file for [ParseManifest]. Equal drafts and keys give equal files.
+// the signed file for [ParseManifest], of the newest version. Equal drafts and
+// keys give equal files.
 func (d *Draft) Freeze(organiser sig.PrivateKey) ([]byte, error) {
 	m, err := d.resolve()
 	if err != nil {
@@ -90,10 +94,8 @@ func (d *Draft) Freeze(organiser sig.PrivateKey) ([]byte, error) {
 
 // resolve turns ids into indexes.
 func (d *Draft) resolve() (*Manifest, error) {
-	m := &Manifest{Version: cmp.Or(d.Version, Version), Name: d.Name, Mixing: d.Mixing}
-	if m.Version < FirstVersion || m.Version > Version {
-		return nil, fmt.Errorf("there is no manifest of version %d", m.Version)
-	}
+	m := &Manifest{Version: Version, Name: d.Name, Mixing: d.Mixing}
+	m.Mixing.Overtime = cmp.Or(m.Mixing.Overtime, DefaultMixing().Overtime)
 	index := make(map[string]int, len(d.Offices))
 	for i, o := range d.Offices {
 		index[o.ID] = i
@@ -114,7 +116,7 @@ func (d *Draft) resolve() (*Manifest, error) {
 		}
 		m.Referenda = append(m.Referenda, Referendum{
 			ID: ref.ID, Question: ref.Question, District: district, Options: ref.Options,
-			Opens: ref.Opens, Closes: ref.Closes, Rule: ref.Rule,
+			Opens: ref.Opens, Closes: ref.Closes, Rule: ref.Rule, Language: ref.Language, Translations: ref.Translations,
 		})
 	}
 	return m, nil

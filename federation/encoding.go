@@ -10,12 +10,16 @@ import (
 	"referendum/wire"
 )
 
-// The versions of a manifest. They are laid out alike, and differ in two rules of the vote.
+// The versions of a manifest. All can be read, and only the newest can be frozen.
 const (
-	// FirstVersion has only tokens that are Ed25519 keys, and only a run's leader checks its spare.
+	// FirstVersion has only tokens that are Ed25519 keys. Version 2 is laid out like it.
 	FirstVersion = 1
 	// Version is that of a new manifest.
-	Version = 2
+	Version = 3
+
+	// The first versions with Mixing.Overtime, with Office.Places, and with
+	// paragraphs and translations.
+	overtimeVersion, placesVersion, wordingVersion = 3, 3, 3
 )
 
 const (
@@ -85,8 +89,11 @@ func (m *Manifest) encodeUnsigned() []byte {
 	b = wire.AppendU16(wire.AppendU16(b, m.Mixing.Batch), m.Mixing.Floor)
 	b = wire.AppendDuration(b, m.Mixing.Patience)
 	b = wire.AppendDuration(b, m.Mixing.LastCall)
-	b = wire.AppendList(b, m.Offices, appendOffice)
-	return wire.AppendList(b, m.Referenda, appendReferendum)
+	if m.Version >= overtimeVersion {
+		b = wire.AppendDuration(b, m.Mixing.Overtime)
+	}
+	b = wire.AppendList(b, m.Offices, m.appendOffice)
+	return wire.AppendList(b, m.Referenda, m.appendReferendum)
 }
 
 func readManifest(r *wire.Reader, version int) *Manifest {
@@ -100,14 +107,17 @@ func readManifest(r *wire.Reader, version int) *Manifest {
 			Patience: r.Duration(),
 			LastCall: r.Duration(),
 		},
-		Offices:   wire.ReadList(r, MaxOffices, readOffice),
-		Referenda: wire.ReadList(r, MaxReferenda, readReferendum),
 	}
+	if version >= overtimeVersion {
+		m.Mixing.Overtime = r.Duration()
+	}
+	m.Offices = wire.ReadList(r, MaxOffices, m.readOffice)
+	m.Referenda = wire.ReadList(r, MaxReferenda, m.readReferendum)
 	r.Fill(m.signature[:])
 	return m
 }
 
-func appendOffice(b []byte, o Office) []byte {
+func (m *Manifest) appendOffice(b []byte, o Office) []byte {
 	b = wire.AppendU16(appendText(appendText(b, o.ID), o.Name), o.Parent&noParent)
 	b = wire.AppendList(b, o.Replicas, func(b []byte, replica Replica) []byte {
 		return appendKey(appendText(b, replica.Address), replica.Key)
@@ -120,10 +130,16 @@ func appendOffice(b []byte, o Office) []byte {
 	if len(o.Relays) == 0 {
 		return b
 	}
-	return append(append(wire.AppendU32(b, int(o.Electorate)), o.RollRoot[:]...), o.Gateway[:]...)
+	b = append(append(wire.AppendU32(b, int(o.Electorate)), o.RollRoot[:]...), o.Gateway[:]...)
+	if m.Version < placesVersion {
+		return b
+	}
+	return wire.AppendList(b, o.Places, func(b []byte, place Place) []byte {
+		return wire.AppendU32(appendText(appendText(b, place.ID), place.Name), place.Voters)
+	})
 }
 
-func readOffice(r *wire.Reader) Office {
+func (m *Manifest) readOffice(r *wire.Reader) Office {
 	o := Office{ID: readText(r), Name: readText(r), Parent: r.U16()}
 	if o.Parent == noParent {
 		o.Parent = -1
@@ -135,24 +151,36 @@ func readOffice(r *wire.Reader) Office {
 	o.Relays = wire.ReadList(r, MaxRelays, func(r *wire.Reader) ReplicaID {
 		return ReplicaID{Office: r.U16(), Replica: r.U8()}
 	})
-	if len(o.Relays) > 0 {
-		o.Electorate = uint64(r.U32())
-		r.Fill(o.RollRoot[:])
-		r.Fill(o.Gateway[:])
+	if len(o.Relays) == 0 {
+		return o
+	}
+	o.Electorate = uint64(r.U32())
+	r.Fill(o.RollRoot[:])
+	r.Fill(o.Gateway[:])
+	if m.Version >= placesVersion {
+		o.Places = wire.ReadList(r, MaxPlaces, func(r *wire.Reader) Place {
+			return Place{ID: readText(r), Name: readText(r), Voters: r.U32()}
+		})
 	}
 	return o
 }
 
-func appendReferendum(b []byte, ref Referendum) []byte {
+func (m *Manifest) appendReferendum(b []byte, ref Referendum) []byte {
 	b = wire.AppendU16(appendText(appendText(b, ref.ID), ref.Question), ref.District)
 	b = wire.AppendList(b, ref.Options, appendText)
 	b = wire.AppendU64(wire.AppendU64(b, uint64(ref.Opens.UnixMilli())), uint64(ref.Closes.UnixMilli()))
 	b = wire.AppendU8(wire.AppendU8(b, int(ref.Rule.Kind)), ref.Rule.Proposal)
-	return wire.AppendU8(wire.AppendList(b, ref.Rule.Blank, wire.AppendU8), ref.Rule.QuorumPercent)
+	b = wire.AppendU8(wire.AppendList(b, ref.Rule.Blank, wire.AppendU8), ref.Rule.QuorumPercent)
+	if m.Version < wordingVersion {
+		return b
+	}
+	return wire.AppendList(appendText(b, ref.Language), ref.Translations, func(b []byte, w Wording) []byte {
+		return wire.AppendList(appendText(appendText(b, w.Language), w.Question), w.Options, appendText)
+	})
 }
 
-func readReferendum(r *wire.Reader) Referendum {
-	return Referendum{
+func (m *Manifest) readReferendum(r *wire.Reader) Referendum {
+	ref := Referendum{
 		ID:       readText(r),
 		Question: readText(r),
 		District: r.U16(),
@@ -166,6 +194,13 @@ func readReferendum(r *wire.Reader) Referendum {
 			QuorumPercent: r.U8(),
 		},
 	}
+	if m.Version >= wordingVersion {
+		ref.Language = readText(r)
+		ref.Translations = wire.ReadList(r, MaxTranslations, func(r *wire.Reader) Wording {
+			return Wording{Language: readText(r), Question: readText(r), Options: wire.ReadList(r, MaxOptions, readText)}
+		})
+	}
+	return ref
 }
 
 func appendText(b []byte, text string) []byte { return wire.AppendBytes(b, []byte(text)) }

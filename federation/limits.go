@@ -20,19 +20,22 @@ const (
 	OfficialsQuorum  = 2 // officials who must sign a declaration of failure
 	MinRelays        = 3
 	MaxRelays        = 32
+	MaxPlaces        = 32      // that one office counts beside its own
 	MaxRoll          = 1 << 25 // voters on one office's roll
 
-	MaxReferenda = 10_000
-	MaxLanes     = 32 // referenda that one office takes part in
-	MaxOptions   = 32
+	MaxReferenda    = 10_000
+	MaxLanes        = 32 // referenda that one office takes part in
+	MaxOptions      = 32
+	MaxTranslations = 32 // of one referendum
 
 	MinFloor = 20
 	MaxBatch = 200
-	MaxWait  = 24 * time.Hour // for patience and last call
+	MaxWait  = 24 * time.Hour // for patience, last call and overtime
 
 	MaxIDBytes       = 32
 	MaxNameBytes     = 200 // of the federation, an office or an option
 	MaxQuestionBytes = 4000
+	maxLanguageBytes = 35
 )
 
 // CheckID reports why an id cannot name an office or a referendum. The ids it
@@ -117,7 +120,7 @@ func validPort(port string) bool {
 	return err == nil && port[0] != '0'
 }
 
-func (x Mixing) check() error {
+func (x Mixing) check(version int) error {
 	switch {
 	case x.Floor < MinFloor:
 		return fmt.Errorf("the floor is %d: a batch of fewer than %d voters hides too little", x.Floor, MinFloor)
@@ -125,6 +128,8 @@ func (x Mixing) check() error {
 		return fmt.Errorf("the batch is %d, and must be from the floor (%d) to %d", x.Batch, x.Floor, MaxBatch)
 	case x.Patience < time.Millisecond || x.Patience > MaxWait || x.LastCall < time.Millisecond || x.LastCall > MaxWait:
 		return errors.New("patience and last call must each be from 1 ms to 24 hours")
+	case version >= overtimeVersion && (x.Overtime < time.Millisecond || x.Overtime > MaxWait):
+		return errors.New("the overtime must be from 1 ms to 24 hours")
 	}
 	return nil
 }

@@ -38,8 +38,26 @@ type Office struct {
 
 	// Only a municipal office has these.
 	RollRoot merkle.Hash
-	Gateway  [32]byte // X25519 key for Oblivious HTTP, shared by its replicas
+	Gateway  [32]byte // X25519 key to which envelopes are sealed, shared by its replicas
 	Relays   []ReplicaID
+	Places   []Place // the others that share its ballot box
+}
+
+// A Place is a municipality that is counted with a neighbour. Its voters are on
+// that office's roll, and their codes start with the place's own id.
+type Place struct {
+	ID, Name string
+	Voters   int // its part of the office's electorate
+}
+
+// FullName names the office and every place that it counts, as in "North + Isle".
+// Results show this name, since their figures are those of all together.
+func (o *Office) FullName() string {
+	name := o.Name
+	for _, place := range o.Places {
+		name += " + " + place.Name
+	}
+	return name
 }
 
 // Municipal reports whether the office is a leaf: one that takes votes.
@@ -59,11 +77,15 @@ func (o *Office) Holds(referendum int) bool {
 
 // A Referendum is one question put to every voter under one office.
 type Referendum struct {
-	ID, Question  string
-	District      int // the office that publishes the final total
+	ID            string
+	Question      string // may have paragraphs; see [Wording.Paragraphs]
+	District      int    // the office that publishes the final total
 	Options       []string
 	Opens, Closes time.Time
 	Rule          Rule
+
+	Language     string // of Question and Options; may be empty if there is no translation
+	Translations []Wording
 }
 
 // Mixing is the policy by which every municipal office forms batches.
@@ -72,11 +94,16 @@ type Mixing struct {
 	Floor    int           // no token is hidden among fewer
 	Patience time.Duration // after this wait, a smaller batch starts
 	LastCall time.Duration // whoever asks this long before a close is served
+	// Overtime is how long after a close an office may go on serving its line: the
+	// hard stop is the closing time plus Overtime. It is also how long a working
+	// office waits for any relay before it drops a held batch. It is zero in
+	// manifests of versions 1 and 2.
+	Overtime time.Duration
 }
 
 // DefaultMixing returns the policy to use unless there is a reason not to.
 func DefaultMixing() Mixing {
-	return Mixing{Batch: 100, Floor: 30, Patience: 10 * time.Second, LastCall: 8 * time.Second}
+	return Mixing{Batch: 100, Floor: 30, Patience: 10 * time.Second, LastCall: 8 * time.Second, Overtime: 10 * time.Minute}
 }
 
 // A Manifest is all that the offices of a federation share. It comes from
@@ -92,7 +119,7 @@ type Manifest struct {
 	Top       int // the one office without a parent
 
 	signature sig.Signature
-	offices   map[string]int // by folded id
+	offices   map[string]int // by folded id, its own or that of a place which it counts
 	referenda map[string]int // by folded id
 }
 

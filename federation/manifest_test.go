@@ -2,9 +2,9 @@ package federation_test
 
 import (
 	"bytes"
+	"crypto/rand"
 	"crypto/sha256"
 	"fmt"
-	"maps"
 	"runtime"
 	"slices"
 	"strings"
@@ -14,7 +14,6 @@ import (
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
-	"referendum/sig"
 )
 
 // uneven has leaves at two depths, a child listed before its parent, and a
@@ -23,12 +22,16 @@ func uneven() *federationtest.Federation {
 	return federationtest.New(federationtest.Spec{
 		Offices: []federationtest.Office{
 			{ID: "A", Parent: "P", Voters: 3}, {ID: "TOP"}, {ID: "P", Parent: "TOP"},
-			{ID: "B", Parent: "P", Voters: 5}, {ID: "C", Parent: "TOP", Voters: 0},
+			{ID: "B", Parent: "P", Voters: 5, Places: []federation.Place{{ID: "ISLE", Name: "The Isle", Voters: 2}}},
+			{ID: "C", Parent: "TOP", Voters: 0},
 		},
 		Referenda: []federation.DraftReferendum{
 			{ID: "park", District: "B"},
 			{ID: "rail", Rule: federation.Rule{Kind: federation.Quorum, Blank: []int{2}, QuorumPercent: 50}},
-			{ID: "dam", District: "P"},
+			{ID: "dam", District: "P", Language: "en", Question: "A dam is planned.\n\nBuild it?", Translations: []federation.Wording{
+				{Language: "de-CH", Question: "Bauen?", Options: []string{"ja", "nein", "leer"}},
+				{Language: "fr", Question: "Construire ?", Options: []string{"oui", "non", "blanc"}},
+			}},
 		},
 	})
 }
@@ -57,12 +60,42 @@ func TestManifestDerivesTheTree(t *testing.T) {
 
 // If this fails, the format has changed: raise its version, and mend docs/manifest.md.
 func TestManifestFormatIsStable(t *testing.T) {
-	f := uneven()
-	for version, want := range map[int]string{1: "244f 64fc cad8 1996 bc8b ca41 6ec5 0658", 2: "e805 4983 154f d7b6 0697 d32c 07a7 7dd0"} {
-		f.Draft.Version = version
-		if m := must.Get(federation.ParseManifest(must.Get(f.Draft.Freeze(f.Organiser)))); m.Version != version || m.Fingerprint() != want {
-			t.Errorf("got version %d and %s, want %d and %s", m.Version, m.Fingerprint(), version, want)
+	if m := uneven().Manifest; m.Version != 3 || m.Fingerprint() != "7515 52c6 6920 dcac 28ed 7e98 2d85 3754" {
+		t.Errorf("got version %d and %s", m.Version, m.Fingerprint())
+	}
+}
+
+func TestOldManifestsAreReadAndHaveNoOvertime(t *testing.T) {
+	for version, overtime := range map[int]time.Duration{1: 0, 2: 0, 3: 10 * time.Minute} {
+		spec := federationtest.Flat(1)
+		spec.Version = version
+		f := federationtest.New(spec)
+		if m := f.Manifest; m.Version != version || m.Mixing.Overtime != overtime || !bytes.Equal(m.Encode(), f.Frozen) {
+			t.Errorf("version %d came back as %d, with %+v", version, m.Version, m.Mixing)
 		}
+	}
+}
+
+func TestAReaderGetsTheWordingInTheirLanguage(t *testing.T) {
+	dam := uneven().Manifest.Referenda[2]
+	for preferred, want := range map[string]string{"": "yes", "it": "yes", "DE-ch": "ja", "it de-AT": "ja", "en-GB de": "yes", "fr de": "oui"} {
+		if got := dam.Wording(strings.Fields(preferred)...); got.Options[0] != want {
+			t.Errorf("%q gave %+v", preferred, got)
+		}
+	}
+	if got := dam.Wording().Paragraphs(); !slices.Equal(got, []string{"A dam is planned.", "Build it?"}) {
+		t.Errorf("the paragraphs are %q", got)
+	}
+}
+
+func TestAPlacesCodesLeadToTheOfficeThatCountsIt(t *testing.T) {
+	f := uneven()
+	office, err := f.Manifest.OfficeOf(must.Get(federation.NewCredential("Isle", rand.Reader)))
+	if err != nil || office != f.Office("B") || f.Manifest.Offices[office].FullName() != "Office B + The Isle" {
+		t.Errorf("got office %d, %v", office, err)
+	}
+	if _, found := f.Manifest.OfficeIndex("ISLE"); found {
+		t.Error("a place passed for an office")
 	}
 }
 
@@ -83,34 +116,43 @@ func TestNoByteOfAManifestCanChange(t *testing.T) {
 func TestFreezeRefusesABrokenDraft(t *testing.T) {
 	type draft = federation.Draft
 	for want, spoil := range map[string]func(*draft){
-		"hides too little":      func(d *draft) { d.Mixing.Floor = 19 },
-		"from the floor":        func(d *draft) { d.Mixing.Batch = 29 },
-		"from 1 ms":             func(d *draft) { d.Mixing.Patience = time.Microsecond },
-		"not among the offices": func(d *draft) { d.Offices[0].Parent = "Q" },
-		"only one office":       func(d *draft) { d.Offices[0].Parent = "" },
-		"no office is at the":   func(d *draft) { d.Offices[1].Parent = "P" },
-		"in a circle":           func(d *draft) { d.Offices[2].Parent = "A" },
-		"case and punctuation":  func(d *draft) { d.Offices[4].ID = "t-op" },
-		"must start with":       func(d *draft) { d.Offices[4].ID = "../C" },
-		"control character":     func(d *draft) { d.Offices[0].Name = "A\u202eB" },
-		"3 or 5":                func(d *draft) { d.Offices[0].Replicas = d.Offices[0].Replicas[:2] },
-		"the same key":          func(d *draft) { d.Offices[0].Replicas[1].Key = d.Offices[3].Replicas[0].Key },
-		"not a host and port":   func(d *draft) { d.Offices[0].Replicas[0].Address = "a/b:1" },
-		"at least 2 officials":  func(d *draft) { d.Offices[1].Officials = d.Offices[1].Officials[:1] },
-		"key of their own":      func(d *draft) { d.Offices[1].Officials[1] = d.Offices[1].Officials[0] },
-		"roll of its own":       func(d *draft) { d.Offices[2].RollSize = 1 },
-		"no gateway key":        func(d *draft) { d.Offices[0].Gateway = [32]byte{} },
-		"over the limit":        func(d *draft) { d.Offices[0].RollSize = -1 },
-		"from 1 to":             func(d *draft) { d.Referenda = nil },
-		"its district":          func(d *draft) { d.Referenda[0].District = "" },
-		"stands twice":          func(d *draft) { d.Referenda[0].Options = []string{"yes", "YES", "blank"} },
-		"open before":           func(d *draft) { d.Referenda[0].Closes = d.Referenda[0].Opens },
-		"the years":             func(d *draft) { d.Referenda[0].Opens = time.Time{} },
-		"not a blank one":       func(d *draft) { d.Referenda[0].Rule.Proposal = 2 },
-		"counts against":        func(d *draft) { d.Referenda[0].Rule.Blank = []int{1, 2} },
-		"is unknown":            func(d *draft) { d.Referenda[0].Rule.Kind = 3 },
-		"the quorum is":         func(d *draft) { d.Referenda[1].Rule.QuorumPercent = 101 },
-		"offices under it":      func(d *draft) { d.Referenda[0].Rule.Kind = federation.DoubleMajority },
+		"hides too little":        func(d *draft) { d.Mixing.Floor = 19 },
+		"from the floor":          func(d *draft) { d.Mixing.Batch = 29 },
+		"from 1 ms":               func(d *draft) { d.Mixing.Patience = time.Microsecond },
+		"not among the offices":   func(d *draft) { d.Offices[0].Parent = "Q" },
+		"only one office":         func(d *draft) { d.Offices[0].Parent = "" },
+		"no office is at the":     func(d *draft) { d.Offices[1].Parent = "P" },
+		"in a circle":             func(d *draft) { d.Offices[2].Parent = "A" },
+		"case and punctuation":    func(d *draft) { d.Offices[4].ID = "t-op" },
+		"must start with":         func(d *draft) { d.Offices[4].ID = "../C" },
+		"control character":       func(d *draft) { d.Offices[0].Name = "A\u202eB" },
+		"3 or 5":                  func(d *draft) { d.Offices[0].Replicas = d.Offices[0].Replicas[:2] },
+		"the same key":            func(d *draft) { d.Offices[0].Replicas[1].Key = d.Offices[3].Replicas[0].Key },
+		"not a host and port":     func(d *draft) { d.Offices[0].Replicas[0].Address = "a/b:1" },
+		"at least 2 officials":    func(d *draft) { d.Offices[1].Officials = d.Offices[1].Officials[:1] },
+		"key of their own":        func(d *draft) { d.Offices[1].Officials[1] = d.Offices[1].Officials[0] },
+		"roll of its own":         func(d *draft) { d.Offices[2].RollSize = 1 },
+		"no gateway key":          func(d *draft) { d.Offices[0].Gateway = [32]byte{} },
+		"over the limit":          func(d *draft) { d.Offices[0].RollSize = -1 },
+		"from 1 to":               func(d *draft) { d.Referenda = nil },
+		"its district":            func(d *draft) { d.Referenda[0].District = "" },
+		"stands twice":            func(d *draft) { d.Referenda[0].Options = []string{"yes", "YES", "blank"} },
+		"open before":             func(d *draft) { d.Referenda[0].Closes = d.Referenda[0].Opens },
+		"the years":               func(d *draft) { d.Referenda[0].Opens = time.Time{} },
+		"not a blank one":         func(d *draft) { d.Referenda[0].Rule.Proposal = 2 },
+		"counts against":          func(d *draft) { d.Referenda[0].Rule.Blank = []int{1, 2} },
+		"is unknown":              func(d *draft) { d.Referenda[0].Rule.Kind = 3 },
+		"the quorum is":           func(d *draft) { d.Referenda[1].Rule.QuorumPercent = 101 },
+		"offices under it":        func(d *draft) { d.Referenda[0].Rule.Kind = federation.DoubleMajority },
+		"the overtime":            func(d *draft) { d.Mixing.Overtime = -1 },
+		"the place a must differ": func(d *draft) { d.Offices[3].Places[0].ID = "a" },
+		"more voters than":        func(d *draft) { d.Offices[3].Places[0].Voters = 6 },
+		"count other places":      func(d *draft) { d.Offices[2].Places = []federation.Place{{ID: "X", Name: "X"}} },
+		"has a line break":        func(d *draft) { d.Referenda[2].Question = "a\n\n\nb" },
+		"its own language":        func(d *draft) { d.Referenda[2].Language = "" },
+		"twice in one language":   func(d *draft) { d.Referenda[2].Language = "FR" },
+		"is not a tag":            func(d *draft) { d.Referenda[2].Translations[0].Language = "de_CH" },
+		"the original has 3":      func(d *draft) { d.Referenda[2].Translations[0].Options = []string{"ja", "nein"} },
 		"needs a second office": func(d *draft) {
 			d.Offices, d.Referenda = d.Offices[3:4], d.Referenda[:1]
 			d.Offices[0].Parent = ""
@@ -130,13 +172,6 @@ func TestFreezeRefusesABrokenDraft(t *testing.T) {
 	}
 }
 
-// signAnew signs edited bytes as an organiser could who used another program.
-func signAnew(organiser sig.PrivateKey, frozen []byte) []byte {
-	unsigned := frozen[:max(len(frozen)-len(sig.Signature{}), 0)]
-	signature := organiser.Sign(sig.Hash(sha256.Sum256(unsigned), "manifest"))
-	return slices.Concat(unsigned, signature[:])
-}
-
 func TestASignatureDoesNotExcuseABrokenRule(t *testing.T) {
 	for want, spoil := range map[string]func(*federation.Manifest){
 		"hides too little": func(m *federation.Manifest) { m.Mixing.Floor = 2 },
@@ -147,7 +182,7 @@ func TestASignatureDoesNotExcuseABrokenRule(t *testing.T) {
 	} {
 		f := uneven()
 		spoil(f.Manifest)
-		if _, err := federation.ParseManifest(signAnew(f.Organiser, f.Manifest.Encode())); err == nil || !strings.Contains(err.Error(), want) {
+		if _, err := federation.ParseManifest(federationtest.SignAnew(f.Organiser, f.Manifest.Encode())); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
 		}
 	}
@@ -159,40 +194,41 @@ func TestRelaysAreSpreadOverOtherProvinces(t *testing.T) {
 	f.Draft.Offices[capital].RollSize = 250_000
 	m := freeze(t, f)
 	for i, office := range m.Offices {
-		hosts := map[int]bool{}
+		hosts, numbers := map[int]bool{}, map[int]bool{}
 		for _, relay := range office.Relays {
-			if host := m.Offices[relay.Office]; !host.Municipal() || host.Parent == office.Parent || hosts[relay.Office] {
+			if host := m.Offices[relay.Office]; !host.Municipal() || host.Parent == office.Parent {
 				t.Errorf("%s has the relay %s", office.ID, m.ReplicaName(relay))
 			}
-			hosts[relay.Office] = true
+			hosts[relay.Office], numbers[relay.Replica] = true, true
 		}
-		if want := map[bool]int{false: 3, true: 7}[i == capital]; office.Municipal() && len(hosts) != want {
-			t.Errorf("%s has %d relays, want %d", office.ID, len(hosts), want)
+		if want := map[bool]int{false: 3, true: 7}[i == capital]; office.Municipal() && (len(hosts) != want || len(numbers) != 3) {
+			t.Errorf("%s has the relays %v, want all replica numbers in %d offices", office.ID, office.Relays, want)
 		}
 	}
-	order := m.RelayOrder(capital, [32]byte{31: 9})
+	order := m.RelayOrder(capital, [32]byte{31: 10})
 	if relays := m.Offices[capital].Relays; !slices.Equal(order, slices.Concat(relays[2:], relays[:2])) {
 		t.Errorf("the order %v is not %v from its third on", order, relays)
 	}
 }
 
-func TestSmallOfficesShareRelaysButNeverManyAtOne(t *testing.T) {
-	for _, c := range []struct{ perProvince, roll, most int }{{10, 1000, 6}, {4, 1000, 3}, {10, 24_000, 2}} {
-		f := federationtest.New(federationtest.Tree(1, 3, c.perProvince))
-		for i := range f.Draft.Offices {
-			if office := &f.Draft.Offices[i]; office.RollSize > 0 {
-				office.RollSize = c.roll
-			}
-		}
+func TestOneDeadReplicaInEachOfficeLeavesEveryOfficeARelay(t *testing.T) {
+	for _, spec := range []federationtest.Spec{
+		federationtest.Flat(1), federationtest.Flat(1, 2), federationtest.Flat(1, 2, 3), federationtest.Tree(1, 3, 2), federationtest.Tree(1, 3, 10),
+	} {
+		m := federationtest.New(spec).Manifest
 		served := map[federation.ReplicaID]int{}
-		for _, office := range freeze(t, f).Offices {
+		for _, office := range m.Offices {
+			hosts := map[int]bool{}
 			for _, relay := range office.Relays {
-				served[relay]++
+				hosts[relay.Office] = true
+				if served[relay]++; served[relay] > 3 {
+					t.Errorf("%s relays for %d offices", m.ReplicaName(relay), served[relay])
+				}
 			}
-		}
-		// Without sharing, three relays an office fall on two replicas an office.
-		if most := slices.Max(slices.Collect(maps.Values(served))); most != c.most {
-			t.Errorf("%+v: a relay serves %d offices", c, most)
+			// At most one relay dies in each of the hosts.
+			if office.Municipal() && len(office.Relays) <= len(hosts) {
+				t.Errorf("of %d offices, %s could lose all of %v", len(m.Offices), office.ID, office.Relays)
+			}
 		}
 	}
 }
@@ -222,7 +258,7 @@ func FuzzParseManifest(f *testing.F) {
 	f.Add(seed.Frozen)
 	f.Add([]byte("referendum manifest\n\x02"))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		data = signAnew(seed.Organiser, data)
+		data = federationtest.SignAnew(seed.Organiser, data)
 		if m, err := federation.ParseManifest(data); err == nil && !bytes.Equal(m.Encode(), data) {
 			t.Error("a manifest has two encodings")
 		}

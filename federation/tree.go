@@ -15,6 +15,9 @@ func (m *Manifest) link() (err error) {
 	if m.offices, err = indexIDs("office", len(m.Offices), func(i int) string { return m.Offices[i].ID }); err != nil {
 		return err
 	}
+	if err := m.indexPlaces(); err != nil {
+		return err
+	}
 	if m.referenda, err = indexIDs("referendum", len(m.Referenda), func(i int) string { return m.Referenda[i].ID }); err != nil {
 		return err
 	}
@@ -48,6 +51,23 @@ func indexIDs(kind string, count int, id func(int) string) (map[string]int, erro
 		index[folded] = i
 	}
 	return index, nil
+}
+
+// indexPlaces lets the id of a place, which starts its voters' codes, lead to
+// the office that counts it.
+func (m *Manifest) indexPlaces() error {
+	for i := range m.Offices {
+		for _, place := range m.Offices[i].Places {
+			if err := CheckID(place.ID); err != nil {
+				return fmt.Errorf("office %s: %w", m.Offices[i].ID, err)
+			}
+			if _, taken := m.offices[FoldID(place.ID)]; taken {
+				return fmt.Errorf("the id of the place %s must differ from every office's and place's by more than case and punctuation", place.ID)
+			}
+			m.offices[FoldID(place.ID)] = i
+		}
+	}
+	return nil
 }
 
 func (m *Manifest) linkChildren() error {

@@ -43,6 +43,7 @@ type Spec struct {
 type Office struct {
 	ID, Parent string
 	Voters     int
+	Places     []federation.Place // their voters are among Voters, with codes of the office itself
 }
 
 // Flat describes one municipal office for each roll size, M0, M1 and so on,
@@ -99,7 +100,7 @@ type Federation struct {
 // New builds a federation, the same for the same spec. It panics if the spec
 // breaks a rule of the manifest.
 func New(spec Spec) *Federation {
-	f := &Federation{Draft: federation.Draft{Version: spec.Version, Name: "Test Federation", Mixing: cmp.Or(spec.Mixing, federation.DefaultMixing())}}
+	f := &Federation{Draft: federation.Draft{Name: "Test Federation", Mixing: cmp.Or(spec.Mixing, federation.DefaultMixing())}}
 	random := rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, "federationtest ", spec.Seed)))
 	f.Organiser = sig.NewKey(sig.Random(random))
 	parents := make(map[string]bool)
@@ -119,12 +120,25 @@ func New(spec Spec) *Federation {
 	}
 	f.Frozen = must.Get(f.Draft.Freeze(f.Organiser))
 	f.Manifest = must.Get(federation.ParseManifest(f.Frozen))
+	if spec.Version != 0 {
+		f.Manifest.Version = spec.Version
+		f.Frozen = SignAnew(f.Organiser, f.Manifest.Encode())
+		f.Manifest = must.Get(federation.ParseManifest(f.Frozen))
+	}
 	return f
+}
+
+// SignAnew replaces the signature of a manifest's file, as an organiser could
+// who used another program or an earlier release.
+func SignAnew(organiser sig.PrivateKey, frozen []byte) []byte {
+	unsigned := frozen[:max(len(frozen)-len(sig.Signature{}), 0)]
+	signature := organiser.Sign(sig.Hash(sha256.Sum256(unsigned), "manifest"))
+	return slices.Concat(unsigned, signature[:])
 }
 
 func (f *Federation) addOffice(spec Spec, index int, parent bool, random *rand.ChaCha8) {
 	office := spec.Offices[index]
-	draft := federation.DraftOffice{ID: office.ID, Name: "Office " + office.ID, Parent: office.Parent}
+	draft := federation.DraftOffice{ID: office.ID, Name: "Office " + office.ID, Parent: office.Parent, Places: office.Places}
 	gateway := sig.NewExchange(sig.Random(random))
 	secrets := make([]federation.Secrets, cmp.Or(spec.Replicas, 3))
 	for i := range secrets {

@@ -17,6 +17,7 @@ import { decode, hex, plainText } from "./wire.js";
  * @property {Buffer[]} officials
  * @property {{office: number, replica: number}[]} relays
  * @property {{size: number, root: Buffer}} [roll]
+ * @property {{id: string, name: string, voters: number}[]} places The others that it counts.
  * @property {number} electorate
  */
 /** @typedef {{index: number, id: string, question: string, district: Office, options: string[]}} Referendum */
@@ -42,13 +43,13 @@ export const within = (office, other) => office.path.includes(other);
 export function parseManifest(file) {
   must(file.length <= 32 << 20, "the file is too large");
   return decode(file, (r) => {
-    const version = r.version("referendum manifest\n", 2);
+    const version = r.version("referendum manifest\n", 3);
     plainText(r.bytes(), 200);
     const organiser = r.take(32);
-    const floor = readMixing(r);
-    const offices = r.list(readOffice);
+    const floor = readMixing(r, version);
+    const offices = r.list(() => readOffice(r, version));
     const top = linkTree(offices);
-    const referenda = r.list(() => readReferendum(r, offices)).map((referendum, index) => ({ ...referendum, index }));
+    const referenda = r.list(() => readReferendum(r, offices, version)).map((referendum, index) => ({ ...referendum, index }));
     checkReferenda(referenda, offices);
     const message = digest(sha256(r.since(0)), "manifest");
     must(signed(organiser, message, r.take(64)), "the organiser's signature is false");
@@ -59,11 +60,13 @@ export function parseManifest(file) {
 /**
  * Checks the mixing rules, and gives the floor.
  * @param {Reader} r
+ * @param {number} version
  */
-function readMixing(r) {
+function readMixing(r, version) {
   const [batch, floor, patience, lastCall] = [r.u16(), r.u16(), r.u32(), r.u32()];
   must(between(floor, 20, batch) && batch <= largestBatch, "the floor or the batch is out of range");
   must(between(patience, 1, day) && between(lastCall, 1, day), "the patience or the last call is out of range");
+  must(version < 3 || between(r.u32(), 1, day), "the overtime is out of range");
   return floor;
 }
 
@@ -89,9 +92,10 @@ function readReplica(r) {
 
 /**
  * @param {Reader} r
+ * @param {number} version
  * @returns {Office} with what the tree gives left empty
  */
-function readOffice(r) {
+function readOffice(r, version) {
   const id = readId(r);
   plainText(r.bytes(), 200);
   const parent = r.u16();
@@ -100,7 +104,19 @@ function readOffice(r) {
   const relays = r.list(() => ({ office: r.u16(), replica: r.u8() }));
   const roll = relays.length > 0 ? { size: r.u32(), root: r.take(32) } : undefined;
   must(!roll || r.take(32).some((byte) => byte !== 0), "a gateway key is zero");
-  return { index: 0, id, parent, children: [], path: [], replicas, officials, relays, roll, electorate: 0 };
+  const places = roll && version >= 3 ? readPlaces(r, roll.size) : [];
+  return { index: 0, id, parent, children: [], path: [], replicas, officials, relays, roll, places, electorate: 0 };
+}
+
+/**
+ * @param {Reader} r
+ * @param {number} rollSize
+ */
+function readPlaces(r, rollSize) {
+  const places = r.list(() => ({ id: readId(r), name: plainText(r.bytes(), 200), voters: r.u32() }));
+  must(places.length <= 32, "an office counts too many places");
+  must(places.reduce((sum, place) => sum + place.voters, 0) <= rollSize, "places have more voters than their office's roll");
+  return places;
 }
 
 /**
@@ -111,7 +127,7 @@ function linkTree(offices) {
   must(offices.length <= 20000, "there are too many offices");
   const tops = offices.filter((o) => o.parent === noParent);
   must(tops.length === 1, "there is not exactly one office at the top");
-  must(distinct(offices.map(folded)), "two offices' ids fold alike");
+  must(distinct(offices.flatMap((o) => [o, ...o.places].map(folded))), "two ids of offices or places fold alike");
   must(distinct(offices.flatMap((o) => o.replicas)), "a replica's key stands twice");
   for (const [index, office] of offices.entries()) {
     office.index = index;
@@ -148,21 +164,59 @@ function checkOffice({ index, replicas, officials, children, relays, electorate 
 /**
  * @param {Reader} r
  * @param {Office[]} offices
+ * @param {number} version
  */
-function readReferendum(r, offices) {
+function readReferendum(r, offices, version) {
   const id = readId(r);
   return about(`referendum ${id}`, () => {
-    const question = plainText(r.bytes(), 4000);
+    const question = readQuestion(r, version);
     const district = offices[r.u16()];
     must(district, "its district is no office");
-    const options = r.list(() => plainText(r.bytes(), 200));
-    must(between(options.length, 2, 32), "it has not 2 to 32 options");
-    must(differByMoreThanCase(options), "two options differ only by case");
+    const options = readOptions(r);
     const [opens, closes] = [r.u64(), r.u64()];
     must(opens < closes && closes < Date.UTC(2200, 0), "its times are out of order or range");
     checkDecision(r, district, options.length);
+    if (version >= 3) checkTranslations(r, version, options.length);
     return { id, question, district, options };
   });
+}
+
+/**
+ * @param {Reader} r
+ * @param {number} version
+ */
+function readQuestion(r, version) {
+  const data = r.bytes();
+  must(data.length <= 4000, "a question is too long");
+  const paragraphs = version < 3 ? [data] : data.toString("latin1").split("\n\n").map((part) => Buffer.from(part, "latin1"));
+  return paragraphs.map((paragraph) => plainText(paragraph, 4000)).join("\n\n");
+}
+
+/** @param {Reader} r */
+function readOptions(r) {
+  const options = r.list(() => plainText(r.bytes(), 200));
+  must(between(options.length, 2, 32), "it has not 2 to 32 options");
+  must(differByMoreThanCase(options), "two options differ only by case");
+  return options;
+}
+
+/**
+ * @param {Reader} r
+ * @param {number} version
+ * @param {number} options
+ */
+function checkTranslations(r, version, options) {
+  const own = r.bytes().toString("latin1");
+  const others = r.list(() => {
+    const language = r.bytes().toString("latin1");
+    readQuestion(r, version);
+    must(readOptions(r).length === options, "a translation has another number of options");
+    return language;
+  });
+  if (own === "" && others.length === 0) return;
+  const languages = [own, ...others];
+  must(languages.every((tag) => tag.length <= 35 && /^[a-z0-9]{1,8}(-[a-z0-9]{1,8})*$/i.test(tag)), "a language is malformed");
+  must(others.length <= 32 && distinct(languages.map((tag) => tag.toUpperCase())), "its translations are too many, or a language stands twice");
 }
 
 /**

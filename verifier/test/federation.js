@@ -4,7 +4,7 @@
 //        │       └─ ISLE    is recorded as failed
 //        └─ EMPTY           has an empty log
 //
-// Its manifest is of version 2, or of MANIFEST_VERSION. Its referendum has three options, or OPTION_COUNT.
+// Its manifest is of version 3, or of MANIFEST_VERSION. Its referendum has three options, or OPTION_COUNT.
 // `npm test` runs the tests under each version, and those of ballots with eight and nine options too.
 import { sign } from "node:crypto";
 import { digest, importSecret, publicOf, sha256 } from "../src/crypto.js";
@@ -44,6 +44,11 @@ export function keyOf(name) {
   return key;
 }
 
+export const version = Number(process.env.MANIFEST_VERSION ?? 3);
+
+/** @param {Buffer[]} fields */
+const sinceVersion3 = (...fields) => cat(...(version >= 3 ? fields : []));
+
 const ids = ["TOP", "MID", "EMPTY", "TOWN", "ISLE"];
 const parents = [0xffff, 0, 0, 1, 1];
 /** @type {Record<string, number>} */
@@ -64,7 +69,8 @@ function officeBytes(id, index) {
   const head = cat(bytes(id), bytes(`Office ${id}`), u16(parents[index]), list(replicas));
   if (parents.includes(index)) return cat(head, list(times(2, (i) => keyOf(`${id} official ${i}`).key)), list([]));
   const gateway = publicOf(importSecret("X25519", sha256(id)));
-  return cat(head, list([]), list(times(3, (i) => cat(u16(0), u8(i)))), u32(electorates[id]), rootOf(rollOf(id)), gateway);
+  const places = sinceVersion3(list(id === "TOWN" ? [cat(bytes("HAMLET"), bytes("Hamlet"), u32(9))] : []));
+  return cat(head, list([]), list(times(3, (i) => cat(u16(0), u8(i)))), u32(electorates[id]), rootOf(rollOf(id)), gateway, places);
 }
 
 export const optionCount = Number(process.env.OPTION_COUNT ?? 3);
@@ -73,14 +79,14 @@ const options = times(optionCount, (i) => ["yes", "no", "blank"][i] ?? `plan${i}
 const rail = cat(
   ...[bytes("rail"), bytes("Build it?"), u16(0), list(options.map(bytes))],
   ...[u64(1000), u64(2000), u8(0), u8(0), list([u8(2)]), u8(0)],
+  sinceVersion3(bytes("en"), list([cat(bytes("de-CH"), bytes("Eine Bahn.\n\nBauen?"), list(times(optionCount, (i) => bytes(`Wahl ${i}`))))])),
 );
 
-export const version = Number(process.env.MANIFEST_VERSION ?? 2);
-export const takesMenus = version === 2 && optionCount <= 8;
+export const takesMenus = version > 1 && optionCount <= 8;
 
 export const unsignedManifest = cat(
   ...["referendum manifest\n", u8(version), bytes("A test"), keyOf("organiser").key],
-  ...[u16(40), u16(20), u32(1000), u32(1000), list(ids.map(officeBytes)), list([rail])],
+  ...[u16(40), u16(20), u32(1000), u32(1000), sinceVersion3(u32(60000)), list(ids.map(officeBytes)), list([rail])],
 );
 
 /** @param {Buffer} unsigned */

@@ -56,9 +56,9 @@ function bothTake(t, offset, put, removed = 1) {
   return shown.status === 0;
 }
 
-test("both programs take manifests of versions 1 and 2, and no others", (t) => {
-  const taken = [0, 1, 2, 3, 255].filter((version) => bothTake(t, "referendum manifest\n".length, u8(version)));
-  assert.deepEqual(taken, [1, 2]);
+test("both programs take a manifest only under the version whose layout it has", (t) => {
+  const taken = [0, 1, 2, 3, 4, 255].filter((version) => bothTake(t, "referendum manifest\n".length, u8(version)));
+  assert.deepEqual(taken, [3]);
 });
 
 test("both programs take the same addresses and options", (t) => {

@@ -32,12 +32,12 @@ test("the recount gives every office's total as the rehearsal's report and the a
   assert.equal(recounted.blames, audit.blames);
 });
 
-test("the rehearsal's manifest is of version 2", () => assert.equal(openArchive(archive).m.version, 2));
+test("the rehearsal's manifest is of version 3", () => assert.equal(openArchive(archive).m.version, 3));
 
 test("the archives of earlier releases are recounted as the audit does", () => {
   const releases = join(import.meta.dirname, "../../internal/lab/compat/testdata");
   const archives = readdirSync(releases).map((release) => join(releases, release, "archive")).filter((dir) => existsSync(dir));
-  assert(archives.some((dir) => openArchive(dir).m.version === 1));
+  assert.deepEqual([...new Set(archives.map((dir) => openArchive(dir).m.version))].slice(0, 2), [1, 2]);
   for (const dir of archives) {
     // Each lacks the files of its second referendum.
     assert.match(bothSay(dir, 3), /^rail, at LV/m);

@@ -11,6 +11,7 @@ import (
 
 	"referendum/audit"
 	"referendum/federation"
+	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
 	"referendum/internal/officials/setup"
 	"referendum/protocol"
@@ -57,8 +58,16 @@ func checkSet(t *testing.T, set string) {
 
 func (v *vote) checkOfficialsFiles() {
 	organiser := must.Get(setup.ReadKey(v.path("organiser.key")))
-	must.Get(setup.Freeze(v.path("plan.toml"), v.path("entries"), organiser, v.path("again")))
-	if !bytes.Equal(v.read("again"), v.read("manifest")) {
+	again := must.Get(setup.Freeze(v.path("plan.toml"), v.path("entries"), organiser, v.path("again")))
+	if again.Version != federation.Version {
+		v.t.Error("the plan does not give a manifest of the newest version")
+	}
+	// Only the version and the choice of relays may differ from what was stored.
+	for i := range again.Offices {
+		again.Offices[i].Relays = v.m.Offices[i].Relays
+	}
+	again.Version = v.m.Version
+	if !bytes.Equal(federationtest.SignAnew(organiser, again.Encode()), v.read("manifest")) {
 		v.t.Error("the plan, the entries and the organiser's key give another manifest")
 	}
 	for index, office := range v.m.Offices {

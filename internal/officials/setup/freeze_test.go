@@ -129,7 +129,7 @@ func TestFaultyPlansAreRefused(t *testing.T) {
 		{"opens =", "# opens =", "opens is missing"},
 		{"quorum_percent", "quorom", "quorom"},
 		{`"Lanvale"`, "Lanvale", "line 2"},
-		{"version = 2", "version = 3", "version = 2"},
+		{"version = 2", "version = 4", "version = 3"},
 		{"floor = 20", "floor = 19", "hides too little"},
 		{"floor = 20", `patience = "10"`, "with its unit"},
 		{"floor = 20", "patience = 10", "quotation marks"},

@@ -13,9 +13,11 @@ import (
 	"referendum/federation"
 )
 
+const planVersion = 3
+
 // A plan is the part of the manifest that the organiser writes, in TOML.
 type plan struct {
-	Version int    `toml:"version"` // the manifest's too
+	Version int    `toml:"version"` // every version gives the newest manifest
 	Name    string `toml:"name"`
 	Mixing  struct {
 		Batch    int    `toml:"batch"`
@@ -50,8 +52,8 @@ func parsePlan(text []byte) (*federation.Draft, error) {
 	if err := toml.NewDecoder(bytes.NewReader(withoutBOM(text))).DisallowUnknownFields().Decode(&p); err != nil {
 		return nil, withLine(err)
 	}
-	if p.Version < federation.FirstVersion || p.Version > federation.Version {
-		return nil, fmt.Errorf("the plan must start with the line: version = %d", federation.Version)
+	if p.Version < 1 || p.Version > planVersion {
+		return nil, fmt.Errorf("the plan must start with the line: version = %d", planVersion)
 	}
 	patience, err1 := time.ParseDuration(p.Mixing.Patience)
 	lastCall, err2 := time.ParseDuration(p.Mixing.LastCall)
@@ -59,9 +61,8 @@ func parsePlan(text []byte) (*federation.Draft, error) {
 		return nil, errors.New(`patience and last_call must each be a number with its unit, such as "10s" or "5m"`)
 	}
 	draft := &federation.Draft{
-		Version: p.Version,
-		Name:    p.Name,
-		Mixing:  federation.Mixing{Batch: p.Mixing.Batch, Floor: p.Mixing.Floor, Patience: patience, LastCall: lastCall},
+		Name:   p.Name,
+		Mixing: federation.Mixing{Batch: p.Mixing.Batch, Floor: p.Mixing.Floor, Patience: patience, LastCall: lastCall},
 	}
 	for _, planned := range p.Referenda {
 		ref, err := planned.draft()
