@@ -2,6 +2,7 @@
 package spreadsheet
 
 import (
+	"bufio"
 	"encoding/csv"
 	"io"
 	"strings"
@@ -19,6 +20,14 @@ func NewWriter(w io.Writer) *Writer {
 	out := csv.NewWriter(w)
 	out.UseCRLF = true
 	return &Writer{csv: out}
+}
+
+// NewMarkedWriter is NewWriter for a file that people will open. It starts with
+// a byte order mark, without which Excel does not read the file as UTF-8.
+func NewMarkedWriter(w io.Writer) *Writer {
+	buffered := bufio.NewWriter(w)        // which package csv takes as its own buffer
+	_, _ = buffered.WriteString("\ufeff") // any error comes again from Flush
+	return NewWriter(buffered)
 }
 
 // Write writes one row, with an apostrophe before each cell that starts like a

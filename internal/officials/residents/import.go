@@ -22,8 +22,6 @@ const (
 
 const (
 	credentialColumn = "credential"
-	// byteOrderMark makes a spreadsheet read the letters as UTF-8.
-	byteOrderMark = "\ufeff"
 	// keysAtOnce is how many credentials' keys are derived together, on all cores.
 	keysAtOnce = 1 << 16
 )
@@ -75,10 +73,7 @@ type importer struct {
 }
 
 func (im *importer) writeLetters(ctx context.Context, w io.Writer) error {
-	if _, err := io.WriteString(w, byteOrderMark); err != nil {
-		return err
-	}
-	im.letters = spreadsheet.NewWriter(w)
+	im.letters = spreadsheet.NewMarkedWriter(w)
 	// A letter's template finds its fields by name, however the list spelt them.
 	header := slices.Clone(im.scan.table.header)
 	for column, place := range im.scan.table.columns {

@@ -1,0 +1,61 @@
+package remote
+
+import (
+	"context"
+	"fmt"
+
+	"referendum/api"
+	"referendum/federation"
+	"referendum/record"
+)
+
+// AtOnce is a Client for a reader who is waiting. It asks all of an office's
+// replicas side by side, once each, so that a silent one costs no time.
+type AtOnce struct{ *Client }
+
+// Seal is like [Client.Seal].
+func (c AtOnce) Seal(ctx context.Context, office, referendum int) (*record.SignedSeal, error) {
+	return first(ctx, c.Client, office, func(r api.Reader) (*record.SignedSeal, error) { return r.Seal(referendum) })
+}
+
+// Fillings is like [Client.Fillings].
+func (c AtOnce) Fillings(ctx context.Context, office, referendum int) ([]record.Filling, error) {
+	return first(ctx, c.Client, office, func(r api.Reader) ([]record.Filling, error) { return r.Fillings(referendum) })
+}
+
+// first returns the first valid answer, or a plain no once a majority has given
+// one. Failing both, it returns the most telling error.
+func first[T any](ctx context.Context, c *Client, office int, read func(api.Reader) (T, error)) (none T, worst error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type answer struct {
+		value T
+		err   error
+	}
+	o := &c.manifest.Offices[office]
+	answers := make(chan answer, len(o.Replicas))
+	for replica := range o.Replicas {
+		go func() {
+			id := federation.ReplicaID{Office: office, Replica: replica}
+			value, err := read(c.reader(ctx, id, 0))
+			if err != nil {
+				err = fmt.Errorf("replica %s: %w", c.manifest.ReplicaName(id), err)
+			}
+			answers <- answer{value, err}
+		}()
+	}
+	noes := 0
+	for range o.Replicas {
+		a := <-answers
+		if a.err != nil && api.Absent(a.err) && !api.Passing(a.err) {
+			noes++
+		}
+		if a.err == nil || noes == o.Majority() {
+			return a.value, a.err
+		}
+		if worst == nil || gravity(a.err) > gravity(worst) {
+			worst = a.err
+		}
+	}
+	return none, worst
+}
