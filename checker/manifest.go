@@ -40,6 +40,7 @@ type office struct {
 	officials  []key
 	relays     []server
 	electorate int
+	reserve    int // keys on the roll after the electorate's
 	rollRoot   key
 }
 
@@ -112,6 +113,7 @@ func readOffice(r *reader, version int) office {
 		r.key()
 	}
 	if len(o.relays) > 0 && version >= 3 {
+		o.reserve = r.u32()
 		for range r.count() { // the places that it counts: id, name and voters
 			r.text()
 			r.text()

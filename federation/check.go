@@ -49,7 +49,7 @@ func (o *Office) check(municipal bool) error {
 		return fmt.Errorf("it needs at least %d officials, or it could never record an office under it as failed", OfficialsQuorum)
 	case municipal && o.Gateway == [32]byte{}:
 		return errors.New("no office is under it, so it takes votes, but it has no gateway key")
-	case municipal && o.Electorate > MaxRoll:
+	case municipal && (o.Electorate > MaxRoll || o.Reserve > MaxRoll-o.Electorate):
 		return fmt.Errorf("its roll is over the limit of %d voters", MaxRoll)
 	}
 	return o.checkPlaces(municipal)

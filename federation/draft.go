@@ -27,7 +27,8 @@ type DraftOffice struct {
 	Officials []sig.PublicKey // an office with children needs OfficialsQuorum
 
 	// Only for a municipal office.
-	RollSize int
+	RollSize int // without the reserve
+	Reserve  int
 	RollRoot merkle.Hash
 	Gateway  [32]byte
 	Places   []Place // the roll must hold their voters too
@@ -49,7 +50,7 @@ func (o DraftOffice) Check() error {
 func (o DraftOffice) under(parent int) Office {
 	return Office{
 		ID: o.ID, Name: o.Name, Parent: parent, Replicas: o.Replicas, Officials: o.Officials,
-		Electorate: uint64(o.RollSize), RollRoot: o.RollRoot, Gateway: o.Gateway, Places: o.Places,
+		Electorate: uint64(o.RollSize), Reserve: uint64(o.Reserve), RollRoot: o.RollRoot, Gateway: o.Gateway, Places: o.Places,
 	}
 }
 

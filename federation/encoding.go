@@ -17,14 +17,14 @@ const (
 	// Version is that of a new manifest.
 	Version = 3
 
-	// The first versions with Mixing.Overtime, with Office.Places, and with
-	// paragraphs and translations.
+	// The first versions with Mixing.Overtime, with an office's Reserve and Places,
+	// and with paragraphs and translations.
 	overtimeVersion, placesVersion, wordingVersion = 3, 3, 3
 )
 
 const (
 	manifestHeader = "referendum manifest\n"
-	formatVersion  = 1 // of rolls and secrets
+	secretsVersion = 1
 
 	purposeManifest sig.Purpose = "manifest"
 
@@ -134,7 +134,7 @@ func (m *Manifest) appendOffice(b []byte, o Office) []byte {
 	if m.Version < placesVersion {
 		return b
 	}
-	return wire.AppendList(b, o.Places, func(b []byte, place Place) []byte {
+	return wire.AppendList(wire.AppendU32(b, int(o.Reserve)), o.Places, func(b []byte, place Place) []byte {
 		return wire.AppendU32(appendText(appendText(b, place.ID), place.Name), place.Voters)
 	})
 }
@@ -158,6 +158,7 @@ func (m *Manifest) readOffice(r *wire.Reader) Office {
 	r.Fill(o.RollRoot[:])
 	r.Fill(o.Gateway[:])
 	if m.Version >= placesVersion {
+		o.Reserve = uint64(r.U32())
 		o.Places = wire.ReadList(r, MaxPlaces, func(r *wire.Reader) Place {
 			return Place{ID: readText(r), Name: readText(r), Voters: r.U32()}
 		})

@@ -33,10 +33,11 @@ type Office struct {
 	Children   []int // ascending, which is also the order of the office's slots
 	Replicas   []Replica
 	Officials  []sig.PublicKey // OfficialsQuorum of them can record a child as failed
-	Electorate uint64          // the size of the roll, or the sum beneath
+	Electorate uint64          // the residents on its roll, or the sum beneath
 	Referenda  []int           // those it holds a log or slots for, ascending
 
 	// Only a municipal office has these.
+	Reserve  uint64 // credentials that officials may issue in place of cancelled ones
 	RollRoot merkle.Hash
 	Gateway  [32]byte // X25519 key to which envelopes are sealed, shared by its replicas
 	Relays   []ReplicaID
@@ -62,6 +63,10 @@ func (o *Office) FullName() string {
 
 // Municipal reports whether the office is a leaf: one that takes votes.
 func (o *Office) Municipal() bool { return len(o.Children) == 0 }
+
+// RollSize is the number of keys on a municipal office's roll: those of the
+// electorate, followed by those of the reserve.
+func (o *Office) RollSize() uint64 { return o.Electorate + o.Reserve }
 
 // Majority is the number of replicas that speak for the office.
 func (o *Office) Majority() int { return len(o.Replicas)/2 + 1 }

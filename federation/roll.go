@@ -12,20 +12,26 @@ import (
 	"referendum/wire"
 )
 
-const rollHeader = "referendum roll\n"
+const (
+	rollHeader = "referendum roll\n"
+	// A roll has the later version only if it has a reserve.
+	plainRollVersion, reserveRollVersion = 1, 2
+)
 
 // MaxRollBytes bounds an encoded roll.
-const MaxRollBytes = len(rollHeader) + 5 + MaxRoll*len(sig.PublicKey{})
+const MaxRollBytes = len(rollHeader) + 9 + MaxRoll*len(sig.PublicKey{})
 
 // ErrNotOnRoll means that a key is not on an office's roll.
 var ErrNotOnRoll = errors.New("not on the roll")
 
-// A Roll is the public keys of one office's credentials. They are sorted, so a
-// key's place says nothing about whose it is. A Roll is immutable.
+// A Roll is the public keys of one office's credentials: first the electorate's,
+// then the reserve's. Each part is sorted, so a key's place says nothing about
+// whose it is. A Roll is immutable.
 type Roll struct {
-	keys []sig.PublicKey
-	tree *merkle.Tree
-	// starts[s] is the place of the first key in section s or later. A search of a
+	keys       []sig.PublicKey
+	electorate int // the place at which the reserve starts
+	tree       *merkle.Tree
+	// starts[s] is the place of the electorate's first key in section s or later. A search of a
 	// whole large roll would miss the processor's cache at most of its steps.
 	starts []uint32
 }
@@ -49,19 +55,39 @@ func sectionStarts(keys []sig.PublicKey) []uint32 {
 	return starts
 }
 
-// NewRoll returns the roll of the given keys, which must all differ.
-func NewRoll(keys []sig.PublicKey) (*Roll, error) {
-	sorted := slices.Clone(keys)
-	slices.SortFunc(sorted, compareKeys)
-	return sortedRoll(sorted)
+// NewRoll returns the roll of an electorate's keys and those of its reserve,
+// which must all differ.
+func NewRoll(electorate []sig.PublicKey, reserve ...sig.PublicKey) (*Roll, error) {
+	keys := slices.Concat(electorate, reserve)
+	slices.SortFunc(keys[:len(electorate)], compareKeys)
+	slices.SortFunc(keys[len(electorate):], compareKeys)
+	return sortedRoll(keys, len(electorate))
+}
+
+// JoinRolls returns the roll of a ballot box that several places share.
+func JoinRolls(rolls ...*Roll) (*Roll, error) {
+	if len(rolls) == 1 {
+		return rolls[0], nil
+	}
+	var electorate, reserve []sig.PublicKey
+	for _, r := range rolls {
+		electorate, reserve = append(electorate, r.keys[:r.electorate]...), append(reserve, r.keys[r.electorate:]...)
+	}
+	return NewRoll(electorate, reserve...)
 }
 
 // ParseRoll reads what [Roll.Encode] wrote. [Manifest.CheckRoll] tells whether
 // it is the roll that the manifest froze.
 func ParseRoll(data []byte) (*Roll, error) {
 	const keySize = len(sig.PublicKey{})
-	r, _ := readHeader(data, rollHeader, formatVersion)
-	raw := r.Take(r.Count(MaxRoll) * keySize)
+	r, version := readHeader(data, rollHeader, reserveRollVersion)
+	electorate, reserve := r.Count(MaxRoll), 0
+	if version == reserveRollVersion {
+		if reserve = r.Count(MaxRoll - electorate); reserve == 0 {
+			r.Fail("its version has a reserve, but the reserve is empty")
+		}
+	}
+	raw := r.Take((electorate + reserve) * keySize)
 	if err := r.Done(); err != nil {
 		return nil, fmt.Errorf("reading a roll: %w", err)
 	}
@@ -69,17 +95,22 @@ func ParseRoll(data []byte) (*Roll, error) {
 	for i := range keys {
 		keys[i] = sig.PublicKey(raw[i*keySize:])
 	}
-	return sortedRoll(keys)
+	return sortedRoll(keys, electorate)
 }
 
-func sortedRoll(keys []sig.PublicKey) (*Roll, error) {
+func sortedRoll(keys []sig.PublicKey, electorate int) (*Roll, error) {
 	if len(keys) > MaxRoll {
 		return nil, fmt.Errorf("a roll of %d voters is over the limit of %d", len(keys), MaxRoll)
 	}
 	// A key that stood twice would be owed two tokens.
 	for i := 1; i < len(keys); i++ {
-		if compareKeys(keys[i-1], keys[i]) >= 0 {
+		if i != electorate && compareKeys(keys[i-1], keys[i]) >= 0 {
 			return nil, fmt.Errorf("key %d of the roll is repeated or out of order", i)
+		}
+	}
+	for _, key := range keys[electorate:] {
+		if _, found := slices.BinarySearchFunc(keys[:electorate], key, compareKeys); found {
+			return nil, errors.New("a key of the roll is repeated in its reserve")
 		}
 	}
 	leaves := make([]merkle.Hash, len(keys))
@@ -88,14 +119,14 @@ func sortedRoll(keys []sig.PublicKey) (*Roll, error) {
 			leaves[i] = merkle.LeafHash(keys[i][:])
 		}
 	})
-	return &Roll{keys: keys, tree: merkle.New(leaves), starts: sectionStarts(keys)}, nil
+	return &Roll{keys: keys, electorate: electorate, tree: merkle.New(leaves), starts: sectionStarts(keys[:electorate])}, nil
 }
 
 func compareKeys(a, b sig.PublicKey) int { return bytes.Compare(a[:], b[:]) }
 
 // Encode returns the roll as it is stored and published.
 func (r *Roll) Encode() []byte {
-	b := slices.Grow(RollStart(r.Len()), r.Len()*len(sig.PublicKey{}))
+	b := slices.Grow(RollStart(r.Electorate(), r.Reserve()), r.Len()*len(sig.PublicKey{}))
 	for _, key := range r.keys {
 		b = appendKey(b, key)
 	}
@@ -104,9 +135,20 @@ func (r *Roll) Encode() []byte {
 
 // RollStart returns what stands before the sorted keys in an encoded roll, for
 // a writer that cannot hold them all in memory.
-func RollStart(voters int) []byte { return wire.AppendU32(header(rollHeader, formatVersion), voters) }
+func RollStart(electorate, reserve int) []byte {
+	if reserve == 0 {
+		return wire.AppendU32(header(rollHeader, plainRollVersion), electorate)
+	}
+	return wire.AppendU32(wire.AppendU32(header(rollHeader, reserveRollVersion), electorate), reserve)
+}
 
-// Len returns the number of voters.
+// Electorate returns the number of residents. The places from there on are the reserve's.
+func (r *Roll) Electorate() int { return r.electorate }
+
+// Reserve returns the number of credentials that can replace cancelled ones.
+func (r *Roll) Reserve() int { return len(r.keys) - r.electorate }
+
+// Len returns the number of keys, the reserve's included.
 func (r *Roll) Len() int { return len(r.keys) }
 
 // Root returns the hash that the manifest holds.
@@ -118,8 +160,11 @@ func (r *Roll) Tree() *merkle.Tree { return r.tree }
 // Index finds a key's place.
 func (r *Roll) Index(key sig.PublicKey) (int, bool) {
 	s := section(key, len(r.starts)-1)
-	place, found := slices.BinarySearchFunc(r.keys[r.starts[s]:r.starts[s+1]], key, compareKeys)
-	return int(r.starts[s]) + place, found
+	if place, found := slices.BinarySearchFunc(r.keys[r.starts[s]:r.starts[s+1]], key, compareKeys); found {
+		return int(r.starts[s]) + place, true
+	}
+	place, found := slices.BinarySearchFunc(r.keys[r.electorate:], key, compareKeys)
+	return r.electorate + place, found
 }
 
 // Key returns the key at a place below Len.
@@ -128,7 +173,7 @@ func (r *Roll) Key(index int) sig.PublicKey { return r.keys[index] }
 // CheckRoll returns an error unless roll is the one frozen for an office.
 func (m *Manifest) CheckRoll(office int, roll *Roll) error {
 	o := &m.Offices[office]
-	if !o.Municipal() || uint64(roll.Len()) != o.Electorate || roll.Root() != o.RollRoot {
+	if !o.Municipal() || uint64(roll.Electorate()) != o.Electorate || uint64(roll.Reserve()) != o.Reserve || roll.Root() != o.RollRoot {
 		return fmt.Errorf("this is not the roll that the manifest holds for %s", o.ID)
 	}
 	return nil

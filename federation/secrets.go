@@ -27,13 +27,13 @@ func (Secrets) MarshalText() ([]byte, error) { return []byte(hiddenSecrets), nil
 // Encode returns the secrets as they are stored.
 func (s Secrets) Encode() []byte {
 	seed := s.Key.Seed()
-	return append(append(header(secretsHeader, formatVersion), seed[:]...), s.Gateway[:]...)
+	return append(append(header(secretsHeader, secretsVersion), seed[:]...), s.Gateway[:]...)
 }
 
 // ParseSecrets reads what [Secrets.Encode] wrote.
 func ParseSecrets(data []byte) (Secrets, error) {
 	var seed, gateway [32]byte
-	r, _ := readHeader(data, secretsHeader, formatVersion)
+	r, _ := readHeader(data, secretsHeader, secretsVersion)
 	r.Fill(seed[:])
 	r.Fill(gateway[:])
 	if err := r.Done(); err != nil {

@@ -107,7 +107,7 @@ func (m *Manifest) descend(index int, inherited []int, depth int) (reached int, 
 		return 0, fmt.Errorf("office %s: the tree is more than %d offices deep", office.ID, MaxDepth)
 	case len(office.Referenda) > MaxLanes:
 		return 0, fmt.Errorf("office %s: it takes part in more than %d referenda", office.ID, MaxLanes)
-	case !office.Municipal() && (office.Electorate > 0 || len(office.Relays) > 0):
+	case !office.Municipal() && (office.RollSize() > 0 || len(office.Relays) > 0):
 		return 0, fmt.Errorf("office %s: it has offices under it, so it cannot have a roll of its own", office.ID)
 	}
 	for _, child := range office.Children {

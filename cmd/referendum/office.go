@@ -12,7 +12,7 @@ type officeCmd struct {
 	Parent   string   `placeholder:"ID" help:"The office above it. Only the top office has none."`
 	Address  []string `required:"" placeholder:"HOST:PORT" help:"Where each of its three or five replicas can be reached."`
 	Roll     string   `placeholder:"FILE" help:"Its roll, if it takes votes."`
-	Official []string `placeholder:"FILE" sep:"none" help:"An official's .pub file. An office with others under it needs two or more."`
+	Official []string `placeholder:"FILE" sep:"none" help:"An official's .pub file. An office with others under it needs two or more; one that takes votes may have its own."`
 	Out      string   `required:"" placeholder:"DIR" help:"A new directory for its entry and its replicas' secrets."`
 }
 

@@ -80,13 +80,14 @@ func (c *rollCheckCmd) Run(ctx context.Context) (err error) {
 
 type rollImportCmd struct {
 	residentsFile
-	Office string `required:"" placeholder:"ID" help:"The office whose residents get credentials."`
-	Out    string `required:"" placeholder:"DIR" help:"A new directory for the roll and the letters."`
+	Office  string `required:"" placeholder:"ID" help:"The office whose residents get credentials."`
+	Reserve int    `placeholder:"N" help:"Also draw this many spare credentials, to replace lost letters."`
+	Out     string `required:"" placeholder:"DIR" help:"A new directory for the roll and the letters."`
 }
 
 func (c *rollImportCmd) Run(ctx context.Context) error {
 	summary, err := c.read(func(list residents.List) (*residents.Summary, error) {
-		return residents.Import(ctx, list, c.Office, c.Out)
+		return residents.Import(ctx, list, c.Office, c.Reserve, c.Out)
 	})
 	if err != nil {
 		return fmt.Errorf("%w; nothing was imported", err)
@@ -94,6 +95,9 @@ func (c *rollImportCmd) Run(ctx context.Context) error {
 	voters := summary.Offices[federation.FoldID(c.Office)]
 	fmt.Printf("\n%s is public: the keys of the %d voters of %s, without names.\n", filepath.Join(c.Out, residents.RollName), voters, c.Office)
 	fmt.Printf("%s is secret: their credentials, for a mail merge.\n", filepath.Join(c.Out, residents.LettersName))
+	if c.Reserve > 0 {
+		fmt.Printf("%s is secret: %d spare credentials, to replace lost letters.\n", filepath.Join(c.Out, residents.ReserveName), c.Reserve)
+	}
 	warn(setup.RollWarnings(c.Office, voters, federation.DefaultMixing()))
 	return nil
 }

@@ -43,6 +43,8 @@ type Spec struct {
 type Office struct {
 	ID, Parent string
 	Voters     int
+	Reserve    int
+	Officials  int                // at a municipal office; a parent always has three
 	Places     []federation.Place // their voters are among Voters, with codes of the office itself
 }
 
@@ -155,13 +157,15 @@ func (f *Federation) addOffice(spec Spec, index int, parent bool, random *rand.C
 		credentials []federation.Credential
 	)
 	if parent {
-		for range officialsPerParent {
-			key := sig.NewKey(sig.Random(random))
-			officials, draft.Officials = append(officials, key), append(draft.Officials, key.Public())
-		}
-	} else {
+		office.Officials = officialsPerParent
+	}
+	for range office.Officials {
+		key := sig.NewKey(sig.Random(random))
+		officials, draft.Officials = append(officials, key), append(draft.Officials, key.Public())
+	}
+	if !parent {
 		roll, credentials = newRoll(office, random)
-		draft.RollSize, draft.RollRoot, draft.Gateway = roll.Len(), roll.Root(), gateway.Public
+		draft.RollSize, draft.Reserve, draft.RollRoot, draft.Gateway = roll.Electorate(), roll.Reserve(), roll.Root(), gateway.Public
 	}
 	f.Draft.Offices = append(f.Draft.Offices, draft)
 	f.Secrets, f.Officials = append(f.Secrets, secrets), append(f.Officials, officials)
@@ -169,12 +173,12 @@ func (f *Federation) addOffice(spec Spec, index int, parent bool, random *rand.C
 }
 
 func newRoll(office Office, random *rand.ChaCha8) (*federation.Roll, []federation.Credential) {
-	drawn := make([]federation.Credential, office.Voters)
+	drawn := make([]federation.Credential, office.Voters+office.Reserve)
 	for i := range drawn {
 		drawn[i] = must.Get(federation.NewCredential(office.ID, random))
 	}
 	keys := federation.PublicKeys(drawn)
-	roll := must.Get(federation.NewRoll(keys))
+	roll := must.Get(federation.NewRoll(keys[:office.Voters], keys[office.Voters:]...))
 	ordered := make([]federation.Credential, len(drawn))
 	for i, key := range keys {
 		place, _ := roll.Index(key)

@@ -17,6 +17,7 @@ import { decode, hex, plainText } from "./wire.js";
  * @property {Buffer[]} officials
  * @property {{office: number, replica: number}[]} relays
  * @property {{size: number, root: Buffer}} [roll]
+ * @property {number} reserve The keys on its roll after those of the electorate.
  * @property {{id: string, name: string, voters: number}[]} places The others that it counts.
  * @property {number} electorate
  */
@@ -104,8 +105,9 @@ function readOffice(r, version) {
   const relays = r.list(() => ({ office: r.u16(), replica: r.u8() }));
   const roll = relays.length > 0 ? { size: r.u32(), root: r.take(32) } : undefined;
   must(!roll || r.take(32).some((byte) => byte !== 0), "a gateway key is zero");
+  const reserve = roll && version >= 3 ? r.u32() : 0;
   const places = roll && version >= 3 ? readPlaces(r, roll.size) : [];
-  return { index: 0, id, parent, children: [], path: [], replicas, officials, relays, roll, places, electorate: 0 };
+  return { index: 0, id, parent, children: [], path: [], replicas, officials, relays, roll, reserve, places, electorate: 0 };
 }
 
 /**
@@ -146,7 +148,7 @@ function linkTree(offices) {
  * @param {Office} office
  * @param {Office[]} offices
  */
-function checkOffice({ index, replicas, officials, children, relays, electorate }, offices) {
+function checkOffice({ index, replicas, officials, children, relays, electorate, reserve }, offices) {
   must([3, 5].includes(replicas.length), "it has neither 3 nor 5 replicas");
   must(officials.length <= 16 && distinct(officials), "its officials are too many, or one stands twice");
   if (children.length > 0) {
@@ -158,7 +160,7 @@ function checkOffice({ index, replicas, officials, children, relays, electorate 
   for (const { office, replica } of relays) {
     must(office !== index && offices[office]?.replicas[replica], "a relay is not a replica of another office");
   }
-  must(electorate <= 2 ** 25, "its roll is too large");
+  must(electorate + reserve <= 2 ** 25, "its roll is too large");
 }
 
 /**

@@ -69,7 +69,7 @@ function officeBytes(id, index) {
   const head = cat(bytes(id), bytes(`Office ${id}`), u16(parents[index]), list(replicas));
   if (parents.includes(index)) return cat(head, list(times(2, (i) => keyOf(`${id} official ${i}`).key)), list([]));
   const gateway = publicOf(importSecret("X25519", sha256(id)));
-  const places = sinceVersion3(list(id === "TOWN" ? [cat(bytes("HAMLET"), bytes("Hamlet"), u32(9))] : []));
+  const places = sinceVersion3(u32(0), list(id === "TOWN" ? [cat(bytes("HAMLET"), bytes("Hamlet"), u32(9))] : []));
   return cat(head, list([]), list(times(3, (i) => cat(u16(0), u8(i)))), u32(electorates[id]), rootOf(rollOf(id)), gateway, places);
 }
 

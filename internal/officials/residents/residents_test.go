@@ -149,12 +149,12 @@ func TestRepeatsAreFoundBeyondMemory(t *testing.T) {
 func TestImportGivesEachResidentACredentialOnTheRoll(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "north")
 	list := "Name;ID;Office;Street\n=SUM(A1);007;NORTH;1 Quay\nLi Wei;8;SOUTH;2 Quay\nAnna Rossi;09;north\n"
-	if _, err := Import(t.Context(), List{Reader: strings.NewReader(list)}, "NORTH", dir); err != nil {
+	if _, err := Import(t.Context(), List{Reader: strings.NewReader(list)}, "NORTH", 3, dir); err != nil {
 		t.Fatal(err)
 	}
 	encodedRoll, letters := read(t, dir, RollName), read(t, dir, LettersName)
 	roll, err := federation.ParseRoll(encodedRoll)
-	if err != nil || roll.Len() != 2 || bytes.Contains(encodedRoll, []byte("Rossi")) {
+	if err != nil || roll.Electorate() != 2 || roll.Reserve() != 3 || bytes.Contains(encodedRoll, []byte("Rossi")) {
 		t.Fatalf("the roll: %q, %v", encodedRoll, err)
 	}
 	rows, err := csv.NewReader(bytes.NewReader(letters)).ReadAll()
@@ -169,10 +169,17 @@ func TestImportGivesEachResidentACredentialOnTheRoll(t *testing.T) {
 			t.Errorf("the credential of %s is not on the roll: %v", row[0], err)
 		}
 	}
+	for _, line := range strings.Fields(string(read(t, dir, ReserveName)))[1:] {
+		credential, err := federation.ParseCredential(line[len("1,"):])
+		key := credential.Key()
+		if place, found := roll.Index(key.Public()); err != nil || !found || place < roll.Electorate() {
+			t.Errorf("%s is not in the roll's reserve: %v", line, err)
+		}
+	}
 	if info, err := os.Stat(filepath.Join(dir, LettersName)); err != nil || info.Mode().Perm() != 0o600 {
 		t.Errorf("the letters are not private: %v, %v", info, err)
 	}
-	_, err = Import(t.Context(), List{Reader: strings.NewReader(list)}, "NORTH", dir)
+	_, err = Import(t.Context(), List{Reader: strings.NewReader(list)}, "NORTH", 3, dir)
 	if !errors.Is(err, fs.ErrExist) || !bytes.Equal(read(t, dir, LettersName), letters) {
 		t.Errorf("a second import did not leave the first alone: %v", err)
 	}
@@ -192,7 +199,7 @@ func TestImportIsAllOrNothing(t *testing.T) {
 		"an interrupt":               {cancelled, strings.NewReader(plain)},
 	} {
 		parent := t.TempDir()
-		_, err := Import(c.ctx, List{Reader: c.list}, "NORTH", filepath.Join(parent, "north"))
+		_, err := Import(c.ctx, List{Reader: c.list}, "NORTH", 0, filepath.Join(parent, "north"))
 		if left, _ := os.ReadDir(parent); err == nil || len(left) > 0 {
 			t.Errorf("%s: error %v, and left behind: %v", name, err, left)
 		}

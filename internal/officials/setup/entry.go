@@ -29,6 +29,7 @@ type entry struct {
 	Replicas  []entryReplica  `json:"replicas"`
 	Officials []sig.PublicKey `json:"officials,omitempty"`
 	Voters    int             `json:"voters,omitzero"`
+	Reserve   int             `json:"reserve,omitzero"`
 	RollRoot  merkle.Hash     `json:"roll_root,omitzero"`
 	Gateway   sig.PublicKey   `json:"gateway,omitzero"` // an X25519 key, spelt like the others
 }
@@ -41,7 +42,7 @@ type entryReplica struct {
 func encodeEntry(o federation.DraftOffice) ([]byte, error) {
 	e := entry{
 		Version: entryVersion, ID: o.ID, Name: o.Name, Parent: o.Parent, Officials: o.Officials,
-		Voters: o.RollSize, RollRoot: o.RollRoot, Gateway: o.Gateway,
+		Voters: o.RollSize, Reserve: o.Reserve, RollRoot: o.RollRoot, Gateway: o.Gateway,
 	}
 	for _, replica := range o.Replicas {
 		e.Replicas = append(e.Replicas, entryReplica(replica))
@@ -64,7 +65,7 @@ func parseEntry(text []byte) (federation.DraftOffice, error) {
 	}
 	o := federation.DraftOffice{
 		ID: e.ID, Name: e.Name, Parent: e.Parent, Officials: e.Officials,
-		RollSize: e.Voters, RollRoot: e.RollRoot, Gateway: e.Gateway,
+		RollSize: e.Voters, Reserve: e.Reserve, RollRoot: e.RollRoot, Gateway: e.Gateway,
 	}
 	for _, replica := range e.Replicas {
 		o.Replicas = append(o.Replicas, federation.Replica(replica))
@@ -112,7 +113,7 @@ func CheckEntry(m *federation.Manifest, sent federation.DraftOffice) error {
 		frozen.Parent = m.Offices[o.Parent].ID
 	}
 	if o.Municipal() {
-		frozen.RollSize, frozen.RollRoot, frozen.Gateway = int(o.Electorate), o.RollRoot, o.Gateway
+		frozen.RollSize, frozen.Reserve, frozen.RollRoot, frozen.Gateway = int(o.Electorate), int(o.Reserve), o.RollRoot, o.Gateway
 	}
 	if !reflect.DeepEqual(frozen, sent) {
 		return fmt.Errorf("the manifest does not hold %s as it was sent in: do not use this manifest", sent.ID)

@@ -163,7 +163,7 @@ func TestAFaultyOfficeGetsNoKeys(t *testing.T) {
 	roll, three := must.Get(federation.NewRoll(nil)), []string{"a:1", "b:1", "c:1"}
 	for want, office := range map[string]Office{
 		"needs a roll":         {ID: "A", Name: "A", Addresses: three},
-		"but not both":         {ID: "A", Name: "A", Addresses: three, Roll: roll, Officials: []sig.PublicKey{{1}, {2}}},
+		"sign in twos":         {ID: "A", Name: "A", Addresses: three, Roll: roll, Officials: []sig.PublicKey{{1}}},
 		"at least 2 officials": {ID: "A", Name: "A", Addresses: three, Officials: []sig.PublicKey{{1}}},
 		"3 or 5":               {ID: "A", Name: "A", Addresses: three[:2], Roll: roll},
 		"must start with":      {ID: "../A", Name: "A", Addresses: three, Roll: roll},

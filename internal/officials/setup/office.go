@@ -18,7 +18,7 @@ type Office struct {
 	Addresses []string // one for each replica
 
 	Roll      *federation.Roll // of a municipal office
-	Officials []sig.PublicKey  // of any other
+	Officials []sig.PublicKey  // two or more, or at a municipal office perhaps none
 }
 
 // OfficeFiles are the paths of what [CreateOffice] made.
@@ -56,7 +56,7 @@ func (o Office) drawKeys() (federation.DraftOffice, []federation.Secrets) {
 	var gateway sig.Exchange
 	if o.Roll != nil {
 		gateway = sig.NewExchange(sig.Random(rand.Reader))
-		draft.RollSize, draft.RollRoot, draft.Gateway = o.Roll.Len(), o.Roll.Root(), gateway.Public
+		draft.RollSize, draft.Reserve, draft.RollRoot, draft.Gateway = o.Roll.Electorate(), o.Roll.Reserve(), o.Roll.Root(), gateway.Public
 	}
 	secrets := make([]federation.Secrets, len(o.Addresses))
 	for i, address := range o.Addresses {
@@ -69,8 +69,8 @@ func (o Office) drawKeys() (federation.DraftOffice, []federation.Secrets) {
 // checkEntry finds an office's mistakes before its entry travels.
 func checkEntry(draft federation.DraftOffice, municipal bool) error {
 	switch {
-	case municipal && len(draft.Officials) > 0:
-		return errors.New("an office has either a roll, or officials who watch over the offices under it, but not both")
+	case municipal && len(draft.Officials) == 1:
+		return errors.New("officials sign in twos, so an office that takes votes has two or more, or none")
 	case !municipal && len(draft.Officials) == 0:
 		return errors.New("an office needs a roll if it takes votes, and otherwise the keys of two or more officials")
 	}
