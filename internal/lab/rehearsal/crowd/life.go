@@ -27,8 +27,9 @@ type life struct {
 	ctx   context.Context
 	end   context.CancelFunc
 
-	vanished string // the step at which; only the client's own goroutine uses it
-	silent   atomic.Bool
+	vanished  string // the step at which; only the client's own goroutine uses it
+	receipted bool   // likewise
+	silent    atomic.Bool
 
 	mu       sync.Mutex
 	shift    *int     // from the replica that the client asks for to the one dialled
@@ -98,6 +99,13 @@ func (l *life) ownDoor(to federation.ReplicaID) federation.ReplicaID {
 	return to
 }
 
+// compute holds up the client for as long as this device needs for a desktop's work.
+func (l *life) compute(onDesktop time.Duration) {
+	if d := l.slowed(onDesktop); d > 0 {
+		time.Sleep(d)
+	}
+}
+
 // shuffleSteps are the messages that a member of a batch owes to the others.
 var shuffleSteps = map[protocol.Kind]string{
 	protocol.KindCommit: "commit", protocol.KindVector: "vector", protocol.KindShares: "shares", protocol.KindOpening: "opening",
@@ -139,6 +147,7 @@ func (c *conn) Send(frame []byte) error {
 	if c.life.vanished != "" || c.life.vanishesAt(kind) {
 		return nil
 	}
+	c.life.compute(desktopTimes.before[kind])
 	if c.leg == protocol.Named {
 		c.life.named = append(c.life.named, frame)
 	}

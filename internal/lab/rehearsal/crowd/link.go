@@ -1,6 +1,7 @@
 package crowd
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"net/netip"
@@ -21,19 +22,22 @@ import (
 type path struct {
 	manifest  *federation.Manifest
 	roundTrip time.Duration
+	browser   bool
 	source    uint16 // picks a source address on loopback
 	bytes     atomic.Int64
 }
 
-// dial takes a round trip for TCP, and the line adds one for TLS.
+// dial takes a round trip for TCP. The line adds one for TLS, and a browser's upgrade another.
 func (p *path) dial(ctx context.Context, to federation.ReplicaID, leg protocol.Leg) (voter.Conn, error) {
-	return native.Transport{Manifest: p.manifest, DialTCP: func(ctx context.Context, network, address string) (net.Conn, error) {
-		near, err := p.dialTCP(ctx, network, address)
-		if err != nil {
-			return nil, err
-		}
-		return newLine(transport.Promptly(near), p.roundTrip, &p.bytes), nil
-	}}.Dial(ctx, to, leg)
+	if !p.browser {
+		return native.Transport{Manifest: p.manifest, DialTCP: p.dialTCP}.Dial(ctx, to, leg)
+	}
+	replica := p.manifest.Replica(to)
+	line, err := p.dialTCP(ctx, "tcp", replica.Address)
+	if err != nil {
+		return nil, cmp.Or(ctx.Err(), voter.ErrNoReason)
+	}
+	return openBrowserSocket(ctx, line, replica, leg.Path())
 }
 
 // dialTCP connects when the voter's first bytes would reach the server.
@@ -45,5 +49,9 @@ func (p *path) dialTCP(ctx context.Context, network, address string) (net.Conn, 
 	if to, err := netip.ParseAddrPort(address); err == nil && to.Addr().IsLoopback() {
 		dialer = proc.LoopbackDialer(p.source)
 	}
-	return dialer.DialContext(ctx, network, address)
+	near, err := dialer.DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	return newLine(transport.Promptly(near), p.roundTrip, &p.bytes), nil
 }

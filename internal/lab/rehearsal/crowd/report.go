@@ -34,6 +34,10 @@ func (l *life) report(p voter.Progress) {
 	if l.vanished != "" && p.Stage != voter.Invited {
 		return // the client only thinks that it sent something
 	}
+	if p.Stage == voter.Receipted && !l.receipted {
+		l.receipted = true
+		l.compute(desktopTimes.receipt)
+	}
 	if e, kept := l.eventOf(p); kept {
 		l.note(e)
 	}

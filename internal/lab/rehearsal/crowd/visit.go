@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 
 	"referendum/internal/lab/rehearsal/history"
@@ -34,10 +36,11 @@ func (c *Crowd) Visit(ctx context.Context, office int, arrival scenario.Arrival)
 	key := plan.Credential(c.manifest.Offices[office].ID, arrival.Resident).Key()
 	v := &visit{
 		Crowd: c, Voter: person, key: key,
-		path: path{manifest: c.manifest, roundTrip: person.RoundTrip, source: uint16(1 + rand.IntN(250))},
+		path: path{manifest: c.manifest, roundTrip: person.RoundTrip, browser: person.Browser, source: uint16(1 + rand.IntN(250))},
 		record: history.Voter{
 			Office: office, Resident: arrival.Resident, Credential: key.Public(), Kind: person.Kind, Choices: person.Choices,
 			Arrival: arrival.At, Began: began, RoundTripMS: float64(person.RoundTrip.Microseconds()) / 1000,
+			Browser: person.Browser, Slowdown: person.Slowdown,
 		},
 	}
 	if person.Kind == scenario.DoubleRequest {
@@ -68,7 +71,10 @@ type device struct {
 func (v *visit) newDevice(number int) *device {
 	return &device{
 		visit: v, number: number, whims: v.scenario.Whims(v.record.Office, v.record.Resident, number), mayBalk: true,
-		config: voter.Config{Manifest: v.manifest, Office: v.record.Office, Key: v.key, Choices: v.Choices, Memo: v.memo},
+		config: voter.Config{
+			Manifest: v.manifest, Office: v.record.Office, Key: v.key, Choices: v.Choices, Memo: v.memo,
+			Work: v.slowed(slices.Max(slices.Collect(maps.Values(desktopTimes.before)))), // the page declares its heaviest step
+		},
 	}
 }
 

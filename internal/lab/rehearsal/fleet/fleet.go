@@ -21,6 +21,7 @@ import (
 	"referendum/internal/lab/rehearsal/history"
 	"referendum/internal/lab/rehearsal/plan"
 	"referendum/internal/lab/rehearsal/proc"
+	"referendum/internal/lab/rehearsal/scenario"
 	"referendum/internal/officials/setup"
 )
 
@@ -82,12 +83,18 @@ func Start(ctx context.Context, c Config) (*Fleet, error) {
 func (f *Fleet) newReplica(id federation.ReplicaID, exposed bool) *replica {
 	name := f.Manifest.ReplicaName(id)
 	dir := filepath.Join(f.Dir, f.Manifest.Offices[id.Office].ID+"."+strconv.Itoa(id.Replica))
+	var colleagues []string
+	for _, colleague := range f.Manifest.Offices[id.Office].Replicas {
+		colleagues = append(colleagues, colleague.Address)
+	}
+	links := f.Plan.Scenario.Links
 	return &replica{
 		id: id, name: name, problem: f.Problem, profiled: slices.Contains(f.Profiled, name),
 		command: proc.Command{Args: append(slices.Clone(f.Program), Role), Cores: f.Cores(id)},
 		orders: orders{
 			Dir: dir, Listen: f.Plan.Hosts[f.Machine].Listen(f.Manifest.Replica(id).Address),
-			Exposed: exposed,
+			Exposed: exposed, Colleagues: colleagues,
+			Near: scenario.Duration(links.Office / 1000), Far: scenario.Duration(links.Federation / 1000),
 		},
 	}
 }

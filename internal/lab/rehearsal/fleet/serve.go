@@ -3,6 +3,9 @@ package fleet
 import (
 	"context"
 	"io"
+	"net"
+	"slices"
+	"time"
 
 	"referendum/internal/lab/rehearsal/hazard"
 	"referendum/internal/lab/rehearsal/proc"
@@ -19,7 +22,11 @@ type orders struct {
 	CPUProfile  string
 	// Exposed says that a fault of the network may come. Other replicas keep
 	// bare sockets, so that their cost is that of a real server.
-	Exposed    bool
+	Exposed bool
+	// Colleagues are the addresses of the office's replicas. A link to one of them has
+	// the round trip Near, and any other link has Far.
+	Colleagues []string
+	Near, Far  time.Duration
 	Conditions hazard.Conditions
 }
 
@@ -34,8 +41,15 @@ func Serve(ctx context.Context, stdin io.Reader) error {
 	options := server.Options{
 		Dir: o.Dir, Listen: o.Listen, CPUProfile: o.CPUProfile, Wall: world.Wall,
 	}
+	dial := hazard.DialFar
 	if o.Exposed {
-		options.Dial, options.WrapListener = world.Dial, world.Listener
+		dial, options.WrapListener = world.Dial, world.Listener
+	}
+	options.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+		if slices.Contains(o.Colleagues, address) {
+			return dial(ctx, network, address, o.Near)
+		}
+		return dial(ctx, network, address, o.Far)
 	}
 	return server.Run(proc.Follow(ctx, input, world.Set), options)
 }

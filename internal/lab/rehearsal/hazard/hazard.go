@@ -1,5 +1,5 @@
-// Package hazard puts a faulty network and clock around a replica. The replica
-// is the one that the serve command runs, and knows nothing of this package.
+// Package hazard puts distance, and a faulty network and clock, around a replica.
+// The replica is the one that the serve command runs, and knows nothing of this package.
 package hazard
 
 import (
@@ -56,13 +56,13 @@ func (w *World) awaitRoute(address string, done <-chan struct{}) bool {
 	}
 }
 
-// Dial opens a connection that is subject to the conditions.
-func (w *World) Dial(ctx context.Context, network, address string) (net.Conn, error) {
+// Dial opens a link as [DialFar] does, and subjects it to the conditions.
+func (w *World) Dial(ctx context.Context, network, address string, roundTrip time.Duration) (net.Conn, error) {
 	if !w.awaitRoute(address, ctx.Done()) {
 		return nil, ctx.Err()
 	}
 	time.Sleep(2 * w.now.Load().Delay) // TCP's handshake
-	socket, err := new(net.Dialer).DialContext(ctx, network, address)
+	socket, err := DialFar(ctx, network, address, roundTrip)
 	if err != nil {
 		return nil, err
 	}

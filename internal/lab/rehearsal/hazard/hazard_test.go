@@ -73,7 +73,7 @@ func TestAnIsolatedReplicaHearsOnlySilence(t *testing.T) {
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		if _, err := w.Dial(ctx, "tcp", "127.0.0.1:0"); !errors.Is(err, context.DeadlineExceeded) {
+		if _, err := w.Dial(ctx, "tcp", "127.0.0.1:0", 0); !errors.Is(err, context.DeadlineExceeded) {
 			t.Errorf("dialling gave %v", err)
 		}
 		if skew := time.Until(w.Wall()); skew != time.Hour {

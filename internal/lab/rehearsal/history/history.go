@@ -56,6 +56,8 @@ type Voter struct {
 	Began       float64       `json:"began"`   // when the generator got to it
 	Ended       float64       `json:"ended"`
 	RoundTripMS float64       `json:"rtt_ms"`
+	Browser     bool          `json:"browser,omitempty"`
+	Slowdown    float64       `json:"slowdown,omitempty"`
 	Choices     map[int]int   `json:"choices"`
 	Bytes       int64         `json:"bytes"` // sent and received, TLS included
 	Events      []Event       `json:"events"`

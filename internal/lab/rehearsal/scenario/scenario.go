@@ -25,6 +25,7 @@ type Scenario struct {
 	OfficesFile string      `json:"offices"`
 	Replicas    int         `json:"replicas"`
 	Mixing      Mixing      `json:"mixing"`
+	Links       Links       `json:"links_ms"`
 	Referenda   []Question  `json:"referenda"`
 	Arrivals    [][]float64 `json:"arrivals"`
 	Surges      []Surge     `json:"surges"`
@@ -44,6 +45,12 @@ type Mixing struct {
 	LastCall float64 `json:"last_call_s"`
 }
 
+// Links are the round trips between replicas, in milliseconds.
+type Links struct {
+	Office     float64 `json:"office"`
+	Federation float64 `json:"federation"`
+}
+
 // A Surge multiplies the arrival rate under one office.
 type Surge struct {
 	District string  `json:"district"`
@@ -55,6 +62,8 @@ type Surge struct {
 // Behaviour says how voters act. A range is its least and its greatest value.
 type Behaviour struct {
 	RoundTripMS   []float64 `json:"rtt_ms"`
+	Browsers      float64   `json:"browsers"`
+	Slowdown      []float64 `json:"slowdown"` // nil: a browser computes in no time
 	Dropout       float64   `json:"dropout"`
 	Silent        float64   `json:"silent"`
 	Return        []float64 `json:"return_s"` // nil: dropouts never come back
@@ -124,6 +133,8 @@ func (s *Scenario) checkSizes() error {
 		return fmt.Errorf("replicas is %d, and must be 3 or 5", s.Replicas)
 	case !isTime(s.Mixing.Patience) || !isTime(s.Mixing.LastCall):
 		return errors.New("mixing: patience_s and last_call_s must be from 0 to a day")
+	case !isTime(s.Links.Office) || !isTime(s.Links.Federation):
+		return errors.New("links_ms: office and federation must be from 0 to 86,400")
 	case s.Auditors.Proofs < 0 || s.Auditors.Concurrency < 0 || s.Auditors.Concurrency > 10_000:
 		return errors.New("auditors: proofs cannot be negative, and concurrency must be at most 10,000")
 	}
@@ -131,7 +142,7 @@ func (s *Scenario) checkSizes() error {
 }
 
 func (b Behaviour) check() error {
-	for _, share := range []float64{b.Dropout, b.Silent, b.Jammers, b.DoubleRequest, b.DoubleCast, b.Ineligible} {
+	for _, share := range []float64{b.Browsers, b.Dropout, b.Silent, b.Jammers, b.DoubleRequest, b.DoubleCast, b.Ineligible} {
 		if !isShare(share) {
 			return fmt.Errorf("voters: the share %v is not from 0 to 1", share)
 		}
@@ -141,6 +152,8 @@ func (b Behaviour) check() error {
 		return errors.New("voters: jammers, double_request and double_cast add up to more than 1")
 	case !isRange(b.RoundTripMS):
 		return errors.New("voters: rtt_ms must be [least, greatest]")
+	case b.Slowdown != nil && (!isRange(b.Slowdown) || b.Slowdown[0] == 0):
+		return errors.New("voters: slowdown must be [least, greatest], both above 0")
 	case b.Return != nil && !isRange(b.Return):
 		return errors.New("voters: return_s must be [least, greatest] or null")
 	}

@@ -56,6 +56,44 @@ func TestThePublicScenariosLoad(t *testing.T) {
 	}
 }
 
+func TestEveryPublicScenarioLoads(t *testing.T) {
+	for _, folder := range []string{"", "faults"} {
+		files, _ := filepath.Glob(filepath.Join("..", "..", "..", "..", "scenarios", folder, "*.json"))
+		if len(files) == 0 {
+			t.Errorf("there are no scenarios in %q", folder)
+		}
+		for _, file := range files {
+			if _, err := Read(file); err != nil {
+				t.Error(err)
+			}
+		}
+	}
+}
+
+func TestOnlyBrowsersAreSlowAndNoOtherDrawChanges(t *testing.T) {
+	const voters = 4000
+	plain := mustLoad(t, sourceOf(question+`, "voters": {"rtt_ms": [20, 200]}`))
+	s := mustLoad(t, sourceOf(question+`, "voters": {"rtt_ms": [20, 200], "browsers": 0.75, "slowdown": [1, 9]}`))
+	var browsers, underThree int
+	for resident := range voters {
+		v := s.Voter(3, resident)
+		if v.Browser != (1 <= v.Slowdown && v.Slowdown <= 9) {
+			t.Fatalf("got %+v", v)
+		}
+		if v.Browser {
+			browsers++
+		}
+		if v.Browser && v.Slowdown < 3 {
+			underThree++
+		}
+		if v.Browser, v.Slowdown = false, 0; !reflect.DeepEqual(v, plain.Voter(3, resident)) {
+			t.Fatalf("voter %d is another person without browsers", resident)
+		}
+	}
+	expectAbout(t, "browsers", browsers, 0.75*voters)
+	expectAbout(t, "browsers under the geometric mean", underThree, 0.375*voters)
+}
+
 func TestDefaults(t *testing.T) {
 	s := mustLoad(t, sourceOf(question+`, "mixing": {"floor": 25}, "voters": {"dropout": 0.1}`))
 	if s.Replicas != 3 || s.Mixing != (Mixing{100, 25, 10, 8}) || s.Voters.Silent != 0.5 || !slices.Equal(s.Voters.Return, []float64{2, 10}) {
@@ -71,6 +109,9 @@ var faulty = map[string]string{
 	question + `, "voters": {"jammer": 1}`:                                                         `unknown field "jammer"`,
 	question + `, "voters": {"dropout": 2}`:                                                        "not from 0 to 1",
 	question + `, "voters": {"rtt_ms": [9, 1]}`:                                                    "rtt_ms",
+	question + `, "voters": {"slowdown": [0, 6]}`:                                                  "slowdown",
+	question + `, "voters": {"browsers": 90}`:                                                      "not from 0 to 1",
+	question + `, "links_ms": {"office": -4}`:                                                      "links_ms",
 	question + `, "replicas": 4`:                                                                   "3 or 5",
 	question + `, "arrivals": [[5, 1], [2, 1]]`:                                                    "in order of time",
 	question + `, "surges": [{"district": "X"}]`:                                                   `no office "X"`,

@@ -161,6 +161,8 @@ const (
 type Voter struct {
 	Kind      Kind
 	RoundTrip time.Duration
+	Browser   bool
+	Slowdown  float64     // of a browser's device against a desktop, or 0 if it never has to wait
 	Choices   map[int]int // an option for each referendum that they vote in
 }
 
@@ -186,6 +188,9 @@ func (s *Scenario) Voter(office, resident int) Voter {
 			}
 			before += count
 		}
+	}
+	if v.Browser = random.Float64() < s.Voters.Browsers; v.Browser && s.Voters.Slowdown != nil {
+		v.Slowdown = drawLogUniform(random, s.Voters.Slowdown[0], s.Voters.Slowdown[1])
 	}
 	return v
 }
@@ -213,6 +218,10 @@ func (b Behaviour) drawRoundTrip(random *rand.Rand) time.Duration {
 	if least == 0 {
 		least = min(1, greatest)
 	}
+	return Duration(drawLogUniform(random, least, greatest) / 1000)
+}
+
+func drawLogUniform(random *rand.Rand, least, greatest float64) float64 {
 	x := random.Float64()
-	return Duration(math.Pow(least, 1-x) * math.Pow(greatest, x) / 1000)
+	return math.Pow(least, 1-x) * math.Pow(greatest, x)
 }

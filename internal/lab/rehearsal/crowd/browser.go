@@ -1,0 +1,91 @@
+package crowd
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"io"
+	"net"
+	"net/url"
+	"time"
+
+	"github.com/gobwas/ws"
+	"github.com/gobwas/ws/wsutil"
+
+	"referendum/federation"
+	"referendum/internal/server/transport"
+	"referendum/protocol"
+	"referendum/voter"
+)
+
+// desktopTimes is how long the page's client computes in Chromium on a desktop:
+// before it sends a frame, and before it shows its receipts. Measure them again
+// when the client changes.
+var desktopTimes = struct {
+	before  map[protocol.Kind]time.Duration
+	receipt time.Duration
+}{
+	before: map[protocol.Kind]time.Duration{
+		protocol.KindJoin:   30 * time.Millisecond,
+		protocol.KindCommit: 44 * time.Millisecond,
+		protocol.KindVector: 4 * time.Millisecond,
+	},
+	receipt: 14 * time.Millisecond,
+}
+
+// slowed returns how long this voter's device takes for what a desktop does in d.
+func (v *visit) slowed(d time.Duration) time.Duration { return time.Duration(float64(d) * v.Slowdown) }
+
+// browserHeader is what Chromium sends with an upgrade, besides what the upgrade needs.
+const browserHeader = ws.HandshakeHeaderString("Pragma: no-cache\r\nCache-Control: no-cache\r\n" +
+	"User-Agent: Mozilla/5.0 (Linux; Android 10; K) AppleWebKit/537.36 (KHTML, like Gecko) Chrome/140.0.0.0 Mobile Safari/537.36\r\n" +
+	"Origin: https://vote.example\r\nAccept-Encoding: gzip, deflate, br, zstd\r\nAccept-Language: en-US,en;q=0.9\r\n" +
+	"Sec-WebSocket-Extensions: permessage-deflate; client_max_window_bits\r\n")
+
+// A browserSocket is a WebSocket as the voting page has one. Its bytes go to a
+// line, so no write waits.
+type browserSocket struct {
+	tls    *tls.Conn
+	frames io.Reader
+}
+
+// openBrowserSocket shakes hands as a browser does: TLS with X25519 and ML-KEM,
+// and then an upgrade to which it waits for the answer. Like a browser, it does
+// not tell why that failed. A rehearsal has no certificate authority, so the key
+// is still held against the manifest.
+func openBrowserSocket(ctx context.Context, line net.Conn, to federation.Replica, path string) (voter.Conn, error) {
+	config := transport.ClientTLS(to.Key)
+	config.ServerName, config.NextProtos = "replica.example", []string{"http/1.1"}
+	config.CurvePreferences = []tls.CurveID{tls.X25519MLKEM768, tls.X25519}
+	s := &browserSocket{tls: tls.Client(line, config)}
+	stop := context.AfterFunc(ctx, func() { _ = line.Close() })
+	early, _, err := ws.Dialer{Header: browserHeader}.Upgrade(s.tls, &url.URL{Host: to.Address, Path: path})
+	if !stop() || err != nil {
+		_ = line.Close() // it may be closed already
+		return nil, cmp.Or(ctx.Err(), voter.ErrNoReason)
+	}
+	if s.frames = s.tls; early != nil {
+		s.frames = early
+	}
+	return s, nil
+}
+
+func (s *browserSocket) send(frame ws.Frame) error {
+	_, err := s.tls.Write(ws.MustCompileFrame(ws.MaskFrame(frame)))
+	return err
+}
+
+func (s *browserSocket) Send(frame []byte) error { return s.send(ws.NewBinaryFrame(frame)) }
+
+func (s *browserSocket) Receive() ([]byte, error) {
+	// No server sends a ping, and the client answers a close by calling Close.
+	return wsutil.ReadServerBinary(struct {
+		io.Reader
+		io.Writer
+	}{s.frames, io.Discard})
+}
+
+func (s *browserSocket) Close() error {
+	_ = s.send(ws.NewCloseFrame(nil)) // the server may have gone
+	return s.tls.NetConn().Close()
+}

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package hazard
+
+func newSleeper() sleeper { return plainSleeper{} }
