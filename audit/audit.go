@@ -53,6 +53,7 @@ type Batch struct {
 	Run                shuffle.RunID
 	Entry              int   // the batch's index in the sealed log; its ballots follow it
 	Members            []int // places on the roll
+	Roll               *federation.Roll
 	Ballots            []record.Ballot
 }
 

@@ -88,7 +88,7 @@ func (o *municipal) checkGroups(ctx context.Context, referendum int, groups []*g
 			o.runs.Store(c.batch.Transcript, c.run) // only now, with its signatures known to be true
 		}
 		batches = append(batches, Batch{
-			Office: o.office, Referendum: referendum, Run: c.batch.Run, Entry: c.entry, Members: c.run.members, Ballots: c.ballots,
+			Office: o.office, Referendum: referendum, Run: c.batch.Run, Entry: c.entry, Members: c.run.members, Roll: o.roll, Ballots: c.ballots,
 		})
 	}
 	return batches, nil

@@ -147,13 +147,17 @@ func (r *run) conclude(logs *check.Logs) *report.Partial {
 		}
 	}
 	broken, recount := check.Voters(r.Scenario, r.witnesses, logs, func(at check.Place) bool { return r.audited[at] != nil })
+	lost, voters := check.Lost(r.Scenario, r.witnesses, logs, func(at check.Place) bool {
+		return r.audited[at] != nil && !r.failed(at.Office, at.Referendum)
+	})
+	p.Tally.Counts[figures.Lost] = voters
 
 	// A replica may still crash, and so add to the problems: return a copy.
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	final := *p
 	final.Manifest, final.Machine, final.Machines, final.Recount = r.Manifest.Hash, r.Machine, len(r.Plan.Hosts), recount
-	final.Violations, final.Problems = report.Shorten(slices.Concat(p.Violations, broken)), report.Shorten(slices.Clone(p.Problems))
+	final.Violations, final.Problems = report.Shorten(slices.Concat(p.Violations, broken, lost)), report.Shorten(slices.Clone(p.Problems))
 	final.Whole = len(p.Problems) == 0
 	return &final
 }

@@ -17,6 +17,7 @@ type promise string
 
 const (
 	saved     promise = "a saved ballot is in the sealed log"
+	counted   promise = "a spent entitlement is a counted ballot"
 	once      promise = "one token for each voter, counted once"
 	exact     promise = "a total is exact and never changes"
 	waits     promise = "a total waits for every child"
@@ -41,8 +42,10 @@ func (f *findings) add(broken promise, at Place, format string, args ...any) {
 // Logs holds the sealed logs that an audit has read. It is safe for concurrent use
 // until the audit ends.
 type Logs struct {
-	mu      sync.Mutex
-	batches map[Place]map[shuffle.RunID]*batch
+	mu        sync.Mutex
+	batches   map[Place]map[shuffle.RunID]*batch
+	spent     map[Place]map[sig.PublicKey]shuffle.RunID // by credential, the run that gave it a token
+	notServed map[Place]map[sig.PublicKey]bool          // by credential
 }
 
 type batch struct {
@@ -52,7 +55,12 @@ type batch struct {
 }
 
 // NewLogs returns empty Logs.
-func NewLogs() *Logs { return &Logs{batches: map[Place]map[shuffle.RunID]*batch{}} }
+func NewLogs() *Logs {
+	return &Logs{
+		batches: map[Place]map[shuffle.RunID]*batch{}, spent: map[Place]map[sig.PublicKey]shuffle.RunID{},
+		notServed: map[Place]map[sig.PublicKey]bool{},
+	}
+}
 
 // Add adds a batch, or replaces it if the audit has had to read it again.
 func (l *Logs) Add(b audit.Batch) {
@@ -64,9 +72,23 @@ func (l *Logs) Add(b audit.Batch) {
 	defer l.mu.Unlock()
 	at := Place{b.Office, b.Referendum}
 	if l.batches[at] == nil {
-		l.batches[at] = map[shuffle.RunID]*batch{}
+		l.batches[at], l.spent[at] = map[shuffle.RunID]*batch{}, map[sig.PublicKey]shuffle.RunID{}
 	}
 	l.batches[at][b.Run] = kept
+	for _, member := range b.Members {
+		l.spent[at][b.Roll.Key(member)] = b.Run
+	}
+}
+
+// AddNotServed adds a voter whom a sealed log counts as not served.
+func (l *Logs) AddNotServed(office, referendum int, credential sig.PublicKey) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	at := Place{office, referendum}
+	if l.notServed[at] == nil {
+		l.notServed[at] = map[sig.PublicKey]bool{}
+	}
+	l.notServed[at][credential] = true
 }
 
 // holds reports whether a log has the very ballot, choice included.

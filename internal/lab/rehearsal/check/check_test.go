@@ -7,7 +7,9 @@ import (
 
 	"referendum/audit"
 	"referendum/federation"
+	"referendum/internal/base/must"
 	"referendum/internal/lab/rehearsal/history"
+	"referendum/internal/lab/rehearsal/plan"
 	"referendum/internal/lab/rehearsal/scenario"
 	"referendum/record"
 	"referendum/shuffle"
@@ -40,17 +42,23 @@ func issued(run shuffle.RunID, members int) history.Event {
 }
 
 func soundVote() *vote {
-	v := &vote{batch: audit.Batch{Office: town, Run: run, Members: make([]int, 20)}, Published: Published{
+	var credentials []sig.PublicKey
+	for i := range 21 {
+		credentials = append(credentials, plan.Credential("TOWN", i).Key().Public())
+	}
+	roll := must.Get(federation.NewRoll(credentials))
+	v := &vote{batch: audit.Batch{Office: town, Run: run, Roll: roll}, Published: Published{
 		Totals: map[Place]Total{
-			{top, 0}: {Tokens: 20, Counts: []uint64{19, 1}}, {town, 0}: {Tokens: 20, Counts: []uint64{19, 1}}, {village, 0}: {Counts: []uint64{0, 0}},
+			{top, 0}: {Tally: record.Tally{Tokens: 20, Counts: []uint64{19, 1}}}, {town, 0}: {Tally: record.Tally{Tokens: 20, Counts: []uint64{19, 1}}}, {village, 0}: {Tally: record.Tally{Counts: []uint64{0, 0}}},
 		},
 		Seen: []history.Seal{{At: 30.1, Hash: []byte{1}}, {At: 31, Hash: []byte{1}}}, Came: map[int]uint64{town: 20}, Complete: true,
 	}}
 	for i := range 20 {
 		b := ballot(i, 1-min(i, 1))
-		v.batch.Ballots = append(v.batch.Ballots, b)
+		place, _ := roll.Index(credentials[i])
+		v.batch.Members, v.batch.Ballots = append(v.batch.Members, place), append(v.batch.Ballots, b)
 		v.voters = append(v.voters, &history.Voter{
-			Office: town, Resident: i, Kind: scenario.Honest, Choices: map[int]int{0: b.Choice},
+			Office: town, Resident: i, Credential: credentials[i], Kind: scenario.Honest, Choices: map[int]int{0: b.Choice},
 			Events: append([]history.Event{issued(run, 20)}, casting(b)...),
 		})
 	}
@@ -79,7 +87,8 @@ func (v *vote) violations(t *testing.T) []string {
 	}
 	var lines []string
 	lines, v.Recount = Voters(s, witnesses, logs, func(Place) bool { return true })
-	return slices.Concat(lines, Batches(s, logs, Place{town, 0}), Totals(s, v.Published))
+	lost, _ := Lost(s, witnesses, logs, func(Place) bool { return true })
+	return slices.Concat(lines, lost, Batches(s, logs, Place{town, 0}), Totals(s, v.Published))
 }
 
 func TestASoundVoteHasNoViolation(t *testing.T) {
@@ -103,6 +112,9 @@ func TestEachBrokenPromiseIsFound(t *testing.T) {
 		{saved, "refused a ballot that the log has", func(v *vote) {
 			v.add(history.Event{What: history.Refused, Final: true, Ballot: first.Append(nil)})
 		}},
+		{counted, "no ballot of theirs", func(v *vote) { // the voter never heard of the run's end
+			v.batch.Ballots, v.voters[0].Events = v.batch.Ballots[1:], v.voters[0].Events[1:2]
+		}},
 		{once, "got two tokens", func(v *vote) { v.add(issued(otherRun, 20)) }},
 		{once, "(ineligible) got a token", func(v *vote) { v.voters[0].Kind = scenario.Ineligible }},
 		{once, "receipts for two ballots", func(v *vote) { v.voters[0].Kind = scenario.DoubleCast; v.add(casting(ballot(0, 0))...) }},
@@ -115,11 +127,13 @@ func TestEachBrokenPromiseIsFound(t *testing.T) {
 		{once, "19 eligible voters came", func(v *vote) { v.Came[town] = 19 }},
 		{exact, "what voters cast into the log", func(v *vote) { v.voters = v.voters[1:] }}, // a stuffed ballot
 		{exact, "another choice cast", func(v *vote) { v.voters[0].Choices[0] = 0 }},
-		{exact, "its children add up", func(v *vote) { v.Totals[Place{top, 0}] = Total{Counts: []uint64{38, 2}} }},
-		{exact, "its children add up", func(v *vote) { v.Totals[Place{top, 0}] = Total{Counts: []uint64{0, 0}} }},
+		{exact, "its children add up", func(v *vote) { v.Totals[Place{top, 0}] = Total{Tally: record.Tally{Counts: []uint64{38, 2}}} }},
+		{exact, "its children add up", func(v *vote) { v.Totals[Place{top, 0}] = Total{Tally: record.Tally{Counts: []uint64{0, 0}}} }},
 		{exact, "two seals were seen", func(v *vote) { v.Seen[1].Hash = []byte{2} }},
 		{exact, "before the close", func(v *vote) { v.Seen[0].At = 20 }},
-		{waits, "leaves out VILLAGE", func(v *vote) { v.Totals[Place{top, 0}] = Total{Counts: []uint64{19, 1}, Failed: []int{village}} }},
+		{waits, "leaves out VILLAGE", func(v *vote) {
+			v.Totals[Place{top, 0}] = Total{Tally: record.Tally{Counts: []uint64{19, 1}}, Failed: []int{village}}
+		}},
 		{anonymous, "has only 19 members", func(v *vote) { v.batch.Members = v.batch.Members[1:] }},
 		{anonymous, "among only 19", func(v *vote) { v.voters[0].Events[0].Count = 19 }},
 		{anonymous, "sent a token by name", func(v *vote) { v.add(history.Event{What: history.Leaked}) }},

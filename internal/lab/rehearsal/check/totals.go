@@ -13,19 +13,21 @@ import (
 
 // A Total is what an audited seal says.
 type Total struct {
-	Tokens uint64
-	Counts []uint64
+	record.Tally
 	Failed []int // the offices beneath that it names as failed
 }
 
 // TotalOf returns what a seal says.
 func TotalOf(seal *record.Seal) Total {
-	total := Total{Tokens: seal.Tokens, Counts: seal.Counts}
+	total := Total{Tally: seal.Tally}
 	for _, gap := range seal.Gaps {
 		total.Failed = append(total.Failed, gap.Office)
 	}
 	return total
 }
+
+// ballots returns the counts as a [Recount] has them.
+func (t Total) ballots() []uint64 { return append(slices.Clip(t.Counts), t.NoAnswer) }
 
 // Published is all that the machines of a rehearsal have learnt of the totals.
 type Published struct {
@@ -52,8 +54,8 @@ func Totals(s *scenario.Scenario, p Published) []string {
 		case !p.Complete:
 		case total.Tokens > p.Came[at.Office]:
 			f.add(once, at, "%d tokens were issued, and %d eligible voters came", total.Tokens, p.Came[at.Office])
-		case !sameCounts(total.Counts, p.Recount[at]):
-			f.add(exact, at, "the total is %v, and what voters cast into the log adds up to %v", total.Counts, p.Recount[at])
+		case !sameCounts(total.ballots(), p.Recount[at]):
+			f.add(exact, at, "the total is %v, and what voters cast into the log adds up to %v", total.ballots(), p.Recount[at])
 		}
 	}
 	return f.lines
@@ -102,9 +104,9 @@ func (f *findings) checkSum(p Published, at Place) {
 		if !audited {
 			return // the audit has reported it
 		}
-		sum.Merge(Recount{at: counted.Counts})
+		sum.Merge(Recount{at: counted.ballots()})
 	}
-	if !sameCounts(total.Counts, sum[at]) {
-		f.add(exact, at, "the total is %v, and its children add up to %v", total.Counts, sum[at])
+	if !sameCounts(total.ballots(), sum[at]) {
+		f.add(exact, at, "the total is %v, and its children add up to %v", total.ballots(), sum[at])
 	}
 }

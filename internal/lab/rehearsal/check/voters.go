@@ -2,6 +2,7 @@ package check
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"referendum/internal/lab/rehearsal/history"
@@ -29,6 +30,9 @@ type Witness struct {
 	Saved  []Ballot // those with a receipt
 
 	resident      int
+	credential    sig.PublicKey
+	chosen        []int // the referenda that they came for
+	toldServed    []int // those in which the office said that they have had their token
 	kind          scenario.Kind
 	tokens        []token
 	cast, refused []Ballot
@@ -43,10 +47,10 @@ type token struct {
 
 // Testify reads a voter's record.
 func Testify(s *scenario.Scenario, v *history.Voter) *Witness {
-	w := &Witness{Office: v.Office, resident: v.Resident, kind: v.Kind}
+	w := &Witness{Office: v.Office, resident: v.Resident, kind: v.Kind, credential: v.Credential, chosen: slices.Sorted(maps.Keys(v.Choices))}
 	f := findings{scenario: s}
 	for i := range v.Events {
-		if broken, what := w.hear(v, &v.Events[i]); what != "" {
+		if broken, what := w.hear(s, v, &v.Events[i]); what != "" {
 			f.add(broken, Place{v.Office, s.Offices[v.Office].Referenda[0]}, "%s %s", w, what)
 		}
 	}
@@ -56,7 +60,7 @@ func Testify(s *scenario.Scenario, v *history.Voter) *Witness {
 
 func (w *Witness) String() string { return fmt.Sprintf("voter %d (%s)", w.resident, w.kind) }
 
-func (w *Witness) hear(v *history.Voter, e *history.Event) (broken promise, what string) {
+func (w *Witness) hear(s *scenario.Scenario, v *history.Voter, e *history.Event) (broken promise, what string) {
 	switch {
 	case e.What == history.Issued:
 		for _, referendum := range e.Referenda {
@@ -64,7 +68,7 @@ func (w *Witness) hear(v *history.Voter, e *history.Event) (broken promise, what
 		}
 	case e.What == history.Cast:
 		ballot := readBallot(e.Ballot)
-		if w.cast = with(w.cast, ballot); w.kind != scenario.DoubleCast && ballot.Choice != v.Choices[ballot.Referendum] {
+		if w.cast = with(w.cast, ballot); w.kind != scenario.DoubleCast && ballot.Choice != meant(s, v, ballot.Referendum) {
 			return exact, "had another choice cast than their own"
 		}
 	case e.What == history.Receipted:
@@ -75,6 +79,8 @@ func (w *Witness) hear(v *history.Voter, e *history.Event) (broken promise, what
 		w.Saved = with(w.Saved, ballotOf(receipt.Cast.Ballot))
 	case e.What == history.Refused && e.Final && e.Ballot != nil:
 		w.refused = with(w.refused, readBallot(e.Ballot))
+	case e.IsRefusal(protocol.Served):
+		w.toldServed = append(w.toldServed, e.Referenda...)
 	case e.IsRefusal(protocol.Blamed) && w.kind != scenario.Jammer:
 		return fair, "was blamed"
 	case e.What == history.Leaked:
@@ -83,6 +89,14 @@ func (w *Witness) hear(v *history.Voter, e *history.Event) (broken promise, what
 		return anonymous, "had their own office as a relay"
 	}
 	return "", ""
+}
+
+// meant returns a voter's choice. "No answer" comes after the options.
+func meant(s *scenario.Scenario, v *history.Voter, referendum int) int {
+	if choice, chosen := v.Choices[referendum]; chosen {
+		return choice
+	}
+	return len(s.Referenda[referendum].Options.Names)
 }
 
 func readBallot(encoded []byte) Ballot { return ballotOf(record.ReadBallot(wire.NewReader(encoded))) }
@@ -94,7 +108,7 @@ func with[T comparable](list []T, item T) []T {
 	return append(list, item)
 }
 
-// A Recount is, for each log and option, how many of the ballots that voters
+// A Recount is, for each log and option and then for "no answer", how many of the ballots that voters
 // cast are in it. It is made from the voters' side, so a log that has any
 // other ballot adds up to more.
 type Recount map[Place][]uint64
@@ -138,7 +152,7 @@ func Voters(s *scenario.Scenario, witnesses []*Witness, logs *Logs, audited func
 			if slices.ContainsFunc(logged[:i], func(other Ballot) bool { return other.Referendum == ballot.Referendum }) {
 				f.add(once, at, "%s has two ballots in the log", w)
 			}
-			recount.add(at, len(s.Referenda[at.Referendum].Options.Names), ballot.Choice, 1)
+			recount.add(at, len(s.Referenda[at.Referendum].Options.Names)+1, ballot.Choice, 1)
 			if slices.Contains(w.refused, ballot) {
 				f.add(saved, at, "%s was refused a ballot that the log has", w)
 			}

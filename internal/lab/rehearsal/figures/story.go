@@ -38,6 +38,7 @@ type Story struct {
 
 	vanished, away bool // ever, and at the end
 	blamed         bool
+	unanswered     bool
 
 	waiting bool    // the last stay is still going on
 	inRun   bool    // the last stay's run is, and they are answering
@@ -81,6 +82,7 @@ func Tell(s *scenario.Scenario, v *history.Voter) *Story {
 		story.followVote(s, v, &v.Events[i])
 	}
 	story.stopWaiting(v.Ended)
+	story.unanswered = len(v.Unanswered(s)) > 0
 	return story
 }
 

@@ -9,6 +9,8 @@ const (
 	Arrived      Count = "arrived"
 	Voted        Count = "voted"
 	Stranded     Count = "stranded"
+	Lost         Count = "lost"
+	Unanswered   Count = "unanswered"
 	Dropouts     Count = "dropouts"
 	TimedOut     Count = "timed_out"
 	Saved        Count = "saved"

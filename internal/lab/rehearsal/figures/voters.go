@@ -54,6 +54,7 @@ func (t *Tally) addBallots(story *Story, peak []scenario.Window, q *Queue) {
 
 func (t *Tally) addHonest(story *Story, c Circumstances, first *Stay) {
 	t.Counts[TimedOut] += int64(story.timedOut)
+	t.countIf(Unanswered, story.unanswered)
 	t.countIf(BlamedHonest, story.blamed)
 	for _, name := range story.refusals {
 		t.Refusals[name]++

@@ -116,6 +116,7 @@ func (r *Report) addVoters(t *figures.Tally) {
 	n := t.Counts
 	r.Voters = Voters{
 		Arrived: n[figures.Arrived], Voted: n[figures.Voted], Stranded: n[figures.Stranded], Unserved: t.Unserved,
+		Lost: n[figures.Lost], Unanswered: n[figures.Unanswered],
 		TimedOut: n[figures.TimedOut], Dropouts: n[figures.Dropouts], Refusals: t.Refusals, Simulated: n[figures.Visitors],
 	}
 	r.Wait, r.IdealFill, r.Return = timesOf(t.Of(figures.Wait)), timesOf(t.Of(figures.IdealFill)), timesOf(t.Of(figures.Return))
@@ -146,8 +147,9 @@ func (r *Report) addBallots(s *scenario.Scenario, t *figures.Tally) {
 
 func (r *Report) addTotals(s *scenario.Scenario, all *Partial) {
 	r.Totals, r.EachTotal = map[string]map[string]map[string]uint64{}, map[string]float64{}
+	r.NotServed = map[string]map[string]uint64{}
 	for _, q := range s.Referenda {
-		r.Totals[q.ID] = map[string]map[string]uint64{}
+		r.Totals[q.ID], r.NotServed[q.ID] = map[string]map[string]uint64{}, map[string]uint64{}
 	}
 	for at, total := range all.Totals {
 		q, counts := &s.Referenda[at.Referendum], map[string]uint64{}
@@ -155,6 +157,7 @@ func (r *Report) addTotals(s *scenario.Scenario, all *Partial) {
 			counts[q.Options.Names[option]] = count
 		}
 		r.Totals[q.ID][s.Offices[at.Office].ID] = counts
+		r.NotServed[q.ID][s.Offices[at.Office].ID] = total.NotServed
 		for _, office := range total.Failed {
 			r.FailedOffices = append(r.FailedOffices, s.Offices[office].ID)
 		}

@@ -39,7 +39,8 @@ type Report struct {
 	FaultsDealt []Fault            `json:"faults"`
 
 	FailedOffices []string                                `json:"failed_offices"`
-	Totals        map[string]map[string]map[string]uint64 `json:"totals"` // by referendum, office and option
+	NotServed     map[string]map[string]uint64            `json:"not_served"` // by referendum and office
+	Totals        map[string]map[string]map[string]uint64 `json:"totals"`     // by referendum, office and option
 }
 
 // Passed reports whether the run ended with every promise kept.
@@ -63,9 +64,12 @@ type Voters struct {
 	Voted    int64            `json:"voted"`
 	Stranded int64            `json:"stranded"`
 	Unserved map[string]int64 `json:"unserved"`
-	TimedOut int64            `json:"timed_out"`
-	Dropouts int64            `json:"dropouts"`
-	Refusals map[string]int64 `json:"refusals"`
+	// Lost and Unanswered count honest voters whenever they came, and in any office.
+	Lost       int64            `json:"lost"`
+	Unanswered int64            `json:"unanswered"`
+	TimedOut   int64            `json:"timed_out"`
+	Dropouts   int64            `json:"dropouts"`
+	Refusals   map[string]int64 `json:"refusals"`
 	// Simulated counts everyone: the hostile, the ineligible and the late too.
 	Simulated int64 `json:"simulated"`
 }

@@ -22,6 +22,7 @@ func (r *Report) Print(to io.Writer) error {
 	}
 	v := r.Voters
 	row("voters", "%d arrived, %d voted, %d stranded, %d timed out; unserved: %s", v.Arrived, v.Voted, v.Stranded, v.TimedOut, pairs(v.Unserved))
+	row("", "%d lost, %d unanswered", v.Lost, v.Unanswered)
 	row("ballots", "%d saved, %.0f a second at the peak", r.Ballots.Saved, r.Ballots.PerSecond)
 	row("service_s", "%v", r.Service)
 	for _, step := range figures.Steps {
