@@ -21,7 +21,7 @@ import (
 
 // Times, in seconds.
 const (
-	// timeLimit is how long after its last event a run may take to end.
+	// timeLimit is how long a run may take to end once no office can be serving its line.
 	timeLimit = 120
 	// lastWords is how long a rehearsal waits for one more voter's answer, once all totals are in.
 	lastWords = 5
@@ -103,7 +103,7 @@ func (r *run) play(interrupted context.Context) (*report.Partial, error) {
 
 	var background sync.WaitGroup
 	defer background.Wait()
-	ctx, stop := context.WithDeadline(interrupted, r.Clock.At(r.Scenario.LastEvent()+timeLimit))
+	ctx, stop := context.WithDeadline(interrupted, r.Clock.At(r.deadline()))
 	defer stop()
 	defer r.killVoters()
 	if err := r.startVoters(); err != nil {
@@ -130,6 +130,12 @@ func (r *run) play(interrupted context.Context) (*report.Partial, error) {
 		r.problem(fmt.Errorf("writing the history: %w", err))
 	}
 	return r.conclude(logs), nil
+}
+
+// deadline leaves an office its overtime twice after the last event: once to
+// serve its line, and once to wait for a relay that does not answer.
+func (r *run) deadline() float64 {
+	return r.Scenario.LastEvent() + 2*r.Scenario.Mixing.Overtime + timeLimit
 }
 
 func (r *run) startRecord() *history.Start {

@@ -53,7 +53,7 @@ func (r *run) awaitTotal(ctx context.Context, referendum int, published func(*re
 	case r.writtenOff(q.District):
 		r.note("%s has no total, because its district was recorded as failed", q.ID)
 	default:
-		r.problem(fmt.Errorf("the total of %s was not published within %d s of the last event", q.ID, timeLimit))
+		r.problem(fmt.Errorf("the total of %s was not published within %g s of the opening", q.ID, r.deadline()))
 	}
 }
 

@@ -44,7 +44,8 @@ func issued(run shuffle.RunID, members int) history.Event {
 func soundVote() *vote {
 	var credentials []sig.PublicKey
 	for i := range 21 {
-		credentials = append(credentials, plan.Credential("TOWN", i).Key().Public())
+		key := plan.Credential("TOWN", i).Key()
+		credentials = append(credentials, key.Public())
 	}
 	roll := must.Get(federation.NewRoll(credentials))
 	v := &vote{batch: audit.Batch{Office: town, Run: run, Roll: roll}, Published: Published{

@@ -43,6 +43,7 @@ type Mixing struct {
 	Floor    int     `json:"floor"`
 	Patience float64 `json:"patience_s"`
 	LastCall float64 `json:"last_call_s"`
+	Overtime float64 `json:"overtime_s"`
 }
 
 // Links are the round trips between replicas, in milliseconds.
@@ -85,7 +86,7 @@ type readFile func(name string) ([]byte, error)
 func load(text []byte, read readFile) (*Scenario, error) {
 	s := &Scenario{
 		Replicas: 3,
-		Mixing:   Mixing{Batch: 100, Floor: 30, Patience: 10, LastCall: 8},
+		Mixing:   Mixing{Batch: 100, Floor: 30, Patience: 10, LastCall: 8, Overtime: 30},
 		Voters:   Behaviour{RoundTripMS: []float64{0, 0}, Silent: 0.5, Return: []float64{2, 10}},
 		Auditors: Auditors{Concurrency: 1},
 	}
@@ -133,6 +134,8 @@ func (s *Scenario) checkSizes() error {
 		return fmt.Errorf("replicas is %d, and must be 3 or 5", s.Replicas)
 	case !isTime(s.Mixing.Patience) || !isTime(s.Mixing.LastCall):
 		return errors.New("mixing: patience_s and last_call_s must be from 0 to a day")
+	case !isTime(s.Mixing.Overtime) || s.Mixing.Overtime == 0:
+		return errors.New("mixing: overtime_s must be above 0, and at most a day")
 	case !isTime(s.Links.Office) || !isTime(s.Links.Federation):
 		return errors.New("links_ms: office and federation must be from 0 to 86,400")
 	case s.Auditors.Proofs < 0 || s.Auditors.Concurrency < 0 || s.Auditors.Concurrency > 10_000:

@@ -96,7 +96,7 @@ func TestOnlyBrowsersAreSlowAndNoOtherDrawChanges(t *testing.T) {
 
 func TestDefaults(t *testing.T) {
 	s := mustLoad(t, sourceOf(question+`, "mixing": {"floor": 25}, "voters": {"dropout": 0.1}`))
-	if s.Replicas != 3 || s.Mixing != (Mixing{100, 25, 10, 8}) || s.Voters.Silent != 0.5 || !slices.Equal(s.Voters.Return, []float64{2, 10}) {
+	if s.Replicas != 3 || s.Mixing != (Mixing{100, 25, 10, 8, 30}) || s.Voters.Silent != 0.5 || !slices.Equal(s.Voters.Return, []float64{2, 10}) {
 		t.Errorf("got %+v", s)
 	}
 	if never := mustLoad(t, sourceOf(question+`, "voters": {"return_s": null}`)); never.Voters.Return != nil {
