@@ -14,6 +14,8 @@ import (
 const (
 	// FirstVersion has only tokens that are Ed25519 keys. Version 2 is laid out like it.
 	FirstVersion = 1
+	// MixVersion is the first under which this release takes voters.
+	MixVersion = 3
 	// Version is that of a new manifest.
 	Version = 3
 

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"referendum/federation"
 	"referendum/shuffle"
 	"referendum/wire"
 )
@@ -8,60 +9,75 @@ import (
 // A Topic says what a Dispatch is about.
 type Topic uint8
 
-// The topics. The values are part of the format.
+// The topics, each question with its answers. The values are part of the format.
+// Any question may be asked again, and gets the same answer.
 const (
-	// From a relay to an office.
-	TopicAsk      Topic = 1  // no items: "what news of this run?"
-	TopicKeys     Topic = 2  // an item for each rebuilt key
-	TopicOpenings Topic = 3  // an item for each opening
-	TopicBundle   Topic = 4  // an item for each envelope
-	TopicDoubt    Topic = 10 // no items: "a key is not whole, and a share of it was false"
-	TopicPacked   Topic = 13 // the spare and the relay's time since its start; or no items, if it has lost the deposits
-	TopicAskSpare Topic = 14 // no items: "send this run's spare"
+	// TopicAskKeys has no run and no body. It also shows whether the relay is there.
+	TopicAskKeys Topic = 1
+	TopicKeys    Topic = 2 // shuffle.RunKeys, fresh each time
 
-	// From an office to a relay.
-	TopicStatus  Topic = 5  // one item, the body of a KindStatus frame
-	TopicOutcome Topic = 6  // one item, the body of a KindOutcome frame
-	TopicReplies Topic = 7  // an item for each envelope of the bundle, in order; empty if it did not open
-	TopicRetry   Topic = 8  // no items: "send that bundle to another replica"
-	TopicLeads   Topic = 9  // no items or run: "this replica has begun to lead"
-	TopicBegin   Topic = 11 // a Pass for each place: "take this run's deposits"
-	TopicPack    Topic = 12 // one item, the members: "send a spare of their envelopes"
-	TopicSpare   Topic = 15 // one item, the spare in the log; empty if there is none
+	// TopicMix holds the request of package shuffle.
+	TopicMix    Topic = 3
+	TopicSpoilt Topic = 4 // shuffle.Places
+	TopicMixed  Topic = 5
+	TopicJammed Topic = 6
+	TopicLost   Topic = 7 // no body: the relay does not have the run's keys, or refuses the request
+
+	// TopicReveal holds a Reveal.
+	TopicReveal   Topic = 8
+	TopicKey      Topic = 9  // the spare's key
+	TopicUnopened Topic = 10 // a shuffle.RelaySignature with PurposeUnopened
+
+	// TopicVoid holds a Void, and TopicCountersigned the same with the relay's signature.
+	TopicVoid          Topic = 11
+	TopicCountersigned Topic = 12
+
+	// TopicAskPledge is the one question that a relay asks. It holds a Void.
+	TopicAskPledge Topic = 13
+	TopicPledged   Topic = 14 // no body
+	TopicHeld      Topic = 15 // a statement of the run's hold, by at least two replicas
 )
 
-// MaxBundle is the most items in a Dispatch, and so the most envelopes in a bundle.
-const MaxBundle = 512
-
-// MaxSpare is more than the size in bytes of any spare: a run's bundle, encrypted
-// so that each of the office's relays can send it in place of the first.
-const MaxSpare = 5 << 19
+const dispatchVersion = 2
 
 // A Dispatch is a message between a relay and an office, on a link that proves
 // who sent it.
 type Dispatch struct {
-	Topic  Topic
-	Run    shuffle.RunID // zero for a bundle of proof queries
-	Bundle uint64        // the relay's number for a bundle, repeated in the answer
-	Items  [][]byte
+	Topic Topic
+	Run   shuffle.RunID
+	Body  []byte
 }
 
 // Encode encodes d.
 func (d Dispatch) Encode() []byte {
-	size := 64
-	for _, item := range d.Items {
-		size += 4 + len(item)
-	}
-	b := append(append(make([]byte, 0, size), byte(d.Topic)), d.Run[:]...)
-	return wire.AppendList(wire.AppendU64(b, d.Bundle), d.Items, wire.AppendBytes)
+	b := append(make([]byte, 0, 2+len(d.Run)+len(d.Body)), dispatchVersion, byte(d.Topic))
+	return append(append(b, d.Run[:]...), d.Body...)
 }
 
 // ParseDispatch decodes what Encode made.
 func ParseDispatch(b []byte) (d Dispatch, err error) {
 	r := wire.NewReader(b)
+	r.Version(dispatchVersion)
 	d.Topic = Topic(r.U8())
 	r.Fill(d.Run[:])
-	d.Bundle = r.U64()
-	d.Items = wire.ReadList(r, MaxBundle, func(r *wire.Reader) []byte { return r.Bytes(MaxSpare) })
+	d.Body = r.Rest()
 	return d, r.Done()
+}
+
+// A Reveal asks a relay for the key of a spare that a majority holds.
+type Reveal struct {
+	Cover      shuffle.Cover
+	Signatures []federation.ReplicaSignature // of the cover's name, with PurposeHold
+}
+
+// Encode encodes v.
+func (v *Reveal) Encode() []byte {
+	return federation.AppendSignatures(v.Cover.Append(nil), v.Signatures)
+}
+
+// ParseReveal decodes what Encode made. It checks no signature.
+func ParseReveal(b []byte) (*Reveal, error) {
+	r := wire.NewReader(b)
+	v := &Reveal{shuffle.ReadCover(r), federation.ReadSignatures(r)}
+	return v, r.Done()
 }

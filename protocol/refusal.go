@@ -12,27 +12,25 @@ import (
 // A Code says why an office refused.
 type Code uint8
 
-// The codes. The values are part of the format.
+// The codes. The values are part of the format, and of wallets.
 const (
-	Unavailable Code = 1 + iota
-	Overloaded
-	Reserved
-	Backoff
-	TimedOut
-	NotOpen
-	NotSealed
-	Superseded
+	Unavailable Code = 1
+	Overloaded  Code = 2
+	Reserved    Code = 3
+	Backoff     Code = 4
+	TimedOut    Code = 5
+	NotOpen     Code = 6
+	Superseded  Code = 8
 
-	Malformed
-	NotOnRoll
-	Served
-	Closed
-	Stranded
-	Blamed
-	BadBallot
-	TokenUsed
-	NotInLog
-	NoCrowd
+	Malformed Code = 9
+	NotOnRoll Code = 10
+	Served    Code = 11
+	Closed    Code = 12
+	Stranded  Code = 13
+	Blamed    Code = 14
+	TokenUsed Code = 16 // only in wallets of version 4 or earlier
+	NoRelay   Code = 19
+	HardStop  Code = 20
 )
 
 var reasons = map[Code]string{
@@ -42,18 +40,16 @@ var reasons = map[Code]string{
 	Backoff:     "this credential has left several shuffles unfinished",
 	TimedOut:    "an answer did not reach the office in time",
 	NotOpen:     "voting has not opened",
-	NotSealed:   "the office has not sealed its log",
+	Superseded:  "another device has joined with this credential",
 	Malformed:   "the office could not read a message",
 	NotOnRoll:   "this credential is not on the office's roll",
-	Superseded:  "another device has joined with this credential",
-	Served:      "this credential already has its tokens",
+	Served:      "this credential has already voted",
 	Closed:      "voting has closed",
 	Stranded:    "too few voters were waiting to hide a ballot among them",
 	Blamed:      "this credential was proven to have jammed a shuffle",
-	BadBallot:   "the ballot's token, choice or signature is not valid",
 	TokenUsed:   "the token has already cast a different ballot",
-	NotInLog:    "the sealed log has no ballot of this token",
-	NoCrowd:     "the relay sent the ballot without the rest of its batch",
+	NoRelay:     "none of the other offices that mix this office's ballots could be reached",
+	HardStop:    "the office could not serve its whole line before the hard stop",
 }
 
 // Temporary reports whether asking again can succeed.
@@ -66,13 +62,13 @@ func (c Code) String() string {
 	return fmt.Sprintf("refusal %d", uint8(c))
 }
 
-// A Refusal is an office's signed no. On the named leg the office then hangs
-// up, unless Stranded or Closed leaves the voter other referenda to wait for.
+// A Refusal is an office's signed no. The office then hangs up, unless the
+// refusal names only some of the voter's referenda.
 type Refusal struct {
 	Code       Code
 	RetryAfter time.Duration // for a temporary code
-	Subject    sig.PublicKey // the credential or token refused; zero if none was read
-	Referenda  []int         // those that Stranded, Served and Closed speak of
+	Subject    sig.PublicKey // the credential refused; zero if none was read
+	Referenda  []int         // those that it speaks of; none for all
 }
 
 func (r Refusal) Error() string { return r.Code.String() }
@@ -89,7 +85,7 @@ func (r Refusal) Sign(signer *federation.Signer) []byte {
 	return signer.Statement(purposeRefusal, body).Append(nil)
 }
 
-// Frame signs r for the named leg.
+// Frame signs r for a voter.
 func (r Refusal) Frame(signer *federation.Signer) []byte { return Frame(KindRefusal, r.Sign(signer)) }
 
 // CheckRefusal decodes what Sign made, and checks that office signed it.

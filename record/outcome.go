@@ -1,7 +1,6 @@
 package record
 
 import (
-	"fmt"
 	"time"
 
 	"referendum/federation"
@@ -17,13 +16,13 @@ const PurposeOutcome sig.Purpose = "outcome"
 // A Kind says how a run ended. The values are part of the format.
 type Kind uint8
 
-// The kinds of outcome. A run has one of the first three, and after Blame it
-// also has a Verdict.
+// The kinds of outcome. Issued and Blame stand only in the logs of votes under a
+// manifest of version 1 or 2.
 const (
 	Issued  Kind = 1 // the members have their tokens
-	Void    Kind = 2 // join again, and open nothing
+	Void    Kind = 2 // no ballot will come of the run
 	Blame   Kind = 3 // void, and the members are to open their keys
-	Verdict Kind = 4 // blame is over: join again
+	Verdict Kind = 4 // void, and evidence shows who jammed it
 )
 
 // MaxHold bounds an outcome's Hold.
@@ -107,20 +106,4 @@ func readCheat(r *wire.Reader) (c shuffle.Cheat) {
 	r.Fill(c.Credential[:])
 	c.Offence = shuffle.Offence(r.U8())
 	return c
-}
-
-// OpenOutcome decodes an encoded statement of an outcome, and checks that a
-// majority of the office signed it. The memo may be nil.
-func OpenOutcome(m *federation.Manifest, office int, signed []byte, memo *sig.Memo) (Outcome, error) {
-	statement, err := parse("outcome", signed, federation.ReadStatement)
-	if err != nil {
-		return Outcome{}, err
-	}
-	if statement.Office != office {
-		return Outcome{}, inconsistent("an outcome from another office")
-	}
-	if err := m.CheckMajority(PurposeOutcome, statement, memo); err != nil {
-		return Outcome{}, fmt.Errorf("outcome: %w", err)
-	}
-	return ParseOutcome(statement.Body)
 }

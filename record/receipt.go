@@ -7,6 +7,7 @@ import (
 
 	"referendum/federation"
 	"referendum/merkle"
+	"referendum/shuffle"
 	"referendum/sig"
 	"referendum/wire"
 )
@@ -14,38 +15,114 @@ import (
 // PurposeReceipt labels the replicas' signatures on a bundle's body.
 const PurposeReceipt sig.Purpose = "receipt"
 
-// A Bundle is the Merkle tree of casts that were saved together. A majority
-// signs its root once, which makes a receipt for each of them.
-type Bundle struct{ tree *merkle.Tree }
+// bundleVersion is that of a bundle's body. Version 1 named no run.
+const bundleVersion = 2
 
-// NewBundle returns the bundle of the given casts. Its leaves are sorted and
-// distinct, so a receipt tells nothing of the order in which casts came, and a
-// relay learns nothing by sending one twice.
-func NewBundle(casts []Cast) Bundle {
+// A Bundle is the casts that one run saved. A majority signs the root of their
+// Merkle tree once, which makes a receipt for each of them.
+type Bundle struct {
+	Run   shuffle.RunID
+	Lanes federation.Lanes // those that the run issued
+	// Leaves are sorted and distinct, so they tell nothing of the order of the casts.
+	Leaves []merkle.Hash
+}
+
+// NewBundle returns the bundle of the given casts.
+func NewBundle(run shuffle.RunID, lanes federation.Lanes, casts []Cast) Bundle {
 	leaves := make([]merkle.Hash, len(casts))
 	for i := range casts {
 		leaves[i] = casts[i].leaf()
 	}
 	slices.SortFunc(leaves, compareHashes)
-	return Bundle{merkle.New(slices.Compact(leaves))}
+	return Bundle{run, lanes, slices.Compact(leaves)}
 }
 
 func compareHashes(a, b merkle.Hash) int { return bytes.Compare(a[:], b[:]) }
 
 // Body returns what the replicas sign.
-func (b Bundle) Body() []byte {
-	root := b.tree.Root()
-	return append(wire.AppendU32([]byte{version}, b.tree.Len()), root[:]...)
+func (b *Bundle) Body() []byte { return b.body(merkle.New(b.Leaves)) }
+
+func (b *Bundle) body(tree *merkle.Tree) []byte {
+	root := tree.Root()
+	body := append(wire.AppendU32([]byte{bundleVersion}, tree.Len()), root[:]...)
+	return wire.AppendU32(append(body, b.Run[:]...), int(b.Lanes))
 }
 
-// Receipt returns a cast's receipt, given the majority's statement of Body. It
-// reports false if the cast is not in the bundle.
-func (b Bundle) Receipt(cast Cast, signed federation.Statement) (*Receipt, bool) {
-	index, found := slices.BinarySearchFunc(b.tree.Level(0), cast.leaf(), compareHashes)
-	if !found {
+// A bundleBody is what Body encodes.
+type bundleBody struct {
+	size int
+	root merkle.Hash
+	run  shuffle.RunID
+}
+
+func readBundleBody(r *wire.Reader) (b bundleBody) {
+	version := r.VersionUpTo(bundleVersion)
+	b.size = r.U32()
+	if r.Fill(b.root[:]); version == bundleVersion {
+		r.Fill(b.run[:])
+		r.U32()
+	}
+	return b
+}
+
+// RunOfBundle returns the run that a bundle's body names.
+func RunOfBundle(body []byte) (shuffle.RunID, error) {
+	b, err := parse("bundle", body, readBundleBody)
+	return b.run, err
+}
+
+// Append appends the bundle with all its leaves.
+func (b *Bundle) Append(to []byte) []byte {
+	to = wire.AppendU32(append(slices.Grow(to, 256+len(b.Leaves)*len(merkle.Hash{})), b.Run[:]...), int(b.Lanes))
+	return wire.AppendList(to, b.Leaves, func(to []byte, leaf merkle.Hash) []byte { return append(to, leaf[:]...) })
+}
+
+// ReadBundle reads what Append wrote.
+func ReadBundle(r *wire.Reader) (b Bundle) {
+	r.Fill(b.Run[:])
+	b.Lanes = federation.Lanes(r.U32())
+	b.Leaves = wire.ReadList(r, federation.MaxLanes*federation.MaxBatch, func(r *wire.Reader) (leaf merkle.Hash) {
+		r.Fill(leaf[:])
+		return leaf
+	})
+	return b
+}
+
+// Receipts are those of a whole run. Every member gets all of them, so that the
+// office cannot tell which are whose.
+type Receipts struct {
+	Bundle
+	Signatures []federation.ReplicaSignature // of the bundle's body
+
+	tree      *merkle.Tree
+	statement federation.Statement
+}
+
+// Append appends the bundle and the signatures.
+func (r *Receipts) Append(b []byte) []byte {
+	return federation.AppendSignatures(r.Bundle.Append(b), r.Signatures)
+}
+
+// ReadReceipts reads what Append wrote. It checks no signature.
+func ReadReceipts(r *wire.Reader) *Receipts {
+	return &Receipts{Bundle: ReadBundle(r), Signatures: federation.ReadSignatures(r)}
+}
+
+// Check verifies that a majority of an office signed for just these leaves. The memo may be nil.
+func (r *Receipts) Check(m *federation.Manifest, office int, memo *sig.Memo) error {
+	r.tree = merkle.New(r.Leaves)
+	r.statement = federation.Statement{Office: office, Body: r.body(r.tree), Signatures: r.Signatures}
+	return m.CheckMajority(PurposeReceipt, r.statement, memo)
+}
+
+// Of returns a cast's receipt, once Check has succeeded. It reports false if the
+// cast is not in the bundle.
+func (r *Receipts) Of(cast Cast) (*Receipt, bool) {
+	index := slices.Index(r.Leaves, cast.leaf())
+	if index < 0 {
 		return nil, false
 	}
-	return &Receipt{Cast: cast, Index: index, Path: b.tree.Prove(index), Statement: signed}, true
+	return &Receipt{Cast: cast, Index: index, Path: r.tree.Prove(index), Statement: r.statement}, true
 }
 
 // A Receipt is a majority's word that it holds a ballot. It shows the choice
@@ -81,17 +158,11 @@ func (r *Receipt) Check(m *federation.Manifest, memo *sig.Memo) error {
 	if err := m.CheckMajority(PurposeReceipt, r.Statement, memo); err != nil {
 		return fmt.Errorf("receipt: %w", err)
 	}
-	var root merkle.Hash
-	size, err := parse("receipt", r.Statement.Body, func(body *wire.Reader) int {
-		body.Version(version)
-		size := body.U32()
-		body.Fill(root[:])
-		return size
-	})
+	body, err := parse("receipt", r.Statement.Body, readBundleBody)
 	if err != nil {
 		return err
 	}
-	if merkle.Check(r.Path, size, root, r.Index, r.Cast.leaf()) != nil {
+	if merkle.Check(r.Path, body.size, body.root, r.Index, r.Cast.leaf()) != nil {
 		return fmt.Errorf("receipt: the ballot is %w in the signed bundle", ErrNotIncluded)
 	}
 	return nil

@@ -7,13 +7,33 @@ import (
 	"referendum/wire"
 )
 
-// A Commit fixes a member's vector before anyone has seen another's, and deals
-// its pad key to its neighbours.
+// An Escrow is a pad secret, sealed to the run's escrow key. The relay opens it
+// if its owner sends no vector, and anyone can once the run is jammed.
+type Escrow [32 + sig.SealOverhead]byte
+
+// escrowContext ties an escrow to its owner, so that nobody can have another's
+// opened by committing it as their own and vanishing.
+func escrowContext(run RunID, place int, credential sig.PublicKey) sig.Digest {
+	return sig.Hash(run, "escrow", wire.AppendU16(nil, place), credential[:])
+}
+
+// open returns the pad key in the escrow of a place. It reports false if that is
+// not the one on the roster.
+func (e *Escrow) open(key *sig.Exchange, r *Roster, place int, credential sig.PublicKey) (*sig.Exchange, bool) {
+	secret, ok := key.Open(escrowContext(r.Run, place, credential), e[:])
+	if !ok {
+		return nil, false
+	}
+	pad := sig.NewExchange([32]byte(secret))
+	return &pad, pad.Public == r.Pads[place]
+}
+
+// A Commit fixes a member's vector before anyone has seen another's.
 type Commit struct {
 	Run        RunID
 	Place      int
 	VectorHash sig.Digest
-	Shares     []DealtShare // by slot
+	Escrow     Escrow
 	Signature  sig.Signature
 }
 
@@ -23,11 +43,7 @@ func ParseCommit(body []byte) (*Commit, error) {
 	r.Fill(c.Run[:])
 	c.Place = r.U16()
 	r.Fill(c.VectorHash[:])
-	c.Shares = make([]DealtShare, r.U8())
-	for i := range c.Shares {
-		r.Fill(c.Shares[i].Sealed[:])
-		r.Fill(c.Shares[i].Hash[:])
-	}
+	r.Fill(c.Escrow[:])
 	r.Fill(c.Signature[:])
 	if err := r.Done(); err != nil {
 		return nil, fmt.Errorf("reading a commit: %w", err)
@@ -41,28 +57,12 @@ func (c *Commit) Bind(data []byte) { c.VectorHash = vectorHash(c.Run, c.Place, d
 // Sign signs c and returns its encoding.
 func (c *Commit) Sign(credential *sig.PrivateKey) []byte {
 	c.Signature = credential.Sign(c.digest())
-	return c.encode()
+	b := append(wire.AppendU16(append([]byte(nil), c.Run[:]...), c.Place), c.VectorHash[:]...)
+	return append(append(b, c.Escrow[:]...), c.Signature[:]...)
 }
 
-func (c *Commit) encode() []byte { return append(c.unsigned(), c.Signature[:]...) }
-
-func (c *Commit) digest() sig.Digest { return sig.Hash(c.Run, "commit", c.unsigned()[len(c.Run):]) }
-
-func (c *Commit) unsigned() []byte {
-	b := append(make([]byte, 0, 32+2+32+1+len(c.Shares)*2*elementSize+64), c.Run[:]...)
-	b = wire.AppendU8(append(wire.AppendU16(b, c.Place), c.VectorHash[:]...), len(c.Shares))
-	for i := range c.Shares {
-		b = append(append(b, c.Shares[i].Sealed[:]...), c.Shares[i].Hash[:]...)
-	}
-	return b
-}
-
-// check returns an error unless c has the form of a commit from that place.
-func (c *Commit) check(s shape, place int) error {
-	if c.Run != s.run || c.Place != place || len(c.Shares) != degree(s.size) {
-		return invalid("the commit is not for place %d of this run", place)
-	}
-	return nil
+func (c *Commit) digest() sig.Digest {
+	return sig.Hash(c.Run, "commit", wire.AppendU16(nil, c.Place), c.VectorHash[:], c.Escrow[:])
 }
 
 const purposeList sig.Purpose = "list"
@@ -78,12 +78,11 @@ type list struct {
 
 // newList returns the list of the given places, whose vector hashes hashOf knows.
 func newList(run RunID, committed Places, hashOf func(place int) sig.Digest) list {
-	hashes := make([]byte, 0, committed.Len()*len(sig.Digest{}))
+	hashes := make([]sig.Digest, 0, committed.Len())
 	for place := range committed.All() {
-		hash := hashOf(place)
-		hashes = append(hashes, hash[:]...)
+		hashes = append(hashes, hashOf(place))
 	}
-	return list{run, committed, sig.Hash(run, "commitments", hashes)}
+	return list{run, committed, sig.Hash(run, "commitments", appendBlocks(nil, hashes))}
 }
 
 func (l list) encode() []byte { return append(l.committed.Append(l.run[:]), l.commitments[:]...) }

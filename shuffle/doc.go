@@ -1,23 +1,27 @@
 // Package shuffle lets a batch of voters each get a token that nobody can trace
-// back to them. It is a DC-net of power sums that finishes without its dropouts
-// and names whoever jams it.
+// back to them, and cast a ballot with it. It is a DC-net of power sums that
+// finishes without its dropouts and names whoever jams it.
 //
-// A run goes through seven steps:
+// Voters talk only to their office, and the office to one relay:
 //
-//  1. Join. A voter signs two fresh keys: a pad key and a mail key.
-//  2. Roster. The office seats the joins in a ring. Each voter agrees on a pad
-//     with each of its 24 neighbours, which one adds and the other subtracts.
-//  3. Commit. The voter sends the hash of its vector, which is the powers of
-//     its token's tag under its pads, and deals shares of its pad key.
-//  4. Vector. Once the office has signed the list of commitments, the voter
-//     sends the vector itself.
-//  5. Recover. A relay rebuilds the pad keys of those whose vector is missing.
-//  6. Issue. The pads cancel in the sum, which gives the [Polynomial] whose
-//     roots are the tags. Anyone can recompute it from the [Transcript].
-//  7. Blame. If the sum is no such polynomial, the run is void, members open
-//     their keys, and [Blame] names the cheats.
+//  1. Run keys. The relay signs two fresh keys: an escrow key and a mix key.
+//  2. Roster. The office seats the voters' pad keys in a ring. Each voter agrees
+//     on a pad with each of its 24 neighbours, which one adds and the other
+//     subtracts.
+//  3. Commit. The voter sends the hash of its vector, which holds the powers of
+//     its token's tag under its pads, and its pad secret sealed to the escrow key.
+//  4. Vector. Once the office has signed the list of commitments, the voter sends
+//     the vector itself, and a deposit: its ballots in envelopes for the office,
+//     all sealed to the mix key.
+//  5. Mix. The relay gets the deposits, the sum of the vectors, and the escrows of
+//     those who sent no vector. It removes their pads. If the sum then gives a
+//     [Polynomial] whose roots are the tags, it answers with a [Spare]: the
+//     envelopes in an order that tells nothing, locked once more.
+//  6. Blame. Otherwise it gives up the escrow key, and [Blame] names the cheats.
 //
-// A [Member] is the voter's side, a [Run] the office's and a [Recovery] the
-// relay's. They take messages and return messages: no clock, no I/O. None is
-// safe for concurrent use. docs/shuffle.md gives every byte.
+// A [Member] is the voter's side, a [Run] the office's, and [Mix] the relay's.
+// They take messages and return messages: no clock, no I/O. None is safe for
+// concurrent use. docs/shuffle.md gives every byte.
+//
+// The files named v1 check what releases up to 0.5.0 have stored.
 package shuffle

@@ -11,8 +11,8 @@ type keyring struct {
 	agreed map[[2]int][32]byte
 }
 
-func newKeyring(size int) keyring {
-	return keyring{make([]sig.ExchangeKey, size), make([]*sig.Exchange, size), make(map[[2]int][32]byte, size*reach)}
+func newKeyring(public []sig.ExchangeKey) keyring {
+	return keyring{public, make([]*sig.Exchange, len(public)), make(map[[2]int][32]byte, len(public)*reach)}
 }
 
 func ascending(a, b int) [2]int { return [2]int{min(a, b), max(a, b)} }
@@ -51,4 +51,23 @@ func (k *keyring) agreeWithUnopened(place int) {
 	for i, agreed := range sig.AgreeEach(secrets, k.public[place]) {
 		k.agreed[ascending(place, others[i])] = agreed
 	}
+}
+
+// strip returns the vector of a place whose pad key is open, without its pads. It
+// reports false if a seed that the place gave is not the one that it agreed on.
+func (k *keyring) strip(s shape, committed Places, place int, data []byte, given []Seed) (*sum, bool) {
+	vector := newSum(s)
+	addBytes(vector.elements, data)
+	for _, other := range neighbours(place, s.size) {
+		agreed, _ := k.agreement(place, other)
+		seed := padSeed(s.run, place, other, agreed)
+		if !committed.Has(other) {
+			if given[0] != seed {
+				return nil, false
+			}
+			given = given[1:]
+		}
+		vector.removePad(seed, place, other)
+	}
+	return vector, true
 }

@@ -1,9 +1,10 @@
 package shuffle
 
 import (
+	"cmp"
 	"fmt"
 	"io"
-	"time"
+	"slices"
 
 	"referendum/federation"
 	"referendum/sig"
@@ -19,279 +20,159 @@ type MemberConfig struct {
 	Memo       *sig.Memo // nil, unless many simulated voters share the process
 }
 
-// A stage is how far a member has come. The values are part of its saved state.
-type stage int
-
-const (
-	fresh stage = iota
-	joined
-	committed
-	sent     // its vector may be with the office
-	answered // it has seen the run's one status
-	issued   // it may cast, and will never open its keys
-	burnt    // it may open its keys, and will never cast
-)
-
 // A Member is one voter's side of one run. It answers each step once, so the
 // office cannot get two answers to compare. A message that it refuses leaves it
-// as it was, except where ErrLeftOut says that its tokens are lost.
+// as it was.
 type Member struct {
 	config MemberConfig
-	stage  stage
+	pad    sig.Exchange
 
-	padSecret element
-	pad, mail sig.Exchange
-	join      Join
-
-	header Header
-	shape  shape
-	place  int
-	tags   []Tag // by lane
-	list   list
-	named  Places // the members, according to the status
-
-	// These are not saved, so a member that restarts returns no shares.
-	links []link // by slot
-	data  []byte
+	// From its commit on.
+	roster  *Roster
+	place   int
+	lanes   federation.Lanes
+	seeds   map[int]Seed // by neighbour
+	data    []byte       // nil once the vector has gone
+	deposit *deposit
 }
 
-// A link is what a member keeps of one neighbour.
-type link struct {
-	place  int
-	seed   Seed
-	mail   [32]byte   // what the two mail keys agree on
-	sealed shareBlock // the share that the neighbour dealt
-}
-
-// NewMember makes fresh keys for one join.
+// NewMember makes a fresh pad key, which serves one run.
 func NewMember(config MemberConfig) *Member {
-	m := &Member{config: config}
-	random := sig.Random(config.Rand)
-	m.padSecret = elementOf(random[:])
-	m.pad, m.mail = padKey(config.Credential.Public(), m.padSecret), sig.NewExchange(sig.Random(config.Rand))
+	m := &Member{config: config, pad: sig.NewExchange(sig.Random(config.Rand))}
 	config.Memo.Confide(&m.pad)
-	config.Memo.Confide(&m.mail)
 	return m
 }
 
-// Run returns the run that the member was invited to. It and the next three
-// methods answer once Commit has succeeded.
-func (m *Member) Run() RunID { return m.shape.run }
+// Pad returns the key with which the member asks for a place.
+func (m *Member) Pad() sig.ExchangeKey { return m.pad.Public }
 
-// Lanes returns the run's referenda.
-func (m *Member) Lanes() []int { return m.header.Lanes }
+// Seat returns where the member sits, once Commit has succeeded.
+func (m *Member) Seat() Seat {
+	return Seat{Run: m.roster.Run, Place: m.place, Relay: m.roster.Keys.By.Relay, Escrow: m.roster.Keys.Escrow}
+}
 
-// Pace returns the office's hint of the slowest member's round trip.
-func (m *Member) Pace() time.Duration { return m.header.Pace }
+// Lanes returns the lanes in which the member has a token, once Commit has succeeded.
+func (m *Member) Lanes() federation.Lanes { return m.lanes }
 
-// Place returns the member's place in the ring.
-func (m *Member) Place() int { return m.place }
+// A Caster returns a token that has never been in a run, and the envelope of its ballot.
+type Caster func(run RunID, referendum int) (token sig.PublicKey, envelope Envelope)
 
-// Join returns the member's one join.
-func (m *Member) Join(term uint64, nonce [8]byte) ([]byte, error) {
-	if m.stage != fresh {
+// Commit answers an invitation. The member takes part in those of the wanted
+// lanes that the run has, and calls cast for each in turn.
+//
+// It does not ask who its neighbours are. Invented ones could strip its pads, but
+// the relay mixes only if the members are on the roll and a crowd in this very ring.
+func (m *Member) Commit(invitation []byte, wanted federation.Lanes, cast Caster) ([]byte, error) {
+	if m.roster != nil {
 		return nil, ErrOutOfTurn
 	}
 	c := &m.config
-	m.join = Join{Credential: c.Credential.Public(), Pad: m.pad.Public, Mail: m.mail.Public, Term: term, Nonce: nonce}
-	digest := m.join.digest(c.Manifest, c.Office)
-	m.join.Signature = c.Credential.Sign(digest)
-	if c.Memo != nil {
-		// Its neighbours will all make this check, when a batch is waiting for them.
-		c.Memo.Verify(m.join.Credential, digest, m.join.Signature)
-	}
-	m.stage = joined
-	return m.join.Encode(), nil
-}
-
-// Commit answers an invitation. For each lane in turn it calls newToken, which
-// must return a key that has never been in a run.
-func (m *Member) Commit(invitation []byte, newToken func(referendum int) sig.PublicKey) ([]byte, error) {
-	if m.stage != joined {
-		return nil, ErrOutOfTurn
-	}
-	v, err := checkInvitation(&m.config, &m.join, invitation)
+	roster, err := ParseRoster(c.Manifest, invitation, c.Memo)
 	if err != nil {
 		return nil, err
 	}
-	m.header, m.shape, m.place = v.Header, v.shape(m.config.Manifest, m.config.Office), v.place
-	m.agree(v.neighbours)
-
-	vector := newSum(m.shape)
-	for lane, referendum := range m.header.Lanes {
-		m.tags = append(m.tags, TagOf(m.Run(), referendum, newToken(referendum)))
-		addPowers(vector.lane(lane), elementOf(m.tags[lane][:]))
+	place := slices.Index(roster.Pads, m.pad.Public)
+	if roster.Office() != c.Office || place < 0 || roster.Lanes&wanted == 0 {
+		return nil, invalid("the roster has no place or no lane for this voter")
 	}
-	for _, l := range m.links {
-		vector.addPad(l.seed, m.place, l.place)
-	}
-	m.data = appendElements(vector.stream[:0], vector.elements)
+	m.roster, m.place, m.lanes = roster, place, roster.Lanes&wanted
 
-	commit := Commit{Run: m.Run(), Place: m.place, Shares: m.deal()}
+	vector := m.fill(cast)
+	m.seeds = make(map[int]Seed, 2*reach)
+	for _, other := range neighbours(place, roster.Size) {
+		agreed, _ := c.Memo.Agree(&m.pad, roster.Pads[other]) // a roster holds no weak key
+		m.seeds[other] = padSeed(roster.Run, place, other, agreed)
+		vector.addPad(m.seeds[other], place, other)
+	}
+	m.data = vector.encode()
+
+	escrow := sig.NewSealer(c.Rand, roster.Keys.Escrow).Seal(escrowContext(roster.Run, place, c.Credential.Public()), m.pad.Secret[:])
+	commit := Commit{Run: roster.Run, Place: place, Escrow: Escrow(escrow)}
 	commit.Bind(m.data)
-	m.stage = committed
-	return commit.Sign(&m.config.Credential), nil
+	return commit.Sign(&c.Credential), nil
 }
 
-// agree works out the member's links. No agreement fails, since readJoin
-// refuses weak keys.
-func (m *Member) agree(joins []Join) {
-	m.links = make([]link, len(joins))
-	for slot, other := range neighbours(m.place, m.shape.size) {
-		pad, _ := m.config.Memo.Agree(&m.pad, joins[slot].Pad)
-		mail, _ := m.config.Memo.Agree(&m.mail, joins[slot].Mail)
-		m.links[slot] = link{place: other, seed: padSeed(m.Run(), m.place, other, pad), mail: mail}
+// fill makes the member's deposit, and returns its vector without pads.
+func (m *Member) fill(cast Caster) *sum {
+	run, office := m.roster.Run, &m.config.Manifest.Offices[m.config.Office]
+	vector := newSum(m.roster.shape(run))
+	var envelopes []Envelope
+	for i, lane := range slices.Collect(m.roster.Lanes.All()) {
+		if !m.lanes.Has(lane) {
+			continue
+		}
+		token, envelope := cast(run, office.Referenda[lane])
+		tag := TagOf(run, office.Referenda[lane], token)
+		addPowers(vector.powers(i), elementOf(tag[:]))
+		copy(vector.checksum(i), checksumOf(envelopeHash(run, lane, &envelope)))
+		envelopes = append(envelopes, envelope)
 	}
+	m.deposit = newDeposit(run, m.lanes, sig.Random(m.config.Rand), envelopes)
+	return vector
 }
 
-func (m *Member) deal() []DealtShare {
-	coefficients := [threshold]element{m.padSecret}
-	for i := 1; i < threshold; i++ {
-		random := sig.Random(m.config.Rand)
-		coefficients[i] = elementOf(random[:])
-	}
-	dealt := make([]DealtShare, len(m.links))
-	for slot, l := range m.links {
-		s := evaluate(&coefficients, slot)
-		s.value.append(dealt[slot].Sealed[:0])
-		dealt[slot] = DealtShare{maskShare(dealt[slot].Sealed, m.Run(), m.place, l.place, l.mail), s.hash(m.Run(), m.place)}
-	}
-	return dealt
-}
-
-// Vector answers the list. The caller saves the member and its tokens before it
-// sends the answer, because from then on the run can spend its entitlements.
+// Vector answers the list. The caller saves the member's seat and tokens before
+// it sends the answer, because from then on the run can count its ballots.
 func (m *Member) Vector(body []byte) ([]byte, error) {
-	if m.stage != committed {
+	if m.data == nil {
 		return nil, ErrOutOfTurn
 	}
-	l, sealed, err := m.checkList(body)
+	c := &m.config
+	l, err := m.checkList(body)
 	if err != nil {
 		return nil, err
 	}
-	v := Vector{Run: m.Run(), Place: m.place, List: l.digest(), Data: m.data}
-	for slot := range m.links {
-		if link := &m.links[slot]; l.committed.Has(link.place) {
-			link.sealed, sealed = shareBlock(sealed), sealed[elementSize:]
-		} else {
-			v.Seeds = append(v.Seeds, link.seed)
-		}
+	v := Vector{
+		Run: l.run, Place: m.place, List: l.digest(), Lanes: m.lanes, Data: m.data, Contents: m.deposit.contents(l.run),
+		Deposit: m.deposit.seal(sig.NewSealer(c.Rand, m.roster.Keys.Mix), l.run, m.place),
 	}
-	m.list, m.data, m.stage = l, nil, sent
-	return v.Sign(&m.config.Credential), nil
+	for _, other := range l.committed.others().near(m.place) {
+		v.Seeds = append(v.Seeds, m.seeds[other])
+	}
+	m.pad, m.seeds, m.data, m.deposit = sig.Exchange{}, nil, nil, nil
+	return v.Sign(c.Manifest, c.Office, &c.Credential), nil
 }
 
-// checkList returns the list in body, and the shares dealt to the member.
-func (m *Member) checkList(body []byte) (l list, sealed []byte, err error) {
-	r := wire.NewReader(body)
+func (m *Member) checkList(body []byte) (list, error) {
+	c, r := &m.config, wire.NewReader(body)
 	signed := federation.ReadStatement(r)
-	if l, err = parseList(signed.Body); err != nil {
-		return l, nil, fmt.Errorf("reading a list: %w", err)
+	l, err := parseList(signed.Body)
+	if err = cmp.Or(r.Done(), err); err != nil {
+		return l, fmt.Errorf("reading a list: %w", err)
 	}
-	sealed = r.Rest()
-	if l.run != m.Run() || l.committed.size != m.shape.size || !l.committed.Has(m.place) ||
-		len(sealed) != l.committed.around(m.place)*elementSize {
-		return l, nil, invalid("the list is not for this member")
+	if l.run != m.roster.Run || l.committed.size != m.roster.Size || !l.committed.Has(m.place) {
+		return l, invalid("the list is not for this member")
 	}
-	if err := checkStatement(m.config.Manifest, m.config.Office, purposeList, signed, m.config.Memo); err != nil {
-		return l, nil, err
+	if err := checkStatement(c.Manifest, c.Office, purposeList, signed, c.Memo); err != nil {
+		return l, err
 	}
 	// The answer gives up a seed for each neighbour who is not on the list, so
 	// this is what stops a list from stripping the vector bare.
-	return l, sealed, l.committed.CheckCrowd(m.config.Manifest.Mixing.Floor)
+	return l, l.committed.CheckCrowd(c.Manifest.Mixing.Floor)
 }
 
-// Shares answers a status with the member's shares of its missing neighbours'
-// keys, for the relay only, or with nil if it has none. The same status may come
-// again. If it names the member itself, the error is ErrLeftOut.
-func (m *Member) Shares(body []byte) ([]byte, error) {
-	if m.stage != sent && m.stage != answered {
-		return nil, ErrOutOfTurn
-	}
-	s, err := checkStatus(m.config.Manifest, m.config.Office, body, m.config.Memo)
-	if err != nil {
-		return nil, err
-	}
-	if s.run != m.Run() {
-		return nil, invalid("the status is of another run")
-	}
-	if !s.members.Has(m.place) {
-		// Its pad key is about to be public, and its vector may still arrive.
-		m.burn()
-		return nil, ErrLeftOut
-	}
-	if err := m.checkMissing(s); err != nil {
-		return nil, err
-	}
-	m.named, m.stage = s.members, answered
-	var answer []byte
-	for _, l := range m.links {
-		if m.list.committed.Has(l.place) && !s.members.Has(l.place) {
-			answer = openShare(l.sealed, m.Run(), l.place, m.place, 0, l.mail).value.append(answer)
-		}
-	}
-	if answer == nil {
-		return nil, nil
-	}
-	return append(wire.AppendU16(nil, m.place), answer...), nil
+// A Seat is all that a voter must remember of a run in order to read its outcome.
+// It holds no secret.
+type Seat struct {
+	Run    RunID
+	Place  int
+	Relay  int // position among the office's relays
+	Escrow sig.ExchangeKey
 }
 
-// checkMissing returns an error unless s follows from the list that the member
-// signed, and agrees with any status before it. Statuses that each left a crowd
-// could together name all of somebody's neighbours.
-func (m *Member) checkMissing(s *status) error {
-	accounted := s.members
-	for _, d := range s.missing {
-		accounted.add(d.place)
-	}
-	if s.list != m.list.digest() || accounted != m.list.committed {
-		return invalid("the status is of another list")
-	}
-	if m.stage == answered && s.members != m.named {
-		return invalid("the office signed two statuses for one run")
-	}
-	return nil
+// Append appends the seat.
+func (s *Seat) Append(b []byte) []byte {
+	return append(wire.AppendU8(wire.AppendU16(append(b, s.Run[:]...), s.Place), s.Relay), s.Escrow[:]...)
 }
 
-// Issued takes the members and polynomials of an outcome that a majority of the
-// office signed. If it returns nil, the member may cast its tokens, and forgets
-// the keys that could unmask them.
-func (m *Member) Issued(members Places, polynomials []Polynomial) error {
-	switch {
-	case m.stage < sent:
-		return ErrOutOfTurn
-	case m.stage == burnt || !members.Has(m.place):
-		m.burn()
-		return ErrLeftOut
-	case !members.within(m.list.committed) || len(polynomials) != len(m.tags):
-		return invalid("the outcome does not follow from the list")
-	case m.stage == answered && members != m.named:
-		return invalid("the outcome names other members than the status did")
-	}
-	if err := members.CheckCrowd(m.config.Manifest.Mixing.Floor); err != nil {
-		return err
-	}
-	for lane, p := range polynomials {
-		if p.Degree() != members.Len() || !p.IsRoot(m.tags[lane]) {
-			return invalid("the outcome does not hold this member's token")
-		}
-	}
-	m.padSecret, m.pad, m.mail, m.links, m.stage = element{}, sig.Exchange{}, sig.Exchange{}, nil, issued
-	return nil
+// ReadSeat reads what Append wrote.
+func ReadSeat(r *wire.Reader) (s Seat) {
+	r.Fill(s.Run[:])
+	s.Place, s.Relay = r.U16(), r.U8()
+	r.Fill(s.Escrow[:])
+	return s
 }
 
-// Opening gives up the member's keys, and with them its tokens. Call it only
-// for an outcome, signed by a majority, that voids the run for blame; and before
-// sending the result, save the member and drop the tokens, both for good.
-func (m *Member) Opening() ([]byte, error) {
-	if m.stage < sent || m.stage == issued {
-		return nil, ErrOutOfTurn
-	}
-	m.burn()
-	return opening{m.place, m.padSecret, m.mail.Secret}.append(nil), nil
-}
-
-func (m *Member) burn() {
-	clear(m.tags)
-	m.links, m.stage = nil, burnt
-}
+// Jammed reports whether secret is that of the run's escrow key. The relay gives
+// it up only in place of a spare, so the member's deposit will never be opened.
+func (s *Seat) Jammed(secret [32]byte) bool { return sig.NewExchange(secret).Public == s.Escrow }

@@ -12,8 +12,6 @@ import (
 const (
 	// reach is how many neighbours a place has on each side.
 	reach = 12
-	// threshold is how many neighbours' shares rebuild a pad key.
-	threshold = 12
 	// survivors is how many of every reach consecutive places must remain.
 	// Cutting the ring takes two gaps of reach places, so 2·survivors colluders.
 	survivors = 4
@@ -41,16 +39,6 @@ func neighbours(place, size int) iter.Seq2[int, int] {
 func adjacent(a, b, size int) bool {
 	d := max(a-b, b-a)
 	return d != 0 && min(d, size-d) <= reach
-}
-
-// slotOf returns the slot of holder among the neighbours of dealer, or -1.
-func slotOf(holder, dealer, size int) int {
-	for slot, other := range neighbours(dealer, size) {
-		if other == holder {
-			return slot
-		}
-	}
-	return -1
 }
 
 // Places is a set of places in a ring. Equal sets compare equal.
@@ -129,15 +117,18 @@ func (s Places) without(t Places) Places {
 // within reports whether s is a subset of t, in the same ring.
 func (s Places) within(t Places) bool { return s.size == t.size && s.without(t).Len() == 0 }
 
-// around counts the neighbours of a place that are in the set.
-func (s Places) around(place int) (n int) {
-	for _, other := range neighbours(place, s.size) {
-		if s.Has(other) {
-			n++
+// near returns the neighbours of a place that are in the set, in ascending order.
+func (s Places) near(place int) (others []int) {
+	for other := range s.size {
+		if s.Has(other) && adjacent(place, other, s.size) {
+			others = append(others, other)
 		}
 	}
-	return n
+	return others
 }
+
+// others returns the places of the ring that are not in the set.
+func (s Places) others() Places { return AllPlaces(s.size).without(s) }
 
 // CheckCrowd returns ErrVoid unless the places in s hide each other: there are
 // floor of them, and their pads still tie them together if any seven collude.

@@ -8,28 +8,34 @@ import (
 	"referendum/wire"
 )
 
-const maxVectorSize = federation.MaxLanes * (federation.MaxBatch + 1) * elementSize
+const maxVectorSize = federation.MaxLanes * (federation.MaxBatch + 1 + checksumWidth) * elementSize
 
-// A Vector is a member's last word by name. Signing it spends the member's
-// entitlement in each lane, if the run is issued.
+// A Vector is a member's last word in a run. Signing it spends the member's
+// entitlement in each of its lanes that the run issues.
 type Vector struct {
 	Run       RunID
 	Place     int
 	List      sig.Digest
-	Seeds     []Seed // shared with the neighbours who never committed, by slot
-	Data      []byte // the padded powers of each lane's tag
+	Lanes     federation.Lanes // those in which the member has a token; it has zeros in the rest
+	Seeds     []Seed           // shared with the neighbours who never committed, by ascending place
+	Data      []byte           // the padded powers and checksum of each of the run's lanes
+	Contents  sig.Digest       // of the deposit, before it was sealed
+	Deposit   []byte
 	Signature sig.Signature
 }
 
-// ParseVector decodes a vector, whose Data is part of body. It does not check
-// the signature.
+// ParseVector decodes a vector, which goes on using body. It does not check the
+// signature.
 func ParseVector(body []byte) (*Vector, error) {
 	r, v := wire.NewReader(body), new(Vector)
 	r.Fill(v.Run[:])
 	v.Place = r.U16()
 	r.Fill(v.List[:])
-	v.Seeds = readSeeds(r, r.U8())
+	v.Lanes = federation.Lanes(r.U32())
+	v.Seeds = readBlocks(r, r.U8())
 	v.Data = r.Bytes(maxVectorSize)
+	r.Fill(v.Contents[:])
+	v.Deposit = r.Take(depositSize(v.Lanes))
 	r.Fill(v.Signature[:])
 	if err := r.Done(); err != nil {
 		return nil, fmt.Errorf("reading a vector: %w", err)
@@ -37,33 +43,15 @@ func ParseVector(body []byte) (*Vector, error) {
 	return v, nil
 }
 
-// Sign signs v and returns its encoding.
-func (v *Vector) Sign(credential *sig.PrivateKey) []byte {
-	v.Signature = credential.Sign(v.digest(vectorHash(v.Run, v.Place, v.Data)))
-	return v.encode()
-}
+// Sign signs v for an office and returns its encoding.
+func (v *Vector) Sign(m *federation.Manifest, office int, credential *sig.PrivateKey) []byte {
+	p := part{credential: credential.Public(), hash: vectorHash(v.Run, v.Place, v.Data)}
+	p.take(v)
+	request := p.request(v.Run, v.Place, v.List)
+	v.Signature = credential.Sign(request.Digest(m, office))
 
-func (v *Vector) encode() []byte {
-	b := append(make([]byte, 0, 32+2+32+1+len(v.Seeds)*len(Seed{})+4+len(v.Data)+64), v.Run[:]...)
-	b = wire.AppendU8(append(wire.AppendU16(b, v.Place), v.List[:]...), len(v.Seeds))
-	return append(wire.AppendBytes(appendSeeds(b, v.Seeds), v.Data), v.Signature[:]...)
-}
-
-// digest returns what the member signs, given the hash of v's data.
-func (v *Vector) digest(hash sig.Digest) sig.Digest {
-	return sig.Hash(v.Run, "vector", wire.AppendU16(nil, v.Place), v.List[:], hash[:], appendSeeds(nil, v.Seeds))
-}
-
-// check returns an error unless v is the vector that commit promised, sent in
-// answer to l. Any other is as good as none, and cannot harm the run.
-func (v *Vector) check(s shape, l list, commit *Commit) error {
-	switch gone := degree(s.size) - l.committed.around(commit.Place); {
-	case v.Run != s.run || v.Place != commit.Place || v.List != l.digest():
-		return invalid("the vector is not for place %d of this list", commit.Place)
-	case len(v.Seeds) != gone || len(v.Data) != s.vectorSize():
-		return invalid("the vector of place %d has the wrong size", v.Place)
-	case vectorHash(v.Run, v.Place, v.Data) != commit.VectorHash:
-		return invalid("the vector of place %d is not the one it committed to", v.Place)
-	}
-	return nil
+	b := append(make([]byte, 0, 256+len(v.Seeds)*len(Seed{})+len(v.Data)+len(v.Deposit)), v.Run[:]...)
+	b = wire.AppendU32(append(wire.AppendU16(b, v.Place), v.List[:]...), int(v.Lanes))
+	b = wire.AppendBytes(appendBlocks(wire.AppendU8(b, len(v.Seeds)), v.Seeds), v.Data)
+	return append(append(append(b, v.Contents[:]...), v.Deposit...), v.Signature[:]...)
 }

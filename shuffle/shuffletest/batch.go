@@ -1,13 +1,13 @@
 package shuffletest
 
 import (
-	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 
 	"referendum/federation"
 	"referendum/federation/federationtest"
+	"referendum/internal/lab/cheat"
 	"referendum/protocol"
 	"referendum/record"
 	"referendum/shuffle"
@@ -18,10 +18,10 @@ import (
 type Config struct {
 	Federation *federationtest.Federation
 	Office     int
-	Voters     []int // indexes on the office's roll
-	Lanes      []int // default: all the office's referenda
+	Voters     []int // indexes on the office's roll, by place
+	Lanes      []int // referenda; default: all the office's
 	Term       uint64
-	Seed       uint64    // of the members' keys and tokens
+	Seed       uint64    // of all keys and tokens
 	Memo       *sig.Memo // shared by the members
 }
 
@@ -29,26 +29,30 @@ type Config struct {
 // code. Each step takes the places that drop out of it.
 type Batch struct {
 	Config
-	Roster *shuffle.Roster
-	Run    *shuffle.Run
-	Seats  []*Seat // by place
+	Roster  *shuffle.Roster
+	Run     *shuffle.Run
+	Seats   []*Seat // by place
+	Relay   *federation.Signer
+	Secrets *shuffle.RunSecrets
 
-	Lists  [][]byte // by place, after Commit
-	Status []byte   // after Vector, if anybody is missing
+	List    []byte // after Commit
+	Request []byte // after Vector
+
+	rand *rand.ChaCha8
 }
 
 // A Seat is one voter of a batch.
 type Seat struct {
 	*shuffle.Member
 	Credential sig.PrivateKey
-	Tokens     []record.TokenKey // by lane, after Commit
-	Invitation []byte
-	// Rewrite, if set, returns what to send instead of a frame on the named leg,
-	// or nil to send nothing.
+	Wants      federation.Lanes  // default: all
+	Choice     int               // in every referendum
+	Tokens     []record.TokenKey // for each of its lanes, after Commit
+	Casts      []record.Cast     // the same
+	// Rewrite, if set, returns what to send instead of a frame, or nil to send nothing.
 	Rewrite func(frame []byte) []byte
 
-	manifest *federation.Manifest
-	rand     *rand.ChaCha8
+	batch *Batch
 }
 
 // First returns the roll indexes from 0 up to n.
@@ -60,67 +64,51 @@ func First(n int) []int {
 	return voters
 }
 
-// NewBatch has the voters join, and the office's first replica seat them.
-func NewBatch(c Config) (*Batch, error) {
-	f := c.Federation
+// NewBatch has the office's first replica seat the voters, with keys from its first relay.
+func NewBatch(c Config) *Batch {
+	f, office := c.Federation, &c.Federation.Manifest.Offices[c.Office]
 	if c.Lanes == nil {
-		c.Lanes = f.Manifest.Offices[c.Office].Referenda
+		c.Lanes = office.Referenda
 	}
-	seats, joins := map[sig.PublicKey]*Seat{}, make([]shuffle.Join, len(c.Voters))
-	for i, voter := range c.Voters {
-		s := &Seat{Credential: f.Credentials[c.Office][voter].Key(), manifest: f.Manifest}
-		s.rand = rand.NewChaCha8(sig.Hash(s.Credential.Public(), "test seat", fmt.Append(nil, c.Seed)))
-		s.Member = shuffle.NewMember(shuffle.MemberConfig{
-			Manifest: f.Manifest, Office: c.Office, Credential: s.Credential, Rand: s.rand, Memo: c.Memo,
-		})
-		body, err := s.Join(c.Term, [8]byte{})
-		if err != nil {
-			return nil, err
-		}
-		if joins[i], err = shuffle.ParseJoin(body); err != nil {
-			return nil, err
-		}
-		seats[joins[i].Credential] = s
+	b := &Batch{Config: c, Relay: f.Signer(office.Relays[0].Office, office.Relays[0].Replica)}
+	b.rand = rand.NewChaCha8(sig.Hash(f.Manifest.Hash, "test batch", fmt.Append(nil, c.Office, c.Seed, c.Voters)))
+	pads, credentials := make([]sig.ExchangeKey, len(c.Voters)), make([]sig.PublicKey, len(c.Voters))
+	for place, voter := range c.Voters {
+		s := &Seat{Credential: f.Credentials[c.Office][voter].Key(), Wants: office.Lanes(), batch: b}
+		s.Member = shuffle.NewMember(shuffle.MemberConfig{Manifest: f.Manifest, Office: c.Office, Credential: s.Credential, Rand: b.rand, Memo: c.Memo})
+		b.Seats, pads[place], credentials[place] = append(b.Seats, s), s.Pad(), s.Credential.Public()
 	}
+	var keys shuffle.RunKeys
+	keys, b.Secrets = shuffle.NewRunKeys(b.Relay, c.Office, b.rand)
 	signer := f.Signer(c.Office, 0)
-	roster, err := shuffle.NewRoster(signer, c.Term, c.Lanes, 0, joins)
-	if err != nil {
-		return nil, err
-	}
-	invitations, err := roster.Invitations(f.Rolls[c.Office])
-	if err != nil {
-		return nil, err
-	}
-	b := &Batch{Config: c, Roster: roster, Run: shuffle.NewRun(signer, roster)}
-	for place, join := range roster.Joins {
-		b.Seats = append(b.Seats, seats[join.Credential])
-		b.Seats[place].Invitation = invitations.For(place)
-	}
-	return b, nil
+	b.Roster = shuffle.NewRoster(signer, c.Term, office.LanesOf(c.Lanes...), keys, pads)
+	b.Run = shuffle.NewRun(signer, f.Rolls[c.Office], b.Roster, credentials)
+	return b
 }
 
-// NewToken makes and keeps the seat's token for the next lane.
-func (s *Seat) NewToken(referendum int) sig.PublicKey {
-	token := record.NewTokenKey(s.manifest, s.Run(), referendum, sig.Random(s.rand))
-	s.Tokens = append(s.Tokens, token)
-	return token.Public()
+// Cast is the seat's [shuffle.Caster].
+func (s *Seat) Cast(run shuffle.RunID, referendum int) (sig.PublicKey, shuffle.Envelope) {
+	b, m := s.batch, s.batch.Federation.Manifest
+	token := record.NewTokenKey(m, run, referendum, sig.Random(b.rand))
+	cast := record.Cast{Ballot: record.NewBallot(m, run, referendum, &token, s.Choice), Salt: sig.Random(b.rand)}
+	s.Tokens, s.Casts = append(s.Tokens, token), append(s.Casts, cast)
+	return token.Public(), cast.Envelope(sig.NewSealer(b.rand, m.Offices[b.Office].Gateway))
 }
 
 // Cheat makes the seat commit an offence.
 func (s *Seat) Cheat(offence shuffle.Offence) {
-	cheat := NewCheat(s.Credential, offence)
-	cheat.Incoming(protocol.Frame(protocol.KindInvitation, s.Invitation))
-	s.Rewrite = cheat.Outgoing
+	c := cheat.New(s.batch.Federation.Manifest, s.batch.Office, s.Credential, offence)
+	c.Incoming(protocol.Frame(protocol.KindInvitation, s.batch.Roster.Encode()))
+	s.Rewrite = c.Outgoing
 }
 
-// send passes a body to add, as the seat rewrites it.
-func (s *Seat) send(kind protocol.Kind, body []byte, add func(place int, body []byte) error) error {
+// sends returns the body of what the seat sends for a frame, or nil.
+func (s *Seat) sends(frame []byte) []byte {
 	if s.Rewrite != nil {
-		if _, body = protocol.Split(s.Rewrite(protocol.Frame(kind, body))); len(body) == 0 {
-			return nil
-		}
+		frame = s.Rewrite(frame)
 	}
-	return add(s.Place(), body)
+	_, body := protocol.Split(frame)
+	return body
 }
 
 // each calls do for the seats in places that are not absent.
@@ -138,86 +126,97 @@ func (b *Batch) each(places shuffle.Places, absent []int, do func(*Seat, int) er
 
 // Commit plays the commit step.
 func (b *Batch) Commit(absent ...int) error {
-	err := b.each(shuffle.AllPlaces(len(b.Seats)), absent, func(s *Seat, _ int) error {
-		body, err := s.Commit(s.Invitation, s.NewToken)
+	invitation := b.Roster.Encode()
+	err := b.each(shuffle.AllPlaces(len(b.Seats)), absent, func(s *Seat, place int) error {
+		body, err := s.Commit(invitation, s.Wants, s.Cast)
 		if err != nil {
 			return err
 		}
-		return s.send(protocol.KindCommit, body, b.Run.AddCommit)
+		if body = s.sends(protocol.Frame(protocol.KindCommit, body)); body == nil {
+			return nil
+		}
+		return b.Run.AddCommit(place, body)
 	})
 	if err == nil {
-		b.Lists, err = b.Run.CloseCommits()
+		b.List, err = b.Run.CloseCommits()
 	}
 	return err
 }
 
 // Vector plays the vector step.
 func (b *Batch) Vector(absent ...int) error {
-	err := b.each(shuffle.AllPlaces(len(b.Seats)), absent, func(s *Seat, place int) error {
-		if b.Lists[place] == nil {
-			return nil
-		}
-		body, err := s.Vector(b.Lists[place])
+	err := b.each(b.Run.Committed(), absent, func(s *Seat, place int) error {
+		body, err := s.Vector(b.List)
 		if err != nil {
 			return err
 		}
-		return s.send(protocol.KindVector, body, b.Run.AddVector)
+		if body = s.sends(protocol.Vector{Next: b.Roster.Pads[place], Body: body}.Frame()); body == nil {
+			return nil
+		}
+		sent, err := protocol.ParseVector(body)
+		if err != nil {
+			return err
+		}
+		return b.Run.AddVector(place, s.Wants, sent.Body)
 	})
 	if err == nil {
-		b.Status, err = b.Run.CloseVectors()
+		b.Request, err = b.Run.CloseVectors()
 	}
 	return err
 }
 
-// Recover has the members return shares to a relay, and the relay the keys to the office.
-func (b *Batch) Recover(absent ...int) error {
-	if b.Status == nil {
-		return nil
-	}
-	recovery, err := shuffle.NewRecovery(b.Federation.Manifest, b.Office, b.Status)
+// Mix returns the relay's last answer. If it names spoilt deposits, the office
+// sheds them and asks again.
+func (b *Batch) Mix() (shuffle.Answer, error) {
+	mix, err := shuffle.NewMix(b.Federation.Manifest, b.Office, b.Request)
 	if err != nil {
-		return err
+		return shuffle.Answer{}, err
 	}
-	return b.each(b.Run.Members(), absent, func(s *Seat, _ int) error {
-		body, err := s.Shares(b.Status)
-		if body == nil {
-			return err
-		}
-		keys, err := recovery.AddShares(body)
-		for _, key := range keys {
-			err = cmp.Or(err, b.Run.AddKey(key))
-		}
-		return err
-	})
+	answer, err := mix.Answer(b.Relay, b.Secrets, b.rand)
+	if err != nil || answer.Spoilt.Len() == 0 {
+		return answer, err
+	}
+	if b.Request, err = b.Run.Shed(answer.Spoilt); err != nil {
+		return shuffle.Answer{}, err
+	}
+	return b.Mix()
 }
 
-// Decode returns the run's transcript and result.
-func (b *Batch) Decode() ([]byte, shuffle.Result, error) {
-	return b.Run.Decode(b.Federation.Rolls[b.Office])
+// An End is how a run ended: with the first three fields, or with evidence.
+type End struct {
+	Transcript []byte
+	shuffle.Result
+	Spare *shuffle.Spare
+
+	Evidence []byte
 }
 
-// Play plays every step up to Decode, with dropouts at the first two.
-func (b *Batch) Play(noCommit, noVector []int) ([]byte, shuffle.Result, error) {
+// Play plays every step, with dropouts at the first two. The error of a jammed
+// run is shuffle.ErrJammed.
+func (b *Batch) Play(noCommit, noVector []int) (end End, err error) {
 	if err := b.Commit(noCommit...); err != nil {
-		return nil, shuffle.Result{}, err
+		return end, err
 	}
 	if err := b.Vector(noVector...); err != nil {
-		return nil, shuffle.Result{}, err
+		return end, err
 	}
-	if err := b.Recover(); err != nil {
-		return nil, shuffle.Result{}, err
+	answer, err := b.Mix()
+	if err != nil {
+		return end, err
 	}
-	return b.Decode()
+	if answer.Jammed == nil {
+		end.Transcript, end.Result, end.Spare, err = b.Run.Mixed(answer.Mixed)
+		return end, err
+	}
+	if _, end.Evidence, err = b.Run.Jammed(answer.Jammed); err != nil {
+		return end, err
+	}
+	return end, shuffle.ErrJammed
 }
 
-// Open has the members of a jammed run open their keys, and returns the evidence.
-func (b *Batch) Open(silent ...int) ([]byte, error) {
-	err := b.each(b.Run.Members(), silent, func(s *Seat, _ int) error {
-		opening, err := s.Opening()
-		if err != nil {
-			return err
-		}
-		return b.Run.AddOpening(opening)
-	})
-	return b.Run.Evidence(), err
+// Key returns a spare's key, as the batch's relay gives it.
+func (b *Batch) Key(spare *shuffle.Spare) sig.Cipher {
+	own := b.Relay.Key()
+	key, _ := spare.Unwrap(0, new(own.Exchange()))
+	return key
 }

@@ -1,59 +1,56 @@
-// Package relay carries a run's ballots to their office. It sees where voters
-// connect from but cannot read their envelopes. The office can read them, but
-// does not learn who sent which.
+// Package relay is what a replica does for other offices: it mixes their runs,
+// gives the key of a spare once a majority holds it, and countersigns voids. No
+// voter talks to it.
 //
-// That rests on one rule: a voter deposits its envelopes here before it sends its
-// vector. So when a run is issued, every member's envelopes are in hand, and they
-// go as one shuffled bundle. A voter who is slow, cut off or gone is either in
-// that bundle or not a member. The package runs in host turns.
+// It stores nothing. A restart loses the keys of the runs under way, which costs
+// each a rerun. It runs in host turns.
 package relay
 
 import (
-	"math/rand/v2"
+	"fmt"
 	"slices"
-	"time"
 
 	"referendum/federation"
 	"referendum/internal/node/host"
 	"referendum/protocol"
+	"referendum/shuffle"
 	"referendum/sig"
+	"referendum/wire"
 )
 
-// tick is the step of the relay's own clock, which runs only while it has work.
-const tick = 250 * time.Millisecond
-
-// A Relay is one replica's relay, for all the offices that list it.
+// A Relay serves the offices that list this replica.
 type Relay struct {
 	host     host.Host
+	signer   *federation.Signer
 	manifest *federation.Manifest
-	self     federation.ReplicaID
-	key      *sig.PrivateKey
-	random   *rand.Rand
-	opened   time.Duration // for deposits
-	ticking  bool
-
-	// The slices give an order to what the maps hold, so that no map's order
-	// reaches the network. Each tick drops from them what has gone.
-	offices     map[int]*office
-	watchers    map[host.Conn]*watcher
-	watcherList []*watcher
-	runs        map[runKey]*run
-	runList     []*run
-	bundles     []*bundle // sent and not answered
-
-	lastBundle uint64
-	parcels    int // envelopes that wait for a bundle or are in one
-	kept       int // deposited envelopes, and the replies that take their place
+	exchange sig.Exchange // to which spares' keys are sealed
+	offices  map[int]*office
 }
 
-// New returns the relay of the replica self, whose key opens spares.
-func New(h host.Host, m *federation.Manifest, self federation.ReplicaID, key *sig.PrivateKey) *Relay {
-	random := rand.New(rand.NewChaCha8(sig.Random(h.Rand())))
-	return &Relay{
-		host: h, manifest: m, self: self, key: key, random: random, opened: h.Now(),
-		offices: map[int]*office{}, watchers: map[host.Conn]*watcher{}, runs: map[runKey]*run{},
-		lastBundle: random.Uint64(), // so that no answer from before a restart matches
+// An office is one that the relay serves.
+type office struct {
+	index    int
+	position int // of this relay among the office's
+
+	pairs map[sig.ExchangeKey]*pair // by escrow key
+	order []*pair                   // oldest first
+	polls []*poll
+}
+
+// New returns a relay that has made no keys.
+func New(h host.Host, signer *federation.Signer) *Relay {
+	key := signer.Key()
+	return &Relay{host: h, signer: signer, manifest: signer.Manifest(), exchange: key.Exchange(), offices: map[int]*office{}}
+}
+
+// office returns nil for an office that does not list this relay.
+func (r *Relay) office(index int) *office {
+	if r.offices[index] == nil {
+		if position := slices.Index(r.manifest.Offices[index].Relays, r.signer.ID()); position >= 0 {
+			r.offices[index] = &office{index: index, position: position, pairs: map[sig.ExchangeKey]*pair{}}
+		}
 	}
+	return r.offices[index]
 }
 
 // Peer takes a message of host.KindToRelay.
@@ -61,82 +58,58 @@ func (r *Relay) Peer(from federation.ReplicaID, body []byte) {
 	o := r.office(from.Office)
 	d, err := protocol.ParseDispatch(body)
 	if o == nil || err != nil {
-		r.host.Log().Warn("the relay dropped a message that is malformed or not for it", "peer", r.manifest.ReplicaName(from))
 		return
 	}
-	o.heard(from.Replica, r.host.Now())
 	switch d.Topic {
-	case protocol.TopicBegin:
-		err = r.begin(o, from.Replica, d)
-	case protocol.TopicStatus, protocol.TopicOutcome:
-		err = r.news(o, from.Replica, d)
-	case protocol.TopicPack:
-		err = r.pack(o, from.Replica, d)
-	case protocol.TopicSpare:
-		err = r.takeSpare(o, d)
-	case protocol.TopicReplies:
-		r.answered(o, d)
-	case protocol.TopicRetry:
-		if b := r.findBundle(o, d); b != nil && b.replica == from.Replica {
-			r.reroute(b)
-		}
-	case protocol.TopicLeads:
-		r.newLeader(o, from.Replica)
+	case protocol.TopicAskKeys:
+		r.makeKeys(o, from)
+	case protocol.TopicMix:
+		r.mix(o, from, d)
+	case protocol.TopicReveal:
+		err = r.reveal(o, from, d)
+	case protocol.TopicVoid:
+		err = r.void(o, from, d)
+	case protocol.TopicPledged:
+		r.pledged(o, d.Run, from.Replica)
+	case protocol.TopicHeld:
+		err = r.held(o, from.Replica, d)
 	default:
-		r.host.Log().Warn("the relay dropped a message of an unknown topic", "peer", r.manifest.ReplicaName(from))
+		err = fmt.Errorf("unknown topic %d", d.Topic)
 	}
 	if err != nil {
-		r.host.Log().Warn("the relay dropped news of a run", "peer", r.manifest.ReplicaName(from), "cause", err)
+		r.warn(from, err)
 	}
 }
 
-// newLeader asks at once about the office's unfinished runs, which are now void.
-func (r *Relay) newLeader(o *office, leader int) {
-	for _, run := range r.runList {
-		if run.office == o {
-			run.askTo = leader
-		}
-	}
-	r.ask(func(run *run) bool { return run.office == o })
+func (r *Relay) warn(from federation.ReplicaID, err error) {
+	r.host.Log().Warn("the relay refused a message", "from", r.manifest.ReplicaName(from), "error", err)
 }
 
-// LinkDown sends elsewhere what was on its way to peer.
-func (r *Relay) LinkDown(peer federation.ReplicaID) {
-	o := r.offices[peer.Office]
-	if o == nil {
-		return
-	}
-	o.avoid(peer.Replica, r.host.Now())
-	for _, b := range r.bundles {
-		if b.office == o && b.replica == peer.Replica {
-			r.reroute(b)
-		}
-	}
+func (r *Relay) send(to federation.ReplicaID, topic protocol.Topic, run shuffle.RunID, body []byte) {
+	r.host.Send(to, host.KindToOffice, protocol.Dispatch{Topic: topic, Run: run, Body: body}.Encode())
 }
 
-func (r *Relay) send(o *office, replica int, d protocol.Dispatch) {
-	r.host.Send(federation.ReplicaID{Office: o.index, Replica: replica}, host.KindToOffice, d.Encode())
+// reveal gives the key of a spare, but only once a majority has signed that its
+// log holds it. The office then cannot crash in a way that would rerun the batch.
+func (r *Relay) reveal(o *office, from federation.ReplicaID, d protocol.Dispatch) error {
+	v, err := protocol.ParseReveal(d.Body)
+	if err != nil {
+		return err
+	}
+	name := v.Cover.Name()
+	if err := r.manifest.CheckMajority(protocol.PurposeHold, federation.Statement{Office: o.index, Body: name, Signatures: v.Signatures}, nil); err != nil {
+		return err
+	}
+	if key, ok := v.Cover.Unwrap(o.position, &r.exchange); ok {
+		r.send(from, protocol.TopicKey, v.Cover.Run, key[:])
+	} else {
+		r.send(from, protocol.TopicUnopened, v.Cover.Run, shuffle.SignAsRelay(r.signer, o.index, protocol.PurposeUnopened, name).Append(nil))
+	}
+	return nil
 }
 
-// untilNext returns the time to the next multiple of step on the host's clock.
-// What waits for it leaves at a time that does not tell when it came.
-func (r *Relay) untilNext(step time.Duration) time.Duration { return step - r.host.Now()%step }
-
-func (r *Relay) wake() {
-	if !r.ticking {
-		r.ticking = true
-		r.host.After(r.untilNext(tick), r.tick)
-	}
-}
-
-func (r *Relay) tick() {
-	now := r.host.Now()
-	r.bundles = slices.DeleteFunc(r.bundles, func(b *bundle) bool { return !r.tendBundle(b, now) })
-	r.watcherList = slices.DeleteFunc(r.watcherList, func(w *watcher) bool { return !r.tendWatcher(w, now) })
-	r.runList = slices.DeleteFunc(r.runList, func(run *run) bool { return !r.tendRun(run, now) })
-	r.ask(func(run *run) bool { return run.askAt <= now })
-	r.ticking = false
-	if len(r.bundles)+len(r.watcherList)+len(r.runList) > 0 {
-		r.wake()
-	}
+func readStatement(body []byte) (federation.Statement, error) {
+	in := wire.NewReader(body)
+	statement := federation.ReadStatement(in)
+	return statement, in.Done()
 }

@@ -1,0 +1,90 @@
+// Package timing holds every fixed time on a voter's way from dialling to a
+// receipt. The times that officials choose are in the manifest, and those of Raft
+// in package replica. timing_test.go asserts how they depend on each other.
+package timing
+
+import "time"
+
+// Between a voter and its door.
+const (
+	// Stagger is how long a dial may go unanswered before the next replica is
+	// dialled beside it. A browser's first answer takes three round trips.
+	Stagger = 750 * time.Millisecond
+	// DialLimit ends a connection on which the first frame has not come.
+	DialLimit = 15 * time.Second
+	// Tick is how often a door looks at its voters, and how soon anything that was
+	// not to be had is tried again.
+	Tick = 200 * time.Millisecond
+	// The bounds of [Beat].
+	LeastBeat, MostBeat = 300 * time.Millisecond, 1500 * time.Millisecond
+	// QueuedEvery is how often the leader tells its voters that it still has them.
+	QueuedEvery = 2 * time.Second
+	// Forgotten is how long a voter goes without any word from the leader before it
+	// takes its join for lost.
+	Forgotten = 5 * QueuedEvery
+	// LeaderWait is how long a door without a leader keeps a voter.
+	LeaderWait = 2 * time.Second
+	// RetryAfter is the wait that a temporary refusal asks for.
+	RetryAfter = time.Second
+	// A voter whose connections all fail pauses for a time that doubles between these two.
+	LeastPause, MostPause = 100 * time.Millisecond, 2 * time.Second
+	// MostBackOff bounds the doubling of the wait at an overloaded office.
+	MostBackOff = 8 * time.Second
+	// WaitToOpen is how early a voter may come and still be kept waiting.
+	WaitToOpen = time.Minute
+)
+
+// Beat returns how long a door lets a connection of some age go without a frame.
+// A voter at a busy office is done within seconds, and so notices at once if its
+// door goes silent. One who waits in a village is not woken more than it need be.
+func Beat(age time.Duration) time.Duration { return min(max(age/4, LeastBeat), MostBeat) }
+
+// Silence returns how long a voter waits for a frame before it turns to another door.
+func Silence(age time.Duration) time.Duration { return 2*Beat(age) + Tick }
+
+// A door is busy while its notes to the leader come less than BusyGap apart, and
+// then lets them wait up to Hold for each other.
+const BusyGap, Hold = time.Millisecond, 15 * time.Millisecond
+
+// The steps of a run.
+const (
+	// Slack is what a step allows for jitter on a quiet machine and network.
+	Slack = 100 * time.Millisecond
+	// Stall is the extra time of a step that many have yet to answer, when the fault is
+	// more likely the office's than theirs. A timer this late shows that the leader was held up.
+	Stall = 1500 * time.Millisecond
+	// Slow is the time for one answer from which a voter would hold up a batch.
+	Slow = time.Second
+	// Slowest is the most that a step waits for one member, but for slack.
+	Slowest = 8 * time.Second
+	// MostDelay bounds the delay of a credential that leaves run after run unfinished.
+	MostDelay = time.Minute
+)
+
+// Last call and the close.
+const (
+	// DialTime is how long after a voter starts to connect its door first sees it.
+	DialTime = 400 * time.Millisecond
+	// Grace is the longest wait for voters who were connecting at last call.
+	Grace = 2 * time.Second
+	// Regather is how long after a fault no short batch starts, so that those who
+	// come back go together.
+	Regather = 750 * time.Millisecond
+	// TicketWait is how long after a fault the office neither starts its final batch
+	// nor closes, so that everyone who was in line can come back.
+	TicketWait = 5 * time.Second
+)
+
+// Between an office and its relays.
+const (
+	// RelayWait, beyond two round trips, is how long a relay may leave a question
+	// unanswered before others are asked.
+	RelayWait = 250 * time.Millisecond
+	// MixLimit ends a run whose relay answers everything but the request to mix it.
+	MixLimit = 10 * time.Second
+	// KeyLife is how long a relay keeps a run's keys. A leader starts no run with
+	// keys of more than KeyUse.
+	KeyLife, KeyUse = 2 * time.Minute, 30 * time.Second
+	// PledgeWait is how long a relay waits for a replica's pledge before it goes on without.
+	PledgeWait = 500 * time.Millisecond
+)
