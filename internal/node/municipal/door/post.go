@@ -4,77 +4,89 @@ import (
 	"slices"
 	"time"
 
+	"referendum/internal/node/replica"
+	"referendum/internal/timing"
 	"referendum/protocol"
 	"referendum/sig"
 )
 
-// A busy door lets its notes to the leader wait a moment for each other. Its
-// joins are then checked in one batch, and many notes share a message, a system
-// call and a turn of the leader.
 const (
-	// A door is busy while its notes come less than busyGap apart on average. Fewer
-	// would not repay the timer.
-	busyGap = time.Millisecond
 	// burst is how many notes a quiet door takes before it counts as busy. All of a
 	// small office's run fits in it.
 	burst = 400
-	// holdFor is the longest that a note waits.
-	holdFor = 15 * time.Millisecond
 	// maxHeld is the most notes that wait.
 	maxHeld = 256
 )
 
+// A post is a busy door's notes to the leader, which wait a moment for each other.
+// Its joins are then checked in one batch, and many notes share a message, a
+// system call and a turn of the leader.
+type post struct {
+	held      []letter
+	busyUntil time.Duration // lies in the past by what is left of a burst
+	stop      func()
+}
+
+func newPost() post { return post{busyUntil: -burst * timing.BusyGap, stop: func() {}} }
+
 // A letter is a note that waits to be posted.
 type letter struct {
 	Note
-	// A join has these, and gets its body once its signature is checked.
-	guest   *guest
-	arrival *Arrival
+	arrival *Arrival // of a join, which gets its body once its signature is checked
 }
 
 // tell sends the leader a note, behind all earlier ones.
 func (d *Door) tell(l letter) {
 	d.held = append(d.held, l)
 	now := d.Host.Now()
-	d.busyUntil = min(max(d.busyUntil, now-burst*busyGap)+busyGap, now+holdFor)
+	d.busyUntil = min(max(d.busyUntil, now-burst*timing.BusyGap)+timing.BusyGap, now+timing.Hold)
 	if d.busyUntil <= now || len(d.held) == maxHeld {
-		d.post()
+		d.flush()
 	} else if len(d.held) == 1 {
-		d.stopPost = d.Host.After(holdFor, d.post)
+		d.stop = d.Host.After(timing.Hold, d.flush)
 	}
 }
 
-// post passes on the notes that wait. The leader never hears of a false join.
-func (d *Door) post() {
-	now, held := d.Host.Now(), d.takeHeld()
+// flush passes on the notes that wait. The leader never hears of a false join.
+// A true one gets its ticket, with or without a leader.
+func (d *Door) flush() {
+	d.stop()
+	m, held := d.Signer.Manifest(), d.held
+	d.held, d.stop = nil, func() {}
 	var batch sig.Batch
 	for _, l := range held {
 		if l.arrival != nil {
-			l.arrival.Join.AddTo(&batch, d.Signer.Manifest(), d.Signer.ID().Office)
+			request := l.arrival.Request(m)
+			batch.Add(request.Credential, request.Digest(m, d.Signer.ID().Office), request.Signature)
 		}
 	}
 	forged, joins := batch.Verify(), 0
 	for _, l := range held {
 		if l.arrival != nil {
-			if joins++; slices.Contains(forged, joins-1) {
-				d.refuseForger(l)
+			joins++
+			if !d.welcome(l, !slices.Contains(forged, joins-1)) {
 				continue
 			}
-			l.arrival.Connected = now - l.guest.accepted
 			l.Body = l.arrival.Encode()
 		}
-		d.Outbox.Add(d.leader, l.Note)
+		if d.leader != replica.NoLeader {
+			d.Outbox.Add(d.leader, l.Note)
+		}
 	}
 }
 
-func (d *Door) refuseForger(l letter) {
-	if d.byNonce[l.Nonce] == l.guest {
-		d.refuse(l.guest, protocol.Malformed, l.arrival.Join.Credential)
+// welcome answers a join whose signature has been checked, and reports whether its
+// voter is still there to be queued.
+func (d *Door) welcome(l letter, signed bool) bool {
+	g := d.byStay[l.Stays[0]]
+	switch {
+	case g == nil:
+		return false
+	case !signed:
+		d.hangUp(g, protocol.Refusal{Code: protocol.Malformed, Subject: l.arrival.Credential}.Frame(d.Signer))
+		return false
 	}
-}
-
-func (d *Door) takeHeld() (held []letter) {
-	d.stopPost()
-	held, d.held, d.stopPost = d.held, nil, func() {}
-	return held
+	g.ticket = l.arrival.Ticket.Frame()
+	d.reply(g, g.ticket)
+	return true
 }

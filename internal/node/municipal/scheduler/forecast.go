@@ -1,0 +1,80 @@
+package scheduler
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"referendum/federation"
+)
+
+// caution is how many standard deviations below its mean a forecast lies. More
+// strands fewer voters and makes those of small offices wait longer.
+const caution = 2
+
+// remembered is how many arrivals a forecast goes by.
+const remembered = 64
+
+// A forecast estimates arrivals from the latest few.
+type forecast struct {
+	times []time.Time // ascending
+}
+
+func (f *forecast) observe(at time.Time) {
+	i, _ := slices.BinarySearchFunc(f.times, at, time.Time.Compare)
+	if f.times = slices.Insert(f.times, i, at); len(f.times) > remembered {
+		f.times = slices.Delete(f.times, 0, 1)
+	}
+}
+
+// rate returns the arrivals a second. Measured up to now, it falls by itself
+// when they stop.
+func (f *forecast) rate(now time.Time) float64 {
+	if len(f.times) < 2 {
+		return 0
+	}
+	return float64(len(f.times)-1) / max(now.Sub(f.times[0]), time.Millisecond).Seconds()
+}
+
+// expected returns the mean of the arrivals in the coming span. No more can come than are
+// absent, and not all of those will. If that caps it, it is only a guess at the turnout.
+func (f *forecast) expected(now time.Time, span time.Duration, absent int) (mean float64, capped bool) {
+	byRate, byRoll := f.rate(now)*span.Seconds(), float64(absent)/2
+	return min(byRate, byRoll), byRate > byRoll
+}
+
+// atLeast returns a number of arrivals that the coming span will very likely reach.
+func (f *forecast) atLeast(now time.Time, span time.Duration, absent int) int {
+	mean, _ := f.expected(now, span, absent)
+	if mean <= 0 {
+		return 0
+	}
+	// The variance is Poisson's, plus that of a rate estimated from so few.
+	deviation := math.Sqrt(mean + mean*mean/float64(len(f.times)))
+	return int(max(mean-caution*deviation, 0))
+}
+
+// losses estimates the share of a run's voters who do not finish it.
+type losses struct{ started, lost float64 }
+
+// newLosses starts from 2% at each of the two steps that a voter must answer.
+func newLosses() losses { return losses{started: 100, lost: 4} }
+
+func (l *losses) observe(started, lost int) {
+	const memory = 0.9
+	l.started = l.started*memory + float64(started)
+	l.lost = l.lost*memory + float64(lost)
+}
+
+// cover returns how many voters must start for floor of them very likely to
+// finish. The slack is at least a sixth of the floor and at most all of it.
+func (l *losses) cover(floor int) int {
+	p := l.lost / l.started
+	n := floor + floor/6
+	for ; n < 2*floor; n++ {
+		if size := float64(n); size*(1-p)-2.5*math.Sqrt(size*p*(1-p)) >= float64(floor) {
+			break
+		}
+	}
+	return min(n, federation.MaxBatch)
+}

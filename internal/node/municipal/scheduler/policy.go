@@ -1,0 +1,92 @@
+package scheduler
+
+import (
+	"time"
+
+	"referendum/federation"
+	"referendum/internal/timing"
+)
+
+// A policy decides when a batch starts and how many it takes. It has no clock, and
+// knows voters only by their number.
+//
+// A batch starts when it is full, or when its oldest voter's patience has run out
+// and enough wait to stay above the floor after dropouts. Near last call the policy
+// holds back a reserve: as many voters as the final batch may lack.
+type policy struct {
+	mixing   federation.Mixing
+	forecast forecast
+	losses   losses
+	regather time.Time // many voters are on their way back, so no short batch starts before it
+	held     bool      // a batch was due, and has waited for more voters
+}
+
+func newPolicy(mixing federation.Mixing) policy { return policy{mixing: mixing, losses: newLosses()} }
+
+// A party is the waiting voters who want one lane, with that lane's times.
+type party struct {
+	waiting int
+	reruns  int // those of them, at the front, who are owed a rerun
+	oldest  time.Time
+
+	absent   int // voters on the roll who have neither a token nor a join
+	lastCall time.Time
+	// reserveFor is the next last call of any lane that has waiting voters. It is zero
+	// if this lane's own has passed, and all who asked by then have joined.
+	reserveFor time.Time
+}
+
+// needed returns the fewest voters with which a batch starts before last call.
+func (p *policy) needed() int { return p.losses.cover(p.mixing.Floor) }
+
+// due returns when a voter has waited long enough to start a short batch.
+func (p *policy) due(since, lastCall time.Time) time.Time {
+	if since.After(lastCall) {
+		return since.Add(min(p.mixing.Patience, timing.Grace/2)) // few come so late, and none is worth a long wait
+	}
+	return earliest(since.Add(p.mixing.Patience), lastCall)
+}
+
+// take returns how many of a party start now. If none do, it returns when to ask
+// again should nobody come or go, or the zero time.
+func (p *policy) take(v party, now time.Time) (int, time.Time) {
+	if v.waiting < p.mixing.Floor {
+		return 0, time.Time{}
+	}
+	need := p.needed()
+	full, due := max(p.mixing.Batch, need), p.regather
+	if v.reruns == 0 {
+		due = latest(due, p.due(v.oldest, v.lastCall))
+	}
+	switch {
+	case v.waiting < full && now.Before(due):
+		return 0, due
+	case v.reserveFor.IsZero():
+		return evenShare(v.waiting, full, need), time.Time{}
+	case v.reruns >= need && !now.Before(due):
+		return evenShare(v.reruns, full, need), time.Time{} // by themselves, since a newcomer may jam them again
+	}
+	left := v.reserveFor.Sub(now)
+	reserve := max(need-p.forecast.atLeast(now, left, v.absent), 0)
+	if _, guessed := p.forecast.expected(now, left, v.absent); guessed && reserve > 0 && v.waiting >= 2*need {
+		reserve = need // the line can spare a whole final batch, which needs nobody else to come
+	}
+	// To split a line that has been held until this close to last call would
+	// save its oldest little time, and halve the crowd that hides them.
+	keepWhole := p.held && reserve > 0 && v.waiting < full && left < p.mixing.Patience
+	if take := min(full, v.waiting-reserve); take >= need && !keepWhole {
+		return take, time.Time{}
+	}
+	if v.absent == 0 && v.waiting <= federation.MaxBatch {
+		return v.waiting, time.Time{} // the whole roll has come, so waiting helps nobody
+	}
+	p.held = true
+	return 0, time.Time{}
+}
+
+// evenShare splits voters into batches of like size, so that none is left with too
+// few. It would rather exceed a full batch than do that.
+func evenShare(waiting, full, need int) int {
+	parts := max(min((waiting+full-1)/full, waiting/need), 1)
+	return min((waiting+parts-1)/parts, federation.MaxBatch)
+}
