@@ -21,6 +21,7 @@ import (
 	"referendum/internal/base/self"
 	"referendum/record"
 	"referendum/shuffle"
+	"referendum/sig"
 )
 
 // A Source holds what the offices published. It is a *remote.Client or an
@@ -43,6 +44,9 @@ type Options struct {
 	// Batch is called with each batch that passed, in the order of its log.
 	// Calls for different offices overlap.
 	Batch func(Batch)
+	// NotServed is called with each checked request of a voter who was not served.
+	// Calls for different offices overlap.
+	NotServed func(office, referendum int, credential sig.PublicKey)
 	// Progress is called as log entries are checked. Calls never overlap.
 	Progress func(done, total int64)
 }
@@ -108,6 +112,9 @@ func (a *auditor) run(ctx context.Context) (*Report, error) {
 		return cmp.Or(cmp.Compare(x.Kind, y.Kind), cmp.Compare(x.String(), y.String()))
 	})
 	slices.Sort(r.Notes)
+	slices.SortFunc(r.Changes, func(x, y Changes) int {
+		return cmp.Or(cmp.Compare(x.Referendum, y.Referendum), cmp.Compare(x.Office, y.Office))
+	})
 	r.Bytes, r.Elapsed, r.CPU = a.bytes.Load(), time.Since(start), self.CPU()-startCPU
 	return r, nil
 }
@@ -199,14 +206,20 @@ func (a *auditor) count(b Batch) {
 	a.update(func(r *Report) {
 		r.Batches++
 		r.Ballots += int64(len(b.Ballots))
-		a.done += int64(1 + len(b.Ballots))
-		if a.options.Progress != nil {
-			a.options.Progress(a.done, a.total)
-		}
 	})
+	a.advance(1 + len(b.Ballots))
 	if a.options.Batch != nil {
 		a.options.Batch(b)
 	}
+}
+
+// advance reports that so many more entries have been checked.
+func (a *auditor) advance(entries int) {
+	a.update(func(*Report) {
+		if a.done += int64(entries); a.options.Progress != nil {
+			a.options.Progress(a.done, a.total)
+		}
+	})
 }
 
 func (a *auditor) update(change func(*Report)) {

@@ -82,7 +82,7 @@ func (f *forgery) resign(r run, entry, referendum, choice int) record.Entry {
 // Each forgery starts from an honest log: the batch, then 19 ballots of 20 tokens.
 func TestAnOfficeThatSignsALieIsCaught(t *testing.T) {
 	t.Run("version 1", func(t *testing.T) { catchLies(t, firstFederation()) })
-	t.Run("version 2", func(t *testing.T) { catchLies(t, testFederation()) })
+	t.Run("version 3", func(t *testing.T) { catchLies(t, testFederation()) })
 }
 
 func catchLies(t *testing.T, fed *federationtest.Federation) {
@@ -115,9 +115,14 @@ func catchLies(t *testing.T, fed *federationtest.Federation) {
 			f.entries[5], f.entries[6] = f.resign(first, 5, local, 0), f.resign(first, 5, local, 1)
 		}},
 		{"a ballot repeated further on", ", entry 20: the ballot is out of order", func(f *forgery) { f.entries = append(f.entries, f.entries[1]) }},
-		{"more ballots than tokens", ", entry 21: the batch has more ballots", func(f *forgery) { f.entries = append(f.entries, stuffed, stuffed) }},
+		{"more ballots than tokens", ", entry 21: the batch has more ballots", func(f *forgery) {
+			last := record.NewBallot(m, first.Result.Run, local, &first.Seats[0].Tokens[local], 0)
+			f.entries = append(f.entries, record.Entry{Ballot: last})
+			slices.SortFunc(f.entries[1:], func(a, b record.Entry) int { return record.CompareTags(a.Ballot.Tag(), b.Ballot.Tag()) })
+			f.entries = append(f.entries, stuffed)
+		}},
 		{"ballots in order of arrival", ", entry 3: the ballot is out of order", func(f *forgery) { slices.Reverse(f.entries[2:4]) }},
-		{"an option that does not exist", ", entry 5: *no option number 3", func(f *forgery) { f.entries[5] = f.resign(first, 5, local, 3) }},
+		{"an option that does not exist", ", entry 5: *no option number", func(f *forgery) { f.entries[5] = f.resign(first, 5, local, record.Choices(m, local)) }},
 		{"a ballot of another referendum", ", entry 5: the ballot is of another referendum", func(f *forgery) { f.entries[5] = f.resign(first, 5, federal, 0) }},
 		{"a ballot of another run", ", entry 5: the ballot does not follow", func(f *forgery) { f.entries[5].Ballot.Run[9]++ }},
 		{"a ballot before its batch", ", entry 0: the ballot does not follow", func(f *forgery) { slices.Reverse(f.entries[:2]) }},

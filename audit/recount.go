@@ -4,20 +4,29 @@ import (
 	"referendum/api"
 	"referendum/federation"
 	"referendum/record"
+	"referendum/sig"
 )
 
-// A recount adds up the checked batches of one sealed log.
+// A recount adds up the checked entries of one sealed log.
 type recount struct {
-	seal   *record.Seal
-	tally  record.Tally
-	served []bool // by place on the roll: who has had a token
+	manifest *federation.Manifest
+	roll     *federation.Roll
+	seal     *record.Seal
+
+	tally       record.Tally
+	served      []bool // by place on the roll: who has had a token
+	amendments  *record.Amendments
+	changes     Changes
+	lastRequest sig.PublicKey
 }
 
-func newRecount(m *federation.Manifest, seal *record.Seal) *recount {
+func newRecount(m *federation.Manifest, roll *federation.Roll, seal *record.Seal) *recount {
 	return &recount{
-		seal:   seal,
-		tally:  record.Tally{Counts: make([]uint64, len(seal.Counts))},
-		served: make([]bool, m.Offices[seal.Office].Electorate),
+		manifest: m, roll: roll, seal: seal,
+		tally:      record.NewTally(m, seal.Referendum),
+		served:     make([]bool, roll.Len()),
+		amendments: record.NewAmendments(m, seal.Office, roll),
+		changes:    Changes{Office: m.Offices[seal.Office].ID, Referendum: m.Referenda[seal.Referendum].ID, Cancelled: map[record.Cause]int{}},
 	}
 }
 
@@ -35,10 +44,16 @@ func (c *recount) add(b Batch) error {
 	return nil
 }
 
-func (c *recount) matchSeal() error {
-	if !c.tally.Equal(c.seal.Tally) {
-		return invalid("the seal says %d tokens and the counts %v, but the log holds %d and %v",
-			c.seal.Tokens, c.seal.Counts, c.tally.Tokens, c.tally.Counts)
+// finish makes the checks that need the whole log.
+func (c *recount) finish() error {
+	for place, served := range c.served {
+		if served && !c.amendments.Entitled(place) {
+			return invalid("credential %d of the roll has a token, but it was cancelled or is of the reserve and was never issued", place)
+		}
+	}
+	if got, want := c.tally, c.seal.Tally; !got.Equal(want) {
+		return invalid("the seal says %d tokens, the counts %v, %d without an answer and %d not served, but the log holds %d, %v, %d and %d",
+			want.Tokens, want.Counts, want.NoAnswer, want.NotServed, got.Tokens, got.Counts, got.NoAnswer, got.NotServed)
 	}
 	return nil
 }

@@ -21,6 +21,8 @@ type Report struct {
 	// Notes tell of what is in order but worth knowing, such as an office
 	// recorded as failed.
 	Notes []string
+	// Changes lists the sealed logs that hold officials' orders.
+	Changes []Changes
 
 	Ballots, Batches, Blames int64
 	Bytes                    int64         // read from the source

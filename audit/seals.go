@@ -192,7 +192,7 @@ func (a *auditor) checkConflicts(ctx context.Context, seal *record.SignedSeal) e
 		if hash := first[other.Office]; hash != other.Hash {
 			a.fail(at, invalid("signed two different seals: %x and %x", hash[:], other.Hash[:]))
 		} else if slot.Failed {
-			a.note(at, "sealed %d ballots after it was recorded as failed; no total above counts them", other.Ballots())
+			a.note(at, "sealed %d ballots after it was recorded as failed; no total above counts them", other.Saved())
 		}
 	}
 	return nil

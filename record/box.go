@@ -30,6 +30,7 @@ type Box struct {
 	runs    map[shuffle.RunID]*lane
 	choices int
 
+	orders    [][]byte                 // entries, as they were carried out
 	notServed map[sig.PublicKey][]byte // entries, by credential
 
 	// Room for later lanes. Each collection of garbage visits every object, so a
@@ -139,6 +140,14 @@ func (b *Box) Add(ballot *Ballot) Standing {
 	return standing
 }
 
+// Order keeps an order that the office has carried out, if it concerns this
+// referendum. The sealed log has the orders in the sequence of these calls.
+func (b *Box) Order(o *Order) {
+	if o.Concerns(b.seal.Referendum) {
+		b.orders = append(b.orders, OrderEntry(o))
+	}
+}
+
 // NotServed keeps the request of a voter who asked in time and was not served,
 // unless the box has one of that credential. The caller has checked that the
 // credential is entitled, that it signed the request with this referendum among
@@ -183,7 +192,7 @@ func (l *lane) ballot(at, referendum int) Ballot {
 // while it runs on another goroutine.
 func (b *Box) Seal() *SealedLog {
 	log := &SealedLog{seal: b.seal, runs: slices.SortedFunc(maps.Keys(b.runs), CompareRuns)}
-	log.tail = slices.SortedFunc(maps.Values(b.notServed), bytes.Compare)
+	log.tail = slices.Concat(b.orders, slices.SortedFunc(maps.Values(b.notServed), bytes.Compare))
 	leaves := make([]merkle.Hash, 0, uint64(len(log.runs)+len(log.tail))+b.seal.Saved())
 	for _, run := range log.runs {
 		l := b.runs[run]

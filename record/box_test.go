@@ -30,7 +30,7 @@ func TestATokenCountsOnce(t *testing.T) {
 		"the same ballot":    {func(*record.Ballot) {}, record.Repeated},
 		"another choice":     {func(b *record.Ballot) { b.Choice++ }, record.TokenUsed},
 		"another signature":  {func(b *record.Ballot) { b.Signature[0]++ }, record.TokenUsed},
-		"no such option":     {func(b *record.Ballot) { *b = ballots[1]; b.Choice = 3 }, record.NoToken},
+		"no such option":     {func(b *record.Ballot) { *b = ballots[1]; b.Choice = 4 }, record.NoToken},
 		"another referendum": {func(b *record.Ballot) { b.Referendum++ }, record.NoToken},
 		"another run":        {func(b *record.Ballot) { b.Run[9]++ }, record.NoToken},
 	} {

@@ -61,7 +61,7 @@ func OpenFilling(m *federation.Manifest, r *wire.Reader, memo *sig.Memo) (f Fill
 			f.Seal, err = OpenSeal(m, statement, memo)
 		}
 	case slotFailed:
-		if text := r.Bytes(MaxDeclarationSize); r.Err() == nil {
+		if text := r.Bytes(MaxDocumentSize); r.Err() == nil {
 			f.Declaration, err = OpenDeclaration(m, text)
 		}
 	default:

@@ -6,6 +6,7 @@ import (
 
 	"referendum/federation"
 	"referendum/federation/federationtest"
+	"referendum/internal/base/must"
 	"referendum/record"
 	"referendum/record/recordtest"
 )
@@ -107,5 +108,55 @@ func TestCouldChangeAgreesWithTryingEveryVote(t *testing.T) {
 	}
 	if len(seen) != 4 {
 		t.Errorf("only these cases came up: %v", seen)
+	}
+}
+
+func TestARejectionGivesItsGround(t *testing.T) {
+	f := ruled(federationtest.Flat(100, 100))
+	for want, c := range map[record.Ground]struct {
+		rule int
+		a, b []uint64
+	}{
+		record.NoBallots:    {byQuorum, []uint64{0, 0, 0}, []uint64{0, 0, 0}},
+		record.QuorumMissed: {byQuorum, []uint64{5, 5, 0}, []uint64{0, 0, 0}},
+		record.OnlyBlanks:   {byMajority, []uint64{0, 0, 4}, []uint64{0, 0, 0}},
+		record.Tie:          {byMajority, []uint64{5, 0, 1}, []uint64{0, 5, 0}},
+		record.Outvoted:     {byDoubleMajority, []uint64{5, 0, 0}, []uint64{0, 6, 0}},
+		record.AreasMissed:  {byDoubleMajority, []uint64{5, 0, 0}, []uint64{0, 4, 0}},
+		record.Carried:      {byMajority, []uint64{3, 0, 9}, []uint64{0, 1, 0}},
+	} {
+		d := decide(f, c.rule, [][]uint64{c.a, c.b})
+		share, decides := d.Share()
+		if d.Ground != want || decides != (d.For+d.Against > 0) || want == record.Carried && share != 0.75 {
+			t.Errorf("got %+v and a share of %v, want the ground %d", d, share, want)
+		}
+	}
+}
+
+func TestADecisionSaysWhoCouldHaveChangedIt(t *testing.T) {
+	f := ruled(federationtest.Flat(100, 100, 5))
+	for name, c := range map[string]struct {
+		rule                           int
+		notServed, noAnswer            uint64
+		passed, any, gaps, notServedDo bool
+	}{
+		"too few to tie 22 to 12":        {byMajority, 4, 0, true, false, false, false},
+		"only with the failed office":    {byMajority, 5, 0, true, true, false, false},
+		"a stranded village":             {byMajority, 29, 0, true, true, false, true},
+		"no answer adds to no quorum":    {byQuorum, 0, 100, false, false, false, false},
+		"the stranded could be quorum":   {byQuorum, 69, 0, false, true, false, true},
+		"each could have won a 2nd area": {byDoubleMajority, 1, 0, false, true, true, true},
+	} {
+		total := must.Get(record.Combine(f.Manifest, c.rule, f.Manifest.Top, []record.Filling{
+			recordtest.Sealed(f, c.rule, 0, 22, 12, 0),
+			recordtest.SealedTally(f, c.rule, 1, record.Tally{Counts: make([]uint64, 3), NotServed: c.notServed, NoAnswer: c.noAnswer}),
+			recordtest.Failed(f, c.rule, 2, "flooded"),
+		}))
+		total = recordtest.Sign(f, total).Seal // through its text
+		d := record.Decide(f.Manifest, total)
+		if total.NotServed != c.notServed || total.NoAnswer != c.noAnswer ||
+			d.Passed != c.passed || d.CouldChange != c.any || d.GapsCouldChange != c.gaps || d.NotServedCouldChange != c.notServedDo {
+			t.Errorf("%s: %+v of %+v", name, d, total.Tally)
+		}
 	}
 }

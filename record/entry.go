@@ -14,6 +14,7 @@ import (
 const (
 	entryBatch   = 1
 	entryBallot  = 2
+	entryOrder   = 3
 	entryRequest = 4
 )
 
@@ -48,6 +49,18 @@ func readBatch(r *wire.Reader) (b Batch) {
 	return b
 }
 
+// OrderEntry returns the entry that shows an order which the office carried out.
+func OrderEntry(o *Order) []byte { return wire.AppendBytes([]byte{version, entryOrder}, o.Encode()) }
+
+func readOrder(r *wire.Reader) []byte {
+	readEntryHead(r, entryOrder)
+	text := r.Bytes(MaxDocumentSize)
+	if len(text) == 0 {
+		r.Fail("it is empty")
+	}
+	return text
+}
+
 // RequestEntry returns the entry that shows a voter who was not served.
 func RequestEntry(q *federation.Request) []byte {
 	return q.Append(append(make([]byte, 0, 2+federation.RequestSize), version, entryRequest))
@@ -58,9 +71,10 @@ func readRequest(r *wire.Reader) federation.Request {
 	return federation.ReadRequest(r)
 }
 
-// An Entry of a sealed log is a ballot, unless one of its pointers is set.
+// An Entry of a sealed log is a ballot, unless one of its other fields is set.
 type Entry struct {
 	Batch   *Batch
+	Order   []byte              // for OpenOrder
 	Request *federation.Request // of a voter who was not served
 	Ballot  Ballot
 }
@@ -72,6 +86,8 @@ func ParseEntry(entry []byte) (Entry, error) {
 	switch kindOf(entry) {
 	case entryBatch:
 		e.Batch, err = parse("batch", entry, func(r *wire.Reader) *Batch { return new(readBatch(r)) })
+	case entryOrder:
+		e.Order, err = parse("order", entry, readOrder)
 	case entryRequest:
 		e.Request, err = parse("request", entry, func(r *wire.Reader) *federation.Request { return new(readRequest(r)) })
 	default:
@@ -88,7 +104,6 @@ func kindOf(entry []byte) byte {
 }
 
 // InTail reports whether an entry is of a kind that follows a log's last ballot.
-// Those entries ascend as bytes.
 func InTail(entry []byte) bool { return kindOf(entry) > entryBallot }
 
 // CompareRuns gives the order of the batches in a sealed log. Past the term, a

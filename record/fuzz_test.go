@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"errors"
 	"testing"
+	"time"
 
+	"referendum/federation"
 	"referendum/record"
 	"referendum/wire"
 )
@@ -45,11 +47,21 @@ func FuzzReceipt(f *testing.F) {
 func FuzzEntry(f *testing.F) {
 	batch, ballots := signedRun(random(1), 3)
 	canonical(f, record.ParseEntry, func(e record.Entry) []byte {
-		if e.Batch != nil {
+		switch {
+		case e.Batch != nil:
 			return e.Batch.Append(nil)
+		case e.Order != nil:
+			return wire.AppendBytes([]byte{1, 3}, e.Order)
+		case e.Request != nil:
+			return record.RequestEntry(e.Request)
 		}
 		return e.Ballot.Append(nil)
-	}, record.Entry{Batch: &batch}, record.Entry{Ballot: ballots[0]})
+	}, record.Entry{Batch: &batch}, record.Entry{Ballot: ballots[0]}, record.Entry{Order: []byte("x")}, record.Entry{Request: &federation.Request{}})
+}
+
+func FuzzOrder(f *testing.F) {
+	canonical(f, func(b []byte) (*record.Order, error) { return record.OpenOrder(amended.Manifest, b) },
+		(*record.Order).Encode, cancel(0, record.Died, none), cancel(0, record.Lost, 30), extend(2, time.Hour))
 }
 
 func FuzzSeal(f *testing.F) {

@@ -22,9 +22,9 @@ func (s *Seal) check(m *federation.Manifest) error {
 	if err := s.Tally.check(s.Electorate - s.Missing()); err != nil {
 		return err
 	}
-	// The other entries are batches, each with a token at least. That also keeps
-	// the size within an int.
-	if least := s.Saved() + s.NotServed; office.Municipal() && (s.Size < least || s.Size > least+s.Tokens) {
+	// The other entries are orders, and batches with a token each at least. That
+	// also keeps the size within an int.
+	if least := s.Saved() + s.NotServed; office.Municipal() && (s.Size < least || s.Size > least+s.Tokens+maxOrders(m)) {
 		return inconsistent("%d ballots of %d tokens in a log of %d entries", s.Saved(), s.Tokens, s.Size)
 	}
 	return nil

@@ -45,20 +45,23 @@ func TestASealThatDoesNotAddUpIsRefusedWhoeverSigned(t *testing.T) {
 		office int
 		change func(*record.Seal)
 	}{
-		"a wrong sum":              {top, func(s *record.Seal) { s.Counts[0]-- }},
-		"a child twice":            {top, func(s *record.Seal) { s.Slots[1] = s.Slots[0] }},
-		"a child left out":         {top, func(s *record.Seal) { s.Slots, s.Tally = s.Slots[:1], s.Slots[0].Tally }},
-		"a wrong root":             {top, func(s *record.Seal) { s.Root[0]++ }},
-		"a gap twice":              {top, func(s *record.Seal) { s.Gaps = append(s.Gaps, s.Gaps[0]) }},
-		"a gap made smaller":       {top, func(s *record.Seal) { s.Gaps[0].Electorate-- }},
-		"a hidden failure":         {province, func(s *record.Seal) { s.Gaps = nil }},
-		"a gap elsewhere":          {province, func(s *record.Seal) { s.Gaps = append(s.Gaps, record.Gap{Office: leaf, Electorate: 100}) }},
-		"a wrong electorate":       {leaf, func(s *record.Seal) { s.Electorate++ }},
-		"more ballots than tokens": {leaf, func(s *record.Seal) { s.Tokens-- }},
-		"more tokens than voters":  {leaf, func(s *record.Seal) { s.Tokens = 101 }},
-		"counts that wrap":         {leaf, func(s *record.Seal) { s.Counts = []uint64{math.MaxUint64, 2, 0} }},
-		"a log too long":           {leaf, func(s *record.Seal) { s.Size = math.MaxInt64 }},
-		"a log too short":          {leaf, func(s *record.Seal) { s.Size = 3 }},
+		"a wrong sum":               {top, func(s *record.Seal) { s.Counts[0]-- }},
+		"a child twice":             {top, func(s *record.Seal) { s.Slots[1] = s.Slots[0] }},
+		"a child left out":          {top, func(s *record.Seal) { s.Slots, s.Tally = s.Slots[:1], s.Slots[0].Tally }},
+		"a wrong root":              {top, func(s *record.Seal) { s.Root[0]++ }},
+		"a gap twice":               {top, func(s *record.Seal) { s.Gaps = append(s.Gaps, s.Gaps[0]) }},
+		"a gap made smaller":        {top, func(s *record.Seal) { s.Gaps[0].Electorate-- }},
+		"a hidden failure":          {province, func(s *record.Seal) { s.Gaps = nil }},
+		"a gap elsewhere":           {province, func(s *record.Seal) { s.Gaps = append(s.Gaps, record.Gap{Office: leaf, Electorate: 100}) }},
+		"a wrong electorate":        {leaf, func(s *record.Seal) { s.Electorate++ }},
+		"more ballots than tokens":  {leaf, func(s *record.Seal) { s.Tokens-- }},
+		"more tokens than voters":   {leaf, func(s *record.Seal) { s.Tokens = 101 }},
+		"counts that wrap":          {leaf, func(s *record.Seal) { s.Counts = []uint64{math.MaxUint64, 2, 0} }},
+		"no answer without a token": {leaf, func(s *record.Seal) { s.NoAnswer, s.Size = 1, s.Size+1 }},
+		"too many not served":       {leaf, func(s *record.Seal) { s.NotServed, s.Size = 101-s.Tokens, s.Size+100 }},
+		"not served, in no slot":    {top, func(s *record.Seal) { s.NotServed++ }},
+		"a log too long":            {leaf, func(s *record.Seal) { s.Size = math.MaxInt64 }},
+		"a log too short":           {leaf, func(s *record.Seal) { s.Size = 3 }},
 	} {
 		seal := must.Get(record.ParseSeal(manifest, all[c.office].Seal.Statement.Body))
 		c.change(seal)

@@ -10,7 +10,7 @@ import (
 	"referendum/merkle"
 )
 
-// heading returns the four lines that open a seal or a declaration.
+// heading returns the four lines that open a seal, a declaration or an extension.
 func heading(m *federation.Manifest, label string, referendum, office int) []byte {
 	return fmt.Appendf(nil, "%s\nmanifest %x\nreferendum %s\noffice %s\n",
 		label, m.Hash[:], m.Referenda[referendum].ID, m.Offices[office].ID)
@@ -25,14 +25,19 @@ type textParser struct {
 	err  error
 }
 
-// heading reads what the function heading wrote.
-func (p *textParser) heading(label string) (referendum, office int) {
+// opening reads the two lines that every text starts with.
+func (p *textParser) opening(label string) {
 	if p.until("\n") != label {
 		p.fail("it does not begin with %q", label)
 	}
 	if p.key("manifest").hash() != p.m.Hash {
 		p.fail("it belongs to another manifest")
 	}
+}
+
+// heading reads what the function heading wrote.
+func (p *textParser) heading(label string) (referendum, office int) {
+	p.opening(label)
 	referendum, ok := p.m.ReferendumIndex(p.key("referendum").word())
 	if !ok {
 		p.fail("unknown referendum")

@@ -141,6 +141,7 @@ func (c *auditCmd) print(w io.Writer, m *federation.Manifest, report *audit.Repo
 		}
 	}
 	fmt.Fprintln(w)
+	printChanges(w, report.Changes)
 	printLines(w, "note: ", report.Notes)
 	printLines(w, "", report.Findings)
 	fmt.Fprintf(w, "Checked %d ballots in %d batches, %d seals and %d blames: %.1f MB in %.1f s, with %.1f s of CPU.\n",
@@ -158,9 +159,46 @@ func printRecounted(w io.Writer, m *federation.Manifest, seal *record.SignedSeal
 		fmt.Fprintf(w, "  %10d  %s\n", count, referendum.Options[option])
 	}
 	fmt.Fprintf(w, "  %10d  ballots, from %d tokens and an electorate of %d\n", seal.Ballots(), seal.Tokens, seal.Electorate)
+	if record.Choices(m, seal.Referendum) > len(seal.Counts) { // older seals count neither
+		fmt.Fprintf(w, "  %10d  gave no answer\n  %10d  asked in time and were not served\n", seal.NoAnswer, seal.NotServed)
+	}
 	if missing := seal.Missing(); missing > 0 {
 		fmt.Fprintf(w, "  %10d  voters are in offices recorded as failed\n", missing)
 	}
+	if who := couldChange(record.Decide(m, seal.Seal)); who != "" {
+		fmt.Fprintf(w, "  The outcome could have been changed by %s.\n", who)
+	}
+}
+
+// couldChange names the voters left out who could have turned a decision, if any.
+func couldChange(d record.Decision) string {
+	const notServed, gaps = "the voters who were not served", "the voters of the failed offices"
+	switch {
+	case !d.Binding || !d.CouldChange:
+		return ""
+	case d.NotServedCouldChange && d.GapsCouldChange:
+		return notServed + ", or by " + gaps
+	case d.NotServedCouldChange:
+		return notServed
+	case d.GapsCouldChange:
+		return gaps
+	}
+	return notServed + " together with " + gaps
+}
+
+func printChanges(w io.Writer, changes []audit.Changes) {
+	var lines []string
+	for _, c := range changes {
+		at := fmt.Sprintf("referendum %s, office %s: ", c.Referendum, c.Office)
+		if n := c.Cancelled; len(n) > 0 {
+			lines = append(lines, at+fmt.Sprintf("credentials cancelled: %d lost and replaced, %d for a vote on paper, %d for a death, %d for another cause",
+				n[record.Lost], n[record.Paper], n[record.Died], n[record.Other]))
+		}
+		for _, e := range c.Extensions {
+			lines = append(lines, at+fmt.Sprintf("voting was extended until %s: %q", e.Closes.Format(time.RFC3339), e.Reason))
+		}
+	}
+	printLines(w, "order: ", lines)
 }
 
 // printLines keeps a fault of every office from scrolling the gravest away.
@@ -176,13 +214,18 @@ func printLines[T any](w io.Writer, prefix string, lines []T) {
 
 func printAuditJSON(w io.Writer, m *federation.Manifest, report *audit.Report) error {
 	totals := map[string]map[string]map[string]uint64{} // by referendum, office and option
+	apart := map[string]map[string]map[string]any{}     // what is in no option's count
 	for _, seal := range report.Proven() {
 		referendum, counts := &m.Referenda[seal.Referendum], map[string]uint64{}
 		for option, count := range seal.Counts {
 			counts[referendum.Options[option]] = count
 		}
 		if totals[referendum.ID] == nil {
-			totals[referendum.ID] = map[string]map[string]uint64{}
+			totals[referendum.ID], apart[referendum.ID] = map[string]map[string]uint64{}, map[string]map[string]any{}
+		}
+		d := record.Decide(m, seal.Seal)
+		apart[referendum.ID][m.Offices[seal.Office].ID] = map[string]any{
+			"no_answer": seal.NoAnswer, "not_served": seal.NotServed, "missing": seal.Missing(), "could_change": d.Binding && d.CouldChange,
 		}
 		totals[referendum.ID][m.Offices[seal.Office].ID] = counts
 	}
@@ -190,7 +233,8 @@ func printAuditJSON(w io.Writer, m *federation.Manifest, report *audit.Report) e
 	encoder.SetIndent("", "  ")
 	return encoder.Encode(map[string]any{
 		"version": 1, "manifest": fmt.Sprintf("%x", m.Hash), "passed": len(report.Findings) == 0,
-		"totals": totals, "findings": append([]audit.Finding{}, report.Findings...), "notes": append([]string{}, report.Notes...),
+		"totals": totals, "apart": apart, "changes": append([]audit.Changes{}, report.Changes...),
+		"findings": append([]audit.Finding{}, report.Findings...), "notes": append([]string{}, report.Notes...),
 		"ballots": report.Ballots, "batches": report.Batches, "blames": report.Blames, "bytes": report.Bytes,
 		"seconds": report.Elapsed.Seconds(), "cpu_seconds": report.CPU.Seconds(),
 	})

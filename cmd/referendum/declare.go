@@ -58,7 +58,7 @@ func (c *declareFailedCmd) sign(m *federation.Manifest) (*record.Declaration, er
 	if err != nil {
 		return nil, err
 	}
-	return d, setup.SignDeclaration(m, d, keys, c.File)
+	return d, setup.SignDocument(m, &d.Document, keys, c.File)
 }
 
 func (c *declareFailedCmd) submit(ctx context.Context, m *federation.Manifest, d *record.Declaration) error {

@@ -3,6 +3,7 @@
 package recordtest
 
 import (
+	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
 	"referendum/record"
@@ -33,6 +34,22 @@ func Failed(f *federationtest.Federation, referendum, office int, reason string)
 		d = must.Get(d, d.Sign(f.Manifest, &f.Officials[f.Manifest.Offices[office].Parent][i]))
 	}
 	return record.Filling{Declaration: d}
+}
+
+// Signed has the first two of an order's officials sign it.
+func Signed(f *federationtest.Federation, o *record.Order) *record.Order {
+	for i := 0; !o.Complete(); i++ {
+		must.Do(o.Sign(f.Manifest, &f.Officials[o.Signers][i]))
+	}
+	return o
+}
+
+// Request returns a request, for all its office's referenda, of the credential at a place on a roll.
+func Request(f *federationtest.Federation, office, place int) federation.Request {
+	key := f.Credentials[office][place].Key()
+	q := federation.Request{Credential: key.Public(), Lanes: f.Manifest.Offices[office].Lanes()}
+	q.Signature = key.Sign(q.Digest(f.Manifest, office))
+	return q
 }
 
 // RollUp returns, by office, what fills each slot of a referendum. It asks given

@@ -16,14 +16,22 @@ export function readBallot(r) {
 }
 
 /**
+ * Since version 3, the choice after the last option means "no answer".
+ * @param {{version: number}} m
+ * @param {number} options
+ */
+export const choicesOf = (m, options) => options + (m.version >= 3 ? 1 : 0);
+
+/**
  * The manifest alone says what kind of key a token is. A ballot does not show it.
  * @param {{version: number, hash: Buffer}} m
  * @param {number} options How many the ballot's referendum has.
  * @param {Ballot} ballot
  */
 export function signedByToken(m, options, { run, referendum, token, choice, unsigned, signature }) {
-  if (choice >= options) return false;
-  if (m.version === 1 || options > menuSize) return signed(token, digest(m.hash, "ballot", unsigned), signature);
+  const choices = choicesOf(m, options);
+  if (choice >= choices) return false;
+  if (m.version === 1 || choices > menuSize) return signed(token, digest(m.hash, "ballot", unsigned), signature);
 
   const scope = digest(m.hash, "token", run, u32(referendum));
   let [beneath, ...path] = times(4, (i) => signature.subarray(nodeSize * i, nodeSize * (i + 1)));

@@ -1,28 +1,36 @@
-// Counts the entries of a sealed log: checks 1 to 6 of "Sealed log" in docs/formats.md.
-import { readBallot, signedByToken } from "./ballot.js";
+// Counts the entries of a sealed log: "Sealed log" in docs/formats.md.
+import { choicesOf, readBallot, signedByToken } from "./ballot.js";
 import { atEntry, must } from "./fault.js";
 import { isRoot, readElement, tagOf } from "./field.js";
-import { times } from "./lists.js";
-import { decode } from "./wire.js";
+import { between, times } from "./lists.js";
+import { lanesOf } from "./manifest.js";
+import { Orders } from "./orders.js";
+import { readRequest, signedByCredential } from "./request.js";
+import { decode, hex } from "./wire.js";
 
 /** @typedef {import("./manifest.js").Manifest} Manifest */
 /** @typedef {import("./manifest.js").Referendum} Referendum */
+/** @typedef {import("./manifest.js").Office} Office */
+/** @typedef {import("./manifest.js").Roll} Roll */
 /** @typedef {import("./wire.js").Reader} Reader */
 /** @typedef {(run: Buffer) => import("./transcript.js").Issue} Issues Gives a run's checked transcript. */
 
-export const kinds = { batch: 1, ballot: 2 };
+export const kinds = { batch: 1, ballot: 2, order: 3, request: 4 };
 
 /**
  * @param {Manifest} m
  * @param {Referendum} referendum
+ * @param {Office} office
+ * @param {Roll} roll
  * @param {Buffer[]} entries
  * @param {Issues} issueOf
- * @returns {import("./seal.js").Total}
  */
-export function countLog(m, referendum, entries, issueOf) {
-  const count = new Count(m, referendum, issueOf);
+export function countLog(m, referendum, office, roll, entries, issueOf) {
+  const count = new Count(m, referendum, office, roll, issueOf);
   entries.forEach((entry, index) => atEntry(index, () => decode(entry, (r) => count.add(r))));
-  return { tokens: count.voters.size, counts: count.counts };
+  const { voters, orders, counts, noAnswer, notServed } = count;
+  for (const voter of voters) must(orders.entitled(voter), `voter ${voter} of the roll has a token, but is cancelled or in the reserve`);
+  return { total: { tokens: voters.size, counts, noAnswer, notServed }, changes: orders.changes };
 }
 
 class Count {
@@ -30,15 +38,24 @@ class Count {
   batch;
   /** @type {Set<number>} The roll indexes that have had a token. */
   voters = new Set();
+  noAnswer = 0;
+  notServed = 0;
+  lastKind = kinds.batch;
+  lastRequest = "";
 
   /**
    * @param {Manifest} m
    * @param {Referendum} referendum
+   * @param {Office} office
+   * @param {Roll} roll
    * @param {Issues} issueOf
    */
-  constructor(m, referendum, issueOf) {
+  constructor(m, referendum, office, roll, issueOf) {
     this.m = m;
     this.referendum = referendum;
+    this.office = office;
+    this.roll = roll;
+    this.orders = new Orders(m, referendum, office, roll);
     this.issueOf = issueOf;
     this.counts = referendum.options.map(() => 0);
   }
@@ -47,9 +64,28 @@ class Count {
   add(r) {
     r.version();
     const kind = r.u8();
-    must(Object.values(kinds).includes(kind), "its kind is unknown");
+    must(between(kind, kinds.batch, this.m.version >= 3 ? kinds.request : kinds.ballot), "its kind is unknown");
+    must(kind >= this.lastKind || this.lastKind === kinds.ballot, "its kind is out of order");
+    this.lastKind = kind;
     if (kind === kinds.batch) this.addBatch(r);
-    else this.addBallot(r);
+    else if (kind === kinds.ballot) this.addBallot(r);
+    else if (kind === kinds.order) this.orders.add(r.bytes());
+    else this.addRequest(r);
+  }
+
+  /** @param {Reader} r */
+  addRequest(r) {
+    const request = readRequest(r);
+    const credential = hex(request.credential);
+    const voter = this.roll.get(credential);
+    const lane = lanesOf(this.m, this.office).indexOf(this.referendum);
+    must(credential > this.lastRequest, "the request is out of order, or stands twice");
+    must(voter !== undefined && this.orders.entitled(voter), "the request is not an eligible voter's");
+    must((request.lanes >>> lane) & 1, "the request is not for this referendum");
+    must(!this.voters.has(voter), "the request is of a voter who has a token");
+    must(signedByCredential(this.m, this.office, request), "the request's signature is false");
+    this.lastRequest = credential;
+    this.notServed++;
   }
 
   /** @param {Reader} r */
@@ -75,13 +111,14 @@ class Count {
     const { batch } = this;
     must(batch?.run.equals(run), "the ballot does not follow its batch");
     must(referendum === this.referendum.index, "the ballot is of another referendum");
-    must(choice < this.counts.length, "the choice is no option");
+    must(choice < choicesOf(this.m, this.counts.length), "the choice is no option");
     const tag = tagOf(run, referendum, token);
     must(batch && isRoot(batch.polynomial, tag), "the batch did not issue the token");
     must(tag !== batch.lastTag, "the token is counted twice");
     must(tag > batch.lastTag, "the ballot is out of order");
     must(signedByToken(this.m, this.counts.length, ballot), "the ballot's signature is false");
     batch.lastTag = tag;
-    this.counts[choice]++;
+    if (choice < this.counts.length) this.counts[choice]++;
+    else this.noAnswer++;
   }
 }

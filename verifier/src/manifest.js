@@ -1,7 +1,7 @@
 // The manifest and the rolls: docs/manifest.md.
 import { digest, sha256, signed } from "./crypto.js";
 import { about, must } from "./fault.js";
-import { ascending, between, distinct } from "./lists.js";
+import { ascending, between, distinct, times } from "./lists.js";
 import { rootOf } from "./merkle.js";
 import { decode, hex, plainText } from "./wire.js";
 
@@ -21,7 +21,7 @@ import { decode, hex, plainText } from "./wire.js";
  * @property {{id: string, name: string, voters: number}[]} places The others that it counts.
  * @property {number} electorate
  */
-/** @typedef {{index: number, id: string, question: string, district: Office, options: string[]}} Referendum */
+/** @typedef {{index: number, id: string, question: string, district: Office, options: string[], closes: number}} Referendum */
 /** @typedef {{version: number, hash: Buffer, floor: number, top: Office, byId: Map<string, Office>, referenda: Referendum[]}} Manifest */
 /** @typedef {Map<string, number>} Roll The roll index of each key, by its hex. */
 
@@ -36,6 +36,13 @@ const rules = { majority: 0, quorum: 1, doubleMajority: 2 };
  * @param {Office} other
  */
 export const within = (office, other) => office.path.includes(other);
+
+/**
+ * The referenda that an office holds. Their places in this list are its lanes.
+ * @param {Manifest} m
+ * @param {Office} office
+ */
+export const lanesOf = (m, office) => m.referenda.filter(({ district }) => within(office, district));
 
 /**
  * @param {Buffer} file
@@ -179,7 +186,7 @@ function readReferendum(r, offices, version) {
     must(opens < closes && closes < Date.UTC(2200, 0), "its times are out of order or range");
     checkDecision(r, district, options.length);
     if (version >= 3) checkTranslations(r, version, options.length);
-    return { id, question, district, options };
+    return { id, question, district, options, closes: Number(closes) };
   });
 }
 
@@ -267,11 +274,17 @@ function checkReferenda(referenda, offices) {
  * @returns {Roll}
  */
 export function parseRoll(office, file) {
-  const keys = decode(file, (r) => {
-    r.version("referendum roll\n");
-    return r.list(() => r.take(32));
+  const [voters, reserve] = decode(file, (r) => {
+    const version = r.version("referendum roll\n", 2);
+    must((version === 2) === office.reserve > 0, "its version does not fit the office's reserve");
+    const sizes = [r.u32(), version === 2 ? r.u32() : 0];
+    must(sizes[0] === office.electorate && sizes[1] === office.reserve, "it is not the manifest's roll");
+    return sizes.map((size) => times(size, () => r.take(32)));
   });
-  must(keys.length === office.roll?.size && rootOf(keys).equals(office.roll.root), "it is not the manifest's roll");
-  must(keys.every((key, i) => i === 0 || keys[i - 1].compare(key) < 0), "its keys do not rise strictly");
-  return new Map(keys.map((key, index) => [hex(key), index]));
+  const keys = voters.concat(reserve);
+  must(office.roll?.root.equals(rootOf(keys)), "it is not the manifest's roll");
+  for (const part of [voters, reserve]) must(part.every((key, i) => i === 0 || part[i - 1].compare(key) < 0), "its keys do not rise strictly");
+  const roll = new Map(keys.map((key, index) => [hex(key), index]));
+  must(roll.size === keys.length, "a voter's key is in the reserve too");
+  return roll;
 }

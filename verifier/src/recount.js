@@ -36,7 +36,7 @@ export function recount({ m, offices }) {
   const walk = new Walk(m, offices);
   walk.visit(m.top, []);
   const totals = walk.parts.flatMap((part) => (part.seal && proven(part) ? [{ referendum: part.referendum, seal: part.seal }] : []));
-  return { m, totals, findings: walk.findings, blames: walk.blames };
+  return { m, totals, findings: walk.findings, changes: walk.changes, blames: walk.blames };
 }
 
 /**
@@ -67,6 +67,8 @@ class Walk {
   findings = [];
   /** @type {Part[]} */
   parts = [];
+  /** @type {({office: string, referendum: string} & import("./orders.js").Changes)[]} */
+  changes = [];
   blames = 0;
 
   /**
@@ -192,7 +194,7 @@ class Walk {
     const roll = this.attempt(where, () => folder.parse("roll", (file) => parseRoll(office, file)));
     if (roll) {
       const issueOf = this.transcriptsOf(office, roll);
-      for (const part of parts) this.attempt(part, () => this.checkLog(part, issueOf));
+      for (const part of parts) this.attempt(part, () => this.checkLog(part, roll, issueOf));
     }
     const verdicts = this.attempt(where, () =>
       folder.parse("verdicts", (file) => parseSignedList(this.m, office, "verdicts", file, readVerdict)),
@@ -224,15 +226,19 @@ class Walk {
 
   /**
    * @param {Part} part
+   * @param {import("./manifest.js").Roll} roll
    * @param {import("./log.js").Issues} issueOf
    */
-  checkLog(part, issueOf) {
+  checkLog(part, roll, issueOf) {
     const { referendum, seal } = part;
     if (!seal) return;
     const log = this.folderOf(part);
     this.attempt(part, () => log.parse("checkpoint", (file) => checkCheckpoint(this.m, referendum, seal, file)));
-    const total = countLog(this.m, referendum, readEntries(log, seal), issueOf);
+    const { total, changes } = countLog(this.m, referendum, part.office, roll, readEntries(log, seal), issueOf);
     must(sameTotal(total, seal), "the seal's total is not that of the entries");
+    if (Object.keys(changes.cancelled).length + changes.extensions.length > 0) {
+      this.changes.push({ office: part.office.id, referendum: referendum.id, ...changes });
+    }
     part.sound = true;
   }
 }

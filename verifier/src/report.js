@@ -20,16 +20,18 @@ const lastLines = {
 };
 
 /** @param {Report} report */
-export function asJson({ m, totals, findings, blames }) {
+export function asJson({ m, totals, findings, changes, blames }) {
   const rows = totals.map(({ referendum, seal }) => ({
     referendum: referendum.id,
     office: seal.office.id,
     counts: Object.fromEntries(referendum.options.map((option, i) => [option, seal.counts[i]])),
+    no_answer: seal.noAnswer,
+    not_served: seal.notServed,
     tokens: seal.tokens,
     electorate: seal.office.electorate,
     gaps: seal.gaps.map((gap) => gap.id),
   }));
-  return { version: 1, manifest: hex(m.hash), totals: rows, findings, blames };
+  return { version: 1, manifest: hex(m.hash), totals: rows, findings, changes, blames };
 }
 
 /** @param {Report} report */
@@ -38,20 +40,33 @@ export function asText(report) {
   const districts = report.totals.filter(({ referendum, seal }) => seal.office === referendum.district);
   return [
     `Manifest ${fingerprint}\n`,
-    ...districts.map(totalText),
+    ...districts.map((total) => totalText(report.m, total)),
+    ...report.changes.flatMap(changeLines),
     ...report.findings.map(findingText),
     `Recounted ${report.totals.length} seals and judged ${report.blames} blames.`,
     lastLines[statusOf(report)],
   ].join("\n");
 }
 
-/** @param {Report["totals"][number]} total */
-function totalText({ referendum, seal }) {
+/** @param {Report["changes"][number]} changes */
+function changeLines({ office, referendum, cancelled, extensions }) {
+  return [
+    ...Object.entries(cancelled).map(([cause, n]) => `credentials cancelled with the cause ${cause}: ${n}`),
+    ...extensions.map(({ closes, reason }) => `voting was extended until ${closes}: ${JSON.stringify(reason)}`),
+  ].map((text) => `order: office ${office}, referendum ${referendum}: ${text}`);
+}
+
+/**
+ * @param {Report["m"]} m
+ * @param {Report["totals"][number]} total
+ */
+function totalText(m, { referendum, seal }) {
   const row = (/** @type {number} */ n, /** @type {string} */ what) => `${String(n).padStart(12)}  ${what}\n`;
   return [
     `${referendum.id}, at ${seal.office.id}: ${referendum.question}\n`,
     ...referendum.options.map((option, i) => row(seal.counts[i], option)),
     row(sum(seal.counts), `ballots, from ${seal.tokens} tokens and an electorate of ${seal.office.electorate}`),
+    m.version >= 3 ? row(seal.noAnswer, "gave no answer") + row(seal.notServed, "asked in time and were not served") : "",
     seal.gaps.length > 0 ? row(sum(seal.gaps.map((gap) => gap.electorate)), "voters are in offices recorded as failed") : "",
   ].join("");
 }

@@ -5,7 +5,7 @@
 //        └─ EMPTY           has an empty log
 //
 // Its manifest is of version 3, or of MANIFEST_VERSION. Its referendum has three options, or OPTION_COUNT.
-// `npm test` runs the tests under each version, and those of ballots with eight and nine options too.
+// `npm test` runs the tests under each version, and those of ballots with seven and eight options too.
 import { sign } from "node:crypto";
 import { digest, importSecret, publicOf, sha256 } from "../src/crypto.js";
 import { times } from "../src/lists.js";
@@ -60,6 +60,16 @@ export const indexOf = (id) => ids.indexOf(id);
 /** @param {string} id */
 export const rollOf = (id) => times(electorates[id], (i) => keyOf(`${id} voter ${i}`).key).sort(Buffer.compare);
 
+/** @param {string} id */
+const reserveOf = (id) => times(id === "TOWN" && version >= 3 ? 3 : 0, (i) => keyOf(`${id} reserve ${i}`).key).sort(Buffer.compare);
+
+/** @param {string} id */
+export function rollFile(id) {
+  const [voters, reserve] = [rollOf(id), reserveOf(id)];
+  if (reserve.length === 0) return cat("referendum roll\n", u8(1), list(voters));
+  return cat("referendum roll\n", u8(2), u32(voters.length), u32(reserve.length), ...voters, ...reserve);
+}
+
 /**
  * @param {string} id
  * @param {number} index
@@ -69,8 +79,8 @@ function officeBytes(id, index) {
   const head = cat(bytes(id), bytes(`Office ${id}`), u16(parents[index]), list(replicas));
   if (parents.includes(index)) return cat(head, list(times(2, (i) => keyOf(`${id} official ${i}`).key)), list([]));
   const gateway = publicOf(importSecret("X25519", sha256(id)));
-  const places = sinceVersion3(u32(0), list(id === "TOWN" ? [cat(bytes("HAMLET"), bytes("Hamlet"), u32(9))] : []));
-  return cat(head, list([]), list(times(3, (i) => cat(u16(0), u8(i)))), u32(electorates[id]), rootOf(rollOf(id)), gateway, places);
+  const places = sinceVersion3(u32(reserveOf(id).length), list(id === "TOWN" ? [cat(bytes("HAMLET"), bytes("Hamlet"), u32(9))] : []));
+  return cat(head, list([]), list(times(3, (i) => cat(u16(0), u8(i)))), u32(electorates[id]), rootOf([...rollOf(id), ...reserveOf(id)]), gateway, places);
 }
 
 export const optionCount = Number(process.env.OPTION_COUNT ?? 3);
@@ -82,7 +92,8 @@ const rail = cat(
   sinceVersion3(bytes("en"), list([cat(bytes("de-CH"), bytes("Eine Bahn.\n\nBauen?"), list(times(optionCount, (i) => bytes(`Wahl ${i}`))))])),
 );
 
-export const takesMenus = version > 1 && optionCount <= 8;
+export const choiceCount = optionCount + (version >= 3 ? 1 : 0);
+export const takesMenus = version > 1 && choiceCount <= 8;
 
 export const unsignedManifest = cat(
   ...["referendum manifest\n", u8(version), bytes("A test"), keyOf("organiser").key],

@@ -33,7 +33,7 @@ const change = (from, to) => (/** @type {string} */ text) => text.replace(from, 
 
 test("with no lie, both programs pass", (t) => {
   const text = bothSay(written(t, publish()), 0);
-  assert.match(text, /16 {2}yes\n +15 {2}no\n +15 {2}blank\n +46 {2}ballots, from 46 tokens and an electorate of 160\n +40 {2}voters/);
+  assert.match(text, /16 {2}yes\n +15 {2}no\n +15 {2}blank\n +46 {2}ballots, from 46 tokens and an electorate of 160\n[^]* 40 {2}voters/);
   assert.match(text, /note: office ISLE, referendum rail: recorded as failed, .*È allagato/);
 });
 

@@ -5,7 +5,7 @@ import { kinds } from "../src/log.js";
 import { leafHash, rootOf } from "../src/merkle.js";
 import { hashTiles, keyId, tilesOf } from "../src/tiles.js";
 import { hex, u16, u8 } from "../src/wire.js";
-import { bytes, cat, electorates, keyOf, list, m, manifestFile, optionCount, rollOf, signedList, statement } from "./federation.js";
+import { bytes, cat, choiceCount, electorates, keyOf, list, m, manifestFile, optionCount, rollFile, signedList, statement, version } from "./federation.js";
 import { Shuffle } from "./shuffle.js";
 
 /**
@@ -29,11 +29,12 @@ export const honestRuns = [new Shuffle({ term: 1, first: 0, absent: [3], missing
 /**
  * @param {string} id
  * @param {(Buffer | string)[]} entries
- * @param {number[]} total The tokens, then the counts.
+ * @param {number[]} total The tokens, the counts, the ballots without an answer, and the voters not served.
  */
-export const sealText = (id, entries, [tokens, ...counts]) =>
-  `referendum seal v1\nmanifest ${hex(m.hash)}\nreferendum rail\noffice ${id}\nsize ${entries.length}\n` +
-  `root ${hex(rootOf(entries))}\nelectorate ${electorates[id]}\ntokens ${tokens}\ncounts ${counts.join(" ")}\n`;
+export const sealText = (id, entries, [tokens, ...rest]) =>
+  `referendum seal v${version >= 3 ? 2 : 1}\nmanifest ${hex(m.hash)}\nreferendum rail\noffice ${id}\nsize ${entries.length}\n` +
+  `root ${hex(rootOf(entries))}\nelectorate ${electorates[id]}\ntokens ${tokens}\ncounts ${rest.slice(0, optionCount).join(" ")}\n` +
+  (version >= 3 ? `no-answer ${rest[optionCount] ?? 0}\nnot-served ${rest[optionCount + 1] ?? 0}\n` : "");
 
 /** @param {Story} [story] */
 export function publish(story = {}) {
@@ -79,7 +80,7 @@ class Publisher {
    * @param {Buffer[]} verdicts
    */
   municipal(id, entries, verdicts) {
-    this.put(id, "roll", cat("referendum roll\n", u8(1), list(rollOf(id))));
+    this.put(id, "roll", rollFile(id));
     this.put(id, "verdicts", signedList(id, "verdicts", verdicts));
     for (const { first, width, path } of tilesOf("entries", entries.length)) {
       this.put(id, `referenda/rail/${path}`, cat(...entries.slice(first, first + width).flatMap((e) => [u16(e.length), e])));
@@ -90,8 +91,8 @@ class Publisher {
     const notes = times(2, (i) => keyOf(`${id} replica ${i}`)).map(({ key, sign }) => cat(keyId(origin, key), sign(text)));
     this.put(id, "referenda/rail/checkpoint", cat(text, "\n", ...notes.map((note) => `— ${origin} ${note.toString("base64")}\n`)));
     const tokens = sum(entries.filter((e) => e[1] === kinds.batch).map((e) => e.readUInt16BE(66)));
-    const counts = times(optionCount, (option) => entries.filter((e) => e[1] !== kinds.batch && e[70] % optionCount === option).length);
-    return this.seal(id, sealText(id, entries, [tokens, ...counts]));
+    const counts = times(choiceCount, (choice) => entries.filter((e) => e[1] === kinds.ballot && e[70] % choiceCount === choice).length);
+    return this.seal(id, sealText(id, entries, [tokens, ...counts, entries.filter((e) => e[1] === kinds.request).length]));
   }
 
   /**
@@ -103,8 +104,8 @@ class Publisher {
     const text = this.story.seal?.[id]?.(honest) ?? honest;
     const seal = statement(id, "seal", text, id === "TOWN" ? this.story.signers : undefined);
     this.put(id, "referenda/rail/seal", seal);
-    const [, tokens, counts] = /tokens (.*)\ncounts (.*)/.exec(text) ?? [];
-    return { line: `sealed ${id} ${hex(sha256(text))} ${tokens} ${counts}\n`, filling: cat(u8(1), seal) };
+    const total = [...text.matchAll(/^(?:tokens|counts|no-answer|not-served) (.*)/gm)].map((match) => match[1]);
+    return { line: `sealed ${id} ${hex(sha256(text))} ${total.join(" ")}\n`, filling: cat(u8(1), seal) };
   }
 
   /** @returns {Child} */
@@ -128,7 +129,7 @@ class Publisher {
     this.put(id, "referenda/rail/conflicts", signedList(id, "referenda/rail/conflicts", conflicts));
     const honest = children.map((child) => child.line);
     const lines = this.story.slots?.[id]?.(honest) ?? honest;
-    const total = times(1 + optionCount, (i) => sum(lines.map((line) => Number(line.split(" ")[3 + i] ?? 0))));
+    const total = times(3 + optionCount, (i) => sum(lines.map((line) => Number(line.split(" ")[3 + i] ?? 0))));
     return this.seal(id, `${sealText(id, lines, total)}${lines.join("")}gap ISLE ${electorates.ISLE}\n`);
   }
 }

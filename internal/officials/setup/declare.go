@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"strings"
 	"time"
 
 	"github.com/google/renameio/v2"
@@ -20,12 +21,12 @@ import (
 // sent again. A parent that is changing its leader may lose it.
 const resubmitEvery = 250 * time.Millisecond
 
-// SignDeclaration adds signatures to a declaration. If file is not empty, it
+// SignDocument adds signatures to a declaration or order. If file is not empty, it
 // carries the signatures from one official to the next: those in it are taken
 // over, and all are written back.
 //
-// Each official states the declaration anew, so nobody signs one unread.
-func SignDeclaration(m *federation.Manifest, d *record.Declaration, keys []sig.PrivateKey, file string) error {
+// Each official states the document anew, so nobody signs one unread.
+func SignDocument(m *federation.Manifest, d *record.Document, keys []sig.PrivateKey, file string) error {
 	if file != "" {
 		if err := takeSignatures(m, d, file); err != nil {
 			return err
@@ -33,7 +34,7 @@ func SignDeclaration(m *federation.Manifest, d *record.Declaration, keys []sig.P
 	}
 	for i := range keys {
 		if err := d.Sign(m, &keys[i]); err != nil {
-			return fmt.Errorf("key %d of %d: %w, %s", i+1, len(keys), err, m.Offices[m.Offices[d.Office].Parent].ID)
+			return fmt.Errorf("key %d of %d: %w", i+1, len(keys), err)
 		}
 	}
 	if file == "" {
@@ -42,21 +43,19 @@ func SignDeclaration(m *federation.Manifest, d *record.Declaration, keys []sig.P
 	return renameio.WriteFile(file, d.Encode(), durable.Public)
 }
 
-func takeSignatures(m *federation.Manifest, d *record.Declaration, file string) error {
-	earlier, err := parseFile(file, record.MaxDeclarationSize, func(text []byte) (*record.Declaration, error) {
-		return record.ParseDeclaration(m, text)
+func takeSignatures(m *federation.Manifest, d *record.Document, file string) error {
+	_, err := parseFile(file, record.MaxDocumentSize, func(text []byte) (*record.Document, error) {
+		err := d.TakeSignatures(m, text)
+		if errors.Is(err, record.ErrOtherDocument) {
+			body, _, _ := strings.Cut(string(text), "\nsignature ")
+			err = fmt.Errorf("it declares something else than this command does: %q", body)
+		}
+		return d, err
 	})
-	switch {
-	case errors.Is(err, fs.ErrNotExist):
+	if errors.Is(err, fs.ErrNotExist) {
 		return nil
-	case err != nil:
-		return err
-	case earlier.Hash() != d.Hash():
-		return fmt.Errorf("%s declares something else: that %s failed in %s, because %q",
-			file, m.Offices[earlier.Office].ID, m.Referenda[earlier.Referendum].ID, earlier.Reason)
 	}
-	d.Signatures = earlier.Signatures
-	return nil
+	return err
 }
 
 // A Parent is the office above the one that failed. A remote.Client is one.

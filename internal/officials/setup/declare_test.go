@@ -19,7 +19,7 @@ func TestTwoOfficialsSignAtDifferentMachines(t *testing.T) {
 	m, officials, file := f.Manifest, f.Officials[2], filepath.Join(t.TempDir(), "declaration")
 	sign := func(reason string, key sig.PrivateKey) (complete bool, err error) {
 		d := must.Get(record.NewDeclaration(m, 0, 1, reason))
-		err = SignDeclaration(m, d, []sig.PrivateKey{key}, file)
+		err = SignDocument(m, &d.Document, []sig.PrivateKey{key}, file)
 		return d.Complete(), err
 	}
 	for times := 1; times <= 2; times++ {
@@ -30,7 +30,7 @@ func TestTwoOfficialsSignAtDifferentMachines(t *testing.T) {
 	_, err := sign("Flooded", f.Organiser)
 	wantError(t, err, "not that of an official")
 	_, err = sign("Burnt", officials[0])
-	wantError(t, err, `because "Flooded"`)
+	wantError(t, err, `reason Flooded`)
 	if !must.Get(sign("Flooded", officials[0])) {
 		t.Error("two officials were not enough")
 	}

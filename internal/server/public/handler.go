@@ -133,7 +133,7 @@ func (h *Handler) route() {
 	if !h.office.Municipal() {
 		get(referendum+api.SlotsName, resource{bulk: true, answer: h.slots})
 		get(referendum+api.ConflictsName, resource{bulk: true, answer: h.conflicts})
-		post(api.DeclareName, resource{maxRequest: record.MaxDeclarationSize, answer: h.declare})
+		post(api.DeclareName, resource{maxRequest: record.MaxDocumentSize, answer: h.declare})
 		return
 	}
 	h.mux.HandleFunc("GET "+api.Prefix+api.RollName, h.serveRoll)

@@ -1,0 +1,107 @@
+package audit
+
+import (
+	"bytes"
+	"errors"
+	"time"
+
+	"referendum/api"
+	"referendum/federation"
+	"referendum/record"
+	"referendum/sig"
+)
+
+// A tail is some of the entries that follow a log's last ballot: the officials'
+// orders, and then the requests of the voters who were not served.
+type tail struct {
+	entry   int // the index of the first
+	entries []record.Entry
+}
+
+// checkTail verifies the signatures of a tail, and returns its opened orders.
+func (o *municipal) checkTail(t *tail) (orders []*record.Order, _ error) {
+	var signatures sig.Batch
+	for i, entry := range t.entries {
+		if q := entry.Request; q != nil {
+			signatures.Add(q.Credential, q.Digest(o.manifest, o.office), q.Signature)
+			continue
+		}
+		order, err := record.OpenOrder(o.manifest, entry.Order)
+		if err != nil {
+			return nil, t.at(i, err)
+		}
+		orders = append(orders, order)
+	}
+	if bad := signatures.Verify(); bad != nil {
+		return nil, t.at(len(orders)+bad[0], errors.New("the request's signature is false"))
+	}
+	return orders, nil
+}
+
+func (t *tail) at(offset int, err error) error {
+	return api.EntryError{Index: t.entry + offset, Err: invalidError{err}}
+}
+
+// addTail counts a tail whose signatures are true. All batches have been counted.
+func (c *recount) addTail(t *tail, orders []*record.Order) error {
+	for i, entry := range t.entries {
+		var err error
+		if i < len(orders) {
+			err = c.addOrder(orders[i])
+		} else {
+			err = c.addRequest(entry.Request)
+		}
+		if err != nil {
+			return t.at(i, err)
+		}
+	}
+	return nil
+}
+
+func (c *recount) addOrder(order *record.Order) error {
+	if !order.Concerns(c.seal.Referendum) {
+		return errors.New("the order is of another referendum")
+	}
+	if err := c.amendments.Check(order); err != nil {
+		return err
+	}
+	c.amendments.Apply(order)
+	if order.Extend != nil {
+		c.changes.Extensions = append(c.changes.Extensions, Extension{order.Extend.Closes, order.Extend.Reason})
+	} else {
+		c.changes.Cancelled[order.Cancel.Cause]++
+	}
+	return nil
+}
+
+func (c *recount) addRequest(q *federation.Request) error {
+	office := &c.manifest.Offices[c.seal.Office]
+	switch place, found := c.roll.Index(q.Credential); {
+	case c.tally.NotServed > 0 && bytes.Compare(c.lastRequest[:], q.Credential[:]) >= 0:
+		return errors.New("the request is repeated or out of order")
+	case !found || !c.amendments.Entitled(place):
+		return errors.New("the request is not that of an eligible voter")
+	case q.Lanes&office.LanesOf(c.seal.Referendum) == 0:
+		return errors.New("the request is not for this referendum")
+	case c.served[place]:
+		return errors.New("the request is of a voter who has a token")
+	}
+	c.lastRequest = q.Credential
+	c.tally.NotServed++
+	return nil
+}
+
+// Changes are what officials' orders did to one referendum at one municipal office.
+type Changes struct {
+	Office     string `json:"office"`
+	Referendum string `json:"referendum"`
+	// Cancelled counts credentials by cause. Each lost one was replaced.
+	Cancelled  map[record.Cause]int `json:"cancelled,omitempty"`
+	Extensions []Extension          `json:"extensions,omitempty"`
+}
+
+// An Extension is one order that moved the closing time.
+type Extension struct {
+	Closes time.Time `json:"closes"`
+	Reason string    `json:"reason"`
+}

@@ -1,0 +1,128 @@
+package record
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"referendum/federation"
+	"referendum/sig"
+)
+
+// MaxExtensions is how often one referendum can be extended at one office.
+const MaxExtensions = 64
+
+// ErrCannotAmend means that a well-signed order does not fit the roll, or the
+// orders before it.
+var ErrCannotAmend = errors.New("the order cannot be carried out")
+
+// Amendments are what orders have changed at one municipal office: who on its
+// roll may vote, and until when. Offices and auditors both keep them, so both
+// follow the same rules.
+//
+// Each cancellation takes one entitled credential away and adds at most one, so
+// the number of entitled credentials never exceeds the manifest's electorate.
+type Amendments struct {
+	manifest *federation.Manifest
+	office   int
+	roll     *federation.Roll
+
+	entitled   map[int]bool         // by place, for those that an order has named
+	extensions map[int][]*Extension // by referendum, in the order of their times
+}
+
+// NewAmendments returns those of an office that has had no order.
+func NewAmendments(m *federation.Manifest, office int, roll *federation.Roll) *Amendments {
+	return &Amendments{m, office, roll, map[int]bool{}, map[int][]*Extension{}}
+}
+
+// Entitled reports whether the credential at a place on the roll may have a token:
+// it is of the electorate or replaces a lost one, and has not been cancelled.
+func (a *Amendments) Entitled(place int) bool {
+	if entitled, amended := a.entitled[place]; amended {
+		return entitled
+	}
+	return place < a.roll.Electorate()
+}
+
+// Cancelled reports whether an order has cancelled the credential at a place.
+func (a *Amendments) Cancelled(place int) bool {
+	entitled, amended := a.entitled[place]
+	return amended && !entitled
+}
+
+// Closes returns a referendum's closing time at this office.
+func (a *Amendments) Closes(referendum int) time.Time {
+	if made := a.extensions[referendum]; len(made) > 0 {
+		return made[len(made)-1].Closes
+	}
+	return a.manifest.Referenda[referendum].Closes
+}
+
+// Check says why an opened order cannot be the next, and changes nothing. It does
+// not know who has a token: the caller must make sure that a cancelled credential has none.
+func (a *Amendments) Check(o *Order) error {
+	if !a.manifest.Covers(o.Office, a.office) {
+		return cannotAmend("it is addressed to %s", a.manifest.Offices[o.Office].ID)
+	}
+	if o.Cancel != nil {
+		return a.checkCancellation(o.Cancel)
+	}
+	switch closes := a.Closes(o.Extend.Referendum); {
+	case !o.Extend.Closes.After(closes):
+		return cannotAmend("voting is extended until %s already", closes.Format(time.RFC3339))
+	case len(a.extensions[o.Extend.Referendum]) == MaxExtensions:
+		return cannotAmend("voting has been extended %d times, which is the limit", MaxExtensions)
+	}
+	return nil
+}
+
+func (a *Amendments) checkCancellation(c *Cancellation) error {
+	switch place, found := a.roll.Index(c.Credential); {
+	case !found:
+		return cannotAmend("the credential is not on the roll")
+	case a.Cancelled(place):
+		return cannotAmend("the credential is cancelled already")
+	case !a.Entitled(place):
+		return cannotAmend("the credential is of the reserve, and was never issued")
+	case c.Cause != Lost:
+		return nil
+	}
+	switch place, found := a.roll.Index(c.Replacement); {
+	case !found || place < a.roll.Electorate():
+		return cannotAmend("the replacement is not of the roll's reserve")
+	case a.Entitled(place) || a.Cancelled(place):
+		return cannotAmend("the replacement has been issued already")
+	}
+	return nil
+}
+
+// Apply carries out an order that has passed Check.
+func (a *Amendments) Apply(o *Order) {
+	if o.Extend != nil {
+		a.extensions[o.Extend.Referendum] = append(a.extensions[o.Extend.Referendum], o.Extend)
+		return
+	}
+	a.entitle(o.Cancel.Credential, false)
+	if o.Cancel.Cause == Lost {
+		a.entitle(o.Cancel.Replacement, true)
+	}
+}
+
+func (a *Amendments) entitle(credential sig.PublicKey, entitled bool) {
+	place, _ := a.roll.Index(credential)
+	a.entitled[place] = entitled
+}
+
+func cannotAmend(format string, args ...any) error {
+	return fmt.Errorf("%w: %s", ErrCannotAmend, fmt.Sprintf(format, args...))
+}
+
+// maxOrders bounds the orders in one sealed log. A roll's credentials are
+// cancelled once at most.
+func maxOrders(m *federation.Manifest) uint64 {
+	if !secondSeal(m) {
+		return 0
+	}
+	return federation.MaxRoll + MaxExtensions
+}

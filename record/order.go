@@ -1,0 +1,161 @@
+package record
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"referendum/federation"
+	"referendum/sig"
+)
+
+const (
+	cancellationLabel             = "referendum cancellation v1"
+	extensionLabel                = "referendum extension v1"
+	purposeOrder      sig.Purpose = "order"
+
+	// MaxExtension is how far past the manifest's closing time voting can be
+	// extended. No order can be taken back, so a slip of the pen must not keep
+	// an office open for a year.
+	MaxExtension = 7 * 24 * time.Hour
+)
+
+// An Order is what officials tell municipal offices during a vote. Exactly one
+// of its pointers is set. An office that carries it out puts it in its sealed logs.
+type Order struct {
+	Document
+	Office int // it binds this office, and all beneath it
+	Cancel *Cancellation
+	Extend *Extension
+}
+
+// A Cancellation ends the right to vote of a credential that has no token.
+type Cancellation struct {
+	Credential sig.PublicKey
+	Cause      Cause
+	// Replacement is the credential of the roll's reserve that takes over, if the
+	// cause is Lost. Otherwise it is zero.
+	Replacement sig.PublicKey
+}
+
+// A Cause says why a credential is cancelled. It is published, so it is one of a
+// few words and cannot name anyone.
+type Cause string
+
+// The causes.
+const (
+	Lost  Cause = "lost"  // the letter was lost, stolen or damaged, and is replaced
+	Paper Cause = "paper" // the resident votes on paper
+	Died  Cause = "died"
+	Other Cause = "other"
+)
+
+// Causes lists every cause.
+var Causes = []Cause{Lost, Paper, Died, Other}
+
+// An Extension moves a referendum's closing time later.
+type Extension struct {
+	Referendum int
+	Closes     time.Time // in whole seconds
+	Reason     string
+}
+
+// NewCancellation returns an order to a municipal office that nobody has signed yet.
+func NewCancellation(m *federation.Manifest, office int, c Cancellation) (*Order, error) {
+	switch {
+	case !m.HasOffice(office) || !m.Offices[office].Municipal():
+		return nil, malformed("only an office that takes votes has credentials to cancel")
+	case !slices.Contains(Causes, c.Cause):
+		return nil, malformed("the cause %q is not one of %v", c.Cause, Causes)
+	case (c.Cause == Lost) != (c.Replacement != sig.PublicKey{}):
+		return nil, malformed("a lost credential needs a replacement, and no other gets one")
+	}
+	body := fmt.Appendf(nil, "%s\nmanifest %x\noffice %s\ncredential %x\ncause %s\n",
+		cancellationLabel, m.Hash[:], m.Offices[office].ID, c.Credential[:], c.Cause)
+	if c.Cause == Lost {
+		body = fmt.Appendf(body, "replacement %x\n", c.Replacement[:])
+	}
+	return newOrder(m, &Order{Office: office, Cancel: &c}, body)
+}
+
+// NewExtension returns an order that nobody has signed yet, to an office of any
+// level within the referendum's district.
+func NewExtension(m *federation.Manifest, office int, e Extension) (*Order, error) {
+	if err := checkHolds(m, office, e.Referendum); err != nil {
+		return nil, err
+	}
+	referendum := &m.Referenda[e.Referendum]
+	e.Closes = e.Closes.UTC().Truncate(time.Second)
+	if by := e.Closes.Sub(referendum.Closes); by <= 0 || by > MaxExtension {
+		return nil, malformed("%s closes at %s by the manifest, and the new time must be later, by at most %d days",
+			referendum.ID, referendum.Closes.UTC().Format(time.RFC3339), MaxExtension/(24*time.Hour))
+	}
+	body := fmt.Appendf(heading(m, extensionLabel, e.Referendum, office), "closes %s\n", e.Closes.Format(time.RFC3339))
+	body, err := appendReason(body, e.Reason)
+	if err != nil {
+		return nil, err
+	}
+	return newOrder(m, &Order{Office: office, Extend: &e}, body)
+}
+
+// newOrder leaves the signing to the office's own officials. The manifest need
+// not name any for a municipal office, and then its parent's stand in.
+func newOrder(m *federation.Manifest, o *Order, body []byte) (*Order, error) {
+	if !secondSeal(m) {
+		return nil, malformed("a vote under a manifest of version %d takes no orders", m.Version)
+	}
+	o.Document = Document{Signers: o.Office, purpose: purposeOrder, body: body}
+	if office := &m.Offices[o.Office]; len(office.Officials) < federation.OfficialsQuorum {
+		o.Signers = office.Parent
+	}
+	return o, nil
+}
+
+// OpenOrder reads an order, and checks that enough officials have signed it.
+// Whether it can be carried out is for [Amendments.Check] to say.
+func OpenOrder(m *federation.Manifest, text []byte) (*Order, error) {
+	p, read := newDocumentParser(m, "order", text), readCancellation
+	if strings.HasPrefix(p.rest, extensionLabel) {
+		read = readExtension
+	}
+	o, err := read(p)
+	if err != nil {
+		return nil, err
+	}
+	if err := o.open(m, text); err != nil {
+		return nil, fmt.Errorf("order: %w", err)
+	}
+	return o, nil
+}
+
+func readCancellation(p *textParser) (*Order, error) {
+	p.opening(cancellationLabel)
+	office := p.key("office").office()
+	c := Cancellation{Credential: sig.PublicKey(p.key("credential").hash()), Cause: Cause(p.key("cause").word())}
+	if c.Cause == Lost {
+		c.Replacement = sig.PublicKey(p.key("replacement").hash())
+	}
+	if p.err != nil {
+		return nil, p.err
+	}
+	return NewCancellation(p.m, office, c)
+}
+
+func readExtension(p *textParser) (*Order, error) {
+	referendum, office := p.heading(extensionLabel)
+	closes, err := time.Parse(time.RFC3339, p.key("closes").word())
+	if err != nil {
+		p.fail("bad time")
+	}
+	reason := p.key("reason").until("\n")
+	if p.err != nil {
+		return nil, p.err
+	}
+	return NewExtension(p.m, office, Extension{referendum, closes, reason})
+}
+
+// Concerns reports whether the order belongs in a referendum's sealed log.
+func (o *Order) Concerns(referendum int) bool {
+	return o.Extend == nil || o.Extend.Referendum == referendum
+}

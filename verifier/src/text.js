@@ -1,0 +1,79 @@
+// The texts that replicas and officials sign: docs/formats.md.
+import { digest, signed } from "./crypto.js";
+import { must } from "./fault.js";
+import { ascending } from "./lists.js";
+import { fromBase64, hex, linesOf, plainText } from "./wire.js";
+
+/** @typedef {import("./manifest.js").Manifest} Manifest */
+/** @typedef {import("./manifest.js").Office} Office */
+
+// No rule lets a number reach 16 digits, so each is exact as a double.
+export const number = "(?:0|[1-9]\\d{0,14})";
+export const hash = "[0-9a-f]{64}";
+
+/** Reads a text line by line, each against a pattern. */
+export class Lines {
+  next = 0;
+
+  /** @param {Buffer} text */
+  constructor(text) {
+    this.lines = linesOf(text);
+  }
+
+  more() {
+    return this.next < this.lines.length;
+  }
+
+  /**
+   * @param {string} pattern
+   * @param {string} what the line should be
+   */
+  take(pattern, what) {
+    const match = new RegExp(`^${pattern}$`, "s").exec(this.lines[this.next++] ?? "");
+    must(match, `line ${this.next} is not ${what}`);
+    return match;
+  }
+
+  /**
+   * The lines that a text starts with. No id holds a character that is special in a pattern.
+   * @param {string} kind with its version
+   * @param {Manifest} m
+   * @param {string[]} more
+   */
+  takeHead(kind, m, ...more) {
+    for (const line of [`referendum ${kind}`, `manifest ${hex(m.hash)}`, ...more]) this.take(line, `"${line}"`);
+  }
+}
+
+/** A declaration or an order: a body, and then the signatures of two or more officials. */
+export class Document extends Lines {
+  /** @param {Buffer} text */
+  constructor(text) {
+    must(text.length <= 4096, "the text is too large");
+    super(text);
+  }
+
+  takeReason() {
+    return plainText(Buffer.from(this.take("reason (.+)", "a reason")[1], "latin1"), 1000);
+  }
+
+  /**
+   * Checks the remaining lines, and gives the body.
+   * @param {Manifest} m
+   * @param {string} purpose
+   * @param {Office} signers
+   */
+  takeSignatures(m, purpose, signers) {
+    const body = Buffer.from(`${this.lines.slice(0, this.next).join("\n")}\n`, "latin1");
+    const message = digest(m.hash, purpose, body);
+    const officials = [];
+    while (this.more()) {
+      const [, official, signature] = this.take(`signature (${number}) (.+)`, "a signature");
+      const key = signers.officials[Number(official)];
+      must(key && signed(key, message, fromBase64(signature, 64)), `the signature of official ${official} is false`);
+      officials.push(Number(official));
+    }
+    must(officials.length >= 2 && ascending(officials), "it lacks two officials' signatures in ascending order");
+    return body;
+  }
+}
