@@ -57,7 +57,7 @@ func read[T any](r Reader, name string, limit int, open func([]byte) (T, error))
 
 // Roll returns the roll of a municipal office.
 func (r Reader) Roll() (*federation.Roll, error) {
-	limit := 64 + int(r.Manifest.Offices[r.Office].Electorate)*len(sig.PublicKey{})
+	limit := 64 + int(r.Manifest.Offices[r.Office].RollSize())*len(sig.PublicKey{})
 	return read(r, RollName, limit, func(body []byte) (*federation.Roll, error) {
 		roll, err := federation.ParseRoll(body)
 		if err != nil {

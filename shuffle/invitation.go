@@ -89,7 +89,7 @@ func checkInvitation(c *MemberConfig, own *Join, body []byte) (*invitation, erro
 	}
 	office := &c.Manifest.Offices[c.Office]
 	rosterRoot := merkle.ReadMultiproof(r, v.Size, seated)
-	rollRoot := merkle.ReadMultiproof(r, int(office.Electorate), enrolled)
+	rollRoot := merkle.ReadMultiproof(r, int(office.RollSize()), enrolled)
 	switch err := r.Done(); {
 	case err != nil:
 		return nil, fmt.Errorf("reading an invitation: %w", err)

@@ -1,4 +1,4 @@
-// The signatures of ballots: menus under a manifest of version 2 with at most eight options, and Ed25519 otherwise.
+// The signatures of ballots: menus under a manifest of version 2 or later with at most eight choices, and Ed25519 otherwise.
 import assert from "node:assert/strict";
 import { createHash } from "node:crypto";
 import { test } from "node:test";
@@ -9,7 +9,7 @@ import { digest, sha256, signed } from "../src/crypto.js";
 import { elementBytes, polynomialOf, tagOf } from "../src/field.js";
 import { times } from "../src/lists.js";
 import { decode, hex, u32, u8 } from "../src/wire.js";
-import { cat, keyOf, m, optionCount, takesMenus } from "./federation.js";
+import { cat, choiceCount, keyOf, m, takesMenus } from "./federation.js";
 import { bothSay, flipped, written } from "./programs.js";
 import { honestRuns, publish } from "./publish.js";
 import { Shuffle } from "./shuffle.js";
@@ -118,8 +118,8 @@ test("both programs refuse tokens of the wrong kind, though their batch issued t
 
 test("both programs take each option, and refuse its signature for another", (t) => {
   const [shuffle] = honestRuns;
-  for (const from of times(optionCount, (i) => i)) {
-    for (const to of times(3, (i) => (from + i) % optionCount)) {
+  for (const from of times(choiceCount, (i) => i)) {
+    for (const to of times(3, (i) => (from + i) % choiceCount)) {
       const files = publish({ entries: (e) => (e[1] = moved(shuffle.ballot(shuffle.tokens[0], from), to)) });
       const text = bothSay(written(t, files), from === to ? 0 : 2);
       if (from !== to) assert.match(text, falseSignature);
@@ -129,7 +129,7 @@ test("both programs take each option, and refuse its signature for another", (t)
 
 test("both programs refuse a choice beyond the last, though its token signed it", (t) => {
   const [shuffle] = honestRuns;
-  const files = publish({ entries: (e) => (e[1] = shuffle.ballot(shuffle.tokens[0], optionCount)) });
+  const files = publish({ entries: (e) => (e[1] = shuffle.ballot(shuffle.tokens[0], choiceCount)) });
   assert.match(bothSay(written(t, files), 2), /wrong: office TOWN, referendum rail, entry 1: /);
 });
 

@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { times } from "../src/lists.js";
-import { cat, statement } from "./federation.js";
+import { cat, choiceCount, statement } from "./federation.js";
 import { bothSay, flipped, written } from "./programs.js";
 import { honestRuns, publish, sealText } from "./publish.js";
 import { Shuffle } from "./shuffle.js";
@@ -50,7 +50,7 @@ lie("two choices of one token", at(2, "counted twice"), { entries: (e) => (e[2] 
 lie("ballots out of order", at(5, "out of order"), { entries: (e) => ([e[4], e[5]] = [e[5], e[4]]) });
 lie("a stuffed ballot", at(7, "did not issue"), { entries: (e) => (e[7] = first.ballot(first.token("stuffed"), 0)) });
 lie("a changed choice", at(1, "signature is false"), { entries: (e) => (e[1] = flipped(e[1], 70)) });
-lie("a choice that is no option", at(1, "no option"), { entries: (e) => (e[1] = first.ballot(first.tokens[0], 3)) });
+lie("a choice that is no option", at(1, "no option"), { entries: (e) => (e[1] = first.ballot(first.tokens[0], choiceCount)) });
 lie("another referendum's ballot", at(1, "another referendum"), { entries: (e) => (e[1] = first.ballot(first.tokens[0], 0, 1)) });
 lie("a ballot under another batch", at(22, "follow its batch"), { entries: (e) => (e[22] = e[24]) });
 lie("a ballot before any batch", at(0, "follow its batch"), { entries: (e) => ([e[0], e[1]] = [e[1], e[0]]) });

@@ -50,7 +50,7 @@ func (h *Handler) serveRoll(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	defer h.bulk.leave()
-	allowTransfer(w, int(h.office.Electorate)*len(sig.PublicKey{}))
+	allowTransfer(w, int(h.office.RollSize())*len(sig.PublicKey{}))
 	w.Header()["Content-Type"], w.Header()["Cache-Control"] = binary, changing
 	http.ServeFile(w, r, h.config.RollFile)
 }
