@@ -30,6 +30,9 @@ var (
 // ErrInvalid means that an office did sign a seal, and that it breaks a rule.
 var ErrInvalid = errors.New("the office signed what cannot be")
 
+// MaxErrorText is the most bytes of a replica's words that a client keeps.
+const MaxErrorText = 400
+
 const statusInternalError = 500
 
 // statuses gives each reason its HTTP status.

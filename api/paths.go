@@ -45,7 +45,8 @@ const (
 	CheckpointName = "checkpoint"
 	SlotsName      = "slots"
 	ConflictsName  = "conflicts"
-	ProofsName     = "proofs"
+	ChainName      = "chain"
+	BatchDir       = "batches/"
 )
 
 // Grows reports whether a name is that of a list which can get longer even after

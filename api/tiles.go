@@ -18,12 +18,12 @@ const maxBundleSize = record.TileWidth * (2 + math.MaxUint16)
 // An Outline is the top of a sealed log's tree: the root of each entry bundle,
 // checked against the seal. With it, bundles can be checked in any order.
 type Outline struct {
-	seal  *record.Seal
-	roots []merkle.Hash
+	seal *record.Seal
+	tree *merkle.Tree // its leaves are the bundles' roots
 }
 
 // Bundles returns the number of entry bundles in the log.
-func (o *Outline) Bundles() int { return len(o.roots) }
+func (o *Outline) Bundles() int { return o.tree.Len() }
 
 // An EntryError is a fault in one entry of a sealed log.
 type EntryError struct {
@@ -62,7 +62,7 @@ func (r Reader) Outline(seal *record.Seal) (*Outline, error) {
 			return nil, fmt.Errorf("the hash tiles of level %d do not match those below", level)
 		}
 	}
-	return &Outline{seal, roots}, nil
+	return &Outline{seal, tree}, nil
 }
 
 // Bundle returns the entries of a log from number n*256 on, up to the
@@ -72,7 +72,7 @@ func (r Reader) Bundle(o *Outline, n int) ([][]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if merkle.New(leaves).Root() != o.roots[n] {
+	if merkle.New(leaves).Root() != o.tree.Level(0)[n] {
 		return nil, fmt.Errorf("%s does not lead to the seal's root", tileName(tileAt(o.seal, 0, n)))
 	}
 	name := ReferendumName(r.Manifest, o.seal.Referendum, tileName(tileAt(o.seal, record.EntryLevel, n)))

@@ -26,12 +26,7 @@ import (
 
 // A Source holds what the offices published. It is a *remote.Client or an
 // *Archive.
-type Source interface {
-	Manifest() *federation.Manifest
-	// Read calls read with one copy of an office's data after another, until
-	// it succeeds.
-	Read(ctx context.Context, office int, read func(api.Reader) error) error
-}
+type Source = api.Source
 
 // Options narrow an audit, and watch it. The zero value audits everything.
 type Options struct {

@@ -47,12 +47,52 @@ func (t *Tree) AppendMultiproof(b []byte, indexes []int) []byte {
 	return b
 }
 
+// AppendRangeProof appends the multiproof of the leaves from first up to end.
+// It appends nothing if there are none.
+func (t *Tree) AppendRangeProof(b []byte, first, end int) []byte {
+	indexes := make([]int, end-first)
+	for i := range indexes {
+		indexes[i] = first + i
+	}
+	return t.AppendMultiproof(b, indexes)
+}
+
 // ReadMultiproof returns the root that a proof gives to a tree of the given
 // size with these leaves, which it sorts. Every leaf counts: one that is
 // repeated or outside the tree fails r.
 func ReadMultiproof(r *wire.Reader, size int, leaves []Leaf) Hash {
 	slices.SortFunc(leaves, func(a, b Leaf) int { return a.Index - b.Index })
 	return readMultiproof(r, 0, size, leaves)
+}
+
+// PathIn returns the proof of one of the sorted leaves of a multiproof that
+// ReadMultiproof has accepted.
+func PathIn(multiproof []byte, size int, leaves []Leaf, index int) Proof {
+	r := wire.NewReader(multiproof)
+	var walk func(lo, hi int, leaves []Leaf) Proof
+	walk = func(lo, hi int, leaves []Leaf) Proof {
+		if hi-lo == 1 {
+			return nil
+		}
+		mid := split(lo, hi)
+		left, right := divide(leaves, mid)
+		if index < mid {
+			path := walk(lo, mid, left)
+			return append(path, readMultiproof(r, mid, hi, right))
+		}
+		beside := readMultiproof(r, lo, mid, left)
+		return append(walk(mid, hi, right), beside)
+	}
+	return walk(0, size, leaves)
+}
+
+// divide parts sorted leaves into those before mid and the rest.
+func divide(leaves []Leaf, mid int) (left, right []Leaf) {
+	n := 0
+	for n < len(leaves) && leaves[n].Index < mid {
+		n++
+	}
+	return leaves[:n], leaves[n:]
 }
 
 // split returns where RFC 6962 divides the leaves from lo up to hi.
@@ -70,9 +110,6 @@ func readMultiproof(r *wire.Reader, lo, hi int, leaves []Leaf) (root Hash) {
 		return leaves[0].Hash
 	}
 	mid := split(lo, hi)
-	left := 0
-	for left < len(leaves) && leaves[left].Index < mid {
-		left++
-	}
-	return tlog.NodeHash(readMultiproof(r, lo, mid, leaves[:left]), readMultiproof(r, mid, hi, leaves[left:]))
+	left, right := divide(leaves, mid)
+	return tlog.NodeHash(readMultiproof(r, lo, mid, left), readMultiproof(r, mid, hi, right))
 }

@@ -1,6 +1,7 @@
 package record
 
 import (
+	"bytes"
 	"fmt"
 
 	"referendum/federation"
@@ -72,6 +73,10 @@ type Chain struct {
 func (p *Proof) Check(m *federation.Manifest, memo *sig.Memo) (Chain, error) {
 	seals := make([]*SignedSeal, len(p.Seals))
 	for i, statement := range p.Seals {
+		// The signatures cover the manifest's hash, so they would only seem false.
+		if !bytes.Contains(statement.Body, fmt.Appendf(nil, "\nmanifest %x\n", m.Hash[:])) {
+			return Chain{}, malformed("the proof is from another vote than that of the manifest %s", m.Fingerprint())
+		}
 		var err error
 		if seals[i], err = OpenSeal(m, statement, memo); err != nil {
 			return Chain{}, err

@@ -5,34 +5,17 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
+	"referendum/api"
 	"referendum/federation"
-	"referendum/internal/server/ohttp"
-	"referendum/protocol"
+	"referendum/internal/base/pause"
 	"referendum/record"
 	"referendum/sig"
-	"referendum/wire"
 )
 
-// A Web makes HTTPS requests to replicas, with no cookie or referrer, and never
-// on a connection that has shown a credential.
-type Web interface {
-	// Fetch gets path, or posts to it an Oblivious HTTP envelope that is not
-	// nil. It reads at most MaxAnswer bytes.
-	Fetch(ctx context.Context, from federation.ReplicaID, path string, envelope []byte) (status int, body []byte, err error)
-}
-
-// MaxAnswer fits the largest seal with its signatures.
-const MaxAnswer = record.MaxSealSize + 4096
-
-const (
-	fetchLimit = 10 * time.Second
-
-	statusOK        = 200
-	statusNotSealed = 409
-)
+// askAgainAfter is the pause between two looks for a total.
+const askAgainAfter = time.Second
 
 var (
 	// ErrUnreachable means that no server gave an answer that could be checked.
@@ -40,8 +23,6 @@ var (
 	// ErrBroken means that an office has signed something that contradicts a
 	// receipt or a seal. The receipt is the evidence.
 	ErrBroken = errors.New("an office has broken its promise")
-
-	errNotSealed = errors.New("not sealed yet")
 )
 
 // A Standing says how far a saved ballot has come.
@@ -69,80 +50,107 @@ type Verification struct {
 	Proof *record.Proof
 }
 
+// A Finding is what [Verify] returns for one receipt.
+type Finding struct {
+	Verification
+	Err error
+}
+
 // Verify follows a receipt's ballot up to the total of its referendum. It asks
-// the voter's own office only through a relay, and the offices above only for
-// their seals, which say nothing about the ballot. The memo may be nil.
+// the voter's own office for the whole batch, and never names the token. The
+// memo may be nil.
 //
 // With [ErrUnreachable] the Verification still holds what was proven.
+// [api.ErrOtherVote] means that the servers have gone on to another vote, so
+// that it takes [VerifyArchived].
+//
+// To check several receipts or to wait for the total, use [VerifyAll]. A program
+// that asks again, or stops, because of what Verify found tells the office so.
 func Verify(ctx context.Context, m *federation.Manifest, receipt *record.Receipt, web Web, memo *sig.Memo) (Verification, error) {
-	if err := receipt.Check(m, memo); err != nil {
-		return Verification{}, fmt.Errorf("%w: %w", ErrReceipt, err)
+	found := VerifyAll(ctx, m, []*record.Receipt{receipt}, web, memo, 0)[0]
+	return found.Verification, found.Err
+}
+
+// VerifyAll is [Verify] for all of a voter's receipts. It keeps asking for up to
+// wait while a total is missing. It looks for the voter's ballots only after its
+// last request, so no request, and no pause between two, depends on them.
+func VerifyAll(ctx context.Context, m *federation.Manifest, receipts []*record.Receipt, web Web, memo *sig.Memo, wait time.Duration) []Finding {
+	until := time.Now().Add(wait)
+	return follow(m, receipts, memo, func(id batchID) count {
+		for {
+			c := fetchCount(ctx, onWeb{m, web, memo}, id)
+			over := c.Chain.Settled(m) || errors.Is(c.missing, api.ErrOtherVote) || !time.Now().Before(until)
+			if over || pause.For(ctx, askAgainAfter) != nil {
+				return c
+			}
+		}
+	})
+}
+
+// VerifyArchived is [VerifyAll] from an audit.Archive, with no network.
+func VerifyArchived(ctx context.Context, archive api.Source, receipts []*record.Receipt) []Finding {
+	return follow(archive.Manifest(), receipts, nil, func(id batchID) count { return readCount(ctx, archive, id) })
+}
+
+func follow(m *federation.Manifest, receipts []*record.Receipt, memo *sig.Memo, get func(batchID) count) []Finding {
+	found, counts := make([]Finding, len(receipts)), make([]count, len(receipts))
+	for i, receipt := range receipts {
+		if err := receipt.Check(m, memo); err != nil {
+			found[i].Err = fmt.Errorf("%w: %w", ErrReceipt, err)
+			continue
+		}
+		counts[i] = get(batchID{receipt.Statement.Office, receipt.Cast.Referendum, receipt.Cast.Run})
 	}
-	v := verifier{m, web, memo, receipt.Statement.Office, receipt.Cast.Ballot}
-	var proof *record.Proof
-	var proofErr error
-	var fetches sync.WaitGroup
-	fetches.Go(func() { proof, proofErr = v.fetchProof(ctx) })
-	above := v.ancestors()
-	for i := range above {
-		fetches.Go(func() { above[i].seal, above[i].err = v.fetchSeal(ctx, above[i].office) })
+	for i, receipt := range receipts {
+		if found[i].Err == nil {
+			found[i].Verification, found[i].Err = counts[i].judge(m, receipt.Cast.Ballot, memo)
+		}
 	}
-	fetches.Wait()
+	return found
+}
+
+func (c count) judge(m *federation.Manifest, ballot record.Ballot, memo *sig.Memo) (Verification, error) {
+	failed, gap := c.Chain.Gap(m)
 	switch {
-	case proofErr == nil:
-		return v.climb(proof, above)
-	case !errors.Is(proofErr, ErrBroken):
-		// An office that is gone for good has no log to prove anything in.
-		if _, gap := firstGap(m, above, v.office); gap != nil {
-			return Verification{Standing: Uncounted, Office: gap.Office}, nil
-		}
+	case c.Range == nil && failed != nil:
+		return Verification{Standing: Uncounted, Office: gap.Office}, nil
+	case c.Range == nil:
+		return Verification{Office: c.Chain.Offices[0]}, c.trouble()
 	}
-	return pendingAt(Verification{}, v.office, proofErr)
-}
-
-type verifier struct {
-	manifest *federation.Manifest
-	web      Web
-	memo     *sig.Memo
-	office   int
-	ballot   record.Ballot
-}
-
-// An ancestor is an office above the voter's, with its seal or the reason why
-// there is none.
-type ancestor struct {
-	office int
-	seal   *record.SignedSeal
-	err    error
-}
-
-func (v *verifier) ancestors() []ancestor {
-	var above []ancestor
-	for _, office := range v.manifest.Ancestors(v.office) {
-		if v.manifest.Offices[office].Holds(v.ballot.Referendum) {
-			above = append(above, ancestor{office: office})
-		}
+	inclusion, included := c.Range.Prove(ballot.Token)
+	if !included || inclusion.Ballot != ballot {
+		return Verification{Office: c.Chain.Offices[0]}, fmt.Errorf("%w: its sealed log does not have the receipt's ballot", ErrBroken)
 	}
-	return above
-}
 
-// climb adds the ancestors' seals to the proof for as long as they follow each
-// other, or else the one that says why they do not.
-func (v *verifier) climb(proof *record.Proof, above []ancestor) (Verification, error) {
-	for ; len(above) > 0 && above[0].seal != nil; above = above[1:] {
-		proof.Seals = append(proof.Seals, above[0].seal.Statement)
+	// The proof has the seals for as long as they follow each other, and then
+	// the one that says why they do not.
+	seals := c.Chain.Seals
+	if missing := slices.Index(seals, nil); missing >= 0 {
+		seals = seals[:missing:missing]
 	}
-	if seal, _ := firstGap(v.manifest, above, proof.Seals[len(proof.Seals)-1].Office); seal != nil {
+	if failed != nil && !slices.Contains(seals, failed) {
+		seals = append(seals, failed)
+	}
+	proof := &record.Proof{Inclusion: inclusion}
+	for _, seal := range seals {
 		proof.Seals = append(proof.Seals, seal.Statement)
 	}
-	found, err := CheckProof(v.manifest, proof, v.memo)
-	if err != nil {
+	found, err := CheckProof(m, proof, memo)
+	switch {
+	case err != nil:
 		return found, fmt.Errorf("%w: %w", ErrBroken, err)
-	}
-	if found.Standing == Pending {
-		return pendingAt(found, found.Office, above[0].err)
+	case found.Standing == Pending:
+		return found, c.trouble()
 	}
 	return found, nil
+}
+
+// trouble is nil if seals are missing only because it is too early for them.
+func (c count) trouble() error {
+	if errors.Is(c.missing, api.ErrNotSealed) {
+		return nil
+	}
+	return c.missing
 }
 
 // CheckProof says what a proof shows, with no network. The memo may be nil.
@@ -160,126 +168,4 @@ func CheckProof(m *federation.Manifest, proof *record.Proof, memo *sig.Memo) (Ve
 		found.Standing, found.Office = Uncounted, chain.Gap.Office
 	}
 	return found, nil
-}
-
-func pendingAt(found Verification, office int, cause error) (Verification, error) {
-	found.Office = office
-	if errors.Is(cause, errNotSealed) {
-		return found, nil
-	}
-	return found, cause
-}
-
-// firstGap finds the lowest seal that leaves an office out.
-func firstGap(m *federation.Manifest, above []ancestor, office int) (*record.SignedSeal, *record.Gap) {
-	for _, a := range above {
-		if a.seal == nil {
-			continue
-		}
-		if gap, found := a.seal.GapOver(m, office); found {
-			return a.seal, &gap
-		}
-	}
-	return nil, nil
-}
-
-func (v *verifier) fetchProof(ctx context.Context) (*record.Proof, error) {
-	query := protocol.ProofQuery{Referendum: v.ballot.Referendum, Run: v.ballot.Run, Token: v.ballot.Token}
-	path := ohttp.RelayPath + v.manifest.Offices[v.office].ID
-	relays := v.manifest.RelayOrder(v.office, v.ballot.Run)
-	relays = relays[:min(len(relays), federation.MinRelays)] // if so many fail, it is the office
-	return askAny(ctx, v.manifest, relays, func(ctx context.Context, relay federation.ReplicaID) (*record.Proof, error) {
-		e, err := new(stock).envelope(v.manifest, v.office, v.ballot.Token, protocol.PathProof, query.Encode())
-		if err != nil {
-			return nil, err
-		}
-		status, reply, err := v.web.Fetch(ctx, relay, path, e.sealed)
-		if err := fetchError(status, err); err != nil {
-			return nil, err
-		}
-		return v.openProof(e, reply)
-	})
-}
-
-func (v *verifier) openProof(e *envelope, reply []byte) (*record.Proof, error) {
-	body, err := e.open(reply, v.memo)
-	if refusal, ok := errors.AsType[protocol.Refusal](err); ok {
-		switch refusal.Code {
-		case protocol.NotSealed:
-			return nil, errNotSealed
-		case protocol.NotInLog:
-			return nil, fmt.Errorf("%w: %w", ErrBroken, err)
-		}
-	}
-	if err != nil {
-		return nil, err
-	}
-	proof, err := record.ParseProof(body)
-	if err != nil {
-		return nil, err
-	}
-	if _, err := proof.Check(v.manifest, v.memo); err != nil {
-		return nil, err
-	}
-	if len(proof.Seals) != 1 || proof.Seals[0].Office != v.office || proof.Ballot != v.ballot {
-		return nil, fmt.Errorf("%w: it proves another ballot than the receipt's", ErrBroken)
-	}
-	return proof, nil
-}
-
-func (v *verifier) fetchSeal(ctx context.Context, office int) (*record.SignedSeal, error) {
-	path := "/v1/referenda/" + v.manifest.Referenda[v.ballot.Referendum].ID + "/seal"
-	return askAny(ctx, v.manifest, replicasOf(v.manifest, office), func(ctx context.Context, replica federation.ReplicaID) (*record.SignedSeal, error) {
-		status, body, err := v.web.Fetch(ctx, replica, path, nil)
-		if status == statusNotSealed {
-			return nil, errNotSealed
-		}
-		if err := fetchError(status, err); err != nil {
-			return nil, err
-		}
-		r := wire.NewReader(body)
-		statement := federation.ReadStatement(r)
-		if err := r.Done(); err != nil {
-			return nil, err
-		}
-		seal, err := record.OpenSeal(v.manifest, statement, v.memo)
-		if err == nil && (seal.Office != office || seal.Referendum != v.ballot.Referendum) {
-			return nil, errors.New("another seal than the one asked for")
-		}
-		return seal, err
-	})
-}
-
-func fetchError(status int, err error) error {
-	if err == nil && status != statusOK {
-		return fmt.Errorf("HTTP status %d", status)
-	}
-	return err
-}
-
-// askAny returns the first good answer of the servers. One that has no seal may
-// only be behind the others, so it does not end the search.
-func askAny[T any](ctx context.Context, m *federation.Manifest, servers []federation.ReplicaID, ask func(context.Context, federation.ReplicaID) (T, error)) (answer T, err error) {
-	var failures []error
-	for _, server := range servers {
-		limited, cancel := context.WithTimeout(ctx, fetchLimit)
-		got, err := ask(limited, server)
-		cancel()
-		if err == nil || errors.Is(err, ErrBroken) {
-			return got, err
-		}
-		failures = append(failures, fmt.Errorf("%s: %w", m.ReplicaName(server), err))
-	}
-	if slices.ContainsFunc(failures, func(err error) bool { return errors.Is(err, errNotSealed) }) {
-		return answer, errNotSealed
-	}
-	return answer, fmt.Errorf("%w from %d servers; the first was %w", ErrUnreachable, len(servers), failures[0])
-}
-
-func replicasOf(m *federation.Manifest, office int) []federation.ReplicaID {
-	replicas := make([]federation.ReplicaID, len(m.Offices[office].Replicas))
-	for i := range replicas {
-		replicas[i] = federation.ReplicaID{Office: office, Replica: i}
-	}
-	return replicas
 }

@@ -1,146 +1,164 @@
 package voter_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
+	"referendum/api"
+	"referendum/audit"
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
-	"referendum/internal/server/ohttp"
-	"referendum/protocol"
+	"referendum/internal/server/public/publictest"
 	"referendum/record"
 	"referendum/record/recordtest"
 	"referendum/shuffle"
 	"referendum/voter"
+	"referendum/voter/native"
 )
 
-// A count is a closed vote with one ballot, as a voter.Web.
+const checkers = 4
+
+// A count is a vote whose town has two batches of a few voters.
 type count struct {
 	*federationtest.Federation
-	t                   *testing.T
 	town, province, top int
-	receipt             *record.Receipt
-	log                 *record.SealedLog
-	seals               []record.Filling // by office
-	down                map[int]bool
+	receipts            [2][checkers]*record.Receipt // by batch and member
+}
+
+func newCount() *count {
+	f := federationtest.New(federationtest.Tree(2*checkers, 1, 1))
+	c := &count{Federation: f, town: f.Office("O-0-0"), province: f.Office("O-0"), top: f.Manifest.Top}
+	for batch := range c.receipts {
+		for member := range checkers {
+			c.receipts[batch][member] = c.receipt(batch, member, 0)
+		}
+	}
+	return c
+}
+
+func (c *count) receipt(batch, member, choice int) *record.Receipt {
+	return memberReceipt(c.Federation, c.town, batch, member, choice)
 }
 
 func receiptOf(f *federationtest.Federation, office, choice int) *record.Receipt {
-	token := record.NewTokenKey(f.Manifest, shuffle.RunID{1}, 0, [32]byte{7})
-	cast := record.Cast{Ballot: record.NewBallot(f.Manifest, shuffle.RunID{1}, 0, &token, choice)}
+	return memberReceipt(f, office, 1, 7, choice)
+}
+
+func memberReceipt(f *federationtest.Federation, office, batch, member, choice int) *record.Receipt {
+	run := shuffle.RunID{byte(batch)}
+	token := record.NewTokenKey(f.Manifest, run, 0, [32]byte{byte(batch), byte(member)})
+	cast := record.Cast{Ballot: record.NewBallot(f.Manifest, run, 0, &token, choice)}
 	bundle := record.NewBundle([]record.Cast{cast})
 	receipt, _ := bundle.Receipt(cast, f.Majority(office, record.PurposeReceipt, bundle.Body()))
 	return receipt
 }
 
-func newCount(t *testing.T) *count {
-	f := federationtest.New(federationtest.Tree(5, 2, 2))
-	c := &count{Federation: f, t: t, town: f.Office("O-0-0"), province: f.Office("O-0"), top: f.Manifest.Top, down: map[int]bool{}}
-	c.receipt = receiptOf(f, c.town, yes)
-	c.seal(&c.receipt.Cast.Ballot)
-	return c
-}
-
-// seal seals the town's log with a ballot or without, and every office above.
-func (c *count) seal(ballot *record.Ballot) {
-	box, own := record.NewBox(c.Manifest, c.town, 0), &c.receipt.Cast.Ballot
-	box.Issue(record.Batch{Run: own.Run, Polynomial: shuffle.NewPolynomial([]shuffle.Tag{own.Tag()})})
-	if ballot != nil {
-		box.Add(ballot)
-	}
-	c.log = box.Seal()
-	c.rollUp(-1, record.Filling{})
-}
-
-// rollUp seals every parent, with the given filling in place of one office's.
-func (c *count) rollUp(odd int, filling record.Filling) {
-	c.seals = recordtest.RollUp(c.Federation, 0, func(office int) record.Filling {
-		switch {
-		case office == odd:
-			return filling
-		case office == c.town:
-			return record.Filling{Seal: recordtest.Sign(c.Federation, c.log.Seal())}
-		case c.Manifest.Offices[office].Municipal():
-			return recordtest.Sealed(c.Federation, 0, office, 1, 1, 1)
+// log seals the town's log with the given ballots in place of the first voter's.
+func (c *count) log(first ...*record.Receipt) *record.SealedLog {
+	box := record.NewBox(c.Manifest, c.town, 0)
+	for _, batch := range c.receipts {
+		var tags []shuffle.Tag
+		for _, receipt := range batch {
+			tags = append(tags, receipt.Cast.Tag())
 		}
-		return record.Filling{}
-	})
+		box.Issue(record.Batch{Run: batch[0].Cast.Run, Polynomial: shuffle.NewPolynomial(tags)})
+	}
+	for _, receipt := range slices.Concat(first, c.receipts[0][1:], c.receipts[1][:]) {
+		box.Add(&receipt.Cast.Ballot)
+	}
+	return box.Seal()
 }
 
-func (c *count) fail(office int) {
-	c.rollUp(office, recordtest.Failed(c.Federation, 0, office, "flood"))
+// A liveCount is a count on real handlers.
+type liveCount struct {
+	*count
+	*publictest.Network
 }
 
-func (c *count) Fetch(_ context.Context, from federation.ReplicaID, path string, envelope []byte) (int, []byte, error) {
-	if from.Office == c.town {
-		c.t.Errorf("the voter asked their own office for %s (leak 8)", path)
-	}
-	switch seal := c.seals[from.Office].Seal; {
-	case c.down[from.Office], envelope != nil && c.down[c.town]:
-		return 0, nil, errors.New("down")
-	case envelope != nil:
-		return http.StatusOK, c.answer(envelope), nil
-	case !strings.HasSuffix(path, "/federal/seal"):
-		return http.StatusNotFound, nil, nil
-	case seal == nil || from.Replica == 0: // which lags behind the others
-		return http.StatusConflict, nil, nil
-	default:
-		return http.StatusOK, seal.Statement.Append(nil), nil
-	}
+func (c liveCount) sealTown() { c.SealLog(c.log(c.receipts[0][0])) }
+
+// sealAbove records as failed whatever has not sealed.
+func (c liveCount) sealAbove() {
+	c.SealParent(c.province, 0)
+	c.SealParent(c.top, 0)
 }
 
-func (c *count) answer(envelope []byte) []byte {
-	request, responder, err := must.Get(ohttp.NewGateway(c.Secrets[c.town][0].Gateway)).Open(envelope)
-	query := must.Get(protocol.ParseProofQuery(must.Get(request, err).Body))
-	refusal := protocol.Refusal{Code: protocol.NotSealed, Subject: query.Token}
-	if c.log != nil {
-		if inclusion, found := c.log.Prove(query.Run, query.Token); found {
-			proof := record.Proof{Inclusion: inclusion, Seals: []federation.Statement{recordtest.Sign(c.Federation, c.log.Seal()).Statement}}
-			return must.Get(responder.Seal(ohttp.Response{Status: protocol.StatusDone, Body: proof.Encode()}, protocol.ProofPadding))
-		}
-		refusal.Code = protocol.NotInLog
-	}
-	return must.Get(responder.Seal(ohttp.Response{Status: protocol.StatusRefused, Body: refusal.Sign(c.Signer(c.town, 0))}, protocol.ProofPadding))
+func (c liveCount) sealAll() {
+	c.sealTown()
+	c.sealAbove()
+}
+
+// A tap notes each request of one voter, and when it came.
+type tap struct {
+	voter.Web
+	began    time.Time
+	requests []string
+	offices  map[int]bool
+}
+
+func newTap(web voter.Web) *tap { return &tap{Web: web, began: time.Now(), offices: map[int]bool{}} }
+
+func (w *tap) Fetch(ctx context.Context, from federation.ReplicaID, path string) (int, []byte, error) {
+	w.requests = append(w.requests, fmt.Sprint(time.Since(w.began), " ", from.Office, " ", path))
+	w.offices[from.Office] = true
+	return w.Web.Fetch(ctx, from, path)
 }
 
 func TestVerify(t *testing.T) {
 	for _, test := range []struct {
 		name     string
-		change   func(*count)
+		change   func(liveCount)
 		standing voter.Standing
 		office   string
 		seals    int
+		asked    int // offices
 		err      error
 	}{
-		{"counted", func(*count) {}, voter.Counted, "TOP", 3, nil},
-		{"first relay down", func(c *count) {
-			c.down[c.Manifest.RelayOrder(c.town, c.receipt.Cast.Run)[0].Office] = true
-		}, voter.Counted, "TOP", 3, nil},
-		{"still open", func(c *count) { c.log = nil; clear(c.seals) }, voter.Pending, "O-0-0", 0, nil},
-		{"top not sealed", func(c *count) { c.seals[c.top].Seal = nil }, voter.Pending, "TOP", 2, nil},
-		{"office down", func(c *count) { c.down[c.town] = true }, voter.Pending, "O-0-0", 0, voter.ErrUnreachable},
-		{"province down", func(c *count) { c.down[c.province] = true }, voter.Pending, "O-0", 1, voter.ErrUnreachable},
-		{"office failed", func(c *count) { c.fail(c.town) }, voter.Uncounted, "O-0-0", 1, nil},
-		{"office failed and gone", func(c *count) { c.fail(c.town); c.down[c.town] = true }, voter.Uncounted, "O-0-0", 0, nil},
-		{"province failed and gone", func(c *count) { c.fail(c.province); c.down[c.province] = true }, voter.Uncounted, "O-0", 1, nil},
-		{"ballot dropped", func(c *count) { c.seal(nil) }, 0, "", 0, voter.ErrBroken},
-		{"ballot swapped", func(c *count) { c.seal(&receiptOf(c.Federation, c.town, no).Cast.Ballot) }, 0, "", 0, voter.ErrBroken},
-		{"another seal in the slot", func(c *count) {
-			c.rollUp(c.town, recordtest.Sealed(c.Federation, 0, c.town, 0, 1, 0))
-		}, 0, "", 0, voter.ErrBroken},
-		{"altered receipt", func(c *count) { c.receipt.Cast.Choice = no }, 0, "", 0, voter.ErrReceipt},
+		{"counted", liveCount.sealAll, voter.Counted, "TOP", 3, 1, nil},
+		{"two replicas down", func(c liveCount) {
+			c.sealAll()
+			c.Stop(federation.ReplicaID{Office: c.town, Replica: 0})
+			c.Stop(federation.ReplicaID{Office: c.town, Replica: 2})
+		}, voter.Counted, "TOP", 3, 1, nil},
+		{"still open", func(liveCount) {}, voter.Pending, "O-0-0", 0, 2, nil},
+		{"top not sealed", func(c liveCount) { c.sealTown(); c.SealParent(c.province, 0) }, voter.Pending, "TOP", 2, 1, nil},
+		{"office down", func(c liveCount) { c.sealAll(); c.StopOffice(c.town) }, voter.Pending, "O-0-0", 0, 2, voter.ErrUnreachable},
+		{"province down", func(c liveCount) { c.sealAll(); c.StopOffice(c.province) }, voter.Pending, "O-0", 1, 3, voter.ErrUnreachable},
+		{"office cut off from those above", func(c liveCount) { c.sealAll(); c.CutOff(c.town) }, voter.Counted, "TOP", 3, 2, nil},
+		{"office failed", func(c liveCount) { c.sealAbove(); c.sealTown() }, voter.Uncounted, "O-0-0", 1, 1, nil},
+		{"office failed and gone", func(c liveCount) { c.sealAbove(); c.StopOffice(c.town) }, voter.Uncounted, "O-0-0", 0, 2, nil},
+		{"province failed and gone", func(c liveCount) {
+			c.sealTown()
+			c.SealParent(c.top, 0)
+			c.StopOffice(c.province)
+		}, voter.Uncounted, "O-0", 1, 1, nil},
+		{"ballot dropped", func(c liveCount) { c.SealLog(c.log()); c.sealAbove() }, 0, "", 0, 1, voter.ErrBroken},
+		{"ballot swapped", func(c liveCount) { c.SealLog(c.log(c.receipt(0, 0, 1))); c.sealAbove() }, 0, "", 0, 1, voter.ErrBroken},
+		{"batch dropped", func(c liveCount) {
+			c.SealLog(record.NewBox(c.count.Manifest, c.town, 0).Seal())
+			c.sealAbove()
+		}, 0, "", 0, 1, voter.ErrBroken},
+		{"another seal in the slot", func(c liveCount) { c.SealLog(c.log()); c.sealAbove(); c.sealTown() }, 0, "", 0, 1, voter.ErrBroken},
+		{"altered receipt", func(c liveCount) { c.receipts[0][0].Cast.Choice++ }, 0, "", 0, 0, voter.ErrReceipt},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			c := newCount(t)
-			test.change(c)
-			got, err := voter.Verify(t.Context(), c.Manifest, c.receipt, c, nil)
+			c := newCount()
+			n := publictest.Start(t, c.Federation)
+			test.change(liveCount{c, n})
+			web := newTap(native.Transport{Manifest: c.Manifest, DialTCP: n.Dial})
+			got, err := voter.Verify(t.Context(), c.Manifest, c.receipts[0][0], web, nil)
 			if !errors.Is(err, test.err) || got.Standing != test.standing || len(got.Seals) != test.seals ||
-				test.office != "" && got.Office != c.Office(test.office) {
-				t.Fatalf("got %+v, %v", got, err)
+				test.office != "" && got.Office != c.Office(test.office) || len(web.offices) != test.asked {
+				t.Fatalf("got %+v, %v after %q", got, err, web.requests)
 			}
 			if got.Proof == nil {
 				return
@@ -149,6 +167,118 @@ func TestVerify(t *testing.T) {
 			if err != nil || offline.Standing != got.Standing || offline.Office != got.Office {
 				t.Errorf("offline, the proof says %+v, %v", offline, err)
 			}
+		})
+	}
+}
+
+func TestVerifyAfterTheServersHaveGoneOnToAnotherVote(t *testing.T) {
+	c := newCount()
+	n := publictest.Start(t, c.Federation)
+	liveCount{c, n}.sealAll()
+	dir := t.TempDir()
+	must.Get(audit.Download(t.Context(), n.Client(), dir, audit.Options{}))
+
+	next, manifest := *c.Federation, *c.Manifest // the same servers and keys
+	manifest.Hash[0]++
+	next.Manifest = &manifest
+	web := native.Transport{Manifest: c.Manifest, DialTCP: publictest.Start(t, &next).Dial}
+	receipts := []*record.Receipt{c.receipts[0][0], c.receipts[1][2]}
+	for _, found := range voter.VerifyAll(t.Context(), c.Manifest, receipts, web, nil, time.Hour) {
+		if !errors.Is(found.Err, api.ErrOtherVote) {
+			t.Errorf("from the servers: %v, want ErrOtherVote", found.Err)
+		}
+	}
+	for _, found := range voter.VerifyArchived(t.Context(), must.Get(audit.OpenArchive(dir)), receipts) {
+		if found.Err != nil || found.Standing != voter.Counted {
+			t.Fatalf("from the archive: %+v", found)
+		}
+		if _, err := voter.CheckProof(&manifest, found.Proof, nil); err == nil || !strings.Contains(err.Error(), "another vote") {
+			t.Errorf("the proof under the next vote's manifest: %v", err)
+		}
+	}
+}
+
+// A spy is a town that wants to learn who cast the first ballot. The offices
+// above it seal a few seconds after a voter first asks.
+type spy struct {
+	*count
+	log   *record.SealedLog
+	alter func(answer []byte) []byte // applied to a voter's first answer
+	began time.Time
+}
+
+func (s *spy) Fetch(_ context.Context, _ federation.ReplicaID, path string) (int, []byte, error) {
+	chain := api.NewChain(s.Manifest, s.town, 0)
+	chain.Current, chain.Seals[0] = true, recordtest.Sign(s.Federation, s.log.Seal())
+	for i := 1; i < len(chain.Seals) && time.Since(s.began) > 3*time.Second; i++ {
+		total := must.Get(record.Combine(s.Manifest, 0, chain.Offices[i], []record.Filling{{Seal: chain.Seals[i-1]}}))
+		chain.Seals[i] = recordtest.Sign(s.Federation, total)
+	}
+	for _, batch := range s.receipts {
+		if run := batch[0].Cast.Run; strings.Contains(path, run.String()) {
+			answer := s.log.AppendRange(chain.Append(nil), run)
+			if s.alter != nil {
+				answer, s.alter = s.alter(answer), nil
+			}
+			return http.StatusOK, answer, nil
+		}
+	}
+	return http.StatusNotFound, nil, nil
+}
+
+// Each member has a receipt from both batches, and waits for the total. The clock
+// is the test's own, so the times of their requests compare exactly.
+func TestMembersOfABatchAreAlikeOnTheWire(t *testing.T) {
+	c := newCount()
+	victim := c.receipts[0][0]
+	entry := victim.Cast.Ballot.Append(nil)
+	for name, test := range map[string]struct {
+		spy    spy
+		victim error
+	}{
+		"an honest office":                {spy{log: c.log(victim)}, nil},
+		"a majority drops the ballot":     {spy{log: c.log()}, voter.ErrBroken},
+		"a majority changes the ballot":   {spy{log: c.log(c.receipt(0, 0, 1))}, voter.ErrBroken},
+		"a replica blanks out the ballot": {spy{log: c.log(victim), alter: func(b []byte) []byte { return bytes.Replace(b, entry, make([]byte, len(entry)), 1) }}, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				// behaviours counts the different ways in which the members ask.
+				behaviours := func(client func(receipts []*record.Receipt, web voter.Web)) int {
+					seen := map[string]bool{}
+					for member := range checkers {
+						office := test.spy
+						office.count, office.began = c, time.Now()
+						web := newTap(&office)
+						client([]*record.Receipt{c.receipts[0][member], c.receipts[1][member]}, web)
+						seen[strings.Join(web.requests, "\n")] = true
+					}
+					return len(seen)
+				}
+				got := behaviours(func(receipts []*record.Receipt, web voter.Web) {
+					for i, found := range voter.VerifyAll(t.Context(), c.Manifest, receipts, web, nil, time.Minute) {
+						if receipts[i] == victim && !errors.Is(found.Err, test.victim) || found.Err == nil && found.Standing != voter.Counted ||
+							receipts[i] != victim && found.Err != nil {
+							t.Errorf("receipt %d: %+v", i, found)
+						}
+					}
+				})
+				if got != 1 {
+					t.Errorf("the members ask in %d different ways", got)
+				}
+				// The control stops waiting once it finds its ballot missing.
+				control := behaviours(func(receipts []*record.Receipt, web voter.Web) {
+					for {
+						if found, err := voter.Verify(t.Context(), c.Manifest, receipts[0], web, nil); err != nil || found.Standing != voter.Pending {
+							return
+						}
+						time.Sleep(time.Second)
+					}
+				})
+				if test.victim != nil && control != 2 {
+					t.Errorf("the control's members ask in %d different ways, want the victim to stand out", control)
+				}
+			})
 		})
 	}
 }

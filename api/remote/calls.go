@@ -4,12 +4,12 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"slices"
 
 	"referendum/api"
 	"referendum/federation"
 	"referendum/internal/base/pause"
 	"referendum/record"
+	"referendum/shuffle"
 )
 
 const maxStatusSize = 1 << 20
@@ -83,36 +83,17 @@ func (c *Client) Fillings(ctx context.Context, office, referendum int) (fillings
 // that it is on its way; Fillings shows whether it took the slot.
 func (c *Client) Declare(ctx context.Context, parent int, declaration []byte) error {
 	return c.try(ctx, parent, func(id federation.ReplicaID) error {
-		_, err := c.exchange(ctx, request{to: id, name: api.DeclareName, body: declaration, limit: maxErrorText})
+		_, err := c.exchange(ctx, request{to: id, name: api.DeclareName, body: declaration, limit: api.MaxErrorText})
 		return err
 	})
 }
 
-// Proofs fetches the proofs of any number of ballots in the log behind a seal,
-// and checks each against it. A ballot that the office does not find gets nil.
-//
-// The office sees who asks. A voter asks for their own proof through a relay.
-func (c *Client) Proofs(ctx context.Context, seal *record.SignedSeal, queries []api.Query) ([]*record.Inclusion, error) {
-	proofs := make([]*record.Inclusion, 0, len(queries))
-	for some := range slices.Chunk(queries, api.MaxQueries) {
-		q := request{
-			name:  api.ReferendumName(c.manifest, seal.Referendum, api.ProofsName),
-			body:  api.EncodeQueries(some),
-			limit: api.MaxProofsSize,
-		}
-		err := c.try(ctx, seal.Office, func(id federation.ReplicaID) error {
-			q.to = id
-			body, err := c.exchange(ctx, q)
-			if err != nil {
-				return err
-			}
-			checked, err := api.OpenProofs(seal.Seal, some, body)
-			proofs = append(proofs, checked...)
-			return err
-		})
-		if err != nil {
-			return nil, err
-		}
-	}
-	return proofs, nil
+// Batch returns a run's range of an office's sealed log, with the seals from
+// that office upward.
+func (c *Client) Batch(ctx context.Context, office, referendum int, run shuffle.RunID) (batch api.Batch, err error) {
+	err = c.Read(ctx, office, func(r api.Reader) (err error) {
+		batch, err = r.Batch(referendum, run)
+		return err
+	})
+	return batch, err
 }

@@ -17,8 +17,7 @@ import (
 const (
 	// silence is how long a replica may send nothing. It is longer than a busy
 	// replica keeps a request waiting.
-	silence      = 5 * time.Second
-	maxErrorText = 400
+	silence = 5 * time.Second
 	// readStep is the most that is allocated on a server's word alone.
 	readStep = 1 << 20
 )
@@ -47,7 +46,7 @@ func (c *Client) exchange(ctx context.Context, q request) ([]byte, error) {
 	}
 	defer func() { _ = response.Body.Close() }()
 	if response.StatusCode/100 != 2 {
-		words, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorText)) // the status is enough
+		words, _ := io.ReadAll(io.LimitReader(response.Body, api.MaxErrorText)) // the status is enough
 		return nil, api.ErrorOf(response.StatusCode, string(words))
 	}
 	body := bytes.NewBuffer(make([]byte, 0, min(max(response.ContentLength, 0), readStep)+bytes.MinRead))

@@ -70,11 +70,17 @@ func (c *auditCmd) source() (audit.Source, error) {
 		}
 		return c.client(m), nil
 	}
-	archive, err := audit.OpenArchive(c.Archive)
-	if err != nil || c.Manifest == "" {
+	return openArchive(c.Archive, c.Manifest)
+}
+
+// openArchive makes sure that an archive holds the manifest in the given file,
+// unless that name is empty.
+func openArchive(dir, manifestFile string) (*audit.Archive, error) {
+	archive, err := audit.OpenArchive(dir)
+	if err != nil || manifestFile == "" {
 		return archive, err
 	}
-	trusted, err := setup.ReadManifest(c.Manifest)
+	trusted, err := setup.ReadManifest(manifestFile)
 	if err != nil {
 		return nil, err
 	}

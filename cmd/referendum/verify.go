@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,10 +9,12 @@ import (
 	"path/filepath"
 	"time"
 
+	"referendum/api"
+	"referendum/audit"
 	"referendum/federation"
 	"referendum/internal/base/durable"
-	"referendum/internal/base/pause"
 	"referendum/internal/officials/setup"
+	"referendum/internal/server/transport"
 	"referendum/record"
 	"referendum/voter"
 	"referendum/voter/native"
@@ -19,19 +22,22 @@ import (
 
 type verifyCmd struct {
 	File     string        `arg:"" help:"Your receipts, from the vote command or the voting page; or a proof, which is checked offline."`
-	Manifest string        `default:"manifest" placeholder:"FILE" help:"The frozen manifest (default: ${default})."`
+	Manifest string        `placeholder:"FILE" help:"The frozen manifest. An archive must hold the same one. Without an archive, the default is manifest."`
+	Archive  string        `type:"existingdir" placeholder:"DIR" help:"Check against this archive, offline, and not against the offices."`
 	Wait     time.Duration `help:"Keep asking for this long if there is no total yet."`
 	Proofs   string        `placeholder:"DIR" help:"Also write each ballot's proof into this directory."`
 }
 
 func (*verifyCmd) Help() string {
-	return `Follows each ballot from its office's sealed log up to the total. Your own office is asked only through a relay.
+	return `Follows each ballot from its office's sealed log up to the total. Your office is asked for your whole batch, so it cannot tell which ballot is yours.
+
+Once the servers have gone on to another vote, give the archive of this one.
 
 Exits with 0 if every ballot is counted, 2 if one is not, and 3 if that is not known yet.`
 }
 
 func (c *verifyCmd) Run(ctx context.Context) error {
-	m, err := setup.ReadManifest(c.Manifest)
+	m, archive, err := c.open()
 	if err != nil {
 		return err
 	}
@@ -50,17 +56,35 @@ func (c *verifyCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.File, err)
 	}
-	return c.follow(ctx, m, receipts)
+	return c.follow(ctx, m, archive, receipts)
 }
 
-func (c *verifyCmd) follow(ctx context.Context, m *federation.Manifest, receipts []*record.Receipt) (verdict error) {
-	until := time.Now().Add(c.Wait)
-	for _, receipt := range receipts {
-		found, err := verifyUntil(ctx, m, receipt, until)
-		if ctx.Err() != nil {
-			return ctx.Err()
-		}
-		err = printVerification(m, receipt.Cast.Ballot, receipt.Statement.Office, found, err)
+// open returns the manifest, and the archive if one is given.
+func (c *verifyCmd) open() (*federation.Manifest, *audit.Archive, error) {
+	if c.Archive == "" {
+		m, err := setup.ReadManifest(cmp.Or(c.Manifest, "manifest"))
+		return m, nil, err
+	}
+	archive, err := openArchive(c.Archive, c.Manifest)
+	if err != nil {
+		return nil, nil, err
+	}
+	fmt.Printf("From the archive of the vote with the fingerprint %s\n", archive.Manifest().Fingerprint())
+	return archive.Manifest(), archive, nil
+}
+
+func (c *verifyCmd) follow(ctx context.Context, m *federation.Manifest, archive *audit.Archive, receipts []*record.Receipt) (verdict error) {
+	var findings []voter.Finding
+	if archive != nil {
+		findings = voter.VerifyArchived(ctx, archive, receipts)
+	} else {
+		findings = voter.VerifyAll(ctx, m, receipts, native.Transport{Manifest: m}, nil, c.Wait)
+	}
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	for i, found := range findings {
+		err := printVerification(m, receipts[i].Cast.Ballot, receipts[i].Statement.Office, found.Verification, found.Err)
 		if verdict == nil || errors.Is(err, errNotCounted) {
 			verdict = err
 		}
@@ -69,18 +93,6 @@ func (c *verifyCmd) follow(ctx context.Context, m *federation.Manifest, receipts
 		}
 	}
 	return verdict
-}
-
-func verifyUntil(ctx context.Context, m *federation.Manifest, receipt *record.Receipt, until time.Time) (voter.Verification, error) {
-	for {
-		found, err := voter.Verify(ctx, m, receipt, native.Transport{Manifest: m}, nil)
-		if found.Standing != voter.Pending || errors.Is(err, voter.ErrBroken) || time.Now().After(until) {
-			return found, err
-		}
-		if err := pause.For(ctx, time.Second); err != nil {
-			return found, err
-		}
-	}
 }
 
 func (c *verifyCmd) keep(m *federation.Manifest, proof *record.Proof) error {
@@ -102,9 +114,13 @@ var (
 func printVerification(m *federation.Manifest, ballot record.Ballot, office int, found voter.Verification, err error) error {
 	name := func(office int) string { return m.Offices[office].Name + " (" + m.Offices[office].ID + ")" }
 	referendum := &m.Referenda[ballot.Referendum]
-	fmt.Printf("%s=%s\n  saved by %s\n", referendum.ID, referendum.Options[ballot.Choice], name(office))
+	choice := ": no answer"
+	if ballot.Choice < len(referendum.Options) {
+		choice = "=" + referendum.Options[ballot.Choice]
+	}
+	fmt.Printf("%s%s\n  saved by %s\n", referendum.ID, choice, name(office))
 	for _, seal := range found.Seals {
-		fmt.Printf("  among the %d ballots of %s, seal %x\n", seal.Ballots(), name(seal.Office), seal.Hash[:8])
+		fmt.Printf("  among the %d ballots of %s, seal %x\n", seal.Saved(), name(seal.Office), seal.Hash[:8])
 	}
 	switch {
 	case errors.Is(err, voter.ErrBroken):
@@ -113,6 +129,12 @@ func printVerification(m *federation.Manifest, ballot record.Ballot, office int,
 	case found.Standing == voter.Uncounted:
 		fmt.Printf("  not counted in the total: %s was recorded as failed\n", name(found.Office))
 		return errNotCounted
+	case errors.Is(err, api.ErrOtherVote):
+		fmt.Printf("  not known here: %v. Ask the organiser for the archive of this vote, and give it with --archive.\n", err)
+		return errNotCountedYet
+	case errors.Is(err, transport.ErrWrongKey):
+		fmt.Printf("  not known here: %v. If the servers have gone on to another vote, give the archive of this one with --archive.\n", err)
+		return errNotCountedYet
 	case err != nil:
 		fmt.Printf("  not known yet: no seal could be had from %s: %v\n", name(found.Office), err)
 		return errNotCountedYet

@@ -198,7 +198,7 @@ func (s *server) run(ctx context.Context, dir *setup.Directory, options Options,
 	}()
 
 	api := public.NewHandler(public.Config{
-		Signer: signerOf(dir), RollFile: dir.RollFile(), Source: logic, Lock: t,
+		Signer: signerOf(dir), RollFile: dir.RollFile(), Source: logic, Lock: t, Dial: options.Dial,
 	})
 	s.web = newWeb(s.routes(api), &s.limits.http, t.log)
 	var loops sync.WaitGroup

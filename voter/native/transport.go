@@ -3,14 +3,12 @@
 package native
 
 import (
-	"bytes"
 	"context"
 	"io"
 	"net"
 	"net/http"
 
 	"referendum/federation"
-	"referendum/internal/server/ohttp"
 	"referendum/internal/server/transport"
 	"referendum/protocol"
 	"referendum/voter"
@@ -35,17 +33,11 @@ func (t Transport) Dial(ctx context.Context, to federation.ReplicaID, leg protoc
 }
 
 // Fetch implements [voter.Web].
-func (t Transport) Fetch(ctx context.Context, from federation.ReplicaID, path string, envelope []byte) (int, []byte, error) {
-	replica, method := t.Manifest.Replica(from), http.MethodGet
-	if envelope != nil {
-		method = http.MethodPost
-	}
-	request, err := http.NewRequestWithContext(ctx, method, "https://"+replica.Address+path, bytes.NewReader(envelope))
+func (t Transport) Fetch(ctx context.Context, from federation.ReplicaID, path string) (int, []byte, error) {
+	replica := t.Manifest.Replica(from)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+replica.Address+path, nil)
 	if err != nil {
 		return 0, nil, err
-	}
-	if envelope != nil {
-		request.Header.Set("Content-Type", ohttp.RequestMediaType)
 	}
 	once := http.Transport{DialContext: t.DialTCP, TLSClientConfig: transport.ClientTLS(replica.Key), DisableKeepAlives: true}
 	response, err := once.RoundTrip(request)

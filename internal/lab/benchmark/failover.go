@@ -24,22 +24,22 @@ func (c *failoverCmd) Run(ctx context.Context, out io.Writer) error {
 	if c.Times < 1 {
 		return errors.New("want --times of 1 or more")
 	}
-	o, err := startOffice(ctx, c.shape, 1)
+	f, err := startFleet(ctx, c.shape, 1)
 	if err != nil {
 		return err
 	}
-	defer o.close()
-	idle, err := o.measure(ctx, "idle", func() error { time.Sleep(c.For); return nil })
+	defer f.close()
+	idle, err := f.measure("idle", func() error { time.Sleep(c.For); return nil })
 	if err != nil {
 		return err
 	}
-	for i, cpu := range idle.cpu {
+	for i, cpu := range idle.cpu[town] {
 		fmt.Fprintf(out, "replica %d idles on %.2f%% of a core\n", i, 100*cpu.Seconds()/idle.elapsed.Seconds())
 	}
 	for _, how := range []string{"killed", "paused"} {
 		times := make([]time.Duration, c.Times)
 		for i := range times {
-			if times[i], err = o.failOver(ctx, how == "paused"); err != nil {
+			if times[i], err = f.failOver(ctx, how == "paused"); err != nil {
 				return err
 			}
 		}
@@ -47,49 +47,49 @@ func (c *failoverCmd) Run(ctx context.Context, out io.Writer) error {
 		fmt.Fprintf(out, "a %s leader is replaced in %d ms (%d to %d)\n",
 			how, times[c.Times/2].Milliseconds(), times[0].Milliseconds(), times[c.Times-1].Milliseconds())
 	}
-	return c.stall(ctx, o, out)
+	return c.stall(ctx, f, out)
 }
 
-func (o *office) status(ctx context.Context, replica int) (api.Status, error) {
-	return o.client.Status(ctx, federation.ReplicaID{Office: municipal, Replica: replica})
+func (f *fleet) status(ctx context.Context, replica int) (api.Status, error) {
+	return f.client.Status(ctx, federation.ReplicaID{Office: town, Replica: replica})
 }
 
 // failOver returns the time from the leader's failure until another replica has
 // applied its successor's first entry.
-func (o *office) failOver(ctx context.Context, pause bool) (time.Duration, error) {
+func (f *fleet) failOver(ctx context.Context, pause bool) (time.Duration, error) {
 	time.Sleep(rand.N(time.Second)) // to any point between two heartbeats
-	before, err := o.status(ctx, 0)
+	before, err := f.status(ctx, 0)
 	if err != nil || before.Leader < 0 {
 		return 0, errors.Join(err, errors.New("no leader to fail"))
 	}
 	start := time.Now()
 	if !pause {
-		o.kill(before.Leader)
-	} else if err := o.children[before.Leader].SetPaused(true); err != nil {
+		f.children[town][before.Leader].Kill()
+	} else if err := f.children[town][before.Leader].SetPaused(true); err != nil {
 		return 0, err
 	}
 	err = poll(ctx, func() error {
-		now, err := o.status(ctx, (before.Leader+1)%replicas)
+		now, err := f.status(ctx, (before.Leader+1)%replicas)
 		if err == nil && now.Applied == before.Applied {
 			err = errors.New("no new leader")
 		}
 		return err
 	})
 	took := time.Since(start)
-	return took, errors.Join(err, o.restart(ctx, before.Leader))
+	return took, errors.Join(err, f.restart(town, before.Leader), f.settle(ctx, town))
 }
 
 // stall stands in for a crowded machine: one replica after another gets no CPU
 // for a while. None of them fails, so every election is needless.
-func (c *failoverCmd) stall(ctx context.Context, o *office, out io.Writer) error {
-	before, err := o.status(ctx, 0)
+func (c *failoverCmd) stall(ctx context.Context, f *fleet, out io.Writer) error {
+	before, err := f.status(ctx, 0)
 	if err != nil {
 		return err
 	}
 	random, stalls := rand.New(rand.NewPCG(1, 1)), 0
 	wait := func() { time.Sleep(time.Duration(random.ExpFloat64() * float64(c.Stall))) }
 	for end := time.Now().Add(c.For); time.Now().Before(end); stalls++ {
-		child := o.children[random.IntN(replicas)]
+		child := f.children[town][random.IntN(replicas)]
 		for _, paused := range []bool{true, false} {
 			if err := child.SetPaused(paused); err != nil {
 				return err
@@ -97,10 +97,10 @@ func (c *failoverCmd) stall(ctx context.Context, o *office, out io.Writer) error
 			wait()
 		}
 	}
-	if err := o.settle(ctx); err != nil {
+	if err := f.settle(ctx, town); err != nil {
 		return err
 	}
-	after, err := o.status(ctx, 0)
+	after, err := f.status(ctx, 0)
 	fmt.Fprintf(out, "%d stalls led to %d elections\n", stalls, after.Term-before.Term)
 	return err
 }

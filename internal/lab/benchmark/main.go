@@ -1,9 +1,7 @@
-// Command benchmark measures one municipal office by itself, as three replica
-// processes on cores of their own, with TLS, syncing and every check on. It plays
-// the office's voters, relays and auditors.
+// Command benchmark measures one municipal office, as three replica processes on
+// cores of their own, with TLS, syncing and every check on. The offices above it
+// are processes too.
 //
-//	go run ./internal/lab/benchmark casting
-//	go run ./internal/lab/benchmark growth
 //	go run ./internal/lab/benchmark proofs
 //	go run ./internal/lab/benchmark failover
 //
@@ -22,9 +20,7 @@ import (
 )
 
 type commands struct {
-	Casting  castingCmd  `cmd:"" help:"Ballots saved per second, against etcd's writes on the same cores."`
-	Growth   growthCmd   `cmd:"" help:"Cost per ballot as an office fills, then its restart, seal, archive and audit."`
-	Proofs   proofsCmd   `cmd:"" help:"Inclusion proofs per server core, and what they do to a request for the total."`
+	Proofs   proofsCmd   `cmd:"" help:"Voters who check their ballots after the close, and what they cost each office."`
 	Failover failoverCmd `cmd:"" help:"Idle cost, the time to replace a leader, and needless elections."`
 	Replica  replicaCmd  `cmd:"" hidden:""`
 }

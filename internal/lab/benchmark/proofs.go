@@ -2,123 +2,203 @@ package main
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net/http"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"referendum/api"
-	"referendum/api/remote"
+	"referendum/federation"
 	"referendum/record"
+	"referendum/sig"
+	"referendum/voter"
+	"referendum/voter/native"
 )
 
 type proofsCmd struct {
 	shape
-	Ballots  int           `default:"240000" help:"Ballots in the office."`
-	Auditors int           `default:"256" help:"Requests under way at once."`
-	Sizes    []int         `default:"1,8,32,256" help:"Proofs in a request, for each measurement."`
-	For      time.Duration `default:"4s" help:"How long each size of request is measured."`
+	Batches  int           `default:"4" help:"Full batches that the town casts first."`
+	Voters   int           `default:"32" help:"Voters who are checking at any moment."`
+	For      time.Duration `default:"5s" help:"How long each measurement takes."`
+	Linger   time.Duration `default:"3s" help:"How long a voter's browser keeps an idle connection."`
+	AskAbove bool          `help:"Have each voter also ask each office above for its seal."`
 }
 
 func (c *proofsCmd) Run(ctx context.Context, out io.Writer) error {
-	o, err := startOffice(ctx, c.shape, c.Ballots)
+	f, err := startFleet(ctx, c.shape, c.Batches*federation.DefaultMixing().Batch)
 	if err != nil {
 		return err
 	}
-	defer o.close()
-	l, _, err := o.prepare(ctx, c.Ballots)
+	defer f.close()
+	memo := sig.NewMemo(1 << 12)
+	receipts, err := f.vote(ctx, memo)
 	if err != nil {
 		return err
 	}
-	if _, err := o.cast(ctx, l, bundlesUnderWay, replicas); err != nil {
-		return err
-	}
-	seals, _, err := o.seal(ctx, 0)
-	if err != nil {
-		return err
-	}
-	queries := make([][]api.Query, len(seals))
-	for _, b := range l {
-		for _, cast := range b.casts {
-			queries[cast.Referendum] = append(queries[cast.Referendum], api.Query{Run: cast.Run, Token: cast.Token})
+	f.ahead = time.Until(f.Manifest.Referenda[0].Closes)
+	f.kill(village)
+
+	for _, stage := range []struct {
+		name    string
+		start   []int // offices, which find that the vote has closed
+		highest int   // of those that can then seal
+		want    voter.Standing
+	}{
+		{"no-total", []int{town, province, region, top}, region, voter.Pending},
+		{"total", []int{village}, top, voter.Counted},
+	} {
+		if err := f.restartOffices(ctx, stage.start...); err != nil {
+			return err
 		}
-	}
-	fmt.Fprintf(out, "%d logs of %d entries\n", len(seals), seals[0].Size)
-	reader := remote.NewClient(o.Manifest, remote.ClientConfig{})
-	defer reader.Close()
-	// The first measurement pays for the auditors' handshakes, so it is made again.
-	for i, size := range slices.Concat(c.Sizes[:min(len(c.Sizes), 1)], c.Sizes) {
-		connections := "warm"
-		if i == 0 {
-			connections = "new"
-		}
-		f := &flood{office: o, seals: seals, queries: queries, size: size, reader: reader}
-		took, err := o.measure(ctx, fmt.Sprint("proofs", size, connections), func() error { return f.run(ctx, c.Auditors, c.For) })
+		crowd := &crowd{proofsCmd: c, fleet: f, receipts: receipts, memo: memo, want: stage.want}
+		err := poll(ctx, func() error {
+			_, err := f.client.Seal(ctx, stage.highest, 0)
+			return err
+		})
 		if err != nil {
 			return err
 		}
-		proofs := float64(f.proofs.Load())
-		fmt.Fprintf(out, "%3d a request, %4s connections: %.0f proofs per server CPU-second, %.0f/s, replicas busy %s; a total takes %s\n",
-			size, connections, proofs/took.total().Seconds(), proofs/took.elapsed.Seconds(), took.busy(), percentiles(f.totals))
+		time.Sleep(time.Second) // until no replica goes by what it heard before that seal
+		took, err := f.measure(stage.name, func() error { return crowd.run(ctx) })
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(out, "%s: %s", stage.name, crowd.report(took))
 	}
 	return nil
 }
 
-// A flood is auditors who ask for the proofs of random ballots without pause, and
-// one reader who asks for a total meanwhile.
-type flood struct {
-	*office
-	seals   []*record.SignedSeal
-	queries [][]api.Query // by referendum
-	size    int
-	reader  *remote.Client // of the total, with connections of its own
-
-	proofs atomic.Int64
-	totals []time.Duration
-}
-
-func (f *flood) run(ctx context.Context, auditors int, duration time.Duration) error {
-	end := time.Now().Add(duration)
+// vote has the whole town vote at once.
+func (f *fleet) vote(ctx context.Context, memo *sig.Memo) ([]*record.Receipt, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	receipts := make([]*record.Receipt, len(f.Credentials[town]))
 	group, ctx := errgroup.WithContext(ctx)
-	repeat := func(step func(context.Context) error) {
+	for i, credential := range f.Credentials[town] {
 		group.Go(func() error {
-			for {
-				if err := step(ctx); err != nil || time.Now().After(end) {
-					return err
-				}
+			config, err := voter.NewConfig(f.Manifest, credential)
+			if err != nil {
+				return err
 			}
+			config.Choices[0], config.Memo, config.Work = i%2, memo, time.Second // they share few cores
+			results, err := voter.Vote(ctx, config, native.Transport{Manifest: f.Manifest}, new(voter.Memory), nil)
+			if err != nil {
+				return err
+			}
+			receipts[i] = results[0].Receipt
+			return results[0].Err
 		})
 	}
-	for range auditors {
-		repeat(f.prove)
+	return receipts, group.Wait()
+}
+
+// A crowd is voters who check their ballots one after another, each from a new
+// browser. Meanwhile somebody asks the top office for the total, and for its health.
+type crowd struct {
+	*proofsCmd
+	*fleet
+	receipts []*record.Receipt
+	memo     *sig.Memo
+	want     voter.Standing
+
+	connections [offices]atomic.Int64 // that voters opened
+	bytes       atomic.Int64          // that they got
+
+	mu    sync.Mutex
+	times map[string][]time.Duration
+}
+
+func (c *crowd) run(ctx context.Context) error {
+	c.times = map[string][]time.Duration{}
+	end := time.Now().Add(c.For)
+	group, ctx := errgroup.WithContext(ctx)
+	repeat := func(name string, pause time.Duration, step func(context.Context) error) {
+		group.Go(func() error {
+			for more := true; more; more = time.Now().Before(end) {
+				time.Sleep(pause)
+				start := time.Now()
+				if err := step(ctx); err != nil {
+					return fmt.Errorf("%s: %w", name, err)
+				}
+				c.mu.Lock()
+				c.times[name] = append(c.times[name], time.Since(start))
+				c.mu.Unlock()
+			}
+			return nil
+		})
 	}
-	repeat(f.readTotal)
+	for range c.Voters {
+		repeat("check", 0, c.check)
+	}
+	repeat("total", 10*time.Millisecond, c.askTop(api.Path(c.Manifest, api.ReferendumName(c.Manifest, 0, api.SealName))))
+	repeat("health", 10*time.Millisecond, c.askTop("/healthz"))
 	return group.Wait()
 }
 
-func (f *flood) prove(ctx context.Context) error {
-	referendum := rand.IntN(len(f.seals))
-	asked := make([]api.Query, f.size)
-	for i := range asked {
-		asked[i] = f.queries[referendum][rand.IntN(len(f.queries[referendum]))]
+func (c *crowd) check(ctx context.Context) error {
+	found, err := voter.Verify(ctx, c.Manifest, c.receipts[rand.IntN(len(c.receipts))], c, c.memo)
+	if c.AskAbove {
+		for _, office := range c.Manifest.Ancestors(town) {
+			_, _, failure := c.Fetch(ctx, federation.ReplicaID{Office: office, Replica: rand.IntN(replicas)}, "/v1/referenda/federal/seal")
+			err = errors.Join(err, failure)
+		}
 	}
-	proofs, err := f.client.Proofs(ctx, f.seals[referendum], asked)
-	if slices.Contains(proofs, nil) {
-		return errors.New("a ballot with a receipt has no proof")
+	if err == nil && found.Standing != c.want {
+		return fmt.Errorf("a ballot has the standing %d", found.Standing)
 	}
-	f.proofs.Add(int64(len(proofs)))
 	return err
 }
 
-func (f *flood) readTotal(ctx context.Context) error {
-	time.Sleep(10 * time.Millisecond)
-	start := time.Now()
-	_, err := f.reader.Seal(ctx, municipal, 0)
-	f.totals = append(f.totals, time.Since(start))
-	return err
+func (c *crowd) askTop(path string) func(context.Context) error {
+	return func(ctx context.Context) error {
+		from := federation.ReplicaID{Office: top, Replica: rand.IntN(replicas)}
+		status, _, err := native.Transport{Manifest: c.Manifest}.Fetch(ctx, from, path)
+		if err == nil && status != http.StatusOK && status != api.StatusOf(api.ErrNotSealed) {
+			return fmt.Errorf("HTTP status %d", status)
+		}
+		return err
+	}
+}
+
+// Fetch implements voter.Web as a new browser does: with a full handshake that
+// includes ML-KEM, on a connection that it leaves open.
+func (c *crowd) Fetch(ctx context.Context, from federation.ReplicaID, path string) (int, []byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+c.Manifest.Replica(from).Address+path, nil)
+	if err != nil {
+		return 0, nil, err
+	}
+	// These replicas have no certificate from an authority.
+	browser := &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, IdleConnTimeout: c.Linger}
+	response, err := browser.RoundTrip(request)
+	if err != nil {
+		return 0, nil, err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	c.connections[from.Office].Add(1)
+	c.bytes.Add(int64(len(body)))
+	return response.StatusCode, body, err
+}
+
+func (c *crowd) report(took cost) string {
+	checks := float64(len(c.times["check"]))
+	text := fmt.Sprintf("%.0f checks/s, of %.1f KB\n", checks/took.elapsed.Seconds(), float64(c.bytes.Load())/checks/1e3)
+	for office := range village {
+		text += fmt.Sprintf("  %-8s %.3f connections and %.0f µs of CPU a check, %.1f%% of a core in all\n", c.Manifest.Offices[office].ID,
+			float64(c.connections[office].Load())/checks, took.of(office).Seconds()*1e6/checks, 100*took.of(office).Seconds()/took.elapsed.Seconds())
+	}
+	for _, name := range []string{"check", "total", "health"} {
+		times := slices.Sorted(slices.Values(c.times[name]))
+		at := func(share int) float64 { return times[len(times)*share/100].Seconds() * 1e3 }
+		text += fmt.Sprintf("  %-8s p50 %.1f ms, p99 %.1f ms\n", name, at(50), at(99))
+	}
+	return text
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -14,12 +15,13 @@ import (
 	"referendum/internal/lab/rehearsal/figures"
 	"referendum/internal/lab/rehearsal/report"
 	"referendum/record"
+	"referendum/shuffle"
 )
 
 // retryPause is the wait, in seconds, before an auditor asks an office again.
 const retryPause = 0.25
 
-// A request asks one office for the proofs of some saved ballots.
+// A request asks one office for a batch, which proves some saved ballots.
 type request struct {
 	office  int
 	ballots []check.Ballot
@@ -88,20 +90,16 @@ func (r *run) sample(total *record.SignedSeal, wanted int) (requests []request) 
 	witnesses := slices.Clone(r.witnesses)
 	r.mu.Unlock()
 	rand.Shuffle(len(witnesses), func(i, j int) { witnesses[i], witnesses[j] = witnesses[j], witnesses[i] })
-	byOffice := map[int][]check.Ballot{}
+	byRun := map[shuffle.RunID]request{}
 	for _, w := range witnesses {
 		for _, ballot := range w.Saved {
 			if wanted > 0 && ballot.Referendum == total.Referendum && !leftOut(r.Manifest, total, w.Office) {
-				byOffice[w.Office] = append(byOffice[w.Office], ballot)
+				byRun[ballot.Run] = request{office: w.Office, ballots: append(byRun[ballot.Run].ballots, ballot)}
 				wanted--
 			}
 		}
 	}
-	for office, ballots := range byOffice {
-		for some := range slices.Chunk(ballots, api.MaxQueries) {
-			requests = append(requests, request{office: office, ballots: some})
-		}
-	}
+	requests = slices.Collect(maps.Values(byRun))
 	rand.Shuffle(len(requests), func(i, j int) { requests[i], requests[j] = requests[j], requests[i] })
 	return requests
 }
@@ -131,20 +129,19 @@ func (r *run) prove(ctx context.Context, q request, chain func() (*record.Signed
 	if err != nil {
 		return err
 	}
-	queries := make([]api.Query, len(q.ballots))
-	for i, ballot := range q.ballots {
-		queries[i] = api.Query{Run: ballot.Run, Token: ballot.Token}
-	}
-	proofs, err := insist(ctx, r, func() ([]*record.Inclusion, error) { return r.client.Proofs(ctx, seal, queries) })
+	batch, err := insist(ctx, r, func() (api.Batch, error) { return r.client.Batch(ctx, q.office, seal.Referendum, q.ballots[0].Run) })
 	if err != nil {
 		return err
 	}
-	for i, proof := range proofs {
-		if proof == nil || proof.Ballot.Choice != q.ballots[i].Choice {
-			return fmt.Errorf("the office does not prove the ballot of token %x", q.ballots[i].Token[:])
+	if batch.Chain.Seals[0].Hash != seal.Hash {
+		return errors.New("the office proves a batch under another seal than the one in the total")
+	}
+	for _, ballot := range q.ballots {
+		if proof, found := batch.Range.Prove(ballot.Token); !found || proof.Ballot.Choice != ballot.Choice {
+			return fmt.Errorf("the office does not prove the ballot of token %x", ballot.Token[:])
 		}
 	}
-	work := report.ProofWork{Fetched: int64(len(proofs)), From: began, To: r.Clock.Now()}
+	work := report.ProofWork{Fetched: int64(len(q.ballots)), From: began, To: r.Clock.Now()}
 	if !q.again {
 		work.Distinct, work.DistinctBy = work.Fetched, work.To
 	}

@@ -1,19 +1,16 @@
 package unlinkability
 
 import (
-	"context"
 	"errors"
 	"math"
 	"net/http"
 	"slices"
-	"sync"
 	"testing"
 	"time"
 
 	"referendum/federation"
 	"referendum/internal/base/must"
 	"referendum/internal/lab/simulation"
-	"referendum/internal/lab/simulation/world"
 	"referendum/internal/server/ohttp"
 	"referendum/merkle"
 	"referendum/protocol"
@@ -96,70 +93,3 @@ func (v *vote) forward(relay federation.ReplicaID, envelopes ...[]byte) (reply [
 }
 
 var errNoReply = errors.New("no reply")
-
-// A web carries one voter's requests into the simulation.
-type web struct {
-	sync.Mutex
-	*vote
-	address int
-	direct  bool // the control: a proof query is also posted to the office
-}
-
-func (w *web) Fetch(_ context.Context, from federation.ReplicaID, _ string, envelope []byte) (int, []byte, error) {
-	w.Lock()
-	defer w.Unlock()
-	if from.Office == office || w.direct && envelope != nil {
-		frame := protocol.Parcel{Body: envelope}.Frame(protocol.KindEnvelope)
-		w.atOffice = append(w.atOffice, world.Event{At: w.Now(), Kind: world.FrameIn, Address: w.address, Body: frame})
-	}
-	if envelope != nil {
-		reply, err := w.forward(from, envelope)
-		return http.StatusOK, reply, err
-	}
-	seal, err := simulation.NodeOn(w.Offices[from.Office][from.Replica]).Seal(0)
-	return http.StatusOK, seal.Append(nil), err
-}
-
-func TestLeak8VoterFetchesItsProof(t *testing.T) {
-	verify := func(v *vote, batches []*batch, direct bool) score {
-		for _, b := range batches {
-			for _, m := range b.members {
-				who := v.Voters[m.address]
-				verified := must.Get(voter.Verify(t.Context(), v.Manifest, who.Results[0].Receipt, &web{vote: v, address: who.Number, direct: direct}, nil))
-				if verified.Standing != voter.Counted {
-					t.Fatalf("voter %d is not counted", who.Number)
-				}
-			}
-		}
-		o := v.officeView()
-		return v.score(o.batches, func(_ *batch, x ballot) func(member) float64 {
-			if query := o.queries[x.Token]; query != nil {
-				return sinceContact(query.at)
-			}
-			return nil
-		})
-	}
-	control := hold(setting{voters: controlVoters, calm: true})
-	expect(t, verify(defended(), defendedOffice().batches[:3], false), verify(control, control.officeView().batches[:1], true))
-}
-
-// A member's return has the bundle sent again, and a proof query that follows at once
-// names its token. So the office must not have seen who left.
-func TestAVoterWhoReturnsAndChecksAtOnceIsNotLinked(t *testing.T) {
-	t.Parallel()
-	const returner = 7
-	find := func(client wrapper) score {
-		v, _ := trial{slowest: slowest, client: client, away: map[int]time.Duration{returner: 90 * time.Second}}.run()
-		must.Get(voter.Verify(t.Context(), v.Manifest, v.Voters[returner].Results[0].Receipt, &web{vote: v, address: returner}, nil))
-		o := v.officeView()
-		return v.score(o.batches, func(b *batch, x ballot) func(member) float64 {
-			if query := o.queries[x.Token]; query == nil || query.at > x.last().at+time.Second {
-				return nil
-			}
-			return func(m member) float64 { return hungUp(b)[m.place] }
-		})
-	}
-	if usual, control := find(nil), find(keepListening); usual.ballots != 1 || usual.hits != usual.chance || control.hits != 1 {
-		t.Errorf("defended: %v; control: %v", usual, control)
-	}
-}

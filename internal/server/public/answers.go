@@ -1,7 +1,6 @@
 package public
 
 import (
-	"cmp"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
@@ -9,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"referendum/api"
@@ -18,7 +18,7 @@ import (
 	"referendum/sig"
 )
 
-func (h *Handler) readQuery(w http.ResponseWriter, r *http.Request, limit int) (q query, err error) {
+func (h *Handler) readQuery(w http.ResponseWriter, r *http.Request, res *resource) (q query, err error) {
 	q.Request = r
 	if id := r.PathValue("referendum"); id != "" {
 		var known bool
@@ -26,8 +26,12 @@ func (h *Handler) readQuery(w http.ResponseWriter, r *http.Request, limit int) (
 			return q, fmt.Errorf("%w: %s holds no such referendum", api.ErrNotFound, h.office.ID)
 		}
 	}
-	if limit == 0 {
-		return q, nil
+	if res.chained {
+		q.chain, err = h.chain(q.referendum)
+	}
+	limit := res.maxRequest
+	if err != nil || limit == 0 {
+		return q, err
 	}
 	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(transferTime)) // every real connection has deadlines
 	if q.body, err = io.ReadAll(http.MaxBytesReader(w, r.Body, int64(limit))); err != nil {
@@ -77,7 +81,7 @@ func (h *Handler) seal(q query) ([]byte, error) {
 		case <-news:
 			continue
 		case <-over:
-		case <-h.closed:
+		case <-h.open.Done():
 		case <-q.Context().Done():
 		}
 		return nil, err
@@ -100,22 +104,46 @@ func (h *Handler) checkpoint(q query) ([]byte, error) {
 	return locked(h, func(s Source) ([]byte, error) { return s.Checkpoint(q.referendum) })
 }
 
-// log takes the lock only until it has once succeeded. It gives out nothing
-// before a majority has signed the seal.
-func (h *Handler) log(referendum int) (*record.SealedLog, error) {
-	if log := h.logs[referendum].Load(); log != nil {
-		return log, nil
+// A holding is what the handler keeps of one referendum, so that it can serve
+// voters and auditors without the replica's lock.
+type holding struct {
+	seal  atomic.Pointer[record.SignedSeal]
+	log   atomic.Pointer[record.SealedLog]
+	above *above // nil at the referendum's district
+}
+
+// keep calls get until it has once succeeded.
+func keep[T any](kept *atomic.Pointer[T], get func() (*T, error)) (*T, error) {
+	if value := kept.Load(); value != nil {
+		return value, nil
 	}
-	log, err := locked(h, func(s Source) (*record.SealedLog, error) {
-		if _, err := s.Seal(referendum); err != nil {
+	value, err := get()
+	if err == nil {
+		kept.Store(value)
+	}
+	return value, err
+}
+
+func (h *Handler) signedSeal(referendum int) (*record.SignedSeal, error) {
+	return keep(&h.referenda[referendum].seal, func() (*record.SignedSeal, error) {
+		signed, err := locked(h, func(s Source) (federation.Statement, error) { return s.Seal(referendum) })
+		if err != nil {
 			return nil, err
 		}
-		return s.Log(referendum)
+		return record.TrustSeal(h.manifest, signed)
 	})
-	if err == nil {
-		h.logs[referendum].Store(log)
-	}
-	return log, err
+}
+
+// log gives out nothing before a majority has signed the seal.
+func (h *Handler) log(referendum int) (*record.SealedLog, error) {
+	return keep(&h.referenda[referendum].log, func() (*record.SealedLog, error) {
+		return locked(h, func(s Source) (*record.SealedLog, error) {
+			if _, err := s.Seal(referendum); err != nil {
+				return nil, err
+			}
+			return s.Log(referendum)
+		})
+	})
 }
 
 func (h *Handler) tile(q query) ([]byte, error) {
@@ -129,31 +157,6 @@ func (h *Handler) tile(q query) ([]byte, error) {
 		}
 	}
 	return nil, fmt.Errorf("%w: the log has no such tile", api.ErrNotFound)
-}
-
-func (h *Handler) proof(q query) ([]byte, error) {
-	run, runErr := parseHash(q.PathValue("run"))
-	token, tokenErr := parseHash(q.PathValue("token"))
-	if err := cmp.Or(runErr, tokenErr); err != nil {
-		return nil, err
-	}
-	return h.prove(q.referendum, []api.Query{{Run: run, Token: token}})
-}
-
-func (h *Handler) proofs(q query) ([]byte, error) {
-	queries, err := api.ParseQueries(q.body)
-	if err != nil {
-		return nil, refused("%v", err)
-	}
-	return h.prove(q.referendum, queries)
-}
-
-func (h *Handler) prove(referendum int, queries []api.Query) ([]byte, error) {
-	log, err := h.log(referendum)
-	if err != nil {
-		return nil, err
-	}
-	return api.EncodeProofs(log, queries), nil
 }
 
 // ofRun answers with something that the Source finds on the disk by its run.
@@ -203,7 +206,7 @@ func (h *Handler) declare(q query) ([]byte, error) {
 	return nil, err
 }
 
-// parseHash reads the 32 bytes of a run id or a token from a path.
+// parseHash reads the 32 bytes of a run id or a credential from a path.
 func parseHash(text string) ([32]byte, error) {
 	b, err := hex.DecodeString(text)
 	if err != nil || len(b) != 32 {

@@ -20,29 +20,9 @@ import (
 	"referendum/record/recordtest"
 )
 
-func TestProofsOfEveryBallot(t *testing.T) {
-	n := start(t, 1000)
-	log, queries := fill(n.Manifest, town, 1000)
-	seal := n.SealLog(log)
-	stranger := api.Query{Run: queries[0].Run}
-
-	proofs, err := n.Client().Proofs(t.Context(), seal, append(slices.Clone(queries), stranger))
-	if err != nil {
-		t.Fatal(err)
-	}
-	for i, q := range queries {
-		if proofs[i] == nil || proofs[i].Ballot.Token != q.Token || proofs[i].Check(seal.Seal) != nil {
-			t.Fatalf("query %d got %v", i, proofs[i])
-		}
-	}
-	if proofs[len(queries)] != nil {
-		t.Error("a token that cast nothing got a proof")
-	}
-}
-
 func TestClientGoesOnPastDeadAndLyingReplicas(t *testing.T) {
 	n := start(t, 300)
-	log, queries := fill(n.Manifest, town, 300)
+	log, ballots := fill(n.Manifest, town, 300)
 	want := n.SealLog(log)
 	n.Stop(replica(town, 0))
 	n.Wrap(replica(town, 1), altering)
@@ -58,15 +38,15 @@ func TestClientGoesOnPastDeadAndLyingReplicas(t *testing.T) {
 			t.Fatalf("Seal = %v, %v", seal, err)
 		}
 	}
-	if proofs, err := client.Proofs(t.Context(), want, queries); err != nil || len(proofs) != len(queries) {
-		t.Fatalf("got %d proofs of %d: %v", len(proofs), len(queries), err)
+	if _, err := client.Batch(t.Context(), town, federal, ballots[0].Run); err != nil {
+		t.Fatal(err)
 	}
 	if len(rejected) == 0 || slices.ContainsFunc(rejected, func(id federation.ReplicaID) bool { return id.Replica != 1 }) {
 		t.Errorf("rejected answers from %v, want replica 1 alone", rejected)
 	}
 
 	n.Stop(replica(town, 2))
-	if _, err := client.Proofs(t.Context(), want, queries); err == nil || api.Absent(err) {
+	if _, err := client.Batch(t.Context(), town, federal, ballots[0].Run); err == nil || api.Absent(err) {
 		t.Errorf("with only the liar left: %v, want wrong data", err)
 	}
 	n.Stop(replica(town, 1))

@@ -8,7 +8,6 @@ import (
 	"strings"
 	"testing"
 
-	"referendum/api"
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/server/public/publictest"
@@ -30,15 +29,15 @@ func start(t testing.TB, voters int) *publictest.Network {
 	return publictest.Start(t, federationtest.New(federationtest.Flat(voters, 40)))
 }
 
-// fill returns a log of ballots in batches of 100, and the query for each. The
+// fill returns a log of ballots in batches of 100, and the ballots. The
 // API does not look at signatures, so the ballots have none.
-func fill(m *federation.Manifest, office, ballots int) (*record.SealedLog, []api.Query) {
+func fill(m *federation.Manifest, office, ballots int) (*record.SealedLog, []record.Ballot) {
 	random := rand.NewChaCha8([32]byte{byte(office)})
 	box := record.NewBox(m, office, federal)
-	var queries []api.Query
-	for len(queries) < ballots {
+	var all []record.Ballot
+	for len(all) < ballots {
 		run := shuffle.RunID(sig.Random(random))
-		cast := make([]record.Ballot, min(100, ballots-len(queries)))
+		cast := make([]record.Ballot, min(100, ballots-len(all)))
 		tags := make([]shuffle.Tag, len(cast))
 		for i := range cast {
 			cast[i] = record.Ballot{Run: run, Token: sig.Random(random), Choice: i % 3}
@@ -47,10 +46,10 @@ func fill(m *federation.Manifest, office, ballots int) (*record.SealedLog, []api
 		box.Issue(record.Batch{Run: run, Polynomial: shuffle.NewPolynomial(tags)})
 		for _, ballot := range cast {
 			box.Add(&ballot)
-			queries = append(queries, api.Query{Run: run, Token: ballot.Token})
+			all = append(all, ballot)
 		}
 	}
-	return box.Seal(), queries
+	return box.Seal(), all
 }
 
 func replica(office, i int) federation.ReplicaID {

@@ -10,26 +10,18 @@ import (
 	"referendum/federation"
 )
 
-func FuzzQueries(f *testing.F) {
-	f.Add(api.EncodeQueries(make([]api.Query, 3)))
+// Whatever a server answers, a range that passes has every ballot of its batch.
+func FuzzBatch(f *testing.F) {
+	n := start(f, 300)
+	log, ballots := fill(n.Manifest, town, 210)
+	n.SealLog(log)
+	run, recorder := ballots[209].Run, httptest.NewRecorder()
+	handlerOf(n, town).ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, federalPath+"batches/"+run.String(), nil))
+	f.Add(recorder.Body.Bytes())
 	f.Fuzz(func(t *testing.T, body []byte) {
-		if queries, err := api.ParseQueries(body); err == nil && !bytes.Equal(api.EncodeQueries(queries), body) {
-			t.Error("two encodings of the same queries")
-		}
-	})
-}
-
-func FuzzProofs(f *testing.F) {
-	log, queries := fill(start(f, 40).Manifest, town, 40)
-	queries = queries[:2]
-	f.Add(api.EncodeProofs(log, queries))
-	f.Fuzz(func(t *testing.T, body []byte) {
-		proofs, _ := api.OpenProofs(log.Seal(), queries, body)
-		for i, proof := range proofs {
-			want, _ := log.Prove(queries[i].Run, queries[i].Token)
-			if proof != nil && !bytes.Equal(proof.Append(nil), want.Append(nil)) {
-				t.Errorf("accepted a false proof: %v", proof)
-			}
+		r := api.Reader{Manifest: n.Manifest, Office: town, Get: func(string, int) ([]byte, error) { return body, nil }}
+		if batch, err := r.Batch(federal, run); err == nil {
+			checkRange(t, log, batch.Range, ballots[200:])
 		}
 	})
 }
@@ -68,12 +60,12 @@ func FuzzReader(f *testing.F) {
 
 func FuzzRequests(f *testing.F) {
 	n := start(f, 300)
-	log, queries := fill(n.Manifest, town, 300)
+	log, ballots := fill(n.Manifest, town, 300)
 	n.SealLog(log)
 	handler := handlerOf(n, town)
 	f.Add("referenda/federal/tile/entries/001.p/47", []byte(nil))
-	f.Add("transcripts/"+queries[0].Run.String(), []byte(nil))
-	f.Add("referenda/federal/proofs", api.EncodeQueries(queries[:2]))
+	f.Add("transcripts/"+ballots[0].Run.String(), []byte(nil))
+	f.Add("referenda/federal/batches/"+ballots[0].Run.String(), []byte(nil))
 	f.Fuzz(func(t *testing.T, name string, body []byte) {
 		for _, method := range []string{http.MethodGet, http.MethodPost} {
 			request, recorder := httptest.NewRequest(method, "/", bytes.NewReader(body)), httptest.NewRecorder()

@@ -1,8 +1,10 @@
 package public
 
 import (
+	"context"
 	"encoding/hex"
 	"fmt"
+	"net"
 	"net/http"
 	"runtime"
 	"strconv"
@@ -13,6 +15,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"referendum/api"
+	"referendum/api/remote"
 	"referendum/federation"
 	"referendum/record"
 )
@@ -23,12 +26,14 @@ type Config struct {
 	RollFile string // the encoded roll of a municipal office
 	Source   Source
 	Lock     sync.Locker // held for each call of the Source
+	// Dial makes TCP connections to the offices above. It may be nil.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 }
 
 // A Handler serves the public API of one replica.
 //
 // Totals come first. A seal or a status is answered at once. All that comes in
-// bulk waits its turn at a gate, and proofs and tiles are cut from the immutable
+// bulk waits its turn at a gate, and batches and tiles are cut from the immutable
 // sealed log without the replica's lock.
 type Handler struct {
 	config   Config
@@ -37,11 +42,12 @@ type Handler struct {
 	office   *federation.Office
 	mux      *http.ServeMux
 
-	logs map[int]*atomic.Pointer[record.SealedLog] // by referendum; the map never changes
+	referenda map[int]*holding // the map never changes
+	upward    *remote.Client   // of the offices above
 
-	news      atomic.Pointer[chan struct{}] // closed and replaced when a seal may have come
-	closed    chan struct{}
-	closeOnce sync.Once
+	news  atomic.Pointer[chan struct{}] // closed and replaced when a seal may have come
+	open  context.Context               // until Close
+	close context.CancelFunc
 
 	polls, bulk, gate quota
 	unsent            *semaphore.Weighted
@@ -52,14 +58,18 @@ func NewHandler(config Config) *Handler {
 	m := config.Signer.Manifest()
 	h := &Handler{
 		config: config, manifest: m, vote: hex.EncodeToString(m.Hash[:]), office: &m.Offices[config.Signer.ID().Office],
-		mux: http.NewServeMux(), logs: map[int]*atomic.Pointer[record.SealedLog]{},
-		closed: make(chan struct{}),
+		mux: http.NewServeMux(), referenda: map[int]*holding{},
+		upward: remote.NewClient(m, remote.ClientConfig{Dial: config.Dial}),
 		polls:  make(quota, maxPolls), bulk: make(quota, maxBulk), gate: newGate(),
 		unsent: semaphore.NewWeighted(maxUnsent),
 	}
 	for _, referendum := range h.office.Referenda {
-		h.logs[referendum] = new(atomic.Pointer[record.SealedLog])
+		h.referenda[referendum] = new(holding)
+		if m.Referenda[referendum].District != config.Signer.ID().Office {
+			h.referenda[referendum].above = &above{known: api.NewChain(m, h.office.Parent, referendum)}
+		}
 	}
+	h.open, h.close = context.WithCancel(context.Background())
 	h.news.Store(new(make(chan struct{})))
 	h.route()
 	config.Lock.Lock()
@@ -68,8 +78,11 @@ func NewHandler(config Config) *Handler {
 	return h
 }
 
-// Close ends the long polls, so that a server can shut down.
-func (h *Handler) Close() { h.closeOnce.Do(func() { close(h.closed) }) }
+// Close ends the long polls and the requests to other offices, so that a server can shut down.
+func (h *Handler) Close() {
+	h.close()
+	h.upward.Close()
+}
 
 // ServeHTTP implements http.Handler.
 func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -91,7 +104,7 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	h.mux.ServeHTTP(w, r)
 }
 
-// Header values, shared because a single proof costs less than making them.
+// Header values, which all answers share.
 var (
 	anyOrigin = []string{"*"}
 	noSniff   = []string{"nosniff"}
@@ -110,7 +123,7 @@ var (
 type resource struct {
 	contentType, cache []string
 	bulk               bool
-	proves             bool // the work goes with the size of the request's body
+	chained            bool // the answer needs the chain, which is awaited before the gate
 	maxRequest         int
 	answer             func(query) ([]byte, error)
 }
@@ -120,6 +133,7 @@ type query struct {
 	*http.Request
 	referendum int // one of the office's, if the path names any
 	body       []byte
+	chain      *api.Chain
 }
 
 func (h *Handler) route() {
@@ -130,6 +144,7 @@ func (h *Handler) route() {
 	get(api.StatusName, resource{contentType: jsonText, answer: h.status})
 	get(api.ManifestName, resource{bulk: true, answer: func(query) ([]byte, error) { return h.manifest.Encode(), nil }})
 	get(referendum+api.SealName, resource{answer: h.seal})
+	get(referendum+api.ChainName, resource{chained: true, answer: serveChain})
 	if !h.office.Municipal() {
 		get(referendum+api.SlotsName, resource{bulk: true, answer: h.slots})
 		get(referendum+api.ConflictsName, resource{bulk: true, answer: h.conflicts})
@@ -143,8 +158,7 @@ func (h *Handler) route() {
 	get(api.BlameDir+"{run}", resource{bulk: true, cache: final, answer: h.ofRun(Source.Blame)})
 	get(referendum+api.CheckpointName, resource{contentType: plainText, answer: h.checkpoint})
 	get(referendum+"tile/{tile...}", resource{bulk: true, cache: final, answer: h.tile})
-	get(referendum+api.ProofsName+"/{run}/{token}", resource{bulk: true, proves: true, answer: h.proof})
-	post(referendum+api.ProofsName, resource{bulk: true, proves: true, maxRequest: api.MaxQueriesSize, answer: h.proofs})
+	get(referendum+api.BatchDir+"{run}", resource{bulk: true, chained: true, answer: h.batch})
 }
 
 func (h *Handler) handle(pattern string, res resource) {
@@ -166,7 +180,7 @@ func (h *Handler) handle(pattern string, res resource) {
 }
 
 func (h *Handler) serve(w http.ResponseWriter, r *http.Request, res *resource) error {
-	q, err := h.readQuery(w, r, res.maxRequest)
+	q, err := h.readQuery(w, r, res)
 	if err != nil {
 		return err
 	}
@@ -185,7 +199,7 @@ func (h *Handler) serveBulk(w http.ResponseWriter, r *http.Request, res *resourc
 		return api.ErrBusy
 	}
 	defer h.bulk.leave()
-	q, err := h.readQuery(w, r, res.maxRequest)
+	q, err := h.readQuery(w, r, res)
 	if err != nil {
 		return err
 	}
@@ -210,9 +224,7 @@ func (h *Handler) gated(q query, res *resource) ([]byte, error) {
 	// Go runs what is ready in order of arrival. Stepping aside here sends the
 	// other bulk requests on to the gate, where they wait, so that whatever else
 	// is ready comes next and not after them all.
-	if !res.proves || len(q.body) > api.FewQueriesSize {
-		runtime.Gosched()
-	}
+	runtime.Gosched()
 	return res.answer(q)
 }
 

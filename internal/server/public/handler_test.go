@@ -1,23 +1,20 @@
 package public_test
 
 import (
-	"encoding/hex"
 	"errors"
 	"net/http"
 	"strings"
 	"testing"
 
-	"referendum/api"
 	"referendum/internal/server/public"
 	"referendum/internal/server/public/publictest"
 )
 
 func TestStatusCodes(t *testing.T) {
 	n := start(t, 300)
-	log, queries := fill(n.Manifest, town, 300)
+	log, ballots := fill(n.Manifest, town, 300)
 	n.SealLog(log)
-	run, token := queries[0].Run.String(), hex.EncodeToString(queries[0].Token[:])
-	one, tooMany := string(api.EncodeQueries(queries[:1])), string(api.EncodeQueries(queries))
+	run := ballots[0].Run.String()
 
 	for _, c := range []struct {
 		office             int
@@ -32,15 +29,14 @@ func TestStatusCodes(t *testing.T) {
 		{town, "GET", federalPath + "checkpoint", "", 200},
 		{town, "GET", federalPath + "tile/0/000", "", 200},
 		{town, "GET", federalPath + "tile/entries/001.p/47", "", 200},
-		{town, "GET", federalPath + "proofs/" + run + "/" + token, "", 200},
-		{town, "POST", federalPath + "proofs", one, 200},
-		{town, "OPTIONS", federalPath + "proofs", "", 204},
+		{town, "GET", federalPath + "batches/" + run, "", 200},
+		{town, "GET", federalPath + "chain", "", 200},
+		{top, "GET", federalPath + "chain", "", 200},
+		{town, "OPTIONS", federalPath + "seal", "", 204},
 
 		{town, "GET", federalPath + "seal?wait=-1", "", 400},
-		{town, "GET", federalPath + "proofs/" + run + "/zz", "", 400},
+		{town, "GET", federalPath + "batches/zz", "", 400},
 		{town, "GET", "/v1/transcripts/" + run[1:], "", 400},
-		{town, "POST", federalPath + "proofs", one[1:], 400},
-		{town, "POST", federalPath + "proofs", tooMany, 400},
 		{top, "POST", "/v1/declarations", strings.Repeat("x", 5000), 400},
 
 		{town, "GET", "/v1/referenda/other/seal", "", 404},
@@ -53,13 +49,15 @@ func TestStatusCodes(t *testing.T) {
 		{town, "GET", "/v1/secrets", "", 404},
 		{top, "GET", "/v1/roll", "", 404},
 		{top, "GET", federalPath + "tile/0/000", "", 404},
+		{town, "GET", federalPath + "proofs/" + run + "/" + run, "", 404}, // no query names a token
+		{town, "GET", "/v1/referenda/other/seal?manifest=" + run, "", 412},
 		{town, "DELETE", federalPath + "seal", "", 405},
 
 		// Nothing of a log is served before its seal.
 		{village, "GET", federalPath + "seal", "", 409},
 		{village, "GET", federalPath + "checkpoint", "", 409},
 		{village, "GET", federalPath + "tile/entries/000.p/1", "", 409},
-		{village, "POST", federalPath + "proofs", one, 409},
+		{village, "GET", federalPath + "batches/" + run, "", 409},
 	} {
 		got := ask(t, n, c.office, c.method, c.path, c.body)
 		if got.status != c.want {
@@ -87,11 +85,11 @@ func handlerOf(n *publictest.Network, office int) (handler *public.Handler) {
 	return handler
 }
 
-func TestTotalsPassAFloodOfProofs(t *testing.T) {
+func TestTotalsPassAFloodOfBulkRequests(t *testing.T) {
 	n := start(t, 40)
-	log, queries := fill(n.Manifest, town, 40)
+	log, ballots := fill(n.Manifest, town, 40)
 	n.SealLog(log)
-	handler, body := handlerOf(n, town), string(api.EncodeQueries(queries))
+	handler, batch := handlerOf(n, town), federalPath+"batches/"+ballots[0].Run.String()
 
 	for name, flood := range map[string]func() func(){"gate": handler.FillGate, "queue": handler.FillQueue} {
 		release := flood()
@@ -100,29 +98,29 @@ func TestTotalsPassAFloodOfProofs(t *testing.T) {
 				t.Errorf("%s full: %s got status %d", name, path, got.status)
 			}
 		}
-		got := ask(t, n, town, "POST", federalPath+"proofs", body)
+		got := ask(t, n, town, "GET", batch, "")
 		if got.status != http.StatusTooManyRequests || got.header.Get("Retry-After") == "" {
-			t.Errorf("%s full: proofs got %d %v, want a refusal with a time to retry", name, got.status, got.header)
+			t.Errorf("%s full: a batch got %d %v, want a refusal with a time to retry", name, got.status, got.header)
 		}
 		release()
-		if got := ask(t, n, town, "POST", federalPath+"proofs", body); got.status != http.StatusOK {
-			t.Errorf("%s free again: proofs got status %d", name, got.status)
+		if got := ask(t, n, town, "GET", batch, ""); got.status != http.StatusOK {
+			t.Errorf("%s free again: a batch got status %d", name, got.status)
 		}
 	}
 }
 
-func TestProofsDoNotTakeTheReplicasLock(t *testing.T) {
+func TestBatchesDoNotTakeTheReplicasLock(t *testing.T) {
 	n := start(t, 40)
-	log, queries := fill(n.Manifest, town, 40)
-	seal := n.SealLog(log)
+	log, ballots := fill(n.Manifest, town, 40)
+	n.SealLog(log)
 	n.Stop(replica(town, 1))
 	n.Stop(replica(town, 2))
 	client := n.Client()
-	_, first := client.Proofs(t.Context(), seal, queries)
+	_, first := client.Batch(t.Context(), town, federal, ballots[0].Run)
 
 	n.Offices[town].Lock()
 	defer n.Offices[town].Unlock()
-	_, second := client.Proofs(t.Context(), seal, queries)
+	_, second := client.Batch(t.Context(), town, federal, ballots[0].Run)
 	if err := errors.Join(first, second); err != nil {
 		t.Error(err)
 	}

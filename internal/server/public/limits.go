@@ -16,6 +16,11 @@ const (
 	maxUnsent = 64 << 20
 	// maxPolls is the most long polls that wait for a seal.
 	maxPolls = 4096
+	// chainFreshFor is how long a replica goes by the last word of the offices
+	// above, while some of them have no seal.
+	chainFreshFor = 500 * time.Millisecond
+	// chainWait is the longest that a request waits for their next word.
+	chainWait = 2 * time.Second
 	// transferTime is what a client gets to send a request, or to take an
 	// answer of up to leastRate bytes. Larger answers get it again for each
 	// leastRate bytes.
@@ -56,4 +61,4 @@ func (q quota) leave() { <-q }
 // leaves a core to the office if there is more than one. On a single core it
 // keeps the scheduler's queue short, so that the office's own work waits behind
 // one bulk request and not behind a thousand.
-func newGate() quota { return make(quota, max(1, runtime.GOMAXPROCS(0)-1)) }
+func newGate() quota { return make(quota, max(1, runtime.NumCPU()-1)) }

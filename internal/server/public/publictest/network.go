@@ -29,6 +29,7 @@ type Network struct {
 	Offices []*Office
 
 	t        testing.TB
+	cutOff   sync.Map            // of offices, by index
 	replicas map[string]*replica // by the manifest's address
 }
 
@@ -59,7 +60,7 @@ func Start(t testing.TB, f *federationtest.Federation) *Network {
 			n.check(os.WriteFile(rollFile, f.Rolls[index].Encode(), 0o600))
 		}
 		for i := range office.Replicas {
-			n.start(public.Config{Signer: f.Signer(index, i), RollFile: rollFile, Source: source, Lock: source})
+			n.start(public.Config{Signer: f.Signer(index, i), RollFile: rollFile, Source: source, Lock: source, Dial: n.dialFrom(index)})
 		}
 	}
 	return n
@@ -71,7 +72,9 @@ func (n *Network) start(config public.Config) {
 	n.check(err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	n.check(err)
-	r := &replica{address: listener.Addr().String(), handler: public.NewHandler(config)}
+	handler := public.NewHandler(config)
+	n.t.Cleanup(handler.Close)
+	r := &replica{address: listener.Addr().String(), handler: handler}
 	r.server = &http.Server{Handler: r}
 	n.replicas[n.Manifest.Replica(id).Address] = r
 	go func() { _ = r.server.Serve(greeter{listener, identity}) }() // which ends with the Close below
@@ -135,6 +138,18 @@ func (n *Network) Dial(ctx context.Context, network, address string) (net.Conn, 
 		return nil, errors.New("connection refused")
 	}
 	return new(net.Dialer).DialContext(ctx, network, r.address)
+}
+
+// CutOff keeps an office from reaching any other. Clients still reach it.
+func (n *Network) CutOff(office int) { n.cutOff.Store(office, true) }
+
+func (n *Network) dialFrom(office int) transport.DialFunc {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		if _, cut := n.cutOff.Load(office); cut {
+			return nil, errors.New("no route")
+		}
+		return n.Dial(ctx, network, address)
+	}
 }
 
 // Client returns a client that asks each replica once.

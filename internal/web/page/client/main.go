@@ -94,12 +94,8 @@ func (c *client) verify(args []js.Value) (any, error) {
 		return nil, err
 	}
 	var checks []checkView
-	for _, receipt := range receipts {
-		if c.servedBy(receipt.Statement.Office) {
-			return nil, errOwnOffice
-		}
-		found, err := voter.Verify(context.Background(), c.manifest, receipt, c.network, nil)
-		checks = append(checks, checkViewOf(c.manifest, receipt, found, err))
+	for i, found := range voter.VerifyAll(context.Background(), c.manifest, receipts, c.network, nil, 0) {
+		checks = append(checks, checkViewOf(c.manifest, receipts[i], found.Verification, found.Err))
 	}
 	return checks, nil
 }

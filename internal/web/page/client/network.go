@@ -9,7 +9,6 @@ import (
 	"syscall/js"
 
 	"referendum/federation"
-	"referendum/internal/server/ohttp"
 	"referendum/protocol"
 	"referendum/voter"
 )
@@ -41,18 +40,13 @@ func (n network) Dial(ctx context.Context, to federation.ReplicaID, leg protocol
 	}
 }
 
-// Fetch follows no redirect, by which a relay could send the voter to the
-// office itself.
-func (n network) Fetch(ctx context.Context, from federation.ReplicaID, path string, envelope []byte) (int, []byte, error) {
+// Fetch follows no redirect, by which a replica could send the voter anywhere.
+func (n network) Fetch(ctx context.Context, from federation.ReplicaID, path string) (int, []byte, error) {
 	abort := js.Global().Get("AbortController").New()
 	defer context.AfterFunc(ctx, func() { abort.Call("abort") })()
 	options := map[string]any{
 		"credentials": "omit", "referrerPolicy": "no-referrer", "cache": "no-store", "redirect": "error",
 		"signal": abort.Get("signal"),
-	}
-	if envelope != nil {
-		options["method"], options["body"] = "POST", arrayOf(envelope)
-		options["headers"] = map[string]any{"Content-Type": ohttp.RequestMediaType}
 	}
 	response, err := await(js.Global().Call("fetch", n.url(from, path), options))
 	if err != nil {

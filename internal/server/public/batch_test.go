@@ -1,0 +1,86 @@
+package public_test
+
+import (
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"referendum/api"
+	"referendum/federation/federationtest"
+	"referendum/internal/server/public"
+	"referendum/internal/server/public/publictest"
+	"referendum/record"
+	"referendum/shuffle"
+)
+
+// checkRange makes sure that a range gives each ballot the log's own proof.
+func checkRange(t *testing.T, log *record.SealedLog, got *record.Range, ballots []record.Ballot) {
+	t.Helper()
+	for _, ballot := range ballots {
+		want, _ := log.Prove(ballot.Run, ballot.Token)
+		if in, found := got.Prove(ballot.Token); !found || in.Ballot != ballot || in.Index != want.Index || !slices.Equal(in.Path, want.Path) {
+			t.Fatalf("entry %d: got %v, %v", want.Index, in, found)
+		}
+	}
+}
+
+// The sizes end the log within the first bundle, at a bundle's end and after it.
+func TestEveryBatchIsServedAndFoundInTheTiles(t *testing.T) {
+	for _, size := range []int{0, 1, 253, 254, 1234} {
+		n := start(t, 2000)
+		log, ballots := fill(n.Manifest, town, size)
+		seal, client := n.SealLog(log), n.Client()
+		tiles := api.Reader{Manifest: n.Manifest, Office: town, Get: public.GetTiles(log)}
+		batches := map[shuffle.RunID][]record.Ballot{{}: nil, {0x80}: nil, {0xff, 0xff}: nil} // runs that the log lacks
+		for batch := range slices.Chunk(ballots, 100) {
+			batches[batch[0].Run] = batch
+		}
+		for run, batch := range batches {
+			served, err := client.Batch(t.Context(), town, federal, run)
+			if err != nil {
+				t.Fatalf("%d ballots: %v", size, err)
+			}
+			checkRange(t, log, served.Range, batch)
+			archived, err := tiles.RangeInTiles(seal.Seal, run)
+			if err != nil {
+				t.Fatalf("%d ballots, from the tiles: %v", size, err)
+			}
+			checkRange(t, log, archived, batch)
+		}
+	}
+}
+
+func TestSealsComeDownOnceForAllVoters(t *testing.T) {
+	n := publictest.Start(t, federationtest.New(federationtest.Tree(300, 1, 1)))
+	town, province, top := n.Office("O-0-0"), n.Office("O-0"), n.Manifest.Top
+	var asked atomic.Int32
+	for i := range 3 {
+		n.Wrap(replica(top, i), func(next http.Handler) http.Handler {
+			return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				asked.Add(1)
+				next.ServeHTTP(w, r)
+			})
+		})
+	}
+	log, ballots := fill(n.Manifest, town, 300)
+	n.SealLog(log)
+	n.SealParent(province, federal)
+	total := n.SealParent(top, federal)
+
+	client := n.Client()
+	var voters sync.WaitGroup
+	for _, ballot := range ballots[:60] {
+		voters.Go(func() {
+			batch, err := client.Batch(t.Context(), town, federal, ballot.Run)
+			if err != nil || !batch.Chain.Settled(n.Manifest) || batch.Chain.Seals[2].Hash != total.Hash {
+				t.Errorf("got %+v, %v", batch.Chain, err)
+			}
+		})
+	}
+	voters.Wait()
+	if got := asked.Load(); got < 1 || got > 3 {
+		t.Errorf("the top office was asked %d times, want at most once by each replica of the province", got)
+	}
+}

@@ -1,0 +1,141 @@
+package voter
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"referendum/api"
+	"referendum/federation"
+	"referendum/shuffle"
+	"referendum/sig"
+)
+
+// This file fetches what shows whether a ballot was counted. Nothing in it is
+// given a token or a ballot, so all the members of a batch behave alike.
+
+// A Web makes HTTPS requests to replicas, with no cookie or referrer.
+type Web interface {
+	// Fetch gets a path, which may have a query. It reads at most MaxAnswer bytes.
+	Fetch(ctx context.Context, from federation.ReplicaID, path string) (status int, body []byte, err error)
+}
+
+// MaxAnswer fits the largest batch with its seals.
+const MaxAnswer = api.MaxChainSize
+
+const (
+	fetchLimit = 10 * time.Second
+	statusOK   = 200
+)
+
+// A batchID names the ballots of one run in one referendum.
+type batchID struct {
+	office, referendum int
+	run                shuffle.RunID
+}
+
+// A count is what could be had about a batch. Its Range is nil if the office
+// gave none.
+type count struct {
+	api.Batch
+	missing error // why the lowest seal that the chain lacks could not be had, if anything went wrong
+}
+
+// fetchCount asks the batch's own office, which also passes on the seals of the
+// offices above. It asks those only if the office could not.
+func fetchCount(ctx context.Context, offices api.Source, id batchID) count {
+	var c count
+	c.missing = offices.Read(ctx, id.office, func(r api.Reader) (err error) {
+		c.Batch, err = r.Batch(id.referendum, id.run)
+		return err
+	})
+	if c.missing != nil {
+		// An office that is gone for good may have been recorded as failed.
+		c.Batch = api.Batch{Chain: api.NewChain(offices.Manifest(), id.office, id.referendum)}
+	}
+	if !c.Chain.Current {
+		if err := c.Chain.Climb(ctx, offices, c.Chain.Offices[1:]); c.missing == nil {
+			c.missing = err
+		}
+	}
+	return c
+}
+
+// readCount is fetchCount for an archive, which holds seals and tiles.
+func readCount(ctx context.Context, archive api.Source, id batchID) count {
+	c := count{Batch: api.Batch{Chain: api.NewChain(archive.Manifest(), id.office, id.referendum)}}
+	for i, office := range c.Chain.Offices {
+		err := archive.Read(ctx, office, func(r api.Reader) error {
+			seal, err := r.Seal(id.referendum)
+			if err == nil && office == id.office {
+				c.Range, err = r.RangeInTiles(seal.Seal, id.run)
+			}
+			if err == nil {
+				c.Chain.Seals[i] = seal
+			}
+			return err
+		})
+		if c.missing == nil {
+			c.missing = err
+		}
+	}
+	return c
+}
+
+// onWeb is the running offices as an api.Source.
+type onWeb struct {
+	manifest *federation.Manifest
+	web      Web
+	memo     *sig.Memo
+}
+
+func (w onWeb) Manifest() *federation.Manifest { return w.manifest }
+
+// Read starts at a random replica. That spreads the load, and a replica that
+// holds back the seals from above is not always the one to answer. One that has
+// no seal may only be behind the others, so it does not end the search.
+func (w onWeb) Read(ctx context.Context, office int, read func(api.Reader) error) error {
+	var failures []error
+	replicas := replicasOf(w.manifest, office)
+	rand.Shuffle(len(replicas), func(i, j int) { replicas[i], replicas[j] = replicas[j], replicas[i] })
+	for _, id := range replicas {
+		err := read(api.Reader{Manifest: w.manifest, Office: office, Memo: w.memo, Get: func(name string, _ int) ([]byte, error) {
+			return w.get(ctx, id, name)
+		}})
+		if err == nil {
+			return nil
+		}
+		failures = append(failures, fmt.Errorf("%s: %w", w.manifest.ReplicaName(id), err))
+	}
+	for _, telling := range []error{api.ErrNotSealed, api.ErrOtherVote} {
+		for _, err := range failures {
+			if errors.Is(err, telling) {
+				return err
+			}
+		}
+	}
+	return fmt.Errorf("%w from %d servers; the first was %w", ErrUnreachable, len(failures), failures[0])
+}
+
+func (w onWeb) get(ctx context.Context, from federation.ReplicaID, name string) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, fetchLimit)
+	defer cancel()
+	status, body, err := w.web.Fetch(ctx, from, api.Path(w.manifest, name))
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("%w: %w", api.ErrUnreachable, err)
+	case status != statusOK:
+		return nil, api.ErrorOf(status, string(body[:min(len(body), api.MaxErrorText)]))
+	}
+	return body, nil
+}
+
+func replicasOf(m *federation.Manifest, office int) []federation.ReplicaID {
+	replicas := make([]federation.ReplicaID, len(m.Offices[office].Replicas))
+	for i := range replicas {
+		replicas[i] = federation.ReplicaID{Office: office, Replica: i}
+	}
+	return replicas
+}
