@@ -4,6 +4,8 @@ import (
 	"context"
 	"log/slog"
 	"os"
+	"os/signal"
+	"syscall"
 
 	"referendum/internal/server"
 )
@@ -13,19 +15,25 @@ type serveCmd struct {
 	Listen      string     `placeholder:"HOST:PORT" help:"Listen here and not on the manifest's address, as behind a port forward."`
 	Cert        string     `placeholder:"FILE" and:"browsers" type:"existingfile" help:"A certificate chain that browsers trust, in PEM."`
 	Key         string     `placeholder:"FILE" and:"browsers" type:"existingfile" help:"The private key of --cert, in PEM."`
-	Connections int        `placeholder:"N" help:"The most connections from voters and the public (default: 18000, or what the limit on open files allows)."`
+	Connections int        `placeholder:"N" help:"The most connections from voters and the public (default: 10000 for each core, or what the limit on open files allows)."`
 	LogLevel    slog.Level `placeholder:"LEVEL" default:"info" help:"Log from this level up: debug, info, warn or error."`
 	CPUProfile  string     `placeholder:"FILE" name:"cpu-profile" help:"Write a CPU profile of the whole run."`
 }
 
 func (c *serveCmd) Help() string {
 	return "Runs until SIGTERM or Ctrl-C, and logs JSON lines to standard error. " +
+		"SIGHUP, or a change to its files, reloads the certificate. " +
 		"Its one port serves voters, other replicas, the public API, /healthz and /metrics."
 }
 
 func (c *serveCmd) Run(ctx context.Context) error {
+	// A replica outlives its terminal, and whatever reads its log.
+	signal.Ignore(syscall.SIGPIPE)
+	hangups := make(chan os.Signal, 1)
+	signal.Notify(hangups, syscall.SIGHUP)
 	return server.Run(ctx, server.Options{
-		Dir: c.Dir, Listen: c.Listen, CertFile: c.Cert, KeyFile: c.Key, Connections: c.Connections, CPUProfile: c.CPUProfile,
+		Dir: c.Dir, Listen: c.Listen, CertFile: c.Cert, KeyFile: c.Key, Reload: hangups,
+		Connections: c.Connections, CPUProfile: c.CPUProfile,
 		Log: slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: c.LogLevel})),
 	})
 }

@@ -147,13 +147,16 @@ type running struct {
 	ended   chan error
 }
 
-func (c *cluster) start(replica, connections int) *running {
+func (c *cluster) start(replica, connections int, changes ...func(*Options)) *running {
 	id := federation.ReplicaID{Replica: replica}
 	ctx, stop := context.WithCancel(context.Background())
 	r := &running{cluster: c, replica: c.Manifest.Replica(id), stop: stop, ended: make(chan error, 1)}
 	options := Options{
 		Dir: c.directory(id), Listener: c.listeners[id], Connections: connections, SharedProcess: true,
 		Log: slog.New(slog.NewJSONHandler(&r.log, &slog.HandlerOptions{Level: slog.LevelDebug})),
+	}
+	for _, change := range changes {
+		change(&options)
 	}
 	opened := make(chan *parrot, 1)
 	go func() {

@@ -21,30 +21,29 @@ import (
 )
 
 // BenchmarkFlood offers a replica three times the voters' connections that it
-// takes by default, 1,000 a second. Each that gets in stays, and sends a largest
+// takes on one core, 1,000 a second. Each that gets in stays, and sends a largest
 // frame but for its last byte, which is the most memory that it can take up.
 func BenchmarkFlood(b *testing.B) {
+	const connections = connectionsPerCore
 	for b.Loop() {
 		c, id := newCluster(b), federation.ReplicaID{}
-		server := c.spawn(id, orders{Parrot: true, CPUProfile: *serverProfile})
-		limits, sizes := must.Get(newLimits(DefaultConnections, openFileLimit(), true)), maxFrames(&c.Manifest.Offices[0])
+		server := c.spawn(id, orders{Parrot: true, Connections: connections, CPUProfile: *serverProfile})
+		limit, size := must.Get(newLimits(connections, 1, openFileLimit(), true)).voters.limit, maxFrames(&c.Manifest.Offices[0])[protocol.Named]
 		ctx, leave := context.WithCancel(b.Context())
 		var mu sync.Mutex
 		var refusals []time.Duration
 		var clients sync.WaitGroup
-		for leg := range protocol.Leg(2) {
-			began := time.Now()
-			for i := range 3 * limits.legs[leg].limit {
-				due := began.Add(time.Duration(i) * time.Millisecond)
-				time.Sleep(time.Until(due))
-				clients.Go(func() {
-					if !squat(ctx, b, c.Manifest.Replica(id), leg, sizes[leg]) {
-						mu.Lock()
-						defer mu.Unlock()
-						refusals = append(refusals, time.Since(due))
-					}
-				})
-			}
+		began := time.Now()
+		for i := range 3 * limit {
+			due := began.Add(time.Duration(i) * time.Millisecond)
+			time.Sleep(time.Until(due))
+			clients.Go(func() {
+				if !squat(ctx, b, c.Manifest.Replica(id), protocol.Named, size) {
+					mu.Lock()
+					defer mu.Unlock()
+					refusals = append(refusals, time.Since(due))
+				}
+			})
 		}
 		clients.Wait()
 		leave()
@@ -94,7 +93,7 @@ func BenchmarkEchoUnderHandshakes(b *testing.B) {
 	for range 1000 {
 		clients.Go(func() {
 			for ctx.Err() == nil {
-				if socket, err := transport.DialLeg(ctx, nil, replica, protocol.Relayed); err == nil {
+				if socket, err := transport.DialLeg(ctx, nil, replica, protocol.Named); err == nil {
 					handshakes.Add(1)
 					_ = socket.Close()
 				}

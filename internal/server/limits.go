@@ -2,7 +2,9 @@ package server
 
 import (
 	"container/list"
+	"crypto/tls"
 	"fmt"
+	"math"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -10,52 +12,27 @@ import (
 )
 
 const (
-	// DefaultConnections is the most connections that a replica holds for
-	// voters and the public together, unless it may open fewer files.
-	DefaultConnections = 18_000
-	minConnections     = 18
-	// spareFiles are kept for the disk, for links to peers and for the lobby.
+	// connectionsPerCore is the default for how many connections a replica holds
+	// for voters and the public, unless it may open fewer files.
+	connectionsPerCore = 10_000
+	minConnections     = 16
+	// spareFiles are kept for the disk and for links to peers.
 	spareFiles = 512
-
-	// retryAfter is how long a refused client is told to stay away.
-	retryAfter = 2 * time.Second
 )
 
-// limits divides the connections among their uses, so that a flood of one kind
-// leaves room for the others. Links to peers are bounded by the manifest.
+// limits bounds the connections that the port has accepted. A connection either
+// holds a place in a quota, or is idle: in its handshake, or between requests.
+// When there are too many, the one that has been idle longest is closed. The
+// quotas leave an eighth of the connections over, so a newcomer always gets in.
 type limits struct {
-	arriving arrivals
-	legs     [2]quota // by protocol.Leg
-	http     quota
-}
+	total                   int
+	voters, requests, lobby *quota
+	links                   quota // outside the total, since the manifest bounds them
+	evicted                 atomic.Int64
 
-func newLimits(connections, files int, municipal bool) (*limits, error) {
-	if connections == 0 {
-		connections = min(DefaultConnections, files-spareFiles)
-	}
-	if connections < minConnections || connections > files-spareFiles {
-		return nil, fmt.Errorf("cannot hold %d connections: the least is %d, and the limit of %d open files leaves room for %d",
-			connections, minConnections, files, max(files-spareFiles, 0))
-	}
-	share := func(eighteenths int) int64 { return int64(connections * eighteenths / 18) }
-	named, http := share(9), share(1)
-	if !municipal { // it has no voters, and everybody asks it for totals
-		named, http = http, named
-	}
-	return &limits{
-		arriving: arrivals{limit: int(share(2))},
-		legs:     [2]quota{{limit: named}, {limit: share(6)}},
-		http:     quota{limit: http},
-	}, nil
-}
-
-// unused returns how many more connections the shares have room for.
-func (l *limits) unused() int {
-	n := l.arriving.room()
-	for _, q := range []*quota{&l.legs[0], &l.legs[1], &l.http} {
-		n += int(q.limit - q.open.Load())
-	}
-	return n
+	mu   sync.Mutex
+	idle list.List // of *client, the longest idle first
+	held int       // places in the quotas
 }
 
 // A quota counts the connections of one use.
@@ -64,71 +41,122 @@ type quota struct {
 	open, refused atomic.Int64
 }
 
-func (q *quota) take() bool {
-	if q.open.Add(1) > q.limit {
-		q.open.Add(-1)
+func newLimits(connections, cores, files int, municipal bool) (*limits, error) {
+	if connections == 0 {
+		connections = min(connectionsPerCore*cores, files-spareFiles)
+	}
+	if connections < minConnections || connections > files-spareFiles {
+		return nil, fmt.Errorf("cannot hold %d connections: the least is %d, and the limit of %d open files leaves room for %d",
+			connections, minConnections, files, max(files-spareFiles, 0))
+	}
+	share := func(sixteenths int) *quota { return &quota{limit: int64(connections * sixteenths / 16)} }
+	l := &limits{total: connections, voters: share(11), requests: share(1), lobby: share(2), links: quota{limit: math.MaxInt64}}
+	if !municipal { // it has no voters of its own, and everybody asks it for totals
+		l.requests = share(12)
+		l.voters = l.requests
+	}
+	return l, nil
+}
+
+// A client is a connection that the port has accepted.
+type client struct {
+	net.Conn
+	limits   *limits
+	accepted time.Duration
+	term     uint64 // that its handshake has shown
+
+	// Under the limits' lock. One of the first two is set until it is closed.
+	idle   *list.Element
+	quota  *quota
+	served bool // it has got beyond its handshakes
+}
+
+func clientOf(conn net.Conn) *client { return conn.(*tls.Conn).NetConn().(*client) }
+
+// RemoteAddr hides the client's address, so that no handler or log can keep it.
+func (*client) RemoteAddr() net.Addr { return &net.TCPAddr{} }
+
+// admit counts a new connection as idle, and makes room for it.
+func (l *limits) admit(conn net.Conn, now time.Duration) *client {
+	c := &client{Conn: conn, limits: l, accepted: now}
+	var oldest *client
+	l.mu.Lock()
+	if l.held+l.idle.Len() >= l.total {
+		oldest = l.idle.Front().Value.(*client)
+		oldest.vacate()
+	}
+	c.idle = l.idle.PushBack(c)
+	l.mu.Unlock()
+	if oldest != nil {
+		l.evicted.Add(1)
+		_ = oldest.Conn.Close() // its goroutine gives up
+	}
+	return c
+}
+
+// hold gives an idle connection a place in q, and reports false if there is none.
+func (c *client) hold(q *quota) bool {
+	l := c.limits
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if c.idle == nil { // it has been closed
+		return false
+	}
+	if q.open.Load() >= q.limit {
 		q.refused.Add(1)
 		return false
 	}
+	c.vacate()
+	c.quota, c.served = q, q != l.lobby
+	c.count(+1)
 	return true
 }
 
-func (q *quota) release() { q.open.Add(-1) }
-
-// arrivals holds the connections that have not finished their handshakes. When
-// it is full the oldest goes, not the newest. An honest client is here for two
-// round trips, so idle connections cannot keep it, or a peer, from getting in.
-type arrivals struct {
-	limit   int
-	evicted atomic.Int64
-
-	mu    sync.Mutex
-	conns list.List
-}
-
-type arrival struct {
-	net.Conn
-	accepted time.Duration
-}
-
-func (a *arrivals) add(conn arrival) *list.Element {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if a.conns.Len() >= a.limit {
-		a.evicted.Add(1)
-		a.evictOldest()
+// release makes the connection idle again.
+func (c *client) release() {
+	c.limits.mu.Lock()
+	defer c.limits.mu.Unlock()
+	if c.quota != nil {
+		c.vacate()
+		c.idle = c.limits.idle.PushBack(c)
 	}
-	return a.conns.PushBack(conn)
 }
 
-func (a *arrivals) room() int {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return a.limit - a.conns.Len()
+func (c *client) Close() error {
+	c.limits.mu.Lock()
+	c.vacate()
+	c.limits.mu.Unlock()
+	return c.Conn.Close()
 }
 
-func (a *arrivals) evictOldest() {
-	_ = a.conns.Remove(a.conns.Front()).(net.Conn).Close() // its goroutine gives up
-}
-
-// anyBy reports whether the oldest was accepted by the given time.
-func (a *arrivals) anyBy(t time.Duration) bool {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return a.conns.Len() > 0 && a.conns.Front().Value.(arrival).accepted <= t
-}
-
-// remove may be called again, and after an eviction.
-func (a *arrivals) remove(e *list.Element) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.conns.Remove(e)
-}
-
-func (a *arrivals) evictAll() {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	for a.conns.Len() > 0 {
-		a.evictOldest()
+func (c *client) vacate() {
+	if c.idle != nil {
+		c.limits.idle.Remove(c.idle)
+	} else if c.quota != nil {
+		c.count(-1)
 	}
+	c.idle, c.quota = nil, nil
+}
+
+func (c *client) count(change int) {
+	if c.quota.open.Add(int64(change)); c.quota != &c.limits.links {
+		c.limits.held += change
+	}
+}
+
+// idleClients lists the idle connections that pass a test, which runs under the lock.
+func (l *limits) idleClients(test func(*client) bool) (found []*client) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for e := l.idle.Front(); e != nil; e = e.Next() {
+		if c := e.Value.(*client); test(c) {
+			found = append(found, c)
+		}
+	}
+	return found
+}
+
+// Arriving implements host.Host.
+func (t *turns) Arriving(by time.Duration) bool {
+	return len(t.limits.idleClients(func(c *client) bool { return !c.served && c.accepted <= by })) > 0
 }

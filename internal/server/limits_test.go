@@ -11,17 +11,17 @@ import (
 	"referendum/protocol"
 )
 
-// With this many connections, 18 are named, 12 relayed, 4 arriving and 2 HTTP.
-const fewConnections = 36
+// With this many connections, 22 are for voters, 2 for requests and 4 for the lobby.
+const fewConnections = 32
 
 func TestAFullOfficeRefusesWithATimeAndRecovers(t *testing.T) {
 	c := newCluster(t)
 	r := c.start(0, fewConnections)
 	admitted, _ := r.dial(protocol.Named)
-	for i := 1; i < 3*18; i++ {
+	for i := 1; i < 3*22; i++ {
 		_, first := r.dial(protocol.Named)
 		kind, body := protocol.Split(first)
-		if refused := kind == protocol.KindRefusal; refused != (i >= 18) {
+		if refused := kind == protocol.KindRefusal; refused != (i >= 22) {
 			t.Fatalf("voter %d got %q", i, first)
 		} else if refused {
 			if refusal := must.Get(protocol.CheckRefusal(c.Manifest, 0, body, nil)); refusal.Code != protocol.Overloaded || refusal.RetryAfter <= 0 {
@@ -29,15 +29,8 @@ func TestAFullOfficeRefusesWithATimeAndRecovers(t *testing.T) {
 			}
 		}
 	}
-	for i := range 3 * 12 {
-		if _, first := r.dial(protocol.Relayed); (first == nil) != (i >= 12) {
-			t.Fatalf("watcher %d got %q", i, first)
-		}
-	}
-	for i := range 3 * 2 {
-		if a := r.get("/healthz"); (a.status == http.StatusServiceUnavailable && a.header.Get("Retry-After") != "") != (i >= 2) {
-			t.Fatalf("request %d got %v", i, a)
-		}
+	if a := r.get("/healthz"); a.status != http.StatusOK {
+		t.Errorf("a health check got %v", a)
 	}
 
 	_ = admitted.Send([]byte("still served"))
@@ -52,7 +45,7 @@ func TestAFullOfficeRefusesWithATimeAndRecovers(t *testing.T) {
 func TestIdleConnectionsKeepNobodyOut(t *testing.T) {
 	c := newCluster(t)
 	r, peer := c.start(0, fewConnections), c.start(1, 0)
-	closed := make(chan error, 40)
+	closed := make(chan error, 2*fewConnections)
 	for range cap(closed) {
 		conn := must.Get(net.Dial("tcp", r.replica.Address))
 		defer conn.Close()
@@ -66,17 +59,53 @@ func TestIdleConnectionsKeepNobodyOut(t *testing.T) {
 	}
 	peer.turn(func() { peer.host.Send(federation.ReplicaID{}, host.KindReplica, []byte("in")) })
 	r.expect("peer in")
-	for range cap(closed) - 4 {
+	for range cap(closed) - fewConnections {
 		_ = await(t, closed)
+	}
+	if evicted := r.host.(*turns).limits.evicted.Load(); evicted < fewConnections {
+		t.Errorf("only %d were closed to make room", evicted)
+	}
+}
+
+func TestIdleHTTPConnectionsGiveWayButVotersAndLinksDoNot(t *testing.T) {
+	c := newCluster(t)
+	r, peer := c.start(0, fewConnections), c.start(1, 0)
+	send := func() {
+		peer.turn(func() { peer.host.Send(federation.ReplicaID{}, host.KindReplica, []byte("in")) })
+		r.expect("peer in")
+	}
+	send()
+	voter, _ := r.dial(protocol.Named)
+	for i := range 3 * fewConnections {
+		if a := r.get("/v1/nothing"); a.status != http.StatusNotFound {
+			t.Fatalf("request %d got %v", i, a)
+		}
+	}
+	send()
+	_ = voter.Send([]byte("still served"))
+	r.expect("frame still served")
+}
+
+func TestRequestsBeyondTheirQuotaAreToldWhenToRetry(t *testing.T) {
+	r := newCluster(t).start(0, fewConnections)
+	requests := r.host.(*turns).limits.requests
+	requests.open.Add(requests.limit)
+	if a := r.get("/v1/nothing"); a.status != http.StatusServiceUnavailable || a.header.Get("Retry-After") != "2" {
+		t.Errorf("got %v", a)
+	}
+	if a := r.get("/healthz"); a.status != http.StatusOK {
+		t.Errorf("a health check got %v", a)
 	}
 }
 
 func TestConnectionsMustFitTheFileLimit(t *testing.T) {
-	if l := must.Get(newLimits(0, 1024, true)); l.legs[protocol.Named].limit != (1024-spareFiles)/2 {
-		t.Errorf("with 1,024 files, %d voters are let in", l.legs[protocol.Named].limit)
+	for files, want := range map[int]int{1024: 1024 - spareFiles, 1 << 20: 8 * connectionsPerCore} {
+		if l := must.Get(newLimits(0, 8, files, true)); l.total != want {
+			t.Errorf("with %d files, %d connections are let in", files, l.total)
+		}
 	}
 	for _, c := range [][2]int{{1000, 1024}, {5, 1024}, {-1, 1024}, {0, 256}} {
-		if _, err := newLimits(c[0], c[1], true); err == nil {
+		if _, err := newLimits(c[0], 1, c[1], true); err == nil {
 			t.Errorf("%d connections in %d files were accepted", c[0], c[1])
 		}
 	}

@@ -1,171 +1,103 @@
 package server
 
 import (
-	"net"
+	"container/list"
+	"errors"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"referendum/internal/base/self"
 	"referendum/internal/server/transport"
 )
 
 const (
-	// A surge is better queued than refused. So nobody is turned away for time
-	// until somebody has waited surgeWait, and then only those who can expect to
-	// wait more than fairWait. Whoever has waited longestWait is turned away too.
-	surgeWait   = 2 * time.Second
-	fairWait    = 4 * time.Second
-	longestWait = 8 * time.Second
-
-	// Looking at a connection takes a system call. That is saved while fewer than
-	// shortLine wait, and for less than shortWait.
-	shortLine = 8
-	shortWait = 100 * time.Millisecond
-
-	// spareSeats are there even when every share of the connections is used up.
-	spareSeats = 256
+	// maxBacklog is how many jobs, for each processor, may wait for one or for a
+	// turn before the replica starts no more handshakes. Each stands for some 200 µs.
+	maxBacklog = 48
+	// longestWait is how long a connection may stay in the lobby.
+	longestWait = 4 * time.Second
+	// usherPause is the time between two looks at the backlog, while anybody waits.
+	usherPause = time.Millisecond
 )
 
-// A lobby holds connections whose handshakes have not begun. One costs a
-// descriptor and no goroutine, and turning it away costs no cryptography.
-type lobby struct {
-	bell    chan struct{} // rings after an entry, and is closed with the lobby
-	unused  func() int    // descriptors that the lobby may borrow
-	refused atomic.Int64
+var errBusy = errors.New("the replica is too busy for a handshake")
 
-	mu        sync.Mutex
-	urgent    line // replicas and relayed legs, which finish work that is under way
-	newcomers line
+// spareCapacity returns how many handshakes may start without holding up the work
+// in progress. Jobs that wait for a turn are not runnable, so they are counted apart.
+func (t *turns) spareCapacity() int {
+	return maxBacklog*runtime.GOMAXPROCS(0) - self.Runnable() - int(t.waiting.Load())
 }
 
-func newLobby(unused func() int) *lobby { return &lobby{bell: make(chan struct{}, 1), unused: unused} }
+// A lobby holds newcomers while work in progress needs the processors. There they
+// are not ahead of Raft or of the voters in a run, and turning one away costs no
+// cryptography. It is first come, first served.
+type lobby struct {
+	seats   *quota
+	spare   func() int // how many may pass now
+	refused atomic.Int64
 
-// A line is first come, first served.
-type line struct {
-	seats []seat
+	mu       sync.Mutex
+	line     list.List // of *seat
+	ushering bool      // usher is running
 }
 
 type seat struct {
-	conn  net.Conn
-	since time.Duration
-	ahead int // how many were in the line then
+	*client
+	called bool // under the lobby's lock
 }
 
-func (l *line) push(conn net.Conn, now time.Duration) {
-	l.seats = append(l.seats, seat{conn, now, len(l.seats)})
-}
-
-func (l *line) pop() net.Conn { return shift(&l.seats).conn }
-
-// shift takes the first out of a queue. One that becomes empty keeps its room, since
-// most hold only one at a time.
-func shift[T any](queue *[]T) T {
-	first := (*queue)[0]
-	clear((*queue)[:1])
-	if len(*queue) == 1 {
-		*queue = (*queue)[:0]
-	} else {
-		*queue = (*queue)[1:]
+// pass returns nil when c's handshake may start, and an error if c is turned away.
+func (l *lobby) pass(c *client) error {
+	if l.seats.open.Load() == 0 && l.spare() > 0 {
+		return nil
 	}
-	return first
-}
-
-// waited returns how long the first in the line has been there.
-func (l *line) waited(now time.Duration) time.Duration {
-	if len(l.seats) == 0 {
-		return 0
+	if !c.hold(l.seats) || !l.wait(c) {
+		l.refused.Add(1)
+		return errBusy
 	}
-	return now - l.seats[0].since
+	return c.SetDeadline(time.Now().Add(transport.GreetingTimeout))
 }
 
-// tooLong judges by the pace at which the first in the line got to the front.
-// The first's wait alone would tell of the line as it was seconds ago.
-func (l *line) tooLong(now time.Duration) bool {
-	waited := l.waited(now)
-	return waited > surgeWait && waited*time.Duration(len(l.seats)) > fairWait*time.Duration(l.seats[0].ahead)
-}
+// wait reports whether c was called in time. It waits by reading, since a client sends
+// nothing until its ClientHello is answered. So one who gives up leaves the line at once.
+func (l *lobby) wait(c *client) (called bool) {
+	defer c.release()
+	_ = c.SetReadDeadline(time.Now().Add(longestWait)) // the read meets the same error
+	s := &seat{client: c}
+	l.mu.Lock()
+	place := l.line.PushBack(s)
+	if !l.ushering {
+		l.ushering = true
+		go l.usher()
+	}
+	l.mu.Unlock()
 
-func (l *lobby) len() int {
+	n, _ := c.Read(make([]byte, 1))
+
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return len(l.urgent.seats) + len(l.newcomers.seats)
+	l.line.Remove(place)
+	return s.called && n == 0
 }
 
-// enter seats a connection, or turns it away at once.
-func (l *lobby) enter(conn net.Conn, now time.Duration) {
-	if !l.seat(conn, now) {
-		l.turnAway(conn)
-		return
-	}
-	select {
-	case l.bell <- struct{}{}:
-	default:
+// usher calls those in the line as fast as work in progress allows, until it is empty.
+func (l *lobby) usher() {
+	for l.call(l.spare()) {
+		time.Sleep(usherPause)
 	}
 }
 
-func (l *lobby) seat(conn net.Conn, now time.Duration) bool {
-	seats := l.unused() + spareSeats
+// call lets up to n pass, and reports whether anybody is left.
+func (l *lobby) call(n int) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	taken := len(l.urgent.seats) + len(l.newcomers.seats)
-	switch {
-	case taken >= seats:
-		return false
-	case taken < shortLine && l.newcomers.waited(now) < shortWait:
-		l.newcomers.push(conn, now)
-	case !transport.IsNewcomer(conn):
-		l.urgent.push(conn, now)
-	case taken >= seats-seats/8 || l.newcomers.tooLong(now):
-		return false
-	default:
-		l.newcomers.push(conn, now)
+	for range min(n, l.line.Len()) {
+		s := l.line.Remove(l.line.Front()).(*seat)
+		s.called = true
+		_ = s.SetReadDeadline(time.Unix(1, 0)) // which ends its read
 	}
-	return true
-}
-
-func (l *lobby) turnAway(conn net.Conn) {
-	l.refused.Add(1)
-	transport.TurnAway(conn, retryAfter)
-}
-
-// prune turns away those who have waited too long, and reports whether anybody is left.
-func (l *lobby) prune(now time.Duration) (occupied bool) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for _, line := range []*line{&l.urgent, &l.newcomers} {
-		for line.waited(now) > longestWait {
-			l.turnAway(line.pop())
-		}
-		occupied = occupied || len(line.seats) > 0
-	}
-	return occupied
-}
-
-// next returns the connection whose turn it is, or nil if nobody is still there.
-func (l *lobby) next(now time.Duration) net.Conn {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for _, line := range []*line{&l.urgent, &l.newcomers} {
-		for len(line.seats) > 0 {
-			// A voter who waits dials other replicas too, and drops all but the quickest.
-			waited, conn := line.waited(now), line.pop()
-			if waited < shortWait || !transport.HasLeft(conn) {
-				return conn
-			}
-			_ = conn.Close() // there is nobody to tell
-		}
-	}
-	return nil
-}
-
-// close ends every connection. Nobody may enter afterwards.
-func (l *lobby) close() {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	close(l.bell)
-	for _, line := range []*line{&l.urgent, &l.newcomers} {
-		for len(line.seats) > 0 {
-			_ = line.pop().Close() // the client tries another replica
-		}
-	}
+	l.ushering = l.line.Len() > 0
+	return l.ushering
 }

@@ -11,7 +11,6 @@ import (
 	dto "github.com/prometheus/client_model/go"
 
 	"referendum/api"
-	"referendum/protocol"
 )
 
 // metricsAge is how long one reading is served. Anyone may ask, an office for
@@ -22,6 +21,7 @@ const metricsAge = 10 * time.Second
 // metrics serves Prometheus metrics. It builds nothing until it is asked.
 type metrics struct {
 	server *server
+	now    func() time.Time
 
 	mu      sync.Mutex
 	read    time.Time
@@ -36,11 +36,11 @@ func (m *metrics) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 func (m *metrics) Gather() (_ []*dto.MetricFamily, err error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if time.Since(m.read) >= metricsAge {
+	if now := m.now(); now.Sub(m.read) >= metricsAge {
 		registry := prometheus.NewRegistry()
 		registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), m)
 		m.reading, err = registry.Gather()
-		m.read = time.Now()
+		m.read = now
 	}
 	return m.reading, err
 }
@@ -94,15 +94,15 @@ func (s sink) status(st api.Status, self int) {
 
 func (s sink) edge(server *server) {
 	l := server.limits
-	for use, q := range map[string]*quota{"named": &l.legs[protocol.Named], "relayed": &l.legs[protocol.Relayed], "http": &l.http} {
+	for use, q := range map[string]*quota{"voters": l.voters, "http": l.requests} {
 		labels := prometheus.Labels{"use": use}
 		s.put(gauge, "connections", "Open connections.", float64(q.open.Load()), labels)
 		s.put(gauge, "connections_limit", "The most connections at once.", float64(q.limit), labels)
 		s.put(counter, "connections_refused_total", "Connections refused at the limit.", float64(q.refused.Load()), labels)
 	}
 	s.put(gauge, "peer_connections", "Open connections to other replicas.", float64(server.turns.peers.Connections()), nil)
-	s.put(gauge, "handshakes_waiting", "Connections that wait for the processor.", float64(server.lobby.len()), nil)
+	s.put(gauge, "handshakes_waiting", "Connections that wait for the processor.", float64(l.lobby.open.Load()), nil)
 	s.put(counter, "handshakes_refused_total", "Connections told to come back, for want of processor time.", float64(server.lobby.refused.Load()), nil)
 	s.put(counter, "handshakes_failed_total", "Connections that ended before their handshakes did.", float64(server.badGreetings.Load()), nil)
-	s.put(counter, "handshakes_evicted_total", "Unfinished handshakes closed to make room.", float64(l.arriving.evicted.Load()), nil)
+	s.put(counter, "handshakes_evicted_total", "Unfinished handshakes and idle connections closed to make room.", float64(l.evicted.Load()), nil)
 }

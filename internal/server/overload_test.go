@@ -39,7 +39,7 @@ func TestAnOverloadedOfficeTurnsVotersAwayAndThenServesThem(t *testing.T) {
 	var processes []*process
 	for replica := range 3 {
 		processes = append(processes,
-			c.spawn(federation.ReplicaID{Replica: replica}, orders{Connections: 2 * perReplica}),
+			c.spawn(federation.ReplicaID{Replica: replica}, orders{Connections: perReplica*16/11 + 1}),
 			c.spawn(federation.ReplicaID{Office: 1, Replica: replica}, orders{}))
 	}
 	client := remote.NewClient(c.Manifest, remote.ClientConfig{})

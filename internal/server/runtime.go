@@ -8,39 +8,48 @@ import (
 	"runtime"
 	"runtime/pprof"
 	"syscall"
+	"time"
 
-	"referendum/internal/officials/setup"
-	"referendum/protocol"
+	"referendum/internal/base/self"
 )
 
-// fitProcessors suits the Go scheduler to an office's roll. Each processor more
-// than a replica needs is a thread that is woken to look for work and finds none.
-func fitProcessors(voters int) {
-	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.SetDefaultGOMAXPROCS()
-		runtime.GOMAXPROCS(min(1+voters/protocol.LargeOffice, runtime.GOMAXPROCS(0)))
-	}
+const (
+	// loadWindow is the least time over which a replica's load is judged.
+	loadWindow = 250 * time.Millisecond
+	// headroom is how many processors a replica takes for each that it keeps busy.
+	headroom = 3
+)
+
+// processors suits the Go scheduler to the load. Each processor more than a replica
+// needs is a thread that is woken to look for work and finds none. So a replica
+// starts with one, takes more as it gets busy, and keeps them. The zero value does nothing.
+type processors struct {
+	taken, most int
+	since, cpu  time.Duration // the window's start, and the CPU time used before it
 }
 
-// openDirectory opens a replica's directory, and fits the Go runtime to it,
-// except where the operator has set GOMAXPROCS or GOGC.
-func openDirectory(options Options) (*setup.Directory, error) {
-	if options.SharedProcess {
-		return setup.Open(options.Dir)
+// newProcessors leaves the scheduler alone if the operator has set GOMAXPROCS.
+func newProcessors() processors {
+	if os.Getenv("GOMAXPROCS") != "" {
+		return processors{}
 	}
-	fitProcessors(0) // before the first collection starts a worker for every core
-	dir, err := setup.Open(options.Dir)
-	if err != nil {
-		return nil, err
+	return processors{taken: 1, most: runtime.GOMAXPROCS(1)}
+}
+
+// start opens a window, so that the work of starting up is not counted.
+func (p *processors) start(now time.Duration) { p.since, p.cpu = now, self.CPU() }
+
+// fit is called in every turn, since a timer would wake an idle replica.
+func (p *processors) fit(now time.Duration) {
+	if p.taken == p.most || now-p.since < loadWindow {
+		return
 	}
-	voters := 0
-	if dir.Roll != nil {
-		voters = dir.Roll.Len()
+	before := *p
+	p.start(now)
+	if needed := 1 + int(headroom*(p.cpu-before.cpu)/(now-before.since)); needed > p.taken {
+		p.taken = min(needed, p.most)
+		runtime.GOMAXPROCS(p.taken)
 	}
-	fitProcessors(voters)
-	gatherPages()
-	newPacer(os.Getenv("GOGC") != "").pace()
-	return dir, nil
 }
 
 // openFileLimit returns the most files that this process may open.

@@ -7,9 +7,10 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net"
+	"os"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,10 +29,12 @@ type Options struct {
 	Dir string
 	// Listen is the address to listen on. The default is the one in the manifest.
 	Listen string
-	// CertFile and KeyFile hold, in PEM, a certificate that browsers trust.
+	// CertFile and KeyFile hold, in PEM, a certificate that browsers trust. They are
+	// read again from time to time, and at once when Reload delivers.
 	CertFile, KeyFile string
+	Reload            <-chan os.Signal
 	// Connections is the most that voters and the public may hold open. The
-	// default is DefaultConnections.
+	// default goes with the cores and the limit on open files.
 	Connections int
 	// CPUProfile names a file for a profile of the whole run.
 	CPUProfile string
@@ -48,15 +51,14 @@ type Options struct {
 }
 
 type server struct {
-	identity   *transport.Identity
-	turns      *turns
-	limits     *limits
-	lobby      *lobby
-	web        *web
-	maxFrame   [2]int // by protocol.Leg
-	overloaded []byte // a refusal, signed once so that saying no is cheap
+	identity    *transport.Identity
+	certificate *certificate // for browsers, or nil
+	turns       *turns
+	limits      *limits
+	lobby       *lobby
+	maxFrame    [2]int // by protocol.Leg
+	overloaded  []byte // a refusal, signed once so that saying no is cheap
 
-	connections  sync.WaitGroup
 	badGreetings atomic.Int64
 }
 
@@ -71,7 +73,12 @@ func run(ctx context.Context, options Options, open opener) (err error) {
 	if options.Listener != nil {
 		defer options.Listener.Close()
 	}
-	dir, err := openDirectory(options)
+	cores := runtime.GOMAXPROCS(0)
+	var processors processors
+	if !options.SharedProcess {
+		processors = newProcessors() // before the first collection starts a worker for every core
+	}
+	dir, err := setup.Open(options.Dir)
 	if err != nil {
 		return err
 	}
@@ -81,28 +88,31 @@ func run(ctx context.Context, options Options, open opener) (err error) {
 	}
 	defer func() { err = errors.Join(err, stopProfile()) }()
 
-	s, err := newServer(dir, options)
+	s, err := newServer(dir, options, cores)
 	if err != nil {
 		return err
 	}
-	return s.run(ctx, dir, options, open)
+	return s.run(ctx, dir, options, open, processors)
 }
 
-func newServer(dir *setup.Directory, options Options) (*server, error) {
-	browsers, err := loadCertificate(options.CertFile, options.KeyFile)
-	if err != nil {
-		return nil, err
-	}
+func newServer(dir *setup.Directory, options Options, cores int) (_ *server, err error) {
 	office := &dir.Manifest.Offices[dir.ID.Office]
 	s := &server{maxFrame: maxFrames(office)}
+	var browsers func() *tls.Certificate
+	if options.CertFile != "" || options.KeyFile != "" {
+		s.certificate = &certificate{certFile: options.CertFile, keyFile: options.KeyFile}
+		if _, err := s.certificate.load(); err != nil {
+			return nil, err
+		}
+		browsers = s.certificate.current.Load
+	}
 	if s.identity, err = transport.NewIdentity(dir.Manifest, dir.ID, dir.Secrets.Key, browsers); err != nil {
 		return nil, err
 	}
-	if s.limits, err = newLimits(options.Connections, openFileLimit(), office.Municipal()); err != nil {
+	if s.limits, err = newLimits(options.Connections, cores, openFileLimit(), office.Municipal()); err != nil {
 		return nil, err
 	}
-	s.lobby = newLobby(s.limits.unused)
-	refusal := protocol.Refusal{Code: protocol.Overloaded, RetryAfter: retryAfter}
+	refusal := protocol.Refusal{Code: protocol.Overloaded, RetryAfter: transport.RetryAfter}
 	s.overloaded = protocol.Frame(protocol.KindRefusal, refusal.Sign(signerOf(dir)))
 	if options.Log == nil {
 		options.Log = slog.Default()
@@ -111,10 +121,11 @@ func newServer(dir *setup.Directory, options Options) (*server, error) {
 		options.Wall = time.Now
 	}
 	s.turns = &turns{
-		manifest: dir.Manifest, self: dir.ID, identity: s.identity, started: time.Now(), wall: options.Wall, arriving: &s.limits.arriving,
+		manifest: dir.Manifest, self: dir.ID, identity: s.identity, limits: s.limits, started: time.Now(), wall: options.Wall,
 		log:    options.Log.With("replica", dir.Manifest.ReplicaName(dir.ID)),
 		voters: map[host.Conn]*transport.WebSocket{}, down: map[federation.ReplicaID]bool{},
 	}
+	s.lobby = &lobby{seats: s.limits.lobby, spare: s.turns.spareCapacity}
 	return s, nil
 }
 
@@ -122,89 +133,42 @@ func signerOf(dir *setup.Directory) *federation.Signer {
 	return federation.NewSigner(dir.Manifest, dir.ID, dir.Secrets.Key)
 }
 
-func loadCertificate(certFile, keyFile string) (*tls.Certificate, error) {
-	if certFile == "" && keyFile == "" {
-		return nil, nil
-	}
-	certificate, err := tls.LoadX509KeyPair(certFile, keyFile)
-	if err != nil {
-		return nil, fmt.Errorf("loading the certificate for browsers: %w", err)
-	}
-	return &certificate, nil
-}
-
-func listen(ctx context.Context, dir *setup.Directory, options Options) (listener net.Listener, err error) {
-	if listener = options.Listener; listener == nil {
-		address := options.Listen
-		if address == "" {
-			address = dir.Manifest.Replica(dir.ID).Address
-		}
-		// TCP's own keep-alive would cost four system calls a voter, and every
-		// protocol here notices silence by itself.
-		config := net.ListenConfig{KeepAlive: -1}
-		// Go's default puts a second socket round the port, which every accept passes.
-		config.SetMultipathTCP(false)
-		if listener, err = config.Listen(ctx, "tcp", address); err != nil {
-			return nil, err
-		}
-	}
-	if listener, err = transport.Streamline(listener); err != nil {
-		return nil, fmt.Errorf("setting up the port: %w", err)
-	}
-	if options.WrapListener != nil {
-		listener = options.WrapListener(listener)
-	}
-	return listener, nil
-}
-
-func (s *server) run(ctx context.Context, dir *setup.Directory, options Options, open opener) (err error) {
+func (s *server) run(ctx context.Context, dir *setup.Directory, options Options, open opener, processors processors) (err error) {
 	// The port comes before the disk, so that a second copy of a replica stops here.
-	listener, err := listen(ctx, dir, options)
+	listener, err := listen(ctx, dir.Manifest.Replica(dir.ID).Address, options)
 	if err != nil {
 		return err
 	}
 	defer listener.Close()
 
 	t := s.turns
-	if t.alarm, err = newAlarm(); err != nil {
-		return err
-	}
-	defer t.alarm.close() // after the node has stopped, so nothing sets it any more
-	go t.keepTime()
 	failed, fail := context.WithCancelCause(context.Background())
 	defer fail(nil)
 	t.fail, t.peers = fail, transport.NewPeers(s.identity, options.Dial, t)
-	defer t.crew.stop()
-	defer t.speakers.start(t.hear)()
-	defer s.connections.Wait()
 	defer t.peers.Close()
+	t.alarm = time.AfterFunc(longestTimer, t.ring)
+	defer t.alarm.Stop()
 
 	t.Lock()
 	logic, err := open(t, dir)
 	if err == nil {
-		t.node = logic
+		t.node, t.processors = logic, processors
+		t.processors.start(t.Now())
 	}
 	t.Unlock()
 	if err != nil {
 		return err
 	}
-	defer func() {
-		t.stop()
-		s.limits.arriving.evictAll() // only now, since a voter who was just admitted may still be among them
-		t.Lock()                     // closing stops timers, which only a turn may touch
-		err = errors.Join(err, logic.Close())
-		t.Unlock()
-		t.log.Info("stopped")
-	}()
 
 	api := public.NewHandler(public.Config{
 		Signer: signerOf(dir), RollFile: dir.RollFile(), Source: logic, Lock: t, Dial: options.Dial,
 	})
-	s.web = newWeb(s.routes(api), &s.limits.http, t.log)
+	web := s.newWeb(api)
 	var loops sync.WaitGroup
-	loops.Go(func() { fail(s.web.server.Serve(s.web)) })
-	loops.Go(func() { fail(s.accept(listener)) })
-	loops.Go(s.usher)
+	loops.Go(func() { fail(web.Serve(tls.NewListener(port{listener, s.limits, t.Now, t.log}, s.portTLS()))) })
+	if s.certificate != nil {
+		loops.Go(func() { s.certificate.follow(failed, time.Tick(certificatePoll), options.Reload, t.log) })
+	}
 	t.log.Info("serving", "address", listener.Addr().String(), "manifest", dir.Manifest.Fingerprint())
 
 	select {
@@ -212,9 +176,15 @@ func (s *server) run(ctx context.Context, dir *setup.Directory, options Options,
 	case <-failed.Done():
 		err = context.Cause(failed)
 	}
-	_ = listener.Close() // only to end the accept loop
-	api.Close()
-	s.web.stop()
+	_ = listener.Close() // which ends the loops
 	loops.Wait()
-	return err
+	api.Close()
+	t.stop()
+	t.peers.Close()
+	s.stopWeb(web)
+
+	t.Lock() // closing stops timers, which only a turn may touch
+	defer t.Unlock()
+	defer t.log.Info("stopped")
+	return errors.Join(err, logic.Close())
 }

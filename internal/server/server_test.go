@@ -7,6 +7,7 @@ import (
 	"math"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
@@ -90,11 +91,16 @@ func TestAPanicOnAnHTTPGoroutineStopsTheServerToo(t *testing.T) {
 
 func TestAStoppedTimerNeverGetsATurn(t *testing.T) {
 	r := newCluster(t).start(0, 0)
+	var stop func()
+	r.turn(func() { stop = r.host.After(time.Hour, func() { r.note("stopped") }) })
 	r.turn(func() {
-		stop := r.host.After(0, func() { r.note("stopped") })
-		time.Sleep(20 * time.Millisecond) // so that it has fired and waits for the lock
+		// The timer falls due during this turn, and its alarm queues for the next.
+		turns := r.host.(*turns)
+		turns.timers[0].due = 1
+		turns.setAlarm()
+		eventually(t, "the alarm waits for a turn", func() bool { return turns.waiting.Load() > 0 })
 		stop()
-		r.host.After(20*time.Millisecond, func() { r.note("kept") })
+		r.host.After(0, func() { r.note("kept") })
 	})
 	r.expect("kept")
 }
@@ -141,7 +147,7 @@ func TestHealthAndMetrics(t *testing.T) {
 	}
 	r.dial(protocol.Relayed)
 	body := r.get("/metrics").body
-	for _, line := range []string{"referendum_ready 0", `referendum_connections{use="relayed"} 1`, "go_goroutines"} {
+	for _, line := range []string{"referendum_ready 0", `referendum_connections{use="voters"} 1`, "go_goroutines"} {
 		if !strings.Contains(body, "\n"+line) {
 			t.Errorf("the metrics lack %q:\n%s", line, body)
 		}
@@ -150,11 +156,20 @@ func TestHealthAndMetrics(t *testing.T) {
 
 func TestMetricsDoNotShowWhenAVoterComes(t *testing.T) {
 	r := newCluster(t).start(0, 0)
-	began := time.Now()
-	before := r.get("/metrics").body
-	r.dial(protocol.Relayed)
-	if after := r.get("/metrics").body; after != before && time.Since(began) < metricsAge {
+	turns, now := r.host.(*turns), time.Now()
+	m := &metrics{server: &server{turns: turns, limits: turns.limits, lobby: new(lobby)}, now: func() time.Time { return now }}
+	read := func() string {
+		answer := httptest.NewRecorder()
+		m.ServeHTTP(answer, httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/metrics", nil))
+		return answer.Body.String()
+	}
+	before := read()
+	r.dial(protocol.Named)
+	if now = now.Add(metricsAge - 1); read() != before {
 		t.Error("one connection changed the metrics at once")
+	}
+	if now = now.Add(1); !strings.Contains(read(), `referendum_connections{use="voters"} 1`) {
+		t.Error("a later reading does not show the connection")
 	}
 }
 

@@ -2,7 +2,6 @@ package server
 
 import (
 	"container/heap"
-	"runtime"
 	"time"
 )
 
@@ -36,7 +35,7 @@ func (h *timers) Pop() any {
 	return last
 }
 
-func (h timers) dueBy(now time.Duration) bool { return len(h) > 0 && h[0].due <= now }
+func (h timers) dueBy(now time.Duration) bool { return len(h) > 0 && h[0].due < now }
 
 func (t *turns) After(d time.Duration, fn func()) (stop func()) {
 	added := &timer{due: t.Now() + min(max(d, 0), longestTimer), fn: fn}
@@ -51,36 +50,23 @@ func (t *turns) After(d time.Duration, fn func()) (stop func()) {
 // longestTimer keeps a due time from overflowing.
 const longestTimer = 100 * 365 * 24 * time.Hour
 
-// setAlarm ends a turn. A busy process is slow to hear from the kernel, so an
-// overdue timer does not wait for that.
+// setAlarm ends a turn. An alarm that is set too early is left, and rings for nothing.
 func (t *turns) setAlarm() {
-	if len(t.timers) == 0 || t.node == nil || t.ringing {
+	if len(t.timers) == 0 || t.node == nil {
 		return
 	}
-	if next, now := t.timers[0], t.Now(); next.due <= now {
-		t.ringing = true
-		t.alarm.ring()
-	} else if next.due != t.alarmAt {
-		t.alarmAt = next.due
-		t.alarm.set(next.due - now)
+	if due := t.timers[0].due; t.alarmAt == 0 || due < t.alarmAt {
+		t.alarmAt = due
+		t.alarm.Reset(due - t.Now())
 	}
 }
 
-// keepTime gives each timer its turn, until the alarm is closed.
-func (t *turns) keepTime() {
-	for t.alarm.wait() {
-		// Timers that these set wait for the next round, so others get turns too.
-		now := t.Now()
-		for more := true; more; {
-			more = false
-			t.take(func(node) {
-				if t.timers.dueBy(now) {
-					heap.Pop(&t.timers).(*timer).fn()
-				}
-				more = t.timers.dueBy(now)
-				t.ringing, t.alarmAt = more, 0
-			})
-		}
-		runtime.Gosched()
+// ring gives a turn to the timers that are due. Any that they set wait for the next.
+func (t *turns) ring() {
+	t.Lock()
+	defer t.Unlock()
+	t.alarmAt = 0
+	for now := t.Now(); t.node != nil && t.timers.dueBy(now); {
+		t.call(func(node) { heap.Pop(&t.timers).(*timer).fn() })
 	}
 }

@@ -32,38 +32,34 @@ type node interface {
 }
 
 // turns is the host.Host of a real process. Whichever goroutine has news takes
-// the lock and runs the node itself, so a message costs no hand-over. What the
-// node sends is only queued during the turn, and is encrypted and written by
-// the same goroutine once the lock is free.
+// the lock and runs the node itself, except that voters share a line. What the
+// node sends is only queued during the turn. Once the lock is free, each
+// connection encrypts and writes its part on a goroutine of its own.
 type turns struct {
 	manifest *federation.Manifest
 	self     federation.ReplicaID
 	identity *transport.Identity
 	peers    *transport.Peers
+	limits   *limits
 	started  time.Time
 	wall     func() time.Time
 	log      *slog.Logger
 	fail     func(error) // stops the server
 	working  sync.WaitGroup
-	crew     crew
-	arriving *arrivals
-	alarm    *alarm
 
-	// Voters queue here for their turns, so that a peer, a timer or finished
-	// work waits for at most one of them and not for thousands.
-	voterLine sync.Mutex
-	waiting   atomic.Int32 // for a turn
-	speakers  speakers
+	voterLine voterLine
+	waiting   atomic.Int32 // goroutines and voters' events, for a turn
 
-	mu       sync.Mutex
-	node     node // nil before the start and after the stop
-	voters   map[host.Conn]*transport.WebSocket
-	lastConn host.Conn
-	unsent   []transport.Flusher
-	down     map[federation.ReplicaID]bool // whose loss has been logged
-	timers   timers
-	alarmAt  time.Duration // what the alarm is set for, if not zero
-	ringing  bool          // keepTime is sure to take another turn
+	mu         sync.Mutex
+	node       node // nil before the start and after the stop
+	voters     map[host.Conn]*transport.WebSocket
+	lastConn   host.Conn
+	unsent     []transport.Flusher
+	down       map[federation.ReplicaID]bool // whose loss has been logged
+	timers     timers
+	alarm      *time.Timer   // calls ring
+	alarmAt    time.Duration // what the alarm is set for, if not zero
+	processors processors
 }
 
 // Lock starts a turn.
@@ -78,11 +74,9 @@ func (t *turns) Unlock() {
 	t.call(func(n node) {
 		n.Flush()
 		t.identity.ShowTerm(n.JoinTerm())
-		if err := n.Err(); err != nil {
-			t.abandon(err)
-		}
 	})
 	t.setAlarm()
+	t.processors.fit(t.Now())
 	unsent := append(make([]transport.Flusher, 0, 4), t.unsent...) // on the stack, for most turns
 	clear(t.unsent)
 	t.unsent = t.unsent[:0]
@@ -99,19 +93,9 @@ func (t *turns) take(fn func(node)) bool {
 	return t.call(fn)
 }
 
-// takeForVoter is take, behind everything that is not a voter's.
-func (t *turns) takeForVoter(fn func(node)) {
-	t.waiting.Add(1)
-	t.voterLine.Lock()
-	t.waiting.Add(-1)
-	t.Lock()
-	t.voterLine.Unlock()
-	defer t.Unlock()
-	t.call(fn)
-}
-
-// call stops the server if the node panics. Otherwise net/http would swallow a
-// panic on one of its goroutines, and the replica would go on in a broken state.
+// call runs fn within a turn, and stops the server if the node fails or panics.
+// Otherwise net/http would swallow a panic on one of its goroutines, and the
+// replica would go on in a broken state.
 func (t *turns) call(fn func(node)) (running bool) {
 	if t.node == nil {
 		return false
@@ -122,6 +106,9 @@ func (t *turns) call(fn func(node)) (running bool) {
 		}
 	}()
 	fn(t.node)
+	if err := t.node.Err(); err != nil {
+		t.abandon(err)
+	}
 	return true
 }
 
@@ -154,9 +141,7 @@ func (t *turns) Rand() io.Reader    { return rand.Reader }
 func (t *turns) Log() *slog.Logger  { return t.log }
 
 func (t *turns) Work(work, done func()) {
-	t.working.Add(1)
-	t.crew.do(func() {
-		defer t.working.Done()
+	t.working.Go(func() {
 		work()
 		t.take(func(node) { done() })
 	})
@@ -210,6 +195,3 @@ func (t *turns) LinkDown(peer federation.ReplicaID, cause error) {
 		n.LinkDown(peer)
 	})
 }
-
-// Arriving implements host.Host.
-func (t *turns) Arriving(by time.Duration) bool { return t.arriving.anyBy(by) }

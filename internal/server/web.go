@@ -1,24 +1,26 @@
 package server
 
 import (
+	"bytes"
 	"context"
-	"errors"
+	"crypto/tls"
 	"fmt"
 	"io"
-	"log/slog"
+	"log"
 	"net"
 	"net/http"
 	"strconv"
-	"strings"
-	"sync"
 	"time"
 
 	"referendum/api"
 	"referendum/internal/server/ohttp"
 	"referendum/internal/server/transport"
+	"referendum/protocol"
 )
 
 const (
+	// maxRequestHead is the most bytes in the line and header of a request.
+	maxRequestHead = 8 << 10
 	// requestTimeout bounds the reading of a request, and the writing of an
 	// answer whose handler sets no deadline of its own.
 	requestTimeout = 30 * time.Second
@@ -26,98 +28,93 @@ const (
 	drainTimeout = time.Second
 )
 
-// A web serves HTTP on the connections that the accept loop hands it. To
-// net/http it is the listener.
-type web struct {
-	server *http.Server
-	quota  *quota
-	conns  chan net.Conn
-	closed chan struct{}
-	once   sync.Once
-}
-
-func (s *server) routes(publicAPI http.Handler) http.Handler {
-	mux := http.NewServeMux()
-	mux.Handle(api.Prefix, publicAPI)
-	mux.HandleFunc("POST "+ohttp.RelayPath+"{office}", s.relayQuery)
-	mux.HandleFunc("OPTIONS "+ohttp.RelayPath+"{office}", allowQueries)
-	mux.HandleFunc("GET /healthz", s.health)
-	mux.Handle("GET /metrics", &metrics{server: s})
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		// The API has a mux of its own, and matching a path twice would add up to 5% to a request.
-		if path := r.URL.Path; strings.HasPrefix(path, api.Prefix) && !strings.HasPrefix(path, ohttp.RelayPath) {
-			publicAPI.ServeHTTP(w, r)
-		} else {
-			mux.ServeHTTP(w, r)
-		}
-	})
-}
-
-func newWeb(handler http.Handler, quota *quota, log *slog.Logger) *web {
-	w := &web{quota: quota, conns: make(chan net.Conn), closed: make(chan struct{})}
-	w.server = &http.Server{
-		Handler:           handler,
+// newWeb returns what serves the port. It does every handshake, and hands over the
+// connections whose ALPN name is not HTTP's.
+func (s *server) newWeb(publicAPI http.Handler) *http.Server {
+	return &http.Server{
+		Handler: s.routes(publicAPI),
+		TLSNextProto: map[string]func(*http.Server, *tls.Conn, http.Handler){
+			s.identity.PeerProtocol():                s.acceptLink,
+			transport.LegProtocols[protocol.Named]:   s.acceptLeg(protocol.Named),
+			transport.LegProtocols[protocol.Relayed]: s.acceptLeg(protocol.Relayed),
+		},
+		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
+			return context.WithValue(ctx, clientKey{}, clientOf(conn))
+		},
 		ReadHeaderTimeout: transport.GreetingTimeout,
 		ReadTimeout:       requestTimeout,
 		WriteTimeout:      requestTimeout,
 		IdleTimeout:       transport.HTTPIdleTimeout,
-		MaxHeaderBytes:    transport.MaxRequestHead,
-		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelError),
-		ConnState: func(_ net.Conn, state http.ConnState) {
-			if state == http.StateClosed {
-				quota.release()
-			}
-		},
-	}
-	return w
-}
-
-func (w *web) serve(conn net.Conn) {
-	select {
-	case w.conns <- conn:
-	case <-w.closed:
-		w.quota.release()
-		_ = conn.Close()
+		MaxHeaderBytes:    maxRequestHead,
+		ErrorLog:          log.New(webLog{s}, "", 0),
 	}
 }
 
-func (w *web) Accept() (net.Conn, error) {
-	select {
-	case conn := <-w.conns:
-		return conn, nil
-	case <-w.closed:
-		return nil, net.ErrClosed
+func (s *server) routes(publicAPI http.Handler) http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("GET "+protocol.Named.Path(), s.upgradeLeg(protocol.Named))
+	mux.Handle("GET "+protocol.Relayed.Path(), s.upgradeLeg(protocol.Relayed))
+	mux.Handle("POST "+ohttp.RelayPath+"{office}", s.limited(http.HandlerFunc(s.relayQuery)))
+	mux.HandleFunc("OPTIONS "+ohttp.RelayPath+"{office}", allowQueries)
+	mux.Handle(api.Prefix, s.limited(publicAPI))
+	mux.HandleFunc("GET /healthz", s.health)
+	mux.Handle("GET /metrics", &metrics{server: s, now: time.Now})
+	return mux
+}
+
+type clientKey struct{}
+
+// requester returns the connection on which a request has come.
+func requester(r *http.Request) *client { return r.Context().Value(clientKey{}).(*client) }
+
+// limited counts a handler's requests against their quota. A connection is not
+// closed to make room while its request is being served.
+func (s *server) limited(handler http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		c := requester(r)
+		if !c.hold(s.limits.requests) {
+			setRetryAfter(w.Header())
+			allowOrigin(w.Header())
+			http.Error(w, "the replica has too many requests in hand", http.StatusServiceUnavailable)
+			return
+		}
+		defer c.release()
+		handler.ServeHTTP(w, r)
+	})
+}
+
+// acceptLink serves another replica, which has proved its key.
+func (s *server) acceptLink(_ *http.Server, conn *tls.Conn, _ http.Handler) {
+	if clientOf(conn).hold(&s.limits.links) {
+		s.turns.peers.Serve(conn)
 	}
 }
 
-func (w *web) Addr() net.Addr { return &net.TCPAddr{} }
+// A webLog takes the lines that net/http logs. A failed handshake is counted and
+// never logged, because its text holds the client's address.
+type webLog struct{ *server }
 
-func (w *web) Close() error {
-	w.once.Do(func() { close(w.closed) })
-	return nil
+func (l webLog) Write(line []byte) (int, error) {
+	if bytes.HasPrefix(line, []byte("http: TLS handshake error")) {
+		l.badGreetings.Add(1)
+	} else {
+		l.turns.log.Error(string(bytes.TrimSpace(line)))
+	}
+	return len(line), nil
 }
 
-func (w *web) stop() {
+// stopWeb gives the requests in hand a moment to finish, and closes every connection.
+func (s *server) stopWeb(web *http.Server) {
+	for _, c := range s.limits.idleClients(func(c *client) bool { return !c.served }) {
+		_ = c.Close() // or Shutdown would wait for its first request
+	}
 	ctx, cancel := context.WithTimeout(context.Background(), drainTimeout)
 	defer cancel()
-	if err := w.server.Shutdown(ctx); errors.Is(err, context.DeadlineExceeded) {
-		_ = w.server.Close() // it reports only on the listener
-	}
-	_ = w.Close()
+	_, _ = web.Shutdown(ctx), web.Close() // they report only on the listener and the time
 }
 
 func setRetryAfter(header http.Header) {
-	header.Set("Retry-After", strconv.Itoa(int(retryAfter.Seconds())))
-}
-
-// refuseHTTP answers a connection for which there is no room, and closes it.
-func refuseHTTP(conn net.Conn) {
-	answer := http.Response{StatusCode: http.StatusServiceUnavailable, ProtoMajor: 1, ProtoMinor: 1, Close: true, Header: http.Header{}}
-	setRetryAfter(answer.Header)
-	allowOrigin(answer.Header)
-	// The answer is far smaller than a socket's buffer, so this does not wait.
-	_ = answer.Write(conn)
-	_ = conn.Close()
+	header.Set("Retry-After", strconv.Itoa(int(transport.RetryAfter.Seconds())))
 }
 
 // health answers 200 if the replica can serve voters now, and else 503 and why not.

@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -10,6 +11,18 @@ import (
 	"time"
 
 	"referendum/federation"
+	"referendum/protocol"
+)
+
+// Both ends of a connection go by these.
+const (
+	// GreetingTimeout is how long a new connection has for its handshake, and then
+	// for the header of a request.
+	GreetingTimeout = 10 * time.Second
+	// HTTPIdleTimeout is the longest that a server keeps a connection between requests.
+	HTTPIdleTimeout = 30 * time.Second
+	// RetryAfter is how long a client stays away from a replica that is too busy for it.
+	RetryAfter = 2 * time.Second
 )
 
 // A DialFunc opens a TCP connection, as net.Dialer's DialContext does. A nil
@@ -24,24 +37,35 @@ func (dial DialFunc) tcp(ctx context.Context, address string) (net.Conn, error) 
 	return dial(ctx, "tcp", address)
 }
 
-// open connects to address and runs greet, which does the handshakes. The
-// context covers both.
-func (dial DialFunc) open(ctx context.Context, address string, config *tls.Config, greet func(*stream) error) (*stream, error) {
-	conn, err := dial.tcp(ctx, address)
+// open connects to address and shakes hands, for the one protocol that config
+// names. The context covers both.
+func (dial DialFunc) open(ctx context.Context, address string, config *tls.Config) (*tls.Conn, error) {
+	plain, err := dial.tcp(ctx, address)
 	if err != nil {
 		return nil, err
 	}
-	s := newStream(conn, tls.Client, config)
-	stop := context.AfterFunc(ctx, s.socket.abort)
-	err = greet(s)
-	if !stop() {
-		err = ctx.Err()
+	conn := tls.Client(plain, config)
+	err = conn.HandshakeContext(ctx)
+	if want := config.NextProtos[0]; err == nil && conn.ConnectionState().NegotiatedProtocol != want {
+		err = errors.New("the server does not speak " + want)
 	}
 	if err != nil {
-		s.socket.abort()
+		_ = plain.Close() // the first error says more
 		return nil, fmt.Errorf("connecting to %s: %w", address, explain(err))
 	}
-	return s, nil
+	return conn, nil
+}
+
+// explain returns the refusal that a failed handshake stands for, or else err. A
+// replica that cannot afford a handshake ends it with TLS's alert "internal error".
+// Nobody has signed that, so it must only ever make a client wait: whoever can
+// forge it could as well hold the connection up.
+func explain(err error) error {
+	const internalError = tls.AlertError(80)
+	if failure, ok := errors.AsType[*net.OpError](err); ok && failure.Op == "remote error" && failure.Err.Error() == internalError.Error() {
+		return protocol.Refusal{Code: protocol.Overloaded, RetryAfter: RetryAfter}
+	}
+	return err
 }
 
 // HTTP returns a transport for URLs that begin with "https://" and the address

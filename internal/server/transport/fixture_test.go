@@ -43,13 +43,13 @@ func newNetwork(t testing.TB, spec federationtest.Spec) *network {
 	return n
 }
 
-func (n *network) identity(id federation.ReplicaID, browsers *tls.Certificate) *Identity {
+func (n *network) identity(id federation.ReplicaID, browsers func() *tls.Certificate) *Identity {
 	return must.Get(NewIdentity(n.Manifest, id, n.Secrets[id.Office][id.Replica].Key, browsers))
 }
 
-// serve greets whoever comes to a replica's port, and closes the connection
+// serve shakes hands with whoever comes to a replica's port, and closes the connection
 // when handle returns.
-func (n *network) serve(at federation.ReplicaID, identity *Identity, handle func(*Caller)) {
+func (n *network) serve(at federation.ReplicaID, identity *Identity, handle func(*tls.Conn)) {
 	var running sync.WaitGroup
 	listener := n.listeners[at]
 	running.Go(func() {
@@ -61,8 +61,8 @@ func (n *network) serve(at federation.ReplicaID, identity *Identity, handle func
 			n.t.Cleanup(func() { _ = conn.Close() })
 			go func() {
 				defer conn.Close()
-				if caller, err := identity.Greet(conn); err == nil {
-					handle(caller)
+				if secure := tls.Server(conn, identity.ServerTLS()); secure.Handshake() == nil {
+					handle(secure)
 				}
 			}()
 		}

@@ -3,7 +3,6 @@ package transport
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"strconv"
 
 	"github.com/gobwas/ws"
@@ -17,8 +16,8 @@ import (
 // and then waits for the answer and the hello. A program names the leg in the TLS
 // handshake and reads the hello off it, which saves a round trip on each leg.
 
-// legProtocols are the legs' ALPN names. They are the same for every voter.
-var legProtocols = [...]string{protocol.Named: "referendum-named/1", protocol.Relayed: "referendum-relayed/1"}
+// LegProtocols are the legs' ALPN names. They are the same for every voter.
+var LegProtocols = [...]string{protocol.Named: "referendum-named/1", protocol.Relayed: "referendum-relayed/1"}
 
 // nonceLabel is the label of the TLS exporter that gives a hello's nonce.
 const nonceLabel = "EXPORTER-referendum-hello"
@@ -26,34 +25,26 @@ const nonceLabel = "EXPORTER-referendum-hello"
 // DialLeg opens one leg of a voter, on a new connection. The context covers only the
 // dialling. A replica that is too busy to shake hands gives a [protocol.Refusal].
 func DialLeg(ctx context.Context, dial DialFunc, to federation.Replica, leg protocol.Leg) (*WebSocket, error) {
-	growStack()
 	config := ClientTLS(to.Key)
-	config.NextProtos = []string{legProtocols[leg]}
-	var hello protocol.Hello
-	s, err := dial.open(ctx, to.Address, config, func(s *stream) error {
-		if err := s.tls.Handshake(); err != nil {
-			return err
-		}
-		state := s.tls.ConnectionState()
-		if state.NegotiatedProtocol != legProtocols[leg] {
-			return errors.New("the server does not speak " + legProtocols[leg])
-		}
-		// A certificate without a term invites no join.
-		term, _ := strconv.ParseUint(state.PeerCertificates[0].Subject.SerialNumber, 10, 64)
-		hello = helloOf(&state, leg, term)
-		return nil
-	})
+	config.NextProtos = []string{LegProtocols[leg]}
+	conn, err := dial.open(ctx, to.Address, config)
 	if err != nil {
 		return nil, err
 	}
-	socket := newWebSocket(s, s.tls, ws.StateClientSide, protocol.MaxServerFrame)
-	if hello.Term == 0 {
-		s.socket.push()
-	} else {
-		// The handshake's last message waits, to leave together with the join.
-		socket.unread, s.socket.corked = hello.Frame(), true
+	socket, state := newWebSocket(conn, conn, ws.StateClientSide, protocol.MaxServerFrame), conn.ConnectionState()
+	// A certificate without a term invites no join.
+	term, _ := strconv.ParseUint(state.PeerCertificates[0].Subject.SerialNumber, 10, 64)
+	if hello := helloOf(&state, leg, term); hello.Term != 0 {
+		socket.unread = hello.Frame()
 	}
 	return socket, nil
+}
+
+// AcceptLeg is the other end of DialLeg, after a handshake that has shown the given
+// term. The hello is what the voter has made of that handshake, unless its term is zero.
+func AcceptLeg(conn *tls.Conn, leg protocol.Leg, term uint64, maxFrame int) (*WebSocket, protocol.Hello) {
+	state := conn.ConnectionState()
+	return newWebSocket(conn, conn, ws.StateServerSide, maxFrame), helloOf(&state, leg, term)
 }
 
 // helloOf returns the hello that a handshake stands for, or a zero one. Both ends

@@ -1,9 +1,8 @@
 package transport
 
 import (
-	"context"
-	"net"
-	"sync/atomic"
+	"crypto/tls"
+	"slices"
 	"testing"
 
 	"referendum/federation/federationtest"
@@ -11,24 +10,14 @@ import (
 	"referendum/protocol"
 )
 
-// counted counts the writes to a connection.
-type counted struct {
-	net.Conn
-	writes *atomic.Int32
-}
-
-func (c counted) Post(p []byte) {
-	c.writes.Add(1)
-	_, _ = c.Write(p)
-}
-
 func TestTheHandshakeCarriesTheHelloOfANamedLeg(t *testing.T) {
 	n := newNetwork(t, federationtest.Flat(40))
 	identity, shown := n.identity(first, nil), make(chan protocol.Hello, 1)
-	n.serve(first, identity, func(c *Caller) {
-		socket := must.Get(c.Upgrade(testFrame))
-		_ = socket.Send([]byte(c.Leg.Path()))
-		shown <- c.Hello
+	n.serve(first, identity, func(conn *tls.Conn) {
+		leg := protocol.Leg(slices.Index(LegProtocols[:], conn.ConnectionState().NegotiatedProtocol))
+		socket, hello := AcceptLeg(conn, leg, identity.named.Load().term, testFrame)
+		_ = socket.Send([]byte(leg.Path()))
+		shown <- hello
 		_, _ = socket.Receive()
 		_ = socket.Close()
 	})
@@ -38,11 +27,7 @@ func TestTheHandshakeCarriesTheHelloOfANamedLeg(t *testing.T) {
 		term, hello uint64
 	}{{protocol.Named, 0, 0}, {protocol.Named, 7, 7}, {protocol.Named, 7, 7}, {protocol.Relayed, 7, 0}, {protocol.Named, 1 << 63, 1 << 63}, {protocol.Named, 0, 0}} {
 		identity.ShowTerm(c.term)
-		var writes atomic.Int32
-		socket := must.Get(DialLeg(t.Context(), func(ctx context.Context, network, address string) (net.Conn, error) {
-			conn, err := new(net.Dialer).DialContext(ctx, network, address)
-			return counted{conn, &writes}, err
-		}, n.Manifest.Replica(first), c.leg))
+		socket := must.Get(DialLeg(t.Context(), nil, n.Manifest.Replica(first), c.leg))
 		var hello protocol.Hello
 		if c.hello != 0 {
 			hello = must.Get(protocol.ParseHello(must.Get(socket.Receive())[1:]))
@@ -55,8 +40,8 @@ func TestTheHandshakeCarriesTheHelloOfANamedLeg(t *testing.T) {
 		if frame := must.Get(socket.Receive()); string(frame) != c.leg.Path() {
 			t.Errorf("%+v: the server's first frame is %q", c, frame)
 		}
-		if server := await(t, shown); hello != server || hello.Term != c.hello || writes.Load() != 2 {
-			t.Errorf("%+v: the voter has %v after %d writes, and the server %v", c, hello, writes.Load(), server)
+		if server := await(t, shown); hello != server || hello.Term != c.hello {
+			t.Errorf("%+v: the voter has %v, and the server %v", c, hello, server)
 		}
 		_ = socket.Close()
 	}

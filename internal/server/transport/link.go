@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"sync"
 	"sync/atomic"
@@ -40,8 +41,8 @@ type link struct {
 
 	mu       sync.Mutex
 	current  *peerConn
-	waiting  *buffer // encoded messages, while there is no connection
-	overflow bool    // some did not fit
+	waiting  []Message // while there is no connection
+	backlog  int       // their bytes, and those of any that did not fit
 	dialling bool
 	nextDial time.Time
 	redial   time.Duration
@@ -50,15 +51,12 @@ type link struct {
 func (l *link) queue(m Message) Flusher {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	head := messageHead(m)
-	switch {
-	case l.current != nil:
-		l.current.queue(head[:], m.Body)
+	if l.current != nil {
+		l.current.send(m)
 		return l.current
-	case l.waiting.len()+len(head)+len(m.Body) > l.limits.backlog:
-		l.overflow = true
-	default:
-		l.waiting = l.waiting.append(head[:]).append(m.Body)
+	}
+	if l.backlog += headSize + len(m.Body); l.backlog <= l.limits.backlog {
+		l.waiting = append(l.waiting, m)
 	}
 	return l
 }
@@ -67,7 +65,7 @@ func (l *link) queue(m Message) Flusher {
 func (l *link) Flush() error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.current == nil && !l.dialling && (l.waiting != nil || l.overflow) {
+	if l.current == nil && !l.dialling && l.backlog > 0 {
 		l.dialling = true
 		wait := time.Until(l.nextDial)
 		l.peers.spawn(func() { l.dial(wait) })
@@ -81,40 +79,38 @@ func (l *link) dial(wait time.Duration) {
 		return
 	case <-time.After(wait):
 	}
-	s, err := l.open()
+	conn, err := l.open()
 
 	l.mu.Lock()
 	l.redial = min(max(2*l.redial, minRedial), maxRedial)
 	l.nextDial = time.Now().Add(l.redial)
 	failed := err != nil && l.current == nil // else the peer called meanwhile
 	if err != nil {
-		l.dialling, l.waiting, l.overflow = false, nil, false
+		l.dialling, l.waiting, l.backlog = false, nil, 0
 	}
 	l.mu.Unlock()
 
 	if err == nil {
-		l.serve(l.newConn(s), &l.dialled)
+		l.serve(l.newConn(conn), &l.dialled)
 	} else if failed {
 		l.down(err)
 	}
 }
 
-func (l *link) open() (*stream, error) {
+func (l *link) open() (*tls.Conn, error) {
 	if l.accepted.Load() != nil {
 		return nil, errReplaced
 	}
 	ctx, cancel := context.WithTimeout(l.peers.ctx, dialTimeout)
 	defer cancel()
 	id := l.peers.identity
-	return l.peers.dial.open(ctx, id.manifest.Replica(l.peer).Address, id.peerTLS(l.peer), func(s *stream) error {
-		return s.tls.Handshake()
-	})
+	return l.peers.dial.open(ctx, id.manifest.Replica(l.peer).Address, id.peerTLS(l.peer))
 }
 
 // serve makes c the link's newest connection and reads it to the end.
 func (l *link) serve(c *peerConn, slot *atomic.Pointer[peerConn]) {
 	defer close(c.ended)
-	defer context.AfterFunc(l.peers.ctx, c.socket.abort)()
+	defer context.AfterFunc(l.peers.ctx, c.abort)()
 	old, overflow := l.adopt(c, slot)
 	if old != nil {
 		// The peer would not call again if the old connection worked. The
@@ -134,15 +130,14 @@ func (l *link) serve(c *peerConn, slot *atomic.Pointer[peerConn]) {
 func (l *link) adopt(c *peerConn, slot *atomic.Pointer[peerConn]) (old *peerConn, overflow bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.waiting != nil {
-		c.queue(nil, l.waiting.bytes)
-		l.waiting.release()
+	for _, m := range l.waiting {
+		c.send(m)
 	}
 	if slot == &l.dialled {
 		l.dialling = false
 	}
-	overflow = l.overflow
-	l.current, l.waiting, l.overflow = c, nil, false
+	overflow = l.backlog > l.limits.backlog
+	l.current, l.waiting, l.backlog = c, nil, 0
 	return slot.Swap(c), overflow
 }
 

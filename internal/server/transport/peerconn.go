@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bufio"
+	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -40,11 +41,8 @@ type peerConn struct {
 	inBody   bool         // for the reader only
 }
 
-func (l *link) newConn(s *stream) *peerConn {
-	s.socket.mu.Lock()
-	defer s.socket.mu.Unlock()
-	s.socket.limit = l.limits.backlog
-	return &peerConn{stream: s, ended: make(chan struct{})}
+func (l *link) newConn(conn *tls.Conn) *peerConn {
+	return &peerConn{stream: newStream(conn, l.limits.backlog), ended: make(chan struct{})}
 }
 
 func messageHead(m Message) (head [headSize]byte) {
@@ -53,21 +51,20 @@ func messageHead(m Message) (head [headSize]byte) {
 	return head
 }
 
-func (c *peerConn) queue(head, body []byte) {
-	c.stream.queue(head, body)
+// send queues a message. Raft's go first, so that no rush of voters' frames unseats a leader.
+func (c *peerConn) send(m Message) {
+	head := messageHead(m)
+	c.queue(parcel{head: head[:], body: m.Body, urgent: m.Kind == host.KindReplica})
 	c.wrote.Store(true)
 	c.owes.Store(false)
 	c.expected.CompareAndSwap(0, 1)
 }
 
-// Flush implements Flusher.
-func (c *peerConn) Flush() error { return c.flush() }
-
 func (c *peerConn) pulse() {
 	if n := c.expected.Load(); n > 0 && c.expected.CompareAndSwap(n, n+1) && n >= patience {
 		c.fail(errSilent)
 	} else if !c.wrote.Swap(false) && c.owes.Swap(false) {
-		c.stream.queue(make([]byte, headSize), nil)
+		c.queue(parcel{head: make([]byte, headSize)})
 		_ = c.Flush() // the reader reports a failure
 	}
 }
@@ -88,7 +85,7 @@ func (c *peerConn) Read(p []byte) (int, error) {
 
 // read hands over messages until the connection ends, and returns why it did.
 func (c *peerConn) read(limit int, receive func([]Message)) error {
-	source := bufio.NewReader(c)
+	source := bufio.NewReaderSize(c, recordSize)
 	var messages []Message
 	for {
 		m, err := readMessage(source, limit, &c.inBody)

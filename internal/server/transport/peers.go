@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"crypto/tls"
 	"net"
 	"sync"
 	"time"
@@ -59,8 +60,9 @@ func newPeers(identity *Identity, dial DialFunc, receiver Receiver, pulse time.D
 	return p
 }
 
-// Queue adds a message to those that the result's Flush sends. It returns nil
-// for a replica that has no business with this one.
+// Queue adds a message to those that the result's Flush sends. Messages keep their
+// order, except that Raft's overtake those of other kinds that are still waiting.
+// It returns nil for a replica that has no business with this one.
 func (p *Peers) Queue(to federation.ReplicaID, m Message) Flusher {
 	l := p.link(to)
 	if l == nil {
@@ -69,10 +71,17 @@ func (p *Peers) Queue(to federation.ReplicaID, m Message) Flusher {
 	return l.queue(m)
 }
 
-// Serve reads from a peer that has called, until the connection ends.
-func (p *Peers) Serve(c *Caller) {
-	l := p.link(c.Peer)
-	l.serve(l.newConn(c.stream), &l.accepted)
+// Serve reads from a peer that has called, until the connection ends. It closes
+// conn, and does so at once if the caller is no peer.
+func (p *Peers) Serve(conn *tls.Conn) {
+	defer conn.NetConn().Close()
+	if conn.HandshakeContext(p.ctx) != nil {
+		return
+	}
+	if peer, ok := p.identity.peerOf(conn.ConnectionState()); ok {
+		l := p.link(peer)
+		l.serve(l.newConn(conn), &l.accepted)
+	}
 }
 
 func (p *Peers) link(peer federation.ReplicaID) *link {

@@ -3,6 +3,7 @@ package transport
 import (
 	"bufio"
 	"bytes"
+	"crypto/tls"
 	"errors"
 	"io"
 	"sync/atomic"
@@ -96,7 +97,7 @@ func TestARefusedDialIsReportedAndTriedAgain(t *testing.T) {
 	a, identity := n.peer(first), n.identity(second, nil)
 	b := n.dialler(identity, time.Hour)
 	var up atomic.Bool
-	n.serve(second, identity, func(c *Caller) {
+	n.serve(second, identity, func(c *tls.Conn) {
 		if up.Load() {
 			b.Serve(c)
 		}
@@ -126,7 +127,7 @@ func TestARestartedPeerIsReportedBeforeItsNextMessage(t *testing.T) {
 
 func TestASilentPeerIsTakenForDead(t *testing.T) {
 	n := newNetwork(t, federationtest.Flat(40))
-	n.serve(second, n.identity(second, nil), func(c *Caller) { _, _ = io.Copy(io.Discard, c.stream.tls) })
+	n.serve(second, n.identity(second, nil), func(c *tls.Conn) { _, _ = io.Copy(io.Discard, c) })
 	a := n.dialler(n.identity(first, nil), time.Millisecond)
 	a.send(second, nil)
 	if err := await(t, a.downs); !errors.Is(err, errSilent) {
@@ -158,7 +159,7 @@ func TestAPeerWithNothingToSayIsNot(t *testing.T) {
 func TestAPeerThatDoesNotReadFillsOnlyItsBacklog(t *testing.T) {
 	n := newNetwork(t, federationtest.Flat(40))
 	parent := federation.ReplicaID{Office: 1}
-	n.serve(parent, n.identity(parent, nil), func(*Caller) { <-t.Context().Done() })
+	n.serve(parent, n.identity(parent, nil), func(*tls.Conn) { <-t.Context().Done() })
 	a := n.peer(first)
 	body := make([]byte, 1<<20)
 	for len(a.downs) == 0 {
@@ -166,6 +167,25 @@ func TestAPeerThatDoesNotReadFillsOnlyItsBacklog(t *testing.T) {
 	}
 	if err := <-a.downs; !errors.Is(err, ErrBacklog) {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestRaftOvertakesABacklog(t *testing.T) {
+	n := newNetwork(t, federationtest.Flat(40))
+	a, b := n.peer(first), n.peer(second)
+	a.send(second, nil)
+	await(t, b.arrivals)
+	for i := range 3 {
+		a.Queue(second, Message{host.KindDoor, randomBytes(1<<20 + i)})
+	}
+	a.send(second, []byte("heartbeat"))
+	if got := await(t, b.arrivals); got.Kind != host.KindReplica {
+		t.Errorf("a message of kind %d came first", got.Kind)
+	}
+	for i := range 3 {
+		if got := await(t, b.arrivals); !bytes.Equal(got.Body, randomBytes(1<<20+i)) {
+			t.Errorf("message %d is damaged or out of order", i)
+		}
 	}
 }
 

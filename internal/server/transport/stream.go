@@ -1,99 +1,169 @@
 package transport
 
 import (
+	"bufio"
 	"crypto/tls"
+	"errors"
 	"net"
+	"os"
 	"sync"
 	"sync/atomic"
-
-	"referendum/protocol"
+	"time"
 )
 
-// maxVoterBacklog is the most bytes that wait to be sent on a WebSocket.
-const maxVoterBacklog = 2 * protocol.MaxServerFrame
+const (
+	// recordSize is the most bytes in one TLS record.
+	recordSize = 16 << 10
+	// A connection that takes less than a record in stallTimeout is closed.
+	stallTimeout = 10 * time.Second
+	// closeTimeout is how long the other end gets to answer the last message.
+	closeTimeout = 2 * time.Second
+)
 
-// A stream is a TLS connection that is written in two steps, neither of which
-// waits for the other end. Queueing only copies, so it is fit for a turn.
-// Flushing encrypts all that was queued and makes one system call, unless it is long.
-type stream struct {
-	tls    *tls.Conn
-	socket *socket
-	cause  atomic.Pointer[error] // of the first failure
+// ErrBacklog means that the other end reads too slowly for what it is sent.
+var ErrBacklog = errors.New("too much is waiting to be sent")
 
-	flushing sync.Mutex // keeps the order when two goroutines flush
-
-	mu     sync.Mutex
-	queued *buffer
-	last   bool // the next flush closes
+// A parcel is one message on its way. Nobody may change its body.
+type parcel struct {
+	head, body []byte
+	urgent     bool // it overtakes the parcels that are not
+	last       bool // nothing is sent after it
 }
 
-func newStream(conn net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) *stream {
-	s := &stream{socket: newSocket(conn, maxVoterBacklog)}
-	s.tls = side(s.socket, config)
+func (p parcel) size() int { return len(p.head) + len(p.body) }
+
+// A stream is a TLS connection whose senders never wait. Queueing a parcel copies
+// nothing, so it is fit for a turn. A goroutine, which exists only while parcels
+// wait, encrypts and writes them, and small ones share a system call.
+type stream struct {
+	tls   *tls.Conn
+	limit int                   // of the bytes that wait
+	cause atomic.Pointer[error] // of the first failure
+
+	mu             sync.Mutex
+	urgent, others []parcel
+	waiting        int  // bytes
+	ended          bool // it takes no more parcels
+	writing        bool
+	written        sync.Cond // writing has become false
+}
+
+func newStream(conn *tls.Conn, limit int) *stream {
+	s := &stream{tls: conn, limit: limit}
+	s.written.L = &s.mu
 	return s
 }
 
-func (s *stream) queue(head, body []byte) {
+func (s *stream) queue(p parcel) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !s.last {
-		s.queued = s.queued.append(head).append(body)
+	if s.ended {
+		return
+	}
+	s.ended, s.waiting = p.last, s.waiting+p.size()
+	switch {
+	case s.waiting > s.limit:
+		s.ended, s.urgent, s.others = true, nil, nil
+		s.fail(ErrBacklog)
+	case p.urgent:
+		s.urgent = append(s.urgent, p)
+	default:
+		s.others = append(s.others, p)
 	}
 }
 
-// Write queues p.
-func (s *stream) Write(p []byte) (int, error) {
-	s.queue(nil, p)
-	return len(p), nil
+// Flush starts what is queued on its way. It returns why the stream has failed,
+// if it has. The stream's reader learns of that too.
+func (s *stream) Flush() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.writing && len(s.urgent)+len(s.others) > 0 {
+		s.writing = true
+		go s.write()
+	}
+	if cause := s.cause.Load(); cause != nil {
+		return *cause
+	}
+	return nil
+}
+
+var writers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, recordSize) }}
+
+// write sends parcels until there are none. After an error they are dropped, and
+// the reader still gets what the other end had sent.
+func (s *stream) write() {
+	out := writers.Get().(*bufio.Writer)
+	out.Reset(records{s})
+	for more, last := true, false; more; more = s.keepWriting() {
+		for p, ok := s.next(); ok; p, ok = s.next() {
+			_, _ = out.Write(p.head) // Flush returns the error again
+			_, _ = out.Write(p.body)
+			last = p.last
+		}
+		if err := out.Flush(); errors.Is(err, os.ErrDeadlineExceeded) {
+			s.fail(err)
+		} else if err != nil || last {
+			_ = s.tls.SetReadDeadline(time.Now().Add(closeTimeout)) // a closed connection needs none
+		}
+	}
+	out.Reset(nil)
+	writers.Put(out)
+}
+
+func (s *stream) next() (p parcel, ok bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, queue := range []*[]parcel{&s.urgent, &s.others} {
+		if len(*queue) > 0 {
+			p, (*queue)[0], *queue = (*queue)[0], parcel{}, (*queue)[1:]
+			s.waiting -= p.size()
+			return p, true
+		}
+	}
+	return p, false
+}
+
+func (s *stream) keepWriting() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.writing = len(s.urgent)+len(s.others) > 0; !s.writing {
+		s.written.Broadcast()
+	}
+	return s.writing
+}
+
+// records writes to a stream's connection, and gives each record its own deadline.
+type records struct{ *stream }
+
+func (r records) Write(p []byte) (sent int, err error) {
+	for sent < len(p) && err == nil {
+		_ = r.tls.SetWriteDeadline(time.Now().Add(stallTimeout)) // the write meets the same error
+		var n int
+		n, err = r.tls.Write(p[sent:min(len(p), sent+recordSize)])
+		sent += n
+	}
+	return sent, err
+}
+
+// close ends the connection once all that is queued has been written, or after closeTimeout.
+func (s *stream) close() error {
+	err := s.Flush()
+	giveUp := time.AfterFunc(closeTimeout, s.abort)
+	defer giveUp.Stop()
+	s.mu.Lock()
+	for s.writing {
+		s.written.Wait()
+	}
+	s.mu.Unlock()
+	s.abort()
+	return err
 }
 
 func (s *stream) fail(cause error) {
 	s.cause.CompareAndSwap(nil, &cause)
-	s.socket.abort()
+	_ = s.tls.NetConn().Close() // the reader reports it
 }
 
-// finish makes the next flush the last.
-func (s *stream) finish() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.last = true
-}
-
-// encrypt leaves p in the socket's backlog. A long message goes on its way piece by
-// piece, so that one borrowed buffer does for all of it.
-func (s *stream) encrypt(p []byte) error {
-	const piece = maxPooled / 2
-	for ; len(p) > piece; p = p[piece:] {
-		if _, err := s.tls.Write(p[:piece]); err != nil {
-			return err
-		}
-		s.socket.push()
-	}
-	_, err := s.tls.Write(p)
-	return err
-}
-
-// flush sends what was queued. After an error the stream is closed, so its
-// reader learns of it too.
-func (s *stream) flush() error {
-	s.flushing.Lock()
-	defer s.flushing.Unlock()
-	s.mu.Lock()
-	out, last := s.queued, s.last
-	s.queued = nil
-	s.mu.Unlock()
-	if out != nil {
-		err := s.encrypt(out.bytes)
-		out.release()
-		if err != nil {
-			s.fail(err)
-			return err
-		}
-	}
-	if last {
-		_ = s.tls.CloseWrite() // a courtesy: messages carry their own lengths
-		return s.socket.Close()
-	}
-	s.socket.push()
-	return nil
-}
+// abort closes the connection whatever is left to send. TLS's own goodbye is
+// left out, since it could wait, and every message carries its length.
+func (s *stream) abort() { s.fail(net.ErrClosed) }

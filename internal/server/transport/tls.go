@@ -85,60 +85,76 @@ type Identity struct {
 	// and the manifest's hash, so replicas that differ in either never talk.
 	peerProtocol string
 	key          sig.PrivateKey
-	browsers     *tls.Certificate
-	face         atomic.Pointer[face]
+
+	public, pinned, peers *tls.Config // by who asks
+	named                 atomic.Pointer[namedTLS]
 }
 
-// A face is what new connections are shown.
-type face struct {
+// A namedTLS is what new named legs are shown.
+type namedTLS struct {
 	term   uint64
 	config *tls.Config
 }
 
-// NewIdentity returns the identity of the replica that holds key. If browsers is
-// not nil, it is shown to every client that does not ask for the pinned key.
-func NewIdentity(m *federation.Manifest, self federation.ReplicaID, key sig.PrivateKey, browsers *tls.Certificate) (*Identity, error) {
+// NewIdentity returns the identity of the replica that holds key. If browsers is not
+// nil, it gives the certificate for every client that does not ask for the pinned key.
+func NewIdentity(m *federation.Manifest, self federation.ReplicaID, key sig.PrivateKey, browsers func() *tls.Certificate) (*Identity, error) {
 	if key.Public() != m.Replica(self).Key {
 		return nil, fmt.Errorf("the manifest pins another key for %s", m.ReplicaName(self))
 	}
-	id := &Identity{manifest: m, self: self, key: key, browsers: browsers, peerProtocol: fmt.Sprintf(peerPrefix+"1/%x", m.Hash)}
+	id := &Identity{manifest: m, self: self, key: key, peerProtocol: fmt.Sprintf("referendum-peer/1/%x", m.Hash)}
 	id.certificate = id.selfSigned("")
-	id.ShowTerm(0)
-	return id, nil
-}
-
-// ShowTerm has new named legs invited to join in a term, or not yet if it is zero.
-// Calls must not overlap.
-func (id *Identity) ShowTerm(term uint64) {
-	if shown := id.face.Load(); shown != nil && shown.term == term {
-		return
+	id.pinned = serverTLS(id.certificate, LegProtocols[protocol.Relayed], "http/1.1")
+	id.public = serverTLS(id.certificate, "http/1.1")
+	if browsers != nil {
+		id.public.Certificates = nil
+		id.public.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return browsers(), nil }
 	}
-	pinned := serverTLS(id.certificate, legProtocols[protocol.Relayed], "http/1.1")
-	named := serverTLS(id.selfSigned(strconv.FormatUint(term, 10)), legProtocols[protocol.Named])
-	peers := serverTLS(id.certificate, id.peerProtocol)
-	peers.ClientAuth = tls.RequireAnyClientCert
-	peers.VerifyConnection = func(state tls.ConnectionState) error {
+	id.peers = serverTLS(id.certificate, id.peerProtocol)
+	id.peers.ClientAuth = tls.RequireAnyClientCert
+	id.peers.VerifyConnection = func(state tls.ConnectionState) error {
 		if _, ok := id.peerOf(state); !ok {
 			return ErrWrongKey
 		}
 		return nil
 	}
-	config := serverTLS(id.certificate, "http/1.1")
-	if id.browsers != nil {
-		config.Certificates = []tls.Certificate{*id.browsers}
+	id.ShowTerm(0)
+	return id, nil
+}
+
+// PeerProtocol returns the ALPN name of a link to another replica.
+func (id *Identity) PeerProtocol() string { return id.peerProtocol }
+
+// ShowTerm has new named legs invited to join in a term, or not yet if it is zero.
+// Calls must not overlap.
+func (id *Identity) ShowTerm(term uint64) {
+	if shown := id.named.Load(); shown == nil || shown.term != term {
+		id.named.Store(&namedTLS{term, serverTLS(id.selfSigned(strconv.FormatUint(term, 10)), LegProtocols[protocol.Named])})
 	}
+}
+
+// Answer returns the configuration for a ClientHello, and the term that it shows, if any.
+func (id *Identity) Answer(hello *tls.ClientHelloInfo) (config *tls.Config, term uint64) {
+	switch {
+	case slices.Contains(hello.SupportedProtos, id.peerProtocol):
+		return id.peers, 0
+	case hello.ServerName != pinnedName:
+		return id.public, 0
+	case slices.Contains(hello.SupportedProtos, LegProtocols[protocol.Named]):
+		named := id.named.Load()
+		return named.config, named.term
+	}
+	return id.pinned, 0
+}
+
+// ServerTLS returns a configuration that answers every client, however many there are.
+func (id *Identity) ServerTLS() *tls.Config {
+	config := baseTLS()
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		switch {
-		case slices.Contains(hello.SupportedProtos, id.peerProtocol):
-			return peers, nil
-		case hello.ServerName != pinnedName:
-			return config, nil
-		case slices.Contains(hello.SupportedProtos, legProtocols[protocol.Named]):
-			return named, nil
-		}
-		return pinned, nil
+		answer, _ := id.Answer(hello)
+		return answer, nil
 	}
-	id.face.Store(&face{term, config})
+	return config
 }
 
 func serverTLS(certificate tls.Certificate, protocols ...string) *tls.Config {

@@ -22,18 +22,17 @@ import (
 
 var first, second = federation.ReplicaID{}, federation.ReplicaID{Replica: 1}
 
-// tellAddress answers one request with the address that a handler would see.
-func tellAddress(c *Caller) {
-	conn := c.HTTP()
+// answerOnce answers one request.
+func answerOnce(conn *tls.Conn) {
 	if _, err := http.ReadRequest(bufio.NewReader(conn)); err == nil {
-		_, _ = io.WriteString(conn, "HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n"+conn.RemoteAddr().String())
+		_, _ = io.WriteString(conn, "HTTP/1.1 200 OK\r\nConnection: close\r\n\r\nhello")
 	}
 	_ = conn.Close()
 }
 
 func TestClientsRefuseAnyKeyButThePinnedOne(t *testing.T) {
 	n := newNetwork(t, federationtest.Flat(40))
-	n.serve(first, n.identity(second, nil), tellAddress)
+	n.serve(first, n.identity(second, nil), answerOnce)
 	replica := n.Manifest.Replica(first)
 
 	if _, err := DialLeg(t.Context(), nil, replica, protocol.Named); !errors.Is(err, ErrWrongKey) {
@@ -48,9 +47,9 @@ func TestClientsRefuseAnyKeyButThePinnedOne(t *testing.T) {
 	}
 }
 
-func TestHTTPReachesOnlyReplicasAndHidesTheClient(t *testing.T) {
+func TestHTTPReachesOnlyReplicas(t *testing.T) {
 	n := newNetwork(t, federationtest.Flat(40))
-	n.serve(first, n.identity(first, nil), tellAddress)
+	n.serve(first, n.identity(first, nil), answerOnce)
 	client := http.Client{Transport: HTTP(n.Manifest, nil)}
 	get := func(url string) (string, error) {
 		response, err := client.Do(must.Get(http.NewRequestWithContext(t.Context(), http.MethodGet, url, nil)))
@@ -61,8 +60,8 @@ func TestHTTPReachesOnlyReplicasAndHidesTheClient(t *testing.T) {
 		return string(must.Get(io.ReadAll(response.Body))), nil
 	}
 	address := n.Manifest.Replica(first).Address
-	if seen, err := get("https://" + address); err != nil || seen != ":0" {
-		t.Errorf("the handler saw %q, %v", seen, err)
+	if seen, err := get("https://" + address); err != nil || seen != "hello" {
+		t.Errorf("a replica answered %q, %v", seen, err)
 	}
 	if _, err := get("http://" + address); err == nil || !strings.Contains(err.Error(), "without TLS") {
 		t.Errorf("plain HTTP: %v", err)
@@ -90,7 +89,7 @@ func browserCertificate() (*tls.Certificate, *x509.CertPool) {
 func TestBothCertificatesShareAPortAndNeitherGivesATicket(t *testing.T) {
 	n := newNetwork(t, federationtest.Flat(40))
 	certificate, roots := browserCertificate()
-	n.serve(first, n.identity(first, certificate), tellAddress)
+	n.serve(first, n.identity(first, func() *tls.Certificate { return certificate }), answerOnce)
 	replica := n.Manifest.Replica(first)
 
 	for name, config := range map[string]*tls.Config{

@@ -1,61 +1,62 @@
 package transport
 
 import (
+	"bytes"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
-	"sync/atomic"
+	"net/http"
 
 	"github.com/gobwas/ws"
+	"github.com/gobwas/ws/wsutil"
+
+	"referendum/protocol"
 )
 
-// maxPings is the most pings and pongs that one connection may send. Neither
-// side of this protocol needs any, but a browser or a proxy may send a few.
-const maxPings = 64
+const (
+	// maxPings is the most pings and pongs that one connection may send. Neither
+	// side of this protocol needs any, but a browser or a proxy may send a few.
+	maxPings = 64
+	// maxVoterBacklog is the most bytes that wait to be sent on a WebSocket.
+	maxVoterBacklog = 2 * protocol.MaxServerFrame
+)
 
 // ErrFrame means that the other end sent something other than a binary message
 // of an allowed size.
 var ErrFrame = errors.New("unacceptable WebSocket message")
 
 // A WebSocket carries one leg of a voter, a frame to each binary message. One
-// goroutine calls Receive. The other methods are for any goroutine, and none
-// waits for the other end.
+// goroutine calls Receive. The other methods are for any goroutine, and only
+// Close waits.
 type WebSocket struct {
-	stream *stream
+	*stream
 	client bool
-	gone   atomic.Bool // the other end has closed, and waits for no answer
 
-	// For the reader only. It can stop at any byte, and go on later.
-	unread     []byte // a frame that came with the handshake
-	frames     frameReader
-	maxFrame   int
-	message    []byte
-	fragmented bool
-	pings      int
+	// For the reader only.
+	unread   []byte // a frame that came with the handshake
+	messages wsutil.Reader
+	pings    int
 }
 
-func newWebSocket(s *stream, source io.Reader, side ws.State, maxFrame int) *WebSocket {
-	return &WebSocket{stream: s, client: side.ClientSide(), frames: frameReader{source: source}, maxFrame: maxFrame}
+func newWebSocket(conn *tls.Conn, source io.Reader, side ws.State, maxFrame int) *WebSocket {
+	w := &WebSocket{stream: newStream(conn, maxVoterBacklog), client: side.ClientSide()}
+	w.messages = wsutil.Reader{Source: source, State: side, MaxMessageSize: int64(maxFrame), OnIntermediate: w.control}
+	return w
 }
 
-// WhenReadable calls notify once, on any goroutine, when Receive is worth calling.
-// From then on Receive gives ErrNotYet where it would wait, and only then is it
-// time to call this again. It does nothing and reports false for a connection
-// that needs a goroutine to wait on it. notify must not wait.
-func (w *WebSocket) WhenReadable(notify func()) bool {
-	socket := w.stream.socket
-	conn, ok := socket.Conn.(notifier)
-	if !ok {
-		return false
+// Upgrade answers a browser's request for a WebSocket. After an error it has
+// told the client why, and closed the connection. Any origin may connect: a leg
+// carries no cookie or other ambient authority for a strange page to borrow.
+func Upgrade(w http.ResponseWriter, r *http.Request, maxFrame int) (*WebSocket, error) {
+	conn, buffered, _, err := ws.UpgradeHTTP(r, w)
+	if err != nil {
+		if conn != nil {
+			_ = conn.Close() // the status has been sent
+		}
+		return nil, err
 	}
-	first := socket.notifier == nil
-	socket.notifier, socket.mayRead = conn, true
-	if first {
-		notify() // crypto/tls may hold bytes that came with the request
-	} else {
-		conn.whenReadable(notify)
-	}
-	return true
+	return newWebSocket(conn.(*tls.Conn), buffered, ws.StateServerSide, maxFrame), nil
 }
 
 // Receive returns the next frame, or io.EOF once the other end has said goodbye.
@@ -64,92 +65,82 @@ func (w *WebSocket) Receive() ([]byte, error) {
 		w.unread = nil
 		return frame, nil
 	}
+	frame, err := w.receive()
+	switch {
+	case errors.Is(err, errGoodbye):
+		return nil, io.EOF
+	case errors.Is(err, wsutil.ErrMessageTooLarge):
+		return nil, fmt.Errorf("%w: it is over %d bytes", ErrFrame, w.messages.MaxMessageSize)
+	case err != nil:
+		return nil, err
+	}
+	return frame, nil
+}
+
+func (w *WebSocket) receive() ([]byte, error) {
 	for {
-		header, body, err := w.frames.next(w.check)
+		header, err := w.messages.NextFrame()
 		switch {
 		case err != nil:
 			return nil, err
 		case header.OpCode.IsControl():
-			if err := w.control(header.OpCode, body); err != nil {
+			if err := w.control(header, &w.messages); err != nil {
 				return nil, err
 			}
-			continue
-		case w.fragmented:
-			body = append(w.message, body...)
+		case header.OpCode != ws.OpBinary:
+			return nil, fmt.Errorf("%w: it is not binary", ErrFrame)
+		case header.Fin:
+			frame := make([]byte, header.Length)
+			_, err := io.ReadFull(&w.messages, frame)
+			return frame, err
+		default:
+			return io.ReadAll(&w.messages)
 		}
-		if w.message, w.fragmented = nil, !header.Fin; header.Fin {
-			return body, nil
-		}
-		w.message = body
 	}
 }
 
-// check comes before any room is made for a body.
-func (w *WebSocket) check(header ws.Header) error {
-	state := ws.StateServerSide
-	if w.client {
-		state = ws.StateClientSide
-	}
-	if w.fragmented {
-		state = state.Set(ws.StateFragmented)
-	}
-	switch err := ws.CheckHeader(header, state); {
-	case err != nil, header.OpCode.IsControl(): // which has at most 125 bytes
-		return err
-	case header.OpCode == ws.OpText:
-		return fmt.Errorf("%w: it is not binary", ErrFrame)
-	case header.Length > int64(w.maxFrame-len(w.message)):
-		return fmt.Errorf("%w: it is over %d bytes", ErrFrame, w.maxFrame)
-	}
-	return nil
-}
+// errGoodbye is not io.EOF, which between fragments would pass for the end of the message.
+var errGoodbye = errors.New("the other end has closed the WebSocket")
 
-func (w *WebSocket) control(op ws.OpCode, body []byte) error {
-	if op == ws.OpClose {
-		code, _ := ws.ParseCloseFrameData(body)
-		w.gone.Store(code == ws.StatusGoingAway)
-		return io.EOF
+func (w *WebSocket) control(header ws.Header, source io.Reader) error {
+	body := make([]byte, header.Length)
+	if _, err := io.ReadFull(source, body); err != nil {
+		return io.ErrUnexpectedEOF
+	}
+	if header.OpCode == ws.OpClose {
+		w.QueueClose()
+		_ = w.Flush() // the other end need not wait for it
+		return errGoodbye
 	}
 	if w.pings++; w.pings > maxPings {
 		return fmt.Errorf("%w: more than %d pings", ErrFrame, maxPings)
 	}
-	if op == ws.OpPing {
-		w.queue(ws.NewPongFrame(body))
+	if header.OpCode == ws.OpPing {
+		w.queueFrame(ws.NewPongFrame(body))
 		return w.Flush()
 	}
 	return nil
 }
 
-// Queue adds a frame to those that the next Flush sends.
-func (w *WebSocket) Queue(frame []byte) { w.queue(ws.NewBinaryFrame(frame)) }
+// Queue adds a frame to those that the next Flush sends. A server must not change
+// frame afterwards.
+func (w *WebSocket) Queue(frame []byte) { w.queueFrame(ws.NewBinaryFrame(frame)) }
 
-func (w *WebSocket) queue(frame ws.Frame) {
+func (w *WebSocket) queueFrame(frame ws.Frame) {
 	if w.client {
 		frame = ws.MaskFrame(frame)
 	}
-	head := headerBuffer(make([]byte, 0, ws.MaxHeaderSize))
-	_ = ws.WriteHeader(&head, frame.Header) // it fails only for a negative length
-	w.stream.queue(head, frame.Payload)
+	head := bytes.NewBuffer(make([]byte, 0, ws.MaxHeaderSize))
+	_ = ws.WriteHeader(head, frame.Header) // it fails only for a negative length
+	w.queue(parcel{head: head.Bytes(), body: frame.Payload, last: frame.Header.OpCode == ws.OpClose})
 }
 
-type headerBuffer []byte
+var goodbye = ws.NewCloseFrame(ws.NewCloseFrameBody(ws.StatusNormalClosure, ""))
 
-func (b *headerBuffer) Write(p []byte) (int, error) {
-	*b = append(*b, p...)
-	return len(p), nil
-}
-
-// goodbye says "going away", because this end does not wait for an answer to it.
-var goodbye = ws.NewCloseFrame(ws.NewCloseFrameBody(ws.StatusGoingAway, ""))
-
-// QueueClose makes the next Flush close the connection, behind what is queued.
-func (w *WebSocket) QueueClose() {
-	w.queue(goodbye)
-	w.stream.finish()
-}
-
-// Flush sends what is queued. If it fails, so does Receive.
-func (w *WebSocket) Flush() error { return w.stream.flush() }
+// QueueClose queues a goodbye, after which nothing is sent. Receive then ends
+// with the other end's answer, or soon without it. Closing before that could
+// cause a reset, which may overtake the last frames.
+func (w *WebSocket) QueueClose() { w.queueFrame(goodbye) }
 
 // Send sends a frame.
 func (w *WebSocket) Send(frame []byte) error {
@@ -157,11 +148,8 @@ func (w *WebSocket) Send(frame []byte) error {
 	return w.Flush()
 }
 
-// Close makes Receive return. What was sent before is still delivered.
+// Close says goodbye behind what is queued, and makes Receive return.
 func (w *WebSocket) Close() error {
-	if w.gone.Load() {
-		return w.stream.socket.Close()
-	}
 	w.QueueClose()
-	return w.Flush()
+	return w.close()
 }

@@ -2,13 +2,12 @@ package transport
 
 import (
 	"bytes"
-	"context"
+	"crypto/tls"
 	"errors"
 	"io"
 	"math/rand/v2"
-	"net"
 	"net/http"
-	"slices"
+	"net/http/httptest"
 	"testing"
 
 	"github.com/coder/websocket"
@@ -22,15 +21,13 @@ import (
 
 const testFrame = 100_000
 
-func serveSockets(t testing.TB, handle func(*WebSocket)) (*network, federation.Replica) {
+func serveSockets(t testing.TB, handle func(*WebSocket)) federation.Replica {
 	n := newNetwork(t, federationtest.Flat(40))
-	n.serve(first, n.identity(first, nil), func(c *Caller) {
-		if socket, err := c.Upgrade(testFrame); err == nil {
-			_ = socket.Flush()
-			handle(socket)
-		}
+	n.serve(first, n.identity(first, nil), func(conn *tls.Conn) {
+		socket, _ := AcceptLeg(conn, protocol.Named, 0, testFrame)
+		handle(socket)
 	})
-	return n, n.Manifest.Replica(first)
+	return n.Manifest.Replica(first)
 }
 
 func echo(ended chan<- error) func(*WebSocket) {
@@ -53,61 +50,50 @@ func randomBytes(size int) []byte {
 	return b
 }
 
-// wrapped hides the TCP connection, which leaves every write to a goroutine.
-func wrapped(ctx context.Context, network, address string) (net.Conn, error) {
-	conn, err := new(net.Dialer).DialContext(ctx, network, address)
-	return struct{ net.Conn }{conn}, err
-}
-
 func TestFramesOfEverySizeComeBackWhole(t *testing.T) {
-	for name, dial := range map[string]DialFunc{"bare": nil, "wrapped": wrapped} {
-		ended := make(chan error, 1)
-		_, replica := serveSockets(t, echo(ended))
-		socket := must.Get(DialLeg(t.Context(), dial, replica, protocol.Relayed))
-		sizes := []int{0, 1, 125, 126, 16 << 10, 65535, 65536, testFrame}
-		for _, size := range sizes {
-			_ = socket.Send(randomBytes(size))
+	ended := make(chan error, 1)
+	socket := must.Get(DialLeg(t.Context(), nil, serveSockets(t, echo(ended)), protocol.Named))
+	defer socket.Close()
+	sizes := []int{0, 1, 125, 126, 16 << 10, 65535, 65536, testFrame}
+	for _, size := range sizes {
+		_ = socket.Send(randomBytes(size))
+	}
+	for _, size := range sizes {
+		if got := must.Get(socket.Receive()); !bytes.Equal(got, randomBytes(size)) {
+			t.Errorf("sent %d bytes and got back %d others", size, len(got))
 		}
-		for _, size := range sizes {
-			if got := must.Get(socket.Receive()); !bytes.Equal(got, randomBytes(size)) {
-				t.Errorf("%s: sent %d bytes and got back %d others", name, size, len(got))
-			}
-		}
-		_ = socket.Send(randomBytes(testFrame + 1))
-		if err := await(t, ended); !errors.Is(err, ErrFrame) {
-			t.Errorf("%s: a frame over the limit gave %v", name, err)
-		}
-		_ = socket.Close()
+	}
+	_ = socket.Send(randomBytes(testFrame + 1))
+	if err := await(t, ended); !errors.Is(err, ErrFrame) {
+		t.Errorf("a frame over the limit gave %v", err)
 	}
 }
 
 func TestCloseDeliversWhatWasSent(t *testing.T) {
-	for name, dial := range map[string]DialFunc{"bare": nil, "wrapped": wrapped} {
-		frames := make(chan int, 1)
-		_, replica := serveSockets(t, func(socket *WebSocket) {
-			n := 0
-			for _, err := socket.Receive(); err == nil; _, err = socket.Receive() {
-				n++
-			}
-			frames <- n
-		})
-		socket := must.Get(DialLeg(t.Context(), dial, replica, protocol.Named))
-		for range 8 {
-			_ = socket.Send(randomBytes(testFrame))
+	frames := make(chan int, 1)
+	replica := serveSockets(t, func(socket *WebSocket) {
+		n := 0
+		for _, err := socket.Receive(); err == nil; _, err = socket.Receive() {
+			n++
 		}
-		_ = socket.Close()
-		if _, err := socket.Receive(); err == nil {
-			t.Errorf("%s: a frame came after Close", name)
-		}
-		if n := await(t, frames); n != 8 {
-			t.Errorf("%s: %d frames of 8 came", name, n)
-		}
+		frames <- n
+	})
+	socket := must.Get(DialLeg(t.Context(), nil, replica, protocol.Named))
+	for range 8 {
+		_ = socket.Send(randomBytes(testFrame))
+	}
+	_ = socket.Close()
+	if _, err := socket.Receive(); err == nil {
+		t.Error("a frame came after Close")
+	}
+	if n := await(t, frames); n != 8 {
+		t.Errorf("%d frames of 8 came", n)
 	}
 }
 
 func TestAVoterWhoDoesNotReadIsCutOffAndNeverWaitedFor(t *testing.T) {
 	ended := make(chan error, 1)
-	_, replica := serveSockets(t, func(socket *WebSocket) {
+	replica := serveSockets(t, func(socket *WebSocket) {
 		frame := randomBytes(testFrame)
 		for {
 			if err := socket.Send(frame); err != nil {
@@ -118,24 +104,43 @@ func TestAVoterWhoDoesNotReadIsCutOffAndNeverWaitedFor(t *testing.T) {
 	})
 	socket := must.Get(DialLeg(t.Context(), nil, replica, protocol.Named))
 	defer socket.Close()
-	_ = socket.Flush()
 	if err := await(t, ended); !errors.Is(err, ErrBacklog) {
 		t.Errorf("got %v", err)
 	}
 }
 
-func TestAnotherLibraryIsUnderstood(t *testing.T) {
-	ended := make(chan error, 1)
-	n, replica := serveSockets(t, echo(ended))
-	conn, _, err := websocket.Dial(t.Context(), "wss://"+replica.Address+protocol.Named.Path(), &websocket.DialOptions{ //nolint:bodyclose // the library closes it
-		HTTPClient:      &http.Client{Transport: HTTP(n.Manifest, nil)},
+// dialOther opens a WebSocket with another library, to a server that echoes.
+func dialOther(t *testing.T) (conn *websocket.Conn, ended <-chan error) {
+	end := make(chan error, 1)
+	server := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		echo(end)(must.Get(Upgrade(w, r, testFrame)))
+	}))
+	t.Cleanup(server.Close)
+	conn, _, err := websocket.Dial(t.Context(), server.URL, &websocket.DialOptions{ //nolint:bodyclose // the library closes it
+		HTTPClient:      server.Client(),
 		HTTPHeader:      http.Header{"Origin": {"https://page.example"}},
 		CompressionMode: websocket.CompressionContextTakeover,
 	})
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer conn.CloseNow() //nolint:errcheck // the test is over
+	t.Cleanup(func() { _ = conn.CloseNow() })
+	return conn, end
+}
+
+func TestACloseGetsACloseBack(t *testing.T) {
+	for _, code := range []ws.StatusCode{ws.StatusNormalClosure, ws.StatusGoingAway} {
+		client := must.Get(DialLeg(t.Context(), nil, serveSockets(t, echo(make(chan error, 1))), protocol.Named))
+		defer client.Close()
+		must.Do(ws.WriteFrame(client.tls, ws.MaskFrame(ws.NewCloseFrame(ws.NewCloseFrameBody(code, "")))))
+		if answer, err := ws.ReadFrame(client.tls); err != nil || answer.Header.OpCode != ws.OpClose {
+			t.Errorf("a close with code %d got %+v, %v", code, answer.Header, err)
+		}
+	}
+}
+
+func TestAnotherLibraryIsUnderstood(t *testing.T) {
+	conn, ended := dialOther(t)
 	fragments := must.Get(conn.Writer(t.Context(), websocket.MessageBinary))
 	must.Get(fragments.Write([]byte("in two ")))
 	must.Get(fragments.Write([]byte("fragments")))
@@ -156,33 +161,11 @@ func TestAnotherLibraryIsUnderstood(t *testing.T) {
 
 // readAll returns what a server makes of the bytes that follow an upgrade.
 func readAll(input []byte, maxFrame int) (frames [][]byte, err error) {
-	return readFrom(bytes.NewReader(input), maxFrame)
-}
-
-// halting gives ErrNotYet before every byte.
-type halting struct {
-	io.Reader
-	halted bool
-}
-
-func (h *halting) Read(p []byte) (int, error) {
-	if h.halted = !h.halted; h.halted {
-		return 0, ErrNotYet
-	}
-	return h.Reader.Read(p[:1])
-}
-
-func readFrom(source io.Reader, maxFrame int) (frames [][]byte, err error) {
-	closed, _ := net.Pipe()
-	_ = closed.Close()
-	s := &stream{socket: newSocket(closed, 0), last: true}
-	socket := newWebSocket(s, source, ws.StateServerSide, maxFrame)
-	socket.pings = maxPings // so that nothing is written
+	socket := newWebSocket(nil, bytes.NewReader(input), ws.StateServerSide, maxFrame)
+	socket.ended, socket.pings = true, maxPings // so that nothing is written
 	for {
 		frame, err := socket.Receive()
-		if errors.Is(err, ErrNotYet) {
-			continue
-		} else if err != nil {
+		if err != nil {
 			return frames, err
 		}
 		frames = append(frames, frame)
@@ -220,9 +203,6 @@ func FuzzWebSocket(f *testing.F) {
 	f.Add([]byte{0x82, 0xff, 0x7f, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0, 0, 0, 0})
 	f.Fuzz(func(t *testing.T, input []byte) {
 		frames, _ := readAll(input, 200)
-		if slowly, _ := readFrom(&halting{Reader: bytes.NewReader(input)}, 200); !slices.EqualFunc(slowly, frames, bytes.Equal) {
-			t.Errorf("at once the frames are %q, and byte by byte %q", frames, slowly)
-		}
 		for _, frame := range frames {
 			if len(frame) > min(200, len(input)) {
 				t.Errorf("a frame of %d bytes came from %d", len(frame), len(input))

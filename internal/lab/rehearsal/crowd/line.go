@@ -9,8 +9,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"referendum/internal/server/transport"
 )
 
 // bytesInFlight is the most that a line holds on their way in. More are only
@@ -24,7 +22,7 @@ const bytesInFlight = 1 << 20
 // It has no goroutine. Whoever reads it also takes in what comes meanwhile, so a
 // reader who is busy elsewhere can only make the way longer.
 type line struct {
-	transport.Prompt
+	net.Conn
 	delay time.Duration
 	bytes *atomic.Int64
 
@@ -47,8 +45,8 @@ type packet struct {
 	due  time.Time
 }
 
-func newLine(near transport.Prompt, roundTrip time.Duration, bytes *atomic.Int64) *line {
-	return &line{Prompt: near, delay: roundTrip / 2, bytes: bytes}
+func newLine(near net.Conn, roundTrip time.Duration, bytes *atomic.Int64) *line {
+	return &line{Conn: near, delay: roundTrip / 2, bytes: bytes}
 }
 
 func (l *line) Read(p []byte) (int, error) {
@@ -74,7 +72,7 @@ func (l *line) listen(space []byte, until time.Time) bool {
 		time.Sleep(time.Until(until))
 		return true
 	}
-	n, err := l.Prompt.Read(space)
+	n, err := l.Conn.Read(space)
 	if errors.Is(err, os.ErrDeadlineExceeded) {
 		return true
 	}
@@ -107,16 +105,12 @@ func (l *line) take(p []byte) (int, error) {
 }
 
 func (l *line) Write(p []byte) (int, error) {
-	l.Post(p)
-	return len(p), nil
-}
-
-func (l *line) Post(p []byte) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if !l.closed {
 		l.send(packet{data: p})
 	}
+	return len(p), nil
 }
 
 // Close ends reading now, and the connection when the server would learn of it.
@@ -158,21 +152,14 @@ func (l *line) deliver() {
 		}
 		next := l.outgoing[0]
 		l.outgoing = slices.Delete(l.outgoing, 0, 1)
-		if len(l.outgoing) > 0 && l.outgoing[0].err != nil && time.Until(l.outgoing[0].due) <= 0 {
-			next.err, l.outgoing = l.outgoing[0].err, nil
-		}
 		l.pass(next)
 	}
 }
 
 func (l *line) pass(p packet) {
 	if l.bytes.Add(int64(len(p.data))); p.err == nil {
-		l.Prompt.Post(p.data)
-		return
+		_, _ = l.Conn.Write(p.data) // Read reports a failure
+	} else {
+		_ = l.Conn.Close() // nobody is left to tell
 	}
-	// As from a real voter, the last bytes and the close leave together.
-	if len(p.data) > 0 {
-		_, _ = l.Prompt.Write(p.data) // nobody is left to tell
-	}
-	_ = l.Prompt.Close()
 }

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"referendum/internal/base/must"
-	"referendum/internal/server/transport"
 )
 
 const roundTrip = 200 * time.Millisecond
@@ -18,13 +17,13 @@ const roundTrip = 200 * time.Millisecond
 // openLine returns both ends of a line whose handshakes are over.
 func openLine(t *testing.T) (voter *line, server net.Conn) {
 	near, server := net.Pipe()
-	voter, began := newLine(transport.Promptly(near), roundTrip, new(atomic.Int64)), time.Now()
+	voter, began := newLine(near, roundTrip, new(atomic.Int64)), time.Now()
 	t.Cleanup(func() {
 		_, _ = voter.Close(), server.Close()
 		time.Sleep(roundTrip)
 	})
 	go func() { must.Get(io.CopyN(server, server, 5)) }()
-	voter.Post([]byte("hello"))
+	_, _ = voter.Write([]byte("hello"))
 	expect(t, voter, "hello", began, roundTrip/2) // the dial has waited for the other half
 	return voter, server
 }
@@ -44,8 +43,8 @@ func TestEveryExchangeTakesOneRoundTrip(t *testing.T) {
 		go func() { _, _ = io.Copy(server, server) }()
 		go func() {
 			for _, part := range []string{"a", "b", "c"} {
-				voter.Post([]byte(part))
-				voter.Post([]byte(part))
+				_, _ = voter.Write([]byte(part))
+				_, _ = voter.Write([]byte(part))
 				time.Sleep(gap)
 			}
 		}()
@@ -63,7 +62,7 @@ func TestWhatIsSentBeforeACloseStillArrives(t *testing.T) {
 		voter, server := openLine(t)
 		began := time.Now()
 		go func() {
-			voter.Post([]byte("vector"))
+			_, _ = voter.Write([]byte("vector"))
 			must.Do(voter.Close())
 		}()
 		if _, err := voter.Read(make([]byte, 1)); !errors.Is(err, net.ErrClosed) || time.Since(began) != 0 {

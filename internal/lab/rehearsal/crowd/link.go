@@ -11,7 +11,6 @@ import (
 	"referendum/federation"
 	"referendum/internal/base/pause"
 	"referendum/internal/lab/rehearsal/proc"
-	"referendum/internal/server/transport"
 	"referendum/protocol"
 	"referendum/voter"
 	"referendum/voter/native"
@@ -53,5 +52,5 @@ func (p *path) dialTCP(ctx context.Context, network, address string) (net.Conn, 
 	if err != nil {
 		return nil, err
 	}
-	return newLine(transport.Promptly(near), p.roundTrip, &p.bytes), nil
+	return newLine(near, p.roundTrip, &p.bytes), nil
 }

@@ -88,9 +88,6 @@ func (l *link) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
-// Post is Write for the replica's sockets, which then need no goroutine to write.
-func (l *link) Post(p []byte) { _, _ = l.Write(p) } // Read reports a failure
-
 // Close ends reading now, and the connection when the peer would learn of it.
 func (l *link) Close() error {
 	l.in.drop()

@@ -22,7 +22,7 @@ func TestALinkDelaysEachWayAndItsClose(t *testing.T) {
 			t.Errorf("it took %v out and %v in, want %v", out, in, delay)
 		}
 		began := time.Now()
-		replica.Post([]byte("last"))
+		_, _ = replica.Write([]byte("last"))
 		must.Do(replica.Close())
 		if _, err := replica.Read(make([]byte, 1)); !errors.Is(err, net.ErrClosed) || time.Since(began) != 0 {
 			t.Errorf("reading after the close gave %v after %v", err, time.Since(began))

@@ -5,7 +5,10 @@ package publictest
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
+	"io"
+	"log"
 	"net"
 	"net/http"
 	"os"
@@ -75,9 +78,9 @@ func (n *Network) start(config public.Config) {
 	handler := public.NewHandler(config)
 	n.t.Cleanup(handler.Close)
 	r := &replica{address: listener.Addr().String(), handler: handler}
-	r.server = &http.Server{Handler: r}
+	r.server = &http.Server{Handler: r, ErrorLog: log.New(io.Discard, "", 0)}
 	n.replicas[n.Manifest.Replica(id).Address] = r
-	go func() { _ = r.server.Serve(greeter{listener, identity}) }() // which ends with the Close below
+	go func() { _ = r.server.Serve(tls.NewListener(listener, identity.ServerTLS())) }() // which ends with the Close below
 	n.t.Cleanup(func() { n.Stop(id) })
 }
 
@@ -86,49 +89,6 @@ func (r *replica) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	handler := r.handler
 	r.mu.Unlock()
 	handler.ServeHTTP(w, request)
-}
-
-// A greeter hands out connections that speak TLS as a replica does.
-type greeter struct {
-	net.Listener
-	identity *transport.Identity
-}
-
-func (g greeter) Accept() (net.Conn, error) {
-	conn, err := g.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	return &greeted{conn, sync.OnceValues(func() (net.Conn, error) {
-		caller, err := g.identity.Greet(conn)
-		if err != nil {
-			return nil, err
-		}
-		return caller.HTTP(), nil
-	})}, nil
-}
-
-// greeted does the handshake at the first read, so that a connection that is
-// never used holds up no other.
-type greeted struct {
-	net.Conn
-	secure func() (net.Conn, error)
-}
-
-func (g *greeted) Read(p []byte) (int, error) {
-	conn, err := g.secure()
-	if err != nil {
-		return 0, err
-	}
-	return conn.Read(p)
-}
-
-func (g *greeted) Write(p []byte) (int, error) {
-	conn, err := g.secure()
-	if err != nil {
-		return 0, err
-	}
-	return conn.Write(p)
 }
 
 // Dial is a transport.DialFunc that reaches the replicas and nothing else.
