@@ -21,6 +21,7 @@ type Status struct {
 
 	Ready   bool      `json:"ready"`
 	Waiting string    `json:"waiting,omitempty"` // what a replica that is not ready waits for
+	Alarm   string    `json:"alarm,omitempty"`   // a danger and what to do about it, even if it is ready
 	Leader  int       `json:"leader"`            // -1 if there is none
 	Term    uint64    `json:"term"`
 	Applied uint64    `json:"applied"` // index of the last log entry applied

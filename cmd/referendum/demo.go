@@ -85,7 +85,7 @@ func shellWord(path string) string {
 }
 
 func printDemoTotals(ctx context.Context, d *demo.Demo) error {
-	reader := results.NewReader(d.Client)
+	reader := results.NewReader(results.Live(d.Client))
 	var totals []*results.Result
 	for i, referendum := range d.Manifest.Referenda {
 		if _, err := d.Client.WaitSeal(ctx, referendum.District, i); err != nil {

@@ -25,7 +25,7 @@ type monitorCmd struct {
 }
 
 func (*monitorCmd) Help() string {
-	return `Asks every replica how it is, and changes nothing. It never sees a choice or a count of choices.`
+	return `Asks every replica how it is, and says whether voting goes on and what to do next. It changes nothing, and shows no choice and no count of choices.`
 }
 
 func (c *monitorCmd) Validate() error {
@@ -46,13 +46,14 @@ func (c *monitorCmd) Run(ctx context.Context) error {
 	}
 	client := remote.NewClient(m, remote.ClientConfig{})
 	defer client.Close()
+	source := remote.AtOnce{Client: client}
 	switch {
 	case c.Listen != "":
 		return servePages(ctx, c.Listen, web.Monitor(ctx, client, root, c.Every))
 	case c.Watch:
-		return monitor.Watch(ctx, client, root, c.Every, redraw)
+		return monitor.Watch(ctx, source, root, c.Every, redraw)
 	}
-	snapshot, err := monitor.Poll(ctx, client, root, nil)
+	snapshot, err := monitor.Poll(ctx, source, root, nil)
 	if err != nil {
 		return err
 	}

@@ -15,11 +15,11 @@ import (
 
 	"golang.org/x/net/html"
 
-	"referendum/api/remote"
+	"referendum/federation"
 	"referendum/federation/federationtest"
-	"referendum/internal/officials/monitor"
 	"referendum/internal/server/public/publictest"
 	"referendum/internal/web"
+	"referendum/internal/web/results"
 	"referendum/record"
 	"referendum/record/recordtest"
 )
@@ -42,8 +42,14 @@ func start(t testing.TB, f *federationtest.Federation, failed, late string) *pub
 	return n
 }
 
+func closingIn(left time.Duration, spec federationtest.Spec) federationtest.Spec {
+	closes := time.Now().Add(left).Truncate(time.Second)
+	spec.Referenda = []federation.DraftReferendum{{ID: "federal", Opens: closes.Add(-12 * time.Hour), Closes: closes}}
+	return spec
+}
+
 func hostileFederation() *federationtest.Federation {
-	f := federationtest.New(federationtest.Tree(100, 2, 2))
+	f := federationtest.New(closingIn(-time.Minute, federationtest.Tree(100, 2, 2)))
 	m := f.Manifest
 	m.Name, m.Referenda[0].Question, m.Referenda[0].Options[0] = hostile, hostile, hostile
 	for i := range m.Offices {
@@ -59,7 +65,7 @@ func get(handler http.Handler, path string) *httptest.ResponseRecorder {
 }
 
 // crawl mounts a site under a prefix, follows every link, and returns the
-// bodies by path. No page may hold a script, or a link that leaves the site.
+// bodies by path. No page may hold a script but its own, or a link that leaves the site.
 func crawl(t *testing.T, site http.Handler) map[string]string {
 	mounted, bodies := http.StripPrefix("/under", site), make(map[string]string)
 	var visit func(at *url.URL)
@@ -75,16 +81,20 @@ func crawl(t *testing.T, site http.Handler) map[string]string {
 		if !strings.HasPrefix(w.Header().Get("Content-Type"), "text/html") {
 			return
 		}
+		scripts := 0
 		for tokens := html.NewTokenizer(w.Body); tokens.Next() != html.ErrorToken; {
 			token := tokens.Token()
 			if token.Type == html.StartTagToken && token.Data == "script" {
-				t.Fatalf("%v has a script", at)
+				scripts++
 			}
 			for _, attribute := range token.Attr {
 				if link, err := at.Parse(attribute.Val); attribute.Key == "href" && err == nil {
 					visit(link)
 				}
 			}
+		}
+		if scripts != 1 {
+			t.Fatalf("%v has %d scripts", at, scripts)
 		}
 	}
 	visit(&url.URL{Path: "/under/"})
@@ -102,28 +112,32 @@ func wantText(t *testing.T, bodies map[string]string, path string, texts ...stri
 
 func TestEveryLevelHasAPageAndUsersTextStaysText(t *testing.T) {
 	n := start(t, hostileFederation(), "O-0-0", "")
-	bodies, seal := crawl(t, web.Results(n.Client())), n.Offices[0].Referenda[0].Seal
+	bodies, seal := crawl(t, web.Results(results.Live(n.Client()))), n.Offices[0].Referenda[0].Seal
 	wantText(t, bodies, "/", "Passed", html.EscapeString(hostile))
 	wantText(t, bodies, "/federal/TOP", "Passed", "They could have changed the outcome", fmt.Sprintf("%x", seal.Hash[:]))
 	wantText(t, bodies, "/federal/TOP.seal", string(seal.Statement.Append(nil)))
 	wantText(t, bodies, "/federal/TOP.all.csv", "federal,O-1-1,")
 	wantText(t, bodies, "/federal/O-0-0", "Recorded as failed")
 	wantText(t, bodies, "/federal/O-1-1.json", `"state": "sealed"`)
+	wantText(t, bodies, "/all.json", `"id":"O-1-1"`)
+	if plain := bodies["/all.csv"]; !strings.HasPrefix(plain, "referendum,") || bodies["/all.excel.csv"] != "\ufeff"+plain || plain != bodies["/federal/TOP.all.csv"] {
+		t.Errorf("for programs:\n%s\nfor Excel:\n%s", plain, bodies["/all.excel.csv"])
+	}
 }
 
 func TestAPageWithoutASealShowsNoFigure(t *testing.T) {
-	site := web.Results(start(t, hostileFederation(), "", "O-0-0").Client())
+	site := web.Results(results.Live(start(t, hostileFederation(), "", "O-0-0").Client()))
 	bodies := crawl(t, site)
-	wantText(t, bodies, "/federal/TOP", "Not sealed yet", "waits for 1 of the 2 offices")
+	wantText(t, bodies, "/federal/TOP", "The total waits for", `href="O-0-0"`)
 	for _, path := range []string{"/", "/federal/O-0-0"} {
-		_, body, _ := strings.Cut(bodies[path], "<main>")
-		if !strings.Contains(body, "Not sealed yet") || strings.Contains(body, "%") {
+		_, body, _ := strings.Cut(bodies[path], "<main")
+		if !strings.Contains(body, "Voting has closed") || strings.Contains(body, "%") {
 			t.Errorf("%s:%s", path, body)
 		}
 	}
-	for _, path := range []string{"/federal/TOP.seal", "/federal/TOP.", "/federal/TOP.all.", "/federal/NONE", "/none/TOP", "/federal"} {
-		if w := get(site, path); w.Code != http.StatusNotFound {
-			t.Errorf("%s: %d", path, w.Code)
+	for _, path := range []string{"/federal/TOP.seal", "/federal/TOP.", "/federal/TOP.all.", "/federal/NONE", "/none/TOP", "/federal", "/all.", "/a/b/c/"} {
+		if w := get(site, path); w.Code != http.StatusNotFound || !strings.Contains(w.Body.String(), "Go to the first page") {
+			t.Errorf("%s: %d %s", path, w.Code, w.Body)
 		}
 	}
 }
@@ -170,52 +184,5 @@ func TestServeEndsWithItsContext(t *testing.T) {
 	}()
 	if err := web.Serve(ctx, listener, http.NotFoundHandler()); err != nil {
 		t.Error(err)
-	}
-}
-
-// lanvale has the shape of scenarios/lanvale.csv: 12 regions, 140 provinces and 1,800
-// municipal offices.
-func lanvale(voters int) federationtest.Spec {
-	spec := federationtest.Spec{Offices: []federationtest.Office{{ID: "TOP"}}}
-	for i := range 12 {
-		spec.Offices = append(spec.Offices, federationtest.Office{ID: fmt.Sprint("R", i), Parent: "TOP"})
-	}
-	for i := range 140 {
-		spec.Offices = append(spec.Offices, federationtest.Office{ID: fmt.Sprint("P", i), Parent: fmt.Sprint("R", i%12)})
-	}
-	for i := range 1800 {
-		spec.Offices = append(spec.Offices, federationtest.Office{ID: fmt.Sprint("M", i), Parent: fmt.Sprint("P", i%140), Voters: voters})
-	}
-	return spec
-}
-
-// Every replica is a TLS server on loopback, in this process, so the large
-// federation needs about 8,000 open files.
-func BenchmarkPages(b *testing.B) {
-	for _, spec := range []federationtest.Spec{federationtest.Tree(40, 2, 2), lanvale(40)} {
-		n := start(b, federationtest.New(spec), "", "")
-		run := func(name string, each func()) {
-			b.Run(fmt.Sprintf("%d offices/%s", len(spec.Offices), name), func(b *testing.B) {
-				for b.Loop() {
-					each()
-				}
-			})
-		}
-		first := func(path string) {
-			client := remote.NewClient(n.Manifest, remote.ClientConfig{Dial: n.Dial})
-			defer client.Close()
-			get(web.Results(client), path)
-		}
-		results, client := web.Results(n.Client()), n.Client()
-		run("first page", func() { first("/federal/TOP") })
-		run("later page", func() { get(results, "/federal/TOP") })
-		run("first full CSV", func() { first("/federal/TOP.all.csv") })
-		run("later full CSV", func() { get(results, "/federal/TOP.all.csv") })
-		run("monitor round", func() { _, _ = monitor.Poll(b.Context(), client, 0, nil) })
-		watching := web.Monitor(b.Context(), client, 0, time.Hour)
-		for strings.Contains(get(watching, "/").Body.String(), "Asking the replicas") {
-			time.Sleep(10 * time.Millisecond)
-		}
-		run("monitor page", func() { get(watching, "/") })
 	}
 }

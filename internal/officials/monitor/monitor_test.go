@@ -3,6 +3,7 @@ package monitor_test
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -11,6 +12,8 @@ import (
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/officials/monitor"
+	"referendum/record"
+	"referendum/record/recordtest"
 )
 
 // replicas answer as healthy ones do in a vote that has closed and is sealed,
@@ -18,13 +21,29 @@ import (
 type replicas struct {
 	*federationtest.Federation
 	change func(name string, s *api.Status) (answers bool)
+	// recorded fills the parents' slots, by office. Without it, parents show none.
+	recorded []record.Filling
 }
 
 func newReplicas(change func(string, *api.Status) bool, fanout ...int) replicas {
+	return closingIn(-time.Minute, change, fanout...)
+}
+
+func closingIn(left time.Duration, change func(string, *api.Status) bool, fanout ...int) replicas {
 	spec := federationtest.Tree(100, fanout...)
-	closes := time.Now().Add(-time.Minute)
+	closes := time.Now().Add(left)
 	spec.Referenda = []federation.DraftReferendum{{ID: "rail", Opens: closes.Add(-time.Hour), Closes: closes}}
-	return replicas{federationtest.New(spec), change}
+	return replicas{Federation: federationtest.New(spec), change: change}
+}
+
+func (r replicas) Fillings(ctx context.Context, office, _ int) (fillings []record.Filling, err error) {
+	if _, err := r.Status(ctx, federation.ReplicaID{Office: office}); err != nil || r.recorded == nil {
+		return nil, err
+	}
+	for _, child := range r.Manifest().Offices[office].Children {
+		fillings = append(fillings, r.recorded[child])
+	}
+	return fillings, nil
 }
 
 func (r replicas) Manifest() *federation.Manifest { return r.Federation.Manifest }
@@ -59,13 +78,15 @@ func TestEachFaultIsNamedAndTheWorstComesFirst(t *testing.T) {
 			s.Relays.Reachable = 0
 		case name == "O-3/1":
 			s.Ready, s.Waiting = false, "\x1b[2J"
+		case name == "O-6/0":
+			s.Alarm = "a twin is running; stop it"
 		case office == "O-4":
 			s.Leader = -1
 		}
 		return name != "O-3/0" && !strings.HasPrefix(name, "O-5/")
-	}, 7)
+	}, 8)
 	first := r.poll(t, nil)
-	if warnings := first.View(0).Warnings; warnings != 2 {
+	if warnings := first.View(0).Warnings; warnings != 3 {
 		t.Errorf("%d warnings before the relays were tried", warnings)
 	}
 	v := r.poll(t, first).View(0)
@@ -78,12 +99,13 @@ down O-4: it has no leader
 down O-5: no replica answers
 warning O-0: replica 1 has a clock 1h0m0s ahead
 warning O-1: a voter has waited 1m0s in a queue of 4
-warning O-2: replica 2 reaches no relay`
+warning O-2: replica 2 reaches no relay
+warning O-6: replica 0 raises an alarm: "a twin is running; stop it"`
 	if strings.Join(got, "\n") != want {
 		t.Errorf("got\n%s", strings.Join(got, "\n"))
 	}
-	sums := monitor.Sums{Offices: 8, Warnings: 3, Down: 3, Replicas: 24, Ready: 19, Queue: 4, OldestWait: time.Minute, Issued: 12, Void: 6}
-	if turnouts := v.Referenda[0].Turnout() + ", " + v.Children[5].Progress.Turnout(); v.Sums != sums || turnouts != "51.4% or more, not known" {
+	sums := monitor.Sums{Offices: 9, Warnings: 4, Down: 3, Replicas: 27, Ready: 22, Queue: 4, OldestWait: time.Minute, Issued: 14, Void: 7}
+	if turnouts := v.Referenda[0].Turnout() + ", " + v.Children[5].Progress.Turnout(); v.Sums != sums || turnouts != "52.5% or more, not known" {
 		t.Errorf("%+v with the turnouts %s", v.Sums, turnouts)
 	}
 }
@@ -109,8 +131,75 @@ func TestATotalIsTracedToTheOfficesThatHoldItUp(t *testing.T) {
 
 func TestHundredsOfFailuresFitAScreen(t *testing.T) {
 	v := newReplicas(func(name string, _ *api.Status) bool { return strings.Count(name, "-") < 2 }, 12, 25).poll(t, nil).View(0)
-	var text strings.Builder
-	if err := v.WriteText(&text); err != nil || strings.Count(text.String(), "\n") > 40 || !strings.Contains(text.String(), "and 288 more") {
-		t.Errorf("%v\n%s", err, &text)
+	if text := wantText(t, v, "and 288 more"); strings.Count(text, "\n") > 40 {
+		t.Error(text)
 	}
+}
+
+// wantText checks a view's text for words, and for the absence of those that start with "!".
+func wantText(t *testing.T, v *monitor.View, wanted ...string) string {
+	t.Helper()
+	var text strings.Builder
+	if err := v.WriteText(&text); err != nil {
+		t.Fatal(err)
+	}
+	for _, words := range wanted {
+		if words, absent := strings.CutPrefix(words, "!"); strings.Contains(text.String(), words) == absent {
+			t.Errorf("%q should be absent: %v, in\n%s", words, absent, &text)
+		}
+	}
+	return text.String()
+}
+
+func TestItSaysWhetherVotingGoesOnAndWhatToDo(t *testing.T) {
+	for _, c := range []struct {
+		left            time.Duration
+		silent, noRelay string // the starts of replicas' names
+		want            []string
+	}{
+		{2 * time.Hour, "O-1", "-", []string{"Voting has not opened yet", "ready for it: 2 of 3", "O-1: Start each silent replica"}},
+		{time.Minute, "-", "-", []string{"Voting goes on.", "The next close is on", "Nothing needs to be done"}},
+		{time.Minute, "O-1/2", "-", []string{"Voting goes on.", "O-1: Start each silent replica"}},
+		{time.Minute, "TOP", "-", []string{"Voting goes on.", "TOP: Start each silent replica"}},
+		{time.Minute, "O-1", "-", []string{"Voting has stopped at 1 of 3", "100 eligible voters cannot vote", "!declare-failed"}},
+		{time.Minute, "-", "O-", []string{"Voting has stopped.", "O-0, O-1, O-2: See that the office can reach its relays"}},
+		{time.Minute, "", "-", []string{"No replica answers.", "Check its own network"}},
+		{-time.Minute, "O-1", "-", []string{"a total is not out yet", "waits for", "O-1: Its count is added by itself"}},
+	} {
+		r := closingIn(c.left, func(name string, s *api.Status) bool {
+			s.Referenda[0].Phase, s.Referenda[0].WaitsFor = api.Open, []string{"O-1"}
+			if strings.HasPrefix(name, c.noRelay) {
+				s.Relays.Reachable = 0
+			}
+			return !strings.HasPrefix(name, c.silent)
+		}, 3)
+		wantText(t, r.poll(t, r.poll(t, nil)).View(0), c.want...)
+	}
+}
+
+func TestAFailureIsShownAndNoTotalThatIsOutIsWaitedFor(t *testing.T) {
+	silent := []string{"O-0-0", "O-1"}
+	r := newReplicas(func(name string, s *api.Status) bool {
+		if name == "TOP/0" { // which has the longest log, and not yet the signatures
+			s.Applied, s.Referenda[0].Phase = 9, api.Closed
+		}
+		office, _, _ := strings.Cut(name, "/")
+		return !slices.Contains(silent, office)
+	}, 2, 2)
+	r.recorded = recordtest.RollUp(r.Federation, 0, func(office int) (f record.Filling) {
+		if o := &r.Manifest().Offices[office]; o.ID == "O-0-0" {
+			return recordtest.Failed(r.Federation, 0, office, "flooded")
+		} else if o.Municipal() {
+			return recordtest.Sealed(r.Federation, 0, office, 40, 20, 0)
+		}
+		return f
+	})
+	first := r.poll(t, nil)
+	wantText(t, first.View(0), "every total is out", "Recorded as failed", "flooded", "!waits for:", "O-1: No total waits", "!O-0-0:")
+	wantText(t, first.View(r.Office("O-0-0")), "no total waits for this office", "flooded", "!waits for:")
+	wantText(t, first.View(r.Office("O-1")), "every total is out", "!waits for:")
+
+	silent = append(silent, "TOP", "O-0")
+	wantText(t, r.poll(t, first).View(0), "every total is out", "flooded", "!waits for:")
+	wantText(t, r.poll(t, nil).View(0), "not known whether that total is out", "!waits for:")
 }

@@ -1,12 +1,14 @@
 package monitor
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"time"
 
 	"referendum/api"
+	"referendum/internal/server/transport"
 )
 
 // longWait is how many times the manifest's patience a voter may wait before
@@ -20,7 +22,7 @@ type Health int
 const (
 	Well    Health = iota
 	Warning        // it works, but something needs looking into
-	Down           // it has no ready majority or no leader, as far as can be seen
+	Down           // it has no ready majority, no leader or no relay, as far as can be seen
 )
 
 func (h Health) String() string { return [...]string{"well", "warning", "down"}[h] }
@@ -34,6 +36,8 @@ type Office struct {
 	Sums
 
 	status *api.Status // of its most advanced ready replica, or nil
+	heard  bool        // some replica gave a status
+	advice []string    // what to do about Problem
 }
 
 // Sums add up a part of the federation.
@@ -64,29 +68,37 @@ func (s *Snapshot) sum(office int) Sums {
 
 func (s *Snapshot) judge(office int) Office {
 	listed := &s.Manifest.Offices[office]
-	o := Office{Index: office, ID: listed.ID, Name: listed.Name, Sums: Sums{Offices: 1, Replicas: uint64(len(listed.Replicas))}}
+	o := Office{Index: office, ID: listed.ID, Name: listed.FullName(), Sums: Sums{Offices: 1, Replicas: uint64(len(listed.Replicas))}}
 	var problems []string
-	led := false
+	led, relayed := false, false
 	for i := range s.answers[office] {
 		a := &s.answers[office][i]
-		if problem := a.problem(); problem != "" {
+		if problem, advice := a.problem(); problem != "" {
 			problems = append(problems, fmt.Sprintf("replica %d %s", i, problem))
+			o.advise(advice)
 		}
+		o.heard = o.heard || a.Err == nil
 		if a.Err == nil && a.Ready {
 			o.hear(&a.Status)
-			led = led || a.Leader >= 0
+			led, relayed = led || a.Leader >= 0, relayed || !a.cutOffFromRelays()
 		}
 	}
 	if o.OldestWait > longWait*s.Manifest.Mixing.Patience {
 		problems = append(problems, fmt.Sprintf("a voter has waited %v in a queue of %d", o.OldestWait, o.Queue))
+		if o.Queue < uint64(s.Manifest.Mixing.Floor) {
+			o.advise(inviteVoters)
+		} else {
+			o.advise(lookAtRuns)
+		}
 	}
 	switch {
-	case !slices.ContainsFunc(s.answers[office], func(a answer) bool { return a.Err == nil }):
+	case !o.heard && !slices.Contains(o.advice, useManifest):
 		o.Health, o.Down, problems = Down, 1, []string{"no replica answers"}
-	case o.Ready < uint64(listed.Majority()):
+	case o.Ready < uint64(listed.Majority()) || !relayed:
 		o.Health, o.Down = Down, 1
 	case !led:
 		o.Health, o.Down, problems = Down, 1, slices.Insert(problems, 0, "it has no leader")
+		o.advise(joinPeers)
 	case len(problems) > 0:
 		o.Health, o.Warnings = Warning, 1
 	}
@@ -106,27 +118,35 @@ func (o *Office) hear(s *api.Status) {
 }
 
 // problem quotes what a replica says, since it may go to a terminal.
-func (a *answer) problem() string {
+func (a *answer) problem() (problem, advice string) {
 	switch ahead, behind := a.Skew(); {
+	case errors.Is(a.Err, api.ErrOtherVote):
+		return "runs another vote", useManifest
+	case errors.Is(a.Err, transport.ErrWrongKey):
+		return "has another key than the manifest's", useManifest
 	case a.Err != nil:
-		return "does not answer"
+		return "does not answer", startReplica
+	case a.Alarm != "":
+		return fmt.Sprintf("raises an alarm: %.500q", a.Alarm), heedAlarm
 	case !a.Ready:
-		return fmt.Sprintf("is not ready: %.200q", a.Waiting)
+		return fmt.Sprintf("is not ready: %.500q", a.Waiting), readReplica
 	case ahead > api.MaxSkew:
-		return fmt.Sprintf("has a clock %v ahead", ahead.Round(time.Second))
+		return fmt.Sprintf("has a clock %v ahead", ahead.Round(time.Second)), setClock
 	case behind > api.MaxSkew:
-		return fmt.Sprintf("has a clock %v behind", behind.Round(time.Second))
-	case a.noRelay && a.noRelayBefore:
-		return "reaches no relay"
+		return fmt.Sprintf("has a clock %v behind", behind.Round(time.Second)), setClock
+	case a.cutOffFromRelays():
+		return "reaches no relay", openToRelays
 	}
-	return ""
+	return "", ""
 }
 
-// referendum returns what the office says of one, or nil if it says nothing.
-func (o *Office) referendum(id string) *api.ReferendumStatus {
-	if o.status != nil {
-		for i := range o.status.Referenda {
-			if r := &o.status.Referenda[i]; r.ID == id {
+func (a *answer) cutOffFromRelays() bool { return a.noRelay && a.noRelayBefore }
+
+// statusIn returns what a status, which may be nil, says of a referendum, if anything.
+func statusIn(s *api.Status, referendum string) *api.ReferendumStatus {
+	if s != nil {
+		for i := range s.Referenda {
+			if r := &s.Referenda[i]; r.ID == referendum {
 				return r
 			}
 		}

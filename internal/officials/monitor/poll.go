@@ -1,8 +1,9 @@
 // Package monitor watches replicas for those who run a vote: their health,
 // queues and runs, the turnout, and whom each total waits for.
 //
-// It reads only api.Status, which is each replica's own unsigned word and
-// holds no choice. So it cannot show a running count.
+// Before the close it reads only api.Status, which is each replica's own unsigned
+// word and holds no choice. So it cannot show a running count. After the close
+// it also asks parents which offices they have recorded as sealed or failed.
 package monitor
 
 import (
@@ -14,6 +15,7 @@ import (
 	"referendum/api"
 	"referendum/federation"
 	"referendum/internal/base/pause"
+	"referendum/record"
 )
 
 const (
@@ -23,10 +25,11 @@ const (
 	askTimeout = 4 * time.Second
 )
 
-// A Source is what a monitor needs of a remote.Client.
+// A Source is what a monitor needs of a remote.AtOnce.
 type Source interface {
 	Manifest() *federation.Manifest
 	Status(context.Context, federation.ReplicaID) (api.Status, error)
+	Fillings(ctx context.Context, office, referendum int) ([]record.Filling, error)
 }
 
 // A Snapshot is what one round of questions found. It never changes.
@@ -38,6 +41,7 @@ type Snapshot struct {
 
 	answers [][]answer // by office and replica
 	offices []Office
+	ends    map[part]end
 }
 
 type answer struct {
@@ -69,11 +73,16 @@ func Poll(ctx context.Context, source Source, root int, before *Snapshot) (*Snap
 			})
 		}
 	}
+	s.askParents(ctx, &group, source, before)
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
 	s.Took, s.offices = time.Since(s.At), make([]Office, len(m.Offices))
 	s.sum(root)
+	for _, o := range s.under(root) {
+		s.hearSeals(o)
+		s.adviseAfterClose(o)
+	}
 	return s, nil
 }
 

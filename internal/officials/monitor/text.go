@@ -3,6 +3,7 @@ package monitor
 import (
 	"fmt"
 	"io"
+	"strings"
 	"text/tabwriter"
 	"time"
 
@@ -13,21 +14,15 @@ import (
 func (v *View) WriteText(out io.Writer) error {
 	w, n := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0), figure.Count
 	fmt.Fprintf(w, "%s (%s) at %s\n", v.Name, v.ID, v.At.Format(time.TimeOnly+" MST"))
+	fmt.Fprintf(w, "%s.\n", v.Verdict.Headline)
+	for _, line := range v.Verdict.Lines {
+		fmt.Fprintln(w, line)
+	}
 	fmt.Fprintf(w, "Offices %s, with a warning %s, down %s. Replicas ready %s of %s.\n",
 		n(v.Offices), n(v.Warnings), n(v.Down), n(v.Ready), n(v.Replicas))
 	fmt.Fprintf(w, "Voters waiting %s, the longest for %v. Runs in flight %s, issued %s, void %s.\n",
 		n(v.Queue), v.OldestWait, n(v.InFlight), n(v.Issued), n(v.Void))
-
-	if len(v.Attention.Items) > 0 {
-		fmt.Fprintln(w, "\nNeeds attention:")
-		v.Attention.write(w, func(o *Office) { fmt.Fprintf(w, "  %v\t%s\t%s\t%s\n", o.Health, o.ID, o.Name, o.Problem) })
-	}
-	for _, p := range v.Referenda {
-		if len(p.Waits.Items) > 0 {
-			fmt.Fprintf(w, "\nThe total of %s at %s waits for:\n", p.ID, p.Office.ID)
-			p.Waits.write(w, func(h Holdup) { fmt.Fprintf(w, "  %s\t%s\t%s\n", h.ID, h.Name, h.Why) })
-		}
-	}
+	v.writeTrouble(w)
 	if len(v.Children) > 0 {
 		fmt.Fprintln(w, "\noffice\tname\tready\twarnings\tdown\tqueue\twait\tvoid runs\tturnout\tphase")
 	}
@@ -46,11 +41,33 @@ func (v *View) WriteText(out io.Writer) error {
 	return w.Flush()
 }
 
-func (l List[T]) write(w io.Writer, line func(T)) {
-	for _, item := range l.Items {
-		line(item)
+func (v *View) writeTrouble(w io.Writer) {
+	if len(v.Attention.Items) > 0 {
+		fmt.Fprintln(w, "\nNeeds attention:")
+		v.Attention.Print(w, func(o *Office) string { return fmt.Sprintf("%v\t%s\t%s\t%s", o.Health, o.ID, o.Name, o.Problem) })
 	}
-	if l.More > 0 {
-		fmt.Fprintf(w, "  and %d more\n", l.More)
+	if len(v.Failures.Items) > 0 {
+		fmt.Fprintln(w, "\nRecorded as failed:")
+		v.Failures.Print(w, func(f Failure) string { return fmt.Sprintf("%s\t%s\tin %s\t%s", f.ID, f.Name, f.Referendum, f.Reason) })
+	}
+	for _, p := range v.Referenda {
+		if len(p.Waits.Items) > 0 {
+			fmt.Fprintf(w, "\nThe total of %s at %s waits for:\n", p.ID, p.Office.ID)
+			p.Waits.Print(w, func(h Holdup) string { return fmt.Sprintf("%s\t%s\t%s", h.ID, h.Name, h.Why) })
+		}
+	}
+	fmt.Fprintln(w, "\nWhat to do next:")
+	if len(v.Steps) == 0 {
+		fmt.Fprintln(w, "  Nothing needs to be done.")
+	}
+	for _, step := range v.Steps {
+		var ids []string
+		for _, o := range step.For.Items {
+			ids = append(ids, o.ID)
+		}
+		if step.For.More > 0 {
+			ids = append(ids, fmt.Sprintf("and %d more", step.For.More))
+		}
+		fmt.Fprintf(w, "  %s: %s\n", strings.Join(ids, ", "), step.Do)
 	}
 }

@@ -10,36 +10,25 @@ import (
 	"referendum/internal/base/figure"
 )
 
-// maxListed bounds each list of offices in trouble, so that a failure of
-// hundreds still fits a screen. The views of the children have the rest.
-const maxListed = 12
-
 // A View is a snapshot from one office downward.
 type View struct {
 	*Office
 	At        time.Time
 	Took      time.Duration
+	Verdict   Verdict
+	Steps     []Step // what to do next
+	Failures  figure.List[Failure]
 	Own       []Replica // this office's replicas
 	Children  []Child
-	Attention List[*Office] // at any depth, the worst first
+	Attention figure.List[*Office] // at any depth, the worst first
 	Referenda []Progress
-}
-
-// A List is the start of a longer one.
-type List[T any] struct {
-	Items []T
-	More  int
-}
-
-func firstOf[T any](items []T) List[T] {
-	n := min(len(items), maxListed)
-	return List[T]{items[:n], len(items) - n}
 }
 
 // A Replica is one process.
 type Replica struct {
 	Name, Address string
 	Problem       string
+	Fault         string      // the error, if no status came
 	Status        *api.Status // nil if it did not answer
 	Leads         bool
 }
@@ -58,8 +47,10 @@ type Progress struct {
 	Phase              string  // at that office
 	Tokens, Electorate uint64
 	Municipal, Sealed  uint64
-	Unheard            uint64       // municipal offices that the figures lack
-	Waits              List[Holdup] // after the close
+	Unheard            uint64              // municipal offices that the figures lack
+	Waits              figure.List[Holdup] // after the close
+
+	settled bool // no total waits for this part
 }
 
 // A Holdup is an office that a total waits for, and that itself waits for nobody.
@@ -106,15 +97,17 @@ func (s *Snapshot) View(office int) *View {
 	slices.SortStableFunc(troubled, func(a, b *Office) int {
 		return cmp.Or(cmp.Compare(b.Health, a.Health), cmp.Compare(m.Offices[b.Index].Electorate, m.Offices[a.Index].Electorate))
 	})
-	v.Attention = firstOf(troubled)
+	v.Attention, v.Steps, v.Failures = figure.FirstOf(troubled), steps(troubled), figure.FirstOf(s.failuresAround(office))
+	v.Verdict = s.verdict(v)
 	return v
 }
 
 func (s *Snapshot) replica(id federation.ReplicaID) Replica {
 	a := &s.answers[id.Office][id.Replica]
-	r := Replica{Name: s.Manifest.ReplicaName(id), Address: s.Manifest.Replica(id).Address, Problem: a.problem()}
+	r := Replica{Name: s.Manifest.ReplicaName(id), Address: s.Manifest.Replica(id).Address}
+	r.Problem, _ = a.problem()
 	if a.Err != nil {
-		r.Problem += ": " + a.Err.Error()
+		r.Fault = a.Err.Error()
 	} else {
 		r.Status, r.Leads = &a.Status, a.Ready && a.Leader == id.Replica
 	}
@@ -151,39 +144,53 @@ func (s *Snapshot) progress(referendum, office int) Progress {
 			continue
 		}
 		p.Municipal++
-		if r := o.referendum(q.ID); r == nil {
+		if e, ended := s.ends[part{referendum, o.Index}]; ended && !e.failed {
+			p.Sealed, p.Tokens = p.Sealed+1, p.Tokens+min(e.tokens, m.Offices[o.Index].Electorate)
+		} else if r := statusIn(o.status, q.ID); r != nil {
+			p.Tokens += min(r.TokensIssued, m.Offices[o.Index].Electorate)
+		} else {
 			p.Unheard++
-		} else if p.Tokens += min(r.TokensIssued, m.Offices[o.Index].Electorate); r.Phase == api.Sealed {
-			p.Sealed++
 		}
 	}
-	r := p.Office.referendum(q.ID)
-	if r != nil && slices.Contains([]api.Phase{api.Pending, api.Open, api.Closed, api.Sealed}, r.Phase) {
+	here := part{referendum, office}
+	r := statusIn(p.Office.status, q.ID)
+	switch e, ended := s.ends[here]; {
+	case e.failed:
+		p.Phase = "failed"
+	case ended:
+		p.Phase = string(api.Sealed)
+	case r != nil && slices.Contains([]api.Phase{api.Pending, api.Open, api.Closed}, r.Phase):
 		p.Phase = string(r.Phase)
 	}
-	if s.At.After(q.Closes) && p.Phase != string(api.Sealed) {
-		p.Waits = firstOf(s.holdups(q.ID, office))
+	// An office that says nothing may have sealed before it fell silent.
+	if p.settled = s.settled(here); !p.settled && r != nil && s.At.After(q.Closes) {
+		p.Waits = figure.FirstOf(s.holdups(here))
 	}
 	return p
 }
 
 // holdups follows the empty slots down to the offices that are the cause.
-func (s *Snapshot) holdups(referendum string, office int) (found []Holdup) {
-	o := &s.offices[office]
-	r := o.referendum(referendum)
-	switch {
-	case r != nil && r.Phase == api.Sealed:
+func (s *Snapshot) holdups(p part) (found []Holdup) {
+	o := &s.offices[p.office]
+	r := statusIn(o.status, s.Manifest.Referenda[p.referendum].ID)
+	switch e, ended := s.ends[p]; {
+	case e.recorded || e.failed:
+		return nil
+	case ended:
 		return []Holdup{{o, "has sealed, but its parent does not have the seal"}}
 	case o.Health == Down || r == nil:
 		return []Holdup{{o, "is down"}}
 	}
-	for _, child := range s.Manifest.Offices[office].Children {
+	for _, child := range s.Manifest.Offices[p.office].Children {
 		if slices.Contains(r.WaitsFor, s.offices[child].ID) {
-			found = append(found, s.holdups(referendum, child)...)
+			found = append(found, s.holdups(part{p.referendum, child})...)
 		}
 	}
-	if found == nil {
-		return []Holdup{{o, "has not sealed"}}
+	switch {
+	case found != nil:
+		return found
+	case s.Manifest.Offices[p.office].Municipal() && o.Queue+o.InFlight > 0:
+		return []Holdup{{o, "is still serving its line"}}
 	}
-	return found
+	return []Holdup{{o, "has not sealed"}}
 }

@@ -10,8 +10,11 @@ const (
 	// freshFor is how long an answer that may still change is reused. However
 	// many people read the pages, an office is asked no more often than this.
 	freshFor = time.Second
-	// fetchTimeout outlasts one silent replica, which leaves a majority to ask.
-	fetchTimeout = 8 * time.Second
+	// fetchTimeout is how long an office has to answer.
+	fetchTimeout = 4 * time.Second
+	// silentFor is how long an office that took all of fetchTimeout is believed
+	// to be silent still. It is asked again meanwhile, but no reader waits for it.
+	silentFor = time.Minute
 )
 
 type key struct{ referendum, office int }
@@ -31,12 +34,15 @@ type cell[T any] struct {
 	err   error
 	final bool
 	at    time.Time
+
+	silent  bool     // the fetch ran out of time
+	standIn *cell[T] // the silent cell that this one follows, if any
 }
 
-func (c *cell[T]) stale() bool {
+func (c *cell[T]) fetched() bool {
 	select {
 	case <-c.done:
-		return !c.final && time.Since(c.at) > freshFor
+		return true
 	default:
 		return false
 	}
@@ -47,20 +53,31 @@ func (c *cell[T]) stale() bool {
 func (c *cache[T]) start(k key) *cell[T] {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if known := c.cells[k]; known != nil && !known.stale() {
-		return known
+	known := c.cells[k]
+	if known == nil || known.fetched() && !known.final && time.Since(known.at) > freshFor {
+		known = c.renew(k, known)
+	}
+	if known.standIn != nil && !known.fetched() {
+		return known.standIn
+	}
+	return known
+}
+
+func (c *cache[T]) renew(k key, last *cell[T]) *cell[T] {
+	next := &cell[T]{done: make(chan struct{})}
+	if last != nil && last.silent && time.Since(last.at) < silentFor {
+		next.standIn, last.standIn = last, nil
 	}
 	if c.cells == nil {
 		c.cells = make(map[key]*cell[T])
 	}
-	next := &cell[T]{done: make(chan struct{})}
 	c.cells[k] = next
 	go func() {
 		defer close(next.done)
 		ctx, cancel := context.WithTimeout(context.Background(), fetchTimeout)
 		defer cancel()
 		next.value, next.final, next.err = c.fetch(ctx, k)
-		next.at = time.Now()
+		next.at, next.silent = time.Now(), ctx.Err() != nil
 	}()
 	return next
 }

@@ -25,3 +25,25 @@ func TestOnlyAFinalAnswerIsKept(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyTheFirstReaderWaitsForASilentOffice(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		start := time.Now()
+		c := cache[int]{fetch: func(ctx context.Context, _ key) (int, bool, error) {
+			if time.Since(start) > 5*silentFor {
+				return 1, true, nil
+			}
+			<-ctx.Done()
+			return 0, false, ctx.Err()
+		}}
+		var waited time.Duration
+		for got := 0; got == 0; time.Sleep(10 * time.Second) {
+			asked := time.Now()
+			got, _ = c.start(key{}).wait(t.Context())
+			waited += time.Since(asked)
+		}
+		if waited != fetchTimeout {
+			t.Errorf("readers waited for %v in all", waited)
+		}
+	})
+}

@@ -24,19 +24,30 @@ func WriteJSON(w io.Writer, results ...*Result) error {
 var columns = []string{
 	"referendum", "office", "name", "parent", "state", "electorate", "reason",
 	"option", "count", "ballots", "tokens", "missing", "seal",
+	"no_answer", "not_served", "outcome", "could_change",
 }
 
 // WriteCSV writes a row for each option at each office, so that referenda with
 // different options share one table. An office without a count has one row, in
 // which the cells from the option on are empty.
 func WriteCSV(w io.Writer, results ...*Result) error {
+	return writeSheet(spreadsheet.NewWriter(w), results)
+}
+
+// WriteSpreadsheet is WriteCSV for people. It starts with the byte order mark
+// that Excel needs, and that a program may take for part of the first column's name.
+func WriteSpreadsheet(w io.Writer, results ...*Result) error {
+	return writeSheet(spreadsheet.NewMarkedWriter(w), results)
+}
+
+func writeSheet(sheet *spreadsheet.Writer, results []*Result) error {
 	rows := [][]string{columns}
 	for _, r := range results {
-		for _, a := range slices.Concat([]Area{r.Office}, r.Beneath) {
-			rows = append(rows, a.rows(&r.Referendum)...)
+		rows = append(rows, r.Office.rows(&r.Referendum, r.Outcome)...)
+		for _, a := range r.Beneath {
+			rows = append(rows, a.rows(&r.Referendum, nil)...)
 		}
 	}
-	sheet := spreadsheet.NewWriter(w)
 	for _, row := range rows {
 		if err := sheet.Write(row...); err != nil {
 			return err
@@ -45,16 +56,27 @@ func WriteCSV(w io.Writer, results ...*Result) error {
 	return sheet.Flush()
 }
 
-func (a Area) rows(q *Referendum) (rows [][]string) {
-	number := func(n uint64) string { return strconv.FormatUint(n, 10) }
-	head := []string{q.ID, a.ID, a.Name, a.Parent, string(a.State), number(a.Electorate), a.Reason}
+func (a Area) rows(q *Referendum, outcome *Outcome) (rows [][]string) {
+	head := []string{q.ID, a.ID, a.Name, a.Parent, string(a.State), number(&a.Electorate), a.Reason}
 	c := a.Count
 	if c == nil {
 		return [][]string{slices.Concat(head, make([]string, len(columns)-len(head)))}
 	}
+	ground, couldChange := "", ""
+	if outcome != nil {
+		ground, couldChange = outcome.Ground, strconv.FormatBool(outcome.CouldChange)
+	}
+	tail := []string{number(&c.Ballots), number(&c.Tokens), number(&c.Missing), c.Seal, number(c.NoAnswer), number(c.NotServed), ground, couldChange}
 	for i, option := range q.Options {
-		rows = append(rows, slices.Concat(head,
-			[]string{option, number(c.Options[i]), number(c.Ballots), number(c.Tokens), number(c.Missing), c.Seal}))
+		rows = append(rows, slices.Concat(head, []string{option, number(&c.Options[i])}, tail))
 	}
 	return rows
+}
+
+// number leaves the cell of an unknown number empty.
+func number(n *uint64) string {
+	if n == nil {
+		return ""
+	}
+	return strconv.FormatUint(*n, 10)
 }

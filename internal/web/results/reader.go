@@ -5,11 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"referendum/api"
-	"referendum/api/remote"
 	"referendum/federation"
 	"referendum/record"
 )
@@ -40,15 +40,15 @@ type Reader struct {
 	fillings cache[[]record.Filling]
 }
 
-// NewReader returns a Reader of the client's federation.
-func NewReader(client *remote.Client) *Reader {
-	r := &Reader{m: client.Manifest()}
+// NewReader returns a Reader of the source's federation.
+func NewReader(source Source) *Reader {
+	r := &Reader{m: source.Manifest()}
 	r.seals.fetch = func(ctx context.Context, k key) (*record.SignedSeal, bool, error) {
-		seal, err := client.Seal(ctx, k.office, k.referendum)
+		seal, err := source.Seal(ctx, k.office, k.referendum)
 		return seal, err == nil, err
 	}
 	r.fillings.fetch = func(ctx context.Context, k key) ([]record.Filling, bool, error) {
-		fillings, err := client.Fillings(ctx, k.office, k.referendum)
+		fillings, err := source.Fillings(ctx, k.office, k.referendum)
 		return fillings, err == nil && !slices.ContainsFunc(fillings, record.Filling.Empty), err
 	}
 	return r
@@ -70,7 +70,7 @@ func (r *Reader) Read(ctx context.Context, referendum, office int, depth Depth) 
 	switch {
 	case err == nil:
 		result.Seal, result.Outcome = seal, newOutcome(r.m, seal.Seal)
-		result.Office = r.counted(office, newCount(seal.Tally, seal.Missing(), seal.Hash), result.Failure != nil)
+		result.Office = r.counted(office, newCount(r.m, seal.Tally, seal.Missing(), seal.Hash), result.Failure != nil)
 		for _, gap := range seal.Gaps {
 			result.Gaps = append(result.Gaps, newArea(r.m, gap.Office, Failed))
 		}
@@ -79,10 +79,23 @@ func (r *Reader) Read(ctx context.Context, referendum, office int, depth Depth) 
 	default:
 		result.Office = r.absent(office, err)
 	}
+	if result.Office.Count == nil {
+		r.explain(ctx, here, result)
+	}
 	if depth != Alone {
 		result.Beneath = r.beneath(ctx, here, seal, result.Failure != nil, depth)
 	}
 	return result, ctx.Err()
+}
+
+// explain says why a result has no count.
+func (r *Reader) explain(ctx context.Context, here key, result *Result) {
+	now := time.Now()
+	result.Voting = votingAt(&r.m.Referenda[here.referendum], now)
+	if result.Voting == Closed && result.Office.State == NotSealed {
+		result.WaitsFor = r.waitsFor(ctx, here)
+	}
+	result.News = newsOf(r.m, result, now)
 }
 
 // District stands for each referendum's own district, in ReadEach.
@@ -155,9 +168,9 @@ func (r *Reader) beneath(ctx context.Context, here key, seal *record.SignedSeal,
 		case f.Declaration != nil || seal != nil && seal.Slots[i].Failed:
 			a = r.failed(child, f)
 		case seal != nil:
-			a = r.counted(child, newCount(seal.Slots[i].Tally, seal.MissingUnder(r.m, child), seal.Slots[i].Hash), excluded)
+			a = r.counted(child, newCount(r.m, seal.Slots[i].Tally, seal.MissingUnder(r.m, child), seal.Slots[i].Hash), excluded)
 		case f.Seal != nil:
-			a = r.counted(child, newCount(f.Seal.Tally, f.Seal.Missing(), f.Seal.Hash), excluded)
+			a = r.counted(child, newCount(r.m, f.Seal.Tally, f.Seal.Missing(), f.Seal.Hash), excluded)
 		default:
 			a = r.absent(child, err)
 		}
@@ -215,6 +228,6 @@ func (r *Reader) absent(office int, err error) Area {
 		return newArea(r.m, office, NotSealed)
 	}
 	a := newArea(r.m, office, Unknown)
-	a.Reason = err.Error()
+	a.Cause, a.Reason = causeOf(err), err.Error()
 	return a
 }

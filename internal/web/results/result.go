@@ -7,7 +7,7 @@ package results
 
 import (
 	"encoding/hex"
-	"fmt"
+	"strings"
 	"time"
 
 	"referendum/federation"
@@ -33,8 +33,8 @@ const (
 // Words returns the state as people are shown it.
 func (s State) Words() string {
 	return map[State]string{
-		Sealed: "Sealed", Excluded: "Sealed, but not counted above", Failed: "Recorded as failed",
-		NotSealed: "Not sealed yet", Unknown: "Cannot be reached",
+		Sealed: "Final", Excluded: "Counted, but left out of the totals above", Failed: "Recorded as failed",
+		NotSealed: "No count yet", Unknown: "Not known",
 	}[s]
 }
 
@@ -43,6 +43,7 @@ type Result struct {
 	Version    int        `json:"version"`
 	Manifest   string     `json:"manifest"`
 	Referendum Referendum `json:"referendum"`
+	Voting     Voting     `json:"voting"`
 	Office     Area       `json:"office"`
 	Outcome    *Outcome   `json:"outcome"` // nil without a count
 	// Failure is the office, this one or one above, whose recorded failure keeps
@@ -50,33 +51,61 @@ type Result struct {
 	Failure *Area `json:"failure,omitempty"`
 	// Gaps are the failed offices at any depth beneath a sealed one.
 	Gaps []Area `json:"gaps,omitempty"`
+	// WaitsFor are the offices at any depth that hold up the count after the close.
+	WaitsFor []Area `json:"waits_for,omitempty"`
 	// Beneath has the office's children, or all its descendants, each before its own.
 	Beneath []Area `json:"beneath,omitempty"`
 
 	// Seal is what the office's count rests on, or nil.
 	Seal *record.SignedSeal `json:"-"`
+	// News stands in for the count, and is nil if there is one.
+	News *News `json:"-"`
 }
 
 // A Referendum is the question, as the manifest has it.
 type Referendum struct {
-	ID       string    `json:"id"`
-	Question string    `json:"question"`
-	District string    `json:"district"`
-	Options  []string  `json:"options"`
-	Rule     string    `json:"rule"` // in words
-	Closes   time.Time `json:"closes"`
+	ID string `json:"id"`
+	Wording
+	Translations []Wording `json:"translations,omitempty"`
+	District     string    `json:"district"`
+	Rule         string    `json:"rule"`            // in words
+	Proposal     int       `json:"proposal"`        // the option that must win
+	Blank        []int     `json:"blank,omitempty"` // the options that count for neither side
+	Opens        time.Time `json:"opens"`
+	Closes       time.Time `json:"closes"`
+
+	quorumPercent int
+}
+
+// A Wording is the question and its options in one language.
+type Wording struct {
+	Language string   `json:"language,omitempty"`
+	Question string   `json:"question"`
+	Options  []string `json:"options"`
+}
+
+// Paragraphs returns the paragraphs of the question. There is at least one.
+func (w Wording) Paragraphs() []string { return federation.Wording(w).Paragraphs() }
+
+// A Place is a municipality whose voters are counted with those of a neighbour.
+type Place struct {
+	ID     string `json:"id"`
+	Name   string `json:"name"`
+	Voters int    `json:"electorate"`
 }
 
 // An Area is one office's part in a referendum.
 type Area struct {
-	ID         string `json:"id"`
-	Name       string `json:"name"`
-	Parent     string `json:"parent,omitempty"`
-	Electorate uint64 `json:"electorate"`
-	State      State  `json:"state"`
-	Count      *Count `json:"count"`
+	ID         string  `json:"id"`
+	Name       string  `json:"name"` // with those of its Places
+	Places     []Place `json:"places,omitempty"`
+	Parent     string  `json:"parent,omitempty"`
+	Electorate uint64  `json:"electorate"`
+	State      State   `json:"state"`
+	Count      *Count  `json:"count"`
 	// Reason is the officials' for a failure, or the error behind Unknown.
 	Reason string `json:"reason,omitempty"`
+	Cause  Cause  `json:"cause,omitempty"` // of Unknown
 }
 
 // A Count is what a seal says.
@@ -85,102 +114,72 @@ type Count struct {
 	Ballots uint64   `json:"ballots"`
 	Tokens  uint64   `json:"tokens"`
 	Missing uint64   `json:"missing"` // the electorate of the gaps
-	Seal    string   `json:"seal"`    // the seal's hash, in hex
-}
-
-// An Outcome is what the rule makes of a count; see record.Decision.
-type Outcome struct {
-	Binding     bool `json:"binding"`
-	Passed      bool `json:"passed"`
-	CouldChange bool `json:"could_change"`
-	// Headline, Detail and Caveat say the same in words. Caveat is about gaps.
-	Headline string `json:"headline"`
-	Detail   string `json:"detail"`
-	Caveat   string `json:"caveat,omitempty"`
+	// NoAnswer and NotServed are nil in a vote whose seals do not count them.
+	NoAnswer  *uint64 `json:"no_answer"`  // voters who skipped this question; no part of Ballots
+	NotServed *uint64 `json:"not_served"` // voters who asked in time and got no token
+	Seal      string  `json:"seal"`       // the seal's hash, in hex
 }
 
 // Turnout returns the ballots of an area with a Count as a share of its whole electorate.
-func (a Area) Turnout() string { return figure.Percent(a.Count.Ballots, a.Electorate) }
-
-// Waiting returns the children whose seals the office's total waits for.
-func (r *Result) Waiting() (waiting []Area) {
-	for _, a := range r.Beneath {
-		if r.Office.State == NotSealed && a.State == NotSealed && a.Parent == r.Office.ID {
-			waiting = append(waiting, a)
-		}
+func (q *Referendum) Turnout(a Area) string {
+	if q.quorumPercent > 0 && a.ID == q.District {
+		return figure.PercentNear(a.Count.Ballots, a.Electorate, q.quorumPercent)
 	}
-	return waiting
+	return figure.Percent(a.Count.Ballots, a.Electorate)
+}
+
+// Note returns what a row about the area must say beside its figures, if anything.
+func (a Area) Note() string {
+	switch {
+	case a.State == Failed && a.Reason != "":
+		return a.State.Words() + ": " + a.Reason
+	case a.State == Unknown:
+		return a.Cause.Words()
+	case a.State != Sealed:
+		return a.State.Words()
+	}
+	var notes []string
+	if n := a.Count.Missing; n > 0 {
+		notes = append(notes, figure.CountOf(n, "eligible voter")+" in failed offices")
+	}
+	if n := a.Count.NotServed; n != nil && *n > 0 {
+		notes = append(notes, figure.CountOf(*n, "voter")+" not served")
+	}
+	return strings.Join(notes, "; ")
 }
 
 func newResult(m *federation.Manifest, referendum int) *Result {
 	q := &m.Referenda[referendum]
-	return &Result{Version: Version, Manifest: hex.EncodeToString(m.Hash[:]), Referendum: Referendum{
-		ID: q.ID, Question: q.Question, District: m.Offices[q.District].ID, Options: q.Options, Rule: ruleInWords(q), Closes: q.Closes,
+	r := &Result{Version: Version, Voting: Closed, Manifest: hex.EncodeToString(m.Hash[:]), Referendum: Referendum{
+		ID: q.ID, District: m.Offices[q.District].ID, Opens: q.Opens, Closes: q.Closes, Wording: Wording(q.Wording()),
+		Rule: ruleInWords(q), Proposal: q.Rule.Proposal, Blank: q.Rule.Blank, quorumPercent: q.Rule.QuorumPercent,
 	}}
+	for _, w := range q.Translations {
+		r.Referendum.Translations = append(r.Referendum.Translations, Wording(w))
+	}
+	return r
 }
 
 func newArea(m *federation.Manifest, office int, state State) Area {
 	o := &m.Offices[office]
-	a := Area{ID: o.ID, Name: o.Name, Electorate: o.Electorate, State: state}
+	a := Area{ID: o.ID, Name: o.FullName(), Electorate: o.Electorate, State: state}
 	if o.Parent >= 0 {
 		a.Parent = m.Offices[o.Parent].ID
+	}
+	for _, place := range o.Places {
+		a.Places = append(a.Places, Place(place))
 	}
 	return a
 }
 
-func newCount(t record.Tally, missing uint64, seal [32]byte) *Count {
-	return &Count{Options: t.Counts, Ballots: t.Ballots(), Tokens: t.Tokens, Missing: missing, Seal: hex.EncodeToString(seal[:])}
-}
+// tallyVersion is the first version of a manifest whose seals count those who
+// gave no answer and those who were not served.
+const tallyVersion = 3
 
-func ruleInWords(q *federation.Referendum) string {
-	words := fmt.Sprintf("“%s” passes with more ballots for it than against it", q.Options[q.Rule.Proposal])
-	switch q.Rule.Kind {
-	case federation.Quorum:
-		words += fmt.Sprintf(", if at least %d%% of the electorate votes", q.Rule.QuorumPercent)
-	case federation.DoubleMajority:
-		words += ", both overall and in more than half of the areas"
-	case federation.Majority:
+func newCount(m *federation.Manifest, t record.Tally, missing uint64, seal [32]byte) *Count {
+	c := &Count{Options: t.Counts, Ballots: t.Ballots(), Tokens: t.Tokens, Missing: missing, Seal: hex.EncodeToString(seal[:])}
+	if m.Version >= tallyVersion {
+		c.NoAnswer, c.NotServed = &t.NoAnswer, &t.NotServed
 	}
-	return words + "."
-}
-
-func newOutcome(m *federation.Manifest, seal *record.Seal) *Outcome {
-	d, q := record.Decide(m, seal), &m.Referenda[seal.Referendum]
-	o := &Outcome{
-		Binding: d.Binding, Passed: d.Passed, CouldChange: d.CouldChange, Headline: headline(d),
-		Detail: fmt.Sprintf("%s for “%s” and %s against.", figure.Count(d.For), q.Options[q.Rule.Proposal], figure.Count(d.Against)),
-	}
-	what := "outcome"
-	switch {
-	case !d.Binding:
-		what = "majority here"
-		o.Detail += fmt.Sprintf(" The referendum is decided by the total of %s.", m.Offices[q.District].Name)
-	case d.QuorumBallots > 0:
-		o.Detail += fmt.Sprintf(" The quorum is %s ballots, and %s were counted.", figure.Count(d.QuorumBallots), figure.Count(seal.Ballots()))
-	case d.Areas > 0:
-		o.Detail += fmt.Sprintf(" It has a majority in %d of %d areas, and needs %d.", d.Won, d.Areas, d.Areas/2+1)
-	}
-	if len(seal.Gaps) > 0 {
-		could := "could not"
-		if d.CouldChange {
-			could = "could"
-		}
-		o.Caveat = fmt.Sprintf("This total leaves out %s eligible voters, in offices recorded as failed. They %s have changed the %s.",
-			figure.Count(seal.Missing()), could, what)
-	}
-	return o
-}
-
-func headline(d record.Decision) string {
-	switch {
-	case d.Binding && d.Passed:
-		return "Passed"
-	case d.Binding:
-		return "Rejected"
-	case d.Passed:
-		return "A majority for, here"
-	case d.For == d.Against:
-		return "A tie, here"
-	}
-	return "A majority against, here"
+	return c
 }

@@ -42,7 +42,7 @@ func start(t *testing.T, failed, late string) *publictest.Network {
 
 func read(t *testing.T, n *publictest.Network, office string, depth results.Depth) *results.Result {
 	t.Helper()
-	r, err := results.NewReader(n.Client()).Read(t.Context(), 0, n.Office(office), depth)
+	r, err := results.NewReader(results.Live(n.Client())).Read(t.Context(), 0, n.Office(office), depth)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -79,14 +79,14 @@ func TestWhatIsNotSealedHasNoCountInAnyFormat(t *testing.T) {
 	if err := errors.Join(results.WriteText(&text, r), results.WriteJSON(&asJSON, r), results.WriteCSV(&asCSV, r)); err != nil {
 		t.Fatal(err)
 	}
-	if strings.Count(text.String(), "Not sealed yet") != 2 || strings.Contains(text.String(), "Turnout") {
+	if strings.Count(text.String(), "No count yet") != 1 || strings.Contains(text.String(), "Turnout") {
 		t.Errorf("as text:\n%s", &text)
 	}
 	var back results.Result
 	if err := json.Unmarshal(asJSON.Bytes(), &back); err != nil || back.Office.Count != nil || back.Outcome != nil {
 		t.Errorf("as JSON: %v\n%s", err, &asJSON)
 	}
-	if !strings.Contains(asCSV.String(), "\nrail,TOP,Office TOP,,not_sealed,400,,,,,,,\r\n") {
+	if !strings.Contains(asCSV.String(), "\nrail,TOP,Office TOP,,not_sealed,400,,,,,,,,,,,\r\n") {
 		t.Errorf("as CSV:\n%s", &asCSV)
 	}
 }
@@ -130,7 +130,7 @@ func TestCSVHasNoFormulaAndAddsUp(t *testing.T) {
 	}
 }
 
-func TestManyReadersCostAnOfficeOneRequest(t *testing.T) {
+func TestManyReadersCostAReplicaOneRequest(t *testing.T) {
 	n := start(t, "", "")
 	var requests atomic.Int32
 	for i := range 3 {
@@ -141,7 +141,7 @@ func TestManyReadersCostAnOfficeOneRequest(t *testing.T) {
 			})
 		})
 	}
-	reader := results.NewReader(n.Client())
+	reader := results.NewReader(results.Live(n.Client()))
 	var readers sync.WaitGroup
 	for range 50 {
 		readers.Go(func() {
@@ -150,7 +150,7 @@ func TestManyReadersCostAnOfficeOneRequest(t *testing.T) {
 			}
 		})
 	}
-	if readers.Wait(); requests.Load() != 1 {
+	if readers.Wait(); requests.Load() > 3 {
 		t.Errorf("%d requests", requests.Load())
 	}
 	if _, err := reader.Read(t.Context(), 1, n.Office("O-0"), results.Alone); !errors.Is(err, results.ErrNoPart) {

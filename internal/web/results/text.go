@@ -3,6 +3,7 @@ package results
 import (
 	"fmt"
 	"io"
+	"math"
 	"strings"
 	"text/tabwriter"
 
@@ -30,30 +31,44 @@ func (r *Result) writeOwn(w io.Writer) {
 		fmt.Fprintf(w, "%s was recorded as failed, so no total above it counts this office: %s\n", r.Failure.Name, r.Failure.Reason)
 	}
 	c := r.Office.Count
-	switch {
-	case r.Office.State == Unknown:
-		fmt.Fprintf(w, "%s: %q\n", Unknown.Words(), r.Office.Reason)
-	case c == nil:
-		fmt.Fprintf(w, "%s.\n", r.Office.State.Words())
-	}
 	if c == nil {
+		r.writeNews(w)
 		return
 	}
 	fmt.Fprintf(w, "%s. %s\n", r.Outcome.Headline, r.Outcome.Detail)
-	for i, option := range r.Referendum.Options {
-		bar := strings.Repeat("█", int((barWidth*c.Options[i]+c.Ballots/2)/max(c.Ballots, 1)))
-		fmt.Fprintf(w, "  %s\t%*s\t%6s\t%s\n",
-			option, len(figure.Count(c.Ballots)), figure.Count(c.Options[i]), figure.Percent(c.Options[i], c.Ballots), bar)
-	}
-	fmt.Fprintf(w, "Turnout %s: %s ballots from %s eligible voters.\n",
-		r.Office.Turnout(), figure.Count(c.Ballots), figure.Count(r.Office.Electorate))
 	if r.Outcome.Caveat != "" {
 		fmt.Fprintln(w, r.Outcome.Caveat)
 	}
-	for _, gap := range r.Gaps {
-		fmt.Fprintf(w, "  %s (%s), with %s eligible voters\n", gap.Name, gap.ID, figure.Count(gap.Electorate))
+	figure.List[Area]{Items: r.Gaps}.Print(w, func(gap Area) string {
+		return fmt.Sprintf("%s (%s), with %s, was recorded as failed.", gap.Name, gap.ID, figure.CountOf(gap.Electorate, "eligible voter"))
+	})
+	for _, s := range r.Referendum.Shares(c) {
+		bar := strings.Repeat("█", int(math.Round(barWidth*s.Fraction)))
+		if s.Blank {
+			bar = "counts for neither side"
+		}
+		fmt.Fprintf(w, "  %s\t%*s\t%6s\t%s\n", s.Name, len(figure.Count(c.Ballots)), figure.Count(s.Count), s.Percent, bar)
+	}
+	fmt.Fprintf(w, "Turnout %s: %s from %s.\n",
+		r.Referendum.Turnout(r.Office), figure.CountOf(c.Ballots, "ballot"), figure.CountOf(r.Office.Electorate, "eligible voter"))
+	if c.NotServed != nil {
+		fmt.Fprintf(w, "Gave no answer: %s. Asked in time and not served: %s.\n", figure.Count(*c.NoAnswer), figure.Count(*c.NotServed))
 	}
 	fmt.Fprintf(w, "Seal %s\n", c.Seal)
+}
+
+func (r *Result) writeNews(w io.Writer) {
+	fmt.Fprintf(w, "%s.\n", r.News.Headline)
+	for _, line := range r.News.Lines {
+		fmt.Fprintln(w, line)
+	}
+	if r.Office.Cause == Invalid {
+		fmt.Fprintf(w, "The fault: %q\n", r.Office.Reason)
+	}
+	if len(r.WaitsFor) > 0 {
+		fmt.Fprintln(w, "The total waits for:")
+		figure.FirstOf(r.WaitsFor).Print(w, func(a Area) string { return fmt.Sprintf("%s (%s)\t%s", a.Name, a.ID, a.Note()) })
+	}
 }
 
 func (r *Result) writeBeneath(w io.Writer) {
@@ -66,24 +81,11 @@ func (r *Result) writeBeneath(w io.Writer) {
 		if a.Count == nil {
 			fmt.Fprint(w, strings.Repeat("–\t", 1+len(r.Referendum.Options)))
 		} else {
-			fmt.Fprintf(w, "%s\t", a.Turnout())
+			fmt.Fprintf(w, "%s\t", r.Referendum.Turnout(a))
 			for _, n := range a.Count.Options {
 				fmt.Fprintf(w, "%s\t", figure.Count(n))
 			}
 		}
 		fmt.Fprintln(w, a.Note())
 	}
-}
-
-// Note returns what a row about the area must say beside its figures, if anything.
-func (a Area) Note() string {
-	switch {
-	case a.State == Failed && a.Reason != "":
-		return a.State.Words() + ": " + a.Reason
-	case a.State != Sealed:
-		return a.State.Words()
-	case a.Count.Missing > 0:
-		return "Leaves out " + figure.Count(a.Count.Missing) + " eligible voters"
-	}
-	return ""
 }

@@ -23,6 +23,7 @@ import (
 	"referendum/internal/lab/rehearsal/stage"
 	"referendum/internal/web"
 	"referendum/internal/web/page"
+	"referendum/internal/web/results"
 )
 
 // The shortest and the longest time for which a demo can be open.
@@ -167,7 +168,7 @@ func (d *Demo) pages(ctx context.Context) (http.Handler, error) {
 	mux := http.NewServeMux()
 	mux.Handle("/", voting)
 	for path, handler := range map[string]http.Handler{
-		ResultsPath: web.Results(d.Client),
+		ResultsPath: web.Results(results.Live(d.Client)),
 		MonitorPath: web.Monitor(ctx, d.Client, d.Manifest.Top, monitorPause),
 	} {
 		mux.Handle(path, http.StripPrefix(path[:len(path)-1], handler))

@@ -1,0 +1,74 @@
+package monitor
+
+import (
+	"slices"
+
+	"referendum/internal/base/figure"
+)
+
+// What the officials can do about each problem. docs/officials.md has the steps.
+const (
+	startReplica = "Start each silent replica, or mend its network. If its machine is lost, replace it with “referendum init --replace”."
+	readReplica  = "The replica says what it waits for. If that does not pass within a minute, see to the cause that it names."
+	heedAlarm    = "Do what the replica's alarm says."
+	useManifest  = "Give the monitor the manifest of the vote that is running, or start the replica from this vote's directory."
+	setClock     = "Set the clock of that machine, or of this one, from a time server."
+	openToRelays = "See that the office can reach its relays, which are replicas of other offices, and that those are running."
+	joinPeers    = "See that the office's replicas can reach each other. They then elect a leader within seconds."
+	inviteVoters = "Too few voters are in line to fill a batch. They are served once more of them come."
+	lookAtRuns   = "Enough voters are in line, but their runs do not finish. Read the leader's log for the cause."
+	waitOrFail   = "Its count is added by itself once it is back. Only if it will never come back should two officials of the office above run " +
+		"“referendum declare-failed”, which leaves its ballots out for good."
+	keepForChecks = "No total waits for it. Keep its replicas running until voters have checked their receipts and an archive is made."
+)
+
+// A Step is something to do, and the offices that need it.
+type Step struct {
+	Do  string
+	For figure.List[*Office]
+}
+
+// steps gives each piece of advice once, in the order of the offices.
+func steps(troubled []*Office) (all []Step) {
+	var order []string
+	offices := make(map[string][]*Office)
+	for _, o := range troubled {
+		for _, do := range o.advice {
+			if offices[do] == nil {
+				order = append(order, do)
+			}
+			offices[do] = append(offices[do], o)
+		}
+	}
+	for _, do := range order {
+		all = append(all, Step{do, figure.FirstOf(offices[do])})
+	}
+	return all
+}
+
+// adviseAfterClose fits an office's advice to how its referenda have ended.
+func (s *Snapshot) adviseAfterClose(o *Office) {
+	listed := &s.Manifest.Offices[o.Index]
+	inAll := func(is func(part) bool) bool {
+		return len(listed.Referenda) > 0 && !slices.ContainsFunc(listed.Referenda, func(referendum int) bool { return !is(part{referendum, o.Index}) })
+	}
+	awaited := func(referendum int) bool {
+		q := &s.Manifest.Referenda[referendum]
+		return s.At.After(q.Closes) && q.District != o.Index && !s.settled(part{referendum, o.Index})
+	}
+	switch {
+	case inAll(func(p part) bool { return s.ends[p].failed }):
+		o.advice = nil
+	case o.Health != Down || slices.Contains(o.advice, useManifest):
+	case inAll(s.settled):
+		o.advice = []string{keepForChecks}
+	case slices.ContainsFunc(listed.Referenda, awaited):
+		o.advise(waitOrFail)
+	}
+}
+
+func (o *Office) advise(do string) {
+	if !slices.Contains(o.advice, do) {
+		o.advice = append(o.advice, do)
+	}
+}

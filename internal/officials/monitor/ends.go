@@ -1,0 +1,122 @@
+package monitor
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"referendum/api"
+	"referendum/record"
+)
+
+// A part is one office's part in one referendum.
+type part struct{ referendum, office int }
+
+// An end is how a part ended: with a seal, or with a record of failure.
+type end struct {
+	failed bool
+	reason string // the officials', if it is known
+	tokens uint64 // under a seal
+	// recorded says that a parent holds it. Otherwise it is only a replica's
+	// word, and is kept only for as long as the office says nothing else.
+	recorded bool
+}
+
+// askParents adds to the group a question to each parent, at or around the
+// root, that may have recorded something new. Nothing is recorded before the
+// close, and what is recorded is final.
+func (s *Snapshot) askParents(ctx context.Context, group *errgroup.Group, source Source, before *Snapshot) {
+	m := s.Manifest
+	var known map[part]end
+	if before != nil {
+		known = before.ends
+	}
+	s.ends = make(map[part]end)
+	maps.Copy(s.ends, known)
+	var mu sync.Mutex
+	for parent, o := range m.Offices {
+		if !m.Covers(s.Root, parent) && !m.Covers(parent, s.Root) {
+			continue
+		}
+		for _, referendum := range o.Referenda {
+			awaited := func(child int) bool { return !known[part{referendum, child}].recorded }
+			if s.At.Before(m.Referenda[referendum].Closes) || !slices.ContainsFunc(o.Children, awaited) {
+				continue
+			}
+			group.Go(func() error {
+				ctx, cancel := context.WithTimeout(ctx, askTimeout)
+				defer cancel()
+				fillings, _ := source.Fillings(ctx, parent, referendum) // a parent's silence shows in its health
+				mu.Lock()
+				defer mu.Unlock()
+				for slot, f := range fillings {
+					s.record(part{referendum, o.Children[slot]}, f)
+				}
+				return nil
+			})
+		}
+	}
+}
+
+func (s *Snapshot) record(p part, f record.Filling) {
+	switch {
+	case f.Declaration != nil:
+		s.ends[p] = end{failed: true, reason: f.Declaration.Reason, recorded: true}
+	case f.Seal != nil:
+		s.ends[p] = end{tokens: f.Seal.Tokens, recorded: true}
+		for _, gap := range f.Seal.Gaps { // whose own parents may be silent by now
+			if failed := (part{p.referendum, gap.Office}); !s.ends[failed].failed {
+				s.ends[failed] = end{failed: true}
+			}
+		}
+	}
+}
+
+// hearSeals notes the seals that an office's replicas say they have. One of
+// them is enough, since they learn of the seal one after another.
+func (s *Snapshot) hearSeals(o *Office) {
+	for _, referendum := range s.Manifest.Offices[o.Index].Referenda {
+		p, id := part{referendum, o.Index}, s.Manifest.Referenda[referendum].ID
+		if e := s.ends[p]; e.recorded || e.failed || o.status == nil {
+			continue
+		}
+		delete(s.ends, p)
+		for i := range s.answers[o.Index] {
+			if r := statusIn(&s.answers[o.Index][i].Status, id); r != nil && r.Phase == api.Sealed {
+				s.ends[p] = end{tokens: r.TokensIssued}
+			}
+		}
+	}
+}
+
+// settled reports whether no total waits for a part any more, because it or an
+// office above it has ended.
+func (s *Snapshot) settled(p part) bool {
+	for ; p.office >= 0; p.office = s.Manifest.Offices[p.office].Parent {
+		if _, ended := s.ends[p]; ended {
+			return true
+		}
+	}
+	return false
+}
+
+// A Failure is an office that was recorded as failed in a referendum.
+type Failure struct {
+	ID, Name, Referendum, Reason string
+}
+
+// failuresAround lists the failures at, beneath and above an office.
+func (s *Snapshot) failuresAround(office int) (failures []Failure) {
+	m := s.Manifest
+	for i, o := range m.Offices {
+		for _, referendum := range o.Referenda {
+			if e := s.ends[part{referendum, i}]; e.failed && (m.Covers(office, i) || m.Covers(i, office)) {
+				failures = append(failures, Failure{o.ID, o.FullName(), m.Referenda[referendum].ID, e.reason})
+			}
+		}
+	}
+	return failures
+}

@@ -1,0 +1,94 @@
+package results_test
+
+import (
+	"context"
+	"net/http"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"referendum/api/remote"
+	"referendum/audit"
+	"referendum/federation"
+	"referendum/federation/federationtest"
+	"referendum/internal/base/must"
+	"referendum/internal/server/public/publictest"
+	"referendum/internal/web/results"
+	"referendum/record"
+	"referendum/record/recordtest"
+)
+
+// closingIn serves an hour's vote in which only O-0-0 and O-1-0 have sealed.
+func closingIn(t *testing.T, left time.Duration) *publictest.Network {
+	spec, closes := federationtest.Tree(100, 2, 2), time.Now().Add(left)
+	spec.Referenda = []federation.DraftReferendum{{ID: "rail", Opens: closes.Add(-time.Hour), Closes: closes}}
+	n := publictest.Start(t, federationtest.New(spec))
+	n.RollUp(0, func(office int) (f record.Filling) {
+		if id := n.Manifest.Offices[office].ID; id == "O-0-0" || id == "O-1-0" {
+			f = recordtest.Sealed(n.Federation, 0, office, 30, 20, 0)
+		}
+		return f
+	})
+	return n
+}
+
+func TestThePublicIsToldHowTheVoteStands(t *testing.T) {
+	for left, want := range map[time.Duration][]string{
+		2 * time.Hour: {"Voting has not opened yet", "It opens on", `"voting": "not_open"`, "!waits"},
+		time.Minute:   {"Voting is open", "It closes on", `"voting": "open"`, "!waits"},
+		-time.Minute:  {"Voting has closed", "in line are still served", "waits for:\n  Office O-0-1 (O-0-1)", "Office O-1-1 (O-1-1)"},
+		-time.Hour:    {"Voting has closed", "!still served", `"waits_for"`},
+	} {
+		wantWords(t, read(t, closingIn(t, left), "TOP", results.Alone), want...)
+	}
+	n := closingIn(t, -time.Hour)
+	n.StopOffice(n.Office("O-1"))
+	wantWords(t, read(t, n, "TOP", results.Alone), "Office O-1 (O-1)  ", "Cannot be reached", "!O-1-1")
+	wantWords(t, read(t, n, "O-1", results.Alone), "not known whether its count is out", `"cause": "no_reply"`)
+}
+
+// The silent replicas answer only once a question to them is given up, so a
+// reader that waited for one would be told that the office cannot be reached.
+func TestNoReaderWaitsForOneSilentReplica(t *testing.T) {
+	n := closingIn(t, -time.Hour)
+	for office := range n.Offices {
+		n.Wrap(federation.ReplicaID{Office: office, Replica: office % 3}, func(http.Handler) http.Handler {
+			return http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() })
+		})
+	}
+	for office := range n.Offices {
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second) // less than any replica is given
+		r, err := results.NewReader(results.Live(n.Client())).Read(ctx, 0, office, results.Descendants)
+		if cancel(); err != nil || r.Office.State == results.Unknown {
+			t.Fatalf("%v: %+v", err, r.Office)
+		}
+	}
+}
+
+func TestServersThatRunAnotherVoteAreNamedAsTheCause(t *testing.T) {
+	n := closingIn(t, time.Minute)
+	for seed, want := range []string{"The servers now run another vote", "The servers now have other keys"} {
+		spec := federationtest.Tree(100, 2, 2)
+		spec.Seed = uint64(seed)
+		client := remote.NewClient(federationtest.New(spec).Manifest, remote.ClientConfig{Dial: n.Dial})
+		defer client.Close()
+		r := must.Get(results.NewReader(results.Live(client)).Read(t.Context(), 0, 0, results.Children))
+		wantWords(t, r, want, "from its archive", "!is false")
+	}
+}
+
+func TestAnArchiveGivesTheSameResultsWithoutAServer(t *testing.T) {
+	n, dir := start(t, "O-0-0", ""), filepath.Join(t.TempDir(), "archive")
+	var live, archived strings.Builder
+	must.Do(results.WriteJSON(&live, read(t, n, "TOP", results.Descendants)))
+	must.Get(audit.Download(t.Context(), n.Client(), dir, audit.Options{Referenda: []int{0}}))
+	for office := range n.Offices {
+		n.StopOffice(office)
+	}
+	all := must.Get(results.NewReader(results.Archived(must.Get(audit.OpenArchive(dir)))).ReadEach(t.Context(), nil, results.District, results.Descendants))
+	if must.Do(results.WriteJSON(&archived, all[0])); live.String() != archived.String() {
+		t.Errorf("live:\n%s\nfrom the archive:\n%s", &live, &archived)
+	}
+	wantWords(t, all[1], "Not in this archive")
+}

@@ -1,0 +1,80 @@
+package results_test
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"strings"
+	"testing"
+
+	"referendum/federation"
+	"referendum/federation/federationtest"
+	"referendum/internal/server/public/publictest"
+	"referendum/internal/web/results"
+	"referendum/record"
+	"referendum/record/recordtest"
+)
+
+// wantWords checks the text, JSON and CSV of a result together for words, and for
+// the absence of those that start with "!".
+func wantWords(t *testing.T, r *results.Result, wanted ...string) {
+	t.Helper()
+	var out bytes.Buffer
+	var err error
+	for _, write := range []func(io.Writer, ...*results.Result) error{results.WriteText, results.WriteJSON, results.WriteCSV} {
+		err = errors.Join(err, write(&out, r))
+	}
+	for _, words := range wanted {
+		if words, absent := strings.CutPrefix(words, "!"); err != nil || strings.Contains(out.String(), words) == absent {
+			t.Errorf("%v; %q should be absent: %v, in\n%s", err, words, absent, &out)
+		}
+	}
+}
+
+func TestAnOutcomeIsToldAsItIs(t *testing.T) {
+	cast := func(counts ...uint64) *record.Tally { return &record.Tally{Counts: counts} }
+	for name, c := range map[string]struct {
+		version, quorum int
+		town, village   *record.Tally // nil if it failed
+		at              string
+		want            []string
+	}{
+		"stranded voters": {0, 0, cast(22, 12, 0), &record.Tally{Counts: []uint64{0, 0, 0}, NotServed: 29}, "TOP", []string{
+			"Passed.", "29 voters who asked in time and could not be served. They could have changed the outcome",
+			"29 voters not served", `"not_served": 29`, `"not_served_could_change": true`, ",0,29,carried,true\r\n",
+		}},
+		"too few stranded to matter": {0, 0, cast(22, 12, 0), &record.Tally{Counts: []uint64{0, 0, 0}, NotServed: 9, NoAnswer: 4}, "TOP", []string{
+			"They could not have changed", "Gave no answer: 4.", "34 ballots", ",4,9,carried,false\r\n",
+		}},
+		"only both groups matter": {0, 0, &record.Tally{Counts: []uint64{45, 0, 0}, NotServed: 5}, nil, "TOP", []string{
+			"40 eligible voters in offices recorded as failed, and 5 voters", "Together they could have", `"gaps_could_change": false`,
+		}},
+		"blanks decide nothing": {0, 0, cast(43, 37, 10), cast(0, 0, 0), "TOP", []string{"Passed.", "53.8% in favour", "!47.8%", `"share": 0.5375`}},
+		"a missed quorum":       {0, 50, cast(40, 10, 0), cast(0, 0, 0), "TOP", []string{"too few people voted", "quorum is 70 ballots", "35.7%", "!Rejected"}},
+		"no ballots":            {0, 0, cast(0, 0, 0), cast(0, 0, 0), "TOP", []string{"no ballots were cast", "! tie", `"share": null`}},
+		"no ballots here":       {0, 0, cast(1, 0, 0), cast(0, 0, 0), "M1", []string{"No ballots here", "! tie"}},
+		"a shared box":          {0, 0, cast(1, 1, 0), cast(0, 0, 0), "M0", []string{"A tie, here", "at Office M0 + Isle", ",Office M0 + Isle,", `"id": "ISLE"`}},
+		"an older vote":         {2, 0, cast(2, 1, 0), cast(0, 0, 0), "TOP", []string{`"not_served": null`, ",,,carried,", "!not served"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			spec := federationtest.Flat(100, 40)
+			if spec.Version = c.version; c.version == 0 {
+				spec.Offices[0].Places = []federation.Place{{ID: "ISLE", Name: "Isle", Voters: 10}}
+			}
+			if c.quorum > 0 {
+				spec.Referenda = []federation.DraftReferendum{{ID: "rail", Rule: federation.Rule{Kind: federation.Quorum, QuorumPercent: c.quorum, Blank: []int{2}}}}
+			}
+			n := publictest.Start(t, federationtest.New(spec))
+			n.RollUp(0, func(office int) record.Filling {
+				if office == n.Manifest.Top {
+					return record.Filling{}
+				}
+				if tally := []*record.Tally{c.town, c.village}[office]; tally != nil {
+					return recordtest.SealedTally(n.Federation, 0, office, *tally)
+				}
+				return recordtest.Failed(n.Federation, 0, office, "flooded")
+			})
+			wantWords(t, read(t, n, c.at, results.Children), c.want...)
+		})
+	}
+}

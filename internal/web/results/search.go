@@ -1,0 +1,82 @@
+package results
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"strings"
+	"unicode"
+
+	"golang.org/x/text/collate"
+	"golang.org/x/text/language"
+
+	"referendum/federation"
+)
+
+// MaxQueryBytes bounds a search. No name is longer.
+const MaxQueryBytes = federation.MaxNameBytes
+
+// An Entry is a name that people may look for, and the office that counts it.
+type Entry struct {
+	Name   string
+	Office int
+
+	name, id [][]byte // as wordsOf gives them
+}
+
+// A Gazetteer finds the places of a federation by name.
+type Gazetteer []Entry
+
+// NewGazetteer lists a federation's places, the largest first.
+func NewGazetteer(m *federation.Manifest) (g Gazetteer) {
+	for i, o := range m.Offices {
+		g = append(g, Entry{o.Name, i, wordsOf(o.Name), wordsOf(o.ID)})
+		for _, place := range o.Places {
+			g = append(g, Entry{place.Name, i, wordsOf(place.Name), wordsOf(place.ID)})
+		}
+	}
+	slices.SortStableFunc(g, func(a, b Entry) int {
+		return cmp.Compare(m.Offices[b.Office].Electorate, m.Offices[a.Office].Electorate)
+	})
+	return g
+}
+
+// Find returns the places whose name or office id is the query, and then those
+// in whose name each word of the query starts a word. Case, accents and
+// punctuation make no difference.
+func (g Gazetteer) Find(query string) []Entry {
+	asked := wordsOf(query)
+	if len(asked) == 0 {
+		return nil
+	}
+	var exact, others []Entry
+	for _, entry := range g {
+		if slices.EqualFunc(asked, entry.name, bytes.Equal) || slices.EqualFunc(asked, entry.id, bytes.Equal) {
+			exact = append(exact, entry)
+		} else if entry.has(asked) {
+			others = append(others, entry)
+		}
+	}
+	return append(exact, others...)
+}
+
+func (e Entry) has(starts [][]byte) bool {
+	for _, start := range starts {
+		if !slices.ContainsFunc(e.name, func(word []byte) bool { return bytes.HasPrefix(word, start) }) {
+			return false
+		}
+	}
+	return true
+}
+
+// wordsOf returns a collation key for each word. A loose key holds only the
+// base letters, in order, so the key of a word's start is the start of its key.
+func wordsOf(text string) (keys [][]byte) {
+	collator, buffer := collate.New(language.Und, collate.Loose), new(collate.Buffer)
+	for word := range strings.FieldsFuncSeq(text, func(r rune) bool { return !unicode.In(r, unicode.L, unicode.M, unicode.N) }) {
+		if key := collator.KeyFromString(buffer, word); len(key) > 0 {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}

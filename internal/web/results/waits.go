@@ -1,0 +1,44 @@
+package results
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// waitsFor follows the empty slots of an office down to the offices that are
+// the cause, and lists the largest first.
+func (r *Reader) waitsFor(ctx context.Context, here key) []Area {
+	waits, _ := r.holdups(ctx, here)
+	slices.SortStableFunc(waits, func(a, b Area) int { return cmp.Compare(b.Electorate, a.Electorate) })
+	return waits
+}
+
+// holdups is empty for an office that waits for nobody, or does not say.
+func (r *Reader) holdups(ctx context.Context, here key) ([]Area, error) {
+	office := &r.m.Offices[here.office]
+	if office.Municipal() {
+		return nil, nil
+	}
+	fillings, err := r.fillings.start(here).wait(ctx)
+	found := make([][]Area, len(fillings))
+	var group errgroup.Group
+	group.SetLimit(readAtOnce)
+	for slot, f := range fillings {
+		if !f.Empty() {
+			continue
+		}
+		group.Go(func() error {
+			child := office.Children[slot]
+			below, err := r.holdups(ctx, key{here.referendum, child})
+			if found[slot] = below; len(below) == 0 {
+				found[slot] = []Area{r.absent(child, err)}
+			}
+			return nil
+		})
+	}
+	_ = group.Wait() // each error is in its area
+	return slices.Concat(found...), err
+}
