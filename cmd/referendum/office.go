@@ -10,7 +10,7 @@ type officeCmd struct {
 	ID       string   `arg:"" help:"The office's id, as in the list of residents."`
 	Name     string   `required:"" help:"Its name, as voters will see it."`
 	Parent   string   `placeholder:"ID" help:"The office above it. Only the top office has none."`
-	Address  []string `required:"" placeholder:"HOST:PORT" help:"Where each of its three or five replicas can be reached."`
+	Address  []string `placeholder:"HOST:PORT" help:"Where each of its three or five replicas can be reached. A village that is to be counted with a neighbour needs none."`
 	Roll     string   `placeholder:"FILE" help:"Its roll, if it takes votes."`
 	Official []string `placeholder:"FILE" sep:"none" help:"An official's .pub file. An office with others under it needs two or more; one that takes votes may have its own."`
 	Out      string   `required:"" placeholder:"DIR" help:"A new directory for its entry and its replicas' secrets."`
@@ -31,6 +31,9 @@ func (c *officeCmd) Run() (err error) {
 		return err
 	}
 	fmt.Printf("%s is public: send it to the organiser.\n", files.Entry)
+	if len(c.Address) == 0 {
+		fmt.Printf("%s has no replicas, so the organiser's plan must count it with a neighbour. Send its roll to both.\n", c.ID)
+	}
 	for i, file := range files.Secrets {
 		fmt.Printf("%s is secret: it is for the replica at %s.\n", file, c.Address[i])
 	}

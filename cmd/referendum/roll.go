@@ -98,7 +98,9 @@ func (c *rollImportCmd) Run(ctx context.Context) error {
 	if c.Reserve > 0 {
 		fmt.Printf("%s is secret: %d spare credentials, to replace lost letters.\n", filepath.Join(c.Out, residents.ReserveName), c.Reserve)
 	}
-	warn(setup.RollWarnings(c.Office, voters, federation.DefaultMixing()))
+	if risk := setup.RollRisk(c.Office, voters, federation.DefaultMixing().Floor); risk != "" {
+		warn([]string{risk + ". Ask the organiser to count it with a neighbour; these letters stay good"})
+	}
 	return nil
 }
 

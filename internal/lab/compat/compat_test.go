@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -56,8 +57,16 @@ func checkSet(t *testing.T, set string) {
 	}
 }
 
+const acceptSmallRolls = `
+[small_rolls]
+accept = ["NORTH", "SOUTH", "ISLE"]
+`
+
 func (v *vote) checkOfficialsFiles() {
 	organiser := must.Get(setup.ReadKey(v.path("organiser.key")))
+	if plan := string(v.read("plan.toml")); !strings.Contains(plan, acceptSmallRolls) {
+		v.write("plan.toml", []byte(plan+acceptSmallRolls)) // the upgrade step from 0.5.0
+	}
 	again := must.Get(setup.Freeze(v.path("plan.toml"), v.path("entries"), organiser, v.path("again")))
 	if again.Version != federation.Version {
 		v.t.Error("the plan does not give a manifest of the newest version")
@@ -71,7 +80,7 @@ func (v *vote) checkOfficialsFiles() {
 		v.t.Error("the plan, the entries and the organiser's key give another manifest")
 	}
 	for index, office := range v.m.Offices {
-		must.Do(setup.CheckEntry(v.m, must.Get(setup.ReadEntry(v.path("entries", office.ID+".json")))))
+		must.Get(setup.CheckEntry(v.m, must.Get(setup.ReadEntry(v.path("entries", office.ID+".json")))))
 		for i := range office.Replicas {
 			id := must.Get(v.m.CheckSecrets(must.Get(setup.ReadSecrets(v.secretsFile(office.ID, i)))))
 			if id != (federation.ReplicaID{Office: index, Replica: i}) {

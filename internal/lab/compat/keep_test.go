@@ -97,7 +97,7 @@ func setUp(t *testing.T, dir string) *vote {
 		rolls[town] = v.drawRoll(town)
 		v.createOffice(setup.Office{ID: town, Parent: "LV", Roll: rolls[town]})
 	}
-	v.write("plan.toml", []byte(plan))
+	v.write("plan.toml", []byte(plan+acceptSmallRolls))
 	m := must.Get(setup.Freeze(v.path("plan.toml"), v.path("entries"), must.Get(setup.ReadKey(v.path("organiser.key"))), v.path("manifest")))
 	for _, office := range running {
 		for i := range 3 {

@@ -129,9 +129,17 @@ func (d *Directory) municipal() bool { return d.Manifest.Offices[d.ID.Office].Mu
 func (d *Directory) checkRoll() error {
 	switch {
 	case d.Roll != nil:
-		return d.Manifest.CheckRoll(d.ID.Office, d.Roll)
+		return checkRoll(d.Manifest, d.ID.Office, d.Roll)
 	case d.municipal():
 		return fmt.Errorf("%s takes votes, so its replicas need its roll", d.Manifest.Offices[d.ID.Office].ID)
 	}
 	return nil
+}
+
+func checkRoll(m *federation.Manifest, office int, roll *federation.Roll) error {
+	err := m.CheckRoll(office, roll)
+	if o := &m.Offices[office]; err != nil && len(o.Places) > 0 {
+		return fmt.Errorf("%w: it counts %s, so give --roll for each of them and no other", err, o.FullName())
+	}
+	return err
 }

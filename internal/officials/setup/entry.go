@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 
 	"referendum/federation"
@@ -26,7 +27,7 @@ type entry struct {
 	ID        string          `json:"id"`
 	Name      string          `json:"name"`
 	Parent    string          `json:"parent,omitempty"`
-	Replicas  []entryReplica  `json:"replicas"`
+	Replicas  []entryReplica  `json:"replicas,omitempty"`
 	Officials []sig.PublicKey `json:"officials,omitempty"`
 	Voters    int             `json:"voters,omitzero"`
 	Reserve   int             `json:"reserve,omitzero"`
@@ -51,9 +52,13 @@ func encodeEntry(o federation.DraftOffice) ([]byte, error) {
 	return append(text, '\n'), err
 }
 
-func parseEntry(text []byte) (federation.DraftOffice, error) {
+func parseEntry(file []byte) (federation.DraftOffice, error) {
+	text, err := toUTF8(file)
+	if err != nil {
+		return federation.DraftOffice{}, fmt.Errorf("this is not an office's entry: %w", err)
+	}
 	var e entry
-	decoder := json.NewDecoder(bytes.NewReader(withoutBOM(text)))
+	decoder := json.NewDecoder(bytes.NewReader(text))
 	decoder.DisallowUnknownFields()
 	switch err := decoder.Decode(&e); {
 	case err != nil:
@@ -70,8 +75,10 @@ func parseEntry(text []byte) (federation.DraftOffice, error) {
 	for _, replica := range e.Replicas {
 		o.Replicas = append(o.Replicas, federation.Replica(replica))
 	}
-	return o, checkEntry(o, o.Gateway != [32]byte{})
+	return o, checkEntry(o)
 }
+
+func hasRoll(o federation.DraftOffice) bool { return o.RollRoot != merkle.Hash{} }
 
 // ReadEntry reads what one office sent in.
 func ReadEntry(path string) (federation.DraftOffice, error) {
@@ -101,24 +108,50 @@ func readEntries(dir string) ([]federation.DraftOffice, error) {
 }
 
 // CheckEntry returns an error unless the manifest holds an office just as the
-// office sent it in.
-func CheckEntry(m *federation.Manifest, sent federation.DraftOffice) error {
-	index, err := FindOffice(m, sent.ID)
-	if err != nil {
-		return err
+// office sent it in. The result is the office that takes its votes: itself, or
+// the one that it is counted with. For a shared box it needs every roll in that box.
+func CheckEntry(m *federation.Manifest, sent federation.DraftOffice, rolls ...*federation.Roll) (int, error) {
+	isSent := func(place federation.Place) bool { return place.ID == sent.ID }
+	index := slices.IndexFunc(m.Offices, func(o federation.Office) bool { return o.ID == sent.ID || slices.ContainsFunc(o.Places, isSent) })
+	if index < 0 {
+		return 0, fmt.Errorf("the manifest has no office %q", sent.ID)
 	}
 	o := &m.Offices[index]
 	frozen := federation.DraftOffice{ID: o.ID, Name: o.Name, Replicas: o.Replicas, Officials: o.Officials}
-	if o.Parent >= 0 {
-		frozen.Parent = m.Offices[o.Parent].ID
-	}
 	if o.Municipal() {
 		frozen.RollSize, frozen.Reserve, frozen.RollRoot, frozen.Gateway = int(o.Electorate), int(o.Reserve), o.RollRoot, o.Gateway
 	}
-	if !reflect.DeepEqual(frozen, sent) {
-		return fmt.Errorf("the manifest does not hold %s as it was sent in: do not use this manifest", sent.ID)
+	if len(o.Places) > 0 {
+		if err := checkSharedRoll(m, index, sent, rolls); err != nil {
+			return 0, err
+		}
+		if o.ID != sent.ID {
+			frozen = sent // the keys of a place are not used
+		}
+		all := sharers(o)
+		own := all[slices.IndexFunc(all, isSent)]
+		frozen.Name, frozen.RollSize, frozen.Reserve, frozen.RollRoot = own.Name, own.Voters, sent.Reserve, sent.RollRoot
 	}
-	return nil
+	if frozen.Parent = ""; o.Parent >= 0 {
+		frozen.Parent = m.Offices[o.Parent].ID
+	}
+	if !reflect.DeepEqual(frozen, sent) {
+		return 0, fmt.Errorf("the manifest does not hold %s as it was sent in: do not use this manifest", sent.ID)
+	}
+	return index, nil
+}
+
+// checkSharedRoll makes sure that an office's roll is made of the given ones, of
+// which one is the entry's.
+func checkSharedRoll(m *federation.Manifest, office int, sent federation.DraftOffice, rolls []*federation.Roll) error {
+	if _, err := rollOf(sent, rolls); err != nil {
+		return err
+	}
+	joined, err := federation.JoinRolls(rolls...)
+	if err != nil {
+		return err
+	}
+	return checkRoll(m, office, joined)
 }
 
 // FindOffice returns the index of an office whose id a person gave.
@@ -129,6 +162,3 @@ func FindOffice(m *federation.Manifest, id string) (int, error) {
 	}
 	return index, nil
 }
-
-// withoutBOM drops the mark that editors on Windows put before UTF-8.
-func withoutBOM(text []byte) []byte { return bytes.TrimPrefix(text, []byte("\ufeff")) }

@@ -12,17 +12,34 @@ import (
 )
 
 // Freeze assembles a manifest from the organiser's plan and a directory of the
-// offices' entries, signs it, and writes it to a new file.
-func Freeze(planFile, entriesDir string, organiser sig.PrivateKey, out string) (*federation.Manifest, error) {
-	draft, err := parseFile(planFile, federation.MaxManifestBytes, parsePlan)
+// offices' entries, signs it, and writes it to a new file. It needs the rolls of
+// those who share a ballot box, and no others.
+func Freeze(planFile, entriesDir string, organiser sig.PrivateKey, out string, rolls ...*federation.Roll) (*federation.Manifest, error) {
+	p, err := parseFile(planFile, federation.MaxManifestBytes, parsePlan)
 	if err != nil {
 		return nil, err
 	}
-	if draft.Offices, err = readEntries(entriesDir); err != nil {
+	offices, err := readEntries(entriesDir)
+	if err != nil {
+		return nil, err
+	}
+	m, err := p.freeze(offices, rolls, organiser)
+	if err != nil {
+		return nil, err
+	}
+	return m, durable.WriteFile(out, durable.Public, m.Encode())
+}
+
+func (p *plan) freeze(offices []federation.DraftOffice, rolls []*federation.Roll, organiser sig.PrivateKey) (*federation.Manifest, error) {
+	draft, err := p.draft()
+	if err != nil {
 		return nil, err
 	}
 	// The manifest must not depend on what the files happen to be called.
-	slices.SortStableFunc(draft.Offices, func(a, b federation.DraftOffice) int { return strings.Compare(a.ID, b.ID) })
+	draft.Offices = slices.SortedStableFunc(slices.Values(offices), func(a, b federation.DraftOffice) int { return strings.Compare(a.ID, b.ID) })
+	if err := p.SmallRolls.share(draft, rolls); err != nil {
+		return nil, err
+	}
 	frozen, err := draft.Freeze(organiser)
 	if err != nil {
 		return nil, err
@@ -34,7 +51,10 @@ func Freeze(planFile, entriesDir string, organiser sig.PrivateKey, out string) (
 	if err != nil {
 		return nil, err
 	}
-	return m, durable.WriteFile(out, durable.Public, frozen)
+	if err := checkQuestionsDiffer(m); err != nil {
+		return nil, err
+	}
+	return m, p.SmallRolls.check(m)
 }
 
 // CheckFingerprint returns an error unless a person typed the manifest's
@@ -58,7 +78,9 @@ func Warnings(m *federation.Manifest, now time.Time) []string {
 		case len(office.Referenda) == 0:
 			warnings = append(warnings, fmt.Sprintf("%s lies in no referendum's district, so its voters have nothing to vote on", office.ID))
 		default:
-			warnings = append(warnings, RollWarnings(office.ID, int(office.Electorate), m.Mixing)...)
+			if risk := RollRisk(office.ID, int(office.Electorate), m.Mixing.Floor); risk != "" {
+				warnings = append(warnings, risk)
+			}
 		}
 	}
 	for _, ref := range m.Referenda {
@@ -69,29 +91,16 @@ func Warnings(m *federation.Manifest, now time.Time) []string {
 	return warnings
 }
 
-// RollWarnings warns of a roll that can never fill a batch, or hardly.
-func RollWarnings(office string, voters int, mixing federation.Mixing) []string {
-	switch {
-	case voters < mixing.Floor:
-		return []string{fmt.Sprintf("%s has %d voters, but no batch runs with fewer than %d: NONE OF THEM CAN VOTE unless its roll is merged with a neighbour's",
-			office, voters, mixing.Floor)}
-	case voters < 2*mixing.Floor:
-		return []string{fmt.Sprintf("%s has %d voters, and none can vote unless %d of them wait at the same time: consider merging its roll with a neighbour's",
-			office, voters, mixing.Floor)}
-	}
-	return nil
-}
-
 // CompareRolls lists the offices whose roll in the manifest has another size
 // than a list of residents gives them. The counts are by folded id.
 func CompareRolls(m *federation.Manifest, counts map[string]int) []string {
 	var differences []string
 	frozen := make(map[string]bool)
 	for i := range m.Offices {
-		if office := &m.Offices[i]; office.Municipal() {
-			id := federation.FoldID(office.ID)
-			if frozen[id] = true; uint64(counts[id]) != office.Electorate {
-				differences = append(differences, fmt.Sprintf("%s has %d residents in the list, but %d voters in the manifest", office.ID, counts[id], office.Electorate))
+		for _, place := range sharers(&m.Offices[i]) {
+			id := federation.FoldID(place.ID)
+			if frozen[id] = true; counts[id] != place.Voters {
+				differences = append(differences, fmt.Sprintf("%s has %d residents in the list, but %d voters in the manifest", place.ID, counts[id], place.Voters))
 			}
 		}
 	}

@@ -25,6 +25,9 @@ name = "Lanvale"
 [mixing]
 floor = 20
 
+[small_rolls]
+accept = ["M0", "M1"]
+
 [[referendum]]
 id = "rail"
 question = "Shall the railway be built?"
@@ -39,13 +42,16 @@ quorum_percent = 40
 
 // A ceremony is two towns and their parent, each with its own directory.
 type ceremony struct {
-	entries string
-	files   map[string]OfficeFiles
+	entries     string
+	rolls       []*federation.Roll
+	credentials [][]federation.Credential
+	files       map[string]OfficeFiles
 }
 
 func newCeremony(t *testing.T) ceremony {
 	c := ceremony{entries: t.TempDir(), files: map[string]OfficeFiles{}}
 	f := federationtest.New(federationtest.Flat(19, 39))
+	c.rolls, c.credentials = f.Rolls[:2], f.Credentials
 	for i, sent := range f.Draft.Offices {
 		office := Office{ID: sent.ID, Name: sent.Name, Parent: sent.Parent, Roll: f.Rolls[i], Officials: sent.Officials}
 		for _, replica := range sent.Replicas {
@@ -60,7 +66,7 @@ func newCeremony(t *testing.T) ceremony {
 
 func (c ceremony) freeze(t *testing.T, plan string) (*federation.Manifest, error) {
 	dir := t.TempDir()
-	return Freeze(put(t, filepath.Join(dir, "plan"), []byte(plan)), c.entries, sig.NewKey([32]byte{1}), filepath.Join(dir, "manifest"))
+	return Freeze(put(t, filepath.Join(dir, "plan"), []byte(plan)), c.entries, sig.NewKey([32]byte{1}), filepath.Join(dir, "manifest"), c.rolls...)
 }
 
 func TestOfficesSendInOnlyPublicMaterial(t *testing.T) {
@@ -68,7 +74,7 @@ func TestOfficesSendInOnlyPublicMaterial(t *testing.T) {
 	m := must.Get(c.freeze(t, samplePlan))
 	for id, files := range c.files {
 		sent := must.Get(os.ReadFile(files.Entry))
-		if err := CheckEntry(m, must.Get(ReadEntry(files.Entry))); err != nil {
+		if _, err := CheckEntry(m, must.Get(ReadEntry(files.Entry))); err != nil {
 			t.Error(err)
 		}
 		for i, file := range files.Secrets {
@@ -92,7 +98,8 @@ func TestAnOfficeNoticesAChangedEntry(t *testing.T) {
 	forged := sent
 	forged.Officials = append(slices.Clone(sent.Officials), sig.PublicKey{1})
 	put(t, filepath.Join(c.entries, "TOP.json"), must.Get(encodeEntry(forged)))
-	wantError(t, CheckEntry(must.Get(c.freeze(t, samplePlan)), sent), "do not use this manifest")
+	_, err := CheckEntry(must.Get(c.freeze(t, samplePlan)), sent)
+	wantError(t, err, "do not use this manifest")
 }
 
 func TestThePlanBecomesTheManifest(t *testing.T) {
@@ -136,6 +143,19 @@ func TestFaultyPlansAreRefused(t *testing.T) {
 		{`"yes"]`, `"ja"]`, "name the one that must win"},
 		{`["spoilt"]`, `["empty"]`, "not one of its options"},
 		{`"quorum"`, `"most"`, "not one of majority"},
+		{"floor = 20", `overtime = "0s"`, "above zero"},
+		{"floor = 20", `overtime = "1999ms"`, "no time for a run"},
+		{"floor = 20", `last_call = "12h"`, "must open before last call"},
+		{`blank = ["spoilt"]`, "", `unclear whether all of "spoilt", "no" count against "yes"`},
+		{`"spoilt", "no"`, `"spoilt", "no", "NO"`, "both read"},
+		{`"spoilt", "no"`, `"spoilt", "no", "n\u043e"`, "both read"},
+		{`"spoilt", "no"`, `"spoilt", "no", "\uff4e\u200bo"`, "both read"},
+		{`"spoilt", "no"`, `"spoilt", "no", "\u200b"`, "nothing that a voter could see"},
+		{`"Lanvale"`, `"Lanvale”`, "line 2 has curly"},
+		{`"Lanvale"`, "\"M\xfcnster\"", "line 2 is not UTF-8"},
+		{`name = `, "name\u00a0= ", "U+00A0"},
+		{`"M0", "M1"`, `"M0"`, "M1 has 39 voters"},
+		{`"M0", "M1"`, `"M0", "M1", "M2"`, `"M2", but that is no office`},
 	} {
 		_, err := c.freeze(t, strings.Replace(samplePlan, edit.from, edit.to, 1))
 		wantError(t, err, edit.want)
@@ -151,7 +171,7 @@ func TestFaultyEntriesAreRefused(t *testing.T) {
 		"a file of its own":     sound + sound,
 		"version 2":             strings.Replace(sound, `"version": 1`, `"version": 2`, 1),
 		"the same address":      strings.Replace(sound, "office1.", "office0.", 1),
-		"M0 and M0 must differ": strings.Replace(sound, `"M1"`, `"M0"`, 1),
+		"M0 has two entries":    strings.Replace(sound, `"M1"`, `"M0"`, 1),
 	} {
 		put(t, path, []byte(text))
 		_, err := c.freeze(t, samplePlan)
@@ -194,17 +214,16 @@ func TestAPersonsKeyIsPrivateAndKept(t *testing.T) {
 
 func FuzzParsePlan(f *testing.F) {
 	seed := federationtest.New(federationtest.Flat(1, 1))
-	f.Add([]byte(samplePlan))
+	for _, plan := range []string{samplePlan, translatedPlan, sharingPlan} {
+		f.Add([]byte(plan))
+	}
 	f.Fuzz(func(t *testing.T, text []byte) {
-		draft, err := parsePlan(text)
+		p, err := parsePlan(text)
 		if err != nil {
 			return
 		}
-		draft.Offices = seed.Draft.Offices
-		if frozen, err := draft.Freeze(seed.Organiser); err == nil {
-			if _, err := federation.ParseManifest(frozen); err != nil {
-				t.Errorf("a frozen plan does not parse: %v", err)
-			}
+		if _, err := p.freeze(seed.Draft.Offices, seed.Rolls[:2], seed.Organiser); strings.HasPrefix(fmt.Sprint(err), "reading the manifest") {
+			t.Errorf("a frozen plan does not parse: %v", err)
 		}
 	})
 }

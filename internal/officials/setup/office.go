@@ -15,7 +15,7 @@ import (
 type Office struct {
 	ID, Name  string
 	Parent    string   // empty at the top
-	Addresses []string // one for each replica
+	Addresses []string // one for each replica; none for a place that a neighbour is to count
 
 	Roll      *federation.Roll // of a municipal office
 	Officials []sig.PublicKey  // two or more, or at a municipal office perhaps none
@@ -30,7 +30,7 @@ type OfficeFiles struct {
 // CreateOffice makes one office's keys in a new directory.
 func CreateOffice(dir string, office Office) (OfficeFiles, error) {
 	draft, secrets := office.drawKeys()
-	if err := checkEntry(draft, office.Roll != nil); err != nil {
+	if err := checkEntry(draft); err != nil {
 		return OfficeFiles{}, err
 	}
 	entry, err := encodeEntry(draft)
@@ -67,8 +67,10 @@ func (o Office) drawKeys() (federation.DraftOffice, []federation.Secrets) {
 }
 
 // checkEntry finds an office's mistakes before its entry travels.
-func checkEntry(draft federation.DraftOffice, municipal bool) error {
-	switch {
+func checkEntry(draft federation.DraftOffice) error {
+	switch municipal := hasRoll(draft); {
+	case municipal && len(draft.Replicas) == 0:
+		return errors.Join(federation.CheckID(draft.ID), federation.CheckText("name", draft.Name, federation.MaxNameBytes))
 	case municipal && len(draft.Officials) == 1:
 		return errors.New("officials sign in twos, so an office that takes votes has two or more, or none")
 	case !municipal && len(draft.Officials) == 0:

@@ -1,0 +1,59 @@
+package setup
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/pelletier/go-toml/v2"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+// toUTF8 reads UTF-8, or the UTF-16 with a byte-order mark that Windows saves.
+func toUTF8(file []byte) ([]byte, error) {
+	text, _, err := transform.Bytes(unicode.BOMOverride(unicode.UTF8.NewDecoder()), file)
+	if at := bytes.IndexAny(text, "\x00\ufffd"); at >= 0 {
+		return nil, fmt.Errorf("line %d is not UTF-8 text: save the file as UTF-8", 1+bytes.Count(text[:at], []byte("\n")))
+	}
+	return text, err
+}
+
+// decodeTOML fills a struct, and explains a mistake to someone who knows no TOML.
+func decodeTOML(file []byte, into any) error {
+	text, err := toUTF8(file)
+	if err != nil {
+		return err
+	}
+	err = toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(into)
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		return fmt.Errorf("a setting is unknown:\n%s", unknown.String())
+	}
+	broken, ok := errors.AsType[*toml.DecodeError](err)
+	if !ok {
+		return err
+	}
+	number, column := broken.Position()
+	var line string
+	if lines := strings.Split(string(text), "\n"); 0 < number && number <= len(lines) {
+		line = lines[number-1]
+	}
+	// The library names only the first byte of a character, as if that were one.
+	met, _ := utf8.DecodeRuneInString(line[min(max(column-1, 0), len(line)):])
+	switch {
+	case strings.Contains(err.Error(), "cannot decode"): // the rest names Go's types
+		return fmt.Errorf("line %d: the value is of the wrong kind. Texts and durations take quotation marks, "+
+			"numbers take none, and lists take brackets", number)
+	case strings.ContainsRune(curlyQuotes, met), strings.ContainsAny(line, curlyQuotes) && strings.Count(line, `"`)%2 == 1:
+		return fmt.Errorf(`line %d has curly quotation marks, as a word processor writes them: put straight ones (") around each text`, number)
+	case met >= utf8.RuneSelf && met != utf8.RuneError:
+		return fmt.Errorf("line %d: the character %q (%U) can stand only between quotation marks", number, met, met)
+	case strings.Contains(strings.TrimSuffix(line, "\r"), "\r"):
+		return errors.New("the lines end in a bare carriage return: save the file with Windows or Unix line endings")
+	}
+	return fmt.Errorf("line %d: %w", number, err)
+}
+
+const curlyQuotes = "“”„‟‘’‚«»‹›"
