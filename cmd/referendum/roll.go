@@ -2,12 +2,18 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
+	"strconv"
 	"strings"
+
+	"github.com/dustin/go-humanize/english"
 
 	"referendum/federation"
 	"referendum/internal/officials/residents"
@@ -21,12 +27,48 @@ type rollCmd struct {
 
 // residentsFile is the list that both commands read.
 type residentsFile struct {
-	File     string `arg:"" help:"CSV with the columns id, name and office. It may have others."`
+	File     string `arg:"" help:"A CSV file or xlsx workbook with the columns id, name and office. It may have others."`
 	Encoding string `placeholder:"NAME" help:"The file's encoding, such as windows-1252, unless it is UTF-8 or has a byte-order mark."`
+	Sheet    string `placeholder:"NAME" help:"The sheet to read, if a workbook has several."`
+
+	IDColumn     string   `placeholder:"HEADING" name:"id-column" help:"The column of ids, if it is not called id."`
+	NameColumn   []string `placeholder:"HEADING" sep:"none" help:"The column of names, if it is not called name. Repeat it for a first and a last name."`
+	OfficeColumn string   `placeholder:"HEADING" help:"The column of offices, if it is not called office."`
+	Place        []string `placeholder:"NAME=ID" sep:"none" help:"The office of a place that the list calls by its name. Repeat it for each."`
+	Places       string   `placeholder:"FILE" help:"The same for many places: a table with the columns place and office."`
+}
+
+func (f *residentsFile) places() (residents.Places, error) {
+	places := residents.Places{}
+	for _, pair := range f.Place {
+		name, office, found := strings.Cut(pair, "=")
+		if !found {
+			return nil, fmt.Errorf(`--place %q must be a name and an office's id, as in --place "San Martino=NORTH"`, pair)
+		}
+		if err := places.Add(name, strings.TrimSpace(office)); err != nil {
+			return nil, err
+		}
+	}
+	if f.Places == "" {
+		return places, nil
+	}
+	file, err := os.Open(f.Places)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	if err := places.AddAll(file); err != nil {
+		return nil, fmt.Errorf("%s: %w", f.Places, err)
+	}
+	return places, nil
 }
 
 // read runs a job on the list, and prints its faults or else its summary.
-func (f *residentsFile) read(job func(residents.List) (*residents.Summary, error)) (*residents.Summary, error) {
+func (f *residentsFile) read(office string, job func(residents.List) (*residents.Summary, error)) (*residents.Summary, error) {
+	places, err := f.places()
+	if err != nil {
+		return nil, err
+	}
 	file, err := os.Open(f.File)
 	if err != nil {
 		return nil, err
@@ -39,7 +81,8 @@ func (f *residentsFile) read(job func(residents.List) (*residents.Summary, error
 	var bar progress
 	faults := bufio.NewWriter(os.Stdout)
 	summary, err := job(residents.List{
-		Reader: file, Size: info.Size(), Encoding: f.Encoding, Progress: bar.show,
+		Reader: file, Size: info.Size(), Encoding: f.Encoding, Sheet: f.Sheet, Progress: bar.show,
+		Columns: residents.Columns{ID: f.IDColumn, Name: f.NameColumn, Office: f.OfficeColumn}, Places: places, Office: office,
 		Fault: func(fault residents.Fault) {
 			bar.clear()
 			fmt.Fprintln(faults, fault)
@@ -51,11 +94,45 @@ func (f *residentsFile) read(job func(residents.List) (*residents.Summary, error
 	}
 	fmt.Printf("Residents:   %d\nOffices:     %d\nFingerprint: %s\n",
 		summary.Residents, len(summary.Offices), federation.Fingerprint(summary.Hash))
+	if summary.Headers.Count > 0 {
+		fmt.Printf("Passed over: the header, which is repeated on %s\n", describeLines(&summary.Headers))
+	}
+	if summary.OneOffice {
+		fmt.Printf("The list has no column called office, so ALL of its residents were taken for those of %s.\n"+
+			"If one of its columns gives each resident's place, name it with --office-column.\n", office)
+	}
 	return summary, nil
+}
+
+const maxOfficesListed = 20
+
+// printOffices lists the smallest first, since a mistyped office has few residents.
+func printOffices(offices map[string]*residents.Rows) {
+	ids := slices.SortedFunc(maps.Keys(offices), func(a, b string) int {
+		return cmp.Or(offices[a].Count-offices[b].Count, strings.Compare(a, b))
+	})
+	for _, id := range ids[:min(len(ids), maxOfficesListed)] {
+		fmt.Printf("  %s has %s, on %s\n", id, english.Plural(offices[id].Count, "resident", ""), describeLines(offices[id]))
+	}
+	if more := len(ids) - maxOfficesListed; more > 0 {
+		fmt.Printf("  and %s, with %d or more residents each\n", english.Plural(more, "more office", ""), offices[ids[maxOfficesListed]].Count)
+	}
+}
+
+func describeLines(rows *residents.Rows) string {
+	var lines []string
+	for _, line := range rows.Lines {
+		lines = append(lines, strconv.Itoa(line))
+	}
+	if rows.Count > len(lines) {
+		lines = append(lines, "others")
+	}
+	return english.PluralWord(rows.Count, "line", "") + " " + english.WordSeries(lines, "and")
 }
 
 type rollCheckCmd struct {
 	residentsFile
+	Office   string `placeholder:"ID" help:"The office of all residents, if the list has no column of offices."`
 	Manifest string `placeholder:"FILE" help:"Also compare each office's count with its roll in this manifest."`
 }
 
@@ -66,11 +143,14 @@ func (c *rollCheckCmd) Run(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	summary, err := c.read(func(list residents.List) (*residents.Summary, error) { return residents.Check(ctx, list) })
-	if err != nil || m == nil {
+	summary, err := c.read(c.Office, func(list residents.List) (*residents.Summary, error) { return residents.Check(ctx, list) })
+	if err != nil {
 		return err
 	}
-	if differences := setup.CompareRolls(m, summary.Offices); len(differences) > 0 {
+	if printOffices(summary.Offices); m == nil {
+		return nil
+	}
+	if differences := setup.CompareRolls(m, summary.Counts()); len(differences) > 0 {
 		fmt.Println(strings.Join(differences, "\n"))
 		return errors.New("the manifest's rolls do not match the list")
 	}
@@ -80,19 +160,23 @@ func (c *rollCheckCmd) Run(ctx context.Context) (err error) {
 
 type rollImportCmd struct {
 	residentsFile
-	Office  string `required:"" placeholder:"ID" help:"The office whose residents get credentials."`
+	Office  string `required:"" placeholder:"ID" help:"The office whose residents get credentials. If the list has no column of offices, that is all of them."`
 	Reserve int    `placeholder:"N" help:"Also draw this many spare credentials, to replace lost letters."`
 	Out     string `required:"" placeholder:"DIR" help:"A new directory for the roll and the letters."`
 }
 
 func (c *rollImportCmd) Run(ctx context.Context) error {
-	summary, err := c.read(func(list residents.List) (*residents.Summary, error) {
-		return residents.Import(ctx, list, c.Office, c.Reserve, c.Out)
+	summary, err := c.read(c.Office, func(list residents.List) (*residents.Summary, error) {
+		return residents.Import(ctx, list, c.Reserve, c.Out)
 	})
 	if err != nil {
 		return fmt.Errorf("%w; nothing was imported", err)
 	}
-	voters := summary.Offices[federation.FoldID(c.Office)]
+	voters := summary.Offices[federation.FoldID(c.Office)].Count
+	if delete(summary.Offices, federation.FoldID(c.Office)); len(summary.Offices) > 0 {
+		fmt.Printf("Left out:    %s of other offices. Look for a mistyped one:\n", english.Plural(summary.Residents-voters, "resident", ""))
+		printOffices(summary.Offices)
+	}
 	fmt.Printf("\n%s is public: the keys of the %d voters of %s, without names.\n", filepath.Join(c.Out, residents.RollName), voters, c.Office)
 	fmt.Printf("%s is secret: their credentials, for a mail merge.\n", filepath.Join(c.Out, residents.LettersName))
 	if c.Reserve > 0 {

@@ -117,7 +117,7 @@ func (v *vote) drawRoll(town string) *federation.Roll {
 	for i := range residentsPerTown {
 		list += fmt.Sprintf("%04d,Resident %d,%s\n", i, i, town)
 	}
-	must.Get(residents.Import(v.t.Context(), residents.List{Reader: strings.NewReader(list)}, town, 0, v.path(town, "voters")))
+	must.Get(residents.Import(v.t.Context(), residents.List{Reader: strings.NewReader(list), Office: town}, 0, v.path(town, "voters")))
 	return must.Get(setup.ReadRoll(v.path(town, "voters", residents.RollName)))
 }
 

@@ -5,17 +5,14 @@ package residents
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
-
-	"golang.org/x/text/encoding/htmlindex"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
+	"slices"
+	"strings"
 
 	"referendum/federation"
 )
@@ -23,11 +20,16 @@ import (
 // progressEvery is the number of rows between two reports of progress.
 const progressEvery = 8192
 
-// A List is a CSV file with the columns id, name and office, and perhaps others.
+// A List is a CSV file or an xlsx workbook that gives each resident an id, a name
+// and an office. It may have other columns.
 type List struct {
 	Reader   io.Reader
 	Size     int64  // in bytes, if known; only for Progress
 	Encoding string // of a file without a byte-order mark; empty means UTF-8
+	Sheet    string // of a workbook that has several
+	Columns  Columns
+	Places   Places // for a column of offices that holds names, and not ids
+	Office   string // everybody's office, if the list has no such column
 
 	// Fault, if set, is told of every fault, in the order of the lines.
 	Fault func(Fault)
@@ -49,10 +51,35 @@ var ErrFaulty = errors.New("the list has faults")
 // A Summary describes a list that has no faults.
 type Summary struct {
 	Residents int
-	Offices   map[string]int // residents by federation.FoldID of their office
+	Offices   map[string]*Rows // by federation.FoldID of their id
+	Headers   Rows             // repeats of the header, which were passed over
+	OneOffice bool             // the list has no column of offices, so all were taken for List.Office's
 	// Hash is SHA-256 of a line "id TAB office TAB name LF" for each resident, in
 	// byte order. So it ignores the order of rows and how the file was saved.
 	Hash [32]byte
+}
+
+// Rows are some rows of a list that have something in common.
+type Rows struct {
+	Count int
+	Lines []int // of the first few
+}
+
+const maxLinesKept = 5
+
+func (r *Rows) add(line int) {
+	if r.Count++; len(r.Lines) < maxLinesKept {
+		r.Lines = append(r.Lines, line)
+	}
+}
+
+// Counts returns the number of residents in each office, by folded id.
+func (s *Summary) Counts() map[string]int {
+	counts := make(map[string]int, len(s.Offices))
+	for office, rows := range s.Offices {
+		counts[office] = rows.Count
+	}
+	return counts
 }
 
 // Check reads a whole list.
@@ -61,6 +88,7 @@ func Check(ctx context.Context, list List) (*Summary, error) {
 	if err != nil {
 		return nil, err
 	}
+	defer s.table.close()
 	return s.run(ctx, func(resident, row) error { return nil })
 }
 
@@ -70,19 +98,25 @@ type scan struct {
 	input   countingReader
 	table   *table
 	summary Summary
+	offices map[string]string // what officeOf made of each cell so far
 
 	byID, faults sorter
 	faulty       bool
 }
 
-func newScan(list List) (*scan, error) {
-	encoding, err := htmlindex.Get(cmp.Or(list.Encoding, "utf-8"))
-	if err != nil {
-		return nil, fmt.Errorf("the encoding %q is unknown; windows-1252 and utf-16le are two that are known", list.Encoding)
+func newScan(list List) (s *scan, err error) {
+	if list.Office != "" {
+		if err := federation.CheckID(list.Office); err != nil {
+			return nil, err
+		}
 	}
-	s := &scan{list: list, input: countingReader{Reader: list.Reader}, summary: Summary{Offices: map[string]int{}}}
-	s.table, err = openTable(transform.NewReader(&s.input, unicode.BOMOverride(encoding.NewDecoder())))
-	return s, err
+	s = &scan{list: list, input: countingReader{Reader: list.Reader}, offices: map[string]string{}}
+	list.Reader = &s.input
+	if s.table, err = openTable(list); err != nil {
+		return nil, err
+	}
+	s.summary = Summary{Offices: map[string]*Rows{}, OneOffice: len(s.table.columns[columnOffice]) == 0}
+	return s, nil
 }
 
 // run calls visit with each resident for as long as it has seen no fault.
@@ -130,15 +164,13 @@ func (s *scan) readRows(ctx context.Context, visit func(resident, row) error) er
 }
 
 func (s *scan) take(r row, visit func(resident, row) error) error {
-	if r.line <= s.table.headerLine {
-		// A title is passed over, but a resident never is, and sorting a sheet can
-		// move its header down.
-		if r.line < s.table.headerLine && s.table.cell(r, columnID) != "" && s.table.cell(r, columnOffice) != "" {
-			s.report(Fault{r.line, fmt.Sprintf("this looks like a resident, but the header comes later, on line %d", s.table.headerLine)})
-		}
+	if slices.ContainsFunc(r.cells, garbled) {
+		return wrongEncoding(r.line)
+	}
+	if s.passOver(r) {
 		return nil
 	}
-	person := s.table.resident(r, s.report)
+	person := s.resident(r)
 	if person[columnID] != "" {
 		// No cell holds a control character, so these sort by id and then by line.
 		s.byID.add(person[columnID], "\t", lineKey(r.line), person[columnOffice], "\t", person[columnName])
@@ -148,12 +180,36 @@ func (s *scan) take(r row, visit func(resident, row) error) error {
 		return nil
 	}
 	office := federation.FoldID(person[columnOffice])
-	count, known := s.summary.Offices[office]
-	if !known && len(s.summary.Offices) == federation.MaxOffices {
-		return fmt.Errorf("line %d: the list names more than %d offices", r.line, federation.MaxOffices)
+	rows := s.summary.Offices[office]
+	if rows == nil {
+		if len(s.summary.Offices) == federation.MaxOffices {
+			return fmt.Errorf("line %d: the list names more than %d offices", r.line, federation.MaxOffices)
+		}
+		rows = new(Rows)
+		s.summary.Offices[office] = rows
 	}
-	s.summary.Offices[office] = count + 1
+	rows.add(r.line)
 	return visit(person, r)
+}
+
+// passOver reports whether a row is a title or a header.
+func (s *scan) passOver(r row) bool {
+	switch t := s.table; {
+	case r.line == t.headerLine:
+	case r.line < t.headerLine:
+		// A title is passed over, but a resident never is, and sorting a sheet can
+		// move its header down.
+		if t.cell(r, columnID) != "" && (t.cell(r, columnOffice) != "" || s.summary.OneOffice && t.cell(r, columnName) != "") {
+			s.report(Fault{r.line, fmt.Sprintf("this looks like a resident, but the header comes later, on line %d", t.headerLine)})
+		}
+	case !t.isHeader(r):
+		return false
+	case slices.EqualFunc(r.cells, t.header, strings.EqualFold):
+		s.summary.Headers.add(r.line)
+	default:
+		s.report(Fault{r.line, fmt.Sprintf("this is a second header, whose columns are not those of line %d", t.headerLine)})
+	}
+	return true
 }
 
 // compareIDs finds the repeated ids, which sorting has brought together, and

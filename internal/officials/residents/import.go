@@ -31,8 +31,8 @@ const (
 	maxReserve = 1 << 20
 )
 
-// Import checks a whole list, and draws a credential for each resident of one
-// office. It makes a new directory with the roll, which is public, and the
+// Import checks a whole list, and draws a credential for each resident of
+// list.Office. It makes a new directory with the roll, which is public, and the
 // letters for a mail merge, which are secret: the list's own columns and each
 // resident's credential. After any fault or error there is no directory.
 //
@@ -41,7 +41,8 @@ const (
 //
 // It serves one office only, so that no two offices' credentials are ever in
 // one place.
-func Import(ctx context.Context, list List, office string, reserve int, dir string) (*Summary, error) {
+func Import(ctx context.Context, list List, reserve int, dir string) (*Summary, error) {
+	office := list.Office
 	if err := federation.CheckID(office); err != nil {
 		return nil, err
 	}
@@ -52,10 +53,11 @@ func Import(ctx context.Context, list List, office string, reserve int, dir stri
 	if err != nil {
 		return nil, err
 	}
-	if s.table.find(credentialColumn, 0) >= 0 {
+	defer s.table.close()
+	if find(s.table.header, credentialColumn) >= 0 {
 		return nil, errors.New("the list already has a column of credentials: import the list of residents, not the letters")
 	}
-	job := &importer{scan: s, office: federation.FoldID(office)}
+	job := &importer{scan: s, office: federation.FoldID(office), room: federation.MaxRoll - reserve}
 	defer job.keys.close()
 	err = durable.CreateDir(dir, func(dir string) error {
 		writeLetters := func(w io.Writer) error { return job.writeLetters(ctx, w) }
@@ -63,7 +65,7 @@ func Import(ctx context.Context, list List, office string, reserve int, dir stri
 			return err
 		}
 		if job.voters == 0 {
-			return fmt.Errorf("no resident in the list belongs to the office %s", office)
+			return fmt.Errorf("no resident in the list belongs to the office %s; if the list names places, give their offices with --place or --places", office)
 		}
 		if reserve > 0 {
 			writeReserve := func(w io.Writer) error { return job.writeReserve(w, reserve) }
@@ -82,6 +84,7 @@ func Import(ctx context.Context, list List, office string, reserve int, dir stri
 type importer struct {
 	scan   *scan
 	office string // folded
+	room   int    // for voters, beside the reserve
 
 	letters *spreadsheet.Writer
 	drawn   []federation.Credential // those whose keys are not derived yet
@@ -92,10 +95,12 @@ type importer struct {
 
 func (im *importer) writeLetters(ctx context.Context, w io.Writer) error {
 	im.letters = spreadsheet.NewMarkedWriter(w)
-	// A letter's template finds its fields by name, however the list spelt them.
+	// A letter's template finds its fields by name, whatever their case in the list.
 	header := slices.Clone(im.scan.table.header)
-	for column, place := range im.scan.table.columns {
-		header[place] = columnNames[column]
+	for _, name := range columnNames {
+		if place := find(header, name); place >= 0 {
+			header[place] = name
+		}
 	}
 	if err := im.letters.Write(append(header, credentialColumn)...); err != nil {
 		return err
@@ -111,8 +116,8 @@ func (im *importer) enrol(person resident, r row) error {
 	if federation.FoldID(person[columnOffice]) != im.office {
 		return nil
 	}
-	if im.voters++; im.voters > federation.MaxRoll-maxReserve {
-		return fmt.Errorf("a roll holds at most %d voters", federation.MaxRoll-maxReserve)
+	if im.voters++; im.voters > im.room {
+		return fmt.Errorf("a roll holds at most %d credentials, its reserve included", federation.MaxRoll)
 	}
 	credential, err := federation.NewCredential(im.office, rand.Reader)
 	if err != nil {

@@ -3,18 +3,15 @@ package residents
 import (
 	"fmt"
 	"regexp"
-	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
 
 	"golang.org/x/text/unicode/norm"
-
-	"referendum/federation"
 )
 
 // The longest cells, in bytes.
-var maxCellBytes = [len(columnNames)]int{columnID: 64, columnName: 300, columnOffice: federation.MaxIDBytes}
+var maxCellBytes = [...]int{columnID: 64, columnName: 300}
 
 // rounded matches what a spreadsheet leaves of a long id that it took for a number.
 var rounded = regexp.MustCompile(`^\d([.,]\d+)?E\+\d+$`)
@@ -23,19 +20,18 @@ var rounded = regexp.MustCompile(`^\d([.,]\d+)?E\+\d+$`)
 type resident [len(columnNames)]string
 
 // resident reads a row below the header, and reports all that is wrong with it.
-func (t *table) resident(r row, report func(Fault)) (person resident) {
+func (s *scan) resident(r row) (person resident) {
+	t := s.table
 	if len(r.cells) > len(t.header) {
-		report(Fault{r.line, fmt.Sprintf("%d cells, but the header has %d: a cell that holds the separator needs quotation marks", len(r.cells), len(t.header))})
+		s.report(Fault{r.line, fmt.Sprintf("%d cells, but the header has %d: a cell that holds the separator needs quotation marks", len(r.cells), len(t.header))})
 	}
-	if slices.ContainsFunc(r.cells, garbled) {
-		report(Fault{r.line, `not UTF-8 text: save the file as "CSV UTF-8", or name its encoding, such as --encoding windows-1252`})
-	}
-	for column := range person {
+	person[columnOffice] = s.officeOf(r)
+	for column := range maxCellBytes {
 		// What looks alike must compare alike: a letter can be stored whole or with
 		// a separate accent, and a space can be a no-break one.
 		cell := strings.ReplaceAll(norm.NFC.String(t.cell(r, column)), "\u00a0", " ")
 		if problem := checkCell(column, cell); problem != "" {
-			report(Fault{r.line, problem})
+			s.report(Fault{r.line, problem})
 		} else {
 			person[column] = cell
 		}
@@ -56,8 +52,6 @@ func checkCell(column int, cell string) (problem string) {
 		return fmt.Sprintf("the id %+q has an invisible character, which could hide a repeat", cell)
 	case column == columnID && strings.Contains(cell, "E+") && rounded.MatchString(cell):
 		return fmt.Sprintf("the id %q was rounded by a spreadsheet: export the list again, with the ids as text", cell)
-	case column == columnOffice && federation.CheckID(cell) != nil:
-		return fmt.Sprintf("the office %q is not an office's id, which holds only A-Z, a-z, 0-9, - and _", cell)
 	}
 	return ""
 }

@@ -21,6 +21,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 
 	"referendum/federation"
+	"referendum/internal/base/must"
 )
 
 const plain = "id,name,office\n007,José Müller,NORTH\n7,\"Rossi, Anna\",NORTH\n0100,Li Wei,SOUTH\n"
@@ -69,7 +70,7 @@ func TestSpreadsheetVariantsGiveOneResult(t *testing.T) {
 		"other order":      "street, OFFICE ,name,id\n\"1 Quay\nPort\",SOUTH, Li Wei ,0100\n,NORTH, \"Rossi, Anna\",7\n,NORTH,José Müller,007\n",
 	} {
 		summary, faults, err := check(t, text)
-		if err != nil || summary.Hash != want || summary.Residents != 3 || summary.Offices["NORTH"] != 2 {
+		if err != nil || summary.Hash != want || summary.Residents != 3 || summary.Offices["NORTH"].Count != 2 {
 			t.Errorf("%s: %+v, %v, %v", name, summary, faults, err)
 		}
 	}
@@ -92,9 +93,11 @@ func TestEveryFaultyLineIsListedInOrder(t *testing.T) {
 		{"4,Rossi, Anna,A", "4 cells"},
 		{`5,Jack "JJ" Ek,A`, "quotation mark"},
 		{"1.23457E+15,Ed,A", "rounded"},
-		{"6,M\xfcller,A", "not UTF-8"},
+		{"ID,Name,Office", ""},
+		{"name,id,office", "a second header"},
 		{"1\u200b,Fay,A", "invisible"},
 		{"7,Gil,North Side", "not an office's id"},
+		{"77,Gus,North Side", ""},
 		{"8,a\x1b[2J,A", "control character"},
 		{strings.Repeat("9", 65) + ",Hal,A", "longer than"},
 		{"01,Ida,A", ""},
@@ -124,12 +127,14 @@ func TestEveryFaultyLineIsListedInOrder(t *testing.T) {
 
 func TestUnreadableListsNameTheCause(t *testing.T) {
 	for text, want := range map[string]string{
-		"":                     "empty",
-		"id,name,office\n":     "no resident",
-		"id,name\n1,Ann\n":     "no line names the columns",
-		"id,name,office,ID\n":  "two columns",
-		"PK\x03\x04\x14":       "workbook",
-		"i\x00d\x00,\x00n\x00": "--encoding",
+		"":                                       "empty",
+		"id,name,office\n":                       "no resident",
+		"id,name\n1,Ann\n":                       "no line names the columns",
+		"id,name,office,ID\n":                    "two columns",
+		plain + "8,M\xfcller,A\n9,M\xfcller,A\n": "line 5 is not UTF-8",
+		oleStart:                                 "an old kind of workbook",
+		"PK\x03\x04\x14":                         "workbook",
+		"i\x00d\x00,\x00n\x00":                   "--encoding",
 		plain + "8,\"Ann,A\n" + generated(5000, "A"): "line 5: the row is longer",
 	} {
 		if _, _, err := check(t, text); err == nil || !strings.Contains(err.Error(), want) {
@@ -149,7 +154,7 @@ func TestRepeatsAreFoundBeyondMemory(t *testing.T) {
 func TestImportGivesEachResidentACredentialOnTheRoll(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "north")
 	list := "Name;ID;Office;Street\n=SUM(A1);007;NORTH;1 Quay\nLi Wei;8;SOUTH;2 Quay\nAnna Rossi;09;north\n"
-	if _, err := Import(t.Context(), List{Reader: strings.NewReader(list)}, "NORTH", 3, dir); err != nil {
+	if _, err := Import(t.Context(), List{Reader: strings.NewReader(list), Office: "NORTH"}, 3, dir); err != nil {
 		t.Fatal(err)
 	}
 	encodedRoll, letters := read(t, dir, RollName), read(t, dir, LettersName)
@@ -179,7 +184,7 @@ func TestImportGivesEachResidentACredentialOnTheRoll(t *testing.T) {
 	if info, err := os.Stat(filepath.Join(dir, LettersName)); err != nil || info.Mode().Perm() != 0o600 {
 		t.Errorf("the letters are not private: %v, %v", info, err)
 	}
-	_, err = Import(t.Context(), List{Reader: strings.NewReader(list)}, "NORTH", 3, dir)
+	_, err = Import(t.Context(), List{Reader: strings.NewReader(list), Office: "NORTH"}, 3, dir)
 	if !errors.Is(err, fs.ErrExist) || !bytes.Equal(read(t, dir, LettersName), letters) {
 		t.Errorf("a second import did not leave the first alone: %v", err)
 	}
@@ -199,7 +204,7 @@ func TestImportIsAllOrNothing(t *testing.T) {
 		"an interrupt":               {cancelled, strings.NewReader(plain)},
 	} {
 		parent := t.TempDir()
-		_, err := Import(c.ctx, List{Reader: c.list}, "NORTH", 0, filepath.Join(parent, "north"))
+		_, err := Import(c.ctx, List{Reader: c.list, Office: "NORTH"}, 0, filepath.Join(parent, "north"))
 		if left, _ := os.ReadDir(parent); err == nil || len(left) > 0 {
 			t.Errorf("%s: error %v, and left behind: %v", name, err, left)
 		}
@@ -218,6 +223,7 @@ func FuzzCheck(f *testing.F) {
 	for _, seed := range []string{plain, plain + "7,\"", "\xff\xfei\x00", "x\rid;name;office\r1;a;b"} {
 		f.Add(seed)
 	}
+	f.Add(string(must.Get(os.ReadFile("testdata/residents.xlsx"))))
 	f.Fuzz(func(t *testing.T, text string) {
 		summary, faults, err := check(t, text)
 		if errors.Is(err, ErrFaulty) != (len(faults) > 0) || err == nil && summary.Residents == 0 {

@@ -2,26 +2,21 @@ package residents
 
 import (
 	"bufio"
-	"bytes"
-	"encoding/csv"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
 	"strings"
 
-	"golang.org/x/text/runes"
+	"golang.org/x/text/cases"
+	"golang.org/x/text/encoding/htmlindex"
+	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+	"golang.org/x/text/unicode/norm"
 )
 
-const (
-	// maxRowBytes keeps a quotation mark that is never closed from pulling the
-	// rest of the file into memory. The header must lie within it too.
-	maxRowBytes = 64 << 10
-	separators  = ",;\t|"
-)
-
-// The columns that every list has.
+// What a list must say of each resident.
 const (
 	columnID = iota
 	columnName
@@ -30,14 +25,26 @@ const (
 
 var columnNames = [...]string{columnID: "id", columnName: "name", columnOffice: "office"}
 
+// Columns are the headings of a list's columns, where they are not id, name and office.
+type Columns struct {
+	ID     string
+	Name   []string // these are joined with spaces, as a first and a last name are
+	Office string
+}
+
 // A table reads the rows of a list, from its first line on.
 type table struct {
+	wanted         [len(columnNames)][]string // the headings to look for
+	officeOptional bool
+
 	header     []string
 	headerLine int
-	columns    [len(columnNames)]int // where each stands in a row
+	columns    [len(columnNames)][]int // where the wanted headings stand
 
-	csv   *csv.Reader
-	quota *io.LimitedReader
+	// next returns the next row that is not empty. After a [Fault] there are more
+	// rows to read; after any other error, io.EOF included, there are not.
+	next  func() (row, error)
+	close func()
 }
 
 // A row is the cells that start on one line.
@@ -46,138 +53,130 @@ type row struct {
 	cells []string // valid until the next row is read
 }
 
-// openTable finds the header, which also shows what separates the cells.
-func openTable(text io.Reader) (*table, error) {
-	buffered := bufio.NewReaderSize(text, maxRowBytes)
-	start, err := buffered.Peek(maxRowBytes)
+var errNoHeader = errors.New("no line names the columns")
+
+// openTable finds the header of a CSV file or a workbook.
+func openTable(list List) (*table, error) {
+	encoding, err := htmlindex.Get(cmp.Or(list.Encoding, "utf-8"))
+	if err != nil {
+		return nil, fmt.Errorf("the encoding %q is unknown; windows-1252 and utf-16le are two that are known", list.Encoding)
+	}
+	t, file := newTable(list), bufio.NewReader(list.Reader)
+	start, err := file.Peek(len(zipStart))
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
-	if bytes.IndexByte(start, '\n') < 0 && bytes.IndexByte(start, '\r') >= 0 {
-		// A spreadsheet's "CSV (Macintosh)" ends each line in a bare carriage return.
-		return openTable(transform.NewReader(buffered, runes.Map(returnToNewline)))
+	switch string(start) {
+	case zipStart:
+		err = t.openWorkbook(file, list.Sheet)
+	case oleStart:
+		err = errors.New(`this is an old kind of workbook, or one with a password: save it as xlsx without one, or as "CSV UTF-8"`)
+	default:
+		err = t.openCSV(transform.NewReader(file, unicode.BOMOverride(encoding.NewDecoder())))
 	}
-	t := &table{quota: &io.LimitedReader{R: buffered}}
-	for line := range bytes.Lines(start) {
-		t.headerLine++
-		for _, separator := range separators {
-			cells, err := newCSV(bytes.NewReader(line), separator).Read()
-			if err != nil {
-				continue
+	if err != nil {
+		t.close()
+		return nil, err
+	}
+	return t, nil
+}
+
+func newTable(list List) *table {
+	t := &table{officeOptional: list.Office != "" && list.Columns.Office == "", close: func() {}}
+	for column, named := range [][]string{{list.Columns.ID}, list.Columns.Name, {list.Columns.Office}} {
+		if t.wanted[column] = named; len(named) == 0 || named[0] == "" {
+			t.wanted[column] = []string{columnNames[column]}
+		}
+	}
+	return t
+}
+
+// locate finds the wanted headings in a row, and reports whether it is a header.
+func (t *table) locate(cells []string) (columns [len(columnNames)][]int, isHeader bool) {
+	for column, headings := range t.wanted {
+		for _, heading := range headings {
+			if place := find(cells, heading); place >= 0 {
+				columns[column] = append(columns[column], place)
+			} else if column != columnOffice || !t.officeOptional {
+				return columns, false
 			}
-			if t.takeHeader(cells) {
-				t.csv = newCSV(t.quota, separator)
-				return t, t.checkHeader()
-			}
 		}
 	}
-	return nil, noHeader(start)
+	return columns, true
 }
 
-func returnToNewline(c rune) rune {
-	if c == '\r' {
-		return '\n'
+// takeHeader reports whether a row is a header, and if so makes it the table's.
+func (t *table) takeHeader(r row) (taken bool, err error) {
+	if t.columns, taken = t.locate(r.cells); !taken {
+		return false, nil
 	}
-	return c
-}
-
-func newCSV(r io.Reader, separator rune) *csv.Reader {
-	reader := csv.NewReader(r)
-	reader.Comma, reader.FieldsPerRecord, reader.ReuseRecord = separator, -1, true
-	reader.TrimLeadingSpace = separator != '\t' // with tabs, it would swallow empty cells
-	return reader
-}
-
-func (t *table) takeHeader(cells []string) bool {
-	t.header = trimRow(cells)
-	for column, name := range columnNames {
-		if t.columns[column] = t.find(name, 0); t.columns[column] < 0 {
-			return false
+	t.header, t.headerLine = slices.Clone(r.cells), r.line
+	for _, place := range slices.Concat(t.columns[:]...) {
+		if find(t.header[place+1:], t.header[place]) >= 0 {
+			return true, fmt.Errorf("line %d: two columns are called %q", r.line, t.header[place])
 		}
 	}
-	return true
+	return true, nil
 }
 
-// find returns the first column with a name, from a place on, or -1.
-func (t *table) find(name string, from int) int {
-	i := slices.IndexFunc(t.header[from:], func(cell string) bool { return strings.EqualFold(cell, name) })
-	if i < 0 {
-		return -1
+// find returns the place of the first cell that reads as a heading, or -1.
+func find(cells []string, heading string) int {
+	key := matchKey(heading)
+	return slices.IndexFunc(cells, func(cell string) bool { return matchKey(cell) == key })
+}
+
+// matchKey is equal for headings, or names of places, that differ only in case,
+// in their spaces or in how an accent is stored.
+func matchKey(text string) string {
+	return norm.NFC.String(cases.Fold().String(strings.Join(strings.Fields(text), " ")))
+}
+
+// isHeader reports whether a row further down is a header again, as when several
+// files were joined. It is asked of every row, so it first looks at one cell.
+func (t *table) isHeader(r row) bool {
+	id := t.cell(r, columnID)
+	if !slices.ContainsFunc(t.header, func(heading string) bool { return strings.EqualFold(heading, id) }) {
+		return false
 	}
-	return from + i
+	_, is := t.locate(r.cells)
+	return is
 }
 
-func (t *table) checkHeader() error {
-	for column, name := range columnNames {
-		if t.find(name, t.columns[column]+1) >= 0 {
-			return fmt.Errorf("line %d: two columns are called %q", t.headerLine, name)
-		}
-	}
-	return nil
-}
-
-func noHeader(start []byte) error {
-	first, _, _ := bytes.Cut(bytes.TrimSpace(start), []byte("\n"))
-	switch {
-	case len(first) == 0:
+func (t *table) noHeader(first string) error {
+	if first == "" {
 		return errors.New("the file is empty")
-	case bytes.HasPrefix(first, []byte("PK\x03\x04")):
-		return errors.New("this is a workbook, not a CSV file: save it as \"CSV UTF-8\"")
-	case bytes.ContainsRune(first, 0):
-		return errors.New("this is not UTF-8 text: save it as \"CSV UTF-8\", or name its encoding, such as --encoding utf-16le")
 	}
-	return fmt.Errorf("no line names the columns id, name and office; the first is %.100q", bytes.TrimSpace(first))
+	wanted := slices.Concat(t.wanted[:]...)
+	if t.officeOptional {
+		wanted = wanted[:len(wanted)-1]
+	}
+	return fmt.Errorf("%w %q; the first is %.200q. "+
+		"Name the list's own headings with --id-column, --name-column and --office-column; "+
+		"if it has no column of offices, give --office", errNoHeader, wanted, first)
 }
 
-// next returns the next row that is not empty. After a [Fault] there are more
-// rows to read; after any other error, io.EOF included, there are not.
-func (t *table) next() (row, error) {
-	for {
-		t.quota.N = maxRowBytes
-		cells, err := t.csv.Read()
-		var broken *csv.ParseError
-		var line int
-		switch {
-		case errors.As(err, &broken):
-			line = broken.StartLine
-		case err == nil:
-			line, _ = t.csv.FieldPos(0)
-		}
-		switch {
-		case t.quota.N == 0:
-			return row{}, tooLong(line)
-		case broken != nil:
-			return row{}, Fault{line, "a quotation mark is out of place, or is never closed"}
-		case err != nil:
-			return row{}, err
-		}
-		if cells = trimRow(cells); len(cells) > 0 {
-			return row{line, cells}, nil
-		}
-	}
-}
-
-func tooLong(line int) error {
-	if line == 0 {
-		return fmt.Errorf("more than %d bytes of empty lines follow each other", maxRowBytes)
-	}
-	return fmt.Errorf("line %d: the row is longer than %d bytes; look for a quotation mark that is never closed", line, maxRowBytes)
-}
-
-// trimRow drops the spaces around each cell, and the empty cells at the end.
+// trimRow drops the spaces around each cell, and the empty cells at the end. It
+// also drops the byte-order mark that is left where two files were joined.
 func trimRow(cells []string) []string {
 	used := 0
 	for i, cell := range cells {
-		if cells[i] = strings.TrimSpace(cell); cells[i] != "" {
+		if cells[i] = strings.TrimSpace(strings.TrimPrefix(cell, "\ufeff")); cells[i] != "" {
 			used = i + 1
 		}
 	}
 	return cells[:used]
 }
 
-func (t *table) cell(r row, column int) string {
-	if place := t.columns[column]; place < len(r.cells) {
-		return r.cells[place]
+// cell returns what a row says in one of the three columns.
+func (t *table) cell(r row, column int) (text string) {
+	for _, place := range t.columns[column] {
+		switch {
+		case place >= len(r.cells) || r.cells[place] == "":
+		case text == "":
+			text = r.cells[place]
+		default:
+			text += " " + r.cells[place]
+		}
 	}
-	return ""
+	return text
 }

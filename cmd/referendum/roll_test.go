@@ -1,0 +1,45 @@
+package main
+
+import (
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"referendum/internal/base/must"
+)
+
+// TestRegistriesExports gives the commands lists as registries export them, and
+// as clerks spoil them.
+func TestRegistriesExports(t *testing.T) {
+	t.Parallel()
+	s := newShell(t)
+	s.env = append(s.env, "LISTS="+must.Get(filepath.Abs("../../internal/officials/residents/testdata")))
+	s.write("places.csv", "Place;Office\nsan  martino;NORTH\nZu\u0308rich;SOUTH\n")
+	const german = `registry-cp1252.csv --id-column Personen-Nr --name-column Vorname --name-column Name --office-column Gemeinde`
+	for _, c := range []struct {
+		args   string
+		status int
+		want   string
+	}{
+		{"office-typo.csv", 0, `Left out: +1 resident .*\n  NROTH has 1 resident, on line 3\n(?s).* 2 voters of NORTH`},
+		{"repeated-header.csv", 0, `Residents: +2\nOffices: +1\n.*\nPassed over: the header, which is repeated on line 3`},
+		{"registry-headers.csv", 1, `no line names the columns.*--id-column`},
+		{`registry-headers.csv --id-column "Resident ID" --name-column "First name" --name-column "Last name" --office-column Municipality --place HILL=NORTH`, 0, `3 voters of NORTH(?s).*0004831,Søren,Müller,HILL`},
+		{german, 1, `^[^\n]*line 2 is not UTF-8[^\n]*\n$`},
+		{german + " --encoding windows-1252", 0, `3 voters of NORTH(?s).*0004702,Eva,Weiß,NORTH,2 Quay Street,01667,13.04.1946,NORTH-`},
+		{"no-office-column.csv", 0, `ALL of its residents(?s).* 3 voters of NORTH`},
+		{"no-office-column.csv --office-column town", 1, `no line names the columns`},
+		{"office-names.csv", 1, `line 2: the office "San Martino" is not an office's id.*--place`},
+		{`office-names.csv --place "San Martino=NORTH" --place Zürich=NORTH`, 0, `2 voters of NORTH`},
+		{"office-names.csv --places places.csv", 0, `SOUTH has 1 resident, on line 3(?s).* 1 voters of NORTH`},
+		{"office-names.csv --places places.csv --place Zürich=NORTH", 1, `given to both NORTH and SOUTH`},
+		{"residents.xlsx", 0, `Residents: +4\n(?s).* 4 voters of NORTH`},
+	} {
+		out := filepath.Join(t.TempDir(), "voters")
+		printed, status := s.try("referendum roll import --office NORTH --out " + out + ` "$LISTS"/` + c.args + " && cat " + out + "/letters.csv")
+		if status != c.status || !regexp.MustCompile(c.want).MatchString(printed) {
+			t.Errorf("%s exited with %d, want %d and %q:\n%s", strings.Fields(c.args)[0], status, c.status, c.want, printed)
+		}
+	}
+}

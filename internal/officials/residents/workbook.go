@@ -1,0 +1,127 @@
+package residents
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/xuri/excelize/v2"
+)
+
+const (
+	// A workbook is a zip file. One of the old kind, or with a password, is an OLE file.
+	zipStart = "PK\x03\x04"
+	oleStart = "\xd0\xcf\x11\xe0"
+
+	// A workbook is held in memory. These limits leave room for a full sheet of a million rows.
+	maxWorkbookBytes = 128 << 20
+	maxUnzippedBytes = 1 << 30
+	maxHeaderRow     = 100
+)
+
+// openWorkbook finds the header in one sheet of an xlsx file. Cells are read as
+// the spreadsheet shows them, so that an id keeps its leading zeros.
+func (t *table) openWorkbook(file io.Reader, sheet string) error {
+	zipped, err := io.ReadAll(io.LimitReader(file, maxWorkbookBytes+1))
+	if err != nil {
+		return err
+	}
+	if len(zipped) > maxWorkbookBytes {
+		return fmt.Errorf(`the workbook is larger than %d MiB: save it as "CSV UTF-8"`, maxWorkbookBytes>>20)
+	}
+	book, err := excelize.OpenReader(bytes.NewReader(zipped), excelize.Options{UnzipSizeLimit: maxUnzippedBytes, ShortDatePattern: "yyyy-mm-dd"})
+	if err != nil {
+		return fmt.Errorf(`this is no xlsx workbook that can be read (%w): save it as "CSV UTF-8"`, err)
+	}
+	t.close = func() { _ = book.Close() } // nothing was written
+	if sheet == "" {
+		if sheet, err = onlySheet(book); err != nil {
+			return err
+		}
+	}
+	if err := t.findHeader(book, sheet); err != nil {
+		return err
+	}
+	rows, err := openSheet(book, sheet)
+	if err != nil {
+		return err
+	}
+	t.next, t.close = rows.next, func() { rows.close(); _ = book.Close() }
+	return nil
+}
+
+// onlySheet refuses to choose among sheets, since residents on the others would be left out.
+func onlySheet(book *excelize.File) (string, error) {
+	var filled []string
+	for _, name := range book.GetSheetList() {
+		rows, err := openSheet(book, name)
+		if err != nil {
+			return "", err
+		}
+		if _, err := rows.next(); !errors.Is(err, io.EOF) {
+			filled = append(filled, name)
+		}
+		rows.close()
+	}
+	switch len(filled) {
+	case 0:
+		return "", errors.New(`this is no xlsx workbook, or all its sheets are empty: save the list as "CSV UTF-8"`)
+	case 1:
+		return filled[0], nil
+	}
+	return "", fmt.Errorf("the workbook has the sheets %.40q: name the one that holds all residents with --sheet", filled)
+}
+
+func (t *table) findHeader(book *excelize.File, sheet string) error {
+	rows, err := openSheet(book, sheet)
+	if err != nil {
+		return err
+	}
+	defer rows.close()
+	var first string
+	for rows.line < maxHeaderRow {
+		r, err := rows.next()
+		if errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			return err
+		}
+		if taken, err := t.takeHeader(r); taken {
+			return err
+		}
+		first = cmp.Or(first, strings.Join(r.cells, ","))
+	}
+	return t.noHeader(first)
+}
+
+type sheetRows struct {
+	rows *excelize.Rows
+	line int
+}
+
+func openSheet(book *excelize.File, name string) (*sheetRows, error) {
+	rows, err := book.Rows(name)
+	if err != nil {
+		return nil, fmt.Errorf("reading the workbook, whose sheets are %.40q: %w", book.GetSheetList(), err)
+	}
+	return &sheetRows{rows: rows}, nil
+}
+
+func (s *sheetRows) next() (row, error) {
+	for s.rows.Next() {
+		s.line++
+		cells, err := s.rows.Columns()
+		if err != nil {
+			return row{}, fmt.Errorf("line %d: %w", s.line, err)
+		}
+		if cells = trimRow(cells); len(cells) > 0 {
+			return row{s.line, cells}, nil
+		}
+	}
+	return row{}, cmp.Or(s.rows.Error(), io.EOF)
+}
+
+func (s *sheetRows) close() { _ = s.rows.Close() } // nothing was written
