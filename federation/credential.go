@@ -16,8 +16,9 @@ import (
 // Crockford's base 32, which has no I, L, O or U.
 const (
 	codeAlphabet    = "0123456789ABCDEFGHJKMNPQRSTVWXYZ"
-	secretSymbols   = 20 // 100 bits
-	checksumSymbols = 4  // one typing error in a million passes
+	secretSymbols   = 20  // 100 bits
+	checksumSymbols = 4   // one typing error in a million passes
+	maxReadings     = 256 // of an office's id; enough for its last six doubtful characters
 	maxTypedBytes   = 400
 )
 
@@ -46,26 +47,43 @@ func NewCredential(officeID string, random io.Reader) (Credential, error) {
 	return c, nil
 }
 
-// ParseCredential reads a code as a person typed it. It ignores case, spaces
-// and dashes, and after the office's id reads O as 0, and I and L as 1.
+// ParseCredential reads a code as a person typed it. It ignores case, spaces,
+// dashes and the width of letters, and takes O for 0, and I and L for 1.
 func ParseCredential(code string) (Credential, error) {
 	if len(code) > maxTypedBytes {
 		return Credential{}, fmt.Errorf("%w: it is too long", ErrMistyped)
 	}
-	typed := FoldID(strings.Map(dropSeparator, code))
+	typed := FoldID(strings.Map(plainSymbol, code))
 	split := len(typed) - secretSymbols - checksumSymbols
 	if split < 1 {
 		return Credential{}, fmt.Errorf("%w: it is too short; type all of it, from the first character", ErrMistyped)
 	}
 	symbols := strings.Map(readLookalike, typed[split:])
-	c := Credential{office: typed[:split]}
-	copy(c.secret[:], symbols)
-	checksum := c.checksum()
-	if CheckID(c.office) != nil || strings.Trim(symbols, codeAlphabet) != "" ||
-		symbols[secretSymbols:] != string(checksum[:]) {
-		return Credential{}, fmt.Errorf("%w: compare each character with your letter", ErrMistyped)
+	if CheckID(typed[:split]) == nil && strings.Trim(symbols, codeAlphabet) == "" {
+		for _, office := range readings(typed[:split]) {
+			c := Credential{office: office, secret: [secretSymbols]byte([]byte(symbols))}
+			if checksum := c.checksum(); symbols[secretSymbols:] == string(checksum[:]) {
+				return c, nil
+			}
+		}
 	}
-	return c, nil
+	return Credential{}, fmt.Errorf("%w: compare each character with your letter", ErrMistyped)
+}
+
+// readings lists the ids that a typed one may stand for, itself first. An id can
+// hold both O and 0, so only the checksum tells which was meant.
+func readings(typed string) []string {
+	all := []string{typed}
+	for i := len(typed) - 1; i >= 0 && len(all) < maxReadings; i-- {
+		for _, id := range all {
+			for _, other := range "O0IL1" {
+				if c := rune(typed[i]); other != c && readLookalike(other) == readLookalike(c) {
+					all = append(all, id[:i]+string(other)+id[i+1:])
+				}
+			}
+		}
+	}
+	return all
 }
 
 // Code returns the credential as it is printed for the voter, as in
@@ -122,11 +140,15 @@ func spell(symbols, from []byte) {
 	}
 }
 
-// dropSeparator also drops the dashes, soft hyphens and zero-width spaces that
-// come with a code pasted from a word processor.
-func dropSeparator(c rune) rune {
-	if unicode.IsSpace(c) || unicode.In(c, unicode.Dash, unicode.Cf) {
+// plainSymbol drops spaces, and the dashes, soft hyphens and zero-width spaces that
+// come with a code pasted from a word processor. It narrows the full-width letters
+// and digits of East Asian keyboards, which are ASCII at a fixed distance.
+func plainSymbol(c rune) rune {
+	switch {
+	case unicode.IsSpace(c) || unicode.In(c, unicode.Dash, unicode.Cf) || c == 'ー': // a Japanese keyboard's dash key
 		return -1
+	case '！' <= c && c <= '～':
+		return c - '！' + '!'
 	}
 	return c
 }

@@ -83,3 +83,16 @@ func FuzzParseCredential(f *testing.F) {
 		}
 	})
 }
+
+func TestAnOfficesIDIsReadThroughLookalikesAndWideLetters(t *testing.T) {
+	widen := func(c rune) rune { return c - '!' + '！' }
+	for office, typed := range map[string]string{"M0001": "MOOOl", "NORTH10": "n0rthIO", "ISLE": "1S1E", "O0": "0O"} {
+		want, _ := federation.NewCredential(office, strings.NewReader(strings.Repeat("referendum", 2)))
+		code := typed + want.Code()[len(office):]
+		for _, code := range []string{code, strings.Map(widen, code)} {
+			if got, err := federation.ParseCredential(code); err != nil || got != want {
+				t.Errorf("%s gave %s, %v", code, got.Code(), err)
+			}
+		}
+	}
+}
