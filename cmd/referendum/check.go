@@ -14,6 +14,7 @@ import (
 type checkCmd struct {
 	Manifest string   `default:"manifest" placeholder:"FILE" help:"The frozen manifest (default: ${default})."`
 	Office   []string `placeholder:"ID" help:"The offices to check (default: all)."`
+	Browsers bool     `help:"Fail even if no replica at all has a certificate for browsers."`
 }
 
 func (c *checkCmd) Run(ctx context.Context) error {
@@ -36,16 +37,24 @@ func (c *checkCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	refused, forBrowsers := preflight.BrowserCheck{Required: c.Browsers}.Run(ctx, m, offices)
+	if problems = append(problems, refused...); ctx.Err() != nil {
+		return ctx.Err()
+	}
 	fmt.Printf("%s, manifest %s\n", m.Name, m.Fingerprint())
-	printProblems(problems)
+	printProblems(problems, forBrowsers)
 	if len(problems) > 0 {
 		return errors.New("not ready to open")
 	}
-	fmt.Println("Ready to open.")
+	if forBrowsers {
+		fmt.Println("Ready to open.")
+	} else {
+		fmt.Println("Ready to open for `referendum vote` only. NO BROWSER CAN VOTE until the replicas have certificates.")
+	}
 	return nil
 }
 
-func printProblems(problems []preflight.Problem) {
+func printProblems(problems []preflight.Problem, forBrowsers bool) {
 	has := func(topic preflight.Topic) bool {
 		return slices.ContainsFunc(problems, func(p preflight.Problem) bool { return p.Topic == topic })
 	}
@@ -55,11 +64,13 @@ func printProblems(problems []preflight.Problem) {
 			verdict = "FAILED"
 		} else if has(preflight.Keys) {
 			verdict = "not known for every replica"
+		} else if topic == preflight.Browsers && !forBrowsers {
+			verdict = "no replica has a certificate"
 		}
-		fmt.Printf("  %-7s %s\n", topic, verdict)
+		fmt.Printf("  %-8s %s\n", topic, verdict)
 		for _, problem := range problems {
 			if problem.Topic == topic {
-				fmt.Printf("          %s\n", problem.Text)
+				fmt.Printf("           %s\n", problem.Text)
 			}
 		}
 	}

@@ -42,7 +42,7 @@ type commands struct {
 	Manifest      manifestCmd      `cmd:"" group:"officials" help:"Freeze the manifest, or read one."`
 	Init          initCmd          `cmd:"" group:"officials" help:"Make a replica's directory."`
 	Serve         serveCmd         `cmd:"" group:"officials" help:"Run one replica."`
-	Check         checkCmd         `cmd:"" group:"officials" help:"Check keys, clocks, peers, relays and the empty box before opening."`
+	Check         checkCmd         `cmd:"" group:"officials" help:"Check keys, clocks, peers, relays, certificates and the empty box before opening."`
 	Monitor       monitorCmd       `cmd:"" group:"officials" help:"Watch replicas, queues, turnout and whom a total waits for."`
 	DeclareFailed declareFailedCmd `cmd:"" group:"officials" help:"Record an office as failed, so that totals go on without it."`
 }

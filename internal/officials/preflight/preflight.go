@@ -27,16 +27,17 @@ type Topic string
 
 // The topics.
 const (
-	Keys   Topic = "keys"   // every replica answers with its pinned key, under this manifest
-	Clocks Topic = "clocks" // every clock is within api.MaxSkew
-	Peers  Topic = "peers"  // every replica is ready, reaches the others and has a leader
-	Relays Topic = "relays" // every relay answers, and every replica reaches every relay
-	Parent Topic = "parent" // the office above answers
-	Box    Topic = "box"    // no token is issued, so there is no ballot, and nothing has closed
+	Keys     Topic = "keys"     // every replica answers with its pinned key, under this manifest
+	Clocks   Topic = "clocks"   // every clock is within api.MaxSkew
+	Peers    Topic = "peers"    // every replica is ready, reaches the others and has a leader
+	Relays   Topic = "relays"   // every relay answers, and every replica reaches every relay
+	Parent   Topic = "parent"   // the office above answers
+	Browsers Topic = "browsers" // browsers accept every certificate and port that they need
+	Box      Topic = "box"      // no token is issued, so there is no ballot, and nothing has closed
 )
 
 // Topics lists all topics, in the order of a report.
-var Topics = []Topic{Keys, Clocks, Peers, Relays, Parent, Box}
+var Topics = []Topic{Keys, Clocks, Peers, Relays, Parent, Browsers, Box}
 
 // A Problem is one thing to mend before opening.
 type Problem struct {
@@ -96,15 +97,19 @@ func involved(m *federation.Manifest, offices []int) map[federation.ReplicaID]bo
 }
 
 func askAll(ctx context.Context, ids map[federation.ReplicaID]bool, ask api.Ask) map[federation.ReplicaID]api.Reading {
+	return inParallel(ids, func(id federation.ReplicaID) api.Reading { return ask.Read(ctx, id, askTimeout) })
+}
+
+func inParallel[T any](ids map[federation.ReplicaID]bool, ask func(federation.ReplicaID) T) map[federation.ReplicaID]T {
 	var (
-		answers = make(map[federation.ReplicaID]api.Reading, len(ids))
+		answers = make(map[federation.ReplicaID]T, len(ids))
 		mutex   sync.Mutex
 		group   errgroup.Group
 	)
 	group.SetLimit(askAtOnce)
 	for id := range ids {
 		group.Go(func() error {
-			a := ask.Read(ctx, id, askTimeout)
+			a := ask(id)
 			mutex.Lock()
 			defer mutex.Unlock()
 			answers[id] = a

@@ -8,6 +8,7 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/base/durable"
+	"referendum/internal/officials/preflight"
 	"referendum/sig"
 )
 
@@ -73,6 +74,11 @@ func Warnings(m *federation.Manifest, now time.Time) []string {
 	var warnings []string
 	for i := range m.Offices {
 		office := &m.Offices[i]
+		for _, replica := range office.Replicas {
+			if err := preflight.CheckPort(replica.Address); err != nil {
+				warnings = append(warnings, fmt.Sprintf("%s has a replica at %s, but %v", office.ID, replica.Address, err))
+			}
+		}
 		switch {
 		case !office.Municipal():
 		case len(office.Referenda) == 0:

@@ -180,8 +180,9 @@ func TestFaultyEntriesAreRefused(t *testing.T) {
 }
 
 func TestAFaultyOfficeGetsNoKeys(t *testing.T) {
-	roll, three := must.Get(federation.NewRoll(nil)), []string{"a:1", "b:1", "c:1"}
+	roll, three := must.Get(federation.NewRoll(nil)), []string{"a:443", "b:443", "c:443"}
 	for want, office := range map[string]Office{
+		"never connect":        {ID: "A", Name: "A", Addresses: []string{"a:443", "b:6000", "c:443"}, Roll: roll},
 		"needs a roll":         {ID: "A", Name: "A", Addresses: three},
 		"sign in twos":         {ID: "A", Name: "A", Addresses: three, Roll: roll, Officials: []sig.PublicKey{{1}}},
 		"at least 2 officials": {ID: "A", Name: "A", Addresses: three, Officials: []sig.PublicKey{{1}}},

@@ -8,6 +8,7 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/base/durable"
+	"referendum/internal/officials/preflight"
 	"referendum/sig"
 )
 
@@ -32,6 +33,11 @@ func CreateOffice(dir string, office Office) (OfficeFiles, error) {
 	draft, secrets := office.drawKeys()
 	if err := checkEntry(draft); err != nil {
 		return OfficeFiles{}, err
+	}
+	for _, address := range office.Addresses {
+		if err := preflight.CheckPort(address); err != nil {
+			return OfficeFiles{}, fmt.Errorf("the address %s: %w, so choose another, such as 443 or 7100", address, err)
+		}
 	}
 	entry, err := encodeEntry(draft)
 	if err != nil {
