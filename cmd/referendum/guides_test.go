@@ -11,10 +11,12 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/mod/sumdb/note"
 	"golang.org/x/sync/errgroup"
 
 	"referendum/api/remote"
 	"referendum/federation"
+	"referendum/internal/base/must"
 	"referendum/internal/lab/cores"
 	"referendum/internal/officials/setup"
 	"referendum/sig"
@@ -25,6 +27,9 @@ import (
 const (
 	residentsPerTown = 60
 	votersPerTown    = 50
+	// inHamlet of those whom SOUTH counts live in HAMLET, and they all vote.
+	inHamlet    = 10
+	sharedRolls = "--roll south/voters/roll --roll hamlet/voters/roll"
 	// votingTime runs from the freeze to the close. A quiet machine needs a fifth
 	// of it.
 	votingTime = 30 * time.Second
@@ -89,13 +94,18 @@ func as(office string, more ...string) []string {
 func (v *vote) prepare() {
 	list := "id,name,office,street\n"
 	for i := range residentsPerTown * len(towns) {
-		list += fmt.Sprintf("%07d,Anna Rossi,%s,%d Quay Street\n", i, strings.ToUpper(towns[i%len(towns)]), i)
+		place := towns[i%len(towns)]
+		if place == "south" && i < inHamlet*len(towns) {
+			place = "hamlet"
+		}
+		list += fmt.Sprintf("%07d,Anna Rossi,%s,%d Quay Street\n", i, strings.ToUpper(place), i)
 	}
 	v.write("residents.csv", list)
 	v.expect(v.follow(v.officials, "Check the list of residents"), `Residents: +180`)
 	for _, town := range towns {
 		v.follow(v.officials, "Set up a municipal office", as(town)...)
 	}
+	v.follow(v.officials, "Count a village with a neighbour")
 	v.follow(v.officials, "Set up an office above")
 
 	now := time.Now()
@@ -103,10 +113,12 @@ func (v *vote) prepare() {
 		"2031-03-02T08:00:00+01:00", now.Format(time.RFC3339),
 		"2031-03-02T20:00:00+01:00", now.Add(votingTime).Format(time.RFC3339),
 		"batch = 100", fmt.Sprint("batch = ", votersPerTown),
+		`accept = ["ISLE"]`, v.officials.take(v.t, "toml", "Count a village with a neighbour")+`accept = ["NORTH", "SOUTH", "ISLE"]`,
 	).Replace(v.officials.take(v.t, "toml", "Freeze the manifest")))
-	v.fingerprint = exampleFingerprint.FindString(v.follow(v.officials, "Freeze the manifest"))
-	for _, office := range append(towns, "lv") {
-		v.expect(v.follow(v.officials, "Accept the manifest", as(office)...), v.fingerprint, "just as it was sent in")
+	v.fingerprint = exampleFingerprint.FindString(v.follow(v.officials, "Freeze the manifest", "--out manifest", "--out manifest "+sharedRolls))
+	for office, rolls := range map[string]string{"north": "", "south": sharedRolls, "hamlet": sharedRolls, "isle": "", "lv": ""} {
+		printed := v.follow(v.officials, "Accept the manifest", as(office, "keys NORTH", "keys NORTH", ".json", ".json "+rolls)...)
+		v.expect(printed, v.fingerprint, "just as it was sent in", `Hamlet \(HAMLET\), 10 voters, is counted with South Town`)
 	}
 	var err error
 	if v.manifest, err = setup.ReadManifest(filepath.Join(v.dir, "manifest")); err != nil {
@@ -119,12 +131,17 @@ func (v *vote) open() {
 	for i := range 3 {
 		replica := fmt.Sprint("replica-", i)
 		for _, town := range towns {
-			v.follow(v.officials, "Start a replica", as(town, "replica-0", replica)...)
+			exchange := []string{"replica-0", replica}
+			if town == "south" {
+				exchange = append(exchange, "--roll north/voters/roll", sharedRolls)
+			}
+			v.follow(v.officials, "Start a replica", as(town, exchange...)...)
 		}
 		v.follow(v.officials, "Start a replica", as("lv", "replica-0", replica, "--roll north/voters/roll", "")...)
 	}
 	v.await("the replicas", func() bool { return v.succeeds("referendum check") })
 	v.expect(v.follow(v.officials, "Check before opening"), "Ready to open")
+	v.expectFailure("referendum check --browsers", `browsers +FAILED`)
 }
 
 func (v *vote) expectFailure(line, pattern string) {
@@ -136,6 +153,9 @@ func (v *vote) expectFailure(line, pattern string) {
 }
 
 func (v *vote) codes(town string) (codes []string) {
+	if town == "south" {
+		codes = v.codes("hamlet")
+	}
 	file, err := os.Open(filepath.Join(v.dir, town, "voters", "letters.csv"))
 	if err != nil {
 		v.t.Fatal(err)
@@ -224,13 +244,27 @@ func (v *vote) recount() {
 	total := []string{`60 +yes\s+30 +no\s+10 +blank`, "60 +voters are in offices recorded as failed", "PASSED"}
 	v.expect(v.follow(v.voters, "Check your receipts"), "counted in the total of Lanvale")
 	v.expect(v.follow(v.results, "Results"), `Passed\. 60 for “yes” and 30 against`, "Recorded as failed: Flooded", `30 for “yes” and 15 against`)
-	v.expect(v.run("cat rail.csv"), `rail,SOUTH,South Town,LV,sealed,60,,yes,30,`)
+	v.expect(v.run("cat rail.csv"), `rail,SOUTH,South Town \+ Hamlet,LV,sealed,60,,yes,30,`)
 	v.expect(v.follow(v.results, "The monitor"), `down +ISLE`, `NORTH +North Town +2/3`)
 	v.expect(v.follow(v.auditors, "Recount from the offices"), total...)
 	v.expect(v.follow(v.auditors, "Recount a part"), `"yes": 30`, `"passed": true`)
 	v.follow(v.auditors, "Download an archive")
+	v.openCheckpoint()
 	v.stop("", syscall.SIGTERM)
 	v.expect(v.follow(v.auditors, "Recount an archive"), total...)
+}
+
+// openCheckpoint reads a checkpoint as another C2SP program would, with the keys
+// that the command prints.
+func (v *vote) openCheckpoint() {
+	var verifiers []note.Verifier
+	for key := range strings.FieldsSeq(v.run("referendum manifest keys NORTH --referendum rail")) {
+		verifiers = append(verifiers, must.Get(note.NewVerifier(key)))
+	}
+	checkpoint := v.run("find archive -path '*/NORTH/*/rail/checkpoint' -exec cat {} +")
+	if n, err := note.Open([]byte(checkpoint), note.VerifierList(verifiers...)); err != nil || len(n.Sigs) < 2 {
+		v.t.Errorf("the keys do not open %q: %v", checkpoint, err)
+	}
 }
 
 // checkNothingLeaked looks for names and codes wherever servers or the public

@@ -179,6 +179,7 @@ func (c *rollImportCmd) Run(ctx context.Context) error {
 	}
 	fmt.Printf("\n%s is public: the keys of the %d voters of %s, without names.\n", filepath.Join(c.Out, residents.RollName), voters, c.Office)
 	fmt.Printf("%s is secret: their credentials, for a mail merge.\n", filepath.Join(c.Out, residents.LettersName))
+	fmt.Printf("%s is confidential: whose each key is, for the clerks.\n", filepath.Join(c.Out, residents.PollbookName))
 	if c.Reserve > 0 {
 		fmt.Printf("%s is secret: %d spare credentials, to replace lost letters.\n", filepath.Join(c.Out, residents.ReserveName), c.Reserve)
 	}

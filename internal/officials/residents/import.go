@@ -4,12 +4,12 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
 	"slices"
-	"strconv"
 
 	"referendum/federation"
 	"referendum/internal/base/durable"
@@ -19,9 +19,10 @@ import (
 
 // The files that Import makes.
 const (
-	RollName    = "roll"
-	LettersName = "letters.csv"
-	ReserveName = "reserve.csv"
+	RollName     = "roll"         // public: the keys alone
+	LettersName  = "letters.csv"  // secret: the list's own columns, and each resident's credential
+	PollbookName = "pollbook.csv" // confidential: id, name and key, with which a clerk finds a resident on the roll
+	ReserveName  = "reserve.csv"  // secret: id and credential of each spare, if there is a reserve
 )
 
 const (
@@ -32,18 +33,14 @@ const (
 )
 
 // Import checks a whole list, and draws a credential for each resident of
-// list.Office. It makes a new directory with the roll, which is public, and the
-// letters for a mail merge, which are secret: the list's own columns and each
-// resident's credential. After any fault or error there is no directory.
-//
-// With a reserve, it also draws that many credentials that belong to nobody. They
-// are as secret as the letters, and officials may issue one in place of a cancelled one.
+// list.Office. It also draws a reserve of credentials that belong to nobody, which
+// officials may issue in place of cancelled ones. It makes a new directory with the
+// files above. After any fault or error there is no directory.
 //
 // It serves one office only, so that no two offices' credentials are ever in
 // one place.
 func Import(ctx context.Context, list List, reserve int, dir string) (*Summary, error) {
-	office := list.Office
-	if err := federation.CheckID(office); err != nil {
+	if err := federation.CheckID(list.Office); err != nil {
 		return nil, err
 	}
 	if reserve < 0 || reserve > maxReserve {
@@ -57,110 +54,140 @@ func Import(ctx context.Context, list List, reserve int, dir string) (*Summary, 
 	if find(s.table.header, credentialColumn) >= 0 {
 		return nil, errors.New("the list already has a column of credentials: import the list of residents, not the letters")
 	}
-	job := &importer{scan: s, office: federation.FoldID(office), room: federation.MaxRoll - reserve}
-	defer job.keys.close()
-	err = durable.CreateDir(dir, func(dir string) error {
-		writeLetters := func(w io.Writer) error { return job.writeLetters(ctx, w) }
-		if err := durable.Create(filepath.Join(dir, LettersName), durable.Secret, writeLetters); err != nil {
-			return err
-		}
-		if job.voters == 0 {
-			return fmt.Errorf("no resident in the list belongs to the office %s; if the list names places, give their offices with --place or --places", office)
-		}
-		if reserve > 0 {
-			writeReserve := func(w io.Writer) error { return job.writeReserve(w, reserve) }
-			if err := durable.Create(filepath.Join(dir, ReserveName), durable.Secret, writeReserve); err != nil {
-				return err
-			}
-		}
-		return durable.Create(filepath.Join(dir, RollName), durable.Public, func(w io.Writer) error { return job.writeRoll(ctx, w) })
-	})
-	if err != nil {
+	im := &importer{scan: s, office: federation.FoldID(list.Office), reserve: reserve}
+	defer im.keys.close()
+	if err := durable.CreateDir(dir, func(dir string) error { return im.write(ctx, dir) }); err != nil {
 		return nil, err
 	}
 	return &s.summary, nil
 }
 
 type importer struct {
-	scan   *scan
-	office string // folded
-	room   int    // for voters, beside the reserve
+	scan    *scan
+	office  string // folded
+	reserve int
 
-	letters *spreadsheet.Writer
-	drawn   []federation.Credential // those whose keys are not derived yet
-	keys    sorter
-	voters  int
-	reserve []sig.PublicKey // sorted
+	pollbook *spreadsheet.Writer
+	// The credentials whose keys are not derived yet, and whose they are.
+	drawn   []federation.Credential
+	holders []resident
+
+	keys        sorter
+	voters      int
+	reserveKeys []sig.PublicKey
 }
 
-func (im *importer) writeLetters(ctx context.Context, w io.Writer) error {
-	im.letters = spreadsheet.NewMarkedWriter(w)
-	// A letter's template finds its fields by name, whatever their case in the list.
+func (im *importer) write(ctx context.Context, dir string) error {
+	err := writeTable(filepath.Join(dir, PollbookName), []string{"id", "name", "key"}, func(pollbook *spreadsheet.Writer) error {
+		im.pollbook = pollbook
+		enrolAll := func(letters *spreadsheet.Writer) error { return im.enrolAll(ctx, letters) }
+		if err := writeTable(filepath.Join(dir, LettersName), im.lettersHeader(), enrolAll); err != nil || im.reserve == 0 {
+			return err
+		}
+		return writeTable(filepath.Join(dir, ReserveName), []string{"id", credentialColumn}, im.drawReserve)
+	})
+	if err != nil {
+		return err
+	}
+	return durable.Create(filepath.Join(dir, RollName), durable.Public, func(w io.Writer) error { return im.writeRoll(ctx, w) })
+}
+
+// writeTable makes a CSV file that only its owner can read.
+func writeTable(path string, header []string, writeRows func(*spreadsheet.Writer) error) error {
+	return durable.Create(path, durable.Secret, func(w io.Writer) error {
+		out := spreadsheet.NewMarkedWriter(w)
+		if err := out.Write(header...); err != nil {
+			return err
+		}
+		if err := writeRows(out); err != nil {
+			return err
+		}
+		return out.Flush()
+	})
+}
+
+// lettersHeader lets a letter's template find its fields by name, whatever their
+// case in the list.
+func (im *importer) lettersHeader() []string {
 	header := slices.Clone(im.scan.table.header)
 	for _, name := range columnNames {
 		if place := find(header, name); place >= 0 {
 			header[place] = name
 		}
 	}
-	if err := im.letters.Write(append(header, credentialColumn)...); err != nil {
-		return err
-	}
-	if _, err := im.scan.run(ctx, im.enrol); err != nil {
-		return err
-	}
-	im.deriveKeys()
-	return im.letters.Flush()
+	return append(header, credentialColumn)
 }
 
-func (im *importer) enrol(person resident, r row) error {
+func (im *importer) enrolAll(ctx context.Context, letters *spreadsheet.Writer) error {
+	enrol := func(person resident, r row) error { return im.enrol(letters, person, r) }
+	if _, err := im.scan.run(ctx, enrol); err != nil {
+		return err
+	}
+	if im.voters == 0 {
+		return fmt.Errorf("no resident in the list belongs to the office %s; if the list names places, give their offices with --place or --places", im.scan.list.Office)
+	}
+	return im.enterVoters()
+}
+
+func (im *importer) enrol(letters *spreadsheet.Writer, person resident, r row) error {
 	if federation.FoldID(person[columnOffice]) != im.office {
 		return nil
 	}
-	if im.voters++; im.voters > im.room {
+	if im.voters++; im.voters+im.reserve > federation.MaxRoll {
 		return fmt.Errorf("a roll holds at most %d credentials, its reserve included", federation.MaxRoll)
 	}
+	cells := make([]string, len(im.scan.table.header), len(im.scan.table.header)+1)
+	copy(cells, r.cells)
+	if err := im.draw(letters, person, cells); err != nil || len(im.drawn) < keysAtOnce {
+		return err
+	}
+	return im.enterVoters()
+}
+
+// draw makes one credential, and writes its letter: the cells, and then its code.
+func (im *importer) draw(letters *spreadsheet.Writer, holder resident, cells []string) error {
 	credential, err := federation.NewCredential(im.office, rand.Reader)
 	if err != nil {
 		return err
 	}
-	if im.drawn = append(im.drawn, credential); len(im.drawn) == keysAtOnce {
-		im.deriveKeys()
-	}
-	cells := make([]string, len(im.scan.table.header)+1)
-	copy(cells, r.cells)
-	cells[len(cells)-1] = credential.Code()
-	return im.letters.Write(cells...)
+	im.drawn, im.holders = append(im.drawn, credential), append(im.holders, holder)
+	return letters.Write(append(cells, credential.Code())...)
 }
 
-func (im *importer) deriveKeys() {
-	for _, key := range federation.PublicKeys(im.drawn) {
+func (im *importer) enterVoters() error {
+	keys, err := im.enterInPollbook()
+	for _, key := range keys {
 		im.keys.add(string(key[:]))
 	}
-	im.drawn = im.drawn[:0]
+	return err
 }
 
-func (im *importer) writeReserve(w io.Writer, count int) (err error) {
-	out := spreadsheet.NewWriter(w)
-	if err := out.Write("number", credentialColumn); err != nil {
-		return err
-	}
-	drawn := make([]federation.Credential, count)
-	for i := range drawn {
-		if drawn[i], err = federation.NewCredential(im.office, rand.Reader); err != nil {
-			return err
-		}
-		if err := out.Write(strconv.Itoa(i+1), drawn[i].Code()); err != nil {
-			return err
+// enterInPollbook derives the keys of the credentials drawn since its last call.
+func (im *importer) enterInPollbook() ([]sig.PublicKey, error) {
+	keys := federation.PublicKeys(im.drawn)
+	for i, holder := range im.holders {
+		if err := im.pollbook.Write(holder[columnID], holder[columnName], hex.EncodeToString(keys[i][:])); err != nil {
+			return nil, err
 		}
 	}
-	im.reserve = federation.PublicKeys(drawn)
-	slices.SortFunc(im.reserve, func(a, b sig.PublicKey) int { return bytes.Compare(a[:], b[:]) })
-	return out.Flush()
+	im.drawn, im.holders = im.drawn[:0], im.holders[:0]
+	return keys, nil
+}
+
+func (im *importer) drawReserve(letters *spreadsheet.Writer) (err error) {
+	for i := range im.reserve {
+		id := fmt.Sprint("reserve-", i+1)
+		if err := im.draw(letters, resident{columnID: id}, []string{id}); err != nil {
+			return err
+		}
+	}
+	im.reserveKeys, err = im.enterInPollbook()
+	return err
 }
 
 // writeRoll writes the keys sorted, which cuts their link with the list's order.
 func (im *importer) writeRoll(ctx context.Context, w io.Writer) error {
-	if _, err := w.Write(federation.RollStart(im.voters, len(im.reserve))); err != nil {
+	if _, err := w.Write(federation.RollStart(im.voters, im.reserve)); err != nil {
 		return err
 	}
 	var done int64
@@ -171,8 +198,9 @@ func (im *importer) writeRoll(ctx context.Context, w io.Writer) error {
 		_, err := w.Write(key)
 		return err
 	})
-	for i := 0; err == nil && i < len(im.reserve); i++ {
-		_, err = w.Write(im.reserve[i][:])
+	slices.SortFunc(im.reserveKeys, func(a, b sig.PublicKey) int { return bytes.Compare(a[:], b[:]) })
+	for i := 0; err == nil && i < len(im.reserveKeys); i++ {
+		_, err = w.Write(im.reserveKeys[i][:])
 	}
 	return err
 }

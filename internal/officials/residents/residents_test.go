@@ -167,15 +167,19 @@ func TestImportGivesEachResidentACredentialOnTheRoll(t *testing.T) {
 	if err != nil || !slices.EqualFunc(rows, want, func(got, want []string) bool { return slices.Equal(got[:4], want) }) {
 		t.Fatalf("the letters: %q, %v", rows, err)
 	}
+	pollbook := string(read(t, dir, PollbookName))
 	for _, row := range rows[1:] {
 		credential, err := federation.ParseCredential(row[4])
 		key := credential.Key()
 		if _, found := roll.Index(key.Public()); err != nil || !found {
 			t.Errorf("the credential of %s is not on the roll: %v", row[0], err)
 		}
+		if public := key.Public(); !strings.Contains(pollbook, fmt.Sprintf("\n%s,%s,%x\r", row[1], row[0], public[:])) || strings.Contains(pollbook, row[4]) {
+			t.Errorf("the poll book must have the key of %s, and not the code:\n%s", row[0], pollbook)
+		}
 	}
 	for _, line := range strings.Fields(string(read(t, dir, ReserveName)))[1:] {
-		credential, err := federation.ParseCredential(line[len("1,"):])
+		credential, err := federation.ParseCredential(line[len("reserve-1,"):])
 		key := credential.Key()
 		if place, found := roll.Index(key.Public()); err != nil || !found || place < roll.Electorate() {
 			t.Errorf("%s is not in the roll's reserve: %v", line, err)

@@ -39,6 +39,16 @@ func TestEveryVersionOfAPlanGivesTheNewestManifest(t *testing.T) {
 	}
 }
 
+func TestAnAccentGivesOneManifestHoweverItIsStored(t *testing.T) {
+	c := newCeremony(t)
+	hash := func(name string) [32]byte {
+		return must.Get(c.freeze(t, strings.Replace(samplePlan, "Lanvale", name, 1))).Hash
+	}
+	if hash("Gen\u00e8ve") != hash("Gene\u0300ve") {
+		t.Error("the manifests differ")
+	}
+}
+
 func TestATranslationKeepsTheOrderOfTheOptions(t *testing.T) {
 	c := newCeremony(t)
 	want := federation.Wording{Language: "de-CH", Question: "Eine Bahn ist geplant.\n\nSoll sie gebaut werden?", Options: []string{"leer", "nein", "ja"}}

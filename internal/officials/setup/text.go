@@ -10,6 +10,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+	"golang.org/x/text/unicode/norm"
 )
 
 // toUTF8 reads UTF-8, or the UTF-16 with a byte-order mark that Windows saves.
@@ -27,6 +28,7 @@ func decodeTOML(file []byte, into any) error {
 	if err != nil {
 		return err
 	}
+	text = norm.NFC.Bytes(text) // some editors store an accent apart from its letter
 	err = toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(into)
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		return fmt.Errorf("a setting is unknown:\n%s", unknown.String())
