@@ -76,7 +76,7 @@ func ErrorOf(status int, words string) error {
 	for _, s := range statuses {
 		switch {
 		case s.status != status:
-		case words == s.reason.Error():
+		case words == "" || words == s.reason.Error():
 			return s.reason
 		default:
 			return fmt.Errorf("%w: %q", s.reason, strings.TrimPrefix(words, s.reason.Error()+": "))

@@ -1,5 +1,8 @@
 # Casting alone, a busy office, and growth
 
+The two benchmarks of this page, `casting` and `growth`, sent bundles of envelopes as a relay of release 0.5.0 did. They went
+when voters' ballots stopped travelling that way. Commit `99096db` is the last that has them, and the loader for etcd.
+
 A rehearsal mixes every cost. These two benchmarks take one office by itself, as three replica processes on cores of
 their own, with TLS, syncing and every check on. The benchmark plays the voters and the relay. It has tokens issued by
 real shuffles and seals the envelopes beforehand, then sends bundles as fast as receipts come back, and checks each

@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -56,11 +57,17 @@ func fetchCount(ctx context.Context, offices api.Source, id batchID) count {
 		c.Batch = api.Batch{Chain: api.NewChain(offices.Manifest(), id.office, id.referendum)}
 	}
 	if !c.Chain.Current {
-		if err := c.Chain.Climb(ctx, offices, c.Chain.Offices[1:]); c.missing == nil {
-			c.missing = err
-		}
+		c.missing = cmp.Or(c.missing, c.Chain.Climb(ctx, offices, c.Chain.Offices[1:]))
 	}
 	return c
+}
+
+// askEachAbove takes no office's word that those above it have not sealed. An
+// office that gave its parent another seal than its voters could say so for ever.
+func (c *count) askEachAbove(ctx context.Context, offices api.Source) {
+	for _, office := range c.Chain.Offices[1:] {
+		c.missing = cmp.Or(c.missing, c.Chain.Climb(ctx, offices, []int{office}))
+	}
 }
 
 // readCount is fetchCount for an archive, which holds seals and tiles.
@@ -77,9 +84,7 @@ func readCount(ctx context.Context, archive api.Source, id batchID) count {
 			}
 			return err
 		})
-		if c.missing == nil {
-			c.missing = err
-		}
+		c.missing = cmp.Or(c.missing, err)
 	}
 	return c
 }

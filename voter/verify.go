@@ -72,18 +72,21 @@ func Verify(ctx context.Context, m *federation.Manifest, receipt *record.Receipt
 }
 
 // VerifyAll is [Verify] for all of a voter's receipts. It keeps asking for up to
-// wait while a total is missing. It looks for the voter's ballots only after its
-// last request, so no request, and no pause between two, depends on them.
+// wait while a total is missing, and if that was in vain asks the offices above
+// directly. It looks for the voter's ballots only after its last request, so no
+// request, and no pause between two, depends on them.
 func VerifyAll(ctx context.Context, m *federation.Manifest, receipts []*record.Receipt, web Web, memo *sig.Memo, wait time.Duration) []Finding {
-	until := time.Now().Add(wait)
+	offices, until := onWeb{m, web, memo}, time.Now().Add(wait)
 	return follow(m, receipts, memo, func(id batchID) count {
-		for {
-			c := fetchCount(ctx, onWeb{m, web, memo}, id)
-			over := c.Chain.Settled(m) || errors.Is(c.missing, api.ErrOtherVote) || !time.Now().Before(until)
-			if over || pause.For(ctx, askAgainAfter) != nil {
-				return c
+		c := fetchCount(ctx, offices, id)
+		for wait > 0 && !c.Chain.Settled(m) && !errors.Is(c.missing, api.ErrOtherVote) {
+			if !time.Now().Before(until) || pause.For(ctx, askAgainAfter) != nil {
+				c.askEachAbove(ctx, offices)
+				break
 			}
+			c = fetchCount(ctx, offices, id)
 		}
+		return c
 	})
 }
 

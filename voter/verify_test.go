@@ -171,6 +171,31 @@ func TestVerify(t *testing.T) {
 	}
 }
 
+func TestAnOfficeCannotHideTheTotalFromAVoterWhoWaits(t *testing.T) {
+	c := newCount()
+	n := publictest.Start(t, c.Federation)
+	n.SealLog(c.log()) // the parent gets a seal without the ballot
+	liveCount{c, n}.sealAbove()
+	receipt := c.receipts[0][0]
+	log := c.log(receipt) // and the voter gets one with it
+	chain := api.NewChain(c.Manifest, c.town, 0)
+	chain.Current, chain.Seals[0] = true, recordtest.Sign(c.Federation, log.Seal())
+	for i := range 3 {
+		n.Wrap(federation.ReplicaID{Office: c.town, Replica: i}, func(http.Handler) http.Handler {
+			return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+				_, _ = w.Write(log.AppendRange(chain.Append(nil), receipt.Cast.Run))
+			})
+		})
+	}
+	web := native.Transport{Manifest: c.Manifest, DialTCP: n.Dial}
+	if found, err := voter.Verify(t.Context(), c.Manifest, receipt, web, nil); err != nil || found.Standing != voter.Pending {
+		t.Errorf("at a glance: %+v, %v", found, err)
+	}
+	if found := voter.VerifyAll(t.Context(), c.Manifest, []*record.Receipt{receipt}, web, nil, time.Nanosecond); !errors.Is(found[0].Err, voter.ErrBroken) {
+		t.Errorf("after waiting: %+v, want ErrBroken", found[0])
+	}
+}
+
 func TestVerifyAfterTheServersHaveGoneOnToAnotherVote(t *testing.T) {
 	c := newCount()
 	n := publictest.Start(t, c.Federation)

@@ -16,7 +16,7 @@ type archiveCmd struct {
 }
 
 func (*archiveCmd) Help() string {
-	return `Copies all that "referendum audit" reads. If it is cut off, run it again: it keeps what it has.
+	return `Copies all that "referendum audit" reads. With the archive, voters can still check their receipts once the servers run another vote. If it is cut off, run it again: it keeps what it has.
 
 Exits with 0 if the archive is whole, 2 if an office serves altered or invalid data, and 3 if some data could not be had.`
 }

@@ -252,6 +252,7 @@ func (v *vote) recount() {
 	v.openCheckpoint()
 	v.stop("", syscall.SIGTERM)
 	v.expect(v.follow(v.auditors, "Recount an archive"), total...)
+	v.expect(v.follow(v.voters, "Check your receipts in an archive"), v.fingerprint, "counted in the total of Lanvale")
 }
 
 // openCheckpoint reads a checkpoint as another C2SP program would, with the keys

@@ -24,7 +24,7 @@ type verifyCmd struct {
 	File     string        `arg:"" help:"Your receipts, from the vote command or the voting page; or a proof, which is checked offline."`
 	Manifest string        `placeholder:"FILE" help:"The frozen manifest. An archive must hold the same one. Without an archive, the default is manifest."`
 	Archive  string        `type:"existingdir" placeholder:"DIR" help:"Check against this archive, offline, and not against the offices."`
-	Wait     time.Duration `help:"Keep asking for this long if there is no total yet."`
+	Wait     time.Duration `help:"Keep asking for this long if there is no total yet, and then ask the offices above yours directly."`
 	Proofs   string        `placeholder:"DIR" help:"Also write each ballot's proof into this directory."`
 }
 
