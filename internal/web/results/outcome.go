@@ -96,7 +96,7 @@ func caveat(seal *record.Seal, d record.Decision) string {
 		return ""
 	}
 	they, could, what := "They", "could not", "the majority here"
-	if len(groups) > 1 {
+	if d.CouldChange && !d.GapsCouldChange && !d.NotServedCouldChange {
 		they = "Together they"
 	}
 	if d.CouldChange {
@@ -122,7 +122,7 @@ func ruleInWords(q *federation.Referendum) string {
 		switch {
 		case q.Rule.IsBlank(option):
 			words += fmt.Sprintf(" “%s” counts for neither side.", name)
-		case option != q.Rule.Proposal && len(q.Options) > 2:
+		case option != q.Rule.Proposal && len(q.Options)-len(q.Rule.Blank) > 2:
 			words += fmt.Sprintf(" “%s” counts against.", name)
 		}
 	}

@@ -2,6 +2,7 @@ package publictest
 
 import (
 	"sync"
+	"time"
 
 	"referendum/api"
 	"referendum/federation"
@@ -36,7 +37,7 @@ type Published struct {
 }
 
 // Status implements public.Source.
-func (o *Office) Status() api.Status { return api.Status{Ready: true} }
+func (o *Office) Status() api.Status { return api.Status{Ready: true, Clock: time.Now()} }
 
 // OnSeal implements public.Source.
 func (o *Office) OnSeal(notify func()) { o.listeners = append(o.listeners, notify) }
