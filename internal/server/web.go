@@ -128,6 +128,8 @@ func (s *server) health(w http.ResponseWriter, _ *http.Request) {
 		http.Error(w, fmt.Sprintf("not ready: %s", status.Waiting), http.StatusServiceUnavailable)
 	case status.Leader < 0:
 		http.Error(w, "no leader", http.StatusServiceUnavailable)
+	case status.Alarm != "": // it still serves, so no load balancer should drop it
+		_, _ = fmt.Fprintf(w, "alarm: %s\n", status.Alarm)
 	default:
 		_, _ = io.WriteString(w, "ok\n") // the client may have gone
 	}

@@ -29,16 +29,8 @@ var plantedBugs = []struct {
 		"r.log.whenDurable(func() { r.deliver(m.GetResponses()...) })",
 		"r.deliver(m.GetResponses()...)",
 	}}},
-	{"a vote before catching up", simulation.ErrForked, []patch{{
-		"internal/node/replica/raft.go",
-		"kind int, body []byte) error {\n",
-		`kind int, body []byte) error {
-		if m := new(pb.Message); r.node == nil && kind == kindRaft && proto.Unmarshal(body, m) == nil &&
-			(m.GetType() == pb.MsgVote || m.GetType() == pb.MsgPreVote) &&
-			r.log.history.last().compare(position{m.GetLogTerm(), m.GetIndex()}) <= 0 {
-			r.deliver(&pb.Message{Type: (m.GetType() + 1).Enum(), From: m.To, To: m.From, Term: m.Term})
-		}
-		`,
+	{"an old disk that goes on without what the witnesses know", simulation.ErrForked, []patch{{
+		"internal/node/replica/panel.go", "p.floor = n.position", "",
 	}}},
 	// The term is not checked, and a deposed leader passes its proposals on.
 	{"a run applied in a later term", simulation.ErrTwoOutcomes, []patch{

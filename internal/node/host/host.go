@@ -76,6 +76,8 @@ const (
 	KindPresence Kind = 8  // from an office to its relays and back: "are you there?"
 	KindPledge   Kind = 9  // to an office's replica: "will you stand by this news?"
 	KindToGate   Kind = 10 // its answer, to a relay
+
+	KindWitness Kind = 20 // between an office and the witnesses of its log
 )
 
 // MaxMessage is the size in bytes of the largest body that Send carries.

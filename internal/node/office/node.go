@@ -49,7 +49,9 @@ type Node struct {
 
 // Open reads the replica's disk and starts it. It counts as a turn.
 func Open(c Config) (*Node, error) {
-	n := &Node{
+	var n *Node
+	c.Host = replica.Silenced(c.Host, func() bool { return n.replica != nil && n.replica.Superseded() })
+	n = &Node{
 		host: c.Host, manifest: c.Manifest, id: c.ID,
 		signer:   federation.NewSigner(c.Manifest, c.ID, c.Secrets.Key),
 		relay:    relay.New(c.Host, c.Manifest, c.ID, &c.Secrets.Key),
@@ -59,7 +61,7 @@ func Open(c Config) (*Node, error) {
 	n.cosign = cosign.New(cosign.Config{Host: c.Host, Signer: n.signer, Vouch: n.vouch})
 	n.Publisher = rollup.NewPublisher(n.cosign)
 
-	config := replica.Config{Host: c.Host, Manifest: c.Manifest, ID: c.ID, Disk: c.Disk, Admit: n.admit}
+	config := replica.Config{Host: c.Host, Signer: n.signer, Disk: c.Disk, Admit: n.admit}
 	var err error
 	if n.office().Municipal() {
 		if n.municipal, err = newMunicipal(n, c); err != nil {
@@ -100,6 +102,8 @@ func (n *Node) Peer(from federation.ReplicaID, kind host.Kind, body []byte) {
 	switch {
 	case kind == host.KindReplica && colleague:
 		n.replica.Peer(from.Replica, body)
+	case kind == host.KindWitness:
+		n.replica.Outside(from, body)
 	case kind == host.KindCosign:
 		n.cosign.Peer(from, body)
 	case kind == host.KindDoor && colleague && n.municipal != nil:
@@ -124,6 +128,7 @@ func (n *Node) Peer(from federation.ReplicaID, kind host.Kind, body []byte) {
 // LinkDown says that the link to a replica broke, or could not be made.
 func (n *Node) LinkDown(peer federation.ReplicaID) {
 	n.presence.linkDown(peer)
+	n.replica.WitnessDown(peer)
 	n.gate.LinkDown(peer)
 	n.relay.LinkDown(peer)
 	if peer.Office == n.id.Office {

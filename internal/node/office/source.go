@@ -17,7 +17,7 @@ import (
 // Status implements public.Source.
 func (n *Node) Status() api.Status {
 	r := n.replica.Status()
-	status := api.Status{Ready: r.Ready && !r.Aside, Waiting: r.Waiting, Leader: r.Leader, Term: r.Term, Applied: r.Applied, Clock: n.host.Wall()}
+	status := api.Status{Ready: r.Ready && r.Waiting == "", Waiting: r.Waiting, Alarm: r.Alarm, Leader: r.Leader, Term: r.Term, Applied: r.Applied, Clock: n.host.Wall()}
 	status.Peers, status.Relays = n.presence.reach()
 	if m := n.municipal; m != nil {
 		status.Runs.Issued, status.Runs.Void = m.box.Runs()

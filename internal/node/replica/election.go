@@ -83,11 +83,12 @@ func (r *Replica) wake() {
 		e.beatEarly = false
 		r.Clock() // so that the heartbeat passes on a fresh one
 		r.node.Tick()
+		r.remindWitnesses()
 		r.setAlarm(r.nextBeat(), r.wake)
 	case now.leader != NoLeader:
 		r.watchLeader(now.leader)
 	default:
-		if r.status.Ready && !r.watch.aside { // one with a backlog or a stuck disk would keep the office waiting
+		if r.applied >= r.readyAt && !r.watch.aside { // one with a backlog or a stuck disk would keep the office waiting
 			must(r.node.Campaign())
 		}
 		r.setAlarm(r.jitter(backOff(canvassRetry, e.tries, 5)), r.wake)
@@ -183,6 +184,10 @@ func (r *Replica) noteCanvass(from int, m *pb.Message) bool {
 		}
 	case now.leader != NoLeader:
 		e.canvass = m
+		if from == now.leader && m.GetTerm() > now.term { // it has stepped down
+			r.giveUpLeader(from)
+			return false
+		}
 	case now.state == raft.StatePreCandidate && e.tries <= politeTries && from > r.id.Replica:
 		// Two equals who each encouraged the other would split the vote.
 		theirs := position{term: m.GetLogTerm(), index: m.GetIndex()}

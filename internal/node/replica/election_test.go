@@ -25,15 +25,18 @@ func TestReplicaZeroLeadsFirst(t *testing.T) {
 }
 
 func TestFailover(t *testing.T) {
+	// With a replica missing, a term and its first entry each wait for the witnesses to sync.
+	const witnesses = 2 * (3 + 2 + 3) * time.Millisecond
 	for name, c := range map[string]struct {
 		fault func(*world.Machine)
 		limit time.Duration
 	}{
-		"killed":   {(*world.Machine).Kill, 60 * time.Millisecond},
+		"killed":   {(*world.Machine).Kill, 60*time.Millisecond + witnesses},
 		"paused":   {func(m *world.Machine) { m.Pause() }, 1600 * time.Millisecond},
 		"isolated": {func(m *world.Machine) { m.Isolate() }, 1600 * time.Millisecond},
 	} {
-		for seed := range uint64(100) {
+		late := 0
+		for seed := range uint64(200) {
 			g := newGroup(t, seed, 3+2*int(seed%2))
 			g.Weather.Message.Max = 3 * time.Millisecond
 			g.commit("before")
@@ -41,7 +44,14 @@ func TestFailover(t *testing.T) {
 			g.propose(0, "in flight")
 			g.Run(g.Between(0, 3*time.Millisecond))
 			c.fault(g.machines[0])
-			g.await("a successor to the "+name+" leader", c.limit, func() bool { return g.leader() > 0 })
+			replaced := func() bool { return g.leader() > 0 }
+			if !g.RunUntil(c.limit, replaced) { // about one vote in 400 among five is split
+				late++
+				g.await("a successor to the "+name+" leader", 450*time.Millisecond, replaced)
+			}
+		}
+		if late > 1 {
+			t.Errorf("%d %s leaders took over %v to replace", late, name, c.limit)
 		}
 	}
 }

@@ -16,21 +16,25 @@ import (
 	"referendum/internal/node/replica"
 )
 
-// manifests has one with offices of three replicas, and one with five.
-var manifests = map[int]*federation.Manifest{3: newManifest(3), 5: newManifest(5)}
+// federations has one with offices of three replicas, and one with five.
+var (
+	federations = map[int]*federationtest.Federation{3: newFederation(3), 5: newFederation(5)}
+	manifests   = map[int]*federation.Manifest{3: federations[3].Manifest, 5: federations[5].Manifest}
+)
 
-func newManifest(replicas int) *federation.Manifest {
-	spec := federationtest.Flat(40)
+func newFederation(replicas int) *federationtest.Federation {
+	spec := federationtest.Flat(40, 40, 40)
 	spec.Replicas = replicas
-	return federationtest.New(spec).Manifest
+	return federationtest.New(spec)
 }
 
-// A group is one office's replicas in a simulated world. It checks at every
-// step what a replica promises its machine.
+// A group is one office's replicas and witnesses in a simulated world. It checks
+// at every step what a replica promises its machine.
 type group struct {
 	*world.World
-	t        testing.TB
-	machines []*world.Machine
+	t         testing.TB
+	machines  []*world.Machine
+	witnesses []*world.Machine
 
 	committed []replica.Entry   // as first applied anywhere
 	leaders   map[uint64]int    // by term
@@ -41,27 +45,49 @@ type group struct {
 func newGroup(t testing.TB, seed uint64, size int) *group {
 	g := &group{World: world.New(seed, federationtest.Opens), t: t, leaders: map[uint64]int{}, proposed: map[string]uint64{}}
 	for i := range size {
-		id := federation.ReplicaID{Replica: i}
-		m := g.Add(id, func(h host.Host, disk replica.Disk) (world.Program, error) {
-			n := &notebook{group: g, id: i}
-			var err error
-			n.Replica, err = replica.Open(replica.Config{Host: h, Manifest: manifests[size], ID: id, Disk: disk, Machine: n})
-			return n, err
-		})
-		m.Stopped = func(err error) {
-			if err != nil {
-				g.errs = append(g.errs, err)
-			}
-		}
-		if err := replica.Init(m.Disk, manifests[size], id); err != nil {
-			t.Fatal(err)
-		}
-		g.machines = append(g.machines, m)
+		g.machines = append(g.machines, g.add(federations[size], federation.ReplicaID{Replica: i}))
 	}
-	for _, m := range g.machines {
+	for _, id := range manifests[size].Witnesses(0) {
+		g.witnesses = append(g.witnesses, g.add(federations[size], id))
+	}
+	for _, m := range slices.Concat(g.witnesses, g.machines) {
 		m.Start()
 	}
 	return g
+}
+
+func (g *group) add(f *federationtest.Federation, id federation.ReplicaID) *world.Machine {
+	m := g.Add(id, func(h host.Host, disk replica.Disk) (world.Program, error) {
+		if id.Office != 0 {
+			h = witnessOnly{h}
+		}
+		n := &notebook{group: g, id: id.Replica}
+		var err error
+		n.Replica, err = replica.Open(replica.Config{Host: h, Signer: f.Signer(id.Office, id.Replica), Disk: disk, Machine: n})
+		return n, err
+	})
+	m.Stopped = func(err error) {
+		if err != nil {
+			g.errs = append(g.errs, err)
+		}
+	}
+	if err := replica.Init(m.Disk, f.Manifest, id); err != nil {
+		g.t.Fatal(err)
+	}
+	return m
+}
+
+// witnessOnly keeps a replica's own office from ever recovering. All it does is
+// answer the group.
+type witnessOnly struct{ host.Host }
+
+func (witnessOnly) After(time.Duration, func()) func() { return func() {} }
+
+func (w witnessOnly) Send(to federation.ReplicaID, kind host.Kind, body []byte) {
+	const kindMemory = 3
+	if to.Office == 0 && body[1] == kindMemory {
+		w.Host.Send(to, kind, body)
+	}
 }
 
 // A notebook is a machine whose effects are its entries.
@@ -72,11 +98,19 @@ type notebook struct {
 	applied, judged int
 }
 
-func (n *notebook) Peer(from federation.ReplicaID, _ host.Kind, body []byte) {
-	n.Replica.Peer(from.Replica, body)
+func (n *notebook) Peer(from federation.ReplicaID, kind host.Kind, body []byte) {
+	if kind == host.KindWitness {
+		n.Outside(from, body)
+	} else {
+		n.Replica.Peer(from.Replica, body)
+	}
 }
 
-func (n *notebook) LinkDown(peer federation.ReplicaID) { n.Replica.LinkDown(peer.Replica) }
+func (n *notebook) LinkDown(peer federation.ReplicaID) {
+	if n.WitnessDown(peer); peer.Office == 0 {
+		n.Replica.LinkDown(peer.Replica)
+	}
+}
 
 func (n *notebook) Judge(e replica.Entry) []byte {
 	g := n.group

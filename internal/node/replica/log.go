@@ -16,6 +16,7 @@ const (
 	recordState = 1
 	recordEntry = 2
 	recordMark  = 3 // all before it had been synced when it was written
+	recordVouch = 4 // an official says that the log up to here is not from a backup
 )
 
 var mark = record{head: []byte{recordMark}}
@@ -36,6 +37,7 @@ type logState struct {
 type diskLog struct {
 	file    *recordFile
 	state   logState
+	vouched bool // when the file was opened, its last record said so
 	history history
 	places  []place // of the entry with index i, at i-1
 
@@ -117,7 +119,11 @@ func (l *diskLog) scan() (err error) {
 
 func (l *diskLog) loadRecord(payload []byte, at place) error {
 	r := wire.NewReader(payload)
-	switch kind := r.U8(); kind {
+	kind := r.U8()
+	l.vouched = kind == recordVouch
+	switch kind {
+	case recordVouch:
+		return r.Done()
 	case recordState:
 		l.state = logState{term: r.U64(), vote: r.U64(), whole: r.Bool()}
 		return r.Done()

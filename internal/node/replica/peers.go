@@ -12,17 +12,18 @@ import (
 	"referendum/wire"
 )
 
-const messageVersion = 1
+const messageVersion = 2
 
 // The kinds of message between an office's replicas.
 const (
 	kindRaft    = 1
 	kindSubmit  = 2
-	kindTicket  = 3 // only a header: the receiver showed a stale ticket
+	kindTicket  = 3 // only a header: one of the two did not know the other's process
 	kindProbe   = 4
 	kindAnswer  = 5
 	kindFetch   = 6
 	kindEntries = 7
+	kindTwin    = 8 // only a header: another process has taken the sender's place
 )
 
 // lately is how long a peer's last message counts as a sign of life, and as a
@@ -31,14 +32,18 @@ const lately = 4 * heartbeat
 
 // A peer is what this replica knows of another in its office.
 //
-// Raft's messages count only if they show the ticket that their receiver last
-// issued to their sender. A replica issues new tickets when it starts, and when
-// it sees a peer's new process. So nothing sent to or by a dead process has any
-// effect after its successor's probe was answered, however late it comes.
+// A message counts only between the two processes that it names. A new process
+// takes the place of the one before by showing the ticket that was last issued for
+// that place, and the ticket then changes. So nothing sent to or by a dead process
+// has any effect once its successor is known, however late it comes, and of two
+// machines that run as one replica only one is heard.
 type peer struct {
-	life   uint64 // from its last probe
-	issued uint64 // the ticket that it must show
-	held   uint64 // the ticket to show it
+	life     uint64 // of the process that has the place
+	issued   uint64 // the ticket that another must show to take it
+	held     uint64 // the ticket to show it
+	admitted uint64 // the ticket that it issued once this process had its place there, or 0
+
+	twinUntil time.Duration // two machines were found to run as this peer; the end of the alarm
 
 	heard   bool
 	heardAt time.Duration
@@ -50,8 +55,10 @@ type peer struct {
 // header starts a message to a peer.
 func (r *Replica) header(to, kind int) []byte {
 	b := append(make([]byte, 0, 64), messageVersion, byte(kind))
-	b = wire.AppendU64(b, r.peers[to].held)
-	b = wire.AppendU64(b, r.peers[to].issued)
+	p := &r.peers[to]
+	for _, n := range []uint64{r.life, p.life, p.held, p.issued} {
+		b = wire.AppendU64(b, n)
+	}
 	return wire.AppendBool(wire.AppendU32(r.appendClocks(b), r.watch.lag()), r.watch.aside)
 }
 
@@ -77,28 +84,46 @@ func (r *Replica) Peer(from int, body []byte) {
 
 func (r *Replica) receive(from int, in *wire.Reader) error {
 	in.Version(messageVersion)
-	kind, shown, issued := in.U8(), in.U64(), in.U64()
+	kind, sender, receiver, shown, issued := in.U8(), in.U64(), in.U64(), in.U64(), in.U64()
 	own, agreed := r.readClock(in), r.readClock(in)
 	lag, aside := in.U32(), in.Bool()
 	if in.Err() != nil {
 		return in.Err()
 	}
 	p := &r.peers[from]
+	if kind == kindTwin {
+		r.host.Log().Error("two machines run as one replica", "replica", from)
+		p.twinUntil = r.host.Now() + twinAlarm
+		return in.Done()
+	}
 	p.held = issued
-	current := shown == p.issued
-	if current {
-		p.heard, p.heardAt, p.origin = true, r.host.Now(), own
-		p.lag, p.aside = lag, aside
-		if from == r.status.Leader && !agreed.IsZero() {
-			r.origin = agreed // for when this replica leads, and that one is gone
+	if sender != p.life && shown == p.issued {
+		p.life, p.admitted = sender, 0
+		p.issued++
+		r.lostTouch(from)
+	}
+	switch {
+	case sender == p.life && receiver != r.life && p.admitted != 0 && int64(issued-p.admitted) > 0:
+		r.giveWay()
+		return nil
+	case sender != p.life || receiver != r.life:
+		r.send(from, r.header(from, kindTicket))
+		return nil
+	case p.admitted == 0: // both ends have only now met, so all that was sent before is lost
+		p.admitted = issued
+		if rec := r.recovery; rec != nil && rec.answers[from] == nil {
+			r.probe(from)
+		} else {
+			r.send(from, r.header(from, kindTicket))
 		}
+	}
+	p.heard, p.heardAt, p.origin = true, r.host.Now(), own
+	p.lag, p.aside = lag, aside
+	if from == r.status.Leader && !agreed.IsZero() {
+		r.origin = agreed // for when this replica leads, and that one is gone
 	}
 	switch kind {
 	case kindRaft, kindSubmit:
-		if !current {
-			r.send(from, r.header(from, kindTicket))
-			return nil
-		}
 		return r.receiveInRaft(from, kind, in.Rest())
 	case kindTicket:
 		return in.Done()
@@ -112,6 +137,40 @@ func (r *Replica) receive(from int, in *wire.Reader) error {
 		return r.receiveEntries(from, in)
 	}
 	return fmt.Errorf("%w: unknown kind %d", wire.ErrMalformed, kind)
+}
+
+// giveWay silences this process for good, because a peer has admitted another in
+// its place. It does not end: whatever restarted it would only take the place back.
+func (r *Replica) giveWay() {
+	for to := range r.peers {
+		if r.isPeer(to) {
+			r.send(to, r.header(to, kindTwin))
+		}
+	}
+	r.superseded = true
+	r.host.Log().Error(r.waitsFor())
+	if r.status.Ready {
+		r.status = Status{Ready: true, Aside: true, Leader: NoLeader, Term: r.status.Term}
+		r.machine.Changed(r.Status())
+	}
+}
+
+// Superseded reports whether another machine has taken this replica's place. The
+// rest of the process must then send nothing either, or it takes the other's links.
+func (r *Replica) Superseded() bool { return r.superseded }
+
+// Silenced returns a host that sends no message while silent reports true.
+func Silenced(h host.Host, silent func() bool) host.Host { return silenced{h, silent} }
+
+type silenced struct {
+	host.Host
+	silent func() bool
+}
+
+func (s silenced) Send(to federation.ReplicaID, kind host.Kind, body []byte) {
+	if !s.silent() {
+		s.Host.Send(to, kind, body)
+	}
 }
 
 func (r *Replica) heardLately() []peer {

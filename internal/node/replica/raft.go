@@ -61,6 +61,7 @@ func (r *Replica) flush() {
 		r.proposeSubmitted()
 		r.handleReady()
 		r.writeLog()
+		r.settleTally()
 		r.announce()
 		if r.node != nil && r.node.HasReady() || !r.log.writing && len(r.log.waiting) > 0 {
 			continue
@@ -75,6 +76,7 @@ func (r *Replica) flush() {
 		budget -= r.applyNext()
 	}
 	r.log.release(r.applied)
+	r.answerAskers()
 }
 
 // handleReady passes on Raft's messages. With asynchronous storage, Raft holds
@@ -110,7 +112,7 @@ func (r *Replica) deliver(messages ...*pb.Message) {
 	for _, m := range messages {
 		to := replicaOf(m.GetTo())
 		if to == r.id.Replica {
-			must(r.node.Step(m))
+			must(r.step(m))
 			continue
 		}
 		b, err := proto.MarshalOptions{}.MarshalAppend(r.header(to, kindRaft), m)
@@ -121,7 +123,7 @@ func (r *Replica) deliver(messages ...*pb.Message) {
 
 // announce tells the machine of a new status.
 func (r *Replica) announce() {
-	if r.node == nil || r.applied < r.readyAt {
+	if r.node == nil || r.applied < r.readyAt || r.appliedTerm < r.readyTerm {
 		return
 	}
 	seen := r.election.role
@@ -156,7 +158,7 @@ func (r *Replica) receiveInRaft(from, kind int, body []byte) error {
 	if !r.noteMessage(from, m) {
 		return nil
 	}
-	return r.node.Step(m)
+	return r.step(m)
 }
 
 // wellFormed accepts only what replicas send each other: no snapshots, changes

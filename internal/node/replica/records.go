@@ -14,10 +14,11 @@ import (
 	"referendum/wire"
 )
 
-// The names of a replica's two files.
+// The names of a replica's files.
 const (
 	LogFile     = "log"
 	EffectsFile = "effects"
+	WitnessFile = "witness"
 )
 
 const (
@@ -32,7 +33,7 @@ var ErrDamaged = errors.New("a record is damaged")
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// A record is the unit of both files. Its payload comes in two parts, so that a
+// A record is the unit of every file. Its payload comes in two parts, so that a
 // large body is never copied behind its small head.
 type record struct{ head, body []byte }
 

@@ -7,41 +7,49 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"referendum/federation"
 	"referendum/wire"
 )
 
-// Recovery makes a replica at least as well informed as it ever claimed to be,
-// whatever has happened to its disk. It asks every peer for its term and log,
-// takes the highest term as one that it has voted in, and copies the most
-// advanced log.
+// Recovery makes a replica as well informed as its peers, whatever has happened
+// to its disk. It asks them for their terms and logs, takes the highest term as
+// one that it has voted in, and copies the most advanced log. It goes no further
+// if a witness knows of a log that went beyond that one.
 //
-// It needs every peer because an earlier process may have promised something to
-// just one: a vote to a candidate, or an acknowledgement to a leader. That peer
-// answers with a term and a log that cover the promise, the uncommitted tail
-// included, and refuses the earlier process's messages from then on.
+// An earlier process may have promised something to just one peer: a vote to a
+// candidate, or an acknowledgement to a leader. If that peer answers, its term and
+// log cover the promise, the uncommitted tail included, and it refuses the earlier
+// process's messages from then on. If a peer is missing, the replica moves to a
+// term above all that a quorum of witnesses has heard of, so that no leader can go
+// on counting an old promise. It is then ready only once it has applied an entry
+// of a new leader.
 //
 // It asks until two rounds in a row are answered by the same processes. Between
 // those rounds they all ran at once, and at that moment only a minority of disks
 // was short of anything. Every committed entry and every won election was thus
-// known to a process that went on to answer the second round. One round would
-// not do: with five replicas, a loss can move from one peer to the next just
-// ahead of the probes.
+// known to a process that went on to answer the second round, or to the
+// witnesses. One round would not do: with five replicas, a loss can move from one
+// peer to the next just ahead of the probes.
 type recovery struct {
-	round   uint64    // random, so that an old answer never fits
-	answers []*answer // to this round, by replica
-	earlier []*answer // to the round before
-	tries   int       // of the request that is out
+	since   time.Duration // when the process started
+	began   time.Duration // this round
+	round   uint64        // random, so that an old answer never fits
+	answers []*answer     // to this round, by replica
+	earlier []*answer     // to the round before
+	floor   position      // the witnesses' when this round began
+	tries   int           // of the request that is out
+	stopped string        // why the answers will not do, if they show a loss
 
-	lost   []int    // the replicas with lost disks, if they are a majority
-	source int      // whom to copy from, or this replica once there is no need
-	goal   position // the end of the source's log when it answered
-	next   uint64   // the first entry that is still missing; 0 if none is asked for
+	copying bool
+	source  int      // whom to copy from, or this replica once there is no need
+	goal    position // the end of the source's log when it answered
+	next    uint64   // the first entry that is still missing; 0 if none is asked for
 }
 
 // An answer is a replica's state at some moment after it got a probe.
 type answer struct {
 	life, term, commit uint64
-	whole              bool
+	whole, recovered   bool
 	history            history
 }
 
@@ -50,24 +58,39 @@ const (
 	fetchRetry = 250 * time.Millisecond
 	fetchBytes = 4 << 20
 	maxFetched = fetchBytes // entries in one message: each counts for a byte at least
+
+	// patience is how long a replica waits for everybody before it makes do with
+	// enough. At an office's first start it waits longer, so that replica 0 can lead.
+	patience      = 500 * time.Millisecond
+	firstPatience = 2500 * time.Millisecond
 )
 
 func (r *Replica) beginRound() {
 	rec := r.recovery
-	*rec = recovery{round: r.random(), answers: make([]*answer, len(r.peers)), earlier: rec.answers, lost: rec.lost}
+	*rec = recovery{
+		since: rec.since, began: r.host.Now(), round: r.random(), floor: r.panel.floor, stopped: rec.stopped,
+		answers: make([]*answer, len(r.peers)), earlier: rec.answers,
+	}
 	r.probeAll()
 }
 
 func (r *Replica) probeAll() {
+	rec := r.recovery
 	for _, to := range r.unanswered() {
 		r.probe(to)
 	}
-	r.setAlarm(backOff(probeRetry, r.recovery.tries, 4), r.probeAll)
-	r.recovery.tries++
+	if rec.earlier == nil || rec.tries > 0 {
+		r.askWitnesses()
+	}
+	r.setAlarm(backOff(probeRetry, rec.tries, 2), func() {
+		r.probeAll()
+		r.weighAnswers()
+	})
+	rec.tries++
 }
 
 func (r *Replica) probe(to int) {
-	r.send(to, wire.AppendU64(wire.AppendU64(r.header(to, kindProbe), r.life), r.recovery.round))
+	r.send(to, wire.AppendU64(r.header(to, kindProbe), r.recovery.round))
 }
 
 func (r *Replica) unanswered() (peers []int) {
@@ -81,17 +104,9 @@ func (r *Replica) unanswered() (peers []int) {
 
 // receiveProbe answers in any state, so that a whole office can start at once.
 func (r *Replica) receiveProbe(from int, in *wire.Reader) error {
-	life, round := in.U64(), in.U64()
+	round := in.U64()
 	if err := in.Done(); err != nil {
 		return err
-	}
-	if p := &r.peers[from]; p.life != life {
-		p.life = life
-		p.issued++
-		r.lostTouch(from)
-		if r.recovery != nil && r.recovery.answers[from] == nil {
-			r.probe(from) // it has just come up, and missed the last one
-		}
 	}
 	r.send(from, r.ownAnswer().append(wire.AppendU64(r.header(from, kindAnswer), round)))
 	return nil
@@ -100,7 +115,7 @@ func (r *Replica) receiveProbe(from int, in *wire.Reader) error {
 // ownAnswer includes what is not yet synced: a leader sends entries while it
 // syncs them, so a follower may have acknowledged those too.
 func (r *Replica) ownAnswer() *answer {
-	a := &answer{life: r.life, commit: r.applied}
+	a := &answer{life: r.life, commit: r.applied, recovered: r.recovery == nil}
 	if r.node != nil {
 		r.handleReady()
 		a.commit = r.node.BasicStatus().GetCommit()
@@ -110,12 +125,12 @@ func (r *Replica) ownAnswer() *answer {
 }
 
 func (a *answer) append(b []byte) []byte {
-	b = wire.AppendU64(wire.AppendU64(wire.AppendU64(b, a.life), a.term), a.commit)
-	return wire.AppendList(wire.AppendBool(b, a.whole), a.history, appendPosition)
+	b = wire.AppendU64(wire.AppendU64(b, a.term), a.commit)
+	return wire.AppendList(wire.AppendBool(wire.AppendBool(b, a.whole), a.recovered), a.history, appendPosition)
 }
 
 func readAnswer(in *wire.Reader) *answer {
-	a := &answer{life: in.U64(), term: in.U64(), commit: in.U64(), whole: in.Bool(), history: readHistory(in)}
+	a := &answer{term: in.U64(), commit: in.U64(), whole: in.Bool(), recovered: in.Bool(), history: readHistory(in)}
 	if last := a.history.last(); last.term > a.term || last.index < a.commit {
 		in.Fail("an answer contradicts its own log")
 	}
@@ -125,58 +140,121 @@ func readAnswer(in *wire.Reader) *answer {
 func (r *Replica) receiveAnswer(from int, in *wire.Reader) error {
 	round, a := in.U64(), readAnswer(in)
 	rec := r.recovery
-	if err := in.Done(); err != nil || rec == nil || round != rec.round || rec.answers[from] != nil {
+	if err := in.Done(); err != nil || rec == nil || round != rec.round || rec.copying || rec.answers[from] != nil {
 		return err
 	}
-	rec.answers[from] = a
-	if len(r.unanswered()) > 0 {
-		return nil
-	}
-	rec.answers[r.id.Replica] = r.ownAnswer()
-	sameProcess := func(a, b *answer) bool { return a.life == b.life }
-	switch {
-	case !slices.EqualFunc(rec.answers, rec.earlier, sameProcess):
-		r.beginRound()
-	case r.majorityLost():
-		r.setAlarm(time.Second, r.beginRound) // somebody may yet put a disk back
-	default:
-		r.adopt()
-	}
+	a.life, rec.answers[from] = r.peers[from].life, a
+	r.weighAnswers()
 	return nil
 }
 
-func (r *Replica) majorityLost() bool {
+// weighAnswers goes on to another round or to the copying, or leaves the replica waiting.
+func (r *Replica) weighAnswers() {
 	rec := r.recovery
-	var lost []int
+	if rec.copying {
+		return
+	}
+	rec.answers[r.id.Replica] = r.ownAnswer()
+	if !r.roundIsOver() {
+		return
+	}
+	sameProcess := func(a, b *answer) bool { return a == nil && b == nil || a != nil && b != nil && a.life == b.life }
+	// A witness that answered during the round may know of more than a peer did before it.
+	if !slices.EqualFunc(rec.answers, rec.earlier, sameProcess) || rec.floor != r.panel.floor {
+		r.beginRound()
+		return
+	}
+	rec.source, rec.goal = r.id.Replica, r.log.history.last()
 	for i, a := range rec.answers {
-		if !a.whole {
+		if a != nil && a.history.last().compare(rec.goal) > 0 {
+			rec.source, rec.goal = i, a.history.last()
+		}
+	}
+	loss := r.findLoss()
+	if loss != "" && loss != rec.stopped {
+		r.host.Log().Error(loss)
+	}
+	switch rec.stopped = loss; {
+	case loss == "" && (r.panel.consulted() || r.needsNoWitness()):
+		r.adopt()
+	case r.host.Now()-rec.began >= patience: // somebody may yet put a disk back
+		r.beginRound()
+	}
+}
+
+// roundIsOver reports whether all peers have answered, or else enough of them and
+// of the witnesses, with no more to be expected.
+func (r *Replica) roundIsOver() bool {
+	rec, missing := r.recovery, r.unanswered()
+	switch {
+	case len(missing) == 0:
+		return true
+	case len(r.peers)-len(missing) < r.majority() || r.panel.known() < r.panel.quorum():
+		return false
+	}
+	expected := func(peer int) bool { return rec.earlier == nil || rec.earlier[peer] != nil }
+	return !slices.ContainsFunc(missing, expected) || r.waited(rec.began)
+}
+
+func (r *Replica) waited(since time.Duration) bool {
+	if r.Unused() {
+		return r.host.Now()-since >= firstPatience
+	}
+	return r.host.Now()-since >= patience
+}
+
+// findLoss says in words what the answers show to be lost, if anything.
+func (r *Replica) findLoss() string {
+	var lost []int
+	for i, a := range r.recovery.answers {
+		if a != nil && !a.whole {
 			lost = append(lost, i)
 		}
 	}
-	if len(lost) < r.majority() {
-		lost = nil
-	} else if rec.lost == nil {
-		r.host.Log().Error("the office has stopped: a majority of its disks is lost", "replicas", lost)
+	switch {
+	case len(lost) >= r.majority():
+		return fmt.Sprintf("stopped: a majority of the office's disks is lost, those of replicas %v. "+
+			"Put a current disk back, or have the office recorded as failed", lost)
+	case r.recovery.goal.compare(r.panel.floor) < 0:
+		return r.describeLoss(r.recovery.goal)
 	}
-	rec.lost = lost
-	return lost != nil
+	return ""
+}
+
+// needsNoWitness reports whether the replica, which has heard all its peers, has
+// waited for the witnesses and has other grounds to think that the office was not
+// restored: a peer has got past this check, an official has vouched for the disk, or
+// nobody can have voted yet.
+func (r *Replica) needsNoWitness() bool {
+	if !r.waited(r.recovery.since) {
+		return false
+	}
+	if r.log.vouched || slices.ContainsFunc(r.recovery.answers, func(a *answer) bool { return a.recovered }) {
+		return true
+	}
+	now, agreed := r.Clock()
+	opened := func(referendum federation.Referendum) bool { return !now.Before(referendum.Opens) }
+	return agreed && !slices.ContainsFunc(r.signer.Manifest().Referenda, opened)
 }
 
 // adopt takes the highest term and starts to copy the most advanced log.
 func (r *Replica) adopt() {
-	rec := r.recovery
-	rec.source, rec.goal = r.id.Replica, r.log.history.last()
-	state := r.log.state
-	for i, a := range rec.answers {
-		state.term = max(state.term, a.term)
-		if last := a.history.last(); last.compare(rec.goal) > 0 {
-			rec.source, rec.goal = i, last
+	rec, state := r.recovery, r.log.state
+	state.term = max(state.term, r.panel.term)
+	for _, a := range rec.answers {
+		if a != nil {
+			state.term = max(state.term, a.term)
 		}
+	}
+	if len(r.unanswered()) > 0 {
+		state.term++
+		r.readyTerm = state.term
 	}
 	// A vote for itself keeps the replica from giving another in this term, and
 	// is never counted, since a campaign starts a new term.
 	state.vote = raftID(r.id.Replica)
 	r.log.setState(state)
+	rec.copying = true
 	r.copyFrom(r.log.history.shared(rec.answers[rec.source].history) + 1)
 }
 
@@ -245,21 +323,11 @@ func (r *Replica) receiveEntries(from int, in *wire.Reader) error {
 
 func (r *Replica) finishRecovery() {
 	for _, a := range r.recovery.answers {
-		// A peer's commit index holds for this log as far as the logs agree.
-		r.readyAt = max(r.readyAt, min(a.commit, r.log.history.shared(a.history)))
+		if a != nil { // its commit index holds for this log as far as the logs agree
+			r.readyAt = max(r.readyAt, min(a.commit, r.log.history.shared(a.history)))
+		}
 	}
 	r.host.Log().Info("recovered", "term", r.log.state.term, "entries", len(r.log.places), "source", r.recovery.source)
 	r.recovery, r.inherited = nil, r.log.history.last().index
 	r.replay(r.effects.file.scan())
-}
-
-func (r *Replica) recoveryWaitsFor() string {
-	rec := r.recovery
-	if rec.lost != nil {
-		return fmt.Sprintf("stopped: a majority of the office's disks is lost, those of replicas %v", rec.lost)
-	}
-	if peers := r.unanswered(); len(peers) > 0 {
-		return fmt.Sprintf("waiting for an answer from replicas %v", peers)
-	}
-	return fmt.Sprintf("copying the log of replica %d: at entry %d of %d", rec.source, len(r.log.places), rec.goal.index)
 }

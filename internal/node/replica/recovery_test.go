@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -10,12 +11,13 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/lab/simulation/world"
+	"referendum/internal/node/host"
 	"referendum/internal/node/replica"
 )
 
 // Replicas 0 and 2 commit an entry that 1 lacks, and then 2 loses it. Were 2 to
 // vote for 1 while 0 is away, the entry would be gone.
-func TestLostDiskWaitsForEveryPeer(t *testing.T) {
+func TestLostDiskWaitsForThePeerThatHasMore(t *testing.T) {
 	for _, loss := range []string{"wiped", "rewound"} {
 		t.Run(loss, func(t *testing.T) {
 			g := newGroup(t, 1, 3)
@@ -33,7 +35,7 @@ func TestLostDiskWaitsForEveryPeer(t *testing.T) {
 			mend()
 
 			g.Run(20 * time.Second)
-			if s := g.node(2).Status(); s.Ready || s.Waiting != "waiting for an answer from replicas [0]" || g.leader() != replica.NoLeader {
+			if s := g.node(2).Status(); s.Ready || !strings.Contains(s.Waiting, "These disks are old") || g.leader() != replica.NoLeader {
 				t.Fatalf("the leader is %d, and replica 2 says %+v", g.leader(), s)
 			}
 			back()
@@ -45,9 +47,9 @@ func TestLostDiskWaitsForEveryPeer(t *testing.T) {
 
 // raftMessage returns the message of Raft that an event holds, or nil.
 func raftMessage(e world.Event) *pb.Message {
-	const kindRaft, headerSize = 1, 39
+	const kindRaft, headerSize = 1, 55
 	m := new(pb.Message)
-	if e.Body[1] != kindRaft || proto.Unmarshal(e.Body[headerSize:], m) != nil {
+	if e.Message != host.KindReplica || e.Body[1] != kindRaft || proto.Unmarshal(e.Body[headerSize:], m) != nil {
 		return nil
 	}
 	return m
@@ -94,7 +96,7 @@ func TestRecoveredReplicaDoesNotVoteTwice(t *testing.T) {
 	g := newGroup(t, 1, 5)
 	g.settle()
 	var response *pb.Message
-	candidate := 1 // only it may campaign, and only replica 2 hears of the new term
+	candidate := replica.NoLeader // only it may campaign, and only replica 2 hears of the new term
 	g.Drop = func(e world.Event) bool {
 		switch m := raftMessage(e); m.GetType() {
 		case pb.MsgVoteResp:
@@ -108,6 +110,8 @@ func TestRecoveredReplicaDoesNotVoteTwice(t *testing.T) {
 	}
 	g.machines[0].Kill()
 	g.machines[0].Start()
+	g.await("replica 0", time.Second, func() bool { return g.node(0).Status().Ready })
+	candidate = 1
 	g.await("the first vote", 10*time.Second, func() bool { return response != nil })
 	candidate, response = replica.NoLeader, nil
 	g.machines[2].Disk.Restore(nil)
@@ -199,19 +203,20 @@ func TestEmptyDisksMakeNoGroup(t *testing.T) {
 	}
 }
 
-// An effect proves that its entry was committed.
+// An effect proves that its entry was committed, even if the witnesses were restored too.
 func TestRewoundMajorityIsNoticedByEffects(t *testing.T) {
 	g := newGroup(t, 1, 3)
 	g.commit("a")
 	g.settle()
 	var images []world.Image
-	for _, m := range g.machines {
+	all := slices.Concat(g.machines, g.witnesses)
+	for _, m := range all {
 		images = append(images, m.Disk.Image())
 	}
 	g.commit("b")
 	g.Run(2 * time.Second)
 	images[0][replica.EffectsFile] = g.machines[0].Disk.Image()[replica.EffectsFile]
-	for i, m := range g.machines {
+	for i, m := range all {
 		m.Disk.Restore(images[i])
 		m.Start()
 	}

@@ -3,7 +3,8 @@
 //
 // Consensus is go.etcd.io/raft. Raft trusts its disk, and a replica cannot know
 // that its disk is current, so every start begins with a recovery in which the
-// replica takes no part in Raft; see recovery.go.
+// replica takes no part in Raft; see recovery.go. Witnesses in other offices
+// remember how far the log has come, for when no replica can; see tally.go.
 //
 // All methods run in the turns of a [host.Host]. docs/storage.md gives the
 // formats and what each failure leads to.
@@ -69,11 +70,14 @@ type Status struct {
 	// then knew to be committed. Until then it must sign and serve nothing.
 	// It never becomes false again.
 	Ready bool
-	// Aside says that the replica's disk is stuck and its peers' are not. What it
-	// has applied still holds, but it should leave new work to them.
+	// Aside says that the replica's disk is stuck and its peers' are not, or that
+	// it is superseded. What it has applied still holds, but it should leave new work to them.
 	Aside bool
-	// Waiting says in words why the replica is not ready, or is aside.
+	// Waiting says in words why the replica is not ready or is aside, or why its
+	// office has stalled. It is empty otherwise.
 	Waiting string
+	// Alarm says in words what needs seeing to, although the replica may be working.
+	Alarm string
 	// Leader is the leader's number in the office, or NoLeader.
 	Leader int
 	Term   uint64
@@ -89,11 +93,10 @@ type Status struct {
 
 // Config says which replica to open.
 type Config struct {
-	Host     host.Host
-	Manifest *federation.Manifest
-	ID       federation.ReplicaID
-	Disk     Disk
-	Machine  Machine
+	Host    host.Host
+	Signer  *federation.Signer // names the manifest and the replica
+	Disk    Disk
+	Machine Machine
 	// Admit, if set, is asked before the leader appends a submitted entry. It may
 	// propose what must come ahead of it, or report false to keep it waiting.
 	Admit func(entry []byte) bool
@@ -106,6 +109,7 @@ type Config struct {
 type Replica struct {
 	host    host.Host
 	id      federation.ReplicaID
+	signer  *federation.Signer
 	machine Machine
 	admit   func(entry []byte) bool
 	examine func([]Entry) (work func())
@@ -125,6 +129,9 @@ type Replica struct {
 	election election
 	alarm    alarm
 	watch    watch
+	tally    tally
+	panel    panel
+	witness  *witness
 
 	toApply     []*pb.Message // Raft's orders to apply entries
 	turnAsked   bool          // to go on with them
@@ -133,6 +140,8 @@ type Replica struct {
 	appliedTerm uint64
 	inherited   uint64 // the last index of the recovered log
 	readyAt     uint64 // the index to apply before the replica is ready
+	readyTerm   uint64 // and the least term of an entry to apply
+	superseded  bool   // by another machine
 	status      Status // as last told to the machine
 
 	err     error
@@ -154,26 +163,54 @@ func Init(disk Disk, m *federation.Manifest, id federation.ReplicaID) error {
 	return errors.Join(err, log.file.close(), effects.file.close())
 }
 
+// Vouch records on a stopped replica's disk that the office was not restored from
+// a backup. Its next start then needs all its peers, but no witness. A witness
+// that does answer is still believed.
+func Vouch(disk Disk, m *federation.Manifest, id federation.ReplicaID) error {
+	log, effects, err := openFiles(disk, m, id)
+	if err != nil {
+		return err
+	}
+	if err = log.file.wrap(log.scan()); err == nil && !log.state.whole {
+		err = errors.New("the replica's log is empty or damaged; vouch for another replica")
+	}
+	if err == nil {
+		err = log.file.writeAndSync(log.end, []record{{head: []byte{recordVouch}}})
+	}
+	return errors.Join(err, log.file.close(), effects.file.close())
+}
+
 // Open reads and checks the whole log, and starts to recover. It counts as a
 // turn, and does not call the machine.
 func Open(c Config) (*Replica, error) {
-	log, effects, err := openFiles(c.Disk, c.Manifest, c.ID)
+	m, id := c.Signer.Manifest(), c.Signer.ID()
+	log, effects, err := openFiles(c.Disk, m, id)
 	if err != nil {
 		return nil, err
 	}
 	r := &Replica{
-		host: c.Host, id: c.ID, machine: c.Machine, admit: c.Admit, examine: c.Examine, log: log, effects: effects,
-		peers:  make([]peer, len(c.Manifest.Offices[c.ID.Office].Replicas)),
-		status: Status{Leader: NoLeader},
+		host: c.Host, id: id, signer: c.Signer, machine: c.Machine, admit: c.Admit, examine: c.Examine, log: log, effects: effects,
+		peers:   make([]peer, len(m.Offices[id.Office].Replicas)),
+		witness: &witness{offices: m.Witnessed(id)},
+		status:  Status{Leader: NoLeader},
 	}
-	if err := r.load(); err != nil {
+	if r.witness.file, err = openRecords(c.Disk, WitnessFile, m, id); err != nil {
+		return nil, errors.Join(err, log.file.close(), effects.file.close())
+	}
+	if err = r.load(); err == nil {
+		err = r.witness.load(log.state.whole)
+	}
+	if err != nil {
 		return nil, errors.Join(err, r.Close())
+	}
+	for _, witness := range m.Witnesses(id.Office) {
+		r.panel.seats = append(r.panel.seats, seat{id: witness})
 	}
 	r.life = r.random()
 	for i := range r.peers {
 		r.peers[i].issued = r.random()
 	}
-	r.recovery = &recovery{}
+	r.recovery = &recovery{since: c.Host.Now()}
 	r.beginRound()
 	return r, nil
 }
@@ -227,15 +264,7 @@ func (r *Replica) Status() Status {
 	s := r.status
 	s.Applied, s.AppliedTerm = r.applied, r.appliedTerm
 	s.Reachable = 1 + len(r.heardLately())
-	switch {
-	case s.Aside, !s.Ready && r.watch.looks >= stuckLooks:
-		s.Waiting = r.stuckFor()
-	case s.Ready:
-	case r.recovery != nil:
-		s.Waiting = r.recoveryWaitsFor()
-	default:
-		s.Waiting = fmt.Sprintf("applying its log: at entry %d of %d", r.applied, max(r.applied, r.readyAt))
-	}
+	s.Waiting, s.Alarm = r.waitsFor(), r.alarmText()
 	return s
 }
 
@@ -267,7 +296,7 @@ func (r *Replica) Close() error {
 		err = r.effects.finish()
 	}
 	r.fail(errors.New("the replica is closed"))
-	return errors.Join(err, r.log.file.close(), r.effects.file.close())
+	return errors.Join(err, r.log.file.close(), r.effects.file.close(), r.witness.file.close())
 }
 
 func (r *Replica) fail(err error) {

@@ -63,7 +63,7 @@ func must(err error) {
 // guard runs fn unless the replica has stopped, and stops it if Raft gives up.
 // Any other panic is a bug, and goes on.
 func (r *Replica) guard(fn func()) {
-	if r.err != nil {
+	if r.err != nil || r.superseded {
 		return
 	}
 	defer func() {

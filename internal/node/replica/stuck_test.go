@@ -77,14 +77,17 @@ func TestSlowDisksCauseNoStormOfElections(t *testing.T) {
 
 // Nobody could do better, so the office goes on where it was.
 func TestCommonHangUnseatsNobody(t *testing.T) {
-	g := newGroup(t, 1, 3)
-	g.settle()
-	for _, m := range g.machines {
-		g.After(20*time.Second+g.Between(0, time.Second), m.Disk.Hang())
-	}
-	g.keepBusy(25 * time.Second)
-	if g.settle(); len(g.leaders) != 1 {
-		t.Errorf("the leaders by term were %v", g.leaders)
+	for seed := range uint64(10) {
+		g := newGroup(t, seed, 3)
+		g.settle()
+		// They end together, since a disk that hangs on after the others is rightly given up.
+		for _, m := range g.machines {
+			g.After(20*time.Second, m.Disk.Hang())
+		}
+		g.keepBusy(25 * time.Second)
+		if g.settle(); len(g.leaders) != 1 {
+			t.Errorf("seed %d: the leaders by term were %v", seed, g.leaders)
+		}
 	}
 }
 

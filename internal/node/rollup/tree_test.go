@@ -20,7 +20,7 @@ import (
 const closesAfter = 5 * time.Second
 
 // A tree is a federation in a simulated world. Its parents are real replicas.
-// Its municipal offices have no log, and publish a fixed seal at the close.
+// Its municipal offices keep nothing in their logs, and publish a fixed seal at the close.
 // After every turn it checks that no slot and no seal has had two values.
 type tree struct {
 	*world.World
@@ -72,13 +72,17 @@ func newTree(t testing.TB, seed uint64, f *federationtest.Federation) *tree {
 
 func (tr *tree) boot(id federation.ReplicaID, h host.Host, disk replica.Disk) (_ world.Program, err error) {
 	n := &node{Publisher: NewPublisher(cosign.New(cosign.Config{Host: h, Signer: tr.Signer(id.Office, id.Replica)}))}
+	config := replica.Config{Host: h, Signer: tr.Signer(id.Office, id.Replica), Disk: disk}
 	if seal := tr.leaves[id.Office]; seal != nil {
 		n.Ready()
 		h.After(max(closesAfter-tr.Now(), 0), func() { n.Publish(seal) })
-		return n, nil
+		config.Machine = blank{}
+		n.replica, err = replica.Open(config)
+		return n, err
 	}
 	n.parent = NewParent(n.Publisher)
-	n.replica, err = replica.Open(replica.Config{Host: h, Manifest: tr.Manifest, ID: id, Disk: disk, Machine: n.parent})
+	config.Machine = n.parent
+	n.replica, err = replica.Open(config)
 	n.parent.Attach(n.replica)
 	return n, err
 }
@@ -87,6 +91,8 @@ func (n *node) Peer(from federation.ReplicaID, kind host.Kind, body []byte) {
 	switch kind {
 	case host.KindReplica:
 		n.replica.Peer(from.Replica, body)
+	case host.KindWitness:
+		n.replica.Outside(from, body)
 	case host.KindCosign:
 		n.cosign.Peer(from, body)
 	case host.KindToParent:
@@ -97,23 +103,20 @@ func (n *node) Peer(from federation.ReplicaID, kind host.Kind, body []byte) {
 }
 
 func (n *node) LinkDown(peer federation.ReplicaID) {
-	if n.replica != nil && peer.Office == n.self.Office {
+	if n.replica.WitnessDown(peer); peer.Office == n.self.Office {
 		n.replica.LinkDown(peer.Replica)
 	}
 }
 
-func (n *node) Flush() {
-	if n.replica != nil {
-		n.replica.Flush()
-	}
-}
+func (n *node) Flush()     { n.replica.Flush() }
+func (n *node) Err() error { return n.replica.Err() }
 
-func (n *node) Err() error {
-	if n.replica == nil {
-		return nil
-	}
-	return n.replica.Err()
-}
+// blank is the state of a municipal office, whose replicas run only to be witnesses.
+type blank struct{}
+
+func (blank) Judge(replica.Entry) []byte  { return nil }
+func (blank) Apply(replica.Entry, []byte) {}
+func (blank) Changed(replica.Status)      {}
 
 func (tr *tree) check(m *world.Machine) {
 	n := m.Program().(*node)

@@ -190,8 +190,8 @@ func TestRaftOvertakesABacklog(t *testing.T) {
 }
 
 func TestOnlyRelatedReplicasOfTheSameManifestLink(t *testing.T) {
-	n := newNetwork(t, federationtest.Tree(40, 2, 2))
-	leaf, top := federation.ReplicaID{Office: n.Office("O-0-0")}, federation.ReplicaID{Office: n.Office("TOP")}
+	n := newNetwork(t, federationtest.Tree(40, 3, 3))
+	leaf, top := federation.ReplicaID{Office: n.Office("O-0-1")}, federation.ReplicaID{Office: n.Office("TOP")}
 	server := n.peer(top)
 	if n.peer(leaf).Queue(top, Message{}) != nil {
 		t.Error("a leaf has a link to its grandparent")

@@ -1,0 +1,101 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+)
+
+const (
+	// overdue is how long a witness may owe an answer before it counts as out of reach.
+	overdue = 3 * time.Second
+	// twinAlarm is how long a replica reports that a peer had two processes.
+	twinAlarm = time.Hour
+)
+
+// waitsFor says why the replica or its office cannot work, and what to do about
+// it. It is empty if nothing is known to be in the way.
+func (r *Replica) waitsFor() string {
+	switch {
+	case r.superseded:
+		return "stopped: another machine has started with this replica's secrets. " +
+			"Switch off the one that should not run, and then restart the other"
+	case r.status.Aside, !r.status.Ready && r.watch.looks >= stuckLooks:
+		return r.stuckFor()
+	case r.recovery != nil:
+		return r.recoveryWaitsFor()
+	case r.node == nil || r.applied < r.readyAt:
+		return fmt.Sprintf("applying its log: at entry %d of %d", r.applied, max(r.applied, r.readyAt))
+	case r.role().leader == NoLeader && r.lacksWitnessed():
+		return r.describeLoss(r.log.history.last())
+	case r.panel.told.term == r.role().term && r.panel.held() != r.panel.told.position && r.lacksWitnesses() && !r.allAgree(),
+		r.role().leader == NoLeader && r.panel.told.term > r.appliedTerm && r.lacksWitnesses():
+		return "stalled: a replica is missing, and " + r.describeWitnesses() +
+			". Bring back either; the replica may start on an empty data folder"
+	case !r.status.Ready:
+		return "waiting for the office to elect a leader, since a replica was missing when this one started"
+	}
+	return ""
+}
+
+// allAgree reports whether the last note needed no witnesses.
+func (r *Replica) allAgree() bool {
+	return r.role().state == raft.StateLeader && r.tally.firm >= r.panel.told.index
+}
+
+// alarmText says what an official should see to, although the replica may be working.
+func (r *Replica) alarmText() string {
+	now := r.host.Now()
+	if i := slices.IndexFunc(r.peers, func(p peer) bool { return now < p.twinUntil }); i >= 0 {
+		return fmt.Sprintf("two machines have run as replica %d within the last hour. "+
+			"Switch off the one that should not run, and then restart the other", i)
+	}
+	if r.status.Leading && r.lacksWitnesses() {
+		return r.describeWitnesses() + ". Until they are back the office needs all its replicas, " +
+			"and might not notice a restore from a backup"
+	}
+	return ""
+}
+
+func (r *Replica) witnessesInReach() int {
+	p, now := &r.panel, r.host.Now()
+	if p.told.term == 0 {
+		return p.known()
+	}
+	return p.count(func(s seat) bool { return s.holds == p.told.position || now-s.since < overdue })
+}
+
+func (r *Replica) lacksWitnesses() bool { return r.witnessesInReach() < r.panel.quorum() }
+
+func (r *Replica) describeWitnesses() string {
+	var offices []string
+	for _, s := range r.panel.seats {
+		offices = append(offices, r.signer.Manifest().Offices[s.id.Office].ID)
+	}
+	return fmt.Sprintf("only %d of the office's %d witnesses answer, in the offices %v",
+		r.witnessesInReach(), len(r.panel.seats), slices.Compact(offices))
+}
+
+func (r *Replica) describeLoss(best position) string {
+	return fmt.Sprintf("stopped: the office's witnesses know of entry %d of term %d, and the best log here ends at entry %d of term %d. "+
+		"These disks are old, as after a restore from a backup. Start a replica on the newest disk that is left, "+
+		"or have the office recorded as failed", r.panel.floor.index, r.panel.floor.term, best.index, best.term)
+}
+
+func (r *Replica) recoveryWaitsFor() string {
+	rec, missing := r.recovery, r.unanswered()
+	switch {
+	case rec.copying:
+		return fmt.Sprintf("copying the log of replica %d: at entry %d of %d", rec.source, len(r.log.places), rec.goal.index)
+	case rec.stopped != "":
+		return rec.stopped
+	case len(r.peers)-len(missing) < r.majority() || !r.lacksWitnesses():
+		return fmt.Sprintf("waiting for an answer from replicas %v", missing)
+	case len(missing) > 0:
+		return fmt.Sprintf("waiting for an answer from replicas %v, or from more witnesses: %s", missing, r.describeWitnesses())
+	}
+	return "waiting to hear that its disk is not old: " + r.describeWitnesses() +
+		". If they are gone for good and no disk was restored, see \"referendum vouch\""
+}

@@ -1,0 +1,157 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"referendum/federation"
+	"referendum/internal/node/host"
+	"referendum/wire"
+)
+
+// A panel is what a process knows of its office's witnesses.
+type panel struct {
+	seats []seat
+	told  note     // the last that this process made
+	term  uint64   // the highest that anybody is known to have claimed
+	floor position // the furthest that a log is known to have come
+}
+
+// A seat is one witness.
+type seat struct {
+	id       federation.ReplicaID
+	answered bool
+	known    bool          // it has answered from a memory that it trusts
+	holds    position      // of this process's notes; zero again once its link breaks
+	since    time.Duration // when it last made progress, or had none left to make
+}
+
+// quorum is two thirds of the witnesses. Two quorums of nine share three, so two
+// witnesses may have forgotten without knowing it.
+func (p *panel) quorum() int { return max(1, (2*len(p.seats)+2)/3) }
+
+func (p *panel) count(counts func(seat) bool) (n int) {
+	for _, s := range p.seats {
+		if counts(s) {
+			n++
+		}
+	}
+	return n
+}
+
+func (p *panel) known() int { return p.count(func(s seat) bool { return s.known }) }
+
+// consulted reports whether every quorum has a member that has answered, or
+// nobody is left to ask.
+func (p *panel) consulted() bool {
+	return p.known() > len(p.seats)-p.quorum() || p.count(func(s seat) bool { return s.answered }) == len(p.seats)
+}
+
+// held returns the furthest of this process's notes that a quorum has synced.
+func (p *panel) held() (furthest position) {
+	for _, s := range p.seats {
+		if s.holds.compare(furthest) > 0 && p.count(func(o seat) bool { return o.holds.compare(s.holds) >= 0 }) >= p.quorum() {
+			furthest = s.holds
+		}
+	}
+	return furthest
+}
+
+// askWitnesses asks those that have not answered this process yet.
+func (r *Replica) askWitnesses() {
+	for _, s := range r.panel.seats {
+		if !s.answered {
+			r.host.Send(s.id, host.KindWitness, outsideHeader(kindAsk, r.life))
+		}
+	}
+}
+
+// tellWitnesses sends a note, unless one as far was made before.
+func (r *Replica) tellWitnesses(at position) {
+	p := &r.panel
+	if at.compare(p.told.position) <= 0 {
+		return
+	}
+	for i := range p.seats {
+		if s := &p.seats[i]; s.holds == p.told.position || at.term > p.told.term {
+			s.since = r.host.Now()
+		}
+	}
+	p.told = note{position: at, life: r.life, replica: r.id.Replica}
+	p.told.signature = r.signer.Sign(purposeNote, p.told.body())
+	p.learn(p.told)
+	r.remindWitnesses()
+}
+
+// remindWitnesses sends the last note to those that may lack it.
+func (r *Replica) remindWitnesses() {
+	p := &r.panel
+	body := p.told.append(outsideHeader(kindTell, r.life))
+	for _, s := range p.seats {
+		if s.holds != p.told.position {
+			r.host.Send(s.id, host.KindWitness, body)
+		}
+	}
+}
+
+// WitnessDown says that the link to a replica of another office broke. If that is
+// a witness, it may come back on another disk, so a leader tells it again.
+func (r *Replica) WitnessDown(id federation.ReplicaID) {
+	if s := r.panel.seat(id); s != nil && s.holds != (position{}) {
+		s.holds, s.since = position{}, r.host.Now()
+	}
+}
+
+func (p *panel) seat(id federation.ReplicaID) *seat {
+	if i := slices.IndexFunc(p.seats, func(s seat) bool { return s.id == id }); i >= 0 {
+		return &p.seats[i]
+	}
+	return nil
+}
+
+func (p *panel) isNews(n note) bool {
+	return n.term > p.term || n.index > 0 && n.compare(p.floor) > 0
+}
+
+func (p *panel) learn(n note) {
+	p.term = max(p.term, n.term)
+	if n.index > 0 && n.compare(p.floor) > 0 {
+		p.floor = n.position
+	}
+}
+
+func (r *Replica) receiveMemory(from federation.ReplicaID, life uint64, in *wire.Reader) error {
+	p, m := &r.panel, readMemory(in)
+	s := p.seat(from)
+	if s == nil {
+		return errors.New("it is no witness of this office")
+	}
+	if err := in.Done(); err != nil || life != r.life {
+		return err
+	}
+	rival := m.claim.term > 0 && m.claim.term == p.told.term && m.claim.life != r.life
+	for i, n := range []note{m.claim, m.reached} {
+		if p.isNews(n) || rival && i == 0 {
+			if err := n.check(r.signer.Manifest(), r.id.Office); err != nil {
+				return err
+			}
+			p.learn(n)
+		}
+	}
+	if rival { // this process can never have a quorum's word for that term
+		p.term = max(p.term, p.told.term+1)
+	}
+	s.answered, s.known = true, s.known || m.known
+	holds := position{term: m.claim.term}
+	if m.reached.term == holds.term {
+		holds = m.reached.position
+	}
+	if m.known && m.claim.life == r.life && holds.compare(s.holds) > 0 && holds.compare(p.told.position) <= 0 {
+		s.holds, s.since = holds, r.host.Now()
+	}
+	if r.recovery != nil {
+		r.weighAnswers()
+	}
+	return nil
+}

@@ -1,0 +1,111 @@
+package replica
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// A tally stands between Raft and the votes and acknowledgements of one term.
+//
+// Raft is content with a majority. That is not enough here, because one of that
+// majority may die and another come back on an old disk. So Raft hears of a
+// majority only once a quorum of witnesses has synced a note of it.
+type tally struct {
+	term   uint64
+	votes  []*pb.Message // for this replica, by voter
+	synced []uint64      // by replica: the index that it has acknowledged
+	shown  []uint64      // by replica: the index that Raft has heard of
+	firm   uint64        // the index up to which Raft may hear
+}
+
+// step gives Raft a message, or the part of it that Raft may act on yet.
+func (r *Replica) step(m *pb.Message) error {
+	now, from := r.role(), replicaOf(m.GetFrom())
+	switch agrees := m.GetTerm() == now.term && !m.GetReject(); {
+	case agrees && m.GetType() == pb.MsgVoteResp && now.state == raft.StateCandidate:
+		r.tallyOf(now.term).votes[from] = m
+		return nil
+	case agrees && m.GetType() == pb.MsgAppResp && now.state == raft.StateLeader:
+		t := r.tallyOf(now.term)
+		t.synced[from] = max(t.synced[from], m.GetIndex())
+		// Even an old index is news to Raft, if it is looking for where the logs agree.
+		return r.acknowledge(from, min(m.GetIndex(), t.firm))
+	}
+	return r.node.Step(m)
+}
+
+func (r *Replica) tallyOf(term uint64) *tally {
+	if n := len(r.peers); r.tally.term != term {
+		// Raft commits no entry by its acknowledgements that is older than the term.
+		r.tally = tally{
+			term: term, firm: r.log.history.last().index,
+			votes: make([]*pb.Message, n), synced: make([]uint64, n), shown: make([]uint64, n),
+		}
+	}
+	return &r.tally
+}
+
+func (r *Replica) acknowledge(from int, index uint64) error {
+	t := &r.tally
+	t.shown[from] = max(t.shown[from], index)
+	return r.node.Step(r.appendResponse(from, t.term, index))
+}
+
+func (r *Replica) appendResponse(from int, term, index uint64) *pb.Message {
+	return &pb.Message{Type: pb.MsgAppResp.Enum(), From: new(raftID(from)), To: new(raftID(r.id.Replica)), Term: &term, Index: &index}
+}
+
+// settleTally tells the witnesses what a majority has agreed to, and Raft what has
+// become firm.
+func (r *Replica) settleTally() {
+	if r.node == nil {
+		return
+	}
+	switch now := r.role(); {
+	case r.panel.term > now.term: // any response of a later term makes Raft a follower in it
+		must(r.node.Step(r.appendResponse(r.id.Replica, r.panel.term, 0)))
+	case r.tally.term != now.term:
+	case now.state == raft.StateCandidate:
+		r.settleVotes()
+	case now.state == raft.StateLeader:
+		r.settleEntries()
+	}
+}
+
+// settleVotes claims the term only with a majority, or two candidates could split
+// the witnesses so that neither leads.
+func (r *Replica) settleVotes() {
+	t := &r.tally
+	votes := slices.DeleteFunc(slices.Clone(t.votes), func(m *pb.Message) bool { return m == nil })
+	if len(votes) < r.majority() || t.votes[r.id.Replica] == nil || r.lacksWitnessed() {
+		return
+	}
+	r.tellWitnesses(position{term: t.term})
+	if r.panel.held().term == t.term {
+		for _, m := range votes {
+			must(r.node.Step(m))
+		}
+	}
+}
+
+// lacksWitnessed reports whether a witness knows of a log that went further than
+// this one. It need not hold that very entry: one of a later term rules it out.
+func (r *Replica) lacksWitnessed() bool { return r.log.history.last().compare(r.panel.floor) < 0 }
+
+func (r *Replica) settleEntries() {
+	t := &r.tally
+	synced := slices.Sorted(slices.Values(t.synced))
+	if index := synced[len(synced)-r.majority()]; r.log.history.term(index) == t.term {
+		r.tellWitnesses(position{term: t.term, index: index})
+	}
+	if held := r.panel.held(); held.term == t.term {
+		t.firm = max(t.firm, held.index)
+	}
+	for from, index := range t.synced {
+		if index = min(index, t.firm); index > t.shown[from] {
+			must(r.acknowledge(from, index))
+		}
+	}
+}

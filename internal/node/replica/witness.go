@@ -1,0 +1,158 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+
+	"referendum/federation"
+	"referendum/internal/node/host"
+	"referendum/wire"
+)
+
+// A witness is the part of a replica that remembers other offices' notes. It
+// answers from its own file, whether or not its own office has recovered, or
+// offices that lost power together would wait for each other.
+type witness struct {
+	file     *recordFile
+	end      int64
+	offices  []int
+	memories []memory // of each of those, as last told
+	written  []memory // as this process last began to write them; nil before that
+	askers   []asker  // to answer once the memories are synced
+	writing  bool
+}
+
+type asker struct {
+	id   federation.ReplicaID
+	life uint64
+}
+
+func memoryRecord(office int, m memory) record {
+	return record{head: m.append(wire.AppendU32(nil, office))}
+}
+
+// load reads the file. It needs to know whether the replica's log is whole.
+func (w *witness) load(whole bool) error {
+	w.memories, w.end = make([]memory, len(w.offices)), w.file.label.size()
+	if w.file.size == 0 {
+		// Beside a whole log, no file means that nothing was ever told. A replaced disk
+		// must not come to look like that, so it gets a file before its log is repaired.
+		if !whole {
+			return w.file.writeAndSync(w.end, nil)
+		}
+		for i := range w.memories {
+			w.memories[i].known = true
+		}
+		return nil
+	}
+	if err := w.scan(); err != nil {
+		return w.file.wrap(err)
+	}
+	// A power cut tears only the last write, and nobody was answered from that.
+	if longestWrite := int64(len(w.offices)) * memoryRecord(0, memory{}).size(); w.file.size-w.end > longestWrite {
+		clear(w.memories)
+		w.end = w.file.label.size()
+	}
+	return nil
+}
+
+func (w *witness) scan() (err error) {
+	s := w.file.scan()
+	var payload []byte
+	for {
+		w.end = s.offset
+		if payload, err = s.next(payload); payload == nil {
+			return err
+		}
+		in := wire.NewReader(payload)
+		i, m := slices.Index(w.offices, in.U32()), readMemory(in)
+		if i < 0 {
+			in.Fail("it is about an office that this replica is no witness of")
+		}
+		if err := in.Done(); err != nil {
+			return fmt.Errorf("the record at byte %d: %w", w.end, err)
+		}
+		w.memories[i] = m
+	}
+}
+
+// Outside takes a message of [host.KindWitness]: from a witness of this office,
+// or from an office that this replica is a witness of.
+func (r *Replica) Outside(from federation.ReplicaID, body []byte) {
+	r.guard(func() {
+		in := wire.NewReader(body)
+		in.Version(witnessVersion)
+		var err error
+		if kind, life := in.U8(), in.U64(); kind == kindMemory {
+			err = r.receiveMemory(from, life, in)
+		} else {
+			err = r.witness.receive(asker{from, life}, kind, in)
+		}
+		if err != nil {
+			r.host.Log().Warn("dropped a message to or from a witness", "office", from.Office, "replica", from.Replica, "error", err)
+		}
+	})
+}
+
+// outsideHeader starts a message to or from a witness. life is of the process that asks.
+func outsideHeader(kind int, life uint64) []byte {
+	return wire.AppendU64([]byte{witnessVersion, byte(kind)}, life)
+}
+
+func (w *witness) receive(from asker, kind int, in *wire.Reader) error {
+	var told note
+	i := slices.Index(w.offices, from.id.Office)
+	switch {
+	case i < 0:
+		in.Fail("this replica is no witness of that office")
+	case kind == kindTell:
+		told = readNote(in)
+	case kind != kindAsk:
+		in.Fail("unknown kind %d", kind)
+	}
+	if err := in.Done(); err != nil {
+		return err
+	}
+	w.memories[i] = w.memories[i].with(told)
+	w.askers = append(slices.DeleteFunc(w.askers, func(a asker) bool { return a.id == from.id }), from)
+	return nil
+}
+
+// answerAskers syncs what has changed, and then answers. All that comes in during
+// one sync shares the next. A process first writes the whole file again, since an
+// earlier one may have left bytes that can be read and are not on the disk.
+func (r *Replica) answerAskers() {
+	w := r.witness
+	if w.writing || len(w.askers) == 0 {
+		return
+	}
+	askers, memories, first, start := w.askers, slices.Clone(w.memories), w.written == nil, w.end
+	var records []record
+	for i, m := range memories {
+		if first || m != w.written[i] {
+			records = append(records, memoryRecord(w.offices[i], m))
+			w.end += records[len(records)-1].size()
+		}
+	}
+	w.askers, w.written = nil, memories
+	answer := func() {
+		w.writing = false
+		for _, a := range askers {
+			m := memories[slices.Index(w.offices, a.id.Office)]
+			r.host.Send(a.id, host.KindWitness, m.append(outsideHeader(kindMemory, a.life)))
+		}
+	}
+	if len(records) == 0 {
+		answer()
+		return
+	}
+	w.writing = true
+	r.work(func() error {
+		if first {
+			if err := w.file.rewrite(0, start); err != nil {
+				return err
+			}
+		}
+		return w.file.writeAndSync(start, records)
+	}, answer)
+}
