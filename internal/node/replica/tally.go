@@ -11,7 +11,10 @@ import (
 //
 // Raft is content with a majority. That is not enough here, because one of that
 // majority may die and another come back on an old disk. So Raft hears of a
-// majority only once a quorum of witnesses has synced a note of it.
+// majority only once the knowledge would outlive that: every replica has
+// agreed, or a quorum of witnesses has synced a note of it. The witnesses are told
+// in either case, which is how a restore of the whole office is noticed, but an
+// office whose replicas all keep up never waits for them.
 type tally struct {
 	term   uint64
 	votes  []*pb.Message // for this replica, by voter
@@ -83,7 +86,7 @@ func (r *Replica) settleVotes() {
 		return
 	}
 	r.tellWitnesses(position{term: t.term})
-	if r.panel.held().term == t.term {
+	if len(votes) == len(r.peers) || r.panel.held().term == t.term {
 		for _, m := range votes {
 			must(r.node.Step(m))
 		}
@@ -100,6 +103,7 @@ func (r *Replica) settleEntries() {
 	if index := synced[len(synced)-r.majority()]; r.log.history.term(index) == t.term {
 		r.tellWitnesses(position{term: t.term, index: index})
 	}
+	t.firm = max(t.firm, synced[0])
 	if held := r.panel.held(); held.term == t.term {
 		t.firm = max(t.firm, held.index)
 	}
