@@ -25,6 +25,7 @@ type rehearseCmd struct {
 	Seed     *int64         `placeholder:"N" help:"Use this seed in place of the scenario's."`
 	Pin      map[string]int `placeholder:"OFFICE=CORES" help:"Give each replica of an office that many cores of its own. May be repeated."`
 	Profile  []string       `placeholder:"OFFICE/N" help:"Write a CPU profile of a replica, or of \"voters\", into DIR. May be repeated."`
+	Watch    bool           `help:"Question every replica throughout the vote. At the end, start all again from their disks and audit once more. This adds to the replicas' load."`
 
 	Hosts  string        `group:"On several machines:" and:"cluster" type:"existingfile" placeholder:"FILE" help:"A line \"NAME[:PORT] CORES [servers|voters]\" for each machine."`
 	Index  *int          `group:"On several machines:" and:"cluster" placeholder:"N" help:"This machine's place in the host list, from 0."`
@@ -40,7 +41,7 @@ Exits with 0 only if the run ended and no promise was broken.`
 }
 
 func (c *rehearseCmd) Run(ctx context.Context) (err error) {
-	options := rehearsal.Options{Archive: c.Archive, Pins: c.Pin, Profiled: c.Profile, Progress: os.Stderr}
+	options := rehearsal.Options{Archive: c.Archive, Pins: c.Pin, Profiled: c.Profile, Watch: c.Watch, Progress: os.Stderr}
 	if options.Scenario, err = scenario.Read(c.Scenario); err != nil {
 		return err
 	}

@@ -7,11 +7,10 @@ import (
 	"slices"
 	"time"
 
+	"referendum/api"
 	"referendum/audit"
 	"referendum/internal/lab/rehearsal/check"
-	"referendum/internal/lab/rehearsal/figures"
 	"referendum/internal/lab/rehearsal/report"
-	"referendum/record"
 )
 
 // lastLook bounds an audit that nothing depends on: that of offices recorded as
@@ -20,7 +19,7 @@ const lastLook = 20 * time.Second
 
 // audit recounts this machine's share, which is what the report measures. Then
 // it reads the other logs that its voters' receipts must be held against.
-func (r *run) audit(inTime, ctx context.Context) *check.Logs {
+func (r *run) audit(inTime, ctx context.Context, logs *check.Logs) (work report.AuditWork) {
 	r.say("Auditing.")
 	var share, visited, failed []int
 	for office := range r.Manifest.Offices {
@@ -34,18 +33,34 @@ func (r *run) audit(inTime, ctx context.Context) *check.Logs {
 			visited = append(visited, office)
 		}
 	}
-	logs := check.NewLogs()
 	if inTime.Err() != nil {
 		failed = slices.Concat(share, visited, failed)
 	} else {
-		work := r.auditFully(inTime, share, logs)
-		r.update(func(p *report.Partial) { p.Audit = work })
+		work = r.auditFully(inTime, share, logs)
 		r.auditFully(inTime, visited, logs)
 	}
+	r.readVerdicts(inTime, slices.Concat(share, visited), logs)
 	ctx, cancel := context.WithTimeout(ctx, lastLook)
 	defer cancel()
 	_, _, _ = r.auditOnce(ctx, failed, logs) // what they do not show is no fault
-	return logs
+	return work
+}
+
+// readVerdicts reads whom some offices have blamed. The audit has judged the
+// evidence, and reports an office that does not show its verdicts.
+func (r *run) readVerdicts(ctx context.Context, offices []int, logs *check.Logs) {
+	for _, office := range offices {
+		if !r.Manifest.Offices[office].Municipal() {
+			continue
+		}
+		_ = r.client.Read(ctx, office, func(replica api.Reader) error {
+			verdicts, err := replica.Verdicts()
+			if err == nil {
+				logs.AddVerdicts(office, verdicts)
+			}
+			return err
+		})
+	}
 }
 
 // archive downloads the public data while the replicas are still up.
@@ -118,60 +133,4 @@ func (r *run) auditOnce(ctx context.Context, offices []int, logs *check.Logs) (f
 		}
 	}
 	return found, missing, nil
-}
-
-// conclude checks and counts all that this machine's voters saw.
-func (r *run) conclude(logs *check.Logs) *report.Partial {
-	p := r.partial
-	circumstances := figures.Circumstances{Peak: r.Scenario.Peak(), Faults: r.faults}
-	for office, stories := range r.stories {
-		circumstances.Failed = r.writtenOff(office)
-		queue := figures.NewQueue()
-		for _, story := range stories {
-			p.Tally.AddStory(story, circumstances, queue)
-		}
-		if r.Plan.Shared(office) {
-			p.Queues[office] = queue
-		} else {
-			p.Tally.AddQueue(r.Scenario.Mixing, queue)
-		}
-	}
-	for office, arrivals := range r.Plan.Schedule {
-		if len(arrivals) > 0 && r.Plan.Auditor(office) == r.Machine && !r.writtenOff(office) {
-			p.Tally.AddIdealFill(r.Scenario, office, arrivals)
-		}
-	}
-	for at, seal := range r.audited {
-		if r.Plan.Auditor(at.Office) == r.Machine {
-			r.addTotal(at, seal, logs)
-		}
-	}
-	broken, recount := check.Voters(r.Scenario, r.witnesses, logs, func(at check.Place) bool { return r.audited[at] != nil })
-	lost, voters := check.Lost(r.Scenario, r.witnesses, logs, func(at check.Place) bool {
-		return r.audited[at] != nil && !r.failed(at.Office, at.Referendum)
-	})
-	p.Tally.Counts[figures.Lost] = voters
-
-	// A replica may still crash, and so add to the problems: return a copy.
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	final := *p
-	final.Manifest, final.Machine, final.Machines, final.Recount = r.Manifest.Hash, r.Machine, len(r.Plan.Hosts), recount
-	final.Violations, final.Problems = report.Shorten(slices.Concat(p.Violations, broken, lost)), report.Shorten(slices.Clone(p.Problems))
-	final.Whole = len(p.Problems) == 0
-	return &final
-}
-
-func (r *run) addTotal(at check.Place, seal *record.SignedSeal, logs *check.Logs) {
-	p := r.partial
-	p.Totals[at], p.Came[at.Office] = check.TotalOf(seal.Seal), 0
-	for _, arrival := range r.Plan.Schedule[at.Office] {
-		if arrival.Resident < r.Scenario.Offices[at.Office].Electorate {
-			p.Came[at.Office]++
-		}
-	}
-	ballots, unanimous := logs.Unanimity(at)
-	p.Tally.Counts[figures.Logged] += int64(ballots)
-	p.Tally.Counts[figures.Unanimous] += int64(unanimous)
-	r.violation(check.Batches(r.Scenario, logs, at)...)
 }

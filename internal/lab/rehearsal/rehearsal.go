@@ -12,7 +12,7 @@
 //	crowd     simulates voters
 //	proc      ties child processes to their parent
 //	history   is the record of what clients sent and got back
-//	check     holds that record against the sealed logs and the totals
+//	check     holds that record against the promises
 //	figures   computes waits and counts from it
 //	report    merges the machines' findings
 package rehearsal
@@ -52,6 +52,8 @@ type Options struct {
 	Pins map[string]int
 	// Profiled names the replicas that write a CPU profile, as in "M0001/0".
 	Profiled []string
+	// Watch has every replica questioned throughout, and started again at the end.
+	Watch bool
 	// Progress takes a line for each step.
 	Progress io.Writer
 }

@@ -37,6 +37,7 @@ type run struct {
 	*stage.Stage
 	options Options
 	client  *remote.Client
+	checker *check.Checker
 	history *history.Writer
 	voters  []*crowd.Process
 	// auditors has a place for each request for proofs that may be under way.
@@ -48,6 +49,7 @@ type run struct {
 	partial   *report.Partial
 	stories   map[int][]*figures.Story // by office
 	witnesses []*check.Witness
+	answers   []history.Answer
 	faults    map[int][]history.Fault            // by office
 	totals    map[int]*record.SignedSeal         // by referendum
 	sightings map[[32]byte]bool                  // by the seal's hash
@@ -60,7 +62,7 @@ func newRun(o Options) *run {
 		totals: map[int]*record.SignedSeal{}, sightings: map[[32]byte]bool{}, audited: map[check.Place]*record.SignedSeal{},
 		partial: &report.Partial{
 			Scenario: o.Scenario, Tally: figures.NewTally(), Queues: map[int]*figures.Queue{},
-			Totals: map[check.Place]check.Total{}, Came: map[int]uint64{},
+			Totals: map[check.Place]check.Total{},
 		},
 	}
 }
@@ -99,6 +101,7 @@ func (r *run) play(interrupted context.Context) (*report.Partial, error) {
 	r.history.Write(history.Record{Start: r.startRecord()})
 	r.client = remote.NewClient(r.Manifest, remote.ClientConfig{Memo: sig.NewMemo(1 << 12)})
 	defer r.client.Close()
+	r.checker = check.New(r.Scenario, r.Manifest)
 	r.shareAuditors()
 
 	var background sync.WaitGroup
@@ -110,6 +113,13 @@ func (r *run) play(interrupted context.Context) (*report.Partial, error) {
 		return nil, err
 	}
 	background.Go(func() { r.Fleet.Play(ctx, r.faultBegun) })
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	watching, stopWatching := context.WithCancel(interrupted)
+	defer stopWatching()
+	if r.options.Watch {
+		watcher.Go(func() { r.watch(watching) })
+	}
 
 	var auditors sync.WaitGroup
 	defer auditors.Wait()
@@ -119,13 +129,19 @@ func (r *run) play(interrupted context.Context) (*report.Partial, error) {
 	}
 	r.stopVoters(ctx)
 	auditors.Wait() // so that the audit has this process's CPU to itself
-	logs := r.audit(ctx, interrupted)
+	logs := check.NewLogs()
+	work := r.audit(ctx, interrupted, logs)
+	r.update(func(p *report.Partial) { p.Audit = work })
 	r.lookAgain(interrupted)
 	if r.archive(interrupted); interrupted.Err() != nil {
 		return nil, interrupted.Err()
 	}
 	stop()
-	background.Wait()
+	if background.Wait(); r.options.Watch {
+		r.restart(interrupted, logs)
+	}
+	stopWatching()
+	watcher.Wait()
 	if err := errors.Join(r.history.Err(), file.Sync()); err != nil {
 		r.problem(fmt.Errorf("writing the history: %w", err))
 	}

@@ -29,7 +29,7 @@ func (r *run) awaitTotals(ctx context.Context, published func(*record.SignedSeal
 			if r.Manifest.Referenda[referendum].District == office {
 				districts.Go(func() { r.awaitTotal(watching, referendum, published) })
 			} else if !r.Manifest.Offices[office].Municipal() && r.Plan.Auditor(office) == r.Machine {
-				parents.Go(func() { r.watch(watching, office, referendum) })
+				parents.Go(func() { r.awaitSeal(watching, office, referendum) })
 			}
 		}
 	}
@@ -44,7 +44,7 @@ func (r *run) awaitTotal(ctx context.Context, referendum int, published func(*re
 		r.awaitWriteOff(ctx, referendum)
 		stop()
 	}()
-	total := r.watch(ctx, q.District, referendum)
+	total := r.awaitSeal(ctx, q.District, referendum)
 	switch {
 	case total != nil:
 		r.say("The total of %s is in, at %.2f s.", q.ID, r.Clock.Now())
@@ -72,8 +72,8 @@ func (r *run) writtenOff(office int) bool {
 	return slices.ContainsFunc(r.Manifest.Offices[office].Referenda, func(referendum int) bool { return r.failed(office, referendum) })
 }
 
-// watch returns a seal once a client has verified it, or nil if ctx ends first.
-func (r *run) watch(ctx context.Context, office, referendum int) *record.SignedSeal {
+// awaitSeal returns a seal once a client has verified it, or nil if ctx ends first.
+func (r *run) awaitSeal(ctx context.Context, office, referendum int) *record.SignedSeal {
 	seal, err := r.client.WaitSeal(ctx, office, referendum)
 	if err != nil {
 		return nil

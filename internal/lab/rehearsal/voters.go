@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync"
 
-	"referendum/internal/lab/rehearsal/check"
 	"referendum/internal/lab/rehearsal/crowd"
 	"referendum/internal/lab/rehearsal/figures"
 	"referendum/internal/lab/rehearsal/history"
@@ -38,7 +37,7 @@ func (r *run) startVoters() error {
 func (r *run) hear(heard history.Record, line []byte) {
 	r.history.WriteLine(line)
 	if v := heard.Voter; v != nil {
-		story, witness := figures.Tell(r.Scenario, v), check.Testify(r.Scenario, v)
+		story, witness := figures.Tell(r.Scenario, v), r.checker.Testify(v)
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		r.stories[v.Office], r.witnesses = append(r.stories[v.Office], story), append(r.witnesses, witness)

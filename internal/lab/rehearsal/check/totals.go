@@ -26,8 +26,25 @@ func TotalOf(seal *record.Seal) Total {
 	return total
 }
 
-// ballots returns the counts as a [Recount] has them.
-func (t Total) ballots() []uint64 { return append(slices.Clip(t.Counts), t.NoAnswer) }
+// A Recount is, for each log, how many of the voters got a token in it and how
+// many of their ballots it has. It is made from the voters' side, so a log
+// that has any other member or ballot adds up to more.
+type Recount map[Place]*record.Tally
+
+// Merge adds another machine's voters.
+func (r Recount) Merge(other Recount) {
+	for at, tally := range other {
+		if r[at] == nil {
+			r[at] = &record.Tally{Counts: make([]uint64, len(tally.Counts))}
+		}
+		_ = r[at].Add(*tally) // no rehearsal has 2⁶⁴ voters
+	}
+}
+
+// at returns a log's recount, which has zeros for so many options if there is none.
+func (r Recount) at(at Place, options int) record.Tally {
+	return *cmp.Or(r[at], &record.Tally{Counts: make([]uint64, options)})
+}
 
 // Published is all that the machines of a rehearsal have learnt of the totals.
 type Published struct {
@@ -35,7 +52,6 @@ type Published struct {
 	Seen    []history.Seal
 	Faults  []history.Fault
 	Recount Recount
-	Came    map[int]uint64 // eligible voters, by office
 	// Complete says that every voter was recorded, so that the recount is whole.
 	Complete bool
 }
@@ -48,31 +64,22 @@ func Totals(s *scenario.Scenario, p Published) []string {
 	for _, at := range slices.SortedFunc(maps.Keys(p.Totals), func(a, b Place) int {
 		return cmp.Or(a.Referendum-b.Referendum, a.Office-b.Office)
 	}) {
-		switch total := p.Totals[at]; {
+		total := p.Totals[at]
+		switch voters := p.Recount.at(at, len(total.Counts)); {
 		case !s.Offices[at.Office].Municipal:
 			f.checkSum(p, at)
 		case !p.Complete:
-		case total.Tokens > p.Came[at.Office]:
-			f.add(once, at, "%d tokens were issued, and %d eligible voters came", total.Tokens, p.Came[at.Office])
-		case !sameCounts(total.ballots(), p.Recount[at]):
-			f.add(exact, at, "the total is %v, and what voters cast into the log adds up to %v", total.ballots(), p.Recount[at])
+		case !slices.Equal(total.Counts, voters.Counts) || total.NoAnswer != voters.NoAnswer:
+			f.add(exact, at, "the total is %+v, and what voters cast into the log adds up to %+v", total.Tally, voters)
+		case total.Tokens != voters.Tokens:
+			f.add(once, at, "%d tokens were issued, and the log shows that %d of the voters got one", total.Tokens, voters.Tokens)
 		}
 	}
 	return f.lines
 }
 
-// sameCounts takes no counts at all for zeros.
-func sameCounts(total, sum []uint64) bool {
-	return slices.Equal(total, sum) || sum == nil && slices.Max(total) == 0
-}
-
 func (f *findings) checkSightings(p Published) {
-	// A seal may come as early as the fastest clock allows.
-	early := 0.5
-	for _, fault := range f.scenario.Faults {
-		early += max(fault.By, 0)
-	}
-	first := map[Place][]byte{}
+	first, excused := map[Place][]byte{}, untimely(f.scenario)
 	for _, seen := range p.Seen {
 		at := Place{seen.Office, seen.Referendum}
 		if first[at] == nil {
@@ -81,8 +88,8 @@ func (f *findings) checkSightings(p Published) {
 		if !bytes.Equal(first[at], seen.Hash) {
 			f.add(exact, at, "two seals were seen, %x and %x", first[at], seen.Hash)
 		}
-		if seen.At < f.scenario.Referenda[at.Referendum].Closes-early {
-			f.add(exact, at, "a seal was seen at %.1f s, before the close", seen.At)
+		if seen.At < f.scenario.Referenda[at.Referendum].Closes-slack && !excused[at.Office] {
+			f.add(secret, at, "a seal was seen at %.1f s", seen.At)
 		}
 	}
 }
@@ -104,9 +111,9 @@ func (f *findings) checkSum(p Published, at Place) {
 		if !audited {
 			return // the audit has reported it
 		}
-		sum.Merge(Recount{at: counted.ballots()})
+		sum.Merge(Recount{at: &counted.Tally})
 	}
-	if !sameCounts(total.ballots(), sum[at]) {
-		f.add(exact, at, "the total is %v, and its children add up to %v", total.ballots(), sum[at])
+	if children := sum.at(at, len(total.Counts)); !total.Equal(children) {
+		f.add(exact, at, "the total is %+v, and its children add up to %+v", total.Tally, children)
 	}
 }

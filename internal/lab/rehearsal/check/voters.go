@@ -1,8 +1,6 @@
 package check
 
 import (
-	"fmt"
-	"maps"
 	"slices"
 
 	"referendum/internal/lab/rehearsal/history"
@@ -11,168 +9,171 @@ import (
 	"referendum/record"
 	"referendum/shuffle"
 	"referendum/sig"
-	"referendum/wire"
 )
 
-// A Ballot is a ballot without its signature.
-type Ballot struct {
-	Run                shuffle.RunID
-	Token              sig.PublicKey
-	Referendum, Choice int
+// Evidence is what one machine holds its voters against.
+type Evidence struct {
+	Logs   *Logs
+	Faults map[int][]history.Fault // by office
+	// Audited reports whether a sealed log was read. An office that never came back has none.
+	Audited func(Place) bool
+	// Failed reports whether the total leaves an office out.
+	Failed func(Place) bool
 }
 
-func ballotOf(b record.Ballot) Ballot { return Ballot{b.Run, b.Token, b.Referendum, b.Choice} }
-
-// A Witness is one voter's events, boiled down to what the promises are about.
-// Each list holds an item once, however often it was seen.
-type Witness struct {
-	Office int
-	Saved  []Ballot // those with a receipt
-
-	resident      int
-	credential    sig.PublicKey
-	chosen        []int // the referenda that they came for
-	toldServed    []int // those in which the office said that they have had their token
-	kind          scenario.Kind
-	tokens        []token
-	cast, refused []Ballot
-	// broken holds what is wrong whatever the logs say.
-	broken []string
+// A Judgement is what the voters of one machine show.
+type Judgement struct {
+	Violations []string
+	Recount    Recount
+	// Lost counts the honest voters with an entitlement spent, and that ballot in no sealed log.
+	Lost int64
 }
 
-type token struct {
-	run                 shuffle.RunID
-	referendum, members int
+// A trial holds witnesses against the evidence.
+type trial struct {
+	*Checker
+	Evidence
+	findings
+	scenario *scenario.Scenario
+	recount  Recount
+	owners   map[sig.PublicKey]*Witness // by token
+	roots    map[root][32]byte          // by run and referendum alone
 }
 
-// Testify reads a voter's record.
-func Testify(s *scenario.Scenario, v *history.Voter) *Witness {
-	w := &Witness{Office: v.Office, resident: v.Resident, kind: v.Kind, credential: v.Credential, chosen: slices.Sorted(maps.Keys(v.Choices))}
-	f := findings{scenario: s}
-	for i := range v.Events {
-		if broken, what := w.hear(s, v, &v.Events[i]); what != "" {
-			f.add(broken, Place{v.Office, s.Offices[v.Office].Referenda[0]}, "%s %s", w, what)
-		}
+// Voters checks each witness, and holds them against each other and the evidence.
+func (c *Checker) Voters(witnesses []*Witness, e Evidence) Judgement {
+	t := &trial{
+		Checker: c, Evidence: e, findings: findings{scenario: c.scenario}, scenario: c.scenario,
+		recount: Recount{}, owners: map[sig.PublicKey]*Witness{}, roots: map[root][32]byte{},
 	}
-	w.broken = slices.Compact(f.lines)
-	return w
-}
-
-func (w *Witness) String() string { return fmt.Sprintf("voter %d (%s)", w.resident, w.kind) }
-
-func (w *Witness) hear(s *scenario.Scenario, v *history.Voter, e *history.Event) (broken promise, what string) {
-	switch {
-	case e.What == history.Issued:
-		for _, referendum := range e.Referenda {
-			w.tokens = with(w.tokens, token{shuffle.RunID(e.Run), referendum, e.Count})
-		}
-	case e.What == history.Cast:
-		ballot := readBallot(e.Ballot)
-		if w.cast = with(w.cast, ballot); w.kind != scenario.DoubleCast && ballot.Choice != meant(s, v, ballot.Referendum) {
-			return exact, "had another choice cast than their own"
-		}
-	case e.What == history.Receipted:
-		receipt, err := record.ParseReceipt(e.Signed)
-		if err != nil || receipt.Statement.Office != v.Office || !slices.Contains(w.cast, ballotOf(receipt.Cast.Ballot)) {
-			return saved, "was given a receipt that is not for their ballot"
-		}
-		w.Saved = with(w.Saved, ballotOf(receipt.Cast.Ballot))
-	case e.What == history.Refused && e.Final && e.Ballot != nil:
-		w.refused = with(w.refused, readBallot(e.Ballot))
-	case e.IsRefusal(protocol.Served):
-		w.toldServed = append(w.toldServed, e.Referenda...)
-	case e.IsRefusal(protocol.Blamed) && w.kind != scenario.Jammer:
-		return fair, "was blamed"
-	case e.What == history.Leaked:
-		return anonymous, "sent a token by name"
-	case e.What == history.Dialled && e.Server[0] == v.Office:
-		return anonymous, "had their own office as a relay"
-	}
-	return "", ""
-}
-
-// meant returns a voter's choice. "No answer" comes after the options.
-func meant(s *scenario.Scenario, v *history.Voter, referendum int) int {
-	if choice, chosen := v.Choices[referendum]; chosen {
-		return choice
-	}
-	return len(s.Referenda[referendum].Options.Names)
-}
-
-func readBallot(encoded []byte) Ballot { return ballotOf(record.ReadBallot(wire.NewReader(encoded))) }
-
-func with[T comparable](list []T, item T) []T {
-	if slices.Contains(list, item) {
-		return list
-	}
-	return append(list, item)
-}
-
-// A Recount is, for each log and option and then for "no answer", how many of the ballots that voters
-// cast are in it. It is made from the voters' side, so a log that has any
-// other ballot adds up to more.
-type Recount map[Place][]uint64
-
-// Merge adds another machine's voters.
-func (r Recount) Merge(other Recount) {
-	for at, counts := range other {
-		for option, count := range counts {
-			r.add(at, len(counts), option, count)
-		}
-	}
-}
-
-func (r Recount) add(at Place, options, option int, count uint64) {
-	if r[at] == nil {
-		r[at] = make([]uint64, options)
-	}
-	r[at][option] += count
-}
-
-// Voters checks each witness, and holds them against the logs that were
-// audited. An office that never came back has no log to hold them against.
-func Voters(s *scenario.Scenario, witnesses []*Witness, logs *Logs, audited func(Place) bool) ([]string, Recount) {
-	f, recount := findings{scenario: s}, Recount{}
+	var lost int64
 	for _, w := range witnesses {
-		f.lines = append(f.lines, w.broken...)
-		f.checkTokens(w, logs, audited)
-		for i, ballot := range w.Saved {
-			at := Place{w.Office, ballot.Referendum}
-			if audited(at) && !logs.holds(w.Office, ballot) {
-				f.add(saved, at, "%s has a receipt for token %x, and the log does not have that ballot", w, ballot.Token[:])
-			}
-			if slices.ContainsFunc(w.Saved[:i], func(other Ballot) bool { return other.Referendum == ballot.Referendum }) {
-				f.add(once, at, "%s has receipts for two ballots", w)
-			}
+		t.lines = append(t.lines, w.broken...)
+		t.checkTokens(w)
+		t.checkBallots(w)
+		for _, referendum := range t.scenario.Offices[w.Office].Referenda {
+			t.checkRuns(w, Place{w.Office, referendum})
 		}
-		logged := slices.DeleteFunc(slices.Clone(w.cast), func(ballot Ballot) bool { return !logs.holds(w.Office, ballot) })
-		for i, ballot := range logged {
-			at := Place{w.Office, ballot.Referendum}
-			// A deposit can count though its voter never hears of a token.
-			if slices.ContainsFunc(logged[:i], func(other Ballot) bool { return other.Referendum == ballot.Referendum }) {
-				f.add(once, at, "%s has two ballots in the log", w)
-			}
-			recount.add(at, len(s.Referenda[at.Referendum].Options.Names)+1, ballot.Choice, 1)
-			if slices.Contains(w.refused, ballot) {
-				f.add(saved, at, "%s was refused a ballot that the log has", w)
-			}
+		for _, r := range w.refusals {
+			t.checkRefusal(w, r)
+		}
+		t.checkAnswered(w)
+		if t.checkLost(w) && w.kind == scenario.Honest {
+			lost++
+		}
+		if verdicts := t.Logs.blamed[w.Office]; verdicts != nil && verdicts.cheats[w.credential] && w.kind != scenario.Jammer {
+			t.add(fair, Place{w.Office, anyReferendum}, "%s is named by a verdict", w)
 		}
 	}
-	return f.lines, recount
+	return Judgement{t.lines, t.recount, lost}
 }
 
-func (f *findings) checkTokens(w *Witness, logs *Logs, audited func(Place) bool) {
-	for i, t := range w.tokens {
-		at := Place{w.Office, t.referendum}
-		switch batch := logs.batches[at][t.run]; {
-		case w.kind == scenario.Ineligible:
-			f.add(once, at, "%s got a token", w)
-		case slices.ContainsFunc(w.tokens[:i], func(other token) bool { return other.referendum == t.referendum }):
-			f.add(once, at, "%s got two tokens", w)
-		case t.members < f.scenario.Mixing.Floor:
-			f.add(anonymous, at, "%s got a token among only %d", w, t.members)
-		case audited(at) && (batch == nil || batch.members != t.members):
-			f.add(once, at, "%s got a token in run %x, and the log does not have that batch", w, t.run[:])
+func (t *trial) checkTokens(w *Witness) {
+	for _, token := range w.tokens {
+		at := Place{w.Office, token.referendum}
+		run, _ := t.runOf(w, at)
+		if batch := t.Logs.at(at).batches[token.run]; t.Audited(at) && (batch == nil || batch.members != token.members || run != token.run) {
+			t.add(once, at, "%s got a token in run %v, and the log does not have that batch with them in it", w, token.run)
 		}
 	}
+}
+
+func (t *trial) checkBallots(w *Witness) {
+	for _, ballot := range w.Saved {
+		if at := (Place{w.Office, ballot.Referendum}); t.Audited(at) && !t.Logs.holds(w.Office, ballot) {
+			t.add(saved, at, "%s has a receipt for token %x, and the log does not have that ballot", w, ballot.Token[:])
+		}
+	}
+	var logged []int // referenda
+	for _, ballot := range w.cast {
+		at := Place{w.Office, ballot.Referendum}
+		if owner := t.owners[ballot.Token]; owner != nil && owner != w {
+			t.add(once, at, "%s has the same token as %s", w, owner)
+		}
+		if t.owners[ballot.Token] = w; !t.Logs.holds(w.Office, ballot) {
+			continue
+		}
+		if slices.Contains(logged, ballot.Referendum) {
+			t.add(once, at, "%s has two ballots in the log", w)
+		}
+		logged = append(logged, ballot.Referendum)
+		t.tally(at).Count(ballot.Choice)
+	}
+	for _, r := range w.roots {
+		of := root{run: r.run, referendum: r.referendum}
+		if first, seen := t.roots[of]; !seen {
+			t.roots[of] = r.hash
+		} else if first != r.hash {
+			t.add(anonymous, Place{w.Office, r.referendum}, "%s has a receipt apart from the rest of run %v", w, r.run)
+		}
+	}
+}
+
+func (t *trial) tally(at Place) *record.Tally {
+	if t.recount[at] == nil {
+		t.recount[at] = new(record.NewTally(t.manifest, at.Referendum))
+	}
+	return t.recount[at]
+}
+
+// loggedIn returns the place among a voter's ballots of the one that a log has, or -1.
+func (t *trial) loggedIn(w *Witness, at Place) int {
+	return slices.IndexFunc(w.cast, func(b Ballot) bool { return b.Referendum == at.Referendum && t.Logs.holds(w.Office, b) })
+}
+
+// runOf returns the run in which a log shows that a voter got a token: by its
+// members, or where those were not read, by the voter's ballot.
+func (t *trial) runOf(w *Witness, at Place) (shuffle.RunID, bool) {
+	if spent := t.Logs.at(at).spent; len(spent) > 0 {
+		run, member := spent[w.credential]
+		return run, member
+	}
+	if i := t.loggedIn(w, at); i >= 0 {
+		return w.cast[i].Run, true
+	}
+	return shuffle.RunID{}, false
+}
+
+// checkRuns holds what a voter did and heard in runs against one log.
+func (t *trial) checkRuns(w *Witness, at Place) {
+	for _, a := range w.runs {
+		if a.voided && t.Logs.at(at).batches[a.run] != nil {
+			t.add(once, at, "%s was told that run %v is void, and the log has its tokens", w, a.run)
+		}
+	}
+	run, member := t.runOf(w, at)
+	if !member {
+		return
+	}
+	t.tally(at).Tokens++
+	a, closes := w.find(run), t.scenario.Referenda[at.Referendum].Closes
+	hardStop := closes + t.scenario.Mixing.Overtime
+	switch {
+	case !a.mixed:
+		t.add(once, at, "%s is a member of run %v, and sent it no vector", w, run)
+	case a.leftOut && !slices.ContainsFunc(w.tokens, func(t token) bool { return t.run == run }):
+		t.add(counted, at, "%s was told to give up run %v, which spent their entitlement", w, run)
+	case t.untimely[w.Office]:
+	case w.began > closes+slack:
+		t.add(hours, at, "%s came after the close, and got a token", w)
+	case a.invited > hardStop+slack && !t.met(w.Office, hardStop, a.invited):
+		t.add(hours, at, "%s got a token in a run that began after the hard stop", w)
+	}
+}
+
+// checkLost reports whether a voter has an entitlement spent, and that ballot in no sealed log.
+func (t *trial) checkLost(w *Witness) (lost bool) {
+	for _, referendum := range w.chosen {
+		at := Place{w.Office, referendum}
+		_, spent := t.runOf(w, at)
+		spent = spent || slices.ContainsFunc(w.tokens, func(t token) bool { return t.referendum == referendum }) ||
+			slices.ContainsFunc(w.refusals, func(r refusal) bool { return r.code == protocol.Served && r.referendum == referendum })
+		if !spent || t.loggedIn(w, at) >= 0 {
+			continue
+		}
+		if lost = true; t.Audited(at) && !t.Failed(at) && !t.Logs.at(at).notServed[w.credential] {
+			t.add(counted, at, "%s has spent their entitlement, and the log has no ballot of theirs", w)
+		}
+	}
+	return lost
 }

@@ -54,11 +54,3 @@ func (c *Crowd) Run(ctx context.Context, parties []plan.Party) {
 	}
 	visits.Wait()
 }
-
-// noteOutcome records an outcome that a voter has received, unless another has.
-func (c *Crowd) noteOutcome(office int, signed []byte) {
-	sig.Remember(c.memo, sig.Hash(c.manifest.Hash, "outcome seen", signed), func() bool {
-		c.history.Write(history.Record{Outcome: &history.Outcome{At: c.clock.Now(), Office: office, Signed: signed}})
-		return true
-	})
-}

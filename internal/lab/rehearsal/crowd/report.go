@@ -15,9 +15,6 @@ import (
 
 // overhear keeps what the history needs of a frame, and the client does not tell.
 func (l *life) overhear(kind protocol.Kind, body []byte) {
-	if kind == protocol.KindOutcome {
-		l.noteOutcome(l.config.Office, body)
-	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	switch kind {

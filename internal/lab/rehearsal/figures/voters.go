@@ -99,7 +99,7 @@ func (t *Tally) addVoted(story *Story, c Circumstances, first *Stay) {
 // their office or at a relay that they dialled. The recovery that follows a
 // fault's end is not part of it.
 func (c Circumstances) measure(story *Story, until float64) Measure {
-	during := func(f history.Fault) bool { return len(f.Replicas) > 0 && f.From <= until && story.arrival <= f.To }
+	during := func(f history.Fault) bool { return f.During(story.arrival, until) }
 	atRelay := func(relay federation.ReplicaID) bool {
 		return slices.ContainsFunc(c.Faults[relay.Office], func(f history.Fault) bool {
 			return during(f) && slices.Contains(f.Replicas, relay.Replica)

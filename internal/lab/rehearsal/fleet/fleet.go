@@ -159,6 +159,26 @@ func (f *Fleet) Usage() map[federation.ReplicaID]proc.Usage {
 	return usage
 }
 
+// Restart ends every fault, kills each replica and starts it again from its disk.
+func (f *Fleet) Restart() {
+	for _, r := range f.replicas {
+		f.check(r, r.restart())
+	}
+}
+
+// Logs returns what the replicas of each office have logged.
+func (f *Fleet) Logs() (map[int][]string, error) {
+	logs := map[int][]string{}
+	for id, r := range f.replicas {
+		text, err := os.ReadFile(r.logFile())
+		if err != nil {
+			return nil, err
+		}
+		logs[id.Office] = append(logs[id.Office], string(text))
+	}
+	return logs, nil
+}
+
 // stopGrace lets a replica close its files and write its profile.
 const stopGrace = 3 * time.Second
 

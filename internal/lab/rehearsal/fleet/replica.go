@@ -53,6 +53,14 @@ func (r *replica) boot() error {
 	return r.settle()
 }
 
+func (r *replica) restart() error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.blows = nil
+	r.kill()
+	return r.settle()
+}
+
 // strike begins a fault.
 func (r *replica) strike(b *blow) error {
 	r.mu.Lock()

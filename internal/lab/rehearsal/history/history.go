@@ -20,18 +20,18 @@ import (
 )
 
 // Version is the version of the format.
-const Version = 1
+const Version = 2
 
 // maxLine bounds a record, with room for the start of the largest federation.
 const maxLine = 64 << 20
 
 // A Record is one line. Exactly one of its fields is set.
 type Record struct {
-	Start   *Start   `json:"start,omitempty"`
-	Voter   *Voter   `json:"voter,omitempty"`
-	Outcome *Outcome `json:"outcome,omitempty"`
-	Seal    *Seal    `json:"seal,omitempty"`
-	Fault   *Fault   `json:"fault,omitempty"`
+	Start  *Start  `json:"start,omitempty"`
+	Voter  *Voter  `json:"voter,omitempty"`
+	Answer *Answer `json:"answer,omitempty"`
+	Seal   *Seal   `json:"seal,omitempty"`
+	Fault  *Fault  `json:"fault,omitempty"`
 }
 
 // Start is the first record.
@@ -108,11 +108,13 @@ type Event struct {
 // A Server is an office and one of its replicas.
 type Server [2]int
 
-// An Outcome is a signed outcome of a run, when a process first saw it.
-type Outcome struct {
-	At     float64 `json:"at"`
-	Office int     `json:"office"`
-	Signed []byte  `json:"signed"`
+// An Answer is something that a watched replica served to anyone who asked.
+type Answer struct {
+	At         float64 `json:"at"`
+	Server     Server  `json:"server"`
+	Referendum int     `json:"referendum"` // -1 for the status and the metrics
+	Name       string  `json:"path"`
+	Body       []byte  `json:"body"`
 }
 
 // A Seal is a signed seal that a client fetched and verified.
@@ -132,6 +134,11 @@ type Fault struct {
 	Replicas []int           `json:"replicas"`
 	From     float64         `json:"from"`
 	To       float64         `json:"to"` // Never, if it is for good
+}
+
+// During reports whether the fault was in force at any replica, at some time in a span.
+func (f Fault) During(from, to float64) bool {
+	return len(f.Replicas) > 0 && f.From <= to && from <= f.To
 }
 
 // Never is the end of a fault that is for good.
@@ -213,8 +220,8 @@ func Read(from io.Reader, each func(r Record, line []byte)) error {
 		if err := json.Unmarshal(lines.Bytes(), &r); err != nil {
 			return fmt.Errorf("line %d of the history: %w", number, err)
 		}
-		if r.Start != nil && r.Start.Version != Version {
-			return fmt.Errorf("a history of version %d, but this program reads version %d", r.Start.Version, Version)
+		if r.Start != nil && r.Start.Version > Version {
+			return fmt.Errorf("a history of version %d, but this program reads up to version %d", r.Start.Version, Version)
 		}
 		each(r, lines.Bytes())
 	}

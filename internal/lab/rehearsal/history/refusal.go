@@ -3,6 +3,7 @@ package history
 import (
 	"cmp"
 	"strconv"
+	"strings"
 
 	"referendum/protocol"
 )
@@ -31,6 +32,17 @@ var refusalNames = map[protocol.Code]string{
 // RefusalName returns the Detail of a refusal's event.
 func RefusalName(code protocol.Code) string {
 	return cmp.Or(refusalNames[code], "code_"+strconv.Itoa(int(code)))
+}
+
+// Code returns the code of a refusal's event.
+func (e *Event) Code() protocol.Code {
+	for code, name := range refusalNames {
+		if name == e.Detail {
+			return code
+		}
+	}
+	number, _ := strconv.ParseUint(strings.TrimPrefix(e.Detail, "code_"), 10, 8) // anything else is no code, which is 0
+	return protocol.Code(number)
 }
 
 // IsRefusal reports whether an event is a refusal with the given code.

@@ -10,6 +10,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"net/netip"
 	"os"
 	"os/exec"
 	"runtime"
@@ -145,3 +146,6 @@ func Follow[T any](ctx context.Context, input Input, next func(T)) context.Conte
 	}()
 	return ctx
 }
+
+// LoopbackSources are the addresses from which a [LoopbackDialer] may connect.
+var LoopbackSources = netip.MustParsePrefix("127.200.0.0/16")

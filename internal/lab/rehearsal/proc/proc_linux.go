@@ -76,9 +76,10 @@ func PreferHugePages(memory []byte) { _ = unix.Madvise(memory, unix.MADV_HUGEPAG
 // from one of many source addresses. One pair of addresses has too few ports
 // for the voters of a large office.
 func LoopbackDialer(source uint16) *net.Dialer {
+	ip := LoopbackSources.Addr().As4()
 	return &net.Dialer{
 		KeepAlive: -1,
-		LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 200, byte(source>>8), byte(source))},
+		LocalAddr: &net.TCPAddr{IP: net.IPv4(ip[0], ip[1], byte(source>>8), byte(source))},
 		// Leave the choice of port to connect, which knows the destination.
 		Control: func(_, _ string, conn syscall.RawConn) (err error) {
 			set := func(fd uintptr) { err = unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1) }

@@ -28,7 +28,7 @@ func Merge(partials []*Partial) (*Report, error) {
 		all.Tally.AddQueue(s.Mixing, queue)
 	}
 	broken := check.Totals(s, check.Published{
-		Totals: all.Totals, Seen: all.Seen, Faults: all.Faults, Recount: all.Recount, Came: all.Came, Complete: all.Whole,
+		Totals: all.Totals, Seen: all.Seen, Faults: all.Faults, Recount: all.Recount, Complete: all.Whole,
 	})
 	r := &Report{
 		Version: Version, Seed: s.Seed, Machines: all.Machines, Ended: len(all.Problems) == 0,
@@ -56,7 +56,7 @@ func combine(partials []*Partial) (*Partial, error) {
 	first := partials[0]
 	all := &Partial{
 		Scenario: first.Scenario, Machines: first.Machines, Whole: len(partials) == first.Machines, Tally: figures.NewTally(),
-		Queues: map[int]*figures.Queue{}, Totals: map[check.Place]check.Total{}, Came: map[int]uint64{}, Recount: check.Recount{},
+		Queues: map[int]*figures.Queue{}, Totals: map[check.Place]check.Total{}, Recount: check.Recount{},
 	}
 	reported := map[int]bool{}
 	for _, p := range partials {
@@ -85,7 +85,6 @@ func (p *Partial) add(other *Partial) {
 	p.Tally.Merge(other.Tally)
 	p.Recount.Merge(other.Recount)
 	maps.Copy(p.Totals, other.Totals)
-	maps.Copy(p.Came, other.Came)
 	for office, queue := range other.Queues {
 		if p.Queues[office] == nil {
 			p.Queues[office] = figures.NewQueue()

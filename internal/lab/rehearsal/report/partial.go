@@ -40,7 +40,6 @@ type Partial struct {
 
 	Totals  map[check.Place]check.Total // of the offices that this machine audits
 	Faults  []history.Fault             // likewise
-	Came    map[int]uint64              // likewise
 	Recount check.Recount
 	Seen    []history.Seal
 	// Whole says that every voter of this machine was recorded and checked.

@@ -1,0 +1,143 @@
+package check
+
+import (
+	"sync"
+
+	"referendum/audit"
+	"referendum/record"
+	"referendum/shuffle"
+	"referendum/sig"
+)
+
+// Logs holds what has been read of the offices' public data. It is safe for
+// concurrent use until the reading ends.
+type Logs struct {
+	mu     sync.Mutex
+	logs   map[Place]*sealedLog
+	blamed map[int]*verdicts // by office
+}
+
+type sealedLog struct {
+	batches   map[shuffle.RunID]*batch
+	spent     map[sig.PublicKey]shuffle.RunID // by credential, the run that gave it a token
+	notServed map[sig.PublicKey]bool          // by credential
+}
+
+type batch struct {
+	members int
+	ballots int
+	choices map[sig.PublicKey]int // by token
+}
+
+type verdicts struct {
+	runs   []shuffle.RunID
+	cheats map[sig.PublicKey]bool
+}
+
+// NewLogs returns empty Logs.
+func NewLogs() *Logs { return &Logs{logs: map[Place]*sealedLog{}, blamed: map[int]*verdicts{}} }
+
+func (l *Logs) change(at Place, change func(*sealedLog)) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.logs[at] == nil {
+		l.logs[at] = &sealedLog{map[shuffle.RunID]*batch{}, map[sig.PublicKey]shuffle.RunID{}, map[sig.PublicKey]bool{}}
+	}
+	change(l.logs[at])
+}
+
+// at returns a log, which is empty if nothing of it has been read.
+func (l *Logs) at(at Place) sealedLog {
+	if log := l.logs[at]; log != nil {
+		return *log
+	}
+	return sealedLog{}
+}
+
+// Add adds an audited batch, or replaces it if the audit has had to read it again.
+func (l *Logs) Add(b audit.Batch) {
+	at := Place{b.Office, b.Referendum}
+	l.AddBallots(at, b.Run, len(b.Members), b.Ballots)
+	l.change(at, func(log *sealedLog) {
+		for _, member := range b.Members {
+			log.spent[b.Roll.Key(member)] = b.Run
+		}
+	})
+}
+
+// AddBallots adds a batch of whose members only the number is known.
+func (l *Logs) AddBallots(at Place, run shuffle.RunID, members int, ballots []record.Ballot) {
+	kept := &batch{members: members, ballots: len(ballots), choices: make(map[sig.PublicKey]int, len(ballots))}
+	for _, ballot := range ballots {
+		kept.choices[ballot.Token] = ballot.Choice
+	}
+	l.change(at, func(log *sealedLog) { log.batches[run] = kept })
+}
+
+// AddNotServed adds a voter whom a sealed log counts as not served.
+func (l *Logs) AddNotServed(office, referendum int, credential sig.PublicKey) {
+	l.change(Place{office, referendum}, func(log *sealedLog) { log.notServed[credential] = true })
+}
+
+// AddVerdicts adds all the verdicts that an office has published.
+func (l *Logs) AddVerdicts(office int, published []record.Outcome) {
+	v := &verdicts{cheats: map[sig.PublicKey]bool{}}
+	for _, verdict := range published {
+		v.runs = append(v.runs, verdict.Run)
+		for _, cheat := range verdict.Cheats {
+			v.cheats[cheat.Credential] = true
+		}
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.blamed[office] = v
+}
+
+// choice returns what a log has for a ballot's token.
+func (l *Logs) choice(office int, b Ballot) (choice int, found bool) {
+	if batch := l.at(Place{office, b.Referendum}).batches[b.Run]; batch != nil {
+		choice, found = batch.choices[b.Token]
+	}
+	return choice, found
+}
+
+// holds reports whether a log has the very ballot, choice included.
+func (l *Logs) holds(office int, b Ballot) bool {
+	choice, found := l.choice(office, b)
+	return found && choice == b.Choice
+}
+
+// Unanimity counts a log's ballots, and those in batches that all chose alike.
+func (l *Logs) Unanimity(at Place) (ballots, unanimous int) {
+	for _, batch := range l.at(at).batches {
+		chosen := map[int]bool{}
+		for _, choice := range batch.choices {
+			chosen[choice] = true
+		}
+		if ballots += batch.ballots; len(chosen) == 1 {
+			unanimous += batch.ballots
+		}
+	}
+	return ballots, unanimous
+}
+
+// Batches checks the batches of one sealed log.
+func (c *Checker) Batches(logs *Logs, at Place) []string {
+	f, batches := findings{scenario: c.scenario}, logs.at(at).batches
+	for run, batch := range batches {
+		if batch.members < c.scenario.Mixing.Floor {
+			f.add(anonymous, at, "run %v has only %d members", run, batch.members)
+		}
+		if batch.ballots > len(batch.choices) || batch.ballots > batch.members {
+			f.add(once, at, "run %v has %d ballots from %d tokens of %d members", run, batch.ballots, len(batch.choices), batch.members)
+		}
+	}
+	if verdicts := logs.blamed[at.Office]; verdicts != nil {
+		for _, run := range verdicts.runs {
+			if batches[run] != nil {
+				f.add(once, at, "run %v both issued tokens and ended in a verdict", run)
+			}
+		}
+	}
+	return f.lines
+}

@@ -1,0 +1,207 @@
+package check
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"maps"
+	"slices"
+
+	"referendum/internal/lab/rehearsal/history"
+	"referendum/internal/lab/rehearsal/scenario"
+	"referendum/record"
+	"referendum/shuffle"
+	"referendum/sig"
+	"referendum/wire"
+)
+
+// A Ballot is a ballot without its signature.
+type Ballot struct {
+	Run                shuffle.RunID
+	Token              sig.PublicKey
+	Referendum, Choice int
+}
+
+func ballotOf(b record.Ballot) Ballot { return Ballot{b.Run, b.Token, b.Referendum, b.Choice} }
+
+func readBallot(encoded []byte) Ballot { return ballotOf(record.ReadBallot(wire.NewReader(encoded))) }
+
+// A Witness is one voter's events, boiled down to what is held against the logs
+// and the faults. Each list holds an item once, however often it was seen.
+type Witness struct {
+	Office int
+	Saved  []Ballot // those with a receipt
+
+	resident     int
+	credential   sig.PublicKey
+	kind         scenario.Kind
+	chosen       []int // the referenda that they came for
+	began, ended float64
+
+	runs            []attempt
+	tokens          []token
+	cast, deposited []Ballot
+	roots           []root // of the receipts for deposits
+	refusals        []refusal
+	unanswered      []int // referenda
+	// broken holds what is wrong whatever the logs say.
+	broken []string
+}
+
+// An attempt is what a voter knows of a run that they were invited to.
+type attempt struct {
+	run                    shuffle.RunID
+	invited                float64
+	mixed, leftOut, voided bool
+}
+
+type token struct {
+	run                 shuffle.RunID
+	referendum, members int
+}
+
+// A root is what a majority signed for the ballots of one run and referendum.
+type root struct {
+	run        shuffle.RunID
+	referendum int
+	hash       [32]byte
+}
+
+func (w *Witness) String() string { return fmt.Sprintf("voter %d (%s)", w.resident, w.kind) }
+
+// Runs returns those that the voter sent a vector to.
+func (w *Witness) Runs() (runs []shuffle.RunID) {
+	for _, a := range w.runs {
+		if a.mixed {
+			runs = append(runs, a.run)
+		}
+	}
+	return runs
+}
+
+// find returns the voter's attempt in a run, or a zero one.
+func (w *Witness) find(run shuffle.RunID) attempt {
+	if i := slices.IndexFunc(w.runs, func(a attempt) bool { return a.run == run }); i >= 0 {
+		return w.runs[i]
+	}
+	return attempt{}
+}
+
+// A hearing makes a Witness, and applies the rules that need only that voter's events.
+type hearing struct {
+	*Checker
+	*Witness
+	voter    *history.Voter
+	findings findings
+}
+
+// Testify reads a voter's record.
+func (c *Checker) Testify(v *history.Voter) *Witness {
+	h := hearing{Checker: c, voter: v, findings: findings{scenario: c.scenario}, Witness: &Witness{
+		Office: v.Office, resident: v.Resident, credential: v.Credential, kind: v.Kind,
+		chosen: slices.Sorted(maps.Keys(v.Choices)), began: v.Began, ended: v.Ended, unanswered: v.Unanswered(c.scenario),
+	}}
+	for i := range v.Events {
+		h.hear(&v.Events[i])
+	}
+	h.broken = slices.Compact(h.findings.lines)
+	return h.Witness
+}
+
+func (h *hearing) breach(broken promise, referendum int, format string, args ...any) {
+	h.findings.add(broken, Place{h.Office, referendum}, "%s %s", h.Witness, fmt.Sprintf(format, args...))
+}
+
+func (h *hearing) hear(e *history.Event) {
+	switch e.What {
+	case history.Invited, history.Mixing, history.LeftOut, history.Voided:
+		h.hearRun(e)
+	case history.Issued:
+		h.hearTokens(e)
+	case history.Cast:
+		h.hearBallot(e)
+	case history.Receipted:
+		h.hearReceipt(e)
+	case history.Refused:
+		h.hearRefusal(e)
+	case history.Leaked:
+		h.breach(anonymous, anyReferendum, "sent a token by name")
+	case history.Failed:
+		if h.kind == scenario.Honest {
+			h.breach(told, anyReferendum, "had their client stop with an error: %s", e.Detail)
+		}
+	}
+}
+
+func (h *hearing) hearRun(e *history.Event) {
+	run := shuffle.RunID(e.Run)
+	i := slices.IndexFunc(h.runs, func(a attempt) bool { return a.run == run })
+	if i < 0 {
+		i, h.runs = len(h.runs), append(h.runs, attempt{run: run, invited: e.At})
+	}
+	a := &h.runs[i]
+	a.mixed, a.leftOut, a.voided = a.mixed || e.What == history.Mixing, a.leftOut || e.What == history.LeftOut, a.voided || e.What == history.Voided
+}
+
+func (h *hearing) hearTokens(e *history.Event) {
+	for _, referendum := range e.Referenda {
+		h.tokens = with(h.tokens, token{shuffle.RunID(e.Run), referendum, e.Count})
+		switch {
+		case h.kind == scenario.Ineligible:
+			h.breach(once, referendum, "got a token")
+		case !slices.Contains(h.scenario.Offices[h.Office].Referenda, referendum):
+			h.breach(once, referendum, "got a token of another district")
+		case slices.ContainsFunc(h.tokens, func(t token) bool { return t.referendum == referendum && t.run != shuffle.RunID(e.Run) }):
+			h.breach(once, referendum, "got two tokens")
+		case e.Count < h.scenario.Mixing.Floor:
+			h.breach(anonymous, referendum, "got a token among only %d", e.Count)
+		case e.At < h.scenario.Referenda[referendum].Opens-slack && !h.untimely[h.Office]:
+			h.breach(hours, referendum, "got a token before the opening")
+		}
+	}
+}
+
+func (h *hearing) hearBallot(e *history.Event) {
+	b := readBallot(e.Ballot)
+	meant, chosen := h.voter.Choices[b.Referendum]
+	if !chosen {
+		meant = record.NoAnswer(h.manifest, b.Referendum)
+	}
+	if h.kind != scenario.DoubleCast && b.Choice != meant {
+		h.breach(exact, b.Referendum, "had another choice cast than their own")
+	}
+	if slices.ContainsFunc(h.cast, func(o Ballot) bool { return o.Token == b.Token && (o.Run != b.Run || o.Referendum != b.Referendum) }) {
+		h.breach(anonymous, b.Referendum, "used one token in two runs or referenda")
+	}
+	if h.cast = with(h.cast, b); e.Detail == history.Deposit {
+		h.deposited = with(h.deposited, b)
+	}
+}
+
+func (h *hearing) hearReceipt(e *history.Event) {
+	receipt, err := record.ParseReceipt(e.Signed)
+	if err == nil {
+		err = receipt.Check(h.manifest, h.memo)
+	}
+	if err != nil {
+		h.breach(saved, anyReferendum, "took a false receipt: %v", err)
+		return
+	}
+	b := ballotOf(receipt.Cast.Ballot)
+	if receipt.Statement.Office != h.Office || !slices.Contains(h.cast, b) {
+		h.breach(saved, b.Referendum, "was given a receipt that is not for their ballot")
+		return
+	}
+	if slices.ContainsFunc(h.Saved, func(other Ballot) bool { return other.Referendum == b.Referendum && other != b }) {
+		h.breach(once, b.Referendum, "has receipts for two ballots")
+	}
+	if h.Saved = with(h.Saved, b); slices.Contains(h.deposited, b) {
+		h.roots = with(h.roots, root{b.Run, b.Referendum, sha256.Sum256(receipt.Statement.Body)})
+	}
+}
+
+func with[T comparable](list []T, item T) []T {
+	if slices.Contains(list, item) {
+		return list
+	}
+	return append(list, item)
+}

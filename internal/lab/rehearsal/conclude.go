@@ -1,0 +1,68 @@
+package rehearsal
+
+import (
+	"fmt"
+	"slices"
+
+	"referendum/internal/lab/rehearsal/check"
+	"referendum/internal/lab/rehearsal/figures"
+	"referendum/internal/lab/rehearsal/report"
+	"referendum/record"
+)
+
+// conclude checks and counts all that this machine's voters saw.
+func (r *run) conclude(logs *check.Logs) *report.Partial {
+	p := r.partial
+	circumstances := figures.Circumstances{Peak: r.Scenario.Peak(), Faults: r.faults}
+	for office, stories := range r.stories {
+		circumstances.Failed = r.writtenOff(office)
+		queue := figures.NewQueue()
+		for _, story := range stories {
+			p.Tally.AddStory(story, circumstances, queue)
+		}
+		if r.Plan.Shared(office) {
+			p.Queues[office] = queue
+		} else {
+			p.Tally.AddQueue(r.Scenario.Mixing, queue)
+		}
+	}
+	for office, arrivals := range r.Plan.Schedule {
+		if len(arrivals) > 0 && r.Plan.Auditor(office) == r.Machine && !r.writtenOff(office) {
+			p.Tally.AddIdealFill(r.Scenario, office, arrivals)
+		}
+	}
+	for at, seal := range r.audited {
+		if r.Plan.Auditor(at.Office) == r.Machine {
+			r.addTotal(at, seal, logs)
+		}
+	}
+	judgement := r.checker.Voters(r.witnesses, check.Evidence{
+		Logs: logs, Faults: r.faults,
+		Audited: func(at check.Place) bool { return r.audited[at] != nil },
+		Failed:  func(at check.Place) bool { return r.failed(at.Office, at.Referendum) },
+	})
+	p.Tally.Counts[figures.Lost] = judgement.Lost
+	serverLogs, err := r.Fleet.Logs()
+	if err != nil {
+		r.problem(fmt.Errorf("reading the replicas' logs: %w", err))
+	}
+	broken := slices.Concat(judgement.Violations, r.checker.Answers(r.answers, r.audited), r.checker.ServerLogs(serverLogs, r.witnesses))
+
+	// A replica may still crash, and so add to the problems: return a copy.
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	final := *p
+	final.Manifest, final.Machine, final.Machines, final.Recount = r.Manifest.Hash, r.Machine, len(r.Plan.Hosts), judgement.Recount
+	final.Violations, final.Problems = report.Shorten(slices.Concat(p.Violations, broken)), report.Shorten(slices.Clone(p.Problems))
+	final.Whole = len(p.Problems) == 0
+	return &final
+}
+
+func (r *run) addTotal(at check.Place, seal *record.SignedSeal, logs *check.Logs) {
+	p := r.partial
+	p.Totals[at] = check.TotalOf(seal.Seal)
+	ballots, unanimous := logs.Unanimity(at)
+	p.Tally.Counts[figures.Logged] += int64(ballots)
+	p.Tally.Counts[figures.Unanimous] += int64(unanimous)
+	r.violation(r.checker.Batches(logs, at)...)
+}
