@@ -110,3 +110,9 @@ func (g *Range) Prove(token sig.PublicKey) (Inclusion, bool) {
 	}
 	return Inclusion{}, false
 }
+
+// Entries returns the run's own entries: its batch and then its ballots, or none
+// if the log lacks the run.
+func (g *Range) Entries() [][]byte {
+	return slices.DeleteFunc(slices.Clone(g.entries), func(entry []byte) bool { return CompareToRun(entry, g.run) != 0 })
+}

@@ -18,7 +18,7 @@ import (
 const lastLook = 20 * time.Second
 
 // audit recounts this machine's share, which is what the report measures. Then
-// it reads the other logs that its voters' receipts must be held against.
+// it reads the other batches that its voters' receipts must be held against.
 func (r *run) audit(inTime, ctx context.Context, logs *check.Logs) (work report.AuditWork) {
 	r.say("Auditing.")
 	var share, visited, failed []int
@@ -37,7 +37,9 @@ func (r *run) audit(inTime, ctx context.Context, logs *check.Logs) (work report.
 		failed = slices.Concat(share, visited, failed)
 	} else {
 		work = r.auditFully(inTime, share, logs)
-		r.auditFully(inTime, visited, logs)
+		for _, office := range visited {
+			r.readBatches(inTime, office, logs)
+		}
 	}
 	r.readVerdicts(inTime, slices.Concat(share, visited), logs)
 	ctx, cancel := context.WithTimeout(ctx, lastLook)
@@ -116,7 +118,7 @@ func (r *run) auditFully(ctx context.Context, offices []int, logs *check.Logs) r
 // auditOnce returns the offices that owe data which could not be had.
 func (r *run) auditOnce(ctx context.Context, offices []int, logs *check.Logs) (found *audit.Report, missing []int, err error) {
 	chosen := func(office int) bool { return slices.Contains(offices, office) }
-	if found, err = audit.Run(ctx, r.client, audit.Options{Offices: chosen, Batch: logs.Add}); err != nil {
+	if found, err = audit.Run(ctx, r.client, audit.Options{Offices: chosen, Batch: logs.Add, NotServed: logs.AddNotServed}); err != nil {
 		return nil, nil, err
 	}
 	for _, seal := range found.Seals {

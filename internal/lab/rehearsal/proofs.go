@@ -129,15 +129,12 @@ func (r *run) prove(ctx context.Context, q request, chain func() (*record.Signed
 	if err != nil {
 		return err
 	}
-	batch, err := insist(ctx, r, func() (api.Batch, error) { return r.client.Batch(ctx, q.office, seal.Referendum, q.ballots[0].Run) })
+	batch, err := r.fetchBatch(ctx, seal, q.ballots[0].Run)
 	if err != nil {
 		return err
 	}
-	if batch.Chain.Seals[0].Hash != seal.Hash {
-		return errors.New("the office proves a batch under another seal than the one in the total")
-	}
 	for _, ballot := range q.ballots {
-		if proof, found := batch.Range.Prove(ballot.Token); !found || proof.Ballot.Choice != ballot.Choice {
+		if proof, found := batch.Prove(ballot.Token); !found || proof.Ballot.Choice != ballot.Choice {
 			return fmt.Errorf("the office does not prove the ballot of token %x", ballot.Token[:])
 		}
 	}

@@ -1,149 +1,170 @@
 package check
 
 import (
+	"encoding/base64"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
-	"referendum/audit"
-	"referendum/federation"
-	"referendum/internal/base/must"
+	"referendum/api"
 	"referendum/internal/lab/rehearsal/history"
-	"referendum/internal/lab/rehearsal/plan"
 	"referendum/internal/lab/rehearsal/scenario"
+	"referendum/protocol"
 	"referendum/record"
+	"referendum/record/recordtest"
 	"referendum/shuffle"
-	"referendum/sig"
 )
 
-const top, town, village = 0, 1, 2
+var (
+	first  = ballot(0, 1)
+	killed = []history.Fault{{Do: scenario.Kill, Office: town, Replicas: []int{0}, From: 20, To: 25}}
+)
 
-var run, otherRun = shuffle.RunID{1}, shuffle.RunID{2}
-
-// A vote is all that the checks look at. It starts with every promise kept: 20
-// voters in the town, the first of whom chose "no", and nobody in the village.
-type vote struct {
-	voters []*history.Voter
-	batch  audit.Batch
-	Published
+func (v *vote) status(at float64, fields string) {
+	v.answer(at, town, -1, "/v1/status", []byte(`{"leader": -1, `+fields+`}`))
 }
 
-func ballot(voter, choice int) record.Ballot {
-	return record.Ballot{Run: run, Token: sig.PublicKey{byte(voter)}, Choice: choice}
+func (v *vote) slots(at float64, fillings ...record.Filling) {
+	v.answer(at, top, 0, "slots", api.EncodeFillings(fillings))
 }
 
-func casting(b record.Ballot) []history.Event {
-	receipt := record.Receipt{Cast: record.Cast{Ballot: b}, Statement: federation.Statement{Office: town, Body: make([]byte, 36)}}
-	return []history.Event{{What: history.Cast, Ballot: b.Append(nil)}, {What: history.Receipted, Signed: receipt.Encode()}}
+// loseBallot leaves the first voter a member of the batch, with no ballot in it and no word of the run's end.
+func (v *vote) loseBallot() {
+	v.batch.Ballots, v.voters[0].Events = v.batch.Ballots[1:], append(v.voters[0].Events[:issued], history.Event{What: history.Vanished})
+	v.Totals[Place{town, 0}].Counts[1], v.Totals[Place{top, 0}].Counts[1] = 0, 0
 }
 
-func issued(run shuffle.RunID, members int) history.Event {
-	return history.Event{What: history.Issued, Run: run[:], Count: members, Referenda: []int{0}}
-}
-
-func soundVote() *vote {
-	var credentials []sig.PublicKey
-	for i := range 21 {
-		key := plan.Credential("TOWN", i).Key()
-		credentials = append(credentials, key.Public())
-	}
-	roll := must.Get(federation.NewRoll(credentials))
-	v := &vote{batch: audit.Batch{Office: town, Run: run, Roll: roll}, Published: Published{
-		Totals: map[Place]Total{
-			{top, 0}: {Tally: record.Tally{Tokens: 20, Counts: []uint64{19, 1}}}, {town, 0}: {Tally: record.Tally{Tokens: 20, Counts: []uint64{19, 1}}}, {village, 0}: {Tally: record.Tally{Counts: []uint64{0, 0}}},
-		},
-		Seen: []history.Seal{{At: 30.1, Hash: []byte{1}}, {At: 31, Hash: []byte{1}}}, Came: map[int]uint64{town: 20}, Complete: true,
-	}}
-	for i := range 20 {
-		b := ballot(i, 1-min(i, 1))
-		place, _ := roll.Index(credentials[i])
-		v.batch.Members, v.batch.Ballots = append(v.batch.Members, place), append(v.batch.Ballots, b)
-		v.voters = append(v.voters, &history.Voter{
-			Office: town, Resident: i, Credential: credentials[i], Kind: scenario.Honest, Choices: map[int]int{0: b.Choice},
-			Events: append([]history.Event{issued(run, 20)}, casting(b)...),
-		})
-	}
-	return v
-}
-
-func (v *vote) add(events ...history.Event) {
-	v.voters[0].Events = append(v.voters[0].Events, events...)
-}
-
-func (v *vote) violations(t *testing.T) []string {
-	t.Helper()
-	s, err := scenario.Source{
-		Text: []byte(`{"offices": "o", "mixing": {"floor": 20},
-			"referenda": [{"id": "q", "district": "TOP", "options": {"yes": 1, "no": 0}, "closes_s": 30}]}`),
-		Files: map[string][]byte{"o": []byte("id,parent,name,electorate\nTOP,,t,\nTOWN,TOP,t,99\nVILLAGE,TOP,v,99\n")},
-	}.Load()
-	if err != nil {
-		t.Fatal(err)
-	}
-	logs := NewLogs()
-	logs.Add(v.batch)
-	var witnesses []*Witness
-	for _, voter := range v.voters {
-		witnesses = append(witnesses, Testify(s, voter))
-	}
-	var lines []string
-	lines, v.Recount = Voters(s, witnesses, logs, func(Place) bool { return true })
-	lost, _ := Lost(s, witnesses, logs, func(Place) bool { return true })
-	return slices.Concat(lines, lost, Batches(s, logs, Place{town, 0}), Totals(s, v.Published))
-}
-
-func TestASoundVoteHasNoViolation(t *testing.T) {
-	v := soundVote()
-	v.add(v.voters[0].Events...) // a retry is no fault
-	if lines := v.violations(t); len(lines) > 0 {
-		t.Error(lines)
-	}
-}
-
-func TestEachBrokenPromiseIsFound(t *testing.T) {
-	first := ballot(0, 1)
-	for _, test := range []struct {
-		broken promise
-		says   string
-		plant  func(*vote)
+func TestWhatBreaksNoPromiseIsNoViolation(t *testing.T) {
+	for name, test := range map[string]struct {
+		lost  int64
+		plant func(*vote)
 	}{
-		{saved, "does not have that ballot", func(v *vote) { v.batch.Ballots = v.batch.Ballots[1:] }},
-		{saved, "does not have that ballot", func(v *vote) { v.batch.Ballots[0].Choice = 0 }},
-		{saved, "not for their ballot", func(v *vote) { v.add(casting(ballot(5, 1))[1]) }},
-		{saved, "refused a ballot that the log has", func(v *vote) {
-			v.add(history.Event{What: history.Refused, Final: true, Ballot: first.Append(nil)})
+		"a sound vote": {0, func(*vote) {}},
+		"a retry":      {0, func(v *vote) { v.add(v.voters[0].Events...) }},
+		"a rerun":      {0, func(v *vote) { v.add(inRun(history.Mixing, otherRun), inRun(history.Voided, otherRun)) }},
+		"true answers": {0, func(v *vote) {
+			v.status(9, `"referenda": [{"id": "federal", "phase": "open", "tokens_issued": 7}]`)
+			v.slots(9, record.Filling{}, record.Filling{})
+			v.slots(31, sealOf(19, 1), recordtest.Failed(offices, 0, village, "fire"))
+			v.answer(31, town, 0, "seal", encoded(sealOf(19, 1).Seal.Statement))
+			v.serverLog = "msg=serving address=127.5.0.1:9000"
 		}},
-		{counted, "no ballot of theirs", func(v *vote) { // the voter never heard of the run's end
-			v.batch.Ballots, v.voters[0].Events = v.batch.Ballots[1:], v.voters[0].Events[1:2]
+		"no answer after a fault":        {0, func(v *vote) { v.voters[members].Events, v.Faults = v.voters[members].Events[:1], killed }},
+		"a join that a fault held up":    {0, func(v *vote) { v.refuseLast(protocol.Closed, 29); v.Faults = killed }},
+		"a lost ballot of a failed town": {1, func(v *vote) { v.loseBallot(); v.failed = true }},
+		"a lost ballot that is owned up": {1, func(v *vote) { v.loseBallot(); v.notServed = append(v.notServed, credential(0)) }},
+		"a majority of wrong clocks": {0, func(v *vote) {
+			v.Seen[0].At, v.moreFields = 20, `"faults": [{"do": "skew", "offices": "TOWN", "replicas": "majority", "by_s": 10}],`
 		}},
-		{once, "got two tokens", func(v *vote) { v.add(issued(otherRun, 20)) }},
-		{once, "(ineligible) got a token", func(v *vote) { v.voters[0].Kind = scenario.Ineligible }},
-		{once, "receipts for two ballots", func(v *vote) { v.voters[0].Kind = scenario.DoubleCast; v.add(casting(ballot(0, 0))...) }},
-		{once, "two ballots in the log", func(v *vote) {
-			v.voters[1].Events = append(v.voters[1].Events, casting(ballot(2, 0))[0])
-			v.voters = slices.Delete(v.voters, 2, 3)
-		}},
-		{once, "21 ballots from 20 tokens", func(v *vote) { v.batch.Ballots = append(v.batch.Ballots, first) }},
-		{once, "does not have that batch", func(v *vote) { v.batch.Run = otherRun }},
-		{once, "19 eligible voters came", func(v *vote) { v.Came[town] = 19 }},
-		{exact, "what voters cast into the log", func(v *vote) { v.voters = v.voters[1:] }}, // a stuffed ballot
-		{exact, "another choice cast", func(v *vote) { v.voters[0].Choices[0] = 0 }},
-		{exact, "its children add up", func(v *vote) { v.Totals[Place{top, 0}] = Total{Tally: record.Tally{Counts: []uint64{38, 2}}} }},
-		{exact, "its children add up", func(v *vote) { v.Totals[Place{top, 0}] = Total{Tally: record.Tally{Counts: []uint64{0, 0}}} }},
-		{exact, "two seals were seen", func(v *vote) { v.Seen[1].Hash = []byte{2} }},
-		{exact, "before the close", func(v *vote) { v.Seen[0].At = 20 }},
-		{waits, "leaves out VILLAGE", func(v *vote) {
-			v.Totals[Place{top, 0}] = Total{Tally: record.Tally{Counts: []uint64{19, 1}}, Failed: []int{village}}
-		}},
-		{anonymous, "has only 19 members", func(v *vote) { v.batch.Members = v.batch.Members[1:] }},
-		{anonymous, "among only 19", func(v *vote) { v.voters[0].Events[0].Count = 19 }},
-		{anonymous, "sent a token by name", func(v *vote) { v.add(history.Event{What: history.Leaked}) }},
-		{anonymous, "own office as a relay", func(v *vote) { v.add(history.Event{What: history.Dialled, Server: &history.Server{town, 1}}) }},
-		{fair, "was blamed", func(v *vote) { v.add(history.Event{What: history.Refused, Detail: "blamed"}) }},
 	} {
 		v := soundVote()
 		test.plant(v)
-		lines := v.violations(t)
+		if lines, lost := v.judge(t); len(lines) > 0 || lost != test.lost {
+			t.Errorf("%s: %d lost, and %q", name, lost, lines)
+		}
+	}
+}
+
+type breach struct {
+	broken promise
+	says   string
+	plant  func(*vote)
+}
+
+var ballotBreaches = []breach{
+	{saved, "does not have that ballot", func(v *vote) { v.batch.Ballots = v.batch.Ballots[1:] }},
+	{saved, "does not have that ballot", func(v *vote) { v.batch.Ballots[0].Choice = 0 }},
+	{saved, "not for their ballot", func(v *vote) { v.add(v.voters[5].Events[receipted]) }},
+	{saved, "false receipt", func(v *vote) { signed := v.voters[0].Events[receipted].Signed; signed[len(signed)-9] ^= 1 }},
+	{saved, "refused a ballot that the log has", func(v *vote) { v.add(refusedBallot(first, protocol.TokenUsed)) }},
+	{counted, "no ballot of theirs", (*vote).loseBallot},
+	{counted, "no ballot of theirs", func(v *vote) { v.loseBallot(); v.notServed = append(v.notServed, credential(members)) }},
+	{counted, "told to give up", func(v *vote) { v.voters[0].Events[issued].What = history.LeftOut }},
+	{once, "got two tokens", func(v *vote) { v.add(inRun(history.Issued, otherRun)) }},
+	{once, "(ineligible) got a token", func(v *vote) { v.voters[0].Kind = scenario.Ineligible }},
+	{once, "receipts for two ballots", func(v *vote) { v.add(deposit(ballot(0, 0)), receipts(ballot(0, 0))[0]) }},
+	{once, "two ballots in the log", func(v *vote) { v.add(deposit(ballot(2, 0))) }},
+	{once, "the same token as", func(v *vote) { v.add(deposit(ballot(2, 1))) }},
+	{once, "21 ballots from 20 tokens", func(v *vote) { v.batch.Ballots = append(v.batch.Ballots, first) }},
+	{once, "does not have that batch", func(v *vote) { v.batch.Run = otherRun }},
+	{once, "19 of the voters got one", func(v *vote) { v.batch.Members[0] = 50 }},
+	{once, "sent it no vector", func(v *vote) { v.voters[0].Events[mixing].What = history.Resumed }},
+	{once, "is void, and the log has its tokens", func(v *vote) { *v.refuseLast(protocol.Stranded, 29) = inRun(history.Voided, run) }},
+	{once, "ended in a verdict", func(v *vote) { v.verdicts = []record.Outcome{{Run: run}} }},
+	{anonymous, "has only 19 members", func(v *vote) { v.batch.Members = v.batch.Members[1:] }},
+	{anonymous, "among only 19", func(v *vote) { v.voters[0].Events[issued].Count = 19 }},
+	{anonymous, "sent a token by name", func(v *vote) { v.add(history.Event{What: history.Leaked}) }},
+	{anonymous, "two runs", func(v *vote) { v.add(deposit(record.Ballot{Run: otherRun, Token: first.Token, Choice: 1})) }},
+	{anonymous, "apart from the rest", func(v *vote) { v.voters[0].Events[receipted] = receipts(first)[0] }},
+	{hours, "before the opening", func(v *vote) { v.voters[0].Events[issued].At = opens - 1 }},
+	{hours, "came after the close", func(v *vote) { v.voters[0].Began = closes + 1 }},
+	{hours, "after the hard stop", func(v *vote) { v.voters[0].Events[invited].At = hardStop + 1 }},
+}
+
+var totalBreaches = []breach{
+	{exact, "what voters cast into the log", func(v *vote) { v.voters = v.voters[1:] }}, // a stuffed ballot
+	{exact, "another choice cast", func(v *vote) { v.voters[0].Events[deposited] = deposit(ballot(0, 0)) }},
+	{exact, "its children add up", func(v *vote) { v.Totals[Place{top, 0}] = total(38, 2) }},
+	{exact, "its children add up", func(v *vote) {
+		v.Totals[Place{village, 0}] = Total{Tally: record.Tally{Counts: make([]uint64, 3), NotServed: 1}}
+	}},
+	{exact, "two seals were seen", func(v *vote) { v.Seen[1].Hash = []byte{2} }},
+	{waits, "leaves out VILLAGE", func(v *vote) { v.Totals[Place{top, 0}] = total(19, 1, village) }},
+	{secret, "a seal was seen", func(v *vote) { v.Seen[0].At = 20 }},
+	{secret, "a seal was seen", func(v *vote) {
+		v.Seen[0].At, v.moreFields = 20, `"faults": [{"do": "skew", "offices": "TOWN", "replicas": "leader", "by_s": 10}],`
+	}},
+}
+
+var refusalBreaches = []breach{
+	{fair, "was blamed", func(v *vote) { v.refuseLast(protocol.Blamed, 9) }},
+	{fair, "named by a verdict", func(v *vote) { v.verdicts = []record.Outcome{{Cheats: []shuffle.Cheat{{Credential: credential(3)}}}} }},
+	{told, "refused as blamed", func(v *vote) { v.refuseLast(protocol.Blamed, 9); v.voters[members].Kind = scenario.Jammer }},
+	{told, "refused as not_on_roll", func(v *vote) { v.refuseLast(protocol.NotOnRoll, 9) }},
+	{told, "refused as malformed", func(v *vote) { v.refuseLast(protocol.Malformed, 9) }},
+	{told, "refused as served", func(v *vote) { v.refuseLast(protocol.Served, 9) }},
+	{told, "refused as stranded", func(v *vote) { v.refuseLast(protocol.Stranded, lastCall-1) }},
+	{told, "refused as stranded", func(v *vote) { v.voters[members].Began = lastCall + 1 }},
+	{told, "refused as closed", func(v *vote) { v.refuseLast(protocol.Closed, 29) }},
+	{told, "refused as closed", func(v *vote) { v.add(refusedBallot(ballot(77, 0), protocol.Closed)) }},
+	{told, "refused as token_used", func(v *vote) { v.add(refusedBallot(ballot(77, 0), protocol.TokenUsed)) }},
+	{told, "did not sign", func(v *vote) { v.refuseLast(protocol.Stranded, 29).Signed = nil }},
+	{told, "another voter's refusal", func(v *vote) { v.add(refused(members, protocol.Stranded, 29)) }},
+	{told, "mistook whether", func(v *vote) { v.refuseLast(protocol.Backoff, 29).Final = true }},
+	{told, "no time to try again", func(v *vote) { v.add(refused(0, protocol.Overloaded, 3)) }},
+	{told, "had no answer", func(v *vote) { v.voters[0].Events = v.voters[0].Events[:receipted] }},
+	{told, "had no answer", func(v *vote) { v.refuseLast(protocol.Backoff, 29); v.Faults, v.voters[members].Ended = killed, 50 }},
+	{told, "stop with an error", func(v *vote) { v.voters[0].Events[joined].What = history.Failed }},
+}
+
+var serverBreaches = []breach{
+	{exact, "another seal", func(v *vote) { v.answer(31, town, 0, "seal", encoded(sealOf(18, 2).Seal.Statement)) }},
+	{exact, "another seal", func(v *vote) { v.slots(31, sealOf(18, 2), record.Filling{}) }},
+	{exact, "the answer is false", func(v *vote) { v.answer(31, town, 0, "seal", []byte("unsigned")) }},
+	{exact, "its slot has changed", func(v *vote) {
+		v.slots(31, recordtest.Failed(offices, 0, town, "fire"), record.Filling{})
+		v.slots(32, sealOf(19, 1), record.Filling{})
+	}},
+	{waits, "recorded as failed before", func(v *vote) { v.slots(9, recordtest.Failed(offices, 0, town, "fire"), record.Filling{}) }},
+	{secret, "a seal is shown before", func(v *vote) { v.slots(9, sealOf(19, 1), record.Filling{}) }},
+	{secret, "part of the log is shown", func(v *vote) { v.answer(9, town, 0, "tile/entries/000", []byte{1}) }},
+	{secret, "a field counts", func(v *vote) { v.status(9, `"counts": [3, 4]`) }},
+	{secret, "a field option", func(v *vote) { v.answer(9, town, -1, "/metrics", []byte(`ballots{option="no"} 4`)) }},
+	{secret, "it is sealed before", func(v *vote) { v.status(9, `"referenda": [{"id": "federal", "phase": "sealed", "tokens_issued": 20}]`) }},
+	{status, "not the seal's", func(v *vote) { v.status(9, `"referenda": [{"id": "federal", "tokens_issued": 21}]`) }},
+	{status, "two leaders", func(v *vote) { v.status(8, `"leader": 0`); v.status(9, `"leader": 1`) }},
+	{secret, "speaks of choices", func(v *vote) { v.serverLog = "msg=saved choice=1" }},
+	{anonymous, "a voter's address", func(v *vote) { v.serverLog = "msg=joined from=127.200.0.7:40000" }},
+	{anonymous, "has the token", func(v *vote) { v.serverLog = fmt.Sprintf("key=%x", first.Token[:]) }},
+	{anonymous, "has the token", func(v *vote) { v.serverLog = "key=" + base64.StdEncoding.EncodeToString(first.Token[:]) }},
+}
+
+func TestEachBrokenPromiseIsFound(t *testing.T) {
+	for _, test := range slices.Concat(ballotBreaches, totalBreaches, refusalBreaches, serverBreaches) {
+		v := soundVote()
+		test.plant(v)
+		lines, _ := v.judge(t)
 		if !slices.ContainsFunc(lines, func(line string) bool {
 			return strings.HasPrefix(line, string(test.broken)) && strings.Contains(line, test.says)
 		}) {

@@ -21,6 +21,9 @@ type sealedLog struct {
 	batches   map[shuffle.RunID]*batch
 	spent     map[sig.PublicKey]shuffle.RunID // by credential, the run that gave it a token
 	notServed map[sig.PublicKey]bool          // by credential
+	// partial says that only some batches were read, and so no credentials. A member
+	// without a ballot then shows as a token too many in the [Recount].
+	partial bool
 }
 
 type batch struct {
@@ -41,7 +44,7 @@ func (l *Logs) change(at Place, change func(*sealedLog)) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.logs[at] == nil {
-		l.logs[at] = &sealedLog{map[shuffle.RunID]*batch{}, map[sig.PublicKey]shuffle.RunID{}, map[sig.PublicKey]bool{}}
+		l.logs[at] = &sealedLog{map[shuffle.RunID]*batch{}, map[sig.PublicKey]shuffle.RunID{}, map[sig.PublicKey]bool{}, false}
 	}
 	change(l.logs[at])
 }
@@ -56,22 +59,44 @@ func (l *Logs) at(at Place) sealedLog {
 
 // Add adds an audited batch, or replaces it if the audit has had to read it again.
 func (l *Logs) Add(b audit.Batch) {
-	at := Place{b.Office, b.Referendum}
-	l.AddBallots(at, b.Run, len(b.Members), b.Ballots)
-	l.change(at, func(log *sealedLog) {
+	kept := newBatch(len(b.Members), b.Ballots)
+	l.change(Place{b.Office, b.Referendum}, func(log *sealedLog) {
+		log.batches[b.Run] = kept
 		for _, member := range b.Members {
 			log.spent[b.Roll.Key(member)] = b.Run
 		}
 	})
 }
 
-// AddBallots adds a batch of whose members only the number is known.
-func (l *Logs) AddBallots(at Place, run shuffle.RunID, members int, ballots []record.Ballot) {
-	kept := &batch{members: members, ballots: len(ballots), choices: make(map[sig.PublicKey]int, len(ballots))}
-	for _, ballot := range ballots {
-		kept.choices[ballot.Token] = ballot.Choice
+// AddRange adds one run's part of a log that is not read whole.
+func (l *Logs) AddRange(at Place, part *record.Range) error {
+	var head *record.Batch
+	var ballots []record.Ballot
+	for _, encoded := range part.Entries() {
+		entry, err := record.ParseEntry(encoded)
+		switch {
+		case err != nil:
+			return err
+		case entry.Batch != nil:
+			head = entry.Batch
+		default:
+			ballots = append(ballots, entry.Ballot)
+		}
 	}
-	l.change(at, func(log *sealedLog) { log.batches[run] = kept })
+	l.change(at, func(log *sealedLog) {
+		if log.partial = true; head != nil {
+			log.batches[head.Run] = newBatch(head.Polynomial.Degree(), ballots)
+		}
+	})
+	return nil
+}
+
+func newBatch(members int, ballots []record.Ballot) *batch {
+	b := &batch{members: members, ballots: len(ballots), choices: make(map[sig.PublicKey]int, len(ballots))}
+	for _, ballot := range ballots {
+		b.choices[ballot.Token] = ballot.Choice
+	}
+	return b
 }
 
 // AddNotServed adds a voter whom a sealed log counts as not served.

@@ -124,8 +124,8 @@ func (t *trial) loggedIn(w *Witness, at Place) int {
 // runOf returns the run in which a log shows that a voter got a token: by its
 // members, or where those were not read, by the voter's ballot.
 func (t *trial) runOf(w *Witness, at Place) (shuffle.RunID, bool) {
-	if spent := t.Logs.at(at).spent; len(spent) > 0 {
-		run, member := spent[w.credential]
+	if log := t.Logs.at(at); !log.partial {
+		run, member := log.spent[w.credential]
 		return run, member
 	}
 	if i := t.loggedIn(w, at); i >= 0 {
@@ -171,7 +171,8 @@ func (t *trial) checkLost(w *Witness) (lost bool) {
 		if !spent || t.loggedIn(w, at) >= 0 {
 			continue
 		}
-		if lost = true; t.Audited(at) && !t.Failed(at) && !t.Logs.at(at).notServed[w.credential] {
+		log := t.Logs.at(at)
+		if lost = true; t.Audited(at) && !t.Failed(at) && !log.partial && !log.notServed[w.credential] {
 			t.add(counted, at, "%s has spent their entitlement, and the log has no ballot of theirs", w)
 		}
 	}

@@ -7,34 +7,14 @@ import (
 	"io"
 	"net"
 	"net/url"
-	"time"
 
 	"github.com/gobwas/ws"
 	"github.com/gobwas/ws/wsutil"
 
 	"referendum/federation"
 	"referendum/internal/server/transport"
-	"referendum/protocol"
 	"referendum/voter"
 )
-
-// desktopTimes is how long the page's client computes in Chromium on a desktop:
-// before it sends a frame, and before it shows its receipts. Measure them again
-// when the client changes.
-var desktopTimes = struct {
-	before  map[protocol.Kind]time.Duration
-	receipt time.Duration
-}{
-	before: map[protocol.Kind]time.Duration{
-		protocol.KindJoin:   30 * time.Millisecond,
-		protocol.KindCommit: 44 * time.Millisecond,
-		protocol.KindVector: 4 * time.Millisecond,
-	},
-	receipt: 14 * time.Millisecond,
-}
-
-// slowed returns how long this voter's device takes for what a desktop does in d.
-func (v *visit) slowed(d time.Duration) time.Duration { return time.Duration(float64(d) * v.Slowdown) }
 
 // browserHeader is what Chromium sends with an upgrade, besides what the upgrade needs.
 const browserHeader = ws.HandshakeHeaderString("Pragma: no-cache\r\nCache-Control: no-cache\r\n" +

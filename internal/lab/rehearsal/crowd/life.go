@@ -99,11 +99,9 @@ func (l *life) ownDoor(to federation.ReplicaID) federation.ReplicaID {
 	return to
 }
 
-// compute holds up the client for as long as this device needs for a desktop's work.
-func (l *life) compute(onDesktop time.Duration) {
-	if d := l.slowed(onDesktop); d > 0 {
-		time.Sleep(d)
-	}
+// computed are the messages before which a slow device keeps its office waiting.
+var computed = map[protocol.Kind]scenario.Step{
+	protocol.KindJoin: scenario.Join, protocol.KindCommit: scenario.Commit, protocol.KindVector: scenario.Vector,
 }
 
 // shuffleSteps are the messages that a member of a batch owes to the others.
@@ -147,7 +145,9 @@ func (c *conn) Send(frame []byte) error {
 	if c.life.vanished != "" || c.life.vanishesAt(kind) {
 		return nil
 	}
-	c.life.compute(desktopTimes.before[kind])
+	if step, computes := computed[kind]; computes {
+		time.Sleep(c.life.Computes(step))
+	}
 	if c.leg == protocol.Named {
 		c.life.named = append(c.life.named, frame)
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"slices"
+	"time"
 
 	"referendum/federation"
 	"referendum/internal/lab/rehearsal/history"
@@ -33,7 +34,7 @@ func (l *life) report(p voter.Progress) {
 	}
 	if p.Stage == voter.Receipted && !l.receipted {
 		l.receipted = true
-		l.compute(desktopTimes.receipt)
+		time.Sleep(l.Computes(scenario.Receipt))
 	}
 	if e, kept := l.eventOf(p); kept {
 		l.note(e)

@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"maps"
 	"math/rand/v2"
-	"slices"
 	"sync"
 
 	"referendum/internal/lab/rehearsal/history"
@@ -73,7 +71,7 @@ func (v *visit) newDevice(number int) *device {
 		visit: v, number: number, whims: v.scenario.Whims(v.record.Office, v.record.Resident, number), mayBalk: true,
 		config: voter.Config{
 			Manifest: v.manifest, Office: v.record.Office, Key: v.key, Choices: v.Choices, Memo: v.memo,
-			Work: v.slowed(slices.Max(slices.Collect(maps.Values(desktopTimes.before)))), // the page declares its heaviest step
+			Work: v.Work(),
 		},
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"strconv"
+	"time"
 
 	"referendum/federation"
 	"referendum/internal/lab/rehearsal/scenario"
@@ -24,8 +25,6 @@ const (
 	// has the descriptors for a whole block in runs at once.
 	machineBlock = 256
 	processBlock = votersPerProcess / 2
-	// tripsToJoin is the round trips of a dial, and the join's way to the office.
-	tripsToJoin = 3.5
 	// votersPerProcess keeps a process under 20,000 descriptors even if all its
 	// voters wait at once, and a quarter of them are in runs, on two legs.
 	votersPerProcess = 16_000
@@ -175,7 +174,7 @@ func (p *Plan) inQueueOrder(office int) []scenario.Arrival {
 	}
 	joiners := make([]joiner, len(p.Schedule[office]))
 	for i, arrival := range p.Schedule[office] {
-		joiners[i] = joiner{arrival, arrival.At + tripsToJoin*p.Scenario.Voter(office, arrival.Resident).RoundTrip.Seconds()}
+		joiners[i] = joiner{arrival, arrival.At + timeToJoin(p.Scenario.Voter(office, arrival.Resident)).Seconds()}
 	}
 	slices.SortFunc(joiners, func(a, b joiner) int { return cmp.Or(cmp.Compare(a.joins, b.joins), a.Resident-b.Resident) })
 	arrivals := make([]scenario.Arrival, len(joiners))
@@ -183,6 +182,16 @@ func (p *Plan) inQueueOrder(office int) []scenario.Arrival {
 		arrivals[i] = joiners[i].Arrival
 	}
 	return arrivals
+}
+
+// timeToJoin is how long after a voter's arrival the office has their join. TCP and
+// TLS each take a round trip, a browser's upgrade another, and the join half of one.
+func timeToJoin(v scenario.Voter) time.Duration {
+	trips := v.RoundTrip * 5 / 2
+	if v.Browser {
+		trips += v.RoundTrip
+	}
+	return trips + v.Computes(scenario.Join)
 }
 
 // Processes deals a machine's voters among processes.

@@ -1,0 +1,163 @@
+package check
+
+import (
+	"slices"
+	"testing"
+
+	"referendum/audit"
+	"referendum/federation"
+	"referendum/federation/federationtest"
+	"referendum/internal/base/must"
+	"referendum/internal/lab/rehearsal/history"
+	"referendum/internal/lab/rehearsal/scenario"
+	"referendum/protocol"
+	"referendum/record"
+	"referendum/record/recordtest"
+	"referendum/shuffle"
+	"referendum/sig"
+)
+
+const (
+	top, town, village = 0, 1, 2
+	members            = 20
+	// The scenario's times.
+	opens, lastCall, closes, hardStop = 2, 22, 30, 60
+)
+
+var (
+	run, otherRun = shuffle.RunID{1}, shuffle.RunID{2}
+	offices       = federationtest.New(federationtest.Spec{
+		Offices: []federationtest.Office{{ID: "TOP"}, {ID: "TOWN", Parent: "TOP", Voters: 99}, {ID: "VILLAGE", Parent: "TOP", Voters: 99}},
+	})
+)
+
+// A vote is all that the checks look at. It starts with every promise kept: 20
+// voters in the town, the first of whom chose "no", one more who was stranded,
+// and nobody in the village.
+type vote struct {
+	voters     []*history.Voter
+	batch      audit.Batch
+	verdicts   []record.Outcome
+	notServed  []sig.PublicKey
+	failed     bool // the total leaves the town out
+	answers    []history.Answer
+	serverLog  string
+	moreFields string // of the scenario
+	Published
+}
+
+func ballot(voter, choice int) record.Ballot {
+	return record.Ballot{Run: run, Token: sig.PublicKey{1, byte(voter)}, Choice: choice}
+}
+
+func deposit(b record.Ballot) history.Event {
+	return history.Event{At: 5, What: history.Cast, Ballot: b.Append(nil), Detail: history.Deposit}
+}
+
+// receipts returns the receipts of ballots that were saved together.
+func receipts(ballots ...record.Ballot) (events []history.Event) {
+	var casts []record.Cast
+	for _, b := range ballots {
+		casts = append(casts, record.Cast{Ballot: b})
+	}
+	bundle := record.NewBundle(casts)
+	signed := offices.Majority(town, record.PurposeReceipt, bundle.Body())
+	for _, cast := range casts {
+		receipt, _ := bundle.Receipt(cast, signed)
+		events = append(events, history.Event{At: 6, What: history.Receipted, Signed: receipt.Encode()})
+	}
+	return events
+}
+
+func inRun(what history.What, run shuffle.RunID) history.Event {
+	return history.Event{At: 5, What: what, Run: run[:], Count: members, Referenda: []int{0}}
+}
+
+func credential(resident int) sig.PublicKey { return offices.Rolls[town].Key(resident) }
+
+func refused(resident int, code protocol.Code, at float64) history.Event {
+	signed := protocol.Refusal{Code: code, Subject: credential(resident), Referenda: []int{0}}.Sign(offices.Signer(town, 0))
+	return history.Event{At: at, What: history.Refused, Detail: history.RefusalName(code), Final: !code.Temporary(), Referenda: []int{0}, Signed: signed}
+}
+
+func refusedBallot(b record.Ballot, code protocol.Code) history.Event {
+	return history.Event{At: 7, What: history.Refused, Detail: history.RefusalName(code), Final: true, Ballot: b.Append(nil)}
+}
+
+func total(yes, no uint64, failed ...int) Total {
+	return Total{record.Tally{Tokens: yes + no, Counts: []uint64{yes, no, 0}}, failed}
+}
+
+// The places of a served voter's events.
+const joined, invited, deposited, mixing, issued, receipted = 0, 1, 2, 3, 4, 5
+
+func soundVote() *vote {
+	v := &vote{batch: audit.Batch{Office: town, Run: run, Roll: offices.Rolls[town]}, Published: Published{
+		Totals: map[Place]Total{{top, 0}: total(19, 1), {town, 0}: total(19, 1), {village, 0}: total(0, 0)},
+		Seen:   []history.Seal{{At: 30.1, Hash: []byte{1}}, {At: 31, Hash: []byte{1}}}, Complete: true,
+	}}
+	for i := range members + 1 {
+		v.voters = append(v.voters, &history.Voter{
+			Office: town, Resident: i, Credential: credential(i), Kind: scenario.Honest, Arrival: 3, Began: 3, Ended: 31,
+			Choices: map[int]int{0: 1 - min(i, 1)}, Events: []history.Event{{At: 4, What: history.Joined}},
+		})
+	}
+	for i := range members {
+		v.batch.Members, v.batch.Ballots = append(v.batch.Members, i), append(v.batch.Ballots, ballot(i, v.voters[i].Choices[0]))
+	}
+	for i, receipt := range receipts(v.batch.Ballots...) {
+		v.voters[i].Events = append(v.voters[i].Events,
+			inRun(history.Invited, run), deposit(v.batch.Ballots[i]), inRun(history.Mixing, run), inRun(history.Issued, run), receipt)
+	}
+	v.refuseLast(protocol.Stranded, 29)
+	return v
+}
+
+// add gives the first voter more events.
+func (v *vote) add(events ...history.Event) {
+	v.voters[0].Events = append(v.voters[0].Events, events...)
+}
+
+// refuseLast sets what the voter without a token was told.
+func (v *vote) refuseLast(code protocol.Code, at float64) *history.Event {
+	last := v.voters[members]
+	last.Events = append(last.Events[:1], refused(members, code, at))
+	return &last.Events[1]
+}
+
+func (v *vote) judge(t *testing.T) (violations []string, lost int64) {
+	t.Helper()
+	s := must.Get(scenario.Source{
+		Text: []byte(`{"offices": "o", "mixing": {"floor": 20}, ` + v.moreFields + `"referenda":
+			[{"id": "q", "district": "TOP", "options": {"yes": 1, "no": 0, "blank": 0}, "opens_s": 2, "closes_s": 30}]}`),
+		Files: map[string][]byte{"o": []byte("id,parent,name,electorate\nTOP,,t,\nTOWN,TOP,t,99\nVILLAGE,TOP,v,99\n")},
+	}.Load())
+	c, logs := New(s, offices.Manifest), NewLogs()
+	logs.Add(v.batch)
+	logs.AddVerdicts(town, v.verdicts)
+	for _, credential := range v.notServed {
+		logs.AddNotServed(town, 0, credential)
+	}
+	var witnesses []*Witness
+	for _, voter := range v.voters {
+		witnesses = append(witnesses, c.Testify(voter))
+	}
+	j := c.Voters(witnesses, Evidence{
+		Logs: logs, Faults: map[int][]history.Fault{town: v.Faults},
+		Audited: func(Place) bool { return true }, Failed: func(Place) bool { return v.failed },
+	})
+	v.Recount = j.Recount
+	sealed := map[Place]*record.SignedSeal{{town, 0}: sealOf(19, 1).Seal}
+	return slices.Concat(
+		j.Violations, c.Batches(logs, Place{town, 0}), Totals(s, v.Published),
+		c.Answers(v.answers, sealed), c.ServerLogs(map[int][]string{town: {v.serverLog}}, witnesses),
+	), j.Lost
+}
+
+func sealOf(yes, no uint64) record.Filling { return recordtest.Sealed(offices, 0, town, yes, no, 0) }
+
+func (v *vote) answer(at float64, office, referendum int, name string, body []byte) {
+	v.answers = append(v.answers, history.Answer{At: at, Server: history.Server{office, 0}, Referendum: referendum, Name: name, Body: body})
+}
+
+func encoded(s federation.Statement) []byte { return s.Append(nil) }

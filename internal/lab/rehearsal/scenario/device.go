@@ -1,0 +1,34 @@
+package scenario
+
+import (
+	"slices"
+	"time"
+)
+
+// A Step is a point at which the page's client computes.
+type Step int
+
+// The steps. Each but the last ends with the message of its name.
+const (
+	Join Step = iota
+	Commit
+	Vector
+	Receipt
+)
+
+// desktopTimes is how long each step takes in Chromium on a desktop. Measure them
+// again when the client changes.
+var desktopTimes = []time.Duration{
+	Join:    30 * time.Millisecond,
+	Commit:  44 * time.Millisecond,
+	Vector:  4 * time.Millisecond,
+	Receipt: 14 * time.Millisecond,
+}
+
+// Computes returns how long the voter's device takes for a step.
+func (v Voter) Computes(step Step) time.Duration { return v.slowed(desktopTimes[step]) }
+
+// Work returns the time of the heaviest step, which the page declares to its office.
+func (v Voter) Work() time.Duration { return v.slowed(slices.Max(desktopTimes)) }
+
+func (v Voter) slowed(d time.Duration) time.Duration { return time.Duration(float64(d) * v.Slowdown) }
