@@ -2,6 +2,7 @@ package main
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"testing"
@@ -17,5 +18,15 @@ func TestTheReleaseHasItsChangelogAndItsFixtures(t *testing.T) {
 	}
 	if _, err := os.Stat(filepath.Join("../../internal/lab/compat/testdata", release)); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestTheProgramLinksNoPackageForTests(t *testing.T) {
+	linked, err := exec.CommandContext(t.Context(), "go", "list", "-deps", ".").Output()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if found := regexp.MustCompile(`(?m)^referendum/.*test$`).FindAll(linked, -1); found != nil {
+		t.Errorf("it links %s", found)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -19,6 +20,7 @@ import (
 	"time"
 
 	"referendum/federation"
+	"referendum/internal/base/must"
 	"referendum/internal/lab/cores"
 	"referendum/internal/lab/rehearsal/history"
 	"referendum/internal/lab/rehearsal/plan"
@@ -89,9 +91,13 @@ func passed(t *testing.T, partials ...*report.Partial) *report.Report {
 	for _, voters := range r.Voters.Unserved {
 		accounted += voters
 	}
-	// How many vote depends on how busy the machine is; that most do does not.
-	if accounted != r.Voters.Arrived || 2*r.Voters.Voted < r.Voters.Arrived || r.Voters.Arrived == 0 {
-		t.Errorf("voters: %+v", r.Voters)
+	// Whoever came in time and did not leave must vote, but for a few who are
+	// stranded at a close. A failed office's voters are the only ones to go without an answer.
+	v := r.Voters
+	stayed := v.Arrived - v.Unserved["dropped_out"]
+	if accounted != v.Arrived || v.Voted+v.Stranded != stayed || 100*v.Voted < 97*stayed || 100*v.Voted < 90*v.Arrived || v.Voted == 0 ||
+		len(r.FailedOffices) == 0 && v.Lost+v.Unanswered > 0 {
+		t.Errorf("voters: %+v", v)
 	}
 	return r
 }
@@ -130,6 +136,7 @@ func expectNoReplicaLeft(t *testing.T, m *federation.Manifest) {
 
 func TestTown(t *testing.T) {
 	o := optionsFor(t, "")
+	o.Watch = true
 	r := rehearse(t, o)
 	if len(r.Totals["q-lv"]) != 12 || len(r.Totals["q-r01"]) != 7 || len(r.Totals["q-m0001"]) != 1 {
 		t.Errorf("some offices have no total: %v", r.Totals)
@@ -140,6 +147,34 @@ func TestTown(t *testing.T) {
 	m := manifestIn(t, o.Dir)
 	expectNoReplicaLeft(t, m)
 	expectHistoryStandsAlone(t, o.Dir, m, r)
+	expectOnlyDocumentedFields(t, o.Dir)
+}
+
+// expectOnlyDocumentedFields looks for each field of a status and each metric in
+// the manual, since any other could be a count of choices.
+func expectOnlyDocumentedFields(t *testing.T, dir string) {
+	t.Helper()
+	var manual string
+	for _, page := range must.Get(filepath.Glob("../../../docs/*.md")) {
+		manual += string(must.Get(os.ReadFile(page)))
+	}
+	patterns := map[string]*regexp.Regexp{"/v1/status": regexp.MustCompile(`"(\w+)":`), "/metrics": regexp.MustCompile(`(?m)^referendum_(\w+)`)}
+	fields := map[string]string{}
+	eachRecord(t, dir, func(h history.Record) {
+		if a := h.Answer; a != nil && patterns[a.Name] != nil {
+			for _, match := range patterns[a.Name].FindAllSubmatch(a.Body, -1) {
+				fields[string(match[1])] = a.Name
+			}
+		}
+	})
+	if fields["tokens_issued"] == "" || fields["tokens_issued_total"] == "" {
+		t.Errorf("the watched replicas showed only %v", fields)
+	}
+	for field, source := range fields {
+		if !regexp.MustCompile("[`\"](referendum_|\\w+\\.)?" + field + `\b`).MatchString(manual) {
+			t.Errorf("%s has %q, and the manual does not", source, field)
+		}
+	}
 }
 
 // expectHistoryStandsAlone checks the history's signed material against the
@@ -150,8 +185,6 @@ func expectHistoryStandsAlone(t *testing.T, dir string, m *federation.Manifest, 
 	eachRecord(t, dir, func(h history.Record) {
 		var err error
 		switch {
-		case h.Outcome != nil:
-			_, err = record.OpenOutcome(m, h.Outcome.Office, h.Outcome.Signed, nil)
 		case h.Seal != nil && h.Seal.Signed != nil:
 			_, err = record.OpenSeal(m, federation.ReadStatement(wire.NewReader(h.Seal.Signed)), nil)
 			seals++

@@ -8,12 +8,12 @@ import (
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
+	"referendum/internal/lab/cheat"
 	"referendum/internal/lab/simulation"
 	"referendum/internal/lab/simulation/world"
 	"referendum/protocol"
 	"referendum/shuffle"
 	"referendum/voter"
-	"referendum/voter/votertest"
 )
 
 // townMixing is what a manifest has by default.
@@ -184,7 +184,7 @@ func (u undecided) Frame(now time.Duration, link voter.Link, frame []byte) []vot
 func (undecided) strip(effects []voter.Effect) []voter.Effect {
 	for i, e := range effects {
 		if kind, body := protocol.Split(e.Data); e.Action == voter.Save {
-			effects[i].Data = votertest.Undecided(e.Data)
+			effects[i].Data = cheat.Undecided(e.Data)
 		} else if e.Action == voter.Send && kind == protocol.KindDeposit {
 			deposit := must.Get(protocol.ParseDeposit(body))
 			effects[i].Data = protocol.Deposit{Place: deposit.Place, Pass: deposit.Pass}.Frame()

@@ -9,6 +9,7 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/base/must"
+	"referendum/internal/lab/cheat"
 	"referendum/internal/lab/simulation"
 	"referendum/internal/lab/simulation/world"
 	"referendum/internal/node/host"
@@ -21,7 +22,6 @@ import (
 	"referendum/shuffle"
 	"referendum/sig"
 	"referendum/voter"
-	"referendum/voter/votertest"
 	"referendum/wire"
 )
 
@@ -257,7 +257,7 @@ func (l *liar) addVictim(undecided bool) *simulation.Voter {
 			return
 		}
 		if v.Vanish(); undecided {
-			v.Wallet = votertest.Undecided(v.Wallet)
+			v.Wallet = cheat.Undecided(v.Wallet)
 		}
 	}
 	return victim

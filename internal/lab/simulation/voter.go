@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"referendum/internal/lab/cheat"
 	"referendum/internal/lab/simulation/world"
 	"referendum/protocol"
 	"referendum/record"
@@ -13,7 +14,6 @@ import (
 	"referendum/shuffle/shuffletest"
 	"referendum/sig"
 	"referendum/voter"
-	"referendum/voter/votertest"
 )
 
 // A Session is one visit of a voter: a *voter.Session, or a wrapper of one.
@@ -227,7 +227,7 @@ func (v *Voter) report(p voter.Progress) {
 		for referendum, choice := range v.Choices {
 			twin.Choices[referendum] = (choice + 1) % len(v.sim.Manifest.Referenda[referendum].Options)
 		}
-		v.sim.AddVoter(twin).Wallet = votertest.Undecided(v.Wallet)
+		v.sim.AddVoter(twin).Wallet = cheat.Undecided(v.Wallet)
 	}
 	if v.Watch != nil {
 		v.Watch(v, p)

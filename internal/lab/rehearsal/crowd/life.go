@@ -7,11 +7,10 @@ import (
 	"time"
 
 	"referendum/federation"
+	"referendum/internal/lab/cheat"
 	"referendum/internal/lab/rehearsal/history"
 	"referendum/internal/lab/rehearsal/scenario"
 	"referendum/protocol"
-	"referendum/shuffle"
-	"referendum/shuffle/shuffletest"
 	"referendum/voter"
 )
 
@@ -61,7 +60,7 @@ func (l *life) Dial(ctx context.Context, to federation.ReplicaID, leg protocol.L
 	case l.Kind == scenario.DoubleRequest:
 		to = l.ownDoor(to)
 	case l.Kind == scenario.Jammer:
-		c.cheat = shuffletest.NewCheat(l.config.Key, shuffle.WrongVector)
+		c.jammer = &cheat.Jammer{Credential: l.config.Key}
 	}
 	var err error
 	if c.Conn, err = l.path.dial(ctx, to, leg); err != nil {
@@ -136,8 +135,8 @@ type conn struct {
 
 	reading sync.Mutex
 
-	mu    sync.Mutex
-	cheat *shuffletest.Cheat // a jammer's, on the named leg
+	mu     sync.Mutex
+	jammer *cheat.Jammer // on the named leg
 }
 
 func (c *conn) Send(frame []byte) error {
@@ -151,9 +150,9 @@ func (c *conn) Send(frame []byte) error {
 	if c.leg == protocol.Named {
 		c.life.named = append(c.life.named, frame)
 	}
-	if c.cheat != nil {
+	if c.jammer != nil {
 		c.mu.Lock()
-		frame = c.cheat.Outgoing(frame)
+		frame = c.jammer.Outgoing(frame)
 		c.mu.Unlock()
 	}
 	return c.Conn.Send(frame)
@@ -165,9 +164,9 @@ func (c *conn) Receive() ([]byte, error) {
 		return nil, err
 	}
 	c.life.overhear(protocol.Split(frame))
-	if c.cheat != nil {
+	if c.jammer != nil {
 		c.mu.Lock()
-		c.cheat.Incoming(frame)
+		c.jammer.Incoming(frame)
 		c.mu.Unlock()
 	}
 	return frame, nil

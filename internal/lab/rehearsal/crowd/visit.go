@@ -7,13 +7,13 @@ import (
 	"math/rand/v2"
 	"sync"
 
+	"referendum/internal/lab/cheat"
 	"referendum/internal/lab/rehearsal/history"
 	"referendum/internal/lab/rehearsal/plan"
 	"referendum/internal/lab/rehearsal/scenario"
 	"referendum/record"
 	"referendum/sig"
 	"referendum/voter"
-	"referendum/voter/votertest"
 )
 
 // A visit is one person, from their arrival until all their devices are done.
@@ -121,7 +121,7 @@ func (d *device) awaitReturn(ctx context.Context) bool {
 // place takes only one deposit.
 func (d *device) castAgain(ctx context.Context) {
 	twin := d.newDevice(1)
-	twin.twin, twin.wallet, twin.config.Choices = true, votertest.Undecided(d.wallet), voter.Choices{}
+	twin.twin, twin.wallet, twin.config.Choices = true, cheat.Undecided(d.wallet), voter.Choices{}
 	for referendum, choice := range d.Choices {
 		twin.config.Choices[referendum] = (choice + 1) % len(d.manifest.Referenda[referendum].Options)
 	}

@@ -88,7 +88,7 @@ func TestABatchSharesAProcessThatHasDescriptorsForIt(t *testing.T) {
 			voters += len(party.Arrivals)
 			for _, arrival := range party.Arrivals {
 				if party.Office == capital {
-					queue = append(queue, joiner{arrival.At + 3.5*p.Scenario.Voter(capital, arrival.Resident).RoundTrip.Seconds(), process})
+					queue = append(queue, joiner{arrival.At + timeToJoin(p.Scenario.Voter(capital, arrival.Resident)).Seconds(), process})
 				}
 			}
 		}

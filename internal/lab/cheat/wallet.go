@@ -1,5 +1,5 @@
-// Package votertest has what simulated voters need in order to cheat.
-package votertest
+// Package cheat has what simulated voters need in order to cheat.
+package cheat
 
 import (
 	"referendum/internal/base/must"
