@@ -40,6 +40,57 @@ gauntlet.json found a fault at once that the public scenarios cannot, since all 
 that one referendum had closed, the client gave up the others too (67 of 1,068 voters). No promise was broken, and only
 `voters.unserved` showed it.
 
+## A rehearsal that was easier than life
+
+Up to release 0.5.0 every simulated voter was a fast native program, and replicas were no distance apart. A spent
+entitlement whose ballot never counted was no violation either: `followers-cut-spans-close` lost 335 of 2,219 voters'
+ballots in one run, and would have passed. The figures in this section and the next two are from an AMD EPYC.
+
+**Distance.** A link is delayed in the process that dials it, since only that end knows the other's address. Three
+ways were at hand:
+
+| way | why it lost or won |
+| --- | --- |
+| The wrapper that faults use | It copies through a pipe in pieces of 4 kB with four goroutines, and holds 1 MiB. Not timed |
+| The voter's line, which has no goroutine | It times a packet only when its reader comes back, so a busy replica would pay its own wait and then the delay again. Not timed |
+| A queue each way, on the kernel's timer (kept) | A link of 4 ms takes 4.3, and echoes 390 MB/s |
+
+Go's own timers count whole milliseconds in an idle process, which is too coarse for 2 ms each way.
+
+**Lost voters** are found by the members of each audited batch, and not only by what the voter heard. A voter who
+vanishes after the vector hears nothing, and is just as lost. A seal excuses one only by that voter's own request. Its
+bare count of those not served would let a few hundred stranded voters hide as many lost ones.
+
+## One checker
+
+Two programs held the same history to the same promises. `checker/` had 2,638 lines and its own parsers, and ran only by
+hand. `rehearsal/check` had 389 lines and fewer rules, and ran in every rehearsal.
+
+| keep | for | against |
+| --- | --- | --- |
+| `checker/` | It shares no code with the product | It needs every machine's history in one place, some gigabytes at full size. Its recount repeats both the audit and the JavaScript verifier, so each new format is written three times |
+| `rehearsal/check` (kept) | It runs on each machine's own voters, and leaves the logs' rules to the audit | It trusts the product's parsers. The JavaScript verifier is now the only second reading of the formats |
+
+The rules that only `checker/` had were moved over, with its watching of the replicas. It is last whole in a2cffbc. Its
+rules about the relayed leg went with that leg. Two rules changed. Proofs are fetched for as many ballots as a scenario
+asks, where `--live` fetched all. The lists of allowed status fields and metrics were copies of the manual, so a test now
+reads the manual itself.
+
+## A city on a hundred machines
+
+Each machine used to audit every office in which it had voters. city.json spreads one office's 1.3 million voters over all
+of them, and an audit reads about 2 kB a ballot: some 5 GB for each of a hundred machines, from three replicas. Now one
+machine audits the office, and the others fetch only their own voters' batches. They cannot see a batch's members, so a
+member without a ballot shows in the merge, as a token that no voter accounts for.
+
+Voters share a machine, and so their checks, by the time at which their joins should arrive. That was still put at 3.5
+round trips, although the native client had since saved one. The history of a small city gave medians of 2.1 round trips
+until a native client sends its join, and 3.2 for a browser, besides its computing. The plan now allows for each.
+
+A profile of browsers at 250 voters a second showed 5.4 ms a voter, and nothing cheap to cut. TLS handshakes take 30%,
+over half of it for X25519 and ML-KEM, which is what makes them a browser's. The shuffle's commit takes 16%, system calls
+14% and the scheduler 8%. `crypto/tls` has no way to use a client's key share twice.
+
 ## The generator's cost
 
 We planned on 3 ms of CPU for a voter, so that one machine could send the capital's surge of 6,300 a second. That was
