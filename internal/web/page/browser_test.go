@@ -88,7 +88,7 @@ func TestBrowser(t *testing.T) {
 	t.Run("from the voter's own office", s.refuseOwnOffice)
 }
 
-func buildClient(t *testing.T) fs.FS {
+func buildClient(t testing.TB) fs.FS {
 	if *committed {
 		return os.DirFS("generated")
 	}

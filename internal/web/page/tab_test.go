@@ -29,7 +29,8 @@ const patience = 2 * time.Minute
 
 // A browser is one Chromium profile, and what its tabs have sent.
 type browser struct {
-	ctx context.Context
+	ctx  context.Context
+	stop func()
 
 	mu         sync.Mutex
 	requests   []string // URLs, of WebSockets too
@@ -37,7 +38,7 @@ type browser struct {
 }
 
 // startBrowser starts a Chromium that trusts one certificate, and reaches only this machine.
-func startBrowser(t *testing.T, trusted tls.Certificate) *browser {
+func startBrowser(t testing.TB, trusted tls.Certificate) *browser {
 	key := sha256.Sum256(must.Get(x509.ParseCertificate(trusted.Certificate[0])).RawSubjectPublicKeyInfo)
 	options := append(chromedp.DefaultExecAllocatorOptions[:],
 		chromedp.ExecPath(findChromium(t)), chromedp.DisableGPU,
@@ -53,10 +54,10 @@ func startBrowser(t *testing.T, trusted tls.Certificate) *browser {
 	if err := chromedp.Do(ctx); err != nil {
 		t.Fatal(err)
 	}
-	return &browser{ctx: ctx}
+	return &browser{ctx: ctx, stop: func() { stop(); stopAllocator() }}
 }
 
-func findChromium(t *testing.T) string {
+func findChromium(t testing.TB) string {
 	for _, name := range []string{"chromium", "chromium-browser", "google-chrome"} {
 		if path, err := exec.LookPath(name); err == nil {
 			return path
@@ -89,12 +90,19 @@ func (b *browser) record(event any) {
 
 // A tab is as wide as a small phone.
 type tab struct {
-	t     *testing.T
+	t     testing.TB
 	ctx   context.Context
 	close func()
 }
 
-func (b *browser) open(t *testing.T, url string) *tab {
+func (b *browser) open(t testing.TB, url string) *tab {
+	p := b.newTab(t)
+	p.do(chromedp.Navigate(url))
+	p.at("code")
+	return p
+}
+
+func (b *browser) newTab(t testing.TB) *tab {
 	ctx, closeTab := chromedp.NewContext(b.ctx, chromedp.WithListener(b.record))
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	p := &tab{t, ctx, func() { closeTab(); cancel() }}
@@ -109,8 +117,7 @@ func (b *browser) open(t *testing.T, url string) *tab {
 			}
 		}
 	}()
-	p.do(chromedp.EmulateViewport(360, 640), chromedp.Navigate(url))
-	p.at("code")
+	p.do(chromedp.EmulateViewport(360, 640))
 	return p
 }
 
