@@ -2,24 +2,37 @@ package voter
 
 import (
 	"bytes"
+	"crypto/aes"
+	"crypto/cipher"
 	"encoding/pem"
 	"errors"
 	"fmt"
 
 	"referendum/federation"
+	"referendum/internal/base/must"
 	"referendum/record"
+	"referendum/sig"
 )
 
 const (
 	receiptBlock   = "REFERENDUM RECEIPT"
+	lockedBlock    = "REFERENDUM LOCKED RECEIPTS"
 	manifestHeader = "Manifest"
+
+	purposeReceiptsKey sig.Purpose = "receipts key"
 
 	// MaxReceiptsSize bounds a file of receipts.
 	MaxReceiptsSize = 1 << 20
 )
 
-// ErrReceipt means that a file is not a set of valid receipts of this vote.
-var ErrReceipt = errors.New("not a valid receipt")
+var (
+	// ErrReceipt means that a file is not a set of valid receipts of this vote.
+	ErrReceipt = errors.New("not a valid receipt")
+	// ErrLocked means that a file of receipts needs [Config.UnlockReceipts].
+	ErrLocked = errors.New("the receipts are locked with the voter's code")
+	// ErrOtherCode means that a locked file did not open.
+	ErrOtherCode = errors.New("the receipts were locked with another code, or the file is damaged")
+)
 
 // EncodeReceipts returns a file with the receipts among results, or nothing if
 // there are none. It is PEM text, so that it survives being mailed or printed.
@@ -37,10 +50,17 @@ func EncodeReceipts(m *federation.Manifest, results []Result) []byte {
 	return file
 }
 
-// OpenReceipts decodes what EncodeReceipts made, and checks each receipt.
+// OpenReceipts decodes what EncodeReceipts made, and checks each receipt. A
+// locked file of this vote gives [ErrLocked].
 func OpenReceipts(m *federation.Manifest, file []byte) ([]*record.Receipt, error) {
 	if len(file) > MaxReceiptsSize {
 		return nil, fmt.Errorf("%w: the file is too large", ErrReceipt)
+	}
+	if block, _ := pem.Decode(file); block != nil && block.Type == lockedBlock {
+		if err := checkBlock(m, block, lockedBlock); err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrReceipt, err)
+		}
+		return nil, ErrLocked
 	}
 	// Decode skips a damaged block, and a voter must not take the rest for all.
 	begun := bytes.Count(file, []byte("-----BEGIN "))
@@ -59,15 +79,53 @@ func OpenReceipts(m *federation.Manifest, file []byte) ([]*record.Receipt, error
 }
 
 func openReceipt(m *federation.Manifest, block *pem.Block) (*record.Receipt, error) {
-	if block.Type != receiptBlock {
-		return nil, fmt.Errorf("the file holds a %.40q", block.Type)
-	}
-	if vote := block.Headers[manifestHeader]; vote != m.Fingerprint() {
-		return nil, fmt.Errorf("it is from another vote, whose manifest has the fingerprint %.50q", vote)
+	if err := checkBlock(m, block, receiptBlock); err != nil {
+		return nil, err
 	}
 	receipt, err := record.ParseReceipt(block.Bytes)
 	if err != nil {
 		return nil, err
 	}
 	return receipt, receipt.Check(m, nil)
+}
+
+func checkBlock(m *federation.Manifest, block *pem.Block, kind string) error {
+	if block.Type != kind {
+		return fmt.Errorf("the file holds a %.40q", block.Type)
+	}
+	if vote := block.Headers[manifestHeader]; vote != m.Fingerprint() {
+		return fmt.Errorf("it is from another vote, whose manifest has the fingerprint %.50q", vote)
+	}
+	return nil
+}
+
+// LockReceipts encrypts a file of receipts under the voter's code, so that it
+// can lie where others may read it. Text may be put before the result.
+func (c *Config) LockReceipts(file []byte) []byte {
+	return pem.EncodeToMemory(&pem.Block{
+		Type:    lockedBlock,
+		Headers: map[string]string{manifestHeader: c.Manifest.Fingerprint(), "Version": "1"},
+		Bytes:   c.Cipher(purposeReceiptsKey).Seal(nil, nil, file, nil),
+	})
+}
+
+// UnlockReceipts undoes LockReceipts.
+func (c *Config) UnlockReceipts(locked []byte) ([]byte, error) {
+	block, _ := pem.Decode(locked)
+	if block == nil || block.Headers["Version"] != "1" {
+		return nil, fmt.Errorf("%w: it is not a locked file of version 1", ErrReceipt)
+	}
+	file, err := c.Cipher(purposeReceiptsKey).Open(nil, nil, block.Bytes, nil)
+	if err != nil {
+		return nil, ErrOtherCode
+	}
+	return file, nil
+}
+
+// Cipher returns AES-256-GCM under a key that only the code gives, and that
+// differs for each vote and purpose. It draws its own nonces.
+func (c *Config) Cipher(purpose sig.Purpose) cipher.AEAD {
+	seed := c.Key.Seed()
+	key := sig.Hash(c.Manifest.Hash, purpose, seed[:])
+	return must.Get(cipher.NewGCMWithRandomNonce(must.Get(aes.NewCipher(key[:]))))
 }

@@ -153,7 +153,7 @@ func (h *Handler) route() {
 	}
 	h.mux.HandleFunc("GET "+api.Prefix+api.RollName, h.serveRoll)
 	get(api.TranscriptDir+"{run}", resource{bulk: true, cache: final, answer: h.ofRun(Source.Transcript)})
-	get(votedDir+"{credential}", resource{contentType: jsonText, answer: h.voted})
+	get(api.VotedDir+"{credential}", resource{contentType: jsonText, answer: h.voted})
 	get(api.VerdictsName, resource{bulk: true, answer: h.verdicts})
 	get(api.BlameDir+"{run}", resource{bulk: true, cache: final, answer: h.ofRun(Source.Blame)})
 	get(referendum+api.CheckpointName, resource{contentType: plainText, answer: h.checkpoint})

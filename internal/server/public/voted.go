@@ -1,8 +1,10 @@
 package public
 
-import "encoding/json"
+import (
+	"encoding/json"
 
-const votedDir = "voted/"
+	"referendum/api"
+)
 
 // voted lets a voter's device say early that a code has been used. It tells
 // nothing new, because the transcripts name every batch's members.
@@ -19,5 +21,5 @@ func (h *Handler) voted(q query) ([]byte, error) {
 	for _, referendum := range referenda {
 		ids = append(ids, h.manifest.Referenda[referendum].ID)
 	}
-	return json.Marshal(map[string][]string{"referenda": ids})
+	return json.Marshal(api.Voted{Referenda: ids})
 }
