@@ -26,6 +26,8 @@ type verifyCmd struct {
 	Archive  string        `type:"existingdir" placeholder:"DIR" help:"Check against this archive, offline, and not against the offices."`
 	Wait     time.Duration `help:"Keep asking for this long if there is no total yet, and then ask the offices above yours directly."`
 	Proofs   string        `placeholder:"DIR" help:"Also write each ballot's proof into this directory."`
+	Code     string        `placeholder:"CODE" help:"The code on your letter, which unlocks a file from the voting page. Without it, the code is read from standard input."`
+	Unlocked string        `placeholder:"FILE" help:"Also write the receipts without their lock, to show them as evidence."`
 }
 
 func (*verifyCmd) Help() string {
@@ -53,10 +55,30 @@ func (c *verifyCmd) Run(ctx context.Context) error {
 		return printVerification(m, proof.Ballot, proof.Seals[0].Office, found, nil)
 	}
 	receipts, err := voter.OpenReceipts(m, file)
+	if errors.Is(err, voter.ErrLocked) {
+		receipts, err = c.unlock(m, file)
+	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.File, err)
 	}
 	return c.follow(ctx, m, archive, receipts)
+}
+
+func (c *verifyCmd) unlock(m *federation.Manifest, locked []byte) ([]*record.Receipt, error) {
+	config, err := voterOf(m, c.Code)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", voter.ErrLocked, err)
+	}
+	file, err := config.UnlockReceipts(locked)
+	if err != nil {
+		return nil, err
+	}
+	if c.Unlocked != "" {
+		if err := writeReceipts(m, c.Unlocked, file); err != nil {
+			return nil, err
+		}
+	}
+	return voter.OpenReceipts(m, file)
 }
 
 // open returns the manifest, and the archive if one is given.

@@ -6,10 +6,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -17,7 +17,6 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/officials/setup"
-	"referendum/protocol"
 	"referendum/voter"
 	"referendum/voter/native"
 )
@@ -67,6 +66,12 @@ func (c *voteCmd) Run(ctx context.Context) error {
 	if err := c.checkReceiptsFile(m); err != nil {
 		return err
 	}
+	if err := checkWallet(config, store); err != nil {
+		return fmt.Errorf("%s: %w", c.Wallet, err)
+	}
+	if err := c.keepChoices(&config); err != nil {
+		return err
+	}
 	if c.Timeout > 0 {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, c.Timeout)
@@ -75,7 +80,7 @@ func (c *voteCmd) Run(ctx context.Context) error {
 	results, err := voter.Vote(ctx, config, native.Transport{Manifest: m}, store, narrate(os.Stderr, m))
 	switch {
 	case errors.Is(err, voter.ErrNoChoice):
-		printQuestions(m, config.Office)
+		printQuestions(ctx, config)
 		return exitError{"nothing was chosen; add a choice such as " + exampleChoice(m, config.Office), exitNo}
 	case errors.Is(err, voter.ErrWallet):
 		return fmt.Errorf("%s: %w", c.Wallet, err)
@@ -94,11 +99,7 @@ func (c *voteCmd) config() (config voter.Config, err error) {
 	if err != nil {
 		return config, err
 	}
-	credential, err := federation.ParseCredential(c.code())
-	if err != nil {
-		return config, err
-	}
-	if config, err = voter.NewConfig(m, credential); err != nil {
+	if config, err = voterOf(m, c.Code); err != nil {
 		return config, err
 	}
 	for _, choice := range c.Choices {
@@ -113,6 +114,15 @@ func (c *voteCmd) config() (config voter.Config, err error) {
 	return config, nil
 }
 
+// checkWallet keeps one voter's choices from being stored beside another's wallet.
+func checkWallet(config voter.Config, store voter.Store) error {
+	saved, err := store.Load()
+	if err == nil {
+		_, err = config.OpenWallet(saved)
+	}
+	return err
+}
+
 // checkReceiptsFile keeps the receipts from replacing a wallet, or any other file.
 func (c *voteCmd) checkReceiptsFile(m *federation.Manifest) error {
 	switch resolved, err := native.Resolve(c.Receipts); {
@@ -121,30 +131,70 @@ func (c *voteCmd) checkReceiptsFile(m *federation.Manifest) error {
 	case resolved == c.Wallet:
 		return errors.New("the wallet and the receipts need a file each")
 	}
-	file, err := native.ReadFile(c.Receipts, voter.MaxReceiptsSize)
+	return checkReplaceable(m, c.Receipts)
+}
+
+// checkReplaceable accepts a file that is missing, is empty, or holds receipts of this vote.
+func checkReplaceable(m *federation.Manifest, path string) error {
+	file, err := native.ReadFile(path, voter.MaxReceiptsSize)
 	if errors.Is(err, fs.ErrNotExist) || err == nil && len(file) == 0 {
 		return nil
 	}
 	if _, err := voter.OpenReceipts(m, file); err != nil {
-		return fmt.Errorf("%s holds something other than receipts of this vote: give --receipts another name", c.Receipts)
+		return fmt.Errorf("%s holds something other than plain receipts of this vote: give the receipts another name", path)
 	}
 	return nil
 }
 
-func (c *voteCmd) code() string {
-	if c.Code != "" {
-		return c.Code
+func writeReceipts(m *federation.Manifest, path string, receipts []byte) error {
+	if err := checkReplaceable(m, path); err != nil {
+		return err
 	}
-	if term.IsTerminal(int(os.Stdin.Fd())) {
-		fmt.Fprint(os.Stderr, "The code on your letter: ")
+	return native.ReplaceFile(path, receipts)
+}
+
+// voterOf reads the code from standard input if none is given.
+func voterOf(m *federation.Manifest, code string) (voter.Config, error) {
+	if code == "" {
+		if term.IsTerminal(int(os.Stdin.Fd())) {
+			fmt.Fprint(os.Stderr, "The code on your letter: ")
+		}
+		line := bufio.NewScanner(os.Stdin)
+		line.Scan() // no line is an empty code, which is refused as too short
+		code = line.Text()
 	}
-	line := bufio.NewScanner(os.Stdin)
-	line.Scan() // no line is an empty code, which is refused as too short
-	return line.Text()
+	credential, err := federation.ParseCredential(code)
+	if err != nil {
+		return voter.Config{}, err
+	}
+	return voter.NewConfig(m, credential)
+}
+
+func (c *voteCmd) choicesFile() string { return c.Wallet + ".choices" }
+
+// keepChoices stores the choices until they have their answers. If none are
+// given, it takes those of an earlier visit that was still waiting.
+func (c *voteCmd) keepChoices(config *voter.Config) error {
+	saved, err := native.ReadFile(c.choicesFile(), voter.MaxWalletSize)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	earlier := *config
+	if err := earlier.RecallChoices(saved); err != nil {
+		return fmt.Errorf("%s: %w", c.choicesFile(), err)
+	}
+	if len(config.Choices) == 0 {
+		config.Choices = earlier.Choices
+		return nil
+	}
+	return native.ReplaceFile(c.choicesFile(), config.EncodeChoices())
 }
 
 func (c *voteCmd) conclude(config voter.Config, results []voter.Result) error {
 	var verdict error
+	if !slices.ContainsFunc(results, func(r voter.Result) bool { return r.State != voter.Saved && r.Err == nil }) {
+		_ = os.Remove(c.choicesFile()) // choices that are left over only lead to the same answers
+	}
 	for _, result := range results {
 		printResult(config, result)
 		switch {
@@ -154,7 +204,7 @@ func (c *voteCmd) conclude(config voter.Config, results []voter.Result) error {
 			verdict = exitError{"not known yet: run the same command again to find out, even after the close", exitNotKnown}
 		case result.State == voter.Saved || verdict != nil:
 		case result.Err == nil:
-			verdict = exitError{"not saved: run the same command again before the close", exitNo}
+			verdict = exitError{"not saved: your choices are kept, so run the command again before last call", exitNo}
 		default:
 			verdict = exitError{"not saved", exitNo}
 		}
@@ -171,81 +221,6 @@ func (c *voteCmd) conclude(config voter.Config, results []voter.Result) error {
 			"  referendum verify --manifest %q %q\n", c.Manifest, c.Receipts)
 	}
 	return verdict
-}
-
-func printResult(config voter.Config, result voter.Result) {
-	referendum := &config.Manifest.Referenda[result.Referendum]
-	fmt.Printf("%s=%s: %s", referendum.ID, referendum.Options[result.Choice], result.State)
-	if asked, chosen := config.Choices[result.Referendum]; chosen && asked != result.Choice {
-		fmt.Print(" (this is your earlier choice: a ballot cannot be changed)")
-	}
-	if result.Err != nil {
-		fmt.Printf(": %v", result.Err)
-	}
-	if refusal, _ := errors.AsType[protocol.Refusal](result.Err); refusal.Code == protocol.NotOpen || errors.Is(result.Err, voter.ErrNotOffered) {
-		fmt.Printf(" (%s is %s)", referendum.ID, openingHours(referendum))
-	}
-	fmt.Println()
-}
-
-func printQuestions(m *federation.Manifest, office int) {
-	fmt.Printf("%s, at %s\nManifest %s\n", m.Name, m.Offices[office].Name, m.Fingerprint())
-	for _, i := range m.Offices[office].Referenda {
-		r := &m.Referenda[i]
-		fmt.Printf("\n%s: %s\n  options: %s\n  %s\n", r.ID, r.Question, strings.Join(r.Options, ", "), openingHours(r))
-	}
-}
-
-func openingHours(r *federation.Referendum) string {
-	return "open from " + r.Opens.Local().Format(time.RFC1123) + " to " + r.Closes.Local().Format(time.RFC1123)
-}
-
-func exampleChoice(m *federation.Manifest, office int) string {
-	if referenda := m.Offices[office].Referenda; len(referenda) > 0 {
-		return m.Referenda[referenda[0]].ID + "=OPTION"
-	}
-	return "REFERENDUM=OPTION"
-}
-
-// narrate prints a line for each new turn of events. It never prints a choice
-// or a token, since standard error often ends up in a log.
-func narrate(w io.Writer, m *federation.Manifest) func(voter.Progress) {
-	said := map[string]bool{} // since things last moved on
-	return func(p voter.Progress) {
-		line := describe(m, p)
-		if line == "" || said[line] {
-			return
-		}
-		if p.Stage == voter.Invited || p.Stage == voter.Queued {
-			clear(said)
-		}
-		said[line] = true
-		fmt.Fprintln(w, line)
-	}
-}
-
-func describe(m *federation.Manifest, p voter.Progress) string {
-	switch p.Stage {
-	case voter.Joined:
-		return "Asked the office for a place in a batch."
-	case voter.Queued:
-		return fmt.Sprintf("Waiting for other voters: %d here, and a batch needs %d.", p.Count, p.Needed)
-	case voter.Invited:
-		return "Shuffling with the batch."
-	case voter.Resumed:
-		return "Carrying on from your last visit."
-	case voter.Issued:
-		return fmt.Sprintf("Your tokens are hidden among those of %d voters.", p.Count)
-	case voter.Deposited:
-		return "Leaving your sealed ballots with the relay " + m.ReplicaName(p.Replica) + "."
-	case voter.Cast:
-		return "Casting through the relay " + m.ReplicaName(p.Replica) + "."
-	case voter.LeftOut, voter.Voided:
-		return "That shuffle gave you no token, and cost you nothing."
-	case voter.Retrying:
-		return fmt.Sprintf("%s: %v. Still trying.", m.ReplicaName(p.Replica), p.Err)
-	}
-	return ""
 }
 
 // An exitError ends the program with a status of its own.

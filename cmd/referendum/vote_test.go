@@ -56,7 +56,10 @@ func TestVoteAndVerify(t *testing.T) {
 	if err := begin(t.Context(), ann, new(fullDisk), nil); !errors.Is(err, errFullDisk) {
 		t.Errorf("a full disk gave %v", err)
 	}
-	vote(0, ann, "ann", "rail=yes") // so none of that cost her the token
+	vote(0, ann, "ann") // so none of that cost her the token, and her choice was kept
+	if _, err := os.Stat(in("ann.choices")); !errors.Is(err, os.ErrNotExist) {
+		t.Errorf("her choices outlive their answer: %v", err)
+	}
 	vote(exitNo, ann, "her other device", "rail=no")
 	vote(exitFailure, bob, "ann", "rail=no")
 	vote(exitFailure, bob, "bob", "--receipts", in("ann"), "rail=no") // which would replace her wallet
@@ -88,5 +91,11 @@ func TestVoteAndVerify(t *testing.T) {
 	exits(0, "verify", "--wait", "2m", "--proofs", in("proofs"), in("bob.receipts"))
 	exits(0, "verify", in("proofs/rail.proof"))
 	exits(exitFailure, "verify", in("bob"))
+	config := must.Get(voter.NewConfig(f.Manifest, bob))
+	must.Do(os.WriteFile(in("download"), append([]byte("From the page.\n\n"), config.LockReceipts(must.Get(os.ReadFile(in("bob.receipts"))))...), 0o600))
+	exits(exitFailure, "verify", "--code", ann.Code(), in("download"))
+	exits(exitFailure, "verify", "--code", bob.Code(), "--unlocked", in("ann"), in("download")) // which would replace her wallet
+	exits(0, "verify", "--code", bob.Code(), "--unlocked", in("evidence"), in("download"))
+	exits(0, "verify", in("evidence"))
 	vote(exitNo, f.Resident(), "late", "rail=yes")
 }
