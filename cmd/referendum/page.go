@@ -24,7 +24,7 @@ type pageCmd struct {
 func (*pageCmd) Help() string {
 	return `Browsers talk to the replicas directly, so each replica needs a certificate that they trust (see serve --cert).
 
-Do not run this at a municipal office: an office must not see when its own voters load the page.`
+Do not run this at a municipal office: an office that supplies its own voters' program could read their choices.`
 }
 
 func (c *pageCmd) Run(ctx context.Context) error {
@@ -56,5 +56,5 @@ func (c *pageCmd) Run(ctx context.Context) error {
 		return err
 	}
 	fmt.Printf("Serving at https://%s/\n", listener.Addr())
-	return web.Serve(ctx, tls.NewListener(listener, &tls.Config{Certificates: []tls.Certificate{certificate}}), handler)
+	return web.Serve(ctx, tls.NewListener(listener, &tls.Config{Certificates: []tls.Certificate{certificate}, NextProtos: []string{"h2", "http/1.1"}}), handler)
 }

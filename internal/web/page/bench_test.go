@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/chromedp/cdproto/network"
-	cdppage "github.com/chromedp/cdproto/page"
 	"github.com/chromedp/chromedp"
 
 	"referendum/federation"
@@ -36,10 +35,6 @@ func (m medians) report(b *testing.B) {
 	}
 }
 
-func (p *tab) onEachLoad(script string) {
-	must.Get(chromedp.Call(p.ctx, cdppage.AddScriptToEvaluateOnNewDocument, cdppage.AddScriptToEvaluateOnNewDocumentParams{Source: script}))
-}
-
 // noteScreens records when each screen is first shown.
 const noteScreens = `window.shown = {};
 	new MutationObserver(() => shown[document.getElementById("screen")?.dataset.name] ??= performance.now())
@@ -64,8 +59,7 @@ func BenchmarkLoad(b *testing.B) {
 				must.Get(chromedp.Call(p.ctx, network.EmulateNetworkConditionsByRule, network.EmulateNetworkConditionsByRuleParams{
 					MatchedNetworkConditions: []*network.Conditions{{Latency: 100, DownloadThroughput: 4e6 / 8, UploadThroughput: 1e6 / 8}},
 				}))
-				p.do(chromedp.Navigate(site.URL))
-				p.at("code")
+				p.visit(site.URL)
 				p.signIn("X")
 				p.says("That code is not right")
 				times.add(evaluate[map[string]float64](p, "({typing: shown.code, client: performance.now()})"))
@@ -123,8 +117,7 @@ func BenchmarkSteps(b *testing.B) {
 		browser := startBrowser(b, f.Certificate)
 		p := browser.newTab(b)
 		p.onEachLoad(noteScreens + noteFrames)
-		p.do(chromedp.Navigate(site.URL))
-		p.at("code")
+		p.visit(site.URL)
 		p.signIn(f.Resident().Code())
 		p.at("choose")
 		time.Sleep(choosing)

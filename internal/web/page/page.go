@@ -2,12 +2,13 @@
 // package voter compiled to WebAssembly. The browser then talks to the replicas
 // itself, so this server sees no code, token or ballot.
 //
-// No replica serves the page. An office that saw who loads it could match them
-// with a late ballot or a proof query.
+// No replica serves the page. An office that supplied its voters' program could
+// have it report their choices.
 package page
 
 import (
 	"bytes"
+	"compress/gzip"
 	"crypto/sha256"
 	"embed"
 	"encoding/json"
@@ -17,7 +18,10 @@ import (
 	"path"
 	"time"
 
+	"golang.org/x/net/http/httpguts"
+
 	"referendum/federation"
+	"referendum/internal/base/must"
 )
 
 //go:generate go run ./generate generated
@@ -32,23 +36,26 @@ type Config struct {
 	// ones or overrule them.
 	Texts fs.FS
 	// Bridge sends the browser's traffic through this server, so that replicas
-	// need no certificate that browsers trust. The server then sees both legs of
-	// each voter, so it is only for a trial on one machine.
+	// need no certificate that browsers trust. The server then stands in for
+	// every office, so it is only for a trial on one machine.
 	Bridge bool
 }
 
-// settings are what the page's scripts read first.
+// settings are all that the page needs to ask for a code. The client and the
+// manifest are far larger, and come while the voter types.
 type settings struct {
-	Bridge     bool             `json:"bridge"`
-	ClientSize int              `json:"clientSize"`
-	Texts      map[string]texts `json:"texts"`
+	Name     string           `json:"name"`
+	Vote     string           `json:"vote"`   // the manifest's hash
+	Closes   int64            `json:"closes"` // of the last referendum to close, in milliseconds
+	Bridge   bool             `json:"bridge"`
+	Download int              `json:"download"` // the bytes of the client and the manifest
+	Texts    map[string]texts `json:"texts"`
 }
 
 var contentTypes = map[string]string{
 	".html": "text/html; charset=utf-8",
 	".css":  "text/css; charset=utf-8",
 	".js":   "text/javascript; charset=utf-8",
-	".json": "application/json",
 	".svg":  "image/svg+xml",
 	".gz":   "application/gzip",
 	"":      "application/octet-stream",
@@ -75,9 +82,15 @@ func newHandler(config Config, client fs.FS) (http.Handler, error) {
 	if err != nil {
 		return nil, err
 	}
-	if files["settings.json"], err = json.Marshal(settings{config.Bridge, len(files["client.wasm.gz"]), languages}); err != nil {
+	offerWordings(languages, config.Manifest)
+	s, err := json.Marshal(settings{
+		Name: config.Manifest.Name, Vote: fmt.Sprintf("%x", config.Manifest.Hash), Bridge: config.Bridge,
+		Download: len(files["client.wasm.gz"]) + len(files["manifest"]), Texts: languages, Closes: lastClose(config.Manifest),
+	})
+	if err != nil {
 		return nil, err
 	}
+	files["settings.js"] = fmt.Appendf(nil, "export default %s;\n", s)
 	mux := http.NewServeMux()
 	mux.Handle("GET /{$}", serveFile("index.html", files["index.html"]))
 	for name, content := range files {
@@ -90,6 +103,13 @@ func newHandler(config Config, client fs.FS) (http.Handler, error) {
 		mux.Handle("/bridge/{address}/v1/{rest...}", newBridge(config.Manifest))
 	}
 	return guard(mux, servers), nil
+}
+
+func lastClose(m *federation.Manifest) (milliseconds int64) {
+	for i := range m.Referenda {
+		milliseconds = max(milliseconds, m.Referenda[i].Closes.UnixMilli())
+	}
+	return milliseconds
 }
 
 // readFiles adds the files that match a pattern, by their base names.
@@ -106,7 +126,29 @@ func readFiles(files map[string][]byte, from fs.FS, pattern string) error {
 	return nil
 }
 
+// serveFile serves a file, compressed for the browsers that take that.
 func serveFile(name string, content []byte) http.HandlerFunc {
+	plain := serveBytes(name, content)
+	if path.Ext(name) == ".gz" {
+		return plain
+	}
+	var packed bytes.Buffer
+	packer := gzip.NewWriter(&packed)
+	must.Get(packer.Write(content)) // a buffer takes everything
+	must.Do(packer.Close())
+	compressed := serveBytes(name, packed.Bytes())
+	return func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Vary", "Accept-Encoding")
+		if !httpguts.HeaderValuesContainsToken(r.Header["Accept-Encoding"], "gzip") {
+			plain(w, r)
+			return
+		}
+		w.Header().Set("Content-Encoding", "gzip")
+		compressed(w, r)
+	}
+}
+
+func serveBytes(name string, content []byte) http.HandlerFunc {
 	tag := fmt.Sprintf(`"%x"`, sha256.Sum256(content))
 	return func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Type", contentTypes[path.Ext(name)])

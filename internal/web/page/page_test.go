@@ -25,7 +25,7 @@ func get(h http.Handler, path string) *httptest.ResponseRecorder {
 
 func TestFiles(t *testing.T) {
 	h := must.Get(New(Config{Manifest: manifest}))
-	for _, path := range []string{"/", "/app.js", "/wasm_exec.js", "/client.wasm.gz", "/manifest", "/settings.json"} {
+	for _, path := range []string{"/", "/app.js", "/wasm_exec.js", "/client.wasm.gz", "/manifest", "/settings.js"} {
 		response := get(h, path)
 		header := response.Header()
 		if response.Code != http.StatusOK || response.Body.Len() == 0 || response.Body.Len() > 3_000_000 {

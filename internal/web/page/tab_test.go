@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/chromedp/cdproto/network"
+	cdppage "github.com/chromedp/cdproto/page"
 	"github.com/chromedp/chromedp"
 
 	"referendum/internal/base/must"
@@ -45,7 +46,7 @@ func startBrowser(t testing.TB, trusted tls.Certificate) *browser {
 		chromedp.Flag("no-sandbox", os.Geteuid() == 0),
 		chromedp.Flag("disable-component-update", true), chromedp.Flag("disable-quic", true),
 		chromedp.Flag("host-resolver-rules", "MAP office0.test 127.0.0.1, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"),
-		chromedp.Flag("accept-lang", "en"),
+		chromedp.Flag("accept-lang", "en"), chromedp.Flag("enable-features", "BackForwardCache,NetworkServiceInProcess"),
 		chromedp.Flag("ignore-certificate-errors-spki-list", base64.StdEncoding.EncodeToString(key[:])))
 	allocator, stopAllocator := chromedp.NewExecAllocator(context.Background(), options...)
 	t.Cleanup(stopAllocator)
@@ -97,9 +98,14 @@ type tab struct {
 
 func (b *browser) open(t testing.TB, url string) *tab {
 	p := b.newTab(t)
+	p.visit(url)
+	return p
+}
+
+func (p *tab) visit(url string) {
+	p.t.Helper()
 	p.do(chromedp.Navigate(url))
 	p.at("code")
-	return p
 }
 
 func (b *browser) newTab(t testing.TB) *tab {
@@ -158,6 +164,19 @@ func (p *tab) says(words string) {
 	p.until(fmt.Sprintf("document.body.innerText.includes(%q)", words))
 }
 
+// hides fails if any of the words are in the document, shown or not.
+func (p *tab) hides(words ...string) {
+	p.t.Helper()
+	all := evaluate[string](p, `document.body.textContent + [...document.querySelectorAll("textarea")].map(field => field.value)`)
+	for _, word := range words {
+		if strings.Contains(all, word) {
+			p.t.Errorf("the page still holds %q:\n%s", word, all)
+		}
+	}
+}
+
+func (p *tab) run(script string) { evaluate[bool](p, "{"+script+"}; true") }
+
 // at waits for a screen, and checks what every screen owes to a phone and to a
 // screen reader.
 func (p *tab) at(screen string) {
@@ -166,8 +185,8 @@ func (p *tab) at(screen string) {
 	for fault, test := range map[string]string{
 		"scrolls sideways":                 "document.documentElement.scrollWidth > innerWidth",
 		"has not focused its heading":      `document.activeElement.tagName != "H1"`,
-		"has a control without a name":     `[...document.querySelectorAll("input, button, a, progress")].some(c => !(c.labels?.[0]?.innerText || c.ariaLabel || c.innerText))`,
-		"shows a key in place of a text":   `/\b(code|choose|review|wait|done|file|check|problem|about)\.[a-z]/.test(document.body.innerText)`,
+		"has a control without a name":     `[...document.querySelectorAll("input, textarea, button, a, progress")].some(c => !(c.labels?.[0]?.innerText || c.ariaLabel || c.textContent))`,
+		"shows a key in place of a text":   `/\b(code|hours|choose|review|gathering|wait|casting|done|question|leave|file|check|problem|about)\.[a-z]/.test(document.body.innerText)`,
 		"has made markup of a user's text": `document.querySelector("img, b") != null`,
 	} {
 		if evaluate[bool](p, test) {
@@ -189,7 +208,19 @@ func (p *tab) press(keys ...string) {
 	p.do(chromedp.KeyEvent(strings.Join(keys, "")))
 }
 
+// click waits, as a person would, until the control takes a tap.
 func (p *tab) click(selector string) {
 	p.t.Helper()
-	p.do(chromedp.Click(chromedp.CSS(selector)))
+	p.until(fmt.Sprintf("document.querySelector(%q)?.matches(':not([aria-disabled])')", selector))
+	centre := evaluate[[2]float64](p, fmt.Sprintf(`{
+		const control = document.querySelector(%q);
+		control.scrollIntoView({block: "center"});
+		const {x, y, width, height} = control.getBoundingClientRect();
+		[x + width / 2, y + height / 2]
+	}`, selector))
+	p.do(chromedp.MouseClickXY(centre[0], centre[1]))
+}
+
+func (p *tab) onEachLoad(script string) {
+	must.Get(chromedp.Call(p.ctx, cdppage.AddScriptToEvaluateOnNewDocument, cdppage.AddScriptToEvaluateOnNewDocumentParams{Source: script}))
 }

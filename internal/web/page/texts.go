@@ -9,6 +9,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"referendum/federation"
 )
 
 // texts are the page's words in one language, by key.
@@ -57,6 +59,19 @@ func readTexts(extra fs.FS) (map[string]texts, error) {
 		}
 	}
 	return languages, nil
+}
+
+// offerWordings adds the languages into which only the questions are translated.
+// The page's own texts are then English.
+func offerWordings(languages map[string]texts, m *federation.Manifest) {
+	for i := range m.Referenda {
+		for _, wording := range m.Referenda[i].Wordings() {
+			primary, _, _ := strings.Cut(strings.ToLower(wording.Language), "-")
+			if primary != "" && languages[primary] == nil && languages[wording.Language] == nil {
+				languages[wording.Language] = texts{}
+			}
+		}
+	}
 }
 
 // translate replaces texts with those in a file. One that dropped {option}

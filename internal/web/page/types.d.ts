@@ -1,12 +1,18 @@
 // What the page's scripts and the WebAssembly client say to each other.
-// client/views.go is the other side.
+// client/views.go is the other side. Times are in milliseconds since 1970, or 0 for none.
 
 /** Every promise of the client is rejected with a Problem. */
 interface Client {
-  open(manifest: ArrayBuffer, prefix: string, shelf: Shelf): Promise<Vote>;
+  /** Returns the manifest's fingerprint. */
+  open(manifest: ArrayBuffer, prefix: string, shelf: Shelf): Promise<string>;
   signIn(code: string): Promise<Visit>;
-  vote(code: string, choices: Choice[], report: (progress: Progress) => void): Promise<Visit>;
-  verify(receipts: string): Promise<Check[]>;
+  /** Stores what the voter has cast, for vote to use. A choice is an option's index, or -1 for no answer. */
+  keep(code: string, choices: [referendum: number, choice: number][]): Promise<void>;
+  vote(code: string, report: (progress: Progress) => void, signal: AbortSignal, shelf: Shelf): Promise<Visit>;
+  verify(receipts: string, code: string): Promise<Check[]>;
+  wording(referendum: number, languages: string[]): Wording;
+  /** Returns the text of an iCalendar file. */
+  reminder(time: number, title: string, note: string): string;
 }
 
 /** Keeps bytes by name. A put is on the disk once its promise is fulfilled. */
@@ -15,45 +21,42 @@ interface Shelf {
   put(name: string, value: Uint8Array): Promise<void>;
 }
 
-interface Vote { name: string; fingerprint: string }
-
 interface Visit {
   wallet: string;
   office: string;
   questions: Question[];
-  /** The wallet has a choice that still lacks its answer. */
+  /** A choice was cast, and still lacks its answer. */
   unfinished: boolean;
-  /** The text of a file of receipts, or "". */
+  /** A file of receipts that is locked with the code, or "". */
   receipts: string;
+  gathering: number;
+  notOnRoll: boolean;
+  /** Why the office could not be asked. The hours are then by this device's clock. */
+  unheard?: Problem;
 }
 
 interface Question {
-  id: string;
-  text: string;
-  options: string[];
+  referendum: number;
   opens: number;
+  lastCall: number;
   closes: number;
-  result?: { option: string; saved: boolean; problem?: Problem };
+  hours: "early" | "open" | "late" | "closed";
+  /** The office says that this code has voted on it. */
+  used: boolean;
+  result?: { choice: number; saved: boolean; problem?: Problem };
 }
 
-interface Choice { id: string; option: string }
-interface Progress { stage: string; count: number; needed: number }
+interface Wording { language: string; paragraphs: string[]; options: string[] }
+interface Progress { stage: string; count: number; needed: number; gathering: number }
 interface Problem { key: string; detail: string }
 
 interface Check {
-  question: string;
-  option: string;
-  standing: "pending" | "counted" | "uncounted" | "unreachable" | "broken";
+  referendum: number;
+  /** Only for a file that was unlocked with its code. */
+  choice?: number;
+  standing: "pending" | "counted" | "uncounted" | "unreachable" | "otherVote" | "broken";
   office: string;
   seals: { office: string; ballots: number }[];
-}
-
-/** The content of settings.json. */
-interface Settings {
-  bridge: boolean;
-  clientSize: number;
-  /** By language, then by key. */
-  texts: Record<string, Record<string, string>>;
 }
 
 /** From wasm_exec.js. */

@@ -3,6 +3,7 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"syscall/js"
@@ -26,6 +27,29 @@ func promised(work func(args []js.Value) (any, error)) js.Func {
 		defer executor.Release()
 		return js.Global().Get("Promise").New(executor)
 	})
+}
+
+// immediate makes a JavaScript function of work that never blocks.
+func immediate(work func(args []js.Value) any) js.Func {
+	return js.FuncOf(func(_ js.Value, args []js.Value) any { return plain(work(args)) })
+}
+
+// contextOf returns a context that ends when an AbortSignal is aborted.
+func contextOf(signal js.Value) (_ context.Context, stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	if signal.Get("aborted").Bool() {
+		cancel()
+	}
+	abort := js.FuncOf(func(js.Value, []js.Value) any {
+		cancel()
+		return nil
+	})
+	signal.Call("addEventListener", "abort", abort)
+	return ctx, func() {
+		signal.Call("removeEventListener", "abort", abort)
+		abort.Release()
+		cancel()
+	}
 }
 
 // await blocks until a promise is settled.

@@ -4,19 +4,27 @@ package main
 
 import (
 	"errors"
+	"slices"
+	"time"
 
+	"referendum/api"
 	"referendum/federation"
 	"referendum/protocol"
 	"referendum/record"
 	"referendum/voter"
 )
 
-// The views are what the page is told, and types.d.ts repeats them. A state, a
+// The views are what the page is told, and types.d.ts repeats them. Hours, a
 // stage, a standing and a problem's key each name one of the page's texts.
+// Times are in milliseconds since 1970, and zero for none.
 
-type voteView struct {
-	Name        string `json:"name"`
-	Fingerprint string `json:"fingerprint"`
+// skipped is the page's choice for "no answer". It is the index of no option.
+const skipped = -1
+
+type wordingView struct {
+	Language   string   `json:"language"`
+	Paragraphs []string `json:"paragraphs"`
+	Options    []string `json:"options"`
 }
 
 type visitView struct {
@@ -25,35 +33,40 @@ type visitView struct {
 	Questions  []questionView `json:"questions"`
 	Unfinished bool           `json:"unfinished"`
 	Receipts   string         `json:"receipts"`
+	Gathering  int64          `json:"gathering"`
+	NotOnRoll  bool           `json:"notOnRoll"`
+	Unheard    *problem       `json:"unheard,omitempty"`
 }
 
 type questionView struct {
-	ID      string      `json:"id"`
-	Text    string      `json:"text"`
-	Options []string    `json:"options"`
-	Opens   int64       `json:"opens"`
-	Closes  int64       `json:"closes"`
-	Result  *resultView `json:"result,omitempty"`
+	Referendum int         `json:"referendum"`
+	Opens      int64       `json:"opens"`
+	LastCall   int64       `json:"lastCall"`
+	Closes     int64       `json:"closes"`
+	Hours      string      `json:"hours"`
+	Used       bool        `json:"used"`
+	Result     *resultView `json:"result,omitempty"`
 }
 
 type resultView struct {
-	Option  string   `json:"option"`
+	Choice  int      `json:"choice"`
 	Saved   bool     `json:"saved"`
 	Problem *problem `json:"problem,omitempty"`
 }
 
 type progressView struct {
-	Stage  string `json:"stage"`
-	Count  int    `json:"count"`
-	Needed int    `json:"needed"`
+	Stage     string `json:"stage"`
+	Count     int    `json:"count"`
+	Needed    int    `json:"needed"`
+	Gathering int64  `json:"gathering"`
 }
 
 type checkView struct {
-	Question string     `json:"question"`
-	Option   string     `json:"option"`
-	Standing string     `json:"standing"`
-	Office   string     `json:"office"`
-	Seals    []sealView `json:"seals"`
+	Referendum int        `json:"referendum"`
+	Choice     *int       `json:"choice,omitempty"`
+	Standing   string     `json:"standing"`
+	Office     string     `json:"office"`
+	Seals      []sealView `json:"seals"`
 }
 
 type sealView struct {
@@ -72,6 +85,8 @@ var stageNames = map[voter.Stage]string{
 	voter.LeftOut: "again", voter.Voided: "again", voter.Retrying: "retrying",
 }
 
+var hoursNames = [...]string{voter.BeforeOpening: "early", voter.Open: "open", voter.AfterLastCall: "late", voter.AfterClose: "closed"}
+
 var refusalKeys = map[protocol.Code]string{
 	protocol.NotOpen: "notOpen", protocol.NotOnRoll: "notOnRoll", protocol.Served: "served", protocol.Closed: "closed",
 	protocol.Stranded: "stranded", protocol.Blamed: "blamed", protocol.TokenUsed: "tokenUsed",
@@ -80,10 +95,14 @@ var refusalKeys = map[protocol.Code]string{
 var errorKeys = map[error]string{
 	federation.ErrMistyped: "mistyped", federation.ErrForeignCredential: "foreign",
 	voter.ErrNotOffered: "notOffered", voter.ErrAnotherVisit: "anotherVisit", voter.ErrUnsafe: "unsafe", voter.ErrWithheld: "withheld",
-	voter.ErrWallet: "wallet", voter.ErrReceipt: "receipt", errStorage: "storage", errOwnOffice: "ownOffice",
+	voter.ErrWallet: "wallet", voter.ErrReceipt: "receipt", voter.ErrLocked: "locked", voter.ErrOtherCode: "otherCode",
+	api.ErrOtherVote: "otherVote", errStorage: "storage", errOwnOffice: "ownOffice",
 }
 
 func problemOf(err error) *problem {
+	if err == nil {
+		return nil
+	}
 	if refusal, ok := errors.AsType[protocol.Refusal](err); ok && refusalKeys[refusal.Code] != "" {
 		return &problem{refusalKeys[refusal.Code], err.Error()}
 	}
@@ -95,24 +114,33 @@ func problemOf(err error) *problem {
 	return &problem{"other", err.Error()}
 }
 
+func milliseconds(t time.Time) int64 { return max(t.UnixMilli(), 0) }
+
 func unfinished(result voter.Result) bool { return result.State != voter.Saved && result.Err == nil }
 
-func visitViewOf(config *voter.Config, wallet string, results []voter.Result) visitView {
-	m := config.Manifest
-	office := &m.Offices[config.Office]
-	view := visitView{Wallet: wallet, Office: office.Name, Questions: []questionView{}, Receipts: string(voter.EncodeReceipts(m, results))}
+func visitViewOf(v *visit, results []voter.Result, enquiry voter.Enquiry, unheard error) visitView {
+	m := v.config.Manifest
+	office := &m.Offices[v.config.Office]
+	view := visitView{
+		Wallet: v.wallet.name, Office: office.FullName(), Questions: []questionView{},
+		Gathering: milliseconds(enquiry.Gathering), NotOnRoll: enquiry.NotOnRoll, Unheard: problemOf(unheard),
+	}
+	if receipts := voter.EncodeReceipts(m, results); receipts != nil {
+		view.Receipts = string(v.config.LockReceipts(receipts))
+	}
 	answers := map[int]*resultView{}
 	for _, result := range results {
-		answer := &resultView{Option: m.Referenda[result.Referendum].Options[result.Choice], Saved: result.State == voter.Saved}
-		if result.Err != nil {
-			answer.Problem = problemOf(result.Err)
-		}
-		answers[result.Referendum] = answer
-		view.Unfinished = view.Unfinished || unfinished(result)
+		answers[result.Referendum] = &resultView{result.Choice, result.State == voter.Saved, problemOf(result.Err)}
+		// A choice that never reached a batch ends with the vote. One that did may count.
+		over := result.State == voter.NotSaved && enquiry.Hours[result.Referendum] == voter.AfterClose
+		view.Unfinished = view.Unfinished || unfinished(result) && !over
 	}
 	for _, i := range office.Referenda {
 		r := &m.Referenda[i]
-		view.Questions = append(view.Questions, questionView{r.ID, r.Question, r.Options, r.Opens.UnixMilli(), r.Closes.UnixMilli(), answers[i]})
+		view.Questions = append(view.Questions, questionView{
+			Referendum: i, Opens: milliseconds(r.Opens), LastCall: milliseconds(r.Closes.Add(-m.Mixing.LastCall)), Closes: milliseconds(r.Closes),
+			Hours: hoursNames[enquiry.Hours[i]], Used: slices.Contains(enquiry.Voted, i), Result: answers[i],
+		})
 	}
 	return view
 }
@@ -120,15 +148,17 @@ func visitViewOf(config *voter.Config, wallet string, results []voter.Result) vi
 var standingNames = [...]string{voter.Pending: "pending", voter.Counted: "counted", voter.Uncounted: "uncounted"}
 
 func checkViewOf(m *federation.Manifest, receipt *record.Receipt, found voter.Verification, err error) checkView {
-	r := &m.Referenda[receipt.Cast.Referendum]
-	view := checkView{r.Question, r.Options[receipt.Cast.Choice], standingNames[found.Standing], m.Offices[found.Office].Name, []sealView{}}
-	if errors.Is(err, voter.ErrBroken) {
+	view := checkView{Referendum: receipt.Cast.Referendum, Standing: standingNames[found.Standing], Office: m.Offices[found.Office].FullName(), Seals: []sealView{}}
+	switch {
+	case errors.Is(err, voter.ErrBroken):
 		view.Standing = "broken"
-	} else if err != nil {
+	case errors.Is(err, api.ErrOtherVote):
+		view.Standing = "otherVote"
+	case err != nil:
 		view.Standing = "unreachable"
 	}
 	for _, seal := range found.Seals {
-		view.Seals = append(view.Seals, sealView{m.Offices[seal.Office].Name, seal.Ballots()})
+		view.Seals = append(view.Seals, sealView{m.Offices[seal.Office].FullName(), seal.Saved()})
 	}
 	return view
 }

@@ -1,48 +1,42 @@
-// Loads the client and the manifest. Every visitor asks for the same files, so
-// whoever serves the page learns nothing of their office or their code.
+// Starts the page. The modules, from the bottom up:
+//
+//   dom, texts, shelf, client   nodes, words, storage, and the WebAssembly client
+//   casting                     votes that were cast, and go on whatever the screen shows
+//   booth                       the voter at the screen, and when they are forgotten
+//   code, choose, wait, outcome, check   the screens, in the order in which a voter meets them
 
-import { element, part, show } from "./dom.js";
-import { attempt, askCode } from "./screens.js";
-import { shelf } from "./shelf.js";
-import { chooseLanguage, text } from "./texts.js";
+import { openBooth } from "./booth.js";
+import { resumeCastings, watchCastings } from "./casting.js";
+import { loadClient } from "./client.js";
+import { askCode } from "./code.js";
+import { attempt, element, part, redraw, show } from "./dom.js";
+import settings from "./settings.js";
+import { offerLanguages, text } from "./texts.js";
+import { drawCastings } from "./wait.js";
 
-/** @param {string} name */
-async function load(name) {
-  const response = await fetch(name);
-  if (!response.ok) throw new Error(`${name}: ${response.status}`);
-  return response;
+let fingerprint = "";
+
+function drawFrame() {
+  part("name").textContent = settings.name;
+  part("about").replaceChildren(
+    element("p", {}, fingerprint && text("about.fingerprint", { fingerprint })),
+    element("p", {}, settings.bridge && text("about.trial")));
 }
 
-/** @param {HTMLProgressElement} bar */
-async function startClient(bar) {
-  const counter = new TransformStream({
-    transform(chunk, output) {
-      bar.value += chunk.length;
-      output.enqueue(chunk);
-    },
-  });
-  const packed = await load("client.wasm.gz");
-  const unpacked = packed.body?.pipeThrough(counter).pipeThrough(new DecompressionStream("gzip"));
-  const go = new Go();
-  const { instance } = await WebAssembly.instantiateStreaming(
-    new Response(unpacked, { headers: { "Content-Type": "application/wasm" } }), go.importObject);
-  void go.run(instance); // it sets referendumClient before it first waits
+offerLanguages(() => {
+  drawFrame();
+  drawCastings();
+  redraw();
+});
+drawFrame();
+if (isSecureContext) {
+  openBooth(askCode, drawCastings);
+  watchCastings(drawCastings);
+  void attempt(() => loadClient((checked) => {
+    fingerprint = checked;
+    drawFrame();
+    resumeCastings();
+  }));
+} else {
+  show("insecure", () => [text("code.title"), element("p", { class: "bad" }, text("problem.insecure"))]);
 }
-
-async function start() {
-  /** @type {Settings} */
-  const settings = await (await load("settings.json")).json();
-  chooseLanguage(settings.texts);
-  if (!isSecureContext) throw { key: "insecure", detail: "" };
-  const bar = element("progress", { max: `${settings.clientSize}`, value: "0", "aria-label": text("loading.title") });
-  show("loading", text("loading.title"), bar);
-  const [manifest] = await Promise.all([load("manifest").then((file) => file.arrayBuffer()), startClient(bar)]);
-  const prefix = settings.bridge ? new URL("bridge/", location.href).href : "https://";
-  const vote = await referendumClient.open(manifest, prefix, shelf);
-  part("name").textContent = vote.name;
-  part("about").append(element("p", {}, text("about.fingerprint", { fingerprint: vote.fingerprint })));
-  if (settings.bridge) part("about").append(element("p", {}, text("about.trial")));
-  askCode();
-}
-
-void attempt(start);

@@ -1,7 +1,12 @@
 // The only place where nodes are made. Strings always become text nodes, so
 // nothing from a manifest or a translation can be taken for markup.
 
+import { explain } from "./texts.js";
+
 /** @typedef {Node | string | false | undefined} Child */
+
+/** Longer than the gap in a slow double tap, and shorter than it takes to read a screen. */
+const doubleTapMs = 800;
 
 /**
  * @template {keyof HTMLElementTagNameMap} Tag
@@ -24,35 +29,85 @@ function present(children) {
 
 /**
  * Finds an element of index.html.
- * @param {"name" | "languages" | "screen" | "problem" | "about"} id
+ * @param {"name" | "languages" | "castings" | "screen" | "loading" | "problem" | "about"} id
  */
 export function part(id) {
   return /** @type {HTMLElement} */ (document.getElementById(id));
 }
 
+/** Draws the present screen again, as in another language. */
+export let redraw = () => {};
+
 /**
  * Replaces the screen, and moves the focus to its heading, as a new page would.
  * @param {string} name
- * @param {string} title
- * @param {Child[]} children
+ * @param {() => [title: string, ...children: Child[]]} draw
  */
-export function show(name, title, ...children) {
+export function show(name, draw) {
+  redraw = () => show(name, draw);
+  const [title, ...children] = draw();
   const heading = element("h1", { tabindex: "-1" }, title);
   part("problem").replaceChildren();
   part("screen").replaceChildren(heading, ...present(children));
   part("screen").dataset.name = name;
-  document.title = title;
-  heading.focus();
+  scrollTo(0, 0);
+  heading.focus({ preventScroll: true });
+}
+
+/** The name of the present screen. */
+export function shown() {
+  return part("screen").dataset.name;
+}
+
+/**
+ * Runs an action, and announces its problem if it has one.
+ * @param {() => unknown} action
+ */
+export async function attempt(action) {
+  part("problem").replaceChildren();
+  try {
+    await action();
+  } catch (error) {
+    part("problem").textContent = explain(error);
+    part("problem").scrollIntoView({ block: "nearest" });
+  }
+}
+
+/**
+ * Runs the action of a control, unless that is still running from an earlier press.
+ * @param {HTMLElement} control
+ * @param {() => unknown} action
+ */
+async function press(control, action) {
+  if (control.ariaBusy) return;
+  control.ariaBusy = "true";
+  await attempt(action);
+  control.ariaBusy = null;
 }
 
 /**
  * @param {string} id
  * @param {string} label
- * @param {() => void} onClick
+ * @param {() => unknown} action
  */
-export function button(id, label, onClick) {
+export function button(id, label, action) {
   const node = element("button", { id, type: "button" }, label);
-  node.addEventListener("click", onClick);
+  node.addEventListener("click", (event) => {
+    const byPointer = event.detail > 0;
+    if (!(byPointer && node.ariaDisabled)) void press(node, action);
+  });
+  return node;
+}
+
+/**
+ * Keeps the second half of a double tap, which was meant for the screen before, off a new screen's buttons.
+ * @param {HTMLElement} node
+ */
+export function afterDoubleTap(node) {
+  for (const control of node.querySelectorAll("button")) {
+    control.ariaDisabled = "true";
+    setTimeout(() => (control.ariaDisabled = null), doubleTapMs);
+  }
   return node;
 }
 
@@ -65,22 +120,34 @@ export function actions(...children) {
 }
 
 /**
- * @param {() => void} onSubmit
+ * @param {() => unknown} action
  * @param {Child[]} children
  */
-export function form(onSubmit, ...children) {
+export function form(action, ...children) {
   const node = element("form", { autocomplete: "off" }, ...children);
   node.addEventListener("submit", (event) => {
     event.preventDefault();
-    onSubmit();
+    void press(node, action);
   });
   return node;
 }
 
 /**
- * @param {string} title
- * @param {Child[]} children
+ * @param {string} words
+ * @param {string} style a class of style.css
  */
-export function card(title, ...children) {
-  return element("section", { class: "card" }, element("h2", { dir: "auto" }, title), ...children);
+export function paragraph(words, style = "") {
+  return element("p", { class: style }, words);
+}
+
+/**
+ * Saves a text as a file, and leaves no link to it behind.
+ * @param {string} name
+ * @param {string} type
+ * @param {string} content
+ */
+export function saveFile(name, type, content) {
+  const url = URL.createObjectURL(new Blob([content], { type }));
+  element("a", { href: url, download: name }).click();
+  setTimeout(() => URL.revokeObjectURL(url), 60_000); // Safari reads it only once the user has agreed
 }

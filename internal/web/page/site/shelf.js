@@ -17,18 +17,26 @@ function openDatabase() {
 let database;
 
 /**
+ * A browser may close the database at any time, as iOS does in the background, so
+ * what fails is tried once more on a new connection.
  * @template T
  * @param {IDBTransactionMode} mode
  * @param {(store: IDBObjectStore) => IDBRequest<T>} act
  * @returns {Promise<T>}
  */
 async function transact(mode, act) {
-  database ??= openDatabase();
-  const transaction = (await database).transaction(table, mode, { durability: "strict" });
-  const request = act(transaction.objectStore(table));
-  return new Promise((resolve, reject) => {
-    transaction.oncomplete = () => resolve(request.result);
-    transaction.onabort = () => reject(transaction.error);
+  const once = async () => {
+    const transaction = (await (database ??= openDatabase())).transaction(table, mode, { durability: "strict" });
+    const request = act(transaction.objectStore(table));
+    await new Promise((resolve, reject) => {
+      transaction.oncomplete = resolve;
+      transaction.onabort = () => reject(transaction.error);
+    });
+    return request.result;
+  };
+  return await once().catch(() => {
+    database = undefined;
+    return once();
   });
 }
 
@@ -39,13 +47,27 @@ export const shelf = {
 };
 
 /**
- * Runs work unless another tab is using the wallet. Closing a tab frees it.
- * @template T
+ * Makes this tab the holder of a wallet, and returns a shelf that writes only until
+ * another tab does the same. So a tab that the browser had frozen cannot wake up
+ * and write over its successor's wallet.
  * @param {string} wallet
- * @param {() => Promise<T>} work
- * @returns {Promise<T>}
+ * @returns {Promise<Shelf>}
  */
-export async function withWallet(wallet, work) {
-  return await navigator.locks.request(wallet, { ifAvailable: true }, (lock) =>
-    lock ? work() : Promise.reject({ key: "otherTab", detail: "" }));
+export async function hold(wallet) {
+  const holder = `${wallet} holder`;
+  const thisTab = crypto.randomUUID();
+  await transact("readwrite", (store) => store.put(thisTab, holder)).catch((error) => {
+    throw { key: "storage", detail: String(error) };
+  });
+  return {
+    get: shelf.get,
+    async put(name, value) {
+      const present = await transact("readwrite", (store) => {
+        const request = store.get(holder);
+        request.onsuccess = () => request.result === thisTab && store.put(value, name);
+        return request;
+      });
+      if (present !== thisTab) throw new Error("another tab holds the wallet");
+    },
+  };
 }

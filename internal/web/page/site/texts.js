@@ -1,23 +1,49 @@
-import { element, part } from "./dom.js";
+// The page's words, and the questions', in the reader's language.
+
+import { button, element, part } from "./dom.js";
+import settings from "./settings.js";
 
 let language = "en";
-/** @type {Record<string, string>} */
-let texts = {};
 
 /**
- * Takes the language in the address, or else the browser's best, and offers the rest.
- * @param {Settings["texts"]} all
+ * Takes the language last chosen in this tab, or that in the address, or else the
+ * browser's best, and offers the rest.
+ * @param {() => void} onChange
  */
-export function chooseLanguage(all) {
-  const wishes = [location.hash.slice(1), ...navigator.languages].flatMap((tag) => [tag, tag.split("-")[0]]);
-  language = wishes.find((tag) => Object.hasOwn(all, tag)) ?? "en";
-  texts = all[language];
-  document.documentElement.lang = language;
-  document.documentElement.dir = text("language.direction");
-  part("languages").ariaLabel = text("language.menu");
-  part("languages").replaceChildren(...Object.keys(all).map((tag) =>
-    element("a", { href: `#${tag}`, lang: tag, ...(tag === language && { "aria-current": "true" }) }, all[tag]["language.name"])));
-  addEventListener("hashchange", () => location.reload());
+export function offerLanguages(onChange) {
+  /** @param {string} wanted */
+  const speak = (wanted) => {
+    language = wanted;
+    document.documentElement.lang = settings.texts[language]["language.name"] ? language : "en";
+    document.documentElement.dir = text("language.direction");
+    document.title = text("code.title"); // the browser's history shows it, so it never says how far a voter got
+    part("languages").ariaLabel = text("language.menu");
+    part("languages").replaceChildren(...Object.keys(settings.texts).map((tag) => {
+      const offer = button(`language-${tag}`, nameOf(tag), () => {
+        speak(tag);
+        onChange();
+        sessionStorage.setItem("language", tag);
+      });
+      offer.lang = tag;
+      offer.ariaCurrent = tag === language ? "true" : null;
+      return offer;
+    }));
+  };
+  const wishes = [lastChosen(), location.hash.slice(1), ...navigator.languages].flatMap((tag) => [tag, tag.split("-")[0]]);
+  speak(wishes.find((tag) => Object.hasOwn(settings.texts, tag)) ?? "en");
+}
+
+function lastChosen() {
+  try {
+    return sessionStorage.getItem("language") ?? "";
+  } catch {
+    return ""; // site data is blocked, which the voter is told on entering a code
+  }
+}
+
+/** @param {string} tag */
+function nameOf(tag) {
+  return settings.texts[tag]["language.name"] ?? new Intl.DisplayNames([tag], { type: "language" }).of(tag) ?? tag;
 }
 
 /**
@@ -25,17 +51,49 @@ export function chooseLanguage(all) {
  * @param {Record<string, string | number | Date>} values for the {names} in the text
  */
 export function text(key, values = {}) {
-  return (texts[key] ?? key).replace(/\{(\w+)\}/g, (_, name) => format(values[name] ?? ""));
+  return (settings.texts[language][key] ?? settings.texts.en[key] ?? key).replace(/\{(\w+)\}/g, (_, name) => format(values[name] ?? ""));
 }
 
 /** @param {string | number | Date} value */
 function format(value) {
-  if (value instanceof Date) return value.toLocaleString(language, { dateStyle: "medium", timeStyle: "short" });
-  return typeof value === "number" ? value.toLocaleString(language) : value;
+  const locale = navigator.languages.find((tag) => tag.startsWith(`${language}-`)) ?? language;
+  if (!(value instanceof Date)) return typeof value === "number" ? value.toLocaleString(locale) : value;
+  return value.toLocaleString(locale, { dateStyle: "medium", timeStyle: value.getSeconds() ? "medium" : "short" });
 }
 
 /** @param {unknown} error a Problem, or whatever the browser threw */
 export function explain(error) {
+  if (error instanceof DOMException && error.name === "SecurityError") return text("problem.storage");
   const { key = "other", detail = String(error) } = /** @type {Partial<Problem>} */ (error ?? {});
-  return `problem.${key}` in texts ? text(`problem.${key}`, { detail }) : detail;
+  return text(`problem.${key}`, { detail });
+}
+
+/** @param {number} referendum */
+export function wordingOf(referendum) {
+  return referendumClient.wording(referendum, [language, ...navigator.languages]);
+}
+
+/**
+ * The attributes of an element that holds words of the manifest.
+ * @param {Wording} wording
+ * @returns {Record<string, string>}
+ */
+export function inLanguage({ language: lang }) {
+  return { dir: "auto", lang };
+}
+
+/**
+ * A card that begins with a question.
+ * @param {number} referendum
+ * @param {number | undefined} choice is shown, if given
+ * @param {import("./dom.js").Child[]} children
+ */
+export function questionCard(referendum, choice, ...children) {
+  const wording = wordingOf(referendum);
+  const option = choice === undefined ? undefined : wording.options[choice];
+  return element("section", { class: "card" },
+    element("h2", inLanguage(wording), wording.paragraphs[0]),
+    ...wording.paragraphs.slice(1).map((words) => element("p", { ...inLanguage(wording), class: "quiet" }, words)),
+    choice !== undefined && element("p", {}, option ? text("review.choice", { option }) : text("review.skipped")),
+    ...children);
 }

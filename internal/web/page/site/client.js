@@ -1,0 +1,58 @@
+// Loads the client and the manifest. Every visitor asks for the same files, so
+// whoever serves the page learns nothing of their office or their code.
+
+import { element, part } from "./dom.js";
+import settings from "./settings.js";
+import { shelf } from "./shelf.js";
+import { text } from "./texts.js";
+
+/** @type {Promise<void> | undefined} */
+let loading;
+/** @type {(fingerprint: string) => void} */
+let onLoad;
+
+/** @param {typeof onLoad} loaded is called once, even if only a later try succeeds */
+export async function loadClient(loaded) {
+  onLoad = loaded;
+  await client();
+}
+
+/** Waits for the client, and downloads it again if that has failed. */
+export async function client() {
+  loading ??= load().catch((error) => {
+    loading = undefined;
+    throw error;
+  });
+  await loading;
+  return referendumClient;
+}
+
+async function load() {
+  const bar = element("progress", { id: "loaded", max: `${settings.download}`, value: "0" });
+  part("loading").replaceChildren(element("label", { for: "loaded", class: "quiet" }, text("loading")), bar);
+  const go = new Go();
+  const [manifest, { instance }] = await Promise.all([
+    download("manifest", bar).then((body) => new Response(body).arrayBuffer()),
+    download("client.wasm.gz", bar).then((body) => WebAssembly.instantiateStreaming(
+      new Response(body?.pipeThrough(new DecompressionStream("gzip")), { headers: { "Content-Type": "application/wasm" } }), go.importObject)),
+  ]).catch((error) => {
+    throw { key: "download", detail: String(error) };
+  }).finally(() => part("loading").replaceChildren());
+  void go.run(instance); // it sets referendumClient before it first waits
+  onLoad(await referendumClient.open(manifest, settings.bridge ? new URL("bridge/", location.href).href : "https://", shelf));
+}
+
+/**
+ * @param {string} name
+ * @param {HTMLProgressElement} bar
+ */
+async function download(name, bar) {
+  const response = await fetch(name);
+  if (!response.ok) throw new Error(`${name}: ${response.status}`);
+  return response.body?.pipeThrough(new TransformStream({
+    transform(chunk, output) {
+      bar.value += chunk.length;
+      output.enqueue(chunk);
+    },
+  }));
+}

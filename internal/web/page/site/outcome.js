@@ -1,0 +1,67 @@
+// Says whether this code has voted: after a vote, on a later visit, on another device, or after the close.
+
+import { booth, leaveButton, noWayBack, step } from "./booth.js";
+import { check } from "./check.js";
+import { answerable, askChoices, hoursOf } from "./choose.js";
+import { signIn } from "./code.js";
+import { actions, afterDoubleTap, button, paragraph, saveFile, show } from "./dom.js";
+import settings from "./settings.js";
+import { explain, questionCard, text } from "./texts.js";
+
+/**
+ * @param {Visit} visit
+ * @param {Question} question
+ */
+function stateOf({ unheard }, { result, used, hours }) {
+  if (result?.saved) return "saved";
+  if (used) return "elsewhere";
+  if (hours === "closed") return unheard && !result?.problem ? "unknown" : "missed";
+  return result?.problem ? "refused" : hours;
+}
+
+/** The first of these states that any question has gives the screen its title. */
+const titles = ["refused", "saved", "elsewhere", "unknown", "early", "late", "missed"];
+
+/** @param {Visit} visit */
+export function showOutcome(visit) {
+  const { questions, receipts, office } = visit;
+  const states = questions.map((question) => stateOf(visit, question));
+  const lost = questions.some(({ result }, i) => result && states[i] === "missed");
+  let title = titles.find((state) => states.some((other) => other === state)) ?? "none";
+  if (receipts && (title === "refused" || lost)) title = "partly";
+  noWayBack();
+  show("done", () => [text(`done.${title}`),
+    states.includes("elsewhere") && paragraph(text("done.elsewhereHelp", { office }), "card notice"),
+    ...questions.map((question, i) => cardOf(question, states[i])),
+    receipts !== "" && paragraph(text("done.keep"), "quiet"),
+    afterDoubleTap(actions(
+      answerable(visit).length > 0 && button("more", text(title === "refused" ? "again" : "done.more"), () => step("choose", () => askChoices(visit))),
+      (title === "unknown" || title === "early") && button("again", text("again"), signIn),
+      leaveButton(),
+      receipts !== "" && button("download", text("done.download"), () => download(visit)),
+      receipts !== "" && button("check", text("done.check"), () => check(receipts, booth.code))))]);
+}
+
+/**
+ * @param {Question} question
+ * @param {string} state
+ */
+function cardOf(question, state) {
+  const { referendum, result } = question;
+  const voted = state === "saved" || state === "elsewhere";
+  return questionCard(referendum, state === "saved" ? result?.choice : undefined,
+    paragraph(text(`question.${state}`), voted ? "good" : state === "early" || state === "open" ? "" : "bad"),
+    !voted && result?.problem && result.problem.key !== "closed" && paragraph(explain(result.problem)),
+    !voted && paragraph(hoursOf(question), "quiet"));
+}
+
+/**
+ * The file's name tells the voters of one household apart, and its first lines say what it is.
+ * @param {Visit} visit
+ */
+function download({ receipts, wallet, office }) {
+  const address = location.origin + location.pathname;
+  const about = text("receipts.about", { vote: settings.name, office, address }).replaceAll("-----", "–"); // dashes would begin a PEM block
+  const name = `${text("receipts.name")} ${settings.name.slice(0, 40)} ${wallet.slice(0, 6)}`.replace(/[^\p{L}\p{N}]+/gu, "-");
+  saveFile(`${name}.txt`, "text/plain;charset=utf-8", `${about}\n\n${receipts}`);
+}

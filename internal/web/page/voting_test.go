@@ -1,0 +1,189 @@
+package page
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	cdpbrowser "github.com/chromedp/cdproto/browser"
+	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
+
+	"referendum/federation"
+	"referendum/internal/base/must"
+	"referendum/voter"
+)
+
+// The subtests of TestBrowser in which a voter votes, looks at the result, and leaves.
+
+func (s *polling) voteByKeyboard(t *testing.T, who federation.Credential, downloads string) {
+	p := s.open(t, s.url)
+	p.press(kb.Tab, strings.ToLower(who.Code()), "7", kb.Enter)
+	p.says("That code is not right")
+	p.until("code.scrollHeight <= code.clientHeight && code.scrollWidth <= code.clientWidth")
+	p.photograph("mistyped")
+	p.press(kb.Backspace, kb.Enter)
+	p.at("choose")
+	p.says(markup)
+	p.says("It would run from Alderford")
+	p.says("Last call")
+	p.press(kb.Tab, kb.Enter)
+	p.says("at least one question")
+	p.press(kb.ArrowDown, kb.Tab, kb.Tab, " ", kb.Enter)
+	p.at("review")
+	p.says("Your choice: no")
+	p.says("Your choice: " + markup)
+	p.says("You cannot answer this question later")
+	p.press(kb.Tab, kb.Enter)
+	p.at("done")
+	s.saved(p, "Your vote is saved")
+
+	file := p.download("#download", downloads, "receipts-Test-Federation-*.txt")
+	if _, err := voter.OpenReceipts(s.Manifest, file); !errors.Is(err, voter.ErrLocked) || !strings.HasPrefix(string(file), "These are one voter’s receipts") {
+		t.Errorf("%v from the file\n%s", err, file)
+	}
+	config := must.Get(voter.NewConfig(s.Manifest, who))
+	if receipts := must.Get(voter.OpenReceipts(s.Manifest, must.Get(config.UnlockReceipts(file)))); len(receipts) != 2 {
+		t.Errorf("the file has %d receipts", len(receipts))
+	}
+	p.click("#check")
+	p.says("has not sealed its count yet")
+	p.until("sessionStorage.length + localStorage.length == 0")
+}
+
+func (p *tab) download(button, dir, pattern string) []byte {
+	p.t.Helper()
+	must.Get(chromedp.CallBrowser(p.ctx, cdpbrowser.SetDownloadBehavior, cdpbrowser.SetDownloadBehaviorParams{
+		Behavior: cdpbrowser.SetDownloadBehaviorBehaviorAllow, DownloadPath: dir,
+	}))
+	p.click(button)
+	var file []byte
+	p.await("downloaded", func() bool {
+		for _, name := range must.Get(filepath.Glob(filepath.Join(dir, pattern))) {
+			file, _ = os.ReadFile(name)
+		}
+		return len(file) > 0
+	})
+	return file
+}
+
+// shareBrowser leaves a voter's result on the screen in each way, and comes as the next user.
+func (s *polling) shareBrowser(t *testing.T, code string) {
+	p := s.open(t, s.url)
+	for name, leave := range map[string]func(){
+		"another address, then Back": func() {
+			p.run("window.cached = true")
+			p.do(chromedp.Navigate(s.url + "/icon.svg"))
+			p.run("history.back()")
+			p.at("code")
+			if !evaluate[bool](p, "window.cached === true") {
+				t.Error("the page did not come from the back/forward cache")
+			}
+		},
+		"the button": func() { p.click("#leave") },
+		"Back":       func() { p.run("history.back()") },
+		"idling": func() {
+			p.run("const now = Date.now; Date.now = () => now() + 121000")
+			p.says("nobody used it")
+		},
+	} {
+		t.Log(name)
+		p.signIn(code)
+		p.says("Your choice: no")
+		leave()
+		p.at("code")
+		p.hides("Your choice", code)
+		p.run(`history.pushState("review", ""); history.pushState(null, ""); addEventListener("popstate", () => window.popped = true, {once: true}); window.popped = false; history.back()`)
+		p.until("window.popped")
+		p.at("code")
+		p.hides("Your choice", code)
+	}
+}
+
+func (s *polling) fumble(t *testing.T) {
+	code := s.Resident().Code()
+	p := s.open(t, s.url)
+	p.click("#code")
+	p.press(code)
+	p.click("#language-it")
+	p.click("#sign-in")
+	p.says("ferrovia costiera")
+	p.click(option(rail, 1))
+	p.click("#language-de")
+	p.says("Küstenbahn")
+	p.click("#review")
+	p.says("Your choice: nein")
+	p.click("#language-en")
+	p.says("Your choice: no")
+	p.run("history.back()")
+	p.at("choose")
+	p.run("history.back()")
+	p.at("code")
+	p.click("#sign-in")
+	p.at("choose")
+	p.until(`document.querySelector('` + option(rail, 1) + `').checked`)
+
+	// Wherever the layout puts Cast, the second half of a double tap does not press it.
+	p.run(`review.click(); queueMicrotask(() => cast.dispatchEvent(new MouseEvent("click", {detail: 1})))`)
+	p.until(`document.querySelector("#cast:not([aria-disabled])")`)
+	p.at("review")
+	p.do(chromedp.DoubleClick(chromedp.CSS("#cast")))
+	s.saved(p, "Your vote is saved")
+	p.hides("another tab")
+}
+
+func (s *polling) useAgain(t *testing.T, code string) {
+	p := s.otherDevice(t)
+	p.signIn(code)
+	p.at("done")
+	p.photograph("elsewhere")
+	p.says("This code has already voted")
+	p.says("That vote stands. If it was not yours, tell your office, Office M0")
+	p.hides("Your choice")
+
+	p.click("#leave")
+	p.signIn(must.Get(federation.NewCredential("M0", strings.NewReader(strings.Repeat("x", 20)))).Code())
+	p.says("not on the office’s roll")
+}
+
+func (s *polling) askAfterClose(t *testing.T, voted, tooLate string) {
+	p := s.open(t, s.url)
+	p.signIn(voted)
+	p.says("Your vote is saved")
+	p.click("#check")
+	p.at("checked")
+	p.until(`document.body.innerText.split("Counted in the total").length == 3`)
+	for _, code := range []string{tooLate, s.Resident().Code()} {
+		p.click("#leave")
+		p.signIn(code)
+		p.says("Voting has closed. You did not vote")
+	}
+	p.photograph("missed")
+
+	p = s.otherDevice(t)
+	p.onEachLoad("const now = Date.now; Date.now = () => now() + 864e5")
+	p.reload()
+	p.says("Enter your code to see whether you voted")
+	p.signIn(voted)
+	p.says("This code has already voted")
+}
+
+func (s *polling) checkFile(t *testing.T, code, downloads string) {
+	p := s.open(t, s.url)
+	p.click("#from-file")
+	p.at("file")
+	p.do(chromedp.SetUploadFiles(chromedp.CSS("#file"), []string{s.ManifestFile}))
+	p.click("#check")
+	p.says("does not hold valid receipts")
+	p.do(chromedp.SetUploadFiles(chromedp.CSS("#file"), must.Get(filepath.Glob(downloads+"/*.txt"))))
+	p.click("#check")
+	p.says("That file is locked")
+	p.signIn(s.Resident().Code())
+	p.says("locked with another code")
+	p.run(`code.value = ""`)
+	p.signIn(code)
+	p.says("Counted in the total")
+	p.says("Your choice: no")
+}

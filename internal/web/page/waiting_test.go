@@ -1,0 +1,126 @@
+package page
+
+import (
+	"fmt"
+	"testing"
+
+	"referendum/protocol"
+)
+
+// The subtests of TestBrowser in which something comes between Cast and the receipts.
+
+// An interruption is the moment at which a page ends.
+type interruption struct {
+	kind   protocol.Kind
+	sent   bool // just after that frame, or just before
+	closed bool // the tab is closed, and not only reloaded
+}
+
+var interruptions = []interruption{
+	{protocol.KindJoin, false, false}, {protocol.KindJoin, true, true}, {protocol.KindCommit, true, false},
+	{protocol.KindVector, false, false}, {protocol.KindVector, true, false}, {protocol.KindVector, true, true},
+}
+
+func (i interruption) String() string {
+	return fmt.Sprintf("interrupted at kind %d sent %t closed %t", i.kind, i.sent, i.closed)
+}
+
+func (s *polling) interrupt(t *testing.T, i interruption) {
+	code := s.Resident().Code()
+	p := s.open(t, s.url)
+	// The page stops dead at that moment, however long reloading it takes.
+	p.run(fmt.Sprintf(`const send = WebSocket.prototype.send;
+		WebSocket.prototype.send = function (frame) {
+			if (!window.stopped && (frame[0] != %[1]d || %[2]t)) send.call(this, frame);
+			if (frame[0] == %[1]d) window.stopped = IDBDatabase.prototype.transaction = () => ({objectStore: () => ({get: () => ({})})});
+		}`, i.kind, i.sent))
+	p.signIn(code)
+	p.voteNo()
+	p.until("window.stopped")
+	p.says("Your vote is not saved yet")
+	if i.closed {
+		p.close()
+		p = s.open(t, s.url)
+	} else {
+		p.reload()
+		p.says("A vote from this device is saved")
+		p.hides("Your choice", code)
+		p.until("sessionStorage.length + localStorage.length == 0")
+	}
+	p.signIn(code)
+	s.saved(p, "Your vote is saved")
+	p.says("Your choice: no")
+}
+
+// closeDatabase does what iOS does to a page in the background, and then fills the disk for a while.
+func (s *polling) closeDatabase(t *testing.T) {
+	p := s.newTab(t)
+	p.onEachLoad(`{
+		const {transaction} = IDBDatabase.prototype, {send} = WebSocket.prototype;
+		IDBDatabase.prototype.transaction = function (...args) {
+			if (window.full) throw new DOMException("full", "QuotaExceededError");
+			const started = transaction.apply(this, args);
+			this.close();
+			return started;
+		};
+		WebSocket.prototype.send = function (frame) {
+			window.full ??= true;
+			send.call(this, frame);
+		};
+		navigator.storage.persist = async () => window.askedToPersist = true;
+	}`)
+	p.visit(s.url)
+	p.signIn(s.Resident().Code())
+	p.voteNo()
+	p.says("could not store data")
+	p.run("window.full = false")
+	p.click("#again")
+	s.saved(p, "Your vote is saved")
+	p.until("window.askedToPersist")
+}
+
+// waitForCompany has two voters of one household wait on one device, and a third give up.
+func (s *polling) waitForCompany(t *testing.T) {
+	ann, bob, eve := s.Resident().Code(), s.Resident().Code(), s.Resident().Code()
+	p := s.open(t, s.url)
+	p.signIn(eve)
+	p.voteNo()
+	p.until(`document.querySelector("[data-stage=queued]")`)
+	p.click("#stop")
+	p.at("choose")
+	p.click("#leave")
+
+	p.signIn(ann)
+	p.voteNo()
+	p.until(`document.querySelector("[data-stage=queued]")`)
+	p.at("wait")
+	p.click("#language-it")
+	p.says("non è ancora salvato")
+	p.click("#language-en")
+	p.run("history.back()")
+	p.says("A vote from this device is not saved yet")
+	p.hides("Your choice", ann)
+	p.photograph("household")
+	p.signIn(bob)
+	p.voteNo()
+
+	other := s.open(t, s.url)
+	other.signIn(bob)
+	p.says("going on in another tab")
+	other.close()
+	p.until(`document.querySelector("[data-stage=queued]")`)
+
+	defer s.KeepNeighbours()()
+	s.saved(p, "Your vote is saved")
+	s.saved(p, "A vote from this device is saved")
+	p.click("#leave")
+	p.signIn(eve)
+	p.at("choose")
+}
+
+func (s *polling) leaveWaiting(t *testing.T, code string) {
+	p := s.open(t, s.url)
+	p.signIn(code)
+	p.voteNo()
+	p.until(`document.querySelector("[data-stage=queued]")`)
+}
