@@ -36,3 +36,19 @@ purpose: that is another spelling of the name.
 
 Legacy encodings are not guessed, since a wrong guess would print wrong names on letters without a word. A title above
 the header is passed over, but not a row that has an id and an office: sorting a sheet can move its header down.
+
+A later run of 59 variants of a list and 35 of a plan found one more fault: a plan whose accents were stored apart from
+their letters gave another fingerprint. Plans are now brought to form NFC.
+
+## Workbooks
+
+excelize reads a cell as the spreadsheet shows it, so an id that is a number with the format `0000000` keeps its leading
+zeros. Its tables are built when the program starts, and so are those of the library for confusable letters. Together they
+raised the private memory of an idle process from 3.8 to 5.9 MB (`RssAnon`, three runs each), which every replica pays, out of about 30 MB.
+A small streaming reader, thedatashed/xlsxreader, was not tried, since its last release is from 2024.
+
+Of 600 workbooks with damaged XML inside a sound zip file, 34 were read with residents missing and no error, because the
+library takes broken XML for the end of a sheet. Each sheet is now parsed to its end first.
+
+A test assumed that a long id which a workbook holds as a number would come out in the form `1.23E+17`, and be refused.
+It comes out in full digits, rounded to 15. It is noticed only if the rounding makes two ids the same.

@@ -60,11 +60,12 @@ func printProblems(problems []preflight.Problem, forBrowsers bool) {
 	}
 	for _, topic := range preflight.Topics {
 		verdict := "ok"
-		if has(topic) {
+		switch {
+		case has(topic):
 			verdict = "FAILED"
-		} else if has(preflight.Keys) {
+		case has(preflight.Keys):
 			verdict = "not known for every replica"
-		} else if topic == preflight.Browsers && !forBrowsers {
+		case topic == preflight.Browsers && !forBrowsers:
 			verdict = "no replica has a certificate"
 		}
 		fmt.Printf("  %-8s %s\n", topic, verdict)

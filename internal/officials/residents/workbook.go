@@ -1,11 +1,14 @@
 package residents
 
 import (
+	"archive/zip"
 	"bytes"
 	"cmp"
+	"encoding/xml"
 	"errors"
 	"fmt"
 	"io"
+	"path"
 	"strings"
 
 	"github.com/xuri/excelize/v2"
@@ -33,10 +36,13 @@ func (t *table) openWorkbook(file io.Reader, sheet string) error {
 		return fmt.Errorf(`the workbook is larger than %d MiB: save it as "CSV UTF-8"`, maxWorkbookBytes>>20)
 	}
 	book, err := excelize.OpenReader(bytes.NewReader(zipped), excelize.Options{UnzipSizeLimit: maxUnzippedBytes, ShortDatePattern: "yyyy-mm-dd"})
+	if err == nil {
+		t.close = func() { _ = book.Close() } // nothing was written
+		err = checkWhole(zipped)
+	}
 	if err != nil {
 		return fmt.Errorf(`this is no xlsx workbook that can be read (%w): save it as "CSV UTF-8"`, err)
 	}
-	t.close = func() { _ = book.Close() } // nothing was written
 	if sheet == "" {
 		if sheet, err = onlySheet(book); err != nil {
 			return err
@@ -51,6 +57,32 @@ func (t *table) openWorkbook(file io.Reader, sheet string) error {
 	}
 	t.next, t.close = rows.next, func() { rows.close(); _ = book.Close() }
 	return nil
+}
+
+// checkWhole reads each sheet of a workbook to its end. The library takes damage
+// in a sheet for the end of its rows, which would leave residents out in silence.
+func checkWhole(zipped []byte) error {
+	parts, err := zip.NewReader(bytes.NewReader(zipped), int64(len(zipped)))
+	if err != nil {
+		return err
+	}
+	for _, part := range parts.File {
+		if path.Dir(part.Name) == "xl/worksheets" && path.Ext(part.Name) == ".xml" {
+			if err := checkXML(part); err != nil {
+				return fmt.Errorf("its part %.100q is damaged: %w", part.Name, err)
+			}
+		}
+	}
+	return nil
+}
+
+func checkXML(part *zip.File) error {
+	text, err := part.Open()
+	if err != nil {
+		return err
+	}
+	defer text.Close()
+	return xml.NewDecoder(text).Decode(&struct{}{})
 }
 
 // onlySheet refuses to choose among sheets, since residents on the others would be left out.

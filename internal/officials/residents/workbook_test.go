@@ -1,8 +1,10 @@
 package residents
 
 import (
+	"archive/zip"
 	"bytes"
 	"fmt"
+	"io/fs"
 	"slices"
 	"strings"
 	"testing"
@@ -42,5 +44,20 @@ func TestNoSheetIsLeftOutInSilence(t *testing.T) {
 		if _, err := Check(t.Context(), List{Reader: workbook(fillNotes), Sheet: sheet}); !strings.Contains(fmt.Sprint(err), want) {
 			t.Errorf("sheet %q: got %v, want %q", sheet, err, want)
 		}
+	}
+}
+
+func TestASheetThatIsCutShortIsRefused(t *testing.T) {
+	whole := workbook(func(*excelize.File) {}).Bytes()
+	parts := must.Get(zip.NewReader(bytes.NewReader(whole), int64(len(whole))))
+	var damaged bytes.Buffer
+	out := zip.NewWriter(&damaged)
+	for _, part := range parts.File {
+		kept, _, _ := bytes.Cut(must.Get(fs.ReadFile(parts, part.Name)), []byte(`<row r="7"`))
+		must.Get(must.Get(out.Create(part.Name)).Write(kept))
+	}
+	must.Do(out.Close())
+	if summary, err := Check(t.Context(), List{Reader: &damaged}); !strings.Contains(fmt.Sprint(err), "is damaged") {
+		t.Errorf("got %+v, %v", summary, err)
 	}
 }

@@ -71,7 +71,8 @@ func TestATranslationKeepsTheOrderOfTheOptions(t *testing.T) {
 
 func TestOneVoterNeverSeesTwoQuestionsThatReadTheSame(t *testing.T) {
 	c := newCeremony(t)
-	again := strings.NewReplacer(`"rail"`, `"again"`, `"TOP"`, `"M1"`, "the railway", `the\u00a0r\u0430ilway`).Replace(samplePlan[strings.Index(samplePlan, "[[referendum]]"):])
+	_, rail, _ := strings.Cut(samplePlan, "[[referendum]]")
+	again := strings.NewReplacer(`"rail"`, `"again"`, `"TOP"`, `"M1"`, "the railway", `the\u00a0r\u0430ilway`).Replace("[[referendum]]" + rail)
 	_, err := c.freeze(t, samplePlan+again)
 	wantError(t, err, "again and rail read the same")
 	for name, plan := range map[string]string{
