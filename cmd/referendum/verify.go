@@ -134,7 +134,7 @@ var (
 
 // printVerification returns nil if the ballot is counted.
 func printVerification(m *federation.Manifest, ballot record.Ballot, office int, found voter.Verification, err error) error {
-	name := func(office int) string { return m.Offices[office].Name + " (" + m.Offices[office].ID + ")" }
+	name := func(office int) string { return m.Offices[office].FullName() + " (" + m.Offices[office].ID + ")" }
 	referendum := &m.Referenda[ballot.Referendum]
 	choice := ": no answer"
 	if ballot.Choice < len(referendum.Options) {
