@@ -3,6 +3,10 @@
 The two benchmarks of this page, `casting` and `growth`, sent bundles of envelopes as a relay of release 0.5.0 did. They went
 when voters' ballots stopped travelling that way. Commit `99096db` is the last that has them, and the loader for etcd.
 
+Their last figures, at 7bb70b3 and feb229a, were these. Casting on three cores of Zen 3 took 26,000 to 31,500 ballots a second, which was 1.91, 2.07 and 2.54
+times etcd. On Zen 5, from 0.2 to 2 million ballots, casting went from 89 to 93 µs and issuing from 79 to 94 µs. At 2 million, in 16 referenda, the seals took 0.26 s,
+a restart took 3.2 s, a replica had peaked at 672 MB, and the audit did 104,600 ballots a CPU-second.
+
 A rehearsal mixes every cost. These two benchmarks take one office by itself, as three replica processes on cores of
 their own, with TLS, syncing and every check on. The benchmark plays the voters and the relay. It has tokens issued by
 real shuffles and seals the envelopes beforehand, then sends bundles as fast as receipts come back, and checks each

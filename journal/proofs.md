@@ -1,57 +1,90 @@
-# Serving proofs without delaying a total
+# Checking a ballot after the close
 
-At the close, auditors ask for millions of inclusion proofs from the same replicas that are still sealing and
-rolling up. The aim was 40,000 proofs a second for each server core, and no total made later by them.
+A voter with a receipt wants to see their ballot in the total. Two things were wrong with how release 0.5.0 did that.
 
-All figures are from a 32-core Xeon 2.8 GHz VM that other work shared, so they vary by a third from run to run. The
-command was `go run ./internal/lab/benchmark proofs --ballots 80000 --for 3s`: three replica processes of one core each,
-TLS on, logs of 10,000 entries, 256 requests under way, and every proof checked.
+- **It gave the voter away.** The query named the token, and went through a relay so that the office would not see who asked. But
+  the client tried relays in turn, and the gaps between the tries showed the voter's round trip, which the office knew from the
+  vote. The office named the owner of 89 tokens in 216, where chance names 6.
+- **Every voter went to the top office,** and to each office between, for its seal. Browsers leave such connections open.
 
-## Proofs, not tiles
+## A batch, not a token
 
-With C2SP tiles alone, a client builds each proof from several tiles of 8 KB. A replica already has the whole tree in
-memory, so it cuts the path itself and sends about 600 bytes. Tiles stay, for those who want the whole log.
-
-| Proofs in a request | Proofs per server CPU-second, two runs |
+| Option | What became of it |
 | --- | --- |
-| 1 | 12,200 and 16,600 |
-| 8 | 60,600 and 88,400 |
-| 32 | 103,000 and 193,000 |
-| 256 | 225,000 and 335,000 |
+| Keep the relay, and pad the gaps | Not built. It would close one timing channel of a query that still names the token |
+| C2SP tiles | They need no new path. But a bundle of 256 entries can end inside a batch, so a client must search for all of the batch's bundles, in about a dozen requests at a large office. `verify --archive` does that, since an archive has only tiles |
+| The batch's range, in one answer | Chosen. The office knows who was in each batch, so the request tells it nothing, and needs no relay |
 
-A proof costs 3 to 4 µs and a request 60 to 80 µs. In the profile of single requests, finding the proof was 7%;
-system calls were 25%, and most of the rest was TLS and `net/http`. So the target is met with eight proofs to a
-request, and **missed for single ones**. Nothing in the handler can mend that, and [no other server did](#a-leaner-server).
-We [tried again](#single-proofs-again) on a faster machine.
+The range is about 17 KB for a batch of 100, where a single proof had about 600 bytes. Cutting it is 4% of a replica's CPU for a check.
+The TLS handshake is 62%.
 
-That profile also had 23% in TLS handshakes. The client kept 512 idle connections, too few for 256 requests that rotate
-over three replicas. It now keeps 1,024.
+The paths that took a token are gone, also for auditors. They were the quickest way to write a client that gives its voter away.
 
-The seal is not part of the answer. It is the same for all of an office's ballots, so a client checks it and its
-chain once.
+**A true part is not enough.** A replica can prove any part of the log. If the client took a part that lacks one ballot, and asked
+again on missing its own, the replica would learn whose that is. So the range has one entry from beyond the batch on each side, and
+a client refuses any other before it looks at a ballot. `TestOnlyARangeWithTheWholeBatchPasses` tries every part of a small log.
 
-## A leaner server
+**Nor may waiting depend on the ballot.** The old `verify --wait` stopped at once when the log lacked the ballot, while the rest of
+the batch went on asking for the total. An office that drops a ballot would see who stops. Now the code that fetches is never given a
+token, and `VerifyAll` looks for ballots only after its last request. `TestMembersOfABatchAreAlikeOnTheWire` compares the members'
+requests and their times on a simulated clock. They are equal whether the office is honest, drops a ballot, changes it, or blanks it
+in one answer. Its control is the old loop, in which the victim stands out.
 
-We tried two throwaway servers in the replica, under the same benchmark with one proof to a request. Both called the
-gate and the proof directly. The floor has no HTTP server at all: one TLS read, a search for the body, and one write, with
-no deadline and no check. Six runs each, in turn, at 0a1f0dc, where HTTP already uses the direct socket calls:
+What remains is the voter: one who is told "not counted" may click again, or not. That takes a majority's signature on a log that
+contradicts a receipt.
 
-| Server | Proofs per server CPU-second |
-| --- | --- |
-| `net/http`, as shipped | 15,700 to 19,300 |
-| `fasthttp` 1.80, with the other paths through its `net/http` adaptor | 18,900 to 33,700 |
-| The floor | 27,600 to 39,900 |
+## The seals come down the tree
 
-Even the floor does not reach 40,000, so no HTTP library can on this machine. `fasthttp` gained about half. It made the
-binary 4.8 MB larger, and the long polls, the roll's stream and each limit would have had to be done again for it. Eight
-proofs to a request gain far more for nothing, so we kept `net/http`.
+Seals are signed, so the voter's own office can pass them on. We measured that against having each voter ask each office above,
+which was `--ask-above` in commit `2577fd0`.
 
-A loop of our own round `http.ReadRequest` was tried only in a toy server with a fixed answer. There it took 23 to 31 µs
-a request, between the floor's 15 to 19 and `net/http`'s 31 to 44, before any of the checks that a server owes.
+The command was `go run ./internal/lab/benchmark proofs`. It has fifteen replica processes, in four levels, and 32 voters checking at
+any moment. Each opens a new TLS connection with ML-KEM, and leaves it open for 3 s. Everything, voters included, shared six cores
+of an AMD EPYC VM that other work loaded. Each range covers four measurements of 5 s: two runs, each before there was a total and after.
 
-## The gate did nothing at first
+| | Each voter asks each office | The own office passes the seals on |
+| --- | --- | --- |
+| Checks a second | 588 to 692 | 2,263 to 2,889 |
+| Voters' connections to the top, for a check | 1 | 0 |
+| The province's CPU for a check | 1,003 to 1,193 µs | 2 to 6 µs |
+| The town's CPU for a check | 807 to 977 µs | 660 to 787 µs |
+| The top's CPU, of one core | 74 to 79% | 13 to 16% |
+| A total from the top, p99 | 30 to 54 ms | 24 to 34 ms |
 
-Proofs are cut from the immutable sealed log without the replica's lock, and bulk requests pass a gate that leaves one
+What the top still does is answer the benchmark's own requests for its total and health, each on a new connection. With one voter
+checking, those came faster and took 21% of a core, with a p99 of 4 ms. So the longer times above are the wait for the six cores.
+
+**The target of 20,000 checks a second was not run.** At these costs it takes some 15 cores of municipal replicas, and more for the
+voters. The first design would also have taken over 20 cores at the top, which has six. In the second the top's load does not depend on the voters:
+each replica of a child asks at most twice a second for a referendum, and stops when it has the total. For twelve regions that is 72 requests a second.
+
+An earlier run, with the server of release 0.5.0, failed: the browsers' idle connections filled the town's share of 1,000. Moving the
+voters to their own office does not remove the need to close idle connections.
+
+- **Pull, not push.** Parents could send their seals down the links that bring seals up. That needs a message, its repeats and its
+  acknowledgements inside the replica, and again after each restart. Asking the parent's public API needs none of those, and costs
+  nothing where nobody checks. The price is that an office which is switched off right after the total may not have passed its seal down.
+- **No total yet is the hard case.** One dead village can hold up the total for hours. If a voter went upward whenever a seal was
+  missing, the top would get every voter just then. So the chain says whether the replica has just asked.
+- **That word can be a lie.** An office could give its parent one seal, show voters another, and say for ever that there is no
+  total. Our first version had no answer to that. A voter who has waited in vain now asks each office above, once.
+
+## From when a query named a token
+
+Release 0.5.0 served up to 256 single proofs to a request, at 3 to 4 µs a proof and 25 to 80 µs a request. The target of 40,000 a CPU-second
+was met with eight to a request, and missed for single ones, before it was withdrawn. These tries still hold for any small request. Their full
+figures are in this file at commit `a2cffbc`.
+
+| Tried | Single requests a CPU-second, against `net/http` in the same series | |
+| --- | --- | --- |
+| `fasthttp` 1.80 | 18,900 to 33,700 against 15,700 to 19,300 | dropped: 4.8 MB, and every limit to be written again |
+| No HTTP server, only a read and a write | 27,600 to 39,900 against the same | a floor, and below the target |
+| HTTP/2 from `net/http` | 21,000 against 40,800 | dropped: a goroutine and several channels for each request |
+| Batching the answers to pipelined requests (`b6167dc`) | 61,700 to 72,300 against 35,400 to 50,200 | dropped: no real client pipelines |
+
+### The gate did nothing at first
+
+Proofs were cut from the immutable sealed log without the replica's lock, and bulk requests pass a gate that leaves one
 processor free. We believed that on a single processor the gate would keep the scheduler's queue short.
 
 It did not. A request computes for about a millisecond and is never preempted, so it had always left the gate before the
@@ -70,82 +103,3 @@ Sleeping was no better, and needs a clock and a constant.
 
 A bulk request holds the gate only while it computes, not while it writes. Otherwise one slow reader would stop all
 proofs. Unsent answers have a byte limit of their own.
-
-## Single proofs again
-
-These figures are from eight cores of a Zen 5 VM, while other work loaded the rest. The same program gave 17,000 to 40,000
-single proofs a CPU-second within half an hour, so only figures in one table compare. All are proofs per server CPU-second.
-
-A request took about 25 µs. Sending was 19% of that, receiving and polling 7%, the proof 7%, reading the request 8% and
-writing its header 7%. The rest was flat. With hundreds of connections, much of it is probably cache misses; the VM has no
-counters to confirm that.
-
-The benchmark's first measurement also pays once for 768 handshakes and for a heap that grows. In one profile, gathering
-huge pages was 9% of it. So it is often a fifth lower than the same measurement repeated at once.
-
-### What we tried
-
-Each cell has the range of three or four runs, made in turn.
-
-| | first 3 s | next 3 s | |
-| --- | --- | --- | --- |
-| As it was | 25,300 to 35,600 | 32,300 to 37,900 | |
-| No yield at the gate for a few proofs | 32,500 to 44,200 | 35,800 to 42,700 | kept |
-| and one timer for a connection, not one for each wait | 27,600 to 37,200 | 37,800 to 38,800 | no gain |
-| *Later:* as it was | 27,500 to 34,900 | 32,000 to 43,500 | |
-| No yield, and one mux for the API's paths, not two | 26,100 to 43,100 | 43,600 to 49,700 | kept |
-| and the client opens at most 32 connections to a replica | 45,500 to 49,300 | 42,600 to 50,100 | dropped |
-| and, in place of that, a loop of our own round `http.ReadRequest` | 42,100 to 51,900 | 50,700 to 58,700 | dropped |
-| *One run each:* as it was | 30,600 | 40,800 | |
-| HTTP/2 from `net/http` | 20,700 | 21,000 | dropped |
-
-- **HTTP/2** was our first guess, since its requests can share reads and writes. Go's server still spent 22% on writes, and
-  each request got a new goroutine, whose stack had to grow (11%), and went through several channels (13%).
-- **Fewer connections** would have met the target on paper. But that only throttles the benchmark's 256 auditors, who share a
-  client. Auditors on different machines gain nothing, and long polls would wait for a connection. A limit of 64 requests to an
-  office, for proofs alone, gave 36,400 and 40,600, and one of 32 gave 30,800 to 46,000.
-- **Our own loop** had none of a server's checks, and gained a fifth. With them it would be a second HTTP server.
-
-### Pipelining, built and removed
-
-HTTP/1.1 lets a client send requests without waiting, and `net/http` answers them in order, but with a write for each.
-In `b6167dc` the connection held those answers until no request was left. It did so only once its client had been seen to
-pipeline, and for at most 20 ms, so that a long poll kept no earlier answer back.
-
-The first version sent what it held at each read, and gave 55,000 to 60,000. The kernel's counters showed one answer to a
-packet: TLS hands over one record to a read, and the client had made a record of each request. Once the connection first
-took what TLS already had, a packet had about six answers. That gave 72,000 and 73,400.
-
-Such a client never waits for the network, so its connection yielded after each answer.
-
-Go's client does not pipeline, nor does curl. `audit` reads tiles and the rehearsal asks for up to 256 proofs at once, so neither
-needs it, and only the benchmark had a client that did (`c28cc54`). Its 256 auditors each asked for one proof, waited, and checked it.
-
-| Six runs each, in turn; one of the old failed in its set-up | Before | After | A seal takes, p50 before / after |
-| --- | --- | --- | --- |
-| Our client, in the first 3 s | 24,200 to 26,200 | 18,700 to 30,600; median 28,500 | 1.7 to 2.1 / 1.3 to 3.1 ms |
-| A connection for each auditor | 29,100 to 37,500 | 36,600 to 42,300 | 1.7 to 2.2 / 2.3 to 2.8 ms |
-| 16 auditors to a connection, pipelined | 35,400 to 50,200 | 61,700 to 72,300 | 1.2 to 1.6 / 0.8 to 0.9 ms |
-
-An earlier series, with the yield after the work and only for over 4 KiB, ran while the machine was slower. Its rows went from
-17,200–25,500 to 20,700–27,500, from 25,300–34,900 to 29,200–42,400, and from 38,800–49,900 to 56,500–72,500. It may have
-cost larger requests 5%, so they yield before their work, as they did.
-
-That met the target for a client that nobody has, and it leant on how `net/http` happens to read. A client that can pipeline can
-as well ask for eight proofs at once, for half the cost again. So it went. Without the yield, a seal waits about 1 ms longer in a flood of single proofs, and its p99 in
-the first row went from 19–33 ms to 24–70 ms.
-
-### What is ours in a request
-
-On a slower day a request took 29 to 36 µs. The kernel's sending was 26% of it and the proof 10%. What we add round `net/http` came to about 8%.
-
-| share of the profile | before | after |
-| --- | --- | --- |
-| Waiting for the connection: one timer that is left to ring early, and one look at the clock | 3.4% | 2.2% |
-| The read that `net/http` starts and cancels in each request: no error is allocated, and a reader less lies in its way | 2.9% | 1.6% |
-
-The benchmark cannot see that much. Four pairs side by side gave 27,200 to 29,400 before and 26,400 to 29,900 after on warm connections, and
-20,600 to 25,300 and 25,000 to 29,300 on new ones. It now prints both figures, labelled. Both missed the target that day.
-
-The new connections are more than the 768 that 256 auditors can use. Go's client dials whenever it has no idle connection, even if another comes free first, and one run opened
-over 1,100. In one profile handshakes were still 6% of the second measurement. We left that, since a limit on connections would make long polls wait.

@@ -251,59 +251,64 @@ func (s *spy) Fetch(_ context.Context, _ federation.ReplicaID, path string) (int
 	return http.StatusNotFound, nil, nil
 }
 
-// Each member has a receipt from both batches, and waits for the total. The clock
-// is the test's own, so the times of their requests compare exactly.
+// A checker is a program that checks one member's receipts.
+type checker func(receipts []*record.Receipt, web voter.Web)
+
+// behaviours counts the different ways in which the members ask a spy. Each has a
+// receipt from both batches. The clock is the test's own, so the times of their
+// requests compare exactly.
+func (c *count) behaviours(t *testing.T, office spy, check checker) int {
+	seen := map[string]bool{}
+	synctest.Test(t, func(*testing.T) {
+		for member := range checkers {
+			office := office
+			office.count, office.began = c, time.Now()
+			web := newTap(&office)
+			check([]*record.Receipt{c.receipts[0][member], c.receipts[1][member]}, web)
+			seen[strings.Join(web.requests, "\n")] = true
+		}
+	})
+	return len(seen)
+}
+
 func TestMembersOfABatchAreAlikeOnTheWire(t *testing.T) {
-	c := newCount()
+	c, ctx := newCount(), context.WithoutCancel(t.Context())
 	victim := c.receipts[0][0]
 	entry := victim.Cast.Ballot.Append(nil)
+	blank := func(answer []byte) []byte { return bytes.Replace(answer, entry, make([]byte, len(entry)), 1) }
+	// The control stops waiting for the total once it finds its ballot missing.
+	control := func(receipts []*record.Receipt, web voter.Web) {
+		for {
+			if found, err := voter.Verify(ctx, c.Manifest, receipts[0], web, nil); err != nil || found.Standing != voter.Pending {
+				return
+			}
+			time.Sleep(time.Second)
+		}
+	}
 	for name, test := range map[string]struct {
-		spy    spy
-		victim error
+		office spy
+		broken int // receipts, of all members
 	}{
-		"an honest office":                {spy{log: c.log(victim)}, nil},
-		"a majority drops the ballot":     {spy{log: c.log()}, voter.ErrBroken},
-		"a majority changes the ballot":   {spy{log: c.log(c.receipt(0, 0, 1))}, voter.ErrBroken},
-		"a replica blanks out the ballot": {spy{log: c.log(victim), alter: func(b []byte) []byte { return bytes.Replace(b, entry, make([]byte, len(entry)), 1) }}, nil},
+		"an honest office":                {spy{log: c.log(victim)}, 0},
+		"a majority drops the ballot":     {spy{log: c.log()}, 1},
+		"a majority changes the ballot":   {spy{log: c.log(c.receipt(0, 0, 1))}, 1},
+		"a replica blanks out the ballot": {spy{log: c.log(victim), alter: blank}, 0},
 	} {
-		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				// behaviours counts the different ways in which the members ask.
-				behaviours := func(client func(receipts []*record.Receipt, web voter.Web)) int {
-					seen := map[string]bool{}
-					for member := range checkers {
-						office := test.spy
-						office.count, office.began = c, time.Now()
-						web := newTap(&office)
-						client([]*record.Receipt{c.receipts[0][member], c.receipts[1][member]}, web)
-						seen[strings.Join(web.requests, "\n")] = true
-					}
-					return len(seen)
+		var counted, broken int
+		ways := c.behaviours(t, test.office, func(receipts []*record.Receipt, web voter.Web) {
+			for _, found := range voter.VerifyAll(ctx, c.Manifest, receipts, web, nil, time.Minute) {
+				if found.Standing == voter.Counted {
+					counted++
+				} else if errors.Is(found.Err, voter.ErrBroken) {
+					broken++
 				}
-				got := behaviours(func(receipts []*record.Receipt, web voter.Web) {
-					for i, found := range voter.VerifyAll(t.Context(), c.Manifest, receipts, web, nil, time.Minute) {
-						if receipts[i] == victim && !errors.Is(found.Err, test.victim) || found.Err == nil && found.Standing != voter.Counted ||
-							receipts[i] != victim && found.Err != nil {
-							t.Errorf("receipt %d: %+v", i, found)
-						}
-					}
-				})
-				if got != 1 {
-					t.Errorf("the members ask in %d different ways", got)
-				}
-				// The control stops waiting once it finds its ballot missing.
-				control := behaviours(func(receipts []*record.Receipt, web voter.Web) {
-					for {
-						if found, err := voter.Verify(t.Context(), c.Manifest, receipts[0], web, nil); err != nil || found.Standing != voter.Pending {
-							return
-						}
-						time.Sleep(time.Second)
-					}
-				})
-				if test.victim != nil && control != 2 {
-					t.Errorf("the control's members ask in %d different ways, want the victim to stand out", control)
-				}
-			})
+			}
 		})
+		if ways != 1 || broken != test.broken || counted != 2*checkers-broken {
+			t.Errorf("%s: the members ask in %d different ways, and find %d ballots counted and %d not", name, ways, counted, broken)
+		}
+		if ways := c.behaviours(t, test.office, control); ways != 1+test.broken {
+			t.Errorf("%s: the control's members ask in %d different ways, want %d", name, ways, 1+test.broken)
+		}
 	}
 }

@@ -63,6 +63,7 @@ func TestGuides(t *testing.T) {
 	v.loseMachines()
 	v.seal()
 	v.recount()
+	v.holdTheNextVote()
 	v.checkNothingLeaked()
 	for _, g := range []*guide{v.officials, v.voters, v.auditors, v.results} {
 		g.checkAllRan(t)
@@ -252,7 +253,20 @@ func (v *vote) recount() {
 	v.openCheckpoint()
 	v.stop("", syscall.SIGTERM)
 	v.expect(v.follow(v.auditors, "Recount an archive"), total...)
-	v.expect(v.follow(v.voters, "Check your receipts in an archive"), v.fingerprint, "counted in the total of Lanvale")
+}
+
+// holdTheNextVote starts one replica of NORTH under a new manifest, at the same
+// address and with the same key, and then checks a receipt of the vote before.
+func (v *vote) holdTheNextVote() {
+	before := v.fingerprint
+	v.run(`sed 's/"rail"/"park"/' plan.toml > next.toml`)
+	v.fingerprint = exampleFingerprint.FindString(v.run("referendum manifest freeze next.toml --entries entries --key organiser.key --out next " + sharedRolls))
+	v.follow(v.officials, "Start a replica", "--manifest manifest", "--manifest next", "north/replica-0 ", "north/next-0 ", "serve north/replica-0", "serve north/next-0")
+	v.await("verify to name the next vote", func() bool {
+		printed, status := v.try("referendum verify my.receipts")
+		return status == exitNotKnown && strings.Contains(printed, "runs another vote") && strings.Contains(printed, v.fingerprint)
+	})
+	v.expect(v.follow(v.voters, "Check your receipts in an archive"), before, "counted in the total of Lanvale")
 }
 
 // openCheckpoint reads a checkpoint as another C2SP program would, with the keys

@@ -214,20 +214,21 @@ func (f *fleet) measure(name string, job func() error) (c cost, err error) {
 	if f.keep {
 		defer f.profile(name)()
 	}
-	add := func(sign time.Duration) {
+	// lap leaves each replica's CPU so far, less what the call before left.
+	lap := func() {
 		for office, children := range f.children {
 			for i, child := range children {
-				c.cpu[office][i] += sign * child.Usage().CPU
+				c.cpu[office][i] = child.Usage().CPU - c.cpu[office][i]
 			}
 		}
 	}
-	add(-1)
+	lap()
 	start := time.Now()
 	if err := job(); err != nil {
 		return c, fmt.Errorf("%s: %w", name, err)
 	}
 	c.elapsed = time.Since(start)
-	add(1)
+	lap()
 	return c, nil
 }
 

@@ -25,14 +25,16 @@ import (
 
 type proofsCmd struct {
 	shape
-	Batches  int           `default:"4" help:"Full batches that the town casts first."`
-	Voters   int           `default:"32" help:"Voters who are checking at any moment."`
-	For      time.Duration `default:"5s" help:"How long each measurement takes."`
-	Linger   time.Duration `default:"3s" help:"How long a voter's browser keeps an idle connection."`
-	AskAbove bool          `help:"Have each voter also ask each office above for its seal."`
+	Batches int           `default:"4" help:"Full batches that the town casts first."`
+	Voters  int           `default:"32" help:"Voters who are checking at any moment."`
+	For     time.Duration `default:"5s" help:"How long each measurement takes."`
+	Linger  time.Duration `default:"3s" help:"How long a voter's browser keeps an idle connection."`
 }
 
 func (c *proofsCmd) Run(ctx context.Context, out io.Writer) error {
+	if c.Voters < 1 {
+		return errors.New("want --voters of 1 or more")
+	}
 	f, err := startFleet(ctx, c.shape, c.Batches*federation.DefaultMixing().Batch)
 	if err != nil {
 		return err
@@ -145,12 +147,6 @@ func (c *crowd) run(ctx context.Context) error {
 
 func (c *crowd) check(ctx context.Context) error {
 	found, err := voter.Verify(ctx, c.Manifest, c.receipts[rand.IntN(len(c.receipts))], c, c.memo)
-	if c.AskAbove {
-		for _, office := range c.Manifest.Ancestors(town) {
-			_, _, failure := c.Fetch(ctx, federation.ReplicaID{Office: office, Replica: rand.IntN(replicas)}, "/v1/referenda/federal/seal")
-			err = errors.Join(err, failure)
-		}
-	}
 	if err == nil && found.Standing != c.want {
 		return fmt.Errorf("a ballot has the standing %d", found.Standing)
 	}

@@ -134,6 +134,10 @@ func (v *vote) checkVotersFiles() {
 		v.t.Errorf("the proof shows %+v", found)
 	}
 	receipts := must.Get(voter.OpenReceipts(v.m, v.read("finished.receipts")))
+	archived := voter.VerifyArchived(v.ctx, must.Get(audit.OpenArchive(v.path("archive"))), receipts)[rail]
+	if archived.Err != nil || archived.Standing != voter.Counted {
+		v.t.Errorf("in the archive, the receipt leads to %+v", archived)
+	}
 	config := v.config("NORTH", finishedVoter)
 	tokens := must.Get(config.OpenWallet(v.read("finished.wallet"))).Tokens
 	if len(receipts) != 2 || len(tokens) != 2 || receipts[rail].Cast.Ballot != proof.Ballot {

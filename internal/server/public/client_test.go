@@ -175,7 +175,7 @@ func TestDeclare(t *testing.T) {
 	}
 	declaration.Signatures = declaration.Signatures[:1]
 	err := n.Client().Declare(t.Context(), top, declaration.Encode())
-	if !errors.Is(err, api.ErrRefused) || !strings.Contains(err.Error(), "needs 2 officials") {
+	if !errors.Is(err, api.ErrRefused) || !strings.Contains(err.Error(), "2 officials") {
 		t.Errorf("with one signature: %v", err)
 	}
 }

@@ -22,7 +22,7 @@ func TestVoted(t *testing.T) {
 		{voted[:31], 400, ""},
 	} {
 		got := ask(t, n, town, "GET", fmt.Sprintf("/v1/voted/%x", c.credential), "")
-		if got.status != c.status || c.status == 200 && string(got.body) != c.body {
+		if got.status != c.status || c.status == 200 && got.body != c.body {
 			t.Errorf("%x: %d %s", c.credential, got.status, got.body)
 		}
 	}
