@@ -53,7 +53,7 @@ func (c *monitorCmd) Run(ctx context.Context) error {
 	case c.Watch:
 		return monitor.Watch(ctx, source, root, c.Every, redraw)
 	}
-	snapshot, err := monitor.Poll(ctx, source, root, nil)
+	snapshot, err := monitor.Once(ctx, source, root)
 	if err != nil {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 	"referendum/api"
 	"referendum/federation"
 	"referendum/federation/federationtest"
+	"referendum/internal/base/must"
 	"referendum/internal/officials/monitor"
 	"referendum/record"
 	"referendum/record/recordtest"
@@ -173,7 +174,7 @@ func TestItSaysWhetherVotingGoesOnAndWhatToDo(t *testing.T) {
 			}
 			return !strings.HasPrefix(name, c.silent)
 		}, 3)
-		wantText(t, r.poll(t, r.poll(t, nil)).View(0), c.want...)
+		wantText(t, must.Get(monitor.Once(t.Context(), r, 0)).View(0), c.want...)
 	}
 }
 

@@ -8,6 +8,7 @@ package monitor
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -89,6 +90,20 @@ func Poll(ctx context.Context, source Source, root int, before *Snapshot) (*Snap
 func ask(ctx context.Context, source Source, id federation.ReplicaID) answer {
 	r := api.Ask(source.Status).Read(ctx, id, askTimeout)
 	return answer{Reading: r, noRelay: r.Relays.Total > 0 && r.Relays.Reachable == 0}
+}
+
+// Once is Poll for whoever looks only once. If a replica says that it reaches no
+// relay, which it also says until it has tried them, it polls a second time.
+func Once(ctx context.Context, source Source, root int) (*Snapshot, error) {
+	const tryRelays = time.Second
+	s, err := Poll(ctx, source, root, nil)
+	if err != nil || !slices.ContainsFunc(slices.Concat(s.answers...), func(a answer) bool { return a.noRelay }) {
+		return s, err
+	}
+	if err := pause.For(ctx, tryRelays); err != nil {
+		return nil, err
+	}
+	return Poll(ctx, source, root, s)
 }
 
 // Watch polls with a pause between rounds, and shows each round. It returns

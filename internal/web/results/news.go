@@ -56,7 +56,10 @@ func newsOf(m *federation.Manifest, r *Result, now time.Time) *News {
 			figure.Say("The archive holds no count for %s. It may be incomplete, or older than the count", name),
 		}}
 	}
-	news := timetable(&r.Referendum, r.Voting, m.Mixing, now)
+	news := timetable(&r.Referendum, r.Voting)
+	if stop := r.Referendum.Closes.Add(m.Mixing.Overtime); r.Voting == Closed && r.Office.State == NotSealed && now.Before(stop) {
+		news.Lines = append(news.Lines, figure.Sentence{Words: "Voters who were in line are still served, at the latest until", At: stop})
+	}
 	switch {
 	case r.Office.Cause == Invalid:
 		news.Lines = append(news.Lines, figure.Say("What came from %s is not properly signed or does not add up, so it is not shown", name))
@@ -70,17 +73,11 @@ func newsOf(m *federation.Manifest, r *Result, now time.Time) *News {
 	return news
 }
 
-func timetable(q *Referendum, voting Voting, mixing federation.Mixing, now time.Time) *News {
+func timetable(q *Referendum, voting Voting) *News {
 	closes := figure.Sentence{Words: "It closes on", At: q.Closes}
-	if voting == NotOpen {
-		return &News{"Voting has not opened yet", []figure.Sentence{{Words: "It opens on", At: q.Opens}, closes}}
-	}
-	if voting == Open {
-		return &News{"Voting is open", []figure.Sentence{closes, figure.Say("No count is published before then")}}
-	}
-	news := &News{"Voting has closed", []figure.Sentence{{Words: "It closed on", At: q.Closes}}}
-	if stop := q.Closes.Add(mixing.Overtime); now.Before(stop) {
-		news.Lines = append(news.Lines, figure.Sentence{Words: "Voters who were in line are still served, at the latest until", At: stop})
-	}
-	return news
+	return map[Voting]*News{
+		NotOpen: {"Voting has not opened yet", []figure.Sentence{{Words: "It opens on", At: q.Opens}, closes}},
+		Open:    {"Voting is open", []figure.Sentence{closes, figure.Say("No count is published before then")}},
+		Closed:  {"Voting has closed", []figure.Sentence{{Words: "It closed on", At: q.Closes}}},
+	}[voting]
 }
