@@ -1,0 +1,54 @@
+# Results that do not wait and do not mislead
+
+[docs/results.md](../docs/results.md) describes the pages and has today's figures.
+
+## A silent replica
+
+In 0.5.0 the results asked an office's replicas one after another. "Not sealed" from one replica is not the office's
+answer, since another may already have the seal, so every question before the seal reached the silent replica and
+waited 5 s for it.
+
+`BenchmarkResults` has the 1,953 offices of `lanvale.csv`, with one replica of each office accepting requests and never
+answering. Each figure is the mean of 3 or 5 first pages of a new server, on 4 cores of a busy machine, so differences
+of a few milliseconds are noise. The first row is today's code with `remote.Client` as its source, which is how
+0.5.0 asked; `remote.Client` is still there, and `results.Live` is the one line that chooses.
+
+| Way of asking | Country, waiting | Town | Country, sealed, all well | Everything as CSV, all well |
+| --- | --- | --- | --- | --- |
+| One replica after another | 5,362 ms | 8,037 ms | 6 ms | 37 ms |
+| All at once: the first valid answer, or a majority's no | 15 ms | 10 ms | 4 ms | 50 ms |
+
+Asking all at once triples the requests and the signature checks, which shows in the last column. The cache already
+limits a server to one question a second for each office, so that is of no weight. Asking a second replica only after
+a delay would save those requests, but needs a constant that fits every network. It was not built.
+
+A wholly silent office is the usual reason why a total is late, and that is when most people read. So an office that
+used up its 4 s is taken to be silent still while it is asked again, and only the first reader waits. Serving every
+answer stale in that way would be simpler, but a lone reader would then see a total one update late.
+
+## Accents in Excel
+
+Excel reads a CSV file as UTF-8 only if it starts with a byte order mark. Adding the mark to the documented file would
+rename its first column for any program that reads it as plain UTF-8. So there are two forms with the same rows. The
+pages offer the marked one first, and `.csv` stays as it was, with new columns at its end. Excel itself was not
+available for a test; the tests check the bytes.
+
+## A script, after all
+
+The pages had no script, and reloaded through a `meta` element. That drops the keyboard's focus every 10 s, and a page
+without a script cannot know its reader's time zone. The script fetches the same page again and changes only the nodes
+that differ, so the server still renders everything once and the page reads the same without it. Replacing all of
+`main` and then restoring the focus was rejected unbuilt, because a screen reader announces each such restoring.
+The browser test holds a link's focus, and a table's sideways scroll, through an update that adds blocks above them.
+
+The test first asked that the focused link stay at the same height on the screen. It moved, as the card above it grew
+from a notice into a result. The test now asks only that the page is not scrolled back towards its top.
+
+## The monitor's wait for a total that was out
+
+The monitor took an office's phase from the replica with the longest log, and knew nothing of a silent office. So it
+waited for a total when that replica had not yet heard the signatures, when the office had sealed and then gone down,
+and when the office had been recorded as failed. It now believes any replica that has the seal, remembers that while the
+office is silent, and reads the parents' slots after the close. A field in the status could have named failed children
+more cheaply, but it would be unsigned and would lack the officials' reason. A round over 1,953 offices took 1.85 s
+before and 1.62 s after, so reading the slots is lost in the noise of 5,859 handshakes.
