@@ -71,6 +71,21 @@ type ReferendumStatus struct {
 	Phase        Phase    `json:"phase"`
 	TokensIssued uint64   `json:"tokens_issued"`       // at a municipal office
 	WaitsFor     []string `json:"waits_for,omitempty"` // ids of the children whose slots are empty
+	// Closes is the closing time in force at a municipal office. It is later than
+	// the manifest's if voting was extended there.
+	Closes time.Time `json:"closes,omitzero"`
+}
+
+// Referendum returns what a status, which may be nil, says of a referendum, or else nil.
+func (s *Status) Referendum(id string) *ReferendumStatus {
+	if s != nil {
+		for i := range s.Referenda {
+			if r := &s.Referenda[i]; r.ID == id {
+				return r
+			}
+		}
+	}
+	return nil
 }
 
 // MaxSkew is how far a replica's clock may be from that of whoever checks on it.

@@ -10,8 +10,8 @@ waited 5 s for it.
 
 `BenchmarkResults` has the 1,953 offices of `lanvale.csv`, with one replica of each office accepting requests and never
 answering. Each figure is the mean of 3 or 5 first pages of a new server, on 4 cores of a busy machine, so differences
-of a few milliseconds are noise. The first row is today's code with `remote.Client` as its source, which is how
-0.5.0 asked; `remote.Client` is still there, and `results.Live` is the one line that chooses.
+of a few milliseconds are noise. The first row is commit f13e04c with `remote.Client` in place of `results.Live`, which is how
+0.5.0 asked.
 
 | Way of asking | Country, waiting | Town | Country, sealed, all well | Everything as CSV, all well |
 | --- | --- | --- | --- | --- |

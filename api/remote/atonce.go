@@ -23,9 +23,27 @@ func (c AtOnce) Fillings(ctx context.Context, office, referendum int) ([]record.
 	return first(ctx, c.Client, office, func(r api.Reader) ([]record.Filling, error) { return r.Fillings(referendum) })
 }
 
-// first returns the first valid answer, or a plain no once a majority has given
+// OfficeStatus returns the status of the first of an office's replicas to say that it is ready.
+func (c AtOnce) OfficeStatus(ctx context.Context, office int) (api.Status, error) {
+	return firstReplica(ctx, c.Client, office, func(ctx context.Context, id federation.ReplicaID) (api.Status, error) {
+		s, err := c.Status(ctx, id)
+		if err == nil && !s.Ready {
+			err = api.ErrNotReady
+		}
+		return s, err
+	})
+}
+
+// first is firstReplica for what a Reader reads.
+func first[T any](ctx context.Context, c *Client, office int, read func(api.Reader) (T, error)) (T, error) {
+	return firstReplica(ctx, c, office, func(ctx context.Context, id federation.ReplicaID) (T, error) { return read(c.reader(ctx, id, 0)) })
+}
+
+// firstReplica returns the first valid answer, or a plain no once a majority has given
 // one. Failing both, it returns the most telling error.
-func first[T any](ctx context.Context, c *Client, office int, read func(api.Reader) (T, error)) (none T, worst error) {
+func firstReplica[T any](
+	ctx context.Context, c *Client, office int, ask func(context.Context, federation.ReplicaID) (T, error),
+) (none T, worst error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type answer struct {
@@ -37,7 +55,7 @@ func first[T any](ctx context.Context, c *Client, office int, read func(api.Read
 	for replica := range o.Replicas {
 		go func() {
 			id := federation.ReplicaID{Office: office, Replica: replica}
-			value, err := read(c.reader(ctx, id, 0))
+			value, err := ask(ctx, id)
 			if err != nil {
 				err = fmt.Errorf("replica %s: %w", c.manifest.ReplicaName(id), err)
 			}

@@ -85,7 +85,7 @@ func (s *Snapshot) hearSeals(o *Office) {
 		}
 		delete(s.ends, p)
 		for i := range s.answers[o.Index] {
-			if r := statusIn(&s.answers[o.Index][i].Status, id); r != nil && r.Phase == api.Sealed {
+			if r := s.answers[o.Index][i].Referendum(id); r != nil && r.Phase == api.Sealed {
 				s.ends[p] = end{tokens: r.TokensIssued}
 			}
 		}

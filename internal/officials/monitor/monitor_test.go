@@ -204,3 +204,15 @@ func TestAFailureIsShownAndNoTotalThatIsOutIsWaitedFor(t *testing.T) {
 	wantText(t, r.poll(t, first).View(0), "every total is out", "flooded", "!waits for:")
 	wantText(t, r.poll(t, nil).View(0), "not known whether that total is out", "!waits for:")
 }
+
+func TestAnExtensionIsNoFault(t *testing.T) {
+	v := newReplicas(func(name string, s *api.Status) bool {
+		if r := &s.Referenda[0]; strings.HasPrefix(name, "O-1") {
+			r.Phase, r.Closes = api.Open, time.Now().Add(time.Hour)
+		} else if strings.HasPrefix(name, "TOP") {
+			r.Phase, r.WaitsFor = api.Closed, []string{"O-1"}
+		}
+		return true
+	}, 3).poll(t, nil).View(0)
+	wantText(t, v, "only where it was extended", "at 1 municipal office.", "takes votes until", "Nothing needs to be done")
+}

@@ -141,15 +141,3 @@ func (a *answer) problem() (problem, advice string) {
 }
 
 func (a *answer) cutOffFromRelays() bool { return a.noRelay && a.noRelayBefore }
-
-// statusIn returns what a status, which may be nil, says of a referendum, if anything.
-func statusIn(s *api.Status, referendum string) *api.ReferendumStatus {
-	if s != nil {
-		for i := range s.Referenda {
-			if r := &s.Referenda[i]; r.ID == referendum {
-				return r
-			}
-		}
-	}
-	return nil
-}

@@ -38,7 +38,29 @@ func (s *Snapshot) verdict(v *View) Verdict {
 	case len(v.Referenda) == 0:
 		return Verdict{Headline: "No referendum is held here"}
 	}
+	if n, last := s.extended(all); n > 0 {
+		return Verdict{Headline: "Voting goes on only where it was extended", Lines: []figure.Sentence{
+			{Words: "It was extended at " + figure.CountOf(n, "municipal office") + ". The last close is on", At: last},
+		}}
+	}
 	return afterClose(v)
+}
+
+// extended counts the offices whose own closing time is still to come, and returns the last such time.
+func (s *Snapshot) extended(all []*Office) (offices uint64, last time.Time) {
+	for _, o := range all {
+		if o.status == nil || len(o.status.Referenda) == 0 {
+			continue
+		}
+		closes := slices.MaxFunc(o.status.Referenda, func(a, b api.ReferendumStatus) int { return a.Closes.Compare(b.Closes) }).Closes
+		if closes.After(s.At) {
+			offices++
+		}
+		if closes.After(last) {
+			last = closes
+		}
+	}
+	return offices, last
 }
 
 func (s *Snapshot) unheard(all []*Office) Verdict {

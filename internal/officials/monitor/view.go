@@ -146,14 +146,14 @@ func (s *Snapshot) progress(referendum, office int) Progress {
 		p.Municipal++
 		if e, ended := s.ends[part{referendum, o.Index}]; ended && !e.failed {
 			p.Sealed, p.Tokens = p.Sealed+1, p.Tokens+min(e.tokens, m.Offices[o.Index].Electorate)
-		} else if r := statusIn(o.status, q.ID); r != nil {
+		} else if r := o.status.Referendum(q.ID); r != nil {
 			p.Tokens += min(r.TokensIssued, m.Offices[o.Index].Electorate)
 		} else {
 			p.Unheard++
 		}
 	}
 	here := part{referendum, office}
-	r := statusIn(p.Office.status, q.ID)
+	r := p.Office.status.Referendum(q.ID)
 	switch e, ended := s.ends[here]; {
 	case e.failed:
 		p.Phase = "failed"
@@ -172,7 +172,7 @@ func (s *Snapshot) progress(referendum, office int) Progress {
 // holdups follows the empty slots down to the offices that are the cause.
 func (s *Snapshot) holdups(p part) (found []Holdup) {
 	o := &s.offices[p.office]
-	r := statusIn(o.status, s.Manifest.Referenda[p.referendum].ID)
+	r := o.status.Referendum(s.Manifest.Referenda[p.referendum].ID)
 	switch e, ended := s.ends[p]; {
 	case e.recorded || e.failed:
 		return nil
@@ -189,6 +189,8 @@ func (s *Snapshot) holdups(p part) (found []Holdup) {
 	switch {
 	case found != nil:
 		return found
+	case r.Closes.After(s.At):
+		return []Holdup{{o, "takes votes until " + figure.Moment(r.Closes.Local()) + ", by an extension"}}
 	case s.Manifest.Offices[p.office].Municipal() && o.Queue+o.InFlight > 0:
 		return []Holdup{{o, "is still serving its line"}}
 	}

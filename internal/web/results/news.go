@@ -7,7 +7,7 @@ import (
 	"referendum/internal/base/figure"
 )
 
-// A Voting says where a referendum stands in the manifest's timetable.
+// A Voting says where a referendum stands at an office, by the clock.
 type Voting string
 
 // The stages of voting.
@@ -56,10 +56,7 @@ func newsOf(m *federation.Manifest, r *Result, now time.Time) *News {
 			figure.Say("The archive holds no count for %s. It may be incomplete, or older than the count", name),
 		}}
 	}
-	news := timetable(&r.Referendum, r.Voting)
-	if stop := r.Referendum.Closes.Add(m.Mixing.Overtime); r.Voting == Closed && r.Office.State == NotSealed && now.Before(stop) {
-		news.Lines = append(news.Lines, figure.Sentence{Words: "Voters who were in line are still served, at the latest until", At: stop})
-	}
+	news := timetable(r, m.Mixing.Overtime, now)
 	switch {
 	case r.Office.Cause == Invalid:
 		news.Lines = append(news.Lines, figure.Say("What came from %s is not properly signed or does not add up, so it is not shown", name))
@@ -73,11 +70,32 @@ func newsOf(m *federation.Manifest, r *Result, now time.Time) *News {
 	return news
 }
 
-func timetable(q *Referendum, voting Voting) *News {
-	closes := figure.Sentence{Words: "It closes on", At: q.Closes}
-	return map[Voting]*News{
-		NotOpen: {"Voting has not opened yet", []figure.Sentence{{Words: "It opens on", At: q.Opens}, closes}},
-		Open:    {"Voting is open", []figure.Sentence{closes, figure.Say("No count is published before then")}},
-		Closed:  {"Voting has closed", []figure.Sentence{{Words: "It closed on", At: q.Closes}}},
-	}[voting]
+func timetable(r *Result, overtime time.Duration, now time.Time) *News {
+	closes, it := r.Referendum.Closes, "It"
+	if !r.Office.ExtendedUntil.IsZero() {
+		closes, it = r.Office.ExtendedUntil, "It was extended here, and"
+	}
+	willClose := figure.Sentence{Words: it + " closes on", At: closes}
+	if r.Voting == NotOpen {
+		return &News{"Voting has not opened yet", []figure.Sentence{{Words: "It opens on", At: r.Referendum.Opens}, willClose}}
+	}
+	if r.Voting == Open {
+		return &News{"Voting is open", []figure.Sentence{willClose, figure.Say("No count is published before then")}}
+	}
+	last := closes
+	for _, a := range r.WaitsFor {
+		if a.ExtendedUntil.After(last) {
+			last = a.ExtendedUntil
+		}
+	}
+	if now.Before(last) {
+		return &News{"Voting goes on only where it was extended", []figure.Sentence{
+			{Words: "It was to close on", At: closes}, {Words: "It was extended in some places, until", At: last},
+		}}
+	}
+	news := &News{"Voting has closed", []figure.Sentence{{Words: it + " closed on", At: closes}}}
+	if stop := last.Add(overtime); r.Office.State == NotSealed && now.Before(stop) {
+		news.Lines = append(news.Lines, figure.Sentence{Words: "Voters who were in line are still served, at the latest until", At: stop})
+	}
+	return news
 }

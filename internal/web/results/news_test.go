@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"referendum/api"
 	"referendum/api/remote"
 	"referendum/audit"
 	"referendum/federation"
@@ -91,4 +92,13 @@ func TestAnArchiveGivesTheSameResultsWithoutAServer(t *testing.T) {
 		t.Errorf("live:\n%s\nfrom the archive:\n%s", &live, &archived)
 	}
 	wantWords(t, all[1], "Not in this archive")
+}
+
+func TestAnExtensionIsNotToldAsAClose(t *testing.T) {
+	n := closingIn(t, -time.Hour)
+	town := n.Offices[n.Office("O-0-1")]
+	town.Change(func() { town.Standing = []api.ReferendumStatus{{ID: "rail", Closes: time.Now().Add(time.Hour)}} })
+	wantWords(t, read(t, n, "O-0-1", results.Alone), "Voting is open", "It was extended here, and closes on", `"voting": "open"`)
+	wantWords(t, read(t, n, "TOP", results.Alone), "only where it was extended", "Voting was extended there", `"extended_until"`)
+	wantWords(t, read(t, n, "O-1", results.Alone), "Voting has closed", "!extended")
 }

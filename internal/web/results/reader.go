@@ -38,6 +38,7 @@ type Reader struct {
 	m        *federation.Manifest
 	seals    cache[*record.SignedSeal]
 	fillings cache[[]record.Filling]
+	closes   cache[time.Time] // at a municipal office; zero if it does not say
 }
 
 // NewReader returns a Reader of the source's federation.
@@ -50,6 +51,13 @@ func NewReader(source Source) *Reader {
 	r.fillings.fetch = func(ctx context.Context, k key) ([]record.Filling, bool, error) {
 		fillings, err := source.Fillings(ctx, k.office, k.referendum)
 		return fillings, err == nil && !slices.ContainsFunc(fillings, record.Filling.Empty), err
+	}
+	r.closes.fetch = func(ctx context.Context, k key) (closes time.Time, final bool, err error) {
+		status, err := source.OfficeStatus(ctx, k.office)
+		if q := status.Referendum(r.m.Referenda[k.referendum].ID); q != nil {
+			closes = q.Closes
+		}
+		return closes, false, err
 	}
 	return r
 }
@@ -94,6 +102,10 @@ func (r *Reader) explain(ctx context.Context, here key, result *Result) {
 	result.Voting = votingAt(&r.m.Referenda[here.referendum], now)
 	if result.Voting == Closed && result.Office.State == NotSealed {
 		result.WaitsFor = r.waitsFor(ctx, here)
+		r.findExtensions(ctx, here.referendum, result)
+		if now.Before(result.Office.ExtendedUntil) {
+			result.Voting = Open
+		}
 	}
 	result.News = newsOf(r.m, result, now)
 }

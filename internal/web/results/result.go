@@ -106,6 +106,8 @@ type Area struct {
 	// Reason is the officials' for a failure, or the error behind Unknown.
 	Reason string `json:"reason,omitempty"`
 	Cause  Cause  `json:"cause,omitempty"` // of Unknown
+	// ExtendedUntil is the later closing time that a municipal office without a count names, if any.
+	ExtendedUntil time.Time `json:"extended_until,omitzero"`
 }
 
 // A Count is what a seal says.
@@ -135,6 +137,8 @@ func (a Area) Note() string {
 		return a.State.Words() + ": " + a.Reason
 	case a.State == Unknown:
 		return a.Cause.Words()
+	case !a.ExtendedUntil.IsZero():
+		return "Voting was extended there"
 	case a.State != Sealed:
 		return a.State.Words()
 	}

@@ -18,6 +18,8 @@ type Source interface {
 	Manifest() *federation.Manifest
 	Seal(ctx context.Context, office, referendum int) (*record.SignedSeal, error)
 	Fillings(ctx context.Context, office, referendum int) ([]record.Filling, error)
+	// OfficeStatus is one replica's unsigned word.
+	OfficeStatus(ctx context.Context, office int) (api.Status, error)
 }
 
 // Live reads from the offices themselves.
@@ -44,6 +46,10 @@ func (a archived) Fillings(ctx context.Context, office, referendum int) (filling
 		return err
 	})
 	return fillings, err
+}
+
+func (archived) OfficeStatus(context.Context, int) (api.Status, error) {
+	return api.Status{}, errNotArchived
 }
 
 func (a archived) read(ctx context.Context, office int, read func(api.Reader) error) error {

@@ -4,8 +4,11 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
+
+	"referendum/internal/base/figure"
 )
 
 // waitsFor follows the empty slots of an office down to the offices that are
@@ -41,4 +44,24 @@ func (r *Reader) holdups(ctx context.Context, here key) ([]Area, error) {
 	}
 	_ = group.Wait() // each error is in its area
 	return slices.Concat(found...), err
+}
+
+// findExtensions asks the municipal offices that a result names whether voting
+// was extended there. Of those that it waits for, it asks the ones that are shown.
+func (r *Reader) findExtensions(ctx context.Context, referendum int, result *Result) {
+	areas := []*Area{&result.Office}
+	for i := range figure.FirstOf(result.WaitsFor).Items {
+		areas = append(areas, &result.WaitsFor[i])
+	}
+	var asking sync.WaitGroup
+	for _, a := range areas {
+		if office, _ := r.m.OfficeIndex(a.ID); r.m.Offices[office].Municipal() {
+			asking.Go(func() {
+				if closes, _ := r.closes.start(key{referendum, office}).wait(ctx); closes.After(result.Referendum.Closes) {
+					a.ExtendedUntil = closes
+				}
+			})
+		}
+	}
+	asking.Wait()
 }

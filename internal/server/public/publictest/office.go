@@ -21,6 +21,7 @@ type Office struct {
 	Evidence    map[shuffle.RunID][]byte
 	Tokens      map[sig.PublicKey][]int // the referenda, by credential
 	Judged      []record.Outcome
+	Standing    []api.ReferendumStatus // for its status
 	// OnDeclare receives what is submitted to a parent.
 	OnDeclare func(declaration []byte) error
 
@@ -37,7 +38,9 @@ type Published struct {
 }
 
 // Status implements public.Source.
-func (o *Office) Status() api.Status { return api.Status{Ready: true, Clock: time.Now()} }
+func (o *Office) Status() api.Status {
+	return api.Status{Ready: true, Clock: time.Now(), Referenda: o.Standing}
+}
 
 // OnSeal implements public.Source.
 func (o *Office) OnSeal(notify func()) { o.listeners = append(o.listeners, notify) }
