@@ -34,7 +34,8 @@ type tab struct {
 }
 
 func openTab(t *testing.T) tab {
-	ctx, cancel := context.WithTimeout(browsertest.Start(t, chromedp.Env("TZ=Asia/Kathmandu")), 3*time.Minute)
+	browser, _ := browsertest.Start(t, chromedp.Env("TZ=Asia/Kathmandu"))
+	ctx, cancel := context.WithTimeout(browser, 3*time.Minute)
 	t.Cleanup(cancel)
 	p := tab{t, ctx}
 	p.do(chromedp.EmulateViewport(360, 640))

@@ -11,27 +11,28 @@ import (
 	"github.com/chromedp/chromedp"
 )
 
-// Start starts a Chromium that reaches only this machine, until the test ends.
-// It skips the test if there is none.
-func Start(t testing.TB, more ...chromedp.ExecAllocatorOption) context.Context {
+// Start starts a Chromium that reaches only this machine, until the test ends or
+// stop is called. It skips the test if there is none.
+func Start(t testing.TB, more ...chromedp.ExecAllocatorOption) (ctx context.Context, stop func()) {
 	options := slices.Concat(chromedp.DefaultExecAllocatorOptions[:], []chromedp.ExecAllocatorOption{
-		chromedp.ExecPath(find(t)), chromedp.DisableGPU,
+		chromedp.ExecPath(Find(t)), chromedp.DisableGPU,
 		chromedp.Flag("no-sandbox", os.Geteuid() == 0),
 		chromedp.Flag("disable-component-update", true), chromedp.Flag("disable-quic", true),
 		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"),
 		chromedp.Flag("accept-lang", "en"),
 	}, more)
 	allocator, stopAllocator := chromedp.NewExecAllocator(context.Background(), options...)
-	t.Cleanup(stopAllocator)
-	ctx, stop := chromedp.NewContext(allocator)
+	ctx, stopBrowser := chromedp.NewContext(allocator)
+	stop = func() { stopBrowser(); stopAllocator() }
 	t.Cleanup(stop)
 	if err := chromedp.Do(ctx); err != nil {
 		t.Fatal(err)
 	}
-	return ctx
+	return ctx, stop
 }
 
-func find(t testing.TB) string {
+// Find returns the path of Chromium, and skips the test if there is none.
+func Find(t testing.TB) string {
 	for _, name := range []string{"chromium", "chromium-browser", "google-chrome"} {
 		if path, err := exec.LookPath(name); err == nil {
 			return path

@@ -23,6 +23,7 @@ import (
 	"referendum/internal/base/must"
 	"referendum/internal/lab/cores"
 	"referendum/internal/lab/livetest"
+	"referendum/internal/web/browsertest"
 )
 
 var committed = flag.Bool("committed", false, "test the client in generated/, not one built from source")
@@ -44,7 +45,7 @@ type polling struct {
 
 // TestBrowser takes voters through one vote, in the order of its subtests.
 func TestBrowser(t *testing.T) {
-	findChromium(t)
+	browsertest.Find(t)
 	t.Cleanup(cores.Take())
 	f := livetest.Start(t,
 		federation.DraftReferendum{

@@ -9,7 +9,6 @@ import (
 	"flag"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -21,6 +20,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"referendum/internal/base/must"
+	"referendum/internal/web/browsertest"
 )
 
 var screenshots = flag.String("screenshots", "", "save a picture of each screen in this directory")
@@ -41,31 +41,11 @@ type browser struct {
 // startBrowser starts a Chromium that trusts one certificate, and reaches only this machine.
 func startBrowser(t testing.TB, trusted tls.Certificate) *browser {
 	key := sha256.Sum256(must.Get(x509.ParseCertificate(trusted.Certificate[0])).RawSubjectPublicKeyInfo)
-	options := append(chromedp.DefaultExecAllocatorOptions[:],
-		chromedp.ExecPath(findChromium(t)), chromedp.DisableGPU,
-		chromedp.Flag("no-sandbox", os.Geteuid() == 0),
-		chromedp.Flag("disable-component-update", true), chromedp.Flag("disable-quic", true),
+	ctx, stop := browsertest.Start(t,
 		chromedp.Flag("host-resolver-rules", "MAP office0.test 127.0.0.1, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"),
-		chromedp.Flag("accept-lang", "en"), chromedp.Flag("enable-features", "BackForwardCache,NetworkServiceInProcess"),
+		chromedp.Flag("enable-features", "BackForwardCache,NetworkServiceInProcess"),
 		chromedp.Flag("ignore-certificate-errors-spki-list", base64.StdEncoding.EncodeToString(key[:])))
-	allocator, stopAllocator := chromedp.NewExecAllocator(context.Background(), options...)
-	t.Cleanup(stopAllocator)
-	ctx, stop := chromedp.NewContext(allocator)
-	t.Cleanup(stop)
-	if err := chromedp.Do(ctx); err != nil {
-		t.Fatal(err)
-	}
-	return &browser{ctx: ctx, stop: func() { stop(); stopAllocator() }}
-}
-
-func findChromium(t testing.TB) string {
-	for _, name := range []string{"chromium", "chromium-browser", "google-chrome"} {
-		if path, err := exec.LookPath(name); err == nil {
-			return path
-		}
-	}
-	t.Skip("there is no Chromium on PATH")
-	return ""
+	return &browser{ctx: ctx, stop: stop}
 }
 
 func (b *browser) record(event any) {
