@@ -46,9 +46,14 @@ func TestIdleConnectionsKeepNobodyOut(t *testing.T) {
 	c := newCluster(t)
 	r, peer := c.start(0, fewConnections), c.start(1, 0)
 	closed := make(chan error, 2*fewConnections)
-	for range cap(closed) {
+	limits := r.host.(*turns).limits
+	for i := range cap(closed) {
 		conn := must.Get(net.Dial("tcp", r.replica.Address))
 		defer conn.Close()
+		must.Get(conn.Write([]byte{22})) // the start of a handshake
+		eventually(t, "it is let in", func() bool {
+			return len(limits.idleClients(func(*client) bool { return true }))+int(limits.evicted.Load()) > i
+		})
 		go func() {
 			_, err := conn.Read(make([]byte, 1))
 			closed <- err
@@ -62,7 +67,7 @@ func TestIdleConnectionsKeepNobodyOut(t *testing.T) {
 	for range cap(closed) - fewConnections {
 		_ = await(t, closed)
 	}
-	if evicted := r.host.(*turns).limits.evicted.Load(); evicted < fewConnections {
+	if evicted := limits.evicted.Load(); evicted < fewConnections {
 		t.Errorf("only %d were closed to make room", evicted)
 	}
 }

@@ -1,10 +1,10 @@
 package server
 
 import (
-	"container/list"
 	"errors"
+	"log/slog"
+	"net"
 	"runtime"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -15,89 +15,112 @@ import (
 const (
 	// maxBacklog is how many jobs, for each processor, may wait for one or for a
 	// turn before the replica starts no more handshakes. Each stands for some 200 µs.
-	maxBacklog = 48
+	maxBacklog = 8
+	// usherPause is the time between two looks at a backlog that is too long.
+	usherPause = time.Millisecond
 	// longestWait is how long a connection may stay in the lobby.
 	longestWait = 4 * time.Second
-	// usherPause is the time between two looks at the backlog, while anybody waits.
-	usherPause = time.Millisecond
+	// acceptPause is the wait after a failed accept, which is mostly for want of files.
+	acceptPause = 50 * time.Millisecond
 )
 
-var errBusy = errors.New("the replica is too busy for a handshake")
-
-// spareCapacity returns how many handshakes may start without holding up the work
-// in progress. Jobs that wait for a turn are not runnable, so they are counted apart.
-func (t *turns) spareCapacity() int {
-	return maxBacklog*runtime.GOMAXPROCS(0) - self.Runnable() - int(t.waiting.Load())
+// behind reports whether work in progress needs the processors. Jobs that wait for
+// a turn are not runnable, so they are counted apart.
+func (t *turns) behind() bool {
+	return self.Runnable()+int(t.waiting.Load()) > maxBacklog*runtime.GOMAXPROCS(0)
 }
 
-// A lobby holds newcomers while work in progress needs the processors. There they
-// are not ahead of Raft or of the voters in a run, and turning one away costs no
-// cryptography. It is first come, first served.
+// A lobby is a listener that holds newcomers back while work in progress needs the
+// processors. There they are not ahead of Raft or of the voters in a run. One costs
+// a descriptor and no goroutine, and turning it away costs no cryptography.
 type lobby struct {
-	seats   *quota
-	spare   func() int // how many may pass now
-	refused atomic.Int64
+	net.Listener // the port
+	limits       *limits
+	behind       func() bool
+	now          func() time.Duration
+	refused      atomic.Int64
 
-	mu       sync.Mutex
-	line     list.List // of *seat
-	ushering bool      // usher is running
+	line, ready chan *client
 }
 
-type seat struct {
-	*client
-	called bool // under the lobby's lock
-}
-
-// pass returns nil when c's handshake may start, and an error if c is turned away.
-func (l *lobby) pass(c *client) error {
-	if l.seats.open.Load() == 0 && l.spare() > 0 {
-		return nil
-	}
-	if !c.hold(l.seats) || !l.wait(c) {
-		l.refused.Add(1)
-		return errBusy
-	}
-	return c.SetDeadline(time.Now().Add(transport.GreetingTimeout))
-}
-
-// wait reports whether c was called in time. It waits by reading, since a client sends
-// nothing until its ClientHello is answered. So one who gives up leaves the line at once.
-func (l *lobby) wait(c *client) (called bool) {
-	defer c.release()
-	_ = c.SetReadDeadline(time.Now().Add(longestWait)) // the read meets the same error
-	s := &seat{client: c}
-	l.mu.Lock()
-	place := l.line.PushBack(s)
-	if !l.ushering {
-		l.ushering = true
-		go l.usher()
-	}
-	l.mu.Unlock()
-
-	n, _ := c.Read(make([]byte, 1))
-
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.line.Remove(place)
-	return s.called && n == 0
-}
-
-// usher calls those in the line as fast as work in progress allows, until it is empty.
-func (l *lobby) usher() {
-	for l.call(l.spare()) {
-		time.Sleep(usherPause)
+func newLobby(port net.Listener, limits *limits, behind func() bool, now func() time.Duration) *lobby {
+	return &lobby{
+		Listener: port, limits: limits, behind: behind, now: now,
+		line: make(chan *client, limits.lobby.limit), ready: make(chan *client),
 	}
 }
 
-// call lets up to n pass, and reports whether anybody is left.
-func (l *lobby) call(n int) bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for range min(n, l.line.Len()) {
-		s := l.line.Remove(l.line.Front()).(*seat)
-		s.called = true
-		_ = s.SetReadDeadline(time.Unix(1, 0)) // which ends its read
+// Accept returns the next connection that may shake hands. It must be called until it fails.
+func (l *lobby) Accept() (net.Conn, error) {
+	if c, open := <-l.ready; open {
+		return c, nil
 	}
-	l.ushering = l.line.Len() > 0
-	return l.ushering
+	return nil, net.ErrClosed
+}
+
+// run empties the kernel's queue, in which nobody can be told anything, until the
+// port is closed. Then it closes the connections that still wait.
+func (l *lobby) run(log *slog.Logger) {
+	closed := make(chan struct{})
+	go l.usher(closed)
+	defer close(l.line)
+	defer close(closed)
+	for failing := false; ; {
+		conn, err := l.Listener.Accept()
+		switch {
+		case err == nil:
+			l.enter(conn)
+		case errors.Is(err, net.ErrClosed):
+			return
+		case !failing:
+			log.Error("cannot accept connections", "cause", err)
+		default:
+			time.Sleep(acceptPause)
+		}
+		failing = err != nil
+	}
+}
+
+func (l *lobby) enter(conn net.Conn) {
+	if transport.IsUrgent(conn) {
+		l.ready <- l.limits.admit(conn, l.now())
+	} else if c := l.limits.admit(conn, l.now()); c.hold(l.limits.lobby) {
+		l.line <- c
+	} else {
+		l.turnAway(c)
+	}
+}
+
+func (l *lobby) turnAway(c *client) {
+	l.refused.Add(1)
+	transport.TurnAway(c.Conn)
+	_ = c.Close() // there is nobody left to tell
+}
+
+// usher lets those in the line pass, in order, as fast as work in progress allows.
+func (l *lobby) usher(closed <-chan struct{}) {
+	defer close(l.ready)
+	mayWait := func(c *client) bool {
+		select {
+		case <-closed:
+			return false
+		default:
+			return l.now()-c.accepted < longestWait
+		}
+	}
+	for c := range l.line {
+		for l.behind() && mayWait(c) {
+			time.Sleep(usherPause)
+		}
+		switch {
+		case transport.HasLeft(c.Conn): // a voter who waits dials other replicas too, and keeps the quickest
+			_ = c.Close()
+		case !mayWait(c):
+			l.turnAway(c)
+		default:
+			c.accepted = l.now() // the door takes the time from here for a round trip
+			c.release()
+			l.ready <- c
+		}
+	}
 }

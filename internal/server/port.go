@@ -3,16 +3,12 @@ package server
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
-	"log/slog"
 	"net"
 	"net/netip"
 	"slices"
-	"time"
 
 	"referendum/internal/server/transport"
-	"referendum/protocol"
 )
 
 // listen opens the replica's port.
@@ -29,6 +25,9 @@ func listen(ctx context.Context, own string, options Options) (listener net.List
 		if listener, err = config.Listen(ctx, "tcp", address); err != nil {
 			return nil, fmt.Errorf("opening the port (--listen chooses another address): %w", err)
 		}
+	}
+	if tcp, ok := listener.(*net.TCPListener); ok {
+		transport.AwaitHellos(tcp)
 	}
 	if options.WrapListener != nil {
 		listener = options.WrapListener(listener)
@@ -50,51 +49,12 @@ func listenAddress(ctx context.Context, own string, lookUp func(ctx context.Cont
 	return own
 }
 
-// acceptPause is the wait after a failed accept, which is mostly for want of files.
-const acceptPause = 50 * time.Millisecond
-
-// A port is a listener whose connections count against the limits.
-type port struct {
-	net.Listener
-	limits *limits
-	now    func() time.Duration
-	log    *slog.Logger
-}
-
-// Accept fails only once the port is closed.
-func (p port) Accept() (net.Conn, error) {
-	for failing := false; ; failing = true {
-		conn, err := p.Listener.Accept()
-		if err == nil {
-			return p.limits.admit(conn, p.now()), nil
-		}
-		if errors.Is(err, net.ErrClosed) {
-			return nil, err
-		}
-		if !failing {
-			p.log.Error("cannot accept connections", "cause", err)
-		}
-		time.Sleep(acceptPause)
-	}
-}
-
-// portTLS returns the configuration of the port. It holds each ClientHello in the
-// lobby, before any cryptography. Other replicas and relayed legs pass the lobby,
-// since they finish work that is under way. A false claim to be one gains only that.
+// portTLS returns the configuration of the port, which notes the term that each client is shown.
 func (s *server) portTLS() *tls.Config {
-	urgent := func(name string) bool {
-		return name == s.identity.PeerProtocol() || name == transport.LegProtocols[protocol.Relayed]
-	}
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13,
-		GetConfigForClient: func(hello *tls.ClientHelloInfo) (config *tls.Config, err error) {
-			c := hello.Conn.(*client)
-			if !slices.ContainsFunc(hello.SupportedProtos, urgent) {
-				if err := s.lobby.pass(c); err != nil {
-					return nil, err // which the client gets as the alert "internal error"
-				}
-			}
-			config, c.term = s.identity.Answer(hello)
+		GetConfigForClient: func(hello *tls.ClientHelloInfo) (config *tls.Config, _ error) {
+			config, hello.Conn.(*client).term = s.identity.Answer(hello)
 			return config, nil
 		},
 	}

@@ -125,7 +125,6 @@ func newServer(dir *setup.Directory, options Options, cores int) (_ *server, err
 		log:    options.Log.With("replica", dir.Manifest.ReplicaName(dir.ID)),
 		voters: map[host.Conn]*transport.WebSocket{}, down: map[federation.ReplicaID]bool{},
 	}
-	s.lobby = &lobby{seats: s.limits.lobby, spare: s.turns.spareCapacity}
 	return s, nil
 }
 
@@ -163,9 +162,11 @@ func (s *server) run(ctx context.Context, dir *setup.Directory, options Options,
 	api := public.NewHandler(public.Config{
 		Signer: signerOf(dir), RollFile: dir.RollFile(), Source: logic, Lock: t, Dial: options.Dial,
 	})
+	s.lobby = newLobby(listener, s.limits, t.behind, t.Now)
 	web := s.newWeb(api)
 	var loops sync.WaitGroup
-	loops.Go(func() { fail(web.Serve(tls.NewListener(port{listener, s.limits, t.Now, t.log}, s.portTLS()))) })
+	loops.Go(func() { s.lobby.run(t.log) })
+	loops.Go(func() { fail(web.Serve(tls.NewListener(s.lobby, s.portTLS()))) })
 	if s.certificate != nil {
 		loops.Go(func() { s.certificate.follow(failed, time.Tick(certificatePoll), options.Reload, t.log) })
 	}

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"referendum/federation"
-	"referendum/protocol"
 )
 
 // Both ends of a connection go by these.
@@ -54,18 +53,6 @@ func (dial DialFunc) open(ctx context.Context, address string, config *tls.Confi
 		return nil, fmt.Errorf("connecting to %s: %w", address, explain(err))
 	}
 	return conn, nil
-}
-
-// explain returns the refusal that a failed handshake stands for, or else err. A
-// replica that cannot afford a handshake ends it with TLS's alert "internal error".
-// Nobody has signed that, so it must only ever make a client wait: whoever can
-// forge it could as well hold the connection up.
-func explain(err error) error {
-	const internalError = tls.AlertError(80)
-	if failure, ok := errors.AsType[*net.OpError](err); ok && failure.Op == "remote error" && failure.Err.Error() == internalError.Error() {
-		return protocol.Refusal{Code: protocol.Overloaded, RetryAfter: RetryAfter}
-	}
-	return err
 }
 
 // HTTP returns a transport for URLs that begin with "https://" and the address

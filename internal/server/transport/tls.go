@@ -102,7 +102,7 @@ func NewIdentity(m *federation.Manifest, self federation.ReplicaID, key sig.Priv
 	if key.Public() != m.Replica(self).Key {
 		return nil, fmt.Errorf("the manifest pins another key for %s", m.ReplicaName(self))
 	}
-	id := &Identity{manifest: m, self: self, key: key, peerProtocol: fmt.Sprintf("referendum-peer/1/%x", m.Hash)}
+	id := &Identity{manifest: m, self: self, key: key, peerProtocol: fmt.Sprintf(peerPrefix+"1/%x", m.Hash)}
 	id.certificate = id.selfSigned("")
 	id.pinned = serverTLS(id.certificate, LegProtocols[protocol.Relayed], "http/1.1")
 	id.public = serverTLS(id.certificate, "http/1.1")

@@ -3,10 +3,12 @@ package server
 import (
 	"context"
 	"errors"
+	"fmt"
+	"io"
+	"log/slog"
 	"net"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"referendum/federation"
@@ -19,38 +21,59 @@ import (
 )
 
 func TestTheLobbyIsFairAndKeepsNobodyForEver(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		limits := must.Get(newLimits(fewConnections, 1, 1024, true))
-		var spare atomic.Int32
-		l := &lobby{seats: limits.lobby, spare: func() int { return int(spare.Swap(0)) }}
-		var clients []net.Conn
-		var results []chan error
-		for range limits.lobby.limit + 1 {
-			near, far := net.Pipe()
-			result := make(chan error, 1)
-			clients, results = append(clients, far), append(results, result)
-			go func() { result <- l.pass(limits.admit(near, 0)) }()
-			synctest.Wait()
+	port, limits := must.Get(net.Listen("tcp", "127.0.0.1:0")), must.Get(newLimits(fewConnections, 1, 1024, true))
+	transport.AwaitHellos(port.(*net.TCPListener))
+	var now atomic.Int64
+	turns := make(chan bool, 3)
+	behind := func() bool {
+		select {
+		case <-turns:
+			return false
+		default:
+			return true
 		}
-		began := time.Now()
-		expect := func(who int, want error, after time.Duration) {
-			t.Helper()
-			if err := <-results[who]; !errors.Is(err, want) || time.Since(began) != after {
-				t.Errorf("client %d got %v after %v, want %v after %v", who, err, time.Since(began), want, after)
-			}
+	}
+	l := newLobby(port, limits, behind, func() time.Duration { return time.Duration(now.Load()) })
+	go l.run(slog.Default())
+	defer l.Close()
+	dial := func(hello string) net.Conn {
+		conn := must.Get(net.Dial("tcp", port.Addr().String()))
+		t.Cleanup(func() { _ = conn.Close() })
+		must.Get(io.WriteString(conn, hello))
+		return conn
+	}
+	passes := func(hello string) {
+		t.Helper()
+		conn, got := must.Get(l.Accept()), make([]byte, 64)
+		defer conn.Close()
+		if got = got[:must.Get(conn.Read(got))]; string(got) != hello {
+			t.Errorf("%q has passed, want %q", got, hello)
 		}
-		expect(4, errBusy, 0) // it found no seat
-		_ = clients[0].Close()
-		expect(0, errBusy, 0)
-		spare.Store(2)
-		expect(1, nil, usherPause)
-		expect(2, nil, usherPause)
-		expect(3, errBusy, longestWait)
-		time.Sleep(2 * usherPause)
-		if taken := limits.lobby.open.Load(); taken != 0 {
-			t.Errorf("%d seats are still taken", taken)
+	}
+	refused := func(conn net.Conn) {
+		t.Helper()
+		if answer, _ := io.ReadAll(conn); len(answer) != 7 {
+			t.Errorf("a client was told %x, want an alert", answer)
 		}
-	})
+	}
+	var seated []net.Conn
+	for i := range limits.lobby.limit {
+		seated = append(seated, dial(fmt.Sprint("pinned.invalid ", i)))
+		eventually(t, "it has a seat", func() bool { return limits.lobby.open.Load() == i+1 })
+	}
+	refused(dial("pinned.invalid"))
+	dial("referendum-peer/1")
+	passes("referendum-peer/1")
+
+	_ = seated[0].Close()
+	for range cap(turns) {
+		turns <- true
+	}
+	passes("pinned.invalid 1")
+	passes("pinned.invalid 2")
+	now.Store(int64(longestWait))
+	refused(seated[3])
+	eventually(t, "every seat is free", func() bool { return limits.lobby.open.Load() == 0 })
 }
 
 func TestAReplicaThatIsBehindRefusesWithoutAHandshakeAndRecovers(t *testing.T) {

@@ -1,0 +1,77 @@
+package transport
+
+import (
+	"bytes"
+	"crypto/tls"
+	"errors"
+	"net"
+	"sync"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"referendum/protocol"
+)
+
+// This file is what passes before the TLS handshake, for a replica that cannot
+// afford one with everybody. Nothing here waits, and nothing works on a connection
+// that is not the kernel's own.
+
+// peerPrefix begins the ALPN name of a link between replicas.
+const peerPrefix = "referendum-peer/"
+
+// busyAlert is the TLS alert "internal error". busyRecord sends it as fatal.
+const busyAlert = 80
+
+var busyRecord = []byte{21, 3, 3, 0, 2, 2, busyAlert}
+
+// maxHello is how much of a ClientHello is looked at.
+const maxHello = 4 << 10
+
+var hellos = sync.Pool{New: func() any { return new([maxHello]byte) }}
+
+func withSocket(conn net.Conn, use func(fd int)) {
+	if tcp, ok := conn.(*net.TCPConn); ok {
+		if raw, err := tcp.SyscallConn(); err == nil {
+			_ = raw.Control(func(fd uintptr) { use(int(fd)) }) // a closed connection has nothing to show
+		}
+	}
+}
+
+// helloNames reports whether what has come of conn's ClientHello holds one of the names.
+func helloNames(conn net.Conn, flags int, names ...string) (found bool) {
+	space := hellos.Get().(*[maxHello]byte)
+	defer hellos.Put(space)
+	withSocket(conn, func(fd int) {
+		n, _, _ := syscall.Recvfrom(fd, space[:], flags)
+		for _, name := range names {
+			found = found || n > 0 && bytes.Contains(space[:n], []byte(name))
+		}
+	})
+	return found
+}
+
+// IsUrgent reports whether conn's ClientHello, which it leaves to be read, claims to
+// be a replica's or a relayed leg's. A false claim gains only a handshake.
+func IsUrgent(conn net.Conn) bool {
+	return helloNames(conn, unix.MSG_PEEK, peerPrefix, LegProtocols[protocol.Relayed])
+}
+
+// TurnAway answers a ClientHello with an alert that stands for "come back after
+// RetryAfter". A browser gets none, since it would not tell its page.
+func TurnAway(conn net.Conn) {
+	if helloNames(conn, unix.MSG_PEEK, pinnedName) {
+		helloNames(conn, 0) // bytes left unread would cause a reset, which may overtake the alert
+		_, _ = conn.Write(busyRecord)
+	}
+}
+
+// explain returns the refusal that a failed handshake stands for, or else err.
+// Nobody has signed it, so it must only ever make a client wait: whoever can
+// forge it could as well hold the connection up.
+func explain(err error) error {
+	if failure, ok := errors.AsType[*net.OpError](err); ok && failure.Op == "remote error" && failure.Err.Error() == tls.AlertError(busyAlert).Error() {
+		return protocol.Refusal{Code: protocol.Overloaded, RetryAfter: RetryAfter}
+	}
+	return err
+}
