@@ -30,6 +30,9 @@ var (
 // ErrInvalid means that an office did sign a seal, and that it breaks a rule.
 var ErrInvalid = errors.New("the office signed what cannot be")
 
+// MaxErrorText is the most bytes of a replica's words that a client keeps.
+const MaxErrorText = 400
+
 const statusInternalError = 500
 
 // statuses gives each reason its HTTP status.
@@ -73,7 +76,7 @@ func ErrorOf(status int, words string) error {
 	for _, s := range statuses {
 		switch {
 		case s.status != status:
-		case words == s.reason.Error():
+		case words == "" || words == s.reason.Error():
 			return s.reason
 		default:
 			return fmt.Errorf("%w: %q", s.reason, strings.TrimPrefix(words, s.reason.Error()+": "))

@@ -3,7 +3,11 @@ package server
 import (
 	"context"
 	"errors"
+	"fmt"
+	"io"
+	"log/slog"
 	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -16,148 +20,70 @@ import (
 	"referendum/voter/native"
 )
 
-// newConn returns a client's connection that has sent a ClientHello's stand-in,
-// and the server's end.
-func newConn(t *testing.T, listener net.Listener, hello string) (client, server net.Conn) {
-	client = must.Get(net.Dial("tcp", listener.Addr().String()))
-	t.Cleanup(func() { _ = client.Close() })
-	must.Get(client.Write([]byte(hello)))
-	return client, must.Get(listener.Accept())
-}
-
-func newPort(t *testing.T) net.Listener {
-	listener := must.Get(transport.Streamline(must.Get(net.Listen("tcp", "127.0.0.1:0"))))
-	t.Cleanup(func() { _ = listener.Close() })
-	return listener
-}
-
-// On a clock of its own, a lobby that can start 20 handshakes a second is
-// offered some multiple of that, and then half of it.
-func TestTheLobbyQueuesASurgeAndRefusesAFlood(t *testing.T) {
-	const tick, calm = time.Second / 20, 10 * time.Second
-	for _, c := range []struct {
-		factor  int
-		lasts   time.Duration
-		refuses bool
-	}{{3, 2 * time.Second, false}, {2, 3 * time.Second, false}, {3, 20 * time.Second, true}} {
-		port, l := newPort(t), newLobby(func() int { return 1000 })
-		since := map[net.Conn]time.Duration{}
-		for now := time.Duration(0); now < c.lasts+calm; now += tick {
-			arrivals := c.factor
-			if now >= c.lasts {
-				arrivals = int(now / tick % 2)
-			}
-			for range arrivals {
-				_, conn := newConn(t, port, "hello")
-				since[conn] = now
-				l.enter(conn, now)
-			}
-			refused := l.refused.Load()
-			if l.prune(now); l.refused.Load() != refused {
-				t.Fatalf("%+v: somebody was refused only after waiting, at %v", c, now)
-			}
-			if conn := l.next(now); conn != nil {
-				if _ = conn.Close(); now-since[conn] > 3*(surgeWait+tick) { // the last to get in before refusals begin
-					t.Fatalf("%+v: a wait of %v", c, now-since[conn])
-				}
-			} else if now < c.lasts {
-				t.Fatalf("%+v: idle at %v", c, now)
-			}
-		}
-		if refused := l.refused.Load(); refused > 0 != c.refuses || l.len() > 0 {
-			t.Errorf("%+v: %d were refused, and %d still wait", c, refused, l.len())
+func TestTheLobbyIsFairAndKeepsNobodyForEver(t *testing.T) {
+	port, limits := must.Get(net.Listen("tcp", "127.0.0.1:0")), must.Get(newLimits(fewConnections, 1, 1024, true))
+	transport.AwaitHellos(port.(*net.TCPListener))
+	var now atomic.Int64
+	turns := make(chan bool, 3)
+	behind := func() bool {
+		select {
+		case <-turns:
+			return false
+		default:
+			return true
 		}
 	}
-}
-
-func TestTheLobbyPassesOverThoseWhoLeftAndKeepsNobodyForEver(t *testing.T) {
-	port, l := newPort(t), newLobby(func() int { return 0 })
-	leaver, left := newConn(t, port, "hello")
-	_, stayed := newConn(t, port, "hello")
-	last, forgotten := newConn(t, port, "hello")
-	for _, conn := range []net.Conn{left, stayed, forgotten} {
-		l.enter(conn, 0)
+	l := newLobby(port, limits, behind, func() time.Duration { return time.Duration(now.Load()) })
+	go l.run(slog.Default())
+	defer l.Close()
+	dial := func(hello string) net.Conn {
+		conn := must.Get(net.Dial("tcp", port.Addr().String()))
+		t.Cleanup(func() { _ = conn.Close() })
+		must.Get(io.WriteString(conn, hello))
+		return conn
 	}
-	_ = leaver.Close()
-	eventually(t, "the close arrives", func() bool { return transport.HasLeft(left) })
-	if l.next(time.Second) != stayed {
-		t.Error("the turn did not go to the first who was still there")
-	}
-	_ = stayed.Close()
-	if !l.prune(longestWait) || l.prune(longestWait+1) {
-		t.Error("the last did not stay for just the longest wait")
-	}
-	if notice := make([]byte, 9); string(notice[:must.Get(last.Read(notice))]) != "BUSY2" {
-		t.Errorf("it was told %q", notice)
-	}
-}
-
-func TestAFullLobbyKeepsSeatsForWorkUnderWay(t *testing.T) {
-	port, l := newPort(t), newLobby(func() int { return 0 })
-	defer l.close()
-	for _, c := range []struct {
-		hello string
-		seats int
-	}{{"hello", spareSeats * 7 / 8}, {"referendum-relayed/1", spareSeats}} {
-		for refused := l.refused.Load(); l.refused.Load() == refused && l.len() <= spareSeats; {
-			_, conn := newConn(t, port, c.hello)
-			l.enter(conn, 0)
-		}
-		if l.len() != c.seats {
-			t.Errorf("%q was refused with %d waiting, want %d", c.hello, l.len(), c.seats)
+	passes := func(hello string) {
+		t.Helper()
+		conn, got := must.Get(l.Accept()), make([]byte, 64)
+		defer conn.Close()
+		if got = got[:must.Get(conn.Read(got))]; string(got) != hello {
+			t.Errorf("%q has passed, want %q", got, hello)
 		}
 	}
-}
+	refused := func(conn net.Conn) {
+		t.Helper()
+		if answer, _ := io.ReadAll(conn); len(answer) != 7 {
+			t.Errorf("a client was told %x, want an alert", answer)
+		}
+	}
+	var seated []net.Conn
+	for i := range limits.lobby.limit {
+		seated = append(seated, dial(fmt.Sprint("pinned.invalid ", i)))
+		eventually(t, "it has a seat", func() bool { return limits.lobby.open.Load() == i+1 })
+	}
+	refused(dial("pinned.invalid"))
+	dial("referendum-peer/1")
+	passes("referendum-peer/1")
 
-func TestReplicasAndRelayedLegsGoAheadOfNewcomers(t *testing.T) {
-	c, busy := newCluster(t), federation.ReplicaID{Replica: 2}
-	port, l := must.Get(transport.Streamline(c.listeners[busy])), newLobby(func() int { return 0 })
-	defer port.Close()
-	defer l.close()
-	_, first := newConn(t, port, "hello")
-	l.enter(first, 0)
-	const now = surgeWait + 1
-	dial := func(leg protocol.Leg) <-chan error {
-		result := make(chan error, 1)
-		go func() {
-			_, err := native.Transport{Manifest: c.Manifest}.Dial(t.Context(), busy, leg)
-			result <- err
-		}()
-		l.enter(must.Get(port.Accept()), now)
-		return result
+	_ = seated[0].Close()
+	for range cap(turns) {
+		turns <- true
 	}
-	if refusal, _ := errors.AsType[protocol.Refusal](await(t, dial(protocol.Named))); refusal.Code != protocol.Overloaded || refusal.RetryAfter != retryAfter {
-		t.Errorf("a newcomer got %+v", refusal)
-	}
-	dial(protocol.Relayed)
-	peer := c.start(0, 0)
-	peer.turn(func() { peer.host.Send(busy, host.KindReplica, []byte("in")) })
-	l.enter(must.Get(port.Accept()), now)
-
-	identity := must.Get(transport.NewIdentity(c.Manifest, busy, c.Secrets[0][2].Key, nil))
-	relayed, link := l.next(now), l.next(now)
-	defer relayed.Close()
-	defer link.Close()
-	if caller := must.Get(identity.Greet(relayed)); !caller.IsVoter || caller.Leg != protocol.Relayed {
-		t.Errorf("first came %+v", caller)
-	}
-	if caller := must.Get(identity.Greet(link)); !caller.IsPeer {
-		t.Errorf("second came %+v", caller)
-	}
+	passes("pinned.invalid 1")
+	passes("pinned.invalid 2")
+	now.Store(int64(longestWait))
+	refused(seated[3])
+	eventually(t, "every seat is free", func() bool { return limits.lobby.open.Load() == 0 })
 }
 
 func TestAReplicaThatIsBehindRefusesWithoutAHandshakeAndRecovers(t *testing.T) {
 	c := newCluster(t)
-	r := c.start(0, fewConnections)
+	r, peer := c.start(0, fewConnections), c.start(1, 0)
 	admitted, _ := r.dial(protocol.Named)
 	const crowd = 1 << 20
-	backlog := &r.host.(*turns).waiting
-	backlog.Add(crowd)
-	for range fewConnections + spareSeats {
-		conn := must.Get(net.Dial("tcp", r.replica.Address))
-		defer conn.Close()
-		must.Get(conn.Write([]byte("not a ClientHello")))
-	}
+	turns := r.host.(*turns)
+	turns.waiting.Add(crowd)
+	turns.limits.lobby.open.Add(crowd)
 
 	config := must.Get(voter.NewConfig(c.Manifest, c.Credentials[0][0]))
 	config.Choices[0] = 0
@@ -167,15 +93,27 @@ func TestAReplicaThatIsBehindRefusesWithoutAHandshakeAndRecovers(t *testing.T) {
 		told = p
 		leave()
 	})
-	if refusal, _ := errors.AsType[protocol.Refusal](told.Err); told.Stage != voter.Retrying || refusal.Code != protocol.Overloaded || told.Wait < retryAfter {
+	if refusal, _ := errors.AsType[protocol.Refusal](told.Err); told.Stage != voter.Retrying || refusal.Code != protocol.Overloaded || told.Wait < transport.RetryAfter {
 		t.Errorf("the voter was told %+v", told)
 	}
 	_ = admitted.Send([]byte("still served"))
 	r.expect("frame still served")
+	peer.turn(func() { peer.host.Send(federation.ReplicaID{}, host.KindReplica, []byte("in")) })
+	r.expect("peer in")
 
-	backlog.Add(-crowd)
-	eventually(t, "a voter gets in again", func() bool {
+	turns.limits.lobby.open.Add(-crowd)
+	dialled := make(chan error, 1)
+	go func() {
 		socket, err := transport.DialLeg(t.Context(), nil, r.replica, protocol.Named)
-		return err == nil && socket.Close() == nil
-	})
+		if err == nil {
+			defer socket.Close()
+			_, err = socket.Receive()
+		}
+		dialled <- err
+	}()
+	eventually(t, "a voter waits in the lobby", func() bool { return turns.limits.lobby.open.Load() == 1 })
+	turns.waiting.Add(-crowd)
+	if err := await(t, dialled); err != nil {
+		t.Errorf("the voter who waited got %v", err)
+	}
 }

@@ -97,7 +97,7 @@ func setUp(t *testing.T, dir string) *vote {
 		rolls[town] = v.drawRoll(town)
 		v.createOffice(setup.Office{ID: town, Parent: "LV", Roll: rolls[town]})
 	}
-	v.write("plan.toml", []byte(plan))
+	v.write("plan.toml", []byte(plan+acceptSmallRolls))
 	m := must.Get(setup.Freeze(v.path("plan.toml"), v.path("entries"), must.Get(setup.ReadKey(v.path("organiser.key"))), v.path("manifest")))
 	for _, office := range running {
 		for i := range 3 {
@@ -117,7 +117,7 @@ func (v *vote) drawRoll(town string) *federation.Roll {
 	for i := range residentsPerTown {
 		list += fmt.Sprintf("%04d,Resident %d,%s\n", i, i, town)
 	}
-	must.Get(residents.Import(v.t.Context(), residents.List{Reader: strings.NewReader(list)}, town, 0, v.path(town, "voters")))
+	must.Get(residents.Import(v.t.Context(), residents.List{Reader: strings.NewReader(list), Office: town}, 0, v.path(town, "voters")))
 	return must.Get(setup.ReadRoll(v.path(town, "voters", residents.RollName)))
 }
 

@@ -9,7 +9,6 @@ import (
 	"flag"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -17,9 +16,11 @@ import (
 	"time"
 
 	"github.com/chromedp/cdproto/network"
+	cdppage "github.com/chromedp/cdproto/page"
 	"github.com/chromedp/chromedp"
 
 	"referendum/internal/base/must"
+	"referendum/internal/web/browsertest"
 )
 
 var screenshots = flag.String("screenshots", "", "save a picture of each screen in this directory")
@@ -29,7 +30,8 @@ const patience = 2 * time.Minute
 
 // A browser is one Chromium profile, and what its tabs have sent.
 type browser struct {
-	ctx context.Context
+	ctx  context.Context
+	stop func()
 
 	mu         sync.Mutex
 	requests   []string // URLs, of WebSockets too
@@ -37,33 +39,13 @@ type browser struct {
 }
 
 // startBrowser starts a Chromium that trusts one certificate, and reaches only this machine.
-func startBrowser(t *testing.T, trusted tls.Certificate) *browser {
+func startBrowser(t testing.TB, trusted tls.Certificate) *browser {
 	key := sha256.Sum256(must.Get(x509.ParseCertificate(trusted.Certificate[0])).RawSubjectPublicKeyInfo)
-	options := append(chromedp.DefaultExecAllocatorOptions[:],
-		chromedp.ExecPath(findChromium(t)), chromedp.DisableGPU,
-		chromedp.Flag("no-sandbox", os.Geteuid() == 0),
-		chromedp.Flag("disable-component-update", true), chromedp.Flag("disable-quic", true),
+	ctx, stop := browsertest.Start(t,
 		chromedp.Flag("host-resolver-rules", "MAP office0.test 127.0.0.1, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"),
-		chromedp.Flag("accept-lang", "en"),
+		chromedp.Flag("enable-features", "BackForwardCache,NetworkServiceInProcess"),
 		chromedp.Flag("ignore-certificate-errors-spki-list", base64.StdEncoding.EncodeToString(key[:])))
-	allocator, stopAllocator := chromedp.NewExecAllocator(context.Background(), options...)
-	t.Cleanup(stopAllocator)
-	ctx, stop := chromedp.NewContext(allocator)
-	t.Cleanup(stop)
-	if err := chromedp.Do(ctx); err != nil {
-		t.Fatal(err)
-	}
-	return &browser{ctx: ctx}
-}
-
-func findChromium(t *testing.T) string {
-	for _, name := range []string{"chromium", "chromium-browser", "google-chrome"} {
-		if path, err := exec.LookPath(name); err == nil {
-			return path
-		}
-	}
-	t.Skip("there is no Chromium on PATH")
-	return ""
+	return &browser{ctx: ctx, stop: stop}
 }
 
 func (b *browser) record(event any) {
@@ -89,12 +71,24 @@ func (b *browser) record(event any) {
 
 // A tab is as wide as a small phone.
 type tab struct {
-	t     *testing.T
+	t     testing.TB
 	ctx   context.Context
 	close func()
 }
 
-func (b *browser) open(t *testing.T, url string) *tab {
+func (b *browser) open(t testing.TB, url string) *tab {
+	p := b.newTab(t)
+	p.visit(url)
+	return p
+}
+
+func (p *tab) visit(url string) {
+	p.t.Helper()
+	p.do(chromedp.Navigate(url))
+	p.at("code")
+}
+
+func (b *browser) newTab(t testing.TB) *tab {
 	ctx, closeTab := chromedp.NewContext(b.ctx, chromedp.WithListener(b.record))
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	p := &tab{t, ctx, func() { closeTab(); cancel() }}
@@ -109,8 +103,7 @@ func (b *browser) open(t *testing.T, url string) *tab {
 			}
 		}
 	}()
-	p.do(chromedp.EmulateViewport(360, 640), chromedp.Navigate(url))
-	p.at("code")
+	p.do(chromedp.EmulateViewport(360, 640))
 	return p
 }
 
@@ -151,6 +144,19 @@ func (p *tab) says(words string) {
 	p.until(fmt.Sprintf("document.body.innerText.includes(%q)", words))
 }
 
+// hides fails if any of the words are in the document, shown or not.
+func (p *tab) hides(words ...string) {
+	p.t.Helper()
+	all := evaluate[string](p, `document.body.textContent + [...document.querySelectorAll("textarea")].map(field => field.value)`)
+	for _, word := range words {
+		if strings.Contains(all, word) {
+			p.t.Errorf("the page still holds %q:\n%s", word, all)
+		}
+	}
+}
+
+func (p *tab) run(script string) { evaluate[bool](p, "{"+script+"}; true") }
+
 // at waits for a screen, and checks what every screen owes to a phone and to a
 // screen reader.
 func (p *tab) at(screen string) {
@@ -159,8 +165,8 @@ func (p *tab) at(screen string) {
 	for fault, test := range map[string]string{
 		"scrolls sideways":                 "document.documentElement.scrollWidth > innerWidth",
 		"has not focused its heading":      `document.activeElement.tagName != "H1"`,
-		"has a control without a name":     `[...document.querySelectorAll("input, button, a, progress")].some(c => !(c.labels?.[0]?.innerText || c.ariaLabel || c.innerText))`,
-		"shows a key in place of a text":   `/\b(code|choose|review|wait|done|file|check|problem|about)\.[a-z]/.test(document.body.innerText)`,
+		"has a control without a name":     `[...document.querySelectorAll("input, textarea, button, a, progress")].some(c => !(c.labels?.[0]?.innerText || c.ariaLabel || c.textContent))`,
+		"shows a key in place of a text":   `/\b(code|hours|choose|review|gathering|wait|casting|done|question|leave|file|check|problem|about)\.[a-z]/.test(document.body.innerText)`,
 		"has made markup of a user's text": `document.querySelector("img, b") != null`,
 	} {
 		if evaluate[bool](p, test) {
@@ -182,7 +188,19 @@ func (p *tab) press(keys ...string) {
 	p.do(chromedp.KeyEvent(strings.Join(keys, "")))
 }
 
+// click waits, as a person would, until the control takes a tap.
 func (p *tab) click(selector string) {
 	p.t.Helper()
-	p.do(chromedp.Click(chromedp.CSS(selector)))
+	p.until(fmt.Sprintf("document.querySelector(%q)?.matches(':not([aria-disabled])')", selector))
+	centre := evaluate[[2]float64](p, fmt.Sprintf(`{
+		const control = document.querySelector(%q);
+		control.scrollIntoView({block: "center"});
+		const {x, y, width, height} = control.getBoundingClientRect();
+		[x + width / 2, y + height / 2]
+	}`, selector))
+	p.do(chromedp.MouseClickXY(centre[0], centre[1]))
+}
+
+func (p *tab) onEachLoad(script string) {
+	must.Get(chromedp.Call(p.ctx, cdppage.AddScriptToEvaluateOnNewDocument, cdppage.AddScriptToEvaluateOnNewDocumentParams{Source: script}))
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"slices"
+	"time"
 
 	"referendum/federation"
 	"referendum/internal/lab/rehearsal/history"
@@ -15,9 +16,6 @@ import (
 
 // overhear keeps what the history needs of a frame, and the client does not tell.
 func (l *life) overhear(kind protocol.Kind, body []byte) {
-	if kind == protocol.KindOutcome {
-		l.noteOutcome(l.config.Office, body)
-	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	switch kind {
@@ -36,7 +34,7 @@ func (l *life) report(p voter.Progress) {
 	}
 	if p.Stage == voter.Receipted && !l.receipted {
 		l.receipted = true
-		l.compute(desktopTimes.receipt)
+		time.Sleep(l.Computes(scenario.Receipt))
 	}
 	if e, kept := l.eventOf(p); kept {
 		l.note(e)

@@ -4,18 +4,16 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"maps"
 	"math/rand/v2"
-	"slices"
 	"sync"
 
+	"referendum/internal/lab/cheat"
 	"referendum/internal/lab/rehearsal/history"
 	"referendum/internal/lab/rehearsal/plan"
 	"referendum/internal/lab/rehearsal/scenario"
 	"referendum/record"
 	"referendum/sig"
 	"referendum/voter"
-	"referendum/voter/votertest"
 )
 
 // A visit is one person, from their arrival until all their devices are done.
@@ -73,7 +71,7 @@ func (v *visit) newDevice(number int) *device {
 		visit: v, number: number, whims: v.scenario.Whims(v.record.Office, v.record.Resident, number), mayBalk: true,
 		config: voter.Config{
 			Manifest: v.manifest, Office: v.record.Office, Key: v.key, Choices: v.Choices, Memo: v.memo,
-			Work: v.slowed(slices.Max(slices.Collect(maps.Values(desktopTimes.before)))), // the page declares its heaviest step
+			Work: v.Work(),
 		},
 	}
 }
@@ -123,7 +121,7 @@ func (d *device) awaitReturn(ctx context.Context) bool {
 // place takes only one deposit.
 func (d *device) castAgain(ctx context.Context) {
 	twin := d.newDevice(1)
-	twin.twin, twin.wallet, twin.config.Choices = true, votertest.Undecided(d.wallet), voter.Choices{}
+	twin.twin, twin.wallet, twin.config.Choices = true, cheat.Undecided(d.wallet), voter.Choices{}
 	for referendum, choice := range d.Choices {
 		twin.config.Choices[referendum] = (choice + 1) % len(d.manifest.Referenda[referendum].Options)
 	}

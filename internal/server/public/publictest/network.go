@@ -5,7 +5,10 @@ package publictest
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
+	"io"
+	"log"
 	"net"
 	"net/http"
 	"os"
@@ -29,6 +32,7 @@ type Network struct {
 	Offices []*Office
 
 	t        testing.TB
+	cutOff   sync.Map            // of offices, by index
 	replicas map[string]*replica // by the manifest's address
 }
 
@@ -59,7 +63,7 @@ func Start(t testing.TB, f *federationtest.Federation) *Network {
 			n.check(os.WriteFile(rollFile, f.Rolls[index].Encode(), 0o600))
 		}
 		for i := range office.Replicas {
-			n.start(public.Config{Signer: f.Signer(index, i), RollFile: rollFile, Source: source, Lock: source})
+			n.start(public.Config{Signer: f.Signer(index, i), RollFile: rollFile, Source: source, Lock: source, Dial: n.dialFrom(index)})
 		}
 	}
 	return n
@@ -71,10 +75,12 @@ func (n *Network) start(config public.Config) {
 	n.check(err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	n.check(err)
-	r := &replica{address: listener.Addr().String(), handler: public.NewHandler(config)}
-	r.server = &http.Server{Handler: r}
+	handler := public.NewHandler(config)
+	n.t.Cleanup(handler.Close)
+	r := &replica{address: listener.Addr().String(), handler: handler}
+	r.server = &http.Server{Handler: r, ErrorLog: log.New(io.Discard, "", 0)}
 	n.replicas[n.Manifest.Replica(id).Address] = r
-	go func() { _ = r.server.Serve(greeter{listener, identity}) }() // which ends with the Close below
+	go func() { _ = r.server.Serve(tls.NewListener(listener, identity.ServerTLS())) }() // which ends with the Close below
 	n.t.Cleanup(func() { n.Stop(id) })
 }
 
@@ -85,49 +91,6 @@ func (r *replica) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	handler.ServeHTTP(w, request)
 }
 
-// A greeter hands out connections that speak TLS as a replica does.
-type greeter struct {
-	net.Listener
-	identity *transport.Identity
-}
-
-func (g greeter) Accept() (net.Conn, error) {
-	conn, err := g.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	return &greeted{conn, sync.OnceValues(func() (net.Conn, error) {
-		caller, err := g.identity.Greet(conn)
-		if err != nil {
-			return nil, err
-		}
-		return caller.HTTP(), nil
-	})}, nil
-}
-
-// greeted does the handshake at the first read, so that a connection that is
-// never used holds up no other.
-type greeted struct {
-	net.Conn
-	secure func() (net.Conn, error)
-}
-
-func (g *greeted) Read(p []byte) (int, error) {
-	conn, err := g.secure()
-	if err != nil {
-		return 0, err
-	}
-	return conn.Read(p)
-}
-
-func (g *greeted) Write(p []byte) (int, error) {
-	conn, err := g.secure()
-	if err != nil {
-		return 0, err
-	}
-	return conn.Write(p)
-}
-
 // Dial is a transport.DialFunc that reaches the replicas and nothing else.
 func (n *Network) Dial(ctx context.Context, network, address string) (net.Conn, error) {
 	r, found := n.replicas[address]
@@ -135,6 +98,18 @@ func (n *Network) Dial(ctx context.Context, network, address string) (net.Conn, 
 		return nil, errors.New("connection refused")
 	}
 	return new(net.Dialer).DialContext(ctx, network, r.address)
+}
+
+// CutOff keeps an office from reaching any other. Clients still reach it.
+func (n *Network) CutOff(office int) { n.cutOff.Store(office, true) }
+
+func (n *Network) dialFrom(office int) transport.DialFunc {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		if _, cut := n.cutOff.Load(office); cut {
+			return nil, errors.New("no route")
+		}
+		return n.Dial(ctx, network, address)
+	}
 }
 
 // Client returns a client that asks each replica once.

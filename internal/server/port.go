@@ -1,0 +1,61 @@
+package server
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"net/netip"
+	"slices"
+
+	"referendum/internal/server/transport"
+)
+
+// listen opens the replica's port.
+func listen(ctx context.Context, own string, options Options) (listener net.Listener, err error) {
+	if listener = options.Listener; listener == nil {
+		address := options.Listen
+		if address == "" {
+			address = listenAddress(ctx, own, net.DefaultResolver.LookupNetIP)
+		}
+		// Every protocol here notices silence by itself, and none has a use for
+		// several paths, so neither is worth its system calls.
+		config := net.ListenConfig{KeepAlive: -1}
+		config.SetMultipathTCP(false)
+		if listener, err = config.Listen(ctx, "tcp", address); err != nil {
+			return nil, fmt.Errorf("opening the port (--listen chooses another address): %w", err)
+		}
+	}
+	if tcp, ok := listener.(*net.TCPListener); ok {
+		transport.AwaitHellos(tcp)
+	}
+	if options.WrapListener != nil {
+		listener = options.WrapListener(listener)
+	}
+	return listener, nil
+}
+
+// listenAddress returns where a replica listens, given its address in the manifest.
+// Many machines resolve their own name to loopback, where nobody else could reach
+// them. Such a replica listens on every interface.
+func listenAddress(ctx context.Context, own string, lookUp func(ctx context.Context, network, host string) ([]netip.Addr, error)) string {
+	host, port, _ := net.SplitHostPort(own) // the manifest has checked it
+	if net.ParseIP(host) != nil || host == "localhost" {
+		return own
+	}
+	if found, _ := lookUp(ctx, "ip", host); slices.ContainsFunc(found, netip.Addr.IsLoopback) { // listening reports a failure
+		return net.JoinHostPort("", port)
+	}
+	return own
+}
+
+// portTLS returns the configuration of the port, which notes the term that each client is shown.
+func (s *server) portTLS() *tls.Config {
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13,
+		GetConfigForClient: func(hello *tls.ClientHelloInfo) (config *tls.Config, _ error) {
+			config, hello.Conn.(*client).term = s.identity.Answer(hello)
+			return config, nil
+		},
+	}
+}
