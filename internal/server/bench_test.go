@@ -11,15 +11,14 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/server/transport"
-	"referendum/protocol"
 )
 
 var serverProfile = flag.String("serverprofile", "", "write the CPU profile of a benchmark's server to this file")
 
-// BenchmarkLeg reports the server's CPU time for one voter's connection with
-// three exchanges of a named leg's sizes, and no work on their content. The rate
+// BenchmarkConnection reports the server's CPU time for one voter's connection with
+// three exchanges of the usual sizes, and no work on their content. The rate
 // matters, because a process that has gone to sleep is costly to wake.
-func BenchmarkLeg(b *testing.B) {
+func BenchmarkConnection(b *testing.B) {
 	for _, perSecond := range []int{50, 1000} {
 		b.Run(fmt.Sprint(perSecond, "_a_second"), func(b *testing.B) {
 			c, id := newCluster(b), federation.ReplicaID{}
@@ -28,7 +27,7 @@ func BenchmarkLeg(b *testing.B) {
 			began := time.Now()
 			for i := 0; b.Loop(); i++ {
 				time.Sleep(time.Until(began.Add(time.Duration(i) * time.Second / time.Duration(perSecond))))
-				voters.Go(func() { playLeg(b, c.Manifest.Replica(id)) })
+				voters.Go(func() { playVoter(b, c.Manifest.Replica(id)) })
 			}
 			voters.Wait()
 			spent := server.terminate()
@@ -46,11 +45,11 @@ func (c distant) Write(p []byte) (int, error) {
 	return c.Conn.Write(p)
 }
 
-func playLeg(b *testing.B, replica federation.Replica) {
-	socket, err := transport.DialLeg(b.Context(), func(ctx context.Context, network, address string) (net.Conn, error) {
+func playVoter(b *testing.B, replica federation.Replica) {
+	socket, err := transport.Dial(b.Context(), func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := new(net.Dialer).DialContext(ctx, network, address)
 		return distant{conn}, err
-	}, replica, protocol.Named)
+	}, replica, nil)
 	if err != nil {
 		b.Error(err)
 		return

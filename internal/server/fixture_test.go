@@ -18,11 +18,9 @@ import (
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
 	"referendum/internal/node/host"
-	"referendum/internal/node/relay"
 	"referendum/internal/officials/setup"
 	"referendum/internal/server/public"
 	"referendum/internal/server/transport"
-	"referendum/protocol"
 )
 
 // patience is far longer than any loaded machine needs.
@@ -58,6 +56,7 @@ type parrot struct {
 	events chan string
 	status api.Status
 	err    error
+	panics bool // when asked for its status
 }
 
 func (p *parrot) note(event string) {
@@ -67,11 +66,9 @@ func (p *parrot) note(event string) {
 	}
 }
 
-func (p *parrot) JoinTerm() uint64 { return 0 }
+const greeting = "hello"
 
-func (p *parrot) Connected(conn host.Conn, opening host.Opening) {
-	p.host.Reply(conn, []byte(opening.Leg.Path()))
-}
+func (p *parrot) Connected(conn host.Conn, _ host.Opening) { p.host.Reply(conn, []byte(greeting)) }
 
 func (p *parrot) Frame(conn host.Conn, frame []byte) {
 	p.host.Reply(conn, frame)
@@ -84,12 +81,11 @@ func (p *parrot) Frame(conn host.Conn, frame []byte) {
 	p.note("frame " + string(frame))
 }
 
-func (p *parrot) Oblivious(_ int, envelope []byte, done func([]byte, error)) {
-	if string(envelope) == "panic" {
+func (p *parrot) Status() api.Status {
+	if p.panics {
 		panic(errBroken)
 	}
-	refusals := map[string]error{"busy": relay.ErrBusy, "junk": relay.ErrUnopened, "silent": relay.ErrNoAnswer, "other": relay.ErrNotRelay}
-	p.host.After(0, func() { done(envelope, refusals[string(envelope)]) })
+	return p.status
 }
 
 func (p *parrot) Peer(_ federation.ReplicaID, _ host.Kind, body []byte) {
@@ -97,7 +93,6 @@ func (p *parrot) Peer(_ federation.ReplicaID, _ host.Kind, body []byte) {
 }
 func (p *parrot) LinkDown(federation.ReplicaID) { p.note("link down") }
 func (p *parrot) Disconnected(host.Conn)        { p.note("disconnected") }
-func (p *parrot) Status() api.Status            { return p.status }
 func (p *parrot) OnSeal(func())                 {}
 func (p *parrot) Flush()                        {}
 func (p *parrot) Err() error                    { return p.err }
@@ -178,10 +173,10 @@ func (c *cluster) start(replica, connections int, changes ...func(*Options)) *ru
 // turn runs fn in a turn of the replica.
 func (r *running) turn(fn func()) { r.host.(*turns).take(func(node) { fn() }) }
 
-// dial opens a leg and returns it with its first frame, which is nil if it was closed.
-func (r *running) dial(leg protocol.Leg) (*transport.WebSocket, []byte) {
+// dial opens a voter's connection and returns it with its first frame, which is nil if it was closed.
+func (r *running) dial() (*transport.WebSocket, []byte) {
 	t := r.cluster.t
-	socket := must.Get(transport.DialLeg(t.Context(), nil, r.replica, leg))
+	socket := must.Get(transport.Dial(t.Context(), nil, r.replica, nil))
 	t.Cleanup(func() { _ = socket.Close() })
 	first, _ := socket.Receive()
 	return socket, first
@@ -193,11 +188,10 @@ type answer struct {
 	body   string
 }
 
-// request makes one request on a connection of its own, which then stays open.
-func (r *running) request(method, path, contentType, body string) answer {
+// get makes one request on a connection of its own, which then stays open.
+func (r *running) get(path string) answer {
 	t := r.cluster.t
-	request := must.Get(http.NewRequestWithContext(t.Context(), method, "https://"+r.replica.Address+path, bytes.NewBufferString(body)))
-	request.Header.Set("Content-Type", contentType)
+	request := must.Get(http.NewRequestWithContext(t.Context(), http.MethodGet, "https://"+r.replica.Address+path, nil))
 	client := transport.HTTP(r.cluster.Manifest, nil)
 	t.Cleanup(client.CloseIdleConnections)
 	response, err := client.RoundTrip(request)
@@ -207,8 +201,6 @@ func (r *running) request(method, path, contentType, body string) answer {
 	defer response.Body.Close()
 	return answer{response.StatusCode, response.Header, string(must.Get(io.ReadAll(response.Body)))}
 }
-
-func (r *running) get(path string) answer { return r.request(http.MethodGet, path, "", "") }
 
 func (r *running) expect(events ...string) {
 	t := r.cluster.t

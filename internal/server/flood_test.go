@@ -28,7 +28,7 @@ func BenchmarkFlood(b *testing.B) {
 	for b.Loop() {
 		c, id := newCluster(b), federation.ReplicaID{}
 		server := c.spawn(id, orders{Parrot: true, Connections: connections, CPUProfile: *serverProfile})
-		limit, size := must.Get(newLimits(connections, 1, openFileLimit(), true)).voters.limit, maxFrames(&c.Manifest.Offices[0])[protocol.Named]
+		limit, size := must.Get(newLimits(connections, 1, openFileLimit(), true)).voters.limit, maxFrame(&c.Manifest.Offices[0])
 		ctx, leave := context.WithCancel(b.Context())
 		var mu sync.Mutex
 		var refusals []time.Duration
@@ -38,7 +38,7 @@ func BenchmarkFlood(b *testing.B) {
 			due := began.Add(time.Duration(i) * time.Millisecond)
 			time.Sleep(time.Until(due))
 			clients.Go(func() {
-				if !squat(ctx, b, c.Manifest.Replica(id), protocol.Named, size) {
+				if !squat(ctx, b, c.Manifest.Replica(id), size) {
 					mu.Lock()
 					defer mu.Unlock()
 					refusals = append(refusals, time.Since(due))
@@ -47,7 +47,7 @@ func BenchmarkFlood(b *testing.B) {
 		}
 		clients.Wait()
 		leave()
-		eventually(b, "a voter gets in again", func() bool { return squat(b.Context(), b, c.Manifest.Replica(id), protocol.Named, 1) })
+		eventually(b, "a voter gets in again", func() bool { return squat(b.Context(), b, c.Manifest.Replica(id), 1) })
 		server.terminate()
 
 		slices.Sort(refusals)
@@ -58,17 +58,17 @@ func BenchmarkFlood(b *testing.B) {
 }
 
 // squat reports whether it got in. If so, it stays until ctx ends.
-func squat(ctx context.Context, b *testing.B, replica federation.Replica, leg protocol.Leg, size int) bool {
+func squat(ctx context.Context, b *testing.B, replica federation.Replica, size int) bool {
 	conn, err := (&tls.Dialer{Config: transport.ClientTLS(replica.Key)}).DialContext(ctx, "tcp", replica.Address)
 	if err != nil {
 		b.Error(err)
 		return false
 	}
 	var source io.Reader = conn
-	if early, _, _ := (ws.Dialer{}).Upgrade(conn, &url.URL{Host: replica.Address, Path: leg.Path()}); early != nil {
+	if early, _, _ := (ws.Dialer{}).Upgrade(conn, &url.URL{Host: replica.Address, Path: protocol.Path}); early != nil {
 		source = early
 	}
-	if first, _ := ws.ReadHeader(source); first.Length != int64(len(leg.Path())) { // not the parrot's greeting
+	if first, _ := ws.ReadHeader(source); first.Length != int64(len(greeting)) { // not the parrot's greeting
 		_ = conn.Close()
 		return false
 	}
@@ -85,7 +85,7 @@ func squat(ctx context.Context, b *testing.B, replica federation.Replica, leg pr
 func BenchmarkEchoUnderHandshakes(b *testing.B) {
 	c, id := newCluster(b), federation.ReplicaID{}
 	server, replica := c.spawn(id, orders{Parrot: true, CPUProfile: *serverProfile}), c.Manifest.Replica(id)
-	socket := must.Get(transport.DialLeg(b.Context(), nil, replica, protocol.Named))
+	socket := must.Get(transport.Dial(b.Context(), nil, replica, nil))
 	must.Get(socket.Receive())
 	ctx, leave := context.WithCancel(b.Context())
 	var clients sync.WaitGroup
@@ -93,7 +93,7 @@ func BenchmarkEchoUnderHandshakes(b *testing.B) {
 	for range 1000 {
 		clients.Go(func() {
 			for ctx.Err() == nil {
-				if socket, err := transport.DialLeg(ctx, nil, replica, protocol.Named); err == nil {
+				if socket, err := transport.Dial(ctx, nil, replica, nil); err == nil {
 					handshakes.Add(1)
 					_ = socket.Close()
 				}

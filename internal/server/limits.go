@@ -63,7 +63,6 @@ type client struct {
 	net.Conn
 	limits   *limits
 	accepted time.Duration
-	term     uint64 // that its handshake has shown
 
 	// Under the limits' lock. One of the first two is set until it is closed.
 	idle   *list.Element

@@ -17,9 +17,9 @@ const fewConnections = 32
 func TestAFullOfficeRefusesWithATimeAndRecovers(t *testing.T) {
 	c := newCluster(t)
 	r := c.start(0, fewConnections)
-	admitted, _ := r.dial(protocol.Named)
+	admitted, _ := r.dial()
 	for i := 1; i < 3*22; i++ {
-		_, first := r.dial(protocol.Named)
+		_, first := r.dial()
 		kind, body := protocol.Split(first)
 		if refused := kind == protocol.KindRefusal; refused != (i >= 22) {
 			t.Fatalf("voter %d got %q", i, first)
@@ -37,8 +37,8 @@ func TestAFullOfficeRefusesWithATimeAndRecovers(t *testing.T) {
 	r.expect("frame still served")
 	_ = admitted.Close()
 	eventually(t, "there is room again", func() bool {
-		_, first := r.dial(protocol.Named)
-		return string(first) == protocol.Named.Path()
+		_, first := r.dial()
+		return string(first) == greeting
 	})
 }
 
@@ -59,7 +59,7 @@ func TestIdleConnectionsKeepNobodyOut(t *testing.T) {
 			closed <- err
 		}()
 	}
-	if _, first := r.dial(protocol.Named); string(first) != protocol.Named.Path() {
+	if _, first := r.dial(); string(first) != greeting {
 		t.Errorf("a voter got %q", first)
 	}
 	peer.turn(func() { peer.host.Send(federation.ReplicaID{}, host.KindReplica, []byte("in")) })
@@ -80,7 +80,7 @@ func TestIdleHTTPConnectionsGiveWayButVotersAndLinksDoNot(t *testing.T) {
 		r.expect("peer in")
 	}
 	send()
-	voter, _ := r.dial(protocol.Named)
+	voter, _ := r.dial()
 	for i := range 3 * fewConnections {
 		if a := r.get("/v1/nothing"); a.status != http.StatusNotFound {
 			t.Fatalf("request %d got %v", i, a)

@@ -82,7 +82,7 @@ func (l *lobby) run(log *slog.Logger) {
 }
 
 func (l *lobby) enter(conn net.Conn) {
-	if transport.IsUrgent(conn) {
+	if transport.IsPeer(conn) {
 		l.ready <- l.limits.admit(conn, l.now())
 	} else if c := l.limits.admit(conn, l.now()); c.hold(l.limits.lobby) {
 		l.line <- c

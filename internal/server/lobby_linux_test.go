@@ -79,7 +79,7 @@ func TestTheLobbyIsFairAndKeepsNobodyForEver(t *testing.T) {
 func TestAReplicaThatIsBehindRefusesWithoutAHandshakeAndRecovers(t *testing.T) {
 	c := newCluster(t)
 	r, peer := c.start(0, fewConnections), c.start(1, 0)
-	admitted, _ := r.dial(protocol.Named)
+	admitted, _ := r.dial()
 	const crowd = 1 << 20
 	turns := r.host.(*turns)
 	turns.waiting.Add(crowd)
@@ -104,7 +104,7 @@ func TestAReplicaThatIsBehindRefusesWithoutAHandshakeAndRecovers(t *testing.T) {
 	turns.limits.lobby.open.Add(-crowd)
 	dialled := make(chan error, 1)
 	go func() {
-		socket, err := transport.DialLeg(t.Context(), nil, r.replica, protocol.Named)
+		socket, err := transport.Dial(t.Context(), nil, r.replica, nil)
 		if err == nil {
 			defer socket.Close()
 			_, err = socket.Receive()

@@ -13,9 +13,8 @@ import (
 	"referendum/api"
 )
 
-// metricsAge is how long one reading is served. Anyone may ask, an office for
-// which this replica relays too. If it could watch the count of connections
-// change, it could tell by the timing which of its voters never came.
+// metricsAge is how long one reading is served. Anyone may ask, and nobody is to
+// keep a replica busy that way, or watch single voters come and go.
 const metricsAge = 10 * time.Second
 
 // metrics serves Prometheus metrics. It builds nothing until it is asked.

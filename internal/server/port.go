@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"crypto/tls"
 	"fmt"
 	"net"
 	"net/netip"
@@ -47,15 +46,4 @@ func listenAddress(ctx context.Context, own string, lookUp func(ctx context.Cont
 		return net.JoinHostPort("", port)
 	}
 	return own
-}
-
-// portTLS returns the configuration of the port, which notes the term that each client is shown.
-func (s *server) portTLS() *tls.Config {
-	return &tls.Config{
-		MinVersion: tls.VersionTLS13,
-		GetConfigForClient: func(hello *tls.ClientHelloInfo) (config *tls.Config, _ error) {
-			config, hello.Conn.(*client).term = s.identity.Answer(hello)
-			return config, nil
-		},
-	}
 }

@@ -56,7 +56,7 @@ type server struct {
 	turns       *turns
 	limits      *limits
 	lobby       *lobby
-	maxFrame    [2]int // by protocol.Leg
+	maxFrame    int    // from a voter
 	overloaded  []byte // a refusal, signed once so that saying no is cheap
 
 	badGreetings atomic.Int64
@@ -97,7 +97,7 @@ func run(ctx context.Context, options Options, open opener) (err error) {
 
 func newServer(dir *setup.Directory, options Options, cores int) (_ *server, err error) {
 	office := &dir.Manifest.Offices[dir.ID.Office]
-	s := &server{maxFrame: maxFrames(office)}
+	s := &server{maxFrame: maxFrame(office)}
 	var browsers func() *tls.Certificate
 	if options.CertFile != "" || options.KeyFile != "" {
 		s.certificate = &certificate{certFile: options.CertFile, keyFile: options.KeyFile}
@@ -121,7 +121,7 @@ func newServer(dir *setup.Directory, options Options, cores int) (_ *server, err
 		options.Wall = time.Now
 	}
 	s.turns = &turns{
-		manifest: dir.Manifest, self: dir.ID, identity: s.identity, limits: s.limits, started: time.Now(), wall: options.Wall,
+		manifest: dir.Manifest, self: dir.ID, limits: s.limits, started: time.Now(), wall: options.Wall,
 		log:    options.Log.With("replica", dir.Manifest.ReplicaName(dir.ID)),
 		voters: map[host.Conn]*transport.WebSocket{}, down: map[federation.ReplicaID]bool{},
 	}
@@ -166,7 +166,7 @@ func (s *server) run(ctx context.Context, dir *setup.Directory, options Options,
 	web := s.newWeb(api)
 	var loops sync.WaitGroup
 	loops.Go(func() { s.lobby.run(t.log) })
-	loops.Go(func() { fail(web.Serve(tls.NewListener(s.lobby, s.portTLS()))) })
+	loops.Go(func() { fail(web.Serve(tls.NewListener(s.lobby, s.identity.ServerTLS()))) })
 	if s.certificate != nil {
 		loops.Go(func() { s.certificate.follow(failed, time.Tick(certificatePoll), options.Reload, t.log) })
 	}

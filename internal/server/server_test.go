@@ -15,22 +15,21 @@ import (
 	"referendum/federation"
 	"referendum/internal/base/must"
 	"referendum/internal/node/host"
-	"referendum/internal/server/ohttp"
+	"referendum/internal/server/transport"
 	"referendum/protocol"
 )
 
 func TestAVoterIsHeardUntilEitherEndHangsUp(t *testing.T) {
 	r := newCluster(t).start(0, 0)
-	for _, leg := range []protocol.Leg{protocol.Named, protocol.Relayed} {
-		socket, first := r.dial(leg)
-		if string(first) != leg.Path() {
-			t.Errorf("%s reached the node as %q", leg.Path(), first)
-		}
-		_ = socket.Close()
-		r.expect("disconnected")
+	socket := must.Get(transport.Dial(t.Context(), nil, r.replica, []byte("in the request")))
+	r.expect("frame in the request")
+	if first := must.Get(socket.Receive()); string(first) != greeting {
+		t.Errorf("the node was given a frame before the connection, and said %q", first)
 	}
+	_ = socket.Close()
+	r.expect("disconnected")
 
-	socket, _ := r.dial(protocol.Named)
+	socket, _ = r.dial()
 	socket.Queue([]byte("hang up"))
 	_ = socket.Send([]byte("too late"))
 	if last := must.Get(socket.Receive()); string(last) != "hang up" {
@@ -45,7 +44,7 @@ func TestAVoterIsHeardUntilEitherEndHangsUp(t *testing.T) {
 
 func TestStoppingClosesEverything(t *testing.T) {
 	r := newCluster(t).start(0, 0)
-	socket, _ := r.dial(protocol.Named)
+	socket, _ := r.dial()
 	silent := must.Get(net.Dial("tcp", r.replica.Address))
 	defer silent.Close()
 	must.Get(silent.Write([]byte{22})) // the start of a handshake
@@ -72,7 +71,7 @@ func TestStoppingClosesEverything(t *testing.T) {
 
 func TestAFailedNodeStopsTheServer(t *testing.T) {
 	r := newCluster(t).start(0, 0)
-	socket, _ := r.dial(protocol.Named)
+	socket, _ := r.dial()
 	socket.Queue([]byte("break"))
 	_ = socket.Send([]byte("too late"))
 	r.expect("frame break", "closed")
@@ -83,7 +82,8 @@ func TestAFailedNodeStopsTheServer(t *testing.T) {
 
 func TestAPanicOnAnHTTPGoroutineStopsTheServerToo(t *testing.T) {
 	r := newCluster(t).start(0, 0)
-	r.request(http.MethodPost, ohttp.RelayPath+"M0", ohttp.RequestMediaType, "panic")
+	r.turn(func() { r.panics = true })
+	r.get("/healthz")
 	if err := await(t, r.ended); err == nil || !strings.Contains(err.Error(), errBroken.Error()) {
 		t.Errorf("Run returned %v", err)
 	}
@@ -145,7 +145,7 @@ func TestHealthAndMetrics(t *testing.T) {
 	if a := r.get("/healthz"); a.status != http.StatusServiceUnavailable || !strings.Contains(a.body, "replica 2") {
 		t.Errorf("a waiting replica: %v", a)
 	}
-	r.dial(protocol.Relayed)
+	r.dial()
 	body := r.get("/metrics").body
 	for _, line := range []string{"referendum_ready 0", `referendum_connections{use="voters"} 1`, "go_goroutines"} {
 		if !strings.Contains(body, "\n"+line) {
@@ -164,39 +164,12 @@ func TestMetricsDoNotShowWhenAVoterComes(t *testing.T) {
 		return answer.Body.String()
 	}
 	before := read()
-	r.dial(protocol.Named)
+	r.dial()
 	if now = now.Add(metricsAge - 1); read() != before {
 		t.Error("one connection changed the metrics at once")
 	}
 	if now = now.Add(1); !strings.Contains(read(), `referendum_connections{use="voters"} 1`) {
 		t.Error("a later reading does not show the connection")
-	}
-}
-
-func TestTheRelayResource(t *testing.T) {
-	r := newCluster(t).start(0, 0)
-	const path, media = ohttp.RelayPath + "M0", ohttp.RequestMediaType
-	for _, c := range []struct {
-		method, path, contentType, body string
-		want                            int
-	}{
-		{http.MethodPost, path, media, "envelope", http.StatusOK},
-		{http.MethodOptions, path, "", "", http.StatusNoContent},
-		{http.MethodPost, path + "9", media, "envelope", http.StatusNotFound},
-		{http.MethodPost, path, "text/plain", "envelope", http.StatusUnsupportedMediaType},
-		{http.MethodPost, path, media, strings.Repeat("x", protocol.MaxEnvelope+1), http.StatusRequestEntityTooLarge},
-		{http.MethodPost, path, media, "other", http.StatusNotFound},
-		{http.MethodPost, path, media, "junk", http.StatusBadRequest},
-		{http.MethodPost, path, media, "busy", http.StatusServiceUnavailable},
-		{http.MethodPost, path, media, "silent", http.StatusGatewayTimeout},
-	} {
-		a := r.request(c.method, c.path, c.contentType, c.body)
-		if a.status != c.want || a.header.Get("Access-Control-Allow-Origin") != "*" {
-			t.Errorf("%s of %.10q: %v, want status %d for any origin", c.method, c.body, a, c.want)
-		}
-		if c.want == http.StatusOK && (a.body != c.body || a.header.Get("Content-Type") != ohttp.ResponseMediaType) {
-			t.Errorf("the reply was %v", a)
-		}
 	}
 }
 
@@ -206,7 +179,7 @@ func TestTheLogHoldsNoClientAddress(t *testing.T) {
 	defer junk.Close()
 	must.Get(io.WriteString(junk, "this is not TLS\r\n\r\n"))
 	_, _ = io.Copy(io.Discard, junk)
-	socket, _ := r.dial(protocol.Relayed)
+	socket, _ := r.dial()
 	_ = socket.Send(make([]byte, protocol.MaxVoterFrame))
 	r.expect("disconnected")
 	r.get("/nothing")

@@ -20,11 +20,9 @@ import (
 type node interface {
 	Peer(from federation.ReplicaID, kind host.Kind, body []byte)
 	LinkDown(peer federation.ReplicaID)
-	JoinTerm() uint64
 	Connected(conn host.Conn, opening host.Opening)
 	Frame(conn host.Conn, frame []byte)
 	Disconnected(conn host.Conn)
-	Oblivious(office int, envelope []byte, done func(reply []byte, err error))
 	Flush()
 	Err() error
 	Close() error
@@ -38,7 +36,6 @@ type node interface {
 type turns struct {
 	manifest *federation.Manifest
 	self     federation.ReplicaID
-	identity *transport.Identity
 	peers    *transport.Peers
 	limits   *limits
 	started  time.Time
@@ -71,10 +68,7 @@ func (t *turns) Lock() {
 
 // Unlock ends a turn, and sends what it has queued.
 func (t *turns) Unlock() {
-	t.call(func(n node) {
-		n.Flush()
-		t.identity.ShowTerm(n.JoinTerm())
-	})
+	t.call(node.Flush)
 	t.setAlarm()
 	t.processors.fit(t.Now())
 	unsent := append(make([]transport.Flusher, 0, 4), t.unsent...) // on the stack, for most turns

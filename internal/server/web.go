@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"referendum/api"
-	"referendum/internal/server/ohttp"
 	"referendum/internal/server/transport"
 	"referendum/protocol"
 )
@@ -28,16 +27,12 @@ const (
 	drainTimeout = time.Second
 )
 
-// newWeb returns what serves the port. It does every handshake, and hands over the
-// connections whose ALPN name is not HTTP's.
+// newWeb returns what serves the port. It does every handshake, and hands the links
+// of other replicas to acceptLink.
 func (s *server) newWeb(publicAPI http.Handler) *http.Server {
 	return &http.Server{
-		Handler: s.routes(publicAPI),
-		TLSNextProto: map[string]func(*http.Server, *tls.Conn, http.Handler){
-			s.identity.PeerProtocol():                s.acceptLink,
-			transport.LegProtocols[protocol.Named]:   s.acceptLeg(protocol.Named),
-			transport.LegProtocols[protocol.Relayed]: s.acceptLeg(protocol.Relayed),
-		},
+		Handler:      s.routes(publicAPI),
+		TLSNextProto: map[string]func(*http.Server, *tls.Conn, http.Handler){s.identity.PeerProtocol(): s.acceptLink},
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
 			return context.WithValue(ctx, clientKey{}, clientOf(conn))
 		},
@@ -52,10 +47,7 @@ func (s *server) newWeb(publicAPI http.Handler) *http.Server {
 
 func (s *server) routes(publicAPI http.Handler) http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("GET "+protocol.Named.Path(), s.upgradeLeg(protocol.Named))
-	mux.Handle("GET "+protocol.Relayed.Path(), s.upgradeLeg(protocol.Relayed))
-	mux.Handle("POST "+ohttp.RelayPath+"{office}", s.limited(http.HandlerFunc(s.relayQuery)))
-	mux.HandleFunc("OPTIONS "+ohttp.RelayPath+"{office}", allowQueries)
+	mux.HandleFunc("GET "+protocol.Path, s.serveVoter)
 	mux.Handle(api.Prefix, s.limited(publicAPI))
 	mux.HandleFunc("GET /healthz", s.health)
 	mux.Handle("GET /metrics", &metrics{server: s, now: time.Now})
@@ -73,8 +65,10 @@ func (s *server) limited(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		c := requester(r)
 		if !c.hold(s.limits.requests) {
-			setRetryAfter(w.Header())
-			allowOrigin(w.Header())
+			// No request carries a cookie, so a page on any site may read the answer.
+			w.Header().Set("Access-Control-Allow-Origin", "*")
+			w.Header().Set("Access-Control-Expose-Headers", "Retry-After")
+			w.Header().Set("Retry-After", strconv.Itoa(int(transport.RetryAfter.Seconds())))
 			http.Error(w, "the replica has too many requests in hand", http.StatusServiceUnavailable)
 			return
 		}
@@ -111,10 +105,6 @@ func (s *server) stopWeb(web *http.Server) {
 	ctx, cancel := context.WithTimeout(context.Background(), drainTimeout)
 	defer cancel()
 	_, _ = web.Shutdown(ctx), web.Close() // they report only on the listener and the time
-}
-
-func setRetryAfter(header http.Header) {
-	header.Set("Retry-After", strconv.Itoa(int(transport.RetryAfter.Seconds())))
 }
 
 // health answers 200 if the replica can serve voters now, and else 503 and why not.

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"net"
 	"sync"
-	"syscall"
 
 	"golang.org/x/sys/unix"
 
@@ -38,31 +37,27 @@ func withSocket(conn net.Conn, use func(fd int)) {
 	}
 }
 
-// helloNames reports whether what has come of conn's ClientHello holds one of the names.
-func helloNames(conn net.Conn, flags int, names ...string) (found bool) {
+// helloNames reports whether what has come of conn's ClientHello holds a name.
+func helloNames(conn net.Conn, flags int, name string) (found bool) {
 	space := hellos.Get().(*[maxHello]byte)
 	defer hellos.Put(space)
 	withSocket(conn, func(fd int) {
-		n, _, _ := syscall.Recvfrom(fd, space[:], flags)
-		for _, name := range names {
-			found = found || n > 0 && bytes.Contains(space[:n], []byte(name))
-		}
+		n, _, _ := unix.Recvfrom(fd, space[:], flags)
+		found = n > 0 && bytes.Contains(space[:n], []byte(name))
 	})
 	return found
 }
 
-// IsUrgent reports whether conn's ClientHello, which it leaves to be read, claims to
-// be a replica's or a relayed leg's. A false claim gains only a handshake.
-func IsUrgent(conn net.Conn) bool {
-	return helloNames(conn, unix.MSG_PEEK, peerPrefix, LegProtocols[protocol.Relayed])
-}
+// IsPeer reports whether conn's ClientHello, which it leaves to be read, claims to be
+// a replica's. A false claim gains only a handshake.
+func IsPeer(conn net.Conn) bool { return helloNames(conn, unix.MSG_PEEK, peerPrefix) }
 
 // TurnAway answers a ClientHello with an alert that stands for "come back after
-// RetryAfter". A browser gets none, since it would not tell its page.
+// RetryAfter". It reads the ClientHello, since bytes left unread would cause a reset
+// that may overtake the alert. A browser gets none, as it would not tell its page.
 func TurnAway(conn net.Conn) {
-	if helloNames(conn, unix.MSG_PEEK, pinnedName) {
-		helloNames(conn, 0) // bytes left unread would cause a reset, which may overtake the alert
-		_, _ = conn.Write(busyRecord)
+	if helloNames(conn, unix.MSG_PEEK, pinnedName) && helloNames(conn, 0, pinnedName) {
+		_, _ = conn.Write(busyRecord) // the client may have gone
 	}
 }
 

@@ -7,7 +7,7 @@ import (
 )
 
 // AwaitHellos has the kernel keep each connection to a port until its first bytes
-// have come, so that IsUrgent and TurnAway can see them.
+// have come, so that IsPeer and TurnAway can see them.
 func AwaitHellos(port *net.TCPListener) {
 	if raw, err := port.SyscallConn(); err == nil {
 		// After a failure they see only the bytes that have come by chance.

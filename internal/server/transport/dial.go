@@ -3,7 +3,6 @@ package transport
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -36,19 +35,14 @@ func (dial DialFunc) tcp(ctx context.Context, address string) (net.Conn, error) 
 	return dial(ctx, "tcp", address)
 }
 
-// open connects to address and shakes hands, for the one protocol that config
-// names. The context covers both.
+// open connects to address and shakes hands. The context covers both.
 func (dial DialFunc) open(ctx context.Context, address string, config *tls.Config) (*tls.Conn, error) {
 	plain, err := dial.tcp(ctx, address)
 	if err != nil {
 		return nil, err
 	}
 	conn := tls.Client(plain, config)
-	err = conn.HandshakeContext(ctx)
-	if want := config.NextProtos[0]; err == nil && conn.ConnectionState().NegotiatedProtocol != want {
-		err = errors.New("the server does not speak " + want)
-	}
-	if err != nil {
+	if err := conn.HandshakeContext(ctx); err != nil {
 		_ = plain.Close() // the first error says more
 		return nil, fmt.Errorf("connecting to %s: %w", address, explain(err))
 	}

@@ -201,7 +201,7 @@ func TestOnlyRelatedReplicasOfTheSameManifestLink(t *testing.T) {
 	unrelated, stranger, outdated := n.identity(child, nil), n.identity(child, nil), n.identity(child, nil)
 	unrelated.certificate = n.identity(leaf, nil).certificate
 	stranger.key = n.Organiser
-	stranger.certificate = stranger.selfSigned("")
+	stranger.certificate = stranger.selfSigned()
 	outdated.peerProtocol += "0"
 	for name, identity := range map[string]*Identity{"unrelated": unrelated, "stranger": stranger, "another manifest": outdated} {
 		caller := n.dialler(identity, time.Hour)

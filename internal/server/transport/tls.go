@@ -14,15 +14,12 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strconv"
-	"sync/atomic"
 	"time"
 
 	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
 	"referendum/federation"
 	"referendum/internal/base/must"
-	"referendum/protocol"
 	"referendum/sig"
 )
 
@@ -85,15 +82,7 @@ type Identity struct {
 	// and the manifest's hash, so replicas that differ in either never talk.
 	peerProtocol string
 	key          sig.PrivateKey
-
-	public, pinned, peers *tls.Config // by who asks
-	named                 atomic.Pointer[namedTLS]
-}
-
-// A namedTLS is what new named legs are shown.
-type namedTLS struct {
-	term   uint64
-	config *tls.Config
+	server       *tls.Config
 }
 
 // NewIdentity returns the identity of the replica that holds key. If browsers is not
@@ -103,74 +92,52 @@ func NewIdentity(m *federation.Manifest, self federation.ReplicaID, key sig.Priv
 		return nil, fmt.Errorf("the manifest pins another key for %s", m.ReplicaName(self))
 	}
 	id := &Identity{manifest: m, self: self, key: key, peerProtocol: fmt.Sprintf(peerPrefix+"1/%x", m.Hash)}
-	id.certificate = id.selfSigned("")
-	id.pinned = serverTLS(id.certificate, LegProtocols[protocol.Relayed], "http/1.1")
-	id.public = serverTLS(id.certificate, "http/1.1")
-	if browsers != nil {
-		id.public.Certificates = nil
-		id.public.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return browsers(), nil }
-	}
-	id.peers = serverTLS(id.certificate, id.peerProtocol)
-	id.peers.ClientAuth = tls.RequireAnyClientCert
-	id.peers.VerifyConnection = func(state tls.ConnectionState) error {
+	id.certificate = id.selfSigned()
+	pinned, peers := serverTLS(id.certificate, "http/1.1"), serverTLS(id.certificate, id.peerProtocol)
+	peers.ClientAuth = tls.RequireAnyClientCert
+	peers.VerifyConnection = func(state tls.ConnectionState) error {
 		if _, ok := id.peerOf(state); !ok {
 			return ErrWrongKey
 		}
 		return nil
 	}
-	id.ShowTerm(0)
+	id.server = pinned.Clone()
+	if browsers != nil {
+		id.server.Certificates = nil
+		id.server.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return browsers(), nil }
+	}
+	id.server.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		switch {
+		case slices.Contains(hello.SupportedProtos, id.peerProtocol):
+			return peers, nil
+		case hello.ServerName == pinnedName:
+			return pinned, nil
+		}
+		return id.server, nil
+	}
 	return id, nil
 }
 
 // PeerProtocol returns the ALPN name of a link to another replica.
 func (id *Identity) PeerProtocol() string { return id.peerProtocol }
 
-// ShowTerm has new named legs invited to join in a term, or not yet if it is zero.
-// Calls must not overlap.
-func (id *Identity) ShowTerm(term uint64) {
-	if shown := id.named.Load(); shown == nil || shown.term != term {
-		id.named.Store(&namedTLS{term, serverTLS(id.selfSigned(strconv.FormatUint(term, 10)), LegProtocols[protocol.Named])})
-	}
-}
+// ServerTLS returns the configuration of the replica's port. Nobody may change it.
+func (id *Identity) ServerTLS() *tls.Config { return id.server }
 
-// Answer returns the configuration for a ClientHello, and the term that it shows, if any.
-func (id *Identity) Answer(hello *tls.ClientHelloInfo) (config *tls.Config, term uint64) {
-	switch {
-	case slices.Contains(hello.SupportedProtos, id.peerProtocol):
-		return id.peers, 0
-	case hello.ServerName != pinnedName:
-		return id.public, 0
-	case slices.Contains(hello.SupportedProtos, LegProtocols[protocol.Named]):
-		named := id.named.Load()
-		return named.config, named.term
-	}
-	return id.pinned, 0
-}
-
-// ServerTLS returns a configuration that answers every client, however many there are.
-func (id *Identity) ServerTLS() *tls.Config {
-	config := baseTLS()
-	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		answer, _ := id.Answer(hello)
-		return answer, nil
-	}
-	return config
-}
-
-func serverTLS(certificate tls.Certificate, protocols ...string) *tls.Config {
+func serverTLS(certificate tls.Certificate, protocol string) *tls.Config {
 	config := baseTLS()
 	config.Certificates = []tls.Certificate{certificate}
-	config.NextProtos = protocols
+	config.NextProtos = []string{protocol}
 	return config
 }
 
-// selfSigned wraps the key in a certificate of which nothing else is read but the term.
+// selfSigned wraps the key in a certificate of which nothing else is read.
 // The key also signs statements, but those are digests of 32 bytes, and all
 // that TLS and X.509 sign is longer, so neither can pass for the other.
-func (id *Identity) selfSigned(term string) tls.Certificate {
+func (id *Identity) selfSigned() tls.Certificate {
 	private := ed25519.PrivateKey(id.key[:])
 	template := &x509.Certificate{
-		Subject:   pkix.Name{CommonName: id.manifest.ReplicaName(id.self), SerialNumber: term},
+		Subject:   pkix.Name{CommonName: id.manifest.ReplicaName(id.self)},
 		NotBefore: time.Unix(0, 0),
 		NotAfter:  time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC), // RFC 5280's "no expiry"
 	}
@@ -188,7 +155,7 @@ func (s signer) Sign(_ io.Reader, message []byte, _ crypto.SignerOpts) ([]byte, 
 func (id *Identity) peerTLS(to federation.ReplicaID) *tls.Config {
 	config := ClientTLS(id.manifest.Replica(to).Key)
 	config.Certificates = []tls.Certificate{id.certificate}
-	config.NextProtos = []string{id.peerProtocol}
+	config.NextProtos = []string{id.peerProtocol} // a replica with another fails the handshake
 	return config
 }
 

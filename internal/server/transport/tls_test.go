@@ -17,7 +17,6 @@ import (
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
-	"referendum/protocol"
 )
 
 var first, second = federation.ReplicaID{}, federation.ReplicaID{Replica: 1}
@@ -35,7 +34,7 @@ func TestClientsRefuseAnyKeyButThePinnedOne(t *testing.T) {
 	n.serve(first, n.identity(second, nil), answerOnce)
 	replica := n.Manifest.Replica(first)
 
-	if _, err := DialLeg(t.Context(), nil, replica, protocol.Named); !errors.Is(err, ErrWrongKey) {
+	if _, err := Dial(t.Context(), nil, replica, nil); !errors.Is(err, ErrWrongKey) {
 		t.Errorf("a voter got %v", err)
 	}
 	request := must.Get(http.NewRequestWithContext(t.Context(), http.MethodGet, "https://"+replica.Address, nil))

@@ -2,15 +2,19 @@ package transport
 
 import (
 	"bytes"
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
+	"strings"
 
 	"github.com/gobwas/ws"
 	"github.com/gobwas/ws/wsutil"
 
+	"referendum/federation"
 	"referendum/protocol"
 )
 
@@ -26,7 +30,7 @@ const (
 // of an allowed size.
 var ErrFrame = errors.New("unacceptable WebSocket message")
 
-// A WebSocket carries one leg of a voter, a frame to each binary message. One
+// A WebSocket is a voter's connection, with a frame to each binary message. One
 // goroutine calls Receive. The other methods are for any goroutine, and only
 // Close waits.
 type WebSocket struct {
@@ -34,7 +38,7 @@ type WebSocket struct {
 	client bool
 
 	// For the reader only.
-	unread   []byte // a frame that came with the handshake
+	unread   []byte // a frame that came with the request
 	messages wsutil.Reader
 	pings    int
 }
@@ -45,18 +49,52 @@ func newWebSocket(conn *tls.Conn, source io.Reader, side ws.State, maxFrame int)
 	return w
 }
 
-// Upgrade answers a browser's request for a WebSocket. After an error it has
-// told the client why, and closed the connection. Any origin may connect: a leg
-// carries no cookie or other ambient authority for a strange page to borrow.
+// Dial opens a voter's connection as a browser does, with its first frame in the
+// request, but to the key that the manifest pins. The context covers only the
+// dialling. A replica that is too busy to shake hands gives a [protocol.Refusal].
+func Dial(ctx context.Context, dial DialFunc, to federation.Replica, first []byte) (*WebSocket, error) {
+	conn, err := dial.open(ctx, to.Address, ClientTLS(to.Key))
+	if err != nil {
+		return nil, err
+	}
+	stop := context.AfterFunc(ctx, func() { _ = conn.NetConn().Close() })
+	dialer := ws.Dialer{Protocols: protocol.Offer(first)}
+	early, _, err := dialer.Upgrade(conn, &url.URL{Host: to.Address, Path: protocol.Path})
+	if !stop() {
+		err = ctx.Err()
+	}
+	if err != nil {
+		_ = conn.NetConn().Close() // the first error says more
+		return nil, fmt.Errorf("opening a WebSocket to %s: %w", to.Address, err)
+	}
+	var source io.Reader = conn
+	if early != nil { // frames came with the answer
+		source = early
+	}
+	return newWebSocket(conn, source, ws.StateClientSide, protocol.MaxServerFrame), nil
+}
+
+var upgrader = ws.HTTPUpgrader{Protocol: func(name string) bool { return name == protocol.Subprotocol }}
+
+// Upgrade answers a request for a WebSocket. A frame in the request is the first that
+// Receive returns. After an error the client has been told why. Any origin may connect:
+// the connection carries no cookie or other ambient authority for a strange page to borrow.
 func Upgrade(w http.ResponseWriter, r *http.Request, maxFrame int) (*WebSocket, error) {
-	conn, buffered, _, err := ws.UpgradeHTTP(r, w)
+	first, err := protocol.ParseOffer(strings.Join(r.Header.Values("Sec-WebSocket-Protocol"), ","))
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+		return nil, err
+	}
+	conn, buffered, _, err := upgrader.Upgrade(r, w)
 	if err != nil {
 		if conn != nil {
 			_ = conn.Close() // the status has been sent
 		}
 		return nil, err
 	}
-	return newWebSocket(conn.(*tls.Conn), buffered, ws.StateServerSide, maxFrame), nil
+	socket := newWebSocket(conn.(*tls.Conn), buffered, ws.StateServerSide, maxFrame)
+	socket.unread = first
+	return socket, nil
 }
 
 // Receive returns the next frame, or io.EOF once the other end has said goodbye.

@@ -23,10 +23,14 @@ const testFrame = 100_000
 
 func serveSockets(t testing.TB, handle func(*WebSocket)) federation.Replica {
 	n := newNetwork(t, federationtest.Flat(40))
-	n.serve(first, n.identity(first, nil), func(conn *tls.Conn) {
-		socket, _ := AcceptLeg(conn, protocol.Named, 0, testFrame)
-		handle(socket)
-	})
+	server := http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if socket, err := Upgrade(w, r, testFrame); err == nil {
+			defer socket.abort()
+			handle(socket)
+		}
+	})}
+	go func() { _ = server.Serve(tls.NewListener(n.listeners[first], n.identity(first, nil).ServerTLS())) }()
+	t.Cleanup(func() { _ = server.Close() })
 	return n.Manifest.Replica(first)
 }
 
@@ -52,7 +56,7 @@ func randomBytes(size int) []byte {
 
 func TestFramesOfEverySizeComeBackWhole(t *testing.T) {
 	ended := make(chan error, 1)
-	socket := must.Get(DialLeg(t.Context(), nil, serveSockets(t, echo(ended)), protocol.Named))
+	socket := must.Get(Dial(t.Context(), nil, serveSockets(t, echo(ended)), nil))
 	defer socket.Close()
 	sizes := []int{0, 1, 125, 126, 16 << 10, 65535, 65536, testFrame}
 	for _, size := range sizes {
@@ -78,7 +82,7 @@ func TestCloseDeliversWhatWasSent(t *testing.T) {
 		}
 		frames <- n
 	})
-	socket := must.Get(DialLeg(t.Context(), nil, replica, protocol.Named))
+	socket := must.Get(Dial(t.Context(), nil, replica, nil))
 	for range 8 {
 		_ = socket.Send(randomBytes(testFrame))
 	}
@@ -102,7 +106,7 @@ func TestAVoterWhoDoesNotReadIsCutOffAndNeverWaitedFor(t *testing.T) {
 			}
 		}
 	})
-	socket := must.Get(DialLeg(t.Context(), nil, replica, protocol.Named))
+	socket := must.Get(Dial(t.Context(), nil, replica, nil))
 	defer socket.Close()
 	if err := await(t, ended); !errors.Is(err, ErrBacklog) {
 		t.Errorf("got %v", err)
@@ -119,6 +123,7 @@ func dialOther(t *testing.T) (conn *websocket.Conn, ended <-chan error) {
 	conn, _, err := websocket.Dial(t.Context(), server.URL, &websocket.DialOptions{ //nolint:bodyclose // the library closes it
 		HTTPClient:      server.Client(),
 		HTTPHeader:      http.Header{"Origin": {"https://page.example"}},
+		Subprotocols:    protocol.Offer([]byte("early")),
 		CompressionMode: websocket.CompressionContextTakeover,
 	})
 	if err != nil {
@@ -128,9 +133,16 @@ func dialOther(t *testing.T) (conn *websocket.Conn, ended <-chan error) {
 	return conn, end
 }
 
+func TestATooLargeFirstFrameIsRefused(t *testing.T) {
+	replica := serveSockets(t, func(*WebSocket) { t.Error("it was let in") })
+	if _, err := Dial(t.Context(), nil, replica, make([]byte, protocol.MaxFirstFrame+1)); !errors.Is(err, ws.StatusError(http.StatusBadRequest)) {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestACloseGetsACloseBack(t *testing.T) {
 	for _, code := range []ws.StatusCode{ws.StatusNormalClosure, ws.StatusGoingAway} {
-		client := must.Get(DialLeg(t.Context(), nil, serveSockets(t, echo(make(chan error, 1))), protocol.Named))
+		client := must.Get(Dial(t.Context(), nil, serveSockets(t, echo(make(chan error, 1))), nil))
 		defer client.Close()
 		must.Do(ws.WriteFrame(client.tls, ws.MaskFrame(ws.NewCloseFrame(ws.NewCloseFrameBody(code, "")))))
 		if answer, err := ws.ReadFrame(client.tls); err != nil || answer.Header.OpCode != ws.OpClose {
@@ -141,6 +153,9 @@ func TestACloseGetsACloseBack(t *testing.T) {
 
 func TestAnotherLibraryIsUnderstood(t *testing.T) {
 	conn, ended := dialOther(t)
+	if _, got, err := conn.Read(t.Context()); err != nil || string(got) != "early" || conn.Subprotocol() != protocol.Subprotocol {
+		t.Errorf("the frame in the request came back as %q, %v, with subprotocol %q", got, err, conn.Subprotocol())
+	}
 	fragments := must.Get(conn.Writer(t.Context(), websocket.MessageBinary))
 	must.Get(fragments.Write([]byte("in two ")))
 	must.Get(fragments.Write([]byte("fragments")))
