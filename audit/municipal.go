@@ -29,7 +29,7 @@ type municipal struct {
 // A checkedRun is what a transcript proves.
 type checkedRun struct {
 	id          shuffle.RunID
-	members     []int               // places on the roll
+	members     map[int][]int       // places on the roll, by referendum
 	polynomials map[int]merkle.Hash // hashes, by referendum
 }
 
@@ -88,7 +88,7 @@ func (o *municipal) checkGroups(ctx context.Context, referendum int, groups []*g
 			o.runs.Store(c.batch.Transcript, c.run) // only now, with its signatures known to be true
 		}
 		batches = append(batches, Batch{
-			Office: o.office, Referendum: referendum, Run: c.batch.Run, Entry: c.entry, Members: c.run.members, Roll: o.roll, Ballots: c.ballots,
+			Office: o.office, Referendum: referendum, Run: c.batch.Run, Entry: c.entry, Members: c.run.members[referendum], Roll: o.roll, Ballots: c.ballots,
 		})
 	}
 	return batches, nil
@@ -120,17 +120,13 @@ func (o *municipal) checkTranscript(ctx context.Context, batch *record.Batch, si
 	if err != nil || o.shallow {
 		return &checkedRun{}, err
 	}
-	var issue shuffle.Result
-	transcript, err := shuffle.ParseTranscript(encoded)
-	if err == nil {
-		issue, err = transcript.CheckWith(signatures, o.manifest, o.office, o.roll)
-	}
+	issue, err := shuffle.CheckTranscriptWith(signatures, o.manifest, o.office, o.roll, encoded)
 	if err != nil {
 		return nil, invalid("the transcript of run %v: %w", batch.Run, err)
 	}
-	run := &checkedRun{id: issue.Run, members: issue.Voters, polynomials: map[int]merkle.Hash{}}
+	run := &checkedRun{id: issue.Run, members: map[int][]int{}, polynomials: map[int]merkle.Hash{}}
 	for lane, referendum := range issue.Lanes {
-		run.polynomials[referendum] = hashPolynomial(issue.Polynomials[lane])
+		run.members[referendum], run.polynomials[referendum] = issue.Voters[lane], hashPolynomial(issue.Polynomials[lane])
 	}
 	return run, nil
 }

@@ -14,8 +14,12 @@ import (
 	"referendum/sig"
 )
 
-// Choices maps a referendum's index in the manifest to the index of an option.
+// Choices maps a referendum's index in the manifest to the index of an option, or to NoAnswer.
 type Choices map[int]int
+
+// NoAnswer is the choice of a voter who skips a question for good. It is a ballot
+// like any other, is counted apart, and adds to no turnout or quorum.
+const NoAnswer = -2
 
 // Config says who votes, and how.
 type Config struct {
@@ -23,10 +27,11 @@ type Config struct {
 	// Office and Key come from a credential; see [NewConfig].
 	Office int
 	Key    sig.PrivateKey
-	// Choices may leave referenda out. Tokens for those stay in the wallet.
+	// Choices may leave referenda out. The voter stays entitled in those, but needs
+	// another batch for them, and may find none.
 	// It may be empty if the wallet has unfinished work.
 	Choices Choices
-	// Work is how long this device computes in the heaviest step of a run. A
+	// Work is how long this device computes for its commit, the heaviest step of a run. A
 	// slow device declares it so that the office waits long enough.
 	Work time.Duration
 	// Rand is the source of keys and of jitter. Nil means crypto/rand.
@@ -94,7 +99,7 @@ func (c *Config) check() error {
 		if !c.office().Holds(referendum) {
 			return fmt.Errorf("%w: office %s does not vote in referendum %d", ErrChoice, c.office().ID, referendum)
 		}
-		if r, choice := &c.Manifest.Referenda[referendum], c.Choices[referendum]; choice < 0 || choice >= len(r.Options) {
+		if r, choice := &c.Manifest.Referenda[referendum], c.Choices[referendum]; choice != NoAnswer && (choice < 0 || choice >= len(r.Options)) {
 			return fmt.Errorf("%w: %s has no option %d", ErrChoice, r.ID, choice)
 		}
 	}

@@ -10,8 +10,7 @@
 // The protocol itself is [Session], a state machine without sockets, clocks or
 // goroutines, which a seeded simulator can drive.
 //
-// A voter has two kinds of connection, and anonymity rests on keeping them
-// apart. On the named leg, to its own office, it shows its credential and
-// never a token. On the relayed leg it shows its tokens, sealed in envelopes,
-// and never its credential.
+// A voter has one connection, to its own office, and shows its credential on it.
+// Its tokens and ballots never cross it in the clear: they go under the pads of the
+// shuffle, and in a deposit that only a relay can open.
 package voter

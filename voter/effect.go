@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"referendum/federation"
-	"referendum/protocol"
 )
 
 // A Link names one connection of a Session. Numbers are never used again, so
@@ -16,7 +15,7 @@ type Action uint8
 
 // The actions, with the fields of Effect that each one uses.
 const (
-	// Dial opens Link as Leg to the replica To. Answer with Connected or Closed.
+	// Dial opens Link to the replica To, with Data as its first frame. Answer with Connected or Closed.
 	Dial Action = iota + 1
 	// Send sends the frame Data on Link. If that fails, answer with Closed.
 	Send
@@ -36,7 +35,6 @@ const (
 type Effect struct {
 	Action   Action
 	Link     Link
-	Leg      protocol.Leg
 	To       federation.ReplicaID
 	Data     []byte
 	At       time.Duration
@@ -51,9 +49,9 @@ type outbox struct {
 
 func (o *outbox) add(e Effect) { o.effects = append(o.effects, e) }
 
-func (o *outbox) dial(leg protocol.Leg, to federation.ReplicaID) Link {
+func (o *outbox) dial(to federation.ReplicaID, first []byte) Link {
 	o.links++
-	o.add(Effect{Action: Dial, Link: o.links, Leg: leg, To: to})
+	o.add(Effect{Action: Dial, Link: o.links, To: to, Data: first})
 	return o.links
 }
 

@@ -15,20 +15,17 @@ type Stage uint8
 // Invited on. After LeftOut, Voided or Refused the stages may start again.
 const (
 	Joined    Stage = iota + 1 // asked Replica for a place in a batch
-	Queued                     // Count voters are waiting, and a batch needs Needed
-	Invited                    // is on the roster of Run, whose lanes are Referenda
-	Deposited                  // left Ballot with the relay Replica; it counts if Run is issued with this voter in it
+	Queued                     // Count voters are waiting, a batch needs Needed, and Gathering may be set
+	Invited                    // is on the roster of Run, in the lanes of Referenda
+	Deposited                  // sends Ballot with its vector; it counts if Run is issued with this voter in it
 	Mixing                     // the wallet is saved and the vector sent
-	Resumed                    // found Run in the wallet, and carries on with it
-	Watching                   // asked the relay Replica for news of Run
+	Resumed                    // found Run in the wallet, and asks how it ended
 	Issued                     // holds tokens for Referenda, hidden among Count members
-	Cast                       // sent Ballot, which it had not deposited, through the relay Replica
 	Receipted                  // Ballot is saved, and Receipt proves it
-	LeftOut                    // Run goes on without this voter, who joins again
-	Voided                     // Run is void, and the voter joins again; Blame if it opened its keys
-	Refused                    // Err is the office's protocol.Refusal, of Ballot if that is set
+	LeftOut                    // Run goes on or ends without this voter, who joins again
+	Voided                     // Run is void, and the voter waits for another; Blame if it was jammed
+	Refused                    // Err is the office's protocol.Refusal, of Referenda if it names any
 	Retrying                   // gave up on Replica because of Err, and tries another after Wait
-	Withheld                   // the ballots were parted from their batch, and the visit is over; Err is ErrWithheld
 )
 
 // Progress tells the user what has just happened. It holds choices and tokens,
@@ -44,5 +41,6 @@ type Progress struct {
 	Receipt   *record.Receipt
 	Blame     bool
 	Wait      time.Duration
+	Gathering time.Time // the time of the next batch, if the office will not fill one soon
 	Err       error
 }

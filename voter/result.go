@@ -5,23 +5,22 @@ import (
 	"maps"
 	"slices"
 
+	"referendum/federation"
 	"referendum/protocol"
 	"referendum/record"
 )
 
 // Besides the office's [protocol.Refusal], these are why a ballot is not saved.
 var (
-	// ErrNotOffered means that the office had tokens only for other referenda.
-	ErrNotOffered = errors.New("the office offered no token: voting is not open, or this credential has had its token")
-	// ErrAnotherVisit means that the voter must come again for a token. Asking by
-	// name just as a late ballot arrives would tell the office whose it is.
-	ErrAnotherVisit = errors.New("this visit finished an earlier one; come back a little later for this referendum")
-	// ErrUnsafe means that a majority of the office signed an outcome that breaks the
-	// shuffle's rules. The voter drops its tokens, but the relay may have sent the deposit.
-	ErrUnsafe = errors.New("the office broke the rules that keep a ballot secret")
-	// ErrWithheld means that the ballot and its batch were parted, which takes a server
-	// that lies, or many members who cheat. Another visit tries again, and may send it alone.
-	ErrWithheld = errors.New("the ballot was parted from its batch, and was then kept back because a server could have guessed whose it is")
+	// ErrVoided means that the office called off several of the voter's shuffles in a
+	// row. Faults can cause that, but so can an office whose majority is trying to read
+	// its ballots. Another visit goes on voting.
+	ErrVoided = errors.New("the office called off several shuffles in a row, which can be a fault or an attempt to learn your choice; you can try again")
+	// ErrNoReceipt means that a majority of the office signed receipts for the voter's
+	// batch, and left this ballot out. No honest majority does that.
+	ErrNoReceipt = errors.New("the office gave receipts for your batch, but none for this ballot")
+	// ErrOldVote means that the manifest is of a version under which this release takes no ballots.
+	ErrOldVote = errors.New("this vote was set up for an earlier release, and can only be checked with this one")
 )
 
 // A State says what became of a ballot.
@@ -45,12 +44,12 @@ func (s State) String() string {
 // A Result is what became of the voter's ballot in one referendum.
 type Result struct {
 	Referendum int
-	// Choice is the option on the ballot. While a ballot may count it
+	// Choice is the option on the ballot, or NoAnswer. While a ballot may count it
 	// cannot be changed, so this can differ from the choice last asked for.
 	Choice  int
 	State   State
 	Receipt *record.Receipt // if Saved
-	Err     error           // why it is NotSaved, or ErrWithheld; nil if the visit was cut short
+	Err     error           // why it is not Saved; nil if the visit was cut short
 }
 
 // Results says what has become of each ballot so far, in manifest order.
@@ -58,12 +57,19 @@ func (s *Session) Results() []Result {
 	var results []Result
 	for _, referendum := range slices.Sorted(maps.Keys(s.choices)) {
 		result := Result{Referendum: referendum, Choice: s.choices[referendum], Err: s.denied[referendum]}
+		if result.Err == nil {
+			result.Err = s.doubted[referendum]
+		}
 		switch t := s.wallet.token(referendum); {
-		case t == nil || !t.Issued && !t.deposited():
+		case t == nil || t.Choice == NoChoice || !t.Issued && s.unsaved:
 		case t.Receipt != nil:
-			result.State, result.Receipt = Saved, t.Receipt
+			result.State, result.Receipt, result.Err = Saved, t.Receipt, nil
 		case t.Refused != 0:
-			result.Err = protocol.Refusal{Code: t.Refused, Subject: t.Key.Public()}
+			result.Err = protocol.Refusal{Code: t.Refused}
+		case t.Issued && s.config.Manifest.Version < federation.MixVersion:
+			result.State, result.Err = NotKnown, ErrOldVote
+		case t.Issued:
+			result.State, result.Err = NotKnown, ErrNoReceipt
 		default:
 			result.State = NotKnown
 		}

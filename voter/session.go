@@ -7,25 +7,19 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"slices"
 	"time"
 
+	"referendum/federation"
+	"referendum/internal/timing"
 	"referendum/protocol"
 	"referendum/shuffle"
 	"referendum/sig"
 )
 
-// A step is what a Session is waiting for.
-type step uint8
-
-const (
-	awaitHello step = iota
-	awaitInvitation
-	awaitList
-	// From here on the named leg is closed, until the voter is known to be out.
-	awaitOutcome
-	awaitReceipts
-	finished
+var (
+	errSilent    = errors.New("no answer")
+	errHungUp    = errors.New("the connection was closed")
+	errForgotten = errors.New("the office's leader has said nothing for a long time")
 )
 
 // A Session is one visit of one voter, as a state machine. Each method takes
@@ -34,35 +28,27 @@ const (
 type Session struct {
 	config  Config
 	wallet  *Wallet
-	stock   stock
 	choices Choices       // the config's, overruled by those that the wallet has fixed
 	denied  map[int]error // why a referendum gets no token in this visit
+	doubted map[int]error // the same, as one replica had it, while another is asked
+	done    bool
 
-	out            outbox
-	started, now   time.Duration
-	timer          time.Duration // as last set
-	named, relayed leg
-	early          *early // nil unless a relay has been dialled for a run that is yet to start
-	// reach is how long the last connection took to open. Silence is judged
-	// against it, so that a voter far away is given longer than one nearby.
-	reach time.Duration
+	out          outbox
+	dialer       dialer
+	started, now time.Duration
+	timer        time.Duration // as last set
+	reach        time.Duration // how long the chosen line took to speak
+	newsBy       time.Duration // when a line that brings only beats is given up
+	silences     int           // lines given up as silent
+	overloads    int           // signs of overload since the office last took a join
 
-	overloads int // refusals for overload since the office last took a join
-
-	step    step
-	member  *shuffle.Member
-	run     shuffle.RunID
-	pass    protocol.Pass
-	tokens  []Token  // of the run, until the wallet takes them
-	deposit *deposit // of the run, until the vector goes
-	// held says that the relay has confirmed the deposit on the present connection.
-	// Only that relay knows whether the ballots have left, so only it gets any secret.
-	held    bool
-	parcels []parcel
-	newsBy  time.Duration // when a relay that only says it is there is given up
-	pause   time.Duration // after a spoilt reply
-	resumed bool          // the run was begun in an earlier visit
-	hasCast bool          // this visit has had tokens, so it asks for no more
+	join    *protocol.Join  // as signed, until it has been answered
+	member  *shuffle.Member // whose pad key the office has, or gets with the join
+	tokens  []Token         // of the run that it has committed to, until the wallet takes them
+	sealers []sig.Sealer    // for the first run's envelopes, made while nobody waits for them
+	served  bool            // this visit has had receipts
+	voids   int             // runs of this visit that a majority voided
+	unsaved bool            // a majority has voided the wallet's run, and voting has closed
 }
 
 // NewSession starts a visit from a saved wallet, which is empty the first time.
@@ -78,19 +64,13 @@ func NewSession(config Config, wallet []byte) (*Session, error) {
 	if s.wallet, err = config.OpenWallet(wallet); err != nil {
 		return nil, err
 	}
-	if len(s.wallet.Member) > 0 {
-		if s.member, err = shuffle.RestoreMember(config.member(), s.wallet.Member); err != nil {
-			return nil, fmt.Errorf("%w: %w", ErrWallet, err)
-		}
-	}
 	if s.settleChoices(); len(s.choices) == 0 {
 		return nil, ErrNoChoice
 	}
-	s.named = leg{kind: protocol.Named, out: &s.out, dialAt: never, stagger: namedStagger, servers: replicasOf(config.Manifest, config.Office)}
-	s.relayed = leg{kind: protocol.Relayed, out: &s.out, dialAt: never}
+	s.dialer = dialer{out: &s.out, dialAt: never, replicas: replicasOf(config.Manifest, config.Office)}
 	if config.office().Electorate >= protocol.LargeOffice {
 		// Replica 0 usually leads, and so gets half a share.
-		s.named.first = int(s.random()%uint64(2*len(s.named.servers)-1)+1) / 2
+		s.dialer.next = int(s.random()%uint64(2*len(s.dialer.replicas)-1)+1) / 2
 	}
 	return s, nil
 }
@@ -99,7 +79,7 @@ func NewSession(config Config, wallet []byte) (*Session, error) {
 func (s *Session) settleChoices() {
 	maps.Copy(s.choices, s.config.Choices)
 	for _, t := range s.wallet.Tokens {
-		if _, chosen := s.choices[t.Referendum]; t.Choice != NoChoice && (t.Issued || t.deposited() || !chosen) {
+		if t.Choice != NoChoice {
 			s.choices[t.Referendum] = t.Choice
 		}
 	}
@@ -108,26 +88,23 @@ func (s *Session) settleChoices() {
 // Start begins the visit. It is called once, before any other event.
 func (s *Session) Start(now time.Duration) []Effect {
 	s.started, s.now = now, now
-	if s.member == nil {
-		s.advance()
-		return s.flush()
+	if s.config.Manifest.Version < federation.MixVersion {
+		s.deny(s.wanted(), ErrOldVote)
+		s.done = true
+	} else if s.done = s.wanted() == 0; !s.done {
+		s.dialer.dialAt = now
 	}
-	// The vector may have been sent. Asking the office about it by name would
-	// tie this voter to any late ballot that follows, so ask the relay.
-	s.run, s.step, s.resumed = s.member.Run(), awaitOutcome, true
-	s.out.report(Progress{Stage: Resumed, Run: s.run})
-	s.awaitDeposited()
-	s.watch()
+	if !s.done && s.wallet.Seat != nil {
+		s.out.report(Progress{Stage: Resumed, Run: s.wallet.Seat.Run})
+	}
 	return s.flush()
 }
 
-// Connected says that a link's dial has succeeded.
-func (s *Session) Connected(now time.Duration, link Link) []Effect {
+// Connected says that a link's dial has succeeded. The office has its first frame.
+func (s *Session) Connected(now time.Duration, _ Link) []Effect {
 	s.now = now
-	if line := s.relayed.find(link); line != nil {
-		s.relayConnected(line, now-line.dialled)
-	} else if s.early.has(link) {
-		s.early.open, s.early.reach = true, now-s.early.dialled
+	for len(s.sealers) < s.wanted().Len() {
+		s.sealers = append(s.sealers, sig.NewSealer(s.config.Rand, s.config.office().Gateway))
 	}
 	return s.flush()
 }
@@ -135,24 +112,36 @@ func (s *Session) Connected(now time.Duration, link Link) []Effect {
 // Frame delivers a frame, which the Session may keep.
 func (s *Session) Frame(now time.Duration, link Link, frame []byte) []Effect {
 	s.now = now
-	kind, body := protocol.Split(frame)
-	switch l, line := s.find(link); {
-	case line == nil:
-	case l == &s.named:
-		s.check(l, line, s.fromOffice(line, kind, body))
-	case line == l.chosen:
-		s.check(l, line, s.fromRelay(kind, body))
+	if line := s.dialer.find(link); line != nil {
+		kind, body := protocol.Split(frame)
+		s.hear(line, kind)
+		if err := s.take(kind, body); err != nil {
+			s.fail(line, err)
+		}
 	}
 	return s.flush()
+}
+
+// hear notes that a line has spoken. Silence is judged against how long it took to
+// open, so that a voter far away is given longer than one nearby. Each line that was
+// given up doubles it, or an office that is merely late would be flooded with dials.
+func (s *Session) hear(line *line, kind protocol.Kind) {
+	if s.dialer.chosen == nil {
+		s.dialer.choose(line)
+		s.reach, s.newsBy, s.join = s.now-line.dialled, s.now+timing.Forgotten, nil
+		s.reportJoined()
+	}
+	line.deadline = s.now + doubled(timing.Silence(s.now-line.dialled), s.silences, timing.DialLimit) + s.reach/3
+	if kind != protocol.KindTicket {
+		s.newsBy = s.now + timing.Forgotten + s.reach
+	}
 }
 
 // Closed says that a link's dial has failed or its connection has ended.
 func (s *Session) Closed(now time.Duration, link Link, cause error) []Effect {
 	s.now = now
-	if l, line := s.find(link); line != nil {
-		s.fail(l, line, cmp.Or(cause, errHungUp))
-	} else if s.early.has(link) {
-		s.dropEarly()
+	if line := s.dialer.find(link); line != nil {
+		s.fail(line, cmp.Or(cause, errHungUp))
 	}
 	return s.flush()
 }
@@ -160,37 +149,25 @@ func (s *Session) Closed(now time.Duration, link Link, cause error) []Effect {
 // Timer says that the time of the last SetTimer has come.
 func (s *Session) Timer(now time.Duration) []Effect {
 	s.now, s.timer = now, never
-	for _, l := range []*leg{&s.named, &s.relayed} {
-		for line := l.overdue(now); line != nil; line = l.overdue(now) {
-			s.fail(l, line, errSilent)
-		}
+	for line := s.dialer.overdue(now); line != nil; line = s.dialer.overdue(now) {
+		s.silences++
+		s.fail(line, errSilent)
 	}
-	if s.relayed.chosen != nil && s.newsBy <= now {
-		s.fail(&s.relayed, s.relayed.chosen, errNoNews)
-	}
-	if s.deposit.sayAt() <= now {
-		s.sayWaiting()
+	if s.dialer.chosen != nil && s.newsBy <= now {
+		s.fail(s.dialer.chosen, errForgotten)
 	}
 	return s.flush()
 }
 
 // Done reports whether every ballot has its final answer.
-func (s *Session) Done() bool { return s.step == finished }
-
-func (s *Session) find(link Link) (*leg, *line) {
-	if line := s.named.find(link); line != nil {
-		return &s.named, line
-	}
-	return &s.relayed, s.relayed.find(link)
-}
+func (s *Session) Done() bool { return s.done }
 
 // flush ends an event. The timer is only ever brought forward, because waking
 // early is harmless and most frames push a deadline back.
 func (s *Session) flush() []Effect {
-	s.named.dial(s.now)
-	s.relayed.dial(s.now)
-	at := min(s.named.deadline(), s.relayed.deadline(), s.deposit.sayAt())
-	if s.relayed.chosen != nil {
+	s.dialer.dial(s.now, s.joinFrame)
+	at := s.dialer.deadline()
+	if s.dialer.chosen != nil {
 		at = min(at, s.newsBy)
 	}
 	if at < s.timer {
@@ -200,96 +177,73 @@ func (s *Session) flush() []Effect {
 	return s.out.take()
 }
 
-// advance picks the next piece of work, when no run is unfinished.
-func (s *Session) advance() {
-	s.relayed.close()
-	for _, t := range s.wallet.Tokens {
-		if _, chosen := s.choices[t.Referendum]; chosen && !t.answered() {
-			s.run = t.Run
-			s.out.report(Progress{Stage: Resumed, Run: s.run})
-			s.awaitDeposited()
-			s.watch()
-			s.cast()
-			return
+// wanted returns the chosen lanes whose ballot is not issued and may still be.
+func (s *Session) wanted() (lanes federation.Lanes) {
+	for lane, referendum := range s.config.office().Referenda {
+		_, chosen := s.choices[referendum]
+		if t := s.wallet.token(referendum); chosen && (t == nil || !t.Issued) && s.denied[referendum] == nil {
+			lanes |= federation.Lane(lane)
 		}
 	}
-	if s.hasCast {
-		s.deny(s.wanted(), ErrAnotherVisit)
-	}
-	if len(s.wanted()) == 0 {
-		s.finish()
-		return
-	}
-	s.startOver()
-	s.named.open(s.now)
+	return lanes
 }
 
-func (s *Session) finish() {
-	s.named.close()
-	s.relayed.close()
-	s.dropEarly()
-	s.step, s.deposit = finished, nil
-}
-
-// wanted lists the chosen referenda that have no token and may still get one.
-func (s *Session) wanted() []int {
-	var wanted []int
-	for _, referendum := range s.config.office().Referenda {
-		if _, chosen := s.choices[referendum]; chosen && s.wallet.token(referendum) == nil && s.denied[referendum] == nil {
-			wanted = append(wanted, referendum)
-		}
+// deny records why those of some lanes that are still wanted get no token.
+func (s *Session) deny(lanes federation.Lanes, why error) {
+	for _, referendum := range s.config.office().ReferendaOf(lanes & s.wanted()) {
+		s.denied[referendum] = why
 	}
-	return wanted
 }
 
-// deny records why those of the referenda that are still wanted get no token.
-func (s *Session) deny(referenda []int, why error) {
-	for _, referendum := range s.wanted() {
-		if slices.Contains(referenda, referendum) {
-			s.denied[referendum] = why
-		}
+// conclude ends a visit that wants nothing more. One replica's word must not end a
+// ballot, so a voter who was refused first asks another.
+func (s *Session) conclude() {
+	s.dialer.close()
+	if s.done = len(s.denied) == 0 || s.doubted != nil; !s.done {
+		s.doubted, s.denied, s.dialer.failures, s.dialer.dialAt = s.denied, map[int]error{}, 0, s.now
 	}
 }
 
 func (s *Session) save() { s.out.add(Effect{Action: Save, Data: s.wallet.Encode()}) }
 
-// check gives up a line whose server has sent something unacceptable.
-func (s *Session) check(l *leg, line *line, err error) {
-	if err != nil {
-		s.fail(l, line, err)
-	}
-}
-
 // fail gives up a line and arranges the next dial.
-func (s *Session) fail(l *leg, line *line, cause error) {
-	// An office can bring these about. A relay's crash is not worth a pause, which may outlast the vote.
-	timed := errors.Is(cause, errSpoilt) || line == s.relayed.chosen && s.sentAlone() && (errors.Is(cause, errNoNews) || s.pause > 0)
-	switch line {
-	case s.named.chosen:
-		s.startOver()
-	case s.relayed.chosen:
-		s.held = false
+func (s *Session) fail(line *line, cause error) {
+	wait := s.dialer.drop(line)
+	if wait > 0 && s.doubted != nil && s.wallet.Seat == nil && !isRefusal(cause) {
+		s.dialer.close() // no other replica has anything else to say
+		s.done = true
+		return
 	}
-	wait := l.drop(line)
-	if refusal, ok := errors.AsType[protocol.Refusal](cause); ok && l == &s.named {
-		wait = max(wait, s.standBack(line, refusal))
-	} else if errors.Is(cause, ErrNoReason) && l == &s.named && wait > 0 {
-		// Every replica has failed, and may have said that it is busy.
-		wait = max(wait, s.backOff(leastBlindBackOff, longestBlindBackOff))
+	switch refusal, refused := errors.AsType[protocol.Refusal](cause); {
+	case refused && refusal.Code == protocol.Overloaded, errors.Is(cause, ErrNoReason) && (wait > 0 || s.overloads > 0):
+		wait = s.backOff(refusal.RetryAfter)
+	case refused && refusal.Code != protocol.Unavailable: // for which another replica may be ready now
+		wait, s.dialer.next = refusal.RetryAfter, line.replica
+		if refusal.Code == protocol.NotOpen {
+			wait = min(wait, timing.MostPause) // it was worked out on a clock that may be slow
+		}
 	}
-	if wait = s.jitter(wait); timed {
-		// When the next relay asks for the run, or brings a lone ballot again, would tell the office this voter's round trip.
-		// So would the shortest of many pauses, were each drawn afresh.
-		s.pause = cmp.Or(s.pause, time.Duration(s.random()%uint64(spoiltPause)))
-		wait += s.pause
-	}
-	l.dialAt = s.now + wait
-	s.out.report(Progress{Stage: Retrying, Replica: l.servers[line.server], Wait: wait, Err: cause})
+	// Up to a quarter more, so that those who were refused together return apart.
+	wait += time.Duration(s.random() % uint64(wait/4+1))
+	s.dialer.dialAt = s.now + wait
+	s.out.report(Progress{Stage: Retrying, Replica: s.dialer.replicas[line.replica], Wait: wait, Err: cause})
 }
 
-// jitter adds up to a quarter, so that those refused together return apart.
-func (s *Session) jitter(wait time.Duration) time.Duration {
-	return wait + time.Duration(s.random()%uint64(wait/4+1))
+func isRefusal(err error) bool {
+	_, refused := errors.AsType[protocol.Refusal](err)
+	return refused
+}
+
+// backOff doubles a wait with each sign of overload. Every try costs the office
+// something, so a steady rate of them would keep it overloaded. A voter with a
+// ticket stays near, since an office that is back from a fault waits only so long.
+func (s *Session) backOff(least time.Duration) time.Duration {
+	most := timing.MostBackOff
+	if s.wallet.Ticket != (protocol.Ticket{}) {
+		most = timing.MostPause
+	}
+	s.overloads++
+	return doubled(max(least, timing.RetryAfter), s.overloads-1, most)
 }
 
 func (s *Session) random() uint64 {

@@ -7,15 +7,15 @@ import (
 	"time"
 
 	"referendum/federation"
-	"referendum/protocol"
 )
 
 // A Transport opens connections. Each must be a fresh one, which shares no
 // socket, TLS session or cookie with any other.
 type Transport interface {
-	// Dial connects to a replica. The context covers only the dialling. A
-	// replica that says it is busy gives a [protocol.Refusal] for overload.
-	Dial(ctx context.Context, to federation.ReplicaID, leg protocol.Leg) (Conn, error)
+	// Dial connects to a replica, and sends the first frame with the request that
+	// opens the connection; see [protocol.Offer]. The context covers only the dialling.
+	// A replica that says it is busy gives a [protocol.Refusal] for overload.
+	Dial(ctx context.Context, to federation.ReplicaID, first []byte) (Conn, error)
 }
 
 // ErrNoReason is what Dial returns on a platform that hides why a dial failed,
@@ -166,7 +166,7 @@ func (d *driver) perform(ctx context.Context, effects []Effect) error {
 		case Dial:
 			dialling, cancel := context.WithCancel(ctx)
 			d.links[e.Link] = &connection{cancel: cancel}
-			go d.connect(dialling, e.Link, e.To, e.Leg)
+			go d.connect(dialling, e.Link, e.To, e.Data)
 		case Send:
 			if conn := d.links[e.Link].conn; conn.Send(e.Data) != nil {
 				_ = conn.Close() // its reader now reports the link as closed
@@ -189,8 +189,8 @@ func (d *driver) perform(ctx context.Context, effects []Effect) error {
 }
 
 // connect is the goroutine of one link: it dials, then reads until the end.
-func (d *driver) connect(ctx context.Context, link Link, to federation.ReplicaID, leg protocol.Leg) {
-	conn, err := d.transport.Dial(ctx, to, leg)
+func (d *driver) connect(ctx context.Context, link Link, to federation.ReplicaID, first []byte) {
+	conn, err := d.transport.Dial(ctx, to, first)
 	if err != nil {
 		d.post(event{link: link, err: err})
 		return

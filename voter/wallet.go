@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"referendum/federation"
-	"referendum/internal/server/ohttp"
 	"referendum/protocol"
 	"referendum/record"
 	"referendum/shuffle"
@@ -15,13 +14,14 @@ import (
 )
 
 const (
-	walletVersion = 4
-	// The versions that brought a token's Deposit, its Fingerprint and Withheld, and the token itself beside its seed.
+	walletVersion = 5
+	// The earlier versions that brought a deposit's key, its fingerprint, and the token beside its seed.
 	walletWithDeposit, walletWithFingerprint, walletWithToken = 2, 3, 4
 	// MaxWalletSize is far more than a wallet with every lane in use takes.
 	MaxWalletSize = 1 << 20
 
-	// NoChoice marks a token that has not been given a choice.
+	// NoChoice marks a token that was never given a choice. Only wallets of version 4
+	// or earlier have such.
 	NoChoice = -1
 
 	purposeOwner    sig.Purpose = "wallet owner"
@@ -35,9 +35,10 @@ var ErrWallet = errors.New("unusable wallet")
 // voter to their ballots, so it is as secret as the ballots themselves.
 type Wallet struct {
 	Owner sig.Digest // see [Config.WalletID]
-	// Member is the saved state of a run whose vector may have been sent and
-	// whose outcome is not known. It is empty if there is no such run.
-	Member []byte
+	// Ticket is the office's word on when the voter first asked.
+	Ticket protocol.Ticket
+	// Seat is set while a vector may have been sent, and the end of its run is not known.
+	Seat   *shuffle.Seat
 	Tokens []Token // at most one for each referendum
 }
 
@@ -47,35 +48,28 @@ type Token struct {
 	Referendum int
 	Key        record.TokenKey
 	Salt       record.Salt
+	Choice     int
 	// Issued is false while the token's run has no known outcome.
-	Issued bool
-	// Choice may be NoChoice. Any other is fixed once the token is Issued or has a
-	// Deposit, since the ballot may then count, and every retry must be of the same one.
-	Choice int
-	// Deposit is the key to the reply, if the ballot was left with the run's relay.
-	// With NoChoice, a blank was left in its place.
-	Deposit []byte
-	// Fingerprint is that of the deposited envelope, or zero if it is not known.
-	Fingerprint protocol.Fingerprint
-	// Withheld says that the deposit was not in its batch's bundle.
-	Withheld bool
-	Receipt  *record.Receipt // once the ballot is saved
-	Refused  protocol.Code   // once the office has refused it for good
+	Issued  bool
+	Receipt *record.Receipt // once the ballot is saved
+	Refused protocol.Code   // once the office has refused it for good
 }
 
 // Encode encodes the wallet, with a checksum.
 func (w *Wallet) Encode() []byte {
 	b := append(wire.AppendU8(nil, walletVersion), w.Owner[:]...)
-	b = wire.AppendList(wire.AppendBytes(b, w.Member), w.Tokens, appendToken)
+	if b = wire.AppendBool(w.Ticket.Append(b), w.Seat != nil); w.Seat != nil {
+		b = w.Seat.Append(b)
+	}
+	b = wire.AppendList(b, w.Tokens, appendToken)
 	checksum := sig.Hash([32]byte{}, purposeChecksum, b)
 	return append(b, checksum[:]...)
 }
 
 func appendToken(b []byte, t Token) []byte {
 	b = wire.AppendU32(append(b, t.Run[:]...), t.Referendum)
-	b = wire.AppendU8(append(append(b, t.Key.Seed[:]...), t.Salt[:]...), t.Choice-NoChoice)
+	b = wire.AppendU8(append(append(b, t.Key.Seed[:]...), t.Salt[:]...), t.Choice-NoAnswer)
 	b = wire.AppendU8(wire.AppendBool(b, t.Issued), int(t.Refused))
-	b = wire.AppendBool(append(wire.AppendBytes(b, t.Deposit), t.Fingerprint[:]...), t.Withheld)
 	b = append(b, t.Key.Token[:]...)
 	if t.Receipt == nil {
 		return wire.AppendBytes(b, nil)
@@ -92,7 +86,11 @@ func ParseWallet(b []byte) (*Wallet, error) {
 	r := wire.NewReader(b)
 	version := r.VersionUpTo(walletVersion)
 	r.Fill(w.Owner[:])
-	w.Member = r.Bytes(MaxWalletSize)
+	if version < walletVersion {
+		r.Bytes(MaxWalletSize) // its keys in a run, which only a relay of that release could finish
+	} else if w.Ticket = protocol.ReadTicket(r); r.Bool() {
+		w.Seat = new(shuffle.ReadSeat(r))
+	}
 	w.Tokens = wire.ReadList(r, federation.MaxLanes, func(r *wire.Reader) Token { return readToken(r, version) })
 	body := b[:len(b)-r.Len()]
 	var checksum sig.Digest
@@ -110,22 +108,16 @@ func readToken(r *wire.Reader, version int) (t Token) {
 	t.Referendum = r.U32()
 	r.Fill(t.Key.Seed[:])
 	r.Fill(t.Salt[:])
-	t.Choice = r.U8() + NoChoice
+	t.Choice = r.U8() + NoAnswer
 	t.Issued, t.Refused = r.Bool(), protocol.Code(r.U8())
-	if version >= walletWithDeposit {
-		t.Deposit = r.Bytes(ohttp.PendingSize)
-	}
-	if version >= walletWithFingerprint {
-		r.Fill(t.Fingerprint[:])
-		t.Withheld = r.Bool()
+	if version < walletVersion {
+		t.Choice += NoChoice - NoAnswer
+		skipDeposit(r, version)
 	}
 	if version >= walletWithToken {
 		r.Fill(t.Key.Token[:])
 	} else {
 		t.Key = record.FirstTokenKey(t.Key.Seed)
-	}
-	if len(t.Deposit) != 0 && len(t.Deposit) != ohttp.PendingSize {
-		r.Fail("a deposit without its key")
 	}
 	if receipt := r.Bytes(MaxWalletSize); len(receipt) > 0 {
 		var err error
@@ -134,6 +126,16 @@ func readToken(r *wire.Reader, version int) (t Token) {
 		}
 	}
 	return t
+}
+
+// skipDeposit passes over what an old wallet kept in order to read a relay's reply.
+func skipDeposit(r *wire.Reader, version int) {
+	if version >= walletWithDeposit {
+		r.Bytes(MaxWalletSize)
+	}
+	if version >= walletWithFingerprint {
+		r.Take(16 + 1)
+	}
 }
 
 // WalletID names the wallet of this credential in this vote.
@@ -157,7 +159,7 @@ func (c *Config) OpenWallet(saved []byte) (*Wallet, error) {
 	for i := range w.Tokens {
 		t := &w.Tokens[i]
 		if !c.office().Holds(t.Referendum) || t.Choice >= len(c.Manifest.Referenda[t.Referendum].Options) ||
-			w.token(t.Referendum) != t || !t.Issued && len(w.Member) == 0 {
+			w.token(t.Referendum) != t || !t.Issued && w.Seat == nil && c.Manifest.Version >= federation.MixVersion {
 			return nil, fmt.Errorf("%w: a token does not fit the manifest", ErrWallet)
 		}
 	}
@@ -172,18 +174,12 @@ func (w *Wallet) token(referendum int) *Token {
 	return &w.Tokens[i]
 }
 
-// burn forgets the tokens of the unfinished run.
-func (w *Wallet) burn() {
-	w.Tokens = slices.DeleteFunc(w.Tokens, func(t Token) bool { return !t.Issued })
-}
-
-func (t *Token) deposited() bool { return len(t.Deposit) > 0 && t.Choice != NoChoice }
-
-// answered reports whether the office has had its last word on the token.
-func (t *Token) answered() bool { return t.Receipt != nil || t.Refused != 0 }
-
 // cast returns the token's ballot. Signing is deterministic, so it is the same
 // on every visit.
 func (t *Token) cast(m *federation.Manifest) record.Cast {
-	return record.Cast{Ballot: record.NewBallot(m, t.Run, t.Referendum, &t.Key, t.Choice), Salt: t.Salt}
+	choice := t.Choice
+	if choice == NoAnswer {
+		choice = record.NoAnswer(m, t.Referendum)
+	}
+	return record.Cast{Ballot: record.NewBallot(m, t.Run, t.Referendum, &t.Key, choice), Salt: t.Salt}
 }

@@ -10,7 +10,6 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/server/transport"
-	"referendum/protocol"
 	"referendum/voter"
 )
 
@@ -24,8 +23,8 @@ type Transport struct {
 }
 
 // Dial implements [voter.Transport].
-func (t Transport) Dial(ctx context.Context, to federation.ReplicaID, leg protocol.Leg) (voter.Conn, error) {
-	conn, err := transport.DialLeg(ctx, t.DialTCP, t.Manifest.Replica(to), leg)
+func (t Transport) Dial(ctx context.Context, to federation.ReplicaID, first []byte) (voter.Conn, error) {
+	conn, err := transport.Dial(ctx, t.DialTCP, t.Manifest.Replica(to), first)
 	if err != nil {
 		return nil, err
 	}

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"referendum/federation"
-	"referendum/protocol"
 )
 
 // A Host is called only during a turn. No call blocks, and none calls back
@@ -54,10 +53,8 @@ type Conn uint64
 
 // An Opening is how a voter's connection began.
 type Opening struct {
-	Leg      protocol.Leg
+	// Accepted is when its handshakes began. Its first frame comes one round trip later.
 	Accepted time.Duration
-	// Hello is what the handshake told the voter at that time, unless its term is zero.
-	Hello protocol.Hello
 }
 
 // A Kind says which part of the receiving replica a message is for. The values
@@ -66,16 +63,14 @@ type Kind uint8
 
 // The kinds of message between replicas.
 const (
-	KindReplica  Kind = 1  // within an office: Raft and recovery
-	KindCosign   Kind = 2  // within an office: signatures of applied state
-	KindDoor     Kind = 3  // within an office: voters' frames, to and from the leader
-	KindToOffice Kind = 4  // from a relay
-	KindToRelay  Kind = 5  // from an office
-	KindToParent Kind = 6  // a child's seal
-	KindToChild  Kind = 7  // the parent's acknowledgement
-	KindPresence Kind = 8  // from an office to its relays and back: "are you there?"
-	KindPledge   Kind = 9  // to an office's replica: "will you stand by this news?"
-	KindToGate   Kind = 10 // its answer, to a relay
+	KindReplica  Kind = 1 // within an office: Raft and recovery
+	KindCosign   Kind = 2 // within an office: signatures of applied state
+	KindDoor     Kind = 3 // within an office: voters' frames, to and from the leader
+	KindToOffice Kind = 4 // from a relay
+	KindToRelay  Kind = 5 // from an office
+	KindToParent Kind = 6 // a child's seal
+	KindToChild  Kind = 7 // the parent's acknowledgement
+	KindPresence Kind = 8 // from an office to its relays and back: "are you there?"
 
 	KindWitness Kind = 20 // between an office and the witnesses of its log
 )

@@ -1,17 +1,16 @@
 package office
 
 import (
-	"errors"
 	"slices"
 	"time"
 
 	"referendum/federation"
 	"referendum/internal/node/host"
 	"referendum/internal/node/municipal/ballotbox"
-	"referendum/internal/node/municipal/coordinator"
 	"referendum/internal/node/municipal/door"
-	"referendum/internal/node/municipal/gateway"
-	"referendum/internal/node/pledge"
+	"referendum/internal/node/municipal/finisher"
+	"referendum/internal/node/municipal/pledge"
+	"referendum/internal/node/municipal/scheduler"
 	"referendum/internal/node/replica"
 	"referendum/protocol"
 	"referendum/record"
@@ -21,66 +20,49 @@ import (
 // municipal is the part of a Node that takes votes. It is the replica's state
 // machine, and passes what each entry changed to whoever waits for it.
 type municipal struct {
-	node        *Node
-	roll        *federation.Roll
-	box         *ballotbox.Box
-	door        *door.Door
-	outbox      door.Outbox
-	gateway     *gateway.Gateway
-	news        *news
-	pledges     *pledge.Book
-	coordinator *coordinator.Coordinator // nil unless this replica leads
-	early       []earlyNote
-	logs        map[int]*record.SealedLog
+	node    *Node
+	roll    *federation.Roll
+	box     *ballotbox.Box
+	door    *door.Door
+	outbox  door.Outbox
+	pledges *pledge.Book
+	logs    map[int]*record.SealedLog
+
+	// These are nil unless this replica leads.
+	leading   *term
+	scheduler *scheduler.Scheduler
+	finisher  *finisher.Finisher
+	early     []earlyNote
 
 	ready   bool
 	aside   bool
 	leader  int
 	term    uint64
-	logTerm uint64 // of the last entry applied
-	changed bool   // the replica has called in since the last flush
+	changed bool // the replica has called in since the last flush
 }
 
-// An earlyNote came in this term before the coordinator began. Followers know of
+// An earlyNote came in this term before the scheduler began. Followers know of
 // a leader, and send it joins, a sync or more before it has applied its first entry.
 type earlyNote struct {
 	from int
 	door.Note
 }
 
-func newMunicipal(n *Node, c Config) (*municipal, error) {
+func newMunicipal(n *Node, c Config) *municipal {
 	m := &municipal{
-		node: n, roll: c.Roll, box: ballotbox.New(c.Manifest, c.ID.Office, c.Roll),
+		node: n, roll: c.Roll, box: ballotbox.New(c.Manifest, c.ID.Office, c.Roll, c.Secrets.Gateway),
 		logs: map[int]*record.SealedLog{}, leader: replica.NoLeader,
 	}
 	m.door = door.New(door.Config{
-		Host: c.Host, Signer: n.signer, Roll: c.Roll, Outbox: &m.outbox, Clock: func() time.Time { return n.replica.LastAgreed() },
+		Host: c.Host, Signer: n.signer, Roll: c.Roll, Secret: c.Secrets.Gateway, Outbox: &m.outbox,
+		Clock: func() time.Time { return n.replica.LastAgreed() },
 	})
-	m.news = newNews(m)
-	m.pledges = pledge.NewBook(pledge.Config{
-		Host: c.Host, Manifest: c.Manifest, ID: c.ID, Outcome: m.box.Outcome,
-		Leader: func() int { return m.leader },
-	})
-	var err error
-	m.gateway, err = gateway.New(gateway.Config{
-		Host: c.Host, Signer: n.signer, Secret: c.Secrets.Gateway, Box: m.box, Cosign: n.cosign,
-		Submit: m.submit,
-		Sealed: n.sealed,
-	})
-	return m, err
+	m.pledges = pledge.NewBook(n.signer, m.box)
+	return m
 }
 
-// serves reports whether the replica takes new voters and bundles.
+// serves reports whether the replica takes new voters.
 func (m *municipal) serves() bool { return m.ready && !m.aside }
-
-var errAside = errors.New("the replica's disk is stuck")
-
-func (m *municipal) submit(entry []byte) error {
-	if m.aside {
-		return errAside // it could not apply the entry, and so not hand out its receipts
-	}
-	return m.node.replica.Submit(entry)
-}
 
 // Judge implements replica.Machine.
 func (m *municipal) Judge(e replica.Entry) []byte { return m.box.Judge(e) }
@@ -89,38 +71,32 @@ func (m *municipal) Judge(e replica.Entry) []byte { return m.box.Judge(e) }
 func (m *municipal) Apply(e replica.Entry, effect []byte) {
 	m.changed = true
 	event := m.box.Apply(e, effect)
-	m.holdToPledges(e, event.Outcome)
-	switch {
-	case event.Closed != nil:
+	for _, run := range event.Runs {
+		if m.leading != nil {
+			m.scheduler.Applied(run)
+			m.finisher.Applied(run)
+		} else if m.ready {
+			m.second(run)
+		}
+	}
+	if event.Closed != nil {
 		m.seal(event.Closed)
-	case !m.ready:
-	case event.Casting != nil:
-		if m.coordinator != nil {
-			m.coordinator.Cast(event.Casting)
+		if m.leading != nil {
+			m.scheduler.Closed()
 		}
-		m.gateway.Applied(event.Casting)
-	case event.Outcome != nil:
-		if m.coordinator != nil {
-			m.coordinator.Applied(event.Outcome)
-		}
-		m.news.applied(event.Outcome)
 	}
 }
 
-// holdToPledges shows the book an entry that was applied, and its outcome if any.
-func (m *municipal) holdToPledges(e replica.Entry, outcome *record.Outcome) {
-	if e.Term != m.logTerm {
-		m.logTerm = e.Term
-		m.pledges.Begin(e.Term)
+// second gives the leader the signature that a run's new stage calls for.
+func (m *municipal) second(id shuffle.RunID) {
+	switch run, cosign := m.box.Run(id), m.node.cosign; run.Stage {
+	case ballotbox.Held:
+		cosign.Reconsider(protocol.PurposeHold, run.Mixed.Name())
+	case ballotbox.Issued:
+		cosign.Offer(record.PurposeReceipt, run.Bundle.Body(), m.leader)
+	case ballotbox.Void:
+		cosign.Reconsider(record.PurposeOutcome, protocol.VoidBody(id))
 	}
-	if outcome == nil {
-		return
-	}
-	if outcome.Kind == record.Issued && !e.Inherited {
-		claim, _ := ballotbox.ParseClaim(e.Data) // as the box has
-		m.pledges.Seated(outcome, claim.Seating)
-	}
-	m.pledges.Applied(outcome)
 }
 
 // seal builds a closed referendum's log. No later entry changes the box, so
@@ -135,18 +111,14 @@ func (m *municipal) seal(box *record.Box) {
 
 // Changed implements replica.Machine.
 func (m *municipal) Changed(status replica.Status) {
-	m.changed = true
+	m.changed, m.aside = true, status.Aside
 	if m.ready = status.Ready; m.ready {
 		m.node.Ready()
 	}
-	if status.Aside != m.aside {
-		m.aside = status.Aside
-		m.gateway.Resubmit() // while aside, that sends the bundles back to their relays
-	}
-	if m.coordinator != nil && (!status.Leading || status.Term != m.term) {
-		m.coordinator.Stop()
-		m.coordinator = nil
-		m.news.forget()
+	if m.leading != nil && (!status.Leading || status.Term != m.term) {
+		m.finisher.Stop()
+		m.leading.over = true
+		m.leading, m.scheduler, m.finisher = nil, nil, nil
 	}
 	leader := status.Leader
 	if leader == m.node.id.Replica && !status.Leading {
@@ -158,21 +130,28 @@ func (m *municipal) Changed(status replica.Status) {
 	if status.Term != m.term {
 		m.early = nil
 	}
-	m.leader, m.term = leader, status.Term
-	m.outbox = door.Outbox{}
+	m.leader, m.term, m.outbox = leader, status.Term, door.Outbox{}
 	if status.Leading {
-		m.coordinator = coordinator.New(coordinator.Config{
-			Host: m.node.host, Signer: m.node.signer, Roll: m.roll, Box: m.box,
-			Log: m.node.replica, Outbox: &m.outbox, News: m.news, Relays: &m.node.presence, Term: m.term,
-		})
-		for _, note := range m.early {
-			m.coordinator.Note(note.from, note.Note)
-		}
-		m.early = nil
-		m.news.lead()
+		m.lead()
 	}
 	m.door.Follow(leader, m.term)
-	m.gateway.Resubmit()
+}
+
+func (m *municipal) lead() {
+	n := m.node
+	m.leading = &term{Host: n.host}
+	m.scheduler = scheduler.New(scheduler.Config{
+		Host: m.leading, Signer: n.signer, Roll: m.roll, Box: m.box, Log: n.replica, Outbox: &m.outbox, Term: m.term,
+		Follow: func(run shuffle.RunID) { m.finisher.Follow(run) },
+	})
+	m.finisher = finisher.New(finisher.Config{
+		Host: m.leading, Signer: n.signer, Box: m.box, Cosign: n.cosign, Pledges: m.pledges,
+		Propose: n.replica.Propose, Ended: m.scheduler.Ended,
+	})
+	for _, note := range m.early {
+		m.scheduler.Note(note.from, note.Note)
+	}
+	m.early = nil
 }
 
 // unsettled reports whether the replica has called in since the last flush.
@@ -184,8 +163,8 @@ func (m *municipal) flush() {
 	m.changed = false
 	self := m.node.id
 	for {
-		if m.coordinator != nil {
-			m.coordinator.Flush()
+		if m.leading != nil {
+			m.scheduler.Flush()
 		}
 		notes := m.outbox.Take(self.Replica)
 		if len(notes) == 0 {
@@ -213,11 +192,9 @@ func (m *municipal) take(from int, notes []door.Note) {
 			if from == m.leader {
 				m.door.Note(note)
 			}
-		case m.coordinator != nil && note.Kind == door.Asked:
-			m.news.passedOn(note.Body)
-		case m.coordinator != nil:
-			m.coordinator.Note(from, note)
-		case len(m.early) < coordinator.MaxWaiting:
+		case m.leading != nil:
+			m.scheduler.Note(from, note)
+		case len(m.early) < scheduler.MaxWaiting:
 			m.early = append(m.early, earlyNote{from, note})
 		}
 	}
@@ -225,21 +202,14 @@ func (m *municipal) take(from int, notes []door.Note) {
 
 // fromRelay takes a dispatch, but only from one of the office's own relays.
 func (m *municipal) fromRelay(from federation.ReplicaID, body []byte) {
-	if !slices.Contains(m.node.office().Relays, from) {
-		return
-	}
 	switch d, err := protocol.ParseDispatch(body); {
-	case err != nil:
-	case d.Topic == protocol.TopicBundle && (!m.serves() || m.leader == replica.NoLeader && d.Run != shuffle.RunID{}):
-		// Ballots need a leader. Proof queries, which name no run, do not.
-		gateway.Decline(m.node.host, from, d)
-	case d.Topic == protocol.TopicBundle:
-		m.gateway.Take(from, d)
-	case d.Topic == protocol.TopicAsk && m.ready:
-		m.news.ask(from, d.Run)
-	case d.Topic == protocol.TopicAskSpare:
-		m.news.sendSpare(from, d.Run)
-	case m.coordinator != nil:
-		m.coordinator.Relayed(from, d)
+	case err != nil || !slices.Contains(m.node.office().Relays, from):
+	case d.Topic == protocol.TopicAskPledge:
+		if answer, ok := m.pledges.Ask(d); ok {
+			m.node.host.Send(from, host.KindToRelay, answer.Encode())
+		}
+	case m.leading != nil:
+		m.scheduler.Relayed(from, d)
+		m.finisher.Relayed(d)
 	}
 }

@@ -9,11 +9,9 @@ import (
 	"referendum/federation"
 	"referendum/internal/node/cosign"
 	"referendum/internal/node/host"
-	"referendum/internal/node/pledge"
 	"referendum/internal/node/relay"
 	"referendum/internal/node/replica"
 	"referendum/internal/node/rollup"
-	"referendum/protocol"
 	"referendum/sig"
 )
 
@@ -39,7 +37,6 @@ type Node struct {
 	replica  *replica.Replica
 	cosign   *cosign.Collector
 	relay    *relay.Relay
-	gate     *pledge.Gate // in front of the relay
 	presence presence
 
 	// One of these is the state machine.
@@ -54,30 +51,24 @@ func Open(c Config) (*Node, error) {
 	n = &Node{
 		host: c.Host, manifest: c.Manifest, id: c.ID,
 		signer:   federation.NewSigner(c.Manifest, c.ID, c.Secrets.Key),
-		relay:    relay.New(c.Host, c.Manifest, c.ID, &c.Secrets.Key),
 		presence: newPresence(c.Host, c.Manifest, c.ID),
 	}
-	n.gate = pledge.NewGate(c.Host, c.Manifest, c.ID, n.relay.Peer)
+	n.relay = relay.New(c.Host, n.signer)
 	n.cosign = cosign.New(cosign.Config{Host: c.Host, Signer: n.signer, Vouch: n.vouch})
 	n.Publisher = rollup.NewPublisher(n.cosign)
 
-	config := replica.Config{Host: c.Host, Signer: n.signer, Disk: c.Disk, Admit: n.admit}
-	var err error
+	config := replica.Config{Host: c.Host, Signer: n.signer, Disk: c.Disk}
 	if n.office().Municipal() {
-		if n.municipal, err = newMunicipal(n, c); err != nil {
-			return nil, err
-		}
+		n.municipal = newMunicipal(n, c)
 		config.Machine, config.Examine = n.municipal, n.municipal.box.Examine
 	} else {
 		n.parent = rollup.NewParent(n.Publisher)
 		config.Machine = n.parent
 	}
+	var err error
 	n.replica, err = replica.Open(config)
 	if err != nil {
 		return nil, fmt.Errorf("replica %s: %w", c.Manifest.ReplicaName(c.ID), err)
-	}
-	if !n.replica.Unused() {
-		n.relay.Restarted()
 	}
 	if n.parent != nil {
 		n.parent.Attach(n.replica)
@@ -87,13 +78,8 @@ func Open(c Config) (*Node, error) {
 
 func (n *Node) office() *federation.Office { return &n.manifest.Offices[n.id.Office] }
 
-// admit keeps ballots behind any close that is due, however long the office was away.
-func (n *Node) admit(entry []byte) bool {
-	return n.municipal != nil && n.municipal.coordinator != nil && n.municipal.coordinator.Admits(entry)
-}
-
-func (n *Node) vouch(purpose sig.Purpose, body []byte) bool {
-	return n.municipal != nil && n.municipal.news.vouch(purpose, body)
+func (n *Node) vouch(purpose sig.Purpose, body []byte, by federation.ReplicaSignature) bool {
+	return n.municipal != nil && n.municipal.ready && n.municipal.pledges.Vouch(purpose, body, by)
 }
 
 // Peer takes a message from a replica whose identity its link has proven.
@@ -111,17 +97,13 @@ func (n *Node) Peer(from federation.ReplicaID, kind host.Kind, body []byte) {
 	case kind == host.KindToOffice && n.municipal != nil:
 		n.municipal.fromRelay(from, body)
 	case kind == host.KindToRelay:
-		n.gate.ToRelay(from, body)
-	case kind == host.KindToGate:
-		n.gate.Peer(from, body)
-	case kind == host.KindPledge && n.municipal != nil && n.municipal.ready:
-		n.municipal.pledges.Peer(from, body)
+		n.relay.Peer(from, body)
 	case kind == host.KindToParent && n.parent != nil:
 		n.parent.Peer(from, body)
 	case kind == host.KindToChild:
 		n.Publisher.Peer(from, body)
 	case kind == host.KindPresence:
-		n.presence.peer(from, body, colleague || n.relay.TakesDeposits())
+		n.presence.peer(from, body)
 	}
 }
 
@@ -129,55 +111,38 @@ func (n *Node) Peer(from federation.ReplicaID, kind host.Kind, body []byte) {
 func (n *Node) LinkDown(peer federation.ReplicaID) {
 	n.presence.linkDown(peer)
 	n.replica.WitnessDown(peer)
-	n.gate.LinkDown(peer)
 	n.relay.LinkDown(peer)
 	if peer.Office == n.id.Office {
 		n.replica.LinkDown(peer.Replica)
 	}
-	if n.municipal != nil && n.municipal.coordinator != nil {
-		n.municipal.coordinator.LinkDown(peer)
+	if n.municipal != nil && n.municipal.scheduler != nil {
+		n.municipal.scheduler.LinkDown(peer)
 	}
-}
-
-// JoinTerm returns the term in which a new connection may join at once, or zero.
-func (n *Node) JoinTerm() uint64 {
-	if n.municipal == nil || !n.municipal.serves() {
-		return 0
-	}
-	return n.municipal.door.Term()
 }
 
 // Connected takes a voter's connection.
 func (n *Node) Connected(conn host.Conn, opening host.Opening) {
-	switch {
-	case opening.Leg == protocol.Relayed:
-		n.relay.Connected(conn)
-	case n.municipal != nil && n.municipal.serves():
-		n.municipal.door.Connected(conn, opening)
-	default:
-		// A replica that has not caught up signs nothing, not even a refusal. One that
-		// is aside lets those who have joined finish, since a door needs no disk.
-		n.host.Hangup(conn)
+	if n.municipal != nil && n.municipal.serves() {
+		n.municipal.door.Connected(conn, opening.Accepted)
+		return
 	}
+	// A replica that has not caught up signs nothing, not even a refusal. One that
+	// is aside lets those who have joined finish, since a door needs no disk.
+	n.host.Hangup(conn)
 }
 
 // Frame takes a voter's frame.
 func (n *Node) Frame(conn host.Conn, frame []byte) {
-	if n.municipal == nil || !n.municipal.door.Frame(conn, frame) {
-		n.relay.Frame(conn, frame)
+	if n.municipal != nil {
+		n.municipal.door.Frame(conn, frame)
 	}
 }
 
 // Disconnected takes the end of a voter's connection.
 func (n *Node) Disconnected(conn host.Conn) {
-	if n.municipal == nil || !n.municipal.door.Disconnected(conn) {
-		n.relay.Disconnected(conn)
+	if n.municipal != nil {
+		n.municipal.door.Disconnected(conn)
 	}
-}
-
-// Oblivious relays one envelope to an office, and calls done with the reply.
-func (n *Node) Oblivious(office int, envelope []byte, done func(reply []byte, err error)) {
-	n.relay.Oblivious(office, envelope, done)
 }
 
 // Flush ends a turn.

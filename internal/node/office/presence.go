@@ -7,7 +7,6 @@ import (
 	"referendum/api"
 	"referendum/federation"
 	"referendum/internal/node/host"
-	"referendum/internal/node/municipal/coordinator"
 )
 
 // The bodies of host.KindPresence.
@@ -18,12 +17,6 @@ const (
 
 // askEvery limits how often monitoring makes a replica call its peers and relays.
 const askEvery = 900 * time.Millisecond
-
-// A leader probes a relay that it is about to use at most this often, and waits so long.
-const (
-	probeEvery   = 250 * time.Millisecond
-	probeTimeout = 500 * time.Millisecond
-)
 
 // presence finds out which of a replica's peers and relays answer. It asks only
 // when somebody wants to know, so it costs an idle replica nothing.
@@ -38,12 +31,6 @@ type contact struct {
 	id        federation.ReplicaID
 	owes      bool // the last ping has had no answer yet
 	reachable bool
-
-	probed    time.Duration
-	probing   bool          // that probe has had no answer yet
-	failed    bool          // a probe or the link has, and nothing was heard since
-	mended    time.Duration // when it was last heard after a failure
-	roundTrip time.Duration // of the last probe that was answered in time
 }
 
 func newPresence(h host.Host, m *federation.Manifest, self federation.ReplicaID) presence {
@@ -73,9 +60,8 @@ func (p *presence) ask() {
 	}
 }
 
-// peer takes a message. A relay that is of no use yet must not answer, so that leaders pass it over.
-func (p *presence) peer(from federation.ReplicaID, body []byte, answer bool) {
-	if answer && slices.Equal(body, []byte{ping}) {
+func (p *presence) peer(from federation.ReplicaID, body []byte) {
+	if slices.Equal(body, []byte{ping}) {
 		p.host.Send(from, host.KindPresence, []byte{pong})
 	}
 	p.heard(from, true)
@@ -85,28 +71,8 @@ func (p *presence) linkDown(id federation.ReplicaID) { p.heard(id, false) }
 
 func (p *presence) heard(id federation.ReplicaID, reachable bool) {
 	if i := slices.IndexFunc(p.contacts, func(c contact) bool { return c.id == id }); i >= 0 {
-		c := &p.contacts[i]
-		if c.probing && reachable {
-			c.roundTrip = p.host.Now() - c.probed
-		}
-		if c.failed {
-			c.mended = p.host.Now()
-		}
-		c.reachable, c.owes, c.failed, c.probing = reachable, false, !reachable, false
+		p.contacts[i].reachable, p.contacts[i].owes = reachable, false
 	}
-}
-
-// Probe implements coordinator.Relays.
-func (p *presence) Probe(relay int) coordinator.Health {
-	c, now := &p.contacts[p.peers+relay], p.host.Now()
-	if c.probing && now-c.probed >= probeTimeout {
-		c.probing, c.failed = false, true
-	}
-	if !c.probing && now-c.probed >= probeEvery {
-		c.probing, c.probed = true, now
-		p.host.Send(c.id, host.KindPresence, []byte{ping})
-	}
-	return coordinator.Health{Well: !c.failed, Since: c.mended, RoundTrip: c.roundTrip}
 }
 
 // reach returns what the pings so far have shown, and sends new ones.

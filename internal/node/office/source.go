@@ -21,8 +21,8 @@ func (n *Node) Status() api.Status {
 	status.Peers, status.Relays = n.presence.reach()
 	if m := n.municipal; m != nil {
 		status.Runs.Issued, status.Runs.Void = m.box.Runs()
-		if m.coordinator != nil {
-			status.Queue, status.Runs.InFlight = m.coordinator.Status()
+		if m.scheduler != nil {
+			status.Queue, status.Runs.InFlight = m.scheduler.Status()
 		}
 	}
 	for lane, referendum := range n.office().Referenda {
@@ -83,23 +83,21 @@ func (n *Node) ballotBox() (*ballotbox.Box, error) {
 
 // Transcript implements public.Source.
 func (n *Node) Transcript(run shuffle.RunID) (func() ([]byte, error), error) {
-	return n.claimed(run, record.Issued, proofOf)
+	return n.proof(run, ballotbox.Issued)
 }
 
 // Blame implements public.Source.
 func (n *Node) Blame(run shuffle.RunID) (func() ([]byte, error), error) {
-	return n.claimed(run, record.Verdict, proofOf)
+	return n.proof(run, ballotbox.Void)
 }
 
-func proofOf(c ballotbox.Claim) []byte { return c.Proof }
-
-// claimed finds a part of the entry of a run's outcome, which stays on disk until it is read.
-func (n *Node) claimed(run shuffle.RunID, kind record.Kind, part func(ballotbox.Claim) []byte) (func() ([]byte, error), error) {
+// proof finds a run's transcript or evidence, which stays on disk until it is read.
+func (n *Node) proof(run shuffle.RunID, stage ballotbox.Stage) (func() ([]byte, error), error) {
 	box, err := n.ballotBox()
 	if err != nil {
 		return nil, err
 	}
-	index, found := box.Entry(run, kind)
+	index, found := box.Entry(run, stage)
 	if !found {
 		return nil, api.ErrNotFound
 	}
@@ -109,8 +107,7 @@ func (n *Node) claimed(run shuffle.RunID, kind record.Kind, part func(ballotbox.
 		if err != nil {
 			return nil, err
 		}
-		claim, err := ballotbox.ParseClaim(entry)
-		return part(claim), err
+		return ballotbox.Proof(entry)
 	}, nil
 }
 
@@ -124,7 +121,7 @@ func (n *Node) Voted(credential sig.PublicKey) ([]int, error) {
 	if !onRoll {
 		return nil, api.ErrNotFound
 	}
-	return n.office().ReferendaOf(federation.Lanes(box.Spent(voter))), nil
+	return n.office().ReferendaOf(box.Spent(voter) &^ box.Reserved(voter)), nil
 }
 
 // Verdicts implements public.Source.

@@ -30,14 +30,20 @@ type hours struct {
 	unheard int       // a bit for each door that has yet to answer
 }
 
-func (s *Scheduler) opens(lane int) time.Time { return s.manifest.Referenda[s.office.Referenda[lane]].Opens }
+func (s *Scheduler) opens(lane int) time.Time {
+	return s.manifest.Referenda[s.office.Referenda[lane]].Opens
+}
 
 func (s *Scheduler) closes(lane int) time.Time {
 	return s.manifest.Referenda[s.office.Referenda[lane]].Closes
 }
 
-func (s *Scheduler) lastCall(lane int) time.Time { return s.closes(lane).Add(-s.manifest.Mixing.LastCall) }
-func (s *Scheduler) hardStop(lane int) time.Time { return s.closes(lane).Add(s.manifest.Mixing.Overtime) }
+func (s *Scheduler) lastCall(lane int) time.Time {
+	return s.closes(lane).Add(-s.manifest.Mixing.LastCall)
+}
+func (s *Scheduler) hardStop(lane int) time.Time {
+	return s.closes(lane).Add(s.manifest.Mixing.Overtime)
+}
 
 func (s *Scheduler) firstLastCall(lanes federation.Lanes) (first time.Time) {
 	for lane := range lanes.All() {
@@ -53,7 +59,9 @@ func (s *Scheduler) disturb() {
 }
 
 // expect keeps short batches and the close waiting for voters who will be back within d.
-func (s *Scheduler) expect(d time.Duration) { s.policy.regather = latest(s.policy.regather, s.now().Add(d)) }
+func (s *Scheduler) expect(d time.Duration) {
+	s.policy.regather = latest(s.policy.regather, s.now().Add(d))
+}
 
 // calm reports whether everyone whom the last fault scattered can be back.
 func (s *Scheduler) calm() bool { return s.Host.Now()-s.hours.disturbed >= timing.TicketWait }

@@ -16,7 +16,9 @@ import (
 // summed goes on from the vectors, or from leaving out spoilt deposits, to the relay.
 func (r *run) summed(request []byte, err error) {
 	r.stage = mixing
-	if r.keep(r.shuffle.Members()); err != nil || r.lost {
+	r.keep(r.shuffle.Members())
+	r.s.policy.losses.observe(r.shuffle.Size, r.shuffle.Size-len(r.voters))
+	if err != nil || r.lost {
 		r.void()
 		return
 	}
@@ -85,7 +87,6 @@ func (r *run) mixed(answer []byte) {
 			return
 		}
 		r.s.Box.Trust(hold)
-		r.s.policy.losses.observe(r.shuffle.Size, r.shuffle.Size-len(r.voters))
 		r.end(entry, r.voters)
 	})
 }

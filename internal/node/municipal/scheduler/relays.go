@@ -18,7 +18,7 @@ import (
 // So the answer shows, while the voters commit, whether that relay is still there.
 type relay struct {
 	keys      *shuffle.RunKeys
-	heard     time.Duration // when they came
+	heard     time.Duration   // when they came
 	last      sig.ExchangeKey // the escrow key that came last
 	asked     time.Duration
 	owes      bool // an answer

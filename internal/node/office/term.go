@@ -1,0 +1,28 @@
+package office
+
+import (
+	"time"
+
+	"referendum/internal/node/host"
+)
+
+// A term is the host of what lasts only while this replica leads. Once it is over,
+// timers and work that are under way do nothing.
+type term struct {
+	host.Host
+	over bool
+}
+
+// After implements host.Host.
+func (t *term) After(d time.Duration, fn func()) (stop func()) { return t.Host.After(d, t.guard(fn)) }
+
+// Work implements host.Host.
+func (t *term) Work(work, done func()) { t.Host.Work(work, t.guard(done)) }
+
+func (t *term) guard(fn func()) func() {
+	return func() {
+		if !t.over {
+			fn()
+		}
+	}
+}
