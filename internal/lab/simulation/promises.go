@@ -4,24 +4,21 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"slices"
 
 	"referendum/federation"
 	"referendum/internal/lab/simulation/world"
+	"referendum/internal/node/municipal/ballotbox"
 	"referendum/internal/node/replica"
-	"referendum/protocol"
 	"referendum/record"
 	"referendum/shuffle"
 	"referendum/sig"
 	"referendum/voter"
-	"referendum/wire"
 )
 
 // What a simulation can find. Every error that it returns wraps one of these.
 var (
 	ErrEarlyReceipt = errors.New("a receipt came before a majority had synced the ballot")
 	ErrBallotLost   = errors.New("a saved ballot is not in the sealed log")
-	ErrWithheld     = errors.New("a batch's bundle lacks a member's ballot")
 	ErrForked       = errors.New("two replicas applied different entries")
 	ErrTwoTokens    = errors.New("a voter has two tokens for one referendum")
 	ErrCountedTwice = errors.New("a token counts twice")
@@ -30,7 +27,7 @@ var (
 	ErrSealChanged  = errors.New("a seal changed")
 	ErrEarlySeal    = errors.New("a seal came before the close")
 	ErrWrongTotal   = errors.New("a seal does not match what lies beneath it")
-	ErrLinked       = errors.New("one leg carried what belongs on the other")
+	ErrLinked       = errors.New("a voter showed its office a token")
 	ErrFalseBlame   = errors.New("an honest voter was blamed")
 	ErrFalseAnswer  = errors.New("a voter was told something untrue")
 	ErrStopped      = errors.New("a replica stopped with nothing wrong with its disk")
@@ -46,7 +43,6 @@ type promises struct {
 	tokens   map[entitlement]shuffle.RunID
 	cast     map[record.Ballot]bool
 	saved    map[sig.PublicKey]record.Ballot // by token
-	told     map[string]bool                 // outcome frames already checked
 }
 
 // A place is one referendum at one office.
@@ -62,7 +58,7 @@ func newPromises() promises {
 		applied: map[int]replica.Status{},
 		seals:   map[place]*record.SignedSeal{}, slots: map[place]record.Filling{},
 		outcomes: map[shuffle.RunID]record.Kind{}, tokens: map[entitlement]shuffle.RunID{},
-		cast: map[record.Ballot]bool{}, saved: map[sig.PublicKey]record.Ballot{}, told: map[string]bool{},
+		cast: map[record.Ballot]bool{}, saved: map[sig.PublicKey]record.Ballot{},
 	}
 }
 
@@ -141,30 +137,9 @@ func (s *Simulation) checkSeal(at place, signed federation.Statement) {
 	}
 }
 
-// checkEvent reads the outcomes that relays pass to voters.
-func (s *Simulation) checkEvent(e world.Event) {
-	kind, body := protocol.Split(e.Body)
-	if e.Kind != world.FrameOut || kind != protocol.KindOutcome || s.promises.told[string(body)] {
-		return
-	}
-	s.promises.told[string(body)] = true
-	signed := federation.ReadStatement(wire.NewReader(body))
-	outcome, err := record.OpenOutcome(s.Manifest, signed.Office, body, s.Memo)
-	if err != nil {
-		s.violate(ErrFalseAnswer, "an outcome: %v", err)
-		return
-	}
-	for _, cheat := range outcome.Cheats {
-		if !slices.ContainsFunc(s.Voters, func(v *Voter) bool { return v.Offence != 0 && v.Credential.Public() == cheat.Credential }) {
-			s.violate(ErrFalseBlame, "for offence %v", cheat.Offence)
-		}
-	}
-	s.checkOutcome(outcome.Run, outcome.Kind)
-}
-
-// checkOutcome lets a blame end in a verdict, or be cut short by a new leader.
+// checkOutcome makes sure that no run is both issued and void.
 func (s *Simulation) checkOutcome(run shuffle.RunID, kind record.Kind) {
-	if first, known := s.promises.outcomes[run]; known && (first == record.Issued) != (kind == record.Issued) {
+	if first, known := s.promises.outcomes[run]; known && first != kind {
 		s.violate(ErrTwoOutcomes, "of kinds %d and %d", first, kind)
 	}
 	s.promises.outcomes[run] = kind
@@ -173,24 +148,19 @@ func (s *Simulation) checkOutcome(run shuffle.RunID, kind record.Kind) {
 func (s *Simulation) checkProgress(v *Voter, p voter.Progress) {
 	switch p.Stage {
 	case voter.Issued:
+		s.checkOutcome(p.Run, record.Issued)
 		for _, referendum := range p.Referenda {
 			s.checkToken(entitlement{place{v.Office, referendum}, v.Place}, p.Run)
 		}
-	case voter.Cast, voter.Deposited:
+	case voter.Voided:
+		s.checkOutcome(p.Run, record.Void)
+	case voter.Deposited:
 		s.promises.cast[*p.Ballot], v.cast = true, append(v.cast, *p.Ballot)
-		s.checkLegs(v, p.Ballot.Token)
-	case voter.Withheld:
-		s.violate(ErrWithheld, "that of voter %d", v.Number)
 	case voter.Receipted:
-		s.checkLegs(v, p.Ballot.Token)
+		if bytes.Contains(v.said, p.Ballot.Token[:]) {
+			s.violate(ErrLinked, "voter %d", v.Number)
+		}
 		s.checkReceipt(v, *p.Ballot)
-	}
-}
-
-func (s *Simulation) checkLegs(v *Voter, token sig.PublicKey) {
-	credential := v.Credential.Public()
-	if bytes.Contains(v.said[protocol.Named], token[:]) || bytes.Contains(v.said[protocol.Relayed], credential[:]) {
-		s.violate(ErrLinked, "voter %d", v.Number)
 	}
 }
 
@@ -204,7 +174,7 @@ func (s *Simulation) checkToken(e entitlement, run shuffle.RunID) {
 func (s *Simulation) checkReceipt(v *Voter, ballot record.Ballot) {
 	holders := 0
 	for _, m := range s.Offices[v.Office] {
-		if m.Disk.HasSynced(ballot.Signature[:]) {
+		if m.Disk.HasSynced(ballotbox.IssueHead(ballot.Run)) { // the log has the run's spare before that
 			holders++
 		}
 	}

@@ -24,6 +24,7 @@ func (s *Simulation) recount() {
 			switch at := (place{o, referendum}); {
 			case len(s.Running(o)) == 0:
 			case office.Municipal():
+				s.checkVerdicts(o)
 				s.recountLog(at, transcripts)
 			default:
 				s.recountSlots(at)
@@ -33,16 +34,15 @@ func (s *Simulation) recount() {
 }
 
 func (s *Simulation) recountSlots(at place) {
-	sum := record.Tally{Counts: make([]uint64, len(s.Manifest.Referenda[at.referendum].Options))}
+	sum := record.NewTally(s.Manifest, at.referendum)
 	for _, child := range s.Manifest.Offices[at.office].Children {
 		switch slot, own := s.Slot(child, at.referendum), s.Seal(child, at.referendum); {
 		case slot.Declaration != nil:
 		case slot.Seal == nil || own != nil && own.Hash != slot.Seal.Hash:
 			s.violate(ErrWrongTotal, "%+v does not hold the seal of office %d", at, child)
 		default:
-			sum.Tokens += slot.Seal.Tokens
-			for i, count := range slot.Seal.Counts {
-				sum.Counts[i] += count
+			if err := sum.Add(slot.Seal.Tally); err != nil {
+				s.violate(ErrWrongTotal, "%+v: %v", at, err)
 			}
 		}
 	}
@@ -61,11 +61,15 @@ func (s *Simulation) recountLog(at place, transcripts map[shuffle.RunID]shuffle.
 		s.violate(ErrWrongTotal, "%+v: %v", at, err)
 		return
 	}
-	tally := record.Tally{Counts: make([]uint64, len(s.Manifest.Referenda[at.referendum].Options))}
+	tally := record.NewTally(s.Manifest, at.referendum)
 	counted := map[sig.PublicKey]record.Ballot{}
 	for _, entry := range entries {
 		if entry.Batch != nil {
 			tally.Tokens += uint64(s.recountBatch(at, entry.Batch.Run, transcripts))
+			continue
+		}
+		if entry.Request != nil {
+			tally.NotServed++
 			continue
 		}
 		ballot := entry.Ballot
@@ -76,9 +80,10 @@ func (s *Simulation) recountLog(at place, transcripts map[shuffle.RunID]shuffle.
 			s.violate(ErrWrongTotal, "%+v holds a ballot that nobody cast", at)
 		}
 		counted[ballot.Token] = ballot
-		tally.Counts[ballot.Choice]++
+		tally.Count(ballot.Choice)
 	}
 	s.checkTally(at, tally)
+	s.checkMembers(at, counted)
 	for _, v := range s.Voters {
 		for _, result := range v.Results {
 			if at == (place{v.Office, result.Referendum}) {
@@ -128,10 +133,42 @@ func (s *Simulation) recountBatch(at place, run shuffle.RunID, checked map[shuff
 		s.violate(ErrWrongTotal, "a transcript of %+v: %v", at, err)
 	}
 	checked[run] = result
-	for _, member := range result.Voters {
+	lane := slices.Index(result.Lanes, at.referendum)
+	if lane < 0 {
+		s.violate(ErrWrongTotal, "a batch of %+v is not in its transcript", at)
+		return 0
+	}
+	for _, member := range result.Voters[lane] {
 		s.checkToken(entitlement{at, member}, run)
 	}
-	return len(result.Voters)
+	return len(result.Voters[lane])
+}
+
+// checkMembers makes sure that no honest voter has spent an entitlement on a ballot
+// that does not count, whether or not it stayed for its receipt.
+func (s *Simulation) checkMembers(at place, counted map[sig.PublicKey]record.Ballot) {
+	voted := map[int]bool{}
+	for _, v := range s.Voters {
+		if v.Office == at.office && (v.Offence != 0 || slices.ContainsFunc(v.cast, func(b record.Ballot) bool { return counted[b.Token] == b })) {
+			voted[v.Place] = true
+		}
+	}
+	for e := range s.promises.tokens {
+		if e.place == at && !voted[e.voter] {
+			s.violate(ErrBallotLost, "%+v is spent", e)
+		}
+	}
+}
+
+func (s *Simulation) checkVerdicts(office int) {
+	verdicts, _ := s.Running(office)[0].Verdicts() // none, if it is not ready
+	for _, verdict := range verdicts {
+		for _, cheat := range verdict.Cheats {
+			if !slices.ContainsFunc(s.Voters, func(v *Voter) bool { return v.Offence != 0 && v.Credential.Public() == cheat.Credential }) {
+				s.violate(ErrFalseBlame, "for offence %v", cheat.Offence)
+			}
+		}
+	}
 }
 
 func (s *Simulation) checkTranscript(source public.Source, office int, run shuffle.RunID) (shuffle.Result, error) {
@@ -143,11 +180,7 @@ func (s *Simulation) checkTranscript(source public.Source, office int, run shuff
 	if err != nil {
 		return shuffle.Result{}, err
 	}
-	transcript, err := shuffle.ParseTranscript(encoded)
-	if err != nil {
-		return shuffle.Result{}, err
-	}
-	return transcript.Check(s.Manifest, office, s.Federation.Rolls[office])
+	return shuffle.CheckTranscript(s.Manifest, office, s.Federation.Rolls[office], encoded)
 }
 
 // checkResult holds a voter's final answer against the sealed log.

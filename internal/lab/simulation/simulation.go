@@ -73,7 +73,6 @@ func New(c Config) *Simulation {
 		}
 	}
 	s.AfterTurn = s.checkReplica
-	s.Tap(s.checkEvent)
 	return s
 }
 

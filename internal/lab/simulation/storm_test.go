@@ -6,11 +6,11 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
-	"testing/cryptotest"
 	"time"
 
 	"referendum/federation"
 	"referendum/federation/federationtest"
+	"referendum/internal/lab/cheat"
 	"referendum/internal/lab/simulation"
 	"referendum/internal/lab/simulation/world"
 	"referendum/record/recordtest"
@@ -29,6 +29,7 @@ const (
 	// patience is how long after the close and the last fault all must be over.
 	patience = 45 * time.Second
 	lastCall = 6 * time.Second
+	overtime = 20 * time.Second
 )
 
 // newFederation puts a municipal office, M, under depth parents. Its first
@@ -36,7 +37,7 @@ const (
 func newFederation(seed uint64, replicas, voters, others, depth int, closes ...time.Duration) *federationtest.Federation {
 	spec := federationtest.Spec{
 		Seed: seed, Replicas: replicas, Offices: []federationtest.Office{{ID: "M", Parent: "P1", Voters: voters}},
-		Mixing: federation.Mixing{Batch: 24, Floor: federation.MinFloor, Patience: 2 * time.Second, LastCall: lastCall},
+		Mixing: federation.Mixing{Batch: 24, Floor: federation.MinFloor, Patience: 2 * time.Second, LastCall: lastCall, Overtime: overtime},
 	}
 	for level := 1; level <= depth; level++ {
 		spec.Offices = append(spec.Offices, federationtest.Office{ID: fmt.Sprint("P", level), Parent: fmt.Sprint("P", level+1)})
@@ -81,10 +82,9 @@ func addCrowd(s *simulation.Simulation, office int, within time.Duration) {
 	dropout := world.Pick(s.World, []float64{0, 0.02, 0.04})
 	for place := range s.Federation.Credentials[office] {
 		plan := honest(s, office, place, within)
-		plan.Native = place%2 == 1
 		plan.Dropout, plan.Crash, plan.DoubleCast = dropout, dropout/10, s.Chance(0.05)
 		if s.Chance(0.005) {
-			plan.Offence = world.Pick(s.World, []shuffle.Offence{shuffle.WrongVector, shuffle.WrongSeed, shuffle.WrongShare})
+			plan.Offence = world.Pick(s.World, []shuffle.Offence{shuffle.WrongVector, shuffle.WrongSeed, shuffle.WrongEscrow, cheat.SpoiltDeposit})
 		}
 		s.AddVoter(plan)
 		if s.Chance(0.05) {
@@ -133,12 +133,6 @@ func storm(t *testing.T, seed uint64) *simulation.Simulation {
 	return s
 }
 
-// In this storm five returning voters are at a fallback relay just before the close.
-func TestStormWithFewAtAFallbackNearTheClose(t *testing.T) {
-	t.Parallel()
-	storm(t, 148879)
-}
-
 // expectService steadies the voters long before last call. The office then has
 // no excuse for leaving as many as fill a batch without a receipt.
 func expectService(t *testing.T, s *simulation.Simulation) {
@@ -177,14 +171,8 @@ func TestStorm(t *testing.T) {
 
 func TestStormReplaysExactly(t *testing.T) {
 	for seed := range uint64(8) {
-		replay := func(keys uint64) *simulation.Simulation {
-			cryptotest.SetGlobalRandom(t, keys)
-			return storm(t, seed)
-		}
-		first, again, otherKeys := replay(1), replay(1), replay(2)
-		if first.Digest() != again.Digest() || first.Course() != otherKeys.Course() {
-			t.Errorf("seed %d ran as %08x and then as %08x; its course was %08x, and %08x with other envelopes",
-				seed, first.Digest(), again.Digest(), first.Course(), otherKeys.Course())
+		if first, again := storm(t, seed), storm(t, seed); first.Digest() != again.Digest() {
+			t.Errorf("seed %d ran as %08x and then as %08x", seed, first.Digest(), again.Digest())
 		}
 	}
 }

@@ -11,7 +11,6 @@ import (
 	"referendum/protocol"
 	"referendum/record"
 	"referendum/shuffle"
-	"referendum/shuffle/shuffletest"
 	"referendum/sig"
 	"referendum/voter"
 )
@@ -34,18 +33,17 @@ type Plan struct {
 	Choices       voter.Choices
 	Arrives       time.Duration // from now
 	RoundTrip     time.Duration
-	Native        bool // it dials as a program does, and not as a browser
 
 	// Dropout is the chance that the device dies in place of a message of the
-	// shuffle or a ballot, of whose deposits only the first counts, as in a
-	// rehearsal. Crash is the chance of that before any other step.
+	// shuffle, and once more in place of its first deposit, as in a rehearsal.
+	// Crash is the chance of that before any other step.
 	Dropout, Crash float64
 	Silent         bool          // a dead device leaves its connections open
 	Returns        time.Duration // after this long, with only its wallet
 
 	Offence    shuffle.Offence // committed in every run, if set
 	FairRuns   int             // but for this many, which come first
-	DoubleCast bool            // copies the wallet, and casts other choices from the copy
+	DoubleCast bool            // copies the wallet, and asks for other choices with the copy
 	// Watch, if set, sees the voter's progress. It may call Vanish.
 	Watch func(*Voter, voter.Progress)
 }
@@ -64,19 +62,14 @@ type Voter struct {
 	last      voter.Progress
 	cast      []record.Ballot
 	deposited bool
-	said      [2][]byte // all that it has sent on each leg
+	said      []byte // all that it has sent
 }
 
 type visit struct {
 	Session
-	links     map[voter.Link]link
+	links     map[voter.Link]*world.Link
 	stopTimer func()
-	cheat     *shuffletest.Cheat
-}
-
-type link struct {
-	*world.Link
-	leg protocol.Leg
+	cheat     *cheat.Cheat
 }
 
 // AddVoter adds a voter who arrives as planned.
@@ -96,12 +89,12 @@ func (v *Voter) arrive() {
 		s.violate(ErrStuck, "voter %d cannot start: %v", v.Number, err)
 		return
 	}
-	this := &visit{Session: session, links: map[voter.Link]link{}, stopTimer: func() {}}
+	this := &visit{Session: session, links: map[voter.Link]*world.Link{}, stopTimer: func() {}}
 	if s.WrapSession != nil {
 		this.Session = s.WrapSession(v, session)
 	}
 	if v.Offence != 0 {
-		this.cheat = shuffletest.NewCheat(v.Credential, v.Offence)
+		this.cheat = cheat.New(s.Manifest, v.Office, v.Credential, v.Offence)
 	}
 	v.visit = this
 	v.carryOut(this, this.Start(s.Now()))
@@ -158,13 +151,12 @@ func tooEarly(result voter.Result) bool {
 func (v *Voter) diesBefore(e voter.Effect) bool {
 	if e.Action == voter.Send {
 		switch kind, _ := protocol.Split(e.Data); kind {
-		case protocol.KindCommit, protocol.KindVector, protocol.KindShares, protocol.KindOpening, protocol.KindEnvelope:
+		case protocol.KindCommit:
 			return v.sim.Chance(v.Dropout)
-		case protocol.KindDeposit:
+		case protocol.KindVector:
 			first := !v.deposited
-			if v.deposited = true; first {
-				return v.sim.Chance(v.Dropout)
-			}
+			v.deposited = true
+			return v.sim.Chance(v.Dropout) || first && v.sim.Chance(v.Dropout)
 		}
 	}
 	return v.sim.Chance(v.Crash)
@@ -191,25 +183,25 @@ func (v *Voter) do(this *visit, e voter.Effect) {
 
 func (v *Voter) dial(this *visit, e voter.Effect) {
 	s := v.sim
-	this.links[e.Link] = link{leg: e.Leg, Link: s.Dial(e.To, e.Leg, world.Client{
-		Address: v.Number, RoundTrip: v.RoundTrip, Native: v.Native,
+	this.links[e.Link] = s.Dial(e.To, e.Data, world.Client{
+		Address: v.Number, RoundTrip: v.RoundTrip,
 		Connected: func() { v.carryOut(this, this.Connected(s.Now(), e.Link)) },
 		Closed:    func(err error) { v.carryOut(this, this.Closed(s.Now(), e.Link, err)) },
 		Frame: func(frame []byte) {
-			if this.cheat != nil && e.Leg == protocol.Named {
+			if this.cheat != nil {
 				this.cheat.Incoming(frame)
 			}
 			v.carryOut(this, this.Frame(s.Now(), e.Link, frame))
 		},
-	})}
+	})
 }
 
-func (v *Voter) send(this *visit, l link, frame []byte) {
-	if this.cheat != nil && l.leg == protocol.Named && v.FairRuns == 0 {
+func (v *Voter) send(this *visit, l *world.Link, frame []byte) {
+	if this.cheat != nil && v.FairRuns == 0 {
 		frame = this.cheat.Outgoing(frame)
 	}
 	if frame != nil {
-		v.said[l.leg] = append(v.said[l.leg], frame...)
+		v.said = append(v.said, frame...)
 		l.Send(frame)
 	}
 }
@@ -227,7 +219,7 @@ func (v *Voter) report(p voter.Progress) {
 		for referendum, choice := range v.Choices {
 			twin.Choices[referendum] = (choice + 1) % len(v.sim.Manifest.Referenda[referendum].Options)
 		}
-		v.sim.AddVoter(twin).Wallet = cheat.Undecided(v.Wallet)
+		v.sim.AddVoter(twin).Wallet = v.Wallet
 	}
 	if v.Watch != nil {
 		v.Watch(v, p)

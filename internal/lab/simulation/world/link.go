@@ -2,19 +2,16 @@ package world
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"slices"
 	"time"
 
 	"referendum/federation"
 	"referendum/internal/node/host"
-	"referendum/protocol"
 )
 
 // A Server is a Program that takes voters' connections.
 type Server interface {
-	JoinTerm() uint64
 	Connected(c host.Conn, opening host.Opening)
 	Frame(c host.Conn, frame []byte)
 	Disconnected(c host.Conn)
@@ -24,9 +21,6 @@ type Server interface {
 type Client struct {
 	Address   int // only for the tap
 	RoundTrip time.Duration
-	// Native is true for a program, which needs only TCP's and TLS's round trips, and
-	// finds the hello in the handshake.
-	Native    bool
 	Connected func()
 	Frame     func([]byte)
 	Closed    func(error)
@@ -49,7 +43,7 @@ type Link struct {
 
 	client  Client
 	machine *Machine
-	leg     protocol.Leg
+	first   []byte   // the frame that comes with the handshakes
 	process *process // nil until it is accepted
 	conn    host.Conn
 
@@ -59,11 +53,9 @@ type Link struct {
 }
 
 // Dial opens a voter's connection to a machine that runs a [Server].
-func (w *World) Dial(to federation.ReplicaID, leg protocol.Leg, client Client) *Link {
-	l := &Link{client: client, machine: w.machines[to], leg: leg}
-	if w.FullDials || client.Native {
-		l.up = w.now + client.RoundTrip*3/2
-	}
+// The server accepts it after a round trip and a half, and has the first frame one later.
+func (w *World) Dial(to federation.ReplicaID, first []byte, client Client) *Link {
+	l := &Link{client: client, machine: w.machines[to], first: first, up: w.now + client.RoundTrip*3/2}
 	l.carry(&l.up, l.accept)
 	return l
 }
@@ -77,34 +69,16 @@ func (l *Link) accept() {
 	p.links = append(p.links, l)
 	l.process, l.conn = p, host.Conn(len(p.links))
 	l.accepted, l.arriving = p.Now(), true
-	if l.client.Native {
-		p.turn(l.shakeHands)
-		return
-	}
-	l.up += l.client.RoundTrip // the handshakes
+	l.up += l.client.RoundTrip
 	l.toServer(Connected, nil, func(s Server) {
 		l.toClient(l.client.Connected)
-		l.connect(s, protocol.Hello{})
+		l.arriving = false
+		s.Connected(l.conn, host.Opening{Accepted: l.accepted})
+		if !l.serverClosed {
+			l.emit(FrameIn, l.first)
+			s.Frame(l.conn, bytes.Clone(l.first))
+		}
 	})
-}
-
-// shakeHands lets a program's end of the link open half a round trip before the server's.
-func (l *Link) shakeHands() {
-	w := l.machine.world
-	var hello protocol.Hello
-	l.toClient(l.client.Connected)
-	if term := l.process.program.(Server).JoinTerm(); term != 0 && l.leg == protocol.Named {
-		hello.Term = term
-		binary.BigEndian.PutUint64(hello.Nonce[:], w.Rand.Uint64())
-		l.process.Reply(l.conn, hello.Frame())
-	}
-	l.up = max(l.up, w.now+l.client.RoundTrip)
-	l.toServer(Connected, nil, func(s Server) { l.connect(s, hello) })
-}
-
-func (l *Link) connect(s Server, hello protocol.Hello) {
-	l.arriving = false
-	s.Connected(l.conn, host.Opening{Leg: l.leg, Accepted: l.accepted, Hello: hello})
 }
 
 // Send sends a frame to the server. The client must have been told Connected.
@@ -192,7 +166,7 @@ func (l *Link) serverDied() {
 }
 
 func (l *Link) emit(kind EventKind, body []byte) {
-	l.machine.world.emit(Event{Kind: kind, Machine: l.machine.ID, Conn: l.conn, Leg: l.leg, Address: l.client.Address, Body: body})
+	l.machine.world.emit(Event{Kind: kind, Machine: l.machine.ID, Conn: l.conn, Address: l.client.Address, Body: body})
 }
 
 func (p *process) Reply(conn host.Conn, frame []byte) {

@@ -14,7 +14,6 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/node/host"
-	"referendum/protocol"
 )
 
 // A World holds the machines and the queue of what is yet to happen to them.
@@ -27,9 +26,6 @@ type World struct {
 	Drop func(Event) bool
 	// Gaps must be added before the packets that they strike are sent.
 	Gaps []Gap
-	// FullDials makes a browser's dial take three round trips, as TCP, TLS and the
-	// WebSocket upgrade do. Otherwise it takes two.
-	FullDials bool
 	// Logs says whether the machines' log lines are made, as events.
 	Logs bool
 	// AfterTurn, if set, is called after each turn that a machine survives.
@@ -43,7 +39,6 @@ type World struct {
 	cuts     map[route]int
 	taps     []func(Event)
 	digest   uint32
-	course   uint32
 }
 
 // New returns an empty world in calm weather, whose clock reads epoch.
@@ -109,14 +104,8 @@ func (w *World) NewRand() *rand.ChaCha8 {
 	return rand.NewChaCha8(seed)
 }
 
-// Digest sums up the time and content of every event so far but log lines. Two
-// runs of one seed agree on it if crypto/rand is seeded too, as crypto/hpke draws
-// its own keys.
+// Digest sums up every event so far. Two runs of one seed agree on it.
 func (w *World) Digest() uint32 { return w.digest }
-
-// Course is Digest with only the length of what may hold an envelope or a spare.
-// Two runs of one seed always agree on it.
-func (w *World) Course() uint32 { return w.course }
 
 // An EventKind says what a machine saw or did.
 type EventKind uint8
@@ -146,7 +135,6 @@ type Event struct {
 
 	// Of a voter's connection. Address stands for the voter's network address.
 	Conn    host.Conn
-	Leg     protocol.Leg
 	Address int
 }
 
@@ -158,11 +146,7 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 func (w *World) emit(e Event) {
 	e.At = w.now
 	if e.Kind != Logged {
-		w.course = (w.course*31+uint32(w.now))*31 + uint32(len(e.Body))<<4 + uint32(e.Kind)
-		if e.Leg != protocol.Relayed && e.Message != host.KindToOffice && e.Message != host.KindToRelay && e.Message != host.KindReplica {
-			w.course = crc32.Update(w.course, castagnoli, e.Body)
-		}
-		w.digest = crc32.Update(w.digest^w.course, castagnoli, e.Body)
+		w.digest = crc32.Update((w.digest*31+uint32(w.now))*31+uint32(e.Kind), castagnoli, e.Body)
 	}
 	for _, see := range w.taps {
 		see(e)

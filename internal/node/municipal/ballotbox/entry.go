@@ -55,6 +55,9 @@ func issueEntry(run shuffle.RunID, key sig.Cipher, ciphers []sig.Cipher) []byte 
 	return wire.AppendList(b, ciphers, func(b []byte, c sig.Cipher) []byte { return append(b, c[:]...) })
 }
 
+// IssueHead returns how the entry that issues a run begins.
+func IssueHead(run shuffle.RunID) []byte { return head(kindIssue, run, 0) }
+
 func readCipher(r *wire.Reader) (c sig.Cipher) {
 	r.Fill(c[:])
 	return c
