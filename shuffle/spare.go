@@ -106,17 +106,19 @@ func (c *Cover) Fits(key sig.Cipher) bool { return keyHash(c.Run, key) == c.keyH
 
 func keyHash(run RunID, key sig.Cipher) sig.Digest { return sig.Hash(run, "spare key", key[:]) }
 
-// wrapContext ties a key to the envelopes that it opens, so that a copy of one
-// run's wraps is of no use in the cover of another.
-func (c *Cover) wrapContext() sig.Digest { return sig.Hash(c.Run, "wrap", c.lockedHash[:]) }
+// wrapContext ties a key to the envelopes that it opens, so that a copy of its wrap
+// is of no use in another run's cover, or to another office that has the same relay.
+func (c *Cover) wrapContext(office int) sig.Digest {
+	return sig.Hash(c.Run, "wrap", wire.AppendU32(nil, office), c.lockedHash[:])
+}
 
 // Unwrap returns the spare's key, as the office's relay at that position. It
 // reports false if the relay that made the spare left it none.
-func (c *Cover) Unwrap(relay int, own *sig.Exchange) (sig.Cipher, bool) {
+func (c *Cover) Unwrap(office, relay int, own *sig.Exchange) (sig.Cipher, bool) {
 	if relay >= len(c.wraps) {
 		return sig.Cipher{}, false
 	}
-	key, ok := own.Open(c.wrapContext(), c.wraps[relay][:])
+	key, ok := own.Open(c.wrapContext(office), c.wraps[relay][:])
 	if !ok {
 		return sig.Cipher{}, false
 	}
@@ -144,7 +146,7 @@ func NewSpare(signer *federation.Signer, office int, mixed Mixed, checksums sig.
 	for _, relay := range m.Offices[office].Relays {
 		var w wrap // stays empty for a key that is no point of the curve, with which no replica can run
 		if to, ok := m.Replica(relay).Key.Exchange(); ok {
-			w = wrap(sig.NewSealer(rand, to).Seal(s.wrapContext(), key[:]))
+			w = wrap(sig.NewSealer(rand, to).Seal(s.wrapContext(office), key[:]))
 		}
 		s.wraps = append(s.wraps, w)
 	}

@@ -217,6 +217,6 @@ func (b *Batch) Play(noCommit, noVector []int) (end End, err error) {
 // Key returns a spare's key, as the batch's relay gives it.
 func (b *Batch) Key(spare *shuffle.Spare) sig.Cipher {
 	own := b.Relay.Key()
-	key, _ := spare.Unwrap(0, new(own.Exchange()))
+	key, _ := spare.Unwrap(b.Office, 0, new(own.Exchange()))
 	return key
 }

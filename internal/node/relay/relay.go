@@ -100,7 +100,7 @@ func (r *Relay) reveal(o *office, from federation.ReplicaID, d protocol.Dispatch
 	if err := r.manifest.CheckMajority(protocol.PurposeHold, federation.Statement{Office: o.index, Body: name, Signatures: v.Signatures}, nil); err != nil {
 		return err
 	}
-	if key, ok := v.Cover.Unwrap(o.position, &r.exchange); ok {
+	if key, ok := v.Cover.Unwrap(o.index, o.position, &r.exchange); ok {
 		r.send(from, protocol.TopicKey, v.Cover.Run, key[:])
 	} else {
 		r.send(from, protocol.TopicUnopened, v.Cover.Run, shuffle.SignAsRelay(r.signer, o.index, protocol.PurposeUnopened, name).Append(nil))
