@@ -61,6 +61,9 @@ func vectorDigestV1(run RunID, place int, list sig.Digest, p *part) sig.Digest {
 }
 
 func checkTranscriptV1(batch *sig.Batch, m *federation.Manifest, office int, roll *federation.Roll, r *wire.Reader) (Result, error) {
+	if m.Version >= federation.MixVersion {
+		return Result{}, invalid("a transcript of version 1 is not valid under a manifest of version %d", m.Version)
+	}
 	h := readHeaderV1(r)
 	t := &table{committed: ReadPlaces(r), members: ReadPlaces(r), parts: make([]part, h.size)}
 	if t.committed.size != h.size || !t.members.within(t.committed) {
