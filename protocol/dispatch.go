@@ -67,7 +67,7 @@ func ParseDispatch(b []byte) (d Dispatch, err error) {
 // A Reveal asks a relay for the key of a spare that a majority holds.
 type Reveal struct {
 	Cover      shuffle.Cover
-	Signatures []federation.ReplicaSignature // of the cover's name, with PurposeHold
+	Signatures []federation.ReplicaSignature // of the sender's HoldBody
 }
 
 // Encode encodes v.

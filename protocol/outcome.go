@@ -11,16 +11,26 @@ import (
 	"referendum/wire"
 )
 
-// What replicas and relays sign about a run. The body of the first two is its spare's name.
+// What replicas and relays sign about a run.
 const (
-	// PurposeHold is a replica's: "my log holds this run for good".
+	// PurposeHold is a replica's, on a [HoldBody]: "my log holds this run for good".
 	PurposeHold sig.Purpose = "hold"
-	// PurposeUnopened is a relay's: "this spare has no key for me".
+	// PurposeUnopened is a relay's, on a spare's name: "it has no key for me".
 	PurposeUnopened sig.Purpose = "unopened"
 	// PurposeCountersign is a relay's, on the body of a void: "every replica that I
 	// can reach has pledged never to sign a hold of this run".
 	PurposeCountersign sig.Purpose = "countersign"
 )
+
+// HoldBody returns what replicas sign so that one of them, the collector, can get
+// the key of a spare. A relay gives it to no other.
+//
+// The collector signs first, and so for a moment lacks the second signature with
+// which it could refuse a void. If its signature served any replica, a liar could
+// add its own in secret, read the batch, and then have the run voided.
+func HoldBody(spare *shuffle.Mixed, collector int) []byte {
+	return wire.AppendU8(spare.Name(), collector)
+}
 
 // Mixed tells a voter that its run is issued. Every member gets the same bytes.
 type Mixed struct {

@@ -49,8 +49,8 @@ func (x *Mixed) CheckBy(m *federation.Manifest, office, relay int, memo *sig.Mem
 	return x.By.Check(m, office, purposeSpare, x.body(), memo)
 }
 
-// Name returns the run's id and a hash of its whole spare. Replicas sign it to say
-// that the run is held.
+// Name returns the run's id and a hash of its whole spare. It stands for the spare
+// in what replicas and other relays sign.
 func (x *Mixed) Name() []byte {
 	hash := sig.Hash(x.Run, "spare hash", x.body())
 	return slices.Concat(x.Run[:], hash[:])

@@ -96,14 +96,14 @@ func (r *Relay) reveal(o *office, from federation.ReplicaID, d protocol.Dispatch
 	if err != nil {
 		return err
 	}
-	name := v.Cover.Name()
-	if err := r.manifest.CheckMajority(protocol.PurposeHold, federation.Statement{Office: o.index, Body: name, Signatures: v.Signatures}, nil); err != nil {
+	hold := federation.Statement{Office: o.index, Body: protocol.HoldBody(&v.Cover.Mixed, from.Replica), Signatures: v.Signatures}
+	if err := r.manifest.CheckMajority(protocol.PurposeHold, hold, nil); err != nil {
 		return err
 	}
 	if key, ok := v.Cover.Unwrap(o.index, o.position, &r.exchange); ok {
 		r.send(from, protocol.TopicKey, v.Cover.Run, key[:])
 	} else {
-		r.send(from, protocol.TopicUnopened, v.Cover.Run, shuffle.SignAsRelay(r.signer, o.index, protocol.PurposeUnopened, name).Append(nil))
+		r.send(from, protocol.TopicUnopened, v.Cover.Run, shuffle.SignAsRelay(r.signer, o.index, protocol.PurposeUnopened, v.Cover.Name()).Append(nil))
 	}
 	return nil
 }

@@ -154,7 +154,7 @@ func (f *Finisher) reveal(t *task) {
 		}
 	case t.opening, !f.Pledges.MaySign(t.run):
 	case t.signed == nil:
-		f.sign(t, protocol.PurposeHold, h.Spare.Name())
+		f.sign(t, protocol.PurposeHold, protocol.HoldBody(&h.Spare.Mixed, f.Signer.ID().Replica))
 	default:
 		f.Pledges.Signed(t.run, *t.signed)
 		body := (&protocol.Reveal{Cover: h.Spare.Cover, Signatures: t.signed.Signatures}).Encode()

@@ -5,8 +5,8 @@
 // a leader who gives its followers different logs, so two more rules hold:
 //
 //   - A replica that has pledged to a relay never signs that run's hold.
-//   - A follower signs a hold only after another replica has, and keeps both
-//     signatures. They are its proof when it refuses to pledge.
+//   - A follower signs a hold only after the replica that collects it has, and keeps
+//     both signatures. They are its proof when it refuses to pledge.
 //
 // Pledges and proofs are kept in memory only.
 package pledge
@@ -61,15 +61,15 @@ func (b *Book) Vouch(purpose sig.Purpose, body []byte, by federation.ReplicaSign
 	return false
 }
 
-func (b *Book) second(name []byte, by federation.ReplicaSignature) bool {
+func (b *Book) second(body []byte, by federation.ReplicaSignature) bool {
 	var id shuffle.RunID
-	copy(id[:], name)
-	hold := federation.Statement{Office: b.signer.ID().Office, Body: name, Signatures: []federation.ReplicaSignature{by}}
-	if run := b.box.Run(id); run.Stage != ballotbox.Held || !b.MaySign(id) || !bytes.Equal(run.Mixed.Name(), name) ||
-		b.signer.Manifest().CheckSigned(protocol.PurposeHold, hold, nil) != nil {
+	copy(id[:], body)
+	hold := federation.Statement{Office: b.signer.ID().Office, Body: body, Signatures: []federation.ReplicaSignature{by}}
+	if run := b.box.Run(id); run.Stage != ballotbox.Held || !b.MaySign(id) ||
+		!bytes.Equal(protocol.HoldBody(&run.Mixed, by.Replica), body) || b.signer.Manifest().CheckSigned(protocol.PurposeHold, hold, nil) != nil {
 		return false
 	}
-	hold.Signatures = append(hold.Signatures, b.signer.Statement(protocol.PurposeHold, name).Signatures...)
+	hold.Signatures = append(hold.Signatures, b.signer.Statement(protocol.PurposeHold, body).Signatures...)
 	b.Signed(id, hold)
 	return true
 }
