@@ -8,8 +8,8 @@
 // Invariants:
 //
 //   - A run is held at most once, and only by an entry of its own term.
-//   - A held run ends only by being issued, by proof that its relay lied, or by
-//     the close of all its lanes. No term and no timeout voids it.
+//   - A held run is issued in those of its lanes that are still open, if need be in
+//     none. Only proof that its relay lied voids it: no term, timeout or close does.
 //   - A voter is in at most one held or issued run of each lane.
 package ballotbox
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"referendum/federation"
+	"referendum/record"
 	"referendum/sig"
 	"referendum/wire"
 )
@@ -52,7 +53,9 @@ func (b *Box) applyClose(r *wire.Reader) Event {
 		}
 		requests = append(requests, h.members...)
 		if b.settle(h, federation.Lane(lane), false); h.Lanes == 0 {
-			b.void(h.Spare.Run)
+			// It is issued in no lane, and not void. The office may have read it, and a
+			// leader who showed this close to one replica alone could rerun a void run.
+			b.runs[h.Spare.Run] = &Run{Stage: Issued, Mixed: h.Spare.Mixed, Bundle: record.NewBundle(h.Spare.Run, 0, nil)}
 			event.Runs = append(event.Runs, h.Spare.Run)
 		}
 	}
