@@ -20,8 +20,8 @@ const maxPolls = 1024
 type poll struct {
 	run     shuffle.RunID
 	void    protocol.Void
-	asker   federation.ReplicaID
-	waiting []int // replicas that have not answered
+	askers  []federation.ReplicaID // all get the answer, so that none can divert it
+	waiting []int                  // replicas that have not answered
 	stop    func()
 }
 
@@ -34,7 +34,9 @@ func (o *office) poll(run shuffle.RunID) *poll {
 
 func (r *Relay) void(o *office, from federation.ReplicaID, d protocol.Dispatch) error {
 	if p := o.poll(d.Run); p != nil {
-		p.asker = from
+		if !slices.Contains(p.askers, from) {
+			p.askers = append(p.askers, from)
+		}
 		return nil
 	}
 	if len(o.polls) == maxPolls {
@@ -44,7 +46,7 @@ func (r *Relay) void(o *office, from federation.ReplicaID, d protocol.Dispatch) 
 	if err != nil {
 		return err
 	}
-	p := &poll{run: d.Run, void: void, asker: from}
+	p := &poll{run: d.Run, void: void, askers: []federation.ReplicaID{from}}
 	for replica := range r.manifest.Offices[o.index].Replicas {
 		// To sign a void is to pledge, so only the others need asking.
 		if !slices.ContainsFunc(void.Statement.Signatures, func(s federation.ReplicaSignature) bool { return s.Replica == replica }) {
@@ -98,7 +100,9 @@ func (r *Relay) held(o *office, replica int, d protocol.Dispatch) error {
 func (r *Relay) countersign(o *office, p *poll) {
 	o.end(p)
 	p.void.By = new(shuffle.SignAsRelay(r.signer, o.index, protocol.PurposeCountersign, p.void.Statement.Body))
-	r.send(p.asker, protocol.TopicCountersigned, p.run, p.void.Append(nil))
+	for _, asker := range p.askers {
+		r.send(asker, protocol.TopicCountersigned, p.run, p.void.Append(nil))
+	}
 }
 
 func (o *office) end(p *poll) {
