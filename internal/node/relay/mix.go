@@ -11,8 +11,15 @@ import (
 	"referendum/sig"
 )
 
-// maxPairs bounds the run keys that are kept for one office. The oldest go first.
+// maxPairs bounds the run keys that are kept for one replica. The oldest go first.
 const maxPairs = 8192
+
+// A stock is the pairs that one replica has asked for. Only that replica can use
+// them, so a lying follower can neither crowd out the leader's nor use them up.
+type stock struct {
+	pairs map[sig.ExchangeKey]*pair // by escrow key
+	order []*pair                   // oldest first
+}
 
 // A pair is the keys of one run. It gives one final answer: a spare, or the secret
 // of its escrow key. With both, an office could tie each ballot to its voter.
@@ -27,33 +34,36 @@ type pair struct {
 func (r *Relay) makeKeys(o *office, to federation.ReplicaID) {
 	keys, secrets := shuffle.NewRunKeys(r.signer, o.index, r.host.Rand())
 	p := &pair{escrow: keys.Escrow, expires: r.host.Now() + timing.KeyLife, secrets: secrets}
-	if len(o.order) == maxPairs {
-		o.dropOldest()
+	s := &o.stocks[to.Replica]
+	if len(s.order) == maxPairs {
+		s.dropOldest()
 	}
-	if o.pairs[p.escrow], o.order = p, append(o.order, p); len(o.order) == 1 {
-		r.host.After(timing.KeyLife, func() { r.expire(o) })
+	if len(s.order) == 0 {
+		s.pairs = map[sig.ExchangeKey]*pair{}
+		r.host.After(timing.KeyLife, func() { r.expire(s) })
 	}
+	s.pairs[p.escrow], s.order = p, append(s.order, p)
 	r.send(to, protocol.TopicKeys, shuffle.RunID{}, keys.Append(nil))
 }
 
 // expire forgets the keys that were never used, so that they cannot be stolen later.
-func (r *Relay) expire(o *office) {
-	for len(o.order) > 0 && o.order[0].expires <= r.host.Now() {
-		o.dropOldest()
+func (r *Relay) expire(s *stock) {
+	for len(s.order) > 0 && s.order[0].expires <= r.host.Now() {
+		s.dropOldest()
 	}
-	if len(o.order) > 0 {
-		r.host.After(timing.KeyUse, func() { r.expire(o) })
+	if len(s.order) > 0 {
+		r.host.After(timing.KeyUse, func() { r.expire(s) })
 	}
 }
 
-func (o *office) dropOldest() {
-	delete(o.pairs, o.order[0].escrow)
-	o.order[0], o.order = nil, o.order[1:]
+func (s *stock) dropOldest() {
+	delete(s.pairs, s.order[0].escrow)
+	s.order[0], s.order = nil, s.order[1:]
 }
 
 func (r *Relay) mix(o *office, from federation.ReplicaID, d protocol.Dispatch) {
 	keys, _ := shuffle.RequestedKeys(d.Body)
-	switch p := o.pairs[keys.Escrow]; {
+	switch p := o.stocks[from.Replica].pairs[keys.Escrow]; {
 	case p != nil && p.busy:
 	case p != nil && p.secrets != nil:
 		r.work(o, p, from, d)
@@ -96,6 +106,6 @@ func (r *Relay) answer(o *office, p *pair, to federation.ReplicaID, d protocol.D
 	r.send(to, d.Topic, d.Run, d.Body)
 	r.host.After(timing.MixLimit, func() {
 		p.answer = protocol.Dispatch{}
-		delete(o.pairs, p.escrow)
+		delete(o.stocks[to.Replica].pairs, p.escrow)
 	})
 }

@@ -32,9 +32,8 @@ type office struct {
 	index    int
 	position int // of this relay among the office's
 
-	pairs map[sig.ExchangeKey]*pair // by escrow key
-	order []*pair                   // oldest first
-	polls []*poll
+	stocks [federation.MaxReplicas]stock
+	polls  []*poll
 }
 
 // New returns a relay that has made no keys.
@@ -47,7 +46,7 @@ func New(h host.Host, signer *federation.Signer) *Relay {
 func (r *Relay) office(index int) *office {
 	if r.offices[index] == nil {
 		if position := slices.Index(r.manifest.Offices[index].Relays, r.signer.ID()); position >= 0 {
-			r.offices[index] = &office{index: index, position: position, pairs: map[sig.ExchangeKey]*pair{}}
+			r.offices[index] = &office{index: index, position: position}
 		}
 	}
 	return r.offices[index]
