@@ -32,9 +32,8 @@ type office struct {
 	index    int
 	position int // of this relay among the office's
 
-	pairs map[sig.ExchangeKey]*pair // by escrow key
-	order []*pair                   // oldest first
-	polls []*poll
+	stocks [federation.MaxReplicas]stock
+	polls  []*poll
 }
 
 // New returns a relay that has made no keys.
@@ -47,7 +46,7 @@ func New(h host.Host, signer *federation.Signer) *Relay {
 func (r *Relay) office(index int) *office {
 	if r.offices[index] == nil {
 		if position := slices.Index(r.manifest.Offices[index].Relays, r.signer.ID()); position >= 0 {
-			r.offices[index] = &office{index: index, position: position, pairs: map[sig.ExchangeKey]*pair{}}
+			r.offices[index] = &office{index: index, position: position}
 		}
 	}
 	return r.offices[index]
@@ -96,14 +95,14 @@ func (r *Relay) reveal(o *office, from federation.ReplicaID, d protocol.Dispatch
 	if err != nil {
 		return err
 	}
-	name := v.Cover.Name()
-	if err := r.manifest.CheckMajority(protocol.PurposeHold, federation.Statement{Office: o.index, Body: name, Signatures: v.Signatures}, nil); err != nil {
+	hold := federation.Statement{Office: o.index, Body: protocol.HoldBody(&v.Cover.Mixed, from.Replica), Signatures: v.Signatures}
+	if err := r.manifest.CheckMajority(protocol.PurposeHold, hold, nil); err != nil {
 		return err
 	}
-	if key, ok := v.Cover.Unwrap(o.position, &r.exchange); ok {
+	if key, ok := v.Cover.Unwrap(o.index, o.position, &r.exchange); ok {
 		r.send(from, protocol.TopicKey, v.Cover.Run, key[:])
 	} else {
-		r.send(from, protocol.TopicUnopened, v.Cover.Run, shuffle.SignAsRelay(r.signer, o.index, protocol.PurposeUnopened, name).Append(nil))
+		r.send(from, protocol.TopicUnopened, v.Cover.Run, shuffle.SignAsRelay(r.signer, o.index, protocol.PurposeUnopened, v.Cover.Name()).Append(nil))
 	}
 	return nil
 }
