@@ -134,18 +134,18 @@ func (v *Voter) carryOut(this *visit, effects []voter.Effect) {
 		return
 	}
 	v.leave(false)
-	if results := this.Results(); slices.ContainsFunc(results, tooEarly) {
+	if results := this.Results(); slices.ContainsFunc(results, asksAgain) {
 		v.sim.After(time.Second+v.Returns, v.arrive)
 	} else {
 		v.Done, v.Results = true, results
 	}
 }
 
-// tooEarly reports whether the client gave up on a vote that is yet to open. Its
-// user then comes back.
-func tooEarly(result voter.Result) bool {
+// asksAgain reports whether the client has left it to its user whether to go on:
+// voting is yet to open, or several runs in a row were void. The user then comes back.
+func asksAgain(result voter.Result) bool {
 	refusal, _ := errors.AsType[protocol.Refusal](result.Err)
-	return refusal.Code == protocol.NotOpen
+	return refusal.Code == protocol.NotOpen || errors.Is(result.Err, voter.ErrVoided)
 }
 
 func (v *Voter) diesBefore(e voter.Effect) bool {

@@ -91,7 +91,7 @@ func (m *municipal) Apply(e replica.Entry, effect []byte) {
 func (m *municipal) second(id shuffle.RunID) {
 	switch run, cosign := m.box.Run(id), m.node.cosign; run.Stage {
 	case ballotbox.Held:
-		cosign.Reconsider(protocol.PurposeHold, run.Mixed.Name())
+		cosign.Reconsider(protocol.PurposeHold, protocol.HoldBody(&run.Mixed, m.leader))
 	case ballotbox.Issued:
 		cosign.Offer(record.PurposeReceipt, run.Bundle.Body(), m.leader)
 	case ballotbox.Void:

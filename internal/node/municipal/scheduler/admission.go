@@ -61,6 +61,8 @@ func (s *Scheduler) arrive(at seat, a *door.Arrival) {
 	case s.Box.Run(a.After.Run).Stage == ballotbox.Unknown && s.byID[a.After.Run] == nil:
 		s.dismiss(v, protocol.Refusal{Code: protocol.Unavailable, RetryAfter: timing.RetryAfter}) // a later leader's run, or none
 	default:
+		// Anyone can name a void run, so only a voter's first join of the term is owed a rerun for it.
+		v.rerun = v.rerun || s.seen.Bit(v.index) == 0 && s.Box.Run(a.After.Run).Stage == ballotbox.Void
 		v.place = a.After.Place
 		s.follow(a.After.Run, v)
 	}
@@ -81,7 +83,6 @@ func (s *Scheduler) Ended(run shuffle.RunID, end finisher.End) {
 			others = append(others, v)
 			continue
 		}
-		delete(s.pasts, v.index)
 		if v.lanes &^= end.Mixed.Lanes & s.Box.Spent(v.index); v.lanes == 0 {
 			served = append(served, v)
 		} else {
@@ -92,9 +93,6 @@ func (s *Scheduler) Ended(run shuffle.RunID, end finisher.End) {
 	s.unseat(door.Dismiss, end.ForMembers, served...)
 	s.note(door.Tell, end.ForMembers, members...)
 	s.note(door.Tell, end.ForOthers, others...)
-	for _, v := range others {
-		v.rerun = end.Mixed.Members.Len() == 0
-	}
 	s.readmit(append(members, others...))
 }
 

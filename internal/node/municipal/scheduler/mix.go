@@ -156,7 +156,7 @@ func (r *run) void() {
 	var longest time.Duration
 	for _, v := range r.voters {
 		if r.shuffle.Members().Has(v.place) {
-			v.pending, followers = false, append(followers, v)
+			v.pending, v.rerun, followers = false, true, append(followers, v)
 			continue
 		}
 		restarted, longest = append(restarted, v), max(longest, v.allowed(commits))
