@@ -226,7 +226,7 @@ func TestEveryFaultAndHostileVoterWithFiveReplicas(t *testing.T) {
 			}
 		}
 	})
-	for _, want := range []string{"jammer blame", "ineligible not_on_roll", "double_request served", "double_cast token_used"} {
+	for _, want := range []string{"jammer blame", "ineligible not_on_roll", "double_request served", "double_cast served"} {
 		if !refusals[want] {
 			t.Errorf("no voter's record shows %q", want)
 		}

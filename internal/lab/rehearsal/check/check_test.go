@@ -43,6 +43,9 @@ func TestWhatBreaksNoPromiseIsNoViolation(t *testing.T) {
 		"a sound vote": {0, func(*vote) {}},
 		"a retry":      {0, func(v *vote) { v.add(v.voters[0].Events...) }},
 		"a rerun":      {0, func(v *vote) { v.add(inRun(history.Mixing, otherRun), inRun(history.Voided, otherRun)) }},
+		"a refusal that another replica overrules": {0, func(v *vote) {
+			v.voters[0].Events = slices.Insert(v.voters[0].Events, invited, refused(0, protocol.Closed, 4))
+		}},
 		"true answers": {0, func(v *vote) {
 			v.status(9, `"referenda": [{"id": "federal", "phase": "open", "tokens_issued": 7}]`)
 			v.slots(9, record.Filling{}, record.Filling{})
@@ -77,7 +80,6 @@ var ballotBreaches = []breach{
 	{saved, "does not have that ballot", func(v *vote) { v.batch.Ballots[0].Choice = 0 }},
 	{saved, "not for their ballot", func(v *vote) { v.add(v.voters[5].Events[receipted]) }},
 	{saved, "false receipt", func(v *vote) { signed := v.voters[0].Events[receipted].Signed; signed[len(signed)-9] ^= 1 }},
-	{saved, "refused a ballot that the log has", func(v *vote) { v.add(refusedBallot(first, protocol.TokenUsed)) }},
 	{counted, "no ballot of theirs", (*vote).loseBallot},
 	{counted, "no ballot of theirs", func(v *vote) { v.loseBallot(); v.notServed = append(v.notServed, credential(members)) }},
 	{counted, "told to give up", func(v *vote) { v.voters[0].Events[issued].What = history.LeftOut }},
@@ -94,7 +96,7 @@ var ballotBreaches = []breach{
 	{once, "ended in a verdict", func(v *vote) { v.verdicts = []record.Outcome{{Run: run}} }},
 	{anonymous, "has only 19 members", func(v *vote) { v.batch.Members = v.batch.Members[1:] }},
 	{anonymous, "among only 19", func(v *vote) { v.voters[0].Events[issued].Count = 19 }},
-	{anonymous, "sent a token by name", func(v *vote) { v.add(history.Event{What: history.Leaked}) }},
+	{anonymous, "sent a token in the clear", func(v *vote) { v.add(history.Event{What: history.Leaked}) }},
 	{anonymous, "two runs", func(v *vote) { v.add(deposit(record.Ballot{Run: otherRun, Token: first.Token, Choice: 1})) }},
 	{anonymous, "apart from the rest", func(v *vote) { v.voters[0].Events[receipted] = receipts(first)[0] }},
 	{hours, "before the opening", func(v *vote) { v.voters[0].Events[issued].At = opens - 1 }},
@@ -127,8 +129,8 @@ var refusalBreaches = []breach{
 	{told, "refused as stranded", func(v *vote) { v.refuseLast(protocol.Stranded, lastCall-1) }},
 	{told, "refused as stranded", func(v *vote) { v.voters[members].Began = lastCall + 1 }},
 	{told, "refused as closed", func(v *vote) { v.refuseLast(protocol.Closed, 29) }},
-	{told, "refused as closed", func(v *vote) { v.add(refusedBallot(ballot(77, 0), protocol.Closed)) }},
-	{told, "refused as token_used", func(v *vote) { v.add(refusedBallot(ballot(77, 0), protocol.TokenUsed)) }},
+	{told, "refused as hard_stop", func(v *vote) { v.refuseLast(protocol.HardStop, hardStop-1) }},
+	{counted, "no ballot of theirs", func(v *vote) { v.refuseLast(protocol.NoRelay, 70).Signed = nil }},
 	{told, "did not sign", func(v *vote) { v.refuseLast(protocol.Stranded, 29).Signed = nil }},
 	{told, "another voter's refusal", func(v *vote) { v.add(refused(members, protocol.Stranded, 29)) }},
 	{told, "mistook whether", func(v *vote) { v.refuseLast(protocol.Backoff, 29).Final = true }},

@@ -118,17 +118,13 @@ func (l *Logs) AddVerdicts(office int, published []record.Outcome) {
 	l.blamed[office] = v
 }
 
-// choice returns what a log has for a ballot's token.
-func (l *Logs) choice(office int, b Ballot) (choice int, found bool) {
-	if batch := l.at(Place{office, b.Referendum}).batches[b.Run]; batch != nil {
-		choice, found = batch.choices[b.Token]
-	}
-	return choice, found
-}
-
 // holds reports whether a log has the very ballot, choice included.
 func (l *Logs) holds(office int, b Ballot) bool {
-	choice, found := l.choice(office, b)
+	batch := l.at(Place{office, b.Referendum}).batches[b.Run]
+	if batch == nil {
+		return false
+	}
+	choice, found := batch.choices[b.Token]
 	return found && choice == b.Choice
 }
 

@@ -15,17 +15,20 @@ const longestDial = 15
 
 // A refusal is a final one in one referendum, whose truth the logs or the faults decide.
 type refusal struct {
-	code       protocol.Code
-	at         float64
-	referendum int
-	ballot     *Ballot // if it is a ballot that was refused
+	code               protocol.Code
+	at                 float64
+	device, referendum int
+	// held says that the office sent no refusal, but receipts without this lane: it
+	// had held the entitlement, and dropped the lane for want of a relay.
+	held bool
 	// misplaced says that it puts the voter on the wrong side of last call.
 	misplaced bool
 }
 
 func (h *hearing) hearRefusal(e *history.Event) {
 	code := e.Code()
-	if e.Signed != nil || e.Ballot == nil {
+	held := code == protocol.NoRelay && e.Signed == nil
+	if !held {
 		h.checkSigned(e)
 	}
 	switch {
@@ -34,19 +37,26 @@ func (h *hearing) hearRefusal(e *history.Event) {
 	case !e.Final:
 	case code == protocol.Blamed && h.kind != scenario.Jammer:
 		h.breach(fair, anyReferendum, "was blamed")
-	case code == protocol.NotOnRoll && h.kind != scenario.Ineligible,
-		(code == protocol.Malformed || code == protocol.BadBallot) && h.kind != scenario.Jammer:
+	case code == protocol.NotOnRoll && h.kind != scenario.Ineligible, code == protocol.Malformed && h.kind != scenario.Jammer:
 		h.breach(told, anyReferendum, "was refused as %s without cause", e.Detail)
-	case e.Ballot != nil:
-		b := readBallot(e.Ballot)
-		h.refusals = append(h.refusals, refusal{code: code, at: e.At, referendum: b.Referendum, ballot: &b})
-	case len(e.Referenda) == 0:
-		h.refusals = append(h.refusals, refusal{code: code, at: e.At, referendum: anyReferendum})
 	default:
-		for _, referendum := range e.Referenda {
-			h.refusals = append(h.refusals, refusal{code: code, at: e.At, referendum: referendum, misplaced: h.misplaced(code, referendum)})
+		for _, referendum := range h.chosen {
+			if slices.Contains(e.Referenda, referendum) || len(e.Referenda) == 0 && h.asksFor(referendum, e.At) {
+				h.overrule(e.Device, referendum)
+				h.refusals = append(h.refusals, refusal{code, e.At, e.Device, referendum, held, h.misplaced(code, referendum)})
+			}
 		}
 	}
+}
+
+// asksFor reports whether a referendum has opened, and the voter has no receipt in it yet.
+func (h *hearing) asksFor(referendum int, at float64) bool {
+	return h.scenario.Referenda[referendum].Opens <= at && !slices.ContainsFunc(h.Saved, func(b Ballot) bool { return b.Referendum == referendum })
+}
+
+// overrule forgets a refusal after which a device has had another answer.
+func (h *hearing) overrule(device, referendum int) {
+	h.refusals = slices.DeleteFunc(h.refusals, func(r refusal) bool { return r.device == device && r.referendum == referendum })
 }
 
 func (h *hearing) checkSigned(e *history.Event) {
@@ -54,7 +64,7 @@ func (h *hearing) checkSigned(e *history.Event) {
 	switch {
 	case err != nil || signed.Code != e.Code() || !slices.Equal(signed.Referenda, e.Referenda):
 		h.breach(told, anyReferendum, "took a refusal as %s that their office did not sign", e.Detail)
-	case e.Ballot == nil && signed.Subject != h.credential && (e.Final || signed.Subject != sig.PublicKey{}):
+	case signed.Subject != h.credential && (e.Final || signed.Subject != sig.PublicKey{}):
 		h.breach(told, anyReferendum, "took another voter's refusal")
 	case signed.Code == protocol.Overloaded && signed.RetryAfter == 0:
 		h.breach(told, anyReferendum, "was given no time to try again")
@@ -62,18 +72,17 @@ func (h *hearing) checkSigned(e *history.Event) {
 }
 
 // misplaced reports whether "closed" has gone to an honest voter who asked by last
-// call, or "stranded" to one who began later. A dropout asks anew, and a voter
-// who is told a second time has had their answer.
+// call, or "stranded" to one who began later. A dropout may ask anew.
 func (h *hearing) misplaced(code protocol.Code, referendum int) bool {
 	events, lastCall := h.voter.Events, h.scenario.LastCall(referendum)
 	first := func(what history.What) int {
 		return slices.IndexFunc(events, func(e history.Event) bool { return e.What == what })
 	}
 	switch joined := first(history.Joined); {
-	case h.kind != scenario.Honest || joined < 0 || slices.ContainsFunc(h.refusals, func(r refusal) bool { return r.referendum == referendum }):
+	case h.kind != scenario.Honest || joined < 0:
 		return false
 	case code == protocol.Closed:
-		return first(history.Vanished) < 0 && events[joined].At+h.voter.RoundTripMS/1000 < lastCall-slack
+		return first(history.Vanished) < 0 && events[joined].At < lastCall-slack
 	}
 	return code == protocol.Stranded && h.began > lastCall+slack
 }
@@ -81,9 +90,6 @@ func (h *hearing) misplaced(code protocol.Code, referendum int) bool {
 // checkRefusal checks that a final refusal tells the truth.
 func (t *trial) checkRefusal(w *Witness, r refusal) {
 	at, name := Place{w.Office, r.referendum}, history.RefusalName(r.code)
-	if r.ballot != nil && (slices.Contains(w.Saved, *r.ballot) || t.Logs.holds(w.Office, *r.ballot)) {
-		t.add(saved, at, "%s was refused a ballot that the log has", w)
-	}
 	if !t.truthful(w, r) || r.misplaced && !t.met(w.Office, w.began, r.at) {
 		t.add(told, at, "%s was refused as %s at %.3f s, without cause", w, name, r.at)
 	}
@@ -95,21 +101,15 @@ func (t *trial) truthful(w *Witness, r refusal) bool {
 	case r.code == protocol.Blamed:
 		verdicts := t.Logs.blamed[w.Office]
 		return verdicts == nil || verdicts.cheats[w.credential]
-	case r.code == protocol.Served && len(w.Runs()) == 0:
-		return false
-	case r.referendum == anyReferendum:
-		return true
 	case r.code == protocol.Served:
-		// After last call, an entitlement may be held by a run that is never issued.
 		_, member := t.runOf(w, at)
-		return member || !t.Audited(at) || r.at >= t.scenario.LastCall(r.referendum)
-	case r.code == protocol.TokenUsed && r.ballot != nil:
-		_, used := t.Logs.choice(w.Office, *r.ballot)
-		return used || !t.Audited(at)
-	case r.code == protocol.Closed && r.ballot != nil:
-		return t.untimely[w.Office] || r.at >= t.scenario.Referenda[r.referendum].Closes-slack
+		return len(w.Runs()) > 0 && (member || !t.Audited(at) || t.Logs.at(at).notServed[w.credential])
+	case t.untimely[w.Office]:
+		return true
 	case r.code == protocol.Closed || r.code == protocol.Stranded:
-		return t.untimely[w.Office] || r.at >= t.scenario.LastCall(r.referendum)-slack
+		return r.at >= t.scenario.LastCall(r.referendum)-slack
+	case r.code == protocol.HardStop:
+		return r.at >= t.scenario.Referenda[r.referendum].Closes+t.scenario.Mixing.Overtime-slack
 	}
 	return true
 }

@@ -51,7 +51,7 @@ func ballot(voter, choice int) record.Ballot {
 }
 
 func deposit(b record.Ballot) history.Event {
-	return history.Event{At: 5, What: history.Cast, Ballot: b.Append(nil), Detail: history.Deposit}
+	return history.Event{At: 5, What: history.Cast, Ballot: b.Append(nil)}
 }
 
 // receipts returns the receipts of ballots that were saved together.
@@ -60,7 +60,7 @@ func receipts(ballots ...record.Ballot) (events []history.Event) {
 	for _, b := range ballots {
 		casts = append(casts, record.Cast{Ballot: b})
 	}
-	bundle := record.NewBundle(casts)
+	bundle := record.NewBundle(run, federation.Lane(0), casts)
 	signed := offices.Majority(town, record.PurposeReceipt, bundle.Body())
 	for _, cast := range casts {
 		receipt, _ := bundle.Receipt(cast, signed)
@@ -78,10 +78,6 @@ func credential(resident int) sig.PublicKey { return offices.Rolls[town].Key(res
 func refused(resident int, code protocol.Code, at float64) history.Event {
 	signed := protocol.Refusal{Code: code, Subject: credential(resident), Referenda: []int{0}}.Sign(offices.Signer(town, 0))
 	return history.Event{At: at, What: history.Refused, Detail: history.RefusalName(code), Final: !code.Temporary(), Referenda: []int{0}, Signed: signed}
-}
-
-func refusedBallot(b record.Ballot, code protocol.Code) history.Event {
-	return history.Event{At: 7, What: history.Refused, Detail: history.RefusalName(code), Final: true, Ballot: b.Append(nil)}
 }
 
 func total(yes, no uint64, failed ...int) Total {

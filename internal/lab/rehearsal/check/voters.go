@@ -37,14 +37,14 @@ type trial struct {
 	scenario *scenario.Scenario
 	recount  Recount
 	owners   map[sig.PublicKey]*Witness // by token
-	roots    map[root][32]byte          // by run and referendum alone
+	roots    map[shuffle.RunID][32]byte
 }
 
 // Voters checks each witness, and holds them against each other and the evidence.
 func (c *Checker) Voters(witnesses []*Witness, e Evidence) Judgement {
 	t := &trial{
 		Checker: c, Evidence: e, findings: findings{scenario: c.scenario}, scenario: c.scenario,
-		recount: Recount{}, owners: map[sig.PublicKey]*Witness{}, roots: map[root][32]byte{},
+		recount: Recount{}, owners: map[sig.PublicKey]*Witness{}, roots: map[shuffle.RunID][32]byte{},
 	}
 	var lost int64
 	for _, w := range witnesses {
@@ -100,11 +100,8 @@ func (t *trial) checkBallots(w *Witness) {
 		t.tally(at).Count(ballot.Choice)
 	}
 	for _, r := range w.roots {
-		of := root{run: r.run, referendum: r.referendum}
-		if first, seen := t.roots[of]; !seen {
-			t.roots[of] = r.hash
-		} else if first != r.hash {
-			t.add(anonymous, Place{w.Office, r.referendum}, "%s has a receipt apart from the rest of run %v", w, r.run)
+		if !same(t.roots, r.run, r.hash) {
+			t.add(anonymous, Place{w.Office, anyReferendum}, "%s has a receipt apart from the rest of run %v", w, r.run)
 		}
 	}
 }
@@ -161,13 +158,13 @@ func (t *trial) checkRuns(w *Witness, at Place) {
 	}
 }
 
-// checkLost reports whether a voter has an entitlement spent, and that ballot in no sealed log.
+// checkLost reports whether a voter has an entitlement spent or held, and that ballot in no sealed log.
 func (t *trial) checkLost(w *Witness) (lost bool) {
 	for _, referendum := range w.chosen {
 		at := Place{w.Office, referendum}
 		_, spent := t.runOf(w, at)
 		spent = spent || slices.ContainsFunc(w.tokens, func(t token) bool { return t.referendum == referendum }) ||
-			slices.ContainsFunc(w.refusals, func(r refusal) bool { return r.code == protocol.Served && r.referendum == referendum })
+			slices.ContainsFunc(w.refusals, func(r refusal) bool { return r.referendum == referendum && (r.code == protocol.Served || r.held) })
 		if !spent || t.loggedIn(w, at) >= 0 {
 			continue
 		}

@@ -37,12 +37,12 @@ type Witness struct {
 	chosen       []int // the referenda that they came for
 	began, ended float64
 
-	runs            []attempt
-	tokens          []token
-	cast, deposited []Ballot
-	roots           []root // of the receipts for deposits
-	refusals        []refusal
-	unanswered      []int // referenda
+	runs       []attempt
+	tokens     []token
+	cast       []Ballot
+	roots      []root    // of their receipts
+	refusals   []refusal // those that stood: a client asks a second replica before it takes one for final
+	unanswered []int     // referenda
 	// broken holds what is wrong whatever the logs say.
 	broken []string
 }
@@ -59,11 +59,10 @@ type token struct {
 	referendum, members int
 }
 
-// A root is what a majority signed for the ballots of one run and referendum.
+// A root is what a majority signed for the ballots of one run.
 type root struct {
-	run        shuffle.RunID
-	referendum int
-	hash       [32]byte
+	run  shuffle.RunID
+	hash [32]byte
 }
 
 func (w *Witness) String() string { return fmt.Sprintf("voter %d (%s)", w.resident, w.kind) }
@@ -124,7 +123,7 @@ func (h *hearing) hear(e *history.Event) {
 	case history.Refused:
 		h.hearRefusal(e)
 	case history.Leaked:
-		h.breach(anonymous, anyReferendum, "sent a token by name")
+		h.breach(anonymous, anyReferendum, "sent a token in the clear")
 	case history.Failed:
 		if h.kind == scenario.Honest {
 			h.breach(told, anyReferendum, "had their client stop with an error: %s", e.Detail)
@@ -172,9 +171,7 @@ func (h *hearing) hearBallot(e *history.Event) {
 	if slices.ContainsFunc(h.cast, func(o Ballot) bool { return o.Token == b.Token && (o.Run != b.Run || o.Referendum != b.Referendum) }) {
 		h.breach(anonymous, b.Referendum, "used one token in two runs or referenda")
 	}
-	if h.cast = with(h.cast, b); e.Detail == history.Deposit {
-		h.deposited = with(h.deposited, b)
-	}
+	h.cast = with(h.cast, b)
 }
 
 func (h *hearing) hearReceipt(e *history.Event) {
@@ -194,9 +191,8 @@ func (h *hearing) hearReceipt(e *history.Event) {
 	if slices.ContainsFunc(h.Saved, func(other Ballot) bool { return other.Referendum == b.Referendum && other != b }) {
 		h.breach(once, b.Referendum, "has receipts for two ballots")
 	}
-	if h.Saved = with(h.Saved, b); slices.Contains(h.deposited, b) {
-		h.roots = with(h.roots, root{b.Run, b.Referendum, sha256.Sum256(receipt.Statement.Body)})
-	}
+	h.Saved, h.roots = with(h.Saved, b), with(h.roots, root{b.Run, sha256.Sum256(receipt.Statement.Body)})
+	h.overrule(e.Device, b.Referendum)
 }
 
 func with[T comparable](list []T, item T) []T {

@@ -13,6 +13,7 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/server/transport"
+	"referendum/protocol"
 	"referendum/voter"
 )
 
@@ -30,16 +31,16 @@ type browserSocket struct {
 }
 
 // openBrowserSocket shakes hands as a browser does: TLS with X25519 and ML-KEM,
-// and then an upgrade to which it waits for the answer. Like a browser, it does
+// and then an upgrade that carries the join. Like a browser, it does
 // not tell why that failed. A rehearsal has no certificate authority, so the key
 // is still held against the manifest.
-func openBrowserSocket(ctx context.Context, line net.Conn, to federation.Replica, path string) (voter.Conn, error) {
+func openBrowserSocket(ctx context.Context, line net.Conn, to federation.Replica, join []byte) (voter.Conn, error) {
 	config := transport.ClientTLS(to.Key)
 	config.ServerName, config.NextProtos = "replica.example", []string{"http/1.1"}
 	config.CurvePreferences = []tls.CurveID{tls.X25519MLKEM768, tls.X25519}
 	s := &browserSocket{tls: tls.Client(line, config)}
 	stop := context.AfterFunc(ctx, func() { _ = line.Close() })
-	early, _, err := ws.Dialer{Header: browserHeader}.Upgrade(s.tls, &url.URL{Host: to.Address, Path: path})
+	early, _, err := ws.Dialer{Header: browserHeader, Protocols: protocol.Offer(join)}.Upgrade(s.tls, &url.URL{Host: to.Address, Path: protocol.Path})
 	if !stop() || err != nil {
 		_ = line.Close() // it may be closed already
 		return nil, cmp.Or(ctx.Err(), voter.ErrNoReason)

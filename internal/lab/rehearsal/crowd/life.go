@@ -7,10 +7,11 @@ import (
 	"time"
 
 	"referendum/federation"
+	"referendum/internal/base/pause"
 	"referendum/internal/lab/cheat"
-	"referendum/internal/lab/rehearsal/history"
 	"referendum/internal/lab/rehearsal/scenario"
 	"referendum/protocol"
+	"referendum/shuffle"
 	"referendum/voter"
 )
 
@@ -26,16 +27,15 @@ type life struct {
 	ctx   context.Context
 	end   context.CancelFunc
 
-	vanished  string // the step at which; only the client's own goroutine uses it
-	receipted bool   // likewise
-	silent    atomic.Bool
+	vanished string // the step at which; only the client's own goroutine uses it
+	silent   atomic.Bool
 
 	mu       sync.Mutex
 	shift    *int     // from the replica that the client asks for to the one dialled
-	refusals [][]byte // as signed, from the named leg, that the client has yet to tell of
+	refusals [][]byte // as signed, that the client has yet to tell of
 	// The client tells of an invitation only once it has worked out its answer.
 	invitedAt  float64
-	rosterSize int
+	invitation shuffle.Header
 }
 
 func newLife(outer context.Context, d *device) *life {
@@ -52,38 +52,21 @@ func (l *life) Save(wallet []byte) error {
 	return nil
 }
 
-func (l *life) Dial(ctx context.Context, to federation.ReplicaID, leg protocol.Leg) (voter.Conn, error) {
-	c := &conn{life: l, leg: leg}
-	switch {
-	case leg == protocol.Relayed:
-		l.noteDial(ctx, to)
-	case l.Kind == scenario.DoubleRequest:
+func (l *life) Dial(ctx context.Context, to federation.ReplicaID, join []byte) (_ voter.Conn, err error) {
+	c := &conn{life: l}
+	switch l.Kind {
+	case scenario.DoubleRequest:
 		to = l.ownDoor(to)
-	case l.Kind == scenario.Jammer:
-		c.jammer = &cheat.Jammer{Credential: l.config.Key}
+	case scenario.Jammer:
+		c.jammer = cheat.New(l.manifest, l.config.Office, l.config.Key, shuffle.WrongVector)
 	}
-	var err error
-	if c.Conn, err = l.path.dial(ctx, to, leg); err != nil {
+	if err := pause.For(ctx, l.Computes(scenario.Join)); err != nil {
+		return nil, err
+	}
+	if c.Conn, err = l.path.dial(ctx, to, join); err != nil {
 		return nil, err
 	}
 	return c, nil
-}
-
-// noteDial records the choice of a relay. A dial has a goroutine of its own,
-// which may start when the visit is over and its record is being written.
-func (l *life) noteDial(ctx context.Context, to federation.ReplicaID) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if ctx.Err() == nil {
-		l.note(history.Event{What: history.Dialled, Server: serverOf(to)})
-	}
-}
-
-// finish ends the life. Nothing more is recorded of it afterwards.
-func (l *life) finish() {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.end()
 }
 
 // ownDoor sends a voter's two devices to different replicas.
@@ -98,32 +81,37 @@ func (l *life) ownDoor(to federation.ReplicaID) federation.ReplicaID {
 	return to
 }
 
-// computed are the messages before which a slow device keeps its office waiting.
-var computed = map[protocol.Kind]scenario.Step{
+// steps are what a device computes before each kind of frame that it sends.
+var steps = map[protocol.Kind]scenario.Step{
 	protocol.KindJoin: scenario.Join, protocol.KindCommit: scenario.Commit, protocol.KindVector: scenario.Vector,
 }
 
-// shuffleSteps are the messages that a member of a batch owes to the others.
-var shuffleSteps = map[protocol.Kind]string{
-	protocol.KindCommit: "commit", protocol.KindVector: "vector", protocol.KindShares: "shares", protocol.KindOpening: "opening",
-}
-
-// vanishesAt decides whether the voter vanishes instead of sending a frame.
+// vanishesAt decides whether the voter vanishes instead of sending a frame. A
+// vector carries the deposit, at which each voter has one more chance to vanish.
 func (l *life) vanishesAt(kind protocol.Kind) bool {
-	step := shuffleSteps[kind]
-	if kind == protocol.KindDeposit && l.mayBalk {
-		step, l.mayBalk = "cast", false
+	var chances []string
+	switch {
+	case l.twin:
+	case kind == protocol.KindCommit:
+		chances = []string{"commit"}
+	case kind == protocol.KindVector && l.mayBalk:
+		chances, l.mayBalk = []string{"cast", "vector"}, false
+	case kind == protocol.KindVector:
+		chances = []string{"vector"}
 	}
 	behaviour := l.scenario.Voters
-	if step == "" || l.twin || l.whims.Float64() >= behaviour.Dropout {
-		return false
+	for _, step := range chances {
+		if l.whims.Float64() >= behaviour.Dropout {
+			continue
+		}
+		if l.vanished = step; l.whims.Float64() < behaviour.Silent {
+			l.silent.Store(true)
+			l.vanished += ", silent"
+		}
+		l.end()
+		return true
 	}
-	if l.vanished = step; l.whims.Float64() < behaviour.Silent {
-		l.silent.Store(true)
-		l.vanished += ", silent"
-	}
-	l.end()
-	return true
+	return false
 }
 
 // A conn is where a voter misbehaves: it sees each frame that the client sends
@@ -131,12 +119,11 @@ func (l *life) vanishesAt(kind protocol.Kind) bool {
 type conn struct {
 	voter.Conn
 	life *life
-	leg  protocol.Leg
 
 	reading sync.Mutex
 
 	mu     sync.Mutex
-	jammer *cheat.Jammer // on the named leg
+	jammer *cheat.Cheat
 }
 
 func (c *conn) Send(frame []byte) error {
@@ -144,12 +131,8 @@ func (c *conn) Send(frame []byte) error {
 	if c.life.vanished != "" || c.life.vanishesAt(kind) {
 		return nil
 	}
-	if step, computes := computed[kind]; computes {
-		time.Sleep(c.life.Computes(step))
-	}
-	if c.leg == protocol.Named {
-		c.life.named = append(c.life.named, frame)
-	}
+	time.Sleep(c.life.Computes(steps[kind]))
+	c.life.sent = append(c.life.sent, frame)
 	if c.jammer != nil {
 		c.mu.Lock()
 		frame = c.jammer.Outgoing(frame)

@@ -11,7 +11,6 @@ import (
 	"referendum/federation"
 	"referendum/internal/base/pause"
 	"referendum/internal/lab/rehearsal/proc"
-	"referendum/protocol"
 	"referendum/voter"
 	"referendum/voter/native"
 )
@@ -26,17 +25,17 @@ type path struct {
 	bytes     atomic.Int64
 }
 
-// dial takes a round trip for TCP. The line adds one for TLS, and a browser's upgrade another.
-func (p *path) dial(ctx context.Context, to federation.ReplicaID, leg protocol.Leg) (voter.Conn, error) {
+// dial takes a round trip for TCP. The line adds one for TLS, and then the join leaves with the upgrade.
+func (p *path) dial(ctx context.Context, to federation.ReplicaID, join []byte) (voter.Conn, error) {
 	if !p.browser {
-		return native.Transport{Manifest: p.manifest, DialTCP: p.dialTCP}.Dial(ctx, to, leg)
+		return native.Transport{Manifest: p.manifest, DialTCP: p.dialTCP}.Dial(ctx, to, join)
 	}
 	replica := p.manifest.Replica(to)
 	line, err := p.dialTCP(ctx, "tcp", replica.Address)
 	if err != nil {
 		return nil, cmp.Or(ctx.Err(), voter.ErrNoReason)
 	}
-	return openBrowserSocket(ctx, line, replica, leg.Path())
+	return openBrowserSocket(ctx, line, replica, join)
 }
 
 // dialTCP connects when the voter's first bytes would reach the server.

@@ -22,8 +22,8 @@ func (l *life) overhear(kind protocol.Kind, body []byte) {
 	case protocol.KindRefusal:
 		l.refusals = append(l.refusals, body)
 	case protocol.KindInvitation:
-		header, _ := shuffle.InvitationHeader(body) // the client will refuse a bad one
-		l.invitedAt, l.rosterSize = l.clock.Now(), header.Size
+		l.invitedAt = l.clock.Now()
+		l.invitation, _ = shuffle.InvitationHeader(body) // the client will refuse a bad one
 	}
 }
 
@@ -32,28 +32,25 @@ func (l *life) report(p voter.Progress) {
 	if l.vanished != "" && p.Stage != voter.Invited {
 		return // the client only thinks that it sent something
 	}
-	if p.Stage == voter.Receipted && !l.receipted {
-		l.receipted = true
+	if p.Stage == voter.Issued {
 		time.Sleep(l.Computes(scenario.Receipt))
 	}
 	if e, kept := l.eventOf(p); kept {
 		l.note(e)
 	}
 	switch {
-	case p.Stage == voter.Mixing && l.Kind == scenario.DoubleCast && !l.twin:
-		l.castAgain(l.outer)
-	case l.twin && (p.Stage == voter.LeftOut || p.Stage == voter.Voided):
-		l.end() // the first device joins again, and starts another twin
-	case (p.Stage == voter.Deposited || p.Stage == voter.Cast) && !slices.Contains(l.ballots, *p.Ballot):
+	case p.Stage == voter.Mixing && l.Kind == scenario.DoubleCast:
+		l.second.Do(func() { l.castAgain(l.outer) })
+	case p.Stage == voter.Deposited:
 		l.ballots = append(l.ballots, *p.Ballot)
 	}
 }
 
-// noteLeaks looks for each ballot's token in all that the device has sent by name,
+// noteLeaks looks for each ballot's token in all that the device has sent,
 // whether before that ballot or after it.
 func (d *device) noteLeaks() {
 	for _, ballot := range d.ballots {
-		if slices.ContainsFunc(d.named, func(frame []byte) bool { return bytes.Contains(frame, ballot.Token[:]) }) {
+		if slices.ContainsFunc(d.sent, func(frame []byte) bool { return bytes.Contains(frame, ballot.Token[:]) }) {
 			d.note(history.Event{What: history.Leaked, Ballot: ballot.Append(nil)})
 		}
 	}
@@ -66,17 +63,16 @@ func (l *life) eventOf(p voter.Progress) (e history.Event, kept bool) {
 	case voter.Invited:
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		e = history.Event{What: history.Invited, At: l.invitedAt, Run: p.Run[:], Count: l.rosterSize, Referenda: p.Referenda}
+		e = history.Event{What: history.Invited, At: l.invitedAt, Run: p.Run[:], Count: l.invitation.Size, Referenda: p.Referenda}
+		e.Server = serverOf(l.manifest.Offices[l.config.Office].Relays[l.invitation.Keys.By.Relay])
 	case voter.Mixing:
 		e = history.Event{What: history.Mixing, Run: p.Run[:]}
 	case voter.Resumed:
 		e = history.Event{What: history.Resumed, Run: p.Run[:]}
 	case voter.Issued:
 		e = history.Event{What: history.Issued, Run: p.Run[:], Count: p.Count, Referenda: p.Referenda}
-	case voter.Cast:
-		e = history.Event{What: history.Cast, Ballot: p.Ballot.Append(nil)}
 	case voter.Deposited:
-		e = history.Event{What: history.Cast, Ballot: p.Ballot.Append(nil), Server: serverOf(p.Replica), Detail: history.Deposit}
+		e = history.Event{What: history.Cast, Ballot: p.Ballot.Append(nil)}
 	case voter.Receipted:
 		e = history.Event{What: history.Receipted, Signed: p.Receipt.Encode()}
 	case voter.LeftOut:
@@ -88,8 +84,6 @@ func (l *life) eventOf(p voter.Progress) (e history.Event, kept bool) {
 		}
 	case voter.Refused:
 		e = l.refusalEvent(p)
-	case voter.Withheld:
-		e = history.Event{What: history.Failed, Detail: p.Err.Error()}
 	case voter.Retrying:
 		e = history.Event{What: history.Retrying, Server: serverOf(p.Replica), Detail: p.Err.Error()}
 	}
@@ -98,15 +92,10 @@ func (l *life) eventOf(p voter.Progress) (e history.Event, kept bool) {
 
 func (l *life) refusalEvent(p voter.Progress) history.Event {
 	refusal, _ := errors.AsType[protocol.Refusal](p.Err)
-	e := history.Event{
-		What: history.Refused, Detail: history.RefusalName(refusal.Code), Final: !refusal.Code.Temporary(), Referenda: refusal.Referenda,
+	return history.Event{
+		What: history.Refused, Detail: history.RefusalName(refusal.Code), Final: !refusal.Code.Temporary(),
+		Referenda: p.Referenda, Signed: l.takeSigned(refusal),
 	}
-	if p.Ballot != nil {
-		e.Ballot = p.Ballot.Append(nil)
-		return e
-	}
-	e.Signed = l.takeSigned(refusal)
-	return e
 }
 
 // takeSigned finds the frame behind a refusal. Frames are read ahead of the

@@ -5,9 +5,9 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"sync"
 
-	"referendum/internal/lab/cheat"
 	"referendum/internal/lab/rehearsal/history"
 	"referendum/internal/lab/rehearsal/plan"
 	"referendum/internal/lab/rehearsal/scenario"
@@ -23,6 +23,7 @@ type visit struct {
 	key     sig.PrivateKey
 	path    path
 	devices sync.WaitGroup
+	second  sync.Once // starts a double caster's other device
 
 	mu     sync.Mutex
 	record history.Voter
@@ -58,12 +59,12 @@ type device struct {
 	config voter.Config
 	whims  *rand.Rand
 	wallet []byte
-	// twin marks the device that casts another's tokens again. It never vanishes.
+	// twin marks a double caster's second device. It never vanishes.
 	twin bool
 	// mayBalk says that the voter has not yet had the chance to vanish in place of a deposit.
 	mayBalk bool
-	named   [][]byte        // the frames sent by name
-	ballots []record.Ballot // deposited or cast
+	sent    [][]byte        // frames
+	ballots []record.Ballot // deposited
 }
 
 func (v *visit) newDevice(number int) *device {
@@ -87,8 +88,8 @@ func (d *device) run(ctx context.Context) {
 	defer d.noteLeaks()
 	for {
 		l := newLife(ctx, d)
-		_, err := voter.Vote(l.ctx, d.config, l, l, l.report)
-		l.finish()
+		results, err := voter.Vote(l.ctx, d.config, l, l, l.report)
+		l.end()
 		switch {
 		case l.vanished != "":
 			d.note(history.Event{What: history.Vanished, Detail: l.vanished})
@@ -98,11 +99,19 @@ func (d *device) run(ctx context.Context) {
 			}
 		case ctx.Err() != nil && err != nil:
 			d.note(history.Event{What: history.Abandoned})
-		case err != nil && !errors.Is(err, context.Canceled):
+		case err != nil:
 			d.note(history.Event{What: history.Failed, Detail: err.Error()})
+		case endsWith(results, voter.ErrNoReceipt):
+			d.note(history.Event{What: history.Failed, Detail: voter.ErrNoReceipt.Error()})
+		case endsWith(results, voter.ErrVoided):
+			continue // the client asks whether to go on, and the voter says yes
 		}
 		return
 	}
+}
+
+func endsWith(results []voter.Result, err error) bool {
+	return slices.ContainsFunc(results, func(r voter.Result) bool { return errors.Is(r.Err, err) })
 }
 
 // awaitReturn waits for a dropout to come back, and reports whether they do.
@@ -116,12 +125,11 @@ func (d *device) awaitReturn(ctx context.Context) bool {
 	return at < d.scenario.LastClose() && d.clock.Await(ctx.Done(), at)
 }
 
-// castAgain starts a second device on a copy of the wallet, with every choice
-// changed. It follows the same run, and casts as soon as that is issued, since a
-// place takes only one deposit.
+// castAgain starts a second device with every choice changed. It has no wallet to
+// hold it back, so only the office keeps it from a second ballot.
 func (d *device) castAgain(ctx context.Context) {
 	twin := d.newDevice(1)
-	twin.twin, twin.wallet, twin.config.Choices = true, cheat.Undecided(d.wallet), voter.Choices{}
+	twin.twin, twin.config.Choices = true, voter.Choices{}
 	for referendum, choice := range d.Choices {
 		twin.config.Choices[referendum] = (choice + 1) % len(d.manifest.Referenda[referendum].Options)
 	}

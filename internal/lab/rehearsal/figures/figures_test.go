@@ -41,8 +41,7 @@ func served(run byte, size int, at float64) []history.Event {
 	receipt := record.Receipt{Statement: federation.Statement{Body: make([]byte, 36)}}
 	receipt.Cast.Run, receipt.Cast.Token = shuffle.RunID(runID(run)), sig.PublicKey{run}
 	return []history.Event{
-		{At: at, What: history.Invited, Run: runID(run), Count: size, Referenda: []int{0}},
-		{At: at, What: history.Dialled, Server: &history.Server{other, 1}},
+		{At: at, What: history.Invited, Run: runID(run), Count: size, Referenda: []int{0}, Server: &history.Server{other, 1}},
 		{At: at + 0.25, What: history.Mixing, Run: runID(run)},
 		{At: at + 0.5, What: history.Issued, Run: runID(run), Count: size, Referenda: []int{0}},
 		{At: at + 1, What: history.Receipted, Signed: receipt.Encode()},

@@ -11,7 +11,6 @@ import (
 	"referendum/internal/lab/rehearsal/scenario"
 	"referendum/protocol"
 	"referendum/record"
-	"referendum/voter"
 )
 
 // A Story is one voter's events, boiled down to what the figures need.
@@ -25,13 +24,14 @@ type Story struct {
 	// those that were open to them in time, and any that they got a token for.
 	owed map[int]claim
 
-	stays    []Stay
-	runs     map[RunKey]Run
-	relays   []federation.ReplicaID
-	members  []int // of each token's batch
-	receipts []receipt
-	refusals []string
-	timedOut int
+	stays     []Stay
+	runs      map[RunKey]Run
+	relays    []federation.ReplicaID // of their runs
+	tokenRuns []RunKey               // a lane that one run left out may be served by another
+	members   []int                  // of each token's batch
+	receipts  []receipt
+	refusals  []string
+	timedOut  int
 
 	// The last time that each of these happened, but for firstInvited.
 	firstInvited, invited, mixing, issued, returned float64
@@ -58,7 +58,6 @@ const (
 	noAnswer    = "no_answer"
 	notOffered  = "not_in_batch" // their batch had no lane for the referendum
 	noReceipt   = "no_receipt"
-	withheld    = "withheld"
 	clientError = "client_error"
 )
 
@@ -105,7 +104,7 @@ func (story *Story) addClaims(s *scenario.Scenario, v *history.Voter) {
 // followVote keeps track of what the voter got.
 func (story *Story) followVote(s *scenario.Scenario, v *history.Voter, e *history.Event) {
 	switch e.What {
-	case history.Dialled:
+	case history.Invited:
 		story.relays = append(story.relays, federation.ReplicaID{Office: e.Server[0], Replica: e.Server[1]})
 	case history.Mixing:
 		story.mixing, story.late = e.At, false
@@ -118,11 +117,7 @@ func (story *Story) followVote(s *scenario.Scenario, v *history.Voter, e *histor
 		story.setBack(e.Detail, e.Referenda)
 		story.blamed = story.blamed || e.IsRefusal(protocol.Blamed)
 	case history.Failed:
-		if e.Detail == voter.ErrWithheld.Error() {
-			story.setBack(withheld, nil)
-		} else {
-			story.setBack(clientError, nil)
-		}
+		story.setBack(clientError, nil)
 	case history.Vanished:
 		story.vanished, story.away, story.late = true, true, true
 	case history.Returned:
@@ -142,10 +137,10 @@ func (story *Story) setBack(cause string, referenda []int) {
 }
 
 func (story *Story) addTokens(s *scenario.Scenario, v *history.Voter, e *history.Event) {
-	if story.issued > 0 {
+	if slices.Contains(story.tokenRuns, RunKey(keyOf(e.Run))) {
 		return // the same tokens, seen again or by a second device
 	}
-	story.issued = e.At
+	story.issued, story.tokenRuns = e.At, append(story.tokenRuns, RunKey(keyOf(e.Run)))
 	for referendum, owed := range story.owed {
 		if !turnedAway(owed.cause) {
 			story.owed[referendum] = claim{owed.lastCall, notOffered}

@@ -42,8 +42,8 @@ const (
 	// The steps that make up a voter's Service.
 	StepStart   Measure = "start"   // until the first batch has started
 	StepRerun   Measure = "rerun"   // from the first invitation to the last
-	StepCommit  Measure = "commit"  // until the deposit is held and the vector sent
-	StepOutcome Measure = "outcome" // until tokens are issued
+	StepCommit  Measure = "commit"  // until the vector is sent
+	StepOutcome Measure = "outcome" // until the receipts are checked
 	StepReceipt Measure = "receipt" // until the last receipt
 )
 

@@ -96,7 +96,7 @@ func (t *Tally) addVoted(story *Story, c Circumstances, first *Stay) {
 
 // measure says which service time a voter counts in. They met a fault if one
 // was in force, at some time between their arrival and until, at any replica of
-// their office or at a relay that they dialled. The recovery that follows a
+// their office or at the relay of one of their runs. The recovery that follows a
 // fault's end is not part of it.
 func (c Circumstances) measure(story *Story, until float64) Measure {
 	during := func(f history.Fault) bool { return f.During(story.arrival, until) }

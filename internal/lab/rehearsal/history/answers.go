@@ -5,14 +5,17 @@ import (
 
 	"referendum/internal/lab/rehearsal/scenario"
 	"referendum/record"
-	"referendum/wire"
 )
 
 // Unanswered returns the referenda in which a voter who stayed got neither a
 // receipt nor a final refusal. One that opened after they last asked owes them
 // no answer, unless they got none at all.
 func (v *Voter) Unanswered(s *scenario.Scenario) (referenda []int) {
-	if n := len(v.Events); n > 0 && v.Events[n-1].What == Vanished {
+	var last What
+	if n := len(v.Events); n > 0 {
+		last = v.Events[n-1].What
+	}
+	if last == Vanished {
 		return nil
 	}
 	asked, answered := v.Arrival, map[int]bool{}
@@ -20,6 +23,9 @@ func (v *Voter) Unanswered(s *scenario.Scenario) (referenda []int) {
 		e := &v.Events[i]
 		if e.What == Joined {
 			asked = e.At
+		}
+		if e.What == Refused && last == Abandoned {
+			continue // the client was still asking another replica
 		}
 		for _, referendum := range e.answers(s.Offices[v.Office].Referenda) {
 			answered[referendum] = true
@@ -44,8 +50,6 @@ func (e *Event) answers(all []int) []int {
 		return nil
 	case e.What != Refused || !e.Final:
 		return nil
-	case e.Ballot != nil:
-		return []int{record.ReadBallot(wire.NewReader(e.Ballot)).Referendum}
 	case len(e.Referenda) > 0:
 		return e.Referenda
 	}

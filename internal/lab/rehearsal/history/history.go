@@ -69,26 +69,22 @@ type What string
 // The kinds of event, with the fields that each one sets.
 const (
 	Joined    What = "joined"    // Server
-	Invited   What = "invited"   // Run, Count, Referenda
-	Dialled   What = "dialled"   // Server, a relay
+	Invited   What = "invited"   // Run, Count, Referenda, and the run's relay as Server
 	Mixing    What = "mixing"    // Run
 	Issued    What = "issued"    // Run, Count, Referenda
-	Cast      What = "cast"      // Ballot; Server and Detail if it is a Deposit
+	Cast      What = "cast"      // Ballot, which goes in the deposit
 	Receipted What = "receipt"   // Signed
 	LeftOut   What = "left_out"  // Run
-	Voided    What = "voided"    // Run, Detail "blame" if keys were opened
-	Refused   What = "refused"   // Detail, Final, Signed, and Ballot or Referenda
+	Voided    What = "voided"    // Run, Detail "blame" if it was jammed
+	Refused   What = "refused"   // Detail, Final, Signed, Referenda
 	Retrying  What = "retrying"  // Server, Detail
 	Vanished  What = "vanished"  // Detail
 	Returned  What = "returned"  //
 	Resumed   What = "resumed"   // Run
-	Leaked    What = "leaked"    // Ballot, whose token was in a message sent by name
+	Leaked    What = "leaked"    // Ballot, whose token was in a frame, in the clear
 	Failed    What = "failed"    // Detail: the client stopped with an error
 	Abandoned What = "abandoned" // the rehearsal ended first
 )
-
-// Deposit marks a ballot that was left with the relay before its run's vector.
-const Deposit = "deposit"
 
 // An Event is something that one of a voter's devices did or learnt.
 type Event struct {

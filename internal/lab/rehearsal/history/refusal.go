@@ -15,7 +15,6 @@ var refusalNames = map[protocol.Code]string{
 	protocol.Backoff:     "backoff",
 	protocol.TimedOut:    "timed_out",
 	protocol.NotOpen:     "not_open",
-	protocol.NotSealed:   "not_sealed",
 	protocol.Malformed:   "malformed",
 	protocol.NotOnRoll:   "not_on_roll",
 	protocol.Superseded:  "superseded",
@@ -23,10 +22,8 @@ var refusalNames = map[protocol.Code]string{
 	protocol.Closed:      "closed",
 	protocol.Stranded:    "stranded",
 	protocol.Blamed:      "blamed",
-	protocol.BadBallot:   "bad_ballot",
-	protocol.TokenUsed:   "token_used",
-	protocol.NotInLog:    "not_in_log",
-	protocol.NoCrowd:     "no_crowd",
+	protocol.NoRelay:     "no_relay",
+	protocol.HardStop:    "hard_stop",
 }
 
 // RefusalName returns the Detail of a refusal's event.

@@ -26,7 +26,7 @@ const (
 	machineBlock = 256
 	processBlock = votersPerProcess / 2
 	// votersPerProcess keeps a process under 20,000 descriptors even if all its
-	// voters wait at once, and a quarter of them are in runs, on two legs.
+	// voters wait at once, and some dial a second replica.
 	votersPerProcess = 16_000
 )
 
@@ -185,14 +185,8 @@ func (p *Plan) inQueueOrder(office int) []scenario.Arrival {
 }
 
 // timeToJoin is how long after a voter's arrival the office has their join. TCP and
-// TLS each take a round trip, a browser's upgrade another, and the join half of one.
-func timeToJoin(v scenario.Voter) time.Duration {
-	trips := v.RoundTrip * 5 / 2
-	if v.Browser {
-		trips += v.RoundTrip
-	}
-	return trips + v.Computes(scenario.Join)
-}
+// TLS each take a round trip, and the join half of one.
+func timeToJoin(v scenario.Voter) time.Duration { return v.Computes(scenario.Join) + v.RoundTrip*5/2 }
 
 // Processes deals a machine's voters among processes.
 func (p *Plan) Processes(machine int) [][]Party {
