@@ -136,11 +136,7 @@ var (
 func printVerification(m *federation.Manifest, ballot record.Ballot, office int, found voter.Verification, err error) error {
 	name := func(office int) string { return m.Offices[office].FullName() + " (" + m.Offices[office].ID + ")" }
 	referendum := &m.Referenda[ballot.Referendum]
-	choice := ": no answer"
-	if ballot.Choice < len(referendum.Options) {
-		choice = "=" + referendum.Options[ballot.Choice]
-	}
-	fmt.Printf("%s%s\n  saved by %s\n", referendum.ID, choice, name(office))
+	fmt.Printf("%s\n  saved by %s\n", choiceWords(referendum, ballot.Choice), name(office))
 	for _, seal := range found.Seals {
 		fmt.Printf("  among the %d ballots of %s, seal %x\n", seal.Saved(), name(seal.Office), seal.Hash[:8])
 	}

@@ -23,6 +23,7 @@ import (
 
 type voteCmd struct {
 	Choices  []string      `arg:"" optional:"" placeholder:"REFERENDUM=OPTION" help:"Your choices, as in rail=yes. Give none to list your questions, or to finish an earlier visit."`
+	NoAnswer []string      `placeholder:"REFERENDUM" help:"Cast a final ballot for no answer in these referenda. One that you only leave out stays open to you, but needs another batch."`
 	Manifest string        `default:"manifest" placeholder:"FILE" help:"The frozen manifest (default: ${default})."`
 	Code     string        `placeholder:"CODE" help:"The code on your letter. Without it, the code is read from standard input, where other users cannot see it."`
 	Wallet   string        `placeholder:"FILE" help:"Where to keep your tokens (default: a file for this code in your configuration directory)."`
@@ -66,7 +67,8 @@ func (c *voteCmd) Run(ctx context.Context) error {
 	if err := c.checkReceiptsFile(m); err != nil {
 		return err
 	}
-	if err := checkWallet(config, store); err != nil {
+	wallet, err := openWallet(config, store)
+	if err != nil {
 		return fmt.Errorf("%s: %w", c.Wallet, err)
 	}
 	if err := c.keepChoices(&config); err != nil {
@@ -77,7 +79,8 @@ func (c *voteCmd) Run(ctx context.Context) error {
 		ctx, cancel = context.WithTimeout(ctx, c.Timeout)
 		defer cancel()
 	}
-	results, err := voter.Vote(ctx, config, native.Transport{Manifest: m}, store, narrate(os.Stderr, m))
+	noteLeftOut(os.Stderr, config, wallet)
+	results, err := voter.Vote(ctx, config, native.Transport{Manifest: m}, store, c.narrate(os.Stderr, m))
 	switch {
 	case errors.Is(err, voter.ErrNoChoice):
 		printQuestions(ctx, config)
@@ -111,16 +114,25 @@ func (c *voteCmd) config() (config voter.Config, err error) {
 			return config, err
 		}
 	}
+	for _, id := range c.NoAnswer {
+		referendum, found := m.ReferendumIndex(id)
+		if !found || !m.Offices[config.Office].Holds(referendum) {
+			return config, fmt.Errorf("--no-answer: %q is not one of your referenda", id)
+		}
+		if choice, chosen := config.Choices[referendum]; chosen && choice != voter.NoAnswer {
+			return config, fmt.Errorf("both an option and no answer were chosen in %s", id)
+		}
+		config.Choices[referendum] = voter.NoAnswer
+	}
 	return config, nil
 }
 
-// checkWallet keeps one voter's choices from being stored beside another's wallet.
-func checkWallet(config voter.Config, store voter.Store) error {
+func openWallet(config voter.Config, store voter.Store) (*voter.Wallet, error) {
 	saved, err := store.Load()
-	if err == nil {
-		_, err = config.OpenWallet(saved)
+	if err != nil {
+		return nil, err
 	}
-	return err
+	return config.OpenWallet(saved)
 }
 
 // checkReceiptsFile keeps the receipts from replacing a wallet, or any other file.
@@ -198,8 +210,6 @@ func (c *voteCmd) conclude(config voter.Config, results []voter.Result) error {
 	for _, result := range results {
 		printResult(config, result)
 		switch {
-		case errors.Is(result.Err, voter.ErrWithheld):
-			verdict = exitError{"kept back: the same command sends it anyway, alone", exitNotKnown}
 		case result.State == voter.NotKnown:
 			verdict = exitError{"not known yet: run the same command again to find out, even after the close", exitNotKnown}
 		case result.State == voter.Saved || verdict != nil:

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"referendum/federation"
+	"referendum/internal/base/calendar"
 	"referendum/protocol"
 	"referendum/voter"
 	"referendum/voter/native"
@@ -17,9 +18,32 @@ import (
 
 // This file is what the vote command tells the voter.
 
+// choiceWords takes every choice that is no option for "no answer".
+func choiceWords(r *federation.Referendum, choice int) string {
+	if choice < 0 || choice >= len(r.Options) {
+		return r.ID + " (no answer)"
+	}
+	return r.ID + "=" + r.Options[choice]
+}
+
+// noteLeftOut names the open questions that this visit leaves for another batch.
+// The office sees that too, so it may stand in a log.
+func noteLeftOut(w io.Writer, config voter.Config, wallet *voter.Wallet) {
+	if len(config.Choices) == 0 {
+		return
+	}
+	hours := config.HoursAt(time.Now())
+	for _, i := range config.Manifest.Offices[config.Office].Referenda {
+		voted := slices.ContainsFunc(wallet.Tokens, func(t voter.Token) bool { return t.Referendum == i })
+		if _, chosen := config.Choices[i]; !chosen && !voted && hours[i] == voter.Open {
+			fmt.Fprintf(w, "You leave out %[1]s. Answering it later needs another batch, which you may not find. To skip it for good, add --no-answer %[1]s.\n", config.Manifest.Referenda[i].ID)
+		}
+	}
+}
+
 func printResult(config voter.Config, result voter.Result) {
 	referendum := &config.Manifest.Referenda[result.Referendum]
-	fmt.Printf("%s=%s: %s", referendum.ID, referendum.Options[result.Choice], result.State)
+	fmt.Printf("%s: %s", choiceWords(referendum, result.Choice), result.State)
 	if asked, chosen := config.Choices[result.Referendum]; chosen && asked != result.Choice {
 		fmt.Print(" (this is your earlier choice: a ballot cannot be changed)")
 	}
@@ -27,7 +51,7 @@ func printResult(config voter.Config, result voter.Result) {
 		fmt.Printf(": %v", result.Err)
 	}
 	switch refusal, _ := errors.AsType[protocol.Refusal](result.Err); {
-	case refusal.Code == protocol.NotOpen || errors.Is(result.Err, voter.ErrNotOffered):
+	case refusal.Code == protocol.NotOpen:
 		fmt.Printf(" (%s is %s)", referendum.ID, openingHours(config.Manifest, referendum))
 	case refusal.Code == protocol.Served:
 		fmt.Print("\n  " + votedElsewhere)
@@ -82,7 +106,7 @@ func exampleChoice(m *federation.Manifest, office int) string {
 
 // narrate prints a line for each new turn of events. It never prints a choice
 // or a token, since standard error often ends up in a log.
-func narrate(w io.Writer, m *federation.Manifest) func(voter.Progress) {
+func (c *voteCmd) narrate(w io.Writer, m *federation.Manifest) func(voter.Progress) {
 	said := map[string]bool{} // since things last moved on
 	return func(p voter.Progress) {
 		line := describe(m, p)
@@ -94,7 +118,20 @@ func narrate(w io.Writer, m *federation.Manifest) func(voter.Progress) {
 		}
 		said[line] = true
 		fmt.Fprintln(w, line)
+		if !p.Gathering.IsZero() {
+			c.offerReminder(w, m, p.Gathering)
+		}
 	}
+}
+
+func (c *voteCmd) offerReminder(w io.Writer, m *federation.Manifest, at time.Time) {
+	path := c.Wallet + ".ics"
+	reminder := calendar.Reminder(at, "Vote: "+m.Name, "Your vote is not saved yet. Run referendum vote with the same wallet before this time, and leave it running.")
+	if err := native.ReplaceFile(path, reminder); err != nil {
+		fmt.Fprintln(w, "No reminder could be written:", err)
+		return
+	}
+	fmt.Fprintln(w, "A reminder for your calendar is in", path)
 }
 
 func describe(m *federation.Manifest, p voter.Progress) string {
@@ -102,6 +139,10 @@ func describe(m *federation.Manifest, p voter.Progress) string {
 	case voter.Joined:
 		return "Asked the office for a place in a batch."
 	case voter.Queued:
+		if !p.Gathering.IsZero() {
+			return "Few are voting now, so the next batch gathers on " + localTime(p.Gathering) + ". Nothing is saved until then.\n" +
+				"Leave this running, or stop it and run it again before that time. Your choices are kept."
+		}
 		return fmt.Sprintf("Waiting for other voters: %d here, and a batch needs %d.", p.Count, p.Needed)
 	case voter.Invited:
 		return "Shuffling with the batch."
@@ -109,10 +150,8 @@ func describe(m *federation.Manifest, p voter.Progress) string {
 		return "Carrying on from your last visit."
 	case voter.Issued:
 		return fmt.Sprintf("Your tokens are hidden among those of %d voters.", p.Count)
-	case voter.Deposited:
-		return "Leaving your sealed ballots with the relay " + m.ReplicaName(p.Replica) + "."
-	case voter.Cast:
-		return "Casting through the relay " + m.ReplicaName(p.Replica) + "."
+	case voter.Mixing:
+		return "Your sealed ballots are being mixed with the batch's."
 	case voter.LeftOut, voter.Voided:
 		return "That shuffle gave you no token, and cost you nothing."
 	case voter.Retrying:

@@ -89,9 +89,9 @@ func lanvale() federationtest.Spec {
 const noteFrames = `window.came = {}; window.took = {};
 	addEventListener("click", () => came.click = performance.now(), true);
 	window.WebSocket = class extends WebSocket {
-		constructor(url) {
+		constructor(...args) {
 			took.dial ??= performance.now() - came.click;
-			super(url);
+			super(...args);
 			this.addEventListener("message", ({data}) => {
 				came.last = performance.now();
 				came[new Uint8Array(data)[0]] ??= came.last;
@@ -105,7 +105,7 @@ const noteFrames = `window.came = {}; window.took = {};
 
 // BenchmarkSteps times the client at each step of a first vote on two questions, in a
 // new browser, from the frame that it answers to its own frame or its last screen.
-// That includes saving the wallet. The join also counts the time from Cast to the dial.
+// That includes saving the wallet. The join takes from Cast to the dial.
 func BenchmarkSteps(b *testing.B) {
 	const choosing = 3 * time.Second
 	f := livetest.Start(b, federation.DraftReferendum{ID: "rail", Question: "Rail?"}, federation.DraftReferendum{ID: "park", Question: "Park?"})
@@ -124,8 +124,8 @@ func BenchmarkSteps(b *testing.B) {
 		p.voteNo()
 		p.says("Your vote is saved")
 		times.add(evaluate[map[string]float64](p, fmt.Sprintf(
-			"({join: took.dial + took[%d], commit: took[%d], vector: took[%d], receipt: shown.done - came[%d]})",
-			protocol.KindJoin, protocol.KindCommit, protocol.KindVector, protocol.KindReply)))
+			"({join: took.dial, commit: took[%d], vector: took[%d], receipt: shown.done - came[%d]})",
+			protocol.KindCommit, protocol.KindVector, protocol.KindMixed)))
 		browser.stop()
 	}
 	times.report(b)

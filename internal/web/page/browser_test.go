@@ -90,6 +90,9 @@ func TestBrowser(t *testing.T) {
 		if referendum == rail && total.Counts[1] != s.noes {
 			t.Errorf("the total has %d ballots from the browser, want %d", total.Counts[1], s.noes)
 		}
+		if referendum == park && total.NoAnswer != s.noes+s.neighboursSkipped() {
+			t.Errorf("the total has %d ballots for no answer, want %d", total.NoAnswer, s.noes)
+		}
 	}
 	t.Run("after the close", func(t *testing.T) { s.askAfterClose(t, first.Code(), tooLate) })
 	t.Run("a file of receipts", func(t *testing.T) { s.checkFile(t, first.Code(), downloads) })
@@ -171,6 +174,9 @@ func (s *polling) checkTraffic(t *testing.T) {
 		socket := strings.HasPrefix(url, "wss:")
 		if socket {
 			sockets++
+		}
+		if socket && office != livetest.Home {
+			t.Errorf("the browser opened %s", url)
 		}
 		bridged := strings.HasPrefix(url, "http://127.0.0.1:") || strings.HasPrefix(url, "ws://127.0.0.1:")
 		if office < 0 && !strings.HasPrefix(url, s.url) && !bridged {

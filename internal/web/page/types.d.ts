@@ -43,7 +43,7 @@ interface Question {
   hours: "early" | "open" | "late" | "closed";
   /** The office says that this code has voted on it. */
   used: boolean;
-  result?: { choice: number; saved: boolean; problem?: Problem };
+  result?: { choice: number; state: "saved" | "notSaved" | "notKnown"; problem?: Problem };
 }
 
 interface Wording { language: string; paragraphs: string[]; options: string[] }

@@ -39,13 +39,15 @@ func (s *polling) voteByKeyboard(t *testing.T, who federation.Credential, downlo
 	p.press(kb.Tab, kb.Enter)
 	p.at("done")
 	s.saved(p, "Your vote is saved")
+	p.says("No answer")
+	p.hides("Answer the other questions")
 
 	file := p.download("#download", downloads, "receipts-Test-Federation-*.txt")
 	if _, err := voter.OpenReceipts(s.Manifest, file); !errors.Is(err, voter.ErrLocked) || !strings.HasPrefix(string(file), "These are one voter’s receipts") {
 		t.Errorf("%v from the file\n%s", err, file)
 	}
 	config := must.Get(voter.NewConfig(s.Manifest, who))
-	if receipts := must.Get(voter.OpenReceipts(s.Manifest, must.Get(config.UnlockReceipts(file)))); len(receipts) != 2 {
+	if receipts := must.Get(voter.OpenReceipts(s.Manifest, must.Get(config.UnlockReceipts(file)))); len(receipts) != 3 {
 		t.Errorf("the file has %d receipts", len(receipts))
 	}
 	p.click("#check")
@@ -154,7 +156,7 @@ func (s *polling) askAfterClose(t *testing.T, voted, tooLate string) {
 	p.says("Your vote is saved")
 	p.click("#check")
 	p.at("checked")
-	p.until(`document.body.innerText.split("Counted in the total").length == 3`)
+	p.until(`document.body.innerText.split("Counted in the total").length == 4`)
 	for _, code := range []string{tooLate, s.Resident().Code()} {
 		p.click("#leave")
 		p.signIn(code)

@@ -17,7 +17,7 @@ type interruption struct {
 }
 
 var interruptions = []interruption{
-	{protocol.KindJoin, false, false}, {protocol.KindJoin, true, true}, {protocol.KindCommit, true, false},
+	{protocol.KindJoin, false, false}, {protocol.KindJoin, true, true}, {protocol.KindCommit, false, false}, {protocol.KindCommit, true, false},
 	{protocol.KindVector, false, false}, {protocol.KindVector, true, false}, {protocol.KindVector, true, true},
 }
 
@@ -29,11 +29,16 @@ func (s *polling) interrupt(t *testing.T, i interruption) {
 	code := s.Resident().Code()
 	p := s.open(t, s.url)
 	// The page stops dead at that moment, however long reloading it takes.
-	p.run(fmt.Sprintf(`const send = WebSocket.prototype.send;
-		WebSocket.prototype.send = function (frame) {
-			if (!window.stopped && (frame[0] != %[1]d || %[2]t)) send.call(this, frame);
-			if (frame[0] == %[1]d) window.stopped = IDBDatabase.prototype.transaction = () => ({objectStore: () => ({get: () => ({})})});
-		}`, i.kind, i.sent))
+	p.run(fmt.Sprintf(`
+		const passes = (kind) => {
+			const stopped = window.stopped;
+			if (kind == %[1]d) window.stopped = IDBDatabase.prototype.transaction = () => ({objectStore: () => ({get: () => ({})})});
+			return !stopped && (kind != %[1]d || %[2]t);
+		};
+		window.WebSocket = class extends WebSocket {
+			constructor(url, offer) { super(url, passes(%[3]d) ? offer : offer[0]); }
+			send(frame) { if (passes(frame[0])) super.send(frame); }
+		}`, i.kind, i.sent, protocol.KindJoin))
 	p.signIn(code)
 	p.voteNo()
 	p.until("window.stopped")

@@ -25,10 +25,9 @@ func (n network) url(id federation.ReplicaID, path string) string {
 	return n.prefix + n.manifest.Replica(id).Address + path
 }
 
-// Dial opens a WebSocket, which over HTTP/1.1 always has a connection of its
-// own and sends no referrer.
-func (n network) Dial(ctx context.Context, to federation.ReplicaID, leg protocol.Leg) (voter.Conn, error) {
-	s := openSocket(strings.Replace(n.url(to, leg.Path()), "http", "ws", 1))
+// Dial opens a WebSocket, whose request carries the first frame.
+func (n network) Dial(ctx context.Context, to federation.ReplicaID, first []byte) (voter.Conn, error) {
+	s := openSocket(strings.Replace(n.url(to, protocol.Path), "http", "ws", 1), protocol.Offer(first))
 	select {
 	case <-s.opened:
 		return s, nil
@@ -85,9 +84,9 @@ type socket struct {
 	events js.Func
 }
 
-func openSocket(url string) *socket {
+func openSocket(url string, subprotocols []string) *socket {
 	s := &socket{
-		ws:     js.Global().Get("WebSocket").New(url),
+		ws:     js.Global().Get("WebSocket").New(url, plain(subprotocols)),
 		frames: make(chan []byte, maxUnread), opened: make(chan struct{}), closed: make(chan struct{}),
 	}
 	s.events = js.FuncOf(func(_ js.Value, args []js.Value) any {

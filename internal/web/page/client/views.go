@@ -50,7 +50,7 @@ type questionView struct {
 
 type resultView struct {
 	Choice  int      `json:"choice"`
-	Saved   bool     `json:"saved"`
+	State   string   `json:"state"`
 	Problem *problem `json:"problem,omitempty"`
 }
 
@@ -80,21 +80,22 @@ type problem struct {
 }
 
 var stageNames = map[voter.Stage]string{
-	voter.Joined: "joined", voter.Queued: "queued", voter.Invited: "invited", voter.Deposited: "deposited",
-	voter.Resumed: "resumed", voter.Issued: "issued", voter.Cast: "cast",
-	voter.LeftOut: "again", voter.Voided: "again", voter.Retrying: "retrying",
+	voter.Joined: "joined", voter.Queued: "queued", voter.Invited: "invited", voter.Mixing: "mixing",
+	voter.Resumed: "resumed", voter.Issued: "issued", voter.LeftOut: "again", voter.Voided: "again", voter.Retrying: "retrying",
 }
+
+var stateNames = [...]string{voter.NotSaved: "notSaved", voter.NotKnown: "notKnown", voter.Saved: "saved"}
 
 var hoursNames = [...]string{voter.BeforeOpening: "early", voter.Open: "open", voter.AfterLastCall: "late", voter.AfterClose: "closed"}
 
 var refusalKeys = map[protocol.Code]string{
 	protocol.NotOpen: "notOpen", protocol.NotOnRoll: "notOnRoll", protocol.Served: "served", protocol.Closed: "closed",
-	protocol.Stranded: "stranded", protocol.Blamed: "blamed", protocol.TokenUsed: "tokenUsed",
+	protocol.Stranded: "stranded", protocol.Blamed: "blamed", protocol.NoRelay: "noRelay", protocol.HardStop: "hardStop",
 }
 
 var errorKeys = map[error]string{
 	federation.ErrMistyped: "mistyped", federation.ErrForeignCredential: "foreign",
-	voter.ErrNotOffered: "notOffered", voter.ErrAnotherVisit: "anotherVisit", voter.ErrUnsafe: "unsafe", voter.ErrWithheld: "withheld",
+	voter.ErrVoided: "voided", voter.ErrNoReceipt: "noReceipt", voter.ErrOldVote: "oldVote",
 	voter.ErrWallet: "wallet", voter.ErrReceipt: "receipt", voter.ErrLocked: "locked", voter.ErrOtherCode: "otherCode",
 	api.ErrOtherVote: "otherVote", errStorage: "storage", errOwnOffice: "ownOffice",
 }
@@ -130,7 +131,7 @@ func visitViewOf(v *visit, results []voter.Result, enquiry voter.Enquiry, unhear
 	}
 	answers := map[int]*resultView{}
 	for _, result := range results {
-		answers[result.Referendum] = &resultView{result.Choice, result.State == voter.Saved, problemOf(result.Err)}
+		answers[result.Referendum] = &resultView{result.Choice, stateNames[result.State], problemOf(result.Err)}
 		// A choice that never reached a batch ends with the vote. One that did may count.
 		over := result.State == voter.NotSaved && enquiry.Hours[result.Referendum] == voter.AfterClose
 		view.Unfinished = view.Unfinished || unfinished(result) && !over

@@ -79,9 +79,11 @@ func (c *client) keep(args []js.Value) (any, error) {
 		return nil, err
 	}
 	for i := range args[1].Length() {
-		if choice := args[1].Index(i).Index(1).Int(); choice != skipped {
-			v.config.Choices[args[1].Index(i).Index(0).Int()] = choice
+		referendum, choice := args[1].Index(i).Index(0).Int(), args[1].Index(i).Index(1).Int()
+		if choice == skipped {
+			choice = voter.NoAnswer
 		}
+		v.config.Choices[referendum] = choice
 	}
 	return nil, v.keep()
 }
@@ -106,7 +108,7 @@ func (c *client) vote(args []js.Value) (any, error) {
 	v.config.Work = measureWork()
 	results, err := voter.Vote(ctx, v.config, c.network, v.wallet, func(p voter.Progress) {
 		if stage, shown := stageNames[p.Stage]; shown {
-			args[1].Invoke(plain(progressView{stage, p.Count, p.Needed, 0}))
+			args[1].Invoke(plain(progressView{stage, p.Count, p.Needed, milliseconds(p.Gathering)}))
 		}
 	})
 	if err != nil && !errors.Is(err, voter.ErrNoChoice) && (results == nil || slices.ContainsFunc(results, unfinished)) {

@@ -120,7 +120,7 @@ export async function run(wallet, casting, resumed = true, steal = true) {
   try {
     const visit = await navigator.locks.request(wallet, steal ? { steal } : { signal: turn.signal }, () => vote(wallet, casting, resumed, turn.signal));
     if (turn.signal.aborted) return;
-    casting.outcome = visit.receipts && visit.questions.every(({ result }) => result?.saved !== false) ? "saved" : "notSaved";
+    casting.outcome = visit.receipts && visit.questions.every(({ result }) => !result || result.state === "saved") ? "saved" : "notSaved";
     casting.code = "";
     storeCode(wallet, casting);
     casting.onEnd?.(visit);

@@ -13,7 +13,7 @@ const noAnswer = -1;
  * @param {Visit} visit
  */
 export function answerable(visit) {
-  return visit.questions.filter(({ hours, used, result }) => hours === "open" && !used && !result?.saved);
+  return visit.questions.filter(({ hours, used, result }) => hours === "open" && !used && (result?.state ?? "notSaved") === "notSaved");
 }
 
 /** @param {Question} question */

@@ -13,14 +13,15 @@ import { explain, questionCard, text } from "./texts.js";
  * @param {Question} question
  */
 function stateOf({ unheard }, { result, used, hours }) {
-  if (result?.saved) return "saved";
-  if (used) return "elsewhere";
-  if (hours === "closed") return unheard && !result?.problem ? "unknown" : "missed";
-  return result?.problem ? "refused" : hours;
+  if (result && result.state !== "notSaved") return result.state;
+  const problem = result?.problem?.key;
+  if (problem ? problem === "served" : used) return "elsewhere";
+  if (hours === "closed") return unheard && !problem ? "unknown" : "missed";
+  return problem ? "refused" : hours;
 }
 
 /** The first of these states that any question has gives the screen its title. */
-const titles = ["refused", "saved", "elsewhere", "unknown", "early", "late", "missed"];
+const titles = ["notKnown", "refused", "saved", "elsewhere", "unknown", "early", "late", "missed"];
 
 /** @param {Visit} visit */
 export function showOutcome(visit) {
@@ -36,7 +37,7 @@ export function showOutcome(visit) {
     receipts !== "" && paragraph(text("done.keep"), "quiet"),
     afterDoubleTap(actions(
       answerable(visit).length > 0 && button("more", text(title === "refused" ? "again" : "done.more"), () => step("choose", () => askChoices(visit))),
-      (title === "unknown" || title === "early") && button("again", text("again"), signIn),
+      ["notKnown", "unknown", "early"].includes(title) && button("again", text("again"), signIn),
       leaveButton(),
       receipts !== "" && button("download", text("done.download"), () => download(visit)),
       receipts !== "" && button("check", text("done.check"), () => check(receipts, booth.code))))]);

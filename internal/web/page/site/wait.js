@@ -11,7 +11,7 @@ import { explain, text } from "./texts.js";
 /** @typedef {import("./casting.js").Casting} Casting */
 
 /** The stages at which the ballots may have left the device, so that it is too late to withdraw them. */
-const underWay = ["invited", "deposited", "resumed", "issued", "cast"];
+const underWay = ["invited", "mixing", "resumed", "issued"];
 
 /** Brings the waiting screen up to date, if that is the one shown. */
 let update = () => {};
