@@ -45,6 +45,8 @@ type Reach struct {
 type QueueStatus struct {
 	Length       int   `json:"length"`
 	OldestWaitMS int64 `json:"oldest_wait_ms"`
+	// Gathering is the time of the next batch, if the office will not fill one soon.
+	Gathering time.Time `json:"gathering,omitzero"`
 }
 
 // RunStatus counts runs of the shuffle.

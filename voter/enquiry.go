@@ -12,6 +12,7 @@ import (
 
 	"referendum/api"
 	"referendum/federation"
+	"referendum/protocol"
 )
 
 const (
@@ -35,57 +36,92 @@ const (
 // An Enquiry is what an office says to a voter who has yet to join. It is
 // unsigned, so it is for telling the voter, and takes no right away.
 type Enquiry struct {
-	Hours     map[int]Hours // of each of the office's referenda, by the office's clock
-	Voted     []int         // the referenda in which the credential has its token
+	// Hours and Closes have each of the office's referenda. They go by the office's
+	// clock, and by any extension that its officials have ordered.
+	Hours     map[int]Hours
+	Closes    map[int]time.Time
+	Voted     []int // the referenda in which the credential has its token
 	NotOnRoll bool
 	// Gathering is the time of the next batch, if the office will not fill one soon.
 	Gathering time.Time
 }
 
+// An account is what one replica makes of an enquiry.
+type account struct {
+	Enquiry
+	replica, leader int
+	err             error
+}
+
 // Enquire asks the voter's office, by name, whether there is anything to vote on.
 // One replica may say that all is open, but only a majority can turn a voter away.
 //
-// With an error, the Enquiry holds only the hours by this device's clock.
+// With an error, the Enquiry is that of [Config.Timetable].
 func Enquire(ctx context.Context, config Config, web Web) (Enquiry, error) {
 	ctx, cancel := context.WithTimeout(ctx, enquiryLimit)
 	defer cancel()
-	type answer struct {
-		Enquiry
-		err error
+	q := enquirer{&config, web}
+	a := q.askOffice(ctx)
+	if a.err != nil {
+		return config.Timetable(time.Now()), a.err
 	}
-	replicas := len(config.office().Replicas)
-	answers, needOthers, first := make(chan answer, replicas), make(chan struct{}), rand.IntN(replicas)
-	for replica := range replicas {
+	// Only the leader knows the queue. A large office's has no time for every voter, nor any need of gatherings.
+	leader := federation.ReplicaID{Office: config.Office, Replica: a.leader}
+	if a.leader != a.replica && config.Manifest.HasReplica(leader) && !q.large() && slices.Contains(a.hours(), Open) {
+		ctx, cancel := context.WithTimeout(ctx, enquiryAlone)
+		defer cancel()
+		var status api.Status
+		_ = q.get(ctx, leader, api.StatusName, &status) // or else the voter hears the time on joining
+		a.Gathering = status.Queue.Gathering
+	}
+	return a.Enquiry, nil
+}
+
+type enquirer struct {
+	*Config
+	web Web
+}
+
+func (q enquirer) large() bool { return q.office().Electorate >= protocol.LargeOffice }
+
+func (q enquirer) askOffice(ctx context.Context) account {
+	replicas, first := replicasOf(q.Manifest, q.Office), 0 // which usually leads
+	if q.large() {
+		first = rand.IntN(len(replicas))
+	}
+	accounts, needOthers := make(chan account, len(replicas)), make(chan struct{})
+	for _, replica := range replicas {
 		go func() {
-			if replica != first {
+			if replica.Replica != first {
 				select {
 				case <-needOthers:
 				case <-ctx.Done():
 				case <-time.After(enquiryAlone):
 				}
 			}
-			e, err := enquireAt(ctx, &config, web, federation.ReplicaID{Office: config.Office, Replica: replica})
-			answers <- answer{e, err}
+			accounts <- q.ask(ctx, replica)
 		}()
 	}
 	var heard []Enquiry
-	err := errors.New("the office's replicas do not agree")
+	failure := account{err: errors.New("the office's replicas do not agree")}
 	for i := range replicas {
-		a := <-answers
+		a := <-accounts
 		if a.err != nil {
-			err = a.err
-		} else if heard = append(heard, a.Enquiry); a.allOpen() || a.sharedBy(heard) >= config.office().Majority() {
-			return a.Enquiry, nil
+			failure = a
+		} else if heard = append(heard, a.Enquiry); a.allOpen() || a.sharedBy(heard) >= q.office().Majority() {
+			return a
 		}
 		if i == 0 {
 			close(needOthers)
 		}
 	}
-	return Enquiry{Hours: config.HoursAt(time.Now())}, err
+	return failure
 }
 
+func (e *Enquiry) hours() []Hours { return slices.Collect(maps.Values(e.Hours)) }
+
 func (e *Enquiry) allOpen() bool {
-	return !e.NotOnRoll && len(e.Voted) == 0 && !slices.ContainsFunc(slices.Collect(maps.Values(e.Hours)), func(h Hours) bool { return h != Open })
+	return !e.NotOnRoll && len(e.Voted) == 0 && !slices.ContainsFunc(e.hours(), func(h Hours) bool { return h != Open })
 }
 
 func (e *Enquiry) sharedBy(heard []Enquiry) (count int) {
@@ -97,59 +133,65 @@ func (e *Enquiry) sharedBy(heard []Enquiry) (count int) {
 	return count
 }
 
-// HoursAt returns the hours that the manifest gives each of the office's referenda.
-func (c *Config) HoursAt(now time.Time) map[int]Hours {
-	hours := map[int]Hours{}
+// Timetable returns what the manifest alone says at some time.
+func (c *Config) Timetable(now time.Time) Enquiry { return c.timetable(&api.Status{Clock: now}) }
+
+func (c *Config) timetable(status *api.Status) Enquiry {
+	e := Enquiry{Hours: map[int]Hours{}, Closes: map[int]time.Time{}, Gathering: status.Queue.Gathering}
 	for _, referendum := range c.office().Referenda {
-		switch r := &c.Manifest.Referenda[referendum]; {
-		case now.Before(r.Opens):
-			hours[referendum] = BeforeOpening
-		case now.Before(r.Closes.Add(-c.Manifest.Mixing.LastCall)):
-			hours[referendum] = Open
-		case now.Before(r.Closes):
-			hours[referendum] = AfterLastCall
+		r := &c.Manifest.Referenda[referendum]
+		var said api.ReferendumStatus
+		if i := slices.IndexFunc(status.Referenda, func(s api.ReferendumStatus) bool { return s.ID == r.ID }); i >= 0 {
+			said = status.Referenda[i]
+		}
+		closes := r.Closes
+		if said.Closes.After(closes) {
+			closes = said.Closes
+		}
+		switch e.Closes[referendum] = closes; {
+		case status.Clock.Before(r.Opens):
+			e.Hours[referendum] = BeforeOpening
+		case status.Clock.Before(closes.Add(-c.Manifest.Mixing.LastCall)):
+			e.Hours[referendum] = Open
+		case status.Clock.Before(closes) || said.Phase == api.Open: // an office serves its line after the closing time
+			e.Hours[referendum] = AfterLastCall
 		default:
-			hours[referendum] = AfterClose
+			e.Hours[referendum] = AfterClose
 		}
 	}
-	return hours
+	return e
 }
 
-func enquireAt(ctx context.Context, c *Config, web Web, replica federation.ReplicaID) (e Enquiry, err error) {
-	get := func(name string, into any) error {
-		if ctx.Err() != nil {
-			return ctx.Err()
-		}
-		status, body, err := web.Fetch(ctx, replica, api.Path(c.Manifest, name))
-		if err != nil {
-			return fmt.Errorf("%w: %w", api.ErrUnreachable, err)
-		}
-		if status != statusOK {
-			return api.ErrorOf(status, string(body))
-		}
-		return json.Unmarshal(body, into)
-	}
+func (q enquirer) ask(ctx context.Context, replica federation.ReplicaID) account {
 	// The status comes first: once it says "closed", the list of tokens is final.
 	var status api.Status
-	if err := get(api.StatusName, &status); err != nil {
-		return e, err
+	if err := q.get(ctx, replica, api.StatusName, &status); err != nil {
+		return account{err: err}
 	}
+	a := account{Enquiry: q.timetable(&status), replica: replica.Replica, leader: status.Leader}
 	var voted api.Voted
-	if err := get(api.VotedName(c.Key.Public()), &voted); errors.Is(err, api.ErrNotFound) {
-		e.NotOnRoll = true
-	} else if err != nil {
-		return e, err
+	err := q.get(ctx, replica, api.VotedName(q.Key.Public()), &voted)
+	if a.NotOnRoll = errors.Is(err, api.ErrNotFound); !a.NotOnRoll {
+		a.err = err
 	}
-	e.Hours = c.HoursAt(status.Clock)
-	for _, referendum := range c.office().Referenda {
-		id := c.Manifest.Referenda[referendum].ID
-		if slices.Contains(voted.Referenda, id) {
-			e.Voted = append(e.Voted, referendum)
-		}
-		// An office serves its line after the closing time.
-		if slices.ContainsFunc(status.Referenda, func(r api.ReferendumStatus) bool { return r.ID == id && r.Phase == api.Open }) {
-			e.Hours[referendum] = min(e.Hours[referendum], AfterLastCall)
+	for _, referendum := range q.office().Referenda {
+		if slices.Contains(voted.Referenda, q.Manifest.Referenda[referendum].ID) {
+			a.Voted = append(a.Voted, referendum)
 		}
 	}
-	return e, nil
+	return a
+}
+
+func (q enquirer) get(ctx context.Context, replica federation.ReplicaID, name string, into any) error {
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	status, body, err := q.web.Fetch(ctx, replica, api.Path(q.Manifest, name))
+	if err != nil {
+		return fmt.Errorf("%w: %w", api.ErrUnreachable, err)
+	}
+	if status != statusOK {
+		return api.ErrorOf(status, string(body))
+	}
+	return json.Unmarshal(body, into)
 }

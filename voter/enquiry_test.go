@@ -23,6 +23,8 @@ type reply struct {
 	clock time.Time
 	phase api.Phase
 	voted []string
+
+	closes, gathering time.Time
 }
 
 type replies [3]reply
@@ -36,7 +38,10 @@ func (r replies) Fetch(ctx context.Context, from federation.ReplicaID, path stri
 	case strings.Contains(path, api.VotedDir):
 		answer = api.Voted{Referenda: said.voted}
 	default:
-		answer = api.Status{Clock: said.clock, Referenda: []api.ReferendumStatus{{ID: "federal", Phase: said.phase}}}
+		answer = api.Status{
+			Clock: said.clock, Leader: 1, Queue: api.QueueStatus{Gathering: said.gathering},
+			Referenda: []api.ReferendumStatus{{ID: "federal", Phase: said.phase, Closes: said.closes}},
+		}
 	}
 	return 200, must.Get(json.Marshal(answer)), nil
 }
@@ -50,10 +55,11 @@ func TestOnlyAMajorityTurnsAVoterAway(t *testing.T) {
 	config, _ := residents()
 	after := federationtest.Closes.Add(time.Second)
 	var (
-		open    = reply{clock: federationtest.Opens, phase: api.Open}
-		used    = reply{federationtest.Opens, api.Open, []string{"federal"}}
-		serving = reply{clock: after, phase: api.Open}
-		closed  = reply{clock: after, phase: api.Sealed}
+		open     = reply{clock: federationtest.Opens, phase: api.Open}
+		used     = reply{clock: federationtest.Opens, phase: api.Open, voted: []string{"federal"}}
+		extended = reply{clock: after, phase: api.Open, closes: after.Add(time.Hour)}
+		serving  = reply{clock: after, phase: api.Open}
+		closed   = reply{clock: after, phase: api.Sealed}
 	)
 	for name, c := range map[string]struct {
 		replies
@@ -64,17 +70,26 @@ func TestOnlyAMajorityTurnsAVoterAway(t *testing.T) {
 		"one says that voting has closed":  {replies: replies{closed, open, {}}, hours: voter.Open},
 		"two say that the code has voted":  {replies: replies{used, used, {}}, hours: voter.Open, voted: true},
 		"the line is still being served":   {replies: replies{serving, serving, serving}, hours: voter.AfterLastCall},
+		"voting was extended":              {replies: replies{extended, extended, {}}, hours: voter.Open},
 		"two say that voting has closed":   {replies: replies{closed, {}, closed}, hours: voter.AfterClose},
 		"only a bad word comes":            {replies: replies{used, {}, {}}, hours: voter.BeforeOpening, unheard: true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			for range 20 { // the first replica to be asked is drawn at random
-				e, err := voter.Enquire(t.Context(), config, c.replies)
-				if e.Hours[0] != c.hours || slices.Contains(e.Voted, 0) != c.voted || (err != nil) != c.unheard {
-					t.Fatalf("%s: got %+v, %v", name, e, err)
-				}
+			e, err := voter.Enquire(t.Context(), config, c.replies)
+			if e.Hours[0] != c.hours || slices.Contains(e.Voted, 0) != c.voted || (err != nil) != c.unheard {
+				t.Errorf("%s: got %+v, %v", name, e, err)
 			}
 		})
+	}
+}
+
+func TestTheLeaderNamesTheGathering(t *testing.T) {
+	config, _ := residents()
+	follower := reply{clock: federationtest.Opens, phase: api.Open}
+	leader := follower
+	leader.gathering = federationtest.Opens.Add(time.Hour)
+	if e, err := voter.Enquire(t.Context(), config, replies{follower, leader, follower}); err != nil || !e.Gathering.Equal(leader.gathering) {
+		t.Errorf("got %+v, %v", e, err)
 	}
 }
 

@@ -32,7 +32,7 @@ func noteLeftOut(w io.Writer, config voter.Config, wallet *voter.Wallet) {
 	if len(config.Choices) == 0 {
 		return
 	}
-	hours := config.HoursAt(time.Now())
+	hours := config.Timetable(time.Now()).Hours
 	for _, i := range config.Manifest.Offices[config.Office].Referenda {
 		voted := slices.ContainsFunc(wallet.Tokens, func(t voter.Token) bool { return t.Referendum == i })
 		if _, chosen := config.Choices[i]; !chosen && !voted && hours[i] == voter.Open {
@@ -52,7 +52,7 @@ func printResult(config voter.Config, result voter.Result) {
 	}
 	switch refusal, _ := errors.AsType[protocol.Refusal](result.Err); {
 	case refusal.Code == protocol.NotOpen:
-		fmt.Printf(" (%s is %s)", referendum.ID, openingHours(config.Manifest, referendum))
+		fmt.Printf(" (%s is %s)", referendum.ID, openingHours(config.Manifest, referendum.Opens, referendum.Closes))
 	case refusal.Code == protocol.Served:
 		fmt.Print("\n  " + votedElsewhere)
 	}
@@ -71,7 +71,7 @@ func printQuestions(ctx context.Context, config voter.Config) {
 		for _, wording := range r.Wordings() {
 			fmt.Printf(" %s\n ", strings.Join(wording.Paragraphs(), "\n  "))
 		}
-		fmt.Printf(" options: %s\n  %s\n", strings.Join(r.Options, ", "), openingHours(m, r))
+		fmt.Printf(" options: %s\n  %s\n", strings.Join(r.Options, ", "), openingHours(m, r.Opens, enquiry.Closes[i]))
 		switch {
 		case slices.Contains(enquiry.Voted, i):
 			fmt.Println("  " + votedElsewhere)
@@ -93,8 +93,8 @@ const votedElsewhere = "This code has already voted, with another wallet or in a
 
 func localTime(t time.Time) string { return t.Local().Format(time.RFC1123) }
 
-func openingHours(m *federation.Manifest, r *federation.Referendum) string {
-	return "open from " + localTime(r.Opens) + " to last call on " + localTime(r.Closes.Add(-m.Mixing.LastCall))
+func openingHours(m *federation.Manifest, opens, closes time.Time) string {
+	return "open from " + localTime(opens) + " to last call on " + localTime(closes.Add(-m.Mixing.LastCall))
 }
 
 func exampleChoice(m *federation.Manifest, office int) string {

@@ -90,7 +90,7 @@ func TestBrowser(t *testing.T) {
 		if referendum == rail && total.Counts[1] != s.noes {
 			t.Errorf("the total has %d ballots from the browser, want %d", total.Counts[1], s.noes)
 		}
-		if referendum == park && total.NoAnswer != s.noes+s.neighboursSkipped() {
+		if referendum == park && total.NoAnswer != s.noes {
 			t.Errorf("the total has %d ballots for no answer, want %d", total.NoAnswer, s.noes)
 		}
 	}

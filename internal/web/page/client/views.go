@@ -137,9 +137,9 @@ func visitViewOf(v *visit, results []voter.Result, enquiry voter.Enquiry, unhear
 		view.Unfinished = view.Unfinished || unfinished(result) && !over
 	}
 	for _, i := range office.Referenda {
-		r := &m.Referenda[i]
+		opens, closes := m.Referenda[i].Opens, enquiry.Closes[i]
 		view.Questions = append(view.Questions, questionView{
-			Referendum: i, Opens: milliseconds(r.Opens), LastCall: milliseconds(r.Closes.Add(-m.Mixing.LastCall)), Closes: milliseconds(r.Closes),
+			Referendum: i, Opens: milliseconds(opens), LastCall: milliseconds(closes.Add(-m.Mixing.LastCall)), Closes: milliseconds(closes),
 			Hours: hoursNames[enquiry.Hours[i]], Used: slices.Contains(enquiry.Voted, i), Result: answers[i],
 		})
 	}

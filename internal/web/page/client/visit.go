@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"syscall/js"
+	"time"
 
 	"referendum/federation"
 	"referendum/voter"
@@ -123,7 +124,7 @@ func (c *client) vote(args []js.Value) (any, error) {
 func (c *client) describe(v *visit, results []voter.Result) visitView {
 	office := &c.manifest.Offices[v.config.Office]
 	if len(results) == len(office.Referenda) && !slices.ContainsFunc(results, func(r voter.Result) bool { return r.State == voter.NotSaved }) {
-		return visitViewOf(v, results, voter.Enquiry{}, nil)
+		return visitViewOf(v, results, v.config.Timetable(time.Now()), nil)
 	}
 	enquiry, err := voter.Enquire(context.Background(), v.config, c.network)
 	return visitViewOf(v, results, enquiry, err)
