@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"syscall/js"
+	"time"
 
 	"referendum/federation"
 	"referendum/voter"
@@ -79,9 +80,11 @@ func (c *client) keep(args []js.Value) (any, error) {
 		return nil, err
 	}
 	for i := range args[1].Length() {
-		if choice := args[1].Index(i).Index(1).Int(); choice != skipped {
-			v.config.Choices[args[1].Index(i).Index(0).Int()] = choice
+		referendum, choice := args[1].Index(i).Index(0).Int(), args[1].Index(i).Index(1).Int()
+		if choice == skipped {
+			choice = voter.NoAnswer
 		}
+		v.config.Choices[referendum] = choice
 	}
 	return nil, v.keep()
 }
@@ -106,7 +109,7 @@ func (c *client) vote(args []js.Value) (any, error) {
 	v.config.Work = measureWork()
 	results, err := voter.Vote(ctx, v.config, c.network, v.wallet, func(p voter.Progress) {
 		if stage, shown := stageNames[p.Stage]; shown {
-			args[1].Invoke(plain(progressView{stage, p.Count, p.Needed, 0}))
+			args[1].Invoke(plain(progressView{stage, p.Count, p.Needed, milliseconds(p.Gathering)}))
 		}
 	})
 	if err != nil && !errors.Is(err, voter.ErrNoChoice) && (results == nil || slices.ContainsFunc(results, unfinished)) {
@@ -121,7 +124,7 @@ func (c *client) vote(args []js.Value) (any, error) {
 func (c *client) describe(v *visit, results []voter.Result) visitView {
 	office := &c.manifest.Offices[v.config.Office]
 	if len(results) == len(office.Referenda) && !slices.ContainsFunc(results, func(r voter.Result) bool { return r.State == voter.NotSaved }) {
-		return visitViewOf(v, results, voter.Enquiry{}, nil)
+		return visitViewOf(v, results, v.config.Timetable(time.Now()), nil)
 	}
 	enquiry, err := voter.Enquire(context.Background(), v.config, c.network)
 	return visitViewOf(v, results, enquiry, err)
