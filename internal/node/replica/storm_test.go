@@ -4,6 +4,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -40,27 +41,56 @@ func storm(t *testing.T, seed uint64) *group {
 	}
 	events := 0
 	g.Tap(func(world.Event) {
-		if events++; events > 300_000 {
+		if events++; events > 1_000_000 {
 			t.Fatal("messages go round without end")
 		}
 	})
 	gap := world.Pick(g.World, []time.Duration{10 * time.Millisecond, 100 * time.Millisecond, time.Second})
 	storm := g.NewStorm([][]*world.Machine{g.machines}, gap, statusOf)
+	storm.Worsen()
+	outside := g.NewStorm(slices.Collect(slices.Chunk(g.witnesses, 3)), gap*time.Duration(1+g.Rand.IntN(10)), statusOf)
+	outside.Worsen()
+	backups := make([][]world.Image, len(g.machines))
 	for n := range 200 {
 		g.Run(g.Between(0, gap))
-		for i := range g.machines {
+		for i, m := range g.machines {
 			g.propose(i, fmt.Sprintf("entry %d at %d%s", n, i, strings.Repeat(".", g.Rand.IntN(200))))
+			if n%50 == 0 {
+				backups[i] = append(backups[i], m.Disk.Image())
+			}
 		}
 	}
 	storm.End()
-	g.Run(4 * time.Second) // the last stray message arrives
+	outside.End()
+	g.Run(5 * time.Second)
+	if !storm.Damaged() && !outside.Damaged() && g.leader() == replica.NoLeader {
+		g.await("a leader, with a minority of every office dead", 0, func() bool { return false })
+	}
+	storm.Revive()
+	outside.Revive()
 	g.settle()
 	g.commit("after the storm")
 	g.settle()
+	g.expectRestoreToBeNoticed(backups)
 	for _, err := range g.errs {
 		if !errors.Is(err, world.ErrDisk) && !errors.Is(err, replica.ErrDamaged) {
 			t.Errorf("a replica stopped: %v", err)
 		}
 	}
 	return g
+}
+
+// expectRestoreToBeNoticed gives each replica one of its backups, all at once.
+func (g *group) expectRestoreToBeNoticed(backups [][]world.Image) {
+	for i, m := range g.machines {
+		m.Disk.Restore(world.Pick(g.World, backups[i]))
+	}
+	g.RunUntil(8*time.Second, func() bool { // the storm starts them again
+		for i := range g.machines {
+			if n := g.node(i); n != nil && n.Status().Ready {
+				g.t.Fatalf("replica %d is ready after a restore", i)
+			}
+		}
+		return false
+	})
 }

@@ -1,6 +1,8 @@
 package world
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -104,6 +106,41 @@ func (s *Storm) restartOffice(_ *Machine, office []*Machine) {
 	}
 }
 
+// die takes a minority of an office for good.
+func (s *Storm) die(m *Machine, office []*Machine) {
+	dead := slices.DeleteFunc(slices.Clone(office), func(other *Machine) bool { return !s.dead[other] })
+	if len(dead) < len(office)/2 {
+		m.Note("dies")
+		s.dead[m] = true
+		Pick(s.world, []func(){m.Kill, m.CutPower})()
+	}
+}
+
+// blackOut cuts the power of every machine, also of those in another storm.
+func (s *Storm) blackOut(*Machine, []*Machine) {
+	machines := slices.SortedFunc(maps.Values(s.world.machines), func(a, b *Machine) int {
+		return cmp.Or(a.ID.Office-b.ID.Office, a.ID.Replica-b.ID.Replica)
+	})
+	for _, m := range machines {
+		m.CutPower()
+	}
+}
+
+// twin runs a second machine from an old disk for a while. An official then switches
+// it off, and restarts the first. Each lacks what the other did meanwhile.
+func (s *Storm) twin(m *Machine, office []*Machine) {
+	if s.twinned[m] || !s.mayDamage(m, office) {
+		return
+	}
+	s.twinned[m] = true
+	twin := m.Twin(Pick(s.world, s.images[m]))
+	s.awhile(func() {
+		twin.Kill()
+		m.Kill()
+		s.twinned[m], s.damaged[m] = false, nil
+	})
+}
+
 // mishap strikes one of the next few operations on the disk.
 func (s *Storm) mishap(m *Machine, _ []*Machine) {
 	left := s.world.Rand.IntN(8)
@@ -148,7 +185,7 @@ func (s *Storm) mayDamage(m *Machine, office []*Machine) bool {
 	others := 0
 	for _, other := range office {
 		struck, damaged := s.damaged[other]
-		if now := other.Program(); damaged && now != nil && now != struck && s.status(now).Ready {
+		if now := other.Program(); damaged && !s.twinned[other] && now != nil && now != struck && s.status(now).Ready {
 			delete(s.damaged, other)
 		} else if damaged && other != m {
 			others++

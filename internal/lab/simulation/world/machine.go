@@ -70,7 +70,7 @@ func (m *Machine) Start() {
 	}
 	m.Note("starts")
 	w := m.world
-	p := &process{machine: m, rand: w.NewRand(), born: w.now - w.Between(0, time.Hour)}
+	p := &process{machine: m, rand: w.NewRand(), born: w.now - w.Between(0, time.Hour), callers: map[federation.ReplicaID]*process{}}
 	p.log = slog.New(slog.NewTextHandler(p, &slog.HandlerOptions{Level: p, ReplaceAttr: dropTime}))
 	m.process, m.dark = p, false
 	program, err := m.boot(p, mount{m.Disk, p})
@@ -129,8 +129,9 @@ type process struct {
 
 	pause stall
 
-	linked []*process // those it has exchanged messages with
-	links  []*Link    // voters' connections: number n at n-1
+	linked  []*process                        // those it has exchanged messages with
+	callers map[federation.ReplicaID]*process // the last to send it a message, for each replica
+	links   []*Link                           // voters' connections: number n at n-1
 }
 
 func (p *process) alive() bool { return p.machine.process == p }

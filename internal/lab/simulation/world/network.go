@@ -76,6 +76,9 @@ func (p *process) Send(id federation.ReplicaID, kind host.Kind, body []byte) {
 		return
 	}
 	to := w.machines[id]
+	if caller := p.callers[id]; caller != nil && caller.alive() {
+		to = caller.machine
+	}
 	if to == nil || len(body) > host.MaxMessage {
 		panic(fmt.Sprintf("%v sends %d bytes to %v", from.ID, len(body), id))
 	}
@@ -96,6 +99,7 @@ func (p *process) arrive(to *Machine, kind host.Kind, body []byte) {
 		return
 	}
 	p.link(receiver)
+	receiver.noteCaller(p)
 	receiver.turn(func() {
 		w.emit(Event{Kind: Received, Machine: to.ID, Peer: from.ID, Message: kind, Body: body})
 		receiver.program.Peer(from.ID, kind, bytes.Clone(body))

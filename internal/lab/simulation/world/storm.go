@@ -22,6 +22,8 @@ type Storm struct {
 	endings []func()
 	images  map[*Machine][]Image
 	damaged map[*Machine]Program // has lost data, and what ran then, which cannot repair it
+	twinned map[*Machine]bool
+	dead    map[*Machine]bool // until the storm has ended and Revive is called
 }
 
 // A fault strikes a machine of an office.
@@ -42,6 +44,7 @@ func (w *World) NewStorm(offices [][]*Machine, gap time.Duration, status func(Pr
 		world: w, offices: offices, status: status,
 		span:   Pick(w, []time.Duration{30 * time.Millisecond, 500 * time.Millisecond, 4 * time.Second}),
 		images: map[*Machine][]Image{}, damaged: map[*Machine]Program{},
+		twinned: map[*Machine]bool{}, dead: map[*Machine]bool{},
 	}
 	for range 2 + w.Rand.IntN(10) {
 		s.faults = append(s.faults, Pick(w, allFaults))
@@ -54,12 +57,26 @@ func (w *World) NewStorm(offices [][]*Machine, gap time.Duration, status func(Pr
 			if earlier != nil {
 				earlier(err)
 			}
-			w.After(w.Between(0, s.span), m.Start)
+			w.After(w.Between(0, s.span), func() { s.start(m) })
 		}
 	}
 	s.strike(gap)
 	s.aim(w.Rand.IntN(3))
 	return s
+}
+
+// Worsen adds to the mix some of the faults that an official must see to: machines
+// that stay dead until Revive, twins, and power cuts of the whole world.
+func (s *Storm) Worsen() {
+	for range 1 + s.world.Rand.IntN(3) {
+		s.faults = append(s.faults, Pick(s.world, []fault{(*Storm).die, (*Storm).die, (*Storm).twin, (*Storm).blackOut}))
+	}
+}
+
+func (s *Storm) start(m *Machine) {
+	if !s.dead[m] {
+		m.Start()
+	}
 }
 
 // aim strikes a few replicas in the act of sending their peers something large,
@@ -71,10 +88,12 @@ func (s *Storm) aim(shots int) {
 		if s.over || shots == 0 || e.Kind != Sent || e.Message != host.KindReplica || len(e.Body) < large || !w.Chance(0.3) {
 			return
 		}
-		shots--
 		m := w.machines[e.Machine]
 		i := slices.IndexFunc(s.offices, func(office []*Machine) bool { return slices.Contains(office, m) })
-		Pick(w, []fault{Pick(w, s.faults), (*Storm).depose, (*Storm).ambush})(s, m, s.offices[i])
+		if i >= 0 {
+			shots--
+			Pick(w, []fault{Pick(w, s.faults), (*Storm).depose, (*Storm).ambush})(s, m, s.offices[i])
+		}
 	})
 }
 
@@ -109,7 +128,8 @@ func (s *Storm) leads(m *Machine) bool {
 	return m.Program() != nil && s.status(m.Program()).Leading
 }
 
-// End mends all that is broken, except bits that no replica has yet found flipped.
+// End mends all that is broken, except dead machines, and bits that no replica has
+// yet found flipped.
 func (s *Storm) End() {
 	s.over = true
 	s.world.Weather = Calm
@@ -120,9 +140,20 @@ func (s *Storm) End() {
 		end()
 	}
 	for _, m := range slices.Concat(s.offices...) {
+		s.start(m)
+	}
+}
+
+// Revive starts the machines that have died, on the disks that they had.
+func (s *Storm) Revive() {
+	clear(s.dead)
+	for _, m := range slices.Concat(s.offices...) {
 		m.Start()
 	}
 }
+
+// Damaged reports whether a machine has lost data, and may not have made up for it.
+func (s *Storm) Damaged() bool { return len(s.damaged) > 0 }
 
 // awhile has mend called after a while, or at the end of the storm.
 func (s *Storm) awhile(mend func()) { s.within(2*s.span, mend) }

@@ -1,0 +1,26 @@
+package world
+
+// Twin starts a second machine with the same secrets and another disk, as when a
+// machine that was replaced boots again. Nobody can call it, since the address is
+// the first one's, but whoever it calls answers on that link until the first calls.
+func (m *Machine) Twin(image Image) *Machine {
+	m.Note("gets a twin")
+	twin := &Machine{ID: m.ID, world: m.world, boot: m.boot}
+	twin.Disk = &Disk{machine: twin}
+	twin.Disk.Restore(image)
+	twin.Start()
+	return twin
+}
+
+// noteCaller makes a process's link to a replica lead to the machine that has just
+// sent something. If that takes the link from its twin, both ends hear that it broke.
+func (p *process) noteCaller(caller *process) {
+	id := caller.machine.ID
+	if other := p.callers[id]; other != nil && other.alive() && other != caller && caller.alive() {
+		p.machine.world.reportDown(p.machine, other)
+		p.turn(func() { p.program.LinkDown(id) })
+	}
+	if caller.alive() {
+		p.callers[id] = caller
+	}
+}
