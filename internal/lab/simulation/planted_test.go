@@ -1,20 +1,13 @@
 package simulation_test
 
 import (
-	"bufio"
-	"context"
-	"encoding/json"
-	"os"
-	"os/exec"
-	"path/filepath"
-	"strings"
 	"testing"
 
+	"referendum/internal/lab/planted"
 	"referendum/internal/lab/simulation"
 )
 
-// A patch replaces text that stands exactly once in a file of the module.
-type patch struct{ file, old, new string }
+type patch = struct{ File, Old, New string }
 
 // plantedBugs are compiled into a copy of this test by go's -overlay, so the
 // product holds no hook for them. When the code under a patch changes, the patch
@@ -64,7 +57,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
-			report, found := firstLineWith(t, bug.found.Error(), buildWith(t, bug.patches),
+			report, found := planted.FirstLineWith(t, bug.found.Error(), planted.Build(t, bug.patches...),
 				"-test.run", "TestStorm$", "-test.v", "-test.parallel", "1", "-test.timeout", "10m", "-seeds", "1-1000")
 			if !found {
 				t.Fatalf("no storm found that %v", bug.found)
@@ -72,53 +65,4 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			t.Log(report)
 		})
 	}
-}
-
-// buildWith compiles this package's tests from patched sources.
-func buildWith(t *testing.T, patches []patch) (binary string) {
-	check := func(err error) {
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
-	dir, replace := t.TempDir(), map[string]string{}
-	for _, p := range patches {
-		path, err := filepath.Abs(filepath.Join("..", "..", "..", p.file))
-		check(err)
-		source, err := os.ReadFile(path)
-		check(err)
-		if n := strings.Count(string(source), p.old); n != 1 {
-			t.Fatalf("%s has %q %d times, so the patch no longer fits", p.file, p.old, n)
-		}
-		replace[path] = filepath.Join(dir, filepath.Base(path))
-		check(os.WriteFile(replace[path], []byte(strings.Replace(string(source), p.old, p.new, 1)), 0o600))
-	}
-	overlay, err := json.Marshal(map[string]any{"Replace": replace})
-	check(err)
-	check(os.WriteFile(filepath.Join(dir, "overlay.json"), overlay, 0o600))
-	binary = filepath.Join(dir, "planted.test")
-	build := exec.CommandContext(t.Context(), "go", "test", "-c", "-vet=off", "-overlay", filepath.Join(dir, "overlay.json"), "-o", binary)
-	if out, err := build.CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, out)
-	}
-	return binary
-}
-
-// firstLineWith runs a program until it prints some text.
-func firstLineWith(t *testing.T, text, program string, args ...string) (line string, found bool) {
-	ctx, stop := context.WithCancel(t.Context())
-	cmd := exec.CommandContext(ctx, program, args...)
-	out, err := cmd.StdoutPipe()
-	if err == nil {
-		err = cmd.Start()
-	}
-	if err != nil {
-		t.Fatal(err)
-	}
-	for lines := bufio.NewScanner(out); !found && lines.Scan(); {
-		line, found = lines.Text(), strings.Contains(lines.Text(), text)
-	}
-	stop()
-	_ = cmd.Wait() // it was killed, or has failed as it should
-	return line, found
 }

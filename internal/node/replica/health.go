@@ -30,8 +30,7 @@ func (r *Replica) waitsFor() string {
 		return fmt.Sprintf("applying its log: at entry %d of %d", r.applied, max(r.applied, r.readyAt))
 	case r.role().leader == NoLeader && r.lacksWitnessed():
 		return r.describeLoss(r.log.history.last())
-	case r.panel.told.term == r.role().term && r.panel.held() != r.panel.told.position && r.lacksWitnesses() && !r.allAgree(),
-		r.role().leader == NoLeader && r.panel.told.term > r.appliedTerm && r.lacksWitnesses():
+	case r.lacksWitnesses() && r.heldUp():
 		return "stalled: a replica is missing, and " + r.describeWitnesses() +
 			". Bring back either; the replica may start on an empty data folder"
 	case !r.status.Ready:
@@ -40,9 +39,13 @@ func (r *Replica) waitsFor() string {
 	return ""
 }
 
-// allAgree reports whether the last note needed no witnesses.
-func (r *Replica) allAgree() bool {
-	return r.role().state == raft.StateLeader && r.tally.firm >= r.panel.told.index
+// heldUp reports whether a majority's entry or election has waited in vain to become firm.
+func (r *Replica) heldUp() bool {
+	now := r.role()
+	if now.state == raft.StateLeader {
+		return r.tally.firm < r.panel.told.index && r.host.Now()-r.tally.firmAt >= overdue
+	}
+	return now.leader == NoLeader && r.panel.told.term > r.appliedTerm
 }
 
 // alarmText says what an official should see to, although the replica may be working.

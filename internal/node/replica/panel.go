@@ -74,7 +74,7 @@ func (r *Replica) tellWitnesses(at position) {
 		return
 	}
 	for i := range p.seats {
-		if s := &p.seats[i]; s.holds == p.told.position || at.term > p.told.term {
+		if s := &p.seats[i]; s.holds == p.told.position {
 			s.since = r.host.Now()
 		}
 	}

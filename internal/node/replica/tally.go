@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -21,6 +22,7 @@ type tally struct {
 	synced []uint64      // by replica: the index that it has acknowledged
 	shown  []uint64      // by replica: the index that Raft has heard of
 	firm   uint64        // the index up to which Raft may hear
+	firmAt time.Duration // when that last grew, or had no way to go
 }
 
 // step gives Raft a message, or the part of it that Raft may act on yet.
@@ -103,9 +105,12 @@ func (r *Replica) settleEntries() {
 	if index := synced[len(synced)-r.majority()]; r.log.history.term(index) == t.term {
 		r.tellWitnesses(position{term: t.term, index: index})
 	}
-	t.firm = max(t.firm, synced[0])
+	firm := max(t.firm, synced[0])
 	if held := r.panel.held(); held.term == t.term {
-		t.firm = max(t.firm, held.index)
+		firm = max(firm, held.index)
+	}
+	if firm > t.firm || firm >= r.panel.told.index {
+		t.firm, t.firmAt = firm, r.host.Now()
 	}
 	for from, index := range t.synced {
 		if index = min(index, t.firm); index > t.shown[from] {

@@ -1,0 +1,49 @@
+package replica_test
+
+import (
+	"testing"
+
+	"referendum/internal/lab/planted"
+)
+
+// plantedBugs each take out one rule of recovery, and name the test that must notice.
+var plantedBugs = []struct{ name, file, old, new, test string }{
+	{"a bare majority commits", "tally.go", "synced[0])", "synced[len(synced)/2])", "TestBareMajorityNeedsTheWitnesses"},
+	{"a bare majority elects", "tally.go", "len(votes) == len(r.peers)", "true", "TestBareMajorityNeedsTheWitnesses"},
+	{"a candidate ignores the witnesses' entry", "tally.go", " || r.lacksWitnessed()", "", "TestNoteThatComesBeforeAnElectionStopsIt"},
+	{
+		"witnesses hear of no entry", "tally.go", "term(index) == t.term", "term(index) == t.term && false",
+		"TestRestoredOffice",
+	},
+	{"recovery ignores the witnesses' entry", "recovery.go", "goal.compare(r.panel.floor) < 0", "goal.index > 1<<60", "TestRestoredOffice"},
+	{"recovery does not wait for witnesses", "recovery.go", "r.panel.consulted() ||", "true ||", "TestRestoredOffice"},
+	{"a missing leader keeps its term", "recovery.go", "state.term++", "", "TestMissingLeaderIsDeposed"},
+	{"ready before a new leader", "recovery.go", "r.readyTerm = state.term", "", "TestNoteThatComesBeforeAnElectionStopsIt"},
+	{"a witness accepts an earlier term", "note.go", "n.term > m.claim.term", "n.term > 0 && n.term != m.claim.term", "TestNoteThatComesAfter"},
+	{"a witness grants a term twice", "note.go", "n.term > m.claim.term", "n.term >= m.claim.term", "TestTermBelongs"},
+	{"a witness answers before its sync", "witness.go", "	w.writing = true\n", "answer()\nw.writing = true\n", "TestWitnessAnswersOnlyAfter"},
+	{"a witness waits for its own office", "witness.go", "if w.writing ||", "if r.recovery != nil || w.writing ||", "TestFederationComesBack"},
+	{"a replaced witness says zero", "witness.go", "if !whole {", "if false {", "TestWitnessesThatForget"},
+	{"a damaged witness trusts its file", "witness.go", "clear(w.memories)", "return nil", "TestWitnessesThatForget"},
+	{"five of nine are a quorum", "panel.go", "(2*len(p.seats)+2)/3", "len(p.seats)/2+1", "TestWitnessesThatForget"},
+	{"a note's signature is not checked", "panel.go", "r.id.Office); err != nil", "r.id.Office); err != nil && false", "TestWitnessCannotInvent"},
+	{"a restarted witness is not told again", "election.go", "r.remindWitnesses()", "", "TestReplacedWitnessesLearn"},
+	{"an official's word lasts", "log.go", "l.vouched = kind", "l.vouched = l.vouched || kind", "TestOfficeOutlivesItsWitnesses"},
+	{"a twin does not give way", "peers.go", "r.superseded = true", "", "TestTwinDoesNoHarm"},
+	{"a dead process's message takes its place back", "peers.go", " && shown == p.issued", " && shown != 1", "TestRestartsRaiseNoAlarm"},
+}
+
+func TestPlantedBugsAreCaught(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it compiles the package once for each bug")
+	}
+	for _, bug := range plantedBugs {
+		t.Run(bug.name, func(t *testing.T) {
+			t.Parallel()
+			binary := planted.Build(t, planted.Patch{File: "internal/node/replica/" + bug.file, Old: bug.old, New: bug.new})
+			if _, failed := planted.FirstLineWith(t, "--- FAIL", binary, "-test.run", bug.test); !failed {
+				t.Errorf("%s passes", bug.test)
+			}
+		})
+	}
+}

@@ -1,0 +1,411 @@
+package replica_test
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"referendum/federation/federationtest"
+	"referendum/internal/lab/simulation/world"
+	"referendum/internal/node/host"
+	"referendum/internal/node/replica"
+)
+
+// backUp copies some machines' disks. restore puts the copies back, and starts the machines.
+func backUp(machines ...*world.Machine) (restore func()) {
+	var images []world.Image
+	for _, m := range machines {
+		images = append(images, m.Disk.Image())
+	}
+	return func() {
+		for i, m := range machines {
+			m.Disk.Restore(images[i])
+		}
+		start(machines...)
+	}
+}
+
+func start(machines ...*world.Machine) {
+	for _, m := range machines {
+		m.Start()
+	}
+}
+
+func cutPower(machines ...*world.Machine) {
+	for _, m := range machines {
+		m.CutPower()
+	}
+}
+
+func wipe(machines ...*world.Machine) {
+	for _, m := range machines {
+		m.Disk.Restore(nil)
+		m.Start()
+	}
+}
+
+// expectStall lets time pass, in which nothing may be committed. The replicas must then say why.
+func (g *group) expectStall(reason string, replicas ...int) {
+	g.t.Helper()
+	before := len(g.committed)
+	if g.Run(20 * time.Second); len(g.committed) > before {
+		g.t.Fatalf("the office went on to commit %v", g.committed[before:])
+	}
+	for _, i := range replicas {
+		if s := g.node(i).Status(); !strings.Contains(s.Waiting, reason) {
+			g.t.Fatalf("replica %d says %+v, and not %q", i, s, reason)
+		}
+	}
+}
+
+func (g *group) expectService(within time.Duration) {
+	g.t.Helper()
+	data := fmt.Sprint("entry at ", g.Now())
+	g.await("a leader", within, func() bool { return g.leader() != replica.NoLeader })
+	g.commit(data)
+}
+
+const oldDisks = "These disks are old"
+
+// Every office has lost as many replicas as it may, among them its witnesses'.
+func TestMinorityDeadAndTheRestRestart(t *testing.T) {
+	for seed := range uint64(60) {
+		g := newGroup(t, seed, 3+2*int(seed%2))
+		g.commit("a")
+		g.settle()
+		order := slices.Clone(g.machines)
+		g.Rand.Shuffle(len(order), func(i, j int) { order[i], order[j] = order[j], order[i] })
+		dead, rest := order[:len(order)/2], order[len(order)/2:]
+		spoil := world.Pick(g.World, []func(){func() {}, backUp(rest[0]), func() { wipe(rest[0]) }})
+		cutPower(slices.Concat(dead, []*world.Machine{g.witnesses[0], g.witnesses[4], g.witnesses[8]})...)
+		g.Run(2 * time.Second)
+		g.commit("b")
+		restarted := rest[:1+g.Rand.IntN(len(rest))]
+		cutPower(restarted...)
+		spoil()
+		start(restarted...)
+		g.await("the restarted replica", 5*time.Second, func() bool { return g.node(rest[0].ID.Replica).Status().Ready })
+		g.expectService(time.Second)
+	}
+}
+
+func TestRestoredOfficeStopsUntilANewerDiskIsFound(t *testing.T) {
+	for name, backUpAt := range map[string]func(*group){"as init left it": func(*group) {}, "later": func(g *group) { g.commit("a") }} {
+		t.Run(name, func(t *testing.T) {
+			g := newGroup(t, 1, 3)
+			backUpAt(g)
+			restore := backUp(g.machines...)
+			g.commit("saved")
+			g.settle()
+			newest := backUp(g.machines[1])
+			g.Run(10 * time.Millisecond)
+			cutPower(slices.Concat(g.machines, g.witnesses)...)
+			restore()
+			g.expectStall("waiting to hear that its disk is not old", 0, 1, 2)
+			start(g.witnesses[:4]...)
+			if g.expectStall(oldDisks, 0, 1, 2); g.node(0).Status().Ready {
+				t.Fatal("a restored replica is ready")
+			}
+			newest()
+			g.expectService(5 * time.Second)
+			g.settle()
+		})
+	}
+}
+
+func TestFederationComesBackInAnyOrder(t *testing.T) {
+	for seed := range uint64(30) {
+		g := newGroup(t, seed, 3+2*int(seed%2))
+		g.commit("a")
+		g.propose(0, "in flight")
+		g.Run(g.Between(0, 8*time.Millisecond))
+		for _, m := range slices.Concat(g.machines[1:], g.witnesses) {
+			m.CutPower()
+			g.After(g.Between(0, time.Minute), m.Start)
+		}
+		g.machines[0].CutPower() // for good
+		g.Run(time.Minute)
+		g.expectService(5 * time.Second)
+	}
+}
+
+func TestOfficeOutlivesItsWitnesses(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.commit("a")
+	cutPower(g.witnesses...)
+	for _, m := range g.machines { // one at a time needs nobody's help
+		wipe(m)
+		g.settle()
+		g.expectService(time.Second)
+	}
+	if g.Run(5 * time.Second); !strings.Contains(g.node(g.leader()).Status().Alarm, "only 0 of the office's 9 witnesses") {
+		t.Errorf("the leader says %+v", g.node(g.leader()).Status())
+	}
+
+	cutPower(g.machines...)
+	start(g.machines...)
+	g.expectStall("referendum vouch", 0, 1, 2)
+	g.machines[1].Kill()
+	if err := replica.Vouch(g.machines[1].Disk, manifests[3], g.machines[1].ID); err != nil {
+		t.Fatal(err)
+	}
+	g.machines[1].Start()
+	g.expectService(5 * time.Second)
+	g.settle()
+
+	cutPower(g.machines...) // the official's word was for one start
+	start(g.machines...)
+	g.expectStall("referendum vouch", 0, 1, 2)
+}
+
+func TestVouchingDoesNotOverruleAWitness(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	restore := backUp(g.machines...)
+	g.commit("saved")
+	g.Run(time.Second)
+	cutPower(g.witnesses[1:]...)
+	restore()
+	g.machines[0].Kill()
+	if err := replica.Vouch(g.machines[0].Disk, manifests[3], g.machines[0].ID); err != nil {
+		t.Fatal(err)
+	}
+	g.machines[0].Start()
+	g.expectStall(oldDisks, 0, 1, 2)
+}
+
+func TestFirstOfficeStartsAloneBeforeTheOpening(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	cutPower(g.witnesses...)
+	for _, m := range g.machines {
+		m.Skew = federationtest.Opens.Add(-time.Hour).Sub(g.Wall())
+	}
+	g.expectService(5 * time.Second)
+}
+
+func TestBareMajorityNeedsTheWitnesses(t *testing.T) {
+	for name, victim := range map[string]int{"to elect": 0, "to commit": 2} {
+		t.Run(name, func(t *testing.T) {
+			g := newGroup(t, 1, 3)
+			g.settle()
+			g.Run(time.Second)
+			cutPower(g.witnesses[:4]...)
+			g.machines[victim].Kill()
+			if victim != 0 {
+				g.propose(0, "a")
+			}
+			g.expectStall("only 5 of the office's 9 witnesses", max(0, 1-victim))
+			if len(g.leaders) != 1 {
+				t.Fatalf("the leaders by term were %v", g.leaders)
+			}
+			g.witnesses[0].Start()
+			g.expectService(5 * time.Second)
+		})
+	}
+}
+
+// lateNote has replicas 0 and 2 sync an entry, and holds back the witnesses' note of
+// it. Then 0 is cut off from its office, and 2 loses the entry. Nobody
+// is elected before the given time.
+func lateNote(t *testing.T, electFrom time.Duration) (g *group, deliver, mend func()) {
+	g = newGroup(t, 1, 3)
+	g.settle()
+	g.Run(time.Second)
+	rewind, late := backUp(g.machines[2]), true
+	g.Drop = func(e world.Event) bool {
+		return late && e.Message == host.KindWitness && e.Machine == g.machines[0].ID ||
+			raftMessage(e).GetType() == pb.MsgPreVote && g.Now() < electFrom
+	}
+	mend1 := g.cutOff(0, 1)
+	g.propose(0, "late")
+	g.Run(20 * time.Millisecond)
+	mend2 := g.cutOff(0, 2)
+	rewind()
+	return g, func() { late = false }, func() { mend1(); mend2() }
+}
+
+func TestNoteThatComesAfterAnElectionIsRefused(t *testing.T) {
+	g, deliver, mend := lateNote(t, 0)
+	held := g.Drop // the successor gets no entry to the witnesses before the late note comes
+	g.Drop = func(e world.Event) bool { return held(e) || raftMessage(e).GetType() == pb.MsgApp }
+	g.await("a successor", 2200*time.Millisecond, func() bool { return g.node(1).Status().Leader > 0 })
+	deliver()
+	g.Run(time.Second)
+	g.Drop = nil
+	mend()
+	if g.settle(); g.isCommitted("late") {
+		t.Error("a deposed leader has committed an entry")
+	}
+}
+
+func TestNoteThatComesBeforeAnElectionStopsIt(t *testing.T) {
+	g, deliver, mend := lateNote(t, 3*time.Second)
+	g.Run(time.Second)
+	if s := g.node(2).Status(); s.Ready || !strings.Contains(s.Waiting, "elect a leader") {
+		t.Fatalf("replica 2 says %+v", s)
+	}
+	deliver()
+	g.await("the commit", time.Second, func() bool { return g.isCommitted("late") })
+	g.expectStall(oldDisks, 1, 2)
+	mend()
+	g.settle()
+}
+
+// The leader, which replica 2 cannot reach as it recovers, must not go on counting
+// what 2 acknowledged before.
+func TestMissingLeaderIsDeposed(t *testing.T) {
+	g, _, mend := lateNote(t, 4*time.Second)
+	g.Run(time.Second)
+	mend()
+	if g.settle(); g.node(0).Status().Term == 1 || len(g.errs) > 0 {
+		t.Errorf("replica 0 says %+v; errors: %v", g.node(0).Status(), g.errs)
+	}
+}
+
+// Only six witnesses hear of an entry that replica 1 lacks. Replica 0 then dies,
+// replica 2 loses the entry, and so do some of the six, while the others are away.
+func TestWitnessesThatForget(t *testing.T) {
+	for name, c := range map[string]struct {
+		forget func(g *group, rewindTwo func())
+		away   int
+		reason string
+	}{
+		"two are rewound": {func(_ *group, rewindTwo func()) { rewindTwo() }, 3, oldDisks},
+		"and more away":   {func(_ *group, rewindTwo func()) { rewindTwo() }, 4, "from more witnesses"},
+		"all are wiped": {func(g *group, _ func()) {
+			wipe(g.witnesses[:6]...)
+			cutPower(g.witnesses[:6]...)
+			start(g.witnesses[:6]...)
+		}, 0, "from more witnesses"},
+		"all are damaged": {func(g *group, _ func()) {
+			for _, m := range g.witnesses[:6] {
+				m.Kill()
+				m.Disk.Flip(replica.WitnessFile, 8*700)
+				m.Start()
+			}
+		}, 0, "from more witnesses"},
+		"all lose power": {func(g *group, _ func()) {
+			cutPower(g.witnesses[:6]...)
+			start(g.witnesses[:6]...)
+		}, 0, oldDisks},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := newGroup(t, 1, 3)
+			g.commit("a", "b", "c")
+			g.Run(time.Second)
+			rewindTwo, rewind := backUp(g.witnesses[:2]...), backUp(g.machines[2])
+			cutPower(g.witnesses[6:]...)
+			g.cutOff(0, 1)
+			g.commit("saved")
+			g.machines[0].CutPower()
+			g.machines[2].Kill()
+			c.forget(g, rewindTwo)
+			cutPower(g.witnesses[6-c.away : 6]...)
+			start(g.witnesses[6:]...)
+			rewind()
+			g.expectStall(c.reason, 2)
+		})
+	}
+}
+
+func TestWitnessAnswersOnlyAfterItsSync(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.settle()
+	g.Run(time.Second)
+	g.machines[2].Kill()
+	for _, m := range g.witnesses {
+		g.After(30*time.Second, m.Disk.Hang())
+	}
+	g.propose(0, "a")
+	g.expectStall("witnesses answer", 0)
+	g.await("the commit", 11*time.Second, func() bool { return g.isCommitted("a") })
+}
+
+func TestReplacedWitnessesLearnFromAnIdleOffice(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	restore := backUp(g.machines...)
+	g.commit("saved")
+	g.Run(time.Second)
+	wipe(g.witnesses...)
+	g.Run(time.Second)
+	restore()
+	g.expectStall(oldDisks, 0, 1, 2)
+}
+
+func TestWitnessCannotInventAnEntry(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.commit("a")
+	liar, lies := g.witnesses[0].ID, 0
+	g.Drop = func(e world.Event) bool {
+		if e.Machine != liar {
+			return false
+		}
+		const termOfEntry = 10 + 1 + 89 // behind the header, the flag and the claim
+		lie := bytes.Clone(e.Body)
+		lie[termOfEntry]++
+		lies++
+		g.After(0, func() { g.machines[e.Peer.Replica].Turn(func() { g.node(e.Peer.Replica).Outside(liar, lie) }) })
+		return true
+	}
+	cutPower(g.machines...)
+	start(g.machines...)
+	if g.expectService(5 * time.Second); lies == 0 {
+		t.Error("the witness never lied")
+	}
+}
+
+func TestHealthyOfficeDoesNotWaitForWitnesses(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.settle()
+	for _, m := range g.witnesses {
+		m.Lag = time.Second
+	}
+	g.propose(0, "a")
+	g.await("the commit", 5*time.Millisecond, func() bool { return g.isCommitted("a") })
+}
+
+func TestTwinDoesNoHarmAndRaisesAnAlarm(t *testing.T) {
+	for victim := range 3 {
+		g := newGroup(t, uint64(victim), 3)
+		g.commit("a")
+		old := g.machines[victim].Disk.Image()
+		g.commit("b")
+		twin := g.machines[victim].Twin(old)
+		g.keepBusy(10 * time.Second)
+		terms, entries := len(g.leaders), len(g.committed)
+		if g.keepBusy(10 * time.Second); len(g.leaders) != terms || len(g.committed) < entries+95 {
+			t.Errorf("replica %d: %d entries in 10 s, and the leaders by term were %v", victim, len(g.committed)-entries, g.leaders)
+		}
+		if s := g.node(victim).Status(); !s.Aside || !strings.Contains(s.Waiting, "another machine") {
+			t.Errorf("replica %d says %+v", victim, s)
+		}
+		if s := g.node((victim + 1) % 3).Status(); !strings.Contains(s.Alarm, fmt.Sprint("two machines have run as replica ", victim)) {
+			t.Errorf("its peer says %+v", s)
+		}
+		twin.Kill()
+		g.machines[victim].Kill()
+		g.machines[victim].Start()
+		g.settle()
+	}
+}
+
+// However late its messages come, a dead process is not taken for a twin.
+func TestRestartsRaiseNoAlarm(t *testing.T) {
+	for seed := range uint64(20) {
+		g := newGroup(t, seed, 3)
+		g.Weather.Message.Rare, g.Weather.Message.Worst, g.Weather.Repeat = 0.3, 2*time.Second, 0.2
+		for range 40 {
+			g.Run(g.Between(0, 300*time.Millisecond))
+			m := world.Pick(g.World, g.machines)
+			if n := g.node(m.ID.Replica); n.Superseded() || strings.Contains(n.Status().Alarm, "two machines") {
+				t.Fatalf("seed %d: %+v", seed, n.Status())
+			}
+			m.Kill()
+			m.Start()
+		}
+	}
+}
