@@ -56,11 +56,9 @@ type run struct {
 func play(f *federationtest.Federation, office, first, voters int, seed uint64) run {
 	config := shuffletest.Config{Federation: f, Office: office, Seed: seed, Memo: sig.NewMemo(1 << 14)}
 	config.Voters = shuffletest.First(first + voters)[first:]
-	r := run{Batch: must.Get(shuffletest.NewBatch(config))}
-	var err error
-	if r.transcript, r.Result, err = r.Play([]int{3}, []int{11}); err != nil {
-		panic(err)
-	}
+	r := run{Batch: shuffletest.NewBatch(config)}
+	end := must.Get(r.Play([]int{3}, []int{11}))
+	r.transcript, r.Result = end.Transcript, end.Result
 	return r
 }
 
@@ -85,12 +83,13 @@ var townRuns = sync.OnceValue(func() []run {
 })
 
 func jammedRun(f *federationtest.Federation) (record.Outcome, []byte) {
-	b := must.Get(shuffletest.NewBatch(shuffletest.Config{Federation: f, Office: village, Voters: shuffletest.First(20)}))
+	b := shuffletest.NewBatch(shuffletest.Config{Federation: f, Office: village, Voters: shuffletest.First(20)})
 	b.Seats[7].Cheat(shuffle.WrongVector)
-	if _, _, err := b.Play(nil, nil); err == nil {
+	end, _ := b.Play(nil, nil)
+	evidence := end.Evidence
+	if evidence == nil {
 		panic("the cheat did not jam the run")
 	}
-	evidence := must.Get(b.Open())
 	cheats := []shuffle.Cheat{{Credential: b.Seats[7].Credential.Public(), Offence: shuffle.WrongVector}}
 	return record.Outcome{Run: b.Roster.Run, Kind: record.Verdict, Evidence: sha256.Sum256(evidence), Cheats: cheats}, evidence
 }

@@ -13,11 +13,11 @@ import (
 	"referendum/audit"
 	"referendum/federation"
 	"referendum/internal/base/must"
+	"referendum/internal/lab/cheat"
 	"referendum/internal/officials/residents"
 	"referendum/internal/officials/setup"
 	"referendum/protocol"
 	"referendum/shuffle"
-	"referendum/shuffle/shuffletest"
 	"referendum/sig"
 	"referendum/voter"
 	"referendum/voter/native"
@@ -162,8 +162,8 @@ func (v *vote) castBallots() (receipts []voter.Result) {
 // noOutcome lets a voter take part in a run, and never hear how it ended.
 type noOutcome struct{ native.Transport }
 
-func (n noOutcome) Dial(ctx context.Context, to federation.ReplicaID, leg protocol.Leg) (voter.Conn, error) {
-	conn, err := n.Transport.Dial(ctx, to, leg)
+func (n noOutcome) Dial(ctx context.Context, to federation.ReplicaID, first []byte) (voter.Conn, error) {
+	conn, err := n.Transport.Dial(ctx, to, first)
 	if err != nil {
 		return nil, err
 	}
@@ -187,18 +187,18 @@ type jamming struct {
 	key sig.PrivateKey
 }
 
-func (j jamming) Dial(ctx context.Context, to federation.ReplicaID, leg protocol.Leg) (voter.Conn, error) {
-	conn, err := j.Transport.Dial(ctx, to, leg)
-	if err != nil || leg == protocol.Relayed {
+func (j jamming) Dial(ctx context.Context, to federation.ReplicaID, first []byte) (voter.Conn, error) {
+	conn, err := j.Transport.Dial(ctx, to, first)
+	if err != nil {
 		return conn, err
 	}
-	return &jammingConn{Conn: conn, cheat: shuffletest.NewCheat(j.key, shuffle.WrongVector)}, nil
+	return &jammingConn{Conn: conn, cheat: cheat.New(j.Manifest, to.Office, j.key, shuffle.WrongVector)}, nil
 }
 
 type jammingConn struct {
 	voter.Conn
 	mu    sync.Mutex
-	cheat *shuffletest.Cheat
+	cheat *cheat.Cheat
 }
 
 func (c *jammingConn) Send(frame []byte) error {
