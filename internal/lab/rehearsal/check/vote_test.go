@@ -61,9 +61,10 @@ func receipts(ballots ...record.Ballot) (events []history.Event) {
 		casts = append(casts, record.Cast{Ballot: b})
 	}
 	bundle := record.NewBundle(run, federation.Lane(0), casts)
-	signed := offices.Majority(town, record.PurposeReceipt, bundle.Body())
+	signed := record.Receipts{Bundle: bundle, Signatures: offices.Majority(town, record.PurposeReceipt, bundle.Body()).Signatures}
+	must.Do(signed.Check(offices.Manifest, town, nil))
 	for _, cast := range casts {
-		receipt, _ := bundle.Receipt(cast, signed)
+		receipt, _ := signed.Of(cast)
 		events = append(events, history.Event{At: 6, What: history.Receipted, Signed: receipt.Encode()})
 	}
 	return events

@@ -98,7 +98,7 @@ func TestServiceCountsFromWhenTheBatchCouldHaveStarted(t *testing.T) {
 func TestServiceCountsFromTheFirstBatchWhenItIsRerun(t *testing.T) {
 	voters := batch(1, 100, 1, 0.01, 2)
 	for _, v := range voters {
-		v.Events = append(v.Events[:3], history.Event{At: 4, What: history.Voided, Run: runID(1), Detail: "blame"})
+		v.Events = append(v.Events[:2], history.Event{At: 4, What: history.Voided, Run: runID(1), Detail: "blame"})
 		v.Events = append(v.Events, served(2, 100, 5)...)
 	}
 	got := tally(t, Circumstances{}, voters...)
