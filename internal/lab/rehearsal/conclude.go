@@ -61,6 +61,11 @@ func (r *run) conclude(logs *check.Logs) *report.Partial {
 func (r *run) addTotal(at check.Place, seal *record.SignedSeal, logs *check.Logs) {
 	p := r.partial
 	p.Totals[at] = check.TotalOf(seal.Seal)
+	for _, members := range logs.Crowds(at) {
+		for range members {
+			p.Tally.Of(figures.Members).Add(float64(members))
+		}
+	}
 	ballots, unanimous := logs.Unanimity(at)
 	p.Tally.Counts[figures.Logged] += int64(ballots)
 	p.Tally.Counts[figures.Unanimous] += int64(unanimous)

@@ -128,6 +128,14 @@ func (l *Logs) holds(office int, b Ballot) bool {
 	return found && choice == b.Choice
 }
 
+// Crowds returns the number of members in each of a log's batches.
+func (l *Logs) Crowds(at Place) (members []int) {
+	for _, batch := range l.at(at).batches {
+		members = append(members, batch.members)
+	}
+	return members
+}
+
 // Unanimity counts a log's ballots, and those in batches that all chose alike.
 func (l *Logs) Unanimity(at Place) (ballots, unanimous int) {
 	for _, batch := range l.at(at).batches {

@@ -72,7 +72,8 @@ func (t *trial) checkTokens(w *Witness) {
 	for _, token := range w.tokens {
 		at := Place{w.Office, token.referendum}
 		run, _ := t.runOf(w, at)
-		if batch := t.Logs.at(at).batches[token.run]; t.Audited(at) && (batch == nil || batch.members != token.members || run != token.run) {
+		// A voter is told the members of the run, of whom a lane may have only some.
+		if batch := t.Logs.at(at).batches[token.run]; t.Audited(at) && (batch == nil || batch.members > token.members || run != token.run) {
 			t.add(once, at, "%s got a token in run %v, and the log does not have that batch with them in it", w, token.run)
 		}
 	}

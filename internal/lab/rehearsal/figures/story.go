@@ -28,7 +28,6 @@ type Story struct {
 	runs      map[RunKey]Run
 	relays    []federation.ReplicaID // of their runs
 	tokenRuns []RunKey               // a lane that one run left out may be served by another
-	members   []int                  // of each token's batch
 	receipts  []receipt
 	refusals  []string
 	timedOut  int
@@ -147,7 +146,6 @@ func (story *Story) addTokens(s *scenario.Scenario, v *history.Voter, e *history
 		}
 	}
 	for _, referendum := range e.Referenda {
-		story.members = append(story.members, e.Count)
 		if _, chosen := v.Choices[referendum]; chosen {
 			story.owed[referendum] = claim{s.LastCall(referendum), noReceipt}
 		}

@@ -37,9 +37,6 @@ func (t *Tally) AddStory(story *Story, c Circumstances, q *Queue) {
 }
 
 func (t *Tally) addBallots(story *Story, peak []scenario.Window, q *Queue) {
-	for _, members := range story.members {
-		t.Of(Members).Add(float64(members))
-	}
 	for _, r := range story.receipts {
 		t.Counts[Saved]++
 		t.Timeline[int(r.at)]++
