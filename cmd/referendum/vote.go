@@ -80,7 +80,7 @@ func (c *voteCmd) Run(ctx context.Context) error {
 		defer cancel()
 	}
 	noteLeftOut(os.Stderr, config, wallet)
-	results, err := voter.Vote(ctx, config, native.Transport{Manifest: m}, store, c.narrate(os.Stderr, m))
+	results, err := voter.Vote(ctx, config, native.Transport{Manifest: m}, store, narrate(os.Stderr, m, c.Wallet+".ics"))
 	switch {
 	case errors.Is(err, voter.ErrNoChoice):
 		printQuestions(ctx, config)

@@ -106,7 +106,7 @@ func exampleChoice(m *federation.Manifest, office int) string {
 
 // narrate prints a line for each new turn of events. It never prints a choice
 // or a token, since standard error often ends up in a log.
-func (c *voteCmd) narrate(w io.Writer, m *federation.Manifest) func(voter.Progress) {
+func narrate(w io.Writer, m *federation.Manifest, reminderFile string) func(voter.Progress) {
 	said := map[string]bool{} // since things last moved on
 	return func(p voter.Progress) {
 		line := describe(m, p)
@@ -119,13 +119,12 @@ func (c *voteCmd) narrate(w io.Writer, m *federation.Manifest) func(voter.Progre
 		said[line] = true
 		fmt.Fprintln(w, line)
 		if !p.Gathering.IsZero() {
-			c.offerReminder(w, m, p.Gathering)
+			offerReminder(w, m, p.Gathering, reminderFile)
 		}
 	}
 }
 
-func (c *voteCmd) offerReminder(w io.Writer, m *federation.Manifest, at time.Time) {
-	path := c.Wallet + ".ics"
+func offerReminder(w io.Writer, m *federation.Manifest, at time.Time, path string) {
 	reminder := calendar.Reminder(at, "Vote: "+m.Name, "Your vote is not saved yet. Run referendum vote with the same wallet before this time, and leave it running.")
 	if err := native.ReplaceFile(path, reminder); err != nil {
 		fmt.Fprintln(w, "No reminder could be written:", err)
