@@ -148,8 +148,8 @@ func catchLies(t *testing.T, fed *federationtest.Federation) {
 		{"a member's false signature in a later batch", ", entry 20: the transcript of run *holds a false signature", func(f *forgery) {
 			forged := other[1]
 			forged.transcript = slices.Clone(forged.transcript)
-			member := forged.Roster.Joins[slices.Collect(forged.Result.Members.All())[0]].Credential
-			forged.transcript[bytes.Index(forged.transcript, member[:])+len(member)] ^= 1
+			signature := forged.Requests[0].Signature
+			forged.transcript[bytes.Index(forged.transcript, signature[:])] ^= 1
 			*f = forgery{}
 			f.add(other[0])
 			f.add(forged)
