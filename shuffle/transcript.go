@@ -82,14 +82,16 @@ func CheckTranscriptWith(batch *sig.Batch, m *federation.Manifest, office int, r
 	if err := t.members.CheckCrowd(m.Mixing.Floor); err != nil {
 		return Result{}, err
 	}
-	if t.run = runID(m, office, t.Term, t.Header.append(nil)); t.falseData() != nil {
+	t.run = runID(m, office, t.Term, t.Header.append(nil))
+	result, err := t.result(m, roll, t.add())
+	if err != nil {
+		return Result{}, err
+	}
+	if t.falseData() != nil {
 		return Result{}, invalid("a vector is not the one that its member committed to")
 	}
-	result, err := t.result(m, roll, t.add())
-	if err == nil {
-		t.addRequests(batch, m, result.Requests)
-	}
-	return result, err
+	t.addRequests(batch, m, result.Requests)
+	return result, nil
 }
 
 // result finds the members on the roll and solves each lane of what add returned.
