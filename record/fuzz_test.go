@@ -41,7 +41,18 @@ func FuzzReceipt(f *testing.F) {
 			err = r.Check(manifest, nil)
 		}
 		return r, err
-	}, (*record.Receipt).Encode, receiptOf(fed, town, casts(3)))
+	}, (*record.Receipt).Encode, receiptOf(casts(3)))
+}
+
+func FuzzReceipts(f *testing.F) {
+	signed := casts(3)
+	canonical(f, func(b []byte) (*record.Receipts, error) {
+		receipts, err := openReceipts(b)
+		if err == nil && !bytes.Equal(receipts.Body(), bundleOf(signed).Body()) {
+			panic("receipts were forged")
+		}
+		return receipts, err
+	}, func(r *record.Receipts) []byte { return r.Append(nil) }, receiptsOf(signed))
 }
 
 func FuzzEntry(f *testing.F) {

@@ -11,10 +11,13 @@ import (
 
 	"referendum/federation"
 	"referendum/federation/federationtest"
+	"referendum/internal/base/must"
+	"referendum/merkle"
 	"referendum/protocol"
 	"referendum/record"
 	"referendum/shuffle"
 	"referendum/sig"
+	"referendum/wire"
 )
 
 func casts(n int) []record.Cast {
@@ -27,19 +30,33 @@ func casts(n int) []record.Cast {
 	return casts
 }
 
-func receiptOf(f *federationtest.Federation, office int, casts []record.Cast) *record.Receipt {
-	bundle := record.NewBundle(casts)
-	receipt, _ := bundle.Receipt(casts[0], f.Majority(office, record.PurposeReceipt, bundle.Body()))
+func bundleOf(casts []record.Cast) *record.Bundle {
+	return new(record.NewBundle(shuffle.RunID{1}, federation.Lane(0), casts))
+}
+
+func receiptsOf(casts []record.Cast) *record.Receipts {
+	bundle := bundleOf(casts)
+	return &record.Receipts{Bundle: *bundle, Signatures: fed.Majority(town, record.PurposeReceipt, bundle.Body()).Signatures}
+}
+
+func openReceipts(b []byte) (*record.Receipts, error) {
+	r := wire.NewReader(b)
+	receipts := record.ReadReceipts(r)
+	return receipts, errors.Join(r.Done(), receipts.Check(manifest, town, nil))
+}
+
+func receiptOf(casts []record.Cast) *record.Receipt {
+	receipt, _ := must.Get(openReceipts(receiptsOf(casts).Append(nil))).Of(casts[0])
 	return receipt
 }
 
 func TestABallotCannotBeAltered(t *testing.T) {
-	for _, c := range []struct{ version, options int }{{1, 3}, {2, 3}, {2, 8}, {2, 9}} {
+	for _, c := range []struct{ version, options int }{{1, 3}, {2, 3}, {2, 8}, {2, 9}, {3, 3}, {3, 7}, {3, 8}, {3, 9}} {
 		spec, version := federationtest.Flat(40, 40), c.version
 		spec.Version, spec.Referenda = version, []federation.DraftReferendum{{ID: "q", Options: strings.Split("abcdefghi"[:c.options], "")}}
 		m := federationtest.New(spec).Manifest
 		token := record.NewTokenKey(m, shuffle.RunID{1}, 0, [32]byte{1})
-		for choice := range c.options {
+		for choice := range record.Choices(m, 0) {
 			good := record.NewBallot(m, shuffle.RunID{1}, 0, &token, choice)
 			refusesEveryChange(t, good.Append(nil), func(b []byte) error {
 				entry, err := record.ParseEntry(b)
@@ -50,14 +67,14 @@ func TestABallotCannotBeAltered(t *testing.T) {
 				t.Errorf("version %d, under another manifest: %v", version, err)
 			}
 		}
-		if b := record.NewBallot(m, shuffle.RunID{1}, 0, &token, c.options); !errors.Is(b.Check(m, 0), record.ErrMalformed) {
+		if b := record.NewBallot(m, shuffle.RunID{1}, 0, &token, record.Choices(m, 0)); !errors.Is(b.Check(m, 0), record.ErrMalformed) {
 			t.Errorf("version %d: a signed ballot for an option past the last passed", version)
 		}
 	}
 }
 
 func TestAReceiptCannotBeAltered(t *testing.T) {
-	receipt := receiptOf(fed, town, casts(7))
+	receipt := receiptOf(casts(7))
 	refusesEveryChange(t, receipt.Encode(), func(b []byte) error {
 		r, err := record.ParseReceipt(b)
 		if err != nil {
@@ -70,23 +87,69 @@ func TestAReceiptCannotBeAltered(t *testing.T) {
 	}
 }
 
-func TestABundleHidesOrderAndRepeats(t *testing.T) {
-	all := casts(9)
-	mixed := slices.Concat(all[4:], all, all[:2])
-	if !bytes.Equal(record.NewBundle(all).Body(), record.NewBundle(mixed).Body()) {
-		t.Error("order or repeats changed the bundle")
+func TestReceiptsCannotBeAltered(t *testing.T) {
+	receipts := receiptsOf(casts(7))
+	refusesEveryChange(t, receipts.Append(nil), func(b []byte) error {
+		_, err := openReceipts(b)
+		return err
+	})
+	if receipts.Check(manifest, province, nil) == nil {
+		t.Error("another office's receipts passed")
 	}
-	if _, ok := record.NewBundle(all[1:]).Receipt(all[0], receiptOf(fed, town, all).Statement); ok {
-		t.Error("a cast outside the bundle got a receipt")
+	if receipts.Signatures = receipts.Signatures[:1]; receipts.Check(manifest, town, nil) == nil {
+		t.Error("one replica of three gave receipts")
 	}
 }
 
-func TestTheLargestReceiptFitsOneReply(t *testing.T) {
-	const framing = 16 // of a binary HTTP response
-	spec := federationtest.Flat(40, 40)
-	spec.Replicas = 5
-	if size := len(receiptOf(federationtest.New(spec), 0, casts(protocol.MaxBundle)).Encode()); size+framing > protocol.ReplyPadding {
-		t.Errorf("a receipt of %d bytes", size)
+func TestABundleHidesOrderAndRepeats(t *testing.T) {
+	all := casts(9)
+	if !bytes.Equal(bundleOf(all).Append(nil), bundleOf(slices.Concat(all[4:], all, all[:2])).Append(nil)) {
+		t.Error("order or repeats changed the bundle")
+	}
+}
+
+func TestOnlyTheCastsOfABundleHaveReceipts(t *testing.T) {
+	all := casts(9)
+	receipts := must.Get(openReceipts(receiptsOf(all[1:]).Append(nil)))
+	for i, cast := range all {
+		if receipt, found := receipts.Of(cast); found != (i > 0) || found && receipt.Check(manifest, nil) != nil {
+			t.Errorf("cast %d has the receipt %+v", i, receipt)
+		}
+		cast.Salt = record.Salt{}
+		if _, found := receipts.Of(cast); found {
+			t.Errorf("cast %d is found without its salt", i)
+		}
+	}
+}
+
+func TestTheLargestReceiptsFitOneFrame(t *testing.T) {
+	x := protocol.Mixed{Mixed: shuffle.Mixed{Members: shuffle.AllPlaces(federation.MaxBatch)}, Receipts: &record.Receipts{
+		Bundle:     record.Bundle{Leaves: make([]merkle.Hash, federation.MaxLanes*federation.MaxBatch)},
+		Signatures: make([]federation.ReplicaSignature, federation.MaxReplicas),
+	}}
+	if size := len(x.Frame()); size > protocol.MaxServerFrame {
+		t.Errorf("a frame of %d bytes", size)
+	}
+}
+
+func TestAnEnvelopeOpensOnlyInItsOwnRunAndReferendum(t *testing.T) {
+	gateway, cast := sig.NewExchange([32]byte{9}), casts(1)[0]
+	envelope := cast.Envelope(sig.NewSealer(random(1), gateway.Public))
+	opens := func(run shuffle.RunID, referendum int, b []byte) bool {
+		got, ok := record.OpenEnvelope(run, referendum, (*shuffle.Envelope)(b), gateway.CipherOf(b))
+		if ok && got != cast {
+			t.Errorf("opened %+v", got)
+		}
+		return ok
+	}
+	if !opens(cast.Run, 0, envelope[:]) || opens(shuffle.RunID{2}, 0, envelope[:]) || opens(cast.Run, 1, envelope[:]) {
+		t.Error("the envelope does not open in its own place, or does in another")
+	}
+	for i := range envelope {
+		altered := envelope
+		if altered[i] ^= 1; opens(cast.Run, 0, altered[:]) {
+			t.Errorf("it opens with byte %d changed", i)
+		}
 	}
 }
 
@@ -103,19 +166,25 @@ func outcomes() []record.Outcome {
 	}
 }
 
-func TestAnOutcomeCannotBeAltered(t *testing.T) {
+func TestAnOutcomeReadsAsItWasWritten(t *testing.T) {
 	for _, want := range outcomes() {
-		signed := fed.Majority(town, record.PurposeOutcome, want.Encode()).Append(nil)
-		if got, err := record.OpenOutcome(manifest, town, signed, nil); err != nil || !reflect.DeepEqual(got, want) {
-			t.Errorf("opened %+v, %v; want %+v", got, err, want)
+		if got, err := record.ParseOutcome(want.Encode()); err != nil || !reflect.DeepEqual(got, want) {
+			t.Errorf("read %+v, %v; want %+v", got, err, want)
 		}
-		if _, err := record.OpenOutcome(manifest, province, signed, nil); err == nil {
-			t.Error("another office's outcome passed")
-		}
-		refusesEveryChange(t, signed, func(b []byte) error {
-			_, err := record.OpenOutcome(manifest, town, b, nil)
-			return err
-		})
+	}
+}
+
+func TestAVoidCannotBeAltered(t *testing.T) {
+	run, relay := shuffle.RunID{1}, manifest.Offices[town].Relays[0]
+	body := protocol.VoidBody(run)
+	by := shuffle.SignAsRelay(fed.Signer(relay.Office, relay.Replica), town, protocol.PurposeCountersign, body)
+	signed := protocol.Void{Statement: fed.Majority(town, record.PurposeOutcome, body), By: &by}.Append(nil)
+	refusesEveryChange(t, signed, func(b []byte) error {
+		_, err := protocol.OpenVoid(manifest, town, run, b, nil)
+		return err
+	})
+	if _, err := protocol.OpenVoid(manifest, province, run, signed, nil); err == nil {
+		t.Error("another office's void passed")
 	}
 }
 

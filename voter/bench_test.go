@@ -30,7 +30,7 @@ func (s timed) Frame(now time.Duration, link voter.Link, frame []byte) []voter.E
 }
 
 // BenchmarkLoneVoter reports what one device computes for one ballot in a batch
-// of 100, with no memo to share. It leaves out the two TLS handshakes.
+// of 100, with no memo to share. It leaves out the TLS handshake.
 func BenchmarkLoneVoter(b *testing.B) {
 	const voters = 100
 	f := federationtest.New(federationtest.Flat(10*voters, 1))

@@ -36,15 +36,13 @@ func TestABusyReplicaCostsNoPlaceAtAnother(t *testing.T) {
 
 func TestABrowserBacksOffOnceEveryReplicaHasFailed(t *testing.T) {
 	s, now, link := startVisit(), time.Duration(0), voter.Link(0)
-	for _, seconds := range []int{1, 2, 4, 8, 16, 16} {
-		for _, want := range []time.Duration{0, 0, time.Duration(seconds) * time.Second} {
-			link++
-			wait := waitIn(s.Closed(now, link, voter.ErrNoReason))
-			if wait < want || wait > want*5/4 {
-				t.Fatalf("after dial %d it waits %v, want %v", link, wait, want)
-			}
-			now += wait
-			s.Timer(now)
+	for _, seconds := range []time.Duration{0, 0, 1, 2, 4, 8, 8} {
+		link++
+		wait, want := waitIn(s.Closed(now, link, voter.ErrNoReason)), seconds*time.Second
+		if wait < want || wait > want*5/4 {
+			t.Fatalf("after dial %d it waits %v, want %v", link, wait, want)
 		}
+		now += wait
+		s.Timer(now)
 	}
 }

@@ -4,14 +4,16 @@ import (
 	"bytes"
 	"errors"
 	"math/rand/v2"
+	"reflect"
 	"testing"
 	"time"
 
+	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
-	"referendum/internal/server/ohttp"
 	"referendum/protocol"
 	"referendum/record"
+	"referendum/shuffle"
 	"referendum/sig"
 	"referendum/voter"
 	"referendum/wire"
@@ -21,12 +23,23 @@ func configOf(place int) voter.Config {
 	return must.Get(voter.NewConfig(lanvale.Manifest, lanvale.Credentials[home][place]))
 }
 
+// someWallet has one saved ballot, and waits for the end of a run.
 func someWallet() *voter.Wallet {
 	config := configOf(0)
-	return &voter.Wallet{Owner: config.WalletID(), Tokens: []voter.Token{
-		{Referendum: rail, Key: record.FirstTokenKey([32]byte{7}), Issued: true, Choice: yes, Receipt: receiptOf(lanvale, home, yes), Deposit: make([]byte, ohttp.PendingSize)},
-		{Referendum: park, Key: record.FirstTokenKey([32]byte{8}), Issued: true, Choice: voter.NoChoice},
-	}}
+	return &voter.Wallet{
+		Owner: config.WalletID(), Ticket: protocol.Ticket{Lanes: 3, Asked: 1}, Seat: &shuffle.Seat{Run: shuffle.RunID{2}, Place: 3, Relay: 1},
+		Tokens: []voter.Token{
+			{Referendum: rail, Key: record.FirstTokenKey([32]byte{7}), Issued: true, Choice: yes, Receipt: receiptOf(lanvale, home, yes)},
+			{Run: shuffle.RunID{2}, Referendum: park, Key: record.FirstTokenKey([32]byte{8}), Choice: voter.NoAnswer},
+		},
+	}
+}
+
+// oldWallet has one saved ballot, and a token without a choice.
+func oldWallet(owner voter.Config) *voter.Wallet {
+	w := &voter.Wallet{Owner: owner.WalletID(), Tokens: someWallet().Tokens}
+	w.Tokens[1].Issued, w.Tokens[1].Choice = true, voter.NoChoice
+	return w
 }
 
 func TestChoose(t *testing.T) {
@@ -50,8 +63,8 @@ func TestChoose(t *testing.T) {
 	}
 }
 
-// A damaged wallet must never pass for an empty one: its voter would come by
-// name, and a new wallet would be saved over the tokens.
+// A damaged wallet must never pass for an empty one: its voter would send a second
+// vector without a proof, and a new wallet would be saved over the tokens.
 func TestUnusableWalletIsRefused(t *testing.T) {
 	good := someWallet().Encode()
 	must.Get(voter.NewSession(configOf(0), good))
@@ -97,12 +110,10 @@ func withChecksum(body []byte) []byte {
 	return append(bytes.Clone(body), checksum[:]...)
 }
 
-// firstVersion encodes a wallet as version 1 did, which had no deposits.
-func firstVersion(w *voter.Wallet) []byte { return olderVersion(1, w) }
-
-// olderVersion also knows versions 2, which had no fingerprints, and 3, which had only a token's seed.
+// olderVersion encodes a wallet as versions 1 to 4 did. The second brought the key of
+// a deposit, the third its fingerprint, and the fourth the token beside its seed.
 func olderVersion(version byte, w *voter.Wallet) []byte {
-	b := wire.AppendBytes(append([]byte{version}, w.Owner[:]...), w.Member)
+	b := wire.AppendBytes(append([]byte{version}, w.Owner[:]...), []byte("keys in a run"))
 	return withChecksum(wire.AppendList(b, w.Tokens, func(b []byte, t voter.Token) []byte {
 		seed, receipt := t.Key.Seed, []byte(nil)
 		if t.Receipt != nil {
@@ -111,23 +122,56 @@ func olderVersion(version byte, w *voter.Wallet) []byte {
 		b = append(append(wire.AppendU32(append(b, t.Run[:]...), t.Referendum), seed[:]...), t.Salt[:]...)
 		b = wire.AppendU8(wire.AppendBool(wire.AppendU8(b, t.Choice+1), t.Issued), int(t.Refused))
 		if version >= 2 {
-			b = wire.AppendBytes(b, t.Deposit)
+			b = wire.AppendBytes(b, []byte("a deposit's key"))
 		}
 		if version >= 3 {
-			b = wire.AppendBool(append(b, t.Fingerprint[:]...), t.Withheld)
+			b = wire.AppendBool(append(b, "its fingerprint."...), true)
+		}
+		if version >= 4 {
+			b = append(b, t.Key.Token[:]...)
 		}
 		return wire.AppendBytes(b, receipt)
 	}))
 }
 
-func TestADepositNeedsItsKey(t *testing.T) {
-	for name, spoil := range map[string]func(*voter.Token){
-		"a short key": func(t *voter.Token) { t.Deposit = t.Deposit[1:] },
-		"a long key":  func(t *voter.Token) { t.Deposit = append(t.Deposit, 0) },
+func TestWalletsOfEveryVersionOpenWhole(t *testing.T) {
+	if got := must.Get(voter.ParseWallet(someWallet().Encode())); !reflect.DeepEqual(got, someWallet()) {
+		t.Errorf("the present version reads as %+v", got)
+	}
+	old := lanvaleUnder(federation.MixVersion - 1)
+	config := must.Get(voter.NewConfig(old.Manifest, old.Credentials[home][0]))
+	want := oldWallet(config)
+	config.Choices[park] = yes
+	for version := byte(1); version <= 4; version++ {
+		saved := olderVersion(version, want)
+		if got := must.Get(voter.ParseWallet(saved)); !reflect.DeepEqual(got, want) {
+			t.Errorf("version %d reads as %+v", version, got)
+		}
+		s := must.Get(voter.NewSession(config, saved))
+		effects, results := s.Start(0), s.Results()
+		if len(effects) > 0 || !s.Done() || results[0].State != voter.Saved || results[1].State != voter.NotSaved {
+			t.Errorf("version %d: a visit did %+v, and gave %+v", version, effects, results)
+		}
+	}
+	s := must.Get(voter.NewSession(config, nil))
+	if s.Start(0); !s.Done() || !errors.Is(s.Results()[0].Err, voter.ErrOldVote) {
+		t.Errorf("a new voter under an old manifest got %+v", s.Results())
+	}
+	if _, err := voter.ParseWallet(olderVersion(6, want)); !errors.Is(err, voter.ErrWallet) {
+		t.Errorf("a later version gave %v", err)
+	}
+}
+
+func TestAWalletMustFitItsVote(t *testing.T) {
+	for name, spoil := range map[string]func(*voter.Wallet){
+		"an unknown referendum":         func(w *voter.Wallet) { w.Tokens[0].Referendum = 9 },
+		"an unknown option":             func(w *voter.Wallet) { w.Tokens[0].Choice = 9 },
+		"two tokens in a referendum":    func(w *voter.Wallet) { w.Tokens[1].Referendum = rail },
+		"an open token without its run": func(w *voter.Wallet) { w.Seat = nil },
 	} {
 		w := someWallet()
-		spoil(&w.Tokens[0])
-		if _, err := voter.ParseWallet(w.Encode()); !errors.Is(err, voter.ErrWallet) {
+		spoil(w)
+		if _, err := voter.NewSession(configOf(0), w.Encode()); !errors.Is(err, voter.ErrWallet) {
 			t.Errorf("%s gave %v", name, err)
 		}
 	}
@@ -135,7 +179,11 @@ func TestADepositNeedsItsKey(t *testing.T) {
 
 // FuzzParseWallet adds the checksum itself, or no change would get past that.
 func FuzzParseWallet(f *testing.F) {
-	for _, b := range [][]byte{someWallet().Encode(), new(voter.Wallet).Encode(), firstVersion(someWallet()), olderVersion(3, someWallet())} {
+	seeds := [][]byte{someWallet().Encode(), new(voter.Wallet).Encode()}
+	for version := range byte(4) {
+		seeds = append(seeds, olderVersion(version+1, oldWallet(configOf(0))))
+	}
+	for _, b := range seeds {
 		f.Add(b[:len(b)-len(sig.Digest{})])
 	}
 	f.Fuzz(func(t *testing.T, body []byte) {
@@ -144,10 +192,13 @@ func FuzzParseWallet(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if !bytes.Equal(w.Encode(), b) && !bytes.Equal(olderVersion(b[0], w), b) {
-			t.Error("a wallet has two encodings of one version")
+		if again := w.Encode(); again[0] == b[0] && !bytes.Equal(again, b) {
+			t.Error("a wallet has two encodings")
 		}
-		_, _ = voter.NewSession(configOf(0), b) // it must not panic
+		if s, err := voter.NewSession(configOf(0), b); err == nil {
+			s.Start(0) // neither may panic
+			s.Results()
+		}
 	})
 }
 
@@ -164,13 +215,13 @@ func FuzzOpenReceipts(f *testing.F) {
 	})
 }
 
-// FuzzFrames sends two frames on whichever leg a new or a returning voter opens.
+// FuzzFrames sends two frames to a new or a returning voter.
 func FuzzFrames(f *testing.F) {
-	f.Add(false, protocol.Hello{Term: 1}.Frame(), protocol.Frame(protocol.KindInvitation, []byte{1}))
+	f.Add(false, protocol.Ticket{Lanes: 1}.Frame(), protocol.Frame(protocol.KindInvitation, []byte{1}))
 	f.Add(false, protocol.Queued{}.Frame(), protocol.Frame(protocol.KindList, nil))
-	f.Add(true, protocol.Frame(protocol.KindOutcome, nil), protocol.Parcel{}.Frame(protocol.KindReply))
-	f.Add(true, protocol.Frame(protocol.KindStatus, nil), []byte{})
-	f.Add(true, protocol.Frame(protocol.KindHeld, nil), protocol.Frame(protocol.KindWithheld, nil))
+	f.Add(true, protocol.Frame(protocol.KindAgain, nil), (&protocol.Mixed{Mixed: shuffle.Mixed{Members: shuffle.AllPlaces(batch)}}).Frame())
+	f.Add(true, protocol.Frame(protocol.KindJammed, make([]byte, 32)), []byte{})
+	f.Add(true, protocol.Void{}.Frame(), protocol.Frame(protocol.KindRefusal, nil))
 	f.Fuzz(func(t *testing.T, returning bool, first, second []byte) {
 		config, wallet := configOf(0), []byte(nil)
 		config.Choices, config.Rand = voter.Choices{park: yes}, rand.NewChaCha8([32]byte{})
@@ -182,8 +233,8 @@ func FuzzFrames(f *testing.F) {
 		s.Connected(0, 1)
 		s.Frame(0, 1, first)
 		s.Frame(0, 1, second)
-		if s.Timer(time.Minute); s.Done() {
-			t.Errorf("frames that no office signed ended the visit with %+v", s.Results())
+		if s.Timer(time.Minute); s.Done() || returning && s.Results()[1].State != voter.NotKnown {
+			t.Errorf("frames that nobody signed ended a visit or a run: %+v", s.Results())
 		}
 	})
 }

@@ -6,15 +6,13 @@ import (
 	"testing"
 	"time"
 
-	"referendum/federation"
 	"referendum/internal/base/must"
 	"referendum/internal/lab/simulation"
 	"referendum/internal/lab/simulation/world"
+	"referendum/internal/timing"
 	"referendum/protocol"
-	"referendum/record"
 	"referendum/shuffle"
 	"referendum/voter"
-	"referendum/wire"
 )
 
 // TestKilledAtEveryStep kills a voter before its first effect, another before
@@ -51,12 +49,12 @@ func TestKilledAtEveryStep(t *testing.T) {
 }
 
 func TestFailover(t *testing.T) {
-	// No voter sees the moment at which the relay sends the ballots.
-	const atBundle voter.Stage = 254
-	leader := func(w *town, _ voter.Progress) *world.Machine { return w.Leader(home) }
-	relay := func(w *town, p voter.Progress) *world.Machine {
-		id := w.Manifest.RelayOrder(home, p.Run)[0]
-		w.relayFault = true
+	// No voter sees the moments at which the relay sends the spare and its key.
+	const atSpare, atKey voter.Stage = 253, 254
+	var invitation shuffle.Header // the latest
+	leader := func(w *town) *world.Machine { return w.Leader(home) }
+	relay := func(w *town) *world.Machine {
+		id := w.Manifest.Offices[home].Relays[invitation.Keys.By.Relay]
 		return w.Offices[id.Office][id.Replica]
 	}
 	kill := func(_ *town, m *world.Machine) { m.Kill() }
@@ -71,8 +69,8 @@ func TestFailover(t *testing.T) {
 	// The limit is on the simulated time that the fault adds for a whole batch.
 	for _, c := range []struct {
 		name   string
-		at     voter.Stage // zero for before anybody comes, or atBundle
-		target func(*town, voter.Progress) *world.Machine
+		at     voter.Stage // zero for before anybody comes
+		target func(*town) *world.Machine
 		fault  func(*town, *world.Machine)
 		limit  time.Duration
 	}{
@@ -80,17 +78,18 @@ func TestFailover(t *testing.T) {
 		{"leader killed in the queue", voter.Joined, leader, kill, time.Second},
 		{"leader killed at the commit", voter.Invited, leader, kill, time.Second},
 		{"leader killed at the vector", voter.Mixing, leader, kill, 2 * time.Second},
-		{"leader killed at the ballot", atBundle, leader, kill, 2 * time.Second},
+		{"leader killed at the spare", atSpare, leader, kill, 2 * time.Second},
+		{"leader killed at the key", atKey, leader, kill, 2 * time.Second},
 		{"leader paused before", 0, leader, pause, 4 * time.Second},
 		{"leader paused in the queue", voter.Joined, leader, pause, 5 * time.Second},
 		{"relay killed at the commit", voter.Invited, relay, kill, 2 * time.Second},
-		{"relay killed at the deposit", voter.Deposited, relay, kill, 2 * time.Second},
 		{"relay killed at the vector", voter.Mixing, relay, kill, 2 * time.Second},
-		{"relay killed at the ballot", atBundle, relay, kill, 2 * time.Second},
+		{"relay killed at the spare", atSpare, relay, kill, 2 * time.Second},
+		{"relay killed at the key", atKey, relay, kill, 2 * time.Second},
 		{"relay paused at the commit", voter.Invited, relay, pause, 4 * time.Second},
-		{"relay paused at the deposit", voter.Deposited, relay, pause, 4 * time.Second},
 		{"relay paused at the vector", voter.Mixing, relay, pause, 4 * time.Second},
-		{"relay paused at the ballot", atBundle, relay, pause, 4 * time.Second},
+		{"relay paused at the spare", atSpare, relay, pause, 4 * time.Second},
+		{"relay paused at the key", atKey, relay, pause, 4 * time.Second},
 		{"relay cut off from the office", voter.Invited, relay, cutOff, 10 * time.Second},
 	} {
 		t.Run(c.name, func(t *testing.T) {
@@ -98,11 +97,18 @@ func TestFailover(t *testing.T) {
 			strike := func(_ *simulation.Voter, p voter.Progress) {
 				if p.Stage == c.at && !struck {
 					struck = true
-					c.fault(w, c.target(w, p))
+					c.fault(w, c.target(w))
 				}
 			}
 			strike(nil, voter.Progress{})
-			w.onBundle(func(run shuffle.RunID) { strike(nil, voter.Progress{Stage: atBundle, Run: run}) })
+			w.onAnswer(protocol.TopicMixed, func() { strike(nil, voter.Progress{Stage: atSpare}) })
+			w.onAnswer(protocol.TopicKey, func() { strike(nil, voter.Progress{Stage: atKey}) })
+			w.tamper = func(_ *simulation.Voter, frame []byte) []byte {
+				if kind, body := protocol.Split(frame); kind == protocol.KindInvitation {
+					invitation = must.Get(shuffle.InvitationHeader(body))
+				}
+				return frame
+			}
 			w.add(func(p *simulation.Plan) { p.Watch = strike })
 			w.fill()
 			voters := slices.Clone(w.Voters)
@@ -115,46 +121,60 @@ func TestFailover(t *testing.T) {
 	}
 }
 
-// The town checks that the voter also stays with the batch's relay.
+// Its first answer takes longer than the pause between two dials, so all three
+// replicas get its join. They must not take that for a second device.
 func TestFarVoterGetsThrough(t *testing.T) {
-	w := newTown(t)
+	w, doors := newTown(t), map[int]bool{}
 	v := w.add(func(p *simulation.Plan) { p.RoundTrip = 1500 * time.Millisecond })
+	w.cut = func(who *simulation.Voter, e voter.Effect) bool {
+		if who == v && e.Action == voter.Dial {
+			doors[e.To.Replica] = true
+		}
+		return false
+	}
 	w.Run(5 * time.Second)
 	t.Log(w.serve(v))
-	if w.wantSaved(v); w.count(v, voter.Retrying) > 0 {
-		t.Errorf("it took a server for dead: %+v", w.seen[v])
+	if w.wantSaved(v); len(doors) != 3 || w.count(v, voter.Retrying)+w.count(v, voter.Refused) > 0 || w.count(v, voter.Invited) != 1 {
+		t.Errorf("after dials to %d replicas: %+v", len(doors), w.seen[v])
 	}
+}
+
+func refusedAs(err error, code protocol.Code) bool {
+	refusal, _ := errors.AsType[protocol.Refusal](err)
+	return refusal.Code == code
+}
+
+func hasToken(v *simulation.Voter) bool {
+	return len(v.Wallet) > 0 && len(must.Get(voter.ParseWallet(v.Wallet)).Tokens) > 0
 }
 
 func wantRefusal(t *testing.T, result voter.Result, code protocol.Code) {
 	t.Helper()
-	if refusal, _ := errors.AsType[protocol.Refusal](result.Err); result.State != voter.NotSaved || refusal.Code != code {
+	if result.State != voter.NotSaved || !refusedAs(result.Err, code) {
 		t.Errorf("got %+v, want the refusal %q", result, code)
 	}
 }
 
 func TestVisits(t *testing.T) {
 	w := newTown(t)
-	early := w.add(func(p *simulation.Plan) { p.Choices = voter.Choices{later: yes} })
-	w.serve(early)
-	if err := resultOf(early, later).Err; !errors.Is(err, voter.ErrNotOffered) || len(early.Wallet) > 0 {
-		t.Fatalf("a referendum that is not open gave %v, and a wallet of %d bytes", err, len(early.Wallet))
+	early := w.add(func(p *simulation.Plan) { p.Choices, p.Returns = voter.Choices{later: yes}, 24*time.Hour })
+	w.Run(5 * time.Second)
+	if last := w.seen[early][len(w.seen[early])-1]; !refusedAs(last.Err, protocol.NotOpen) || hasToken(early) {
+		t.Fatalf("a referendum that is not open gave %+v", last)
 	}
+	early.Done = true // the simulation would bring it back
 
 	first := w.again(early, voter.Choices{rail: yes})
 	w.serve(first)
 	w.wantSaved(first) // so coming early cost no token
 
-	second := w.again(first, voter.Choices{rail: no, park: no, later: yes})
+	second := w.again(first, voter.Choices{rail: no, park: no})
 	w.serve(second)
 	if got := resultOf(second, rail); got.Choice != yes || got.State != voter.Saved {
 		t.Errorf("a saved ballot changed to %+v", got)
 	}
-	if resultOf(second, park).State != voter.Saved || w.count(second, voter.Joined) > 0 {
-		t.Errorf("the spare token was not simply cast: %+v", w.seen[second])
-	}
-	if err := resultOf(second, later).Err; !errors.Is(err, voter.ErrAnotherVisit) {
-		t.Errorf("got %v for a new referendum beside a late ballot", err)
+	if got := resultOf(second, park); got.State != voter.Saved || got.Receipt.Cast.Run == resultOf(second, rail).Receipt.Cast.Run {
+		t.Errorf("a question that was left out had no batch of its own: %+v", got)
 	}
 
 	elsewhere := w.add(func(p *simulation.Plan) { p.Place = first.Place })
@@ -166,10 +186,26 @@ func TestVisits(t *testing.T) {
 	for range batch {
 		w.add(func(p *simulation.Plan) { p.Choices = voter.Choices{later: yes} })
 	}
-	w.serve(third)
+	w.RunUntil(closes, func() bool { return third.Done }) // so few may be kept for the final batch
 	w.wantSaved(third)
 	if len(third.Results) != 3 {
 		t.Errorf("the earlier receipts are gone: %+v", third.Results)
+	}
+}
+
+func TestNoAnswerIsAFinalBallotThatAddsToNoTurnout(t *testing.T) {
+	w := newTown(t)
+	v := w.add(func(p *simulation.Plan) { p.Choices[park] = voter.NoAnswer })
+	w.serve(v)
+	back, elsewhere := w.again(v, voter.Choices{park: yes}), w.add(func(p *simulation.Plan) { p.Place = v.Place })
+	w.RunUntil(time.Minute, func() bool { return back.Done && elsewhere.Done })
+	if got := resultOf(back, park); got.State != voter.Saved || got.Choice != voter.NoAnswer || w.count(back, voter.Joined) > 0 {
+		t.Errorf("on the next visit: %+v", got)
+	}
+	wantRefusal(t, resultOf(elsewhere, park), protocol.Served)
+	w.Run(closes + time.Minute)
+	if seal := w.Seal(home, park); seal.NoAnswer != 1 || seal.Ballots() != batch-1 {
+		t.Errorf("the seal has %+v", seal.Tally)
 	}
 }
 
@@ -196,103 +232,25 @@ func TestReturnAfterTheClose(t *testing.T) {
 	}
 	w.Run(closes + time.Minute)
 	w.wantSaved(mixed, issued)
-	wantRefusal(t, resultOf(missing, rail), protocol.Closed)
-	// This one is told that nothing is open, and the simulation will bring it back.
-	if last := w.seen[queued][len(w.seen[queued])-1]; last.Stage != voter.Refused || len(queued.Wallet) > 0 {
-		t.Errorf("a voter without a token ended with %+v", last)
+	wantRefusal(t, resultOf(missing, rail), protocol.Stranded) // its ticket says that it asked in time
+	if wantRefusal(t, resultOf(queued, rail), protocol.Stranded); hasToken(queued) {
+		t.Error("a voter who sent no vector has a token")
 	}
 }
 
-// TestUnsafeOutcomes has the office's majority, or one replica, lie to a voter.
-func TestUnsafeOutcomes(t *testing.T) {
-	majority := func(o *record.Outcome) federation.Statement {
-		return lanvale.Majority(home, record.PurposeOutcome, o.Encode())
-	}
-	for name, c := range map[string]struct {
-		forge func(o *record.Outcome, place int) federation.Statement
-		want  error
-	}{
-		"another token's polynomial": {func(o *record.Outcome, _ int) federation.Statement {
-			o.Polynomials[0] = o.Polynomials[1]
-			return majority(o)
-		}, voter.ErrUnsafe},
-		"a crowd below the floor": {func(o *record.Outcome, place int) federation.Statement {
-			few := make([]byte, (batch+7)/8)
-			few[place/8] = 1 << (place % 8)
-			o.Members = shuffle.ReadPlaces(wire.NewReader(append(wire.AppendU16(nil, batch), few...)))
-			for lane := range o.Polynomials {
-				o.Polynomials[lane] = shuffle.NewPolynomial(make([]shuffle.Tag, o.Members.Len()))
-			}
-			return majority(o)
-		}, shuffle.ErrVoid},
-		"blame from one replica": {func(o *record.Outcome, _ int) federation.Statement {
-			o.Kind = record.Blame
-			return lanvale.Signer(home, 0).Statement(record.PurposeOutcome, o.Encode())
-		}, nil},
-		"blame of another run": {func(o *record.Outcome, _ int) federation.Statement {
-			o.Kind, o.Run[20] = record.Blame, ^o.Run[20]
-			return majority(o)
-		}, nil},
-	} {
-		t.Run(name, func(t *testing.T) {
-			w, forged := newTown(t), false
-			v := w.add(nil)
-			w.tamper = func(to *simulation.Voter, frame []byte) []byte {
-				kind, body := protocol.Split(frame)
-				if to != v || kind != protocol.KindOutcome || forged {
-					return frame
-				}
-				forged = true
-				outcome := must.Get(record.OpenOutcome(w.Manifest, home, body, nil))
-				config := shuffle.MemberConfig{Manifest: w.Manifest, Office: home}
-				member := must.Get(shuffle.RestoreMember(config, must.Get(voter.ParseWallet(v.Wallet)).Member))
-				return c.forge(&outcome, member.Place()).Append([]byte{byte(kind)})
-			}
-			w.serve(v)
-			if c.want == nil {
-				w.wantSaved(v) // by the next relay, with tokens that were never opened
-			} else if err := resultOf(v, rail).Err; !errors.Is(err, c.want) || w.count(v, voter.Cast) > 0 {
-				t.Errorf("got %v after %d ballots, want %v", err, w.count(v, voter.Cast), c.want)
-			}
-		})
-	}
-}
-
-func TestDamagedReplyIsAskedForAgain(t *testing.T) {
+func TestDamagedReceiptsAreAskedForAgain(t *testing.T) {
 	w, damaged := newTown(t), false
 	v := w.add(nil)
 	w.tamper = func(to *simulation.Voter, frame []byte) []byte {
-		if kind, _ := protocol.Split(frame); to == v && kind == protocol.KindReply && !damaged {
-			damaged = true
+		if kind, _ := protocol.Split(frame); to == v && kind == protocol.KindMixed && !damaged {
+			damaged, frame = true, slices.Clone(frame)
 			frame[len(frame)-1] ^= 1
 		}
 		return frame
 	}
 	w.serve(v)
-	if w.wantSaved(v); w.count(v, voter.Watching) != 2 {
-		t.Errorf("it used %d relays, want 2", w.count(v, voter.Watching))
-	}
-}
-
-func TestEarlyCloseKeepsThePlaceForTheRest(t *testing.T) {
-	for _, code := range []protocol.Code{protocol.Closed, protocol.Stranded} {
-		w, told := newTown(t), false
-		v := w.add(nil)
-		w.tamper = func(to *simulation.Voter, frame []byte) []byte {
-			if kind, _ := protocol.Split(frame); to != v || kind != protocol.KindQueued || told {
-				return frame
-			}
-			told = true
-			refusal := protocol.Refusal{Code: code, Subject: v.Credential.Public(), Referenda: []int{later}}
-			return protocol.Frame(protocol.KindRefusal, refusal.Sign(lanvale.Signer(home, 0)))
-		}
-		v.Choices[later] = yes
-		w.Run(5 * time.Second)
-		w.serve(v)
-		wantRefusal(t, resultOf(v, later), code)
-		if resultOf(v, rail).State != voter.Saved || w.count(v, voter.Joined) != 1 {
-			t.Errorf("after %q: %+v", code, w.seen[v])
-		}
+	if w.wantSaved(v); w.count(v, voter.Joined) != 2 || w.count(v, voter.Mixing) != 1 {
+		t.Errorf("it did not simply ask another replica: %+v", w.seen[v])
 	}
 }
 
@@ -306,7 +264,7 @@ func TestWaitAfterRefusals(t *testing.T) {
 	}{
 		{protocol.Unavailable, second, []time.Duration{0, 0, second / 10}, []int{0, 1, 2}},
 		{protocol.Reserved, second, []time.Duration{second, second}, []int{0, 0}},
-		{protocol.NotOpen, 50 * second, []time.Duration{3 * second}, []int{0}},
+		{protocol.NotOpen, 50 * second, []time.Duration{timing.MostPause}, []int{0}},
 		{protocol.Overloaded, 3 * second, []time.Duration{3 * second, 6 * second, 8 * second, 8 * second}, []int{0, 1, 2, 0}},
 	} {
 		config := configOf(0)
@@ -323,25 +281,5 @@ func TestWaitAfterRefusals(t *testing.T) {
 			now += retry.Wait
 			s.Timer(now)
 		}
-	}
-}
-
-// The town checks that the voter watches at the relay that the run id picks.
-func TestARelayHintDoesNotPickTheRelay(t *testing.T) {
-	w, misled := newTown(t), false
-	v := w.add(nil)
-	w.tamper = func(to *simulation.Voter, frame []byte) []byte {
-		if kind, body := protocol.Split(frame); to == v && kind == protocol.KindRelay {
-			misled = true
-			return protocol.Relay{Index: (must.Get(protocol.ParseRelay(body)).Index + 1) % federation.MinRelays}.Frame()
-		}
-		return frame
-	}
-	for range batch - 5 {
-		w.add(nil)
-	}
-	w.Run(15 * time.Second)
-	if w.wantSaved(v); !misled {
-		t.Error("the office named no relay")
 	}
 }

@@ -12,10 +12,8 @@ import (
 	"referendum/internal/lab/simulation"
 	"referendum/internal/lab/simulation/world"
 	"referendum/internal/node/host"
-	"referendum/internal/server/ohttp"
 	"referendum/protocol"
 	"referendum/shuffle"
-	"referendum/sig"
 	"referendum/voter"
 )
 
@@ -51,26 +49,20 @@ type town struct {
 	*simulation.Simulation
 	t    *testing.T
 	used int // credentials
-	// relayFault excuses voters from starting at the first relay.
-	relayFault bool
-	// relayLies keeps the simulation from hearing of a withheld ballot, which it takes for a fault.
-	relayLies bool
 	// tamper may change each frame that a voter gets, and cut may end a voter's
 	// visit before an effect.
 	tamper func(*simulation.Voter, []byte) []byte
 	cut    func(*simulation.Voter, voter.Effect) bool
 	seen   map[*simulation.Voter][]voter.Progress
 
-	envelopeKeys map[string]bool
-	deposits     map[sig.PublicKey]bool // the tokens whose ballots have been deposited
+	// drawn holds every token, pad key and deposit's key that any voter has used.
+	drawn map[[32]byte]bool
 }
 
-func newTown(t *testing.T) *town { return townOf(t, lanvale) }
-
-func townOf(t *testing.T, f *federationtest.Federation) *town {
-	w := &town{t: t, seen: map[*simulation.Voter][]voter.Progress{}, envelopeKeys: map[string]bool{}, deposits: map[sig.PublicKey]bool{}}
-	w.Simulation = simulation.New(simulation.Config{Seed: 1, Federation: f, WrapSession: func(v *simulation.Voter, s simulation.Session) simulation.Session {
-		return &watched{Session: s, town: w, voter: v, legs: map[voter.Link]voter.Effect{}}
+func newTown(t *testing.T) *town {
+	w := &town{t: t, seen: map[*simulation.Voter][]voter.Progress{}, drawn: map[[32]byte]bool{}}
+	w.Simulation = simulation.New(simulation.Config{Seed: 1, Federation: lanvale, WrapSession: func(v *simulation.Voter, s simulation.Session) simulation.Session {
+		return &watched{Session: s, town: w, voter: v}
 	}})
 	w.Run(2 * time.Second)
 	return w
@@ -136,14 +128,11 @@ func (w *town) serve(voters ...*simulation.Voter) time.Duration {
 	return w.Now() - start
 }
 
-// onBundle calls then just after a relay has sent a run's ballots.
-func (w *town) onBundle(then func(shuffle.RunID)) {
+// onAnswer calls then just after a relay has sent a dispatch of some topic.
+func (w *town) onAnswer(topic protocol.Topic, then func()) {
 	w.Tap(func(e world.Event) {
-		if e.Kind != world.Sent || e.Message != host.KindToOffice {
-			return
-		}
-		if d := must.Get(protocol.ParseDispatch(e.Body)); d.Topic == protocol.TopicBundle {
-			w.After(0, func() { then(d.Run) })
+		if e.Kind == world.Sent && e.Message == host.KindToOffice && must.Get(protocol.ParseDispatch(e.Body)).Topic == topic {
+			w.After(0, then)
 		}
 	})
 }
@@ -176,26 +165,11 @@ func (w *town) count(v *simulation.Voter, stage voter.Stage) (n int) {
 	return n
 }
 
-// stages lists what a voter has been through.
-func (w *town) stages(v *simulation.Voter) (stages []voter.Stage) {
-	for _, p := range w.seen[v] {
-		stages = append(stages, p.Stage)
-	}
-	return stages
-}
-
 type watched struct {
 	simulation.Session
 	town  *town
 	voter *simulation.Voter
-	legs  map[voter.Link]voter.Effect // the dials of the open links
 	saved []byte
-	cast  bool          // it has tokens, or has sent a ballot
-	run   shuffle.RunID // last watched
-
-	invited time.Duration
-	deposit []byte     // for that run
-	held    voter.Link // on which the relay has confirmed it
 }
 
 func (s *watched) Start(now time.Duration) []voter.Effect {
@@ -210,9 +184,6 @@ func (s *watched) Connected(now time.Duration, link voter.Link) []voter.Effect {
 func (s *watched) Frame(now time.Duration, link voter.Link, frame []byte) []voter.Effect {
 	if s.town.tamper != nil {
 		frame = s.town.tamper(s.voter, frame)
-	}
-	if kind, _ := protocol.Split(frame); kind == protocol.KindHeld {
-		s.held = link
 	}
 	return s.pass(s.Session.Frame(now, link, frame))
 }
@@ -231,28 +202,21 @@ func (s *watched) pass(effects []voter.Effect) []voter.Effect {
 		switch e.Action {
 		case voter.Save:
 			s.saved = e.Data
-		case voter.Close:
-			delete(s.legs, e.Link)
 		case voter.Dial:
-			s.legs[e.Link] = e
-			s.checkDial(e)
+			s.require(e.To.Office == home, "connects to another office")
+			s.checkSend(e)
 		case voter.Send:
 			s.checkSend(e)
 		case voter.Report:
-			s.checkReport(e.Progress)
+			if e.Progress.Stage == voter.Deposited {
+				s.requireFresh(e.Progress.Ballot.Token, "a token")
+			}
 		}
 	}
 	if s.Done() { // a driver's timer may cross with the last frame
 		s.require(len(s.Session.Timer(s.town.Now()+time.Minute)) == 0, "acts after its visit")
 	}
-	if s.cast {
-		for _, dial := range s.legs {
-			s.require(dial.Leg != protocol.Named, "stays connected by name with its tokens (leak 4)")
-		}
-	}
-	return slices.DeleteFunc(effects, func(e voter.Effect) bool {
-		return s.town.relayLies && e.Action == voter.Report && e.Progress.Stage == voter.Withheld
-	})
+	return effects
 }
 
 // wallet is what would be on the disk after a crash at this moment.
@@ -269,83 +233,32 @@ func (s *watched) require(holds bool, fault string) {
 	}
 }
 
-func (s *watched) checkDial(e voter.Effect) {
-	s.require((e.To.Office == home) == (e.Leg == protocol.Named), "takes the wrong leg to its office (leak 1)")
-	if e.Leg == protocol.Named {
-		s.require(len(s.wallet().Member) == 0 && !s.cast, "comes by name without knowing that it was left out (leak 5)")
-	}
-}
-
-func (s *watched) checkReport(p *voter.Progress) {
-	switch p.Stage {
-	case voter.Invited:
-		s.invited = s.town.Now()
-	case voter.Issued:
-		s.cast = true
-	case voter.Deposited:
-		s.town.deposits[p.Ballot.Token] = true
-	case voter.Withheld:
-		for _, t := range s.wallet().Tokens {
-			delete(s.town.deposits, t.Key.Public())
-		}
-	case voter.Cast:
-		s.require(!s.town.deposits[p.Ballot.Token], "sends a ballot that it has deposited")
-	}
+func (s *watched) requireFresh(key [32]byte, what string) {
+	s.require(!s.town.drawn[key], "uses "+what+" twice")
+	s.town.drawn[key] = true
 }
 
 func (s *watched) checkSend(e voter.Effect) {
-	unissued := func(t voter.Token) bool { return !t.Issued }
-	kind, body := protocol.Split(e.Data)
-	if s.legs[e.Link].Leg == protocol.Named && kind != protocol.KindVector {
-		s.require(len(s.wallet().Member) == 0, "speaks by name without knowing how its run ended (leak 4)")
+	w := s.wallet()
+	for _, t := range w.Tokens {
+		s.require(!bytes.Contains(e.Data, t.Key.Token[:]) && !bytes.Contains(e.Data, t.Salt[:]), "shows a token or a salt")
 	}
-	switch kind {
-	case protocol.KindWatch:
-		run := must.Get(protocol.ParseWatch(body)).Run
-		if s.held = 0; run != s.run {
-			s.run, s.deposit = run, nil
-			s.require(s.town.relayFault || s.atFirstRelay(e), "picks a relay of its own (leak 2)")
-		}
-	case protocol.KindDeposit:
-		s.checkDeposit(e)
+	switch kind, body := protocol.Split(e.Data); kind {
+	case protocol.KindJoin:
+		s.require((must.Get(protocol.ParseJoin(body)).After != nil) == (w.Seat != nil), "does not ask how its run ended")
+	case protocol.KindCommit:
+		s.require(w.Seat == nil, "commits without knowing how its last run ended")
 	case protocol.KindVector:
-		w := s.wallet()
-		s.require(len(w.Member) > 0 && slices.ContainsFunc(w.Tokens, unissued), "sends a vector before saving its tokens")
-		_, open := s.legs[s.held]
-		s.require(open, "sends a vector before the relay holds its ballots")
-	case protocol.KindShares:
-		s.require(e.Link == s.held, "gives shares to a relay that does not hold its ballots")
-	case protocol.KindOpening:
-		s.require(e.Link == s.held, "opens its keys to a relay that does not hold its ballots")
-		s.require(!slices.ContainsFunc(s.wallet().Tokens, unissued), "opens its keys before burning its tokens (leak 6)")
-	case protocol.KindEnvelope:
-		s.cast = true
-		s.checkEnvelope(body[1:])
-		s.require(len(s.wallet().Member) == 0, "casts while it could still be made to open its keys (leak 6)")
+		sent := must.Get(protocol.ParseVector(body))
+		v := must.Get(shuffle.ParseVector(sent.Body))
+		var open federation.Lanes
+		for _, t := range w.Tokens {
+			if !t.Issued && t.Run == v.Run {
+				open |= federation.Lane(t.Referendum)
+			}
+		}
+		s.require(w.Seat != nil && w.Seat.Run == v.Run && open == v.Lanes, "sends a vector before saving its seat and tokens")
+		s.requireFresh(sent.Next, "a pad key")
+		s.requireFresh([32]byte(v.Deposit), "a deposit's key")
 	}
-}
-
-func (s *watched) atFirstRelay(e voter.Effect) bool {
-	return s.legs[e.Link].To == s.town.Manifest.RelayOrder(home, s.run)[0]
-}
-
-func (s *watched) checkDeposit(e voter.Effect) {
-	s.require(s.atFirstRelay(e), "deposits at a relay of its own (leak 2)")
-	d := must.Get(protocol.ParseDeposit(e.Data[1:]))
-	s.require(d.Since == (s.town.Now()-s.invited).Truncate(time.Millisecond), "misstates the time since its invitation")
-	if d.Since = 0; s.deposit != nil {
-		s.require(bytes.Equal(s.deposit, d.Frame()), "makes two deposits for one run")
-		return
-	}
-	s.deposit = d.Frame()
-	for _, p := range d.Envelopes {
-		s.checkEnvelope(p.Body)
-	}
-}
-
-func (s *watched) checkEnvelope(sealed []byte) {
-	key := string(sealed[:ohttp.EnvelopeOverhead-16]) // all before the ciphertext
-	s.require(!s.town.envelopeKeys[key], "seals two envelopes under one key (leak 1)")
-	s.town.envelopeKeys[key] = true
-	s.require(len(sealed) == protocol.EnvelopeSize, "sends an envelope of a telling size (leak 1)")
 }

@@ -53,12 +53,17 @@ func receiptOf(f *federationtest.Federation, office, choice int) *record.Receipt
 	return memberReceipt(f, office, 1, 7, choice)
 }
 
+func receiptsOf(f *federationtest.Federation, office int, run shuffle.RunID, lanes federation.Lanes, casts ...record.Cast) *record.Receipts {
+	bundle := record.NewBundle(run, lanes, casts)
+	return &record.Receipts{Bundle: bundle, Signatures: f.Majority(office, record.PurposeReceipt, bundle.Body()).Signatures}
+}
+
 func memberReceipt(f *federationtest.Federation, office, batch, member, choice int) *record.Receipt {
 	run := shuffle.RunID{byte(batch)}
 	token := record.NewTokenKey(f.Manifest, run, 0, [32]byte{byte(batch), byte(member)})
 	cast := record.Cast{Ballot: record.NewBallot(f.Manifest, run, 0, &token, choice)}
-	bundle := record.NewBundle([]record.Cast{cast})
-	receipt, _ := bundle.Receipt(cast, f.Majority(office, record.PurposeReceipt, bundle.Body()))
+	receipts := receiptsOf(f, office, run, federation.Lane(0), cast)
+	receipt, _ := must.Get(receipts, receipts.Check(f.Manifest, office, nil)).Of(cast)
 	return receipt
 }
 

@@ -1,0 +1,98 @@
+package voter_test
+
+import (
+	"testing"
+
+	"referendum/protocol"
+	"referendum/voter"
+)
+
+func TestARefusalIsCheckedWithAnotherReplica(t *testing.T) {
+	for _, code := range []protocol.Code{protocol.NotOnRoll, protocol.Served, protocol.Closed, protocol.Stranded, protocol.Blamed, protocol.NoRelay, protocol.HardStop} {
+		for _, upheld := range []bool{true, false} {
+			d := newDesk()
+			first := d.dial.To
+			if d.refuse(code); d.Done() || d.dial.To == first {
+				t.Fatalf("%q from one replica was not checked", code)
+			}
+			if upheld {
+				d.refuse(code)
+				wantRefusal(t, d.Results()[rail], code)
+			} else if d.offerRun() == bothLanes {
+				d.say(d.issued(bothLanes).Frame())
+			}
+			if got := d.Results()[rail]; !d.Done() || (got.State == voter.Saved) == upheld {
+				t.Errorf("%q, upheld %t: %+v", code, upheld, got)
+			}
+		}
+	}
+}
+
+func TestOneReplicaCannotUpholdItsOwnRefusal(t *testing.T) {
+	d := newDesk()
+	liar := d.dial.To
+	for range 12 { // the others are choosing a leader
+		if d.dial.To == liar {
+			d.refuse(protocol.Closed)
+		} else {
+			d.refuse(protocol.Unavailable)
+		}
+	}
+	if d.Done() || d.offerRun() != bothLanes {
+		t.Errorf("one replica ended the visit with %+v", d.Results())
+	}
+}
+
+func TestARefusalStandsIfNoOtherReplicaIsThere(t *testing.T) {
+	d := newDesk()
+	d.refuse(protocol.Closed)
+	for range 3 {
+		d.hangUp()
+	}
+	if wantRefusal(t, d.Results()[rail], protocol.Closed); !d.Done() {
+		t.Error("the visit goes on")
+	}
+}
+
+func TestARefusalThatWasContradictedDoesNotComeBack(t *testing.T) {
+	d := newDesk()
+	d.refuse(protocol.Closed)
+	d.say(protocol.Queued{}.Frame())
+	for range 6 { // the voter's own network fails
+		d.hangUp()
+	}
+	if d.Done() || d.Results()[rail].Err != nil || d.offerRun() != bothLanes {
+		t.Errorf("the visit ended with %+v", d.Results())
+	}
+}
+
+func TestEarlyCloseKeepsThePlaceForTheRest(t *testing.T) {
+	for _, code := range []protocol.Code{protocol.Closed, protocol.Stranded} {
+		d := newDesk()
+		line := d.dial.Link
+		if d.refuse(code, park); d.offerRun() != 1<<rail || d.dial.Link != line {
+			t.Fatalf("after %q the voter gave up its place", code)
+		}
+		d.say(d.issued(1 << rail).Frame())
+		d.refuse(code, park)
+		if wantRefusal(t, d.Results()[park], code); !d.Done() || d.Results()[rail].State != voter.Saved {
+			t.Errorf("after %q: %+v", code, d.Results())
+		}
+	}
+}
+
+func TestARefusalMustBeTheOfficesAndThisVoters(t *testing.T) {
+	neighbour := configOf(1)
+	for name, frame := range map[string][]byte{
+		"another office's": protocol.Refusal{Code: protocol.Closed}.Frame(lanvale.Signer(home+1, 0)),
+		"another voter's":  protocol.Refusal{Code: protocol.Served, Subject: neighbour.Key.Public()}.Frame(lanvale.Signer(home, 0)),
+	} {
+		d := newDesk()
+		for range 4 {
+			d.say(frame)
+		}
+		if d.Done() || d.Results()[rail].Err != nil {
+			t.Errorf("%s refusal gave %+v", name, d.Results())
+		}
+	}
+}
