@@ -55,6 +55,12 @@ func (d *dialer) choose(winner *line) {
 	d.lines, d.chosen, d.next = []*line{winner}, winner, d.after(winner.replica)
 }
 
+// shun dials a replica no more. No line may be open.
+func (d *dialer) shun(replica int) {
+	d.replicas = slices.Concat(d.replicas[replica+1:], d.replicas[:replica])
+	d.next = 0
+}
+
 func (d *dialer) send(frame []byte) {
 	d.out.add(Effect{Action: Send, Link: d.chosen.link, Data: frame})
 }

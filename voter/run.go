@@ -83,10 +83,16 @@ func (s *Session) takeTicket(body []byte) error {
 func (s *Session) queued(body []byte) error {
 	queued, err := protocol.ParseQueued(body)
 	if err == nil && s.tokens == nil && s.wallet.Seat == nil {
-		s.dialer.failures, s.overloads = 0, 0
+		s.admitted()
 		s.out.report(Progress{Stage: Queued, Count: queued.Waiting, Needed: queued.Needed, Gathering: queued.Gathering})
 	}
 	return err
+}
+
+// admitted notes that the office has taken the join, whatever another replica said before.
+func (s *Session) admitted() {
+	s.dialer.failures, s.overloads = 0, 0
+	clear(s.doubted)
 }
 
 // commit answers an invitation. The voter takes part only in lanes for which its
@@ -97,7 +103,7 @@ func (s *Session) commit(invitation []byte) error {
 	if err != nil {
 		return err
 	}
-	s.dialer.failures, s.overloads = 0, 0
+	s.admitted()
 	s.out.report(Progress{Stage: Invited, Run: s.member.Seat().Run, Referenda: s.config.office().ReferendaOf(s.member.Lanes())})
 	s.dialer.send(protocol.Frame(protocol.KindCommit, commit))
 	return nil
@@ -157,6 +163,7 @@ func (s *Session) refused(body []byte) error {
 	if len(refusal.Referenda) == 0 {
 		lanes = s.wanted()
 	}
+	s.denier = s.dialer.chosen.replica
 	if s.deny(lanes, refusal); s.wanted() == 0 {
 		s.conclude()
 	}

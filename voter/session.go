@@ -31,6 +31,7 @@ type Session struct {
 	choices Choices       // the config's, overruled by those that the wallet has fixed
 	denied  map[int]error // why a referendum gets no token in this visit
 	doubted map[int]error // the same, as one replica had it, while another is asked
+	denier  int           // the replica that passed on the last denial
 	done    bool
 
 	out          outbox
@@ -200,6 +201,7 @@ func (s *Session) deny(lanes federation.Lanes, why error) {
 func (s *Session) conclude() {
 	s.dialer.close()
 	if s.done = len(s.denied) == 0 || s.doubted != nil; !s.done {
+		s.dialer.shun(s.denier)
 		s.doubted, s.denied, s.dialer.failures, s.dialer.dialAt = s.denied, map[int]error{}, 0, s.now
 	}
 }
@@ -209,7 +211,7 @@ func (s *Session) save() { s.out.add(Effect{Action: Save, Data: s.wallet.Encode(
 // fail gives up a line and arranges the next dial.
 func (s *Session) fail(line *line, cause error) {
 	wait := s.dialer.drop(line)
-	if wait > 0 && s.doubted != nil && s.wallet.Seat == nil && !isRefusal(cause) {
+	if wait > 0 && len(s.doubted) > 0 && s.wallet.Seat == nil && !isRefusal(cause) {
 		s.dialer.close() // no other replica has anything else to say
 		s.done = true
 		return
