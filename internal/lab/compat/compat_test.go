@@ -28,7 +28,10 @@ func TestEveryReleaseStillOpens(t *testing.T) {
 	}
 	for _, manifest := range manifests {
 		set := filepath.Dir(manifest)
-		t.Run(filepath.Base(set), func(t *testing.T) { checkSet(t, set) })
+		t.Run(filepath.Base(set), func(t *testing.T) {
+			t.Parallel() // a set spends its time waiting for new leaders
+			checkSet(t, set)
+		})
 	}
 }
 
@@ -102,20 +105,21 @@ func (v *vote) checkOfficialsFiles() {
 
 // auditArchive returns the seals of rail.
 func (v *vote) auditArchive() []*record.SignedSeal {
+	return v.audit(must.Get(audit.OpenArchive(v.path("archive"))), rail)
+}
+
+// deposited reports whether the unfinished voter's ballots left with its vector, as
+// they do from release 0.3.0 on. That release brought version 2 of the wallet.
+func (v *vote) deposited() bool { return v.read("unfinished.wallet")[0] >= 2 }
+
+// takesVoters reports whether today's replicas still serve voters under the set's manifest.
+func (v *vote) takesVoters() bool { return v.m.Version >= federation.MixVersion }
+
+func (v *vote) audit(source audit.Source, referendum int) []*record.SignedSeal {
 	want := countedWithout
 	if v.deposited() {
 		want = countedWith
 	}
-	return v.audit(must.Get(audit.OpenArchive(v.path("archive"))), rail, want)
-}
-
-// deposited reports whether the unfinished voter left its ballots with a relay, as
-// voters do from release 0.3.0 on.
-func (v *vote) deposited() bool {
-	return len(must.Get(voter.ParseWallet(v.read("unfinished.wallet"))).Tokens[rail].Deposit) > 0
-}
-
-func (v *vote) audit(source audit.Source, referendum int, want []uint64) []*record.SignedSeal {
 	report := must.Get(audit.Run(v.ctx, source, audit.Options{Referenda: []int{referendum}}))
 	seals := report.Proven()
 	if len(report.Findings) > 0 || len(seals) != len(running) || report.Batches != 2 || report.Blames != 1 {
@@ -148,8 +152,10 @@ func (v *vote) checkVotersFiles() {
 			v.t.Errorf("the wallet's token %d is not that of the receipt %+v", i, ballot)
 		}
 	}
-	if len(must.Get(voter.ParseWallet(v.read("unfinished.wallet"))).Member) == 0 {
-		v.t.Error("the unfinished wallet holds no run")
+	config = v.config("NORTH", unfinishedVoter)
+	unfinished := must.Get(config.OpenWallet(v.read("unfinished.wallet"))).Tokens
+	if len(unfinished) != 2 || slices.ContainsFunc(unfinished, func(t voter.Token) bool { return t.Issued || t.Choice != yes || t.Run != proof.Ballot.Run }) {
+		v.t.Errorf("the unfinished wallet holds %+v", unfinished)
 	}
 }
 
@@ -164,8 +170,8 @@ func (v *vote) finishVote() {
 	v.checkNoSecondToken()
 	late := v.resume()
 	v.closeAndSeal(park)
-	v.audit(v.client, park, countedWith)
-	for _, receipt := range append(must.Get(voter.OpenReceipts(v.m, v.read("finished.receipts"))), late) {
+	v.audit(v.client, park)
+	for _, receipt := range append(must.Get(voter.OpenReceipts(v.m, v.read("finished.receipts"))), late...) {
 		if found := must.Get(voter.Verify(v.ctx, v.m, receipt, v.transport(), nil)); found.Standing != voter.Counted {
 			v.t.Errorf("the receipt of %+v leads to %+v", receipt.Cast.Ballot, found)
 		}
@@ -176,23 +182,28 @@ func (v *vote) checkNoSecondToken() {
 	config := v.config("NORTH", finishedVoter)
 	config.Choices[park] = no
 	result := must.Get(voter.Vote(v.ctx, config, v.transport(), new(voter.Memory), nil))[0]
-	if refusal, _ := errors.AsType[protocol.Refusal](result.Err); refusal.Code != protocol.Served {
+	refusal, _ := errors.AsType[protocol.Refusal](result.Err)
+	if v.takesVoters() && refusal.Code != protocol.Served || !v.takesVoters() && !errors.Is(result.Err, voter.ErrOldVote) {
 		v.t.Errorf("a voter who came again without a wallet got %+v", result)
 	}
 }
 
-// resume returns the receipt for park. The ballot for rail comes too late, unless
-// it was deposited. Then both receipts come by way of the spare in the log.
-func (v *vote) resume() *record.Receipt {
-	want := voter.NotSaved
-	if v.deposited() {
+// resume returns the receipts that the unfinished voter can still get. Under an
+// earlier manifest there are none, and it must not be told that a ballot which
+// counts was not saved.
+func (v *vote) resume() (receipts []*record.Receipt) {
+	want := voter.NotKnown
+	if v.takesVoters() {
 		want = voter.Saved
 	}
 	wallet := must.Get(native.OpenFile(v.path("unfinished.wallet")))
 	defer wallet.Close()
 	results := must.Get(voter.Vote(v.ctx, v.config("NORTH", unfinishedVoter), v.transport(), wallet, nil))
-	if len(results) != 2 || results[rail].State != want || results[park].State != voter.Saved {
+	if len(results) != 2 || results[rail].State != want || results[park].State != want {
 		v.t.Fatalf("the unfinished wallet gave %+v", results)
 	}
-	return results[park].Receipt
+	if v.takesVoters() {
+		receipts = append(receipts, results[rail].Receipt, results[park].Receipt)
+	}
+	return receipts
 }

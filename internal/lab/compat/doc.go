@@ -5,6 +5,9 @@
 // officials' files, nine replicas' directories, two wallets, receipts, a proof
 // and an archive. Its keys were drawn for it alone, and protect nothing.
 //
+// A vote under a manifest of version 1 or 2 still opens, seals, serves, passes the
+// audit and verifies its receipts, but takes no more voters.
+//
 // A set is never changed. A new release adds its own beside the others:
 //
 //	go test ./internal/lab/compat -run TestKeep -release 0.3.0

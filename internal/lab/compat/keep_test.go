@@ -53,13 +53,10 @@ rule = "quorum"
 quorum_percent = 25
 `
 
-// TestKeep makes a release's set, and keeps it only if it passes the tests.
+// TestKeep makes a set with today's code and tests it. With -release, a set that passes is kept.
 func TestKeep(t *testing.T) {
-	if *release == "" {
-		t.Skip("give -release VERSION to make a new set")
-	}
 	kept := filepath.Join("testdata", *release)
-	if _, err := os.Stat(kept); err == nil {
+	if _, err := os.Stat(kept); err == nil && *release != "" {
 		t.Fatalf("%s exists, and a set is never changed", kept)
 	}
 	v := setUp(t, t.TempDir())
@@ -72,7 +69,7 @@ func TestKeep(t *testing.T) {
 	v.write("rail.proof", must.Get(voter.Verify(v.ctx, v.m, receipts[rail].Receipt, v.transport(), nil)).Proof.Encode())
 	must.Get(audit.Download(v.ctx, v.client, v.path("archive"), audit.Options{Referenda: []int{rail}}))
 	v.stop()
-	if checkSet(t, v.dir); !t.Failed() {
+	if checkSet(t, v.dir); !t.Failed() && *release != "" {
 		must.Do(os.CopyFS(kept, os.DirFS(v.dir)))
 	}
 }
@@ -175,7 +172,7 @@ type deafConn struct{ voter.Conn }
 func (c deafConn) Receive() ([]byte, error) {
 	for {
 		frame, err := c.Conn.Receive()
-		if kind, _ := protocol.Split(frame); kind != protocol.KindOutcome {
+		if kind, _ := protocol.Split(frame); kind != protocol.KindMixed {
 			return frame, err
 		}
 	}
