@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"referendum/api"
 	"referendum/api/remote"
@@ -14,13 +13,15 @@ import (
 )
 
 type declareFailedCmd struct {
-	Office     string        `arg:"" help:"The office that failed."`
-	Referendum string        `required:"" placeholder:"ID" help:"The referendum whose total waits for it."`
-	Reason     string        `required:"" placeholder:"TEXT" help:"Why. It is published with the total."`
-	Key        []string      `required:"" placeholder:"FILE" sep:"none" help:"The .key file of an official of the parent office. It takes two."`
-	File       string        `placeholder:"FILE" help:"Carries the first official's signature to a second, at another machine."`
-	Manifest   string        `default:"manifest" placeholder:"FILE" help:"The frozen manifest (default: ${default})."`
-	Timeout    time.Duration `default:"30s" help:"How long to wait for the parent office."`
+	Office     string `arg:"" help:"The office that failed."`
+	Referendum string `required:"" placeholder:"ID" help:"The referendum whose total waits for it."`
+	Reason     string `required:"" placeholder:"TEXT" help:"Why. It is published with the total."`
+	signing
+	errand
+}
+
+func (*declareFailedCmd) Help() string {
+	return "The keys are those of officials of the failed office's parent."
 }
 
 func (c *declareFailedCmd) Run(ctx context.Context) error {
@@ -28,37 +29,22 @@ func (c *declareFailedCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	d, err := c.sign(m)
-	switch {
-	case err != nil:
-		return err
-	case d.Complete():
-		return c.submit(ctx, m, d)
-	case c.File == "":
-		return errors.New("it takes two different officials: give a second --key, or --file to hand your signature on")
-	}
-	fmt.Printf("Signed, and not sent yet. Hand %s to a second official, who runs this same command with their own key.\n", c.File)
-	return nil
-}
-
-func (c *declareFailedCmd) sign(m *federation.Manifest) (*record.Declaration, error) {
 	office, err := setup.FindOffice(m, c.Office)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	referendum, err := findReferendum(m, c.Referendum)
 	if err != nil {
-		return nil, err
-	}
-	keys, err := readEach(c.Key, setup.ReadKey)
-	if err != nil {
-		return nil, err
+		return err
 	}
 	d, err := record.NewDeclaration(m, referendum, office, c.Reason)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return d, setup.SignDocument(m, &d.Document, keys, c.File)
+	if complete, err := c.sign(m, &d.Document); !complete {
+		return err
+	}
+	return c.submit(ctx, m, d)
 }
 
 func (c *declareFailedCmd) submit(ctx context.Context, m *federation.Manifest, d *record.Declaration) error {

@@ -1,0 +1,111 @@
+package remote
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"referendum/api"
+	"referendum/federation"
+	"referendum/internal/base/pause"
+	"referendum/record"
+	"referendum/sig"
+)
+
+var errPending = errors.New("the order is not in the log yet")
+
+// Order hands a complete order to all replicas of a municipal office, again and
+// again, until a majority say that it is carried out. If a majority refuse it, the
+// error is api.ErrRefused. After any other error the order may yet take effect, and it
+// is safe to send it again.
+func (c *Client) Order(ctx context.Context, office int, order *record.Order) error {
+	_, err := agreed(ctx, c, office, func(ctx context.Context, id federation.ReplicaID) (struct{}, error) {
+		var answer api.OrderAnswer
+		err := c.exchangeJSON(ctx, request{to: id, name: api.OrdersName, body: order.Encode()}, &answer)
+		if err == nil && !answer.Done {
+			err = errPending
+		}
+		return struct{}{}, err
+	}, func(_, _ struct{}) bool { return true })
+	return err
+}
+
+// Cancellation returns the order that cancelled a credential, or nil if the office knows of none.
+func (c *Client) Cancellation(ctx context.Context, office int, credential sig.PublicKey) (*record.Order, error) {
+	order, err := first(ctx, c, office, func(r api.Reader) (*record.Order, error) { return r.Cancellation(credential) })
+	if errors.Is(err, api.ErrNotFound) {
+		return nil, nil
+	}
+	return order, err
+}
+
+// Voted returns the ids of the referenda in which a credential has its token, as
+// a majority of the office's replicas give them.
+func (c *Client) Voted(ctx context.Context, office int, credential sig.PublicKey) ([]string, error) {
+	return agreed(ctx, c, office, func(ctx context.Context, id federation.ReplicaID) ([]string, error) {
+		var answer api.Voted
+		err := c.exchangeJSON(ctx, request{to: id, name: api.VotedName(credential)}, &answer)
+		return answer.Referenda, err
+	}, slices.Equal)
+}
+
+func (c *Client) exchangeJSON(ctx context.Context, q request, answer any) error {
+	q.limit = maxStatusSize
+	body, err := c.exchange(ctx, q)
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(body, answer)
+}
+
+// agreed keeps asking each of an office's replicas, until the latest answers of
+// a majority are alike, or are all a plain no. It is for answers that nobody signs.
+func agreed[T any](ctx context.Context, c *Client, office int, ask func(context.Context, federation.ReplicaID) (T, error), alike func(a, b T) bool) (none T, _ error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type answer struct {
+		replica int
+		value   T
+		err     error
+	}
+	o, answers := &c.manifest.Offices[office], make(chan answer)
+	for replica := range o.Replicas {
+		go func() {
+			for wait := time.Duration(0); pause.For(ctx, wait) == nil; wait = retryPause {
+				value, err := ask(ctx, federation.ReplicaID{Office: office, Replica: replica})
+				select {
+				case answers <- answer{replica, value, err}:
+				case <-ctx.Done():
+				}
+			}
+		}()
+	}
+	latest, trouble := map[int]answer{}, errors.New("its replicas are silent, or do not agree")
+	for {
+		var a answer
+		select {
+		case a = <-answers:
+		case <-ctx.Done():
+			return none, fmt.Errorf("no majority of %s answered in time: %w", o.ID, trouble)
+		}
+		latest[a.replica] = a
+		if a.err != nil && (!api.Absent(a.err) || api.Passing(a.err)) {
+			if ctx.Err() == nil {
+				trouble = a.err
+			}
+			continue
+		}
+		same := 0
+		for _, b := range latest {
+			if a.err == nil && b.err == nil && alike(a.value, b.value) || a.err != nil && api.StatusOf(a.err) == api.StatusOf(b.err) {
+				same++
+			}
+		}
+		if same >= o.Majority() {
+			return a.value, a.err
+		}
+	}
+}

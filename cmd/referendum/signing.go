@@ -1,0 +1,40 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"referendum/federation"
+	"referendum/internal/officials/setup"
+	"referendum/record"
+)
+
+// errand holds the flags of a command that an official sends to a running office.
+type errand struct {
+	Manifest string        `default:"manifest" placeholder:"FILE" help:"The frozen manifest (default: ${default})."`
+	Timeout  time.Duration `default:"30s" help:"How long to wait for an office."`
+}
+
+// signing holds the flags of a command that two officials must sign.
+type signing struct {
+	Key  []string `required:"" placeholder:"FILE" sep:"none" help:"An official's .key file. It takes two."`
+	File string   `placeholder:"FILE" help:"Carries the first official's signature to a second, at another machine."`
+}
+
+// sign reports whether the document is now ready to be sent. If it must go to a
+// second official first, it says so.
+func (s *signing) sign(m *federation.Manifest, d *record.Document) (complete bool, _ error) {
+	keys, err := readEach(s.Key, setup.ReadKey)
+	if err != nil {
+		return false, err
+	}
+	switch err := setup.SignDocument(m, d, keys, s.File); {
+	case err != nil || d.Complete():
+		return err == nil, err
+	case s.File == "":
+		return false, errors.New("it takes two different officials: give a second --key, or --file to hand your signature on")
+	}
+	fmt.Printf("Signed, and not sent yet. Hand %s to a second official, who runs this same command with their own key.\n", s.File)
+	return false, nil
+}
