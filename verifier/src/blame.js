@@ -1,114 +1,99 @@
-// Judges a jammed run again, and compares the result with the office's verdict.
-import { agree, digest, sha256 } from "./crypto.js";
-import { parseEvidence, rebuildPadKey, shareHash, threshold } from "./evidence.js";
-import { must } from "./fault.js";
-import { num, p } from "./field.js";
-import { decode, hex, u16 } from "./wire.js";
+// Judges a jammed run again from its evidence, and refuses any that is not sound: docs/shuffle.md.
+import { agree, clamped, digest, importSecret, publicOf, signed, unseal } from "./crypto.js";
+import { about, must } from "./fault.js";
+import { expand, isPowers, num } from "./field.js";
+import { times } from "./lists.js";
+import { offences } from "./offences.js";
+import { checksumWidth, lanesIn, readExchangeKey, Run } from "./run.js";
+import { readStatement, signedBody } from "./statement.js";
+import { decode, u16, u32 } from "./wire.js";
 
 /** @typedef {import("node:crypto").KeyObject} KeyObject */
-/** @typedef {import("./evidence.js").Commit} Commit */
-/** @typedef {import("./evidence.js").Evidence} Evidence */
 /** @typedef {import("./manifest.js").Manifest} Manifest */
 /** @typedef {import("./manifest.js").Office} Office */
-/** @typedef {import("./run.js").Run} Run */
-
-export const offences = { none: 0, wrongShare: 1, wrongSeed: 2, wrongVector: 3 };
-
-/**
- * Reads an item of an office's list of verdicts.
- * @param {import("./wire.js").Reader} list
- */
-export function readVerdict(list) {
-  return decode(list.bytes(), (r) => {
-    r.version();
-    const run = r.take(32);
-    must(r.u8() === 4, "an outcome is no verdict");
-    return { run, evidence: r.take(32), cheats: r.list(() => `${hex(r.take(32))} ${r.u8()}`) };
-  });
-}
+/** @typedef {import("./run.js").Row} Row */
+/** @typedef {import("./wire.js").Reader} Reader */
 
 /**
  * @param {Manifest} m
  * @param {Office} office
- * @param {ReturnType<typeof readVerdict>} verdict
  * @param {Buffer} file
+ * @returns {import("./verdict.js").Judgement}
  */
-export function checkBlame(m, office, verdict, file) {
-  must(sha256(file).equals(verdict.evidence), "it is not the verdict's evidence");
-  const evidence = parseEvidence(m, office, file);
-  must(evidence.run.id.equals(verdict.run), "it is the evidence of another run");
-  const cheats = [...evidence.commits.values()].flatMap((commit) => {
-    const offence = offenceOf(evidence, commit);
-    return offence === offences.none ? [] : [`${hex(commit.join.credential)} ${offence}`];
-  });
-  must(cheats.join() === verdict.cheats.join(), "it does not prove exactly the cheats that the verdict names");
-}
-
-/**
- * Seals a share, or unseals it.
- * @param {Run} run
- * @param {number} dealer
- * @param {number} neighbour
- * @param {Buffer} agreed by their mail keys
- * @param {Buffer} share
- */
-export function maskShare(run, dealer, neighbour, agreed, share) {
-  const mask = digest(run.id, "share mask", u16(dealer), u16(neighbour), agreed);
-  return Buffer.from(share.map((byte, i) => byte ^ mask[i]));
-}
-
-/**
- * @param {Run} run
- * @param {number} a
- * @param {number} b
- * @param {Buffer} agreed by their pad keys
- */
-export const padSeed = (run, a, b, agreed) => digest(run.id, "pad seed", u16(Math.min(a, b)), u16(Math.max(a, b)), agreed);
-
-/**
- * @param {Evidence} evidence
- * @param {Commit} commit
- */
-function offenceOf(evidence, commit) {
-  const { place, join, dealt } = commit;
-  if (evidence.spoilt.has(place)) return offences.wrongShare;
-  const shares = unsealShares(evidence, commit);
-  if (shares.some((share) => !shareHash(evidence.run, place, share).equals(dealt[share.slot].hash))) return offences.wrongShare;
-  // An opening unseals every share, and there are at least 19. So with fewer than 12 the pad key is unknown.
-  if (shares.length < threshold) return offences.none;
-  const padKey = rebuildPadKey(join, shares);
-  return padKey ? offenceInVector(evidence, place, padKey) : offences.wrongShare;
-}
-
-/**
- * The shares of one dealer that an opened mail key, at either end, unseals.
- * @param {Evidence} evidence
- * @param {Commit} commit
- */
-function unsealShares({ run, joins, openings }, { place, dealt }) {
-  return dealt.flatMap(({ neighbour, sealed }, slot) => {
-    const [opener, other] = openings.has(place) ? [place, neighbour] : [neighbour, place];
-    const secret = openings.get(opener);
-    if (!secret) return [];
-    return [{ slot, value: num(maskShare(run, place, neighbour, agree(secret, joins[other].mail), sealed)) }];
+export function judge(m, office, file) {
+  return decode(file, (r) => {
+    must(r.u8() === 2, "the version is unknown");
+    const { run, pads } = about("roster", () => decode(r.bytes(), (roster) => readRoster(roster, m, office)));
+    const secret = r.take(32);
+    const escrowKey = importSecret("X25519", secret);
+    must(clamped(secret) && publicOf(escrowKey).equals(run.keys.escrow), "it lacks the secret of the escrow key");
+    const { rows } = run.readRows(r, (row) => about(`place ${row.place}`, () => readRest(r, run, row)));
+    return { run: run.id, places: rows.map((row) => ({ credential: row.credential, offence: offenceOf(run, pads, escrowKey, row) })) };
   });
 }
 
 /**
- * @param {Evidence} evidence
- * @param {number} place
- * @param {KeyObject} padKey
+ * @param {Reader} r
+ * @param {Manifest} m
+ * @param {Office} office
  */
-function offenceInVector({ run, joins, vectors }, place, padKey) {
-  const vector = vectors.get(place);
-  if (!vector) return offences.none;
+function readRoster(r, m, office) {
+  const run = decode(signedBody(m, office, "roster", readStatement(r), 1), (header) => new Run(m, office, header));
+  const pads = times(run.size, () => readExchangeKey(r));
+  must(digest(m.hash, "pad keys", ...pads).equals(run.padsHash), "the pad keys are not the header's");
+  const { escrow, mix, signature } = run.keys;
+  const relay = office.relays[run.keys.relay];
+  const message = digest(m.hash, "run keys", u32(office.index), escrow, mix);
+  must(relay && signed(m.offices[relay.office].replicas[relay.replica], message, signature), "no relay of the office signed the run keys");
+  return { run, pads };
+}
+
+/**
+ * Reads a place's commit and, for a member, its data and the hashes of its envelopes.
+ * @param {Reader} r
+ * @param {Run} run
+ * @param {Row} row
+ */
+function readRest(r, run, row) {
+  const { place, hash, vector } = row;
+  const [escrow, signature] = [r.take(80), r.take(64)];
+  const credential = vector?.credential ?? r.take(32);
+  must(signed(credential, digest(run.id, "commit", u16(place), hash, escrow), signature), "its commit's signature is false");
+  if (!vector) return { credential, escrow };
+  const [data, salt] = [run.readData(r, row), r.take(32)];
+  const envelopes = new Map(lanesIn(vector.lanes).map((lane) => [lane, r.take(32)]));
+  must(digest(run.id, "contents", salt, ...envelopes.values()).equals(vector.contents), "the opening is not that of its deposit");
+  return { credential, escrow, sent: { given: vector.given, data, envelopes } };
+}
+
+/**
+ * @param {Run} run
+ * @param {Buffer[]} pads The roster's keys.
+ * @param {KeyObject} escrowKey
+ * @param {Row & ReturnType<typeof readRest>} row
+ */
+function offenceOf(run, pads, escrowKey, { place, credential, escrow, sent }) {
+  const secret = unseal(escrowKey, digest(run.id, "escrow", u16(place), credential), escrow);
+  const padKey = secret && importSecret("X25519", secret);
+  if (!padKey || !publicOf(padKey).equals(pads[place])) return offences.wrongEscrow;
+  if (!sent) return offences.none;
   const bare = run.emptySum();
-  bare.add(vector.data);
+  bare.add(sent.data);
   for (const neighbour of run.neighbours(place)) {
-    const seed = padSeed(run, place, neighbour, agree(padKey, joins[neighbour].pad));
-    if (vector.given.get(neighbour)?.equals(seed) === false) return offences.wrongSeed;
+    const seed = run.padSeed(place, neighbour, agree(padKey, pads[neighbour]));
+    if (sent.given.get(neighbour)?.equals(seed) === false) return offences.wrongSeed;
     bare.removePad(seed, place, neighbour);
   }
-  const isPowers = (/** @type {bigint[]} */ lane) => lane.every((entry, i) => i === 0 || entry === (lane[i - 1] * lane[0]) % p);
-  return bare.lanes().every(isPowers) ? offences.none : offences.wrongVector;
+  return bare.lanes().every((entries, i) => isHonest(entries, sent.envelopes.get(run.lanes[i]))) ? offences.none : offences.wrongVector;
+}
+
+/**
+ * Whether a lane without its pads holds one tag's powers and the envelope's checksum, or zeros if there is no envelope.
+ * @param {bigint[]} entries
+ * @param {Buffer | undefined} envelope Its hash.
+ */
+function isHonest(entries, envelope) {
+  if (!envelope) return entries.every((entry) => entry === 0n);
+  const checksum = expand(envelope, checksumWidth);
+  return isPowers(entries.slice(0, -checksumWidth)) && entries.slice(-checksumWidth).every((entry, i) => entry === num(checksum.subarray(16 * i)));
 }

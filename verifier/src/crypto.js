@@ -1,5 +1,5 @@
 // Hashes, signatures and key agreement, as docs/formats.md and docs/shuffle.md use them.
-import { createHash, createPrivateKey, createPublicKey, diffieHellman, verify } from "node:crypto";
+import { createDecipheriv, createHash, createPrivateKey, createPublicKey, diffieHellman, verify } from "node:crypto";
 import { ed25519, ED25519_TORSION_SUBGROUP } from "@noble/curves/ed25519.js";
 import { bytesToNumberLE } from "@noble/curves/utils.js";
 
@@ -69,18 +69,53 @@ export function signed(key, message, signature) {
  */
 export const agree = (secret, key) => diffieHellman({ privateKey: secret, publicKey: importPublic("X25519", key) });
 
+/**
+ * Whether an X25519 secret has the one spelling that evidence may hold.
+ * @param {Buffer} secret
+ */
+export const clamped = (secret) => (secret[0] & 7) === 0 && secret[31] >> 6 === 1;
+
+/**
+ * The AES-256-GCM key of a text that is sealed to an X25519 key.
+ * @param {Buffer} to
+ * @param {Buffer} fresh The sender's key.
+ * @param {Buffer} agreed
+ */
+export const sealKey = (to, fresh, agreed) => digest(to, "seal key", fresh, agreed);
+
+/**
+ * Gives the text that was sealed to a secret's key with this context, if it was.
+ * @param {KeyObject} secret
+ * @param {Buffer} context
+ * @param {Buffer} sealed
+ */
+export function unseal(secret, context, sealed) {
+  const fresh = sealed.subarray(0, 32);
+  const decipher = createDecipheriv("aes-256-gcm", sealKey(publicOf(secret), fresh, agreeOrZero(secret, fresh)), Buffer.alloc(12));
+  const plain = decipher.setAAD(context).setAuthTag(sealed.subarray(-16)).update(sealed.subarray(32, -16));
+  try {
+    return Buffer.concat([plain, decipher.final()]);
+  } catch {
+    return undefined; // The tag is false.
+  }
+}
+
+/**
+ * @param {KeyObject} secret
+ * @param {Buffer} key
+ */
+function agreeOrZero(secret, key) {
+  try {
+    return agree(secret, key);
+  } catch {
+    return Buffer.alloc(32); // OpenSSL refuses the zero that a key of small order gives with every secret.
+  }
+}
+
 const anySecret = importSecret("X25519", Buffer.alloc(32));
 
 /**
- * Whether a join may hold this pad or mail key.
+ * Whether an X25519 key has one spelling, and is not of small order.
  * @param {Buffer} key
  */
-export function soundExchangeKey(key) {
-  if (bytesToNumberLE(key) >= curvePrime - 1n) return false;
-  try {
-    agree(anySecret, key);
-    return true;
-  } catch {
-    return false; // OpenSSL refuses the zero that a key of small order gives with every secret.
-  }
-}
+export const soundExchangeKey = (key) => bytesToNumberLE(key) < curvePrime - 1n && agreeOrZero(anySecret, key).some((byte) => byte !== 0);

@@ -72,6 +72,18 @@ export function interpolate(points, x) {
   return reduce(value);
 }
 
+/**
+ * Whether the entries are x, x², x³ and so on.
+ * @param {bigint[]} entries
+ */
+export const isPowers = (entries) => entries.every((entry, i) => i === 0 || entry === (entries[i - 1] * entries[0]) % p);
+
+/**
+ * @param {Buffer} seed
+ * @param {number} count of entries
+ */
+export const expand = (seed, count) => createCipheriv("aes-256-ctr", seed, Buffer.alloc(16)).update(Buffer.alloc(16 * count));
+
 /** A sum of vectors and pads. It is reduced only when it is read. */
 export class VectorSum {
   /**
@@ -98,8 +110,7 @@ export class VectorSum {
    * @param {number} neighbour
    */
   removePad(seed, place, neighbour) {
-    const pad = createCipheriv("aes-256-ctr", seed, Buffer.alloc(16)).update(Buffer.alloc(16 * this.entries.length));
-    this.add(pad, place < neighbour ? -1n : 1n);
+    this.add(expand(seed, this.entries.length), place < neighbour ? -1n : 1n);
   }
 
   lanes() {

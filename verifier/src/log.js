@@ -96,8 +96,9 @@ class Count {
     must(polynomial.length >= this.m.floor, "the batch is below the floor");
     const issue = this.issueOf(run);
     must(issue.hash.equals(hash) && issue.run.equals(run), "the transcript is not the batch's");
-    must(issue.polynomials.get(this.referendum.index)?.join() === polynomial.join(), "the transcript gives other tokens");
-    for (const voter of issue.voters) {
+    const lane = issue.lanes.get(this.referendum.index);
+    must(lane && lane.polynomial.join() === polynomial.join(), "the transcript gives other tokens");
+    for (const voter of lane.voters) {
       must(!this.voters.has(voter), `voter ${voter} of the roll is in two batches`);
       this.voters.add(voter);
     }

@@ -22,7 +22,7 @@ import { decode, hex, plainText } from "./wire.js";
  * @property {number} electorate
  */
 /** @typedef {{index: number, id: string, question: string, district: Office, options: string[], closes: number}} Referendum */
-/** @typedef {{version: number, hash: Buffer, floor: number, top: Office, byId: Map<string, Office>, referenda: Referendum[]}} Manifest */
+/** @typedef {{version: number, hash: Buffer, floor: number, top: Office, offices: Office[], byId: Map<string, Office>, referenda: Referendum[]}} Manifest */
 /** @typedef {Map<string, number>} Roll The roll index of each key, by its hex. */
 
 export const largestBatch = 200;
@@ -61,7 +61,7 @@ export function parseManifest(file) {
     checkReferenda(referenda, offices);
     const message = digest(sha256(r.since(0)), "manifest");
     must(signed(organiser, message, r.take(64)), "the organiser's signature is false");
-    return { version, hash: sha256(file), floor, top, byId: new Map(offices.map((o) => [o.id, o])), referenda };
+    return { version, hash: sha256(file), floor, top, offices, byId: new Map(offices.map((o) => [o.id, o])), referenda };
   });
 }
 

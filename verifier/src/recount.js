@@ -1,5 +1,4 @@
 // Walks the tree of offices: "Writing another verifier" in docs/auditors.md.
-import { checkBlame, readVerdict } from "./blame.js";
 import { about, Fault, Missing, must } from "./fault.js";
 import { countLog } from "./log.js";
 import { parseRoll } from "./manifest.js";
@@ -7,6 +6,7 @@ import { checkHolds, parseDeclaration, parseSeal, sameTotal } from "./seal.js";
 import { parseSignedList, readStatement } from "./statement.js";
 import { checkCheckpoint, readEntries } from "./tiles.js";
 import { checkTranscript } from "./transcript.js";
+import { checkBlame, readVerdict } from "./verdict.js";
 import { decode, hex } from "./wire.js";
 
 /** @typedef {import("./archive.js").Folder} Folder */

@@ -1,16 +1,31 @@
-// What transcripts and blame evidence share: the ring, the header and the hashes of docs/shuffle.md.
-import { digest } from "./crypto.js";
+// The header of a run, and what its places signed. Transcripts and blame evidence both hold these: docs/shuffle.md.
+import { digest, soundExchangeKey } from "./crypto.js";
 import { must } from "./fault.js";
 import { VectorSum } from "./field.js";
-import { ascending, between, times } from "./lists.js";
-import { largestBatch, within } from "./manifest.js";
-import { u16, u32 } from "./wire.js";
+import { times } from "./lists.js";
+import { lanesOf } from "./manifest.js";
+import { signedByCredential } from "./request.js";
+import { readSeeds, Ring } from "./ring.js";
+import { u16 } from "./wire.js";
 
 /** @typedef {import("./wire.js").Reader} Reader */
+/** @typedef {ReturnType<Run["readVector"]>} Vector */
+/** @typedef {{place: number, hash: Buffer, vector?: Vector}} Row A place that committed. Only a member has a vector. */
 
-const reach = 12;
+/** How many entries follow the powers of each lane. */
+export const checksumWidth = 24;
 
-export class Run {
+/** @param {number} bits */
+export const lanesIn = (bits) => times(32, (lane) => lane).filter((lane) => (bits >>> lane) & 1);
+
+/** @param {Reader} r */
+export function readExchangeKey(r) {
+  const key = r.take(32);
+  must(soundExchangeKey(key), "an X25519 key is unsound");
+  return key;
+}
+
+export class Run extends Ring {
   /**
    * Reads a roster's header.
    * @param {import("./manifest.js").Manifest} m
@@ -19,87 +34,76 @@ export class Run {
    */
   constructor(m, office, r) {
     const start = r.offset;
-    this.term = r.take(8);
-    this.lanes = times(r.u8(), () => r.u32());
-    const pace = r.u16();
-    this.size = r.u16();
-    this.root = r.take(32);
-    this.id = Buffer.concat([this.term, digest(m.hash, "roster", u32(office.index), r.since(start))], 32);
-    this.dataLength = this.lanes.length * (this.size + 1) * 16;
-    must(between(this.lanes.length, 1, 32) && ascending(this.lanes), "the lanes are malformed");
-    for (const lane of this.lanes) {
-      must(m.referenda[lane] && within(office, m.referenda[lane].district), "a lane is no referendum of the office");
-    }
-    must(pace <= 60000, "the pace is out of range");
-    must(between(this.size, m.floor, largestBatch), "the ring is below the floor, or too large");
-  }
-
-  /**
-   * A place's neighbours, by slot.
-   * @param {number} place
-   */
-  neighbours(place) {
-    const around = times(2 * reach + 1, (i) => (place + i - reach + this.size) % this.size);
-    return [...new Set(around)].filter((other) => other !== place).sort((a, b) => a - b);
-  }
-
-  /** @param {Set<number>} places */
-  staysConnected(places) {
-    const held = (/** @type {number} */ from) => times(reach, (i) => (from + i) % this.size).filter((at) => places.has(at));
-    return times(this.size, held).every((stretch) => stretch.length >= 4);
-  }
-
-  /**
-   * Reads a set of places, which then iterates in ascending order.
-   * @param {Reader} r
-   */
-  readPlaces(r) {
-    must(r.u16() === this.size, "a set is of another ring");
-    const bits = r.take(Math.ceil(this.size / 8));
-    const places = times(8 * bits.length, (i) => i).filter((i) => (bits[i >> 3] >> (i % 8)) & 1);
-    must(places.every((place) => place < this.size), "a set has a place beyond the ring");
-    return new Set(places);
-  }
-
-  /** @param {Iterable<number>} places */
-  placesBytes(places) {
-    const bits = Buffer.alloc(Math.ceil(this.size / 8));
-    for (const place of places) bits[place >> 3] |= 1 << (place % 8);
-    return Buffer.concat([u16(this.size), bits]);
-  }
-
-  /**
-   * @param {number} place
-   * @param {Buffer} data
-   */
-  vectorHash(place, data) {
-    return digest(this.id, "vector hash", u16(place), data);
-  }
-
-  /** @param {Map<number, Buffer>} vectorHashes of the committed places, ascending */
-  listHash(vectorHashes) {
-    const commitments = digest(this.id, "commitments", ...vectorHashes.values());
-    return digest(this.id, "list hash", this.placesBytes(vectorHashes.keys()), commitments);
-  }
-
-  /**
-   * @param {number} place
-   * @param {Buffer} listHash
-   * @param {Buffer} vectorHash
-   * @param {Iterable<Buffer>} given
-   */
-  vectorDigest(place, listHash, vectorHash, given) {
-    return digest(this.id, "vector", u16(place), listHash, vectorHash, ...given);
+    const [, lanes, size] = [r.take(8), lanesIn(r.u32()), r.u16()];
+    const keys = { escrow: readExchangeKey(r), mix: readExchangeKey(r), relay: r.u8(), signature: r.take(64) };
+    const padsHash = r.take(32);
+    super(m, office, r.since(start), size);
+    this.m = m;
+    this.office = office;
+    this.lanes = lanes;
+    this.keys = keys;
+    this.padsHash = padsHash;
+    this.referenda = lanesOf(m, office);
+    this.dataLength = lanes.length * (size + 1 + checksumWidth) * 16;
+    must(lanes.length > 0 && lanes.every((lane) => this.referenda[lane]), "it has no lane, or one that is not the office's");
   }
 
   emptySum() {
-    return new VectorSum(this.lanes.length, this.size + 1);
+    return new VectorSum(this.lanes.length, this.size + 1 + checksumWidth);
+  }
+
+  /**
+   * Reads a row for each place that committed, and checks each member's signature.
+   * @template T
+   * @param {Reader} r
+   * @param {(row: Row, missing: number[]) => T} readRest Reads the end of a row, given the place's missing neighbours.
+   */
+  readRows(r, readRest) {
+    const [committed, members] = this.readAttendance(r);
+    const rows = [...committed].map((place) => {
+      const gone = this.neighbours(place).filter((neighbour) => !members.has(neighbour));
+      const hash = r.take(32);
+      const vector = members.has(place) ? this.readVector(r, gone.filter((neighbour) => !committed.has(neighbour))) : undefined;
+      return { place, hash, vector, ...readRest({ place, hash, vector }, gone.filter((neighbour) => committed.has(neighbour))) };
+    });
+    const listHash = this.listHash(new Map(rows.map(({ place, hash }) => [place, hash])));
+    for (const { place, hash, vector } of rows) {
+      if (!vector) continue;
+      const request = { ...vector, rest: this.restOf(place, listHash, hash, vector) };
+      must(signedByCredential(this.m, this.office, request), `the signature of the member at place ${place} is false`);
+    }
+    return { rows, members };
+  }
+
+  /**
+   * Reads all that a member signed but its data.
+   * @param {Reader} r
+   * @param {number[]} absent Its neighbours who never committed.
+   */
+  readVector(r, absent) {
+    const [credential, lanes, contents, depositHash] = [r.take(32), r.u32(), r.take(32), r.take(32)];
+    must(lanes !== 0 && lanesIn(lanes).every((lane) => this.lanes.includes(lane)), "a member's lanes are not among the run's");
+    return { credential, lanes, contents, depositHash, given: readSeeds(r, absent), signature: r.take(64) };
+  }
+
+  /**
+   * @param {Reader} r
+   * @param {Row} row of a member
+   */
+  readData(r, { place, hash }) {
+    const data = r.take(this.dataLength);
+    must(this.vectorHash(place, data).equals(hash), `the member at place ${place} committed to other data`);
+    return data;
+  }
+
+  /**
+   * The rest of the request that a member signs.
+   * @param {number} place
+   * @param {Buffer} listHash
+   * @param {Buffer} vectorHash
+   * @param {{contents: Buffer, depositHash: Buffer, given: {values: () => Iterable<Buffer>}}} vector
+   */
+  restOf(place, listHash, vectorHash, { contents, depositHash, given }) {
+    return digest(this.id, "vector", u16(place), listHash, vectorHash, contents, depositHash, ...given.values());
   }
 }
-
-/**
- * Reads one seed for each of these neighbours.
- * @param {Reader} r
- * @param {number[]} neighbours
- */
-export const readSeeds = (r, neighbours) => new Map(neighbours.map((neighbour) => [neighbour, r.take(32)]));

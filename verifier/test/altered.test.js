@@ -8,7 +8,7 @@ import { publish } from "./publish.js";
 import { Shuffle } from "./shuffle.js";
 
 const jammed = new Shuffle({ term: 5, first: 50, size: 20 });
-const files = publish({ blames: [jammed.blame(jammed.evidence([]), {})] });
+const files = publish({ blames: [jammed.innocent()] });
 
 for (const [path, content] of files) {
   const [top, office] = path.split("/");

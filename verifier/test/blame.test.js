@@ -1,80 +1,55 @@
 // Both programs must find the same cheats in the same evidence.
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { offences } from "../src/blame.js";
+import { offences } from "../src/offences.js";
 import { bothSay, flipped, written } from "./programs.js";
 import { publish } from "./publish.js";
-import { Shuffle } from "./shuffle.js";
+import { ShuffleV2 } from "./shuffle.js";
 
-const { wrongShare, wrongSeed, wrongVector } = offences;
-const jammed = new Shuffle({
+const { wrongEscrow, wrongSeed, wrongVector } = offences;
+const jammed = new ShuffleV2({
   term: 5,
   first: 50,
   absent: [0],
-  missing: [6],
-  cheats: { 2: "unhashed share", 4: "stray share", 6: "other secret", 8: "wrong seed", 10: "two tokens" },
+  missing: [4, 5],
+  cheats: { 2: "other secret", 4: "another's escrow", 6: "wrong checksum", 8: "wrong seed", 10: "two tokens", 12: "open escrow" },
 });
-const everyCheat = { 2: wrongShare, 4: wrongShare, 6: wrongShare, 8: wrongSeed, 10: wrongVector };
-const allOpen = jammed.evidence(jammed.members);
+const everyCheat = { 2: wrongEscrow, 4: wrongEscrow, 6: wrongVector, 8: wrongSeed, 10: wrongVector };
+const evidence = jammed.evidence();
 
-/**
- * @param {import("node:test").TestContext} t
- * @param {typeof allOpen} evidence
- * @param {Record<number, number>} named
- * @param {number} status
- */
-const judged = (t, evidence, named, status) => bothSay(written(t, publish({ runs: [], blames: [jammed.blame(evidence, named)] })), status);
+/** @type {(t: import("node:test").TestContext, blame: ReturnType<ShuffleV2["verdict"]>, status: number) => string} */
+const judged = (t, blame, status) => bothSay(written(t, publish({ runs: [], blames: [blame] })), status);
 
-test("every kind of cheat is named when all open their keys", (t) => {
-  assert.match(judged(t, allOpen, everyCheat, 0), /judged 1 blames/);
-});
-
-test("twelve neighbours' keys convict a silent cheat", (t) => {
-  judged(t, jammed.evidence(jammed.members.slice(-12)), { 4: wrongShare, 6: wrongShare, 8: wrongSeed, 10: wrongVector }, 0);
-});
-
-test("eleven neighbours' keys convict nobody", (t) => {
-  judged(t, jammed.evidence(jammed.members.slice(-11)), {}, 0);
-});
-
-test("a spoilt item convicts its dealer without any opening", (t) => {
-  judged(t, jammed.evidence([], [6]), { 6: wrongShare }, 0);
+test("every kind of cheat is named, and nobody else", (t) => {
+  assert.match(judged(t, jammed.verdict(evidence, everyCheat), 0), /judged 1 blames/);
 });
 
 test("a verdict that names an honest voter, spares a cheat or mistakes the offence is refused", (t) => {
   const { 10: _, ...spared } = everyCheat;
-  for (const named of [{ ...everyCheat, 11: wrongVector }, spared, { ...everyCheat, 8: wrongVector }]) {
-    assert.match(judged(t, allOpen, named, 2), /wrong: office TOWN: blame.*exactly the cheats/);
+  for (const named of [{ ...everyCheat, 5: wrongEscrow }, spared, { ...everyCheat, 8: wrongVector }]) {
+    assert.match(judged(t, jammed.verdict(evidence, named), 2), /wrong: office TOWN: blame.*exactly the cheats/);
   }
 });
 
-test("a spoilt item against an honest dealer is refused", (t) => {
-  assert.match(judged(t, jammed.evidence([], [7]), { 7: wrongShare }, 2), /give the dealer's pad key/);
-});
-
-test("a changed roster is refused", (t) => {
-  assert.match(judged(t, { ...allOpen, roster: flipped(allOpen.roster) }, everyCheat, 2), /roster/);
-});
-
-for (const section of /** @type {const} */ (["commits", "vectors", "openings"])) {
-  test(`a change among the ${section} is refused`, (t) => {
-    const items = allOpen[section];
-    for (const item of [flipped(items[7]), flipped(items[7], -1), items[9]]) {
-      assert.match(judged(t, { ...allOpen, [section]: items.with(7, item) }, everyCheat, 2), /at place 7/);
-    }
+for (const [name, part, finding] of /** @type {[string, Buffer, RegExp][]} */ ([
+  ["the header", jammed.header, /roster: the signature/],
+  ["a pad key", jammed.voters[7].padKey, /not the header's/],
+  ["the bits that X25519 ignores in the escrow key's secret", jammed.escrow.secret, /lacks the secret/],
+  ["a member's escrow", jammed.escrowOf(7), /place 7: its commit/],
+  ["a missing voter's credential", jammed.voters[5].credential.key, /place 5: its commit/],
+  ["a member's data", jammed.data[7], /place 7 committed to other data/],
+  ["a seed that was given", jammed.given(7)[0], /member at place 7 is false/],
+  ["an opening", jammed.opening(7), /place 7: the opening/],
+])) {
+  test(`a change of ${name} is refused`, (t) => {
+    assert.match(judged(t, jammed.verdict(flipped(evidence, evidence.indexOf(part)), everyCheat), 2), finding);
   });
 }
 
-test("an opening with a mail secret that is not clamped is refused", (t) => {
-  const openings = allOpen.openings.with(7, flipped(allOpen.openings[7], 18));
-  assert.match(judged(t, { ...allOpen, openings }, everyCheat, 2), /not clamped/);
-});
-
-test("an opening of a place that never committed is refused", (t) => {
-  assert.match(judged(t, jammed.evidence([0]), {}, 2), /not committed/);
+test("run keys that no relay of the office signed are refused", (t) => {
+  assert.match(judged(t, new ShuffleV2({ term: 6, first: 0 }, "MID replica 1").innocent(), 2), /no relay of the office/);
 });
 
 test("evidence needs no roll, since a verdict counts for no total", (t) => {
-  const strangers = new Shuffle({ term: 6, first: 80 });
-  bothSay(written(t, publish({ runs: [], blames: [strangers.blame(strangers.evidence([]), {})] })), 0);
+  judged(t, new ShuffleV2({ term: 6, first: 80 }).innocent(), 0);
 });

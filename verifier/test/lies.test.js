@@ -64,8 +64,8 @@ lie("a member who is not on the roll", at(0, "place 23 is not on the roll"), { r
 lie("a batch below the floor", at(0, "floor"), { runs: [new Shuffle({ term: 1, first: 0, missing: [1, 5, 9, 13, 17] })] });
 lie("a ring with a hole", at(0, "no crowd"), { runs: [new Shuffle({ term: 1, first: 0, size: 32, absent: times(9, (i) => i) })] });
 lie("a jammed run", at(0, "does not decode"), { runs: [new Shuffle({ term: 1, first: 0, cheats: { 2: "two tokens" } })] });
-lie("a changed vector", at(0, "signature of the member"), { transcript: (file) => flipped(file, 200) });
-lie("a changed seed that was given", at(0, "member at place 23"), { transcript: (file) => flipped(file, -33) });
+lie("a changed vector", at(0, "member at place 0"), { transcript: (file) => flipped(file, file.indexOf(first.data[0])) });
+lie("a changed seed that was given", at(0, "member at place 23"), { transcript: (file) => flipped(file, file.indexOf(first.given(23)[0])) });
 lie("a changed seed that was rebuilt", at(0, "does not decode"), { transcript: (file) => flipped(file, -1) });
 lie("another run's transcript", at(0, "not the batch's"), { transcript: () => second.transcript() });
 

@@ -10,7 +10,7 @@ import { Shuffle } from "./shuffle.js";
 
 /**
  * @typedef {object} Story
- * @property {Shuffle[]} [runs]
+ * @property {InstanceType<typeof Shuffle>[]} [runs]
  * @property {(transcript: Buffer) => Buffer} [transcript] Changes the first run's.
  * @property {(entries: Buffer[]) => void} [entries]
  * @property {Record<string, (text: string) => string>} [seal] Changes an office's seal.
@@ -19,7 +19,7 @@ import { Shuffle } from "./shuffle.js";
  * @property {number[]} [officials] Who declare ISLE failed.
  * @property {(body: string) => string} [declaration]
  * @property {Buffer[]} [conflicts] At MID.
- * @property {ReturnType<Shuffle["blame"]>[]} [blames]
+ * @property {{run: Buffer, evidence: Buffer, verdict: Buffer}[]} [blames]
  */
 /** @typedef {{line: string, filling: Buffer}} Child */
 

@@ -1,187 +1,101 @@
 // Plays every voter of one run in TOWN, honest or not, and gives its transcript or its evidence.
-import assert from "node:assert/strict";
-import { maskShare, padSeed } from "../src/blame.js";
-import { agree, digest, importSecret, publicOf, sha256 } from "../src/crypto.js";
-import { padKeyOf, shareHash, threshold } from "../src/evidence.js";
-import { elementBytes, num, p, reduce, tagOf } from "../src/field.js";
+import { createCipheriv } from "node:crypto";
+import { agree, digest, importSecret, publicOf, sealKey, sha256 } from "../src/crypto.js";
+import { expand } from "../src/field.js";
 import { times } from "../src/lists.js";
-import { rootOf } from "../src/merkle.js";
-import { Run } from "../src/run.js";
+import { requestDigest } from "../src/request.js";
+import { checksumWidth, Run } from "../src/run.js";
 import { decode, u16, u32, u8 } from "../src/wire.js";
-import { bytes, cat, indexOf, keyOf, m, statement, takesMenus, u64 } from "./federation.js";
-import { ballotOf, ed25519Token, menu } from "./token.js";
+import { Batch, town } from "./batch.js";
+import { bytes, cat, keyOf, m, statement, u64, version } from "./federation.js";
+import { Shuffle as ShuffleV1 } from "./v1/shuffle.js";
 
-/**
- * @typedef {object} Plan
- * @property {number} term It makes the run's id, and orders the batches.
- * @property {number} first The number of the voter at place 0. The others follow.
- * @property {number} [size]
- * @property {boolean} [menus] Whether the voters' tokens are menus, or else Ed25519 keys.
- * @property {number[]} [absent] Places that never commit.
- * @property {number[]} [missing] Places that commit and send no vector.
- * @property {Record<number, "unhashed share" | "stray share" | "other secret" | "wrong seed" | "two tokens">} [cheats]
- */
-
-/**
- * @param {number} term
- * @param {number} number
- */
-function makeVoter(term, number) {
-  const name = `voter ${number} in term ${term}`;
-  const credential = keyOf(`TOWN voter ${number}`);
-  const dealing = times(threshold, (i) => num(sha256(`${name} coefficient ${i}`)));
-  const mailSecret = sha256(`${name} mail`);
-  mailSecret[0] &= 248;
-  mailSecret[31] = (mailSecret[31] & 63) | 64;
-  const [pad, mail] = [padKeyOf(credential.key, dealing[0]), importSecret("X25519", mailSecret)];
-  const [padKey, mailKey] = [publicOf(pad), publicOf(mail)];
-  const unsigned = cat(credential.key, padKey, mailKey, u64(term), u64(0));
-  const join = cat(unsigned, credential.sign(digest(m.hash, "join", u32(indexOf("TOWN")), unsigned)));
-  return { credential, dealing, mailSecret, pad, mail, padKey, mailKey, join, name };
+/** @param {string} name */
+function exchange(name) {
+  const secret = sha256(name);
+  secret[0] &= 248;
+  secret[31] = (secret[31] & 63) | 64;
+  const pad = importSecret("X25519", secret);
+  return { secret, pad, padKey: publicOf(pad) };
 }
 
-export class Shuffle {
-  /** @param {Plan} plan */
-  constructor({ term, first, size = 24, menus = takesMenus, absent = [], missing = [], cheats = {} }) {
-    this.menus = menus;
-    this.cheats = cheats;
-    this.voters = times(size, (place) => makeVoter(term, first + place));
-    this.header = cat(u64(term), u8(1), u32(0), u16(0), u16(size), rootOf(this.voters.map((voter) => voter.join)));
-    const town = m.byId.get("TOWN");
-    assert(town);
-    this.run = decode(this.header, (r) => new Run(m, town, r));
-    this.tokenAt = this.voters.map(({ name }) => this.token(`${name} token`));
-    this.committed = times(size, (place) => place).filter((place) => !absent.includes(place));
-    this.members = this.committed.filter((place) => !missing.includes(place));
-    this.data = times(size, (place) => this.vectorData(place));
-    this.listHash = this.run.listHash(new Map(this.committed.map((place) => [place, this.vectorHash(place)])));
-    this.tokens = this.members.map((place) => this.tokenAt[place]).sort((a, b) => Number(this.tag(a) - this.tag(b)));
-  }
-
+export class ShuffleV2 extends Batch {
   /**
-   * @param {string} name It makes the secret.
-   * @returns {import("./token.js").Token}
+   * @param {import("./batch.js").Plan} plan Its cheats may also be "wrong checksum", "another's escrow" and "other secret".
+   * An "open escrow" is sealed with a key of small order, which is no offence.
    */
-  token(name) {
-    return this.menus ? menu(m.hash, this.run.id, 0, sha256(name)) : ed25519Token(m.hash, keyOf(name));
+  constructor(plan, relay = "TOP replica 1") {
+    const { term, first, size = 24 } = plan;
+    const voters = times(size, (place) => {
+      const name = `voter ${first + place} in term ${term}`;
+      return { name, credential: keyOf(`TOWN voter ${first + place}`), ...exchange(name) };
+    });
+    const [escrow, mix] = [exchange(`escrow ${term}`), exchange(`mix ${term}`)];
+    const keys = cat(escrow.padKey, mix.padKey);
+    const vouched = cat(keys, u8(1), keyOf(relay).sign(digest(m.hash, "run keys", u32(town.index), keys)));
+    const header = cat(u64(term), u32(1), u16(size), vouched, digest(m.hash, "pad keys", ...voters.map((voter) => voter.padKey)));
+    const run = decode(header, (r) => new Run(m, town, r));
+    super(plan, run, voters);
+    this.run = run;
+    this.voters = voters;
+    this.header = header;
+    this.escrow = escrow;
+    this.data = times(size, (place) => {
+      const envelope = this.cheats[place] === "wrong checksum" ? sha256("another") : this.opening(place).subarray(32);
+      return this.padded(place, run.emptySum(), cat(this.powers(place), expand(envelope, checksumWidth)));
+    });
+    this.hashes = this.data.map((data, place) => run.vectorHash(place, data));
+    this.listHash = run.listHash(new Map(this.committed.map((place) => [place, this.hashes[place]])));
   }
 
-  /** @param {{key: Buffer}} token */
-  tag(token) {
-    return tagOf(this.run.id, 0, token.key);
+  /** @param {number} place It gives a salt and the hash of an envelope. */
+  opening(place) {
+    return cat(sha256(`salt ${place}`), sha256(`envelope ${place}`));
   }
 
-  /**
-   * @param {number} place
-   * @param {number} neighbour
-   */
-  seed(place, neighbour) {
-    return padSeed(this.run, place, neighbour, agree(this.voters[place].pad, this.voters[neighbour].padKey));
-  }
-
-  /** @param {number} place */
-  vectorData(place) {
-    const tags = [this.tag(this.tokenAt[place]), ...(this.cheats[place] === "two tokens" ? [7n] : [])];
-    const vector = this.run.emptySum();
-    for (const tag of tags) vector.add(cat(...times(this.run.size + 1, (i) => elementBytes(tag ** BigInt(i + 1) % p))));
-    // To put a pad in is to take out the neighbour's.
-    for (const neighbour of this.run.neighbours(place)) vector.removePad(this.seed(place, neighbour), neighbour, place);
-    return cat(...vector.lanes()[0].map(elementBytes));
-  }
-
-  /** @param {number} place */
-  vectorHash(place) {
-    return this.run.vectorHash(place, this.data[place]);
-  }
-
-  /** @param {number} place */
-  vector(place) {
-    const absent = this.run.neighbours(place).filter((other) => !this.committed.includes(other));
-    const given = absent.map((other) => (this.cheats[place] === "wrong seed" ? sha256("wrong") : this.seed(place, other)));
-    const signature = this.voters[place].credential.sign(this.run.vectorDigest(place, this.listHash, this.vectorHash(place), given));
-    const message = cat(this.run.id, u16(place), this.listHash, u8(given.length), ...given, bytes(this.data[place]), signature);
-    return { given, signature, message };
+  /** @param {(place: number, member: boolean) => Buffer} rest */
+  rows(rest) {
+    const rows = this.committed.map((place) => {
+      if (!this.members.includes(place)) return cat(this.hashes[place], rest(place, false));
+      const { credential } = this.voters[place];
+      const vector = { contents: digest(this.run.id, "contents", this.opening(place)), depositHash: sha256("a deposit"), given: this.given(place) };
+      const request = { credential: credential.key, lanes: 1, rest: this.run.restOf(place, this.listHash, this.hashes[place], vector) };
+      const signature = credential.sign(requestDigest(m, town, request));
+      return cat(this.hashes[place], credential.key, u32(1), vector.contents, vector.depositHash, ...vector.given, signature, rest(place, true));
+    });
+    return cat(this.run.placesBytes(this.committed), this.run.placesBytes(this.members), ...rows);
   }
 
   transcript() {
-    const rows = this.committed.map((place) => {
-      if (!this.members.includes(place)) return this.vectorHash(place);
-      const { given, signature } = this.vector(place);
-      const missing = this.run.neighbours(place).filter((other) => this.committed.includes(other) && !this.members.includes(other));
-      const rebuilt = missing.map((other) => this.seed(place, other));
-      return cat(this.voters[place].credential.key, signature, this.data[place], ...given, ...rebuilt);
-    });
-    return cat(u8(1), this.header, this.run.placesBytes(this.committed), this.run.placesBytes(this.members), ...rows);
-  }
-
-  /**
-   * The batch's entry. Its polynomial is multiplied out from the roots, which the verifier never does.
-   * @param {Buffer} transcript
-   */
-  batch(transcript) {
-    let c = [1n];
-    for (const token of this.tokens) c = [...c, 0n].map((ci, i) => reduce(ci - (c[i - 1] ?? 0n) * this.tag(token)));
-    return cat(u8(1), u8(1), this.run.id, sha256(transcript), u16(this.tokens.length), ...c.slice(1).map(elementBytes));
-  }
-
-  /**
-   * @param {Omit<import("./token.js").Token, "seed">} token
-   * @param {number} choice
-   */
-  ballot(token, choice, referendum = 0) {
-    return ballotOf(this.run.id, referendum, token, choice);
-  }
-
-  /**
-   * @param {number} place
-   * @param {number} slot
-   */
-  share(place, slot) {
-    const cheat = this.cheats[place];
-    const off = cheat === "other secret" || (cheat === "stray share" && slot === 17);
-    const value = this.voters[place].dealing.reduceRight((y, c) => (y * BigInt(slot + 1) + c) % p);
-    return { slot, value: off ? value + 1n : value };
+    return cat(u8(2), this.header, this.rows((place, member) => (member ? cat(this.data[place], ...this.rebuilt(place)) : cat())));
   }
 
   /** @param {number} place */
-  commit(place) {
-    const { mail, credential } = this.voters[place];
-    const dealt = this.run.neighbours(place).map((neighbour, slot) => {
-      const share = this.share(place, slot);
-      const sent = this.cheats[place] === "unhashed share" && slot === 0 ? 1n : share.value;
-      const sealed = maskShare(this.run, place, neighbour, agree(mail, this.voters[neighbour].mailKey), elementBytes(sent));
-      return cat(sealed, shareHash(this.run, place, share));
+  escrowOf(place) {
+    const cheat = this.cheats[place];
+    const owner = cheat === "another's escrow" ? place + 1 : place;
+    const fresh = exchange(`fresh ${owner}`);
+    const [key, agreed] = cheat === "open escrow" ? [Buffer.alloc(32), Buffer.alloc(32)] : [fresh.padKey, agree(fresh.pad, this.escrow.padKey)];
+    const cipher = createCipheriv("aes-256-gcm", sealKey(this.escrow.padKey, key, agreed), Buffer.alloc(12));
+    cipher.setAAD(digest(this.run.id, "escrow", u16(owner), this.voters[owner].credential.key));
+    return cat(key, cipher.update(cheat === "other secret" ? sha256("other") : this.voters[owner].secret), cipher.final(), cipher.getAuthTag());
+  }
+
+  evidence() {
+    const roster = cat(statement("TOWN", "roster", this.header, [0]), ...this.voters.map((voter) => voter.padKey));
+    const rows = this.rows((place, member) => {
+      const { credential } = this.voters[place];
+      const signature = credential.sign(digest(this.run.id, "commit", u16(place), this.hashes[place], this.escrowOf(place)));
+      return cat(this.escrowOf(place), signature, member ? cat(this.data[place], this.opening(place)) : credential.key);
     });
-    const content = cat(u16(place), this.vectorHash(place), u8(dealt.length), ...dealt);
-    return cat(this.run.id, content, credential.sign(digest(this.run.id, "commit", content)));
+    return cat(u8(2), bytes(roster), this.escrow.secret, rows);
   }
 
-  /**
-   * The parts of the evidence: the roster, and each section's items by place.
-   * @param {number[]} opened
-   * @param {number[]} [spoilt]
-   */
-  evidence(opened, spoilt = []) {
-    const section = (/** @type {number[]} */ places, /** @type {(place: number) => Buffer} */ item) =>
-      times(this.run.size, (place) => (places.includes(place) ? item(place) : cat()));
-    const shares = (/** @type {number} */ place) => times(threshold, (slot) => cat(u8(slot), elementBytes(this.share(place, slot).value)));
-    return {
-      roster: cat(u8(1), statement("TOWN", "roster", this.header, [0]), ...this.voters.map((voter) => voter.join)),
-      commits: section(this.committed, (place) => this.commit(place)),
-      vectors: section(this.members, (place) => this.vector(place).message),
-      openings: section(opened, (place) => cat(u16(place), elementBytes(this.voters[place].dealing[0]), this.voters[place].mailSecret)),
-      spoilt: section(spoilt, (place) => cat(u16(place), u8(1), ...shares(place))),
-    };
-  }
-
-  /**
-   * @param {ReturnType<Shuffle["evidence"]>} parts
-   * @param {Record<number, number>} named The offence of each place that the verdict names.
-   */
-  blame({ roster, commits, vectors, openings, spoilt }, named) {
-    const evidence = cat(u8(1), ...[roster, ...commits, ...vectors, ...openings, ...spoilt].map(bytes));
-    const cheats = Object.entries(named).map(([place, offence]) => cat(this.voters[Number(place)].credential.key, u8(offence)));
-    const verdict = cat(u8(1), this.run.id, u8(4), sha256(evidence), u32(cheats.length), ...cheats);
-    return { run: this.run.id, evidence, verdict };
+  /** A blame that names nobody. */
+  innocent() {
+    return this.verdict(this.evidence(), {});
   }
 }
+
+/** The shuffle that votes under this version of the manifest were held with. */
+export const Shuffle = version >= 3 ? ShuffleV2 : ShuffleV1;

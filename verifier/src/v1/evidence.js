@@ -1,16 +1,17 @@
-// Reads the evidence of a jammed run, and refuses any that is not sound: "Blame" in docs/shuffle.md.
-import { digest, importSecret, publicOf, signed, soundExchangeKey } from "./crypto.js";
-import { about, must } from "./fault.js";
-import { elementBytes, interpolate, readElement } from "./field.js";
-import { ascending, distinct, times } from "./lists.js";
-import { rootOf } from "./merkle.js";
-import { readSeeds, Run } from "./run.js";
-import { readStatement, signedBody } from "./statement.js";
-import { decode, u16, u32 } from "./wire.js";
+// Reads the evidence of a jammed run of version 1, and refuses any that is not sound.
+import { clamped, digest, importSecret, publicOf, signed, soundExchangeKey } from "../crypto.js";
+import { about, must } from "../fault.js";
+import { elementBytes, interpolate, readElement } from "../field.js";
+import { ascending, distinct, times } from "../lists.js";
+import { rootOf } from "../merkle.js";
+import { readSeeds } from "../ring.js";
+import { Run } from "./run.js";
+import { readStatement, signedBody } from "../statement.js";
+import { decode, u16, u32 } from "../wire.js";
 
-/** @typedef {import("./manifest.js").Manifest} Manifest */
-/** @typedef {import("./manifest.js").Office} Office */
-/** @typedef {import("./wire.js").Reader} Reader */
+/** @typedef {import("../manifest.js").Manifest} Manifest */
+/** @typedef {import("../manifest.js").Office} Office */
+/** @typedef {import("../wire.js").Reader} Reader */
 /** @typedef {ReturnType<typeof readJoin>} Join */
 /** @typedef {ReturnType<typeof readCommit>} Commit */
 /** @typedef {ReturnType<typeof parseEvidence>} Evidence */
@@ -185,7 +186,7 @@ function readOpening(r, { place, join }) {
   takePlace(r, place);
   const pad = padKeyOf(join.credential, readElement(r));
   const secret = r.take(32);
-  must((secret[0] & 7) === 0 && secret[31] >> 6 === 1, "its mail secret is not clamped");
+  must(clamped(secret), "its mail secret is not clamped");
   const mail = importSecret("X25519", secret);
   must(publicOf(pad).equals(join.pad) && publicOf(mail).equals(join.mail), "it does not give the keys of its join");
   return mail;

@@ -1,0 +1,107 @@
+// What all transcripts and blame evidence share: the ring and its hashes, from docs/shuffle.md.
+import { digest } from "./crypto.js";
+import { must } from "./fault.js";
+import { between, times } from "./lists.js";
+import { largestBatch } from "./manifest.js";
+import { u16, u32 } from "./wire.js";
+
+/** @typedef {import("./wire.js").Reader} Reader */
+
+const reach = 12;
+
+export class Ring {
+  /**
+   * @param {import("./manifest.js").Manifest} m
+   * @param {import("./manifest.js").Office} office
+   * @param {Buffer} header of the roster, which starts with the term
+   * @param {number} size
+   */
+  constructor(m, office, header, size) {
+    must(between(size, m.floor, largestBatch), "the ring is below the floor, or too large");
+    this.id = Buffer.concat([header.subarray(0, 8), digest(m.hash, "roster", u32(office.index), header)], 32);
+    this.size = size;
+  }
+
+  /**
+   * A place's neighbours, by slot.
+   * @param {number} place
+   */
+  neighbours(place) {
+    const around = times(2 * reach + 1, (i) => (place + i - reach + this.size) % this.size);
+    return [...new Set(around)].filter((other) => other !== place).sort((a, b) => a - b);
+  }
+
+  /** @param {Set<number>} places */
+  staysConnected(places) {
+    const held = (/** @type {number} */ from) => times(reach, (i) => (from + i) % this.size).filter((at) => places.has(at));
+    return times(this.size, held).every((stretch) => stretch.length >= 4);
+  }
+
+  /**
+   * Reads a set of places, which then iterates in ascending order.
+   * @param {Reader} r
+   */
+  readPlaces(r) {
+    must(r.u16() === this.size, "a set is of another ring");
+    const bits = r.take(Math.ceil(this.size / 8));
+    const places = times(8 * bits.length, (i) => i).filter((i) => (bits[i >> 3] >> (i % 8)) & 1);
+    must(places.every((place) => place < this.size), "a set has a place beyond the ring");
+    return new Set(places);
+  }
+
+  /** @param {Iterable<number>} places */
+  placesBytes(places) {
+    const bits = Buffer.alloc(Math.ceil(this.size / 8));
+    for (const place of places) bits[place >> 3] |= 1 << (place % 8);
+    return Buffer.concat([u16(this.size), bits]);
+  }
+
+  /**
+   * @param {number} place
+   * @param {Buffer} data
+   */
+  vectorHash(place, data) {
+    return digest(this.id, "vector hash", u16(place), data);
+  }
+
+  /** @param {Map<number, Buffer>} vectorHashes of the committed places, ascending */
+  listHash(vectorHashes) {
+    const commitments = digest(this.id, "commitments", ...vectorHashes.values());
+    return digest(this.id, "list hash", this.placesBytes(vectorHashes.keys()), commitments);
+  }
+
+  /**
+   * @param {number} a
+   * @param {number} b
+   * @param {Buffer} agreed by their pad keys
+   */
+  padSeed(a, b, agreed) {
+    return digest(this.id, "pad seed", u16(Math.min(a, b)), u16(Math.max(a, b)), agreed);
+  }
+
+  /**
+   * @param {Set<number>} members
+   * @param {number} floor
+   */
+  checkCrowd(members, floor) {
+    must(members.size >= floor, "the members are fewer than the floor");
+    must(this.staysConnected(members), "the members are no crowd");
+  }
+
+  /**
+   * Reads who committed, and who of those sent a vector.
+   * @param {Reader} r
+   */
+  readAttendance(r) {
+    const [committed, members] = [this.readPlaces(r), this.readPlaces(r)];
+    must([...members].every((place) => committed.has(place)), "a member is not committed");
+    return [committed, members];
+  }
+}
+
+/**
+ * Reads one seed for each of these neighbours.
+ * @param {Reader} r
+ * @param {number[]} neighbours
+ */
+export const readSeeds = (r, neighbours) => new Map(neighbours.map((neighbour) => [neighbour, r.take(32)]));

@@ -1,0 +1,36 @@
+// Compares an office's verdict on a jammed run with what its evidence proves.
+import { judge } from "./blame.js";
+import { sha256 } from "./crypto.js";
+import { must } from "./fault.js";
+import { offences } from "./offences.js";
+import { judge as judgeV1 } from "./v1/blame.js";
+import { decode, hex } from "./wire.js";
+
+/** @typedef {{run: Buffer, places: {credential: Buffer, offence: number}[]}} Judgement It has the committed places, ascending. */
+
+/**
+ * Reads an item of an office's list of verdicts.
+ * @param {import("./wire.js").Reader} list
+ */
+export function readVerdict(list) {
+  return decode(list.bytes(), (r) => {
+    r.version();
+    const run = r.take(32);
+    must(r.u8() === 4, "an outcome is no verdict");
+    return { run, evidence: r.take(32), cheats: r.list(() => `${hex(r.take(32))} ${r.u8()}`) };
+  });
+}
+
+/**
+ * @param {import("./manifest.js").Manifest} m
+ * @param {import("./manifest.js").Office} office
+ * @param {ReturnType<typeof readVerdict>} verdict
+ * @param {Buffer} file
+ */
+export function checkBlame(m, office, verdict, file) {
+  must(sha256(file).equals(verdict.evidence), "it is not the verdict's evidence");
+  const { run, places } = (file[0] === 1 ? judgeV1 : judge)(m, office, file);
+  must(run.equals(verdict.run), "it is the evidence of another run");
+  const cheats = places.filter(({ offence }) => offence !== offences.none).map(({ credential, offence }) => `${hex(credential)} ${offence}`);
+  must(cheats.join() === verdict.cheats.join(), "it does not prove exactly the cheats that the verdict names");
+}

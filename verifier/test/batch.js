@@ -1,0 +1,118 @@
+// What the voters of a run in TOWN do alike in both versions of the shuffle.
+import assert from "node:assert/strict";
+import { agree, sha256 } from "../src/crypto.js";
+import { elementBytes, p, reduce, tagOf } from "../src/field.js";
+import { times } from "../src/lists.js";
+import { u16, u32, u8 } from "../src/wire.js";
+import { cat, keyOf, m, takesMenus } from "./federation.js";
+import { ballotOf, ed25519Token, menu } from "./token.js";
+
+/**
+ * @typedef {object} Plan
+ * @property {number} term It makes the run's id, and orders the batches.
+ * @property {number} first The number of the voter at place 0. The others follow.
+ * @property {number} [size]
+ * @property {boolean} [menus] Whether the voters' tokens are menus, or else Ed25519 keys.
+ * @property {number[]} [absent] Places that never commit.
+ * @property {number[]} [missing] Places that commit and send no vector.
+ * @property {Record<number, string>} [cheats] By place, such as "wrong seed" or "two tokens".
+ */
+/** @typedef {{name: string, credential: import("./federation.js").Key, pad: import("node:crypto").KeyObject, padKey: Buffer}} Voter */
+
+export const town = m.byId.get("TOWN") ?? assert.fail();
+
+export class Batch {
+  /**
+   * @param {Plan} plan
+   * @param {import("../src/ring.js").Ring} run
+   * @param {Voter[]} voters
+   */
+  constructor({ menus = takesMenus, absent = [], missing = [], cheats = {} }, run, voters) {
+    this.menus = menus;
+    this.cheats = cheats;
+    this.run = run;
+    this.voters = voters;
+    this.tokenAt = voters.map(({ name }) => this.token(`${name} token`));
+    this.committed = times(run.size, (place) => place).filter((place) => !absent.includes(place));
+    this.members = this.committed.filter((place) => !missing.includes(place));
+    this.tokens = this.members.map((place) => this.tokenAt[place]).sort((a, b) => Number(this.tag(a) - this.tag(b)));
+  }
+
+  /**
+   * @param {string} name It makes the secret.
+   * @returns {import("./token.js").Token}
+   */
+  token(name) {
+    return this.menus ? menu(m.hash, this.run.id, 0, sha256(name)) : ed25519Token(m.hash, keyOf(name));
+  }
+
+  /** @param {{key: Buffer}} token */
+  tag(token) {
+    return tagOf(this.run.id, 0, token.key);
+  }
+
+  /**
+   * @param {number} place
+   * @param {number} neighbour
+   */
+  seed(place, neighbour) {
+    return this.run.padSeed(place, neighbour, agree(this.voters[place].pad, this.voters[neighbour].padKey));
+  }
+
+  /** @param {number} place */
+  given(place) {
+    const absent = this.run.neighbours(place).filter((other) => !this.committed.includes(other));
+    return absent.map((other) => (this.cheats[place] === "wrong seed" ? sha256("wrong") : this.seed(place, other)));
+  }
+
+  /** @param {number} place */
+  rebuilt(place) {
+    const missing = this.run.neighbours(place).filter((other) => this.committed.includes(other) && !this.members.includes(other));
+    return missing.map((other) => this.seed(place, other));
+  }
+
+  /** @param {number} place */
+  powers(place) {
+    const [tag, second] = [this.tag(this.tokenAt[place]), this.cheats[place] === "two tokens" ? 7n : 0n];
+    return cat(...times(this.run.size + 1, (i) => elementBytes((tag ** BigInt(i + 1) + second ** BigInt(i + 1)) % p)));
+  }
+
+  /**
+   * @param {number} place
+   * @param {import("../src/field.js").VectorSum} vector An empty one.
+   * @param {Buffer} bare
+   */
+  padded(place, vector, bare) {
+    vector.add(bare);
+    // To put a pad in is to take out the neighbour's.
+    for (const neighbour of this.run.neighbours(place)) vector.removePad(this.seed(place, neighbour), neighbour, place);
+    return cat(...vector.lanes().flat().map(elementBytes));
+  }
+
+  /**
+   * The batch's entry. Its polynomial is multiplied out from the roots, which the verifier never does.
+   * @param {Buffer} transcript
+   */
+  batch(transcript) {
+    let c = [1n];
+    for (const token of this.tokens) c = [...c, 0n].map((ci, i) => reduce(ci - (c[i - 1] ?? 0n) * this.tag(token)));
+    return cat(u8(1), u8(1), this.run.id, sha256(transcript), u16(this.tokens.length), ...c.slice(1).map(elementBytes));
+  }
+
+  /**
+   * @param {Omit<import("./token.js").Token, "seed">} token
+   * @param {number} choice
+   */
+  ballot(token, choice, referendum = 0) {
+    return ballotOf(this.run.id, referendum, token, choice);
+  }
+
+  /**
+   * @param {Buffer} evidence
+   * @param {Record<number, number>} named The offence of each place that the verdict names.
+   */
+  verdict(evidence, named) {
+    const cheats = Object.entries(named).map(([place, offence]) => cat(this.voters[Number(place)].credential.key, u8(offence)));
+    return { run: this.run.id, evidence, verdict: cat(u8(1), this.run.id, u8(4), sha256(evidence), u32(cheats.length), ...cheats) };
+  }
+}
