@@ -154,6 +154,8 @@ func (h *Handler) route() {
 	h.mux.HandleFunc("GET "+api.Prefix+api.RollName, h.serveRoll)
 	get(api.TranscriptDir+"{run}", resource{bulk: true, cache: final, answer: h.ofRun(Source.Transcript)})
 	get(api.VotedDir+"{credential}", resource{contentType: jsonText, answer: h.voted})
+	get(api.CancellationDir+"{credential}", resource{contentType: plainText, answer: h.cancellation})
+	post(api.OrdersName, resource{contentType: jsonText, maxRequest: record.MaxDocumentSize, answer: h.order})
 	get(api.VerdictsName, resource{bulk: true, answer: h.verdicts})
 	get(api.BlameDir+"{run}", resource{bulk: true, cache: final, answer: h.ofRun(Source.Blame)})
 	get(referendum+api.CheckpointName, resource{contentType: plainText, answer: h.checkpoint})

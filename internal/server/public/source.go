@@ -43,6 +43,15 @@ type Source interface {
 	// ErrNotFound if it is not on the roll, or ErrNotReady.
 	Voted(credential sig.PublicKey) ([]int, error)
 
+	// Order reports whether a municipal office has carried out an order, and
+	// otherwise tries to get it into the log. The error is ErrNotReady, or
+	// record.ErrCannotAmend if the order does not fit the office's state.
+	Order(order *record.Order) (done bool, err error)
+
+	// Cancellation returns the order that cancelled a credential, or ErrNotFound
+	// or ErrNotReady.
+	Cancellation(credential sig.PublicKey) (*record.Order, error)
+
 	// Verdicts returns the outcomes that ended a blame, in log order, or
 	// ErrNotReady. A slice that is only ever appended to may be shared.
 	Verdicts() ([]record.Outcome, error)

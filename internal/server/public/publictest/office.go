@@ -23,6 +23,7 @@ type Office struct {
 	Judged      []record.Outcome
 	Standing    []api.ReferendumStatus // for its status
 	// OnDeclare receives what is submitted to a parent.
+	OnOrder   func(*record.Order) (done bool, err error)
 	OnDeclare func(declaration []byte) error
 
 	listeners []func()
@@ -75,6 +76,12 @@ func (o *Office) Voted(credential sig.PublicKey) ([]int, error) {
 	}
 	return referenda, nil
 }
+
+// Order implements public.Source.
+func (o *Office) Order(order *record.Order) (bool, error) { return o.OnOrder(order) }
+
+// Cancellation implements public.Source. Nothing is ever cancelled here.
+func (o *Office) Cancellation(sig.PublicKey) (*record.Order, error) { return nil, api.ErrNotFound }
 
 // Verdicts implements public.Source.
 func (o *Office) Verdicts() ([]record.Outcome, error) { return o.Judged, nil }
