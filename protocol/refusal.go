@@ -31,6 +31,7 @@ const (
 	TokenUsed Code = 16 // only in wallets of version 4 or earlier
 	NoRelay   Code = 19
 	HardStop  Code = 20
+	Cancelled Code = 21
 )
 
 var reasons = map[Code]string{
@@ -50,6 +51,7 @@ var reasons = map[Code]string{
 	TokenUsed:   "the token has already cast a different ballot",
 	NoRelay:     "none of the other offices that mix this office's ballots could be reached",
 	HardStop:    "the office could not serve its whole line before the hard stop",
+	Cancelled:   "officials have cancelled this credential",
 }
 
 // Temporary reports whether asking again can succeed.

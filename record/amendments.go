@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"referendum/federation"
-	"referendum/sig"
 )
 
 // MaxExtensions is how often one referendum can be extended at one office.
@@ -27,29 +26,27 @@ type Amendments struct {
 	office   int
 	roll     *federation.Roll
 
-	entitled   map[int]bool         // by place, for those that an order has named
+	cancelled  map[int]*Order       // by place
+	issued     map[int]bool         // the places of the reserve that have replaced another
 	extensions map[int][]*Extension // by referendum, in the order of their times
 }
 
 // NewAmendments returns those of an office that has had no order.
 func NewAmendments(m *federation.Manifest, office int, roll *federation.Roll) *Amendments {
-	return &Amendments{m, office, roll, map[int]bool{}, map[int][]*Extension{}}
+	return &Amendments{m, office, roll, map[int]*Order{}, map[int]bool{}, map[int][]*Extension{}}
 }
 
 // Entitled reports whether the credential at a place on the roll may have a token:
 // it is of the electorate or replaces a lost one, and has not been cancelled.
 func (a *Amendments) Entitled(place int) bool {
-	if entitled, amended := a.entitled[place]; amended {
-		return entitled
-	}
-	return place < a.roll.Electorate()
+	return (place < a.roll.Electorate() || a.issued[place]) && a.cancelled[place] == nil
 }
 
-// Cancelled reports whether an order has cancelled the credential at a place.
-func (a *Amendments) Cancelled(place int) bool {
-	entitled, amended := a.entitled[place]
-	return amended && !entitled
-}
+// Electorate returns the number of entitled credentials.
+func (a *Amendments) Electorate() int { return a.roll.Electorate() + len(a.issued) - len(a.cancelled) }
+
+// Cancellation returns the order that cancelled the credential at a place, or nil.
+func (a *Amendments) Cancellation(place int) *Order { return a.cancelled[place] }
 
 // Closes returns a referendum's closing time at this office.
 func (a *Amendments) Closes(referendum int) time.Time {
@@ -81,7 +78,7 @@ func (a *Amendments) checkCancellation(c *Cancellation) error {
 	switch place, found := a.roll.Index(c.Credential); {
 	case !found:
 		return cannotAmend("the credential is not on the roll")
-	case a.Cancelled(place):
+	case a.cancelled[place] != nil:
 		return cannotAmend("the credential is cancelled already")
 	case !a.Entitled(place):
 		return cannotAmend("the credential is of the reserve, and was never issued")
@@ -91,7 +88,7 @@ func (a *Amendments) checkCancellation(c *Cancellation) error {
 	switch place, found := a.roll.Index(c.Replacement); {
 	case !found || place < a.roll.Electorate():
 		return cannotAmend("the replacement is not of the roll's reserve")
-	case a.Entitled(place) || a.Cancelled(place):
+	case a.issued[place]:
 		return cannotAmend("the replacement has been issued already")
 	}
 	return nil
@@ -103,15 +100,11 @@ func (a *Amendments) Apply(o *Order) {
 		a.extensions[o.Extend.Referendum] = append(a.extensions[o.Extend.Referendum], o.Extend)
 		return
 	}
-	a.entitle(o.Cancel.Credential, false)
-	if o.Cancel.Cause == Lost {
-		a.entitle(o.Cancel.Replacement, true)
+	place, _ := a.roll.Index(o.Cancel.Credential)
+	if a.cancelled[place] = o; o.Cancel.Cause == Lost {
+		place, _ = a.roll.Index(o.Cancel.Replacement)
+		a.issued[place] = true
 	}
-}
-
-func (a *Amendments) entitle(credential sig.PublicKey, entitled bool) {
-	place, _ := a.roll.Index(credential)
-	a.entitled[place] = entitled
 }
 
 func cannotAmend(format string, args ...any) error {

@@ -74,6 +74,9 @@ func TestOrdersNeverAddAVoter(t *testing.T) {
 			t.Errorf("place %d is entitled: %v", place, !want)
 		}
 	}
+	if a.Electorate() != 29 {
+		t.Errorf("%d are entitled", a.Electorate())
+	}
 	if closes := a.Closes(0); !closes.Equal(federationtest.Closes.Add(2 * time.Hour)) {
 		t.Errorf("closes at %v", closes)
 	}

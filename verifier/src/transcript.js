@@ -28,7 +28,11 @@ import { decode, hex } from "./wire.js";
  * @returns {Issue}
  */
 export function checkTranscript(m, office, roll, file) {
-  const { run, members, lanes } = decode(file, (r) => (r.version("", 2) === 1 ? redoV1 : redo)(m, office, r));
+  const { run, members, lanes } = decode(file, (r) => {
+    const version = r.version("", 2);
+    must(version === 2 || m.version < 3, "a transcript of version 1 is not valid under this manifest");
+    return (version === 1 ? redoV1 : redo)(m, office, r);
+  });
   const indexOf = (/** @type {Member} */ { place, credential }) => {
     const index = roll.get(hex(credential));
     must(index !== undefined, `the member at place ${place} is not on the roll`);

@@ -2,10 +2,11 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { times } from "../src/lists.js";
-import { cat, choiceCount, statement } from "./federation.js";
+import { cat, choiceCount, statement, version } from "./federation.js";
 import { bothSay, flipped, written } from "./programs.js";
 import { honestRuns, publish, sealText } from "./publish.js";
 import { Shuffle } from "./shuffle.js";
+import { Shuffle as ShuffleV1 } from "./v1/shuffle.js";
 
 const [first, second] = honestRuns;
 const isleSeal = (/** @type {string[]} */ entries) => statement("ISLE", "seal", sealText("ISLE", entries, [entries.length, 0, 0, 0]));
@@ -67,6 +68,7 @@ lie("a jammed run", at(0, "does not decode"), { runs: [new Shuffle({ term: 1, fi
 lie("a changed vector", at(0, "member at place 0"), { transcript: (file) => flipped(file, file.indexOf(first.data[0])) });
 lie("a changed seed that was given", at(0, "member at place 23"), { transcript: (file) => flipped(file, file.indexOf(first.given(23)[0])) });
 lie("a changed seed that was rebuilt", at(0, "does not decode"), { transcript: (file) => flipped(file, -1) });
+if (version >= 3) lie("a transcript of an earlier release", at(0, "version 1 is not valid"), { runs: [new ShuffleV1({ term: 1, first: 0 })] });
 lie("another run's transcript", at(0, "not the batch's"), { transcript: () => second.transcript() });
 
 lie("a moved vote", /TOWN.*not that of the entries/, { seal: { TOWN: change("counts 16 15", "counts 15 16") } });

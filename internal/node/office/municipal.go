@@ -79,6 +79,9 @@ func (m *municipal) Apply(e replica.Entry, effect []byte) {
 			m.second(run)
 		}
 	}
+	if event.Order != nil && m.leading != nil {
+		m.scheduler.Amended(event.Order)
+	}
 	if event.Closed != nil {
 		m.seal(event.Closed)
 		if m.leading != nil {

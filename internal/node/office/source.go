@@ -36,6 +36,7 @@ func (n *Node) referendumStatus(lane, referendum int) api.ReferendumStatus {
 	status, closed := api.ReferendumStatus{ID: r.ID}, !now.Before(r.Closes)
 	if n.municipal != nil {
 		status.TokensIssued, closed = n.municipal.box.Tokens(lane), n.municipal.box.Closed().Has(lane)
+		status.Closes = n.municipal.box.Closes(lane)
 	} else {
 		status.WaitsFor = n.parent.WaitsFor(referendum)
 	}
@@ -118,7 +119,7 @@ func (n *Node) Voted(credential sig.PublicKey) ([]int, error) {
 		return nil, err
 	}
 	voter, onRoll := n.municipal.roll.Index(credential)
-	if !onRoll {
+	if !onRoll || !box.Entitled(voter) && box.Cancellation(voter) == nil { // or of the reserve, and never issued
 		return nil, api.ErrNotFound
 	}
 	return n.office().ReferendaOf(box.Spent(voter) &^ box.Reserved(voter)), nil

@@ -7,7 +7,7 @@ import { rootOf } from "../merkle.js";
 import { readSeeds } from "../ring.js";
 import { Run } from "./run.js";
 import { readStatement, signedBody } from "../statement.js";
-import { decode, u16, u32 } from "../wire.js";
+import { decode, u16 } from "../wire.js";
 
 /** @typedef {import("../manifest.js").Manifest} Manifest */
 /** @typedef {import("../manifest.js").Office} Office */
@@ -103,7 +103,7 @@ function readSection(r, run, name, read) {
 function readRoster(r, m, office) {
   r.version();
   const run = decode(signedBody(m, office, "roster", readStatement(r), 1), (header) => new Run(m, office, header));
-  const joins = times(run.size, () => readJoin(r, m, office));
+  const joins = times(run.size, () => readJoin(r));
   must(rootOf(joins.map((join) => join.bytes)).equals(run.root), "the joins are not the header's");
   must(joins.every((join) => join.term.equals(run.term)), "a join is of another term");
   must(distinct(joins.flatMap((join) => [join.credential, join.pad, join.mail])), "a credential or a key stands twice");
@@ -112,15 +112,11 @@ function readRoster(r, m, office) {
 
 /**
  * @param {Reader} r
- * @param {Manifest} m
- * @param {Office} office
  */
-function readJoin(r, m, office) {
+function readJoin(r) {
   const start = r.offset;
   const [credential, pad, mail, term] = [r.take(32), r.take(32), r.take(32), r.take(8)];
-  r.take(8); // The office's nonce matters only at its door.
-  const message = digest(m.hash, "join", u32(office.index), r.since(start));
-  must(signed(credential, message, r.take(64)), "a join's signature is false");
+  r.take(8 + 64); // The nonce and the signature mattered only at the office's door.
   must(soundExchangeKey(pad) && soundExchangeKey(mail), "a join has an unsound key");
   return { credential, pad, mail, term, bytes: r.since(start) };
 }

@@ -11,6 +11,7 @@
 //   - A held run is issued in those of its lanes that are still open, if need be in
 //     none. Only proof that its relay lied voids it: no term, timeout or close does.
 //   - A voter is in at most one held or issued run of each lane.
+//   - A cancelled credential is in no held or issued run of a lane that was open then.
 package ballotbox
 
 import (
@@ -18,6 +19,7 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/node/replica"
+	"referendum/merkle"
 	"referendum/record"
 	"referendum/shuffle"
 	"referendum/sig"
@@ -42,6 +44,9 @@ type Box struct {
 	holds    []*Hold // in the order of the log
 	issued   uint64
 	verdicts []record.Outcome
+
+	amendments *record.Amendments
+	orders     map[merkle.Hash]bool // those carried out
 
 	trusted  map[shuffle.RunID]*finding // what this replica worked out as leader
 	findings map[uint64]*finding        // of entries examined and not yet judged, by index
@@ -74,6 +79,7 @@ func New(m *federation.Manifest, office int, roll *federation.Roll, secret [32]b
 	b := &Box{
 		manifest: m, office: office, roll: roll, gateway: sig.NewExchange(secret),
 		spent: make([]federation.Lanes, roll.Len()), reserved: map[int]federation.Lanes{}, cheats: map[int]bool{},
+		amendments: record.NewAmendments(m, office, roll), orders: map[merkle.Hash]bool{},
 		runs: map[shuffle.RunID]*Run{}, trusted: map[shuffle.RunID]*finding{}, findings: map[uint64]*finding{},
 	}
 	for _, referendum := range b.own().Referenda {
@@ -96,6 +102,7 @@ func (b *Box) TakesVoters() bool { return b.manifest.Version >= federation.MixVe
 type Event struct {
 	Runs   []shuffle.RunID // have reached a new stage
 	Closed *record.Box     // a referendum has closed, and its box can be sealed
+	Order  *record.Order   // has been carried out
 }
 
 // Judge returns an entry's effect, which is empty if the entry changes nothing.
@@ -116,6 +123,8 @@ func (b *Box) Judge(e replica.Entry) []byte {
 		return b.judgeUnopened(e.Data)
 	case kindClose:
 		return b.judgeClose(f)
+	case kindOrder:
+		return b.judgeOrder(f)
 	}
 	return nil
 }
@@ -145,6 +154,8 @@ func (b *Box) Apply(e replica.Entry, effect []byte) Event {
 		b.void(run)
 	case kindClose:
 		event = b.applyClose(r)
+	case kindOrder:
+		event = b.applyOrder(r)
 	default:
 		return Event{}
 	}

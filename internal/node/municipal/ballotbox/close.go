@@ -2,6 +2,7 @@ package ballotbox
 
 import (
 	"slices"
+	"time"
 
 	"referendum/federation"
 	"referendum/record"
@@ -12,11 +13,16 @@ import (
 // closing is a close, with those of its requests that voters on the roll have signed.
 type closing struct {
 	lane     int
+	closes   time.Time // as its leader knew it
 	requests []federation.Request
 }
 
+func readClose(r *wire.Reader) (lane int, closes time.Time, requests []federation.Request) {
+	return r.U8(), time.UnixMilli(int64(r.U64())), wire.ReadList(r, MaxRequests, federation.ReadRequest)
+}
+
 func (b *Box) checkClose(r *wire.Reader) *closing {
-	lane, requests := r.U8(), wire.ReadList(r, MaxRequests, federation.ReadRequest)
+	lane, closes, requests := readClose(r)
 	if r.Done() != nil || lane >= len(b.lanes) {
 		return nil
 	}
@@ -31,20 +37,21 @@ func (b *Box) checkClose(r *wire.Reader) *closing {
 	for _, forged := range slices.Backward(batch.Verify()) {
 		requests = slices.Delete(requests, forged, forged+1)
 	}
-	return &closing{lane, requests}
+	return &closing{lane, closes, requests}
 }
 
 func (b *Box) judgeClose(f *finding) []byte {
-	if f.closing == nil || b.closed.Has(f.closing.lane) {
+	c := f.closing
+	if c == nil || b.closed.Has(c.lane) || c.closes.UnixMilli() != b.Closes(c.lane).UnixMilli() {
 		return nil
 	}
-	return CloseEntry(f.closing.lane, f.closing.requests)
+	return CloseEntry(c.lane, c.closes, c.requests)
 }
 
 // applyClose closes a lane. The members of any run that is still held in it count
 // as not served, whether or not the entry names them.
 func (b *Box) applyClose(r *wire.Reader) Event {
-	lane, requests := r.U8(), wire.ReadList(r, MaxRequests, federation.ReadRequest)
+	lane, _, requests := readClose(r)
 	event := Event{Closed: b.lanes[lane]}
 	b.closed |= federation.Lane(lane)
 	for _, h := range slices.Clone(b.holds) {
@@ -60,7 +67,7 @@ func (b *Box) applyClose(r *wire.Reader) Event {
 		}
 	}
 	for i := range requests {
-		if q := &requests[i]; q.Lanes.Has(lane) && !b.spent[b.voterOf(q)].Has(lane) {
+		if q, voter := &requests[i], b.voterOf(&requests[i]); q.Lanes.Has(lane) && b.Entitled(voter) && !b.spent[voter].Has(lane) {
 			b.lanes[lane].NotServed(*q)
 		}
 	}

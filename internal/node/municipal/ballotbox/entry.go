@@ -1,6 +1,8 @@
 package ballotbox
 
 import (
+	"time"
+
 	"referendum/federation"
 	"referendum/internal/node/replica"
 	"referendum/shuffle"
@@ -9,7 +11,7 @@ import (
 )
 
 // Entries and effects both start with the version, one of these kinds and a run
-// id, which is zero in a close.
+// id, which is zero in a close and in an order.
 const (
 	version = 2
 
@@ -19,6 +21,7 @@ const (
 	kindVerdict  = 4
 	kindUnopened = 5 // as an effect: the run is void because its relay lied, in whatever way
 	kindClose    = 6
+	kindOrder    = 7
 )
 
 // maxField bounds any part of an entry or effect.
@@ -77,11 +80,12 @@ func UnopenedEntry(run shuffle.RunID, first, second shuffle.RelaySignature) []by
 	return second.Append(first.Append(head(kindUnopened, run, 0)))
 }
 
-// CloseEntry returns the entry that closes the referendum in a lane. The requests
-// are of the voters who asked in time and were not served.
-func CloseEntry(lane int, requests []federation.Request) []byte {
+// CloseEntry returns the entry that closes the referendum in a lane, unless an
+// extension has moved its closing time from the one given. The requests are of the
+// voters who asked in time and were not served.
+func CloseEntry(lane int, closes time.Time, requests []federation.Request) []byte {
 	b := wire.AppendU8(head(kindClose, shuffle.RunID{}, len(requests)*federation.RequestSize), lane)
-	return wire.AppendList(b, requests, appendRequest)
+	return wire.AppendList(wire.AppendU64(b, uint64(closes.UnixMilli())), requests, appendRequest)
 }
 
 func appendRequest(b []byte, q federation.Request) []byte { return q.Append(b) }

@@ -18,6 +18,7 @@ type finding struct {
 	opened  *opened
 	verdict *record.Outcome
 	closing *closing
+	order   *record.Order
 }
 
 // Examine returns work that checks the proofs and signatures of the entries that
@@ -76,6 +77,8 @@ func (b *Box) question(entry []byte) (f *finding, check func()) {
 	case kind == kindClose:
 		return f, func() { f.closing = b.checkClose(r) }
 	case !b.TakesVoters():
+	case kind == kindOrder:
+		return f, func() { f.order, _ = record.OpenOrder(b.manifest, r.Rest()) } // a false one changes nothing
 	case trusted != nil && (kind == kindHold && trusted.hold != nil || kind == kindVerdict && trusted.verdict != nil):
 		return trusted, nil
 	case kind == kindHold:

@@ -61,8 +61,10 @@ func (b *Box) judgeHold(term uint64, run shuffle.RunID, f *finding) []byte {
 		return nil
 	}
 	h := f.hold
-	if h == nil || h.Lanes&b.closed != 0 ||
-		slices.ContainsFunc(h.members, func(q federation.Request) bool { return b.spent[b.voterOf(&q)]&q.Lanes&h.Lanes != 0 }) {
+	if h == nil || h.Lanes&b.closed != 0 || slices.ContainsFunc(h.members, func(q federation.Request) bool {
+		voter := b.voterOf(&q)
+		return !b.Entitled(voter) || b.spent[voter]&q.Lanes&h.Lanes != 0
+	}) {
 		return head(kindVoid, run, 0)
 	}
 	spare := h.Spare.Append(nil)

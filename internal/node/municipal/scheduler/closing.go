@@ -7,6 +7,7 @@ import (
 	"referendum/federation"
 	"referendum/internal/node/municipal/ballotbox"
 	"referendum/protocol"
+	"referendum/record"
 )
 
 // close proposes the close of each lane that is past its closing time and has
@@ -27,7 +28,7 @@ func (s *Scheduler) close(now time.Time) {
 		}
 		requests := s.unserved(lane)
 		enough := len(requests) >= s.manifest.Mixing.Floor
-		if enough && !s.hours.stopped.Has(lane) || s.Log.Propose(ballotbox.CloseEntry(lane, requests)) != nil {
+		if enough && !s.hours.stopped.Has(lane) || s.Log.Propose(ballotbox.CloseEntry(lane, s.Box.Closes(lane), requests)) != nil {
 			continue
 		}
 		s.hours.closing |= federation.Lane(lane)
@@ -45,11 +46,25 @@ func (s *Scheduler) close(now time.Time) {
 func (s *Scheduler) unserved(lane int) (requests []federation.Request) {
 	listed := map[int]bool{}
 	for _, v := range s.seatedVoters() {
-		if s.inTime(v).Has(lane) && !s.Box.Spent(v.index).Has(lane) && !s.Box.Cheated(v.index) && !listed[v.index] {
+		if s.inTime(v).Has(lane) && !s.Box.Spent(v.index).Has(lane) && s.Box.Entitled(v.index) && !s.Box.Cheated(v.index) && !listed[v.index] {
 			requests, listed[v.index] = append(requests, v.request), true
 		}
 	}
 	return requests[:min(len(requests), ballotbox.MaxRequests)]
+}
+
+// Amended says that the log has carried out an officials' order.
+func (s *Scheduler) Amended(order *record.Order) {
+	if order.Extend != nil {
+		// A close that was proposed for the old time will change nothing.
+		for lane := range s.office.LanesOf(order.Extend.Referendum).All() {
+			s.hours.closing &^= federation.Lane(lane)
+			s.hours.causes[lane] = 0
+		}
+	}
+	s.keepHours(s.now())
+	s.sweep(s.now())
+	s.stale = true
 }
 
 // Closed says that the log has closed a lane. Only now are its voters refused, since

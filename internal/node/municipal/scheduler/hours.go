@@ -34,15 +34,11 @@ func (s *Scheduler) opens(lane int) time.Time {
 	return s.manifest.Referenda[s.office.Referenda[lane]].Opens
 }
 
-func (s *Scheduler) closes(lane int) time.Time {
-	return s.manifest.Referenda[s.office.Referenda[lane]].Closes
-}
-
 func (s *Scheduler) lastCall(lane int) time.Time {
-	return s.closes(lane).Add(-s.manifest.Mixing.LastCall)
+	return s.Box.Closes(lane).Add(-s.manifest.Mixing.LastCall)
 }
 func (s *Scheduler) hardStop(lane int) time.Time {
-	return s.closes(lane).Add(s.manifest.Mixing.Overtime)
+	return s.Box.Closes(lane).Add(s.manifest.Mixing.Overtime)
 }
 
 func (s *Scheduler) firstLastCall(lanes federation.Lanes) (first time.Time) {
@@ -91,7 +87,7 @@ func (s *Scheduler) keepHours(now time.Time) {
 		} else {
 			h.settled &^= bit
 		}
-		if reached(s.closes(lane)) {
+		if reached(s.Box.Closes(lane)) {
 			h.overdue |= bit
 		}
 		if reached(s.hardStop(lane)) {
@@ -162,6 +158,11 @@ func (s *Scheduler) narrow(v *voter, now time.Time) bool {
 		}
 	}
 	closed := s.Box.Closed()
+	if s.Box.Cancellation(v.index) != nil {
+		refuse(v.lanes, protocol.Refusal{Code: protocol.Cancelled})
+	} else if !s.Box.Entitled(v.index) {
+		refuse(v.lanes, protocol.Refusal{Code: protocol.NotOnRoll})
+	}
 	refuse(s.Box.Spent(v.index), protocol.Refusal{Code: protocol.Served})
 	if !s.Box.TakesVoters() {
 		refuse(v.lanes, protocol.Refusal{Code: protocol.Closed})

@@ -1,0 +1,78 @@
+package ballotbox
+
+import (
+	"fmt"
+	"time"
+
+	"referendum/record"
+	"referendum/shuffle"
+	"referendum/wire"
+)
+
+// OrderEntry returns the entry that carries out an officials' order.
+func OrderEntry(order *record.Order) []byte {
+	text := order.Encode()
+	return append(head(kindOrder, shuffle.RunID{}, len(text)), text...)
+}
+
+// CarriedOut reports whether the log has this order, whoever signed it there.
+func (b *Box) CarriedOut(order *record.Order) bool { return b.orders[order.Hash()] }
+
+// CheckOrder says why an order cannot be carried out now, with record.ErrCannotAmend.
+//
+// A held run has spent its members' entitlements, and a hold with a cancelled member
+// is void. So whichever of the two entries comes first wins, and no resident gets a
+// token both for a credential and for its replacement.
+func (b *Box) CheckOrder(order *record.Order) error {
+	if err := b.amendments.Check(order); err != nil {
+		return err
+	}
+	open, why := b.own().Lanes()&^b.closed, ""
+	if order.Extend != nil {
+		if open&b.own().LanesOf(order.Extend.Referendum) == 0 {
+			why = "the office has closed this referendum"
+		}
+	} else if voter, _ := b.roll.Index(order.Cancel.Credential); open == 0 {
+		why = "every referendum has closed"
+	} else if b.spent[voter]&open != 0 {
+		why = "the credential has voted"
+	}
+	if why != "" {
+		return fmt.Errorf("%w: %s", record.ErrCannotAmend, why)
+	}
+	return nil
+}
+
+func (b *Box) judgeOrder(f *finding) []byte {
+	if f.order == nil || b.CheckOrder(f.order) != nil {
+		return nil
+	}
+	return OrderEntry(f.order)
+}
+
+func (b *Box) applyOrder(r *wire.Reader) Event {
+	order, err := record.OpenOrder(b.manifest, r.Rest())
+	if err != nil {
+		r.Fail("%v", err)
+		return Event{}
+	}
+	b.amendments.Apply(order)
+	b.orders[order.Hash()] = true
+	for lane := range (b.own().Lanes() &^ b.closed).All() {
+		b.lanes[lane].Order(order)
+	}
+	return Event{Order: order}
+}
+
+// Entitled reports whether a place on the roll may vote: it is not cancelled, nor
+// a credential of the reserve that was never issued.
+func (b *Box) Entitled(voter int) bool { return b.amendments.Entitled(voter) }
+
+// Electorate returns the number of entitled places.
+func (b *Box) Electorate() int { return b.amendments.Electorate() }
+
+// Cancellation returns the order that cancelled a place on the roll, or nil.
+func (b *Box) Cancellation(voter int) *record.Order { return b.amendments.Cancellation(voter) }
+
+// Closes returns a lane's closing time, with any extension.
+func (b *Box) Closes(lane int) time.Time { return b.amendments.Closes(b.own().Referenda[lane]) }

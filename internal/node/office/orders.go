@@ -1,0 +1,39 @@
+package office
+
+import (
+	"referendum/api"
+	"referendum/internal/node/municipal/ballotbox"
+	"referendum/record"
+	"referendum/sig"
+)
+
+// Order implements public.Source. Its sender asks every replica until the order is
+// carried out, so a follower has nothing to do, and a lost proposal is made again.
+func (n *Node) Order(order *record.Order) (done bool, _ error) {
+	box, err := n.ballotBox()
+	if err != nil {
+		return false, err
+	}
+	if box.CarriedOut(order) {
+		return true, nil
+	}
+	if err := box.CheckOrder(order); err != nil {
+		return false, err
+	}
+	if n.municipal.leading != nil && n.replica.Propose(ballotbox.OrderEntry(order)) != nil {
+		return false, api.ErrNotReady
+	}
+	return false, nil
+}
+
+// Cancellation implements public.Source.
+func (n *Node) Cancellation(credential sig.PublicKey) (*record.Order, error) {
+	box, err := n.ballotBox()
+	if err != nil {
+		return nil, err
+	}
+	if voter, onRoll := n.municipal.roll.Index(credential); onRoll && box.Cancellation(voter) != nil {
+		return box.Cancellation(voter), nil
+	}
+	return nil, api.ErrNotFound
+}
