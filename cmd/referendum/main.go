@@ -45,6 +45,9 @@ type commands struct {
 	Check         checkCmd         `cmd:"" group:"officials" help:"Check keys, clocks, peers, relays, certificates and the empty box before opening."`
 	Monitor       monitorCmd       `cmd:"" group:"officials" help:"Watch replicas, queues, turnout and whom a total waits for."`
 	Vouch         vouchCmd         `cmd:"" group:"officials" help:"Let an office restart whose witnesses are gone for good."`
+	Voted         votedCmd         `cmd:"" group:"officials" help:"See whether a resident has voted."`
+	Cancel        cancelCmd        `cmd:"" group:"officials" help:"Cancel a credential that has not voted, and replace a lost letter."`
+	Extend        extendCmd        `cmd:"" group:"officials" help:"Extend voting at an office, or at all beneath one."`
 	DeclareFailed declareFailedCmd `cmd:"" group:"officials" help:"Record an office as failed, so that totals go on without it."`
 }
 
