@@ -148,6 +148,11 @@ func (s *Simulation) recountBatch(at place, run shuffle.RunID, checked map[shuff
 // that does not count, whether or not it stayed for its receipt.
 func (s *Simulation) checkMembers(at place, counted map[sig.PublicKey]record.Ballot) {
 	voted := map[int]bool{}
+	for _, credential := range s.Colluders {
+		if place, onRoll := s.Federation.Rolls[at.office].Index(credential); onRoll {
+			voted[place] = true
+		}
+	}
 	for _, v := range s.Voters {
 		if v.Office == at.office && (v.Offence != 0 || slices.ContainsFunc(v.cast, func(b record.Ballot) bool { return counted[b.Token] == b })) {
 			voted[v.Place] = true

@@ -39,7 +39,8 @@ type Config struct {
 	// Memo shares the voters' checks and key agreements. Simulations of one seed
 	// can share one, and so save most of their work.
 	Memo *sig.Memo
-	// WrapNode and WrapSession let a test put a variant in front of the real thing.
+	// These let a test put a variant in front of the real thing.
+	WrapHost    func(federation.ReplicaID, host.Host) host.Host
 	WrapNode    func(federation.ReplicaID, host.Host, Node) Node
 	WrapSession func(*Voter, Session) Session
 }
@@ -51,6 +52,8 @@ type Simulation struct {
 	Manifest *federation.Manifest
 	Offices  [][]*world.Machine // by office and replica
 	Voters   []*Voter
+	// Colluders are credentials that a test uses by itself. Nothing is promised to them.
+	Colluders []sig.PublicKey
 
 	promises promises
 	err      error
@@ -78,6 +81,9 @@ func New(c Config) *Simulation {
 
 func (s *Simulation) addMachine(id federation.ReplicaID) *world.Machine {
 	m := s.Add(id, func(h host.Host, disk replica.Disk) (world.Program, error) {
+		if s.WrapHost != nil {
+			h = s.WrapHost(id, h)
+		}
 		node, err := office.Open(office.Config{
 			Host: h, Manifest: s.Manifest, ID: id, Disk: disk,
 			Secrets: s.Federation.Secrets[id.Office][id.Replica], Roll: s.Federation.Rolls[id.Office],

@@ -1,0 +1,246 @@
+package simulation_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"referendum/federation"
+	"referendum/internal/lab/simulation"
+	"referendum/internal/lab/simulation/world"
+	"referendum/internal/node/host"
+	"referendum/record/recordtest"
+	"referendum/sig"
+	"referendum/voter"
+)
+
+// The offices of the federation that all tests of the close share.
+const (
+	leaf = iota
+	parent
+	top
+	sibling
+)
+
+const closesAfter = 9 * time.Second
+
+var (
+	closeFederation = newFederation(1, 3, federation.MinFloor, 3, 2, closesAfter)
+	closeMemo       = sig.NewMemo(1 << 14)
+)
+
+// newVote has the leaf's whole roll vote in one batch. The voter that it returns
+// takes a ticket, and holds that batch up until the last moment. Every call plays out alike.
+func newVote(t *testing.T) (*simulation.Simulation, *simulation.Voter) {
+	s := newSimulation(t, simulation.Config{Seed: 1, Federation: closeFederation, Memo: closeMemo})
+	for place := range federation.MinFloor {
+		plan := honest(s, leaf, place, time.Second)
+		plan.RoundTrip = 20 * time.Millisecond
+		s.AddVoter(plan)
+	}
+	last := s.Voters[0]
+	leaveWithTicket(s, last, closesAfter-500*time.Millisecond)
+	return s, last
+}
+
+// finish ends a vote, and checks that all stays as it is when the power of the
+// whole federation fails afterwards.
+func finish(t *testing.T, s *simulation.Simulation) {
+	t.Helper()
+	if s.Finish(patience) == nil {
+		for _, m := range slices.Concat(s.Offices...) {
+			if len(s.Running(m.ID.Office)) > 0 { // one that has failed stays down
+				m.CutPower()
+				m.Start()
+			}
+		}
+	}
+	if err := s.Finish(patience); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// atEachPoint calls reach at every message and every disk operation of a machine,
+// from the last vector until nothing is left to acknowledge.
+func atEachPoint(s *simulation.Simulation, last *simulation.Voter, m *world.Machine, reach func()) {
+	begun, earlier := false, last.Watch
+	last.Watch = func(v *simulation.Voter, p voter.Progress) {
+		begun = begun || p.Stage == voter.Mixing
+		earlier(v, p)
+	}
+	point := func() {
+		if begun && s.Now() < closesAfter+100*time.Millisecond {
+			reach()
+		}
+	}
+	s.Tap(func(e world.Event) {
+		if e.Machine == m.ID && (e.Kind == world.Sent || e.Kind == world.Received) {
+			point()
+		}
+	})
+	m.Disk.Mishap = func(string, world.Op) world.Mishap {
+		point()
+		return world.None
+	}
+}
+
+func TestLeaderFailsAtEachPointOfTheClose(t *testing.T) {
+	t.Parallel()
+	for _, office := range []int{leaf, parent, top} {
+		s, last := newVote(t)
+		points, acknowledged := 0, false
+		atEachPoint(s, last, s.Offices[office][0], func() { points++ })
+		s.Tap(func(e world.Event) {
+			acknowledged = acknowledged || e.Kind == world.Received && e.Message == host.KindToChild && e.Machine.Office == parent
+		})
+		s.Pass(closesAfter + 100*time.Millisecond)
+		if !acknowledged || s.Leader(office) != s.Offices[office][0] || saved(s) != federation.MinFloor {
+			t.Fatalf("the points do not span the close: %d ballots saved, acknowledged %v", saved(s), acknowledged)
+		}
+		for _, fault := range []string{"kill", "pause", "wipe", "rewind"} {
+			for point := range points {
+				t.Run(fmt.Sprintf("%s %s at %d", fault, s.Manifest.Offices[office].ID, point), func(t *testing.T) {
+					t.Parallel()
+					failAt(t, office, fault, point)
+				})
+			}
+		}
+	}
+}
+
+func failAt(t *testing.T, office int, fault string, point int) {
+	s, last := newVote(t)
+	m, struck := s.Offices[office][0], false
+	var backup world.Image
+	s.After(time.Second, func() { backup = m.Disk.Image() })
+	// Some faults are over before there is a new leader, and some long after.
+	lasts := []time.Duration{time.Millisecond, 3 * time.Second}[point%2]
+	atEachPoint(s, last, m, func() {
+		if point--; point != -1 {
+			return
+		}
+		struck = true
+		s.After(lasts, m.Start)
+		switch fault {
+		case "kill":
+			m.Kill()
+		case "pause":
+			s.After(lasts+2*time.Second, m.Pause())
+		case "wipe":
+			m.Disk.Restore(nil)
+		case "rewind":
+			m.Disk.Restore(backup)
+		}
+	})
+	s.Pass(closesAfter + 5200*time.Millisecond)
+	finish(t, s)
+	if total := s.Seal(top, 0); !struck || total.Ballots() != uint64(saved(s)) || saved(s) != federation.MinFloor {
+		t.Errorf("struck %v; %d ballots were saved, and the total counts %d", struck, saved(s), total.Ballots())
+	}
+}
+
+// deliver hands a message from a child to one of its parent's replicas.
+func deliver(m *world.Machine, child int, body []byte) {
+	m.Turn(func() { m.Program().Peer(federation.ReplicaID{Office: child}, host.KindToParent, body) })
+}
+
+// otherSeal returns a message with a seal that a majority of an office signed
+// falsely.
+func otherSeal(office int, yes uint64) []byte {
+	const version = 1
+	return recordtest.Sealed(closeFederation, 0, office, yes, 0, 0).Append([]byte{version})
+}
+
+func TestRepeatedAndConflictingSealsChangeNothing(t *testing.T) {
+	t.Parallel()
+	s, _ := newVote(t)
+	var pushes []world.Event
+	s.Tap(func(e world.Event) {
+		if e.Kind == world.Sent && e.Message == host.KindToParent && e.Machine.Office != e.Peer.Office {
+			pushes = append(pushes, e)
+		}
+	})
+	s.After(closesAfter, func() { s.Weather.Repeat = 0.5 })
+	finish(t, s)
+	for _, push := range slices.Clone(pushes) {
+		for _, m := range s.Offices[push.Peer.Office] {
+			deliver(m, push.Machine.Office, push.Body)
+		}
+	}
+	for i, m := range s.Offices[parent] {
+		deliver(m, leaf, otherSeal(leaf, uint64(i%2)))
+	}
+	s.Pass(time.Second)
+	finish(t, s)
+	for _, node := range s.Running(parent) {
+		if conflicts, err := node.Conflicts(0); len(conflicts) != 2 {
+			t.Errorf("%d seals are kept as evidence, want 2; error %v", len(conflicts), err)
+		}
+	}
+	if total := s.Seal(top, 0).Ballots(); total != federation.MinFloor {
+		t.Errorf("the total counts %d ballots", total)
+	}
+}
+
+func TestRivalSealsFillOneSlot(t *testing.T) {
+	t.Parallel()
+	for delay := time.Duration(0); delay < 6*time.Millisecond; delay += time.Millisecond / 2 {
+		s, _ := newVote(t)
+		for i, m := range s.Offices[sibling] {
+			s.After(closesAfter-time.Millisecond, m.Kill)
+			s.After(closesAfter+time.Second, func() { deliver(s.Offices[parent][i], sibling, otherSeal(sibling, uint64(i))) })
+		}
+		s.After(closesAfter+time.Second+delay, s.Offices[parent][0].Kill)
+		finish(t, s)
+		if got, want := s.Seal(top, 0).Ballots(), federation.MinFloor+s.Slot(sibling, 0).Seal.Ballots(); got != want {
+			t.Errorf("the total counts %d ballots, want %d", got, want)
+		}
+	}
+}
+
+func TestSealRacesDeclaration(t *testing.T) {
+	t.Parallel()
+	declared := map[bool]int{}
+	for delay := time.Duration(0); delay < 16*time.Millisecond; delay += time.Millisecond {
+		for _, killed := range []bool{false, true} {
+			s, _ := newVote(t)
+			s.After(closesAfter+delay, func() { declare(s, leaf) })
+			if killed {
+				s.After(closesAfter+delay+2*time.Millisecond, s.Offices[parent][0].Kill)
+			}
+			s.Pass(closesAfter + time.Second)
+			finish(t, s)
+			total, failed := s.Seal(top, 0), s.Slot(leaf, 0).Declaration != nil
+			declared[failed]++
+			conflicts, _ := s.Running(parent)[0].Conflicts(0)
+			if total.Ballots()+total.Missing() != federation.MinFloor || failed != (total.Missing() > 0) || failed != (len(conflicts) == 1) {
+				t.Errorf("declared %v: %d ballots, %d voters missing, %d late seals", failed, total.Ballots(), total.Missing(), len(conflicts))
+			}
+		}
+	}
+	if declared[true] == 0 || declared[false] == 0 {
+		t.Errorf("there was no race: the declaration won %d times and lost %d", declared[true], declared[false])
+	}
+}
+
+func TestWaitingTotalSaysForWhom(t *testing.T) {
+	t.Parallel()
+	s, _ := newVote(t)
+	for _, m := range s.Offices[sibling] {
+		s.After(closesAfter-time.Millisecond, m.Kill)
+	}
+	s.Pass(10 * time.Minute)
+	for office, want := range map[int]string{parent: "N", top: "P1"} {
+		for _, node := range s.Running(office) {
+			if got := node.Status().Referenda[0].WaitsFor; !slices.Equal(got, []string{want}) || s.Seal(office, 0) != nil {
+				t.Errorf("office %d waits for %v, want %s", office, got, want)
+			}
+		}
+	}
+	declare(s, sibling)
+	finish(t, s)
+	if total := s.Seal(top, 0); total.Ballots() != federation.MinFloor || total.Missing() != 3 {
+		t.Errorf("the total has %d ballots and %d voters missing", total.Ballots(), total.Missing())
+	}
+}

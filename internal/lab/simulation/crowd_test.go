@@ -1,0 +1,88 @@
+package simulation_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"referendum/internal/lab/simulation"
+	"referendum/internal/lab/simulation/world"
+	"referendum/shuffle"
+	"referendum/voter"
+)
+
+func TestQueueDrainsWithJammersAndDropouts(t *testing.T) {
+	t.Parallel()
+	const crowd, rush, closes = 600, 20 * time.Second, 70 * time.Second
+	offences := []shuffle.Offence{shuffle.WrongVector, shuffle.WrongEscrow, shuffle.WrongSeed}
+	s := newTown(t, 1, 2*crowd, closes)
+	voters := addHonest(s, crowd, 0, rush)
+	for _, v := range voters {
+		v.Dropout = 0.08 // at every step
+	}
+	for i, v := range voters[:crowd/100] {
+		v.Offence = offences[i%len(offences)]
+	}
+	// The last few to drop out can only share a batch with later voters.
+	addHonest(s, crowd/2, rush, closes-townMixing.LastCall)
+	waits := timeWaits(s, voters)
+	expectSaved(t, s, voters[crowd/100:])
+	slices.Sort(*waits)
+	median, longest := (*waits)[len(*waits)/2], slices.Max(*waits)
+	if t.Logf("the median wait is %v, and the longest %v", median, longest); median > townMixing.Patience {
+		t.Errorf("half the voters waited over %v", townMixing.Patience)
+	}
+}
+
+func TestSlowVotersVoteWithoutSlowingEveryBatch(t *testing.T) {
+	t.Parallel()
+	const crowd, rush = 1000, 20 * time.Second
+	s := newTown(t, 1, 2*crowd, 2*rush+townMixing.LastCall)
+	voters := addHonest(s, crowd, 0, rush)
+	addHonest(s, crowd/10, rush, 2*rush) // a slow voter cannot wait for the final batch
+	invited, took := map[shuffle.RunID]time.Duration{}, map[shuffle.RunID]time.Duration{}
+	for i, v := range voters {
+		if i%25 == 0 { // four to a batch, were they taken as they came
+			v.RoundTrip = 1500 * time.Millisecond
+		}
+		v.Watch = func(_ *simulation.Voter, p voter.Progress) {
+			if _, begun := invited[p.Run]; p.Stage == voter.Invited && !begun {
+				invited[p.Run] = s.Now()
+			} else if _, ended := took[p.Run]; p.Stage == voter.Receipted && !ended {
+				took[p.Run] = s.Now() - invited[p.Run]
+			}
+		}
+	}
+	expectSaved(t, s, voters)
+	slowed := 0
+	for _, d := range took {
+		if d > 2*time.Second {
+			slowed++
+		}
+	}
+	if most := int(rush/townMixing.Patience) + 1; slowed == 0 || slowed > most || len(took) < crowd/townMixing.Batch {
+		t.Errorf("%d of %d batches were slow, want 1 to %d", slowed, len(took), most)
+	}
+}
+
+// A follower learns of a leader a sync or more before that leader can take a join.
+func TestJoinsThatComeBeforeTheLeaderIsReadyAreKept(t *testing.T) {
+	t.Parallel()
+	s := newTown(t, 1, 40, 30*time.Second)
+	s.Weather.Work = world.Delay{Min: 40 * time.Millisecond, Max: 50 * time.Millisecond}
+	useDoor(s, 2)
+	voters, lost := addHonest(s, 40, 2*time.Second, 3*time.Second), 0
+	for _, v := range voters {
+		v.RoundTrip = 10 * time.Millisecond
+		v.Watch = func(_ *simulation.Voter, p voter.Progress) {
+			if p.Stage == voter.Retrying {
+				lost++
+			}
+		}
+	}
+	s.After(5*time.Second, s.Offices[leaf][0].Kill)
+	expectSaved(t, s, voters)
+	if lost > 0 || s.Leader(leaf) != s.Offices[leaf][1] {
+		t.Errorf("%d voters had to dial again, and replica %d leads", lost, s.Leader(leaf).ID.Replica)
+	}
+}

@@ -1,0 +1,162 @@
+package simulation_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"referendum/internal/lab/simulation"
+	"referendum/internal/lab/simulation/world"
+	"referendum/protocol"
+)
+
+var outages = map[string]func(*world.Machine) (mend func()){
+	"pause":   (*world.Machine).Pause,
+	"isolate": (*world.Machine).Isolate,
+	"kill": func(m *world.Machine) func() {
+		m.Kill()
+		return m.Start
+	},
+}
+
+// By the time that an office is back, others have published their counts. Nobody
+// who came after the closing time may get a ballot in, whatever wait they claim.
+func TestOutageDoesNotPutOffTheClose(t *testing.T) {
+	t.Parallel()
+	const closes, outage = 15 * time.Second, 6 * time.Second
+	for name, fault := range outages {
+		t.Run(name, func(t *testing.T) {
+			for seed := range uint64(4) {
+				s := newTown(t, seed, 120, closes)
+				voters := addHonest(s, 40, time.Second, 2*time.Second)
+				late := addHonest(s, 80, closes+time.Millisecond, closes+outage)
+				s.WrapSession = func(v *simulation.Voter, session simulation.Session) simulation.Session {
+					if v.Number >= 80 {
+						return boaster{session, time.Hour}
+					}
+					return session
+				}
+				for i, m := range s.Offices[leaf] {
+					// The leader goes first, so that old messages wait for it.
+					s.After(closes-2*time.Second+time.Duration(min(i, 1)*600)*time.Millisecond, func() {
+						s.After(closes+outage*2/3-s.Now(), fault(m))
+					})
+				}
+				expectSaved(t, s, voters)
+				expectSeal(t, s, 0, len(voters), 0)
+				for _, v := range late {
+					expectRefusal(t, v, 0, protocol.Closed)
+				}
+			}
+		})
+	}
+}
+
+// The office goes just after the hold, or the key, and is back after the close, or
+// long after the hard stop. Those ballots were cast in time.
+func TestAHeldRunIsFinishedHoweverLateTheOfficeRecovers(t *testing.T) {
+	t.Parallel()
+	const closes = 15 * time.Second
+	for name, fault := range outages {
+		for _, back := range []time.Duration{closes + 4*time.Second, closes + 3*townMixing.Overtime} {
+			for _, at := range []protocol.Topic{protocol.TopicReveal, protocol.TopicKey} {
+				t.Run(fmt.Sprintf("%s at topic %d until %v", name, at, back), func(t *testing.T) {
+					s := newTown(t, 1, 40, closes)
+					voters := addHonest(s, 40, time.Second, 2*time.Second)
+					awaitDispatch(t, s, at)
+					for _, m := range s.Offices[leaf] {
+						s.After(back-s.Now(), fault(m))
+					}
+					if s.Pass(back - s.Now()); saved(s) > 0 {
+						t.Fatal("the outage came too late")
+					}
+					expectSaved(t, s, voters)
+					expectSeal(t, s, 0, len(voters), 0)
+				})
+			}
+		}
+	}
+}
+
+// followerOutages leave the leader running, with no majority.
+var followerOutages = map[string]func(s *simulation.Simulation, m *world.Machine) (mend func()){
+	"paused":   func(_ *simulation.Simulation, m *world.Machine) func() { return m.Pause() },
+	"isolated": func(_ *simulation.Simulation, m *world.Machine) func() { return m.Isolate() },
+	"deaf":     func(s *simulation.Simulation, m *world.Machine) func() { return s.Cut(s.Offices[leaf][0], m) },
+	"mute":     func(s *simulation.Simulation, m *world.Machine) func() { return s.Cut(m, s.Offices[leaf][0]) },
+}
+
+func TestFollowersAwayAcrossTheCloseLoseNoBallot(t *testing.T) {
+	t.Parallel()
+	for name, fault := range followerOutages {
+		for _, step := range steps {
+			t.Run(name+" at "+step.name, func(t *testing.T) {
+				t.Parallel()
+				s := newTown(t, 1, 200, townCloses)
+				voters := addFinalBatch(s)
+				step.await(t, s)
+				for _, m := range s.Offices[leaf][1:] {
+					s.After(townCloses+10*time.Second-s.Now(), fault(s, m))
+				}
+				expectSaved(t, s, voters)
+				expectSeal(t, s, 0, len(voters), 0)
+			})
+		}
+	}
+}
+
+// Each leader in turn is struck, from just before last call until after the closing time.
+func TestTicketsAreServedThroughFailoversAtLastCall(t *testing.T) {
+	t.Parallel()
+	for name, fault := range outages {
+		for seed := range uint64(3) {
+			t.Run(fmt.Sprintf("%s, seed %d", name, seed), func(t *testing.T) {
+				t.Parallel()
+				s := newTown(t, seed, 400, townCloses)
+				voters := addHonest(s, 70, townLastCall-4*time.Second, townLastCall)
+				for at := townLastCall - time.Second; at < townCloses+4*time.Second; at += 4 * time.Second {
+					s.After(at+s.Between(0, time.Second), func() {
+						if m := s.Leader(leaf); m != nil {
+							s.After(2500*time.Millisecond, fault(m))
+						}
+					})
+				}
+				expectSaved(t, s, voters)
+				expectSeal(t, s, 0, len(voters), 0)
+			})
+		}
+	}
+}
+
+// A door gives tickets while its office has no leader, and a wallet keeps one through a reload.
+func TestTicketsAreGivenWithoutALeader(t *testing.T) {
+	t.Parallel()
+	s := newTown(t, 1, 200, townCloses)
+	voters := addFinalBatch(s)
+	const back = townCloses + 20*time.Second
+	for _, m := range s.Offices[leaf][:2] {
+		s.After(10*time.Second, func() { s.After(back-s.Now(), outages["kill"](m)) })
+	}
+	for _, v := range voters[:20] {
+		s.After(townCloses+5*time.Second, v.Vanish)
+	}
+	expectSaved(t, s, voters)
+}
+
+func TestNoRunStartsAfterTheHardStop(t *testing.T) {
+	t.Parallel()
+	for margin, served := range map[time.Duration]bool{-15 * time.Second: true, time.Second: false} {
+		s := newTown(t, 1, 200, townCloses)
+		voters := addFinalBatch(s)
+		back := townCloses + townMixing.Overtime + margin
+		s.Pass(townLastCall)
+		for _, m := range s.Offices[leaf] {
+			s.After(back-s.Now(), outages["kill"](m))
+		}
+		if s.Pass(back - s.Now()); served {
+			expectSaved(t, s, voters)
+		} else {
+			expectUnserved(t, s, voters, protocol.HardStop)
+		}
+	}
+}

@@ -1,0 +1,162 @@
+package simulation_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"referendum/federation"
+	"referendum/federation/federationtest"
+	"referendum/internal/base/must"
+	"referendum/internal/lab/simulation"
+	"referendum/internal/lab/simulation/world"
+	"referendum/internal/node/host"
+	"referendum/protocol"
+	"referendum/shuffle"
+	"referendum/voter"
+)
+
+var relayFaults = map[string]func(*world.Machine){
+	"killed":    (*world.Machine).Kill,
+	"dark":      (*world.Machine).CutPower,
+	"hung":      func(m *world.Machine) { m.Pause() },
+	"restarted": func(m *world.Machine) { m.CutPower(); m.Start() },
+}
+
+// firstRelay follows a town until its first run begins, and then returns that run's relay.
+func firstRelay(s *simulation.Simulation) func() *world.Machine {
+	var relay *world.Machine
+	s.Tap(func(e world.Event) {
+		if relay == nil && framed(world.FrameOut, protocol.KindInvitation)(e) {
+			relay = relaysOf(s)[must.Get(shuffle.InvitationHeader(e.Body[1:])).Keys.By.Relay]
+		}
+	})
+	return func() *world.Machine { return relay }
+}
+
+// The batch is the final one, so a voter who is not rerun is stranded. From the spare
+// on, the run outlives its relay.
+func TestARelaysFailureCostsOneRerunOnTheSameConnection(t *testing.T) {
+	t.Parallel()
+	for name, fault := range relayFaults {
+		for i, step := range steps {
+			t.Run(name+" at "+step.name, func(t *testing.T) {
+				t.Parallel()
+				s := newTown(t, 1, 200, townCloses)
+				voters, relay := addFinalBatch(s), firstRelay(s)
+				counts := countStages(voters)
+				step.await(t, s)
+				fault(relay())
+				if err := s.Await("the receipts", 4*time.Second, func() bool { return saved(s) == len(voters) }); err != nil {
+					t.Fatal(err)
+				}
+				runs := 2
+				if i >= spareStep {
+					runs = 1
+				}
+				if counts.most(voter.Invited) != runs || counts.most(voter.Retrying) > 0 {
+					t.Errorf("a voter was in %d runs, and dialled again %d times", counts.most(voter.Invited), counts.most(voter.Retrying))
+				}
+				if name == "hung" {
+					relay().Kill() // or it would never serve its own seal
+				}
+				expectSaved(t, s, voters)
+			})
+		}
+	}
+}
+
+// stopRelays has the office's relays answer nothing. They go on as its witnesses and its parent.
+func stopRelays(s *simulation.Simulation) (resume func()) {
+	s.Drop = func(e world.Event) bool { return e.Message == host.KindToRelay || e.Message == host.KindToOffice }
+	return func() { s.Drop = nil }
+}
+
+func TestTheCloseWaitsForSlowRelays(t *testing.T) {
+	t.Parallel()
+	for _, late := range []time.Duration{500 * time.Millisecond, 4 * time.Second, townMixing.Overtime - 15*time.Second} {
+		for _, step := range steps {
+			t.Run(fmt.Sprintf("from %s until %v after the close", step.name, late), func(t *testing.T) {
+				t.Parallel()
+				s := newTown(t, 1, 200, townCloses)
+				voters := addFinalBatch(s)
+				step.await(t, s)
+				resume := stopRelays(s)
+				s.Pass(townCloses + late - s.Now())
+				resume()
+				expectSaved(t, s, voters)
+			})
+		}
+	}
+}
+
+func TestWithAllRelaysDeadEveryVoterIsToldWhyAndCounted(t *testing.T) {
+	t.Parallel()
+	start := step{"the start", func(world.Event) bool { return true }}
+	for _, step := range slices.Concat([]step{start}, steps[:len(steps)-1]) {
+		t.Run("from "+step.name, func(t *testing.T) {
+			t.Parallel()
+			s := newTown(t, 1, 200, townCloses)
+			voters := addFinalBatch(s)
+			if step.await(t, s); step.name == start.name {
+				s.Pass(time.Second)
+			}
+			for _, m := range relaysOf(s) {
+				m.Kill()
+			}
+			if s.Pass(townCloses + townMixing.Overtime - time.Second - s.Now()); s.Seal(leaf, 0) != nil {
+				t.Error("the office gave up before the hard stop")
+			}
+			expectUnserved(t, s, voters, protocol.NoRelay)
+			if runs := simulation.NodeOn(s.Leader(leaf)).Status().Runs; runs.Void > uint64(len(relaysOf(s))) {
+				t.Errorf("the office began %d runs in vain", runs.Void)
+			}
+		})
+	}
+}
+
+// Time in which the office itself is down does not count against its relays.
+func TestAHeldRunIsDroppedOnlyAfterAWholeOvertimeOfAWorkingOffice(t *testing.T) {
+	t.Parallel()
+	for name, fault := range outages {
+		for _, relaysReturn := range []bool{true, false} {
+			t.Run(fmt.Sprintf("%s, relays return: %v", name, relaysReturn), func(t *testing.T) {
+				t.Parallel()
+				s := newTown(t, 1, 200, townCloses)
+				voters := addFinalBatch(s)
+				awaitDispatch(t, s, protocol.TopicMixed)
+				resume := stopRelays(s)
+				s.Pass(townMixing.Overtime / 2)
+				for _, m := range s.Offices[leaf] {
+					s.After(townMixing.Overtime, fault(m))
+				}
+				if s.Pass(2*townMixing.Overtime - 5*time.Second); s.Seal(leaf, 0) != nil {
+					t.Fatal("the held run was dropped too soon")
+				}
+				if relaysReturn {
+					resume()
+					expectSaved(t, s, voters)
+				} else {
+					expectUnserved(t, s, voters, protocol.NoRelay)
+				}
+			})
+		}
+	}
+}
+
+// Whichever replica each office loses, a village keeps a relay.
+func TestOneDeadFollowerInEachOfficeLeavesAVillageARelay(t *testing.T) {
+	t.Parallel()
+	spec := federationtest.Flat(40, 40, 40, 40, 40)
+	spec.Mixing, spec.Referenda = townMixing, []federation.DraftReferendum{{ID: "q", Closes: federationtest.Opens.Add(townCloses)}}
+	s := newSimulation(t, simulation.Config{Seed: 1, Federation: federationtest.New(spec)})
+	voters := addFinalBatch(s)
+	s.Pass(5 * time.Second)
+	for _, m := range relaysOf(s) {
+		if len(s.Running(m.ID.Office)) == len(s.Offices[m.ID.Office]) {
+			m.CutPower()
+		}
+	}
+	expectSaved(t, s, voters)
+}

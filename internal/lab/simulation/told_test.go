@@ -1,0 +1,189 @@
+package simulation_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"referendum/internal/base/must"
+	"referendum/internal/lab/simulation"
+	"referendum/protocol"
+	"referendum/shuffle"
+	"referendum/voter"
+)
+
+// keptWaiting is a session that reaches no replica for a while, as at an
+// overloaded office.
+type keptWaiting struct{ dawdler }
+
+func (k *keptWaiting) Start(now time.Duration) []voter.Effect {
+	k.held = boaster{k.Session, k.wait}.Start(now)
+	return []voter.Effect{{Action: voter.SetTimer, At: now + k.wait}}
+}
+
+// A boaster adds to the time for which its joins say that it has been trying.
+type boaster struct {
+	simulation.Session
+	waited time.Duration
+}
+
+func (b boaster) Start(now time.Duration) []voter.Effect { return b.boast(b.Session.Start(now)) }
+func (b boaster) Timer(now time.Duration) []voter.Effect { return b.boast(b.Session.Timer(now)) }
+
+func (b boaster) Closed(now time.Duration, link voter.Link, cause error) []voter.Effect {
+	return b.boast(b.Session.Closed(now, link, cause))
+}
+
+func (b boaster) boast(effects []voter.Effect) []voter.Effect {
+	for i, e := range effects {
+		if e.Action == voter.Dial {
+			join := must.Get(protocol.ParseJoin(e.Data[1:]))
+			join.Waited += b.waited
+			effects[i].Data = join.Frame()
+		}
+	}
+	return effects
+}
+
+func keepWaiting(s *simulation.Simulation, voters []*simulation.Voter, wait time.Duration) {
+	s.WrapSession = func(v *simulation.Voter, session simulation.Session) simulation.Session {
+		if slices.Contains(voters, v) {
+			return &keptWaiting{dawdler{Session: session, wait: wait}}
+		}
+		return session
+	}
+}
+
+// expectTold ends a vote in which too few are left for a batch. Those who began
+// by last call must be told stranded, and the rest closed.
+func expectTold(t *testing.T, s *simulation.Simulation, voters []*simulation.Voter) {
+	t.Helper()
+	if err := s.Finish(patience); err != nil {
+		t.Fatal(err)
+	}
+	for _, v := range voters {
+		if v.Arrives <= townLastCall {
+			expectRefusal(t, v, 0, protocol.Stranded)
+		} else {
+			expectRefusal(t, v, 0, protocol.Closed)
+		}
+	}
+}
+
+// aroundLastCall sends a near voter and a far one just before last call, and two more just after.
+func aroundLastCall(s *simulation.Simulation) []*simulation.Voter {
+	for _, roundTrip := range []time.Duration{20 * time.Millisecond, 600 * time.Millisecond} {
+		arriving(s, townLastCall-50*time.Millisecond, roundTrip)
+		arriving(s, townLastCall+50*time.Millisecond, roundTrip)
+	}
+	return s.Voters[len(s.Voters)-4:]
+}
+
+func TestWaitToGetInDoesNotChangeTheRefusal(t *testing.T) {
+	t.Parallel()
+	for name, wait := range map[string]time.Duration{"none": 0, "past last call": 3 * time.Second, "nearly to the close": 6 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			s := newTown(t, 1, 40, townCloses)
+			voters := aroundLastCall(s)
+			keepWaiting(s, voters, wait)
+			expectTold(t, s, voters)
+		})
+	}
+}
+
+func TestWaitForAVerdictDoesNotChangeTheRefusal(t *testing.T) {
+	t.Parallel()
+	s := newTown(t, 1, 200, townCloses)
+	voters := addHonest(s, 36, townLastCall-500*time.Millisecond, townLastCall-100*time.Millisecond)
+	voters[0].Offence = shuffle.WrongVector
+	for _, v := range voters[1:11] { // so many that the rest are too few
+		v.Returns, v.Watch = townCloses, func(v *simulation.Voter, p voter.Progress) {
+			if p.Stage == voter.Voided {
+				v.Vanish()
+			}
+		}
+	}
+	expectTold(t, s, voters[11:])
+}
+
+func TestChangeOfLeaderDoesNotChangeTheRefusal(t *testing.T) {
+	t.Parallel()
+	for name, wait := range map[string]time.Duration{"back at once": 0, "back after the close": 20 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			s := newTown(t, 1, 40, townCloses)
+			voters := aroundLastCall(s)
+			for _, v := range voters {
+				leaveWithTicket(s, v, townLastCall+wait)
+			}
+			s.After(townLastCall+2*time.Second, func() { s.Leader(leaf).Kill() })
+			expectTold(t, s, voters)
+		})
+	}
+}
+
+// A voter's word decides how they are refused, and never who is served.
+func TestStatedWaitMovesNobodyForward(t *testing.T) {
+	t.Parallel()
+	s := newTown(t, 1, 200, 60*time.Second)
+	voters := addHonest(s, 40, 20*time.Second, 21*time.Second)
+	keepWaiting(s, addHonest(s, 1, 0, time.Second), 22*time.Second)
+	addHonest(s, 60, 48*time.Second, 51*time.Second)
+	waits := timeWaits(s, voters)
+	expectSaved(t, s, s.Voters)
+	if least := slices.Min(*waits); least < townMixing.Patience-time.Second {
+		t.Errorf("a short batch started after %v", least)
+	}
+}
+
+func TestWayToTheLeaderDoesNotChangeTheRefusal(t *testing.T) {
+	t.Parallel()
+	s := newTown(t, 1, 40, townCloses)
+	useDoor(s, 2)
+	s.After(townLastCall-100*time.Millisecond, func() { s.After(700*time.Millisecond, s.Leader(leaf).Pause()) })
+	expectTold(t, s, aroundLastCall(s))
+}
+
+// Only a ticket proves to an office that has closed that a voter asked in time.
+func TestWaitPastTheCloseIsBelievedOnlyWithATicket(t *testing.T) {
+	t.Parallel()
+	s := newTown(t, 1, 40, townCloses)
+	voters := aroundLastCall(s)
+	for _, v := range voters {
+		leaveWithTicket(s, v, townCloses+time.Second)
+	}
+	without := arriving(s, townLastCall-50*time.Millisecond, 20*time.Millisecond)
+	keepWaiting(s, []*simulation.Voter{without}, 9*time.Second)
+	expectTold(t, s, voters)
+	expectRefusal(t, without, 0, protocol.Closed)
+}
+
+// The seal counts each voter who asked by last call once, and none who came later or was served.
+func TestTheSealCountsWhoWasNotServed(t *testing.T) {
+	t.Parallel()
+	for name, fault := range map[string]func(*simulation.Simulation){
+		"calm":                     func(*simulation.Simulation) {},
+		"leader killed":            func(s *simulation.Simulation) { s.Leader(leaf).Kill() },
+		"leader paused":            func(s *simulation.Simulation) { s.After(4*time.Second, s.Leader(leaf).Pause()) },
+		"the voters' door is dark": func(s *simulation.Simulation) { s.Offices[leaf][2].CutPower() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newTown(t, 1, 1000, townCloses)
+			useDoor(s, 2)
+			served := addHonest(s, 100, time.Second, 1200*time.Millisecond)
+			stranded := addHonest(s, 12, townLastCall-5*time.Second, townLastCall-time.Second)
+			addHonest(s, 5, townLastCall+time.Second, townCloses)
+			for _, v := range []*simulation.Voter{served[0], stranded[0]} {
+				second := v.Plan
+				second.Arrives = townLastCall - time.Second/2
+				s.AddVoter(second)
+			}
+			s.After(townCloses-100*time.Millisecond, func() { fault(s) })
+			expectSaved(t, s, served)
+			expectTold(t, s, s.Voters[100:117])
+			expectSeal(t, s, 0, len(served), len(stranded))
+			if total := s.Seal(parent, 0); total.NotServed != uint64(len(stranded)) {
+				t.Errorf("the total has %d voters not served", total.NotServed)
+			}
+		})
+	}
+}

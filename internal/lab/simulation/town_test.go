@@ -1,0 +1,245 @@
+package simulation_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"referendum/federation"
+	"referendum/federation/federationtest"
+	"referendum/internal/base/must"
+	"referendum/internal/lab/simulation"
+	"referendum/internal/lab/simulation/world"
+	"referendum/internal/node/host"
+	"referendum/protocol"
+	"referendum/voter"
+)
+
+// This file has what the scripted tests share: a town, its voters, and what to expect of them.
+
+// townMixing is what a manifest has by default.
+var townMixing = federation.Mixing{Batch: 100, Floor: 30, Patience: 10 * time.Second, LastCall: 8 * time.Second, Overtime: 10 * time.Minute}
+
+const (
+	townLastCall = 22 * time.Second
+	townCloses   = townLastCall + 8*time.Second
+)
+
+// newTown returns one municipal office, with one referendum. Its relays are its parent's replicas.
+func newTown(t testing.TB, seed uint64, roll int, closes time.Duration) *simulation.Simulation {
+	return townWith(t, seed, roll, hours{0, closes})
+}
+
+// hours are when a referendum opens and closes.
+type hours struct{ opens, closes time.Duration }
+
+func townWith(t testing.TB, seed uint64, roll int, referenda ...hours) *simulation.Simulation {
+	spec := federationtest.Spec{
+		Seed: seed, Replicas: 3, Mixing: townMixing,
+		Offices: []federationtest.Office{{ID: "M", Parent: "P", Voters: roll}, {ID: "P"}},
+	}
+	for i, h := range referenda {
+		spec.Referenda = append(spec.Referenda, federation.DraftReferendum{
+			ID: fmt.Sprint("q", i), Opens: federationtest.Opens.Add(h.opens), Closes: federationtest.Opens.Add(h.closes),
+		})
+	}
+	return newSimulation(t, simulation.Config{Seed: seed, Federation: federationtest.New(spec)})
+}
+
+// addHonest sends the next n of the roll to vote, between two times.
+func addHonest(s *simulation.Simulation, n int, from, to time.Duration) []*simulation.Voter {
+	first := len(s.Voters)
+	for place := first; place < first+n; place++ {
+		plan := honest(s, leaf, place, to-from)
+		plan.Arrives += from
+		s.AddVoter(plan)
+	}
+	return s.Voters[first:]
+}
+
+// addFinalBatch has 40 voters come just before last call.
+func addFinalBatch(s *simulation.Simulation) []*simulation.Voter {
+	last := s.Manifest.Referenda[0].Closes.Sub(s.Wall()) - townMixing.LastCall
+	return addHonest(s, 40, last-3*time.Second, last-time.Second)
+}
+
+// arriving sends one more voter, at a given time and on a given line.
+func arriving(s *simulation.Simulation, at, roundTrip time.Duration) *simulation.Voter {
+	plan := honest(s, leaf, len(s.Voters), 0)
+	plan.Arrives, plan.RoundTrip = at, roundTrip
+	return s.AddVoter(plan)
+}
+
+// leaveWithTicket has a voter go away once it has a ticket, until a given time.
+func leaveWithTicket(s *simulation.Simulation, v *simulation.Voter, until time.Duration) {
+	left := false
+	v.Watch = func(v *simulation.Voter, p voter.Progress) {
+		if p.Stage == voter.Joined && !left {
+			left, v.Returns = true, until-s.Now()
+			s.After(0, v.Vanish)
+		}
+	}
+}
+
+// A sideDoor visits some replica first.
+type sideDoor struct {
+	simulation.Session
+	replica int
+}
+
+func (d sideDoor) Start(now time.Duration) []voter.Effect {
+	effects := d.Session.Start(now)
+	for i, e := range effects {
+		if e.Action == voter.Dial {
+			effects[i].To.Replica = d.replica
+		}
+	}
+	return effects
+}
+
+func useDoor(s *simulation.Simulation, replica int) {
+	s.WrapSession = func(_ *simulation.Voter, session simulation.Session) simulation.Session {
+		return sideDoor{session, replica}
+	}
+}
+
+func relaysOf(s *simulation.Simulation) (relays []*world.Machine) {
+	for _, id := range s.Manifest.Offices[leaf].Relays {
+		relays = append(relays, s.Offices[id.Office][id.Replica])
+	}
+	return relays
+}
+
+// dispatchIn returns what a message between an office and a relay says. For any other, its topic is 0.
+func dispatchIn(kind host.Kind, body []byte) (d protocol.Dispatch) {
+	if kind == host.KindToRelay || kind == host.KindToOffice {
+		d = must.Get(protocol.ParseDispatch(body))
+	}
+	return d
+}
+
+// awaitEvent runs until the end of the step in which some event happens.
+func awaitEvent(t *testing.T, s *simulation.Simulation, is func(world.Event) bool) {
+	t.Helper()
+	seen := false
+	s.Tap(func(e world.Event) { seen = seen || is(e) })
+	if err := s.Await("an event", time.Minute, func() bool { return seen }); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func awaitDispatch(t *testing.T, s *simulation.Simulation, topic protocol.Topic) {
+	t.Helper()
+	awaitEvent(t, s, sent(topic))
+}
+
+func sent(topic protocol.Topic) func(world.Event) bool {
+	return func(e world.Event) bool { return e.Kind == world.Sent && dispatchIn(e.Message, e.Body).Topic == topic }
+}
+
+func framed(way world.EventKind, kind protocol.Kind) func(world.Event) bool {
+	return func(e world.Event) bool { return e.Kind == way && e.Body[0] == byte(kind) }
+}
+
+// A step is a moment in a run.
+type step struct {
+	name string
+	is   func(world.Event) bool
+}
+
+func (p step) await(t *testing.T, s *simulation.Simulation) { awaitEvent(t, s, p.is) }
+
+// spareStep is the first of the steps at which the relay has mixed.
+const spareStep = 4
+
+var steps = []step{
+	{"the invitation", framed(world.FrameOut, protocol.KindInvitation)},
+	{"the list", framed(world.FrameOut, protocol.KindList)},
+	{"the first vector", framed(world.FrameIn, protocol.KindVector)},
+	{"the request to mix", sent(protocol.TopicMix)},
+	{"the spare", sent(protocol.TopicMixed)},
+	{"the hold", sent(protocol.TopicReveal)},
+	{"the key", sent(protocol.TopicKey)},
+}
+
+func finishVote(t *testing.T, s *simulation.Simulation) {
+	t.Helper()
+	if err := s.Finish(patience); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// expectSaved ends the vote, in which all these voters must have got all their receipts.
+func expectSaved(t *testing.T, s *simulation.Simulation, voters []*simulation.Voter) {
+	t.Helper()
+	finishVote(t, s)
+	if left := slices.DeleteFunc(slices.Clone(voters), hasVoted); len(left) > 0 {
+		t.Errorf("%d of %d voters have no receipt; the first, with a round trip of %v, was told: %+v",
+			len(left), len(voters), left[0].RoundTrip, left[0].Results)
+	}
+}
+
+func hasVoted(v *simulation.Voter) bool {
+	return v.Done && !slices.ContainsFunc(v.Results, func(r voter.Result) bool { return r.State != voter.Saved })
+}
+
+func expectRefusal(t *testing.T, v *simulation.Voter, referendum int, want protocol.Code) {
+	t.Helper()
+	result := v.Results[slices.IndexFunc(v.Results, func(r voter.Result) bool { return r.Referendum == referendum })]
+	if refusal, _ := errors.AsType[protocol.Refusal](result.Err); refusal.Code != want || result.State != voter.NotSaved {
+		t.Errorf("voter %d was told of referendum %d: %v, %v; want: %v", v.Number, referendum, result.State, result.Err, want)
+	}
+}
+
+func expectSeal(t *testing.T, s *simulation.Simulation, referendum, ballots, notServed int) {
+	t.Helper()
+	if seal := s.Seal(leaf, referendum); seal.Saved() != uint64(ballots) || seal.NotServed != uint64(notServed) {
+		t.Errorf("the seal has %d ballots and %d voters not served, want %d and %d", seal.Saved(), seal.NotServed, ballots, notServed)
+	}
+}
+
+// expectUnserved ends a vote that has served nobody, and must say so to each voter and in its seal.
+func expectUnserved(t *testing.T, s *simulation.Simulation, voters []*simulation.Voter, cause protocol.Code) {
+	t.Helper()
+	finishVote(t, s)
+	expectSeal(t, s, 0, 0, len(voters))
+	for _, v := range voters {
+		if expectRefusal(t, v, 0, cause); t.Failed() {
+			return
+		}
+	}
+}
+
+// timeWaits notes how long each voter takes from arriving to a receipt.
+func timeWaits(s *simulation.Simulation, voters []*simulation.Voter) *[]time.Duration {
+	waits := new([]time.Duration)
+	for _, v := range voters {
+		v.Watch = func(v *simulation.Voter, p voter.Progress) {
+			if p.Stage == voter.Receipted {
+				*waits = append(*waits, s.Now()-v.Arrives)
+			}
+		}
+	}
+	return waits
+}
+
+// stages counts how often each voter reaches each stage.
+type stages map[*simulation.Voter]map[voter.Stage]int
+
+func countStages(voters []*simulation.Voter) stages {
+	counts := stages{}
+	for _, v := range voters {
+		counts[v] = map[voter.Stage]int{}
+		v.Watch = func(v *simulation.Voter, p voter.Progress) { counts[v][p.Stage]++ }
+	}
+	return counts
+}
+
+func (c stages) most(stage voter.Stage) (most int) {
+	for _, counts := range c {
+		most = max(most, counts[stage])
+	}
+	return most
+}
