@@ -24,6 +24,9 @@ const (
 	Forgotten = 5 * QueuedEvery
 	// LeaderWait is how long a door without a leader keeps a voter.
 	LeaderWait = 2 * time.Second
+	// Unheard is how long a door keeps a voter while its leader sends it nothing. The
+	// door may be the one that is cut off, and others may be closing the vote.
+	Unheard = QueuedEvery + time.Second
 	// RetryAfter is the wait that a temporary refusal asks for.
 	RetryAfter = time.Second
 	// A voter whose connections all fail pauses for a time that doubles between these two.

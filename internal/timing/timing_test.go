@@ -17,6 +17,7 @@ func TestRelations(t *testing.T) {
 		{"a beat that is a tick late is no silence", Beat(0) + Tick, Silence(0)},
 		{"a voter is not forgotten while it waits for a leader", LeaderWait + QueuedEvery, Forgotten},
 		{"whoever waited at a silent door is back before the close", Silence(time.Hour) + Stagger + 3*roundTrip, TicketWait},
+		{"so is whoever waited at a door that is cut off from the leader", Unheard + Tick + Stagger + 3*roundTrip, TicketWait},
 		{"so is whoever was pausing", MostPause*5/4 + Stagger + 3*roundTrip, TicketWait},
 		{"and whoever was told to come again", RetryAfter*5/4 + Stagger + 3*roundTrip, TicketWait},
 		{"voters whose connections broke are back before a short batch starts", 3 * roundTrip, Regather},

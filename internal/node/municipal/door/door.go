@@ -35,6 +35,7 @@ type Door struct {
 	leader     int
 	term       uint64
 	leaderless time.Duration // since when
+	heard      time.Duration // when the leader last sent a note
 
 	guests   []*guest // in the order in which they came; it may hold some who are gone
 	byConn   map[host.Conn]*guest
@@ -50,6 +51,7 @@ type guest struct {
 	conn     host.Conn
 	accepted time.Duration
 	asked    time.Duration // for a join: when it was accepted, or last told to join again
+	joined   time.Duration // when its last join came
 	spoke    time.Duration // when it was last sent a frame
 	stay     Stay          // zero until its join has come
 	ticket   []byte        // the frame, once a join of it has been checked
@@ -106,7 +108,8 @@ func (d *Door) tick() {
 		case g.expect == protocol.KindJoin && now-g.asked >= timing.DialLimit:
 			d.refuse(g, protocol.TimedOut, sig.PublicKey{})
 		case g.ticket == nil:
-		case d.leader == replica.NoLeader && now-max(d.leaderless, g.accepted) >= timing.LeaderWait:
+		case d.leader == replica.NoLeader && now-max(d.leaderless, g.accepted) >= timing.LeaderWait,
+			g.stay != 0 && now-max(d.heard, g.joined) >= timing.Unheard:
 			d.refuse(g, protocol.Unavailable, sig.PublicKey{})
 		case now-g.spoke >= timing.Beat(now-g.accepted):
 			d.reply(g, g.ticket)
@@ -157,6 +160,7 @@ func (d *Door) join(g *guest, body []byte) {
 	a := &Arrival{Join: join, Voter: voter, RoundTrip: d.Host.Now() - g.asked}
 	d.date(a, g.ticket == nil)
 	d.lastStay++
+	g.joined = d.Host.Now()
 	g.stay, g.expect, g.stale, d.byStay[d.lastStay] = d.lastStay, 0, false, g
 	d.tell(letter{Note{Kind: Joined, Stays: []Stay{g.stay}}, a})
 }
@@ -176,7 +180,7 @@ func (d *Door) tellLeft(stay Stay) {
 
 // Note takes a note from the leader of the current term.
 func (d *Door) Note(note Note) {
-	if note.Kind == Drain {
+	if d.heard = d.Host.Now(); note.Kind == Drain {
 		d.drain(d.term, d.Host.Now(), note.Body)
 	}
 	for _, stay := range note.Stays {

@@ -50,6 +50,9 @@ func (s *Scheduler) arrive(at seat, a *door.Arrival) {
 	}
 	if p := s.pasts[v.index]; p != nil {
 		v.rerun, p.rerun = p.rerun, false
+		if p.strikes > 0 {
+			v.since = s.now() // or with one old ticket it could start batch after batch early
+		}
 		if p.cuts > 0 {
 			v.extra = timing.Slack << min(p.cuts-1, 5)
 		}

@@ -28,6 +28,8 @@ type party struct {
 	waiting int
 	reruns  int // those of them, at the front, who are owed a rerun
 	oldest  time.Time
+	// scattered says that more may be on their way back from a fault.
+	scattered bool
 
 	absent   int // voters on the roll who have neither a token nor a join
 	lastCall time.Time
@@ -63,7 +65,7 @@ func (p *policy) take(v party, now time.Time) (int, time.Time) {
 		return 0, due
 	case v.reserveFor.IsZero():
 		return evenShare(v.waiting, full, need), time.Time{}
-	case v.reruns >= need && !now.Before(due):
+	case v.reruns >= need && !now.Before(due) && !v.scattered:
 		return evenShare(v.reruns, full, need), time.Time{} // by themselves, since a newcomer may jam them again
 	}
 	left := v.reserveFor.Sub(now)
