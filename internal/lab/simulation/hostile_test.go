@@ -211,10 +211,16 @@ type garbler struct {
 	s *simulation.Simulation
 }
 
+func (g *garbler) Start(now time.Duration) []voter.Effect { return g.garble(g.Session.Start(now)) }
+func (g *garbler) Timer(now time.Duration) []voter.Effect { return g.garble(g.Session.Timer(now)) }
+
 func (g *garbler) Frame(now time.Duration, link voter.Link, frame []byte) []voter.Effect {
-	effects := g.Session.Frame(now, link, frame)
+	return g.garble(g.Session.Frame(now, link, frame))
+}
+
+func (g *garbler) garble(effects []voter.Effect) []voter.Effect {
 	for i, e := range effects {
-		if e.Action != voter.Send || g.s.Chance(0.6) {
+		if e.Action != voter.Send && e.Action != voter.Dial || g.s.Chance(0.6) {
 			continue
 		}
 		switch at := g.s.Rand.IntN(len(e.Data)); g.s.Rand.IntN(3) {

@@ -78,12 +78,16 @@ func TestAHeldRunIsFinishedHoweverLateTheOfficeRecovers(t *testing.T) {
 	}
 }
 
-// followerOutages leave the leader running, with no majority.
+// followerOutages leave the leader running, and its voters with it.
 var followerOutages = map[string]func(s *simulation.Simulation, m *world.Machine) (mend func()){
 	"paused":   func(_ *simulation.Simulation, m *world.Machine) func() { return m.Pause() },
 	"isolated": func(_ *simulation.Simulation, m *world.Machine) func() { return m.Isolate() },
 	"deaf":     func(s *simulation.Simulation, m *world.Machine) func() { return s.Cut(s.Offices[leaf][0], m) },
-	"mute":     func(s *simulation.Simulation, m *world.Machine) func() { return s.Cut(m, s.Offices[leaf][0]) },
+	"apart": func(s *simulation.Simulation, m *world.Machine) func() {
+		there, back := s.Cut(s.Offices[leaf][0], m), s.Cut(m, s.Offices[leaf][0])
+		return func() { there(); back() }
+	},
+	"mute": func(s *simulation.Simulation, m *world.Machine) func() { return s.Cut(m, s.Offices[leaf][0]) },
 }
 
 func TestFollowersAwayAcrossTheCloseLoseNoBallot(t *testing.T) {
