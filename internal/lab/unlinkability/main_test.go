@@ -1,0 +1,12 @@
+package unlinkability
+
+import (
+	"testing"
+
+	"referendum/internal/lab/cores"
+)
+
+func TestMain(m *testing.M) {
+	defer cores.Take()()
+	m.Run()
+}
