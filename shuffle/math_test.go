@@ -47,14 +47,18 @@ func TestATagHasOneSpelling(t *testing.T) {
 	}
 }
 
-// randomShares returns a secret and some of its shares, in any order.
+// randomShares returns a secret of version 1 and some of its shares, in any order.
 func randomShares(random *rand.Rand, count int) (secret element, shares []share) {
 	var coefficients [threshold]element
 	for i := range coefficients {
 		coefficients[i] = reduce(random.Uint64(), random.Uint64())
 	}
 	for _, slot := range random.Perm(2 * reach)[:count] {
-		shares = append(shares, evaluate(&coefficients, slot))
+		s := share{slot: slot}
+		for _, c := range slices.Backward(coefficients[:]) {
+			s.value = s.value.mul(small(slot + 1)).add(c)
+		}
+		shares = append(shares, s)
 	}
 	return coefficients[0], shares
 }
@@ -133,6 +137,7 @@ func TestWorkedExample(t *testing.T) {
 		"399da8e3f15920a2f366325084e24b6f7436419134a3f22129d2719d95721d77":     slices.Concat(first[:], second[:]),
 		"0002522c158ada02ed3be2c75c11e5ab9718422a0a9b15ac4f7ecf7ff1dc1ff96a7f": NewPolynomial([]Tag{first, second}).Append(nil),
 		"729000b62a499fd0a9f39a6add2e7781705d76ae4ab99fe5a6f69b3148c2363e":     appendElements(nil, pad.elements),
+		"7e449696bf0facaafd5c0d8dd8565b20725f57e4a4589ac2ccb57bd64d3af43a":     appendElements(nil, checksumOf(envelopeHash(run, 3, &Envelope{}))[:2]),
 	} {
 		if hex.EncodeToString(got) != want {
 			t.Errorf("got %x, want %s", got, want)

@@ -1,0 +1,90 @@
+package shuffle_test
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"referendum/federation"
+	"referendum/internal/base/must"
+	"referendum/record"
+	"referendum/shuffle"
+)
+
+// A stored file is a transcript or evidence in the archive of a released version.
+type stored struct {
+	path     string
+	data     []byte
+	manifest *federation.Manifest
+	office   int
+}
+
+// storedFiles returns those of one kind, "transcripts" or "blame", oldest release first.
+func storedFiles(t testing.TB, kind string) (files []stored) {
+	t.Helper()
+	for _, path := range must.Get(filepath.Glob("../internal/lab/compat/testdata/0.[1-5].0/archive/offices/*/" + kind + "/*")) {
+		s := stored{path: path, data: must.Get(os.ReadFile(path))}
+		s.manifest = must.Get(federation.ParseManifest(s.beside("../../manifest")))
+		s.office, _ = s.manifest.OfficeIndex(filepath.Base(filepath.Join(path, "../..")))
+		files = append(files, s)
+	}
+	if len(files) < 5 {
+		t.Fatalf("only %d files of %s", len(files), kind)
+	}
+	return files
+}
+
+// beside reads a file in the folder of the office.
+func (s stored) beside(name string) []byte {
+	return must.Get(os.ReadFile(filepath.Join(s.path, "../..", name)))
+}
+
+func TestTranscriptsOfVersion1StillCheck(t *testing.T) {
+	t.Parallel()
+	files := storedFiles(t, "transcripts")
+	for i, s := range files {
+		roll := must.Get(federation.ParseRoll(s.beside("roll")))
+		result, err := shuffle.CheckTranscript(s.manifest, s.office, roll, s.data)
+		check(t, err)
+		if result.Run.String() != filepath.Base(s.path) || len(result.Voters[0]) != result.Polynomials[0].Degree() {
+			t.Errorf("%s gives run %v", s.path, result.Run)
+		}
+		tile := must.Get(filepath.Glob(filepath.Join(s.path, "../../referenda/*/tile/entries/000.p/*")))[0]
+		if !bytes.Contains(must.Get(os.ReadFile(tile)), result.Polynomials[0].Append(nil)) {
+			t.Errorf("%s gives a polynomial that its sealed log lacks", s.path)
+		}
+
+		// It has no requests, so a new vote would issue its tokens and spend no entitlement.
+		newer := *s.manifest
+		newer.Version = federation.MixVersion
+		_, err = shuffle.CheckTranscript(&newer, s.office, roll, s.data)
+		want(t, err, shuffle.ErrInvalid)
+
+		if i == len(files)-1 {
+			noByteCanChange(t, s.data, 700, func(b []byte) error {
+				_, err := shuffle.CheckTranscript(s.manifest, s.office, roll, b)
+				return err
+			})
+		}
+	}
+}
+
+func TestEvidenceOfVersion1StillGivesItsVerdict(t *testing.T) {
+	t.Parallel()
+	files := storedFiles(t, "blame")
+	for _, s := range files {
+		v, err := shuffle.Blame(s.manifest, s.data)
+		check(t, err)
+		outcome := record.Outcome{Run: v.Run, Kind: record.Verdict, Evidence: sha256.Sum256(s.data), Cheats: v.Cheats}
+		if v.Office != s.office || len(v.Cheats) == 0 || !bytes.Contains(s.beside("verdicts"), outcome.Encode()) {
+			t.Errorf("%s gives a verdict that its office did not sign: %v", s.path, v.Cheats)
+		}
+	}
+	last := files[len(files)-1]
+	noByteCanChange(t, last.data, 300, func(b []byte) error {
+		_, err := shuffle.Blame(last.manifest, b)
+		return err
+	})
+}
