@@ -23,6 +23,8 @@ type Config struct {
 	Term       uint64
 	Seed       uint64    // of all keys and tokens
 	Memo       *sig.Memo // shared by the members
+	// Keys, if set, are those of a real relay, and the batch can be played only as far as its request.
+	Keys *shuffle.RunKeys
 }
 
 // A Batch is a run with all its parties, played one step at a time by the real
@@ -80,6 +82,9 @@ func NewBatch(c Config) *Batch {
 	}
 	var keys shuffle.RunKeys
 	keys, b.Secrets = shuffle.NewRunKeys(b.Relay, c.Office, b.rand)
+	if c.Keys != nil {
+		keys = *c.Keys
+	}
 	signer := f.Signer(c.Office, 0)
 	b.Roster = shuffle.NewRoster(signer, c.Term, office.LanesOf(c.Lanes...), keys, pads)
 	b.Run = shuffle.NewRun(signer, f.Rolls[c.Office], b.Roster, credentials)

@@ -1,0 +1,209 @@
+package protocol_test
+
+import (
+	"bytes"
+	"reflect"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"referendum/federation"
+	"referendum/federation/federationtest"
+	"referendum/internal/base/must"
+	"referendum/merkle"
+	"referendum/protocol"
+	"referendum/record"
+	"referendum/shuffle"
+	"referendum/shuffle/shuffletest"
+	"referendum/sig"
+	"referendum/wire"
+)
+
+var town = sync.OnceValue(func() *federationtest.Federation { return federationtest.New(federationtest.Flat(40, 40)) })
+
+func join() protocol.Join {
+	j := protocol.Join{
+		Lanes: 1, Pad: sig.NewExchange([32]byte{1}).Public, Salt: [16]byte{2}, Work: time.Second, Waited: time.Minute,
+		Ticket: protocol.Ticket{Lanes: 1, Asked: 3, Stamp: [16]byte{4}}, After: &protocol.After{Run: shuffle.RunID{5}, Place: 6},
+	}
+	j.Sign(town().Manifest, 0, new(town().Credentials[0][0].Key()))
+	return j
+}
+
+func void(run shuffle.RunID) protocol.Void {
+	relay := town().Manifest.Offices[0].Relays[1]
+	v := protocol.Void{Statement: town().Majority(0, record.PurposeOutcome, protocol.VoidBody(run))}
+	v.By = new(shuffle.SignAsRelay(town().Signer(relay.Office, relay.Replica), 0, protocol.PurposeCountersign, v.Statement.Body))
+	return v
+}
+
+func body(frame []byte) []byte {
+	_, body := protocol.Split(frame)
+	return body
+}
+
+// A message is a sample's bytes, and a function that decodes and encodes again.
+type message struct {
+	sample []byte
+	again  func([]byte) ([]byte, error)
+}
+
+// codec makes a message. The encoder sees only what the decoder has accepted.
+func codec[T any](sample T, encode func(T) []byte, decode func([]byte) (T, error)) message {
+	return message{encode(sample), func(b []byte) ([]byte, error) {
+		value, err := decode(b)
+		if err != nil {
+			return nil, err
+		}
+		return encode(value), nil
+	}}
+}
+
+func messages() map[string]message {
+	f, run := town(), shuffle.RunID{7}
+	batch := shuffletest.NewBatch(shuffletest.Config{Federation: f, Voters: shuffletest.First(f.Manifest.Mixing.Floor)})
+	spare := must.Get(batch.Play(nil, nil)).Spare
+	signatures := f.Majority(0, protocol.PurposeHold, nil).Signatures
+	receipts := &record.Receipts{Bundle: record.NewBundle(spare.Run, 1, batch.Seats[0].Casts), Signatures: signatures}
+	return map[string]message{
+		"join":     codec(join(), func(j protocol.Join) []byte { return body(j.Frame()) }, protocol.ParseJoin),
+		"queued":   codec(protocol.Queued{Waiting: 1, Needed: 2, Gathering: federationtest.Opens}, func(q protocol.Queued) []byte { return body(q.Frame()) }, protocol.ParseQueued),
+		"mixed":    codec(&protocol.Mixed{Mixed: spare.Mixed, Receipts: receipts}, func(x *protocol.Mixed) []byte { return body(x.Frame()) }, protocol.ParseMixed),
+		"reveal":   codec(&protocol.Reveal{Cover: spare.Cover, Signatures: signatures}, (*protocol.Reveal).Encode, protocol.ParseReveal),
+		"vector":   codec(protocol.Vector{Next: join().Pad}, func(v protocol.Vector) []byte { return body(v.Frame()) }, protocol.ParseVector),
+		"dispatch": codec(protocol.Dispatch{Topic: protocol.TopicLost, Run: run}, protocol.Dispatch.Encode, protocol.ParseDispatch),
+		"ticket": codec(join().Ticket, func(t protocol.Ticket) []byte { return body(t.Frame()) }, func(b []byte) (protocol.Ticket, error) {
+			r := wire.NewReader(b)
+			return protocol.ReadTicket(r), r.Done()
+		}),
+		"void": codec(void(run), func(v protocol.Void) []byte { return body(v.Frame()) }, func(b []byte) (protocol.Void, error) {
+			return protocol.OpenVoid(f.Manifest, 0, run, b, nil)
+		}),
+		"refusal": codec(refusal, func(r protocol.Refusal) []byte { return body(r.Frame(f.Signer(0, 1))) }, func(b []byte) (protocol.Refusal, error) {
+			return protocol.CheckRefusal(f.Manifest, 0, b, nil)
+		}),
+	}
+}
+
+var refusal = protocol.Refusal{Code: protocol.Backoff, RetryAfter: time.Second, Subject: sig.PublicKey{1}, Referenda: []int{0, 5}}
+
+func TestMessagesReadBackOnlyWhole(t *testing.T) {
+	for name, m := range messages() {
+		if again, err := m.again(m.sample); err != nil || !bytes.Equal(again, m.sample) {
+			t.Errorf("%s does not read back: %v", name, err)
+		}
+		for end := range m.sample {
+			if _, err := m.again(m.sample[:end]); err == nil {
+				t.Errorf("%s reads when cut to %d bytes", name, end)
+			}
+		}
+	}
+	if got, err := protocol.ParseJoin(body(new(join()).Frame())); err != nil || !reflect.DeepEqual(got, join()) {
+		t.Errorf("a join reads back as %+v, %v", got, err)
+	}
+}
+
+func FuzzMessages(f *testing.F) {
+	all := messages()
+	for _, m := range all {
+		f.Add(m.sample)
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		for name, m := range all {
+			if again, err := m.again(data); err == nil && !bytes.Equal(again, data) {
+				t.Errorf("a %s has two encodings", name)
+			}
+		}
+	})
+}
+
+func TestNoByteOfAVoidOrARefusalCanChange(t *testing.T) {
+	all := messages()
+	for _, name := range []string{"void", "refusal"} {
+		for at := range all[name].sample {
+			changed := slices.Clone(all[name].sample)
+			changed[at] ^= 1 << (at % 8)
+			if _, err := all[name].again(changed); err == nil {
+				t.Errorf("byte %d of a %s changed unnoticed", at, name)
+			}
+		}
+	}
+	if _, err := protocol.CheckRefusal(town().Manifest, 0, refusal.Sign(town().Signer(1, 0)), nil); err == nil {
+		t.Error("another office's refusal counts")
+	}
+}
+
+func TestVoidNeedsAMajorityOfItsOfficeForItsRun(t *testing.T) {
+	run := shuffle.RunID{7}
+	for name, forge := range map[string]func(v *protocol.Void){
+		"another run":    func(v *protocol.Void) { *v = void(shuffle.RunID{8}) },
+		"another office": func(v *protocol.Void) { v.Statement = town().Majority(1, record.PurposeOutcome, v.Statement.Body) },
+		"one replica":    func(v *protocol.Void) { v.Statement.Signatures = v.Statement.Signatures[:1] },
+		"one, twice":     func(v *protocol.Void) { v.Statement.Signatures[1] = v.Statement.Signatures[0] },
+		"a replica as the relay": func(v *protocol.Void) {
+			v.By.Signature = town().Signer(0, 0).Sign(protocol.PurposeCountersign, v.Statement.Body)
+		},
+	} {
+		v := void(run)
+		forge(&v)
+		if _, err := protocol.OpenVoid(town().Manifest, 0, run, v.Append(nil), nil); err == nil {
+			t.Errorf("a void by %s counts", name)
+		}
+	}
+}
+
+func TestJoinIsSignedForItsOfficeLanesAndKey(t *testing.T) {
+	signed := func(j protocol.Join, office int) bool {
+		request := j.Request(town().Manifest)
+		return j.Credential.Verify(request.Digest(town().Manifest, office), j.Signature)
+	}
+	if !signed(join(), 0) || signed(join(), 1) {
+		t.Error("a join should count at its own office alone")
+	}
+	for name, change := range map[string]func(j *protocol.Join){
+		"lanes":   func(j *protocol.Join) { j.Lanes = 3 },
+		"pad key": func(j *protocol.Join) { j.Pad[0] ^= 1 },
+		"salt":    func(j *protocol.Join) { j.Salt[0] ^= 1 },
+	} {
+		j := join()
+		if change(&j); signed(j, 0) {
+			t.Errorf("its %s can change", name)
+		}
+	}
+}
+
+// One such key would make a whole roster unreadable.
+func TestPadKeyOfSmallOrderIsRefused(t *testing.T) {
+	j := join()
+	j.Pad = sig.ExchangeKey{1}
+	_, inJoin := protocol.ParseJoin(body(j.Frame()))
+	if _, asNext := protocol.ParseVector(body(protocol.Vector{Next: j.Pad}.Frame())); inJoin == nil || asNext == nil {
+		t.Fatalf("in a join it gives %v, and as the next key %v", inJoin, asNext)
+	}
+}
+
+func TestLargestFramesFitTheirLimits(t *testing.T) {
+	f, all := town(), ^federation.Lanes(0)
+	header := shuffle.Header{Lanes: all, Size: federation.MaxBatch}
+	vector := shuffle.Vector{
+		Lanes: all, Seeds: make([]shuffle.Seed, 24), Data: make([]byte, header.VectorSize()),
+		Deposit: make([]byte, sig.SealOverhead+32+federation.MaxLanes*shuffle.EnvelopeSize),
+	}
+	signed := vector.Sign(f.Manifest, 0, new(f.Credentials[0][0].Key()))
+	must.Get(shuffle.ParseVector(signed))
+	mixed := protocol.Mixed{
+		Mixed: shuffle.Mixed{Members: shuffle.AllPlaces(federation.MaxBatch)},
+		Receipts: &record.Receipts{
+			Bundle:     record.Bundle{Leaves: make([]merkle.Hash, federation.MaxLanes*federation.MaxBatch)},
+			Signatures: make([]federation.ReplicaSignature, federation.MaxReplicas),
+		},
+	}
+	for limit, frame := range map[int][]byte{
+		protocol.MaxFirstFrame: new(join()).Frame(), protocol.MaxVoterFrame: protocol.Vector{Body: signed}.Frame(), protocol.MaxServerFrame: mixed.Frame(),
+	} {
+		if len(frame) > limit {
+			t.Errorf("a frame of kind %d has %d bytes, over the limit of %d", frame[0], len(frame), limit)
+		}
+	}
+}
