@@ -80,7 +80,7 @@ type Roster struct {
 func NewRoster(signer *federation.Signer, term uint64, lanes federation.Lanes, keys RunKeys, pads []sig.ExchangeKey) *Roster {
 	m := signer.Manifest()
 	r := &Roster{Header: Header{Term: term, Lanes: lanes, Size: len(pads), Keys: keys, pads: hashPads(m, pads)}, Pads: pads}
-	r.signed = signer.Statement(purposeRoster, r.Header.append(nil))
+	r.signed = signer.Statement(purposeRoster, r.append(nil))
 	r.Run = runID(m, r.Office(), term, r.signed.Body)
 	return r
 }

@@ -36,7 +36,7 @@ type Result struct {
 
 func (t *table) transcript() []byte {
 	size := 256 + t.Size*(t.VectorSize()+384)
-	b := t.Header.append(wire.AppendU8(make([]byte, 0, size), version))
+	b := t.append(wire.AppendU8(make([]byte, 0, size), version))
 	return t.appendParts(b, func(b []byte, place int, p *part) []byte {
 		if !t.members.Has(place) {
 			return b
@@ -82,7 +82,7 @@ func CheckTranscriptWith(batch *sig.Batch, m *federation.Manifest, office int, r
 	if err := t.members.CheckCrowd(m.Mixing.Floor); err != nil {
 		return Result{}, err
 	}
-	t.run = runID(m, office, t.Term, t.Header.append(nil))
+	t.run = runID(m, office, t.Term, t.append(nil))
 	result, err := t.result(m, roll, t.add())
 	if err != nil {
 		return Result{}, err

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"referendum/federation"
+	"referendum/federation/federationtest"
 	"referendum/internal/node/municipal/ballotbox"
 	"referendum/internal/node/municipal/pledge"
 	"referendum/internal/node/replica"
@@ -152,7 +153,7 @@ func TestLeaderCannotTurnAHoldIntoAVoidWithAClose(t *testing.T) {
 	if !follower.signsHold(end, 0, 0) {
 		t.Fatal("it does not sign the hold")
 	}
-	if follower.apply(ballotbox.CloseEntry(0, nil), ballotbox.VoidEntry(end.Run)); follower.signsVoid(end.Run) {
+	if follower.apply(ballotbox.CloseEntry(0, federationtest.Closes, nil), ballotbox.VoidEntry(end.Run)); follower.signsVoid(end.Run) {
 		t.Fatal("it signs the void too")
 	}
 	s.answer(follower, s.poll(end.Run))

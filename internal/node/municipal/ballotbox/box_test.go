@@ -373,22 +373,22 @@ func (l *log) expectSeal(event Event, tokens, notServed uint64) {
 func TestCloseDropsOneLaneOfAHeldRun(t *testing.T) {
 	l, r, late := newLog(t), newRun(0, 20), newRun(20, 20)
 	l.add(r.hold())
-	l.expectSeal(l.add(CloseEntry(0, nil)), 0, 20)
+	l.expectSeal(l.add(CloseEntry(0, federationtest.Closes, nil)), 0, 20)
 	l.expect(r, Held, federation.Lane(1))
 	l.add(late.hold())
 	l.expect(late, Void, 0)
 	l.add(r.issue())
 	l.expect(r, Issued, federation.Lane(1))
 	l.expectSaved(r, federation.Lane(1))
-	l.expectSeal(l.add(CloseEntry(1, nil)), 20, 0)
+	l.expectSeal(l.add(CloseEntry(1, federationtest.Closes, nil)), 20, 0)
 }
 
 // The office may have read the run, so its voters must not be told that it is void.
 func TestRunWhoseLanesAllCloseIsIssuedInNone(t *testing.T) {
 	l, r := newLog(t), newRun(0, 20)
 	l.add(r.hold())
-	l.add(CloseEntry(1, nil))
-	event := l.add(CloseEntry(0, nil))
+	l.add(CloseEntry(1, federationtest.Closes, nil))
+	event := l.add(CloseEntry(0, federationtest.Closes, nil))
 	l.add(r.issue())
 	l.expect(r, Issued, 0)
 	l.expectSaved(r, 0)
@@ -409,11 +409,11 @@ func TestCloseCountsEachTrueRequestOfAnUnservedVoterOnce(t *testing.T) {
 	l, r := newLog(t), newRun(0, 20)
 	l.add(r.hold())
 	l.add(r.issue())
-	l.expectSeal(l.add(CloseEntry(0, []federation.Request{
+	l.expectSeal(l.add(CloseEntry(0, federationtest.Closes, []federation.Request{
 		forged, request(0, 30, both, 0), request(0, 30, 1, 1), forged, request(0, 31, 1, 0),
 		request(0, 0, both, 0), request(0, 33, 2, 0), request(1, 0, both, 0),
 	})), 20, 2)
-	for _, entry := range [][]byte{CloseEntry(0, nil), CloseEntry(2, nil), {1, v1Close, 1}} {
+	for _, entry := range [][]byte{CloseEntry(0, federationtest.Closes, nil), CloseEntry(2, federationtest.Closes, nil), {1, v1Close, 1}} {
 		if event := l.add(entry); event.Closed != nil || l.Closed() != federation.Lane(0) {
 			t.Fatalf("entry %x closed something", entry)
 		}
@@ -427,7 +427,7 @@ func TestInvariantsHoldInEveryOrder(t *testing.T) {
 	for _, r := range runs {
 		entries = append(entries, r.hold(), r.hold(), r.hold(), r.issue(), r.issue(), VoidEntry(r.id))
 	}
-	entries = append(entries, UnopenedEntry(runs[3].id, runs[3].unopened(1), runs[3].unopened(2)), CloseEntry(0, nil), CloseEntry(1, nil), nil)
+	entries = append(entries, UnopenedEntry(runs[3].id, runs[3].unopened(1), runs[3].unopened(2)), CloseEntry(0, federationtest.Closes, nil), CloseEntry(1, federationtest.Closes, nil), nil)
 	for seed := range uint64(40) {
 		l, wasHeld := newLog(t), map[*run]bool{}
 		for _, i := range rand.New(rand.NewPCG(seed, 0)).Perm(len(entries)) {
@@ -435,33 +435,42 @@ func TestInvariantsHoldInEveryOrder(t *testing.T) {
 				l.term++
 			}
 			l.add(entries[i])
-			spent, tokens := make([]federation.Lanes, len(l.spent)), [2]uint64{}
+			l.expectAccounts(runs)
 			for _, r := range runs {
-				state := l.Run(r.id)
-				lanes := state.Bundle.Lanes
-				for lane := range lanes.All() {
-					tokens[lane] += 20
+				stage := l.Run(r.id).Stage
+				if stage == Held && !wasHeld[r] && l.term != 1 {
+					t.Fatalf("seed %d: a run is held in a later term", seed)
 				}
-				if h := l.Hold(r.id); h != nil {
-					if !wasHeld[r] && l.term != 1 {
-						t.Fatalf("seed %d: a run is held in a later term", seed)
-					}
-					lanes, wasHeld[r] = h.Lanes, true
-				}
-				if wasHeld[r] && state.Stage == Void && r != runs[3] && r != runs[5] {
+				if wasHeld[r] = wasHeld[r] || stage == Held; wasHeld[r] && stage == Void && r != runs[3] && r != runs[5] {
 					t.Fatalf("seed %d: a held run of an honest relay is void", seed)
 				}
-				for _, voter := range r.Batch.Voters {
-					if spent[voter]&lanes != 0 {
-						t.Fatalf("seed %d: voter %d is in two runs of a lane", seed, voter)
-					}
-					spent[voter] |= lanes
-				}
-			}
-			if !slices.Equal(spent, l.spent) || tokens != [2]uint64{l.Tokens(0), l.Tokens(1)} {
-				t.Fatalf("seed %d: the entitlements and tokens are not those of the runs", seed)
 			}
 		}
+	}
+}
+
+// expectAccounts fails unless the entitlements and tokens are just those of the held
+// and issued runs, and no voter is in two of them in one lane.
+func (l *log) expectAccounts(runs []*run) {
+	l.t.Helper()
+	spent, tokens := make([]federation.Lanes, len(l.spent)), [2]uint64{}
+	for _, r := range runs {
+		lanes := l.Run(r.id).Bundle.Lanes
+		for lane := range lanes.All() {
+			tokens[lane] += uint64(len(r.Seats))
+		}
+		if h := l.Hold(r.id); h != nil {
+			lanes = h.Lanes
+		}
+		for _, voter := range r.Batch.Voters {
+			if spent[voter]&lanes != 0 {
+				l.t.Fatalf("voter %d is in two runs of a lane", voter)
+			}
+			spent[voter] |= lanes
+		}
+	}
+	if !slices.Equal(spent, l.spent) || tokens != [2]uint64{l.Tokens(0), l.Tokens(1)} {
+		l.t.Fatal("the entitlements and tokens are not those of the runs")
 	}
 }
 
@@ -471,7 +480,7 @@ func FuzzEntries(f *testing.F) {
 	r, other := newRun(0, 20, 0), newRun(20, 20, 0)
 	hold, issue := replica.Entry{Index: 1, Term: 1, Data: r.hold()}, r.issue()
 	held := newBox().Judge(hold)
-	for _, seed := range [][]byte{other.hold(), issue, VoidEntry(r.id), UnopenedEntry(r.id, r.unopened(1), r.unopened(1)), CloseEntry(1, other.Requests), {1, v1Close, 0}} {
+	for _, seed := range [][]byte{other.hold(), issue, VoidEntry(r.id), UnopenedEntry(r.id, r.unopened(1), r.unopened(1)), CloseEntry(1, federationtest.Closes, other.Requests), {1, v1Close, 0}} {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
