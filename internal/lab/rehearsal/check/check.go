@@ -8,6 +8,7 @@ import (
 	"fmt"
 
 	"referendum/federation"
+	"referendum/internal/lab/rehearsal/history"
 	"referendum/internal/lab/rehearsal/scenario"
 	"referendum/sig"
 )
@@ -29,9 +30,7 @@ const (
 	status    promise = "a replica's status is true"
 )
 
-// slack is how many seconds a rule of time allows for the clocks of different
-// machines, and for a busy one.
-const slack = 0.5
+const slack = history.Slack
 
 // A Place is one referendum at one office.
 type Place struct{ Office, Referendum int }

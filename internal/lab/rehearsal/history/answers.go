@@ -7,6 +7,10 @@ import (
 	"referendum/record"
 )
 
+// Slack is how many seconds a rule of time allows for the clocks of different
+// machines, and for a busy one.
+const Slack = 0.5
+
 // Unanswered returns the referenda in which a voter who stayed got neither a
 // receipt nor a final refusal. One that opened after they last asked owes them
 // no answer, unless they got none at all.
@@ -22,7 +26,7 @@ func (v *Voter) Unanswered(s *scenario.Scenario) (referenda []int) {
 	for i := range v.Events {
 		e := &v.Events[i]
 		if e.What == Joined {
-			asked = e.At
+			asked = e.At - v.RoundTripMS/1000 - Slack // the event comes with the replica's answer
 		}
 		if e.What == Refused && last == Abandoned {
 			continue // the client was still asking another replica
