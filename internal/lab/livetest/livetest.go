@@ -16,6 +16,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -118,15 +119,19 @@ func (f *Federation) CloseVote() {
 func (f *Federation) Resident() federation.Credential { return f.Credentials[Home][f.used.Add(1)] }
 
 // KeepNeighbours keeps one voter too few for a full batch waiting at Home, until
-// stop is called. Each votes for the first option of the first referendum.
-func (f *Federation) KeepNeighbours() (stop func()) {
+// stop is called. Each votes for the first option of every referendum that it does not leave out.
+func (f *Federation) KeepNeighbours(leaveOut ...int) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var neighbours sync.WaitGroup
 	for range Batch - 1 {
 		neighbours.Go(func() {
 			for ctx.Err() == nil {
 				config := must.Get(voter.NewConfig(f.Manifest, f.Resident()))
-				config.Choices[0] = 0
+				for referendum := range f.Manifest.Referenda {
+					if !slices.Contains(leaveOut, referendum) {
+						config.Choices[referendum] = 0
+					}
+				}
 				results, err := voter.Vote(ctx, config, native.Transport{Manifest: f.Manifest}, new(voter.Memory), nil)
 				if ctx.Err() == nil && (err != nil || results[0].State != voter.Saved) {
 					f.t.Errorf("a neighbour could not vote: %v, %v", results, err)

@@ -17,7 +17,7 @@ func newBridge(m *federation.Manifest) http.Handler {
 	return &httputil.ReverseProxy{
 		Transport: pinned,
 		Rewrite: func(r *httputil.ProxyRequest) {
-			r.Out.URL = &url.URL{Scheme: "https", Host: r.In.PathValue("address"), Path: "/v1/" + r.In.PathValue("rest")}
+			r.Out.URL = &url.URL{Scheme: "https", Host: r.In.PathValue("address"), Path: "/" + r.In.PathValue("rest"), RawQuery: r.In.URL.RawQuery}
 			r.Out.Host = ""
 			r.Out.Header.Del("Cookie")
 		},

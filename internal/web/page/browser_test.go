@@ -77,6 +77,7 @@ func TestBrowser(t *testing.T) {
 	t.Run("a failed download, then the bridge in Italian", s.voteThroughBridge)
 	stopNeighbours()
 	t.Run("waiting", s.waitForCompany)
+	t.Run("a question that needs another batch", s.voteInTwoBatches)
 	tooLate := f.Resident().Code()
 	t.Run("leaving before a batch", func(t *testing.T) { s.leaveWaiting(t, tooLate) })
 

@@ -100,7 +100,7 @@ func newHandler(config Config, client fs.FS) (http.Handler, error) {
 	servers := "'self' https: wss:"
 	if config.Bridge {
 		servers = "'self'"
-		mux.Handle("/bridge/{address}/v1/{rest...}", newBridge(config.Manifest))
+		mux.Handle("/bridge/{address}/{rest...}", newBridge(config.Manifest))
 	}
 	return guard(mux, servers), nil
 }

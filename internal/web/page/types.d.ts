@@ -47,7 +47,7 @@ interface Question {
 }
 
 interface Wording { language: string; paragraphs: string[]; options: string[] }
-interface Progress { stage: string; count: number; needed: number; gathering: number }
+interface Progress { stage: string; count: number; needed: number; saved: number; gathering: number }
 interface Problem { key: string; detail: string }
 
 interface Check {

@@ -123,6 +123,17 @@ func (s *polling) waitForCompany(t *testing.T) {
 	p.at("choose")
 }
 
+func (s *polling) voteInTwoBatches(t *testing.T) {
+	stop := s.KeepNeighbours(odd)
+	p := s.open(t, s.url)
+	p.signIn(s.Resident().Code())
+	p.voteNo()
+	p.says("Ballots saved so far: 2.")
+	stop()
+	defer s.KeepNeighbours()()
+	s.saved(p, "Your vote is saved")
+}
+
 func (s *polling) leaveWaiting(t *testing.T, code string) {
 	p := s.open(t, s.url)
 	p.signIn(code)

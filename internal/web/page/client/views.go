@@ -58,6 +58,7 @@ type progressView struct {
 	Stage     string `json:"stage"`
 	Count     int    `json:"count"`
 	Needed    int    `json:"needed"`
+	Saved     int    `json:"saved"` // ballots of this visit that have their receipts
 	Gathering int64  `json:"gathering"`
 }
 

@@ -107,9 +107,13 @@ func (c *client) vote(args []js.Value) (any, error) {
 	ctx, stop := contextOf(args[2])
 	defer stop()
 	v.config.Work = measureWork()
+	saved := 0
 	results, err := voter.Vote(ctx, v.config, c.network, v.wallet, func(p voter.Progress) {
+		if p.Stage == voter.Receipted {
+			saved++
+		}
 		if stage, shown := stageNames[p.Stage]; shown {
-			args[1].Invoke(plain(progressView{stage, p.Count, p.Needed, milliseconds(p.Gathering)}))
+			args[1].Invoke(plain(progressView{stage, p.Count, p.Needed, saved, milliseconds(p.Gathering)}))
 		}
 	})
 	if err != nil && !errors.Is(err, voter.ErrNoChoice) && (results == nil || slices.ContainsFunc(results, unfinished)) {

@@ -59,7 +59,7 @@ export function cast(wallet, code, gathering, resumed = false) {
   const earlier = castings.get(wallet);
   if (earlier && !earlier.outcome) return earlier;
   /** @type {Casting} */
-  const casting = { code, progress: { stage: "joining", count: 0, needed: 0, gathering }, shared: false, turn: new AbortController() };
+  const casting = { code, progress: { stage: "joining", count: 0, needed: 0, saved: 0, gathering }, shared: false, turn: new AbortController() };
   castings.set(wallet, casting);
   storeCode(wallet, casting);
   void run(wallet, casting, resumed);

@@ -75,7 +75,8 @@ function showWait(wallet, casting) {
 /** @param {Casting} casting */
 function describe({ error, progress }) {
   if (error) return explain(error);
-  const { stage, count, needed, gathering } = progress;
+  const { stage, count, needed, saved, gathering } = progress;
+  if (saved > 0 && stage === "queued") return text("wait.rest", { saved });
   return text(stage === "queued" && gathering ? "wait.gathering" : `wait.${stage}`, { count, needed });
 }
 
