@@ -46,6 +46,7 @@ func (c *client) open(args []js.Value) (any, error) {
 		return nil, err
 	}
 	c.network, c.shelf = network{m, args[1].String()}, args[2]
+	go warmUp()
 	return m.Fingerprint(), nil
 }
 

@@ -106,7 +106,7 @@ func (c *client) vote(args []js.Value) (any, error) {
 	v.wallet.shelf, v.choices.shelf = args[3], args[3]
 	ctx, stop := contextOf(args[2])
 	defer stop()
-	v.config.Work = measureWork()
+	v.config.Work = warmUp()
 	saved := 0
 	results, err := voter.Vote(ctx, v.config, c.network, v.wallet, func(p voter.Progress) {
 		if p.Stage == voter.Receipted {

@@ -145,13 +145,19 @@ async function vote(wallet, casting, resumed, signal) {
   const [ready, shelf] = await Promise.all([client(), hold(wallet)]);
   const visit = resumed ? await ready.signIn(casting.code) : undefined;
   if (visit && !visit.unfinished) return visit;
+  let drawing = 0;
   return await ready.vote(casting.code, (progress) => {
     if (signal.aborted) return;
     // Only the queue says when the gathering is, and it stands while the connection is made again.
     const gathering = ["joined", "retrying"].includes(progress.stage) ? casting.progress.gathering : progress.gathering;
     casting.progress = { ...progress, gathering };
-    storeCode(wallet, casting);
-    changed();
+    // The client reports before it sends, and its whole batch would wait for the drawing.
+    clearTimeout(drawing);
+    drawing = setTimeout(() => {
+      if (signal.aborted) return;
+      storeCode(wallet, casting);
+      changed();
+    });
   }, signal, shelf);
 }
 
