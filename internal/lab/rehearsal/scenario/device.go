@@ -17,12 +17,12 @@ const (
 )
 
 // desktopTimes is how long each step takes in Chromium on a desktop. Measure them
-// again when the client changes.
+// again when the client changes, with BenchmarkSteps of internal/web/page.
 var desktopTimes = []time.Duration{
-	Join:    30 * time.Millisecond,
-	Commit:  44 * time.Millisecond,
-	Vector:  4 * time.Millisecond,
-	Receipt: 14 * time.Millisecond,
+	Join:    28 * time.Millisecond,
+	Commit:  25 * time.Millisecond,
+	Vector:  7 * time.Millisecond,
+	Receipt: 22 * time.Millisecond,
 }
 
 // Computes returns how long the voter's device takes for a step.
