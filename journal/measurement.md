@@ -76,6 +76,10 @@ rules about the relayed leg went with that leg. Two rules changed. Proofs are fe
 asks, where `--live` fetched all. The lists of allowed status fields and metrics were copies of the manual, so a test now
 reads the manual itself.
 
+Two of the moved rules were wrong for one connection, and rehearsals showed it. A voter hears the members of its run, of
+whom a lane may have fewer, so `anonymity` now comes from the audited logs. And a refusal as *not open* may arrive just
+after the opening, which leaves nobody unanswered.
+
 ## A city on a hundred machines
 
 Each machine used to audit every office in which it had voters. city.json spreads one office's 1.3 million voters over all
@@ -85,11 +89,13 @@ member without a ballot shows in the merge, as a token that no voter accounts fo
 
 Voters share a machine, and so their checks, by the time at which their joins should arrive. That was still put at 3.5
 round trips, although the native client had since saved one. The history of a small city gave medians of 2.1 round trips
-until a native client sends its join, and 3.2 for a browser, besides its computing. The plan now allows for each.
+until a native client sent its join, and 3.2 for a browser, besides its computing. With the join in the upgrade both take
+two, and the plan allows for that and for a slow device.
 
 A profile of browsers at 250 voters a second showed 5.4 ms a voter, and nothing cheap to cut. TLS handshakes take 30%,
 over half of it for X25519 and ML-KEM, which is what makes them a browser's. The shuffle's commit takes 16%, system calls
-14% and the scheduler 8%. `crypto/tls` has no way to use a client's key share twice.
+14% and the scheduler 8%. `crypto/tls` has no way to use a client's key share twice. With one connection, at 600 voters a
+second, a voter takes 2.3 ms, and the profile is as flat: handshakes 24%, the commit 17%, system calls 15%.
 
 ## The generator's cost
 
