@@ -7,23 +7,26 @@ time are in the manifest, whose hash every signature covers and every letter pri
 
 ## A replacement credential
 
-Every voter, and the relay, checks its neighbours against the manifest's roll root. A replacement has to pass that check.
+A relay checks each member of a run against the manifest's roll root, by a Merkle proof, and knows nothing else of the office. A replacement has to pass that check.
 
 | Option | Cost | Outcome |
 | --- | --- | --- |
-| A new key, with the officials' order as its proof | A second kind of proof in every invitation, transcript and piece of evidence. Each voter verifies two more signatures for each such neighbour, and must judge chains of orders | Not built |
-| A new root, signed by officials | Voters, relays and auditors need to know which root held for which run, and officials could sign a larger roll | Not built |
+| A new key, with the officials' order as its proof | A second kind of proof in every request to mix and every transcript. The relay verifies two more signatures for each such member, and must judge chains of orders | Not built |
+| A new root, signed by officials | Relays and auditors need to know which root held for which run, and officials could sign a larger roll | Not built |
 | A spare key for each resident, frozen beside the first | It doubles every roll, serves one loss only, and someone must store a secret for each resident | Not built |
 | A reserve in the frozen roll | One number in the manifest. The shuffle does not change | Chosen |
 
-These were compared on paper. The reserve has two prices. It cannot grow. And a voter cannot tell an issued credential of the reserve from an unissued
-one, so a lying office that also holds the reserve letters can use them as neighbours. It could do that with any letters that it holds, and an issued run
+These were compared on paper. The reserve has two prices. It cannot grow. And a relay cannot tell an issued credential of the reserve from an unissued
+one, so a lying office that also holds the reserve letters can fill a batch with them. It could do that with any letters that it holds, and an issued run
 with one of them fails the audit.
 
 ## Where an order stands
 
 An order is an entry of the office's replicated log, and so is the hold that spends a batch's entitlements. Whichever comes first wins, on every replica
 alike: a cancellation of a held credential is refused, and so is a hold with a cancelled member. No lock or waiting time is needed.
+
+An extension races with the close in the same way, with one more case: the leader may propose a close for the old time after it has proposed the extension and before
+it has applied it. So a close names the closing time that its leader knew, and changes nothing if that has moved.
 
 The sealed log repeats the orders after the last ballot, in the sequence in which they were carried out. The first draft sorted them as bytes, like all else
 in that log. But then a chain of replacements has no order, and auditors would need other rules than the office. In sequence, both run `record.Amendments`.

@@ -25,15 +25,7 @@ func (*declareFailedCmd) Help() string {
 }
 
 func (c *declareFailedCmd) Run(ctx context.Context) error {
-	m, err := setup.ReadManifest(c.Manifest)
-	if err != nil {
-		return err
-	}
-	office, err := setup.FindOffice(m, c.Office)
-	if err != nil {
-		return err
-	}
-	referendum, err := findReferendum(m, c.Referendum)
+	m, office, referendum, err := c.find(c.Office, c.Referendum)
 	if err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -93,7 +94,7 @@ func (v *vote) cancelInNorth(day *guide) (replacement string) {
 // ballot. Each of those must get exactly one of the two.
 func (v *vote) raceInNorth(replacement string) (saved, cancelled int) {
 	const racers = 4
-	codes := append(v.codes("north")[4:], v.codes("north")[0], replacement)
+	codes := slices.Concat(v.codes("north")[4:], v.codes("north")[:1], []string{replacement})
 	votes, onPaper := make([]error, len(codes)), make([]bool, len(codes))
 	var all sync.WaitGroup
 	memo := sig.NewMemo(1 << 16)

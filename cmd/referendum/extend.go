@@ -2,12 +2,12 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
 	"referendum/api/remote"
 	"referendum/internal/officials/clerk"
-	"referendum/internal/officials/setup"
 	"referendum/record"
 )
 
@@ -21,15 +21,7 @@ type extendCmd struct {
 }
 
 func (c *extendCmd) Run(ctx context.Context) error {
-	m, err := setup.ReadManifest(c.Manifest)
-	if err != nil {
-		return err
-	}
-	office, err := setup.FindOffice(m, c.Office)
-	if err != nil {
-		return err
-	}
-	referendum, err := findReferendum(m, c.Referendum)
+	m, office, referendum, err := c.find(c.Office, c.Referendum)
 	if err != nil {
 		return err
 	}
@@ -52,7 +44,7 @@ func (c *extendCmd) Run(ctx context.Context) error {
 	}
 	fmt.Printf("%s is open until %s at %d of %d offices.\n", c.Referendum, c.Until.Format(time.RFC3339), len(deliveries)-failed, len(deliveries))
 	if failed > 0 {
-		return fmt.Errorf("the offices named above have not confirmed the extension; it is safe to run this again")
+		return errors.New("the offices named above have not confirmed the extension; it is safe to run this again")
 	}
 	return nil
 }

@@ -16,6 +16,17 @@ type errand struct {
 	Timeout  time.Duration `default:"30s" help:"How long to wait for an office."`
 }
 
+// find reads the manifest, and finds an office and a referendum in it by their ids.
+func (e *errand) find(officeID, referendumID string) (m *federation.Manifest, office, referendum int, err error) {
+	if m, err = setup.ReadManifest(e.Manifest); err == nil {
+		office, err = setup.FindOffice(m, officeID)
+	}
+	if err == nil {
+		referendum, err = findReferendum(m, referendumID)
+	}
+	return m, office, referendum, err
+}
+
 // signing holds the flags of a command that two officials must sign.
 type signing struct {
 	Key  []string `required:"" placeholder:"FILE" sep:"none" help:"An official's .key file. It takes two."`

@@ -37,7 +37,7 @@ func (c *clerk) enter(data []byte) ballotbox.Event {
 
 // hold reports whether the log holds a run of one voter with 29 others from some place on.
 func (c *clerk) hold(voter, others int) bool {
-	voters := append(shuffletest.First(others + 29)[others:], voter)
+	voters := append([]int{voter}, shuffletest.First(others + 29)[others:]...)
 	end := must.Get(shuffletest.NewBatch(shuffletest.Config{Federation: withReserve, Voters: voters, Term: 1, Seed: c.index}).Play(nil, nil))
 	c.enter(ballotbox.HoldEntry(end.Spare, end.Transcript))
 	return c.Run(end.Run).Stage == ballotbox.Held
