@@ -53,7 +53,10 @@ func TestWhatBreaksNoPromiseIsNoViolation(t *testing.T) {
 			v.answer(31, town, 0, "seal", encoded(sealOf(19, 1).Seal.Statement))
 			v.serverLog = "msg=serving address=127.5.0.1:9000"
 		}},
-		"no answer after a fault":        {0, func(v *vote) { v.voters[members].Events, v.Faults = v.voters[members].Events[:1], killed }},
+		"no answer after a fault": {0, func(v *vote) { v.voters[members].Events, v.Faults = v.voters[members].Events[:1], killed }},
+		"no answer from an office that has lost its disks": {0, func(v *vote) {
+			v.voters[members].Events, v.Faults = v.voters[members].Events[:1], []history.Fault{{Do: scenario.Rewind, Replicas: []int{0, 1}, From: 5, To: 6}}
+		}},
 		"a join that a fault held up":    {0, func(v *vote) { v.refuseLast(protocol.Closed, 29); v.Faults = killed }},
 		"a lost ballot of a failed town": {1, func(v *vote) { v.loseBallot(); v.failed = true }},
 		"a lost ballot that is owned up": {1, func(v *vote) { v.loseBallot(); v.notServed = append(v.notServed, credential(0)) }},
@@ -137,6 +140,9 @@ var refusalBreaches = []breach{
 	{told, "no time to try again", func(v *vote) { v.add(refused(0, protocol.Overloaded, 3)) }},
 	{told, "had no answer", func(v *vote) { v.voters[0].Events = v.voters[0].Events[:receipted] }},
 	{told, "had no answer", func(v *vote) { v.refuseLast(protocol.Backoff, 29); v.Faults, v.voters[members].Ended = killed, 50 }},
+	{told, "had no answer", func(v *vote) {
+		v.voters[members].Events, v.Faults = v.voters[members].Events[:1], []history.Fault{{Do: scenario.Rewind, Replicas: []int{0}, From: 5, To: 6}}
+	}},
 	{told, "stop with an error", func(v *vote) { v.voters[0].Events[joined].What = history.Failed }},
 }
 

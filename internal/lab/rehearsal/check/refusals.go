@@ -114,13 +114,16 @@ func (t *trial) truthful(w *Witness, r refusal) bool {
 	return true
 }
 
-// checkAnswered excuses the want of an answer only by a recent fault.
+// checkAnswered excuses the want of an answer only by a recent fault, or by one
+// after which the office must stop for good.
 func (t *trial) checkAnswered(w *Witness) {
 	if w.kind != scenario.Honest || len(w.unanswered) == 0 {
 		return
 	}
 	from := w.ended - longestDial
-	excused := t.met(w.Office, from, w.ended)
+	excused := t.met(w.Office, from, w.ended) || slices.ContainsFunc(t.Faults[w.Office], func(f history.Fault) bool {
+		return (f.Do == scenario.Wipe || f.Do == scenario.Rewind) && len(f.Replicas) > t.scenario.Replicas/2 && f.From <= w.ended
+	})
 	for _, relay := range t.manifest.Offices[w.Office].Relays {
 		excused = excused || slices.ContainsFunc(t.Faults[relay.Office], func(f history.Fault) bool {
 			return f.During(from, w.ended) && slices.Contains(f.Replicas, relay.Replica)
