@@ -155,7 +155,7 @@ func (s *Session) refused(body []byte) error {
 		return errors.New("a refusal meant for somebody else")
 	}
 	s.out.report(Progress{Stage: Refused, Referenda: refusal.Referenda, Err: refusal})
-	tooEarly := refusal.Code == protocol.NotOpen && (s.served || refusal.RetryAfter > timing.WaitToOpen)
+	tooEarly := refusal.Code == protocol.NotOpen && (s.served || refusal.RetryAfter > timing.LongWait)
 	if refusal.Code.Temporary() && !tooEarly {
 		return refusal
 	}

@@ -33,8 +33,6 @@ const (
 	LeastPause, MostPause = 100 * time.Millisecond, 2 * time.Second
 	// MostBackOff bounds the doubling of the wait at an overloaded office.
 	MostBackOff = 8 * time.Second
-	// WaitToOpen is how early a voter may come and still be kept waiting.
-	WaitToOpen = time.Minute
 )
 
 // Beat returns how long a door lets a connection of some age go without a frame.
@@ -60,8 +58,6 @@ const (
 	Slow = time.Second
 	// Slowest is the most that a step waits for one member, but for slack.
 	Slowest = 8 * time.Second
-	// MostDelay bounds the delay of a credential that leaves run after run unfinished.
-	MostDelay = time.Minute
 )
 
 // Last call and the close.
@@ -76,6 +72,15 @@ const (
 	// TicketWait is how long after a fault the office neither starts its final batch
 	// nor closes, so that everyone who was in line can come back.
 	TicketWait = 5 * time.Second
+)
+
+// At an office that few come to.
+const (
+	// LongWait is the longest that a voter waits without being given a time: for a batch,
+	// for voting to open, or after leaving run after run unfinished.
+	LongWait = time.Minute
+	// Gather is how long before and after that time a batch waits for those who keep it.
+	Gather = 45 * time.Second
 )
 
 // Between an office and its relays.

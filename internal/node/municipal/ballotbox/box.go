@@ -39,6 +39,7 @@ type Box struct {
 	spent    []federation.Lanes       // by place on the roll; it includes the reserved
 	reserved map[int]federation.Lanes // of the members of held runs
 	cheats   map[int]bool             // by place on the roll
+	lines    [federation.MaxLanes]*closing
 	liars    [federation.MaxRelays]bool
 	runs     map[shuffle.RunID]*Run
 	holds    []*Hold // in the order of the log
@@ -121,8 +122,8 @@ func (b *Box) Judge(e replica.Entry) []byte {
 		return b.judgeVoid(run, f)
 	case kindUnopened:
 		return b.judgeUnopened(e.Data)
-	case kindClose:
-		return b.judgeClose(f)
+	case kindClose, kindLine:
+		return b.judgeClose(kind, f)
 	case kindOrder:
 		return b.judgeOrder(f)
 	}
@@ -154,6 +155,8 @@ func (b *Box) Apply(e replica.Entry, effect []byte) Event {
 		b.void(run)
 	case kindClose:
 		event = b.applyClose(r)
+	case kindLine:
+		event = b.applyLine(r)
 	case kindOrder:
 		event = b.applyOrder(r)
 	default:

@@ -10,7 +10,7 @@ import (
 	"referendum/wire"
 )
 
-// closing is a close, with those of its requests that voters on the roll have signed.
+// closing is a close or a note of the line, with those of its requests that voters on the roll have signed.
 type closing struct {
 	lane     int
 	closes   time.Time // as its leader knew it
@@ -40,12 +40,12 @@ func (b *Box) checkClose(r *wire.Reader) *closing {
 	return &closing{lane, closes, requests}
 }
 
-func (b *Box) judgeClose(f *finding) []byte {
+func (b *Box) judgeClose(kind int, f *finding) []byte {
 	c := f.closing
 	if c == nil || b.closed.Has(c.lane) || c.closes.UnixMilli() != b.Closes(c.lane).UnixMilli() {
 		return nil
 	}
-	return CloseEntry(c.lane, c.closes, c.requests)
+	return closingEntry(kind, c.lane, c.closes, c.requests)
 }
 
 // applyClose closes a lane. The members of any run that is still held in it count

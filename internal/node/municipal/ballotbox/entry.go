@@ -11,7 +11,7 @@ import (
 )
 
 // Entries and effects both start with the version, one of these kinds and a run
-// id, which is zero in a close and in an order.
+// id, which is zero in the last three.
 const (
 	version = 2
 
@@ -22,6 +22,7 @@ const (
 	kindUnopened = 5 // as an effect: the run is void because its relay lied, in whatever way
 	kindClose    = 6
 	kindOrder    = 7
+	kindLine     = 8
 )
 
 // maxField bounds any part of an entry or effect.
@@ -84,7 +85,11 @@ func UnopenedEntry(run shuffle.RunID, first, second shuffle.RelaySignature) []by
 // extension has moved its closing time from the one given. The requests are of the
 // voters who asked in time and were not served.
 func CloseEntry(lane int, closes time.Time, requests []federation.Request) []byte {
-	b := wire.AppendU8(head(kindClose, shuffle.RunID{}, len(requests)*federation.RequestSize), lane)
+	return closingEntry(kindClose, lane, closes, requests)
+}
+
+func closingEntry(kind, lane int, closes time.Time, requests []federation.Request) []byte {
+	b := wire.AppendU8(head(kind, shuffle.RunID{}, len(requests)*federation.RequestSize), lane)
 	return wire.AppendList(wire.AppendU64(b, uint64(closes.UnixMilli())), requests, appendRequest)
 }
 

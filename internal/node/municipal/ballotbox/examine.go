@@ -74,7 +74,7 @@ func (b *Box) question(entry []byte) (f *finding, check func()) {
 	kind, run, r := split(entry)
 	f = new(finding)
 	switch trusted := b.trusted[run]; {
-	case kind == kindClose:
+	case kind == kindClose || kind == kindLine:
 		return f, func() { f.closing = b.checkClose(r) }
 	case !b.TakesVoters():
 	case kind == kindOrder:

@@ -37,7 +37,7 @@ func (s *Scheduler) strike(v *voter) {
 		p.cuts++
 	}
 	if over := p.strikes - freeStrikes; over > 0 {
-		p.notBefore = s.Host.Now() + min(timing.RetryAfter<<min(over-1, 6), timing.MostDelay)
+		p.notBefore = s.Host.Now() + min(timing.RetryAfter<<min(over-1, 6), timing.LongWait)
 	}
 }
 
@@ -133,6 +133,9 @@ func (s *Scheduler) admit(v *voter) {
 	}
 	s.present[v.index] = v
 	s.line.add(v)
+	if !s.calendar.next(now).IsZero() {
+		s.note(door.Tell, s.queued(), v) // at once, before the voter puts the phone away
+	}
 }
 
 // screen returns the refusal that a voter has earned whatever its lanes, if any.

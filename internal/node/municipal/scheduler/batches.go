@@ -59,7 +59,7 @@ func (s *Scheduler) nextBatch(open federation.Lanes, now time.Time) []*voter {
 	lanes := slices.SortedStableFunc(wanted.All(), func(a, b int) int { return s.line.wanting[b] - s.line.wanting[a] })
 	for _, lane := range lanes {
 		p := s.line.party(lane)
-		p.scattered = !s.calm()
+		p.scattered, p.gathering = !s.calm(), s.calendar.gathering(now)
 		p.absent = max(s.Box.Electorate()-int(s.Box.Tokens(lane))-len(s.present), 0)
 		if p.lastCall = s.lastCall(lane); !s.hours.settled.Has(lane) {
 			p.reserveFor = s.firstLastCall(wanted &^ s.hours.settled)

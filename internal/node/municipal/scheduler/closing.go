@@ -1,11 +1,14 @@
 package scheduler
 
 import (
+	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
 	"referendum/federation"
 	"referendum/internal/node/municipal/ballotbox"
+	"referendum/internal/timing"
 	"referendum/protocol"
 	"referendum/record"
 )
@@ -13,9 +16,7 @@ import (
 // close proposes the close of each lane that is past its closing time and has
 // nobody left whom it could serve.
 func (s *Scheduler) close(now time.Time) {
-	if !s.calm() || now.Before(s.policy.regather) {
-		return
-	}
+	s.noteLines(now)
 	for lane := range (s.hours.overdue &^ s.hours.closing).All() {
 		if slices.ContainsFunc(s.runs, func(r *run) bool { return r.lanes.Has(lane) }) {
 			continue
@@ -27,6 +28,13 @@ func (s *Scheduler) close(now time.Time) {
 			continue
 		}
 		requests := s.unserved(lane)
+		if !s.calm() || now.Before(s.policy.regather) {
+			// Voters may be on their way back. Only the log can say that too few are.
+			noted, known := s.Box.Line(lane)
+			if requests = distinct(append(requests, noted...)); !known || len(requests) >= s.manifest.Mixing.Floor {
+				continue
+			}
+		}
 		enough := len(requests) >= s.manifest.Mixing.Floor
 		if enough && !s.hours.stopped.Has(lane) || s.Log.Propose(ballotbox.CloseEntry(lane, s.Box.Closes(lane), requests)) != nil {
 			continue
@@ -44,13 +52,50 @@ func (s *Scheduler) close(now time.Time) {
 // unserved returns the requests of the connected voters who asked for a lane in time
 // and have no token in it. Some may be following a run that will give them none.
 func (s *Scheduler) unserved(lane int) (requests []federation.Request) {
-	listed := map[int]bool{}
-	for _, v := range s.seatedVoters() {
-		if s.inTime(v).Has(lane) && !s.Box.Spent(v.index).Has(lane) && s.Box.Entitled(v.index) && !s.Box.Cheated(v.index) && !listed[v.index] {
-			requests, listed[v.index] = append(requests, v.request), true
+	for _, v := range s.seats {
+		if s.inTime(v).Has(lane) && !s.Box.Spent(v.index).Has(lane) && s.Box.Entitled(v.index) && !s.Box.Cheated(v.index) {
+			requests = append(requests, v.request)
 		}
 	}
+	return distinct(requests)
+}
+
+// distinct returns one request for each credential, in an order that a simulation can replay.
+func distinct(requests []federation.Request) []federation.Request {
+	slices.SortFunc(requests, func(a, b federation.Request) int {
+		return cmp.Or(bytes.Compare(a.Credential[:], b.Credential[:]), bytes.Compare(a.Rest[:], b.Rest[:]))
+	})
+	requests = slices.CompactFunc(requests, func(a, b federation.Request) bool { return a.Credential == b.Credential })
 	return requests[:min(len(requests), ballotbox.MaxRequests)]
+}
+
+// noteLines keeps the log's note of each settled lane's line up to date, so that a
+// failover at the close does not put off the total.
+func (s *Scheduler) noteLines(now time.Time) {
+	h, floor := &s.hours, s.manifest.Mixing.Floor
+	if h.settled == 0 || s.Host.Now()-h.noted < timing.Tick || now.Before(s.policy.regather) {
+		return
+	}
+	h.noted = s.Host.Now()
+	for lane := range (h.settled &^ (h.closing | s.Box.Closed())).All() {
+		noted, known := s.Box.Line(lane)
+		if long := !known || len(noted) >= floor; long && s.line.wanting[lane]+s.running(lane) >= floor {
+			continue // nothing has changed that a new leader would act on
+		}
+		if requests := s.unserved(lane); !known || min(len(requests), floor) != len(noted) {
+			_ = s.Log.Propose(ballotbox.LineEntry(lane, s.Box.Closes(lane), requests[:min(len(requests), floor)])) // or at the next tick
+		}
+	}
+}
+
+// running returns the number of voters in the runs of a lane that are not in the log yet.
+func (s *Scheduler) running(lane int) (voters int) {
+	for _, r := range s.runs {
+		if r.lanes.Has(lane) {
+			voters += len(r.voters)
+		}
+	}
+	return voters
 }
 
 // Amended says that the log has carried out an officials' order.

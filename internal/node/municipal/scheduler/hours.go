@@ -25,6 +25,7 @@ type hours struct {
 
 	// disturbed is when the last fault scattered the line, on the host's clock.
 	disturbed time.Duration
+	noted     time.Duration // when the lines were last held against the log's notes
 
 	called  time.Time // the last call about which the doors were last asked
 	unheard int       // a bit for each door that has yet to answer

@@ -30,6 +30,8 @@ type party struct {
 	oldest  time.Time
 	// scattered says that more may be on their way back from a fault.
 	scattered bool
+	// gathering is the end of the one for which voters are coming now, or zero.
+	gathering time.Time
 
 	absent   int // voters on the roll who have neither a token nor a join
 	lastCall time.Time
@@ -58,7 +60,7 @@ func (p *policy) take(v party, now time.Time) (int, time.Time) {
 	need := p.needed()
 	full, due := max(p.mixing.Batch, need), p.regather
 	if v.reruns == 0 {
-		due = latest(due, p.due(v.oldest, v.lastCall))
+		due = latest(due, latest(p.due(v.oldest, v.lastCall), v.gathering))
 	}
 	switch {
 	case v.waiting < full && now.Before(due):
@@ -69,6 +71,9 @@ func (p *policy) take(v party, now time.Time) (int, time.Time) {
 		return evenShare(v.reruns, full, need), time.Time{} // by themselves, since a newcomer may jam them again
 	}
 	left := v.reserveFor.Sub(now)
+	if !v.gathering.IsZero() {
+		left = 0 // nobody is expected after it, so a full batch must leave enough behind for another
+	}
 	reserve := max(need-p.forecast.atLeast(now, left, v.absent), 0)
 	if _, guessed := p.forecast.expected(now, left, v.absent); guessed && reserve > 0 && v.waiting >= 2*need {
 		reserve = need // the line can spare a whole final batch, which needs nobody else to come

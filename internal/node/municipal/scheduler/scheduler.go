@@ -80,6 +80,7 @@ type Scheduler struct {
 	relays    []relay
 	nextRelay int
 	hours     hours
+	calendar  calendar
 
 	offset   time.Time     // turns the host's steady clock into the office's time
 	queuedAt time.Duration // when the voters were last told that they still wait
@@ -133,6 +134,7 @@ func (s *Scheduler) Flush() {
 		return
 	}
 	s.keepHours(now)
+	s.keepCalendar(now)
 	s.startBatches(now)
 	s.close(now)
 	s.tellQueued()
@@ -166,7 +168,7 @@ func (s *Scheduler) wakeIn(d time.Duration) {
 
 // Status describes the line, and counts the runs under way.
 func (s *Scheduler) Status() (api.QueueStatus, int) {
-	status := api.QueueStatus{Length: s.line.len()}
+	status := api.QueueStatus{Length: s.line.len(), Gathering: s.calendar.next(s.now())}
 	if since, ok := s.line.oldest(); ok {
 		status.OldestWaitMS = s.now().Sub(since).Milliseconds()
 	}

@@ -158,5 +158,5 @@ func (s *Scheduler) tellQueued() {
 }
 
 func (s *Scheduler) queued() []byte {
-	return protocol.Queued{Waiting: s.line.len(), Needed: s.policy.needed()}.Frame()
+	return protocol.Queued{Waiting: s.line.len(), Needed: s.policy.needed(), Gathering: s.calendar.next(s.now())}.Frame()
 }
