@@ -15,17 +15,14 @@ func CPU() time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-// Metric reads one of the runtime's counts.
-func Metric(name string) uint64 {
-	sample := []metrics.Sample{{Name: name}}
+// Runnable returns how many goroutines wait for a processor.
+func Runnable() int {
+	sample := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
 	metrics.Read(sample)
-	return sample[0].Value.Uint64()
+	return int(sample[0].Value.Uint64())
 }
 
-// Runnable returns how many goroutines wait for a processor.
-func Runnable() int { return int(Metric("/sched/goroutines/runnable:goroutines")) }
-
-// usualFiles is how many descriptors a busy replica or process of voters holds.
+// usualFiles is how many descriptors a busy process of voters holds.
 const usualFiles = 16 << 10
 
 // ExpectDescriptors makes room for usualFiles descriptors, given any that is open. The

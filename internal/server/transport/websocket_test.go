@@ -145,8 +145,8 @@ func TestACloseGetsACloseBack(t *testing.T) {
 		client := must.Get(Dial(t.Context(), nil, serveSockets(t, echo(make(chan error, 1))), nil))
 		defer client.Close()
 		must.Do(ws.WriteFrame(client.tls, ws.MaskFrame(ws.NewCloseFrame(ws.NewCloseFrameBody(code, "")))))
-		if answer, err := ws.ReadFrame(client.tls); err != nil || answer.Header.OpCode != ws.OpClose {
-			t.Errorf("a close with code %d got %+v, %v", code, answer.Header, err)
+		if answer, err := ws.ReadHeader(client.tls); err != nil || answer.OpCode != ws.OpClose {
+			t.Errorf("a close with code %d got %+v, %v", code, answer, err)
 		}
 	}
 }
