@@ -59,6 +59,15 @@ func TestBlameNamesEachKindOfCheat(t *testing.T) {
 			},
 			cheats: map[int]shuffle.Offence{cheat - 1: shuffle.WrongEscrow, cheat: shuffle.WrongVector, friend: shuffle.WrongSeed},
 		},
+		"an escrow that opens, to another secret": {
+			setUp: func(b *shuffletest.Batch) {
+				rewrite(b.Seats[cheat], func(c *shuffle.Commit) {
+					c.Escrow = b.Roster.SealEscrow(sig.NewSealer(random(), b.Roster.Keys.Escrow), cheat, b.Seats[cheat].Credential.Public(), [32]byte{1})
+				}, nil)
+			},
+			noVector: []int{cheat},
+			cheats:   only(shuffle.WrongEscrow),
+		},
 		"a wrong vector behind a wrong escrow": {
 			setUp: func(b *shuffletest.Batch) {
 				junk := make([]byte, b.Roster.VectorSize())

@@ -109,8 +109,24 @@ func (r *Run) ForgeRequest(missing ...int) []byte {
 	return forged.mixRequest()
 }
 
-// ForgeTranscript returns a transcript of what the members have sent, whether or not it is valid.
-func (r *Run) ForgeTranscript() []byte { return r.transcript() }
+// ForgeTranscript returns a transcript of what the members have sent, valid or not. It
+// calls some of them missing, whose pad keys it must be given.
+func (r *Run) ForgeTranscript(pads []sig.Exchange, missing ...int) []byte {
+	forged := r.Clone()
+	forged.members = Without(r.members, missing...)
+	for _, gone := range missing {
+		for _, member := range forged.members.near(gone) {
+			agreed, _ := pads[gone].Agree(r.roster.Pads[member])
+			forged.parts[member].rebuilt = append(forged.parts[member].rebuilt, padSeed(r.run, gone, member, agreed))
+		}
+	}
+	return forged.transcript()
+}
+
+// SealEscrow returns a well-made escrow of any secret.
+func (r *Roster) SealEscrow(sealer sig.Sealer, place int, credential sig.PublicKey, secret [32]byte) Escrow {
+	return Escrow(sealer.Seal(escrowContext(r.Run, place, credential), secret[:]))
+}
 
 // SwapEscrow replaces the escrow that a place committed.
 func (r *Run) SwapEscrow(place int, e Escrow) { r.parts[place].escrow = e }

@@ -2,6 +2,7 @@ package shuffle_test
 
 import (
 	"bytes"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -121,20 +122,23 @@ func TestOnlyACrowdOfVotersOnTheRollIsMixed(t *testing.T) {
 			if c.setUp != nil {
 				c.setUp(b)
 			}
+			pads := padsOf(b)
 			check(t, b.Commit())
 			check(t, b.Vector())
 			if _, err := shuffle.NewMix(town().Manifest, 0, b.Run.ForgeRequest(c.missing...)); err == nil {
 				t.Fatal("the relay took it")
 			}
-			if _, err := checkTranscript(b.Run.ForgeTranscript()); (err == nil) != (c.setUp == nil) {
-				t.Fatalf("the transcript of all thirty gives %v", err)
+			if _, err := checkTranscript(b.Run.ForgeTranscript(pads, c.missing...)); !errors.Is(err, shuffle.ErrInvalid) && !errors.Is(err, shuffle.ErrVoid) {
+				t.Fatalf("the transcript gives %v", err)
 			}
 		})
 	}
 	b := newBatch(30)
+	pads := padsOf(b)
 	check(t, b.Commit())
 	check(t, b.Vector())
 	must.Get(shuffle.NewMix(town().Manifest, 0, b.Run.ForgeRequest(span(0, 8)...)))
+	must.Get(checkTranscript(b.Run.ForgeTranscript(pads, span(0, 8)...)))
 	_, err := shuffle.NewMix(town().Manifest, 1, b.Request)
 	want(t, err, shuffle.ErrInvalid)
 	_, err = must.Get(shuffle.NewMix(town().Manifest, 0, b.Request)).Answer(b.Relay, newBatch(31).Secrets, random())
@@ -238,9 +242,9 @@ func TestOfficeCannotSwapAVectorInTheTranscript(t *testing.T) {
 	thief.vector.Data = b.Roster.Alter(thief.vector.Data, []shuffle.Tag{{15: 1}}, []shuffle.Tag{tagOf(b, 0)})
 	thief.vector.Sign(town().Manifest, 0, &b.Seats[19].Credential)
 	b.Run.SwapVector(&thief.vector)
-	_, err := checkTranscript(b.Run.ForgeTranscript())
+	_, err := checkTranscript(b.Run.ForgeTranscript(nil))
 	want(t, err, shuffle.ErrInvalid)
-	if result, err := shuffle.CheckTranscriptWith(new(sig.Batch), town().Manifest, 0, town().Rolls[0], b.Run.ForgeTranscript()); err != nil || result.Polynomials[0].IsRoot(tagOf(b, 0)) {
+	if result, err := shuffle.CheckTranscriptWith(new(sig.Batch), town().Manifest, 0, town().Rolls[0], b.Run.ForgeTranscript(nil)); err != nil || result.Polynomials[0].IsRoot(tagOf(b, 0)) {
 		t.Fatalf("control: but for the signatures, the swap should take a token (%v)", err)
 	}
 }

@@ -120,6 +120,13 @@ func TestFalseSignatureOnlyCostsItsSenderThePlace(t *testing.T) {
 	play(t, b, nil, nil, 3, 9)
 }
 
+// If the relay took such a deposit, its opening would spoil the evidence of a jam.
+func TestDepositThatMissesItsContentsOnlyCostsItsSenderThePlace(t *testing.T) {
+	b := newBatch(30)
+	rewrite(b.Seats[3], nil, func(v *shuffle.Vector) { v.Contents[0] ^= 1 })
+	play(t, b, nil, nil, 3)
+}
+
 func TestRunRefusesMessagesOutOfPlace(t *testing.T) {
 	b := newBatch(30)
 	s, both := b.Seats[0], b.Roster.Lanes

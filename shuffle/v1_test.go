@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"referendum/federation"
@@ -85,6 +86,41 @@ func TestEvidenceOfVersion1StillGivesItsVerdict(t *testing.T) {
 	last := files[len(files)-1]
 	noByteCanChange(t, last.data, 300, func(b []byte) error {
 		_, err := shuffle.Blame(last.manifest, b)
+		return err
+	})
+}
+
+// Release 0.5.0 made the files in testdata/v1, from runs of 22 in which place 1 never
+// committed. Each cheat is the voter at index 1 of the roll.
+func TestRunsOfVersion1KeepTheirResults(t *testing.T) {
+	read := func(name string) []byte { return must.Get(os.ReadFile(filepath.Join("testdata", "v1", name))) }
+	m, roll := must.Get(federation.ParseManifest(read("manifest"))), must.Get(federation.ParseRoll(read("roll")))
+	result, err := shuffle.CheckTranscript(m, 0, roll, read("dropouts.transcript"))
+	if check(t, err); !bytes.Equal(result.Polynomials[0].Append(nil), read("dropouts.polynomial")) || len(result.Voters[0]) != 20 {
+		t.Error("the transcript with an absent and a missing place has another result")
+	}
+	for name, offence := range map[string]shuffle.Offence{
+		"wrong-seed":      shuffle.WrongSeed,
+		"unhashed-shares": shuffle.WrongShare,
+		"spoilt-key":      shuffle.WrongShare,  // three opened their keys, so only the spoilt item shows it
+		"one-wrong-share": shuffle.WrongShare,  // its holder stayed silent
+		"silent-cheat":    shuffle.WrongVector, // twelve neighbours opened their keys
+		"too-few-opened":  0,                   // eleven did
+	} {
+		var cheats []shuffle.Cheat
+		if offence != 0 {
+			cheats = append(cheats, shuffle.Cheat{Credential: roll.Key(1), Offence: offence})
+		}
+		if verdict, err := shuffle.Blame(m, read(name+".evidence")); err != nil || !slices.Equal(verdict.Cheats, cheats) {
+			t.Errorf("%s gives %v, %v", name, verdict.Cheats, err)
+		}
+	}
+
+	// The openings and the spoilt item come last.
+	spoilt := read("spoilt-key.evidence")
+	head := slices.Clip(spoilt[:len(spoilt)-540])
+	noByteCanChange(t, spoilt[len(head):], 540, func(tail []byte) error {
+		_, err := shuffle.Blame(m, append(head, tail...))
 		return err
 	})
 }

@@ -175,6 +175,24 @@ func TestFollowerGetsNoKeyWithTheLeadersSignature(t *testing.T) {
 	s.expect(2, protocol.TopicKey)
 }
 
+// This is not defended. A relay cannot wait for a replica that may be dead, and a
+// replica keeps its proof in memory only.
+func TestLimitAReadRunIsVoidedIfItsSignerIsSilentOrRestarts(t *testing.T) {
+	end := mixedRun()
+	hold := ballotbox.HoldEntry(end.Spare, end.Transcript)
+	for _, restarts := range []bool{false, true} {
+		s := newScript(t, 0)
+		s.say(0, protocol.TopicReveal, end.Run, reveal(end.Spare.Cover, 0, 0, 0, 2))
+		s.expect(0, protocol.TopicKey)
+		if question := s.poll(end.Run); restarts {
+			s.answer(newHonest(2, hold), question)
+		} else {
+			s.wait(timing.PledgeWait)
+		}
+		s.expectCountersigned(0, end.Run)
+	}
+}
+
 func TestRelayCannotStopAHeldRunByAskingForPledges(t *testing.T) {
 	end := mixedRun()
 	follower := newHonest(2, ballotbox.HoldEntry(end.Spare, end.Transcript))
