@@ -1,0 +1,80 @@
+# Reviewing the one-connection protocol
+
+## The problem
+
+The design had been reviewed only on paper, and the code departs from it in six ways. It was therefore read a second time by a model that
+had not written it, against the five promises and all that release 0.5.0 defends: one lying replica, even the leader, with up to seven colluding
+voters; one lying relay; hostile voters; and crashes. This is no outside audit, and nothing here is a proof.
+
+The reading covered `shuffle`, sealing, `protocol`, the relay, the ballot box, the finisher, pledges, the door, the scheduler and the client.
+
+## What did not hold
+
+Eight holes were found by reading, and all are fixed. Two of them let one liar link a voter. Each of the first six has a test that fails when
+its fix is taken out. Those tests script the real relay, ballot box and pledges; they do not run the whole attack through Raft.
+
+| | who | the attack | the fix | test |
+| --- | --- | --- | --- | --- |
+| 1 | a follower | An honest leader signs a hold first. The liar adds its own signature in secret and gets the key. It then claims a later term, overwrites the third replica's unapplied hold, and signs a void with it. The leader has no second signature to refuse with, so it pledges. The batch runs again without one voter, and the liar subtracts | The signed hold names the replica that collects it, and a relay gives the key to no other | `relay.TestFollowerGetsNoKeyWithTheLeadersSignature` |
+| 2 | the leader | It shows one follower the hold and reads the batch. It then shows that follower alone a close. A held run with no lane left counted as void, so the same follower signed the void, and the voters ran again on the other follower's log | Such a run is issued in no lane, which frees no voter to send another vector | `relay.TestLeaderCannotTurnAHoldIntoAVoidWithAClose` |
+| 3 | a follower | Asked for a pledge, it first brings the same void itself. The relay answered only whoever had asked last, so the batch never got its proof and could never vote again | Every asker gets the answer | `relay.TestAFollowerCannotDivertTheCountersignature` |
+| 4 | a follower | It asks for 8,192 run keys and so evicts the leader's, or keeps the leader's pair busy with junk, or as a door spends it on a false sum | A pair serves only the replica that asked for it | `relay.TestAFollowerCannotSpendOrCrowdOutTheLeadersKeys` |
+| 5 | the leader, a relay and a floor of voters | A transcript of version 1 passed in a new vote. Its result has no requests, so its hold spent no entitlement | It is refused under a manifest of version 3 | `shuffle.TestTranscriptsOfVersion1StillCheck` |
+| 6 | a replica, and another office with the same relay | That office signs a hold of a copied cover, and gets the key | A wrap is bound to its office | `relay.TestAnotherOfficeGetsNoKey` |
+| 7 | a voter | Its join names any issued run as its own, which wiped its strikes for dropping out | Hearing of a run wipes nothing | |
+| 8 | a voter | Its join names any run of an older term. That counts as void, so it went to the front of the line and made a short batch due, as often as it liked | Only a first join of the term earns that | |
+
+The first two were in the design itself, or followed from it. Its rule that a follower signs a hold only after another replica leaves the first signer
+without proof, and it had considered only a liar who leads. It also lets a close drop a held run, without saying that this must not be a void.
+
+For the first hole, a second kind of signature for the leader's request would also have served. Naming the collector costs one byte and no new message.
+For the second, a replica could have refused every void of a run whose hold it had signed. That needs an exception for a relay's lie, and leaves the voters of a dropped run without an answer.
+
+## What held
+
+| departure from the design | what was tried | why it holds |
+| --- | --- | --- |
+| The roster has only pad keys, and a voter checks no neighbour | Invented neighbours, pad keys opened in an earlier run, one key at two places, keys on the twist or with a part of small order, different lists for different voters | The tests give the office the secret of every place that is not a member. Only members count toward the crowd, and the relay, the replicas and the audit each check them. Seeds and escrows are bound to their places |
+| Joins have no nonce or term | Replaying a join, or swapping the next pad key | A voter commits once for each key, and only a vector spends anything. Only a replica sees a join, and what it gains is a place that stays empty |
+| The relay gets only the sum, and returns seeds | A false sum, false seeds, a spare for an earlier request, a spare with the relay's own checksums | A false sum earns the escrow key or a spare that fits no transcript, and only a transcript gets a hold. False seeds do not decode |
+| The issue entry carries ciphers | False, missing and surplus ciphers | A replica falls back to key agreement. AES-GCM does not commit to its key, but only an envelope's maker can give it a second key, and that can change only the maker's own ballot |
+| Sealing is not HPKE | Copied fresh keys, keys of small order or a second spelling, texts moved to another place, run or lane | The cipher covers both public keys, each text has its context, and no cipher of a deposit is ever shown. The client uses each sealer once |
+| Envelopes are sorted | Whether the order or the bytes follow from anything that the office has seen | Each begins with a fresh key that has travelled only inside a deposit. The signed hash of the contents is salted |
+
+A leader stops using a relay whose jam names nobody, so hostile voters must not be able to cause such a jam. No way was found, and
+`shuffle.TestEveryJamNamesACheatAndNoHonestVoter` tries random ones. The client gives up a token only on the design's three proofs.
+
+The design says that evidence which names nobody convicts the relay. That is no longer so in public, because the leader chooses the sum. Only the leader knows.
+
+## What is still open
+
+- **A lying leader can link a voter if it can silence one follower.** It has that follower sign the hold, reads the batch, and has the other sign a void. The relay
+  countersigns once the first has been silent for 500 ms or has restarted (`relay.TestLimitAReadRunIsVoidedIfItsSignerIsSilentOrRestarts`). The leader need not wait for luck:
+  replicas trust their peers' Raft messages, and by reading the code, a heartbeat that commits beyond a follower's log stops it. The pledges of 0.5.0 had the same limit.
+  Keeping proofs on disk would not close it, since a stopped replica answers nothing. The relays could pledge to each other instead, as a leader cannot stop them.
+  That needs links between relays and an exception for a false spare, and was not built.
+- **A lying follower can keep voters from being served.** The leader takes a door's word for a join, so a door can fill batches with voters who never answer, or take a voter's place
+  in the line. It links nobody.
+- **A lying leader can close a referendum early,** as in 0.5.0, because the ballot box has no clock.
+- **A lying relay can call deposits spoilt.** Those voters run again, with the next relay in turn. In a final batch they may be too few for another, and are then stranded.
+- **Two liars can do more.** A relay's false spare, together with a follower that refuses its pledge with the true hold, keeps a batch from voting again. Two relays
+  can void a held run by signing that it does not open, and an office's relays usually include two of one office.
+
+## How good the tests are
+
+Fifteen checks were taken out of the code, one at a time. The first version of the tests missed four: a transcript's crowd, an escrow that opens to
+another secret, a deposit that misses its contents, and a wrong seed in evidence of version 1. Each now has a test. For the last, release 0.5.0 made
+evidence of each offence, which is in `shuffle/testdata/v1`.
+
+Seven fuzzers ran for 40 s each on one core, 2.9 million inputs in all, and found nothing. That is short: the one that plays a whole run for each input managed 4,158.
+
+With `go test ./shuffle -run '^$' -bench . -benchtime 300ms -cpu 1` on a shared AMD EPYC, for a batch of 100 and one referendum:
+
+| step | time | bytes |
+| --- | --- | --- |
+| a voter's pad key | 0.01 ms | |
+| its commit | 1.04 ms | 3,449 in, 210 out |
+| its vector | 0.10 ms | 153 in, 2,460 out |
+| the relay's mix | 6.3 ms | 69,995 |
+| checking the transcript | 2.0 ms | 213,966 |
+| blame | 24 ms | 236,156 |
