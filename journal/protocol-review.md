@@ -10,8 +10,8 @@ The reading covered `shuffle`, sealing, `protocol`, the relay, the ballot box, t
 
 ## What did not hold
 
-Eight holes were found by reading, and all are fixed. Two of them let one liar link a voter. Each of the first six has a test that fails when
-its fix is taken out. Those tests script the real relay, ballot box and pledges; they do not run the whole attack through Raft.
+Eight holes were found by reading, and all are fixed. Two of them let one liar link a voter. Each has a test that fails when
+its fix is taken out. The first six script the real relay, ballot box and pledges, and do not run the whole attack through Raft.
 
 | | who | the attack | the fix | test |
 | --- | --- | --- | --- | --- |
@@ -21,8 +21,8 @@ its fix is taken out. Those tests script the real relay, ballot box and pledges;
 | 4 | a follower | It asks for 8,192 run keys and so evicts the leader's, or keeps the leader's pair busy with junk, or as a door spends it on a false sum | A pair serves only the replica that asked for it | `relay.TestAFollowerCannotSpendOrCrowdOutTheLeadersKeys` |
 | 5 | the leader, a relay and a floor of voters | A transcript of version 1 passed in a new vote. Its result has no requests, so its hold spent no entitlement | It is refused under a manifest of version 3 | `shuffle.TestTranscriptsOfVersion1StillCheck` |
 | 6 | a replica, and another office with the same relay | That office signs a hold of a copied cover, and gets the key | A wrap is bound to its office | `relay.TestAnotherOfficeGetsNoKey` |
-| 7 | a voter | Its join names any issued run as its own, which wiped its strikes for dropping out | Hearing of a run wipes nothing | |
-| 8 | a voter | Its join names any run of an older term. That counts as void, so it went to the front of the line and made a short batch due, as often as it liked | Only a first join of the term earns that | |
+| 7 | a voter | Its join names any issued run as its own, which wiped its strikes for dropping out | Hearing of a run wipes nothing | `simulation.TestDropoutCannotWipeItsStrikesByNamingAnIssuedRun` |
+| 8 | a voter | Its join names any run of an older term. That counts as void, so it went to the front of the line and made a short batch due, as often as it liked | Only a first join of the term earns that | `simulation.TestVoterCannotStartShortBatchesByNamingAVoidRun` |
 
 The first two were in the design itself, or followed from it. Its rule that a follower signs a hold only after another replica leaves the first signer
 without proof, and it had considered only a liar who leads. It also lets a close drop a held run, without saying that this must not be a void.
@@ -65,6 +65,8 @@ The design says that evidence which names nobody convicts the relay. That is no 
 Fifteen checks were taken out of the code, one at a time. The first version of the tests missed four: a transcript's crowd, an escrow that opens to
 another secret, a deposit that misses its contents, and a wrong seed in evidence of version 1. Each now has a test. For the last, release 0.5.0 made
 evidence of each offence, which is in `shuffle/testdata/v1`.
+
+A throwaway program in Python, written to `docs/shuffle.md`, checked a transcript and a spare and named three kinds of cheat, as the code does.
 
 Seven fuzzers ran for 40 s each on one core, 2.9 million inputs in all, and found nothing. That is short: the one that plays a whole run for each input managed 4,158.
 
