@@ -67,6 +67,15 @@ func (r *run) spoilt(body []byte) {
 	if in.Done() != nil || !slices.ContainsFunc(slices.Collect(places.All()), members.Has) {
 		return // it answers a request that has been replaced
 	}
+	// After last call they may find no other batch, so another relay is heard first. That
+	// is done once for a voter, or cheats who took turns could void run after run.
+	if r.watch.final && !slices.ContainsFunc(r.voters, func(v *voter) bool { return v.appealed }) {
+		for _, v := range r.voters {
+			v.appealed = true
+		}
+		r.void()
+		return
+	}
 	var request []byte
 	var err error
 	r.work(func() { request, err = r.shuffle.Shed(places) }, func() { r.summed(request, err) })
