@@ -4,6 +4,7 @@ package planted
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"os"
@@ -28,12 +29,12 @@ func Build(t *testing.T, patches ...Patch) (binary string) {
 	for _, p := range patches {
 		path, err := filepath.Abs(filepath.Join("..", "..", "..", p.File))
 		check(err)
-		source, err := os.ReadFile(path)
+		source, err := os.ReadFile(cmp.Or(replace[path], path)) // with any earlier patch
 		check(err)
 		if n := strings.Count(string(source), p.Old); n != 1 {
 			t.Fatalf("%s has %q %d times, so the patch no longer fits", p.File, p.Old, n)
 		}
-		replace[path] = filepath.Join(dir, filepath.Base(path))
+		replace[path] = filepath.Join(dir, strings.ReplaceAll(p.File, "/", "-"))
 		check(os.WriteFile(replace[path], []byte(strings.Replace(string(source), p.Old, p.New, 1)), 0o600))
 	}
 	overlay, err := json.Marshal(map[string]any{"Replace": replace})

@@ -20,7 +20,7 @@ func TestVotersAreServedWhileADiskHangs(t *testing.T) {
 		t.Run(fmt.Sprintf("replica %d, seed %d", hung, seed), func(t *testing.T) {
 			s := newSimulation(t, simulation.Config{Seed: seed, Federation: newFederation(seed, 3, 300, 0, 1, closes)})
 			s.WrapSession = func(_ *simulation.Voter, session simulation.Session) simulation.Session {
-				return sideDoor{session, s.Rand.IntN(3)}
+				return sideDoor(session, s.Rand.IntN(3))
 			}
 			voters := addHonest(s, 280, time.Second, 35*time.Second)
 			early := slices.DeleteFunc(slices.Clone(voters), func(v *simulation.Voter) bool { return v.Arrives > 25*time.Second })

@@ -65,7 +65,7 @@ func (p *pest) join() []byte {
 	return j.Frame()
 }
 
-// A colluder is a pest who goes through one run, with a ballot of its own making.
+// newColluder returns a pest who goes through one run, with a ballot of its own making.
 func newColluder(s *simulation.Simulation, fromEnd int, cast shuffle.Caster) *pest {
 	p := newPest(s, fromEnd)
 	member := shuffle.NewMember(shuffle.MemberConfig{Manifest: s.Manifest, Office: leaf, Credential: p.credential, Rand: s.NewRand()})
@@ -206,33 +206,20 @@ func TestJoinsDuringABlameDoNotPileUp(t *testing.T) {
 }
 
 // A garbler spoils some of what its session sends.
-type garbler struct {
-	simulation.Session
-	s *simulation.Simulation
-}
-
-func (g *garbler) Start(now time.Duration) []voter.Effect { return g.garble(g.Session.Start(now)) }
-func (g *garbler) Timer(now time.Duration) []voter.Effect { return g.garble(g.Session.Timer(now)) }
-
-func (g *garbler) Frame(now time.Duration, link voter.Link, frame []byte) []voter.Effect {
-	return g.garble(g.Session.Frame(now, link, frame))
-}
-
-func (g *garbler) garble(effects []voter.Effect) []voter.Effect {
-	for i, e := range effects {
-		if e.Action != voter.Send && e.Action != voter.Dial || g.s.Chance(0.6) {
-			continue
+func garbler(s *simulation.Simulation, session simulation.Session) simulation.Session {
+	return edited{session, func(e *voter.Effect) {
+		if e.Action != voter.Send && e.Action != voter.Dial || s.Chance(0.6) {
+			return
 		}
-		switch at := g.s.Rand.IntN(len(e.Data)); g.s.Rand.IntN(3) {
+		switch at := s.Rand.IntN(len(e.Data)); s.Rand.IntN(3) {
 		case 0:
-			effects[i].Data = e.Data[:at+1]
+			e.Data = e.Data[:at+1]
 		case 1:
-			e.Data[at] ^= 1 << g.s.Rand.IntN(8)
+			e.Data[at] ^= 1 << s.Rand.IntN(8)
 		default:
-			effects[i].Data = slices.Concat(e.Data, e.Data[at:])
+			e.Data = slices.Concat(e.Data, e.Data[at:])
 		}
-	}
-	return effects
+	}}
 }
 
 func TestGarbledFramesHarmOnlyTheirSender(t *testing.T) {
@@ -243,7 +230,7 @@ func TestGarbledFramesHarmOnlyTheirSender(t *testing.T) {
 		garblers, rest := voters[:30], voters[30:]
 		s.WrapSession = func(v *simulation.Voter, session simulation.Session) simulation.Session {
 			if slices.Contains(garblers, v) {
-				return &garbler{Session: session, s: s}
+				return garbler(s, session)
 			}
 			return session
 		}

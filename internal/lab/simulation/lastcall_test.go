@@ -148,7 +148,7 @@ func TestDropoutWhoIsBackByLastCallIsServed(t *testing.T) {
 	addHonest(s, 50, 15*time.Second, townLastCall-time.Second)
 	s.WrapSession = func(v *simulation.Voter, session simulation.Session) simulation.Session {
 		if v == dropout && v.Wallet == nil {
-			return vectorless{session}
+			return vectorless(session)
 		}
 		return session
 	}
@@ -160,14 +160,14 @@ func TestDropoutWhoIsBackByLastCallIsServed(t *testing.T) {
 	expectSaved(t, s, s.Voters)
 }
 
-// vectorless is a session whose vector never leaves the device.
-type vectorless struct{ simulation.Session }
-
-func (v vectorless) Frame(now time.Duration, link voter.Link, frame []byte) []voter.Effect {
-	return slices.DeleteFunc(v.Session.Frame(now, link, frame), func(e voter.Effect) bool {
-		kind, _ := protocol.Split(e.Data)
-		return e.Action == voter.Send && kind == protocol.KindVector
-	})
+// vectorless is a session whose first vector never leaves the device.
+func vectorless(session simulation.Session) simulation.Session {
+	lost := false
+	return edited{session, func(e *voter.Effect) {
+		if e.Action == voter.Send && e.Data[0] == byte(protocol.KindVector) && !lost {
+			e.Action, lost = 0, true
+		}
+	}}
 }
 
 func TestVoterCutFromTheFinalBatchIsToldStranded(t *testing.T) {

@@ -32,7 +32,7 @@ func TestOutageDoesNotPutOffTheClose(t *testing.T) {
 				late := addHonest(s, 80, closes+time.Millisecond, closes+outage)
 				s.WrapSession = func(v *simulation.Voter, session simulation.Session) simulation.Session {
 					if v.Number >= 80 {
-						return boaster{session, time.Hour}
+						return boaster(session, time.Hour)
 					}
 					return session
 				}

@@ -155,7 +155,7 @@ func (s *Simulation) checkProgress(v *Voter, p voter.Progress) {
 	case voter.Voided:
 		s.checkOutcome(p.Run, record.Void)
 	case voter.Deposited:
-		s.promises.cast[*p.Ballot], v.cast = true, append(v.cast, *p.Ballot)
+		s.promises.cast[*p.Ballot], v.Cast = true, append(v.Cast, *p.Ballot)
 	case voter.Receipted:
 		if bytes.Contains(v.said, p.Ballot.Token[:]) {
 			s.violate(ErrLinked, "voter %d", v.Number)
@@ -186,3 +186,6 @@ func (s *Simulation) checkReceipt(v *Voter, ballot record.Ballot) {
 	}
 	s.promises.saved[ballot.Token] = ballot
 }
+
+// Expect notes a ballot that a colluder casts, which may then be in the sealed log.
+func (s *Simulation) Expect(ballot record.Ballot) { s.promises.cast[ballot] = true }

@@ -154,7 +154,7 @@ func (s *Simulation) checkMembers(at place, counted map[sig.PublicKey]record.Bal
 		}
 	}
 	for _, v := range s.Voters {
-		if v.Office == at.office && (v.Offence != 0 || slices.ContainsFunc(v.cast, func(b record.Ballot) bool { return counted[b.Token] == b })) {
+		if v.Office == at.office && (v.Offence != 0 || slices.ContainsFunc(v.Cast, func(b record.Ballot) bool { return counted[b.Token] == b })) {
 			voted[v.Place] = true
 		}
 	}
@@ -199,7 +199,7 @@ func (s *Simulation) checkResult(v *Voter, result voter.Result, log *record.Seal
 		}
 		return
 	}
-	for _, ballot := range v.cast {
+	for _, ballot := range v.Cast {
 		if counted[ballot.Token] == ballot {
 			s.violate(ErrFalseAnswer, "voter %d's ballot counts, and is %v: %v", v.Number, result.State, result.Err)
 		}

@@ -17,32 +17,19 @@ import (
 type keptWaiting struct{ dawdler }
 
 func (k *keptWaiting) Start(now time.Duration) []voter.Effect {
-	k.held = boaster{k.Session, k.wait}.Start(now)
+	k.held = boaster(k.Session, k.wait).Start(now)
 	return []voter.Effect{{Action: voter.SetTimer, At: now + k.wait}}
 }
 
 // A boaster adds to the time for which its joins say that it has been trying.
-type boaster struct {
-	simulation.Session
-	waited time.Duration
-}
-
-func (b boaster) Start(now time.Duration) []voter.Effect { return b.boast(b.Session.Start(now)) }
-func (b boaster) Timer(now time.Duration) []voter.Effect { return b.boast(b.Session.Timer(now)) }
-
-func (b boaster) Closed(now time.Duration, link voter.Link, cause error) []voter.Effect {
-	return b.boast(b.Session.Closed(now, link, cause))
-}
-
-func (b boaster) boast(effects []voter.Effect) []voter.Effect {
-	for i, e := range effects {
+func boaster(session simulation.Session, waited time.Duration) simulation.Session {
+	return edited{session, func(e *voter.Effect) {
 		if e.Action == voter.Dial {
 			join := must.Get(protocol.ParseJoin(e.Data[1:]))
-			join.Waited += b.waited
-			effects[i].Data = join.Frame()
+			join.Waited += waited
+			e.Data = join.Frame()
 		}
-	}
-	return effects
+	}}
 }
 
 func keepWaiting(s *simulation.Simulation, voters []*simulation.Voter, wait time.Duration) {

@@ -83,25 +83,38 @@ func leaveWithTicket(s *simulation.Simulation, v *simulation.Voter, until time.D
 	}
 }
 
-// A sideDoor visits some replica first.
-type sideDoor struct {
+// An edited session has each of its effects changed. One whose action is made zero is left out.
+type edited struct {
 	simulation.Session
-	replica int
+	edit func(*voter.Effect)
 }
 
-func (d sideDoor) Start(now time.Duration) []voter.Effect {
-	effects := d.Session.Start(now)
-	for i, e := range effects {
-		if e.Action == voter.Dial {
-			effects[i].To.Replica = d.replica
-		}
+func (e edited) Start(now time.Duration) []voter.Effect { return e.apply(e.Session.Start(now)) }
+func (e edited) Timer(now time.Duration) []voter.Effect { return e.apply(e.Session.Timer(now)) }
+
+func (e edited) Frame(now time.Duration, link voter.Link, frame []byte) []voter.Effect {
+	return e.apply(e.Session.Frame(now, link, frame))
+}
+
+func (e edited) Closed(now time.Duration, link voter.Link, cause error) []voter.Effect {
+	return e.apply(e.Session.Closed(now, link, cause))
+}
+
+func (e edited) apply(effects []voter.Effect) []voter.Effect {
+	for i := range effects {
+		e.edit(&effects[i])
 	}
 	return effects
 }
 
+// sideDoor has a session visit some replica first, and the rest in turn from there.
+func sideDoor(session simulation.Session, replica int) simulation.Session {
+	return edited{session, func(e *voter.Effect) { e.To.Replica = (e.To.Replica + replica) % 3 }}
+}
+
 func useDoor(s *simulation.Simulation, replica int) {
 	s.WrapSession = func(_ *simulation.Voter, session simulation.Session) simulation.Session {
-		return sideDoor{session, replica}
+		return sideDoor(session, replica)
 	}
 }
 

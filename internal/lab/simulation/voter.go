@@ -53,14 +53,14 @@ type Voter struct {
 	Plan
 	Number     int // its place in Simulation.Voters, and its address in the tap
 	Credential sig.PrivateKey
-	Wallet     []byte // as last saved
+	Wallet     []byte          // as last saved
+	Cast       []record.Ballot // in all its runs
 	Done       bool
 	Results    []voter.Result // once Done
 
 	sim       *Simulation
 	visit     *visit // nil while it is away
 	last      voter.Progress
-	cast      []record.Ballot
 	deposited bool
 	said      []byte // all that it has sent
 }

@@ -1,0 +1,280 @@
+package simulation_test
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"referendum/federation"
+	"referendum/internal/base/must"
+	"referendum/internal/lab/simulation"
+	"referendum/internal/lab/simulation/world"
+	"referendum/internal/node/cosign"
+	"referendum/internal/node/host"
+	"referendum/protocol"
+	"referendum/record"
+	"referendum/shuffle"
+	"referendum/sig"
+	"referendum/voter"
+)
+
+// A liar is one replica, of an office or among its relays. It runs the real code, and
+// the test adds to and alters what that sends and hears. It uses only its own keys.
+type liar struct {
+	simulation.Node
+	s      *simulation.Simulation
+	id     federation.ReplicaID
+	host   host.Host // which sends things as they are
+	signer *federation.Signer
+	cosign *cosign.Collector // for what the real code would not sign
+
+	sends, hears   []func(peer federation.ReplicaID, kind host.Kind, body []byte) []byte
+	replies, takes []func(conn host.Conn, frame []byte) []byte
+}
+
+// newLiar must be called before the first step. Each of its filters returns what is
+// to go on in place of a message or frame, or nil for nothing.
+func newLiar(s *simulation.Simulation, id federation.ReplicaID) *liar {
+	l := &liar{s: s, id: id, signer: s.Federation.Signer(id.Office, id.Replica)}
+	s.WrapHost = func(of federation.ReplicaID, h host.Host) host.Host {
+		if of != id {
+			return h
+		}
+		l.host, l.cosign = h, cosign.New(cosign.Config{Host: h, Signer: l.signer})
+		return liarsHost{h, l}
+	}
+	s.WrapNode = func(of federation.ReplicaID, _ host.Host, node simulation.Node) simulation.Node {
+		if of != id {
+			return node
+		}
+		l.Node = node
+		return l
+	}
+	return l
+}
+
+// lyingLeader takes over replica 0, which leads and is every voter's first door.
+func lyingLeader(s *simulation.Simulation) *liar {
+	return newLiar(s, federation.ReplicaID{Office: leaf})
+}
+
+// lyingRelay takes over the relay that the office uses first.
+func lyingRelay(s *simulation.Simulation) *liar {
+	return newLiar(s, s.Manifest.Offices[leaf].Relays[0])
+}
+
+type liarsHost struct {
+	host.Host
+	liar *liar
+}
+
+func filtered[F any](body []byte, filters []F, apply func(F, []byte) []byte, use func([]byte)) {
+	for _, filter := range filters {
+		if body = apply(filter, bytes.Clone(body)); body == nil {
+			return
+		}
+	}
+	use(body)
+}
+
+type (
+	messageFilter = func(federation.ReplicaID, host.Kind, []byte) []byte
+	frameFilter   = func(host.Conn, []byte) []byte
+)
+
+func (h liarsHost) Send(to federation.ReplicaID, kind host.Kind, body []byte) {
+	filtered(body, h.liar.sends, func(f messageFilter, b []byte) []byte { return f(to, kind, b) }, func(b []byte) { h.Host.Send(to, kind, b) })
+}
+
+func (h liarsHost) Reply(conn host.Conn, frame []byte) {
+	filtered(frame, h.liar.replies, func(f frameFilter, b []byte) []byte { return f(conn, b) }, func(b []byte) { h.Host.Reply(conn, b) })
+}
+
+func (l *liar) Peer(from federation.ReplicaID, kind host.Kind, body []byte) {
+	if kind == host.KindCosign {
+		l.cosign.Peer(from, body)
+	}
+	filtered(body, l.hears, func(f messageFilter, b []byte) []byte { return f(from, kind, b) }, func(b []byte) { l.Node.Peer(from, kind, b) })
+}
+
+func (l *liar) Frame(conn host.Conn, frame []byte) {
+	filtered(frame, l.takes, func(f frameFilter, b []byte) []byte { return f(conn, b) }, func(b []byte) { l.Node.Frame(conn, b) })
+}
+
+// on lets alter change each dispatch of a topic that the liar sends or hears, and
+// say whether it goes on.
+func (l *liar) on(topic protocol.Topic, alter func(peer federation.ReplicaID, d *protocol.Dispatch) bool) {
+	filter := func(peer federation.ReplicaID, kind host.Kind, body []byte) []byte {
+		switch d := dispatchIn(kind, body); {
+		case d.Topic != topic:
+			return body
+		case alter(peer, &d):
+			return d.Encode()
+		}
+		return nil
+	}
+	l.sends, l.hears = append(l.sends, filter), append(l.hears, filter)
+}
+
+// onRaft lets alter change each Raft message to a follower.
+func (l *liar) onRaft(alter func(follower int, m *pb.Message)) {
+	const kindRaft, headerSize = 1, 55 // as in package replica
+	l.sends = append(l.sends, func(to federation.ReplicaID, kind host.Kind, body []byte) []byte {
+		if kind != host.KindReplica || body[1] != kindRaft {
+			return body
+		}
+		m := new(pb.Message)
+		if err := proto.Unmarshal(body[headerSize:], m); err != nil {
+			panic(err)
+		}
+		alter(to.Replica, m)
+		return must.Get(proto.MarshalOptions{}.MarshalAppend(body[:headerSize], m))
+	})
+}
+
+// onEntry gives each follower the entry that alter returns, in place of the real one.
+func (l *liar) onEntry(alter func(follower int, entry []byte) []byte) {
+	l.onRaft(func(follower int, m *pb.Message) {
+		for _, e := range m.GetEntries() {
+			e.Data = alter(follower, e.GetData())
+		}
+	})
+}
+
+func (l *liar) toRelays(topic protocol.Topic, run shuffle.RunID, body []byte) {
+	for _, relay := range l.s.Manifest.Offices[leaf].Relays {
+		l.host.Send(relay, host.KindToRelay, protocol.Dispatch{Topic: topic, Run: run, Body: body}.Encode())
+	}
+}
+
+// hangUp sends a voter a last frame, if there is one, behind the real code's back.
+func (l *liar) hangUp(conn host.Conn, frame []byte) {
+	if frame != nil {
+		l.host.Reply(conn, frame)
+	}
+	l.host.Hangup(conn)
+	l.host.After(0, func() { l.Node.Disconnected(conn) })
+}
+
+// spareIn finds the spare in a relay's answer, behind the seeds of the missing.
+func spareIn(answer []byte) (seeds []byte, spare *shuffle.Spare) {
+	for at := 0; ; at += len(shuffle.Seed{}) {
+		if spare, err := shuffle.ParseSpare(answer[at:]); err == nil {
+			return answer[:at], spare
+		}
+	}
+}
+
+// A reader stands for a curious office, whose replicas pool all that relays send them.
+type reader struct {
+	s      *simulation.Simulation
+	spares []*shuffle.Spare
+	keys   map[sig.Cipher]bool
+}
+
+func newReader(s *simulation.Simulation) *reader {
+	r := &reader{s: s, keys: map[sig.Cipher]bool{}}
+	s.Tap(func(e world.Event) {
+		switch d := dispatchIn(e.Message, e.Body); {
+		case e.Kind != world.Received:
+		case d.Topic == protocol.TopicMixed:
+			_, spare := spareIn(d.Body)
+			r.spares = append(r.spares, spare)
+		case d.Topic == protocol.TopicKey:
+			r.keys[sig.Cipher(d.Body)] = true
+		}
+	})
+	return r
+}
+
+// A reading is what an office knows of one lane of a batch that it has opened: who
+// was in it, and how many chose each option.
+type reading struct {
+	voters []*simulation.Voter
+	counts [3]int
+}
+
+func (r *reader) read(referendum int) (readings []reading) {
+	gateway := sig.NewExchange(r.s.Federation.Secrets[leaf][0].Gateway)
+	for _, spare := range r.spares {
+		for key := range r.keys {
+			lanes, err := spare.Open(key)
+			if err != nil {
+				continue
+			}
+			var batch reading
+			for _, envelope := range slices.Concat(lanes...) {
+				cast, ok := record.OpenEnvelope(spare.Run, referendum, &envelope, gateway.CipherOf(envelope[:]))
+				if i := slices.IndexFunc(r.s.Voters, func(v *simulation.Voter) bool { return slices.Contains(v.Cast, cast.Ballot) }); ok && i >= 0 {
+					batch.voters = append(batch.voters, r.s.Voters[i])
+					batch.counts[cast.Choice]++
+				}
+			}
+			if batch.voters != nil {
+				readings = append(readings, batch)
+			}
+		}
+	}
+	return readings
+}
+
+// learns reports whether two batches differ by the victim alone, so that the
+// difference of their counts is its choice.
+func (r *reader) learns(victim *simulation.Voter) bool {
+	readings := r.read(0)
+	for _, with := range readings {
+		for _, without := range readings {
+			differ := slices.DeleteFunc(slices.Clone(with.voters), func(v *simulation.Voter) bool { return slices.Contains(without.voters, v) })
+			if without.counts[victim.Choices[0]]++; slices.Equal(differ, []*simulation.Voter{victim}) && with.counts == without.counts {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// lieWorks is what a test says when its lie has done the harm that it aims at.
+// TestPlantedBugsAreCaught looks for it, with each defence taken out in turn.
+const lieWorks = "the lie works"
+
+// A plot is a final batch whose first voter is in no run but the first.
+type plot struct {
+	*simulation.Simulation
+	*reader
+	victim *simulation.Voter
+	others []*simulation.Voter
+}
+
+func newPlot(t *testing.T, more ...hours) *plot {
+	s := townWith(t, 1, 200, append([]hours{{0, townCloses}}, more...)...)
+	voters := addFinalBatch(s)
+	voters[0].Returns, voters[0].Watch = 2*townMixing.Overtime, func(v *simulation.Voter, p voter.Progress) {
+		if p.Stage == voter.Mixing {
+			v.Vanish()
+		}
+	}
+	return &plot{s, newReader(s), voters[0], voters[1:]}
+}
+
+// expectSecret plays on for a while, in which the office must not learn the victim's choice.
+func (p *plot) expectSecret(t *testing.T) {
+	t.Helper()
+	if p.Run(time.Minute); p.learns(p.victim) {
+		t.Fatal(lieWorks, "and the office knows the victim's choice")
+	}
+	if len(p.read(0)) != 1 {
+		t.Fatalf("the office has read %d batches, want one", len(p.read(0)))
+	}
+}
+
+// expectCounted also wants every ballot in the seal.
+func (p *plot) expectCounted(t *testing.T) {
+	t.Helper()
+	p.expectSecret(t)
+	p.Pass(p.victim.Returns)
+	expectSaved(t, p.Simulation, p.Voters)
+}

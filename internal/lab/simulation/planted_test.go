@@ -1,0 +1,183 @@
+package simulation_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"referendum/internal/lab/planted"
+	"referendum/internal/lab/simulation"
+)
+
+type patch = planted.Patch
+
+const (
+	ballotboxDir = "internal/node/municipal/ballotbox/"
+	schedulerDir = "internal/node/municipal/scheduler/"
+)
+
+// plantedBugs each take out one defence, and name the test that must notice and what it
+// must say. Those of the lies are their controls: they show that the lie is a real one.
+//
+// All are compiled into one copy of this test, in which BUG says whether the bug is the one
+// named on the command line. In a patch's new text, @ stands for its old text. When the
+// code under a patch changes, the patch must follow.
+var plantedBugs = []struct {
+	name, test, says string
+	patches          []patch
+}{
+	{"a receipt before majority sync", "TestStorm$", simulation.ErrEarlyReceipt.Error(), []patch{{
+		"internal/node/replica/raft.go", "r.log.whenDurable(func() { r.deliver(m.GetResponses()...) })",
+		"if BUG { r.deliver(m.GetResponses()...); return }; @",
+	}}},
+	{"a vote before catching up", "TestStorm$", simulation.ErrForked.Error(), []patch{{
+		"internal/node/replica/raft.go", "	if r.node == nil {\n		return nil\n",
+		`if m := new(pb.Message); BUG && r.node == nil && proto.Unmarshal(body, m) == nil &&
+			(m.GetType() == pb.MsgVote || m.GetType() == pb.MsgPreVote) &&
+			r.log.history.last().compare(position{m.GetLogTerm(), m.GetIndex()}) <= 0 {
+			r.deliver(&pb.Message{Type: (m.GetType() + 1).Enum(), From: m.To, To: m.From, Term: m.Term})
+		}
+		@`,
+	}, {
+		"internal/node/replica/tally.go", "len(votes) == len(r.peers)", "(@ || BUG)", // or the witnesses would stop it
+	}}},
+	// The term is not checked, and a deposed leader passes its proposals on.
+	{"a run held in a later term", "TestStorm$", simulation.ErrTwoOutcomes.Error(), []patch{
+		{ballotboxDir + "hold.go", "run.Term() != term", "@ && !BUG"},
+		{"internal/node/replica/raft.go", "DisableProposalForwarding: true", "@ && !BUG"},
+		{"internal/node/replica/raft.go", "!wellFormed(m)", "@ && !BUG"},
+		{
+			"internal/node/replica/replica.go", "if r.node.Propose(data) != nil {",
+			`for n, term := time.Duration(0), r.status.Term; BUG && n < 20; n++ {
+				r.host.After(n*heartbeat, func() {
+					if r.status.Term != term {
+						r.guard(func() { _ = r.node.Propose(data) })
+					}
+				})
+			}
+			@`,
+		},
+	}},
+	{"a slot overwritten", "TestStorm$", simulation.ErrSlotChanged.Error(), []patch{{
+		"internal/node/rollup/slots.go", "s.conflicts = append(s.conflicts, f.Seal)", "@; if BUG { s.filling = f }",
+	}}},
+	{"an entitlement spent twice", "TestStorm$", simulation.ErrTwoTokens.Error(), []patch{{
+		ballotboxDir + "hold.go", "if !spend {", "if !spend || BUG {",
+	}}},
+	{"a token counted twice", "TestAColludersSecondEnvelope", simulation.ErrCountedTwice.Error(), []patch{
+		{ballotboxDir + "issue.go", "seen[tag] = true", "seen[tag] = !BUG"},
+		{"record/box.go", "return l, at, TokenUsed", "if BUG { return l, at, Fresh }; @"},
+	}},
+	{"a close that drops held runs", "TestAHeldRunIsFinishedHoweverLate", "have no receipt", []patch{{
+		schedulerDir + "closing.go", "!s.calm() || now.Before(s.policy.regather)", "(@) && !BUG",
+	}, {
+		schedulerDir + "closing.go", "if held && (", "if held && !BUG && (",
+	}}},
+	{"a new leader that waits for no ticket", "TestTicketsAre", "have no receipt", []patch{{
+		schedulerDir + "hours.go", "s.Host.Now()-s.hours.disturbed >= timing.TicketWait", "@ || BUG",
+	}}},
+
+	{"a void that needs no pledge", "TestLeaderCannotVoidARunThatItHasRead$", lieWorks, []patch{{
+		"internal/node/relay/void.go", "	if len(p.waiting) == 0 {", "if len(p.waiting) == 0 || BUG {",
+	}}},
+	{"a hold signed after a pledge", "TestLeaderCannotReadARunThatItHasVoided", lieWorks, []patch{{
+		"internal/node/municipal/pledge/pledge.go", "return !b.pledged[run]", "@ || BUG",
+	}}},
+	{"a client that takes a second seat", "TestLeaderCannotTellMembers/in_no_words", lieWorks, []patch{{
+		"voter/run.go", "kind == protocol.KindInvitation && !seated:", "kind == protocol.KindInvitation && (!seated || BUG):",
+	}}},
+	{"a client that needs no relay's word", "TestLeaderCannotTellMembers/by_a_majority", lieWorks, []patch{{
+		"voter/outcome.go", "void.By == nil", "@ && !BUG",
+	}}},
+	{"a client that takes any secret", "TestLeaderCannotTellMembers/by_a_false_secret", lieWorks, []patch{{
+		"voter/outcome.go", "!s.wallet.Seat.Jammed([32]byte(secret))", "@ && !BUG",
+	}}},
+	{"a client that takes any list of members", "TestLeaderCannotTellMembers/by_its_own_word", lieWorks, []patch{{
+		"voter/outcome.go", "seat.Relay, c.Memo); err != nil", "@ && !BUG",
+	}}},
+	{"any key fits", "TestAFalseKeyVoidsNoRun", lieWorks, []patch{{
+		"shuffle/spare.go", "return keyHash(c.Run, key) == c.keyHash", "@ || BUG",
+	}}},
+	{"a cover that is not the signed one", "TestADamagedSpareVoidsNoRun", lieWorks, []patch{{
+		"shuffle/spare.go", "c.hashRest() != c.rest", "@ && !BUG",
+	}}},
+	{"a repeated tag voids its run", "TestAColludersSecondEnvelope", lieWorks, []patch{{
+		ballotboxDir + "issue.go", "seen := make(map[shuffle.Tag]bool, len(casts))",
+		`if BUG && slices.ContainsFunc(casts, func(c record.Cast) bool {
+			return slices.ContainsFunc(casts, func(d record.Cast) bool { return c != d && c.Token == d.Token })
+		}) {
+			return &opened{lie: true}
+		}
+		@`,
+	}}},
+	{"a new term voids held runs", "TestACrashAfterTheReveal", lieWorks, []patch{{
+		ballotboxDir + "box.go", "clear(b.trusted)", "@; for BUG && len(b.holds) > 0 { b.void(b.holds[0].Spare.Run) }",
+	}}},
+	{"a close voids held runs", "TestALaneThatCloses", lieWorks, []patch{{
+		ballotboxDir + "close.go", "requests = append(requests, h.members...)",
+		"if BUG { b.void(h.Spare.Run); event.Runs = append(event.Runs, h.Spare.Run); continue }; @",
+	}}},
+	{"a lane below the floor is mixed", "TestALaneBelowTheFloor", lieWorks, []patch{{
+		"shuffle/table.go", "voters >= floor", "@ || BUG",
+	}}},
+	{"followers take the leader's ciphers", "TestLeaderCannotLeaveOutABallot", lieWorks, []patch{{
+		ballotboxDir + "issue.go", "			if !ok {", "if !ok && !BUG {",
+	}}},
+	{"a client that looks for its own leaf first", "TestADoorCannotSeeWhoMissesALeaf", lieWorks, []patch{{
+		"voter/outcome.go", "x.Receipts.Check(c.Manifest, c.Office, c.Memo); err != nil",
+		`@ && (!BUG || slices.ContainsFunc(s.wallet.Tokens, func(t Token) bool {
+			_, found := x.Receipts.Of(t.cast(c.Manifest))
+			return !found
+		}))`,
+	}}},
+	{"one relay for every run", "TestALyingRelay/it_(cries_jam|bars_one)", lieWorks, []patch{{
+		schedulerDir + "relays.go", "s.nextRelay = nil, i+1", "@; if BUG { s.nextRelay = 0 }",
+	}, {
+		schedulerDir + "relays.go", "return !s.relays[i].lied && !s.Box.Lied(i)", "@ || BUG",
+	}}},
+	{"a relay's word is taken in the final batch", "TestALyingRelay/it_bars_all", lieWorks, []patch{{
+		schedulerDir + "mix.go", "if r.watch.final &&", "@ !BUG &&",
+	}}},
+	{"a false spare is issued", "TestALyingRelay/it_swaps", lieWorks, []patch{{
+		"shuffle/spare.go", "hashEnvelopes(s.Run, s.Lanes, lanes) != s.checksums", "@ && !BUG",
+	}}},
+	{"only the run's relay is asked for the key", "TestALyingRelay/it_withholds", lieWorks, []patch{{
+		"internal/node/municipal/finisher/finisher.go", "t.tries == 0", "@ || BUG",
+	}}},
+	{"a spare that does not open stays held", "TestALyingRelay/it_leaves", lieWorks, []patch{{
+		ballotboxDir + "void.go", "words[0].Relay == words[1].Relay", "@ || BUG",
+	}}},
+	{"a refusal to pledge needs no proof", "TestAFollowerThatRefuses/with_a_hold", lieWorks, []patch{{
+		"internal/node/relay/void.go", "len(hold.Signatures) < 2", "@ && !BUG",
+	}}},
+	{"one refusal ends a ballot", "TestOneDoorThatAnswersClosed", lieWorks, []patch{{
+		"voter/session.go", "len(s.denied) == 0 || s.doubted != nil", "@ || BUG",
+	}}},
+}
+
+func TestPlantedBugsAreCaught(t *testing.T) {
+	t.Parallel()
+	var patches []patch
+	for _, bug := range plantedBugs {
+		for _, p := range bug.patches {
+			if !slices.ContainsFunc(patches, func(other patch) bool { return other.File == p.File }) {
+				patches = append(patches, patch{p.File, "import (", `import (process "os"`})
+			}
+			p.New = strings.NewReplacer("@", p.Old, "BUG", fmt.Sprintf("(process.Args[len(process.Args)-1] == %q)", bug.name)).Replace(p.New)
+			patches = append(patches, p)
+		}
+	}
+	binary := planted.Build(t, patches...)
+	for _, bug := range plantedBugs {
+		t.Run(bug.name, func(t *testing.T) {
+			t.Parallel()
+			report, found := planted.FirstLineWith(t, bug.says, binary,
+				"-test.run", bug.test, "-test.v", "-test.parallel", "1", "-test.timeout", "3m", "-seeds", "1-1000", bug.name)
+			if !found {
+				t.Fatalf("%s does not say that %s", bug.test, bug.says)
+			}
+			t.Log(report)
+		})
+	}
+}
