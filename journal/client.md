@@ -5,7 +5,9 @@ what voters run. It is a state machine (`voter.Session`) that returns effects, a
 carries them out in order. Because "save" is an effect like "send", a test can kill a voter between any two
 and can check, at every send, what would be on the disk.
 
-Hardware for all figures: a 32-core Xeon 2.8 GHz VM.
+The figures and the names below are those of 0.5.0, whose voters had a second connection, to a relay; the hardware was a
+32-core Xeon 2.8 GHz VM. Racing dials, saving before the vector and making envelopes' keys early outlived that design.
+[page.md](page.md) has the page's later decisions.
 
 ## Finding a live server
 

@@ -50,10 +50,10 @@ func printResult(config voter.Config, result voter.Result) {
 	if result.Err != nil {
 		fmt.Printf(": %v", result.Err)
 	}
-	switch refusal, _ := errors.AsType[protocol.Refusal](result.Err); {
-	case refusal.Code == protocol.NotOpen:
+	switch refusal, _ := errors.AsType[protocol.Refusal](result.Err); refusal.Code {
+	case protocol.NotOpen:
 		fmt.Printf(" (%s is %s)", referendum.ID, openingHours(config.Manifest, referendum.Opens, referendum.Closes))
-	case refusal.Code == protocol.Served:
+	case protocol.Served:
 		fmt.Print("\n  " + votedElsewhere)
 	}
 	fmt.Println()

@@ -114,7 +114,10 @@ func buildClient(t testing.TB) fs.FS {
 
 func (p *tab) signIn(code string) {
 	p.t.Helper()
-	p.click("#code")
+	p.await("in the field", func() bool { // a browser drops input until a new page is painted
+		p.click("#code")
+		return evaluate[bool](p, `document.activeElement.id == "code"`)
+	})
 	p.press(code, kb.Enter)
 }
 
@@ -131,9 +134,9 @@ func (p *tab) voteNo() {
 }
 
 // saved waits until the page says that a vote is saved, and counts it.
-func (s *polling) saved(p *tab, words string) {
+func (s *polling) saved(p *tab, heading string) {
 	p.t.Helper()
-	p.says(words)
+	p.until(fmt.Sprintf(`[...document.querySelectorAll("h1, h2")].some(h => h.innerText == %q)`, heading))
 	s.noes++
 }
 

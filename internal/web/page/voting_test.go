@@ -39,6 +39,8 @@ func (s *polling) voteByKeyboard(t *testing.T, who federation.Credential, downlo
 	p.press(kb.Tab, kb.Enter)
 	p.at("done")
 	s.saved(p, "Your vote is saved")
+	p.until(`!document.querySelector("[aria-disabled]")`)
+	p.photograph("saved")
 	p.says("No answer")
 	p.hides("Answer the other questions")
 

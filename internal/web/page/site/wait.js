@@ -92,7 +92,7 @@ function reminderButton(time) {
     referendumClient.reminder(time, text("reminder.title", { vote: settings.name }), text("reminder.note", { address }))));
 }
 
-/** Shows the votes that go on without their voters, above whatever screen there is. */
+/** Shows the votes that go on without their voters, beside whatever screen there is. */
 export function drawCastings() {
   if (shown() === "wait") update();
   const cards = [...castings].filter(([wallet]) => wallet !== booth.visit?.wallet).map(([wallet, casting]) => {
