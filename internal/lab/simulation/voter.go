@@ -108,6 +108,14 @@ func (v *Voter) Vanish() {
 	}
 }
 
+// Quit closes the device for good, with no final answer.
+func (v *Voter) Quit() {
+	if v.visit != nil {
+		v.leave(false)
+	}
+	v.Done = true
+}
+
 func (v *Voter) leave(silently bool) {
 	v.visit.stopTimer()
 	for _, id := range slices.Sorted(maps.Keys(v.visit.links)) {

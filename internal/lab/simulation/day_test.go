@@ -1,0 +1,125 @@
+package simulation_test
+
+import (
+	"fmt"
+	"runtime"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"referendum/internal/base/must"
+	"referendum/internal/lab/habits"
+	"referendum/internal/lab/simulation"
+	"referendum/voter"
+)
+
+// A visitor is a voter with the habits of a person with a phone.
+type visitor struct {
+	*habits.Person
+	voter *simulation.Voter
+	sim   *simulation.Simulation
+	stop  func() // the timer at which the page is closed
+}
+
+// addVisitors has some of the roll come at the given times.
+func addVisitors(s *simulation.Simulation, arrivals []time.Duration) (people []*habits.Person) {
+	visitors := map[*simulation.Voter]*visitor{}
+	for _, at := range arrivals {
+		plan := honest(s, leaf, len(s.Voters), 0)
+		v := &visitor{Person: habits.NewPerson(s.Rand), sim: s, stop: func() {}}
+		plan.Arrives, plan.Watch = at, v.watch
+		v.voter = s.AddVoter(plan)
+		visitors[v.voter], people = v, append(people, v.Person)
+	}
+	s.WrapSession = func(v *simulation.Voter, session simulation.Session) simulation.Session {
+		if visitor := visitors[v]; visitor != nil {
+			visitor.Open(s.Now())
+			visitor.await()
+		}
+		return session
+	}
+	return people
+}
+
+func (v *visitor) watch(_ *simulation.Voter, p voter.Progress) {
+	switch {
+	case p.Stage == voter.Receipted:
+		v.stop()
+		v.Serve(v.sim.Now())
+	case p.Stage == voter.Invited:
+		v.Invite(v.sim.Now())
+		v.await()
+	case p.Stage == voter.Queued && !p.Gathering.IsZero():
+		v.Tell(v.sim.Now(), v.sim.Now()+p.Gathering.Sub(v.sim.Wall()))
+		v.await()
+	}
+}
+
+// await closes the page when the person's patience ends.
+func (v *visitor) await() {
+	v.stop()
+	v.stop = v.sim.After(v.Leaves()-v.sim.Now(), func() {
+		if back, returns := v.Close(v.sim.Now()); returns && !v.voter.Done {
+			v.voter.Returns = back - v.sim.Now()
+			v.voter.Vanish()
+		} else {
+			v.voter.Quit()
+		}
+	})
+}
+
+// playDay takes one office through a day of some length. It may be given faults first.
+func playDay(t testing.TB, seed uint64, roll int, length time.Duration, faults ...func(*simulation.Simulation)) []*habits.Person {
+	s := newTown(t, seed, roll, length)
+	people := addVisitors(s, habits.Arrivals(s.Rand, int(habits.Turnout*float64(roll)), length-townMixing.LastCall))
+	for _, fault := range faults {
+		fault(s)
+	}
+	if err := s.Finish(patience); err != nil {
+		t.Error(err)
+	}
+	return people
+}
+
+// BenchmarkDay plays twelve hours at a sample of the offices of scenarios/region.csv,
+// with real replicas, clients and cryptography, and prints a table by size of roll.
+// Each class is weighted up to its electorate. An iteration takes some minutes.
+func BenchmarkDay(b *testing.B) {
+	from := []int{0, 600, 2500, 10_000, 30_000, 60_000}
+	sampled := []int{9, 10, 4, 3, 2, 1}
+	classes := must.Get(habits.Classes("../../../scenarios/region.csv", from...))
+	sum := func(rolls []int) (voters float64) {
+		for _, roll := range rolls {
+			voters += float64(roll)
+		}
+		return voters
+	}
+	tallies := make([]habits.Tally, len(classes))
+	var mutex sync.Mutex
+	var offices errgroup.Group
+	offices.SetLimit(runtime.GOMAXPROCS(0))
+	for c, class := range slices.Backward(classes) {
+		var sample []int
+		for i := range sampled[c] {
+			sample = append(sample, class[(2*i+1)*len(class)/(2*sampled[c])])
+		}
+		for i, roll := range slices.Repeat(sample, b.N) {
+			offices.Go(func() error {
+				began := time.Now()
+				people := playDay(b, uint64(i), roll, 12*time.Hour)
+				mutex.Lock()
+				defer mutex.Unlock()
+				var one habits.Tally
+				one.Add(1, people...)
+				fmt.Printf("%7d %v %v\n", roll, one, time.Since(began).Round(time.Second))
+				tallies[c].Add(sum(class)/sum(sample)/float64(b.N), people...)
+				return nil
+			})
+		}
+	}
+	_ = offices.Wait() // playDay reports its own errors
+	fmt.Print(habits.Table(from, tallies))
+}
