@@ -36,9 +36,9 @@ func TestABusyReplicaCostsNoPlaceAtAnother(t *testing.T) {
 
 func TestABrowserBacksOffOnceEveryReplicaHasFailed(t *testing.T) {
 	s, now, link := startVisit(), time.Duration(0), voter.Link(0)
-	for _, seconds := range []time.Duration{0, 0, 1, 2, 4, 8, 8} {
+	for _, seconds := range []int{0, 0, 1, 2, 4, 8, 8} {
 		link++
-		wait, want := waitIn(s.Closed(now, link, voter.ErrNoReason)), seconds*time.Second
+		wait, want := waitIn(s.Closed(now, link, voter.ErrNoReason)), time.Duration(seconds)*time.Second
 		if wait < want || wait > want*5/4 {
 			t.Fatalf("after dial %d it waits %v, want %v", link, wait, want)
 		}

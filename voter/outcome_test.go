@@ -122,7 +122,7 @@ func TestReceiptsCountOnlyFromTheMajorityOfTheRun(t *testing.T) {
 func onTheWire(effects []voter.Effect) (seen []string) {
 	for _, e := range effects {
 		if e.Action != voter.Save && e.Action != voter.Report {
-			seen = append(seen, fmt.Sprint(e.Action, e.Link, e.To, e.At, e.Data))
+			seen = append(seen, fmt.Sprint(e.Action, e.Link, e.To, e.At, string(e.Data)))
 		}
 	}
 	return seen
