@@ -8,8 +8,8 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"regexp"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -98,19 +98,22 @@ func (w *web) checkTheCount(t *testing.T, check checker) map[int][]query {
 // byGaps times the sitting that names a ballot, or else one that names its batch, and
 // suspects the member with that round trip. It does not even use the address.
 func byGaps(sittings map[int][]query) suspicion {
-	naming := func(id []byte) (found [][]query) {
-		text := hex.EncodeToString(id)
-		for _, address := range slices.Sorted(maps.Keys(sittings)) {
-			if slices.ContainsFunc(sittings[address], func(q query) bool { return strings.Contains(q.path, text) }) {
-				found = append(found, sittings[address])
+	ids, naming := regexp.MustCompile("[0-9a-f]{64}"), map[string][][]query{}
+	for _, address := range slices.Sorted(maps.Keys(sittings)) {
+		named := map[string]bool{}
+		for _, q := range sittings[address] {
+			for _, id := range ids.FindAllString(q.path, -1) {
+				named[id] = true
 			}
 		}
-		return found
+		for id := range named {
+			naming[id] = append(naming[id], sittings[address])
+		}
 	}
 	return func(b *batch, x ballot) func(member) float64 {
-		found := append(naming(x.Token[:]), nil)[:1]
-		if found[0] == nil {
-			found = naming(b.run[:])
+		found := naming[hex.EncodeToString(x.Token[:])]
+		if found == nil {
+			found = naming[b.run.String()]
 		}
 		if len(found) == 0 {
 			return nil
