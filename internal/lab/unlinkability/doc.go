@@ -8,5 +8,5 @@
 // each ballot. It must do no better than guessing, and must succeed in a control
 // that lacks the defence. docs/privacy.md gives the results of
 //
-//	go test ./internal/lab/unlinkability -v -voters 12000 -storms 1-2000
+//	go test ./internal/lab/unlinkability -v -timeout 0 -voters 12000 -storms 1-2000
 package unlinkability
