@@ -2,8 +2,8 @@
 
 [docs/privacy.md](../docs/privacy.md) has the method and the current results. This is how the measurement
 was chosen, and the leaks that it found. Unless a rehearsal is named, figures are from
-`go test ./internal/lab/unlinkability -v`, in simulated time. The sections after the first and before "With deposits" are of the design
-in which a relay held envelopes for a time, which [deposits](deposit.md) replaced.
+`go test ./internal/lab/unlinkability -v`, in simulated time. The first three sections are of today's design. The rest are of
+the designs in which a voter had a second connection, to a relay. Their tests are at `08fa210`.
 
 ## Ranks, not only hits
 
@@ -13,6 +13,50 @@ below raised the hits only from 6 to 8, which is noise, while the ranks stood si
 
 A control is needed for each analysis, because a broken analysis also does no better than guessing. Controls
 wrap the real relay or client in the test, so neither has a switch that turns a defence off.
+
+## One connection
+
+Release 0.5.0 passed all nine analyses, and still broke the promise in ordinary use. Each of its leaks lay in what a voter did after
+the vote that the tests recorded. The second column comes from a review of that release, in smaller votes than ours.
+
+| leak | 0.5.0 | what replaced it | now |
+| --- | --- | --- | --- |
+| "Check the count" named the token through three relays, and the gaps gave the round trip | 89 of 216 linked, 6 by chance | A voter fetches its whole batch from its own office | as by chance |
+| A question was answered later, with a token of the first batch | 62 of 70 linked | A question that is left out has no token, and needs a batch of its own | as by chance |
+| A relay counted proof queries, and so knew who had chosen | every chooser named | A skipped question has a ballot and a receipt, and is checked like any other | nothing to count |
+
+What became of the nine:
+
+| leak | now |
+| --- | --- |
+| 1, address | The office holds every deposit by name, so it also tries its keys on them. The control gives it the mix key, which links every ballot. That is what collusion costs |
+| 2, choice of relay | No voter chooses one. What is left is that no ballot is seen apart from its batch |
+| 3, order | It is now the order of the spare. We added the order of places, since a relay gets the deposits in it |
+| 4 and 5, leaving and returning | The office now sees who leaves, and a returning voter asks by name. So the checks that it cannot tell who left are gone, with those of shares and of when keys come. Both analyses remain, and have no late ballot to use |
+| 6, a token used again | A hash token depends on its run, so a reused seed would not show. The vote has a second question with nine options, whose tokens are Ed25519 keys |
+| 7, the relay and the log | As before. The analysis of an accomplice's receipt is gone, because a relay can no longer have two ballots bundled by themselves |
+| 8, fetching a proof | The attack on 0.5.0 above, against the real handlers |
+| 9, a small batch | Also for one question of a batch, since each has its own members |
+
+The trials of outages looked for a batch that was split, which a spare cannot be. The danger is now a batch that is read twice. We first meant to look for
+two readable batches that differ by a few voters. The test asks for more, that no voter is in two at all, since a large difference still narrows the field.
+The office is counted as reading a batch once any of its replicas has received the spare and any has received the key, even if that one dies at once.
+A storm's random faults can miss those few milliseconds, so four in ten of those messages also bring a fault.
+
+The first run of three large votes, at `72afe14`, had one figure that looked like a leak. The timing of queries named 91 owners with seed 8, against 66 by chance.
+Its z was 0.5, and the other two seeds gave 62 and 66. The queries hold no token, so we take it for luck among some fifty figures.
+
+A control with a floor of 1 did not run, because voters refuse a roster of under 20 whatever the manifest says. It now has a floor of 20 against 30.
+
+## The client's proofs
+
+An honest office never sends a false proof, so the simulator's votes cannot show that the client refuses one. `voter`'s tests play the office by hand,
+with all its keys. They try 21 frames that are no proof, each with and without a reload, and then offer another run. The client refused them all. We then took out six of
+its checks, one at a time, and each time a test failed.
+
+Two faults were in the second opinion on a refusal. While the other replicas chose a leader, the client came round to the one that had refused, and took its word twice.
+And a refusal that another replica had contradicted came back if the voter's own network then failed. The client now dials the first replica no more in that visit, and
+forgets the refusal once it is queued.
 
 ## Found: the time at which a key comes
 
