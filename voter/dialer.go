@@ -86,7 +86,7 @@ func doubled(least time.Duration, times int, most time.Duration) time.Duration {
 }
 
 // dial starts the next dial, if one is due and some replica has no line yet.
-func (d *dialer) dial(now time.Duration, first func() []byte) {
+func (d *dialer) dial(now time.Duration, stagger time.Duration, first func() []byte) {
 	if now < d.dialAt {
 		return
 	}
@@ -96,7 +96,7 @@ func (d *dialer) dial(now time.Duration, first func() []byte) {
 		d.next = d.after(replica)
 		if !slices.ContainsFunc(d.lines, func(other *line) bool { return other.replica == replica }) {
 			d.lines = append(d.lines, &line{d.out.dial(d.replicas[replica], first()), replica, now, now + timing.DialLimit})
-			d.dialAt = now + timing.Stagger*time.Duration(len(d.lines))
+			d.dialAt = now + stagger*time.Duration(len(d.lines))
 			return
 		}
 	}

@@ -123,16 +123,17 @@ func (s *Session) Frame(now time.Duration, link Link, frame []byte) []Effect {
 	return s.flush()
 }
 
-// hear notes that a line has spoken. Silence is judged against how long it took to
-// open, so that a voter far away is given longer than one nearby. Each line that was
-// given up doubles it, or an office that is merely late would be flooded with dials.
+// hear notes that a line has spoken. A voter is given one of its round trips more to
+// hear from it again. An office that is merely late must not be flooded with dials, so
+// the voter is more patient if the line was slow to open, and after each that it gave up.
 func (s *Session) hear(line *line, kind protocol.Kind) {
 	if s.dialer.chosen == nil {
 		s.dialer.choose(line)
 		s.reach, s.newsBy, s.join = s.now-line.dialled, s.now+timing.Forgotten, nil
 		s.reportJoined()
 	}
-	line.deadline = s.now + doubled(timing.Silence(s.now-line.dialled), s.silences, timing.DialLimit) + s.reach/3
+	line.deadline = s.now + doubled(timing.Silence(s.now-line.dialled), s.silences, timing.DialLimit) +
+		s.reach/3 + max(s.reach-timing.Stagger, 0)
 	if kind != protocol.KindTicket {
 		s.newsBy = s.now + timing.Forgotten + s.reach
 	}
@@ -166,7 +167,7 @@ func (s *Session) Done() bool { return s.done }
 // flush ends an event. The timer is only ever brought forward, because waking
 // early is harmless and most frames push a deadline back.
 func (s *Session) flush() []Effect {
-	s.dialer.dial(s.now, s.joinFrame)
+	s.dialer.dial(s.now, doubled(timing.Stagger, s.silences+s.overloads, timing.DialLimit), s.joinFrame)
 	at := s.dialer.deadline()
 	if s.dialer.chosen != nil {
 		at = min(at, s.newsBy)
@@ -217,7 +218,8 @@ func (s *Session) fail(line *line, cause error) {
 		return
 	}
 	switch refusal, refused := errors.AsType[protocol.Refusal](cause); {
-	case refused && refusal.Code == protocol.Overloaded, errors.Is(cause, ErrNoReason) && (wait > 0 || s.overloads > 0):
+	case refused && refusal.Code == protocol.Overloaded, errors.Is(cause, errSilent) && s.silences > 1,
+		errors.Is(cause, ErrNoReason) && (wait > 0 || s.overloads > 0):
 		wait = s.backOff(refusal.RetryAfter)
 	case refused && refusal.Code != protocol.Unavailable: // for which another replica may be ready now
 		wait, s.dialer.next = refusal.RetryAfter, line.replica

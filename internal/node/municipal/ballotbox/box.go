@@ -40,6 +40,7 @@ type Box struct {
 	reserved map[int]federation.Lanes // of the members of held runs
 	cheats   map[int]bool             // by place on the roll
 	lines    [federation.MaxLanes]*closing
+	left     [federation.MaxLanes]int // how many requests each lane was closed with
 	liars    [federation.MaxRelays]bool
 	runs     map[shuffle.RunID]*Run
 	holds    []*Hold // in the order of the log
@@ -194,6 +195,9 @@ func (b *Box) Entry(id shuffle.RunID, stage Stage) (uint64, bool) {
 
 // Closed returns the referenda that take no more ballots.
 func (b *Box) Closed() federation.Lanes { return b.closed }
+
+// Left returns how many voters were left in line, or in a held run, when a lane closed.
+func (b *Box) Left(lane int) int { return b.left[lane] }
 
 // Spent returns the referenda in which a voter is a member of a held or issued run.
 func (b *Box) Spent(voter int) federation.Lanes { return b.spent[voter] }

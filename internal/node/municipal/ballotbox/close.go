@@ -69,6 +69,7 @@ func (b *Box) applyClose(r *wire.Reader) Event {
 	for i := range requests {
 		if q, voter := &requests[i], b.voterOf(&requests[i]); q.Lanes.Has(lane) && b.Entitled(voter) && !b.spent[voter].Has(lane) {
 			b.lanes[lane].NotServed(*q)
+			b.left[lane]++
 		}
 	}
 	return event

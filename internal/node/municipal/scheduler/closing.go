@@ -9,7 +9,6 @@ import (
 	"referendum/federation"
 	"referendum/internal/node/municipal/ballotbox"
 	"referendum/internal/timing"
-	"referendum/protocol"
 	"referendum/record"
 )
 
@@ -40,11 +39,8 @@ func (s *Scheduler) close(now time.Time) {
 			continue
 		}
 		s.hours.closing |= federation.Lane(lane)
-		switch {
-		case held, enough && s.stockedRelay() < 0:
-			s.hours.causes[lane] = protocol.NoRelay
-		case enough:
-			s.hours.causes[lane] = protocol.HardStop
+		if held || enough && s.stockedRelay() < 0 {
+			s.hours.cutOff |= federation.Lane(lane)
 		}
 	}
 }
@@ -104,7 +100,7 @@ func (s *Scheduler) Amended(order *record.Order) {
 		// A close that was proposed for the old time will change nothing.
 		for lane := range s.office.LanesOf(order.Extend.Referendum).All() {
 			s.hours.closing &^= federation.Lane(lane)
-			s.hours.causes[lane] = 0
+			s.hours.cutOff &^= federation.Lane(lane)
 		}
 	}
 	s.keepHours(s.now())

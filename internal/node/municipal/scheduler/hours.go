@@ -20,8 +20,7 @@ type hours struct {
 	overdue federation.Lanes // past the closing time
 	stopped federation.Lanes // past the hard stop
 	closing federation.Lanes // their close has been proposed
-	// causes say why a closed lane left voters unserved, if not that they were too few.
-	causes [federation.MaxLanes]protocol.Code
+	cutOff  federation.Lanes // closed by this leader with voters left, for want of a relay
 
 	// disturbed is when the last fault scattered the line, on the host's clock.
 	disturbed time.Duration
@@ -169,9 +168,8 @@ func (s *Scheduler) narrow(v *voter, now time.Time) bool {
 		refuse(v.lanes, protocol.Refusal{Code: protocol.Closed})
 	}
 	refuse((closed|s.hours.overdue)&^s.inTime(v), protocol.Refusal{Code: protocol.Closed})
-	for _, code := range []protocol.Code{protocol.NoRelay, protocol.HardStop} {
-		refuse(closed&s.hours.closedBy(code), protocol.Refusal{Code: code})
-	}
+	refuse(closed&s.hours.cutOff, protocol.Refusal{Code: protocol.NoRelay})
+	refuse(s.closedOnALine(), protocol.Refusal{Code: protocol.HardStop})
 	refuse(closed, protocol.Refusal{Code: protocol.Stranded})
 	if v.lanes&s.hours.opened != 0 {
 		s.inform(v, refusals...)
@@ -186,9 +184,10 @@ func (s *Scheduler) narrow(v *voter, now time.Time) bool {
 	return false
 }
 
-func (h *hours) closedBy(code protocol.Code) (lanes federation.Lanes) {
-	for lane, cause := range h.causes {
-		if cause == code {
+// closedOnALine returns the lanes that closed with enough voters left for a batch.
+func (s *Scheduler) closedOnALine() (lanes federation.Lanes) {
+	for lane := range s.Box.Closed().All() {
+		if s.Box.Left(lane) >= s.manifest.Mixing.Floor {
 			lanes |= federation.Lane(lane)
 		}
 	}
