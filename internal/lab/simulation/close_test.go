@@ -26,7 +26,7 @@ const (
 const closesAfter = 9 * time.Second
 
 var (
-	closeFederation = newFederation(1, 3, federation.MinFloor, 3, 2, closesAfter)
+	closeFederation = newFederation(1, 3, federation.MinFloor, []int{3}, 2, hours{0, closesAfter})
 	closeMemo       = sig.NewMemo(1 << 14)
 )
 
@@ -231,7 +231,7 @@ func TestWaitingTotalSaysForWhom(t *testing.T) {
 		s.After(closesAfter-time.Millisecond, m.Kill)
 	}
 	s.Pass(10 * time.Minute)
-	for office, want := range map[int]string{parent: "N", top: "P1"} {
+	for office, want := range map[int]string{parent: "N1", top: "P1"} {
 		for _, node := range s.Running(office) {
 			if got := node.Status().Referenda[0].WaitsFor; !slices.Equal(got, []string{want}) || s.Seal(office, 0) != nil {
 				t.Errorf("office %d waits for %v, want %s", office, got, want)

@@ -18,7 +18,7 @@ func TestVotersAreServedWhileADiskHangs(t *testing.T) {
 	for seed := range uint64(6) {
 		hung := int(seed % 2)
 		t.Run(fmt.Sprintf("replica %d, seed %d", hung, seed), func(t *testing.T) {
-			s := newSimulation(t, simulation.Config{Seed: seed, Federation: newFederation(seed, 3, 300, 0, 1, closes)})
+			s := newSimulation(t, simulation.Config{Seed: seed, Federation: newFederation(seed, 3, 300, nil, 1, hours{0, closes})})
 			s.WrapSession = func(_ *simulation.Voter, session simulation.Session) simulation.Session {
 				return sideDoor(session, s.Rand.IntN(3))
 			}

@@ -55,6 +55,7 @@ func (l *liar) callSpoilt(voters []*simulation.Voter, lies *int) {
 
 // onSpare has a relay sign the spare that forge makes of the true one's parts.
 func (l *liar) onSpare(lies *int, forge func(lanes [][]shuffle.Envelope) *federation.Signer) {
+	l.s.FalseSpares = true
 	l.on(protocol.TopicMixed, func(_ federation.ReplicaID, d *protocol.Dispatch) bool {
 		seeds, spare := spareIn(d.Body)
 		key, _ := spare.Unwrap(leaf, spare.By.Relay, new(new(l.signer.Key()).Exchange()))

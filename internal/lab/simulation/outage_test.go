@@ -7,6 +7,7 @@ import (
 
 	"referendum/internal/lab/simulation"
 	"referendum/internal/lab/simulation/world"
+	"referendum/internal/timing"
 	"referendum/protocol"
 )
 
@@ -78,6 +79,24 @@ func TestAHeldRunIsFinishedHoweverLateTheOfficeRecovers(t *testing.T) {
 	}
 }
 
+// A batch is on two disks. One is then wiped while the other is away, and must not
+// help the replica that lacks the batch to lead.
+func TestAWipedReplicaDoesNotVoteABatchAway(t *testing.T) {
+	t.Parallel()
+	s := newTown(t, 1, 200, townCloses)
+	voters, office := addFinalBatch(s), s.Offices[leaf]
+	s.Pass(townLastCall - time.Second)
+	mend := s.Cut(office[0], office[2])
+	if err := s.Await("the receipts", 5*time.Second, func() bool { return saved(s) == len(voters) }); err != nil {
+		t.Fatal(err)
+	}
+	s.After(10*time.Second, office[0].Isolate())
+	mend()
+	office[1].Disk.Restore(nil)
+	office[1].Start()
+	expectSaved(t, s, voters)
+}
+
 // followerOutages leave the leader running, and its voters with it.
 var followerOutages = map[string]func(s *simulation.Simulation, m *world.Machine) (mend func()){
 	"paused":   func(_ *simulation.Simulation, m *world.Machine) func() { return m.Pause() },
@@ -145,6 +164,29 @@ func TestTicketsAreGivenWithoutALeader(t *testing.T) {
 		s.After(townCloses+5*time.Second, v.Vanish)
 	}
 	expectSaved(t, s, voters)
+}
+
+// The log has a note of the line, so a new leader waits only if a batch may be on its way back.
+func TestAFailoverAtTheCloseWaitsOnlyForALineThatIsNotServed(t *testing.T) {
+	t.Parallel()
+	for _, served := range []bool{true, false} {
+		s := newTown(t, 1, 200, townCloses)
+		voters, resume := addFinalBatch(s), func() {}
+		if !served {
+			resume = stopRelays(s)
+		}
+		s.Pass(townCloses - 100*time.Millisecond)
+		s.Leader(leaf).Kill()
+		for _, v := range voters {
+			v.Returns = timing.TicketWait - time.Second
+			v.Vanish()
+		}
+		resume()
+		if s.Pass(time.Second); (s.Seal(leaf, 0) != nil) != served {
+			t.Errorf("with the line served: %v, the seal after a second is %v", served, s.Seal(leaf, 0))
+		}
+		expectSaved(t, s, voters)
+	}
 }
 
 func TestNoRunStartsAfterTheHardStop(t *testing.T) {

@@ -31,7 +31,7 @@ var plantedBugs = []struct {
 		"internal/node/replica/raft.go", "r.log.whenDurable(func() { r.deliver(m.GetResponses()...) })",
 		"if BUG { r.deliver(m.GetResponses()...); return }; @",
 	}}},
-	{"a vote before catching up", "TestStorm$", simulation.ErrForked.Error(), []patch{{
+	{"a vote before catching up", "TestAWipedReplica", simulation.ErrForked.Error(), []patch{{
 		"internal/node/replica/raft.go", "	if r.node == nil {\n		return nil\n",
 		`if m := new(pb.Message); BUG && r.node == nil && proto.Unmarshal(body, m) == nil &&
 			(m.GetType() == pb.MsgVote || m.GetType() == pb.MsgPreVote) &&
@@ -41,6 +41,8 @@ var plantedBugs = []struct {
 		@`,
 	}, {
 		"internal/node/replica/tally.go", "len(votes) == len(r.peers)", "(@ || BUG)", // or the witnesses would stop it
+	}, {
+		"internal/node/replica/tally.go", "compare(r.panel.floor) < 0", "@ && !BUG",
 	}}},
 	// The term is not checked, and a deposed leader passes its proposals on.
 	{"a run held in a later term", "TestStorm$", simulation.ErrTwoOutcomes.Error(), []patch{

@@ -7,8 +7,10 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/lab/simulation/world"
+	"referendum/internal/node/host"
 	"referendum/internal/node/municipal/ballotbox"
 	"referendum/internal/node/replica"
+	"referendum/protocol"
 	"referendum/record"
 	"referendum/shuffle"
 	"referendum/sig"
@@ -143,6 +145,16 @@ func (s *Simulation) checkOutcome(run shuffle.RunID, kind record.Kind) {
 		s.violate(ErrTwoOutcomes, "of kinds %d and %d", first, kind)
 	}
 	s.promises.outcomes[run] = kind
+}
+
+// checkReveal counts a run as issued once a relay gives its key, since the office can then read it.
+func (s *Simulation) checkReveal(e world.Event) {
+	if e.Kind != world.Sent || e.Message != host.KindToOffice || s.FalseSpares {
+		return
+	}
+	if d, err := protocol.ParseDispatch(e.Body); err == nil && d.Topic == protocol.TopicKey {
+		s.checkOutcome(d.Run, record.Issued)
+	}
 }
 
 func (s *Simulation) checkProgress(v *Voter, p voter.Progress) {

@@ -70,6 +70,7 @@ func (s *Simulation) recountLog(at place, transcripts map[shuffle.RunID]shuffle.
 		}
 		if entry.Request != nil {
 			tally.NotServed++
+			s.checkNotServed(at, entry.Request.Credential)
 			continue
 		}
 		ballot := entry.Ballot
@@ -165,6 +166,14 @@ func (s *Simulation) checkMembers(at place, counted map[sig.PublicKey]record.Bal
 	}
 }
 
+// checkNotServed relies on a log's requests coming after its batches.
+func (s *Simulation) checkNotServed(at place, credential sig.PublicKey) {
+	voter, _ := s.Federation.Rolls[at.office].Index(credential)
+	if _, issued := s.promises.tokens[entitlement{at, voter}]; issued {
+		s.violate(ErrWrongTotal, "%+v counts voter %d, who has a token, as not served", at, voter)
+	}
+}
+
 func (s *Simulation) checkVerdicts(office int) {
 	verdicts, _ := s.Running(office)[0].Verdicts() // none, if it is not ready
 	for _, verdict := range verdicts {
@@ -198,6 +207,9 @@ func (s *Simulation) checkResult(v *Voter, result voter.Result, log *record.Seal
 			s.violate(ErrBallotLost, "that of voter %d", v.Number)
 		}
 		return
+	}
+	if result.State == voter.NotKnown {
+		s.violate(ErrFalseAnswer, "voter %d's last answer is that its ballot may count: %v", v.Number, result.Err)
 	}
 	for _, ballot := range v.Cast {
 		if counted[ballot.Token] == ballot {

@@ -54,6 +54,8 @@ type Simulation struct {
 	Voters   []*Voter
 	// Colluders are credentials that a test uses by itself. Nothing is promised to them.
 	Colluders []sig.PublicKey
+	// FalseSpares says that a relay signs some, so that a run may be void although it was read.
+	FalseSpares bool
 
 	promises promises
 	err      error
@@ -76,6 +78,7 @@ func New(c Config) *Simulation {
 		}
 	}
 	s.AfterTurn = s.checkReplica
+	s.Tap(s.checkReveal)
 	return s
 }
 

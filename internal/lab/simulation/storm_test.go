@@ -1,6 +1,7 @@
 package simulation_test
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -13,6 +14,7 @@ import (
 	"referendum/internal/lab/cheat"
 	"referendum/internal/lab/simulation"
 	"referendum/internal/lab/simulation/world"
+	"referendum/protocol"
 	"referendum/record/recordtest"
 	"referendum/shuffle"
 	"referendum/voter"
@@ -32,9 +34,9 @@ const (
 	overtime = 20 * time.Second
 )
 
-// newFederation puts a municipal office, M, under depth parents. Its first
-// parent has another child, N, with others on its roll, unless that is 0.
-func newFederation(seed uint64, replicas, voters, others, depth int, closes ...time.Duration) *federationtest.Federation {
+// newFederation puts a municipal office, M, under depth parents. Its first parent has
+// one more child for each of the other rolls, N1 and so on. If there are any, those are M's relays.
+func newFederation(seed uint64, replicas, voters int, others []int, depth int, referenda ...hours) *federationtest.Federation {
 	spec := federationtest.Spec{
 		Seed: seed, Replicas: replicas, Offices: []federationtest.Office{{ID: "M", Parent: "P1", Voters: voters}},
 		Mixing: federation.Mixing{Batch: 24, Floor: federation.MinFloor, Patience: 2 * time.Second, LastCall: lastCall, Overtime: overtime},
@@ -43,15 +45,13 @@ func newFederation(seed uint64, replicas, voters, others, depth int, closes ...t
 		spec.Offices = append(spec.Offices, federationtest.Office{ID: fmt.Sprint("P", level), Parent: fmt.Sprint("P", level+1)})
 	}
 	spec.Offices[depth].Parent = ""
-	if others > 0 {
-		spec.Offices = append(spec.Offices, federationtest.Office{ID: "N", Parent: "P1", Voters: others})
+	for i, roll := range others {
+		spec.Offices = append(spec.Offices, federationtest.Office{ID: fmt.Sprint("N", i+1), Parent: "P1", Voters: roll})
 	}
-	for i, after := range closes {
-		referendum := federation.DraftReferendum{ID: fmt.Sprint("q", i), Question: "Shall it pass?", Opens: federationtest.Opens, Closes: federationtest.Opens.Add(after)}
-		if i > 0 {
-			referendum.District = "M"
+	for i, h := range referenda {
+		if spec.Referenda = append(spec.Referenda, h.referendum(i)); i > 0 {
+			spec.Referenda[i].District = "M"
 		}
-		spec.Referenda = append(spec.Referenda, referendum)
 	}
 	return federationtest.New(spec)
 }
@@ -80,11 +80,21 @@ func honest(s *simulation.Simulation, office, place int, within time.Duration) s
 // addCrowd sends an office's whole roll to vote, some of it badly.
 func addCrowd(s *simulation.Simulation, office int, within time.Duration) {
 	dropout := world.Pick(s.World, []float64{0, 0.02, 0.04})
+	leavesOut := world.Pick(s.World, []float64{0, 0.1, 0.9})
 	for place := range s.Federation.Credentials[office] {
 		plan := honest(s, office, place, within)
 		plan.Dropout, plan.Crash, plan.DoubleCast = dropout, dropout/10, s.Chance(0.05)
 		if s.Chance(0.005) {
 			plan.Offence = world.Pick(s.World, []shuffle.Offence{shuffle.WrongVector, shuffle.WrongSeed, shuffle.WrongEscrow, cheat.SpoiltDeposit})
+		}
+		for referendum := range len(plan.Choices) {
+			if s.Chance(0.1) {
+				plan.Choices[referendum] = voter.NoAnswer
+			}
+		}
+		if len(plan.Choices) > 1 && s.Chance(leavesOut) {
+			plan.Later = voter.Choices{1: plan.Choices[1]}
+			delete(plan.Choices, 1)
 		}
 		s.AddVoter(plan)
 		if s.Chance(0.05) {
@@ -109,8 +119,9 @@ func storm(t *testing.T, seed uint64) *simulation.Simulation {
 	const second = time.Second
 	pick := rand.New(rand.NewPCG(seed, 1)).IntN
 	closes := []time.Duration{16 * second, 24 * second, 40 * second}[pick(3)]
-	f := newFederation(seed, []int{3, 3, 3, 5}[pick(4)], []int{30, 30, 34, 54}[pick(4)], []int{0, 3}[pick(2)], []int{1, 1, 2}[pick(3)],
-		[]time.Duration{closes, closes + time.Duration(pick(3)-1)*4*second}[:1+pick(2)]...)
+	referenda := []hours{{0, closes}, {[]time.Duration{0, 4 * second}[pick(2)], closes + time.Duration(pick(3)-1)*4*second}}[:1+pick(2)]
+	others := [][]int{nil, nil, nil, {3}, {3}, {24, 3}}[pick(6)]
+	f := newFederation(seed, []int{3, 3, 3, 5}[pick(4)], []int{30, 30, 34, 54}[pick(4)], others, []int{1, 1, 2}[pick(3)], referenda...)
 	s := newSimulation(t, simulation.Config{Seed: seed, Federation: f})
 	for office := range s.Offices {
 		addCrowd(s, office, s.Between(second, 8*second))
@@ -133,24 +144,45 @@ func storm(t *testing.T, seed uint64) *simulation.Simulation {
 	return s
 }
 
-// expectService steadies the voters long before last call. The office then has
-// no excuse for leaving as many as fill a batch without a receipt.
+// expectService steadies the voters long before last call. An office then has no excuse
+// for leaving as many as fill a batch without a receipt, and its seal must count the rest.
 func expectService(t *testing.T, s *simulation.Simulation) {
+	type ballot struct{ office, referendum, place int }
+	served, stranded := map[ballot]bool{}, map[ballot]bool{}
 	for _, v := range s.Voters {
-		v.Dropout, v.Crash = 0, 0
-	}
-	if s.Finish(patience) != nil {
-		return
-	}
-	served, jammers := map[int]bool{}, false
-	for _, v := range s.Voters {
-		jammers = jammers || v.Offence != 0
-		if v.Office == 0 && slices.ContainsFunc(v.Results, func(r voter.Result) bool { return r.State == voter.Saved }) {
-			served[v.Place] = true
+		v.Dropout, v.Crash, v.Watch = 0, 0, func(v *simulation.Voter, p voter.Progress) {
+			if refusal, _ := errors.AsType[protocol.Refusal](p.Err); refusal.Code == protocol.Stranded {
+				for _, referendum := range refusal.Referenda {
+					stranded[ballot{v.Office, referendum, v.Place}] = true
+				}
+			}
 		}
 	}
-	if left := len(s.Federation.Credentials[0]) - len(served); left >= federation.MinFloor && !jammers {
-		t.Errorf("%d voters were not served in calm weather", left)
+	if s.Finish(patience) != nil || slices.ContainsFunc(s.Voters, func(v *simulation.Voter) bool { return v.Offence != 0 }) {
+		return
+	}
+	for _, v := range s.Voters {
+		for _, result := range v.Results {
+			if result.State == voter.Saved {
+				served[ballot{v.Office, result.Referendum, v.Place}] = true
+			}
+		}
+	}
+	for office, roll := range s.Federation.Credentials {
+		for _, referendum := range s.Manifest.Offices[office].Referenda {
+			var left, told uint64
+			for place := range roll {
+				// Whoever leaves the second question for later may be back only after its close.
+				if b := (ballot{office, referendum, place}); stranded[b] {
+					left, told = left+1, told+1
+				} else if referendum == 0 && !served[b] {
+					left++
+				}
+			}
+			if counted := s.Seal(office, referendum).NotServed; left >= federation.MinFloor || roll != nil && counted != told {
+				t.Errorf("%d voters were not served in calm weather; %d were told that they are stranded, and the seal counts %d", left, told, counted)
+			}
+		}
 	}
 }
 

@@ -35,15 +35,17 @@ func newTown(t testing.TB, seed uint64, roll int, closes time.Duration) *simulat
 // hours are when a referendum opens and closes.
 type hours struct{ opens, closes time.Duration }
 
+func (h hours) referendum(number int) federation.DraftReferendum {
+	return federation.DraftReferendum{ID: fmt.Sprint("q", number), Opens: federationtest.Opens.Add(h.opens), Closes: federationtest.Opens.Add(h.closes)}
+}
+
 func townWith(t testing.TB, seed uint64, roll int, referenda ...hours) *simulation.Simulation {
 	spec := federationtest.Spec{
 		Seed: seed, Replicas: 3, Mixing: townMixing,
 		Offices: []federationtest.Office{{ID: "M", Parent: "P", Voters: roll}, {ID: "P"}},
 	}
 	for i, h := range referenda {
-		spec.Referenda = append(spec.Referenda, federation.DraftReferendum{
-			ID: fmt.Sprint("q", i), Opens: federationtest.Opens.Add(h.opens), Closes: federationtest.Opens.Add(h.closes),
-		})
+		spec.Referenda = append(spec.Referenda, h.referendum(i))
 	}
 	return newSimulation(t, simulation.Config{Seed: seed, Federation: federationtest.New(spec)})
 }

@@ -31,6 +31,7 @@ type Session interface {
 type Plan struct {
 	Office, Place int
 	Choices       voter.Choices
+	Later         voter.Choices // are added on another visit, Returns after the first has its answers
 	Arrives       time.Duration // from now
 	RoundTrip     time.Duration
 
@@ -142,11 +143,17 @@ func (v *Voter) carryOut(this *visit, effects []voter.Effect) {
 		return
 	}
 	v.leave(false)
-	if results := this.Results(); slices.ContainsFunc(results, asksAgain) {
-		v.sim.After(time.Second+v.Returns, v.arrive)
-	} else {
+	switch results := this.Results(); {
+	case slices.ContainsFunc(results, asksAgain):
+	case v.Later != nil:
+		v.Choices = maps.Clone(v.Choices)
+		maps.Copy(v.Choices, v.Later)
+		v.Later = nil
+	default:
 		v.Done, v.Results = true, results
+		return
 	}
+	v.sim.After(time.Second+v.Returns, v.arrive)
 }
 
 // asksAgain reports whether the client has left it to its user whether to go on:
@@ -225,7 +232,7 @@ func (v *Voter) report(p voter.Progress) {
 		twin := v.Plan
 		twin.Arrives, twin.Choices = 0, voter.Choices{}
 		for referendum, choice := range v.Choices {
-			twin.Choices[referendum] = (choice + 1) % len(v.sim.Manifest.Referenda[referendum].Options)
+			twin.Choices[referendum] = (max(choice, 0) + 1) % len(v.sim.Manifest.Referenda[referendum].Options)
 		}
 		v.sim.AddVoter(twin).Wallet = v.Wallet
 	}
