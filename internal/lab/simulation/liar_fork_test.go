@@ -226,7 +226,7 @@ func TestLeaderCannotTellMembersThatTheyLackTheToken(t *testing.T) {
 // seatAgain has the real code take the members' next joins all at once, and with no word of their first run.
 func (f *fork) seatAgain() {
 	var joins []door.Note
-	f.hears = append(f.hears, func(from federation.ReplicaID, kind host.Kind, body []byte) []byte {
+	f.hears = append(f.hears, func(_ federation.ReplicaID, kind host.Kind, body []byte) []byte {
 		if kind != host.KindDoor || !f.key || len(joins) == len(f.others) {
 			return body
 		}

@@ -127,6 +127,16 @@ func TestALyingRelayCostsNobodyTheirVote(t *testing.T) {
 	}
 }
 
+// The final batches take one relay each, so it is the liar's turn again when its batch is rerun.
+func TestVotersWhomARelayBarsAreRerunAtAnother(t *testing.T) {
+	t.Parallel()
+	s, lies := newTown(t, 1, 1000, townCloses), 0
+	voters := addHonest(s, 100*len(relaysOf(s)), townLastCall-time.Second, townLastCall)
+	lyingRelay(s).callSpoilt(voters[:30], &lies)
+	s.After(townLastCall-2*time.Second, func() { s.After(3*time.Second, stopRelays(s)) })
+	expectAllServed(t, s, &lies)
+}
+
 // The batch loses its relay after the vectors, so its voters need a countersigned void.
 func TestAFollowerThatRefusesEveryPledgeCostsNobodyTheirVote(t *testing.T) {
 	t.Parallel()

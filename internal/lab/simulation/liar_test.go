@@ -157,7 +157,7 @@ func (l *liar) hangUp(conn host.Conn, frame []byte) {
 		l.host.Reply(conn, frame)
 	}
 	l.host.Hangup(conn)
-	l.host.After(0, func() { l.Node.Disconnected(conn) })
+	l.host.After(0, func() { l.Disconnected(conn) })
 }
 
 // spareIn finds the spare in a relay's answer, behind the seeds of the missing.

@@ -136,10 +136,15 @@ var plantedBugs = []struct {
 	{"one relay for every run", "TestALyingRelay/it_(cries_jam|bars_one)", lieWorks, []patch{{
 		schedulerDir + "relays.go", "s.nextRelay = nil, i+1", "@; if BUG { s.nextRelay = 0 }",
 	}, {
+		schedulerDir + "relays.go", "v.doubts == &s.relays[i]", "@ && !BUG",
+	}, {
 		schedulerDir + "relays.go", "return !s.relays[i].lied && !s.Box.Lied(i)", "@ || BUG",
 	}}},
 	{"a relay's word is taken in the final batch", "TestALyingRelay/it_bars_all", lieWorks, []patch{{
 		schedulerDir + "mix.go", "if r.watch.final &&", "@ !BUG &&",
+	}}},
+	{"a rerun goes to the relay in turn", "TestVotersWhomARelayBars", lieWorks, []patch{{
+		schedulerDir + "relays.go", "s.nextRelay = i + 1", "if !BUG { @ }",
 	}}},
 	{"a false spare is issued", "TestALyingRelay/it_swaps", lieWorks, []patch{{
 		"shuffle/spare.go", "hashEnvelopes(s.Run, s.Lanes, lanes) != s.checksums", "@ && !BUG",

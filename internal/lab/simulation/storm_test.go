@@ -147,7 +147,6 @@ func storm(t *testing.T, seed uint64) *simulation.Simulation {
 // expectService steadies the voters long before last call. An office then has no excuse
 // for leaving as many as fill a batch without a receipt, and its seal must count the rest.
 func expectService(t *testing.T, s *simulation.Simulation) {
-	type ballot struct{ office, referendum, place int }
 	served, stranded := map[ballot]bool{}, map[ballot]bool{}
 	for _, v := range s.Voters {
 		v.Dropout, v.Crash, v.Watch = 0, 0, func(v *simulation.Voter, p voter.Progress) {
@@ -168,6 +167,13 @@ func expectService(t *testing.T, s *simulation.Simulation) {
 			}
 		}
 	}
+	expectFewLeft(t, s, served, stranded)
+}
+
+// A ballot is one voter's in one referendum.
+type ballot struct{ office, referendum, place int }
+
+func expectFewLeft(t *testing.T, s *simulation.Simulation, served, stranded map[ballot]bool) {
 	for office, roll := range s.Federation.Credentials {
 		for _, referendum := range s.Manifest.Offices[office].Referenda {
 			var left, told uint64

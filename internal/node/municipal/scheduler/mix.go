@@ -69,9 +69,9 @@ func (r *run) spoilt(body []byte) {
 	}
 	// After last call they may find no other batch, so another relay is heard first. That
 	// is done once for a voter, or cheats who took turns could void run after run.
-	if r.watch.final && !slices.ContainsFunc(r.voters, func(v *voter) bool { return v.appealed }) {
+	if r.watch.final && !slices.ContainsFunc(r.voters, func(v *voter) bool { return v.doubts != nil }) {
 		for _, v := range r.voters {
-			v.appealed = true
+			v.doubts = &r.s.relays[r.relay]
 		}
 		r.void()
 		return

@@ -47,9 +47,13 @@ func (s *Scheduler) stockedRelay() int {
 	return -1
 }
 
-// takeKeys uses up the keys of the stocked relay.
-func (s *Scheduler) takeKeys() shuffle.RunKeys {
+// takeKeys uses up the keys of the stocked relay, or of the next if a batch has reason to doubt that one.
+func (s *Scheduler) takeKeys(batch []*voter) shuffle.RunKeys {
 	i := s.stockedRelay()
+	if slices.ContainsFunc(batch, func(v *voter) bool { return v.doubts == &s.relays[i] }) {
+		s.nextRelay = i + 1
+		i = s.stockedRelay()
+	}
 	keys := *s.relays[i].keys
 	s.relays[i].keys, s.nextRelay = nil, i+1
 	s.askKeys(i)

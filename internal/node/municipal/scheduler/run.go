@@ -51,7 +51,7 @@ func (s *Scheduler) start(batch []*voter, lanes federation.Lanes) {
 	for place, v := range batch {
 		v.run, v.place, v.rerun, pads[place], credentials[place] = r, place, false, v.pad, v.request.Credential
 	}
-	keys := s.takeKeys()
+	keys := s.takeKeys(batch)
 	roster := shuffle.NewRoster(s.Signer, s.Term, lanes, keys, pads)
 	r.id, r.relay, r.shuffle = roster.Run, keys.By.Relay, shuffle.NewRun(s.Signer, s.Roll, roster, credentials)
 	s.runs, s.byID[r.id] = append(s.runs, r), r

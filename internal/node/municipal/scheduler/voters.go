@@ -22,14 +22,14 @@ type seat struct {
 // A voter is one join, from its arrival until it is served or has to join again.
 type voter struct {
 	seat
-	index    int // on the roll
-	request  federation.Request
-	lanes    federation.Lanes // those that it still wants
-	pad      sig.ExchangeKey  // for its next run
-	asked    time.Time        // by its ticket
-	since    time.Time        // from when it counts as waiting
-	rerun    bool             // its last run came to nothing through no fault of its own
-	appealed bool             // it has been rerun because a relay called deposits spoilt
+	index   int // on the roll
+	request federation.Request
+	lanes   federation.Lanes // those that it still wants
+	pad     sig.ExchangeKey  // for its next run
+	asked   time.Time        // by its ticket
+	since   time.Time        // from when it counts as waiting
+	rerun   bool             // its last run came to nothing through no fault of its own
+	doubts  *relay           // the one that called deposits of its run spoilt, if it was rerun for that
 
 	roundTrip time.Duration
 	work      time.Duration // of its commit, as it states
