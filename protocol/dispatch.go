@@ -32,16 +32,18 @@ const (
 	TopicVoid          Topic = 11
 	TopicCountersigned Topic = 12
 
-	// TopicAskPledge is the one question that a relay asks. It holds a Void.
+	// The rest go from one of an office's relays to another. TopicAskPledge holds a
+	// majority's statement of a run's hold or void. TopicPledged holds the statement
+	// by which the other relay is bound, and so refuses if that is the contrary one.
 	TopicAskPledge Topic = 13
-	TopicPledged   Topic = 14 // no body
-	TopicHeld      Topic = 15 // a statement of the run's hold, by at least two replicas
+	TopicPledged   Topic = 14
+	TopicGreeting  Topic = 15 // no run, no body and no answer: it opens the link
 )
 
 const dispatchVersion = 2
 
-// A Dispatch is a message between a relay and an office, on a link that proves
-// who sent it.
+// A Dispatch is a message between a relay and an office or another of its relays,
+// on a link that proves who sent it.
 type Dispatch struct {
 	Topic Topic
 	Run   shuffle.RunID
@@ -67,7 +69,7 @@ func ParseDispatch(b []byte) (d Dispatch, err error) {
 // A Reveal asks a relay for the key of a spare that a majority holds.
 type Reveal struct {
 	Cover      shuffle.Cover
-	Signatures []federation.ReplicaSignature // of the sender's HoldBody
+	Signatures []federation.ReplicaSignature // on the spare's name, with PurposeHold
 }
 
 // Encode encodes v.

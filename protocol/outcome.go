@@ -13,24 +13,14 @@ import (
 
 // What replicas and relays sign about a run.
 const (
-	// PurposeHold is a replica's, on a [HoldBody]: "my log holds this run for good".
+	// PurposeHold is a replica's, on a spare's name: "my log holds this run for good".
 	PurposeHold sig.Purpose = "hold"
 	// PurposeUnopened is a relay's, on a spare's name: "it has no key for me".
 	PurposeUnopened sig.Purpose = "unopened"
-	// PurposeCountersign is a relay's, on the body of a void: "every replica that I
-	// can reach has pledged never to sign a hold of this run".
+	// PurposeCountersign is a relay's, on the body of a void: "no relay that I can
+	// reach will give this run's key, unless the run's own relay has lied".
 	PurposeCountersign sig.Purpose = "countersign"
 )
-
-// HoldBody returns what replicas sign so that one of them, the collector, can get
-// the key of a spare. A relay gives it to no other.
-//
-// The collector signs first, and so for a moment lacks the second signature with
-// which it could refuse a void. If its signature served any replica, a liar could
-// add its own in secret, read the batch, and then have the run voided.
-func HoldBody(spare *shuffle.Mixed, collector int) []byte {
-	return wire.AppendU8(spare.Name(), collector)
-}
 
 // Mixed tells a voter that its run is issued. Every member gets the same bytes.
 type Mixed struct {
@@ -65,6 +55,8 @@ func ParseMixed(body []byte) (*Mixed, error) {
 // would read the batch, run it again without one voter, and subtract.
 type Void struct {
 	Statement federation.Statement
+	// RelayLied is what the statement says. It is set by OpenVoid.
+	RelayLied bool
 	// By is nil only when voting has closed, and no other vector could be sent.
 	By *shuffle.RelaySignature
 }
@@ -72,6 +64,12 @@ type Void struct {
 // VoidBody returns what replicas sign, with record.PurposeOutcome, to call a run void.
 func VoidBody(run shuffle.RunID) []byte {
 	return (&record.Outcome{Run: run, Kind: record.Void}).Encode()
+}
+
+// FalseSpareBody is what replicas sign in place of VoidBody for a held run, once
+// their own log has proved that its relay lied.
+func FalseSpareBody(run shuffle.RunID) []byte {
+	return (&record.Outcome{Run: run, Kind: record.FalseSpare}).Encode()
 }
 
 // Append appends the body of the frame.
@@ -96,7 +94,8 @@ func OpenVoid(m *federation.Manifest, office int, run shuffle.RunID, body []byte
 	if err := r.Done(); err != nil {
 		return Void{}, err
 	}
-	if v.Statement.Office != office || !bytes.Equal(v.Statement.Body, VoidBody(run)) {
+	v.RelayLied = bytes.Equal(v.Statement.Body, FalseSpareBody(run))
+	if v.Statement.Office != office || !v.RelayLied && !bytes.Equal(v.Statement.Body, VoidBody(run)) {
 		return Void{}, errors.New("the void of another run")
 	}
 	if v.By != nil {

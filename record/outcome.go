@@ -19,10 +19,11 @@ type Kind uint8
 // The kinds of outcome. Issued and Blame stand only in the logs of votes under a
 // manifest of version 1 or 2.
 const (
-	Issued  Kind = 1 // the members have their tokens
-	Void    Kind = 2 // no ballot will come of the run
-	Blame   Kind = 3 // void, and the members are to open their keys
-	Verdict Kind = 4 // void, and evidence shows who jammed it
+	Issued     Kind = 1 // the members have their tokens
+	Void       Kind = 2 // no ballot will come of the run
+	Blame      Kind = 3 // void, and the members are to open their keys
+	Verdict    Kind = 4 // void, and evidence shows who jammed it
+	FalseSpare Kind = 5 // void although it was held, because its relay lied
 )
 
 // MaxHold bounds an outcome's Hold.
@@ -60,7 +61,7 @@ func (o *Outcome) Encode() []byte {
 		b = wire.AppendList(append(b, o.Evidence[:]...), o.Cheats, func(b []byte, c shuffle.Cheat) []byte {
 			return append(append(b, c.Credential[:]...), byte(c.Offence))
 		})
-	case Void, Blame:
+	case Void, Blame, FalseSpare:
 	}
 	return b
 }
@@ -77,7 +78,7 @@ func readOutcome(r *wire.Reader) (o Outcome) {
 	case Verdict:
 		r.Fill(o.Evidence[:])
 		o.Cheats = wire.ReadList(r, federation.MaxBatch, readCheat)
-	case Void, Blame:
+	case Void, Blame, FalseSpare:
 	default:
 		r.Fail("unknown kind %d", o.Kind)
 	}

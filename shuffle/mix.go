@@ -39,6 +39,9 @@ type Mix struct {
 	sum    []byte
 }
 
+// Run returns the id of the run that is to be mixed.
+func (x *Mix) Run() RunID { return x.roster.Run }
+
 // RequestedKeys returns the keys that a request is for, and checks nothing.
 func RequestedKeys(request []byte) (RunKeys, error) {
 	r := wire.NewReader(request)

@@ -93,6 +93,6 @@ const (
 	// KeyLife is how long a relay keeps a run's keys. A leader starts no run with
 	// keys of more than KeyUse.
 	KeyLife, KeyUse = 2 * time.Minute, 30 * time.Second
-	// PledgeWait is how long a relay waits for a replica's pledge before it goes on without.
+	// PledgeWait is how long a relay waits for another relay's pledge before it goes on without.
 	PledgeWait = 500 * time.Millisecond
 )

@@ -2,6 +2,7 @@ package simulation_test
 
 import (
 	"bytes"
+	"sync"
 	"testing"
 	"time"
 
@@ -115,31 +116,62 @@ func (f *fork) followRun() (mixed func(answer []byte) (hold []byte)) {
 	}
 }
 
-// reveal asks the holder for its signature, and every relay for the key.
-func (f *fork) reveal() {
-	f.cosign.Ask(protocol.PurposeHold, protocol.HoldBody(&f.spare.Mixed, f.id.Replica), func(signed federation.Statement) {
-		f.toRelays(protocol.TopicReveal, f.spare.Run, (&protocol.Reveal{Cover: f.spare.Cover, Signatures: signed.Signatures}).Encode())
+// reveal asks the holder for its signature, and some relays for the key.
+func (f *fork) reveal(relays ...federation.ReplicaID) {
+	f.cosign.Ask(protocol.PurposeHold, f.spare.Name(), func(signed federation.Statement) {
+		body := (&protocol.Reveal{Cover: f.spare.Cover, Signatures: signed.Signatures}).Encode()
+		for _, relay := range relays {
+			f.host.Send(relay, host.KindToRelay, protocol.Dispatch{Topic: protocol.TopicReveal, Run: f.spare.Run, Body: body}.Encode())
+		}
 	})
 }
 
 // readFirst keeps the void from the relays until the batch is read.
 func (f *fork) readFirst() {
-	f.forked = f.reveal
+	f.forked = func() { f.reveal(f.Manifest.Offices[leaf].Relays[f.spare.By.Relay]) }
 	f.on(protocol.TopicVoid, func(federation.ReplicaID, *protocol.Dispatch) bool { return f.key })
 }
 
+// Once it has the key, the leader gets whoever could object to the void out of the way.
 func TestLeaderCannotVoidARunThatItHasRead(t *testing.T) {
 	t.Parallel()
-	f := newFork(t)
-	f.readFirst()
-	f.expectSecret(t)
+	for name, silence := range map[string]func(*fork){
+		"with all up":            func(*fork) {},
+		"the follower delayed":   func(f *fork) { f.After(2*timing.PledgeWait, f.Offices[leaf][holder].Pause()) },
+		"the follower killed":    func(f *fork) { f.Offices[leaf][holder].Kill() },
+		"the relay delayed":      func(f *fork) { f.After(4*timing.PledgeWait, relaysOf(f.Simulation)[f.spare.By.Relay].Pause()) },
+		"the relay started anew": func(f *fork) { f.restart(f.spare.By.Relay) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFork(t)
+			f.readFirst()
+			f.revealed = func() { f.After(0, func() { silence(f) }) }
+			f.expectSecret(t)
+		})
+	}
+}
+
+func (f *fork) restart(relay int) {
+	machine := relaysOf(f.Simulation)[relay]
+	machine.Kill()
+	machine.Start()
 }
 
 func TestLeaderCannotReadARunThatItHasVoided(t *testing.T) {
 	t.Parallel()
-	f := newFork(t)
-	f.countersigned = f.reveal
-	f.expectSecret(t)
+	for name, before := range map[string]func(*fork){
+		"with all up":          func(*fork) {},
+		"a relay started anew": func(f *fork) { f.restart(1) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFork(t)
+			f.countersigned = sync.OnceFunc(func() {
+				f.After(time.Second, func() { before(f) })
+				f.host.After(2*time.Second, func() { f.reveal(f.Manifest.Offices[leaf].Relays...) })
+			})
+			f.expectSecret(t)
+		})
+	}
 }
 
 // strike has the next Raft message to the holder replaced.
@@ -154,41 +186,34 @@ func (f *fork) strike(alter func(*pb.Message)) (now func()) {
 	return func() { due = true }
 }
 
-// The holder is the one replica that would refuse to pledge. Raft ignores an append
-// that goes against what a follower has committed, so this does not get it out of the way.
-func TestLeaderCannotCrashAFollowerWithAConflictingAppend(t *testing.T) {
+func TestLeaderCannotStopAFollowerWithAFalseMessage(t *testing.T) {
 	t.Parallel()
-	f, struck := newFork(t), false
-	f.readFirst()
-	f.revealed = f.strike(func(m *pb.Message) {
-		term, held := m.GetTerm()+1, f.Running(leaf)[holder].Replica().Applied
-		m.Type, m.Term, m.LogTerm, m.Index, m.Commit = pb.MsgApp.Enum(), &term, new(term-1), new(held-1), &held
-		m.Entries, struck = []*pb.Entry{{Term: &term, Index: &held, Data: ballotbox.VoidEntry(f.spare.Run)}}, true
-	})
-	if f.expectSecret(t); !struck || f.Offices[leaf][holder].Program() == nil {
-		t.Errorf("the append was sent: %v; the follower runs: %v", struck, f.Offices[leaf][holder].Program() != nil)
-	}
-}
-
-// This shows a limit that docs/trust.md states, and fails once that limit is gone. A
-// relay countersigns without a replica that it cannot reach, or no void would
-// outlast a dead one. A leader can bring that about.
-func TestLimitALeaderThatStopsAFollowerCanSubtract(t *testing.T) {
-	t.Parallel()
-	for name, stop := range map[string]func(*fork) (now func()){
-		"by a commit beyond its log": func(f *fork) func() {
-			return f.strike(func(m *pb.Message) { m.Type, m.Commit, m.Entries = pb.MsgHeartbeat.Enum(), new(uint64(1<<40)), nil })
+	for name, alter := range map[string]func(*fork, *pb.Message){
+		"an append against what it has committed": func(f *fork, m *pb.Message) {
+			term, held := m.GetTerm()+1, f.Running(leaf)[holder].Replica().Applied
+			m.Type, m.Term, m.LogTerm, m.Index, m.Commit = pb.MsgApp.Enum(), &term, new(term-1), new(held-1), &held
+			m.Entries = []*pb.Entry{{Term: &term, Index: &held, Data: ballotbox.VoidEntry(f.spare.Run)}}
 		},
-		"by delaying it": func(f *fork) func() {
-			return func() { f.After(2*timing.PledgeWait, f.Offices[leaf][holder].Pause()) }
+		"a heartbeat that commits beyond its log": func(_ *fork, m *pb.Message) {
+			m.Type, m.Commit, m.Entries = pb.MsgHeartbeat.Enum(), new(uint64(1<<40)), nil
+		},
+		"an append that commits beyond its log": func(f *fork, m *pb.Message) {
+			m.Type, m.LogTerm, m.Index = pb.MsgApp.Enum(), m.Term, new(f.Running(leaf)[holder].Replica().Applied)
+			m.Commit, m.Entries = new(uint64(1<<40)), nil
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := newFork(t)
+			f, struck := newFork(t), false
 			f.readFirst()
-			f.revealed = stop(f)
-			if f.Run(time.Minute); !f.learns(f.victim) {
-				t.Error("the limit is gone")
+			f.revealed = f.strike(func(m *pb.Message) {
+				alter(f, m)
+				struck = true
+			})
+			if f.expectSecret(t); !struck {
+				t.Error("the message was not sent")
+			}
+			if f.Offices[leaf][holder].Program() == nil {
+				t.Error(lieWorks, "and the follower has stopped")
 			}
 		})
 	}

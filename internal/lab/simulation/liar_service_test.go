@@ -9,7 +9,6 @@ import (
 	"referendum/federation"
 	"referendum/internal/base/must"
 	"referendum/internal/lab/simulation"
-	"referendum/internal/lab/simulation/world"
 	"referendum/internal/node/host"
 	"referendum/protocol"
 	"referendum/shuffle"
@@ -138,30 +137,25 @@ func TestVotersWhomARelayBarsAreRerunAtAnother(t *testing.T) {
 }
 
 // The batch loses its relay after the vectors, so its voters need a countersigned void.
-func TestAFollowerThatRefusesEveryPledgeCostsNobodyTheirVote(t *testing.T) {
+func TestARelayThatRefusesEveryPledgeCostsNobodyTheirVote(t *testing.T) {
 	t.Parallel()
-	for name, refuse := range map[string]func(l *liar, ask *protocol.Dispatch) *protocol.Dispatch{
-		"in silence": func(*liar, *protocol.Dispatch) *protocol.Dispatch { return nil },
-		"with a hold that it alone has signed": func(l *liar, ask *protocol.Dispatch) *protocol.Dispatch {
-			hold := l.signer.Statement(protocol.PurposeHold, protocol.HoldBody(&shuffle.Mixed{Run: ask.Run}, l.id.Replica))
-			return &protocol.Dispatch{Topic: protocol.TopicHeld, Run: ask.Run, Body: hold.Append(nil)}
-		},
-		"by asking for the void itself": func(_ *liar, ask *protocol.Dispatch) *protocol.Dispatch {
-			return &protocol.Dispatch{Topic: protocol.TopicVoid, Run: ask.Run, Body: ask.Body}
+	for name, refuse := range map[string]func(s *simulation.Simulation, answer *protocol.Dispatch) bool{
+		"in silence": func(*simulation.Simulation, *protocol.Dispatch) bool { return false },
+		"with a hold that one replica has signed": func(s *simulation.Simulation, answer *protocol.Dispatch) bool {
+			answer.Body = s.Federation.Signer(leaf, 2).Statement(protocol.PurposeHold, answer.Run[:]).Append(nil)
+			return true
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s, lies := newTown(t, 1, 200, townCloses), 0
-			l, relay := newLiar(s, federation.ReplicaID{Office: leaf, Replica: 2}), firstRelay(s)
+			l, relay := newLiar(s, s.Manifest.Offices[leaf].Relays[2]), firstRelay(s)
 			addFinalBatch(s)
-			l.on(protocol.TopicAskPledge, func(from federation.ReplicaID, d *protocol.Dispatch) bool {
-				if lies++; refuse(l, d) != nil {
-					l.host.Send(from, host.KindToRelay, refuse(l, d).Encode())
-				}
-				return false
+			l.on(protocol.TopicVoid, func(federation.ReplicaID, *protocol.Dispatch) bool { return false })
+			l.on(protocol.TopicPledged, func(_ federation.ReplicaID, d *protocol.Dispatch) bool {
+				lies++
+				return refuse(s, d)
 			})
-			s.Drop = func(e world.Event) bool { return e.Machine == l.id && e.Message == host.KindCosign && saved(s) == 0 }
 			awaitDispatch(t, s, protocol.TopicMix)
 			relay().Kill()
 			expectAllServed(t, s, &lies)

@@ -14,6 +14,7 @@ type patch = planted.Patch
 
 const (
 	ballotboxDir = "internal/node/municipal/ballotbox/"
+	relayDir     = "internal/node/relay/"
 	schedulerDir = "internal/node/municipal/scheduler/"
 )
 
@@ -80,11 +81,22 @@ var plantedBugs = []struct {
 		schedulerDir + "hours.go", "s.Host.Now()-s.hours.disturbed >= timing.TicketWait", "@ || BUG",
 	}}},
 
-	{"a void that needs no pledge", "TestLeaderCannotVoidARunThatItHasRead$", lieWorks, []patch{{
-		"internal/node/relay/void.go", "	if len(p.waiting) == 0 {", "if len(p.waiting) == 0 || BUG {",
+	{"relays that ignore a refusal", "TestLeaderCannotVoidARunThatItHasRead/the_follower_delayed", lieWorks, []patch{{
+		relayDir + "poll.go", "theirs.void != p.pledge.void", "@ && !BUG",
+	}, {
+		relayDir + "poll.go", "case pledged.void != proposed.void", "@ && !BUG",
 	}}},
-	{"a hold signed after a pledge", "TestLeaderCannotReadARunThatItHasVoided", lieWorks, []patch{{
-		"internal/node/municipal/pledge/pledge.go", "return !b.pledged[run]", "@ || BUG",
+	{"a relay that tells nobody of a key", "TestLeaderCannotVoidARunThatItHasRead/the_relay_started", lieWorks, []patch{{
+		relayDir + "relay.go", "o.book.take(run, hold) == hold", "@ && !BUG",
+	}}},
+	{"a key given after a pledge", "TestLeaderCannotReadARunThatItHasVoided/with_all_up", lieWorks, []patch{{
+		relayDir + "pledge.go", "case b.voids[run] != nil", "@ && !BUG",
+	}}},
+	{"a restarted relay that asks nobody", "TestLeaderCannotReadARunThatItHasVoided/a_relay_started", lieWorks, []patch{{
+		relayDir + "relay.go", "hold.agreed = o.mixed[run]", "@ || BUG",
+	}}},
+	{"any heartbeat is believed", "TestLeaderCannotStopAFollower.*/a_heartbeat", lieWorks, []patch{{
+		"internal/node/replica/raft.go", "m.GetCommit() > r.log.history.last().index", "@ && !BUG",
 	}}},
 	{"a client that takes a second seat", "TestLeaderCannotTellMembers/in_no_words", lieWorks, []patch{{
 		"voter/run.go", "kind == protocol.KindInvitation && !seated:", "kind == protocol.KindInvitation && (!seated || BUG):",
@@ -113,12 +125,13 @@ var plantedBugs = []struct {
 		}
 		@`,
 	}}},
+	// These two void a run as a relay's lie does, or the relays' pledges would stop them.
 	{"a new term voids held runs", "TestACrashAfterTheReveal", lieWorks, []patch{{
-		ballotboxDir + "box.go", "clear(b.trusted)", "@; for BUG && len(b.holds) > 0 { b.void(b.holds[0].Spare.Run) }",
+		ballotboxDir + "box.go", "clear(b.trusted)", "@; for BUG && len(b.holds) > 0 { id := b.holds[0].Spare.Run; b.void(id); b.runs[id].RelayLied = true }",
 	}}},
 	{"a close voids held runs", "TestALaneThatCloses", lieWorks, []patch{{
 		ballotboxDir + "close.go", "requests = append(requests, h.members...)",
-		"if BUG { b.void(h.Spare.Run); event.Runs = append(event.Runs, h.Spare.Run); continue }; @",
+		"if BUG { b.void(h.Spare.Run); b.runs[h.Spare.Run].RelayLied = true; event.Runs = append(event.Runs, h.Spare.Run); continue }; @",
 	}}},
 	{"a lane below the floor is mixed", "TestALaneBelowTheFloor", lieWorks, []patch{{
 		"shuffle/table.go", "voters >= floor", "@ || BUG",
@@ -153,10 +166,13 @@ var plantedBugs = []struct {
 		"internal/node/municipal/finisher/finisher.go", "t.tries == 0", "@ || BUG",
 	}}},
 	{"a spare that does not open stays held", "TestALyingRelay/it_leaves", lieWorks, []patch{{
-		ballotboxDir + "void.go", "words[0].Relay == words[1].Relay", "@ || BUG",
+		ballotboxDir + "void.go", "first == second", "@ || BUG",
 	}}},
-	{"a refusal to pledge needs no proof", "TestAFollowerThatRefuses/with_a_hold", lieWorks, []patch{{
-		"internal/node/relay/void.go", "len(hold.Signatures) < 2", "@ && !BUG",
+	{"a false spare's void needs a poll", "TestALyingRelay/it_swaps", lieWorks, []patch{{
+		ballotboxDir + "word.go", "case run.RelayLied", "@ && !BUG",
+	}}},
+	{"a refusal to pledge needs no proof", "TestARelayThatRefuses/with_a_hold", lieWorks, []patch{{
+		relayDir + "poll.go", "proof); err == nil", "proof); (err == nil || BUG)",
 	}}},
 	{"one refusal ends a ballot", "TestOneDoorThatAnswersClosed", lieWorks, []patch{{
 		"voter/session.go", "len(s.denied) == 0 || s.doubted != nil", "@ || BUG",

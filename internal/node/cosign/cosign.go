@@ -38,9 +38,8 @@ type Config struct {
 	Host   host.Host
 	Signer *federation.Signer
 	// Vouch, which may be nil, is asked about a body that a peer wants signed and
-	// that this replica has not offered lately: does my applied state say this? The
-	// peer's signature is not checked yet.
-	Vouch func(purpose sig.Purpose, body []byte, by federation.ReplicaSignature) bool
+	// that this replica has not offered lately: does my applied state say this?
+	Vouch func(purpose sig.Purpose, body []byte) bool
 }
 
 // A Collector is one replica's end of the exchange.
@@ -131,22 +130,11 @@ func (c *Collector) Peer(from federation.ReplicaID, raw []byte) {
 	default:
 		// If this replica is only behind, it answers the moment it catches up.
 		p.wanted[from.Replica] = true
-		c.Reconsider(msg.purpose, msg.body)
-	}
-	c.finish(p)
-}
-
-// Reconsider signs a body if a peer has asked for that, and Vouch now agrees.
-func (c *Collector) Reconsider(purpose sig.Purpose, body []byte) {
-	p := c.papers[c.Signer.Manifest().StatementDigest(purpose, c.self.Office, body)]
-	if p == nil || c.Vouch == nil {
-		return
-	}
-	for peer, wanted := range p.wanted {
-		if wanted && !p.has[c.self.Replica] && c.Vouch(purpose, body, federation.ReplicaSignature{Replica: peer, Signature: p.signatures[peer]}) {
-			c.sign(purpose, body)
+		if c.Vouch != nil && c.Vouch(msg.purpose, msg.body) {
+			c.sign(msg.purpose, msg.body)
 		}
 	}
+	c.finish(p)
 }
 
 // sign returns the body's paper, with this replica's signature on it.

@@ -47,7 +47,7 @@ func newOffice(t testing.TB, replicas int) *office {
 	})
 	for i := range replicas {
 		m := o.Add(federation.ReplicaID{Replica: i}, func(h host.Host, _ replica.Disk) (world.Program, error) {
-			vouch := func(p sig.Purpose, b []byte, _ federation.ReplicaSignature) bool {
+			vouch := func(p sig.Purpose, b []byte) bool {
 				return o.vouches && p == purpose && bytes.Equal(b, body)
 			}
 			return node{New(Config{Host: h, Signer: o.fed.Signer(0, i), Vouch: vouch})}, nil

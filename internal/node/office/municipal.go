@@ -9,7 +9,6 @@ import (
 	"referendum/internal/node/municipal/ballotbox"
 	"referendum/internal/node/municipal/door"
 	"referendum/internal/node/municipal/finisher"
-	"referendum/internal/node/municipal/pledge"
 	"referendum/internal/node/municipal/scheduler"
 	"referendum/internal/node/replica"
 	"referendum/protocol"
@@ -20,13 +19,12 @@ import (
 // municipal is the part of a Node that takes votes. It is the replica's state
 // machine, and passes what each entry changed to whoever waits for it.
 type municipal struct {
-	node    *Node
-	roll    *federation.Roll
-	box     *ballotbox.Box
-	door    *door.Door
-	outbox  door.Outbox
-	pledges *pledge.Book
-	logs    map[int]*record.SealedLog
+	node   *Node
+	roll   *federation.Roll
+	box    *ballotbox.Box
+	door   *door.Door
+	outbox door.Outbox
+	logs   map[int]*record.SealedLog
 
 	// These are nil unless this replica leads.
 	leading   *term
@@ -57,7 +55,6 @@ func newMunicipal(n *Node, c Config) *municipal {
 		Host: c.Host, Signer: n.signer, Roll: c.Roll, Secret: c.Secrets.Gateway, Outbox: &m.outbox,
 		Clock: func() time.Time { return n.replica.LastAgreed() },
 	})
-	m.pledges = pledge.NewBook(n.signer, m.box)
 	return m
 }
 
@@ -92,13 +89,8 @@ func (m *municipal) Apply(e replica.Entry, effect []byte) {
 
 // second gives the leader the signature that a run's new stage calls for.
 func (m *municipal) second(id shuffle.RunID) {
-	switch run, cosign := m.box.Run(id), m.node.cosign; run.Stage {
-	case ballotbox.Held:
-		cosign.Reconsider(protocol.PurposeHold, protocol.HoldBody(&run.Mixed, m.leader))
-	case ballotbox.Issued:
-		cosign.Offer(record.PurposeReceipt, run.Bundle.Body(), m.leader)
-	case ballotbox.Void:
-		cosign.Reconsider(record.PurposeOutcome, protocol.VoidBody(id))
+	if purpose, body := m.box.Word(id); body != nil {
+		m.node.cosign.Offer(purpose, body, m.leader)
 	}
 }
 
@@ -148,7 +140,7 @@ func (m *municipal) lead() {
 		Follow: func(run shuffle.RunID) { m.finisher.Follow(run) },
 	})
 	m.finisher = finisher.New(finisher.Config{
-		Host: m.leading, Signer: n.signer, Box: m.box, Cosign: n.cosign, Pledges: m.pledges,
+		Host: m.leading, Signer: n.signer, Box: m.box, Cosign: n.cosign,
 		Propose: n.replica.Propose, Ended: m.scheduler.Ended,
 	})
 	for _, note := range m.early {
@@ -205,13 +197,7 @@ func (m *municipal) take(from int, notes []door.Note) {
 
 // fromRelay takes a dispatch, but only from one of the office's own relays.
 func (m *municipal) fromRelay(from federation.ReplicaID, body []byte) {
-	switch d, err := protocol.ParseDispatch(body); {
-	case err != nil || !slices.Contains(m.node.office().Relays, from):
-	case d.Topic == protocol.TopicAskPledge:
-		if answer, ok := m.pledges.Ask(d); ok {
-			m.node.host.Send(from, host.KindToRelay, answer.Encode())
-		}
-	case m.leading != nil:
+	if d, err := protocol.ParseDispatch(body); err == nil && m.leading != nil && slices.Contains(m.node.office().Relays, from) {
 		m.scheduler.Relayed(from, d)
 		m.finisher.Relayed(d)
 	}

@@ -78,8 +78,8 @@ func Open(c Config) (*Node, error) {
 
 func (n *Node) office() *federation.Office { return &n.manifest.Offices[n.id.Office] }
 
-func (n *Node) vouch(purpose sig.Purpose, body []byte, by federation.ReplicaSignature) bool {
-	return n.municipal != nil && n.municipal.ready && n.municipal.pledges.Vouch(purpose, body, by)
+func (n *Node) vouch(purpose sig.Purpose, body []byte) bool {
+	return n.municipal != nil && n.municipal.ready && n.municipal.box.Says(purpose, body)
 }
 
 // Peer takes a message from a replica whose identity its link has proven.

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"errors"
 	"math/rand/v2"
 	"time"
 
@@ -81,15 +82,21 @@ func (r *Relay) work(o *office, p *pair, from federation.ReplicaID, d protocol.D
 	var err error
 	r.host.Work(func() {
 		var mix *shuffle.Mix
-		if mix, err = shuffle.NewMix(r.manifest, o.index, d.Body); err == nil {
-			answer, err = mix.Answer(r.signer, p.secrets, random)
+		if mix, err = shuffle.NewMix(r.manifest, o.index, d.Body); err != nil {
+			return
 		}
+		if mix.Run() != d.Run {
+			err = errors.New("the request is that of another run")
+			return
+		}
+		answer, err = mix.Answer(r.signer, p.secrets, random)
 	}, func() {
 		switch p.busy = false; {
 		case err != nil:
 			r.warn(from, err)
 			r.send(from, protocol.TopicLost, d.Run, nil)
 		case answer.Mixed != nil:
+			o.mixed[d.Run] = true
 			r.answer(o, p, from, protocol.Dispatch{Topic: protocol.TopicMixed, Run: d.Run, Body: answer.Mixed})
 		case answer.Jammed != nil:
 			r.answer(o, p, from, protocol.Dispatch{Topic: protocol.TopicJammed, Run: d.Run, Body: answer.Jammed})
@@ -106,6 +113,7 @@ func (r *Relay) answer(o *office, p *pair, to federation.ReplicaID, d protocol.D
 	r.send(to, d.Topic, d.Run, d.Body)
 	r.host.After(timing.MixLimit, func() {
 		p.answer = protocol.Dispatch{}
+		delete(o.mixed, d.Run)
 		delete(o.stocks[to.Replica].pairs, p.escrow)
 	})
 }

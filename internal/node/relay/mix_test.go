@@ -85,6 +85,8 @@ func TestSpoiltDepositsAndFalseRequestsLeaveThePairUnused(t *testing.T) {
 	summed(b)
 	s.say(0, protocol.TopicMix, b.Roster.Run, b.Request[:len(b.Request)-1])
 	s.expect(0, protocol.TopicLost)
+	s.say(0, protocol.TopicMix, shuffle.RunID{1}, b.Request)
+	s.expect(0, protocol.TopicLost)
 	s.say(0, protocol.TopicMix, b.Roster.Run, nil)
 	s.expect(0, protocol.TopicLost)
 	for range 2 {
@@ -131,26 +133,28 @@ func TestAFollowerCannotSpendOrCrowdOutTheLeadersKeys(t *testing.T) {
 	s.mix(b, protocol.TopicMixed)
 }
 
-func reveal(cover shuffle.Cover, office, collector int, signers ...int) []byte {
-	hold := signedBy(office, protocol.PurposeHold, protocol.HoldBody(&cover.Mixed, collector), signers...)
+func reveal(cover shuffle.Cover, office int, signers ...int) []byte {
+	hold := signedBy(office, protocol.PurposeHold, cover.Name(), signers...)
 	return (&protocol.Reveal{Cover: cover, Signatures: hold.Signatures}).Encode()
 }
 
 func TestAnyRelayRevealsAKeyButOnlyOnAMajoritysHold(t *testing.T) {
 	spare := mixedRun().Spare
 	other := must.Get(shuffletest.NewBatch(shuffletest.Config{Federation: town(), Voters: shuffletest.First(21)}).Play(nil, nil)).Spare
-	forOther := must.Get(protocol.ParseReveal(reveal(other.Cover, 0, 0, 0, 1)))
+	forOther := must.Get(protocol.ParseReveal(reveal(other.Cover, 0, 0, 1)))
 	forOther.Cover = spare.Cover
 	for position := range town().Manifest.Offices[0].Relays {
 		s := newScript(t, position)
 		for _, body := range [][]byte{
-			nil, reveal(spare.Cover, 0, 0), reveal(spare.Cover, 0, 0, 0), reveal(spare.Cover, 0, 0, 0, 0),
-			reveal(spare.Cover, 1, 0, 0, 1), reveal(spare.Cover, 0, 1, 0, 1), forOther.Encode(),
+			nil, reveal(spare.Cover, 0), reveal(spare.Cover, 0, 0), reveal(spare.Cover, 0, 0, 0),
+			reveal(spare.Cover, 1, 0, 1), forOther.Encode(),
 		} {
 			s.say(0, protocol.TopicReveal, spare.Run, body)
+			s.wait(timing.PledgeWait)
 			s.expectNothing()
 		}
-		s.say(0, protocol.TopicReveal, spare.Run, reveal(spare.Cover, 0, 0, 0, 2))
+		s.say(0, protocol.TopicReveal, spare.Run, reveal(spare.Cover, 0, 0, 2))
+		s.wait(timing.PledgeWait)
 		if !spare.Fits(sig.Cipher(s.expect(0, protocol.TopicKey))) {
 			t.Fatalf("relay %d gave a false key", position)
 		}
@@ -165,7 +169,7 @@ func TestAnotherOfficeGetsNoKey(t *testing.T) {
 		s := newScript(t, position)
 		stranger := 3 - id.Office
 		s.relay.offices[stranger] = &office{index: stranger, position: position}
-		s.relay.Peer(federation.ReplicaID{Office: stranger}, protocol.Dispatch{Topic: protocol.TopicReveal, Body: reveal(spare.Cover, stranger, 0, 0, 1)}.Encode())
+		s.relay.Peer(federation.ReplicaID{Office: stranger}, protocol.Dispatch{Topic: protocol.TopicReveal, Body: reveal(spare.Cover, stranger, 0, 1)}.Encode())
 		if len(s.sent) != 1 || s.sent[0].Topic != protocol.TopicUnopened {
 			t.Fatalf("relay %d answered %v", position, s.sent)
 		}
@@ -179,7 +183,7 @@ func TestAnotherOfficeGetsNoKey(t *testing.T) {
 func TestRelaySignsThatASpareHasNoKeyForIt(t *testing.T) {
 	s, spare := newScript(t, 1), mixedRun().Spare
 	s.relay.exchange = sig.NewExchange([32]byte{1}) // as if the wrap were for another key
-	s.say(0, protocol.TopicReveal, spare.Run, reveal(spare.Cover, 0, 0, 0, 1))
+	s.say(0, protocol.TopicReveal, spare.Run, reveal(spare.Cover, 0, 0, 1))
 	word := shuffle.ReadRelaySignature(wire.NewReader(s.expect(0, protocol.TopicUnopened)))
 	if err := word.Check(town().Manifest, 0, protocol.PurposeUnopened, spare.Name(), nil); err != nil || word.Relay != 1 {
 		t.Fatalf("the word of relay %d: %v", word.Relay, err)

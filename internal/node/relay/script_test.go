@@ -38,7 +38,8 @@ type script struct {
 	now       time.Duration
 	timers    []*timer
 	work      []func()
-	sent      []letter
+	sent      []letter // to offices
+	toFellows []letter
 }
 
 type timer struct {
@@ -68,8 +69,12 @@ func (s *script) After(d time.Duration, fn func()) (stop func()) {
 	return func() { t.fn = func() {} }
 }
 
-func (s *script) Send(to federation.ReplicaID, _ host.Kind, body []byte) {
-	s.sent = append(s.sent, letter{to, must.Get(protocol.ParseDispatch(body))})
+func (s *script) Send(to federation.ReplicaID, kind host.Kind, body []byte) {
+	if l := (letter{to, must.Get(protocol.ParseDispatch(body))}); kind == host.KindToRelay {
+		s.toFellows = append(s.toFellows, l)
+	} else {
+		s.sent = append(s.sent, l)
+	}
 }
 
 // wait lets time pass.

@@ -155,6 +155,10 @@ func (r *Replica) receiveInRaft(from, kind int, body []byte) error {
 	if m.GetFrom() != raftID(from) || m.GetTo() != raftID(r.id.Replica) || !wellFormed(m) {
 		return fmt.Errorf("%w: an unexpected %v", wire.ErrMalformed, m.GetType())
 	}
+	// Raft cuts an append's commit index down to its entries, but panics at a heartbeat's.
+	if m.GetType() == pb.MsgHeartbeat && m.GetCommit() > r.log.history.last().index {
+		return fmt.Errorf("%w: a heartbeat that commits beyond the log", wire.ErrMalformed)
+	}
 	if !r.noteMessage(from, m) {
 		return nil
 	}

@@ -212,6 +212,19 @@ func TestOnlyRelatedReplicasOfTheSameManifestLink(t *testing.T) {
 	}
 }
 
+func TestRelaysOfOneOfficeAreRelated(t *testing.T) {
+	n := newNetwork(t, federationtest.Tree(40, 3, 3))
+	for _, office := range n.Manifest.Offices {
+		for i, first := range office.Relays {
+			for _, second := range office.Relays[:i] {
+				if !n.identity(first, nil).related(second) {
+					t.Errorf("%v cannot poll %v", first, second)
+				}
+			}
+		}
+	}
+}
+
 func FuzzPeerMessages(f *testing.F) {
 	f.Add([]byte{1, 0, 0, 0, 2, 'h', 'i', 0, 0, 0, 0, 0})
 	f.Add([]byte{1, 255, 255, 255, 255})

@@ -170,7 +170,8 @@ func (id *Identity) peerOf(state tls.ConnectionState) (federation.ReplicaID, boo
 }
 
 // related reports whether peer is of the same office, the parent or a child, or
-// whether either of the two is a relay or a witness of the other's office.
+// whether either of the two is a relay or a witness of the other's office, or both
+// are relays of one office.
 func (id *Identity) related(peer federation.ReplicaID) bool {
 	if peer == id.self || !id.manifest.HasReplica(peer) {
 		return false
@@ -178,5 +179,8 @@ func (id *Identity) related(peer federation.ReplicaID) bool {
 	ours, theirs := &id.manifest.Offices[id.self.Office], &id.manifest.Offices[peer.Office]
 	return ours == theirs || ours.Parent == peer.Office || theirs.Parent == id.self.Office ||
 		slices.Contains(ours.Relays, peer) || slices.Contains(theirs.Relays, id.self) ||
-		slices.Contains(id.manifest.Witnessed(peer), id.self.Office) || slices.Contains(id.manifest.Witnessed(id.self), peer.Office)
+		slices.Contains(id.manifest.Witnessed(peer), id.self.Office) || slices.Contains(id.manifest.Witnessed(id.self), peer.Office) ||
+		slices.ContainsFunc(id.manifest.Offices, func(o federation.Office) bool {
+			return slices.Contains(o.Relays, id.self) && slices.Contains(o.Relays, peer)
+		})
 }

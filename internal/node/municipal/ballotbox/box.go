@@ -72,6 +72,8 @@ type Run struct {
 	// Mixed is set if the run has been held, and Bundle if it is issued.
 	Mixed  shuffle.Mixed
 	Bundle record.Bundle
+	// RelayLied is set if the run is void although it was held.
+	RelayLied bool
 
 	index uint64 // of the entry with its transcript or evidence, if that is public
 }
@@ -154,6 +156,7 @@ func (b *Box) Apply(e replica.Entry, effect []byte) Event {
 	case kindUnopened:
 		b.liars[b.runs[run].Mixed.By.Relay] = true
 		b.void(run)
+		b.runs[run].RelayLied = true
 	case kindClose:
 		event = b.applyClose(r)
 	case kindLine:

@@ -346,6 +346,51 @@ func TestOnlyTwoOtherRelaysCanSayThatASpareDoesNotOpen(t *testing.T) {
 	}
 }
 
+func TestTwoRelaysOfOneOfficeAreEnoughOnlyIfThereIsNoOther(t *testing.T) {
+	b := &Box{manifest: &federation.Manifest{Offices: []federation.Office{{
+		Relays: []federation.ReplicaID{{Office: 1}, {Office: 1, Replica: 1}, {Office: 2}, {Office: 3}},
+	}}}}
+	if b.Independent(2, 0, 1) || !b.Independent(2, 0, 3) || !b.Independent(0, 1, 2) {
+		t.Error("with a third office at hand, the two must be of different ones")
+	}
+	if b.own().Relays = b.own().Relays[:3]; !b.Independent(2, 0, 1) {
+		t.Error("a lying relay could hold a run for ever")
+	}
+}
+
+func TestAReplicaSignsOnlyTheEndThatItsLogHasProved(t *testing.T) {
+	l, r := newLog(t), newRun(0, 20)
+	expect := func(id shuffle.RunID, hold, void, lie bool) {
+		t.Helper()
+		got := [3]bool{
+			l.Says(protocol.PurposeHold, r.Spare.Name()) && id == r.id,
+			l.Says(record.PurposeOutcome, protocol.VoidBody(id)), l.Says(record.PurposeOutcome, protocol.FalseSpareBody(id)),
+		}
+		if want := [3]bool{hold, void, lie}; got != want {
+			t.Errorf("it signs the hold, the void and the relay's lie: %v, want %v", got, want)
+		}
+	}
+	expect(r.id, false, false, false)
+	l.add(r.hold())
+	l.add(VoidEntry(r.id))
+	expect(r.id, true, false, false)
+	l.add(UnopenedEntry(r.id, r.unopened(1), r.unopened(2)))
+	expect(r.id, false, false, true)
+
+	present, future := shuffle.RunID{7: 1}, shuffle.RunID{7: 2}
+	l.add(VoidEntry(present))
+	l.add(VoidEntry(future))
+	expect(present, false, true, false)
+	expect(future, false, false, false)
+
+	r = newRun(20, 20)
+	l.add(r.hold())
+	l.add(CloseEntry(0, federationtest.Closes, nil))
+	l.add(CloseEntry(1, federationtest.Closes, nil))
+	l.add(VoidEntry(r.id))
+	expect(r.id, false, false, false) // a close drops a held run, but does not void it
+}
+
 func TestVerdictNamesOnlyWhomItsEvidenceDoes(t *testing.T) {
 	b := newBatch(0, 20)
 	b.Seats[3].Cheat(shuffle.WrongVector)

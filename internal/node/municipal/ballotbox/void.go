@@ -2,7 +2,9 @@ package ballotbox
 
 import (
 	"crypto/sha256"
+	"slices"
 
+	"referendum/federation"
 	"referendum/protocol"
 	"referendum/record"
 	"referendum/shuffle"
@@ -64,18 +66,30 @@ func (b *Box) addVerdict(index uint64, outcome record.Outcome) {
 	}
 }
 
-// judgeUnopened voids a held run if two relays, neither of which made its spare, have
-// signed that it has no key for them. One of the two may be lying.
+// judgeUnopened voids a held run if two independent relays have signed that its spare
+// has no key for them. One of the two may be lying.
 func (b *Box) judgeUnopened(entry []byte) []byte {
 	_, run, r := split(entry)
 	h, words := b.Hold(run), [2]shuffle.RelaySignature{shuffle.ReadRelaySignature(r), shuffle.ReadRelaySignature(r)}
-	if h == nil || r.Done() != nil || words[0].Relay == words[1].Relay {
+	if h == nil || r.Done() != nil || !b.Independent(h.Spare.By.Relay, words[0].Relay, words[1].Relay) {
 		return nil
 	}
 	for _, word := range words {
-		if word.Relay == h.Spare.By.Relay || word.Check(b.manifest, b.office, protocol.PurposeUnopened, h.Spare.Name(), nil) != nil {
+		if word.Check(b.manifest, b.office, protocol.PurposeUnopened, h.Spare.Name(), nil) != nil {
 			return nil
 		}
 	}
 	return head(kindUnopened, run, 0)
+}
+
+// Independent reports whether two relays may together speak against the one that made
+// a spare. They must be of two offices, unless all the maker's fellows are of one.
+func (b *Box) Independent(maker, first, second int) bool {
+	relays := b.own().Relays
+	if first == second || first == maker || second == maker || max(first, second) >= len(relays) {
+		return false
+	}
+	return relays[first].Office != relays[second].Office || !slices.ContainsFunc(relays, func(other federation.ReplicaID) bool {
+		return other != relays[maker] && other.Office != relays[first].Office
+	})
 }

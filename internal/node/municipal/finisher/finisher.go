@@ -7,13 +7,13 @@
 package finisher
 
 import (
+	"slices"
 	"time"
 
 	"referendum/federation"
 	"referendum/internal/node/cosign"
 	"referendum/internal/node/host"
 	"referendum/internal/node/municipal/ballotbox"
-	"referendum/internal/node/municipal/pledge"
 	"referendum/internal/timing"
 	"referendum/protocol"
 	"referendum/record"
@@ -29,7 +29,6 @@ type Config struct {
 	Signer  *federation.Signer
 	Box     *ballotbox.Box
 	Cosign  *cosign.Collector
-	Pledges *pledge.Book
 	Propose func(entry []byte) error
 	// Ended is called once for each Follow of a run, or once for several.
 	Ended func(shuffle.RunID, End)
@@ -62,7 +61,7 @@ type task struct {
 	signed   *federation.Statement // the hold or the void, by a majority
 	opening  bool                  // the key has come
 	entry    []byte                // to be proposed
-	unopened *shuffle.RelaySignature
+	unopened []shuffle.RelaySignature
 }
 
 // New returns a Finisher that starts on the runs that are held.
@@ -127,17 +126,28 @@ func (f *Finisher) try(t *task, fresh bool) {
 	})
 	switch t.stage {
 	case ballotbox.Held:
-		f.reveal(t)
+		f.reveal(t, fresh)
 	case ballotbox.Issued:
 		f.tellIssued(t, fresh)
 	case ballotbox.Void:
-		f.tellVoid(t)
+		f.tellVoid(t, fresh)
 	}
 }
 
-// sign gathers a majority's statement for a task, and then tries it again.
-func (f *Finisher) sign(t *task, purpose sig.Purpose, body []byte) {
-	f.Cosign.Ask(purpose, body, func(signed federation.Statement) {
+// collect gathers a majority's statement of the stage that a task's run has reached.
+func (f *Finisher) collect(t *task, fresh bool, done func(federation.Statement)) {
+	switch purpose, body := f.Box.Word(t.run); {
+	case body == nil:
+	case fresh:
+		f.Cosign.Collect(purpose, body, done)
+	default:
+		f.Cosign.Ask(purpose, body, done)
+	}
+}
+
+// sign collects a task's statement, and then tries the task again.
+func (f *Finisher) sign(t *task, fresh bool) {
+	f.collect(t, fresh, func(signed federation.Statement) {
 		if f.live(t) && t.signed == nil {
 			t.signed, t.tries = &signed, 0
 			f.try(t, false)
@@ -145,18 +155,17 @@ func (f *Finisher) sign(t *task, purpose sig.Purpose, body []byte) {
 	})
 }
 
-func (f *Finisher) reveal(t *task) {
+func (f *Finisher) reveal(t *task, fresh bool) {
 	h := f.Box.Hold(t.run)
 	switch {
 	case t.entry != nil:
 		if f.Propose(t.entry) == nil {
 			t.stop() // it is committed in this term or the term is over
 		}
-	case t.opening, !f.Pledges.MaySign(t.run):
+	case t.opening:
 	case t.signed == nil:
-		f.sign(t, protocol.PurposeHold, protocol.HoldBody(&h.Spare.Mixed, f.Signer.ID().Replica))
+		f.sign(t, fresh)
 	default:
-		f.Pledges.Signed(t.run, *t.signed)
 		body := (&protocol.Reveal{Cover: h.Spare.Cover, Signatures: t.signed.Signatures}).Encode()
 		if t.tries == 0 {
 			f.send(h.Spare.By.Relay, protocol.TopicReveal, t.run, body) // it answered a moment ago
@@ -188,7 +197,7 @@ func (f *Finisher) Relayed(d protocol.Dispatch) {
 	case t.stage == ballotbox.Void && d.Topic == protocol.TopicCountersigned:
 		if void, err := protocol.OpenVoid(f.Signer.Manifest(), f.Signer.ID().Office, t.run, d.Body, nil); err == nil && void.By != nil {
 			f.voids[t.run] = void
-			f.tellVoid(t)
+			f.tellVoid(t, false)
 		}
 	}
 }
@@ -210,15 +219,18 @@ func (f *Finisher) open(t *task, key []byte) {
 func (f *Finisher) takeUnopened(t *task, body []byte) {
 	r, spare := wire.NewReader(body), f.Box.Hold(t.run).Spare
 	word := shuffle.ReadRelaySignature(r)
-	switch {
-	case r.Done() != nil, word.Relay == spare.By.Relay,
-		word.Check(f.Signer.Manifest(), f.Signer.ID().Office, protocol.PurposeUnopened, spare.Name(), nil) != nil:
-	case t.unopened == nil:
-		t.unopened = &word
-	case t.unopened.Relay != word.Relay:
-		t.entry = ballotbox.UnopenedEntry(t.run, *t.unopened, word)
-		f.try(t, false)
+	if r.Done() != nil || slices.ContainsFunc(t.unopened, func(other shuffle.RelaySignature) bool { return other.Relay == word.Relay }) ||
+		word.Check(f.Signer.Manifest(), f.Signer.ID().Office, protocol.PurposeUnopened, spare.Name(), nil) != nil {
+		return
 	}
+	for _, other := range t.unopened {
+		if f.Box.Independent(spare.By.Relay, other.Relay, word.Relay) {
+			t.entry = ballotbox.UnopenedEntry(t.run, other, word)
+			f.try(t, false)
+			return
+		}
+	}
+	t.unopened = append(t.unopened, word)
 }
 
 func (f *Finisher) tellIssued(t *task, fresh bool) {
@@ -235,11 +247,7 @@ func (f *Finisher) tellIssued(t *task, fresh bool) {
 		tell(signatures)
 		return
 	}
-	collect := f.Cosign.Ask
-	if fresh {
-		collect = f.Cosign.Collect
-	}
-	collect(record.PurposeReceipt, run.Bundle.Body(), func(signed federation.Statement) {
+	f.collect(t, fresh, func(signed federation.Statement) {
 		if f.live(t) {
 			f.receipts[t.run] = signed.Signatures
 			tell(signed.Signatures)
@@ -250,12 +258,12 @@ func (f *Finisher) tellIssued(t *task, fresh bool) {
 // maxVoids bounds the voids that are remembered. A voter can ask about a run that never was.
 const maxVoids = 4096
 
-func (f *Finisher) tellVoid(t *task) {
+func (f *Finisher) tellVoid(t *task, fresh bool) {
 	void, countersigned := f.voids[t.run]
 	switch {
 	case countersigned:
 	case t.signed == nil:
-		f.sign(t, record.PurposeOutcome, protocol.VoidBody(t.run))
+		f.sign(t, fresh)
 		return
 	case f.Box.Closed() == f.office.Lanes():
 		void.Statement = *t.signed // nobody can vote again, so the voters need no relay's word
