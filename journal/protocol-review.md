@@ -52,7 +52,7 @@ The design says that evidence which names nobody convicts the relay. That is no 
   countersigns once the first has been silent for 500 ms or has restarted (`relay.TestLimitAReadRunIsVoidedIfItsSignerIsSilentOrRestarts`). The leader need not wait for luck:
   replicas trust their peers' Raft messages, and by reading the code, a heartbeat that commits beyond a follower's log stops it. The pledges of 0.5.0 had the same limit.
   Keeping proofs on disk would not close it, since a stopped replica answers nothing. The relays could pledge to each other instead, as a leader cannot stop them.
-  That needs links between relays and an exception for a false spare, and was not built.
+  That needs links between relays and an exception for a false spare, and was built next: see [pledges.md](pledges.md).
 - **A lying follower can keep voters from being served.** The leader takes a door's word for a join, so a door can fill batches with voters who never answer, or take a voter's place
   in the line. It links nobody.
 - **A lying leader can close a referendum early,** as in 0.5.0, because the ballot box has no clock.
