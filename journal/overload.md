@@ -103,6 +103,33 @@ A short surge is still queued. At 220 voters a second, and 660 for 10 s, nobody 
 `service_s.p99` was 2.1 to 3.9 s, and 2.1 to 6.9 s in five runs before. `BenchmarkLeg` shows no cost beyond its noise: 529 to 740 µs
 a connection at 1,000 a second, and 568 to 673 µs before. The capital itself was not part of these runs.
 
+## The lobby and net/http
+
+With the move to the standard library we tried a lobby that needs no look at the socket (2476358, replaced in 4017771). net/http read each ClientHello on a goroutine,
+and TLS's `GetConfigForClient` held it there. We guessed that this would add 20 µs to a refusal. It halved the office.
+
+| `capital.json` at 3,500 arrivals a second, 90% browsers, one core a replica | voters served a second, three runs |
+| --- | --- |
+| a lobby of descriptors, with the hand-written poller (7ea54b2) | 2,238, 2,181, 2,229 |
+| a lobby of goroutines (2476358) | 1,224, 1,292, 1,013 |
+
+A refused browser cannot tell a busy replica from a dead one, and then dialled all three on each try. In the profile, reading ClientHellos, accepting and closing took over a third of the
+replica. Those goroutines also counted as backlog, so they kept real handshakes waiting. The lobby is again a listener that holds bare connections, and peeks at a
+ClientHello to let other replicas pass. At 3,000 arrivals a second it serves 2,203 to 2,279. The client now asks one replica at a time once all have failed.
+
+The lobby no longer estimates the wait. Its seats go with the cores, which bounds the wait well enough. `BUSY2` became a standard TLS alert, since its digit never varied.
+
+**A browser cannot be told a time to retry without a handshake,** and a handshake is a third of a voter's cost. At three times capacity, signed refusals for all would leave a third of the
+office for serving. So the browser's wait is a constant of its client, and only those who get past the lobby read one from the office.
+
+With one connection, three replicas on a single core served 759 to 928 voters a second of 1,200 offered, and lost none. **Three times capacity has no valid measurement yet.** On the idle machine those runs
+outlasted the time that we had allowed them. In the one that ended, on a crowded machine, the simulated voters lagged by 6 s. Service fell to a fraction there, though no ballot was lost.
+
+## Idle connections
+
+A browser keeps its HTTP connection for 30 s, so about 900 visitors a second filled the top office, and `results` was then refused. A shorter timeout would only move that figure. Now a connection
+counts against a share only while a request is being served, and the one that has been idle longest is closed when room is needed. The same list holds unfinished handshakes.
+
 ## A surge that never ended
 
 With its relays on machines of one core, the capital did not recover from its surge. It served about 1,200 voters a second from then on, and stranded a third of all. On larger machines we had never seen it.

@@ -1,6 +1,72 @@
 # What a connection costs
 
-## The problem
+## Back to the standard library
+
+Up to 0.5.0 a replica had an epoll poller of its own, raw system calls, a WebSocket frame reader, a goroutine pool, a kernel
+timer, a pacer for the collector and huge pages. That was about 1,200 lines, partly facing the internet, and the usual form had never
+been built. The rule for this round was to keep a part only if it gains 10% at a saturated office.
+
+The hand-written form is 7ea54b2, and lost. The plain one is 2476358 and 4017771: net/http does every handshake, gobwas/ws reads the
+frames, and each connection has a goroutine. Both speak the protocol with two legs, so only the plumbing differs.
+
+**A saturated office.** This is `capital.json` with a roll of 200,000, 90% browsers, 3,000 arrivals a second for 13 s and `--pin M0001=1`. The runs
+alternated on an idle 32-core EPYC machine.
+
+| three runs each | hand-written | plain |
+| --- | --- | --- |
+| voters served a second | 2,583, 2,584, 2,642 | 2,276, 2,203, 2,279 |
+| `service_s.p99` | 2.7, 2.3, 2.2 s | 4.2, 5.4, 4.1 s |
+| CPU-seconds of the busiest replica | 15.4, 14.7, 14.2 | 16.9, 17.0, 16.9 |
+| peak memory of the largest replica | 289 to 303 MB | 175 to 187 MB |
+
+The plain form serves 12% fewer, and the true gap may be nearer 20%, since the hand-written form almost kept up with the arrivals. But we found no
+single part that is worth 10%. `BenchmarkSaturated` gives the server's µs for a browser's connection, where a whole voter costs about 1,100. We ran it
+with parts of 7ea54b2 switched off, on a machine so busy that these figures are good only to about 70 µs.
+
+| | three runs |
+| --- | --- |
+| hand-written | 465, 416, 455 |
+| without the poller and its dozing | 468, 427, 401 |
+| without the goroutine pool | 380, 398, 384 |
+| without the pacer | 535, 366, 411 |
+| without huge pages | 411, 281, 328 |
+| without all four | 444, 371, 399 |
+| plain, which also drops raw system calls, the frame reader, the kernel timer and the upgrade outside net/http | 554, 482, 481 |
+
+A ballast of 128 MiB is the simplest stand-in for the pacer. On the protocol with one connection it gave 883, 829 and 861 voters a second against 759,
+802 and 928, for twice the memory, and was left out.
+
+**The price is paid by offices that are mostly idle.** On a quarter of the region, at 500 voters a second, the servers make about 200 ballots a CPU-second
+where they made 330 to 365. Service times are the same. In `perf`, over a quarter of the difference is the runtime's monitor thread, which each ordinary
+system call wakes. The rest is spread over wake-ups, collections and growing stacks. In two side-by-side runs, raw reads and writes won back 11%, `GOGC=400` 2 to 4%, and a
+single processor 2%. We accepted this, because a village's replica uses a few percent of a core either way and it is the large office that sets
+the limit. If the federation's total CPU comes to matter, raw reads and writes are the first thing to bring back, at about 50 lines.
+
+One hand-written part stayed, the lobby: see [overload.md](overload.md#the-lobby-and-nethttp).
+
+## The join rides in the upgrade
+
+A program used to name its leg by ALPN and read the term from the certificate, which saved it a round trip. Browsers could not, and they are most
+voters. Once a join needed no hello, it could go in the request for the WebSocket. A page can set only the URL and the list of subprotocols, and URLs get logged, so it
+is a subprotocol. Every client now has its join at the office after 2.5 round trips, where a browser took 3.5, and there is one way to connect.
+
+## Limits that more cores did not lift
+
+These came from reading the code. We have not measured them one by one.
+
+| limit | now |
+| --- | --- |
+| One processor for each 200,000 on the roll, so a top office or a city's relay had one | A replica takes processors as its load grows. It does not start with all, since 32 idle ones doubled the cost of a connection (below) |
+| 9,000 voters and 1,000 HTTP connections on any machine | 10,000 connections for each core, and idle ones give way |
+| Each voter's frame took the lock, and flushed the node | One goroutine takes up to 64 of them in a turn |
+| Whoever ended a turn encrypted and wrote all its frames, even the reader of Raft's link | Each connection writes on a goroutine of its own |
+| A message was copied under the lock, and Raft's waited behind voters' frames | Messages are queued without a copy, and Raft's go first. One message of many megabytes still holds up those behind it |
+
+## How the hand-written form came about
+
+This is the record of releases up to 0.5.0, when a voter made two connections.
+
+### The problem
 
 A voter makes two TLS connections, and the budget for all servers together is 1.6 ms a voter in the
 region and 1 ms at the capital. We expected public-key operations to decide it. They do not: in `perf`
@@ -17,7 +83,7 @@ for one connection with three exchanges, and no work on their content.
 sixth or twelfth office at its usual rate, for 30 to 60 s, the variants side by side on eight cores. Each is one
 run, and a difference under 2% is noise.
 
-## The shape
+### The shape
 
 - **One lock, and no goroutine for the logic.** The goroutine that read a message takes the turn. What
   the turn sends is queued, then encrypted and written by the same goroutine without waiting. A writer
@@ -30,7 +96,7 @@ run, and a difference under 2% is noise.
 
 We did not build the usual forms of these three, so there is no figure for them.
 
-## Letting the runtime sleep
+### Letting the runtime sleep
 
 Each ordinary system call wakes the Go runtime's monitor thread, which then polls every 20 µs. At 50
 connections a second it was 18% of the profile.
@@ -53,7 +119,7 @@ and 403, and d1ecf99 took 1,019 and 450 (medians of seven; the latter also colle
 
 So a replica takes one processor, and one more for each 200,000 voters.
 
-## Fewer wake-ups
+### Fewer wake-ups
 
 A voter caused 21 context switches and 17 page faults at the servers (`perf stat`), and the scheduler and its
 monitor were 17% of the profile.
@@ -75,7 +141,7 @@ monitor were 17% of the profile.
 
 With the changes below as well, a voter causes 15 switches and 6 faults.
 
-## Pages
+### Pages
 
 The profile then had one look-up in a small map at 0.4%. Such costs are misses, and we guessed that many are of
 address translation, which is slow in a VM. This one has no counters to confirm it.
@@ -92,7 +158,7 @@ address translation, which is slow in a VM. This one has no counters to confirm 
 Code is resident anyway, so it costs no memory. Gathering a page took some 3 ms here, where the hypervisor takes
 free memory back. That is paid once: over 60 s, the heaps' share of the gain was 439 ballots against 427.
 
-## Fewer, busier relays
+### Fewer, busier relays
 
 We expected busy relays to be cheaper for each connection. But a batch comes as a burst to any relay. What sharing
 saves is more likely the pulse, the links and the cold start of relays that have nothing to do.
@@ -109,7 +175,7 @@ voters trust no more parties. But a corrupt relay now has up to six offices that
 most was four, and its failure moves a third of the runs of each. We set the limit at six, and at a quarter of a
 small federation, for that reason and because all final batches come at once.
 
-## Key exchange and signer
+### Key exchange and signer
 
 At 1,000 a second, medians of seven:
 
@@ -125,7 +191,7 @@ the signers, and we first kept X25519 and Go's signer. Profiles of whole rehears
 from 6.6% of the servers' time to 3.7%, and signing from 2.6% to 1.7%. Together they gave 500 ballots against 493,
 and 489 against 472 (17f0925). Session tickets would save the signature, and are ruled out: a ticket names the voter's earlier connection.
 
-## Overload
+### Overload
 
 **New handshakes pushed aside work in progress.** The accept loop started a goroutine for everything in the
 kernel's queue, and Raft and the voters in a run then waited behind all of them. Now it yields after each
@@ -140,7 +206,7 @@ capped at 192 MiB and the handshake's stack handed back, it is 596 MB (d1ecf99).
 **A refusal is not cheap**, since it comes after a handshake. In a starved run of the capital, 60,000 voters
 were refused 113,000 times, and handshakes were 45% of the leader. The client now doubles its wait.
 
-## Memory
+### Memory
 
 An idle replica has 23 MB resident, of which 17 MB is the program's file and is shared by all. On
 `scenarios/region.json` the median peak was 33 MB with `GOGC=200`. With 100 for rolls under 20,000, and one
@@ -150,7 +216,7 @@ The roll is a poor guide, since a village's replica may be a busy relay. `GOGC=4
 455, for 8 MB more at the median. Giving it only to those that collect often gave 474 against 460. The median on the
 whole region is 29 MB.
 
-## Tried and dropped
+### Tried and dropped
 
 **Waking less often.** If sleeping and waking is the cost, a replica could look at the network only every 10 ms. To learn the most
 that this could give, we patched a copy of the runtime's poller to do so.
@@ -170,7 +236,7 @@ too. The wait comes before the cost, so it was left out.
 | Profile-guided optimisation, from 36 replicas' profiles | 503 against 494 | Within the noise, and a fresh build with it takes 90 CPU-seconds |
 | Answering on the connection last heard from, where two replicas dialled at once | none at an idle leader | |
 
-## Dozing, for voters only
+### Dozing, for voters only
 
 The doze above was dropped because Raft waited too. Since 17200de voters and newcomers have an epoll file of their own inside the poller's, which is switched off for a time when two of
 their events come close together. Links and HTTP are heard at once. These are from a Zen 5 VM, each row side by side: ballots a server CPU-second, and the median service.
@@ -192,7 +258,7 @@ We took 5 ms, since the wait comes before the cost and the capital has most of i
 | A calm heap that grows by 75% | The median replica had 30.4 MB against 30.2 |
 | The relay hangs up with the last reply, to save a wake-up | Not built. Late shares would draw a reset, which can cut off the replies |
 
-## A doze that fits the pace
+### A doze that fits the pace
 
 In a quarter of the region a voter caused 11.5 sends, 15 reads, 26 calls of `epoll_pwait`, 10 context switches and 7 page faults at the servers.
 Of the sends, 2 are handshakes and about 2 are on links. The rest are frames: *queued*, *relay*, invitation, list, *held* and the outcome with its replies about
@@ -235,7 +301,7 @@ The last row gains nothing that can be told from noise, and seems to lose some 2
 | A reset in place of a close, once the voter has said goodbye | 614 against 616 |
 | Fewer processors than six for the capital at 1,100 voters/s | One gave 13% more, two 5% and three 4%. At its peak it needs two, which is what a pinned replica has, and a seal wants all. So they are not fitted to the load |
 
-## Where that left the targets before the doze
+### Where that left the targets before the doze
 
 They were missed. These pairs are one tree with and without the timer, poller, pages, handshake and relays above.
 
