@@ -122,8 +122,16 @@ The lobby no longer estimates the wait. Its seats go with the cores, which bound
 **A browser cannot be told a time to retry without a handshake,** and a handshake is a third of a voter's cost. At three times capacity, signed refusals for all would leave a third of the
 office for serving. So the browser's wait is a constant of its client, and only those who get past the lobby read one from the office.
 
-With one connection, three replicas on a single core served 759 to 928 voters a second of 1,200 offered, and lost none. **Three times capacity has no valid measurement yet.** On the idle machine those runs
-outlasted the time that we had allowed them. In the one that ended, on a crowded machine, the simulated voters lagged by 6 s. Service fell to a fraction there, though no ballot was lost.
+With one connection, three replicas on a single core served 759 to 928 voters a second of 1,200 offered, and lost none. Runs at three times that capacity
+outlasted the time that we had allowed them on the idle machine, so there are only two, both on a crowded one, with busy loops beside the replicas.
+
+| offered | served a second | the voters' own lag, p99 | lost | violations |
+| --- | --- | --- | --- | --- |
+| 400 a second for 11 s, then 1,000 for 14 s | 330, then 410 | 0.08 s | 0 | 0 |
+| 750 a second for 11 s, then 1,900 for 14 s | about 570, then about 100 | 6.07 s | 0 | 202 |
+
+The first run holds its rate at about two and a half times capacity. The second says little about the office, since its voters had too few cores. Its violations were all of tokens from a run
+"that began after the hard stop". The voters' lag may explain them, but we did not confirm it. A clean run at three times capacity is still owed.
 
 ## Idle connections
 
