@@ -45,7 +45,8 @@ type Reach struct {
 type QueueStatus struct {
 	Length       int   `json:"length"`
 	OldestWaitMS int64 `json:"oldest_wait_ms"`
-	// Gathering is the time of the next batch, if the office will not fill one soon.
+	// Gathering is the time of the next batch, if the office will not fill one soon. It
+	// is just past while the office waits for those who keep it.
 	Gathering time.Time `json:"gathering,omitzero"`
 }
 

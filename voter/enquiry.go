@@ -72,7 +72,7 @@ func Enquire(ctx context.Context, config Config, web Web) (Enquiry, error) {
 		defer cancel()
 		var status api.Status
 		_ = q.get(ctx, leader, api.StatusName, &status) // or else the voter hears the time on joining
-		a.Gathering = status.Queue.Gathering
+		a.Gathering = nextGathering(&status)
 	}
 	return a.Enquiry, nil
 }
@@ -137,7 +137,7 @@ func (e *Enquiry) sharedBy(heard []Enquiry) (count int) {
 func (c *Config) Timetable(now time.Time) Enquiry { return c.timetable(&api.Status{Clock: now}) }
 
 func (c *Config) timetable(status *api.Status) Enquiry {
-	e := Enquiry{Hours: map[int]Hours{}, Closes: map[int]time.Time{}, Gathering: status.Queue.Gathering}
+	e := Enquiry{Hours: map[int]Hours{}, Closes: map[int]time.Time{}, Gathering: nextGathering(status)}
 	for _, referendum := range c.office().Referenda {
 		r := &c.Manifest.Referenda[referendum]
 		var said api.ReferendumStatus
@@ -160,6 +160,14 @@ func (c *Config) timetable(status *api.Status) Enquiry {
 		}
 	}
 	return e
+}
+
+// nextGathering leaves out one that is under way, for which there is no time to give.
+func nextGathering(status *api.Status) time.Time {
+	if status.Queue.Gathering.After(status.Clock) {
+		return status.Queue.Gathering
+	}
+	return time.Time{}
 }
 
 func (q enquirer) ask(ctx context.Context, replica federation.ReplicaID) account {

@@ -91,6 +91,10 @@ func TestTheLeaderNamesTheGathering(t *testing.T) {
 	if e, err := voter.Enquire(t.Context(), config, replies{follower, leader, follower}); err != nil || !e.Gathering.Equal(leader.gathering) {
 		t.Errorf("got %+v, %v", e, err)
 	}
+	leader.clock = leader.gathering.Add(time.Second)
+	if e, err := voter.Enquire(t.Context(), config, replies{follower, leader, follower}); err != nil || !e.Gathering.IsZero() {
+		t.Errorf("while it is under way, got %+v, %v", e, err)
+	}
 }
 
 func TestChoicesAreRecalledOnlyByTheirVoter(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	"referendum/internal/base/must"
 	"referendum/internal/lab/habits"
 	"referendum/internal/lab/simulation"
+	"referendum/internal/timing"
 	"referendum/voter"
 )
 
@@ -71,13 +72,11 @@ func (v *visitor) await() {
 	})
 }
 
-// playDay takes one office through a day of some length. It may be given faults first.
-func playDay(t testing.TB, seed uint64, roll int, length time.Duration, faults ...func(*simulation.Simulation)) []*habits.Person {
+// playDay takes one office through a day of some length. The fault is set up before it begins.
+func playDay(t testing.TB, seed uint64, roll int, length time.Duration, fault func(*simulation.Simulation)) []*habits.Person {
 	s := newTown(t, seed, roll, length)
 	people := addVisitors(s, habits.Arrivals(s.Rand, int(habits.Turnout*float64(roll)), length-townMixing.LastCall))
-	for _, fault := range faults {
-		fault(s)
-	}
+	fault(s)
 	if err := s.Finish(patience); err != nil {
 		t.Error(err)
 	}
@@ -109,7 +108,7 @@ func BenchmarkDay(b *testing.B) {
 		for i, roll := range slices.Repeat(sample, b.N) {
 			offices.Go(func() error {
 				began := time.Now()
-				people := playDay(b, uint64(i), roll, 12*time.Hour)
+				people := playDay(b, uint64(i), roll, 12*time.Hour, calm)
 				mutex.Lock()
 				defer mutex.Unlock()
 				var one habits.Tally
@@ -122,4 +121,58 @@ func BenchmarkDay(b *testing.B) {
 	}
 	_ = offices.Wait() // playDay reports its own errors
 	fmt.Print(habits.Table(from, tallies))
+}
+
+// failovers kills the leader at random, about once in every gap, and starts it again.
+func failovers(gap time.Duration) func(*simulation.Simulation) {
+	return func(s *simulation.Simulation) {
+		for at := s.Between(0, 2*gap); at < s.Manifest.Referenda[0].Closes.Sub(s.Wall()); at += s.Between(time.Minute, 2*gap) {
+			s.After(at, func() {
+				if m := s.Leader(leaf); m != nil {
+					m.Kill()
+					s.After(5*time.Second, m.Start)
+				}
+			})
+		}
+	}
+}
+
+// relaysDown stops all the relays between two times.
+func relaysDown(from, to time.Duration) func(*simulation.Simulation) {
+	return func(s *simulation.Simulation) {
+		for _, m := range relaysOf(s) {
+			s.After(from, m.Kill)
+			s.After(to, m.Start)
+		}
+	}
+}
+
+func calm(*simulation.Simulation) {}
+
+func TestThoseWhoKeepTheirTimeAreServed(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		name   string
+		roll   int
+		length time.Duration
+		fault  func(*simulation.Simulation)
+		onPage time.Duration // for 99 in 100
+	}{
+		{"the smallest village", 150, time.Hour, calm, habits.Patience},
+		{"a village", 600, 2 * time.Hour, calm, habits.Patience},
+		{"a village whose leaders fail", 600, 2 * time.Hour, failovers(10 * time.Minute), habits.Patience},
+		{"a town that is quiet only at times", 2000, 20 * time.Minute, calm, habits.Patience},
+		// Some come to a gathering in vain, and so pay for two.
+		{"a town whose relays are down for a while", 2000, 20 * time.Minute, relaysDown(5*time.Minute, 7*time.Minute), 2 * habits.Patience},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			var day habits.Tally
+			day.Add(1, playDay(t, 1, c.roll, c.length, c.fault)...)
+			t.Log(habits.Table([]int{c.roll}, []habits.Tally{day}))
+			if keepers := day.Keepers(); keepers.Served() < 99 || keepers.OnPage(0.99) > c.onPage || day.Untold() > timing.LongWait {
+				t.Errorf("want 99%% of the keepers served, with at most %v on the page, and nobody untold for over %v", c.onPage, timing.LongWait)
+			}
+		})
+	}
 }

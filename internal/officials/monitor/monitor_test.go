@@ -111,6 +111,30 @@ warning O-6: replica 0 raises an alarm: "a twin is running; stop it"`
 	}
 }
 
+func TestAGatheringExplainsALongWaitButNotALongLine(t *testing.T) {
+	const hour = 3_600_000
+	gathering := time.Now().Add(time.Hour)
+	for _, c := range []struct {
+		queue    api.QueueStatus
+		warnings uint64
+	}{
+		{api.QueueStatus{Length: 30, OldestWaitMS: 45_000}, 0},
+		{api.QueueStatus{Length: 60, OldestWaitMS: hour}, 1},
+		{api.QueueStatus{Length: 60, OldestWaitMS: hour, Gathering: gathering}, 0},
+		{api.QueueStatus{Length: 600, OldestWaitMS: hour, Gathering: gathering}, 1},
+	} {
+		r := newReplicas(func(name string, s *api.Status) bool {
+			if name == "O-0/1" {
+				s.Queue = c.queue
+			}
+			return true
+		}, 2)
+		if warnings := r.poll(t, nil).View(0).Warnings; warnings != c.warnings {
+			t.Errorf("%d warnings of %+v", warnings, c.queue)
+		}
+	}
+}
+
 func TestATotalIsTracedToTheOfficesThatHoldItUp(t *testing.T) {
 	waits := map[string][]string{"TOP": {"O-0", "O-1", "no such office"}, "O-0": {"O-0-0", "O-0-1"}, "O-0-1": nil}
 	v := newReplicas(func(name string, s *api.Status) bool {

@@ -8,11 +8,13 @@ import (
 	"time"
 
 	"referendum/api"
+	"referendum/federation"
 	"referendum/internal/server/transport"
+	"referendum/internal/timing"
 )
 
 // longWait is how many times the manifest's patience a voter may wait before
-// the office is marked.
+// the office is marked, if that is also longer than a batch may take to fill.
 const longWait = 3
 
 // A Health is how an office is doing. A higher one is worse.
@@ -35,9 +37,10 @@ type Office struct {
 	Problem  string // why it is not Well
 	Sums
 
-	status *api.Status // of its most advanced ready replica, or nil
-	heard  bool        // some replica gave a status
-	advice []string    // what to do about Problem
+	status  *api.Status // of its most advanced ready replica, or nil
+	heard   bool        // some replica gave a status
+	gathers bool        // it has named a gathering
+	advice  []string    // what to do about Problem
 }
 
 // Sums add up a part of the federation.
@@ -83,7 +86,7 @@ func (s *Snapshot) judge(office int) Office {
 			led, relayed = led || a.Leader >= 0, relayed || !a.cutOffFromRelays()
 		}
 	}
-	if o.OldestWait > longWait*s.Manifest.Mixing.Patience {
+	if o.waitsTooLong(s.Manifest.Mixing) {
 		problems = append(problems, fmt.Sprintf("a voter has waited %v in a queue of %d", o.OldestWait, o.Queue))
 		if o.Queue < uint64(s.Manifest.Mixing.Floor) {
 			o.advise(inviteVoters)
@@ -106,6 +109,15 @@ func (s *Snapshot) judge(office int) Office {
 	return o
 }
 
+// waitsTooLong excuses voters who keep a page open for a gathering, unless they
+// are more than a batch and its reserve account for.
+func (o *Office) waitsTooLong(mixing federation.Mixing) bool {
+	if o.gathers && o.Queue <= uint64(max(mixing.Batch, 4*mixing.Floor)) {
+		return false
+	}
+	return o.OldestWait >= max(longWait*mixing.Patience, timing.LongWait)
+}
+
 // hear takes the highest of each figure. The replicas share one log, so adding
 // them would count each run three times, and only the leader has a queue.
 func (o *Office) hear(s *api.Status) {
@@ -114,6 +126,7 @@ func (o *Office) hear(s *api.Status) {
 	}
 	o.Queue, o.InFlight = max(o.Queue, uint64(max(s.Queue.Length, 0))), max(o.InFlight, uint64(max(s.Runs.InFlight, 0)))
 	o.OldestWait = max(o.OldestWait, (time.Duration(s.Queue.OldestWaitMS) * time.Millisecond).Round(100*time.Millisecond))
+	o.gathers = o.gathers || !s.Queue.Gathering.IsZero()
 	o.Issued, o.Void = max(o.Issued, s.Runs.Issued), max(o.Void, s.Runs.Void)
 }
 

@@ -16,6 +16,7 @@ package ballotbox
 
 import (
 	"slices"
+	"time"
 
 	"referendum/federation"
 	"referendum/internal/node/replica"
@@ -47,6 +48,7 @@ type Box struct {
 	issued   uint64
 	verdicts []record.Outcome
 
+	gathering  time.Time
 	amendments *record.Amendments
 	orders     map[merkle.Hash]bool // those carried out
 
@@ -129,6 +131,8 @@ func (b *Box) Judge(e replica.Entry) []byte {
 		return b.judgeClose(kind, f)
 	case kindOrder:
 		return b.judgeOrder(f)
+	case kindGathering:
+		return judgeGathering(e.Data)
 	}
 	return nil
 }
@@ -161,6 +165,8 @@ func (b *Box) Apply(e replica.Entry, effect []byte) Event {
 		event = b.applyClose(r)
 	case kindLine:
 		event = b.applyLine(r)
+	case kindGathering:
+		event = b.applyGathering(r)
 	case kindOrder:
 		event = b.applyOrder(r)
 	default:

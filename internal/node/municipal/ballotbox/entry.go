@@ -11,7 +11,7 @@ import (
 )
 
 // Entries and effects both start with the version, one of these kinds and a run
-// id, which is zero in the last three.
+// id, which is zero in the last four.
 const (
 	version = 2
 
@@ -23,6 +23,8 @@ const (
 	kindClose    = 6
 	kindOrder    = 7
 	kindLine     = 8
+
+	kindGathering = 9
 )
 
 // maxField bounds any part of an entry or effect.

@@ -129,12 +129,12 @@ func (s *Scheduler) admit(v *voter) {
 	if s.seen.Bit(v.index) == 0 {
 		// Only once, or one voter could pass for a rush and so end the hold-back.
 		s.seen.SetBit(&s.seen, v.index, 1)
-		s.policy.forecast.observe(v.since)
+		s.policy.forecast.observe(v.asked)
 	}
 	s.present[v.index] = v
 	s.line.add(v)
-	if !s.calendar.next(now).IsZero() {
-		s.note(door.Tell, s.queued(), v) // at once, before the voter puts the phone away
+	if s.calendar.quiet {
+		s.tellWait(v) // at once, before the voter puts the phone away
 	}
 }
 

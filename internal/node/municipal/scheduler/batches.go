@@ -59,8 +59,8 @@ func (s *Scheduler) nextBatch(open federation.Lanes, now time.Time) []*voter {
 	lanes := slices.SortedStableFunc(wanted.All(), func(a, b int) int { return s.line.wanting[b] - s.line.wanting[a] })
 	for _, lane := range lanes {
 		p := s.line.party(lane)
-		p.scattered, p.gathering = !s.calm(), s.calendar.gathering(now)
-		p.absent = max(s.Box.Electorate()-int(s.Box.Tokens(lane))-len(s.present), 0)
+		p.scattered, p.absent = !s.calm(), s.absent(lane)
+		s.calendar.gather(&p, s.manifest.Mixing.Patience, now)
 		if p.lastCall = s.lastCall(lane); !s.hours.settled.Has(lane) {
 			p.reserveFor = s.firstLastCall(wanted &^ s.hours.settled)
 		}
@@ -72,6 +72,11 @@ func (s *Scheduler) nextBatch(open federation.Lanes, now time.Time) []*voter {
 		s.wakeBy(again, now)
 	}
 	return nil
+}
+
+// absent returns the number on the roll who have neither a token in a lane nor a join.
+func (s *Scheduler) absent(lane int) int {
+	return max(s.Box.Electorate()-int(s.Box.Tokens(lane))-len(s.present), 0)
 }
 
 // crowded returns the lanes that at least the floor of a batch wants.

@@ -3,100 +3,140 @@ package scheduler
 import (
 	"time"
 
-	"referendum/federation"
+	"referendum/internal/node/municipal/ballotbox"
+	"referendum/internal/node/municipal/door"
 	"referendum/internal/timing"
+	"referendum/protocol"
 )
 
-const (
+// journal/gatherings.md has the measurements behind these.
+var (
 	// assumedTurnout is the share of the roll that is expected until voters show otherwise.
 	assumedTurnout = 0.4
-	// company is how many batches' worth of voters a gathering is timed for. Some
+	// company is how many of the smallest batches a gathering is timed for. Some
 	// forget to come, and some hours are quieter than those before.
-	company = 2.5
+	company = 3.0
+	// slowFill is how long the smallest batch must take to fill for an office to be quiet.
+	slowFill = 45 * time.Second
+	// leastGap is the shortest time from the end of one gathering to the next.
+	leastGap = 2 * time.Minute
 )
 
-// A calendar names the time of the next batch at an office that will not fill one
-// soon, so that voters need not keep a page open. Whoever comes within
-// timing.Gather of that time goes together. It has no clock.
+// A calendar always has a time to give, so that nobody need keep a page open. A
+// quiet office gives it to everyone, and makes it a gathering: all who come within
+// timing.Gather of it go together. Any other gives it only to those who have waited
+// long. It has no clock.
 type calendar struct {
-	at, ends time.Time // of the next gathering; zero while batches fill by themselves
-	// The rate of voters is measured from when the last gathering ended.
-	since time.Time
-	came  int // by then
+	at    time.Time // zero if it is too late in the day
+	quiet bool
 }
 
 // A day is what a calendar is fitted to.
 type day struct {
-	opens, lastCall time.Time
-	electorate      int
-	came            int // voters who have a token or a join
-	needed          int // for one batch
-	// stale says that somebody has waited so long that they must be given a time,
-	// whatever the rate promises.
-	stale bool
+	opens, lastCall    time.Time
+	electorate, absent int
 }
 
-// plan names a gathering if one is called for and none is to come.
-func (c *calendar) plan(d day, now time.Time) {
-	if now.Before(c.ends) {
-		return
+func (c *calendar) ends() time.Time { return c.at.Add(timing.Gather) }
+
+// plan chooses the next time once the last is over, and reports whether it has named a gathering.
+func (c *calendar) plan(p *policy, d day, now time.Time) bool {
+	rate := assumedTurnout * float64(d.electorate) / d.lastCall.Sub(d.opens).Seconds()
+	if len(p.forecast.times) == remembered {
+		rate = p.forecast.rate(now)
 	}
-	// The prior counts for half a batch, so that the first few voters do not sway the rate.
-	prior := float64(d.needed) / 2
-	priorTime := prior / (assumedTurnout * float64(max(d.electorate, 1))) * d.lastCall.Sub(d.opens).Seconds()
-	rate := (float64(max(d.came-c.came, 0)) + prior) / (now.Sub(latest(c.since, d.opens)).Seconds() + priorTime)
-	if !c.ends.IsZero() {
-		*c = calendar{since: now, came: d.came}
-	}
-	fill, left := float64(d.needed)/rate, d.lastCall.Sub(now)
-	if fill <= timing.LongWait.Seconds() && !d.stale || left <= timing.LongWait {
-		return
+	needed := float64(p.needed())
+	if now.Before(c.ends()) && !c.ends().After(d.lastCall) {
+		c.quiet = c.quiet && needed > rate*slowFill.Seconds()/2 // a rush calls it off
+		return false
 	}
 	// The rest of the day is cut into equal parts, so that the last has company too.
-	parts := int(left.Seconds() / max(company*fill, 2*(timing.LongWait+timing.Gather).Seconds()))
-	if parts > 1 {
-		c.at = now.Add(left / time.Duration(parts)).Truncate(time.Minute)
-		c.ends = c.at.Add(timing.Gather)
-	} else {
-		c.at, c.ends = d.lastCall.Add(-timing.Gather).Truncate(time.Minute), d.lastCall
+	left := d.lastCall.Sub(now)
+	expected := min(rate*left.Seconds(), float64(d.absent)/2)
+	switch parts := min(time.Duration(expected/(company*needed)), left/leastGap); {
+	case left <= timing.LongWait:
+		*c = calendar{}
+		return false
+	case parts > 1:
+		c.at = now.Add(left / parts).Truncate(time.Minute)
+	default:
+		c.at = d.lastCall.Add(-timing.Gather)
 	}
+	c.quiet = needed > rate*slowFill.Seconds()
+	return c.quiet
 }
 
-// next returns the time of the next gathering, or zero if a batch is near.
-func (c *calendar) next(now time.Time) time.Time {
-	if now.Before(c.at) {
+// named returns the time of the gathering that is to come or under way, or zero.
+func (c *calendar) named() time.Time {
+	if c.quiet {
 		return c.at
 	}
 	return time.Time{}
 }
 
-// gathering returns the end of the gathering for which voters are coming now, or zero.
-func (c *calendar) gathering(now time.Time) time.Time {
-	if now.Before(c.ends) && !now.Before(c.at.Add(-timing.Gather)) {
-		return c.ends
+// timeFor returns the time to give a voter who is in line since some moment, or
+// zero if it is better to keep the page open.
+func (c *calendar) timeFor(since, now time.Time) time.Time {
+	if c.quiet && now.Before(c.at) || now.Sub(since) >= timing.LongWait-2*timing.QueuedEvery {
+		return c.at
 	}
 	return time.Time{}
 }
 
-// keepCalendar fits the gatherings to the open lane whose last call is next.
+// gather keeps a party waiting while voters come for a gathering, and ends its
+// patience when they have.
+func (c *calendar) gather(p *party, patience time.Duration, now time.Time) {
+	switch {
+	case !c.quiet || now.Before(c.at.Add(-timing.Gather)):
+	case now.Before(c.ends()):
+		p.gathering = c.ends()
+	default:
+		p.oldest = earliest(p.oldest, now.Add(-patience))
+	}
+}
+
+// keepCalendar fits the calendar to the open lane whose last call is next. The log
+// has each gathering, so that a new leader keeps the time that voters were given.
 func (s *Scheduler) keepCalendar(now time.Time) {
-	var coming federation.Lanes
+	next := -1
 	for lane := range (s.hours.opened &^ s.Box.Closed()).All() {
-		if s.lastCall(lane).After(now) {
-			coming |= federation.Lane(lane)
+		if s.lastCall(lane).After(now) && (next < 0 || s.lastCall(lane).Before(s.lastCall(next))) {
+			next = lane
 		}
 	}
-	for lane := range coming.All() {
-		if s.lastCall(lane).Equal(s.firstLastCall(coming)) {
-			// Those who waited through a gathering that has just ended may be about to start.
-			stale := len(s.line.voters) > 0 && now.Sub(s.line.voters[0].since) >= timing.LongWait-timing.QueuedEvery &&
-				(s.calendar.ends.IsZero() || s.line.len() < s.policy.needed())
-			s.calendar.plan(day{
-				opens: s.opens(lane), lastCall: s.lastCall(lane), electorate: s.Box.Electorate(),
-				came: int(s.Box.Tokens(lane)) + len(s.present), needed: s.policy.needed(), stale: stale,
-			}, now)
-			s.wakeBy(s.calendar.ends, now)
-			return
+	if next < 0 || !s.Box.TakesVoters() {
+		s.calendar = calendar{}
+		return
+	}
+	if s.calendar.plan(&s.policy, day{s.opens(next), s.lastCall(next), s.Box.Electorate(), s.absent(next)}, now) {
+		_ = s.Log.Propose(ballotbox.GatheringEntry(s.calendar.at)) // at worst a new leader names another time
+	}
+	if !s.calendar.at.IsZero() {
+		s.wakeBy(s.calendar.ends(), now)
+	}
+}
+
+// inheritCalendar returns the last gathering in the log, unless it is over.
+func inheritCalendar(box *ballotbox.Box, now time.Time) calendar {
+	if c := (calendar{box.Gathering(), true}); now.Before(c.ends()) {
+		return c
+	}
+	return calendar{}
+}
+
+// tellWait tells some voters how the line stands, and those who need one a time.
+func (s *Scheduler) tellWait(voters ...*voter) {
+	var timed, others []*voter
+	now := s.now()
+	for _, v := range voters {
+		if v.run == nil && !s.calendar.timeFor(v.since, now).IsZero() {
+			timed = append(timed, v)
+		} else {
+			others = append(others, v)
 		}
 	}
+	queued := protocol.Queued{Waiting: s.line.len(), Needed: s.policy.needed()}
+	s.note(door.Tell, queued.Frame(), others...)
+	queued.Gathering = s.calendar.at
+	s.note(door.Tell, queued.Frame(), timed...)
 }

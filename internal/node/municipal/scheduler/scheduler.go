@@ -102,6 +102,7 @@ func New(config Config) *Scheduler {
 		policy: newPolicy(m.Mixing), relays: make([]relay, len(office.Relays)),
 		offset: config.Host.Wall().Add(-config.Host.Now()), stale: true,
 	}
+	s.calendar = inheritCalendar(s.Box, s.now())
 	s.disturb()
 	return s
 }
@@ -134,8 +135,8 @@ func (s *Scheduler) Flush() {
 		return
 	}
 	s.keepHours(now)
-	s.keepCalendar(now)
 	s.startBatches(now)
+	s.keepCalendar(now)
 	s.close(now)
 	s.tellQueued()
 }
@@ -168,7 +169,7 @@ func (s *Scheduler) wakeIn(d time.Duration) {
 
 // Status describes the line, and counts the runs under way.
 func (s *Scheduler) Status() (api.QueueStatus, int) {
-	status := api.QueueStatus{Length: s.line.len(), Gathering: s.calendar.next(s.now())}
+	status := api.QueueStatus{Length: s.line.len(), Gathering: s.calendar.named()}
 	if since, ok := s.line.oldest(); ok {
 		status.OldestWaitMS = s.now().Sub(since).Milliseconds()
 	}

@@ -153,11 +153,7 @@ func (s *Scheduler) tellQueued() {
 	}
 	if now-s.queuedAt >= timing.QueuedEvery {
 		s.queuedAt = now
-		s.note(door.Tell, s.queued(), s.seatedVoters()...)
+		s.tellWait(s.seatedVoters()...)
 	}
 	s.wakeIn(s.queuedAt + timing.QueuedEvery - now)
-}
-
-func (s *Scheduler) queued() []byte {
-	return protocol.Queued{Waiting: s.line.len(), Needed: s.policy.needed(), Gathering: s.calendar.next(s.now())}.Frame()
 }
