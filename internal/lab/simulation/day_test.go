@@ -107,13 +107,9 @@ func BenchmarkDay(b *testing.B) {
 		}
 		for i, roll := range slices.Repeat(sample, b.N) {
 			offices.Go(func() error {
-				began := time.Now()
 				people := playDay(b, uint64(i), roll, 12*time.Hour, calm)
 				mutex.Lock()
 				defer mutex.Unlock()
-				var one habits.Tally
-				one.Add(1, people...)
-				fmt.Printf("%7d %v %v\n", roll, one, time.Since(began).Round(time.Second))
 				tallies[c].Add(sum(class)/sum(sample)/float64(b.N), people...)
 				return nil
 			})
@@ -121,6 +117,19 @@ func BenchmarkDay(b *testing.B) {
 	}
 	_ = offices.Wait() // playDay reports its own errors
 	fmt.Print(habits.Table(from, tallies))
+}
+
+// BenchmarkVillages plays twelve hours at twelve small offices, for choosing how gatherings are timed.
+func BenchmarkVillages(b *testing.B) {
+	for name, fault := range map[string]func(*simulation.Simulation){"calm": calm, "failovers": failovers(30 * time.Minute)} {
+		b.Run(name, func(b *testing.B) {
+			var day habits.Tally
+			for i, roll := range slices.Repeat([]int{150, 286, 422, 574, 706, 882, 1049, 1216, 1571, 1990, 2989, 4110}, b.N) {
+				day.Add(1, playDay(b, uint64(i), roll, 12*time.Hour, fault)...)
+			}
+			fmt.Print(habits.Table([]int{150}, []habits.Tally{day}))
+		})
+	}
 }
 
 // failovers kills the leader at random, about once in every gap, and starts it again.

@@ -10,22 +10,21 @@ import (
 )
 
 // journal/gatherings.md has the measurements behind these.
-var (
+const (
 	// assumedTurnout is the share of the roll that is expected until voters show otherwise.
 	assumedTurnout = 0.4
 	// company is how many of the smallest batches a gathering is timed for. Some
 	// forget to come, and some hours are quieter than those before.
-	company = 3.0
-	// slowFill is how long the smallest batch must take to fill for an office to be quiet.
-	slowFill = 45 * time.Second
-	// leastGap is the shortest time from the end of one gathering to the next.
+	company = 3
+	// leastGap is the shortest of the parts into which a day is cut.
 	leastGap = 2 * time.Minute
 )
 
-// A calendar always has a time to give, so that nobody need keep a page open. A
-// quiet office gives it to everyone, and makes it a gathering: all who come within
-// timing.Gather of it go together. Any other gives it only to those who have waited
-// long. It has no clock.
+// A calendar always has a time to give, so that nobody need keep a page open. An office
+// is quiet if its smallest batch takes over timing.LongWait to fill. It then gives
+// the time to everyone, and makes it a gathering: all who come within timing.Gather
+// of it go together. A busy office gives it only to those who have waited long.
+// A calendar has no clock.
 type calendar struct {
 	at    time.Time // zero if it is too late in the day
 	quiet bool
@@ -39,6 +38,15 @@ type day struct {
 
 func (c *calendar) ends() time.Time { return c.at.Add(timing.Gather) }
 
+// stands reports whether the time is still the one to give. A gathering stands while
+// it is under way, and so does the last time of the day.
+func (c *calendar) stands(lastCall, now time.Time) bool {
+	if c.quiet || c.ends().Equal(lastCall) {
+		return now.Before(c.ends()) && !c.ends().After(lastCall)
+	}
+	return now.Before(c.at) && c.ends().Before(lastCall)
+}
+
 // plan chooses the next time once the last is over, and reports whether it has named a gathering.
 func (c *calendar) plan(p *policy, d day, now time.Time) bool {
 	rate := assumedTurnout * float64(d.electorate) / d.lastCall.Sub(d.opens).Seconds()
@@ -46,8 +54,8 @@ func (c *calendar) plan(p *policy, d day, now time.Time) bool {
 		rate = p.forecast.rate(now)
 	}
 	needed := float64(p.needed())
-	if now.Before(c.ends()) && !c.ends().After(d.lastCall) {
-		c.quiet = c.quiet && needed > rate*slowFill.Seconds()/2 // a rush calls it off
+	if c.stands(d.lastCall, now) {
+		c.quiet = c.quiet && needed > rate*timing.LongWait.Seconds()/2 // a rush calls it off
 		return false
 	}
 	// The rest of the day is cut into equal parts, so that the last has company too.
@@ -62,7 +70,7 @@ func (c *calendar) plan(p *policy, d day, now time.Time) bool {
 	default:
 		c.at = d.lastCall.Add(-timing.Gather)
 	}
-	c.quiet = needed > rate*slowFill.Seconds()
+	c.quiet = needed > rate*timing.LongWait.Seconds()
 	return c.quiet
 }
 

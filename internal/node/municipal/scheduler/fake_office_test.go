@@ -1,0 +1,259 @@
+package scheduler_test
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"log/slog"
+	"maps"
+	"slices"
+	"time"
+
+	"referendum/federation"
+	"referendum/federation/federationtest"
+	"referendum/internal/base/must"
+	"referendum/internal/lab/simulation/world"
+	"referendum/internal/node/host"
+	"referendum/internal/node/municipal/ballotbox"
+	"referendum/internal/node/municipal/door"
+	"referendum/internal/node/municipal/finisher"
+	"referendum/internal/node/municipal/scheduler"
+	"referendum/internal/node/replica"
+	"referendum/protocol"
+	"referendum/shuffle"
+	"referendum/sig"
+)
+
+// hop is how long the log, a relay or any work takes.
+const hop = 2 * time.Millisecond
+
+// An office is all that surrounds a Scheduler. This file has its host, log and relays.
+type office struct {
+	*world.World // for its clock and timers alone
+	*federationtest.Federation
+	scheduler *scheduler.Scheduler
+	box       *ballotbox.Box
+	outbox    door.Outbox
+	random    io.Reader
+	memo      *sig.Memo
+
+	term, index uint64
+	proposed    [][]byte
+	stalled     bool
+
+	relays  []relayState
+	secrets map[sig.ExchangeKey]*shuffle.RunSecrets
+
+	voters map[int]*voter
+	stays  []*voter // a stay is an index here
+	runs   map[shuffle.RunID]*run
+	seated map[sig.ExchangeKey]bool
+
+	story  story
+	broken []string // invariants
+}
+
+// A run is one that voters have been invited to.
+type run struct {
+	*shuffle.Roster
+	name     string
+	ended    bool // the log has an entry of it
+	followed bool
+}
+
+func newOffice(roll int, closes []time.Duration) *office {
+	spec := federationtest.Flat(roll)
+	for lane, after := range closes {
+		spec.Referenda = append(spec.Referenda, federation.DraftReferendum{
+			ID: fmt.Sprint("q", lane), Opens: federationtest.Opens, Closes: federationtest.Opens.Add(after),
+		})
+	}
+	f, w := federationtest.New(spec), world.New(1, federationtest.Opens)
+	o := &office{
+		World: w, Federation: f, random: w.NewRand(), memo: sig.NewMemo(1 << 12),
+		box:    ballotbox.New(f.Manifest, 0, f.Rolls[0], f.Secrets[0][0].Gateway),
+		relays: slices.Repeat([]relayState{up}, len(f.Manifest.Offices[0].Relays)), secrets: map[sig.ExchangeKey]*shuffle.RunSecrets{},
+		voters: map[int]*voter{}, runs: map[shuffle.RunID]*run{}, seated: map[sig.ExchangeKey]bool{},
+	}
+	o.turn(0, o.lead)
+	return o
+}
+
+func (o *office) insist(holds bool, invariant string) {
+	if !holds {
+		o.broken = append(o.broken, "broken: "+invariant)
+	}
+}
+
+// turn calls fn after some time, and then has the doors act on the scheduler's notes.
+func (o *office) turn(d time.Duration, fn func()) (stop func()) {
+	return o.After(d, func() {
+		fn()
+		o.scheduler.Flush()
+		for at := range federation.MaxReplicas {
+			for _, note := range o.outbox.Take(at) {
+				o.deliver(at, note)
+			}
+		}
+	})
+}
+
+// inTerm is turn for what a failover loses.
+func (o *office) inTerm(d time.Duration, fn func()) (stop func()) {
+	term := o.term
+	return o.turn(d, func() {
+		if o.term == term {
+			fn()
+		}
+	})
+}
+
+// lead begins a term.
+func (o *office) lead() {
+	o.term, o.proposed = o.term+1, nil
+	o.box.Apply(o.entry(nil), nil)
+	o.scheduler = scheduler.New(scheduler.Config{
+		Host: fakeHost{office: o}, Signer: o.Signer(0, 0), Roll: o.Rolls[0], Box: o.box, Log: o, Outbox: &o.outbox, Term: o.term,
+		Follow: func(id shuffle.RunID) {
+			o.runs[id].followed = true
+			o.inTerm(hop, func() { o.finish(id) })
+		},
+	})
+	for _, r := range o.runs {
+		r.ended = true // or it is void now
+	}
+	for _, number := range slices.Sorted(maps.Keys(o.voters)) {
+		if v := o.voters[number]; v.connected {
+			v.joinAgain()
+		}
+	}
+}
+
+// fakeHost is the part of a host that a Scheduler uses.
+type fakeHost struct {
+	host.Host
+	office *office
+}
+
+func (h fakeHost) Now() time.Duration                      { return h.office.Now() }
+func (h fakeHost) Wall() time.Time                         { return h.office.Wall() }
+func (h fakeHost) After(d time.Duration, fn func()) func() { return h.office.inTerm(d, fn) }
+func (h fakeHost) Rand() io.Reader                         { return h.office.random }
+func (h fakeHost) Log() *slog.Logger                       { return slog.New(slog.DiscardHandler) }
+
+func (h fakeHost) Work(work, done func()) {
+	work()
+	h.office.inTerm(hop, done)
+}
+
+func (h fakeHost) Send(to federation.ReplicaID, _ host.Kind, body []byte) {
+	o := h.office
+	o.inTerm(hop, func() {
+		if answer := o.askRelay(to, must.Get(protocol.ParseDispatch(body))); answer.Topic != 0 {
+			o.scheduler.Relayed(to, answer)
+		}
+	})
+}
+
+// A relayState says how a relay behaves.
+type relayState string
+
+const (
+	up        relayState = "up"
+	silent    relayState = "silent"    // answers nothing
+	dead      relayState = "dead"      // the same, and its link has broken
+	forgetful relayState = "forgetful" // has lost the keys of every run that it is asked to mix
+	stuck     relayState = "stuck"     // gives keys, and never mixes
+)
+
+func (o *office) setRelay(i int, state relayState) {
+	if o.relays[i] = state; state == dead {
+		o.turn(0, func() { o.scheduler.LinkDown(o.Manifest.Offices[0].Relays[i]) })
+	}
+}
+
+func (o *office) askRelay(id federation.ReplicaID, d protocol.Dispatch) (answer protocol.Dispatch) {
+	signer := o.Signer(id.Office, id.Replica)
+	switch state := o.relays[slices.Index(o.Manifest.Offices[0].Relays, id)]; {
+	case state == silent || state == dead:
+	case d.Topic == protocol.TopicAskKeys:
+		keys, secrets := shuffle.NewRunKeys(signer, 0, o.random)
+		o.secrets[keys.Escrow], answer = secrets, protocol.Dispatch{Topic: protocol.TopicKeys, Body: keys.Append(nil)}
+	case state == forgetful:
+		answer = protocol.Dispatch{Topic: protocol.TopicLost, Run: d.Run}
+	case state == up:
+		secrets := o.secrets[must.Get(shuffle.RequestedKeys(d.Body)).Escrow]
+		mixed := must.Get(must.Get(shuffle.NewMix(o.Manifest, 0, d.Body)).Answer(signer, secrets, o.random))
+		if answer = (protocol.Dispatch{Topic: protocol.TopicMixed, Run: d.Run, Body: mixed.Mixed}); mixed.Jammed != nil {
+			answer.Topic, answer.Body = protocol.TopicJammed, mixed.Jammed
+		}
+	}
+	return answer
+}
+
+// Clock implements scheduler.Log.
+func (o *office) Clock() (time.Time, bool) { return o.Wall(), true }
+
+// Propose implements scheduler.Log.
+func (o *office) Propose(entry []byte) error {
+	o.proposed = append(o.proposed, entry)
+	o.inTerm(hop, o.apply)
+	return nil
+}
+
+func (o *office) entry(data []byte) replica.Entry {
+	o.index++
+	return replica.Entry{Index: o.index, Term: o.term, Data: data}
+}
+
+func (o *office) apply() {
+	for ; !o.stalled && len(o.proposed) > 0; o.proposed = o.proposed[1:] {
+		e, closed := o.entry(o.proposed[0]), o.box.Closed()
+		event := o.box.Apply(e, o.box.Judge(e))
+		for _, id := range event.Runs {
+			o.applied(id, bytes.Equal(e.Data, ballotbox.VoidEntry(id)))
+		}
+		for lane := range (o.box.Closed() &^ closed).All() {
+			for _, r := range o.runs {
+				o.insist(r.ended || !r.Lanes.Has(lane), "a lane closes only when every run of it has ended with an entry")
+			}
+			seal := event.Closed.Seal().Seal()
+			o.story.tell("lane %d closes with %d ballots and %d voters not served", lane, seal.Saved(), seal.NotServed)
+			o.scheduler.Closed()
+		}
+	}
+}
+
+func (o *office) applied(id shuffle.RunID, void bool) {
+	r := o.runs[id]
+	switch logged := o.box.Run(id); {
+	case logged.Stage == ballotbox.Held:
+		o.story.tell("%s is held with %d members", r.name, logged.Mixed.Members.Len())
+	case void:
+		o.story.tell("%s is void", r.name)
+	case logged.Stage == ballotbox.Void:
+		o.story.tell("%s ends in a verdict", r.name)
+	}
+	r.ended = true
+	o.scheduler.Applied(id)
+	o.inTerm(hop, func() { o.finish(id) })
+}
+
+// finish stands in for the finisher, and needs no relay's help.
+func (o *office) finish(id shuffle.RunID) {
+	switch logged, r := o.box.Run(id), o.runs[id]; {
+	case logged.Stage == ballotbox.Held:
+		h := o.box.Hold(id)
+		relay := o.Manifest.Offices[0].Relays[h.Spare.By.Relay]
+		own := o.Signer(relay.Office, relay.Replica).Key()
+		key, _ := h.Spare.Unwrap(0, h.Spare.By.Relay, new(own.Exchange()))
+		must.Do(o.Propose(o.box.IssueEntry(h, key)))
+	case logged.Stage == ballotbox.Unknown || !r.followed:
+	case logged.Stage == ballotbox.Issued:
+		r.followed = false
+		o.scheduler.Ended(id, finisher.End{Mixed: logged.Mixed, ForMembers: protocol.Frame(protocol.KindMixed, nil), ForOthers: protocol.Frame(protocol.KindVoid, nil)})
+	default:
+		r.followed = false
+		o.scheduler.Ended(id, finisher.End{ForOthers: protocol.Frame(protocol.KindVoid, nil)})
+	}
+}

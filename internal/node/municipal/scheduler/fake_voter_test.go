@@ -1,0 +1,181 @@
+package scheduler_test
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"referendum/federation"
+	"referendum/federation/federationtest"
+	"referendum/internal/base/must"
+	"referendum/internal/lab/cheat"
+	"referendum/internal/node/municipal/door"
+	"referendum/protocol"
+	"referendum/shuffle"
+	"referendum/shuffle/shuffletest"
+	"referendum/sig"
+)
+
+// A voter is one connection and its door, with a real member of the shuffle.
+type voter struct {
+	*office
+	number, door int
+	lanes        federation.Lanes
+	roundTrip    time.Duration
+	delay        time.Duration // of each answer
+	fails        string
+	asked        time.Time
+	waited       time.Duration
+
+	connected bool
+	stay      door.Stay
+	seat      *shuffletest.Seat
+	cheat     *cheat.Cheat
+	run       *run            // the last that it was invited to, unless it has been let go
+	after     *protocol.After // set from its vector until it hears the end
+	time      time.Time       // the last that it was given
+}
+
+// join has voters arrive. One who is connected already comes with a second device.
+//
+//	every=D     one after another, where otherwise all come at once
+//	lanes=(N,…) and not all of them
+//	door=N      and not the leader's
+//	rtt=D       the round trip that the door measured, where otherwise it is 20 ms
+//	delay=D     what each answer takes, if not that round trip
+//	asked=T     the time on their tickets, if not now
+//	waited=D    how long the door believes them to have waited
+//	fails=HOW   "commit" or "vector" to go silent at that step for good, "jam" to send a false vector
+func (o *office) join(c command) {
+	for i, number := range c.voters() {
+		v := &voter{
+			office: o, number: number, door: c.number("door"), fails: first(c.values("fails")), waited: c.duration("waited"),
+			lanes:     cmp.Or(o.Manifest.Offices[0].LanesOf(parseAll(c.values("lanes"), strconv.Atoi)...), o.Manifest.Offices[0].Lanes()),
+			roundTrip: cmp.Or(c.duration("rtt"), 20*time.Millisecond),
+		}
+		after := time.Duration(i) * c.duration("every")
+		v.delay, v.asked = cmp.Or(c.duration("delay"), v.roundTrip), federationtest.Opens.Add(cmp.Or(c.duration("asked"), o.Now()+after))
+		o.voters[number] = v
+		o.turn(after, v.join)
+	}
+}
+
+// newPad returns a pad key that no join has had.
+func (v *voter) newPad() sig.ExchangeKey {
+	v.seat = shuffletest.NewBatch(shuffletest.Config{Federation: v.Federation, Voters: []int{v.number - 1}, Seed: v.Rand.Uint64(), Memo: v.memo}).Seats[0]
+	return v.seat.Pad()
+}
+
+func (v *voter) join() {
+	a := door.Arrival{Voter: v.number - 1, RoundTrip: v.roundTrip, Join: protocol.Join{
+		Lanes: v.lanes, Pad: v.newPad(), Waited: v.waited, Ticket: protocol.Ticket{Asked: v.asked.UnixMilli()}, After: v.after,
+	}}
+	a.Sign(v.Manifest, 0, &v.seat.Credential)
+	v.connected, v.stay, v.stays = true, door.Stay(len(v.stays)), append(v.stays, v)
+	v.post(door.Joined, a.Encode())
+}
+
+func (v *voter) joinAgain() {
+	v.connected, v.run, v.waited = false, nil, v.Wall().Sub(v.asked)
+	if v.fails == "" {
+		v.inTerm(v.roundTrip, v.join)
+	}
+}
+
+func (v *voter) leave() {
+	v.connected = false
+	v.post(door.Left, nil)
+}
+
+func (v *voter) post(kind door.Kind, body []byte) {
+	v.scheduler.Note(v.door, door.Note{Kind: kind, Stays: []door.Stay{v.stay}, Body: body})
+}
+
+func (v *voter) answer(step string, frame []byte) {
+	if v.cheat != nil {
+		frame = v.cheat.Outgoing(frame)
+	}
+	if stay := v.stay; v.fails != step {
+		v.inTerm(v.delay, func() {
+			if v.connected && v.stay == stay {
+				v.post(door.Answered, frame)
+			}
+		})
+	}
+}
+
+// deliver does what a door does with the leader's note.
+func (o *office) deliver(at int, note door.Note) {
+	if note.Kind == door.Drain {
+		o.inTerm(hop, func() { o.scheduler.Note(at, door.Note{Kind: door.Drained, Body: note.Body}) })
+	}
+	for _, stay := range note.Stays {
+		v := o.stays[stay]
+		o.insist(v.door == at, "a note goes to the voter's own door")
+		switch {
+		case !v.connected || v.stay != stay:
+		case note.Kind == door.Restart:
+			o.story.tellOf(v.number, "told to join again")
+			v.joinAgain()
+		default:
+			v.connected = note.Kind != door.Dismiss
+			v.hear(note.Body)
+		}
+	}
+}
+
+func (v *voter) hear(frame []byte) {
+	switch kind, body := protocol.Split(frame); kind {
+	case protocol.KindQueued:
+		if at := must.Get(protocol.ParseQueued(body)).Gathering; !at.IsZero() && !at.Equal(v.time) {
+			v.time = at
+			v.story.tellOf(v.number, "given the time %v", at.Sub(federationtest.Opens))
+		}
+	case protocol.KindInvitation:
+		v.invited(must.Get(shuffle.ParseRoster(v.Manifest, body, v.memo)))
+		if v.fails == "jam" {
+			v.cheat = cheat.New(v.Manifest, 0, v.seat.Credential, shuffle.WrongVector)
+			v.cheat.Incoming(frame)
+		}
+		v.answer("commit", protocol.Frame(protocol.KindCommit, must.Get(v.seat.Commit(body, v.lanes, v.seat.Cast))))
+	case protocol.KindList:
+		v.after = &protocol.After{Run: v.run.Run, Place: slices.Index(v.run.Pads, v.seat.Pad())}
+		v.answer("vector", protocol.Vector{Body: must.Get(v.seat.Vector(body)), Next: v.newPad()}.Frame())
+	case protocol.KindMixed:
+		v.story.tellOf(v.number, "served by %s", v.runs[v.after.Run].name)
+		v.lanes, v.after = v.lanes&^v.box.Spent(v.number-1), nil
+	case protocol.KindVoid, protocol.KindJammed:
+		v.story.tellOf(v.number, "shown that %s gave them nothing", v.runs[v.after.Run].name)
+		v.run, v.after = nil, nil
+	case protocol.KindRefusal:
+		refusal, where := must.Get(protocol.CheckRefusal(v.Manifest, 0, body, v.memo)), ""
+		if len(v.Manifest.Referenda) > 1 && refusal.Referenda != nil {
+			where = fmt.Sprint(" in lanes ", refusal.Referenda)
+		}
+		v.story.tellOf(v.number, "refused%s: %v", where, refusal.Code)
+	}
+}
+
+func (v *voter) invited(roster *shuffle.Roster) {
+	r := v.runs[roster.Run]
+	if r == nil {
+		r = &run{Roster: roster, name: fmt.Sprintf("run %c", 'A'+len(v.runs))}
+		v.runs[roster.Run] = r
+		for _, pad := range roster.Pads {
+			v.insist(!v.seated[pad], "a pad key is seated once")
+			v.seated[pad] = true
+		}
+	}
+	for _, device := range v.stays {
+		v.insist(device.number != v.number || device.run == nil || device.run.ended, "a credential is in one run at a time")
+	}
+	v.insist(v.after == nil, "a voter who has sent a vector is told how that run ended before it is seated again")
+	v.run = r
+	if len(v.Manifest.Referenda) > 1 {
+		v.story.tellOf(v.number, "invited to %s, in lanes %v", r.name, slices.Collect(r.Lanes.All()))
+	} else {
+		v.story.tellOf(v.number, "invited to %s", r.name)
+	}
+}

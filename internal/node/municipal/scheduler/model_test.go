@@ -1,0 +1,103 @@
+package scheduler
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"referendum/federation"
+	"referendum/federation/federationtest"
+)
+
+// A model is what the policy alone does to the voters of many offices, whose runs
+// take no time and lose nobody. It is quick enough to count rare strandings.
+type model struct {
+	stranded int
+	waits    []time.Duration // of the served
+}
+
+// office plays arrivals, in order, up to a last call.
+func (m *model) office(arrivals []time.Time, lastCall time.Time, electorate int) {
+	p, absent := newPolicy(federation.DefaultMixing()), electorate
+	var line []time.Time
+	serve := func(now, reserveFor time.Time) (again time.Time) {
+		for take := 0; len(line) > 0; line = line[take:] {
+			if take, again = p.take(party{waiting: len(line), oldest: line[0], absent: absent, lastCall: lastCall, reserveFor: reserveFor}, now); take == 0 {
+				return again
+			}
+			p.held = false
+			for _, since := range line[:take] {
+				m.waits = append(m.waits, now.Sub(since))
+			}
+		}
+		return time.Time{}
+	}
+	var again time.Time
+	for _, now := range arrivals {
+		for !again.IsZero() && again.Before(now) {
+			again = serve(again, lastCall)
+		}
+		p.forecast.observe(now)
+		line, absent = append(line, now), absent-1
+		again = serve(now, lastCall)
+	}
+	for settled := lastCall.Add(750 * time.Millisecond); !again.IsZero() || len(line) >= p.mixing.Floor; {
+		if again.IsZero() || !again.Before(settled) {
+			serve(settled, time.Time{})
+			break
+		}
+		again = serve(again, lastCall)
+	}
+	m.stranded += len(line)
+}
+
+// region plays 150 offices of very uneven size for 90 seconds. The shape gives the
+// share of its peak rate that each has, at each fraction of that time.
+func (m *model) region(seed uint64, shape func(float64) float64) {
+	const length = 90.0
+	rng := rand.New(rand.NewPCG(seed, 0))
+	at := func(seconds float64) time.Time {
+		return federationtest.Opens.Add(time.Duration(seconds * float64(time.Second)))
+	}
+	for range 150 {
+		peak := max(7*math.Exp(1.3*rng.NormFloat64()), 1)
+		var arrivals []time.Time
+		for t := rng.ExpFloat64() / peak; t < length; t += rng.ExpFloat64() / peak {
+			if rng.Float64() < shape(t/length) {
+				arrivals = append(arrivals, at(t))
+			}
+		}
+		m.office(arrivals, at(length), int(peak*730))
+	}
+}
+
+func (m *model) strandedShare() float64 { return float64(m.stranded) / float64(len(m.waits)) }
+
+func steady(float64) float64 { return 1 }
+
+func fading(x float64) float64 { return min(1, 0.3+2.1*(1-x)) }
+
+func TestTheReserveStrandsAlmostNobody(t *testing.T) {
+	var m model
+	if m.region(1, steady); m.strandedShare() > 0.0005 {
+		t.Errorf("%d voters were stranded, and %d served", m.stranded, len(m.waits))
+	}
+}
+
+// BenchmarkPolicy reports what the policy costs voters, apart from any run's time.
+func BenchmarkPolicy(b *testing.B) {
+	for name, shape := range map[string]func(float64) float64{"steady": steady, "fading": fading} {
+		b.Run(name, func(b *testing.B) {
+			var m model
+			for seed := range uint64(b.N) {
+				m.region(seed, shape)
+			}
+			slices.Sort(m.waits)
+			b.ReportMetric(100*m.strandedShare(), "%stranded")
+			b.ReportMetric(m.waits[len(m.waits)/2].Seconds(), "wait-p50-s")
+			b.ReportMetric(m.waits[len(m.waits)*99/100].Seconds(), "wait-p99-s")
+		})
+	}
+}
