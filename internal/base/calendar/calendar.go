@@ -11,7 +11,7 @@ import (
 )
 
 // Notice is how long before its time a reminder rings.
-const Notice = 5 * time.Minute
+const Notice = time.Minute
 
 const maxLineBytes = 75
 

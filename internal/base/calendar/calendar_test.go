@@ -17,7 +17,7 @@ func TestTextStaysText(t *testing.T) {
 		}
 	}
 	unfolded := strings.ReplaceAll(file, "\r\n ", "")
-	for _, want := range []string{"DTSTART:20300303T170000Z", `SUMMARY:a\;b\,c\\\nEND:VEVENT`, "DESCRIPTION:" + long, "TRIGGER:-PT5M"} {
+	for _, want := range []string{"DTSTART:20300303T170000Z", `SUMMARY:a\;b\,c\\\nEND:VEVENT`, "DESCRIPTION:" + long, "TRIGGER:-PT1M"} {
 		if !strings.Contains(unfolded, "\r\n"+want+"\r\n") {
 			t.Errorf("no line %q in\n%s", want, file)
 		}
