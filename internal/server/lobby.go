@@ -25,9 +25,10 @@ const (
 )
 
 // behind reports whether work in progress needs the processors. Jobs that wait for
-// a turn are not runnable, so they are counted apart.
+// a turn are not runnable, so they are counted apart. So are those of runs, which
+// take milliseconds each.
 func (t *turns) behind() bool {
-	return self.Runnable()+int(t.waiting.Load()) > maxBacklog*runtime.GOMAXPROCS(0)
+	return self.Runnable()+int(t.waiting.Load()+maxBacklog*t.queued.Load()) > maxBacklog*runtime.GOMAXPROCS(0)
 }
 
 // A lobby is a listener that holds newcomers back while work in progress needs the

@@ -45,6 +45,7 @@ type turns struct {
 	working  sync.WaitGroup
 
 	voterLine voterLine
+	queued    atomic.Int32 // len(jobs), for the lobby
 	waiting   atomic.Int32 // goroutines and voters' events, for a turn
 
 	mu         sync.Mutex
@@ -57,6 +58,8 @@ type turns struct {
 	alarm      *time.Timer   // calls ring
 	alarmAt    time.Duration // what the alarm is set for, if not zero
 	processors processors
+	jobs       []job // that wait for a processor, oldest first
+	computing  int
 }
 
 // Lock starts a turn.
@@ -71,6 +74,7 @@ func (t *turns) Unlock() {
 	t.call(node.Flush)
 	t.setAlarm()
 	t.processors.fit(t.Now())
+	t.startJobs()
 	unsent := append(make([]transport.Flusher, 0, 4), t.unsent...) // on the stack, for most turns
 	clear(t.unsent)
 	t.unsent = t.unsent[:0]
@@ -133,13 +137,6 @@ func (t *turns) Now() time.Duration { return time.Since(t.started) }
 func (t *turns) Wall() time.Time    { return t.wall() }
 func (t *turns) Rand() io.Reader    { return rand.Reader }
 func (t *turns) Log() *slog.Logger  { return t.log }
-
-func (t *turns) Work(work, done func()) {
-	t.working.Go(func() {
-		work()
-		t.take(func(node) { done() })
-	})
-}
 
 func (t *turns) Send(to federation.ReplicaID, kind host.Kind, body []byte) {
 	if to == t.self {

@@ -40,6 +40,9 @@ type Host interface {
 	// Work runs work outside any turn, and then gives done a turn. Until then
 	// nothing else may touch what work touches.
 	Work(work, done func())
+	// Compute is Work for the cryptography of runs, of which there may be far more
+	// than the processors can do. Each job waits until earlier ones leave it a processor.
+	Compute(work, done func())
 
 	// Rand returns the source of all randomness.
 	Rand() io.Reader

@@ -19,6 +19,9 @@ func (t *term) After(d time.Duration, fn func()) (stop func()) { return t.Host.A
 // Work implements host.Host.
 func (t *term) Work(work, done func()) { t.Host.Work(work, t.guard(done)) }
 
+// Compute implements host.Host.
+func (t *term) Compute(work, done func()) { t.Host.Compute(work, t.guard(done)) }
+
 func (t *term) guard(fn func()) func() {
 	return func() {
 		if !t.over {

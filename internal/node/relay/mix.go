@@ -80,7 +80,7 @@ func (r *Relay) work(o *office, p *pair, from federation.ReplicaID, d protocol.D
 	random := rand.NewChaCha8(sig.Random(r.host.Rand()))
 	var answer shuffle.Answer
 	var err error
-	r.host.Work(func() {
+	r.host.Compute(func() {
 		var mix *shuffle.Mix
 		if mix, err = shuffle.NewMix(r.manifest, o.index, d.Body); err != nil {
 			return

@@ -209,7 +209,7 @@ func (f *Finisher) open(t *task, key []byte) {
 	}
 	t.opening = true
 	var entry []byte
-	f.Host.Work(func() { entry = f.Box.IssueEntry(h, sig.Cipher(key)) }, func() {
+	f.Host.Compute(func() { entry = f.Box.IssueEntry(h, sig.Cipher(key)) }, func() {
 		if t.entry = entry; f.live(t) {
 			f.try(t, false)
 		}

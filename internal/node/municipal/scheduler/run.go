@@ -134,7 +134,7 @@ func (r *run) expire() {
 func (r *run) work(work, done func()) {
 	r.stopTimer()
 	r.busy = true
-	r.s.Host.Work(work, func() {
+	r.s.Host.Compute(work, func() {
 		r.busy = false
 		done()
 	})

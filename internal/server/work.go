@@ -1,0 +1,31 @@
+package server
+
+import "runtime"
+
+func (t *turns) Work(work, done func()) {
+	t.working.Go(func() {
+		work()
+		t.take(func(node) { done() })
+	})
+}
+
+// A job is a call of Compute.
+type job struct{ work, done func() }
+
+func (t *turns) Compute(work, done func()) { t.jobs = append(t.jobs, job{work, done}) }
+
+// startJobs ends a turn, by running at most one job for each processor. Go would
+// share the processors among any number. Every message and timer would then wait
+// behind them all, and voters would take a busy replica for a dead one.
+func (t *turns) startJobs() {
+	for len(t.jobs) > 0 && t.node != nil && t.computing < runtime.GOMAXPROCS(0) {
+		next := t.jobs[0]
+		t.jobs[0], t.jobs = job{}, t.jobs[1:]
+		t.computing++
+		t.Work(next.work, func() {
+			t.computing--
+			next.done()
+		})
+	}
+	t.queued.Store(int32(len(t.jobs)))
+}
