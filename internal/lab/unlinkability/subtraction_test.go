@@ -14,7 +14,10 @@ import (
 	"referendum/protocol"
 )
 
-var storms = world.Seeds{From: 1, To: 40}
+// About one storm in forty exposes a voter in the control, so it takes this many to rely on that.
+const enoughStorms = 200
+
+var storms = world.Seeds{From: 1, To: enoughStorms}
 
 func init() {
 	flag.Var(&storms, "storms", "the storms in which to subtract batches, as FIRST-LAST or one number")
@@ -112,7 +115,7 @@ func TestNoBatchCanBeSubtractedFromItsRerun(t *testing.T) {
 			control.add(v.subtract(unlocked))
 		})
 	})
-	if t.Logf("defended: %+v; control: %+v", usual, control); storms.To-storms.From > 10 && (usual.batches == 0 || control.exposed == 0) {
+	if t.Logf("defended: %+v; control: %+v", usual, control); storms.To-storms.From+1 >= enoughStorms && (usual.batches == 0 || control.exposed == 0) {
 		t.Error("there was nothing to subtract, even without the defence")
 	}
 	if found := defended().subtract(defended().officeView().batches); found.overlapping > 0 {
