@@ -1,9 +1,13 @@
 package simulation_test
 
 import (
+	"bytes"
+	"encoding/csv"
 	"fmt"
+	"os"
 	"runtime"
 	"slices"
+	"strconv"
 	"sync"
 	"testing"
 	"time"
@@ -26,7 +30,7 @@ type visitor struct {
 }
 
 // addVisitors has some of the roll come at the given times.
-func addVisitors(s *simulation.Simulation, arrivals []time.Duration) (people []*habits.Person) {
+func addVisitors(s *simulation.Simulation, arrivals []time.Duration) (people habits.Tally) {
 	visitors := map[*simulation.Voter]*visitor{}
 	for _, at := range arrivals {
 		plan := honest(s, leaf, len(s.Voters), 0)
@@ -73,7 +77,7 @@ func (v *visitor) await() {
 }
 
 // playDay takes one office through a day of some length. The fault is set up before it begins.
-func playDay(t testing.TB, seed uint64, roll int, length time.Duration, fault func(*simulation.Simulation)) []*habits.Person {
+func playDay(t testing.TB, seed uint64, roll int, length time.Duration, fault func(*simulation.Simulation)) habits.Tally {
 	s := newTown(t, seed, roll, length)
 	people := addVisitors(s, habits.Arrivals(s.Rand, int(habits.Turnout*float64(roll)), length-townMixing.LastCall))
 	fault(s)
@@ -83,51 +87,47 @@ func playDay(t testing.TB, seed uint64, roll int, length time.Duration, fault fu
 	return people
 }
 
-// BenchmarkDay plays twelve hours at a sample of the offices of scenarios/region.csv,
-// with real replicas, clients and cryptography, and prints a table by size of roll.
-// Each class is weighted up to its electorate. An iteration takes some minutes.
+// BenchmarkDay plays twelve hours at every office of scenarios/region.csv, with real
+// replicas, clients and cryptography, and prints a table by size of roll. An
+// iteration takes about 45 minutes of processor time and 12 GB.
 func BenchmarkDay(b *testing.B) {
-	from := []int{0, 600, 2500, 10_000, 30_000, 60_000}
-	sampled := []int{9, 10, 4, 3, 2, 1}
-	classes := must.Get(habits.Classes("../../../scenarios/region.csv", from...))
-	sum := func(rolls []int) (voters float64) {
-		for _, roll := range rolls {
-			voters += float64(roll)
+	rows := must.Get(csv.NewReader(bytes.NewReader(must.Get(os.ReadFile("../../../scenarios/region.csv")))).ReadAll())
+	var rolls []int
+	for _, row := range rows {
+		if roll, err := strconv.Atoi(row[len(row)-1]); err == nil { // neither the heading nor a parent
+			rolls = append(rolls, roll)
 		}
-		return voters
 	}
-	tallies := make([]habits.Tally, len(classes))
+	playDays(b, rolls, calm, 0, 600, 2500, 10_000, 30_000, 60_000)
+}
+
+// playDays plays twelve hours at some offices, and prints a row for each class of
+// roll. The classes begin at the given sizes.
+func playDays(b *testing.B, rolls []int, fault func(*simulation.Simulation), from ...int) {
+	rolls = slices.Sorted(slices.Values(slices.Repeat(rolls, b.N)))
+	classes := make([]habits.Tally, len(from))
 	var mutex sync.Mutex
 	var offices errgroup.Group
 	offices.SetLimit(runtime.GOMAXPROCS(0))
-	for c, class := range slices.Backward(classes) {
-		var sample []int
-		for i := range sampled[c] {
-			sample = append(sample, class[(2*i+1)*len(class)/(2*sampled[c])])
-		}
-		for i, roll := range slices.Repeat(sample, b.N) {
-			offices.Go(func() error {
-				people := playDay(b, uint64(i), roll, 12*time.Hour, calm)
-				mutex.Lock()
-				defer mutex.Unlock()
-				tallies[c].Add(sum(class)/sum(sample)/float64(b.N), people...)
-				return nil
-			})
-		}
+	for i, roll := range slices.Backward(rolls) {
+		offices.Go(func() error {
+			day := playDay(b, uint64(i), roll, 12*time.Hour, fault)
+			next, _ := slices.BinarySearch(from, roll+1)
+			mutex.Lock()
+			defer mutex.Unlock()
+			classes[next-1] = append(classes[next-1], day...)
+			return nil
+		})
 	}
 	_ = offices.Wait() // playDay reports its own errors
-	fmt.Print(habits.Table(from, tallies))
+	fmt.Print(habits.Table(from, classes))
 }
 
 // BenchmarkVillages plays twelve hours at twelve small offices, for choosing how gatherings are timed.
 func BenchmarkVillages(b *testing.B) {
 	for name, fault := range map[string]func(*simulation.Simulation){"calm": calm, "failovers": failovers(30 * time.Minute)} {
 		b.Run(name, func(b *testing.B) {
-			var day habits.Tally
-			for i, roll := range slices.Repeat([]int{150, 286, 422, 574, 706, 882, 1049, 1216, 1571, 1990, 2989, 4110}, b.N) {
-				day.Add(1, playDay(b, uint64(i), roll, 12*time.Hour, fault)...)
-			}
-			fmt.Print(habits.Table([]int{150}, []habits.Tally{day}))
+			playDays(b, []int{150, 286, 422, 574, 706, 882, 1049, 1216, 1571, 1990, 2989, 4110}, fault, 0)
 		})
 	}
 }
@@ -176,10 +176,9 @@ func TestThoseWhoKeepTheirTimeAreServed(t *testing.T) {
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
-			var day habits.Tally
-			day.Add(1, playDay(t, 1, c.roll, c.length, c.fault)...)
-			t.Log(habits.Table([]int{c.roll}, []habits.Tally{day}))
-			if keepers := day.Keepers(); keepers.Served() < 99 || keepers.OnPage(0.99) > c.onPage || day.Untold() > timing.LongWait {
+			day := playDay(t, 1, c.roll, c.length, c.fault)
+			t.Log(habits.Table([]int{0}, []habits.Tally{day}))
+			if keepers := day.Keepers(); keepers.Served() < 99 || keepers.OnPage(99) > c.onPage || day.Untold() > timing.LongWait {
 				t.Errorf("want 99%% of the keepers served, with at most %v on the page, and nobody untold for over %v", c.onPage, timing.LongWait)
 			}
 		})

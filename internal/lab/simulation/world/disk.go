@@ -73,7 +73,7 @@ func (d *Disk) Bytes(name string) []byte { return d.file(name).data }
 
 // HasSynced reports whether a sync has ever made these bytes durable, whatever
 // became of them later.
-func (d *Disk) HasSynced(b []byte) bool { return bytes.Contains(d.synced, b) }
+func (d *Disk) HasSynced(b []byte) bool { return bytes.LastIndex(d.synced, b) >= 0 } // they are usually recent
 
 func (d *Disk) file(name string) *file {
 	if d.files == nil {
