@@ -6,16 +6,17 @@ interface Client {
   /** Returns the manifest's fingerprint. */
   open(manifest: ArrayBuffer, prefix: string, shelf: Shelf): Promise<string>;
   signIn(code: string): Promise<Visit>;
-  /** Stores what the voter has cast, for vote to use. A choice is an option's index, or -1 for no answer. */
-  keep(code: string, choices: [referendum: number, choice: number][]): Promise<void>;
-  vote(code: string, report: (progress: Progress) => void, signal: AbortSignal, shelf: Shelf): Promise<Visit>;
+  /** Keeps the choices until they have their answer. With none, it goes on with those that it kept. */
+  vote(code: string, choices: Choice[], report: (progress: Progress) => void, signal: AbortSignal, shelf: Shelf): Promise<Visit>;
+  /** Deletes the kept choices. */
+  forget(code: string): Promise<void>;
   verify(receipts: string, code: string): Promise<Check[]>;
   wording(referendum: number, languages: string[]): Wording;
   /** Returns the text of an iCalendar file. */
   reminder(time: number, title: string, note: string): string;
 }
 
-/** Keeps bytes by name. A put is on the disk once its promise is fulfilled. */
+/** Keeps bytes by name. Calls take effect in order, and a put is on the disk once its promise is fulfilled. */
 interface Shelf {
   get(name: string): Promise<Uint8Array | undefined>;
   put(name: string, value: Uint8Array): Promise<void>;
@@ -45,6 +46,9 @@ interface Question {
   used: boolean;
   result?: { choice: number; state: "saved" | "notSaved" | "notKnown"; problem?: Problem };
 }
+
+/** The choice is an option's index, or -1 for no answer. */
+type Choice = [referendum: number, choice: number];
 
 interface Wording { language: string; paragraphs: string[]; options: string[] }
 interface Progress { stage: string; count: number; needed: number; saved: number; gathering: number }

@@ -29,7 +29,7 @@ func main() {
 	js.Global().Set("referendumClient", map[string]any{
 		"open":     promised(c.open),
 		"signIn":   promised(c.signIn),
-		"keep":     promised(c.keep),
+		"forget":   promised(c.forget),
 		"vote":     promised(c.vote),
 		"verify":   promised(c.verify),
 		"wording":  immediate(c.wording),

@@ -42,9 +42,50 @@ func (s store) Load() ([]byte, error) {
 	return content, nil
 }
 
-func (s store) Save(content []byte) error {
-	if _, err := await(s.shelf.Call("put", s.name, arrayOf(s.aead.Seal(nil, nil, content, nil)))); err != nil {
+func (s store) Save(content []byte) error { return written(s.put(content)) }
+
+// saveMeanwhile is Save without the wait. The Shelf keeps the order of its calls.
+func (s store) saveMeanwhile(content []byte, fail func(error)) {
+	writing := s.put(content)
+	go func() {
+		if err := written(writing); err != nil {
+			fail(err)
+		}
+	}()
+}
+
+func (s store) put(content []byte) (promise js.Value) {
+	return s.shelf.Call("put", s.name, arrayOf(s.aead.Seal(nil, nil, content, nil)))
+}
+
+func written(promise js.Value) error {
+	if _, err := await(promise); err != nil {
 		return fmt.Errorf("%w: %w", errStorage, err)
 	}
+	return nil
+}
+
+// A walletStore makes a vote wait for the disk only when its wallet has a seat, as
+// it has before a vector. To lose any other save in a crash loses nothing that the
+// office cannot give again: a ticket before last call, or how a run ended.
+type walletStore struct {
+	store
+	loaded []byte
+	fail   func(error)
+}
+
+// openWallet reads the wallet at once, so that it does not queue behind a write.
+func openWallet(s store, fail func(error)) (walletStore, error) {
+	loaded, err := s.Load()
+	return walletStore{s, loaded, fail}, err
+}
+
+func (s walletStore) Load() ([]byte, error) { return s.loaded, nil }
+
+func (s walletStore) Save(content []byte) error {
+	if wallet, err := voter.ParseWallet(content); err != nil || wallet.Seat != nil {
+		return s.store.Save(content)
+	}
+	s.saveMeanwhile(content, s.fail)
 	return nil
 }

@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -40,25 +41,25 @@ func (c *client) visitOf(code string) (*visit, error) {
 	}, nil
 }
 
-// recall is visitOf, with the choices that were cast and have no answer yet.
-func (c *client) recall(code string) (*visit, error) {
-	v, err := c.visitOf(code)
-	if err != nil {
-		return nil, err
-	}
+// recall takes the choices that were cast and have no answer yet.
+func (v *visit) recall() error {
 	saved, err := v.choices.Load()
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return v, v.config.RecallChoices(saved)
+	return v.config.RecallChoices(saved)
 }
 
 // signIn takes a code, and says where its vote stands.
 func (c *client) signIn(args []js.Value) (any, error) {
-	v, err := c.recall(args[0].String())
+	v, err := c.visitOf(args[0].String())
 	if err != nil {
 		return nil, err
 	}
+	if err := v.recall(); err != nil {
+		return nil, err
+	}
+	dryRun(v.config)
 	saved, err := v.wallet.Load()
 	if err != nil {
 		return nil, err
@@ -72,56 +73,67 @@ func (c *client) signIn(args []js.Value) (any, error) {
 	return c.describe(v, results), nil
 }
 
-// keep takes a code and the choices that its voter has cast, which vote then
-// uses, in this visit or a later one. With none, it forgets them.
-func (c *client) keep(args []js.Value) (any, error) {
+// forget takes a code, and deletes its kept choices.
+func (c *client) forget(args []js.Value) (any, error) {
 	v, err := c.visitOf(args[0].String())
 	if err != nil {
 		return nil, err
 	}
-	for i := range args[1].Length() {
-		referendum, choice := args[1].Index(i).Index(0).Int(), args[1].Index(i).Index(1).Int()
-		if choice == skipped {
-			choice = voter.NoAnswer
-		}
-		v.config.Choices[referendum] = choice
-	}
-	return nil, v.keep()
+	return nil, v.choices.Save(nil)
 }
 
-func (v *visit) keep() error {
-	if len(v.config.Choices) == 0 {
-		return v.choices.Save(nil)
-	}
-	return v.choices.Save(v.config.EncodeChoices())
-}
-
-// vote takes a code, a function for progress, an AbortSignal, and the Shelf on
-// which only the tab that holds the wallet can write.
+// vote takes a code, the choices that its voter has just cast, a function for
+// progress, an AbortSignal, and the Shelf on which only the tab that holds the
+// wallet can write. With no choices it goes on with those that were kept.
 func (c *client) vote(args []js.Value) (any, error) {
-	v, err := c.recall(args[0].String())
+	code, cast, report, signal, held := args[0].String(), choicesFrom(args[1]), args[2], args[3], args[4]
+	v, err := c.visitOf(code)
 	if err != nil {
 		return nil, err
 	}
-	v.wallet.shelf, v.choices.shelf = args[3], args[3]
-	ctx, stop := contextOf(args[2])
+	v.wallet.shelf, v.choices.shelf = held, held
+	ctx, fail, stop := contextOf(signal)
 	defer stop()
+	wallet, err := openWallet(v.wallet, fail)
+	if err != nil {
+		return nil, err
+	}
+	if v.config.Choices = cast; len(cast) > 0 {
+		v.choices.saveMeanwhile(v.config.EncodeChoices(), fail)
+	} else if err := v.recall(); err != nil {
+		return nil, err
+	}
 	v.config.Work = warmUp()
+	results, err := voter.Vote(ctx, v.config, c.network, wallet, reportTo(report))
+	if err != nil && !errors.Is(err, voter.ErrNoChoice) && (results == nil || slices.ContainsFunc(results, unfinished)) {
+		return nil, cmp.Or(context.Cause(ctx), err)
+	}
+	v.choices.saveMeanwhile(nil, fail) // choices that are left over only lead to the same answers
+	return c.describe(v, results), nil
+}
+
+func choicesFrom(pairs js.Value) voter.Choices {
+	choices := voter.Choices{}
+	for i := range pairs.Length() {
+		referendum, choice := pairs.Index(i).Index(0).Int(), pairs.Index(i).Index(1).Int()
+		if choice == skipped {
+			choice = voter.NoAnswer
+		}
+		choices[referendum] = choice
+	}
+	return choices
+}
+
+func reportTo(report js.Value) func(voter.Progress) {
 	saved := 0
-	results, err := voter.Vote(ctx, v.config, c.network, v.wallet, func(p voter.Progress) {
+	return func(p voter.Progress) {
 		if p.Stage == voter.Receipted {
 			saved++
 		}
 		if stage, shown := stageNames[p.Stage]; shown {
-			args[1].Invoke(plain(progressView{stage, p.Count, p.Needed, saved, milliseconds(p.Gathering)}))
+			report.Invoke(plain(progressView{stage, p.Count, p.Needed, saved, milliseconds(p.Gathering)}))
 		}
-	})
-	if err != nil && !errors.Is(err, voter.ErrNoChoice) && (results == nil || slices.ContainsFunc(results, unfinished)) {
-		return nil, err
 	}
-	v.config.Choices = nil
-	_ = v.keep() // the answers stand, and choices that are left over only lead to them again
-	return c.describe(v, results), nil
 }
 
 // describe asks the office about whatever the results leave open.

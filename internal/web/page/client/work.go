@@ -3,11 +3,13 @@
 package main
 
 import (
+	"context"
 	"crypto/rand"
 	"sync"
 	"time"
 
 	"referendum/sig"
+	"referendum/voter"
 )
 
 // warmUp runs the client's cryptography until the browser has optimised it, which
@@ -30,3 +32,17 @@ var warmUp = sync.OnceValue(func() time.Duration {
 	}
 	return last
 })
+
+// dryRun takes a visit as far as its join, which it does not send, so that the
+// browser has compiled that code before the voter casts.
+func dryRun(config voter.Config) {
+	config.Choices = voter.Choices{}
+	for _, referendum := range config.Manifest.Offices[config.Office].Referenda {
+		config.Choices[referendum] = voter.NoAnswer
+	}
+	config.EncodeChoices()
+	config.LockReceipts(nil)
+	gone, leave := context.WithCancel(context.Background())
+	leave()
+	_, _ = voter.Vote(gone, config, nil, new(voter.Memory), nil) // a voter who has left dials nobody
+}

@@ -13,6 +13,7 @@ import { hold } from "./shelf.js";
 /**
  * @typedef {object} Casting
  * @property {string} code is "" once the casting has ended
+ * @property {Choice[]} choices as just cast, or none if they are to be those that the client kept
  * @property {Progress} progress
  * @property {boolean} shared the voter has asked that the code not be stored
  * @property {AbortController} turn ends this tab's present try
@@ -44,25 +45,25 @@ function changed() {
 /** Goes on with the castings whose codes are stored. */
 export function resumeCastings() {
   for (const [name, code] of [...Object.entries(localStorage), ...Object.entries(sessionStorage)]) {
-    if (name.startsWith(codePrefix)) cast(name.slice(codePrefix.length), code, 0, true);
+    if (name.startsWith(codePrefix)) cast(name.slice(codePrefix.length), code, [], 0);
   }
 }
 
 /**
- * Goes on with the choices that the client has kept for a code.
+ * Starts a casting, unless this code has one already.
  * @param {string} wallet
  * @param {string} code
+ * @param {Choice[]} choices
  * @param {number} gathering as far as it is known
- * @param {boolean} resumed the page was opened again, perhaps after the close
  */
-export function cast(wallet, code, gathering, resumed = false) {
+export function cast(wallet, code, choices, gathering) {
   const earlier = castings.get(wallet);
   if (earlier && !earlier.outcome) return earlier;
   /** @type {Casting} */
-  const casting = { code, progress: { stage: "joining", count: 0, needed: 0, saved: 0, gathering }, shared: false, turn: new AbortController() };
+  const casting = { code, choices, progress: { stage: "joining", count: 0, needed: 0, saved: 0, gathering }, shared: false, turn: new AbortController() };
   castings.set(wallet, casting);
+  void run(wallet, casting);
   storeCode(wallet, casting);
-  void run(wallet, casting, resumed);
   return casting;
 }
 
@@ -101,7 +102,7 @@ export async function withdraw(wallet, casting) {
   forgetCode(wallet, casting);
   castings.delete(wallet);
   changed();
-  await navigator.locks.request(wallet, { steal: true }, async () => (await client()).keep(casting.code, []));
+  await navigator.locks.request(wallet, { steal: true }, async () => (await client()).forget(casting.code));
 }
 
 /**
@@ -109,26 +110,26 @@ export async function withdraw(wallet, casting) {
  * the browser may have frozen the others. They wait until it is free again.
  * @param {string} wallet
  * @param {Casting} casting
- * @param {boolean} resumed
  * @param {boolean} steal
  */
-export async function run(wallet, casting, resumed = true, steal = true) {
+export async function run(wallet, casting, steal = true) {
   casting.turn.abort();
   const turn = (casting.turn = new AbortController());
   casting.error = undefined;
   changed();
   try {
-    const visit = await navigator.locks.request(wallet, steal ? { steal } : { signal: turn.signal }, () => vote(wallet, casting, resumed, turn.signal));
+    const visit = await navigator.locks.request(wallet, steal ? { steal } : { signal: turn.signal }, () => vote(wallet, casting, turn.signal));
     if (turn.signal.aborted) return;
     casting.outcome = visit.receipts && visit.questions.every(({ result }) => !result || result.state === "saved") ? "saved" : "notSaved";
-    casting.code = "";
+    [casting.code, casting.choices] = ["", []];
     storeCode(wallet, casting);
     casting.onEnd?.(visit);
   } catch (error) {
     if (turn.signal.aborted) return;
     if (error instanceof DOMException && error.name === "AbortError") { // the lock was stolen
       casting.progress = { ...casting.progress, stage: "otherTab" };
-      return void run(wallet, casting, true, false);
+      casting.choices = []; // the voter may change or withdraw them there
+      return void run(wallet, casting, false);
     }
     casting.error = error;
   }
@@ -138,15 +139,14 @@ export async function run(wallet, casting, resumed = true, steal = true) {
 /**
  * @param {string} wallet
  * @param {Casting} casting
- * @param {boolean} resumed
  * @param {AbortSignal} signal
  */
-async function vote(wallet, casting, resumed, signal) {
+async function vote(wallet, casting, signal) {
   const [ready, shelf] = await Promise.all([client(), hold(wallet)]);
-  const visit = resumed ? await ready.signIn(casting.code) : undefined;
+  const visit = casting.choices.length > 0 ? undefined : await ready.signIn(casting.code); // voting may have closed since
   if (visit && !visit.unfinished) return visit;
   let drawing = 0;
-  return await ready.vote(casting.code, (progress) => {
+  return await ready.vote(casting.code, casting.choices, (progress) => {
     if (signal.aborted) return;
     // Only the queue says when the gathering is, and it stands while the connection is made again.
     const gathering = ["joined", "retrying"].includes(progress.stage) ? casting.progress.gathering : progress.gathering;

@@ -1,7 +1,6 @@
 // Choosing, and the review from which a vote is cast.
 
 import { booth, leaveButton, step } from "./booth.js";
-import { client } from "./client.js";
 import { actions, afterDoubleTap, button, element, form, paragraph, show } from "./dom.js";
 import { inLanguage, questionCard, text, wordingOf } from "./texts.js";
 import { castAndWait } from "./wait.js";
@@ -69,13 +68,11 @@ function fieldsetOf(question) {
  * @param {Visit} visit
  */
 function review(visit) {
-  /** @type {[number, number][]} */
+  /** @type {Choice[]} */
   const choices = answerable(visit).map(({ referendum }) => [referendum, pickOf(referendum)]);
-  const voter = booth;
-  const submit = async () => {
+  const submit = () => {
+    castAndWait(visit, choices);
     void navigator.storage?.persist?.(); // or a browser that is short of space may delete the wallet
-    await (await client()).keep(voter.code, choices);
-    castAndWait(visit, voter);
   };
   show("review", () => [text("review.title"),
     ...choices.map(([referendum, choice]) => questionCard(referendum, choice, choice === noAnswer && paragraph(text("review.skippedFinal"), "bad"))),

@@ -48,7 +48,7 @@ export async function signIn() {
   const visit = await (await client()).signIn(code);
   if (voter !== booth || code !== booth.code) return;
   admit(visit);
-  if (visit.unfinished) castAndWait(visit);
+  if (visit.unfinished) castAndWait(visit, []);
   else if (visit.notOnRoll) throw { key: "notOnRoll" };
   else if (visit.unheard?.key === "otherVote" && !visit.receipts) throw visit.unheard;
   else if (answerable(visit).length === 0 || visit.questions.some(({ result, used }) => result || used)) showOutcome(visit);

@@ -15,10 +15,13 @@ function openDatabase() {
 
 /** @type {Promise<IDBDatabase> | undefined} */
 let database;
+/** @type {Promise<unknown>} */
+let last = Promise.resolve();
 
 /**
  * A browser may close the database at any time, as iOS does in the background, so
- * what fails is tried once more on a new connection.
+ * what fails is tried once more on a new connection. Each transaction waits for the one
+ * before, so that a second try cannot overtake a later write.
  * @template T
  * @param {IDBTransactionMode} mode
  * @param {(store: IDBObjectStore) => IDBRequest<T>} act
@@ -34,10 +37,12 @@ async function transact(mode, act) {
     });
     return request.result;
   };
-  return await once().catch(() => {
+  const result = last.then(once).catch(() => {
     database = undefined;
     return once();
   });
+  last = result.catch(() => {});
+  return await result;
 }
 
 /** @type {Shelf} */

@@ -17,12 +17,12 @@ const underWay = ["invited", "mixing", "resumed", "issued"];
 let update = () => {};
 
 /**
- * Goes on with the choices that the client has kept, and shows the wait if their voter is still there.
  * @param {Visit} visit
+ * @param {Choice[]} choices or none, to go on with those that the client has kept
  */
-export function castAndWait(visit, voter = booth) {
-  const casting = cast(visit.wallet, voter.code, visit.gathering);
-  if (voter !== booth) return;
+export function castAndWait(visit, choices) {
+  const voter = booth;
+  const casting = cast(visit.wallet, voter.code, choices, visit.gathering);
   casting.onEnd = (ended) => {
     if (voter !== booth) return;
     castings.delete(visit.wallet);
