@@ -118,7 +118,9 @@ export async function run(wallet, casting, steal = true) {
   casting.error = undefined;
   changed();
   try {
-    const visit = await navigator.locks.request(wallet, steal ? { steal } : { signal: turn.signal }, () => vote(wallet, casting, turn.signal));
+    const start = () => vote(wallet, casting, turn.signal);
+    const started = steal && start(); // a theft cannot fail, so there is no need to wait for it
+    const visit = await navigator.locks.request(wallet, steal ? { steal } : { signal: turn.signal }, () => started || start());
     if (turn.signal.aborted) return;
     casting.outcome = visit.receipts && visit.questions.every(({ result }) => !result || result.state === "saved") ? "saved" : "notSaved";
     [casting.code, casting.choices] = ["", []];
