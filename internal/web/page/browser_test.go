@@ -63,6 +63,7 @@ func TestBrowser(t *testing.T) {
 	s.url = site.URL
 
 	first, downloads := f.Resident(), t.TempDir()
+	t.Run("a gathering", s.comeToGathering)
 	stopNeighbours := f.KeepNeighbours()
 	if !t.Run("by keyboard", func(t *testing.T) { s.voteByKeyboard(t, first, downloads) }) {
 		return // every other subtest would wait as long to fail

@@ -36,7 +36,10 @@ func (s *polling) interrupt(t *testing.T, i interruption) {
 			return !stopped && (kind != %[1]d || %[2]t);
 		};
 		window.WebSocket = class extends WebSocket {
-			constructor(url, offer) { super(url, passes(%[3]d) ? offer : offer[0]); }
+			constructor(url, offer) {
+				super(url, passes(%[3]d) ? offer : offer[0]);
+				this.addEventListener("message", (event) => window.stopped && event.stopImmediatePropagation());
+			}
 			send(frame) { if (passes(frame[0])) super.send(frame); }
 		}`, i.kind, i.sent, protocol.KindJoin))
 	p.signIn(code)

@@ -70,17 +70,8 @@ func written(promise js.Value) error {
 // office cannot give again: a ticket before last call, or how a run ended.
 type walletStore struct {
 	store
-	loaded []byte
-	fail   func(error)
+	fail func(error)
 }
-
-// openWallet reads the wallet at once, so that it does not queue behind a write.
-func openWallet(s store, fail func(error)) (walletStore, error) {
-	loaded, err := s.Load()
-	return walletStore{s, loaded, fail}, err
-}
-
-func (s walletStore) Load() ([]byte, error) { return s.loaded, nil }
 
 func (s walletStore) Save(content []byte) error {
 	if wallet, err := voter.ParseWallet(content); err != nil || wallet.Seat != nil {

@@ -94,17 +94,16 @@ func (c *client) vote(args []js.Value) (any, error) {
 	v.wallet.shelf, v.choices.shelf = held, held
 	ctx, fail, stop := contextOf(signal)
 	defer stop()
-	wallet, err := openWallet(v.wallet, fail)
+	if v.config.Choices = cast; len(cast) > 0 {
+		err = v.choices.Save(v.config.EncodeChoices())
+	} else {
+		err = v.recall()
+	}
 	if err != nil {
 		return nil, err
 	}
-	if v.config.Choices = cast; len(cast) > 0 {
-		v.choices.saveMeanwhile(v.config.EncodeChoices(), fail)
-	} else if err := v.recall(); err != nil {
-		return nil, err
-	}
 	v.config.Work = warmUp()
-	results, err := voter.Vote(ctx, v.config, c.network, wallet, reportTo(report))
+	results, err := voter.Vote(ctx, v.config, c.network, walletStore{v.wallet, fail}, reportTo(report))
 	if err != nil && !errors.Is(err, voter.ErrNoChoice) && (results == nil || slices.ContainsFunc(results, unfinished)) {
 		return nil, cmp.Or(context.Cause(ctx), err)
 	}
