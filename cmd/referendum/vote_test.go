@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -11,6 +12,7 @@ import (
 	"referendum/federation"
 	"referendum/internal/base/must"
 	"referendum/internal/lab/livetest"
+	"referendum/record"
 	"referendum/voter"
 	"referendum/voter/native"
 )
@@ -22,7 +24,7 @@ var errFullDisk = errors.New("the disk is full")
 func (*fullDisk) Save([]byte) error { return errFullDisk }
 
 func TestVoteAndVerify(t *testing.T) {
-	f := livetest.Start(t, federation.DraftReferendum{ID: "rail", Question: "Rail?"})
+	f := livetest.Start(t, federation.DraftReferendum{ID: "rail", Question: "Rail?"}, federation.DraftReferendum{ID: "park", Question: "Park?"})
 	dir := t.TempDir()
 	in := func(name string) string { return filepath.Join(dir, name) }
 	exits := func(want int, command string, args ...string) {
@@ -49,7 +51,16 @@ func TestVoteAndVerify(t *testing.T) {
 	vote(exitFailure, ann, "ann", "rail=maybe")
 	vote(exitFailure, ann, "ann", "road=yes")
 	vote(exitNo, ann, "ann")
-	vote(exitNo, ann, "ann", "--timeout", "200ms", "rail=yes") // there is no batch to join
+	vote(exitFailure, ann, "ann", "--no-answer", "road")
+	vote(exitFailure, ann, "ann", "--no-answer", "rail", "rail=yes")
+	// There is no batch to join, so the office names a gathering as soon as it is up.
+	for tries, reminder := 0, []byte(nil); !bytes.Contains(reminder, []byte("DTSTART")); tries++ {
+		if tries == 100 {
+			t.Fatal("no reminder was written")
+		}
+		vote(exitNo, ann, "ann", "--timeout", "500ms", "--no-answer", "park", "rail=yes")
+		reminder, _ = os.ReadFile(in("ann.ics"))
+	}
 	vote(exitNo, stranger, "stranger", "rail=yes")
 
 	stopNeighbours := f.KeepNeighbours()
@@ -59,6 +70,10 @@ func TestVoteAndVerify(t *testing.T) {
 	vote(0, ann, "ann") // so none of that cost her the token, and her choice was kept
 	if _, err := os.Stat(in("ann.choices")); !errors.Is(err, os.ErrNotExist) {
 		t.Errorf("her choices outlive their answer: %v", err)
+	}
+	if receipts := must.Get(voter.OpenReceipts(f.Manifest, must.Get(os.ReadFile(in("ann.receipts"))))); len(receipts) != 2 ||
+		receipts[0].Cast.Choice != 0 || receipts[1].Cast.Choice != record.NoAnswer(f.Manifest, 1) {
+		t.Errorf("her receipts are %+v", receipts)
 	}
 	vote(exitNo, ann, "her other device", "rail=no")
 	vote(exitFailure, bob, "ann", "rail=no")
@@ -85,6 +100,7 @@ func TestVoteAndVerify(t *testing.T) {
 	wallet.Close()
 	vote(exitNotKnown, bob, "bob", "--timeout", "1ns")
 	vote(0, bob, "bob")
+	vote(0, bob, "bob", "park=no") // which he had only left out
 
 	stopNeighbours()
 	f.CloseVote()
