@@ -141,7 +141,7 @@ func (h fakeHost) After(d time.Duration, fn func()) func() { return h.office.inT
 func (h fakeHost) Rand() io.Reader                         { return h.office.random }
 func (h fakeHost) Log() *slog.Logger                       { return slog.New(slog.DiscardHandler) }
 
-func (h fakeHost) Work(work, done func()) {
+func (h fakeHost) Compute(work, done func()) {
 	work()
 	h.office.inTerm(hop, done)
 }
