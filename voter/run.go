@@ -159,6 +159,9 @@ func (s *Session) refused(body []byte) error {
 	if refusal.Code.Temporary() && !tooEarly {
 		return refusal
 	}
+	if s.wallet.Seat != nil && !s.unsaved {
+		return errUntold // an office says that first, so it was lost on the way from the leader
+	}
 	lanes := c.office().LanesOf(refusal.Referenda...)
 	if len(refusal.Referenda) == 0 {
 		lanes = s.wanted()

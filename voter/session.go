@@ -19,6 +19,7 @@ import (
 var (
 	errSilent    = errors.New("no answer")
 	errHungUp    = errors.New("the connection was closed")
+	errUntold    = errors.New("the office has not said how the voter's last shuffle ended")
 	errForgotten = errors.New("the office's leader has said nothing for a long time")
 )
 

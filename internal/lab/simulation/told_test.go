@@ -174,3 +174,41 @@ func TestTheSealCountsWhoWasNotServed(t *testing.T) {
 		})
 	}
 }
+
+// The leader's word that a run is void is lost on the way to a door, and its refusal
+// is not. The voter has been refused before, and so would ask no second replica.
+func TestAVoterWhoMissesTheEndOfItsRunAsksAgain(t *testing.T) {
+	t.Parallel()
+	s := newTown(t, 1, 200, townCloses)
+	voters := addHonest(s, townMixing.Floor, time.Second, 2*time.Second)
+	voters[0].Offence = shuffle.WrongVector
+	refused := false
+	s.WrapSession = func(v *simulation.Voter, session simulation.Session) simulation.Session {
+		if v != voters[1] {
+			return session
+		}
+		return misheard{session, func(frame []byte) []byte {
+			if kind, _ := protocol.Split(frame); !refused {
+				refused = true
+				return protocol.Refusal{Code: protocol.Closed}.Frame(s.Federation.Signer(leaf, 0))
+			} else if kind == protocol.KindJammed {
+				return nil
+			}
+			return frame
+		}}
+	}
+	expectTold(t, s, voters[1:])
+}
+
+// A misheard session gets other frames than were sent, or none.
+type misheard struct {
+	simulation.Session
+	hear func([]byte) []byte
+}
+
+func (m misheard) Frame(now time.Duration, link voter.Link, frame []byte) []voter.Effect {
+	if frame = m.hear(frame); frame == nil {
+		return nil
+	}
+	return m.Session.Frame(now, link, frame)
+}
