@@ -18,8 +18,8 @@ five. The runs were at the code of commit 370b890, on a 32-core Xeon 2.8 GHz VM.
 
 | variant | storms that fail, of 2,000 | scripted test that fails |
 | --- | --- | --- |
-| Trust a disk that looks sound, and recover only an empty one | 562 | `TestLostDiskWaitsForEveryPeer` |
-| One round, answered by half the peers | 256 | `TestLostDiskWaitsForEveryPeer` |
+| Trust a disk that looks sound, and recover only an empty one | 562 | `TestLostDiskWaitsForThePeerThatHasMore` |
+| One round, answered by half the peers | 256 | `TestLostDiskWaitsForThePeerThatHasMore` |
 | Copy only what the source knows to be committed | 254 | |
 | Adopt the term without a vote | 0 | `TestRecoveredReplicaDoesNotVoteTwice` |
 | No tickets | 0 | `TestVoteOfADeadProcessDoesNotCount` |
@@ -36,7 +36,8 @@ down why the protocol is safe, and random storms never reached them. Two of them
   entry can be asked just while it lacks the entry. If the same processes answer two rounds, there was a
   moment at which they all ran, and the rule applies to that moment. It costs one round trip a start.
 
-The price of asking everybody is that one dead replica and one restart stall an office of three. The
+The price of asking everybody was that one dead replica and one restart stalled an office of three, which
+[witnesses](witnesses.md) have since cured. The
 first two rows are the ways around that, and both lose committed entries. Giving a recovered replica a new
 Raft id was not built: it needs both peers too, and adds changes of membership.
 

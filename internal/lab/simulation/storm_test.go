@@ -130,12 +130,17 @@ func storm(t *testing.T, seed uint64) *simulation.Simulation {
 		}
 	}
 	storm := s.StartStorm(world.Pick(s.World, []time.Duration{second / 10, second / 3, second}))
+	if seed%2 == 0 {
+		storm.Worsen()
+	}
 	if closes < 40*second {
 		s.Pass(closes + s.Between(-10*second, 4*second))
 		storm.End()
+		storm.Revive()
 	} else {
 		s.Pass(s.Between(4*second, 14*second))
 		storm.End()
+		storm.Revive()
 		expectService(t, s)
 	}
 	if err := s.Finish(patience); err != nil {

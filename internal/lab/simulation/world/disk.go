@@ -2,6 +2,7 @@ package world
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"io"
 	"maps"
@@ -52,6 +53,7 @@ type Disk struct {
 	writes, syncs int
 	machine       *Machine
 	files         map[string]*file
+	twinOf        *Disk  // whose syncs this disk's count as
 	synced        []byte // all that any sync has made durable, in order
 }
 
@@ -71,8 +73,8 @@ func (d *Disk) Open(name string) (replica.File, error) { return mount{disk: d}.O
 // Bytes returns what a file holds. Nobody may change it.
 func (d *Disk) Bytes(name string) []byte { return d.file(name).data }
 
-// HasSynced reports whether a sync has ever made these bytes durable, whatever
-// became of them later.
+// HasSynced reports whether a sync has ever made these bytes durable, here or at a
+// twin, whatever became of them later.
 func (d *Disk) HasSynced(b []byte) bool { return bytes.LastIndex(d.synced, b) >= 0 } // they are usually recent
 
 func (d *Disk) file(name string) *file {
@@ -247,7 +249,8 @@ func (h *handle) Sync() error {
 		f.durable = resize(f.durable, len(f.data))
 		if !fails {
 			copy(f.durable[f.clean:], f.data[f.clean:])
-			h.disk.synced = append(h.disk.synced, f.data[f.clean:]...)
+			first := cmp.Or(h.disk.twinOf, h.disk)
+			first.synced = append(first.synced, f.data[f.clean:]...)
 		}
 		f.clean = len(f.data)
 	})

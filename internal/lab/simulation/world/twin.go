@@ -6,7 +6,7 @@ package world
 func (m *Machine) Twin(image Image) *Machine {
 	m.Note("gets a twin")
 	twin := &Machine{ID: m.ID, world: m.world, boot: m.boot}
-	twin.Disk = &Disk{machine: twin}
+	twin.Disk = &Disk{machine: twin, twinOf: m.Disk}
 	twin.Disk.Restore(image)
 	twin.Start()
 	return twin
