@@ -66,9 +66,18 @@ nothing lost. In `majority-rewound` the office stops, says why and seals nothing
 
 ## Evidence
 
-STORMS
+The replicas' storms now also strike the witnesses, leave minorities dead, start twins and cut all power at once, and each ends with a whole
+restore that must be noticed. The first 3,000 seeds passed. Of the next 200,000 (from 1,000,001), 28 failed:
 
-Each of 20 planted bugs is caught by a scripted test. Two were not at first. An old leader's late note is harmless once the new leader's first entry has
+| seeds | what went wrong | cure |
+| --- | --- | --- |
+| 14 | A process that had slept, or missed the leader in its recovery, took its place back from a twin. The leader went on counting the twin's acknowledgements. **Three forked**, ten stopped, and one looped | Such a process deposes that leader |
+| 10 | At an office's first start, the long wait for a dead peer began again with each round | It counts once |
+| 2 | A power cut tore several witnesses' first write, so they took themselves for replaced | A replaced disk says so in a record |
+| 1 | The peer from which a replica was copying died | The replica starts a new round |
+| 1 | The test's own fault: the leader found a flipped bit just as it took the last entry | The test lets it restart |
+
+Each of 22 planted bugs is caught by a scripted test. Two were not at first. An old leader's late note is harmless once the new leader's first entry has
 reached the witnesses, so the test had to deliver it before that. And a restored office that got ready still elected nobody, which hid that it was ready.
 
 A second process with a replica's secrets, started by hand during a rehearsal, cost one election and no voter.

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3"
+
 	"referendum/federation"
 	"referendum/internal/node/host"
 	"referendum/sig"
@@ -42,6 +44,11 @@ type peer struct {
 	issued   uint64 // the ticket that another must show to take it
 	held     uint64 // the ticket to show it
 	admitted uint64 // the ticket that it issued once this process had its place there, or 0
+
+	// A leader goes on counting what the process before had acknowledged. That is
+	// right only for a successor that has copied that leader's log.
+	takenIn   uint64 // the term that this process led when the place last changed hands, or 0
+	consulted bool   // this process has recovered with that one's answer
 
 	twinUntil time.Duration // two machines were found to run as this peer; the end of the alarm
 
@@ -98,7 +105,10 @@ func (r *Replica) receive(from int, in *wire.Reader) error {
 	}
 	p.held = issued
 	if sender != p.life && shown == p.issued {
-		p.life, p.admitted = sender, 0
+		if r.node != nil && r.role().state == raft.StateLeader && p.life != 0 {
+			p.takenIn = r.role().term
+		}
+		p.life, p.admitted, p.consulted = sender, 0, false
 		p.issued++
 		r.lostTouch(from)
 	}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"log"
@@ -115,7 +116,8 @@ func (r *Replica) deliver(messages ...*pb.Message) {
 			must(r.step(m))
 			continue
 		}
-		b, err := proto.MarshalOptions{}.MarshalAppend(r.header(to, kindRaft), m)
+		inherits := m.GetTerm() == r.peers[to].takenIn
+		b, err := proto.MarshalOptions{}.MarshalAppend(wire.AppendBool(r.header(to, kindRaft), inherits), m)
 		must(err)
 		r.send(to, b)
 	}
@@ -148,15 +150,20 @@ func (r *Replica) receiveInRaft(from, kind int, body []byte) error {
 		}
 		return nil
 	}
-	m := new(pb.Message)
-	if err := proto.Unmarshal(body, m); err != nil {
+	in, m := wire.NewReader(body), new(pb.Message)
+	inherits := in.Bool()
+	if err := errors.Join(proto.Unmarshal(in.Rest(), m), in.Err()); err != nil {
 		return err
 	}
 	if m.GetFrom() != raftID(from) || m.GetTo() != raftID(r.id.Replica) || !wellFormed(m) {
 		return fmt.Errorf("%w: an unexpected %v", wire.ErrMalformed, m.GetType())
 	}
+	if fromLeader := m.GetType() == pb.MsgApp || m.GetType() == pb.MsgHeartbeat; fromLeader && inherits && !r.peers[from].consulted {
+		r.moveToTerm(m.GetTerm() + 1) // Raft's answer then deposes the sender
+	}
 	// Raft cuts an append's commit index down to its entries, but panics at a heartbeat's.
-	if m.GetType() == pb.MsgHeartbeat && m.GetCommit() > r.log.history.last().index {
+	// One of an earlier term it only answers, which its sender must hear.
+	if m.GetType() == pb.MsgHeartbeat && m.GetTerm() >= r.role().term && m.GetCommit() > r.log.history.last().index {
 		return fmt.Errorf("%w: a heartbeat that commits beyond the log", wire.ErrMalformed)
 	}
 	if !r.noteMessage(from, m) {

@@ -40,10 +40,11 @@ type recovery struct {
 	tries   int           // of the request that is out
 	stopped string        // why the answers will not do, if they show a loss
 
-	copying bool
-	source  int      // whom to copy from, or this replica once there is no need
-	goal    position // the end of the source's log when it answered
-	next    uint64   // the first entry that is still missing; 0 if none is asked for
+	abandoned int // copies so far, whose source fell silent
+	copying   bool
+	source    int      // whom to copy from, or this replica once there is no need
+	goal      position // the end of the source's log when it answered
+	next      uint64   // the first entry that is still missing; 0 if none is asked for
 }
 
 // An answer is a replica's state at some moment after it got a probe.
@@ -68,7 +69,7 @@ const (
 func (r *Replica) beginRound() {
 	rec := r.recovery
 	*rec = recovery{
-		since: rec.since, began: r.host.Now(), round: r.random(), floor: r.panel.floor, stopped: rec.stopped,
+		since: rec.since, began: r.host.Now(), round: r.random(), floor: r.panel.floor, stopped: rec.stopped, abandoned: rec.abandoned,
 		answers: make([]*answer, len(r.peers)), earlier: rec.answers,
 	}
 	r.probeAll()
@@ -197,10 +198,8 @@ func (r *Replica) roundIsOver() bool {
 }
 
 func (r *Replica) waited(since time.Duration) bool {
-	if r.Unused() {
-		return r.host.Now()-since >= firstPatience
-	}
-	return r.host.Now()-since >= patience
+	now := r.host.Now()
+	return now-since >= patience && (!r.Unused() || now-r.recovery.since >= firstPatience)
 }
 
 // findLoss says in words what the answers show to be lost, if anything.
@@ -272,8 +271,15 @@ func (r *Replica) copyFrom(next uint64) {
 	r.log.whenDurable(r.finishRecovery)
 }
 
+// fetch asks for the next entries. It gives up a source that may have died, each time
+// later, so that a slow one gets through in the end.
 func (r *Replica) fetch() {
 	rec := r.recovery
+	if rec.tries > 1+rec.abandoned {
+		rec.abandoned++
+		r.beginRound()
+		return
+	}
 	b := wire.AppendU64(r.header(rec.source, kindFetch), rec.round)
 	r.send(rec.source, appendPosition(wire.AppendU64(b, rec.next), rec.goal))
 	r.setAlarm(backOff(fetchRetry, rec.tries, 3), r.fetch)
@@ -322,7 +328,8 @@ func (r *Replica) receiveEntries(from int, in *wire.Reader) error {
 }
 
 func (r *Replica) finishRecovery() {
-	for _, a := range r.recovery.answers {
+	for i, a := range r.recovery.answers {
+		r.peers[i].consulted = a != nil && a.life == r.peers[i].life
 		if a != nil { // its commit index holds for this log as far as the logs agree
 			r.readyAt = max(r.readyAt, min(a.commit, r.log.history.shared(a.history)))
 		}

@@ -69,7 +69,13 @@ func storm(t *testing.T, seed uint64) *group {
 	storm.Revive()
 	outside.Revive()
 	g.settle()
-	g.commit("after the storm")
+	stops := len(g.errs)
+	g.propose(g.leader(), "after the storm")
+	g.await("a commit", 10*time.Second, func() bool { return g.isCommitted("after the storm") || len(g.errs) > stops })
+	if !g.isCommitted("after the storm") { // a replica has only now found a flipped bit
+		g.settle()
+		g.commit("after the repair")
+	}
 	g.settle()
 	g.expectRestoreToBeNoticed(backups)
 	for _, err := range g.errs {

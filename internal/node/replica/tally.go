@@ -62,6 +62,14 @@ func (r *Replica) appendResponse(from int, term, index uint64) *pb.Message {
 	return &pb.Message{Type: pb.MsgAppResp.Enum(), From: new(raftID(from)), To: new(raftID(r.id.Replica)), Term: &term, Index: &index}
 }
 
+// moveToTerm makes Raft a follower in a term, if that is later than its own. Any
+// response from such a term does that.
+func (r *Replica) moveToTerm(term uint64) {
+	if term > r.role().term {
+		must(r.node.Step(r.appendResponse(r.id.Replica, term, 0)))
+	}
+}
+
 // settleTally tells the witnesses what a majority has agreed to, and Raft what has
 // become firm.
 func (r *Replica) settleTally() {
@@ -69,8 +77,8 @@ func (r *Replica) settleTally() {
 		return
 	}
 	switch now := r.role(); {
-	case r.panel.term > now.term: // any response of a later term makes Raft a follower in it
-		must(r.node.Step(r.appendResponse(r.id.Replica, r.panel.term, 0)))
+	case r.panel.term > now.term:
+		r.moveToTerm(r.panel.term)
 	case r.tally.term != now.term:
 	case now.state == raft.StateCandidate:
 		r.settleVotes()

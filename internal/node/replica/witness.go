@@ -31,29 +31,33 @@ func memoryRecord(office int, m memory) record {
 	return record{head: m.append(wire.AppendU32(nil, office))}
 }
 
-// load reads the file. It needs to know whether the replica's log is whole.
+// load reads the file. Beside a whole log, no record means that nothing was ever told.
 func (w *witness) load(whole bool) error {
-	w.memories, w.end = make([]memory, len(w.offices)), w.file.label.size()
-	if w.file.size == 0 {
-		// Beside a whole log, no file means that nothing was ever told. A replaced disk
-		// must not come to look like that, so it gets a file before its log is repaired.
-		if !whole {
-			return w.file.writeAndSync(w.end, nil)
-		}
-		for i := range w.memories {
-			w.memories[i].known = true
-		}
-		return nil
-	}
+	w.memories = slices.Repeat([]memory{{known: whole}}, len(w.offices))
 	if err := w.scan(); err != nil {
 		return w.file.wrap(err)
 	}
 	// A power cut tears only the last write, and nobody was answered from that.
 	if longestWrite := int64(len(w.offices)) * memoryRecord(0, memory{}).size(); w.file.size-w.end > longestWrite {
 		clear(w.memories)
-		w.end = w.file.label.size()
 	}
-	return nil
+	if whole {
+		return nil
+	}
+	// A replaced disk must still say so once its log is repaired.
+	start := w.end
+	return w.file.writeAndSync(start, w.queue(w.memories))
+}
+
+// queue returns the records of the memories that this process has yet to write.
+func (w *witness) queue(memories []memory) (records []record) {
+	for i, m := range memories {
+		if w.written == nil || m != w.written[i] {
+			records = append(records, memoryRecord(w.offices[i], m))
+			w.end += records[len(records)-1].size()
+		}
+	}
+	return records
 }
 
 func (w *witness) scan() (err error) {
@@ -127,13 +131,7 @@ func (r *Replica) answerAskers() {
 		return
 	}
 	askers, memories, first, start := w.askers, slices.Clone(w.memories), w.written == nil, w.end
-	var records []record
-	for i, m := range memories {
-		if first || m != w.written[i] {
-			records = append(records, memoryRecord(w.offices[i], m))
-			w.end += records[len(records)-1].size()
-		}
-	}
+	records := w.queue(memories)
 	w.askers, w.written = nil, memories
 	answer := func() {
 		w.writing = false

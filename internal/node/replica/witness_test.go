@@ -94,6 +94,16 @@ func TestMinorityDeadAndTheRestRestart(t *testing.T) {
 	}
 }
 
+func TestSourceDiesDuringTheCopy(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.commit("a")
+	g.settle()
+	wipe(g.machines[2])
+	g.await("the copy to start", time.Second, func() bool { return strings.Contains(g.node(2).Status().Waiting, "copying the log of replica 0") })
+	g.machines[0].CutPower()
+	g.expectService(5 * time.Second)
+}
+
 func TestRestoredOfficeStopsUntilANewerDiskIsFound(t *testing.T) {
 	for name, backUpAt := range map[string]func(*group){"as init left it": func(*group) {}, "later": func(g *group) { g.commit("a") }} {
 		t.Run(name, func(t *testing.T) {
@@ -390,6 +400,24 @@ func TestTwinDoesNoHarmAndRaisesAnAlarm(t *testing.T) {
 		g.machines[victim].Kill()
 		g.machines[victim].Start()
 		g.settle()
+	}
+}
+
+// Replica 2 sleeps while its peers restart and its twin acknowledges an entry. To the
+// leader it is then a new process, which has not copied that entry.
+func TestProcessThatWakesBehindItsTwin(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.settle()
+	back := g.machines[2].Isolate()
+	cutPower(g.machines[:2]...)
+	start(g.machines[:2]...)
+	twin := g.machines[2].Twin(nil)
+	g.commit("a")
+	g.Run(time.Second)
+	twin.Kill()
+	back()
+	if g.settle(); len(g.errs) > 0 {
+		t.Error(g.errs)
 	}
 }
 
