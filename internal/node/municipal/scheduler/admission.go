@@ -124,7 +124,7 @@ func (s *Scheduler) admit(v *voter) {
 		// The earlier connection may be dead, so the newer one gets the place.
 		s.dismiss(earlier, protocol.Refusal{Code: protocol.Superseded, RetryAfter: timing.RetryAfter})
 		s.leave(earlier)
-		v.since = earliest(v.since, earlier.since)
+		v.since, v.displaced, earlier.displaced = earliest(v.since, earlier.since), earlier, nil
 	}
 	if s.seen.Bit(v.index) == 0 {
 		// Only once, or one voter could pass for a rush and so end the hold-back.

@@ -35,6 +35,7 @@ func (s *Scheduler) close(now time.Time) {
 			}
 		}
 		enough := len(requests) >= s.manifest.Mixing.Floor
+		requests = distinct(append(requests, s.displaced(lane)...))
 		if enough && !s.hours.stopped.Has(lane) || s.Log.Propose(ballotbox.CloseEntry(lane, s.Box.Closes(lane), requests)) != nil {
 			continue
 		}
@@ -49,11 +50,26 @@ func (s *Scheduler) close(now time.Time) {
 // and have no token in it. Some may be following a run that will give them none.
 func (s *Scheduler) unserved(lane int) (requests []federation.Request) {
 	for _, v := range s.seats {
-		if s.inTime(v).Has(lane) && !s.Box.Spent(v.index).Has(lane) && s.Box.Entitled(v.index) && !s.Box.Cheated(v.index) {
+		if s.owed(v, lane) {
 			requests = append(requests, v.request)
 		}
 	}
 	return distinct(requests)
+}
+
+// displaced is unserved for the devices whose place their voter's other device has
+// taken, perhaps for fewer lanes. The seal counts them, but they hold up no close.
+func (s *Scheduler) displaced(lane int) (requests []federation.Request) {
+	for _, v := range s.seats {
+		if v.displaced != nil && s.owed(v.displaced, lane) {
+			requests = append(requests, v.displaced.request)
+		}
+	}
+	return requests
+}
+
+func (s *Scheduler) owed(v *voter, lane int) bool {
+	return s.inTime(v).Has(lane) && !s.Box.Spent(v.index).Has(lane) && s.Box.Entitled(v.index) && !s.Box.Cheated(v.index)
 }
 
 // distinct returns one request for each credential, in an order that a simulation can replay.

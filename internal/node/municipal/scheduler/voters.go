@@ -35,6 +35,8 @@ type voter struct {
 	work      time.Duration // of its commit, as it states
 	extra     time.Duration // for each answer, if it was too slow before
 
+	displaced *voter // the join of the same credential whose place it took
+
 	run     *run // nil unless it is in one
 	place   int  // in that run, or in the one that it follows
 	pending bool // the run waits for its answer
