@@ -4,7 +4,7 @@
 
 No batch may start below the floor of 30. When last call comes, an office that has just started a
 batch has a handful of voters left, and they can never vote. A model of 150 offices of very uneven
-size (`internal/node/municipal/queue/model_test.go`, the real queue with Poisson arrivals for 90 s) stranded 0.47%
+size (`internal/node/municipal/scheduler/model_test.go`, the real policy with Poisson arrivals for 90 s) stranded 0.47%
 of all voters when nothing was held back: some 100,000 people in a federation of 22 million.
 
 Holding voters back cures that and makes them wait. The question was how many, and from when.

@@ -23,33 +23,34 @@ func (m *model) office(arrivals []time.Time, lastCall time.Time, electorate int)
 	p, absent := newPolicy(federation.DefaultMixing()), electorate
 	var line []time.Time
 	serve := func(now, reserveFor time.Time) (again time.Time) {
-		for take := 0; len(line) > 0; line = line[take:] {
-			if take, again = p.take(party{waiting: len(line), oldest: line[0], absent: absent, lastCall: lastCall, reserveFor: reserveFor}, now); take == 0 {
+		for len(line) > 0 {
+			take, again := p.take(party{waiting: len(line), oldest: line[0], absent: absent, lastCall: lastCall, reserveFor: reserveFor}, now)
+			if take == 0 {
 				return again
 			}
 			p.held = false
 			for _, since := range line[:take] {
 				m.waits = append(m.waits, now.Sub(since))
 			}
+			line = line[take:]
 		}
 		return time.Time{}
 	}
 	var again time.Time
-	for _, now := range arrivals {
-		for !again.IsZero() && again.Before(now) {
+	waitUntil := func(t time.Time) {
+		for !again.IsZero() && again.Before(t) {
 			again = serve(again, lastCall)
 		}
+	}
+	for _, now := range arrivals {
+		waitUntil(now)
 		p.forecast.observe(now)
 		line, absent = append(line, now), absent-1
 		again = serve(now, lastCall)
 	}
-	for settled := lastCall.Add(750 * time.Millisecond); !again.IsZero() || len(line) >= p.mixing.Floor; {
-		if again.IsZero() || !again.Before(settled) {
-			serve(settled, time.Time{})
-			break
-		}
-		again = serve(again, lastCall)
-	}
+	settled := lastCall.Add(750 * time.Millisecond) // as if someone far away came at the last moment
+	waitUntil(settled)
+	serve(settled, time.Time{})
 	m.stranded += len(line)
 }
 
