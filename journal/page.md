@@ -68,14 +68,30 @@ Medians in ms of 7 to 9 votes in new browsers, at a load of 25 to 45. Rows of on
 | and curve25519-voi's 64-bit field | 36 | 23 | 7 | 23 | dropped |
 | *second group:* warmed | 29 | 23 | 8 | 24 | |
 | and progress drawn after sending | 34 | 20 | 7 | 23 | kept |
-| and a dry run of the join | 27 | 19 | 7 | 25 | dropped, as within the noise |
+| and a dry run of the join | 27 | 19 | 7 | 25 | within the noise; it came back with the next change |
 
 Then 0.5.0 and the result ran alternately, three times five votes:
 
 | | join | commit | vector | receipt |
 | --- | --- | --- | --- | --- |
 | 0.5.0 | 38, 43, 35 | 32, 42, 46 | 6, 6, 10 | 19, 20, 22 |
-| now | 25, 44, 28 | 24, 26, 25 | 6, 11, 7 | 19, 36, 22 |
+| warmed | 25, 44, 28 | 24, 26, 25 | 6, 11, 7 | 19, 36, 22 |
 
-Only the commit's gain is beyond the noise. The join and the receipt are mostly IndexedDB and drawing, in pieces of 2 to 6 ms.
+Only the commit's gain was beyond the noise. The join and the receipt were mostly IndexedDB and drawing, in pieces of 2 to 6 ms.
+
+## Waiting for the disk
+
+Only the save before a vector guards a secret. A ticket or a run's end can be had from the office again, so those saves now go on
+beside the vote, in order. The first version did the same with the choices, and dialled before they were stored: its join took 16 to 23 ms.
+The test that reloads at the dial then lost the choices, so that wait came back. With the dry run, and the lock stolen
+without waiting for it, alternately with 0.5.0, three times seven votes at a load of 30 to 60:
+
+| | join | commit | vector | receipt |
+| --- | --- | --- | --- | --- |
+| 0.5.0 | 48, 36, 39 | 52, 52, 42 | 10, 10, 10 | 32, 29, 22 |
+| now | 23, 27, 25 | 24, 21, 26 | 17, 11, 10 | 17, 15, 17 |
+
+The vector gained nothing. The machine was busier than for the table before, so compare only within a table. The rehearsal uses
+the medians of this one's last row.
+
 WebCrypto's X25519 was not tried: it is asynchronous, the shuffle is not, and at most 5 ms are to be had.

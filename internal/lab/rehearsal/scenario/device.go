@@ -19,10 +19,10 @@ const (
 // desktopTimes is how long each step takes in Chromium on a desktop. Measure them
 // again when the client changes, with BenchmarkSteps of internal/web/page.
 var desktopTimes = []time.Duration{
-	Join:    28 * time.Millisecond,
-	Commit:  25 * time.Millisecond,
-	Vector:  7 * time.Millisecond,
-	Receipt: 22 * time.Millisecond,
+	Join:    25 * time.Millisecond,
+	Commit:  24 * time.Millisecond,
+	Vector:  11 * time.Millisecond,
+	Receipt: 17 * time.Millisecond,
 }
 
 // Computes returns how long the voter's device takes for a step.

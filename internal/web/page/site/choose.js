@@ -6,13 +6,16 @@ import { inLanguage, questionCard, text, wordingOf } from "./texts.js";
 import { castAndWait } from "./wait.js";
 
 const noAnswer = -1;
+/** The problems after which another try can succeed. */
+const passing = [undefined, "voided", "notOpen"];
 
 /**
  * The questions on which this code can still vote.
  * @param {Visit} visit
  */
 export function answerable(visit) {
-  return visit.questions.filter(({ hours, used, result }) => hours === "open" && !used && (result?.state ?? "notSaved") === "notSaved");
+  return visit.questions.filter(({ hours, used, result }) => hours === "open" && !used &&
+    (!result || (result.state === "notSaved" && passing.includes(result.problem?.key))));
 }
 
 /** @param {Question} question */
