@@ -56,5 +56,5 @@ func (c *pageCmd) Run(ctx context.Context) error {
 		return err
 	}
 	fmt.Printf("Serving at https://%s/\n", listener.Addr())
-	return web.Serve(ctx, tls.NewListener(listener, &tls.Config{Certificates: []tls.Certificate{certificate}, NextProtos: []string{"h2", "http/1.1"}}), handler)
+	return web.ServeTLS(ctx, listener, handler, certificate)
 }

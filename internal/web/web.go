@@ -6,6 +6,7 @@ package web
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"net"
 	"net/http"
@@ -25,12 +26,23 @@ const (
 
 // Serve answers plain HTTP requests until ctx ends, and then returns nil.
 func Serve(ctx context.Context, listener net.Listener, handler http.Handler) error {
+	return serve(ctx, netutil.LimitListener(listener, maxConnections), handler)
+}
+
+// ServeTLS is Serve for HTTPS. It offers HTTP/2, over which a page's files all come in one round trip.
+func ServeTLS(ctx context.Context, listener net.Listener, handler http.Handler, certificate tls.Certificate) error {
+	config := &tls.Config{Certificates: []tls.Certificate{certificate}, NextProtos: []string{"h2", "http/1.1"}}
+	// The server speaks HTTP/2 only on a connection that it can see to be TLS, so the limit goes inside.
+	return serve(ctx, tls.NewListener(netutil.LimitListener(listener, maxConnections), config), handler)
+}
+
+func serve(ctx context.Context, listener net.Listener, handler http.Handler) error {
 	server := &http.Server{
 		Handler: handler, MaxHeaderBytes: maxHeaderBytes,
 		ReadTimeout: readTimeout, WriteTimeout: writeTimeout, IdleTimeout: idleTimeout,
 	}
 	defer context.AfterFunc(ctx, func() { server.Close() })()
-	if err := server.Serve(netutil.LimitListener(listener, maxConnections)); !errors.Is(err, http.ErrServerClosed) {
+	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
 	return nil
