@@ -22,7 +22,8 @@ func TestServedOverHTTP2AndCompressed(t *testing.T) {
 	go func() {
 		served <- web.ServeTLS(ctx, listener, must.Get(New(Config{Manifest: manifest})), lender.TLS.Certificates[0])
 	}()
-	response := must.Get(lender.Client().Get("https://" + listener.Addr().String() + "/settings.js"))
+	response, err := lender.Client().Get("https://" + listener.Addr().String() + "/settings.js")
+	must.Do(err)
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK || response.ProtoMajor != 2 || !response.Uncompressed {
 		t.Errorf("got %+v", response)
