@@ -89,7 +89,7 @@ func playDay(t testing.TB, seed uint64, roll int, length time.Duration, fault fu
 
 // BenchmarkDay plays twelve hours at every office of scenarios/region.csv, with real
 // replicas, clients and cryptography, and prints a table by size of roll. An
-// iteration takes about 45 minutes of processor time and 12 GB.
+// iteration takes about 30 minutes of processor time, and 13 GB on six cores.
 func BenchmarkDay(b *testing.B) {
 	rows := must.Get(csv.NewReader(bytes.NewReader(must.Get(os.ReadFile("../../../scenarios/region.csv")))).ReadAll())
 	var rolls []int
