@@ -88,3 +88,34 @@ On six cores of a busy 32-core Xeon 2.8 GHz VM, in blocks of `go test PACKAGE -r
 Seeds 100,001 to 150,000 at b37f439 broke no promise, and one of them stalled: a batch with a very slow member
 changed relays after the close, and the new relay held its envelopes for 54 s. That hold is now bounded, and
 the seed is a test. All 50,000 pass at 97d9348.
+
+## One connection
+
+The scripted tests of the two-connection protocol were restated for the polling station's close, and lies of a
+leader, a follower and a relay were added. They found what the storms had not, because a storm checks that
+nothing false is said, and only rarely that everyone is served.
+
+| test | fault | fix |
+| --- | --- | --- |
+| `TestFollowersAwayAcrossTheCloseLoseNoBallot` | A door that was cut off from the new leader kept its 40 voters for 10 s. The leader waited 5 s, and sealed no ballot and nobody as not served | A door turns voters away after 3 s without a note from the leader. A longer wait at the leader would have put off every close after a fault |
+| The same | After a failover, 35 voters who were owed a rerun started at once, and the 5 who came back later were stranded | Reruns keep the reserve until everyone can be back |
+| `TestGarbledFramesHarmOnlyTheirSender` | A dropout's ticket kept its place in time, so short batches started early, and up to 24 of 130 were stranded | A voter who has left a run unfinished waits anew |
+| `TestALyingRelayCostsNobodyTheirVote` | A relay called 10 deposits of a final batch of 40 spoilt, and those 10 were stranded | After last call such a run goes once to another relay. Doing so every time would let five cheats in turn make every client stop and ask |
+| `TestVotersWhomARelayBarsAreRerunAtAnother` | With three final batches and three relays, that rerun came back to the liar | It skips that relay |
+| Storms 104602 and 111010, at ac29c5b | The word that a run was void was lost between leader and door, and the voter's last answer was "not known yet" | No refusal is final while a run's end is unknown |
+
+**Wrong guess: that a conflicting append would crash a follower.** Raft ignores it. One heartbeat with a commit beyond the
+log did, and the leader then read a batch, ran it again without one voter, and had that voter's choice. That is why
+relays now pledge to each other.
+
+Each lie has a control, in which its defence is patched out and the lie must work. All patches go into one build,
+and the command line picks one. Two of the old planted bugs have moved from the storms to scripts. The witnesses now
+stop a replica that votes before it has caught up, and with them taken out too, 1,000 storms could miss it. A token
+can be cast twice only by two voters who share it, which no storm has.
+
+Storms now have questions that open late, voters who skip a question or come back for it, and two more towns as relays. They
+also check that no run is void once a relay has given its key, and that in calm weather the seal counts those who were told
+that they are stranded. Seeds 100,001 to 120,000 at ac29c5b gave 15 failures: the two above, and 13 in which the seal
+counted one or two too few. In the three of those that were traced, a voter's second device held the place with fewer questions,
+and the check now allows for that. At a755734 all 20,000 pass, with 1,010,766 saved ballots, in 9 minutes on six busy cores. In 987 of them no
+ballot was saved.
