@@ -109,8 +109,9 @@ log did, and the leader then read a batch, ran it again without one voter, and h
 relays now pledge to each other.
 
 Each lie has a control, in which its defence is patched out and the lie must work. All patches go into one build,
-and the command line picks one. Two of the old planted bugs have moved from the storms to scripts. The witnesses now
-stop a replica that votes before it has caught up, and with them taken out too, 1,000 storms could miss it. A token
+and the command line picks one. Three of the old planted bugs have moved from the storms to scripts. The witnesses now
+stop a replica that votes before it has caught up, and with them taken out too, 1,000 storms could miss it. A run held in a
+later term took them up to 76 s to find. A token
 can be cast twice only by two voters who share it, which no storm has.
 
 Storms now have questions that open late, voters who skip a question or come back for it, and two more towns as relays. They

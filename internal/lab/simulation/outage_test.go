@@ -9,6 +9,7 @@ import (
 	"referendum/internal/lab/simulation/world"
 	"referendum/internal/timing"
 	"referendum/protocol"
+	"referendum/voter"
 )
 
 var outages = map[string]func(*world.Machine) (mend func()){
@@ -94,6 +95,23 @@ func TestAWipedReplicaDoesNotVoteABatchAway(t *testing.T) {
 	mend()
 	office[1].Disk.Restore(nil)
 	office[1].Start()
+	expectSaved(t, s, voters)
+}
+
+// The leader is cut off with the hold in its own log only, and is back once a voter has heard that the run is void.
+func TestADeposedLeaderHoldsNoRun(t *testing.T) {
+	t.Parallel()
+	s := newTown(t, 1, 200, townCloses)
+	voters := addFinalBatch(s)
+	counts := countStages(voters)
+	awaitEvent(t, s, func(e world.Event) bool {
+		return e.Kind == world.Received && dispatchIn(e.Message, e.Body).Topic == protocol.TopicMixed
+	})
+	mend := s.Leader(leaf).Isolate()
+	if err := s.Await("the void", timing.TicketWait, func() bool { return counts.most(voter.Voided) > 0 }); err != nil {
+		t.Fatal(err)
+	}
+	mend()
 	expectSaved(t, s, voters)
 }
 

@@ -34,7 +34,7 @@ var plantedBugs = []struct {
 	}}},
 	{"a vote before catching up", "TestAWipedReplica", simulation.ErrForked.Error(), []patch{{
 		"internal/node/replica/raft.go", "	if r.node == nil {\n		return nil\n",
-		`if m := new(pb.Message); BUG && r.node == nil && proto.Unmarshal(body, m) == nil &&
+		`if m := new(pb.Message); BUG && r.node == nil && proto.Unmarshal(body[1:], m) == nil &&
 			(m.GetType() == pb.MsgVote || m.GetType() == pb.MsgPreVote) &&
 			r.log.history.last().compare(position{m.GetLogTerm(), m.GetIndex()}) <= 0 {
 			r.deliver(&pb.Message{Type: (m.GetType() + 1).Enum(), From: m.To, To: m.From, Term: m.Term})
@@ -45,8 +45,9 @@ var plantedBugs = []struct {
 	}, {
 		"internal/node/replica/tally.go", "compare(r.panel.floor) < 0", "@ && !BUG",
 	}}},
-	// The term is not checked, and a deposed leader passes its proposals on.
-	{"a run held in a later term", "TestStorm$", simulation.ErrTwoOutcomes.Error(), []patch{
+	// The term is not checked, and a deposed leader passes its proposals on. The relays have
+	// pledged by then, so the run gets no key and its voters wait.
+	{"a run held in a later term", "TestADeposedLeader", simulation.ErrStuck.Error(), []patch{
 		{ballotboxDir + "hold.go", "run.Term() != term", "@ && !BUG"},
 		{"internal/node/replica/raft.go", "DisableProposalForwarding: true", "@ && !BUG"},
 		{"internal/node/replica/raft.go", "!wellFormed(m)", "@ && !BUG"},
