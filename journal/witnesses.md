@@ -43,8 +43,8 @@ cannot later be told from one that stopped.
 were dropouts who came back after last call, which falls 2 s after the heal. We did not find out why more of them did. With the close 8 s later, on an
 overloaded machine, it served between 9 fewer and 42 more. With one connection and the polling station's close, the same cut serves 2,948.
 
-With one connection, `dead-plus-restart` serves 2,942 and `five-dead-plus-restart` 3,035, and neither strands anybody. `all-relays-dead` ends with
-nothing lost. In `majority-rewound` the office stops, says why and seals nothing.
+With one connection, `dead-plus-restart` serves 2,942 and `five-dead-plus-restart` 3,035, and neither strands anybody. `all-relays-dead` ends. One run of it
+lost nothing, and another 91 ballots, a batch's worth, whose voters the seal counts as not served; the scenario allows that for a run that is held as the relays die. In `majority-rewound` the office stops, says why and seals nothing.
 
 ## Choices
 
@@ -76,6 +76,9 @@ restore that must be noticed. The first 3,000 seeds passed. Of the next 200,000 
 | 2 | A power cut tore several witnesses' first write, so they took themselves for replaced | A replaced disk says so in a record |
 | 1 | The peer from which a replica was copying died | The replica starts a new round |
 | 1 | The test's own fault: the leader found a flipped bit just as it took the last entry | The test lets it restart |
+
+With those cures the 28 pass, and so do 200,000 new seeds, 3,000,001 to 3,200,000, in two hours of CPU. So do 1,000 storms of whole federations with voters,
+half of them with the new faults.
 
 Each of 22 planted bugs is caught by a scripted test. Two were not at first. An old leader's late note is harmless once the new leader's first entry has
 reached the witnesses, so the test had to deliver it before that. And a restored office that got ready still elected nobody, which hid that it was ready.
