@@ -6,7 +6,6 @@
 package federation
 
 import (
-	"encoding/binary"
 	"encoding/hex"
 	"slices"
 	"strconv"
@@ -183,25 +182,6 @@ func (m *Manifest) Ancestors(office int) []int {
 		above = append(above, i)
 	}
 	return above
-}
-
-// RelayOrder returns the relay that the members of a run use, followed by its
-// fallbacks. It depends on nothing but the run, so a voter's choice of relay
-// says nothing about the voter.
-func (m *Manifest) RelayOrder(office int, run [32]byte) []ReplicaID {
-	relays := m.Offices[office].Relays
-	if len(relays) == 0 {
-		return nil
-	}
-	first := m.FirstRelay(office, run)
-	return slices.Concat(relays[first:], relays[:first])
-}
-
-// FirstRelay returns the place, among a municipal office's relays, of the one with
-// which [Manifest.RelayOrder] starts.
-func (m *Manifest) FirstRelay(office int, run [32]byte) int {
-	// The end of a run id is a hash; its start is a term, which rarely changes.
-	return int(binary.BigEndian.Uint64(run[24:]) % uint64(len(m.Offices[office].Relays)))
 }
 
 // Fingerprint returns the manifest's hash in a form that people can compare.

@@ -205,10 +205,6 @@ func TestRelaysAreSpreadOverOtherProvinces(t *testing.T) {
 			t.Errorf("%s has the relays %v, want all replica numbers in %d offices", office.ID, office.Relays, want)
 		}
 	}
-	order := m.RelayOrder(capital, [32]byte{31: 10})
-	if relays := m.Offices[capital].Relays; !slices.Equal(order, slices.Concat(relays[2:], relays[:2])) {
-		t.Errorf("the order %v is not %v from its third on", order, relays)
-	}
 }
 
 func TestOneDeadReplicaInEachOfficeLeavesEveryOfficeARelay(t *testing.T) {
