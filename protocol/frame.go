@@ -27,9 +27,12 @@ const (
 	KindMixed      Kind = 20 // Mixed
 	KindJammed     Kind = 21 // the 32-byte secret of the run's escrow key
 	KindVoid       Kind = 22 // Void
-	KindAgain      Kind = 23 // empty: join again, with a fresh key
+	KindAgain      Kind = 23 // empty or TooLate: join again, with a fresh key
 	KindRefusal    Kind = 24 // a signed Refusal
 )
+
+// TooLate is the body of KindAgain for a voter whose run has gone on without it.
+const TooLate = "\x01"
 
 // Limits on the size of a frame, in bytes.
 const (

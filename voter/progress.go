@@ -12,7 +12,7 @@ import (
 type Stage uint8
 
 // The stages, with the fields of Progress that each one sets. Run is set from
-// Invited on. After LeftOut, Voided or Refused the stages may start again.
+// Invited on. The stages may start again at Joined, as after LeftOut or Voided.
 const (
 	Joined    Stage = iota + 1 // asked Replica for a place in a batch
 	Queued                     // Count voters are waiting, a batch needs Needed, and Gathering may be set

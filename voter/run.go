@@ -23,7 +23,7 @@ func (s *Session) take(kind protocol.Kind, body []byte) error {
 	case kind == protocol.KindRefusal:
 		return s.refused(body)
 	case kind == protocol.KindAgain:
-		s.joinAgain()
+		s.joinAgain(string(body) == protocol.TooLate)
 		return nil
 	case kind == protocol.KindInvitation && !seated:
 		return s.commit(body)
@@ -57,8 +57,8 @@ func (s *Session) joinFrame() []byte {
 	return s.join.Frame()
 }
 
-func (s *Session) joinAgain() {
-	if s.tokens != nil {
+func (s *Session) joinAgain(tooLate bool) {
+	if tooLate && s.tokens != nil {
 		s.out.report(Progress{Stage: LeftOut, Run: s.member.Seat().Run})
 	}
 	s.dialer.send(s.joinFrame())

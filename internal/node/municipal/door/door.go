@@ -84,7 +84,7 @@ func (d *Door) Follow(leader int, term uint64) {
 	}
 	for _, g := range d.guests {
 		if d.byStay[g.stay] == g {
-			d.restart(g)
+			d.restart(g, nil)
 		}
 	}
 }
@@ -120,10 +120,10 @@ func (d *Door) tick() {
 	}
 }
 
-func (d *Door) restart(g *guest) {
+func (d *Door) restart(g *guest, why []byte) {
 	delete(d.byStay, g.stay)
 	g.stay, g.asked, g.stale, g.expect = 0, d.Host.Now(), g.expect != 0, protocol.KindJoin
-	d.reply(g, protocol.Frame(protocol.KindAgain, nil))
+	d.reply(g, protocol.Frame(protocol.KindAgain, why))
 }
 
 // Frame takes a voter's frame.
@@ -191,7 +191,7 @@ func (d *Door) Note(note Note) {
 				d.tellLeft(stay)
 			}
 		case note.Kind == Restart:
-			d.restart(g)
+			d.restart(g, note.Body)
 		case note.Kind == Tell:
 			d.reply(g, note.Body)
 		case note.Kind == Dismiss:

@@ -26,7 +26,7 @@ const (
 	// To a door.
 	Tell    Kind = 16 // a frame for each of the voters
 	Dismiss Kind = 17 // the same, if there is a frame, and then hang up
-	Restart Kind = 18 // have each voter join again
+	Restart Kind = 18 // have each voter join again; the body is that of protocol.KindAgain
 	Drain   Kind = 19 // last call has passed; no stay
 )
 

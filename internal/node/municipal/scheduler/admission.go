@@ -58,6 +58,7 @@ func (s *Scheduler) arrive(at seat, a *door.Arrival) {
 		}
 	}
 	s.seats[at], s.stale = v, true
+	s.giveUpEarlier(v)
 	switch {
 	case a.After == nil || !s.Box.TakesVoters():
 		s.admit(v)
@@ -68,6 +69,21 @@ func (s *Scheduler) arrive(at seat, a *door.Arrival) {
 		v.rerun = v.rerun || s.seen.Bit(v.index) == 0 && s.Box.Run(a.After.Run).Stage == ballotbox.Void
 		v.place = a.After.Place
 		s.follow(a.After.Run, v)
+	}
+}
+
+// giveUpEarlier takes a device out of a run that still lacks its vector, if it has come
+// back on a new connection. When a door goes silent its voters notice first, so neither
+// they nor the rest of their batch wait for the step to run out.
+func (s *Scheduler) giveUpEarlier(v *voter) {
+	earlier := s.present[v.index]
+	if earlier == nil || earlier.run == nil || earlier.pad == v.pad || !earlier.asked.Equal(v.asked) {
+		return // it is the same join by another door, or a device with another ticket
+	}
+	if r := earlier.run; !r.busy && (r.stage == commits || earlier.pending) {
+		s.dismiss(earlier, protocol.Refusal{Code: protocol.Superseded, RetryAfter: timing.RetryAfter})
+		s.leave(earlier)
+		s.release(earlier)
 	}
 }
 

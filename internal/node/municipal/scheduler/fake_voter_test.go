@@ -120,7 +120,9 @@ func (o *office) deliver(at int, note door.Note) {
 			o.story.tellOf(v.number, "told to join again")
 			v.joinAgain()
 		default:
-			v.connected = note.Kind != door.Dismiss
+			if v.connected = note.Kind != door.Dismiss; !v.connected && v.after == nil {
+				v.run = nil
+			}
 			v.hear(note.Body)
 		}
 	}

@@ -166,7 +166,7 @@ func (r *run) keep(places shuffle.Places) {
 			return false
 		}
 		r.s.strike(v)
-		r.s.unseat(door.Restart, nil, v)
+		r.s.unseat(door.Restart, []byte(protocol.TooLate), v)
 		r.s.release(v)
 		return true
 	})
