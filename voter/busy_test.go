@@ -46,3 +46,14 @@ func TestABrowserBacksOffOnceEveryReplicaHasFailed(t *testing.T) {
 		s.Timer(now)
 	}
 }
+
+func TestAVoterWhomAFullDoorRefusesHasNotJoined(t *testing.T) {
+	d := newDesk()
+	joined := func(e voter.Effect) bool { return e.Action == voter.Report && e.Progress.Stage == voter.Joined }
+	if d.refuse(protocol.Overloaded); slices.ContainsFunc(d.effects, joined) {
+		t.Error("it reports a join for which it has no ticket")
+	}
+	if !slices.ContainsFunc(d.say(protocol.Ticket{Lanes: 3, Asked: 1}.Frame()), joined) {
+		t.Error("it reports no join at a door that gave it a ticket")
+	}
+}

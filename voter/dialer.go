@@ -2,6 +2,7 @@ package voter
 
 import (
 	"math"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -32,6 +33,15 @@ type line struct {
 	replica  int
 	dialled  time.Duration
 	deadline time.Duration // to be given up at this time, unless it speaks
+}
+
+// spread gives a voter of a large office its own order. Replica 0 usually leads, and
+// so is first half as often as each other. If all kept one order, the voters of a
+// dead or busy replica would all turn to the same one.
+func (d *dialer) spread(seed uint64) {
+	random, followers := rand.New(rand.NewPCG(seed, 0)), d.replicas[1:]
+	random.Shuffle(len(followers), func(i, j int) { followers[i], followers[j] = followers[j], followers[i] })
+	d.next = (random.IntN(2*len(d.replicas)-1) + 1) / 2
 }
 
 func (d *dialer) close() {

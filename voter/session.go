@@ -71,8 +71,7 @@ func NewSession(config Config, wallet []byte) (*Session, error) {
 	}
 	s.dialer = dialer{out: &s.out, dialAt: never, replicas: replicasOf(config.Manifest, config.Office)}
 	if config.office().Electorate >= protocol.LargeOffice {
-		// Replica 0 usually leads, and so gets half a share.
-		s.dialer.next = int(s.random()%uint64(2*len(s.dialer.replicas)-1)+1) / 2
+		s.dialer.spread(s.random())
 	}
 	return s, nil
 }
@@ -131,7 +130,9 @@ func (s *Session) hear(line *line, kind protocol.Kind) {
 	if s.dialer.chosen == nil {
 		s.dialer.choose(line)
 		s.reach, s.newsBy, s.join = s.now-line.dialled, s.now+timing.Forgotten, nil
-		s.reportJoined()
+		if kind != protocol.KindRefusal { // a door that takes a join answers with a ticket
+			s.reportJoined()
+		}
 	}
 	line.deadline = s.now + doubled(timing.Silence(s.now-line.dialled), s.silences, timing.DialLimit) +
 		s.reach/3 + max(s.reach-timing.Stagger, 0)
