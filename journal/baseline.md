@@ -1,8 +1,20 @@
-# The baseline
+# The baselines
+
+## `two-legs`
+
+`two-legs` is 7391054, the last commit in which a voter has two connections, and the design that [one connection](one-connection.md) is timed against.
+It is the protocol of 0.5.0, with witnesses and with the rehearsal's phones and links. Three things limit the comparison.
+
+- It lacks the polling station's close and the final "no answer". We built those once, in the new design, so `two-legs` still has the faults of 0.5.0 at a close.
+- It already has the plain server, which costs a small office about 1.7 times the CPU of the hand-written one ([transport.md](transport.md)). A ratio of
+  CPU against `two-legs` is therefore kinder than one against 0.5.0. The last commit with the hand-written server is 48b379a.
+- Its simulated browsers take 30, 44, 4 and 14 ms for their four steps, and the new ones 25, 24, 11 and 17. Both sets were measured in Chromium ([page.md](page.md)).
+
+## `baseline`
 
 The tag `baseline` is 3d8553b, the first commit that does the whole job: voters shuffle, cast and get
-receipts on real processes, offices seal, totals roll up and the audit recounts them. Later work is
-measured against it, in [docs/performance.md](../docs/performance.md).
+receipts on real processes, offices seal, totals roll up and the audit recounts them. Releases up to 0.5.0 were
+measured against it.
 
 Three runs each of `referendum rehearse`, alone on one AMD EPYC VM with 32 cores. The capital's replicas
 had two cores each (`--pin M0001=2`). No run broke a promise.
@@ -19,7 +31,7 @@ had two cores each (`--pin M0001=2`). No run broke a promise.
 | replica memory, median and most | 32 MB, 182 MB | 95 MB, 1,228 MB |
 | CPU for a simulated voter | 6.2 to 6.6 ms | 18 to 19 ms |
 
-## What it told us
+### What it told us
 
 - The protocol's own time was as planned: about 1.3 s from invitation to receipt.
 - The region's tail was the burst of final batches ([last-call.md](last-call.md)).
