@@ -13,7 +13,7 @@ func (r *Replica) applyNext() (size int) {
 	for _, m := range orders {
 		for _, stored := range m.GetEntries() {
 			index := stored.GetIndex()
-			entries = append(entries, Entry{Index: index, Term: stored.GetTerm(), Data: stored.GetData(), Inherited: index <= r.inherited})
+			entries = append(entries, Entry{Index: index, Term: stored.GetTerm(), Data: stored.GetData()})
 			size += len(stored.GetData())
 		}
 	}

@@ -71,7 +71,7 @@ func (r *Replica) replay(s *scanner) {
 				return
 			}
 			r.applied, r.appliedTerm = saved.index, saved.term
-			r.machine.Apply(Entry{Index: saved.index, Term: saved.term, Replayed: true, Inherited: true}, saved.effect)
+			r.machine.Apply(Entry{Index: saved.index, Term: saved.term}, saved.effect)
 		}
 		if more {
 			r.replay(s)

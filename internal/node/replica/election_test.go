@@ -110,9 +110,6 @@ func TestCutOffLeaderStepsDown(t *testing.T) {
 	if err := g.node(0).Propose([]byte("a")); !errors.Is(err, replica.ErrNotLeader) {
 		t.Errorf("Propose gives %v", err)
 	}
-	if err := g.node(0).Submit([]byte("a")); !errors.Is(err, replica.ErrNoLeader) {
-		t.Errorf("Submit gives %v", err)
-	}
 }
 
 // The leader's sync runs beside the followers', and they hear of the commit at once.
@@ -127,22 +124,21 @@ func TestCommitTakesOneSyncAndOneRoundTrip(t *testing.T) {
 	g.await("the followers to apply", hop+time.Millisecond, func() bool { return g.node(1).applied == 2 && g.node(2).applied == 2 })
 }
 
-func TestOnlySubmitIsForwarded(t *testing.T) {
+func TestOnlyTheLeaderTakesEntriesAndNoEmptyOne(t *testing.T) {
 	g := newGroup(t, 1, 3)
 	g.settle()
+	g.machines[0].Turn(func() {
+		if err := g.node(0).Propose(nil); !errors.Is(err, replica.ErrEntrySize) {
+			t.Errorf("proposing nothing gives %v", err)
+		}
+	})
 	g.machines[1].Turn(func() {
 		if err := g.node(1).Propose([]byte("proposed")); !errors.Is(err, replica.ErrNotLeader) {
-			t.Errorf("Propose gives %v", err)
-		}
-		if err := g.node(1).Submit(nil); !errors.Is(err, replica.ErrEntrySize) {
-			t.Errorf("Submit of nothing gives %v", err)
-		}
-		if err := g.node(1).Submit([]byte("submitted")); err != nil {
-			t.Error(err)
+			t.Errorf("proposing at a follower gives %v", err)
 		}
 	})
 	g.Run(time.Second)
-	if !g.isCommitted("submitted") || g.isCommitted("proposed") {
+	if g.isCommitted("proposed") {
 		t.Errorf("committed: %v", g.committed)
 	}
 }

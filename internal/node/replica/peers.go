@@ -16,10 +16,9 @@ import (
 
 const messageVersion = 2
 
-// The kinds of message between an office's replicas.
+// The kinds of message between an office's replicas. Kind 2 is not used.
 const (
 	kindRaft    = 1
-	kindSubmit  = 2
 	kindTicket  = 3 // only a header: one of the two did not know the other's process
 	kindProbe   = 4
 	kindAnswer  = 5
@@ -133,8 +132,8 @@ func (r *Replica) receive(from int, in *wire.Reader) error {
 		r.origin = agreed // for when this replica leads, and that one is gone
 	}
 	switch kind {
-	case kindRaft, kindSubmit:
-		return r.receiveInRaft(from, kind, in.Rest())
+	case kindRaft:
+		return r.receiveInRaft(from, in.Rest())
 	case kindTicket:
 		return in.Done()
 	case kindProbe:

@@ -59,7 +59,6 @@ func (r *Replica) Flush() {
 
 func (r *Replica) flush() {
 	for budget := applyBytes; r.err == nil; {
-		r.proposeSubmitted()
 		r.handleReady()
 		r.writeLog()
 		r.settleTally()
@@ -139,15 +138,8 @@ func (r *Replica) announce() {
 	}
 }
 
-func (r *Replica) receiveInRaft(from, kind int, body []byte) error {
+func (r *Replica) receiveInRaft(from int, body []byte) error {
 	if r.node == nil {
-		return nil
-	}
-	if kind == kindSubmit {
-		// Whoever submits an entry does so again until it is applied.
-		if err := r.takeSubmitted(body); err != nil {
-			r.host.Log().Debug("dropped a submitted entry", "error", err)
-		}
 		return nil
 	}
 	in, m := wire.NewReader(body), new(pb.Message)

@@ -335,6 +335,6 @@ func (r *Replica) finishRecovery() {
 		}
 	}
 	r.host.Log().Info("recovered", "term", r.log.state.term, "entries", len(r.log.places), "source", r.recovery.source)
-	r.recovery, r.inherited = nil, r.log.history.last().index
+	r.recovery = nil
 	r.replay(r.effects.file.scan())
 }

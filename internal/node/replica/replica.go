@@ -32,7 +32,6 @@ const NoLeader = -1
 // The reasons why an entry is not taken.
 var (
 	ErrNotLeader = errors.New("this replica does not lead its office")
-	ErrNoLeader  = errors.New("the office has no leader at the moment")
 	ErrBusy      = errors.New("too many entries are waiting to be committed")
 	ErrEntrySize = fmt.Errorf("an entry must have 1 to %d bytes", MaxEntry)
 )
@@ -43,11 +42,6 @@ type Entry struct {
 	// Data is empty in the entry with which a leader begins its term, and in a
 	// replay. Nobody may change it.
 	Data []byte
-	// Replayed says that the effect was saved by an earlier process.
-	Replayed bool
-	// Inherited says that the log held the entry when this process had recovered,
-	// so an earlier release may have written it.
-	Inherited bool
 }
 
 // A Machine is the state that the log builds. It sees every entry once, in
@@ -97,9 +91,6 @@ type Config struct {
 	Signer  *federation.Signer // names the manifest and the replica
 	Disk    Disk
 	Machine Machine
-	// Admit, if set, is asked before the leader appends a submitted entry. It may
-	// propose what must come ahead of it, or report false to keep it waiting.
-	Admit func(entry []byte) bool
 	// Examine, if set, sees committed entries before the machine does. It may return
 	// work to be done outside any turn, and the entries then wait for it.
 	Examine func([]Entry) (work func())
@@ -111,7 +102,6 @@ type Replica struct {
 	id      federation.ReplicaID
 	signer  *federation.Signer
 	machine Machine
-	admit   func(entry []byte) bool
 	examine func([]Entry) (work func())
 
 	log     *diskLog
@@ -120,9 +110,6 @@ type Replica struct {
 	peers   []peer        // by replica number; this replica's own is unused
 	origin  time.Time     // of the majority's clock
 	doubted time.Duration // since when the clocks have been far behind it, or 0
-
-	submitted      [][]byte // wait at the leader to be admitted
-	submittedBytes int
 
 	recovery *recovery     // nil once the log is known to be current
 	node     *raft.RawNode // nil until the saved effects are replayed
@@ -138,7 +125,6 @@ type Replica struct {
 	examining   bool          // earlier entries wait for work outside the turn
 	applied     uint64
 	appliedTerm uint64
-	inherited   uint64 // the last index of the recovered log
 	readyAt     uint64 // the index to apply before the replica is ready
 	readyTerm   uint64 // and the least term of an entry to apply
 	superseded  bool   // by another machine
@@ -189,7 +175,7 @@ func Open(c Config) (*Replica, error) {
 		return nil, err
 	}
 	r := &Replica{
-		host: c.Host, id: id, signer: c.Signer, machine: c.Machine, admit: c.Admit, examine: c.Examine, log: log, effects: effects,
+		host: c.Host, id: id, signer: c.Signer, machine: c.Machine, examine: c.Examine, log: log, effects: effects,
 		peers:   make([]peer, len(m.Offices[id.Office].Replicas)),
 		witness: &witness{offices: m.Witnessed(id)},
 		status:  Status{Leader: NoLeader},
@@ -220,35 +206,12 @@ func (r *Replica) Unused() bool { return r.log.state == logState{whole: true} }
 
 // Propose appends an entry to the leader's log. It is never forwarded, so it is
 // committed in Status().Term or not at all. Nobody may change data afterwards.
-func (r *Replica) Propose(data []byte) error {
-	if !r.status.Leading || r.err != nil || r.role().term != r.status.Term {
+func (r *Replica) Propose(data []byte) (err error) {
+	if !r.status.Leading || r.err != nil || r.role().term != r.status.Term || r.role().state != raft.StateLeader {
 		return ErrNotLeader
 	}
-	return r.propose(data)
-}
-
-// Submit sends an entry to the leader, wherever that is. The entry may be lost,
-// or committed more than once and in any term.
-func (r *Replica) Submit(data []byte) error {
-	switch leader := r.status.Leader; {
-	case len(data) == 0 || len(data) > MaxEntry:
-		return ErrEntrySize
-	case leader == NoLeader || r.err != nil:
-		return ErrNoLeader
-	case leader == r.id.Replica:
-		return r.takeSubmitted(data)
-	default:
-		r.send(leader, append(r.header(leader, kindSubmit), data...))
-		return nil
-	}
-}
-
-func (r *Replica) propose(data []byte) (err error) {
 	if len(data) == 0 || len(data) > MaxEntry {
 		return ErrEntrySize
-	}
-	if r.role().state != raft.StateLeader {
-		return ErrNotLeader
 	}
 	r.guard(func() {
 		if r.node.Propose(data) != nil {

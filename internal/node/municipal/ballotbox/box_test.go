@@ -58,7 +58,7 @@ func newLog(t *testing.T) *log {
 			if ahead.Apply(e, effect); !bytes.Equal(effect, l.effects[i]) {
 				t.Fatalf("entry %d has another effect when examined ahead", e.Index)
 			}
-			restarted.Apply(replica.Entry{Index: e.Index, Term: e.Term, Replayed: true}, effect)
+			restarted.Apply(replica.Entry{Index: e.Index, Term: e.Term}, effect)
 		}
 		if !slices.Equal(restarted.spent, l.spent) || !reflect.DeepEqual(restarted.runs, l.runs) || !reflect.DeepEqual(restarted.holds, l.holds) {
 			t.Fatal("a restart gives another state")
