@@ -15,8 +15,9 @@ const (
 	// Tick is how often a door looks at its voters, and how soon anything that was
 	// not to be had is tried again.
 	Tick = 200 * time.Millisecond
-	// The bounds of [Beat].
-	LeastBeat, MostBeat = 300 * time.Millisecond, 1500 * time.Millisecond
+	// LeastBeat and MostBeat are the bounds of [Beat].
+	LeastBeat = 300 * time.Millisecond
+	MostBeat  = 1500 * time.Millisecond
 	// QueuedEvery is how often the leader tells its voters that it still has them.
 	QueuedEvery = 2 * time.Second
 	// Forgotten is how long a voter goes without any word from the leader before it
@@ -30,7 +31,8 @@ const (
 	// RetryAfter is the wait that a temporary refusal asks for.
 	RetryAfter = time.Second
 	// A voter whose connections all fail pauses for a time that doubles between these two.
-	LeastPause, MostPause = 100 * time.Millisecond, 2 * time.Second
+	LeastPause = 100 * time.Millisecond
+	MostPause  = 2 * time.Second
 	// MostBackOff bounds the doubling of the wait at an overloaded office.
 	MostBackOff = 8 * time.Second
 )
@@ -45,7 +47,10 @@ func Silence(age time.Duration) time.Duration { return 2*Beat(age) + Tick }
 
 // A door is busy while its notes to the leader come less than BusyGap apart, and
 // then lets them wait up to Hold for each other.
-const BusyGap, Hold = time.Millisecond, 15 * time.Millisecond
+const (
+	BusyGap = time.Millisecond
+	Hold    = 15 * time.Millisecond
+)
 
 // The steps of a run.
 const (
@@ -92,7 +97,8 @@ const (
 	MixLimit = 10 * time.Second
 	// KeyLife is how long a relay keeps a run's keys. A leader starts no run with
 	// keys of more than KeyUse.
-	KeyLife, KeyUse = 2 * time.Minute, 30 * time.Second
+	KeyLife = 2 * time.Minute
+	KeyUse  = 30 * time.Second
 	// PledgeWait is how long a relay waits for another relay's pledge before it goes on without.
 	PledgeWait = 500 * time.Millisecond
 )

@@ -58,9 +58,9 @@ func newScript(t *testing.T, position int) *script {
 	return s
 }
 
-func (s *script) Now() time.Duration     { return s.now }
-func (s *script) Rand() io.Reader        { return s.rand }
-func (s *script) Log() *slog.Logger      { return slog.New(slog.DiscardHandler) }
+func (s *script) Now() time.Duration        { return s.now }
+func (s *script) Rand() io.Reader           { return s.rand }
+func (s *script) Log() *slog.Logger         { return slog.New(slog.DiscardHandler) }
 func (s *script) Compute(work, done func()) { s.work = append(s.work, work, done) }
 
 func (s *script) After(d time.Duration, fn func()) (stop func()) {
