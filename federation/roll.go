@@ -21,9 +21,6 @@ const (
 // MaxRollBytes bounds an encoded roll.
 const MaxRollBytes = len(rollHeader) + 9 + MaxRoll*len(sig.PublicKey{})
 
-// ErrNotOnRoll means that a key is not on an office's roll.
-var ErrNotOnRoll = errors.New("not on the roll")
-
 // A Roll is the public keys of one office's credentials: first the electorate's,
 // then the reserve's. Each part is sorted, so a key's place says nothing about
 // whose it is. A Roll is immutable.

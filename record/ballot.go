@@ -106,18 +106,12 @@ type Cast struct {
 // Append appends the ballot and then the salt.
 func (c *Cast) Append(to []byte) []byte { return append(c.Ballot.Append(to), c.Salt[:]...) }
 
-// Encode returns what Append appends.
-func (c *Cast) Encode() []byte { return c.Append(make([]byte, 0, CastSize)) }
-
 // ReadCast reads what Append wrote.
 func ReadCast(r *wire.Reader) Cast {
 	c := Cast{Ballot: ReadBallot(r)}
 	r.Fill(c.Salt[:])
 	return c
 }
-
-// ParseCast decodes what Encode made.
-func ParseCast(b []byte) (Cast, error) { return parse("ballot", b, ReadCast) }
 
 func (c *Cast) leaf() merkle.Hash {
 	var buffer [CastSize]byte

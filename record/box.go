@@ -14,7 +14,7 @@ import (
 // A Standing says what a box makes of a ballot.
 type Standing uint8
 
-// The standings. The first two earn a receipt.
+// The standings.
 const (
 	Fresh     Standing = iota // the token's first ballot
 	Repeated                  // byte for byte the ballot that the token has cast
@@ -97,14 +97,6 @@ func carve[T any](room *[]T, n, ahead int) []T {
 // Tokens returns the number of tokens issued.
 func (b *Box) Tokens() uint64 { return b.seal.Tokens }
 
-// Saved returns the number of ballots that a run's tokens have cast.
-func (b *Box) Saved(run shuffle.RunID) int {
-	if l := b.runs[run]; l != nil {
-		return len(l.ballots)
-	}
-	return 0
-}
-
 // Check says what would become of a ballot, and changes nothing. It checks
 // everything but the signature.
 func (b *Box) Check(ballot *Ballot) Standing {
@@ -114,16 +106,6 @@ func (b *Box) Check(ballot *Ballot) Standing {
 		return NoToken
 	}
 	return standing
-}
-
-// Used reports whether a ballot's token has cast this ballot or another. It
-// costs much less than Check.
-func (b *Box) Used(ballot *Ballot) bool {
-	if l := b.runs[ballot.Run]; l == nil || len(l.ballots) == 0 {
-		return false // as for most, since a batch's ballots come together
-	}
-	_, _, standing := b.place(ballot, ballot.Tag())
-	return standing == Repeated || standing == TokenUsed
 }
 
 // Add keeps a ballot if it is its token's first. The caller has verified the

@@ -27,7 +27,11 @@ func canonical[T any](f *testing.F, parse func([]byte) (T, error), encode func(T
 }
 
 func FuzzCast(f *testing.F) {
-	canonical(f, record.ParseCast, func(c record.Cast) []byte { return c.Encode() }, casts(1)...)
+	canonical(f, func(b []byte) (record.Cast, error) {
+		r := wire.NewReader(b)
+		c := record.ReadCast(r)
+		return c, r.Done()
+	}, func(c record.Cast) []byte { return c.Append(nil) }, casts(1)...)
 }
 
 func FuzzOutcome(f *testing.F) {

@@ -43,9 +43,6 @@ func NewRun(signer *federation.Signer, roll *federation.Roll, roster *Roster, cr
 	return r
 }
 
-// Roster returns the run's roster.
-func (r *Run) Roster() *Roster { return r.roster }
-
 // Committed returns the places whose commit counts.
 func (r *Run) Committed() Places { return r.committed }
 

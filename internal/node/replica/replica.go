@@ -80,9 +80,6 @@ type Status struct {
 	Leading bool
 	// Applied and AppliedTerm name the last entry applied.
 	Applied, AppliedTerm uint64
-	// Reachable counts the replicas heard from lately, this one included. A
-	// follower hears only from its leader.
-	Reachable int
 }
 
 // Config says which replica to open.
@@ -226,7 +223,6 @@ func (r *Replica) Propose(data []byte) (err error) {
 func (r *Replica) Status() Status {
 	s := r.status
 	s.Applied, s.AppliedTerm = r.applied, r.appliedTerm
-	s.Reachable = 1 + len(r.heardLately())
 	s.Waiting, s.Alarm = r.waitsFor(), r.alarmText()
 	return s
 }
