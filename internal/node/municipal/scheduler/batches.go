@@ -38,13 +38,16 @@ func (s *Scheduler) callSlow(now time.Time) {
 }
 
 func (s *Scheduler) hasRoom() bool {
-	backlog := len(s.Box.Holds())
+	var running, backlog int
+	for _, h := range s.Box.Holds() {
+		backlog += h.Lanes.Len()
+	}
 	for _, r := range s.runs {
-		if r.stage >= mixing {
-			backlog++
+		if running += r.lanes.Len(); r.stage >= mixing {
+			backlog += r.lanes.Len()
 		}
 	}
-	return len(s.runs) < MaxRuns && backlog < maxBacklog
+	return running < maxRunning && backlog < maxBacklog
 }
 
 // nextBatch takes a batch out of the line if one is due. The most wanted lane goes

@@ -35,11 +35,14 @@ import (
 const (
 	// MaxWaiting voters fill the line. More are refused, with a time to retry.
 	MaxWaiting = 32_768
-	// MaxRuns bounds the memory of the runs under way.
-	MaxRuns = 1024
-	// maxBacklog is how many runs may be past their vectors and not yet issued. No
-	// batch starts while so many are, so under overload the line grows and runs stay quick.
-	maxBacklog = 128
+	// The next two count a run once for each of its lanes, as its bytes and its work do.
+
+	// maxRunning bounds the memory of the runs under way, and the vectors that a
+	// door may have to pass on at once.
+	maxRunning = 640
+	// maxBacklog is how many may be past their vectors and not yet issued. No batch
+	// starts while so many are, so under overload the line grows and runs stay quick.
+	maxBacklog = 256
 )
 
 // A Log is what a Scheduler needs of its replica.
