@@ -65,7 +65,7 @@ func firstReplica[T any](
 	noes := 0
 	for range o.Replicas {
 		a := <-answers
-		if a.err != nil && api.Absent(a.err) && !api.Passing(a.err) {
+		if plainNo(a.err) {
 			noes++
 		}
 		if a.err == nil || noes == o.Majority() {
@@ -77,3 +77,7 @@ func firstReplica[T any](
 	}
 	return none, worst
 }
+
+// plainNo reports whether a replica has answered that it lacks or refuses what was
+// asked, so that asking it again soon would not help.
+func plainNo(err error) bool { return err != nil && api.Absent(err) && !api.Passing(err) }

@@ -92,7 +92,7 @@ func agreed[T any](ctx context.Context, c *Client, office int, ask func(context.
 			return none, fmt.Errorf("no majority of %s answered in time: %w", o.ID, trouble)
 		}
 		latest[a.replica] = a
-		if a.err != nil && (!api.Absent(a.err) || api.Passing(a.err)) {
+		if a.err != nil && !plainNo(a.err) {
 			if ctx.Err() == nil {
 				trouble = a.err
 			}
