@@ -91,7 +91,8 @@ func (c *Chain) Climb(ctx context.Context, source Source, offices []int) (failur
 			return err
 		})
 		if err == nil {
-			if c.Merge(upper); upper.Current {
+			c.Merge(upper)
+			if upper.Current {
 				break
 			}
 		} else if failure == nil {

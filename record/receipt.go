@@ -58,7 +58,8 @@ type bundleBody struct {
 func readBundleBody(r *wire.Reader) (b bundleBody) {
 	version := r.VersionUpTo(bundleVersion)
 	b.size = r.U32()
-	if r.Fill(b.root[:]); version == bundleVersion {
+	r.Fill(b.root[:])
+	if version == bundleVersion {
 		r.Fill(b.run[:])
 		r.U32()
 	}

@@ -41,7 +41,8 @@ func checkEvidence(m *federation.Manifest, r *wire.Reader) (*evidence, error) {
 	e := &evidence{newTable(roster), roster, sig.NewExchange(secret)}
 	e.readParts(r, func(place int, p *part) {
 		r.Fill(p.escrow[:])
-		if r.Fill(p.commitSignature[:]); !e.members.Has(place) {
+		r.Fill(p.commitSignature[:])
+		if !e.members.Has(place) {
 			r.Fill(p.credential[:])
 			return
 		}

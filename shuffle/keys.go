@@ -82,7 +82,8 @@ func ReadRunKeys(r *wire.Reader) RunKeys {
 
 // ReadKey reads an X25519 key, and refuses a weak one.
 func ReadKey(r *wire.Reader) (key sig.ExchangeKey) {
-	if r.Fill(key[:]); weak(key) {
+	r.Fill(key[:])
+	if weak(key) {
 		r.Fail("a key has small order or a second spelling")
 	}
 	return key

@@ -29,7 +29,8 @@ func (h *Header) append(b []byte) []byte {
 
 func readHeader(r *wire.Reader) Header {
 	h := Header{Term: r.U64(), Lanes: federation.Lanes(r.U32()), Size: r.U16(), Keys: ReadRunKeys(r)}
-	if r.Fill(h.pads[:]); h.Lanes == 0 || h.Size < federation.MinFloor || h.Size > federation.MaxBatch {
+	r.Fill(h.pads[:])
+	if h.Lanes == 0 || h.Size < federation.MinFloor || h.Size > federation.MaxBatch {
 		r.Fail("a roster's lanes or size are out of range")
 		return Header{}
 	}

@@ -98,7 +98,8 @@ func (t *table) readParts(r *wire.Reader, tail func(place int, p *part)) {
 			return
 		}
 		p := &t.parts[place]
-		if r.Fill(p.hash[:]); t.members.Has(place) {
+		r.Fill(p.hash[:])
+		if t.members.Has(place) {
 			r.Fill(p.credential[:])
 			if p.lanes = federation.Lanes(r.U32()); p.lanes == 0 || p.lanes&^t.Lanes != 0 {
 				r.Fail("the lanes of place %d are not among the run's", place)

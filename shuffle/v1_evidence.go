@@ -101,7 +101,8 @@ func (e *evidenceV1) readSection(r *wire.Reader, allowed Places, read func(in *w
 			break
 		}
 		in := wire.NewReader(item)
-		if read(in, place); in.Done() != nil {
+		read(in, place)
+		if in.Done() != nil {
 			r.Fail("place %d: %v", place, in.Err())
 		}
 		present.add(place)
@@ -111,7 +112,8 @@ func (e *evidenceV1) readSection(r *wire.Reader, allowed Places, read func(in *w
 
 func (e *evidenceV1) readRunAndPlace(r *wire.Reader, place int) {
 	var run RunID
-	if r.Fill(run[:]); run != e.run || r.U16() != place {
+	r.Fill(run[:])
+	if run != e.run || r.U16() != place {
 		r.Fail("the message is of another run or place")
 	}
 }
@@ -119,7 +121,8 @@ func (e *evidenceV1) readRunAndPlace(r *wire.Reader, place int) {
 func (e *evidenceV1) readCommit(r *wire.Reader, place int, batch *sig.Batch) {
 	p := &e.places[place]
 	e.readRunAndPlace(r, place)
-	if r.Fill(p.vector.hash[:]); r.U8() != degree(e.size) {
+	r.Fill(p.vector.hash[:])
+	if r.U8() != degree(e.size) {
 		r.Fail("the commit has the wrong number of shares")
 	}
 	content := wire.AppendU8(append(wire.AppendU16(nil, place), p.vector.hash[:]...), degree(e.size))

@@ -94,7 +94,8 @@ func openShare(sealed shareBlock, run RunID, dealer, holder, slot int, agreed [3
 // readElement reads an element, which must be below p.
 func readElement(r *wire.Reader) element {
 	var b [elementSize]byte
-	if r.Fill(b[:]); !canonical(b[:]) {
+	r.Fill(b[:])
+	if !canonical(b[:]) {
 		r.Fail("a number is out of the field")
 	}
 	return elementOf(b[:])

@@ -167,7 +167,8 @@ func (s *Session) refused(body []byte) error {
 		lanes = s.wanted()
 	}
 	s.denier = s.dialer.chosen.replica
-	if s.deny(lanes, refusal); s.wanted() == 0 {
+	s.deny(lanes, refusal)
+	if s.wanted() == 0 {
 		s.conclude()
 	}
 	return nil

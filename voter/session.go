@@ -66,7 +66,8 @@ func NewSession(config Config, wallet []byte) (*Session, error) {
 	if s.wallet, err = config.OpenWallet(wallet); err != nil {
 		return nil, err
 	}
-	if s.settleChoices(); len(s.choices) == 0 {
+	s.settleChoices()
+	if len(s.choices) == 0 {
 		return nil, ErrNoChoice
 	}
 	s.dialer = dialer{out: &s.out, dialAt: never, replicas: replicasOf(config.Manifest, config.Office)}

@@ -94,7 +94,8 @@ func ParseWallet(b []byte) (*Wallet, error) {
 	w.Tokens = wire.ReadList(r, federation.MaxLanes, func(r *wire.Reader) Token { return readToken(r, version) })
 	body := b[:len(b)-r.Len()]
 	var checksum sig.Digest
-	if r.Fill(checksum[:]); checksum != sig.Hash([32]byte{}, purposeChecksum, body) {
+	r.Fill(checksum[:])
+	if checksum != sig.Hash([32]byte{}, purposeChecksum, body) {
 		r.Fail("wrong checksum")
 	}
 	if err := r.Done(); err != nil {

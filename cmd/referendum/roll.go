@@ -147,7 +147,8 @@ func (c *rollCheckCmd) Run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	if printOffices(summary.Offices); m == nil {
+	printOffices(summary.Offices)
+	if m == nil {
 		return nil
 	}
 	if differences := setup.CompareRolls(m, summary.Counts()); len(differences) > 0 {
@@ -173,7 +174,8 @@ func (c *rollImportCmd) Run(ctx context.Context) error {
 		return fmt.Errorf("%w; nothing was imported", err)
 	}
 	voters := summary.Offices[federation.FoldID(c.Office)].Count
-	if delete(summary.Offices, federation.FoldID(c.Office)); len(summary.Offices) > 0 {
+	delete(summary.Offices, federation.FoldID(c.Office))
+	if len(summary.Offices) > 0 {
 		fmt.Printf("Left out:    %s of other offices. Look for a mistyped one:\n", english.Plural(summary.Residents-voters, "resident", ""))
 		printOffices(summary.Offices)
 	}

@@ -138,7 +138,8 @@ func (c *client) vacate() {
 }
 
 func (c *client) count(change int) {
-	if c.quota.open.Add(int64(change)); c.quota != &c.limits.links {
+	c.quota.open.Add(int64(change))
+	if c.quota != &c.limits.links {
 		c.limits.held += change
 	}
 }

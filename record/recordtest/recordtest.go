@@ -62,7 +62,8 @@ func RollUp(f *federationtest.Federation, referendum int, given func(office int)
 	visit = func(office int) {
 		var slots []record.Filling
 		for _, child := range m.Offices[office].Children {
-			if visit(child); !all[child].Empty() {
+			visit(child)
+			if !all[child].Empty() {
 				slots = append(slots, all[child])
 			}
 		}

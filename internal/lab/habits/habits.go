@@ -76,7 +76,8 @@ func (p *Person) Leaves() time.Duration { return p.leaves }
 
 // Tell shows the time of a gathering.
 func (p *Person) Tell(now, at time.Duration) {
-	if p.inform(now); at == p.given {
+	p.inform(now)
+	if at == p.given {
 		return
 	}
 	if p.given = at; at-now > Soon {

@@ -124,7 +124,8 @@ func (r *run) play(interrupted context.Context) (*report.Partial, error) {
 	var auditors sync.WaitGroup
 	defer auditors.Wait()
 	r.vote(ctx, func(total *record.SignedSeal) { auditors.Go(func() { r.fetchProofs(ctx, total) }) })
-	if r.awaitLateEvents(ctx); interrupted.Err() != nil {
+	r.awaitLateEvents(ctx)
+	if interrupted.Err() != nil {
 		return nil, interrupted.Err()
 	}
 	r.stopVoters(ctx)
@@ -133,11 +134,13 @@ func (r *run) play(interrupted context.Context) (*report.Partial, error) {
 	work := r.audit(ctx, interrupted, logs)
 	r.update(func(p *report.Partial) { p.Audit = work })
 	r.lookAgain(interrupted)
-	if r.archive(interrupted); interrupted.Err() != nil {
+	r.archive(interrupted)
+	if interrupted.Err() != nil {
 		return nil, interrupted.Err()
 	}
 	stop()
-	if background.Wait(); r.options.Watch {
+	background.Wait()
+	if r.options.Watch {
 		r.restart(interrupted, logs)
 	}
 	stopWatching()

@@ -75,7 +75,8 @@ func (r *run) stopVoters(ctx context.Context) {
 func (r *run) awaitSilence(ctx context.Context) {
 	for {
 		before := r.heard()
-		if r.Clock.Await(ctx.Done(), r.Clock.Now()+lastWords); r.heard() == before {
+		r.Clock.Await(ctx.Done(), r.Clock.Now()+lastWords)
+		if r.heard() == before {
 			return
 		}
 	}

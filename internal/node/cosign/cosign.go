@@ -100,7 +100,8 @@ func (c *Collector) Collect(purpose sig.Purpose, body []byte, done func(federati
 func (c *Collector) Ask(purpose sig.Purpose, body []byte, done func(federation.Statement)) {
 	p := c.sign(purpose, body)
 	asking := p.collection != nil
-	if c.collect(p, purpose, body, done); p.collection != nil && !asking {
+	c.collect(p, purpose, body, done)
+	if p.collection != nil && !asking {
 		c.ask(p)
 	}
 }
@@ -197,7 +198,8 @@ func (c *Collector) collect(p *paper, purpose sig.Purpose, body []byte, done fun
 		p.collection.waiters = p.collection.waiters[1:]
 	}
 	p.collection.waiters = append(p.collection.waiters, done)
-	if c.finish(p); p.collection != nil && p.collection.stop == nil {
+	c.finish(p)
+	if p.collection != nil && p.collection.stop == nil {
 		c.retry(p, firstRetry, maxAsks)
 	}
 }

@@ -143,7 +143,8 @@ func (s *scan) readRows(ctx context.Context, visit func(resident, row) error) er
 	var fault Fault
 	for rows := 0; ; rows++ {
 		if rows%progressEvery == 0 {
-			if s.progress("reading", s.input.count, s.list.Size); ctx.Err() != nil {
+			s.progress("reading", s.input.count, s.list.Size)
+			if ctx.Err() != nil {
 				return ctx.Err()
 			}
 		}

@@ -93,7 +93,8 @@ func same[K, V comparable](first map[K]V, key K, value V) bool {
 }
 
 func (w *watch) hearSeal(a *history.Answer, at Place, hash merkle.Hash) {
-	if w.checkClosed(secret, a, at, "a seal is shown"); !same(w.seals, at, hash) {
+	w.checkClosed(secret, a, at, "a seal is shown")
+	if !same(w.seals, at, hash) {
 		w.breach(exact, a, at, "there is another seal")
 	}
 }

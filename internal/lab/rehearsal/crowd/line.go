@@ -157,7 +157,8 @@ func (l *line) deliver() {
 }
 
 func (l *line) pass(p packet) {
-	if l.bytes.Add(int64(len(p.data))); p.err == nil {
+	l.bytes.Add(int64(len(p.data)))
+	if p.err == nil {
 		_, _ = l.Conn.Write(p.data) // Read reports a failure
 	} else {
 		_ = l.Conn.Close() // nobody is left to tell

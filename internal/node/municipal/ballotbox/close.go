@@ -59,7 +59,8 @@ func (b *Box) applyClose(r *wire.Reader) Event {
 			continue
 		}
 		requests = append(requests, h.members...)
-		if b.settle(h, federation.Lane(lane), false); h.Lanes == 0 {
+		b.settle(h, federation.Lane(lane), false)
+		if h.Lanes == 0 {
 			// It is issued in no lane, and not void. The office may have read it, and a
 			// leader who showed this close to one replica alone could rerun a void run.
 			b.runs[h.Spare.Run] = &Run{Stage: Issued, Mixed: h.Spare.Mixed, Bundle: record.NewBundle(h.Spare.Run, 0, nil)}

@@ -42,7 +42,8 @@ func split(entry []byte) (kind int, run shuffle.RunID, rest *wire.Reader) {
 	rest = wire.NewReader(entry)
 	rest.Version(version)
 	kind = rest.U8()
-	if rest.Fill(run[:]); rest.Err() != nil {
+	rest.Fill(run[:])
+	if rest.Err() != nil {
 		kind = 0
 	}
 	return kind, run, rest

@@ -117,7 +117,8 @@ func (f *Finisher) Stop() { clear(f.tasks) }
 // try takes the task's next step, and sees to it that it is tried again. Every
 // message may be lost, and every step may be repeated.
 func (f *Finisher) try(t *task, fresh bool) {
-	if t.stop(); t.stage == ballotbox.Unknown {
+	t.stop()
+	if t.stage == ballotbox.Unknown {
 		return
 	}
 	t.stop = f.Host.After(min(timing.RelayWait*time.Duration(1+t.tries/4), timing.MostPause), func() {

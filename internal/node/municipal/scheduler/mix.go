@@ -188,7 +188,8 @@ func (r *run) end(entry []byte, followers []*voter) {
 
 // propose insists for as long as this replica leads. After that the next term voids the run.
 func (r *run) propose(entry []byte) {
-	if r.stopTimer(); r.s.Log.Propose(entry) != nil {
+	r.stopTimer()
+	if r.s.Log.Propose(entry) != nil {
 		r.setTimer(r.s.Host.Now()+timing.Hold, func() { r.propose(entry) })
 	}
 }

@@ -151,7 +151,8 @@ func (r *run) endStep() {
 }
 
 func (r *run) listed(list []byte, err error) {
-	if r.keep(r.shuffle.Committed()); err != nil || r.lost {
+	r.keep(r.shuffle.Committed())
+	if err != nil || r.lost {
 		r.void()
 	} else {
 		r.beginStep(vectors, protocol.Frame(protocol.KindList, list))
