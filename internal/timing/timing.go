@@ -1,6 +1,7 @@
-// Package timing holds every fixed time on a voter's way from dialling to a
-// receipt. The times that officials choose are in the manifest, and those of Raft
-// in package replica. timing_test.go asserts how they depend on each other.
+// Package timing holds the fixed times of the voting protocol, from dialling to a
+// receipt. timing_test.go asserts how they depend on each other. The times that
+// officials choose are in the manifest. Raft, the retries of package cosign and the
+// server's admission of connections keep their own.
 package timing
 
 import "time"
