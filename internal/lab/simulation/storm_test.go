@@ -152,12 +152,8 @@ func storm(t *testing.T, seed uint64) *simulation.Simulation {
 // expectService steadies the voters long before last call. An office then has no excuse
 // for leaving as many as fill a batch without a receipt, and its seal must count the rest.
 func expectService(t *testing.T, s *simulation.Simulation) {
-	served, stranded, unsure := map[ballot]bool{}, map[ballot]bool{}, map[ballot]bool{}
+	served, stranded := map[ballot]bool{}, map[ballot]bool{}
 	for _, v := range s.Voters {
-		// Two devices take turns in the line, so one that leaves a question out may be there at its close.
-		if v.Later != nil && slices.ContainsFunc(s.Voters, func(w *simulation.Voter) bool { return w != v && w.Credential == v.Credential }) {
-			unsure[ballot{v.Office, 1, v.Place}] = true
-		}
 		v.Dropout, v.Crash, v.Watch = 0, 0, func(v *simulation.Voter, p voter.Progress) {
 			if refusal, _ := errors.AsType[protocol.Refusal](p.Err); refusal.Code == protocol.Stranded {
 				for _, referendum := range refusal.Referenda {
@@ -176,27 +172,25 @@ func expectService(t *testing.T, s *simulation.Simulation) {
 			}
 		}
 	}
-	expectFewLeft(t, s, served, stranded, unsure)
+	expectFewLeft(t, s, served, stranded)
 }
 
 // A ballot is one voter's in one referendum.
 type ballot struct{ office, referendum, place int }
 
-func expectFewLeft(t *testing.T, s *simulation.Simulation, served, stranded, unsure map[ballot]bool) {
+func expectFewLeft(t *testing.T, s *simulation.Simulation, served, stranded map[ballot]bool) {
 	for office, roll := range s.Federation.Credentials {
 		for _, referendum := range s.Manifest.Offices[office].Referenda {
-			var left, told, spared uint64
+			var left, told uint64
 			for place := range roll {
 				// Whoever leaves the second question for later may be back only after its close.
 				if b := (ballot{office, referendum, place}); stranded[b] {
-					if left, told = left+1, told+1; unsure[b] {
-						spared++
-					}
+					left, told = left+1, told+1
 				} else if referendum == 0 && !served[b] {
 					left++
 				}
 			}
-			if counted := s.Seal(office, referendum).NotServed; left >= federation.MinFloor || roll != nil && (counted > told || counted < told-spared) {
+			if counted := s.Seal(office, referendum).NotServed; left >= federation.MinFloor || roll != nil && counted != told {
 				t.Errorf("%d voters were not served in calm weather; %d were told that they are stranded, and the seal counts %d", left, told, counted)
 			}
 		}

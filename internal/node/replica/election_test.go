@@ -30,10 +30,11 @@ func TestFailover(t *testing.T) {
 	for name, c := range map[string]struct {
 		fault func(*world.Machine)
 		limit time.Duration
+		split int // votes that may be split, and so take a second round
 	}{
-		"killed":   {(*world.Machine).Kill, 60*time.Millisecond + witnesses},
-		"paused":   {func(m *world.Machine) { m.Pause() }, 1600 * time.Millisecond},
-		"isolated": {func(m *world.Machine) { m.Isolate() }, 1600 * time.Millisecond},
+		"killed":   {(*world.Machine).Kill, 60*time.Millisecond + witnesses, 1},
+		"paused":   {func(m *world.Machine) { m.Pause() }, 1600 * time.Millisecond, 0},
+		"isolated": {func(m *world.Machine) { m.Isolate() }, 1600 * time.Millisecond, 0},
 	} {
 		late := 0
 		for seed := range uint64(200) {
@@ -50,7 +51,7 @@ func TestFailover(t *testing.T) {
 				g.await("a successor to the "+name+" leader", 450*time.Millisecond, replaced)
 			}
 		}
-		if late > 1 {
+		if late > c.split {
 			t.Errorf("%d %s leaders took over %v to replace", late, name, c.limit)
 		}
 	}

@@ -91,6 +91,27 @@ func TestCommonHangUnseatsNobody(t *testing.T) {
 	}
 }
 
+// Disks that hang together seldom answer together. The leader may then be given up
+// once, and only if its own disk is the last to answer.
+func TestCommonHangThatEndsUnevenlyUnseatsOnlyALeaderWhoIsLast(t *testing.T) {
+	for seed := range uint64(50) {
+		g := newGroup(t, seed, 3)
+		g.settle()
+		var ends []time.Duration
+		for _, m := range g.machines {
+			ends = append(ends, 20*time.Second+g.Between(0, time.Second))
+			g.After(ends[len(ends)-1], m.Disk.Hang())
+		}
+		g.keepBusy(20 * time.Second)
+		during := len(g.leaders)
+		g.keepBusy(5 * time.Second)
+		g.settle()
+		if last := ends[0] > max(ends[1], ends[2]); during != 1 || len(g.leaders) > 2 || len(g.leaders) == 2 && !last {
+			t.Errorf("seed %d: the disks answered after %v, and the leaders by term were %v", seed, ends, g.leaders)
+		}
+	}
+}
+
 func TestSlowReplicaStillMakesAMajority(t *testing.T) {
 	g := newGroup(t, 1, 3)
 	g.settle()
