@@ -207,6 +207,29 @@ func TestAFailoverAtTheCloseWaitsOnlyForALineThatIsNotServed(t *testing.T) {
 	}
 }
 
+// The log's note says that nobody is left. Then ticket holders come back to an office
+// that is still getting over one fault, and its leader fails at the close.
+func TestTicketHoldersWhoComeBackBetweenTwoFaultsAreNotForgotten(t *testing.T) {
+	t.Parallel()
+	for _, n := range []int{5, 40} {
+		s := newTown(t, 1, 200, townCloses)
+		voters := addHonest(s, n, townLastCall-3*time.Second, townLastCall-time.Second)
+		for _, v := range voters {
+			leaveWithTicket(s, v, townCloses-1500*time.Millisecond)
+		}
+		s.Pass(townCloses - 3*time.Second)
+		first := s.Leader(leaf)
+		first.Kill()
+		s.After(100*time.Millisecond, first.Start)
+		s.Pass(3*time.Second - 20*time.Millisecond)
+		if s.Leader(leaf).Kill(); n >= townMixing.Floor {
+			expectSaved(t, s, voters)
+		} else {
+			expectUnserved(t, s, voters, protocol.Stranded)
+		}
+	}
+}
+
 func TestNoRunStartsAfterTheHardStop(t *testing.T) {
 	t.Parallel()
 	for margin, served := range map[time.Duration]bool{-15 * time.Second: true, time.Second: false} {

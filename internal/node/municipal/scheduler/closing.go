@@ -81,21 +81,29 @@ func distinct(requests []federation.Request) []federation.Request {
 	return requests[:min(len(requests), ballotbox.MaxRequests)]
 }
 
-// noteLines keeps the log's note of each settled lane's line up to date, so that a
-// failover at the close does not put off the total.
+// noteLines keeps the log's note of each lane's line up to date, so that a failover
+// at the close does not put off the total. While voters may be on their way back, it
+// starts no note and takes nobody out of one, but it still adds those who have come.
 func (s *Scheduler) noteLines(now time.Time) {
 	h, floor := &s.hours, s.manifest.Mixing.Floor
-	if h.settled == 0 || s.Host.Now()-h.noted < timing.Tick || now.Before(s.policy.regather) {
+	if s.Host.Now()-h.noted < timing.Tick {
 		return
 	}
 	h.noted = s.Host.Now()
-	for lane := range (h.settled &^ (h.closing | s.Box.Closed())).All() {
+	for lane := range (h.opened &^ (h.closing | s.Box.Closed())).All() {
 		noted, known := s.Box.Line(lane)
-		if long := !known || len(noted) >= floor; long && s.line.wanting[lane]+s.running(lane) >= floor {
+		whole := h.settled.Has(lane) && !now.Before(s.policy.regather)
+		if long := !known || len(noted) >= floor; long && (!whole || s.line.wanting[lane]+s.running(lane) >= floor) {
 			continue // nothing has changed that a new leader would act on
 		}
-		if requests := s.unserved(lane); !known || min(len(requests), floor) != len(noted) {
-			_ = s.Log.Propose(ballotbox.LineEntry(lane, s.Box.Closes(lane), requests[:min(len(requests), floor)])) // or at the next tick
+		requests := s.unserved(lane)
+		if !whole {
+			requests = distinct(append(requests, noted...))
+		}
+		requests = requests[:min(len(requests), floor)]
+		changed := !slices.EqualFunc(requests, noted, func(a, b federation.Request) bool { return a.Credential == b.Credential })
+		if !known || changed && min(len(requests), len(noted)) < floor {
+			_ = s.Log.Propose(ballotbox.LineEntry(lane, s.Box.Closes(lane), requests)) // or at the next tick
 		}
 	}
 }
