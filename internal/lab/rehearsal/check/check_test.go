@@ -41,6 +41,7 @@ func TestWhatBreaksNoPromiseIsNoViolation(t *testing.T) {
 		plant func(*vote)
 	}{
 		"a sound vote": {0, func(*vote) {}},
+		"a late read":  {0, func(v *vote) { v.voters[0].Events[invited].At = hardStop + 1 }},
 		"a retry":      {0, func(v *vote) { v.add(v.voters[0].Events...) }},
 		"a rerun":      {0, func(v *vote) { v.add(inRun(history.Mixing, otherRun), inRun(history.Voided, otherRun)) }},
 		"a refusal that another replica overrules": {0, func(v *vote) {
@@ -104,7 +105,11 @@ var ballotBreaches = []breach{
 	{anonymous, "apart from the rest", func(v *vote) { v.voters[0].Events[receipted] = receipts(first)[0] }},
 	{hours, "before the opening", func(v *vote) { v.voters[0].Events[issued].At = opens - 1 }},
 	{hours, "came after the close", func(v *vote) { v.voters[0].Began = closes + 1 }},
-	{hours, "after the hard stop", func(v *vote) { v.voters[0].Events[invited].At = hardStop + 1 }},
+	{hours, "after the hard stop", func(v *vote) {
+		for i := range members {
+			v.voters[i].Events[invited].At = hardStop + 1
+		}
+	}},
 }
 
 var totalBreaches = []breach{

@@ -38,6 +38,7 @@ type trial struct {
 	recount  Recount
 	owners   map[sig.PublicKey]*Witness // by token
 	roots    map[shuffle.RunID][32]byte
+	starts   map[shuffle.RunID]float64
 }
 
 // Voters checks each witness, and holds them against each other and the evidence.
@@ -45,6 +46,7 @@ func (c *Checker) Voters(witnesses []*Witness, e Evidence) Judgement {
 	t := &trial{
 		Checker: c, Evidence: e, findings: findings{scenario: c.scenario}, scenario: c.scenario,
 		recount: Recount{}, owners: map[sig.PublicKey]*Witness{}, roots: map[shuffle.RunID][32]byte{},
+		starts: runStarts(witnesses),
 	}
 	var lost int64
 	for _, w := range witnesses {
@@ -66,6 +68,20 @@ func (c *Checker) Voters(witnesses []*Witness, e Evidence) Judgement {
 		}
 	}
 	return Judgement{t.lines, t.recount, lost}
+}
+
+// runStarts dates each run by the first invitation that anyone saw. On a busy machine
+// others read theirs seconds later.
+func runStarts(witnesses []*Witness) map[shuffle.RunID]float64 {
+	starts := map[shuffle.RunID]float64{}
+	for _, w := range witnesses {
+		for _, a := range w.runs {
+			if start, seen := starts[a.run]; !seen || a.invited < start {
+				starts[a.run] = a.invited
+			}
+		}
+	}
+	return starts
 }
 
 func (t *trial) checkTokens(w *Witness) {
@@ -154,7 +170,7 @@ func (t *trial) checkRuns(w *Witness, at Place) {
 	case t.untimely[w.Office]:
 	case w.began > closes+slack:
 		t.add(hours, at, "%s came after the close, and got a token", w)
-	case a.invited > hardStop+slack && !t.met(w.Office, hardStop, a.invited):
+	case t.starts[run] > hardStop+slack && !t.met(w.Office, hardStop, t.starts[run]):
 		t.add(hours, at, "%s got a token in a run that began after the hard stop", w)
 	}
 }
