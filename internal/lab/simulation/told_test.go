@@ -175,6 +175,18 @@ func TestTheSealCountsWhoWasNotServed(t *testing.T) {
 	}
 }
 
+// Two devices take each other's place in turn. The one that is in line at the close
+// came too late to count, and the one that asked in time is about to join again.
+func TestTheSealCountsAVoterWhoWasJustToldToJoinAgain(t *testing.T) {
+	t.Parallel()
+	s := newTown(t, 1, 200, townCloses)
+	inTime := arriving(s, townLastCall-time.Second, 20*time.Millisecond)
+	late := inTime.Plan
+	late.Arrives = townCloses - 300*time.Millisecond
+	s.AddVoter(late)
+	expectUnserved(t, s, []*simulation.Voter{inTime}, protocol.Stranded)
+}
+
 // The leader's word that a run is void is lost on the way to a door, and its refusal
 // is not. The voter has been refused before, and so would ask no second replica.
 func TestAVoterWhoMissesTheEndOfItsRunAsksAgain(t *testing.T) {

@@ -35,8 +35,11 @@ func (s *Scheduler) close(now time.Time) {
 			}
 		}
 		enough := len(requests) >= s.manifest.Mixing.Floor
-		requests = distinct(append(requests, s.displaced(lane)...))
-		if enough && !s.hours.stopped.Has(lane) || s.Log.Propose(ballotbox.CloseEntry(lane, s.Box.Closes(lane), requests)) != nil {
+		if enough && !s.hours.stopped.Has(lane) {
+			continue
+		}
+		requests = distinct(append(requests, s.returning(lane)...))
+		if s.Log.Propose(ballotbox.CloseEntry(lane, s.Box.Closes(lane), requests)) != nil {
 			continue
 		}
 		s.hours.closing |= federation.Lane(lane)
@@ -57,12 +60,32 @@ func (s *Scheduler) unserved(lane int) (requests []federation.Request) {
 	return distinct(requests)
 }
 
-// displaced is unserved for the devices whose place their voter's other device has
-// taken, perhaps for fewer lanes. The seal counts them, but they hold up no close.
-func (s *Scheduler) displaced(lane int) (requests []federation.Request) {
+// expectBack remembers a voter whose stay the office has ended with lanes still open to it.
+func (s *Scheduler) expectBack(v *voter) {
+	if v.unseated = s.Host.Now(); v.lanes != 0 {
+		s.sentAway = append(s.stillExpected(), v)
+	}
+}
+
+func (s *Scheduler) stillExpected() []*voter {
+	for len(s.sentAway) > 0 && s.Host.Now()-s.sentAway[0].unseated > timing.TicketWait {
+		s.sentAway = s.sentAway[1:]
+	}
+	return s.sentAway
+}
+
+// returning is unserved for the voters whom the office has just told to join again, or
+// whose place their other device has taken. The seal counts them, but they hold up no close.
+func (s *Scheduler) returning(lane int) (requests []federation.Request) {
+	away := slices.Clone(s.stillExpected())
 	for _, v := range s.seats {
-		if v.displaced != nil && s.owed(v.displaced, lane) {
-			requests = append(requests, v.displaced.request)
+		if v.displaced != nil {
+			away = append(away, v.displaced)
+		}
+	}
+	for _, v := range away {
+		if s.owed(v, lane) {
+			requests = append(requests, v.request)
 		}
 	}
 	return requests

@@ -73,6 +73,7 @@ type Scheduler struct {
 
 	seats     map[seat]*voter
 	present   map[int]*voter // by place on the roll
+	sentAway  []*voter       // those whose stay the office ended in the last TicketWait, the oldest first
 	pasts     map[int]*past
 	seen      big.Int // a bit for each place on the roll that has joined in this term
 	line      line

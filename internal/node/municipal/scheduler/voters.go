@@ -35,7 +35,8 @@ type voter struct {
 	work      time.Duration // of its commit, as it states
 	extra     time.Duration // for each answer, if it was too slow before
 
-	displaced *voter // the join of the same credential whose place it took
+	displaced *voter        // the join of the same credential whose place it took
+	unseated  time.Duration // when the office ended its stay
 
 	run     *run // nil unless it is in one
 	place   int  // in that run, or in the one that it follows
@@ -127,6 +128,7 @@ func (s *Scheduler) unseat(kind door.Kind, frame []byte, voters ...*voter) {
 	for _, v := range voters {
 		if s.seated(v) {
 			delete(s.seats, v.seat)
+			s.expectBack(v)
 		}
 	}
 }
