@@ -30,8 +30,10 @@ func (d *Door) date(a *Arrival, first bool) {
 
 	shown, proven := a.Ticket, time.Duration(0)
 	a.Ticket = protocol.Ticket{Lanes: a.Lanes, Asked: asked.UnixMilli()}
-	if stamp := d.stamp(a.Credential, shown); hmac.Equal(shown.Stamp[:], stamp[:]) && a.Lanes&^shown.Lanes == 0 && shown.Asked <= a.Ticket.Asked {
-		a.Ticket, proven = shown, now.Sub(time.UnixMilli(shown.Asked))
+	if stamp := d.stamp(a.Credential, shown); hmac.Equal(shown.Stamp[:], stamp[:]) && a.Lanes&^shown.Lanes == 0 {
+		// It keeps all its lanes, since the voter may ask for them again.
+		a.Ticket.Lanes, a.Ticket.Asked = shown.Lanes, min(shown.Asked, a.Ticket.Asked)
+		proven = now.Sub(time.UnixMilli(shown.Asked))
 	}
 	a.Ticket.Stamp = d.stamp(a.Credential, a.Ticket)
 	// A voter who could claim any wait could make every batch a short one.

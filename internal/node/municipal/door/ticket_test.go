@@ -149,3 +149,17 @@ func TestBeatsRepeatTheTicketAndSlowDown(t *testing.T) {
 		t.Errorf("%d beats in a minute, want at most %d", beats, most)
 	}
 }
+
+// A voter who was refused one lane joins again without it, and asks for both once more
+// at a second replica or after a reload. The ticket must still be good for that.
+func TestATicketThatIsDatedEarlierKeepsItsLanes(t *testing.T) {
+	p, join := newPorch(t), joinOf(0, 2)
+	join.Ticket, join.Waited = newPorch(t).arrival(joinOf(0, both)).Ticket, time.Second
+	renewed := newPorch(t).arrival(join).Ticket
+	p.world.Run(time.Hour)
+	again := joinOf(0, both)
+	again.Ticket = renewed
+	if got := p.arrival(again).Ticket; renewed.Asked >= join.Ticket.Asked || got != renewed {
+		t.Errorf("%+v became %+v, and an hour later %+v", join.Ticket, renewed, got)
+	}
+}
