@@ -161,14 +161,18 @@ func (c *rollCheckCmd) Run(ctx context.Context) (err error) {
 
 type rollImportCmd struct {
 	residentsFile
-	Office  string `required:"" placeholder:"ID" help:"The office whose residents get credentials. If the list has no column of offices, that is all of them."`
-	Reserve int    `placeholder:"N" help:"Also draw this many spare credentials, to replace lost letters."`
-	Out     string `required:"" placeholder:"DIR" help:"A new directory for the roll and the letters."`
+	Office  string  `required:"" placeholder:"ID" help:"The office whose residents get credentials. If the list has no column of offices, that is all of them."`
+	Reserve *uint32 `placeholder:"N" help:"How many spare credentials to draw, to replace lost letters (default: one for every 100 voters, and at least 5)."`
+	Out     string  `required:"" placeholder:"DIR" help:"A new directory for the roll and the letters."`
 }
 
 func (c *rollImportCmd) Run(ctx context.Context) error {
+	reserve := residents.UsualReserve
+	if c.Reserve != nil {
+		reserve = int(*c.Reserve)
+	}
 	summary, err := c.read(c.Office, func(list residents.List) (*residents.Summary, error) {
-		return residents.Import(ctx, list, c.Reserve, c.Out)
+		return residents.Import(ctx, list, reserve, c.Out)
 	})
 	if err != nil {
 		return fmt.Errorf("%w; nothing was imported", err)
@@ -182,8 +186,8 @@ func (c *rollImportCmd) Run(ctx context.Context) error {
 	fmt.Printf("\n%s is public: the keys of the %d voters of %s, without names.\n", filepath.Join(c.Out, residents.RollName), voters, c.Office)
 	fmt.Printf("%s is secret: their credentials, for a mail merge.\n", filepath.Join(c.Out, residents.LettersName))
 	fmt.Printf("%s is confidential: whose each key is, for the clerks.\n", filepath.Join(c.Out, residents.PollbookName))
-	if c.Reserve > 0 {
-		fmt.Printf("%s is secret: %d spare credentials, to replace lost letters.\n", filepath.Join(c.Out, residents.ReserveName), c.Reserve)
+	if summary.Reserve > 0 {
+		fmt.Printf("%s is secret: %d spare credentials, to replace lost letters.\n", filepath.Join(c.Out, residents.ReserveName), summary.Reserve)
 	}
 	if risk := setup.RollRisk(c.Office, voters, federation.DefaultMixing().Floor); risk != "" {
 		warn([]string{risk + ". Ask the organiser to count it with a neighbour; these letters stay good"})

@@ -1,11 +1,14 @@
 package main
 
 import (
+	"fmt"
+	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
 
+	"referendum/federation"
 	"referendum/internal/base/must"
 )
 
@@ -40,6 +43,29 @@ func TestRegistriesExports(t *testing.T) {
 		printed, status := s.try("referendum roll import --office NORTH --out " + out + ` "$LISTS"/` + c.args + " && cat " + out + "/letters.csv")
 		if status != c.status || !regexp.MustCompile(c.want).MatchString(printed) {
 			t.Errorf("%s exited with %d, want %d and %q:\n%s", strings.Fields(c.args)[0], status, c.status, c.want, printed)
+		}
+	}
+}
+
+func TestARollHasAReserveUnlessItIsDeclined(t *testing.T) {
+	t.Parallel()
+	s := newShell(t)
+	for _, c := range []struct {
+		residents int
+		flag      string
+		want      int
+	}{{40, "", 5}, {701, "", 8}, {701, "--reserve 2", 2}, {701, "--reserve 0", 0}} {
+		list := "id,name\n"
+		for i := range c.residents {
+			list += fmt.Sprintf("%d,Anna Rossi\n", i)
+		}
+		s.write("residents.csv", list)
+		out := filepath.Join(t.TempDir(), "voters")
+		s.run("referendum roll import residents.csv --office NORTH --out " + out + " " + c.flag)
+		roll := must.Get(federation.ParseRoll(must.Get(os.ReadFile(filepath.Join(out, "roll")))))
+		letters, _ := os.ReadFile(filepath.Join(out, "reserve.csv"))
+		if spares := strings.Count(string(letters), "reserve-"); roll.Electorate() != c.residents || roll.Reserve() != c.want || spares != c.want {
+			t.Errorf("%+v gave %d voters, a reserve of %d and %d spare letters", c, roll.Electorate(), roll.Reserve(), spares)
 		}
 	}
 }

@@ -54,6 +54,7 @@ type Summary struct {
 	Offices   map[string]*Rows // by federation.FoldID of their id
 	Headers   Rows             // repeats of the header, which were passed over
 	OneOffice bool             // the list has no column of offices, so all were taken for List.Office's
+	Reserve   int              // the spare credentials that Import drew
 	// Hash is SHA-256 of a line "id TAB office TAB name LF" for each resident, in
 	// byte order. So it ignores the order of rows and how the file was saved.
 	Hash [32]byte

@@ -32,6 +32,11 @@ const (
 	maxReserve = 1 << 20
 )
 
+// UsualReserve asks Import for one spare credential for every hundred voters, and at least five.
+const UsualReserve = -1
+
+var errRollFull = fmt.Errorf("a roll holds at most %d credentials, its reserve included", federation.MaxRoll)
+
 // Import checks a whole list, and draws a credential for each resident of
 // list.Office. It also draws a reserve of credentials that belong to nobody, which
 // officials may issue in place of cancelled ones. It makes a new directory with the
@@ -43,7 +48,7 @@ func Import(ctx context.Context, list List, reserve int, dir string) (*Summary, 
 	if err := federation.CheckID(list.Office); err != nil {
 		return nil, err
 	}
-	if reserve < 0 || reserve > maxReserve {
+	if reserve < UsualReserve || reserve > maxReserve {
 		return nil, fmt.Errorf("the reserve must be from 0 to %d", maxReserve)
 	}
 	s, err := newScan(list)
@@ -59,6 +64,7 @@ func Import(ctx context.Context, list List, reserve int, dir string) (*Summary, 
 	if err := durable.CreateDir(dir, func(dir string) error { return im.write(ctx, dir) }); err != nil {
 		return nil, err
 	}
+	s.summary.Reserve = im.reserve
 	return &s.summary, nil
 }
 
@@ -81,8 +87,17 @@ func (im *importer) write(ctx context.Context, dir string) error {
 	err := writeTable(filepath.Join(dir, PollbookName), []string{"id", "name", "key"}, func(pollbook *spreadsheet.Writer) error {
 		im.pollbook = pollbook
 		enrolAll := func(letters *spreadsheet.Writer) error { return im.enrolAll(ctx, letters) }
-		if err := writeTable(filepath.Join(dir, LettersName), im.lettersHeader(), enrolAll); err != nil || im.reserve == 0 {
+		if err := writeTable(filepath.Join(dir, LettersName), im.lettersHeader(), enrolAll); err != nil {
 			return err
+		}
+		if im.reserve == UsualReserve {
+			im.reserve = max(5, (im.voters+99)/100)
+		}
+		if im.voters+im.reserve > federation.MaxRoll {
+			return errRollFull
+		}
+		if im.reserve == 0 {
+			return nil
 		}
 		return writeTable(filepath.Join(dir, ReserveName), []string{"id", credentialColumn}, im.drawReserve)
 	})
@@ -133,8 +148,8 @@ func (im *importer) enrol(letters *spreadsheet.Writer, person resident, r row) e
 	if federation.FoldID(person[columnOffice]) != im.office {
 		return nil
 	}
-	if im.voters++; im.voters+im.reserve > federation.MaxRoll {
-		return fmt.Errorf("a roll holds at most %d credentials, its reserve included", federation.MaxRoll)
+	if im.voters++; im.voters > federation.MaxRoll {
+		return errRollFull
 	}
 	cells := make([]string, len(im.scan.table.header), len(im.scan.table.header)+1)
 	copy(cells, r.cells)
