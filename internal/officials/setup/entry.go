@@ -157,8 +157,13 @@ func checkSharedRoll(m *federation.Manifest, office int, sent federation.DraftOf
 // FindOffice returns the index of an office whose id a person gave.
 func FindOffice(m *federation.Manifest, id string) (int, error) {
 	index, found := m.OfficeIndex(id)
-	if !found {
-		return 0, fmt.Errorf("the manifest has no office %q", id)
+	if found {
+		return index, nil
 	}
-	return index, nil
+	for _, office := range m.Offices {
+		if slices.ContainsFunc(office.Places, func(p federation.Place) bool { return p.ID == id }) {
+			return 0, fmt.Errorf("%s shares the ballot box of the office %s: name that office", id, office.ID)
+		}
+	}
+	return 0, fmt.Errorf("the manifest has no office %q", id)
 }

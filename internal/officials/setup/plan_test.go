@@ -112,6 +112,8 @@ func TestAVillageIsCountedWithItsNeighbour(t *testing.T) {
 	contents.Roll = c.rolls[1]
 	_, err := Write(t.TempDir(), contents)
 	wantError(t, err, "give --roll for each")
+	_, err = FindOffice(m, "M0")
+	wantError(t, err, "shares the ballot box of the office M1")
 	if differences := CompareRolls(m, map[string]int{"M0": 19, "M1": 39}); len(differences) > 0 {
 		t.Error(differences)
 	}
