@@ -102,3 +102,11 @@ func TestAnExtensionIsNotToldAsAClose(t *testing.T) {
 	wantWords(t, read(t, n, "TOP", results.Alone), "only where it was extended", "Voting was extended there", `"extended_until"`)
 	wantWords(t, read(t, n, "O-1", results.Alone), "Voting has closed", "!extended")
 }
+
+func TestATownShowsItsExtensionBeforeTheFirstClosingTime(t *testing.T) {
+	n := closingIn(t, time.Minute)
+	town := n.Offices[n.Office("O-0-1")]
+	town.Change(func() { town.Standing = []api.ReferendumStatus{{ID: "rail", Closes: time.Now().Add(3 * time.Hour)}} })
+	wantWords(t, read(t, n, "O-0-1", results.Alone), "Voting is open", "It was extended here, and closes on")
+	wantWords(t, read(t, n, "O-1-1", results.Alone), "Voting is open", "!extended")
+}

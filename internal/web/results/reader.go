@@ -100,8 +100,10 @@ func (r *Reader) Read(ctx context.Context, referendum, office int, depth Depth) 
 func (r *Reader) explain(ctx context.Context, here key, result *Result) {
 	now := time.Now()
 	result.Voting = votingAt(&r.m.Referenda[here.referendum], now)
-	if result.Voting == Closed && result.Office.State == NotSealed {
-		result.WaitsFor = r.waitsFor(ctx, here)
+	if result.Voting != NotOpen && result.Office.State == NotSealed {
+		if result.Voting == Closed {
+			result.WaitsFor = r.waitsFor(ctx, here)
+		}
 		r.findExtensions(ctx, here.referendum, result)
 		if now.Before(result.Office.ExtendedUntil) {
 			result.Voting = Open
