@@ -111,10 +111,9 @@ func (l *link) open() (*tls.Conn, error) {
 func (l *link) serve(c *peerConn, slot *atomic.Pointer[peerConn]) {
 	defer close(c.ended)
 	defer context.AfterFunc(l.peers.ctx, c.abort)()
-	old, overflow := l.adopt(c, slot)
-	if old != nil {
-		// The peer would not call again if the old connection worked. The
-		// receiver hears of that loss before anything that the new one brings.
+	replaced, overflow := l.adopt(c, slot)
+	for _, old := range replaced {
+		// The receiver hears of the loss before anything that the new connection brings.
 		old.fail(errReplaced)
 		<-old.ended
 	}
@@ -127,7 +126,11 @@ func (l *link) serve(c *peerConn, slot *atomic.Pointer[peerConn]) {
 	l.down(err)
 }
 
-func (l *link) adopt(c *peerConn, slot *atomic.Pointer[peerConn]) (old *peerConn, overflow bool) {
+// adopt also returns the connections that c replaces. A peer calls only when it
+// has none, so all that are here lead to a dead process, or to another machine with
+// the same secrets, which would get no answer on them and never learn of its twin.
+// Only one that this end has just dialled stays, since the two calls may have crossed.
+func (l *link) adopt(c *peerConn, slot *atomic.Pointer[peerConn]) (replaced []*peerConn, overflow bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, m := range l.waiting {
@@ -138,7 +141,13 @@ func (l *link) adopt(c *peerConn, slot *atomic.Pointer[peerConn]) (old *peerConn
 	}
 	overflow = l.backlog > l.limits.backlog
 	l.current, l.waiting, l.backlog = c, nil, 0
-	return slot.Swap(c), overflow
+	if old := slot.Swap(c); old != nil {
+		replaced = append(replaced, old)
+	}
+	if own := l.dialled.Load(); own != nil && own != c && (replaced != nil || time.Since(own.opened) > dialTimeout) {
+		replaced = append(replaced, own)
+	}
+	return replaced, overflow
 }
 
 func (l *link) forget(c *peerConn, slot *atomic.Pointer[peerConn]) {

@@ -32,6 +32,7 @@ var errSilent = errors.New("the peer does not answer")
 // A peerConn is one connection of a link.
 type peerConn struct {
 	*stream
+	opened time.Time
 	ended  chan struct{}
 	worked bool // the peer has sent something; for the reader only
 
@@ -42,7 +43,7 @@ type peerConn struct {
 }
 
 func (l *link) newConn(conn *tls.Conn) *peerConn {
-	return &peerConn{stream: newStream(conn, l.limits.backlog), ended: make(chan struct{})}
+	return &peerConn{stream: newStream(conn, l.limits.backlog), opened: time.Now(), ended: make(chan struct{})}
 }
 
 func messageHead(m Message) (head [headSize]byte) {

@@ -125,6 +125,31 @@ func TestARestartedPeerIsReportedBeforeItsNextMessage(t *testing.T) {
 	}
 }
 
+// The first machine must lose its connection, or it would go on writing to a peer
+// whose answers all go to the second.
+func TestACallFromATwinEndsTheConnectionThatWasDialled(t *testing.T) {
+	n := newNetwork(t, federationtest.Flat(40))
+	a, b := n.peer(first), n.peer(second)
+	a.send(second, nil)
+	await(t, b.arrivals)
+	link := a.link(second)
+	link.mu.Lock()
+	link.dialled.Load().opened = time.Now().Add(-2 * dialTimeout)
+	link.mu.Unlock()
+
+	n.dialler(n.identity(second, nil), time.Hour).send(first, nil)
+	if await(t, a.arrivals); len(a.downs) != 1 || a.Connections() != 1 {
+		t.Fatalf("%d losses and %d connections", len(a.downs), a.Connections())
+	}
+	_ = await(t, b.downs)
+	b.send(first, nil)
+	await(t, a.arrivals)
+	a.send(second, []byte("answer"))
+	if got := await(t, b.arrivals); string(got.Body) != "answer" {
+		t.Errorf("got %q", got.Body)
+	}
+}
+
 func TestASilentPeerIsTakenForDead(t *testing.T) {
 	n := newNetwork(t, federationtest.Flat(40))
 	n.serve(second, n.identity(second, nil), func(c *tls.Conn) { _, _ = io.Copy(io.Discard, c) })
