@@ -15,6 +15,7 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/node/host"
+	"referendum/internal/timing"
 	"referendum/record"
 	"referendum/sig"
 )
@@ -27,8 +28,8 @@ const (
 	maxWaiters = 256
 
 	// Signatures normally come unasked. These pace the asking when they do not.
-	firstRetry = 200 * time.Millisecond
-	lastRetry  = time.Second
+	firstRetry = timing.Tick
+	lastRetry  = timing.RetryAfter
 	// maxAsks is how often peers are asked before a collection is given up.
 	maxAsks = 30
 )

@@ -17,7 +17,7 @@ const (
 	// forget to come, and some hours are quieter than those before.
 	company = 3
 	// leastGap is the shortest of the parts into which a day is cut.
-	leastGap = 2 * time.Minute
+	leastGap = 2 * timing.LongWait
 )
 
 // A calendar always has a time to give, so that nobody need keep a page open. An office
