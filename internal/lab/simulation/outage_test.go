@@ -2,6 +2,7 @@ package simulation_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -227,6 +228,29 @@ func TestTicketHoldersWhoComeBackBetweenTwoFaultsAreNotForgotten(t *testing.T) {
 		} else {
 			expectUnserved(t, s, voters, protocol.Stranded)
 		}
+	}
+}
+
+// A replica that has just restarted is elected. Its follower sends it joins before it
+// is ready, and so before its office has heard of the term.
+func TestALeaderThatHasJustRestartedLosesNoJoin(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		s := newTown(t, seed, 400, time.Minute)
+		for _, v := range addHonest(s, 400, 6*time.Second, 9*time.Second) {
+			v.Watch = func(v *simulation.Voter, p voter.Progress) {
+				if p.Err != nil && strings.Contains(p.Err.Error(), "said nothing for a long time") {
+					t.Errorf("seed %d: the leader never heard of voter %d", seed, v.Number)
+				}
+			}
+		}
+		s.Pass(5 * time.Second)
+		first := s.Leader(leaf)
+		first.Kill()
+		s.After(2*time.Second, first.Start)
+		s.Pass(1700 * time.Millisecond)
+		s.After(7*time.Second, s.Leader(leaf).Pause())
+		s.Pass(20 * time.Second)
 	}
 }
 

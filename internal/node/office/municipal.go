@@ -39,9 +39,11 @@ type municipal struct {
 	changed bool // the replica has called in since the last flush
 }
 
-// An earlyNote came in this term before the scheduler began. Followers know of
-// a leader, and send it joins, a sync or more before it has applied its first entry.
+// An earlyNote came before the scheduler of its term began. Followers know of a leader,
+// and send it joins, a sync or more before it has applied its first entry. Until then
+// a leader that has just restarted has not even told its office of the term.
 type earlyNote struct {
+	term uint64
 	from int
 	door.Note
 }
@@ -122,9 +124,7 @@ func (m *municipal) Changed(status replica.Status) {
 	if leader == m.leader && status.Term == m.term {
 		return
 	}
-	if status.Term != m.term {
-		m.early = nil
-	}
+	m.early = slices.DeleteFunc(m.early, func(note earlyNote) bool { return note.term != status.Term })
 	m.leader, m.term, m.outbox = leader, status.Term, door.Outbox{}
 	if status.Leading {
 		m.lead()
@@ -165,7 +165,7 @@ func (m *municipal) flush() {
 		if len(notes) == 0 {
 			break
 		}
-		m.take(self.Replica, notes)
+		m.take(m.term, self.Replica, notes)
 	}
 	for to := range m.node.office().Replicas {
 		if notes := m.outbox.Take(to); len(notes) > 0 {
@@ -175,22 +175,22 @@ func (m *municipal) flush() {
 }
 
 func (m *municipal) fromColleague(from int, body []byte) {
-	if term, notes, err := door.ParseNotes(body); err == nil && term == m.term {
-		m.take(from, notes)
+	if term, notes, err := door.ParseNotes(body); err == nil && term >= m.term {
+		m.take(term, from, notes)
 	}
 }
 
-func (m *municipal) take(from int, notes []door.Note) {
+func (m *municipal) take(term uint64, from int, notes []door.Note) {
 	for _, note := range notes {
 		switch {
 		case note.Kind.ForDoor():
-			if from == m.leader {
+			if from == m.leader && term == m.term {
 				m.door.Note(note)
 			}
-		case m.leading != nil:
+		case m.leading != nil && term == m.term:
 			m.scheduler.Note(from, note)
 		case len(m.early) < scheduler.MaxWaiting:
-			m.early = append(m.early, earlyNote{from, note})
+			m.early = append(m.early, earlyNote{term, from, note})
 		}
 	}
 }
