@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"net/url"
 	"strings"
@@ -22,7 +23,7 @@ const (
 	// maxPings is the most pings and pongs that one connection may send. Neither
 	// side of this protocol needs any, but a browser or a proxy may send a few.
 	maxPings = 64
-	// maxVoterBacklog is the most bytes that wait to be sent on a WebSocket.
+	// maxVoterBacklog is the most bytes that wait to be sent to a voter.
 	maxVoterBacklog = 2 * protocol.MaxServerFrame
 )
 
@@ -45,6 +46,9 @@ type WebSocket struct {
 
 func newWebSocket(conn *tls.Conn, source io.Reader, side ws.State, maxFrame int) *WebSocket {
 	w := &WebSocket{stream: newStream(conn, maxVoterBacklog), client: side.ClientSide()}
+	if w.client {
+		w.limit = math.MaxInt // a sender may get ahead of the writer, and stallTimeout still ends a dead line
+	}
 	w.messages = wsutil.Reader{Source: source, State: side, MaxMessageSize: int64(maxFrame), OnIntermediate: w.control}
 	return w
 }
