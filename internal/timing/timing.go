@@ -1,7 +1,6 @@
 // Package timing holds the fixed times of the voting protocol, from dialling to a
 // receipt. timing_test.go asserts how they depend on each other. The times that
-// officials choose are in the manifest. Raft, the retries of package cosign and the
-// server's admission of connections keep their own.
+// officials choose are in the manifest. Raft and the server's connections keep their own.
 package timing
 
 import "time"
