@@ -62,7 +62,8 @@ func newLimits(connections, cores, files int, municipal bool) (*limits, error) {
 type client struct {
 	net.Conn
 	limits   *limits
-	accepted time.Duration
+	accepted time.Duration // or let out of the lobby
+	held     time.Duration // in the lobby
 
 	// Under the limits' lock. One of the first two is set until it is closed.
 	idle   *list.Element

@@ -119,7 +119,8 @@ func (l *lobby) usher(closed <-chan struct{}) {
 		case !mayWait(c):
 			l.turnAway(c)
 		default:
-			c.accepted = l.now() // the door takes the time from here for a round trip
+			c.held = l.now() - c.accepted
+			c.accepted += c.held // the door takes the time from here for a round trip
 			c.release()
 			l.ready <- c
 		}

@@ -30,7 +30,7 @@ func (s *server) serveVoter(w http.ResponseWriter, r *http.Request) {
 		if n != nil && c.hold(s.limits.voters) {
 			t.lastConn++
 			conn, t.voters[t.lastConn] = t.lastConn, socket
-			n.Connected(conn, host.Opening{Accepted: c.accepted})
+			n.Connected(conn, host.Opening{Accepted: c.accepted, Held: c.held})
 			return
 		}
 		if n != nil { // a page cannot read the status of a refused upgrade, but it can read a frame

@@ -58,6 +58,8 @@ type Conn uint64
 type Opening struct {
 	// Accepted is when its handshakes began. Its first frame comes one round trip later.
 	Accepted time.Duration
+	// Held is how long a busy replica kept it waiting before that.
+	Held time.Duration
 }
 
 // A Kind says which part of the receiving replica a message is for. The values

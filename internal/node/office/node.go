@@ -123,7 +123,7 @@ func (n *Node) LinkDown(peer federation.ReplicaID) {
 // Connected takes a voter's connection.
 func (n *Node) Connected(conn host.Conn, opening host.Opening) {
 	if n.municipal != nil && n.municipal.serves() {
-		n.municipal.door.Connected(conn, opening.Accepted)
+		n.municipal.door.Connected(conn, opening)
 		return
 	}
 	// A replica that has not caught up signs nothing, not even a refusal. One that

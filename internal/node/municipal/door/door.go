@@ -50,6 +50,7 @@ type Door struct {
 type guest struct {
 	conn     host.Conn
 	accepted time.Duration
+	held     time.Duration // before that; its first join was written before that wait
 	asked    time.Duration // for a join: when it was accepted, or last told to join again
 	joined   time.Duration // when its last join came
 	spoke    time.Duration // when it was last sent a frame
@@ -89,9 +90,9 @@ func (d *Door) Follow(leader int, term uint64) {
 	}
 }
 
-// Connected takes a new connection, which was accepted at a time.
-func (d *Door) Connected(conn host.Conn, accepted time.Duration) {
-	g := &guest{conn: conn, accepted: accepted, asked: accepted, expect: protocol.KindJoin}
+// Connected takes a new connection.
+func (d *Door) Connected(conn host.Conn, opening host.Opening) {
+	g := &guest{conn: conn, accepted: opening.Accepted, held: opening.Held, asked: opening.Accepted, expect: protocol.KindJoin}
 	d.guests, d.byConn[conn] = append(d.guests, g), g
 	if !d.ticking {
 		d.ticking = true
@@ -158,6 +159,7 @@ func (d *Door) join(g *guest, body []byte) {
 	// A connection's first join comes one round trip after it was accepted, and a
 	// later one as long after it was asked for.
 	a := &Arrival{Join: join, Voter: voter, RoundTrip: d.Host.Now() - g.asked}
+	a.Waited, g.held = a.Waited+g.held, 0
 	d.date(a, g.ticket == nil)
 	d.lastStay++
 	g.joined = d.Host.Now()

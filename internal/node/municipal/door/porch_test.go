@@ -72,7 +72,7 @@ func joinOf(voter int, lanes federation.Lanes) protocol.Join {
 
 func (p *porch) connect() host.Conn {
 	p.conns++
-	p.Connected(p.conns, p.Now())
+	p.Connected(p.conns, host.Opening{Accepted: p.Now()})
 	return p.conns
 }
 

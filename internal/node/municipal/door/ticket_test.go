@@ -35,6 +35,21 @@ func TestTheVoterAndTheLeaderGetTheSameTicket(t *testing.T) {
 	}
 }
 
+func TestTheWaitBeforeTheHandshakeCountsOnceAndIsNoRoundTrip(t *testing.T) {
+	p, join := newPorch(t), joinOf(0, both)
+	p.Connected(1, host.Opening{Accepted: p.Now(), Held: 3 * time.Second})
+	p.Frame(1, join.Frame())
+	if a := must.Get(ParseArrival(p.expectNotes(Joined)[0].Body)); p.age(a.Ticket) != 3*time.Second || a.RoundTrip != 0 {
+		t.Errorf("the ticket is %v old, and the round trip %v", p.age(a.Ticket), a.RoundTrip)
+	}
+	p.Follow(leader, 2)
+	join.Waited = 3 * time.Second
+	p.Frame(1, join.Frame())
+	if a := must.Get(ParseArrival(p.expectNotes(Joined)[0].Body)); p.age(a.Ticket) != 3*time.Second {
+		t.Errorf("after a second join the ticket is %v old", p.age(a.Ticket))
+	}
+}
+
 func TestADoorWithoutALeaderGivesATicketThatAnotherHonours(t *testing.T) {
 	alone := porchOf(t, 0, 2)
 	conn := alone.come(joinOf(0, both))
