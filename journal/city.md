@@ -3,7 +3,8 @@
 ## The problem
 
 A city of five million is one office. We wanted 12,000 voters a second from three replicas of eight cores, and the 21,000 of
-`city.json` with machines added. **We showed neither.** The most that an office has carried at a p99 under 2.5 s is 7,200 a second.
+`city.json` with machines added. **We showed neither.** The most that an office has carried at a p99 under 2.5 s is 7,200 a second,
+and a second run at that rate collapsed.
 
 The runs were of `city.json` at other rates, on AMD EPYC VMs of eight cores, with each of the city's replicas on its own machine.
 Their network passes through a tunnel that has one thread, and their speed moved by a third within minutes. Each figure is of one run.
@@ -12,8 +13,8 @@ Their network passes through a tunnel that has one thread, and their speed moved
 
 | limit | voters a second | how we know |
 | --- | --- | --- |
-| The tunnel, for three doors | about 8,000 | It drops packets from 80,000 to 110,000 a second, and a connection takes 34 |
-| The tunnel, for five | 8,000 to 10,000 | The same at the followers, while the leader's passes 26 KB a voter |
+| The tunnel, for three doors | 6,000 to 8,000 | It begins to drop packets at 75,000 to 110,000 a second, and a connection takes 34 |
+| The tunnel, for five | about 8,000 | The same at the followers, while the leader's passes 26 KB a voter |
 | The processors of three replicas | about 17,000, by arithmetic | Together they spend 1.4 ms a voter. One core each served 2,400 a second, and two each 4,000 without strain |
 | The leader's turns | 15,000 to 18,000, by arithmetic | They take 55 µs a voter with three replicas, and 66 µs with five, under the one lock |
 
@@ -24,7 +25,7 @@ Nothing in the leader's turns stands out: they are spread over joins, vectors, R
 | option | why not |
 | --- | --- |
 | Doors as separate processes without state | Not built. They would lift the first limit. But 21,000 voters a second are beyond the leader's turns, and need some 7 of its 8 cores, wherever the doors are. The city needs runs that followers coordinate as well |
-| Five replicas | Measured. Each added door also costs the leader a copy of the log, so five carried 8,200 a second where three carried 7,200 |
+| Five replicas | Measured. Each added door also costs the leader a copy of the log, so five carried 8,200 a second at a p99 of 2.6 s, where three carried 7,200 |
 | Fewer packets | By our count beats are 5 of the 34, and they are what makes a failover quick. Sending the ticket with the upgrade's answer would save 2 |
 | Declining browsers' ML-KEM | It would save 7% of the office's time |
 
@@ -64,17 +65,25 @@ With one core for each replica an office serves 1,850 voters a second at a p99 o
 | --- | --- | --- | --- | --- |
 | 85bb5d7 | 1,890 | 102% | 79% | 0 |
 | with limits by lanes, on another seed | 1,500 | 81% | 63% | 0 |
+| and with the lobby's wait counted | 1,660 | 90% | 69% | 0 |
 
-The rest of the core goes to accepting and closing some 10,000 connections a second. The tunnel was at 80 to 94% in both runs.
+The rest of the core goes to accepting and closing some 10,000 connections a second. The tunnel was at 80 to 94% in the first two runs.
 
 ## Who is told what
 
 - **The wait in the lobby** was in nobody's count, since a join is written before its dial. Once the line stayed long, 570 of 11,100 voters who had asked in time were told
-  *closed*. The door now adds that wait to the ticket.
+  *closed*. The door now adds that wait to the ticket, and two runs had 20 and none.
+- **A rehearsal gave up on 25 voters** who were in a back-off of 8 s, because it ended after 5 s without an answer. It now waits out the longest back-off.
 - **A full door** refuses without a ticket, yet the client reported that it had joined. It no longer does. A voter who gets no ticket before the closing time is still not served.
 - **Latecomers told *stranded*.** A door dates a ticket two and a half round trips back, and a stall at either end looks like a long round trip. We bounded the guess, and
   that cost voters on slow lines their place at last call, so it was taken back. The door's own stalls ended with the queue of jobs. A voter whose own device stalls
   during the handshake still gets the benefit of the doubt, which a rehearsal with a starved generator can report as a violation.
+
+## The whole federation
+
+`lanvale-rush.json` ran once, at 69f10eb, on 52 machines for servers and 52 for voters, which were about 60% busy. No office of it comes near these limits. It saved 45,300 ballots a second
+for 120 s at a p99 of 2.13 s, and had its total 1.58 s after the close. Its faulted p99 was 6.32 s, against a target of 4 s. The slow batches that we found at offices whose leader was killed were all in villages. Most had
+35 voters, and began 10 to 55 s after the last of them had come. That looks like the reserve for the final batch, but we did not confirm it.
 
 ## After the leader's death
 

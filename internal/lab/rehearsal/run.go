@@ -23,7 +23,7 @@ import (
 const (
 	// timeLimit is how long a run may take to end once no office can be serving its line.
 	timeLimit = 120
-	// lastWords is how long a rehearsal waits for one more voter's answer, once all totals are in.
+	// lastWords is how long a rehearsal waits for the total of a district that has been recorded as failed.
 	lastWords = 5
 	// lateHeal is how far off a heal may be for the run to wait for it, so that
 	// it can see what a replica says once it is back.

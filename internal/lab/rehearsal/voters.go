@@ -11,6 +11,7 @@ import (
 	"referendum/internal/lab/rehearsal/figures"
 	"referendum/internal/lab/rehearsal/history"
 	"referendum/internal/lab/rehearsal/report"
+	"referendum/internal/timing"
 )
 
 func (r *run) startVoters() error {
@@ -71,11 +72,13 @@ func (r *run) stopVoters(ctx context.Context) {
 }
 
 // awaitSilence returns once no visit has ended for a while. An overloaded office
-// can need far longer than that to refuse its whole backlog.
+// can need far longer than that to refuse its whole backlog, and a voter whom it
+// turned away may rightly pause for a quarter more than timing.MostBackOff.
 func (r *run) awaitSilence(ctx context.Context) {
+	silence := (timing.MostBackOff*5/4 + timing.RetryAfter).Seconds()
 	for {
 		before := r.heard()
-		r.Clock.Await(ctx.Done(), r.Clock.Now()+lastWords)
+		r.Clock.Await(ctx.Done(), r.Clock.Now()+silence)
 		if r.heard() == before {
 			return
 		}
