@@ -18,16 +18,16 @@ Their network passes through a tunnel that has one thread, and their speed moved
 | The processors of three replicas | about 17,000, by arithmetic | Together they spend 1.4 ms a voter. One core each served 2,400 a second, and two each 4,000 without strain |
 | The leader's turns | 15,000 to 18,000, by arithmetic | They take 55 µs a voter with three replicas, and 66 µs with five, under the one lock |
 
-The profiles are of runs at 9,600 and 12,500 voters a second who had no distance, and so needed fewer packets. Over two thirds of a follower's time goes to
+The profiles are of runs at 9,600 and 12,500 voters a second who had no distance, and so needed fewer packets. About two thirds of a follower's time goes to
 its connections. The leader's largest item of its own is opening envelopes, at 17%. Examining entries is 9% of a follower and is no limit. Writing the log is 3 to 7%.
 Nothing in the leader's turns stands out: they are spread over joins, vectors, Raft and applying entries.
 
 | option | why not |
 | --- | --- |
-| Doors as separate processes without state | Not built. They would lift the first limit. But 21,000 voters a second are beyond the leader's turns, and need some 7 of its 8 cores, wherever the doors are. The city needs runs that followers coordinate as well |
+| Doors as separate processes without state | Not built. They would lift the first limit. But 21,000 voters a second are beyond the leader's turns, and need some 6 of its 8 cores, wherever the doors are. The city needs runs that followers coordinate as well |
 | Five replicas | Measured. Each added door also costs the leader a copy of the log, so five carried 8,200 a second at a p99 of 2.6 s, where three carried 7,200 |
 | Fewer packets | By our count beats are 5 of the 34, and they are what makes a failover quick. Sending the ticket with the upgrade's answer would save 2 |
-| Declining browsers' ML-KEM | It would save 7% of the office's time |
+| Declining browsers' ML-KEM | By the profile it would save 7% of the office's time |
 
 ## Collapses
 
@@ -76,7 +76,7 @@ The rest of the core goes to accepting and closing some 10,000 connections a sec
 - **A rehearsal gave up on 25 voters** who were in a back-off of 8 s, because it ended after 5 s without an answer. It now waits out the longest back-off.
 - **A full door** refuses without a ticket, yet the client reported that it had joined. It no longer does. A voter who gets no ticket before the closing time is still not served.
 - **Latecomers told *stranded*.** A door dates a ticket two and a half round trips back, and a stall at either end looks like a long round trip. We bounded the guess, and
-  that cost voters on slow lines their place at last call, so it was taken back. The door's own stalls ended with the queue of jobs. A voter whose own device stalls
+  that cost voters on slow lines their place at last call, so it was taken back. The queue of jobs keeps the door's own stalls short. A voter whose own device stalls
   during the handshake still gets the benefit of the doubt, which a rehearsal with a starved generator can report as a violation.
 
 ## The whole federation
