@@ -85,6 +85,11 @@ reached the witnesses, so the test had to deliver it before that. And a restored
 
 A second process with a replica's secrets, started by hand during a rehearsal, cost one election and no voter.
 
+More such trials found a fault that the simulator cannot show, since its links have one connection. A real link can have two, and the first
+machine kept the one that its peer had dialled. It wrote on, every answer went to the twin, and no alarm came; a leader then reported old disks.
+Ending a dialled connection that was over 5 s old still missed 6 of 45 twins that started together with their office. Comparing the two
+processes' certificates needs no timing, and missed none of 60. In 6 of those both machines fell silent.
+
 Two older tests turned out to hold only for their seeds. Before this work, 4 failovers in 1,500 among five replicas split the vote and took 0.4 s, as many
 as now, and `TestCommonHangUnseatsNobody` failed for 12 seeds in 100, because it let one disk hang on for a second after the others.
 

@@ -126,10 +126,9 @@ func (l *link) serve(c *peerConn, slot *atomic.Pointer[peerConn]) {
 	l.down(err)
 }
 
-// adopt also returns the connections that c replaces. A peer calls only when it
-// has none, so all that are here lead to a dead process, or to another machine with
-// the same secrets, which would get no answer on them and never learn of its twin.
-// Only one that this end has just dialled stays, since the two calls may have crossed.
+// adopt also returns the connections that c replaces: the one in its slot, since nobody
+// calls again while a connection works, and one that leads to another process. That is
+// dead, or else a twin, which would write on, get no answer, and raise no alarm.
 func (l *link) adopt(c *peerConn, slot *atomic.Pointer[peerConn]) (replaced []*peerConn, overflow bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -144,8 +143,10 @@ func (l *link) adopt(c *peerConn, slot *atomic.Pointer[peerConn]) (replaced []*p
 	if old := slot.Swap(c); old != nil {
 		replaced = append(replaced, old)
 	}
-	if own := l.dialled.Load(); own != nil && own != c && (replaced != nil || time.Since(own.opened) > dialTimeout) {
-		replaced = append(replaced, own)
+	for _, other := range []*peerConn{l.accepted.Load(), l.dialled.Load()} {
+		if other != nil && !other.process.Equal(c.process) {
+			replaced = append(replaced, other)
+		}
 	}
 	return replaced, overflow
 }

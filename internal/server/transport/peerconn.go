@@ -3,6 +3,7 @@ package transport
 import (
 	"bufio"
 	"crypto/tls"
+	"crypto/x509"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -32,9 +33,9 @@ var errSilent = errors.New("the peer does not answer")
 // A peerConn is one connection of a link.
 type peerConn struct {
 	*stream
-	opened time.Time
-	ended  chan struct{}
-	worked bool // the peer has sent something; for the reader only
+	process *x509.Certificate // at the other end; each process makes its own
+	ended   chan struct{}
+	worked  bool // the peer has sent something; for the reader only
 
 	wrote    atomic.Bool  // since the last pulse
 	owes     atomic.Bool  // a message, or part of one, has come since the last write
@@ -43,7 +44,7 @@ type peerConn struct {
 }
 
 func (l *link) newConn(conn *tls.Conn) *peerConn {
-	return &peerConn{stream: newStream(conn, l.limits.backlog), opened: time.Now(), ended: make(chan struct{})}
+	return &peerConn{stream: newStream(conn, l.limits.backlog), process: conn.ConnectionState().PeerCertificates[0], ended: make(chan struct{})}
 }
 
 func messageHead(m Message) (head [headSize]byte) {

@@ -132,10 +132,6 @@ func TestACallFromATwinEndsTheConnectionThatWasDialled(t *testing.T) {
 	a, b := n.peer(first), n.peer(second)
 	a.send(second, nil)
 	await(t, b.arrivals)
-	link := a.link(second)
-	link.mu.Lock()
-	link.dialled.Load().opened = time.Now().Add(-2 * dialTimeout)
-	link.mu.Unlock()
 
 	n.dialler(n.identity(second, nil), time.Hour).send(first, nil)
 	if await(t, a.arrivals); len(a.downs) != 1 || a.Connections() != 1 {

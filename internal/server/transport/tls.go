@@ -131,7 +131,8 @@ func serverTLS(certificate tls.Certificate, protocol string) *tls.Config {
 	return config
 }
 
-// selfSigned wraps the key in a certificate of which nothing else is read.
+// selfSigned wraps the key in a certificate. Its serial number is random, so peers
+// can tell this process from another with the same key. Nothing else in it is read.
 // The key also signs statements, but those are digests of 32 bytes, and all
 // that TLS and X.509 sign is longer, so neither can pass for the other.
 func (id *Identity) selfSigned() tls.Certificate {
