@@ -169,7 +169,7 @@ func (s *Scheduler) narrow(v *voter, now time.Time) bool {
 	}
 	refuse((closed|s.hours.overdue)&^s.inTime(v), protocol.Refusal{Code: protocol.Closed})
 	refuse(closed&s.hours.cutOff, protocol.Refusal{Code: protocol.NoRelay})
-	refuse(s.closedOnALine(), protocol.Refusal{Code: protocol.HardStop})
+	refuse(s.closedOnALine(now), protocol.Refusal{Code: protocol.HardStop})
 	refuse(closed, protocol.Refusal{Code: protocol.Stranded})
 	if v.lanes&s.hours.opened != 0 {
 		s.inform(v, refusals...)
@@ -184,10 +184,11 @@ func (s *Scheduler) narrow(v *voter, now time.Time) bool {
 	return false
 }
 
-// closedOnALine returns the lanes that closed with enough voters left for a batch.
-func (s *Scheduler) closedOnALine() (lanes federation.Lanes) {
+// closedOnALine returns the lanes that closed with enough voters left for a batch. Before
+// the hard stop that proves nothing, since a close also counts those who might have come back.
+func (s *Scheduler) closedOnALine(now time.Time) (lanes federation.Lanes) {
 	for lane := range s.Box.Closed().All() {
-		if s.Box.Left(lane) >= s.manifest.Mixing.Floor {
+		if s.Box.Left(lane) >= s.manifest.Mixing.Floor && !now.Before(s.hardStop(lane)) {
 			lanes |= federation.Lane(lane)
 		}
 	}
