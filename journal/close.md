@@ -27,9 +27,12 @@ a voter was in line, and it survives a failover because all replicas stamp with 
   A door now turns voters away after `Unheard`, which is shorter than `TicketWait`. The timing test asserts that.
 - **Calling a held run void when its lanes closed.** A lying leader could read a batch, show one follower a close, and have it sign a void. Such a run is
   now issued with no lanes, which is no proof for voting again ([protocol-review.md](protocol-review.md)).
-- **A second device that asked for fewer questions** took the first one's place and dropped it from the count. One storm in 3,000 showed it.
+- **A second device that asked for fewer questions** took the first one's place and dropped it from the count. One storm in 3,000 showed it. So did a voter
+  who had just been told to join again. The close now counts both, though they hold up no close.
+- **That count then gave a false reason.** A close that listed a floor of voters had meant the hard stop. With recent dropouts in the list, 28 stranded voters were told so
+  a second after the closing time, in two runs of `silence.json` in three. The reason now also needs the hard stop to have passed.
 
 ## What it costs
 
-The total can now come later than the closing time, since a dropout who returns with a ticket is still served. In `rush.json` that is typically under two seconds,
-where 0.5.0 took 0.1 s. A ticket takes the voter's word for the time spent dialling, so a liar can get one up to the closing time, when voting is open anyway.
+The total can now come later than the closing time, since a dropout who returns with a ticket is still served. In `rush.json` that took 1.6 to 2.3 s,
+where `two-legs` took 0.3 s and served about 200 fewer. A ticket takes the voter's word for the time spent dialling, so a liar can get one up to the closing time, when voting is open anyway.

@@ -34,4 +34,12 @@ On the same seed the p99 fell from 3.30 to 3.07 s, and the longest from 5.75 to 
 
 The slowest 1% are now two groups of like size. Where the leader is silent, an election starts after 1.5 s, voters need about as long to notice and dial again,
 and the rerun takes 1.1 s. Where a relay is silent, the leader takes 0.6 s to give it up, and the void waits 0.5 s for that relay's pledge.
-Getting near 2 s would take both a faster election and faster beats. We left that: short election timers unseated healthy leaders ([failover.md](failover.md)), and beats are what fed the collapse.
+On three new seeds the p99 was 3.31, 3.31 and 3.45 s, so the target of 3 s is missed. We tried to shorten both, with one run each on the first seed that gave 3.31 s.
+
+| | faulted p99 |
+| --- | --- |
+| Ask the relay for a sign of life with each request to mix, which saves 250 ms | 3.25 s |
+| That, and an election after 1 s of silence, with a heartbeat every 330 ms | 3.00 s |
+
+Neither gains a tenth, and the second adds half to Raft's heartbeats and lets shorter stalls unseat a leader ([failover.md](failover.md)), so neither stayed. A faster election helps little, because voters
+need as long to come back, and because a silent leader is some other office's silent relay. Getting near 2 s would take faster beats too, and beats are what fed the collapse.
