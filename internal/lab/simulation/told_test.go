@@ -187,6 +187,24 @@ func TestTheSealCountsAVoterWhoWasJustToldToJoinAgain(t *testing.T) {
 	expectUnserved(t, s, []*simulation.Voter{inTime}, protocol.Stranded)
 }
 
+// The seal counts as many as fill a batch, though fewer were in line, and long before the hard stop.
+func TestNobodyIsToldOfTheHardStopBeforeIt(t *testing.T) {
+	t.Parallel()
+	s := newTown(t, 1, 200, townCloses)
+	inTime := slices.Clone(addFinalBatch(s))
+	s.After(townCloses+time.Second, stopRelays(s))
+	for _, v := range inTime[:20] {
+		late := v.Plan
+		late.Arrives = townCloses - 600*time.Millisecond
+		s.AddVoter(late)
+	}
+	finishVote(t, s)
+	expectSeal(t, s, 0, 0, len(inTime))
+	for _, v := range inTime {
+		expectRefusal(t, v, 0, protocol.Stranded)
+	}
+}
+
 // The leader's word that a run is void is lost on the way to a door, and its refusal
 // is not. The voter has been refused before, and so would ask no second replica.
 func TestAVoterWhoMissesTheEndOfItsRunAsksAgain(t *testing.T) {
