@@ -54,6 +54,7 @@ The servers' profile is flat: TLS handshakes 28%, system calls 21%, the collecto
 - We expected the CPU for a ballot to fall to 0.8 or 0.9. It fell further, but partly because `two-legs` has the plain server, which charges more for each connection.
   Against 0.5.0 with its hand-written server, a ballot in a small office costs more than it did ([transport.md](transport.md)).
 - We thought that the new steps cut three times as many honest voters: 86 to 115 in a rush, against 26. In the run that we read, not one of the 115 had been too slow. All had committed
-  to a run that fell under the floor, and *again* did not say which had happened. It now does, and the rush cuts none.
+  to a run that fell under the floor, and *again* did not say which had happened. It now does, and the rush cuts none. Of 481 in one run of `storm.json`, 459 had
+  only dialled again after a failover, and were served by that same run. The report no longer counts those. The other 22 were real, at an office whose leader came back with an old disk.
 - We took the first comparison on a machine whose host was busy. `two-legs` collapsed in two runs of three, and the new design had p99s of 3.25, 6.46 and 2.26 s. The rush needs about
   20 cores with its voters, so a busy host measures mostly that.

@@ -2,6 +2,7 @@ package figures
 
 import (
 	"math"
+	"slices"
 	"testing"
 
 	"referendum/federation"
@@ -120,6 +121,15 @@ func TestARunThatEndsBeforeItsVectorsIsVoid(t *testing.T) {
 	}
 	if n := tally(t, Circumstances{}, voters...).Counts; n[RunsIssued] != 1 || n[RunsVoid] != 1 || n[TimedOut] != 0 {
 		t.Errorf("counts: %v", n)
+	}
+}
+
+func TestAVoterWhoJoinsAgainIsCutOnlyIfTheRunServesOthersAlone(t *testing.T) {
+	voters, again := batch(1, 100, 1, 0.01, 2), history.Event{At: 2.4, What: history.Joined}
+	voters[0].Events = slices.Insert(voters[0].Events, 2, again)
+	voters[1].Events = append(append(voters[1].Events[:2], again), served(2, 100, 5)...)
+	if n := tally(t, Circumstances{}, voters...).Counts[TimedOut]; n != 1 {
+		t.Errorf("%d voters count as cut, want 1", n)
 	}
 }
 

@@ -21,6 +21,11 @@ func (story *Story) followQueue(s *scenario.Scenario, e *history.Event) {
 	case history.Issued:
 		story.inRun = false
 		story.learn(e, func(run *Run) { run.Issued = true })
+		for i := range story.stays {
+			if stay := &story.stays[i]; stay.Run == RunKey(keyOf(e.Run)) {
+				stay.Dropped = false // they had only joined again to hear how it ended
+			}
+		}
 	case history.Voided:
 		story.learn(e, func(run *Run) { run.Void, run.Blamed = true, run.Blamed || e.Detail != "" })
 		story.startWaiting(e.At)
