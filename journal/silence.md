@@ -32,9 +32,11 @@ On the same seed the p99 fell from 3.30 to 3.07 s, and the longest from 5.75 to 
 
 ## What is left
 
+On a starved machine a door is sometimes late enough to pass for silent. Just after last call that can cost a voter the final batch: 3 to 24 of Molise's 128,185 on 14 cores, and none on 32.
+
 The slowest 1% are now two groups of like size. Where the leader is silent, an election starts after 1.5 s, voters need about as long to notice and dial again,
 and the rerun takes 1.1 s. Where a relay is silent, the leader takes 0.6 s to give it up, and the void waits 0.5 s for that relay's pledge.
-On three new seeds the p99 was 3.31, 3.31 and 3.45 s, so the target of 3 s is missed. We tried to shorten both, with one run each on the first seed that gave 3.31 s.
+On three new seeds the p99 was 3.43, 3.31 and 3.47 s, so the target of 3 s is missed. We tried to shorten both, with one run each on the seed that gave 3.31 s.
 
 | | faulted p99 |
 | --- | --- |

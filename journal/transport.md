@@ -37,7 +37,7 @@ A ballast of 128 MiB is the simplest stand-in for the pacer. On the protocol wit
 802 and 928, for twice the memory, and was left out.
 
 **The price is paid by offices that are mostly idle.** On a quarter of the region, at 500 voters a second, the servers make about 200 ballots a CPU-second
-where they made 330 to 365. Service times are the same. In `perf`, over a quarter of the difference is the runtime's monitor thread, which each ordinary
+where they made 330 to 365. In the whole region 0.5.0 made 771 to 801, and this release makes about 520 with half the connections. Its median replica takes 34 MB, against 28. Service times are the same. In `perf`, over a quarter of the difference is the runtime's monitor thread, which each ordinary
 system call wakes. The rest is spread over wake-ups, collections and growing stacks. In two side-by-side runs, raw reads and writes won back 11%, `GOGC=400` 2 to 4%, and a
 single processor 2%. We accepted this, because a village's replica uses a few percent of a core either way and it is the large office that sets
 the limit. If the federation's total CPU comes to matter, raw reads and writes are the first thing to bring back, at about 50 lines.
