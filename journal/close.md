@@ -30,7 +30,12 @@ a voter was in line, and it survives a failover because all replicas stamp with 
 - **A second device that asked for fewer questions** took the first one's place and dropped it from the count. One storm in 3,000 showed it. So did a voter
   who had just been told to join again. The close now counts both, though they hold up no close.
 - **That count then gave a false reason.** A close that listed a floor of voters had meant the hard stop. With recent dropouts in the list, 28 stranded voters were told so
-  a second after the closing time, in two runs of `silence.json` in three. The reason now also needs the hard stop to have passed.
+  a second after the closing time, in two of three runs of `silence.json` and all three of `storm.json`. The reason now also needs the hard stop to have passed.
+
+## What is still wrong
+
+The seal counts those who are at the office when it closes, or were a moment before. A dropout who is away then, or still backing off from an outage, is told *stranded* on returning and is in no count.
+In `scenarios/checks/outage.json` that was 31 and 47 voters in two runs, and at some offices enough for a batch. In another check, three voters backed off through 7 s of service and lost their turn.
 
 ## What it costs
 
