@@ -27,7 +27,7 @@ type rehearseCmd struct {
 	Profile  []string       `placeholder:"OFFICE/N" help:"Write a CPU profile of a replica, or of \"voters\", into DIR. May be repeated."`
 	Watch    bool           `help:"Question every replica throughout the vote. At the end, start all again from their disks and audit once more. This adds to the replicas' load."`
 
-	Hosts  string        `group:"On several machines:" and:"cluster" type:"existingfile" placeholder:"FILE" help:"A line \"NAME[:PORT] CORES [servers|voters]\" for each machine."`
+	Hosts  string        `group:"On several machines:" and:"cluster" type:"existingfile" placeholder:"FILE" help:"A line \"NAME[:PORT] CORES [servers|voters|only=OFFICE]\" for each machine."`
 	Index  *int          `group:"On several machines:" and:"cluster" placeholder:"N" help:"This machine's place in the host list, from 0."`
 	Start  time.Time     `group:"On several machines:" and:"cluster" placeholder:"TIME" help:"When voting opens, as in 2030-05-01T12:00:00Z."`
 	Roots  string        `group:"On several machines:" type:"existingfile" placeholder:"FILE" help:"What rehearse-prepare wrote. Without it, each machine makes every roll."`

@@ -15,7 +15,7 @@ func (r *run) conclude(logs *check.Logs) *report.Partial {
 	p := r.partial
 	circumstances := figures.Circumstances{Peak: r.Scenario.Peak(), Faults: r.faults}
 	for office, stories := range r.stories {
-		circumstances.Failed = r.writtenOff(office)
+		circumstances.Failed, circumstances.TooFew = r.writtenOff(office), r.tooFew(office)
 		queue := figures.NewQueue()
 		for _, story := range stories {
 			p.Tally.AddStory(story, circumstances, queue)
@@ -42,6 +42,7 @@ func (r *run) conclude(logs *check.Logs) *report.Partial {
 		Failed:  func(at check.Place) bool { return r.failed(at.Office, at.Referendum) },
 	})
 	p.Tally.Counts[figures.Lost] = judgement.Lost
+	p.Claims = judgement.Claims
 	serverLogs, err := r.Fleet.Logs()
 	if err != nil {
 		r.problem(fmt.Errorf("reading the replicas' logs: %w", err))
@@ -58,9 +59,22 @@ func (r *run) conclude(logs *check.Logs) *report.Partial {
 	return &final
 }
 
+// tooFew reports whether fewer of an office's residents ever come than a batch needs.
+func (r *run) tooFew(office int) bool {
+	residents := 0
+	for _, arrival := range r.Plan.Schedule[office] {
+		if arrival.Resident < r.Scenario.Offices[office].Electorate {
+			residents++
+		}
+	}
+	return residents < r.Scenario.Mixing.Floor
+}
+
 func (r *run) addTotal(at check.Place, seal *record.SignedSeal, logs *check.Logs) {
 	p := r.partial
-	p.Totals[at] = check.TotalOf(seal.Seal)
+	total := check.TotalOf(seal.Seal)
+	total.Listed = logs.NotServed(at)
+	p.Totals[at] = total
 	for _, members := range logs.Crowds(at) {
 		for range members {
 			p.Tally.Of(figures.Members).Add(float64(members))

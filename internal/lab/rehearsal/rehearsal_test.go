@@ -144,6 +144,10 @@ func TestTown(t *testing.T) {
 	if r.Proofs.Fetched != 2000 || r.Server.Processes != 36 || len(r.FaultsDealt) != 1 || r.Anonymity.Min < 30 {
 		t.Errorf("proofs %+v, server %+v, faults %v, anonymity %+v", r.Proofs, r.Server, r.FaultsDealt, r.Anonymity)
 	}
+	// Three chances of 2% give 5.9%, and two give 4%. The spread is 0.5%.
+	if share := float64(r.Voters.Dropouts) / float64(r.Voters.Arrived); share < 0.045 || share > 0.085 {
+		t.Errorf("%.1f%% dropped out", 100*share)
+	}
 	m := manifestIn(t, o.Dir)
 	expectNoReplicaLeft(t, m)
 	expectHistoryStandsAlone(t, o.Dir, m, r)
@@ -245,7 +249,7 @@ func TestSeveralMachines(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	opens := time.Now().Add(8 * time.Second)
+	opens := time.Now().Add(13 * time.Second)
 	ctx, dismiss := context.WithCancel(t.Context())
 	defer dismiss()
 	partials := make([]*report.Partial, len(hosts))
@@ -281,6 +285,9 @@ func TestSeveralMachines(t *testing.T) {
 	r := passed(t, partials...)
 	if len(partials[3].Queues) != 1 || len(partials[4].Queues) != 1 || r.Server.Processes != 12 || r.Service.Count == 0 {
 		t.Errorf("shared offices: %d and %d; server %+v; service %v", len(partials[3].Queues), len(partials[4].Queues), r.Server, r.Service)
+	}
+	if r.Enquiries.Made < r.Voters.Simulated*2/5 || r.Enquiries.Failed > r.Enquiries.Made/10 {
+		t.Errorf("half of %d voters have browsers, and the enquiries are %+v", r.Voters.Simulated, r.Enquiries)
 	}
 	if without, err := report.Merge(partials[:4]); err != nil || without.Passed() {
 		t.Errorf("a report without one machine's part passed: %v", err)

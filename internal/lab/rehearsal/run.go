@@ -171,14 +171,20 @@ func (r *run) startRecord() *history.Start {
 	return start
 }
 
-// vote lasts from the opening until every total is in, and keeps the replicas'
+// vote lasts from the first enquiry until every total is in, and keeps the replicas'
 // accounts for just that time.
 func (r *run) vote(ctx context.Context, published func(*record.SignedSeal)) {
 	r.checkReady(ctx)
+	r.Clock.Await(ctx.Done(), -r.Scenario.Lead())
+	before := r.Fleet.Usage()
 	r.Clock.Await(ctx.Done(), 0)
 	r.say("Voting is open, and closes after %g s.", r.Scenario.LastClose())
-	before := r.Fleet.Usage()
+	var following sync.WaitGroup
+	voting, over := context.WithCancel(ctx)
+	following.Go(func() { r.followLoad(voting) })
 	r.awaitTotals(ctx, published)
+	over()
+	following.Wait()
 	if step := r.Clock.Step().Seconds(); math.Abs(step) > noticedStep {
 		r.note("the clock of machine %d was set by %+.1f s during the vote, so its offices closed at another time than its voters and checks expected", r.Machine, step)
 	}
@@ -193,13 +199,13 @@ func (r *run) checkReady(ctx context.Context) {
 	if r.Cluster == nil {
 		return
 	}
-	ctx, cancel := context.WithDeadline(ctx, r.Clock.At(0))
+	ctx, cancel := context.WithDeadline(ctx, r.Clock.At(-r.Scenario.Lead()))
 	defer cancel()
 	switch {
 	case r.Resumed:
 		r.note("machine %d was started again at %.1f s; its replicas' CPU counts from then", r.Machine, r.Clock.Now())
 	case r.Fleet.AwaitReady(ctx) != nil:
-		r.note("machine %d was not ready when voting opened", r.Machine)
+		r.note("machine %d was not ready for the first voter", r.Machine)
 	default:
 		r.say("Ready, %.1f s before voting opens.", -r.Clock.Now())
 	}

@@ -27,6 +27,7 @@ const (
 	hours     promise = "votes are taken from the opening to the close"
 	secret    promise = "no count is shown before the close"
 	told      promise = "a voter without a receipt is told the true reason"
+	punctual  promise = "a punctual voter is served, or the seal owns up"
 	status    promise = "a replica's status is true"
 )
 

@@ -19,6 +19,7 @@ import (
 var (
 	first  = ballot(0, 1)
 	killed = []history.Fault{{Do: scenario.Kill, Office: town, Replicas: []int{0}, From: 20, To: 25}}
+	skewed = []history.Fault{{Do: scenario.Skew, Office: town, Replicas: []int{0}, From: 20, To: 35}}
 )
 
 func (v *vote) status(at float64, fields string) {
@@ -58,9 +59,13 @@ func TestWhatBreaksNoPromiseIsNoViolation(t *testing.T) {
 		"no answer from an office that has lost its disks": {0, func(v *vote) {
 			v.voters[members].Events, v.Faults = v.voters[members].Events[:1], []history.Fault{{Do: scenario.Rewind, Replicas: []int{0, 1}, From: 5, To: 6}}
 		}},
-		"a join that a fault held up":    {0, func(v *vote) { v.refuseLast(protocol.Closed, 29); v.Faults = killed }},
-		"a lost ballot of a failed town": {1, func(v *vote) { v.loseBallot(); v.failed = true }},
-		"a lost ballot that is owned up": {1, func(v *vote) { v.loseBallot(); v.notServed = append(v.notServed, credential(0)) }},
+		"a join that a fault held up":        {0, func(v *vote) { v.refuseLast(protocol.Closed, 29); v.Faults = killed }},
+		"a lost ballot of a failed town":     {1, func(v *vote) { v.loseBallot(); v.failed = true }},
+		"a lost ballot that is owned up":     {1, func(v *vote) { v.loseBallot(); v.notServed = append(v.notServed, credential(0)) }},
+		"a floor that a fault stranded":      {0, func(v *vote) { v.strandFloor(); v.Faults = killed }},
+		"no count of a latecomer":            {0, func(v *vote) { v.notServed, v.voters[members].Began = nil, lastCall+0.001 }},
+		"no count of one who came back late": {0, func(v *vote) { v.leaveLast(lastCall + 1) }},
+		"no count in a failed town":          {0, func(v *vote) { v.notServed, v.failed = nil, true }},
 		"a majority of wrong clocks": {0, func(v *vote) {
 			v.Seen[0].At, v.moreFields = 20, `"faults": [{"do": "skew", "offices": "TOWN", "replicas": "majority", "by_s": 10}],`
 		}},
@@ -136,9 +141,15 @@ var refusalBreaches = []breach{
 	{told, "refused as served", func(v *vote) { v.refuseLast(protocol.Served, 9) }},
 	{told, "refused as stranded", func(v *vote) { v.refuseLast(protocol.Stranded, lastCall-1) }},
 	{told, "refused as stranded", func(v *vote) { v.voters[members].Began = lastCall + 1 }},
+	{told, "refused as stranded", func(v *vote) { v.voters[members].Began, v.Faults = lastCall+1, skewed }},
+	{punctual, "in no count", func(v *vote) { v.notServed, v.voters[members].Began = nil, lastCall }},
+	{punctual, "in no count", func(v *vote) { v.notServed, v.voters[members].Events, v.Faults = nil, nil, killed }},
+	{punctual, "in no count", func(v *vote) { v.leaveLast(lastCall - 1) }},
+	{punctual, "20 voters who stayed were stranded", (*vote).strandFloor},
+	{punctual, "20 voters who stayed were stranded", func(v *vote) { v.strandFloor(); v.Faults = skewed }},
 	{told, "refused as closed", func(v *vote) { v.refuseLast(protocol.Closed, 29) }},
 	{told, "refused as hard_stop", func(v *vote) { v.refuseLast(protocol.HardStop, hardStop-1) }},
-	{counted, "no ballot of theirs", func(v *vote) { v.refuseLast(protocol.NoRelay, 70).Signed = nil }},
+	{counted, "no ballot of theirs", func(v *vote) { v.refuseLast(protocol.NoRelay, 70).Signed, v.notServed = nil, nil }},
 	{told, "did not sign", func(v *vote) { v.refuseLast(protocol.Stranded, 29).Signed = nil }},
 	{told, "another voter's refusal", func(v *vote) { v.add(refused(members, protocol.Stranded, 29)) }},
 	{told, "mistook whether", func(v *vote) { v.refuseLast(protocol.Backoff, 29).Final = true }},

@@ -3,6 +3,7 @@ package check
 import (
 	"slices"
 
+	"referendum/federation"
 	"referendum/internal/lab/rehearsal/history"
 	"referendum/internal/lab/rehearsal/scenario"
 	"referendum/protocol"
@@ -90,7 +91,7 @@ func (h *hearing) misplaced(code protocol.Code, referendum int) bool {
 // checkRefusal checks that a final refusal tells the truth.
 func (t *trial) checkRefusal(w *Witness, r refusal) {
 	at, name := Place{w.Office, r.referendum}, history.RefusalName(r.code)
-	if !t.truthful(w, r) || r.misplaced && !t.met(w.Office, w.began, r.at) {
+	if !t.truthful(w, r) || r.misplaced && !t.untimely[w.Office] && !t.delayed(w.Office, w.began, r.at) {
 		t.add(told, at, "%s was refused as %s at %.3f s, without cause", w, name, r.at)
 	}
 }
@@ -121,14 +122,9 @@ func (t *trial) checkAnswered(w *Witness) {
 		return
 	}
 	from := w.ended - longestDial
-	excused := t.met(w.Office, from, w.ended) || slices.ContainsFunc(t.Faults[w.Office], func(f history.Fault) bool {
+	excused := t.met(w.Office, from, w.ended) || t.metRelay(w.Office, from, w.ended) || slices.ContainsFunc(t.Faults[w.Office], func(f history.Fault) bool {
 		return (f.Do == scenario.Wipe || f.Do == scenario.Rewind) && len(f.Replicas) > t.scenario.Replicas/2 && f.From <= w.ended
 	})
-	for _, relay := range t.manifest.Offices[w.Office].Relays {
-		excused = excused || slices.ContainsFunc(t.Faults[relay.Office], func(f history.Fault) bool {
-			return f.During(from, w.ended) && slices.Contains(f.Replicas, relay.Replica)
-		})
-	}
 	if !excused {
 		t.add(told, Place{w.Office, w.unanswered[0]}, "%s had no answer at %.3f s, with no fault in the last %d s", w, w.ended, longestDial)
 	}
@@ -137,4 +133,18 @@ func (t *trial) checkAnswered(w *Witness) {
 // met reports whether a fault was in force at an office in a span of time.
 func (t *trial) met(office int, from, to float64) bool {
 	return slices.ContainsFunc(t.Faults[office], func(f history.Fault) bool { return f.During(from, to) })
+}
+
+// metRelay is the same for the office's relays.
+func (t *trial) metRelay(office int, from, to float64) bool {
+	return slices.ContainsFunc(t.manifest.Offices[office].Relays, func(relay federation.ReplicaID) bool {
+		return slices.ContainsFunc(t.Faults[relay.Office], func(f history.Fault) bool {
+			return f.During(from, to) && slices.Contains(f.Replicas, relay.Replica)
+		})
+	})
+}
+
+// delayed is [trial.met] without wrong clocks, since a minority of those must change nothing.
+func (t *trial) delayed(office int, from, to float64) bool {
+	return slices.ContainsFunc(t.Faults[office], func(f history.Fault) bool { return f.Do != scenario.Skew && f.During(from, to) })
 }

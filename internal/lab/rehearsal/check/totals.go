@@ -9,12 +9,15 @@ import (
 	"referendum/internal/lab/rehearsal/history"
 	"referendum/internal/lab/rehearsal/scenario"
 	"referendum/record"
+	"referendum/sig"
 )
 
 // A Total is what an audited seal says.
 type Total struct {
 	record.Tally
 	Failed []int // the offices beneath that it names as failed
+	// Listed has the credentials that a municipal log counts as not served.
+	Listed map[sig.PublicKey]bool
 }
 
 // TotalOf returns what a seal says.

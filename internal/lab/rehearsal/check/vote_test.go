@@ -82,7 +82,7 @@ func refused(resident int, code protocol.Code, at float64) history.Event {
 }
 
 func total(yes, no uint64, failed ...int) Total {
-	return Total{record.Tally{Tokens: yes + no, Counts: []uint64{yes, no, 0}}, failed}
+	return Total{Tally: record.Tally{Tokens: yes + no, Counts: []uint64{yes, no, 0}}, Failed: failed}
 }
 
 // The places of a served voter's events.
@@ -107,12 +107,29 @@ func soundVote() *vote {
 			inRun(history.Invited, run), deposit(v.batch.Ballots[i]), inRun(history.Mixing, run), inRun(history.Issued, run), receipt)
 	}
 	v.refuseLast(protocol.Stranded, 29)
+	v.notServed = []sig.PublicKey{credential(members)}
 	return v
 }
 
 // add gives the first voter more events.
 func (v *vote) add(events ...history.Event) {
 	v.voters[0].Events = append(v.voters[0].Events, events...)
+}
+
+// strandFloor has a whole floor stranded, whom the log lists.
+func (v *vote) strandFloor() {
+	for i := members + 1; i < 2*members; i++ {
+		other := *v.voters[members]
+		other.Resident, other.Credential, other.Events = i, credential(i), []history.Event{other.Events[joined], refused(i, protocol.Stranded, 29)}
+		v.voters, v.notServed = append(v.voters, &other), append(v.notServed, credential(i))
+	}
+}
+
+// leaveLast has the voter without a token vanish and come back, and takes them off the log's list.
+func (v *vote) leaveLast(back float64) {
+	last := v.voters[members]
+	last.Events = slices.Insert(last.Events, 1, history.Event{At: 5, What: history.Vanished}, history.Event{At: back, What: history.Returned})
+	v.notServed = nil
 }
 
 // refuseLast sets what the voter without a token was told.
@@ -145,8 +162,9 @@ func (v *vote) judge(t *testing.T) (violations []string, lost int64) {
 	})
 	v.Recount = j.Recount
 	sealed := map[Place]*record.SignedSeal{{town, 0}: sealOf(19, 1).Seal}
+	_, unkept := Claims(s, j.Claims, map[Place]Total{{town, 0}: {Listed: logs.NotServed(Place{town, 0})}})
 	return slices.Concat(
-		j.Violations, c.Batches(logs, Place{town, 0}), Totals(s, v.Published),
+		j.Violations, unkept, c.Batches(logs, Place{town, 0}), Totals(s, v.Published),
 		c.Answers(v.answers, sealed), c.ServerLogs(map[int][]string{town: {v.serverLog}}, witnesses),
 	), j.Lost
 }

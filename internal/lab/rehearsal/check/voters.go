@@ -26,7 +26,8 @@ type Judgement struct {
 	Violations []string
 	Recount    Recount
 	// Lost counts the honest voters with an entitlement spent, and that ballot in no sealed log.
-	Lost int64
+	Lost   int64
+	Claims []Claim
 }
 
 // A trial holds witnesses against the evidence.
@@ -49,6 +50,7 @@ func (c *Checker) Voters(witnesses []*Witness, e Evidence) Judgement {
 		starts: runStarts(witnesses),
 	}
 	var lost int64
+	var claims []Claim
 	for _, w := range witnesses {
 		t.lines = append(t.lines, w.broken...)
 		t.checkTokens(w)
@@ -60,6 +62,7 @@ func (c *Checker) Voters(witnesses []*Witness, e Evidence) Judgement {
 			t.checkRefusal(w, r)
 		}
 		t.checkAnswered(w)
+		claims = append(claims, t.claimsOf(w)...)
 		if t.checkLost(w) && w.kind == scenario.Honest {
 			lost++
 		}
@@ -67,7 +70,7 @@ func (c *Checker) Voters(witnesses []*Witness, e Evidence) Judgement {
 			t.add(fair, Place{w.Office, anyReferendum}, "%s is named by a verdict", w)
 		}
 	}
-	return Judgement{t.lines, t.recount, lost}
+	return Judgement{t.lines, t.recount, lost, claims}
 }
 
 // runStarts dates each run by the first invitation that anyone saw. On a busy machine

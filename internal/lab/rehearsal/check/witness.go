@@ -36,6 +36,7 @@ type Witness struct {
 	kind         scenario.Kind
 	chosen       []int // the referenda that they came for
 	began, ended float64
+	settled      float64 // when they began or last came back, if they then stayed
 
 	runs       []attempt
 	tokens     []token
@@ -97,7 +98,8 @@ type hearing struct {
 func (c *Checker) Testify(v *history.Voter) *Witness {
 	h := hearing{Checker: c, voter: v, findings: findings{scenario: c.scenario}, Witness: &Witness{
 		Office: v.Office, resident: v.Resident, credential: v.Credential, kind: v.Kind,
-		chosen: slices.Sorted(maps.Keys(v.Choices)), began: v.Began, ended: v.Ended, unanswered: v.Unanswered(c.scenario),
+		chosen: slices.Sorted(maps.Keys(v.Choices)), began: v.Began, ended: v.Ended, settled: settled(v),
+		unanswered: v.Unanswered(c.scenario),
 	}}
 	for i := range v.Events {
 		h.hear(&v.Events[i])

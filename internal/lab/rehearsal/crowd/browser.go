@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"io"
 	"net"
 	"net/url"
@@ -12,16 +13,41 @@ import (
 	"github.com/gobwas/ws/wsutil"
 
 	"referendum/federation"
-	"referendum/internal/server/transport"
+	"referendum/internal/lab/rehearsal/plan"
 	"referendum/protocol"
 	"referendum/voter"
 )
 
+// What Chromium on a phone says in every request.
+const (
+	userAgent = "Mozilla/5.0 (Linux; Android 10; K) AppleWebKit/537.36 (KHTML, like Gecko) Chrome/140.0.0.0 Mobile Safari/537.36"
+	origin    = "https://vote.example"
+	encodings = "gzip, deflate, br, zstd"
+	languages = "en-US,en;q=0.9"
+)
+
 // browserHeader is what Chromium sends with an upgrade, besides what the upgrade needs.
-const browserHeader = ws.HandshakeHeaderString("Pragma: no-cache\r\nCache-Control: no-cache\r\n" +
-	"User-Agent: Mozilla/5.0 (Linux; Android 10; K) AppleWebKit/537.36 (KHTML, like Gecko) Chrome/140.0.0.0 Mobile Safari/537.36\r\n" +
-	"Origin: https://vote.example\r\nAccept-Encoding: gzip, deflate, br, zstd\r\nAccept-Language: en-US,en;q=0.9\r\n" +
-	"Sec-WebSocket-Extensions: permessage-deflate; client_max_window_bits\r\n")
+const browserHeader = ws.HandshakeHeaderString("Pragma: no-cache\r\nCache-Control: no-cache\r\nUser-Agent: " + userAgent +
+	"\r\nOrigin: " + origin + "\r\nAccept-Encoding: " + encodings + "\r\nAccept-Language: " + languages +
+	"\r\nSec-WebSocket-Extensions: permessage-deflate; client_max_window_bits\r\n")
+
+var errNoChain = errors.New("the replica did not show its chain for browsers")
+
+// browserConfig is TLS with X25519 and ML-KEM. It holds the chain's key against the
+// rehearsal's own, and leaves out the chain's signatures, which cost a server nothing.
+var browserConfig = &tls.Config{
+	MinVersion: tls.VersionTLS13, ServerName: plan.BrowserName, NextProtos: []string{"http/1.1"},
+	CurvePreferences: []tls.CurveID{tls.X25519MLKEM768, tls.X25519}, DynamicRecordSizingDisabled: true,
+	InsecureSkipVerify: true,
+	VerifyConnection: func(state tls.ConnectionState) error {
+		if !plan.BrowserKey().PublicKey.Equal(state.PeerCertificates[0].PublicKey) {
+			return errNoChain
+		}
+		return nil
+	},
+}
+
+func browserTLS(line net.Conn) *tls.Conn { return tls.Client(line, browserConfig) }
 
 // A browserSocket is a WebSocket as the voting page has one. Its bytes go to a
 // line, so no write waits.
@@ -30,15 +56,10 @@ type browserSocket struct {
 	frames io.Reader
 }
 
-// openBrowserSocket shakes hands as a browser does: TLS with X25519 and ML-KEM,
-// and then an upgrade that carries the join. Like a browser, it does
-// not tell why that failed. A rehearsal has no certificate authority, so the key
-// is still held against the manifest.
+// openBrowserSocket shakes hands as a browser does: TLS, and then an upgrade that
+// carries the join. Like a browser, it does not tell why that failed.
 func openBrowserSocket(ctx context.Context, line net.Conn, to federation.Replica, join []byte) (voter.Conn, error) {
-	config := transport.ClientTLS(to.Key)
-	config.ServerName, config.NextProtos = "replica.example", []string{"http/1.1"}
-	config.CurvePreferences = []tls.CurveID{tls.X25519MLKEM768, tls.X25519}
-	s := &browserSocket{tls: tls.Client(line, config)}
+	s := &browserSocket{tls: browserTLS(line)}
 	stop := context.AfterFunc(ctx, func() { _ = line.Close() })
 	early, _, err := ws.Dialer{Header: browserHeader, Protocols: protocol.Offer(join)}.Upgrade(s.tls, &url.URL{Host: to.Address, Path: protocol.Path})
 	if !stop() || err != nil {

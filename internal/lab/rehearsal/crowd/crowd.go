@@ -49,7 +49,7 @@ func (c *Crowd) Run(ctx context.Context, parties []plan.Party) {
 	slices.SortFunc(comers, func(a, b comer) int { return cmp.Compare(a.At, b.At) })
 	var visits sync.WaitGroup
 	for _, next := range comers {
-		c.clock.Await(ctx.Done(), next.At)
+		c.clock.Await(ctx.Done(), next.At-c.scenario.Lead())
 		visits.Go(func() { c.Visit(ctx, next.office, next.Arrival) })
 	}
 	visits.Wait()

@@ -86,34 +86,6 @@ var steps = map[protocol.Kind]scenario.Step{
 	protocol.KindJoin: scenario.Join, protocol.KindCommit: scenario.Commit, protocol.KindVector: scenario.Vector,
 }
 
-// vanishesAt decides whether the voter vanishes instead of sending a frame. A
-// vector carries the deposit, at which each voter has one more chance to vanish.
-func (l *life) vanishesAt(kind protocol.Kind) bool {
-	var chances []string
-	switch {
-	case l.twin:
-	case kind == protocol.KindCommit:
-		chances = []string{"commit"}
-	case kind == protocol.KindVector && l.mayBalk:
-		chances, l.mayBalk = []string{"cast", "vector"}, false
-	case kind == protocol.KindVector:
-		chances = []string{"vector"}
-	}
-	behaviour := l.scenario.Voters
-	for _, step := range chances {
-		if l.whims.Float64() >= behaviour.Dropout {
-			continue
-		}
-		if l.vanished = step; l.whims.Float64() < behaviour.Silent {
-			l.silent.Store(true)
-			l.vanished += ", silent"
-		}
-		l.end()
-		return true
-	}
-	return false
-}
-
 // A conn is where a voter misbehaves: it sees each frame that the client sends
 // and receives.
 type conn struct {

@@ -32,6 +32,7 @@ type line struct {
 
 	mu       sync.Mutex
 	begun    bool
+	stalled  time.Duration // of the next packet that is not the first
 	outgoing []packet
 	sender   *time.Timer // set for the first of outgoing
 	wakeAt   time.Time   // the reader's deadline
@@ -60,6 +61,15 @@ func (l *line) Read(p []byte) (int, error) {
 		}
 	}
 	return l.take(p)
+}
+
+// idle keeps the reader for a time, in which what comes goes on its way.
+func (l *line) idle(d time.Duration) {
+	for until := time.Now().Add(d); time.Now().Before(until); {
+		if !l.listen(make([]byte, 16<<10), until) {
+			return
+		}
+	}
 }
 
 // listen waits for one packet, but not past until unless that is zero. It
@@ -126,18 +136,26 @@ func (l *line) Close() error {
 	return err
 }
 
+// stall makes the next packet late, and with it those that catch up with it.
+func (l *line) stall(by time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.stalled = max(l.stalled, by)
+}
+
 func (l *line) send(p packet) {
-	if !l.begun || l.delay == 0 {
+	if !l.begun || l.delay+l.stalled == 0 && len(l.outgoing) == 0 {
 		l.begun = true
 		l.pass(p)
 		return
 	}
-	p.data, p.due = bytes.Clone(p.data), time.Now().Add(l.delay)
+	way := l.delay + l.stalled
+	p.data, p.due, l.stalled = bytes.Clone(p.data), time.Now().Add(way), 0
 	switch l.outgoing = append(l.outgoing, p); {
 	case l.sender == nil:
-		l.sender = time.AfterFunc(l.delay, l.deliver)
+		l.sender = time.AfterFunc(way, l.deliver)
 	case len(l.outgoing) == 1:
-		l.sender.Reset(l.delay)
+		l.sender.Reset(way)
 	}
 }
 

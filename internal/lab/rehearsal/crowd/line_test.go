@@ -3,6 +3,7 @@ package crowd
 import (
 	"errors"
 	"io"
+	"math/rand/v2"
 	"net"
 	"sync/atomic"
 	"testing"
@@ -86,6 +87,45 @@ func TestAServersCloseTakesAsLongAsItsLastWords(t *testing.T) {
 		expect(t, voter, "refusal", began, roundTrip/2)
 		if _, err := voter.Read(make([]byte, 1)); err == nil || time.Since(began) != roundTrip*3/4 {
 			t.Errorf("the end was %v after %v", err, time.Since(began))
+		}
+	})
+}
+
+// A plainConn has a frame for each byte.
+type plainConn struct{ *line }
+
+func (c plainConn) Send(frame []byte) error {
+	_, err := c.Write(frame)
+	return err
+}
+
+func (c plainConn) Receive() ([]byte, error) {
+	frame := make([]byte, 1)
+	_, err := io.ReadFull(c, frame)
+	return frame, err
+}
+
+func TestALateFrameHoldsUpOnlyThoseBehindIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		voter, server := openLine(t)
+		began, late := time.Now(), &mishaps{chance: 1, delay: retransmission + roundTrip, random: rand.New(rand.NewPCG(1, 1))}
+		conn := lossyConn{plainConn{voter}, voter, late}
+		must.Do(conn.Send([]byte("a")))
+		late.chance = 0
+		must.Do(conn.Send([]byte("b")))
+		expect(t, server, "ab", began, roundTrip/2+late.delay)
+
+		began, late.chance = time.Now(), 1
+		go func() {
+			must.Get(server.Write([]byte("c")))
+			time.Sleep(roundTrip)
+			must.Get(server.Write([]byte("d")))
+		}()
+		for _, want := range []string{"c", "d"} {
+			if got := must.Get(conn.Receive()); string(got) != want || time.Since(began) != roundTrip/2+late.delay {
+				t.Errorf("got %q after %v, want %q", got, time.Since(began), want)
+			}
+			late.chance = 0
 		}
 	})
 }

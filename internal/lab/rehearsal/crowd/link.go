@@ -21,25 +21,41 @@ type path struct {
 	manifest  *federation.Manifest
 	roundTrip time.Duration
 	browser   bool
-	source    uint16 // picks a source address on loopback
+	source    uint16   // picks a source address on loopback
+	mishaps   *mishaps // nil if no frame is late
 	bytes     atomic.Int64
 }
 
 // dial takes a round trip for TCP. The line adds one for TLS, and then the join leaves with the upgrade.
 func (p *path) dial(ctx context.Context, to federation.ReplicaID, join []byte) (voter.Conn, error) {
-	if !p.browser {
-		return native.Transport{Manifest: p.manifest, DialTCP: p.dialTCP}.Dial(ctx, to, join)
-	}
 	replica := p.manifest.Replica(to)
 	line, err := p.dialTCP(ctx, "tcp", replica.Address)
-	if err != nil {
+	switch {
+	case err != nil && p.browser:
 		return nil, cmp.Or(ctx.Err(), voter.ErrNoReason)
+	case err != nil:
+		return nil, err
+	case p.mishaps == nil:
+		return p.greet(ctx, line, to, join)
 	}
-	return openBrowserSocket(ctx, line, replica, join)
+	line.stall(p.mishaps.next())
+	conn, err := p.greet(ctx, line, to, join)
+	if err != nil {
+		return nil, err
+	}
+	return lossyConn{conn, line, p.mishaps}, nil
+}
+
+func (p *path) greet(ctx context.Context, line net.Conn, to federation.ReplicaID, join []byte) (voter.Conn, error) {
+	if p.browser {
+		return openBrowserSocket(ctx, line, p.manifest.Replica(to), join)
+	}
+	dialled := func(context.Context, string, string) (net.Conn, error) { return line, nil }
+	return native.Transport{Manifest: p.manifest, DialTCP: dialled}.Dial(ctx, to, join)
 }
 
 // dialTCP connects when the voter's first bytes would reach the server.
-func (p *path) dialTCP(ctx context.Context, network, address string) (net.Conn, error) {
+func (p *path) dialTCP(ctx context.Context, network, address string) (*line, error) {
 	if err := pause.For(ctx, p.roundTrip*3/2); err != nil {
 		return nil, err
 	}

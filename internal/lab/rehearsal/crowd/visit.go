@@ -22,6 +22,7 @@ type visit struct {
 	scenario.Voter
 	key     sig.PrivateKey
 	path    path
+	web     voter.Web // a browser's
 	devices sync.WaitGroup
 	second  sync.Once // starts a double caster's other device
 
@@ -29,25 +30,41 @@ type visit struct {
 	record history.Voter
 }
 
-// Visit plays one person, from now on, and records what they saw.
+// Visit plays one person, and records what they saw. They enter their code now, and cast at their arrival.
 func (c *Crowd) Visit(ctx context.Context, office int, arrival scenario.Arrival) {
-	began, person := c.clock.Now(), c.scenario.Voter(office, arrival.Resident)
+	person := c.scenario.Voter(office, arrival.Resident)
 	key := plan.Credential(c.manifest.Offices[office].ID, arrival.Resident).Key()
 	v := &visit{
 		Crowd: c, Voter: person, key: key,
 		path: path{manifest: c.manifest, roundTrip: person.RoundTrip, browser: person.Browser, source: uint16(1 + rand.IntN(250))},
 		record: history.Voter{
 			Office: office, Resident: arrival.Resident, Credential: key.Public(), Kind: person.Kind, Choices: person.Choices,
-			Arrival: arrival.At, Began: began, RoundTripMS: float64(person.RoundTrip.Microseconds()) / 1000,
+			Arrival: arrival.At, RoundTripMS: float64(person.RoundTrip.Microseconds()) / 1000,
 			Browser: person.Browser, Slowdown: person.Slowdown,
 		},
 	}
+	ctx, leave := context.WithCancel(ctx)
+	defer leave()
+	if person.Browser {
+		v.web = newBrowserWeb(ctx, &v.path)
+	}
+	if late := c.scenario.Voters.Late; late > 0 {
+		v.path.mishaps = &mishaps{chance: late, delay: retransmission + person.RoundTrip, random: c.scenario.Mishaps(office, arrival.Resident)}
+	}
+	first := v.newDevice(0)
+	first.signIn(ctx)
+	c.clock.Await(ctx.Done(), arrival.At)
+	v.record.Began = c.clock.Now()
 	if person.Kind == scenario.DoubleRequest {
 		v.devices.Go(func() { v.newDevice(1).run(ctx) })
 	}
-	v.newDevice(0).run(ctx)
+	results := first.run(ctx)
 	v.devices.Wait()
-	v.record.Ended, v.record.Bytes = c.clock.Now(), v.path.bytes.Load()
+	v.record.Ended = c.clock.Now()
+	if results != nil {
+		first.describe(ctx, results)
+	}
+	v.record.Bytes = v.path.bytes.Load()
 	c.history.Write(history.Record{Voter: &v.record})
 }
 
@@ -60,16 +77,15 @@ type device struct {
 	whims  *rand.Rand
 	wallet []byte
 	// twin marks a double caster's second device. It never vanishes.
-	twin bool
-	// mayBalk says that the voter has not yet had the chance to vanish in place of a deposit.
-	mayBalk bool
+	twin    bool
+	chances chances
 	sent    [][]byte        // frames
 	ballots []record.Ballot // deposited
 }
 
 func (v *visit) newDevice(number int) *device {
 	return &device{
-		visit: v, number: number, whims: v.scenario.Whims(v.record.Office, v.record.Resident, number), mayBalk: true,
+		visit: v, number: number, whims: v.scenario.Whims(v.record.Office, v.record.Resident, number),
 		config: voter.Config{
 			Manifest: v.manifest, Office: v.record.Office, Key: v.key, Choices: v.Choices, Memo: v.memo,
 			Work: v.Work(),
@@ -84,7 +100,8 @@ func (d *device) note(e history.Event) {
 	d.record.Events = append(d.record.Events, e)
 }
 
-func (d *device) run(ctx context.Context) {
+// run returns the results, or nil if the voter has left without them.
+func (d *device) run(ctx context.Context) []voter.Result {
 	defer d.noteLeaks()
 	for {
 		l := newLife(ctx, d)
@@ -93,10 +110,12 @@ func (d *device) run(ctx context.Context) {
 		switch {
 		case l.vanished != "":
 			d.note(history.Event{What: history.Vanished, Detail: l.vanished})
-			if d.awaitReturn(ctx) {
-				d.note(history.Event{What: history.Returned})
-				continue
+			if !d.awaitReturn(ctx) {
+				return nil
 			}
+			d.signIn(ctx)
+			d.note(history.Event{What: history.Returned})
+			continue
 		case ctx.Err() != nil && err != nil:
 			d.note(history.Event{What: history.Abandoned})
 		case err != nil:
@@ -106,7 +125,7 @@ func (d *device) run(ctx context.Context) {
 		case endsWith(results, voter.ErrVoided):
 			continue // the client asks whether to go on, and the voter says yes
 		}
-		return
+		return results
 	}
 }
 

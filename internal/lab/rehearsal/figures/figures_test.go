@@ -163,10 +163,13 @@ func TestWhoCountsWhere(t *testing.T) {
 	if u := got.Unserved; len(u) != 4 || u["closed"] != 2 || u["no_answer"] != 1 || u["overloaded"] != 2 || u["dropped_out"] != 2 {
 		t.Errorf("unserved: %v", u)
 	}
-	if service := got.Of(Service); service.Len() != 104 || service.Percentile(99) != Unserved {
+	if service := got.Of(Service); service.Len() != 105 || service.Percentile(99) != Unserved {
 		t.Errorf("service has %d voters, and a p99 of %v", service.Len(), service.Percentile(99))
 	}
 	expectNear(t, "return", got.Of(Return).Max, 31-20)
+	if few := tally(t, Circumstances{TooFew: true}, comes(99, refused("stranded"))); few.Counts[Stranded] != 1 || few.Of(Service).Len() != 0 {
+		t.Error("a voter who could have had no batch counts as unserved")
+	}
 	if failed := tally(t, Circumstances{Failed: true}, comes(5)); failed.Counts[Arrived] != 0 {
 		t.Error("a voter of a failed office counts as arrived")
 	}

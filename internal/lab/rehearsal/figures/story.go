@@ -19,6 +19,7 @@ type Story struct {
 	kind                  scenario.Kind
 	arrival, began, ended float64
 	bytes                 int64
+	enquiries, unheard    int64
 	inTime                bool // they came by the last call of some referendum
 	// owed are the referenda that they still need a receipt in to have voted:
 	// those that were open to them in time, and any that they got a token for.
@@ -80,6 +81,11 @@ func Tell(s *scenario.Scenario, v *history.Voter) *Story {
 		story.followVote(s, v, &v.Events[i])
 	}
 	story.stopWaiting(v.Ended)
+	for _, enquiry := range v.Enquiries {
+		if story.enquiries++; enquiry.Error != "" {
+			story.unheard++
+		}
+	}
 	story.unanswered = len(v.Unanswered(s)) > 0
 	return story
 }

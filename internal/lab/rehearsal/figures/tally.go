@@ -23,6 +23,8 @@ const (
 	RunsBlamed   Count = "runs_blamed"
 	BlamedHonest Count = "blamed_honest"
 	Bytes        Count = "bytes"
+	Enquiries    Count = "enquiries"
+	Unheard      Count = "unheard" // enquiries that failed
 )
 
 // A Measure names something whose distribution a Tally keeps.

@@ -14,6 +14,7 @@ type Circumstances struct {
 	Peak   []scenario.Window
 	Faults map[int][]history.Fault // by office
 	Failed bool                    // a total names their office, or one above it, as failed
+	TooFew bool                    // fewer than the floor ever came to their office
 }
 
 // AddStory adds one voter. What depends on the office's other voters goes into
@@ -21,6 +22,8 @@ type Circumstances struct {
 func (t *Tally) AddStory(story *Story, c Circumstances, q *Queue) {
 	t.Counts[Visitors]++
 	t.Counts[Bytes] += story.bytes
+	t.Counts[Enquiries] += story.enquiries
+	t.Counts[Unheard] += story.unheard
 	t.Of(Lag).Add(story.began - story.arrival)
 	t.addBallots(story, c.Peak, q)
 	for key, run := range story.runs {
@@ -66,6 +69,9 @@ func (t *Tally) addHonest(story *Story, c Circumstances, first *Stay) {
 		t.addVoted(story, c, first)
 	case cause == history.RefusalName(protocol.Stranded):
 		t.Counts[Stranded]++
+		if !story.vanished && !c.TooFew {
+			t.Of(c.measure(story, story.ended)).Add(Unserved)
+		}
 	default:
 		t.Unserved[cause]++
 		if !story.vanished {

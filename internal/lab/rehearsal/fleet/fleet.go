@@ -69,6 +69,9 @@ func Start(ctx context.Context, c Config) (*Fleet, error) {
 	if err := os.MkdirAll(c.Dir, 0o750); err != nil {
 		return f, err
 	}
+	if err := os.WriteFile(f.certificateFile(), plan.BrowserPEM(), 0o600); err != nil {
+		return f, err
+	}
 	exposed := f.exposedOffices()
 	for _, id := range c.Plan.Replicas(c.Machine) {
 		f.replicas[id] = f.newReplica(id, exposed[id.Office])
@@ -79,6 +82,8 @@ func Start(ctx context.Context, c Config) (*Fleet, error) {
 	}
 	return f, f.each(ctx, runtime.GOMAXPROCS(0), (*replica).boot)
 }
+
+func (f *Fleet) certificateFile() string { return filepath.Join(f.Dir, "browsers.pem") }
 
 func (f *Fleet) newReplica(id federation.ReplicaID, exposed bool) *replica {
 	name := f.Manifest.ReplicaName(id)
@@ -93,7 +98,7 @@ func (f *Fleet) newReplica(id federation.ReplicaID, exposed bool) *replica {
 		command: proc.Command{Args: append(slices.Clone(f.Program), Role), Cores: f.Cores(id)},
 		orders: orders{
 			Dir: dir, Listen: f.Plan.Hosts[f.Machine].Listen(f.Manifest.Replica(id).Address),
-			Exposed: exposed, Colleagues: colleagues,
+			Certificate: f.certificateFile(), Exposed: exposed, Colleagues: colleagues,
 			Near: scenario.Duration(links.Office / 1000), Far: scenario.Duration(links.Federation / 1000),
 		},
 	}

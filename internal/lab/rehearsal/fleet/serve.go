@@ -20,6 +20,8 @@ const Role = "replica"
 type orders struct {
 	Dir, Listen string
 	CPUProfile  string
+	// Certificate names the file with the chain for browsers, and its key.
+	Certificate string
 	// Exposed says that a fault of the network may come. Other replicas keep
 	// bare sockets, so that their cost is that of a real server.
 	Exposed bool
@@ -40,6 +42,7 @@ func Serve(ctx context.Context, stdin io.Reader) error {
 	world := hazard.NewWorld(o.Conditions)
 	options := server.Options{
 		Dir: o.Dir, Listen: o.Listen, CPUProfile: o.CPUProfile, Wall: world.Wall,
+		CertFile: o.Certificate, KeyFile: o.Certificate,
 	}
 	dial := hazard.DialFar
 	if o.Exposed {

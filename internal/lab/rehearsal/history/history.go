@@ -61,6 +61,13 @@ type Voter struct {
 	Choices     map[int]int   `json:"choices"`
 	Bytes       int64         `json:"bytes"` // sent and received, TLS included
 	Events      []Event       `json:"events"`
+	Enquiries   []Enquiry     `json:"enquiries,omitempty"`
+}
+
+// An Enquiry is the end of one that a browser made at its office.
+type Enquiry struct {
+	At    float64 `json:"at"`
+	Error string  `json:"error,omitempty"`
 }
 
 // What names a kind of event.

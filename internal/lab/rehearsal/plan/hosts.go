@@ -25,11 +25,12 @@ type Host struct {
 	Name    string // by which the others reach it
 	Port    int    // the first of those that its replicas take
 	Cores   int
-	Servers bool // it runs replicas
-	Voters  bool // it runs voters, auditors and a share of the audit
+	Servers bool   // it runs replicas
+	Voters  bool   // it runs voters, auditors and a share of the audit
+	Office  string // if set, it runs this office's replicas and nothing else
 }
 
-// ParseHosts reads a host list. Each line is "NAME[:PORT] CORES [servers|voters]",
+// ParseHosts reads a host list. Each line is "NAME[:PORT] CORES [servers|voters|only=OFFICE]",
 // and a # starts a comment.
 func ParseHosts(text string) ([]Host, error) {
 	var hosts []Host
@@ -56,7 +57,7 @@ func ParseHosts(text string) ([]Host, error) {
 
 func parseHost(fields []string) (Host, error) {
 	if len(fields) < 2 || len(fields) > 3 {
-		return Host{}, errors.New("want NAME[:PORT] CORES [servers|voters]")
+		return Host{}, errors.New("want NAME[:PORT] CORES [servers|voters|only=OFFICE]")
 	}
 	name, port, hasPort := strings.Cut(fields[0], ":")
 	host := Host{Name: name, Port: defaultPort, Servers: true, Voters: true}
@@ -71,14 +72,17 @@ func parseHost(fields []string) (Host, error) {
 	}
 	if len(fields) == 3 {
 		host.Servers, host.Voters = fields[2] == "servers", fields[2] == "voters"
+		if office, only := strings.CutPrefix(fields[2], "only="); only && office != "" {
+			host.Servers, host.Office = true, office
+		}
 	}
 	if !host.Servers && !host.Voters {
-		return Host{}, fmt.Errorf("%q is neither servers nor voters", fields[2])
+		return Host{}, fmt.Errorf("%q is not servers, voters or only=OFFICE", fields[2])
 	}
 	return host, nil
 }
 
-func runsServers(h Host) bool { return h.Servers }
+func runsServers(h Host) bool { return h.Servers && h.Office == "" }
 
 func runsVoters(h Host) bool { return h.Voters }
 

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"strconv"
 	"time"
@@ -12,11 +13,15 @@ import (
 
 // Rough CPU costs, in microseconds. Only their ratios matter.
 const (
-	costOfLeading   = 900     // a voter, at replica 0, which usually leads
-	costOfFollowing = 350     // a voter, at each other replica
-	costOfIdling    = 500_000 // a replica, with the relaying that it does for others
-	costOfVoter     = 2000
+	costOfLeading   = 900    // a voter, at replica 0, which usually leads
+	costOfFollowing = 350    // a voter, at each other replica
+	costOfIdling    = 50_000 // a replica in peakWindow, with the relaying that it does for others
+	costOfVoter     = 2500
 )
+
+// peakWindow is how many seconds an office's peak is taken over. Work is placed by
+// its peak, since a surge must fit its machines while it lasts.
+const peakWindow = 10
 
 const (
 	// The voters of a large office are dealt out in blocks, so that most
@@ -36,6 +41,7 @@ type Plan struct {
 	Hosts    []Host
 	Schedule [][]scenario.Arrival // by office
 
+	peaks  []int    // by office: the most voters in one peakWindow
 	seats  [][]seat // by office and replica
 	crowds [][]int  // by office: the machines among which its voters are dealt
 }
@@ -44,30 +50,49 @@ type seat struct{ machine, port int }
 
 // New places replicas and then voters, the largest first, each on the machine
 // that it leaves with the least work for each core.
-func New(s *scenario.Scenario, hosts []Host) *Plan {
+func New(s *scenario.Scenario, hosts []Host) (*Plan, error) {
+	for _, host := range hosts {
+		if _, err := s.OfficeIndex(host.Office); err != nil && host.Office != "" {
+			return nil, fmt.Errorf("the host %s: %w", host.Name, err)
+		}
+	}
 	p := &Plan{Scenario: s, Hosts: hosts, Schedule: s.Schedule()}
 	p.seats, p.crowds = make([][]seat, len(s.Offices)), make([][]int, len(s.Offices))
 	offices := make([]int, len(s.Offices))
 	for i := range offices {
-		offices[i] = i
+		offices[i], p.peaks = i, append(p.peaks, peakOf(p.Schedule[i]))
 	}
-	slices.SortStableFunc(offices, func(a, b int) int { return cmp.Compare(len(p.Schedule[b]), len(p.Schedule[a])) })
+	slices.SortStableFunc(offices, func(a, b int) int { return cmp.Compare(p.peaks[b], p.peaks[a]) })
 	work := make([]int, len(hosts))
 	p.placeReplicas(offices, work)
 	p.placeVoters(offices, work)
-	return p
+	return p, nil
+}
+
+func peakOf(arrivals []scenario.Arrival) (peak int) {
+	first := 0
+	for last, arrival := range arrivals {
+		for arrivals[first].At <= arrival.At-peakWindow {
+			first++
+		}
+		peak = max(peak, last-first+1)
+	}
+	return peak
 }
 
 func (p *Plan) placeReplicas(offices, work []int) {
 	ports := make([]int, len(p.Hosts))
 	for _, office := range offices {
-		held := make([]int, len(p.Hosts))
+		held, suitable := make([]int, len(p.Hosts)), runsServers
+		if own := func(h Host) bool { return h.Office == p.Scenario.Offices[office].ID }; slices.ContainsFunc(p.Hosts, own) {
+			suitable = own
+		}
 		for replica := range p.Scenario.Replicas {
-			cost := costOfIdling + costOfFollowing*len(p.Schedule[office])
+			cost := costOfIdling + costOfFollowing*p.peaks[office]
 			if replica == 0 {
-				cost = costOfIdling + costOfLeading*len(p.Schedule[office])
+				cost = costOfIdling + costOfLeading*p.peaks[office]
 			}
-			machine := p.assign(work, cost, runsServers, held)
+			machine := p.assign(work, cost, suitable, held)
 			p.seats[office] = append(p.seats[office], seat{machine, p.Hosts[machine].Port + ports[machine]})
 			held[machine]++
 			ports[machine]++
@@ -77,21 +102,21 @@ func (p *Plan) placeReplicas(offices, work []int) {
 
 func (p *Plan) placeVoters(offices, work []int) {
 	var voters, machines int
-	for _, arrivals := range p.Schedule {
-		voters += len(arrivals)
+	for _, peak := range p.peaks {
+		voters += peak
 	}
 	for _, host := range p.Hosts {
 		if host.Voters {
 			machines++
 		}
 	}
-	// No part has more voters than an average machine.
-	largest := max(voters/machines, machineBlock)
+	// No part has more than a quarter of an average machine's voters, so that the parts even out.
+	largest := max(voters/machines/4, machineBlock)
 	anywhere := make([]int, len(p.Hosts))
 	for _, office := range offices {
-		parts := len(p.Schedule[office])/largest + 1
+		parts := p.peaks[office]/largest + 1
 		for range parts {
-			cost := 1 + costOfVoter*len(p.Schedule[office])/parts
+			cost := 1 + costOfVoter*p.peaks[office]/parts
 			p.crowds[office] = append(p.crowds[office], p.assign(work, cost, runsVoters, anywhere))
 		}
 	}
@@ -198,12 +223,13 @@ func (p *Plan) Processes(machine int) [][]Party {
 			voters += len(block)
 		}
 	}
-	processes := make([][]Party, (voters+votersPerProcess-1)/votersPerProcess)
+	most := int(votersPerProcess / (1 + p.Scenario.Voters.Browsers)) // a browser keeps its enquiry's connection
+	processes := make([][]Party, (voters+most-1)/most)
 	sizes := make([]int, len(processes))
 	slices.SortStableFunc(blocks, func(a, b Party) int { return cmp.Compare(len(b.Arrivals), len(a.Arrivals)) })
 	for _, block := range blocks {
 		smallest := slices.Index(sizes, slices.Min(sizes))
-		if sizes[smallest]+len(block.Arrivals) > votersPerProcess {
+		if sizes[smallest]+len(block.Arrivals) > most {
 			smallest, processes, sizes = len(sizes), append(processes, nil), append(sizes, 0)
 		}
 		processes[smallest] = append(processes[smallest], block)

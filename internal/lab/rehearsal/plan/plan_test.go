@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"referendum/federation"
+	"referendum/internal/base/must"
 	"referendum/internal/lab/rehearsal/scenario"
 )
 
@@ -27,7 +28,7 @@ func planOf(t *testing.T, name, hostList string) *Plan {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return New(s, hosts)
+	return must.Get(New(s, hosts))
 }
 
 func TestPlacement(t *testing.T) {
@@ -71,6 +72,33 @@ func TestPlacement(t *testing.T) {
 	busiest := p.Machine(federation.ReplicaID{Office: largest})
 	if len(p.Replicas(busiest)) > 5 || voters[onlyVoters] < 2*scheduled/len(p.Hosts) {
 		t.Errorf("the largest office's leader shares its machine with %v; voters are spread as %v", p.Replicas(busiest), voters)
+	}
+}
+
+func TestASurgeIsSpreadEvenlyAndAnOfficeKeepsItsOwnMachines(t *testing.T) {
+	const own, servers, voters = 3, 2, 12
+	p := planOf(t, "surge", strings.Repeat("city 8 only=M0001\n", own)+strings.Repeat("s 8 servers\n", servers)+strings.Repeat("v 8 voters\n", voters))
+	city, _ := p.Scenario.OfficeIndex("M0001")
+	for machine := range own {
+		if ids := p.Replicas(machine); len(ids) != 1 || ids[0].Office != city {
+			t.Errorf("machine %d runs %v", machine, ids)
+		}
+	}
+	surge, inSurge := p.Scenario.Surges[0], make([]int, voters)
+	for i := range inSurge {
+		for office := range p.Schedule {
+			for _, arrival := range p.Party(own+servers+i, office).Arrivals {
+				if surge.From <= arrival.At && arrival.At < surge.To {
+					inSurge[i]++
+				}
+			}
+		}
+	}
+	if 10*slices.Max(inSurge) > 14*slices.Min(inSurge) {
+		t.Errorf("the surge's voters are spread as %v", inSurge)
+	}
+	if _, err := New(p.Scenario, []Host{{Servers: true, Office: "NOWHERE"}}); err == nil {
+		t.Error("a host of an unknown office was taken")
 	}
 }
 
@@ -137,7 +165,7 @@ func TestOnlyALoopbackHostListensOnOneAddress(t *testing.T) {
 }
 
 func FuzzParseHosts(f *testing.F) {
-	for _, list := range []string{"a 4", "a:70 1 servers\n\nb 2 voters # x", "a", "a 0", "a:b 1", "a 1 both", "a 1 servers", ""} {
+	for _, list := range []string{"a 4", "a:70 1 servers\n\nb 2 voters # x", "a", "a 0", "a:b 1", "a 1 both", "a 1 only=X\nb 1", "a 1 only=", "a 1 servers", ""} {
 		f.Add(list)
 	}
 	f.Fuzz(func(t *testing.T, list string) {

@@ -9,12 +9,8 @@ import (
 	"referendum/internal/lab/rehearsal/scenario"
 )
 
-const (
-	// busiest is how many replicas the report lists one by one.
-	busiest = 10
-	// tooLate is the generator's lag, in seconds, that shows a lack of cores.
-	tooLate = 0.1
-)
+// busiest is how many replicas, and how many offices, the report lists one by one.
+const busiest = 10
 
 func (r *Report) addCosts(s *scenario.Scenario, all *Partial) {
 	t, proofs, audit := all.Tally, all.Proofs, all.Audit
@@ -29,10 +25,29 @@ func (r *Report) addCosts(s *scenario.Scenario, all *Partial) {
 		CPUMSPerVoter: per(1000*all.GeneratorCPU.Seconds(), t.Counts[figures.Visitors]),
 		BytesPerVoter: per(t.Counts[figures.Bytes], t.Counts[figures.Visitors]),
 	}
-	if r.Generator.LagP99 > tooLate {
-		r.Notes = append(r.Notes, "the generator lagged, so there were too few cores for this scenario, and the waits show it")
-	}
 	r.Server = serverOf(s, all.Replicas, t.Counts[figures.Saved])
+	r.Server.addOffices(s, all)
+}
+
+// addOffices takes an office's voters to be the tokens of its largest audited log.
+func (server *Server) addOffices(s *scenario.Scenario, all *Partial) {
+	offices := make([]OfficeCost, len(s.Offices))
+	for at, total := range all.Totals {
+		if s.Offices[at.Office].Municipal {
+			offices[at.Office].Voters = max(offices[at.Office].Voters, int64(total.Tokens))
+		}
+	}
+	for _, replica := range all.Replicas {
+		offices[replica.Office].CPU += replica.CPU.Seconds()
+	}
+	var voters int64
+	for i, o := range offices {
+		offices[i] = OfficeCost{s.Offices[i].ID, o.Voters, round(o.CPU), per(1e6*o.CPU, o.Voters)}
+		voters += o.Voters
+	}
+	offices = slices.DeleteFunc(offices, func(o OfficeCost) bool { return o.Voters == 0 })
+	slices.SortStableFunc(offices, func(a, b OfficeCost) int { return cmp.Compare(b.Voters, a.Voters) })
+	server.CPUPerVoter, server.Offices = per(1e6*server.CPU, voters), offices[:min(len(offices), busiest)]
 }
 
 func serverOf(s *scenario.Scenario, replicas []ReplicaCost, ballots int64) Server {

@@ -30,15 +30,17 @@ func Merge(partials []*Partial) (*Report, error) {
 	broken := check.Totals(s, check.Published{
 		Totals: all.Totals, Seen: all.Seen, Faults: all.Faults, Recount: all.Recount, Complete: all.Whole,
 	})
+	uncounted, unkept := check.Claims(s, all.Claims, all.Totals)
 	r := &Report{
 		Version: Version, Seed: s.Seed, Machines: all.Machines, Ended: len(all.Problems) == 0,
-		Problems: distinct(all.Problems), Notes: distinct(all.Notes), Violations: distinct(append(all.Violations, Shorten(broken)...)),
+		Problems: distinct(all.Problems), Notes: distinct(all.Notes), Violations: distinct(slices.Concat(all.Violations, Shorten(broken), Shorten(unkept))),
 	}
-	r.addVoters(all.Tally)
+	r.addVoters(all.Tally, uncounted)
 	r.addBallots(s, all.Tally)
 	r.addTotals(s, all)
 	r.compareReplays(s, all.Totals)
 	r.addCosts(s, all)
+	r.addLoads(partials)
 	return r, nil
 }
 
@@ -81,6 +83,7 @@ func (p *Partial) add(other *Partial) {
 	p.Violations, p.Problems = append(p.Violations, other.Violations...), append(p.Problems, other.Problems...)
 	p.Notes, p.Replicas = append(p.Notes, other.Notes...), append(p.Replicas, other.Replicas...)
 	p.Faults, p.Seen = append(p.Faults, other.Faults...), append(p.Seen, other.Seen...)
+	p.Claims = append(p.Claims, other.Claims...)
 	p.Whole = p.Whole && other.Whole
 	p.Tally.Merge(other.Tally)
 	p.Recount.Merge(other.Recount)
@@ -111,15 +114,16 @@ func (w *ProofWork) Add(other ProofWork) {
 	w.DistinctBy, w.To = max(w.DistinctBy, other.DistinctBy), max(w.To, other.To)
 }
 
-func (r *Report) addVoters(t *figures.Tally) {
+func (r *Report) addVoters(t *figures.Tally, uncounted int64) {
 	n := t.Counts
 	r.Voters = Voters{
 		Arrived: n[figures.Arrived], Voted: n[figures.Voted], Stranded: n[figures.Stranded], Unserved: t.Unserved,
-		Lost: n[figures.Lost], Unanswered: n[figures.Unanswered],
+		Share: per(n[figures.Voted], n[figures.Arrived]), Uncounted: uncounted, Lost: n[figures.Lost], Unanswered: n[figures.Unanswered],
 		TimedOut: n[figures.TimedOut], Dropouts: n[figures.Dropouts], Refusals: t.Refusals, Simulated: n[figures.Visitors],
 	}
 	r.Wait, r.IdealFill, r.Return = timesOf(t.Of(figures.Wait)), timesOf(t.Of(figures.IdealFill)), timesOf(t.Of(figures.Return))
 	r.Service, r.ServiceFaulted = timesOf(t.Of(figures.Service)), timesOf(t.Of(figures.ServiceFaulted))
+	r.Enquiries = Enquiries{n[figures.Enquiries], n[figures.Unheard]}
 	r.Steps = map[string]Times{}
 	for _, step := range figures.Steps {
 		r.Steps[string(step)] = timesOf(t.Of(step))

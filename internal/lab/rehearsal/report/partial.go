@@ -18,7 +18,7 @@ import (
 
 const (
 	// partialFormat names the format and its version, in the gzip header.
-	partialFormat   = "referendum partial report 2"
+	partialFormat   = "referendum partial report 3"
 	maxPartialBytes = 1 << 30
 	// maxLines is the most violations, and the most problems, that one machine lists.
 	maxLines = 1000
@@ -41,17 +41,19 @@ type Partial struct {
 	Totals  map[check.Place]check.Total // of the offices that this machine audits
 	Faults  []history.Fault             // likewise
 	Recount check.Recount
+	Claims  []check.Claim
 	Seen    []history.Seal
 	// Whole says that every voter of this machine was recorded and checked.
 	Whole bool
 
 	Replicas     []ReplicaCost
+	Load         Load
 	GeneratorCPU time.Duration
 	Proofs       ProofWork
 	Audit        AuditWork
 }
 
-// A ReplicaCost is what one replica took from the opening to the total.
+// A ReplicaCost is what one replica took from the first enquiry to the total.
 type ReplicaCost struct {
 	Office, Replica int
 	CPU             time.Duration

@@ -20,6 +20,7 @@ type Report struct {
 	Notes      []string `json:"notes"`
 
 	Voters         Voters           `json:"voters"`
+	Enquiries      Enquiries        `json:"enquiries"`
 	Ballots        Ballots          `json:"ballots"`
 	Wait           Times            `json:"wait_s"`
 	IdealFill      Times            `json:"ideal_fill_s"`
@@ -36,6 +37,7 @@ type Report struct {
 	Audit       Audit              `json:"audit"`
 	Server      Server             `json:"server"`
 	Generator   Generator          `json:"generator"`
+	Loads       []Load             `json:"load"`
 	FaultsDealt []Fault            `json:"faults"`
 
 	FailedOffices []string                                `json:"failed_offices"`
@@ -62,9 +64,11 @@ func timesOf(h *figures.Histogram) Times {
 type Voters struct {
 	Arrived  int64            `json:"arrived"`
 	Voted    int64            `json:"voted"`
+	Share    float64          `json:"voted_share"`
 	Stranded int64            `json:"stranded"`
 	Unserved map[string]int64 `json:"unserved"`
-	// Lost and Unanswered count honest voters whenever they came, and in any office.
+	// Uncounted, Lost and Unanswered count honest voters in any office.
+	Uncounted  int64            `json:"uncounted"`
 	Lost       int64            `json:"lost"`
 	Unanswered int64            `json:"unanswered"`
 	TimedOut   int64            `json:"timed_out"`
@@ -72,6 +76,12 @@ type Voters struct {
 	Refusals   map[string]int64 `json:"refusals"`
 	// Simulated counts everyone: the hostile, the ineligible and the late too.
 	Simulated int64 `json:"simulated"`
+}
+
+// Enquiries counts those that browsers made.
+type Enquiries struct {
+	Made   int64 `json:"made"`
+	Failed int64 `json:"failed"`
 }
 
 // Ballots counts receipts.
@@ -124,6 +134,17 @@ type Server struct {
 	// CPUByRole splits CPU by the office's level and the replica's place in it.
 	CPUByRole map[string]float64 `json:"cpu_s_by_role"`
 	Busiest   []Process          `json:"busiest"`
+	// CPUPerVoter is of all replicas, and so has the work of relays, witnesses and parents.
+	CPUPerVoter float64      `json:"cpu_us_per_voter"`
+	Offices     []OfficeCost `json:"offices"` // those with the most voters
+}
+
+// An OfficeCost is what the replicas of one municipal office took.
+type OfficeCost struct {
+	Office      string  `json:"office"`
+	Voters      int64   `json:"voters"`
+	CPU         float64 `json:"cpu_s"`
+	CPUPerVoter float64 `json:"cpu_us_per_voter"`
 }
 
 // A Process is one replica's share of Server.

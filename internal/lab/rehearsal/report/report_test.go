@@ -6,9 +6,11 @@ import (
 	"strings"
 	"testing"
 
+	"referendum/internal/lab/rehearsal/check"
 	"referendum/internal/lab/rehearsal/figures"
 	"referendum/internal/lab/rehearsal/history"
 	"referendum/internal/lab/rehearsal/scenario"
+	"referendum/sig"
 )
 
 func partials(t testing.TB) []*Partial {
@@ -34,7 +36,7 @@ func TestTheReportHasEveryDocumentedField(t *testing.T) {
 		t.Fatal(err)
 	}
 	for path := range strings.FieldsSeq(`violations totals failed_offices total_s
-		voters.arrived voters.voted voters.stranded voters.unserved voters.timed_out ballots.saved ballots.per_s
+		voters.arrived voters.voted voters.voted_share voters.uncounted voters.stranded voters.unserved voters.timed_out ballots.saved ballots.per_s
 		wait_s.p50 ideal_fill_s.p99 service_s.p99 service_faulted_s.max return_s.p50
 		anonymity.min anonymity.p1 anonymity.p50 anonymity.unanimous anonymity.alone runs.issued runs.void runs.blamed_honest
 		proofs.verified proofs.per_s proofs.p99_ms audit.ballots_per_cpu_s audit.seconds audit.bytes
@@ -62,6 +64,27 @@ func TestWhatOneMachineFoundFailsTheWhole(t *testing.T) {
 		if r, err := Merge(both); err != nil || r.Passed() {
 			t.Errorf("%s passed: %v", name, err)
 		}
+	}
+}
+
+func TestAClaimIsHeldAgainstTheListThatAnotherMachineRead(t *testing.T) {
+	both, at := partials(t), check.Place{Office: 11}
+	both[0].Totals = map[check.Place]check.Total{at: {Listed: map[sig.PublicKey]bool{{1}: true}}}
+	both[1].Claims = []check.Claim{{Place: at, Credential: sig.PublicKey{1}}, {Place: at, Credential: sig.PublicKey{2}}}
+	if r, err := Merge(both); err != nil || r.Voters.Uncounted != 1 || len(r.Violations) != 1 {
+		t.Errorf("%+v, %v", r, err)
+	}
+}
+
+func TestTheMachineThatLaggedIsNamed(t *testing.T) {
+	both := partials(t)
+	both[0].Load, both[1].Load = Load{Host: "alpha", Peak: 0.5}, Load{Machine: 1, Host: "beta", Peak: 0.8}
+	for range 1000 {
+		both[0].Tally.Of(figures.Lag).Add(0.001)
+	}
+	both[1].Tally.Of(figures.Lag).Add(2)
+	if r, err := Merge(both); err != nil || len(r.Notes) != 1 || !strings.Contains(r.Notes[0], "machine 1 (beta) lagged") {
+		t.Errorf("%+v, %v", r, err)
 	}
 }
 

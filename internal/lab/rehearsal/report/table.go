@@ -22,9 +22,12 @@ func (r *Report) Print(to io.Writer) error {
 	}
 	v := r.Voters
 	row("voters", "%d arrived, %d voted, %d stranded, %d timed out; unserved: %s", v.Arrived, v.Voted, v.Stranded, v.TimedOut, pairs(v.Unserved))
-	row("", "%d lost, %d unanswered", v.Lost, v.Unanswered)
+	row("", "%d uncounted, %d lost, %d unanswered", v.Uncounted, v.Lost, v.Unanswered)
+	if r.Enquiries.Made > 0 {
+		row("enquiries", "%d made, %d failed", r.Enquiries.Made, r.Enquiries.Failed)
+	}
 	row("ballots", "%d saved, %.0f a second at the peak", r.Ballots.Saved, r.Ballots.PerSecond)
-	row("service_s", "%v", r.Service)
+	row("service_s", "%v; wait_s p99 %s, and %.2f%% voted", r.Service, seconds(r.Wait.P99), 100*v.Share)
 	for _, step := range figures.Steps {
 		row("  "+string(step), "%v", r.Steps[string(step)])
 	}
@@ -40,8 +43,12 @@ func (r *Report) Print(to io.Writer) error {
 	row("audit", "%.0f ballots a CPU-second, %.1f s, %.1f MB", r.Audit.BallotsPerCPUSecond, r.Audit.Seconds, megabytes(r.Audit.Bytes))
 	s := r.Server
 	row("server", "%d processes, %.0f ballots a CPU-second, RSS p50 %.0f MB, max %.0f MB", s.Processes, s.BallotsPerCPUSecond, s.RSSP50, s.RSSMax)
+	if len(s.Offices) > 0 {
+		row("", "%.0f µs of CPU a voter; %.0f at %s, the largest office", s.CPUPerVoter, s.Offices[0].CPUPerVoter, s.Offices[0].Office)
+	}
 	g := r.Generator
 	row("generator", "lag p99 %.3f s; %.2f ms of CPU and %.0f bytes a voter", g.LagP99, g.CPUMSPerVoter, g.BytesPerVoter)
+	row("machines", "%s", r.loadSummary())
 	if len(r.FailedOffices) > 0 {
 		row("failed_offices", "%s", strings.Join(r.FailedOffices, ", "))
 	}

@@ -32,3 +32,14 @@ func (v Voter) Computes(step Step) time.Duration { return v.slowed(desktopTimes[
 func (v Voter) Work() time.Duration { return v.slowed(slices.Max(desktopTimes)) }
 
 func (v Voter) slowed(d time.Duration) time.Duration { return time.Duration(float64(d) * v.Slowdown) }
+
+// choosing is how many seconds pass between a browser's code and its Cast.
+const choosing = 5
+
+// Lead returns how long before their arrival a voter may first reach their office.
+func (s *Scenario) Lead() float64 {
+	if s.Voters.Browsers > 0 {
+		return choosing
+	}
+	return 0
+}

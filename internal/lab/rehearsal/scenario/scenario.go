@@ -65,6 +65,7 @@ type Behaviour struct {
 	RoundTripMS   []float64 `json:"rtt_ms"`
 	Browsers      float64   `json:"browsers"`
 	Slowdown      []float64 `json:"slowdown"` // nil: a browser computes in no time
+	Late          float64   `json:"late"`
 	Dropout       float64   `json:"dropout"`
 	Silent        float64   `json:"silent"`
 	Return        []float64 `json:"return_s"` // nil: dropouts never come back
@@ -145,7 +146,7 @@ func (s *Scenario) checkSizes() error {
 }
 
 func (b Behaviour) check() error {
-	for _, share := range []float64{b.Browsers, b.Dropout, b.Silent, b.Jammers, b.DoubleRequest, b.DoubleCast, b.Ineligible} {
+	for _, share := range []float64{b.Browsers, b.Late, b.Dropout, b.Silent, b.Jammers, b.DoubleRequest, b.DoubleCast, b.Ineligible} {
 		if !isShare(share) {
 			return fmt.Errorf("voters: the share %v is not from 0 to 1", share)
 		}
@@ -189,7 +190,8 @@ func Duration(seconds float64) time.Duration {
 // Each use of the seed has a stream of its own, so that changing one part of a
 // scenario leaves the draws of the others as they were.
 const (
-	streamArrivals = iota + 1
+	streamLink = iota
+	streamArrivals
 	streamReplay
 	streamFault
 	streamVoter

@@ -200,6 +200,11 @@ func (s *Scenario) Whims(office, resident, device int) *rand.Rand {
 	return s.stream(streamDevice+device, office, resident)
 }
 
+// Mishaps returns the source of one voter's late frames.
+func (s *Scenario) Mishaps(office, resident int) *rand.Rand {
+	return s.stream(streamLink, office, resident)
+}
+
 func (b Behaviour) drawKind(random *rand.Rand) Kind {
 	switch x := random.Float64(); {
 	case x < b.Jammers:

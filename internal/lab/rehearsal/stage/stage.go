@@ -68,7 +68,9 @@ func Set(ctx context.Context, c Config) (_ *Stage, err error) {
 	if s.Machine < 0 || s.Machine >= len(hosts) {
 		return nil, fmt.Errorf("the index is %d, and the host list has machines 0 to %d", s.Machine, len(hosts)-1)
 	}
-	s.Plan = plan.New(c.Scenario, hosts)
+	if s.Plan, err = plan.New(c.Scenario, hosts); err != nil {
+		return nil, err
+	}
 	if err := s.pin(); err != nil {
 		return nil, err
 	}
@@ -112,7 +114,7 @@ func (s *Stage) standAlone(ctx context.Context) error {
 	allowed := 1500*time.Millisecond + perReplica*time.Duration(len(s.Plan.Replicas(0))/runtime.GOMAXPROCS(0))
 	for attempt := 1; ; attempt++ {
 		ready := time.Now().Add(allowed)
-		err := s.freeze(roots, ready.Add(forVoters))
+		err := s.freeze(roots, ready.Add(forVoters+scenario.Duration(s.Scenario.Lead())))
 		if err == nil {
 			err = s.startBy(ctx, ready)
 		}

@@ -1,0 +1,89 @@
+package crowd
+
+import (
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+
+	"referendum/federation"
+	"referendum/internal/lab/rehearsal/history"
+	"referendum/voter"
+)
+
+// This file is what the voting page does at its office, besides the vote itself.
+
+// signIn is all that the page does between the code and Cast.
+func (d *device) signIn(ctx context.Context) {
+	if !d.Browser {
+		return
+	}
+	var results []voter.Result
+	if session, err := voter.NewSession(d.config, d.wallet); err == nil && d.wallet != nil {
+		results = session.Results()
+	}
+	d.describe(ctx, results)
+}
+
+// describe asks the office about whatever the results leave open. The voter goes on
+// whatever it says, so that only a signed refusal ends a visit.
+func (d *device) describe(ctx context.Context, results []voter.Result) {
+	settled := len(results) == len(d.Choices) && !slices.ContainsFunc(results, func(r voter.Result) bool { return r.State == voter.NotSaved })
+	if !d.Browser || settled || ctx.Err() != nil {
+		return
+	}
+	_, err := voter.Enquire(ctx, d.config, d.web)
+	enquiry := history.Enquiry{At: d.clock.Now()}
+	if err != nil {
+		enquiry.Error = err.Error()
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.record.Enquiries = append(d.record.Enquiries, enquiry)
+}
+
+// fetchHeader is what Chromium sends with the page's requests.
+var fetchHeader = http.Header{
+	"Pragma": {"no-cache"}, "Cache-Control": {"no-cache"}, "Connection": {"keep-alive"}, "User-Agent": {userAgent}, "Origin": {origin},
+	"Sec-Ch-Ua": {`"Chromium";v="140", "Not=A?Brand";v="24"`}, "Sec-Ch-Ua-Mobile": {"?1"}, "Sec-Ch-Ua-Platform": {`"Android"`},
+	"Sec-Fetch-Site": {"cross-site"}, "Sec-Fetch-Mode": {"cors"}, "Sec-Fetch-Dest": {"empty"},
+	"Accept": {"*/*"}, "Accept-Encoding": {encodings}, "Accept-Language": {languages},
+}
+
+// A browserWeb is a browser's fetch. It keeps its connection to a replica until
+// the server hangs up or the visit ends, and no WebSocket shares it.
+type browserWeb struct {
+	manifest  *federation.Manifest
+	transport http.Transport
+}
+
+// newBrowserWeb returns a browserWeb whose connections end with visit.
+func newBrowserWeb(visit context.Context, p *path) *browserWeb {
+	w := &browserWeb{manifest: p.manifest}
+	w.transport.DialTLSContext = func(_ context.Context, network, address string) (net.Conn, error) {
+		line, err := p.dialTCP(visit, network, address)
+		if err != nil {
+			return nil, err
+		}
+		context.AfterFunc(visit, func() { _ = line.Close() })
+		return browserTLS(line), nil
+	}
+	return w
+}
+
+// Fetch implements [voter.Web].
+func (w *browserWeb) Fetch(ctx context.Context, from federation.ReplicaID, path string) (int, []byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+w.manifest.Replica(from).Address+path, nil)
+	if err != nil {
+		return 0, nil, err
+	}
+	request.Header = fetchHeader
+	response, err := w.transport.RoundTrip(request)
+	if err != nil {
+		return 0, nil, err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(io.LimitReader(response.Body, voter.MaxAnswer))
+	return response.StatusCode, body, err
+}

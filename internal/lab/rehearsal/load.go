@@ -1,0 +1,26 @@
+package rehearsal
+
+import (
+	"context"
+
+	"referendum/internal/lab/rehearsal/proc"
+	"referendum/internal/lab/rehearsal/report"
+)
+
+// loadWindow is how many seconds the peak of a machine's load is taken over.
+const loadWindow = 3
+
+// followLoad watches how busy this machine's cores are, until ctx ends.
+func (r *run) followLoad(ctx context.Context) {
+	load := report.Load{Machine: r.Machine, Host: r.Plan.Hosts[r.Machine].Name, Replicas: len(r.Plan.Replicas(r.Machine))}
+	first := proc.MachineTicks()
+	for before := first; r.Clock.Await(ctx.Done(), r.Clock.Now()+loadWindow); {
+		now := proc.MachineTicks()
+		if busy := now.BusySince(before); busy > load.Peak {
+			load.Peak, load.PeakAt = busy, r.Clock.Now()
+		}
+		before = now
+	}
+	load.Mean = proc.MachineTicks().BusySince(first)
+	r.update(func(p *report.Partial) { p.Load = load })
+}
