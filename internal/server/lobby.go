@@ -39,6 +39,7 @@ type lobby struct {
 	limits       *limits
 	behind       func() bool
 	now          func() time.Duration
+	trouble      *trouble
 	refused      atomic.Int64
 
 	line, ready chan *client
@@ -46,7 +47,7 @@ type lobby struct {
 
 func newLobby(port net.Listener, limits *limits, behind func() bool, now func() time.Duration) *lobby {
 	return &lobby{
-		Listener: port, limits: limits, behind: behind, now: now,
+		Listener: port, limits: limits, behind: behind, now: now, trouble: new(trouble),
 		line: make(chan *client, limits.lobby.limit), ready: make(chan *client),
 	}
 }
@@ -78,7 +79,9 @@ func (l *lobby) run(log *slog.Logger) {
 		default:
 			time.Sleep(acceptPause)
 		}
-		failing = err != nil
+		if failing = err != nil; failing {
+			l.trouble.note(l.now())
+		}
 	}
 }
 
@@ -94,6 +97,7 @@ func (l *lobby) enter(conn net.Conn) {
 
 func (l *lobby) turnAway(c *client) {
 	l.refused.Add(1)
+	l.trouble.note(l.now())
 	transport.TurnAway(c.Conn)
 	_ = c.Close() // there is nobody left to tell
 }
@@ -112,6 +116,9 @@ func (l *lobby) usher(closed <-chan struct{}) {
 	for c := range l.line {
 		for l.behind() && mayWait(c) {
 			time.Sleep(usherPause)
+			if l.now()-c.accepted > heldUp {
+				l.trouble.note(l.now())
+			}
 		}
 		switch {
 		case transport.HasLeft(c.Conn): // a voter who waits dials other replicas too, and keeps the quickest

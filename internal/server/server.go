@@ -153,6 +153,7 @@ func (s *server) run(ctx context.Context, dir *setup.Directory, options Options,
 	if err == nil {
 		t.node, t.processors = logic, processors
 		t.processors.start(t.Now())
+		t.trouble.note(t.Now())
 	}
 	t.Unlock()
 	if err != nil {
@@ -163,6 +164,7 @@ func (s *server) run(ctx context.Context, dir *setup.Directory, options Options,
 		Signer: signerOf(dir), RollFile: dir.RollFile(), Source: logic, Lock: t, Dial: options.Dial,
 	})
 	s.lobby = newLobby(listener, s.limits, t.behind, t.Now)
+	s.lobby.trouble = &t.trouble
 	web := s.newWeb(api)
 	var loops sync.WaitGroup
 	loops.Go(func() { s.lobby.run(t.log) })

@@ -65,6 +65,7 @@ func (t *turns) setAlarm() {
 func (t *turns) ring() {
 	t.Lock()
 	defer t.Unlock()
+	t.noticeDelay()
 	t.alarmAt = 0
 	for now := t.Now(); t.node != nil && t.timers.dueBy(now); {
 		t.call(func(node) { heap.Pop(&t.timers).(*timer).fn() })

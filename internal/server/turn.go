@@ -44,6 +44,7 @@ type turns struct {
 	fail     func(error) // stops the server
 	working  sync.WaitGroup
 
+	trouble   trouble
 	voterLine voterLine
 	queued    atomic.Int32 // len(jobs), for the lobby
 	waiting   atomic.Int32 // goroutines and voters' events, for a turn

@@ -35,6 +35,7 @@ func (s *server) serveVoter(w http.ResponseWriter, r *http.Request) {
 		}
 		if n != nil { // a page cannot read the status of a refused upgrade, but it can read a frame
 			socket.Queue(s.overloaded)
+			t.trouble.note(t.Now())
 		}
 		socket.QueueClose()
 		t.flushLater(socket)

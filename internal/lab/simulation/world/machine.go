@@ -72,7 +72,7 @@ func (m *Machine) Start() {
 	w := m.world
 	p := &process{machine: m, rand: w.NewRand(), born: w.now - w.Between(0, time.Hour), callers: map[federation.ReplicaID]*process{}}
 	p.log = slog.New(slog.NewTextHandler(p, &slog.HandlerOptions{Level: p, ReplaceAttr: dropTime}))
-	m.process, m.dark = p, false
+	m.process, m.dark, p.troubled = p, false, p.Now()
 	program, err := m.boot(p, mount{m.Disk, p})
 	if err != nil {
 		p.end(err)
@@ -108,6 +108,7 @@ func (m *Machine) Pause() (resume func()) {
 	wake := p.pause.stop()
 	return func() {
 		m.Note("resumes")
+		p.troubled = p.Now()
 		wake()
 	}
 }
@@ -127,7 +128,8 @@ type process struct {
 	log     *slog.Logger
 	born    time.Duration
 
-	pause stall
+	pause    stall
+	troubled time.Duration // when it started, or last resumed
 
 	linked  []*process                        // those it has exchanged messages with
 	callers map[federation.ReplicaID]*process // the last to send it a message, for each replica
@@ -135,6 +137,8 @@ type process struct {
 }
 
 func (p *process) alive() bool { return p.machine.process == p }
+
+func (p *process) Troubled() time.Duration { return p.troubled }
 
 func (p *process) whenAwake(fn func()) {
 	p.pause.do(func() {
