@@ -18,6 +18,8 @@ const (
 	KindJoin   Kind = 1 // Join: first, and in answer to KindAgain
 	KindCommit Kind = 2
 	KindVector Kind = 3 // Vector
+	// KindEnquiry may come before the first join.
+	KindEnquiry Kind = 15 // Enquiry
 
 	// To the voter.
 	KindTicket     Kind = 16 // Ticket: in answer to a join, and whenever the door has been quiet for a beat
@@ -29,6 +31,8 @@ const (
 	KindVoid       Kind = 22 // Void
 	KindAgain      Kind = 23 // empty or TooLate: join again, with a fresh key
 	KindRefusal    Kind = 24 // a signed Refusal
+	// KindBriefing answers KindEnquiry.
+	KindBriefing Kind = 31 // Briefing
 )
 
 // TooLate is the body of KindAgain for a voter whose run has gone on without it.

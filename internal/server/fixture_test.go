@@ -57,6 +57,8 @@ type parrot struct {
 	status api.Status
 	err    error
 	panics bool // when asked for its status
+
+	openings []host.Opening
 }
 
 func (p *parrot) note(event string) {
@@ -66,11 +68,17 @@ func (p *parrot) note(event string) {
 	}
 }
 
-const greeting = "hello"
+const knock, greeting = "knock", "hello"
 
-func (p *parrot) Connected(conn host.Conn, _ host.Opening) { p.host.Reply(conn, []byte(greeting)) }
+func (p *parrot) Connected(conn host.Conn, opening host.Opening) {
+	p.openings = append(p.openings, opening)
+	p.host.Reply(conn, []byte(greeting))
+}
 
 func (p *parrot) Frame(conn host.Conn, frame []byte) {
+	if string(frame) == knock {
+		return
+	}
 	p.host.Reply(conn, frame)
 	switch string(frame) {
 	case "hang up":
@@ -176,7 +184,7 @@ func (r *running) turn(fn func()) { r.host.(*turns).take(func(node) { fn() }) }
 // dial opens a voter's connection and returns it with its first frame, which is nil if it was closed.
 func (r *running) dial() (*transport.WebSocket, []byte) {
 	t := r.cluster.t
-	socket := must.Get(transport.Dial(t.Context(), nil, r.replica, nil))
+	socket := must.Get(transport.Dial(t.Context(), nil, r.replica, []byte(knock)))
 	t.Cleanup(func() { _ = socket.Close() })
 	first, _ := socket.Receive()
 	return socket, first

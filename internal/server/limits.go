@@ -27,7 +27,8 @@ const (
 type limits struct {
 	total                   int
 	voters, requests, lobby *quota
-	links                   quota // outside the total, since the manifest bounds them
+	links                   quota  // outside the total, since the manifest bounds them
+	enquirers               *quota // idle, between an enquiry and the join
 	evicted                 atomic.Int64
 
 	mu   sync.Mutex
@@ -50,7 +51,7 @@ func newLimits(connections, cores, files int, municipal bool) (*limits, error) {
 			connections, minConnections, files, max(files-spareFiles, 0))
 	}
 	share := func(sixteenths int) *quota { return &quota{limit: int64(connections * sixteenths / 16)} }
-	l := &limits{total: connections, voters: share(11), requests: share(1), lobby: share(2), links: quota{limit: math.MaxInt64}}
+	l := &limits{total: connections, voters: share(11), requests: share(1), lobby: share(2), enquirers: share(12), links: quota{limit: math.MaxInt64}}
 	if !municipal { // it has no voters of its own, and everybody asks it for totals
 		l.requests = share(12)
 		l.voters = l.requests

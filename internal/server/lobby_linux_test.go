@@ -104,7 +104,7 @@ func TestAReplicaThatIsBehindRefusesWithoutAHandshakeAndRecovers(t *testing.T) {
 	turns.limits.lobby.open.Add(-crowd)
 	dialled := make(chan error, 1)
 	go func() {
-		socket, err := transport.Dial(t.Context(), nil, r.replica, nil)
+		socket, err := transport.Dial(t.Context(), nil, r.replica, []byte(knock))
 		if err == nil {
 			defer socket.Close()
 			_, err = socket.Receive()

@@ -93,7 +93,7 @@ func (s sink) status(st api.Status, self int) {
 
 func (s sink) edge(server *server) {
 	l := server.limits
-	for use, q := range map[string]*quota{"voters": l.voters, "http": l.requests} {
+	for use, q := range map[string]*quota{"voters": l.voters, "http": l.requests, "enquirers": l.enquirers} {
 		labels := prometheus.Labels{"use": use}
 		s.put(gauge, "connections", "Open connections.", float64(q.open.Load()), labels)
 		s.put(gauge, "connections_limit", "The most connections at once.", float64(q.limit), labels)

@@ -25,12 +25,17 @@ func (s *server) serveVoter(w http.ResponseWriter, r *http.Request) {
 	}
 	defer socket.Close()
 	t, c := s.turns, requester(r)
+	frame, opening := s.awaitJoin(socket, c)
+	if frame == nil {
+		return
+	}
 	var conn host.Conn // used only in turns, and zero unless the node was told
 	t.voterLine.add(t, func(n node) {
 		if n != nil && c.hold(s.limits.voters) {
 			t.lastConn++
 			conn, t.voters[t.lastConn] = t.lastConn, socket
-			n.Connected(conn, host.Opening{Accepted: c.accepted, Held: c.held})
+			n.Connected(conn, opening)
+			n.Frame(conn, frame)
 			return
 		}
 		if n != nil { // a page cannot read the status of a refused upgrade, but it can read a frame

@@ -18,8 +18,9 @@ import (
 )
 
 const (
-	// maxRequestHead is the most bytes in the line and header of a request.
-	maxRequestHead = 8 << 10
+	// maxRequestHead is the most bytes in the line and header of a request. A browser
+	// sends every cookie of the replica's domain with its request for a WebSocket.
+	maxRequestHead = 32 << 10
 	// requestTimeout bounds the reading of a request, and the writing of an
 	// answer whose handler sets no deadline of its own.
 	requestTimeout = 30 * time.Second
@@ -105,6 +106,9 @@ func (s *server) stopWeb(web *http.Server) {
 	ctx, cancel := context.WithTimeout(context.Background(), drainTimeout)
 	defer cancel()
 	_, _ = web.Shutdown(ctx), web.Close() // they report only on the listener and the time
+	for _, c := range s.limits.idleClients(func(*client) bool { return true }) {
+		_ = c.Close() // a voter who has yet to join
+	}
 }
 
 // health answers 200 if the replica can serve voters now, and else 503 and why not.

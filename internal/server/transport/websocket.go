@@ -63,7 +63,7 @@ func Dial(ctx context.Context, dial DialFunc, to federation.Replica, first []byt
 	}
 	stop := context.AfterFunc(ctx, func() { _ = conn.NetConn().Close() })
 	dialer := ws.Dialer{Protocols: protocol.Offer(first)}
-	early, _, err := dialer.Upgrade(conn, &url.URL{Host: to.Address, Path: protocol.Path})
+	early, answer, err := dialer.Upgrade(conn, &url.URL{Host: to.Address, Path: protocol.Path})
 	if !stop() {
 		err = ctx.Err()
 	}
@@ -75,21 +75,23 @@ func Dial(ctx context.Context, dial DialFunc, to federation.Replica, first []byt
 	if early != nil { // frames came with the answer
 		source = early
 	}
-	return newWebSocket(conn, source, ws.StateClientSide, protocol.MaxServerFrame), nil
+	socket := newWebSocket(conn, source, ws.StateClientSide, protocol.MaxServerFrame)
+	if len(first) > 0 && answer.Protocol != protocol.SubprotocolHeard {
+		_ = socket.Send(first) // Receive reports a failure
+	}
+	return socket, nil
 }
-
-var upgrader = ws.HTTPUpgrader{Protocol: func(name string) bool { return name == protocol.Subprotocol }}
 
 // Upgrade answers a request for a WebSocket. A frame in the request is the first that
 // Receive returns. After an error the client has been told why. Any origin may connect:
 // the connection carries no cookie or other ambient authority for a strange page to borrow.
 func Upgrade(w http.ResponseWriter, r *http.Request, maxFrame int) (*WebSocket, error) {
-	first, err := protocol.ParseOffer(strings.Join(r.Header.Values("Sec-WebSocket-Protocol"), ","))
+	first, chosen, err := protocol.ParseOffer(strings.Join(r.Header.Values("Sec-WebSocket-Protocol"), ","))
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return nil, err
 	}
-	conn, buffered, _, err := upgrader.Upgrade(r, w)
+	conn, buffered, _, err := ws.HTTPUpgrader{Protocol: func(name string) bool { return name == chosen }}.Upgrade(r, w)
 	if err != nil {
 		if conn != nil {
 			_ = conn.Close() // the status has been sent

@@ -153,7 +153,7 @@ func TestACloseGetsACloseBack(t *testing.T) {
 
 func TestAnotherLibraryIsUnderstood(t *testing.T) {
 	conn, ended := dialOther(t)
-	if _, got, err := conn.Read(t.Context()); err != nil || string(got) != "early" || conn.Subprotocol() != protocol.Subprotocol {
+	if _, got, err := conn.Read(t.Context()); err != nil || string(got) != "early" || conn.Subprotocol() != protocol.SubprotocolHeard {
 		t.Errorf("the frame in the request came back as %q, %v, with subprotocol %q", got, err, conn.Subprotocol())
 	}
 	fragments := must.Get(conn.Writer(t.Context(), websocket.MessageBinary))

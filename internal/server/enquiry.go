@@ -1,0 +1,91 @@
+package server
+
+import (
+	"errors"
+	"time"
+
+	"referendum/api"
+	"referendum/internal/node/host"
+	"referendum/internal/server/transport"
+	"referendum/protocol"
+)
+
+// This file keeps a voter's connection from its enquiry to its join. The node does not
+// know of it until then, so it gets no beats, and it is among the first to be closed
+// when room is short.
+
+// awaitJoin answers enquiries until another frame comes. It returns that frame, or nil
+// if the connection is to end, and how the node should take the connection to have begun.
+func (s *server) awaitJoin(socket *transport.WebSocket, c *client) ([]byte, host.Opening) {
+	t := s.turns
+	opening := host.Opening{Accepted: c.accepted, Held: c.held}
+	roundTrip := t.Now() - c.accepted // from the ClientHello to the request
+	limit := time.AfterFunc(transport.GreetingTimeout, func() { _ = c.Close() })
+	defer limit.Stop()
+	for enquiries := 0; ; enquiries++ {
+		frame, err := socket.Receive()
+		kind, body := protocol.Split(frame)
+		switch {
+		case err != nil:
+			return nil, opening
+		case kind != protocol.KindEnquiry && enquiries > 0:
+			return frame, host.Opening{Accepted: t.Now() - roundTrip}
+		case kind != protocol.KindEnquiry:
+			return frame, opening
+		}
+		// A voter renews far more slowly than this.
+		tooMany := time.Duration(enquiries-1)*time.Second > t.Now()-c.accepted
+		enquiry, err := protocol.ParseEnquiry(body)
+		if err != nil || tooMany || !s.brief(socket, enquiry) {
+			return nil, opening
+		}
+		if enquiries == 0 {
+			// Closing the oldest to make room would take each voter's connection just before its use.
+			defer s.limits.enquirers.open.Add(-1)
+			if s.limits.enquirers.open.Add(1) > s.limits.enquirers.limit {
+				s.limits.enquirers.refused.Add(1)
+				return nil, opening
+			}
+		}
+		c.touch()
+		limit.Reset(2 * protocol.Renewal)
+	}
+}
+
+// brief answers an enquiry from this replica's own state, and reports false if it cannot.
+func (s *server) brief(socket *transport.WebSocket, enquiry protocol.Enquiry) bool {
+	t, done := s.turns, make(chan struct{})
+	var status api.Status
+	var voted []int
+	err := api.ErrNotReady
+	t.voterLine.add(t, func(n node) {
+		defer close(done)
+		if n != nil {
+			status = n.Status()
+			voted, err = n.Voted(enquiry.Credential)
+		}
+	})
+	if <-done; err != nil && !errors.Is(err, api.ErrNotFound) {
+		return false
+	}
+	office := &t.manifest.Offices[t.self.Office]
+	b := protocol.Briefing{
+		Manifest: t.manifest.Hash, Clock: status.Clock, Leader: status.Leader, Gathering: status.Queue.Gathering,
+		OnRoll: err == nil, Voted: office.LanesOf(voted...),
+	}
+	for lane, r := range status.Referenda {
+		if b.Closes = append(b.Closes, r.Closes); r.Phase == api.Open {
+			b.Open |= office.LanesOf(office.Referenda[lane])
+		}
+	}
+	return socket.Send(b.Frame()) == nil
+}
+
+// touch makes an idle connection the last to be closed for room.
+func (c *client) touch() {
+	c.limits.mu.Lock()
+	defer c.limits.mu.Unlock()
+	if c.served = true; c.idle != nil {
+		c.limits.idle.MoveToBack(c.idle)
+	}
+}

@@ -1,0 +1,77 @@
+package protocol
+
+import (
+	"time"
+
+	"referendum/federation"
+	"referendum/sig"
+	"referendum/wire"
+)
+
+// Renewal is how often a voter who has yet to join repeats its enquiry, which keeps its
+// connection known to routers on the way. A replica closes one that is silent for twice as long.
+const Renewal = 25 * time.Second
+
+// An Enquiry asks a replica what a voter should know before choosing. The connection
+// then stays open for the join. It holds nothing that depends on a choice.
+type Enquiry struct {
+	Credential sig.PublicKey
+	WantsKeys  bool
+}
+
+// Frame encodes e.
+func (e Enquiry) Frame() []byte {
+	return wire.AppendBool(Frame(KindEnquiry, e.Credential[:]), e.WantsKeys)
+}
+
+// ParseEnquiry decodes the body of a frame.
+func ParseEnquiry(body []byte) (e Enquiry, err error) {
+	r := wire.NewReader(body)
+	r.Fill(e.Credential[:])
+	e.WantsKeys = r.Bool()
+	return e, r.Done()
+}
+
+// A Briefing is one replica's answer to an Enquiry. Only its keys are signed.
+type Briefing struct {
+	Manifest sig.Digest // the hash of the one that the replica runs
+	Clock    time.Time
+	Leader   int // -1 if there is none
+	// Gathering is the time of the next batch, if the office will not fill one soon. Only a leader knows it.
+	Gathering time.Time
+	OnRoll    bool
+	Voted     federation.Lanes // in which the credential has its token
+	Open      federation.Lanes // that have opened, and that the office has not closed
+	Closes    []time.Time      // by lane, with any extension
+	Keys      []byte           // the office's set of keys, if it was wanted and is in the log
+}
+
+// Frame encodes b.
+func (b *Briefing) Frame() []byte {
+	f := append(append(make([]byte, 0, 128+len(b.Keys)), byte(KindBriefing)), b.Manifest[:]...)
+	f = appendTime(wire.AppendU8(appendTime(f, b.Clock), b.Leader+1), b.Gathering)
+	f = wire.AppendU32(wire.AppendU32(wire.AppendBool(f, b.OnRoll), int(b.Voted)), int(b.Open))
+	return wire.AppendBytes(wire.AppendList(f, b.Closes, appendTime), b.Keys)
+}
+
+// ParseBriefing decodes the body of a frame.
+func ParseBriefing(body []byte) (b Briefing, err error) {
+	r := wire.NewReader(body)
+	r.Fill(b.Manifest[:])
+	b.Clock, b.Leader, b.Gathering = readTime(r), r.U8()-1, readTime(r)
+	b.OnRoll, b.Voted, b.Open = r.Bool(), federation.Lanes(r.U32()), federation.Lanes(r.U32())
+	b.Closes, b.Keys = wire.ReadList(r, federation.MaxLanes, readTime), r.Bytes(MaxServerFrame)
+	return b, r.Done()
+}
+
+// appendTime appends Unix milliseconds, or 0 for the zero time.
+func appendTime(b []byte, t time.Time) []byte {
+	return wire.AppendU64(b, uint64(max(t.UnixMilli(), 0)))
+}
+
+func readTime(r *wire.Reader) time.Time {
+	if milliseconds := int64(r.U64()); milliseconds > 0 {
+		return time.UnixMilli(milliseconds).UTC()
+	}
+	return time.Time{}
+}
