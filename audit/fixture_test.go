@@ -32,6 +32,7 @@ var firstFederation = sync.OnceValue(func() *federationtest.Federation { return 
 
 func federationUnder(version int) *federationtest.Federation {
 	mixing := federation.DefaultMixing()
+	mixing.Largest = federation.MaxBatch
 	mixing.Floor = federation.MinFloor
 	return federationtest.New(federationtest.Spec{
 		Offices: []federationtest.Office{

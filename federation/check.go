@@ -9,6 +9,10 @@ import (
 	"referendum/sig"
 )
 
+// ErrNoExchange means that an office's keys are too old for a new manifest.
+var ErrNoExchange = errors.New("it has no exchange key, as entries made before release 0.7.0 have none: " +
+	"run `referendum office` again for it, with the same roll and officials, and use the new entry and secrets")
+
 // check applies every rule but those on relays to a linked manifest.
 func (m *Manifest) check() error {
 	if err := CheckText("federation's name", m.Name, MaxNameBytes); err != nil {
@@ -20,6 +24,9 @@ func (m *Manifest) check() error {
 	for i := range m.Offices {
 		if err := m.Offices[i].check(m.Offices[i].Municipal()); err != nil {
 			return fmt.Errorf("office %s: %w", m.Offices[i].ID, err)
+		}
+		if m.Version >= KeysVersion && m.Offices[i].Exchange == (sig.ExchangeKey{}) {
+			return fmt.Errorf("office %s: %w", m.Offices[i].ID, ErrNoExchange)
 		}
 	}
 	for i := range m.Referenda {

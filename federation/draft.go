@@ -1,7 +1,6 @@
 package federation
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"time"
@@ -14,7 +13,7 @@ import (
 // their places in it as their indexes.
 type Draft struct {
 	Name      string
-	Mixing    Mixing // a zero Overtime stands for the default
+	Mixing    Mixing // a zero Overtime or Largest stands for the default
 	Offices   []DraftOffice
 	Referenda []DraftReferendum
 }
@@ -25,6 +24,7 @@ type DraftOffice struct {
 	Parent    string // an id; empty at the top
 	Replicas  []Replica
 	Officials []sig.PublicKey // an office with children needs OfficialsQuorum
+	Exchange  sig.ExchangeKey // that of [Secrets.Exchange]
 
 	// Only for a municipal office.
 	RollSize int // without the reserve
@@ -49,7 +49,7 @@ func (o DraftOffice) Check() error {
 
 func (o DraftOffice) under(parent int) Office {
 	return Office{
-		ID: o.ID, Name: o.Name, Parent: parent, Replicas: o.Replicas, Officials: o.Officials,
+		ID: o.ID, Name: o.Name, Parent: parent, Replicas: o.Replicas, Officials: o.Officials, Exchange: o.Exchange,
 		Electorate: uint64(o.RollSize), Reserve: uint64(o.Reserve), RollRoot: o.RollRoot, Gateway: o.Gateway, Places: o.Places,
 	}
 }
@@ -95,8 +95,7 @@ func (d *Draft) Freeze(organiser sig.PrivateKey) ([]byte, error) {
 
 // resolve turns ids into indexes.
 func (d *Draft) resolve() (*Manifest, error) {
-	m := &Manifest{Version: Version, Name: d.Name, Mixing: d.Mixing}
-	m.Mixing.Overtime = cmp.Or(m.Mixing.Overtime, DefaultMixing().Overtime)
+	m := &Manifest{Version: Version, Name: d.Name, Mixing: d.Mixing.withDefaults()}
 	index := make(map[string]int, len(d.Offices))
 	for i, o := range d.Offices {
 		index[o.ID] = i

@@ -14,10 +14,13 @@ import (
 const (
 	// FirstVersion has only tokens that are Ed25519 keys. Version 2 is laid out like it.
 	FirstVersion = 1
-	// MixVersion is the first under which this release takes voters.
+	// MixVersion is the first whose runs pass through a relay's mix.
 	MixVersion = 3
+	// KeysVersion is the first whose choices are encrypted, for keys that holders deal.
+	// It has an office's Exchange and Mixing.Largest.
+	KeysVersion = 4
 	// Version is that of a new manifest.
-	Version = 3
+	Version = 4
 
 	// The first versions with Mixing.Overtime, with an office's Reserve and Places,
 	// and with paragraphs and translations.
@@ -26,7 +29,7 @@ const (
 
 const (
 	manifestHeader = "referendum manifest\n"
-	secretsVersion = 1
+	secretsVersion = 2
 
 	purposeManifest sig.Purpose = "manifest"
 
@@ -94,6 +97,9 @@ func (m *Manifest) encodeUnsigned() []byte {
 	if m.Version >= overtimeVersion {
 		b = wire.AppendDuration(b, m.Mixing.Overtime)
 	}
+	if m.Version >= KeysVersion {
+		b = wire.AppendU16(b, m.Mixing.Largest)
+	}
 	b = wire.AppendList(b, m.Offices, m.appendOffice)
 	return wire.AppendList(b, m.Referenda, m.appendReferendum)
 }
@@ -108,10 +114,14 @@ func readManifest(r *wire.Reader, version int) *Manifest {
 			Floor:    r.U16(),
 			Patience: r.Duration(),
 			LastCall: r.Duration(),
+			Largest:  MaxBatch,
 		},
 	}
 	if version >= overtimeVersion {
 		m.Mixing.Overtime = r.Duration()
+	}
+	if version >= KeysVersion {
+		m.Mixing.Largest = r.U16()
 	}
 	m.Offices = wire.ReadList(r, MaxOffices, m.readOffice)
 	m.Referenda = wire.ReadList(r, MaxReferenda, m.readReferendum)
@@ -125,6 +135,9 @@ func (m *Manifest) appendOffice(b []byte, o Office) []byte {
 		return appendKey(appendText(b, replica.Address), replica.Key)
 	})
 	b = wire.AppendList(b, o.Officials, appendKey)
+	if m.Version >= KeysVersion {
+		b = append(b, o.Exchange[:]...)
+	}
 	// Only a municipal office has relays, so their number says what follows.
 	b = wire.AppendList(b, o.Relays, func(b []byte, id ReplicaID) []byte {
 		return wire.AppendU8(wire.AppendU16(b, id.Office), id.Replica)
@@ -150,6 +163,9 @@ func (m *Manifest) readOffice(r *wire.Reader) Office {
 		return Replica{Address: readText(r), Key: readKey(r)}
 	})
 	o.Officials = wire.ReadList(r, MaxOfficials, readKey)
+	if m.Version >= KeysVersion {
+		r.Fill(o.Exchange[:])
+	}
 	o.Relays = wire.ReadList(r, MaxRelays, func(r *wire.Reader) ReplicaID {
 		return ReplicaID{Office: r.U16(), Replica: r.U8()}
 	})

@@ -126,6 +126,8 @@ func (x Mixing) check(version int) error {
 		return fmt.Errorf("the floor is %d: a batch of fewer than %d voters hides too little", x.Floor, MinFloor)
 	case x.Batch < x.Floor || x.Batch > MaxBatch:
 		return fmt.Errorf("the batch is %d, and must be from the floor (%d) to %d", x.Batch, x.Floor, MaxBatch)
+	case x.Largest < x.leastLargest() || x.Largest > MaxBatch:
+		return fmt.Errorf("the largest batch is %d, and with this batch and floor must be from %d to %d", x.Largest, x.leastLargest(), MaxBatch)
 	case x.Patience < time.Millisecond || x.Patience > MaxWait || x.LastCall < time.Millisecond || x.LastCall > MaxWait:
 		return errors.New("patience and last call must each be from 1 ms to 24 hours")
 	case version >= overtimeVersion && (x.Overtime < time.Millisecond || x.Overtime > MaxWait):

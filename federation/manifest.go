@@ -6,6 +6,7 @@
 package federation
 
 import (
+	"cmp"
 	"encoding/hex"
 	"slices"
 	"strconv"
@@ -32,6 +33,7 @@ type Office struct {
 	Children   []int // ascending, which is also the order of the office's slots
 	Replicas   []Replica
 	Officials  []sig.PublicKey // OfficialsQuorum of them can record a child as failed
+	Exchange   sig.ExchangeKey // a dealer seals to it what the office is to know as a holder
 	Electorate uint64          // the residents on its roll, or the sum beneath
 	Referenda  []int           // those it holds a log or slots for, ascending
 
@@ -103,9 +105,24 @@ type Mixing struct {
 	// office waits for any relay before it drops a held batch. It is zero in
 	// manifests of versions 1 and 2.
 	Overtime time.Duration
+	// Largest is the size of the largest batch that anyone accepts. It is MaxBatch in
+	// manifests of versions 1 to 3.
+	Largest int
 }
 
-// DefaultMixing returns the policy to use unless there is a reason not to.
+// leastLargest lets a line that is too long for one batch be split into two that
+// can each lose a fifth of their voters.
+func (x Mixing) leastLargest() int { return min(max(x.Batch, 2*x.Floor+x.Floor/2), MaxBatch) }
+
+// withDefaults fills in the fields that a draft may leave zero.
+func (x Mixing) withDefaults() Mixing {
+	x.Overtime = cmp.Or(x.Overtime, DefaultMixing().Overtime)
+	x.Largest = cmp.Or(x.Largest, min(max(x.Batch+x.Batch/5, x.leastLargest()), MaxBatch))
+	return x
+}
+
+// DefaultMixing returns the policy to use unless there is a reason not to. It leaves
+// Largest for [Draft.Freeze] to work out from the batch and the floor.
 func DefaultMixing() Mixing {
 	return Mixing{Batch: 100, Floor: 30, Patience: 10 * time.Second, LastCall: 8 * time.Second, Overtime: 10 * time.Minute}
 }
@@ -126,6 +143,10 @@ type Manifest struct {
 	offices   map[string]int // by folded id, its own or that of a place which it counts
 	referenda map[string]int // by folded id
 }
+
+// TakesVoters reports whether this release takes new voters under the manifest.
+// An older vote still closes, seals and serves what it has.
+func (m *Manifest) TakesVoters() bool { return m.Version >= KeysVersion }
 
 // OfficeIndex finds an office by its exact id.
 func (m *Manifest) OfficeIndex(id string) (int, bool) {

@@ -60,7 +60,7 @@ func TestManifestDerivesTheTree(t *testing.T) {
 
 // If this fails, the format has changed: raise its version, and mend docs/manifest.md.
 func TestManifestFormatIsStable(t *testing.T) {
-	if m := uneven().Manifest; m.Version != 3 || m.Fingerprint() != "c291 87af e067 2340 9670 2f2d d19b 9352" {
+	if m := uneven().Manifest; m.Version != 4 || m.Fingerprint() != "fe02 311e da74 dbdc 53c1 500e f032 0826" {
 		t.Errorf("got version %d and %s", m.Version, m.Fingerprint())
 	}
 }
@@ -132,6 +132,8 @@ func TestFreezeRefusesABrokenDraft(t *testing.T) {
 		"at least 2 officials":    func(d *draft) { d.Offices[1].Officials = d.Offices[1].Officials[:1] },
 		"key of their own":        func(d *draft) { d.Offices[1].Officials[1] = d.Offices[1].Officials[0] },
 		"roll of its own":         func(d *draft) { d.Offices[2].RollSize = 1 },
+		"no exchange key":         func(d *draft) { d.Offices[0].Exchange = [32]byte{} },
+		"from 100 to 200":         func(d *draft) { d.Mixing.Largest = 99 },
 		"no gateway key":          func(d *draft) { d.Offices[0].Gateway = [32]byte{} },
 		"over the limit":          func(d *draft) { d.Offices[0].RollSize = -1 },
 		"from 1 to":               func(d *draft) { d.Referenda = nil },

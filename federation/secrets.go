@@ -3,6 +3,7 @@ package federation
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"referendum/sig"
 )
@@ -16,7 +17,13 @@ const (
 type Secrets struct {
 	Key     sig.PrivateKey
 	Gateway [32]byte // X25519 secret of the office's gateway; unused above the municipal level
+	// Shared is the same at all the office's replicas. Its exchange key, its part of
+	// its own keys and all that it deals come from it. It is zero in a file of version 1.
+	Shared [32]byte
 }
+
+// Exchange returns the pair whose public key is the office's [Office.Exchange].
+func (s Secrets) Exchange() sig.Exchange { return sig.NewExchange(sig.Hash(s.Shared, "exchange key")) }
 
 // Format hides the secrets from every verb of package fmt.
 func (Secrets) Format(f fmt.State, _ rune) { fmt.Fprint(f, hiddenSecrets) }
@@ -27,19 +34,27 @@ func (Secrets) MarshalText() ([]byte, error) { return []byte(hiddenSecrets), nil
 // Encode returns the secrets as they are stored.
 func (s Secrets) Encode() []byte {
 	seed := s.Key.Seed()
-	return append(append(header(secretsHeader, secretsVersion), seed[:]...), s.Gateway[:]...)
+	if s.Shared == [32]byte{} {
+		return slices.Concat(header(secretsHeader, 1), seed[:], s.Gateway[:])
+	}
+	return slices.Concat(header(secretsHeader, secretsVersion), seed[:], s.Gateway[:], s.Shared[:])
 }
 
 // ParseSecrets reads what [Secrets.Encode] wrote.
 func ParseSecrets(data []byte) (Secrets, error) {
-	var seed, gateway [32]byte
-	r, _ := readHeader(data, secretsHeader, secretsVersion)
+	var seed, gateway, shared [32]byte
+	r, version := readHeader(data, secretsHeader, secretsVersion)
 	r.Fill(seed[:])
 	r.Fill(gateway[:])
+	if version > 1 {
+		if r.Fill(shared[:]); shared == [32]byte{} {
+			r.Fail("the shared secret is zero")
+		}
+	}
 	if err := r.Done(); err != nil {
 		return Secrets{}, fmt.Errorf("reading a replica's secrets: %w", err)
 	}
-	return Secrets{Key: sig.NewKey(seed), Gateway: gateway}, nil
+	return Secrets{Key: sig.NewKey(seed), Gateway: gateway, Shared: shared}, nil
 }
 
 // CheckSecrets returns the replica that owns the secrets, or an error if they
@@ -49,7 +64,11 @@ func (m *Manifest) CheckSecrets(s Secrets) (ReplicaID, error) {
 	if !found {
 		return id, errors.New("these secrets belong to no replica in this manifest")
 	}
-	if office := &m.Offices[id.Office]; office.Municipal() && sig.NewExchange(s.Gateway).Public != office.Gateway {
+	office := &m.Offices[id.Office]
+	if m.Version >= KeysVersion && s.Exchange().Public != office.Exchange {
+		return id, fmt.Errorf("the exchange key in these secrets is not the one that the manifest holds for %s", office.ID)
+	}
+	if office.Municipal() && sig.NewExchange(s.Gateway).Public != office.Gateway {
 		return id, fmt.Errorf("the gateway key in these secrets is not the one that the manifest holds for %s", office.ID)
 	}
 	return id, nil

@@ -71,6 +71,11 @@ func TestSecretsBelongToOneReplica(t *testing.T) {
 	if id, wrong := f.Manifest.CheckSecrets(secrets); err != nil || wrong != nil || id != (federation.ReplicaID{Office: 3, Replica: 1}) {
 		t.Fatalf("got %v, %v, %v", id, err, wrong)
 	}
+	other := secrets
+	other.Shared = f.Secrets[0][0].Shared
+	if _, err := f.Manifest.CheckSecrets(other); err == nil {
+		t.Error("another office's shared secret passed")
+	}
 	secrets.Gateway = f.Secrets[0][0].Gateway
 	if _, err := f.Manifest.CheckSecrets(secrets); err == nil {
 		t.Error("another office's gateway key was accepted")

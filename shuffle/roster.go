@@ -42,8 +42,8 @@ func (h *Header) check(m *federation.Manifest, office int) error {
 	if err := checkMunicipal(m, office); err != nil {
 		return err
 	}
-	if h.Size < m.Mixing.Floor || h.Size > federation.MaxBatch {
-		return invalid("a roster of %d is not between %d and %d", h.Size, m.Mixing.Floor, federation.MaxBatch)
+	if h.Size < m.Mixing.Floor || h.Size > m.Mixing.Largest {
+		return invalid("a roster of %d is not between %d and %d", h.Size, m.Mixing.Floor, m.Mixing.Largest)
 	}
 	if h.Lanes == 0 || h.Lanes&^m.Offices[office].Lanes() != 0 {
 		return invalid("a roster has no lane, or one that is not the office's")

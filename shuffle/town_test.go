@@ -22,7 +22,7 @@ import (
 var town = sync.OnceValue(func() *federationtest.Federation {
 	spec := federationtest.Flat(333, 40)
 	spec.Mixing = federation.DefaultMixing()
-	spec.Mixing.Floor = federation.MinFloor
+	spec.Mixing.Floor, spec.Mixing.Largest = federation.MinFloor, federation.MaxBatch
 	spec.Referenda = []federation.DraftReferendum{{ID: "rail", Question: "Rail?"}, {ID: "park", Question: "Park?"}}
 	return federationtest.New(spec)
 })

@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 
-	"referendum/federation"
 	"referendum/protocol"
 	"referendum/record"
 )
@@ -66,7 +65,7 @@ func (s *Session) Results() []Result {
 			result.State, result.Receipt, result.Err = Saved, t.Receipt, nil
 		case t.Refused != 0:
 			result.Err = protocol.Refusal{Code: t.Refused}
-		case t.Issued && s.config.Manifest.Version < federation.MixVersion:
+		case t.Issued && !s.config.Manifest.TakesVoters():
 			result.State, result.Err = NotKnown, ErrOldVote
 		case t.Issued:
 			result.State, result.Err = NotKnown, ErrNoReceipt

@@ -90,7 +90,7 @@ func (s *Session) settleChoices() {
 // Start begins the visit. It is called once, before any other event.
 func (s *Session) Start(now time.Duration) []Effect {
 	s.started, s.now = now, now
-	if s.config.Manifest.Version < federation.MixVersion {
+	if !s.config.Manifest.TakesVoters() {
 		s.deny(s.wanted(), ErrOldVote)
 		s.done = true
 	} else if s.done = s.wanted() == 0; !s.done {

@@ -125,8 +125,8 @@ func printManifest(m *federation.Manifest) {
 	organiser, _ := m.Organiser.MarshalText() // never fails
 	fmt.Printf("%s\nFingerprint: %s\nOrganiser:   %s\nVersion:     %d\n", m.Name, m.Fingerprint(), organiser, m.Version)
 	fmt.Printf("Offices:     %d\nVoters:      %d\n", len(m.Offices), m.Offices[m.Top].Electorate)
-	fmt.Printf("Mixing:      batch %d, floor %d, patience %v, last call %v, overtime %v\n",
-		m.Mixing.Batch, m.Mixing.Floor, m.Mixing.Patience, m.Mixing.LastCall, m.Mixing.Overtime)
+	fmt.Printf("Mixing:      batch %d, floor %d, largest %d, patience %v, last call %v, overtime %v\n",
+		m.Mixing.Batch, m.Mixing.Floor, m.Mixing.Largest, m.Mixing.Patience, m.Mixing.LastCall, m.Mixing.Overtime)
 	for _, office := range m.Offices {
 		for _, place := range office.Places {
 			fmt.Printf("Shared box:  %s (%s), %d voters, is counted with %s (%s)\n", place.Name, place.ID, place.Voters, office.Name, office.ID)

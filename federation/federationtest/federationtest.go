@@ -144,13 +144,14 @@ func (f *Federation) addOffice(spec Spec, index int, parent bool, random *rand.C
 	gateway := sig.NewExchange(sig.Random(random))
 	secrets := make([]federation.Secrets, cmp.Or(spec.Replicas, 3))
 	for i := range secrets {
-		secrets[i] = federation.Secrets{Key: sig.NewKey(sig.Random(random)), Gateway: gateway.Secret}
+		secrets[i] = federation.Secrets{Key: sig.NewKey(sig.Random(random)), Gateway: gateway.Secret, Shared: sha256.Sum256(gateway.Secret[:])}
 		address := fmt.Sprintf("replica%d.office%d.invalid:7100", i, index)
 		if spec.Address != nil {
 			address = spec.Address(federation.ReplicaID{Office: index, Replica: i})
 		}
 		draft.Replicas = append(draft.Replicas, federation.Replica{Address: address, Key: secrets[i].Key.Public()})
 	}
+	draft.Exchange = secrets[0].Exchange().Public
 	var (
 		officials   []sig.PrivateKey
 		roll        *federation.Roll

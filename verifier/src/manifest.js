@@ -51,7 +51,7 @@ export const lanesOf = (m, office) => m.referenda.filter(({ district }) => withi
 export function parseManifest(file) {
   must(file.length <= 32 << 20, "the file is too large");
   return decode(file, (r) => {
-    const version = r.version("referendum manifest\n", 3);
+    const version = r.version("referendum manifest\n", 4);
     plainText(r.bytes(), 200);
     const organiser = r.take(32);
     const floor = readMixing(r, version);
@@ -75,6 +75,8 @@ function readMixing(r, version) {
   must(between(floor, 20, batch) && batch <= largestBatch, "the floor or the batch is out of range");
   must(between(patience, 1, day) && between(lastCall, 1, day), "the patience or the last call is out of range");
   must(version < 3 || between(r.u32(), 1, day), "the overtime is out of range");
+  const least = Math.min(Math.max(batch, Math.floor(2.5 * floor)), largestBatch);
+  must(version < 4 || between(r.u16(), least, largestBatch), "the largest batch is out of range");
   return floor;
 }
 
@@ -109,6 +111,7 @@ function readOffice(r, version) {
   const parent = r.u16();
   const replicas = r.list(readReplica);
   const officials = r.list(() => r.take(32));
+  must(version < 4 || r.take(32).some((byte) => byte !== 0), "an exchange key is zero");
   const relays = r.list(() => ({ office: r.u16(), replica: r.u8() }));
   const roll = relays.length > 0 ? { size: r.u32(), root: r.take(32) } : undefined;
   must(!roll || r.take(32).some((byte) => byte !== 0), "a gateway key is zero");

@@ -2,6 +2,7 @@ package compat
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"os"
 	"path/filepath"
@@ -17,6 +18,7 @@ import (
 	"referendum/internal/officials/setup"
 	"referendum/protocol"
 	"referendum/record"
+	"referendum/sig"
 	"referendum/voter"
 	"referendum/voter/native"
 )
@@ -70,7 +72,7 @@ func (v *vote) checkOfficialsFiles() {
 	if plan := string(v.read("plan.toml")); !strings.Contains(plan, acceptSmallRolls) {
 		v.write("plan.toml", []byte(plan+acceptSmallRolls)) // the upgrade step from 0.5.0
 	}
-	again := must.Get(setup.Freeze(v.path("plan.toml"), v.path("entries"), organiser, v.path("again")))
+	again := must.Get(setup.Freeze(v.path("plan.toml"), v.entriesForToday(organiser), organiser, v.path("again")))
 	if again.Version != federation.Version {
 		v.t.Error("the plan does not give a manifest of the newest version")
 	}
@@ -103,6 +105,25 @@ func (v *vote) checkOfficialsFiles() {
 	}
 }
 
+// entriesForToday returns a directory of entries that can be frozen. Those from before
+// 0.7.0 must be refused, and here get the exchange key that a new entry would have.
+func (v *vote) entriesForToday(organiser sig.PrivateKey) string {
+	if v.m.Version >= federation.KeysVersion {
+		return v.path("entries")
+	}
+	if _, err := setup.Freeze(v.path("plan.toml"), v.path("entries"), organiser, v.path("again")); !errors.Is(err, federation.ErrNoExchange) {
+		v.t.Errorf("old entries gave %v", err)
+	}
+	must.Do(os.Mkdir(v.path("new entries"), 0o700))
+	for _, file := range must.Get(os.ReadDir(v.path("entries"))) {
+		var entry map[string]any
+		must.Do(json.Unmarshal(v.read(filepath.Join("entries", file.Name())), &entry))
+		entry["exchange"] = organiser.Public()
+		v.write(filepath.Join("new entries", file.Name()), must.Get(json.Marshal(entry)))
+	}
+	return v.path("new entries")
+}
+
 // auditArchive returns the seals of rail.
 func (v *vote) auditArchive() []*record.SignedSeal {
 	return v.audit(must.Get(audit.OpenArchive(v.path("archive"))), rail)
@@ -113,7 +134,7 @@ func (v *vote) auditArchive() []*record.SignedSeal {
 func (v *vote) deposited() bool { return v.read("unfinished.wallet")[0] >= 2 }
 
 // takesVoters reports whether today's replicas still serve voters under the set's manifest.
-func (v *vote) takesVoters() bool { return v.m.Version >= federation.MixVersion }
+func (v *vote) takesVoters() bool { return v.m.TakesVoters() }
 
 func (v *vote) audit(source audit.Source, referendum int) []*record.SignedSeal {
 	want := countedWithout

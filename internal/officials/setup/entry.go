@@ -18,7 +18,7 @@ import (
 
 const (
 	entrySuffix  = ".json"
-	entryVersion = 1
+	entryVersion = 2 // version 1 has no exchange key
 )
 
 // An entry is all that an office sends to the organiser. None of it is secret.
@@ -29,10 +29,11 @@ type entry struct {
 	Parent    string          `json:"parent,omitempty"`
 	Replicas  []entryReplica  `json:"replicas,omitempty"`
 	Officials []sig.PublicKey `json:"officials,omitempty"`
+	Exchange  sig.PublicKey   `json:"exchange,omitzero"` // an X25519 key, spelt like the others
 	Voters    int             `json:"voters,omitzero"`
 	Reserve   int             `json:"reserve,omitzero"`
 	RollRoot  merkle.Hash     `json:"roll_root,omitzero"`
-	Gateway   sig.PublicKey   `json:"gateway,omitzero"` // an X25519 key, spelt like the others
+	Gateway   sig.PublicKey   `json:"gateway,omitzero"` // an X25519 key too
 }
 
 type entryReplica struct {
@@ -42,7 +43,7 @@ type entryReplica struct {
 
 func encodeEntry(o federation.DraftOffice) ([]byte, error) {
 	e := entry{
-		Version: entryVersion, ID: o.ID, Name: o.Name, Parent: o.Parent, Officials: o.Officials,
+		Version: entryVersion, ID: o.ID, Name: o.Name, Parent: o.Parent, Officials: o.Officials, Exchange: o.Exchange,
 		Voters: o.RollSize, Reserve: o.Reserve, RollRoot: o.RollRoot, Gateway: o.Gateway,
 	}
 	for _, replica := range o.Replicas {
@@ -65,11 +66,11 @@ func parseEntry(file []byte) (federation.DraftOffice, error) {
 		return federation.DraftOffice{}, fmt.Errorf("this is not an office's entry, as `referendum office` writes it: %w", err)
 	case decoder.More():
 		return federation.DraftOffice{}, errors.New("something follows the office's entry: each needs a file of its own")
-	case e.Version != entryVersion:
-		return federation.DraftOffice{}, fmt.Errorf("an entry of version %d, but this program reads version %d", e.Version, entryVersion)
+	case e.Version < 1 || e.Version > entryVersion:
+		return federation.DraftOffice{}, fmt.Errorf("an entry of version %d, but this program reads up to version %d", e.Version, entryVersion)
 	}
 	o := federation.DraftOffice{
-		ID: e.ID, Name: e.Name, Parent: e.Parent, Officials: e.Officials,
+		ID: e.ID, Name: e.Name, Parent: e.Parent, Officials: e.Officials, Exchange: e.Exchange,
 		RollSize: e.Voters, Reserve: e.Reserve, RollRoot: e.RollRoot, Gateway: e.Gateway,
 	}
 	for _, replica := range e.Replicas {
@@ -117,7 +118,7 @@ func CheckEntry(m *federation.Manifest, sent federation.DraftOffice, rolls ...*f
 		return 0, fmt.Errorf("the manifest has no office %q", sent.ID)
 	}
 	o := &m.Offices[index]
-	frozen := federation.DraftOffice{ID: o.ID, Name: o.Name, Replicas: o.Replicas, Officials: o.Officials}
+	frozen := federation.DraftOffice{ID: o.ID, Name: o.Name, Replicas: o.Replicas, Officials: o.Officials, Exchange: o.Exchange}
 	if o.Municipal() {
 		frozen.RollSize, frozen.Reserve, frozen.RollRoot, frozen.Gateway = int(o.Electorate), int(o.Reserve), o.RollRoot, o.Gateway
 	}

@@ -64,9 +64,12 @@ func (o Office) drawKeys() (federation.DraftOffice, []federation.Secrets) {
 		gateway = sig.NewExchange(sig.Random(rand.Reader))
 		draft.RollSize, draft.Reserve, draft.RollRoot, draft.Gateway = o.Roll.Electorate(), o.Roll.Reserve(), o.Roll.Root(), gateway.Public
 	}
+	shared := federation.Secrets{Gateway: gateway.Secret, Shared: sig.Random(rand.Reader)}
+	draft.Exchange = shared.Exchange().Public
 	secrets := make([]federation.Secrets, len(o.Addresses))
 	for i, address := range o.Addresses {
-		secrets[i] = federation.Secrets{Key: sig.NewKey(sig.Random(rand.Reader)), Gateway: gateway.Secret}
+		secrets[i] = shared
+		secrets[i].Key = sig.NewKey(sig.Random(rand.Reader))
 		draft.Replicas = append(draft.Replicas, federation.Replica{Address: address, Key: secrets[i].Key.Public()})
 	}
 	return draft, secrets

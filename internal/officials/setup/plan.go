@@ -29,11 +29,12 @@ type plannedMixing struct {
 	Patience string `toml:"patience"`
 	LastCall string `toml:"last_call"`
 	Overtime string `toml:"overtime"`
+	Largest  int    `toml:"largest"`
 }
 
 func parsePlan(text []byte) (*plan, error) {
 	usual := federation.DefaultMixing()
-	p := &plan{Mixing: plannedMixing{usual.Batch, usual.Floor, usual.Patience.String(), usual.LastCall.String(), usual.Overtime.String()}}
+	p := &plan{Mixing: plannedMixing{usual.Batch, usual.Floor, usual.Patience.String(), usual.LastCall.String(), usual.Overtime.String(), usual.Largest}}
 	if err := decodeTOML(text, p); err != nil {
 		return nil, err
 	}
@@ -64,7 +65,7 @@ func (p plannedMixing) policy() (federation.Mixing, error) {
 	patience, err1 := time.ParseDuration(p.Patience)
 	lastCall, err2 := time.ParseDuration(p.LastCall)
 	overtime, err3 := time.ParseDuration(p.Overtime)
-	x := federation.Mixing{Batch: p.Batch, Floor: p.Floor, Patience: patience, LastCall: lastCall, Overtime: overtime}
+	x := federation.Mixing{Batch: p.Batch, Floor: p.Floor, Patience: patience, LastCall: lastCall, Overtime: overtime, Largest: p.Largest}
 	switch {
 	case errors.Join(err1, err2, err3) != nil || min(patience, lastCall, overtime) <= 0:
 		return x, errors.New(`patience, last_call and overtime must each be a number above zero with its unit, such as "10s" or "5m"`)

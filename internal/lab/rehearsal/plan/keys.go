@@ -26,7 +26,9 @@ func Credential(office string, resident int) federation.Credential {
 
 // Secrets returns the secrets of one of an office's replicas.
 func Secrets(office string, replica int) federation.Secrets {
-	return federation.Secrets{Key: sig.NewKey(derive("replica", office, replica)), Gateway: derive("gateway", office, 0)}
+	return federation.Secrets{
+		Key: sig.NewKey(derive("replica", office, replica)), Gateway: derive("gateway", office, 0), Shared: derive("shared", office, 0),
+	}
 }
 
 // Officials returns the keys of a quorum of an office's officials.

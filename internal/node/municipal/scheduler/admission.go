@@ -60,7 +60,7 @@ func (s *Scheduler) arrive(at seat, a *door.Arrival) {
 	s.seats[at], s.stale = v, true
 	s.giveUpEarlier(v)
 	switch {
-	case a.After == nil || !s.Box.TakesVoters():
+	case a.After == nil || !s.Signer.Manifest().TakesVoters():
 		s.admit(v)
 	case s.Box.Run(a.After.Run).Stage == ballotbox.Unknown && s.byID[a.After.Run] == nil:
 		s.dismiss(v, protocol.Refusal{Code: protocol.Unavailable, RetryAfter: timing.RetryAfter}) // a later leader's run, or none

@@ -112,7 +112,7 @@ func (s *Scheduler) keepCalendar(now time.Time) {
 			next = lane
 		}
 	}
-	if next < 0 || !s.Box.TakesVoters() {
+	if next < 0 || !s.Signer.Manifest().TakesVoters() {
 		s.calendar = calendar{}
 		return
 	}

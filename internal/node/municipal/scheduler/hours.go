@@ -164,7 +164,7 @@ func (s *Scheduler) narrow(v *voter, now time.Time) bool {
 		refuse(v.lanes, protocol.Refusal{Code: protocol.NotOnRoll})
 	}
 	refuse(s.Box.Spent(v.index), protocol.Refusal{Code: protocol.Served})
-	if !s.Box.TakesVoters() {
+	if !s.Signer.Manifest().TakesVoters() {
 		refuse(v.lanes, protocol.Refusal{Code: protocol.Closed})
 	}
 	refuse((closed|s.hours.overdue)&^s.inTime(v), protocol.Refusal{Code: protocol.Closed})

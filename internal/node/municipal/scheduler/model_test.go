@@ -20,7 +20,9 @@ type model struct {
 
 // office plays arrivals, in order, up to a last call.
 func (m *model) office(arrivals []time.Time, lastCall time.Time, electorate int) {
-	p, absent := newPolicy(federation.DefaultMixing()), electorate
+	mixing := federation.DefaultMixing()
+	mixing.Largest = mixing.Batch + mixing.Batch/5
+	p, absent := newPolicy(mixing), electorate
 	var line []time.Time
 	serve := func(now, reserveFor time.Time) (again time.Time) {
 		for len(line) > 0 {

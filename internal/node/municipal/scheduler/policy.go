@@ -66,9 +66,9 @@ func (p *policy) take(v party, now time.Time) (int, time.Time) {
 	case v.waiting < full && now.Before(due):
 		return 0, due
 	case v.reserveFor.IsZero():
-		return evenShare(v.waiting, full, need), time.Time{}
+		return p.evenShare(v.waiting, full, need), time.Time{}
 	case v.reruns >= need && !now.Before(due) && !v.scattered:
-		return evenShare(v.reruns, full, need), time.Time{} // by themselves, since a newcomer may jam them again
+		return p.evenShare(v.reruns, full, need), time.Time{} // by themselves, since a newcomer may jam them again
 	}
 	left := v.reserveFor.Sub(now)
 	if !v.gathering.IsZero() {
@@ -84,7 +84,7 @@ func (p *policy) take(v party, now time.Time) (int, time.Time) {
 	if take := min(full, v.waiting-reserve); take >= need && !keepWhole {
 		return take, time.Time{}
 	}
-	if v.absent == 0 && v.waiting <= federation.MaxBatch {
+	if v.absent == 0 && v.waiting <= p.mixing.Largest {
 		return v.waiting, time.Time{} // the whole roll has come, so waiting helps nobody
 	}
 	p.held = true
@@ -92,8 +92,10 @@ func (p *policy) take(v party, now time.Time) (int, time.Time) {
 }
 
 // evenShare splits voters into batches of like size, so that none is left with too
-// few. It would rather exceed a full batch than do that.
-func evenShare(waiting, full, need int) int {
+// few. It would rather exceed a full batch than do that, but never the largest.
+func (p *policy) evenShare(waiting, full, need int) int {
 	parts := max(min((waiting+full-1)/full, waiting/need), 1)
-	return min((waiting+parts-1)/parts, federation.MaxBatch)
+	largest := p.mixing.Largest
+	parts = max(parts, min((waiting+largest-1)/largest, waiting/p.mixing.Floor))
+	return min((waiting+parts-1)/parts, largest)
 }

@@ -13,9 +13,11 @@ func TestEvenSharesLeaveNobodyBelowTheFloor(t *testing.T) {
 		floor := federation.MinFloor + rng.IntN(60)
 		need := floor + rng.IntN(floor/3)
 		full := need + rng.IntN(federation.MaxBatch-need+1)
+		least := max(full, 2*floor+floor/2)
+		p := newPolicy(federation.Mixing{Floor: floor, Largest: least + rng.IntN(federation.MaxBatch-least+1)})
 		for waiting := floor + rng.IntN(1000); waiting > 0; {
-			take := evenShare(waiting, full, need)
-			if take < floor || take > min(waiting, federation.MaxBatch) {
+			take := p.evenShare(waiting, full, need)
+			if take < floor || take > min(waiting, p.mixing.Largest) {
 				t.Fatalf("%d of %d start, with a floor of %d, %d needed and a batch of %d", take, waiting, floor, need, full)
 			}
 			waiting -= take
