@@ -22,13 +22,13 @@ type dialer struct {
 
 	next     int // the replica to dial
 	dialAt   time.Duration
-	lines    []*line // dials under way, or only the chosen line
-	chosen   *line
+	calls    []*call // dials under way, or only the chosen connection
+	chosen   *call
 	failures int // since the voter last got anywhere
 }
 
-// A line is one connection.
-type line struct {
+// A call is one connection, from its dial on.
+type call struct {
 	link     Link
 	replica  int
 	dialled  time.Duration
@@ -45,27 +45,27 @@ func (d *dialer) spread(seed uint64) {
 }
 
 func (d *dialer) close() {
-	for _, line := range d.lines {
-		d.out.close(line.link)
+	for _, c := range d.calls {
+		d.out.close(c.link)
 	}
-	d.lines, d.chosen, d.dialAt = nil, nil, never
+	d.calls, d.chosen, d.dialAt = nil, nil, never
 }
 
-func (d *dialer) find(link Link) *line {
-	if i := slices.IndexFunc(d.lines, func(l *line) bool { return l.link == link }); i >= 0 {
-		return d.lines[i]
+func (d *dialer) find(link Link) *call {
+	if i := slices.IndexFunc(d.calls, func(c *call) bool { return c.link == link }); i >= 0 {
+		return d.calls[i]
 	}
 	return nil
 }
 
 // choose ends the race in favour of winner.
-func (d *dialer) choose(winner *line) {
-	d.lines = slices.DeleteFunc(d.lines, func(other *line) bool { return other == winner })
+func (d *dialer) choose(winner *call) {
+	d.calls = slices.DeleteFunc(d.calls, func(other *call) bool { return other == winner })
 	d.close()
-	d.lines, d.chosen, d.next = []*line{winner}, winner, d.after(winner.replica)
+	d.calls, d.chosen, d.next = []*call{winner}, winner, d.after(winner.replica)
 }
 
-// shun dials a replica no more. No line may be open.
+// shun dials a replica no more. No connection may be open.
 func (d *dialer) shun(replica int) {
 	d.replicas = slices.Concat(d.replicas[replica+1:], d.replicas[:replica])
 	d.next = 0
@@ -77,11 +77,11 @@ func (d *dialer) send(frame []byte) {
 
 func (d *dialer) after(replica int) int { return (replica + 1) % len(d.replicas) }
 
-// drop gives a line up. It returns how long to pause before the next dial,
+// drop gives a connection up. It returns how long to pause before the next dial,
 // which is no time at all until every replica has had its turn.
-func (d *dialer) drop(failed *line) time.Duration {
+func (d *dialer) drop(failed *call) time.Duration {
 	d.out.close(failed.link)
-	d.lines = slices.DeleteFunc(d.lines, func(other *line) bool { return other == failed })
+	d.calls = slices.DeleteFunc(d.calls, func(other *call) bool { return other == failed })
 	if d.chosen == failed {
 		d.chosen = nil
 	}
@@ -95,7 +95,7 @@ func doubled(least time.Duration, times int, most time.Duration) time.Duration {
 	return max(least, min(least<<min(times, 8), most))
 }
 
-// dial starts the next dial, if one is due and some replica has no line yet.
+// dial starts the next dial, if one is due and some replica has no connection yet.
 func (d *dialer) dial(now time.Duration, stagger time.Duration, first func() []byte) {
 	if now < d.dialAt {
 		return
@@ -104,18 +104,18 @@ func (d *dialer) dial(now time.Duration, stagger time.Duration, first func() []b
 	for range d.replicas {
 		replica := d.next
 		d.next = d.after(replica)
-		if !slices.ContainsFunc(d.lines, func(other *line) bool { return other.replica == replica }) {
-			d.lines = append(d.lines, &line{d.out.dial(d.replicas[replica], first()), replica, now, now + timing.DialLimit})
-			d.dialAt = now + stagger*time.Duration(len(d.lines))
+		if !slices.ContainsFunc(d.calls, func(other *call) bool { return other.replica == replica }) {
+			d.calls = append(d.calls, &call{d.out.dial(d.replicas[replica], first()), replica, now, now + timing.DialLimit})
+			d.dialAt = now + stagger*time.Duration(len(d.calls))
 			return
 		}
 	}
 }
 
-// overdue returns a line that has been silent for too long, or nil.
-func (d *dialer) overdue(now time.Duration) *line {
-	if i := slices.IndexFunc(d.lines, func(l *line) bool { return l.deadline <= now }); i >= 0 {
-		return d.lines[i]
+// overdue returns a connection that has been silent for too long, or nil.
+func (d *dialer) overdue(now time.Duration) *call {
+	if i := slices.IndexFunc(d.calls, func(c *call) bool { return c.deadline <= now }); i >= 0 {
+		return d.calls[i]
 	}
 	return nil
 }
@@ -123,8 +123,8 @@ func (d *dialer) overdue(now time.Duration) *line {
 // deadline is the next time at which the dialer has something to do.
 func (d *dialer) deadline() time.Duration {
 	at := d.dialAt
-	for _, line := range d.lines {
-		at = min(at, line.deadline)
+	for _, c := range d.calls {
+		at = min(at, c.deadline)
 	}
 	return at
 }

@@ -39,9 +39,9 @@ type Session struct {
 	dialer       dialer
 	started, now time.Duration
 	timer        time.Duration // as last set
-	reach        time.Duration // how long the chosen line took to speak
-	newsBy       time.Duration // when a line that brings only beats is given up
-	silences     int           // lines given up as silent
+	reach        time.Duration // how long the chosen connection took to speak
+	newsBy       time.Duration // when a connection that brings only beats is given up
+	silences     int           // connections given up as silent
 	overloads    int           // signs of overload since the office last took a join
 
 	join    *protocol.Join  // as signed, until it has been answered
@@ -114,28 +114,28 @@ func (s *Session) Connected(now time.Duration, _ Link) []Effect {
 // Frame delivers a frame, which the Session may keep.
 func (s *Session) Frame(now time.Duration, link Link, frame []byte) []Effect {
 	s.now = now
-	if line := s.dialer.find(link); line != nil {
+	if c := s.dialer.find(link); c != nil {
 		kind, body := protocol.Split(frame)
-		s.hear(line, kind)
+		s.hear(c, kind)
 		if err := s.take(kind, body); err != nil {
-			s.fail(line, err)
+			s.fail(c, err)
 		}
 	}
 	return s.flush()
 }
 
-// hear notes that a line has spoken. A voter is given one of its round trips more to
+// hear notes that a connection has spoken. A voter is given one of its round trips more to
 // hear from it again. An office that is merely late must not be flooded with dials, so
-// the voter is more patient if the line was slow to open, and after each that it gave up.
-func (s *Session) hear(line *line, kind protocol.Kind) {
+// the voter is more patient if the connection was slow to open, and after each that it gave up.
+func (s *Session) hear(c *call, kind protocol.Kind) {
 	if s.dialer.chosen == nil {
-		s.dialer.choose(line)
-		s.reach, s.newsBy, s.join = s.now-line.dialled, s.now+timing.Forgotten, nil
+		s.dialer.choose(c)
+		s.reach, s.newsBy, s.join = s.now-c.dialled, s.now+timing.Forgotten, nil
 		if kind != protocol.KindRefusal { // a door that takes a join answers with a ticket
 			s.reportJoined()
 		}
 	}
-	line.deadline = s.now + doubled(timing.Silence(s.now-line.dialled), s.silences, timing.DialLimit) +
+	c.deadline = s.now + doubled(timing.Silence(s.now-c.dialled), s.silences, timing.DialLimit) +
 		s.reach/3 + max(s.reach-timing.Stagger, 0)
 	if kind != protocol.KindTicket {
 		s.newsBy = s.now + timing.Forgotten + s.reach
@@ -145,8 +145,8 @@ func (s *Session) hear(line *line, kind protocol.Kind) {
 // Closed says that a link's dial has failed or its connection has ended.
 func (s *Session) Closed(now time.Duration, link Link, cause error) []Effect {
 	s.now = now
-	if line := s.dialer.find(link); line != nil {
-		s.fail(line, cmp.Or(cause, errHungUp))
+	if c := s.dialer.find(link); c != nil {
+		s.fail(c, cmp.Or(cause, errHungUp))
 	}
 	return s.flush()
 }
@@ -154,9 +154,9 @@ func (s *Session) Closed(now time.Duration, link Link, cause error) []Effect {
 // Timer says that the time of the last SetTimer has come.
 func (s *Session) Timer(now time.Duration) []Effect {
 	s.now, s.timer = now, never
-	for line := s.dialer.overdue(now); line != nil; line = s.dialer.overdue(now) {
+	for c := s.dialer.overdue(now); c != nil; c = s.dialer.overdue(now) {
 		s.silences++
-		s.fail(line, errSilent)
+		s.fail(c, errSilent)
 	}
 	if s.dialer.chosen != nil && s.newsBy <= now {
 		s.fail(s.dialer.chosen, errForgotten)
@@ -212,9 +212,9 @@ func (s *Session) conclude() {
 
 func (s *Session) save() { s.out.add(Effect{Action: Save, Data: s.wallet.Encode()}) }
 
-// fail gives up a line and arranges the next dial.
-func (s *Session) fail(line *line, cause error) {
-	wait := s.dialer.drop(line)
+// fail gives up a connection and arranges the next dial.
+func (s *Session) fail(c *call, cause error) {
+	wait := s.dialer.drop(c)
 	if wait > 0 && len(s.doubted) > 0 && s.wallet.Seat == nil && !isRefusal(cause) {
 		s.dialer.close() // no other replica has anything else to say
 		s.done = true
@@ -225,7 +225,7 @@ func (s *Session) fail(line *line, cause error) {
 		errors.Is(cause, ErrNoReason) && (wait > 0 || s.overloads > 0):
 		wait = s.backOff(refusal.RetryAfter)
 	case refused && refusal.Code != protocol.Unavailable: // for which another replica may be ready now
-		wait, s.dialer.next = refusal.RetryAfter, line.replica
+		wait, s.dialer.next = refusal.RetryAfter, c.replica
 		if refusal.Code == protocol.NotOpen {
 			wait = min(wait, timing.MostPause) // it was worked out on a clock that may be slow
 		}
@@ -233,7 +233,7 @@ func (s *Session) fail(line *line, cause error) {
 	// Up to a quarter more, so that those who were refused together return apart.
 	wait += time.Duration(s.random() % uint64(wait/4+1))
 	s.dialer.dialAt = s.now + wait
-	s.out.report(Progress{Stage: Retrying, Replica: s.dialer.replicas[line.replica], Wait: wait, Err: cause})
+	s.out.report(Progress{Stage: Retrying, Replica: s.dialer.replicas[c.replica], Wait: wait, Err: cause})
 }
 
 func isRefusal(err error) bool {

@@ -15,6 +15,8 @@ const (
 	// Tick is how often a door looks at its voters, and how soon anything that was
 	// not to be had is tried again.
 	Tick = 200 * time.Millisecond
+	// Soon is how often something is looked at that should come within moments.
+	Soon = 15 * time.Millisecond
 	// LeastBeat and MostBeat are the bounds of [Beat].
 	LeastBeat = 300 * time.Millisecond
 	MostBeat  = 1500 * time.Millisecond
@@ -46,10 +48,10 @@ func Beat(age time.Duration) time.Duration { return min(max(age/4, LeastBeat), M
 func Silence(age time.Duration) time.Duration { return 2*Beat(age) + Tick }
 
 // A door is busy while its notes to the leader come less than BusyGap apart, and
-// then lets them wait up to Hold for each other.
+// then lets them wait up to Linger for each other.
 const (
 	BusyGap = time.Millisecond
-	Hold    = 15 * time.Millisecond
+	Linger  = 15 * time.Millisecond
 )
 
 // The steps of a run.

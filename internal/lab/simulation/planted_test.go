@@ -15,7 +15,8 @@ type patch = planted.Patch
 const (
 	ballotboxDir = "internal/node/municipal/ballotbox/"
 	relayDir     = "internal/node/relay/"
-	schedulerDir = "internal/node/municipal/scheduler/"
+	lineDir      = "internal/node/municipal/line/"
+	runDir       = "internal/node/municipal/run/"
 )
 
 // plantedBugs each take out one defence, and name the test that must notice and what it
@@ -74,12 +75,12 @@ var plantedBugs = []struct {
 		{"record/box.go", "return l, at, TokenUsed", "if BUG { return l, at, Fresh }; @"},
 	}},
 	{"a close that drops held runs", "TestAHeldRunIsFinishedHoweverLate", "have no receipt", []patch{{
-		schedulerDir + "closing.go", "!s.calm() || now.Before(s.policy.regather)", "(@) && !BUG",
+		lineDir + "closing.go", "!l.calm() || now.Before(l.policy.regather)", "(@) && !BUG",
 	}, {
-		schedulerDir + "closing.go", "if held && (", "if held && !BUG && (",
+		lineDir + "closing.go", "if held && (", "if held && !BUG && (",
 	}}},
 	{"a new leader that waits for no ticket", "TestTicketsAre", "have no receipt", []patch{{
-		schedulerDir + "hours.go", "s.Host.Now()-s.hours.disturbed >= timing.TicketWait", "@ || BUG",
+		lineDir + "hours.go", "l.Host.Now()-l.hours.disturbed >= timing.TicketWait", "@ || BUG",
 	}}},
 
 	{"relays that ignore a refusal", "TestLeaderCannotVoidARunThatItHasRead/the_follower_delayed", lieWorks, []patch{{
@@ -148,17 +149,17 @@ var plantedBugs = []struct {
 		}))`,
 	}}},
 	{"one relay for every run", "TestALyingRelay/it_(cries_jam|bars_one)", lieWorks, []patch{{
-		schedulerDir + "relays.go", "s.nextRelay = nil, i+1", "@; if BUG { s.nextRelay = 0 }",
+		runDir + "relays.go", "n.nextRelay = nil, i+1", "@; if BUG { n.nextRelay = 0 }",
 	}, {
-		schedulerDir + "relays.go", "v.doubts == &s.relays[i]", "@ && !BUG",
+		runDir + "relays.go", "*v.Doubts == n.office.Relays[i]", "@ && !BUG",
 	}, {
-		schedulerDir + "relays.go", "return !s.relays[i].lied && !s.Box.Lied(i)", "@ || BUG",
+		runDir + "relays.go", "return !n.relays[i].lied && !n.Box.Lied(i)", "@ || BUG",
 	}}},
 	{"a relay's word is taken in the final batch", "TestALyingRelay/it_bars_all", lieWorks, []patch{{
-		schedulerDir + "mix.go", "if r.watch.final &&", "@ !BUG &&",
+		runDir + "mix.go", "if r.watch.final &&", "@ !BUG &&",
 	}}},
 	{"a rerun goes to the relay in turn", "TestVotersWhomARelayBars", lieWorks, []patch{{
-		schedulerDir + "relays.go", "s.nextRelay = i + 1", "if !BUG { @ }",
+		runDir + "relays.go", "n.nextRelay = i + 1", "if !BUG { @ }",
 	}}},
 	{"a false spare is issued", "TestALyingRelay/it_swaps", lieWorks, []patch{{
 		"shuffle/spare.go", "hashEnvelopes(s.Run, s.Lanes, lanes) != s.checksums", "@ && !BUG",

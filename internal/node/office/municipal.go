@@ -9,7 +9,8 @@ import (
 	"referendum/internal/node/municipal/ballotbox"
 	"referendum/internal/node/municipal/door"
 	"referendum/internal/node/municipal/finisher"
-	"referendum/internal/node/municipal/scheduler"
+	"referendum/internal/node/municipal/line"
+	"referendum/internal/node/municipal/run"
 	"referendum/internal/node/replica"
 	"referendum/protocol"
 	"referendum/record"
@@ -27,10 +28,11 @@ type municipal struct {
 	logs   map[int]*record.SealedLog
 
 	// These are nil unless this replica leads.
-	leading   *term
-	scheduler *scheduler.Scheduler
-	finisher  *finisher.Finisher
-	early     []earlyNote
+	leading  *term
+	line     *line.Line
+	runs     *run.Runner
+	finisher *finisher.Finisher
+	early    []earlyNote
 
 	ready   bool
 	aside   bool
@@ -39,7 +41,7 @@ type municipal struct {
 	changed bool // the replica has called in since the last flush
 }
 
-// An earlyNote came before the scheduler of its term began. Followers know of a leader,
+// An earlyNote came before the line of its term began. Followers know of a leader,
 // and send it joins, a sync or more before it has applied its first entry. Until then
 // a leader that has just restarted has not even told its office of the term.
 type earlyNote struct {
@@ -70,21 +72,21 @@ func (m *municipal) Judge(e replica.Entry) []byte { return m.box.Judge(e) }
 func (m *municipal) Apply(e replica.Entry, effect []byte) {
 	m.changed = true
 	event := m.box.Apply(e, effect)
-	for _, run := range event.Runs {
+	for _, id := range event.Runs {
 		if m.leading != nil {
-			m.scheduler.Applied(run)
-			m.finisher.Applied(run)
+			m.line.Applied(id)
+			m.finisher.Applied(id)
 		} else if m.ready {
-			m.second(run)
+			m.second(id)
 		}
 	}
 	if event.Order != nil && m.leading != nil {
-		m.scheduler.Amended(event.Order)
+		m.line.Amended(event.Order)
 	}
 	if event.Closed != nil {
 		m.seal(event.Closed)
 		if m.leading != nil {
-			m.scheduler.Closed()
+			m.line.Closed()
 		}
 	}
 }
@@ -115,7 +117,7 @@ func (m *municipal) Changed(status replica.Status) {
 	if m.leading != nil && (!status.Leading || status.Term != m.term) {
 		m.finisher.Stop()
 		m.leading.over = true
-		m.leading, m.scheduler, m.finisher = nil, nil, nil
+		m.leading, m.line, m.runs, m.finisher = nil, nil, nil, nil
 	}
 	leader := status.Leader
 	if leader == m.node.id.Replica && !status.Leading {
@@ -135,16 +137,17 @@ func (m *municipal) Changed(status replica.Status) {
 func (m *municipal) lead() {
 	n := m.node
 	m.leading = &term{Host: n.host}
-	m.scheduler = scheduler.New(scheduler.Config{
-		Host: m.leading, Signer: n.signer, Roll: m.roll, Box: m.box, Log: n.replica, Outbox: &m.outbox, Term: m.term,
-		Follow: func(run shuffle.RunID) { m.finisher.Follow(run) },
+	m.runs = run.New(run.Config{Host: m.leading, Signer: n.signer, Roll: m.roll, Box: m.box, Term: m.term})
+	m.line = line.New(line.Config{
+		Host: m.leading, Signer: n.signer, Roll: m.roll, Box: m.box, Log: n.replica, Outbox: &m.outbox, Runs: m.runs,
+		Follow: func(id shuffle.RunID) { m.finisher.Follow(id) },
 	})
 	m.finisher = finisher.New(finisher.Config{
 		Host: m.leading, Signer: n.signer, Box: m.box, Cosign: n.cosign,
-		Propose: n.replica.Propose, Ended: m.scheduler.Ended,
+		Propose: n.replica.Propose, Ended: m.line.Ended,
 	})
 	for _, note := range m.early {
-		m.scheduler.Note(note.from, note.Note)
+		m.line.Note(note.from, note.Note)
 	}
 	m.early = nil
 }
@@ -159,7 +162,7 @@ func (m *municipal) flush() {
 	self := m.node.id
 	for {
 		if m.leading != nil {
-			m.scheduler.Flush()
+			m.line.Flush()
 		}
 		notes := m.outbox.Take(self.Replica)
 		if len(notes) == 0 {
@@ -188,8 +191,8 @@ func (m *municipal) take(term uint64, from int, notes []door.Note) {
 				m.door.Note(note)
 			}
 		case m.leading != nil && term == m.term:
-			m.scheduler.Note(from, note)
-		case len(m.early) < scheduler.MaxWaiting:
+			m.line.Note(from, note)
+		case len(m.early) < line.MaxWaiting:
 			m.early = append(m.early, earlyNote{term, from, note})
 		}
 	}
@@ -198,7 +201,7 @@ func (m *municipal) take(term uint64, from int, notes []door.Note) {
 // fromRelay takes a dispatch, but only from one of the office's own relays.
 func (m *municipal) fromRelay(from federation.ReplicaID, body []byte) {
 	if d, err := protocol.ParseDispatch(body); err == nil && m.leading != nil && slices.Contains(m.node.office().Relays, from) {
-		m.scheduler.Relayed(from, d)
+		m.runs.Relayed(from, d)
 		m.finisher.Relayed(d)
 	}
 }

@@ -115,8 +115,9 @@ func (n *Node) LinkDown(peer federation.ReplicaID) {
 	if peer.Office == n.id.Office {
 		n.replica.LinkDown(peer.Replica)
 	}
-	if n.municipal != nil && n.municipal.scheduler != nil {
-		n.municipal.scheduler.LinkDown(peer)
+	if n.municipal != nil && n.municipal.line != nil {
+		n.municipal.runs.LinkDown(peer)
+		n.municipal.line.LinkDown(peer)
 	}
 }
 

@@ -21,8 +21,8 @@ func (n *Node) Status() api.Status {
 	status.Peers, status.Relays = n.presence.reach()
 	if m := n.municipal; m != nil {
 		status.Runs.Issued, status.Runs.Void = m.box.Runs()
-		if m.scheduler != nil {
-			status.Queue, status.Runs.InFlight = m.scheduler.Status()
+		if m.line != nil {
+			status.Queue, status.Runs.InFlight = m.line.Status()
 		}
 	}
 	for lane, referendum := range n.office().Referenda {

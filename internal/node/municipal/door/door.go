@@ -220,7 +220,7 @@ func (d *Door) drain(term uint64, by time.Duration, body []byte) {
 		return
 	}
 	if d.Host.Arriving(by) {
-		d.Host.After(timing.Hold, func() { d.drain(term, by, body) })
+		d.Host.After(timing.Soon, func() { d.drain(term, by, body) })
 	} else {
 		d.tell(letter{Note: Note{Kind: Drained, Body: body}})
 	}

@@ -39,11 +39,11 @@ type letter struct {
 func (d *Door) tell(l letter) {
 	d.held = append(d.held, l)
 	now := d.Host.Now()
-	d.busyUntil = min(max(d.busyUntil, now-burst*timing.BusyGap)+timing.BusyGap, now+timing.Hold)
+	d.busyUntil = min(max(d.busyUntil, now-burst*timing.BusyGap)+timing.BusyGap, now+timing.Linger)
 	if d.busyUntil <= now || len(d.held) == maxHeld {
 		d.flush()
 	} else if len(d.held) == 1 {
-		d.stop = d.Host.After(timing.Hold, d.flush)
+		d.stop = d.Host.After(timing.Linger, d.flush)
 	}
 }
 

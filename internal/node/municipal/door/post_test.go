@@ -44,7 +44,7 @@ func TestAForgedJoinIsRefusedAndThoseCheckedWithItGoOnInOrder(t *testing.T) {
 	forger := p.come(forged)
 	p.come(joinOf(2, both))
 	p.expectNotes()
-	p.world.Run(timing.Hold)
+	p.world.Run(timing.Linger)
 	p.expectRefusal(forger, protocol.Malformed)
 	for i, note := range p.expectNotes(Left, Joined, Joined)[1:] {
 		if voter := must.Get(ParseArrival(note.Body)).Voter; voter != 2*i {
@@ -58,7 +58,7 @@ func TestANewLeaderGetsNoNoteOfTheOldTerm(t *testing.T) {
 	p.rush(burst)
 	conn := p.come(joinOf(0, both))
 	p.Follow(leader, 2)
-	p.world.Run(timing.Hold)
+	p.world.Run(timing.Linger)
 	p.expectNotes()
 	p.expectFrames(conn, protocol.KindTicket, protocol.KindAgain)
 }

@@ -141,7 +141,7 @@ func TestAVoterWhoseLeaderFallsWhileItsJoinIsHeldStillGetsItsTicket(t *testing.T
 	p.expectFrames(conn)
 	p.Follow(replica.NoLeader, 2)
 	p.expectTicket(conn)
-	p.world.Run(timing.Hold)
+	p.world.Run(timing.Linger)
 	p.expectNotes()
 }
 

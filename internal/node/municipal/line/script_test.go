@@ -1,4 +1,4 @@
-package scheduler_test
+package line_test
 
 import (
 	"fmt"
@@ -14,7 +14,7 @@ import (
 	"referendum/internal/base/must"
 )
 
-// TestScripts plays the scripts in testdata against one real Scheduler and ballot
+// TestScripts plays the scripts in testdata against one real Line, Runner and ballot
 // box. Its host, doors, voters, relays and log are the fakes in this folder, which
 // also check the package's invariants at every step.
 //
@@ -81,12 +81,12 @@ func (o *office) obey(name string, c command) {
 		o.stalled = c[0].Key == "stalls"
 		o.turn(0, o.apply)
 	case "door":
-		o.turn(0, func() { o.scheduler.LinkDown(federation.ReplicaID{Replica: must.Get(strconv.Atoi(c[0].Key))}) })
+		o.turn(0, func() { o.line.LinkDown(federation.ReplicaID{Replica: must.Get(strconv.Atoi(c[0].Key))}) })
 	case "failover":
 		o.turn(0, o.lead)
 	case "status":
 		o.Run(0)
-		queue, runs := o.scheduler.Status()
+		queue, runs := o.line.Status()
 		o.story.tell("status: %d in line, %d runs under way", queue.Length, runs)
 	default:
 		panic("unknown command " + name)

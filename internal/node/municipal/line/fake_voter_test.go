@@ -1,4 +1,4 @@
-package scheduler_test
+package line_test
 
 import (
 	"cmp"
@@ -90,7 +90,7 @@ func (v *voter) leave() {
 }
 
 func (v *voter) post(kind door.Kind, body []byte) {
-	v.scheduler.Note(v.door, door.Note{Kind: kind, Stays: []door.Stay{v.stay}, Body: body})
+	v.line.Note(v.door, door.Note{Kind: kind, Stays: []door.Stay{v.stay}, Body: body})
 }
 
 func (v *voter) answer(step string, frame []byte) {
@@ -109,7 +109,7 @@ func (v *voter) answer(step string, frame []byte) {
 // deliver does what a door does with the leader's note.
 func (o *office) deliver(at int, note door.Note) {
 	if note.Kind == door.Drain {
-		o.inTerm(hop, func() { o.scheduler.Note(at, door.Note{Kind: door.Drained, Body: note.Body}) })
+		o.inTerm(hop, func() { o.line.Note(at, door.Note{Kind: door.Drained, Body: note.Body}) })
 	}
 	for _, stay := range note.Stays {
 		v := o.stays[stay]

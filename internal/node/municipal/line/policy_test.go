@@ -1,4 +1,4 @@
-package scheduler
+package line
 
 import (
 	"math/rand/v2"

@@ -1,4 +1,4 @@
-package scheduler
+package line
 
 import (
 	"time"
@@ -105,22 +105,22 @@ func (c *calendar) gather(p *party, patience time.Duration, now time.Time) {
 
 // keepCalendar fits the calendar to the open lane whose last call is next. The log
 // has each gathering, so that a new leader keeps the time that voters were given.
-func (s *Scheduler) keepCalendar(now time.Time) {
+func (l *Line) keepCalendar(now time.Time) {
 	next := -1
-	for lane := range (s.hours.opened &^ s.Box.Closed()).All() {
-		if s.lastCall(lane).After(now) && (next < 0 || s.lastCall(lane).Before(s.lastCall(next))) {
+	for lane := range (l.hours.opened &^ l.Box.Closed()).All() {
+		if l.lastCall(lane).After(now) && (next < 0 || l.lastCall(lane).Before(l.lastCall(next))) {
 			next = lane
 		}
 	}
-	if next < 0 || !s.Signer.Manifest().TakesVoters() {
-		s.calendar = calendar{}
+	if next < 0 || !l.manifest.TakesVoters() {
+		l.calendar = calendar{}
 		return
 	}
-	if s.calendar.plan(&s.policy, day{s.opens(next), s.lastCall(next), s.Box.Electorate(), s.absent(next)}, now) {
-		_ = s.Log.Propose(ballotbox.GatheringEntry(s.calendar.at)) // at worst a new leader names another time
+	if l.calendar.plan(&l.policy, day{l.opens(next), l.lastCall(next), l.Box.Electorate(), l.absent(next)}, now) {
+		_ = l.Log.Propose(ballotbox.GatheringEntry(l.calendar.at)) // at worst a new leader names another time
 	}
-	if !s.calendar.at.IsZero() {
-		s.wakeBy(s.calendar.ends(), now)
+	if !l.calendar.at.IsZero() {
+		l.wakeBy(l.calendar.ends(), now)
 	}
 }
 
@@ -133,18 +133,18 @@ func inheritCalendar(box *ballotbox.Box, now time.Time) calendar {
 }
 
 // tellWait tells some voters how the line stands, and those who need one a time.
-func (s *Scheduler) tellWait(voters ...*voter) {
+func (l *Line) tellWait(voters ...*voter) {
 	var timed, others []*voter
-	now := s.now()
+	now := l.now()
 	for _, v := range voters {
-		if v.run == nil && !s.calendar.timeFor(v.since, now).IsZero() {
+		if v.state != seated && !l.calendar.timeFor(v.since, now).IsZero() {
 			timed = append(timed, v)
 		} else {
 			others = append(others, v)
 		}
 	}
-	queued := protocol.Queued{Waiting: s.line.len(), Needed: s.policy.needed()}
-	s.note(door.Tell, queued.Frame(), others...)
-	queued.Gathering = s.calendar.at
-	s.note(door.Tell, queued.Frame(), timed...)
+	queued := protocol.Queued{Waiting: l.queue.len(), Needed: l.policy.needed()}
+	l.note(door.Tell, queued.Frame(), others...)
+	queued.Gathering = l.calendar.at
+	l.note(door.Tell, queued.Frame(), timed...)
 }

@@ -1,4 +1,4 @@
-package scheduler
+package run
 
 import (
 	"slices"
@@ -7,33 +7,32 @@ import (
 	"referendum/internal/timing"
 )
 
-// usual returns what a voter's answer to a step should take. Most of a device's
-// work is in its commit.
-func (v *voter) usual(step stage) time.Duration {
-	if step == commits {
-		return v.roundTrip + v.work
-	}
-	return v.roundTrip + v.work/2
+// A Pace is how quickly a voter can answer a step.
+type Pace struct {
+	RoundTrip time.Duration // as its door measured it
+	Work      time.Duration // of its device, as it states
+	Extra     time.Duration // granted because it was too slow before
 }
 
-// allowed returns what it may take, before any slack for load.
-func (v *voter) allowed(step stage) time.Duration {
-	return min(v.usual(step)+v.roundTrip/4, timing.Slowest) + v.extra
+func (p Pace) usual() time.Duration { return p.RoundTrip + p.Work }
+
+// Allowed returns what an answer may take, before any slack for load.
+func (p Pace) Allowed() time.Duration {
+	return min(p.usual()+p.RoundTrip/4, timing.Slowest) + p.Extra
 }
 
 // A stopwatch times the answers to one step. A step waits for each voter as long
 // as that voter needs, not for a fixed time. A silent dropout with a short round
 // trip then costs the batch nothing, and a voter on a bad line is not cut.
 type stopwatch struct {
-	step      stage
 	began     time.Duration
 	final     bool            // last call has passed, and whoever is cut may find no other batch
 	notBefore time.Duration   // the step goes on at least until then
 	late      []time.Duration // by how much each answer exceeded its usual time, ascending
 }
 
-func (w *stopwatch) answered(v *voter, now time.Duration) {
-	late := max(now-w.began-v.usual(w.step), 0)
+func (w *stopwatch) answered(p Pace, now time.Duration) {
+	late := max(now-w.began-p.usual(), 0)
 	at, _ := slices.BinarySearch(w.late, late)
 	w.late = slices.Insert(w.late, at, late)
 }
@@ -56,16 +55,13 @@ func (w *stopwatch) slack() time.Duration {
 	return timing.Slack + 2*w.late[(len(w.late)-1)*9/10] - w.late[(len(w.late)-1)/2]
 }
 
-// deadline returns when to stop waiting for the voters who are pending.
-func (w *stopwatch) deadline(voters []*voter) time.Duration {
-	var pending int
+// deadline returns when to stop waiting for the pending, who are some of all the step's voters.
+func (w *stopwatch) deadline(pending []Pace, all int) time.Duration {
 	var longest time.Duration
-	for _, v := range voters {
-		if v.pending {
-			pending, longest = pending+1, max(longest, v.allowed(w.step))
-		}
+	for _, p := range pending {
+		longest = max(longest, p.Allowed())
 	}
-	if pending > len(voters)/4 {
+	if len(pending) > all/4 {
 		longest += longest + timing.Stall
 	}
 	if w.final {

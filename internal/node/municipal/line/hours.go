@@ -1,4 +1,4 @@
-package scheduler
+package line
 
 import (
 	"bytes"
@@ -30,86 +30,86 @@ type hours struct {
 	unheard int       // a bit for each door that has yet to answer
 }
 
-func (s *Scheduler) opens(lane int) time.Time {
-	return s.manifest.Referenda[s.office.Referenda[lane]].Opens
+func (l *Line) opens(lane int) time.Time {
+	return l.manifest.Referenda[l.office.Referenda[lane]].Opens
 }
 
-func (s *Scheduler) lastCall(lane int) time.Time {
-	return s.Box.Closes(lane).Add(-s.manifest.Mixing.LastCall)
+func (l *Line) lastCall(lane int) time.Time {
+	return l.Box.Closes(lane).Add(-l.manifest.Mixing.LastCall)
 }
-func (s *Scheduler) hardStop(lane int) time.Time {
-	return s.Box.Closes(lane).Add(s.manifest.Mixing.Overtime)
+func (l *Line) hardStop(lane int) time.Time {
+	return l.Box.Closes(lane).Add(l.manifest.Mixing.Overtime)
 }
 
-func (s *Scheduler) firstLastCall(lanes federation.Lanes) (first time.Time) {
+func (l *Line) firstLastCall(lanes federation.Lanes) (first time.Time) {
 	for lane := range lanes.All() {
-		first = earliest(first, s.lastCall(lane))
+		first = earliest(first, l.lastCall(lane))
 	}
 	return first
 }
 
 // disturb notes a fault after which voters have to find their way back.
-func (s *Scheduler) disturb() {
-	s.hours.disturbed = s.Host.Now()
-	s.expect(timing.Regather)
+func (l *Line) disturb() {
+	l.hours.disturbed = l.Host.Now()
+	l.expect(timing.Regather)
 }
 
 // expect keeps short batches and the close waiting for voters who will be back within d.
-func (s *Scheduler) expect(d time.Duration) {
-	s.policy.regather = latest(s.policy.regather, s.now().Add(d))
+func (l *Line) expect(d time.Duration) {
+	l.policy.regather = latest(l.policy.regather, l.now().Add(d))
 }
 
 // calm reports whether everyone whom the last fault scattered can be back.
-func (s *Scheduler) calm() bool { return s.Host.Now()-s.hours.disturbed >= timing.TicketWait }
+func (l *Line) calm() bool { return l.Host.Now()-l.hours.disturbed >= timing.TicketWait }
 
 // keepHours moves the lanes on as the time says.
-func (s *Scheduler) keepHours(now time.Time) {
-	h, overdue := &s.hours, s.hours.overdue
+func (l *Line) keepHours(now time.Time) {
+	h, overdue := &l.hours, l.hours.overdue
 	reached := func(t time.Time) bool {
 		if now.Before(t) {
-			s.wakeBy(t, now)
+			l.wakeBy(t, now)
 		}
 		return !now.Before(t)
 	}
 	h.overdue, h.stopped = 0, 0
-	for lane := range (s.office.Lanes() &^ s.Box.Closed()).All() {
+	for lane := range (l.office.Lanes() &^ l.Box.Closed()).All() {
 		bit := federation.Lane(lane)
-		if reached(s.opens(lane)) {
+		if reached(l.opens(lane)) {
 			h.opened |= bit
 		}
-		if !reached(s.lastCall(lane)) {
+		if !reached(l.lastCall(lane)) {
 			h.settled &^= bit
 			continue
 		}
-		s.wakeIn(timing.Tick) // which also shows at once if this process is held up
-		if s.settle(s.lastCall(lane), reached) && s.calm() {
+		l.wakeIn(timing.Tick) // which also shows at once if this process is held up
+		if l.settle(l.lastCall(lane), reached) && l.calm() {
 			h.settled |= bit
 		} else {
 			h.settled &^= bit
 		}
-		if reached(s.Box.Closes(lane)) {
+		if reached(l.Box.Closes(lane)) {
 			h.overdue |= bit
 		}
-		if reached(s.hardStop(lane)) {
+		if reached(l.hardStop(lane)) {
 			h.stopped |= bit
 		}
 	}
 	if h.overdue&^overdue != 0 {
-		s.sweep(now)
+		l.sweep(now)
 	}
 }
 
 // settle reports whether all who asked by a last call have joined. It asks the
 // doors, since at most offices nobody is still connecting and the final batch need not wait.
-func (s *Scheduler) settle(lastCall time.Time, reached func(time.Time) bool) bool {
-	h := &s.hours
+func (l *Line) settle(lastCall time.Time, reached func(time.Time) bool) bool {
+	h := &l.hours
 	if reached(lastCall.Add(timing.Grace)) {
 		return true
 	}
 	if reached(lastCall.Add(timing.DialTime)) && lastCall.After(h.called) {
-		h.called, h.unheard = lastCall, 1<<len(s.office.Replicas)-1
-		for replica := range s.office.Replicas {
-			s.Outbox.Add(replica, door.Note{Kind: door.Drain, Body: h.call()})
+		h.called, h.unheard = lastCall, 1<<len(l.office.Replicas)-1
+		for replica := range l.office.Replicas {
+			l.Outbox.Add(replica, door.Note{Kind: door.Drain, Body: h.call()})
 		}
 	}
 	return !lastCall.After(h.called) && h.unheard == 0
@@ -117,17 +117,17 @@ func (s *Scheduler) settle(lastCall time.Time, reached func(time.Time) bool) boo
 
 func (h *hours) call() []byte { return wire.AppendU64(nil, uint64(h.called.UnixMilli())) }
 
-func (s *Scheduler) drained(replica int, call []byte) {
-	if bytes.Equal(call, s.hours.call()) {
-		s.hours.unheard &^= 1 << replica
-		s.stale = true
+func (l *Line) drained(replica int, call []byte) {
+	if bytes.Equal(call, l.hours.call()) {
+		l.hours.unheard &^= 1 << replica
+		l.stale = true
 	}
 }
 
 // inTime returns the lanes whose last call a voter made.
-func (s *Scheduler) inTime(v *voter) (lanes federation.Lanes) {
+func (l *Line) inTime(v *voter) (lanes federation.Lanes) {
 	for lane := range v.lanes.All() {
-		if !v.asked.After(s.lastCall(lane)) {
+		if !v.asked.After(l.lastCall(lane)) {
 			lanes |= federation.Lane(lane)
 		}
 	}
@@ -135,60 +135,57 @@ func (s *Scheduler) inTime(v *voter) (lanes federation.Lanes) {
 }
 
 // sweep tells the voters in the line of the lanes that are over for them.
-func (s *Scheduler) sweep(now time.Time) {
-	voters := s.line.all()
-	s.line = line{}
-	for _, v := range voters {
-		if s.narrow(v, now) {
-			s.line.add(v)
-		} else {
-			s.release(v)
+func (l *Line) sweep(now time.Time) {
+	for _, v := range l.queue.all() {
+		l.become(v, joining)
+		if l.narrow(v, now) {
+			l.become(v, waiting)
 		}
 	}
 }
 
 // narrow takes from a voter, with a refusal, each lane in which it can get no token.
 // If no open one is left it dismisses the voter, and reports false.
-func (s *Scheduler) narrow(v *voter, now time.Time) bool {
+func (l *Line) narrow(v *voter, now time.Time) bool {
 	var refusals []protocol.Refusal
 	refuse := func(lanes federation.Lanes, refusal protocol.Refusal) {
 		if lanes &= v.lanes; lanes != 0 {
-			refusal.Referenda = s.office.ReferendaOf(lanes)
+			refusal.Referenda = l.office.ReferendaOf(lanes)
 			v.lanes, refusals = v.lanes&^lanes, append(refusals, refusal)
 		}
 	}
-	closed := s.Box.Closed()
-	if s.Box.Cancellation(v.index) != nil {
+	closed := l.Box.Closed()
+	if l.Box.Cancellation(v.index) != nil {
 		refuse(v.lanes, protocol.Refusal{Code: protocol.Cancelled})
-	} else if !s.Box.Entitled(v.index) {
+	} else if !l.Box.Entitled(v.index) {
 		refuse(v.lanes, protocol.Refusal{Code: protocol.NotOnRoll})
 	}
-	refuse(s.Box.Spent(v.index), protocol.Refusal{Code: protocol.Served})
-	if !s.Signer.Manifest().TakesVoters() {
+	refuse(l.Box.Spent(v.index), protocol.Refusal{Code: protocol.Served})
+	if !l.manifest.TakesVoters() {
 		refuse(v.lanes, protocol.Refusal{Code: protocol.Closed})
 	}
-	refuse((closed|s.hours.overdue)&^s.inTime(v), protocol.Refusal{Code: protocol.Closed})
-	refuse(closed&s.hours.cutOff, protocol.Refusal{Code: protocol.NoRelay})
-	refuse(s.closedOnALine(now), protocol.Refusal{Code: protocol.HardStop})
+	refuse((closed|l.hours.overdue)&^l.inTime(v), protocol.Refusal{Code: protocol.Closed})
+	refuse(closed&l.hours.cutOff, protocol.Refusal{Code: protocol.NoRelay})
+	refuse(l.closedOnALine(now), protocol.Refusal{Code: protocol.HardStop})
 	refuse(closed, protocol.Refusal{Code: protocol.Stranded})
-	if v.lanes&s.hours.opened != 0 {
-		s.inform(v, refusals...)
+	if v.lanes&l.hours.opened != 0 {
+		l.inform(v, refusals...)
 		return true
 	}
 	var opens time.Time
 	for lane := range v.lanes.All() {
-		opens = earliest(opens, s.opens(lane))
+		opens = earliest(opens, l.opens(lane))
 	}
 	refuse(v.lanes, protocol.Refusal{Code: protocol.NotOpen, RetryAfter: opens.Sub(now)})
-	s.dismiss(v, refusals...)
+	l.dismiss(v, refusals...)
 	return false
 }
 
 // closedOnALine returns the lanes that closed with enough voters left for a batch. Before
 // the hard stop that proves nothing, since a close also counts those who might have come back.
-func (s *Scheduler) closedOnALine(now time.Time) (lanes federation.Lanes) {
-	for lane := range s.Box.Closed().All() {
-		if s.Box.Left(lane) >= s.manifest.Mixing.Floor && !now.Before(s.hardStop(lane)) {
+func (l *Line) closedOnALine(now time.Time) (lanes federation.Lanes) {
+	for lane := range l.Box.Closed().All() {
+		if l.Box.Left(lane) >= l.manifest.Mixing.Floor && !now.Before(l.hardStop(lane)) {
 			lanes |= federation.Lane(lane)
 		}
 	}

@@ -1,4 +1,4 @@
-package scheduler
+package line
 
 import (
 	"bytes"
@@ -14,46 +14,46 @@ import (
 
 // close proposes the close of each lane that is past its closing time and has
 // nobody left whom it could serve.
-func (s *Scheduler) close(now time.Time) {
-	s.noteLines(now)
-	for lane := range (s.hours.overdue &^ s.hours.closing).All() {
-		if slices.ContainsFunc(s.runs, func(r *run) bool { return r.lanes.Has(lane) }) {
+func (l *Line) close(now time.Time) {
+	l.noteLines(now)
+	for lane := range (l.hours.overdue &^ l.hours.closing).All() {
+		if slices.ContainsFunc(l.batches, func(b *batch) bool { return b.lanes.Has(lane) }) {
 			continue
 		}
-		held := slices.ContainsFunc(s.Box.Holds(), func(h *ballotbox.Hold) bool { return h.Lanes.Has(lane) })
+		held := slices.ContainsFunc(l.Box.Holds(), func(h *ballotbox.Hold) bool { return h.Lanes.Has(lane) })
 		// A held run's ballots were cast in time and cannot be replaced. They are given
 		// up only if the office has been working, and no relay has answered, for a whole overtime.
-		if held && (!s.hours.stopped.Has(lane) || s.Host.Now()-max(s.hours.disturbed, s.lastHeld) < s.manifest.Mixing.Overtime) {
+		if held && (!l.hours.stopped.Has(lane) || l.Host.Now()-max(l.hours.disturbed, l.lastHeld) < l.manifest.Mixing.Overtime) {
 			continue
 		}
-		requests := s.unserved(lane)
-		if !s.calm() || now.Before(s.policy.regather) {
+		requests := l.unserved(lane)
+		if !l.calm() || now.Before(l.policy.regather) {
 			// Voters may be on their way back. Only the log can say that too few are.
-			noted, known := s.Box.Line(lane)
-			if requests = distinct(append(requests, noted...)); !known || len(requests) >= s.manifest.Mixing.Floor {
+			noted, known := l.Box.Line(lane)
+			if requests = distinct(append(requests, noted...)); !known || len(requests) >= l.manifest.Mixing.Floor {
 				continue
 			}
 		}
-		enough := len(requests) >= s.manifest.Mixing.Floor
-		if enough && !s.hours.stopped.Has(lane) {
+		enough := len(requests) >= l.manifest.Mixing.Floor
+		if enough && !l.hours.stopped.Has(lane) {
 			continue
 		}
-		requests = distinct(append(requests, s.returning(lane)...))
-		if s.Log.Propose(ballotbox.CloseEntry(lane, s.Box.Closes(lane), requests)) != nil {
+		requests = distinct(append(requests, l.returning(lane)...))
+		if l.Log.Propose(ballotbox.CloseEntry(lane, l.Box.Closes(lane), requests)) != nil {
 			continue
 		}
-		s.hours.closing |= federation.Lane(lane)
-		if held || enough && s.stockedRelay() < 0 {
-			s.hours.cutOff |= federation.Lane(lane)
+		l.hours.closing |= federation.Lane(lane)
+		if held || enough && !l.Runs.Ready() {
+			l.hours.cutOff |= federation.Lane(lane)
 		}
 	}
 }
 
 // unserved returns the requests of the connected voters who asked for a lane in time
 // and have no token in it. Some may be following a run that will give them none.
-func (s *Scheduler) unserved(lane int) (requests []federation.Request) {
-	for _, v := range s.seats {
-		if s.owed(v, lane) {
+func (l *Line) unserved(lane int) (requests []federation.Request) {
+	for _, v := range l.stays {
+		if l.owed(v, lane) {
 			requests = append(requests, v.request)
 		}
 	}
@@ -61,38 +61,38 @@ func (s *Scheduler) unserved(lane int) (requests []federation.Request) {
 }
 
 // expectBack remembers a voter whose stay the office has ended with lanes still open to it.
-func (s *Scheduler) expectBack(v *voter) {
-	if v.unseated = s.Host.Now(); v.lanes != 0 {
-		s.sentAway = append(s.stillExpected(), v)
+func (l *Line) expectBack(v *voter) {
+	if v.sentAwayAt = l.Host.Now(); v.lanes != 0 {
+		l.sentAway = append(l.stillExpected(), v)
 	}
 }
 
-func (s *Scheduler) stillExpected() []*voter {
-	for len(s.sentAway) > 0 && s.Host.Now()-s.sentAway[0].unseated > timing.TicketWait {
-		s.sentAway = s.sentAway[1:]
+func (l *Line) stillExpected() []*voter {
+	for len(l.sentAway) > 0 && l.Host.Now()-l.sentAway[0].sentAwayAt > timing.TicketWait {
+		l.sentAway = l.sentAway[1:]
 	}
-	return s.sentAway
+	return l.sentAway
 }
 
 // returning is unserved for the voters whom the office has just told to join again, or
 // whose place their other device has taken. The seal counts them, but they hold up no close.
-func (s *Scheduler) returning(lane int) (requests []federation.Request) {
-	away := slices.Clone(s.stillExpected())
-	for _, v := range s.seats {
+func (l *Line) returning(lane int) (requests []federation.Request) {
+	away := slices.Clone(l.stillExpected())
+	for _, v := range l.stays {
 		if v.displaced != nil {
 			away = append(away, v.displaced)
 		}
 	}
 	for _, v := range away {
-		if s.owed(v, lane) {
+		if l.owed(v, lane) {
 			requests = append(requests, v.request)
 		}
 	}
 	return requests
 }
 
-func (s *Scheduler) owed(v *voter, lane int) bool {
-	return s.inTime(v).Has(lane) && !s.Box.Spent(v.index).Has(lane) && s.Box.Entitled(v.index) && !s.Box.Cheated(v.index)
+func (l *Line) owed(v *voter, lane int) bool {
+	return l.inTime(v).Has(lane) && !l.Box.Spent(v.index).Has(lane) && l.Box.Entitled(v.index) && !l.Box.Cheated(v.index)
 }
 
 // distinct returns one request for each credential, in an order that a simulation can replay.
@@ -107,57 +107,57 @@ func distinct(requests []federation.Request) []federation.Request {
 // noteLines keeps the log's note of each lane's line up to date, so that a failover
 // at the close does not put off the total. While voters may be on their way back, it
 // starts no note and takes nobody out of one, but it still adds those who have come.
-func (s *Scheduler) noteLines(now time.Time) {
-	h, floor := &s.hours, s.manifest.Mixing.Floor
-	if s.Host.Now()-h.noted < timing.Tick {
+func (l *Line) noteLines(now time.Time) {
+	h, floor := &l.hours, l.manifest.Mixing.Floor
+	if l.Host.Now()-h.noted < timing.Tick {
 		return
 	}
-	h.noted = s.Host.Now()
-	for lane := range (h.opened &^ (h.closing | s.Box.Closed())).All() {
-		noted, known := s.Box.Line(lane)
-		whole := h.settled.Has(lane) && !now.Before(s.policy.regather)
-		if long := !known || len(noted) >= floor; long && (!whole || s.line.wanting[lane]+s.running(lane) >= floor) {
+	h.noted = l.Host.Now()
+	for lane := range (h.opened &^ (h.closing | l.Box.Closed())).All() {
+		noted, known := l.Box.Line(lane)
+		whole := h.settled.Has(lane) && !now.Before(l.policy.regather)
+		if long := !known || len(noted) >= floor; long && (!whole || l.queue.wanting[lane]+l.running(lane) >= floor) {
 			continue // nothing has changed that a new leader would act on
 		}
-		requests := s.unserved(lane)
+		requests := l.unserved(lane)
 		if !whole {
 			requests = distinct(append(requests, noted...))
 		}
 		requests = requests[:min(len(requests), floor)]
 		changed := !slices.EqualFunc(requests, noted, func(a, b federation.Request) bool { return a.Credential == b.Credential })
 		if !known || changed && min(len(requests), len(noted)) < floor {
-			_ = s.Log.Propose(ballotbox.LineEntry(lane, s.Box.Closes(lane), requests)) // or at the next tick
+			_ = l.Log.Propose(ballotbox.LineEntry(lane, l.Box.Closes(lane), requests)) // or at the next tick
 		}
 	}
 }
 
 // running returns the number of voters in the runs of a lane that are not in the log yet.
-func (s *Scheduler) running(lane int) (voters int) {
-	for _, r := range s.runs {
-		if r.lanes.Has(lane) {
-			voters += len(r.voters)
+func (l *Line) running(lane int) (voters int) {
+	for _, b := range l.batches {
+		if b.lanes.Has(lane) {
+			voters += b.seated
 		}
 	}
 	return voters
 }
 
 // Amended says that the log has carried out an officials' order.
-func (s *Scheduler) Amended(order *record.Order) {
+func (l *Line) Amended(order *record.Order) {
 	if order.Extend != nil {
 		// A close that was proposed for the old time will change nothing.
-		for lane := range s.office.LanesOf(order.Extend.Referendum).All() {
-			s.hours.closing &^= federation.Lane(lane)
-			s.hours.cutOff &^= federation.Lane(lane)
+		for lane := range l.office.LanesOf(order.Extend.Referendum).All() {
+			l.hours.closing &^= federation.Lane(lane)
+			l.hours.cutOff &^= federation.Lane(lane)
 		}
 	}
-	s.keepHours(s.now())
-	s.sweep(s.now())
-	s.stale = true
+	l.keepHours(l.now())
+	l.sweep(l.now())
+	l.stale = true
 }
 
 // Closed says that the log has closed a lane. Only now are its voters refused, since
 // another leader might have served them.
-func (s *Scheduler) Closed() {
-	s.sweep(s.now())
-	s.stale = true
+func (l *Line) Closed() {
+	l.sweep(l.now())
+	l.stale = true
 }

@@ -1,4 +1,4 @@
-package scheduler_test
+package line_test
 
 import (
 	"bytes"
@@ -17,7 +17,8 @@ import (
 	"referendum/internal/node/municipal/ballotbox"
 	"referendum/internal/node/municipal/door"
 	"referendum/internal/node/municipal/finisher"
-	"referendum/internal/node/municipal/scheduler"
+	"referendum/internal/node/municipal/line"
+	runs "referendum/internal/node/municipal/run"
 	"referendum/internal/node/replica"
 	"referendum/protocol"
 	"referendum/shuffle"
@@ -27,15 +28,16 @@ import (
 // hop is how long the log, a relay or any work takes.
 const hop = 2 * time.Millisecond
 
-// An office is all that surrounds a Scheduler. This file has its host, log and relays.
+// An office is all that surrounds a Line. This file has its host, log and relays.
 type office struct {
 	*world.World // for its clock and timers alone
 	*federationtest.Federation
-	scheduler *scheduler.Scheduler
-	box       *ballotbox.Box
-	outbox    door.Outbox
-	random    io.Reader
-	memo      *sig.Memo
+	line   *line.Line
+	runner *runs.Runner
+	box    *ballotbox.Box
+	outbox door.Outbox
+	random io.Reader
+	memo   *sig.Memo
 
 	term, index uint64
 	proposed    [][]byte
@@ -85,11 +87,11 @@ func (o *office) insist(holds bool, invariant string) {
 	}
 }
 
-// turn calls fn after some time, and then has the doors act on the scheduler's notes.
+// turn calls fn after some time, and then has the doors act on the line's notes.
 func (o *office) turn(d time.Duration, fn func()) (stop func()) {
 	return o.After(d, func() {
 		fn()
-		o.scheduler.Flush()
+		o.line.Flush()
 		for at := range federation.MaxReplicas {
 			for _, note := range o.outbox.Take(at) {
 				o.deliver(at, note)
@@ -112,8 +114,9 @@ func (o *office) inTerm(d time.Duration, fn func()) (stop func()) {
 func (o *office) lead() {
 	o.term, o.proposed = o.term+1, nil
 	o.box.Apply(o.entry(nil), nil)
-	o.scheduler = scheduler.New(scheduler.Config{
-		Host: fakeHost{office: o}, Signer: o.Signer(0, 0), Roll: o.Rolls[0], Box: o.box, Log: o, Outbox: &o.outbox, Term: o.term,
+	o.runner = runs.New(runs.Config{Host: fakeHost{office: o}, Signer: o.Signer(0, 0), Roll: o.Rolls[0], Box: o.box, Term: o.term})
+	o.line = line.New(line.Config{
+		Host: fakeHost{office: o}, Signer: o.Signer(0, 0), Roll: o.Rolls[0], Box: o.box, Log: o, Outbox: &o.outbox, Runs: o.runner,
 		Follow: func(id shuffle.RunID) {
 			o.runs[id].followed = true
 			o.inTerm(hop, func() { o.finish(id) })
@@ -129,7 +132,7 @@ func (o *office) lead() {
 	}
 }
 
-// fakeHost is the part of a host that a Scheduler uses.
+// fakeHost is the part of a host that a Line uses.
 type fakeHost struct {
 	host.Host
 	office *office
@@ -150,7 +153,7 @@ func (h fakeHost) Send(to federation.ReplicaID, _ host.Kind, body []byte) {
 	o := h.office
 	o.inTerm(hop, func() {
 		if answer := o.askRelay(to, must.Get(protocol.ParseDispatch(body))); answer.Topic != 0 {
-			o.scheduler.Relayed(to, answer)
+			o.runner.Relayed(to, answer)
 		}
 	})
 }
@@ -168,7 +171,7 @@ const (
 
 func (o *office) setRelay(i int, state relayState) {
 	if o.relays[i] = state; state == dead {
-		o.turn(0, func() { o.scheduler.LinkDown(o.Manifest.Offices[0].Relays[i]) })
+		o.turn(0, func() { o.runner.LinkDown(o.Manifest.Offices[0].Relays[i]) })
 	}
 }
 
@@ -191,10 +194,10 @@ func (o *office) askRelay(id federation.ReplicaID, d protocol.Dispatch) (answer 
 	return answer
 }
 
-// Clock implements scheduler.Log.
+// Clock implements line.Log.
 func (o *office) Clock() (time.Time, bool) { return o.Wall(), true }
 
-// Propose implements scheduler.Log.
+// Propose implements line.Log.
 func (o *office) Propose(entry []byte) error {
 	o.proposed = append(o.proposed, entry)
 	o.inTerm(hop, o.apply)
@@ -219,7 +222,7 @@ func (o *office) apply() {
 			}
 			seal := event.Closed.Seal().Seal()
 			o.story.tell("lane %d closes with %d ballots and %d voters not served", lane, seal.Saved(), seal.NotServed)
-			o.scheduler.Closed()
+			o.line.Closed()
 		}
 	}
 }
@@ -235,7 +238,7 @@ func (o *office) applied(id shuffle.RunID, void bool) {
 		o.story.tell("%s ends in a verdict", r.name)
 	}
 	r.ended = true
-	o.scheduler.Applied(id)
+	o.line.Applied(id)
 	o.inTerm(hop, func() { o.finish(id) })
 }
 
@@ -251,9 +254,9 @@ func (o *office) finish(id shuffle.RunID) {
 	case logged.Stage == ballotbox.Unknown || !r.followed:
 	case logged.Stage == ballotbox.Issued:
 		r.followed = false
-		o.scheduler.Ended(id, finisher.End{Mixed: logged.Mixed, ForMembers: protocol.Frame(protocol.KindMixed, nil), ForOthers: protocol.Frame(protocol.KindVoid, nil)})
+		o.line.Ended(id, finisher.End{Mixed: logged.Mixed, ForMembers: protocol.Frame(protocol.KindMixed, nil), ForOthers: protocol.Frame(protocol.KindVoid, nil)})
 	default:
 		r.followed = false
-		o.scheduler.Ended(id, finisher.End{ForOthers: protocol.Frame(protocol.KindVoid, nil)})
+		o.line.Ended(id, finisher.End{ForOthers: protocol.Frame(protocol.KindVoid, nil)})
 	}
 }

@@ -1,0 +1,177 @@
+package line
+
+import (
+	"time"
+
+	"referendum/internal/node/municipal/ballotbox"
+	"referendum/internal/node/municipal/door"
+	"referendum/internal/node/municipal/finisher"
+	"referendum/internal/node/municipal/run"
+	"referendum/internal/timing"
+	"referendum/protocol"
+	"referendum/shuffle"
+)
+
+// freeStrikes is how many runs a voter may leave unfinished without a delay.
+const freeStrikes = 2
+
+// A past is what the leader remembers of a voter who was in a run and has to join again.
+type past struct {
+	strikes   int           // runs left unfinished
+	cuts      int           // those of them in which it was too slow
+	notBefore time.Duration // the end of the delay that the strikes have earned
+	rerun     bool          // its last run came to nothing through no fault of its own
+}
+
+func (l *Line) pastOf(v *voter) *past {
+	if l.pasts[v.index] == nil {
+		l.pasts[v.index] = new(past)
+	}
+	return l.pasts[v.index]
+}
+
+// strike notes that a voter did not finish a run. Silence proves nothing, so it
+// earns only a delay that doubles, and more time to answer in the next run.
+func (l *Line) strike(v *voter, cut bool) {
+	p := l.pastOf(v)
+	p.strikes++
+	if cut {
+		p.cuts++
+	}
+	if over := p.strikes - freeStrikes; over > 0 {
+		p.notBefore = l.Host.Now() + min(timing.RetryAfter<<min(over-1, 6), timing.LongWait)
+	}
+}
+
+// arrive takes a join from a door.
+func (l *Line) arrive(at stay, a *door.Arrival) {
+	v := &voter{
+		stay: at, index: a.Voter, request: a.Request(l.manifest), lanes: a.Lanes & l.office.Lanes(), pad: a.Pad,
+		asked: time.UnixMilli(a.Ticket.Asked), since: l.now().Add(-a.Waited),
+		pace: run.Pace{RoundTrip: min(max(a.RoundTrip, 0), timing.Slowest), Work: min(a.Work, timing.Slowest)},
+	}
+	if p := l.pasts[v.index]; p != nil {
+		v.rerun, p.rerun = p.rerun, false
+		if p.strikes > 0 {
+			v.since = l.now() // or with one old ticket it could start batch after batch early
+		}
+		if p.cuts > 0 {
+			v.pace.Extra = timing.Slack << min(p.cuts-1, 5)
+		}
+	}
+	l.stays[at], l.stale = v, true
+	l.giveUpEarlier(v)
+	switch {
+	case a.After == nil || !l.manifest.TakesVoters():
+		l.admit(v)
+	case l.Box.Run(a.After.Run).Stage == ballotbox.Unknown && l.byID[a.After.Run] == nil:
+		l.dismiss(v, protocol.Refusal{Code: protocol.Unavailable, RetryAfter: timing.RetryAfter}) // a later leader's run, or none
+	default:
+		// Anyone can name a void run, so only a voter's first join of the term is owed a rerun for it.
+		v.rerun = v.rerun || l.seen.Bit(v.index) == 0 && l.Box.Run(a.After.Run).Stage == ballotbox.Void
+		v.place = a.After.Place
+		l.become(v, following)
+		l.follow(a.After.Run, v)
+	}
+}
+
+// giveUpEarlier takes a device out of a run that still lacks its vector, if it has come
+// back on a new connection. When a door goes silent its voters notice first, so neither
+// they nor the rest of their batch wait for the step to run out.
+func (l *Line) giveUpEarlier(v *voter) {
+	earlier := l.present[v.index]
+	if earlier == nil || earlier.state != seated || earlier.pad == v.pad || !earlier.asked.Equal(v.asked) {
+		return // it is the same join by another door, or a device with another ticket
+	}
+	if !earlier.bound {
+		l.dismiss(earlier, protocol.Refusal{Code: protocol.Superseded, RetryAfter: timing.RetryAfter})
+		l.become(earlier, gone)
+	}
+}
+
+// follow has voters wait to hear how a run ended.
+func (l *Line) follow(id shuffle.RunID, voters ...*voter) {
+	l.followers[id] = append(l.followers[id], voters...)
+	l.Follow(id)
+}
+
+// Ended tells the followers of a run how it ended, and queues them for whatever
+// they have left.
+func (l *Line) Ended(id shuffle.RunID, end finisher.End) {
+	var served, members, others []*voter
+	for _, v := range l.followers[id] {
+		if !end.Mixed.Members.Has(v.place) {
+			others = append(others, v)
+			continue
+		}
+		if v.lanes &^= end.Mixed.Lanes & l.Box.Spent(v.index); v.lanes == 0 {
+			served = append(served, v)
+		} else {
+			members = append(members, v)
+		}
+	}
+	delete(l.followers, id)
+	l.endStay(door.Dismiss, end.ForMembers, served...)
+	l.note(door.Tell, end.ForMembers, members...)
+	l.note(door.Tell, end.ForOthers, others...)
+	l.readmit(append(members, others...))
+}
+
+// readmit queues those of some voters who are still connected, with their next pad keys.
+func (l *Line) readmit(voters []*voter) {
+	for _, v := range voters {
+		if l.connected(v) {
+			l.become(v, joining)
+			l.admit(v)
+		} else {
+			l.become(v, gone)
+		}
+	}
+	l.stale = true
+}
+
+// admit puts a voter in the line, or refuses it.
+func (l *Line) admit(v *voter) {
+	now, earlier := l.now(), l.present[v.index]
+	l.keepHours(now)
+	if refusal := l.screen(v, earlier); refusal.Code != 0 {
+		l.dismiss(v, refusal)
+		return
+	}
+	if !l.narrow(v, now) {
+		return
+	}
+	if earlier != nil && l.present[v.index] == earlier {
+		// The earlier connection may be dead, so the newer one gets the place.
+		l.dismiss(earlier, protocol.Refusal{Code: protocol.Superseded, RetryAfter: timing.RetryAfter})
+		v.since, v.displaced, earlier.displaced = earliest(v.since, earlier.since), earlier, nil
+	}
+	if l.seen.Bit(v.index) == 0 {
+		// Only once, or one voter could pass for a rush and so end the hold-back.
+		l.seen.SetBit(&l.seen, v.index, 1)
+		l.policy.forecast.observe(v.asked)
+	}
+	l.become(v, waiting)
+	if l.calendar.quiet {
+		l.tellWait(v) // at once, before the voter puts the phone away
+	}
+}
+
+// screen returns the refusal that a voter has earned whatever its lanes, if any.
+func (l *Line) screen(v, earlier *voter) protocol.Refusal {
+	switch p := l.pasts[v.index]; {
+	case l.Box.Cheated(v.index):
+		return protocol.Refusal{Code: protocol.Blamed}
+	case earlier != nil && earlier.request == v.request && earlier.pad == v.pad:
+		// One join has come by two doors, and its voter keeps the one that answered first.
+		return protocol.Refusal{Code: protocol.Reserved}
+	case earlier != nil && earlier.state == seated, l.Box.Reserved(v.index)&v.lanes != 0:
+		return protocol.Refusal{Code: protocol.Reserved, RetryAfter: timing.RetryAfter}
+	case p != nil && p.notBefore > l.Host.Now():
+		return protocol.Refusal{Code: protocol.Backoff, RetryAfter: p.notBefore - l.Host.Now()}
+	case earlier == nil && !v.rerun && l.queue.len() >= MaxWaiting:
+		l.disturb() // the office must not close while those whom it turned away are coming back
+		return protocol.Refusal{Code: protocol.Overloaded, RetryAfter: timing.RetryAfter}
+	}
+	return protocol.Refusal{}
+}

@@ -1,0 +1,101 @@
+package line
+
+import (
+	"slices"
+	"time"
+
+	"referendum/federation"
+	"referendum/internal/timing"
+)
+
+// startBatches starts every batch that is due, for as long as there are keys and room.
+func (l *Line) startBatches(now time.Time) {
+	l.callSlow(now)
+	if l.queue.len() < l.manifest.Mixing.Floor {
+		return
+	}
+	open := l.hours.opened &^ (l.hours.stopped | l.hours.closing | l.Box.Closed())
+	l.Runs.StockUp()
+	if !l.Runs.Ready() {
+		l.wakeIn(timing.Tick)
+	}
+	for l.hasRoom() && l.Runs.Ready() {
+		voters := l.nextBatch(open, now)
+		if voters == nil {
+			return
+		}
+		l.start(voters, l.crowded(voters)&open, now)
+	}
+}
+
+func (l *Line) callSlow(now time.Time) {
+	first, found := l.queue.aside.Min()
+	if !found {
+		return
+	}
+	due := l.policy.due(first.since, l.firstLastCall(first.lanes))
+	if now.Before(due) && l.queue.aside.Len() < l.manifest.Mixing.Batch {
+		l.wakeBy(due, now)
+	} else {
+		l.queue.callSlow()
+	}
+}
+
+func (l *Line) hasRoom() bool {
+	var running, backlog int
+	for _, h := range l.Box.Holds() {
+		backlog += h.Lanes.Len()
+	}
+	for _, b := range l.batches {
+		running += b.lanes.Len()
+		if b.collected {
+			backlog += b.lanes.Len()
+		}
+	}
+	return running < maxRunning && backlog < maxBacklog
+}
+
+// nextBatch returns the voters of a batch, if one is due. The most wanted lane goes
+// first, so that voters who have only that one left go along with the rest.
+func (l *Line) nextBatch(open federation.Lanes, now time.Time) []*voter {
+	var wanted federation.Lanes
+	for lane := range open.All() {
+		if l.queue.wanting[lane] > 0 {
+			wanted |= federation.Lane(lane)
+		}
+	}
+	lanes := slices.SortedStableFunc(wanted.All(), func(a, b int) int { return l.queue.wanting[b] - l.queue.wanting[a] })
+	for _, lane := range lanes {
+		p := l.queue.party(lane)
+		p.scattered, p.absent = !l.calm(), l.absent(lane)
+		l.calendar.gather(&p, l.manifest.Mixing.Patience, now)
+		if p.lastCall = l.lastCall(lane); !l.hours.settled.Has(lane) {
+			p.reserveFor = l.firstLastCall(wanted &^ l.hours.settled)
+		}
+		take, again := l.policy.take(p, now)
+		if take > 0 {
+			l.policy.held = false
+			return l.queue.first(lane, take)
+		}
+		l.wakeBy(again, now)
+	}
+	return nil
+}
+
+// absent returns the number on the roll who have neither a token in a lane nor a join.
+func (l *Line) absent(lane int) int {
+	return max(l.Box.Electorate()-int(l.Box.Tokens(lane))-len(l.present), 0)
+}
+
+// crowded returns the lanes that at least the floor of a batch wants.
+func (l *Line) crowded(batch []*voter) (lanes federation.Lanes) {
+	var wanting [federation.MaxLanes]int
+	for _, v := range batch {
+		for lane := range v.lanes.All() {
+			if wanting[lane]++; wanting[lane] == l.manifest.Mixing.Floor {
+				lanes |= federation.Lane(lane)
+			}
+		}
+	}
+	return lanes
+}

@@ -1,0 +1,180 @@
+// Package line is what the leader of a municipal office does for its voters: it admits
+// them, decides when a batch starts, hands it to package run, proposes the entry that
+// comes of it, tells its voters how it ended, and proposes the close.
+//
+// A Line lasts one term and stores nothing. A run that it had not got into
+// the log when the term ended is void, and its voters join again. It runs in host
+// turns. All its fixed times are in package timing.
+//
+// Each voter is in one [state]. A Line panics if one of these invariants breaks:
+//
+//   - A credential has at most one join that is waiting or seated. A run keeps its
+//     members seated until its entry is applied, so no two entries of one term spend
+//     the same entitlement.
+//   - Only a waiting voter is seated, so one who has sent a vector is told how that
+//     run ended first.
+//   - Every run ends with one entry.
+package line
+
+import (
+	"math/big"
+	"time"
+
+	"referendum/api"
+	"referendum/federation"
+	"referendum/internal/node/host"
+	"referendum/internal/node/municipal/ballotbox"
+	"referendum/internal/node/municipal/door"
+	"referendum/internal/node/municipal/run"
+	"referendum/internal/timing"
+	"referendum/shuffle"
+)
+
+// The limits of a leader.
+const (
+	// MaxWaiting voters fill the line. More are refused, with a time to retry.
+	MaxWaiting = 32_768
+	// The next two count a run once for each of its lanes, as its bytes and its work do.
+
+	// maxRunning bounds the memory of the runs under way, and the vectors that a
+	// door may have to pass on at once.
+	maxRunning = 640
+	// maxBacklog is how many may be past their vectors and not yet issued. No batch
+	// starts while so many are, so under overload the line grows and runs stay quick.
+	maxBacklog = 256
+)
+
+// A Log is what a Line needs of its replica.
+type Log interface {
+	Propose(entry []byte) error
+	Clock() (time.Time, bool)
+}
+
+// Config is what a Line works with.
+type Config struct {
+	// Host must do nothing more for the Line once its term is over.
+	Host   host.Host
+	Signer *federation.Signer
+	Roll   *federation.Roll
+	Box    *ballotbox.Box
+	Log    Log
+	Outbox *door.Outbox
+	Runs   *run.Runner
+	// Follow asks for [Line.Ended] to be called for a run.
+	Follow func(shuffle.RunID)
+}
+
+// A Line is the leader's part in one term.
+type Line struct {
+	Config
+	manifest *federation.Manifest
+	office   *federation.Office
+
+	stays     map[stay]*voter // those who are connected
+	present   map[int]*voter  // those who are waiting or seated, by place on the roll
+	sentAway  []*voter        // those whose stay the office ended in the last TicketWait, the oldest first
+	pasts     map[int]*past
+	seen      big.Int // a bit for each place on the roll that has joined in this term
+	queue     queue
+	policy    policy
+	batches   []*batch // oldest first
+	byID      map[shuffle.RunID]*batch
+	followers map[shuffle.RunID][]*voter
+	hours     hours
+	calendar  calendar
+
+	offset   time.Time     // turns the host's steady clock into the office's time
+	queuedAt time.Duration // when the voters were last told that they still wait
+	lastHeld time.Duration // when the log last held a run
+
+	stale    bool // something has changed since the last Flush
+	wakeAt   time.Duration
+	stopWake func()
+}
+
+// New returns the line of a replica that has begun to lead.
+func New(config Config) *Line {
+	m := config.Signer.Manifest()
+	office := &m.Offices[config.Signer.ID().Office]
+	l := &Line{
+		Config: config, manifest: m, office: office,
+		stays: map[stay]*voter{}, present: map[int]*voter{}, pasts: map[int]*past{},
+		byID: map[shuffle.RunID]*batch{}, followers: map[shuffle.RunID][]*voter{},
+		policy: newPolicy(m.Mixing), queue: newQueue(),
+		offset: config.Host.Wall().Add(-config.Host.Now()), stale: true,
+	}
+	l.calendar = inheritCalendar(l.Box, l.now())
+	l.disturb()
+	return l
+}
+
+// now returns the office's time: that of a majority of its replicas, as last
+// heard. One wrong clock neither opens a referendum nor strands its voters.
+func (l *Line) now() time.Time {
+	now, _ := l.clock()
+	return now
+}
+
+func (l *Line) clock() (now time.Time, agreed bool) {
+	steady := l.Host.Now()
+	if now, agreed = l.Log.Clock(); agreed {
+		l.offset = now.Add(-steady)
+	}
+	return l.offset.Add(steady), agreed
+}
+
+// Flush ends a turn, by starting whatever the turn has made due.
+func (l *Line) Flush() {
+	l.obeyRuns()
+	if !l.stale {
+		return
+	}
+	l.stale = false
+	now, agreed := l.clock()
+	if !agreed {
+		l.disturb()
+		l.wakeIn(timing.Soon)
+		return
+	}
+	l.keepHours(now)
+	l.startBatches(now)
+	l.obeyRuns()
+	l.keepCalendar(now)
+	l.close(now)
+	l.tellQueued()
+}
+
+// wakeBy makes sure of a Flush by a time of the office's, unless it is zero. That
+// clock may step, so no timer is trusted for long.
+func (l *Line) wakeBy(t, now time.Time) {
+	if !t.IsZero() {
+		l.wakeIn(min(t.Sub(now), timing.QueuedEvery))
+	}
+}
+
+// wakeIn makes sure of a Flush within d.
+func (l *Line) wakeIn(d time.Duration) {
+	d = max(d, time.Millisecond)
+	at := l.Host.Now() + d
+	if l.stopWake != nil {
+		if l.wakeAt <= at {
+			return
+		}
+		l.stopWake()
+	}
+	l.wakeAt, l.stopWake = at, l.Host.After(d, func() {
+		l.stale, l.stopWake = true, nil
+		if l.Host.Now()-at >= timing.Regather {
+			l.disturb() // this process stood still for so long that its voters have turned away
+		}
+	})
+}
+
+// Status describes the line, and counts the runs under way.
+func (l *Line) Status() (api.QueueStatus, int) {
+	status := api.QueueStatus{Length: l.queue.len(), Gathering: l.calendar.named()}
+	if since := l.queue.oldest(); !since.IsZero() {
+		status.OldestWaitMS = l.now().Sub(since).Milliseconds()
+	}
+	return status, len(l.batches) + len(l.Box.Holds())
+}

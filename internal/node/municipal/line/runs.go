@@ -1,0 +1,146 @@
+package line
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"referendum/federation"
+	"referendum/internal/node/municipal/ballotbox"
+	"referendum/internal/node/municipal/door"
+	"referendum/internal/node/municipal/run"
+	"referendum/internal/timing"
+	"referendum/protocol"
+	"referendum/shuffle"
+	"referendum/sig"
+)
+
+// A batch is the line's side of a run, from its roster until the log has its entry.
+type batch struct {
+	id        shuffle.RunID
+	lanes     federation.Lanes
+	voters    []*voter // by position, with those who have left it
+	seated    int      // how many have not
+	collected bool     // the run needs nothing more from them
+	ended     bool     // its entry is on its way to the log
+}
+
+// at returns those of the voters at some positions who are still seated in b.
+func (b *batch) at(places []int) []*voter {
+	voters := make([]*voter, 0, len(places))
+	for _, place := range places {
+		if v := b.voters[place]; v.batch == b {
+			voters = append(voters, v)
+		}
+	}
+	return voters
+}
+
+// start seats some waiting voters, and begins their run.
+func (l *Line) start(voters []*voter, lanes federation.Lanes, now time.Time) {
+	// Voters must not choose their neighbours, and those who fail together are best apart.
+	rand.New(rand.NewChaCha8(sig.Random(l.Host.Rand()))).Shuffle(len(voters), func(i, j int) { voters[i], voters[j] = voters[j], voters[i] })
+	b, seats := &batch{lanes: lanes, voters: voters, seated: len(voters)}, make([]run.Seat, len(voters))
+	for place, v := range voters {
+		l.become(v, seated)
+		v.batch, v.place, v.rerun = b, place, false
+		seats[place] = run.Seat{Credential: v.request.Credential, Lanes: v.lanes, Pad: v.pad, Pace: v.pace, Doubts: v.doubts}
+	}
+	b.id = l.Runs.Start(run.Batch{Lanes: lanes, Seats: seats, LastCall: l.firstLastCall(lanes).Sub(now)})
+	l.batches, l.byID[b.id] = append(l.batches, b), b
+}
+
+// obeyRuns carries out the effects of the runs, and any that those cause.
+func (l *Line) obeyRuns() {
+	for effects := l.Runs.Take(); len(effects) > 0; effects = l.Runs.Take() {
+		for _, effect := range effects {
+			switch e := effect.(type) {
+			case run.Stocked:
+				l.stale = true
+			case run.Send:
+				l.note(door.Tell, e.Frame, l.byID[e.Run].at(e.To)...)
+			case run.Dropped:
+				l.drop(l.byID[e.Run].at(e.Cut), true)
+				l.drop(l.byID[e.Run].at(e.Lost), false)
+			case run.Collected:
+				b := l.byID[e.Run]
+				b.collected = true
+				l.policy.losses.observe(len(b.voters), len(b.voters)-e.Members)
+			case run.Ended:
+				l.end(l.byID[e.Run], e)
+			}
+		}
+	}
+}
+
+// drop lets go of voters whose run goes on without them. They are free to join again at once.
+func (l *Line) drop(voters []*voter, cut bool) {
+	for _, v := range voters {
+		l.strike(v, cut)
+		l.become(v, gone)
+	}
+	l.endStay(door.Restart, []byte(protocol.TooLate), voters...)
+}
+
+// end proposes a run's entry, and sends each of its voters on its way. Those who follow
+// it, and its cheats, stay seated until the log has that entry.
+func (l *Line) end(b *batch, e run.Ended) {
+	insist(!b.ended, "a run ends once")
+	b.collected, b.ended, l.stale = true, true, true
+	followers, cleared := b.at(e.Following), b.at(e.Cleared)
+	for _, v := range slices.Concat(followers, cleared) {
+		v.pad, v.rerun = e.Next[v.place], e.Void
+		if e.Doubted != nil {
+			v.doubts = e.Doubted
+		}
+	}
+	for _, v := range b.at(e.Blamed) {
+		l.dismiss(v, protocol.Refusal{Code: protocol.Blamed})
+	}
+	l.restart(b.at(e.Restarted))
+	l.readmit(cleared)
+	if len(followers) > 0 {
+		l.follow(b.id, followers...)
+	}
+	l.propose(e.Entry)
+}
+
+// restart has voters join again whose run has failed through no fault of theirs.
+func (l *Line) restart(voters []*voter) {
+	for _, v := range voters {
+		l.pastOf(v).rerun = l.connected(v)
+		l.expect(min(v.pace.Allowed(), timing.Stall))
+		l.become(v, gone)
+	}
+	l.endStay(door.Restart, nil, voters...)
+}
+
+// propose insists for as long as this replica leads. After that the next term voids the run.
+func (l *Line) propose(entry []byte) {
+	if l.Log.Propose(entry) != nil {
+		l.Host.After(timing.Soon, func() { l.propose(entry) })
+	}
+}
+
+// Applied says that the log has taken a run to a new stage. It frees the run's credentials.
+func (l *Line) Applied(id shuffle.RunID) {
+	l.stale = true
+	if l.Box.Run(id).Stage == ballotbox.Held {
+		l.lastHeld = l.Host.Now()
+	}
+	b := l.byID[id]
+	if b == nil || !b.ended {
+		return
+	}
+	for _, v := range b.voters {
+		switch {
+		case v.batch != b:
+		case l.connected(v):
+			l.become(v, following)
+		default:
+			l.become(v, gone)
+		}
+	}
+	delete(l.byID, id)
+	l.batches = slices.DeleteFunc(l.batches, func(other *batch) bool { return other == b })
+}

@@ -1,0 +1,154 @@
+package line
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"referendum/federation"
+	"referendum/internal/node/municipal/door"
+	"referendum/internal/node/municipal/run"
+	"referendum/internal/timing"
+	"referendum/protocol"
+	"referendum/sig"
+)
+
+// A stay is a voter's spell at one of the office's doors.
+type stay struct {
+	door int
+	id   door.Stay
+}
+
+// A voter is one join, from its arrival until it is served or has to join again.
+type voter struct {
+	stay
+	state   state
+	index   int // on the roll
+	request federation.Request
+	lanes   federation.Lanes // those that it still wants
+	pad     sig.ExchangeKey  // for its next run
+	pace    run.Pace
+	asked   time.Time             // by its ticket
+	since   time.Time             // from when it counts as waiting
+	turn    uint64                // orders those in the queue who have waited equally long
+	rerun   bool                  // its last run came to nothing through no fault of its own
+	doubts  *federation.ReplicaID // the relay that called deposits of its run spoilt, if it was rerun for that
+
+	displaced  *voter        // the join of the same credential whose place it took
+	sentAwayAt time.Duration // when the office ended its stay
+
+	batch *batch // while it is seated
+	place int    // in that batch, or in the run that it follows
+	bound bool   // it has sent that batch's run a vector, and so may get a token from it
+}
+
+// Note takes a note that a door sent in this term.
+func (l *Line) Note(from int, note door.Note) {
+	if note.Kind == door.Drained {
+		l.drained(from, note.Body)
+	}
+	for _, id := range note.Stays {
+		at := stay{from, id}
+		switch v := l.stays[at]; {
+		case v == nil && note.Kind == door.Joined:
+			if a, err := door.ParseArrival(note.Body); err == nil && a.Voter < l.Roll.Len() {
+				l.arrive(at, &a)
+			}
+		case v == nil:
+		case note.Kind == door.Left:
+			l.leave(v)
+		case note.Kind == door.Answered && v.state == seated:
+			kind, _ := protocol.Split(note.Body)
+			v.bound = v.bound || kind == protocol.KindVector
+			l.Runs.Answer(v.batch.id, v.place, note.Body)
+		}
+	}
+}
+
+// LinkDown gives up on what depends on a replica whose link has broken.
+func (l *Line) LinkDown(peer federation.ReplicaID) {
+	if peer.Office != l.Signer.ID().Office {
+		return
+	}
+	l.drained(peer.Replica, l.hours.call())
+	for _, v := range l.connectedVoters() {
+		if v.door == peer.Replica {
+			l.disturb()
+			l.note(door.Restart, nil, v) // in case the door is alive after all
+			l.leave(v)
+		}
+	}
+}
+
+// leave deals with a voter whose connection is gone.
+func (l *Line) leave(v *voter) {
+	delete(l.stays, v.stay)
+	if v.state == seated {
+		l.Runs.Leave(v.batch.id, v.place)
+	} else {
+		l.become(v, gone)
+	}
+}
+
+func (l *Line) connected(v *voter) bool { return l.stays[v.stay] == v }
+
+// connectedVoters returns all who are connected, in an order that a simulation can replay.
+func (l *Line) connectedVoters() []*voter {
+	return slices.SortedFunc(maps.Values(l.stays), func(a, b *voter) int { return cmp.Or(a.door-b.door, cmp.Compare(a.id, b.id)) })
+}
+
+// note sends each door one note for those of the voters who are connected to it.
+func (l *Line) note(kind door.Kind, frame []byte, voters ...*voter) {
+	var stays [federation.MaxReplicas][]door.Stay
+	for _, v := range voters {
+		if l.connected(v) {
+			stays[v.door] = append(stays[v.door], v.id)
+		}
+	}
+	for to := range stays {
+		if stays[to] != nil {
+			l.Outbox.Add(to, door.Note{Kind: kind, Stays: stays[to], Body: frame})
+		}
+	}
+}
+
+// endStay ends some voters' stays, with door.Dismiss or door.Restart.
+func (l *Line) endStay(kind door.Kind, frame []byte, voters ...*voter) {
+	l.note(kind, frame, voters...)
+	for _, v := range voters {
+		if l.connected(v) {
+			l.leave(v)
+			l.expectBack(v)
+		}
+	}
+}
+
+// inform sends refusals that leave the connection open.
+func (l *Line) inform(v *voter, refusals ...protocol.Refusal) {
+	for _, refusal := range refusals {
+		refusal.Subject = v.request.Credential
+		l.note(door.Tell, refusal.Frame(l.Signer), v)
+	}
+}
+
+// dismiss sends refusals and hangs up.
+func (l *Line) dismiss(v *voter, refusals ...protocol.Refusal) {
+	l.inform(v, refusals...)
+	l.endStay(door.Dismiss, nil, v)
+}
+
+// tellQueued tells every voter that the leader still has it. That shows a voter if
+// its join was lost on the way, and the leader if a voter's leaving was.
+func (l *Line) tellQueued() {
+	now := l.Host.Now()
+	if len(l.stays) == 0 {
+		l.queuedAt = now
+		return
+	}
+	if now-l.queuedAt >= timing.QueuedEvery {
+		l.queuedAt = now
+		l.tellWait(l.connectedVoters()...)
+	}
+	l.wakeIn(l.queuedAt + timing.QueuedEvery - now)
+}

@@ -1,0 +1,177 @@
+package run
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"referendum/internal/node/municipal/ballotbox"
+	"referendum/internal/timing"
+	"referendum/protocol"
+	"referendum/shuffle"
+	"referendum/sig"
+	"referendum/wire"
+)
+
+// summed goes on from the vectors, or from leaving out spoilt deposits, to the relay.
+func (r *run) summed(request []byte, err error) {
+	r.stage = mixing
+	r.keep(r.shuffle.Members())
+	r.n.emit(Collected{r.id, len(r.voters)})
+	if err != nil || r.abandoned {
+		r.void()
+		return
+	}
+	r.n.toRelay(r.relay, protocol.TopicMix, r.id, request)
+	r.awaitMix(request, r.n.Host.Now(), r.n.Host.Now())
+}
+
+// awaitMix checks on a relay that has not answered yet. The request is large, so it
+// is sent again only if the wait is long enough for it to have been lost.
+func (r *run) awaitMix(request []byte, first, sent time.Duration) {
+	n := r.n
+	r.setTimer(n.Host.Now()+timing.RelayWait, func() {
+		now := n.Host.Now()
+		if now-first >= timing.MixLimit {
+			r.void()
+			return
+		}
+		if now-sent >= timing.Stall {
+			sent = now
+			n.toRelay(r.relay, protocol.TopicMix, r.id, request)
+		}
+		n.askKeys(r.relay)
+		r.awaitMix(request, first, sent)
+	})
+}
+
+// relayed takes the relay's answer to the request to mix.
+func (r *run) relayed(d protocol.Dispatch) {
+	switch d.Topic {
+	case protocol.TopicSpoilt:
+		r.spoilt(d.Body)
+	case protocol.TopicMixed:
+		r.mixed(d.Body)
+	case protocol.TopicJammed:
+		r.jammed(d.Body)
+	case protocol.TopicLost:
+		r.void()
+	}
+}
+
+// spoilt leaves out those whose deposits the relay says it cannot open. It may be
+// lying, so they are not blamed.
+func (r *run) spoilt(body []byte) {
+	in := wire.NewReader(body)
+	places, members := shuffle.ReadPlaces(in), r.shuffle.Members()
+	if in.Done() != nil || !slices.ContainsFunc(slices.Collect(places.All()), members.Has) {
+		return // it answers a request that has been replaced
+	}
+	// After last call they may find no other batch, so another relay is heard first. That
+	// is done once for a voter, or cheats who took turns could void run after run.
+	if r.watch.final && !slices.ContainsFunc(r.voters, func(v *seat) bool { return v.Doubts != nil }) {
+		end := r.voided()
+		end.Doubted = &r.n.office.Relays[r.relay]
+		r.end(end)
+		return
+	}
+	var request []byte
+	var err error
+	r.work(func() { request, err = r.shuffle.Shed(places) }, func() { r.summed(request, err) })
+}
+
+func (r *run) mixed(answer []byte) {
+	var hold *ballotbox.Hold
+	var entry []byte
+	var err error
+	r.work(func() {
+		transcript, result, spare, failure := r.shuffle.Mixed(answer)
+		if err = failure; err == nil {
+			hold, entry = ballotbox.NewHold(spare, transcript, &result), ballotbox.HoldEntry(spare, transcript)
+		}
+	}, func() {
+		if err != nil {
+			r.distrust(err)
+			return
+		}
+		r.n.Box.Trust(hold)
+		r.end(Ended{Entry: entry, Following: r.places()})
+	})
+}
+
+var errNobodyJammed = errors.New("it called a run jammed that nobody had jammed")
+
+// jammed finds the cheats. The evidence alone names them, so the cleared run again
+// at once and do not wait for the log.
+func (r *run) jammed(answer []byte) {
+	var secret [32]byte
+	var evidence []byte
+	var verdict shuffle.Verdict
+	var err error
+	r.work(func() {
+		if secret, evidence, err = r.shuffle.Jammed(answer); err == nil {
+			verdict, err = shuffle.Blame(r.n.manifest, evidence)
+		}
+		if err == nil && len(verdict.Cheats) == 0 {
+			err = errNobodyJammed
+		}
+	}, func() {
+		if err != nil {
+			r.distrust(err)
+			return
+		}
+		r.n.Host.Log().Info("a run was jammed", "run", r.id, "cheats", len(verdict.Cheats))
+		r.send(protocol.Frame(protocol.KindJammed, secret[:]))
+		r.n.Box.TrustVerdict(ballotbox.VerdictOf(verdict, evidence))
+		end := Ended{Entry: ballotbox.VerdictEntry(r.id, evidence), Void: true}
+		for _, v := range r.voters {
+			if slices.ContainsFunc(verdict.Cheats, func(c shuffle.Cheat) bool { return c.Credential == v.Credential }) {
+				end.Blamed = append(end.Blamed, v.place)
+			} else {
+				end.Cleared = append(end.Cleared, v.place)
+			}
+		}
+		r.end(end)
+	})
+}
+
+// distrust voids a run whose relay gave a false answer, and uses that relay no more in this term.
+func (r *run) distrust(err error) {
+	r.n.Host.Log().Error("a relay gave a false answer", "relay", r.n.manifest.ReplicaName(r.n.office.Relays[r.relay]), "error", err)
+	r.n.relays[r.relay].lied = true
+	r.void()
+}
+
+// abandon voids a run. One that is busy finds out when it is done.
+func (r *run) abandon() {
+	r.abandoned = true
+	if !r.busy {
+		r.void()
+	}
+}
+
+func (r *run) void() { r.end(r.voided()) }
+
+// voided returns the end of a run that will not be held. Voters who have sent a vector
+// wait for the proof of that, and the rest join again at once.
+func (r *run) voided() Ended {
+	end := Ended{Entry: ballotbox.VoidEntry(r.id), Void: true}
+	for _, v := range r.voters {
+		if r.shuffle.Members().Has(v.place) {
+			end.Following = append(end.Following, v.place)
+		} else {
+			end.Restarted = append(end.Restarted, v.place)
+		}
+	}
+	return end
+}
+
+func (r *run) end(end Ended) {
+	r.stopTimer()
+	r.n.forget(r)
+	end.Run, end.Next = r.id, make([]sig.ExchangeKey, len(r.seats))
+	for _, v := range r.voters {
+		end.Next[v.place] = v.Pad
+	}
+	r.n.emit(end)
+}

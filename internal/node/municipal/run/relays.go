@@ -1,0 +1,144 @@
+package run
+
+import (
+	"slices"
+	"time"
+
+	"referendum/federation"
+	"referendum/internal/node/host"
+	"referendum/internal/timing"
+	"referendum/protocol"
+	"referendum/shuffle"
+	"referendum/sig"
+	"referendum/wire"
+)
+
+// A relay is what a Runner knows of one of the office's relays. It keeps one
+// pair of run keys from each, and asks for the next as it starts a run with them.
+// So the answer shows, while the voters commit, whether that relay is still there.
+type relay struct {
+	keys      *shuffle.RunKeys
+	heard     time.Duration   // when they came
+	last      sig.ExchangeKey // the escrow key that came last
+	asked     time.Duration
+	owes      bool // an answer
+	late      bool // with it, so the others have been asked too
+	roundTrip time.Duration
+	lied      bool
+}
+
+func (n *Runner) toRelay(i int, topic protocol.Topic, run shuffle.RunID, body []byte) {
+	n.Host.Send(n.office.Relays[i], host.KindToRelay, protocol.Dispatch{Topic: topic, Run: run, Body: body}.Encode())
+}
+
+func (n *Runner) trusted(i int) bool { return !n.relays[i].lied && !n.Box.Lied(i) }
+
+func (n *Runner) stocked(i int) bool {
+	return n.relays[i].keys != nil && n.Host.Now()-n.relays[i].heard < timing.KeyUse && n.trusted(i)
+}
+
+// stockedRelay returns the next relay in turn whose keys are at hand, or -1.
+func (n *Runner) stockedRelay() int {
+	for step := range n.relays {
+		if i := (n.nextRelay + step) % len(n.relays); n.stocked(i) {
+			return i
+		}
+	}
+	return -1
+}
+
+// takeKeys uses up the keys of the stocked relay, or of the next if a batch has reason to doubt that one.
+func (n *Runner) takeKeys(batch []Seat) shuffle.RunKeys {
+	i := n.stockedRelay()
+	if slices.ContainsFunc(batch, func(v Seat) bool { return v.Doubts != nil && *v.Doubts == n.office.Relays[i] }) {
+		n.nextRelay = i + 1
+		i = n.stockedRelay()
+	}
+	keys := *n.relays[i].keys
+	n.relays[i].keys, n.nextRelay = nil, i+1
+	n.askKeys(i)
+	return keys
+}
+
+// Ready reports whether a run can start.
+func (n *Runner) Ready() bool { return n.stockedRelay() >= 0 }
+
+// StockUp asks the relays whose keys are lacking. They may not answer, so it is called
+// again for as long as the Runner is not ready.
+func (n *Runner) StockUp() {
+	for i := range n.relays {
+		if !n.stocked(i) {
+			n.askKeys(i)
+		}
+	}
+}
+
+// askKeys asks a relay for keys, unless it was asked a moment ago and may still answer.
+func (n *Runner) askKeys(i int) {
+	c, now := &n.relays[i], n.Host.Now()
+	if c.owes && now-c.asked < timing.RetryAfter+2*c.roundTrip || !n.trusted(i) {
+		return
+	}
+	c.owes, c.asked = true, now
+	n.toRelay(i, protocol.TopicAskKeys, shuffle.RunID{}, nil)
+	n.Host.After(timing.RelayWait+2*c.roundTrip, func() {
+		if c.owes && c.asked == now {
+			n.doubt(i)
+		}
+	})
+}
+
+// doubt asks the other relays when one is late and runs depend on it. If they are as
+// slow, the fault is likely to be here, and giving up its runs would only add to the load.
+func (n *Runner) doubt(i int) {
+	c := &n.relays[i]
+	c.keys = nil
+	if c.late = slices.ContainsFunc(n.runs, func(r *run) bool { return r.relay == i }); c.late {
+		for other := range n.relays {
+			n.askKeys(other)
+		}
+	}
+}
+
+// Relayed takes a relay's answer. One that is out of turn is passed over.
+func (n *Runner) Relayed(from federation.ReplicaID, d protocol.Dispatch) {
+	i := slices.Index(n.office.Relays, from)
+	if d.Topic == protocol.TopicKeys {
+		n.stock(i, d.Body)
+	} else if r := n.byID[d.Run]; r != nil && r.relay == i && r.stage == mixing && !r.busy {
+		r.relayed(d)
+	}
+}
+
+func (n *Runner) stock(i int, body []byte) {
+	c, now, in := &n.relays[i], n.Host.Now(), wire.NewReader(body)
+	keys := shuffle.ReadRunKeys(in)
+	// A link may repeat a message, and keys that served two runs would void the second.
+	if !c.owes || in.Done() != nil || keys.By.Relay != i || keys.Escrow == c.last || keys.Check(n.manifest, n.Signer.ID().Office, nil) != nil {
+		return
+	}
+	c.keys, c.last, c.heard, c.owes, c.late, c.roundTrip = &keys, keys.Escrow, now, false, false, now-c.asked
+	n.emit(Stocked{})
+	for other := range n.relays {
+		if silent := &n.relays[other]; silent.late && c.asked-silent.asked >= timing.RelayWait {
+			n.loseRelay(other)
+		}
+	}
+}
+
+// loseRelay gives up the runs that a relay has yet to mix.
+func (n *Runner) loseRelay(i int) {
+	n.relays[i].keys, n.relays[i].late = nil, false
+	for _, r := range slices.Clone(n.runs) {
+		if r.relay == i {
+			r.abandon()
+		}
+	}
+}
+
+// LinkDown gives up on a relay whose link has broken.
+func (n *Runner) LinkDown(peer federation.ReplicaID) {
+	if i := slices.Index(n.office.Relays, peer); i >= 0 {
+		n.loseRelay(i)
+	}
+}
