@@ -23,6 +23,10 @@ type Seal struct {
 	Root       merkle.Hash
 	Electorate uint64 // the manifest's, gaps included
 	Tally
+	// Closing is the hash of the closing whose sum gave the counts. Only a municipal
+	// office with encrypted ballots has one.
+	Closing merkle.Hash
+
 	Slots []Slot // one for each child, in manifest order
 	Gaps  []Gap  // the failed offices at any depth beneath, by ascending index
 }

@@ -13,6 +13,9 @@ func (s *Seal) check(m *federation.Manifest) error {
 	if s.Electorate != office.Electorate {
 		return inconsistent("an electorate of %d, where the manifest has %d", s.Electorate, office.Electorate)
 	}
+	if s.Closing != [32]byte{} && (m.Version < federation.KeysVersion || !office.Municipal() || s.Saved() == 0) {
+		return inconsistent("a closing, where there is no encrypted ballot")
+	}
 	if err := s.checkGaps(m); err != nil {
 		return err
 	}

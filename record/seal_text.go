@@ -27,6 +27,9 @@ func (s *Seal) Text(m *federation.Manifest) []byte {
 	if secondSeal(m) {
 		text = fmt.Appendf(text, "no-answer %d\nnot-served %d\n", s.NoAnswer, s.NotServed)
 	}
+	if s.Closing != (merkle.Hash{}) {
+		text = fmt.Appendf(text, "closing %x\n", s.Closing[:])
+	}
 	for _, slot := range s.Slots {
 		text = slot.appendLine(text, m)
 	}
@@ -100,6 +103,8 @@ func readSeal(p *textParser) *Seal {
 	}
 	for p.more() {
 		switch p.word() {
+		case "closing":
+			s.Closing = p.hash()
 		case "sealed":
 			slot := Slot{Office: p.office(), Hash: p.hash(), Tally: Tally{Tokens: p.number(), Counts: p.numbers(options)}}
 			if secondSeal(p.m) {

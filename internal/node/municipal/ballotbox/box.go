@@ -33,6 +33,7 @@ type Box struct {
 	office   int
 	roll     *federation.Roll
 	gateway  sig.Exchange
+	keys     *record.KeySet
 
 	term     uint64        // of the last entry applied
 	lanes    []*record.Box // one for each of the office's referenda

@@ -1,0 +1,58 @@
+package api
+
+import (
+	"fmt"
+
+	"referendum/record"
+)
+
+// The names of what is published of keys and their use.
+const (
+	// KeysName is a municipal office's key set.
+	KeysName = "keys"
+	// OpeningName lies in a referendum's directory, beside the seal.
+	OpeningName = "opening"
+	// ClosingName lies there too. It is served from the close on, before there is a seal.
+	ClosingName = "closing"
+	// HeldDir has, under an office's id and a referendum's, the closing that a holder has recorded.
+	HeldDir = "held/"
+)
+
+// Keys returns the key set of a municipal office.
+func (r Reader) Keys() (*record.KeySet, error) {
+	return read(r, KeysName, record.MaxKeySetSize, func(body []byte) (*record.KeySet, error) {
+		return record.OpenKeySet(r.Manifest, r.Office, body, r.Memo)
+	})
+}
+
+// Opening returns the proof that a seal's counts are those of its closing's sum.
+// Only a seal that names a closing has one.
+func (r Reader) Opening(seal *record.Seal) (*record.Opening, error) {
+	return read(r, ReferendumName(r.Manifest, seal.Referendum, OpeningName), record.MaxOpeningSize, func(body []byte) (*record.Opening, error) {
+		opening, err := record.OpenOpening(r.Manifest, body, r.Memo)
+		if err != nil {
+			return nil, err
+		}
+		return opening, opening.CheckSeal(seal)
+	})
+}
+
+// Closing returns a municipal office's own closing.
+func (r Reader) Closing(referendum int) (*record.Closing, error) {
+	return r.closing(ReferendumName(r.Manifest, referendum, ClosingName), r.Office, referendum)
+}
+
+// Held returns the closing of another office that this one has recorded as its holder.
+func (r Reader) Held(office, referendum int) (*record.Closing, error) {
+	return r.closing(HeldDir+r.Manifest.Offices[office].ID+"/"+r.Manifest.Referenda[referendum].ID, office, referendum)
+}
+
+func (r Reader) closing(name string, office, referendum int) (*record.Closing, error) {
+	return read(r, name, record.MaxClosingSize, func(body []byte) (*record.Closing, error) {
+		closing, err := record.OpenClosing(r.Manifest, body, r.Memo)
+		if err == nil && (closing.Office != office || closing.Referendum != referendum) {
+			err = fmt.Errorf("%w: the closing is that of another office or referendum", record.ErrInconsistent)
+		}
+		return closing, err
+	})
+}

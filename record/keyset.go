@@ -1,0 +1,146 @@
+package record
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+
+	"referendum/elgamal"
+	"referendum/federation"
+	"referendum/merkle"
+	"referendum/sig"
+	"referendum/wire"
+)
+
+// PurposeKeySet labels the signatures of replicas that have a key set in their log.
+const PurposeKeySet sig.Purpose = "key set"
+
+// MaxKeySetSize bounds an encoded key set, signatures and all.
+const MaxKeySetSize = 256 << 10
+
+// A KeySet is the keys to which one office's ballots are encrypted, one for each of
+// its referenda. Each is the sum of the office's part and the holders'. A KeySet is
+// verified, never changes, and is safe for concurrent use.
+type KeySet struct {
+	manifest *federation.Manifest
+	signed   federation.Statement
+	hash     merkle.Hash
+	deal     *deal
+	keys     []*elgamal.Key // by lane
+}
+
+// KeySetBody returns the body of the key set that adds an office's own parts to a deal.
+func KeySetBody(m *federation.Manifest, office int, deal federation.Statement, secrets federation.Secrets) []byte {
+	body := deal.Append([]byte{version})
+	for _, referendum := range m.Offices[office].Referenda {
+		body = append(body, derive(m, office, referendum, elgamal.Office, secrets.Shared).Public()...)
+	}
+	return body
+}
+
+// ParseKeySet verifies the body of a key set: who dealt, and that each side knows the
+// secrets of its parts. That does not make it the office's one set; see [OpenKeySet].
+// The memo may be nil.
+func ParseKeySet(m *federation.Manifest, office int, body []byte, memo *sig.Memo) (*KeySet, error) {
+	type parsed struct {
+		set *KeySet
+		err error
+	}
+	result := sig.Remember(memo, m.StatementDigest("memo key set", office, body), func() parsed {
+		set, err := parseKeySet(m, office, bytes.Clone(body), memo)
+		if err != nil {
+			err = fmt.Errorf("key set: %w", err)
+		}
+		return parsed{set, err}
+	})
+	return result.set, result.err
+}
+
+func parseKeySet(m *federation.Manifest, office int, body []byte, memo *sig.Memo) (*KeySet, error) {
+	if m.Version < federation.KeysVersion || !m.HasOffice(office) {
+		return nil, malformed("office number %d has no keys under this manifest", office)
+	}
+	r := wire.NewReader(body)
+	r.Version(version)
+	dealt, own := federation.ReadStatement(r), readParts(r, m, office)
+	if err := r.Done(); err != nil {
+		return nil, err
+	}
+	d, err := openDeal(m, office, dealt, memo)
+	if err != nil {
+		return nil, err
+	}
+	k := &KeySet{manifest: m, signed: federation.Statement{Office: office, Body: body}, hash: sha256.Sum256(body), deal: d}
+	for lane, referendum := range m.Offices[office].Referenda {
+		key, err := elgamal.NewKey(elgamal.Scope(m.Hash, office, referendum), Choices(m, referendum), own[lane], d.parts[lane])
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", m.Referenda[referendum].ID, err)
+		}
+		k.keys = append(k.keys, key)
+	}
+	return k, nil
+}
+
+// OpenKeySet verifies all of what [KeySet.Encode] made. A majority signs a set only
+// once it is in the log, so no single replica can serve a second one. The memo may be nil.
+func OpenKeySet(m *federation.Manifest, office int, encoded []byte, memo *sig.Memo) (*KeySet, error) {
+	s, err := parse("key set", encoded, federation.ReadStatement)
+	if err != nil {
+		return nil, err
+	}
+	return openKeySet(m, office, s, memo)
+}
+
+func openKeySet(m *federation.Manifest, office int, s federation.Statement, memo *sig.Memo) (*KeySet, error) {
+	if s.Office != office || len(s.Body) > MaxKeySetSize {
+		return nil, inconsistent("the key set is another office's, or too large")
+	}
+	if err := m.CheckMajority(PurposeKeySet, s, memo); err != nil {
+		return nil, err
+	}
+	k, err := ParseKeySet(m, office, s.Body, memo)
+	if err != nil {
+		return nil, err
+	}
+	return k.Signed(s.Signatures), nil
+}
+
+// Signed returns the set with signatures that the caller has checked.
+func (k *KeySet) Signed(signatures []federation.ReplicaSignature) *KeySet {
+	signed := *k
+	signed.signed.Signatures = signatures
+	return &signed
+}
+
+// Body returns what the office's replicas sign.
+func (k *KeySet) Body() []byte { return k.signed.Body }
+
+// Encode returns the set with its signatures, as it is published.
+func (k *KeySet) Encode() []byte { return k.signed.Append(nil) }
+
+// Hash names the set in rosters and in the closing. It leaves out the office's signatures.
+func (k *KeySet) Hash() merkle.Hash { return k.hash }
+
+// Office returns the office whose ballots the keys are for.
+func (k *KeySet) Office() int { return k.signed.Office }
+
+// Dealer returns the holder that dealt.
+func (k *KeySet) Dealer() int { return k.deal.dealer }
+
+// Key returns the key for one of the office's referenda.
+func (k *KeySet) Key(referendum int) *elgamal.Key { return k.keys[k.lane(referendum)] }
+
+func (k *KeySet) lane(referendum int) int {
+	return slices.Index(k.manifest.Offices[k.Office()].Referenda, referendum)
+}
+
+// Confirm returns [ErrFalseDeal] unless a holder's secrets give all the holders' parts.
+func (k *KeySet) Confirm(holder int, secrets federation.Secrets) error {
+	for lane := range k.keys {
+		if _, err := k.deal.secretPart(k.manifest, lane, holder, secrets); err != nil {
+			return err
+		}
+	}
+	return nil
+}
