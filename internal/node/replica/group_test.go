@@ -63,7 +63,7 @@ func (g *group) add(f *federationtest.Federation, id federation.ReplicaID) *worl
 		}
 		n := &notebook{group: g, id: id.Replica}
 		var err error
-		n.Replica, err = replica.Open(replica.Config{Host: h, Signer: f.Signer(id.Office, id.Replica), Disk: disk, Machine: n})
+		n.Replica, err = replica.Open(replica.Config{Host: h, Signer: f.Signer(id.Office, id.Replica), Disk: disk, Machine: n, Examine: examine})
 		return n, err
 	})
 	m.Stopped = func(err error) {
@@ -115,6 +115,9 @@ func (n *notebook) LinkDown(peer federation.ReplicaID) {
 func (n *notebook) Judge(e replica.Entry) []byte {
 	g := n.group
 	n.judged++
+	if found := e.Finding.(*[2]string); found[0]+found[1] != string(e.Data) {
+		g.t.Fatalf("%.40q is judged with the finding %.40q", e.Data, found)
+	}
 	if term, ok := g.proposed[string(e.Data)]; ok && term != e.Term {
 		g.t.Fatalf("%.40q was proposed in term %d and applied in term %d", e.Data, term, e.Term)
 	}

@@ -18,7 +18,7 @@ const (
 	inflightBytes  = 32 << 20 // sent to a follower and not acknowledged
 	inflightCount  = 1024
 	unappliedBytes = 128 << 20 // proposed and not applied
-	applyBytes     = 1 << 20   // applied together, so that a backlog blocks nothing
+	applyBytes     = 1 << 20   // examined or applied in one turn, so that a backlog blocks nothing
 )
 
 // Raft keeps 0 for "nobody".
@@ -66,14 +66,18 @@ func (r *Replica) flush() {
 		if r.node != nil && r.node.HasReady() || !r.log.writing && len(r.log.waiting) > 0 {
 			continue
 		}
-		if len(r.toApply) == 0 || r.examining {
+		if !r.hasToApply() && !r.hasToExamine() {
 			break
 		}
 		if budget <= 0 {
-			r.applyLater()
+			r.goOnLater()
 			break
 		}
-		budget -= r.applyNext()
+		if r.hasToApply() {
+			budget -= r.applyNext()
+		} else {
+			budget -= r.examineAhead(budget)
+		}
 	}
 	r.log.release(r.applied)
 	r.answerAskers()
@@ -104,7 +108,10 @@ func (r *Replica) store(m *pb.Message) {
 	if s := (logState{term: m.GetTerm(), vote: m.GetVote(), whole: true}); m.Term != nil && s != r.log.state {
 		r.log.setState(s)
 	}
-	r.log.put(m.GetEntries()...)
+	if entries := m.GetEntries(); len(entries) > 0 {
+		r.examinations.keep(entries[0].GetIndex() - 1 - r.applied)
+		r.log.put(entries...)
+	}
 	r.log.whenDurable(func() { r.deliver(m.GetResponses()...) })
 }
 

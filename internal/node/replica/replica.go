@@ -42,6 +42,8 @@ type Entry struct {
 	// Data is empty in the entry with which a leader begins its term, and in a
 	// replay. Nobody may change it.
 	Data []byte
+	// Finding is what the [Examiner] found, if anything. Only Judge gets it.
+	Finding any
 }
 
 // A Machine is the state that the log builds. It sees every entry once, in
@@ -88,18 +90,16 @@ type Config struct {
 	Signer  *federation.Signer // names the manifest and the replica
 	Disk    Disk
 	Machine Machine
-	// Examine, if set, sees committed entries before the machine does. It may return
-	// work to be done outside any turn, and the entries then wait for it.
-	Examine func([]Entry) (work func())
+	Examine Examiner // may be nil
 }
 
 // A Replica is one member of an office's Raft group.
 type Replica struct {
-	host    host.Host
-	id      federation.ReplicaID
-	signer  *federation.Signer
-	machine Machine
-	examine func([]Entry) (work func())
+	host     host.Host
+	id       federation.ReplicaID
+	signer   *federation.Signer
+	machine  Machine
+	examiner Examiner
 
 	log     *diskLog
 	effects *effectFile
@@ -117,15 +117,15 @@ type Replica struct {
 	panel    panel
 	witness  *witness
 
-	toApply     []*pb.Message // Raft's orders to apply entries
-	turnAsked   bool          // to go on with them
-	examining   bool          // earlier entries wait for work outside the turn
-	applied     uint64
-	appliedTerm uint64
-	readyAt     uint64 // the index to apply before the replica is ready
-	readyTerm   uint64 // and the least term of an entry to apply
-	superseded  bool   // by another machine
-	status      Status // as last told to the machine
+	toApply      []*pb.Message // Raft's orders to apply entries
+	turnAsked    bool          // to go on with them
+	examinations examinations
+	applied      uint64
+	appliedTerm  uint64
+	readyAt      uint64 // the index to apply before the replica is ready
+	readyTerm    uint64 // and the least term of an entry to apply
+	superseded   bool   // by another machine
+	status       Status // as last told to the machine
 
 	err     error
 	readErr atomic.Pointer[error] // a failure outside any turn
@@ -172,7 +172,7 @@ func Open(c Config) (*Replica, error) {
 		return nil, err
 	}
 	r := &Replica{
-		host: c.Host, id: id, signer: c.Signer, machine: c.Machine, examine: c.Examine, log: log, effects: effects,
+		host: c.Host, id: id, signer: c.Signer, machine: c.Machine, examiner: c.Examine, log: log, effects: effects,
 		peers:   make([]peer, len(m.Offices[id.Office].Replicas)),
 		witness: &witness{offices: m.Witnessed(id)},
 		status:  Status{Leader: NoLeader},

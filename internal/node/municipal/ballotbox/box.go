@@ -53,8 +53,7 @@ type Box struct {
 	amendments *record.Amendments
 	orders     map[merkle.Hash]bool // those carried out
 
-	trusted  map[shuffle.RunID]*finding // what this replica worked out as leader
-	findings map[uint64]*finding        // of entries examined and not yet judged, by index
+	trusted map[shuffle.RunID]*finding // what this replica worked out as leader
 }
 
 // A Stage is how far the log has taken a run.
@@ -87,7 +86,7 @@ func New(m *federation.Manifest, office int, roll *federation.Roll, secret [32]b
 		manifest: m, office: office, roll: roll, gateway: sig.NewExchange(secret),
 		spent: make([]federation.Lanes, roll.Len()), reserved: map[int]federation.Lanes{}, cheats: map[int]bool{},
 		amendments: record.NewAmendments(m, office, roll), orders: map[merkle.Hash]bool{},
-		runs: map[shuffle.RunID]*Run{}, trusted: map[shuffle.RunID]*finding{}, findings: map[uint64]*finding{},
+		runs: map[shuffle.RunID]*Run{}, trusted: map[shuffle.RunID]*finding{},
 	}
 	for _, referendum := range b.own().Referenda {
 		b.lanes = append(b.lanes, record.NewBox(m, office, referendum))

@@ -50,8 +50,12 @@ func newLog(t *testing.T) *log {
 	l := &log{Box: newBox(), t: t, term: 1}
 	t.Cleanup(func() {
 		ahead, restarted := newBox(), newBox()
-		if work := ahead.Examine(l.entries); work != nil {
-			work()
+		for i, e := range l.entries {
+			finding, checks := ahead.Examine(e)
+			for _, check := range checks {
+				check()
+			}
+			l.entries[i].Finding = finding
 		}
 		for i, e := range l.entries {
 			effect := ahead.Judge(e)

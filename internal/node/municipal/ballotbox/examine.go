@@ -1,10 +1,6 @@
 package ballotbox
 
 import (
-	"runtime"
-
-	"golang.org/x/sync/errgroup"
-
 	"referendum/federation"
 	"referendum/internal/node/replica"
 	"referendum/record"
@@ -21,41 +17,18 @@ type finding struct {
 	order   *record.Order
 }
 
-// Examine returns work that checks the proofs and signatures of the entries that
-// are next to be judged, or nil if they have none. The work may run outside any
-// turn, and must have ended before Judge or Examine is called.
-//
-// It only saves time: Judge finds the same without it.
-func (b *Box) Examine(entries []replica.Entry) (work func()) {
-	var checks []func()
-	for _, e := range entries {
-		f, check := b.question(e.Data)
-		if f != nil {
-			b.findings[e.Index] = f
-		}
-		if check != nil {
-			checks = append(checks, check)
-		}
+// Examine implements replica.Examiner. It only saves time: Judge finds the same without it.
+func (b *Box) Examine(e replica.Entry) (found any, checks []func()) {
+	f, check := b.question(e.Data)
+	if check == nil {
+		return f, nil
 	}
-	if checks == nil {
-		return nil
-	}
-	return func() {
-		var group errgroup.Group
-		group.SetLimit(runtime.NumCPU())
-		for _, check := range checks[1:] {
-			group.Go(func() error { check(); return nil })
-		}
-		checks[0]()
-		_ = group.Wait() // no check has an error
-	}
+	return f, []func(){check}
 }
 
-// finding returns an entry's finding, once.
+// finding returns an entry's finding, and makes it now if Examine could not.
 func (b *Box) finding(e replica.Entry) *finding {
-	f := b.findings[e.Index]
-	delete(b.findings, e.Index)
-	if f != nil {
+	if f, _ := e.Finding.(*finding); f != nil {
 		return f
 	}
 	f, check := b.question(e.Data)

@@ -1,0 +1,71 @@
+package replica
+
+// examineBytes is how far ahead of the applied entries the examinations go.
+const examineBytes = 16 << 20
+
+// An Examiner prepares the costly checks of an entry that do not depend on what
+// earlier entries change. It is called in a turn once the entry is in the log, so
+// that the checks run while the entry is synced, sent and committed. The entry may
+// never be committed.
+//
+// Each check runs by itself outside any turn, and fills in its part of the finding.
+// [Machine.Judge] gets the finding once all have ended.
+type Examiner func(Entry) (finding any, checks []func())
+
+// An examination is the checking of one entry.
+type examination struct {
+	finding any
+	running int // checks
+	size    int // of the entry
+}
+
+// examinations are those of the entries that follow the last one applied, in order.
+type examinations struct {
+	list  []*examination
+	bytes int
+}
+
+// keep forgets all but the first n. Their checks still end, and nobody looks.
+func (x *examinations) keep(n uint64) {
+	for uint64(len(x.list)) > n {
+		last := len(x.list) - 1
+		x.bytes -= x.list[last].size
+		x.list[last], x.list = nil, x.list[:last]
+	}
+}
+
+// ended reports whether the next entry to apply has been examined.
+func (x *examinations) ended() bool { return len(x.list) > 0 && x.list[0].running == 0 }
+
+// take returns the finding of the next entry to apply.
+func (x *examinations) take() (finding any) {
+	first := x.list[0]
+	x.list[0], x.list = nil, x.list[1:]
+	x.bytes -= first.size
+	return first.finding
+}
+
+// examineAhead starts on the entries that have come into the log. It stops after
+// budget bytes, so that a backlog blocks nothing, and returns how many it has read.
+func (r *Replica) examineAhead(budget int) (size int) {
+	for x := &r.examinations; size < budget && r.hasToExamine(); {
+		stored, err := r.log.entry(r.applied + uint64(len(x.list)) + 1)
+		must(err)
+		next := &examination{size: len(stored.GetData()) + frameSize}
+		x.list, x.bytes, size = append(x.list, next), x.bytes+next.size, size+next.size
+		if r.examiner == nil {
+			continue
+		}
+		finding, checks := r.examiner(entryOf(stored))
+		next.finding, next.running = finding, len(checks)
+		for _, check := range checks {
+			r.host.Compute(check, func() { next.running-- })
+		}
+	}
+	return size
+}
+
+func (r *Replica) hasToExamine() bool {
+	x := &r.examinations
+	return r.node != nil && x.bytes < examineBytes && r.applied+uint64(len(x.list)) < r.log.history.last().index
+}
