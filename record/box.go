@@ -173,7 +173,7 @@ func (l *lane) ballot(at, referendum int) Ballot {
 // once, after all else that changes the box. Check and Tokens go on working, even
 // while it runs on another goroutine.
 func (b *Box) Seal() *SealedLog {
-	log := &SealedLog{seal: b.seal, runs: slices.SortedFunc(maps.Keys(b.runs), CompareRuns)}
+	log := &SealedLog{seal: b.seal, saved: b.seal.Saved(), runs: slices.SortedFunc(maps.Keys(b.runs), CompareRuns)}
 	log.tail = slices.Concat(b.orders, slices.SortedFunc(maps.Values(b.notServed), bytes.Compare))
 	leaves := make([]merkle.Hash, 0, uint64(len(log.runs)+len(log.tail))+b.seal.Saved())
 	for _, run := range log.runs {

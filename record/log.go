@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/mod/sumdb/tlog"
 
+	"referendum/elgamal"
 	"referendum/merkle"
 	"referendum/shuffle"
 	"referendum/sig"
@@ -24,6 +25,8 @@ const (
 // its ballots, and last the tail. It never changes, and is safe for concurrent use.
 type SealedLog struct {
 	seal   Seal
+	saved  uint64
+	sum    elgamal.Sum
 	tree   *merkle.Tree
 	runs   []shuffle.RunID // ascending
 	lanes  []*lane         // in the same order
@@ -31,8 +34,15 @@ type SealedLog struct {
 	tail   [][]byte        // the encoded entries after the last ballot
 }
 
-// Seal returns the log's seal, which the caller must not change.
+// Seal returns the log's seal, which the caller must not change. It lacks the
+// counts for as long as they are encrypted.
 func (l *SealedLog) Seal() *Seal { return &l.seal }
+
+// Saved returns the number of ballots.
+func (l *SealedLog) Saved() uint64 { return l.saved }
+
+// Sum returns the sum of the encrypted ballots, or nil if there are none.
+func (l *SealedLog) Sum() elgamal.Sum { return l.sum }
 
 // Prove returns the ballot of a token, with its place in the log.
 func (l *SealedLog) Prove(run shuffle.RunID, token sig.PublicKey) (Inclusion, bool) {
