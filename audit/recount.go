@@ -51,6 +51,9 @@ func (c *recount) finish() error {
 			return invalid("credential %d of the roll has a token, but it was cancelled or is of the reserve and was never issued", place)
 		}
 	}
+	if got, want := c.tally.Paper, c.seal.Paper; got != want {
+		return invalid("the seal says that %d vote on paper, but the log holds %d such orders", want, got)
+	}
 	if got, want := c.tally, c.seal.Tally; !got.Equal(want) {
 		return invalid("the seal says %d tokens, the counts %v, %d without an answer and %d not served, but the log holds %d, %v, %d and %d",
 			want.Tokens, want.Counts, want.NoAnswer, want.NotServed, got.Tokens, got.Counts, got.NoAnswer, got.NotServed)

@@ -66,6 +66,7 @@ func (c *recount) addOrder(order *record.Order) error {
 		return err
 	}
 	c.amendments.Apply(order)
+	c.tally.CountOrder(order)
 	if order.Extend != nil {
 		c.changes.Extensions = append(c.changes.Extensions, Extension{order.Extend.Closes, order.Extend.Reason})
 	} else {

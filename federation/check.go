@@ -1,6 +1,7 @@
 package federation
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -31,7 +32,7 @@ func (m *Manifest) check() error {
 	}
 	for i := range m.Referenda {
 		ref := &m.Referenda[i]
-		if err := ref.check(&m.Offices[ref.District], m.Version); err != nil {
+		if err := cmp.Or(ref.check(m.Version), m.checkAreas(ref.Rule, ref.District)); err != nil {
 			return fmt.Errorf("referendum %s: %w", ref.ID, err)
 		}
 	}
@@ -79,7 +80,7 @@ func (o *Office) checkPlaces(municipal bool) error {
 	return nil
 }
 
-func (ref *Referendum) check(district *Office, version int) error {
+func (ref *Referendum) check(version int) error {
 	if err := ref.checkWordings(version); err != nil {
 		return err
 	}
@@ -89,7 +90,7 @@ func (ref *Referendum) check(district *Office, version int) error {
 	case ref.Closes.UnixMilli() <= ref.Opens.UnixMilli():
 		return errors.New("it must open before it closes")
 	}
-	return ref.Rule.check(len(ref.Options), district)
+	return ref.Rule.check(len(ref.Options))
 }
 
 // inRange keeps times to those whose nanoseconds fit in 64 bits.

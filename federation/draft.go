@@ -1,6 +1,7 @@
 package federation
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"time"
@@ -114,6 +115,7 @@ func (d *Draft) resolve() (*Manifest, error) {
 		if !found {
 			return nil, fmt.Errorf("referendum %s: its district %q is not among the offices", ref.ID, ref.District)
 		}
+		ref.Rule.Majority = cmp.Or(ref.Rule.Majority, MoreThanHalf)
 		m.Referenda = append(m.Referenda, Referendum{
 			ID: ref.ID, Question: ref.Question, District: district, Options: ref.Options,
 			Opens: ref.Opens, Closes: ref.Closes, Rule: ref.Rule, Language: ref.Language, Translations: ref.Translations,

@@ -188,8 +188,7 @@ func (m *Manifest) appendReferendum(b []byte, ref Referendum) []byte {
 	b = wire.AppendU16(appendText(appendText(b, ref.ID), ref.Question), ref.District)
 	b = wire.AppendList(b, ref.Options, appendText)
 	b = wire.AppendU64(wire.AppendU64(b, uint64(ref.Opens.UnixMilli())), uint64(ref.Closes.UnixMilli()))
-	b = wire.AppendU8(wire.AppendU8(b, int(ref.Rule.Kind)), ref.Rule.Proposal)
-	b = wire.AppendU8(wire.AppendList(b, ref.Rule.Blank, wire.AppendU8), ref.Rule.QuorumPercent)
+	b = m.appendRule(b, ref.Rule)
 	if m.Version < wordingVersion {
 		return b
 	}
@@ -206,13 +205,8 @@ func (m *Manifest) readReferendum(r *wire.Reader) Referendum {
 		Options:  wire.ReadList(r, MaxOptions, readText),
 		Opens:    time.UnixMilli(int64(r.U64())).UTC(),
 		Closes:   time.UnixMilli(int64(r.U64())).UTC(),
-		Rule: Rule{
-			Kind:          RuleKind(r.U8()),
-			Proposal:      r.U8(),
-			Blank:         wire.ReadList(r, MaxOptions, (*wire.Reader).U8),
-			QuorumPercent: r.U8(),
-		},
 	}
+	ref.Rule = m.readRule(r, ref.District)
 	if m.Version >= wordingVersion {
 		ref.Language = readText(r)
 		ref.Translations = wire.ReadList(r, MaxTranslations, func(r *wire.Reader) Wording {

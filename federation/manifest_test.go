@@ -27,7 +27,7 @@ func uneven() *federationtest.Federation {
 		},
 		Referenda: []federation.DraftReferendum{
 			{ID: "park", District: "B"},
-			{ID: "rail", Rule: federation.Rule{Kind: federation.Quorum, Blank: []int{2}, QuorumPercent: 50}},
+			{ID: "rail", Rule: federation.Rule{Blank: []int{2}, Quorum: federation.AtLeastPercent(50)}},
 			{ID: "dam", District: "P", Language: "en", Question: "A dam is planned.\n\nBuild it?", Translations: []federation.Wording{
 				{Language: "de-CH", Question: "Bauen?", Options: []string{"ja", "nein", "leer"}},
 				{Language: "fr", Question: "Construire ?", Options: []string{"oui", "non", "blanc"}},
@@ -47,7 +47,7 @@ func TestManifestDerivesTheTree(t *testing.T) {
 	if !slices.Equal(got, want) || m.Top != 1 || !slices.Equal(m.Ancestors(0), []int{2, 1}) || !m.Covers(2, 3) || m.Covers(2, 4) {
 		t.Errorf("got %q, want %q", got, want)
 	}
-	if rail := m.Referenda[1]; !rail.Closes.Equal(federationtest.Closes) || rail.Rule.QuorumPercent != 50 || !rail.Rule.IsBlank(2) {
+	if rail := m.Referenda[1]; !rail.Closes.Equal(federationtest.Closes) || rail.Rule.Quorum.Of(100) != 50 || !rail.Rule.IsBlank(2) {
 		t.Errorf("the referendum came back as %+v", rail)
 	}
 	if !bytes.Equal(m.Encode(), f.Frozen) || m.Hash != sha256.Sum256(f.Frozen) {
@@ -143,9 +143,9 @@ func TestFreezeRefusesABrokenDraft(t *testing.T) {
 		"the years":               func(d *draft) { d.Referenda[0].Opens = time.Time{} },
 		"not a blank one":         func(d *draft) { d.Referenda[0].Rule.Proposal = 2 },
 		"counts against":          func(d *draft) { d.Referenda[0].Rule.Blank = []int{1, 2} },
-		"is unknown":              func(d *draft) { d.Referenda[0].Rule.Kind = 3 },
-		"the quorum is":           func(d *draft) { d.Referenda[1].Rule.QuorumPercent = 101 },
-		"offices under it":        func(d *draft) { d.Referenda[0].Rule.Kind = federation.DoubleMajority },
+		"the majority must":       func(d *draft) { d.Referenda[0].Rule.Majority.Numerator = 2 },
+		"the quorum is":           func(d *draft) { d.Referenda[1].Rule.Quorum.Numerator = 101 },
+		"offices under it":        func(d *draft) { d.Referenda[0].Rule.AreaMajority = federation.MoreThanHalf },
 		"the overtime":            func(d *draft) { d.Mixing.Overtime = -1 },
 		"the place a must differ": func(d *draft) { d.Offices[3].Places[0].ID = "a" },
 		"more voters than":        func(d *draft) { d.Offices[3].Places[0].Voters = 6 },

@@ -127,6 +127,7 @@ func (b *Box) Add(ballot *Ballot) Standing {
 func (b *Box) Order(o *Order) {
 	if o.Concerns(b.seal.Referendum) {
 		b.orders = append(b.orders, OrderEntry(o))
+		b.seal.CountOrder(o)
 	}
 }
 

@@ -87,6 +87,7 @@ func Combine(m *federation.Manifest, referendum, office int, fillings []Filling)
 		}
 	}
 	slices.SortFunc(s.Gaps, func(a, b Gap) int { return a.Office - b.Office })
+	sortSlots(s.Areas)
 	var err error
 	if s.Tally, err = sumSlots(s.Slots, len(m.Referenda[referendum].Options)); err != nil {
 		return nil, err
@@ -101,7 +102,7 @@ func (s *Seal) fill(m *federation.Manifest, child int, f Filling) error {
 		return ErrWaiting
 	case f.Declaration == nil && f.Seal.Office == child && f.Seal.Referendum == s.Referendum:
 		s.Slots = append(s.Slots, Slot{Office: child, Hash: f.Seal.Hash, Tally: f.Seal.Tally})
-		s.Gaps = append(s.Gaps, f.Seal.Gaps...)
+		s.Gaps, s.Areas = append(s.Gaps, f.Seal.Gaps...), append(s.Areas, f.Seal.sealedAreas(m)...)
 	case f.Seal == nil && f.Declaration.Office == child && f.Declaration.Referendum == s.Referendum:
 		s.Slots = append(s.Slots, Slot{Office: child, Failed: true, Hash: f.Declaration.Hash()})
 		s.Gaps = append(s.Gaps, Gap{Office: child, Electorate: m.Offices[child].Electorate})

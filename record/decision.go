@@ -12,9 +12,15 @@ const (
 	OnlyBlanks                 // there are ballots, but none for or against
 	Tie                        // as many for as against
 	Outvoted                   // more against than for
-	AreasMissed                // a majority of the voters, but not in most areas
+	ShareMissed                // more for than against, but not the share that the rule asks for
+	AreasMissed                // a majority of the voters, but not in enough areas
 	Carried
 )
+
+// String returns the ground's name in JSON and CSV.
+func (g Ground) String() string {
+	return [...]string{"no_ballots", "quorum_missed", "only_blanks", "tie", "outvoted", "share_missed", "areas_missed", "carried"}[g]
+}
 
 // A Decision is what a rule makes of a seal.
 type Decision struct {
@@ -26,21 +32,22 @@ type Decision struct {
 	Ground  Ground
 	// CouldChange says that the voters whom the total leaves out, had all of them
 	// voted one way, would have turned Passed around. They are the electorate of
-	// the failed offices and the voters who were not served. GapsCouldChange and
-	// NotServedCouldChange say that one of those groups would have been enough.
-	CouldChange, GapsCouldChange, NotServedCouldChange bool
+	// the failed offices, the voters who were not served and those who vote on
+	// paper. The other three say that one of those groups would have been enough.
+	CouldChange, GapsCouldChange, NotServedCouldChange, PaperCouldChange bool
 
 	For, Against, Blank uint64
+	ForNeeded           uint64 // the fewest of For and Against that are the rule's majority
 	// QuorumBallots is the fewest ballots that meet the quorum, if one applies.
 	// It is a share of the whole electorate, gaps included.
 	QuorumBallots uint64
-	// Won and Areas count the children with a majority for the proposal, and all
-	// children, if a double majority applies. A failed child is not won.
-	Won, Areas int
+	// Won, AreasNeeded and Areas are the weights of the areas with a majority for the
+	// proposal, of those that it needs, and of all. A failed area is not won.
+	Won, AreasNeeded, Areas uint64
 }
 
 // Share returns the share that decides: the proposal's, of the ballots for and
-// against. It must exceed one half. Share reports false if there are no such ballots.
+// against. Share reports false if there are no such ballots.
 func (d Decision) Share() (float64, bool) {
 	if d.For+d.Against == 0 {
 		return 0, false
@@ -55,15 +62,19 @@ func Decide(m *federation.Manifest, s *Seal) Decision {
 	// It is enough to have everyone vote for the side that lost. One more ballot
 	// for the proposal never harms it, and one more against helps only to meet a
 	// quorum, which a ballot for it would meet as well.
-	turns := func(gaps, notServed bool) bool {
-		return supposition{gaps, notServed, !d.Passed}.decide(m, s).Passed != d.Passed
+	turns := func(x supposition) bool {
+		x.inFavour = !d.Passed
+		return x.decide(m, s).Passed != d.Passed
 	}
-	d.CouldChange, d.GapsCouldChange, d.NotServedCouldChange = turns(true, true), turns(true, false), turns(false, true)
+	d.CouldChange = turns(supposition{gaps: true, notServed: true, paper: true})
+	d.GapsCouldChange = turns(supposition{gaps: true})
+	d.NotServedCouldChange = turns(supposition{notServed: true})
+	d.PaperCouldChange = turns(supposition{paper: true})
 	return d
 }
 
 // A supposition says which of the voters left out are taken to have voted, and how.
-type supposition struct{ gaps, notServed, inFavour bool }
+type supposition struct{ gaps, notServed, paper, inFavour bool }
 
 // count sorts the ballots of an area in which failed offices hold so many voters.
 func (x supposition) count(rule federation.Rule, t Tally, missing uint64) (d Decision) {
@@ -76,6 +87,9 @@ func (x supposition) count(rule federation.Rule, t Tally, missing uint64) (d Dec
 	}
 	if x.notServed {
 		*side += t.NotServed
+	}
+	if x.paper {
+		*side += t.Paper
 	}
 	for option, n := range t.Counts {
 		switch {
@@ -94,25 +108,33 @@ func (x supposition) decide(m *federation.Manifest, s *Seal) Decision {
 	referendum := &m.Referenda[s.Referendum]
 	rule := referendum.Rule
 	d := x.count(rule, s.Tally, s.Missing())
-	d.Binding = s.Office == referendum.District
-	switch {
-	case !d.Binding:
-	case rule.Kind == federation.Quorum:
-		d.QuorumBallots = (s.Electorate*uint64(rule.QuorumPercent) + 99) / 100
-	case rule.Kind == federation.DoubleMajority:
-		d.Areas = len(s.Slots)
-		for _, slot := range s.Slots {
-			if area := x.count(rule, slot.Tally, s.MissingUnder(m, slot.Office)); area.For > area.Against {
-				d.Won++
-			}
-		}
+	d.ForNeeded = federation.MoreThanHalf.Of(d.For + d.Against)
+	if d.Binding = s.Office == referendum.District; d.Binding {
+		d.ForNeeded, d.QuorumBallots = rule.Majority.Of(d.For+d.Against), rule.Quorum.Of(s.Electorate)
+		d.Won, d.AreasNeeded, d.Areas = x.areasWon(m, s), rule.AreaMajority.Of(rule.Weight()), rule.Weight()
 	}
 	d.Ground = d.ground()
 	d.Passed = d.Ground == Carried
 	return d
 }
 
+func (x supposition) areasWon(m *federation.Manifest, s *Seal) (weight uint64) {
+	rule := m.Referenda[s.Referendum].Rule
+	for _, area := range rule.Areas {
+		slot, _ := s.area(area.Office) // empty if it is lost
+		missing := s.MissingUnder(m, area.Office)
+		if s.lost(m, area.Office) {
+			missing = m.Offices[area.Office].Electorate
+		}
+		if d := x.count(rule, slot.Tally, missing); d.For > d.Against {
+			weight += uint64(area.Weight)
+		}
+	}
+	return weight
+}
+
 func (d Decision) ground() Ground {
+	short := d.For < d.ForNeeded
 	switch ballots := d.For + d.Against + d.Blank; {
 	case ballots == 0:
 		return NoBallots
@@ -120,11 +142,13 @@ func (d Decision) ground() Ground {
 		return QuorumMissed
 	case ballots == d.Blank:
 		return OnlyBlanks
-	case d.For == d.Against:
+	case short && d.For == d.Against:
 		return Tie
-	case d.For < d.Against:
+	case short && d.For < d.Against:
 		return Outvoted
-	case d.Areas > 0 && 2*d.Won <= d.Areas:
+	case short:
+		return ShareMissed
+	case d.Won < d.AreasNeeded:
 		return AreasMissed
 	}
 	return Carried

@@ -1,7 +1,9 @@
 package record_test
 
 import (
+	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"referendum/federation"
@@ -15,13 +17,21 @@ const (
 	byMajority = iota
 	byQuorum
 	byDoubleMajority
+	byOwnRule
 )
 
 // ruled has a referendum for each rule. Its options are yes, no and blank.
-func ruled(spec federationtest.Spec) *federationtest.Federation {
-	for _, rule := range []federation.Rule{{}, {Kind: federation.Quorum, QuorumPercent: 50}, {Kind: federation.DoubleMajority}} {
+func ruled(spec federationtest.Spec, more ...federation.Rule) *federationtest.Federation {
+	double := federation.Rule{AreaMajority: federation.MoreThanHalf}
+	top := slices.IndexFunc(spec.Offices, func(o federationtest.Office) bool { return o.Parent == "" })
+	for i, o := range spec.Offices {
+		if o.Parent == spec.Offices[top].ID {
+			double.Areas = append(double.Areas, federation.Area{Office: i, Weight: 1})
+		}
+	}
+	for i, rule := range append([]federation.Rule{{}, {Quorum: federation.AtLeastPercent(50)}, double}, more...) {
 		rule.Blank = []int{2}
-		spec.Referenda = append(spec.Referenda, federation.DraftReferendum{ID: rule.Kind.String(), Question: "Well?", Rule: rule})
+		spec.Referenda = append(spec.Referenda, federation.DraftReferendum{ID: fmt.Sprint("rule-", i), Question: "Well?", Rule: rule})
 	}
 	return federationtest.New(spec)
 }
@@ -82,7 +92,8 @@ func TestNoRuleAppliesBelowTheDistrict(t *testing.T) {
 // way in which its voters could have voted.
 func TestCouldChangeAgreesWithTryingEveryVote(t *testing.T) {
 	const voters = 3
-	f, rng := ruled(federationtest.Tree(voters, 3, 2)), rand.New(random(6))
+	spec := federationtest.Tree(voters, 3, 2)
+	f, rng := ruled(spec, weightedTowns(spec)), rand.New(random(6))
 	var votes [][]uint64
 	for i := range uint64(64) {
 		if yes, no, blank := i/16, i/4%4, i%4; yes+no+blank <= voters {
@@ -90,19 +101,19 @@ func TestCouldChangeAgreesWithTryingEveryVote(t *testing.T) {
 		}
 	}
 	seen := make(map[[2]bool]bool)
-	for round := range 90 {
+	for round := range 120 {
 		counts := make([][]uint64, 6)
 		for i := range counts {
 			counts[i] = votes[rng.IntN(len(votes))]
 		}
 		failed := rng.IntN(len(counts))
 		counts[failed] = nil
-		got, changed := decide(f, round%3, counts), false
+		got, changed := decide(f, round%4, counts), false
 		for _, counts[failed] = range votes {
-			changed = changed || decide(f, round%3, counts).Passed != got.Passed
+			changed = changed || decide(f, round%4, counts).Passed != got.Passed
 		}
 		if got.CouldChange != changed {
-			t.Fatalf("rule %d, %v with office %d failed: %+v", round%3, counts, failed, got)
+			t.Fatalf("rule %d, %v with office %d failed: %+v", round%4, counts, failed, got)
 		}
 		seen[[2]bool{got.Passed, changed}] = true
 	}
@@ -157,6 +168,72 @@ func TestADecisionSaysWhoCouldHaveChangedIt(t *testing.T) {
 		if total.NotServed != c.notServed || total.NoAnswer != c.noAnswer ||
 			d.Passed != c.passed || d.CouldChange != c.any || d.GapsCouldChange != c.gaps || d.NotServedCouldChange != c.notServedDo {
 			t.Errorf("%s: %+v of %+v", name, d, total.Tally)
+		}
+	}
+}
+
+// weightedTowns asks for a quorum, two thirds, and a majority in towns with more than half
+// of the weight. The first town weighs as much as four others.
+func weightedTowns(spec federationtest.Spec) federation.Rule {
+	rule := federation.Rule{Majority: must.Get(federation.ParseShare("at least 2/3")), Quorum: federation.AtLeastPercent(10), AreaMajority: federation.MoreThanHalf}
+	for i, o := range spec.Offices {
+		if o.Voters > 0 {
+			rule.Areas = append(rule.Areas, federation.Area{Office: i, Weight: 1})
+		}
+	}
+	rule.Areas[0].Weight = 4
+	return rule
+}
+
+func TestSharesAndWeightedAreasFarBelowTheDistrict(t *testing.T) {
+	spec := federationtest.Tree(100, 2, 1, 2)
+	f, none := ruled(spec, weightedTowns(spec)), []uint64{0, 0, 0}
+	for name, c := range map[string]struct {
+		counts [][]uint64
+		want   record.Ground
+		won    uint64
+	}{
+		"exactly two thirds":     {[][]uint64{{40, 20, 0}, none, none, none}, record.Carried, 4},
+		"one short":              {[][]uint64{{39, 20, 0}, none, none, none}, record.ShareMissed, 4},
+		"three light towns":      {[][]uint64{none, {20, 0, 0}, {20, 0, 0}, {20, 0, 0}}, record.AreasMissed, 3},
+		"the heavy town is lost": {[][]uint64{nil, {20, 0, 0}, {20, 0, 0}, {20, 0, 0}}, record.AreasMissed, 3},
+		"no quorum":              {[][]uint64{{39, 0, 0}, none, none, none}, record.QuorumMissed, 4},
+	} {
+		if d := decide(f, byOwnRule, c.counts); d.Ground != c.want || d.Won != c.won || d.AreasNeeded != 4 || d.Areas != 7 {
+			t.Errorf("%s: %+v", name, d)
+		}
+	}
+}
+
+func TestASealRepeatsItsAreasTruly(t *testing.T) {
+	spec := federationtest.Tree(100, 2, 2)
+	f := ruled(spec, weightedTowns(spec))
+	m := f.Manifest
+	all := recordtest.RollUp(f, byOwnRule, func(office int) (filling record.Filling) {
+		if m.Offices[office].Municipal() {
+			filling = recordtest.Sealed(f, byOwnRule, office, 1, 2, 0)
+		}
+		return filling
+	})
+	top, child := *all[m.Top].Seal.Seal, all[m.Offices[m.Top].Children[0]].Seal
+	must.Do(top.CheckChild(m, child))
+	top.Areas = slices.Clone(top.Areas)
+	if top.Areas[0].Counts = []uint64{2, 1, 0}; top.CheckChild(m, child) == nil {
+		t.Error("a seal may turn an area around")
+	}
+	top.Areas = top.Areas[1:]
+	if _, err := record.ParseSeal(m, top.Text(m)); err == nil {
+		t.Error("a seal may leave an area out")
+	}
+}
+
+func TestThoseWhoVoteOnPaperCouldMeetAQuorum(t *testing.T) {
+	f := ruled(federationtest.Flat(100), federation.Rule{Quorum: federation.AtLeastPercent(33)})
+	for paper, want := range map[uint64]bool{2: false, 5: true} {
+		town := recordtest.SealedTally(f, byOwnRule, 0, record.Tally{Counts: []uint64{20, 10, 0}, Paper: paper})
+		total := recordtest.Sign(f, must.Get(record.Combine(f.Manifest, byOwnRule, f.Manifest.Top, []record.Filling{town}))).Seal
+		if d := record.Decide(f.Manifest, total); d.Ground != record.QuorumMissed || d.CouldChange != want || d.PaperCouldChange != want {
+			t.Errorf("with %d on paper: %+v", paper, d)
 		}
 	}
 }

@@ -28,6 +28,8 @@ type Order struct {
 	Office int // it binds this office, and all beneath it
 	Cancel *Cancellation
 	Extend *Extension
+
+	counted bool // the vote's seals count those who vote on paper
 }
 
 // A Cancellation ends the right to vote of a credential that has no token.
@@ -105,6 +107,7 @@ func newOrder(m *federation.Manifest, o *Order, body []byte) (*Order, error) {
 	if !secondSeal(m) {
 		return nil, malformed("a vote under a manifest of version %d takes no orders", m.Version)
 	}
+	o.counted = countsPaper(m)
 	o.Document = Document{Signers: o.Office, purpose: purposeOrder, body: body}
 	if office := &m.Offices[o.Office]; len(office.Officials) < federation.OfficialsQuorum {
 		o.Signers = office.Parent
@@ -159,3 +162,13 @@ func readExtension(p *textParser) (*Order, error) {
 func (o *Order) Concerns(referendum int) bool {
 	return o.Extend == nil || o.Extend.Referendum == referendum
 }
+
+// CountOrder notes a resident whom a carried-out order sent to the paper ballot.
+func (t *Tally) CountOrder(o *Order) {
+	if o.counted && o.Cancel != nil && o.Cancel.Cause == Paper {
+		t.Paper++
+	}
+}
+
+// countsPaper reports whether a vote's seals have Tally.Paper.
+func countsPaper(m *federation.Manifest) bool { return m.Version >= 4 }

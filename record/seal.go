@@ -28,6 +28,7 @@ type Seal struct {
 	Closing merkle.Hash
 
 	Slots []Slot // one for each child, in manifest order
+	Areas []Slot // those of the rule's sealed areas beneath the children, by ascending index
 	Gaps  []Gap  // the failed offices at any depth beneath, by ascending index
 }
 
@@ -66,12 +67,14 @@ func (s *Seal) MissingUnder(m *federation.Manifest, office int) uint64 {
 }
 
 // Slot finds the slot of a child.
-func (s *Seal) Slot(child int) (Slot, bool) {
-	i, found := slices.BinarySearchFunc(s.Slots, child, func(slot Slot, child int) int { return slot.Office - child })
+func (s *Seal) Slot(child int) (Slot, bool) { return findSlot(s.Slots, child) }
+
+func findSlot(slots []Slot, child int) (Slot, bool) {
+	i, found := slices.BinarySearchFunc(slots, child, func(slot Slot, child int) int { return slot.Office - child })
 	if !found {
 		return Slot{}, false
 	}
-	return s.Slots[i], true
+	return slots[i], true
 }
 
 // GapOver finds the gap that is the given office or one of its ancestors.

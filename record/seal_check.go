@@ -22,6 +22,9 @@ func (s *Seal) check(m *federation.Manifest) error {
 	if err := s.checkSlots(m); err != nil {
 		return err
 	}
+	if err := s.checkAreas(m); err != nil {
+		return err
+	}
 	if err := s.Tally.check(s.Electorate - s.Missing()); err != nil {
 		return err
 	}
@@ -99,7 +102,7 @@ func (s *Seal) CheckChild(m *federation.Manifest, child *SignedSeal) error {
 		return inconsistent("the seal of %s does not hold this seal of %s", parentID, childID)
 	}
 	beneath := slices.DeleteFunc(slices.Clone(s.Gaps), func(g Gap) bool { return !m.Covers(child.Office, g.Office) })
-	if !slot.Equal(child.Tally) || !slices.Equal(beneath, child.Gaps) {
+	if !slot.Equal(child.Tally) || !slices.Equal(beneath, child.Gaps) || !s.repeatsAreas(m, child.Seal) {
 		return inconsistent("the seal of %s misquotes the seal of %s", parentID, childID)
 	}
 	return nil

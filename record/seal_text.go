@@ -27,11 +27,17 @@ func (s *Seal) Text(m *federation.Manifest) []byte {
 	if secondSeal(m) {
 		text = fmt.Appendf(text, "no-answer %d\nnot-served %d\n", s.NoAnswer, s.NotServed)
 	}
+	if countsPaper(m) {
+		text = fmt.Appendf(text, "paper %d\n", s.Paper)
+	}
 	if s.Closing != (merkle.Hash{}) {
 		text = fmt.Appendf(text, "closing %x\n", s.Closing[:])
 	}
 	for _, slot := range s.Slots {
 		text = slot.appendLine(text, m)
+	}
+	for _, area := range s.Areas {
+		text = area.appendLine(append(text, "area "...), m)
 	}
 	for _, gap := range s.Gaps {
 		text = fmt.Appendf(text, "gap %s %d\n", m.Offices[gap.Office].ID, gap.Electorate)
@@ -46,6 +52,9 @@ func (s Slot) appendLine(text []byte, m *federation.Manifest) []byte {
 	text = appendNumbers(fmt.Appendf(text, "sealed %s %x %d", m.Offices[s.Office].ID, s.Hash[:], s.Tokens), s.Counts...)
 	if secondSeal(m) {
 		text = appendNumbers(text, s.NoAnswer, s.NotServed)
+	}
+	if countsPaper(m) {
+		text = appendNumbers(text, s.Paper)
 	}
 	return append(text, '\n')
 }
@@ -101,16 +110,17 @@ func readSeal(p *textParser) *Seal {
 	if secondSeal(p.m) {
 		s.NoAnswer, s.NotServed = p.key("no-answer").number(), p.key("not-served").number()
 	}
+	if countsPaper(p.m) {
+		s.Paper = p.key("paper").number()
+	}
 	for p.more() {
 		switch p.word() {
 		case "closing":
 			s.Closing = p.hash()
 		case "sealed":
-			slot := Slot{Office: p.office(), Hash: p.hash(), Tally: Tally{Tokens: p.number(), Counts: p.numbers(options)}}
-			if secondSeal(p.m) {
-				slot.NoAnswer, slot.NotServed = p.number(), p.number()
-			}
-			s.Slots = append(s.Slots, slot)
+			s.Slots = append(s.Slots, readSealedSlot(p, options))
+		case "area":
+			s.Areas = append(s.Areas, readSealedSlot(p.key("sealed"), options))
 		case "failed":
 			s.Slots = append(s.Slots, Slot{Office: p.office(), Failed: true, Hash: p.hash()})
 		case "gap":
@@ -120,4 +130,15 @@ func readSeal(p *textParser) *Seal {
 		}
 	}
 	return s
+}
+
+func readSealedSlot(p *textParser, options int) Slot {
+	slot := Slot{Office: p.office(), Hash: p.hash(), Tally: Tally{Tokens: p.number(), Counts: p.numbers(options)}}
+	if secondSeal(p.m) {
+		slot.NoAnswer, slot.NotServed = p.number(), p.number()
+	}
+	if countsPaper(p.m) {
+		slot.Paper = p.number()
+	}
+	return slot
 }

@@ -15,6 +15,9 @@ type Tally struct {
 	// NotServed counts the eligible voters who asked in time and got no token.
 	// The sealed logs hold their signed requests.
 	NotServed uint64
+	// Paper counts the residents whose credential was cancelled for a vote on paper.
+	// No total has their ballots.
+	Paper uint64
 }
 
 // NewTally returns a referendum's empty tally.
@@ -46,7 +49,7 @@ func (t Tally) Saved() uint64 { return t.Ballots() + t.NoAnswer }
 
 // Equal reports whether both tallies hold the same numbers.
 func (t Tally) Equal(u Tally) bool {
-	return t.Tokens == u.Tokens && t.NoAnswer == u.NoAnswer && t.NotServed == u.NotServed && slices.Equal(t.Counts, u.Counts)
+	return t.Tokens == u.Tokens && t.NoAnswer == u.NoAnswer && t.NotServed == u.NotServed && t.Paper == u.Paper && slices.Equal(t.Counts, u.Counts)
 }
 
 // Add adds a tally of the same referendum. After an error, t is of no use.
@@ -60,6 +63,7 @@ func (t *Tally) Add(u Tally) error {
 	add(&t.Tokens, u.Tokens)
 	add(&t.NoAnswer, u.NoAnswer)
 	add(&t.NotServed, u.NotServed)
+	add(&t.Paper, u.Paper)
 	for option, count := range u.Counts {
 		add(&t.Counts[option], count)
 	}
@@ -77,6 +81,9 @@ func (t Tally) check(electorate uint64) error {
 	}
 	if t.NotServed > electorate-t.Tokens {
 		return inconsistent("%d voters not served, where %d have no token", t.NotServed, electorate-t.Tokens)
+	}
+	if t.Paper > electorate-t.Tokens-t.NotServed {
+		return inconsistent("%d voters on paper, where %d are left", t.Paper, electorate-t.Tokens-t.NotServed)
 	}
 	left := t.Tokens
 	for _, count := range append(slices.Clip(t.Counts), t.NoAnswer) {

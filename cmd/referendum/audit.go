@@ -171,25 +171,10 @@ func printRecounted(w io.Writer, m *federation.Manifest, seal *record.SignedSeal
 	if missing := seal.Missing(); missing > 0 {
 		fmt.Fprintf(w, "  %10d  voters are in offices recorded as failed\n", missing)
 	}
-	if who := couldChange(record.Decide(m, seal.Seal)); who != "" {
-		fmt.Fprintf(w, "  The outcome could have been changed by %s.\n", who)
+	if seal.Paper > 0 {
+		fmt.Fprintf(w, "  %10d  vote on paper, and are in no count\n", seal.Paper)
 	}
-}
-
-// couldChange names the voters left out who could have turned a decision, if any.
-func couldChange(d record.Decision) string {
-	const notServed, gaps = "the voters who were not served", "the voters of the failed offices"
-	switch {
-	case !d.Binding || !d.CouldChange:
-		return ""
-	case d.NotServedCouldChange && d.GapsCouldChange:
-		return notServed + ", or by " + gaps
-	case d.NotServedCouldChange:
-		return notServed
-	case d.GapsCouldChange:
-		return gaps
-	}
-	return notServed + " together with " + gaps
+	printDecision(w, m, seal.Seal)
 }
 
 func printChanges(w io.Writer, changes []audit.Changes) {
@@ -231,7 +216,7 @@ func printAuditJSON(w io.Writer, m *federation.Manifest, report *audit.Report) e
 		}
 		d := record.Decide(m, seal.Seal)
 		apart[referendum.ID][m.Offices[seal.Office].ID] = map[string]any{
-			"no_answer": seal.NoAnswer, "not_served": seal.NotServed, "missing": seal.Missing(), "could_change": d.Binding && d.CouldChange,
+			"no_answer": seal.NoAnswer, "not_served": seal.NotServed, "paper": seal.Paper, "missing": seal.Missing(), "could_change": d.Binding && d.CouldChange,
 		}
 		totals[referendum.ID][m.Offices[seal.Office].ID] = counts
 	}
@@ -239,7 +224,7 @@ func printAuditJSON(w io.Writer, m *federation.Manifest, report *audit.Report) e
 	encoder.SetIndent("", "  ")
 	return encoder.Encode(map[string]any{
 		"version": 1, "manifest": fmt.Sprintf("%x", m.Hash), "passed": len(report.Findings) == 0,
-		"totals": totals, "apart": apart, "changes": append([]audit.Changes{}, report.Changes...),
+		"decisions": decisionsJSON(m, report), "totals": totals, "apart": apart, "changes": append([]audit.Changes{}, report.Changes...),
 		"findings": append([]audit.Finding{}, report.Findings...), "notes": append([]string{}, report.Notes...),
 		"ballots": report.Ballots, "batches": report.Batches, "blames": report.Blames, "bytes": report.Bytes,
 		"seconds": report.Elapsed.Seconds(), "cpu_seconds": report.CPU.Seconds(),

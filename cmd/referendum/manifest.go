@@ -137,11 +137,11 @@ func printManifest(m *federation.Manifest) {
 		fmt.Printf("\n%s: %s\n", ref.ID, strings.Join(ref.Wording().Paragraphs(), "\n  "))
 		fmt.Printf("  district  %s (%s), %d voters\n", district.FullName(), district.ID, district.Electorate)
 		fmt.Printf("  open      from %s to %s\n", ref.Opens.Format(time.RFC3339), ref.Closes.Format(time.RFC3339))
-		fmt.Printf("  options   %s\n  rule      %s", describeOptions(ref.Options, ref.Rule), ref.Rule.Kind)
-		if ref.Rule.Kind == federation.Quorum {
-			fmt.Printf(" of %d%%", ref.Rule.QuorumPercent)
+		fmt.Printf("  options   %s\n  needs     %v\n", describeOptions(ref.Options, ref.Rule), ref.Rule)
+		for _, area := range ref.Rule.Areas {
+			o := &m.Offices[area.Office]
+			fmt.Printf("  area      %s (%s), %d voters, weight %d\n", o.FullName(), o.ID, o.Electorate, area.Weight)
 		}
-		fmt.Println()
 		for _, w := range ref.Translations {
 			fmt.Printf("  in %-6s %s\n            %s\n", w.Language, strings.Join(w.Paragraphs(), "\n            "), describeOptions(w.Options, ref.Rule))
 		}

@@ -8,6 +8,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"time"
 
@@ -195,7 +196,7 @@ func withDefaults(ref federation.DraftReferendum, top string) federation.DraftRe
 	if ref.Options == nil {
 		ref.Options = []string{"yes", "no", "blank"}
 	}
-	if rule := ref.Rule; rule.Kind == federation.Majority && rule.Proposal == 0 && rule.Blank == nil {
+	if reflect.ValueOf(ref.Rule).IsZero() {
 		ref.Rule = federation.DefaultRule(ref.Options)
 	}
 	return ref

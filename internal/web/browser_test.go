@@ -110,7 +110,7 @@ func valley(t *testing.T, closes time.Time, late string) *publictest.Network {
 		ID: "rail", Question: "Shall the valley railway be reopened?\n\nThe line would run hourly, and be paid for over twenty years.", Language: "en",
 		Translations: []federation.Wording{{Language: "fr", Question: "Faut-il rouvrir le chemin de fer ?", Options: []string{"oui", "non", "blanc"}}},
 	}, {
-		ID: "park", Question: "Shall the old quarry become a park?", Rule: federation.Rule{Kind: federation.Quorum, QuorumPercent: 50, Blank: []int{2}},
+		ID: "park", Question: "Shall the old quarry become a park?", Rule: federation.Rule{Quorum: federation.AtLeastPercent(50), Blank: []int{2}},
 	}}
 	for i := range spec.Referenda {
 		spec.Referenda[i].Opens, spec.Referenda[i].Closes = closes.Add(-12*time.Hour), closes

@@ -32,13 +32,14 @@ func Freeze(planFile, entriesDir string, organiser sig.PrivateKey, out string, r
 }
 
 func (p *plan) freeze(offices []federation.DraftOffice, rolls []*federation.Roll, organiser sig.PrivateKey) (*federation.Manifest, error) {
-	draft, err := p.draft()
+	// The manifest must not depend on what the files happen to be called.
+	offices = slices.SortedStableFunc(slices.Values(offices), func(a, b federation.DraftOffice) int { return strings.Compare(a.ID, b.ID) })
+	offices, err := p.SmallRolls.share(offices, p.Referenda, rolls)
 	if err != nil {
 		return nil, err
 	}
-	// The manifest must not depend on what the files happen to be called.
-	draft.Offices = slices.SortedStableFunc(slices.Values(offices), func(a, b federation.DraftOffice) int { return strings.Compare(a.ID, b.ID) })
-	if err := p.SmallRolls.share(draft, rolls); err != nil {
+	draft, err := p.draft(offices)
+	if err != nil {
 		return nil, err
 	}
 	frozen, err := draft.Freeze(organiser)

@@ -106,7 +106,7 @@ func TestThePlanBecomesTheManifest(t *testing.T) {
 	c := newCeremony(t)
 	m := must.Get(c.freeze(t, samplePlan))
 	ref, opens := m.Referenda[0], time.Date(2031, 3, 2, 7, 0, 0, 0, time.UTC)
-	rule := federation.Rule{Kind: federation.Quorum, Proposal: 2, Blank: []int{0}, QuorumPercent: 40}
+	rule := federation.Rule{Proposal: 2, Blank: []int{0}, Majority: federation.MoreThanHalf, Quorum: federation.AtLeastPercent(40)}
 	if !ref.Opens.Equal(opens) || ref.Closes.Sub(opens) != 12*time.Hour || !reflect.DeepEqual(ref.Rule, rule) || m.Mixing.Floor != 20 || m.Mixing.Batch != 100 {
 		t.Errorf("got %+v with %+v", ref, m.Mixing)
 	}
@@ -143,6 +143,16 @@ func TestFaultyPlansAreRefused(t *testing.T) {
 		{`"yes"]`, `"ja"]`, "name the one that must win"},
 		{`["spoilt"]`, `["empty"]`, "not one of its options"},
 		{`"quorum"`, `"most"`, "not one of majority"},
+		{`"2031-03-02T19`, `"2076-03-02T19`, "45.0 years"},
+		{`rule =`, "open_for_days = 30\nrule =", "open_for_days = 1"},
+		{`rule =`, `majority = "2/3"` + "\nrule =", `not a share such as "at least 2/3"`},
+		{`rule =`, `quorum = "at least 2/3"` + "\nrule =", "keep one"},
+		{"= 40", "= 101", "possible to reach"},
+		{`rule =`, "areas = { M0 = 1 }\nrule =", "areas count only under"},
+		{`"quorum"`, `"double-majority"` + "\nareas = { M0 = 1 }", "M1 lies in none of the areas"},
+		{`"quorum"`, `"double-majority"` + "\nareas = { M0 = 1, M1 = 0 }", "weight of the area M1"},
+		{`"quorum"`, `"double-majority"` + "\nareas = { M0 = 1, M2 = 1 }", `"M2" are not among`},
+		{`"quorum"`, `"double-majority"` + "\nareas = { TOP = 1 }", "does not lie beneath"},
 		{"floor = 20", `overtime = "0s"`, "above zero"},
 		{"floor = 20", `overtime = "1999ms"`, "no time for a run"},
 		{"floor = 20", `last_call = "12h"`, "must open before last call"},

@@ -44,15 +44,15 @@ func parsePlan(text []byte) (*plan, error) {
 	return p, nil
 }
 
-// draft returns a draft that has no offices yet.
-func (p *plan) draft() (*federation.Draft, error) {
+// draft returns the draft for offices that are in their final order.
+func (p *plan) draft(offices []federation.DraftOffice) (*federation.Draft, error) {
 	mixing, err := p.Mixing.policy()
 	if err != nil {
 		return nil, err
 	}
-	draft := &federation.Draft{Name: p.Name, Mixing: mixing}
+	draft := &federation.Draft{Name: p.Name, Mixing: mixing, Offices: offices}
 	for _, planned := range p.Referenda {
-		ref, err := planned.draft(mixing.LastCall)
+		ref, err := planned.draft(mixing.LastCall, offices)
 		if err != nil {
 			return nil, fmt.Errorf("referendum %q: %w", planned.ID, err)
 		}

@@ -200,3 +200,16 @@ func TestPlansAsPeopleWriteThem(t *testing.T) {
 		t.Error("the plan in UTF-16 gave another manifest")
 	}
 }
+
+func TestAPlanCanAskForEveryConditionAtOnce(t *testing.T) {
+	plan := strings.NewReplacer(`"quorum"`, `"double-majority"`, `"2031-03-02T19`, `"2031-05-02T19`).Replace(samplePlan) + `open_for_days = 62
+majority = "At least 2/3"
+areas = { M0 = 2, M1 = 1 }
+area_majority = "more than 33,5 %"
+`
+	const want = "at least 2/3 of the ballots for and against, and a turnout of at least 40% of the electorate, " +
+		"and a majority in areas that have more than 33.5% of the weight of all 2"
+	if rule := must.Get(newCeremony(t).freeze(t, plan)).Referenda[0].Rule; rule.String() != want || rule.Weight() != 3 {
+		t.Errorf("got %v", rule)
+	}
+}

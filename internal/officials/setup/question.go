@@ -1,9 +1,9 @@
 package setup
 
 import (
-	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"regexp"
 	"slices"
 	"strings"
@@ -23,11 +23,10 @@ type plannedReferendum struct {
 	// Decoded into a time.Time, a time without a zone would get this machine's.
 	Opens  any `toml:"opens"`
 	Closes any `toml:"closes"`
+	// OpenForDays confirms a length of voting that is more likely a slip of the pen.
+	OpenForDays int `toml:"open_for_days"`
 
-	Rule          string   `toml:"rule"`
-	Proposal      string   `toml:"proposal"`
-	Blank         []string `toml:"blank"`
-	QuorumPercent int      `toml:"quorum_percent"`
+	plannedRule
 
 	Language     string                 `toml:"language"`
 	Translations map[string]translation `toml:"translation"` // by language
@@ -40,7 +39,7 @@ type translation struct {
 	Options map[string]string `toml:"options"`
 }
 
-func (p plannedReferendum) draft(lastCall time.Duration) (ref federation.DraftReferendum, err error) {
+func (p plannedReferendum) draft(lastCall time.Duration, offices []federation.DraftOffice) (ref federation.DraftReferendum, err error) {
 	ref = federation.DraftReferendum{ID: p.ID, Question: paragraphs(p.Question), District: p.District, Options: p.Options}
 	if ref.Opens, err = zonedTime("opens", p.Opens); err != nil {
 		return ref, err
@@ -50,6 +49,9 @@ func (p plannedReferendum) draft(lastCall time.Duration) (ref federation.DraftRe
 	}
 	if !ref.Opens.Before(ref.Closes.Add(-lastCall)) {
 		return ref, fmt.Errorf("it leaves no time to vote: it must open before last call, which is %v before it closes", lastCall)
+	}
+	if err := p.checkLength(ref.Closes.Sub(ref.Opens)); err != nil {
+		return ref, err
 	}
 	if err := checkOptionsDiffer(p.Options); err != nil {
 		return ref, err
@@ -66,8 +68,22 @@ func (p plannedReferendum) draft(lastCall time.Duration) (ref federation.DraftRe
 		}
 		ref.Translations = append(ref.Translations, wording)
 	}
-	ref.Rule, err = p.rule()
-	return ref, err
+	if ref.Rule, err = p.sides(); err != nil {
+		return ref, err
+	}
+	return ref, p.addConditions(&ref.Rule, offices)
+}
+
+// usualDays is the longest that voting lasts unless the plan says so twice. No order can close it early.
+const usualDays = 28
+
+func (p plannedReferendum) checkLength(open time.Duration) error {
+	days := int(math.Ceil(open.Hours() / 24))
+	if days == p.OpenForDays || days <= usualDays && p.OpenForDays == 0 {
+		return nil
+	}
+	return fmt.Errorf("voting would be open for %d days (%.1f years), and can never be shortened. "+
+		"Correct opens or closes, or if that is meant, say so: open_for_days = %[1]d", days, float64(days)/365.25)
 }
 
 var (
@@ -123,56 +139,6 @@ func zonedTime(name string, value any) (time.Time, error) {
 		return time.Time{}, fmt.Errorf("%s is missing", name)
 	}
 	return time.Time{}, fmt.Errorf("%s = %v must be a date and time with its zone, such as 2031-03-02T20:00:00+01:00", name, value)
-}
-
-// rule refuses to guess which option must win, or how a third one counts, since
-// that would be to guess the outcome.
-func (p plannedReferendum) rule() (rule federation.Rule, err error) {
-	rule = federation.DefaultRule(p.Options)
-	rule.QuorumPercent = p.QuorumPercent
-	if p.Rule != "" {
-		if rule.Kind, err = federation.ParseRuleKind(p.Rule); err != nil {
-			return rule, err
-		}
-	}
-	switch {
-	case p.Proposal != "":
-		if rule.Proposal, err = p.option(p.Proposal); err != nil {
-			return rule, err
-		}
-	case !slices.ContainsFunc(p.Options, func(option string) bool { return strings.EqualFold(option, "yes") }):
-		return rule, errors.New(`no option is "yes", so name the one that must win: proposal = "..."`)
-	}
-	if p.Blank == nil {
-		return rule, p.checkOneAgainst(rule)
-	}
-	rule.Blank = make([]int, len(p.Blank))
-	for i, name := range p.Blank {
-		if rule.Blank[i], err = p.option(name); err != nil {
-			return rule, err
-		}
-	}
-	slices.Sort(rule.Blank)
-	return rule, nil
-}
-
-func (p plannedReferendum) checkOneAgainst(rule federation.Rule) error {
-	var against []string
-	for i, option := range p.Options {
-		if i != rule.Proposal && !rule.IsBlank(i) {
-			against = append(against, option)
-		}
-	}
-	if len(against) < 2 {
-		return nil
-	}
-	var example []string
-	for _, i := range rule.Blank {
-		example = append(example, p.Options[i])
-	}
-	return fmt.Errorf("it is unclear whether all of %s count against %q. List the options that count toward turnout only, "+
-		"as in blank = [%s]; every option that is not in that list then counts against",
-		quoted(against), p.Options[rule.Proposal], quoted(append(example, against[len(against)-1])))
 }
 
 func quoted(texts []string) string {

@@ -20,19 +20,19 @@ type smallRolls struct {
 
 // share turns each office that is counted with a neighbour into a place of that
 // neighbour, whose roll becomes the union of theirs.
-func (s smallRolls) share(d *federation.Draft, rolls []*federation.Roll) error {
-	entries := make(map[string]*federation.DraftOffice, len(d.Offices))
-	for i := range d.Offices {
-		if id := d.Offices[i].ID; entries[id] != nil {
-			return fmt.Errorf("the office %s has two entries", id)
+func (s smallRolls) share(offices []federation.DraftOffice, referenda []plannedReferendum, rolls []*federation.Roll) ([]federation.DraftOffice, error) {
+	entries := make(map[string]*federation.DraftOffice, len(offices))
+	for i := range offices {
+		if id := offices[i].ID; entries[id] != nil {
+			return nil, fmt.Errorf("the office %s has two entries", id)
 		}
-		entries[d.Offices[i].ID] = &d.Offices[i]
+		entries[offices[i].ID] = &offices[i]
 	}
 	boxes := make(map[string][]federation.DraftOffice) // by host, which comes first
 	for _, id := range slices.Sorted(maps.Keys(s.CountWith)) {
 		hostID := s.CountWith[id]
-		if err := s.checkPair(d, entries[id], entries[hostID]); err != nil {
-			return fmt.Errorf("%s cannot be counted with %s: %w", id, hostID, err)
+		if err := s.checkPair(referenda, entries[id], entries[hostID]); err != nil {
+			return nil, fmt.Errorf("%s cannot be counted with %s: %w", id, hostID, err)
 		}
 		if boxes[hostID] == nil {
 			boxes[hostID] = append(boxes[hostID], *entries[hostID])
@@ -41,21 +41,21 @@ func (s smallRolls) share(d *federation.Draft, rolls []*federation.Roll) error {
 	}
 	for _, id := range slices.Sorted(maps.Keys(boxes)) {
 		if err := joinBox(entries[id], boxes[id], rolls); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	d.Offices = slices.DeleteFunc(d.Offices, func(o federation.DraftOffice) bool { return s.CountWith[o.ID] != "" })
-	for _, o := range d.Offices {
+	offices = slices.DeleteFunc(offices, func(o federation.DraftOffice) bool { return s.CountWith[o.ID] != "" })
+	for _, o := range offices {
 		if len(o.Replicas) == 0 {
-			return fmt.Errorf("%s has no replicas, so the plan must count it with a neighbour: under [small_rolls], count_with.%s = \"ID\"", o.ID, o.ID)
+			return nil, fmt.Errorf("%s has no replicas, so the plan must count it with a neighbour: under [small_rolls], count_with.%s = \"ID\"", o.ID, o.ID)
 		}
 	}
-	return nil
+	return offices, nil
 }
 
 // checkPair makes sure that sharing a box changes neither who may vote on a
 // question nor how it is decided.
-func (s smallRolls) checkPair(d *federation.Draft, place, host *federation.DraftOffice) error {
+func (s smallRolls) checkPair(referenda []plannedReferendum, place, host *federation.DraftOffice) error {
 	switch {
 	case place == nil || host == nil:
 		return errors.New("both must have sent an entry, under just these ids")
@@ -66,11 +66,11 @@ func (s smallRolls) checkPair(d *federation.Draft, place, host *federation.Draft
 	case place.Parent != host.Parent:
 		return errors.New("they must be under the same office")
 	}
-	for _, ref := range d.Referenda {
+	for _, ref := range referenda {
 		switch {
 		case ref.District == place.ID || ref.District == host.ID:
 			return fmt.Errorf("only %s votes on %s, and all who share a box must vote on the same questions", ref.District, ref.ID)
-		case ref.District == host.Parent && ref.Rule.Kind == federation.DoubleMajority:
+		case ref.isArea(place) || ref.isArea(host):
 			return fmt.Errorf("the double majority of %s needs a result from each of them", ref.ID)
 		}
 	}

@@ -14,7 +14,7 @@ import (
 type Outcome struct {
 	Binding bool   `json:"binding"`
 	Passed  bool   `json:"passed"`
-	Ground  string `json:"ground"` // one of grounds
+	Ground  string `json:"ground"` // see record.Ground
 	// Share is the proposal's part of the ballots for and against, or nil if there are none.
 	Share         *float64 `json:"share"`
 	QuorumBallots uint64   `json:"quorum_ballots,omitempty"`
@@ -22,6 +22,7 @@ type Outcome struct {
 	CouldChange          bool `json:"could_change"`
 	GapsCouldChange      bool `json:"gaps_could_change"`
 	NotServedCouldChange bool `json:"not_served_could_change"`
+	PaperCouldChange     bool `json:"paper_could_change"`
 
 	// Headline, Detail and Caveat say the same in words. Caveat is about the
 	// voters whom the count leaves out.
@@ -30,27 +31,29 @@ type Outcome struct {
 	Caveat   string `json:"caveat,omitempty"`
 }
 
-// grounds has each ground's name in JSON and CSV, and its headlines at the
+// grounds has each ground's headlines at the
 // district and below it, where only a simple majority is reported.
-var grounds = map[record.Ground]struct{ name, binding, local string }{
-	record.NoBallots:    {"no_ballots", "Not passed: no ballots were cast", "No ballots here"},
-	record.QuorumMissed: {"quorum_missed", "Not passed: too few people voted", ""},
-	record.OnlyBlanks:   {"only_blanks", "Not passed: no ballot was for or against", "No ballot for or against, here"},
-	record.Tie:          {"tie", "Not passed: a tie", "A tie, here"},
-	record.Outvoted:     {"outvoted", "Rejected", "A majority against, here"},
-	record.AreasMissed:  {"areas_missed", "Not passed: too few areas were for it", ""},
-	record.Carried:      {"carried", "Passed", "A majority for, here"},
+var grounds = map[record.Ground]struct{ binding, local string }{
+	record.NoBallots:    {"Not passed: no ballots were cast", "No ballots here"},
+	record.QuorumMissed: {"Not passed: too few people voted", ""},
+	record.OnlyBlanks:   {"Not passed: no ballot was for or against", "No ballot for or against, here"},
+	record.Tie:          {"Not passed: a tie", "A tie, here"},
+	record.Outvoted:     {"Rejected", "A majority against, here"},
+	record.ShareMissed:  {"Not passed: the majority is too small", ""},
+	record.AreasMissed:  {"Not passed: too few areas were for it", ""},
+	record.Carried:      {"Passed", "A majority for, here"},
 }
 
 // QuorumMissed reports whether the turnout decided, and not the split of the ballots.
-func (o *Outcome) QuorumMissed() bool { return o.Ground == grounds[record.QuorumMissed].name }
+func (o *Outcome) QuorumMissed() bool { return o.Ground == record.QuorumMissed.String() }
 
 func newOutcome(m *federation.Manifest, seal *record.Seal) *Outcome {
 	d := record.Decide(m, seal)
 	o := &Outcome{
-		Binding: d.Binding, Passed: d.Passed, Ground: grounds[d.Ground].name, QuorumBallots: d.QuorumBallots,
+		Binding: d.Binding, Passed: d.Passed, Ground: d.Ground.String(), QuorumBallots: d.QuorumBallots,
 		CouldChange: d.CouldChange, GapsCouldChange: d.GapsCouldChange, NotServedCouldChange: d.NotServedCouldChange,
-		Headline: grounds[d.Ground].local, Detail: detail(m, seal, d), Caveat: caveat(seal, d),
+		PaperCouldChange: d.PaperCouldChange,
+		Headline:         grounds[d.Ground].local, Detail: detail(m, seal, d), Caveat: caveat(seal, d),
 	}
 	if share, found := d.Share(); found {
 		o.Share = &share
@@ -64,24 +67,39 @@ func newOutcome(m *federation.Manifest, seal *record.Seal) *Outcome {
 func detail(m *federation.Manifest, seal *record.Seal, d record.Decision) string {
 	q := &m.Referenda[seal.Referendum]
 	split := fmt.Sprintf("%s for “%s” and %s against", figure.Count(d.For), q.Options[q.Rule.Proposal], figure.Count(d.Against))
-	quorum := fmt.Sprintf("The quorum is %s, or %d%% of the electorate, and the turnout was %s, or %s.",
-		figure.CountOf(d.QuorumBallots, "ballot"), q.Rule.QuorumPercent,
-		figure.Count(seal.Ballots()), figure.PercentNear(seal.Ballots(), seal.Electorate, q.Rule.QuorumPercent))
+	quorum := fmt.Sprintf("The quorum is %s, or %v of the electorate, and the turnout was %s, or %s.",
+		figure.CountOf(d.QuorumBallots, "ballot"), q.Rule.Quorum,
+		figure.Count(seal.Ballots()), figure.PercentNear(seal.Ballots(), seal.Electorate, percentOf(q.Rule.Quorum)))
 	if d.Ground == record.QuorumMissed {
 		return fmt.Sprintf("%s So it makes no difference that there were %s.", quorum, split)
 	}
 	if d.For+d.Against > 0 {
-		split += fmt.Sprintf(", which is %s in favour", figure.PercentNear(d.For, d.For+d.Against, half))
+		split += fmt.Sprintf(", which is %s in favour", figure.PercentNear(d.For, d.For+d.Against, percentOf(q.Rule.Majority)))
 	}
-	switch {
-	case !d.Binding:
+	if !d.Binding {
 		return fmt.Sprintf("%s. The referendum is decided by the total of %s.", split, m.Offices[q.District].FullName())
-	case d.QuorumBallots > 0:
-		return split + ". " + quorum
-	case d.Areas > 0:
-		return fmt.Sprintf("%s. It has a majority in %d of %d areas, and needs %d.", split, d.Won, d.Areas, d.Areas/2+1)
 	}
-	return split + "."
+	sentences := []string{split + "."}
+	if q.Rule.Majority != federation.MoreThanHalf {
+		sentences = append(sentences, fmt.Sprintf("It needs %v, which is %s.", q.Rule.Majority, figure.Count(d.ForNeeded)))
+	}
+	if d.QuorumBallots > 0 {
+		sentences = append(sentences, quorum)
+	}
+	if q.Rule.Weighted() {
+		sentences = append(sentences, fmt.Sprintf("It has a majority in areas that weigh %d of %d, and needs %d.", d.Won, d.Areas, d.AreasNeeded))
+	} else if d.Areas > 0 {
+		sentences = append(sentences, fmt.Sprintf("It has a majority in %d of %d areas, and needs %d.", d.Won, d.Areas, d.AreasNeeded))
+	}
+	return strings.Join(sentences, " ")
+}
+
+// percentOf returns a share as a whole percentage, or 0 if it is not one.
+func percentOf(s federation.Share) int {
+	if s.Denominator == 0 || 100*s.Numerator%s.Denominator != 0 {
+		return 0
+	}
+	return 100 * s.Numerator / s.Denominator
 }
 
 func caveat(seal *record.Seal, d record.Decision) string {
@@ -92,11 +110,14 @@ func caveat(seal *record.Seal, d record.Decision) string {
 	if seal.NotServed > 0 {
 		groups = append(groups, figure.CountOf(seal.NotServed, "voter")+" who asked in time and could not be served")
 	}
+	if seal.Paper > 0 {
+		groups = append(groups, figure.CountOf(seal.Paper, "voter")+" whose ballots are on paper")
+	}
 	if len(groups) == 0 {
 		return ""
 	}
 	they, could, what := "They", "could not", "the majority here"
-	if d.CouldChange && !d.GapsCouldChange && !d.NotServedCouldChange {
+	if d.CouldChange && !d.GapsCouldChange && !d.NotServedCouldChange && !d.PaperCouldChange {
 		they = "Together they"
 	}
 	if d.CouldChange {
@@ -109,15 +130,7 @@ func caveat(seal *record.Seal, d record.Decision) string {
 }
 
 func ruleInWords(q *federation.Referendum) string {
-	words := fmt.Sprintf("“%s” passes with more ballots for it than against it", q.Options[q.Rule.Proposal])
-	switch q.Rule.Kind {
-	case federation.Quorum:
-		words += fmt.Sprintf(", if at least %d%% of the electorate votes", q.Rule.QuorumPercent)
-	case federation.DoubleMajority:
-		words += ", both overall and in more than half of the areas"
-	case federation.Majority:
-	}
-	words += "."
+	words := fmt.Sprintf("“%s” passes with %v.", q.Options[q.Rule.Proposal], q.Rule)
 	for option, name := range q.Options {
 		switch {
 		case q.Rule.IsBlank(option):

@@ -62,7 +62,7 @@ func TestAnOutcomeIsToldAsItIs(t *testing.T) {
 				spec.Offices[0].Places = []federation.Place{{ID: "ISLE", Name: "Isle", Voters: 10}}
 			}
 			if c.quorum > 0 {
-				spec.Referenda = []federation.DraftReferendum{{ID: "rail", Rule: federation.Rule{Kind: federation.Quorum, QuorumPercent: c.quorum, Blank: []int{2}}}}
+				spec.Referenda = []federation.DraftReferendum{{ID: "rail", Rule: federation.Rule{Quorum: federation.AtLeastPercent(c.quorum), Blank: []int{2}}}}
 			}
 			n := publictest.Start(t, federationtest.New(spec))
 			n.RollUp(0, func(office int) record.Filling {

@@ -156,7 +156,7 @@ func newResult(m *federation.Manifest, referendum int) *Result {
 	q := &m.Referenda[referendum]
 	r := &Result{Version: Version, Voting: Closed, Manifest: hex.EncodeToString(m.Hash[:]), Referendum: Referendum{
 		ID: q.ID, District: m.Offices[q.District].ID, Opens: q.Opens, Closes: q.Closes, Wording: Wording(q.Wording()),
-		Rule: ruleInWords(q), Proposal: q.Rule.Proposal, Blank: q.Rule.Blank, quorumPercent: q.Rule.QuorumPercent,
+		Rule: ruleInWords(q), Proposal: q.Rule.Proposal, Blank: q.Rule.Blank, quorumPercent: percentOf(q.Rule.Quorum),
 	}}
 	for _, w := range q.Translations {
 		r.Referendum.Translations = append(r.Referendum.Translations, Wording(w))
