@@ -42,6 +42,9 @@ type Options struct {
 	// NotServed is called with each checked request of a voter who was not served.
 	// Calls for different offices overlap.
 	NotServed func(office, referendum int, credential sig.PublicKey)
+	// Order is called with each checked order, once for each log that holds it.
+	// Calls for different offices overlap.
+	Order func(*record.Order)
 	// Progress is called as log entries are checked. Calls never overlap.
 	Progress func(done, total int64)
 }

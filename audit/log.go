@@ -72,8 +72,14 @@ func (o *municipal) countStretch(count *recount, c checkedStretch) error {
 		o.count(batch)
 	}
 	o.advance(len(c.tail.entries))
-	if err := count.addTail(&c.tail, c.orders); err != nil || o.options.NotServed == nil {
+	if err := count.addTail(&c.tail, c.orders); err != nil {
 		return err
+	}
+	for i := 0; o.options.Order != nil && i < len(c.orders); i++ {
+		o.options.Order(c.orders[i])
+	}
+	if o.options.NotServed == nil {
+		return nil
 	}
 	for _, entry := range c.tail.entries[len(c.orders):] {
 		o.options.NotServed(o.office, count.seal.Referendum, entry.Request.Credential)

@@ -31,6 +31,7 @@ type DraftOffice struct {
 	RollSize int // without the reserve
 	Reserve  int
 	RollRoot merkle.Hash
+	Register uint64
 	Gateway  [32]byte
 	Places   []Place // the roll must hold their voters too
 }
@@ -51,7 +52,7 @@ func (o DraftOffice) Check() error {
 func (o DraftOffice) under(parent int) Office {
 	return Office{
 		ID: o.ID, Name: o.Name, Parent: parent, Replicas: o.Replicas, Officials: o.Officials, Exchange: o.Exchange,
-		Electorate: uint64(o.RollSize), Reserve: uint64(o.Reserve), RollRoot: o.RollRoot, Gateway: o.Gateway, Places: o.Places,
+		Electorate: uint64(o.RollSize), Reserve: uint64(o.Reserve), RollRoot: o.RollRoot, Register: o.Register, Gateway: o.Gateway, Places: o.Places,
 	}
 }
 

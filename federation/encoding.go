@@ -146,6 +146,9 @@ func (m *Manifest) appendOffice(b []byte, o Office) []byte {
 		return b
 	}
 	b = append(append(wire.AppendU32(b, int(o.Electorate)), o.RollRoot[:]...), o.Gateway[:]...)
+	if m.Version >= KeysVersion {
+		b = wire.AppendU64(b, o.Register)
+	}
 	if m.Version < placesVersion {
 		return b
 	}
@@ -175,6 +178,9 @@ func (m *Manifest) readOffice(r *wire.Reader) Office {
 	o.Electorate = uint64(r.U32())
 	r.Fill(o.RollRoot[:])
 	r.Fill(o.Gateway[:])
+	if m.Version >= KeysVersion {
+		o.Register = r.U64()
+	}
 	if m.Version >= placesVersion {
 		o.Reserve = uint64(r.U32())
 		o.Places = wire.ReadList(r, MaxPlaces, func(r *wire.Reader) Place {

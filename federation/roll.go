@@ -14,17 +14,26 @@ import (
 
 const (
 	rollHeader = "referendum roll\n"
-	// A roll has the later version only if it has a reserve.
-	plainRollVersion, reserveRollVersion = 1, 2
+	// A published roll has the second version only if it has a reserve. The third has a label.
+	plainRollVersion, reserveRollVersion, labelledRollVersion = 1, 2, 3
 )
 
 // MaxRollBytes bounds an encoded roll.
-const MaxRollBytes = len(rollHeader) + 9 + MaxRoll*len(sig.PublicKey{})
+const MaxRollBytes = len(rollHeader) + 21 + MaxIDBytes + MaxRoll*len(sig.PublicKey{})
+
+// A Label says whose a roll is. It stands in the file that an office makes and hands in, and
+// not in the one that replicas publish.
+type Label struct {
+	Office string // folded id; empty if the roll has no label
+	// Register is the start of the fingerprint of the residents for whom the roll was drawn.
+	Register uint64
+}
 
 // A Roll is the public keys of one office's credentials: first the electorate's,
 // then the reserve's. Each part is sorted, so a key's place says nothing about
 // whose it is. A Roll is immutable.
 type Roll struct {
+	label      Label
 	keys       []sig.PublicKey
 	electorate int // the place at which the reserve starts
 	tree       *merkle.Tree
@@ -73,14 +82,20 @@ func JoinRolls(rolls ...*Roll) (*Roll, error) {
 	return NewRoll(electorate, reserve...)
 }
 
-// ParseRoll reads what [Roll.Encode] wrote. [Manifest.CheckRoll] tells whether
+// ParseRoll reads a roll with or without a label. [Manifest.CheckRoll] tells whether
 // it is the roll that the manifest froze.
 func ParseRoll(data []byte) (*Roll, error) {
 	const keySize = len(sig.PublicKey{})
-	r, version := readHeader(data, rollHeader, reserveRollVersion)
+	r, version := readHeader(data, rollHeader, labelledRollVersion)
+	var label Label
+	if version == labelledRollVersion {
+		if label = (Label{string(r.Bytes(MaxIDBytes)), r.U64()}); CheckID(label.Office) != nil || FoldID(label.Office) != label.Office {
+			r.Fail("its label names no office")
+		}
+	}
 	electorate, reserve := r.Count(MaxRoll), 0
-	if version == reserveRollVersion {
-		if reserve = r.Count(MaxRoll - electorate); reserve == 0 {
+	if version >= reserveRollVersion {
+		if reserve = r.Count(MaxRoll - electorate); reserve == 0 && version == reserveRollVersion {
 			r.Fail("its version has a reserve, but the reserve is empty")
 		}
 	}
@@ -92,7 +107,11 @@ func ParseRoll(data []byte) (*Roll, error) {
 	for i := range keys {
 		keys[i] = sig.PublicKey(raw[i*keySize:])
 	}
-	return sortedRoll(keys, electorate)
+	roll, err := sortedRoll(keys, electorate)
+	if err == nil {
+		roll.label = label
+	}
+	return roll, err
 }
 
 func sortedRoll(keys []sig.PublicKey, electorate int) (*Roll, error) {
@@ -121,9 +140,9 @@ func sortedRoll(keys []sig.PublicKey, electorate int) (*Roll, error) {
 
 func compareKeys(a, b sig.PublicKey) int { return bytes.Compare(a[:], b[:]) }
 
-// Encode returns the roll as it is stored and published.
+// Encode returns the roll as replicas store and publish it, without its label.
 func (r *Roll) Encode() []byte {
-	b := slices.Grow(RollStart(r.Electorate(), r.Reserve()), r.Len()*len(sig.PublicKey{}))
+	b := slices.Grow(RollStart(Label{}, r.Electorate(), r.Reserve()), r.Len()*len(sig.PublicKey{}))
 	for _, key := range r.keys {
 		b = appendKey(b, key)
 	}
@@ -132,12 +151,19 @@ func (r *Roll) Encode() []byte {
 
 // RollStart returns what stands before the sorted keys in an encoded roll, for
 // a writer that cannot hold them all in memory.
-func RollStart(electorate, reserve int) []byte {
+func RollStart(label Label, electorate, reserve int) []byte {
+	if label.Office != "" {
+		b := wire.AppendU64(appendText(header(rollHeader, labelledRollVersion), label.Office), label.Register)
+		return wire.AppendU32(wire.AppendU32(b, electorate), reserve)
+	}
 	if reserve == 0 {
 		return wire.AppendU32(header(rollHeader, plainRollVersion), electorate)
 	}
 	return wire.AppendU32(wire.AppendU32(header(rollHeader, reserveRollVersion), electorate), reserve)
 }
+
+// Label returns the label of the file that the roll was read from.
+func (r *Roll) Label() Label { return r.label }
 
 // Electorate returns the number of residents. The places from there on are the reserve's.
 func (r *Roll) Electorate() int { return r.electorate }

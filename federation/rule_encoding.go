@@ -3,7 +3,7 @@ package federation
 import "referendum/wire"
 
 // sharesVersion is the first version of a manifest that spells out a rule's shares and areas.
-const sharesVersion = 4
+const sharesVersion = KeysVersion
 
 // Before that, a rule was one of these.
 const (

@@ -29,6 +29,8 @@ type Order struct {
 	Cancel *Cancellation
 	Extend *Extension
 
+	Dispatch Dispatch // no part of the document
+
 	counted bool // the vote's seals count those who vote on paper
 }
 
@@ -171,4 +173,4 @@ func (t *Tally) CountOrder(o *Order) {
 }
 
 // countsPaper reports whether a vote's seals have Tally.Paper.
-func countsPaper(m *federation.Manifest) bool { return m.Version >= 4 }
+func countsPaper(m *federation.Manifest) bool { return m.Version >= federation.KeysVersion }

@@ -13,6 +13,9 @@ import (
 const MaxSealSize = 12 << 20
 
 func sealLabel(m *federation.Manifest) string {
+	if countsPaper(m) {
+		return "referendum seal v3"
+	}
 	if secondSeal(m) {
 		return "referendum seal v2"
 	}

@@ -24,7 +24,7 @@ var errPending = errors.New("the order is not in the log yet")
 func (c *Client) Order(ctx context.Context, office int, order *record.Order) error {
 	_, err := agreed(ctx, c, office, func(ctx context.Context, id federation.ReplicaID) (struct{}, error) {
 		var answer api.OrderAnswer
-		err := c.exchangeJSON(ctx, request{to: id, name: api.OrdersName, body: order.Encode()}, &answer)
+		err := c.exchangeJSON(ctx, request{to: id, name: api.OrdersName, body: order.Dispatched()}, &answer)
 		if err == nil && !answer.Done {
 			err = errPending
 		}

@@ -84,6 +84,7 @@ func (v *vote) cancelInNorth(day *guide) (replacement string) {
 	}
 	v.expectFailure(cancelCommand(3, "lost --replacement reserve-1"), "given reserve-1 earlier")
 	v.expectFailure(cancelCommand(6, "paper"), "cancelled earlier")
+	v.expectFailure(cancelCommand(12, "died --cause other"), "--cause is given twice")
 	v.expectFailure(cancelCommand(12, "lost --replacement reserve-1"), "issued already")
 	v.expectFailure(cancelCommand(12, "lost --replacement 0000015"), "not of the roll's reserve")
 	v.expectFailure(strings.Replace(cancelCommand(12, "died"), "clerk.key", "organiser.key", 1), "not that of an official of LV")

@@ -4,16 +4,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"referendum/api/remote"
 	"referendum/internal/officials/clerk"
+	"referendum/internal/officials/setup"
 	"referendum/record"
 )
 
 type extendCmd struct {
 	Office     string    `arg:"" help:"The office that stays open, with all beneath it."`
-	Referendum string    `required:"" placeholder:"ID" help:"The referendum."`
+	Referendum []string  `required:"" placeholder:"ID" help:"The referendum. May be repeated."`
 	Until      time.Time `required:"" placeholder:"TIME" help:"The new closing time with its zone, such as 2031-03-02T22:00:00+01:00."`
 	Reason     string    `required:"" placeholder:"TEXT" help:"Why, such as the court's order. It is published."`
 	signing
@@ -21,30 +23,56 @@ type extendCmd struct {
 }
 
 func (c *extendCmd) Run(ctx context.Context) error {
-	m, office, referendum, err := c.find(c.Office, c.Referendum)
+	m, err := setup.ReadManifest(c.Manifest)
 	if err != nil {
 		return err
 	}
-	order, err := record.NewExtension(m, office, record.Extension{Referendum: referendum, Closes: c.Until, Reason: c.Reason})
+	office, err := setup.FindOffice(m, c.Office)
 	if err != nil {
 		return err
 	}
-	if complete, err := c.sign(m, &order.Document); !complete {
-		return err
-	}
-	client := remote.NewClient(m, remote.ClientConfig{})
-	defer client.Close()
-	deliveries := clerk.Deliver(client, order, func() (context.Context, context.CancelFunc) { return context.WithTimeout(ctx, c.Timeout) })
-	failed := 0
-	for _, d := range deliveries {
-		if d.Err != nil {
-			failed++
-			fmt.Printf("%s: %v\n", m.Offices[d.Office].ID, d.Err)
+	var documents []*record.Document
+	orders, err := readEach(c.Referendum, func(id string) (*record.Order, error) {
+		referendum, err := findReferendum(m, id)
+		if err != nil {
+			return nil, err
 		}
+		order, err := record.NewExtension(m, office, record.Extension{Referendum: referendum, Closes: c.Until, Reason: c.Reason})
+		if err == nil {
+			documents = append(documents, &order.Document)
+		}
+		return order, err
+	})
+	if err != nil {
+		return err
 	}
-	fmt.Printf("%s is open until %s at %d of %d offices.\n", c.Referendum, c.Until.Format(time.RFC3339), len(deliveries)-failed, len(deliveries))
-	if failed > 0 {
-		return errors.New("the offices named above have not confirmed the extension; it is safe to run this again")
+	if complete, err := c.sign(m, documents...); !complete {
+		return err
 	}
-	return nil
+	return c.deliver(ctx, remote.NewClient(m, remote.ClientConfig{}), orders)
+}
+
+// deliver sends all orders at once, so that none waits for a dead office while its referendum closes.
+func (c *extendCmd) deliver(ctx context.Context, client *remote.Client, orders []*record.Order) (err error) {
+	defer client.Close()
+	deliveries := make([][]clerk.Delivery, len(orders))
+	var senders sync.WaitGroup
+	for i, order := range orders {
+		senders.Go(func() {
+			deliveries[i] = clerk.Deliver(client, order, func() (context.Context, context.CancelFunc) { return context.WithTimeout(ctx, c.Timeout) })
+		})
+	}
+	senders.Wait()
+	for i, all := range deliveries {
+		confirmed := len(all)
+		for _, d := range all {
+			if d.Err != nil {
+				confirmed--
+				fmt.Printf("%s: %v\n", client.Manifest().Offices[d.Office].ID, d.Err)
+				err = errors.New("the offices named above have not confirmed the extension; it is safe to run this again")
+			}
+		}
+		fmt.Printf("%s is open until %s at %d of %d offices.\n", c.Referendum[i], c.Until.Format(time.RFC3339), confirmed, len(all))
+	}
+	return err
 }

@@ -46,6 +46,7 @@ type commands struct {
 	Monitor       monitorCmd       `cmd:"" group:"officials" help:"Watch replicas, queues, turnout and whom a total waits for."`
 	Vouch         vouchCmd         `cmd:"" group:"officials" help:"Let an office restart whose witnesses are gone for good."`
 	Voted         votedCmd         `cmd:"" group:"officials" help:"See whether a resident has voted."`
+	List          listCmd          `cmd:"" group:"officials" help:"List by name those who voted, or who were not served."`
 	Cancel        cancelCmd        `cmd:"" group:"officials" help:"Cancel a credential that has not voted, and replace a lost letter."`
 	Extend        extendCmd        `cmd:"" group:"officials" help:"Extend voting at an office, or at all beneath one."`
 	DeclareFailed declareFailedCmd `cmd:"" group:"officials" help:"Record an office as failed, so that totals go on without it."`
@@ -92,6 +93,9 @@ func run(ctx context.Context, args []string) int {
 		args = append(slices.Clone(args[1:]), "--"+args[0])
 	}
 	command, err := parser.Parse(args)
+	if err == nil {
+		err = checkNoneRepeated(command)
+	}
 	if err != nil {
 		fmt.Fprintf(os.Stderr, "referendum: %v\nRun it with --help to see what it takes.\n", err)
 		return exitUsage
@@ -101,6 +105,20 @@ func run(ctx context.Context, args []string) int {
 		return exitCode(err)
 	}
 	return 0
+}
+
+// checkNoneRepeated refuses a second value for a flag that takes one. The parser would keep the last in silence.
+func checkNoneRepeated(command *kong.Context) error {
+	given := map[*kong.Flag]bool{}
+	for _, step := range command.Path {
+		if flag := step.Flag; flag != nil && !flag.IsCumulative() && !flag.IsBool() {
+			if given[flag] {
+				return fmt.Errorf("--%s is given twice, but takes only one value", flag.Name)
+			}
+			given[flag] = true
+		}
+	}
+	return nil
 }
 
 func exitCode(err error) int {

@@ -28,8 +28,10 @@ type rollCmd struct {
 // residentsFile is the list that both commands read.
 type residentsFile struct {
 	File     string `arg:"" help:"A CSV file or xlsx workbook with the columns id, name and office. It may have others."`
-	Encoding string `placeholder:"NAME" help:"The file's encoding, such as windows-1252, unless it is UTF-8 or has a byte-order mark."`
+	Encoding string `placeholder:"NAME" help:"The encoding of the list and of --places, such as windows-1252, unless it is UTF-8 or a file has a byte-order mark."`
 	Sheet    string `placeholder:"NAME" help:"The sheet to read, if a workbook has several."`
+
+	AnyID bool `name:"any-id" help:"Take a row for a resident even if its id looks like a footer's text."`
 
 	IDColumn     string   `placeholder:"HEADING" name:"id-column" help:"The column of ids, if it is not called id."`
 	NameColumn   []string `placeholder:"HEADING" sep:"none" help:"The column of names, if it is not called name. Repeat it for a first and a last name."`
@@ -52,15 +54,7 @@ func (f *residentsFile) places() (residents.Places, error) {
 	if f.Places == "" {
 		return places, nil
 	}
-	file, err := os.Open(f.Places)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	if err := places.AddAll(file); err != nil {
-		return nil, fmt.Errorf("%s: %w", f.Places, err)
-	}
-	return places, nil
+	return places, places.AddFile(f.Places, f.Encoding)
 }
 
 // read runs a job on the list, and prints its faults or else its summary.
@@ -81,7 +75,7 @@ func (f *residentsFile) read(office string, job func(residents.List) (*residents
 	var bar progress
 	faults := bufio.NewWriter(os.Stdout)
 	summary, err := job(residents.List{
-		Reader: file, Size: info.Size(), Encoding: f.Encoding, Sheet: f.Sheet, Progress: bar.show,
+		Reader: file, Size: info.Size(), Encoding: f.Encoding, Sheet: f.Sheet, AnyID: f.AnyID, Progress: bar.show,
 		Columns: residents.Columns{ID: f.IDColumn, Name: f.NameColumn, Office: f.OfficeColumn}, Places: places, Office: office,
 		Fault: func(fault residents.Fault) {
 			bar.clear()
@@ -133,7 +127,7 @@ func describeLines(rows *residents.Rows) string {
 type rollCheckCmd struct {
 	residentsFile
 	Office   string `placeholder:"ID" help:"The office of all residents, if the list has no column of offices."`
-	Manifest string `placeholder:"FILE" help:"Also compare each office's count with its roll in this manifest."`
+	Manifest string `placeholder:"FILE" help:"Also compare each office's residents with its roll in this manifest."`
 }
 
 func (c *rollCheckCmd) Run(ctx context.Context) (err error) {
@@ -151,11 +145,11 @@ func (c *rollCheckCmd) Run(ctx context.Context) (err error) {
 	if m == nil {
 		return nil
 	}
-	if differences := setup.CompareRolls(m, summary.Counts()); len(differences) > 0 {
+	if differences := setup.CompareRolls(m, summary.Offices); len(differences) > 0 {
 		fmt.Println(strings.Join(differences, "\n"))
 		return errors.New("the manifest's rolls do not match the list")
 	}
-	fmt.Println("Every roll in the manifest has the size that the list gives it.")
+	fmt.Println("Every roll in the manifest matches the list.")
 	return nil
 }
 

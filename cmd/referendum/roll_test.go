@@ -19,6 +19,7 @@ func TestRegistriesExports(t *testing.T) {
 	s := newShell(t)
 	s.env = append(s.env, "LISTS="+must.Get(filepath.Abs("../../internal/officials/residents/testdata")))
 	s.write("places.csv", "Place;Office\nsan  martino;NORTH\nZu\u0308rich;SOUTH\n")
+	s.write("places-1252.csv", "place,office\nSan Martino,NORTH\nZ\xc3\xbcrich,NORTH\nK\xf6ln,SOUTH\n")
 	const german = `registry-cp1252.csv --id-column Personen-Nr --name-column Vorname --name-column Name --office-column Gemeinde`
 	for _, c := range []struct {
 		args   string
@@ -37,6 +38,10 @@ func TestRegistriesExports(t *testing.T) {
 		{`office-names.csv --place "San Martino=NORTH" --place Zürich=NORTH`, 0, `2 voters of NORTH`},
 		{"office-names.csv --places places.csv", 0, `SOUTH has 1 resident, on line 3(?s).* 1 voters of NORTH`},
 		{"office-names.csv --places places.csv --place Zürich=NORTH", 1, `given to both NORTH and SOUTH`},
+		{"office-names.csv --places places-1252.csv --encoding windows-1252", 0, `2 voters of NORTH`},
+		{"filtered.xlsx", 1, `^line 3: the row is hidden.*\nline 4: the row is hidden.*\nref`},
+		{"errors.xlsx", 1, `^line 2: .*"name".*#N/A\nline 3: .*"id".*#REF!\nref`},
+		{"footer.csv --id-column Nr", 1, `^line 6: (?s).*"Total".*\nline 7: the id "Seite 1 von 1"`},
 		{"residents.xlsx", 0, `Residents: +4\n(?s).* 4 voters of NORTH`},
 	} {
 		out := filepath.Join(t.TempDir(), "voters")

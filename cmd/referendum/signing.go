@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"referendum/federation"
@@ -33,15 +34,15 @@ type signing struct {
 	File string   `placeholder:"FILE" help:"Carries the first official's signature to a second, at another machine."`
 }
 
-// sign reports whether the document is now ready to be sent. If it must go to a
+// sign reports whether the documents are now ready to be sent. If they must go to a
 // second official first, it says so.
-func (s *signing) sign(m *federation.Manifest, d *record.Document) (complete bool, _ error) {
+func (s *signing) sign(m *federation.Manifest, documents ...*record.Document) (complete bool, _ error) {
 	keys, err := readEach(s.Key, setup.ReadKey)
 	if err != nil {
 		return false, err
 	}
-	switch err := setup.SignDocument(m, d, keys, s.File); {
-	case err != nil || d.Complete():
+	switch err := setup.SignDocuments(m, keys, s.File, documents...); {
+	case err != nil || !slices.ContainsFunc(documents, func(d *record.Document) bool { return !d.Complete() }):
 		return err == nil, err
 	case s.File == "":
 		return false, errors.New("it takes two different officials: give a second --key, or --file to hand your signature on")

@@ -35,12 +35,24 @@ func NewMarkedWriter(w io.Writer) *Writer {
 func (w *Writer) Write(cells ...string) error {
 	w.cells = w.cells[:0]
 	for _, cell := range cells {
-		if start := strings.TrimLeftFunc(cell, unicode.IsSpace); strings.IndexAny(start, "=+-@＝＋－＠") == 0 {
+		if likeFormula(cell) {
 			cell = "'" + cell
 		}
 		w.cells = append(w.cells, cell)
 	}
 	return w.csv.Write(w.cells)
+}
+
+func likeFormula(cell string) bool {
+	return strings.IndexAny(strings.TrimLeftFunc(cell, unicode.IsSpace), "=+-@＝＋－＠") == 0
+}
+
+// Plain returns a cell without the apostrophe that a Writer put before it.
+func Plain(cell string) string {
+	if rest, found := strings.CutPrefix(cell, "'"); found && likeFormula(rest) {
+		return rest
+	}
+	return cell
 }
 
 // Flush writes what is buffered, and returns the first error of any write.

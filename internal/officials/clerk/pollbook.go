@@ -4,22 +4,15 @@
 package clerk
 
 import (
-	"encoding/csv"
 	"encoding/hex"
-	"errors"
 	"fmt"
-	"io"
-	"os"
 	"slices"
 	"strings"
 
-	"golang.org/x/text/encoding/unicode"
-
+	"referendum/internal/base/spreadsheet"
+	"referendum/internal/officials/residents"
 	"referendum/sig"
 )
-
-// pollBookHeader is the first row of the poll book that `roll import` writes.
-var pollBookHeader = []string{"id", "name", "key"}
 
 // A Row of the poll book is a resident, or a credential of the reserve.
 type Row struct {
@@ -27,40 +20,63 @@ type Row struct {
 	Key      sig.PublicKey // of the credential that was printed for it
 }
 
-// Find reads a poll book up to the row with an id.
-func Find(pollBook, id string) (Row, error) {
-	file, err := os.Open(pollBook)
-	if err != nil {
-		return Row{}, err
-	}
-	defer file.Close()
-	row, err := find(file, strings.TrimSpace(id))
-	if err != nil {
-		return Row{}, fmt.Errorf("%s: %w", pollBook, err)
-	}
-	return row, nil
+func (r Row) String() string { return fmt.Sprintf("%s, %q", r.ID, r.Name) }
+
+// A PollBook says whose each key on a roll is.
+type PollBook struct {
+	Rows []Row
+	byID map[string]int
 }
 
-func find(pollBook io.Reader, id string) (Row, error) {
-	rows := csv.NewReader(unicode.UTF8BOM.NewDecoder().Reader(pollBook))
-	rows.ReuseRecord = true
-	if header, err := rows.Read(); err != nil || !slices.Equal(header, pollBookHeader) {
-		return Row{}, fmt.Errorf("its first line is not %s: give the poll book as `roll import` wrote it, not a copy saved by a spreadsheet", strings.Join(pollBookHeader, ","))
+// ReadPollBook reads the poll book as `roll import` wrote it.
+func ReadPollBook(path string) (*PollBook, error) {
+	lines, err := residents.ReadFile(path, "", "id", "name", "key")
+	if err != nil {
+		return nil, err
 	}
-	for {
-		cells, err := rows.Read()
-		switch {
-		case errors.Is(err, io.EOF):
-			return Row{}, fmt.Errorf("no row has the id %q", id)
-		case err != nil:
-			return Row{}, err
-		case cells[0] != id && cells[0] != "'"+id: // an id that starts like a formula is written with an apostrophe
-			continue
+	book := &PollBook{byID: make(map[string]int, len(lines))}
+	for _, line := range lines {
+		row := Row{ID: spreadsheet.Plain(line.Cells[0]), Name: spreadsheet.Plain(line.Cells[1])}
+		key, err := hex.DecodeString(line.Cells[2])
+		if _, repeated := book.byID[row.ID]; repeated || err != nil || len(key) != len(row.Key) {
+			return nil, fmt.Errorf("%s: line %d: the id %q is repeated, or its key is damaged: give the poll book as `roll import` wrote it", path, line.Number, row.ID)
 		}
-		key, err := hex.DecodeString(cells[2])
-		if err != nil || len(key) != len(sig.PublicKey{}) {
-			return Row{}, fmt.Errorf("the key of %q is damaged", id)
-		}
-		return Row{ID: id, Name: cells[1], Key: sig.PublicKey(key)}, nil
+		row.Key, book.byID[row.ID] = sig.PublicKey(key), len(book.Rows)
+		book.Rows = append(book.Rows, row)
 	}
+	return book, nil
+}
+
+// Find returns the row with an id.
+func (b *PollBook) Find(id string) (Row, error) {
+	i, found := b.byID[spreadsheet.Plain(strings.TrimSpace(id))]
+	if !found {
+		return Row{}, fmt.Errorf("no row of the poll book has the id %q; a spreadsheet may have dropped leading zeros", id)
+	}
+	return b.Rows[i], nil
+}
+
+// Residents returns the rows that are not of the reserve, whose rows have no name.
+func (b *PollBook) Residents() []Row {
+	return slices.DeleteFunc(slices.Clone(b.Rows), func(r Row) bool { return r.Name == "" })
+}
+
+// ReadIDs reads the column id of a table that a clerk keeps.
+func ReadIDs(path string) (ids []string, _ error) {
+	lines, err := residents.ReadFile(path, "", "id")
+	if err != nil {
+		return nil, err
+	}
+	first := map[string]int{}
+	for _, line := range lines {
+		id := line.Cells[0]
+		if other, repeated := first[id]; repeated {
+			return nil, fmt.Errorf("%s: line %d: the id %q is also on line %d", path, line.Number, id, other)
+		}
+		first[id], ids = line.Number, append(ids, id)
+	}
+	if len(ids) == 0 {
+		return nil, fmt.Errorf("%s lists nobody", path)
+	}
+	return ids, nil
 }

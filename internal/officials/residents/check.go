@@ -10,6 +10,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash"
 	"io"
 	"slices"
 	"strings"
@@ -27,6 +28,7 @@ type List struct {
 	Size     int64  // in bytes, if known; only for Progress
 	Encoding string // of a file without a byte-order mark; empty means UTF-8
 	Sheet    string // of a workbook that has several
+	AnyID    bool   // no id is taken for the text of a footer
 	Columns  Columns
 	Places   Places // for a column of offices that holds names, and not ids
 	Office   string // everybody's office, if the list has no such column
@@ -64,7 +66,12 @@ type Summary struct {
 type Rows struct {
 	Count int
 	Lines []int // of the first few
+
+	hash hash.Hash // of an office's lines, as in Summary.Hash but with the office left out
 }
+
+// Register returns the start of the fingerprint of one office's residents.
+func (r *Rows) Register() uint64 { return binary.BigEndian.Uint64(r.hash.Sum(nil)) }
 
 const maxLinesKept = 5
 
@@ -72,15 +79,6 @@ func (r *Rows) add(line int) {
 	if r.Count++; len(r.Lines) < maxLinesKept {
 		r.Lines = append(r.Lines, line)
 	}
-}
-
-// Counts returns the number of residents in each office, by folded id.
-func (s *Summary) Counts() map[string]int {
-	counts := make(map[string]int, len(s.Offices))
-	for office, rows := range s.Offices {
-		counts[office] = rows.Count
-	}
-	return counts
 }
 
 // Check reads a whole list.
@@ -100,6 +98,8 @@ type scan struct {
 	table   *table
 	summary Summary
 	offices map[string]string // what officeOf made of each cell so far
+
+	firstID string
 
 	byID, faults sorter
 	faulty       bool
@@ -187,7 +187,7 @@ func (s *scan) take(r row, visit func(resident, row) error) error {
 		if len(s.summary.Offices) == federation.MaxOffices {
 			return fmt.Errorf("line %d: the list names more than %d offices", r.line, federation.MaxOffices)
 		}
-		rows = new(Rows)
+		rows = &Rows{hash: sha256.New()}
 		s.summary.Offices[office] = rows
 	}
 	rows.add(r.line)
@@ -218,7 +218,7 @@ func (s *scan) passOver(r row) bool {
 // hashes the list on the way.
 func (s *scan) compareIDs(ctx context.Context) error {
 	var (
-		hash         = sha256.New()
+		whole        = sha256.New()
 		text, lastID []byte
 		first        int // the line on which lastID came first
 		done         int64
@@ -234,10 +234,15 @@ func (s *scan) compareIDs(ctx context.Context) error {
 		}
 		lastID, first = append(lastID[:0], id...), lineOf(rest)
 		text = append(append(append(text[:0], record[:len(id)+1]...), rest[lineBytes:]...), '\n')
-		_, err := hash.Write(text)
-		return err
+		whole.Write(text)
+		office, name, _ := bytes.Cut(text[len(id)+1:], []byte{'\t'})
+		if rows := s.summary.Offices[federation.FoldID(string(office))]; rows != nil {
+			rows.hash.Write(text[:len(id)+1])
+			rows.hash.Write(name)
+		}
+		return nil
 	})
-	hash.Sum(s.summary.Hash[:0])
+	whole.Sum(s.summary.Hash[:0])
 	return err
 }
 

@@ -38,7 +38,7 @@ func (t *table) openCSV(text io.Reader) error {
 			if err != nil {
 				continue
 			}
-			if taken, err := t.takeHeader(row{number, trimRow(cells)}); taken {
+			if taken, err := t.takeHeader(row{line: number, cells: trimRow(cells)}); taken {
 				quota := &io.LimitedReader{R: buffered}
 				t.next = csvRows{newCSV(quota, separator), quota}.next
 				return err
@@ -101,7 +101,7 @@ func (c csvRows) next() (row, error) {
 			return row{}, err
 		}
 		if cells = trimRow(cells); len(cells) > 0 {
-			return row{line, cells}, nil
+			return row{line: line, cells: cells}, nil
 		}
 	}
 }

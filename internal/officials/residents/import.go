@@ -202,7 +202,8 @@ func (im *importer) drawReserve(letters *spreadsheet.Writer) (err error) {
 
 // writeRoll writes the keys sorted, which cuts their link with the list's order.
 func (im *importer) writeRoll(ctx context.Context, w io.Writer) error {
-	if _, err := w.Write(federation.RollStart(im.voters, im.reserve)); err != nil {
+	label := federation.Label{Office: im.office, Register: im.scan.summary.Offices[im.office].Register()}
+	if _, err := w.Write(federation.RollStart(label, im.voters, im.reserve)); err != nil {
 		return err
 	}
 	var done int64

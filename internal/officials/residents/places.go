@@ -1,9 +1,7 @@
 package residents
 
 import (
-	"errors"
 	"fmt"
-	"io"
 	"strings"
 
 	"referendum/federation"
@@ -25,31 +23,15 @@ func (p Places) Add(name, office string) error {
 	return nil
 }
 
-// AddAll reads a table with the columns place and office, as CSV in UTF-8 or UTF-16,
-// or as a workbook.
-func (p Places) AddAll(file io.Reader) error {
-	t, err := openTable(List{Reader: file, Columns: Columns{ID: "place", Name: []string{"place"}}})
-	if errors.Is(err, errNoHeader) {
-		return errors.New("no line names the columns place and office")
-	} else if err != nil {
-		return err
-	}
-	defer t.close()
-	for {
-		r, err := t.next()
-		switch {
-		case errors.Is(err, io.EOF):
-			return nil
-		case err != nil:
-			return err
-		case garbled(t.cell(r, columnName)):
-			return Fault{r.line, `not UTF-8 text: save the file as "CSV UTF-8"`}
-		case r.line > t.headerLine:
-			if err := p.Add(t.cell(r, columnName), t.cell(r, columnOffice)); err != nil {
-				return Fault{r.line, err.Error()}
-			}
+// AddFile reads a table with the columns place and office.
+func (p Places) AddFile(path, encoding string) error {
+	lines, err := ReadFile(path, encoding, "place", "office")
+	for _, line := range lines {
+		if err := p.Add(line.Cells[0], line.Cells[1]); err != nil {
+			return fmt.Errorf("%s: line %d: %w", path, line.Number, err)
 		}
 	}
+	return err
 }
 
 // officeOf returns the id of a row's office. It is empty if the row is faulty.

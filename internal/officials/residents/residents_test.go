@@ -245,3 +245,28 @@ func BenchmarkCheck(b *testing.B) {
 		}
 	}
 }
+
+func TestFootersAndErrorsAreNoResidents(t *testing.T) {
+	const list = "id,name,office,street\n0a1b2,Anna Rossi,NORTH,#4 Quay\n"
+	for line, resident := range map[string]bool{
+		"Total,2,NORTH":                    false,
+		"TOTAL,2 Personen,NORTH,x":         false,
+		"Page 1 of 9,Town hall,NORTH,x":    false,
+		"05.01.2027,Einwohneramt,NORTH":    false,
+		"合計,二人,NORTH":                      false,
+		"9,2,NORTH":                        false,
+		"#BEZUG!,Li Wei,NORTH":             false,
+		"9,#N/A,NORTH":                     false,
+		"9,Li Wei,NORTH,#DIV/0!":           false,
+		"#####,Li Wei,NORTH,x":             false,
+		"faced,Li Wei,NORTH,1 Quay":        true,
+		"756.1234.5678.97,Li Wei,NORTH,#B": true,
+	} {
+		if _, faults, err := check(t, list+line); (err == nil) != resident || !resident && faults[0].Line != 3 {
+			t.Errorf("%s: %v, %v", line, faults, err)
+		}
+	}
+	if _, err := Check(t.Context(), List{Reader: strings.NewReader(list + "X,Li Wei,NORTH"), AnyID: true}); err != nil {
+		t.Error(err)
+	}
+}

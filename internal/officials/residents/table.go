@@ -49,8 +49,9 @@ type table struct {
 
 // A row is the cells that start on one line.
 type row struct {
-	line  int
-	cells []string // valid until the next row is read
+	line   int
+	cells  []string // valid until the next row is read
+	hidden bool     // in a workbook, by a filter or by hand
 }
 
 var errNoHeader = errors.New("no line names the columns")

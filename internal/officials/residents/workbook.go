@@ -1,14 +1,11 @@
 package residents
 
 import (
-	"archive/zip"
 	"bytes"
 	"cmp"
-	"encoding/xml"
 	"errors"
 	"fmt"
 	"io"
-	"path"
 	"strings"
 
 	"github.com/xuri/excelize/v2"
@@ -19,9 +16,8 @@ const (
 	zipStart = "PK\x03\x04"
 	oleStart = "\xd0\xcf\x11\xe0"
 
-	// A workbook is held in memory. These limits leave room for a full sheet of a million rows.
+	// A workbook is held in memory. This limit leaves room for a full sheet of a million rows.
 	maxWorkbookBytes = 128 << 20
-	maxUnzippedBytes = 1 << 30
 	maxHeaderRow     = 100
 )
 
@@ -35,14 +31,15 @@ func (t *table) openWorkbook(file io.Reader, sheet string) error {
 	if len(zipped) > maxWorkbookBytes {
 		return fmt.Errorf(`the workbook is larger than %d MiB: save it as "CSV UTF-8"`, maxWorkbookBytes>>20)
 	}
-	book, err := excelize.OpenReader(bytes.NewReader(zipped), excelize.Options{UnzipSizeLimit: maxUnzippedBytes, ShortDatePattern: "yyyy-mm-dd"})
-	if err == nil {
-		t.close = func() { _ = book.Close() } // nothing was written
-		err = checkWhole(zipped)
+	var book *excelize.File
+	if err = checkParts(zipped); err == nil {
+		book, err = excelize.OpenReader(bytes.NewReader(zipped),
+			excelize.Options{UnzipSizeLimit: maxUnzippedBytes, UnzipXMLSizeLimit: streamedBytes, ShortDatePattern: "yyyy-mm-dd"})
 	}
 	if err != nil {
 		return fmt.Errorf(`this is no xlsx workbook that can be read (%w): save it as "CSV UTF-8"`, err)
 	}
+	t.close = func() { _ = book.Close() } // nothing was written
 	if sheet == "" {
 		if sheet, err = onlySheet(book); err != nil {
 			return err
@@ -57,32 +54,6 @@ func (t *table) openWorkbook(file io.Reader, sheet string) error {
 	}
 	t.next, t.close = rows.next, func() { rows.close(); _ = book.Close() }
 	return nil
-}
-
-// checkWhole reads each sheet of a workbook to its end. The library takes damage
-// in a sheet for the end of its rows, which would leave residents out in silence.
-func checkWhole(zipped []byte) error {
-	parts, err := zip.NewReader(bytes.NewReader(zipped), int64(len(zipped)))
-	if err != nil {
-		return err
-	}
-	for _, part := range parts.File {
-		if path.Dir(part.Name) == "xl/worksheets" && path.Ext(part.Name) == ".xml" {
-			if err := checkXML(part); err != nil {
-				return fmt.Errorf("its part %.100q is damaged: %w", part.Name, err)
-			}
-		}
-	}
-	return nil
-}
-
-func checkXML(part *zip.File) error {
-	text, err := part.Open()
-	if err != nil {
-		return err
-	}
-	defer text.Close()
-	return xml.NewDecoder(text).Decode(&struct{}{})
 }
 
 // onlySheet refuses to choose among sheets, since residents on the others would be left out.
@@ -145,12 +116,13 @@ func openSheet(book *excelize.File, name string) (*sheetRows, error) {
 func (s *sheetRows) next() (row, error) {
 	for s.rows.Next() {
 		s.line++
+		options := s.rows.GetRowOpts()
 		cells, err := s.rows.Columns()
 		if err != nil {
 			return row{}, fmt.Errorf("line %d: %w", s.line, err)
 		}
 		if cells = trimRow(cells); len(cells) > 0 {
-			return row{s.line, cells}, nil
+			return row{s.line, cells, options.Hidden}, nil
 		}
 	}
 	return row{}, cmp.Or(s.rows.Error(), io.EOF)

@@ -47,17 +47,52 @@ func TestNoSheetIsLeftOutInSilence(t *testing.T) {
 	}
 }
 
-func TestASheetThatIsCutShortIsRefused(t *testing.T) {
+// edited returns the workbook with one text in its parts replaced, or with all from there on cut off.
+func edited(from, to string, cutOff bool) *bytes.Buffer {
 	whole := workbook(func(*excelize.File) {}).Bytes()
 	parts := must.Get(zip.NewReader(bytes.NewReader(whole), int64(len(whole))))
 	var damaged bytes.Buffer
 	out := zip.NewWriter(&damaged)
 	for _, part := range parts.File {
-		kept, _, _ := bytes.Cut(must.Get(fs.ReadFile(parts, part.Name)), []byte(`<row r="7"`))
-		must.Get(must.Get(out.Create(part.Name)).Write(kept))
+		text, rest, found := strings.Cut(string(must.Get(fs.ReadFile(parts, part.Name))), from)
+		if found {
+			text += to
+		}
+		if !cutOff {
+			text += rest
+		}
+		must.Get(must.Get(out.Create(part.Name)).Write([]byte(text)))
 	}
 	must.Do(out.Close())
-	if summary, err := Check(t.Context(), List{Reader: &damaged}); !strings.Contains(fmt.Sprint(err), "is damaged") {
-		t.Errorf("got %+v, %v", summary, err)
+	return &damaged
+}
+
+func TestADamagedOrSwollenWorkbookIsRefused(t *testing.T) {
+	for _, c := range []struct {
+		from, to string
+		cutOff   bool
+		want     string
+	}{
+		{`<row r="7"`, "", true, "sheet1.xml\" is damaged"},
+		{"<si><t>Li Wei", "", true, "sharedStrings.xml\" is damaged"},
+		{"<si><t>Li Wei", "</sst>", true, "shared strings, and it has"},
+		{"</sheetData>", strings.Repeat("<a>", maxNesting), false, "far more in it"},
+		{"</cellXfs>", strings.Repeat("<xf/>", maxElements) + "</cellXfs>", false, "far more in it"},
+		{"Li Wei", strings.Repeat("x", 2*maxRecordBytes), false, "is longer than"},
+	} {
+		if summary, err := Check(t.Context(), List{Reader: edited(c.from, c.to, c.cutOff)}); !strings.Contains(fmt.Sprint(err), c.want) {
+			t.Errorf("got %+v and %v, want %q", summary, err, c.want)
+		}
+	}
+}
+
+func TestEachHiddenRowIsNamed(t *testing.T) {
+	for line := 4; line <= 7; line++ {
+		var faulty []int
+		hide := func(book *excelize.File) { must.Do(book.SetRowVisible("Sheet1", line, false)) }
+		_, err := Check(t.Context(), List{Reader: workbook(hide), Fault: func(f Fault) { faulty = append(faulty, f.Line) }})
+		if empty := line == 6; empty != (err == nil) || !empty && !slices.Equal(faulty, []int{line}) {
+			t.Errorf("with row %d hidden: %v, %v", line, faulty, err)
+		}
 	}
 }

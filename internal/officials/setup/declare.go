@@ -1,7 +1,9 @@
 package setup
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -13,6 +15,7 @@ import (
 	"referendum/federation"
 	"referendum/internal/base/durable"
 	"referendum/internal/base/pause"
+	"referendum/merkle"
 	"referendum/record"
 	"referendum/sig"
 )
@@ -21,41 +24,58 @@ import (
 // sent again. A parent that is changing its leader may lose it.
 const resubmitEvery = 250 * time.Millisecond
 
-// SignDocument adds signatures to a declaration or order. If file is not empty, it
+// maxSignedFile has room for the orders of a long list of residents.
+const maxSignedFile = 64 << 20
+
+// SignDocuments adds signatures to declarations or orders. If file is not empty, it
 // carries the signatures from one official to the next: those in it are taken
-// over, and all are written back.
+// over, and all are written back, with an empty line between two documents.
 //
-// Each official states the document anew, so nobody signs one unread.
-func SignDocument(m *federation.Manifest, d *record.Document, keys []sig.PrivateKey, file string) error {
+// Each official states the documents anew, so nobody signs one unread.
+func SignDocuments(m *federation.Manifest, keys []sig.PrivateKey, file string, documents ...*record.Document) error {
 	if file != "" {
-		if err := takeSignatures(m, d, file); err != nil {
+		if err := takeSignatures(m, documents, file); err != nil {
 			return err
 		}
 	}
-	for i := range keys {
-		if err := d.Sign(m, &keys[i]); err != nil {
-			return fmt.Errorf("key %d of %d: %w", i+1, len(keys), err)
+	var texts [][]byte
+	for _, d := range documents {
+		for i := range keys {
+			if err := d.Sign(m, &keys[i]); err != nil {
+				return fmt.Errorf("key %d of %d: %w", i+1, len(keys), err)
+			}
 		}
+		texts = append(texts, d.Encode())
 	}
 	if file == "" {
 		return nil
 	}
-	return renameio.WriteFile(file, d.Encode(), durable.Public)
+	return renameio.WriteFile(file, bytes.Join(texts, []byte("\n")), durable.Public)
 }
 
-func takeSignatures(m *federation.Manifest, d *record.Document, file string) error {
-	_, err := parseFile(file, record.MaxDocumentSize, func(text []byte) (*record.Document, error) {
-		err := d.TakeSignatures(m, text)
-		if errors.Is(err, record.ErrOtherDocument) {
-			body, _, _ := strings.Cut(string(text), "\nsignature ")
-			err = fmt.Errorf("it declares something else than this command does: %q", body)
-		}
-		return d, err
-	})
+func takeSignatures(m *federation.Manifest, documents []*record.Document, file string) error {
+	text, err := parseFile(file, maxSignedFile, toUTF8)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
+	} else if err != nil {
+		return err
 	}
-	return err
+	// Mail and editors change the ends of lines.
+	signed, body := map[merkle.Hash]string{}, ""
+	for one := range strings.SplitSeq(strings.TrimSpace(strings.ReplaceAll(string(text), "\r\n", "\n")), "\n\n") {
+		body, _, _ = strings.Cut(one, "\nsignature ")
+		signed[sha256.Sum256([]byte(body+"\n"))] = one + "\n"
+	}
+	for _, d := range documents {
+		one, found := signed[d.Hash()]
+		if !found {
+			return fmt.Errorf("%s: it declares something else than this command does: %.2000q", file, body)
+		}
+		if err := d.TakeSignatures(m, []byte(one)); err != nil {
+			return fmt.Errorf("%s: %w", file, err)
+		}
+	}
+	return nil
 }
 
 // A Parent is the office above the one that failed. A remote.Client is one.

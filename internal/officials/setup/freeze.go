@@ -97,25 +97,3 @@ func Warnings(m *federation.Manifest, now time.Time) []string {
 	}
 	return warnings
 }
-
-// CompareRolls lists the offices whose roll in the manifest has another size
-// than a list of residents gives them. The counts are by folded id.
-func CompareRolls(m *federation.Manifest, counts map[string]int) []string {
-	var differences []string
-	frozen := make(map[string]bool)
-	for i := range m.Offices {
-		for _, place := range sharers(&m.Offices[i]) {
-			id := federation.FoldID(place.ID)
-			if frozen[id] = true; counts[id] != place.Voters {
-				differences = append(differences, fmt.Sprintf("%s has %d residents in the list, but %d voters in the manifest", place.ID, counts[id], place.Voters))
-			}
-		}
-	}
-	for id, count := range counts {
-		if !frozen[id] {
-			differences = append(differences, fmt.Sprintf("%s has %d residents in the list, but no roll in the manifest", id, count))
-		}
-	}
-	slices.Sort(differences)
-	return differences
-}

@@ -16,6 +16,7 @@ import (
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
+	"referendum/internal/officials/residents"
 	"referendum/sig"
 )
 
@@ -67,6 +68,16 @@ func newCeremony(t *testing.T) ceremony {
 func (c ceremony) freeze(t *testing.T, plan string) (*federation.Manifest, error) {
 	dir := t.TempDir()
 	return Freeze(put(t, filepath.Join(dir, "plan"), []byte(plan)), c.entries, sig.NewKey([32]byte{1}), filepath.Join(dir, "manifest"), c.rolls...)
+}
+
+func listOf(t *testing.T, counts map[string]int) map[string]*residents.Rows {
+	list := "id,name,office\n"
+	for office, count := range counts {
+		for i := range count {
+			list += fmt.Sprintf("%s-%d,Anna Rossi,%[1]s\n", office, i)
+		}
+	}
+	return must.Get(residents.Check(t.Context(), residents.List{Reader: strings.NewReader(list)})).Offices
 }
 
 func TestOfficesSendInOnlyPublicMaterial(t *testing.T) {
@@ -122,7 +133,7 @@ func TestThePlanBecomesTheManifest(t *testing.T) {
 			t.Errorf("no warning %q in:\n%s", want, warnings)
 		}
 	}
-	if got := CompareRolls(m, map[string]int{"M0": 19, "M1": 38, "MI": 1}); len(got) != 2 || got[0][:3] != "M1 " || got[1][:3] != "MI " {
+	if got := CompareRolls(m, listOf(t, map[string]int{"M0": 19, "M1": 38, "MI": 1})); len(got) != 2 || got[0][:3] != "M1 " || got[1][:3] != "MI " {
 		t.Errorf("the rolls differ in %q", got)
 	}
 }

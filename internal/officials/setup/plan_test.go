@@ -114,7 +114,7 @@ func TestAVillageIsCountedWithItsNeighbour(t *testing.T) {
 	wantError(t, err, "give --roll for each")
 	_, err = FindOffice(m, "M0")
 	wantError(t, err, "shares the ballot box of the office M1")
-	if differences := CompareRolls(m, map[string]int{"M0": 19, "M1": 39}); len(differences) > 0 {
+	if differences := CompareRolls(m, listOf(t, map[string]int{"M0": 19, "M1": 39})); len(differences) > 0 {
 		t.Error(differences)
 	}
 }

@@ -3,7 +3,6 @@ package scenario
 import (
 	"bytes"
 	"cmp"
-	"encoding/csv"
 	"errors"
 	"fmt"
 	"slices"
@@ -11,6 +10,7 @@ import (
 	"strings"
 
 	"referendum/federation"
+	tables "referendum/internal/officials/residents"
 )
 
 // An Office is one row of the offices CSV.
@@ -46,24 +46,12 @@ func readTable(read readFile, name string, columns ...string) ([][]string, error
 	if err != nil {
 		return nil, err
 	}
-	rows, err := csv.NewReader(bytes.NewReader(bytes.TrimPrefix(text, []byte("\ufeff")))).ReadAll()
-	if err != nil {
-		return nil, err
+	lines, err := tables.ReadColumns(bytes.NewReader(text), "", columns...)
+	table := make([][]string, len(lines))
+	for i, line := range lines {
+		table[i] = line.Cells
 	}
-	if len(rows) == 0 {
-		return nil, errors.New("the file is empty")
-	}
-	table := make([][]string, len(rows)-1)
-	for _, column := range columns {
-		at := slices.Index(rows[0], column)
-		if at < 0 {
-			return nil, fmt.Errorf("the column %q is missing", column)
-		}
-		for i, row := range rows[1:] {
-			table[i] = append(table[i], row[at])
-		}
-	}
-	return table, nil
+	return table, err
 }
 
 func (s *Scenario) readOffices(read readFile) error {

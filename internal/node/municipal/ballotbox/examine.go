@@ -51,7 +51,7 @@ func (b *Box) question(entry []byte) (f *finding, check func()) {
 		return f, func() { f.closing = b.checkClose(r) }
 	case !b.TakesVoters():
 	case kind == kindOrder:
-		return f, func() { f.order, _ = record.OpenOrder(b.manifest, r.Rest()) } // a false one changes nothing
+		return f, func() { f.order, _ = record.OpenDispatched(b.manifest, r.Rest()) } // a false one changes nothing
 	case trusted != nil && (kind == kindHold && trusted.hold != nil || kind == kindVerdict && trusted.verdict != nil):
 		return trusted, nil
 	case kind == kindHold:

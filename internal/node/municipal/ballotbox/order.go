@@ -1,9 +1,13 @@
 package ballotbox
 
 import (
+	"crypto/sha256"
 	"fmt"
+	"strings"
 	"time"
 
+	"referendum/federation"
+	"referendum/merkle"
 	"referendum/record"
 	"referendum/shuffle"
 	"referendum/wire"
@@ -11,12 +15,17 @@ import (
 
 // OrderEntry returns the entry that carries out an officials' order.
 func OrderEntry(order *record.Order) []byte {
-	text := order.Encode()
+	text := order.Dispatched()
 	return append(head(kindOrder, shuffle.RunID{}, len(text)), text...)
 }
 
-// CarriedOut reports whether the log has this order, whoever signed it there.
-func (b *Box) CarriedOut(order *record.Order) bool { return b.orders[order.Hash()] }
+// CarriedOut reports whether the log has this order from this sender, whoever signed it there.
+func (b *Box) CarriedOut(order *record.Order) bool { return b.orders[sentHash(order)] }
+
+func sentHash(order *record.Order) merkle.Hash {
+	hash := order.Hash()
+	return sha256.Sum256(append(hash[:], order.Dispatch.Sender[:]...))
+}
 
 // CheckOrder says why an order cannot be carried out now, with record.ErrCannotAmend.
 //
@@ -36,11 +45,21 @@ func (b *Box) CheckOrder(order *record.Order) error {
 		why = "every referendum has closed"
 	} else if b.spent[voter]&open != 0 {
 		why = "the credential has voted"
+	} else if meant := order.Dispatch.Open; meant != 0 && meant != open {
+		why = fmt.Sprintf("it is meant for %s, but what is open is %s", b.names(meant), b.names(open))
 	}
 	if why != "" {
 		return fmt.Errorf("%w: %s", record.ErrCannotAmend, why)
 	}
 	return nil
+}
+
+func (b *Box) names(lanes federation.Lanes) string {
+	var ids []string
+	for _, referendum := range b.own().ReferendaOf(lanes) {
+		ids = append(ids, b.manifest.Referenda[referendum].ID)
+	}
+	return strings.Join(ids, ", ")
 }
 
 func (b *Box) judgeOrder(f *finding) []byte {
@@ -51,13 +70,13 @@ func (b *Box) judgeOrder(f *finding) []byte {
 }
 
 func (b *Box) applyOrder(r *wire.Reader) Event {
-	order, err := record.OpenOrder(b.manifest, r.Rest())
+	order, err := record.OpenDispatched(b.manifest, r.Rest())
 	if err != nil {
 		r.Fail("%v", err)
 		return Event{}
 	}
 	b.amendments.Apply(order)
-	b.orders[order.Hash()] = true
+	b.orders[sentHash(order)] = true
 	for lane := range (b.own().Lanes() &^ b.closed).All() {
 		b.lanes[lane].Order(order)
 	}

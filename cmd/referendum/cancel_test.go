@@ -1,0 +1,122 @@
+package main
+
+import (
+	"encoding/base64"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"referendum/api/remote"
+	"referendum/federation"
+	"referendum/internal/base/must"
+	"referendum/internal/lab/livetest"
+	"referendum/record"
+)
+
+// A counter is a clerk's files, at a running office with two questions.
+type counter struct {
+	*livetest.Federation
+	t         *testing.T
+	dir, home string
+	keys      []string
+}
+
+func newCounter(t *testing.T) *counter {
+	f := livetest.Start(t, federation.DraftReferendum{ID: "rail", Question: "Rail?"}, federation.DraftReferendum{ID: "park", Question: "Park?"})
+	c := &counter{Federation: f, t: t, dir: t.TempDir(), home: f.Manifest.Offices[livetest.Home].ID}
+	for i, official := range f.Officials[f.Manifest.Top][:federation.OfficialsQuorum] {
+		seed := official.Seed()
+		c.keys = append(c.keys, c.write(fmt.Sprint(i, ".key"), "referendum secret key v1 "+base64.StdEncoding.EncodeToString(seed[:])))
+	}
+	book := "id,name,key\n"
+	for i, key := range federation.PublicKeys(f.Credentials[livetest.Home]) {
+		book += fmt.Sprintf("%d,Anna Rossi,%x\n", i, key[:])
+	}
+	c.write("pollbook.csv", book)
+	return c
+}
+
+func (c *counter) write(name, text string) string {
+	path := filepath.Join(c.dir, name)
+	must.Do(os.WriteFile(path, []byte(text), 0o600))
+	return path
+}
+
+// succeeds runs a command that two officials sign.
+func (c *counter) succeeds(line string) bool {
+	return run(c.t.Context(), slices.Concat(strings.Fields(line), []string{"--manifest", c.ManifestFile, "--key", c.keys[0], "--key", c.keys[1]})) == 0
+}
+
+func (c *counter) toPaper(who string) bool {
+	return c.succeeds(fmt.Sprintf("cancel %s --cause paper --office %s --poll-book %s/pollbook.csv", who, c.home, c.dir))
+}
+
+// Each success of the command hands out a paper ballot.
+func TestTwoClerksCannotBothSendOneResidentToThePaperBallot(t *testing.T) {
+	c := newCounter(t)
+	for resident := range 11 {
+		var successes atomic.Int32
+		var clerks sync.WaitGroup
+		for range 2 {
+			clerks.Go(func() {
+				if c.toPaper(fmt.Sprint(resident)) {
+					successes.Add(1)
+				}
+			})
+			if resident == 0 { // one after the other
+				clerks.Wait()
+			}
+		}
+		if clerks.Wait(); successes.Load() != 1 {
+			t.Errorf("%d clerks succeeded for resident %d", successes.Load(), resident)
+		}
+	}
+}
+
+func TestPaperIsOnlyForQuestionsThatAreStillOpen(t *testing.T) {
+	c := newCounter(t)
+	until := c.Manifest.Referenda[0].Closes.Add(24 * time.Hour).Format(time.RFC3339)
+	if !c.succeeds("extend " + c.home + " --referendum park --reason Court --until " + until) {
+		t.Fatal("park was not extended")
+	}
+	c.CloseVote()
+	client := remote.NewClient(c.Manifest, remote.ClientConfig{})
+	defer client.Close()
+	(&shell{t: t}).await("the seal of rail", func() bool {
+		_, err := client.Seal(t.Context(), livetest.Home, 0)
+		return err == nil
+	})
+	if c.toPaper("1") || c.toPaper("1 --referendum rail") || !c.toPaper("1 --referendum park") {
+		t.Error("there must be a paper ballot for park, and for park only")
+	}
+}
+
+func TestEveryRepeatedQuestionIsExtendedAndEveryListedResidentCancelled(t *testing.T) {
+	c := newCounter(t)
+	until := c.Manifest.Referenda[0].Closes.Add(24 * time.Hour).Format(time.RFC3339)
+	if !c.succeeds("extend " + c.home + " --referendum rail --referendum park --reason Court --until " + until) {
+		t.Fatal("voting was not extended")
+	}
+	c.CloseVote()
+	if c.toPaper("--list " + c.write("list.csv", "id\n1\nnobody\n")) {
+		t.Error("a list with a stranger on it was taken")
+	}
+	// The order is refused unless both questions are open.
+	if !c.toPaper("2") || c.toPaper("--list "+c.write("list.csv", "Name;ID\nAnna;1\nAnna;2\nAnna;3\n")) {
+		t.Error("one of the list has a paper ballot already, which must show in the exit status")
+	}
+	client := remote.NewClient(c.Manifest, remote.ClientConfig{})
+	defer client.Close()
+	for _, key := range federation.PublicKeys(c.Credentials[livetest.Home][1:4]) {
+		(&shell{t: t}).await("a cancellation", func() bool {
+			order, _ := client.Cancellation(t.Context(), livetest.Home, key)
+			return order != nil && order.Cancel.Cause == record.Paper
+		})
+	}
+}

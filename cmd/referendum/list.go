@@ -1,0 +1,95 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"referendum/api"
+	"referendum/api/remote"
+	"referendum/internal/base/durable"
+	"referendum/internal/base/spreadsheet"
+	"referendum/internal/officials/clerk"
+	"referendum/internal/officials/setup"
+)
+
+type listCmd struct {
+	Who        clerk.Part    `arg:"" enum:"voted,not-served,paper,not-voted" help:"One of ${enum}."`
+	Office     string        `required:"" placeholder:"ID" help:"The residents' office."`
+	Referendum string        `required:"" placeholder:"ID" help:"The referendum."`
+	PollBook   []string      `default:"pollbook.csv" placeholder:"FILE" sep:"none" help:"The office's poll book (default: ${default}). Repeat it for each place that shares its box."`
+	Out        string        `placeholder:"FILE" help:"A new CSV file for the list. Without it, the list is printed."`
+	Archive    string        `type:"existingdir" placeholder:"DIR" help:"Read this archive, and not the office."`
+	Manifest   string        `placeholder:"FILE" help:"The frozen manifest. Without an archive, the default is manifest."`
+	Timeout    time.Duration `default:"30s" help:"How long to wait for each answer of the office."`
+}
+
+func (c *listCmd) Run(ctx context.Context) error {
+	var residents []clerk.Row
+	for _, file := range c.PollBook {
+		book, err := clerk.ReadPollBook(file)
+		if err != nil {
+			return err
+		}
+		residents = append(residents, book.Residents()...)
+	}
+	parts, err := c.parts(ctx, residents)
+	if err != nil {
+		return err
+	}
+	listed := 0
+	write := func(out *spreadsheet.Writer) error {
+		_ = out.Write("id", "name") // Flush reports every error
+		for i, resident := range residents {
+			if parts[i] == c.Who {
+				listed++
+				_ = out.Write(resident.ID, resident.Name)
+			}
+		}
+		return out.Flush()
+	}
+	if c.Out == "" {
+		err = write(spreadsheet.NewWriter(os.Stdout))
+	} else {
+		err = durable.Create(c.Out, durable.Secret, func(w io.Writer) error { return write(spreadsheet.NewMarkedWriter(w)) })
+	}
+	if err == nil {
+		fmt.Fprintf(os.Stderr, "%s in %s: %d of the %d residents of %s.\n", c.Who, c.Referendum, listed, len(residents), c.Office)
+	}
+	return err
+}
+
+func (c *listCmd) parts(ctx context.Context, residents []clerk.Row) ([]clerk.Part, error) {
+	source, err := (&auditCmd{Archive: c.Archive, Manifest: c.Manifest, auditScope: auditScope{Patience: c.Timeout}}).source()
+	if err != nil {
+		return nil, err
+	}
+	m := source.Manifest()
+	office, err := setup.FindOffice(m, c.Office)
+	if err != nil {
+		return nil, err
+	}
+	referendum, err := findReferendum(m, c.Referendum)
+	if err != nil {
+		return nil, err
+	}
+	if o := &m.Offices[office]; !o.Municipal() || !o.Holds(referendum) {
+		return nil, fmt.Errorf("%s takes no votes on %s", c.Office, c.Referendum)
+	}
+	if err := clerk.CheckPollBook(ctx, source, office, residents); err != nil {
+		return nil, err
+	}
+	parts, _, err := clerk.SealedParts(ctx, source, office, referendum, residents)
+	client, live := source.(*remote.Client)
+	switch {
+	case !live || !errors.Is(err, api.ErrNotSealed):
+		return parts, err
+	case c.Who == clerk.NotServed:
+		return nil, fmt.Errorf("%s has not sealed %s, so it may still serve everyone", c.Office, c.Referendum)
+	}
+	fmt.Fprintf(os.Stderr, "%s has not sealed %s, so this list can still change.\n", c.Office, c.Referendum)
+	return clerk.PresentParts(ctx, client, office, referendum, residents, c.Timeout)
+}

@@ -1,0 +1,127 @@
+package clerk
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"referendum/api"
+	"referendum/api/remote"
+	"referendum/audit"
+	"referendum/federation"
+	"referendum/record"
+	"referendum/sig"
+)
+
+// A Part is what a resident has had in one referendum.
+type Part string
+
+// The parts.
+const (
+	Voted     Part = "voted"
+	NotServed Part = "not-served"
+	OnPaper   Part = "paper"
+	NotVoted  Part = "not-voted"
+)
+
+// residentsAtOnce bounds the load that a list puts on an office that is taking votes.
+const residentsAtOnce = 16
+
+// CheckPollBook makes sure that a poll book was made with the office's roll.
+func CheckPollBook(ctx context.Context, source audit.Source, office int, residents []Row) error {
+	var roll *federation.Roll
+	err := source.Read(ctx, office, func(r api.Reader) (err error) {
+		roll, err = r.Roll()
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	for _, resident := range residents {
+		if _, found := roll.Index(resident.Key); !found {
+			return fmt.Errorf("resident %s is not on the office's roll: this is the poll book of another office or vote", resident.ID)
+		}
+	}
+	if len(residents) != roll.Electorate() {
+		return fmt.Errorf("the roll has %d voters, and the poll book %d: give the whole of it, and that of each place which shares the box",
+			roll.Electorate(), len(residents))
+	}
+	return nil
+}
+
+// SealedParts returns each resident's part in a referendum, from the office's sealed log, which it
+// audits. Before the seal, the error is api.ErrNotSealed.
+func SealedParts(ctx context.Context, source audit.Source, office, referendum int, residents []Row) ([]Part, *record.Seal, error) {
+	known, replaced := map[sig.PublicKey]Part{}, map[sig.PublicKey]sig.PublicKey{}
+	report, err := audit.Run(ctx, source, audit.Options{ // for one office, the calls do not overlap
+		Referenda: []int{referendum}, Offices: func(o int) bool { return o == office },
+		Batch: func(b audit.Batch) {
+			for _, place := range b.Members {
+				known[b.Roll.Key(place)] = Voted
+			}
+		},
+		NotServed: func(_, _ int, credential sig.PublicKey) { known[credential] = NotServed },
+		Order: func(o *record.Order) {
+			if c := o.Cancel; c != nil && c.Cause == record.Lost {
+				replaced[c.Credential] = c.Replacement
+			} else if c != nil && c.Cause == record.Paper {
+				known[c.Credential] = OnPaper
+			}
+		},
+	})
+	switch {
+	case err != nil:
+		return nil, nil, err
+	case len(report.Findings) > 0 && report.Findings[0].Kind == audit.Unsealed:
+		return nil, nil, api.ErrNotSealed
+	case len(report.Findings) > 0:
+		return nil, nil, fmt.Errorf("the office's log does not pass the audit: %v", report.Findings[0])
+	case len(report.Seals) == 0:
+		return nil, nil, errors.New("the office was recorded as failed, and shows no log")
+	}
+	parts := make([]Part, len(residents))
+	for i, resident := range residents {
+		credential := resident.Key
+		for replaced[credential] != (sig.PublicKey{}) { // the audit has shown that no spare is issued twice
+			credential = replaced[credential]
+		}
+		if parts[i] = known[credential]; parts[i] == "" {
+			parts[i] = NotVoted
+		}
+	}
+	return parts, report.Seals[0].Seal, nil
+}
+
+// PresentParts asks an office that has not sealed for each resident's part so far.
+func PresentParts(ctx context.Context, client *remote.Client, office, referendum int, residents []Row, timeout time.Duration) ([]Part, error) {
+	parts := make([]Part, len(residents))
+	lookups, ctx := errgroup.WithContext(ctx)
+	lookups.SetLimit(residentsAtOnce)
+	for i := 0; i < len(residents) && ctx.Err() == nil; i++ {
+		lookups.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, timeout)
+			defer cancel()
+			s, err := Look(ctx, client, office, residents[i].Key)
+			switch cause, _ := s.Ended(); {
+			case slices.Contains(s.Voted, client.Manifest().Referenda[referendum].ID):
+				parts[i] = Voted
+			case cause == record.Paper:
+				parts[i] = OnPaper
+			default:
+				parts[i] = NotVoted
+			}
+			return err
+		})
+	}
+	if err := lookups.Wait(); err != nil {
+		return nil, err
+	}
+	if slices.Contains(parts, "") {
+		return nil, context.Cause(ctx)
+	}
+	return parts, nil
+}

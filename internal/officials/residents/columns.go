@@ -1,0 +1,66 @@
+package residents
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+)
+
+// A Line is one row of a table that people keep, with the cells that were asked for.
+type Line struct {
+	Number int
+	Cells  []string
+}
+
+// ReadFile is [ReadColumns] for a file, whose name its errors have.
+func ReadFile(path, encoding string, headings ...string) ([]Line, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	lines, err := ReadColumns(file, encoding, headings...)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return lines, nil
+}
+
+// ReadColumns reads a whole table as a list of residents is read: CSV with any separator, or a
+// workbook. It returns the cells under some headings, for each row below the header.
+func ReadColumns(file io.Reader, encoding string, headings ...string) (lines []Line, _ error) {
+	t, err := openTable(List{Reader: file, Encoding: encoding, Columns: Columns{ID: headings[0], Name: headings, Office: headings[0]}})
+	if errors.Is(err, errNoHeader) {
+		return nil, fmt.Errorf("no line names the columns %q", headings)
+	} else if err != nil {
+		return nil, err
+	}
+	defer t.close()
+	for {
+		r, err := t.next()
+		switch {
+		case errors.Is(err, io.EOF):
+			return lines, nil
+		case err != nil:
+			return nil, err
+		case slices.ContainsFunc(r.cells, garbled):
+			return nil, Fault{r.line, `not UTF-8 text: save the file as "CSV UTF-8"`}
+		case r.line < t.headerLine && len(r.cells) > 1 && len(r.cells) == len(t.header):
+			return nil, Fault{r.line, fmt.Sprintf("this looks like a row of the table, but the header comes later, on line %d", t.headerLine)}
+		case r.line <= t.headerLine || t.isHeader(r):
+			continue
+		}
+		if problem := t.checkRow(r); problem != "" {
+			return nil, Fault{r.line, problem}
+		}
+		line := Line{r.line, make([]string, len(headings))}
+		for i, place := range t.columns[columnName] {
+			if place < len(r.cells) {
+				line.Cells[i] = plainText(r.cells[place])
+			}
+		}
+		lines = append(lines, line)
+	}
+}
