@@ -55,14 +55,14 @@ func TestRollRefusesRepeatsAndDisorder(t *testing.T) {
 	if _, err := federation.NewRoll([]sig.PublicKey{low, high, low}); err == nil {
 		t.Error("a key stands twice")
 	}
-	if _, err := federation.ParseRoll(slices.Concat(federation.RollStart(2, 0), high[:], low[:])); err == nil {
+	if _, err := federation.ParseRoll(slices.Concat(federation.RollStart(federation.Label{}, 2, 0), high[:], low[:])); err == nil {
 		t.Error("the keys are out of order")
 	}
 }
 
 func FuzzParseRoll(f *testing.F) {
 	f.Add(uneven().Rolls[0].Encode())
-	f.Add(federation.RollStart(federation.MaxRoll, 0))
+	f.Add(federation.RollStart(federation.Label{}, federation.MaxRoll, 0))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if roll, err := federation.ParseRoll(data); err == nil && !bytes.Equal(roll.Encode(), data) {
 			t.Error("a roll has two encodings")

@@ -24,7 +24,7 @@ func repeated(b byte) (all [32]byte) {
 // formats: a change to one needs a new version.
 func TestTheManualsExampleIsTrue(t *testing.T) {
 	m := &federation.Manifest{
-		Hash: repeated(0x11), Version: federation.Version,
+		Hash: repeated(0x11), Version: federation.MixVersion,
 		Offices: []federation.Office{
 			{ID: "P", Parent: -1, Children: []int{1, 2}, Electorate: 90, Referenda: []int{0}},
 			{ID: "A", Electorate: 50, Referenda: []int{0}},

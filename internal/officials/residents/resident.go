@@ -23,8 +23,9 @@ type resident [len(columnNames)]string
 // resident reads a row below the header, and reports all that is wrong with it.
 func (s *scan) resident(r row) (person resident) {
 	t := s.table
-	if problem := t.checkRow(r); problem != "" {
-		s.report(Fault{r.line, problem})
+	rowProblem := t.checkRow(r)
+	if rowProblem != "" {
+		s.report(Fault{r.line, rowProblem})
 	}
 	person[columnOffice] = s.officeOf(r)
 	for column := range maxCellBytes {
@@ -35,7 +36,7 @@ func (s *scan) resident(r row) (person resident) {
 			person[column] = cell
 		}
 	}
-	if s.firstID = cmp.Or(s.firstID, person[columnID]); !s.list.AnyID && s.looksLikeFooter(person, r) {
+	if s.firstID = cmp.Or(s.firstID, person[columnID]); rowProblem == "" && !s.list.AnyID && s.looksLikeFooter(person, r) {
 		s.report(Fault{r.line, fmt.Sprintf("the id %q is not written as the first one, %q, is: this looks like a footer. "+
 			"Delete the line, or if it is a resident, give --any-id", person[columnID], s.firstID)})
 	}
