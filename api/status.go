@@ -30,6 +30,8 @@ type Status struct {
 	Peers  Reach `json:"peers"`  // the office's other replicas
 	Relays Reach `json:"relays"` // the office's relays
 
+	Keys *KeyStatus `json:"keys,omitempty"` // at an office that needs keys
+
 	Queue     QueueStatus        `json:"queue"`
 	Runs      RunStatus          `json:"runs"`
 	Referenda []ReferendumStatus `json:"referenda"`
@@ -39,6 +41,13 @@ type Status struct {
 type Reach struct {
 	Reachable int `json:"reachable"`
 	Total     int `json:"total"`
+}
+
+// KeyStatus says how far an office's keys have come. It names holders by their ids.
+type KeyStatus struct {
+	Dealer      string   `json:"dealer,omitempty"`      // empty until the keys are in the log
+	Unconfirmed []string `json:"unconfirmed,omitempty"` // have yet to say that they could decrypt too
+	Refused     []string `json:"refused,omitempty"`     // say that they could not
 }
 
 // QueueStatus describes the voters who wait for a batch. Only a leader has any.
@@ -74,6 +83,10 @@ type ReferendumStatus struct {
 	Phase        Phase    `json:"phase"`
 	TokensIssued uint64   `json:"tokens_issued"`       // at a municipal office
 	WaitsFor     []string `json:"waits_for,omitempty"` // ids of the children whose slots are empty
+	// Holders are the ids of those that a closed municipal office waits for, so as to
+	// decrypt its sum. OtherClosing are those of them that have recorded another closing.
+	Holders      []string `json:"waits_for_holders,omitempty"`
+	OtherClosing []string `json:"other_closing,omitempty"`
 	// Closes is the closing time in force at a municipal office. It is later than
 	// the manifest's if voting was extended there.
 	Closes time.Time `json:"closes,omitzero"`

@@ -2,6 +2,7 @@ package record
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 
 	"referendum/elgamal"
@@ -18,8 +19,12 @@ const (
 	PurposeRecovery sig.Purpose = "recovered share"
 )
 
-// MaxOpeningSize bounds an encoded opening or warrant.
-const MaxOpeningSize = MaxKeySetSize + 16<<10
+const (
+	// MaxOpeningSize bounds an encoded opening or warrant.
+	MaxOpeningSize = MaxKeySetSize + 16<<10
+	// MaxRecoverySize bounds what [Recover] makes.
+	MaxRecoverySize = 8 << 10
+)
 
 // A Warrant is what allows a holder to help decrypt a sum. Each holder records one
 // closing and a warrant needs a majority of them, so only one closing ever gets one.
@@ -175,4 +180,25 @@ func (o *Opening) CheckSeal(seal *Seal) error {
 		return inconsistent("the seal's counts are not what the sum decrypts to")
 	}
 	return nil
+}
+
+// Recover makes the holders' share from a backup of one replica's secrets, with no
+// warrant but its officials' word. It returns that word, signed, and then the share.
+func Recover(keys *KeySet, closing *Closing, backup federation.Secrets) ([]byte, error) {
+	m := keys.manifest
+	id, err := m.CheckSecrets(backup)
+	switch {
+	case err != nil:
+		return nil, err
+	case !m.HoldsFor(id.Office, closing.Office):
+		return nil, fmt.Errorf("these are secrets of %s, which is no holder of %s", m.Offices[id.Office].ID, m.Offices[closing.Office].ID)
+	case keys.Hash() != closing.Keys || keys.Office() != closing.Office:
+		return nil, inconsistent("the closing names another key set")
+	}
+	share, err := (&Warrant{Keys: keys, Closing: closing}).Share(id.Office, backup)
+	if err != nil {
+		return nil, err
+	}
+	hash := closing.Hash(m)
+	return append(federation.NewSigner(m, id, backup.Key).Statement(PurposeRecovery, hash[:]).Append(nil), share...), nil
 }

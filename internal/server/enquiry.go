@@ -57,12 +57,16 @@ func (s *server) brief(socket *transport.WebSocket, enquiry protocol.Enquiry) bo
 	t, done := s.turns, make(chan struct{})
 	var status api.Status
 	var voted []int
+	var keys []byte
 	err := api.ErrNotReady
 	t.voterLine.add(t, func(n node) {
 		defer close(done)
 		if n != nil {
 			status = n.Status()
 			voted, err = n.Voted(enquiry.Credential)
+			if enquiry.WantsKeys {
+				keys, _ = n.Keys() // a briefing without them says that there are none yet
+			}
 		}
 	})
 	if <-done; err != nil && !errors.Is(err, api.ErrNotFound) {
@@ -71,7 +75,7 @@ func (s *server) brief(socket *transport.WebSocket, enquiry protocol.Enquiry) bo
 	office := &t.manifest.Offices[t.self.Office]
 	b := protocol.Briefing{
 		Manifest: t.manifest.Hash, Clock: status.Clock, Leader: status.Leader, Gathering: status.Queue.Gathering,
-		OnRoll: err == nil, Voted: office.LanesOf(voted...),
+		OnRoll: err == nil, Voted: office.LanesOf(voted...), Keys: keys,
 	}
 	for lane, r := range status.Referenda {
 		if b.Closes = append(b.Closes, r.Closes); r.Phase == api.Open {

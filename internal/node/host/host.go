@@ -81,7 +81,10 @@ const (
 	KindToChild  Kind = 7 // the parent's acknowledgement
 	KindPresence Kind = 8 // from an office to its relays and back: "are you there?"
 
-	KindWitness Kind = 20 // between an office and the witnesses of its log
+	KindWitness    Kind = 20 // between an office and the witnesses of its log
+	KindToHolder   Kind = 21 // from an office whose keys it holds
+	KindFromHolder Kind = 22 // the holder's answer
+	KindOffer      Kind = 23 // within an office: an entry about keys, for the leader to propose
 )
 
 // MaxMessage is the size in bytes of the largest body that Send carries.

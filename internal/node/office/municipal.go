@@ -104,7 +104,7 @@ func (m *municipal) seal(box *record.Box) {
 	var log *record.SealedLog
 	m.node.host.Work(func() { log = box.Seal() }, func() {
 		m.logs[log.Seal().Referendum] = log
-		m.node.Publish(log.Seal())
+		m.node.keyring.Close(log.Seal(), log.Saved(), log.Sum())
 	})
 }
 

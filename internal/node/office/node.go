@@ -1,5 +1,5 @@
 // Package office joins the parts of one replica: its log, its state machine,
-// its seals and its relay. It has no socket or clock of its own, so a server and
+// its keys, its seals and its relay. It has no socket or clock of its own, so a server and
 // the simulator run the same Node.
 package office
 
@@ -8,7 +8,9 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/node/cosign"
+	"referendum/internal/node/holder"
 	"referendum/internal/node/host"
+	"referendum/internal/node/municipal/keyring"
 	"referendum/internal/node/relay"
 	"referendum/internal/node/replica"
 	"referendum/internal/node/rollup"
@@ -38,8 +40,9 @@ type Node struct {
 	cosign   *cosign.Collector
 	relay    *relay.Relay
 	presence presence
+	machine
 
-	// One of these is the state machine.
+	// One of these is the main state machine.
 	municipal *municipal
 	parent    *rollup.Parent
 }
@@ -57,13 +60,19 @@ func Open(c Config) (*Node, error) {
 	n.cosign = cosign.New(cosign.Config{Host: c.Host, Signer: n.signer, Vouch: n.vouch})
 	n.Publisher = rollup.NewPublisher(n.cosign)
 
-	config := replica.Config{Host: c.Host, Signer: n.signer, Disk: c.Disk}
+	propose := func(entry []byte) error { return n.replica.Propose(entry) }
+	n.holder = holder.New(holder.Config{Host: c.Host, Signer: n.signer, Secrets: c.Secrets, Propose: propose})
+
+	config := replica.Config{Host: c.Host, Signer: n.signer, Disk: c.Disk, Machine: &n.machine}
 	if n.office().Municipal() {
 		n.municipal = newMunicipal(n, c)
-		config.Machine, config.Examine = n.municipal, n.municipal.box.Examine
+		n.keyring = keyring.New(keyring.Config{
+			Host: c.Host, Secrets: c.Secrets, Cosign: n.cosign, Propose: propose, Dealt: n.municipal.box.UseKeys, Counted: n.Publish,
+		})
+		n.main, config.Examine = n.municipal, n.municipal.box.Examine
 	} else {
 		n.parent = rollup.NewParent(n.Publisher)
-		config.Machine = n.parent
+		n.main = n.parent
 	}
 	var err error
 	n.replica, err = replica.Open(config)
@@ -102,6 +111,12 @@ func (n *Node) Peer(from federation.ReplicaID, kind host.Kind, body []byte) {
 		n.parent.Peer(from, body)
 	case kind == host.KindToChild:
 		n.Publisher.Peer(from, body)
+	case kind == host.KindToHolder:
+		n.holder.Peer(from, body)
+	case kind == host.KindFromHolder && n.keyring != nil:
+		n.keyring.Peer(from, body)
+	case kind == host.KindOffer && colleague && n.guestOf(body) != nil:
+		n.guestOf(body).Offer(body)
 	case kind == host.KindPresence:
 		n.presence.peer(from, body)
 	}

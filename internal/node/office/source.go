@@ -21,6 +21,7 @@ func (n *Node) Status() api.Status {
 	status.Peers, status.Relays = n.presence.reach()
 	if m := n.municipal; m != nil {
 		status.Runs.Issued, status.Runs.Void = m.box.Runs()
+		status.Keys = n.keyring.Status()
 		if m.line != nil {
 			status.Queue, status.Runs.InFlight = m.line.Status()
 		}
@@ -37,6 +38,7 @@ func (n *Node) referendumStatus(lane, referendum int) api.ReferendumStatus {
 	if n.municipal != nil {
 		status.TokensIssued, closed = n.municipal.box.Tokens(lane), n.municipal.box.Closed().Has(lane)
 		status.Closes = n.municipal.box.Closes(lane)
+		status.Holders, status.OtherClosing = n.keyring.WaitsFor(referendum)
 	} else {
 		status.WaitsFor = n.parent.WaitsFor(referendum)
 	}

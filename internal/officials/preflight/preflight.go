@@ -31,13 +31,14 @@ const (
 	Clocks   Topic = "clocks"   // every clock is within api.MaxSkew
 	Peers    Topic = "peers"    // every replica is ready, reaches the others and has a leader
 	Relays   Topic = "relays"   // every relay answers, and every replica reaches every relay
+	Holders  Topic = "holders"  // the keys for the ballots are dealt, and every holder has confirmed them
 	Parent   Topic = "parent"   // the office above answers
 	Browsers Topic = "browsers" // browsers accept every certificate and port that they need
 	Box      Topic = "box"      // no token is issued, so there is no ballot, and nothing has closed
 )
 
 // Topics lists all topics, in the order of a report.
-var Topics = []Topic{Keys, Clocks, Peers, Relays, Parent, Browsers, Box}
+var Topics = []Topic{Keys, Clocks, Peers, Relays, Holders, Parent, Browsers, Box}
 
 // A Problem is one thing to mend before opening.
 type Problem struct {
@@ -120,12 +121,12 @@ func inParallel[T any](ids map[federation.ReplicaID]bool, ask func(federation.Re
 	return answers
 }
 
-// askAgain gives a second chance to replicas that miss a link. An idle replica
+// askAgain gives a second chance to replicas that miss a link or a confirmation. An idle replica
 // tries its links only when it is asked how it is, and knows a moment later.
 func (c *check) askAgain(ctx context.Context, ask api.Ask) {
 	unsure := make(map[federation.ReplicaID]bool)
 	for id, a := range c.answers {
-		if a.Peers.Reachable < a.Peers.Total || a.Relays.Reachable < a.Relays.Total {
+		if a.Peers.Reachable < a.Peers.Total || a.Relays.Reachable < a.Relays.Total || keysProblem(a.Keys) != "" {
 			unsure[id] = true
 		}
 	}
@@ -162,7 +163,23 @@ func (c *check) replica(id federation.ReplicaID) {
 	if a.Relays.Reachable < a.Relays.Total {
 		c.report(Relays, id, "reaches %d of its %d relays", a.Relays.Reachable, a.Relays.Total)
 	}
+	if problem := keysProblem(a.Keys); problem != "" && a.Ready {
+		c.report(Holders, id, "%s", problem)
+	}
 	c.box(id, a.Status)
+}
+
+func keysProblem(keys *api.KeyStatus) string {
+	switch {
+	case keys == nil:
+	case keys.Dealer == "":
+		return "has no keys for its ballots, and takes no vote until one of its holders has dealt them"
+	case keys.Refused != nil:
+		return fmt.Sprintf("has keys from %q that %q cannot use: only the dealer could decrypt the sum, so freeze a new manifest", keys.Dealer, keys.Refused)
+	case keys.Unconfirmed != nil:
+		return fmt.Sprintf("has keys from %q that %q have not confirmed", keys.Dealer, keys.Unconfirmed)
+	}
+	return ""
 }
 
 func (c *check) box(id federation.ReplicaID, s api.Status) {

@@ -145,6 +145,7 @@ func (h *Handler) route() {
 	get(api.ManifestName, resource{bulk: true, answer: func(query) ([]byte, error) { return h.manifest.Encode(), nil }})
 	get(referendum+api.SealName, resource{answer: h.seal})
 	get(referendum+api.ChainName, resource{chained: true, answer: serveChain})
+	get(api.HeldDir+"{office}/{question}", resource{answer: h.held})
 	if !h.office.Municipal() {
 		get(referendum+api.SlotsName, resource{bulk: true, answer: h.slots})
 		get(referendum+api.ConflictsName, resource{bulk: true, answer: h.conflicts})
@@ -156,6 +157,10 @@ func (h *Handler) route() {
 	get(api.VotedDir+"{credential}", resource{contentType: jsonText, answer: h.voted})
 	get(api.CancellationDir+"{credential}", resource{contentType: plainText, answer: h.cancellation})
 	post(api.OrdersName, resource{contentType: jsonText, maxRequest: record.MaxDocumentSize, answer: h.order})
+	get(api.KeysName, resource{answer: h.keys})
+	get(referendum+api.ClosingName, resource{answer: h.closing})
+	get(referendum+api.OpeningName, resource{bulk: true, answer: h.opening})
+	post(referendum+api.OpeningName, resource{bulk: true, maxRequest: record.MaxRecoverySize, answer: h.recover})
 	get(api.VerdictsName, resource{bulk: true, answer: h.verdicts})
 	get(api.BlameDir+"{run}", resource{bulk: true, cache: final, answer: h.ofRun(Source.Blame)})
 	get(referendum+api.CheckpointName, resource{contentType: plainText, answer: h.checkpoint})

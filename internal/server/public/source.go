@@ -35,6 +35,25 @@ type Source interface {
 	// keeps the result.
 	Log(referendum int) (*record.SealedLog, error)
 
+	// Keys returns a municipal office's encoded key set, or ErrNotReady until it is
+	// dealt and signed, or ErrNotFound under a manifest without keys.
+	Keys() ([]byte, error)
+
+	// Closing returns a municipal office's signed closing, or ErrNotSealed or ErrNotReady.
+	Closing(referendum int) (*record.Closing, error)
+
+	// Opening returns the opening behind a seal, or ErrNotSealed or ErrNotReady, or
+	// ErrNotFound if the seal names no closing.
+	Opening(referendum int) (*record.Opening, error)
+
+	// Recover takes what [record.Recover] made. Nil means that it is true and on its way
+	// into the log. Any error but ErrNotSealed and ErrNotReady is ErrRefused.
+	Recover(referendum int, share []byte) error
+
+	// Held returns the closing that the office has recorded as another's holder, or
+	// ErrNotFound or ErrNotReady. The referendum need not be one of its own.
+	Held(office, referendum int) (*record.Closing, error)
+
 	// Transcript finds the encoded transcript of an issued run, or returns
 	// ErrNotFound or ErrNotReady.
 	Transcript(run shuffle.RunID) (Read, error)

@@ -180,6 +180,7 @@ func (id *Identity) related(peer federation.ReplicaID) bool {
 	ours, theirs := &id.manifest.Offices[id.self.Office], &id.manifest.Offices[peer.Office]
 	return ours == theirs || ours.Parent == peer.Office || theirs.Parent == id.self.Office ||
 		slices.Contains(ours.Relays, peer) || slices.Contains(theirs.Relays, id.self) ||
+		id.manifest.HoldsFor(peer.Office, id.self.Office) || id.manifest.HoldsFor(id.self.Office, peer.Office) ||
 		slices.Contains(id.manifest.Witnessed(peer), id.self.Office) || slices.Contains(id.manifest.Witnessed(id.self), peer.Office) ||
 		slices.ContainsFunc(id.manifest.Offices, func(o federation.Office) bool {
 			return slices.Contains(o.Relays, id.self) && slices.Contains(o.Relays, peer)

@@ -16,8 +16,9 @@ func (l *Line) startBatches(now time.Time) {
 	}
 	open := l.hours.opened &^ (l.hours.stopped | l.hours.closing | l.Box.Closed())
 	l.Runs.StockUp()
-	if !l.Runs.Ready() {
+	if !l.Runs.Ready() || l.Box.Keys() == nil {
 		l.wakeIn(timing.Tick)
+		return
 	}
 	for l.hasRoom() && l.Runs.Ready() {
 		voters := l.nextBatch(open, now)

@@ -21,6 +21,7 @@ import (
 	runs "referendum/internal/node/municipal/run"
 	"referendum/internal/node/replica"
 	"referendum/protocol"
+	"referendum/record/recordtest"
 	"referendum/shuffle"
 	"referendum/sig"
 )
@@ -77,6 +78,7 @@ func newOffice(roll int, closes []time.Duration) *office {
 		relays: slices.Repeat([]relayState{up}, len(f.Manifest.Offices[0].Relays)), secrets: map[sig.ExchangeKey]*shuffle.RunSecrets{},
 		voters: map[int]*voter{}, runs: map[shuffle.RunID]*run{}, seated: map[sig.ExchangeKey]bool{},
 	}
+	o.box.UseKeys(recordtest.KeySet(f, 0))
 	o.turn(0, o.lead)
 	return o
 }

@@ -20,6 +20,8 @@ type Office struct {
 	Transcripts map[shuffle.RunID][]byte
 	Evidence    map[shuffle.RunID][]byte
 	Tokens      map[sig.PublicKey][]int // the referenda, by credential
+	KeySet      *record.KeySet
+	Records     []*record.Closing // of the offices whose keys it holds
 	Judged      []record.Outcome
 	Standing    []api.ReferendumStatus // for its status
 	// OnDeclare receives what is submitted to a parent.
@@ -34,6 +36,7 @@ type Published struct {
 	Seal       *record.SignedSeal // nil until it is sealed
 	Checkpoint []byte
 	Log        *record.SealedLog
+	Opening    *record.Opening
 	Fillings   []record.Filling
 	Conflicts  []federation.Statement
 }
@@ -63,6 +66,43 @@ func (o *Office) Checkpoint(referendum int) ([]byte, error) {
 // Log implements public.Source.
 func (o *Office) Log(referendum int) (*record.SealedLog, error) {
 	return o.Referenda[referendum].Log, nil
+}
+
+// Keys implements public.Source.
+func (o *Office) Keys() ([]byte, error) {
+	if o.KeySet == nil {
+		return nil, api.ErrNotFound
+	}
+	return o.KeySet.Encode(), nil
+}
+
+// Closing implements public.Source.
+func (o *Office) Closing(referendum int) (*record.Closing, error) {
+	if opening := o.Referenda[referendum].Opening; opening != nil {
+		return opening.Closing, nil
+	}
+	return nil, api.ErrNotSealed
+}
+
+// Opening implements public.Source.
+func (o *Office) Opening(referendum int) (*record.Opening, error) {
+	if opening := o.Referenda[referendum].Opening; opening != nil {
+		return opening, nil
+	}
+	return nil, api.ErrNotFound
+}
+
+// Recover implements public.Source. Nothing ever waits for a share here.
+func (o *Office) Recover(int, []byte) error { return api.ErrNotSealed }
+
+// Held implements public.Source.
+func (o *Office) Held(office, referendum int) (*record.Closing, error) {
+	for _, closing := range o.Records {
+		if closing.Office == office && closing.Referendum == referendum {
+			return closing, nil
+		}
+	}
+	return nil, api.ErrNotFound
 }
 
 // Transcript implements public.Source.

@@ -1,0 +1,72 @@
+package holder
+
+import (
+	"slices"
+
+	"referendum/federation"
+	"referendum/internal/node/host"
+	"referendum/internal/node/replica"
+)
+
+// A Backlog keeps checked entries on their way into the log, one for each subject,
+// until its replica has applied one on that subject. So a change of leader loses none.
+type Backlog[Subject comparable] struct {
+	Host    host.Host
+	Self    federation.ReplicaID
+	Propose func(entry []byte) error
+
+	status  replica.Status
+	waiting []proposal[Subject]
+}
+
+type proposal[Subject comparable] struct {
+	subject Subject
+	entry   []byte
+	term    uint64 // the last in which this replica proposed it
+}
+
+func (b *Backlog[Subject]) find(subject Subject) int {
+	return slices.IndexFunc(b.waiting, func(p proposal[Subject]) bool { return p.subject == subject })
+}
+
+// Has reports whether an entry on a subject is waiting.
+func (b *Backlog[Subject]) Has(subject Subject) bool { return b.find(subject) >= 0 }
+
+// Offer keeps an entry unless its subject has one, and sends off whichever it has.
+func (b *Backlog[Subject]) Offer(subject Subject, entry []byte) {
+	if !b.Has(subject) {
+		b.waiting = append(b.waiting, proposal[Subject]{subject: subject, entry: entry})
+	}
+	b.forward(&b.waiting[b.find(subject)])
+}
+
+// Settle forgets a subject.
+func (b *Backlog[Subject]) Settle(subject Subject) {
+	if i := b.find(subject); i >= 0 {
+		b.waiting = slices.Delete(b.waiting, i, i+1)
+	}
+}
+
+// Changed takes the replica's new status.
+func (b *Backlog[Subject]) Changed(status replica.Status) {
+	b.status = status
+	b.Resend()
+}
+
+// Resend sends off again all that is waiting.
+func (b *Backlog[Subject]) Resend() {
+	for i := range b.waiting {
+		b.forward(&b.waiting[i])
+	}
+}
+
+// forward proposes at the leader, and elsewhere passes on to the leader.
+func (b *Backlog[Subject]) forward(p *proposal[Subject]) {
+	switch leader := b.status.Leader; {
+	case !b.status.Ready || leader == replica.NoLeader:
+	case leader != b.Self.Replica:
+		b.Host.Send(federation.ReplicaID{Office: b.Self.Office, Replica: leader}, host.KindOffer, p.entry)
+	case p.term != b.status.Term && b.Propose(p.entry) == nil:
+		p.term = b.status.Term // a leader keeps its entry for as long as it keeps its term
+	}
+}

@@ -1,0 +1,182 @@
+// Package holder is what every replica does for the offices whose keys its own
+// office holds: it deals, confirms, records one closing, and gives the share.
+//
+// A holder only answers. It has no timer, since the office asks until it has what
+// it needs, and it stores nothing but the closings in its log: the seed of a deal
+// is derived anew, or comes under lock with the question.
+package holder
+
+import (
+	"slices"
+
+	"referendum/federation"
+	"referendum/internal/node/host"
+	"referendum/internal/node/replica"
+	"referendum/record"
+	"referendum/sig"
+	"referendum/wire"
+)
+
+// EntryMark is the first byte of a holder's entries and effects. A signed closing follows.
+const EntryMark = 0x80
+
+// remembered is how many checks of signatures and key sets are not repeated.
+const remembered = 256
+
+// Config is what a Holder needs.
+type Config struct {
+	Host    host.Host
+	Signer  *federation.Signer
+	Secrets federation.Secrets
+	Propose func(entry []byte) error
+}
+
+// A Holder is one replica's part in holding keys. Its methods run in host turns.
+type Holder struct {
+	Config
+	m     *federation.Manifest
+	self  int // the office
+	memo  *sig.Memo
+	ready bool
+
+	records map[subject]*record.Closing // applied state; each is written once
+	backlog Backlog[subject]
+	askers  map[subject][]federation.ReplicaID // wait for the record
+}
+
+type subject struct{ office, referendum int }
+
+// New returns the state before the first entry.
+func New(c Config) *Holder {
+	return &Holder{
+		Config: c, m: c.Signer.Manifest(), self: c.Signer.ID().Office, memo: sig.NewMemo(remembered),
+		records: map[subject]*record.Closing{}, askers: map[subject][]federation.ReplicaID{},
+		backlog: Backlog[subject]{Host: c.Host, Self: c.Signer.ID(), Propose: c.Propose},
+	}
+}
+
+// Peer takes a message of host.KindToHolder.
+func (h *Holder) Peer(from federation.ReplicaID, raw []byte) {
+	q, err := ParseMessage(raw)
+	if err != nil || !h.m.HoldsFor(h.self, from.Office) || h.m.Version < federation.KeysVersion {
+		h.Host.Log().Warn("dropped a stray question to a holder", "from", h.m.ReplicaName(from), "error", err)
+		return
+	}
+	switch q.Topic {
+	case Deal:
+		h.answer(from, q, h.Signer.Statement(record.PurposeDeal, record.Deal(h.m, from.Office, h.self, h.Secrets)).Append(nil))
+	case Confirm:
+		err = h.confirm(from, q)
+	case Record:
+		err = h.record(from, q)
+	case Share:
+		err = h.share(from, q)
+	}
+	if err != nil {
+		h.Host.Log().Warn("refused an office whose keys this one holds", "from", h.m.ReplicaName(from), "error", err)
+	}
+}
+
+func (h *Holder) answer(to federation.ReplicaID, q Message, body []byte) {
+	h.Host.Send(to, host.KindFromHolder, Message{q.Topic, q.Referendum, body}.Encode())
+}
+
+func (h *Holder) confirm(from federation.ReplicaID, q Message) error {
+	keys, err := record.OpenKeySet(h.m, from.Office, q.Body, h.memo)
+	if err == nil {
+		err = keys.Confirm(h.self, h.Secrets)
+		h.answer(from, q, wire.AppendBool(nil, err == nil))
+	}
+	return err
+}
+
+// record answers with the closing in the log, which may be another than the one shown.
+func (h *Holder) record(from federation.ReplicaID, q Message) error {
+	closing, err := record.OpenClosing(h.m, q.Body, h.memo)
+	if err != nil || closing.Office != from.Office {
+		return err
+	}
+	s := subject{closing.Office, closing.Referendum}
+	if !slices.Contains(h.askers[s], from) {
+		h.askers[s] = append(h.askers[s], from)
+	}
+	h.Offer(append([]byte{EntryMark}, q.Body...))
+	h.tell(s)
+	return nil
+}
+
+// tell signs only at a replica that has caught up. One on an old disk, or none,
+// could otherwise vouch for a second closing.
+func (h *Holder) tell(s subject) {
+	if !h.ready || h.records[s] == nil || h.askers[s] == nil {
+		return
+	}
+	hash := h.records[s].Hash(h.m)
+	signed := h.Signer.Statement(record.PurposeRecord, hash[:]).Append(nil)
+	for _, asker := range h.askers[s] {
+		h.answer(asker, Message{Topic: Record, Referendum: s.referendum}, signed)
+	}
+	delete(h.askers, s)
+}
+
+// share needs nothing of the log, since the warrant is proof enough. So a lone
+// replica can give it, and so can a holder that was in the minority.
+func (h *Holder) share(from federation.ReplicaID, q Message) error {
+	w, err := record.OpenWarrant(h.m, q.Body, h.memo)
+	if err != nil || w.Recovered || w.Closing.Office != from.Office {
+		return err
+	}
+	share, err := w.Share(h.self, h.Secrets)
+	if err == nil {
+		h.answer(from, q, share)
+	}
+	return err
+}
+
+// open returns an entry's closing, if it is the first on its subject.
+func (h *Holder) open(entry []byte) (*record.Closing, subject) {
+	closing, err := record.OpenClosing(h.m, entry[1:], h.memo)
+	if err != nil {
+		return nil, subject{}
+	}
+	s := subject{closing.Office, closing.Referendum}
+	if !h.m.HoldsFor(h.self, s.office) || h.records[s] != nil {
+		return nil, s
+	}
+	return closing, s
+}
+
+// Offer takes an entry that begins with EntryMark, and tries to get it into the log.
+func (h *Holder) Offer(entry []byte) {
+	if closing, s := h.open(entry); closing != nil {
+		h.backlog.Offer(s, entry)
+	}
+}
+
+// Judge implements replica.Machine. The effect is the entry, since it is published.
+func (h *Holder) Judge(e replica.Entry) []byte {
+	if closing, _ := h.open(e.Data); closing == nil {
+		return nil
+	}
+	return e.Data
+}
+
+// Apply implements replica.Machine. It is the only place where a record is written.
+func (h *Holder) Apply(_ replica.Entry, effect []byte) {
+	if closing, s := h.open(effect); closing != nil {
+		h.records[s] = closing
+		h.backlog.Settle(s)
+		h.tell(s)
+	}
+}
+
+// Changed implements replica.Machine.
+func (h *Holder) Changed(status replica.Status) {
+	h.ready = status.Ready
+	h.backlog.Changed(status)
+}
+
+// Recorded returns the closing that the log has for an office and referendum, or nil.
+func (h *Holder) Recorded(office, referendum int) *record.Closing {
+	return h.records[subject{office, referendum}]
+}

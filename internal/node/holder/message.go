@@ -1,0 +1,35 @@
+package holder
+
+import "referendum/wire"
+
+const version = 1
+
+// A Topic is what an office asks a holder for. The answer has the same.
+type Topic uint8
+
+// The topics, each with the bodies of its question and its answer.
+const (
+	Deal    Topic = 1 // nothing; the deal, signed by the replica that answers
+	Confirm Topic = 2 // the signed key set; 1 if the holder knows the secrets of its parts, or else 0
+	Record  Topic = 3 // the signed closing; the hash of the one recorded, signed by the replica that answers
+	Share   Topic = 4 // the warrant; the holders' share
+)
+
+// A Message is of host.KindToHolder or host.KindFromHolder.
+type Message struct {
+	Topic      Topic
+	Referendum int // zero for a deal and its confirmation
+	Body       []byte
+}
+
+// Encode encodes the message.
+func (m Message) Encode() []byte {
+	return append(wire.AppendU32([]byte{version, byte(m.Topic)}, m.Referendum), m.Body...)
+}
+
+// ParseMessage reads what Encode made.
+func ParseMessage(b []byte) (Message, error) {
+	r := wire.NewReader(b)
+	r.Version(version)
+	return Message{Topic: Topic(r.U8()), Referendum: r.U32(), Body: r.Rest()}, r.Done()
+}

@@ -1,0 +1,197 @@
+package keyring
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"referendum/api"
+	"referendum/elgamal"
+	"referendum/federation"
+	"referendum/internal/node/holder"
+	"referendum/merkle"
+	"referendum/record"
+	"referendum/wire"
+)
+
+// A count is one closed referendum on its way to a seal. All of it is worked out
+// anew after a restart, unless the log has the opening by then.
+type count struct {
+	seal    *record.Seal // without counts
+	closing *record.Closing
+	hash    merkle.Hash
+
+	signing bool
+	tries   int
+	records answers
+	warrant *record.Warrant // once a majority of the holders has recorded the closing
+	opening bool            // a true share has come
+	counted bool
+}
+
+// Close takes the sealed log of a referendum: its seal, and the number and the sum of
+// its encrypted ballots. Without a sum there is nothing to decrypt, and the seal is whole.
+func (k *Keyring) Close(seal *record.Seal, saved uint64, sum elgamal.Sum) {
+	if k.closed++; sum == nil {
+		k.Counted(seal)
+		return
+	}
+	closing := &record.Closing{
+		Office: seal.Office, Referendum: seal.Referendum, Keys: k.keys.Hash(), Size: seal.Size, Root: seal.Root, Saved: saved, Sum: sum,
+	}
+	k.counts = append(k.counts, &count{seal: seal, closing: closing, hash: closing.Hash(k.m), records: answers{}})
+	k.advance()
+}
+
+func (k *Keyring) count(referendum int) *count {
+	if i := slices.IndexFunc(k.counts, func(c *count) bool { return c.closing.Referendum == referendum }); i >= 0 {
+		return k.counts[i]
+	}
+	return nil
+}
+
+func (k *Keyring) advanceCount(c *count) {
+	if opening := k.openings[c.hash]; opening != nil && !c.counted {
+		c.counted, c.closing = true, opening.Closing
+		k.Counted(opening.Count(c.seal))
+	}
+	// A warrant needs the signed keys. A replica signs its closing even if it has the
+	// opening, for a peer that is behind.
+	if c.signing || k.dealing.signed == nil {
+		return
+	}
+	c.signing = true
+	k.Cosign.Insist(record.PurposeClosing, c.closing.Body(), func(s federation.Statement) {
+		if c.counted {
+			return
+		}
+		if c.closing.Signatures = s.Signatures; k.status.Leading {
+			k.askToCount(c)
+		}
+	})
+}
+
+func (k *Keyring) askToCount(c *count) {
+	switch {
+	case c.closing.Signatures == nil || c.opening:
+	case c.warrant == nil:
+		k.send(holder.Message{Topic: holder.Record, Referendum: c.closing.Referendum, Body: c.closing.Encode()}, c.records.lacks)
+	default:
+		k.askForShare(c, func(federation.ReplicaID) bool { return true })
+	}
+}
+
+func (k *Keyring) askForShare(c *count, want func(federation.ReplicaID) bool) {
+	k.send(holder.Message{Topic: holder.Share, Referendum: c.closing.Referendum, Body: c.warrant.Append(nil)}, want)
+}
+
+// recorded returns the holders that have recorded the closing, and their records.
+func (k *Keyring) recorded(c *count) (holders []int, records []federation.Statement) {
+	for _, office := range k.holders {
+		if s := c.records.together(office, c.hash[:]); k.isMajority(s) {
+			holders, records = append(holders, office), append(records, s)
+		}
+	}
+	return holders, records
+}
+
+func (k *Keyring) takeRecord(c *count, from federation.ReplicaID, body []byte) error {
+	if c.warrant != nil {
+		return nil
+	}
+	if _, err := k.take(c.records, record.PurposeRecord, from, body); err != nil {
+		return err
+	}
+	holders, records := k.recorded(c)
+	if !k.m.MostHolders(k.self.Office, holders) {
+		return nil
+	}
+	c.warrant = &record.Warrant{Keys: k.dealing.signed, Closing: c.closing, Records: records}
+	// One share is enough, so at first only one replica of each record is asked: it has just answered.
+	k.askForShare(c, func(id federation.ReplicaID) bool {
+		return slices.ContainsFunc(records, func(s federation.Statement) bool {
+			return s.Office == id.Office && s.Signatures[0].Replica == id.Replica
+		})
+	})
+	return nil
+}
+
+// takeShare checks a share in its turn, so that a false one cannot keep a true one out.
+func (k *Keyring) takeShare(c *count, w *record.Warrant, share elgamal.Share) error {
+	if c.opening {
+		return nil
+	}
+	if err := k.keys.Key(c.closing.Referendum).CheckShare(elgamal.Holders, c.hash, c.closing.Sum, share); err != nil {
+		return err
+	}
+	c.opening = true
+	var opening *record.Opening
+	var err error
+	k.Host.Work(func() { opening, err = w.Open(share, k.Secrets) }, func() {
+		if err != nil {
+			k.Host.Log().Error("cannot decrypt the sum", "referendum", k.m.Referenda[c.closing.Referendum].ID, "error", err)
+			return
+		}
+		k.Offer(append([]byte{OpeningMark}, opening.Encode()...))
+	})
+	return nil
+}
+
+// Recover takes a share that a holder's officials made from a backup, as [record.Recover]
+// encodes it. Nil means that it is true and on its way into the log.
+func (k *Keyring) Recover(referendum int, encoded []byte) error {
+	closing, err := k.Closing(referendum)
+	if err != nil || k.count(referendum).counted {
+		return err
+	}
+	r := wire.NewReader(encoded)
+	claimed := record.Warrant{Keys: k.dealing.signed, Closing: closing, Records: []federation.Statement{federation.ReadStatement(r)}, Recovered: true}
+	w, err := record.OpenWarrant(k.m, claimed.Append(nil), k.memo)
+	if err = errors.Join(r.Err(), err); err == nil {
+		err = k.takeShare(k.count(referendum), w, r.Rest())
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", api.ErrRefused, err)
+	}
+	return nil
+}
+
+// Closing returns a referendum's closing, once a majority has signed it.
+func (k *Keyring) Closing(referendum int) (*record.Closing, error) {
+	c := k.count(referendum)
+	if c == nil || c.closing.Signatures == nil {
+		return nil, api.ErrNotSealed
+	}
+	return c.closing, nil
+}
+
+// Opening returns the opening behind a referendum's seal, or nil.
+func (k *Keyring) Opening(referendum int) *record.Opening {
+	if c := k.count(referendum); c != nil {
+		return k.openings[c.hash]
+	}
+	return nil
+}
+
+// WaitsFor returns the ids of the holders that keep a referendum from being counted.
+// Some of them may have recorded another closing, and those are also returned apart.
+func (k *Keyring) WaitsFor(referendum int) (all, conflicting []string) {
+	c := k.count(referendum)
+	if c == nil || c.counted || c.opening || c.closing.Signatures == nil || c.tries <= leadersTries+1 {
+		return nil, nil // it has not asked, or the answers may be on their way
+	}
+	recorded, _ := k.recorded(c)
+	for _, office := range k.holders {
+		if c.warrant == nil && slices.Contains(recorded, office) {
+			continue
+		}
+		all = append(all, k.m.Offices[office].ID)
+		for id, s := range c.records {
+			if id.Office == office && !slices.Equal(s.Body, c.hash[:]) && k.isMajority(c.records.together(office, s.Body)) {
+				conflicting = append(conflicting, k.m.Offices[office].ID)
+				break
+			}
+		}
+	}
+	return all, conflicting
+}

@@ -1,0 +1,218 @@
+// Package keyring is a municipal office's dealings with its holders. Before the
+// vote it gets the keys into the log. After the close it has the closing recorded,
+// gets the holders' share, and puts the decrypted sum into the log with its proofs.
+//
+// While nothing fails, each step is set off by the one before, at the leader. A
+// timer repeats what has had no answer, and from a second on the followers ask as
+// well, in case it is the leader that is cut off. With nothing wanted, nothing is sent.
+package keyring
+
+import (
+	"time"
+
+	"referendum/federation"
+	"referendum/internal/node/cosign"
+	"referendum/internal/node/holder"
+	"referendum/internal/node/host"
+	"referendum/internal/node/replica"
+	"referendum/merkle"
+	"referendum/record"
+	"referendum/sig"
+)
+
+// The first bytes of the entries, which are also their own effects.
+const (
+	KeysMark    = 0x81 // the body of the key set follows
+	OpeningMark = 0x82 // an opening follows
+)
+
+const (
+	// askEvery paces whatever has had no answer.
+	askEvery = 250 * time.Millisecond
+	// leadersTries is how many times the leader asks before the followers join in.
+	leadersTries = 4
+	// remembered is how many checks of signatures and key sets are not repeated.
+	remembered = 256
+)
+
+// Config is what a Keyring needs.
+type Config struct {
+	Host    host.Host
+	Secrets federation.Secrets
+	Cosign  *cosign.Collector
+	Propose func(entry []byte) error
+	// Dealt is called once, at the place in the log where the key set stands.
+	Dealt func(*record.KeySet)
+	// Counted is called once for each call of [Keyring.Close], with the whole seal.
+	Counted func(*record.Seal)
+}
+
+// A Keyring is one replica's part in that. Its methods run in host turns.
+type Keyring struct {
+	Config
+	m       *federation.Manifest
+	self    federation.ReplicaID
+	holders []int
+	memo    *sig.Memo
+	status  replica.Status
+
+	// The applied state.
+	keys     *record.KeySet
+	openings map[merkle.Hash]*record.Opening // by closing
+
+	backlog holder.Backlog[merkle.Hash] // by closing; zero stands for the keys
+	dealing dealing
+	counts  []*count // in the order of the closes
+	closed  int      // referenda, with ballots or none
+	ticking bool
+}
+
+// New returns the state before the first entry.
+func New(c Config) *Keyring {
+	m, self := c.Cosign.Signer.Manifest(), c.Cosign.Signer.ID()
+	return &Keyring{
+		Config: c, m: m, self: self, holders: m.Holders(self.Office), memo: sig.NewMemo(remembered),
+		openings: map[merkle.Hash]*record.Opening{},
+		backlog:  holder.Backlog[merkle.Hash]{Host: c.Host, Self: self, Propose: c.Propose},
+		dealing:  dealing{deals: answers{}, confirmed: map[federation.ReplicaID]bool{}},
+	}
+}
+
+// open returns what an entry adds to the applied state, which is at most one of the two.
+// An opening need not be of this replica's closing, which it may not have worked out yet.
+func (k *Keyring) open(entry []byte) (*record.KeySet, *record.Opening) {
+	switch {
+	case entry[0] == KeysMark && k.keys == nil:
+		keys, _ := record.ParseKeySet(k.m, k.self.Office, entry[1:], k.memo) // a false one changes nothing
+		return keys, nil
+	case entry[0] == OpeningMark && k.keys != nil:
+		o := sig.Remember(k.memo, sig.Hash(k.m.Hash, "memo opening", entry), func() *record.Opening {
+			o, _ := record.OpenOpening(k.m, entry[1:], k.memo)
+			return o
+		})
+		if o != nil && o.Closing.Keys == k.keys.Hash() && k.openings[o.Closing.Hash(k.m)] == nil {
+			return nil, o
+		}
+	}
+	return nil, nil
+}
+
+// Offer takes an entry that begins with one of the marks, and tries to get it into the log.
+func (k *Keyring) Offer(entry []byte) {
+	if keys, opening := k.open(entry); keys != nil {
+		k.backlog.Offer(merkle.Hash{}, entry)
+	} else if opening != nil {
+		k.backlog.Offer(opening.Closing.Hash(k.m), entry)
+	}
+}
+
+// Judge implements replica.Machine.
+func (k *Keyring) Judge(e replica.Entry) []byte {
+	if keys, opening := k.open(e.Data); keys == nil && opening == nil {
+		return nil
+	}
+	return e.Data
+}
+
+// Apply implements replica.Machine.
+func (k *Keyring) Apply(_ replica.Entry, effect []byte) {
+	if keys, opening := k.open(effect); keys != nil {
+		k.keys = keys
+		k.backlog.Settle(merkle.Hash{})
+		k.Dealt(keys)
+	} else if opening != nil {
+		hash := opening.Closing.Hash(k.m)
+		k.openings[hash] = opening
+		k.backlog.Settle(hash)
+	}
+	k.advance()
+}
+
+// Changed implements replica.Machine.
+func (k *Keyring) Changed(status replica.Status) {
+	elected := status.Leading && !k.status.Leading
+	k.status = status
+	k.backlog.Changed(status)
+	k.advance()
+	if elected && status.Ready {
+		k.ask()
+	}
+}
+
+// advance takes the steps that the applied state allows. Repeating it does no harm.
+func (k *Keyring) advance() {
+	if !k.status.Ready {
+		return
+	}
+	k.signKeys()
+	for _, c := range k.counts {
+		k.advanceCount(c)
+	}
+	if k.ticking || !k.wanting() {
+		return
+	}
+	k.ticking = true
+	k.Host.After(askEvery, func() {
+		k.ticking = false
+		k.backlog.Resend()
+		k.ask()
+		k.advance()
+	})
+}
+
+func (k *Keyring) wanting() bool {
+	for _, c := range k.counts {
+		if !c.counted {
+			return true
+		}
+	}
+	return k.wantsKeys()
+}
+
+func (k *Keyring) ask() {
+	if k.wantsKeys() && k.mayAsk(&k.dealing.tries) {
+		k.askForDeals()
+	}
+	for _, c := range k.counts {
+		if !c.counted && k.mayAsk(&c.tries) {
+			k.askToCount(c)
+		}
+	}
+}
+
+func (k *Keyring) mayAsk(tries *int) bool {
+	*tries++
+	return k.status.Leading || *tries > leadersTries
+}
+
+// send puts a question to those of the holders' replicas that want picks.
+func (k *Keyring) send(q holder.Message, want func(federation.ReplicaID) bool) {
+	encoded := q.Encode()
+	for _, office := range k.holders {
+		for i := range k.m.Offices[office].Replicas {
+			if id := (federation.ReplicaID{Office: office, Replica: i}); want(id) {
+				k.Host.Send(id, host.KindToHolder, encoded)
+			}
+		}
+	}
+}
+
+// Peer takes a message of host.KindFromHolder.
+func (k *Keyring) Peer(from federation.ReplicaID, raw []byte) {
+	a, err := holder.ParseMessage(raw)
+	switch c := k.count(a.Referendum); {
+	case err != nil || !k.m.HoldsFor(from.Office, k.self.Office):
+	case a.Topic == holder.Deal:
+		err = k.takeDeal(from, a.Body)
+	case a.Topic == holder.Confirm:
+		k.takeConfirmation(from, a.Body)
+	case c == nil || c.counted || c.closing.Signatures == nil:
+	case a.Topic == holder.Record:
+		err = k.takeRecord(c, from, a.Body)
+	case a.Topic == holder.Share && c.warrant != nil:
+		err = k.takeShare(c, c.warrant, a.Body)
+	}
+	if err != nil {
+		k.Host.Log().Warn("refused a holder's answer", "from", k.m.ReplicaName(from), "error", err)
+	}
+}

@@ -1,0 +1,56 @@
+package office
+
+import (
+	"referendum/internal/node/holder"
+	"referendum/internal/node/municipal/keyring"
+	"referendum/internal/node/replica"
+)
+
+// A guest is a state machine whose entries lie among those of the office's main one.
+// Their first byte marks them.
+type guest interface {
+	replica.Machine
+	// Offer takes an entry that another replica of the office wants in the log.
+	Offer(entry []byte)
+}
+
+// machine gives each entry of the log to the state machine that it is for.
+type machine struct {
+	main    replica.Machine
+	holder  *holder.Holder
+	keyring *keyring.Keyring // nil above the municipal level
+}
+
+// guestOf returns nil for an entry or effect of the main machine.
+func (m *machine) guestOf(data []byte) guest {
+	switch {
+	case len(data) == 0:
+	case data[0] == holder.EntryMark:
+		return m.holder
+	case m.keyring != nil && (data[0] == keyring.KeysMark || data[0] == keyring.OpeningMark):
+		return m.keyring
+	}
+	return nil
+}
+
+func (m *machine) ownerOf(data []byte) replica.Machine {
+	if g := m.guestOf(data); g != nil {
+		return g
+	}
+	return m.main
+}
+
+// Judge implements replica.Machine.
+func (m *machine) Judge(e replica.Entry) []byte { return m.ownerOf(e.Data).Judge(e) }
+
+// Apply implements replica.Machine. It goes by the effect, since a replay has no data.
+func (m *machine) Apply(e replica.Entry, effect []byte) { m.ownerOf(effect).Apply(e, effect) }
+
+// Changed implements replica.Machine.
+func (m *machine) Changed(status replica.Status) {
+	m.main.Changed(status)
+	m.holder.Changed(status)
+	if m.keyring != nil {
+		m.keyring.Changed(status)
+	}
+}

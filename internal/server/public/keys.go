@@ -1,0 +1,39 @@
+package public
+
+import (
+	"fmt"
+
+	"referendum/api"
+	"referendum/record"
+)
+
+func (h *Handler) keys(query) ([]byte, error) { return locked(h, Source.Keys) }
+
+func (h *Handler) closing(q query) ([]byte, error) {
+	return encoded(locked(h, func(s Source) (*record.Closing, error) { return s.Closing(q.referendum) }))
+}
+
+func (h *Handler) opening(q query) ([]byte, error) {
+	return encoded(locked(h, func(s Source) (*record.Opening, error) { return s.Opening(q.referendum) }))
+}
+
+func (h *Handler) recover(q query) ([]byte, error) {
+	return locked(h, func(s Source) ([]byte, error) { return nil, s.Recover(q.referendum, q.body) })
+}
+
+// held may be asked about a referendum in which this office takes no part.
+func (h *Handler) held(q query) ([]byte, error) {
+	office, isOffice := h.manifest.OfficeIndex(q.PathValue("office"))
+	referendum, isReferendum := h.manifest.ReferendumIndex(q.PathValue("question"))
+	if !isOffice || !isReferendum {
+		return nil, fmt.Errorf("%w: the manifest has no such office or referendum", api.ErrNotFound)
+	}
+	return encoded(locked(h, func(s Source) (*record.Closing, error) { return s.Held(office, referendum) }))
+}
+
+func encoded[T interface{ Encode() []byte }](value T, err error) ([]byte, error) {
+	if err != nil {
+		return nil, err
+	}
+	return value.Encode(), nil
+}
