@@ -14,6 +14,9 @@ import (
 // know of it until then, so it gets no beats, and it is among the first to be closed
 // when room is short.
 
+// briefingAge is how old a status may be that a briefing is made from.
+const briefingAge = 100 * time.Millisecond
+
 // awaitJoin answers enquiries until another frame comes. It returns that frame, or nil
 // if the connection is to end, and how the node should take the connection to have begun.
 func (s *server) awaitJoin(socket *transport.WebSocket, c *client) ([]byte, host.Opening) {
@@ -55,14 +58,13 @@ func (s *server) awaitJoin(socket *transport.WebSocket, c *client) ([]byte, host
 // brief answers an enquiry from this replica's own state, and reports false if it cannot.
 func (s *server) brief(socket *transport.WebSocket, enquiry protocol.Enquiry) bool {
 	t, done := s.turns, make(chan struct{})
-	var status api.Status
+	status := t.status(briefingAge)
 	var voted []int
 	var keys []byte
 	err := api.ErrNotReady
 	t.voterLine.add(t, func(n node) {
 		defer close(done)
 		if n != nil {
-			status = n.Status()
 			voted, err = n.Voted(enquiry.Credential)
 			if enquiry.WantsKeys {
 				keys, _ = n.Keys() // a briefing without them says that there are none yet

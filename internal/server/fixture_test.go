@@ -96,6 +96,11 @@ func (p *parrot) Status() api.Status {
 	return p.status
 }
 
+func (p *parrot) Seal(int) (federation.Statement, error) {
+	p.note("asked for the seal")
+	return federation.Statement{}, api.ErrNotSealed
+}
+
 func (p *parrot) Peer(_ federation.ReplicaID, _ host.Kind, body []byte) {
 	p.note("peer " + string(body))
 }

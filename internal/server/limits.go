@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"referendum/federation"
 )
 
 const (
@@ -40,6 +42,14 @@ type limits struct {
 type quota struct {
 	limit         int64
 	open, refused atomic.Int64
+}
+
+// linkFiles is the descriptors that links to an office's children may take. All its other links fit in spareFiles.
+func linkFiles(m *federation.Manifest, office *federation.Office) (files int) {
+	for _, child := range office.Children {
+		files += 2 * len(m.Offices[child].Replicas)
+	}
+	return files
 }
 
 func newLimits(connections, cores, files int, municipal bool) (*limits, error) {

@@ -95,7 +95,7 @@ func TestRequestsBeyondTheirQuotaAreToldWhenToRetry(t *testing.T) {
 	r := newCluster(t).start(0, fewConnections)
 	requests := r.host.(*turns).limits.requests
 	requests.open.Add(requests.limit)
-	if a := r.get("/v1/nothing"); a.status != http.StatusServiceUnavailable || a.header.Get("Retry-After") != "2" {
+	if a := r.get("/v1/nothing"); a.status != http.StatusTooManyRequests || a.header.Get("Retry-After") != "2" {
 		t.Errorf("got %v", a)
 	}
 	if a := r.get("/healthz"); a.status != http.StatusOK {

@@ -49,8 +49,7 @@ func (*metrics) Describe(chan<- *prometheus.Desc) {}
 
 // Collect implements prometheus.Collector.
 func (m *metrics) Collect(out chan<- prometheus.Metric) {
-	status, _ := m.server.status()
-	sink(out).status(status, m.server.turns.self.Replica)
+	sink(out).status(m.server.turns.status(0), m.server.turns.self.Replica)
 	sink(out).edge(m.server)
 }
 

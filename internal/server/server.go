@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"referendum/api"
 	"referendum/federation"
 	"referendum/internal/node/host"
 	"referendum/internal/officials/setup"
@@ -109,7 +110,7 @@ func newServer(dir *setup.Directory, options Options, cores int) (_ *server, err
 	if s.identity, err = transport.NewIdentity(dir.Manifest, dir.ID, dir.Secrets.Key, browsers); err != nil {
 		return nil, err
 	}
-	if s.limits, err = newLimits(options.Connections, cores, openFileLimit(), office.Municipal()); err != nil {
+	if s.limits, err = newLimits(options.Connections, cores, openFileLimit()-linkFiles(dir.Manifest, office), office.Municipal()); err != nil {
 		return nil, err
 	}
 	refusal := protocol.Refusal{Code: protocol.Overloaded, RetryAfter: transport.RetryAfter}
@@ -160,12 +161,13 @@ func (s *server) run(ctx context.Context, dir *setup.Directory, options Options,
 		return err
 	}
 
-	api := public.NewHandler(public.Config{
+	handler := public.NewHandler(public.Config{
 		Signer: signerOf(dir), RollFile: dir.RollFile(), Source: logic, Lock: t, Dial: options.Dial,
+		Status: func() api.Status { return t.status(0) }, Room: int(s.limits.requests.limit),
 	})
 	s.lobby = newLobby(listener, s.limits, t.behind, t.Now)
 	s.lobby.trouble = &t.trouble
-	web := s.newWeb(api)
+	web := s.newWeb(handler)
 	var loops sync.WaitGroup
 	loops.Go(func() { s.lobby.run(t.log) })
 	loops.Go(func() { fail(web.Serve(tls.NewListener(s.lobby, s.identity.ServerTLS()))) })
@@ -181,7 +183,7 @@ func (s *server) run(ctx context.Context, dir *setup.Directory, options Options,
 	}
 	_ = listener.Close() // which ends the loops
 	loops.Wait()
-	api.Close()
+	handler.Close()
 	t.stop()
 	t.peers.Close()
 	s.stopWeb(web)

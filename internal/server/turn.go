@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"referendum/api"
 	"referendum/federation"
 	"referendum/internal/node/host"
 	"referendum/internal/server/public"
@@ -23,6 +24,7 @@ type node interface {
 	Connected(conn host.Conn, opening host.Opening)
 	Frame(conn host.Conn, frame []byte)
 	Disconnected(conn host.Conn)
+	Status() api.Status
 	Flush()
 	Err() error
 	Close() error
@@ -45,6 +47,7 @@ type turns struct {
 	working  sync.WaitGroup
 
 	trouble   trouble
+	snapshot  snapshot
 	voterLine voterLine
 	queued    atomic.Int32 // len(jobs), for the lobby
 	waiting   atomic.Int32 // goroutines and voters' events, for a turn

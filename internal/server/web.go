@@ -50,6 +50,7 @@ func (s *server) routes(publicAPI http.Handler) http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET "+protocol.Path, s.serveVoter)
 	mux.Handle(api.Prefix, s.limited(publicAPI))
+	mux.Handle("GET "+api.Prefix+api.StatusName, publicAPI) // like the two below, it needs no share
 	mux.HandleFunc("GET /healthz", s.health)
 	mux.Handle("GET /metrics", &metrics{server: s, now: time.Now})
 	return mux
@@ -70,7 +71,7 @@ func (s *server) limited(handler http.Handler) http.Handler {
 			w.Header().Set("Access-Control-Allow-Origin", "*")
 			w.Header().Set("Access-Control-Expose-Headers", "Retry-After")
 			w.Header().Set("Retry-After", strconv.Itoa(int(transport.RetryAfter.Seconds())))
-			http.Error(w, "the replica has too many requests in hand", http.StatusServiceUnavailable)
+			http.Error(w, "the replica has too many requests in hand", api.StatusOf(api.ErrBusy))
 			return
 		}
 		defer c.release()
@@ -113,11 +114,9 @@ func (s *server) stopWeb(web *http.Server) {
 
 // health answers 200 if the replica can serve voters now, and else 503 and why not.
 func (s *server) health(w http.ResponseWriter, _ *http.Request) {
-	status, running := s.status()
+	status := s.turns.status(0)
 	w.Header().Set("Cache-Control", "no-store")
 	switch {
-	case !running:
-		http.Error(w, "stopping", http.StatusServiceUnavailable)
 	case !status.Ready:
 		http.Error(w, fmt.Sprintf("not ready: %s", status.Waiting), http.StatusServiceUnavailable)
 	case status.Leader < 0:
@@ -127,9 +126,4 @@ func (s *server) health(w http.ResponseWriter, _ *http.Request) {
 	default:
 		_, _ = io.WriteString(w, "ok\n") // the client may have gone
 	}
-}
-
-func (s *server) status() (status api.Status, running bool) {
-	running = s.turns.take(func(n node) { status = n.Status() })
-	return status, running
 }

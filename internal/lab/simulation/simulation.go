@@ -14,6 +14,7 @@ import (
 	"strings"
 	"time"
 
+	"referendum/api"
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/lab/simulation/world"
@@ -29,6 +30,7 @@ type Node interface {
 	world.Program
 	world.Server
 	public.Source
+	Status() api.Status
 	Replica() replica.Status
 }
 

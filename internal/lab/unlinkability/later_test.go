@@ -41,7 +41,7 @@ func (v *vote) newWeb(t *testing.T) *web {
 	w := &web{vote: v}
 	for replica, m := range v.Offices[office] {
 		h := public.NewHandler(public.Config{
-			Signer: v.Federation.Signer(office, replica), Source: simulation.NodeOn(m), Lock: new(sync.Mutex),
+			Signer: v.Federation.Signer(office, replica), Source: simulation.NodeOn(m), Lock: new(sync.Mutex), Status: simulation.NodeOn(m).Status,
 			Dial: func(context.Context, string, string) (net.Conn, error) { return nil, errors.ErrUnsupported },
 		})
 		t.Cleanup(h.Close)

@@ -14,7 +14,7 @@ import (
 // A Node is the Source of package public. Seals and checkpoints come from the
 // embedded publisher.
 
-// Status implements public.Source.
+// Status describes the replica, ready or not.
 func (n *Node) Status() api.Status {
 	r := n.replica.Status()
 	status := api.Status{Ready: r.Ready && r.Waiting == "", Waiting: r.Waiting, Alarm: r.Alarm, Leader: r.Leader, Term: r.Term, Applied: r.Applied, Clock: n.host.Wall()}

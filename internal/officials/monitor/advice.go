@@ -10,6 +10,7 @@ import (
 const (
 	startReplica = "Start each silent replica, or mend its network. If its machine is lost, replace it with “referendum init --replace”."
 	readReplica  = "The replica says what it waits for. If that does not pass within a minute, see to the cause that it names."
+	awaitAnswer  = "A busy replica may still be serving voters. If it stays too busy to answer, look at its load and at any proxy before it."
 	heedAlarm    = "Do what the replica's alarm says."
 	useManifest  = "Give the monitor the manifest of the vote that is running, or start the replica from this vote's directory."
 	setClock     = "Set the clock of that machine, or of this one, from a time server."

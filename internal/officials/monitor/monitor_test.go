@@ -240,3 +240,24 @@ func TestAnExtensionIsNoFault(t *testing.T) {
 	}, 3).poll(t, nil).View(0)
 	wantText(t, v, "only where it was extended", "at 1 municipal office.", "takes votes until", "Nothing needs to be done")
 }
+
+// busyReplicas answer with an error in place of their status.
+type busyReplicas struct {
+	replicas
+	err error
+}
+
+func (r busyReplicas) Status(context.Context, federation.ReplicaID) (api.Status, error) {
+	return api.Status{}, r.err
+}
+
+func TestABusyOfficeIsNotTakenForASilentOne(t *testing.T) {
+	for err, want := range map[error]monitor.Health{api.ErrBusy: monitor.Warning, api.ErrNotReady: monitor.Warning, api.ErrUnreachable: monitor.Down} {
+		r := busyReplicas{closingIn(time.Hour, func(string, *api.Status) bool { return true }, 4), err}
+		for _, o := range must.Get(monitor.Poll(t.Context(), r, 0, nil)).View(0).Children {
+			if o.Health != want {
+				t.Errorf("after %q, %s is %v: %s", err, o.ID, o.Health, o.Problem)
+			}
+		}
+	}
+}

@@ -73,7 +73,7 @@ func (s *Snapshot) judge(office int) Office {
 	listed := &s.Manifest.Offices[office]
 	o := Office{Index: office, ID: listed.ID, Name: listed.FullName(), Sums: Sums{Offices: 1, Replicas: uint64(len(listed.Replicas))}}
 	var problems []string
-	led, relayed := false, false
+	led, relayed, busy := false, false, uint64(0)
 	for i := range s.answers[office] {
 		a := &s.answers[office][i]
 		if problem, advice := a.problem(); problem != "" {
@@ -81,6 +81,9 @@ func (s *Snapshot) judge(office int) Office {
 			o.advise(advice)
 		}
 		o.heard = o.heard || a.Err == nil
+		if a.busy() {
+			busy++
+		}
 		if a.Err == nil && a.Ready {
 			o.hear(&a.Status)
 			led, relayed = led || a.Leader >= 0, relayed || !a.cutOffFromRelays()
@@ -94,10 +97,12 @@ func (s *Snapshot) judge(office int) Office {
 			o.advise(lookAtRuns)
 		}
 	}
-	switch {
-	case !o.heard && !slices.Contains(o.advice, useManifest):
+	switch majority := uint64(listed.Majority()); {
+	case o.Ready < majority && o.Ready+busy >= majority: // it may well be serving
+		o.Health, o.Warnings = Warning, 1
+	case !o.heard && busy == 0 && !slices.Contains(o.advice, useManifest):
 		o.Health, o.Down, problems = Down, 1, []string{"no replica answers"}
-	case o.Ready < uint64(listed.Majority()) || !relayed:
+	case o.Ready < majority || !relayed:
 		o.Health, o.Down = Down, 1
 	case !led:
 		o.Health, o.Down, problems = Down, 1, slices.Insert(problems, 0, "it has no leader")
@@ -137,6 +142,8 @@ func (a *answer) problem() (problem, advice string) {
 		return "runs another vote", useManifest
 	case errors.Is(a.Err, transport.ErrWrongKey):
 		return "has another key than the manifest's", useManifest
+	case a.busy():
+		return "is too busy to say how it is", awaitAnswer
 	case a.Err != nil:
 		return "does not answer", startReplica
 	case a.Alarm != "":
@@ -151,6 +158,11 @@ func (a *answer) problem() (problem, advice string) {
 		return "reaches no relay", openToRelays
 	}
 	return "", ""
+}
+
+// busy reports whether the replica, or a proxy before it, answered with 429 or 503. That is not silence.
+func (a *answer) busy() bool {
+	return errors.Is(a.Err, api.ErrBusy) || errors.Is(a.Err, api.ErrNotReady)
 }
 
 func (a *answer) cutOffFromRelays() bool { return a.noRelay && a.noRelayBefore }

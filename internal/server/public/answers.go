@@ -7,15 +7,13 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"strconv"
-	"sync/atomic"
+	"os"
 	"time"
 
 	"referendum/api"
 	"referendum/federation"
 	"referendum/record"
 	"referendum/shuffle"
-	"referendum/sig"
 )
 
 func (h *Handler) readQuery(w http.ResponseWriter, r *http.Request, res *resource) (q query, err error) {
@@ -41,108 +39,52 @@ func (h *Handler) readQuery(w http.ResponseWriter, r *http.Request, res *resourc
 }
 
 func (h *Handler) status(query) ([]byte, error) {
-	s, _ := locked(h, func(s Source) (api.Status, error) { return s.Status(), nil })
+	s := h.config.Status()
 	s.Version, s.Manifest = api.StatusVersion, h.vote
 	s.Office, s.Replica = h.office.ID, h.config.Signer.ID().Replica
 	return json.Marshal(s)
 }
 
 // serveRoll streams the file, because a roll can be far larger than maxUnsent.
+// All downloads share one descriptor.
 func (h *Handler) serveRoll(w http.ResponseWriter, r *http.Request) {
-	if !h.bulk.take() {
+	if !h.downloads.take() {
 		refuse(w, api.ErrBusy)
 		return
 	}
-	defer h.bulk.leave()
-	allowTransfer(w, int(h.office.RollSize())*len(sig.PublicKey{}))
+	defer h.downloads.leave()
+	file, err := h.openRoll()
+	if err != nil {
+		refuse(w, err)
+		return
+	}
+	info, err := file.Stat()
+	if err != nil {
+		refuse(w, err)
+		return
+	}
+	allowTransfer(w, int(info.Size()))
 	w.Header()["Content-Type"], w.Header()["Cache-Control"] = binary, changing
-	http.ServeFile(w, r, h.config.RollFile)
+	http.ServeContent(w, r, "", info.ModTime(), io.NewSectionReader(file, 0, info.Size()))
 }
 
-// seal answers as soon as there is a seal, or when the wait asked for is over.
-func (h *Handler) seal(q query) ([]byte, error) {
-	wait, err := waitOf(q)
-	if err != nil {
-		return nil, err
-	}
-	if wait > 0 && h.polls.take() { // past the limit, a poll is answered at once
-		defer h.polls.leave()
-	} else {
-		wait = 0
-	}
-	over := time.After(wait)
-	for {
-		news := *h.news.Load() // taken before the look, so that none is missed
-		seal, err := locked(h, func(s Source) (federation.Statement, error) { return s.Seal(q.referendum) })
-		if err == nil {
-			return seal.Append(nil), nil
-		}
-		select {
-		case <-news:
-			continue
-		case <-over:
-		case <-h.open.Done():
-		case <-q.Context().Done():
-		}
-		return nil, err
-	}
-}
-
-func waitOf(q query) (time.Duration, error) {
-	text := q.URL.Query().Get("wait")
-	if text == "" {
-		return 0, nil
-	}
-	seconds, err := strconv.ParseUint(text, 10, 31)
-	if err != nil {
-		return 0, refused("wait must be a whole number of seconds")
-	}
-	return min(time.Duration(seconds)*time.Second, api.MaxSealWait), nil
+func (h *Handler) openRoll() (*os.File, error) {
+	h.opening.Lock()
+	defer h.opening.Unlock()
+	return keep(&h.roll, func() (*os.File, error) { return os.Open(h.config.RollFile) })
 }
 
 func (h *Handler) checkpoint(q query) ([]byte, error) {
 	return locked(h, func(s Source) ([]byte, error) { return s.Checkpoint(q.referendum) })
 }
 
-// A holding is what the handler keeps of one referendum, so that it can serve
-// voters and auditors without the replica's lock.
-type holding struct {
-	seal  atomic.Pointer[record.SignedSeal]
-	log   atomic.Pointer[record.SealedLog]
-	above *above // nil at the referendum's district
-}
-
-// keep calls get until it has once succeeded.
-func keep[T any](kept *atomic.Pointer[T], get func() (*T, error)) (*T, error) {
-	if value := kept.Load(); value != nil {
-		return value, nil
-	}
-	value, err := get()
-	if err == nil {
-		kept.Store(value)
-	}
-	return value, err
-}
-
-func (h *Handler) signedSeal(referendum int) (*record.SignedSeal, error) {
-	return keep(&h.referenda[referendum].seal, func() (*record.SignedSeal, error) {
-		signed, err := locked(h, func(s Source) (federation.Statement, error) { return s.Seal(referendum) })
-		if err != nil {
-			return nil, err
-		}
-		return record.TrustSeal(h.manifest, signed)
-	})
-}
-
 // log gives out nothing before a majority has signed the seal.
 func (h *Handler) log(referendum int) (*record.SealedLog, error) {
 	return keep(&h.referenda[referendum].log, func() (*record.SealedLog, error) {
-		return locked(h, func(s Source) (*record.SealedLog, error) {
-			if _, err := s.Seal(referendum); err != nil {
-				return nil, err
-			}
-			return s.Log(referendum)
-		})
+		if err := h.word(referendum).err; err != nil {
+			return nil, err
+		}
+		return locked(h, func(s Source) (*record.SealedLog, error) { return s.Log(referendum) })
 	})
 }
 

@@ -45,6 +45,10 @@ func (h *Handler) chainAbove(a *above) *api.Chain {
 	if a.asking == nil {
 		h.askAbove(a)
 	}
+	if !h.polls.take() { // too many wait already
+		return a.known
+	}
+	defer h.polls.leave()
 	asking := a.asking
 	a.mu.Unlock()
 	<-asking.Done()

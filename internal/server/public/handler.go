@@ -1,11 +1,13 @@
 package public
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"fmt"
 	"net"
 	"net/http"
+	"os"
 	"runtime"
 	"strconv"
 	"sync"
@@ -26,6 +28,11 @@ type Config struct {
 	RollFile string // the encoded roll of a municipal office
 	Source   Source
 	Lock     sync.Locker // held for each call of the Source
+	// Status describes the replica, ready or not. It is called without the lock.
+	Status func() api.Status
+	// Room is the most requests that the server lets the handler have in hand. Those
+	// that may take long get only shares of it. Zero stands for usualRoom.
+	Room int
 	// Dial makes TCP connections to the offices above. It may be nil.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 }
@@ -49,18 +56,22 @@ type Handler struct {
 	open  context.Context               // until Close
 	close context.CancelFunc
 
-	polls, bulk, gate quota
-	unsent            *semaphore.Weighted
+	opening sync.Mutex
+	roll    atomic.Pointer[os.File]
+
+	polls, bulk, downloads, gate quota
+	unsent                       *semaphore.Weighted
 }
 
 // NewHandler returns the handler of all paths under Prefix. It takes the lock.
 func NewHandler(config Config) *Handler {
-	m := config.Signer.Manifest()
+	m, room := config.Signer.Manifest(), cmp.Or(config.Room, usualRoom)
 	h := &Handler{
 		config: config, manifest: m, vote: hex.EncodeToString(m.Hash[:]), office: &m.Offices[config.Signer.ID().Office],
 		mux: http.NewServeMux(), referenda: map[int]*holding{},
 		upward: remote.NewClient(m, remote.ClientConfig{Dial: config.Dial}),
-		polls:  make(quota, maxPolls), bulk: make(quota, maxBulk), gate: newGate(),
+		polls:  newQuota(room / 2), bulk: newQuota(min(room/4, maxBulk)), downloads: newQuota(min(room/8, maxDownloads)),
+		gate:   newGate(),
 		unsent: semaphore.NewWeighted(maxUnsent),
 	}
 	for _, referendum := range h.office.Referenda {
@@ -82,6 +93,9 @@ func NewHandler(config Config) *Handler {
 func (h *Handler) Close() {
 	h.close()
 	h.upward.Close()
+	if roll := h.roll.Load(); roll != nil {
+		_ = roll.Close() // it was only read
+	}
 }
 
 // ServeHTTP implements http.Handler.

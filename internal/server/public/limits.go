@@ -8,14 +8,17 @@ import (
 
 // The handler's limits. docs/api.md lists them too.
 const (
+	// Of the room for requests, those that wait for a seal may take a half, bulk a quarter
+	// and downloads an eighth. So the rest is always there for orders and quick answers.
+	usualRoom = 4096
+	// maxDownloads is the most downloads of the roll at once. More would only share the same network.
+	maxDownloads = 64
 	// maxBulk is the most bulk requests that are waiting or being answered.
 	maxBulk = 1024
 	// bulkWait is the longest that a bulk request waits at the gate.
 	bulkWait = 2 * time.Second
 	// maxUnsent is the most bytes of bulk answers held for slow readers.
 	maxUnsent = 64 << 20
-	// maxPolls is the most long polls that wait for a seal.
-	maxPolls = 4096
 	// chainFreshFor is how long a replica goes by the last word of the offices
 	// above, while some of them have no seal.
 	chainFreshFor = 500 * time.Millisecond
@@ -30,6 +33,8 @@ const (
 
 // A quota admits a fixed number of holders.
 type quota chan struct{}
+
+func newQuota(holders int) quota { return make(quota, max(1, holders)) }
 
 // take enters if there is room now.
 func (q quota) take() bool {
@@ -61,4 +66,4 @@ func (q quota) leave() { <-q }
 // leaves a core to the office if there is more than one. On a single core it
 // keeps the scheduler's queue short, so that the office's own work waits behind
 // one bulk request and not behind a thousand.
-func newGate() quota { return make(quota, max(1, runtime.NumCPU()-1)) }
+func newGate() quota { return newQuota(runtime.NumCPU() - 1) }

@@ -3,7 +3,6 @@
 package public
 
 import (
-	"referendum/api"
 	"referendum/federation"
 	"referendum/record"
 	"referendum/shuffle"
@@ -14,9 +13,6 @@ import (
 // process's one lock, so they return at once, and with values that never change
 // afterwards. A referendum is always one of the office's own.
 type Source interface {
-	// Status describes the replica, ready or not.
-	Status() api.Status
-
 	// OnSeal is called once, before any other method. From then on the replica
 	// calls notify, which does not block, whenever Seal may have a new answer:
 	// when a seal gets its majority, and when the replica becomes ready.

@@ -63,7 +63,9 @@ func Start(t testing.TB, f *federationtest.Federation) *Network {
 			n.check(os.WriteFile(rollFile, f.Rolls[index].Encode(), 0o600))
 		}
 		for i := range office.Replicas {
-			n.start(public.Config{Signer: f.Signer(index, i), RollFile: rollFile, Source: source, Lock: source, Dial: n.dialFrom(index)})
+			n.start(public.Config{
+				Signer: f.Signer(index, i), RollFile: rollFile, Source: source, Lock: source, Status: source.status, Dial: n.dialFrom(index),
+			})
 		}
 	}
 	return n

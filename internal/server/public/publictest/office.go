@@ -41,8 +41,9 @@ type Published struct {
 	Conflicts  []federation.Statement
 }
 
-// Status implements public.Source.
-func (o *Office) Status() api.Status {
+func (o *Office) status() api.Status {
+	o.Lock()
+	defer o.Unlock()
 	return api.Status{Ready: true, Clock: time.Now(), Referenda: o.Standing}
 }
 

@@ -1,0 +1,80 @@
+package server
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"referendum/api"
+)
+
+const (
+	// statusGap is the least time between two turns that read the status, however many ask for it.
+	statusGap = 20 * time.Millisecond
+	// statusWait is how long anyone waits for such a turn before taking the last reading.
+	statusWait = 250 * time.Millisecond
+	// statusStuck is the age from which a reading says that the replica is not ready.
+	statusStuck = 5 * time.Second
+)
+
+// A snapshot is the node's status, kept for those who must not wait for the lock or crowd it.
+type snapshot struct {
+	last atomic.Pointer[reading]
+
+	mu      sync.Mutex
+	next    chan struct{} // closed once a reading has been made that has not begun yet; nil if nobody waits
+	ordered time.Duration // when the first asked who has had no new reading since
+}
+
+type reading struct {
+	status api.Status
+	at     time.Duration
+}
+
+// status returns a status that was read no more than age before the call. If turns
+// are slow it returns an older one. Nobody may change its slices.
+func (t *turns) status(age time.Duration) api.Status {
+	r, asked := t.snapshot.last.Load(), t.Now()
+	if r == nil || asked-r.at > age {
+		read, ordered := t.orderReading(asked)
+		select {
+		case <-read:
+			ordered = asked
+		case <-time.After(statusWait):
+		}
+		if r = t.snapshot.last.Load(); r == nil || asked-ordered > statusStuck {
+			return api.Status{Leader: -1, Waiting: "the replica is stuck, or stopping", Clock: t.Wall()}
+		}
+	}
+	status := r.status
+	status.Clock = t.Wall()
+	return status
+}
+
+func (t *turns) orderReading(now time.Duration) (read <-chan struct{}, ordered time.Duration) {
+	s := &t.snapshot
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.next == nil {
+		s.next, s.ordered = make(chan struct{}), now
+		var pause time.Duration
+		if last := s.last.Load(); last != nil {
+			pause = last.at + statusGap - now
+		}
+		time.AfterFunc(pause, t.readStatus)
+	}
+	return s.next, s.ordered
+}
+
+func (t *turns) readStatus() {
+	s := &t.snapshot
+	t.Lock()
+	defer t.Unlock()
+	s.mu.Lock()
+	defer close(s.next)
+	s.next = nil
+	s.mu.Unlock()
+	var r *reading // which stays nil if the node has stopped
+	t.call(func(n node) { r = &reading{n.Status(), t.Now()} })
+	s.last.Store(r)
+}
