@@ -69,8 +69,8 @@ func (h *Handler) serveRoll(w http.ResponseWriter, r *http.Request) {
 }
 
 func (h *Handler) openRoll() (*os.File, error) {
-	h.opening.Lock()
-	defer h.opening.Unlock()
+	h.rollMu.Lock()
+	defer h.rollMu.Unlock()
 	return keep(&h.roll, func() (*os.File, error) { return os.Open(h.config.RollFile) })
 }
 

@@ -56,8 +56,8 @@ type Handler struct {
 	open  context.Context               // until Close
 	close context.CancelFunc
 
-	opening sync.Mutex
-	roll    atomic.Pointer[os.File]
+	rollMu sync.Mutex
+	roll   atomic.Pointer[os.File]
 
 	polls, bulk, downloads, gate quota
 	unsent                       *semaphore.Weighted
