@@ -1,5 +1,9 @@
 # The baselines
 
+## `two-rounds`
+
+`two-rounds` is e4088ea: the product of 0.6.0 (554bb23), unchanged, under [the honest rehearsal](honest-rehearsal.md). Release 0.7.0 is timed against it.
+
 ## `two-legs`
 
 `two-legs` is 7391054, the last commit in which a voter has two connections, and the design that [one connection](one-connection.md) is timed against.
@@ -12,7 +16,7 @@ It is the protocol of 0.5.0, with witnesses and with the rehearsal's phones and 
 
 ## `baseline`
 
-The tag `baseline` is 3d8553b, the first commit that does the whole job: voters shuffle, cast and get
+`baseline` is 3d8553b, the first commit that does the whole job: voters shuffle, cast and get
 receipts on real processes, offices seal, totals roll up and the audit recounts them. Releases up to 0.5.0 were
 measured against it.
 

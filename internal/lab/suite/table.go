@@ -1,0 +1,135 @@
+package main
+
+import (
+	"cmp"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"referendum/internal/lab/rehearsal/report"
+	"referendum/internal/lab/rehearsal/scenario"
+)
+
+const header = "scenario,cores,pinned,watch,served_percent,failed,may_fail"
+
+// A trial is a row of the table: how to rehearse a scenario, and what must come of it.
+type trial struct {
+	name, file string
+	cores      int
+	pinned     string // an office whose replicas get one core each
+	watch      bool
+
+	served          int // the least percentage
+	failed, mayFail []string
+
+	replicas int
+	seconds  float64
+}
+
+func readTable(path string) ([]trial, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	rows, err := csv.NewReader(file).ReadAll()
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if len(rows) < 2 || strings.Join(rows[0], ",") != header {
+		return nil, fmt.Errorf("%s needs the header %s, and a row", path, header)
+	}
+	trials := make([]trial, len(rows)-1)
+	for i, row := range rows[1:] {
+		if trials[i], err = readTrial(filepath.Dir(path), row); err != nil {
+			return nil, fmt.Errorf("%s: %s: %w", path, row[0], err)
+		}
+	}
+	return trials, nil
+}
+
+func readTrial(dir string, row []string) (trial, error) {
+	t := trial{name: row[0], file: filepath.Join(dir, row[0]+".json"), pinned: row[2], failed: strings.Fields(row[5]), mayFail: strings.Fields(row[6])}
+	var errCores, errWatch, errServed error
+	t.cores, errCores = strconv.Atoi(row[1])
+	t.watch, errWatch = strconv.ParseBool(row[3])
+	t.served, errServed = strconv.Atoi(row[4])
+	source, errSource := scenario.Read(t.file)
+	if err := errors.Join(errCores, errWatch, errServed, errSource); err != nil {
+		return t, err
+	}
+	if t.cores < 1 {
+		return t, errors.New("it needs at least one core")
+	}
+	s, err := source.Load()
+	if err == nil {
+		t.replicas, t.seconds = s.Replicas, s.LastEvent()
+	}
+	return t, err
+}
+
+// named returns the trials of some names, or all if there are none.
+func named(trials []trial, names []string) (chosen []trial, _ error) {
+	if len(names) == 0 {
+		return trials, nil
+	}
+	for _, name := range names {
+		i := slices.IndexFunc(trials, func(t trial) bool { return t.name == name })
+		if i < 0 {
+			return nil, fmt.Errorf("the table has no scenario %q", name)
+		}
+		chosen = append(chosen, trials[i])
+	}
+	return chosen, nil
+}
+
+// judge returns the ways in which a report is not what must come.
+func (t trial) judge(r *report.Report) (faults []string) {
+	for _, lines := range [][]string{r.Problems, r.Violations} {
+		if len(lines) > 0 {
+			faults = append(faults, fmt.Sprintf("%s (1 of %d)", lines[0], len(lines)))
+		}
+	}
+	if 100*served(r) < float64(t.served) {
+		faults = append(faults, fmt.Sprintf("at least %d%% of those who stayed must be served; unserved: %v", t.served, r.Voters.Unserved))
+	}
+	failed := slices.DeleteFunc(slices.Clone(r.FailedOffices), func(id string) bool { return slices.Contains(t.mayFail, id) })
+	if !slices.Equal(failed, slices.Sorted(slices.Values(t.failed))) {
+		faults = append(faults, fmt.Sprintf("%v must be recorded as failed, and %v are", t.failed, r.FailedOffices))
+	}
+	return faults
+}
+
+// served returns the share who voted, of those who came in time and stayed.
+func served(r *report.Report) float64 {
+	return float64(r.Voters.Voted) / float64(max(1, r.Voters.Arrived-r.Voters.Unserved["dropped_out"]))
+}
+
+// A share is one of several parts of the table, which take about equally long.
+type share struct{ number, count int }
+
+func (s *share) UnmarshalText(text []byte) error {
+	if _, err := fmt.Sscanf(string(text)+"\n", "%d/%d\n", &s.number, &s.count); err != nil || s.number < 1 || s.number > s.count {
+		return fmt.Errorf("%q is not a share such as 2/5", text)
+	}
+	return nil
+}
+
+// of returns a share's trials, the widest and longest first, so that no core is idle for long.
+func (s share) of(trials []trial) (own []trial) {
+	trials = slices.Clone(trials)
+	slices.SortStableFunc(trials, func(a, b trial) int { return cmp.Or(b.cores-a.cores, cmp.Compare(b.seconds, a.seconds)) })
+	work := make([]float64, min(s.count, len(trials)))
+	for _, t := range trials {
+		lightest := slices.Index(work, slices.Min(work))
+		if work[lightest] += float64(t.cores) * t.seconds; lightest+1 == s.number {
+			own = append(own, t)
+		}
+	}
+	return own
+}
