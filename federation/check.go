@@ -12,7 +12,7 @@ import (
 
 // ErrNoExchange means that an office's keys are too old for a new manifest.
 var ErrNoExchange = errors.New("it has no exchange key, as entries made before release 0.7.0 have none: " +
-	"run `referendum office` again for it, with the same roll and officials, and use the new entry and secrets")
+	"run `referendum office` again for it, with the same officials and a new roll, and use the new entry and secrets")
 
 // check applies every rule but those on relays to a linked manifest.
 func (m *Manifest) check() error {

@@ -1,45 +1,98 @@
 package main
 
 import (
+	"errors"
 	"fmt"
+	"path/filepath"
+	"time"
 
 	"referendum/federation"
 	"referendum/internal/officials/setup"
 )
 
+// announced holds the flags of a command that must not act on a false manifest.
+type announced struct {
+	Manifest    string `default:"manifest" placeholder:"FILE" help:"The frozen manifest (default: ${default})."`
+	Fingerprint string `required:"" placeholder:"TEXT" help:"The manifest's fingerprint, as the organiser announced it."`
+}
+
+func (a *announced) read() (*federation.Manifest, error) {
+	m, err := setup.ReadManifest(a.Manifest)
+	if err != nil {
+		return nil, err
+	}
+	return m, setup.CheckFingerprint(m, a.Fingerprint)
+}
+
 type initCmd struct {
-	Dir         string   `arg:"" help:"The replica's directory: new, or empty."`
-	Manifest    string   `default:"manifest" placeholder:"FILE" help:"The frozen manifest (default: ${default})."`
-	Fingerprint string   `required:"" placeholder:"TEXT" help:"The manifest's fingerprint, as the organiser announced it."`
-	Secrets     string   `required:"" placeholder:"FILE" help:"This replica's .secrets file."`
-	Roll        []string `placeholder:"FILE" sep:"none" help:"The office's roll, if it takes votes. Repeat it for each place that the office counts."`
-	Replace     bool     `help:"Stand in for a replica that has run before: take the log from its peers."`
+	Dir string `arg:"" help:"A new or empty directory: for all of the office's replicas with --keys, or for one with --secrets."`
+	announced
+	Keys    string   `required:"" xor:"whose" placeholder:"DIR" help:"The directory that referendum office made. Checks the office's entry, and makes each replica's directory."`
+	Secrets string   `required:"" xor:"whose" placeholder:"FILE" help:"One replica's .secrets file."`
+	Roll    []string `placeholder:"FILE" sep:"none" help:"The office's roll, if it takes votes. Repeat it for each place that the office counts."`
+	Replace bool     `help:"Stand in for a replica that has run before: take the log from its peers."`
 }
 
 func (c *initCmd) Run() (err error) {
+	if c.Replace && c.Keys != "" {
+		return errors.New("replace one replica at a time, with --secrets")
+	}
 	contents := setup.Contents{Replacement: c.Replace}
-	if contents.Manifest, err = setup.ReadManifest(c.Manifest); err != nil {
+	if contents.Manifest, err = c.read(); err != nil {
 		return err
 	}
-	if err := setup.CheckFingerprint(contents.Manifest, c.Fingerprint); err != nil {
+	rolls, err := readEach(c.Roll, setup.ReadRoll)
+	if err != nil {
 		return err
 	}
-	if contents.Secrets, err = setup.ReadSecrets(c.Secrets); err != nil {
-		return err
-	}
-	if len(c.Roll) > 0 {
-		rolls, err := readEach(c.Roll, setup.ReadRoll)
-		if err != nil {
-			return err
-		}
+	if len(rolls) > 0 {
 		if contents.Roll, err = federation.JoinRolls(rolls...); err != nil {
 			return err
 		}
 	}
-	d, err := setup.Write(c.Dir, contents)
+	secrets, err := c.secrets(contents.Manifest, rolls)
 	if err != nil {
 		return err
 	}
-	fmt.Printf("%s is replica %s, which must be reachable at %s.\n", c.Dir, d.Manifest.ReplicaName(d.ID), d.Manifest.Replica(d.ID).Address)
+	for _, contents.Secrets = range secrets {
+		if _, err := contents.Check(); err != nil {
+			return err
+		}
+	}
+	if err := c.noteServing(contents.Manifest, rolls); err != nil {
+		return err
+	}
+	for i := range secrets {
+		dir := c.Dir
+		if contents.Secrets = secrets[i]; c.Keys != "" {
+			dir = filepath.Join(dir, fmt.Sprint("replica-", i))
+		}
+		d, err := setup.Write(dir, contents)
+		if err != nil {
+			return err
+		}
+		fmt.Printf("%s is replica %s, which must be reachable at %s.\n", dir, d.Manifest.ReplicaName(d.ID), d.Manifest.Replica(d.ID).Address)
+	}
+	return nil
+}
+
+func (c *initCmd) secrets(m *federation.Manifest, rolls []*federation.Roll) ([]federation.Secrets, error) {
+	if c.Keys == "" {
+		return readEach([]string{c.Secrets}, setup.ReadSecrets)
+	}
+	sent, secrets, err := setup.ReadOffice(c.Keys)
+	if err != nil {
+		return nil, err
+	}
+	return secrets, acceptEntry(m, sent, rolls)
+}
+
+func (c *initCmd) noteServing(m *federation.Manifest, rolls []*federation.Roll) error {
+	for i := 0; i < len(rolls) && !c.Replace; i++ {
+		// On a read-only medium, the organiser's record is the only one.
+		if err := setup.NoteServing(c.Roll[i], rolls[i], m, time.Now()); err != nil && !setup.Unwritable(err) {
+			return err
+		}
+	}
 	return nil
 }

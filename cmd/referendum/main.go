@@ -40,7 +40,8 @@ type commands struct {
 	Keygen        keygenCmd        `cmd:"" group:"officials" help:"Make the key of an official or of the organiser."`
 	Office        officeCmd        `cmd:"" group:"officials" help:"Make an office's keys, and its entry for the manifest."`
 	Manifest      manifestCmd      `cmd:"" group:"officials" help:"Freeze the manifest, or read one."`
-	Init          initCmd          `cmd:"" group:"officials" help:"Make a replica's directory."`
+	Letters       lettersCmd       `cmd:"" group:"officials" help:"Write an office's letters, ready to print."`
+	Init          initCmd          `cmd:"" group:"officials" help:"Make the directories of an office's replicas."`
 	Serve         serveCmd         `cmd:"" group:"officials" help:"Run one replica."`
 	Check         checkCmd         `cmd:"" group:"officials" help:"Check keys, clocks, peers, relays, certificates and the empty box before opening."`
 	Monitor       monitorCmd       `cmd:"" group:"officials" help:"Watch replicas, queues, turnout and whom a total waits for."`

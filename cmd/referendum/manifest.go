@@ -2,10 +2,12 @@ package main
 
 import (
 	"fmt"
+	"io"
 	"strings"
 	"time"
 
 	"referendum/federation"
+	"referendum/internal/base/durable"
 	"referendum/internal/officials/setup"
 	"referendum/record"
 )
@@ -18,9 +20,12 @@ type manifestCmd struct {
 
 type manifestFreezeCmd struct {
 	Plan    string   `arg:"" help:"The referenda and the mixing policy, in TOML."`
+	Tree    string   `placeholder:"FILE" help:"Your list of all offices, with the columns id, parent and name. Needed if more than one has others under it."`
 	Entries string   `required:"" placeholder:"DIR" help:"A directory with every office's entry and nothing else."`
+	Rolls   string   `placeholder:"DIR" help:"A directory with the rolls that were handed in for this vote, and nothing else."`
+	Roll    []string `placeholder:"FILE" sep:"none" help:"One more roll."`
 	Key     string   `required:"" placeholder:"FILE" help:"The organiser's .key file."`
-	Roll    []string `placeholder:"FILE" sep:"none" help:"The roll of each office or place that shares a ballot box."`
+	Preview bool     `help:"Check everything and show the tree, the questions and their areas, but freeze nothing."`
 	Out     string   `default:"manifest" placeholder:"FILE" help:"A new file for the manifest (default: ${default})."`
 }
 
@@ -29,23 +34,43 @@ func (c *manifestFreezeCmd) Run() error {
 	if err != nil {
 		return err
 	}
-	rolls, err := readEach(c.Roll, setup.ReadRoll)
+	papers := setup.Papers{Plan: c.Plan, Tree: c.Tree, Entries: c.Entries, Rolls: c.Roll}
+	if c.Rolls != "" {
+		more, err := setup.ListFiles(c.Rolls)
+		if err != nil {
+			return err
+		}
+		papers.Rolls = append(papers.Rolls, more...)
+	}
+	frozen, err := setup.Freeze(papers, key)
 	if err != nil {
 		return err
 	}
-	m, err := setup.Freeze(c.Plan, c.Entries, key, c.Out, rolls...)
+	if !c.Preview {
+		// The file is claimed first, so that no roll is noted for a manifest that could not be written.
+		err = durable.Create(c.Out, durable.Public, func(w io.Writer) error {
+			if err := frozen.NoteFrozen(c.Key, time.Now()); err != nil {
+				return err
+			}
+			_, err := w.Write(frozen.Encode())
+			return err
+		})
+	}
 	if err != nil {
 		return err
 	}
-	printManifest(m)
-	warn(setup.Warnings(m, time.Now()))
+	printManifest(frozen.Manifest)
+	warn(setup.Warnings(frozen.Manifest, time.Now()))
+	if c.Preview {
+		fmt.Println("\nThis is a preview. Nothing is frozen.")
+	}
 	return nil
 }
 
 type manifestShowCmd struct {
 	File  string   `arg:"" optional:"" default:"manifest" help:"The frozen manifest (default: ${default})."`
 	Entry string   `placeholder:"FILE" help:"An office's entry: check that the manifest holds it unchanged, and list its relays."`
-	Roll  []string `placeholder:"FILE" sep:"none" help:"If that office shares a ballot box: each roll in the box."`
+	Roll  []string `placeholder:"FILE" sep:"none" help:"That office's roll, and any other in its ballot box."`
 }
 
 func (c *manifestShowCmd) Run() error {
@@ -66,15 +91,30 @@ func (c *manifestShowCmd) Run() error {
 	if err != nil {
 		return err
 	}
+	fmt.Println()
+	return acceptEntry(m, sent, rolls)
+}
+
+// acceptEntry checks an office's entry, and shows what the manifest adds to it.
+func acceptEntry(m *federation.Manifest, sent federation.DraftOffice, rolls []*federation.Roll) error {
 	office, err := setup.CheckEntry(m, sent, rolls...)
 	if err != nil {
 		return err
 	}
-	fmt.Printf("\nThe manifest holds %s just as it was sent in.\n", sent.ID)
-	for _, relay := range m.Offices[office].Relays {
+	o := &m.Offices[office]
+	fmt.Printf("The manifest holds %s just as it was sent in.\n", sent.ID)
+	printPlace(o.ID, o.FullName(), idsOf(m, m.Ancestors(office)), idsOf(m, o.Children))
+	for _, relay := range o.Relays {
 		fmt.Printf("  relay %s at %s\n", m.ReplicaName(relay), m.Replica(relay).Address)
 	}
 	return nil
+}
+
+func idsOf(m *federation.Manifest, offices []int) (ids []string) {
+	for _, office := range offices {
+		ids = append(ids, m.Offices[office].ID)
+	}
+	return ids
 }
 
 type manifestKeysCmd struct {
@@ -127,6 +167,11 @@ func printManifest(m *federation.Manifest) {
 	fmt.Printf("Offices:     %d\nVoters:      %d\n", len(m.Offices), m.Offices[m.Top].Electorate)
 	fmt.Printf("Mixing:      batch %d, floor %d, largest %d, patience %v, last call %v, overtime %v\n",
 		m.Mixing.Batch, m.Mixing.Floor, m.Mixing.Largest, m.Mixing.Patience, m.Mixing.LastCall, m.Mixing.Overtime)
+	for _, office := range m.Offices {
+		if !office.Municipal() {
+			fmt.Printf("Under %s: %s\n", office.ID, strings.Join(idsOf(m, office.Children), ", "))
+		}
+	}
 	for _, office := range m.Offices {
 		for _, place := range office.Places {
 			fmt.Printf("Shared box:  %s (%s), %d voters, is counted with %s (%s)\n", place.Name, place.ID, place.Voters, office.Name, office.ID)

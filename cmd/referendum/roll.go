@@ -177,8 +177,8 @@ func (c *rollImportCmd) Run(ctx context.Context) error {
 		fmt.Printf("Left out:    %s of other offices. Look for a mistyped one:\n", english.Plural(summary.Residents-voters, "resident", ""))
 		printOffices(summary.Offices)
 	}
-	fmt.Printf("\n%s is public: the keys of the %d voters of %s, without names.\n", filepath.Join(c.Out, residents.RollName), voters, c.Office)
-	fmt.Printf("%s is secret: their credentials, for a mail merge.\n", filepath.Join(c.Out, residents.LettersName))
+	fmt.Printf("\n%s is public: the keys of the %d voters of %s, without names. Hand it in to the organiser, for one vote only.\n", filepath.Join(c.Out, residents.RollName), voters, c.Office)
+	fmt.Printf("%s is secret: their credentials, for `referendum letters print`.\n", filepath.Join(c.Out, residents.LettersName))
 	fmt.Printf("%s is confidential: whose each key is, for the clerks.\n", filepath.Join(c.Out, residents.PollbookName))
 	if summary.Reserve > 0 {
 		fmt.Printf("%s is secret: %d spare credentials, to replace lost letters.\n", filepath.Join(c.Out, residents.ReserveName), summary.Reserve)

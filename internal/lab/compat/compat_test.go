@@ -72,7 +72,7 @@ func (v *vote) checkOfficialsFiles() {
 	if plan := string(v.read("plan.toml")); !strings.Contains(plan, acceptSmallRolls) {
 		v.write("plan.toml", []byte(plan+acceptSmallRolls)) // the upgrade step from 0.5.0
 	}
-	again := must.Get(setup.Freeze(v.path("plan.toml"), v.entriesForToday(organiser), organiser, v.path("again")))
+	again := must.Get(setup.Freeze(setup.Papers{Plan: v.path("plan.toml"), Entries: v.entriesForToday(organiser)}, organiser))
 	if again.Version != federation.Version {
 		v.t.Error("the plan does not give a manifest of the newest version")
 	}
@@ -111,7 +111,7 @@ func (v *vote) entriesForToday(organiser sig.PrivateKey) string {
 	if v.m.Version >= federation.KeysVersion {
 		return v.path("entries")
 	}
-	if _, err := setup.Freeze(v.path("plan.toml"), v.path("entries"), organiser, v.path("again")); !errors.Is(err, federation.ErrNoExchange) {
+	if _, err := setup.Freeze(setup.Papers{Plan: v.path("plan.toml"), Entries: v.path("entries")}, organiser); !errors.Is(err, federation.ErrNoExchange) {
 		v.t.Errorf("old entries gave %v", err)
 	}
 	must.Do(os.Mkdir(v.path("new entries"), 0o700))

@@ -95,7 +95,8 @@ func setUp(t *testing.T, dir string) *vote {
 		v.createOffice(setup.Office{ID: town, Parent: "LV", Roll: rolls[town]})
 	}
 	v.write("plan.toml", []byte(plan+acceptSmallRolls))
-	m := must.Get(setup.Freeze(v.path("plan.toml"), v.path("entries"), must.Get(setup.ReadKey(v.path("organiser.key"))), v.path("manifest")))
+	m := must.Get(setup.Freeze(setup.Papers{Plan: v.path("plan.toml"), Entries: v.path("entries")}, must.Get(setup.ReadKey(v.path("organiser.key"))))).Manifest
+	v.write("manifest", m.Encode())
 	for _, office := range running {
 		for i := range 3 {
 			secrets := must.Get(setup.ReadSecrets(v.secretsFile(office, i)))

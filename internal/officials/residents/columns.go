@@ -12,6 +12,21 @@ import (
 type Line struct {
 	Number int
 	Cells  []string
+
+	all    []string
+	places map[string]int // of the table's headings, by matchKey
+}
+
+// All returns every cell of the row.
+func (l Line) All() []string { return l.all }
+
+// Under returns the row's cell under any heading, and whether the table has it.
+func (l Line) Under(heading string) (cell string, found bool) {
+	place, found := l.places[matchKey(heading)]
+	if found {
+		cell = l.all[place]
+	}
+	return cell, found
 }
 
 // ReadFile is [ReadColumns] for a file, whose name its errors have.
@@ -38,6 +53,10 @@ func ReadColumns(file io.Reader, encoding string, headings ...string) (lines []L
 		return nil, err
 	}
 	defer t.close()
+	places := map[string]int{}
+	for place, heading := range slices.Backward(t.header) {
+		places[matchKey(heading)] = place
+	}
 	for {
 		r, err := t.next()
 		switch {
@@ -55,11 +74,12 @@ func ReadColumns(file io.Reader, encoding string, headings ...string) (lines []L
 		if problem := t.checkRow(r); problem != "" {
 			return nil, Fault{r.line, problem}
 		}
-		line := Line{r.line, make([]string, len(headings))}
+		line := Line{r.line, make([]string, len(headings)), make([]string, len(t.header)), places}
+		for place, cell := range r.cells {
+			line.all[place] = plainText(cell)
+		}
 		for i, place := range t.columns[columnName] {
-			if place < len(r.cells) {
-				line.Cells[i] = plainText(r.cells[place])
-			}
+			line.Cells[i] = line.all[place]
 		}
 		lines = append(lines, line)
 	}

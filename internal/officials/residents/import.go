@@ -25,8 +25,10 @@ const (
 	ReserveName  = "reserve.csv"  // secret: id and credential of each spare, if there is a reserve
 )
 
+// CredentialColumn is the heading of the codes, in the letters and the reserve.
+const CredentialColumn = "credential"
+
 const (
-	credentialColumn = "credential"
 	// keysAtOnce is how many credentials' keys are derived together, on all cores.
 	keysAtOnce = 1 << 16
 	maxReserve = 1 << 20
@@ -56,7 +58,7 @@ func Import(ctx context.Context, list List, reserve int, dir string) (*Summary, 
 		return nil, err
 	}
 	defer s.table.close()
-	if find(s.table.header, credentialColumn) >= 0 {
+	if find(s.table.header, CredentialColumn) >= 0 {
 		return nil, errors.New("the list already has a column of credentials: import the list of residents, not the letters")
 	}
 	im := &importer{scan: s, office: federation.FoldID(list.Office), reserve: reserve}
@@ -99,7 +101,7 @@ func (im *importer) write(ctx context.Context, dir string) error {
 		if im.reserve == 0 {
 			return nil
 		}
-		return writeTable(filepath.Join(dir, ReserveName), []string{"id", credentialColumn}, im.drawReserve)
+		return writeTable(filepath.Join(dir, ReserveName), []string{"id", CredentialColumn}, im.drawReserve)
 	})
 	if err != nil {
 		return err
@@ -130,7 +132,7 @@ func (im *importer) lettersHeader() []string {
 			header[place] = name
 		}
 	}
-	return append(header, credentialColumn)
+	return append(header, CredentialColumn)
 }
 
 func (im *importer) enrolAll(ctx context.Context, letters *spreadsheet.Writer) error {

@@ -56,18 +56,26 @@ type Contents struct {
 	Replacement bool
 }
 
-// Write makes a replica's directory. The path must be new or an empty directory.
-func Write(path string, c Contents) (*Directory, error) {
+// Check makes sure that the secrets and the roll belong to the manifest. The Directory has no path yet.
+func (c Contents) Check() (*Directory, error) {
 	id, err := c.Manifest.CheckSecrets(c.Secrets)
 	if err != nil {
 		return nil, err
 	}
-	d := &Directory{Path: path, Manifest: c.Manifest, ID: id, Secrets: c.Secrets, Roll: c.Roll}
+	d := &Directory{Manifest: c.Manifest, ID: id, Secrets: c.Secrets, Roll: c.Roll}
 	if c.Roll != nil || c.RollFile == "" {
-		if err := d.checkRoll(); err != nil {
-			return nil, err
-		}
+		err = d.checkRoll()
 	}
+	return d, err
+}
+
+// Write makes a replica's directory. The path must be new or an empty directory.
+func Write(path string, c Contents) (*Directory, error) {
+	d, err := c.Check()
+	if err != nil {
+		return nil, err
+	}
+	d.Path = path
 	if err := makeEmptyDir(path); err != nil {
 		return nil, err
 	}

@@ -5,11 +5,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"reflect"
 	"slices"
-	"strings"
 
 	"referendum/federation"
 	"referendum/merkle"
@@ -33,6 +30,7 @@ type entry struct {
 	Voters    int             `json:"voters,omitzero"`
 	Reserve   int             `json:"reserve,omitzero"`
 	RollRoot  merkle.Hash     `json:"roll_root,omitzero"`
+	Register  uint64          `json:"register,omitzero,string"`
 	Gateway   sig.PublicKey   `json:"gateway,omitzero"` // an X25519 key too
 }
 
@@ -44,7 +42,7 @@ type entryReplica struct {
 func encodeEntry(o federation.DraftOffice) ([]byte, error) {
 	e := entry{
 		Version: entryVersion, ID: o.ID, Name: o.Name, Parent: o.Parent, Officials: o.Officials, Exchange: o.Exchange,
-		Voters: o.RollSize, Reserve: o.Reserve, RollRoot: o.RollRoot, Gateway: o.Gateway,
+		Voters: o.RollSize, Reserve: o.Reserve, RollRoot: o.RollRoot, Register: o.Register, Gateway: o.Gateway,
 	}
 	for _, replica := range o.Replicas {
 		e.Replicas = append(e.Replicas, entryReplica(replica))
@@ -71,13 +69,15 @@ func parseEntry(file []byte) (federation.DraftOffice, error) {
 	}
 	o := federation.DraftOffice{
 		ID: e.ID, Name: e.Name, Parent: e.Parent, Officials: e.Officials, Exchange: e.Exchange,
-		RollSize: e.Voters, Reserve: e.Reserve, RollRoot: e.RollRoot, Gateway: e.Gateway,
+		RollSize: e.Voters, Reserve: e.Reserve, RollRoot: e.RollRoot, Register: e.Register, Gateway: e.Gateway,
 	}
 	for _, replica := range e.Replicas {
 		o.Replicas = append(o.Replicas, federation.Replica(replica))
 	}
 	return o, checkEntry(o)
 }
+
+func takesVotes(o federation.DraftOffice) bool { return o.Gateway != [32]byte{} }
 
 func hasRoll(o federation.DraftOffice) bool { return o.RollRoot != merkle.Hash{} }
 
@@ -88,19 +88,15 @@ func ReadEntry(path string) (federation.DraftOffice, error) {
 
 // readEntries reads every entry in a directory, and reports all that are faulty.
 func readEntries(dir string) ([]federation.DraftOffice, error) {
-	files, err := os.ReadDir(dir)
+	files, err := ListFiles(dir)
 	if err != nil {
 		return nil, err
 	}
 	var offices []federation.DraftOffice
 	var faults []error
 	for _, file := range files {
-		// An entry that was passed over would be an office left out of the vote, so
-		// all is read but the hidden files that desktops leave behind.
-		if !strings.HasPrefix(file.Name(), ".") {
-			office, err := ReadEntry(filepath.Join(dir, file.Name()))
-			offices, faults = append(offices, office), append(faults, err)
-		}
+		office, err := ReadEntry(file)
+		offices, faults = append(offices, office), append(faults, err)
 	}
 	if len(offices) == 0 {
 		return nil, fmt.Errorf("%s holds no office's entry", dir)
@@ -110,17 +106,27 @@ func readEntries(dir string) ([]federation.DraftOffice, error) {
 
 // CheckEntry returns an error unless the manifest holds an office just as the
 // office sent it in. The result is the office that takes its votes: itself, or
-// the one that it is counted with. For a shared box it needs every roll in that box.
+// the one that it is counted with. A roll that names the office stands in for any in its
+// entry. For a shared box it needs every roll in that box.
 func CheckEntry(m *federation.Manifest, sent federation.DraftOffice, rolls ...*federation.Roll) (int, error) {
 	isSent := func(place federation.Place) bool { return place.ID == sent.ID }
 	index := slices.IndexFunc(m.Offices, func(o federation.Office) bool { return o.ID == sent.ID || slices.ContainsFunc(o.Places, isSent) })
 	if index < 0 {
 		return 0, fmt.Errorf("the manifest has no office %q", sent.ID)
 	}
+	for _, roll := range rolls {
+		if roll.Label().Office == federation.FoldID(sent.ID) {
+			setRoll(&sent, roll)
+		}
+	}
+	if takesVotes(sent) && !hasRoll(sent) {
+		return 0, fmt.Errorf("%s takes votes, so give --roll with the roll that it handed in", sent.ID)
+	}
 	o := &m.Offices[index]
 	frozen := federation.DraftOffice{ID: o.ID, Name: o.Name, Replicas: o.Replicas, Officials: o.Officials, Exchange: o.Exchange}
 	if o.Municipal() {
 		frozen.RollSize, frozen.Reserve, frozen.RollRoot, frozen.Gateway = int(o.Electorate), int(o.Reserve), o.RollRoot, o.Gateway
+		frozen.Register = o.Register
 	}
 	if len(o.Places) > 0 {
 		if err := checkSharedRoll(m, index, sent, rolls); err != nil {
@@ -132,9 +138,13 @@ func CheckEntry(m *federation.Manifest, sent federation.DraftOffice, rolls ...*f
 		all := sharers(o)
 		own := all[slices.IndexFunc(all, isSent)]
 		frozen.Name, frozen.RollSize, frozen.Reserve, frozen.RollRoot = own.Name, own.Voters, sent.Reserve, sent.RollRoot
+		frozen.Register = sent.Register
 	}
 	if frozen.Parent = ""; o.Parent >= 0 {
 		frozen.Parent = m.Offices[o.Parent].ID
+	}
+	if frozen.RollRoot != sent.RollRoot {
+		return 0, fmt.Errorf("the manifest holds another roll for %s: give --roll with the one that it handed in for this vote, or do not use this manifest", sent.ID)
 	}
 	if !reflect.DeepEqual(frozen, sent) {
 		return 0, fmt.Errorf("the manifest does not hold %s as it was sent in: do not use this manifest", sent.ID)
@@ -153,6 +163,22 @@ func checkSharedRoll(m *federation.Manifest, office int, sent federation.DraftOf
 		return err
 	}
 	return checkRoll(m, office, joined)
+}
+
+// OfficeOfRoll returns the office whose box a labelled roll votes in, if the manifest holds
+// that roll. For a shared box it needs the other rolls in it, among which this one may be.
+func OfficeOfRoll(m *federation.Manifest, own *federation.Roll, shared []*federation.Roll) (int, error) {
+	isOwn := func(place federation.Place) bool { return federation.FoldID(place.ID) == own.Label().Office }
+	office := slices.IndexFunc(m.Offices, func(o federation.Office) bool { return slices.ContainsFunc(sharers(&o), isOwn) })
+	if office < 0 {
+		return 0, fmt.Errorf("the roll is that of %s, which takes no votes in this manifest", own.Label().Office)
+	}
+	others := slices.DeleteFunc(slices.Clone(shared), func(roll *federation.Roll) bool { return roll.Root() == own.Root() })
+	joined, err := federation.JoinRolls(append(others, own)...)
+	if err != nil {
+		return 0, err
+	}
+	return office, checkRoll(m, office, joined)
 }
 
 // FindOffice returns the index of an office whose id a person gave.

@@ -27,6 +27,12 @@ func ReadRoll(path string) (*federation.Roll, error) {
 	return parseFile(path, federation.MaxRollBytes, federation.ParseRoll)
 }
 
+// ReadText reads a text that a person saved.
+func ReadText(path string) (string, error) {
+	text, err := parseFile(path, federation.MaxManifestBytes, toUTF8)
+	return string(text), err
+}
+
 // ReadSecrets reads one replica's secrets.
 func ReadSecrets(path string) (federation.Secrets, error) {
 	return parseFile(path, maxSmallFile, federation.ParseSecrets)

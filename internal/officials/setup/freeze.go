@@ -7,28 +7,57 @@ import (
 	"time"
 
 	"referendum/federation"
-	"referendum/internal/base/durable"
 	"referendum/internal/officials/preflight"
+	"referendum/merkle"
 	"referendum/sig"
 )
 
-// Freeze assembles a manifest from the organiser's plan and a directory of the
-// offices' entries, signs it, and writes it to a new file. It needs the rolls of
-// those who share a ballot box, and no others.
-func Freeze(planFile, entriesDir string, organiser sig.PrivateKey, out string, rolls ...*federation.Roll) (*federation.Manifest, error) {
-	p, err := parseFile(planFile, federation.MaxManifestBytes, parsePlan)
+// Papers are the files from which the organiser freezes a manifest.
+type Papers struct {
+	Plan    string
+	Tree    string   // may be empty if only one office has others under it
+	Entries string   // a directory
+	Rolls   []string // each stands in for any in its office's entry; those in a shared box are needed
+}
+
+// An Assembly is a signed manifest that is not published yet.
+type Assembly struct {
+	*federation.Manifest
+	rolls map[merkle.Hash]string // whose each is, before any were joined
+}
+
+// Freeze checks the papers against each other, and signs the manifest that they give.
+func Freeze(papers Papers, organiser sig.PrivateKey) (*Assembly, error) {
+	p, err := parseFile(papers.Plan, federation.MaxManifestBytes, parsePlan)
 	if err != nil {
 		return nil, err
 	}
-	offices, err := readEntries(entriesDir)
+	var tree Tree
+	if papers.Tree != "" {
+		if tree, err = ReadTree(papers.Tree); err != nil {
+			return nil, err
+		}
+	}
+	offices, err := readEntries(papers.Entries)
 	if err != nil {
 		return nil, err
 	}
-	m, err := p.freeze(offices, rolls, organiser)
+	offices = tree.addVillages(offices, p.SmallRolls.CountWith)
+	if err := tree.check(offices); err != nil {
+		return nil, err
+	}
+	shared, err := takeRolls(offices, papers.Rolls, p.SmallRolls)
 	if err != nil {
 		return nil, err
 	}
-	return m, durable.WriteFile(out, durable.Public, m.Encode())
+	a := &Assembly{rolls: map[merkle.Hash]string{}}
+	for _, o := range offices {
+		if hasRoll(o) {
+			a.rolls[o.RollRoot] = o.ID
+		}
+	}
+	a.Manifest, err = p.freeze(offices, shared, organiser)
+	return a, err
 }
 
 func (p *plan) freeze(offices []federation.DraftOffice, rolls []*federation.Roll, organiser sig.PrivateKey) (*federation.Manifest, error) {

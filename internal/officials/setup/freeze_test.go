@@ -45,6 +45,7 @@ quorum_percent = 40
 type ceremony struct {
 	entries     string
 	rolls       []*federation.Roll
+	tree        string
 	credentials [][]federation.Credential
 	files       map[string]OfficeFiles
 }
@@ -52,7 +53,10 @@ type ceremony struct {
 func newCeremony(t *testing.T) ceremony {
 	c := ceremony{entries: t.TempDir(), files: map[string]OfficeFiles{}}
 	f := federationtest.New(federationtest.Flat(19, 39))
-	c.rolls, c.credentials = f.Rolls[:2], f.Credentials
+	for i, roll := range f.Rolls[:2] {
+		c.rolls = append(c.rolls, must.Get(federation.ParseRoll(labelled(fmt.Sprint("M", i), roll))))
+	}
+	c.credentials = f.Credentials
 	for i, sent := range f.Draft.Offices {
 		office := Office{ID: sent.ID, Name: sent.Name, Parent: sent.Parent, Roll: f.Rolls[i], Officials: sent.Officials}
 		for _, replica := range sent.Replicas {
@@ -67,7 +71,28 @@ func newCeremony(t *testing.T) ceremony {
 
 func (c ceremony) freeze(t *testing.T, plan string) (*federation.Manifest, error) {
 	dir := t.TempDir()
-	return Freeze(put(t, filepath.Join(dir, "plan"), []byte(plan)), c.entries, sig.NewKey([32]byte{1}), filepath.Join(dir, "manifest"), c.rolls...)
+	papers := Papers{Plan: put(t, filepath.Join(dir, "plan"), []byte(plan)), Entries: c.entries}
+	if c.tree != "" {
+		papers.Tree = put(t, filepath.Join(dir, "tree"), []byte(c.tree))
+	}
+	for i, roll := range c.rolls {
+		papers.Rolls = append(papers.Rolls, put(t, filepath.Join(dir, fmt.Sprint("roll-", i)), labelled(roll.Label().Office, roll)))
+	}
+	a, err := Freeze(papers, sig.NewKey([32]byte{1}))
+	if err != nil {
+		return nil, err
+	}
+	return a.Manifest, nil
+}
+
+// labelled returns a roll's file as an office hands it in.
+func labelled(office string, roll *federation.Roll) []byte {
+	file := federation.RollStart(federation.Label{Office: office}, roll.Electorate(), roll.Reserve())
+	for i := range roll.Len() {
+		key := roll.Key(i)
+		file = append(file, key[:]...)
+	}
+	return file
 }
 
 func listOf(t *testing.T, counts map[string]int) map[string]*residents.Rows {
@@ -185,6 +210,7 @@ func TestFaultyPlansAreRefused(t *testing.T) {
 
 func TestFaultyEntriesAreRefused(t *testing.T) {
 	c := newCeremony(t)
+	c.rolls = nil
 	path := filepath.Join(c.entries, "M1.json")
 	sound := string(must.Get(os.ReadFile(path)))
 	for want, text := range map[string]string{

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 
 	"referendum/federation"
 	"referendum/internal/base/durable"
@@ -18,8 +19,9 @@ type Office struct {
 	Parent    string   // empty at the top
 	Addresses []string // one for each replica; none for a place that a neighbour is to count
 
-	Roll      *federation.Roll // of a municipal office
-	Officials []sig.PublicKey  // two or more, or at a municipal office perhaps none
+	TakesVotes bool
+	Roll       *federation.Roll // for its first vote, unless it hands that in by itself; implies TakesVotes
+	Officials  []sig.PublicKey  // two or more, or at a municipal office perhaps none
 }
 
 // OfficeFiles are the paths of what [CreateOffice] made.
@@ -30,6 +32,11 @@ type OfficeFiles struct {
 
 // CreateOffice makes one office's keys in a new directory.
 func CreateOffice(dir string, office Office) (OfficeFiles, error) {
+	if office.Roll != nil {
+		if owner := office.Roll.Label().Office; owner != "" && owner != federation.FoldID(office.ID) {
+			return OfficeFiles{}, fmt.Errorf("this is the roll of %s, with which no resident of %s could vote", owner, office.ID)
+		}
+	}
 	draft, secrets := office.drawKeys()
 	if err := checkEntry(draft); err != nil {
 		return OfficeFiles{}, err
@@ -46,7 +53,7 @@ func CreateOffice(dir string, office Office) (OfficeFiles, error) {
 	files := OfficeFiles{Entry: filepath.Join(dir, office.ID+entrySuffix)}
 	err = durable.CreateDir(dir, func(unfinished string) error {
 		for i := range secrets {
-			name := fmt.Sprintf("replica-%d.secrets", i)
+			name := secretsFile(i)
 			files.Secrets = append(files.Secrets, filepath.Join(dir, name))
 			if err := durable.WriteFile(filepath.Join(unfinished, name), durable.Secret, secrets[i].Encode()); err != nil {
 				return err
@@ -57,12 +64,39 @@ func CreateOffice(dir string, office Office) (OfficeFiles, error) {
 	return files, err
 }
 
+func secretsFile(replica int) string { return fmt.Sprintf("replica-%d.secrets", replica) }
+
+// ReadOffice reads what [CreateOffice] made.
+func ReadOffice(dir string) (sent federation.DraftOffice, secrets []federation.Secrets, err error) {
+	files, err := ListFiles(dir)
+	if err != nil {
+		return sent, nil, err
+	}
+	files = slices.DeleteFunc(files, func(path string) bool { return filepath.Ext(path) != entrySuffix })
+	if len(files) != 1 {
+		return sent, nil, fmt.Errorf("%s must hold one entry, ID%s, as `referendum office` made it", dir, entrySuffix)
+	}
+	if sent, err = ReadEntry(files[0]); err == nil && len(sent.Replicas) == 0 {
+		err = fmt.Errorf("%s has no replicas", sent.ID)
+	}
+	secrets = make([]federation.Secrets, len(sent.Replicas))
+	for i := 0; err == nil && i < len(secrets); i++ {
+		if secrets[i], err = ReadSecrets(filepath.Join(dir, secretsFile(i))); err == nil && secrets[i].Key.Public() != sent.Replicas[i].Key {
+			err = fmt.Errorf("%s in %s is not that of %s/%d", secretsFile(i), dir, sent.ID, i)
+		}
+	}
+	return sent, secrets, err
+}
+
 func (o Office) drawKeys() (federation.DraftOffice, []federation.Secrets) {
 	draft := federation.DraftOffice{ID: o.ID, Name: o.Name, Parent: o.Parent, Officials: o.Officials}
 	var gateway sig.Exchange
 	if o.Roll != nil {
+		setRoll(&draft, o.Roll)
+	}
+	if o.TakesVotes || o.Roll != nil {
 		gateway = sig.NewExchange(sig.Random(rand.Reader))
-		draft.RollSize, draft.Reserve, draft.RollRoot, draft.Gateway = o.Roll.Electorate(), o.Roll.Reserve(), o.Roll.Root(), gateway.Public
+		draft.Gateway = gateway.Public
 	}
 	shared := federation.Secrets{Gateway: gateway.Secret, Shared: sig.Random(rand.Reader)}
 	draft.Exchange = shared.Exchange().Public
@@ -77,13 +111,13 @@ func (o Office) drawKeys() (federation.DraftOffice, []federation.Secrets) {
 
 // checkEntry finds an office's mistakes before its entry travels.
 func checkEntry(draft federation.DraftOffice) error {
-	switch municipal := hasRoll(draft); {
+	switch municipal := takesVotes(draft); {
 	case municipal && len(draft.Replicas) == 0:
 		return errors.Join(federation.CheckID(draft.ID), federation.CheckText("name", draft.Name, federation.MaxNameBytes))
 	case municipal && len(draft.Officials) == 1:
 		return errors.New("officials sign in twos, so an office that takes votes has two or more, or none")
 	case !municipal && len(draft.Officials) == 0:
-		return errors.New("an office needs a roll if it takes votes, and otherwise the keys of two or more officials")
+		return errors.New("an office needs a roll or the tree if it takes votes, and otherwise the keys of two or more officials")
 	}
 	if err := draft.Check(); err != nil {
 		return err

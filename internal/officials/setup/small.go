@@ -92,6 +92,9 @@ func joinBox(host *federation.DraftOffice, entries []federation.DraftOffice, rol
 	if err != nil {
 		return fmt.Errorf("joining the rolls that %s counts: %w", host.ID, err)
 	}
+	for _, place := range entries[1:] {
+		host.Register ^= place.Register
+	}
 	host.RollSize, host.Reserve, host.RollRoot = joined.Electorate(), joined.Reserve(), joined.Root()
 	return nil
 }

@@ -1,0 +1,79 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"time"
+
+	"referendum/internal/officials/letters"
+	"referendum/internal/officials/residents"
+	"referendum/internal/officials/setup"
+)
+
+type lettersCmd struct {
+	Print    lettersPrintCmd    `cmd:"" help:"Check an office's codes against the manifest, and write its letters."`
+	Template lettersTemplateCmd `cmd:"" help:"Print the built-in template, to start your own from."`
+}
+
+type lettersTemplateCmd struct{}
+
+func (*lettersTemplateCmd) Run() error {
+	_, err := fmt.Print(letters.Template)
+	return err
+}
+
+type lettersPrintCmd struct {
+	Voters string `arg:"" help:"The directory that roll import made."`
+	announced
+	Page     string   `required:"" placeholder:"URL" help:"The address of the voting page."`
+	Address  []string `required:"" placeholder:"HEADING" sep:"none" help:"The column for one line of the address, or several joined by +. Repeat it for each line."`
+	Roll     []string `placeholder:"FILE" sep:"none" help:"If the office shares a ballot box: each roll in the box."`
+	Template string   `placeholder:"FILE" help:"Your own template."`
+	Language string   `placeholder:"TAG" help:"The language of the questions, if the plan translates them."`
+	Zone     string   `default:"Local" placeholder:"NAME" help:"The time zone, such as Europe/Zurich (default: this machine's)."`
+	Out      string   `required:"" placeholder:"DIR" help:"A new directory for the letters."`
+}
+
+func (c *lettersPrintCmd) Run(ctx context.Context) error {
+	m, err := c.read()
+	if err != nil {
+		return err
+	}
+	own, err := setup.ReadOwnRoll(filepath.Join(c.Voters, residents.RollName))
+	if err != nil {
+		return err
+	}
+	shared, err := readEach(c.Roll, setup.ReadRoll)
+	if err != nil {
+		return err
+	}
+	office, err := setup.OfficeOfRoll(m, own, shared)
+	if err != nil {
+		return err
+	}
+	zone, err := time.LoadLocation(c.Zone)
+	if err != nil {
+		return err
+	}
+	mailing, err := letters.NewMailing(m, office, own.Label().Office, c.Page, c.Language, zone)
+	if err != nil {
+		return err
+	}
+	template := letters.Template
+	if c.Template != "" {
+		if template, err = setup.ReadText(c.Template); err != nil {
+			return err
+		}
+	}
+	voters, spares, err := letters.Read(c.Voters, own, c.Address)
+	if err != nil {
+		return err
+	}
+	if err := mailing.Print(ctx, template, voters, spares, c.Out); err != nil {
+		return err
+	}
+	fmt.Printf("%s is secret: %d letters and %d spares, each with a code that the manifest holds.\n"+
+		"Print its files from a browser, and then delete it, %s and %s.\n", c.Out, len(voters), len(spares), residents.LettersName, residents.ReserveName)
+	return nil
+}

@@ -1,0 +1,82 @@
+package letters
+
+import (
+	"bytes"
+	"encoding/base64"
+	"fmt"
+	"html"
+	"image/png"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	qr "github.com/piglig/go-qr"
+
+	"referendum/federation"
+	"referendum/federation/federationtest"
+	"referendum/internal/base/must"
+	"referendum/internal/officials/residents"
+)
+
+const list = "Nr,name,street,zip,town\n007,<b>Anna</b>,1 Quay,0815,Port\n008,Li Wei,2 Quay,0815,Port\n"
+
+var address = []string{"street", "ZIP+town"}
+
+func draw(t *testing.T) (dir string, roll *federation.Roll) {
+	dir = filepath.Join(t.TempDir(), "voters")
+	must.Get(residents.Import(t.Context(), residents.List{Reader: strings.NewReader(list), Office: "M0", Columns: residents.Columns{ID: "Nr"}}, 1, dir))
+	return dir, must.Get(federation.ParseRoll(must.Get(os.ReadFile(filepath.Join(dir, residents.RollName)))))
+}
+
+func TestALetterHasAllThatAVoterNeeds(t *testing.T) {
+	dir, roll := draw(t)
+	voters, spares, err := Read(dir, roll, address)
+	must.Do(err)
+	m := federationtest.New(federationtest.Flat(2)).Manifest
+	mailing, out := must.Get(NewMailing(m, 0, "M0", "https://vote.example.org/", "", time.UTC)), filepath.Join(t.TempDir(), "letters")
+	for want, template := range map[string]string{
+		"must print":         "{{range .Letters}}{{.Code}}{{end}}",
+		`no column "county"`: `{{range .Letters}}{{.Column "county"}}{{.Code}}{{$.Fingerprint}}{{end}}`,
+	} {
+		if err := mailing.Print(t.Context(), template, voters, spares, out); !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+	must.Do(mailing.Print(t.Context(), Template, voters, spares, out))
+	text := string(must.Get(os.ReadFile(filepath.Join(out, "letters-0001.html"))))
+	for _, want := range []string{"&lt;b&gt;Anna&lt;/b&gt;<br>1 Quay<br>0815 Port", voters[1].Code, m.Fingerprint(), m.Referenda[0].Question} {
+		if !strings.Contains(text, want) {
+			t.Errorf("the letters lack %q", want)
+		}
+	}
+	picture := must.Get(base64.StdEncoding.DecodeString(html.UnescapeString(regexp.MustCompile(`base64,([^"]+)`).FindStringSubmatch(text)[1])))
+	if got, err := qr.Decode(must.Get(png.Decode(bytes.NewReader(picture)))); got != "https://vote.example.org/#code="+voters[0].Code {
+		t.Errorf("the QR code reads %q, %v", got, err)
+	}
+	if strings.Contains(text, spares[0].Code) || !bytes.Contains(must.Get(os.ReadFile(filepath.Join(out, "reserve-0001.html"))), []byte("reserve-1")) {
+		t.Error("the spare must be in a file of its own, with its id")
+	}
+}
+
+func TestNoLetterIsPrintedFromCodesThatWereSpoilt(t *testing.T) {
+	dir, roll := draw(t)
+	path := filepath.Join(dir, residents.LettersName)
+	sound := string(must.Get(os.ReadFile(path)))
+	lines := strings.SplitAfter(sound, "\n")
+	other, _ := draw(t)
+	for want, text := range map[string]string{
+		"has 1 codes, but the roll has 2": lines[0] + lines[1],
+		"stands twice":                    sound + lines[1],
+		"sorted one column alone":         strings.NewReplacer("007,", "008,", "008,", "007,").Replace(sound),
+		"not on the roll":                 string(must.Get(os.ReadFile(filepath.Join(other, residents.LettersName)))),
+		"the code is damaged":             strings.Replace(sound, "M0-", "M1-", 1),
+	} {
+		must.Do(os.WriteFile(path, []byte(text), 0o600))
+		if _, _, err := Read(dir, roll, address); !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+}
