@@ -57,9 +57,16 @@ func TestElectionDay(t *testing.T) {
 
 	v.await("the total", func() bool { return v.succeeds("referendum audit --patience 0s") })
 	v.expect(v.run("referendum archive archive\nreferendum audit archive"), fmt.Sprintf(`%d +yes\s+%d +no`, saved, residentsPerTown),
-		fmt.Sprintf("NORTH: credentials cancelled: 1 lost and replaced, %d for a vote on paper, 1 for a death", 1+raced),
+		fmt.Sprintf("NORTH: credentials cancelled: 1 lost and replaced, %d for a vote on paper, 1 for a death", 2+raced), fmt.Sprintf(`%d +vote on paper`, 2+raced),
 		`SOUTH: voting was extended until .*District Court`, "PASSED")
+	v.expect(v.follow(day, "List residents by name"), fmt.Sprintf("%d of the 60 residents", saved))
+	v.expect(v.run("cat voted.csv"), "0000003,Anna Rossi") // who voted with a letter of the reserve
+	v.expect(v.run(listCommand("not-voted")+" --archive archive"), "0000009,Anna Rossi", "1 of the 60 residents")
 	day.checkAllRan(t)
+}
+
+func listCommand(who string) string {
+	return "referendum list " + who + " --office NORTH --referendum rail --poll-book north/voters/pollbook.csv"
 }
 
 func cancelCommand(resident int, cause string) string {
@@ -77,7 +84,9 @@ func (v *vote) cancelInNorth(day *guide) (replacement string) {
 	refused(replacement, "not on the office's roll")
 	v.expect(v.follow(day, "See whether a resident has voted"), "rail: has not voted")
 	v.expect(v.follow(day, "Replace a lost letter"), "reserve-1 is now good")
-	v.expect(v.follow(day, "A vote on paper"), "has cancelled")
+	v.write("paper.csv", "id\n0000177\n")
+	v.expect(v.follow(day, "A vote on paper"), "0000006.*\n.*paper ballot for rail", "0000177.*\n.*paper ballot for rail")
+	v.expect(v.run(listCommand("paper")), "0000006,Anna Rossi\r\n0000177,Anna Rossi", "2 of the 60 residents")
 	v.expect(v.follow(day, "A death"), "not sent yet", "has cancelled")
 	for _, code := range v.codes("north")[1:4] {
 		refused(code, "officials have cancelled")
@@ -95,7 +104,7 @@ func (v *vote) cancelInNorth(day *guide) (replacement string) {
 // ballot. Each of those must get exactly one of the two.
 func (v *vote) raceInNorth(replacement string) (saved, cancelled int) {
 	const racers = 4
-	codes := slices.Concat(v.codes("north")[4:], v.codes("north")[:1], []string{replacement})
+	codes := slices.Concat(v.codes("north")[4:residentsPerTown-1], v.codes("north")[:1], []string{replacement})
 	votes, onPaper := make([]error, len(codes)), make([]bool, len(codes))
 	var all sync.WaitGroup
 	memo := sig.NewMemo(1 << 16)

@@ -29,6 +29,7 @@ const (
 	votersPerTown    = 50
 	// inHamlet of those whom SOUTH counts live in HAMLET, and they all vote.
 	inHamlet    = 10
+	ownRoll     = "--roll north/voters/roll"
 	sharedRolls = "--roll south/voters/roll --roll hamlet/voters/roll"
 	// votingTime runs from the freeze to the close. A quiet machine needs a fifth
 	// of it.
@@ -103,11 +104,12 @@ func (v *vote) prepare() {
 	}
 	v.write("residents.csv", list)
 	v.expect(v.follow(v.officials, "Check the list of residents"), `Residents: +180`)
+	v.write("tree.csv", v.officials.take(v.t, "csv", "List the offices"))
 	for _, town := range towns {
-		v.follow(v.officials, "Set up a municipal office", as(town)...)
+		v.expect(v.follow(v.officials, "Make a municipal office's keys", as(town)...), "is under: LV")
 	}
-	v.follow(v.officials, "Count a village with a neighbour")
-	v.follow(v.officials, "Set up an office above")
+	v.expect(v.follow(v.officials, "Make the keys of an office above"), "Under it are 4: NORTH, SOUTH, ISLE, HAMLET")
+	v.handInRolls()
 
 	now := time.Now()
 	v.write("plan.toml", strings.NewReplacer(
@@ -116,29 +118,32 @@ func (v *vote) prepare() {
 		"batch = 100", fmt.Sprint("batch = ", votersPerTown),
 		`accept = ["ISLE"]`, v.officials.take(v.t, "toml", "Count a village with a neighbour")+`accept = ["NORTH", "SOUTH", "ISLE"]`,
 	).Replace(v.officials.take(v.t, "toml", "Freeze the manifest")))
-	v.fingerprint = exampleFingerprint.FindString(v.follow(v.officials, "Freeze the manifest", "--out manifest", "--out manifest "+sharedRolls))
-	for office, rolls := range map[string]string{"north": "", "south": sharedRolls, "hamlet": sharedRolls, "isle": "", "lv": ""} {
-		printed := v.follow(v.officials, "Accept the manifest", as(office, "keys NORTH", "keys NORTH", ".json", ".json "+rolls)...)
+	v.fingerprint = exampleFingerprint.FindString(v.follow(v.officials, "Freeze the manifest"))
+	for office, rolls := range map[string]string{"north": ownRoll, "south": sharedRolls, "isle": "--roll isle/voters/roll", "lv": ""} {
+		printed := v.follow(v.officials, "Get the replicas ready", as(office, "keys NORTH", "keys NORTH", ownRoll, rolls)...)
 		v.expect(printed, v.fingerprint, "just as it was sent in", `Hamlet \(HAMLET\), 10 voters, is counted with South Town`)
 	}
+	v.expect(v.follow(v.officials, "Print the letters"), "60 letters and 20 spares")
+	v.expect(v.follow(v.officials, "Print the letters", as("hamlet", "--page", sharedRolls+" --page")...), "10 letters and 5 spares")
 	var err error
 	if v.manifest, err = setup.ReadManifest(filepath.Join(v.dir, "manifest")); err != nil {
 		v.t.Fatal(err)
 	}
 }
 
+func (v *vote) handInRolls(exchange ...string) {
+	for _, town := range towns {
+		v.follow(v.officials, "Hand in a roll", as(town, exchange...)...)
+	}
+	v.follow(v.officials, "Count a village with a neighbour", exchange...)
+}
+
 func (v *vote) open() {
 	v.expectFailure("referendum check", `keys +FAILED`)
 	for i := range 3 {
-		replica := fmt.Sprint("replica-", i)
-		for _, town := range towns {
-			exchange := []string{"replica-0", replica}
-			if town == "south" {
-				exchange = append(exchange, "--roll north/voters/roll", sharedRolls)
-			}
-			v.follow(v.officials, "Start a replica", as(town, exchange...)...)
+		for _, office := range append([]string{"lv"}, towns...) {
+			v.follow(v.officials, "Start a replica", as(office, "replica-0", fmt.Sprint("replica-", i))...)
 		}
-		v.follow(v.officials, "Start a replica", as("lv", "replica-0", replica, "--roll north/voters/roll", "")...)
 	}
 	v.await("the replicas", func() bool { return v.succeeds("referendum check") })
 	v.expect(v.follow(v.officials, "Check before opening"), "Ready to open")
@@ -242,26 +247,41 @@ func (v *vote) seal() {
 }
 
 func (v *vote) recount() {
-	total := []string{`60 +yes\s+30 +no\s+10 +blank`, "60 +voters are in offices recorded as failed", "PASSED"}
+	total := []string{`60 +yes\s+30 +no\s+10 +blank`, "60 +voters are in offices recorded as failed", `"yes" is CARRIED`, "PASSED"}
 	v.expect(v.follow(v.voters, "Check your receipts"), "counted in the total of Lanvale")
 	v.expect(v.follow(v.results, "Results"), `Passed\. 60 for “yes” and 30 against`, "Recorded as failed: Flooded", `30 for “yes” and 15 against`)
 	v.expect(v.run("cat rail.csv"), `rail,SOUTH,South Town \+ Hamlet,LV,sealed,60,,yes,30,`)
 	v.expect(v.follow(v.results, "The monitor"), `down +ISLE`, `NORTH +North Town +2/3`)
 	v.expect(v.follow(v.auditors, "Recount from the offices"), total...)
-	v.expect(v.follow(v.auditors, "Recount a part"), `"yes": 30`, `"passed": true`)
+	v.expect(v.follow(v.auditors, "Recount a part"), `"yes": 30`, `"passed": true`, `"decisions": {}`)
 	v.follow(v.auditors, "Download an archive")
 	v.openCheckpoint()
 	v.stop("", syscall.SIGTERM)
 	v.expect(v.follow(v.auditors, "Recount an archive"), total...)
+	const list = "referendum list voted --archive archive --referendum rail --office SOUTH --poll-book south/voters/pollbook.csv"
+	v.expectFailure(list, "that of each place which shares the box")
+	v.expect(v.run(list+" --poll-book hamlet/voters/pollbook.csv"), "0000001,Anna Rossi", "50 of the 60 residents")
 }
 
 // holdTheNextVote starts one replica of NORTH under a new manifest, at the same
-// address and with the same key, and then checks a receipt of the vote before.
+// address and with the same key but a new roll, and then checks a receipt of the vote before.
 func (v *vote) holdTheNextVote() {
 	before := v.fingerprint
 	v.run(`sed 's/"rail"/"park"/' plan.toml > next.toml`)
-	v.fingerprint = exampleFingerprint.FindString(v.run("referendum manifest freeze next.toml --entries entries --key organiser.key --out next " + sharedRolls))
-	v.follow(v.officials, "Start a replica", "--manifest manifest", "--manifest next", "north/replica-0 ", "north/next-0 ", "serve north/replica-0", "serve north/next-0")
+	const freeze = "referendum manifest freeze next.toml --tree tree.csv --entries entries --rolls rolls --out next --key "
+	v.expectFailure(freeze+"organiser.key", "NORTH: this roll belongs to the vote that opens")
+	// An organiser with a new key has no record, but the office has its own.
+	v.fingerprint = exampleFingerprint.FindString(v.run(freeze + "deputy.key"))
+	initNext := "referendum init north/next --keys north/keys --manifest next --fingerprint '" + before + "' --roll north/"
+	v.expectFailure(initNext+"voters/roll", "A roll serves one vote")
+
+	v.run("rm next && sed -i '2s/Anna/Anne/' residents.csv")
+	v.expectFailure("referendum roll check residents.csv --manifest manifest", "NORTH has as many residents .* but not the same")
+	v.handInRolls("/voters", "/next-voters")
+	v.fingerprint = exampleFingerprint.FindString(v.run(freeze + "organiser.key"))
+	v.expectFailure(initNext+"voters/roll", "holds another roll")
+	v.expectFailure(strings.Replace(v.officials.take(v.t, "sh", "Print the letters"), "--manifest manifest", "--manifest next", 1), "not the roll that the manifest holds")
+	v.run(initNext + "next-voters/roll\nreferendum serve north/next/replica-0\n")
 	v.await("verify to name the next vote", func() bool {
 		printed, status := v.try("referendum verify my.receipts")
 		return status == exitNotKnown && strings.Contains(printed, "runs another vote") && strings.Contains(printed, v.fingerprint)
@@ -287,7 +307,7 @@ func (v *vote) openCheckpoint() {
 func (v *vote) checkNothingLeaked() {
 	v.write("logs", v.logs)
 	v.write("private", strings.Join(append(v.codes("north"), "Anna Rossi", "Quay Street"), "\n"))
-	if found, status := v.try("grep -rlFf private logs manifest entries */replica-? */replacement-? archive"); status != 1 {
+	if found, status := v.try("grep -rlFf private logs manifest entries rolls */replica-? */replacement-? archive"); status != 1 {
 		v.t.Errorf("grep exited with %d:\n%s", status, found)
 	}
 }
