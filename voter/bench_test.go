@@ -36,8 +36,9 @@ func BenchmarkLoneVoter(b *testing.B) {
 	f := federationtest.New(federationtest.Flat(10*voters, 1))
 	var spent time.Duration
 	for b.Loop() {
-		s := simulation.New(simulation.Config{Federation: f, WrapSession: func(v *simulation.Voter, _ simulation.Session) simulation.Session {
-			return timed{must.Get(voter.NewSession(voter.Config{Manifest: f.Manifest, Key: v.Credential, Choices: v.Choices}, nil)), &spent}
+		var s *simulation.Simulation
+		s = simulation.New(simulation.Config{Federation: f, WrapSession: func(v *simulation.Voter, _ simulation.Session) simulation.Session {
+			return timed{must.Get(voter.NewSession(voter.Config{Manifest: f.Manifest, Key: v.Credential, Keys: s.Keys(0), Choices: v.Choices}, nil)), &spent}
 		}})
 		for place := range voters {
 			s.AddVoter(simulation.Plan{Place: place, Choices: voter.Choices{0: yes}, Arrives: time.Second, RoundTrip: roundTrip})

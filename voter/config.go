@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"referendum/federation"
+	"referendum/record"
 	"referendum/shuffle"
 	"referendum/sig"
 )
@@ -27,6 +28,9 @@ type Config struct {
 	// Office and Key come from a credential; see [NewConfig].
 	Office int
 	Key    sig.PrivateKey
+	// Keys are the office's, from [record.OpenKeySet]. If nil they are fetched before
+	// the join, which takes one more round trip.
+	Keys *record.KeySet
 	// Choices may leave referenda out. The voter stays entitled in those, but needs
 	// another batch for them, and may find none.
 	// It may be empty if the wallet has unfinished work.
@@ -94,6 +98,9 @@ func (c *Config) referendumIDs() string {
 func (c *Config) check() error {
 	if !c.Manifest.HasOffice(c.Office) || !c.office().Municipal() {
 		return fmt.Errorf("office %d is not a municipal office of this manifest", c.Office)
+	}
+	if c.Keys != nil && c.Keys.Office() != c.Office {
+		return errors.New("the keys are those of another office")
 	}
 	for _, referendum := range slices.Sorted(maps.Keys(c.Choices)) {
 		if !c.office().Holds(referendum) {

@@ -33,6 +33,7 @@ type call struct {
 	replica  int
 	dialled  time.Duration
 	deadline time.Duration // to be given up at this time, unless it speaks
+	briefed  bool          // it began with an enquiry, which has been answered
 }
 
 // spread gives a voter of a large office its own order. Replica 0 usually leads, and
@@ -105,7 +106,7 @@ func (d *dialer) dial(now time.Duration, stagger time.Duration, first func() []b
 		replica := d.next
 		d.next = d.after(replica)
 		if !slices.ContainsFunc(d.calls, func(other *call) bool { return other.replica == replica }) {
-			d.calls = append(d.calls, &call{d.out.dial(d.replicas[replica], first()), replica, now, now + timing.DialLimit})
+			d.calls = append(d.calls, &call{d.out.dial(d.replicas[replica], first()), replica, now, now + timing.DialLimit, false})
 			d.dialAt = now + stagger*time.Duration(len(d.calls))
 			return
 		}

@@ -13,14 +13,19 @@ import (
 	"referendum/internal/base/must"
 	"referendum/protocol"
 	"referendum/record"
+	"referendum/record/recordtest"
 	"referendum/shuffle"
 	"referendum/sig"
 	"referendum/voter"
 	"referendum/wire"
 )
 
+var homeKeys = recordtest.KeySet(lanvale, home)
+
 func configOf(place int) voter.Config {
-	return must.Get(voter.NewConfig(lanvale.Manifest, lanvale.Credentials[home][place]))
+	config := must.Get(voter.NewConfig(lanvale.Manifest, lanvale.Credentials[home][place]))
+	config.Keys = homeKeys
+	return config
 }
 
 // someWallet has one saved ballot, and waits for the end of a run.

@@ -116,8 +116,7 @@ func (s *Session) Frame(now time.Duration, link Link, frame []byte) []Effect {
 	s.now = now
 	if c := s.dialer.find(link); c != nil {
 		kind, body := protocol.Split(frame)
-		s.hear(c, kind)
-		if err := s.take(kind, body); err != nil {
+		if err := s.deliver(c, kind, body); err != nil {
 			s.fail(c, err)
 		}
 	}
@@ -170,7 +169,7 @@ func (s *Session) Done() bool { return s.done }
 // flush ends an event. The timer is only ever brought forward, because waking
 // early is harmless and most frames push a deadline back.
 func (s *Session) flush() []Effect {
-	s.dialer.dial(s.now, doubled(timing.Stagger, s.silences+s.overloads, timing.DialLimit), s.joinFrame)
+	s.dialer.dial(s.now, doubled(timing.Stagger, s.silences+s.overloads, timing.DialLimit), s.firstFrame)
 	at := s.dialer.deadline()
 	if s.dialer.chosen != nil {
 		at = min(at, s.newsBy)

@@ -60,6 +60,7 @@ type Simulation struct {
 	FalseSpares bool
 
 	promises promises
+	keys     keyPromises
 	err      error
 }
 
@@ -71,7 +72,7 @@ func New(c Config) *Simulation {
 	}
 	s := &Simulation{
 		World: world.New(c.Seed, federationtest.Opens), Config: c, Manifest: c.Federation.Manifest,
-		promises: newPromises(),
+		promises: newPromises(), keys: newKeyPromises(),
 	}
 	s.Offices = make([][]*world.Machine, len(s.Manifest.Offices))
 	for o := range s.Offices {
@@ -79,7 +80,8 @@ func New(c Config) *Simulation {
 			s.Offices[o] = append(s.Offices[o], s.addMachine(federation.ReplicaID{Office: o, Replica: i}))
 		}
 	}
-	s.AfterTurn = s.checkReplica
+	s.AfterTurn = func(m *world.Machine) { s.checkKeys(m); s.checkReplica(m) }
+	s.Tap(s.checkShare)
 	s.Tap(s.checkReveal)
 	return s
 }

@@ -82,9 +82,13 @@ func (s *Simulation) AddVoter(plan Plan) *Voter {
 }
 
 func (v *Voter) arrive() {
+	if v.awaitsKeys() {
+		return
+	}
 	s := v.sim
 	session, err := voter.NewSession(voter.Config{
 		Manifest: s.Manifest, Office: v.Office, Key: v.Credential, Choices: v.Choices, Rand: s.NewRand(), Memo: s.Memo,
+		Keys: s.Keys(v.Office),
 	}, v.Wallet)
 	if err != nil {
 		s.violate(ErrStuck, "voter %d cannot start: %v", v.Number, err)

@@ -122,7 +122,7 @@ func withTokensReused() *vote {
 	return hold(setting{voters: controlVoters, wrapVoter: func(v *vote, who *simulation.Voter, _ simulation.Session) simulation.Session {
 		f := &forgetful{usual: v.NewRand(), seed: who.Credential.Seed()}
 		f.Reader = f.usual
-		config := voter.Config{Manifest: v.Manifest, Office: office, Key: who.Credential, Choices: voter.Choices{name: who.Choices[name]}, Rand: f, Memo: v.Memo}
+		config := voter.Config{Manifest: v.Manifest, Office: office, Key: who.Credential, Keys: v.Keys(office), Choices: voter.Choices{name: who.Choices[name]}, Rand: f, Memo: v.Memo}
 		f.Session = must.Get(voter.NewSession(config, who.Wallet))
 		return f
 	}})

@@ -128,7 +128,7 @@ func (h *Holder) share(from federation.ReplicaID, q Message) error {
 	}
 	share, err := w.Share(h.self, h.Secrets)
 	if err == nil {
-		h.answer(from, q, share)
+		h.answer(from, Message{Topic: Share, Referendum: w.Closing.Referendum}, share)
 	}
 	return err
 }

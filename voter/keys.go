@@ -1,0 +1,75 @@
+package voter
+
+import (
+	"referendum/api"
+	"referendum/federation"
+	"referendum/internal/timing"
+	"referendum/protocol"
+	"referendum/record"
+)
+
+// This file gets the office's keys for a voter who comes without them. That takes one
+// more round trip, on the connection that then carries the join.
+
+// deliver gives a frame to the part of the session that it is for.
+func (s *Session) deliver(c *call, kind protocol.Kind, body []byte) error {
+	if kind == protocol.KindBriefing {
+		return s.briefed(c, body)
+	}
+	if s.config.Keys == nil && kind != protocol.KindRefusal {
+		return unexpected(kind) // no join has gone
+	}
+	s.hear(c, kind)
+	return s.take(kind, body)
+}
+
+// firstFrame returns what a new connection begins with.
+func (s *Session) firstFrame() []byte {
+	if s.config.Keys == nil {
+		return protocol.Enquiry{Credential: s.config.Key.Public(), WantsKeys: true}.Frame()
+	}
+	return s.joinFrame()
+}
+
+// briefed verifies the keys in a briefing, and joins.
+func (s *Session) briefed(c *call, body []byte) error {
+	b, err := protocol.ParseBriefing(body)
+	switch {
+	case err != nil:
+		return err
+	case c.briefed || s.dialer.chosen != nil:
+		return unexpected(protocol.KindBriefing)
+	case s.config.Keys != nil: // another replica was quicker
+	case b.Manifest != s.config.Manifest.Hash:
+		return api.ErrOtherVote
+	case len(b.Keys) == 0:
+		return s.withoutKeys(c, &b)
+	default:
+		if s.config.Keys, err = record.OpenKeySet(s.config.Manifest, s.config.Office, b.Keys, s.config.Memo); err != nil {
+			return err
+		}
+	}
+	// From here on the connection is reckoned as if the join had been its first frame.
+	roundTrip := (s.now - c.dialled) / 3
+	c.briefed, c.dialled = true, c.dialled+roundTrip
+	s.dialer.dialAt = max(s.dialer.dialAt, s.now+roundTrip+timing.Tick)
+	s.out.add(Effect{Action: Send, Link: c.link, Data: s.joinFrame()})
+	return nil
+}
+
+// withoutKeys waits for an office whose holders have not dealt, unless it has closed.
+func (s *Session) withoutKeys(c *call, b *protocol.Briefing) error {
+	var closed federation.Lanes
+	for lane, closes := range b.Closes {
+		if !b.Open.Has(lane) && !b.Clock.Before(closes) {
+			closed |= federation.Lane(lane)
+		}
+	}
+	if s.wanted()&^closed != 0 || s.wallet.Seat != nil {
+		return protocol.Refusal{Code: protocol.Unavailable, RetryAfter: timing.RetryAfter}
+	}
+	s.denier = c.replica
+	s.deny(closed, protocol.Refusal{Code: protocol.Closed, Referenda: s.config.office().ReferendaOf(s.wanted())})
+	s.conclude()
+	return nil
+}
