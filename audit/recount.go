@@ -54,6 +54,7 @@ func (c *recount) finish() error {
 	if got, want := c.tally.Paper, c.seal.Paper; got != want {
 		return invalid("the seal says that %d vote on paper, but the log holds %d such orders", want, got)
 	}
+	c.tally.Uncounted = c.seal.Uncounted // the office's word, whose arithmetic was checked with the seal
 	if got, want := c.tally, c.seal.Tally; !got.Equal(want) {
 		return invalid("the seal says %d tokens, the counts %v, %d without an answer and %d not served, but the log holds %d, %v, %d and %d",
 			want.Tokens, want.Counts, want.NoAnswer, want.NotServed, got.Tokens, got.Counts, got.NoAnswer, got.NotServed)

@@ -86,7 +86,7 @@ func (x supposition) count(rule federation.Rule, t Tally, missing uint64) (d Dec
 		*side += missing
 	}
 	if x.notServed {
-		*side += t.NotServed
+		*side += t.NotServed + t.Uncounted
 	}
 	if x.paper {
 		*side += t.Paper

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"slices"
+	"time"
 
 	"referendum/federation"
 	"referendum/merkle"
@@ -26,6 +27,8 @@ type Seal struct {
 	// Closing is the hash of the closing whose sum gave the counts. Only a municipal
 	// office with encrypted ballots has one.
 	Closing merkle.Hash
+	// Closed is when a municipal office closed, to the second and by its own clocks.
+	Closed time.Time
 
 	Slots []Slot // one for each child, in manifest order
 	Areas []Slot // those of the rule's sealed areas beneath the children, by ascending index

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"strconv"
+	"time"
 
 	"referendum/federation"
 	"referendum/merkle"
@@ -31,7 +32,10 @@ func (s *Seal) Text(m *federation.Manifest) []byte {
 		text = fmt.Appendf(text, "no-answer %d\nnot-served %d\n", s.NoAnswer, s.NotServed)
 	}
 	if countsPaper(m) {
-		text = fmt.Appendf(text, "paper %d\n", s.Paper)
+		text = fmt.Appendf(text, "paper %d\nuncounted %d\n", s.Paper, s.Uncounted)
+	}
+	if !s.Closed.IsZero() {
+		text = fmt.Appendf(text, "closed %s\n", s.Closed.Format(time.RFC3339))
 	}
 	if s.Closing != (merkle.Hash{}) {
 		text = fmt.Appendf(text, "closing %x\n", s.Closing[:])
@@ -57,7 +61,7 @@ func (s Slot) appendLine(text []byte, m *federation.Manifest) []byte {
 		text = appendNumbers(text, s.NoAnswer, s.NotServed)
 	}
 	if countsPaper(m) {
-		text = appendNumbers(text, s.Paper)
+		text = appendNumbers(text, s.Paper, s.Uncounted)
 	}
 	return append(text, '\n')
 }
@@ -114,10 +118,12 @@ func readSeal(p *textParser) *Seal {
 		s.NoAnswer, s.NotServed = p.key("no-answer").number(), p.key("not-served").number()
 	}
 	if countsPaper(p.m) {
-		s.Paper = p.key("paper").number()
+		s.Paper, s.Uncounted = p.key("paper").number(), p.key("uncounted").number()
 	}
 	for p.more() {
 		switch p.word() {
+		case "closed":
+			s.Closed = p.time()
 		case "closing":
 			s.Closing = p.hash()
 		case "sealed":
@@ -141,7 +147,7 @@ func readSealedSlot(p *textParser, options int) Slot {
 		slot.NoAnswer, slot.NotServed = p.number(), p.number()
 	}
 	if countsPaper(p.m) {
-		slot.Paper = p.number()
+		slot.Paper, slot.Uncounted = p.number(), p.number()
 	}
 	return slot
 }

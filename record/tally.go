@@ -18,6 +18,9 @@ type Tally struct {
 	// Paper counts the residents whose credential was cancelled for a vote on paper.
 	// No total has their ballots.
 	Paper uint64
+	// Uncounted is all the other voters without a token, in the offices that came to their
+	// hard stop before they could count who was waiting. Any of them may have asked in time.
+	Uncounted uint64
 }
 
 // NewTally returns a referendum's empty tally.
@@ -49,7 +52,8 @@ func (t Tally) Saved() uint64 { return t.Ballots() + t.NoAnswer }
 
 // Equal reports whether both tallies hold the same numbers.
 func (t Tally) Equal(u Tally) bool {
-	return t.Tokens == u.Tokens && t.NoAnswer == u.NoAnswer && t.NotServed == u.NotServed && t.Paper == u.Paper && slices.Equal(t.Counts, u.Counts)
+	return t.Tokens == u.Tokens && t.NoAnswer == u.NoAnswer && t.NotServed == u.NotServed && t.Paper == u.Paper &&
+		t.Uncounted == u.Uncounted && slices.Equal(t.Counts, u.Counts)
 }
 
 // Add adds a tally of the same referendum. After an error, t is of no use.
@@ -64,6 +68,7 @@ func (t *Tally) Add(u Tally) error {
 	add(&t.NoAnswer, u.NoAnswer)
 	add(&t.NotServed, u.NotServed)
 	add(&t.Paper, u.Paper)
+	add(&t.Uncounted, u.Uncounted)
 	for option, count := range u.Counts {
 		add(&t.Counts[option], count)
 	}
@@ -84,6 +89,9 @@ func (t Tally) check(electorate uint64) error {
 	}
 	if t.Paper > electorate-t.Tokens-t.NotServed {
 		return inconsistent("%d voters on paper, where %d are left", t.Paper, electorate-t.Tokens-t.NotServed)
+	}
+	if t.Uncounted > t.unaccounted(electorate) {
+		return inconsistent("%d voters uncounted, where %d are left", t.Uncounted, t.unaccounted(electorate))
 	}
 	left := t.Tokens
 	for _, count := range append(slices.Clip(t.Counts), t.NoAnswer) {

@@ -83,6 +83,7 @@ func (s *Simulation) recountLog(at place, transcripts map[shuffle.RunID]shuffle.
 		counted[ballot.Token] = ballot
 		tally.Count(ballot.Choice)
 	}
+	tally.Uncounted = s.promises.seals[at].Uncounted // no log shows it
 	s.checkTally(at, tally)
 	s.checkMembers(at, counted)
 	for _, v := range s.Voters {

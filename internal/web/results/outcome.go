@@ -110,6 +110,9 @@ func caveat(seal *record.Seal, d record.Decision) string {
 	if seal.NotServed > 0 {
 		groups = append(groups, figure.CountOf(seal.NotServed, "voter")+" who asked in time and could not be served")
 	}
+	if seal.Uncounted > 0 {
+		groups = append(groups, figure.CountOf(seal.Uncounted, "non-voter")+" in offices that could not count who was still waiting")
+	}
 	if seal.Paper > 0 {
 		groups = append(groups, figure.CountOf(seal.Paper, "voter")+" whose ballots are on paper")
 	}

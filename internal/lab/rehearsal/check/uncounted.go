@@ -74,7 +74,7 @@ func Claims(s *scenario.Scenario, claims []Claim, totals map[Place]Total) (uncou
 			continue
 		}
 		// An office that is neither audited nor recorded as failed is a problem of the whole run.
-		if voters[c.Credential] = true; audited && !c.Excused {
+		if voters[c.Credential] = true; audited && !c.Excused && total.Uncounted == 0 {
 			f.add(punctual, c.Place, "voter %d began at %.3f s and stayed, and is in no count", c.Resident, c.Began)
 		}
 	}

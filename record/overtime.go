@@ -1,0 +1,37 @@
+package record
+
+import "time"
+
+// Close notes when the office closed the referendum, and whether it could count who was
+// still waiting. It is called after NotServed, and under a manifest of version 4 or later.
+func (b *Box) Close(at time.Time, counted bool) {
+	b.seal.Closed = at.UTC().Truncate(time.Second)
+	if !counted {
+		b.seal.Uncounted = b.seal.unaccounted(b.seal.Electorate)
+	}
+}
+
+// unaccounted returns how many of an electorate have no token, and are in no other count.
+func (t Tally) unaccounted(electorate uint64) uint64 {
+	return electorate - t.Tokens - t.NotServed - t.Paper
+}
+
+// checkClose makes sure that only a municipal office says when it closed, and that one
+// which could not count its line gives up on all who have not voted. The tally is checked.
+func (s *Seal) checkClose(municipal, says bool) error {
+	switch rest := s.unaccounted(s.Electorate); {
+	case !s.Closed.IsZero() && !(municipal && says):
+		return inconsistent("a time of closing, where there is no line to close")
+	case municipal && s.Uncounted != 0 && s.Uncounted != rest:
+		return inconsistent("%d voters are uncounted, where %d have not voted", s.Uncounted, rest)
+	}
+	return nil
+}
+
+func (p *textParser) time() time.Time {
+	at, err := time.Parse(time.RFC3339, p.word())
+	if err != nil {
+		p.fail("not a time")
+	}
+	return at.UTC()
+}

@@ -1,0 +1,33 @@
+package record_test
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"referendum/federation/federationtest"
+	"referendum/record"
+)
+
+func TestASealOwnsUpToALineThatItCouldNotCount(t *testing.T) {
+	m := federationtest.New(federationtest.Flat(50)).Manifest
+	at := federationtest.Opens.Add(90*time.Minute + time.Millisecond)
+	for counted, want := range map[bool]uint64{true: 0, false: 50} {
+		box := record.NewBox(m, 0, 0)
+		box.Close(at, counted)
+		text := box.Seal().Seal().Text(m)
+		seal, err := record.ParseSeal(m, text)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if seal.Uncounted != want || !seal.Closed.Equal(at.Truncate(time.Second)) {
+			t.Errorf("counted %v: the seal has %d uncounted, and closed at %v", counted, seal.Uncounted, seal.Closed)
+		}
+		if d := record.Decide(m, seal); d.NotServedCouldChange == counted {
+			t.Errorf("counted %v: those not served could change the outcome: %v", counted, d.NotServedCouldChange)
+		}
+		if _, err := record.ParseSeal(m, bytes.Replace(text, []byte("uncounted 50"), []byte("uncounted 49"), 1)); (err == nil) != counted {
+			t.Errorf("counted %v: a seal that leaves one voter out gives %v", counted, err)
+		}
+	}
+}
