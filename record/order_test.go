@@ -1,6 +1,7 @@
 package record_test
 
 import (
+	"bytes"
 	"errors"
 	"testing"
 	"time"
@@ -38,6 +39,19 @@ func TestAnOrderCannotBeChanged(t *testing.T) {
 			return err
 		})
 	}
+}
+
+func FuzzOpenDispatched(f *testing.F) {
+	order := cancel(1, record.Paper, none)
+	f.Add(order.Dispatched())
+	order.Dispatch = record.Dispatch{Sender: [32]byte{7}, Open: 5}
+	f.Add(order.Dispatched())
+	f.Add(bytes.Replace(order.Dispatched(), []byte(" 5\n"), []byte(" 4294967301\n"), 1))
+	f.Fuzz(func(t *testing.T, text []byte) {
+		if opened, err := record.OpenDispatched(amended.Manifest, text); err == nil && !bytes.Equal(opened.Dispatched(), text) {
+			t.Errorf("%q has a second spelling", text)
+		}
+	})
 }
 
 func TestOrdersNeverAddAVoter(t *testing.T) {

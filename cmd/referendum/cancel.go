@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"strings"
 
+	"golang.org/x/sync/errgroup"
+
 	"referendum/federation"
 	"referendum/internal/officials/clerk"
 	"referendum/record"
@@ -40,12 +42,16 @@ func (c *cancelCmd) Run(ctx context.Context) error {
 	case c.Cause != record.Paper && c.Referendum != nil:
 		return errors.New("only --cause paper takes --referendum: a credential is cancelled for all that are open")
 	}
-	d, err := c.open()
+	ids, err := c.ids()
+	if err != nil {
+		return err
+	}
+	d, err := c.open(append(ids, c.Replacement)...)
 	if err != nil {
 		return err
 	}
 	defer d.client.Close()
-	all, err := c.prepare(ctx, d)
+	all, err := c.prepare(ctx, d, ids)
 	if err != nil {
 		return err
 	}
@@ -63,14 +69,15 @@ func (c *cancelCmd) Run(ctx context.Context) error {
 	return c.send(ctx, d, all)
 }
 
-// prepare makes every order. An id that is not in the poll book stops all of them.
-func (c *cancelCmd) prepare(ctx context.Context, d *desk) (all []cancellation, err error) {
-	ids := []string{c.Resident}
-	if c.List != "" {
-		if ids, err = clerk.ReadIDs(c.List); err != nil {
-			return nil, err
-		}
+func (c *cancelCmd) ids() ([]string, error) {
+	if c.List == "" {
+		return []string{c.Resident}, nil
 	}
+	return clerk.ReadIDs(c.List)
+}
+
+// prepare makes every order. An id that is not in the poll book stops all of them.
+func (c *cancelCmd) prepare(ctx context.Context, d *desk, ids []string) ([]cancellation, error) {
 	rows, err := readEach(ids, d.book.Find)
 	if err != nil {
 		return nil, err
@@ -85,15 +92,21 @@ func (c *cancelCmd) prepare(ctx context.Context, d *desk) (all []cancellation, e
 	if err != nil {
 		return nil, err
 	}
-	for _, row := range rows {
-		one := cancellation{Row: row}
-		if one.Standing, err = d.look(ctx, row); err != nil {
-			return nil, fmt.Errorf("resident %v: %w", row, err)
-		}
-		one.order, one.err = one.Cancellation(d.client.Manifest(), d.office, c.Cause, spare, paper)
-		all = append(all, one)
+	all := make([]cancellation, len(rows))
+	lookups, ctx := errgroup.WithContext(ctx)
+	lookups.SetLimit(clerk.ResidentsAtOnce)
+	for i, row := range rows {
+		lookups.Go(func() error {
+			standing, err := d.look(ctx, row)
+			if err != nil {
+				return fmt.Errorf("resident %v: %w", row, err)
+			}
+			order, refusal := standing.Cancellation(d.client.Manifest(), d.office, c.Cause, spare, paper)
+			all[i] = cancellation{row, standing, order, refusal}
+			return nil
+		})
 	}
-	return all, nil
+	return all, lookups.Wait()
 }
 
 func (c *cancelCmd) paperLanes(d *desk) (federation.Lanes, error) {
@@ -116,13 +129,21 @@ func (c *cancelCmd) paperLanes(d *desk) (federation.Lanes, error) {
 }
 
 func (c *cancelCmd) send(ctx context.Context, d *desk, all []cancellation) error {
+	var senders errgroup.Group
+	senders.SetLimit(clerk.ResidentsAtOnce)
+	for i := range all {
+		if one := &all[i]; one.err == nil {
+			senders.Go(func() error {
+				ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+				defer cancel()
+				one.err = clerk.Cancel(ctx, d.client, one.order)
+				return nil
+			})
+		}
+	}
+	_ = senders.Wait() // each error is kept with its resident
 	failed := 0
 	for _, one := range all {
-		if one.err == nil {
-			ctx, cancel := context.WithTimeout(ctx, c.Timeout)
-			one.err = clerk.Cancel(ctx, d.client, one.order)
-			cancel()
-		}
 		switch {
 		case one.err == nil:
 			c.printDone(d, one)

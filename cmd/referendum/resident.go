@@ -26,7 +26,8 @@ type desk struct {
 	timeout time.Duration
 }
 
-func (f *deskFlags) open() (*desk, error) {
+// open reads the rows of some ids from the poll book.
+func (f *deskFlags) open(ids ...string) (*desk, error) {
 	m, err := setup.ReadManifest(f.Manifest)
 	if err != nil {
 		return nil, err
@@ -35,7 +36,7 @@ func (f *deskFlags) open() (*desk, error) {
 	if d.office, err = setup.FindOffice(m, f.Office); err != nil {
 		return nil, err
 	}
-	if d.book, err = clerk.ReadPollBook(f.PollBook); err != nil {
+	if d.book, err = clerk.ReadPollBook(f.PollBook, ids...); err != nil {
 		return nil, err
 	}
 	d.client = remote.NewClient(m, remote.ClientConfig{})
@@ -54,7 +55,7 @@ type votedCmd struct {
 }
 
 func (c *votedCmd) Run(ctx context.Context) error {
-	d, err := c.open()
+	d, err := c.open(c.Resident)
 	if err != nil {
 		return err
 	}

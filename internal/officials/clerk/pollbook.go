@@ -28,15 +28,24 @@ type PollBook struct {
 	byID map[string]int
 }
 
-// ReadPollBook reads the poll book as `roll import` wrote it.
-func ReadPollBook(path string) (*PollBook, error) {
-	lines, err := residents.ReadFile(path, "", "id", "name", "key")
+// ReadPollBook reads the poll book as `roll import` wrote it. If ids are given, it keeps only their rows.
+func ReadPollBook(path string, ids ...string) (*PollBook, error) {
+	wanted := map[string]bool{}
+	for _, id := range ids {
+		wanted[plainID(id)] = true
+	}
+	var lines []residents.Line
+	err := residents.VisitFile(path, "", []string{"id", "name", "key"}, func(line residents.Line) {
+		if len(ids) == 0 || wanted[plainID(line.Cells[0])] {
+			lines = append(lines, line)
+		}
+	})
 	if err != nil {
 		return nil, err
 	}
 	book := &PollBook{byID: make(map[string]int, len(lines))}
 	for _, line := range lines {
-		row := Row{ID: spreadsheet.Plain(line.Cells[0]), Name: spreadsheet.Plain(line.Cells[1])}
+		row := Row{ID: plainID(line.Cells[0]), Name: spreadsheet.Plain(line.Cells[1])}
 		key, err := hex.DecodeString(line.Cells[2])
 		if _, repeated := book.byID[row.ID]; repeated || err != nil || len(key) != len(row.Key) {
 			return nil, fmt.Errorf("%s: line %d: the id %q is repeated, or its key is damaged: give the poll book as `roll import` wrote it", path, line.Number, row.ID)
@@ -47,9 +56,11 @@ func ReadPollBook(path string) (*PollBook, error) {
 	return book, nil
 }
 
+func plainID(id string) string { return spreadsheet.Plain(strings.TrimSpace(id)) }
+
 // Find returns the row with an id.
 func (b *PollBook) Find(id string) (Row, error) {
-	i, found := b.byID[spreadsheet.Plain(strings.TrimSpace(id))]
+	i, found := b.byID[plainID(id)]
 	if !found {
 		return Row{}, fmt.Errorf("no row of the poll book has the id %q; a spreadsheet may have dropped leading zeros", id)
 	}

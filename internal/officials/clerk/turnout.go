@@ -28,8 +28,8 @@ const (
 	NotVoted  Part = "not-voted"
 )
 
-// residentsAtOnce bounds the load that a list puts on an office that is taking votes.
-const residentsAtOnce = 16
+// ResidentsAtOnce bounds the load that a list puts on an office that is taking votes.
+const ResidentsAtOnce = 16
 
 // CheckPollBook makes sure that a poll book was made with the office's roll.
 func CheckPollBook(ctx context.Context, source audit.Source, office int, residents []Row) error {
@@ -100,7 +100,7 @@ func SealedParts(ctx context.Context, source audit.Source, office, referendum in
 func PresentParts(ctx context.Context, client *remote.Client, office, referendum int, residents []Row, timeout time.Duration) ([]Part, error) {
 	parts := make([]Part, len(residents))
 	lookups, ctx := errgroup.WithContext(ctx)
-	lookups.SetLimit(residentsAtOnce)
+	lookups.SetLimit(ResidentsAtOnce)
 	for i := 0; i < len(residents) && ctx.Err() == nil; i++ {
 		lookups.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, timeout)

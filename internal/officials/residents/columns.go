@@ -30,27 +30,37 @@ func (l Line) Under(heading string) (cell string, found bool) {
 }
 
 // ReadFile is [ReadColumns] for a file, whose name its errors have.
-func ReadFile(path, encoding string, headings ...string) ([]Line, error) {
+func ReadFile(path, encoding string, headings ...string) (lines []Line, err error) {
+	err = VisitFile(path, encoding, headings, func(line Line) { lines = append(lines, line) })
+	return lines, err
+}
+
+// VisitFile is [ReadFile] for a table that is too long to keep.
+func VisitFile(path, encoding string, headings []string, visit func(Line)) error {
 	file, err := os.Open(path)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer file.Close()
-	lines, err := ReadColumns(file, encoding, headings...)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+	if err := visitColumns(file, encoding, headings, visit); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
 	}
-	return lines, nil
+	return nil
 }
 
 // ReadColumns reads a whole table as a list of residents is read: CSV with any separator, or a
 // workbook. It returns the cells under some headings, for each row below the header.
-func ReadColumns(file io.Reader, encoding string, headings ...string) (lines []Line, _ error) {
+func ReadColumns(file io.Reader, encoding string, headings ...string) (lines []Line, err error) {
+	err = visitColumns(file, encoding, headings, func(line Line) { lines = append(lines, line) })
+	return lines, err
+}
+
+func visitColumns(file io.Reader, encoding string, headings []string, visit func(Line)) error {
 	t, err := openTable(List{Reader: file, Encoding: encoding, Columns: Columns{ID: headings[0], Name: headings, Office: headings[0]}})
 	if errors.Is(err, errNoHeader) {
-		return nil, fmt.Errorf("no line names the columns %q", headings)
+		return fmt.Errorf("no line names the columns %q", headings)
 	} else if err != nil {
-		return nil, err
+		return err
 	}
 	defer t.close()
 	places := map[string]int{}
@@ -61,18 +71,18 @@ func ReadColumns(file io.Reader, encoding string, headings ...string) (lines []L
 		r, err := t.next()
 		switch {
 		case errors.Is(err, io.EOF):
-			return lines, nil
+			return nil
 		case err != nil:
-			return nil, err
+			return err
 		case slices.ContainsFunc(r.cells, garbled):
-			return nil, Fault{r.line, `not UTF-8 text: save the file as "CSV UTF-8"`}
+			return Fault{r.line, `not UTF-8 text: save the file as "CSV UTF-8"`}
 		case r.line < t.headerLine && len(r.cells) > 1 && len(r.cells) == len(t.header):
-			return nil, Fault{r.line, fmt.Sprintf("this looks like a row of the table, but the header comes later, on line %d", t.headerLine)}
+			return Fault{r.line, fmt.Sprintf("this looks like a row of the table, but the header comes later, on line %d", t.headerLine)}
 		case r.line <= t.headerLine || t.isHeader(r):
 			continue
 		}
 		if problem := t.checkRow(r); problem != "" {
-			return nil, Fault{r.line, problem}
+			return Fault{r.line, problem}
 		}
 		line := Line{r.line, make([]string, len(headings)), make([]string, len(t.header)), places}
 		for place, cell := range r.cells {
@@ -81,6 +91,6 @@ func ReadColumns(file io.Reader, encoding string, headings ...string) (lines []L
 		for i, place := range t.columns[columnName] {
 			line.Cells[i] = line.all[place]
 		}
-		lines = append(lines, line)
+		visit(line)
 	}
 }

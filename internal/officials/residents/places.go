@@ -26,12 +26,15 @@ func (p Places) Add(name, office string) error {
 // AddFile reads a table with the columns place and office.
 func (p Places) AddFile(path, encoding string) error {
 	lines, err := ReadFile(path, encoding, "place", "office")
+	if err != nil {
+		return err
+	}
 	for _, line := range lines {
 		if err := p.Add(line.Cells[0], line.Cells[1]); err != nil {
 			return fmt.Errorf("%s: line %d: %w", path, line.Number, err)
 		}
 	}
-	return err
+	return nil
 }
 
 // officeOf returns the id of a row's office. It is empty if the row is faulty.

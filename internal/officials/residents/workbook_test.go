@@ -86,6 +86,15 @@ func TestADamagedOrSwollenWorkbookIsRefused(t *testing.T) {
 	}
 }
 
+func FuzzSheet(f *testing.F) {
+	f.Add(`<row r="9"><c t="s"><v>99</v></c></row></sheetData>`)
+	f.Fuzz(func(t *testing.T, end string) {
+		if summary, err := Check(t.Context(), List{Reader: edited("</sheetData>", end, false), Sheet: "Sheet1"}); err == nil && summary.Residents < 3 {
+			t.Errorf("%d of the 3 residents were read", summary.Residents)
+		}
+	})
+}
+
 func TestEachHiddenRowIsNamed(t *testing.T) {
 	for line := 4; line <= 7; line++ {
 		var faulty []int

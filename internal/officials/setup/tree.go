@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/text/unicode/norm"
+
 	"referendum/federation"
 	"referendum/internal/officials/residents"
 )
@@ -105,7 +107,7 @@ func (t Tree) check(offices []federation.DraftOffice) error {
 			faults = append(faults, fmt.Sprintf("%s has sent an entry, but is not in the tree", o.ID))
 		case n.Parent != o.Parent:
 			faults = append(faults, fmt.Sprintf("%s names the parent %q, but the tree has %q", o.ID, o.Parent, n.Parent))
-		case n.Name != o.Name:
+		case n.Name != norm.NFC.String(o.Name):
 			faults = append(faults, fmt.Sprintf("%s calls itself %q, but the tree has %q", o.ID, o.Name, n.Name))
 		}
 	}

@@ -1,0 +1,29 @@
+package main
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"referendum/audit"
+	"referendum/federation"
+	"referendum/federation/federationtest"
+	"referendum/internal/base/must"
+	"referendum/record"
+	"referendum/record/recordtest"
+)
+
+func TestTheAuditSaysThatAWonVoteMissedItsAreas(t *testing.T) {
+	spec := federationtest.Flat(300, 300)
+	spec.Referenda = []federation.DraftReferendum{{ID: "rail", Rule: federation.Rule{
+		Blank: []int{2}, Areas: []federation.Area{{Office: 0, Weight: 1}, {Office: 1, Weight: 1}}, AreaMajority: federation.MoreThanHalf,
+	}}}
+	f := federationtest.New(spec)
+	towns := []record.Filling{recordtest.Sealed(f, 0, 0, 151, 139, 0), recordtest.SealedTally(f, 0, 1, record.Tally{Counts: []uint64{100, 102, 0}, Paper: 3})}
+	total := recordtest.Sign(f, must.Get(record.Combine(f.Manifest, 0, f.Manifest.Top, towns)))
+	var printed strings.Builder
+	printDecision(&printed, f.Manifest, total.Seal)
+	fmt.Fprint(&printed, decisionsJSON(f.Manifest, &audit.Report{Seals: []*record.SignedSeal{towns[0].Seal, towns[1].Seal, total}}))
+	(&vote{shell: &shell{t: t}}).expect(printed.String(),
+		`NOT CARRIED \(areas missed\)`, "for: 251 of 492", "areas: 1 of 2, with 2 needed", "changed by those who vote on paper", "carried:false")
+}
