@@ -88,9 +88,10 @@ func (r *Replica) wake() {
 	case now.leader != NoLeader:
 		r.watchLeader(now.leader)
 	default:
-		if r.applied >= r.readyAt && !r.watch.aside { // one with a backlog or a stuck disk would keep the office waiting
+		if r.applied >= r.readyAt && !r.aside() { // one with a backlog or a stuck disk would keep the office waiting
 			must(r.node.Campaign())
 		}
+		r.askWitnesses()
 		r.setAlarm(r.jitter(backOff(canvassRetry, e.tries, 5)), r.wake)
 		e.tries++
 	}

@@ -13,6 +13,8 @@ const (
 	overdue = 3 * time.Second
 	// twinAlarm is how long a replica reports that a peer had two processes.
 	twinAlarm = time.Hour
+
+	oldDisks = "These disks are old, as after a restore from a backup. "
 )
 
 // waitsFor says why the replica or its office cannot work, and what to do about
@@ -22,6 +24,8 @@ func (r *Replica) waitsFor() string {
 	case r.superseded:
 		return "stopped: another machine has started with this replica's secrets. " +
 			"Switch off the one that should not run, and then restart the other"
+	case r.panel.restored != "":
+		return r.panel.restored
 	case r.status.Aside, !r.status.Ready && r.watch.looks >= stuckLooks:
 		return r.stuckFor()
 	case r.recovery != nil:
@@ -83,8 +87,8 @@ func (r *Replica) describeWitnesses() string {
 
 func (r *Replica) describeLoss(best position) string {
 	return fmt.Sprintf("stopped: the office's witnesses know of entry %d of term %d, and the best log here ends at entry %d of term %d. "+
-		"These disks are old, as after a restore from a backup. Start a replica on the newest disk that is left, "+
-		"or have the office recorded as failed", r.panel.floor.index, r.panel.floor.term, best.index, best.term)
+		oldDisks+"Start a replica on the newest disk that is left, or have the office recorded as failed",
+		r.panel.floor.index, r.panel.floor.term, best.index, best.term)
 }
 
 func (r *Replica) recoveryWaitsFor() string {
@@ -94,6 +98,8 @@ func (r *Replica) recoveryWaitsFor() string {
 		return fmt.Sprintf("copying the log of replica %d: at entry %d of %d", rec.source, len(r.log.places), rec.goal.index)
 	case rec.stopped != "":
 		return rec.stopped
+	case len(missing) == 0 && !r.lacksWitnesses():
+		return "waiting for its last witnesses to answer"
 	case len(r.peers)-len(missing) < r.majority() || !r.lacksWitnesses():
 		return fmt.Sprintf("waiting for an answer from replicas %v", missing)
 	case len(missing) > 0:

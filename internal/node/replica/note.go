@@ -1,12 +1,14 @@
 package replica
 
 import (
+	"fmt"
+
 	"referendum/federation"
 	"referendum/sig"
 	"referendum/wire"
 )
 
-const witnessVersion = 1
+const witnessVersion = 2
 
 // The kinds of message between a replica and a witness of its office.
 const (
@@ -15,36 +17,101 @@ const (
 	kindMemory = 3 // the answer to both
 )
 
-const purposeNote sig.Purpose = "witness note"
+const (
+	purposeWord sig.Purpose = "witness word"
+	// purposeLoneNote is that of a note stored by release 0.6.0, which one replica signed.
+	purposeLoneNote sig.Purpose = "witness note"
+)
+
+// maxWords is the majority of the largest office.
+const maxWords = federation.MaxReplicas/2 + 1
+
+// A word is a replica's signature for the process that stands or leads in a term.
+// With the index 0 it is a vote. Otherwise it says that the replica has synced
+// that entry, which is of that term.
+type word struct {
+	replica   int
+	index     uint64
+	signature sig.Signature
+}
+
+func wordBody(at position, life uint64) []byte { return wire.AppendU64(appendPosition(nil, at), life) }
+
+// checkedWords saves checking a word again, as when nine witnesses answer with the same note.
+var checkedWords = sig.NewMemo(512)
+
+func (w word) check(m *federation.Manifest, purpose sig.Purpose, office int, term, life uint64) error {
+	signed := []federation.ReplicaSignature{{Replica: w.replica, Signature: w.signature}}
+	body := wordBody(position{term: term, index: w.index}, life)
+	return m.CheckSigned(purpose, federation.Statement{Office: office, Body: body, Signatures: signed}, checkedWords)
+}
 
 // A note is what a process tells its office's witnesses. With the index 0 it
 // claims a term, in which a majority has voted for it. Otherwise it says that a
 // majority has synced that entry, which is of the process's own term.
 //
-// It is signed, so that a witness can forget it but cannot make one up, and
-// with that stop an office whose logs are sound.
+// It has that majority's words, so that neither a witness nor a replica can make
+// one up, and with that stop an office whose logs are sound.
 type note struct {
 	position
-	life      uint64
-	replica   int
-	signature sig.Signature
+	life    uint64
+	counted uint64 // an entry of the term, up to the note's, that is known to count; or 0
+	signers int
+	words   [maxWords]word // by ascending replica, each for the note's entry or a later one
 }
 
-func (n note) body() []byte { return wire.AppendU64(appendPosition(nil, n.position), n.life) }
-
 func (n note) append(b []byte) []byte {
-	return append(wire.AppendU8(append(b, n.body()...), n.replica), n.signature[:]...)
+	b = wire.AppendU8(wire.AppendU64(append(b, wordBody(n.position, n.life)...), n.counted), n.signers)
+	for _, w := range n.words[:n.signers] {
+		b = append(wire.AppendU64(wire.AppendU8(b, w.replica), w.index), w.signature[:]...)
+	}
+	return b
 }
 
 func readNote(in *wire.Reader) note {
-	n := note{position: readPosition(in), life: in.U64(), replica: in.U8()}
-	in.Fill(n.signature[:])
+	n := note{position: readPosition(in), life: in.U64(), counted: in.U64(), signers: in.U8()}
+	if n.signers > maxWords || n.counted > n.index {
+		in.Fail("a note has too many words, or counts an entry beyond its own")
+		return note{}
+	}
+	for i := range n.signers {
+		w := &n.words[i]
+		w.replica, w.index = in.U8(), in.U64()
+		in.Fill(w.signature[:])
+		if w.index < n.index || i > 0 && w.replica <= n.words[i-1].replica {
+			in.Fail("a note's words do not cover it, or are out of order")
+		}
+	}
 	return n
 }
 
+// readLoneNote reads a note as release 0.6.0 stored it.
+func readLoneNote(in *wire.Reader) note {
+	n := note{position: readPosition(in), life: in.U64(), signers: 1}
+	n.words[0] = word{replica: in.U8(), index: n.index}
+	in.Fill(n.words[0].signature[:])
+	return n
+}
+
+// check returns an error unless a majority of the office has given its word.
 func (n note) check(m *federation.Manifest, office int) error {
-	signed := []federation.ReplicaSignature{{Replica: n.replica, Signature: n.signature}}
-	return m.CheckSigned(purposeNote, federation.Statement{Office: office, Body: n.body(), Signatures: signed}, nil)
+	if n.signers != m.Offices[office].Majority() {
+		return fmt.Errorf("a note %w: it has the words of %d replicas", federation.ErrNotSigned, n.signers)
+	}
+	for _, w := range n.words[:n.signers] {
+		if err := w.check(m, purposeWord, office, n.term, n.life); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkRemembered is check for a note out of a witness's file, which may be of release 0.6.0.
+func (n note) checkRemembered(m *federation.Manifest, office int) error {
+	if n.signers == 1 {
+		return n.words[0].check(m, purposeLoneNote, office, n.term, n.life)
+	}
+	return n.check(m, office)
 }
 
 // A memory is all that a witness keeps of one office.
@@ -60,16 +127,26 @@ func (m memory) with(n note) memory {
 	if n.term > m.claim.term {
 		m.claim = n
 	}
-	if n.term == m.claim.term && n.life == m.claim.life && n.index > 0 && n.compare(m.reached.position) > 0 {
+	order := n.compare(m.reached.position)
+	further := order > 0 || order == 0 && n.counted > m.reached.counted
+	if n.term == m.claim.term && n.life == m.claim.life && n.index > 0 && further {
 		m.reached, m.known = n, true
 	}
 	return m
 }
 
 func (m memory) append(b []byte) []byte {
-	return m.reached.append(m.claim.append(wire.AppendBool(b, m.known)))
+	return m.reached.append(m.claim.append(wire.AppendBool(append(b, witnessVersion), m.known)))
 }
 
+// readMemory also reads version 1, which began with its flag.
 func readMemory(in *wire.Reader) memory {
+	first := in.U8()
+	if first <= 1 {
+		return memory{known: first == 1, claim: readLoneNote(in), reached: readLoneNote(in)}
+	}
+	if first != witnessVersion {
+		in.Fail("a memory of version %d", first)
+	}
 	return memory{known: in.Bool(), claim: readNote(in), reached: readNote(in)}
 }

@@ -16,6 +16,8 @@ type panel struct {
 	told  note     // the last that this process made
 	term  uint64   // the highest that anybody is known to have claimed
 	floor position // the furthest that a log is known to have come
+
+	restored string // says what this log was found to lack; the replica has then stopped for good
 }
 
 // A seat is one witness.
@@ -23,6 +25,7 @@ type seat struct {
 	id       federation.ReplicaID
 	answered bool
 	known    bool          // it has answered from a memory that it trusts
+	first    note          // the furthest entry that it knew of before this process told it anything
 	holds    position      // of this process's notes; zero again once its link breaks
 	since    time.Duration // when it last made progress, or had none left to make
 }
@@ -45,7 +48,11 @@ func (p *panel) known() int { return p.count(func(s seat) bool { return s.known 
 // consulted reports whether every quorum has a member that has answered, or
 // nobody is left to ask.
 func (p *panel) consulted() bool {
-	return p.known() > len(p.seats)-p.quorum() || p.count(func(s seat) bool { return s.answered }) == len(p.seats)
+	return p.known() > len(p.seats)-p.quorum() || p.complete()
+}
+
+func (p *panel) complete() bool {
+	return p.count(func(s seat) bool { return s.answered }) == len(p.seats)
 }
 
 // held returns the furthest of this process's notes that a quorum has synced.
@@ -67,32 +74,43 @@ func (r *Replica) askWitnesses() {
 	}
 }
 
-// tellWitnesses sends a note, unless one as far was made before.
-func (r *Replica) tellWitnesses(at position) {
+// tellWitnesses sends a note that goes further than the last.
+func (r *Replica) tellWitnesses(n note) {
 	p := &r.panel
-	if at.compare(p.told.position) <= 0 {
-		return
-	}
 	for i := range p.seats {
 		if s := &p.seats[i]; s.holds == p.told.position {
 			s.since = r.host.Now()
 		}
 	}
-	p.told = note{position: at, life: r.life, replica: r.id.Replica}
-	p.told.signature = r.signer.Sign(purposeNote, p.told.body())
-	p.learn(p.told)
+	p.told = n
+	p.learn(n)
 	r.remindWitnesses()
 }
 
-// remindWitnesses sends the last note to those that may lack it.
+// remindWitnesses sends the last note to those that may lack it. While no quorum has
+// it, a restored office could go on before it hears of it, and is then stopped only
+// by an entry that is known to count. So until then all are told how far that is.
+//
+// A witness is told nothing before it has answered, since a note replaces what it knows.
 func (r *Replica) remindWitnesses() {
 	p := &r.panel
-	body := p.told.append(outsideHeader(kindTell, r.life))
+	if p.restored != "" {
+		return
+	}
+	if p.told.term == r.tally.term {
+		p.told.counted = r.inTerm(min(r.tally.firm, p.told.index))
+	}
+	r.askWitnesses()
+	unheld := p.held() != p.told.position
 	for _, s := range p.seats {
-		if s.holds != p.told.position {
-			r.host.Send(s.id, host.KindWitness, body)
+		if s.answered && (unheld || s.holds != p.told.position) {
+			r.tell(s.id)
 		}
 	}
+}
+
+func (r *Replica) tell(witness federation.ReplicaID) {
+	r.host.Send(witness, host.KindWitness, r.panel.told.append(outsideHeader(kindTell, r.life)))
 }
 
 // WitnessDown says that the link to a replica of another office broke. If that is
@@ -132,8 +150,8 @@ func (r *Replica) receiveMemory(from federation.ReplicaID, life uint64, in *wire
 	}
 	rival := m.claim.term > 0 && m.claim.term == p.told.term && m.claim.life != r.life
 	for i, n := range []note{m.claim, m.reached} {
-		if p.isNews(n) || rival && i == 0 {
-			if err := n.check(r.signer.Manifest(), r.id.Office); err != nil {
+		if p.isNews(n) || rival && i == 0 || !s.answered && n.counted > 0 {
+			if err := n.checkRemembered(r.signer.Manifest(), r.id.Office); err != nil {
 				return err
 			}
 			p.learn(n)
@@ -142,7 +160,13 @@ func (r *Replica) receiveMemory(from federation.ReplicaID, life uint64, in *wire
 	if rival { // this process can never have a quorum's word for that term
 		p.term = max(p.term, p.told.term+1)
 	}
-	s.answered, s.known = true, s.known || m.known
+	if !s.answered {
+		s.answered, s.first = true, m.reached
+		if r.node != nil && !r.noticeRestore() && p.told.term > 0 {
+			r.tell(s.id)
+		}
+	}
+	s.known = s.known || m.known
 	holds := position{term: m.claim.term}
 	if m.reached.term == holds.term {
 		holds = m.reached.position

@@ -14,7 +14,7 @@ import (
 	"referendum/wire"
 )
 
-const messageVersion = 2
+const messageVersion = 3
 
 // The kinds of message between an office's replicas. Kind 2 is not used.
 const (
@@ -65,7 +65,7 @@ func (r *Replica) header(to, kind int) []byte {
 	for _, n := range []uint64{r.life, p.life, p.held, p.issued} {
 		b = wire.AppendU64(b, n)
 	}
-	return wire.AppendBool(wire.AppendU32(r.appendClocks(b), r.watch.lag()), r.watch.aside)
+	return wire.AppendBool(wire.AppendU32(r.appendClocks(b), r.watch.lag()), r.aside())
 }
 
 func (r *Replica) send(to int, body []byte) {

@@ -8,15 +8,19 @@ import (
 
 // plantedBugs each take out one rule of recovery, and name the test that must notice.
 var plantedBugs = []struct{ name, file, old, new, test string }{
-	{"a bare majority commits", "tally.go", "synced[0])", "synced[len(synced)/2])", "TestBareMajorityNeedsTheWitnesses"},
+	{"a bare majority commits", "tally.go", "slices.Min(t.synced))", "slices.Sorted(slices.Values(t.synced))[len(t.synced)/2])", "TestBareMajorityNeedsTheWitnesses"},
 	{"a bare majority elects", "tally.go", "len(votes) == len(r.peers)", "true", "TestBareMajorityNeedsTheWitnesses"},
 	{"a candidate ignores the witnesses' entry", "tally.go", " || r.lacksWitnessed()", "", "TestNoteThatComesBeforeAnElectionStopsIt"},
 	{
-		"witnesses hear of no entry", "tally.go", "term(index) == t.term", "term(index) == t.term && false",
+		"witnesses hear of no entry", "words.go", "&& !r.log.history.holds(n.position)", "",
 		"TestRestoredOffice",
 	},
 	{"recovery ignores the witnesses' entry", "recovery.go", "goal.compare(r.panel.floor) < 0", "goal.index > 1<<60", "TestRestoredOffice"},
-	{"recovery does not wait for witnesses", "recovery.go", "r.panel.consulted() ||", "true ||", "TestRestoredOffice"},
+	{"recovery does not wait for witnesses", "recovery.go", "r.heardWitnesses() ||", "true ||", "TestRestoredOffice"},
+	{"recovery leaves a far witness out", "recovery.go", "since >= witnessPatience", "since >= 0", "TestRestoreThatOnly"},
+	{"a witness that answers late is not believed", "restore.go", "(passed || ledAgain)", "(passed && false || ledAgain)", "TestRestoreThatOnly"},
+	{"a term may be led twice", "restore.go", "(passed || ledAgain)", "(passed || ledAgain && false)", "TestRestoreThatOnly"},
+	{"a witness is told before it has answered", "panel.go", "if s.answered && (", "if (", "TestRestoreThatOnly"},
 	{"a recovery that misses a peer keeps the term", "recovery.go", "state.term++", "", "TestNoteThatComesBefore"},
 	{"ready before a new leader", "recovery.go", "r.readyTerm = state.term", "", "TestNoteThatComesBeforeAnElectionStopsIt"},
 	{"a witness accepts an earlier term", "note.go", "n.term > m.claim.term", "n.term > 0 && n.term != m.claim.term", "TestNoteThatComesAfter"},

@@ -10,6 +10,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"referendum/sig"
 	"referendum/wire"
 )
 
@@ -122,6 +123,7 @@ func (r *Replica) deliver(messages ...*pb.Message) {
 			must(r.step(m))
 			continue
 		}
+		r.attachWord(to, m)
 		inherits := m.GetTerm() == r.peers[to].takenIn
 		b, err := proto.MarshalOptions{}.MarshalAppend(wire.AppendBool(r.header(to, kindRaft), inherits), m)
 		must(err)
@@ -136,7 +138,7 @@ func (r *Replica) announce() {
 	}
 	seen := r.election.role
 	s := Status{
-		Ready: true, Aside: r.watch.aside, Leader: seen.leader, Term: seen.term,
+		Ready: true, Aside: r.aside(), Leader: seen.leader, Term: seen.term,
 		Leading: seen.state == raft.StateLeader && r.appliedTerm == seen.term,
 	}
 	if s != r.status {
@@ -149,12 +151,15 @@ func (r *Replica) receiveInRaft(from int, body []byte) error {
 	if r.node == nil {
 		return nil
 	}
+	if r.panel.restored != "" { // it neither votes nor acknowledges
+		return nil
+	}
 	in, m := wire.NewReader(body), new(pb.Message)
 	inherits := in.Bool()
 	if err := errors.Join(proto.Unmarshal(in.Rest(), m), in.Err()); err != nil {
 		return err
 	}
-	if m.GetFrom() != raftID(from) || m.GetTo() != raftID(r.id.Replica) || !wellFormed(m) {
+	if m.GetFrom() != raftID(from) || m.GetTo() != raftID(r.id.Replica) || !wellFormed(m) || m.GetTerm() > r.lastTerm() {
 		return fmt.Errorf("%w: an unexpected %v", wire.ErrMalformed, m.GetType())
 	}
 	if fromLeader := m.GetType() == pb.MsgApp || m.GetType() == pb.MsgHeartbeat; fromLeader && inherits && !r.peers[from].consulted {
@@ -171,6 +176,11 @@ func (r *Replica) receiveInRaft(from int, body []byte) error {
 	return r.step(m)
 }
 
+// lastTerm is the highest term that a peer is believed to be in. Terms cannot go back, so
+// one that was the last of all would end the office's elections for good. This limit
+// grows by one each microsecond, and its base leaves room for a clock that is far behind.
+func (r *Replica) lastTerm() uint64 { return 1<<32 + uint64(max(0, r.host.Wall().UnixMicro())) }
+
 // wellFormed accepts only what replicas send each other: no snapshots, changes
 // of membership or forwarded proposals.
 func wellFormed(m *pb.Message) bool {
@@ -186,7 +196,7 @@ func wellFormed(m *pb.Message) bool {
 	switch m.GetType() {
 	case pb.MsgApp, pb.MsgAppResp, pb.MsgHeartbeat, pb.MsgHeartbeatResp,
 		pb.MsgPreVote, pb.MsgPreVoteResp, pb.MsgVote, pb.MsgVoteResp:
-		return m.GetTerm() > 0 && len(m.GetContext()) == 0
+		return m.GetTerm() > 0 && (len(m.GetContext()) == 0 || agrees(m) && len(m.GetContext()) == len(sig.Signature{}))
 	default:
 		return false
 	}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -64,6 +65,8 @@ const (
 	// enough. At an office's first start it waits longer, so that replica 0 can lead.
 	patience      = 500 * time.Millisecond
 	firstPatience = 2500 * time.Millisecond
+	// witnessPatience is how long an office that has restarted whole waits for its last witnesses.
+	witnessPatience = time.Second
 )
 
 func (r *Replica) beginRound() {
@@ -141,6 +144,9 @@ func readAnswer(in *wire.Reader) *answer {
 func (r *Replica) receiveAnswer(from int, in *wire.Reader) error {
 	round, a := in.U64(), readAnswer(in)
 	rec := r.recovery
+	if a.term > r.lastTerm() {
+		in.Fail("an answer's term is beyond belief")
+	}
 	if err := in.Done(); err != nil || rec == nil || round != rec.round || rec.copying || rec.answers[from] != nil {
 		return err
 	}
@@ -176,7 +182,7 @@ func (r *Replica) weighAnswers() {
 		r.host.Log().Error(loss)
 	}
 	switch rec.stopped = loss; {
-	case loss == "" && (r.panel.consulted() || r.needsNoWitness()):
+	case loss == "" && (r.heardWitnesses() || r.needsNoWitness()):
 		r.adopt()
 	case r.host.Now()-rec.began >= patience: // somebody may yet put a disk back
 		r.beginRound()
@@ -217,7 +223,34 @@ func (r *Replica) findLoss() string {
 	case r.recovery.goal.compare(r.panel.floor) < 0:
 		return r.describeLoss(r.recovery.goal)
 	}
-	return ""
+	best := r.recovery.answers[r.recovery.source].history
+	return cmp.Or(r.describeRestore(best), r.describeRewrite(best))
+}
+
+// describeRewrite says so if a peer's log would replace an entry that was applied here.
+// A replica that copied it would lose the only true log, if that peer lies.
+func (r *Replica) describeRewrite(best history) string {
+	if r.log.history.shared(best) == r.log.history.last().index {
+		return ""
+	}
+	applied, err := r.effects.last()
+	must(err)
+	if !r.log.history.holds(applied) || best.holds(applied) {
+		return ""
+	}
+	return fmt.Sprintf("stopped: the log of replica %d lacks entry %d, which was applied here. That replica lies, "+
+		"or a majority of the office's disks has lost data. Keep every disk", r.recovery.source, applied.index)
+}
+
+// heardWitnesses reports whether enough witnesses have answered. After a restart of the whole
+// office that is all that can. What counted while too few were in reach may be known to just one.
+func (r *Replica) heardWitnesses() bool {
+	p := &r.panel
+	return p.complete() || p.consulted() && (r.peerHasRecovered() || r.host.Now()-r.recovery.since >= witnessPatience)
+}
+
+func (r *Replica) peerHasRecovered() bool {
+	return slices.ContainsFunc(r.recovery.answers, func(a *answer) bool { return a != nil && a.recovered })
 }
 
 // needsNoWitness reports whether the replica, which has heard all its peers, has
@@ -228,7 +261,7 @@ func (r *Replica) needsNoWitness() bool {
 	if !r.waited(r.recovery.since) {
 		return false
 	}
-	if r.log.vouched || slices.ContainsFunc(r.recovery.answers, func(a *answer) bool { return a.recovered }) {
+	if r.log.vouched || r.peerHasRecovered() {
 		return true
 	}
 	now, agreed := r.Clock()

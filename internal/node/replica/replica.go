@@ -114,6 +114,7 @@ type Replica struct {
 	alarm    alarm
 	watch    watch
 	tally    tally
+	given    given
 	panel    panel
 	witness  *witness
 

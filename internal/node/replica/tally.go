@@ -19,6 +19,7 @@ import (
 type tally struct {
 	term   uint64
 	votes  []*pb.Message // for this replica, by voter
+	words  []*heardWord  // by replica: the furthest
 	synced []uint64      // by replica: the index that it has acknowledged
 	shown  []uint64      // by replica: the index that Raft has heard of
 	firm   uint64        // the index up to which Raft may hear
@@ -28,12 +29,15 @@ type tally struct {
 // step gives Raft a message, or the part of it that Raft may act on yet.
 func (r *Replica) step(m *pb.Message) error {
 	now, from := r.role(), replicaOf(m.GetFrom())
-	switch agrees := m.GetTerm() == now.term && !m.GetReject(); {
-	case agrees && m.GetType() == pb.MsgVoteResp && now.state == raft.StateCandidate:
-		r.tallyOf(now.term).votes[from] = m
-		return nil
-	case agrees && m.GetType() == pb.MsgAppResp && now.state == raft.StateLeader:
+	switch counts := m.GetTerm() == now.term && agrees(m); {
+	case counts && m.GetType() == pb.MsgVoteResp && now.state == raft.StateCandidate:
 		t := r.tallyOf(now.term)
+		t.takeWord(from, m)
+		t.votes[from] = m
+		return nil
+	case counts && m.GetType() == pb.MsgAppResp && now.state == raft.StateLeader:
+		t := r.tallyOf(now.term)
+		t.takeWord(from, m)
 		t.synced[from] = max(t.synced[from], m.GetIndex())
 		// Even an old index is news to Raft, if it is looking for where the logs agree.
 		return r.acknowledge(from, min(m.GetIndex(), t.firm))
@@ -46,7 +50,7 @@ func (r *Replica) tallyOf(term uint64) *tally {
 		// Raft commits no entry by its acknowledgements that is older than the term.
 		r.tally = tally{
 			term: term, firm: r.log.history.last().index,
-			votes: make([]*pb.Message, n), synced: make([]uint64, n), shown: make([]uint64, n),
+			votes: make([]*pb.Message, n), words: make([]*heardWord, n), synced: make([]uint64, n), shown: make([]uint64, n),
 		}
 	}
 	return &r.tally
@@ -73,7 +77,7 @@ func (r *Replica) moveToTerm(term uint64) {
 // settleTally tells the witnesses what a majority has agreed to, and Raft what has
 // become firm.
 func (r *Replica) settleTally() {
-	if r.node == nil {
+	if r.node == nil || r.noticeRestore() {
 		return
 	}
 	switch now := r.role(); {
@@ -95,7 +99,7 @@ func (r *Replica) settleVotes() {
 	if len(votes) < r.majority() || t.votes[r.id.Replica] == nil || r.lacksWitnessed() {
 		return
 	}
-	r.tellWitnesses(position{term: t.term})
+	r.noteMajority(0)
 	if len(votes) == len(r.peers) || r.panel.held().term == t.term {
 		for _, m := range votes {
 			must(r.node.Step(m))
@@ -109,11 +113,8 @@ func (r *Replica) lacksWitnessed() bool { return r.log.history.last().compare(r.
 
 func (r *Replica) settleEntries() {
 	t := &r.tally
-	synced := slices.Sorted(slices.Values(t.synced))
-	if index := synced[len(synced)-r.majority()]; r.log.history.term(index) == t.term {
-		r.tellWitnesses(position{term: t.term, index: index})
-	}
-	firm := max(t.firm, synced[0])
+	r.noteMajority(r.inTerm(t.synced[r.id.Replica]))
+	firm := max(t.firm, slices.Min(t.synced))
 	if held := r.panel.held(); held.term == t.term {
 		firm = max(firm, held.index)
 	}
@@ -125,4 +126,12 @@ func (r *Replica) settleEntries() {
 			must(r.acknowledge(from, index))
 		}
 	}
+}
+
+// inTerm returns an index if its entry is of the tally's term, and otherwise 0.
+func (r *Replica) inTerm(index uint64) uint64 {
+	if r.log.history.term(index) != r.tally.term {
+		return 0
+	}
+	return index
 }

@@ -38,7 +38,8 @@ func (w *witness) load(whole bool) error {
 		return w.file.wrap(err)
 	}
 	// A power cut tears only the last write, and nobody was answered from that.
-	if longestWrite := int64(len(w.offices)) * memoryRecord(0, memory{}).size(); w.file.size-w.end > longestWrite {
+	longest := note{signers: maxWords}
+	if w.file.size-w.end > int64(len(w.offices))*memoryRecord(0, memory{claim: longest, reached: longest}).size() {
 		clear(w.memories)
 	}
 	if whole {
@@ -90,7 +91,7 @@ func (r *Replica) Outside(from federation.ReplicaID, body []byte) {
 		if kind, life := in.U8(), in.U64(); kind == kindMemory {
 			err = r.receiveMemory(from, life, in)
 		} else {
-			err = r.witness.receive(asker{from, life}, kind, in)
+			err = r.witness.receive(r.signer.Manifest(), asker{from, life}, kind, in)
 		}
 		if err != nil {
 			r.host.Log().Warn("dropped a message to or from a witness", "office", from.Office, "replica", from.Replica, "error", err)
@@ -103,7 +104,7 @@ func outsideHeader(kind int, life uint64) []byte {
 	return wire.AppendU64([]byte{witnessVersion, byte(kind)}, life)
 }
 
-func (w *witness) receive(from asker, kind int, in *wire.Reader) error {
+func (w *witness) receive(m *federation.Manifest, from asker, kind int, in *wire.Reader) error {
 	var told note
 	i := slices.Index(w.offices, from.id.Office)
 	switch {
@@ -117,7 +118,12 @@ func (w *witness) receive(from asker, kind int, in *wire.Reader) error {
 	if err := in.Done(); err != nil {
 		return err
 	}
-	w.memories[i] = w.memories[i].with(told)
+	if next := w.memories[i].with(told); next != w.memories[i] {
+		if err := told.check(m, from.id.Office); err != nil {
+			return err
+		}
+		w.memories[i] = next
+	}
 	w.askers = append(slices.DeleteFunc(w.askers, func(a asker) bool { return a.id == from.id }), from)
 	return nil
 }

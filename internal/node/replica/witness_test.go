@@ -128,6 +128,52 @@ func TestRestoredOfficeStopsUntilANewerDiskIsFound(t *testing.T) {
 	}
 }
 
+// Only one witness hears of the entries since the backup. The others answer first when the office is restored.
+func TestRestoreThatOnlyASlowWitnessKnowsOf(t *testing.T) {
+	for name, c := range map[string]struct {
+		lag      time.Duration
+		election bool // since the backup, so that the restored office takes that term again
+		goesOn   bool
+	}{
+		"it is far away":              {lag: 300 * time.Millisecond},
+		"it answers late":             {lag: 3 * time.Second, goesOn: true},
+		"and the term is taken again": {lag: 3 * time.Second, election: true, goesOn: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := newGroup(t, 1, 3)
+			g.commit("a")
+			g.Run(time.Second)
+			restore := backUp(g.machines...)
+			g.Drop = func(e world.Event) bool {
+				const kindTell = 2
+				return e.Message == host.KindWitness && e.Body[1] == kindTell && e.Peer != g.witnesses[0].ID
+			}
+			if c.election {
+				cutPower(g.machines...)
+				start(g.machines...)
+			}
+			g.commit("saved")
+			g.Run(time.Second)
+			cutPower(g.machines...)
+			g.Drop = nil
+			g.witnesses[0].Lag, g.committed, g.leaders = c.lag, g.committed[:2], map[uint64]int{}
+			restore()
+			if g.keepBusy(15 * time.Second); c.goesOn != (len(g.committed) > 2) {
+				t.Fatalf("the restored office has applied %d entries", len(g.committed))
+			}
+			g.keepBusy(time.Second)
+			g.expectStall(oldDisks, 0, 1, 2)
+
+			g.witnesses[0].Lag = 0
+			cutPower(g.machines...)
+			start(g.machines...)
+			if g.expectStall(oldDisks, 0, 1, 2); g.node(0).Status().Ready {
+				t.Fatal("a restart has made the office forget")
+			}
+		})
+	}
+}
+
 func TestFederationComesBackInAnyOrder(t *testing.T) {
 	for seed := range uint64(30) {
 		g := newGroup(t, seed, 3+2*int(seed%2))
@@ -354,7 +400,7 @@ func TestWitnessCannotInventAnEntry(t *testing.T) {
 		if e.Machine != liar {
 			return false
 		}
-		const termOfEntry = 10 + 1 + 89 // behind the header, the flag and the claim
+		const termOfEntry = 10 + 2 + 33 + 2*73 // behind the header, the version, the flag and the claim
 		lie := bytes.Clone(e.Body)
 		lie[termOfEntry]++
 		lies++
