@@ -4,6 +4,7 @@ package durable
 
 import (
 	"bufio"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -19,6 +20,9 @@ const (
 	Public    fs.FileMode = 0o644
 )
 
+// unfinished follows the name of what is still being written.
+const unfinished = ".unfinished-"
+
 // WriteFile creates a file that holds data.
 func WriteFile(path string, mode fs.FileMode, data []byte) error {
 	return Create(path, mode, func(w io.Writer) error {
@@ -27,23 +31,41 @@ func WriteFile(path string, mode fs.FileMode, data []byte) error {
 	})
 }
 
-// Create creates a file and has fill write it. On an error it leaves no file.
+// Create makes a file appear with all that fill writes, or not at all. Until then it has
+// another name, so a crash leaves no half file that could never be replaced.
 func Create(path string, mode fs.FileMode, fill func(io.Writer) error) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
-	if errors.Is(err, fs.ErrExist) {
+	if _, err := os.Lstat(path); err == nil {
 		return exists(path)
 	}
-	if err != nil {
-		return err
+	draft := path + unfinished + rand.Text()
+	file, err := os.OpenFile(draft, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
+	if failure, ok := errors.AsType[*fs.PathError](err); ok {
+		failure.Path = path
+		return failure
 	}
 	buffered := bufio.NewWriter(file)
 	if err = fill(buffered); err == nil {
 		err = errors.Join(buffered.Flush(), file.Sync())
 	}
-	if err = errors.Join(err, file.Close()); err != nil {
-		return errors.Join(err, os.Remove(path))
+	if err = errors.Join(err, file.Close()); err == nil {
+		err = rename(draft, path)
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(draft))
 	}
 	return SyncDir(filepath.Dir(path))
+}
+
+// rename gives a file a name that nothing has. A link does that in one step, but the
+// file systems of memory sticks have none.
+func rename(draft, path string) error {
+	if os.Link(draft, path) == nil {
+		return os.Remove(draft)
+	}
+	if _, err := os.Lstat(path); err == nil {
+		return exists(path)
+	}
+	return os.Rename(draft, path)
 }
 
 // CreateDir makes a private directory appear with all that fill puts in it, or
@@ -57,7 +79,7 @@ func CreateDir(path string, fill func(dir string) error) error {
 	if err := os.MkdirAll(parent, SecretDir); err != nil {
 		return err
 	}
-	draft, err := os.MkdirTemp(parent, filepath.Base(path)+".unfinished-")
+	draft, err := os.MkdirTemp(parent, filepath.Base(path)+unfinished)
 	if err != nil {
 		return err
 	}

@@ -36,3 +36,18 @@ func TestAFailureLeavesNothing(t *testing.T) {
 		t.Errorf("got %v and %v, and left behind: %v", fileErr, dirErr, left)
 	}
 }
+
+func TestAFileHasItsNameOnlyOnceItIsWhole(t *testing.T) {
+	dir := t.TempDir()
+	path := filepath.Join(dir, "key")
+	err := Create(path, Secret, func(w io.Writer) error {
+		if _, err := w.Write(make([]byte, 1<<16)); err != nil {
+			return err
+		}
+		return WriteFile(path, Secret, []byte("after a crash, or by another process"))
+	})
+	data, _ := os.ReadFile(path)
+	if left, _ := os.ReadDir(dir); !errors.Is(err, fs.ErrExist) || len(left) != 1 || len(data) >= 1<<16 {
+		t.Errorf("got %v, and %d bytes in %v", err, len(data), left)
+	}
+}
