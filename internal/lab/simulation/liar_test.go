@@ -122,7 +122,7 @@ func (l *liar) on(topic protocol.Topic, alter func(peer federation.ReplicaID, d 
 
 // onRaft lets alter change each Raft message to a follower.
 func (l *liar) onRaft(alter func(follower int, m *pb.Message)) {
-	const kindRaft, headerSize = 1, 56 // as in package replica
+	const kindRaft, headerSize = 1, 55 // as in package replica
 	l.sends = append(l.sends, func(to federation.ReplicaID, kind host.Kind, body []byte) []byte {
 		if kind != host.KindReplica || body[1] != kindRaft {
 			return body

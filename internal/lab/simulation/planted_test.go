@@ -55,7 +55,7 @@ var plantedBugs = []struct {
 		{
 			"internal/node/replica/replica.go", "if r.node.Propose(data) != nil {",
 			`for n, term := time.Duration(0), r.status.Term; BUG && n < 20; n++ {
-				r.host.After(n*heartbeat, func() {
+				r.host.After(n*500*time.Millisecond, func() {
 					if r.status.Term != term {
 						r.guard(func() { _ = r.node.Propose(data) })
 					}

@@ -4,8 +4,12 @@ import (
 	"slices"
 	"time"
 
+	"referendum/internal/timing"
 	"referendum/wire"
 )
+
+// clockSlip is how far the office's time goes back without waiting for fresh messages.
+const clockSlip = 200 * time.Millisecond
 
 // Clocks are kept as origins: what each read when this host's steady clock read
 // 0. A message's time on the way is left out, so an origin never runs ahead.
@@ -48,7 +52,7 @@ func (r *Replica) believes(origin, own time.Time) bool {
 	if r.doubted == 0 {
 		r.doubted = now
 	}
-	if r.origin.Sub(origin) > stall && r.origin.Sub(own) <= stall && now-r.doubted <= heartbeat+stall {
+	if r.origin.Sub(origin) > clockSlip && r.origin.Sub(own) <= clockSlip && now-r.doubted <= timing.Heartbeat+clockSlip {
 		return false
 	}
 	r.doubted = 0

@@ -5,28 +5,12 @@ import (
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"referendum/internal/timing"
 )
 
-const (
-	heartbeat   = 500 * time.Millisecond
-	silence     = 3 * heartbeat // of a leader, before a follower gives it up
-	quorumBeats = 5             // a leader that hears no majority for this long steps down
-
-	// Heartbeats are nearly all that an idle replica spends, so they become as rare
-	// as still lets one be lost. A shorter stall then unseats the leader, which is why
-	// they wait for longer than an office with voters takes between two batches.
-	idleBeat  = 700 * time.Millisecond
-	idleAfter = 15 * time.Second
-
-	// A timer this late means that this process was held up. The leader's
-	// messages may then be waiting unread, and get this long again to come in.
-	stall = 200 * time.Millisecond
-
-	stagger      = 20 * time.Millisecond  // between the followers' first campaigns
-	canvassRetry = 20 * time.Millisecond  // doubled for each campaign without a leader
-	voteWait     = 250 * time.Millisecond // at least, for a vote to be synced twice
-	politeTries  = 5                      // campaigns in which the lower number goes first
-)
+// politeTries is in how many campaigns the lower number goes first.
+const politeTries = 5
 
 // election decides when to campaign. Raft's own timer draws from crypto/rand
 // and needs every replica to tick, so only a leader ticks here. A follower
@@ -39,8 +23,6 @@ type election struct {
 	tries     int           // campaigns since there was a leader
 	canvass   *pb.Message   // the last request for a pre-vote that came while there was a leader
 	beatEarly bool          // the leader has sent an extra heartbeat since its last
-	last      position      // of the leader's log at its last heartbeat
-	grewAt    time.Duration // the first heartbeat that found it there
 }
 
 type role struct {
@@ -57,7 +39,7 @@ func (r *Replica) role() role {
 // awaitFirstLeader gives replica 0 a head start, since voters try it first.
 func (r *Replica) awaitFirstLeader() {
 	r.election.role = r.role()
-	r.setAlarm(time.Duration(r.id.Replica)*heartbeat, r.wake)
+	r.setAlarm(time.Duration(r.id.Replica)*timing.HeadStart, r.wake)
 }
 
 // noteRole sets the alarm that suits a new role.
@@ -70,9 +52,13 @@ func (r *Replica) noteRole() {
 	case now.leader != NoLeader:
 		r.host.Log().Info("the office has a leader", "leader", now.leader, "term", now.term)
 		e.tries = 0
-		r.setAlarm(heartbeat, r.wake)
+		if now.state == raft.StateLeader {
+			r.startPace()
+		} else {
+			r.setAlarm(r.silence(now.leader), r.wake)
+		}
 	case now.term != was.term || was.state == raft.StateLeader:
-		r.setAlarm(r.jitter(voteWait+backOff(2*canvassRetry, e.tries, 5)), r.wake)
+		r.setAlarm(r.jitter(timing.VoteWait+backOff(2*timing.CampaignRetry, e.tries, 5)), r.wake)
 	}
 }
 
@@ -80,11 +66,7 @@ func (r *Replica) wake() {
 	e := &r.election
 	switch now := r.role(); {
 	case now.state == raft.StateLeader:
-		e.beatEarly = false
-		r.Clock() // so that the heartbeat passes on a fresh one
-		r.node.Tick()
-		r.remindWitnesses()
-		r.setAlarm(r.nextBeat(), r.wake)
+		r.beat()
 	case now.leader != NoLeader:
 		r.watchLeader(now.leader)
 	default:
@@ -92,30 +74,19 @@ func (r *Replica) wake() {
 			must(r.node.Campaign())
 		}
 		r.askWitnesses()
-		r.setAlarm(r.jitter(backOff(canvassRetry, e.tries, 5)), r.wake)
+		r.setAlarm(r.jitter(backOff(timing.CampaignRetry, e.tries, 5)), r.wake)
 		e.tries++
 	}
 }
 
-func (r *Replica) nextBeat() time.Duration {
-	e, now := &r.election, r.host.Now()
-	if last := r.log.history.last(); last != e.last {
-		e.last, e.grewAt = last, now
-	}
-	if now-e.grewAt >= idleAfter {
-		return idleBeat
-	}
-	return heartbeat
-}
-
 func (r *Replica) watchLeader(leader int) {
 	e, now := &r.election, r.host.Now()
-	switch left := e.heardAt + silence - now; {
+	switch left, late := e.heardAt+r.silence(leader)-now, now-r.alarm.due; {
 	case left > 0:
 		r.setAlarm(left, r.wake)
-	case now-r.alarm.due > stall && !e.excused:
+	case late > timing.HeldUp && !e.excused:
 		e.excused = true
-		r.setAlarm(stall, r.wake)
+		r.setAlarm(min(2*late, timing.Excuse), r.wake)
 	default:
 		r.giveUpLeader(leader)
 	}
@@ -132,7 +103,7 @@ func (r *Replica) giveUpLeader(leader int) {
 	if rank > leader {
 		rank--
 	}
-	r.setAlarm(time.Duration(rank)*stagger, r.wake)
+	r.setAlarm(timing.FirstCampaign+time.Duration(rank)*timing.CampaignGap, r.wake)
 }
 
 // LinkDown says that the link to a peer broke or was refused. If that peer was
@@ -166,8 +137,8 @@ func (r *Replica) noteMessage(from int, m *pb.Message) bool {
 			r.lostTouch(from)
 			return false
 		}
-		if e := &r.election; m.GetTerm() >= e.role.term {
-			e.heardAt, e.excused = r.host.Now(), false
+		if m.GetTerm() >= r.election.role.term {
+			r.hearLeader(from)
 		}
 	case pb.MsgPreVote:
 		return r.noteCanvass(from, m)

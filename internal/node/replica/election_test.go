@@ -2,11 +2,13 @@ package replica_test
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
 	"referendum/internal/lab/simulation/world"
 	"referendum/internal/node/replica"
+	"referendum/internal/timing"
 )
 
 // All times in this file are simulated.
@@ -25,18 +27,15 @@ func TestReplicaZeroLeadsFirst(t *testing.T) {
 }
 
 func TestFailover(t *testing.T) {
-	// With a replica missing, a term and its first entry each wait for the witnesses to sync.
-	const witnesses = 2 * (3 + 2 + 3) * time.Millisecond
+	silent := timing.BriskSilence(0) + 60*time.Millisecond
 	for name, c := range map[string]struct {
 		fault func(*world.Machine)
 		limit time.Duration
-		split int // votes that may be split, and so take a second round
 	}{
-		"killed":   {(*world.Machine).Kill, 60*time.Millisecond + witnesses, 1},
-		"paused":   {func(m *world.Machine) { m.Pause() }, 1600 * time.Millisecond, 0},
-		"isolated": {func(m *world.Machine) { m.Isolate() }, 1600 * time.Millisecond, 0},
+		"killed":   {(*world.Machine).Kill, 60 * time.Millisecond},
+		"paused":   {func(m *world.Machine) { m.Pause() }, silent},
+		"isolated": {func(m *world.Machine) { m.Isolate() }, silent},
 	} {
-		late := 0
 		for seed := range uint64(200) {
 			g := newGroup(t, seed, 3+2*int(seed%2))
 			g.Weather.Message.Max = 3 * time.Millisecond
@@ -45,14 +44,38 @@ func TestFailover(t *testing.T) {
 			g.propose(0, "in flight")
 			g.Run(g.Between(0, 3*time.Millisecond))
 			c.fault(g.machines[0])
-			replaced := func() bool { return g.leader() > 0 }
-			if !g.RunUntil(c.limit, replaced) { // about one vote in 400 among five is split
-				late++
-				g.await("a successor to the "+name+" leader", 450*time.Millisecond, replaced)
-			}
+			g.await(fmt.Sprint("a successor to the ", name, " leader of seed ", seed), c.limit, func() bool { return g.leader() > 0 })
 		}
-		if late > c.split {
-			t.Errorf("%d %s leaders took over %v to replace", late, name, c.limit)
+	}
+}
+
+// Stalls of the leader grow by half each time, as on a machine that fills up.
+func TestLeaderThatIsOftenLateEarnsMoreTime(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.settle()
+	for stall := 250 * time.Millisecond; stall < 1300*time.Millisecond; stall += stall / 2 {
+		g.keepBusy(time.Second)
+		g.After(stall, g.machines[0].Pause())
+		g.Run(stall)
+	}
+	if g.keepBusy(2 * time.Minute); len(g.leaders) != 1 {
+		t.Fatalf("the leaders by term were %v", g.leaders)
+	}
+	g.machines[0].Pause()
+	g.await("a successor, with the stalls forgotten", timing.BriskSilence(0)+60*time.Millisecond, func() bool { return g.leader() > 0 })
+}
+
+func TestPoorLinksUnseatNoBusyLeader(t *testing.T) {
+	for seed := range uint64(10) {
+		g := newGroup(t, seed, 3)
+		g.settle()
+		g.Weather.Message = world.Delay{Min: 100 * time.Millisecond, Max: 200 * time.Millisecond, Rare: 0.02, Worst: 600 * time.Millisecond}
+		for range 10 { // it turns brisk and slow again
+			g.keepBusy(2 * time.Second)
+			g.Run(4 * time.Second)
+		}
+		if len(g.leaders) != 1 {
+			t.Errorf("seed %d: the leaders by term were %v", seed, g.leaders)
 		}
 	}
 }

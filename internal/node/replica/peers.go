@@ -3,6 +3,7 @@ package replica
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/node/host"
+	"referendum/internal/timing"
 	"referendum/sig"
 	"referendum/wire"
 )
@@ -25,11 +27,12 @@ const (
 	kindFetch   = 6
 	kindEntries = 7
 	kindTwin    = 8 // only a header: another process has taken the sender's place
+	kindBeat    = 9 // only a header: a brisk leader's sign of life
 )
 
 // lately is how long a peer's last message counts as a sign of life, and as a
 // reading of its clock.
-const lately = 4 * heartbeat
+const lately = 4 * timing.Heartbeat
 
 // A peer is what this replica knows of another in its office.
 //
@@ -56,6 +59,7 @@ type peer struct {
 	origin  time.Time // of its clock, by the message heard then
 	lag     int       // of its disk, by the same
 	aside   bool
+	brisk   bool
 }
 
 // header starts a message to a peer.
@@ -65,11 +69,21 @@ func (r *Replica) header(to, kind int) []byte {
 	for _, n := range []uint64{r.life, p.life, p.held, p.issued} {
 		b = wire.AppendU64(b, n)
 	}
-	return wire.AppendBool(wire.AppendU32(r.appendClocks(b), r.watch.lag()), r.aside())
+	b = wire.AppendU16(r.appendClocks(b), min(r.watch.lag(), math.MaxUint16))
+	return wire.AppendBool(wire.AppendBool(b, r.isBrisk()), r.aside())
 }
 
 func (r *Replica) send(to int, body []byte) {
 	r.host.Send(federation.ReplicaID{Office: r.id.Office, Replica: to}, host.KindReplica, body)
+}
+
+// sendAll sends every peer a message that is only a header.
+func (r *Replica) sendAll(kind int) {
+	for to := range r.peers {
+		if r.isPeer(to) {
+			r.send(to, r.header(to, kind))
+		}
+	}
 }
 
 func (r *Replica) isPeer(replica int) bool {
@@ -92,7 +106,7 @@ func (r *Replica) receive(from int, in *wire.Reader) error {
 	in.Version(messageVersion)
 	kind, sender, receiver, shown, issued := in.U8(), in.U64(), in.U64(), in.U64(), in.U64()
 	own, agreed := r.readClock(in), r.readClock(in)
-	lag, aside := in.U32(), in.Bool()
+	lag, brisk, aside := in.U16(), in.Bool(), in.Bool()
 	if in.Err() != nil {
 		return in.Err()
 	}
@@ -126,6 +140,7 @@ func (r *Replica) receive(from int, in *wire.Reader) error {
 			r.send(from, r.header(from, kindTicket))
 		}
 	}
+	r.notePace(p, brisk)
 	p.heard, p.heardAt, p.origin = true, r.host.Now(), own
 	p.lag, p.aside = lag, aside
 	if from == r.status.Leader && !agreed.IsZero() {
@@ -135,6 +150,9 @@ func (r *Replica) receive(from int, in *wire.Reader) error {
 	case kindRaft:
 		return r.receiveInRaft(from, in.Rest())
 	case kindTicket:
+		return in.Done()
+	case kindBeat:
+		r.receiveBeat(from)
 		return in.Done()
 	case kindProbe:
 		return r.receiveProbe(from, in)
@@ -151,11 +169,7 @@ func (r *Replica) receive(from int, in *wire.Reader) error {
 // giveWay silences this process for good, because a peer has admitted another in
 // its place. It does not end: whatever restarted it would only take the place back.
 func (r *Replica) giveWay() {
-	for to := range r.peers {
-		if r.isPeer(to) {
-			r.send(to, r.header(to, kindTwin))
-		}
-	}
+	r.sendAll(kindTwin)
 	r.superseded = true
 	r.host.Log().Error(r.waitsFor())
 	if r.status.Ready {

@@ -31,7 +31,7 @@ var plantedBugs = []struct{ name, file, old, new, test string }{
 	{"a damaged witness trusts its file", "witness.go", "clear(w.memories)", "", "TestWitnessesThatForget"},
 	{"five of nine are a quorum", "panel.go", "(2*len(p.seats)+2)/3", "len(p.seats)/2+1", "TestWitnessesThatForget"},
 	{"a note's signature is not checked", "panel.go", "r.id.Office); err != nil", "r.id.Office); err != nil && false", "TestWitnessCannotInvent"},
-	{"a restarted witness is not told again", "election.go", "r.remindWitnesses()", "", "TestReplacedWitnessesLearn"},
+	{"a restarted witness is not told again", "pace.go", "r.remindWitnesses()", "", "TestReplacedWitnessesLearn"},
 	{"an official's word lasts", "log.go", "l.vouched = kind", "l.vouched = l.vouched || kind", "TestOfficeOutlivesItsWitnesses"},
 	{"a leader counts a twin's acknowledgements", "raft.go", "&& inherits &&", "&& inherits && false &&", "TestProcessThatWakesBehindItsTwin"},
 	{"a replica waits for a source that has died", "recovery.go", "rec.tries > 1+rec.abandoned", "false", "TestSourceDiesDuringTheCopy"},

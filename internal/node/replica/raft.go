@@ -10,6 +10,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"referendum/internal/timing"
 	"referendum/sig"
 	"referendum/wire"
 )
@@ -34,7 +35,7 @@ func (r *Replica) joinRaft() {
 		Applied:                   r.applied,
 		AsyncStorageWrites:        true,
 		HeartbeatTick:             1,
-		ElectionTick:              quorumBeats,
+		ElectionTick:              timing.QuorumBeats,
 		CheckQuorum:               true,
 		PreVote:                   true,
 		DisableProposalForwarding: true,

@@ -278,6 +278,9 @@ func (r *Replica) adopt() {
 			state.term = max(state.term, a.term)
 		}
 	}
+	if !r.panel.complete() && !r.peerHasRecovered() {
+		state.term += r.random() % termLeap
+	}
 	if len(r.unanswered()) > 0 {
 		state.term++
 		r.readyTerm = state.term

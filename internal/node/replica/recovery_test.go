@@ -47,7 +47,7 @@ func TestLostDiskWaitsForThePeerThatHasMore(t *testing.T) {
 
 // raftMessage returns the message of Raft that an event holds, or nil.
 func raftMessage(e world.Event) *pb.Message {
-	const kindRaft, headerSize = 1, 56
+	const kindRaft, headerSize = 1, 55
 	m := new(pb.Message)
 	if e.Message != host.KindReplica || e.Body[1] != kindRaft || proto.Unmarshal(e.Body[headerSize:], m) != nil {
 		return nil

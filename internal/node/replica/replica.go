@@ -111,6 +111,8 @@ type Replica struct {
 	recovery *recovery     // nil once the log is known to be current
 	node     *raft.RawNode // nil until the saved effects are replayed
 	election election
+	pace     pace
+	lateness lateness
 	alarm    alarm
 	watch    watch
 	tally    tally
@@ -214,7 +216,9 @@ func (r *Replica) Propose(data []byte) (err error) {
 	r.guard(func() {
 		if r.node.Propose(data) != nil {
 			err = ErrBusy
+			return
 		}
+		r.quicken()
 	})
 	return errors.Join(err, r.err)
 }

@@ -10,15 +10,16 @@ import (
 // one witness has heard of. If the office is then restored while that one is out of
 // reach, it goes on. It stops as soon as that witness answers.
 
+// termLeap is the most terms that an office skips, at random, when it goes on like that. If it
+// took a term again, its new entries would pass for those that the witness knows of.
+const termLeap = 1 << 16
+
 // describeRestore says so if a log has gone on without an entry that had counted. Every
-// leader has all such entries of earlier terms, and a term has one leader.
+// leader has all such entries of earlier terms.
 func (r *Replica) describeRestore(log history) string {
-	last, told := log.last(), r.panel.told
 	for _, s := range r.panel.seats {
 		counted := position{term: s.first.term, index: s.first.counted}
-		passed := last.term > counted.term && !log.holds(counted)
-		ledAgain := last.term == counted.term && told.term == counted.term && s.first.life != r.life
-		if counted.index > 0 && (passed || ledAgain) {
+		if counted.index > 0 && log.last().term > counted.term && !log.holds(counted) {
 			return fmt.Sprintf("stopped: the witness %s knows of entry %d of term %d, and this office has gone on without it. "+
 				oldDisks+"Keep every disk, and have the office recorded as failed",
 				r.signer.Manifest().ReplicaName(s.id), counted.index, counted.term)

@@ -5,13 +5,15 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+
+	"referendum/internal/timing"
 )
 
 const (
 	// A write is timed in looks at it, and not by the clock, so that a pause of
 	// the whole process does not pass for a hung disk.
-	lookEvery  = 500 * time.Millisecond
-	stuckLooks = 7 // at least 3 s
+	slowLooks  = int(timing.SlowWrite/timing.DiskLook) + 1
+	stuckLooks = int(timing.StuckWrite/timing.DiskLook) + 1
 	// outrun is how many times faster the others' disks must be. When all are slow,
 	// no other replica would do better.
 	outrun = 4
@@ -21,11 +23,12 @@ const (
 	maxWaiting = 1 << 14
 )
 
-// A watch finds out that the disk has stopped answering. Such a replica sends
-// heartbeats and takes work as ever, but applies nothing, so it must step aside.
+// A watch finds out that the disk is slow or has stopped answering. Such a replica sends
+// heartbeats and takes work as ever, but applies late or never, so it must step aside.
 type watch struct {
 	set           bool // a timer will look
 	looks, before int  // that the write under way has had, and the one before it
+	slow          int  // writes in a row before this one, in each of which others did better
 	aside         bool
 }
 
@@ -38,7 +41,7 @@ func (w *watch) lag() int { return max(w.looks, w.before) }
 func (r *Replica) watchWrite() {
 	if !r.watch.set {
 		r.watch.set = true
-		r.host.After(lookEvery, func() { r.guard(r.look) })
+		r.host.After(timing.DiskLook, func() { r.guard(r.look) })
 	}
 }
 
@@ -51,7 +54,7 @@ func (r *Replica) look() {
 	if w.looks++; w.looks == stuckLooks {
 		r.host.Log().Warn(r.stuckFor())
 	}
-	if r.node != nil && w.lag() >= stuckLooks {
+	if r.node != nil && (w.lag() >= stuckLooks || w.looks >= slowLooks && w.slow+1 >= timing.SlowWrites) {
 		r.setAside(r.othersDoBetter())
 	}
 }
@@ -60,7 +63,10 @@ func (r *Replica) look() {
 // have nothing left to write, before its replica comes back.
 func (r *Replica) wrote() {
 	w := &r.watch
-	if w.before, w.looks = w.looks, 0; w.before < stuckLooks || len(r.log.queued) == 0 {
+	if w.slow++; w.looks < slowLooks || r.node == nil || !r.othersDoBetter() {
+		w.slow = 0
+	}
+	if w.before, w.looks = w.looks, 0; w.before < slowLooks || len(r.log.queued) == 0 {
 		r.setAside(false)
 	}
 }
@@ -101,5 +107,5 @@ func (r *Replica) setAside(aside bool) {
 }
 
 func (r *Replica) stuckFor() string {
-	return fmt.Sprintf("a write to its disk has taken %v", time.Duration(r.watch.lag()-1)*lookEvery)
+	return fmt.Sprintf("a write to its disk has taken %v", time.Duration(r.watch.lag()-1)*timing.DiskLook)
 }

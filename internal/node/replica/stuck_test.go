@@ -25,7 +25,7 @@ func TestHungLeaderIsReplacedAndComesBack(t *testing.T) {
 		g.Run(g.Between(0, time.Second))
 		resume := g.machines[0].Disk.Hang()
 		g.propose(0, "in flight")
-		g.await("a successor", 3600*time.Millisecond, func() bool { return g.leader() > 0 })
+		g.await("a successor", 1700*time.Millisecond, func() bool { return g.leader() > 0 })
 		g.keepBusy(5 * time.Second)
 		if s := g.node(0).Status(); !s.Aside || s.Leading || !strings.Contains(s.Waiting, "disk") {
 			t.Fatalf("the hung replica says %+v", s)
@@ -50,13 +50,17 @@ func TestHungFollowerDoesNotTakeOver(t *testing.T) {
 }
 
 func TestSlowDisksCauseNoStormOfElections(t *testing.T) {
-	const s = time.Second
+	const s, ms = time.Second, time.Millisecond
 	for name, c := range map[string]struct {
 		slow      int // the first replicas
 		delay     world.Delay
 		elections int
 	}{
-		"the leader's is slow":      {1, world.Delay{Min: s, Max: 5 * s / 2}, 0},
+		"the leader's is slow":      {1, world.Delay{Min: s, Max: 5 * s / 2}, 1},
+		"the leader's takes 2.8 s":  {1, world.Delay{Min: 2800 * ms, Max: 2800 * ms}, 1},
+		"the leader's takes 0.5 s":  {1, world.Delay{Min: 500 * ms, Max: 500 * ms}, 1},
+		"the leader's has hiccups":  {1, world.Delay{Min: ms, Max: 20 * ms, Rare: 0.02, Worst: 1400 * ms}, 0},
+		"all are slow":              {3, world.Delay{Min: 100 * ms, Max: 900 * ms}, 0},
 		"the leader's is very slow": {1, world.Delay{Min: 2 * s, Max: 8 * s}, 1},
 		"a majority is very slow":   {2, world.Delay{Min: 4 * s, Max: 8 * s}, 0},
 		"all are very slow":         {3, world.Delay{Min: 2 * s, Max: 8 * s}, 0},

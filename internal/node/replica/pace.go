@@ -1,0 +1,103 @@
+package replica
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"referendum/internal/timing"
+)
+
+// A pace is how often a leader shows that it lives. An office with voters cannot wait
+// long for a silent leader, and one without cannot afford to wake often. So a leader is
+// brisk while entries come, and each of its messages says whether it is.
+type pace struct {
+	proposedAt time.Duration // the last entry, or the start of the term
+	brisk      bool
+	tickAt     time.Duration // when Raft's next heartbeat is due
+}
+
+func (r *Replica) startPace() {
+	now := r.host.Now()
+	r.pace = pace{proposedAt: now, tickAt: now + timing.Heartbeat}
+	r.setAlarm(timing.Heartbeat, r.wake)
+}
+
+// quicken notes a proposal.
+func (r *Replica) quicken() {
+	p := &r.pace
+	if p.proposedAt = r.host.Now(); !p.brisk {
+		p.brisk = true
+		r.setAlarm(min(timing.BriskBeat, p.tickAt-p.proposedAt), r.wake)
+	}
+}
+
+// beat sends a leader's heartbeat or sign of life. The last of those says that no more will come.
+func (r *Replica) beat() {
+	p, now := &r.pace, r.host.Now()
+	p.brisk = p.brisk && now-p.proposedAt < timing.BriskFor
+	if now+timing.BriskBeat/2 < p.tickAt {
+		r.sendAll(kindBeat)
+	} else {
+		r.heartbeat()
+	}
+	if wait := p.tickAt - now; p.brisk {
+		r.setAlarm(min(timing.BriskBeat, wait), r.wake)
+	} else {
+		r.setAlarm(wait, r.wake)
+	}
+}
+
+func (r *Replica) heartbeat() {
+	p, now := &r.pace, r.host.Now()
+	if p.tickAt = now + timing.Heartbeat; now-p.proposedAt >= timing.IdleAfter {
+		p.tickAt = now + timing.IdleHeartbeat
+	}
+	r.election.beatEarly = false
+	r.Clock() // so that the heartbeat passes on a fresh one
+	r.node.Tick()
+	r.remindWitnesses()
+}
+
+func (r *Replica) isBrisk() bool { return r.pace.brisk && r.election.role.state == raft.StateLeader }
+
+// A lateness is the most by which a brisk leader's messages have lately been overdue.
+type lateness struct{ most, at time.Duration }
+
+func (l lateness) left(now time.Duration) time.Duration {
+	return l.most >> ((now - l.at) / timing.LatenessHalves)
+}
+
+// notePace takes what a peer's message says of its pace. A peer that was given up for
+// nothing shows here how late it was. One that was gone for longer was rightly given up.
+func (r *Replica) notePace(p *peer, brisk bool) {
+	now := r.host.Now()
+	gap := now - p.heardAt
+	if late := gap - timing.BriskBeat; p.heard && p.brisk && gap < timing.LeaderSilence && late > r.lateness.left(now) {
+		r.lateness = lateness{most: late, at: now}
+	}
+	p.brisk = brisk
+}
+
+// silence returns how long a follower waits to hear its leader.
+func (r *Replica) silence(leader int) time.Duration {
+	if r.peers[leader].brisk {
+		return timing.BriskSilence(r.lateness.left(r.host.Now()))
+	}
+	return timing.LeaderSilence
+}
+
+// hearLeader notes that the leader lives.
+func (r *Replica) hearLeader(leader int) {
+	e := &r.election
+	e.heardAt, e.excused = r.host.Now(), false
+	if silence := r.silence(leader); e.role.leader == leader && r.alarm.due > e.heardAt+silence {
+		r.setAlarm(silence, r.wake)
+	}
+}
+
+func (r *Replica) receiveBeat(from int) {
+	if r.node != nil && r.role().leader == from && !r.peers[from].aside {
+		r.hearLeader(from)
+	}
+}

@@ -1,0 +1,74 @@
+package timing
+
+import "time"
+
+// Between a leader and its followers.
+const (
+	// Heartbeat is how often Raft's leader asks whether its followers are there. A follower
+	// gives up a leader that has been silent for LeaderSilence.
+	Heartbeat     = 500 * time.Millisecond
+	LeaderSilence = 1500 * time.Millisecond
+
+	// Heartbeats are nearly all that an idle replica spends, so after IdleAfter without an
+	// entry they become as rare as still lets one be lost.
+	IdleHeartbeat = 700 * time.Millisecond
+	IdleAfter     = 15 * time.Second
+
+	// For BriskFor after each entry, a leader also sends a sign of life every BriskBeat, which
+	// needs no answer. See [BriskSilence].
+	BriskBeat = 100 * time.Millisecond
+	BriskFor  = 3 * time.Second
+	// LatenessHalves is how soon a follower forgets half of how late such a sign once came.
+	LatenessHalves = 15 * time.Second
+
+	// A timer later than HeldUp shows that a follower was held up itself. Its leader's messages
+	// may then be waiting unread, and get twice as long to come in, up to Excuse.
+	HeldUp = 10 * time.Millisecond
+	Excuse = 200 * time.Millisecond
+
+	// QuorumBeats is for how many heartbeats a leader goes on without hearing a majority.
+	QuorumBeats = 5
+)
+
+// BriskSilence returns how long a follower waits for a brisk leader, whose signs of life have
+// lately come up to so late. A crowded machine or a poor link thus earns more time.
+func BriskSilence(lateness time.Duration) time.Duration {
+	return min(4*BriskBeat+2*lateness, LeaderSilence)
+}
+
+// An election.
+const (
+	// FirstCampaign lets the other followers learn of a broken link too, before the first
+	// asks them. Each further follower waits CampaignGap more.
+	FirstCampaign = 4 * time.Millisecond
+	CampaignGap   = 20 * time.Millisecond
+	// CampaignRetry is doubled for each campaign that gives no leader.
+	CampaignRetry = 20 * time.Millisecond
+	// VoteWait is the least time that a vote has, in which it is synced twice.
+	VoteWait = 250 * time.Millisecond
+	// HeadStart is how long each replica of a starting office lets the one before it campaign.
+	HeadStart = 500 * time.Millisecond
+)
+
+// A replica's disk. If its peers' disks are far quicker, a replica steps aside in a write that
+// takes StuckWrite, or in the last of SlowWrites in a row that each take SlowWrite.
+const (
+	DiskLook   = 100 * time.Millisecond // how often a write under way is looked at
+	SlowWrite  = 300 * time.Millisecond
+	SlowWrites = 3
+	StuckWrite = 1500 * time.Millisecond
+)
+
+// The links between replicas.
+const (
+	// Whoever gets a message sends something back within two LinkPulses. A peer that has sent
+	// nothing for LinkPatience pulses after a message is taken for dead.
+	LinkPulse    = time.Second
+	LinkPatience = 5
+	// LinkDialLimit ends a dial, with its handshake.
+	LinkDialLimit = 5 * time.Second
+	// The pause between two dials doubles from the first of these to the second.
+	// It stays short, because a replica that has restarted waits for its peers.
+	LeastRedial = 25 * time.Millisecond
+	MostRedial  = 200 * time.Millisecond
+)
