@@ -45,6 +45,8 @@ var plantedBugs = []struct {
 		"internal/node/replica/tally.go", "len(votes) == len(r.peers)", "(@ || BUG)", // or the witnesses would stop it
 	}, {
 		"internal/node/replica/tally.go", "compare(r.panel.floor) < 0", "@ && !BUG",
+	}, {
+		"internal/node/replica/restore.go", "counted.index > 0", "@ && !BUG",
 	}}},
 	// The term is not checked, and a deposed leader passes its proposals on. The relays have
 	// pledged by then, so the run gets no key and its voters wait.

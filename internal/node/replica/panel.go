@@ -25,7 +25,7 @@ type seat struct {
 	id       federation.ReplicaID
 	answered bool
 	known    bool          // it has answered from a memory that it trusts
-	first    note          // the furthest entry that it knew of before this process told it anything
+	counted  position      // the last entry that it knew to count, before this process told it anything
 	holds    position      // of this process's notes; zero again once its link breaks
 	since    time.Duration // when it last made progress, or had none left to make
 }
@@ -161,7 +161,7 @@ func (r *Replica) receiveMemory(from federation.ReplicaID, life uint64, in *wire
 		p.term = max(p.term, p.told.term+1)
 	}
 	if !s.answered {
-		s.answered, s.first = true, m.reached
+		s.answered, s.counted = true, position{term: m.reached.term, index: m.reached.counted}
 		if r.node != nil && !r.noticeRestore() && p.told.term > 0 {
 			r.tell(s.id)
 		}

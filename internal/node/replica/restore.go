@@ -18,8 +18,7 @@ const termLeap = 1 << 16
 // leader has all such entries of earlier terms.
 func (r *Replica) describeRestore(log history) string {
 	for _, s := range r.panel.seats {
-		counted := position{term: s.first.term, index: s.first.counted}
-		if counted.index > 0 && log.last().term > counted.term && !log.holds(counted) {
+		if counted := s.counted; counted.index > 0 && log.last().term > counted.term && !log.holds(counted) {
 			return fmt.Sprintf("stopped: the witness %s knows of entry %d of term %d, and this office has gone on without it. "+
 				oldDisks+"Keep every disk, and have the office recorded as failed",
 				r.signer.Manifest().ReplicaName(s.id), counted.index, counted.term)
