@@ -33,6 +33,14 @@ func provenIn(report *audit.Report) (names []string) {
 func TestRecountLiveAndFromAnArchive(t *testing.T) {
 	n := finishedVote(t, townRuns()...)
 	sources := map[string]audit.Source{"live": n.Client(), "archive": must.Get(audit.OpenArchive(download(t, n.Client())))}
+	choices := map[record.Ballot]int{}
+	for _, r := range townRuns() {
+		for _, seat := range r.Seats {
+			for _, ballot := range seat.Ballots {
+				choices[ballot] = seat.Choice
+			}
+		}
+	}
 	for name, source := range sources {
 		var mu sync.Mutex
 		var counts [2][3]uint64
@@ -42,7 +50,7 @@ func TestRecountLiveAndFromAnArchive(t *testing.T) {
 				mu.Lock()
 				defer mu.Unlock()
 				for _, ballot := range b.Ballots {
-					counts[b.Referendum][ballot.Choice]++
+					counts[b.Referendum][choices[ballot]]++
 				}
 			},
 			Progress: func(d, all int64) { done, total = d, all },

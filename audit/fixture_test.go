@@ -3,16 +3,19 @@ package audit_test
 import (
 	"crypto/sha256"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
 
 	"referendum/audit"
+	"referendum/elgamal"
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
 	"referendum/internal/server/public/publictest"
 	"referendum/record"
+	"referendum/record/recordtest"
 	"referendum/shuffle"
 	"referendum/shuffle/shuffletest"
 	"referendum/sig"
@@ -26,11 +29,7 @@ const (
 	federal, local                       = 0, 1
 )
 
-var testFederation = sync.OnceValue(func() *federationtest.Federation { return federationUnder(federation.Version) })
-
-var firstFederation = sync.OnceValue(func() *federationtest.Federation { return federationUnder(federation.FirstVersion) })
-
-func federationUnder(version int) *federationtest.Federation {
+var testFederation = sync.OnceValue(func() *federationtest.Federation {
 	mixing := federation.DefaultMixing()
 	mixing.Largest = federation.MaxBatch
 	mixing.Floor = federation.MinFloor
@@ -41,9 +40,9 @@ func federationUnder(version int) *federationtest.Federation {
 			{ID: "ISLAND", Parent: "TOP", Voters: 30},
 		},
 		Referenda: []federation.DraftReferendum{{ID: "federal"}, {ID: "local", District: "TOWN"}},
-		Mixing:    mixing, Version: version,
+		Mixing:    mixing,
 	})
-}
+})
 
 // A run is one shuffle, played by the real code.
 type run struct {
@@ -55,9 +54,18 @@ type run struct {
 // play shuffles the voters from first on. One never commits, and one commits but
 // sends no vector.
 func play(f *federationtest.Federation, office, first, voters int, seed uint64) run {
+	return playWith(f, office, first, voters, seed, nil)
+}
+
+// playWith is play in which the voter at place 1 uses the given secrets, if any.
+func playWith(f *federationtest.Federation, office, first, voters int, seed uint64, secrets []elgamal.Secret) run {
 	config := shuffletest.Config{Federation: f, Office: office, Seed: seed, Memo: sig.NewMemo(1 << 14)}
 	config.Voters = shuffletest.First(first + voters)[first:]
 	r := run{Batch: shuffletest.NewBatch(config)}
+	for place, seat := range r.Seats {
+		seat.Choice = place % 3
+	}
+	r.Seats[1].Secrets = slices.Clone(secrets)
 	end := must.Get(r.Play([]int{3}, []int{11}))
 	r.transcript, r.Result = end.Transcript, end.Result
 	return r
@@ -71,7 +79,7 @@ func (r run) batch(lane int) record.Batch {
 func (r run) ballots(lane int) (ballots []record.Ballot) {
 	for place := range r.Members.All() {
 		if place > 0 {
-			ballots = append(ballots, record.NewBallot(r.Federation.Manifest, r.Result.Run, r.Lanes[lane], &r.Seats[place].Tokens[lane], place%3))
+			ballots = append(ballots, r.Seats[place].Ballots[lane])
 		}
 	}
 	return ballots
@@ -101,10 +109,7 @@ func sealRuns(n *publictest.Network, office int, runs ...run) {
 		box := record.NewBox(n.Manifest, office, referendum)
 		for _, r := range runs {
 			n.Offices[office].Change(func() { n.Offices[office].Transcripts[r.Result.Run] = r.transcript })
-			box.Issue(r.batch(lane))
-			for _, ballot := range r.ballots(lane) {
-				box.Add(&ballot)
-			}
+			box.Save(r.batch(lane), recordtest.Intake(recordtest.Key(n.Federation, office, referendum), box, r.ballots(lane)...))
 		}
 		n.SealLog(box.Seal())
 	}

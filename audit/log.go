@@ -1,9 +1,11 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 
 	"referendum/api"
+	"referendum/elgamal"
 	"referendum/record"
 )
 
@@ -15,6 +17,10 @@ func (o *municipal) checkLog(ctx context.Context, seal *record.SignedSeal) error
 	if err != nil {
 		return err
 	}
+	opening, err := o.readOpening(ctx, seal.Seal)
+	if err != nil {
+		return err
+	}
 	outline, err := read(ctx, o.auditor, o.office, func(r api.Reader) (*api.Outline, error) { return r.Outline(seal.Seal) })
 	if err != nil {
 		return err
@@ -22,9 +28,9 @@ func (o *municipal) checkLog(ctx context.Context, seal *record.SignedSeal) error
 	bundles := inOrder(o.width/2+1, upTo(outline.Bundles()), func(n int) ([][]byte, error) {
 		return read(ctx, o.auditor, o.office, func(r api.Reader) ([][]byte, error) { return r.Bundle(outline, n) })
 	})
-	check := func(s stretch) (checkedStretch, error) { return o.checkStretch(ctx, seal.Referendum, s) }
+	check := func(s stretch) (checkedStretch, error) { return o.checkStretch(ctx, seal.Referendum, opening, s) }
 
-	count := newRecount(o.manifest, o.roll, seal.Seal)
+	count := newRecount(o.manifest, o.roll, seal.Seal, opening)
 	for checked, fault := range inOrder(o.width, stretches(bundles), check) {
 		if err := o.countStretch(count, checked); err != nil {
 			return err
@@ -48,12 +54,17 @@ func (o *municipal) checkLog(ctx context.Context, seal *record.SignedSeal) error
 // A checkedStretch is what a stretch holds before its first fault.
 type checkedStretch struct {
 	batches []Batch
+	sum     elgamal.Sum // of their encrypted ballots, if they have any
 	tail    tail
 	orders  []*record.Order // the tail's first entries, opened
 }
 
-func (o *municipal) checkStretch(ctx context.Context, referendum int, s stretch) (c checkedStretch, err error) {
-	if c.batches, err = o.checkGroups(ctx, referendum, s.groups); err != nil || o.shallow {
+func (o *municipal) checkStretch(ctx context.Context, referendum int, opening *record.Opening, s stretch) (c checkedStretch, err error) {
+	c.batches, err = o.checkGroups(ctx, referendum, s.groups)
+	if o.shallow {
+		return c, err
+	}
+	if err := cmp.Or(c.checkProofs(opening), err); err != nil {
 		return c, err
 	}
 	if c.orders, err = o.checkTail(&s.tail); err == nil {
@@ -70,6 +81,9 @@ func (o *municipal) countStretch(count *recount, c checkedStretch) error {
 			}
 		}
 		o.count(batch)
+	}
+	if err := count.addSum(c.sum); err != nil {
+		return err
 	}
 	o.advance(len(c.tail.entries))
 	if err := count.addTail(&c.tail, c.orders); err != nil {

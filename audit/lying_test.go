@@ -8,11 +8,12 @@ import (
 	"testing"
 
 	"referendum/audit"
-	"referendum/federation/federationtest"
+	"referendum/elgamal"
 	"referendum/internal/base/must"
 	"referendum/internal/server/public/publictest"
 	"referendum/merkle"
 	"referendum/record"
+	"referendum/record/recordtest"
 	"referendum/shuffle"
 	"referendum/wire"
 )
@@ -22,13 +23,16 @@ import (
 type forgery struct {
 	entries     []record.Entry
 	transcripts [][]byte
-	tally       func(*record.Tally) // changes the seal's honest sum of the entries
+	// These change what honestly follows from the entries.
+	closing func(*record.Closing)
+	opening func(*record.Opening)
+	seal    func(*record.Seal)
 }
 
 func (f *forgery) add(r run) {
 	ballots := r.ballots(local)
 	f.entries = append(f.entries, record.Entry{Batch: new(r.batch(local))})
-	slices.SortFunc(ballots, func(a, b record.Ballot) int { return record.CompareTags(a.Tag(), b.Tag()) })
+	slices.SortFunc(ballots, func(a, b record.Ballot) int { return record.CompareBallots(&a, &b) })
 	for _, ballot := range ballots {
 		f.entries = append(f.entries, record.Entry{Ballot: ballot})
 	}
@@ -41,6 +45,7 @@ func (f *forgery) publish(n *publictest.Network, archive files) {
 	seal.Counts = make([]uint64, 3)
 	var leaves []merkle.Hash
 	var bundle, tile []byte
+	var ballots []elgamal.Ballot
 	for _, e := range f.entries {
 		encoded := e.Ballot.Append(nil)
 		if e.Batch != nil {
@@ -51,46 +56,58 @@ func (f *forgery) publish(n *publictest.Network, archive files) {
 					archive["offices/TOWN/transcripts/"+e.Batch.Run.String()] = transcript
 				}
 			}
-		} else if seal.Ballots() < seal.Tokens {
-			seal.Counts[e.Ballot.Choice%3]++
+		} else if uint64(len(ballots)) < seal.Tokens {
+			ballots = append(ballots, elgamal.Ballot(e.Ballot.Encrypted))
 		}
 		leaf := merkle.LeafHash(encoded)
 		leaves, tile = append(leaves, leaf), append(tile, leaf[:]...)
 		bundle = append(wire.AppendU16(bundle, len(encoded)), encoded...)
 	}
 	seal.Root = merkle.New(leaves).Root()
-	if f.tally != nil {
-		f.tally(&seal.Tally)
-	}
 	const dir = "offices/TOWN/referenda/local/"
+	if sum, bad := recordtest.Key(n.Federation, town, local).Verify(ballots); len(bad) < len(ballots) {
+		closing := record.Closing{Office: town, Referendum: local, Size: seal.Size, Root: seal.Root, Saved: uint64(len(ballots) - len(bad)), Sum: sum}
+		change(f.closing, &closing)
+		opening := recordtest.Opening(n.Federation, closing)
+		change(f.opening, opening)
+		seal, archive[dir+"opening"] = *opening.Count(&seal), opening.Encode()
+	}
+	change(f.seal, &seal)
 	archive[dir+"seal"] = n.Majority(town, record.PurposeSeal, seal.Text(n.Manifest)).Append(nil)
 	archive[dir+"checkpoint"] = n.Checkpoint(&seal)
 	archive[fmt.Sprint(dir, "tile/0/000.p/", len(leaves))] = tile
 	archive[fmt.Sprint(dir, "tile/entries/000.p/", len(leaves))] = bundle
 }
 
-// resign replaces the ballot at an entry with another that its token signed.
-func (f *forgery) resign(r run, entry, referendum, choice int) record.Entry {
+func change[T any](how func(*T), what *T) {
+	if how != nil {
+		how(what)
+	}
+}
+
+// resign returns another ballot of the token at an entry.
+func (f *forgery) resign(r run, entry int, key *elgamal.Key, referendum, choice int) record.Entry {
 	for _, seat := range r.Seats {
-		if len(seat.Tokens) > 0 && seat.Tokens[local].Public() == f.entries[entry].Ballot.Token {
-			return record.Entry{Ballot: record.NewBallot(r.Federation.Manifest, r.Result.Run, referendum, &seat.Tokens[local], choice)}
+		if len(seat.Secrets) > 0 && seat.Ballots[local].Token == f.entries[entry].Ballot.Token {
+			return record.Entry{Ballot: record.Encrypt(key, r.Result.Run, referendum, seat.Secrets[local], choice)}
 		}
 	}
 	panic("no such token")
 }
 
-// Each forgery starts from an honest log: the batch, then 19 ballots of 20 tokens.
-func TestAnOfficeThatSignsALieIsCaught(t *testing.T) {
-	t.Run("version 1", func(t *testing.T) { catchLies(t, firstFederation()) })
-	t.Run("version 3", func(t *testing.T) { catchLies(t, testFederation()) })
+// changeChoice swaps two options in the ciphertext at an entry.
+func (f *forgery) changeChoice(entry int) {
+	b := &f.entries[entry].Ballot
+	b.Encrypted = b.Encrypted[:32] + b.Encrypted[64:96] + b.Encrypted[32:64] + b.Encrypted[96:]
 }
 
-func catchLies(t *testing.T, fed *federationtest.Federation) {
-	first := play(fed, town, 0, 22, 1)
+// Each forgery starts from an honest log: the batch, then 19 ballots of 20 tokens.
+func TestAnOfficeThatSignsALieIsCaught(t *testing.T) {
+	fed := testFederation()
+	first, key := play(fed, town, 0, 22, 1), recordtest.Key(fed, town, local)
 	n := voteOf(t, fed, first)
 	honest := load(t, download(t, n.Client()))
-	m, invented := n.Manifest, record.NewTokenKey(n.Manifest, first.Result.Run, local, [32]byte{1})
-	stuffed := record.Entry{Ballot: record.NewBallot(m, first.Result.Run, local, &invented, 0)}
+	m, stuffed := n.Manifest, record.Entry{Ballot: recordtest.Ballot(fed, town, first.Result.Run, local, 0, 0)}
 	inOrder := func(runs ...run) []run {
 		return slices.SortedFunc(slices.Values(runs), func(a, b run) int { return record.CompareRuns(a.Result.Run, b.Result.Run) })
 	}
@@ -102,28 +119,32 @@ func catchLies(t *testing.T, fed *federationtest.Federation) {
 		forge      func(*forgery)
 	}{
 		{"nothing", "", func(*forgery) {}},
-		{"a choice changed", ", entry 5: the ballot's signature is false", func(f *forgery) {
-			f.entries[5].Ballot.Choice = (f.entries[5].Ballot.Choice + 1) % 3
+		{"a choice changed", ", entry 5: the ballot's proof is false", func(f *forgery) {
+			f.changeChoice(5)
 		}},
-		{"a choice changed, and a later ballot at fault too", ", entry 5: the ballot's signature is false", func(f *forgery) {
-			f.entries[5].Ballot.Choice = (f.entries[5].Ballot.Choice + 1) % 3
-			f.entries[9] = f.entries[8]
+		{"two choices changed", ", entry 5: the ballot's proof is false", func(f *forgery) {
+			f.changeChoice(5)
+			f.changeChoice(9)
 		}},
+		{"a ballot under a second set of keys", ", entry 5: the ballot's proof is false", func(f *forgery) {
+			f.entries[5] = f.resign(first, 5, recordtest.KeySetFrom(fed, town, m.Holders(town)[1]).Key(local), local, 0)
+		}},
+		{"a plain ballot", ", entry 5: *not encrypted", func(f *forgery) { f.entries[5].Ballot.Encrypted = "" }},
 		{"an invented token", ", entry 20: the ballot's token was never issued", func(f *forgery) { f.entries = append(f.entries, stuffed) }},
 		{"a ballot repeated", ", entry 6: the token is counted twice", func(f *forgery) { f.entries[6] = f.entries[5] }},
 		{"a token with two choices", ", entry 6: the token is counted twice", func(f *forgery) {
-			f.entries[5], f.entries[6] = f.resign(first, 5, local, 0), f.resign(first, 5, local, 1)
+			f.entries[5], f.entries[6] = f.resign(first, 5, key, local, 0), f.resign(first, 5, key, local, 1)
 		}},
 		{"a ballot repeated further on", ", entry 20: the ballot is out of order", func(f *forgery) { f.entries = append(f.entries, f.entries[1]) }},
 		{"more ballots than tokens", ", entry 21: the batch has more ballots", func(f *forgery) {
-			last := record.NewBallot(m, first.Result.Run, local, &first.Seats[0].Tokens[local], 0)
+			last := first.Seats[0].Ballots[local]
 			f.entries = append(f.entries, record.Entry{Ballot: last})
-			slices.SortFunc(f.entries[1:], func(a, b record.Entry) int { return record.CompareTags(a.Ballot.Tag(), b.Ballot.Tag()) })
+			slices.SortFunc(f.entries[1:], func(a, b record.Entry) int { return record.CompareBallots(&a.Ballot, &b.Ballot) })
 			f.entries = append(f.entries, stuffed)
 		}},
 		{"ballots in order of arrival", ", entry 3: the ballot is out of order", func(f *forgery) { slices.Reverse(f.entries[2:4]) }},
-		{"an option that does not exist", ", entry 5: *no option number", func(f *forgery) { f.entries[5] = f.resign(first, 5, local, record.Choices(m, local)) }},
-		{"a ballot of another referendum", ", entry 5: the ballot is of another referendum", func(f *forgery) { f.entries[5] = f.resign(first, 5, federal, 0) }},
+		{"an option that does not exist", ", entry 5: the ballot's proof is false", func(f *forgery) { f.entries[5] = f.resign(first, 5, key, local, record.Choices(m, local)) }},
+		{"a ballot of another referendum", ", entry 5: the ballot is of another referendum", func(f *forgery) { f.entries[5] = f.resign(first, 5, recordtest.Key(fed, town, federal), federal, 0) }},
 		{"a ballot of another run", ", entry 5: the ballot does not follow", func(f *forgery) { f.entries[5].Ballot.Run[9]++ }},
 		{"a ballot before its batch", ", entry 0: the ballot does not follow", func(f *forgery) { slices.Reverse(f.entries[:2]) }},
 		{"a batch repeated", ", entry 20: the batch is repeated", func(f *forgery) { f.add(first) }},
@@ -132,17 +153,17 @@ func catchLies(t *testing.T, fed *federationtest.Federation) {
 			f.add(other[1])
 			f.add(other[0])
 		}},
-		{"a choice changed in a later batch", ", entry 25: the ballot's signature is false", func(f *forgery) {
+		{"a choice changed in a later batch", ", entry 25: the ballot's proof is false", func(f *forgery) {
 			*f = forgery{}
 			f.add(other[0])
 			f.add(other[1])
-			f.entries[25].Ballot.Choice = (f.entries[25].Ballot.Choice + 1) % 3
+			f.changeChoice(25)
 		}},
-		{"a choice changed, and a later batch at fault too", ", entry 19: the ballot's signature is false", func(f *forgery) {
+		{"a choice changed, and a later batch at fault too", ", entry 19: the ballot's proof is false", func(f *forgery) {
 			*f = forgery{}
 			f.add(other[0])
 			f.add(other[1])
-			f.entries[19].Ballot.Choice = (f.entries[19].Ballot.Choice + 1) % 3
+			f.changeChoice(19)
 			f.entries[26] = f.entries[25]
 		}},
 		{"a member's false signature in a later batch", ", entry 20: the transcript of run *holds a false signature", func(f *forgery) {
@@ -160,7 +181,7 @@ func catchLies(t *testing.T, fed *federationtest.Federation) {
 			f.add(rerun[1])
 		}},
 		{"tokens that no shuffle gave", ", entry 0: the batch's tokens are not those", func(f *forgery) {
-			f.entries[0].Batch.Polynomial = shuffle.NewPolynomial([]shuffle.Tag{stuffed.Ballot.Tag()})
+			f.entries[0].Batch.Polynomial = shuffle.NewPolynomial([]shuffle.Tag{stuffed.Ballot.Tag(m, town)})
 			f.entries = []record.Entry{f.entries[0], stuffed}
 		}},
 		{"the tokens of another lane", ", entry 0: the batch's tokens are not those", func(f *forgery) {
@@ -173,10 +194,27 @@ func catchLies(t *testing.T, fed *federationtest.Federation) {
 		{"the voters of another office", ", entry 0: the transcript of run *not on the roll", func(f *forgery) {
 			*f = forgery{entries: []record.Entry{{Batch: new(foreign.batch(0))}}, transcripts: [][]byte{foreign.transcript}}
 		}},
-		{"a count moved", ": the seal says 20 tokens", func(f *forgery) {
-			f.tally = func(t *record.Tally) { t.Counts[0], t.Counts[1] = t.Counts[0]+1, t.Counts[1]-1 }
+		{"a token in two batches", ", entry *: the token is counted twice", func(f *forgery) {
+			*f = forgery{}
+			for _, r := range inOrder(first, playWith(fed, town, 22, 22, 2, first.Seats[1].Secrets)) {
+				f.add(r)
+			}
 		}},
-		{"a token too many", ": the seal says 21 tokens", func(f *forgery) { f.tally = func(t *record.Tally) { t.Tokens++ } }},
+		{"a token too many", ": the seal says 21 tokens", func(f *forgery) { f.seal = func(s *record.Seal) { s.Tokens++ } }},
+		{"a ballot left out of the sum", ": the closing's sum is false", func(f *forgery) {
+			f.closing = func(c *record.Closing) { c.Saved, c.Sum = 1, elgamal.Ballot(f.entries[1].Ballot.Encrypted).Sum() }
+		}},
+		{"a ballot swapped in the sum", ": the closing's sum is false", func(f *forgery) {
+			f.closing = func(c *record.Closing) {
+				c.Sum = elgamal.Ballot(stuffed.Ballot.Encrypted).Sum()
+				for _, e := range f.entries[2:] {
+					c.Sum = must.Get(elgamal.Add(c.Sum, elgamal.Ballot(e.Ballot.Encrypted).Sum()))
+				}
+			}
+		}},
+		{"a seal that names no closing", ", entry 1: the log has a ballot, and the seal names no closing", func(f *forgery) {
+			f.seal = func(s *record.Seal) { s.Closing, s.Counts = merkle.Hash{}, []uint64{0, 0, 0} }
+		}},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			var f forgery
@@ -188,6 +226,30 @@ func catchLies(t *testing.T, fed *federationtest.Federation) {
 				wantFindings(t, report, "invalid: office TOWN, referendum local"+c.want)
 			}
 		})
+	}
+}
+
+// No signature covers an opening as a whole, so a false one may be one replica's doing.
+func TestAFalseShareOrCountIsNamed(t *testing.T) {
+	first := townRuns()[0]
+	n := finishedVote(t, first)
+	honest := load(t, download(t, n.Client()))
+	move := func(counts []uint64) []uint64 {
+		return slices.Concat([]uint64{counts[0] + 1, counts[1] - 1}, counts[2:])
+	}
+	for want, f := range map[string]forgery{
+		"the office's share is false":              {opening: func(o *record.Opening) { o.OfficeShare = o.HoldersShare }},
+		"the holders' share is false":              {opening: func(o *record.Opening) { o.HoldersShare = o.OfficeShare }},
+		"the count of choice number 0 is false":    {opening: func(o *record.Opening) { o.Counts = move(o.Counts) }},
+		"no majority of the holders has recorded":  {opening: func(o *record.Opening) { o.Records = o.Records[:1] }},
+		"counts are not what the sum decrypts to":  {seal: func(s *record.Seal) { s.Counts = move(s.Counts) }},
+		"the closing is of another log than the s": {closing: func(c *record.Closing) { c.Root[0]++ }},
+	} {
+		f.add(first)
+		report := f.audit(t, n, honest)
+		if wantFindings(t, report, "*"+want); !report.Wrong() {
+			t.Errorf("%s, and the audit is only incomplete", want)
+		}
 	}
 }
 

@@ -61,7 +61,10 @@ type checkedGroup struct {
 	fault            error
 }
 
-var errForged = errors.New("the ballot's signature is false")
+var (
+	errForged = errors.New("the ballot's signature is false")
+	errTwice  = errors.New("the token is counted twice")
+)
 
 // checkGroups returns the batches before the first fault, and that fault. All
 // their signatures are verified in one go, since a longer equation is cheaper.
@@ -133,31 +136,28 @@ func (o *municipal) checkTranscript(ctx context.Context, batch *record.Batch, si
 
 func hashPolynomial(p shuffle.Polynomial) merkle.Hash { return sha256.Sum256(p.Append(nil)) }
 
-// checkBallots makes sure that each ballot has a token of its batch. Tags must
-// ascend, so no token stands twice. It may leave signatures to the caller.
+// checkBallots makes sure that each ballot has a token of its batch. They must
+// ascend, so no token stands twice in it. It leaves proofs and signatures to the caller.
 func (o *municipal) checkBallots(referendum int, g *group, signatures *sig.Batch) error {
-	var last shuffle.Tag
 	for i := range g.ballots {
 		ballot := &g.ballots[i]
-		tag := ballot.Tag()
-		err := ballot.CheckChoice(o.manifest, o.office)
+		err := ballot.CheckForm(o.manifest, o.office)
 		switch {
 		case err != nil:
 		case ballot.Referendum != referendum:
 			err = errors.New("the ballot is of another referendum")
-		case !g.batch.Polynomial.IsRoot(tag):
+		case !g.batch.Polynomial.IsRoot(ballot.Tag(o.manifest, o.office)):
 			err = errors.New("the ballot's token was never issued")
-		case i > 0 && tag == last:
-			err = errors.New("the token is counted twice")
-		case i > 0 && record.CompareTags(last, tag) > 0:
+		case i > 0 && ballot.Token == g.ballots[i-1].Token:
+			err = errTwice
+		case i > 0 && record.CompareBallots(&g.ballots[i-1], ballot) > 0:
 			err = errors.New("the ballot is out of order")
-		case ballot.CheckSignature(o.manifest, signatures) != nil:
+		case ballot.Encrypted == "" && ballot.CheckSignature(o.manifest, signatures) != nil:
 			err = errForged
 		}
 		if err != nil {
 			return g.at(1+i, invalidError{err})
 		}
-		last = tag
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"referendum/api"
+	"referendum/elgamal"
 	"referendum/federation"
 	"referendum/record"
 	"referendum/sig"
@@ -12,17 +13,21 @@ type recount struct {
 	manifest *federation.Manifest
 	roll     *federation.Roll
 	seal     *record.Seal
+	opening  *record.Opening // nil if the seal names no closing
 
 	tally       record.Tally
-	served      []bool // by place on the roll: who has had a token
+	sum         elgamal.Sum   // of the encrypted ballots
+	tokens      record.Tokens // the same
+	served      []bool        // by place on the roll: who has had a token
 	amendments  *record.Amendments
 	changes     Changes
 	lastRequest sig.PublicKey
 }
 
-func newRecount(m *federation.Manifest, roll *federation.Roll, seal *record.Seal) *recount {
+func newRecount(m *federation.Manifest, roll *federation.Roll, seal *record.Seal, opening *record.Opening) *recount {
 	return &recount{
-		manifest: m, roll: roll, seal: seal,
+		manifest: m, roll: roll, seal: seal, opening: opening,
+		sum: elgamal.EmptySum(record.Choices(m, seal.Referendum)), tokens: record.Tokens{},
 		tally:      record.NewTally(m, seal.Referendum),
 		served:     make([]bool, roll.Len()),
 		amendments: record.NewAmendments(m, seal.Office, roll),
@@ -39,7 +44,11 @@ func (c *recount) add(b Batch) error {
 	}
 	c.tally.Tokens += uint64(len(b.Members))
 	for i := range b.Ballots {
-		c.tally.Count(b.Ballots[i].Choice)
+		if ballot := &b.Ballots[i]; ballot.Encrypted == "" {
+			c.tally.Count(ballot.Plain.Choice)
+		} else if err := c.addEncrypted(ballot); err != nil {
+			return api.EntryError{Index: b.Entry + 1 + i, Err: err}
+		}
 	}
 	return nil
 }
@@ -50,6 +59,9 @@ func (c *recount) finish() error {
 		if served && !c.amendments.Entitled(place) {
 			return invalid("credential %d of the roll has a token, but it was cancelled or is of the reserve and was never issued", place)
 		}
+	}
+	if err := c.decrypt(); err != nil {
+		return err
 	}
 	if got, want := c.tally.Paper, c.seal.Paper; got != want {
 		return invalid("the seal says that %d vote on paper, but the log holds %d such orders", want, got)

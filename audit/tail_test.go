@@ -30,8 +30,8 @@ func TestTheTailOfALogIsRecounted(t *testing.T) {
 	audited := func(replaced int) (report *audit.Report, notServed int) {
 		n, box := publictest.Start(t, f), record.NewBox(m, 0, 0)
 		n.Offices[0].Change(func() { n.Offices[0].Transcripts[r.Result.Run] = r.transcript })
-		box.Issue(r.batch(0))
-		box.Add(new(record.NewBallot(m, r.Result.Run, 0, &r.Seats[0].Tokens[0], record.NoAnswer(m, 0))))
+		skipped := record.Encrypt(recordtest.Key(f, 0, 0), r.Result.Run, 0, r.Seats[0].Secrets[0], record.NoAnswer(m, 0))
+		box.Save(r.batch(0), recordtest.Intake(recordtest.Key(f, 0, 0), box, skipped))
 		for i := range 1200 {
 			box.NotServed(recordtest.Request(f, 0, 10+i%600))
 		}

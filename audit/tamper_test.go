@@ -1,7 +1,6 @@
 package audit_test
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"io/fs"
@@ -41,9 +40,6 @@ func load(t testing.TB, dir string) files {
 var memo = sig.NewMemo(1 << 10)
 
 func (f files) Manifest() *federation.Manifest {
-	if bytes.Equal(f["manifest"], firstFederation().Frozen) {
-		return firstFederation().Manifest
-	}
 	return testFederation().Manifest
 }
 
@@ -135,7 +131,7 @@ func TestAnAlteredEntryIsNamed(t *testing.T) {
 	archive := load(t, download(t, finishedVote(t, townRuns()...).Client()))
 	const name = "offices/TOWN/referenda/federal/tile/entries/001.p/30"
 	body := slices.Clone(archive[name])
-	body[len(body)-len(sig.Signature{})-1] ^= 1 // the choice of the last ballot
+	body[len(body)-1] ^= 1 // in the last ballot
 	_, report := archive.auditWith(t, name, body)
 	wantFindings(t, report, "altered: office TOWN, referendum federal, entry 285: referenda/federal/tile/entries/001.p/30:")
 }

@@ -34,6 +34,9 @@ type Ballot []byte
 // BallotSize is the length of a ballot for so many choices.
 func BallotSize(choices int) int { return (ballotPoints(choices) + choices) * size }
 
+// ChoicesOf undoes BallotSize.
+func ChoicesOf(ballotSize int) int { return (ballotSize - BallotSize(0)) / (2 * size) }
+
 func ballotPoints(choices int) int { return 1 + choices + 4 }
 
 // Token returns R. The ballot must have a ballot's length.

@@ -2,6 +2,7 @@ package elgamal
 
 import (
 	"fmt"
+	"slices"
 
 	"referendum/sig"
 	"referendum/wire"
@@ -65,7 +66,7 @@ func Derive(secret [32]byte, scope sig.Digest, side Side, choices int) *SecretPa
 
 // Public returns what the side publishes.
 func (p *SecretPart) Public() Part {
-	return p.appendProof(append([]byte(nil), p.points...), possession(p.context, p.points), nil)
+	return p.appendProof(slices.Clone(p.points), possession(p.context, p.points), nil)
 }
 
 func possession(context sig.Digest, points []byte) sig.Digest {
@@ -75,6 +76,7 @@ func possession(context sig.Digest, points []byte) sig.Digest {
 // A checkedPart is a Part whose proof is true.
 type checkedPart struct {
 	context sig.Digest
+	whole   Part
 	encoded []byte // the points alone
 	points  []*point
 }
@@ -87,7 +89,8 @@ func CheckPart(scope sig.Digest, side Side, choices int, part Part) error {
 
 func checkPart(scope sig.Digest, side Side, choices int, part Part) (checkedPart, error) {
 	if choices >= 1 && choices <= MaxChoices && len(part) == PartSize(choices) {
-		p := checkedPart{context: partContext(scope, side, choices), encoded: append([]byte(nil), part[:choices*size]...)}
+		p := checkedPart{context: partContext(scope, side, choices), whole: slices.Clone(part)}
+		p.encoded = p.whole[:choices*size]
 		var ok bool
 		if p.points, ok = decodePoints(p.encoded); ok && proofHolds(part[choices*size:], possession(p.context, p.encoded), p.points, nil, nil) {
 			return p, nil
@@ -122,6 +125,9 @@ func NewKey(scope sig.Digest, choices int, office, holders Part) (*Key, error) {
 
 // ID covers the scope and both parts. A ballot is true only for its key's ID.
 func (k *Key) ID() sig.Digest { return k.id }
+
+// Part returns one side's part, which the caller must not change.
+func (k *Key) Part(side Side) Part { return k.parts[side].whole }
 
 // Choices returns the number of choices.
 func (k *Key) Choices() int { return len(k.points) }

@@ -1,6 +1,9 @@
 package elgamal
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+)
 
 // A Sum is the ciphertexts of some ballots, added up: R, and then each Cⱼ.
 type Sum []byte
@@ -12,14 +15,14 @@ func SumSize(choices int) int { return (1 + choices) * size }
 func EmptySum(choices int) Sum { return make(Sum, SumSize(choices)) }
 
 // Sum returns the sum of this ballot alone. It must have a ballot's length.
-func (b Ballot) Sum() Sum {
-	choices := (len(b) - BallotSize(0)) / (2 * size)
-	return Sum(b[:SumSize(choices):SumSize(choices)])
-}
+func (b Ballot) Sum() Sum { return Sum(slices.Clip(b[:SumSize(ChoicesOf(len(b)))])) }
+
+// Choices undoes SumSize.
+func (s Sum) Choices() int { return max(len(s)/size-1, 0) }
 
 // Add adds up one or more sums for the same key.
 func Add(sums ...Sum) (Sum, error) {
-	t := emptyTotal(max(len(sums[0])/size-1, 0))
+	t := emptyTotal(sums[0].Choices())
 	for _, sum := range sums {
 		points, err := decodeSum(sum, len(t)-1)
 		if err != nil {

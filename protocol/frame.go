@@ -40,8 +40,8 @@ const TooLate = "\x01"
 
 // Limits on the size of a frame, in bytes.
 const (
-	// MaxVoterFrame fits a vector of 32 lanes in a batch of 200.
-	MaxVoterFrame = 128 << 10
+	// MaxVoterFrame fits a vector of 32 lanes in a batch of 200, with ballots of 32 options.
+	MaxVoterFrame = 192 << 10
 	// MaxServerFrame fits the receipts of such a batch.
 	MaxServerFrame = 256 << 10
 )

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"referendum/elgamal"
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
@@ -65,7 +66,7 @@ func messages() map[string]message {
 	batch := shuffletest.NewBatch(shuffletest.Config{Federation: f, Voters: shuffletest.First(f.Manifest.Mixing.Floor)})
 	spare := must.Get(batch.Play(nil, nil)).Spare
 	signatures := f.Majority(0, protocol.PurposeHold, nil).Signatures
-	receipts := &record.Receipts{Bundle: record.NewBundle(spare.Run, 1, batch.Seats[0].Casts), Signatures: signatures}
+	receipts := &record.Receipts{Bundle: record.NewBundle(spare.Run, 1, batch.Seats[0].Ballots...), Signatures: signatures}
 	return map[string]message{
 		"join":     codec(join(), func(j protocol.Join) []byte { return body(j.Frame()) }, protocol.ParseJoin),
 		"queued":   codec(protocol.Queued{Waiting: 1, Needed: 2, Gathering: federationtest.Opens}, func(q protocol.Queued) []byte { return body(q.Frame()) }, protocol.ParseQueued),
@@ -188,7 +189,7 @@ func TestLargestFramesFitTheirLimits(t *testing.T) {
 	header := shuffle.Header{Lanes: all, Size: federation.MaxBatch}
 	vector := shuffle.Vector{
 		Lanes: all, Seeds: make([]shuffle.Seed, 24), Data: make([]byte, header.VectorSize()),
-		Deposit: make([]byte, sig.SealOverhead+32+federation.MaxLanes*shuffle.EnvelopeSize),
+		Deposit: make([]byte, sig.SealOverhead+32+federation.MaxLanes*(elgamal.BallotSize(elgamal.MaxChoices)+sig.SealOverhead)),
 	}
 	signed := vector.Sign(f.Manifest, 0, new(f.Credentials[0][0].Key()))
 	must.Get(shuffle.ParseVector(signed))

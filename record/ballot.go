@@ -1,6 +1,9 @@
 package record
 
 import (
+	"fmt"
+
+	"referendum/elgamal"
 	"referendum/federation"
 	"referendum/merkle"
 	"referendum/shuffle"
@@ -8,22 +11,27 @@ import (
 	"referendum/wire"
 )
 
-// Sizes of the encodings, in bytes.
-const (
-	BallotSize = signedSize + len(sig.Signature{})
-	CastSize   = BallotSize + len(Salt{})
-
-	signedSize = 2 + len(shuffle.RunID{}) + 4 + len(sig.PublicKey{}) + 1
-)
-
-// A Ballot is one choice, signed by a token. Nothing in it names the voter.
+// A Ballot is one token's choice, as it stands in a sealed log. Nothing in it names
+// the voter, and only its secret shows the choice.
 type Ballot struct {
+	// Run is the batch that it stands under. An encrypted ballot is true in any run.
 	Run        shuffle.RunID
 	Referendum int
 	Token      sig.PublicKey
-	Choice     int // position among the referendum's options, or NoAnswer
-	Signature  sig.Signature
+	// Encrypted is an elgamal.Ballot, as a string so that ballots can be compared.
+	// Under a manifest of version 3 or earlier it is empty, and Plain is set.
+	Encrypted string
+	Plain     Plain
 }
+
+// The version of a ballot's entry.
+const (
+	plainBallot     = 1
+	encryptedBallot = 2
+)
+
+// Encrypted reports whether a vote's ballots are.
+func Encrypted(m *federation.Manifest) bool { return m.Version >= federation.KeysVersion }
 
 // NoAnswer returns the choice of a voter who was shown a question and skipped it.
 // Such a ballot is final, is counted apart, and adds to no turnout or quorum. It
@@ -41,79 +49,125 @@ func Choices(m *federation.Manifest, referendum int) int {
 	return len(m.Referenda[referendum].Options)
 }
 
-// Tag returns the tag of the ballot's token.
-func (b *Ballot) Tag() shuffle.Tag { return shuffle.TagOf(b.Run, b.Referendum, b.Token) }
+// Encrypt makes a secret's ballot. The key is the office's for that referendum, and
+// the choice is an option's position or NoAnswer.
+func Encrypt(key *elgamal.Key, run shuffle.RunID, referendum int, secret elgamal.Secret, choice int) Ballot {
+	return ballotOf(run, referendum, key.Encrypt(secret, choice))
+}
 
-// CheckChoice makes sure that the office holds the ballot's referendum, and
-// that the choice is one of its Choices.
-func (b *Ballot) CheckChoice(m *federation.Manifest, office int) error {
+func ballotOf(run shuffle.RunID, referendum int, encrypted elgamal.Ballot) Ballot {
+	return Ballot{Run: run, Referendum: referendum, Token: encrypted.Token(), Encrypted: string(encrypted)}
+}
+
+// Tag returns the tag of the ballot's token.
+func (b *Ballot) Tag(m *federation.Manifest, office int) shuffle.Tag {
+	if b.Encrypted == "" {
+		return b.plainTag()
+	}
+	return shuffle.TagIn(m, office, b.Referendum, b.Token)
+}
+
+// CheckForm makes sure that the office holds the ballot's referendum, and that the
+// ballot has the form of that referendum's. It checks no proof or signature.
+func (b *Ballot) CheckForm(m *federation.Manifest, office int) error {
 	if err := checkHolds(m, office, b.Referendum); err != nil {
 		return err
 	}
-	if b.Choice < 0 || b.Choice >= Choices(m, b.Referendum) {
-		return malformed("%s has no option number %d", m.Referenda[b.Referendum].ID, b.Choice)
-	}
-	return nil
-}
-
-// Check is CheckChoice, and also verifies the signature. Whether the token was
-// issued is for its batch to say.
-func (b *Ballot) Check(m *federation.Manifest, office int) error {
-	if err := b.CheckChoice(m, office); err != nil {
-		return err
-	}
-	var later sig.Batch
-	if b.CheckSignature(m, &later) != nil || later.Verify() != nil {
-		return errForged
+	switch id, choices := m.Referenda[b.Referendum].ID, Choices(m, b.Referendum); {
+	case Encrypted(m) && len(b.Encrypted) != elgamal.BallotSize(choices):
+		return malformed("the ballot is not encrypted for the %d choices of %s", choices, id)
+	case !Encrypted(m) && b.Encrypted != "":
+		return malformed("the ballots of %s are not encrypted", id)
+	case b.Plain.Choice < 0 || b.Plain.Choice >= choices:
+		return malformed("%s has no option number %d", id, b.Plain.Choice)
 	}
 	return nil
 }
 
 // Append appends the ballot as it stands in a sealed log.
 func (b *Ballot) Append(to []byte) []byte {
-	to = append(append(to, version, entryBallot), b.Run[:]...)
-	to = append(wire.AppendU32(to, b.Referendum), b.Token[:]...)
-	return append(wire.AppendU8(to, b.Choice), b.Signature[:]...)
+	if b.Encrypted == "" {
+		return b.appendPlain(appendBallotHead(to, b.Run, b.Referendum, 0))
+	}
+	return append(appendBallotHead(to, b.Run, b.Referendum, elgamal.ChoicesOf(len(b.Encrypted))), b.Encrypted...)
+}
+
+// ballotHeadSize is the most that comes before a ballot's token.
+const ballotHeadSize = 2 + len(shuffle.RunID{}) + 4 + 1
+
+// appendBallotHead appends what the ballots of a batch share. A plain one has no
+// number of choices.
+func appendBallotHead(to []byte, run shuffle.RunID, referendum, choices int) []byte {
+	if choices == 0 {
+		return wire.AppendU32(append(append(to, plainBallot, entryBallot), run[:]...), referendum)
+	}
+	return wire.AppendU8(wire.AppendU32(append(append(to, encryptedBallot, entryBallot), run[:]...), referendum), choices)
 }
 
 // ReadBallot reads what Append wrote.
 func ReadBallot(r *wire.Reader) (b Ballot) {
-	readEntryHead(r, entryBallot)
+	version := r.VersionUpTo(encryptedBallot)
+	readKind(r, entryBallot)
 	r.Fill(b.Run[:])
-	b.Referendum = r.U32()
-	r.Fill(b.Token[:])
-	b.Choice = r.U8()
-	r.Fill(b.Signature[:])
+	if b.Referendum = r.U32(); version == plainBallot {
+		b.readPlain(r)
+		return b
+	}
+	choices := r.U8()
+	if choices < 1 || choices > elgamal.MaxChoices {
+		r.Fail("a ballot of %d choices", choices)
+	}
+	b.Encrypted = string(r.Take(elgamal.BallotSize(choices)))
+	copy(b.Token[:], b.Encrypted)
 	return b
 }
 
 func (b *Ballot) leaf() merkle.Hash {
-	var buffer [BallotSize]byte
+	var buffer [512]byte
 	return merkle.LeafHash(b.Append(buffer[:0]))
 }
 
-// A Salt is a voter's random value that is never published.
-type Salt = [32]byte
-
-// A Cast is what a voter sends. A receipt shows its holder the hashes of other
-// casts in the same bundle; without the salt, those could be looked up in the
-// sealed log.
-type Cast struct {
-	Ballot
-	Salt Salt
+// A Secret is what shows an encrypted ballot's choice, with no network. It holds the
+// key's parts, which need no signature here: a ballot's proof is true under one key
+// only, and the office has checked it under its own.
+type Secret struct {
+	Seed            elgamal.Secret
+	Office, Holders elgamal.Part
 }
 
-// Append appends the ballot and then the salt.
-func (c *Cast) Append(to []byte) []byte { return append(c.Ballot.Append(to), c.Salt[:]...) }
-
-// ReadCast reads what Append wrote.
-func ReadCast(r *wire.Reader) Cast {
-	c := Cast{Ballot: ReadBallot(r)}
-	r.Fill(c.Salt[:])
-	return c
+// NewSecret returns the secret of a ballot that Encrypt made.
+func NewSecret(key *elgamal.Key, seed elgamal.Secret) *Secret {
+	return &Secret{seed, key.Part(elgamal.Office), key.Part(elgamal.Holders)}
 }
 
-func (c *Cast) leaf() merkle.Hash {
-	var buffer [CastSize]byte
-	return merkle.LeafHash(c.Append(buffer[:0]))
+// Append appends the secret.
+func (s *Secret) Append(b []byte) []byte {
+	return wire.AppendBytes(wire.AppendBytes(append(b, s.Seed[:]...), s.Office), s.Holders)
+}
+
+// ReadSecret reads what Append wrote.
+func ReadSecret(r *wire.Reader) *Secret {
+	s, most := new(Secret), elgamal.PartSize(elgamal.MaxChoices)
+	r.Fill(s.Seed[:])
+	s.Office, s.Holders = r.Bytes(most), r.Bytes(most)
+	return s
+}
+
+// Open returns the choice that a ballot of that office counts for. The device that
+// made the ballot and the secret cannot make it return another.
+func (s *Secret) Open(m *federation.Manifest, office int, b *Ballot) (int, error) {
+	if err := b.CheckForm(m, office); err != nil {
+		return 0, err
+	}
+	key, err := elgamal.NewKey(elgamal.Scope(m.Hash, office, b.Referendum), Choices(m, b.Referendum), s.Office, s.Holders)
+	if err != nil {
+		return 0, err
+	}
+	encrypted := elgamal.Ballot(b.Encrypted)
+	_, bad := key.Verify([]elgamal.Ballot{encrypted})
+	choice, ok := key.Open(encrypted, s.Seed)
+	if bad != nil || !ok {
+		return 0, fmt.Errorf("%w: the secret is not that of the ballot", ErrInconsistent)
+	}
+	return choice, nil
 }

@@ -5,37 +5,30 @@ import (
 	"maps"
 	"slices"
 
+	"referendum/elgamal"
 	"referendum/federation"
 	"referendum/merkle"
 	"referendum/shuffle"
 	"referendum/sig"
 )
 
-// A Standing says what a box makes of a ballot.
-type Standing uint8
-
-// The standings.
-const (
-	Fresh     Standing = iota // the token's first ballot
-	Repeated                  // byte for byte the ballot that the token has cast
-	TokenUsed                 // the token has cast another ballot
-	NoToken                   // the box has no such batch, token or option
-)
-
 // A Box gathers the batches and ballots of one referendum at one municipal
-// office. It sorts and hashes them as they come, so that sealing has little
-// left to do. A ballot takes about 160 bytes, with no pointer among them.
+// office. It sorts, hashes and adds them up as they come, so that sealing has little
+// left to do. A ballot takes about 75 bytes beside its own, with no pointer among them.
 type Box struct {
-	seal    Seal // but for the size and root
+	seal    Seal // but for the size and root, and the counts of encrypted ballots
 	runs    map[shuffle.RunID]*lane
 	choices int
+	saved   uint64
+	sum     elgamal.Sum // of the encrypted ballots
+	tokens  Tokens      // the same
 
 	orders    [][]byte                 // entries, as they were carried out
 	notServed map[sig.PublicKey][]byte // entries, by credential
 
 	// Room for later lanes. Each collection of garbage visits every object, so a
 	// large box has few.
-	slips  []slip
+	slips  []byte
 	leaves []merkle.Hash
 }
 
@@ -43,16 +36,24 @@ type Box struct {
 type lane struct {
 	Batch
 	leaf    merkle.Hash
-	ballots []slip        // by tag
+	choices int           // 0 if the ballots are plain
+	slips   []byte        // each ballot from its token on, in the order of the log
 	leaves  []merkle.Hash // of the ballots, until the sealed log takes them
 }
 
-// A slip is what a ballot has that its batch and box do not.
-type slip struct {
-	tag       shuffle.Tag
-	token     sig.PublicKey
-	signature sig.Signature
-	choice    uint8
+func (l *lane) slipSize() int {
+	if l.choices == 0 {
+		return plainSize
+	}
+	return elgamal.BallotSize(l.choices)
+}
+
+func (l *lane) len() int { return len(l.slips) / l.slipSize() }
+
+func (l *lane) slip(at int) []byte { return l.slips[at*l.slipSize():][:l.slipSize()] }
+
+func (l *lane) appendBallot(to []byte, referendum, at int) []byte {
+	return append(appendBallotHead(to, l.Run, referendum, l.choices), l.slip(at)...)
 }
 
 // NewBox returns an empty box for a referendum that the office holds.
@@ -63,21 +64,19 @@ func NewBox(m *federation.Manifest, office, referendum int) *Box {
 			Tally: NewTally(m, referendum),
 		},
 		runs: make(map[shuffle.RunID]*lane), choices: Choices(m, referendum),
+		sum: elgamal.EmptySum(Choices(m, referendum)), tokens: Tokens{},
 		notServed: make(map[sig.PublicKey][]byte),
 	}
 }
 
-// Issue adds a batch, unless the box has its run already.
-func (b *Box) Issue(batch Batch) {
-	if b.runs[batch.Run] != nil {
-		return
-	}
+// issue adds a new batch, with room for its ballots.
+func (b *Box) issue(batch Batch, choices int) *lane {
 	members, ahead := batch.Polynomial.Degree(), min(len(b.runs)/8, maxLanesAhead)
-	b.runs[batch.Run] = &lane{
-		Batch: batch, leaf: merkle.LeafHash(batch.Append(nil)),
-		ballots: carve(&b.slips, members, ahead), leaves: carve(&b.leaves, members, ahead),
-	}
+	l := &lane{Batch: batch, leaf: merkle.LeafHash(batch.Append(nil)), choices: choices}
+	l.slips, l.leaves = carve(&b.slips, members*l.slipSize(), ahead), carve(&b.leaves, members, ahead)
+	b.runs[batch.Run] = l
 	b.seal.Tokens += uint64(members)
+	return l
 }
 
 // maxLanesAhead bounds the room that a box has not used yet.
@@ -96,31 +95,6 @@ func carve[T any](room *[]T, n, ahead int) []T {
 
 // Tokens returns the number of tokens issued.
 func (b *Box) Tokens() uint64 { return b.seal.Tokens }
-
-// Check says what would become of a ballot, and changes nothing. It checks
-// everything but the signature.
-func (b *Box) Check(ballot *Ballot) Standing {
-	tag := ballot.Tag()
-	l, _, standing := b.place(ballot, tag)
-	if standing == Fresh && !l.Polynomial.IsRoot(tag) {
-		return NoToken
-	}
-	return standing
-}
-
-// Add keeps a ballot if it is its token's first. The caller has verified the
-// signature, and Check has not said NoToken: a restart adds every ballot again,
-// so Add leaves out the costly test of the polynomial.
-func (b *Box) Add(ballot *Ballot) Standing {
-	tag := ballot.Tag()
-	l, at, standing := b.place(ballot, tag)
-	if standing == Fresh {
-		l.ballots = slices.Insert(l.ballots, at, slip{tag, ballot.Token, ballot.Signature, uint8(ballot.Choice)})
-		l.leaves = slices.Insert(l.leaves, at, ballot.leaf())
-		b.seal.Count(ballot.Choice)
-	}
-	return standing
-}
 
 // Order keeps an order that the office has carried out, if it concerns this
 // referendum. The sealed log has the orders in the sequence of these calls.
@@ -143,40 +117,13 @@ func (b *Box) NotServed(q federation.Request) {
 	}
 }
 
-// place finds where a ballot is or belongs.
-func (b *Box) place(ballot *Ballot, tag shuffle.Tag) (l *lane, at int, standing Standing) {
-	l = b.runs[ballot.Run]
-	if l == nil || ballot.Referendum != b.seal.Referendum || ballot.Choice < 0 || ballot.Choice >= b.choices {
-		return nil, 0, NoToken
-	}
-	at, found := l.find(tag)
-	switch {
-	case !found:
-		return l, at, Fresh
-	case l.ballot(at, ballot.Referendum) == *ballot:
-		return l, at, Repeated
-	}
-	// That includes a second signature of the same choice. A receipt for it
-	// would promise bytes that the sealed log does not have.
-	return l, at, TokenUsed
-}
-
-func (l *lane) find(tag shuffle.Tag) (int, bool) {
-	return slices.BinarySearchFunc(l.ballots, tag, func(s slip, tag shuffle.Tag) int { return CompareTags(s.tag, tag) })
-}
-
-func (l *lane) ballot(at, referendum int) Ballot {
-	s := &l.ballots[at]
-	return Ballot{Run: l.Run, Referendum: referendum, Token: s.token, Choice: int(s.choice), Signature: s.signature}
-}
-
 // Seal returns the sealed log, which shares the box's ballots. It is called
-// once, after all else that changes the box. Check and Tokens go on working, even
+// once, after all else that changes the box. Tokens goes on working, even
 // while it runs on another goroutine.
 func (b *Box) Seal() *SealedLog {
-	log := &SealedLog{seal: b.seal, saved: b.seal.Saved(), runs: slices.SortedFunc(maps.Keys(b.runs), CompareRuns)}
+	log := &SealedLog{seal: b.seal, saved: b.saved, runs: slices.SortedFunc(maps.Keys(b.runs), CompareRuns)}
 	log.tail = slices.Concat(b.orders, slices.SortedFunc(maps.Values(b.notServed), bytes.Compare))
-	leaves := make([]merkle.Hash, 0, uint64(len(log.runs)+len(log.tail))+b.seal.Saved())
+	leaves := make([]merkle.Hash, 0, uint64(len(log.runs)+len(log.tail))+b.saved)
 	for _, run := range log.runs {
 		l := b.runs[run]
 		log.lanes, log.starts = append(log.lanes, l), append(log.starts, len(leaves))
@@ -185,7 +132,10 @@ func (b *Box) Seal() *SealedLog {
 	for _, entry := range log.tail {
 		leaves = append(leaves, merkle.LeafHash(entry))
 	}
-	log.tree, b.leaves = merkle.New(leaves), nil
+	if len(b.tokens) > 0 {
+		log.sum = b.sum
+	}
+	log.tree, b.leaves, b.tokens = merkle.New(leaves), nil, nil
 	log.seal.Size, log.seal.Root = uint64(len(leaves)), log.tree.Root()
 	return log
 }

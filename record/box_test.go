@@ -8,67 +8,66 @@ import (
 
 	"golang.org/x/mod/sumdb/tlog"
 
+	"referendum/elgamal"
 	"referendum/internal/base/must"
 	"referendum/record"
+	"referendum/record/recordtest"
+	"referendum/shuffle"
 	"referendum/sig"
+	"referendum/wire"
 )
 
-func TestATokenCountsOnce(t *testing.T) {
-	batch, ballots := signedRun(random(1), 30)
-	_, strangers := signedRun(random(2), 1)
-	box := record.NewBox(manifest, town, 0)
-	box.Issue(batch)
-	box.Issue(batch)
-	first := ballots[0]
-	if box.Check(&first) != record.Fresh || box.Add(&first) != record.Fresh {
-		t.Fatal("the first ballot of a token was not taken")
-	}
-	for name, c := range map[string]struct {
-		change func(*record.Ballot)
-		want   record.Standing
-	}{
-		"the same ballot":    {func(*record.Ballot) {}, record.Repeated},
-		"another choice":     {func(b *record.Ballot) { b.Choice++ }, record.TokenUsed},
-		"another signature":  {func(b *record.Ballot) { b.Signature[0]++ }, record.TokenUsed},
-		"no such option":     {func(b *record.Ballot) { *b = ballots[1]; b.Choice = 4 }, record.NoToken},
-		"another referendum": {func(b *record.Ballot) { b.Referendum++ }, record.NoToken},
-		"another run":        {func(b *record.Ballot) { b.Run[9]++ }, record.NoToken},
-	} {
-		b := first
-		c.change(&b)
-		if checked, added := box.Check(&b), box.Add(&b); checked != c.want || added != c.want {
-			t.Errorf("%s: checked %d and added %d, want %d", name, checked, added, c.want)
-		}
-	}
-	if strangers[0].Run = batch.Run; box.Check(&strangers[0]) != record.NoToken {
-		t.Error("a token that is no root was taken")
-	}
-	if seal := box.Seal().Seal(); !seal.Equal(record.Tally{Tokens: 30, Counts: []uint64{1, 0, 0}}) || seal.Size != 2 {
-		t.Errorf("sealed %+v", seal)
-	}
-	if box.Check(&first) != record.Repeated {
-		t.Error("the sealed box does not know its ballot")
+func wantCounts(t *testing.T, box *record.Box, want record.Tally) {
+	t.Helper()
+	log := box.Seal()
+	if seal := recordtest.Counted(fed, log); !seal.Equal(want) || log.Saved() != want.Saved() {
+		t.Errorf("sealed %+v, want %+v", seal.Tally, want)
 	}
 }
 
+func TestATokenCountsOnce(t *testing.T) {
+	box, key, first := record.NewBox(manifest, town, 0), recordtest.Key(fed, town, 0), trueBallots(1, 3)
+	otherChoice := recordtest.Ballot(fed, town, first[0].Run, 0, 0, 1)
+	box.Save(recordtest.Batch(fed, town, first[0].Run, first...), recordtest.Intake(key, box, first[0], first[1], first[0], otherChoice))
+	recordtest.Save(fed, town, box, first...) // the run has been issued
+
+	second := append(trueBallots(2, 2), otherChoice, first[1], first[2])
+	intake := recordtest.Intake(key, box, second...)
+	if saved := intake.Ballots(shuffle.RunID{2}, 0); len(saved) != 3 {
+		t.Errorf("a second batch saves %d ballots", len(saved))
+	}
+	box.Save(recordtest.Batch(fed, town, shuffle.RunID{2}, second...), intake)
+	wantCounts(t, box, record.Tally{Tokens: 8, Counts: []uint64{2, 2, 1}})
+}
+
+func TestAFalseBallotCostsOnlyItself(t *testing.T) {
+	box, ballots := record.NewBox(manifest, town, 0), trueBallots(1, 6)
+	copied := ballots[1] // a true token under a false proof must not crowd out the true ballot
+	copied.Encrypted = copied.Encrypted[:64] + ballots[2].Encrypted[64:]
+	ballots[3] = recordtest.Ballot(fed, fed.Office("O-0-1"), ballots[0].Run, 0, 3, 0)
+	recordtest.Save(fed, town, box, append([]record.Ballot{copied}, ballots...)...)
+	wantCounts(t, box, record.Tally{Tokens: 7, Counts: []uint64{1, 2, 2}})
+}
+
 func TestTheSealIgnoresTheOrderOfArrival(t *testing.T) {
-	rng := random(3)
-	var batches []record.Batch
-	var ballots []record.Ballot
-	for range 40 { // enough for lanes to share their memory
-		batch, cast := quickRun(rng, 30)
-		batches, ballots = append(batches, batch), append(ballots, cast[:25]...)
+	rng, key := rand.New(random(3)), recordtest.Key(fed, town, 0)
+	var runs [][]record.Ballot
+	for run := range byte(20) { // enough for lanes to share their memory
+		runs = append(runs, trueBallots(run, 4))
 	}
 	var texts []string
-	for range 5 {
+	for range 3 {
 		box := record.NewBox(manifest, town, 0)
-		for _, i := range rand.New(rng).Perm(len(batches)) {
-			box.Issue(batches[i])
+		for _, i := range rng.Perm(len(runs)) {
+			var parts []record.Checked
+			for _, j := range rng.Perm(3) {
+				parts = append(parts, record.CheckBallots(key, []elgamal.Ballot{elgamal.Ballot(runs[i][j].Encrypted)}))
+			}
+			stored := new(box.Admit(parts...)).Append(nil)
+			box.Save(recordtest.Batch(fed, town, runs[i][0].Run, runs[i]...), record.ReadIntake(wire.NewReader(stored)))
+			clear(stored)
 		}
-		for _, i := range rand.New(rng).Perm(2 * len(ballots)) {
-			box.Add(&ballots[i/2])
-		}
-		texts = append(texts, string(box.Seal().Seal().Text(manifest)))
+		texts = append(texts, string(recordtest.Counted(fed, box.Seal()).Text(manifest)))
 	}
 	if len(slices.Compact(texts)) != 1 {
 		t.Fatalf("the same ballots gave different seals:\n%s", texts)
@@ -91,7 +90,7 @@ func TestEntriesAreInCanonicalOrderAndProvable(t *testing.T) {
 			}
 			batch = *entry.Batch
 		} else {
-			if !batch.Polynomial.IsRoot(b.Tag()) || last.Batch == nil && record.CompareTags(last.Ballot.Tag(), b.Tag()) >= 0 {
+			if !batch.Polynomial.IsRoot(b.Tag(manifest, town)) || last.Batch == nil && record.CompareBallots(&last.Ballot, &b) >= 0 {
 				t.Fatalf("the ballot at %d is out of order", index)
 			}
 			if in, ok := log.Prove(b.Run, b.Token); !ok || in.Index != index || in.Ballot != b || in.Check(log.Seal()) != nil {
@@ -131,14 +130,12 @@ func BenchmarkSealTwoMillion(b *testing.B) {
 	b.ReportMetric(float64(memory.HeapAlloc)/1e6, "MB-live")
 }
 
-func BenchmarkAdd(b *testing.B) {
-	batch, ballots := quickRun(random(1), 100)
+// BenchmarkSave is all that a restart does for a ballot.
+func BenchmarkSave(b *testing.B) {
+	box, ballots := record.NewBox(manifest, town, 0), trueBallots(1, 100)
+	batch, intake := recordtest.Batch(fed, town, ballots[0].Run, ballots...), recordtest.Intake(recordtest.Key(fed, town, 0), box, ballots...)
 	for b.Loop() {
-		box := record.NewBox(manifest, town, 0)
-		box.Issue(batch)
-		for i := range ballots {
-			box.Add(&ballots[i])
-		}
+		record.NewBox(manifest, town, 0).Save(batch, intake)
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(100*b.N), "ns/ballot")
 }

@@ -20,6 +20,10 @@ const (
 
 func readEntryHead(r *wire.Reader, want int) {
 	r.Version(version)
+	readKind(r, want)
+}
+
+func readKind(r *wire.Reader, want int) {
 	if kind := r.U8(); kind != want {
 		r.Fail("an entry of kind %d where kind %d belongs", kind, want)
 	}
@@ -110,5 +114,12 @@ func InTail(entry []byte) bool { return kindOf(entry) > entryBallot }
 // run's id is a hash, so the order says nothing about the time of day.
 func CompareRuns(a, b shuffle.RunID) int { return bytes.Compare(a[:], b[:]) }
 
-// CompareTags gives the order of the ballots that follow a batch.
-func CompareTags(a, b shuffle.Tag) int { return bytes.Compare(a[:], b[:]) }
+// CompareBallots gives the order of the ballots that follow a batch.
+func CompareBallots(a, b *Ballot) int {
+	if a.Encrypted == "" {
+		return compareTags(a.plainTag(), b.plainTag())
+	}
+	return bytes.Compare(a.Token[:], b.Token[:])
+}
+
+func compareTags(a, b shuffle.Tag) int { return bytes.Compare(a[:], b[:]) }

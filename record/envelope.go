@@ -1,36 +1,27 @@
 package record
 
 import (
+	"referendum/elgamal"
+	"referendum/federation"
 	"referendum/shuffle"
 	"referendum/sig"
-	"referendum/wire"
 )
 
-// envelopeContext makes an envelope count only in its own run and referendum.
-func envelopeContext(run shuffle.RunID, referendum int) sig.Digest {
-	return sig.Hash(run, "ballot envelope", wire.AppendU32(nil, referendum))
+// envelopeContext makes an envelope count only at its own office and in its own referendum.
+func envelopeContext(m *federation.Manifest, office, referendum int) sig.Digest {
+	return sig.Hash(elgamal.Scope(m.Hash, office, referendum), "ballot envelope")
 }
 
-// Envelope seals the cast for its office. The sealer is for the office's gateway
-// key, which comes from the manifest, so that an office cannot hand each voter a
-// key of their own. All envelopes have one size.
-func (c *Cast) Envelope(sealer sig.Sealer) shuffle.Envelope {
-	plain := wire.AppendU8(append(make([]byte, 0, shuffle.EnvelopeSize), c.Token[:]...), c.Choice)
-	plain = append(append(plain, c.Signature[:]...), c.Salt[:]...)
-	return shuffle.Envelope(sealer.Seal(envelopeContext(c.Run, c.Referendum), plain))
+// Envelope seals an encrypted ballot for its office, so that the relay does not see
+// its token. The sealer is for the office's gateway key, which comes from the manifest,
+// so that an office cannot hand each voter a key of their own.
+func (b *Ballot) Envelope(m *federation.Manifest, office int, sealer sig.Sealer) shuffle.Envelope {
+	return sealer.Seal(envelopeContext(m, office, b.Referendum), []byte(b.Encrypted))
 }
 
-// OpenEnvelope returns the cast in an envelope of that run and referendum. It
-// reports false if the cipher does not open it, and checks nothing else.
-func OpenEnvelope(run shuffle.RunID, referendum int, envelope *shuffle.Envelope, cipher sig.Cipher) (Cast, bool) {
-	plain, ok := cipher.Open(envelopeContext(run, referendum), envelope[:])
-	if !ok {
-		return Cast{}, false
-	}
-	r, c := wire.NewReader(plain), Cast{Ballot: Ballot{Run: run, Referendum: referendum}}
-	r.Fill(c.Token[:])
-	c.Choice = r.U8()
-	r.Fill(c.Signature[:])
-	r.Fill(c.Salt[:])
-	return c, true
+// OpenEnvelope returns the ballot in an envelope. It reports false if the cipher does
+// not open it to a ballot's length, and checks nothing else.
+func OpenEnvelope(m *federation.Manifest, office, referendum int, envelope shuffle.Envelope, cipher sig.Cipher) (elgamal.Ballot, bool) {
+	plain, ok := cipher.Open(envelopeContext(m, office, referendum), envelope)
+	return plain, ok && len(plain) == elgamal.BallotSize(Choices(m, referendum))
 }

@@ -32,25 +32,24 @@ func TestTheManualsExampleIsTrue(t *testing.T) {
 		},
 		Referenda: []federation.Referendum{{ID: "rail", Options: []string{"yes", "no"}}},
 	}
-	token := record.NewTokenKey(m, repeated(0x22), 0, repeated(0x33))
-	ballot := record.NewBallot(m, repeated(0x22), 0, &token, 1)
-	batch := record.Batch{Run: ballot.Run, Transcript: repeated(0x44), Polynomial: shuffle.NewPolynomial([]shuffle.Tag{ballot.Tag()})}
+	ballot := plainBallot(m, repeated(0x22), repeated(0x33), 1)
+	batch := record.Batch{Run: ballot.Run, Transcript: repeated(0x44), Polynomial: shuffle.NewPolynomial([]shuffle.Tag{ballot.Tag(m, 1)})}
 	box := record.NewBox(m, 1, 0)
 	box.Issue(batch)
-	box.Add(&ballot)
+	box.AddPlain(&ballot)
 	seal := box.Seal().Seal()
 	failure := must.Get(record.NewDeclaration(m, 0, 2, "The building was flooded."))
 	total := must.Get(record.Combine(m, 0, 0, []record.Filling{
 		{Seal: &record.SignedSeal{Seal: seal, Hash: sha256.Sum256(seal.Text(m))}}, {Declaration: failure},
 	}))
 	first := *m
-	first.Version, token = federation.FirstVersion, record.FirstTokenKey(token.Seed)
-	signed := record.NewBallot(&first, ballot.Run, 0, &token, 1)
+	first.Version = federation.FirstVersion
+	signed := plainBallot(&first, ballot.Run, repeated(0x33), 1)
 	manual := string(must.Get(os.ReadFile("../docs/formats.md")))
 	for _, want := range []string{
 		fmt.Sprintf("token        %x\ntag          %x\nsignature    %x\ncoefficient  %x\n",
-			ballot.Token[:], ballot.Tag(), ballot.Signature[:], batch.Polynomial.Append(nil)[2:]),
-		fmt.Sprintf("token        %x\ntag          %x\nsignature    %x\n", signed.Token[:], signed.Tag(), signed.Signature[:]),
+			ballot.Token[:], ballot.Tag(m, 1), ballot.Plain.Signature[:], batch.Polynomial.Append(nil)[2:]),
+		fmt.Sprintf("token        %x\ntag          %x\nsignature    %x\n", signed.Token[:], signed.Tag(m, 1), signed.Plain.Signature[:]),
 		string(seal.Text(m)), string(seal.CheckpointText(m)), string(failure.Encode()), string(total.Text(m)),
 		fmt.Sprintf("%x", m.StatementDigest(record.PurposeSeal, 1, seal.Text(m))),
 	} {

@@ -8,6 +8,7 @@ import (
 
 	"referendum/federation"
 	"referendum/record"
+	"referendum/record/recordtest"
 	"referendum/wire"
 )
 
@@ -31,7 +32,7 @@ func FuzzCast(f *testing.F) {
 		r := wire.NewReader(b)
 		c := record.ReadCast(r)
 		return c, r.Done()
-	}, func(c record.Cast) []byte { return c.Append(nil) }, casts(1)...)
+	}, func(c record.Cast) []byte { return c.Append(nil) }, record.Cast{Ballot: casts(1)[0]}, record.Cast{Salt: [32]byte{1}})
 }
 
 func FuzzOutcome(f *testing.F) {
@@ -45,7 +46,7 @@ func FuzzReceipt(f *testing.F) {
 			err = r.Check(manifest, nil)
 		}
 		return r, err
-	}, (*record.Receipt).Encode, receiptOf(casts(3)))
+	}, (*record.Receipt).Encode, receiptOf(casts(3)), receiptOf(casts(3)).Evidence())
 }
 
 func FuzzReceipts(f *testing.F) {
@@ -60,7 +61,8 @@ func FuzzReceipts(f *testing.F) {
 }
 
 func FuzzEntry(f *testing.F) {
-	batch, ballots := signedRun(random(1), 3)
+	ballots := trueBallots(1, 3)
+	batch := recordtest.Batch(fed, town, ballots[0].Run, ballots...)
 	canonical(f, record.ParseEntry, func(e record.Entry) []byte {
 		switch {
 		case e.Batch != nil:

@@ -9,7 +9,6 @@ import (
 	"referendum/record"
 	"referendum/record/recordtest"
 	"referendum/shuffle"
-	"referendum/sig"
 )
 
 // The federation of most tests: TOP over O-0 and O-1, each over two offices.
@@ -23,47 +22,18 @@ var (
 
 func random(seed byte) *rand.ChaCha8 { return rand.NewChaCha8([32]byte{seed}) }
 
-// signedRun returns a batch of n tokens and a ballot of each.
-func signedRun(rng *rand.ChaCha8, n int) (record.Batch, []record.Ballot) {
-	run, ballots := shuffle.RunID(sig.Random(rng)), make([]record.Ballot, n)
+// trueBallots returns some of town's ballots in one run.
+func trueBallots(run byte, n int) []record.Ballot {
+	ballots := make([]record.Ballot, n)
 	for i := range ballots {
-		token := record.NewTokenKey(manifest, run, 0, sig.Random(rng))
-		ballots[i] = record.NewBallot(manifest, run, 0, &token, i%3)
+		ballots[i] = recordtest.Ballot(fed, town, shuffle.RunID{run}, 0, i, i%3)
 	}
-	return batchOf(run, ballots), ballots
+	return ballots
 }
 
-// quickRun is signedRun without signatures, for large logs.
-func quickRun(rng *rand.ChaCha8, n int) (record.Batch, []record.Ballot) {
-	run, ballots := shuffle.RunID(sig.Random(rng)), make([]record.Ballot, n)
-	for i := range ballots {
-		ballots[i] = record.Ballot{Run: run, Token: sig.Random(rng), Choice: i % 3}
-	}
-	return batchOf(run, ballots), ballots
-}
-
-func batchOf(run shuffle.RunID, ballots []record.Ballot) record.Batch {
-	tags := make([]shuffle.Tag, len(ballots))
-	for i := range ballots {
-		tags[i] = ballots[i].Tag()
-	}
-	return record.Batch{Run: run, Transcript: record.HashTranscript(run[:]), Polynomial: shuffle.NewPolynomial(tags)}
-}
-
-// filledBox returns a box whose log has so many entries, and its first ballots.
-func filledBox(entries int) (box *record.Box, sample []record.Ballot) {
-	box, rng := record.NewBox(manifest, town, 0), random(1)
-	for ; entries > 0; entries -= 101 {
-		batch, ballots := quickRun(rng, 100)
-		box.Issue(batch)
-		for i := range min(entries-1, 100) {
-			box.Add(&ballots[i])
-		}
-		if entries > 1 {
-			sample = append(sample, ballots[0])
-		}
-	}
-	return box, sample
+// filledBox returns a box whose log has so many entries, and its ballots.
+func filledBox(entries int) (*record.Box, []record.Ballot) {
+	return recordtest.FilledBox(fed, town, 0, entries)
 }
 
 // rollUp seals the federation around the given fillings.

@@ -50,12 +50,14 @@ func (l *SealedLog) Prove(run shuffle.RunID, token sig.PublicKey) (Inclusion, bo
 	if !found {
 		return Inclusion{}, false
 	}
-	at, found := l.lanes[i].find(shuffle.TagOf(run, l.seal.Referendum, token))
-	if !found {
-		return Inclusion{}, false
+	lane := l.lanes[i]
+	for at := range lane.len() {
+		if sig.PublicKey(lane.slip(at)) == token {
+			index, entry := l.starts[i]+1+at, lane.appendBallot(nil, l.seal.Referendum, at)
+			return Inclusion{Ballot: ReadBallot(wire.NewReader(entry)), Index: index, Path: l.tree.Prove(index)}, true
+		}
 	}
-	index := l.starts[i] + 1 + at
-	return Inclusion{Ballot: l.lanes[i].ballot(at, l.seal.Referendum), Index: index, Path: l.tree.Prove(index)}, true
+	return Inclusion{}, false
 }
 
 // Tile returns a tile of hashes, or at EntryLevel an entry bundle. It reports
@@ -81,7 +83,7 @@ func (l *SealedLog) Tile(t tlog.Tile) ([]byte, bool) {
 
 // entries returns n entries, each behind its length in 16 bits.
 func (l *SealedLog) entries(first, n int) []byte {
-	bundle := make([]byte, 0, n*(BallotSize+32))
+	bundle := make([]byte, 0, n*(ballotHeadSize+elgamal.BallotSize(len(l.seal.Counts)+1)+32))
 	i, _ := slices.BinarySearch(l.starts, first+1) // the lane after the first entry's
 	for index := first; index < first+n; index++ {
 		if i < len(l.starts) && l.starts[i] == index {
@@ -93,8 +95,7 @@ func (l *SealedLog) entries(first, n int) []byte {
 		} else if at := index - l.starts[i-1]; at == 0 {
 			bundle = l.lanes[i-1].Append(append(bundle, 0, 0))
 		} else {
-			ballot := l.lanes[i-1].ballot(at-1, l.seal.Referendum)
-			bundle = ballot.Append(append(bundle, 0, 0))
+			bundle = l.lanes[i-1].appendBallot(append(bundle, 0, 0), l.seal.Referendum, at-1)
 		}
 		binary.BigEndian.PutUint16(bundle[head:], uint16(len(bundle)-head-2))
 	}

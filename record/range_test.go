@@ -24,7 +24,7 @@ func TestOnlyARangeWithTheWholeBatchPasses(t *testing.T) {
 	for _, run := range []shuffle.RunID{{2}, {4}, {6}} {
 		box.Issue(record.Batch{Run: run, Polynomial: shuffle.NewPolynomial([]shuffle.Tag{{1}, {2}, {3}})})
 		for range 3 {
-			box.Add(&record.Ballot{Run: run, Token: sig.Random(random)})
+			box.AddPlain(&record.Ballot{Run: run, Token: sig.Random(random)})
 		}
 	}
 	log := box.Seal()

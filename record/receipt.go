@@ -2,6 +2,7 @@ package record
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -18,20 +19,20 @@ const PurposeReceipt sig.Purpose = "receipt"
 // bundleVersion is that of a bundle's body. Version 1 named no run.
 const bundleVersion = 2
 
-// A Bundle is the casts that one run saved. A majority signs the root of their
+// A Bundle is the ballots that one run saved. A majority signs the root of their
 // Merkle tree once, which makes a receipt for each of them.
 type Bundle struct {
 	Run   shuffle.RunID
 	Lanes federation.Lanes // those that the run issued
-	// Leaves are sorted and distinct, so they tell nothing of the order of the casts.
+	// Leaves are sorted and distinct, so they tell nothing of the order of the ballots.
 	Leaves []merkle.Hash
 }
 
-// NewBundle returns the bundle of the given casts.
-func NewBundle(run shuffle.RunID, lanes federation.Lanes, casts []Cast) Bundle {
-	leaves := make([]merkle.Hash, len(casts))
-	for i := range casts {
-		leaves[i] = casts[i].leaf()
+// NewBundle returns the bundle of the given ballots.
+func NewBundle(run shuffle.RunID, lanes federation.Lanes, ballots ...Ballot) Bundle {
+	leaves := make([]merkle.Hash, len(ballots))
+	for i := range ballots {
+		leaves[i] = ballots[i].leaf()
 	}
 	slices.SortFunc(leaves, compareHashes)
 	return Bundle{run, lanes, slices.Compact(leaves)}
@@ -116,44 +117,80 @@ func (r *Receipts) Check(m *federation.Manifest, office int, memo *sig.Memo) err
 	return m.CheckMajority(PurposeReceipt, r.statement, memo)
 }
 
-// Of returns a cast's receipt, once Check has succeeded. It reports false if the
-// cast is not in the bundle.
-func (r *Receipts) Of(cast Cast) (*Receipt, bool) {
-	index := slices.Index(r.Leaves, cast.leaf())
+// Of returns a ballot's receipt, once Check has succeeded. It reports false if the
+// ballot is not in the bundle.
+func (r *Receipts) Of(ballot Ballot) (*Receipt, bool) {
+	index := slices.Index(r.Leaves, ballot.leaf())
 	if index < 0 {
 		return nil, false
 	}
-	return &Receipt{Cast: cast, Index: index, Path: r.tree.Prove(index), Statement: r.statement}, true
+	return &Receipt{Cast: Cast{Ballot: ballot}, Index: index, Path: r.tree.Prove(index), Statement: r.statement}, true
 }
 
-// A Receipt is a majority's word that it holds a ballot. It shows the choice
-// and the salt, so it is the voter's secret.
+// A Receipt is a majority's word that it holds a ballot. With its Secret, or with a
+// plain ballot, it shows the choice.
 type Receipt struct {
 	Cast      Cast
 	Index     int
 	Path      merkle.Proof
 	Statement federation.Statement // of the bundle's body; it names the office
+	Secret    *Secret              // only in the voter's own
 }
+
+// receiptWithSecret is the version of a receipt that ends with its secret.
+const receiptWithSecret = 2
 
 // Encode encodes the receipt.
 func (r *Receipt) Encode() []byte {
-	b := r.Cast.Append(append(make([]byte, 0, 768), version))
-	return r.Statement.Append(merkle.AppendProof(wire.AppendU32(b, r.Index), r.Path))
+	b := r.Cast.Append(append(make([]byte, 0, 1536), version))
+	b = r.Statement.Append(merkle.AppendProof(wire.AppendU32(b, r.Index), r.Path))
+	if r.Secret != nil {
+		b[0] = receiptWithSecret
+		b = r.Secret.Append(b)
+	}
+	return b
 }
 
 // ParseReceipt decodes what Encode made. It checks no signature.
 func ParseReceipt(b []byte) (*Receipt, error) {
 	return parse("receipt", b, func(r *wire.Reader) *Receipt {
-		r.Version(version)
-		return &Receipt{Cast: ReadCast(r), Index: r.U32(), Path: merkle.ReadProof(r), Statement: federation.ReadStatement(r)}
+		version := r.VersionUpTo(receiptWithSecret)
+		receipt := &Receipt{Cast: ReadCast(r), Index: r.U32(), Path: merkle.ReadProof(r), Statement: federation.ReadStatement(r)}
+		if version == receiptWithSecret {
+			receipt.Secret = ReadSecret(r)
+		}
+		return receipt
 	})
+}
+
+// Evidence returns the receipt without its secret. That proves as much against the
+// office, and shows nobody an encrypted ballot's choice.
+func (r *Receipt) Evidence() *Receipt {
+	evidence := *r
+	evidence.Secret = nil
+	return &evidence
+}
+
+// ErrNoSecret means that a receipt is evidence, which shows no choice.
+var ErrNoSecret = errors.New("the receipt does not show its choice")
+
+// Choice returns the option's position, or NoAnswer, for which a checked receipt's
+// ballot counts. It does not take the word of the device that voted.
+func (r *Receipt) Choice(m *federation.Manifest) (int, error) {
+	switch {
+	case r.Cast.Encrypted == "":
+		return r.Cast.Plain.Choice, nil
+	case r.Secret == nil:
+		return 0, ErrNoSecret
+	}
+	return r.Secret.Open(m, r.Statement.Office, &r.Cast.Ballot)
 }
 
 // Check verifies that a majority of the office in the statement signed for the
 // cast. A voter must also compare the office and the cast with their own. The
 // memo may be nil.
 func (r *Receipt) Check(m *federation.Manifest, memo *sig.Memo) error {
-	if err := r.Cast.CheckChoice(m, r.Statement.Office); err != nil {
+	if err := r.Cast.CheckForm(m, r.Statement.Office); err != nil {
 		return fmt.Errorf("receipt: %w", err)
 	}
 	if err := m.CheckMajority(PurposeReceipt, r.Statement, memo); err != nil {
@@ -163,7 +200,7 @@ func (r *Receipt) Check(m *federation.Manifest, memo *sig.Memo) error {
 	if err != nil {
 		return err
 	}
-	if merkle.Check(r.Path, body.size, body.root, r.Index, r.Cast.leaf()) != nil {
+	if merkle.Check(r.Path, body.size, body.root, r.Index, merkle.LeafHash(r.Cast.Append(nil))) != nil {
 		return fmt.Errorf("receipt: the ballot is %w in the signed bundle", ErrNotIncluded)
 	}
 	return nil

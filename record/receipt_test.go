@@ -5,36 +5,27 @@ import (
 	"errors"
 	"reflect"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"referendum/federation"
-	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
 	"referendum/merkle"
 	"referendum/protocol"
 	"referendum/record"
+	"referendum/record/recordtest"
 	"referendum/shuffle"
 	"referendum/sig"
 	"referendum/wire"
 )
 
-func casts(n int) []record.Cast {
-	rng := random(4)
-	casts := make([]record.Cast, n)
-	for i := range casts {
-		token := record.NewTokenKey(manifest, shuffle.RunID{1}, 0, sig.Random(rng))
-		casts[i] = record.Cast{Ballot: record.NewBallot(manifest, shuffle.RunID{1}, 0, &token, i%3), Salt: sig.Random(rng)}
-	}
-	return casts
+func casts(n int) []record.Ballot { return trueBallots(1, n) }
+
+func bundleOf(casts []record.Ballot) *record.Bundle {
+	return new(record.NewBundle(shuffle.RunID{1}, federation.Lane(0), casts...))
 }
 
-func bundleOf(casts []record.Cast) *record.Bundle {
-	return new(record.NewBundle(shuffle.RunID{1}, federation.Lane(0), casts))
-}
-
-func receiptsOf(casts []record.Cast) *record.Receipts {
+func receiptsOf(casts []record.Ballot) *record.Receipts {
 	bundle := bundleOf(casts)
 	return &record.Receipts{Bundle: *bundle, Signatures: fed.Majority(town, record.PurposeReceipt, bundle.Body()).Signatures}
 }
@@ -45,30 +36,26 @@ func openReceipts(b []byte) (*record.Receipts, error) {
 	return receipts, errors.Join(r.Done(), receipts.Check(manifest, town, nil))
 }
 
-func receiptOf(casts []record.Cast) *record.Receipt {
+func receiptOf(casts []record.Ballot) *record.Receipt {
 	receipt, _ := must.Get(openReceipts(receiptsOf(casts).Append(nil))).Of(casts[0])
+	receipt.Secret = record.NewSecret(recordtest.Key(fed, town, 0), recordtest.Secret(casts[0].Run, 0, 0))
 	return receipt
 }
 
-func TestABallotCannotBeAltered(t *testing.T) {
-	for _, c := range []struct{ version, options int }{{1, 3}, {2, 3}, {2, 8}, {2, 9}, {3, 3}, {3, 7}, {3, 8}, {3, 9}} {
-		spec, version := federationtest.Flat(40, 40), c.version
-		spec.Version, spec.Referenda = version, []federation.DraftReferendum{{ID: "q", Options: strings.Split("abcdefghi"[:c.options], "")}}
-		m := federationtest.New(spec).Manifest
-		token := record.NewTokenKey(m, shuffle.RunID{1}, 0, [32]byte{1})
-		for choice := range record.Choices(m, 0) {
-			good := record.NewBallot(m, shuffle.RunID{1}, 0, &token, choice)
-			refusesEveryChange(t, good.Append(nil), func(b []byte) error {
-				entry, err := record.ParseEntry(b)
-				return errors.Join(err, entry.Ballot.Check(m, 0))
-			})
-			spec.Seed++
-			if err := good.Check(federationtest.New(spec).Manifest, 0); !errors.Is(err, record.ErrSignature) {
-				t.Errorf("version %d, under another manifest: %v", version, err)
-			}
+func TestOnlyTheVotersOwnReceiptShowsTheChoice(t *testing.T) {
+	for choice := range record.Choices(manifest, 0) {
+		own := receiptOf([]record.Ballot{recordtest.Ballot(fed, town, shuffle.RunID{1}, 0, 0, choice)})
+		if got, err := must.Get(record.ParseReceipt(own.Encode())).Choice(manifest); got != choice || err != nil {
+			t.Errorf("choice %d opens as %d, %v", choice, got, err)
 		}
-		if b := record.NewBallot(m, shuffle.RunID{1}, 0, &token, record.Choices(m, 0)); !errors.Is(b.Check(m, 0), record.ErrMalformed) {
-			t.Errorf("version %d: a signed ballot for an option past the last passed", version)
+		encoded := own.Evidence().Encode()
+		evidence := must.Get(record.ParseReceipt(encoded))
+		if _, err := evidence.Choice(manifest); !errors.Is(err, record.ErrNoSecret) || evidence.Check(manifest, nil) != nil || bytes.Contains(encoded, own.Secret.Seed[:]) {
+			t.Errorf("the evidence gives %v", err)
+		}
+		own.Secret = record.NewSecret(recordtest.KeySetFrom(fed, town, manifest.Holders(town)[1]).Key(0), own.Secret.Seed)
+		if _, err := own.Choice(manifest); err == nil {
+			t.Error("it opens under another key")
 		}
 	}
 }
@@ -80,7 +67,11 @@ func TestAReceiptCannotBeAltered(t *testing.T) {
 		if err != nil {
 			return err
 		}
-		return r.Check(manifest, nil)
+		if err := r.Check(manifest, nil); err != nil {
+			return err
+		}
+		_, err = r.Choice(manifest)
+		return err
 	})
 	if receipt.Statement.Signatures = receipt.Statement.Signatures[:1]; receipt.Check(manifest, nil) == nil {
 		t.Error("one replica of three gave a receipt")
@@ -115,10 +106,6 @@ func TestOnlyTheCastsOfABundleHaveReceipts(t *testing.T) {
 		if receipt, found := receipts.Of(cast); found != (i > 0) || found && receipt.Check(manifest, nil) != nil {
 			t.Errorf("cast %d has the receipt %+v", i, receipt)
 		}
-		cast.Salt = record.Salt{}
-		if _, found := receipts.Of(cast); found {
-			t.Errorf("cast %d is found without its salt", i)
-		}
 	}
 }
 
@@ -132,29 +119,29 @@ func TestTheLargestReceiptsFitOneFrame(t *testing.T) {
 	}
 }
 
-func TestAnEnvelopeOpensOnlyInItsOwnRunAndReferendum(t *testing.T) {
-	gateway, cast := sig.NewExchange([32]byte{9}), casts(1)[0]
-	envelope := cast.Envelope(sig.NewSealer(random(1), gateway.Public))
-	opens := func(run shuffle.RunID, referendum int, b []byte) bool {
-		got, ok := record.OpenEnvelope(run, referendum, (*shuffle.Envelope)(b), gateway.CipherOf(b))
-		if ok && got != cast {
-			t.Errorf("opened %+v", got)
+func TestAnEnvelopeOpensOnlyAtItsOwnOfficeAndReferendum(t *testing.T) {
+	gateway, ballot := sig.NewExchange([32]byte{9}), casts(1)[0]
+	envelope := ballot.Envelope(manifest, town, sig.NewSealer(random(1), gateway.Public))
+	opens := func(office, referendum int, b []byte) bool {
+		got, ok := record.OpenEnvelope(manifest, office, referendum, b, gateway.CipherOf(b))
+		if ok && string(got) != ballot.Encrypted {
+			t.Errorf("opened %x", got)
 		}
 		return ok
 	}
-	if !opens(cast.Run, 0, envelope[:]) || opens(shuffle.RunID{2}, 0, envelope[:]) || opens(cast.Run, 1, envelope[:]) {
+	if len(envelope) != shuffle.EnvelopeSize(manifest, 0) || !opens(town, 0, envelope) || opens(town+1, 0, envelope) || opens(town, 1, envelope) {
 		t.Error("the envelope does not open in its own place, or does in another")
 	}
 	for i := range envelope {
-		altered := envelope
-		if altered[i] ^= 1; opens(cast.Run, 0, altered[:]) {
+		altered := bytes.Clone(envelope)
+		if altered[i] ^= 1; opens(town, 0, altered) {
 			t.Errorf("it opens with byte %d changed", i)
 		}
 	}
 }
 
 func outcomes() []record.Outcome {
-	batch, _ := quickRun(random(5), 3)
+	batch := recordtest.Batch(fed, town, shuffle.RunID{5}, make([]record.Ballot, 3)...)
 	return []record.Outcome{
 		{
 			Run: batch.Run, Kind: record.Issued, Hold: 250 * time.Millisecond, Members: shuffle.AllPlaces(3),
@@ -194,18 +181,6 @@ func TestAnOutcomeHasOneTokenForEachMember(t *testing.T) {
 		o.Members = shuffle.AllPlaces(members)
 		if _, err := record.ParseOutcome(o.Encode()); !errors.Is(err, record.ErrMalformed) {
 			t.Errorf("three tokens for %d members: %v", members, err)
-		}
-	}
-}
-
-// The tokens that one seed gives in the second referendum of a manifest.
-func TestEightOptionsAreTheMostOfAMenu(t *testing.T) {
-	seed, run := [32]byte{1}, shuffle.RunID{2}
-	menu := sig.Menu(sig.Hash([32]byte{}, "token", run[:], []byte{0, 0, 0, 1}))
-	for options, want := range map[int]sig.PublicKey{8: menu.Public(seed), 9: record.FirstTokenKey(seed).Token} {
-		m := &federation.Manifest{Version: 2, Referenda: []federation.Referendum{{}, {Options: make([]string, options)}}}
-		if got := record.NewTokenKey(m, run, 1, seed).Token; got != want {
-			t.Errorf("with %d options the token is %x, want %x", options, got, want)
 		}
 	}
 }

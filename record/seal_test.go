@@ -109,7 +109,7 @@ func provenBallot() (record.Inclusion, record.Filling) {
 	box, sample := filledBox(60)
 	log := box.Seal()
 	in, _ := log.Prove(sample[0].Run, sample[0].Token)
-	return in, record.Filling{Seal: recordtest.Sign(fed, log.Seal())}
+	return in, record.Filling{Seal: recordtest.Sign(fed, recordtest.Counted(fed, log))}
 }
 
 func proofOf(in record.Inclusion, seals ...record.Filling) *record.Proof {

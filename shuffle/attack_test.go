@@ -7,6 +7,7 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/base/must"
+	"referendum/record/recordtest"
 	"referendum/shuffle"
 	"referendum/shuffle/shuffletest"
 	"referendum/sig"
@@ -118,25 +119,25 @@ func resigned(b *shuffletest.Batch, end shuffletest.End, checksums sig.Digest, l
 // A run that the office has read must not be void, or its rerun could be subtracted from it.
 func TestNoVoterCanSpoilASpare(t *testing.T) {
 	b := newBatch(30, 0)
-	rewrite(b.Seats[colluder], nil, func(v *shuffle.Vector) { v.Deposit = append(v.Deposit, make([]byte, shuffle.EnvelopeSize)...) })
+	rewrite(b.Seats[colluder], nil, func(v *shuffle.Vector) { v.Deposit = append(v.Deposit, junk(1)[0]...) })
 	if _, err := b.Play(nil, nil); err == nil || b.Run.Members().Has(colluder) {
 		t.Fatal("a deposit with a second envelope was taken")
 	}
 
 	b = newBatch(30, 0)
 	rewrite(b.Seats[colluder], nil, func(v *shuffle.Vector) {
-		b.Roster.Redeposit(v, sig.NewSealer(random(), b.Roster.Keys.Mix), make([]shuffle.Envelope, 1))
+		b.Roster.Redeposit(v, sig.NewSealer(random(), b.Roster.Keys.Mix), junk(1))
 	})
 	checkVerdict(t, b, jam(t, b, nil, nil), map[int]shuffle.Offence{colluder: shuffle.WrongVector})
 
 	// Control: had the relay mixed that deposit unchecked, the office would find out only with the key.
 	b = newBatch(30, 0)
 	end := play(t, b, nil, nil)
-	lanes := must.Get(end.Spare.Open(b.Key(end.Spare)))
-	lanes[0][0] = shuffle.Envelope{}
+	lanes := must.Get(end.Spare.Open(town().Manifest, 0, b.Key(end.Spare)))
+	lanes[0][0] = junk(1)[0]
 	unchecked := resigned(b, end, end.Checksums(), lanes)
 	check(t, unchecked.Check(town().Manifest, 0, &end.Result))
-	_, err := unchecked.Open(b.Key(unchecked))
+	_, err := unchecked.Open(town().Manifest, 0, b.Key(unchecked))
 	want(t, err, shuffle.ErrFalseSpare)
 }
 
@@ -148,7 +149,7 @@ func TestFalseKeyIsNotTakenForAFalseSpare(t *testing.T) {
 		t.Fatal("a false key fits")
 	}
 	// Control: used unchecked, that key would convict an honest relay.
-	_, err := spare.Open(key)
+	_, err := spare.Open(town().Manifest, 0, key)
 	want(t, err, shuffle.ErrFalseSpare)
 }
 
@@ -179,7 +180,7 @@ func TestLaneBelowTheFloorCannotBeSubtractedFromItsRerun(t *testing.T) {
 		}
 		for _, lane := range ballots(t, b, play(t, b, nil, noVector))[1:] {
 			for _, cast := range lane {
-				count, ballotsRead = count+cast.Choice, ballotsRead+1
+				count, ballotsRead = count+recordtest.Decrypt(town(), recordtest.KeySet(town(), 0), cast), ballotsRead+1
 			}
 		}
 		return count, ballotsRead
@@ -201,7 +202,7 @@ func TestOfficeSeesNoEnvelopeBeforeItHasTheKey(t *testing.T) {
 	if bytes.Contains(slices.Concat(heard.vector.Deposit, b.Request, end.Transcript, end.Spare.Append(nil)), heard.envelopes[0][:32]) {
 		t.Fatal("an envelope travels in the clear")
 	}
-	if key := b.Key(end.Spare); bytes.Contains(end.Spare.Append(nil), key[:]) || !slices.Contains(must.Get(end.Spare.Open(key))[0], heard.envelopes[0]) {
+	if key := b.Key(end.Spare); bytes.Contains(end.Spare.Append(nil), key[:]) || !bytes.Contains(slices.Concat(must.Get(end.Spare.Open(town().Manifest, 0, key))[0]...), heard.envelopes[0]) {
 		t.Fatal("control: the key, which the spare does not show, should give the envelope")
 	}
 }
@@ -215,21 +216,21 @@ func TestRelayCannotSwapEnvelopes(t *testing.T) {
 		"two across the lanes": func(lanes [][]shuffle.Envelope) { lanes[0][0], lanes[1][0] = lanes[1][0], lanes[0][0] },
 	} {
 		t.Run(name, func(t *testing.T) {
-			lanes := must.Get(end.Spare.Open(b.Key(end.Spare)))
+			lanes := must.Get(end.Spare.Open(town().Manifest, 0, b.Key(end.Spare)))
 			swap(lanes)
 			spare := resigned(b, end, end.Checksums(), lanes)
-			_, err := spare.Open(b.Key(spare))
+			_, err := spare.Open(town().Manifest, 0, b.Key(spare))
 			want(t, err, shuffle.ErrFalseSpare)
 
 			spare = resigned(b, end, shuffle.ChecksumsOf(end.Run, spare.Lanes, lanes), lanes)
 			want(t, spare.Check(town().Manifest, 0, &end.Result), shuffle.ErrInvalid)
-			if _, err := spare.Open(b.Key(spare)); err != nil {
+			if _, err := spare.Open(town().Manifest, 0, b.Key(spare)); err != nil {
 				t.Fatal("control: but for the voters' checksums, the swap should pass")
 			}
 		})
 	}
 
-	lanes := must.Get(end.Spare.Open(b.Key(end.Spare)))
+	lanes := must.Get(end.Spare.Open(town().Manifest, 0, b.Key(end.Spare)))
 	short := resigned(b, end, end.Checksums(), [][]shuffle.Envelope{lanes[0][1:], lanes[1]})
 	want(t, short.Check(town().Manifest, 0, &end.Result), shuffle.ErrInvalid)
 	other := town().Manifest.Offices[0].Relays[1]

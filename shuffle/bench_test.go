@@ -37,7 +37,7 @@ func BenchmarkMember(b *testing.B) {
 	b.Run("commit", func(b *testing.B) {
 		for b.Loop() {
 			member := joined
-			s.Tokens, s.Casts = nil, nil
+			s.Secrets, s.Ballots = nil, nil
 			b.ReportMetric(float64(len(must.Get(member.Commit(invitation, s.Wants, s.Cast)))), "sent-B")
 		}
 		b.ReportMetric(float64(len(invitation)), "received-B")

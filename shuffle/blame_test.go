@@ -46,7 +46,7 @@ func TestBlameNamesEachKindOfCheat(t *testing.T) {
 		"other envelopes than those of its checksums": {
 			setUp: func(b *shuffletest.Batch) {
 				rewrite(b.Seats[cheat], nil, func(v *shuffle.Vector) {
-					b.Roster.Redeposit(v, sig.NewSealer(random(), b.Roster.Keys.Mix), make([]shuffle.Envelope, 2))
+					b.Roster.Redeposit(v, sig.NewSealer(random(), b.Roster.Keys.Mix), junk(2))
 				})
 			},
 			cheats: only(shuffle.WrongVector),

@@ -3,20 +3,34 @@ package shuffle
 import (
 	"slices"
 
+	"referendum/elgamal"
 	"referendum/federation"
 	"referendum/sig"
 	"referendum/wire"
 )
 
-// EnvelopeSize is the size in bytes of a ballot sealed for its office: a token,
-// a choice, a signature and a salt. Package record makes and opens envelopes.
-const EnvelopeSize = 32 + 1 + 64 + 32 + sig.SealOverhead
+// An Envelope is one ballot that only the office can open. Package record makes and
+// opens envelopes. Those of one referendum all have one size.
+type Envelope = []byte
 
-// An Envelope is one ballot that only the office can read.
-type Envelope = [EnvelopeSize]byte
+// EnvelopeSize returns the size in bytes of a referendum's envelopes.
+func EnvelopeSize(m *federation.Manifest, referendum int) int {
+	if !m.TakesVoters() {
+		return 32 + 1 + 64 + 32 + sig.SealOverhead // a token, a plain choice, a signature and a salt
+	}
+	return elgamal.BallotSize(len(m.Referenda[referendum].Options)+1) + sig.SealOverhead
+}
+
+// envelopeSizes returns that of each of some of an office's lanes.
+func envelopeSizes(m *federation.Manifest, office int, lanes federation.Lanes) (sizes []int) {
+	for _, referendum := range m.Offices[office].ReferendaOf(lanes) {
+		sizes = append(sizes, EnvelopeSize(m, referendum))
+	}
+	return sizes
+}
 
 func envelopeHash(run RunID, lane int, e *Envelope) sig.Digest {
-	return sig.Hash(run, "envelope", wire.AppendU8(nil, lane), e[:])
+	return sig.Hash(run, "envelope", wire.AppendU8(nil, lane), *e)
 }
 
 // An opening is what a relay shows of a deposit when its run is jammed: enough to
@@ -53,7 +67,13 @@ func newDeposit(run RunID, lanes federation.Lanes, salt [32]byte, envelopes []En
 	return d
 }
 
-func depositSize(lanes federation.Lanes) int { return sig.SealOverhead + 32 + lanes.Len()*EnvelopeSize }
+func depositSize(m *federation.Manifest, office int, lanes federation.Lanes) int {
+	total := sig.SealOverhead + 32
+	for _, size := range envelopeSizes(m, office, lanes) {
+		total += size
+	}
+	return total
+}
 
 func depositContext(run RunID, place int) sig.Digest {
 	return sig.Hash(run, "deposit", wire.AppendU16(nil, place))
@@ -66,26 +86,23 @@ func (d *deposit) seal(sealer sig.Sealer, run RunID, place int) []byte {
 }
 
 // openDeposit reports false unless a member's deposit holds what it signed for.
-func openDeposit(key *sig.Exchange, run RunID, place int, p *part) (*deposit, bool) {
+func openDeposit(key *sig.Exchange, run RunID, place int, p *part, sizes []int) (*deposit, bool) {
 	plain, ok := key.Open(depositContext(run, place), p.deposit)
 	if !ok {
 		return nil, false
 	}
-	d := newDeposit(run, p.lanes, [32]byte(plain), splitEnvelopes(plain[32:]))
+	var envelopes []Envelope
+	r := wire.NewReader(plain[32:])
+	for _, size := range sizes {
+		envelopes = append(envelopes, r.Take(size))
+	}
+	d := newDeposit(run, p.lanes, [32]byte(plain), envelopes)
 	return d, d.contents(run) == p.contents
 }
 
 func appendEnvelopes(b []byte, envelopes []Envelope) []byte {
 	for i := range envelopes {
-		b = append(b, envelopes[i][:]...)
+		b = append(b, envelopes[i]...)
 	}
 	return b
-}
-
-func splitEnvelopes(b []byte) []Envelope {
-	envelopes := make([]Envelope, len(b)/EnvelopeSize)
-	for i := range envelopes {
-		envelopes[i] = Envelope(b[i*EnvelopeSize:])
-	}
-	return envelopes
 }

@@ -47,7 +47,7 @@ func FuzzFormats(f *testing.F) {
 		}
 		if spare, err := shuffle.ParseSpare(data); err == nil {
 			same(t, data, spare.Append(nil))
-			_, _ = spare.Open(b.Key(spare))
+			_, _ = spare.Open(town().Manifest, 0, b.Key(spare))
 		}
 		_, _ = shuffle.InvitationHeader(data)
 		if roster, err := shuffle.ParseRoster(m, data, nil); err == nil {

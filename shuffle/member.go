@@ -102,7 +102,7 @@ func (m *Member) fill(cast Caster) *sum {
 			continue
 		}
 		token, envelope := cast(run, office.Referenda[lane])
-		tag := TagOf(run, office.Referenda[lane], token)
+		tag := TagIn(m.config.Manifest, m.config.Office, office.Referenda[lane], token)
 		addPowers(vector.powers(i), elementOf(tag[:]))
 		copy(vector.checksum(i), checksumOf(envelopeHash(run, lane, &envelope)))
 		envelopes = append(envelopes, envelope)

@@ -70,7 +70,7 @@ func NewMix(m *federation.Manifest, office int, request []byte) (*Mix, error) {
 			return
 		}
 		voters = append(voters, merkle.Leaf{Index: r.U32(), Hash: merkle.LeafHash(p.credential[:])})
-		if p.deposit = r.Take(depositSize(p.lanes)); depositHash(x.run, p.deposit) != p.depositHash {
+		if p.deposit = r.Take(depositSize(m, office, p.lanes)); depositHash(x.run, p.deposit) != p.depositHash {
 			r.Fail("the deposit of place %d is not the one that it signed", place)
 		}
 	})
@@ -103,7 +103,7 @@ func (x *Mix) Answer(signer *federation.Signer, secrets *RunSecrets, rand io.Rea
 	if x.Keys.Escrow != secrets.escrow.Public || x.Keys.Mix != secrets.mix.Public {
 		return Answer{}, invalid("the roster has other keys")
 	}
-	envelopes, spoilt := x.openDeposits(secrets)
+	envelopes, spoilt := x.openDeposits(signer.Manifest(), secrets)
 	if spoilt.Len() > 0 {
 		return Answer{Spoilt: spoilt}, nil
 	}
@@ -111,7 +111,7 @@ func (x *Mix) Answer(signer *federation.Signer, secrets *RunSecrets, rand io.Rea
 	var lanes [][]Envelope
 	for lane := range s.lanes.All() {
 		// Each starts with a fresh key, so their sorted order says nothing of their senders.
-		slices.SortFunc(envelopes[lane], func(a, b Envelope) int { return bytes.Compare(a[:], b[:]) })
+		slices.SortFunc(envelopes[lane], bytes.Compare)
 		lanes = append(lanes, envelopes[lane])
 	}
 	checksums := hashChecksums(x.run, s.checksums)
@@ -130,11 +130,11 @@ func (x *Mix) Answer(signer *federation.Signer, secrets *RunSecrets, rand io.Rea
 	return Answer{Mixed: NewSpare(signer, x.office, mixed, checksums, lanes, rand).Append(answer)}, nil
 }
 
-func (x *Mix) openDeposits(secrets *RunSecrets) (envelopes [federation.MaxLanes][]Envelope, spoilt Places) {
+func (x *Mix) openDeposits(m *federation.Manifest, secrets *RunSecrets) (envelopes [federation.MaxLanes][]Envelope, spoilt Places) {
 	spoilt.size = x.Size
 	for place := range x.members.All() {
 		p := &x.parts[place]
-		d, ok := openDeposit(&secrets.mix, x.run, place, p)
+		d, ok := openDeposit(&secrets.mix, x.run, place, p, envelopeSizes(m, x.office, p.lanes))
 		if !ok {
 			spoilt.add(place)
 			continue

@@ -23,11 +23,20 @@ func (r RunID) String() string { return hex.EncodeToString(r[:]) }
 // A Tag is what a token puts into the shuffle: a number below 2¹²⁷ − 1, big-endian.
 type Tag [elementSize]byte
 
-// TagOf returns a token's tag. It differs for each run and referendum, so a
-// token is good in one lane of one run only.
-func TagOf(run RunID, referendum int, token sig.PublicKey) (t Tag) {
+// TagIn returns a token's tag in one referendum at one office. It names no run, so
+// that it can be committed to before there is one.
+func TagIn(m *federation.Manifest, office, referendum int, token sig.PublicKey) Tag {
+	var numbers [8]byte
+	return tagOf(sig.Hash(m.Hash, "tag", wire.AppendU32(wire.AppendU32(numbers[:0], office), referendum), token[:]))
+}
+
+// TagOf returns a token's tag under a manifest of version 3 or earlier, where it named the run.
+func TagOf(run RunID, referendum int, token sig.PublicKey) Tag {
 	var index [4]byte
-	d := sig.Hash(run, "tag", wire.AppendU32(index[:0], referendum), token[:])
+	return tagOf(sig.Hash(run, "tag", wire.AppendU32(index[:0], referendum), token[:]))
+}
+
+func tagOf(d sig.Digest) (t Tag) {
 	elementOf(d[:]).append(t[:0])
 	return t
 }

@@ -98,7 +98,7 @@ func TestMissingMemberGivesAwayOnlyATokenThatIsNeverUsed(t *testing.T) {
 func TestSpareIsInTheOrderOfItsBytes(t *testing.T) {
 	b := newBatch(30)
 	spare := play(t, b, nil, nil).Spare
-	for _, envelopes := range must.Get(spare.Open(b.Key(spare))) {
+	for _, envelopes := range must.Get(spare.Open(town().Manifest, 0, b.Key(spare))) {
 		if !slices.IsSortedFunc(envelopes, func(a, b shuffle.Envelope) int { return bytes.Compare(a[:], b[:]) }) {
 			t.Fatal("the order depends on more than the envelopes")
 		}

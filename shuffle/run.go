@@ -106,7 +106,8 @@ func (r *Run) AddVector(place int, entitled federation.Lanes, body []byte) error
 		return invalid("the vector is not for place %d of this list", place)
 	case v.Lanes == 0 || v.Lanes&^(r.Lanes&entitled) != 0:
 		return invalid("place %d is not entitled to the lanes of its vector", place)
-	case len(v.Seeds) != len(r.committed.others().near(place)) || len(v.Data) != r.VectorSize():
+	case len(v.Seeds) != len(r.committed.others().near(place)) || len(v.Data) != r.VectorSize() ||
+		len(v.Deposit) != depositSize(r.signer.Manifest(), r.office, v.Lanes):
 		return invalid("the vector of place %d has the wrong size", place)
 	}
 	r.parts[place].take(v)

@@ -165,11 +165,7 @@ func ParseSpare(b []byte) (*Spare, error) {
 	r := wire.NewReader(b)
 	r.Version(version)
 	s := &Spare{Cover: ReadCover(r)}
-	size := sig.LockOverhead
-	for _, count := range s.counts {
-		size += count * EnvelopeSize
-	}
-	if s.locked = r.Take(size); sha256.Sum256(s.locked) != s.lockedHash {
+	if s.locked = r.Rest(); sha256.Sum256(s.locked) != s.lockedHash {
 		r.Fail("the envelopes are not those of the cover")
 	}
 	if err := r.Done(); err != nil {
@@ -193,16 +189,16 @@ func (s *Spare) Check(m *federation.Manifest, office int, result *Result) error 
 var ErrFalseSpare = errors.New("the relay signed a spare that does not hold the members' envelopes")
 
 // Open returns the envelopes of each lane, given the key that [Cover.Fits].
-func (s *Spare) Open(key sig.Cipher) ([][]Envelope, error) {
+func (s *Spare) Open(m *federation.Manifest, office int, key sig.Cipher) ([][]Envelope, error) {
 	plain, ok := key.Unlock(s.Run, s.locked)
 	if !ok {
 		return nil, ErrFalseSpare
 	}
-	all, lanes := splitEnvelopes(plain), make([][]Envelope, len(s.counts))
-	for i, count := range s.counts {
-		lanes[i], all = all[:count], all[count:]
+	r, lanes := wire.NewReader(plain), make([][]Envelope, len(s.counts))
+	for i, size := range envelopeSizes(m, office, s.Lanes) {
+		lanes[i] = slices.Collect(slices.Chunk(r.Take(size*s.counts[i]), size))
 	}
-	if hashEnvelopes(s.Run, s.Lanes, lanes) != s.checksums {
+	if r.Done() != nil || hashEnvelopes(s.Run, s.Lanes, lanes) != s.checksums {
 		return nil, ErrFalseSpare
 	}
 	return lanes, nil

@@ -69,7 +69,7 @@ func reseat(b *shuffletest.Batch, replaced map[int]sig.ExchangeKey) {
 func span(from, count int) []int { return shuffletest.First(from + count)[from:] }
 
 // tagOf returns the tag of a place in the first of its lanes.
-func tagOf(b *shuffletest.Batch, place int) shuffle.Tag { return b.Seats[place].Casts[0].Tag() }
+func tagOf(b *shuffletest.Batch, place int) shuffle.Tag { return b.Seats[place].Ballots[0].Tag(town().Manifest, 0) }
 
 // rewrite lets a seat change its commit and its vector, and signs both again. Either
 // function may be nil.
@@ -115,18 +115,30 @@ func checkTranscript(b []byte) (shuffle.Result, error) {
 }
 
 // openEnvelope reads an envelope as the office does.
-func openEnvelope(run shuffle.RunID, referendum int, envelope shuffle.Envelope) (record.Cast, bool) {
+func openEnvelope(run shuffle.RunID, referendum int, envelope shuffle.Envelope) (record.Ballot, bool) {
 	gateway := sig.NewExchange(town().Secrets[0][0].Gateway)
-	return record.OpenEnvelope(run, referendum, &envelope, gateway.CipherOf(envelope[:]))
+	encrypted, ok := record.OpenEnvelope(town().Manifest, 0, referendum, envelope, gateway.CipherOf(envelope))
+	if !ok {
+		return record.Ballot{}, false
+	}
+	return record.Ballot{Run: run, Referendum: referendum, Token: encrypted.Token(), Encrypted: string(encrypted)}, true
+}
+
+// junk returns envelopes of zeros for the first lanes.
+func junk(lanes int) (envelopes []shuffle.Envelope) {
+	for referendum := range lanes {
+		envelopes = append(envelopes, make(shuffle.Envelope, shuffle.EnvelopeSize(town().Manifest, referendum)))
+	}
+	return envelopes
 }
 
 // ballots returns the casts in each lane of a spare.
-func ballots(t *testing.T, b *shuffletest.Batch, end shuffletest.End) (lanes [][]record.Cast) {
+func ballots(t *testing.T, b *shuffletest.Batch, end shuffletest.End) (lanes [][]record.Ballot) {
 	t.Helper()
-	opened, err := end.Spare.Open(b.Key(end.Spare))
+	opened, err := end.Spare.Open(town().Manifest, 0, b.Key(end.Spare))
 	check(t, err)
 	for i, envelopes := range opened {
-		var casts []record.Cast
+		var casts []record.Ballot
 		for _, envelope := range envelopes {
 			if cast, ok := openEnvelope(end.Run, end.Lanes[i], envelope); ok {
 				casts = append(casts, cast)
@@ -152,11 +164,11 @@ func checkIssued(t *testing.T, b *shuffletest.Batch, end shuffletest.End, gone .
 	for _, referendum := range b.Lanes {
 		var tags []shuffle.Tag
 		var voters []int
-		var casts []record.Cast
+		var casts []record.Ballot
 		for place := range result.Members.All() {
-			for _, cast := range b.Seats[place].Casts {
+			for _, cast := range b.Seats[place].Ballots {
 				if cast.Referendum == referendum {
-					tags, voters, casts = append(tags, cast.Tag()), append(voters, b.Voters[place]), append(casts, cast)
+					tags, voters, casts = append(tags, cast.Tag(town().Manifest, 0)), append(voters, b.Voters[place]), append(casts, cast)
 				}
 			}
 		}
@@ -170,7 +182,7 @@ func checkIssued(t *testing.T, b *shuffletest.Batch, end shuffletest.End, gone .
 			t.Fatalf("the roots in referendum %d are not the members' tags", referendum)
 		case !slices.Equal(result.Voters[i], voters):
 			t.Fatalf("referendum %d spends the entitlements of %v", referendum, result.Voters[i])
-		case len(read[i]) != len(casts) || slices.ContainsFunc(casts, func(c record.Cast) bool { return !slices.Contains(read[i], c) }):
+		case len(read[i]) != len(casts) || slices.ContainsFunc(casts, func(c record.Ballot) bool { return !slices.Contains(read[i], c) }):
 			t.Fatalf("the spare lacks a ballot in referendum %d", referendum)
 		}
 	}

@@ -35,7 +35,7 @@ func ParseVector(body []byte) (*Vector, error) {
 	v.Seeds = readBlocks(r, r.U8())
 	v.Data = r.Bytes(maxVectorSize)
 	r.Fill(v.Contents[:])
-	v.Deposit = r.Take(depositSize(v.Lanes))
+	v.Deposit = r.Take(r.Len() - len(v.Signature))
 	r.Fill(v.Signature[:])
 	if err := r.Done(); err != nil {
 		return nil, fmt.Errorf("reading a vector: %w", err)

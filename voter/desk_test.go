@@ -9,6 +9,7 @@ import (
 	"referendum/internal/base/must"
 	"referendum/protocol"
 	"referendum/record"
+	"referendum/record/recordtest"
 	"referendum/shuffle"
 	"referendum/sig"
 	"referendum/voter"
@@ -136,13 +137,17 @@ func (d *desk) mixed(relay int, run shuffle.RunID, members shuffle.Places, lanes
 }
 
 // casts returns the voter's ballots in some lanes.
-func (d *desk) casts(lanes federation.Lanes) (casts []record.Cast) {
+func (d *desk) casts(lanes federation.Lanes) (casts []record.Ballot) {
 	for _, t := range must.Get(voter.ParseWallet(d.wallet)).Tokens {
 		if lanes.Has(t.Referendum) {
-			casts = append(casts, record.Cast{Ballot: record.NewBallot(lanvale.Manifest, t.Run, t.Referendum, &t.Key, t.Choice), Salt: t.Salt})
+			casts = append(casts, t.Ballot)
 		}
 	}
 	return casts
+}
+
+func choiceOf(ballot record.Ballot) int {
+	return recordtest.Decrypt(lanvale, recordtest.KeySet(lanvale, home), ballot)
 }
 
 // issued returns the honest end of the voter's run, which had a crowd in some lanes.

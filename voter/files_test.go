@@ -30,22 +30,27 @@ func configOf(place int) voter.Config {
 
 // someWallet has one saved ballot, and waits for the end of a run.
 func someWallet() *voter.Wallet {
-	config := configOf(0)
+	config, receipt := configOf(0), receiptOf(lanvale, home, yes)
 	return &voter.Wallet{
 		Owner: config.WalletID(), Ticket: protocol.Ticket{Lanes: 3, Asked: 1}, Seat: &shuffle.Seat{Run: shuffle.RunID{2}, Place: 3, Relay: 1},
 		Tokens: []voter.Token{
-			{Referendum: rail, Key: record.FirstTokenKey([32]byte{7}), Issued: true, Choice: yes, Receipt: receiptOf(lanvale, home, yes)},
-			{Run: shuffle.RunID{2}, Referendum: park, Key: record.FirstTokenKey([32]byte{8}), Choice: voter.NoAnswer},
+			{Ballot: receipt.Cast.Ballot, Secret: receipt.Secret, Issued: true, Choice: yes, Receipt: receipt},
+			{Ballot: recordtest.Ballot(lanvale, home, shuffle.RunID{2}, park, 0, 0), Secret: receipt.Secret, Choice: voter.NoAnswer},
 		},
 	}
 }
 
 // oldWallet has one saved ballot, and a token without a choice.
 func oldWallet(owner voter.Config) *voter.Wallet {
-	w := &voter.Wallet{Owner: owner.WalletID(), Tokens: someWallet().Tokens}
-	w.Tokens[1].Issued, w.Tokens[1].Choice = true, voter.NoChoice
-	return w
+	token := new(sig.NewKey(oldSeed)).Public()
+	saved := record.Ballot{Referendum: rail, Token: token}
+	return &voter.Wallet{Owner: owner.WalletID(), Tokens: []voter.Token{
+		{Ballot: saved, Issued: true, Choice: yes, Receipt: must.Get(record.ParseReceipt((&record.Receipt{Cast: record.Cast{Ballot: saved}}).Encode()))},
+		{Ballot: record.Ballot{Run: shuffle.RunID{2}, Referendum: park, Token: token}, Issued: true, Choice: voter.NoChoice},
+	}}
 }
+
+var oldSeed = [32]byte{7}
 
 func TestChoose(t *testing.T) {
 	config := configOf(0)
@@ -110,6 +115,14 @@ func TestReceiptsFile(t *testing.T) {
 	}
 }
 
+func TestEvidenceShowsNoChoice(t *testing.T) {
+	own := must.Get(voter.OpenReceipts(lanvale.Manifest, someReceipts()))
+	evidence := must.Get(voter.OpenReceipts(lanvale.Manifest, voter.EncodeEvidence(lanvale.Manifest, own)))
+	if _, err := evidence[1].Choice(lanvale.Manifest); !errors.Is(err, record.ErrNoSecret) || must.Get(own[1].Choice(lanvale.Manifest)) != yes {
+		t.Errorf("the evidence gave %v", err)
+	}
+}
+
 func withChecksum(body []byte) []byte {
 	checksum := sig.Hash([32]byte{}, "wallet checksum", body)
 	return append(bytes.Clone(body), checksum[:]...)
@@ -120,11 +133,11 @@ func withChecksum(body []byte) []byte {
 func olderVersion(version byte, w *voter.Wallet) []byte {
 	b := wire.AppendBytes(append([]byte{version}, w.Owner[:]...), []byte("keys in a run"))
 	return withChecksum(wire.AppendList(b, w.Tokens, func(b []byte, t voter.Token) []byte {
-		seed, receipt := t.Key.Seed, []byte(nil)
+		salt, receipt := [32]byte{9}, []byte(nil)
 		if t.Receipt != nil {
 			receipt = t.Receipt.Encode()
 		}
-		b = append(append(wire.AppendU32(append(b, t.Run[:]...), t.Referendum), seed[:]...), t.Salt[:]...)
+		b = append(append(wire.AppendU32(append(b, t.Run[:]...), t.Referendum), oldSeed[:]...), salt[:]...)
 		b = wire.AppendU8(wire.AppendBool(wire.AppendU8(b, t.Choice+1), t.Issued), int(t.Refused))
 		if version >= 2 {
 			b = wire.AppendBytes(b, []byte("a deposit's key"))
@@ -133,7 +146,7 @@ func olderVersion(version byte, w *voter.Wallet) []byte {
 			b = wire.AppendBool(append(b, "its fingerprint."...), true)
 		}
 		if version >= 4 {
-			b = append(b, t.Key.Token[:]...)
+			b = append(b, t.Token[:]...)
 		}
 		return wire.AppendBytes(b, receipt)
 	}))
@@ -162,7 +175,7 @@ func TestWalletsOfEveryVersionOpenWhole(t *testing.T) {
 	if s.Start(0); !s.Done() || !errors.Is(s.Results()[0].Err, voter.ErrOldVote) {
 		t.Errorf("a new voter under an old manifest got %+v", s.Results())
 	}
-	if _, err := voter.ParseWallet(olderVersion(6, want)); !errors.Is(err, voter.ErrWallet) {
+	if _, err := voter.ParseWallet(olderVersion(7, want)); !errors.Is(err, voter.ErrWallet) {
 		t.Errorf("a later version gave %v", err)
 	}
 }

@@ -100,16 +100,16 @@ func (s *Session) takeReceipts(receipts *record.Receipts, members int, tokens []
 	var lanes federation.Lanes
 	var reports []Progress
 	for _, t := range tokens {
-		cast, lane := t.cast(s.config.Manifest), office.LanesOf(t.Referendum)
+		lane := office.LanesOf(t.Referendum)
 		if receipts.Lanes&lane == 0 {
 			t.Refused = protocol.NoRelay // the referendum closed while the run was held
 			reports = append(reports, Progress{Stage: Refused, Referenda: []int{t.Referendum}, Err: protocol.Refusal{Code: t.Refused}})
 			continue
 		}
 		lanes |= lane
-		if receipt, found := receipts.Of(cast); found {
-			t.Receipt = receipt
-			reports = append(reports, Progress{Stage: Receipted, Run: t.Run, Ballot: &cast.Ballot, Receipt: receipt})
+		if receipt, found := receipts.Of(t.Ballot); found {
+			t.Receipt, receipt.Secret = receipt, t.Secret
+			reports = append(reports, Progress{Stage: Receipted, Run: t.Run, Ballot: &receipt.Cast.Ballot, Receipt: receipt})
 		}
 	}
 	s.out.report(Progress{Stage: Issued, Run: receipts.Run, Referenda: office.ReferendaOf(lanes), Count: members})

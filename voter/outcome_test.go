@@ -173,7 +173,7 @@ func TestADamagedLeafLooksAlikeWhoeverOwnsIt(t *testing.T) {
 		d := newDesk()
 		d.offerRun()
 		x := d.issued(bothLanes)
-		x.Receipts = receiptsOf(lanvale, home, d.run, bothLanes, append(d.casts(bothLanes), record.Cast{Salt: sig.Random(d.rand)})...)
+		x.Receipts = receiptsOf(lanvale, home, d.run, bothLanes, append(d.casts(bothLanes), record.Ballot{Token: sig.Random(d.rand)})...)
 		x.Receipts.Leaves[leaf][0] ^= 1
 		if d.say(x.Frame()); d.Done() {
 			t.Errorf("with leaf %d damaged, the voter does not ask again", leaf)
@@ -209,7 +209,7 @@ func TestAChoiceIsFixedOnlyWhileItsBallotMayCount(t *testing.T) {
 	}
 	d.say(voidOf(home, d.run).Frame())
 	d.offerRun()
-	if casts := d.casts(bothLanes); len(casts) != 2 || casts[rail].Choice != no || casts[park].Choice != no {
+	if casts := d.casts(bothLanes); len(casts) != 2 || choiceOf(casts[rail]) != no || choiceOf(casts[park]) != no {
 		t.Errorf("after a void it cast %+v", casts)
 	}
 }

@@ -17,7 +17,7 @@ const (
 	Joined    Stage = iota + 1 // asked Replica for a place in a batch
 	Queued                     // Count voters are waiting, a batch needs Needed, and Gathering may be set
 	Invited                    // is on the roster of Run, in the lanes of Referenda
-	Deposited                  // sends Ballot with its vector; it counts if Run is issued with this voter in it
+	Deposited                  // sends Ballot, of Choice, with its vector; it counts if Run is issued with this voter in it
 	Mixing                     // the wallet is saved and the vector sent
 	Resumed                    // found Run in the wallet, and asks how it ended
 	Issued                     // holds tokens for Referenda, hidden among Count members
@@ -38,6 +38,7 @@ type Progress struct {
 	Needed    int
 	Referenda []int
 	Ballot    *record.Ballot
+	Choice    int // an option's position, or record.NoAnswer
 	Receipt   *record.Receipt
 	Blame     bool
 	Wait      time.Duration

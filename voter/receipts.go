@@ -35,23 +35,33 @@ var (
 )
 
 // EncodeReceipts returns a file with the receipts among results, or nothing if
-// there are none. It is PEM text, so that it survives being mailed or printed.
-func EncodeReceipts(m *federation.Manifest, results []Result) []byte {
-	var file []byte
+// there are none. It is PEM text, so that it survives being mailed or printed. It shows
+// the choices, so that another device can check them.
+func EncodeReceipts(m *federation.Manifest, results []Result) (file []byte) {
 	for _, result := range results {
 		if result.Receipt != nil {
-			file = append(file, pem.EncodeToMemory(&pem.Block{
-				Type:    receiptBlock,
-				Headers: map[string]string{manifestHeader: m.Fingerprint()},
-				Bytes:   result.Receipt.Encode(),
-			})...)
+			file = appendReceipt(file, m, result.Receipt)
 		}
 	}
 	return file
 }
 
-// OpenReceipts decodes what EncodeReceipts made, and checks each receipt. A
-// locked file of this vote gives [ErrLocked].
+// EncodeEvidence returns a file of receipts for others to see. It proves as much against
+// the office, and shows no choice unless the vote's ballots are in plain text.
+func EncodeEvidence(m *federation.Manifest, receipts []*record.Receipt) (file []byte) {
+	for _, receipt := range receipts {
+		file = appendReceipt(file, m, receipt.Evidence())
+	}
+	return file
+}
+
+func appendReceipt(file []byte, m *federation.Manifest, receipt *record.Receipt) []byte {
+	block := pem.Block{Type: receiptBlock, Headers: map[string]string{manifestHeader: m.Fingerprint()}, Bytes: receipt.Encode()}
+	return append(file, pem.EncodeToMemory(&block)...)
+}
+
+// OpenReceipts decodes what EncodeReceipts made, and checks each receipt and its
+// secret. A locked file of this vote gives [ErrLocked].
 func OpenReceipts(m *federation.Manifest, file []byte) ([]*record.Receipt, error) {
 	if len(file) > MaxReceiptsSize {
 		return nil, fmt.Errorf("%w: the file is too large", ErrReceipt)
@@ -86,7 +96,11 @@ func openReceipt(m *federation.Manifest, block *pem.Block) (*record.Receipt, err
 	if err != nil {
 		return nil, err
 	}
-	return receipt, receipt.Check(m, nil)
+	if err := receipt.Check(m, nil); err != nil || receipt.Secret == nil {
+		return receipt, err
+	}
+	_, err = receipt.Choice(m)
+	return receipt, err
 }
 
 func checkBlock(m *federation.Manifest, block *pem.Block, kind string) error {

@@ -3,6 +3,7 @@ package voter
 import (
 	"errors"
 
+	"referendum/elgamal"
 	"referendum/internal/timing"
 	"referendum/protocol"
 	"referendum/record"
@@ -112,17 +113,15 @@ func (s *Session) commit(invitation []byte) error {
 // cast implements shuffle.Caster.
 func (s *Session) cast(run shuffle.RunID, referendum int) (sig.PublicKey, shuffle.Envelope) {
 	c := &s.config
-	t := Token{
-		Run: run, Referendum: referendum, Choice: s.choices[referendum],
-		Key: record.NewTokenKey(c.Manifest, run, referendum, sig.Random(c.Rand)), Salt: sig.Random(c.Rand),
-	}
+	t, key, secret := Token{Choice: s.choices[referendum]}, c.Keys.Key(referendum), elgamal.Secret(sig.Random(c.Rand))
+	t.Referendum = referendum
+	t.Ballot, t.Secret = record.Encrypt(key, run, referendum, secret, t.number(c.Manifest)), record.NewSecret(key, secret)
 	if len(s.sealers) == 0 {
 		s.sealers = append(s.sealers, sig.NewSealer(c.Rand, c.office().Gateway))
 	}
-	cast := t.cast(c.Manifest)
-	envelope := cast.Envelope(s.sealers[0])
+	envelope := t.Envelope(c.Manifest, c.Office, s.sealers[0])
 	s.tokens, s.sealers = append(s.tokens, t), s.sealers[1:]
-	return t.Key.Public(), envelope
+	return t.Token, envelope
 }
 
 func (s *Session) sendVector(list []byte) error {
@@ -135,8 +134,8 @@ func (s *Session) sendVector(list []byte) error {
 	// A crash before the save leaves no trace, and one after it leaves a wallet
 	// that can ask how the run ended.
 	s.save()
-	for i := range s.tokens {
-		s.out.report(Progress{Stage: Deposited, Run: seat.Run, Ballot: new(s.tokens[i].cast(s.config.Manifest).Ballot)})
+	for _, t := range s.tokens {
+		s.out.report(Progress{Stage: Deposited, Run: seat.Run, Ballot: &t.Ballot, Choice: t.number(s.config.Manifest)})
 	}
 	s.member, s.tokens = shuffle.NewMember(s.config.member()), nil
 	s.dialer.send(protocol.Vector{Next: s.member.Pad(), Body: vector}.Frame())

@@ -145,7 +145,7 @@ func (w *town) wantSaved(voters ...*simulation.Voter) {
 	w.t.Helper()
 	for _, v := range voters {
 		for referendum := range v.Choices {
-			if result := resultOf(v, referendum); result.State != voter.Saved || result.Receipt.Cast.Choice != result.Choice {
+			if result := resultOf(v, referendum); result.State != voter.Saved || must.Get(result.Receipt.Choice(lanvale.Manifest)) != result.Choice {
 				w.t.Errorf("voter %d: %+v", v.Number, result)
 			}
 		}
@@ -241,7 +241,7 @@ func (s *watched) requireFresh(key [32]byte, what string) {
 func (s *watched) checkSend(e voter.Effect) {
 	w := s.wallet()
 	for _, t := range w.Tokens {
-		s.require(!bytes.Contains(e.Data, t.Key.Token[:]) && !bytes.Contains(e.Data, t.Salt[:]), "shows a token or a salt")
+		s.require(!bytes.Contains(e.Data, t.Token[:]) && !bytes.Contains(e.Data, t.Secret.Seed[:]), "shows a token or its secret")
 	}
 	switch kind, body := protocol.Split(e.Data); kind {
 	case protocol.KindJoin:

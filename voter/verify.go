@@ -21,7 +21,7 @@ var (
 	// ErrUnreachable means that no server gave an answer that could be checked.
 	ErrUnreachable = errors.New("no answer")
 	// ErrBroken means that an office has signed something that contradicts a
-	// receipt or a seal. The receipt is the evidence.
+	// receipt or a seal. [EncodeEvidence] gives the proof.
 	ErrBroken = errors.New("an office has broken its promise")
 )
 

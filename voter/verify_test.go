@@ -53,32 +53,29 @@ func receiptOf(f *federationtest.Federation, office, choice int) *record.Receipt
 	return memberReceipt(f, office, 1, 7, choice)
 }
 
-func receiptsOf(f *federationtest.Federation, office int, run shuffle.RunID, lanes federation.Lanes, casts ...record.Cast) *record.Receipts {
-	bundle := record.NewBundle(run, lanes, casts)
+func receiptsOf(f *federationtest.Federation, office int, run shuffle.RunID, lanes federation.Lanes, casts ...record.Ballot) *record.Receipts {
+	bundle := record.NewBundle(run, lanes, casts...)
 	return &record.Receipts{Bundle: bundle, Signatures: f.Majority(office, record.PurposeReceipt, bundle.Body()).Signatures}
 }
 
 func memberReceipt(f *federationtest.Federation, office, batch, member, choice int) *record.Receipt {
 	run := shuffle.RunID{byte(batch)}
-	token := record.NewTokenKey(f.Manifest, run, 0, [32]byte{byte(batch), byte(member)})
-	cast := record.Cast{Ballot: record.NewBallot(f.Manifest, run, 0, &token, choice)}
+	cast := recordtest.Ballot(f, office, run, 0, member, choice)
 	receipts := receiptsOf(f, office, run, federation.Lane(0), cast)
 	receipt, _ := must.Get(receipts, receipts.Check(f.Manifest, office, nil)).Of(cast)
+	receipt.Secret = record.NewSecret(recordtest.Key(f, office, 0), recordtest.Secret(run, 0, member))
 	return receipt
 }
 
 // log seals the town's log with the given ballots in place of the first voter's.
 func (c *count) log(first ...*record.Receipt) *record.SealedLog {
 	box := record.NewBox(c.Manifest, c.town, 0)
-	for _, batch := range c.receipts {
-		var tags []shuffle.Tag
+	for _, batch := range [][]*record.Receipt{slices.Concat(first, c.receipts[0][1:]), c.receipts[1][:]} {
+		var ballots []record.Ballot
 		for _, receipt := range batch {
-			tags = append(tags, receipt.Cast.Tag())
+			ballots = append(ballots, receipt.Cast.Ballot)
 		}
-		box.Issue(record.Batch{Run: batch[0].Cast.Run, Polynomial: shuffle.NewPolynomial(tags)})
-	}
-	for _, receipt := range slices.Concat(first, c.receipts[0][1:], c.receipts[1][:]) {
-		box.Add(&receipt.Cast.Ballot)
+		recordtest.Save(c.Federation, c.town, box, ballots...)
 	}
 	return box.Seal()
 }
@@ -153,7 +150,7 @@ func TestVerify(t *testing.T) {
 			c.sealAbove()
 		}, 0, "", 0, 1, voter.ErrBroken},
 		{"another seal in the slot", func(c liveCount) { c.SealLog(c.log()); c.sealAbove(); c.sealTown() }, 0, "", 0, 1, voter.ErrBroken},
-		{"altered receipt", func(c liveCount) { c.receipts[0][0].Cast.Choice++ }, 0, "", 0, 0, voter.ErrReceipt},
+		{"altered receipt", func(c liveCount) { c.receipts[0][0].Cast.Encrypted = c.receipt(0, 0, 1).Cast.Encrypted }, 0, "", 0, 0, voter.ErrReceipt},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			c := newCount()

@@ -14,9 +14,9 @@ import (
 )
 
 const (
-	walletVersion = 5
-	// The earlier versions that brought a deposit's key, its fingerprint, and the token beside its seed.
-	walletWithDeposit, walletWithFingerprint, walletWithToken = 2, 3, 4
+	walletVersion = 6
+	// The earlier versions that brought a deposit's key, its fingerprint, the token beside its seed, and the seat.
+	walletWithDeposit, walletWithFingerprint, walletWithToken, walletWithSeat = 2, 3, 4, 5
 	// MaxWalletSize is far more than a wallet with every lane in use takes.
 	MaxWalletSize = 1 << 20
 
@@ -42,13 +42,12 @@ type Wallet struct {
 	Tokens []Token // at most one for each referendum
 }
 
-// A Token is a key that can sign one ballot.
+// A Token is the voter's own copy of a ballot. One from a wallet of version 5 or
+// earlier has no secret, and its ballot only a run, a referendum and a token.
 type Token struct {
-	Run        shuffle.RunID
-	Referendum int
-	Key        record.TokenKey
-	Salt       record.Salt
-	Choice     int
+	record.Ballot
+	Secret *record.Secret
+	Choice int
 	// Issued is false while the token's run has no known outcome.
 	Issued  bool
 	Receipt *record.Receipt // once the ballot is saved
@@ -67,10 +66,10 @@ func (w *Wallet) Encode() []byte {
 }
 
 func appendToken(b []byte, t Token) []byte {
-	b = wire.AppendU32(append(b, t.Run[:]...), t.Referendum)
-	b = wire.AppendU8(append(append(b, t.Key.Seed[:]...), t.Salt[:]...), t.Choice-NoAnswer)
-	b = wire.AppendU8(wire.AppendBool(b, t.Issued), int(t.Refused))
-	b = append(b, t.Key.Token[:]...)
+	if b = wire.AppendBool(t.Append(b), t.Secret != nil); t.Secret != nil {
+		b = t.Secret.Append(b)
+	}
+	b = wire.AppendU8(wire.AppendBool(wire.AppendU8(b, t.Choice-NoAnswer), t.Issued), int(t.Refused))
 	if t.Receipt == nil {
 		return wire.AppendBytes(b, nil)
 	}
@@ -86,7 +85,7 @@ func ParseWallet(b []byte) (*Wallet, error) {
 	r := wire.NewReader(b)
 	version := r.VersionUpTo(walletVersion)
 	r.Fill(w.Owner[:])
-	if version < walletVersion {
+	if version < walletWithSeat {
 		r.Bytes(MaxWalletSize) // its keys in a run, which only a relay of that release could finish
 	} else if w.Ticket = protocol.ReadTicket(r); r.Bool() {
 		w.Seat = new(shuffle.ReadSeat(r))
@@ -105,26 +104,38 @@ func ParseWallet(b []byte) (*Wallet, error) {
 }
 
 func readToken(r *wire.Reader, version int) (t Token) {
-	r.Fill(t.Run[:])
-	t.Referendum = r.U32()
-	r.Fill(t.Key.Seed[:])
-	r.Fill(t.Salt[:])
-	t.Choice = r.U8() + NoAnswer
-	t.Issued, t.Refused = r.Bool(), protocol.Code(r.U8())
 	if version < walletVersion {
-		t.Choice += NoChoice - NoAnswer
-		skipDeposit(r, version)
-	}
-	if version >= walletWithToken {
-		r.Fill(t.Key.Token[:])
+		t = readPlainToken(r, version)
 	} else {
-		t.Key = record.FirstTokenKey(t.Key.Seed)
+		if t.Ballot = record.ReadBallot(r); r.Bool() {
+			t.Secret = record.ReadSecret(r)
+		}
+		t.Choice, t.Issued, t.Refused = r.U8()+NoAnswer, r.Bool(), protocol.Code(r.U8())
 	}
 	if receipt := r.Bytes(MaxWalletSize); len(receipt) > 0 {
 		var err error
 		if t.Receipt, err = record.ParseReceipt(receipt); err != nil {
 			r.Fail("%v", err)
 		}
+	}
+	return t
+}
+
+func readPlainToken(r *wire.Reader, version int) (t Token) {
+	var seed, salt [32]byte
+	r.Fill(t.Run[:])
+	t.Referendum = r.U32()
+	r.Fill(seed[:])
+	r.Fill(salt[:])
+	t.Choice, t.Issued, t.Refused = r.U8()+NoAnswer, r.Bool(), protocol.Code(r.U8())
+	if version < walletWithSeat {
+		t.Choice += NoChoice - NoAnswer
+		skipDeposit(r, version)
+	}
+	if version >= walletWithToken {
+		r.Fill(t.Token[:])
+	} else {
+		t.Token = new(sig.NewKey(seed)).Public()
 	}
 	return t
 }
@@ -175,12 +186,10 @@ func (w *Wallet) token(referendum int) *Token {
 	return &w.Tokens[i]
 }
 
-// cast returns the token's ballot. Signing is deterministic, so it is the same
-// on every visit.
-func (t *Token) cast(m *federation.Manifest) record.Cast {
-	choice := t.Choice
-	if choice == NoAnswer {
-		choice = record.NoAnswer(m, t.Referendum)
+// number returns the token's choice as ballots and tallies number it.
+func (t *Token) number(m *federation.Manifest) int {
+	if t.Choice == NoAnswer {
+		return record.NoAnswer(m, t.Referendum)
 	}
-	return record.Cast{Ballot: record.NewBallot(m, t.Run, t.Referendum, &t.Key, choice), Salt: t.Salt}
+	return t.Choice
 }

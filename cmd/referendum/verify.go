@@ -27,7 +27,7 @@ type verifyCmd struct {
 	Wait     time.Duration `help:"Keep asking for this long if there is no total yet, and then ask the offices above yours directly."`
 	Proofs   string        `placeholder:"DIR" help:"Also write each ballot's proof into this directory."`
 	Code     string        `placeholder:"CODE" help:"The code on your letter, which unlocks a file from the voting page. Without it, the code is read from standard input."`
-	Unlocked string        `placeholder:"FILE" help:"Also write the receipts without their lock, to show them as evidence."`
+	Evidence string        `aliases:"unlocked" placeholder:"FILE" help:"Also write the receipts without their lock and their choices, to show them to others."`
 }
 
 func (*verifyCmd) Help() string {
@@ -52,7 +52,7 @@ func (c *verifyCmd) Run(ctx context.Context) error {
 		if err != nil {
 			return fmt.Errorf("%s: %w", c.File, err)
 		}
-		return printVerification(m, proof.Ballot, proof.Seals[0].Office, found, nil)
+		return printVerification(m, ballotWords(m, &record.Receipt{Cast: record.Cast{Ballot: proof.Ballot}}), proof.Seals[0].Office, found, nil)
 	}
 	receipts, err := voter.OpenReceipts(m, file)
 	if errors.Is(err, voter.ErrLocked) {
@@ -60,6 +60,11 @@ func (c *verifyCmd) Run(ctx context.Context) error {
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.File, err)
+	}
+	if c.Evidence != "" {
+		if err := writeReceipts(m, c.Evidence, voter.EncodeEvidence(m, receipts)); err != nil {
+			return err
+		}
 	}
 	return c.follow(ctx, m, archive, receipts)
 }
@@ -72,11 +77,6 @@ func (c *verifyCmd) unlock(m *federation.Manifest, locked []byte) ([]*record.Rec
 	file, err := config.UnlockReceipts(locked)
 	if err != nil {
 		return nil, err
-	}
-	if c.Unlocked != "" {
-		if err := writeReceipts(m, c.Unlocked, file); err != nil {
-			return nil, err
-		}
 	}
 	return voter.OpenReceipts(m, file)
 }
@@ -106,7 +106,7 @@ func (c *verifyCmd) follow(ctx context.Context, m *federation.Manifest, archive 
 		return ctx.Err()
 	}
 	for i, found := range findings {
-		err := printVerification(m, receipts[i].Cast.Ballot, receipts[i].Statement.Office, found.Verification, found.Err)
+		err := printVerification(m, ballotWords(m, receipts[i]), receipts[i].Statement.Office, found.Verification, found.Err)
 		if verdict == nil || errors.Is(err, errNotCounted) {
 			verdict = err
 		}
@@ -132,17 +132,26 @@ var (
 	errNotCountedYet = exitError{"not known yet", exitNotKnown}
 )
 
+// ballotWords names a receipt's referendum, and its choice if the receipt shows that.
+func ballotWords(m *federation.Manifest, receipt *record.Receipt) string {
+	referendum := &m.Referenda[receipt.Cast.Referendum]
+	choice, err := receipt.Choice(m)
+	if err != nil {
+		return referendum.ID + ": an encrypted choice"
+	}
+	return choiceWords(referendum, choice)
+}
+
 // printVerification returns nil if the ballot is counted.
-func printVerification(m *federation.Manifest, ballot record.Ballot, office int, found voter.Verification, err error) error {
+func printVerification(m *federation.Manifest, ballot string, office int, found voter.Verification, err error) error {
 	name := func(office int) string { return m.Offices[office].FullName() + " (" + m.Offices[office].ID + ")" }
-	referendum := &m.Referenda[ballot.Referendum]
-	fmt.Printf("%s\n  saved by %s\n", choiceWords(referendum, ballot.Choice), name(office))
+	fmt.Printf("%s\n  saved by %s\n", ballot, name(office))
 	for _, seal := range found.Seals {
 		fmt.Printf("  among the %d ballots of %s, seal %x\n", seal.Saved(), name(seal.Office), seal.Hash[:8])
 	}
 	switch {
 	case errors.Is(err, voter.ErrBroken):
-		fmt.Printf("  NOT COUNTED: %v. Keep the receipt, which is the evidence.\n", err)
+		fmt.Printf("  NOT COUNTED: %v. Keep the receipt. --evidence writes a copy to show to others.\n", err)
 		return errNotCounted
 	case found.Standing == voter.Uncounted:
 		fmt.Printf("  not counted in the total: %s was recorded as failed\n", name(found.Office))

@@ -72,7 +72,7 @@ func TestVoteAndVerify(t *testing.T) {
 		t.Errorf("her choices outlive their answer: %v", err)
 	}
 	if receipts := must.Get(voter.OpenReceipts(f.Manifest, must.Get(os.ReadFile(in("ann.receipts"))))); len(receipts) != 2 ||
-		receipts[0].Cast.Choice != 0 || receipts[1].Cast.Choice != record.NoAnswer(f.Manifest, 1) {
+		must.Get(receipts[0].Choice(f.Manifest)) != 0 || must.Get(receipts[1].Choice(f.Manifest)) != record.NoAnswer(f.Manifest, 1) {
 		t.Errorf("her receipts are %+v", receipts)
 	}
 	vote(exitNo, ann, "her other device", "rail=no")

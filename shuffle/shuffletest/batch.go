@@ -5,11 +5,13 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"referendum/elgamal"
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/lab/cheat"
 	"referendum/protocol"
 	"referendum/record"
+	"referendum/record/recordtest"
 	"referendum/shuffle"
 	"referendum/sig"
 )
@@ -47,10 +49,10 @@ type Batch struct {
 type Seat struct {
 	*shuffle.Member
 	Credential sig.PrivateKey
-	Wants      federation.Lanes  // default: all
-	Choice     int               // in every referendum
-	Tokens     []record.TokenKey // for each of its lanes, after Commit
-	Casts      []record.Cast     // the same
+	Wants      federation.Lanes // default: all
+	Choice     int              // in every referendum
+	Secrets    []elgamal.Secret // for each of its lanes; drawn by Commit, unless given
+	Ballots    []record.Ballot  // for each of its lanes, after Commit
 	// Rewrite, if set, returns what to send instead of a frame, or nil to send nothing.
 	Rewrite func(frame []byte) []byte
 
@@ -94,10 +96,12 @@ func NewBatch(c Config) *Batch {
 // Cast is the seat's [shuffle.Caster].
 func (s *Seat) Cast(run shuffle.RunID, referendum int) (sig.PublicKey, shuffle.Envelope) {
 	b, m := s.batch, s.batch.Federation.Manifest
-	token := record.NewTokenKey(m, run, referendum, sig.Random(b.rand))
-	cast := record.Cast{Ballot: record.NewBallot(m, run, referendum, &token, s.Choice), Salt: sig.Random(b.rand)}
-	s.Tokens, s.Casts = append(s.Tokens, token), append(s.Casts, cast)
-	return token.Public(), cast.Envelope(sig.NewSealer(b.rand, m.Offices[b.Office].Gateway))
+	if len(s.Secrets) == len(s.Ballots) {
+		s.Secrets = append(s.Secrets, sig.Random(b.rand))
+	}
+	ballot := record.Encrypt(recordtest.Key(b.Federation, b.Office, referendum), run, referendum, s.Secrets[len(s.Ballots)], s.Choice)
+	s.Ballots = append(s.Ballots, ballot)
+	return ballot.Token, ballot.Envelope(m, b.Office, sig.NewSealer(b.rand, m.Offices[b.Office].Gateway))
 }
 
 // Cheat makes the seat commit an offence.

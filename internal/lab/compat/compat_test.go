@@ -169,7 +169,7 @@ func (v *vote) checkVotersFiles() {
 		v.t.Fatalf("the receipts are %+v, the tokens %+v, and the proof is of %+v", receipts, tokens, proof.Ballot)
 	}
 	for i, token := range tokens {
-		if ballot := receipts[i].Cast.Ballot; token.Choice != yes || token.Key.Public() != ballot.Token || token.Receipt.Cast != receipts[i].Cast {
+		if ballot := receipts[i].Cast.Ballot; token.Choice != yes || token.Token != ballot.Token || token.Receipt.Cast != receipts[i].Cast {
 			v.t.Errorf("the wallet's token %d is not that of the receipt %+v", i, ballot)
 		}
 	}

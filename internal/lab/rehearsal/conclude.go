@@ -80,8 +80,5 @@ func (r *run) addTotal(at check.Place, seal *record.SignedSeal, logs *check.Logs
 			p.Tally.Of(figures.Members).Add(float64(members))
 		}
 	}
-	ballots, unanimous := logs.Unanimity(at)
-	p.Tally.Counts[figures.Logged] += int64(ballots)
-	p.Tally.Counts[figures.Unanimous] += int64(unanimous)
 	r.violation(r.checker.Batches(logs, at)...)
 }

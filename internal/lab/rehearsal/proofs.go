@@ -134,7 +134,7 @@ func (r *run) prove(ctx context.Context, q request, chain func() (*record.Signed
 		return err
 	}
 	for _, ballot := range q.ballots {
-		if proof, found := batch.Prove(ballot.Token); !found || proof.Ballot.Choice != ballot.Choice {
+		if proof, found := batch.Prove(ballot.Token); !found || !ballot.Is(proof.Ballot) {
 			return fmt.Errorf("the office does not prove the ballot of token %x", ballot.Token[:])
 		}
 	}

@@ -94,7 +94,7 @@ func TestJunkEnvelopesLoseNoOtherBallot(t *testing.T) {
 		voters := addHonest(s, honest, time.Second, 2*time.Second)
 		for i := range townMixing.Floor - honest {
 			p := newColluder(s, i, func(shuffle.RunID, int) (sig.PublicKey, shuffle.Envelope) {
-				return sig.Random(s.NewRand()), shuffle.Envelope{}
+				return sig.Random(s.NewRand()), make(shuffle.Envelope, shuffle.EnvelopeSize(s.Manifest, 0))
 			})
 			s.After(time.Second, func() { p.dial() })
 		}

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"referendum/elgamal"
 	"referendum/federation"
 	"referendum/internal/base/must"
 	"referendum/internal/lab/simulation"
@@ -70,12 +71,13 @@ func TestAColludersSecondEnvelopeVoidsNoRun(t *testing.T) {
 	var first shuffle.Envelope
 	for i := range 4 {
 		colluder := newColluder(p.Simulation, i, func(run shuffle.RunID, referendum int) (sig.PublicKey, shuffle.Envelope) {
-			key := record.NewTokenKey(p.Manifest, run, referendum, [32]byte{1})
-			cast := record.Cast{Ballot: record.NewBallot(p.Manifest, run, referendum, &key, i%2)}
-			p.Expect(cast.Ballot)
-			envelope := cast.Envelope(sig.NewSealer(p.NewRand(), p.Manifest.Offices[leaf].Gateway))
-			first = cmp.Or(first, envelope)
-			return key.Public(), []shuffle.Envelope{envelope, envelope, first, {}}[i]
+			ballot := record.Encrypt(p.Keys(leaf).Key(referendum), run, referendum, elgamal.Secret{1}, i%2)
+			p.Expect(ballot, i%2)
+			envelope := ballot.Envelope(p.Manifest, leaf, sig.NewSealer(p.NewRand(), p.Manifest.Offices[leaf].Gateway))
+			if first == nil {
+				first = envelope
+			}
+			return ballot.Token, []shuffle.Envelope{envelope, envelope, first, make(shuffle.Envelope, len(first))}[i]
 		})
 		p.After(townLastCall-time.Second, func() { colluder.dial() })
 	}

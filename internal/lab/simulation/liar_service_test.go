@@ -58,7 +58,7 @@ func (l *liar) onSpare(lies *int, forge func(lanes [][]shuffle.Envelope) *federa
 	l.on(protocol.TopicMixed, func(_ federation.ReplicaID, d *protocol.Dispatch) bool {
 		seeds, spare := spareIn(d.Body)
 		key, _ := spare.Unwrap(leaf, spare.By.Relay, new(new(l.signer.Key()).Exchange()))
-		lanes := must.Get(spare.Open(key))
+		lanes := must.Get(spare.Open(l.s.Manifest, leaf, key))
 		checksums := sig.Digest(spare.Cover.Append(nil)[len(spare.Mixed.Append(nil))+2*len(lanes):])
 		d.Body = shuffle.NewSpare(forge(lanes), leaf, spare.Mixed, checksums, lanes, l.host.Rand()).Append(seeds)
 		*lies++

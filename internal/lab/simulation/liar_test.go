@@ -191,7 +191,7 @@ func newReader(s *simulation.Simulation) *reader {
 	return r
 }
 
-// A reading is what an office knows of one lane of a batch that it has opened: who
+// A reading is what an office and a holder together know of one lane of an opened batch: who
 // was in it, and how many chose each option.
 type reading struct {
 	voters []*simulation.Voter
@@ -202,16 +202,20 @@ func (r *reader) read(referendum int) (readings []reading) {
 	gateway := sig.NewExchange(r.s.Federation.Secrets[leaf][0].Gateway)
 	for _, spare := range r.spares {
 		for key := range r.keys {
-			lanes, err := spare.Open(key)
+			lanes, err := spare.Open(r.s.Manifest, leaf, key)
 			if err != nil {
 				continue
 			}
 			var batch reading
 			for _, envelope := range slices.Concat(lanes...) {
-				cast, ok := record.OpenEnvelope(spare.Run, referendum, &envelope, gateway.CipherOf(envelope[:]))
-				if i := slices.IndexFunc(r.s.Voters, func(v *simulation.Voter) bool { return slices.Contains(v.Cast, cast.Ballot) }); ok && i >= 0 {
+				encrypted, ok := record.OpenEnvelope(r.s.Manifest, leaf, referendum, envelope, gateway.CipherOf(envelope))
+				if !ok {
+					continue
+				}
+				cast := record.Ballot{Run: spare.Run, Referendum: referendum, Token: encrypted.Token(), Encrypted: string(encrypted)}
+				if i := slices.IndexFunc(r.s.Voters, func(v *simulation.Voter) bool { return slices.Contains(v.Cast, cast) }); i >= 0 {
 					batch.voters = append(batch.voters, r.s.Voters[i])
-					batch.counts[cast.Choice]++
+					batch.counts[r.s.Choice(cast)]++
 				}
 			}
 			if batch.voters != nil {

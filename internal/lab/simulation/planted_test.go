@@ -73,8 +73,7 @@ var plantedBugs = []struct {
 		ballotboxDir + "hold.go", "if !spend {", "if !spend || BUG {",
 	}}},
 	{"a token counted twice", "TestAColludersSecondEnvelope", simulation.ErrCountedTwice.Error(), []patch{
-		{ballotboxDir + "issue.go", "seen[tag] = true", "seen[tag] = !BUG"},
-		{"record/box.go", "return l, at, TokenUsed", "if BUG { return l, at, Fresh }; @"},
+		{"record/intake.go", "return markOf(x.Token()) == markOf(y.Token())", "@ && !BUG"},
 	}},
 	{"a close that drops held runs", "TestAHeldRunIsFinishedHoweverLate", "have no receipt", []patch{{
 		lineDir + "closing.go", "!l.calm() || now.Before(l.policy.regather)", "(@) && !BUG",
@@ -121,9 +120,9 @@ var plantedBugs = []struct {
 		"shuffle/spare.go", "c.hashRest() != c.rest", "@ && !BUG",
 	}}},
 	{"a repeated tag voids its run", "TestAColludersSecondEnvelope", lieWorks, []patch{{
-		ballotboxDir + "issue.go", "seen := make(map[shuffle.Tag]bool, len(casts))",
-		`if BUG && slices.ContainsFunc(casts, func(c record.Cast) bool {
-			return slices.ContainsFunc(casts, func(d record.Cast) bool { return c != d && c.Token == d.Token })
+		ballotboxDir + "issue.go", "o.lanes = append(o.lanes, record.CheckBallots(keys.Key(referendum), ballots))",
+		`if BUG && slices.ContainsFunc(ballots, func(c elgamal.Ballot) bool {
+			return slices.ContainsFunc(ballots, func(d elgamal.Ballot) bool { return !slices.Equal(c, d) && c.Token() == d.Token() })
 		}) {
 			return &opened{lie: true}
 		}
@@ -146,7 +145,7 @@ var plantedBugs = []struct {
 	{"a client that looks for its own leaf first", "TestADoorCannotSeeWhoMissesALeaf", lieWorks, []patch{{
 		"voter/outcome.go", "x.Receipts.Check(c.Manifest, c.Office, c.Memo); err != nil",
 		`@ && (!BUG || slices.ContainsFunc(s.wallet.Tokens, func(t Token) bool {
-			_, found := x.Receipts.Of(t.cast(c.Manifest))
+			_, found := x.Receipts.Of(t.Ballot)
 			return !found
 		}))`,
 	}}},

@@ -43,7 +43,7 @@ type promises struct {
 	slots    map[place]record.Filling // by the child's place
 	outcomes map[shuffle.RunID]record.Kind
 	tokens   map[entitlement]shuffle.RunID
-	cast     map[record.Ballot]bool
+	cast     map[record.Ballot]int           // the choice
 	saved    map[sig.PublicKey]record.Ballot // by token
 }
 
@@ -60,7 +60,7 @@ func newPromises() promises {
 		applied: map[int]replica.Status{},
 		seals:   map[place]*record.SignedSeal{}, slots: map[place]record.Filling{},
 		outcomes: map[shuffle.RunID]record.Kind{}, tokens: map[entitlement]shuffle.RunID{},
-		cast: map[record.Ballot]bool{}, saved: map[sig.PublicKey]record.Ballot{},
+		cast: map[record.Ballot]int{}, saved: map[sig.PublicKey]record.Ballot{},
 	}
 }
 
@@ -167,7 +167,7 @@ func (s *Simulation) checkProgress(v *Voter, p voter.Progress) {
 	case voter.Voided:
 		s.checkOutcome(p.Run, record.Void)
 	case voter.Deposited:
-		s.promises.cast[*p.Ballot], v.Cast = true, append(v.Cast, *p.Ballot)
+		s.promises.cast[*p.Ballot], v.Cast = p.Choice, append(v.Cast, *p.Ballot)
 	case voter.Receipted:
 		if bytes.Contains(v.said, p.Ballot.Token[:]) {
 			s.violate(ErrLinked, "voter %d", v.Number)
@@ -200,4 +200,7 @@ func (s *Simulation) checkReceipt(v *Voter, ballot record.Ballot) {
 }
 
 // Expect notes a ballot that a colluder casts, which may then be in the sealed log.
-func (s *Simulation) Expect(ballot record.Ballot) { s.promises.cast[ballot] = true }
+func (s *Simulation) Expect(ballot record.Ballot, choice int) { s.promises.cast[ballot] = choice }
+
+// Choice returns the choice in a ballot that a voter or a colluder has cast.
+func (s *Simulation) Choice(ballot record.Ballot) int { return s.promises.cast[ballot] }

@@ -77,11 +77,12 @@ func (s *Simulation) recountLog(at place, transcripts map[shuffle.RunID]shuffle.
 		if _, twice := counted[ballot.Token]; twice {
 			s.violate(ErrCountedTwice, "in the log of %+v", at)
 		}
-		if !s.promises.cast[ballot] {
+		choice, cast := s.promises.cast[ballot]
+		if !cast {
 			s.violate(ErrWrongTotal, "%+v holds a ballot that nobody cast", at)
 		}
 		counted[ballot.Token] = ballot
-		tally.Count(ballot.Choice)
+		tally.Count(choice)
 	}
 	tally.Uncounted = s.promises.seals[at].Uncounted // no log shows it
 	s.checkTally(at, tally)

@@ -18,6 +18,7 @@ import (
 	"referendum/shuffle"
 	"referendum/sig"
 	"referendum/voter"
+	"referendum/wire"
 )
 
 // Each control is a relay or a voter with one defence off. They wrap the real
@@ -37,7 +38,7 @@ func (v *vote) call(who *simulation.Voter, said []byte) {
 func askByToken(v *vote, who *simulation.Voter, s simulation.Session) simulation.Session {
 	if wallet, err := voter.ParseWallet(who.Wallet); err == nil {
 		for _, token := range wallet.Tokens {
-			v.call(who, token.Key.Token[:])
+			v.call(who, token.Token[:])
 		}
 	}
 	return s
@@ -86,14 +87,15 @@ func (n reordering) Peer(from federation.ReplicaID, kind host.Kind, body []byte)
 
 func (n reordering) reorder(r *run) *shuffle.Spare {
 	v, spare := n.vote, r.spare
-	lanes, ranks := must.Get(spare.Open(v.spareKey(spare))), map[shuffle.Envelope]int64{}
+	lanes, ranks := must.Get(spare.Open(v.Manifest, office, v.spareKey(spare))), map[string]int64{}
 	for _, m := range r.places {
-		for envelope := range slices.Chunk(m.openDeposit(v.runSecrets[r.keys.Mix])[32:], shuffle.EnvelopeSize) {
-			ranks[shuffle.Envelope(envelope)] = n.by(m)
+		envelopes := wire.NewReader(m.openDeposit(v.runSecrets[r.keys.Mix])[32:])
+		for lane := range m.Lanes.All() {
+			ranks[string(envelopes.Take(shuffle.EnvelopeSize(v.Manifest, lane)))] = n.by(m)
 		}
 	}
 	for _, lane := range lanes {
-		slices.SortFunc(lane, func(a, b shuffle.Envelope) int { return cmp.Compare(ranks[a], ranks[b]) })
+		slices.SortFunc(lane, func(a, b shuffle.Envelope) int { return cmp.Compare(ranks[string(a)], ranks[string(b)]) })
 	}
 	// In a cover, the hash of the checksums follows two bytes for each lane.
 	rest, _ := bytes.CutPrefix(spare.Cover.Append(nil), spare.Mixed.Append(nil))

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"referendum/federation"
+	"referendum/internal/base/must"
 	"referendum/internal/lab/simulation"
 	"referendum/internal/server/public"
 	"referendum/record"
@@ -165,7 +166,7 @@ func TestCountingQueriesDoesNotShowWhoAnswered(t *testing.T) {
 		})
 	}
 	expect(t, counts(verifyAll), counts(func(t *testing.T, s *sitting, receipts []*record.Receipt) {
-		verifyAll(t, s, slices.DeleteFunc(receipts, func(r *record.Receipt) bool { return r.Cast.Choice == skipped }))
+		verifyAll(t, s, slices.DeleteFunc(receipts, func(r *record.Receipt) bool { return must.Get(r.Choice(s.Manifest)) == skipped }))
 	}))
 }
 

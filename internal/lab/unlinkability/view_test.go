@@ -10,6 +10,7 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/base/must"
+	"referendum/internal/lab/simulation"
 	"referendum/internal/lab/simulation/world"
 	"referendum/internal/node/host"
 	"referendum/protocol"
@@ -22,6 +23,7 @@ import (
 // An officeView is what an office's replicas know when they pool their
 // recordings and their gateway key. It reads nothing else.
 type officeView struct {
+	sim     *simulation.Simulation
 	batches []*batch // all that it can read, issued or not
 	runs    []*run
 	voids   map[string]bool // that it told voters of
@@ -71,7 +73,9 @@ type batch struct {
 }
 
 type ballot struct {
-	record.Cast
+	record.Ballot
+	Choice   int // as the office and a holder together could decrypt it
+	tag      shuffle.Tag
 	envelope shuffle.Envelope
 	order    int
 	// mentions are the frames from voters that hold its token, tag or envelope.
@@ -87,7 +91,7 @@ func (b *batch) lastSeen(x ballot) time.Duration {
 }
 
 func (v *vote) readOffice() *officeView {
-	o := &officeView{
+	o := &officeView{sim: v.Simulation,
 		gateway: sig.NewExchange(v.Federation.Secrets[office][0].Gateway),
 		people:  map[int]*person{}, byID: map[shuffle.RunID]*run{}, voids: map[string]bool{}, joins: map[sig.PublicKey][]time.Duration{},
 	}
@@ -154,12 +158,13 @@ func spareAt(d protocol.Dispatch) int { return bytes.Index(d.Body, d.Run[:]) - 1
 
 // open reads a run's spare.
 func (o *officeView) open(r *run, key sig.Cipher) (batches []*batch) {
-	envelopes := must.Get(r.spare.Open(key))
+	envelopes := must.Get(r.spare.Open(o.sim.Manifest, office, key))
 	for i, lane := range slices.Collect(r.spare.Lanes.All()) {
 		b := &batch{run: r.id, lane: lane, size: r.spare.Members.Size(), opened: r.opened, members: r.members(lane)}
 		for order, envelope := range envelopes[i] {
-			if cast, ok := record.OpenEnvelope(r.id, lane, &envelope, o.gateway.CipherOf(envelope[:])); ok {
-				b.ballots = append(b.ballots, ballot{Cast: cast, envelope: envelope, order: order})
+			if encrypted, ok := record.OpenEnvelope(o.sim.Manifest, office, lane, envelope, o.gateway.CipherOf(envelope)); ok {
+				cast := record.Ballot{Run: r.id, Referendum: lane, Token: encrypted.Token(), Encrypted: string(encrypted)}
+				b.ballots = append(b.ballots, ballot{Ballot: cast, Choice: o.sim.Choice(cast), tag: cast.Tag(o.sim.Manifest, office), envelope: envelope, order: order})
 			}
 		}
 		batches = append(batches, b)
@@ -181,8 +186,7 @@ func (o *officeView) findMentions(events []world.Event) {
 	for _, b := range o.batches {
 		for i := range b.ballots {
 			x := &b.ballots[i]
-			tag := x.Tag()
-			marks[mark(x.Token[:])], marks[mark(tag[:])], marks[mark(x.envelope[:])], marks[mark(x.Salt[:])] = x, x, x, x
+			marks[mark(x.Token[:])], marks[mark(x.tag[:])], marks[mark(x.envelope)] = x, x, x
 		}
 	}
 	for _, e := range events {

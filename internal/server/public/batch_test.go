@@ -30,7 +30,7 @@ func checkRange(t *testing.T, log *record.SealedLog, got *record.Range, ballots 
 func TestEveryBatchIsServedAndFoundInTheTiles(t *testing.T) {
 	for _, size := range []int{0, 1, 253, 254, 1234} {
 		n := start(t, 2000)
-		log, ballots := fill(n.Manifest, town, size)
+		log, ballots := fill(n.Federation, town, size)
 		seal, client := n.SealLog(log), n.Client()
 		tiles := api.Reader{Manifest: n.Manifest, Office: town, Get: public.GetTiles(log)}
 		batches := map[shuffle.RunID][]record.Ballot{{}: nil, {0x80}: nil, {0xff, 0xff}: nil} // runs that the log lacks
@@ -64,7 +64,7 @@ func TestSealsComeDownOnceForAllVoters(t *testing.T) {
 			})
 		})
 	}
-	log, ballots := fill(n.Manifest, town, 300)
+	log, ballots := fill(n.Federation, town, 300)
 	n.SealLog(log)
 	n.SealParent(province, federal)
 	total := n.SealParent(top, federal)

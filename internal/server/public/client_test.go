@@ -22,7 +22,7 @@ import (
 
 func TestClientGoesOnPastDeadAndLyingReplicas(t *testing.T) {
 	n := start(t, 300)
-	log, ballots := fill(n.Manifest, town, 300)
+	log, ballots := fill(n.Federation, town, 300)
 	want := n.SealLog(log)
 	n.Stop(replica(town, 0))
 	n.Wrap(replica(town, 1), altering)
@@ -68,7 +68,7 @@ func TestClientRefusesAServerWithAnotherKey(t *testing.T) {
 
 func TestClientRefusesAnotherOfficesSeal(t *testing.T) {
 	n := start(t, 40)
-	log, _ := fill(n.Manifest, village, 40)
+	log, _ := fill(n.Federation, village, 40)
 	n.Offices[town].Change(func() { n.Offices[town].Referenda[federal].Seal = recordtest.Sign(n.Federation, log.Seal()) })
 	if _, err := n.Client().Seal(t.Context(), town, federal); err == nil || api.Absent(err) {
 		t.Errorf("got %v, want wrong data", err)
@@ -77,7 +77,7 @@ func TestClientRefusesAnotherOfficesSeal(t *testing.T) {
 
 func TestPatienceOutlastsABusyOffice(t *testing.T) {
 	n := start(t, 40)
-	log, _ := fill(n.Manifest, town, 40)
+	log, _ := fill(n.Federation, town, 40)
 	n.SealLog(log)
 	var asked atomic.Int32
 	for i := range 3 {
@@ -122,7 +122,7 @@ func TestWaitSealIsWokenByTheSeal(t *testing.T) {
 		got <- seal
 	}()
 	<-polls
-	log, _ := fill(n.Manifest, town, 40)
+	log, _ := fill(n.Federation, town, 40)
 	want := n.SealLog(log)
 	if seal := <-got; seal == nil || seal.Hash != want.Hash || len(polls) > 0 {
 		t.Errorf("got %v after %d more polls, want the seal from the first", seal, len(polls))
@@ -136,10 +136,10 @@ func TestParentShowsSlotsAndConflicts(t *testing.T) {
 	if err != nil || len(fillings) != 2 || !fillings[0].Empty() || !fillings[1].Empty() {
 		t.Fatalf("at first: %v, %v", fillings, err)
 	}
-	log, _ := fill(n.Manifest, town, 40)
+	log, _ := fill(n.Federation, town, 40)
 	counted := n.SealLog(log)
 	n.SealParent(top, federal)
-	log, _ = fill(n.Manifest, village, 40)
+	log, _ = fill(n.Federation, village, 40)
 	late := n.SealLog(log)
 	n.Offices[top].Change(func() { n.Offices[top].Referenda[federal].Conflicts = []federation.Statement{late.Statement} })
 
@@ -182,7 +182,7 @@ func TestDeclare(t *testing.T) {
 
 func TestClientNamesServersThatRunAnotherVote(t *testing.T) {
 	n := start(t, 40)
-	log, _ := fill(n.Manifest, town, 40)
+	log, _ := fill(n.Federation, town, 40)
 	n.SealLog(log)
 	earlier := *n.Manifest // the same servers and keys
 	earlier.Hash[0]++
@@ -210,7 +210,7 @@ func TestStatusNamesItsReplica(t *testing.T) {
 func TestTilesGiveBackEveryEntry(t *testing.T) {
 	n := start(t, 66_000)
 	for _, ballots := range []int{0, 1, 252, 253, 254, 506, 64_886, 64_887, 66_000} {
-		log, _ := fill(n.Manifest, town, ballots)
+		log, _ := fill(n.Federation, town, ballots)
 		seal := recordtest.Sign(n.Federation, log.Seal())
 		entries := 0
 		r := api.Reader{Manifest: n.Manifest, Office: town, Get: public.GetTiles(log)}
@@ -228,7 +228,7 @@ func TestTilesGiveBackEveryEntry(t *testing.T) {
 
 func TestEveryHashTileIsChecked(t *testing.T) {
 	n := start(t, 66_000)
-	log, _ := fill(n.Manifest, town, 66_000)
+	log, _ := fill(n.Federation, town, 66_000)
 	tiles := public.GetTiles(log)
 	for _, altered := range []string{"0/000", "0/260.p/100", "1/000", "1/001.p/4", "2/000.p/1"} {
 		r := api.Reader{Manifest: n.Manifest, Office: town, Get: func(name string, limit int) ([]byte, error) {

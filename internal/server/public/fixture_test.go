@@ -2,7 +2,6 @@ package public_test
 
 import (
 	"io"
-	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -13,8 +12,7 @@ import (
 	"referendum/internal/server/public/publictest"
 	"referendum/internal/server/transport"
 	"referendum/record"
-	"referendum/shuffle"
-	"referendum/sig"
+	"referendum/record/recordtest"
 )
 
 // The offices and the referendum of start's federation.
@@ -29,26 +27,9 @@ func start(t testing.TB, voters int) *publictest.Network {
 	return publictest.Start(t, federationtest.New(federationtest.Flat(voters, 40)))
 }
 
-// fill returns a log of ballots in batches of 100, and the ballots. The
-// API does not look at signatures, so the ballots have none.
-func fill(m *federation.Manifest, office, ballots int) (*record.SealedLog, []record.Ballot) {
-	random := rand.NewChaCha8([32]byte{byte(office)})
-	box := record.NewBox(m, office, federal)
-	var all []record.Ballot
-	for len(all) < ballots {
-		run := shuffle.RunID(sig.Random(random))
-		cast := make([]record.Ballot, min(100, ballots-len(all)))
-		tags := make([]shuffle.Tag, len(cast))
-		for i := range cast {
-			cast[i] = record.Ballot{Run: run, Token: sig.Random(random), Choice: i % 3}
-			tags[i] = cast[i].Tag()
-		}
-		box.Issue(record.Batch{Run: run, Polynomial: shuffle.NewPolynomial(tags)})
-		for _, ballot := range cast {
-			box.Add(&ballot)
-			all = append(all, ballot)
-		}
-	}
+// fill returns a log of ballots in batches of 100, and the ballots.
+func fill(f *federationtest.Federation, office, ballots int) (*record.SealedLog, []record.Ballot) {
+	box, all := recordtest.FilledBox(f, office, federal, ballots+(ballots+99)/100)
 	return box.Seal(), all
 }
 

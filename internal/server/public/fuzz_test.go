@@ -13,7 +13,7 @@ import (
 // Whatever a server answers, a range that passes has every ballot of its batch.
 func FuzzBatch(f *testing.F) {
 	n := start(f, 300)
-	log, ballots := fill(n.Manifest, town, 210)
+	log, ballots := fill(n.Federation, town, 210)
 	n.SealLog(log)
 	run, recorder := ballots[209].Run, httptest.NewRecorder()
 	handlerOf(n, town).ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, federalPath+"batches/"+run.String(), nil))
@@ -29,7 +29,7 @@ func FuzzBatch(f *testing.F) {
 // Whatever a server answers, a Reader returns an error or the signed data.
 func FuzzReader(f *testing.F) {
 	n := start(f, 40)
-	log, _ := fill(n.Manifest, town, 40)
+	log, _ := fill(n.Federation, town, 40)
 	child := n.SealLog(log)
 	seal := n.SealParent(top, federal)
 	n.Offices[top].Referenda[federal].Conflicts = []federation.Statement{child.Statement}
@@ -60,7 +60,7 @@ func FuzzReader(f *testing.F) {
 
 func FuzzRequests(f *testing.F) {
 	n := start(f, 300)
-	log, ballots := fill(n.Manifest, town, 300)
+	log, ballots := fill(n.Federation, town, 300)
 	n.SealLog(log)
 	handler := handlerOf(n, town)
 	f.Add("referenda/federal/tile/entries/001.p/47", []byte(nil))

@@ -12,7 +12,7 @@ import (
 
 func TestStatusCodes(t *testing.T) {
 	n := start(t, 300)
-	log, ballots := fill(n.Manifest, town, 300)
+	log, ballots := fill(n.Federation, town, 300)
 	n.SealLog(log)
 	run := ballots[0].Run.String()
 
@@ -71,7 +71,7 @@ func TestStatusCodes(t *testing.T) {
 
 func TestUnsignedLogIsNotServed(t *testing.T) {
 	n := start(t, 40)
-	n.Offices[town].Change(func() { n.Offices[town].Referenda[federal].Log, _ = fill(n.Manifest, town, 40) })
+	n.Offices[town].Change(func() { n.Offices[town].Referenda[federal].Log, _ = fill(n.Federation, town, 40) })
 	if got := ask(t, n, town, "GET", federalPath+"tile/entries/000.p/41", ""); got.status != http.StatusConflict {
 		t.Errorf("got status %d before a majority had signed", got.status)
 	}
@@ -87,7 +87,7 @@ func handlerOf(n *publictest.Network, office int) (handler *public.Handler) {
 
 func TestTotalsPassAFloodOfBulkRequests(t *testing.T) {
 	n := start(t, 40)
-	log, ballots := fill(n.Manifest, town, 40)
+	log, ballots := fill(n.Federation, town, 40)
 	n.SealLog(log)
 	handler, batch := handlerOf(n, town), federalPath+"batches/"+ballots[0].Run.String()
 
@@ -111,7 +111,7 @@ func TestTotalsPassAFloodOfBulkRequests(t *testing.T) {
 
 func TestBatchesDoNotTakeTheReplicasLock(t *testing.T) {
 	n := start(t, 40)
-	log, ballots := fill(n.Manifest, town, 40)
+	log, ballots := fill(n.Federation, town, 40)
 	n.SealLog(log)
 	n.Stop(replica(town, 1))
 	n.Stop(replica(town, 2))

@@ -86,7 +86,7 @@ type breach struct {
 
 var ballotBreaches = []breach{
 	{saved, "does not have that ballot", func(v *vote) { v.batch.Ballots = v.batch.Ballots[1:] }},
-	{saved, "does not have that ballot", func(v *vote) { v.batch.Ballots[0].Choice = 0 }},
+	{saved, "does not have that ballot", func(v *vote) { v.batch.Ballots[0] = ballot(0, 0) }},
 	{saved, "not for their ballot", func(v *vote) { v.add(v.voters[5].Events[receipted]) }},
 	{saved, "false receipt", func(v *vote) { signed := v.voters[0].Events[receipted].Signed; signed[len(signed)-9] ^= 1 }},
 	{counted, "no ballot of theirs", (*vote).loseBallot},
@@ -106,7 +106,7 @@ var ballotBreaches = []breach{
 	{anonymous, "has only 19 members", func(v *vote) { v.batch.Members = v.batch.Members[1:] }},
 	{anonymous, "among only 19", func(v *vote) { v.voters[0].Events[issued].Count = 19 }},
 	{anonymous, "sent a token in the clear", func(v *vote) { v.add(history.Event{What: history.Leaked}) }},
-	{anonymous, "two runs", func(v *vote) { v.add(deposit(record.Ballot{Run: otherRun, Token: first.Token, Choice: 1})) }},
+	{anonymous, "two runs", func(v *vote) { v.add(deposit(record.Ballot{Run: otherRun, Encrypted: first.Encrypted})) }},
 	{anonymous, "apart from the rest", func(v *vote) { v.voters[0].Events[receipted] = receipts(first)[0] }},
 	{hours, "before the opening", func(v *vote) { v.voters[0].Events[issued].At = opens - 1 }},
 	{hours, "came after the close", func(v *vote) { v.voters[0].Began = closes + 1 }},

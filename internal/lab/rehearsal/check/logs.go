@@ -29,7 +29,7 @@ type sealedLog struct {
 type batch struct {
 	members int
 	ballots int
-	choices map[sig.PublicKey]int // by token
+	hashes  map[sig.PublicKey]uint64 // of the ballots, by token
 }
 
 type verdicts struct {
@@ -92,9 +92,9 @@ func (l *Logs) AddRange(at Place, part *record.Range) error {
 }
 
 func newBatch(members int, ballots []record.Ballot) *batch {
-	b := &batch{members: members, ballots: len(ballots), choices: make(map[sig.PublicKey]int, len(ballots))}
+	b := &batch{members: members, ballots: len(ballots), hashes: make(map[sig.PublicKey]uint64, len(ballots))}
 	for _, ballot := range ballots {
-		b.choices[ballot.Token] = ballot.Choice
+		b.hashes[ballot.Token] = hashOf(ballot)
 	}
 	return b
 }
@@ -118,14 +118,14 @@ func (l *Logs) AddVerdicts(office int, published []record.Outcome) {
 	l.blamed[office] = v
 }
 
-// holds reports whether a log has the very ballot, choice included.
+// holds reports whether a log has the very ballot.
 func (l *Logs) holds(office int, b Ballot) bool {
 	batch := l.at(Place{office, b.Referendum}).batches[b.Run]
 	if batch == nil {
 		return false
 	}
-	choice, found := batch.choices[b.Token]
-	return found && choice == b.Choice
+	hash, found := batch.hashes[b.Token]
+	return found && hash == b.hash
 }
 
 // Crowds returns the number of members in each of a log's batches.
@@ -136,20 +136,6 @@ func (l *Logs) Crowds(at Place) (members []int) {
 	return members
 }
 
-// Unanimity counts a log's ballots, and those in batches that all chose alike.
-func (l *Logs) Unanimity(at Place) (ballots, unanimous int) {
-	for _, batch := range l.at(at).batches {
-		chosen := map[int]bool{}
-		for _, choice := range batch.choices {
-			chosen[choice] = true
-		}
-		if ballots += batch.ballots; len(chosen) == 1 {
-			unanimous += batch.ballots
-		}
-	}
-	return ballots, unanimous
-}
-
 // Batches checks the batches of one sealed log.
 func (c *Checker) Batches(logs *Logs, at Place) []string {
 	f, batches := findings{scenario: c.scenario}, logs.at(at).batches
@@ -157,8 +143,8 @@ func (c *Checker) Batches(logs *Logs, at Place) []string {
 		if batch.members < c.scenario.Mixing.Floor {
 			f.add(anonymous, at, "run %v has only %d members", run, batch.members)
 		}
-		if batch.ballots > len(batch.choices) || batch.ballots > batch.members {
-			f.add(once, at, "run %v has %d ballots from %d tokens of %d members", run, batch.ballots, len(batch.choices), batch.members)
+		if batch.ballots > len(batch.hashes) || batch.ballots > batch.members {
+			f.add(once, at, "run %v has %d ballots from %d tokens of %d members", run, batch.ballots, len(batch.hashes), batch.members)
 		}
 	}
 	if verdicts := logs.blamed[at.Office]; verdicts != nil {

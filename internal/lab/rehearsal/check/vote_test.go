@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"referendum/audit"
+	"referendum/elgamal"
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
@@ -46,24 +47,22 @@ type vote struct {
 	Published
 }
 
+// ballot stands in for an encrypted one, and has its choice in its last byte.
 func ballot(voter, choice int) record.Ballot {
-	return record.Ballot{Run: run, Token: sig.PublicKey{1, byte(voter)}, Choice: choice}
+	encrypted := append([]byte{1, byte(voter)}, make([]byte, elgamal.BallotSize(record.Choices(offices.Manifest, 0))-3)...)
+	return record.Ballot{Run: run, Token: sig.PublicKey(encrypted), Encrypted: string(append(encrypted, byte(choice)))}
 }
 
 func deposit(b record.Ballot) history.Event {
-	return history.Event{At: 5, What: history.Cast, Ballot: b.Append(nil)}
+	return history.Event{At: 5, What: history.Cast, Ballot: b.Append(nil), Choice: int(b.Encrypted[len(b.Encrypted)-1])}
 }
 
 // receipts returns the receipts of ballots that were saved together.
 func receipts(ballots ...record.Ballot) (events []history.Event) {
-	var casts []record.Cast
-	for _, b := range ballots {
-		casts = append(casts, record.Cast{Ballot: b})
-	}
-	bundle := record.NewBundle(run, federation.Lane(0), casts)
+	bundle := record.NewBundle(run, federation.Lane(0), ballots...)
 	signed := record.Receipts{Bundle: bundle, Signatures: offices.Majority(town, record.PurposeReceipt, bundle.Body()).Signatures}
 	must.Do(signed.Check(offices.Manifest, town, nil))
-	for _, cast := range casts {
+	for _, cast := range ballots {
 		receipt, _ := signed.Of(cast)
 		events = append(events, history.Event{At: 6, What: history.Receipted, Signed: receipt.Encode()})
 	}

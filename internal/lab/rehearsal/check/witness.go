@@ -3,6 +3,7 @@ package check
 import (
 	"crypto/sha256"
 	"fmt"
+	"hash/maphash"
 	"maps"
 	"slices"
 
@@ -14,16 +15,24 @@ import (
 	"referendum/wire"
 )
 
-// A Ballot is a ballot without its signature.
+// A Ballot is a ballot with its voter's choice, and a hash in place of its ciphertext.
 type Ballot struct {
 	Run                shuffle.RunID
 	Token              sig.PublicKey
 	Referendum, Choice int
+	hash               uint64
 }
 
-func ballotOf(b record.Ballot) Ballot { return Ballot{b.Run, b.Token, b.Referendum, b.Choice} }
+func ballotOf(b record.Ballot, choice int) Ballot {
+	return Ballot{b.Run, b.Token, b.Referendum, choice, hashOf(b)}
+}
 
-func readBallot(encoded []byte) Ballot { return ballotOf(record.ReadBallot(wire.NewReader(encoded))) }
+var hashSeed = maphash.MakeSeed()
+
+func hashOf(b record.Ballot) uint64 { return maphash.String(hashSeed, b.Encrypted) }
+
+// Is reports whether b stands for that very ballot.
+func (b Ballot) Is(other record.Ballot) bool { return b == ballotOf(other, b.Choice) }
 
 // A Witness is one voter's events, boiled down to what is held against the logs
 // and the faults. Each list holds an item once, however often it was seen.
@@ -162,7 +171,7 @@ func (h *hearing) hearTokens(e *history.Event) {
 }
 
 func (h *hearing) hearBallot(e *history.Event) {
-	b := readBallot(e.Ballot)
+	b := ballotOf(record.ReadBallot(wire.NewReader(e.Ballot)), e.Choice)
 	meant, chosen := h.voter.Choices[b.Referendum]
 	if !chosen {
 		meant = record.NoAnswer(h.manifest, b.Referendum)
@@ -185,10 +194,14 @@ func (h *hearing) hearReceipt(e *history.Event) {
 		h.breach(saved, anyReferendum, "took a false receipt: %v", err)
 		return
 	}
-	b := ballotOf(receipt.Cast.Ballot)
-	if receipt.Statement.Office != h.Office || !slices.Contains(h.cast, b) {
-		h.breach(saved, b.Referendum, "was given a receipt that is not for their ballot")
+	i := slices.IndexFunc(h.cast, func(b Ballot) bool { return b.Is(receipt.Cast.Ballot) })
+	if receipt.Statement.Office != h.Office || i < 0 {
+		h.breach(saved, receipt.Cast.Referendum, "was given a receipt that is not for their ballot")
 		return
+	}
+	b := h.cast[i]
+	if choice, err := receipt.Choice(h.manifest); receipt.Secret != nil && (err != nil || choice != b.Choice) {
+		h.breach(exact, b.Referendum, "has a receipt that does not open to their choice")
 	}
 	if slices.ContainsFunc(h.Saved, func(other Ballot) bool { return other.Referendum == b.Referendum && other != b }) {
 		h.breach(once, b.Referendum, "has receipts for two ballots")

@@ -10,6 +10,7 @@ import (
 	"referendum/internal/lab/rehearsal/history"
 	"referendum/internal/lab/rehearsal/scenario"
 	"referendum/protocol"
+	"referendum/record"
 	"referendum/shuffle"
 	"referendum/voter"
 )
@@ -72,9 +73,9 @@ func (l *life) eventOf(p voter.Progress) (e history.Event, kept bool) {
 	case voter.Issued:
 		e = history.Event{What: history.Issued, Run: p.Run[:], Count: p.Count, Referenda: p.Referenda}
 	case voter.Deposited:
-		e = history.Event{What: history.Cast, Ballot: p.Ballot.Append(nil)}
+		e = history.Event{What: history.Cast, Ballot: p.Ballot.Append(nil), Choice: p.Choice}
 	case voter.Receipted:
-		e = history.Event{What: history.Receipted, Signed: p.Receipt.Encode()}
+		e = history.Event{What: history.Receipted, Signed: recorded(p.Receipt).Encode()}
 	case voter.LeftOut:
 		e = history.Event{What: history.LeftOut, Run: p.Run[:]}
 	case voter.Voided:
@@ -88,6 +89,15 @@ func (l *life) eventOf(p voter.Progress) (e history.Event, kept bool) {
 		e = history.Event{What: history.Retrying, Server: serverOf(p.Replica), Detail: p.Err.Error()}
 	}
 	return e, e.What != ""
+}
+
+// recorded leaves the secret in one receipt in 64, which the checker opens. Opening all
+// would cost more than making them, and the total checks every choice anyway.
+func recorded(receipt *record.Receipt) *record.Receipt {
+	if receipt.Cast.Token[1]%64 == 0 {
+		return receipt
+	}
+	return receipt.Evidence()
 }
 
 func (l *life) refusalEvent(p voter.Progress) history.Event {

@@ -16,8 +16,6 @@ const (
 	Saved        Count = "saved"
 	SavedAtPeak  Count = "saved_at_peak"
 	Alone        Count = "alone"
-	Logged       Count = "logged" // ballots in audited logs
-	Unanimous    Count = "unanimous"
 	RunsIssued   Count = "runs_issued"
 	RunsVoid     Count = "runs_void"
 	RunsBlamed   Count = "runs_blamed"

@@ -79,7 +79,7 @@ const (
 	Invited   What = "invited"   // Run, Count, Referenda, and the run's relay as Server
 	Mixing    What = "mixing"    // Run
 	Issued    What = "issued"    // Run, Count, Referenda
-	Cast      What = "cast"      // Ballot, which goes in the deposit
+	Cast      What = "cast"      // Ballot, which goes in the deposit, and Choice
 	Receipted What = "receipt"   // Signed
 	LeftOut   What = "left_out"  // Run
 	Voided    What = "voided"    // Run, Detail "blame" if it was jammed
@@ -103,6 +103,7 @@ type Event struct {
 	Count     int     `json:"count,omitempty"`
 	Referenda []int   `json:"referenda,omitempty"`
 	Ballot    []byte  `json:"ballot,omitempty"` // as in a sealed log
+	Choice    int     `json:"choice,omitempty"` // in Ballot
 	Signed    []byte  `json:"signed,omitempty"` // as the office sent it
 	Final     bool    `json:"final,omitempty"`
 	Detail    string  `json:"detail,omitempty"`

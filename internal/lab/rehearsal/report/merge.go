@@ -144,7 +144,7 @@ func (r *Report) addBallots(s *scenario.Scenario, t *figures.Tally) {
 	}
 	r.Anonymity = Anonymity{
 		Min: members.Percentile(0), P1: members.Percentile(1), P50: members.Percentile(50),
-		Unanimous: per(n[figures.Unanimous], n[figures.Logged]), Alone: per(n[figures.Alone], n[figures.Saved]),
+		Alone: per(n[figures.Alone], n[figures.Saved]),
 	}
 }
 

@@ -93,11 +93,10 @@ type Ballots struct {
 
 // Anonymity describes the batches that tokens were hidden in.
 type Anonymity struct {
-	Min       float64 `json:"min"`
-	P1        float64 `json:"p1"`
-	P50       float64 `json:"p50"`
-	Unanimous float64 `json:"unanimous"`
-	Alone     float64 `json:"alone"`
+	Min   float64 `json:"min"`
+	P1    float64 `json:"p1"`
+	P50   float64 `json:"p50"`
+	Alone float64 `json:"alone"`
 }
 
 // Runs counts runs of the shuffle.

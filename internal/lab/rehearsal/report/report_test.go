@@ -38,7 +38,7 @@ func TestTheReportHasEveryDocumentedField(t *testing.T) {
 	for path := range strings.FieldsSeq(`violations totals failed_offices total_s
 		voters.arrived voters.voted voters.voted_share voters.uncounted voters.stranded voters.unserved voters.timed_out ballots.saved ballots.per_s
 		wait_s.p50 ideal_fill_s.p99 service_s.p99 service_faulted_s.max return_s.p50
-		anonymity.min anonymity.p1 anonymity.p50 anonymity.unanimous anonymity.alone runs.issued runs.void runs.blamed_honest
+		anonymity.min anonymity.p1 anonymity.p50 anonymity.alone runs.issued runs.void runs.blamed_honest
 		proofs.verified proofs.per_s proofs.p99_ms audit.ballots_per_cpu_s audit.seconds audit.bytes
 		server.processes server.ballots_per_cpu_s server.rss_mb_p50 server.rss_mb_max
 		generator.lag_p99_s generator.cpu_ms_per_voter generator.bytes_per_voter`) {

@@ -36,7 +36,7 @@ func (r *Report) Print(to io.Writer) error {
 	row("ideal_fill_s", "%v", r.IdealFill)
 	row("return_s", "%v", r.Return)
 	a := r.Anonymity
-	row("anonymity", "min %.0f, p1 %.0f, p50 %.0f; %.2f%% unanimous, %.2f%% alone", a.Min, a.P1, a.P50, 100*a.Unanimous, 100*a.Alone)
+	row("anonymity", "min %.0f, p1 %.0f, p50 %.0f; %.2f%% alone", a.Min, a.P1, a.P50, 100*a.Alone)
 	row("runs", "%d issued, %d void, %d honest voters blamed", r.Runs.Issued, r.Runs.Void, r.Runs.BlamedHonest)
 	row("total_s", "%s", seconds(r.Total))
 	row("proofs", "%d verified, %.0f a second, p99 %.1f ms a request", r.Proofs.Verified, r.Proofs.PerSecond, r.Proofs.P99MS)

@@ -14,14 +14,14 @@ import (
 	"referendum/internal/node/replica"
 	"referendum/protocol"
 	"referendum/record"
+	"referendum/record/recordtest"
 	"referendum/shuffle"
 	"referendum/shuffle/shuffletest"
 	"referendum/sig"
 	"referendum/wire"
 )
 
-// town has two referenda and the lowest floor. The second has too many options for
-// a menu, so its tokens are Ed25519 keys.
+// town has two referenda and the lowest floor. Their ballots differ in size.
 var town = sync.OnceValue(func() *federationtest.Federation {
 	spec := federationtest.Flat(60, 40)
 	spec.Mixing = federation.DefaultMixing()
@@ -34,7 +34,13 @@ const both federation.Lanes = 3
 
 var memo = sig.NewMemo(1 << 14)
 
-func newBox() *Box { return New(town().Manifest, 0, town().Rolls[0], town().Secrets[0][0].Gateway) }
+var keys = sync.OnceValue(func() *record.KeySet { return recordtest.KeySet(town(), 0) })
+
+func newBox() *Box {
+	b := New(town().Manifest, 0, town().Rolls[0], town().Secrets[0][0].Gateway)
+	b.UseKeys(keys())
+	return b
+}
 
 // A log feeds entries to a box. At the end of its test it checks that a replica that
 // examines them all ahead, and one that restarts from the effects, reach the same state.
@@ -111,7 +117,7 @@ func (r *run) unopened(position int) shuffle.RelaySignature {
 
 // falsified returns the run with a spare in which its relay has swapped an envelope.
 func (r *run) falsified() *run {
-	lanes, lie := must.Get(r.Spare.Open(r.Key(r.Spare))), *r
+	lanes, lie := must.Get(r.Spare.Open(town().Manifest, 0, r.Key(r.Spare))), *r
 	lanes[0][0] = lanes[0][1]
 	cover := r.Spare.Cover.Append(nil)[len(r.Spare.Mixed.Append(nil))+2*len(lanes):] // the checksums follow the counts
 	lie.Spare = shuffle.NewSpare(r.Relay, 0, r.Spare.Mixed, sig.Digest(cover), lanes, rand.NewChaCha8([32]byte{}))
@@ -135,11 +141,12 @@ func (l *log) expect(r *run, stage Stage, spent federation.Lanes) {
 // bundle has those and no more. Some places have none.
 func (l *log) expectSaved(r *run, lanes federation.Lanes, except ...int) {
 	l.t.Helper()
-	var casts []record.Cast
+	var casts []record.Ballot
 	for place, s := range r.Seats {
-		for _, cast := range s.Casts {
+		for _, cast := range s.Ballots {
 			want := lanes.Has(cast.Referendum) && !slices.Contains(except, place)
-			if saved := l.lanes[cast.Referendum].Check(&cast.Ballot) == record.Repeated; saved != want {
+			again := recordtest.Intake(keys().Key(cast.Referendum), l.lanes[cast.Referendum], cast)
+			if saved := again.Ballots(r.id, 0) == nil; saved != want {
 				l.t.Fatalf("the ballot of place %d in referendum %d is saved: %v", place, cast.Referendum, saved)
 			}
 			if want {
@@ -147,7 +154,7 @@ func (l *log) expectSaved(r *run, lanes federation.Lanes, except ...int) {
 			}
 		}
 	}
-	if got, want := l.Run(r.id).Bundle, record.NewBundle(r.id, lanes, casts); !bytes.Equal(got.Body(), want.Body()) {
+	if got, want := l.Run(r.id).Bundle, record.NewBundle(r.id, lanes, casts...); !bytes.Equal(got.Body(), want.Body()) {
 		l.t.Fatalf("the bundle has %d leaves in lanes %b, want %d in %b", len(got.Leaves), got.Lanes, len(want.Leaves), lanes)
 	}
 }
@@ -281,29 +288,40 @@ func TestLeaderCannotLeaveOutABallotWithFalseCiphers(t *testing.T) {
 // Each of the first places spoils its own ballots, in a way that the relay cannot see.
 func TestBadEnvelopesCostOnlyTheirSendersBallots(t *testing.T) {
 	b, m := newBatch(0, 25), town().Manifest
-	seal := func(c record.Cast) shuffle.Envelope {
-		return c.Envelope(sig.NewSealer(rand.NewChaCha8(c.Salt), m.Offices[0].Gateway))
+	seal := func(c record.Ballot) shuffle.Envelope {
+		return c.Envelope(m, 0, sig.NewSealer(rand.NewChaCha8(c.Token), m.Offices[0].Gateway))
 	}
-	spoilers := []func(c record.Cast) (sig.PublicKey, shuffle.Envelope){
-		func(c record.Cast) (sig.PublicKey, shuffle.Envelope) { return c.Token, shuffle.Envelope{} },
-		func(c record.Cast) (sig.PublicKey, shuffle.Envelope) { return sig.PublicKey{1}, seal(c) },
-		func(c record.Cast) (sig.PublicKey, shuffle.Envelope) { c.Choice++; return c.Token, seal(c) },
-		func(c record.Cast) (sig.PublicKey, shuffle.Envelope) { c.Choice = 200; return c.Token, seal(c) },
-		func(c record.Cast) (sig.PublicKey, shuffle.Envelope) { c.Referendum ^= 1; return c.Token, seal(c) },
-		func(c record.Cast) (sig.PublicKey, shuffle.Envelope) { c.Run[31]++; return c.Token, seal(c) },
-		// These two have the token of place 8 cast again, with one sharing its tag too.
-		func(c record.Cast) (sig.PublicKey, shuffle.Envelope) {
-			return c.Token, seal(b.Seats[8].Casts[c.Referendum])
+	spoilers := []func(c record.Ballot) (sig.PublicKey, shuffle.Envelope){
+		func(c record.Ballot) (sig.PublicKey, shuffle.Envelope) {
+			return c.Token, make(shuffle.Envelope, len(seal(c)))
 		},
-		func(c record.Cast) (sig.PublicKey, shuffle.Envelope) {
-			return b.Seats[8].Casts[c.Referendum].Token, seal(b.Seats[8].Casts[c.Referendum])
+		func(c record.Ballot) (sig.PublicKey, shuffle.Envelope) { return sig.PublicKey{1}, seal(c) },
+		func(c record.Ballot) (sig.PublicKey, shuffle.Envelope) {
+			c.Encrypted = c.Encrypted[:32] + b.Seats[8].Ballots[c.Referendum].Encrypted[32:]
+			return c.Token, seal(c)
+		},
+		func(c record.Ballot) (sig.PublicKey, shuffle.Envelope) {
+			c.Encrypted = string(keys().Key(c.Referendum).Encrypt(b.Seats[3].Secrets[c.Referendum], 200))
+			return c.Token, seal(c)
+		},
+		func(c record.Ballot) (sig.PublicKey, shuffle.Envelope) { c.Referendum ^= 1; return c.Token, seal(c) },
+		func(c record.Ballot) (sig.PublicKey, shuffle.Envelope) {
+			c.Encrypted = string(recordtest.Key(town(), 1, c.Referendum).Encrypt(b.Seats[5].Secrets[c.Referendum], 0))
+			return c.Token, seal(c)
+		},
+		// These two have the token of place 8 cast again, with one sharing its tag too.
+		func(c record.Ballot) (sig.PublicKey, shuffle.Envelope) {
+			return c.Token, seal(b.Seats[8].Ballots[c.Referendum])
+		},
+		func(c record.Ballot) (sig.PublicKey, shuffle.Envelope) {
+			return b.Seats[8].Ballots[c.Referendum].Token, seal(b.Seats[8].Ballots[c.Referendum])
 		},
 	}
 	for place, s := range slices.Backward(b.Seats) {
 		must.Do(b.Run.AddCommit(place, must.Get(s.Commit(b.Roster.Encode(), both, func(id shuffle.RunID, referendum int) (sig.PublicKey, shuffle.Envelope) {
 			token, envelope := s.Cast(id, referendum)
 			if place < len(spoilers) {
-				return spoilers[place](s.Casts[referendum])
+				return spoilers[place](s.Ballots[referendum])
 			}
 			return token, envelope
 		}))))
@@ -414,7 +432,7 @@ func TestVerdictNamesOnlyWhomItsEvidenceDoes(t *testing.T) {
 
 func (l *log) expectSeal(event Event, tokens, notServed uint64) {
 	l.t.Helper()
-	if seal := event.Closed.Seal().Seal(); seal.Tokens != tokens || seal.Saved() != tokens || seal.NotServed != notServed {
+	if seal := recordtest.Counted(town(), event.Closed.Seal()); seal.Tokens != tokens || seal.Saved() != tokens || seal.NotServed != notServed {
 		l.t.Fatalf("%d tokens, %d ballots and %d not served; want %d and %d", seal.Tokens, seal.Saved(), seal.NotServed, tokens, notServed)
 	}
 }

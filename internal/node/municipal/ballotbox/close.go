@@ -63,7 +63,7 @@ func (b *Box) applyClose(r *wire.Reader) Event {
 		if h.Lanes == 0 {
 			// It is issued in no lane, and not void. The office may have read it, and a
 			// leader who showed this close to one replica alone could rerun a void run.
-			b.runs[h.Spare.Run] = &Run{Stage: Issued, Mixed: h.Spare.Mixed, Bundle: record.NewBundle(h.Spare.Run, 0, nil)}
+			b.runs[h.Spare.Run] = &Run{Stage: Issued, Mixed: h.Spare.Mixed, Bundle: record.NewBundle(h.Spare.Run, 0)}
 			event.Runs = append(event.Runs, h.Spare.Run)
 		}
 	}

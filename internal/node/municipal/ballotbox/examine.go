@@ -63,7 +63,8 @@ func (b *Box) question(entry []byte) (f *finding, check func()) {
 		if h == nil {
 			return nil, nil
 		}
-		return f, func() { f.opened = b.checkIssue(h, r) }
+		keys := b.Keys()
+		return f, func() { f.opened = b.checkIssue(h, keys, r) }
 	}
 	return f, nil
 }

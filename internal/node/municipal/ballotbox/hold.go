@@ -61,7 +61,7 @@ func (b *Box) judgeHold(term uint64, run shuffle.RunID, f *finding) []byte {
 		return nil
 	}
 	h := f.hold
-	if h == nil || h.Lanes&b.closed != 0 || slices.ContainsFunc(h.members, func(q federation.Request) bool {
+	if h == nil || h.Lanes&b.closed != 0 || record.Encrypted(b.manifest) && b.Keys() == nil || slices.ContainsFunc(h.members, func(q federation.Request) bool {
 		voter := b.voterOf(&q)
 		return !b.Entitled(voter) || b.spent[voter]&q.Lanes&h.Lanes != 0
 	}) {

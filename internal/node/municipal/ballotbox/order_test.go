@@ -26,7 +26,9 @@ type clerk struct {
 }
 
 func newClerk() *clerk {
-	return &clerk{Box: ballotbox.New(withReserve.Manifest, 0, withReserve.Rolls[0], withReserve.Secrets[0][0].Gateway)}
+	box := ballotbox.New(withReserve.Manifest, 0, withReserve.Rolls[0], withReserve.Secrets[0][0].Gateway)
+	box.UseKeys(recordtest.KeySet(withReserve, 0))
+	return &clerk{Box: box}
 }
 
 func (c *clerk) enter(data []byte) ballotbox.Event {

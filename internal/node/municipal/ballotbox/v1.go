@@ -69,14 +69,14 @@ func (b *Box) judgeV1(e replica.Entry) []byte {
 
 func (b *Box) judgeBundleV1(r *wire.Reader) []byte {
 	r.Take(1 + 8) // the replica that handed out the receipts, and its number for the bundle
-	casts := wire.ReadList(r, v1MaxBundle, record.ReadCast)
+	casts := wire.ReadList(r, v1MaxBundle, func(r *wire.Reader) record.Ballot { return record.ReadCast(r).Ballot })
 	if r.Done() != nil {
 		return nil
 	}
 	effect := []byte{1, v1Bundle}
 	for _, c := range b.wellSigned(casts) {
-		if lane, _ := b.lane(c.Referendum); !b.closed.Has(lane) && b.lanes[lane].Check(&c.Ballot) == record.Fresh {
-			effect = c.Ballot.Append(effect)
+		if lane, _ := b.lane(c.Referendum); !b.closed.Has(lane) && b.lanes[lane].CheckPlain(&c) {
+			effect = c.Append(effect)
 		}
 	}
 	return effect
@@ -138,7 +138,7 @@ func (b *Box) applyV1(index uint64, effect []byte) (event Event) {
 	case v1Run:
 		b.applyRunV1(index, r)
 	case v1Bundle:
-		b.addBallots(r)
+		b.addPlain(r)
 	case v1Close:
 		lane := r.U8()
 		b.closed |= federation.Lane(lane)

@@ -17,6 +17,7 @@ import (
 	"referendum/internal/node/municipal/ballotbox"
 	"referendum/internal/node/replica"
 	"referendum/protocol"
+	"referendum/record/recordtest"
 	"referendum/shuffle"
 	"referendum/shuffle/shuffletest"
 	"referendum/sig"
@@ -69,6 +70,7 @@ func (h replicaHost) Send(to federation.ReplicaID, kind host.Kind, body []byte) 
 func newOffice(t *testing.T, entries ...[]byte) *office {
 	o := &office{t: t, World: world.New(1, federationtest.Opens), asked: map[protocol.Topic][]int{}}
 	box := ballotbox.New(town.Manifest, 0, town.Rolls[0], town.Secrets[0][0].Gateway)
+	box.UseKeys(recordtest.KeySet(town, 0))
 	for i := range town.Secrets[0] {
 		o.cosigners = append(o.cosigners, cosign.New(cosign.Config{
 			Host: replicaHost{o: o, id: federation.ReplicaID{Replica: i}}, Signer: town.Signer(0, i),

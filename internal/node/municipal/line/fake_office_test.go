@@ -222,8 +222,8 @@ func (o *office) apply() {
 			for _, r := range o.runs {
 				o.insist(r.ended || !r.Lanes.Has(lane), "a lane closes only when every run of it has ended with an entry")
 			}
-			seal := event.Closed.Seal().Seal()
-			o.story.tell("lane %d closes with %d ballots and %d voters not served", lane, seal.Saved(), seal.NotServed)
+			log := event.Closed.Seal()
+			o.story.tell("lane %d closes with %d ballots and %d voters not served", lane, log.Saved(), log.Seal().NotServed)
 			o.line.Closed()
 		}
 	}

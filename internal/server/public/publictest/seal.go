@@ -20,8 +20,13 @@ func (n *Network) Checkpoint(seal *record.Seal) []byte {
 
 // SealLog has a municipal office publish a log, and returns its seal.
 func (n *Network) SealLog(log *record.SealedLog) *record.SignedSeal {
-	seal := recordtest.Sign(n.Federation, log.Seal())
-	n.publish(&Published{Seal: seal, Checkpoint: n.Checkpoint(seal.Seal), Log: log})
+	counted, opening := log.Seal(), (*record.Opening)(nil)
+	if log.Sum() != nil {
+		opening = recordtest.Opening(n.Federation, recordtest.Closing(log))
+		counted = opening.Count(counted)
+	}
+	seal := recordtest.Sign(n.Federation, counted)
+	n.publish(&Published{Seal: seal, Checkpoint: n.Checkpoint(seal.Seal), Log: log, Opening: opening})
 	return seal
 }
 

@@ -77,8 +77,8 @@ func (c *client) verify(args []js.Value) (any, error) {
 	var checks []checkView
 	for i, found := range voter.VerifyAll(context.Background(), c.manifest, receipts, c.network, nil, 0) {
 		check := checkViewOf(c.manifest, receipts[i], found.Verification, found.Err)
-		if locked { // a plain file may have been picked by anyone at this device
-			check.Choice = &receipts[i].Cast.Choice
+		if choice, err := receipts[i].Choice(c.manifest); locked && err == nil { // a plain file may have been picked by anyone at this device
+			check.Choice = &choice
 		}
 		checks = append(checks, check)
 	}

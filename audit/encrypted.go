@@ -1,0 +1,83 @@
+package audit
+
+import (
+	"bytes"
+	"context"
+
+	"referendum/api"
+	"referendum/elgamal"
+	"referendum/merkle"
+	"referendum/record"
+)
+
+// This file leads from a log's encrypted ballots to its seal's counts: each ballot
+// holds one choice, they add up to the closing's sum, and that decrypts to the counts.
+
+// readOpening verifies the last of those steps, with the keys, the closing and the
+// holders' records. It returns nil if the seal names no closing.
+func (o *municipal) readOpening(ctx context.Context, seal *record.Seal) (*record.Opening, error) {
+	if seal.Closing == (merkle.Hash{}) {
+		return nil, nil
+	}
+	return read(ctx, o.auditor, o.office, func(r api.Reader) (*record.Opening, error) { return r.Opening(seal) })
+}
+
+// checkProofs verifies the encrypted ballots of the stretch's batches in one go, and
+// adds them up. It drops the batches from the first fault on.
+func (c *checkedStretch) checkProofs(opening *record.Opening) error {
+	var ballots []elgamal.Ballot
+	var batches, entries []int // of each
+	for n, batch := range c.batches {
+		for i := range batch.Ballots {
+			if encrypted := batch.Ballots[i].Encrypted; encrypted != "" {
+				ballots, batches, entries = append(ballots, elgamal.Ballot(encrypted)), append(batches, n), append(entries, batch.Entry+1+i)
+			}
+		}
+	}
+	fault := func(i int, what string) error {
+		c.batches = c.batches[:batches[i]]
+		return api.EntryError{Index: entries[i], Err: invalid("%s", what)}
+	}
+	if ballots == nil {
+		return nil
+	}
+	if opening == nil {
+		return fault(0, "the log has a ballot, and the seal names no closing")
+	}
+	sum, bad := opening.Keys.Key(opening.Closing.Referendum).Verify(ballots)
+	if bad != nil {
+		return fault(bad[0], "the ballot's proof is false")
+	}
+	c.sum = sum
+	return nil
+}
+
+// addEncrypted counts an encrypted ballot. It names no run, so its token could stand
+// in two batches.
+func (c *recount) addEncrypted(ballot *record.Ballot) error {
+	if c.tokens.Has(ballot.Token) {
+		return invalidError{errTwice}
+	}
+	c.tokens.Add(ballot.Token)
+	return nil
+}
+
+func (c *recount) addSum(sum elgamal.Sum) (err error) {
+	if sum != nil {
+		c.sum, err = elgamal.Add(c.sum, sum)
+	}
+	return err
+}
+
+// decrypt takes the opening's counts, if its sum is that of the whole log.
+func (c *recount) decrypt() error {
+	if c.opening == nil {
+		return nil
+	}
+	if closing := c.opening.Closing; !bytes.Equal(c.sum, closing.Sum) || closing.Saved != uint64(len(c.tokens)) {
+		return invalid("the closing's sum is false: it is not that of the log's %d ballots", len(c.tokens))
+	}
+	counted := c.opening.Count(c.seal)
+	c.tally.Counts, c.tally.NoAnswer = counted.Counts, counted.NoAnswer
+	return nil
+}

@@ -1,0 +1,126 @@
+package record
+
+import (
+	"bytes"
+	"slices"
+
+	"referendum/elgamal"
+	"referendum/federation"
+	"referendum/internal/base/must"
+	"referendum/merkle"
+	"referendum/shuffle"
+	"referendum/sig"
+	"referendum/wire"
+)
+
+// This file takes a run's ballots into a box in three steps. CheckBallots is costly
+// and needs no box, Admit is quick and changes nothing, and Save is all that a restart
+// repeats.
+
+// Checked is some ballots of one referendum whose proofs are true.
+type Checked struct {
+	ballots []elgamal.Ballot
+	sum     elgamal.Sum
+}
+
+// CheckBallots returns those of the ballots that are true under a key. Whether their
+// tokens were issued is for the caller to check.
+func CheckBallots(key *elgamal.Key, ballots []elgamal.Ballot) Checked {
+	sum, bad := key.Verify(ballots)
+	ballots = slices.Clone(ballots)
+	for _, i := range slices.Backward(bad) {
+		ballots = slices.Delete(ballots, i, i+1)
+	}
+	return Checked{ballots, sum}
+}
+
+// An Intake is what one batch adds to a box.
+type Intake struct {
+	ballots []byte      // end to end, by ascending token
+	sum     elgamal.Sum // of the whole box, with them
+}
+
+// Admit returns what the box would save of one batch's ballots: the first of each
+// token, unless the box has a ballot of that token already. The intake is good until
+// the box saves another.
+func (b *Box) Admit(parts ...Checked) Intake {
+	var ballots []elgamal.Ballot
+	sums := []elgamal.Sum{b.sum}
+	for _, part := range parts {
+		ballots, sums = append(ballots, part.ballots...), append(sums, part.sum)
+	}
+	all := len(ballots)
+	slices.SortStableFunc(ballots, func(x, y elgamal.Ballot) int { return bytes.Compare(x[:tokenSize], y[:tokenSize]) })
+	ballots = slices.CompactFunc(ballots, func(x, y elgamal.Ballot) bool { return markOf(x.Token()) == markOf(y.Token()) })
+	ballots = slices.DeleteFunc(ballots, func(x elgamal.Ballot) bool { return b.tokens.Has(x.Token()) })
+	if len(ballots) < all {
+		sums = sums[:1]
+		for _, ballot := range ballots {
+			sums = append(sums, ballot.Sum())
+		}
+	}
+	return Intake{slices.Concat(ballots...), must.Get(elgamal.Add(sums...))} // every point has been decoded before
+}
+
+// Ballots returns the intake's ballots, as they stand under a run's batch.
+func (in *Intake) Ballots(run shuffle.RunID, referendum int) (ballots []Ballot) {
+	for encrypted := range slices.Chunk(in.ballots, in.ballotSize()) {
+		ballots = append(ballots, ballotOf(run, referendum, encrypted))
+	}
+	return ballots
+}
+
+func (in *Intake) ballotSize() int { return elgamal.BallotSize(in.sum.Choices()) }
+
+// Append appends the intake.
+func (in *Intake) Append(b []byte) []byte {
+	b = append(wire.AppendU8(b, in.sum.Choices()), in.sum...)
+	return append(wire.AppendU16(b, len(in.ballots)/in.ballotSize()), in.ballots...)
+}
+
+// ReadIntake reads what Append wrote, and goes on using those bytes.
+func ReadIntake(r *wire.Reader) (in Intake) {
+	choices := r.U8()
+	in.sum = r.Take(elgamal.SumSize(choices))
+	count := r.U16()
+	if count > federation.MaxBatch {
+		r.Fail("%d ballots in one batch", count)
+	}
+	in.ballots = r.Take(count * elgamal.BallotSize(choices))
+	return in
+}
+
+// Save issues a batch and keeps its ballots, unless the box has its run already.
+func (b *Box) Save(batch Batch, in Intake) {
+	if b.runs[batch.Run] != nil {
+		return
+	}
+	l := b.issue(batch, b.choices)
+	l.slips, b.sum = append(l.slips, in.ballots...), slices.Clone(in.sum)
+	var entry []byte
+	for i := range l.len() {
+		entry = l.appendBallot(entry[:0], b.seal.Referendum, i)
+		l.leaves = append(l.leaves, merkle.LeafHash(entry))
+		b.tokens.Add(sig.PublicKey(l.slip(i)))
+	}
+	b.saved += uint64(l.len())
+}
+
+// Tokens is a set of tokens. It keeps the first half of each, since matching that
+// half of somebody else's token is as hard as finding its secret.
+type Tokens map[mark]struct{}
+
+type mark [tokenSize / 2]byte
+
+const tokenSize = len(sig.PublicKey{})
+
+func markOf(token sig.PublicKey) mark { return mark(token[:]) }
+
+// Has reports whether the token is in the set.
+func (t Tokens) Has(token sig.PublicKey) bool {
+	_, has := t[markOf(token)]
+	return has
+}
+
+// Add puts a token in the set.
+func (t Tokens) Add(token sig.PublicKey) { t[markOf(token)] = struct{}{} }
