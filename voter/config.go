@@ -42,6 +42,8 @@ type Config struct {
 	Rand io.Reader
 	// Memo lets simulated voters share the results of identical checks. It may be nil.
 	Memo *sig.Memo
+
+	open *openLine // set by a Foyer
 }
 
 var (

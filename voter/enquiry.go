@@ -2,7 +2,6 @@ package voter
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -16,8 +15,8 @@ import (
 )
 
 const (
-	// enquiryLimit is as long as a voter may be kept from the questions.
-	enquiryLimit = 5 * time.Second
+	// enquiryLimit ends an enquiry. It allows for a round trip of over two seconds.
+	enquiryLimit = 8 * time.Second
 	// enquiryAlone is how long one replica is asked before the others are too.
 	enquiryAlone = time.Second
 )
@@ -44,75 +43,109 @@ type Enquiry struct {
 	NotOnRoll bool
 	// Gathering is the time of the next batch, if the office will not fill one soon.
 	Gathering time.Time
+	// Skew is how far the office's clock is ahead of this device's.
+	Skew time.Duration
+}
+
+// Enquire asks the voter's office, by name, whether there is anything to vote on.
+// One replica may say that all is open, but only a majority can turn a voter away.
+// A voter who may go on to vote uses a [Foyer], which keeps the connection.
+//
+// With an error, the Enquiry is that of [Config.Timetable].
+func Enquire(ctx context.Context, config Config, transport Transport) (Enquiry, error) {
+	a := enquirer{Config: &config, transport: transport}.askOffice(ctx)
+	a.line.close()
+	return a.Enquiry, a.err
 }
 
 // An account is what one replica makes of an enquiry.
 type account struct {
 	Enquiry
-	replica, leader int
-	err             error
-}
-
-// Enquire asks the voter's office, by name, whether there is anything to vote on.
-// One replica may say that all is open, but only a majority can turn a voter away.
-//
-// With an error, the Enquiry is that of [Config.Timetable].
-func Enquire(ctx context.Context, config Config, web Web) (Enquiry, error) {
-	ctx, cancel := context.WithTimeout(ctx, enquiryLimit)
-	defer cancel()
-	q := enquirer{&config, web}
-	a := q.askOffice(ctx)
-	if a.err != nil {
-		return config.Timetable(time.Now()), a.err
-	}
-	// Only the leader knows the queue. A large office's has no time for every voter, nor any need of gatherings.
-	leader := federation.ReplicaID{Office: config.Office, Replica: a.leader}
-	if a.leader != a.replica && config.Manifest.HasReplica(leader) && !q.large() && slices.Contains(a.hours(), Open) {
-		ctx, cancel := context.WithTimeout(ctx, enquiryAlone)
-		defer cancel()
-		var status api.Status
-		_ = q.get(ctx, leader, api.StatusName, &status) // or else the voter hears the time on joining
-		a.Gathering = nextGathering(&status)
-	}
-	return a.Enquiry, nil
+	leader int
+	keys   []byte    // as encoded, if they were wanted
+	line   *openLine // on which it came
+	err    error
 }
 
 type enquirer struct {
 	*Config
-	web Web
+	transport Transport
+	wantsKeys bool
 }
 
 func (q enquirer) large() bool { return q.office().Electorate >= protocol.LargeOffice }
 
+// askOffice returns the account to go by. Its line, if it has one, is the best on which to join.
 func (q enquirer) askOffice(ctx context.Context) account {
-	replicas, first := replicasOf(q.Manifest, q.Office), 0 // which usually leads
+	ctx, cancel := context.WithTimeout(ctx, enquiryLimit)
+	defer cancel()
+	a := q.askReplicas(ctx)
+	if a.err != nil {
+		return account{Enquiry: q.Timetable(time.Now()), err: a.err}
+	}
+	leader := federation.ReplicaID{Office: q.Office, Replica: a.leader}
+	switch {
+	case !slices.Contains(a.hours(), Open) && !slices.Contains(a.hours(), AfterLastCall), !q.Manifest.HasReplica(leader):
+		a.line.close() // it has no join to take, or nobody to pass one to
+		a.line = nil
+	case leader != a.line.to && !q.large():
+		// Only the leader knows the queue. A large office's has no time for every voter, nor any need of gatherings.
+		ctx, cancel := context.WithTimeout(ctx, enquiryAlone)
+		defer cancel()
+		if own := q.ask(ctx, leader); own.err == nil { // or else the voter hears the time on joining
+			a.line.close()
+			a.Gathering, a.line = own.Gathering, own.line
+		}
+	}
+	return a
+}
+
+// askReplicas starts with the replica that a join would go to. It asks one more after each
+// answer that does not settle the matter, and all the rest once one is overdue.
+func (q enquirer) askReplicas(ctx context.Context) account {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	order := dialer{replicas: replicasOf(q.Manifest, q.Office)}
 	if q.large() {
-		first = rand.IntN(len(replicas))
+		order.spread(rand.Uint64())
 	}
-	accounts, needOthers := make(chan account, len(replicas)), make(chan struct{})
-	for _, replica := range replicas {
-		go func() {
-			if replica.Replica != first {
+	unasked := slices.Concat(order.replicas[order.next:], order.replicas[:order.next])
+	accounts, decided := make(chan account), make(chan struct{})
+	defer close(decided)
+	askNext := func(n int) {
+		for ; n > 0 && len(unasked) > 0; n, unasked = n-1, unasked[1:] {
+			go func(replica federation.ReplicaID) {
+				a := q.ask(ctx, replica)
 				select {
-				case <-needOthers:
-				case <-ctx.Done():
-				case <-time.After(enquiryAlone):
+				case accounts <- a:
+				case <-decided:
+					a.line.close()
 				}
-			}
-			accounts <- q.ask(ctx, replica)
-		}()
+			}(unasked[0])
+		}
 	}
-	var heard []Enquiry
+	var heard []account
+	defer func() {
+		for _, a := range heard {
+			a.line.close()
+		}
+	}()
 	failure := account{err: errors.New("the office's replicas do not agree")}
-	for i := range replicas {
-		a := <-accounts
+	for range order.replicas {
+		askNext(1)
+		var a account
+		select {
+		case a = <-accounts:
+		case <-time.After(enquiryAlone):
+			askNext(len(unasked))
+			a = <-accounts
+		}
 		if a.err != nil {
 			failure = a
-		} else if heard = append(heard, a.Enquiry); a.allOpen() || a.sharedBy(heard) >= q.office().Majority() {
+		} else if heard = append(heard, a); q.turnsNobodyAway(&a.Enquiry) || a.sharedBy(heard) >= q.office().Majority() {
+			first := slices.IndexFunc(heard, a.agrees)
+			a, heard[first].line = heard[first], nil
 			return a
-		}
-		if i == 0 {
-			close(needOthers)
 		}
 	}
 	return failure
@@ -120,13 +153,23 @@ func (q enquirer) askOffice(ctx context.Context) account {
 
 func (e *Enquiry) hours() []Hours { return slices.Collect(maps.Values(e.Hours)) }
 
-func (e *Enquiry) allOpen() bool {
-	return !e.NotOnRoll && len(e.Voted) == 0 && !slices.ContainsFunc(e.hours(), func(h Hours) bool { return h != Open })
+// turnsNobodyAway reports whether all is open, but for what this device's clock says has yet to open.
+func (q enquirer) turnsNobodyAway(e *Enquiry) bool {
+	for referendum, hours := range e.Hours {
+		if hours != Open && (hours != BeforeOpening || !time.Now().Before(q.Manifest.Referenda[referendum].Opens)) {
+			return false
+		}
+	}
+	return !e.NotOnRoll && len(e.Voted) == 0
 }
 
-func (e *Enquiry) sharedBy(heard []Enquiry) (count int) {
+func (a *account) agrees(other account) bool {
+	return other.NotOnRoll == a.NotOnRoll && slices.Equal(other.Voted, a.Voted) && maps.Equal(other.Hours, a.Hours)
+}
+
+func (a *account) sharedBy(heard []account) (count int) {
 	for _, other := range heard {
-		if other.NotOnRoll == e.NotOnRoll && slices.Equal(other.Voted, e.Voted) && maps.Equal(other.Hours, e.Hours) {
+		if a.agrees(other) {
 			count++
 		}
 	}
@@ -134,26 +177,31 @@ func (e *Enquiry) sharedBy(heard []Enquiry) (count int) {
 }
 
 // Timetable returns what the manifest alone says at some time.
-func (c *Config) Timetable(now time.Time) Enquiry { return c.timetable(&api.Status{Clock: now}) }
+func (c *Config) Timetable(now time.Time) Enquiry {
+	return c.enquiryOf(&protocol.Briefing{Clock: now, OnRoll: true}, now)
+}
 
-func (c *Config) timetable(status *api.Status) Enquiry {
-	e := Enquiry{Hours: map[int]Hours{}, Closes: map[int]time.Time{}, Gathering: nextGathering(status)}
-	for _, referendum := range c.office().Referenda {
+// enquiryOf reads a briefing that came when this device's clock said now.
+func (c *Config) enquiryOf(b *protocol.Briefing, now time.Time) Enquiry {
+	e := Enquiry{
+		Hours: map[int]Hours{}, Closes: map[int]time.Time{},
+		Voted: c.office().ReferendaOf(b.Voted), NotOnRoll: !b.OnRoll, Skew: b.Clock.Sub(now),
+	}
+	if b.Gathering.After(b.Clock) { // one that is under way has no time to give
+		e.Gathering = b.Gathering
+	}
+	for lane, referendum := range c.office().Referenda {
 		r := &c.Manifest.Referenda[referendum]
-		var said api.ReferendumStatus
-		if i := slices.IndexFunc(status.Referenda, func(s api.ReferendumStatus) bool { return s.ID == r.ID }); i >= 0 {
-			said = status.Referenda[i]
-		}
 		closes := r.Closes
-		if said.Closes.After(closes) {
-			closes = said.Closes
+		if lane < len(b.Closes) && b.Closes[lane].After(closes) {
+			closes = b.Closes[lane]
 		}
 		switch e.Closes[referendum] = closes; {
-		case status.Clock.Before(r.Opens):
+		case b.Clock.Before(r.Opens):
 			e.Hours[referendum] = BeforeOpening
-		case status.Clock.Before(closes.Add(-c.Manifest.Mixing.LastCall)):
+		case b.Clock.Before(closes.Add(-c.Manifest.Mixing.LastCall)):
 			e.Hours[referendum] = Open
-		case status.Clock.Before(closes) || said.Phase == api.Open: // an office serves its line after the closing time
+		case b.Clock.Before(closes) || b.Open.Has(lane): // an office serves its line after the closing time
 			e.Hours[referendum] = AfterLastCall
 		default:
 			e.Hours[referendum] = AfterClose
@@ -162,44 +210,39 @@ func (c *Config) timetable(status *api.Status) Enquiry {
 	return e
 }
 
-// nextGathering leaves out one that is under way, for which there is no time to give.
-func nextGathering(status *api.Status) time.Time {
-	if status.Queue.Gathering.After(status.Clock) {
-		return status.Queue.Gathering
-	}
-	return time.Time{}
-}
-
 func (q enquirer) ask(ctx context.Context, replica federation.ReplicaID) account {
-	// The status comes first: once it says "closed", the list of tokens is final.
-	var status api.Status
-	if err := q.get(ctx, replica, api.StatusName, &status); err != nil {
+	if ctx.Err() != nil {
+		return account{err: ctx.Err()}
+	}
+	dialled := time.Now()
+	conn, err := q.transport.Dial(ctx, replica, protocol.Enquiry{Credential: q.Key.Public(), WantsKeys: q.wantsKeys}.Frame())
+	if err != nil {
+		return account{err: fmt.Errorf("%w: %w", api.ErrUnreachable, err)}
+	}
+	b, err := q.awaitBriefing(ctx, conn)
+	if err != nil {
+		_ = conn.Close() // the first error says more
 		return account{err: err}
 	}
-	a := account{Enquiry: q.timetable(&status), replica: replica.Replica, leader: status.Leader}
-	var voted api.Voted
-	err := q.get(ctx, replica, api.VotedName(q.Key.Public()), &voted)
-	if a.NotOnRoll = errors.Is(err, api.ErrNotFound); !a.NotOnRoll {
-		a.err = err
-	}
-	for _, referendum := range q.office().Referenda {
-		if slices.Contains(voted.Referenda, q.Manifest.Referenda[referendum].ID) {
-			a.Voted = append(a.Voted, referendum)
-		}
-	}
-	return a
+	return account{Enquiry: q.enquiryOf(&b, time.Now()), leader: b.Leader, keys: b.Keys, line: keepOpen(conn, replica, time.Since(dialled))}
 }
 
-func (q enquirer) get(ctx context.Context, replica federation.ReplicaID, name string, into any) error {
-	if ctx.Err() != nil {
-		return ctx.Err()
+func (q enquirer) awaitBriefing(ctx context.Context, conn Conn) (protocol.Briefing, error) {
+	stop := context.AfterFunc(ctx, func() { _ = conn.Close() })
+	frame, err := conn.Receive()
+	if !stop() {
+		err = ctx.Err()
 	}
-	status, body, err := q.web.Fetch(ctx, replica, api.Path(q.Manifest, name))
 	if err != nil {
-		return fmt.Errorf("%w: %w", api.ErrUnreachable, err)
+		return protocol.Briefing{}, fmt.Errorf("%w: %w", api.ErrUnreachable, err)
 	}
-	if status != statusOK {
-		return api.ErrorOf(status, string(body))
+	kind, body := protocol.Split(frame)
+	if kind != protocol.KindBriefing {
+		return protocol.Briefing{}, unexpected(kind)
 	}
-	return json.Unmarshal(body, into)
+	b, err := protocol.ParseBriefing(body)
+	if err == nil && b.Manifest != q.Manifest.Hash {
+		err = api.ErrOtherVote
+	}
+	return b, err
 }

@@ -2,11 +2,9 @@ package voter_test
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"maps"
 	"slices"
-	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -15,6 +13,7 @@ import (
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
+	"referendum/protocol"
 	"referendum/voter"
 )
 
@@ -29,21 +28,23 @@ type reply struct {
 
 type replies [3]reply
 
-func (r replies) Fetch(ctx context.Context, from federation.ReplicaID, path string) (int, []byte, error) {
-	var answer any
-	switch said := r[from.Replica]; {
-	case said.phase == "":
+func (r replies) Dial(ctx context.Context, to federation.ReplicaID, _ []byte) (voter.Conn, error) {
+	said := r[to.Replica]
+	if said.phase == "" {
 		<-ctx.Done()
-		return 0, nil, ctx.Err()
-	case strings.Contains(path, api.VotedDir):
-		answer = api.Voted{Referenda: said.voted}
-	default:
-		answer = api.Status{
-			Clock: said.clock, Leader: 1, Queue: api.QueueStatus{Gathering: said.gathering},
-			Referenda: []api.ReferendumStatus{{ID: "federal", Phase: said.phase, Closes: said.closes}},
-		}
+		return nil, ctx.Err()
 	}
-	return 200, must.Get(json.Marshal(answer)), nil
+	config, _ := residents()
+	b := protocol.Briefing{
+		Manifest: config.Manifest.Hash, Clock: said.clock, Leader: 1, Gathering: said.gathering, OnRoll: true,
+		Voted: federation.Lanes(len(said.voted)), Closes: []time.Time{said.closes},
+	}
+	if said.phase == api.Open {
+		b.Open = 1
+	}
+	conn := newPipe()
+	conn.frames <- b.Frame()
+	return conn, nil
 }
 
 func residents() (ann, bob voter.Config) {

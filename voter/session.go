@@ -95,6 +95,7 @@ func (s *Session) Start(now time.Duration) []Effect {
 		s.done = true
 	} else if s.done = s.wanted() == 0; !s.done {
 		s.dialer.dialAt = now
+		s.joinOnOpenLine()
 	}
 	if !s.done && s.wallet.Seat != nil {
 		s.out.report(Progress{Stage: Resumed, Run: s.wallet.Seat.Run})

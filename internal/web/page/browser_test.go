@@ -63,6 +63,7 @@ func TestBrowser(t *testing.T) {
 	s.url = site.URL
 
 	first, downloads := f.Resident(), t.TempDir()
+	t.Run("a wrong clock", s.keepWrongTime)
 	t.Run("a gathering", s.comeToGathering)
 	stopNeighbours := f.KeepNeighbours()
 	if !t.Run("by keyboard", func(t *testing.T) { s.voteByKeyboard(t, first, downloads) }) {
@@ -76,11 +77,21 @@ func TestBrowser(t *testing.T) {
 	t.Run("a used code on another device", func(t *testing.T) { s.useAgain(t, first.Code()) })
 	t.Run("a closed database", s.closeDatabase)
 	t.Run("a failed download, then the bridge in Italian", s.voteThroughBridge)
+	t.Run("Stop comes too late", s.stopTooLate)
+	t.Run("other choices in a second tab", s.castTwice)
+	t.Run("unsaved ticks", s.loseTicks)
+	for _, o := range obstacles {
+		t.Run(o.name, func(t *testing.T) { s.pass(t, o) })
+	}
 	stopNeighbours()
+	t.Run("Stop in a second tab", s.stopElsewhere)
 	t.Run("waiting", s.waitForCompany)
 	t.Run("a question that needs another batch", s.voteInTwoBatches)
 	tooLate := f.Resident().Code()
 	t.Run("leaving before a batch", func(t *testing.T) { s.leaveWaiting(t, tooLate) })
+
+	stranded, strandedTab := f.Resident().Code(), s.otherDevice(t)
+	strandedTab.castAndHide(stranded)
 
 	f.CloseVote()
 	client := remote.NewClient(f.Manifest, remote.ClientConfig{})
@@ -97,6 +108,7 @@ func TestBrowser(t *testing.T) {
 		}
 	}
 	t.Run("after the close", func(t *testing.T) { s.askAfterClose(t, first.Code(), tooLate) })
+	t.Run("stranded behind a cleared screen", func(t *testing.T) { strandedTab.in(t).learnOfRefusal(stranded) })
 	t.Run("a file of receipts", func(t *testing.T) { s.checkFile(t, first.Code(), downloads) })
 	t.Run("traffic", s.checkTraffic)
 	t.Run("from the voter's own office", s.refuseOwnOffice)

@@ -44,17 +44,23 @@ func (s *polling) comeToGathering(t *testing.T) {
 	p.says("Have this page open at that time")
 	p.photograph("reopened")
 	p.hides("Your choice", own.Code())
-	p.until("castings.children.length == 1")
+	p.says("Votes from this device that are not saved: 2")
+	p.says("Vote 2 is waiting for its code")
+	p.until("code.getBoundingClientRect().bottom < innerHeight")
 	p.setClock(at.Add(-time.Hour))
 	p.until("!window.awake")
 	p.setClock(at.Add(-time.Minute))
 	p.until("window.awake")
 
 	defer s.KeepNeighbours()()
-	s.saved(p, "A vote from this device is saved")
-	p.until("!window.awake && sessionStorage.length + localStorage.length == 0")
+	s.saved(p, "Vote 1 is saved")
+	p.until("!window.awake")
+	p.says("Votes from this device that are not saved: 1")
+	p.says("Vote 2 is waiting for its code")
+	p.photograph("one-of-two")
 	p.signIn(guest.Code())
 	s.saved(p, "Your vote is saved")
+	p.keepsNothing()
 }
 
 func (p *tab) castForGathering(who federation.Credential) {
@@ -67,7 +73,7 @@ func (p *tab) castForGathering(who federation.Credential) {
 	p.photograph("gathering-review")
 	p.click("#cast")
 	p.says("Your vote is not saved yet")
-	p.until(`document.querySelector("[data-stage=queued]")?.innerText == "Have this page open at that time." && !document.querySelector("[aria-disabled]")`)
+	p.until(`document.querySelector("[data-stage=queued]")?.innerText == "Have this page open at that time."`)
 }
 
 // setClock stops the page's clock at a time, as if the phone had slept until then.

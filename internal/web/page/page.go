@@ -45,8 +45,7 @@ type Config struct {
 // manifest are far larger, and come while the voter types.
 type settings struct {
 	Name     string           `json:"name"`
-	Vote     string           `json:"vote"`   // the manifest's hash
-	Closes   int64            `json:"closes"` // of the last referendum to close, in milliseconds
+	Vote     string           `json:"vote"` // the manifest's hash
 	Bridge   bool             `json:"bridge"`
 	Download int              `json:"download"` // the bytes of the client and the manifest
 	Texts    map[string]texts `json:"texts"`
@@ -85,7 +84,7 @@ func newHandler(config Config, client fs.FS) (http.Handler, error) {
 	offerWordings(languages, config.Manifest)
 	s, err := json.Marshal(settings{
 		Name: config.Manifest.Name, Vote: fmt.Sprintf("%x", config.Manifest.Hash), Bridge: config.Bridge,
-		Download: len(files["client.wasm.gz"]) + len(files["manifest"]), Texts: languages, Closes: lastClose(config.Manifest),
+		Download: len(files["client.wasm.gz"]) + len(files["manifest"]), Texts: languages,
 	})
 	if err != nil {
 		return nil, err
@@ -103,13 +102,6 @@ func newHandler(config Config, client fs.FS) (http.Handler, error) {
 		mux.Handle("/bridge/{address}/{rest...}", newBridge(config.Manifest))
 	}
 	return guard(mux, servers), nil
-}
-
-func lastClose(m *federation.Manifest) (milliseconds int64) {
-	for i := range m.Referenda {
-		milliseconds = max(milliseconds, m.Referenda[i].Closes.UnixMilli())
-	}
-	return milliseconds
 }
 
 // readFiles adds the files that match a pattern, by their base names.

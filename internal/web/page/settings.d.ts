@@ -2,7 +2,6 @@
 declare const settings: {
   name: string;
   vote: string;
-  closes: number;
   bridge: boolean;
   download: number;
   /** By language, then by key. A language that only the questions have has no texts. */

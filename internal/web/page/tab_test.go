@@ -166,7 +166,7 @@ func (p *tab) at(screen string) {
 		"scrolls sideways":                 "document.documentElement.scrollWidth > innerWidth",
 		"has not focused its heading":      `document.activeElement.tagName != "H1"`,
 		"has a control without a name":     `[...document.querySelectorAll("input, textarea, button, a, progress")].some(c => !(c.labels?.[0]?.innerText || c.ariaLabel || c.textContent))`,
-		"shows a key in place of a text":   `/\b(code|hours|choose|review|gathering|wait|casting|done|question|leave|file|check|problem|about)\.[a-z]/.test(document.body.innerText)`,
+		"shows a key in place of a text":   `/\b(code|idle|hours|choose|review|gathering|wait|casting|done|question|leave|file|check|problem|about)\.[a-z]/.test(document.body.innerText)`,
 		"has made markup of a user's text": `document.querySelector("img, b") != null`,
 	} {
 		if evaluate[bool](p, test) {
@@ -178,6 +178,7 @@ func (p *tab) at(screen string) {
 
 func (p *tab) photograph(name string) {
 	if *screenshots != "" {
+		p.run("delete document.body.dataset.settling")
 		picture := must.Get(chromedp.Run(p.ctx, chromedp.FullScreenshot(100)))
 		must.Do(os.WriteFile(filepath.Join(*screenshots, name+".png"), picture, 0o644))
 	}
@@ -188,10 +189,15 @@ func (p *tab) press(keys ...string) {
 	p.do(chromedp.KeyEvent(strings.Join(keys, "")))
 }
 
-// click waits, as a person would, until the control takes a tap.
+// click taps a control, as if its screen had been there long enough to take a tap.
 func (p *tab) click(selector string) {
 	p.t.Helper()
-	p.until(fmt.Sprintf("document.querySelector(%q)?.matches(':not([aria-disabled])')", selector))
+	p.until(fmt.Sprintf("document.querySelector(%q) && delete document.body.dataset.settling", selector))
+	p.tap(selector)
+}
+
+func (p *tab) tap(selector string) {
+	p.t.Helper()
 	centre := evaluate[[2]float64](p, fmt.Sprintf(`{
 		const control = document.querySelector(%q);
 		control.scrollIntoView({block: "center"});
@@ -203,4 +209,21 @@ func (p *tab) click(selector string) {
 
 func (p *tab) onEachLoad(script string) {
 	must.Get(chromedp.Call(p.ctx, cdppage.AddScriptToEvaluateOnNewDocument, cdppage.AddScriptToEvaluateOnNewDocumentParams{Source: script}))
+}
+
+// keepsNothing waits until the browser holds no code and no note of a vote.
+func (p *tab) keepsNothing() {
+	p.t.Helper()
+	p.until(`[...Object.keys(sessionStorage), ...Object.keys(localStorage)].every(name => name == "language")`)
+}
+
+// shiftClock returns a script that sets the device's clock wrong.
+func shiftClock(by time.Duration) string {
+	return fmt.Sprintf(`{
+		const Right = Date, now = () => Right.now() + %d;
+		window.Date = class extends Right {
+			constructor(time = now()) { super(time); }
+			static now = now;
+		};
+	}`, by.Milliseconds())
 }

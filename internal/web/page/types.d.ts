@@ -5,9 +5,11 @@
 interface Client {
   /** Returns the manifest's fingerprint. */
   open(manifest: ArrayBuffer, prefix: string, shelf: Shelf): Promise<string>;
+  /** Says where a code's vote stands, and gets ready for it until vote or leave is called. */
   signIn(code: string): Promise<Visit>;
+  leave(): void;
   /** Keeps the choices until they have their answer. With none, it goes on with those that it kept. */
-  vote(code: string, choices: Choice[], report: (progress: Progress) => void, signal: AbortSignal, shelf: Shelf): Promise<Visit>;
+  vote(code: string, choices: Choice[], report: (progress: Progress) => void, signal: AbortSignal, hold: () => Promise<Shelf>): Promise<Visit>;
   /** Deletes the kept choices. */
   forget(code: string): Promise<void>;
   verify(receipts: string, code: string): Promise<Check[]>;
@@ -31,8 +33,10 @@ interface Visit {
   /** A file of receipts that is locked with the code, or "". */
   receipts: string;
   gathering: number;
+  /** How far the office's clock is ahead of this device's. */
+  skew: number;
   notOnRoll: boolean;
-  /** Why the office could not be asked. The hours are then by this device's clock. */
+  /** Why the office could not be asked. The hours are then unknown. */
   unheard?: Problem;
 }
 
@@ -41,7 +45,7 @@ interface Question {
   opens: number;
   lastCall: number;
   closes: number;
-  hours: "early" | "open" | "late" | "closed";
+  hours: "early" | "open" | "late" | "closed" | "unknown";
   /** The office says that this code has voted on it. */
   used: boolean;
   result?: { choice: number; state: "saved" | "notSaved" | "notKnown"; problem?: Problem };
@@ -51,7 +55,17 @@ interface Question {
 type Choice = [referendum: number, choice: number];
 
 interface Wording { language: string; paragraphs: string[]; options: string[] }
-interface Progress { stage: string; count: number; needed: number; saved: number; gathering: number }
+interface Progress {
+  stage: string;
+  count: number;
+  needed: number;
+  saved: number;
+  gathering: number;
+  skew: number;
+  /** Ballots have left the device and may count, so it is too late to withdraw them. */
+  binding: boolean;
+}
+
 interface Problem { key: string; detail: string }
 
 interface Check {
@@ -60,7 +74,7 @@ interface Check {
   choice?: number;
   standing: "pending" | "counted" | "uncounted" | "unreachable" | "otherVote" | "broken";
   office: string;
-  seals: { office: string; ballots: number }[];
+  seals: { office: string; ballots: number; noAnswer: number }[];
 }
 
 /** From wasm_exec.js. */

@@ -2,6 +2,7 @@ package page
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -39,7 +40,6 @@ func (s *polling) voteByKeyboard(t *testing.T, who federation.Credential, downlo
 	p.press(kb.Tab, kb.Enter)
 	p.at("done")
 	s.saved(p, "Your vote is saved")
-	p.until(`!document.querySelector("[aria-disabled]")`)
 	p.photograph("saved")
 	p.says("No answer")
 	p.hides("Answer the other questions")
@@ -54,7 +54,7 @@ func (s *polling) voteByKeyboard(t *testing.T, who federation.Credential, downlo
 	}
 	p.click("#check")
 	p.says("has not sealed its count yet")
-	p.until("sessionStorage.length + localStorage.length == 0")
+	p.keepsNothing()
 }
 
 func (p *tab) download(button, dir, pattern string) []byte {
@@ -112,8 +112,14 @@ func (s *polling) fumble(t *testing.T) {
 	p.click("#code")
 	p.press(code)
 	p.click("#language-it")
+	// Nor does the second half of a double tap on Continue tick an answer.
+	p.run(`new MutationObserver(() => {
+		const label = document.querySelector("label.option");
+		window.tapped ??= label?.dispatchEvent(new MouseEvent("click", {detail: 1, bubbles: true, cancelable: true}));
+	}).observe(document.body, {subtree: true, childList: true})`)
 	p.click("#sign-in")
 	p.says("ferrovia costiera")
+	p.until(`window.tapped !== undefined && !document.querySelector(":checked")`)
 	p.click(option(rail, 1))
 	p.click("#language-de")
 	p.says("Küstenbahn")
@@ -131,11 +137,17 @@ func (s *polling) fumble(t *testing.T) {
 
 	// Wherever the layout puts Cast, the second half of a double tap does not press it.
 	p.run(`review.click(); queueMicrotask(() => cast.dispatchEvent(new MouseEvent("click", {detail: 1})))`)
-	p.until(`document.querySelector("#cast:not([aria-disabled])")`)
+	p.until(`document.querySelector("body:not([data-settling]) #cast")`)
 	p.at("review")
 	p.do(chromedp.DoubleClick(chromedp.CSS("#cast")))
 	s.saved(p, "Your vote is saved")
 	p.hides("another tab")
+
+	p.click("#language-it")
+	p.close()
+	p = s.open(t, s.url)
+	p.says("Vota nel referendum")
+	p.click("#language-en")
 }
 
 func (s *polling) useAgain(t *testing.T, code string) {
@@ -159,17 +171,17 @@ func (s *polling) askAfterClose(t *testing.T, voted, tooLate string) {
 	p.click("#check")
 	p.at("checked")
 	p.until(`document.body.innerText.split("Counted in the total").length == 4`)
-	for _, code := range []string{tooLate, s.Resident().Code()} {
+	p.says(fmt.Sprintf("Counted apart as “No answer”: %d", s.noes))
+	for _, code := range []string{s.Resident().Code(), tooLate} {
 		p.click("#leave")
 		p.signIn(code)
 		p.says("Voting has closed. You did not vote")
 	}
+	p.says("no batch took it while this page was open")
+	p.keepsNothing()
 	p.photograph("missed")
 
 	p = s.otherDevice(t)
-	p.onEachLoad("const now = Date.now; Date.now = () => now() + 864e5")
-	p.reload()
-	p.says("Enter your code to see whether you voted")
 	p.signIn(voted)
 	p.says("This code has already voted")
 }

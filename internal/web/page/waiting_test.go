@@ -30,14 +30,20 @@ func (s *polling) interrupt(t *testing.T, i interruption) {
 	p := s.open(t, s.url)
 	// The page stops dead at that moment, however long reloading it takes.
 	p.run(fmt.Sprintf(`
+		const {put} = IDBObjectStore.prototype;
+		IDBObjectStore.prototype.put = function (value, name) {
+			if (name.endsWith(" choices")) this.transaction.addEventListener("complete", () => window.choicesKept = true);
+			return put.call(this, value, name);
+		};
 		const passes = (kind) => {
 			const stopped = window.stopped;
-			if (kind == %[1]d) window.stopped = IDBDatabase.prototype.transaction = () => ({objectStore: () => ({get: () => ({})})});
+			if (kind == %[1]d) window.stopped = true;
+			if (kind == %[1]d && kind != %[3]d) IDBDatabase.prototype.transaction = () => ({objectStore: () => ({get: () => ({})})});
 			return !stopped && (kind != %[1]d || %[2]t);
 		};
 		window.WebSocket = class extends WebSocket {
 			constructor(url, offer) {
-				super(url, passes(%[3]d) ? offer : offer[0]);
+				super(url, window.stopped ? "none" : offer);
 				this.addEventListener("message", (event) => window.stopped && event.stopImmediatePropagation());
 			}
 			send(frame) { if (passes(frame[0])) super.send(frame); }
@@ -45,15 +51,19 @@ func (s *polling) interrupt(t *testing.T, i interruption) {
 	p.signIn(code)
 	p.voteNo()
 	p.until("window.stopped")
+	if i.kind == protocol.KindJoin { // which leaves before the choices are kept
+		p.until(`window.choicesKept`)
+	}
 	p.says("Your vote is not saved yet")
 	if i.closed {
 		p.close()
 		p = s.open(t, s.url)
+		p.says("Vote 1 is waiting for its code")
 	} else {
 		p.reload()
-		p.says("A vote from this device is saved")
+		p.says("Vote 1 is saved")
 		p.hides("Your choice", code)
-		p.until("sessionStorage.length + localStorage.length == 0")
+		p.keepsNothing()
 	}
 	p.signIn(code)
 	s.saved(p, "Your vote is saved")
@@ -72,7 +82,7 @@ func (s *polling) closeDatabase(t *testing.T) {
 			return started;
 		};
 		WebSocket.prototype.send = function (frame) {
-			window.full ??= true;
+			window.full ??= frame[0] == ` + fmt.Sprint(protocol.KindJoin) + ` ? undefined : true;
 			send.call(this, frame);
 		};
 		navigator.storage.persist = async () => window.askedToPersist = true;
@@ -96,6 +106,8 @@ func (s *polling) waitForCompany(t *testing.T) {
 	p.until(`document.querySelector("[data-stage=queued]")`)
 	p.click("#stop")
 	p.at("choose")
+	p.says("Stopped. Nothing was cast.")
+	p.photograph("stopped")
 	p.click("#leave")
 
 	p.signIn(ann)
@@ -106,11 +118,12 @@ func (s *polling) waitForCompany(t *testing.T) {
 	p.says("non è ancora salvato")
 	p.click("#language-en")
 	p.run("history.back()")
-	p.says("A vote from this device is not saved yet")
+	p.says("Vote 1 is not saved yet")
 	p.hides("Your choice", ann)
 	p.photograph("household")
 	p.signIn(bob)
 	p.voteNo()
+	p.says("yours is vote 2")
 
 	other := s.open(t, s.url)
 	other.signIn(bob)
@@ -120,7 +133,9 @@ func (s *polling) waitForCompany(t *testing.T) {
 
 	defer s.KeepNeighbours()()
 	s.saved(p, "Your vote is saved")
-	s.saved(p, "A vote from this device is saved")
+	s.saved(p, "Vote 1 is saved")
+	p.click("#dismiss-1")
+	p.hides("Vote 1")
 	p.click("#leave")
 	p.signIn(eve)
 	p.at("choose")

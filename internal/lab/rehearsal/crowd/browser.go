@@ -57,11 +57,11 @@ type browserSocket struct {
 }
 
 // openBrowserSocket shakes hands as a browser does: TLS, and then an upgrade that
-// carries the join. Like a browser, it does not tell why that failed.
-func openBrowserSocket(ctx context.Context, line net.Conn, to federation.Replica, join []byte) (voter.Conn, error) {
+// carries the first frame. Like a browser, it does not tell why that failed.
+func openBrowserSocket(ctx context.Context, line net.Conn, to federation.Replica, first []byte) (voter.Conn, error) {
 	s := &browserSocket{tls: browserTLS(line)}
 	stop := context.AfterFunc(ctx, func() { _ = line.Close() })
-	early, _, err := ws.Dialer{Header: browserHeader, Protocols: protocol.Offer(join)}.Upgrade(s.tls, &url.URL{Host: to.Address, Path: protocol.Path})
+	early, _, err := ws.Dialer{Header: browserHeader, Protocols: protocol.Offer(first)}.Upgrade(s.tls, &url.URL{Host: to.Address, Path: protocol.Path})
 	if !stop() || err != nil {
 		_ = line.Close() // it may be closed already
 		return nil, cmp.Or(ctx.Err(), voter.ErrNoReason)

@@ -26,6 +26,9 @@ type life struct {
 	outer context.Context
 	ctx   context.Context
 	end   context.CancelFunc
+	foyer *voter.Foyer
+
+	enquiries atomic.Int32 // dials that carried one
 
 	vanished string // the step at which; only the client's own goroutine uses it
 	silent   atomic.Bool
@@ -40,7 +43,13 @@ type life struct {
 
 func newLife(outer context.Context, d *device) *life {
 	ctx, end := context.WithCancel(outer)
-	return &life{device: d, outer: outer, ctx: ctx, end: end}
+	l := &life{device: d, outer: outer, ctx: ctx, end: end}
+	var transport voter.Transport = l
+	if d.Browser {
+		transport = &voter.Browser{Manifest: d.manifest, Sockets: l, Web: d.web}
+	}
+	l.foyer = voter.NewFoyer(d.config, transport)
+	return l
 }
 
 func (l *life) Load() ([]byte, error) { return l.wallet, nil }
@@ -52,7 +61,7 @@ func (l *life) Save(wallet []byte) error {
 	return nil
 }
 
-func (l *life) Dial(ctx context.Context, to federation.ReplicaID, join []byte) (_ voter.Conn, err error) {
+func (l *life) Dial(ctx context.Context, to federation.ReplicaID, first []byte) (_ voter.Conn, err error) {
 	c := &conn{life: l}
 	switch l.Kind {
 	case scenario.DoubleRequest:
@@ -60,10 +69,12 @@ func (l *life) Dial(ctx context.Context, to federation.ReplicaID, join []byte) (
 	case scenario.Jammer:
 		c.jammer = cheat.New(l.manifest, l.config.Office, l.config.Key, shuffle.WrongVector)
 	}
-	if err := pause.For(ctx, l.Computes(scenario.Join)); err != nil {
+	if kind, _ := protocol.Split(first); kind == protocol.KindEnquiry {
+		l.enquiries.Add(1)
+	} else if err := pause.For(ctx, l.Computes(scenario.Join)); err != nil {
 		return nil, err
 	}
-	if c.Conn, err = l.path.dial(ctx, to, join); err != nil {
+	if c.Conn, err = l.path.dial(ctx, to, first); err != nil {
 		return nil, err
 	}
 	return c, nil
@@ -100,11 +111,17 @@ type conn struct {
 
 func (c *conn) Send(frame []byte) error {
 	kind, _ := protocol.Split(frame)
-	if c.life.vanished != "" || c.life.vanishesAt(kind) {
+	if kind == protocol.KindEnquiry {
+		return c.Conn.Send(frame)
+	}
+	// A join may come from the goroutine of a dial.
+	if kind != protocol.KindJoin && (c.life.vanished != "" || c.life.vanishesAt(kind)) || c.life.ctx.Err() != nil {
 		return nil
 	}
 	time.Sleep(c.life.Computes(steps[kind]))
+	c.life.visit.mu.Lock()
 	c.life.sent = append(c.life.sent, frame)
+	c.life.visit.mu.Unlock()
 	if c.jammer != nil {
 		c.mu.Lock()
 		frame = c.jammer.Outgoing(frame)

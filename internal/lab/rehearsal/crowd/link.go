@@ -26,8 +26,8 @@ type path struct {
 	bytes     atomic.Int64
 }
 
-// dial takes a round trip for TCP. The line adds one for TLS, and then the join leaves with the upgrade.
-func (p *path) dial(ctx context.Context, to federation.ReplicaID, join []byte) (voter.Conn, error) {
+// dial takes a round trip for TCP. The line adds one for TLS, and then the first frame leaves with the upgrade.
+func (p *path) dial(ctx context.Context, to federation.ReplicaID, first []byte) (voter.Conn, error) {
 	replica := p.manifest.Replica(to)
 	line, err := p.dialTCP(ctx, "tcp", replica.Address)
 	switch {
@@ -36,22 +36,22 @@ func (p *path) dial(ctx context.Context, to federation.ReplicaID, join []byte) (
 	case err != nil:
 		return nil, err
 	case p.mishaps == nil:
-		return p.greet(ctx, line, to, join)
+		return p.greet(ctx, line, to, first)
 	}
 	line.stall(p.mishaps.next())
-	conn, err := p.greet(ctx, line, to, join)
+	conn, err := p.greet(ctx, line, to, first)
 	if err != nil {
 		return nil, err
 	}
 	return lossyConn{conn, line, p.mishaps}, nil
 }
 
-func (p *path) greet(ctx context.Context, line net.Conn, to federation.ReplicaID, join []byte) (voter.Conn, error) {
+func (p *path) greet(ctx context.Context, line net.Conn, to federation.ReplicaID, first []byte) (voter.Conn, error) {
 	if p.browser {
-		return openBrowserSocket(ctx, line, p.manifest.Replica(to), join)
+		return openBrowserSocket(ctx, line, p.manifest.Replica(to), first)
 	}
 	dialled := func(context.Context, string, string) (net.Conn, error) { return line, nil }
-	return native.Transport{Manifest: p.manifest, DialTCP: dialled}.Dial(ctx, to, join)
+	return native.Transport{Manifest: p.manifest, DialTCP: dialled}.Dial(ctx, to, first)
 }
 
 // dialTCP connects when the voter's first bytes would reach the server.

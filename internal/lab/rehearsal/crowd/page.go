@@ -5,7 +5,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"slices"
 
 	"referendum/federation"
 	"referendum/internal/lab/rehearsal/history"
@@ -14,26 +13,34 @@ import (
 
 // This file is what the voting page does at its office, besides the vote itself.
 
-// signIn is all that the page does between the code and Cast.
-func (d *device) signIn(ctx context.Context) {
+// signIn starts a life, and does all that the page does between the code and Cast.
+func (d *device) signIn(ctx context.Context) *life {
+	l := newLife(ctx, d)
 	if !d.Browser {
-		return
+		return l
 	}
 	var results []voter.Result
-	if session, err := voter.NewSession(d.config, d.wallet); err == nil && d.wallet != nil {
-		results = session.Results()
+	if d.wallet != nil {
+		if session, err := voter.NewSession(d.config, d.wallet); err == nil {
+			results = session.Results()
+		}
 	}
-	d.describe(ctx, results)
+	l.describe(results)
+	return l
 }
 
 // describe asks the office about whatever the results leave open. The voter goes on
 // whatever it says, so that only a signed refusal ends a visit.
-func (d *device) describe(ctx context.Context, results []voter.Result) {
-	settled := len(results) == len(d.Choices) && !slices.ContainsFunc(results, func(r voter.Result) bool { return r.State == voter.NotSaved })
-	if !d.Browser || settled || ctx.Err() != nil {
+func (l *life) describe(results []voter.Result) {
+	if !l.Browser || l.outer.Err() != nil {
 		return
 	}
-	_, err := voter.Enquire(ctx, d.config, d.web)
+	dials := l.enquiries.Load()
+	_, err := l.foyer.Enquire(l.outer, results)
+	if l.enquiries.Load() == dials {
+		return // it had nothing to ask
+	}
+	d := l.device
 	enquiry := history.Enquiry{At: d.clock.Now()}
 	if err != nil {
 		enquiry.Error = err.Error()

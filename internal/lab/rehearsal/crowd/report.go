@@ -50,8 +50,11 @@ func (l *life) report(p voter.Progress) {
 // noteLeaks looks for each ballot's token in all that the device has sent,
 // whether before that ballot or after it.
 func (d *device) noteLeaks() {
+	d.mu.Lock()
+	sent := d.sent
+	d.mu.Unlock()
 	for _, ballot := range d.ballots {
-		if slices.ContainsFunc(d.sent, func(frame []byte) bool { return bytes.Contains(frame, ballot.Token[:]) }) {
+		if slices.ContainsFunc(sent, func(frame []byte) bool { return bytes.Contains(frame, ballot.Token[:]) }) {
 			d.note(history.Event{What: history.Leaked, Ballot: ballot.Append(nil)})
 		}
 	}

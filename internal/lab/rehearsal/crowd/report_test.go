@@ -25,7 +25,7 @@ func TestATokenSentInTheClearIsFoundWithoutAReceipt(t *testing.T) {
 
 func TestEachRefusalKeepsItsOwnSignedBytes(t *testing.T) {
 	f := federationtest.New(federationtest.Flat(30, 30))
-	l := newLife(t.Context(), &device{config: voter.Config{Manifest: f.Manifest}})
+	l := &life{device: &device{config: voter.Config{Manifest: f.Manifest}}}
 	refusals := []protocol.Refusal{
 		{Code: protocol.Overloaded}, // on a connection that the client had given up
 		{Code: protocol.Closed, Referenda: []int{0}},

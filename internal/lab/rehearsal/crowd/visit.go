@@ -51,19 +51,19 @@ func (c *Crowd) Visit(ctx context.Context, office int, arrival scenario.Arrival)
 	if late := c.scenario.Voters.Late; late > 0 {
 		v.path.mishaps = &mishaps{chance: late, delay: retransmission + person.RoundTrip, random: c.scenario.Mishaps(office, arrival.Resident)}
 	}
-	first := v.newDevice(0)
-	first.signIn(ctx)
+	first := v.newDevice(0).signIn(ctx)
 	c.clock.Await(ctx.Done(), arrival.At)
 	v.record.Began = c.clock.Now()
 	if person.Kind == scenario.DoubleRequest {
-		v.devices.Go(func() { v.newDevice(1).run(ctx) })
+		v.devices.Go(func() { newLife(ctx, v.newDevice(1)).run() })
 	}
-	results := first.run(ctx)
+	last, results := first.run()
 	v.devices.Wait()
 	v.record.Ended = c.clock.Now()
 	if results != nil {
-		first.describe(ctx, results)
+		last.describe(results)
 	}
+	last.foyer.Close()
 	v.record.Bytes = v.path.bytes.Load()
 	c.history.Write(history.Record{Voter: &v.record})
 }
@@ -100,20 +100,21 @@ func (d *device) note(e history.Event) {
 	d.record.Events = append(d.record.Events, e)
 }
 
-// run returns the results, or nil if the voter has left without them.
-func (d *device) run(ctx context.Context) []voter.Result {
+// run votes, in as many lives as that takes. It returns the last, with its results
+// unless the voter has left without them.
+func (l *life) run() (*life, []voter.Result) {
+	d, ctx := l.device, l.outer
 	defer d.noteLeaks()
 	for {
-		l := newLife(ctx, d)
-		results, err := voter.Vote(l.ctx, d.config, l, l, l.report)
+		results, err := l.foyer.Vote(l.ctx, d.config, l, l.report)
 		l.end()
 		switch {
 		case l.vanished != "":
 			d.note(history.Event{What: history.Vanished, Detail: l.vanished})
 			if !d.awaitReturn(ctx) {
-				return nil
+				return l, nil
 			}
-			d.signIn(ctx)
+			l = d.signIn(ctx)
 			d.note(history.Event{What: history.Returned})
 			continue
 		case ctx.Err() != nil && err != nil:
@@ -123,9 +124,10 @@ func (d *device) run(ctx context.Context) []voter.Result {
 		case endsWith(results, voter.ErrNoReceipt):
 			d.note(history.Event{What: history.Failed, Detail: voter.ErrNoReceipt.Error()})
 		case endsWith(results, voter.ErrVoided):
-			continue // the client asks whether to go on, and the voter says yes
+			l = d.signIn(ctx) // the client asks whether to go on, and the voter says yes
+			continue
 		}
-		return results
+		return l, results
 	}
 }
 
@@ -152,5 +154,5 @@ func (d *device) castAgain(ctx context.Context) {
 	for referendum, choice := range d.Choices {
 		twin.config.Choices[referendum] = (choice + 1) % len(d.manifest.Referenda[referendum].Options)
 	}
-	d.devices.Go(func() { twin.run(ctx) })
+	d.devices.Go(func() { newLife(ctx, twin).run() })
 }

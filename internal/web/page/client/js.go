@@ -34,21 +34,21 @@ func immediate(work func(args []js.Value) any) js.Func {
 	return js.FuncOf(func(_ js.Value, args []js.Value) any { return plain(work(args)) })
 }
 
-// contextOf returns a context that ends when an AbortSignal is aborted, or fail is called.
-func contextOf(signal js.Value) (_ context.Context, fail context.CancelCauseFunc, stop func()) {
-	ctx, fail := context.WithCancelCause(context.Background())
+// contextOf returns a context that ends when an AbortSignal is aborted.
+func contextOf(signal js.Value) (_ context.Context, stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
 	if signal.Get("aborted").Bool() {
-		fail(nil)
+		cancel()
 	}
 	abort := js.FuncOf(func(js.Value, []js.Value) any {
-		fail(nil)
+		cancel()
 		return nil
 	})
 	signal.Call("addEventListener", "abort", abort)
-	return ctx, fail, func() {
+	return ctx, func() {
 		signal.Call("removeEventListener", "abort", abort)
 		abort.Release()
-		fail(nil)
+		cancel()
 	}
 }
 

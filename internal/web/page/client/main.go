@@ -21,7 +21,9 @@ var errOwnOffice = errors.New("this page comes from the voter's own office")
 
 type client struct {
 	network
-	shelf js.Value
+	transport voter.Transport
+	shelf     js.Value
+	booth     *visit // of the voter who is at the screen, from the code until Cast
 }
 
 func main() {
@@ -29,6 +31,7 @@ func main() {
 	js.Global().Set("referendumClient", map[string]any{
 		"open":     promised(c.open),
 		"signIn":   promised(c.signIn),
+		"leave":    immediate(c.leave),
 		"forget":   promised(c.forget),
 		"vote":     promised(c.vote),
 		"verify":   promised(c.verify),
@@ -46,6 +49,8 @@ func (c *client) open(args []js.Value) (any, error) {
 		return nil, err
 	}
 	c.network, c.shelf = network{m, args[1].String()}, args[2]
+	firefox := strings.Contains(js.Global().Get("navigator").Get("userAgent").String(), "Gecko/")
+	c.transport = &voter.Browser{Manifest: m, Sockets: c.network, Web: c.network, Queues: firefox}
 	go warmUp()
 	return m.Fingerprint(), nil
 }

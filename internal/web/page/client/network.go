@@ -30,6 +30,9 @@ func (n network) Dial(ctx context.Context, to federation.ReplicaID, first []byte
 	s := openSocket(strings.Replace(n.url(to, protocol.Path), "http", "ws", 1), protocol.Offer(first))
 	select {
 	case <-s.opened:
+		if s.ws.Get("protocol").String() != protocol.SubprotocolHeard {
+			return s, s.Send(first)
+		}
 		return s, nil
 	case <-s.closed:
 		return nil, voter.ErrNoReason

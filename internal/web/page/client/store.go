@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	purposeWalletKey  sig.Purpose = "browser wallet key"
-	purposeChoicesKey sig.Purpose = "browser choices key"
+	purposeWalletKey   sig.Purpose = "browser wallet key"
+	purposeChoicesKey  sig.Purpose = "browser choices key"
+	purposeRefusalsKey sig.Purpose = "browser refusals key"
 )
 
 var errStorage = errors.New("the browser cannot keep the wallet")
@@ -65,18 +66,27 @@ func written(promise js.Value) error {
 	return nil
 }
 
-// A walletStore makes a vote wait for the disk only when its wallet has a seat, as
-// it has before a vector. To lose any other save in a crash loses nothing that the
-// office cannot give again: a ticket before last call, or how a run ended.
+// A walletStore is the wallet of a vote that starts at once, from what was read before Cast.
+// Its saves wait until this tab holds the wallet, and has found it unchanged.
+//
+// The vote waits for the disk only when its wallet has a seat, as it has before a vector.
+// To lose any other save in a crash loses nothing that the office cannot give again.
 type walletStore struct {
-	store
+	read []byte
+	held func() (store, error)
 	fail func(error)
 }
 
+func (s walletStore) Load() ([]byte, error) { return s.read, nil }
+
 func (s walletStore) Save(content []byte) error {
-	if wallet, err := voter.ParseWallet(content); err != nil || wallet.Seat != nil {
-		return s.store.Save(content)
+	held, err := s.held()
+	if err != nil {
+		return err
 	}
-	s.saveMeanwhile(content, s.fail)
+	if wallet, err := voter.ParseWallet(content); err != nil || wallet.Seat != nil {
+		return held.Save(content)
+	}
+	held.saveMeanwhile(content, s.fail)
 	return nil
 }

@@ -18,7 +18,7 @@ import (
 // stage, a standing and a problem's key each name one of the page's texts.
 // Times are in milliseconds since 1970, and zero for none.
 
-// skipped is the page's choice for "no answer". It is the index of no option.
+// skipped is the page's choice for voter.NoAnswer, which is less. It is the index of no option.
 const skipped = -1
 
 type wordingView struct {
@@ -34,6 +34,7 @@ type visitView struct {
 	Unfinished bool           `json:"unfinished"`
 	Receipts   string         `json:"receipts"`
 	Gathering  int64          `json:"gathering"`
+	Skew       int64          `json:"skew"`
 	NotOnRoll  bool           `json:"notOnRoll"`
 	Unheard    *problem       `json:"unheard,omitempty"`
 }
@@ -60,6 +61,8 @@ type progressView struct {
 	Needed    int    `json:"needed"`
 	Saved     int    `json:"saved"` // ballots of this visit that have their receipts
 	Gathering int64  `json:"gathering"`
+	Skew      int64  `json:"skew"`
+	Binding   bool   `json:"binding"` // ballots have left the device, and may count
 }
 
 type checkView struct {
@@ -71,8 +74,9 @@ type checkView struct {
 }
 
 type sealView struct {
-	Office  string `json:"office"`
-	Ballots uint64 `json:"ballots"`
+	Office   string `json:"office"`
+	Ballots  uint64 `json:"ballots"`
+	NoAnswer uint64 `json:"noAnswer"`
 }
 
 type problem struct {
@@ -126,23 +130,33 @@ func visitViewOf(v *visit, results []voter.Result, enquiry voter.Enquiry, unhear
 	office := &m.Offices[v.config.Office]
 	view := visitView{
 		Wallet: v.wallet.name, Office: office.FullName(), Questions: []questionView{},
-		Gathering: milliseconds(enquiry.Gathering), NotOnRoll: enquiry.NotOnRoll, Unheard: problemOf(unheard),
+		Gathering: milliseconds(enquiry.Gathering), Skew: enquiry.Skew.Milliseconds(), NotOnRoll: enquiry.NotOnRoll, Unheard: problemOf(unheard),
 	}
 	if receipts := voter.EncodeReceipts(m, results); receipts != nil {
 		view.Receipts = string(v.config.LockReceipts(receipts))
 	}
+	hours := func(referendum int) string {
+		if unheard != nil { // this device's clock may be wrong, and it knows of no extension
+			return "unknown"
+		}
+		return hoursNames[enquiry.Hours[referendum]]
+	}
 	answers := map[int]*resultView{}
 	for _, result := range results {
-		answers[result.Referendum] = &resultView{result.Choice, stateNames[result.State], problemOf(result.Err)}
+		answers[result.Referendum] = &resultView{max(result.Choice, skipped), stateNames[result.State], problemOf(result.Err)}
 		// A choice that never reached a batch ends with the vote. One that did may count.
-		over := result.State == voter.NotSaved && enquiry.Hours[result.Referendum] == voter.AfterClose
+		over := result.State == voter.NotSaved && hours(result.Referendum) == "closed"
 		view.Unfinished = view.Unfinished || unfinished(result) && !over
 	}
 	for _, i := range office.Referenda {
+		if answer, refusal := answers[i], v.refusals[i]; refusal != nil && (answer == nil || answer.State == "notSaved" && answer.Problem == nil) &&
+			(hours(i) == "late" || hours(i) == "closed") {
+			answers[i] = &resultView{skipped, "notSaved", refusal}
+		}
 		opens, closes := m.Referenda[i].Opens, enquiry.Closes[i]
 		view.Questions = append(view.Questions, questionView{
 			Referendum: i, Opens: milliseconds(opens), LastCall: milliseconds(closes.Add(-m.Mixing.LastCall)), Closes: milliseconds(closes),
-			Hours: hoursNames[enquiry.Hours[i]], Used: slices.Contains(enquiry.Voted, i), Result: answers[i],
+			Hours: hours(i), Used: slices.Contains(enquiry.Voted, i), Result: answers[i],
 		})
 	}
 	return view
@@ -161,7 +175,7 @@ func checkViewOf(m *federation.Manifest, receipt *record.Receipt, found voter.Ve
 		view.Standing = "unreachable"
 	}
 	for _, seal := range found.Seals {
-		view.Seals = append(view.Seals, sealView{m.Offices[seal.Office].FullName(), seal.Saved()})
+		view.Seals = append(view.Seals, sealView{m.Offices[seal.Office].FullName(), seal.Ballots(), seal.NoAnswer})
 	}
 	return view
 }

@@ -1,18 +1,38 @@
-// Starts the page. The modules, from the bottom up:
+// Starts the page. Each module imports only those in the rows above its own:
 //
 //   dom, texts, shelf, client   nodes, words, storage, and the WebAssembly client
-//   casting                     votes that were cast, and go on whatever the screen shows
+//   ledger, casting             votes that were cast, and go on whatever the screen shows
 //   booth                       the voter at the screen, and when they are forgotten
-//   code, choose, wait, outcome, check   the screens, in the order in which a voter meets them
+//   flow                        which screen a voter's action leads to
+//   code, choose, wait, outcome, check, cards   what is drawn
 
 import { openBooth } from "./booth.js";
+import { drawCards } from "./cards.js";
 import { resumeCastings, watchCastings } from "./casting.js";
+import { drawChecked, drawFile } from "./check.js";
+import { drawChoose, drawReview } from "./choose.js";
 import { loadClient } from "./client.js";
-import { askCode } from "./code.js";
+import { drawCode } from "./code.js";
 import { attempt, element, part, redraw, show } from "./dom.js";
+import { drawDone } from "./outcome.js";
 import settings from "./settings.js";
 import { offerLanguages, text } from "./texts.js";
-import { drawCastings } from "./wait.js";
+import { drawWait, updateWait } from "./wait.js";
+
+/**
+ * The states of the page. Back and Forward move among those that are not final, and Back
+ * from a final one empties the booth. Leaving, or idling, leads from any of them to "code".
+ * @type {import("./booth.js").Screens}
+ */
+const screens = {
+  code: { draw: drawCode, final: false }, //       to choose, wait or done, by how the vote stands; or to file
+  choose: { draw: drawChoose, final: false }, //   to review
+  review: { draw: drawReview, final: false }, //   to wait
+  wait: { draw: drawWait, final: true }, //        to done; or, after Stop, as from code
+  done: { draw: drawDone, final: true }, //        to checked; or as from code
+  file: { draw: drawFile, final: false }, //       to checked
+  checked: { draw: drawChecked, final: true },
+};
 
 let fingerprint = "";
 
@@ -25,13 +45,14 @@ function drawFrame() {
 
 offerLanguages(() => {
   drawFrame();
-  drawCastings();
+  drawCards();
   redraw();
 });
 drawFrame();
 if (isSecureContext) {
-  openBooth(askCode, drawCastings);
-  watchCastings(drawCastings);
+  openBooth(screens, drawCards);
+  watchCastings(updateWait);
+  watchCastings(drawCards);
   void attempt(() => loadClient((checked) => {
     fingerprint = checked;
     drawFrame();

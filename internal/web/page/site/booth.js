@@ -2,18 +2,26 @@
 // when they finish, leave the page or stay idle, so that the next user of the device
 // finds nothing of theirs, not even with Back.
 
-import { button, element, part, shown } from "./dom.js";
+import { loadedClient } from "./client.js";
+import { button, element, part, show, shown } from "./dom.js";
+import { recall, remember } from "./shelf.js";
 import { text } from "./texts.js";
+
+/** @typedef {"code" | "choose" | "review" | "wait" | "done" | "file" | "checked"} State */
+/** @typedef {Record<State, { draw: () => import("./dom.js").Drawing, final: boolean }>} Screens */
 
 /**
  * @typedef {object} Booth
  * @property {string} code as typed
  * @property {Visit} [visit] once the code is accepted
  * @property {Map<number, number>} picks the options ticked so far, by referendum
- * @property {Record<string, () => void>} steps the screens that Back and Forward lead to
+ * @property {import("./casting.js").Casting} [casting] once they are cast
+ * @property {{ receipts: string, checks: Check[] }} [checked]
+ * @property {Set<string>} steps the states that Back and Forward lead to
  */
 
 const idleMs = 2 * 60_000;
+const idleWarningMs = 30_000;
 
 /**
  * It is replaced, not cleared, so that work which ends late can tell that its voter has gone.
@@ -21,46 +29,74 @@ const idleMs = 2 * 60_000;
  */
 export let booth = emptyBooth();
 
-/** @type {() => void} */
-let showStart;
+/** @type {Screens} */
+let screens;
 /** @type {() => void} */
 let onChange;
 let lastUse = Date.now();
 
 /** @returns {Booth} */
 function emptyBooth() {
-  return { code: "", picks: new Map(), steps: {} };
+  return { code: "", picks: new Map(), steps: new Set() };
 }
 
 /**
- * @param {typeof showStart} start shows the first screen
+ * @param {Screens} table
  * @param {typeof onChange} changed is called when a voter comes or goes
  */
-export function openBooth(start, changed) {
-  [showStart, onChange] = [start, changed];
-  leave();
-  // The page may be kept whole in the back/forward cache.
-  addEventListener("pagehide", leave);
-  addEventListener("popstate", ({ state }) => (booth.steps[state ?? "code"] ?? leave)());
+export function openBooth(table, changed) {
+  [screens, onChange] = [table, changed];
+  arrive();
+  addEventListener("pageshow", ({ persisted }) => persisted && arrive());
+  addEventListener("beforeunload", (event) => uncast() && event.preventDefault());
+  addEventListener("pagehide", () => { // the page may be kept whole in the back/forward cache
+    remember("session", "uncast", uncast() ? "yes" : undefined); // not every browser asks first
+    leave();
+  });
+  addEventListener("popstate", ({ state }) => {
+    if (codeInAddress()) arrive();
+    else if (booth.steps.has(state ?? "code")) draw(state ?? "code");
+    else leave();
+  });
   for (const use of ["pointerdown", "keydown", "input", "wheel", "focusin"]) {
-    addEventListener(use, () => (leaveIfIdle(), (lastUse = Date.now())), { capture: true, passive: true });
+    addEventListener(use, () => (watchIdling(), (lastUse = Date.now())), { capture: true, passive: true });
   }
   // Timers stand still while a phone is locked, and its clock does not.
-  setInterval(leaveIfIdle, 1000);
-  document.addEventListener("visibilitychange", leaveIfIdle);
+  setInterval(watchIdling, 1000);
+  document.addEventListener("visibilitychange", watchIdling);
 }
 
-function leaveIfIdle() {
-  if (Date.now() - lastUse < idleMs || (shown() === "code" && !booth.code && !booth.visit)) return;
+/** The address on a letter may end in #code= and the code. */
+function codeInAddress() {
+  return new URLSearchParams(location.hash.slice(1)).get("code") ?? "";
+}
+
+function arrive() {
+  const code = codeInAddress();
+  if (code) history.replaceState(null, "", location.pathname + location.search);
+  leave(recall("session", "uncast") ? "code.reloaded" : "", code);
+  remember("session", "uncast", undefined);
+}
+
+/** Reports whether emptying the booth would lose a voter's work. */
+function uncast() {
+  return booth.code !== "" && ["code", "choose", "review"].includes(shown());
+}
+
+function watchIdling() {
+  const left = shown() === "code" && !booth.code && !booth.visit ? Infinity : lastUse + idleMs - Date.now();
+  const warning = left > 0 && left <= idleWarningMs ? text(uncast() ? "idle.soonUncast" : "idle.soon") : "";
+  if (part("idle").textContent !== warning) part("idle").textContent = warning;
+  if (left > 0) return;
   lastUse = Date.now();
-  leave();
-  part("screen").querySelector("h1")?.after(element("p", { class: "card notice", role: "status" }, text("code.idle")));
+  leave(uncast() ? "code.idleUncast" : "code.idle");
 }
 
-function leave() {
-  booth = emptyBooth();
+function leave(notice = "", code = "") {
+  booth = { ...emptyBooth(), code };
+  loadedClient()?.leave();
   history.replaceState(null, "");
-  showStart();
+  draw("code", notice);
   onChange();
 }
 
@@ -71,23 +107,34 @@ export function admit(visit) {
   onChange();
 }
 
-/**
- * Shows a screen to which Back and Forward can return.
- * @param {string} name
- * @param {() => void} screen
- */
-export function step(name, screen) {
-  booth.steps = { ...booth.steps, code: showStart, [name]: screen };
-  if (history.state !== name) history.pushState(name, "");
-  screen();
+/** The visit of a screen that comes after the code. */
+export function visitInBooth() {
+  return /** @type {Visit} */ (booth.visit);
 }
 
-/** From here on, Back empties the booth. */
-export function noWayBack() {
-  booth.steps = {};
-  if (history.state === null) history.pushState("end", "");
+/**
+ * @param {State} state
+ * @param {string} notice the key of a text to show above the screen
+ */
+export function go(state, notice = "") {
+  if (screens[state].final) {
+    booth.steps.clear();
+    if (history.state === null) history.pushState("end", "");
+  } else {
+    booth.steps.add("code").add(state);
+    if (history.state !== state) history.pushState(state, "");
+  }
+  draw(state, notice);
+}
+
+/** @param {State} state */
+function draw(state, notice = "") {
+  show(state, () => {
+    const [title, ...children] = screens[state].draw();
+    return [title, notice !== "" && element("p", { class: "card notice", role: "status" }, text(notice)), ...children];
+  });
 }
 
 export function leaveButton(key = "leave") {
-  return button("leave", text(key), leave);
+  return button("leave", text(key), () => leave());
 }

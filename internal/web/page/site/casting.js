@@ -2,30 +2,30 @@
 // the screen shows, so several voters who share a device can wait for one batch.
 //
 // Its choices are on the disk, encrypted under the code. To go on by itself it also
-// needs the code, which is kept only until the answer: for this tab, so that a
-// reload changes nothing, and for the whole browser once there is a gathering to
-// come back for.
+// needs the code, which the ledger keeps only until the answer.
 
-import { client } from "./client.js";
-import settings from "./settings.js";
+import { client, loadedClient } from "./client.js";
+import { enter, entryOf, storedCodes, strike } from "./ledger.js";
 import { hold } from "./shelf.js";
 
 /**
  * @typedef {object} Casting
  * @property {string} code is "" once the casting has ended
- * @property {Choice[]} choices as just cast, or none if they are to be those that the client kept
+ * @property {Choice[]} asked what was cast in this tab, if anything
+ * @property {Choice[]} choices to cast, or none if they are to be those that the client kept
+ * @property {import("./ledger.js").Entry} entry
  * @property {Progress} progress
  * @property {boolean} shared the voter has asked that the code not be stored
  * @property {AbortController} turn ends this tab's present try
  * @property {unknown} [error] why it has come to a halt
- * @property {"saved" | "notSaved"} [outcome]
+ * @property {"saved" | "notSaved" | "stopped"} [outcome]
  * @property {(visit: Visit) => void} [onEnd]
  */
 
 /** From this long before a gathering, the screen is kept on. */
 const awakeBeforeMs = 10 * 60_000;
-/** Names a stored code. Another vote may later be served from the same address. */
-const codePrefix = `code ${settings.vote} `;
+/** How long a casting is shown after its end. */
+const shownAfterMs = 10 * 60_000;
 
 /** @type {Map<string, Casting>} by wallet */
 export const castings = new Map();
@@ -44,26 +44,30 @@ function changed() {
 
 /** Goes on with the castings whose codes are stored. */
 export function resumeCastings() {
-  for (const [name, code] of [...Object.entries(localStorage), ...Object.entries(sessionStorage)]) {
-    if (name.startsWith(codePrefix)) cast(name.slice(codePrefix.length), code, [], 0);
-  }
+  for (const [wallet, code] of storedCodes()) cast(wallet, code, [], { gathering: entryOf(wallet, []).gathering, skew: 0 });
 }
 
 /**
- * Starts a casting, unless this code has one already.
+ * Starts a casting. Without new choices, one that this code has already goes on.
  * @param {string} wallet
  * @param {string} code
  * @param {Choice[]} choices
- * @param {number} gathering as far as it is known
+ * @param {{ gathering: number, skew: number }} known
  */
-export function cast(wallet, code, choices, gathering) {
+export function cast(wallet, code, choices, { gathering, skew }) {
   const earlier = castings.get(wallet);
-  if (earlier && !earlier.outcome) return earlier;
+  if (earlier && !earlier.outcome && choices.length === 0) return earlier;
+  earlier?.turn.abort();
   /** @type {Casting} */
-  const casting = { code, choices, progress: { stage: "joining", count: 0, needed: 0, saved: 0, gathering }, shared: false, turn: new AbortController() };
+  const casting = {
+    code, asked: choices, choices, entry: { number: 0, time: 0, gathering }, shared: false, turn: new AbortController(),
+    progress: { stage: "joining", count: 0, needed: 0, saved: 0, gathering, skew, binding: false },
+  };
+  void run(wallet, casting); // first, since it sends the join
+  casting.entry = entryOf(wallet, [...castings.values()].map(({ entry }) => entry.number));
   castings.set(wallet, casting);
-  void run(wallet, casting);
-  storeCode(wallet, casting);
+  store(wallet, casting);
+  changed();
   return casting;
 }
 
@@ -71,15 +75,10 @@ export function cast(wallet, code, choices, gathering) {
  * @param {string} wallet
  * @param {Casting} casting
  */
-function storeCode(wallet, casting) {
-  const name = codePrefix + wallet;
-  if (!casting.code || casting.shared) return [sessionStorage, localStorage].forEach((storage) => storage.removeItem(name));
-  try {
-    sessionStorage.setItem(name, casting.code);
-    if (casting.progress.gathering) localStorage.setItem(name, casting.code);
-  } catch {
-    casting.shared = true; // the storage is full, so the voter is told to enter the code again
-  }
+function store(wallet, casting) {
+  casting.entry.gathering = casting.progress.gathering;
+  // If the storage is full, the voter is told to enter the code again.
+  if (!enter(wallet, casting.entry, casting.shared ? "" : casting.code)) casting.shared = true;
 }
 
 /**
@@ -89,20 +88,31 @@ function storeCode(wallet, casting) {
  */
 export function forgetCode(wallet, casting) {
   casting.shared = true;
-  storeCode(wallet, casting);
+  store(wallet, casting);
 }
 
 /**
- * Ends a casting at its voter's wish.
+ * Ends a casting in this tab, and takes it off the screen and the ledger.
  * @param {string} wallet
- * @param {Casting} casting
  */
-export async function withdraw(wallet, casting) {
-  casting.turn.abort();
-  forgetCode(wallet, casting);
+export function dismiss(wallet) {
+  castings.get(wallet)?.turn.abort();
   castings.delete(wallet);
+  strike(wallet);
   changed();
-  await navigator.locks.request(wallet, { steal: true }, async () => (await client()).forget(casting.code));
+}
+
+/**
+ * Ends a casting at its voter's wish, in every tab.
+ * @param {string} wallet
+ * @param {string} code
+ */
+export async function withdraw(wallet, code) {
+  dismiss(wallet);
+  await navigator.locks.request(wallet, { steal: true }, async () => {
+    await hold(wallet); // so that no earlier try can write any more
+    await (await client()).forget(code);
+  });
 }
 
 /**
@@ -116,16 +126,18 @@ export async function run(wallet, casting, steal = true) {
   casting.turn.abort();
   const turn = (casting.turn = new AbortController());
   casting.error = undefined;
-  changed();
   try {
     const start = () => vote(wallet, casting, turn.signal);
     const started = steal && start(); // a theft cannot fail, so there is no need to wait for it
+    queueMicrotask(changed);
     const visit = await navigator.locks.request(wallet, steal ? { steal } : { signal: turn.signal }, () => started || start());
     if (turn.signal.aborted) return;
-    casting.outcome = visit.receipts && visit.questions.every(({ result }) => !result || result.state === "saved") ? "saved" : "notSaved";
+    casting.outcome = outcomeOf(visit);
     [casting.code, casting.choices] = ["", []];
-    storeCode(wallet, casting);
     casting.onEnd?.(visit);
+    casting.asked = [];
+    strike(wallet);
+    setTimeout(() => castings.get(wallet) === casting && dismiss(wallet), shownAfterMs);
   } catch (error) {
     if (turn.signal.aborted) return;
     if (error instanceof DOMException && error.name === "AbortError") { // the lock was stolen
@@ -138,29 +150,32 @@ export async function run(wallet, casting, steal = true) {
   changed();
 }
 
+/** @param {Visit} visit */
+function outcomeOf({ questions, receipts }) {
+  if (questions.every(({ result }) => !result)) return "stopped";
+  return receipts && questions.every(({ result }) => !result || result.state === "saved") ? "saved" : "notSaved";
+}
+
 /**
  * @param {string} wallet
  * @param {Casting} casting
  * @param {AbortSignal} signal
  */
 async function vote(wallet, casting, signal) {
-  const [ready, shelf] = await Promise.all([client(), hold(wallet)]);
-  const visit = casting.choices.length > 0 ? undefined : await ready.signIn(casting.code); // voting may have closed since
-  if (visit && !visit.unfinished) return visit;
   let drawing = 0;
-  return await ready.vote(casting.code, casting.choices, (progress) => {
+  return await (loadedClient() ?? await client()).vote(casting.code, casting.choices, (progress) => {
     if (signal.aborted) return;
     // Only the queue says when the gathering is, and it stands while the connection is made again.
-    const gathering = ["joined", "retrying"].includes(progress.stage) ? casting.progress.gathering : progress.gathering;
+    const gathering = ["joined", "retrying", "blocked"].includes(progress.stage) ? casting.progress.gathering : progress.gathering;
     casting.progress = { ...progress, gathering };
     // The client reports before it sends, and its whole batch would wait for the drawing.
     clearTimeout(drawing);
     drawing = setTimeout(() => {
-      if (signal.aborted) return;
-      storeCode(wallet, casting);
+      if (signal.aborted || casting.outcome) return;
+      if (casting.entry.gathering !== casting.progress.gathering) store(wallet, casting);
       changed();
     });
-  }, signal, shelf);
+  }, signal, () => hold(wallet));
 }
 
 /** @type {Promise<WakeLockSentinel | undefined> | undefined} */
@@ -169,7 +184,7 @@ let wakeLock;
 /** Keeps the screen on while a batch may start, because a locked phone misses it. */
 async function keepAwake() {
   const soon = !document.hidden && [...castings.values()].some(({ outcome, error, progress }) =>
-    !outcome && !error && progress.gathering - Date.now() < awakeBeforeMs);
+    !outcome && !error && progress.gathering - progress.skew - Date.now() < awakeBeforeMs);
   if (soon) {
     wakeLock ??= navigator.wakeLock?.request("screen").catch(() => undefined); // refused on a low battery
   } else {
@@ -180,6 +195,7 @@ async function keepAwake() {
 }
 
 setInterval(keepAwake, 10_000);
+addEventListener("storage", changed); // another tab has changed the ledger
 
 // What was halted, or left to another tab, goes on in the tab that the voter looks at.
 document.addEventListener("visibilitychange", () => {

@@ -1,43 +1,31 @@
 // Choosing, and the review from which a vote is cast.
 
-import { booth, leaveButton, step } from "./booth.js";
-import { actions, afterDoubleTap, button, element, form, paragraph, show } from "./dom.js";
-import { inLanguage, questionCard, text, wordingOf } from "./texts.js";
-import { castAndWait } from "./wait.js";
+import { booth, go, leaveButton, visitInBooth } from "./booth.js";
+import { actions, button, element, form, paragraph } from "./dom.js";
+import { answerable, castAndWait } from "./flow.js";
+import { clockWarning, gatheringTime, hoursOf, inLanguage, questionCard, text, wordingOf } from "./texts.js";
 
 const noAnswer = -1;
-/** The problems after which another try can succeed. */
-const passing = [undefined, "voided", "notOpen"];
 
-/**
- * The questions on which this code can still vote.
- * @param {Visit} visit
- */
-export function answerable(visit) {
-  return visit.questions.filter(({ hours, used, result }) => hours === "open" && !used &&
-    (!result || (result.state === "notSaved" && passing.includes(result.problem?.key))));
-}
-
-/** @param {Question} question */
-export function hoursOf({ hours, opens, lastCall, closes }) {
-  return text(`hours.${hours}`, { opens: new Date(opens), lastCall: new Date(lastCall), closes: new Date(closes) });
-}
-
-/** @param {Visit} visit */
-export function askChoices(visit) {
+/** @returns {import("./dom.js").Drawing} */
+export function drawChoose() {
+  const visit = visitInBooth();
   const questions = answerable(visit);
   const next = () => {
     if (questions.every(({ referendum }) => pickOf(referendum) === noAnswer)) throw { key: "nothingChosen" };
-    step("review", () => review(visit));
+    go("review");
   };
-  show("choose", () => [text("choose.title"),
+  return [text("choose.title"),
     paragraph(text("choose.office", { office: visit.office })),
+    visit.unheard && paragraph(text("choose.unheard"), "card notice"),
+    clockWarning(visit.skew),
     visit.gathering > 0 && paragraph(text("choose.gathering", { time: new Date(visit.gathering) }), "card notice"),
     form(next,
       ...questions.map(fieldsetOf),
-      ...visit.questions.filter(({ hours }) => hours !== "open").map((question) =>
+      ...visit.questions.filter(({ hours }) => hours !== "open" && hours !== "unknown").map((question) =>
         questionCard(question.referendum, undefined, paragraph(hoursOf(question), "quiet"))),
-      actions(element("button", { id: "review" }, text("choose.submit")), leaveButton("leave.unvoted")))]);
+      paragraph(text("choose.skipHelp"), "quiet"),
+      actions(element("button", { id: "review" }, text("choose.submit")), leaveButton("leave.unvoted")))];
 }
 
 /** @param {number} referendum */
@@ -68,21 +56,22 @@ function fieldsetOf(question) {
 /**
  * Every question that was shown gets its ballot now, since a voter who came back for
  * one question might never find a batch. The review says so.
- * @param {Visit} visit
+ * @returns {import("./dom.js").Drawing}
  */
-function review(visit) {
+export function drawReview() {
+  const visit = visitInBooth();
   /** @type {Choice[]} */
   const choices = answerable(visit).map(({ referendum }) => [referendum, pickOf(referendum)]);
   const submit = () => {
-    castAndWait(visit, choices);
+    castAndWait(choices);
     void navigator.storage?.persist?.(); // or a browser that is short of space may delete the wallet
   };
-  show("review", () => [text("review.title"),
+  return [text("review.title"),
     ...choices.map(([referendum, choice]) => questionCard(referendum, choice, choice === noAnswer && paragraph(text("review.skippedFinal"), "bad"))),
-    visit.gathering > 0 && element("div", { class: "card notice" },
-      paragraph(text("gathering.title")), paragraph(text("gathering.time", { time: new Date(visit.gathering) }), "time"), paragraph(text("review.gathering"))),
+    visit.gathering > 0 && element("div", { class: "card notice" }, ...gatheringTime(visit.gathering), paragraph(text("review.gathering"))),
+    visit.gathering > 0 && clockWarning(visit.skew),
     paragraph(text("review.final")),
-    afterDoubleTap(actions(
+    actions(
       button("cast", text(visit.gathering ? "review.submitLater" : "review.submit"), submit),
-      button("back", text("review.back"), () => history.back())))]);
+      button("back", text("review.back"), () => history.back()))];
 }

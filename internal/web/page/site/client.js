@@ -10,11 +10,18 @@ import { text } from "./texts.js";
 let loading;
 /** @type {(fingerprint: string) => void} */
 let onLoad;
+/** @type {Client | undefined} */
+let loaded;
 
-/** @param {typeof onLoad} loaded is called once, even if only a later try succeeds */
-export async function loadClient(loaded) {
-  onLoad = loaded;
+/** @param {typeof onLoad} then is called once, even if only a later try succeeds */
+export async function loadClient(then) {
+  onLoad = then;
   await client();
+}
+
+/** Returns the client without waiting, if it is there. */
+export function loadedClient() {
+  return loaded;
 }
 
 /** Waits for the client, and downloads it again if that has failed. */
@@ -39,7 +46,9 @@ async function load() {
     throw { key: "download", detail: String(error) };
   }).finally(() => part("loading").replaceChildren());
   void go.run(instance); // it sets referendumClient before it first waits
-  onLoad(await referendumClient.open(manifest, settings.bridge ? new URL("bridge/", location.href).href : "https://", shelf));
+  const fingerprint = await referendumClient.open(manifest, settings.bridge ? new URL("bridge/", location.href).href : "https://", shelf);
+  loaded = referendumClient;
+  onLoad(fingerprint);
 }
 
 /**

@@ -4,6 +4,7 @@
 import { explain } from "./texts.js";
 
 /** @typedef {Node | string | false | undefined} Child */
+/** @typedef {[title: string, ...children: Child[]]} Drawing */
 
 /** Longer than the gap in a slow double tap, and shorter than it takes to read a screen. */
 const doubleTapMs = 800;
@@ -29,7 +30,7 @@ function present(children) {
 
 /**
  * Finds an element of index.html.
- * @param {"name" | "languages" | "castings" | "screen" | "loading" | "problem" | "about"} id
+ * @param {"name" | "languages" | "pending" | "castings" | "idle" | "screen" | "loading" | "problem" | "about"} id
  */
 export function part(id) {
   return /** @type {HTMLElement} */ (document.getElementById(id));
@@ -41,7 +42,7 @@ export let redraw = () => {};
 /**
  * Replaces the screen, and moves the focus to its heading, as a new page would.
  * @param {string} name
- * @param {() => [title: string, ...children: Child[]]} draw
+ * @param {() => Drawing} draw
  */
 export function show(name, draw) {
   redraw = () => show(name, draw);
@@ -49,6 +50,7 @@ export function show(name, draw) {
   const heading = element("h1", { tabindex: "-1" }, title);
   part("problem").replaceChildren();
   part("screen").replaceChildren(heading, ...present(children));
+  if (shown() !== "" && shown() !== name) settle();
   part("screen").dataset.name = name;
   scrollTo(0, 0);
   heading.focus({ preventScroll: true });
@@ -56,8 +58,24 @@ export function show(name, draw) {
 
 /** The name of the present screen. */
 export function shown() {
-  return part("screen").dataset.name;
+  return part("screen").dataset.name ?? "";
 }
+
+let settling = 0;
+
+/** Keeps a tap that was meant for the screen before, such as the second half of a double tap, off a new one. */
+function settle() {
+  document.body.dataset.settling = "";
+  clearTimeout(settling);
+  settling = setTimeout(() => delete document.body.dataset.settling, doubleTapMs);
+}
+
+addEventListener("click", (event) => {
+  const byPointer = event.detail > 0;
+  if (!byPointer || !("settling" in document.body.dataset)) return;
+  event.preventDefault();
+  event.stopPropagation();
+}, { capture: true });
 
 /**
  * Runs an action, and announces its problem if it has one.
@@ -92,22 +110,7 @@ async function press(control, action) {
  */
 export function button(id, label, action) {
   const node = element("button", { id, type: "button" }, label);
-  node.addEventListener("click", (event) => {
-    const byPointer = event.detail > 0;
-    if (!(byPointer && node.ariaDisabled)) void press(node, action);
-  });
-  return node;
-}
-
-/**
- * Keeps the second half of a double tap, which was meant for the screen before, off a new screen's buttons.
- * @param {HTMLElement} node
- */
-export function afterDoubleTap(node) {
-  for (const control of node.querySelectorAll("button")) {
-    control.ariaDisabled = "true";
-    setTimeout(() => (control.ariaDisabled = null), doubleTapMs);
-  }
+  node.addEventListener("click", () => void press(node, action));
   return node;
 }
 

@@ -1,46 +1,43 @@
 // Says whether this code has voted: after a vote, on a later visit, on another device, or after the close.
 
-import { booth, leaveButton, noWayBack, step } from "./booth.js";
-import { check } from "./check.js";
-import { answerable, askChoices, hoursOf } from "./choose.js";
-import { signIn } from "./code.js";
-import { actions, afterDoubleTap, button, paragraph, saveFile, show } from "./dom.js";
+import { leaveButton, visitInBooth } from "./booth.js";
+import { actions, button, paragraph, saveFile } from "./dom.js";
+import { answerable, check, signIn } from "./flow.js";
 import settings from "./settings.js";
-import { explain, questionCard, text } from "./texts.js";
+import { explain, hoursOf, questionCard, text } from "./texts.js";
 
-/**
- * @param {Visit} visit
- * @param {Question} question
- */
-function stateOf({ unheard }, { result, used, hours }) {
+/** @param {Question} question */
+function stateOf({ result, used, hours }) {
   if (result && result.state !== "notSaved") return result.state;
   const problem = result?.problem?.key;
   if (problem ? problem === "served" : used) return "elsewhere";
-  if (hours === "closed") return unheard && !problem ? "unknown" : "missed";
+  if (problem && problem !== "closed") return "refused";
+  if (hours === "closed" || (problem && hours === "unknown")) return "missed";
   return problem ? "refused" : hours;
 }
 
 /** The first of these states that any question has gives the screen its title. */
-const titles = ["notKnown", "refused", "saved", "elsewhere", "unknown", "early", "late", "missed"];
+const titles = ["notKnown", "refused", "saved", "elsewhere", "unknown", "open", "early", "late", "missed"];
 
-/** @param {Visit} visit */
-export function showOutcome(visit) {
+/** @returns {import("./dom.js").Drawing} */
+export function drawDone() {
+  const visit = visitInBooth();
   const { questions, receipts, office } = visit;
-  const states = questions.map((question) => stateOf(visit, question));
+  const states = questions.map(stateOf);
   const lost = questions.some(({ result }, i) => result && states[i] === "missed");
   let title = titles.find((state) => states.some((other) => other === state)) ?? "none";
   if (receipts && (title === "refused" || lost)) title = "partly";
-  noWayBack();
-  show("done", () => [text(`done.${title}`),
+  const more = title === "refused" ? "again" : title === "open" || title === "unknown" ? "done.vote" : "done.more";
+  return [text(`done.${title}`),
     states.includes("elsewhere") && paragraph(text("done.elsewhereHelp", { office }), "card notice"),
     ...questions.map((question, i) => cardOf(question, states[i])),
     receipts !== "" && paragraph(text("done.keep"), "quiet"),
-    afterDoubleTap(actions(
-      answerable(visit).length > 0 && button("more", text(title === "refused" ? "again" : "done.more"), () => step("choose", () => askChoices(visit))),
-      ["notKnown", "unknown", "early"].includes(title) && button("again", text("again"), signIn),
+    actions(
+      answerable(visit).length > 0 && button("more", text(more), () => signIn("choose")),
+      ["notKnown", "early"].includes(title) && button("again", text("again"), () => signIn()),
       leaveButton(),
       receipts !== "" && button("download", text("done.download"), () => download(visit)),
-      receipts !== "" && button("check", text("done.check"), () => check(receipts, booth.code))))]);
+      receipts !== "" && button("check", text("done.check"), () => check(receipts)))];
 }
 
 /**
@@ -53,7 +50,8 @@ function cardOf(question, state) {
   return questionCard(referendum, state === "saved" ? result?.choice : undefined,
     paragraph(text(`question.${state}`), voted ? "good" : state === "early" || state === "open" ? "" : "bad"),
     !voted && result?.problem && result.problem.key !== "closed" && paragraph(explain(result.problem)),
-    !voted && paragraph(hoursOf(question), "quiet"));
+    state === "missed" && result && !result.problem && paragraph(text("question.absent")),
+    !voted && state !== "notKnown" && paragraph(hoursOf(question), "quiet"));
 }
 
 /**

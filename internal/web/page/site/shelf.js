@@ -1,5 +1,5 @@
 // Wallets live in IndexedDB, which unlike localStorage says when a write has
-// reached the disk.
+// reached the disk. Small notes that nothing depends on live in the latter.
 
 const table = "wallets";
 
@@ -61,9 +61,7 @@ export const shelf = {
 export async function hold(wallet) {
   const holder = `${wallet} holder`;
   const thisTab = crypto.randomUUID();
-  await transact("readwrite", (store) => store.put(thisTab, holder)).catch((error) => {
-    throw { key: "storage", detail: String(error) };
-  });
+  await transact("readwrite", (store) => store.put(thisTab, holder));
   return {
     get: shelf.get,
     async put(name, value) {
@@ -75,4 +73,48 @@ export async function hold(wallet) {
       if (present !== thisTab) throw new Error("another tab holds the wallet");
     },
   };
+}
+
+/** @typedef {"local" | "session"} Scope the whole browser, or this tab */
+
+/**
+ * Site data may be blocked or full. The voter is told that once a wallet needs it.
+ * @template T
+ * @param {Scope} scope
+ * @param {(storage: Storage) => T} use
+ */
+function withStorage(scope, use) {
+  try {
+    return use(scope === "local" ? localStorage : sessionStorage);
+  } catch {
+    return undefined;
+  }
+}
+
+/**
+ * Keeps a note, or deletes it, and reports whether that worked.
+ * @param {Scope} scope
+ * @param {string} name
+ * @param {string | undefined} value
+ */
+export function remember(scope, name, value) {
+  return withStorage(scope, (storage) => (value === undefined ? storage.removeItem(name) : storage.setItem(name, value), true)) ?? false;
+}
+
+/**
+ * @param {Scope} scope
+ * @param {string} name
+ */
+export function recall(scope, name) {
+  return withStorage(scope, (storage) => storage.getItem(name)) ?? "";
+}
+
+/**
+ * Returns the notes whose names begin with a prefix, by the rest of their names.
+ * @param {Scope} scope
+ * @param {string} prefix
+ * @returns {[string, string][]}
+ */
+export function remembered(scope, prefix) {
+  return (withStorage(scope, Object.entries) ?? []).filter(([name]) => name.startsWith(prefix)).map(([name, value]) => [name.slice(prefix.length), value]);
 }

@@ -1,12 +1,13 @@
 // The page's words, and the questions', in the reader's language.
 
-import { button, element, part } from "./dom.js";
+import { button, element, paragraph, part } from "./dom.js";
 import settings from "./settings.js";
+import { recall, remember } from "./shelf.js";
 
 let language = "en";
 
 /**
- * Takes the language last chosen in this tab, or that in the address, or else the
+ * Takes the language last chosen in this browser, or that in the address, or else the
  * browser's best, and offers the rest.
  * @param {() => void} onChange
  */
@@ -22,23 +23,15 @@ export function offerLanguages(onChange) {
       const offer = button(`language-${tag}`, nameOf(tag), () => {
         speak(tag);
         onChange();
-        sessionStorage.setItem("language", tag);
+        remember("local", "language", tag);
       });
       offer.lang = tag;
       offer.ariaCurrent = tag === language ? "true" : null;
       return offer;
     }));
   };
-  const wishes = [lastChosen(), location.hash.slice(1), ...navigator.languages].flatMap((tag) => [tag, tag.split("-")[0]]);
+  const wishes = [recall("local", "language"), location.hash.slice(1), ...navigator.languages].flatMap((tag) => [tag, tag.split("-")[0]]);
   speak(wishes.find((tag) => Object.hasOwn(settings.texts, tag)) ?? "en");
-}
-
-function lastChosen() {
-  try {
-    return sessionStorage.getItem("language") ?? "";
-  } catch {
-    return ""; // site data is blocked, which the voter is told on entering a code
-  }
 }
 
 /** @param {string} tag */
@@ -96,4 +89,31 @@ export function questionCard(referendum, choice, ...children) {
     ...wording.paragraphs.slice(1).map((words) => element("p", { ...inLanguage(wording), class: "quiet" }, words)),
     choice !== undefined && element("p", {}, option ? text("review.choice", { option }) : text("review.skipped")),
     ...children);
+}
+
+/** @param {Question} question */
+export function hoursOf({ hours, opens, lastCall, closes }) {
+  return text(`hours.${hours}`, { opens: new Date(opens), lastCall: new Date(lastCall), closes: new Date(closes) });
+}
+
+/** @param {number} gathering */
+export function gatheringTime(gathering) {
+  return gathering ? [paragraph(text("gathering.title")), paragraph(text("gathering.time", { time: new Date(gathering) }), "time")] : [];
+}
+
+/** A clock that is wrong by less costs no voter a gathering. */
+const harmlessSkewMs = 30_000;
+
+/** @param {number} skew how far the office's clock is ahead of this device's */
+export function clockWarning(skew) {
+  const minute = Math.round((Date.now() + skew) / 60_000) * 60_000;
+  return Math.abs(skew) > harmlessSkewMs && paragraph(text("clock", { time: new Date(minute) }), "card notice");
+}
+
+/** @param {{ error?: unknown, progress: Progress }} casting */
+export function progressOf({ error, progress }) {
+  if (error) return explain(error);
+  const { stage, count, needed, saved, gathering } = progress;
+  if (saved > 0 && stage === "queued") return text("wait.rest", { saved });
+  return text(stage === "queued" && gathering ? "wait.gathering" : `wait.${stage}`, { count, needed });
 }

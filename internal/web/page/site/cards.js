@@ -1,0 +1,42 @@
+// Shows the votes of this device whose voters are not at the screen. No card names a choice.
+
+import { booth } from "./booth.js";
+import { castings, dismiss, run } from "./casting.js";
+import { button, element, paragraph, part } from "./dom.js";
+import { entries, storedCodes } from "./ledger.js";
+import { clockWarning, gatheringTime, progressOf, text } from "./texts.js";
+
+export function drawCards() {
+  const all = entries();
+  for (const [wallet, { entry }] of castings) all.set(wallet, entry);
+  all.delete(booth.visit?.wallet ?? "");
+  const votes = [...all].sort(([, a], [, b]) => a.number - b.number).map(([wallet, entry]) => ({ wallet, entry, state: stateOf(wallet) }));
+  const count = votes.filter(({ state }) => state !== "saved" && state !== "stopped").length;
+  const [pending, cards] = [count > 0 ? text("casting.pending", { count }) : "", votes.map(cardOf)];
+  // A screen reader would repeat what is written again.
+  if (pending !== part("pending").textContent) part("pending").textContent = pending;
+  if (cards.map((card) => card.textContent).join("") !== part("castings").textContent) part("castings").replaceChildren(...cards);
+}
+
+/** @param {string} wallet */
+function stateOf(wallet) {
+  const casting = castings.get(wallet);
+  if (casting) return casting.outcome ?? "waiting";
+  return storedCodes().some(([other]) => other === wallet) ? "waiting" : "needsCode";
+}
+
+/** @param {{ wallet: string, entry: import("./ledger.js").Entry, state: string }} vote */
+function cardOf({ wallet, entry: { number, time, gathering }, state }) {
+  const casting = castings.get(wallet);
+  const over = Boolean(casting?.outcome);
+  return element("section", { class: "card notice", "data-state": state },
+    element("h2", { class: state === "saved" ? "good" : state === "needsCode" || state === "notSaved" ? "bad" : "" }, text(`casting.${state}`, { number })),
+    paragraph(text("casting.time", { time: new Date(time - time % 60_000) }), "quiet"),
+    state === "needsCode" && paragraph(text("casting.needsCodeHelp")),
+    ...(over ? [paragraph(text("casting.details"))] : gatheringTime(gathering)),
+    casting && !over && gathering > 0 && clockWarning(casting.progress.skew),
+    casting && !over && paragraph(progressOf(casting)),
+    element("div", { class: "actions minor" },
+      casting && Boolean(casting.error) && button(`again-${number}`, text("again"), () => void run(wallet, casting)),
+      state !== "waiting" && button(`dismiss-${number}`, text("casting.dismiss"), () => dismiss(wallet))));
+}

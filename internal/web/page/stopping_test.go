@@ -1,0 +1,124 @@
+package page
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+
+	"referendum/protocol"
+)
+
+// The subtests of TestBrowser in which a voter changes their mind, or loses the screen.
+
+// cutAfter is a script that cuts the network once a frame of some kind is sent, until window.cut is false.
+func cutAfter(kind protocol.Kind) string {
+	return fmt.Sprintf(`window.WebSocket = class extends WebSocket {
+		constructor(url, offer) { super(url, window.cut ? "none" : offer); }
+		send(frame) {
+			super.send(frame);
+			if (frame[0] == %d && (window.cut ??= true)) this.close();
+		}
+	}`, kind)
+}
+
+func (s *polling) stopTooLate(t *testing.T) {
+	p := s.open(t, s.url)
+	p.run(cutAfter(lastFrame))
+	p.signIn(s.Resident().Code())
+	p.voteNo()
+	p.until(`window.cut && document.querySelector("[data-stage=retrying]")`)
+	p.says("it is too late to stop")
+	p.until(`document.getElementById("stop").hidden`)
+	p.photograph("binding")
+	p.run(`document.getElementById("stop").click()`) // as when it is pressed just before it goes
+	p.says("It was too late to stop")
+	p.run("window.cut = false")
+	s.saved(p, "Your vote is saved")
+}
+
+func (s *polling) stopElsewhere(t *testing.T) {
+	code := s.Resident().Code()
+	first := s.open(t, s.url)
+	first.signIn(code)
+	first.voteNo()
+	first.until(`document.querySelector("[data-stage=queued]")`)
+	second := s.open(t, s.url)
+	second.signIn(code)
+	second.until(`document.querySelector("[data-stage=queued]")`)
+	second.click("#stop")
+	second.says("Stopped. Nothing was cast.")
+	first.says("This vote was stopped in another tab")
+	first.says("You have not voted")
+	first.keepsNothing()
+}
+
+// castTwice has two tabs at the review, with different choices.
+func (s *polling) castTwice(t *testing.T) {
+	code := s.Resident().Code()
+	late := s.open(t, s.url)
+	late.signIn(code)
+	late.click(option(rail, 0))
+	late.click("#review")
+	early := s.open(t, s.url)
+	early.signIn(code)
+	early.voteNo()
+	s.saved(early, "Your vote is saved")
+	early.close()
+	late.click("#cast")
+	late.says("not the ones that you cast in this tab")
+	late.says("Your choice: no")
+	late.photograph("overruled")
+}
+
+// loseTicks comes with the code in the address, and then idles and leaves before Cast.
+func (s *polling) loseTicks(t *testing.T) {
+	code := s.Resident().Code()
+	p := s.open(t, s.url+"#code="+code)
+	tick := func() {
+		p.click("#sign-in")
+		p.click(option(rail, 1))
+	}
+	p.until(`!location.hash`)
+	tick()
+	p.run(shiftClock(100 * time.Second))
+	p.says("You have not cast your ballots, and this screen will soon be cleared")
+	p.photograph("idle")
+	p.click(option(rail, 1))
+	p.until(`!idle.textContent`)
+	p.run(shiftClock(121 * time.Second))
+	p.says("Nothing was cast")
+	p.hides(code)
+
+	p.run(`location.hash = "code=` + code + `"`)
+	p.until(`!location.hash && code.value`)
+	tick()
+	if evaluate[bool](p, `dispatchEvent(new Event("beforeunload", {cancelable: true}))`) {
+		t.Error("the browser would not ask before a reload")
+	}
+	p.run(`Event.prototype.preventDefault = () => {}`) // some browsers never ask
+	p.do(chromedp.Reload())
+	p.says("nothing was cast")
+	p.hides(code)
+}
+
+func (p *tab) castAndHide(code string) {
+	p.t.Helper()
+	p.signIn(code)
+	p.voteNo()
+	p.until(`document.querySelector("[data-stage=queued]")`)
+	p.click("#leave")
+}
+
+// in returns the tab for use in a subtest.
+func (p *tab) in(t *testing.T) *tab { return &tab{t, p.ctx, p.close} }
+
+func (p *tab) learnOfRefusal(code string) {
+	p.says("Vote 1 was not saved")
+	p.reload()
+	p.signIn(code)
+	p.says("Your vote is not saved")
+	p.says("Too few voters were left")
+	p.photograph("stranded")
+}

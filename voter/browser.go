@@ -1,0 +1,109 @@
+package voter
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"referendum/api"
+	"referendum/federation"
+	"referendum/internal/base/pause"
+	"referendum/internal/timing"
+)
+
+// ErrBlocked means that a replica answers requests, and that WebSockets to it keep failing.
+// A filter on the voter's network can cause that, as can too many cookies.
+var ErrBlocked = errors.New("the office answers, but the connection for voting does not get through")
+
+const (
+	// blindDials is how many WebSockets to a replica may fail in a row before it is asked first.
+	blindDials = 2
+	// blockedDials is how many may then fail although it has answered.
+	blockedDials = 2
+)
+
+// A Browser is a [Transport] over a browser's WebSockets. Browsers hold those back in
+// ways that spare plain requests, so it finds out by a request what is worth dialling.
+type Browser struct {
+	Manifest *federation.Manifest
+	Sockets  Transport
+	Web      Web
+	// Queues says that the browser opens one WebSocket to an address at a time, whatever
+	// the port, as Firefox does. A dial that gets no answer then holds up all later ones.
+	Queues bool
+
+	mu       sync.Mutex
+	failures map[federation.ReplicaID]int // in a row
+	dials    []*browserDial               // under way, the oldest first
+}
+
+type browserDial struct{ end context.CancelFunc }
+
+// Dial implements [Transport]. Each WebSocket that fails makes a browser delay the next
+// one more, by up to a minute in Firefox. So none is spent on a replica that stays down.
+func (b *Browser) Dial(ctx context.Context, to federation.ReplicaID, first []byte) (Conn, error) {
+	b.mu.Lock()
+	failures := b.failures[to]
+	b.mu.Unlock()
+	if failures >= blindDials && !b.answers(ctx, to) {
+		return nil, ErrNoReason
+	}
+	ctx, end := context.WithCancel(ctx)
+	defer end()
+	dial := &browserDial{end}
+	if ahead := b.begin(dial); b.Queues && len(ahead) > 0 {
+		go b.overtake(ctx, to, ahead)
+	}
+	conn, err := b.Sockets.Dial(ctx, to, first)
+	b.end(dial, to, err)
+	if errors.Is(err, ErrNoReason) && failures+1 >= blindDials+blockedDials {
+		err = fmt.Errorf("%w: %w", ErrBlocked, err)
+	}
+	return conn, err
+}
+
+func (b *Browser) answers(ctx context.Context, replica federation.ReplicaID) bool {
+	_, _, err := b.Web.Fetch(ctx, replica, api.Path(b.Manifest, api.StatusName))
+	return err == nil
+}
+
+func (b *Browser) begin(dial *browserDial) (ahead []*browserDial) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	ahead = slices.Clone(b.dials)
+	b.dials = append(b.dials, dial)
+	return ahead
+}
+
+func (b *Browser) end(dial *browserDial, to federation.ReplicaID, err error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.dials = slices.DeleteFunc(b.dials, func(other *browserDial) bool { return other == dial })
+	if err == nil {
+		delete(b.failures, to)
+	} else if errors.Is(err, ErrNoReason) {
+		if b.failures == nil {
+			b.failures = map[federation.ReplicaID]int{}
+		}
+		b.failures[to]++
+	}
+}
+
+// overtake ends the dials ahead of one, in turn, if its own replica answers a request. They
+// began before that request and need as many round trips, so a slow line loses none of them.
+func (b *Browser) overtake(ctx context.Context, to federation.ReplicaID, ahead []*browserDial) {
+	asked := time.Now()
+	if !b.answers(ctx, to) {
+		return
+	}
+	turn := time.Since(asked) + timing.Stagger
+	for _, dial := range ahead {
+		dial.end()
+		if pause.For(ctx, turn) != nil {
+			return
+		}
+	}
+}

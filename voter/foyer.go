@@ -1,0 +1,146 @@
+package voter
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"referendum/api"
+	"referendum/protocol"
+	"referendum/record"
+)
+
+const (
+	// enquiryPatience is as long as a voter may be kept from the questions. The enquiry goes on behind them.
+	enquiryPatience = 5 * time.Second
+	// enquiryLife is how long an answer still serves to describe a vote that went well.
+	enquiryLife = time.Minute
+)
+
+// A Foyer is where a voter is between entering a code and casting. It asks the office
+// for its keys and for where the code stands, and keeps that connection, so that the join takes half a round
+// trip in place of two and a half. It knows no choice, and so can give none away.
+type Foyer struct {
+	enquirer
+
+	mu      sync.Mutex
+	account account // the last that was heard
+	heard   time.Time
+	keys    *record.KeySet     // verified
+	leave   context.CancelFunc // ends the enquiries
+}
+
+// NewFoyer returns a foyer that has not called the office yet.
+func NewFoyer(config Config, transport Transport) *Foyer {
+	config.Choices = nil
+	return &Foyer{enquirer: enquirer{Config: &config, transport: transport}, keys: config.Keys, leave: func() {}}
+}
+
+// Enquire returns what the office says, as the function [Enquire] does. It does not call the
+// office if the results, which may be none, leave nothing to ask.
+func (f *Foyer) Enquire(ctx context.Context, results []Result) (Enquiry, error) {
+	f.mu.Lock()
+	last, fresh := f.account.Enquiry, !f.heard.IsZero() && time.Since(f.heard) < enquiryLife
+	f.mu.Unlock()
+	settled := len(results) > 0 && !slices.ContainsFunc(results, func(r Result) bool { return r.State == NotSaved })
+	switch {
+	case settled && fresh:
+		return last, nil
+	case settled && len(results) == len(f.office().Referenda):
+		return f.Timetable(time.Now()), nil
+	}
+	f.Close()
+	staying, leave := context.WithCancel(context.WithoutCancel(ctx))
+	f.mu.Lock()
+	f.leave = leave
+	f.mu.Unlock()
+	first := make(chan account, 1)
+	go f.stay(staying, first)
+	select {
+	case a := <-first:
+		return a.Enquiry, a.err
+	case <-ctx.Done():
+		return f.Timetable(time.Now()), ctx.Err()
+	case <-time.After(enquiryPatience):
+		return f.Timetable(time.Now()), fmt.Errorf("%w: %w", api.ErrUnreachable, errSilent)
+	}
+}
+
+// stay keeps a line open until ctx ends. One that is lost is replaced only at the next
+// renewal, since the office may have closed it for want of room.
+func (f *Foyer) stay(ctx context.Context, first chan<- account) {
+	first <- f.call(ctx)
+	renewal := time.NewTicker(protocol.Renewal)
+	defer renewal.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-renewal.C:
+		}
+		f.mu.Lock()
+		open := ctx.Err() != nil || f.account.line.renew(protocol.Enquiry{Credential: f.Key.Public()}.Frame())
+		f.mu.Unlock()
+		if !open {
+			f.call(ctx)
+		}
+	}
+}
+
+func (f *Foyer) call(ctx context.Context) account {
+	f.mu.Lock()
+	q, keys := f.enquirer, f.keys
+	f.mu.Unlock()
+	q.wantsKeys = keys == nil
+	a := q.askOffice(ctx)
+	if keys == nil && a.line != nil {
+		keys, _ = record.OpenKeySet(f.Manifest, f.Office, a.keys, f.Memo) // or else the session asks for them
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if ctx.Err() != nil || keys == nil {
+		a.line.close()
+		a.line = nil
+	}
+	if ctx.Err() != nil {
+		return a
+	}
+	f.account.line.close()
+	if f.keys, f.account.line = keys, nil; a.err == nil {
+		f.account, f.heard = a, time.Now()
+	}
+	return a
+}
+
+// take ends the enquiries, and returns their line if there is one.
+func (f *Foyer) take() *openLine {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.leave()
+	line := f.account.line
+	f.account.line = nil
+	return line
+}
+
+// Close ends the enquiries and their connection. The foyer can be used again.
+func (f *Foyer) Close() { f.take().close() }
+
+// Vote is the function [Vote], with the join on the foyer's connection if that is still open.
+func (f *Foyer) Vote(ctx context.Context, config Config, store Store, report func(Progress)) ([]Result, error) {
+	transport := &headStart{Transport: f.transport}
+	defer func() { transport.line.Swap(nil).close() }()
+	line := f.take()
+	f.mu.Lock()
+	config.Keys = cmp.Or(config.Keys, f.keys)
+	f.mu.Unlock()
+	if line.ended() {
+		line.close()
+	} else {
+		config.open = line
+		transport.line.Store(line)
+	}
+	return Vote(ctx, config, transport, store, report)
+}

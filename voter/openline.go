@@ -1,0 +1,105 @@
+package voter
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"referendum/federation"
+	"referendum/internal/timing"
+	"referendum/protocol"
+)
+
+// An openLine is a connection on which an enquiry was answered, and no join has gone yet.
+type openLine struct {
+	Conn
+	to    federation.ReplicaID
+	reach time.Duration // from its dial to its briefing: three round trips
+
+	unanswered atomic.Bool   // a renewal has had no briefing
+	spoken     chan struct{} // closed once next is set
+	next       event         // what came after the briefings
+	passed     bool          // Receive has returned next
+}
+
+// keepOpen reads from conn, so that its end is known before a join is trusted to it.
+func keepOpen(conn Conn, to federation.ReplicaID, reach time.Duration) *openLine {
+	l := &openLine{Conn: conn, to: to, reach: reach, spoken: make(chan struct{})}
+	go func() {
+		defer close(l.spoken)
+		for {
+			l.next.frame, l.next.err = conn.Receive()
+			if kind, _ := protocol.Split(l.next.frame); kind != protocol.KindBriefing {
+				return
+			}
+			l.unanswered.Store(false)
+		}
+	}()
+	return l
+}
+
+// ended reports whether the line is known to be of no use. A nil line has ended.
+func (l *openLine) ended() bool {
+	if l == nil {
+		return true
+	}
+	select {
+	case <-l.spoken:
+		return true
+	default:
+		return false
+	}
+}
+
+func (l *openLine) close() {
+	if l != nil {
+		_ = l.Close() // nothing more is wanted from it
+	}
+}
+
+// renew repeats the enquiry, and reports false if the line has ended or left the last one unanswered.
+func (l *openLine) renew(enquiry []byte) bool {
+	return !l.ended() && !l.unanswered.Swap(true) && l.Send(enquiry) == nil
+}
+
+func (l *openLine) Receive() ([]byte, error) {
+	if l.passed {
+		return l.Conn.Receive()
+	}
+	<-l.spoken
+	l.passed = true
+	return l.next.frame, l.next.err
+}
+
+// A headStart is a Transport whose first dial to one replica finds its connection open.
+type headStart struct {
+	Transport
+	line atomic.Pointer[openLine]
+}
+
+func (h *headStart) Dial(ctx context.Context, to federation.ReplicaID, first []byte) (Conn, error) {
+	line := h.line.Load()
+	if line == nil || line.to != to || !h.line.CompareAndSwap(line, nil) {
+		return h.Transport.Dial(ctx, to, first)
+	}
+	if line.Send(first) != nil {
+		line.close()
+		return h.Transport.Dial(ctx, to, first)
+	}
+	return line, nil
+}
+
+// joinOnOpenLine makes the line of the enquiry, if there is one, the session's first. It may
+// have died unnoticed, so the next replica is dialled beside it as soon as its answer is late.
+func (s *Session) joinOnOpenLine() {
+	open, d := s.config.open, &s.dialer
+	if open == nil {
+		return
+	}
+	roundTrip := open.reach / 3
+	d.next = slices.Index(d.replicas, open.to)
+	d.dial(s.now, roundTrip*3/2+timing.Tick, s.joinFrame)
+	// Its handshakes count as done, so that the session reckons its round trip as it does any other's.
+	d.calls[0].dialled, d.calls[0].deadline = s.now-2*roundTrip, s.now+open.reach+timing.Silence(0)
+}
