@@ -62,6 +62,18 @@ func SignConflicts(signer *federation.Signer, referendum int, seals []federation
 	return signList(signer, name, seals, func(b []byte, s federation.Statement) []byte { return s.Append(b) })
 }
 
+// SignSigned encodes what [Reader.Signed] reads.
+func SignSigned(signer *federation.Signer, referendum int, statements []federation.Statement) []byte {
+	name := ReferendumName(signer.Manifest(), referendum, SignedName)
+	return signList(signer, name, statements, func(b []byte, s federation.Statement) []byte { return s.Append(b) })
+}
+
+// Signed returns what one replica holds with a majority's signatures: its seal of the
+// referendum, and the bodies of receipts. It checks none of them.
+func (r Reader) Signed(referendum int) ([]federation.Statement, error) {
+	return readList(r, ReferendumName(r.Manifest, referendum, SignedName), federation.ReadStatement)
+}
+
 // SignVerdicts encodes what [Reader.Verdicts] reads.
 func SignVerdicts(signer *federation.Signer, verdicts []record.Outcome) []byte {
 	return signList(signer, VerdictsName, verdicts, func(b []byte, o record.Outcome) []byte { return wire.AppendBytes(b, o.Encode()) })

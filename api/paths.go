@@ -45,6 +45,7 @@ const (
 	CheckpointName = "checkpoint"
 	SlotsName      = "slots"
 	ConflictsName  = "conflicts"
+	SignedName     = "signed"
 	ChainName      = "chain"
 	BatchDir       = "batches/"
 )
@@ -52,7 +53,7 @@ const (
 // Grows reports whether a name is that of a list which can get longer even after
 // the seal.
 func Grows(name string) bool {
-	return name == VerdictsName || strings.HasSuffix(name, "/"+ConflictsName)
+	return name == VerdictsName || strings.HasSuffix(name, "/"+ConflictsName) || strings.HasSuffix(name, "/"+SignedName)
 }
 
 func runName(dir string, run shuffle.RunID) string { return dir + run.String() }

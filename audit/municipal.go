@@ -24,6 +24,13 @@ type municipal struct {
 	// runs remembers the transcripts that serve more than one referendum, so
 	// that each is read and checked once. It maps their hashes to *checkedRun.
 	runs sync.Map
+	// logged has a loggedRun for each batch that passed.
+	logged sync.Map
+}
+
+type loggedRun struct {
+	referendum int
+	run        shuffle.RunID
 }
 
 // A checkedRun is what a transcript proves.
@@ -45,7 +52,14 @@ func (a *auditor) checkMunicipal(ctx context.Context, office, width int) {
 		return
 	}
 	for _, seal := range seals {
-		a.settle(seal, o.checkLog(ctx, seal))
+		err := o.checkLog(ctx, seal)
+		if err == nil {
+			err = a.checkSigned(ctx, seal, func(run shuffle.RunID) bool {
+				_, found := o.logged.Load(loggedRun{seal.Referendum, run})
+				return found
+			})
+		}
+		a.settle(seal, err)
 	}
 	if err := o.checkBlame(ctx); err != nil {
 		a.fail(place{office, noReferendum}, err)
@@ -90,6 +104,7 @@ func (o *municipal) checkGroups(ctx context.Context, referendum int, groups []*g
 		case o.shallow || len(c.run.polynomials) > 1:
 			o.runs.Store(c.batch.Transcript, c.run) // only now, with its signatures known to be true
 		}
+		o.logged.Store(loggedRun{referendum, c.batch.Run}, nil)
 		batches = append(batches, Batch{
 			Office: o.office, Referendum: referendum, Run: c.batch.Run, Entry: c.entry, Members: c.run.members[referendum], Roll: o.roll, Ballots: c.ballots,
 		})

@@ -145,7 +145,7 @@ func (a *auditor) checkCounted(seal *record.SignedSeal) error {
 
 func (a *auditor) checkParent(ctx context.Context, office int) {
 	for _, seal := range a.soundSeals(office) {
-		a.settle(seal, errors.Join(a.checkSlots(ctx, seal), a.checkConflicts(ctx, seal)))
+		a.settle(seal, errors.Join(a.checkSlots(ctx, seal), a.checkConflicts(ctx, seal), a.checkSigned(ctx, seal, nil)))
 	}
 }
 

@@ -51,9 +51,10 @@ func (b *Bundle) body(tree *merkle.Tree) []byte {
 
 // A bundleBody is what Body encodes.
 type bundleBody struct {
-	size int
-	root merkle.Hash
-	run  shuffle.RunID
+	size  int
+	root  merkle.Hash
+	run   shuffle.RunID
+	lanes federation.Lanes
 }
 
 func readBundleBody(r *wire.Reader) (b bundleBody) {
@@ -62,7 +63,7 @@ func readBundleBody(r *wire.Reader) (b bundleBody) {
 	r.Fill(b.root[:])
 	if version == bundleVersion {
 		r.Fill(b.run[:])
-		r.U32()
+		b.lanes = federation.Lanes(r.U32())
 	}
 	return b
 }
@@ -71,6 +72,12 @@ func readBundleBody(r *wire.Reader) (b bundleBody) {
 func RunOfBundle(body []byte) (shuffle.RunID, error) {
 	b, err := parse("bundle", body, readBundleBody)
 	return b.run, err
+}
+
+// LanesOfBundle returns the run that a bundle's body names, and the lanes that it issued.
+func LanesOfBundle(body []byte) (shuffle.RunID, federation.Lanes, error) {
+	b, err := parse("bundle", body, readBundleBody)
+	return b.run, b.lanes, err
 }
 
 // Append appends the bundle with all its leaves.

@@ -51,22 +51,27 @@ type Collector struct {
 
 	papers map[sig.Digest]*paper
 	order  []sig.Digest // oldest first
+
+	insisted []*paper
+	demands  [federation.MaxReplicas][]demand // by peer
+	receipts []federation.Statement
 }
 
 // A paper holds the signatures of one body.
 type paper struct {
 	digest     sig.Digest
+	purpose    sig.Purpose // once this replica has signed
+	body       []byte      // the same
 	signatures [federation.MaxReplicas]sig.Signature
 	has        replicaSet
 	verified   replicaSet
-	wanted     replicaSet // asked for this replica's signature before it had signed
+	wanted     replicaSet // are owed this replica's signature
 	kept       bool
+	filed      bool // among the receipts
 	collection *collection
 }
 
 type collection struct {
-	purpose sig.Purpose
-	body    []byte
 	waiters []func(federation.Statement)
 	stop    func()
 }
@@ -85,7 +90,8 @@ func New(config Config) *Collector {
 // Offer signs a body and sends the signature to the replica that collects it.
 func (c *Collector) Offer(purpose sig.Purpose, body []byte, to int) {
 	if p := c.sign(purpose, body); slices.Contains(c.peers(), to) {
-		c.send(to, p, nil)
+		p.wanted[to] = true
+		c.finish(p)
 	}
 }
 
@@ -93,7 +99,13 @@ func (c *Collector) Offer(purpose sig.Purpose, body []byte, to int) {
 // once with the signatures of the smallest majority. If they are slow it asks
 // them, and after about 30 s it gives up without a call.
 func (c *Collector) Collect(purpose sig.Purpose, body []byte, done func(federation.Statement)) {
-	c.collect(c.sign(purpose, body), purpose, body, done)
+	p := c.sign(purpose, body)
+	if p.isReceipt() && p.collection == nil {
+		for _, peer := range c.peers() {
+			c.send(peer, p, false)
+		}
+	}
+	c.collect(p, done)
 }
 
 // Ask is Collect for a body that the peers have no reason to offer, such as an
@@ -101,7 +113,7 @@ func (c *Collector) Collect(purpose sig.Purpose, body []byte, done func(federati
 func (c *Collector) Ask(purpose sig.Purpose, body []byte, done func(federation.Statement)) {
 	p := c.sign(purpose, body)
 	asking := p.collection != nil
-	c.collect(p, purpose, body, done)
+	c.collect(p, done)
 	if p.collection != nil && !asking {
 		c.ask(p)
 	}
@@ -110,8 +122,12 @@ func (c *Collector) Ask(purpose sig.Purpose, body []byte, done func(federation.S
 // Insist is Ask that never gives up, and that remembers this replica's
 // signature for good. It is for the few bodies that end a referendum.
 func (c *Collector) Insist(purpose sig.Purpose, body []byte, done func(federation.Statement)) {
-	c.sign(purpose, body).kept = true
-	c.Ask(purpose, body, done)
+	p := c.sign(purpose, body)
+	if !p.kept {
+		p.kept, c.insisted = true, append(c.insisted, p)
+	}
+	c.collect(p, done)
+	c.ask(p) // even with a majority, so that a peer which signs something else finds out
 }
 
 // Peer takes a message of host.KindCosign.
@@ -125,15 +141,14 @@ func (c *Collector) Peer(from federation.ReplicaID, raw []byte) {
 	if !p.verified[from.Replica] {
 		p.signatures[from.Replica], p.has[from.Replica] = msg.signature, true
 	}
-	switch {
-	case !msg.asks:
-	case p.has[c.self.Replica]:
-		c.send(from.Replica, p, nil)
-	default:
+	if msg.asks {
 		// If this replica is only behind, it answers the moment it catches up.
 		p.wanted[from.Replica] = true
-		if c.Vouch != nil && c.Vouch(msg.purpose, msg.body) {
+		if !p.has[c.self.Replica] && c.Vouch != nil && c.Vouch(msg.purpose, msg.body) {
 			c.sign(msg.purpose, msg.body)
+		}
+		if !p.has[c.self.Replica] {
+			c.noteDemand(from.Replica, msg.purpose, p)
 		}
 	}
 	c.finish(p)
@@ -151,19 +166,26 @@ func (c *Collector) sign(purpose sig.Purpose, body []byte) *paper {
 	} else {
 		p.signatures[self] = key.Sign(p.digest)
 	}
-	p.has[self], p.verified[self] = true, true
-	for peer, wanted := range p.wanted {
-		if wanted {
-			c.send(peer, p, nil)
+	p.purpose, p.body, p.has[self], p.verified[self] = purpose, body, true, true
+	c.release(p)
+	return p
+}
+
+// believes reports whether a paper that this replica has signed has a peer's true signature.
+func (c *Collector) believes(p *paper, peer int) bool {
+	if p.has[peer] && !p.verified[peer] {
+		if p.verified[peer] = c.verify(p, peer); !p.verified[peer] {
+			c.Host.Log().Warn("a peer sent a false signature", "replica", peer, "purpose", p.purpose)
+			p.has[peer] = false
 		}
 	}
-	return p
+	return p.has[peer]
 }
 
 func (c *Collector) verify(p *paper, replica int) bool {
 	key := c.office.Replicas[replica].Key
-	if p.collection.purpose == record.PurposeCheckpoint {
-		return record.VerifyCheckpoint(key, p.collection.body, p.signatures[replica])
+	if p.purpose == record.PurposeCheckpoint {
+		return record.VerifyCheckpoint(key, p.body, p.signatures[replica])
 	}
 	return key.Verify(p.digest, p.signatures[replica])
 }
@@ -191,9 +213,9 @@ func (p *paper) end() {
 	p.collection = nil
 }
 
-func (c *Collector) collect(p *paper, purpose sig.Purpose, body []byte, done func(federation.Statement)) {
+func (c *Collector) collect(p *paper, done func(federation.Statement)) {
 	if p.collection == nil {
-		p.collection = &collection{purpose: purpose, body: body}
+		p.collection = new(collection)
 	}
 	if len(p.collection.waiters) == maxWaiters {
 		p.collection.waiters = p.collection.waiters[1:]
@@ -219,13 +241,15 @@ func (c *Collector) retry(p *paper, wait time.Duration, asksLeft int) {
 func (c *Collector) ask(p *paper) {
 	for _, peer := range c.peers() {
 		if !p.has[peer] {
-			c.send(peer, p, p.collection)
+			c.send(peer, p, true)
 		}
 	}
 }
 
-// finish ends the paper's collection if it has a majority.
+// finish does what the paper's signatures allow, and ends its collection if they are a majority.
 func (c *Collector) finish(p *paper) {
+	c.release(p)
+	c.file(p)
 	if p.collection == nil {
 		return
 	}
@@ -236,7 +260,7 @@ func (c *Collector) finish(p *paper) {
 	ended := p.collection
 	p.end()
 	for _, done := range ended.waiters {
-		done(federation.Statement{Office: c.self.Office, Body: ended.body, Signatures: signatures})
+		done(federation.Statement{Office: c.self.Office, Body: p.body, Signatures: signatures})
 	}
 }
 
@@ -245,15 +269,9 @@ func (c *Collector) finish(p *paper) {
 func (c *Collector) majority(p *paper) []federation.ReplicaSignature {
 	signers := []int{c.self.Replica}
 	for _, peer := range c.peers() {
-		if len(signers) == c.office.Majority() || !p.has[peer] {
-			continue
+		if len(signers) < c.office.Majority() && c.believes(p, peer) {
+			signers = append(signers, peer)
 		}
-		if !p.verified[peer] && !c.verify(p, peer) {
-			c.Host.Log().Warn("a peer sent a false signature", "replica", peer, "purpose", p.collection.purpose)
-			p.has[peer] = false
-			continue
-		}
-		signers, p.verified[peer] = append(signers, peer), true
 	}
 	if len(signers) < c.office.Majority() {
 		return nil
@@ -276,11 +294,11 @@ func (c *Collector) peers() []int {
 	return peers
 }
 
-// send sends this replica's signature, and with a collection asks for the peer's.
-func (c *Collector) send(peer int, p *paper, ask *collection) {
+// send sends this replica's signature, and may ask for the peer's.
+func (c *Collector) send(peer int, p *paper, asks bool) {
 	msg := message{digest: p.digest, signature: p.signatures[c.self.Replica]}
-	if ask != nil {
-		msg.asks, msg.purpose, msg.body = true, ask.purpose, ask.body
+	if asks {
+		msg.asks, msg.purpose, msg.body = true, p.purpose, p.body
 	}
 	c.Host.Send(federation.ReplicaID{Office: c.self.Office, Replica: peer}, host.KindCosign, msg.encode())
 }

@@ -11,6 +11,7 @@ import (
 	"referendum/internal/lab/simulation/world"
 	"referendum/internal/node/host"
 	"referendum/internal/node/replica"
+	"referendum/record"
 	"referendum/sig"
 )
 
@@ -165,4 +166,41 @@ func FuzzMessage(f *testing.F) {
 			t.Fatalf("%x came back as %x", data, msg.encode())
 		}
 	})
+}
+
+func TestWhoeverHelpsToMakeAReceiptHoldsIt(t *testing.T) {
+	for _, replicas := range []int{3, 5} {
+		o := newOffice(t, replicas)
+		for peer := 1; peer < replicas; peer++ {
+			o.at(peer).Offer(record.PurposeReceipt, body, 0)
+		}
+		forged := message{digest: o.fed.Manifest.StatementDigest(record.PurposeReceipt, 0, body), asks: true}
+		o.at(1).Peer(federation.ReplicaID{}, forged.encode())
+		if o.Run(time.Second); o.sent > 0 {
+			t.Fatal("a follower gave its signature for nothing")
+		}
+		o.at(0).Collect(record.PurposeReceipt, body, func(federation.Statement) { o.done++ })
+		o.expect(3*time.Millisecond, 1)
+		for i := range replicas {
+			if held := o.at(i).Receipts(); len(held) != 1 || o.fed.Manifest.CheckMajority(record.PurposeReceipt, held[0], nil) != nil {
+				t.Errorf("replica %d of %d holds %v", i, replicas, held)
+			}
+		}
+	}
+}
+
+func TestOnlyReplicasThatInsistOnDifferentBodiesRaiseAnAlarm(t *testing.T) {
+	o := newOffice(t, 3)
+	o.at(0).Insist(purpose, body, o.check)
+	o.at(1).Insist(purpose, body, o.check)
+	if o.expect(time.Minute, 2); o.at(2).Alarm() != "" {
+		t.Errorf("a replica that is behind says %q", o.at(2).Alarm())
+	}
+	o.at(2).Insist(purpose, []byte("what another log says"), o.check)
+	o.expect(dissentAfter+time.Second, 2)
+	for i := range 3 {
+		if o.at(i).Alarm() == "" {
+			t.Errorf("replica %d raises no alarm", i)
+		}
+	}
 }

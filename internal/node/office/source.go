@@ -1,6 +1,7 @@
 package office
 
 import (
+	"cmp"
 	"errors"
 
 	"referendum/api"
@@ -17,7 +18,8 @@ import (
 // Status describes the replica, ready or not.
 func (n *Node) Status() api.Status {
 	r := n.replica.Status()
-	status := api.Status{Ready: r.Ready && r.Waiting == "", Waiting: r.Waiting, Alarm: r.Alarm, Leader: r.Leader, Term: r.Term, Applied: r.Applied, Clock: n.host.Wall()}
+	status := api.Status{Ready: r.Ready && r.Waiting == "", Waiting: r.Waiting, Leader: r.Leader, Term: r.Term, Applied: r.Applied, Clock: n.host.Wall()}
+	status.Alarm = cmp.Or(n.cosign.Alarm(), r.Alarm)
 	status.Peers, status.Relays = n.presence.reach()
 	if m := n.municipal; m != nil {
 		status.Runs.Issued, status.Runs.Void = m.box.Runs()
@@ -150,6 +152,18 @@ func (n *Node) Conflicts(referendum int) ([]federation.Statement, error) {
 		return nil, api.ErrNotFound
 	}
 	return n.parent.Conflicts(referendum)
+}
+
+// Signed implements public.Source. Nobody needs the receipts before the close, and by them
+// anyone could watch the batches come.
+func (n *Node) Signed(referendum int) []federation.Statement {
+	if seal, err := n.Seal(referendum); err == nil {
+		return append(n.cosign.Receipts(), seal)
+	}
+	if n.host.Wall().Before(n.manifest.Referenda[referendum].Closes) {
+		return nil
+	}
+	return n.cosign.Receipts()
 }
 
 // Declare implements public.Source.

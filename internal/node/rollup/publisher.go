@@ -17,7 +17,8 @@ import (
 const warmAhead = 3 * time.Second
 
 // A Publisher turns the seals that its replica has computed into signed ones,
-// serves them, and pushes them to the parent until it has committed them.
+// serves them, and pushes them to the parent until a majority of that says
+// that it has committed them. One alone might lie.
 //
 // It stores nothing. After a restart the log gives the same seals again, the
 // peers sign them again, and the parent acknowledges them again.
@@ -40,6 +41,7 @@ type publication struct {
 	seal       *record.Seal
 	signed     *record.SignedSeal
 	checkpoint []byte
+	acked      []int // the parent's replicas that have said so
 }
 
 // NewPublisher returns the publisher of the replica that the collector signs for.
@@ -196,7 +198,11 @@ func (p *Publisher) Peer(from federation.ReplicaID, body []byte) {
 	i := slices.IndexFunc(p.unacked, func(pub *publication) bool {
 		return pub.seal.Referendum == a.referendum && pub.signed.Hash == a.seal
 	})
-	if i < 0 {
+	if i < 0 || slices.Contains(p.unacked[i].acked, from.Replica) {
+		return
+	}
+	pub := p.unacked[i]
+	if pub.acked = append(pub.acked, from.Replica); len(pub.acked) < p.m.Offices[from.Office].Majority() {
 		return
 	}
 	p.unacked = slices.Delete(p.unacked, i, i+1)

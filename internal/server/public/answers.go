@@ -140,6 +140,14 @@ func (h *Handler) conflicts(q query) ([]byte, error) {
 	return api.SignConflicts(h.config.Signer, q.referendum, seals), nil
 }
 
+func (h *Handler) signed(q query) ([]byte, error) {
+	statements, err := locked(h, func(s Source) ([]federation.Statement, error) { return s.Signed(q.referendum), nil })
+	if err != nil {
+		return nil, err
+	}
+	return api.SignSigned(h.config.Signer, q.referendum, statements), nil
+}
+
 func (h *Handler) declare(q query) ([]byte, error) {
 	_, err := locked(h, func(s Source) (struct{}, error) { return struct{}{}, s.Declare(q.body) })
 	if err != nil && !errors.Is(err, api.ErrNotReady) && !errors.Is(err, api.ErrBusy) {

@@ -159,6 +159,7 @@ func (h *Handler) route() {
 	get(api.ManifestName, resource{bulk: true, answer: func(query) ([]byte, error) { return h.manifest.Encode(), nil }})
 	get(referendum+api.SealName, resource{answer: h.seal})
 	get(referendum+api.ChainName, resource{chained: true, answer: serveChain})
+	get(referendum+api.SignedName, resource{bulk: true, answer: h.signed})
 	get(api.HeldDir+"{office}/{question}", resource{answer: h.held})
 	if !h.office.Municipal() {
 		get(referendum+api.SlotsName, resource{bulk: true, answer: h.slots})

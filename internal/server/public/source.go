@@ -83,6 +83,10 @@ type Source interface {
 	// evidence because their slot was already full, or ErrNotReady.
 	Conflicts(referendum int) ([]federation.Statement, error)
 
+	// Signed returns what the replica holds with a majority's signatures: the bodies of
+	// receipts, and its seal of a referendum.
+	Signed(referendum int) []federation.Statement
+
 	// Declare submits an encoded declaration of failure to a parent office's
 	// log. Nil means that it is valid and on its way, not that it is committed.
 	// Any error but ErrNotReady and ErrBusy is shown to the sender as a refusal.

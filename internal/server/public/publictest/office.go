@@ -39,6 +39,7 @@ type Published struct {
 	Opening    *record.Opening
 	Fillings   []record.Filling
 	Conflicts  []federation.Statement
+	Signed     []federation.Statement
 }
 
 func (o *Office) status() api.Status {
@@ -139,6 +140,9 @@ func (o *Office) Fillings(referendum int) ([]record.Filling, error) {
 func (o *Office) Conflicts(referendum int) ([]federation.Statement, error) {
 	return o.Referenda[referendum].Conflicts, nil
 }
+
+// Signed implements public.Source.
+func (o *Office) Signed(referendum int) []federation.Statement { return o.Referenda[referendum].Signed }
 
 // Declare implements public.Source.
 func (o *Office) Declare(declaration []byte) error { return o.OnDeclare(declaration) }

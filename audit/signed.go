@@ -1,0 +1,58 @@
+package audit
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+
+	"referendum/api"
+	"referendum/api/remote"
+	"referendum/federation"
+	"referendum/record"
+	"referendum/shuffle"
+	"referendum/sig"
+)
+
+// checkSigned asks each of an office's replicas for what else a majority has signed. A leader
+// that showed its followers different logs has left a second seal with one of them, or the
+// receipts of a run that the sealed log lacks. Either is proof, so no replica can
+// accuse falsely, and one that shows nothing changes nothing.
+func (a *auditor) checkSigned(ctx context.Context, seal *record.SignedSeal, logged func(shuffle.RunID) bool) error {
+	// Only a list with a proof counts as read. So every replica is asked, and an archive keeps the proof.
+	proven, _ := read(remote.WithoutPatience(ctx), a, seal.Office, func(r api.Reader) (proven, _ error) {
+		statements, err := r.Signed(seal.Referendum)
+		if err != nil {
+			return nil, err
+		}
+		for _, s := range statements {
+			purpose, fault := a.contradiction(seal, s, logged)
+			if fault == nil {
+				continue
+			}
+			if err := a.manifest.CheckMajority(purpose, s, nil); err != nil {
+				return nil, err
+			}
+			return fault, nil
+		}
+		return nil, api.ErrNotFound
+	})
+	if a.shallow {
+		return nil
+	}
+	return proven
+}
+
+// contradiction says what a statement would prove against a seal, if it is signed for the purpose.
+func (a *auditor) contradiction(seal *record.SignedSeal, s federation.Statement, logged func(shuffle.RunID) bool) (sig.Purpose, error) {
+	if s.Office != seal.Office || bytes.Equal(s.Body, seal.Statement.Body) {
+		return "", nil
+	}
+	if other, err := record.ParseSeal(a.manifest, s.Body); err == nil && other.Referendum == seal.Referendum {
+		return record.PurposeSeal, invalid("signed two different seals: %x and %x", seal.Hash[:], sha256.Sum256(s.Body))
+	}
+	run, lanes, err := record.LanesOfBundle(s.Body)
+	if err == nil && logged != nil && lanes&a.manifest.Offices[seal.Office].LanesOf(seal.Referendum) != 0 && !logged(run) {
+		return record.PurposeReceipt, invalid("gave receipts for run %v, which its sealed log lacks", run)
+	}
+	return "", nil
+}
