@@ -68,7 +68,7 @@ func SignSigned(signer *federation.Signer, referendum int, statements []federati
 	return signList(signer, name, statements, func(b []byte, s federation.Statement) []byte { return s.Append(b) })
 }
 
-// Signed returns what one replica holds with a majority's signatures: its seal of the
+// Signed returns what one replica holds with a majority's signatures: its seal and closing of the
 // referendum, and the bodies of receipts. It checks none of them.
 func (r Reader) Signed(referendum int) ([]federation.Statement, error) {
 	return readList(r, ReferendumName(r.Manifest, referendum, SignedName), federation.ReadStatement)

@@ -60,7 +60,7 @@ func TestDownloadResumesAfterACutAtAnyPoint(t *testing.T) {
 		}
 	}
 	for path, times := range served {
-		if times > 1 && !strings.Contains(path, "/tile/") && path != "/v1/verdicts" { // tiles come in pairs
+		if times > 1 && !strings.Contains(path, "/tile/") && path != "/v1/verdicts" && !strings.HasSuffix(path, "/signed") { // tiles come in pairs
 			t.Errorf("%s was fetched %d times", path, times)
 		}
 	}

@@ -14,7 +14,7 @@ import (
 )
 
 // checkSigned asks each of an office's replicas for what else a majority has signed. A leader
-// that showed its followers different logs has left a second seal with one of them, or the
+// that showed its followers different logs has left a second seal or closing with one of them, or the
 // receipts of a run that the sealed log lacks. Either is proof, so no replica can
 // accuse falsely, and one that shows nothing changes nothing.
 func (a *auditor) checkSigned(ctx context.Context, seal *record.SignedSeal, logged func(shuffle.RunID) bool) error {
@@ -47,12 +47,18 @@ func (a *auditor) contradiction(seal *record.SignedSeal, s federation.Statement,
 	if s.Office != seal.Office || bytes.Equal(s.Body, seal.Statement.Body) {
 		return "", nil
 	}
+	if run, lanes, err := record.LanesOfBundle(s.Body); err == nil {
+		if logged == nil || lanes&a.manifest.Offices[seal.Office].LanesOf(seal.Referendum) == 0 || logged(run) {
+			return "", nil
+		}
+		return record.PurposeReceipt, invalid("gave receipts for run %v, which its sealed log lacks", run)
+	}
 	if other, err := record.ParseSeal(a.manifest, s.Body); err == nil && other.Referendum == seal.Referendum {
 		return record.PurposeSeal, invalid("signed two different seals: %x and %x", seal.Hash[:], sha256.Sum256(s.Body))
 	}
-	run, lanes, err := record.LanesOfBundle(s.Body)
-	if err == nil && logged != nil && lanes&a.manifest.Offices[seal.Office].LanesOf(seal.Referendum) != 0 && !logged(run) {
-		return record.PurposeReceipt, invalid("gave receipts for run %v, which its sealed log lacks", run)
+	other, err := record.OpenClosing(a.manifest, s.Append(nil), nil)
+	if err == nil && other.Referendum == seal.Referendum && other.Hash(a.manifest) != seal.Closing {
+		return record.PurposeClosing, invalid("signed two different closings: %x and %x", seal.Closing[:], other.Hash(a.manifest))
 	}
 	return "", nil
 }

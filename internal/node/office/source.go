@@ -157,13 +157,17 @@ func (n *Node) Conflicts(referendum int) ([]federation.Statement, error) {
 // Signed implements public.Source. Nobody needs the receipts before the close, and by them
 // anyone could watch the batches come.
 func (n *Node) Signed(referendum int) []federation.Statement {
+	var signed []federation.Statement
 	if seal, err := n.Seal(referendum); err == nil {
-		return append(n.cosign.Receipts(), seal)
+		signed = append(signed, seal)
 	}
-	if n.host.Wall().Before(n.manifest.Referenda[referendum].Closes) {
+	if closing, err := n.Closing(referendum); err == nil {
+		signed = append(signed, federation.Statement{Office: n.id.Office, Body: closing.Body(), Signatures: closing.Signatures})
+	}
+	if signed == nil && n.host.Wall().Before(n.manifest.Referenda[referendum].Closes) {
 		return nil
 	}
-	return n.cosign.Receipts()
+	return append(signed, n.cosign.Receipts()...)
 }
 
 // Declare implements public.Source.

@@ -84,7 +84,7 @@ type Source interface {
 	Conflicts(referendum int) ([]federation.Statement, error)
 
 	// Signed returns what the replica holds with a majority's signatures: the bodies of
-	// receipts, and its seal of a referendum.
+	// receipts, and its seal and closing of a referendum.
 	Signed(referendum int) []federation.Statement
 
 	// Declare submits an encoded declaration of failure to a parent office's
