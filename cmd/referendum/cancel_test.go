@@ -53,8 +53,24 @@ func (c *counter) succeeds(line string) bool {
 	return run(c.t.Context(), slices.Concat(strings.Fields(line), []string{"--manifest", c.ManifestFile, "--key", c.keys[0], "--key", c.keys[1]})) == 0
 }
 
+// closeAllBut extends some referenda, and moves the clocks past the manifest's close.
+func (c *counter) closeAllBut(flags string) {
+	until := c.Manifest.Referenda[0].Closes.Add(24 * time.Hour).Format(time.RFC3339)
+	if !c.succeeds(fmt.Sprintf("extend %s %s --reason Court --until %s", c.home, flags, until)) {
+		c.t.Fatal("voting was not extended")
+	}
+	c.CloseVote()
+}
+
 func (c *counter) toPaper(who string) bool {
 	return c.succeeds(fmt.Sprintf("cancel %s --cause paper --office %s --poll-book %s/pollbook.csv", who, c.home, c.dir))
+}
+
+func awaitSeal(t *testing.T, client *remote.Client, office int) {
+	(&shell{t: t}).await("the seal of rail", func() bool {
+		_, err := client.Seal(t.Context(), office, 0)
+		return err == nil
+	})
 }
 
 // Each success of the command hands out a paper ballot.
@@ -81,17 +97,10 @@ func TestTwoClerksCannotBothSendOneResidentToThePaperBallot(t *testing.T) {
 
 func TestPaperIsOnlyForQuestionsThatAreStillOpen(t *testing.T) {
 	c := newCounter(t)
-	until := c.Manifest.Referenda[0].Closes.Add(24 * time.Hour).Format(time.RFC3339)
-	if !c.succeeds("extend " + c.home + " --referendum park --reason Court --until " + until) {
-		t.Fatal("park was not extended")
-	}
-	c.CloseVote()
+	c.closeAllBut("--referendum park")
 	client := remote.NewClient(c.Manifest, remote.ClientConfig{})
 	defer client.Close()
-	(&shell{t: t}).await("the seal of rail", func() bool {
-		_, err := client.Seal(t.Context(), livetest.Home, 0)
-		return err == nil
-	})
+	awaitSeal(t, client, livetest.Home)
 	if c.toPaper("1") || c.toPaper("1 --referendum rail") || !c.toPaper("1 --referendum park") {
 		t.Error("there must be a paper ballot for park, and for park only")
 	}
@@ -99,20 +108,18 @@ func TestPaperIsOnlyForQuestionsThatAreStillOpen(t *testing.T) {
 
 func TestEveryRepeatedQuestionIsExtendedAndEveryListedResidentCancelled(t *testing.T) {
 	c := newCounter(t)
-	until := c.Manifest.Referenda[0].Closes.Add(24 * time.Hour).Format(time.RFC3339)
-	if !c.succeeds("extend " + c.home + " --referendum rail --referendum park --reason Court --until " + until) {
-		t.Fatal("voting was not extended")
-	}
-	c.CloseVote()
+	c.closeAllBut("--referendum rail --referendum park")
 	if c.toPaper("--list " + c.write("list.csv", "id\n1\nnobody\n")) {
 		t.Error("a list with a stranger on it was taken")
 	}
+	client := remote.NewClient(c.Manifest, remote.ClientConfig{})
+	defer client.Close()
+	// By the time that the neighbour has sealed, a question that was not extended would have closed.
+	awaitSeal(t, client, livetest.Home+1)
 	// The order is refused unless both questions are open.
 	if !c.toPaper("2") || c.toPaper("--list "+c.write("list.csv", "Name;ID\nAnna;1\nAnna;2\nAnna;3\n")) {
 		t.Error("one of the list has a paper ballot already, which must show in the exit status")
 	}
-	client := remote.NewClient(c.Manifest, remote.ClientConfig{})
-	defer client.Close()
 	for _, key := range federation.PublicKeys(c.Credentials[livetest.Home][1:4]) {
 		(&shell{t: t}).await("a cancellation", func() bool {
 			order, _ := client.Cancellation(t.Context(), livetest.Home, key)

@@ -82,7 +82,10 @@ func (c *listCmd) parts(ctx context.Context, residents []clerk.Row) ([]clerk.Par
 	if err := clerk.CheckPollBook(ctx, source, office, residents); err != nil {
 		return nil, err
 	}
-	parts, _, err := clerk.SealedParts(ctx, source, office, referendum, residents)
+	parts, seal, err := clerk.SealedParts(ctx, source, office, referendum, residents)
+	if err == nil && seal.Uncounted > 0 {
+		fmt.Fprintf(os.Stderr, "%s could not count who was waiting at its hard stop, so all who did not vote are taken as not served.\n", c.Office)
+	}
 	client, live := source.(*remote.Client)
 	switch {
 	case !live || !errors.Is(err, api.ErrNotSealed):

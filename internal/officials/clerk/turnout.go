@@ -1,6 +1,7 @@
 package clerk
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -66,10 +67,14 @@ func SealedParts(ctx context.Context, source audit.Source, office, referendum in
 		},
 		NotServed: func(_, _ int, credential sig.PublicKey) { known[credential] = NotServed },
 		Order: func(o *record.Order) {
-			if c := o.Cancel; c != nil && c.Cause == record.Lost {
+			switch c := o.Cancel; {
+			case c == nil:
+			case c.Cause == record.Lost:
 				replaced[c.Credential] = c.Replacement
-			} else if c != nil && c.Cause == record.Paper {
+			case c.Cause == record.Paper:
 				known[c.Credential] = OnPaper
+			default:
+				known[c.Credential] = NotVoted
 			}
 		},
 	})
@@ -83,17 +88,18 @@ func SealedParts(ctx context.Context, source audit.Source, office, referendum in
 	case len(report.Seals) == 0:
 		return nil, nil, errors.New("the office was recorded as failed, and shows no log")
 	}
-	parts := make([]Part, len(residents))
+	parts, seal, others := make([]Part, len(residents)), report.Seals[0].Seal, NotVoted
+	if seal.Uncounted > 0 { // any of them may have been waiting
+		others = NotServed
+	}
 	for i, resident := range residents {
 		credential := resident.Key
 		for replaced[credential] != (sig.PublicKey{}) { // the audit has shown that no spare is issued twice
 			credential = replaced[credential]
 		}
-		if parts[i] = known[credential]; parts[i] == "" {
-			parts[i] = NotVoted
-		}
+		parts[i] = cmp.Or(known[credential], others)
 	}
-	return parts, report.Seals[0].Seal, nil
+	return parts, seal, nil
 }
 
 // PresentParts asks an office that has not sealed for each resident's part so far.

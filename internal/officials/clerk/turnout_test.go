@@ -1,0 +1,38 @@
+package clerk
+
+import (
+	"slices"
+	"testing"
+
+	"referendum/federation/federationtest"
+	"referendum/internal/base/must"
+	"referendum/internal/server/public/publictest"
+	"referendum/record"
+	"referendum/record/recordtest"
+)
+
+func TestThoseWhoWereNotServedAreFoundThroughTheirReplacements(t *testing.T) {
+	f := federationtest.New(federationtest.Spec{Offices: []federationtest.Office{{ID: "A", Parent: "TOP", Voters: 5, Reserve: 1}, {ID: "TOP"}}})
+	m, roll := f.Manifest, f.Rolls[0]
+	var residents []Row
+	for place := range roll.Electorate() {
+		residents = append(residents, Row{Key: roll.Key(place)})
+	}
+	for counted, want := range map[bool][]Part{
+		true:  {NotServed, OnPaper, NotVoted, NotServed, NotVoted},
+		false: {NotServed, OnPaper, NotVoted, NotServed, NotServed},
+	} {
+		n, box := publictest.Start(t, f), record.NewBox(m, 0, 0)
+		for place, c := range []record.Cancellation{{Cause: record.Lost, Replacement: roll.Key(5)}, {Cause: record.Paper}, {Cause: record.Died}} {
+			c.Credential = roll.Key(place)
+			box.Order(recordtest.Signed(f, must.Get(record.NewCancellation(m, 0, c))))
+		}
+		box.NotServed(recordtest.Request(f, 0, 3))
+		box.NotServed(recordtest.Request(f, 0, 5))
+		box.Close(federationtest.Closes, counted)
+		n.SealLog(box.Seal())
+		if got, _, err := SealedParts(t.Context(), n.Client(), 0, 0, residents); !slices.Equal(got, want) {
+			t.Errorf("got %v and %v, want %v", got, err, want)
+		}
+	}
+}
