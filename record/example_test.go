@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"referendum/elgamal"
 	"referendum/federation"
 	"referendum/internal/base/must"
 	"referendum/record"
@@ -45,11 +46,17 @@ func TestTheManualsExampleIsTrue(t *testing.T) {
 	first := *m
 	first.Version = federation.FirstVersion
 	signed := plainBallot(&first, ballot.Run, repeated(0x33), 1)
+	scope, secret := elgamal.Scope(m.Hash, 1, 0), repeated(0x55)
+	office := elgamal.Derive(secret, scope, elgamal.Office, 3)
+	key := must.Get(elgamal.NewKey(scope, 3, office.Public(), elgamal.Derive(secret, scope, elgamal.Holders, 3).Public()))
+	encrypted := record.Encrypt(key, ballot.Run, 0, repeated(0x33), 1)
 	manual := string(must.Get(os.ReadFile("../docs/formats.md")))
 	for _, want := range []string{
 		fmt.Sprintf("token        %x\ntag          %x\nsignature    %x\ncoefficient  %x\n",
 			ballot.Token[:], ballot.Tag(m, 1), ballot.Plain.Signature[:], batch.Polynomial.Append(nil)[2:]),
 		fmt.Sprintf("token        %x\ntag          %x\nsignature    %x\n", signed.Token[:], signed.Tag(m, 1), signed.Plain.Signature[:]),
+		fmt.Sprintf("office's     %x\nholders'     %x\nencrypted    %x\ntag          %x\n",
+			key.Part(elgamal.Office), key.Part(elgamal.Holders), encrypted.Encrypted, encrypted.Tag(m, 1)),
 		string(seal.Text(m)), string(seal.CheckpointText(m)), string(failure.Encode()), string(total.Text(m)),
 		fmt.Sprintf("%x", m.StatementDigest(record.PurposeSeal, 1, seal.Text(m))),
 	} {
