@@ -124,7 +124,7 @@ func (l *liar) on(topic protocol.Topic, alter func(peer federation.ReplicaID, d 
 func (l *liar) onRaft(alter func(follower int, m *pb.Message)) {
 	const kindRaft, headerSize = 1, 55 // as in package replica
 	l.sends = append(l.sends, func(to federation.ReplicaID, kind host.Kind, body []byte) []byte {
-		if kind != host.KindReplica || body[1] != kindRaft {
+		if kind != host.KindReplica && kind != host.KindLog || body[1] != kindRaft {
 			return body
 		}
 		m := new(pb.Message)

@@ -81,6 +81,7 @@ const (
 	KindToChild  Kind = 7 // the parent's acknowledgement
 	KindPresence Kind = 8 // from an office to its relays and back: "are you there?"
 
+	KindLog        Kind = 19 // within an office: what KindReplica would carry, if it holds entries. It has a connection to itself
 	KindWitness    Kind = 20 // between an office and the witnesses of its log
 	KindToHolder   Kind = 21 // from an office whose keys it holds
 	KindFromHolder Kind = 22 // the holder's answer

@@ -95,7 +95,7 @@ func (n *Node) vouch(purpose sig.Purpose, body []byte) bool {
 func (n *Node) Peer(from federation.ReplicaID, kind host.Kind, body []byte) {
 	colleague := from.Office == n.id.Office
 	switch {
-	case kind == host.KindReplica && colleague:
+	case (kind == host.KindReplica || kind == host.KindLog) && colleague:
 		n.replica.Peer(from.Replica, body)
 	case kind == host.KindWitness:
 		n.replica.Outside(from, body)

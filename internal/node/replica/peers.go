@@ -77,6 +77,11 @@ func (r *Replica) send(to int, body []byte) {
 	r.host.Send(federation.ReplicaID{Office: r.id.Office, Replica: to}, host.KindReplica, body)
 }
 
+// sendBulk sends what may be large, so that no heartbeat or vote waits behind it.
+func (r *Replica) sendBulk(to int, body []byte) {
+	r.host.Send(federation.ReplicaID{Office: r.id.Office, Replica: to}, host.KindLog, body)
+}
+
 // sendAll sends every peer a message that is only a header.
 func (r *Replica) sendAll(kind int) {
 	for to := range r.peers {
@@ -90,7 +95,7 @@ func (r *Replica) isPeer(replica int) bool {
 	return replica >= 0 && replica < len(r.peers) && replica != r.id.Replica
 }
 
-// Peer takes a message of [host.KindReplica] from another replica of the office.
+// Peer takes a message of [host.KindReplica] or [host.KindLog] from another replica of the office.
 func (r *Replica) Peer(from int, body []byte) {
 	if !r.isPeer(from) {
 		return

@@ -128,7 +128,11 @@ func (r *Replica) deliver(messages ...*pb.Message) {
 		inherits := m.GetTerm() == r.peers[to].takenIn
 		b, err := proto.MarshalOptions{}.MarshalAppend(wire.AppendBool(r.header(to, kindRaft), inherits), m)
 		must(err)
-		r.send(to, b)
+		if m.GetType() == pb.MsgApp { // even an empty one, which must not overtake those that it follows
+			r.sendBulk(to, b)
+		} else {
+			r.send(to, b)
+		}
 	}
 }
 

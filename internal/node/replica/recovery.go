@@ -106,13 +106,14 @@ func (r *Replica) unanswered() (peers []int) {
 	return peers
 }
 
-// receiveProbe answers in any state, so that a whole office can start at once.
+// receiveProbe answers in any state, so that a whole office can start at once. The answer
+// also opens the connection for entries, which a later leader then need not wait for.
 func (r *Replica) receiveProbe(from int, in *wire.Reader) error {
 	round := in.U64()
 	if err := in.Done(); err != nil {
 		return err
 	}
-	r.send(from, r.ownAnswer().append(wire.AppendU64(r.header(from, kindAnswer), round)))
+	r.sendBulk(from, r.ownAnswer().append(wire.AppendU64(r.header(from, kindAnswer), round)))
 	return nil
 }
 
@@ -336,7 +337,7 @@ func (r *Replica) receiveFetch(from int, in *wire.Reader) error {
 		must(err)
 	}
 	b := wire.AppendU64(wire.AppendU64(r.header(from, kindEntries), round), next)
-	r.send(from, wire.AppendList(b, entries, func(b []byte, e *pb.Entry) []byte { return wire.AppendBytes(b, e.GetData()) }))
+	r.sendBulk(from, wire.AppendList(b, entries, func(b []byte, e *pb.Entry) []byte { return wire.AppendBytes(b, e.GetData()) }))
 	return nil
 }
 

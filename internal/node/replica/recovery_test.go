@@ -49,7 +49,7 @@ func TestLostDiskWaitsForThePeerThatHasMore(t *testing.T) {
 func raftMessage(e world.Event) *pb.Message {
 	const kindRaft, headerSize = 1, 55
 	m := new(pb.Message)
-	if e.Message != host.KindReplica || e.Body[1] != kindRaft || proto.Unmarshal(e.Body[headerSize:], m) != nil {
+	if e.Message != host.KindReplica && e.Message != host.KindLog || e.Body[1] != kindRaft || proto.Unmarshal(e.Body[headerSize:], m) != nil {
 		return nil
 	}
 	return m

@@ -89,7 +89,7 @@ func (tr *tree) boot(id federation.ReplicaID, h host.Host, disk replica.Disk) (_
 
 func (n *node) Peer(from federation.ReplicaID, kind host.Kind, body []byte) {
 	switch kind {
-	case host.KindReplica:
+	case host.KindReplica, host.KindLog:
 		n.replica.Peer(from.Replica, body)
 	case host.KindWitness:
 		n.replica.Outside(from, body)

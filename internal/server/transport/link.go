@@ -8,8 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"referendum/federation"
 	"referendum/internal/node/host"
+	"referendum/internal/timing"
 )
 
 // linkLimits are in bytes: of one message, and of all that wait to be sent.
@@ -20,21 +20,13 @@ var (
 	betweenOffices = linkLimits{message: 8 << 20, backlog: 16 << 20}
 )
 
-const (
-	dialTimeout = 5 * time.Second
-	// The pause between two dials doubles from the first of these to the second.
-	// It stays short, because a replica that has restarted waits for all its peers.
-	minRedial = 25 * time.Millisecond
-	maxRedial = 200 * time.Millisecond
-)
-
 var errReplaced = errors.New("the peer has connected again")
 
 // A link is this replica's side of the way to one peer. It has two connections
 // only if both ends dialled at once. It reads both and writes to the newer.
 type link struct {
-	peers  *Peers
-	peer   federation.ReplicaID
+	peers *Peers
+	route
 	limits linkLimits
 
 	accepted, dialled atomic.Pointer[peerConn] // changed under mu
@@ -82,7 +74,7 @@ func (l *link) dial(wait time.Duration) {
 	conn, err := l.open()
 
 	l.mu.Lock()
-	l.redial = min(max(2*l.redial, minRedial), maxRedial)
+	l.redial = min(max(2*l.redial, timing.LeastRedial), timing.MostRedial)
 	l.nextDial = time.Now().Add(l.redial)
 	failed := err != nil && l.current == nil // else the peer called meanwhile
 	if err != nil {
@@ -101,10 +93,14 @@ func (l *link) open() (*tls.Conn, error) {
 	if l.accepted.Load() != nil {
 		return nil, errReplaced
 	}
-	ctx, cancel := context.WithTimeout(l.peers.ctx, dialTimeout)
+	ctx, cancel := context.WithTimeout(l.peers.ctx, timing.LinkDialLimit)
 	defer cancel()
 	id := l.peers.identity
-	return l.peers.dial.open(ctx, id.manifest.Replica(l.peer).Address, id.peerTLS(l.peer))
+	config := id.peerTLS(l.peer)
+	if l.bulk {
+		config.ServerName = bulkName
+	}
+	return l.peers.dial.open(ctx, id.manifest.Replica(l.peer).Address, config)
 }
 
 // serve makes c the link's newest connection and reads it to the end.

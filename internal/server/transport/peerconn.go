@@ -9,21 +9,15 @@ import (
 	"fmt"
 	"io"
 	"sync/atomic"
-	"time"
 
 	"referendum/internal/node/host"
+	"referendum/internal/timing"
 )
 
 const (
 	// headSize is that of a message's kind and 32-bit length. A head of zeros
 	// is a sign of life, which is sent only when one is owed.
 	headSize = 5
-
-	// Whoever gets a message sends something back within two pulses. A peer that
-	// has sent nothing for patience pulses after a message is taken for dead.
-	// A link that nobody uses carries nothing.
-	pulse    = time.Second
-	patience = 5
 
 	maxTogether = 256 // messages handed over in one call
 )
@@ -53,17 +47,17 @@ func messageHead(m Message) (head [headSize]byte) {
 	return head
 }
 
-// send queues a message. Raft's go first, so that no rush of voters' frames unseats a leader.
+// send queues a message. No rush of voters' frames is to unseat a leader, or to hold up a commit or a receipt.
 func (c *peerConn) send(m Message) {
 	head := messageHead(m)
-	c.queue(parcel{head: head[:], body: m.Body, urgent: m.Kind == host.KindReplica})
+	c.queue(parcel{head: head[:], body: m.Body, urgent: m.Kind == host.KindReplica || m.Kind == host.KindCosign || m.Kind == host.KindWitness})
 	c.wrote.Store(true)
 	c.owes.Store(false)
 	c.expected.CompareAndSwap(0, 1)
 }
 
 func (c *peerConn) pulse() {
-	if n := c.expected.Load(); n > 0 && c.expected.CompareAndSwap(n, n+1) && n >= patience {
+	if n := c.expected.Load(); n > 0 && c.expected.CompareAndSwap(n, n+1) && n >= timing.LinkPatience {
 		c.fail(errSilent)
 	} else if !c.wrote.Swap(false) && c.owes.Swap(false) {
 		c.queue(parcel{head: make([]byte, headSize)})

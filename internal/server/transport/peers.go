@@ -9,6 +9,7 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/node/host"
+	"referendum/internal/timing"
 )
 
 // A Message is what one replica sends to another.
@@ -29,6 +30,16 @@ type Receiver interface {
 // A Flusher sends what was queued on it, without waiting for the other end.
 type Flusher interface{ Flush() error }
 
+// A route names a link. Each related replica has one, and those of the same office a
+// second, for the bulk of log entries. Nothing else waits behind those, not even in the kernel.
+type route struct {
+	peer federation.ReplicaID
+	bulk bool
+}
+
+// bulkName is the server name by which a caller says that its connection is for bulk.
+const bulkName = "bulk.invalid"
+
 // Peers keeps a replica's links to the others. A link is dialled when there is
 // first something to say, and then serves both ways.
 type Peers struct {
@@ -41,7 +52,7 @@ type Peers struct {
 	running sync.WaitGroup
 
 	mu    sync.Mutex
-	links map[federation.ReplicaID]*link // at most one for each related replica
+	links map[route]*link
 }
 
 // NewPeers returns the links of a replica, none of them connected yet.
@@ -50,21 +61,21 @@ func NewPeers(identity *Identity, dial DialFunc, receiver Receiver) *Peers {
 		// TCP's keep-alive holds an unused link open through a firewall.
 		dial = (&net.Dialer{KeepAlive: time.Minute}).DialContext
 	}
-	return newPeers(identity, dial, receiver, pulse)
+	return newPeers(identity, dial, receiver, timing.LinkPulse)
 }
 
 func newPeers(identity *Identity, dial DialFunc, receiver Receiver, pulse time.Duration) *Peers {
-	p := &Peers{identity: identity, dial: dial, receiver: receiver, links: map[federation.ReplicaID]*link{}}
+	p := &Peers{identity: identity, dial: dial, receiver: receiver, links: map[route]*link{}}
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	p.running.Go(func() { p.watch(pulse) })
 	return p
 }
 
-// Queue adds a message to those that the result's Flush sends. Messages keep their
-// order, except that Raft's overtake those of other kinds that are still waiting.
+// Queue adds a message to those that the result's Flush sends. Messages of one kind
+// keep their order. Raft's, signatures and notes overtake others that are still waiting.
 // It returns nil for a replica that has no business with this one.
 func (p *Peers) Queue(to federation.ReplicaID, m Message) Flusher {
-	l := p.link(to)
+	l := p.link(route{to, m.Kind == host.KindLog})
 	if l == nil {
 		return nil
 	}
@@ -79,21 +90,23 @@ func (p *Peers) Serve(conn *tls.Conn) {
 		return
 	}
 	if peer, ok := p.identity.peerOf(conn.ConnectionState()); ok {
-		l := p.link(peer)
+		l := p.link(route{peer, conn.ConnectionState().ServerName == bulkName})
 		l.serve(l.newConn(conn), &l.accepted)
 	}
 }
 
-func (p *Peers) link(peer federation.ReplicaID) *link {
+func (p *Peers) link(to route) *link {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	l := p.links[peer]
-	if l == nil && p.identity.related(peer) {
-		l = &link{peers: p, peer: peer, limits: betweenOffices}
-		if peer.Office == p.identity.self.Office {
+	colleague := to.peer.Office == p.identity.self.Office
+	to.bulk = to.bulk && colleague
+	l := p.links[to]
+	if l == nil && p.identity.related(to.peer) {
+		l = &link{peers: p, route: to, limits: betweenOffices}
+		if colleague {
 			l.limits = withinOffice
 		}
-		p.links[peer] = l
+		p.links[to] = l
 	}
 	return l
 }

@@ -13,6 +13,7 @@ import (
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/node/host"
+	"referendum/internal/timing"
 )
 
 type arrival struct {
@@ -168,7 +169,7 @@ func TestAPeerWithNothingToSayIsNot(t *testing.T) {
 			t.Fatal("no sign of life came")
 		}
 	}
-	for range 3 * patience {
+	for range 3 * timing.LinkPatience {
 		sender.pulse()
 	}
 	a.send(second, []byte("still there"))
@@ -207,6 +208,46 @@ func TestRaftOvertakesABacklog(t *testing.T) {
 		if got := await(t, b.arrivals); !bytes.Equal(got.Body, randomBytes(1<<20+i)) {
 			t.Errorf("message %d is damaged or out of order", i)
 		}
+	}
+}
+
+// stuckOnEntries is a receiver that takes no entry until it is told to.
+type stuckOnEntries struct {
+	*testPeer
+	free chan struct{}
+}
+
+func (s stuckOnEntries) Receive(from federation.ReplicaID, messages []Message) {
+	if messages[0].Kind == host.KindLog {
+		<-s.free
+	}
+	s.testPeer.Receive(from, messages)
+}
+
+func TestNothingWaitsBehindEntries(t *testing.T) {
+	n := newNetwork(t, federationtest.Flat(40))
+	a, identity := n.peer(first), n.identity(second, nil)
+	b := stuckOnEntries{&testPeer{arrivals: make(chan arrival, 100), downs: make(chan error, 100)}, make(chan struct{})}
+	b.Peers = newPeers(identity, nil, b, time.Hour)
+	t.Cleanup(b.Close)
+	n.serve(second, identity, b.Serve)
+	for i := range 20 { // more than the kernel holds
+		_ = a.Queue(second, Message{host.KindLog, randomBytes(1<<20 + i)}).Flush()
+	}
+	for _, kind := range []host.Kind{host.KindReplica, host.KindCosign, host.KindDoor} {
+		_ = a.Queue(second, Message{kind, nil}).Flush()
+		if got := await(t, b.arrivals); got.Kind != kind {
+			t.Errorf("a message of kind %d came in place of %d", got.Kind, kind)
+		}
+	}
+	close(b.free)
+	for i := range 20 {
+		if got := await(t, b.arrivals); !bytes.Equal(got.Body, randomBytes(1<<20+i)) {
+			t.Errorf("entry %d is damaged or out of order", i)
+		}
+	}
+	if a.Connections() != 2 || len(a.downs)+len(b.downs) > 0 {
+		t.Errorf("%d connections and %d losses", a.Connections(), len(a.downs)+len(b.downs))
 	}
 }
 

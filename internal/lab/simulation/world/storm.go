@@ -85,7 +85,7 @@ func (s *Storm) aim(shots int) {
 	const large = 2 << 10
 	w := s.world
 	w.Tap(func(e Event) {
-		if s.over || shots == 0 || e.Kind != Sent || e.Message != host.KindReplica || len(e.Body) < large || !w.Chance(0.3) {
+		if s.over || shots == 0 || e.Kind != Sent || e.Message != host.KindLog || len(e.Body) < large || !w.Chance(0.3) {
 			return
 		}
 		m := w.machines[e.Machine]
