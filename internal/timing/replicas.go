@@ -50,6 +50,13 @@ const (
 	HeadStart = 500 * time.Millisecond
 )
 
+// A note costs nine messages and nine syncs. So an office whose replicas all keep up, and which
+// waits for no witness, sends them NoteBurst notes at once and then one every NoteGap.
+const (
+	NoteGap   = 50 * time.Millisecond
+	NoteBurst = 8
+)
+
 // A replica's disk. If its peers' disks are far quicker, a replica steps aside in a write that
 // takes StuckWrite, or in the last of SlowWrites in a row that each take SlowWrite.
 const (

@@ -5,6 +5,7 @@ package office
 
 import (
 	"fmt"
+	"time"
 
 	"referendum/federation"
 	"referendum/internal/node/cosign"
@@ -25,6 +26,7 @@ type Config struct {
 	Secrets  federation.Secrets
 	Roll     *federation.Roll // nil above the municipal level
 	Disk     replica.Disk
+	Timed    func(replica.Step, time.Duration) // may be nil
 }
 
 // A Node is one replica of one office. Its methods are called in host turns,
@@ -63,7 +65,7 @@ func Open(c Config) (*Node, error) {
 	propose := func(entry []byte) error { return n.replica.Propose(entry) }
 	n.holder = holder.New(holder.Config{Host: c.Host, Signer: n.signer, Secrets: c.Secrets, Propose: propose})
 
-	config := replica.Config{Host: c.Host, Signer: n.signer, Disk: c.Disk, Machine: &n.machine}
+	config := replica.Config{Host: c.Host, Signer: n.signer, Disk: c.Disk, Machine: &n.machine, Timed: c.Timed}
 	if n.office().Municipal() {
 		n.municipal = newMunicipal(n, c)
 		n.keyring = keyring.New(keyring.Config{

@@ -16,10 +16,12 @@ func (r *Replica) applyNext() (size int) {
 	entries := order.GetEntries()
 	next := r.applied + 1 - entries[0].GetIndex()
 	e := entryOf(entries[next])
-	e.Finding = r.examinations.take()
+	examined := r.examinations.take()
+	e.Finding = examined.finding
 	effect := r.machine.Judge(e)
 	r.applied, r.appliedTerm, e.Finding = e.Index, e.Term, nil
 	r.machine.Apply(e, effect)
+	r.took(Commit, examined.began)
 	r.saveEffect(position{term: e.Term, index: e.Index}, effect)
 	r.announce()
 	if next+1 == uint64(len(entries)) {

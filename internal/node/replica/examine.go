@@ -1,5 +1,7 @@
 package replica
 
+import "time"
+
 // examineBytes is how far ahead of the applied entries the examinations go.
 const examineBytes = 16 << 20
 
@@ -17,6 +19,7 @@ type examination struct {
 	finding any
 	running int // checks
 	size    int // of the entry
+	began   time.Duration
 }
 
 // examinations are those of the entries that follow the last one applied, in order.
@@ -37,12 +40,12 @@ func (x *examinations) keep(n uint64) {
 // ended reports whether the next entry to apply has been examined.
 func (x *examinations) ended() bool { return len(x.list) > 0 && x.list[0].running == 0 }
 
-// take returns the finding of the next entry to apply.
-func (x *examinations) take() (finding any) {
+// take returns the examination of the next entry to apply.
+func (x *examinations) take() *examination {
 	first := x.list[0]
 	x.list[0], x.list = nil, x.list[1:]
 	x.bytes -= first.size
-	return first.finding
+	return first
 }
 
 // examineAhead starts on the entries that have come into the log. It stops after
@@ -51,7 +54,7 @@ func (r *Replica) examineAhead(budget int) (size int) {
 	for x := &r.examinations; size < budget && r.hasToExamine(); {
 		stored, err := r.log.entry(r.applied + uint64(len(x.list)) + 1)
 		must(err)
-		next := &examination{size: len(stored.GetData()) + frameSize}
+		next := &examination{size: len(stored.GetData()) + frameSize, began: r.host.Now()}
 		x.list, x.bytes, size = append(x.list, next), x.bytes+next.size, size+next.size
 		if r.examiner == nil {
 			continue
@@ -59,7 +62,11 @@ func (r *Replica) examineAhead(budget int) (size int) {
 		finding, checks := r.examiner(entryOf(stored))
 		next.finding, next.running = finding, len(checks)
 		for _, check := range checks {
-			r.host.Compute(check, func() { next.running-- })
+			r.host.Compute(check, func() {
+				if next.running--; next.running == 0 {
+					r.took(Examination, next.began)
+				}
+			})
 		}
 	}
 	return size

@@ -200,7 +200,7 @@ func (r *Replica) writeLog() {
 		finish()
 		return
 	}
-	first := !l.started
+	first, began := !l.started, r.host.Now()
 	l.started, l.writing = true, true
 	r.watchWrite()
 	r.work(func() error {
@@ -211,6 +211,7 @@ func (r *Replica) writeLog() {
 		}
 		return l.file.writeAndSync(start, records)
 	}, func() {
+		r.took(Sync, began)
 		r.wrote()
 		finish()
 	})

@@ -84,6 +84,17 @@ type Status struct {
 	Applied, AppliedTerm uint64
 }
 
+// A Step is a part of an entry's way through a replica.
+type Step int
+
+// The steps. The last two begin when the entry comes into the log.
+const (
+	Sync        Step = iota // one write to the log, of any number of entries
+	Examination             // until all its checks have ended
+	Commit                  // until it is applied
+	Steps
+)
+
 // Config says which replica to open.
 type Config struct {
 	Host    host.Host
@@ -91,6 +102,8 @@ type Config struct {
 	Disk    Disk
 	Machine Machine
 	Examine Examiner // may be nil
+	// Timed, which may be nil, is told how long each step took.
+	Timed func(Step, time.Duration)
 }
 
 // A Replica is one member of an office's Raft group.
@@ -100,6 +113,7 @@ type Replica struct {
 	signer   *federation.Signer
 	machine  Machine
 	examiner Examiner
+	timed    func(Step, time.Duration)
 
 	log     *diskLog
 	effects *effectFile
@@ -175,7 +189,7 @@ func Open(c Config) (*Replica, error) {
 		return nil, err
 	}
 	r := &Replica{
-		host: c.Host, id: id, signer: c.Signer, machine: c.Machine, examiner: c.Examine, log: log, effects: effects,
+		host: c.Host, id: id, signer: c.Signer, machine: c.Machine, examiner: c.Examine, timed: c.Timed, log: log, effects: effects,
 		peers:   make([]peer, len(m.Offices[id.Office].Replicas)),
 		witness: &witness{offices: m.Witnessed(id)},
 		status:  Status{Leader: NoLeader},
@@ -280,6 +294,13 @@ func (r *Replica) work(work func() error, done func()) {
 		}
 		r.guard(done)
 	})
+}
+
+// took reports a step that ends now.
+func (r *Replica) took(step Step, began time.Duration) {
+	if r.timed != nil {
+		r.timed(step, r.host.Now()-began)
+	}
 }
 
 func (r *Replica) majority() int { return len(r.peers)/2 + 1 }

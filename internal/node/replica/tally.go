@@ -6,6 +6,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"referendum/internal/timing"
 )
 
 // A tally stands between Raft and the votes and acknowledgements of one term.
@@ -24,6 +26,9 @@ type tally struct {
 	shown  []uint64      // by replica: the index that Raft has heard of
 	firm   uint64        // the index up to which Raft may hear
 	firmAt time.Duration // when that last grew, or had no way to go
+
+	noteDue   time.Duration // the next note, if it can wait
+	noteAsked bool          // a timer will give it a turn
 }
 
 // step gives Raft a message, or the part of it that Raft may act on yet.
@@ -49,7 +54,8 @@ func (r *Replica) tallyOf(term uint64) *tally {
 	if n := len(r.peers); r.tally.term != term {
 		// Raft commits no entry by its acknowledgements that is older than the term.
 		r.tally = tally{
-			term: term, firm: r.log.history.last().index,
+			noteDue: r.host.Now() - timing.NoteBurst*timing.NoteGap,
+			term:    term, firm: r.log.history.last().index,
 			votes: make([]*pb.Message, n), words: make([]*heardWord, n), synced: make([]uint64, n), shown: make([]uint64, n),
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"referendum/internal/lab/simulation/world"
 	"referendum/internal/node/host"
 	"referendum/internal/node/replica"
+	"referendum/internal/timing"
 )
 
 // backUp copies some machines' disks. restore puts the copies back, and starts the machines.
@@ -422,6 +423,34 @@ func TestHealthyOfficeDoesNotWaitForWitnesses(t *testing.T) {
 	}
 	g.propose(0, "a")
 	g.await("the commit", 5*time.Millisecond, func() bool { return g.isCommitted("a") })
+}
+
+func TestBusyOfficeSendsFewNotesUnlessItWaitsForThem(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.settle()
+	notes := 0
+	g.Tap(func(e world.Event) {
+		if e.Kind == world.Sent && e.Peer == g.witnesses[0].ID {
+			notes++
+		}
+	})
+	for i := range 400 {
+		g.propose(0, fmt.Sprint(i))
+		g.Run(5 * time.Millisecond)
+	}
+	if notes > 2*20+timing.NoteBurst+4 { // with the heartbeats' reminders
+		t.Errorf("%d notes in 2 s", notes)
+	}
+	restore := backUp(g.machines...)
+	g.machines[2].Kill()
+	g.commit("the first without it")
+	for i := range 100 {
+		data := fmt.Sprint("later ", i)
+		g.propose(0, data)
+		g.await("the commit", 10*time.Millisecond, func() bool { return g.isCommitted(data) })
+	}
+	restore()
+	g.expectStall(oldDisks, 0, 1, 2)
 }
 
 func TestTwinDoesNoHarmAndRaisesAnAlarm(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"referendum/internal/timing"
 	"referendum/sig"
 )
 
@@ -69,6 +70,9 @@ func (r *Replica) noteMajority(own uint64) {
 	if n.compare(r.panel.told.position) <= 0 || n.index > 0 && !r.log.history.holds(n.position) {
 		return
 	}
+	if r.noteCanWait() {
+		return
+	}
 	slices.SortFunc(words, func(a, b *heardWord) int { return a.replica - b.replica })
 	for i, w := range words {
 		if !r.believe(w) {
@@ -80,7 +84,23 @@ func (r *Replica) noteMajority(own uint64) {
 			n.words[i] = r.giveWord(position{term: t.term, index: own}, r.life)
 		}
 	}
+	t.noteDue = max(t.noteDue, r.host.Now()-timing.NoteBurst*timing.NoteGap) + timing.NoteGap
 	r.tellWitnesses(n)
+}
+
+// noteCanWait reports whether notes have been frequent, and every replica had the last one's entry.
+// It sees to a turn for when the next is due.
+func (r *Replica) noteCanWait() bool {
+	t := &r.tally
+	left := t.noteDue - r.host.Now()
+	if left <= 0 || slices.Min(t.synced) < r.panel.told.index {
+		return false
+	}
+	if !t.noteAsked {
+		t.noteAsked = true
+		r.host.After(left, func() { t.noteAsked = false })
+	}
+	return true
 }
 
 func (r *Replica) believe(w *heardWord) bool {
