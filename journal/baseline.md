@@ -4,6 +4,29 @@
 
 `two-rounds` is e4088ea: the product of 0.6.0 (554bb23), unchanged, under [the honest rehearsal](honest-rehearsal.md). Release 0.7.0 is timed against it.
 
+`referendum rehearse scenarios/NAME.json --seed N` with seeds 9501, 9502 and 9503, the two scenarios in turn, alone on one AMD EPYC VM with 32 cores.
+No run broke a promise, or had an uncounted or lost voter.
+
+| | `rush.json` | `silence.json` |
+| --- | --- | --- |
+| **`service_s.p99`** | **2.89, 2.21, 2.36 s** | 1.31, 1.30, 1.34 s |
+| `service_s.p50` | 1.23, 1.09, 1.13 s | 1.06, 1.05, 1.05 s |
+| **`service_faulted_s.p99`** | | **2.97, 3.40, 3.04 s** |
+| `wait_s.p99` | 20.2, 20.4, 19.9 s | 11.8, 11.6, 11.7 s |
+| voted | 99.45, 99.47, 99.49% | 99.74, 99.70, 99.71% |
+| stranded | 66, 36, 56 | 0 |
+| `total_s` | 1.13, 1.06, 0.63 s | 0.88, 0.60, 1.41 s |
+| ballots a server CPU-second | 288, 303, 292 | 251, 251, 235 |
+| `server.cpu_us_per_voter` | 5,640, 5,353, 5,555 | 5,978, 5,970, 6,384 |
+| the same at the largest office alone | 4,329, 4,557, 4,432 | |
+| bytes for each voter | 27 KB | 28 KB |
+| the audit, ballots a CPU-second | 14,302, 14,454, 13,907 | 19,253, 20,725, 19,527 |
+| the machine at its peak | 85, 82, 84% busy | 65, 64, 68% busy |
+
+In the first rush, the VM's cores waited 137 s in all for its host, against 2 to 9 s in the other runs. The rush leaves this machine little room, so its tail follows the host.
+Under the old rehearsal, with other seeds and on another day, 0.6.0 gave 2.04 to 2.25 s, 423 to 449 ballots a CPU-second and 18 KB.
+So the enquiry and the chain seem to cost a third of the capacity that we had published.
+
 ## `two-legs`
 
 `two-legs` is 7391054, the last commit in which a voter has two connections, and the design that [one connection](one-connection.md) is timed against.

@@ -161,11 +161,14 @@ func (r *Report) addTotals(s *scenario.Scenario, all *Partial) {
 		}
 		r.Totals[q.ID][s.Offices[at.Office].ID] = counts
 		r.NotServed[q.ID][s.Offices[at.Office].ID] = total.NotServed
+		if total.Uncounted > 0 && s.Offices[at.Office].Municipal {
+			r.CouldNotCount = append(r.CouldNotCount, s.Offices[at.Office].ID)
+		}
 		for _, office := range total.Failed {
 			r.FailedOffices = append(r.FailedOffices, s.Offices[office].ID)
 		}
 	}
-	r.FailedOffices = distinct(r.FailedOffices)
+	r.FailedOffices, r.CouldNotCount = distinct(r.FailedOffices), distinct(r.CouldNotCount)
 	for referendum, q := range s.Referenda {
 		delay, came := delayOf(s, all, referendum)
 		if !came {

@@ -41,8 +41,9 @@ type Report struct {
 	FaultsDealt []Fault            `json:"faults"`
 
 	FailedOffices []string                                `json:"failed_offices"`
-	NotServed     map[string]map[string]uint64            `json:"not_served"` // by referendum and office
-	Totals        map[string]map[string]map[string]uint64 `json:"totals"`     // by referendum, office and option
+	CouldNotCount []string                                `json:"could_not_count"` // the municipal offices whose seals say so
+	NotServed     map[string]map[string]uint64            `json:"not_served"`      // by referendum and office
+	Totals        map[string]map[string]map[string]uint64 `json:"totals"`          // by referendum, office and option
 }
 
 // Passed reports whether the run ended with every promise kept.

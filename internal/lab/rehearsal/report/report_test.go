@@ -10,6 +10,7 @@ import (
 	"referendum/internal/lab/rehearsal/figures"
 	"referendum/internal/lab/rehearsal/history"
 	"referendum/internal/lab/rehearsal/scenario"
+	"referendum/record"
 	"referendum/sig"
 )
 
@@ -73,6 +74,10 @@ func TestAClaimIsHeldAgainstTheListThatAnotherMachineRead(t *testing.T) {
 	both[1].Claims = []check.Claim{{Place: at, Credential: sig.PublicKey{1}}, {Place: at, Credential: sig.PublicKey{2}}}
 	if r, err := Merge(both); err != nil || r.Voters.Uncounted != 1 || len(r.Violations) != 1 {
 		t.Errorf("%+v, %v", r, err)
+	}
+	both[0].Totals[at] = check.Total{Tally: record.Tally{Uncounted: 9}}
+	if r, err := Merge(both); err != nil || r.Voters.Uncounted != 2 || len(r.Violations) != 0 || len(r.CouldNotCount) != 1 {
+		t.Errorf("with a seal that could not count: %+v, %v", r, err)
 	}
 }
 

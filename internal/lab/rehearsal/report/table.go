@@ -52,6 +52,9 @@ func (r *Report) Print(to io.Writer) error {
 	if len(r.FailedOffices) > 0 {
 		row("failed_offices", "%s", strings.Join(r.FailedOffices, ", "))
 	}
+	if len(r.CouldNotCount) > 0 {
+		row("could_not_count", "%s", strings.Join(r.CouldNotCount, ", "))
+	}
 	row("violations", "%d", len(r.Violations))
 	if err := table.Flush(); err != nil {
 		return err
