@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync"
 
+	"referendum/internal/base/bulk"
 	"referendum/sig"
 )
 
@@ -49,20 +50,27 @@ type Secret [32]byte
 func (s Secret) r() number { return hashNumber(s, "ballot secret") }
 
 // Token returns the token of the secret's ballot.
-func (s Secret) Token() [32]byte { return encode(timesBase(new(s.r()))) }
+func (s Secret) Token() [32]byte {
+	return bulk.CombineSecret([]bulk.Multiple{times(new(s.r()), bulk.Base)})[0]
+}
+
+func times(x *number, p *bulk.Fixed) bulk.Multiple { return bulk.Multiple{Of: p, Scalar: x} }
+
+// once is times for an x that is 0 or 1.
+func once(x *number, p *bulk.Fixed) bulk.Multiple { return bulk.Multiple{Of: p, Scalar: x, Bit: true} }
 
 // generators returns H, K₀, L₀, K₁, L₁ and so on, for so many choices.
-func generators(choices int) []*point {
-	points := make([]*point, 1+2*choices)
+func generators(choices int) []*bulk.Fixed {
+	points := make([]*bulk.Fixed, 1+2*choices)
 	for i := range points {
 		points[i] = generatorAt[i]()
 	}
 	return points
 }
 
-var generatorAt = func() (at [1 + 2*MaxChoices]func() *point) {
+var generatorAt = func() (at [1 + 2*MaxChoices]func() *bulk.Fixed) {
 	for i := range at {
-		at[i] = sync.OnceValue(func() *point { return hashPoint(fmt.Sprint("ballot ", i)) })
+		at[i] = sync.OnceValue(func() *bulk.Fixed { return bulk.NewFixed(hashPoint(fmt.Sprint("ballot ", i))) })
 	}
 	return at
 }()
@@ -81,19 +89,17 @@ func (k *Key) challenge(weight sig.Digest, b Ballot) number {
 // it touches do not depend on the choice.
 func (k *Key) Encrypt(secret Secret, choice int) Ballot {
 	r := secret.r()
-	m, ciphertext := make([]number, k.Choices()), []*point{timesBase(&r)}
+	m, ciphertext := make([]number, k.Choices()), [][]bulk.Multiple{{times(&r, bulk.Base)}}
 	for j, y := range k.points {
-		chosen := subtle.ConstantTimeEq(int32(j), int32(choice))
-		m[j].SetUint64(uint64(chosen))
-		c, plain := new(point).Mul(y, &r), identity()
-		plain.ConditionalSelect(plain, base, chosen)
-		ciphertext = append(ciphertext, c.Add(c, plain))
+		m[j].SetUint64(uint64(subtle.ConstantTimeEq(int32(j), int32(choice))))
+		ciphertext = append(ciphertext, []bulk.Multiple{times(&r, y), once(&m[j], bulk.Base)})
 	}
-	return k.prove(appendPoints(make(Ballot, 0, BallotSize(len(m))), ciphertext...), &r, m)
+	return k.prove(appendAll(make(Ballot, 0, BallotSize(len(m))), bulk.CombineSecret(ciphertext...)), &r, m, once)
 }
 
-// prove appends the proof to a ciphertext. It is false unless m is a choice.
-func (k *Key) prove(b Ballot, r *number, m []number) Ballot {
+// prove appends the proof to a ciphertext. It is false unless m is a choice. Only a
+// forger's m needs another timesM than once.
+func (k *Key) prove(b Ballot, r *number, m []number, timesM func(*number, *bulk.Fixed) bulk.Multiple) Ballot {
 	w, weight := k.weight(b)
 	seed := sig.Hash(weight, "ballot nonces", appendNumber(nil, r))
 	s, t := hashNumber(seed, "ballot nonce", []byte{0}), make([]number, len(m))
@@ -103,24 +109,18 @@ func (k *Key) prove(b Ballot, r *number, m []number) Ballot {
 	}
 
 	// T and U are the terms with e, and without, of the third equation's right side.
-	all, one := generators(len(m)), new(number).One()
-	onT, inT, chosenK := []*number{r}, []*point{all[0]}, identity()
-	onU, onB := []*number{&s}, []*number{new(number)}
-	power := new(number).One()
+	all, one, power, onG := generators(len(m)), new(number).One(), new(number).One(), new(number)
+	inT, inU := []bulk.Multiple{times(r, all[0])}, []bulk.Multiple{times(&s, all[0])}
+	inB := []bulk.Multiple{times(onG, bulk.Base)}
 	for j := range m {
-		chosenK.ConditionalSelect(chosenK, all[1+2*j], m[j].Equal(one))
 		cross, square := new(number).Add(&m[j], &m[j]), new(number).Mul(&t[j], &t[j])
-		onT, inT = append(onT, cross.Mul(&t[j], cross.Sub(one, cross))), append(inT, all[2+2*j])
-		onU = append(onU, &t[j], square.Neg(square))
-		onB[0].Add(onB[0], new(number).Mul(power, &t[j]))
-		onB = append(onB, new(number).Mul(power, &s))
+		inT = append(inT, timesM(&m[j], all[1+2*j]), times(cross.Mul(&t[j], cross.Sub(one, cross)), all[2+2*j]))
+		inU = append(inU, times(&t[j], all[1+2*j]), times(square.Neg(square), all[2+2*j]))
+		inB = append(inB, times(new(number).Mul(power, &s), k.points[j]))
+		onG.Add(onG, new(number).Mul(power, &t[j]))
 		power.Mul(power, &w)
 	}
-	b = appendPoints(b,
-		chosenK.Add(chosenK, new(point).MultiscalarMul(onT, inT)),
-		timesBase(&s),
-		new(point).MultiscalarMul(onB, append([]*point{base}, k.points...)),
-		new(point).MultiscalarMul(onU, all))
+	b = appendAll(b, bulk.CombineSecret(inT, []bulk.Multiple{times(&s, bulk.Base)}, inB, inU))
 
 	e := k.challenge(weight, b)
 	var response number
@@ -141,7 +141,7 @@ func (k *Key) Open(b Ballot, secret Secret) (choice int, ok bool) {
 	cs, ok := decodePoints(b[size:SumSize(k.Choices())])
 	r, ones, zeros := secret.r(), 0, 0
 	for j, c := range cs {
-		c.Sub(c, new(point).Mul(k.points[j], &r))
+		c.Sub(c, new(point).Mul(k.points[j].Point, &r))
 		chosen := c.Equal(base)
 		choice, ones, zeros = choice+j*chosen, ones+chosen, zeros+c.Equal(identity())
 	}

@@ -91,7 +91,7 @@ func (q question) plainSum(secret Secret, counts []number) Sum {
 	r := secret.r()
 	sum := appendPoints(nil, timesBase(&r))
 	for j, y := range q.points {
-		sum = appendPoints(sum, new(point).Add(new(point).Mul(y, &r), timesBase(&counts[j])))
+		sum = appendPoints(sum, new(point).Add(new(point).Mul(y.Point, &r), timesBase(&counts[j])))
 	}
 	return sum
 }
@@ -133,7 +133,7 @@ func TestABallotHoldsExactlyOneChoice(t *testing.T) {
 	for _, m := range [][]int64{{0, 0, 0}, {1, 1, 0}, {2, 0, 0}, {2, -1, 0}, {1, 1, -1}, {0, 0, 1}} {
 		honest := slices.Equal(m, []int64{0, 0, 1}) // the control
 		for _, claimed := range [][]int64{m, {0, 0, 1}} {
-			b := q.prove(Ballot(q.plainSum(secret, numbers(m...))), &r, numbers(claimed...))
+			b := q.prove(Ballot(q.plainSum(secret, numbers(m...))), &r, numbers(claimed...), times)
 			_, bad := q.Verify([]Ballot{b})
 			if _, opens := q.Open(b, secret); (bad == nil) != honest || opens != honest {
 				t.Errorf("%v, proved as %v: false ones %v, opens %t", m, claimed, bad, opens)
@@ -148,8 +148,8 @@ func TestACiphertextHidesNoGenerator(t *testing.T) {
 	for at := range 4 {
 		for _, junk := range generators(3) {
 			points, _ := decodePoints(q.plainSum(secret, m))
-			points[at].Add(points[at], junk)
-			if _, bad := q.Verify([]Ballot{q.prove(appendPoints(nil, points...), &r, m)}); bad == nil {
+			points[at].Add(points[at], junk.Point)
+			if _, bad := q.Verify([]Ballot{q.prove(appendPoints(nil, points...), &r, m, times)}); bad == nil {
 				t.Errorf("point %d hides a generator", at)
 			}
 		}

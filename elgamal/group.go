@@ -7,6 +7,7 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 
+	"referendum/internal/base/bulk"
 	"referendum/sig"
 )
 
@@ -58,6 +59,21 @@ func appendPoints(b []byte, points ...*point) []byte {
 	for _, p := range points {
 		encoded := encode(p)
 		b = append(b, encoded[:]...)
+	}
+	return b
+}
+
+// appendEach cuts bytes into encodings.
+func appendEach(encoded []bulk.Encoded, b []byte) []bulk.Encoded {
+	for ; len(b) >= size; b = b[size:] {
+		encoded = append(encoded, bulk.Encoded(b))
+	}
+	return encoded
+}
+
+func appendAll(b []byte, encoded []bulk.Encoded) []byte {
+	for i := range encoded {
+		b = append(b, encoded[i][:]...)
 	}
 	return b
 }

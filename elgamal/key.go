@@ -3,7 +3,9 @@ package elgamal
 import (
 	"fmt"
 	"slices"
+	"sync"
 
+	"referendum/internal/base/bulk"
 	"referendum/sig"
 	"referendum/wire"
 )
@@ -104,7 +106,9 @@ func checkPart(scope sig.Digest, side Side, choices int, part Part) (checkedPart
 type Key struct {
 	id     sig.Digest
 	parts  [2]checkedPart // by side
-	points []*point       // the Yⱼ
+	points []*bulk.Fixed  // the Yⱼ
+	// shared returns the points in every ballot's equations: G, the Yⱼ and the generators.
+	shared func() []bulk.Encoded
 }
 
 // NewKey verifies both parts and adds them up.
@@ -117,8 +121,14 @@ func NewKey(scope sig.Digest, choices int, office, holders Part) (*Key, error) {
 		}
 	}
 	for j := range choices {
-		k.points = append(k.points, new(point).Add(k.parts[Office].points[j], k.parts[Holders].points[j]))
+		k.points = append(k.points, bulk.NewFixed(new(point).Add(k.parts[Office].points[j], k.parts[Holders].points[j])))
 	}
+	k.shared = sync.OnceValue(func() (encoded []bulk.Encoded) {
+		for _, p := range slices.Concat([]*bulk.Fixed{bulk.Base}, k.points, generators(choices)) {
+			encoded = append(encoded, encode(p.Point))
+		}
+		return encoded
+	})
 	k.id = sig.Hash(scope, "key", k.parts[Office].encoded, k.parts[Holders].encoded)
 	return k, nil
 }

@@ -3,6 +3,8 @@ package elgamal
 import (
 	"fmt"
 	"slices"
+
+	"referendum/internal/base/bulk"
 )
 
 // A Sum is the ciphertexts of some ballots, added up: R, and then each Cⱼ.
@@ -22,16 +24,34 @@ func (s Sum) Choices() int { return max(len(s)/size-1, 0) }
 
 // Add adds up one or more sums for the same key.
 func Add(sums ...Sum) (Sum, error) {
-	t := emptyTotal(sums[0].Choices())
+	var encoded []bulk.Encoded
+	choices := sums[0].Choices()
 	for _, sum := range sums {
-		points, err := decodeSum(sum, len(t)-1)
-		if err != nil {
-			return nil, err
+		if len(sum) != SumSize(choices) {
+			return nil, errSum
 		}
-		t.add(points)
+		encoded = appendEach(encoded, sum)
 	}
-	return t.encode(), nil
+	list, bad := bulk.Decode(encoded)
+	if bad != nil {
+		return nil, errSum
+	}
+	return sumsOf(list, choices, len(sums), func(i int) int { return i * (1 + choices) }), nil
 }
+
+// sumsOf adds up n ciphertexts, given where each begins in a list.
+func sumsOf(list bulk.List, choices, n int, first func(int) int) Sum {
+	sets := make([][]int, 1+choices)
+	for j := range sets {
+		sets[j] = make([]int, n)
+		for i := range n {
+			sets[j][i] = first(i) + j
+		}
+	}
+	return appendAll(nil, list.Sums(sets...))
+}
+
+var errSum = fmt.Errorf("the encrypted sum is %w", ErrFalse)
 
 func decodeSum(sum Sum, choices int) ([]*point, error) {
 	if len(sum) == SumSize(choices) {
@@ -39,24 +59,5 @@ func decodeSum(sum Sum, choices int) ([]*point, error) {
 			return points, nil
 		}
 	}
-	return nil, fmt.Errorf("the encrypted sum is %w", ErrFalse)
+	return nil, errSum
 }
-
-// A total is a Sum that is still being added to.
-type total []*point
-
-func emptyTotal(choices int) total {
-	t := make(total, 1+choices)
-	for i := range t {
-		t[i] = identity()
-	}
-	return t
-}
-
-func (t total) add(ciphertext []*point) {
-	for i, p := range t {
-		p.Add(p, ciphertext[i])
-	}
-}
-
-func (t total) encode() Sum { return appendPoints(nil, t...) }

@@ -3,57 +3,70 @@ package elgamal
 import (
 	"crypto/rand"
 	"slices"
+
+	"referendum/internal/base/bulk"
 )
+
+// factorSize is the length of the random factor by which an equation is weighted. Its
+// top two bits are cleared, which saves a window.
+const factorSize = 16
 
 // A claim is a ballot's three equations, added up with random factors.
 type claim struct {
-	index  int
-	points []*point
+	index  int      // among the ballots
+	first  int      // the position of its first point in the list
 	own    []number // the factor of each of its points
 	shared []number // on the other side: of G, each Yⱼ, and the generators
+}
+
+// A verifier holds the decoded points of some ballots, after those that they share.
+type verifier struct {
+	list   bulk.List
+	shared int // how many those are
+	true   []claim
+	bad    []int
 }
 
 // Verify checks ballots together, for much less than checking each. It returns the
 // sum of the true ones, and the positions of the false ones in ascending order.
 func (k *Key) Verify(ballots []Ballot) (sum Sum, bad []int) {
-	var claims []claim
+	n, points := k.Choices(), ballotPoints(k.Choices())
+	v := verifier{shared: len(k.shared())}
+	encoded := append(make([]bulk.Encoded, 0, v.shared+len(ballots)*points), k.shared()...)
+	numbers, random := make([]number, len(ballots)*(points+v.shared)), make([]byte, len(ballots)*3*factorSize)
+	rand.Read(random)
+	claims := make([]claim, 0, len(ballots))
 	for i, b := range ballots {
-		if c, ok := k.claimOf(b); ok {
-			c.index = i
-			claims = append(claims, c)
+		room := numbers[i*(points+v.shared):]
+		c := claim{index: i, first: len(encoded), own: room[:points], shared: room[points:][:v.shared]}
+		if len(b) == BallotSize(n) && k.weigh(&c, b, random[i*3*factorSize:]) {
+			claims, encoded = append(claims, c), appendEach(encoded, b[:points*size])
 		} else {
-			bad = append(bad, i)
+			v.bad = append(v.bad, i)
 		}
 	}
-	total := emptyTotal(k.Choices())
-	var search func([]claim)
-	search = func(claims []claim) {
-		switch {
-		case len(claims) == 0:
-		case k.holds(claims):
-			for _, c := range claims {
-				total.add(c.points)
-			}
-		case len(claims) == 1:
-			bad = append(bad, claims[0].index)
-		default:
-			search(claims[:len(claims)/2])
-			search(claims[len(claims)/2:])
+	var noPoints []int
+	v.list, noPoints = bulk.Decode(encoded)
+	claims = slices.DeleteFunc(claims, func(c claim) bool {
+		next, _ := slices.BinarySearch(noPoints, c.first)
+		broken := next < len(noPoints) && noPoints[next] < c.first+points
+		if broken {
+			v.bad = append(v.bad, c.index)
 		}
-	}
-	search(claims)
-	slices.Sort(bad)
-	return total.encode(), bad
+		return broken
+	})
+	v.search(claims)
+	slices.Sort(v.bad)
+	return sumsOf(v.list, n, len(v.true), func(i int) int { return v.true[i].first }), v.bad
 }
 
-func (k *Key) claimOf(b Ballot) (c claim, ok bool) {
+// weigh works out a claim's factors. It reports false if a number is not reduced.
+func (k *Key) weigh(c *claim, b Ballot, random []byte) bool {
 	n := k.Choices()
-	if len(b) != BallotSize(n) {
-		return c, false
-	}
-	f := make([]number, n)
-	if c.points, ok = decodePoints(b[:ballotPoints(n)*size]); !ok || !decodeNumbers(f, b[ballotPoints(n)*size:]) {
-		return c, false
+	var room [MaxChoices]number
+	f := room[:n]
+	if !decodeNumbers(f, b[ballotPoints(n)*size:]) {
+		return false
 	}
 	w, weight := k.weight(b)
 	e, z := k.challenge(weight, b), f[0]
@@ -62,13 +75,13 @@ func (k *Key) claimOf(b Ballot) (c claim, ok bool) {
 		f[0].Sub(&f[0], &f[j])
 	}
 
-	c.own, c.shared = make([]number, ballotPoints(n)), make([]number, 2+3*n)
 	onR, onC, onT, factors := &c.own[0], c.own[1:], &c.own[1+n], c.own[2+n:]
 	onG, onY, onH, onKL := &c.shared[0], c.shared[1:], &c.shared[1+n], c.shared[2+n:]
 	for i := range factors {
-		var random [size]byte
-		rand.Read(random[:size/2])
-		factors[i] = numberOf(random)
+		var short [size]byte
+		copy(short[:factorSize], random[i*factorSize:])
+		short[factorSize-1] >>= 2
+		factors[i] = numberOf(short)
 	}
 	first, second, third := &factors[0], factors[1], &factors[2]
 	onR.Mul(first, &e)
@@ -77,29 +90,45 @@ func (k *Key) claimOf(b Ballot) (c claim, ok bool) {
 	onH.Mul(third, &z)
 	for j := range f {
 		var x number
+		if j > 0 {
+			second.Mul(&second, &w)
+		}
 		onC[j].Mul(&second, &e)
 		onY[j].Mul(&second, &z)
 		onG.Add(onG, x.Mul(&second, &f[j]))
-		second.Mul(&second, &w)
 		onKL[2*j].Mul(third, &f[j])
 		onKL[2*j+1].Mul(&onKL[2*j], x.Sub(&e, &f[j]))
 	}
-	return c, true
+	return true
 }
 
-func (k *Key) holds(claims []claim) bool {
-	points := slices.Concat([]*point{base}, k.points, generators(k.Choices()))
-	factors := make([]*number, len(points))
-	for i := range factors {
-		factors[i] = new(number)
+// search sorts claims into the true and the false, by halves.
+func (v *verifier) search(claims []claim) {
+	switch {
+	case len(claims) == 0:
+	case v.holds(claims):
+		v.true = append(v.true, claims...)
+	case len(claims) == 1:
+		v.bad = append(v.bad, claims[0].index)
+	default:
+		v.search(claims[:len(claims)/2])
+		v.search(claims[len(claims)/2:])
 	}
-	for _, c := range claims {
-		for i := range c.shared {
-			factors[i].Sub(factors[i], &c.shared[i])
+}
+
+func (v *verifier) holds(claims []claim) bool {
+	shared, points := make([]number, v.shared), len(claims[0].own)
+	terms := make([]bulk.Term, 0, len(shared)+len(claims)*points)
+	for i := range shared {
+		for _, c := range claims {
+			shared[i].Sub(&shared[i], &c.shared[i])
 		}
-		for i, p := range c.points {
-			points, factors = append(points, p), append(factors, &c.own[i])
+		terms = append(terms, bulk.Term{At: i, Scalar: &shared[i]})
+	}
+	for i := range points { // so that the short factors stand together
+		for _, c := range claims {
+			terms = append(terms, bulk.Term{At: c.first + i, Scalar: &c.own[i]})
 		}
 	}
-	return new(point).MultiscalarMulVartime(factors, points).IsIdentity()
+	return v.list.Combine(terms) == bulk.Encoded{}
 }

@@ -1,9 +1,13 @@
 package sig
 
 import (
-	"sync"
+	"crypto/rand"
+	"crypto/sha512"
 
-	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+	"github.com/oasisprotocol/curve25519-voi/curve"
+	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
+
+	"referendum/internal/base/bulk"
 )
 
 // A Batch checks many signatures for less than half the cost of checking each.
@@ -17,10 +21,8 @@ type claim struct {
 }
 
 // batchSpan is the most signatures in one equation. A longer one saves little,
-// and one forgery in it sends all its signatures through the slow check.
+// and has more to go through again after a forgery.
 const batchSpan = 1024
-
-var verifiers = sync.Pool{New: func() any { return ed25519.NewBatchVerifier() }}
 
 // Add queues the claim that s is k's signature of d.
 func (b *Batch) Add(k PublicKey, d Digest, s Signature) {
@@ -37,26 +39,63 @@ func (b *Batch) Verify() (bad []int) {
 	n, equations := len(b.claims), (len(b.claims)+batchSpan-1)/batchSpan
 	for e := range equations {
 		start := n * e / equations
-		for i, ok := range verify(b.claims[start : n*(e+1)/equations]) {
-			if !ok {
-				bad = append(bad, start+i)
-			}
-		}
+		bad = appendFalse(bad, b.claims[start:n*(e+1)/equations], start)
 	}
 	b.claims = b.claims[:0]
 	return bad
 }
 
-func verify(span []claim) (valid []bool) {
-	if c := &span[0]; len(span) == 1 {
-		return []bool{c.key.Verify(c.digest, c.signature)} // a quarter less than an equation of one
+// appendFalse appends the positions of the false claims of a span that begins at start.
+func appendFalse(bad []int, span []claim, start int) []int {
+	switch half := len(span) / 2; {
+	case len(span) > 1 && allTrue(span): // one alone is quicker by itself
+	case len(span) > fewClaims:
+		bad = appendFalse(appendFalse(bad, span[:half], start), span[half:], start+half)
+	default:
+		for i, c := range span {
+			if !c.key.Verify(c.digest, c.signature) {
+				bad = append(bad, start+i)
+			}
+		}
 	}
-	v := verifiers.Get().(*ed25519.BatchVerifier)
-	defer verifiers.Put(v)
-	v.Reset().ForceNoPublicKeyExpansion()
-	for i := range span {
-		v.Add(span[i].key[:], span[i].digest[:], span[i].signature[:])
-	}
-	_, valid = v.Verify(nil)
-	return valid
+	return bad
 }
+
+// fewClaims are checked one by one once they have failed together.
+const fewClaims = 16
+
+// allTrue adds up the claims' equations R + k·A − S·B = 0, each with a random factor of 126 bits.
+func allTrue(span []claim) bool {
+	const factorSize = 16
+	n := len(span)
+	points, scalars := make([]bulk.Encoded, 1+2*n), make([]scalar.Scalar, 1+2*n) // B, each A, each R
+	points[0] = *curve.ED25519_BASEPOINT_COMPRESSED
+	random := make([]byte, n*factorSize)
+	rand.Read(random)
+	for i := range span {
+		c, k, factor := &span[i], &scalars[1+i], &scalars[1+n+i]
+		var s scalar.Scalar
+		if _, err := s.SetCanonicalBytes(c.signature[32:]); err != nil || smallOrder[c.key] {
+			return false
+		}
+		points[1+i], points[1+n+i] = c.key, bulk.Encoded(c.signature[:])
+		var short [32]byte
+		copy(short[:factorSize], random[i*factorSize:])
+		short[factorSize-1] >>= 2
+		hash := sha512.Sum512(append(append(append(make([]byte, 0, 96), c.signature[:32]...), c.key[:]...), c.digest[:]...))
+		_, _ = factor.SetBits(short[:]) // both fail only for another length
+		_, _ = k.SetBytesModOrderWide(hash[:])
+		k.Mul(k, factor)
+		scalars[0].Sub(&scalars[0], s.Mul(&s, factor))
+	}
+	return bulk.Cancel(points, scalars)
+}
+
+// smallOrder has the canonical encodings of the points that are no key.
+var smallOrder = func() map[PublicKey]bool {
+	keys := map[PublicKey]bool{}
+	for _, p := range curve.EIGHT_TORSION {
+		keys[PublicKey(*new(curve.CompressedEdwardsY).SetEdwardsPoint(p))] = true
+	}
+	return keys
+}()

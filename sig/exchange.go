@@ -3,6 +3,8 @@ package sig
 import (
 	circl "github.com/cloudflare/circl/dh/x25519"
 	"github.com/oasisprotocol/curve25519-voi/primitives/x25519"
+
+	"referendum/internal/base/bulk"
 )
 
 // An ExchangeKey is an X25519 public key.
@@ -40,6 +42,9 @@ func (e *Exchange) Agree(peer ExchangeKey) (shared [32]byte, ok bool) {
 	ok = circl.Shared((*circl.Key)(&shared), (*circl.Key)(&e.Secret), (*circl.Key)(&peer))
 	return shared, ok
 }
+
+// AgreeAll is Agree for many peers. It gives zeros for one of small order.
+func (e *Exchange) AgreeAll(peers []ExchangeKey) [][32]byte { return bulk.X25519(e.Secret, peers) }
 
 // Clamp returns an X25519 secret with the bits fixed that X25519 ignores
 // (RFC 7748, section 5).

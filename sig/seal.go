@@ -76,6 +76,18 @@ func (e *Exchange) CipherOf(sealed []byte) Cipher {
 	return cipherOf(ephemeral, e.Public, agreed)
 }
 
+// CiphersOf is CipherOf for many texts, and several times as quick where the processor allows.
+func (e *Exchange) CiphersOf(sealed [][]byte) []Cipher {
+	ephemerals, ciphers := make([]ExchangeKey, len(sealed)), make([]Cipher, len(sealed))
+	for i := range sealed {
+		copy(ephemerals[i][:], sealed[i])
+	}
+	for i, agreed := range e.AgreeAll(ephemerals) {
+		ciphers[i] = cipherOf(ephemerals[i], e.Public, agreed)
+	}
+	return ciphers
+}
+
 // Open opens a text that was sealed for e.
 func (e *Exchange) Open(context Digest, sealed []byte) ([]byte, bool) {
 	return e.CipherOf(sealed).Open(context, sealed)

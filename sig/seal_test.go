@@ -66,3 +66,16 @@ func TestFreshKeyOfSmallOrderAgreesOnZeros(t *testing.T) {
 		}
 	}
 }
+
+func TestManyCiphersAreThoseOfEach(t *testing.T) {
+	e, random := NewExchange([32]byte{1}), rand.Reader
+	sealed := [][]byte{nil, make([]byte, SealOverhead)}
+	for range 35 {
+		sealed = append(sealed, NewSealer(random, e.Public).Seal(Digest{}, nil))
+	}
+	for i, cipher := range e.CiphersOf(sealed) {
+		if cipher != e.CipherOf(sealed[i]) {
+			t.Errorf("text %d has another cipher", i)
+		}
+	}
+}

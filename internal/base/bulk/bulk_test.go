@@ -1,0 +1,189 @@
+package bulk
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"testing"
+
+	"github.com/oasisprotocol/curve25519-voi/curve"
+	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
+
+	"referendum/internal/base/bulk/ifma"
+	"referendum/internal/base/must"
+)
+
+// same returns what both forms give.
+func same[T any](t testing.TB, what string, compute func() T) T {
+	t.Helper()
+	defer func() { tuned = ifma.Supported }()
+	got := compute()
+	tuned = false
+	if want := compute(); !reflect.DeepEqual(got, want) {
+		t.Fatalf("%s: the tuned form gives %x, and the plain one %x", what, any(got), any(want))
+	}
+	return got
+}
+
+type source struct{ *rand.ChaCha8 }
+
+func newSource(seed int) source { return source{rand.NewChaCha8([32]byte{byte(seed)})} }
+
+func (s source) bytes() (b Encoded) {
+	_, _ = s.Read(b[:])
+	return b
+}
+
+func (s source) point() *curve.RistrettoPoint {
+	return must.Get(new(curve.RistrettoPoint).SetRandom(s))
+}
+
+// scalar has any length, and often long runs of one digit.
+func (s source) scalar() *scalar.Scalar {
+	b := s.bytes()
+	switch s.Uint64() % 6 {
+	case 0:
+		clear(b[s.Uint64()%32:])
+	case 1:
+		b = Encoded(slices.Repeat([]byte{[]byte{0x77, 0x88, 0xff, 0x80}[b[0]%4]}, 32))
+		b[31] &= 15
+	case 2:
+		return new(scalar.Scalar).Neg(scalar.NewFromUint64(uint64(b[0] % 3)))
+	}
+	return must.Get(scalar.NewFromBytesModOrder(b[:]))
+}
+
+// awkward returns numbers near 0, p and 2²⁵⁵, with and without the top bit, numbers whose
+// limbs are full or empty, and the points of small order.
+func awkward() (all []Encoded) {
+	for low := range byte(40) {
+		high := Encoded(slices.Repeat([]byte{0xff}, 32))
+		high[0], high[31] = 0xff-low, 0x7f
+		all = append(all, Encoded{low}, high)
+	}
+	for limbs := range 32 {
+		var b Encoded
+		for bit := 1; bit < 255; bit++ {
+			b[bit/8] |= byte(limbs>>(bit/51)&1) << (bit % 8)
+		}
+		all = append(all, b)
+	}
+	for _, p := range curve.EIGHT_TORSION {
+		all = append(all, *new(curve.CompressedEdwardsY).SetEdwardsPoint(p), *new(curve.MontgomeryPoint).SetEdwards(p))
+	}
+	for _, b := range slices.Clone(all) {
+		b[31] ^= 0x80
+		all = append(all, b)
+	}
+	return all
+}
+
+// checkEncodings puts any bytes through every function that decodes.
+func checkEncodings(t testing.TB, encoded []Encoded, secret Encoded) {
+	var each [][]int
+	for i := range encoded {
+		each = append(each, []int{i}, []int{i, i, 0})
+	}
+	same(t, "decoding", func() []any {
+		l, bad := Decode(encoded)
+		return []any{bad, l.Sums(each...)}
+	})
+	same(t, "X25519", func() []Encoded { return X25519(secret, encoded) })
+	for _, e := range encoded {
+		one, minus := *scalar.One(), *new(scalar.Scalar).Neg(scalar.One())
+		same(t, fmt.Sprintf("Ed25519 point %x", e), func() []bool {
+			return []bool{Cancel([]Encoded{e, e}, []scalar.Scalar{one, minus}), Cancel([]Encoded{e}, []scalar.Scalar{one})}
+		})
+	}
+}
+
+func TestBothFormsReadEveryEncodingAlike(t *testing.T) {
+	s, encoded := newSource(0), awkward()
+	for range 500 {
+		even := s.bytes()
+		even[0], even[31] = even[0]&^1, even[31]&127
+		encoded = append(encoded, s.bytes(), even, encode(s.point()))
+	}
+	checkEncodings(t, encoded, s.bytes())
+}
+
+func FuzzBothFormsAgree(f *testing.F) {
+	f.Add(append(curve.RISTRETTO_BASEPOINT_COMPRESSED[:], curve.ED25519_BASEPOINT_COMPRESSED[:]...))
+	f.Fuzz(func(t *testing.T, b []byte) {
+		var encoded []Encoded
+		for chunk := range slices.Chunk(append(b, make([]byte, 32-len(b)%32)...), 32) {
+			encoded = append(encoded, Encoded(chunk))
+		}
+		checkEncodings(t, encoded, encoded[0])
+	})
+}
+
+func TestBothFormsCombineAlike(t *testing.T) {
+	for n := range 70 {
+		s := newSource(n)
+		points := []*curve.RistrettoPoint{new(curve.RistrettoPoint).Identity(), s.point(), s.point()}
+		var terms []Term
+		var set []int
+		var multiples []Multiple
+		for i := range n {
+			points, set = append(points, s.point()), append(set, int(s.Uint64()%uint64(len(points))))
+			terms = append(terms, Term{set[i], s.scalar()})
+			multiples = append(multiples, Multiple{NewFixed(points[set[i]]), terms[i].Scalar, false})
+		}
+		public := same(t, "a combination", func() Encoded { return ListOf(points...).Combine(terms) })
+		same(t, "a sum", func() []Encoded { return ListOf(points...).Sums(set) })
+		more := []Multiple{{Base, s.scalar(), false}, {NewFixed(points[1]), scalar.NewFromUint64(uint64(n % 2)), true}}
+		if secret := same(t, "a secret combination", func() []Encoded { return CombineSecret(multiples, more) }); secret[0] != public {
+			t.Fatalf("%d terms give another point in secret", n)
+		}
+	}
+}
+
+func TestPointsCancelUpToSmallOrder(t *testing.T) {
+	for n := range 40 {
+		s, total := newSource(n), new(curve.EdwardsPoint).Set(curve.EIGHT_TORSION[n%8])
+		var encoded []Encoded
+		var scalars []scalar.Scalar
+		for range n {
+			p, x := new(curve.EdwardsPoint).MulBasepoint(curve.ED25519_BASEPOINT_TABLE, s.scalar()), s.scalar()
+			total.Sub(total, new(curve.EdwardsPoint).Mul(p.Add(p, curve.EIGHT_TORSION[s.Uint64()%8]), x))
+			encoded, scalars = append(encoded, *new(curve.CompressedEdwardsY).SetEdwardsPoint(p)), append(scalars, *x)
+		}
+		encoded, scalars = append(encoded, *new(curve.CompressedEdwardsY).SetEdwardsPoint(total)), append(scalars, *scalar.One())
+		if !same(t, "cancelling", func() bool { return Cancel(encoded, scalars) }) {
+			t.Errorf("%d points do not cancel", n)
+		}
+		if same(t, "one more", func() bool {
+			return Cancel(append(encoded, *curve.ED25519_BASEPOINT_COMPRESSED), append(scalars, *scalar.One()))
+		}) {
+			t.Errorf("%d points cancel with the base point", n)
+		}
+	}
+}
+
+// Each figure is for one point. A product of eight lanes takes 25 cycles of a Zen 5's two
+// multipliers, and a square 15. So at 4 GHz the limits are 0.14 µs to decode, 0.45 to
+// combine, and 1.5 for X25519.
+func BenchmarkEachPoint(b *testing.B) {
+	const n = 800
+	s, encoded, terms := newSource(0), make([]Encoded, n), make([]Term, n)
+	for i := range n {
+		encoded[i], terms[i] = encode(s.point()), Term{i, must.Get(new(scalar.Scalar).SetRandom(s))}
+	}
+	defer func() { tuned = ifma.Supported }()
+	for _, tuned = range slices.Compact([]bool{false, ifma.Supported}) {
+		measure := func(name string, work func()) {
+			b.Run(fmt.Sprint(name, "/tuned=", tuned), func(b *testing.B) {
+				for b.Loop() {
+					work()
+				}
+				b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*n), "ns/point")
+			})
+		}
+		l, _ := Decode(encoded)
+		measure("decode", func() { Decode(encoded) })
+		measure("combine", func() { l.Combine(terms) })
+		measure("x25519", func() { X25519(encoded[0], encoded) })
+	}
+}

@@ -1,0 +1,30 @@
+package ifma
+
+import "golang.org/x/sys/cpu"
+
+// Supported reports whether this processor can run the package.
+var Supported = cpu.X86.HasAVX512IFMA && cpu.X86.HasAVX512DQ
+
+//go:noescape
+func mulEach(out, a, b *element, count int)
+
+//go:noescape
+func addEach(out, a, b *element, count int)
+
+//go:noescape
+func subEach(out, a, b *element, count int)
+
+//go:noescape
+func squareEach(first, last *element, times int)
+
+//go:noescape
+func addPrepared(p *points, r *room, q *prepared)
+
+//go:noescape
+func addMultiple(p *points, r *room, t *table, d *digits)
+
+//go:noescape
+func double(p *points, r *room, times int)
+
+//go:noescape
+func ladder(s *rungs, swaps *[256]byte)

@@ -1,0 +1,17 @@
+//go:build !amd64
+
+package ifma
+
+// Supported reports whether this processor can run the package.
+const Supported = false
+
+const unsupported = "ifma: not on this processor"
+
+func mulEach(_, _, _ *element, _ int)             { panic(unsupported) }
+func addEach(_, _, _ *element, _ int)             { panic(unsupported) }
+func subEach(_, _, _ *element, _ int)             { panic(unsupported) }
+func squareEach(_, _ *element, _ int)             { panic(unsupported) }
+func addPrepared(*points, *room, *prepared)       { panic(unsupported) }
+func addMultiple(*points, *room, *table, *digits) { panic(unsupported) }
+func double(*points, *room, int)                  { panic(unsupported) }
+func ladder(*rungs, *[256]byte)                   { panic(unsupported) }
