@@ -54,10 +54,12 @@ func (s Secret) Token() [32]byte {
 	return bulk.CombineSecret([]bulk.Multiple{times(new(s.r()), bulk.Base)})[0]
 }
 
-func times(x *number, p *bulk.Fixed) bulk.Multiple { return bulk.Multiple{Of: p, Scalar: x} }
+func times(x *number, p *bulk.Fixed) bulk.Multiple { return bulk.Multiple{Of: p, Scalar: scalarOf(x)} }
 
 // once is times for an x that is 0 or 1.
-func once(x *number, p *bulk.Fixed) bulk.Multiple { return bulk.Multiple{Of: p, Scalar: x, Bit: true} }
+func once(x *number, p *bulk.Fixed) bulk.Multiple {
+	return bulk.Multiple{Of: p, Scalar: scalarOf(x), Bit: true}
+}
 
 // generators returns H, K₀, L₀, K₁, L₁ and so on, for so many choices.
 func generators(choices int) []*bulk.Fixed {
@@ -91,7 +93,7 @@ func (k *Key) Encrypt(secret Secret, choice int) Ballot {
 	r := secret.r()
 	m, ciphertext := make([]number, k.Choices()), [][]bulk.Multiple{{times(&r, bulk.Base)}}
 	for j, y := range k.points {
-		m[j].SetUint64(uint64(subtle.ConstantTimeEq(int32(j), int32(choice))))
+		m[j] = *small(uint64(subtle.ConstantTimeEq(int32(j), int32(choice))))
 		ciphertext = append(ciphertext, []bulk.Multiple{times(&r, y), once(&m[j], bulk.Base)})
 	}
 	return k.prove(appendAll(make(Ballot, 0, BallotSize(len(m))), bulk.CombineSecret(ciphertext...)), &r, m, once)
@@ -105,28 +107,28 @@ func (k *Key) prove(b Ballot, r *number, m []number, timesM func(*number, *bulk.
 	s, t := hashNumber(seed, "ballot nonce", []byte{0}), make([]number, len(m))
 	for j := 1; j < len(t); j++ {
 		t[j] = hashNumber(seed, "ballot nonce", []byte{byte(j)})
-		t[0].Sub(&t[0], &t[j])
+		t[0].Subtract(&t[0], &t[j])
 	}
 
 	// T and U are the terms with e, and without, of the third equation's right side.
-	all, one, power, onG := generators(len(m)), new(number).One(), new(number).One(), new(number)
+	all, one, power, onG := generators(len(m)), small(1), small(1), new(number)
 	inT, inU := []bulk.Multiple{times(r, all[0])}, []bulk.Multiple{times(&s, all[0])}
-	inB := []bulk.Multiple{times(onG, bulk.Base)}
+	var inB []bulk.Multiple
 	for j := range m {
-		cross, square := new(number).Add(&m[j], &m[j]), new(number).Mul(&t[j], &t[j])
-		inT = append(inT, timesM(&m[j], all[1+2*j]), times(cross.Mul(&t[j], cross.Sub(one, cross)), all[2+2*j]))
-		inU = append(inU, times(&t[j], all[1+2*j]), times(square.Neg(square), all[2+2*j]))
-		inB = append(inB, times(new(number).Mul(power, &s), k.points[j]))
-		onG.Add(onG, new(number).Mul(power, &t[j]))
-		power.Mul(power, &w)
+		cross, square := new(number).Add(&m[j], &m[j]), new(number).Multiply(&t[j], &t[j])
+		inT = append(inT, timesM(&m[j], all[1+2*j]), times(cross.Multiply(&t[j], cross.Subtract(one, cross)), all[2+2*j]))
+		inU = append(inU, times(&t[j], all[1+2*j]), times(square.Negate(square), all[2+2*j]))
+		inB = append(inB, times(new(number).Multiply(power, &s), k.points[j]))
+		onG.Add(onG, new(number).Multiply(power, &t[j]))
+		power.Multiply(power, &w)
 	}
-	b = appendAll(b, bulk.CombineSecret(inT, []bulk.Multiple{times(&s, bulk.Base)}, inB, inU))
+	b = appendAll(b, bulk.CombineSecret(inT, []bulk.Multiple{times(&s, bulk.Base)}, append(inB, times(onG, bulk.Base)), inU))
 
 	e := k.challenge(weight, b)
 	var response number
-	b = appendNumber(b, response.Add(&s, response.Mul(&e, r)))
+	b = appendNumber(b, response.Add(&s, response.Multiply(&e, r)))
 	for j := 1; j < len(m); j++ {
-		b = appendNumber(b, response.Add(&t[j], response.Mul(&e, &m[j])))
+		b = appendNumber(b, response.Add(&t[j], response.Multiply(&e, &m[j])))
 	}
 	return b
 }
@@ -141,7 +143,7 @@ func (k *Key) Open(b Ballot, secret Secret) (choice int, ok bool) {
 	cs, ok := decodePoints(b[size:SumSize(k.Choices())])
 	r, ones, zeros := secret.r(), 0, 0
 	for j, c := range cs {
-		c.Sub(c, new(point).Mul(k.points[j].Point, &r))
+		c.Sub(c, new(point).Mul(k.points[j].Point, factor(&r)))
 		chosen := c.Equal(base)
 		choice, ones, zeros = choice+j*chosen, ones+chosen, zeros+c.Equal(identity())
 	}

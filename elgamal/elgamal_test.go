@@ -91,7 +91,7 @@ func (q question) plainSum(secret Secret, counts []number) Sum {
 	r := secret.r()
 	sum := appendPoints(nil, timesBase(&r))
 	for j, y := range q.points {
-		sum = appendPoints(sum, new(point).Add(new(point).Mul(y.Point, &r), timesBase(&counts[j])))
+		sum = appendPoints(sum, new(point).Add(new(point).Mul(y.Point, factor(&r)), timesBase(&counts[j])))
 	}
 	return sum
 }
@@ -99,8 +99,8 @@ func (q question) plainSum(secret Secret, counts []number) Sum {
 func numbers(values ...int64) []number {
 	xs := make([]number, len(values))
 	for i, v := range values {
-		if xs[i].SetUint64(uint64(max(v, -v))); v < 0 {
-			xs[i].Neg(&xs[i])
+		if xs[i] = *small(uint64(max(v, -v))); v < 0 {
+			xs[i].Negate(&xs[i])
 		}
 	}
 	return xs

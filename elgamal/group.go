@@ -2,8 +2,10 @@ package elgamal
 
 import (
 	"crypto/sha512"
+	"encoding/binary"
 	"errors"
 
+	"filippo.io/edwards25519"
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 
@@ -16,7 +18,7 @@ var ErrFalse = errors.New("false")
 
 type (
 	point  = curve.RistrettoPoint
-	number = scalar.Scalar // modulo the group's order
+	number = edwards25519.Scalar // modulo the group's order; it multiplies in a third of the time that voi's takes
 )
 
 // size is the length of an encoded point or number.
@@ -32,8 +34,22 @@ func hashNumber(scope [32]byte, purpose sig.Purpose, parts ...[]byte) number {
 
 func numberOf(digest sig.Digest) (x number) {
 	digest[size-1] &= 0x0f
-	_, _ = x.SetBits(digest[:]) // it fails only for another length
+	_, _ = x.SetCanonicalBytes(digest[:]) // it is below the order
 	return x
+}
+
+func small(n uint64) *number {
+	var b [size]byte
+	binary.LittleEndian.PutUint64(b[:], n)
+	return new(numberOf(b))
+}
+
+func scalarOf(x *number) bulk.Scalar { return bulk.Scalar(x.Bytes()) }
+
+// factor returns x as the library of points takes it.
+func factor(x *number) *scalar.Scalar {
+	s, _ := scalar.NewFromBits(x.Bytes()) // it fails only for another length
+	return s
 }
 
 // hashPoint hashes to a point whose logarithm nobody knows.
@@ -47,7 +63,7 @@ func identity() *point { return new(point).Identity() }
 
 // timesBase returns x·G, in constant time.
 func timesBase(x *number) *point {
-	return new(point).MulBasepoint(curve.RISTRETTO_BASEPOINT_TABLE, x)
+	return new(point).MulBasepoint(curve.RISTRETTO_BASEPOINT_TABLE, factor(x))
 }
 
 func encode(p *point) (encoded curve.CompressedRistretto) {
@@ -78,11 +94,7 @@ func appendAll(b []byte, encoded []bulk.Encoded) []byte {
 	return b
 }
 
-func appendNumber(b []byte, x *number) []byte {
-	var encoded [size]byte
-	_ = x.ToBytes(encoded[:]) // it fails only for another length
-	return append(b, encoded[:]...)
-}
+func appendNumber(b []byte, x *number) []byte { return append(b, x.Bytes()...) }
 
 // decodePoints reports false unless b is canonical encodings, end to end.
 func decodePoints(b []byte) ([]*point, bool) {

@@ -1,6 +1,10 @@
 package elgamal
 
-import "referendum/sig"
+import (
+	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
+
+	"referendum/sig"
+)
 
 // Parts and shares have the same proof: that one secret xⱼ gives each point Xⱼ = xⱼ·G
 // and, for a share, also Dⱼ = xⱼ·R. It is Schnorr's, or Chaum and Pedersen's, for all
@@ -16,14 +20,14 @@ func (p *SecretPart) appendProof(b []byte, statement sig.Digest, r *point) []byt
 		nonces[j] = hashNumber(p.seed, "key nonce", statement[:], []byte{byte(j)})
 		committed = appendPoints(committed, timesBase(&nonces[j]))
 		if r != nil {
-			committed = appendPoints(committed, new(point).Mul(r, &nonces[j]))
+			committed = appendPoints(committed, new(point).Mul(r, factor(&nonces[j])))
 		}
 	}
 	e := hashNumber(statement, "key challenge", committed)
 	b = appendNumber(b, &e)
 	for j := range nonces {
 		var z number
-		b = appendNumber(b, z.Add(&nonces[j], z.Mul(&e, &p.secrets[j])))
+		b = appendNumber(b, z.Add(&nonces[j], z.Multiply(&e, &p.secrets[j])))
 	}
 	return b
 }
@@ -34,13 +38,13 @@ func proofHolds(proof []byte, statement sig.Digest, xs []*point, r *point, ds []
 	if !decodeNumbers(numbers, proof) {
 		return false
 	}
-	minusE := new(number).Neg(&numbers[0])
+	minusE := factor(new(number).Negate(&numbers[0]))
 	var committed []byte
 	for j, x := range xs {
-		z := &numbers[1+j]
+		z := factor(&numbers[1+j])
 		committed = appendPoints(committed, new(point).DoubleScalarMulBasepointVartime(minusE, x, z))
 		if r != nil {
-			committed = appendPoints(committed, new(point).MultiscalarMulVartime([]*number{z, minusE}, []*point{r, ds[j]}))
+			committed = appendPoints(committed, new(point).MultiscalarMulVartime([]*scalar.Scalar{z, minusE}, []*point{r, ds[j]}))
 		}
 	}
 	e := hashNumber(statement, "key challenge", committed)

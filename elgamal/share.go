@@ -25,7 +25,7 @@ func (p *SecretPart) Share(context sig.Digest, sum Sum) (Share, error) {
 	}
 	var share Share
 	for j := range p.secrets {
-		share = appendPoints(share, new(point).Mul(points[0], &p.secrets[j]))
+		share = appendPoints(share, new(point).Mul(points[0], factor(&p.secrets[j])))
 	}
 	return p.appendProof(share, sharing(p.context, p.points, context, sum, share), points[0]), nil
 }
@@ -96,7 +96,7 @@ func (k *Key) CheckCounts(context sig.Digest, sum Sum, counts []uint64, office, 
 		return err
 	}
 	for j, p := range plain {
-		if len(counts) != len(plain) || p.Equal(timesBase(new(number).SetUint64(counts[j]))) != 1 {
+		if len(counts) != len(plain) || p.Equal(timesBase(small(counts[j]))) != 1 {
 			return fmt.Errorf("the count of choice number %d is %w: the sum decrypts to another", j, ErrFalse)
 		}
 	}

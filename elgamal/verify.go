@@ -72,7 +72,7 @@ func (k *Key) weigh(c *claim, b Ballot, random []byte) bool {
 	e, z := k.challenge(weight, b), f[0]
 	f[0] = e
 	for j := 1; j < n; j++ {
-		f[0].Sub(&f[0], &f[j])
+		f[0].Subtract(&f[0], &f[j])
 	}
 
 	onR, onC, onT, factors := &c.own[0], c.own[1:], &c.own[1+n], c.own[2+n:]
@@ -84,20 +84,20 @@ func (k *Key) weigh(c *claim, b Ballot, random []byte) bool {
 		factors[i] = numberOf(short)
 	}
 	first, second, third := &factors[0], factors[1], &factors[2]
-	onR.Mul(first, &e)
-	onG.Mul(first, &z)
-	onT.Mul(third, &e)
-	onH.Mul(third, &z)
+	onR.Multiply(first, &e)
+	onG.Multiply(first, &z)
+	onT.Multiply(third, &e)
+	onH.Multiply(third, &z)
 	for j := range f {
 		var x number
 		if j > 0 {
-			second.Mul(&second, &w)
+			second.Multiply(&second, &w)
 		}
-		onC[j].Mul(&second, &e)
-		onY[j].Mul(&second, &z)
-		onG.Add(onG, x.Mul(&second, &f[j]))
-		onKL[2*j].Mul(third, &f[j])
-		onKL[2*j+1].Mul(&onKL[2*j], x.Sub(&e, &f[j]))
+		onC[j].Multiply(&second, &e)
+		onY[j].Multiply(&second, &z)
+		onG.Add(onG, x.Multiply(&second, &f[j]))
+		onKL[2*j].Multiply(third, &f[j])
+		onKL[2*j+1].Multiply(&onKL[2*j], x.Subtract(&e, &f[j]))
 	}
 	return true
 }
@@ -121,13 +121,13 @@ func (v *verifier) holds(claims []claim) bool {
 	terms := make([]bulk.Term, 0, len(shared)+len(claims)*points)
 	for i := range shared {
 		for _, c := range claims {
-			shared[i].Sub(&shared[i], &c.shared[i])
+			shared[i].Subtract(&shared[i], &c.shared[i])
 		}
-		terms = append(terms, bulk.Term{At: i, Scalar: &shared[i]})
+		terms = append(terms, bulk.Term{At: i, Scalar: scalarOf(&shared[i])})
 	}
 	for i := range points { // so that the short factors stand together
 		for _, c := range claims {
-			terms = append(terms, bulk.Term{At: c.first + i, Scalar: &c.own[i]})
+			terms = append(terms, bulk.Term{At: c.first + i, Scalar: scalarOf(&c.own[i])})
 		}
 	}
 	return v.list.Combine(terms) == bulk.Encoded{}

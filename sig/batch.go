@@ -4,8 +4,8 @@ import (
 	"crypto/rand"
 	"crypto/sha512"
 
+	"filippo.io/edwards25519"
 	"github.com/oasisprotocol/curve25519-voi/curve"
-	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 
 	"referendum/internal/base/bulk"
 )
@@ -68,26 +68,26 @@ const fewClaims = 16
 func allTrue(span []claim) bool {
 	const factorSize = 16
 	n := len(span)
-	points, scalars := make([]bulk.Encoded, 1+2*n), make([]scalar.Scalar, 1+2*n) // B, each A, each R
+	points, scalars := make([]bulk.Encoded, 1+2*n), make([]bulk.Scalar, 1+2*n) // B, each A, each R
 	points[0] = *curve.ED25519_BASEPOINT_COMPRESSED
 	random := make([]byte, n*factorSize)
 	rand.Read(random)
+	var onBase edwards25519.Scalar
 	for i := range span {
-		c, k, factor := &span[i], &scalars[1+i], &scalars[1+n+i]
-		var s scalar.Scalar
+		c, short := &span[i], &scalars[1+n+i]
+		var s, k, factor edwards25519.Scalar
 		if _, err := s.SetCanonicalBytes(c.signature[32:]); err != nil || smallOrder[c.key] {
 			return false
 		}
-		points[1+i], points[1+n+i] = c.key, bulk.Encoded(c.signature[:])
-		var short [32]byte
 		copy(short[:factorSize], random[i*factorSize:])
 		short[factorSize-1] >>= 2
 		hash := sha512.Sum512(append(append(append(make([]byte, 0, 96), c.signature[:32]...), c.key[:]...), c.digest[:]...))
-		_, _ = factor.SetBits(short[:]) // both fail only for another length
-		_, _ = k.SetBytesModOrderWide(hash[:])
-		k.Mul(k, factor)
-		scalars[0].Sub(&scalars[0], s.Mul(&s, factor))
+		_, _ = factor.SetCanonicalBytes(short[:]) // neither can fail
+		_, _ = k.SetUniformBytes(hash[:])
+		points[1+i], points[1+n+i], scalars[1+i] = c.key, bulk.Encoded(c.signature[:]), bulk.Scalar(k.Multiply(&k, &factor).Bytes())
+		onBase.Subtract(&onBase, s.Multiply(&s, &factor))
 	}
+	scalars[0] = bulk.Scalar(onBase.Bytes())
 	return bulk.Cancel(points, scalars)
 }
 

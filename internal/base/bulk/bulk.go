@@ -10,6 +10,7 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 
 	"referendum/internal/base/bulk/ifma"
+	"referendum/internal/base/must"
 )
 
 // tuned chooses the form. GODEBUG=cpu.avx512ifma=off gives the plain one on any
@@ -18,6 +19,11 @@ var tuned = ifma.Supported
 
 // Encoded is a point's one encoding.
 type Encoded = [32]byte
+
+// A Scalar is a little-endian number below 2²⁵⁴.
+type Scalar = [32]byte
+
+func plainScalar(s *Scalar) *scalar.Scalar { return must.Get(scalar.NewFromBits(s[:])) }
 
 // A List is points of ristretto255. It is safe for concurrent use.
 type List struct {
@@ -82,7 +88,7 @@ func (l List) Sums(sets ...[]int) (sums []Encoded) {
 // A Term is the point at some position of a list, times a scalar.
 type Term struct {
 	At     int
-	Scalar *scalar.Scalar
+	Scalar Scalar
 }
 
 // Combine adds up terms whose scalars are public. It is quickest if short scalars stand together.
@@ -90,12 +96,12 @@ func (l List) Combine(terms []Term) Encoded {
 	if tuned {
 		total := ifma.Combine(len(terms),
 			func(i int) *ifma.Point { return &l.tuned[terms[i].At] },
-			func(i int) ifma.Digits { return terms[i].Scalar.ToRadix16() })
+			func(i int) *Scalar { return &terms[i].Scalar })
 		return ifma.EncodeRistretto([]ifma.Point{total})[0]
 	}
 	scalars, points := make([]*scalar.Scalar, len(terms)), make([]*curve.RistrettoPoint, len(terms))
 	for i, term := range terms {
-		scalars[i], points[i] = term.Scalar, l.plain[term.At]
+		scalars[i], points[i] = plainScalar(&term.Scalar), l.plain[term.At]
 	}
 	return encode(new(curve.RistrettoPoint).MultiscalarMulVartime(scalars, points))
 }
@@ -117,7 +123,7 @@ var Base = NewFixed(curve.RISTRETTO_BASEPOINT_POINT)
 // A Multiple is a fixed point times a secret scalar.
 type Multiple struct {
 	Of     *Fixed
-	Scalar *scalar.Scalar
+	Scalar Scalar
 	Bit    bool // it is no secret that the scalar is 0 or 1
 }
 
@@ -134,7 +140,7 @@ func CombineSecret(sets ...[]Multiple) (sums []Encoded) {
 	for i, set := range sets {
 		multiples := make([]ifma.Multiple, len(set))
 		for j, m := range set {
-			multiples[j] = ifma.Multiple{Of: m.Of.table(), Scalar: m.Scalar.ToRadix16(), Small: m.Bit}
+			multiples[j] = ifma.Multiple{Of: m.Of.table(), Scalar: m.Scalar, Bit: m.Bit}
 		}
 		totals[i] = ifma.CombineFixed(multiples)
 	}
@@ -148,12 +154,12 @@ func combineSecret(set []Multiple) *curve.RistrettoPoint {
 	for _, m := range set {
 		switch p := new(curve.RistrettoPoint).Identity(); {
 		case m.Bit:
-			p.ConditionalSelect(p, m.Of.Point, m.Scalar.Equal(scalar.One()))
+			p.ConditionalSelect(p, m.Of.Point, int(m.Scalar[0]))
 			total.Add(total, p)
 		case m.Of == Base:
-			total.Add(total, p.MulBasepoint(curve.RISTRETTO_BASEPOINT_TABLE, m.Scalar))
+			total.Add(total, p.MulBasepoint(curve.RISTRETTO_BASEPOINT_TABLE, plainScalar(&m.Scalar)))
 		default:
-			scalars, points = append(scalars, m.Scalar), append(points, m.Of.Point)
+			scalars, points = append(scalars, plainScalar(&m.Scalar)), append(points, m.Of.Point)
 		}
 	}
 	if points != nil {

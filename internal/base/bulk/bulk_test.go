@@ -40,7 +40,7 @@ func (s source) point() *curve.RistrettoPoint {
 }
 
 // scalar has any length, and often long runs of one digit.
-func (s source) scalar() *scalar.Scalar {
+func (s source) scalar() Scalar {
 	b := s.bytes()
 	switch s.Uint64() % 6 {
 	case 0:
@@ -49,9 +49,14 @@ func (s source) scalar() *scalar.Scalar {
 		b = Encoded(slices.Repeat([]byte{[]byte{0x77, 0x88, 0xff, 0x80}[b[0]%4]}, 32))
 		b[31] &= 15
 	case 2:
-		return new(scalar.Scalar).Neg(scalar.NewFromUint64(uint64(b[0] % 3)))
+		return negative(uint64(b[0] % 3))
 	}
-	return must.Get(scalar.NewFromBytesModOrder(b[:]))
+	b[31] &= 63
+	return b
+}
+
+func negative(n uint64) Scalar {
+	return Scalar(must.Get(new(scalar.Scalar).Neg(scalar.NewFromUint64(n)).MarshalBinary()))
 }
 
 // awkward returns numbers near 0, p and 2²⁵⁵, with and without the top bit, numbers whose
@@ -91,9 +96,9 @@ func checkEncodings(t testing.TB, encoded []Encoded, secret Encoded) {
 	})
 	same(t, "X25519", func() []Encoded { return X25519(secret, encoded) })
 	for _, e := range encoded {
-		one, minus := *scalar.One(), *new(scalar.Scalar).Neg(scalar.One())
+		one, minus := Scalar{1}, negative(1)
 		same(t, fmt.Sprintf("Ed25519 point %x", e), func() []bool {
-			return []bool{Cancel([]Encoded{e, e}, []scalar.Scalar{one, minus}), Cancel([]Encoded{e}, []scalar.Scalar{one})}
+			return []bool{Cancel([]Encoded{e, e}, []Scalar{one, minus}), Cancel([]Encoded{e}, []Scalar{one})}
 		})
 	}
 }
@@ -133,7 +138,7 @@ func TestBothFormsCombineAlike(t *testing.T) {
 		}
 		public := same(t, "a combination", func() Encoded { return ListOf(points...).Combine(terms) })
 		same(t, "a sum", func() []Encoded { return ListOf(points...).Sums(set) })
-		more := []Multiple{{Base, s.scalar(), false}, {NewFixed(points[1]), scalar.NewFromUint64(uint64(n % 2)), true}}
+		more := []Multiple{{Base, s.scalar(), false}, {NewFixed(points[1]), Scalar{byte(n % 2)}, true}}
 		if secret := same(t, "a secret combination", func() []Encoded { return CombineSecret(multiples, more) }); secret[0] != public {
 			t.Fatalf("%d terms give another point in secret", n)
 		}
@@ -144,18 +149,18 @@ func TestPointsCancelUpToSmallOrder(t *testing.T) {
 	for n := range 40 {
 		s, total := newSource(n), new(curve.EdwardsPoint).Set(curve.EIGHT_TORSION[n%8])
 		var encoded []Encoded
-		var scalars []scalar.Scalar
+		var scalars []Scalar
 		for range n {
-			p, x := new(curve.EdwardsPoint).MulBasepoint(curve.ED25519_BASEPOINT_TABLE, s.scalar()), s.scalar()
-			total.Sub(total, new(curve.EdwardsPoint).Mul(p.Add(p, curve.EIGHT_TORSION[s.Uint64()%8]), x))
-			encoded, scalars = append(encoded, *new(curve.CompressedEdwardsY).SetEdwardsPoint(p)), append(scalars, *x)
+			p, x := new(curve.EdwardsPoint).MulBasepoint(curve.ED25519_BASEPOINT_TABLE, plainScalar(new(s.scalar()))), s.scalar()
+			total.Sub(total, new(curve.EdwardsPoint).Mul(p.Add(p, curve.EIGHT_TORSION[s.Uint64()%8]), plainScalar(&x)))
+			encoded, scalars = append(encoded, *new(curve.CompressedEdwardsY).SetEdwardsPoint(p)), append(scalars, x)
 		}
-		encoded, scalars = append(encoded, *new(curve.CompressedEdwardsY).SetEdwardsPoint(total)), append(scalars, *scalar.One())
+		encoded, scalars = append(encoded, *new(curve.CompressedEdwardsY).SetEdwardsPoint(total)), append(scalars, Scalar{1})
 		if !same(t, "cancelling", func() bool { return Cancel(encoded, scalars) }) {
 			t.Errorf("%d points do not cancel", n)
 		}
 		if same(t, "one more", func() bool {
-			return Cancel(append(encoded, *curve.ED25519_BASEPOINT_COMPRESSED), append(scalars, *scalar.One()))
+			return Cancel(append(encoded, *curve.ED25519_BASEPOINT_COMPRESSED), append(scalars, Scalar{1}))
 		}) {
 			t.Errorf("%d points cancel with the base point", n)
 		}
@@ -169,7 +174,8 @@ func BenchmarkEachPoint(b *testing.B) {
 	const n = 800
 	s, encoded, terms := newSource(0), make([]Encoded, n), make([]Term, n)
 	for i := range n {
-		encoded[i], terms[i] = encode(s.point()), Term{i, must.Get(new(scalar.Scalar).SetRandom(s))}
+		encoded[i], terms[i] = encode(s.point()), Term{i, s.bytes()}
+		terms[i].Scalar[31] &= 15
 	}
 	defer func() { tuned = ifma.Supported }()
 	for _, tuned = range slices.Compact([]bool{false, ifma.Supported}) {

@@ -10,12 +10,12 @@ import (
 
 // Cancel reports whether points of Ed25519, all in their canonical encodings and each
 // times a public scalar, add up to a point of small order.
-func Cancel(encoded []Encoded, scalars []scalar.Scalar) bool {
+func Cancel(encoded []Encoded, scalars []Scalar) bool {
 	if tuned {
 		points, ok := ifma.DecodeEdwards(encoded)
 		return ok && new(ifma.Combine(len(points),
 			func(i int) *ifma.Point { return &points[i] },
-			func(i int) ifma.Digits { return scalars[i].ToRadix16() })).HasSmallOrder()
+			func(i int) *Scalar { return &scalars[i] })).HasSmallOrder()
 	}
 	room, points, factors := make([]curve.EdwardsPoint, len(encoded)), []*curve.EdwardsPoint{}, []*scalar.Scalar{}
 	for i := range encoded {
@@ -23,7 +23,7 @@ func Cancel(encoded []Encoded, scalars []scalar.Scalar) bool {
 		if _, err := room[i].SetCompressedY(compressed); err != nil || !compressed.IsCanonicalVartime() {
 			return false
 		}
-		points, factors = append(points, &room[i]), append(factors, &scalars[i])
+		points, factors = append(points, &room[i]), append(factors, plainScalar(&scalars[i]))
 	}
 	return new(curve.EdwardsPoint).MultiscalarMulVartime(factors, points).IsSmallOrder()
 }

@@ -1,6 +1,10 @@
 package ifma
 
-import "sync"
+import (
+	"encoding/binary"
+	"math/bits"
+	"sync"
+)
 
 // points are one point in each lane.
 type points struct{ x, y, z, t element }
@@ -17,10 +21,23 @@ type digits [lanes]int8
 // room is for the temporaries of an addition.
 type room [8]element
 
-// Digits are a scalar in radix 16, lowest first, each from −8 to 8.
-type Digits = [windows]int8
-
 const windows = 64
+
+// A Scalar is little-endian and below 2²⁵⁴.
+type Scalar = [32]byte
+
+// recode returns a scalar's digits in radix 16, lowest first and from −8 to 7. Adding 8 to
+// every digit makes all the carries at once.
+func recode(s *Scalar) (out [windows]int8) {
+	var word, carry uint64
+	for i := range 4 {
+		word, carry = bits.Add64(binary.LittleEndian.Uint64(s[8*i:]), 0x8888888888888888, carry)
+		for j := range 16 {
+			out[16*i+j] = int8(word>>(4*j)&15) - 8
+		}
+	}
+	return out
+}
 
 var (
 	identities = points{y: spread(one), z: spread(one)}
@@ -109,14 +126,14 @@ func Sum(n int, point func(int) *Point) Point {
 //
 // It is Straus's method with a sum for each window, so that each table is used up while
 // it is in the first cache, and no addition waits for the one before.
-func Combine(n int, point func(int) *Point, scalar func(int) Digits) Point {
+func Combine(n int, point func(int) *Point, scalar func(int) *Scalar) Point {
 	d := desks.Get().(*desk)
 	defer desks.Put(d)
 	used := 0
 	for first := 0; first < n; first += lanes {
 		var byWindow [windows]digits
 		for lane := range d.gather(first, n, point) {
-			for w, digit := range scalar(first + lane) {
+			for w, digit := range recode(scalar(first + lane)) {
 				byWindow[w][lane] = digit
 			}
 		}
@@ -171,8 +188,8 @@ func NewFixed(p *Point) *Fixed {
 // A Multiple is a fixed point times a secret scalar.
 type Multiple struct {
 	Of     *Fixed
-	Scalar Digits
-	Small  bool // it is no secret that only the lowest digit is set
+	Scalar Scalar
+	Bit    bool // it is no secret that the scalar is 0 or 1
 }
 
 // CombineFixed adds up multiples, in a time that does not depend on their scalars.
@@ -180,12 +197,16 @@ func CombineFixed(multiples []Multiple) Point {
 	d := desks.Get().(*desk)
 	defer desks.Put(d)
 	d.sum = identities
+	recoded := make([][windows]int8, len(multiples))
+	for i := range multiples {
+		recoded[i] = recode(&multiples[i].Scalar)
+	}
 	for w := stride - 1; w >= 0; w-- {
 		for i := range multiples {
-			if m := &multiples[i]; w == 0 || !m.Small {
+			if m := &multiples[i]; w == 0 || !m.Bit {
 				var row digits
 				for lane := range row {
-					row[lane] = m.Scalar[stride*lane+w]
+					row[lane] = recoded[i][stride*lane+w]
 				}
 				addMultiple(&d.sum, &d.room, &m.Of.table, &row)
 			}
