@@ -15,6 +15,12 @@ func addEach(out, a, b *element, count int)
 func subEach(out, a, b *element, count int)
 
 //go:noescape
+func reduce(a *element, masks *[2]uint8)
+
+//go:noescape
+func blend(out, a *element, chosen uint64)
+
+//go:noescape
 func squareEach(first, last *element, times int)
 
 //go:noescape

@@ -17,9 +17,9 @@ type limbs [5]uint64
 type element [5][lanes]uint64
 
 var (
-	zero, one = limbs{}, limbs{1}
-	curveD    = limbs{929955233495203, 466365720129213, 1662059464998953, 2033849074728123, 1442794654840575}
-	rootOfM1  = limbs{1718705420411056, 234908883556509, 2233514472574048, 2117202627021982, 765476049583133} // √−1
+	one      = limbs{1}
+	curveD   = limbs{929955233495203, 466365720129213, 1662059464998953, 2033849074728123, 1442794654840575}
+	rootOfM1 = limbs{1718705420411056, 234908883556509, 2233514472574048, 2117202627021982, 765476049583133} // √−1
 	// invRootAD is 1/√(−1 − d).
 	invRootAD = limbs{278908739862762, 821645201101625, 8113234426968, 1777959178193151, 2118520810568447}
 )
@@ -30,51 +30,17 @@ func limbsOf(b *[32]byte) limbs {
 	return limbs{word(0, 0), word(6, 3), word(12, 6), word(19, 1), word(24, 12)}
 }
 
-// reduced returns the one form below p. A number is below 2p, and at least p exactly if
-// adding 19 sets bit 255.
-func (l limbs) reduced() limbs {
-	c := uint64(19)
-	for _, limb := range l {
-		c = (limb + c) >> 51
-	}
-	c *= 19
-	for i := range l {
-		c += l[i]
-		l[i], c = c&low51, c>>51
-	}
-	return l
+// canonical returns the number in an encoding, and whether it is below p.
+func canonical(b *[32]byte) (limbs, bool) {
+	l := limbsOf(b)
+	return l, l[0] < low51-18 || l[1]&l[2]&l[3]&l[4] != low51
 }
 
-func (l limbs) odd() uint64 { return l.reduced()[0] & 1 }
-
+// encode takes a reduced number.
 func (l limbs) encode(b *[32]byte) {
-	l = l.reduced()
 	for i := range 4 {
 		binary.LittleEndian.PutUint64(b[8*i:], l[i]>>(13*i)|l[i+1]<<(51-13*i))
 	}
-}
-
-// equals returns 1 if l is the reduced number m, and else 0.
-func (l limbs) equals(m limbs) uint64 {
-	var differ uint64
-	for i, limb := range l.reduced() {
-		differ |= limb ^ m[i]
-	}
-	return (differ - 1) >> 63
-}
-
-// or returns l if the bit is 0, and m if it is 1.
-func (l limbs) or(m limbs, bit uint64) limbs {
-	for i := range l {
-		l[i] ^= (l[i] ^ m[i]) & -bit
-	}
-	return l
-}
-
-// negatedIf subtracts from 2p, which keeps each limb below 2⁵².
-func (l limbs) negatedIf(bit uint64) limbs {
-	l = l.reduced()
-	return l.or(limbs{2*(low51-18) - l[0], 2*low51 - l[1], 2*low51 - l[2], 2*low51 - l[3], 2*low51 - l[4]}.reduced(), bit)
 }
 
 func (e *element) at(lane int) limbs {
@@ -112,9 +78,38 @@ func (r row) square(a row, times int) row {
 	return r
 }
 
+// A set has a bit for each number of a row.
+type set uint32
+
+func (s set) has(i int) bool { return s>>i&1 == 1 }
+
+// reduce gives each number its one form below p, and says which are odd and which zero.
+func (r row) reduce() (odd, zero set) {
+	for i := range r {
+		var masks [2]uint8
+		reduce(&r[i], &masks)
+		odd, zero = odd|set(masks[0])<<(lanes*i), zero|set(masks[1])<<(lanes*i)
+	}
+	return odd, zero
+}
+
+func (r row) odd() set  { odd, _ := r.reduce(); return odd }
+func (r row) zero() set { _, zero := r.reduce(); return zero }
+
+// take replaces the chosen numbers with those of another row.
+func (r row) take(other row, chosen set) row {
+	for i := range r {
+		blend(&r[i], &other[i], uint64(chosen>>(lanes*i)))
+	}
+	return r
+}
+
 func constant(l limbs) row { return row{spread(l), spread(l), spread(l), spread(l)} }
 
-var ones, curveDs, rootsOfM1, invRootsAD = constant(one), constant(curveD), constant(rootOfM1), constant(invRootAD)
+var (
+	zeros, ones, curveDs  = constant(limbs{}), constant(one), constant(curveD)
+	rootsOfM1, invRootsAD = constant(rootOfM1), constant(invRootAD)
+)
 
 // A bench hands out rows. Go puts an object of this size at the start of a cache line.
 type bench struct {
@@ -141,6 +136,9 @@ func (b *bench) row() row {
 	return b.elements[b.used-b.width : b.used]
 }
 
+// negate negates the chosen numbers of a row.
+func (b *bench) negate(r row, chosen set) row { return r.take(b.row().sub(zeros, r), chosen) }
+
 // power returns z to the power (p − 5)/8 = 2²⁵² − 3.
 func (b *bench) power(z row) row {
 	t, u, ones10, ones50 := b.row(), b.row(), b.row(), b.row() // the exponents have so many ones
@@ -157,19 +155,14 @@ func (b *bench) power(z row) row {
 	return t.mul(u.square(t, 2), z)
 }
 
-// rootOfRatio returns either square root of u/v, as in RFC 9496. Each item of square
-// becomes 1 if there is one and u is not zero.
-func (b *bench) rootOfRatio(u, v row, square []uint64) row {
+// rootOfRatio returns either square root of u/v, as in RFC 9496. It also says where
+// there is one and u is not zero.
+func (b *bench) rootOfRatio(u, v row) (root row, square set) {
 	v3, t := b.row(), b.row()
 	v3.mul(v3.square(v, 1), v)
 	r := b.power(t.mul(t.mul(t.square(v3, 1), v), u))
 	r.mul(r.mul(r, v3), u)
 	check, other := v3.mul(v3.square(r, 1), v), b.row().mul(r, rootsOfM1)
-	sum, difference := t.add(check, u), check.sub(check, u)
-	for i := range square {
-		flipped, right := sum.at(i).equals(zero), difference.at(i).equals(zero)
-		r.set(i, r.at(i).or(other.at(i), flipped))
-		square[i] = flipped ^ right
-	}
-	return r
+	flipped, right := t.add(check, u).zero(), check.sub(check, u).zero()
+	return r.take(other, flipped), flipped ^ right
 }

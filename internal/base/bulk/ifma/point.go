@@ -162,7 +162,8 @@ func (p *Point) HasSmallOrder() bool {
 	defer desks.Put(d)
 	d.sum.set(0, p)
 	double(&d.sum, &d.room, 3)
-	return d.sum.x.at(0).equals(zero) == 1 && d.sum.y.at(0).reduced() == d.sum.z.at(0).reduced()
+	x, y, z := row{d.sum.x}, row{d.sum.y}, row{d.sum.z}
+	return (x.zero() & y.sub(y, z).zero()).has(0)
 }
 
 // stride is how many windows of a scalar each lane of a Fixed takes.

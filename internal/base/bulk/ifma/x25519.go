@@ -29,7 +29,7 @@ func X25519(secret [32]byte, peers [][32]byte) (shared [][32]byte) {
 		}
 		inverse := b.power(z) // p − 2 is eight times that exponent, and three
 		x.mul(x.mul(x, inverse.square(inverse, 3)), z)
-		x.mul(x, z.square(z, 1))
+		x.mul(x, z.square(z, 1)).reduce()
 		for i := range count {
 			x.at(i).encode(&shared[from+i])
 		}
