@@ -4,6 +4,8 @@ import (
 	"fmt"
 
 	"referendum/record"
+	"referendum/shuffle"
+	"referendum/wire"
 )
 
 // The names of what is published of keys and their use.
@@ -14,6 +16,8 @@ const (
 	OpeningName = "opening"
 	// ClosingName lies there too. It is served from the close on, before there is a seal.
 	ClosingName = "closing"
+	// ClosedDir has, under each run, the closing and that run's range of its log.
+	ClosedDir = "closed/"
 	// HeldDir has, under an office's id and a referendum's, the closing that a holder has recorded.
 	HeldDir = "held/"
 )
@@ -48,11 +52,30 @@ func (r Reader) Held(office, referendum int) (*record.Closing, error) {
 }
 
 func (r Reader) closing(name string, office, referendum int) (*record.Closing, error) {
-	return read(r, name, record.MaxClosingSize, func(body []byte) (*record.Closing, error) {
-		closing, err := record.OpenClosing(r.Manifest, body, r.Memo)
-		if err == nil && (closing.Office != office || closing.Referendum != referendum) {
-			err = fmt.Errorf("%w: the closing is that of another office or referendum", record.ErrInconsistent)
+	return read(r, name, record.MaxClosingSize, func(body []byte) (*record.Closing, error) { return r.openClosing(body, office, referendum) })
+}
+
+func (r Reader) openClosing(body []byte, office, referendum int) (*record.Closing, error) {
+	closing, err := record.OpenClosing(r.Manifest, body, r.Memo)
+	if err == nil && (closing.Office != office || closing.Referendum != referendum) {
+		err = fmt.Errorf("%w: the closing is that of another office or referendum", record.ErrInconsistent)
+	}
+	return closing, err
+}
+
+// A ClosedBatch is a run's range of a log that has a closing, and perhaps no seal yet.
+type ClosedBatch struct {
+	Closing *record.Closing
+	Range   *record.Range // checked against the closing's root
+}
+
+// ClosedBatch is what an office that waits for its holders has in place of [Reader.Batch].
+func (r Reader) ClosedBatch(referendum int, run shuffle.RunID) (ClosedBatch, error) {
+	return read(r, ReferendumName(r.Manifest, referendum, runName(ClosedDir, run)), MaxChainSize, func(body []byte) (b ClosedBatch, err error) {
+		from := wire.NewReader(body)
+		if b.Closing, err = r.openClosing(from.Bytes(record.MaxClosingSize), r.Office, referendum); err == nil {
+			b.Range, err = record.OpenRange(&record.Seal{Size: b.Closing.Size, Root: b.Closing.Root}, run, from.Rest())
 		}
-		return closing, err
+		return b, err
 	})
 }

@@ -88,6 +88,16 @@ func (c *Client) Declare(ctx context.Context, parent int, declaration []byte) er
 	})
 }
 
+// Recover hands what record.Recover made to the office that waits for it. Nil means
+// that it is on its way; the office's seal shows that it has arrived.
+func (c *Client) Recover(ctx context.Context, office, referendum int, share []byte) error {
+	name := api.ReferendumName(c.manifest, referendum, api.OpeningName)
+	return c.try(ctx, office, func(id federation.ReplicaID) error {
+		_, err := c.exchange(ctx, request{to: id, name: name, body: share, limit: api.MaxErrorText})
+		return err
+	})
+}
+
 // Batch returns a run's range of an office's sealed log, with the seals from
 // that office upward.
 func (c *Client) Batch(ctx context.Context, office, referendum int, run shuffle.RunID) (batch api.Batch, err error) {

@@ -26,7 +26,7 @@ func (n *Node) Closing(referendum int) (*record.Closing, error) {
 
 // Opening implements public.Source.
 func (n *Node) Opening(referendum int) (*record.Opening, error) {
-	if _, _, err := n.sealed(referendum); err != nil {
+	if _, err := n.Log(referendum); err != nil {
 		return nil, err
 	}
 	return found(n.keyring.Opening(referendum))

@@ -59,20 +59,16 @@ func (n *Node) referendumStatus(lane, referendum int) api.ReferendumStatus {
 
 // Log implements public.Source.
 func (n *Node) Log(referendum int) (*record.SealedLog, error) {
-	log, _, err := n.sealed(referendum)
-	return log, err
-}
-
-// sealed returns a log only once a majority has signed its seal.
-func (n *Node) sealed(referendum int) (*record.SealedLog, federation.Statement, error) {
 	if n.municipal == nil || !n.office().Holds(referendum) {
-		return nil, federation.Statement{}, api.ErrNotFound
+		return nil, api.ErrNotFound
 	}
-	seal, err := n.Seal(referendum)
-	if err != nil {
-		return nil, seal, err
+	// A log is given out only once a majority has signed its root.
+	if _, err := n.Seal(referendum); err != nil {
+		if _, unsigned := n.Closing(referendum); unsigned != nil {
+			return nil, err
+		}
 	}
-	return n.municipal.logs[referendum], seal, nil
+	return n.municipal.logs[referendum], nil
 }
 
 // ballotBox returns the state of a municipal replica that has caught up.

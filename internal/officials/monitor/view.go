@@ -3,6 +3,7 @@ package monitor
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	"referendum/api"
@@ -189,10 +190,25 @@ func (s *Snapshot) holdups(p part) (found []Holdup) {
 	switch {
 	case found != nil:
 		return found
+	case r.OtherClosing != nil:
+		return []Holdup{{o, "cannot count, since another closing of its own is recorded at " + s.holders(p.office, r.OtherClosing)}}
+	case r.Holders != nil:
+		return []Holdup{{o, "has closed, and waits for its holders " + s.holders(p.office, r.Holders)}}
 	case r.Closes.After(s.At):
 		return []Holdup{{o, "takes votes until " + figure.Moment(r.Closes.Local()) + ", by an extension"}}
 	case s.Manifest.Offices[p.office].Municipal() && o.Queue+o.InFlight > 0:
 		return []Holdup{{o, "is still serving its line"}}
 	}
 	return []Holdup{{o, "has not sealed"}}
+}
+
+// holders lists those of an office's holders that its status names, and nothing else that it says.
+func (s *Snapshot) holders(office int, named []string) string {
+	var ids []string
+	for _, holder := range s.Manifest.Holders(office) {
+		if id := s.Manifest.Offices[holder].ID; slices.Contains(named, id) {
+			ids = append(ids, id)
+		}
+	}
+	return strings.Join(ids, ", ")
 }

@@ -89,14 +89,18 @@ func (p *plan) freeze(offices []federation.DraftOffice, rolls []*federation.Roll
 }
 
 // CheckFingerprint returns an error unless a person typed the manifest's
-// fingerprint. Case and spaces do not matter.
+// fingerprint.
 func CheckFingerprint(m *federation.Manifest, typed string) error {
-	bare := func(text string) string { return strings.Join(strings.Fields(text), "") }
-	if !strings.EqualFold(bare(typed), bare(m.Fingerprint())) {
+	if !SameFingerprint(typed, m.Fingerprint()) {
 		return fmt.Errorf("this manifest's fingerprint is %s, not %s: if you typed it right, this is not the manifest that was announced",
 			m.Fingerprint(), typed)
 	}
 	return nil
+}
+
+// SameFingerprint compares two fingerprints as people type them. Case and spaces do not matter.
+func SameFingerprint(a, b string) bool {
+	return strings.EqualFold(strings.Join(strings.Fields(a), ""), strings.Join(strings.Fields(b), ""))
 }
 
 // Warnings lists what a manifest allows, but its officials may not want.

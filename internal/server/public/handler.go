@@ -174,6 +174,7 @@ func (h *Handler) route() {
 	post(api.OrdersName, resource{contentType: jsonText, maxRequest: record.MaxDocumentSize, answer: h.order})
 	get(api.KeysName, resource{answer: h.keys})
 	get(referendum+api.ClosingName, resource{answer: h.closing})
+	get(referendum+api.ClosedDir+"{run}", resource{bulk: true, answer: h.closedBatch})
 	get(referendum+api.OpeningName, resource{bulk: true, answer: h.opening})
 	post(referendum+api.OpeningName, resource{bulk: true, maxRequest: record.MaxRecoverySize, answer: h.recover})
 	get(api.VerdictsName, resource{bulk: true, answer: h.verdicts})

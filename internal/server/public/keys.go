@@ -5,12 +5,29 @@ import (
 
 	"referendum/api"
 	"referendum/record"
+	"referendum/wire"
 )
 
 func (h *Handler) keys(query) ([]byte, error) { return locked(h, Source.Keys) }
 
 func (h *Handler) closing(q query) ([]byte, error) {
 	return encoded(locked(h, func(s Source) (*record.Closing, error) { return s.Closing(q.referendum) }))
+}
+
+func (h *Handler) closedBatch(q query) ([]byte, error) {
+	run, err := parseHash(q.PathValue("run"))
+	if err != nil {
+		return nil, err
+	}
+	closing, err := h.closing(q)
+	if err != nil {
+		return nil, err
+	}
+	log, err := locked(h, func(s Source) (*record.SealedLog, error) { return s.Log(q.referendum) })
+	if err != nil {
+		return nil, err
+	}
+	return log.AppendRange(wire.AppendBytes(nil, closing), run), nil
 }
 
 func (h *Handler) opening(q query) ([]byte, error) {

@@ -27,7 +27,7 @@ type Source interface {
 	Checkpoint(referendum int) ([]byte, error)
 
 	// Log returns a municipal office's sealed log, or ErrNotSealed or
-	// ErrNotReady. It is called only after Seal has succeeded, and the handler
+	// ErrNotReady. It is called only after Seal or Closing has succeeded, and the handler
 	// keeps the result.
 	Log(referendum int) (*record.SealedLog, error)
 

@@ -64,6 +64,8 @@ func newsOf(m *federation.Manifest, r *Result, now time.Time) *News {
 		news.Lines = append(news.Lines, figure.Say("%s cannot be reached just now, so it is not known whether its count is out", name))
 	case r.Office.Cause == NoReply:
 		news.Lines = append(news.Lines, figure.Say("%s cannot be reached just now", name))
+	case r.Office.Holders != nil:
+		news.Lines = append(news.Lines, figure.Say("%s cannot count its ballots without the offices that hold its keys, and waits for %s", name, r.Office.holderNames()))
 	case r.Voting == Closed && len(r.WaitsFor) == 0:
 		news.Lines = append(news.Lines, figure.Say("%s has not published its count yet", name))
 	}
@@ -94,7 +96,7 @@ func timetable(r *Result, overtime time.Duration, now time.Time) *News {
 		}}
 	}
 	news := &News{"Voting has closed", []figure.Sentence{{Words: it + " closed on", At: closes}}}
-	if stop := last.Add(overtime); r.Office.State == NotSealed && now.Before(stop) {
+	if stop := last.Add(overtime); r.Office.State == NotSealed && r.Office.Holders == nil && now.Before(stop) {
 		news.Lines = append(news.Lines, figure.Sentence{Words: "Voters who were in line are still served, at the latest until", At: stop})
 	}
 	return news

@@ -103,6 +103,15 @@ func TestAnExtensionIsNotToldAsAClose(t *testing.T) {
 	wantWords(t, read(t, n, "O-1", results.Alone), "Voting has closed", "!extended")
 }
 
+func TestResultsSayForWhichHoldersAnOfficeWaits(t *testing.T) {
+	n := closingIn(t, -time.Minute)
+	town := n.Offices[n.Office("O-0-1")]
+	holder := n.Manifest.Offices[n.Manifest.Holders(n.Office("O-0-1"))[1]]
+	town.Change(func() { town.Standing = []api.ReferendumStatus{{ID: "rail", Holders: []string{holder.ID, "invented"}}} })
+	wantWords(t, read(t, n, "O-0-1", results.Alone), "cannot count its ballots", "waits for "+holder.Name, "!invented", "!still served")
+	wantWords(t, read(t, n, "TOP", results.Alone), "hold its keys: "+holder.Name, `"waits_for_holders"`)
+}
+
 func TestATownShowsItsExtensionBeforeTheFirstClosingTime(t *testing.T) {
 	n := closingIn(t, time.Minute)
 	town := n.Offices[n.Office("O-0-1")]

@@ -38,7 +38,7 @@ type Reader struct {
 	m        *federation.Manifest
 	seals    cache[*record.SignedSeal]
 	fillings cache[[]record.Filling]
-	closes   cache[time.Time] // at a municipal office; zero if it does not say
+	standing cache[api.ReferendumStatus] // at a municipal office; zero if it does not say
 }
 
 // NewReader returns a Reader of the source's federation.
@@ -52,12 +52,12 @@ func NewReader(source Source) *Reader {
 		fillings, err := source.Fillings(ctx, k.office, k.referendum)
 		return fillings, err == nil && !slices.ContainsFunc(fillings, record.Filling.Empty), err
 	}
-	r.closes.fetch = func(ctx context.Context, k key) (closes time.Time, final bool, err error) {
+	r.standing.fetch = func(ctx context.Context, k key) (standing api.ReferendumStatus, final bool, err error) {
 		status, err := source.OfficeStatus(ctx, k.office)
 		if q := status.Referendum(r.m.Referenda[k.referendum].ID); q != nil {
-			closes = q.Closes
+			standing = *q
 		}
-		return closes, false, err
+		return standing, false, err
 	}
 	return r
 }
@@ -104,7 +104,7 @@ func (r *Reader) explain(ctx context.Context, here key, result *Result) {
 		if result.Voting == Closed {
 			result.WaitsFor = r.waitsFor(ctx, here)
 		}
-		r.findExtensions(ctx, here.referendum, result)
+		r.findDelays(ctx, here.referendum, result)
 		if now.Before(result.Office.ExtendedUntil) {
 			result.Voting = Open
 		}

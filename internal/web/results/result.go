@@ -108,6 +108,22 @@ type Area struct {
 	Cause  Cause  `json:"cause,omitempty"` // of Unknown
 	// ExtendedUntil is the later closing time that a municipal office without a count names, if any.
 	ExtendedUntil time.Time `json:"extended_until,omitzero"`
+	// Holders are those that a closed municipal office says it waits for, if any.
+	Holders []Holder `json:"waits_for_holders,omitempty"`
+}
+
+// A Holder is an office whose help another needs to decrypt its sum.
+type Holder struct {
+	ID   string `json:"id"`
+	Name string `json:"name"`
+}
+
+func (a Area) holderNames() string {
+	names := make([]string, len(a.Holders))
+	for i, holder := range a.Holders {
+		names[i] = holder.Name
+	}
+	return strings.Join(names, ", ")
 }
 
 // A Count is what a seal says.
@@ -137,6 +153,8 @@ func (a Area) Note() string {
 		return a.State.Words() + ": " + a.Reason
 	case a.State == Unknown:
 		return a.Cause.Words()
+	case a.Holders != nil:
+		return "Waits for the offices that hold its keys: " + a.holderNames()
 	case !a.ExtendedUntil.IsZero():
 		return "Voting was extended there"
 	case a.State != Sealed:

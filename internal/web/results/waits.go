@@ -46,9 +46,9 @@ func (r *Reader) holdups(ctx context.Context, here key) ([]Area, error) {
 	return slices.Concat(found...), err
 }
 
-// findExtensions asks the municipal offices that a result names whether voting
-// was extended there. Of those that it waits for, it asks the ones that are shown.
-func (r *Reader) findExtensions(ctx context.Context, referendum int, result *Result) {
+// findDelays asks the municipal offices that a result names whether voting was extended
+// there, or they wait for holders. Of those that it waits for, it asks the ones that are shown.
+func (r *Reader) findDelays(ctx context.Context, referendum int, result *Result) {
 	areas := []*Area{&result.Office}
 	for i := range figure.FirstOf(result.WaitsFor).Items {
 		areas = append(areas, &result.WaitsFor[i])
@@ -57,8 +57,14 @@ func (r *Reader) findExtensions(ctx context.Context, referendum int, result *Res
 	for _, a := range areas {
 		if office, _ := r.m.OfficeIndex(a.ID); r.m.Offices[office].Municipal() {
 			asking.Go(func() {
-				if closes, _ := r.closes.start(key{referendum, office}).wait(ctx); closes.After(result.Referendum.Closes) {
-					a.ExtendedUntil = closes
+				standing, _ := r.standing.start(key{referendum, office}).wait(ctx)
+				if standing.Closes.After(result.Referendum.Closes) {
+					a.ExtendedUntil = standing.Closes
+				}
+				for _, holder := range r.m.Holders(office) {
+					if o := &r.m.Offices[holder]; slices.Contains(standing.Holders, o.ID) {
+						a.Holders = append(a.Holders, Holder{o.ID, o.Name})
+					}
 				}
 			})
 		}

@@ -1,0 +1,85 @@
+// Package recovery gets an office its total when too few of its holders are left
+// to record the closing. The officials of any one holder stand in for them all,
+// with a backup of one replica's secrets.
+//
+// The holders' records are what keeps two sums from being decrypted and subtracted.
+// Here that falls to the officials, so the package looks for any other closing first.
+package recovery
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"referendum/api"
+	"referendum/api/remote"
+	"referendum/federation"
+	"referendum/record"
+)
+
+// resubmitEvery is how long a share gets to become a seal before it is sent again.
+const resubmitEvery = time.Second
+
+// ErrSealed means that the office needs no help.
+var ErrSealed = errors.New("it has sealed already")
+
+// A Case is an office that waits for its holders in one referendum.
+type Case struct {
+	Keys    *record.KeySet
+	Closing *record.Closing
+	// Silent are the holders that do not answer, and Contradicting those that have
+	// recorded another closing.
+	Silent, Contradicting []int
+}
+
+// Examine fetches an office's closing, and compares it with what its holders have recorded.
+func Examine(ctx context.Context, client *remote.Client, office, referendum int) (*Case, error) {
+	m, c := client.Manifest(), new(Case)
+	if _, err := client.Seal(ctx, office, referendum); err == nil {
+		return nil, ErrSealed
+	}
+	err := client.Read(ctx, office, func(r api.Reader) (err error) {
+		if c.Closing, err = r.Closing(referendum); err == nil {
+			c.Keys, err = r.Keys()
+		}
+		return err
+	})
+	if errors.Is(err, api.ErrNotSealed) {
+		return nil, errors.New("it has not closed yet")
+	} else if err != nil {
+		return nil, err
+	}
+	for _, holder := range m.Holders(office) {
+		var held *record.Closing
+		switch err := client.Read(remote.WithoutPatience(ctx), holder, func(r api.Reader) (err error) {
+			held, err = r.Held(office, referendum)
+			return err
+		}); {
+		case err == nil && held.Hash(m) != c.Closing.Hash(m):
+			c.Contradicting = append(c.Contradicting, holder)
+		case err != nil && !errors.Is(err, api.ErrNotFound):
+			c.Silent = append(c.Silent, holder)
+		}
+	}
+	return c, ctx.Err()
+}
+
+// Recover makes the holders' share of the case's closing, and hands it to the office
+// until that has sealed. The secrets never leave this machine.
+func (c *Case) Recover(ctx context.Context, client *remote.Client, backup federation.Secrets) (*record.SignedSeal, error) {
+	share, err := record.Recover(c.Keys, c.Closing, backup)
+	if err != nil {
+		return nil, err
+	}
+	for {
+		if err := client.Recover(ctx, c.Closing.Office, c.Closing.Referendum, share); err != nil {
+			return nil, fmt.Errorf("the office did not take the share: %w", err)
+		}
+		waiting, cancel := context.WithTimeout(ctx, resubmitEvery)
+		seal, err := client.WaitSeal(waiting, c.Closing.Office, c.Closing.Referendum)
+		if cancel(); err == nil || ctx.Err() != nil {
+			return seal, err
+		}
+	}
+}
