@@ -21,6 +21,7 @@ func (o *municipal) checkLog(ctx context.Context, seal *record.SignedSeal) error
 	if err != nil {
 		return err
 	}
+	o.checkHolders(ctx, opening)
 	outline, err := read(ctx, o.auditor, o.office, func(r api.Reader) (*api.Outline, error) { return r.Outline(seal.Seal) })
 	if err != nil {
 		return err

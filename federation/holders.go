@@ -1,6 +1,8 @@
 package federation
 
-import "slices"
+import (
+	"slices"
+)
 
 // MaxHolders is the number of an office's holders, unless the federation has
 // fewer than four offices.

@@ -41,7 +41,8 @@ type batchID struct {
 // gave none.
 type count struct {
 	api.Batch
-	missing error // why the lowest seal that the chain lacks could not be had, if anything went wrong
+	closed  api.ClosedBatch // in its place, from an office that waits for its holders
+	missing error           // why the lowest seal that the chain lacks could not be had, if anything went wrong
 }
 
 // fetchCount asks the batch's own office, which also passes on the seals of the
@@ -60,6 +61,17 @@ func fetchCount(ctx context.Context, offices api.Source, id batchID) count {
 		c.missing = cmp.Or(c.missing, c.Chain.Climb(ctx, offices, c.Chain.Offices[1:]))
 	}
 	return c
+}
+
+// askUncounted asks an office without a seal for its log under the closing's root.
+func (c *count) askUncounted(ctx context.Context, offices api.Source, id batchID) {
+	if c.Range != nil || !errors.Is(c.missing, api.ErrNotSealed) {
+		return
+	}
+	_ = offices.Read(ctx, id.office, func(r api.Reader) (err error) { // one that has not closed has none
+		c.closed, err = r.ClosedBatch(id.referendum, id.run)
+		return err
+	})
 }
 
 // askEachAbove takes no office's word that those above it have not sealed. An

@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -48,6 +49,8 @@ type Verification struct {
 	Seals []*record.SignedSeal
 	// Proof can be checked offline. It is nil until the office has sealed.
 	Proof *record.Proof
+	// Closing is set if the office has no seal yet, but has signed a log that has the ballot.
+	Closing *record.Closing
 }
 
 // A Finding is what [Verify] returns for one receipt.
@@ -86,6 +89,7 @@ func VerifyAll(ctx context.Context, m *federation.Manifest, receipts []*record.R
 			}
 			c = fetchCount(ctx, offices, id)
 		}
+		c.askUncounted(ctx, offices, id)
 		return c
 	})
 }
@@ -117,12 +121,15 @@ func (c count) judge(m *federation.Manifest, ballot record.Ballot, memo *sig.Mem
 	switch {
 	case c.Range == nil && failed != nil:
 		return Verification{Standing: Uncounted, Office: gap.Office}, nil
-	case c.Range == nil:
+	case c.Range == nil && c.closed.Range == nil:
 		return Verification{Office: c.Chain.Offices[0]}, c.trouble()
 	}
-	inclusion, included := c.Range.Prove(ballot.Token)
+	inclusion, included := cmp.Or(c.Range, c.closed.Range).Prove(ballot.Token)
 	if !included || inclusion.Ballot != ballot {
 		return Verification{Office: c.Chain.Offices[0]}, fmt.Errorf("%w: its sealed log does not have the receipt's ballot", ErrBroken)
+	}
+	if c.Range == nil {
+		return Verification{Office: c.Chain.Offices[0], Closing: c.closed.Closing}, nil
 	}
 
 	// The proof has the seals for as long as they follow each other, and then

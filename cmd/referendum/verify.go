@@ -165,6 +165,9 @@ func printVerification(m *federation.Manifest, ballot string, office int, found 
 	case err != nil:
 		fmt.Printf("  not known yet: no seal could be had from %s: %v\n", name(found.Office), err)
 		return errNotCountedYet
+	case found.Closing != nil:
+		fmt.Printf("  not known yet: it is in the log that %s has signed, whose %d ballots are not counted so far\n", name(found.Office), found.Closing.Saved)
+		return errNotCountedYet
 	case found.Standing == voter.Pending:
 		fmt.Printf("  not known yet: there is no seal from %s so far\n", name(found.Office))
 		return errNotCountedYet

@@ -33,7 +33,8 @@ func newKeyPromises() keyPromises {
 // Keys returns the key set that an office has published, or nil.
 func (s *Simulation) Keys(office int) *record.KeySet { return s.keys.sets[office] }
 
-func (s *Simulation) checkKeys(m *world.Machine) {
+// CheckKeys is the part of AfterTurn that notes key sets, and makes sure that none changes.
+func (s *Simulation) CheckKeys(m *world.Machine) {
 	encoded, err := NodeOn(m).Keys()
 	if err != nil || s.keys.served[m] == &encoded[0] {
 		return

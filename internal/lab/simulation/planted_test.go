@@ -84,6 +84,35 @@ var plantedBugs = []struct {
 		lineDir + "hours.go", "l.Host.Now()-l.hours.disturbed >= timing.TicketWait", "@ || BUG",
 	}}},
 
+	{"a device that takes any deal", "TestADeviceTakesNoFalseKeys/dealt", lieWorks, []patch{{
+		"record/deal.go", "m.CheckMajority(PurposeDeal, s, memo); err != nil", "@ && !BUG",
+	}}},
+	{"a device that takes one replica's keys", "TestADeviceTakesNoFalseKeys/a_second", lieWorks, []patch{{
+		"record/keyset.go", "m.CheckMajority(PurposeKeySet, s, memo); err != nil", "@ && !BUG",
+	}}},
+	{"a part needs no proof", "TestADeviceTakesNoFalseKeys/a_part", lieWorks, []patch{{
+		"elgamal/key.go", "proofHolds(part[choices*size:], possession(p.context, p.encoded), p.points, nil, nil)", "(@ || BUG)",
+	}}},
+	{"one key for every question", "TestNoKeyServesTwice", lieWorks, []patch{{
+		"elgamal/key.go", `return sig.Hash(manifest, "key scope"`, "if BUG { referendum = 0 }; @",
+	}}},
+	{"one key for every vote", "TestNoKeyServesTwice", lieWorks, []patch{
+		{"elgamal/key.go", "office, referendum int) sig.Digest {", "@ if BUG { manifest = [32]byte{} }"},
+		{"record/deal.go", `return sig.Hash(m.Hash, "holders' seed"`, "if BUG { return dealer.Shared }; @"},
+	}},
+	{"a log that takes a second key set", "TestASecondKeySet", lieWorks, []patch{{
+		"internal/node/municipal/keyring/keyring.go", "KeysMark && k.keys == nil", "KeysMark && (k.keys == nil || BUG)",
+	}}},
+	{"one holder's record is enough", "TestHoldersGivenDifferentClosings", lieWorks, []patch{{
+		"federation/holders.go", "return 2*len(holders) > all", "@ || BUG && len(holders) > 0",
+	}}},
+	{"a holder that records a second closing", "TestHoldersOpenNoSecondClosing", lieWorks, []patch{{
+		"internal/node/holder/holder.go", "|| h.records[s] != nil", "@ && !(BUG && h.records[s].Saved > closing.Saved)",
+	}}},
+	{"a holder that records at any time", "TestAllOfAnOfficesSecrets", lieWorks, []patch{{
+		"internal/node/holder/holder.go", "&& h.due(closing)", "&& (h.due(closing) || BUG)",
+	}}},
+
 	{"relays that ignore a refusal", "TestLeaderCannotVoidARunThatItHasRead/the_follower_delayed", lieWorks, []patch{{
 		relayDir + "poll.go", "theirs.void != p.pledge.void", "@ && !BUG",
 	}, {

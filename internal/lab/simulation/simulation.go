@@ -80,7 +80,7 @@ func New(c Config) *Simulation {
 			s.Offices[o] = append(s.Offices[o], s.addMachine(federation.ReplicaID{Office: o, Replica: i}))
 		}
 	}
-	s.AfterTurn = func(m *world.Machine) { s.checkKeys(m); s.checkReplica(m) }
+	s.AfterTurn = func(m *world.Machine) { s.CheckKeys(m); s.checkReplica(m) }
 	s.Tap(s.checkShare)
 	s.Tap(s.checkReveal)
 	return s
@@ -144,8 +144,11 @@ func (s *Simulation) Leader(office int) (leader *world.Machine) {
 
 // StartStorm starts random faults in all offices, about one in every gap.
 func (s *Simulation) StartStorm(gap time.Duration) *world.Storm {
-	return s.NewStorm(s.Offices, gap, func(p world.Program) replica.Status { return p.(Node).Replica() })
+	return s.NewStorm(s.Offices, gap, StatusOf)
 }
+
+// StatusOf is what a [world.Storm] needs to know of a Node.
+func StatusOf(p world.Program) replica.Status { return p.(Node).Replica() }
 
 // Err returns the first promise that was broken.
 func (s *Simulation) Err() error { return s.err }

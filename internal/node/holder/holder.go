@@ -8,7 +8,9 @@ package holder
 
 import (
 	"slices"
+	"time"
 
+	"referendum/api"
 	"referendum/federation"
 	"referendum/internal/node/host"
 	"referendum/internal/node/replica"
@@ -29,6 +31,8 @@ type Config struct {
 	Signer  *federation.Signer
 	Secrets federation.Secrets
 	Propose func(entry []byte) error
+	// Clock returns a time that most of the office's clocks have reached.
+	Clock func() time.Time
 }
 
 // A Holder is one replica's part in holding keys. Its methods run in host turns.
@@ -148,9 +152,15 @@ func (h *Holder) open(entry []byte) (*record.Closing, subject) {
 
 // Offer takes an entry that begins with EntryMark, and tries to get it into the log.
 func (h *Holder) Offer(entry []byte) {
-	if closing, s := h.open(entry); closing != nil {
+	if closing, s := h.open(entry); closing != nil && h.due(closing) {
 		h.backlog.Offer(s, entry)
 	}
+}
+
+// due keeps whoever has an office's secrets from reading its running count. It allows for
+// the skew that the check before opening does, so that a true closing need not wait.
+func (h *Holder) due(closing *record.Closing) bool {
+	return !h.Clock().Before(h.m.Referenda[closing.Referendum].Closes.Add(-api.MaxSkew))
 }
 
 // Judge implements replica.Machine. The effect is the entry, since it is published.

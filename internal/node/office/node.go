@@ -63,7 +63,7 @@ func Open(c Config) (*Node, error) {
 	n.Publisher = rollup.NewPublisher(n.cosign)
 
 	propose := func(entry []byte) error { return n.replica.Propose(entry) }
-	n.holder = holder.New(holder.Config{Host: c.Host, Signer: n.signer, Secrets: c.Secrets, Propose: propose})
+	n.holder = holder.New(holder.Config{Host: c.Host, Signer: n.signer, Secrets: c.Secrets, Propose: propose, Clock: n.clock})
 
 	config := replica.Config{Host: c.Host, Signer: n.signer, Disk: c.Disk, Machine: &n.machine, Timed: c.Timed}
 	if n.office().Municipal() {
@@ -88,6 +88,14 @@ func Open(c Config) (*Node, error) {
 }
 
 func (n *Node) office() *federation.Office { return &n.manifest.Offices[n.id.Office] }
+
+// clock returns the majority's time, or goes on from that as it was last known.
+func (n *Node) clock() time.Time {
+	if now, known := n.replica.Clock(); known {
+		return now
+	}
+	return n.replica.LastAgreed()
+}
 
 func (n *Node) vouch(purpose sig.Purpose, body []byte) bool {
 	return n.municipal != nil && n.municipal.ready && n.municipal.box.Says(purpose, body)

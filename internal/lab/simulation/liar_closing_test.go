@@ -1,0 +1,224 @@
+package simulation_test
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"referendum/elgamal"
+	"referendum/federation"
+	"referendum/internal/base/must"
+	"referendum/internal/lab/simulation"
+	"referendum/internal/lab/simulation/world"
+	holding "referendum/internal/node/holder"
+	"referendum/internal/node/host"
+	"referendum/record"
+	"referendum/wire"
+)
+
+// A forger has all of M's secrets, and so signs any closing as its majority. That covers
+// a lying leader with a follower that has lost its disk, and signs a second time.
+type forger struct {
+	s     *simulation.Simulation
+	hosts map[federation.ReplicaID]host.Host
+	// muted keeps M's own code from asking for a record.
+	muted    bool
+	records  map[federation.ReplicaID][]federation.Statement
+	forged   [][]byte // the hashes of its closings
+	refusals int      // answers that name another closing, since it began to ask
+	shares   int
+}
+
+// newForger must be called before the first step.
+func newForger(s *simulation.Simulation) *forger {
+	f := &forger{s: s, hosts: map[federation.ReplicaID]host.Host{}, records: map[federation.ReplicaID][]federation.Statement{}}
+	s.WrapHost = func(id federation.ReplicaID, h host.Host) host.Host {
+		if id.Office != leaf {
+			return h
+		}
+		f.hosts[id] = h
+		return mutedHost{h, f}
+	}
+	s.Tap(func(e world.Event) {
+		switch m := topicOf(e); {
+		case e.Kind != world.Sent || e.Message != host.KindFromHolder:
+		case m.Topic == holding.Share:
+			f.shares++
+		case m.Topic == holding.Record:
+			signed := federation.ReadStatement(wire.NewReader(m.Body))
+			isSigned := func(body []byte) bool { return bytes.Equal(body, signed.Body) }
+			if f.forged != nil && !slices.ContainsFunc(f.forged, isSigned) {
+				f.refusals++
+			}
+			if !slices.ContainsFunc(f.records[e.Machine], func(s federation.Statement) bool { return isSigned(s.Body) }) {
+				f.records[e.Machine] = append(f.records[e.Machine], signed)
+			}
+		}
+	})
+	return f
+}
+
+type mutedHost struct {
+	host.Host
+	forger *forger
+}
+
+func (h mutedHost) Send(to federation.ReplicaID, kind host.Kind, body []byte) {
+	if !h.forger.muted || topicOf(world.Event{Message: kind, Body: body}).Topic != holding.Record {
+		h.Host.Send(to, kind, body)
+	}
+}
+
+// closingOf signs the sum of some voters' ballots.
+func (f *forger) closingOf(voters []*simulation.Voter) *record.Closing {
+	var sums []elgamal.Sum
+	for _, v := range voters {
+		sums = append(sums, elgamal.Ballot(v.Cast[len(v.Cast)-1].Encrypted).Sum())
+	}
+	c := &record.Closing{Keys: f.s.Keys(leaf).Hash(), Size: uint64(len(sums)) + 1, Saved: uint64(len(sums)), Sum: must.Get(elgamal.Add(sums...))}
+	c.Signatures = f.s.Federation.Majority(leaf, record.PurposeClosing, c.Body()).Signatures
+	hash := c.Hash(f.s.Manifest)
+	f.forged = append(f.forged, hash[:])
+	return c
+}
+
+// beg asks some holders to record a closing, and for its share on the records that it has so far.
+func (f *forger) beg(c *record.Closing, holders ...int) {
+	w, hash := record.Warrant{Keys: f.s.Keys(leaf), Closing: c}, c.Hash(f.s.Manifest)
+	for _, office := range heldHolders {
+		joint := federation.Statement{Office: office, Body: hash[:]}
+		for _, m := range f.s.Offices[office] {
+			for _, signed := range f.records[m.ID] {
+				if bytes.Equal(signed.Body, joint.Body) {
+					joint.Signatures = append(joint.Signatures, signed.Signatures...)
+				}
+			}
+		}
+		if len(joint.Signatures) >= f.s.Manifest.Offices[office].Majority() {
+			w.Records = append(w.Records, joint)
+		}
+	}
+	from := world.Pick(f.s.World, f.s.Offices[leaf])
+	from.Turn(func() {
+		for _, office := range holders {
+			for _, to := range f.s.Offices[office] {
+				f.hosts[from.ID].Send(to.ID, host.KindToHolder, holding.Message{Topic: holding.Record, Body: c.Encode()}.Encode())
+				f.hosts[from.ID].Send(to.ID, host.KindToHolder, holding.Message{Topic: holding.Share, Body: w.Append(nil)}.Encode())
+			}
+		}
+	})
+}
+
+// keepBegging asks some holders, or else all, twice a second for good.
+func (f *forger) keepBegging(c *record.Closing, holders ...int) {
+	if holders == nil {
+		holders = heldHolders
+	}
+	f.beg(c, holders...)
+	f.s.After(time.Second/2, func() { f.keepBegging(c, holders...) })
+}
+
+func (f *forger) afterTheFirstShare(do func()) {
+	begun := false
+	f.s.Tap(func(world.Event) {
+		if f.shares > 0 && !begun {
+			begun = true
+			f.s.After(0, do)
+		}
+	})
+}
+
+// getsASecondSum plays on for a while.
+func (f *forger) getsASecondSum(t *testing.T) bool {
+	t.Helper()
+	if f.s.Pass(10 * time.Second); f.s.Err() != nil && !errors.Is(f.s.Err(), simulation.ErrSecondSum) {
+		t.Fatal(f.s.Err())
+	}
+	return f.s.Err() != nil
+}
+
+const twoSums = " and two sums can be subtracted"
+
+func TestHoldersGivenDifferentClosingsOpenNone(t *testing.T) {
+	t.Parallel()
+	s := newHeldVote(t)
+	f := newForger(s)
+	f.muted = true
+	passUntil(s, heldCloses)
+	for i, office := range heldHolders {
+		f.keepBegging(f.closingOf(s.Voters[i:]), office)
+	}
+	if f.getsASecondSum(t) {
+		t.Fatal(lieWorks + twoSums)
+	}
+	f.muted = false
+	s.Pass(time.Second)
+	if status := s.Running(leaf)[0].Status().Referenda[0]; f.shares > 0 || len(status.OtherClosing) != len(heldHolders) {
+		t.Errorf("%d shares were given, and the office's status is %+v", f.shares, status)
+	}
+}
+
+func TestHoldersOpenNoSecondClosingAfterLosingADiskEach(t *testing.T) {
+	t.Parallel()
+	s := newHeldVote(t)
+	f := newForger(s)
+	expectSaved(t, s, s.Voters)
+	for i, office := range heldHolders {
+		s.Offices[office][i].Disk.Restore(nil)
+		s.Offices[office][i].Start()
+	}
+	f.keepBegging(f.closingOf(s.Voters[1:]))
+	if f.getsASecondSum(t) {
+		t.Fatal(lieWorks + twoSums)
+	}
+	if f.refusals == 0 {
+		t.Error("no holder answered")
+	}
+}
+
+// N2 is away during the count, and so would record any closing. N1 then goes back to
+// its disks of before the close, all three of them. In the control its witnesses do too.
+func TestAHolderOnOldDisksOpensNoSecondClosing(t *testing.T) {
+	t.Parallel()
+	for _, control := range []bool{false, true} {
+		s := newHeldVote(t)
+		f := newForger(s)
+		s.AfterTurn = s.CheckKeys // the control would break other promises first
+		restored := s.Offices[1]
+		if control {
+			restored = slices.Concat(s.Offices...)
+		}
+		s.Pass(5 * time.Second)
+		images := map[*world.Machine]world.Image{}
+		each(restored, func(m *world.Machine) { images[m] = m.Disk.Image() })
+		killOffice(s, 2)
+		passUntil(s, heldCloses+5*time.Second)
+		if f.muted = true; f.shares == 0 {
+			t.Fatal("the true closing was not opened")
+		}
+		each(restored, func(m *world.Machine) { m.Disk.Restore(images[m]) })
+		each(slices.Concat(s.Offices...), (*world.Machine).Start)
+		f.keepBegging(f.closingOf(s.Voters[1:]))
+		if got := f.getsASecondSum(t); got != control {
+			t.Errorf("with the witnesses restored too (%v), there is a second sum: %v", control, got)
+		}
+	}
+}
+
+func TestAllOfAnOfficesSecretsGetNoCountBeforeTheClose(t *testing.T) {
+	t.Parallel()
+	s := newHeldVote(t)
+	f := newForger(s)
+	s.Pass(5 * time.Second)
+	running := f.closingOf(s.Voters)
+	for range 8 {
+		f.beg(running, heldHolders...)
+		s.Pass(time.Second / 2)
+	}
+	if f.shares > 0 {
+		t.Fatal(lieWorks, "and the running count can be read")
+	}
+	expectSaved(t, s, s.Voters)
+}
