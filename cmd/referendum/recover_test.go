@@ -66,6 +66,7 @@ func TestRecovery(t *testing.T) {
 	}
 	time.Sleep(time.Until(f.Manifest.Referenda[0].Closes))
 	v.awaitWords("referendum monitor", "NORTH.*waits for its holders SOUTH, ISLE, WEST")
+	v.awaitWords("referendum monitor", `NORTH: .*referendum recover(?s:.*)SOUTH, ISLE, WEST: Another office cannot count without it`)
 	v.awaitWords("referendum results", "Waits for the offices that hold its keys: Office SOUTH, Office ISLE, Office WEST")
 	v.expectFailure("referendum verify my.receipts", "in the log that Office NORTH .* has signed")
 

@@ -3,6 +3,7 @@ package monitor
 import (
 	"slices"
 
+	"referendum/federation"
 	"referendum/internal/base/figure"
 )
 
@@ -20,6 +21,8 @@ const (
 	lookAtRuns   = "Enough voters are in line, but their runs do not finish. Read the leader's log for the cause."
 	waitOrFail   = "Its count is added by itself once it is back. Only if it will never come back should two officials of the office above run " +
 		"“referendum declare-failed”, which leaves its ballots out for good."
+	awaitHolders  = "It counts by itself once two of its holders are back. If they will never be, use “referendum recover”, and do not record it as failed."
+	holdsKeys     = "Another office cannot count without it, as it holds that office's keys. Start it, even if it has sealed or is recorded as failed."
 	keepForChecks = "No total waits for it. Keep its replicas running until voters have checked their receipts and an archive is made."
 )
 
@@ -58,6 +61,10 @@ func (s *Snapshot) adviseAfterClose(o *Office) {
 		return s.At.After(q.Closes) && q.District != o.Index && !s.settled(part{referendum, o.Index})
 	}
 	switch {
+	case o.awaitedHolders() != nil:
+		o.advice = []string{awaitHolders}
+	case s.awaitedAsHolder(o):
+		o.advise(holdsKeys)
 	case inAll(func(p part) bool { return s.ends[p].failed }):
 		o.advice = nil
 	case o.Health != Down || slices.Contains(o.advice, useManifest):
@@ -66,6 +73,21 @@ func (s *Snapshot) adviseAfterClose(o *Office) {
 	case slices.ContainsFunc(listed.Referenda, awaited):
 		o.advise(waitOrFail)
 	}
+}
+
+func (o *Office) awaitedHolders() (ids []string) {
+	if o.status != nil {
+		for _, r := range o.status.Referenda {
+			ids = append(ids, r.Holders...)
+		}
+	}
+	return ids
+}
+
+func (s *Snapshot) awaitedAsHolder(o *Office) bool {
+	return slices.ContainsFunc(s.Manifest.Witnessed(federation.ReplicaID{Office: o.Index}), func(held int) bool {
+		return slices.Contains(s.offices[held].awaitedHolders(), o.ID)
+	})
 }
 
 func (o *Office) advise(do string) {

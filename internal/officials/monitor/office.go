@@ -97,6 +97,9 @@ func (s *Snapshot) judge(office int) Office {
 			o.advise(lookAtRuns)
 		}
 	}
+	if o.awaitedHolders() != nil {
+		problems = slices.Insert(problems, 0, "it waits for its holders")
+	}
 	switch majority := uint64(listed.Majority()); {
 	case o.Ready < majority && o.Ready+busy >= majority: // it may well be serving
 		o.Health, o.Warnings = Warning, 1

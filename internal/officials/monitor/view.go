@@ -179,6 +179,10 @@ func (s *Snapshot) holdups(p part) (found []Holdup) {
 		return nil
 	case ended:
 		return []Holdup{{o, "has sealed, but its parent does not have the seal"}}
+	case r != nil && r.OtherClosing != nil:
+		return []Holdup{{o, "cannot count, since another closing of its own is recorded at " + s.holders(p.office, r.OtherClosing)}}
+	case r != nil && r.Holders != nil:
+		return []Holdup{{o, "has closed, and waits for its holders " + s.holders(p.office, r.Holders)}}
 	case o.Health == Down || r == nil:
 		return []Holdup{{o, "is down"}}
 	}
@@ -190,10 +194,6 @@ func (s *Snapshot) holdups(p part) (found []Holdup) {
 	switch {
 	case found != nil:
 		return found
-	case r.OtherClosing != nil:
-		return []Holdup{{o, "cannot count, since another closing of its own is recorded at " + s.holders(p.office, r.OtherClosing)}}
-	case r.Holders != nil:
-		return []Holdup{{o, "has closed, and waits for its holders " + s.holders(p.office, r.Holders)}}
 	case r.Closes.After(s.At):
 		return []Holdup{{o, "takes votes until " + figure.Moment(r.Closes.Local()) + ", by an extension"}}
 	case s.Manifest.Offices[p.office].Municipal() && o.Queue+o.InFlight > 0:
