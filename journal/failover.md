@@ -1,5 +1,7 @@
 # Fast failover, against idle cost and needless elections
 
+A busy office now notices a silent leader sooner, and a slow disk too: see [brisk.md](brisk.md).
+
 ## The problem
 
 A voter whose leader dies should be served within 8 s, and a total should wait no more than 5 s for it.

@@ -56,10 +56,10 @@ lost nothing, and another 91 ballots, a batch's worth, whose voters the seal cou
 - **A recovery that misses a peer starts a new term.** A missing leader still counts the old process's acknowledgements, and its next heartbeat
   names a commit beyond the end of the log. That costs an election for each restart while a replica is dead.
 - **The claim follows the votes.** Claiming at once saves a round trip, but two candidates of five then split the witnesses, and neither leads. A
-  failover in the simulator takes 28 ms at the median, against 17 ms before. `TestFailover` gave a killed leader's successor 60 ms, and 2 of its 100 seeds now miss that.
-  Its limit was raised by the witnesses' two syncs, to 76 ms, and one split vote in 200 seeds may take longer. The test is therefore weaker than it was.
+  failover in the simulator takes 28 ms at the median, against 17 ms before. `TestFailover` gave a killed leader's successor 60 ms, and 2 of its 100 seeds then missed that.
+  We blamed the witnesses' syncs and raised the limit. That was wrong: the tail came from the timing of campaigns, and the limit is back ([brisk.md](brisk.md#the-first-campaign)).
 - **One signature on a note.** The design had a majority's. Peers are trusted with the log anyway, so a note only has to keep a witness from
-  inventing an entry, which would stop the office for good.
+  inventing an entry, which would stop the office for good. That let one replica do the same, so a majority now signs ([liars.md](liars.md)).
 - **The later twin wins.** The earlier would be the better one to keep, but the later has taken the links, so nobody can ask whether the earlier
   lives. The loser stays up and silent, since a service manager would restart it and the two would take turns.
 - **An official can vouch.** With every replica restarted and the witnesses gone, a power cut and a restore look the same. A timeout would serve a stale
