@@ -28,7 +28,7 @@ A follower could tell the witnesses of entry 2⁴⁰, or its peers of the last t
 
 - **A note needs a majority's signatures.** Each vote and acknowledgement carries one, so it costs no round trip. The signers need not have reached the same entry; the note is for the least.
   Having witnesses check only claims would be cheaper, but a leader could then overwrite what they know with junk. Letting each follower tell the witnesses itself triples the messages.
-  Checking made the replicas' storms take 97 s of CPU in place of 41. Nine witnesses answer with the same note, so a process now remembers what it has checked.
+  Checking made the package's short tests take 97 s of CPU in place of 41. Nine witnesses answer with the same note, so a process now remembers what it has checked.
 - **Terms have a ceiling that grows with the clock.** A limit on each jump fails for a wiped replica, which must believe any term. A fixed ceiling can be jumped to.
   This one grows by one each microsecond, so a liar who jumps to it costs an election no more than the skew between two clocks.
 - **A recovery does not copy over what it has applied.** Otherwise a liar's invented log would replace the true one on a disk that restarts.
