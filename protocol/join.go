@@ -77,18 +77,17 @@ func ParseJoin(body []byte) (j Join, err error) {
 	return j, r.Done()
 }
 
-// A Ticket is a door's word on when a credential asked to vote in some lanes.
-// Whoever asked by last call is served even after the closing time. Only the
-// office's replicas can check it.
+// A Ticket says when a door took a voter to have first asked, and for which lanes. Whoever
+// asked by last call is served even after the closing time. The voter keeps it for a later
+// visit, which has no other way to tell that time. It proves nothing.
 type Ticket struct {
 	Lanes federation.Lanes
 	Asked int64 // in Unix milliseconds
-	Stamp [16]byte
 }
 
 // Append appends the body of the frame.
 func (t Ticket) Append(b []byte) []byte {
-	return append(wire.AppendU64(wire.AppendU32(b, int(t.Lanes)), uint64(t.Asked)), t.Stamp[:]...)
+	return wire.AppendU64(wire.AppendU32(b, int(t.Lanes)), uint64(t.Asked))
 }
 
 // Frame encodes t.
@@ -96,9 +95,7 @@ func (t Ticket) Frame() []byte { return t.Append([]byte{byte(KindTicket)}) }
 
 // ReadTicket reads what Append wrote.
 func ReadTicket(r *wire.Reader) Ticket {
-	t := Ticket{Lanes: federation.Lanes(r.U32()), Asked: int64(r.U64())}
-	r.Fill(t.Stamp[:])
-	return t
+	return Ticket{Lanes: federation.Lanes(r.U32()), Asked: int64(r.U64())}
 }
 
 // Queued tells voters that the leader still has them. It is for display only.

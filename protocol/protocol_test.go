@@ -26,7 +26,7 @@ var town = sync.OnceValue(func() *federationtest.Federation { return federationt
 func join() protocol.Join {
 	j := protocol.Join{
 		Lanes: 1, Pad: sig.NewExchange([32]byte{1}).Public, Salt: [16]byte{2}, Work: time.Second, Waited: time.Minute,
-		Ticket: protocol.Ticket{Lanes: 1, Asked: 3, Stamp: [16]byte{4}}, After: &protocol.After{Run: shuffle.RunID{5}, Place: 6},
+		Ticket: protocol.Ticket{Lanes: 1, Asked: 3}, After: &protocol.After{Run: shuffle.RunID{5}, Place: 6},
 	}
 	j.Sign(town().Manifest, 0, new(town().Credentials[0][0].Key()))
 	return j

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"referendum/internal/base/must"
+	"referendum/internal/timing"
 	"referendum/protocol"
 	"referendum/voter"
 )
@@ -36,11 +37,14 @@ func TestABusyReplicaCostsNoPlaceAtAnother(t *testing.T) {
 
 func TestABrowserBacksOffOnceEveryReplicaHasFailed(t *testing.T) {
 	s, now, link := startVisit(), time.Duration(0), voter.Link(0)
-	for _, seconds := range []int{0, 0, 1, 2, 4, 8, 8} {
-		link++
-		wait, want := waitIn(s.Closed(now, link, voter.ErrNoReason)), time.Duration(seconds)*time.Second
-		if wait < want || wait > want*5/4 {
-			t.Fatalf("after dial %d it waits %v, want %v", link, wait, want)
+	for round := range 12 {
+		var wait time.Duration
+		for range 3 {
+			link++
+			wait = waitIn(s.Closed(now, link, voter.ErrNoReason))
+		}
+		if want := timing.Pause(now); wait < want*2/3 || wait > want {
+			t.Fatalf("after round %d it waits %v, want up to %v", round, wait, want)
 		}
 		now += wait
 		s.Timer(now)

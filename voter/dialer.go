@@ -12,19 +12,33 @@ import (
 
 const never = time.Duration(math.MaxInt64)
 
-// A dialer keeps one working connection to one of an office's replicas. It dials
-// them in order, and while a dial goes unanswered it starts the next one beside it.
-// So a dead replica costs little time, and a slow voter, whose first dial still
-// ends first, is not moved on by mistake.
+// A dialer keeps one working connection to one of an office's replicas. It searches in the
+// rounds that package timing describes, and so is back within [timing.WayBack]. While a dial
+// goes unanswered it starts the next one beside it. So a dead replica costs little time, and
+// a slow voter, whose first dial still ends first, is not moved on by mistake.
 type dialer struct {
 	replicas []federation.ReplicaID
 	out      *outbox
+	random   func() uint64
 
-	next     int // the replica to dial
-	dialAt   time.Duration
-	calls    []*call // dials under way, or only the chosen connection
-	chosen   *call
-	failures int // since the voter last got anywhere
+	next   int // the replica to dial
+	dialAt time.Duration
+	calls  []*call // dials under way, or only the chosen call
+	chosen *call
+
+	searching bool          // since the voter last heard from a leader
+	since     time.Duration // when that began
+	round     round
+}
+
+// A round is one try at each replica.
+type round struct {
+	began  time.Duration
+	search time.Duration // how long the search had lasted then
+	tried  int
+	plain  int           // failures that show no sign of overload
+	least  time.Duration // of the pause after it, as the office has asked
+	luck   uint64        // shortens that pause, so that those who failed together return apart
 }
 
 // A call is one connection, from its dial on.
@@ -78,39 +92,82 @@ func (d *dialer) send(frame []byte) {
 
 func (d *dialer) after(replica int) int { return (replica + 1) % len(d.replicas) }
 
-// drop gives a connection up. It returns how long to pause before the next dial,
-// which is no time at all until every replica has had its turn.
-func (d *dialer) drop(failed *call) time.Duration {
+// found ends the search.
+func (d *dialer) found() { d.searching, d.round = false, round{} }
+
+// searched returns how long the search has lasted.
+func (d *dialer) searched(now time.Duration) time.Duration {
+	if !d.searching {
+		return 0
+	}
+	return now - d.since
+}
+
+// drop gives a call up. The next dial is due at once, unless the round is over.
+func (d *dialer) drop(failed *call, now time.Duration) {
 	d.out.close(failed.link)
 	d.calls = slices.DeleteFunc(d.calls, func(other *call) bool { return other == failed })
 	if d.chosen == failed {
 		d.chosen = nil
 	}
-	if d.failures++; d.failures%len(d.replicas) != 0 {
-		return 0
-	}
-	return doubled(timing.LeastPause, d.failures/len(d.replicas)-1, timing.MostPause)
+	d.dialAt = now
 }
 
-func doubled(least time.Duration, times int, most time.Duration) time.Duration {
-	return max(least, min(least<<min(times, 8), most))
+// exhausted reports whether every replica has failed in this round.
+func (d *dialer) exhausted() bool { return d.round.tried >= len(d.replicas) && len(d.calls) == 0 }
+
+// due returns the time of the next dial.
+func (d *dialer) due() time.Duration {
+	r := &d.round
+	if r.tried < len(d.replicas) {
+		return d.dialAt
+	}
+	pause := timing.Pause(r.search)
+	if r.plain > len(d.replicas)/2 {
+		pause = min(pause, timing.MostPause)
+	}
+	pause = max(pause, r.least*3/2)
+	return max(d.dialAt, r.began+pause-time.Duration(r.luck%uint64(pause/3+1)))
 }
 
-// dial starts the next dial, if one is due and some replica has no connection yet.
-func (d *dialer) dial(now time.Duration, stagger time.Duration, first func() []byte) {
-	if now < d.dialAt {
-		return
-	}
-	d.dialAt = never
-	for range d.replicas {
+// dial starts the next dial, if one is due. A replica that is being dialled already is passed over.
+func (d *dialer) dial(now time.Duration, first func() []byte) {
+	for now >= d.due() {
+		if !d.searching || d.round.tried >= len(d.replicas) {
+			d.beginRound(now)
+		}
 		replica := d.next
 		d.next = d.after(replica)
-		if !slices.ContainsFunc(d.calls, func(other *call) bool { return other.replica == replica }) {
-			d.calls = append(d.calls, &call{d.out.dial(d.replicas[replica], first()), replica, now, now + timing.DialLimit, false})
-			d.dialAt = now + stagger*time.Duration(len(d.calls))
-			return
+		d.round.tried++
+		if slices.ContainsFunc(d.calls, func(other *call) bool { return other.replica == replica }) {
+			continue
 		}
+		d.calls = append(d.calls, &call{link: d.out.dial(d.replicas[replica], first()), replica: replica, dialled: now, deadline: now + d.patience()})
+		d.dialAt = now + timing.Gap(d.round.search)
 	}
+}
+
+func (d *dialer) beginRound(now time.Duration) {
+	if !d.searching {
+		d.searching, d.since = true, now
+	} else if len(d.calls) == 0 && d.round.plain == 0 {
+		d.next = d.after(d.next) // so that each replica in turn gets the long dial
+	}
+	d.round = round{began: now, search: now - d.since, luck: d.random()}
+}
+
+// patience returns how long a new dial may take. An open dial costs an overloaded office
+// a packet each second, so only one at a time is kept for long.
+func (d *dialer) patience() time.Duration {
+	switch {
+	case len(d.calls) > 0:
+		return timing.DialWait
+	case d.round.search == 0:
+		return timing.DialLimit
+	case d.round.tried == 1:
+		return min(max(d.round.search, timing.DialWait), timing.Slowest)
+	}
+	return timing.DialWait
 }
 
 // overdue returns a connection that has been silent for too long, or nil.
@@ -123,7 +180,7 @@ func (d *dialer) overdue(now time.Duration) *call {
 
 // deadline is the next time at which the dialer has something to do.
 func (d *dialer) deadline() time.Duration {
-	at := d.dialAt
+	at := d.due()
 	for _, c := range d.calls {
 		at = min(at, c.deadline)
 	}

@@ -99,7 +99,8 @@ func (s *Session) joinOnOpenLine() {
 	}
 	roundTrip := open.reach / 3
 	d.next = slices.Index(d.replicas, open.to)
-	d.dial(s.now, roundTrip*3/2+timing.Tick, s.joinFrame)
+	d.dial(s.now, s.joinFrame)
+	d.dialAt = s.now + roundTrip*3/2 + timing.Tick
 	// Its handshakes count as done, so that the session reckons its round trip as it does any other's.
 	d.calls[0].dialled, d.calls[0].deadline = s.now-2*roundTrip, s.now+open.reach+timing.Silence(0)
 }

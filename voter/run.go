@@ -71,7 +71,7 @@ func (s *Session) reportJoined() {
 	s.out.report(Progress{Stage: Joined, Replica: s.dialer.replicas[s.dialer.chosen.replica]})
 }
 
-// takeTicket keeps the proof of having asked in time, through reloads too.
+// takeTicket keeps the time at which the voter first asked, for a visit after a reload.
 func (s *Session) takeTicket(body []byte) error {
 	r := wire.NewReader(body)
 	if ticket := protocol.ReadTicket(r); r.Done() == nil && ticket != s.wallet.Ticket {
@@ -91,10 +91,7 @@ func (s *Session) queued(body []byte) error {
 }
 
 // admitted notes that the office has taken the join, whatever another replica said before.
-func (s *Session) admitted() {
-	s.dialer.failures, s.overloads = 0, 0
-	clear(s.doubted)
-}
+func (s *Session) admitted() { clear(s.doubted) }
 
 // commit answers an invitation. The voter takes part only in lanes for which its
 // wallet has no token, whatever the office says: by running a batch again without

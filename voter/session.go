@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"time"
 
 	"referendum/federation"
@@ -42,7 +43,6 @@ type Session struct {
 	reach        time.Duration // how long the chosen connection took to speak
 	newsBy       time.Duration // when a connection that brings only beats is given up
 	silences     int           // connections given up as silent
-	overloads    int           // signs of overload since the office last took a join
 
 	join    *protocol.Join  // as signed, until it has been answered
 	member  *shuffle.Member // whose pad key the office has, or gets with the join
@@ -70,7 +70,7 @@ func NewSession(config Config, wallet []byte) (*Session, error) {
 	if len(s.choices) == 0 {
 		return nil, ErrNoChoice
 	}
-	s.dialer = dialer{out: &s.out, dialAt: never, replicas: replicasOf(config.Manifest, config.Office)}
+	s.dialer = dialer{out: &s.out, random: s.random, dialAt: never, replicas: replicasOf(config.Manifest, config.Office)}
 	if config.office().Electorate >= protocol.LargeOffice {
 		s.dialer.spread(s.random())
 	}
@@ -119,14 +119,22 @@ func (s *Session) Frame(now time.Duration, link Link, frame []byte) []Effect {
 		kind, body := protocol.Split(frame)
 		if err := s.deliver(c, kind, body); err != nil {
 			s.fail(c, err)
+		} else if fromLeader(kind) && s.dialer.chosen == c {
+			s.dialer.found()
 		}
 	}
 	return s.flush()
 }
 
+// fromLeader reports whether a kind of frame shows that the office's leader has the voter's join.
+func fromLeader(kind protocol.Kind) bool {
+	return kind != protocol.KindTicket && kind != protocol.KindAgain && kind != protocol.KindRefusal && kind != protocol.KindBriefing
+}
+
 // hear notes that a connection has spoken. A voter is given one of its round trips more to
 // hear from it again. An office that is merely late must not be flooded with dials, so
 // the voter is more patient if the connection was slow to open, and after each that it gave up.
+// The office makes up only for so much patience, unless the search has been a long one.
 func (s *Session) hear(c *call, kind protocol.Kind) {
 	if s.dialer.chosen == nil {
 		s.dialer.choose(c)
@@ -135,8 +143,8 @@ func (s *Session) hear(c *call, kind protocol.Kind) {
 			s.reportJoined()
 		}
 	}
-	c.deadline = s.now + doubled(timing.Silence(s.now-c.dialled), s.silences, timing.DialLimit) +
-		s.reach/3 + max(s.reach-timing.Stagger, 0)
+	patience := timing.Silence(s.now-c.dialled)<<min(s.silences, 5) + s.reach/3 + max(s.reach-timing.Stagger, 0)
+	c.deadline = s.now + min(patience, max(timing.MostSilence, min(s.dialer.searched(s.now), timing.DialLimit)))
 	if kind != protocol.KindTicket {
 		s.newsBy = s.now + timing.Forgotten + s.reach
 	}
@@ -155,7 +163,9 @@ func (s *Session) Closed(now time.Duration, link Link, cause error) []Effect {
 func (s *Session) Timer(now time.Duration) []Effect {
 	s.now, s.timer = now, never
 	for c := s.dialer.overdue(now); c != nil; c = s.dialer.overdue(now) {
-		s.silences++
+		if c == s.dialer.chosen {
+			s.silences++
+		}
 		s.fail(c, errSilent)
 	}
 	if s.dialer.chosen != nil && s.newsBy <= now {
@@ -170,7 +180,7 @@ func (s *Session) Done() bool { return s.done }
 // flush ends an event. The timer is only ever brought forward, because waking
 // early is harmless and most frames push a deadline back.
 func (s *Session) flush() []Effect {
-	s.dialer.dial(s.now, doubled(timing.Stagger, s.silences+s.overloads, timing.DialLimit), s.firstFrame)
+	s.dialer.dial(s.now, s.firstFrame)
 	at := s.dialer.deadline()
 	if s.dialer.chosen != nil {
 		at = min(at, s.newsBy)
@@ -206,7 +216,8 @@ func (s *Session) conclude() {
 	s.dialer.close()
 	if s.done = len(s.denied) == 0 || s.doubted != nil; !s.done {
 		s.dialer.shun(s.denier)
-		s.doubted, s.denied, s.dialer.failures, s.dialer.dialAt = s.denied, map[int]error{}, 0, s.now
+		s.doubted, s.denied, s.dialer.dialAt = s.denied, map[int]error{}, s.now
+		s.dialer.found()
 	}
 }
 
@@ -214,43 +225,42 @@ func (s *Session) save() { s.out.add(Effect{Action: Save, Data: s.wallet.Encode(
 
 // fail gives up a connection and arranges the next dial.
 func (s *Session) fail(c *call, cause error) {
-	wait := s.dialer.drop(c)
-	if wait > 0 && len(s.doubted) > 0 && s.wallet.Seat == nil && !isRefusal(cause) {
-		s.dialer.close() // no other replica has anything else to say
+	d := &s.dialer
+	spoke := d.chosen == c
+	d.drop(c, s.now)
+	if d.exhausted() && len(s.doubted) > 0 && s.wallet.Seat == nil && !isRefusal(cause) {
+		d.close() // no other replica has anything else to say
 		s.done = true
 		return
 	}
 	switch refusal, refused := errors.AsType[protocol.Refusal](cause); {
-	case refused && refusal.Code == protocol.Overloaded, errors.Is(cause, errSilent) && s.silences > 1,
-		errors.Is(cause, ErrNoReason) && (wait > 0 || s.overloads > 0):
-		wait = s.backOff(refusal.RetryAfter)
-	case refused && refusal.Code != protocol.Unavailable: // for which another replica may be ready now
-		wait, s.dialer.next = refusal.RetryAfter, c.replica
+	case refused && refusal.Code == protocol.Unavailable: // for which another replica may be ready now
+		d.round.plain = len(d.replicas)
+	case refused && refusal.Code == protocol.Overloaded: // which holds for all of them
+		if !d.searching {
+			d.beginRound(s.now)
+		}
+		d.round.tried, d.round.began, d.round.least = len(d.replicas), s.now, min(max(refusal.RetryAfter, timing.RetryAfter), timing.MostBackOff)
+	case refused:
+		wait := refusal.RetryAfter
 		if refusal.Code == protocol.NotOpen {
 			wait = min(wait, timing.MostPause) // it was worked out on a clock that may be slow
 		}
+		d.found()
+		// Up to a quarter more, so that those who were refused together return apart.
+		d.next, d.dialAt = c.replica, s.now+wait+time.Duration(s.random()%uint64(wait/4+1))
+	case spoke && !errors.Is(cause, errSilent), !slices.ContainsFunc(crowded, func(sign error) bool { return errors.Is(cause, sign) }):
+		d.round.plain++
 	}
-	// Up to a quarter more, so that those who were refused together return apart.
-	wait += time.Duration(s.random() % uint64(wait/4+1))
-	s.dialer.dialAt = s.now + wait
-	s.out.report(Progress{Stage: Retrying, Replica: s.dialer.replicas[c.replica], Wait: wait, Err: cause})
+	s.out.report(Progress{Stage: Retrying, Replica: d.replicas[c.replica], Wait: d.due() - s.now, Err: cause})
 }
+
+// crowded are the ways in which a dial fails at an overloaded office.
+var crowded = []error{errSilent, errHungUp, ErrNoReason}
 
 func isRefusal(err error) bool {
 	_, refused := errors.AsType[protocol.Refusal](err)
 	return refused
-}
-
-// backOff doubles a wait with each sign of overload. Every try costs the office
-// something, so a steady rate of them would keep it overloaded. A voter with a
-// ticket stays near, since an office that is back from a fault waits only so long.
-func (s *Session) backOff(least time.Duration) time.Duration {
-	most := timing.MostBackOff
-	if s.wallet.Ticket != (protocol.Ticket{}) {
-		most = timing.MostPause
-	}
-	s.overloads++
-	return doubled(max(least, timing.RetryAfter), s.overloads-1, most)
 }
 
 func (s *Session) random() uint64 {

@@ -134,7 +134,7 @@ func TestFarVoterGetsThrough(t *testing.T) {
 	}
 	w.Run(5 * time.Second)
 	t.Log(w.serve(v))
-	if w.wantSaved(v); len(doors) != 3 || w.count(v, voter.Retrying)+w.count(v, voter.Refused) > 0 || w.count(v, voter.Invited) != 1 {
+	if w.wantSaved(v); len(doors) != 3 || w.count(v, voter.Joined) != 1 || w.count(v, voter.Refused) > 0 || w.count(v, voter.Invited) != 1 {
 		t.Errorf("after dials to %d replicas: %+v", len(doors), w.seen[v])
 	}
 }
@@ -259,13 +259,13 @@ func TestWaitAfterRefusals(t *testing.T) {
 	for _, c := range []struct {
 		code       protocol.Code
 		retryAfter time.Duration
-		waits      []time.Duration // before jitter
+		waits      []time.Duration // the least
 		replicas   []int
 	}{
-		{protocol.Unavailable, second, []time.Duration{0, 0, second / 10}, []int{0, 1, 2}},
+		{protocol.Unavailable, second, []time.Duration{0, 0, 66 * time.Millisecond}, []int{0, 1, 2}},
 		{protocol.Reserved, second, []time.Duration{second, second}, []int{0, 0}},
 		{protocol.NotOpen, 50 * second, []time.Duration{timing.MostPause}, []int{0}},
-		{protocol.Overloaded, 3 * second, []time.Duration{3 * second, 6 * second, 8 * second, 8 * second}, []int{0, 1, 2, 0}},
+		{protocol.Overloaded, 3 * second, []time.Duration{3 * second, 4 * second}, []int{0, 2}},
 	} {
 		config := configOf(0)
 		config.Choices[rail] = yes
@@ -275,7 +275,7 @@ func TestWaitAfterRefusals(t *testing.T) {
 		for i, want := range c.waits {
 			effects := s.Frame(now, voter.Link(i+1), protocol.Frame(protocol.KindRefusal, refusal))
 			retry := effects[slices.IndexFunc(effects, func(e voter.Effect) bool { return e.Progress != nil && e.Progress.Stage == voter.Retrying })].Progress
-			if retry.Wait < want || retry.Wait > want*5/4 || retry.Replica.Replica != c.replicas[i] {
+			if retry.Wait < want || retry.Wait > want*9/4 || retry.Replica.Replica != c.replicas[i] {
 				t.Errorf("%v, number %d: %+v", c.code, i+1, retry)
 			}
 			now += retry.Wait

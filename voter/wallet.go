@@ -87,8 +87,14 @@ func ParseWallet(b []byte) (*Wallet, error) {
 	r.Fill(w.Owner[:])
 	if version < walletWithSeat {
 		r.Bytes(MaxWalletSize) // its keys in a run, which only a relay of that release could finish
-	} else if w.Ticket = protocol.ReadTicket(r); r.Bool() {
-		w.Seat = new(shuffle.ReadSeat(r))
+	} else {
+		w.Ticket = protocol.ReadTicket(r)
+		if version == walletWithSeat {
+			r.Fill(make([]byte, 16)) // the stamp that tickets had
+		}
+		if r.Bool() {
+			w.Seat = new(shuffle.ReadSeat(r))
+		}
 	}
 	w.Tokens = wire.ReadList(r, federation.MaxLanes, func(r *wire.Reader) Token { return readToken(r, version) })
 	body := b[:len(b)-r.Len()]

@@ -32,7 +32,7 @@ func (s *server) awaitJoin(socket *transport.WebSocket, c *client) ([]byte, host
 		case err != nil:
 			return nil, opening
 		case kind != protocol.KindEnquiry && enquiries > 0:
-			return frame, host.Opening{Accepted: t.Now() - roundTrip}
+			return frame, host.Opening{Accepted: t.Now() - roundTrip, Briefed: true}
 		case kind != protocol.KindEnquiry:
 			return frame, opening
 		}

@@ -7,36 +7,33 @@ import "time"
 
 // Between a voter and its door.
 const (
-	// Stagger is how long a dial may go unanswered before the next replica is
-	// dialled beside it. A browser's first answer takes three round trips.
-	Stagger = 750 * time.Millisecond
-	// DialLimit ends a connection on which the first frame has not come.
-	DialLimit = 15 * time.Second
-	// Tick is how often a door looks at its voters, and how soon anything that was
-	// not to be had is tried again.
+	// Tick is how soon anything that was not to be had is tried again.
 	Tick = 200 * time.Millisecond
 	// Soon is how often something is looked at that should come within moments.
 	Soon = 15 * time.Millisecond
+	// DoorLook is how often a door looks at its voters.
+	DoorLook = 100 * time.Millisecond
 	// LeastBeat and MostBeat are the bounds of [Beat].
-	LeastBeat = 300 * time.Millisecond
+	LeastBeat = 500 * time.Millisecond
 	MostBeat  = 1500 * time.Millisecond
+	// MostSilence is the longest that a voter stays at a silent door, however often it has
+	// been wrong to leave one.
+	MostSilence = 3 * time.Second
+	// Unnoticed is the length of trouble that is assumed of a door that falls silent, or is
+	// cut off, so that its voters' way back includes noticing that.
+	Unnoticed = 1500 * time.Millisecond
 	// QueuedEvery is how often the leader tells its voters that it still has them.
 	QueuedEvery = 2 * time.Second
 	// Forgotten is how long a voter goes without any word from the leader before it
 	// takes its join for lost.
 	Forgotten = 5 * QueuedEvery
-	// LeaderWait is how long a door without a leader keeps a voter.
+	// LeaderWait is how long a door keeps voters once it has lost its leader.
 	LeaderWait = 2 * time.Second
 	// Unheard is how long a door keeps a voter while its leader sends it nothing. The
 	// door may be the one that is cut off, and others may be closing the vote.
 	Unheard = QueuedEvery + time.Second
 	// RetryAfter is the wait that a temporary refusal asks for.
 	RetryAfter = time.Second
-	// A voter whose connections all fail pauses for a time that doubles between these two.
-	LeastPause = 100 * time.Millisecond
-	MostPause  = 2 * time.Second
-	// MostBackOff bounds the doubling of the wait at an overloaded office.
-	MostBackOff = 8 * time.Second
 )
 
 // Beat returns how long a door lets a connection of some age go without a frame.
@@ -45,7 +42,7 @@ const (
 func Beat(age time.Duration) time.Duration { return min(max(age/4, LeastBeat), MostBeat) }
 
 // Silence returns how long a voter waits for a frame before it turns to another door.
-func Silence(age time.Duration) time.Duration { return 2*Beat(age) + Tick }
+func Silence(age time.Duration) time.Duration { return Beat(age) + DoorLook + Tick }
 
 // A door is busy while its notes to the leader come less than BusyGap apart, and
 // then lets them wait up to Linger for each other.
@@ -65,6 +62,10 @@ const (
 	Slow = time.Second
 	// Slowest is the most that a step waits for one member, but for slack.
 	Slowest = 8 * time.Second
+	// StepLimit ends a step, however late all its members are.
+	StepLimit = 2*Slowest + Stall
+	// Resent, and one round trip, is how late a frame comes if a packet of it is lost.
+	Resent = 300 * time.Millisecond
 )
 
 // Last call and the close.
@@ -76,9 +77,8 @@ const (
 	// Regather is how long after a fault no short batch starts, so that those who
 	// come back go together.
 	Regather = 750 * time.Millisecond
-	// TicketWait is how long after a fault the office neither starts its final batch
-	// nor closes, so that everyone who was in line can come back.
-	TicketWait = 5 * time.Second
+	// LastRun is how long before the hard stop the final batch starts, whoever is still expected.
+	LastRun = 5 * time.Second
 )
 
 // At an office that few come to.

@@ -272,27 +272,31 @@ func BenchmarkLastCall(b *testing.B) {
 	b.ReportMetric(e.service[len(e.service)*3/4].Seconds(), "final-p75-s")
 }
 
-// A final batch that can spare a silent member does not wait long for it.
+// Where voters are known to vanish, a final batch waits for a silent member only as long as for
+// a lost packet. Elsewhere it waits a few seconds, since that member is more likely on its way.
 func TestSilenceDoesNotHoldUpTheFinalBatch(t *testing.T) {
 	t.Parallel()
-	for _, oneLeaves := range []bool{false, true} {
-		s := newTown(t, 1, 200, 14*time.Second)
-		voters := addHonest(s, 40, time.Second, 2*time.Second)
-		var invited, listed time.Duration
-		for i, v := range voters {
-			v.Silent, v.Returns = i == 0, time.Hour
-			v.Watch = func(v *simulation.Voter, p voter.Progress) {
-				switch {
-				case p.Stage == voter.Invited && (i == 0 || i == 1 && oneLeaves):
-					invited = s.Now()
-					v.Vanish()
-				case p.Stage == voter.Mixing:
-					listed = s.Now()
+	for earlier, most := range map[int]time.Duration{100: time.Second, 0: 2500 * time.Millisecond} {
+		for _, oneLeaves := range []bool{false, true} {
+			s := newTown(t, 1, 1000, 14*time.Second)
+			voters := slices.Clone(addHonest(s, 40, 4*time.Second, 5*time.Second))
+			addHonest(s, earlier, time.Second, 1200*time.Millisecond)
+			var invited, answered time.Duration
+			for i, v := range s.Voters {
+				v.Silent, v.Returns = i != 1, time.Hour
+				v.Watch = func(v *simulation.Voter, p voter.Progress) {
+					switch {
+					case p.Stage == voter.Invited && (i == 0 || i == 1 && oneLeaves || i == len(voters)):
+						invited = s.Now()
+						v.Vanish()
+					case p.Stage == voter.Mixing:
+						answered = s.Now()
+					}
 				}
 			}
-		}
-		if s.Run(13 * time.Second); listed == 0 || listed-invited >= time.Second {
-			t.Errorf("one leaves: %v; invited at %v and listed at %v", oneLeaves, invited, listed)
+			if s.Run(13 * time.Second); saved(s) < earlier+37 || answered-invited >= most {
+				t.Errorf("after %d, one leaves: %v; invited at %v and answered at %v; %d are saved", earlier, oneLeaves, invited, answered, saved(s))
+			}
 		}
 	}
 }

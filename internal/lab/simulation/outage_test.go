@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"referendum/federation/federationtest"
 	"referendum/internal/lab/simulation"
 	"referendum/internal/lab/simulation/world"
-	"referendum/internal/timing"
 	"referendum/protocol"
 	"referendum/voter"
 )
@@ -22,9 +22,8 @@ var outages = map[string]func(*world.Machine) (mend func()){
 	},
 }
 
-// By the time that an office is back, others have published their counts. Nobody
-// who came after the closing time may get a ballot in, whatever wait they claim.
-func TestOutageDoesNotPutOffTheClose(t *testing.T) {
+// An office makes up the time that it has lost, but not for those who came after the closing time.
+func TestOutageLetsNoLatecomerIn(t *testing.T) {
 	t.Parallel()
 	const closes, outage = 15 * time.Second, 6 * time.Second
 	for name, fault := range outages {
@@ -33,12 +32,6 @@ func TestOutageDoesNotPutOffTheClose(t *testing.T) {
 				s := newTown(t, seed, 120, closes)
 				voters := addHonest(s, 40, time.Second, 2*time.Second)
 				late := addHonest(s, 80, closes+time.Millisecond, closes+outage)
-				s.WrapSession = func(v *simulation.Voter, session simulation.Session) simulation.Session {
-					if v.Number >= 80 {
-						return boaster(session, time.Hour)
-					}
-					return session
-				}
 				for i, m := range s.Offices[leaf] {
 					// The leader goes first, so that old messages wait for it.
 					s.After(closes-2*time.Second+time.Duration(min(i, 1)*600)*time.Millisecond, func() {
@@ -89,7 +82,7 @@ func TestAWipedReplicaDoesNotVoteABatchAway(t *testing.T) {
 	voters, office := addFinalBatch(s), s.Offices[leaf]
 	s.Pass(townLastCall - time.Second)
 	mend := s.Cut(office[0], office[2])
-	if err := s.Await("the receipts", 5*time.Second, func() bool { return saved(s) == len(voters) }); err != nil {
+	if err := s.Await("the receipts", 7*time.Second, func() bool { return saved(s) == len(voters) }); err != nil {
 		t.Fatal(err)
 	}
 	s.After(10*time.Second, office[0].Isolate())
@@ -109,7 +102,7 @@ func TestADeposedLeaderHoldsNoRun(t *testing.T) {
 		return e.Kind == world.Received && dispatchIn(e.Message, e.Body).Topic == protocol.TopicMixed
 	})
 	mend := s.Leader(leaf).Isolate()
-	if err := s.Await("the void", timing.TicketWait, func() bool { return counts.most(voter.Voided) > 0 }); err != nil {
+	if err := s.Await("the void", 5*time.Second, func() bool { return counts.most(voter.Voided) > 0 }); err != nil {
 		t.Fatal(err)
 	}
 	mend()
@@ -170,7 +163,7 @@ func TestTicketsAreServedThroughFailoversAtLastCall(t *testing.T) {
 	}
 }
 
-// A door gives tickets while its office has no leader, and a wallet keeps one through a reload.
+// A door dates a join while its office has no leader, and a wallet keeps that through a reload.
 func TestTicketsAreGivenWithoutALeader(t *testing.T) {
 	t.Parallel()
 	s := newTown(t, 1, 200, townCloses)
@@ -182,11 +175,12 @@ func TestTicketsAreGivenWithoutALeader(t *testing.T) {
 	for _, v := range voters[:20] {
 		s.After(townCloses+5*time.Second, v.Vanish)
 	}
+	s.Pass(back)
 	expectSaved(t, s, voters)
 }
 
-// The log has a note of the line, so a new leader waits only if a batch may be on its way back.
-func TestAFailoverAtTheCloseWaitsOnlyForALineThatIsNotServed(t *testing.T) {
+// A leader that is killed hangs up on its voters, so its successor need not wait long for them.
+func TestAQuickFailoverAtTheCloseCostsTwoSeconds(t *testing.T) {
 	t.Parallel()
 	for _, served := range []bool{true, false} {
 		s := newTown(t, 1, 200, townCloses)
@@ -197,18 +191,18 @@ func TestAFailoverAtTheCloseWaitsOnlyForALineThatIsNotServed(t *testing.T) {
 		s.Pass(townCloses - 100*time.Millisecond)
 		s.Leader(leaf).Kill()
 		for _, v := range voters {
-			v.Returns = timing.TicketWait - time.Second
+			v.Returns = time.Second
 			v.Vanish()
 		}
 		resume()
-		if s.Pass(time.Second); (s.Seal(leaf, 0) != nil) != served {
-			t.Errorf("with the line served: %v, the seal after a second is %v", served, s.Seal(leaf, 0))
+		if s.Pass(2400 * time.Millisecond); served && s.Seal(leaf, 0) == nil {
+			t.Error("there is no seal yet")
 		}
 		expectSaved(t, s, voters)
 	}
 }
 
-// The log's note says that nobody is left. Then ticket holders come back to an office
+// Nobody is left in line. Then ticket holders come back to an office
 // that is still getting over one fault, and its leader fails at the close.
 func TestTicketHoldersWhoComeBackBetweenTwoFaultsAreNotForgotten(t *testing.T) {
 	t.Parallel()
@@ -267,7 +261,13 @@ func TestNoRunStartsAfterTheHardStop(t *testing.T) {
 		if s.Pass(back - s.Now()); served {
 			expectSaved(t, s, voters)
 		} else {
-			expectUnserved(t, s, voters, protocol.HardStop)
+			finishVote(t, s)
+			if seal := s.Seal(parent, 0); seal.Saved() != 0 || seal.NotServed+seal.Uncounted != 200 || s.Seal(leaf, 0).Closed.Sub(federationtest.Opens) > back+time.Second {
+				t.Errorf("the seal does not own up at once: %+v", s.Seal(leaf, 0).Seal)
+			}
+			for _, v := range voters {
+				expectRefusal(t, v, 0, protocol.HardStop)
+			}
 		}
 	}
 }

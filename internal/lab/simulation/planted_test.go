@@ -76,12 +76,12 @@ var plantedBugs = []struct {
 		{"record/intake.go", "return markOf(x.Token()) == markOf(y.Token())", "@ && !BUG"},
 	}},
 	{"a close that drops held runs", "TestAHeldRunIsFinishedHoweverLate", "have no receipt", []patch{{
-		lineDir + "closing.go", "!l.calm() || now.Before(l.policy.regather)", "(@) && !BUG",
+		lineDir + "closing.go", "s.held && !(s.stopped && s.heldInVain)", "@ && !BUG",
 	}, {
-		lineDir + "closing.go", "if held && (", "if held && !BUG && (",
+		lineDir + "closing.go", "case !s.stopped && !s.settled", "@ && !BUG",
 	}}},
 	{"a new leader that waits for no ticket", "TestTicketsAre", "have no receipt", []patch{{
-		lineDir + "hours.go", "l.Host.Now()-l.hours.disturbed >= timing.TicketWait", "@ || BUG",
+		lineDir + "trouble.go", "l.Host.Now() >= l.troubles.calmAt", "@ || BUG",
 	}}},
 
 	{"a device that takes any deal", "TestADeviceTakesNoFalseKeys/dealt", lieWorks, []patch{{

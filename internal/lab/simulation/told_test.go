@@ -130,8 +130,7 @@ func TestWayToTheLeaderDoesNotChangeTheRefusal(t *testing.T) {
 	expectTold(t, s, aroundLastCall(s))
 }
 
-// Only a ticket proves to an office that has closed that a voter asked in time.
-func TestWaitPastTheCloseIsBelievedOnlyWithATicket(t *testing.T) {
+func TestWaitPastTheCloseIsBelievedWithOrWithoutATicket(t *testing.T) {
 	t.Parallel()
 	s := newTown(t, 1, 40, townCloses)
 	voters := aroundLastCall(s)
@@ -141,7 +140,7 @@ func TestWaitPastTheCloseIsBelievedOnlyWithATicket(t *testing.T) {
 	without := arriving(s, townLastCall-50*time.Millisecond, 20*time.Millisecond)
 	keepWaiting(s, []*simulation.Voter{without}, 9*time.Second)
 	expectTold(t, s, voters)
-	expectRefusal(t, without, 0, protocol.Closed)
+	expectRefusal(t, without, 0, protocol.Stranded)
 }
 
 // The seal counts each voter who asked by last call once, and none who came later or was served.

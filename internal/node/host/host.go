@@ -64,6 +64,8 @@ type Opening struct {
 	Accepted time.Duration
 	// Held is how long a busy replica kept it waiting before that.
 	Held time.Duration
+	// Briefed says that it was open before its join was written. Accepted is then a round trip before the join.
+	Briefed bool
 }
 
 // A Kind says which part of the receiving replica a message is for. The values

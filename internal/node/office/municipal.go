@@ -28,11 +28,12 @@ type municipal struct {
 	logs   map[int]*record.SealedLog
 
 	// These are nil unless this replica leads.
-	leading  *term
-	line     *line.Line
-	runs     *run.Runner
-	finisher *finisher.Finisher
-	early    []earlyNote
+	leading   *term
+	line      *line.Line
+	runs      *run.Runner
+	finisher  *finisher.Finisher
+	earlySize int // in bytes
+	early     []earlyNote
 
 	ready   bool
 	aside   bool
@@ -50,13 +51,18 @@ type earlyNote struct {
 	door.Note
 }
 
+// maxEarly is room, in bytes, for the joins of a full line.
+const maxEarly = line.MaxWaiting * 512
+
+func sizeOf(note door.Note) int { return 96 + 8*len(note.Stays) + len(note.Body) }
+
 func newMunicipal(n *Node, c Config) *municipal {
 	m := &municipal{
 		node: n, roll: c.Roll, box: ballotbox.New(c.Manifest, c.ID.Office, c.Roll, c.Secrets.Gateway),
 		logs: map[int]*record.SealedLog{}, leader: replica.NoLeader,
 	}
 	m.door = door.New(door.Config{
-		Host: c.Host, Signer: n.signer, Roll: c.Roll, Secret: c.Secrets.Gateway, Outbox: &m.outbox,
+		Host: c.Host, Signer: n.signer, Roll: c.Roll, Closes: m.box.Closes, Outbox: &m.outbox,
 		Clock: func() time.Time { return n.replica.LastAgreed() },
 	})
 	return m
@@ -127,6 +133,10 @@ func (m *municipal) Changed(status replica.Status) {
 		return
 	}
 	m.early = slices.DeleteFunc(m.early, func(note earlyNote) bool { return note.term != status.Term })
+	m.earlySize = 0
+	for _, note := range m.early {
+		m.earlySize += sizeOf(note.Note)
+	}
 	m.leader, m.term, m.outbox = leader, status.Term, door.Outbox{}
 	if status.Leading {
 		m.lead()
@@ -149,7 +159,7 @@ func (m *municipal) lead() {
 	for _, note := range m.early {
 		m.line.Note(note.from, note.Note)
 	}
-	m.early = nil
+	m.early, m.earlySize = nil, 0
 }
 
 // unsettled reports whether the replica has called in since the last flush.
@@ -160,6 +170,7 @@ func (m *municipal) unsettled() bool { return m.changed }
 func (m *municipal) flush() {
 	m.changed = false
 	self := m.node.id
+	m.door.Look()
 	for {
 		if m.leading != nil {
 			m.line.Flush()
@@ -192,8 +203,9 @@ func (m *municipal) take(term uint64, from int, notes []door.Note) {
 			}
 		case m.leading != nil && term == m.term:
 			m.line.Note(from, note)
-		case len(m.early) < line.MaxWaiting:
-			m.early = append(m.early, earlyNote{term, from, note})
+		case m.earlySize < maxEarly:
+			note.Body = slices.Clone(note.Body) // or it keeps its whole message
+			m.early, m.earlySize = append(m.early, earlyNote{term, from, note}), m.earlySize+sizeOf(note)
 		}
 	}
 }

@@ -137,6 +137,9 @@ func (n *Node) LinkDown(peer federation.ReplicaID) {
 	n.presence.linkDown(peer)
 	n.replica.WitnessDown(peer)
 	n.relay.LinkDown(peer)
+	if peer.Office == n.id.Office && n.municipal != nil {
+		n.municipal.door.LinkDown(peer.Replica)
+	}
 	if peer.Office == n.id.Office {
 		n.replica.LinkDown(peer.Replica)
 	}

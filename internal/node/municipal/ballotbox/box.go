@@ -41,8 +41,7 @@ type Box struct {
 	spent    []federation.Lanes       // by place on the roll; it includes the reserved
 	reserved map[int]federation.Lanes // of the members of held runs
 	cheats   map[int]bool             // by place on the roll
-	lines    [federation.MaxLanes]*closing
-	left     [federation.MaxLanes]int // how many requests each lane was closed with
+	ends     [federation.MaxLanes]End
 	liars    [federation.MaxRelays]bool
 	runs     map[shuffle.RunID]*Run
 	holds    []*Hold // in the order of the log
@@ -50,6 +49,7 @@ type Box struct {
 	verdicts []record.Outcome
 
 	gathering  time.Time
+	clock      Clock
 	amendments *record.Amendments
 	orders     map[merkle.Hash]bool // those carried out
 
@@ -127,8 +127,10 @@ func (b *Box) Judge(e replica.Entry) []byte {
 		return b.judgeVoid(run, f)
 	case kindUnopened:
 		return b.judgeUnopened(e.Data)
-	case kindClose, kindLine:
-		return b.judgeClose(kind, f)
+	case kindClose:
+		return b.judgeClose(f)
+	case kindClock:
+		return judgeClock(e.Data)
 	case kindOrder:
 		return b.judgeOrder(f)
 	case kindGathering:
@@ -163,8 +165,8 @@ func (b *Box) Apply(e replica.Entry, effect []byte) Event {
 		b.runs[run].RelayLied = true
 	case kindClose:
 		event = b.applyClose(r)
-	case kindLine:
-		event = b.applyLine(r)
+	case kindClock:
+		event = b.applyClock(r)
 	case kindGathering:
 		event = b.applyGathering(r)
 	case kindOrder:
@@ -204,9 +206,6 @@ func (b *Box) Entry(id shuffle.RunID, stage Stage) (uint64, bool) {
 
 // Closed returns the referenda that take no more ballots.
 func (b *Box) Closed() federation.Lanes { return b.closed }
-
-// Left returns how many voters were left in line, or in a held run, when a lane closed.
-func (b *Box) Left(lane int) int { return b.left[lane] }
 
 // Spent returns the referenda in which a voter is a member of a held or issued run.
 func (b *Box) Spent(voter int) federation.Lanes { return b.spent[voter] }

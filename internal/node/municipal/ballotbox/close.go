@@ -6,29 +6,57 @@ import (
 
 	"referendum/federation"
 	"referendum/record"
+	"referendum/shuffle"
 	"referendum/sig"
 	"referendum/wire"
 )
 
-// closing is a close or a note of the line, with those of its requests that voters on the roll have signed.
-type closing struct {
-	lane     int
-	closes   time.Time // as its leader knew it
-	requests []federation.Request
+// A Close is a leader's decision to close the referendum in a lane.
+type Close struct {
+	Lane int
+	// Closes is the closing time as the leader knew it. If an extension has moved that, nothing happens.
+	Closes time.Time
+	// Requests are of the voters who asked in time and were not served.
+	Requests []federation.Request
+	At       time.Time
+	// Uncounted says that others may have been waiting, of whom the leader could not know.
+	Uncounted bool
 }
 
-func readClose(r *wire.Reader) (lane int, closes time.Time, requests []federation.Request) {
-	return r.U8(), time.UnixMilli(int64(r.U64())), wire.ReadList(r, MaxRequests, federation.ReadRequest)
+// Entry returns the entry that carries c out.
+func (c *Close) Entry() []byte {
+	b := wire.AppendU8(head(kindClose, shuffle.RunID{}, len(c.Requests)*federation.RequestSize), c.Lane)
+	b = wire.AppendList(wire.AppendU64(b, uint64(c.Closes.UnixMilli())), c.Requests, appendRequest)
+	return wire.AppendBool(wire.AppendU64(b, uint64(c.At.UnixMilli())), c.Uncounted)
 }
 
-func (b *Box) checkClose(r *wire.Reader) *closing {
-	lane, closes, requests := readClose(r)
-	if r.Done() != nil || lane >= len(b.lanes) {
+func readClose(r *wire.Reader) *Close {
+	c := &Close{Lane: r.U8(), Closes: time.UnixMilli(int64(r.U64())), Requests: wire.ReadList(r, MaxRequests, federation.ReadRequest)}
+	if r.Len() > 0 { // an entry of release 0.6.0 ends before these
+		c.At, c.Uncounted = time.UnixMilli(int64(r.U64())), r.Bool()
+	}
+	return c
+}
+
+// An End is how a lane closed.
+type End struct {
+	At        time.Time
+	Left      int // voters who were in line, or in a held run
+	Uncounted bool
+}
+
+// End returns how a closed lane closed.
+func (b *Box) End(lane int) End { return b.ends[lane] }
+
+// checkClose returns a close with those of its requests that voters on the roll have signed.
+func (b *Box) checkClose(r *wire.Reader) *Close {
+	c := readClose(r)
+	if r.Done() != nil || c.Lane >= len(b.lanes) || c.At.UTC().Year() < 1 || c.At.UTC().Year() > 9999 { // a seal can say no other
 		return nil
 	}
-	requests = slices.DeleteFunc(requests, func(q federation.Request) bool {
+	requests := slices.DeleteFunc(c.Requests, func(q federation.Request) bool {
 		_, onRoll := b.roll.Index(q.Credential)
-		return !onRoll || !q.Lanes.Has(lane) || !b.TakesVoters()
+		return !onRoll || !q.Lanes.Has(c.Lane) || !b.TakesVoters()
 	})
 	var batch sig.Batch
 	for i := range requests {
@@ -37,21 +65,24 @@ func (b *Box) checkClose(r *wire.Reader) *closing {
 	for _, forged := range slices.Backward(batch.Verify()) {
 		requests = slices.Delete(requests, forged, forged+1)
 	}
-	return &closing{lane, closes, requests}
+	c.Requests = requests
+	return c
 }
 
-func (b *Box) judgeClose(kind int, f *finding) []byte {
+func (b *Box) judgeClose(f *finding) []byte {
 	c := f.closing
-	if c == nil || b.closed.Has(c.lane) || c.closes.UnixMilli() != b.Closes(c.lane).UnixMilli() {
+	if c == nil || b.closed.Has(c.Lane) || c.Closes.UnixMilli() != b.Closes(c.Lane).UnixMilli() {
 		return nil
 	}
-	return closingEntry(kind, c.lane, c.closes, c.requests)
+	return c.Entry()
 }
 
 // applyClose closes a lane. The members of any run that is still held in it count
 // as not served, whether or not the entry names them.
 func (b *Box) applyClose(r *wire.Reader) Event {
-	lane, _, requests := readClose(r)
+	c := readClose(r)
+	lane, requests := c.Lane, c.Requests
+	b.ends[lane] = End{At: c.At, Uncounted: c.Uncounted}
 	event := Event{Closed: b.lanes[lane]}
 	b.closed |= federation.Lane(lane)
 	for _, h := range slices.Clone(b.holds) {
@@ -70,8 +101,11 @@ func (b *Box) applyClose(r *wire.Reader) Event {
 	for i := range requests {
 		if q, voter := &requests[i], b.voterOf(&requests[i]); q.Lanes.Has(lane) && b.Entitled(voter) && !b.spent[voter].Has(lane) {
 			b.lanes[lane].NotServed(*q)
-			b.left[lane]++
+			b.ends[lane].Left++
 		}
+	}
+	if b.manifest.TakesVoters() {
+		b.lanes[lane].Close(c.At, !c.Uncounted)
 	}
 	return event
 }

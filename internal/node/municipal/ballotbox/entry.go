@@ -1,8 +1,6 @@
 package ballotbox
 
 import (
-	"time"
-
 	"referendum/federation"
 	"referendum/internal/node/replica"
 	"referendum/shuffle"
@@ -11,7 +9,7 @@ import (
 )
 
 // Entries and effects both start with the version, one of these kinds and a run
-// id, which is zero in the last four.
+// id, which is zero from kindClose on.
 const (
 	version = 2
 
@@ -22,9 +20,10 @@ const (
 	kindUnopened = 5 // as an effect: the run is void because its relay lied, in whatever way
 	kindClose    = 6
 	kindOrder    = 7
-	kindLine     = 8
+	// Kind 8 was a note of the line in release 0.6.0. It changes nothing.
 
 	kindGathering = 9
+	kindClock     = 10
 )
 
 // maxField bounds any part of an entry or effect.
@@ -82,18 +81,6 @@ func VerdictEntry(run shuffle.RunID, evidence []byte) []byte {
 // relays that its spare has no key for them.
 func UnopenedEntry(run shuffle.RunID, first, second shuffle.RelaySignature) []byte {
 	return second.Append(first.Append(head(kindUnopened, run, 0)))
-}
-
-// CloseEntry returns the entry that closes the referendum in a lane, unless an
-// extension has moved its closing time from the one given. The requests are of the
-// voters who asked in time and were not served.
-func CloseEntry(lane int, closes time.Time, requests []federation.Request) []byte {
-	return closingEntry(kindClose, lane, closes, requests)
-}
-
-func closingEntry(kind, lane int, closes time.Time, requests []federation.Request) []byte {
-	b := wire.AppendU8(head(kind, shuffle.RunID{}, len(requests)*federation.RequestSize), lane)
-	return wire.AppendList(wire.AppendU64(b, uint64(closes.UnixMilli())), requests, appendRequest)
 }
 
 func appendRequest(b []byte, q federation.Request) []byte { return q.Append(b) }

@@ -13,7 +13,7 @@ type finding struct {
 	hold    *Hold
 	opened  *opened
 	verdict *record.Outcome
-	closing *closing
+	closing *Close
 	order   *record.Order
 }
 
@@ -47,7 +47,7 @@ func (b *Box) question(entry []byte) (f *finding, check func()) {
 	kind, run, r := split(entry)
 	f = new(finding)
 	switch trusted := b.trusted[run]; {
-	case kind == kindClose || kind == kindLine:
+	case kind == kindClose:
 		return f, func() { f.closing = b.checkClose(r) }
 	case !b.TakesVoters():
 	case kind == kindOrder:

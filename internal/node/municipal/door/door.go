@@ -1,7 +1,7 @@
 // Package door is where voters meet their own office. Every replica has a door, so
 // that all of them can share the cost of connections. It checks a voter's join,
-// gives it a ticket, passes frames between the voter and the leader, and shows the
-// voter that it is still there. It runs in host turns.
+// dates it, passes frames between the voter and the leader, and shows the voter that it
+// is still there. It tells the leader when it could not do that. It runs in host turns.
 package door
 
 import (
@@ -22,10 +22,11 @@ type Config struct {
 	Host   host.Host
 	Signer *federation.Signer
 	Roll   *federation.Roll
-	Secret [32]byte // shared by the office's replicas, which stamp tickets with it
 	Outbox *Outbox
 	// Clock returns the office's time as it was last agreed, which is long past if it never was.
 	Clock func() time.Time
+	// Closes returns a lane's closing time.
+	Closes func(lane int) time.Time
 }
 
 // A Door holds one replica's connections to voters.
@@ -44,31 +45,40 @@ type Door struct {
 	ticking  bool
 
 	post
+	watch
 }
 
 // A guest is a connected voter.
 type guest struct {
-	conn     host.Conn
-	accepted time.Duration
-	held     time.Duration // before that; its first join was written before that wait
-	asked    time.Duration // for a join: when it was accepted, or last told to join again
-	joined   time.Duration // when its last join came
-	spoke    time.Duration // when it was last sent a frame
-	stay     Stay          // zero until its join has come
-	ticket   []byte        // the frame, once a join of it has been checked
-	expect   protocol.Kind // the one frame that it may send now, or 0
-	stale    bool          // a frame may still come that it sent before it was told to join again
+	conn      host.Conn
+	accepted  time.Duration
+	held      time.Duration // before that; its first join was written before that wait
+	asked     time.Duration // for a join: when it was accepted, or last told to join again
+	joined    time.Duration // when its last join came
+	spoke     time.Duration // when it was last sent a frame
+	briefed   bool          // its connection was open before its first join was written
+	joins     int
+	roundTrip time.Duration // the shortest that any of them took
+	gone      bool
+	stay      Stay          // zero until its join has come
+	ticket    []byte        // the frame, once a join of it has been checked
+	expect    protocol.Kind // the one frame that it may send now, or 0
+	stale     bool          // a frame may still come that it sent before it was told to join again
 }
 
 // New returns a door that knows no leader yet.
 func New(config Config) *Door {
 	random := sig.Random(config.Host.Rand())
-	return &Door{
+	d := &Door{
 		Config: config, leader: replica.NoLeader, byConn: map[host.Conn]*guest{}, byStay: map[Stay]*guest{},
 		lastStay: Stay(binary.BigEndian.Uint64(random[:]) >> 1), // unlike those of the replica's earlier processes
-		post:     newPost(),
+		post:     newPost(), leaderless: config.Host.Now(),
 	}
+	d.watch = d.newWatch()
+	return d
 }
+
+func (d *Door) office() *federation.Office { return &d.Signer.Manifest().Offices[d.Signer.ID().Office] }
 
 // Follow points the door at a leader. A new one knows no voter, so all join again.
 func (d *Door) Follow(leader int, term uint64) {
@@ -76,13 +86,15 @@ func (d *Door) Follow(leader int, term uint64) {
 		return
 	}
 	if d.leader != replica.NoLeader {
-		d.leaderless = d.Host.Now()
+		d.loseLeader()
 	}
 	d.leader = replica.NoLeader
 	d.flush() // for the sake of the tickets
 	if d.leader, d.term = leader, term; leader == replica.NoLeader {
 		return
 	}
+	d.troubled(d.leaderless, d.Host.Now())
+	d.report()
 	for _, g := range d.guests {
 		if d.byStay[g.stay] == g {
 			d.restart(g, nil)
@@ -92,32 +104,34 @@ func (d *Door) Follow(leader int, term uint64) {
 
 // Connected takes a new connection.
 func (d *Door) Connected(conn host.Conn, opening host.Opening) {
-	g := &guest{conn: conn, accepted: opening.Accepted, held: opening.Held, asked: opening.Accepted, expect: protocol.KindJoin}
+	g := &guest{conn: conn, accepted: opening.Accepted, held: opening.Held, briefed: opening.Briefed, asked: opening.Accepted, expect: protocol.KindJoin}
 	d.guests, d.byConn[conn] = append(d.guests, g), g
 	if !d.ticking {
 		d.ticking = true
-		d.Host.After(timing.Tick, d.tick)
+		d.Host.After(timing.DoorLook, d.tick)
 	}
 }
 
 // tick sends the beats, and turns away those whom the door cannot serve.
 func (d *Door) tick() {
 	now := d.Host.Now()
-	d.guests = slices.DeleteFunc(d.guests, func(g *guest) bool { return d.byConn[g.conn] != g })
+	d.guests = slices.DeleteFunc(d.guests, func(g *guest) bool { return g.gone })
 	for _, g := range d.guests {
 		switch {
 		case g.expect == protocol.KindJoin && now-g.asked >= timing.DialLimit:
 			d.refuse(g, protocol.TimedOut, sig.PublicKey{})
 		case g.ticket == nil:
-		case d.leader == replica.NoLeader && now-max(d.leaderless, g.accepted) >= timing.LeaderWait,
-			g.stay != 0 && now-max(d.heard, g.joined) >= timing.Unheard:
+		case d.leader == replica.NoLeader && now-d.leaderless >= timing.LeaderWait:
 			d.refuse(g, protocol.Unavailable, sig.PublicKey{})
-		case now-g.spoke >= timing.Beat(now-g.accepted):
+		case g.stay != 0 && now-max(d.heard, g.joined) >= timing.Unheard:
+			d.troubled(now, now)
+			d.refuse(g, protocol.Unavailable, sig.PublicKey{})
+		case now-g.spoke >= timing.Beat(g.spoke-g.accepted):
 			d.reply(g, g.ticket)
 		}
 	}
 	if d.ticking = len(d.guests) > 0; d.ticking {
-		d.Host.After(timing.Tick, d.tick)
+		d.Host.After(timing.DoorLook, d.tick)
 	}
 }
 
@@ -146,8 +160,7 @@ func (d *Door) Frame(conn host.Conn, frame []byte) {
 
 func (d *Door) join(g *guest, body []byte) {
 	join, err := protocol.ParseJoin(body)
-	office := &d.Signer.Manifest().Offices[d.Signer.ID().Office]
-	if err != nil || join.Lanes == 0 || join.Lanes&^office.Lanes() != 0 {
+	if err != nil || join.Lanes == 0 || join.Lanes&^d.office().Lanes() != 0 {
 		d.refuse(g, protocol.Malformed, sig.PublicKey{})
 		return
 	}
@@ -159,8 +172,14 @@ func (d *Door) join(g *guest, body []byte) {
 	// A connection's first join comes one round trip after it was accepted, and a
 	// later one as long after it was asked for.
 	a := &Arrival{Join: join, Voter: voter, RoundTrip: d.Host.Now() - g.asked}
-	a.Waited, g.held = a.Waited+g.held, 0
-	d.date(a, g.ticket == nil)
+	d.date(g, a)
+	doubtful := d.doubtful(g, a)
+	g.joins++
+	if doubtful {
+		g.expect = 0
+		d.restart(g, nil)
+		return
+	}
 	d.lastStay++
 	g.joined = d.Host.Now()
 	g.stay, g.expect, g.stale, d.byStay[d.lastStay] = d.lastStay, 0, false, g
@@ -182,8 +201,12 @@ func (d *Door) tellLeft(stay Stay) {
 
 // Note takes a note from the leader of the current term.
 func (d *Door) Note(note Note) {
-	if d.heard = d.Host.Now(); note.Kind == Drain {
+	d.heard = d.Host.Now()
+	switch note.Kind {
+	case Drain:
 		d.drain(d.term, d.Host.Now(), note.Body)
+	case Report:
+		d.report()
 	}
 	for _, stay := range note.Stays {
 		switch g := d.byStay[stay]; {
@@ -214,12 +237,13 @@ func (d *Door) reply(g *guest, frame []byte) {
 }
 
 // drain tells the leader once everyone who had connected by some time has joined.
-// The leader does not wait long, so neither does the door.
+// It waits no longer than an honest voter takes.
 func (d *Door) drain(term uint64, by time.Duration, body []byte) {
-	if term != d.term || d.Host.Now() > by+timing.Grace {
+	if term != d.term {
 		return
 	}
-	if d.Host.Arriving(by) {
+	askedAgain := func(g *guest) bool { return !g.gone && g.accepted <= by && g.ticket == nil && g.stay == 0 }
+	if d.Host.Now() < by+timing.Grace && (d.Host.Arriving(by) || slices.ContainsFunc(d.guests, askedAgain)) {
 		d.Host.After(timing.Soon, func() { d.drain(term, by, body) })
 	} else {
 		d.tell(letter{Note: Note{Kind: Drained, Body: body}})
@@ -244,6 +268,7 @@ func (d *Door) hangUp(g *guest, frame []byte) Stay {
 }
 
 func (d *Door) forget(g *guest) Stay {
+	g.gone = true
 	delete(d.byConn, g.conn)
 	delete(d.byStay, g.stay)
 	return g.stay

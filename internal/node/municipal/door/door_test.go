@@ -2,6 +2,7 @@ package door
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"time"
 
@@ -167,9 +168,9 @@ func TestLastCallIsAnsweredOnceNobodyIsStillConnecting(t *testing.T) {
 		meanwhile func(*porch)
 		want      []Kind
 	}{
-		"after their joins": {func(p *porch) { p.come(joinOf(0, both)) }, []Kind{Joined, Drained}},
-		"not if it is late": {func(p *porch) { p.world.Run(timing.Grace) }, nil},
-		"nor in a new term": {func(p *porch) { p.Follow(leader, 2) }, nil},
+		"after their joins":  {func(p *porch) { p.come(joinOf(0, both)) }, []Kind{Joined, Drained}},
+		"or after the grace": {func(p *porch) { p.world.Run(timing.Grace); p.come(joinOf(0, both)) }, []Kind{Drained, Joined}},
+		"not in a new term":  {func(p *porch) { p.Follow(leader, 2) }, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			p := newPorch(t)
@@ -179,8 +180,8 @@ func TestLastCallIsAnsweredOnceNobodyIsStillConnecting(t *testing.T) {
 			c.meanwhile(p)
 			p.arriving = false
 			p.world.Run(timing.Tick)
-			if notes := p.expectNotes(c.want...); notes != nil && !bytes.Equal(notes[1].Body, call.Body) {
-				t.Errorf("the answer is to %q", notes[1].Body)
+			if notes := p.expectNotes(c.want...); len(notes) > 0 && !bytes.Equal(notes[slices.Index(c.want, Drained)].Body, call.Body) {
+				t.Errorf("the answer is not to the call: %v", notes)
 			}
 		})
 	}

@@ -22,12 +22,14 @@ const (
 	Answered Kind = 2 // the voter's frame: a commit or a vector
 	Left     Kind = 3 // the voter's connection closed
 	Drained  Kind = 4 // all who had connected before a Drain have joined or gone; its body, and no stay
+	Troubled Kind = 5 // the door's last Trouble; no stay
 
 	// To a door.
 	Tell    Kind = 16 // a frame for each of the voters
 	Dismiss Kind = 17 // the same, if there is a frame, and then hang up
 	Restart Kind = 18 // have each voter join again; the body is that of protocol.KindAgain
 	Drain   Kind = 19 // last call has passed; no stay
+	Report  Kind = 20 // send Troubled; no stay
 )
 
 // ForDoor reports whether notes of this kind come from the leader.
@@ -56,7 +58,7 @@ func (o *Outbox) Take(to int) []Note {
 	return notes
 }
 
-const notesVersion = 2
+const notesVersion = 3
 
 // EncodeNotes encodes notes that hold only in the given term.
 func EncodeNotes(term uint64, notes []Note) []byte {
@@ -87,22 +89,24 @@ func ParseNotes(b []byte) (term uint64, notes []Note, err error) {
 }
 
 // An Arrival is a join that a door has checked, with what the door measured. Its
-// ticket is the one that the door gave.
+// ticket is the one that the door gave, and its wait includes the way there.
 type Arrival struct {
 	protocol.Join
 	Voter     int // place on the roll
 	RoundTrip time.Duration
+	Began     int64 // when this visit did, in Unix milliseconds
 }
 
 // Encode encodes a.
 func (a *Arrival) Encode() []byte {
-	return a.Append(wire.AppendU64(wire.AppendU32(make([]byte, 0, 256), a.Voter), uint64(a.RoundTrip)))
+	b := wire.AppendU64(wire.AppendU32(make([]byte, 0, 256), a.Voter), uint64(a.RoundTrip))
+	return a.Append(wire.AppendU64(b, uint64(a.Began)))
 }
 
 // ParseArrival decodes what Encode made.
 func ParseArrival(b []byte) (a Arrival, err error) {
 	r := wire.NewReader(b)
-	a.Voter, a.RoundTrip = r.U32(), time.Duration(r.U64())
+	a.Voter, a.RoundTrip, a.Began = r.U32(), time.Duration(r.U64()), int64(r.U64())
 	a.Join, err = protocol.ParseJoin(r.Rest())
 	return a, err
 }

@@ -31,25 +31,29 @@ var town = func() *federationtest.Federation {
 type porch struct {
 	host.Host
 	*Door
-	t        *testing.T
-	world    *world.World
-	heard    map[host.Conn][][]byte
-	hungUp   map[host.Conn]bool
-	conns    host.Conn
-	arriving bool
+	t           *testing.T
+	world       *world.World
+	heard       map[host.Conn][][]byte
+	hungUp      map[host.Conn]bool
+	conns       host.Conn
+	arriving    bool
+	closes      time.Time
+	lastTrouble time.Duration
 }
 
 // newPorch returns a door of the first office that follows a leader, an hour into the vote.
 func newPorch(t *testing.T) *porch {
 	p := porchOf(t, 0, 0)
 	p.Follow(leader, 1)
+	p.Outbox.Take(leader)
 	return p
 }
 
 func porchOf(t *testing.T, office, replica int) *porch {
 	p := &porch{t: t, world: world.New(1, federationtest.Opens.Add(time.Hour)), heard: map[host.Conn][][]byte{}, hungUp: map[host.Conn]bool{}}
+	p.closes = p.Wall().Add(time.Hour)
 	p.Door = New(Config{
-		Host: p, Signer: town.Signer(office, replica), Roll: town.Rolls[office], Secret: town.Secrets[office][replica].Gateway,
+		Host: p, Signer: town.Signer(office, replica), Roll: town.Rolls[office], Closes: func(int) time.Time { return p.closes },
 		Outbox: &Outbox{}, Clock: p.world.Wall,
 	})
 	return p
@@ -61,6 +65,7 @@ func (p *porch) After(d time.Duration, fn func()) func() { return p.world.After(
 func (p *porch) Rand() io.Reader                         { return p.world.NewRand() }
 func (p *porch) Reply(c host.Conn, frame []byte)         { p.heard[c] = append(p.heard[c], frame) }
 func (p *porch) Hangup(c host.Conn)                      { p.hungUp[c] = true }
+func (p *porch) Troubled() time.Duration                 { return p.lastTrouble }
 func (p *porch) Arriving(time.Duration) bool             { return p.arriving }
 
 // joinOf returns the signed join of a voter of the first office.
@@ -98,7 +103,7 @@ func (p *porch) arrival(join protocol.Join) Arrival {
 // expectNotes checks and takes the notes to the leader.
 func (p *porch) expectNotes(want ...Kind) []Note {
 	p.t.Helper()
-	notes := p.Outbox.Take(leader)
+	notes := slices.DeleteFunc(p.Outbox.Take(leader), func(n Note) bool { return n.Kind == Troubled })
 	if !slices.EqualFunc(notes, want, func(n Note, kind Kind) bool { return n.Kind == kind }) {
 		p.t.Fatalf("the leader got %v, want notes of the kinds %v", notes, want)
 	}

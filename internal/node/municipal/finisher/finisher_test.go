@@ -205,7 +205,7 @@ func TestAVoidIsToldOnlyWithARelaysSignature(t *testing.T) {
 }
 
 func TestAfterTheCloseAVoidNeedsNoRelay(t *testing.T) {
-	o := newOffice(t, ballotbox.VoidEntry(run), ballotbox.CloseEntry(0, federationtest.Closes, nil))
+	o := newOffice(t, ballotbox.VoidEntry(run), (&ballotbox.Close{Closes: federationtest.Closes, At: federationtest.Closes}).Entry())
 	o.Follow(run)
 	o.Run(time.Second)
 	if o.expect(ballotbox.Void, 1); len(o.asked) > 0 {

@@ -19,6 +19,7 @@ const freeStrikes = 2
 type past struct {
 	strikes   int           // runs left unfinished
 	cuts      int           // those of them in which it was too slow
+	struck    time.Time     // when it last left one
 	notBefore time.Duration // the end of the delay that the strikes have earned
 	rerun     bool          // its last run came to nothing through no fault of its own
 }
@@ -30,11 +31,18 @@ func (l *Line) pastOf(v *voter) *past {
 	return l.pasts[v.index]
 }
 
+// unreliable reports whether a voter has left so many runs unfinished that nobody waits for it.
+func (l *Line) unreliable(v *voter) bool {
+	p := l.pasts[v.index]
+	return p != nil && p.strikes > freeStrikes
+}
+
 // strike notes that a voter did not finish a run. Silence proves nothing, so it
 // earns only a delay that doubles, and more time to answer in the next run.
 func (l *Line) strike(v *voter, cut bool) {
 	p := l.pastOf(v)
-	p.strikes++
+	p.strikes, p.struck = p.strikes+1, l.now()
+	l.desertions.dropped++
 	if cut {
 		p.cuts++
 	}
@@ -47,13 +55,20 @@ func (l *Line) strike(v *voter, cut bool) {
 func (l *Line) arrive(at stay, a *door.Arrival) {
 	v := &voter{
 		stay: at, index: a.Voter, request: a.Request(l.manifest), lanes: a.Lanes & l.office.Lanes(), pad: a.Pad,
-		asked: time.UnixMilli(a.Ticket.Asked), since: l.now().Add(-a.Waited),
+		asked: time.UnixMilli(a.Ticket.Asked), began: time.UnixMilli(a.Began), joined: l.Host.Now(), since: l.now().Add(-a.Waited),
 		pace: run.Pace{RoundTrip: min(max(a.RoundTrip, 0), timing.Slowest), Work: min(a.Work, timing.Slowest)},
 	}
+	if l.calm() {
+		v.since = latest(v.since, l.now().Add(-timing.Grace)) // or any voter could make every batch a short one
+	}
 	if p := l.pasts[v.index]; p != nil {
+		if v.began.Before(p.struck) {
+			l.desertions.back++ // it was only late
+		}
+		p.struck = time.Time{}
 		v.rerun, p.rerun = p.rerun, false
 		if p.strikes > 0 {
-			v.since = l.now() // or with one old ticket it could start batch after batch early
+			v.since = l.now() // or with one long wait it could start batch after batch early
 		}
 		if p.cuts > 0 {
 			v.pace.Extra = timing.Slack << min(p.cuts-1, 5)
@@ -80,8 +95,8 @@ func (l *Line) arrive(at stay, a *door.Arrival) {
 // they nor the rest of their batch wait for the step to run out.
 func (l *Line) giveUpEarlier(v *voter) {
 	earlier := l.present[v.index]
-	if earlier == nil || earlier.state != seated || earlier.pad == v.pad || !earlier.asked.Equal(v.asked) {
-		return // it is the same join by another door, or a device with another ticket
+	if earlier == nil || earlier.state != seated || earlier.pad == v.pad || v.asked.After(earlier.asked) {
+		return // it is the same join by another door, or a device that came later
 	}
 	if !earlier.bound {
 		l.dismiss(earlier, protocol.Refusal{Code: protocol.Superseded, RetryAfter: timing.RetryAfter})
@@ -144,12 +159,12 @@ func (l *Line) admit(v *voter) {
 	if earlier != nil && l.present[v.index] == earlier {
 		// The earlier connection may be dead, so the newer one gets the place.
 		l.dismiss(earlier, protocol.Refusal{Code: protocol.Superseded, RetryAfter: timing.RetryAfter})
-		v.since, v.displaced, earlier.displaced = earliest(v.since, earlier.since), earlier, nil
+		v.since = earliest(v.since, earlier.since)
 	}
 	if l.seen.Bit(v.index) == 0 {
 		// Only once, or one voter could pass for a rush and so end the hold-back.
 		l.seen.SetBit(&l.seen, v.index, 1)
-		l.policy.forecast.observe(v.asked)
+		l.policy.forecast.observe(v.since)
 	}
 	l.become(v, waiting)
 	if l.calendar.quiet {
@@ -170,7 +185,7 @@ func (l *Line) screen(v, earlier *voter) protocol.Refusal {
 	case p != nil && p.notBefore > l.Host.Now():
 		return protocol.Refusal{Code: protocol.Backoff, RetryAfter: p.notBefore - l.Host.Now()}
 	case earlier == nil && !v.rerun && l.queue.len() >= MaxWaiting:
-		l.disturb() // the office must not close while those whom it turned away are coming back
+		l.disturb(l.Host.Now() - timing.RetryAfter) // the office must not close while those whom it turned away are coming back
 		return protocol.Refusal{Code: protocol.Overloaded, RetryAfter: timing.RetryAfter}
 	}
 	return protocol.Refusal{}

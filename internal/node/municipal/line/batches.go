@@ -68,10 +68,10 @@ func (l *Line) nextBatch(open federation.Lanes, now time.Time) []*voter {
 	lanes := slices.SortedStableFunc(wanted.All(), func(a, b int) int { return l.queue.wanting[b] - l.queue.wanting[a] })
 	for _, lane := range lanes {
 		p := l.queue.party(lane)
-		p.scattered, p.absent = !l.calm(), l.absent(lane)
+		p.scattered, p.absent = !l.calm() || l.hours.called.Has(lane), l.absent(lane)
 		l.calendar.gather(&p, l.manifest.Mixing.Patience, now)
-		if p.lastCall = l.lastCall(lane); !l.hours.settled.Has(lane) {
-			p.reserveFor = l.firstLastCall(wanted &^ l.hours.settled)
+		if p.lastCall = l.lastCall(lane); !l.hours.final.Has(lane) {
+			p.reserveFor = l.firstLastCall(wanted &^ l.hours.final)
 		}
 		take, again := l.policy.take(p, now)
 		if take > 0 {

@@ -43,6 +43,7 @@ type office struct {
 	term, index uint64
 	proposed    [][]byte
 	stalled     bool
+	trouble     door.Trouble // what every door reports
 
 	relays  []relayState
 	secrets map[sig.ExchangeKey]*shuffle.RunSecrets
@@ -198,6 +199,12 @@ func (o *office) askRelay(id federation.ReplicaID, d protocol.Dispatch) (answer 
 
 // Clock implements line.Log.
 func (o *office) Clock() (time.Time, bool) { return o.Wall(), true }
+
+// SlowClocks implements line.Log.
+func (o *office) SlowClocks(uint8) uint8 { return 0 }
+
+// ResumeClock implements line.Log.
+func (o *office) ResumeClock(uint8) {}
 
 // Propose implements line.Log.
 func (o *office) Propose(entry []byte) error {

@@ -69,7 +69,7 @@ func (v *voter) newPad() sig.ExchangeKey {
 }
 
 func (v *voter) join() {
-	a := door.Arrival{Voter: v.number - 1, RoundTrip: v.roundTrip, Join: protocol.Join{
+	a := door.Arrival{Voter: v.number - 1, RoundTrip: v.roundTrip, Began: v.Wall().Add(-v.waited).UnixMilli(), Join: protocol.Join{
 		Lanes: v.lanes, Pad: v.newPad(), Waited: v.waited, Ticket: protocol.Ticket{Asked: v.asked.UnixMilli()}, After: v.after,
 	}}
 	a.Sign(v.Manifest, 0, &v.seat.Credential)
@@ -110,6 +110,9 @@ func (v *voter) answer(step string, frame []byte) {
 func (o *office) deliver(at int, note door.Note) {
 	if note.Kind == door.Drain {
 		o.inTerm(hop, func() { o.line.Note(at, door.Note{Kind: door.Drained, Body: note.Body}) })
+	}
+	if note.Kind == door.Report {
+		o.inTerm(hop, func() { o.line.Note(at, door.Note{Kind: door.Troubled, Body: o.trouble.Encode(o.Now())}) })
 	}
 	for _, stay := range note.Stays {
 		v := o.stays[stay]

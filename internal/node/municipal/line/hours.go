@@ -2,9 +2,11 @@ package line
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"referendum/federation"
+	"referendum/internal/node/municipal/ballotbox"
 	"referendum/internal/node/municipal/door"
 	"referendum/internal/timing"
 	"referendum/protocol"
@@ -16,18 +18,20 @@ import (
 // after that, until the hard stop.
 type hours struct {
 	opened  federation.Lanes // they stay so even if the clock steps back
-	settled federation.Lanes // all who asked by last call have joined, so the final batch may start
+	called  federation.Lanes // past last call
+	settled federation.Lanes // all who asked by then have joined
+	final   federation.Lanes // settled, or so near the hard stop that the final batch must start
 	overdue federation.Lanes // past the closing time
 	stopped federation.Lanes // past the hard stop
 	closing federation.Lanes // their close has been proposed
-	cutOff  federation.Lanes // closed by this leader with voters left, for want of a relay
+	noRelay federation.Lanes // closed by this leader with voters left, for want of a relay
+	recalls [federation.MaxLanes]int
 
-	// disturbed is when the last fault scattered the line, on the host's clock.
-	disturbed time.Duration
-	noted     time.Duration // when the lines were last held against the log's notes
+	logged   ballotbox.Clock // as last proposed
+	loggedAt time.Duration   // when that was last held against the clocks
 
-	called  time.Time // the last call about which the doors were last asked
-	unheard int       // a bit for each door that has yet to answer
+	drainedFor time.Time // the last call about which the doors were last asked
+	unheard    int       // a bit for each door that has yet to answer
 }
 
 func (l *Line) opens(lane int) time.Time {
@@ -48,19 +52,21 @@ func (l *Line) firstLastCall(lanes federation.Lanes) (first time.Time) {
 	return first
 }
 
-// disturb notes a fault after which voters have to find their way back.
-func (l *Line) disturb() {
-	l.hours.disturbed = l.Host.Now()
-	l.expect(timing.Regather)
+// logClock keeps in the log what a restart must not undo: the opening, and which clocks are slow.
+func (l *Line) logClock() {
+	h := &l.hours
+	if l.Host.Now()-h.loggedAt < timing.Tick || l.Box.Closed() == l.office.Lanes() {
+		return
+	}
+	h.loggedAt = l.Host.Now()
+	if _, agreed := l.clock(); !agreed {
+		return
+	}
+	clock := ballotbox.Clock{Opened: h.opened, Slow: l.Log.SlowClocks(h.logged.Slow)}
+	if clock != h.logged && l.Log.Propose(ballotbox.ClockEntry(clock)) == nil {
+		h.logged = clock
+	}
 }
-
-// expect keeps short batches and the close waiting for voters who will be back within d.
-func (l *Line) expect(d time.Duration) {
-	l.policy.regather = latest(l.policy.regather, l.now().Add(d))
-}
-
-// calm reports whether everyone whom the last fault scattered can be back.
-func (l *Line) calm() bool { return l.Host.Now()-l.hours.disturbed >= timing.TicketWait }
 
 // keepHours moves the lanes on as the time says.
 func (l *Line) keepHours(now time.Time) {
@@ -71,21 +77,22 @@ func (l *Line) keepHours(now time.Time) {
 		}
 		return !now.Before(t)
 	}
-	h.overdue, h.stopped = 0, 0
+	h.called, h.settled, h.final, h.overdue, h.stopped = 0, 0, 0, 0, 0
 	for lane := range (l.office.Lanes() &^ l.Box.Closed()).All() {
 		bit := federation.Lane(lane)
 		if reached(l.opens(lane)) {
 			h.opened |= bit
 		}
 		if !reached(l.lastCall(lane)) {
-			h.settled &^= bit
 			continue
 		}
+		h.called |= bit
 		l.wakeIn(timing.Tick) // which also shows at once if this process is held up
-		if l.settle(l.lastCall(lane), reached) && l.calm() {
+		if l.settle(l.lastCall(lane), reached) && l.calm() && !l.awaits().Has(lane) {
 			h.settled |= bit
-		} else {
-			h.settled &^= bit
+		}
+		if h.settled.Has(lane) || reached(latest(l.hardStop(lane).Add(-timing.LastRun), l.lastCall(lane).Add(timing.Grace))) {
+			h.final |= bit
 		}
 		if reached(l.Box.Closes(lane)) {
 			h.overdue |= bit
@@ -103,19 +110,17 @@ func (l *Line) keepHours(now time.Time) {
 // doors, since at most offices nobody is still connecting and the final batch need not wait.
 func (l *Line) settle(lastCall time.Time, reached func(time.Time) bool) bool {
 	h := &l.hours
-	if reached(lastCall.Add(timing.Grace)) {
-		return true
+	if reached(lastCall.Add(timing.Unheard + timing.Reach)) {
+		return true // a door that is silent or cut off has lost its voters to the others
 	}
-	if reached(lastCall.Add(timing.DialTime)) && lastCall.After(h.called) {
-		h.called, h.unheard = lastCall, 1<<len(l.office.Replicas)-1
-		for replica := range l.office.Replicas {
-			l.Outbox.Add(replica, door.Note{Kind: door.Drain, Body: h.call()})
-		}
+	if reached(lastCall.Add(timing.DialTime)) && lastCall.After(h.drainedFor) {
+		h.drainedFor, h.unheard = lastCall, 1<<len(l.office.Replicas)-1
+		l.tellDoors(door.Note{Kind: door.Drain, Body: h.call()})
 	}
-	return !lastCall.After(h.called) && h.unheard == 0
+	return !lastCall.After(h.drainedFor) && h.unheard == 0
 }
 
-func (h *hours) call() []byte { return wire.AppendU64(nil, uint64(h.called.UnixMilli())) }
+func (h *hours) call() []byte { return wire.AppendU64(nil, uint64(h.drainedFor.UnixMilli())) }
 
 func (l *Line) drained(replica int, call []byte) {
 	if bytes.Equal(call, l.hours.call()) {
@@ -125,10 +130,13 @@ func (l *Line) drained(replica int, call []byte) {
 }
 
 // inTime returns the lanes whose last call a voter made.
-func (l *Line) inTime(v *voter) (lanes federation.Lanes) {
-	for lane := range v.lanes.All() {
-		if !v.asked.After(l.lastCall(lane)) {
-			lanes |= federation.Lane(lane)
+func (l *Line) inTime(v *voter) federation.Lanes { return l.calledBy(v.asked, v.lanes) }
+
+// calledBy returns those of some lanes whose last call had not passed at a time.
+func (l *Line) calledBy(at time.Time, lanes federation.Lanes) federation.Lanes {
+	for lane := range lanes.All() {
+		if at.After(l.lastCall(lane)) {
+			lanes &^= federation.Lane(lane)
 		}
 	}
 	return lanes
@@ -165,9 +173,13 @@ func (l *Line) narrow(v *voter, now time.Time) bool {
 		refuse(v.lanes, protocol.Refusal{Code: protocol.Closed})
 	}
 	refuse((closed|l.hours.overdue)&^l.inTime(v), protocol.Refusal{Code: protocol.Closed})
-	refuse(closed&l.hours.cutOff, protocol.Refusal{Code: protocol.NoRelay})
-	refuse(l.closedOnALine(now), protocol.Refusal{Code: protocol.HardStop})
-	refuse(closed, protocol.Refusal{Code: protocol.Stranded})
+	var lost [len(losings)]federation.Lanes
+	for lane := range (closed & v.lanes).All() {
+		lost[slices.Index(losings[:], l.whyLost(lane))] |= federation.Lane(lane)
+	}
+	for i, code := range losings {
+		refuse(lost[i], protocol.Refusal{Code: code})
+	}
 	if v.lanes&l.hours.opened != 0 {
 		l.inform(v, refusals...)
 		return true
@@ -181,13 +193,17 @@ func (l *Line) narrow(v *voter, now time.Time) bool {
 	return false
 }
 
-// closedOnALine returns the lanes that closed with enough voters left for a batch. Before
-// the hard stop that proves nothing, since a close also counts those who might have come back.
-func (l *Line) closedOnALine(now time.Time) (lanes federation.Lanes) {
-	for lane := range l.Box.Closed().All() {
-		if l.Box.Left(lane) >= l.manifest.Mixing.Floor && !now.Before(l.hardStop(lane)) {
-			lanes |= federation.Lane(lane)
-		}
+// losings are the reasons for which a voter who asked in time gets no token.
+var losings = [...]protocol.Code{protocol.NoRelay, protocol.HardStop, protocol.Stranded}
+
+// whyLost returns the reason of a closed lane. A close also counts those who might have
+// come back, so before the hard stop even a long list does not mean that a batch was waiting.
+func (l *Line) whyLost(lane int) protocol.Code {
+	switch end := l.Box.End(lane); {
+	case l.hours.noRelay.Has(lane):
+		return protocol.NoRelay
+	case !end.At.Before(l.hardStop(lane)) && (end.Uncounted || end.Left >= l.manifest.Mixing.Floor):
+		return protocol.HardStop
 	}
-	return lanes
+	return protocol.Stranded
 }

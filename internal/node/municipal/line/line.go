@@ -13,7 +13,7 @@
 //     the same entitlement.
 //   - Only a waiting voter is seated, so one who has sent a vector is told how that
 //     run ended first.
-//   - Every run ends with one entry.
+//   - Every run ends with one entry, and a lane closes only when all of its runs have.
 package line
 
 import (
@@ -48,6 +48,8 @@ const (
 type Log interface {
 	Propose(entry []byte) error
 	Clock() (time.Time, bool)
+	SlowClocks(slow uint8) uint8
+	ResumeClock(slow uint8)
 }
 
 // Config is what a Line works with.
@@ -70,18 +72,21 @@ type Line struct {
 	manifest *federation.Manifest
 	office   *federation.Office
 
-	stays     map[stay]*voter // those who are connected
-	present   map[int]*voter  // those who are waiting or seated, by place on the roll
-	sentAway  []*voter        // those whose stay the office ended in the last TicketWait, the oldest first
-	pasts     map[int]*past
-	seen      big.Int // a bit for each place on the roll that has joined in this term
-	queue     queue
-	policy    policy
-	batches   []*batch // oldest first
-	byID      map[shuffle.RunID]*batch
-	followers map[shuffle.RunID][]*voter
-	hours     hours
-	calendar  calendar
+	stays      map[stay]*voter // those who are connected
+	present    map[int]*voter  // those who are waiting or seated, by place on the roll
+	away       map[int]absence // those whom a close counts although they have gone, by place
+	awaited    map[int]absence // those for whom it waits
+	pasts      map[int]*past
+	seen       big.Int // a bit for each place on the roll that has joined in this term
+	queue      queue
+	policy     policy
+	batches    []*batch // oldest first
+	byID       map[shuffle.RunID]*batch
+	followers  map[shuffle.RunID][]*voter
+	hours      hours
+	troubles   troubles
+	desertions desertions
+	calendar   calendar
 
 	offset   time.Time     // turns the host's steady clock into the office's time
 	queuedAt time.Duration // when the voters were last told that they still wait
@@ -99,12 +104,17 @@ func New(config Config) *Line {
 	l := &Line{
 		Config: config, manifest: m, office: office,
 		stays: map[stay]*voter{}, present: map[int]*voter{}, pasts: map[int]*past{},
+		away: map[int]absence{}, awaited: map[int]absence{},
 		byID: map[shuffle.RunID]*batch{}, followers: map[shuffle.RunID][]*voter{},
 		policy: newPolicy(m.Mixing), queue: newQueue(),
 		offset: config.Host.Wall().Add(-config.Host.Now()), stale: true,
 	}
+	now := l.Host.Now()
+	l.troubles = troubles{own: door.Trouble{Began: now, Ended: now}, asked: now, flushed: now}
+	l.hours.opened, l.hours.logged = l.Box.Clock().Opened, l.Box.Clock()
+	l.Log.ResumeClock(l.hours.logged.Slow)
 	l.calendar = inheritCalendar(l.Box, l.now())
-	l.disturb()
+	l.disturb(now)
 	return l
 }
 
@@ -125,23 +135,25 @@ func (l *Line) clock() (now time.Time, agreed bool) {
 
 // Flush ends a turn, by starting whatever the turn has made due.
 func (l *Line) Flush() {
+	l.watch()
 	l.obeyRuns()
-	if !l.stale {
-		return
+	l.logClock()
+	for l.stale {
+		l.stale = false
+		now, agreed := l.clock()
+		if !agreed {
+			l.cutOff(l.Host.Now() - timing.Unnoticed)
+			l.wakeIn(timing.Soon)
+			return
+		}
+		l.keepHours(now)
+		l.startBatches(now)
+		l.finishRuns(now)
+		l.obeyRuns()
+		l.keepCalendar(now)
+		l.close(now)
+		l.tellQueued()
 	}
-	l.stale = false
-	now, agreed := l.clock()
-	if !agreed {
-		l.disturb()
-		l.wakeIn(timing.Soon)
-		return
-	}
-	l.keepHours(now)
-	l.startBatches(now)
-	l.obeyRuns()
-	l.keepCalendar(now)
-	l.close(now)
-	l.tellQueued()
 }
 
 // wakeBy makes sure of a Flush by a time of the office's, unless it is zero. That
@@ -163,10 +175,8 @@ func (l *Line) wakeIn(d time.Duration) {
 		l.stopWake()
 	}
 	l.wakeAt, l.stopWake = at, l.Host.After(d, func() {
+		l.noticeStall()
 		l.stale, l.stopWake = true, nil
-		if l.Host.Now()-at >= timing.Regather {
-			l.disturb() // this process stood still for so long that its voters have turned away
-		}
 	})
 }
 

@@ -74,9 +74,13 @@ func (p *policy) take(v party, now time.Time) (int, time.Time) {
 	if !v.gathering.IsZero() {
 		left = 0 // nobody is expected after it, so a full batch must leave enough behind for another
 	}
-	reserve := max(need-p.forecast.atLeast(now, left, v.absent), 0)
+	coming := p.forecast.atLeast(now, left, v.absent)
+	reserve := max(need-coming, 0)
 	if _, guessed := p.forecast.expected(now, left, v.absent); guessed && reserve > 0 && v.waiting >= 2*need {
 		reserve = need // the line can spare a whole final batch, which needs nobody else to come
+	}
+	if coming == 0 && left >= p.mixing.Patience {
+		reserve += p.mixing.Floor / 3 // they have long to wait, and nobody will make up for those who leave
 	}
 	// To split a line that has been held until this close to last call would
 	// save its oldest little time, and halve the crowd that hides them.

@@ -19,10 +19,13 @@ import (
 type batch struct {
 	id        shuffle.RunID
 	lanes     federation.Lanes
-	voters    []*voter // by position, with those who have left it
-	seated    int      // how many have not
-	collected bool     // the run needs nothing more from them
-	ended     bool     // its entry is on its way to the log
+	voters    []*voter   // by position, with those who have left it
+	seated    int        // how many have not
+	collected bool       // the run needs nothing more from them
+	patient   bool       // it waits long for a member, who may find no other batch
+	abandoned bool       // it is to end void
+	outcome   *run.Ended // of a run that was mixed, until finishRuns lets it go
+	ended     bool       // its entry is on its way to the log
 }
 
 // at returns those of the voters at some positions who are still seated in b.
@@ -41,10 +44,15 @@ func (l *Line) start(voters []*voter, lanes federation.Lanes, now time.Time) {
 	// Voters must not choose their neighbours, and those who fail together are best apart.
 	rand.New(rand.NewChaCha8(sig.Random(l.Host.Rand()))).Shuffle(len(voters), func(i, j int) { voters[i], voters[j] = voters[j], voters[i] })
 	b, seats := &batch{lanes: lanes, voters: voters, seated: len(voters)}, make([]run.Seat, len(voters))
+	b.patient = lanes&l.hours.called != 0 && l.desertions.rare()
+	l.desertions.seated += len(voters)
 	for place, v := range voters {
 		l.become(v, seated)
 		v.batch, v.place, v.rerun = b, place, false
 		seats[place] = run.Seat{Credential: v.request.Credential, Lanes: v.lanes, Pad: v.pad, Pace: v.pace, Doubts: v.doubts}
+		if b.patient && l.stayed(v) != 0 {
+			seats[place].Pace.Extra += timing.Stall
+		}
 	}
 	b.id = l.Runs.Start(run.Batch{Lanes: lanes, Seats: seats, LastCall: l.firstLastCall(lanes).Sub(now)})
 	l.batches, l.byID[b.id] = append(l.batches, b), b
@@ -67,7 +75,11 @@ func (l *Line) obeyRuns() {
 				b.collected = true
 				l.policy.losses.observe(len(b.voters), len(b.voters)-e.Members)
 			case run.Ended:
-				l.end(l.byID[e.Run], e)
+				b := l.byID[e.Run]
+				b.collected, b.outcome, l.stale = true, &e, true
+				if e.Void {
+					l.end(b, e)
+				}
 			}
 		}
 	}
@@ -77,6 +89,9 @@ func (l *Line) obeyRuns() {
 func (l *Line) drop(voters []*voter, cut bool) {
 	for _, v := range voters {
 		l.strike(v, cut)
+		if v.batch.patient && l.stayed(v) != 0 {
+			l.await(v, timing.WayBack(0, len(l.office.Replicas)))
+		}
 		l.become(v, gone)
 	}
 	l.endStay(door.Restart, []byte(protocol.TooLate), voters...)
@@ -86,12 +101,18 @@ func (l *Line) drop(voters []*voter, cut bool) {
 // it, and its cheats, stay seated until the log has that entry.
 func (l *Line) end(b *batch, e run.Ended) {
 	insist(!b.ended, "a run ends once")
-	b.collected, b.ended, l.stale = true, true, true
+	b.outcome, b.ended = nil, true
+	if b.abandoned && !e.Void {
+		e = voided(e)
+	}
 	followers, cleared := b.at(e.Following), b.at(e.Cleared)
 	for _, v := range slices.Concat(followers, cleared) {
 		v.pad, v.rerun = e.Next[v.place], e.Void
 		if e.Doubted != nil {
 			v.doubts = e.Doubted
+		}
+		if e.Void && l.connected(v) {
+			l.await(v, timing.Grace)
 		}
 	}
 	for _, v := range b.at(e.Blamed) {
@@ -109,6 +130,9 @@ func (l *Line) end(b *batch, e run.Ended) {
 func (l *Line) restart(voters []*voter) {
 	for _, v := range voters {
 		l.pastOf(v).rerun = l.connected(v)
+		if l.connected(v) {
+			l.await(v, v.pace.Allowed()+v.pace.RoundTrip+timing.Resent)
+		}
 		l.expect(min(v.pace.Allowed(), timing.Stall))
 		l.become(v, gone)
 	}

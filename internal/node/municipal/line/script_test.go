@@ -12,6 +12,7 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/base/must"
+	"referendum/internal/node/municipal/door"
 )
 
 // TestScripts plays the scripts in testdata against one real Line, Runner and ballot
@@ -30,7 +31,7 @@ import (
 //	relays STATE [only=N]         up, silent, dead, forgetful or stuck; see [relayState]
 //	log stalls, log resumes       keeps entries from being applied
 //	door N dies                   breaks the link to a replica
-//	failover                      begins the next term; all voters join again
+//	failover [after=D]            begins the next term, after an outage that long; all voters join again
 //	status                        shows the line
 func TestScripts(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
@@ -83,6 +84,7 @@ func (o *office) obey(name string, c command) {
 	case "door":
 		o.turn(0, func() { o.line.LinkDown(federation.ReplicaID{Replica: must.Get(strconv.Atoi(c[0].Key))}) })
 	case "failover":
+		o.trouble = door.Trouble{Began: o.Now() - c.duration("after"), Ended: o.Now()}
 		o.turn(0, o.lead)
 	case "status":
 		o.Run(0)

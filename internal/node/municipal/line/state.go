@@ -35,6 +35,9 @@ func (l *Line) become(v *voter, next state) {
 		v.batch, v.bound = nil, false
 		delete(l.present, v.index)
 	}
+	if next == gone && v.state != gone {
+		l.miss(v, false)
+	}
 	v.state = next
 	if next == waiting || next == seated {
 		insist(l.present[v.index] == nil, "a credential has one join that is waiting or seated")
@@ -42,6 +45,7 @@ func (l *Line) become(v *voter, next state) {
 	}
 	if next == waiting {
 		l.queue.add(v)
+		l.welcomeBack(v)
 	}
 }
 

@@ -30,13 +30,12 @@ type voter struct {
 	pad     sig.ExchangeKey  // for its next run
 	pace    run.Pace
 	asked   time.Time             // by its ticket
+	began   time.Time             // this visit
+	joined  time.Duration         // when the leader got the join
 	since   time.Time             // from when it counts as waiting
 	turn    uint64                // orders those in the queue who have waited equally long
 	rerun   bool                  // its last run came to nothing through no fault of its own
 	doubts  *federation.ReplicaID // the relay that called deposits of its run spoilt, if it was rerun for that
-
-	displaced  *voter        // the join of the same credential whose place it took
-	sentAwayAt time.Duration // when the office ended its stay
 
 	batch *batch // while it is seated
 	place int    // in that batch, or in the run that it follows
@@ -45,19 +44,26 @@ type voter struct {
 
 // Note takes a note that a door sent in this term.
 func (l *Line) Note(from int, note door.Note) {
-	if note.Kind == door.Drained {
+	switch note.Kind {
+	case door.Drained:
 		l.drained(from, note.Body)
+	case door.Troubled:
+		l.hearTrouble(from, note.Body)
 	}
 	for _, id := range note.Stays {
 		at := stay{from, id}
 		switch v := l.stays[at]; {
 		case v == nil && note.Kind == door.Joined:
-			if a, err := door.ParseArrival(note.Body); err == nil && a.Voter < l.Roll.Len() {
+			if a, err := door.ParseArrival(note.Body); err == nil && l.genuine(from, &a) {
 				l.arrive(at, &a)
 			}
 		case v == nil:
 		case note.Kind == door.Left:
+			hungUp := v.state == waiting && !v.rerun
 			l.leave(v)
+			if hungUp {
+				l.miss(v, true)
+			}
 		case note.Kind == door.Answered && v.state == seated:
 			kind, _ := protocol.Split(note.Body)
 			v.bound = v.bound || kind == protocol.KindVector
@@ -66,19 +72,19 @@ func (l *Line) Note(from int, note door.Note) {
 	}
 }
 
-// LinkDown gives up on what depends on a replica whose link has broken.
-func (l *Line) LinkDown(peer federation.ReplicaID) {
-	if peer.Office != l.Signer.ID().Office {
-		return
+// genuine makes sure that a door's word harms no other join of the same credential. Only for
+// that does the leader check a signature again.
+func (l *Line) genuine(from int, a *door.Arrival) bool {
+	if index, onRoll := l.Roll.Index(a.Credential); !onRoll || index != a.Voter {
+		return false
 	}
-	l.drained(peer.Replica, l.hours.call())
-	for _, v := range l.connectedVoters() {
-		if v.door == peer.Replica {
-			l.disturb()
-			l.note(door.Restart, nil, v) // in case the door is alive after all
-			l.leave(v)
-		}
+	if _, away := l.away[a.Voter]; from == l.Signer.ID().Replica || !away && l.present[a.Voter] == nil {
+		return true
 	}
+	request := a.Request(l.manifest)
+	var batch sig.Batch
+	batch.Add(request.Credential, request.Digest(l.manifest, l.Signer.ID().Office), request.Signature)
+	return len(batch.Verify()) == 0
 }
 
 // leave deals with a voter whose connection is gone.
@@ -119,7 +125,6 @@ func (l *Line) endStay(kind door.Kind, frame []byte, voters ...*voter) {
 	for _, v := range voters {
 		if l.connected(v) {
 			l.leave(v)
-			l.expectBack(v)
 		}
 	}
 }
@@ -148,7 +153,9 @@ func (l *Line) tellQueued() {
 	}
 	if now-l.queuedAt >= timing.QueuedEvery {
 		l.queuedAt = now
-		l.tellWait(l.connectedVoters()...)
+		// At a busy office nearly everyone has only just come, and is about to hear more.
+		l.tellWait(slices.DeleteFunc(l.connectedVoters(), func(v *voter) bool { return now-v.joined < timing.Stagger })...)
+		l.forgetAbsent()
 	}
 	l.wakeIn(l.queuedAt + timing.QueuedEvery - now)
 }

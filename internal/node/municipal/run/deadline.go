@@ -55,17 +55,22 @@ func (w *stopwatch) slack() time.Duration {
 	return timing.Slack + 2*w.late[(len(w.late)-1)*9/10] - w.late[(len(w.late)-1)/2]
 }
 
+// allowed returns how long the step waits for one voter, but for slack. A final step waits out one lost packet.
+func (w *stopwatch) allowed(p Pace) time.Duration {
+	if w.final {
+		return p.Allowed() + p.RoundTrip*3/4 + timing.Resent
+	}
+	return p.Allowed()
+}
+
 // deadline returns when to stop waiting for the pending, who are some of all the step's voters.
 func (w *stopwatch) deadline(pending []Pace, all int) time.Duration {
 	var longest time.Duration
 	for _, p := range pending {
-		longest = max(longest, p.Allowed())
+		longest = max(longest, w.allowed(p))
 	}
 	if len(pending) > all/4 {
 		longest += longest + timing.Stall
 	}
-	if w.final {
-		longest += w.slack()
-	}
-	return max(w.began+longest+w.slack(), w.notBefore)
+	return max(w.began+min(longest+w.slack(), timing.StepLimit), w.notBefore)
 }

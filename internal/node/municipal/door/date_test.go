@@ -19,8 +19,10 @@ func (p *porch) expectTicket(conn host.Conn) protocol.Ticket {
 	return protocol.ReadTicket(wire.NewReader(p.expectFrames(conn, protocol.KindTicket)[0][1:]))
 }
 
-// age returns how long ago a ticket says that its voter asked.
-func (p *porch) age(t protocol.Ticket) time.Duration { return p.Wall().Sub(time.UnixMilli(t.Asked)) }
+// age returns how long ago a ticket says that its voter asked, less the grace.
+func (p *porch) age(t protocol.Ticket) time.Duration {
+	return p.Wall().Sub(time.UnixMilli(t.Asked)) - timing.Linger
+}
 
 func TestTheVoterAndTheLeaderGetTheSameTicket(t *testing.T) {
 	p := newPorch(t)
@@ -73,63 +75,52 @@ func TestADoorWhoseOfficeNeverAgreedOnTheTimeGoesByItsOwnClock(t *testing.T) {
 	}
 }
 
-func TestOnlyAVotersOwnTicketIsHonoured(t *testing.T) {
-	own := func(voter int, lanes federation.Lanes) protocol.Ticket {
-		return newPorch(t).arrival(joinOf(voter, lanes)).Ticket
-	}
-	altered := func(change func(*protocol.Ticket)) protocol.Ticket {
-		ticket := own(0, 1)
-		change(&ticket)
-		return ticket
-	}
-	elsewhere := func(ticket *protocol.Ticket) { ticket.Stamp = porchOf(t, 1, 0).stamp(joinOf(0, 1).Credential, *ticket) }
+func TestATicketDatesOnlyItsOwnLanes(t *testing.T) {
 	for name, c := range map[string]struct {
-		ticket   protocol.Ticket
-		lanes    federation.Lanes
-		honoured bool
-	}{
-		"its own":               {own(0, both), both, true},
-		"for more lanes":        {own(0, both), 2, true},
-		"for fewer lanes":       {own(0, 1), both, false},
-		"with a lane added":     {altered(func(t *protocol.Ticket) { t.Lanes = both }), both, false},
-		"dated back":            {altered(func(t *protocol.Ticket) { t.Asked-- }), 1, false},
-		"with a forged stamp":   {altered(func(t *protocol.Ticket) { t.Stamp[15] ^= 1 }), 1, false},
-		"another voter's":       {own(1, both), both, false},
-		"from another's office": {altered(elsewhere), 1, false},
-	} {
-		p, join := newPorch(t), joinOf(0, c.lanes)
-		p.world.Run(time.Hour)
-		join.Ticket = c.ticket
-		if got := p.arrival(join).Ticket; c.honoured && got != c.ticket || !c.honoured && (p.age(got) != 0 || got.Lanes != c.lanes) {
-			t.Errorf("a ticket %s became %+v, of %v ago", name, got, p.age(got))
+		had, wants federation.Lanes
+		kept       bool
+	}{"the same": {both, both, true}, "more lanes": {both, 2, true}, "fewer lanes": {1, both, false}} {
+		p, join := newPorch(t), joinOf(0, c.wants)
+		join.Ticket = newPorch(t).arrival(joinOf(0, c.had)).Ticket
+		p.world.Run(time.Minute)
+		a := p.arrival(join)
+		if (a.Ticket == join.Ticket) != c.kept || p.age(protocol.Ticket{Asked: a.Began}) != 0 {
+			t.Errorf("a ticket of %s became %+v, for a visit that began at %d", name, a.Ticket, a.Began)
 		}
 	}
 }
 
-func TestAClaimOfWaitingCountsOnlySoFar(t *testing.T) {
-	const proven = 5 * time.Minute
-	lastCall := town.Manifest.Mixing.LastCall
-	for name, c := range map[string]struct {
-		waited, work time.Duration
-		ticket       bool
-		age, counts  time.Duration
-	}{
-		"a short wait is believed":              {waited: time.Second, age: time.Second, counts: time.Second},
-		"work dates the ticket, and is no wait": {work: time.Second, age: time.Second},
-		"a long wait is not believed":           {waited: time.Hour, age: lastCall, counts: timing.Grace},
-		"nor is long work":                      {work: time.Hour, age: lastCall},
-		"a ticket proves a wait":                {waited: time.Minute, ticket: true, age: proven, counts: time.Minute},
-		"but none from before it":               {waited: time.Hour, ticket: true, age: proven, counts: proven},
-		"and time away is no wait":              {ticket: true, age: proven},
-	} {
+func TestAVotersWordIsTakenForAnyWait(t *testing.T) {
+	p, join := newPorch(t), joinOf(0, both)
+	join.Waited, join.Work = time.Hour, time.Second
+	if a := p.arrival(join); p.age(a.Ticket) != time.Hour+time.Second || a.Waited != time.Hour {
+		t.Errorf("the ticket is %v old, and the wait %v", p.age(a.Ticket), a.Waited)
+	}
+}
+
+func TestAJoinOnAnOpenConnectionHadNoHandshakesToWaitFor(t *testing.T) {
+	p, join := newPorch(t), joinOf(0, both)
+	p.Connected(1, host.Opening{Accepted: p.Now() - 200*time.Millisecond, Briefed: true})
+	p.Frame(1, join.Frame())
+	if age := p.age(p.expectTicket(1)); age != 100*time.Millisecond {
+		t.Errorf("the ticket is %v old", age)
+	}
+}
+
+// The first join may have lain in a queue since before last call.
+func TestAJoinThatSeemsLateIsAskedForOnceMore(t *testing.T) {
+	for _, waited := range []time.Duration{0, 3 * time.Second} {
 		p, join := newPorch(t), joinOf(0, both)
-		if c.ticket {
-			join.Ticket = newPorch(t).arrival(join).Ticket
-		}
-		p.world.Run(proven)
-		join.Waited, join.Work = c.waited, c.work
-		if a := p.arrival(join); p.age(a.Ticket) != c.age || a.Waited != c.counts {
-			t.Errorf("%s: the ticket is %v old and %v counts, want %v and %v", name, p.age(a.Ticket), a.Waited, c.age, c.counts)
+		p.closes = p.Wall().Add(town.Manifest.Mixing.LastCall - time.Second)
+		conn := p.come(join)
+		p.expectFrames(conn, protocol.KindAgain)
+		p.Note(Note{Kind: Drain})
+		p.expectNotes()
+		join.Waited = waited
+		p.Frame(conn, join.Frame())
+		p.world.Run(timing.Soon)
+		if a := must.Get(ParseArrival(p.expectNotes(Joined, Drained)[0].Body)); p.age(a.Ticket) != waited+timing.Soon {
+			t.Errorf("after a wait of %v the ticket is %v old", waited, p.age(a.Ticket))
 		}
 	}
 }

@@ -1,0 +1,60 @@
+package door
+
+import (
+	"time"
+
+	"referendum/federation"
+	"referendum/internal/timing"
+	"referendum/protocol"
+)
+
+// date works out since when a voter has been asking. Only the voter knows how long it spent
+// on replicas that did not answer, so its word is taken. A liar can therefore come after
+// last call, but only for as long as the office stays open for others.
+func (d *Door) date(g *guest, a *Arrival) {
+	d.Look()
+	now := d.Clock()
+	if now.Year() < 1970 {
+		now = d.Host.Wall()
+	}
+	if g.joins == 0 {
+		g.roundTrip = a.RoundTrip
+		a.Waited += g.held
+	}
+	g.roundTrip = min(g.roundTrip, a.RoundTrip)
+	if g.joins == 0 && !g.briefed {
+		// It was written at the dial, a round trip and a half before the connection was accepted.
+		// If the door has had trouble since, that round trip is unknown.
+		a.Waited += a.RoundTrip
+		if d.trouble.Ended <= g.accepted {
+			a.Waited += a.RoundTrip * 3 / 2
+		}
+	} else {
+		// It was written as soon as it was asked for, and any delay was on its way here.
+		a.Waited += a.RoundTrip - g.roundTrip/2
+	}
+	a.Began = now.Add(-a.Waited - a.Work - timing.Linger).UnixMilli()
+
+	shown := a.Ticket
+	a.Ticket = protocol.Ticket{Lanes: a.Lanes, Asked: a.Began}
+	if a.Lanes&^shown.Lanes == 0 {
+		// It keeps all its lanes, since the voter may ask for them again.
+		a.Ticket = protocol.Ticket{Lanes: shown.Lanes, Asked: min(shown.Asked, a.Began)}
+	}
+}
+
+// doubtful reports whether a connection's first join may only seem to have missed a last call.
+// It was written before its dial, and does not tell of the time that it then spent in
+// retransmissions or in a kernel's queue. A voter with other lanes to go on for is not
+// held up over that, unless this door has had trouble.
+func (d *Door) doubtful(g *guest, a *Arrival) bool {
+	var late federation.Lanes
+	recent := false
+	for lane := range a.Lanes.All() {
+		if by := time.UnixMilli(a.Began).Sub(d.Closes(lane)) + d.Signer.Manifest().Mixing.LastCall; by > 0 {
+			late |= federation.Lane(lane)
+			recent = recent || by < timing.DialLimit && a.Began == a.Ticket.Asked
+		}
+	}
+	return g.joins == 0 && recent && (late == a.Lanes || d.Host.Now()-d.trouble.Ended < timing.DialLimit)
+}

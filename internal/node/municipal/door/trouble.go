@@ -1,0 +1,110 @@
+package door
+
+import (
+	"time"
+
+	"referendum/internal/node/replica"
+	"referendum/internal/timing"
+	"referendum/wire"
+)
+
+// A Trouble is the last span in which voters may have failed to join, on a host's clock.
+type Trouble struct{ Began, Ended time.Duration }
+
+// Over returns when everyone whom the trouble kept away from an office has joined.
+func (t Trouble) Over(replicas int) time.Duration {
+	return t.Ended + timing.WayBack(t.Ended-t.Began, replicas)
+}
+
+// Add takes in a later span. If some voters were not back yet when that began, their
+// search has gone on, and the two count as one.
+func (t *Trouble) Add(later Trouble, replicas int) {
+	if later.Began < t.Over(replicas) {
+		later = Trouble{min(t.Began, later.Began), max(t.Ended, later.Ended)}
+	}
+	*t = later
+}
+
+// Encode says how long before now the trouble began and ended, since hosts share no clock.
+func (t Trouble) Encode(now time.Duration) []byte {
+	return wire.AppendU64(wire.AppendU64(nil, uint64(now-t.Began)), uint64(now-t.Ended))
+}
+
+// ParseTrouble decodes what Encode made, as of its own now.
+func ParseTrouble(b []byte, now time.Duration) (Trouble, error) {
+	const year = uint64(365 * 24 * time.Hour)
+	r := wire.NewReader(b)
+	began, ended := min(r.U64(), year), min(r.U64(), year)
+	return Trouble{now - time.Duration(max(began, ended)), now - time.Duration(ended)}, r.Done()
+}
+
+// A watch is what a door knows of its own trouble.
+type watch struct {
+	trouble  Trouble
+	looked   time.Duration
+	seen     time.Duration // what the host then said of itself
+	reported time.Duration
+	hungUp   time.Duration // when the link to the leader last broke
+}
+
+// newWatch takes a new process to have been down for as long as voting has been open.
+func (d *Door) newWatch() watch {
+	m, now := d.Signer.Manifest(), d.Host.Now()
+	var open time.Duration
+	for _, referendum := range d.office().Referenda {
+		open = max(open, d.Host.Wall().Sub(m.Referenda[referendum].Opens))
+	}
+	return watch{trouble: Trouble{now - open, now}, looked: now, seen: d.Host.Troubled(), hungUp: now - time.Hour}
+}
+
+func (d *Door) troubled(began, ended time.Duration) {
+	d.trouble.Add(Trouble{began, ended}, len(d.office().Replicas))
+}
+
+// Look notes any trouble since the last look, and keeps the leader told of it. It is called
+// in every turn, of which heartbeats make enough.
+func (d *Door) Look() {
+	now := d.Host.Now()
+	if now-d.looked < timing.Soon {
+		return
+	}
+	switch last := d.Host.Troubled(); {
+	case d.leader == replica.NoLeader || now-d.looked >= timing.Stall:
+		d.troubled(d.looked, now)
+	case last > d.seen:
+		d.seen = last
+		d.troubled(min(d.looked, last), last)
+	}
+	d.looked = now
+	// A note may be lost, so it is repeated for as long as it matters.
+	if now-d.reported >= timing.Tick && now < d.trouble.Over(len(d.office().Replicas)) {
+		d.report()
+	}
+}
+
+func (d *Door) report() {
+	if d.leader != replica.NoLeader {
+		d.reported = d.Host.Now()
+		d.Outbox.Add(d.leader, Note{Kind: Troubled, Body: d.trouble.Encode(d.reported)})
+	}
+}
+
+// LinkDown says that the link to another replica of the office has broken. It is called
+// before the door hears what that does to the office.
+func (d *Door) LinkDown(peer int) {
+	if peer == d.leader {
+		d.hungUp = d.Host.Now()
+	}
+}
+
+// loseLeader notes the trouble of a change of leader. A process that ends hangs up on its
+// voters as it does on its peers. One that falls silent keeps them until they notice.
+func (d *Door) loseLeader() {
+	now := d.Host.Now()
+	d.leaderless = now
+	if now-d.hungUp < timing.Tick {
+		d.troubled(now, now)
+	} else {
+		d.troubled(now-timing.Unnoticed, now)
+	}
+}

@@ -1,0 +1,129 @@
+package line
+
+import (
+	"slices"
+	"time"
+
+	"referendum/federation"
+	"referendum/internal/node/municipal/ballotbox"
+	"referendum/internal/node/municipal/run"
+	"referendum/internal/timing"
+)
+
+// This file gives the final batch a second chance. Nothing is spent before a run's entry, so
+// a lane's last run is not proposed while somebody is expected, and is run again if a voter
+// who has stayed since last call is left with too few others.
+
+// maxRecalls is how often a leader runs the last batch of a lane again. It bounds what
+// hostile voters can do with that.
+const maxRecalls = 3
+
+// desertions estimates how many of the voters whom a run drops have gone for good.
+type desertions struct{ seated, dropped, back int }
+
+// rare reports whether a silent member is more likely late than gone, or in any case so
+// seldom met that a final batch can afford to wait for it.
+func (d desertions) rare() bool { return (d.dropped-d.back)*200 <= d.seated }
+
+// A lastRun is what decides the fate of the last run that a lane has under way, after its last call.
+type lastRun struct {
+	enough   bool // others are waiting to make a batch of their own, or the whole roll has come
+	settled  bool // nobody else is expected
+	leftOut  bool // a voter is waiting who has stayed since last call
+	recalled int
+	left     time.Duration // until the hard stop
+}
+
+type fate uint8
+
+const (
+	goOn fate = iota
+	holdBack
+	recall
+)
+
+func (r lastRun) fate() fate {
+	switch {
+	case r.enough || r.recalled >= maxRecalls || r.left < timing.LastRun:
+		return goOn
+	case !r.settled:
+		return holdBack
+	case r.leftOut:
+		return recall
+	}
+	return goOn
+}
+
+// finishRuns proposes the entries of the runs that have ended, but for those that it holds back
+// or recalls. At a lane's hard stop it gives up the runs that have not ended.
+func (l *Line) finishRuns(now time.Time) {
+	var held []*batch
+	for lane := range (l.hours.called &^ (l.hours.stopped | l.hours.closing | l.Box.Closed())).All() {
+		b := l.lastBatch(lane)
+		if b == nil {
+			continue
+		}
+		switch l.describe(lane, now).fate() {
+		case holdBack:
+			held = append(held, b)
+		case recall:
+			l.hours.recalls[lane]++
+			l.abandon(b)
+		}
+	}
+	for _, b := range l.batches {
+		switch {
+		case b.outcome != nil && !slices.Contains(held, b):
+			l.end(b, *b.outcome)
+		case b.outcome == nil && !b.ended && b.lanes&l.hours.stopped != 0:
+			l.abandon(b)
+		}
+	}
+}
+
+// lastBatch returns the latest batch of a lane that can still be run again. There is none
+// if one has been given up already, since its voters are coming back.
+func (l *Line) lastBatch(lane int) (last *batch) {
+	for _, b := range l.batches {
+		switch {
+		case !b.lanes.Has(lane):
+		case b.abandoned:
+			return nil
+		case !b.ended:
+			last = b
+		}
+	}
+	return last
+}
+
+func (l *Line) describe(lane int, now time.Time) lastRun {
+	r := lastRun{settled: l.hours.final.Has(lane), recalled: l.hours.recalls[lane], left: l.hardStop(lane).Sub(now)}
+	if l.queue.wanting[lane] >= l.manifest.Mixing.Floor {
+		r.enough = true
+		return r
+	}
+	r.enough = l.absent(lane) == 0 && l.queue.len() == 0
+	r.leftOut = slices.ContainsFunc(l.queue.first(lane, l.queue.wanting[lane]), func(v *voter) bool { return l.stayed(v).Has(lane) })
+	return r
+}
+
+// stayed returns the lanes whose last call a voter's present visit made. One who has left run
+// after run unfinished has had its second chance.
+func (l *Line) stayed(v *voter) federation.Lanes {
+	if l.unreliable(v) {
+		return 0
+	}
+	return l.calledBy(v.began, v.lanes)
+}
+
+// abandon sees to it that a run ends void, even if it has been mixed.
+func (l *Line) abandon(b *batch) {
+	b.abandoned = true
+	l.Runs.Abandon(b.id)
+}
+
+// voided turns the end of a run that was mixed into that of a void one.
+func voided(e run.Ended) run.Ended {
+	e.Entry, e.Void = ballotbox.VoidEntry(e.Run), true
+	return e
+}

@@ -1,0 +1,144 @@
+package line
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"referendum/federation"
+	"referendum/internal/node/municipal/door"
+	"referendum/internal/timing"
+	"referendum/protocol"
+)
+
+const never = time.Duration(math.MaxInt64)
+
+// troubles is what a leader knows of the time that its office has lost. The office is serving
+// while its leader and a majority of its doors are, and it is calm once it has been serving
+// for the whole of a voter's way back. All times are on the host's clock.
+type troubles struct {
+	own     door.Trouble
+	doors   [federation.MaxReplicas]*door.Trouble // nil until it has reported in this term
+	calmAt  time.Duration
+	asked   time.Duration                         // when the doors were last asked to report
+	flushed time.Duration                         // when the last turn ended
+	broken  [federation.MaxReplicas]time.Duration // until when each link counts as just broken
+}
+
+// calm reports whether everyone who is trying to join has done so.
+func (l *Line) calm() bool { return l.Host.Now() >= l.troubles.calmAt }
+
+// disturb notes that since some time voters may have been unable to join, by this leader's fault.
+func (l *Line) disturb(since time.Duration) {
+	l.troubles.own.Add(door.Trouble{Began: since, Ended: l.Host.Now()}, len(l.office.Replicas))
+	l.troubles.reckon(len(l.office.Replicas))
+	l.expect(timing.Regather)
+}
+
+// expect keeps short batches waiting for voters who will be back within d.
+func (l *Line) expect(d time.Duration) {
+	l.policy.regather = latest(l.policy.regather, l.now().Add(d))
+}
+
+// hearTrouble takes a door's report.
+func (l *Line) hearTrouble(from int, body []byte) {
+	if trouble, err := door.ParseTrouble(body, l.Host.Now()); err == nil {
+		l.troubles.doors[from], l.stale = &trouble, true
+		l.troubles.reckon(len(l.office.Replicas))
+	}
+}
+
+// reckon works out when the office is calm. Its doors' trouble ended when a majority was serving
+// again. It began when the last of them failed, since one door is enough to end a search.
+func (t *troubles) reckon(replicas int) {
+	var ends []time.Duration
+	for _, d := range t.doors {
+		if d != nil {
+			ends = append(ends, d.Ended)
+		}
+	}
+	if len(ends) <= replicas/2 {
+		t.calmAt = never
+		return
+	}
+	slices.Sort(ends)
+	doors := door.Trouble{Began: -never, Ended: ends[replicas/2]}
+	for _, d := range t.doors {
+		if d != nil && d.Began <= doors.Ended {
+			doors.Began = max(doors.Began, d.Began)
+		}
+	}
+	t.calmAt = max(doors.Over(replicas), t.own.Over(replicas))
+}
+
+// watch notes this leader's own trouble at the end of a turn, and asks for reports that are missing.
+func (l *Line) watch() {
+	t, now := &l.troubles, l.Host.Now()
+	l.noticeStall()
+	if l.Box.Keys() == nil && l.manifest.TakesVoters() && l.hours.opened != 0 {
+		l.disturb(t.flushed) // nobody can join without them
+	}
+	t.flushed = now
+	if t.calmAt != never {
+		return
+	}
+	l.wakeIn(timing.Tick)
+	if now-t.asked >= timing.Tick {
+		t.asked = now
+		l.tellDoors(door.Note{Kind: door.Report})
+	}
+}
+
+// noticeStall takes a late timer to show that this process stood still for so long that
+// its voters have turned away.
+func (l *Line) noticeStall() {
+	if l.stopWake != nil && l.Host.Now()-l.wakeAt >= timing.Regather {
+		l.disturb(l.troubles.flushed)
+	}
+}
+
+func (l *Line) tellDoors(note door.Note) {
+	for replica := range l.office.Replicas {
+		l.Outbox.Add(replica, note)
+	}
+}
+
+// LinkDown gives up on the voters at a door whose link has broken. They will be back by another.
+func (l *Line) LinkDown(peer federation.ReplicaID) {
+	if peer.Office != l.Signer.ID().Office {
+		return
+	}
+	now := l.Host.Now()
+	l.drained(peer.Replica, l.hours.call())
+	for _, v := range l.connectedVoters() {
+		if v.door == peer.Replica {
+			l.expect(timing.Regather)
+			l.await(v, timing.WayBack(timing.Unnoticed, len(l.office.Replicas)))
+			l.note(door.Restart, nil, v) // in case the door is alive after all
+			l.leave(v)
+		}
+	}
+	l.troubles.broken[peer.Replica] = now + timing.RetryAfter
+	linked := 0
+	for _, until := range l.troubles.broken[:len(l.office.Replicas)] {
+		if until == 0 || now >= until {
+			linked++
+		}
+	}
+	if linked <= len(l.office.Replicas)/2 {
+		l.cutOff(now)
+	}
+}
+
+// cutOff deals with a leader that has not heard a majority since some time. Once last call
+// has passed it sends its voters away, since the others may have a new leader who will close.
+func (l *Line) cutOff(since time.Duration) {
+	l.disturb(since)
+	if l.firstLastCall(l.office.Lanes()&^l.Box.Closed()).After(l.now()) || l.Box.Closed() == l.office.Lanes() {
+		return
+	}
+	refusal := protocol.Refusal{Code: protocol.Unavailable, RetryAfter: timing.RetryAfter}
+	if voters := l.connectedVoters(); len(voters) > 0 {
+		l.endStay(door.Dismiss, refusal.Frame(l.Signer), voters...)
+	}
+}

@@ -1,0 +1,39 @@
+package timing
+
+import "time"
+
+// A voter who has lost its office looks for it in rounds. A round dials each replica in turn,
+// and the next dial follows as soon as one fails, or after a [Gap]. Both that and the time
+// between rounds grow with the length of the search, so that a crowd which cannot get in
+// does not keep its office down.
+const (
+	// Stagger is the least Gap. A browser's first answer takes three round trips.
+	Stagger = 750 * time.Millisecond
+	// DialWait ends a dial on which no frame has come. One dial of a round may take longer,
+	// up to DialLimit, for the sake of very slow lines.
+	DialWait  = 3 * time.Second
+	DialLimit = 15 * time.Second
+	// LeastPause and MostBackOff are the bounds of [Pause]. MostPause is the bound where the
+	// failures show that the office is down, and not overloaded.
+	LeastPause  = 100 * time.Millisecond
+	MostPause   = 2 * time.Second
+	MostBackOff = 30 * time.Second
+	// Reach is the time from an ordinary voter's dial until the leader has its join. It
+	// allows for a browser that asks by fetch before it dials again.
+	Reach = 1200 * time.Millisecond
+)
+
+// Gap returns how long a dial may go unanswered before the next replica is dialled beside
+// it, in a round that began when the search had lasted so long.
+func Gap(search time.Duration) time.Duration { return min(max(search/6, Stagger), DialWait) }
+
+// Pause returns the longest time from the start of such a round to that of the next.
+func Pause(search time.Duration) time.Duration { return min(max(2*search, LeastPause), MostBackOff) }
+
+// WayBack returns how long after the end of some trouble every voter who is still trying
+// has joined, even if a minority of the office's replicas stays silent. The office makes up
+// that much time before it starts its final batch or closes.
+func WayBack(trouble time.Duration, replicas int) time.Duration {
+	pause := Pause(trouble)
+	return pause + time.Duration(replicas/2)*Gap(trouble+pause) + Reach
+}
