@@ -202,5 +202,12 @@ func TestVerdictThatNamesAnHonestVoter(t *testing.T) {
 	verdict.Cheats = slices.Clone(verdict.Cheats)
 	verdict.Cheats[0].Credential = n.Rolls[village].Key(25)
 	n.Offices[village].Change(func() { n.Offices[village].Judged = []record.Outcome{verdict} })
-	wantFindings(t, recount(t, n.Client()), "invalid: office VILLAGE: the verdict on run *does not name the cheats")
+	wantFindings(t, recount(t, n.Client()), "invalid: office VILLAGE: *does not name the cheats")
+}
+
+func TestVerdictThatStandsTwice(t *testing.T) {
+	n := finishedVote(t)
+	o := n.Offices[village]
+	o.Change(func() { o.Judged = slices.Repeat(o.Judged, 2) })
+	wantFindings(t, recount(t, n.Client()), "invalid: office VILLAGE: *has two verdicts")
 }

@@ -31,8 +31,8 @@ func Download(ctx context.Context, from Source, dir string, options Options) (*R
 	}
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
-	a := &auditor{source: &mirror{archive, from, abort}, manifest: archive.manifest, options: options, shallow: true}
-	return a.run(ctx)
+	w := &walker{source: &mirror{archive, from, abort}, manifest: archive.manifest, options: options}
+	return w.run(ctx, copier{w})
 }
 
 // prepare opens or creates the archive of a source's vote.

@@ -2,25 +2,15 @@ package audit
 
 import (
 	"bytes"
-	"context"
 
 	"referendum/api"
 	"referendum/elgamal"
-	"referendum/merkle"
 	"referendum/record"
 )
 
 // This file leads from a log's encrypted ballots to its seal's counts: each ballot
 // holds one choice, they add up to the closing's sum, and that decrypts to the counts.
-
-// readOpening verifies the last of those steps, with the keys, the closing and the
-// holders' records. It returns nil if the seal names no closing.
-func (o *municipal) readOpening(ctx context.Context, seal *record.Seal) (*record.Opening, error) {
-	if seal.Closing == (merkle.Hash{}) {
-		return nil, nil
-	}
-	return read(ctx, o.auditor, o.office, func(r api.Reader) (*record.Opening, error) { return r.Opening(seal) })
-}
+// Reading the opening has verified the last step, with the keys and the holders' records.
 
 // checkProofs verifies the encrypted ballots of the stretch's batches in one go, and
 // adds them up. It drops the batches from the first fault on.

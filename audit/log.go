@@ -4,44 +4,28 @@ import (
 	"cmp"
 	"context"
 
-	"referendum/api"
 	"referendum/elgamal"
 	"referendum/record"
 )
 
-// checkLog recounts one sealed log. Bundles are fetched side by side, cut into
-// stretches in order, checked side by side and counted in order. It stops at the
-// first fault.
+// checkLog recounts one sealed log. Its stretches are checked side by side and counted
+// in order. It stops at the first fault.
 func (o *municipal) checkLog(ctx context.Context, seal *record.SignedSeal) error {
-	_, err := read(ctx, o.auditor, o.office, func(r api.Reader) ([]byte, error) { return r.Checkpoint(seal.Seal) })
-	if err != nil {
-		return err
-	}
-	opening, err := o.readOpening(ctx, seal.Seal)
+	opening, log, err := o.readLog(ctx, seal.Seal, o.width)
 	if err != nil {
 		return err
 	}
 	o.checkHolders(ctx, opening)
-	outline, err := read(ctx, o.auditor, o.office, func(r api.Reader) (*api.Outline, error) { return r.Outline(seal.Seal) })
-	if err != nil {
-		return err
-	}
-	bundles := inOrder(o.width/2+1, upTo(outline.Bundles()), func(n int) ([][]byte, error) {
-		return read(ctx, o.auditor, o.office, func(r api.Reader) ([][]byte, error) { return r.Bundle(outline, n) })
-	})
 	check := func(s stretch) (checkedStretch, error) { return o.checkStretch(ctx, seal.Referendum, opening, s) }
 
 	count := newRecount(o.manifest, o.roll, seal.Seal, opening)
-	for checked, fault := range inOrder(o.width, stretches(bundles), check) {
+	for checked, fault := range inOrder(o.width, log, check) {
 		if err := o.countStretch(count, checked); err != nil {
 			return err
 		}
 		if fault != nil {
 			return fault
 		}
-	}
-	if o.shallow {
-		return nil
 	}
 	if err := count.finish(); err != nil {
 		return err
@@ -62,9 +46,6 @@ type checkedStretch struct {
 
 func (o *municipal) checkStretch(ctx context.Context, referendum int, opening *record.Opening, s stretch) (c checkedStretch, err error) {
 	c.batches, err = o.checkGroups(ctx, referendum, s.groups)
-	if o.shallow {
-		return c, err
-	}
 	if err := cmp.Or(c.checkProofs(opening), err); err != nil {
 		return c, err
 	}
@@ -76,10 +57,8 @@ func (o *municipal) checkStretch(ctx context.Context, referendum int, opening *r
 
 func (o *municipal) countStretch(count *recount, c checkedStretch) error {
 	for _, batch := range c.batches {
-		if !o.shallow {
-			if err := count.add(batch); err != nil {
-				return err
-			}
+		if err := count.add(batch); err != nil {
+			return err
 		}
 		o.count(batch)
 	}

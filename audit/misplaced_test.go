@@ -19,7 +19,7 @@ func TestVerdictWithTheEvidenceOfAnotherRunOrOffice(t *testing.T) {
 		}
 		o := n.Offices[office]
 		o.Change(func() { o.Judged, o.Evidence[verdict.Run] = []record.Outcome{verdict}, evidence })
-		wantFindings(t, recount(t, n.Client()), "invalid: office "+id+": the evidence of run *is that of another run")
+		wantFindings(t, recount(t, n.Client()), "invalid: office "+id+": *is that of another run")
 	}
 }
 

@@ -16,7 +16,7 @@ import (
 
 // A municipal is the audit of one municipal office.
 type municipal struct {
-	*auditor
+	auditor
 	office int
 	width  int // jobs at once
 	roll   *federation.Roll
@@ -40,14 +40,14 @@ type checkedRun struct {
 	polynomials map[int]merkle.Hash // hashes, by referendum
 }
 
-func (a *auditor) checkMunicipal(ctx context.Context, office, width int) {
-	seals := a.soundSeals(office)
+func (a auditor) visitMunicipal(ctx context.Context, office, width int) {
+	seals := a.soundSeals(office, a.checkCounted)
 	if len(seals) == 0 {
 		return
 	}
 	o := &municipal{auditor: a, office: office, width: width}
 	var err error
-	if o.roll, err = read(ctx, a, office, api.Reader.Roll); err != nil {
+	if o.roll, err = read(ctx, a.walker, office, api.Reader.Roll); err != nil {
 		a.fail(place{office, noReferendum}, err)
 		return
 	}
@@ -61,7 +61,7 @@ func (a *auditor) checkMunicipal(ctx context.Context, office, width int) {
 		}
 		a.settle(seal, err)
 	}
-	if err := o.checkBlame(ctx); err != nil {
+	if err := a.checkBlame(ctx, office, width); err != nil {
 		a.fail(place{office, noReferendum}, err)
 	}
 }
@@ -101,7 +101,7 @@ func (o *municipal) checkGroups(ctx context.Context, referendum int, groups []*g
 			return batches, c.at(1+bad[0]-c.ballotsFrom, invalidError{errForged})
 		case c.fault != nil:
 			return batches, c.fault
-		case o.shallow || len(c.run.polynomials) > 1:
+		case len(c.run.polynomials) > 1:
 			o.runs.Store(c.batch.Transcript, c.run) // only now, with its signatures known to be true
 		}
 		o.logged.Store(loggedRun{referendum, c.batch.Run}, nil)
@@ -120,8 +120,6 @@ func (o *municipal) checkGroup(ctx context.Context, referendum int, g *group, si
 	switch {
 	case err != nil:
 		return c, g.at(0, err)
-	case o.shallow:
-		return c, nil
 	case run.id != g.batch.Run || run.polynomials[referendum] != hashPolynomial(g.batch.Polynomial):
 		return c, g.at(0, invalid("the batch's tokens are not those that its transcript gives"))
 	}
@@ -134,9 +132,9 @@ func (o *municipal) checkTranscript(ctx context.Context, batch *record.Batch, si
 	if run, known := o.runs.Load(batch.Transcript); known {
 		return run.(*checkedRun), nil
 	}
-	encoded, err := read(ctx, o.auditor, o.office, func(r api.Reader) ([]byte, error) { return r.Transcript(batch) })
-	if err != nil || o.shallow {
-		return &checkedRun{}, err
+	encoded, err := read(ctx, o.walker, o.office, func(r api.Reader) ([]byte, error) { return r.Transcript(batch) })
+	if err != nil {
+		return nil, err
 	}
 	issue, err := shuffle.CheckTranscriptWith(signatures, o.manifest, o.office, o.roll, encoded)
 	if err != nil {

@@ -17,48 +17,45 @@ import (
 // that showed its followers different logs has left a second seal or closing with one of them, or the
 // receipts of a run that the sealed log lacks. Either is proof, so no replica can
 // accuse falsely, and one that shows nothing changes nothing.
-func (a *auditor) checkSigned(ctx context.Context, seal *record.SignedSeal, logged func(shuffle.RunID) bool) error {
+func (w *walker) checkSigned(ctx context.Context, seal *record.SignedSeal, logged func(shuffle.RunID) bool) error {
 	// Only a list with a proof counts as read. So every replica is asked, and an archive keeps the proof.
-	proven, _ := read(remote.WithoutPatience(ctx), a, seal.Office, func(r api.Reader) (proven, _ error) {
+	proven, _ := read(remote.WithoutPatience(ctx), w, seal.Office, func(r api.Reader) (proven, _ error) {
 		statements, err := r.Signed(seal.Referendum)
 		if err != nil {
 			return nil, err
 		}
 		for _, s := range statements {
-			purpose, fault := a.contradiction(seal, s, logged)
+			purpose, fault := w.contradiction(seal, s, logged)
 			if fault == nil {
 				continue
 			}
-			if err := a.manifest.CheckMajority(purpose, s, nil); err != nil {
+			if err := w.manifest.CheckMajority(purpose, s, nil); err != nil {
 				return nil, err
 			}
 			return fault, nil
 		}
 		return nil, api.ErrNotFound
 	})
-	if a.shallow {
-		return nil
-	}
 	return proven
 }
 
 // contradiction says what a statement would prove against a seal, if it is signed for the purpose.
-func (a *auditor) contradiction(seal *record.SignedSeal, s federation.Statement, logged func(shuffle.RunID) bool) (sig.Purpose, error) {
+func (w *walker) contradiction(seal *record.SignedSeal, s federation.Statement, logged func(shuffle.RunID) bool) (sig.Purpose, error) {
 	if s.Office != seal.Office || bytes.Equal(s.Body, seal.Statement.Body) {
 		return "", nil
 	}
 	if run, lanes, err := record.LanesOfBundle(s.Body); err == nil {
-		if logged == nil || lanes&a.manifest.Offices[seal.Office].LanesOf(seal.Referendum) == 0 || logged(run) {
+		if logged == nil || lanes&w.manifest.Offices[seal.Office].LanesOf(seal.Referendum) == 0 || logged(run) {
 			return "", nil
 		}
 		return record.PurposeReceipt, invalid("gave receipts for run %v, which its sealed log lacks", run)
 	}
-	if other, err := record.ParseSeal(a.manifest, s.Body); err == nil && other.Referendum == seal.Referendum {
+	if other, err := record.ParseSeal(w.manifest, s.Body); err == nil && other.Referendum == seal.Referendum {
 		return record.PurposeSeal, invalid("signed two different seals: %x and %x", seal.Hash[:], sha256.Sum256(s.Body))
 	}
-	other, err := record.OpenClosing(a.manifest, s.Append(nil), nil)
-	if err == nil && other.Referendum == seal.Referendum && other.Hash(a.manifest) != seal.Closing {
-		return record.PurposeClosing, invalid("signed two different closings: %x and %x", seal.Closing[:], other.Hash(a.manifest))
+	other, err := record.OpenClosing(w.manifest, s.Append(nil), nil)
+	if err == nil && other.Referendum == seal.Referendum && other.Hash(w.manifest) != seal.Closing {
+		return record.PurposeClosing, invalid("signed two different closings: %x and %x", seal.Closing[:], other.Hash(w.manifest))
 	}
 	return "", nil
 }

@@ -45,6 +45,17 @@ func VerifierKey(m *federation.Manifest, id federation.ReplicaID, referendum int
 	return note.NewEd25519VerifierKey(Origin(m, id.Office, referendum), key[:])
 }
 
+// A verifier judges a note's signature by the rule of every other signature. The note
+// package's own would refuse some that a replica's peers have taken.
+type verifier struct {
+	note.Verifier
+	key sig.PublicKey
+}
+
+func (v verifier) Verify(text, signature []byte) bool {
+	return len(signature) == len(sig.Signature{}) && VerifyCheckpoint(v.key, text, sig.Signature(signature))
+}
+
 func (s *Seal) verifiers(m *federation.Manifest) ([]note.Verifier, error) {
 	verifiers := make([]note.Verifier, len(m.Offices[s.Office].Replicas))
 	for i := range verifiers {
@@ -52,9 +63,11 @@ func (s *Seal) verifiers(m *federation.Manifest) ([]note.Verifier, error) {
 		if err != nil {
 			return nil, err
 		}
-		if verifiers[i], err = note.NewVerifier(key); err != nil {
+		named, err := note.NewVerifier(key)
+		if err != nil {
 			return nil, err
 		}
+		verifiers[i] = verifier{named, m.Offices[s.Office].Replicas[i].Key}
 	}
 	return verifiers, nil
 }

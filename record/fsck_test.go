@@ -3,9 +3,14 @@ package record_test
 import (
 	"cmp"
 	"context"
+	"crypto/ed25519"
+	"crypto/sha512"
 	"os"
+	"slices"
 	"testing"
 
+	"filippo.io/edwards25519"
+	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/transparency-dev/merkle/rfc6962"
 	"github.com/transparency-dev/tessera/api"
 	"github.com/transparency-dev/tessera/fsck"
@@ -15,6 +20,7 @@ import (
 	"referendum/federation"
 	"referendum/internal/base/must"
 	"referendum/record"
+	"referendum/sig"
 )
 
 // tiles serves a sealed log to Tessera, with one bit of one tile flipped.
@@ -107,5 +113,24 @@ func TestACheckpointNeedsAMajorityAndItsSeal(t *testing.T) {
 		if check(bad) == nil {
 			t.Errorf("%s passed", name)
 		}
+	}
+}
+
+func TestACheckpointsSignatureIsJudgedLikeAnyOther(t *testing.T) {
+	box, _ := filledBox(10)
+	seal, key := box.Seal().Seal(), fed.Signer(town, 0).Key()
+	text, public := seal.CheckpointText(manifest), key.Public()
+	// The nonce is a point of order 8, which only a cofactored check lets pass.
+	nonce := new(curve.CompressedEdwardsY).SetEdwardsPoint(curve.EIGHT_TORSION[1])
+	expanded, hash := sha512.Sum512(key[:32]), sha512.Sum512(slices.Concat(nonce[:], public[:], text))
+	s := must.Get(edwards25519.NewScalar().SetUniformBytes(hash[:]))
+	s.Multiply(s, must.Get(edwards25519.NewScalar().SetBytesWithClamping(expanded[:32])))
+	odd, second := sig.Signature(slices.Concat(nonce[:], s.Bytes())), fed.Signer(town, 1).Key()
+	if !record.VerifyCheckpoint(public, text, odd) || ed25519.Verify(public[:], text, odd[:]) {
+		t.Fatal("control: peers should take the signature, and the standard library should not")
+	}
+	signatures := []federation.ReplicaSignature{{Replica: 0, Signature: odd}, {Replica: 1, Signature: record.SignCheckpoint(&second, text)}}
+	if err := seal.CheckCheckpoint(manifest, must.Get(seal.Checkpoint(manifest, signatures))); err != nil {
+		t.Error(err)
 	}
 }

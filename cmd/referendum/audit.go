@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bufio"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -54,12 +55,13 @@ func (c *auditCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	out := bufio.NewWriter(os.Stdout)
 	if c.JSON {
-		err = printAuditJSON(os.Stdout, m, report)
+		err = printAuditJSON(out, m, report)
 	} else {
-		c.print(os.Stdout, m, report)
+		c.print(out, m, report)
 	}
-	return errors.Join(err, auditVerdict(report))
+	return errors.Join(err, out.Flush(), auditVerdict(report))
 }
 
 func (c *auditCmd) source() (audit.Source, error) {
@@ -110,6 +112,7 @@ func (s *auditScope) options(m *federation.Manifest, stage string, bar *progress
 			return options, err
 		}
 		options.Offices = func(office int) bool { return m.Covers(top, office) }
+		options.Insist = func(office int) bool { return office == top }
 	}
 	for _, id := range s.Referendum {
 		referendum, err := findReferendum(m, id)

@@ -4,10 +4,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"referendum/audit"
 	"referendum/federation/federationtest"
+	"referendum/internal/base/must"
 	"referendum/internal/server/public/publictest"
 	"referendum/record"
 )
@@ -53,5 +55,33 @@ func TestAuditExitStatus(t *testing.T) {
 				t.Errorf("exit status %d, want %d", got, c.want)
 			}
 		})
+	}
+}
+
+// audited runs the command with its output going to a file, and returns what it printed.
+func audited(t *testing.T, flag int, args ...string) (status int, printed string) {
+	name := filepath.Join(t.TempDir(), "printed")
+	file := must.Get(os.OpenFile(name, os.O_CREATE|flag, 0o600))
+	defer func(stdout *os.File) { os.Stdout, _ = stdout, file.Close() }(os.Stdout)
+	os.Stdout = file
+	return run(t.Context(), append([]string{"audit"}, args...)), string(must.Get(os.ReadFile(name)))
+}
+
+func TestAuditOfAnOfficeThatWasRecordedAsFailed(t *testing.T) {
+	n, dir := publictest.Start(t, federationtest.New(federationtest.Flat(40, 40))), filepath.Join(t.TempDir(), "archive")
+	n.SealLog(record.NewBox(n.Manifest, 0, 0).Seal())
+	n.SealParent(n.Manifest.Top, 0)
+	for _, want := range []int{exitAuditIncomplete, 0} { // without a seal, and with a late one
+		must.Get(audit.Download(t.Context(), n.Client(), dir, audit.Options{}))
+		if status, printed := audited(t, os.O_WRONLY, dir, "--office", "M1"); status != want || !strings.Contains(printed, "no total counts its") {
+			t.Errorf("exit status %d, want %d, after\n%s", status, want, printed)
+		}
+		if status, _ := audited(t, os.O_WRONLY, dir); status != 0 {
+			t.Errorf("the whole vote's audit exits with %d", status)
+		}
+		n.SealLog(record.NewBox(n.Manifest, 1, 0).Seal())
+	}
+	if status, _ := audited(t, os.O_RDONLY, dir); status != exitFailure {
+		t.Errorf("an audit that cannot print exits with %d", status)
 	}
 }

@@ -1,0 +1,105 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"referendum/api"
+	"referendum/api/remote"
+	"referendum/merkle"
+	"referendum/record"
+)
+
+// This file judges how seals add up.
+
+// checkCounted makes sure that a seal is the very one that its parent counted.
+func (a auditor) checkCounted(seal *record.SignedSeal) error {
+	office := &a.manifest.Offices[seal.Office]
+	if seal.Office == a.manifest.Referenda[seal.Referendum].District {
+		return nil
+	}
+	if at := (place{seal.Office, seal.Referendum}); a.excused(at) && !a.selected(office.Parent) { // else the notes of those above say so
+		a.note(at, "no total counts its %d ballots, since it or an office above was recorded as failed", seal.Saved())
+	}
+	above := a.seals[place{office.Parent, seal.Referendum}]
+	parent := above.seal
+	if parent == nil {
+		if !a.selected(office.Parent) { // else it is a finding at the parent
+			a.note(place{seal.Office, seal.Referendum}, "not compared with its parent's seal: %v", above.err)
+		}
+		return nil
+	}
+	if slot, _ := parent.Slot(seal.Office); slot.Failed {
+		return nil
+	}
+	if err := parent.CheckChild(a.manifest, seal); err != nil {
+		return invalidError{err}
+	}
+	return nil
+}
+
+func (a auditor) visitParent(ctx context.Context, office int) {
+	for _, seal := range a.soundSeals(office, a.checkCounted) {
+		a.settle(seal, errors.Join(a.checkSlots(ctx, seal), a.checkConflicts(ctx, seal), a.checkSigned(ctx, seal, nil)))
+	}
+}
+
+// checkSlots adds up the children's signed seals again. The manifest, not the
+// parent, says who the children are, so each counts exactly once.
+func (a auditor) checkSlots(ctx context.Context, seal *record.SignedSeal) error {
+	fillings, err := read(ctx, a.walker, seal.Office, func(r api.Reader) ([]record.Filling, error) { return r.SealedFillings(seal.Seal) })
+	if err != nil {
+		return err
+	}
+	again, err := record.Combine(a.manifest, seal.Referendum, seal.Office, fillings)
+	if err != nil {
+		return invalidError{err}
+	}
+	if !slices.Equal(again.Text(a.manifest), seal.Statement.Body) {
+		return invalid("the total is not the sum of the children's seals")
+	}
+	for _, f := range fillings {
+		if d := f.Declaration; d != nil {
+			a.note(place{d.Office, d.Referendum}, "recorded as failed, with an electorate of %d: %q",
+				a.manifest.Offices[d.Office].Electorate, d.Reason)
+		}
+	}
+	return nil
+}
+
+// checkConflicts judges the seals that came to full slots. They change no
+// total, but two seals from one office prove that a majority of it lied.
+func (a auditor) checkConflicts(ctx context.Context, seal *record.SignedSeal) error {
+	conflicts, err := read(ctx, a.walker, seal.Office, func(r api.Reader) ([]*record.SignedSeal, error) { return r.Conflicts(seal.Referendum) })
+	if err != nil {
+		return err
+	}
+	first := map[int]merkle.Hash{} // by child
+	for _, other := range conflicts {
+		at := place{other.Office, other.Referendum}
+		slot, _ := seal.Slot(other.Office)
+		if _, seen := first[other.Office]; !seen {
+			first[other.Office] = slot.Hash
+			if slot.Failed {
+				first[other.Office] = a.lateSeal(ctx, other).Hash
+			}
+		}
+		if hash := first[other.Office]; hash != other.Hash {
+			a.fail(at, invalid("signed two different seals: %x and %x", hash[:], other.Hash[:]))
+		} else if slot.Failed {
+			a.note(at, "sealed %d ballots after it was recorded as failed; no total above counts them", other.Saved())
+		}
+	}
+	return nil
+}
+
+// lateSeal returns the seal that an office recorded as failed shows itself, or
+// else the one that its parent kept.
+func (a auditor) lateSeal(ctx context.Context, kept *record.SignedSeal) *record.SignedSeal {
+	own, err := a.readSeal(remote.WithoutPatience(ctx), place{kept.Office, kept.Referendum})
+	if err != nil {
+		return kept
+	}
+	return own
+}
