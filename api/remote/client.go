@@ -32,6 +32,9 @@ const (
 type ClientConfig struct {
 	// Dial makes TCP connections. It may be nil.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+	// Official lets the client pass the gate of an overloaded replica, for orders, checks and
+	// monitoring. It is not for voters or auditors, who are many.
+	Official bool
 	// Patience is how long to keep trying an office whose replicas are all
 	// unreachable, busy or not ready. Zero means that each is asked once.
 	Patience time.Duration
@@ -57,7 +60,9 @@ type Client struct {
 // NewClient returns a Client of the manifest's offices.
 func NewClient(m *federation.Manifest, config ClientConfig) *Client {
 	c := &Client{manifest: m, config: config, shunned: make([][federation.MaxReplicas]atomic.Int64, len(m.Offices))}
-	c.http = transport.HTTP(m, config.Dial)
+	if c.http = transport.HTTP(m, config.Dial); config.Official {
+		c.http = transport.OfficialHTTP(m, config.Dial)
+	}
 	c.http.MaxIdleConns, c.http.MaxIdleConnsPerHost = maxIdleConns, maxIdleConns
 	c.turn.Store(rand.Uint32())
 	return c

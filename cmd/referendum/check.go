@@ -31,7 +31,7 @@ func (c *checkCmd) Run(ctx context.Context) error {
 			offices = append(offices, office)
 		}
 	}
-	client := remote.NewClient(m, remote.ClientConfig{})
+	client := remote.NewClient(m, remote.ClientConfig{Official: true})
 	defer client.Close()
 	problems, err := preflight.Run(ctx, m, offices, client.Status)
 	if err != nil {

@@ -42,7 +42,7 @@ func (c *declareFailedCmd) Run(ctx context.Context) error {
 func (c *declareFailedCmd) submit(ctx context.Context, m *federation.Manifest, d *record.Declaration) error {
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
-	client := remote.NewClient(m, remote.ClientConfig{Patience: c.Timeout / 2})
+	client := remote.NewClient(m, remote.ClientConfig{Official: true, Patience: c.Timeout / 2})
 	defer client.Close()
 	office := &m.Offices[d.Office]
 	parent := m.Offices[office.Parent].ID

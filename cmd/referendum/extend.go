@@ -49,7 +49,7 @@ func (c *extendCmd) Run(ctx context.Context) error {
 	if complete, err := c.sign(m, documents...); !complete {
 		return err
 	}
-	return c.deliver(ctx, remote.NewClient(m, remote.ClientConfig{}), orders)
+	return c.deliver(ctx, remote.NewClient(m, remote.ClientConfig{Official: true}), orders)
 }
 
 // deliver sends all orders at once, so that none waits for a dead office while its referendum closes.

@@ -44,7 +44,7 @@ func (c *monitorCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	client := remote.NewClient(m, remote.ClientConfig{})
+	client := remote.NewClient(m, remote.ClientConfig{Official: true})
 	defer client.Close()
 	source := remote.AtOnce{Client: client}
 	switch {

@@ -47,7 +47,7 @@ func (c *resultsCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	client := remote.NewClient(m, remote.ClientConfig{})
+	client := remote.NewClient(m, remote.ClientConfig{Official: true})
 	defer client.Close()
 	return c.show(ctx, results.Live(client))
 }

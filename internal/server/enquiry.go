@@ -23,8 +23,6 @@ func (s *server) awaitJoin(socket *transport.WebSocket, c *client) ([]byte, host
 	t := s.turns
 	opening := host.Opening{Accepted: c.accepted, Held: c.held}
 	roundTrip := t.Now() - c.accepted // from the ClientHello to the request
-	limit := time.AfterFunc(transport.GreetingTimeout, func() { _ = c.Close() })
-	defer limit.Stop()
 	for enquiries := 0; ; enquiries++ {
 		frame, err := socket.Receive()
 		kind, body := protocol.Split(frame)
@@ -51,7 +49,7 @@ func (s *server) awaitJoin(socket *transport.WebSocket, c *client) ([]byte, host
 			}
 		}
 		c.touch()
-		limit.Reset(2 * protocol.Renewal)
+		_ = c.SetReadDeadline(time.Now().Add(2 * protocol.Renewal)) // the read meets the same error
 	}
 }
 
@@ -62,7 +60,7 @@ func (s *server) brief(socket *transport.WebSocket, enquiry protocol.Enquiry) bo
 	var voted []int
 	var keys []byte
 	err := api.ErrNotReady
-	t.voterLine.add(t, func(n node) {
+	t.voterLine.add(t, event{ask: func(n node) {
 		defer close(done)
 		if n != nil {
 			voted, err = n.Voted(enquiry.Credential)
@@ -70,7 +68,7 @@ func (s *server) brief(socket *transport.WebSocket, enquiry protocol.Enquiry) bo
 				keys, _ = n.Keys() // a briefing without them says that there are none yet
 			}
 		}
-	})
+	}})
 	if <-done; err != nil && !errors.Is(err, api.ErrNotFound) {
 		return false
 	}

@@ -2,7 +2,6 @@ package server
 
 import (
 	"container/list"
-	"crypto/tls"
 	"fmt"
 	"math"
 	"net"
@@ -11,6 +10,7 @@ import (
 	"time"
 
 	"referendum/federation"
+	"referendum/internal/server/transport"
 )
 
 const (
@@ -29,8 +29,9 @@ const (
 type limits struct {
 	total                   int
 	voters, requests, lobby *quota
-	links                   quota  // outside the total, since the manifest bounds them
-	enquirers               *quota // idle, between an enquiry and the join
+	links                   quota        // outside the total, since the manifest bounds them
+	enquirers               *quota       // idle, between an enquiry and the join
+	shaking                 atomic.Int64 // idle ones in their handshakes
 	evicted                 atomic.Int64
 
 	mu   sync.Mutex
@@ -69,9 +70,12 @@ func newLimits(connections, cores, files int, municipal bool) (*limits, error) {
 	return l, nil
 }
 
+// load is the voters in hand, and those who are about to be.
+func (l *limits) load() int { return int(l.voters.open.Load() + l.shaking.Load()) }
+
 // A client is a connection that the port has accepted.
 type client struct {
-	net.Conn
+	*transport.Wire
 	limits   *limits
 	accepted time.Duration // or let out of the lobby
 	held     time.Duration // in the lobby
@@ -82,14 +86,12 @@ type client struct {
 	served bool // it has got beyond its handshakes
 }
 
-func clientOf(conn net.Conn) *client { return conn.(*tls.Conn).NetConn().(*client) }
-
 // RemoteAddr hides the client's address, so that no handler or log can keep it.
 func (*client) RemoteAddr() net.Addr { return &net.TCPAddr{} }
 
 // admit counts a new connection as idle, and makes room for it.
 func (l *limits) admit(conn net.Conn, now time.Duration) *client {
-	c := &client{Conn: conn, limits: l, accepted: now}
+	c := &client{Wire: transport.NewWire(conn), limits: l, accepted: now}
 	var oldest *client
 	l.mu.Lock()
 	if l.held+l.idle.Len() >= l.total {

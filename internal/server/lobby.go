@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"referendum/internal/base/self"
+	"referendum/internal/server/gate"
 	"referendum/internal/server/transport"
 )
 
@@ -18,7 +19,7 @@ const (
 	maxBacklog = 8
 	// usherPause is the time between two looks at a backlog that is too long.
 	usherPause = time.Millisecond
-	// longestWait is how long a connection may stay in the lobby.
+	// longestWait is how long a connection may stay in the lobby, and a join be held back.
 	longestWait = 4 * time.Second
 	// acceptPause is the wait after a failed accept, which is mostly for want of files.
 	acceptPause = 50 * time.Millisecond
@@ -31,48 +32,52 @@ func (t *turns) behind() bool {
 	return self.Runnable()+int(t.waiting.Load()+maxBacklog*t.queued.Load()) > maxBacklog*runtime.GOMAXPROCS(0)
 }
 
-// A lobby is a listener that holds newcomers back while work in progress needs the
-// processors. There they are not ahead of Raft or of the voters in a run. One costs
-// a descriptor and no goroutine, and turning it away costs no cryptography.
+// crowded reports whether work in progress needs the processors or the network.
+func (s *server) crowded() bool { return s.limits.load() >= s.window() || s.turns.behind() }
+
+// A lobby holds newcomers back while the server is crowded. There they are not ahead
+// of Raft or of the voters in a run. One costs a descriptor and no goroutine, and
+// turning it away costs no cryptography.
 type lobby struct {
-	net.Listener // the port
-	limits       *limits
-	behind       func() bool
-	now          func() time.Duration
-	trouble      *trouble
-	refused      atomic.Int64
+	limits  *limits
+	crowded func() bool
+	now     func() time.Duration
+	trouble *trouble
+	greet   func(*client) // it does not wait
 
-	line, ready chan *client
+	line            chan *client
+	first           atomic.Int64 // when the one who has waited longest came, or zero
+	passed, refused atomic.Int64
 }
 
-func newLobby(port net.Listener, limits *limits, behind func() bool, now func() time.Duration) *lobby {
-	return &lobby{
-		Listener: port, limits: limits, behind: behind, now: now, trouble: new(trouble),
-		line: make(chan *client, limits.lobby.limit), ready: make(chan *client),
+// state is for the gate.
+func (l *lobby) state() gate.State {
+	seats := l.limits.lobby
+	state := gate.State{Load: l.limits.load(), Passed: l.passed.Load(), Full: 4*seats.open.Load() > 3*seats.limit}
+	if first := time.Duration(l.first.Load()); first != 0 {
+		state.Wait = l.now() - first
 	}
-}
-
-// Accept returns the next connection that may shake hands. It must be called until it fails.
-func (l *lobby) Accept() (net.Conn, error) {
-	if c, open := <-l.ready; open {
-		return c, nil
-	}
-	return nil, net.ErrClosed
+	return state
 }
 
 // run empties the kernel's queue, in which nobody can be told anything, until the
 // port is closed. Then it closes the connections that still wait.
-func (l *lobby) run(log *slog.Logger) {
-	closed := make(chan struct{})
-	go l.usher(closed)
-	defer close(l.line)
-	defer close(closed)
+func (l *lobby) run(port net.Listener, log *slog.Logger) {
+	l.line = make(chan *client, l.limits.lobby.limit)
+	closed, emptied := make(chan struct{}), make(chan struct{})
+	go func() {
+		defer close(emptied)
+		l.usher(closed)
+	}()
 	for failing := false; ; {
-		conn, err := l.Listener.Accept()
+		conn, err := port.Accept()
 		switch {
 		case err == nil:
 			l.enter(conn)
 		case errors.Is(err, net.ErrClosed):
+			close(closed)
+			close(l.line)
+			<-emptied
 			return
 		case !failing:
 			log.Error("cannot accept connections", "cause", err)
@@ -86,13 +91,19 @@ func (l *lobby) run(log *slog.Logger) {
 }
 
 func (l *lobby) enter(conn net.Conn) {
-	if transport.IsPeer(conn) {
-		l.ready <- l.limits.admit(conn, l.now())
-	} else if c := l.limits.admit(conn, l.now()); c.hold(l.limits.lobby) {
+	switch c := l.limits.admit(conn, l.now()); {
+	case l.limits.lobby.open.Load() == 0 && !l.crowded(), transport.IsOwn(conn):
+		l.pass(c)
+	case c.hold(l.limits.lobby):
 		l.line <- c
-	} else {
+	default:
 		l.turnAway(c)
 	}
+}
+
+func (l *lobby) pass(c *client) {
+	l.passed.Add(1)
+	l.greet(c)
 }
 
 func (l *lobby) turnAway(c *client) {
@@ -104,21 +115,22 @@ func (l *lobby) turnAway(c *client) {
 
 // usher lets those in the line pass, in order, as fast as work in progress allows.
 func (l *lobby) usher(closed <-chan struct{}) {
-	defer close(l.ready)
 	mayWait := func(c *client) bool {
+		waited := l.now() - c.accepted
+		if waited > heldUp {
+			l.trouble.note(l.now())
+		}
 		select {
 		case <-closed:
 			return false
 		default:
-			return l.now()-c.accepted < longestWait
+			return waited < longestWait
 		}
 	}
 	for c := range l.line {
-		for l.behind() && mayWait(c) {
+		l.first.Store(int64(max(c.accepted, 1)))
+		for l.crowded() && mayWait(c) {
 			time.Sleep(usherPause)
-			if l.now()-c.accepted > heldUp {
-				l.trouble.note(l.now())
-			}
 		}
 		switch {
 		case transport.HasLeft(c.Conn): // a voter who waits dials other replicas too, and keeps the quickest
@@ -129,7 +141,10 @@ func (l *lobby) usher(closed <-chan struct{}) {
 			c.held = l.now() - c.accepted
 			c.accepted += c.held // the door takes the time from here for a round trip
 			c.release()
-			l.ready <- c
+			l.pass(c)
+		}
+		if len(l.line) == 0 {
+			l.first.Store(0)
 		}
 	}
 }

@@ -33,9 +33,13 @@ func TestTheLobbyIsFairAndKeepsNobodyForEver(t *testing.T) {
 			return true
 		}
 	}
-	l := newLobby(port, limits, behind, func() time.Duration { return time.Duration(now.Load()) })
-	go l.run(slog.Default())
-	defer l.Close()
+	greeted := make(chan *client, 4)
+	l := &lobby{
+		limits: limits, crowded: behind, now: func() time.Duration { return time.Duration(now.Load()) },
+		trouble: new(trouble), greet: func(c *client) { greeted <- c },
+	}
+	go l.run(port, slog.Default())
+	defer port.Close()
 	dial := func(hello string) net.Conn {
 		conn := must.Get(net.Dial("tcp", port.Addr().String()))
 		t.Cleanup(func() { _ = conn.Close() })
@@ -44,7 +48,7 @@ func TestTheLobbyIsFairAndKeepsNobodyForEver(t *testing.T) {
 	}
 	passes := func(hello string) {
 		t.Helper()
-		conn, got := must.Get(l.Accept()), make([]byte, 64)
+		conn, got := await(t, greeted), make([]byte, 64)
 		defer conn.Close()
 		if got = got[:must.Get(conn.Read(got))]; string(got) != hello {
 			t.Errorf("%q has passed, want %q", got, hello)
@@ -64,6 +68,8 @@ func TestTheLobbyIsFairAndKeepsNobodyForEver(t *testing.T) {
 	refused(dial("pinned.invalid"))
 	dial("referendum-peer/1")
 	passes("referendum-peer/1")
+	dial("referendum-official")
+	passes("referendum-official")
 
 	_ = seated[0].Close()
 	for range cap(turns) {
@@ -73,6 +79,9 @@ func TestTheLobbyIsFairAndKeepsNobodyForEver(t *testing.T) {
 	passes("pinned.invalid 2")
 	now.Store(int64(longestWait))
 	refused(seated[3])
+	if time.Duration(l.trouble.at.Load()) != longestWait {
+		t.Error("the refusal was not noted as trouble")
+	}
 	eventually(t, "every seat is free", func() bool { return limits.lobby.open.Load() == 0 })
 }
 

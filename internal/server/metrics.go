@@ -51,6 +51,10 @@ func (*metrics) Describe(chan<- *prometheus.Desc) {}
 func (m *metrics) Collect(out chan<- prometheus.Metric) {
 	sink(out).status(m.server.turns.status(0), m.server.turns.self.Replica)
 	sink(out).edge(m.server)
+	t := m.server.turns
+	out <- t.turnWaits.metric("turn_wait_seconds", "The wait for a turn of the replica's logic.")
+	out <- t.turnTimes.metric("turn_seconds", "The length of a turn. Its sum grows by 1 a second when the lock is the limit.")
+	out <- t.jobWaits.metric("job_wait_seconds", "The wait of a run's cryptography for a processor.")
 }
 
 type sink chan<- prometheus.Metric
@@ -99,6 +103,12 @@ func (s sink) edge(server *server) {
 		s.put(counter, "connections_refused_total", "Connections refused at the limit.", float64(q.refused.Load()), labels)
 	}
 	s.put(gauge, "peer_connections", "Open connections to other replicas.", float64(server.turns.peers.Connections()), nil)
+	if server.gate != nil {
+		share, dropped := server.gate.Dropped()
+		s.put(gauge, "dials_dropping_ratio", "The share of dials that the gate drops now.", share, nil)
+		s.put(counter, "dials_dropped_total", "Dials dropped at the gate.", float64(dropped), nil)
+		s.put(gauge, "voters_window", "The most voters in hand that the network carries.", float64(min(int64(server.window()), l.voters.limit)), nil)
+	}
 	s.put(gauge, "handshakes_waiting", "Connections that wait for the processor.", float64(l.lobby.open.Load()), nil)
 	s.put(counter, "handshakes_refused_total", "Connections told to come back, for want of processor time.", float64(server.lobby.refused.Load()), nil)
 	s.put(counter, "handshakes_failed_total", "Connections that ended before their handshakes did.", float64(server.badGreetings.Load()), nil)

@@ -3,15 +3,17 @@ package server
 import (
 	"context"
 	"fmt"
+	"math"
 	"net"
 	"net/netip"
 	"slices"
 
+	"referendum/internal/server/gate"
 	"referendum/internal/server/transport"
 )
 
 // listen opens the replica's port.
-func listen(ctx context.Context, own string, options Options) (listener net.Listener, err error) {
+func (s *server) listen(ctx context.Context, own string, options Options) (listener net.Listener, err error) {
 	if listener = options.Listener; listener == nil {
 		address := options.Listen
 		if address == "" {
@@ -27,11 +29,26 @@ func listen(ctx context.Context, own string, options Options) (listener net.List
 	}
 	if tcp, ok := listener.(*net.TCPListener); ok {
 		transport.AwaitHellos(tcp)
+		transport.DelayAcks(tcp)
+		t := s.turns
+		s.gate = gate.New(tcp, gate.Config{
+			State: s.lobby.state, Links: func() []net.Conn { return t.peers.Inside() },
+			Dropping: func() { t.trouble.note(t.Now()) }, Log: t.log,
+		})
+		listener = s.gate
 	}
 	if options.WrapListener != nil {
 		listener = options.WrapListener(listener)
 	}
 	return listener, nil
+}
+
+// window returns the most voters that the network carries at once.
+func (s *server) window() int {
+	if s.gate == nil {
+		return math.MaxInt32
+	}
+	return s.gate.Window()
 }
 
 // listenAddress returns where a replica listens, given its address in the manifest.

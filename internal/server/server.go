@@ -19,6 +19,7 @@ import (
 	"referendum/federation"
 	"referendum/internal/node/host"
 	"referendum/internal/officials/setup"
+	"referendum/internal/server/gate"
 	"referendum/internal/server/public"
 	"referendum/internal/server/transport"
 	"referendum/protocol"
@@ -52,13 +53,15 @@ type Options struct {
 }
 
 type server struct {
-	identity    *transport.Identity
-	certificate *certificate // for browsers, or nil
-	turns       *turns
-	limits      *limits
-	lobby       *lobby
-	maxFrame    int    // from a voter
-	overloaded  []byte // a refusal, signed once so that saying no is cheap
+	identity     *transport.Identity
+	certificate  *certificate // for browsers, or nil
+	turns        *turns
+	limits       *limits
+	gate         *gate.Gate // nil if the port is not the kernel's own
+	lobby        *lobby
+	firstForSeat chan struct{} // holds the join that is next for the window
+	maxFrame     int           // from a voter
+	overloaded   []byte        // a refusal, signed once so that saying no is cheap
 
 	badGreetings atomic.Int64
 }
@@ -98,7 +101,7 @@ func run(ctx context.Context, options Options, open opener) (err error) {
 
 func newServer(dir *setup.Directory, options Options, cores int) (_ *server, err error) {
 	office := &dir.Manifest.Offices[dir.ID.Office]
-	s := &server{maxFrame: maxFrame(office)}
+	s := &server{maxFrame: maxFrame(office), firstForSeat: make(chan struct{}, 1)}
 	var browsers func() *tls.Certificate
 	if options.CertFile != "" || options.KeyFile != "" {
 		s.certificate = &certificate{certFile: options.CertFile, keyFile: options.KeyFile}
@@ -126,6 +129,7 @@ func newServer(dir *setup.Directory, options Options, cores int) (_ *server, err
 		log:    options.Log.With("replica", dir.Manifest.ReplicaName(dir.ID)),
 		voters: map[host.Conn]*transport.WebSocket{}, down: map[federation.ReplicaID]bool{},
 	}
+	s.lobby = &lobby{limits: s.limits, crowded: s.crowded, now: s.turns.Now, trouble: &s.turns.trouble}
 	return s, nil
 }
 
@@ -135,7 +139,7 @@ func signerOf(dir *setup.Directory) *federation.Signer {
 
 func (s *server) run(ctx context.Context, dir *setup.Directory, options Options, open opener, processors processors) (err error) {
 	// The port comes before the disk, so that a second copy of a replica stops here.
-	listener, err := listen(ctx, dir.Manifest.Replica(dir.ID).Address, options)
+	listener, err := s.listen(ctx, dir.Manifest.Replica(dir.ID).Address, options)
 	if err != nil {
 		return err
 	}
@@ -165,12 +169,15 @@ func (s *server) run(ctx context.Context, dir *setup.Directory, options Options,
 		Signer: signerOf(dir), RollFile: dir.RollFile(), Source: logic, Lock: t, Dial: options.Dial,
 		Status: func() api.Status { return t.status(0) }, Room: int(s.limits.requests.limit),
 	})
-	s.lobby = newLobby(listener, s.limits, t.behind, t.Now)
-	s.lobby.trouble = &t.trouble
+	greeters := newGreeters(s, listener)
+	s.lobby.greet = greeters.take
 	web := s.newWeb(handler)
 	var loops sync.WaitGroup
-	loops.Go(func() { s.lobby.run(t.log) })
-	loops.Go(func() { fail(web.Serve(tls.NewListener(s.lobby, s.identity.ServerTLS()))) })
+	loops.Go(func() {
+		s.lobby.run(listener, t.log)
+		close(greeters.closed)
+	})
+	loops.Go(func() { fail(web.Serve(greeters)) })
 	if s.certificate != nil {
 		loops.Go(func() { s.certificate.follow(failed, time.Tick(certificatePoll), options.Reload, t.log) })
 	}

@@ -6,6 +6,7 @@ import (
 	"io"
 	"log/slog"
 	"runtime/debug"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -33,8 +34,8 @@ type node interface {
 
 // turns is the host.Host of a real process. Whichever goroutine has news takes
 // the lock and runs the node itself, except that voters share a line. What the
-// node sends is only queued during the turn. Once the lock is free, each
-// connection encrypts and writes its part on a goroutine of its own.
+// node sends is only queued during the turn. Once the lock is free, other
+// goroutines encrypt and write it.
 type turns struct {
 	manifest *federation.Manifest
 	self     federation.ReplicaID
@@ -46,17 +47,20 @@ type turns struct {
 	fail     func(error) // stops the server
 	working  sync.WaitGroup
 
-	trouble   trouble
-	snapshot  snapshot
-	voterLine voterLine
-	queued    atomic.Int32 // len(jobs), for the lobby
-	waiting   atomic.Int32 // goroutines and voters' events, for a turn
+	trouble                        trouble
+	turnWaits, turnTimes, jobWaits histogram
+	snapshot                       snapshot
+	voterLine                      voterLine
+	queued                         atomic.Int32 // len(jobs), for the lobby
+	waiting                        atomic.Int32 // goroutines and voters' events, for a turn
 
 	mu         sync.Mutex
 	node       node // nil before the start and after the stop
 	voters     map[host.Conn]*transport.WebSocket
 	lastConn   host.Conn
-	unsent     []transport.Flusher
+	unsent     []transport.Flusher // links
+	replies    []*transport.WebSocket
+	began      time.Duration                 // the turn
 	down       map[federation.ReplicaID]bool // whose loss has been logged
 	timers     timers
 	alarm      *time.Timer   // calls ring
@@ -69,22 +73,40 @@ type turns struct {
 // Lock starts a turn.
 func (t *turns) Lock() {
 	t.waiting.Add(1)
+	asked := t.Now()
 	t.mu.Lock()
 	t.waiting.Add(-1)
+	t.began = t.Now()
+	t.turnWaits.observe(t.began - asked)
 }
 
 // Unlock ends a turn, and sends what it has queued.
 func (t *turns) Unlock() {
 	t.call(node.Flush)
 	t.setAlarm()
-	t.processors.fit(t.Now())
+	now := t.Now()
+	t.processors.fit(now)
 	t.startJobs()
 	unsent := append(make([]transport.Flusher, 0, 4), t.unsent...) // on the stack, for most turns
 	clear(t.unsent)
-	t.unsent = t.unsent[:0]
+	replies := t.replies
+	t.unsent, t.replies = t.unsent[:0], nil
+	t.turnTimes.observe(now - t.began)
 	t.mu.Unlock()
-	for _, f := range unsent {
-		_ = f.Flush() // the connection's reader reports a failure
+	for _, link := range unsent {
+		_ = link.Flush() // its reader reports a failure
+	}
+	for some := range slices.Chunk(replies, repliesTogether) {
+		go flushAll(some)
+	}
+}
+
+// repliesTogether is how many voters one goroutine writes to, at some 15 µs each.
+const repliesTogether = 32
+
+func flushAll(sockets []*transport.WebSocket) {
+	for _, socket := range sockets {
+		_ = socket.Flush() // its reader reports a failure
 	}
 }
 
@@ -137,6 +159,12 @@ func (t *turns) flushLater(f transport.Flusher) {
 	}
 }
 
+func (t *turns) replyLater(socket *transport.WebSocket) {
+	if n := len(t.replies); n == 0 || t.replies[n-1] != socket {
+		t.replies = append(t.replies, socket)
+	}
+}
+
 func (t *turns) Now() time.Duration { return time.Since(t.started) }
 func (t *turns) Wall() time.Time    { return t.wall() }
 func (t *turns) Rand() io.Reader    { return rand.Reader }
@@ -155,7 +183,7 @@ func (t *turns) Send(to federation.ReplicaID, kind host.Kind, body []byte) {
 func (t *turns) Reply(conn host.Conn, frame []byte) {
 	if socket := t.voters[conn]; socket != nil {
 		socket.Queue(frame)
-		t.flushLater(socket)
+		t.replyLater(socket)
 	}
 }
 
@@ -163,7 +191,7 @@ func (t *turns) Hangup(conn host.Conn) {
 	if socket := t.voters[conn]; socket != nil {
 		delete(t.voters, conn)
 		socket.QueueClose()
-		t.flushLater(socket)
+		t.replyLater(socket)
 	}
 }
 

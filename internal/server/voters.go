@@ -1,8 +1,9 @@
 package server
 
 import (
-	"net/http"
+	"slices"
 	"sync"
+	"time"
 
 	"referendum/federation"
 	"referendum/internal/node/host"
@@ -18,97 +19,179 @@ func maxFrame(office *federation.Office) int {
 }
 
 // serveVoter tells the node of a voter's connection, its frames and its end.
-func (s *server) serveVoter(w http.ResponseWriter, r *http.Request) {
-	socket, err := transport.Upgrade(w, r, s.maxFrame)
-	if err != nil {
-		return
-	}
+func (s *server) serveVoter(socket *transport.WebSocket, c *client) {
+	defer c.Close()
 	defer socket.Close()
-	t, c := s.turns, requester(r)
 	frame, opening := s.awaitJoin(socket, c)
 	if frame == nil {
 		return
 	}
-	var conn host.Conn // used only in turns, and zero unless the node was told
-	t.voterLine.add(t, func(n node) {
-		if n != nil && c.hold(s.limits.voters) {
-			t.lastConn++
-			conn, t.voters[t.lastConn] = t.lastConn, socket
-			n.Connected(conn, opening)
-			n.Frame(conn, frame)
+	t := s.turns
+	waited, seated := s.awaitSeat(socket, c)
+	if !seated { // a page cannot read the status of a refused upgrade, but it can read a frame
+		t.trouble.note(t.Now())
+		socket.Queue(s.overloaded)
+		socket.QueueClose()
+		for err := socket.Flush(); err == nil; _, err = socket.Receive() {
+		}
+		return
+	}
+	opening.Accepted, opening.Held = opening.Accepted+waited, opening.Held+waited
+	_ = c.SetReadDeadline(time.Time{}) // from here on the node keeps the time
+	v := &visit{socket: socket, opening: opening, waiting: make(chan struct{}, 1)}
+	for {
+		v.waiting <- struct{}{}
+		if t.voterLine.add(t, event{visit: v, frame: frame}); frame == nil {
 			return
 		}
-		if n != nil { // a page cannot read the status of a refused upgrade, but it can read a frame
-			socket.Queue(s.overloaded)
-			t.trouble.note(t.Now())
-		}
-		socket.QueueClose()
-		t.flushLater(socket)
-	})
-	// At most one frame waits for its turn, so a voter who floods holds up only itself.
-	waiting := make(chan struct{}, 1)
-	for open := true; open; {
-		frame, err := socket.Receive()
-		open = err == nil
-		waiting <- struct{}{}
-		t.voterLine.add(t, func(n node) {
-			<-waiting
-			switch {
-			case n == nil, t.voters[conn] == nil: // the node has hung up
-			case err != nil:
-				delete(t.voters, conn)
-				n.Disconnected(conn)
-			default:
-				n.Frame(conn, frame)
-			}
-		})
+		frame, _ = socket.Receive() // which gives nil with any error
 	}
 }
 
-// eventsPerTurn bounds how long a peer, a timer or finished work waits for voters.
-const eventsPerTurn = 64
+// awaitSeat counts a voter as in hand, once the window has room. It reports false if that takes too long.
+func (s *server) awaitSeat(socket *transport.WebSocket, c *client) (waited time.Duration, seated bool) {
+	if s.gate != nil {
+		s.gate.Stir()
+	}
+	voters := s.limits.voters
+	full := func() bool { return voters.open.Load() >= int64(s.window()) }
+	if len(s.firstForSeat) == 0 && !full() {
+		return 0, c.hold(voters)
+	}
+	t, came := s.turns, s.turns.Now()
+	c.touch()
+	_ = socket.Flush() // the answer to its request, if that has yet to go
+	limit := time.NewTimer(heldUp)
+	defer limit.Stop()
+	select {
+	case s.firstForSeat <- struct{}{}:
+		defer func() { <-s.firstForSeat }()
+	case <-limit.C:
+		return 0, false
+	}
+	for full() {
+		if t.Now()-came >= heldUp {
+			return 0, false
+		}
+		time.Sleep(usherPause)
+	}
+	return t.Now() - came, c.hold(voters)
+}
+
+// A visit is a voter's connection, from its join on.
+type visit struct {
+	socket  *transport.WebSocket
+	opening host.Opening
+	conn    host.Conn // used only in turns, and zero until the node is told
+	// At most one frame waits for its turn, so a voter who floods holds up only itself.
+	waiting chan struct{}
+}
+
+// An event is a visit's next frame, or with none its end, or else a question for the node.
+type event struct {
+	visit *visit
+	frame []byte
+	ask   func(node) // it is given nil if the node has stopped
+}
+
+// happen runs in a turn. The node is nil if it has stopped.
+func (e *event) happen(t *turns, n node) {
+	v := e.visit
+	if v == nil {
+		e.ask(n)
+		return
+	}
+	<-v.waiting
+	if v.conn == 0 {
+		t.lastConn++
+		v.conn, t.voters[t.lastConn] = t.lastConn, v.socket
+		if n != nil {
+			n.Connected(v.conn, v.opening)
+		}
+	}
+	switch {
+	case n == nil:
+		t.Hangup(v.conn)
+	case t.voters[v.conn] == nil: // the node has hung up
+	case e.frame == nil:
+		delete(t.voters, v.conn)
+		n.Disconnected(v.conn)
+	default:
+		n.Frame(v.conn, e.frame)
+	}
+}
+
+const (
+	// eventsPerTurn bounds how long a peer, a timer or finished work waits for voters.
+	eventsPerTurn = 64
+	// lineLife is how long the line's goroutine waits for more, and keeps the stack that the node has grown.
+	lineLife = time.Second
+)
 
 // A voterLine holds the voters' events that wait for a turn. One goroutine serves
 // it, so thousands of voters never queue at the lock. The busier the replica is,
 // the more events share a turn, and with it one message to the leader.
 type voterLine struct {
-	mu      sync.Mutex
-	events  []func(node) // each is given nil if the node has stopped
-	serving bool
+	mu     sync.Mutex
+	events []event
+	more   chan struct{} // nil while no goroutine serves
 }
 
-func (l *voterLine) add(t *turns, event func(node)) {
+func (l *voterLine) add(t *turns, e event) {
 	t.waiting.Add(1)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.events = append(l.events, event)
-	if !l.serving {
-		l.serving = true
-		go l.serve(t)
+	if l.events = append(l.events, e); l.more == nil {
+		l.more = make(chan struct{}, 1)
+		go l.serve(t, l.more)
+	}
+	if len(l.more) == 0 {
+		l.more <- struct{}{}
 	}
 }
 
-func (l *voterLine) serve(t *turns) {
-	for events := l.next(); len(events) > 0; events = l.next() {
-		t.Lock()
-		for _, event := range events {
-			if t.node == nil {
-				event(nil)
-			} else {
-				t.call(event)
+func (l *voterLine) serve(t *turns, more <-chan struct{}) {
+	life := time.NewTicker(lineLife)
+	defer life.Stop()
+	var events []event
+	for busy := true; ; {
+		select {
+		case <-more:
+			busy = true
+		case <-life.C:
+			if !busy && l.retire() {
+				return
 			}
+			busy = false
 		}
-		t.Unlock()
-		t.waiting.Add(-int32(len(events)))
+		l.mu.Lock()
+		events, l.events = l.events, events[:0]
+		l.mu.Unlock()
+		for some := range slices.Chunk(events, eventsPerTurn) {
+			t.serveEvents(some)
+		}
 		clear(events)
 	}
 }
 
-func (l *voterLine) next() []func(node) {
+func (l *voterLine) retire() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	n := min(len(l.events), eventsPerTurn)
-	events := l.events[:n]
-	l.events, l.serving = l.events[n:], n > 0
-	return events
+	if len(l.events) == 0 {
+		l.more = nil
+	}
+	return l.more == nil
+}
+
+func (t *turns) serveEvents(events []event) {
+	defer t.waiting.Add(-int32(len(events)))
+	t.Lock()
+	defer t.Unlock()
+	for i := range events {
+		if e := &events[i]; t.node == nil {
+			e.happen(t, nil)
+		} else {
+			t.call(func(n node) { e.happen(t, n) })
+		}
+	}
 }

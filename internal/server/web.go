@@ -1,12 +1,10 @@
 package server
 
 import (
-	"bytes"
 	"context"
-	"crypto/tls"
 	"fmt"
 	"io"
-	"log"
+	"log/slog"
 	"net"
 	"net/http"
 	"strconv"
@@ -14,13 +12,9 @@ import (
 
 	"referendum/api"
 	"referendum/internal/server/transport"
-	"referendum/protocol"
 )
 
 const (
-	// maxRequestHead is the most bytes in the line and header of a request. A browser
-	// sends every cookie of the replica's domain with its request for a WebSocket.
-	maxRequestHead = 32 << 10
 	// requestTimeout bounds the reading of a request, and the writing of an
 	// answer whose handler sets no deadline of its own.
 	requestTimeout = 30 * time.Second
@@ -28,32 +22,32 @@ const (
 	drainTimeout = time.Second
 )
 
-// newWeb returns what serves the port. It does every handshake, and hands the links
-// of other replicas to acceptLink.
+// newWeb returns what serves the requests that the greeters pass on.
 func (s *server) newWeb(publicAPI http.Handler) *http.Server {
 	return &http.Server{
-		Handler:      s.routes(publicAPI),
-		TLSNextProto: map[string]func(*http.Server, *tls.Conn, http.Handler){s.identity.PeerProtocol(): s.acceptLink},
+		Handler: s.routes(publicAPI),
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
-			return context.WithValue(ctx, clientKey{}, clientOf(conn))
+			return context.WithValue(ctx, clientKey{}, conn.(*request).client)
 		},
 		ReadHeaderTimeout: transport.GreetingTimeout,
 		ReadTimeout:       requestTimeout,
 		WriteTimeout:      requestTimeout,
 		IdleTimeout:       transport.HTTPIdleTimeout,
-		MaxHeaderBytes:    maxRequestHead,
-		ErrorLog:          log.New(webLog{s}, "", 0),
+		MaxHeaderBytes:    transport.MaxRequestHead,
+		ErrorLog:          slog.NewLogLogger(s.turns.log.Handler(), slog.LevelError),
 	}
 }
 
 func (s *server) routes(publicAPI http.Handler) http.Handler {
 	mux := http.NewServeMux()
-	mux.HandleFunc("GET "+protocol.Path, s.serveVoter)
 	mux.Handle(api.Prefix, s.limited(publicAPI))
 	mux.Handle("GET "+api.Prefix+api.StatusName, publicAPI) // like the two below, it needs no share
 	mux.HandleFunc("GET /healthz", s.health)
 	mux.Handle("GET /metrics", &metrics{server: s, now: time.Now})
-	return mux
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		requester(r).touch()
+		mux.ServeHTTP(w, r)
+	})
 }
 
 type clientKey struct{}
@@ -77,26 +71,6 @@ func (s *server) limited(handler http.Handler) http.Handler {
 		defer c.release()
 		handler.ServeHTTP(w, r)
 	})
-}
-
-// acceptLink serves another replica, which has proved its key.
-func (s *server) acceptLink(_ *http.Server, conn *tls.Conn, _ http.Handler) {
-	if clientOf(conn).hold(&s.limits.links) {
-		s.turns.peers.Serve(conn)
-	}
-}
-
-// A webLog takes the lines that net/http logs. A failed handshake is counted and
-// never logged, because its text holds the client's address.
-type webLog struct{ *server }
-
-func (l webLog) Write(line []byte) (int, error) {
-	if bytes.HasPrefix(line, []byte("http: TLS handshake error")) {
-		l.badGreetings.Add(1)
-	} else {
-		l.turns.log.Error(string(bytes.TrimSpace(line)))
-	}
-	return len(line), nil
 }
 
 // stopWeb gives the requests in hand a moment to finish, and closes every connection.

@@ -1,6 +1,9 @@
 package server
 
-import "runtime"
+import (
+	"runtime"
+	"time"
+)
 
 func (t *turns) Work(work, done func()) {
 	t.working.Go(func() {
@@ -10,9 +13,12 @@ func (t *turns) Work(work, done func()) {
 }
 
 // A job is a call of Compute.
-type job struct{ work, done func() }
+type job struct {
+	work, done func()
+	asked      time.Duration
+}
 
-func (t *turns) Compute(work, done func()) { t.jobs = append(t.jobs, job{work, done}) }
+func (t *turns) Compute(work, done func()) { t.jobs = append(t.jobs, job{work, done, t.began}) }
 
 // startJobs ends a turn, by running at most one job for each processor. Go would
 // share the processors among any number. Every message and timer would then wait
@@ -22,6 +28,7 @@ func (t *turns) startJobs() {
 		next := t.jobs[0]
 		t.jobs[0], t.jobs = job{}, t.jobs[1:]
 		t.computing++
+		t.jobWaits.observe(t.began - next.asked)
 		t.Work(next.work, func() {
 			t.computing--
 			next.done()

@@ -99,7 +99,7 @@ func (r *run) play(interrupted context.Context) (*report.Partial, error) {
 	defer file.Close()
 	r.history = history.NewWriter(file)
 	r.history.Write(history.Record{Start: r.startRecord()})
-	r.client = remote.NewClient(r.Manifest, remote.ClientConfig{Memo: sig.NewMemo(1 << 12)})
+	r.client = remote.NewClient(r.Manifest, remote.ClientConfig{Official: true, Memo: sig.NewMemo(1 << 12)})
 	defer r.client.Close()
 	r.checker = check.New(r.Scenario, r.Manifest)
 	r.shareAuditors()

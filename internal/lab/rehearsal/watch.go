@@ -29,7 +29,7 @@ var probes = []string{api.CheckpointName, "tile/entries/000", "tile/entries/000.
 // watch asks each replica of the offices that this machine audits again and
 // again, until ctx ends, and keeps every answer that differs from the one before.
 func (r *run) watch(ctx context.Context) {
-	web := transport.HTTP(r.Manifest, nil)
+	web := transport.OfficialHTTP(r.Manifest, nil)
 	defer web.CloseIdleConnections()
 	var watchers sync.WaitGroup
 	defer watchers.Wait()

@@ -69,7 +69,7 @@ func NewHandler(config Config) *Handler {
 	h := &Handler{
 		config: config, manifest: m, vote: hex.EncodeToString(m.Hash[:]), office: &m.Offices[config.Signer.ID().Office],
 		mux: http.NewServeMux(), referenda: map[int]*holding{},
-		upward: remote.NewClient(m, remote.ClientConfig{Dial: config.Dial}),
+		upward: remote.NewClient(m, remote.ClientConfig{Dial: config.Dial, Official: true}),
 		polls:  newQuota(room / 2), bulk: newQuota(min(room/4, maxBulk)), downloads: newQuota(min(room/8, maxDownloads)),
 		gate:   newGate(),
 		unsent: semaphore.NewWeighted(maxUnsent),

@@ -5,7 +5,9 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"slices"
 	"sync"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 
@@ -16,8 +18,12 @@ import (
 // afford one with everybody. Nothing here waits, and nothing works on a connection
 // that is not the kernel's own.
 
-// peerPrefix begins the ALPN name of a link between replicas.
-const peerPrefix = "referendum-peer/"
+const (
+	// peerPrefix begins the ALPN name of a link between replicas.
+	peerPrefix = "referendum-peer/"
+	// officialProtocol is an ALPN name that officials offer beside HTTP, and no server chooses.
+	officialProtocol = "referendum-official"
+)
 
 // busyAlert is the TLS alert "internal error". busyRecord sends it as fatal.
 const busyAlert = 80
@@ -29,28 +35,31 @@ const maxHello = 4 << 10
 
 var hellos = sync.Pool{New: func() any { return new([maxHello]byte) }}
 
-func withSocket(conn net.Conn, use func(fd int)) {
-	if tcp, ok := conn.(*net.TCPConn); ok {
-		if raw, err := tcp.SyscallConn(); err == nil {
-			_ = raw.Control(func(fd uintptr) { use(int(fd)) }) // a closed connection has nothing to show
-		}
+// WithSocket calls use with the descriptor of a connection or a port. It reports
+// false if that has been closed, or is not the kernel's own.
+func WithSocket(socket any, use func(fd int)) bool {
+	own, ok := socket.(syscall.Conn)
+	if !ok {
+		return false
 	}
+	raw, err := own.SyscallConn()
+	return err == nil && raw.Control(func(fd uintptr) { use(int(fd)) }) == nil
 }
 
-// helloNames reports whether what has come of conn's ClientHello holds a name.
-func helloNames(conn net.Conn, flags int, name string) (found bool) {
+// helloNames reports whether what has come of conn's ClientHello holds one of some names.
+func helloNames(conn net.Conn, flags int, names ...string) (found bool) {
 	space := hellos.Get().(*[maxHello]byte)
 	defer hellos.Put(space)
-	withSocket(conn, func(fd int) {
+	WithSocket(conn, func(fd int) {
 		n, _, _ := unix.Recvfrom(fd, space[:], flags)
-		found = n > 0 && bytes.Contains(space[:n], []byte(name))
+		found = n > 0 && slices.ContainsFunc(names, func(name string) bool { return bytes.Contains(space[:n], []byte(name)) })
 	})
 	return found
 }
 
-// IsPeer reports whether conn's ClientHello, which it leaves to be read, claims to be
-// a replica's. A false claim gains only a handshake.
-func IsPeer(conn net.Conn) bool { return helloNames(conn, unix.MSG_PEEK, peerPrefix) }
+// IsOwn reports whether conn's ClientHello, which it leaves to be read, claims to be a
+// replica's or an official's. A false claim gains only a handshake.
+func IsOwn(conn net.Conn) bool { return helloNames(conn, unix.MSG_PEEK, peerPrefix, officialProtocol) }
 
 // TurnAway answers a ClientHello with an alert that stands for "come back after
 // RetryAfter". It reads the ClientHello, since bytes left unread would cause a reset

@@ -51,7 +51,9 @@ func (dial DialFunc) open(ctx context.Context, address string, config *tls.Confi
 
 // HTTP returns a transport for URLs that begin with "https://" and the address
 // of a replica in m. It reaches no other server and uses no proxy.
-func HTTP(m *federation.Manifest, dial DialFunc) *http.Transport {
+func HTTP(m *federation.Manifest, dial DialFunc) *http.Transport { return newHTTP(m, dial, nil) }
+
+func newHTTP(m *federation.Manifest, dial DialFunc, protocols []string) *http.Transport {
 	replicas := sync.OnceValue(func() map[string]federation.Replica {
 		byAddress := map[string]federation.Replica{}
 		for i := range m.Offices {
@@ -75,7 +77,9 @@ func HTTP(m *federation.Manifest, dial DialFunc) *http.Transport {
 				return nil, err
 			}
 			// The transport does the handshake, within TLSHandshakeTimeout.
-			return tls.Client(conn, ClientTLS(replica.Key)), nil
+			config := ClientTLS(replica.Key)
+			config.NextProtos = protocols
+			return tls.Client(conn, config), nil
 		},
 		TLSHandshakeTimeout: GreetingTimeout,
 		MaxIdleConnsPerHost: 64,

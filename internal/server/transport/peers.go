@@ -3,7 +3,6 @@ package transport
 import (
 	"context"
 	"crypto/tls"
-	"net"
 	"sync"
 	"time"
 
@@ -58,8 +57,7 @@ type Peers struct {
 // NewPeers returns the links of a replica, none of them connected yet.
 func NewPeers(identity *Identity, dial DialFunc, receiver Receiver) *Peers {
 	if dial == nil {
-		// TCP's keep-alive holds an unused link open through a firewall.
-		dial = (&net.Dialer{KeepAlive: time.Minute}).DialContext
+		dial = OwnDialer().DialContext
 	}
 	return newPeers(identity, dial, receiver, timing.LinkPulse)
 }

@@ -2,20 +2,17 @@ package transport
 
 import (
 	"bytes"
-	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
 	"math"
-	"net/http"
-	"net/url"
-	"strings"
+	"slices"
+	"sync"
+	"time"
 
 	"github.com/gobwas/ws"
-	"github.com/gobwas/ws/wsutil"
 
-	"referendum/federation"
 	"referendum/protocol"
 )
 
@@ -23,6 +20,8 @@ const (
 	// maxPings is the most pings and pongs that one connection may send. Neither
 	// side of this protocol needs any, but a browser or a proxy may send a few.
 	maxPings = 64
+	// maxFragments is the most pieces in one message, so that empty ones cannot go on for ever.
+	maxFragments = 512
 	// maxVoterBacklog is the most bytes that wait to be sent to a voter.
 	maxVoterBacklog = 2 * protocol.MaxServerFrame
 )
@@ -33,158 +32,178 @@ var ErrFrame = errors.New("unacceptable WebSocket message")
 
 // A WebSocket is a voter's connection, with a frame to each binary message. One
 // goroutine calls Receive. The other methods are for any goroutine, and only
-// Close waits.
+// Close waits. While it is idle it holds no buffer but those of TLS.
 type WebSocket struct {
-	*stream
-	client bool
+	tls  *tls.Conn
+	wire *Wire
+	side ws.State
 
 	// For the reader only.
+	source   io.Reader
 	unread   []byte // a frame that came with the request
-	messages wsutil.Reader
+	maxFrame int
 	pings    int
+	head     [ws.MaxHeaderSize]byte
+
+	mu     sync.Mutex
+	queued []message
+	room   [2]message // which is mostly enough for queued
+	ended  bool       // it takes no more
+
+	flushing sync.Mutex // which keeps messages in order
+	answer   []byte     // to the request, until it has been sent
 }
 
-func newWebSocket(conn *tls.Conn, source io.Reader, side ws.State, maxFrame int) *WebSocket {
-	w := &WebSocket{stream: newStream(conn, maxVoterBacklog), client: side.ClientSide()}
-	if w.client {
-		w.limit = math.MaxInt // a sender may get ahead of the writer, and stallTimeout still ends a dead line
+type message struct {
+	op   ws.OpCode
+	body []byte
+}
+
+func newWebSocket(conn *tls.Conn, wire *Wire, side ws.State, maxFrame int) *WebSocket {
+	if side.ClientSide() {
+		wire.neverWait(math.MaxInt) // a sender may get ahead, and stallTimeout still ends a dead line
+	} else {
+		wire.neverWait(maxVoterBacklog)
 	}
-	w.messages = wsutil.Reader{Source: source, State: side, MaxMessageSize: int64(maxFrame), OnIntermediate: w.control}
+	w := &WebSocket{tls: conn, wire: wire, side: side, source: conn, maxFrame: maxFrame}
+	w.queued = w.room[:0]
 	return w
 }
 
-// Dial opens a voter's connection as a browser does, with its first frame in the
-// request, but to the key that the manifest pins. The context covers only the
-// dialling. A replica that is too busy to shake hands gives a [protocol.Refusal].
-func Dial(ctx context.Context, dial DialFunc, to federation.Replica, first []byte) (*WebSocket, error) {
-	conn, err := dial.open(ctx, to.Address, ClientTLS(to.Key))
-	if err != nil {
-		return nil, err
-	}
-	stop := context.AfterFunc(ctx, func() { _ = conn.NetConn().Close() })
-	dialer := ws.Dialer{Protocols: protocol.Offer(first)}
-	early, answer, err := dialer.Upgrade(conn, &url.URL{Host: to.Address, Path: protocol.Path})
-	if !stop() {
-		err = ctx.Err()
-	}
-	if err != nil {
-		_ = conn.NetConn().Close() // the first error says more
-		return nil, fmt.Errorf("opening a WebSocket to %s: %w", to.Address, err)
-	}
-	var source io.Reader = conn
-	if early != nil { // frames came with the answer
-		source = early
-	}
-	socket := newWebSocket(conn, source, ws.StateClientSide, protocol.MaxServerFrame)
-	if len(first) > 0 && answer.Protocol != protocol.SubprotocolHeard {
-		_ = socket.Send(first) // Receive reports a failure
-	}
-	return socket, nil
-}
-
-// Upgrade answers a request for a WebSocket. A frame in the request is the first that
-// Receive returns. After an error the client has been told why. Any origin may connect:
-// the connection carries no cookie or other ambient authority for a strange page to borrow.
-func Upgrade(w http.ResponseWriter, r *http.Request, maxFrame int) (*WebSocket, error) {
-	first, chosen, err := protocol.ParseOffer(strings.Join(r.Header.Values("Sec-WebSocket-Protocol"), ","))
-	if err != nil {
-		http.Error(w, err.Error(), http.StatusBadRequest)
-		return nil, err
-	}
-	conn, buffered, _, err := ws.HTTPUpgrader{Protocol: func(name string) bool { return name == chosen }}.Upgrade(r, w)
-	if err != nil {
-		if conn != nil {
-			_ = conn.Close() // the status has been sent
-		}
-		return nil, err
-	}
-	socket := newWebSocket(conn.(*tls.Conn), buffered, ws.StateServerSide, maxFrame)
-	socket.unread = first
-	return socket, nil
-}
-
 // Receive returns the next frame, or io.EOF once the other end has said goodbye.
-func (w *WebSocket) Receive() ([]byte, error) {
-	if frame := w.unread; frame != nil {
-		w.unread = nil
+func (w *WebSocket) Receive() (frame []byte, err error) {
+	if frame, w.unread = w.unread, nil; frame != nil {
 		return frame, nil
 	}
-	frame, err := w.receive()
-	switch {
-	case errors.Is(err, errGoodbye):
-		return nil, io.EOF
-	case errors.Is(err, wsutil.ErrMessageTooLarge):
-		return nil, fmt.Errorf("%w: it is over %d bytes", ErrFrame, w.messages.MaxMessageSize)
-	case err != nil:
-		return nil, err
-	}
-	return frame, nil
-}
-
-func (w *WebSocket) receive() ([]byte, error) {
-	for {
-		header, err := w.messages.NextFrame()
+	frame = []byte{}
+	for state, fragments := w.side, 0; ; {
+		header, err := ws.ReadHeaderBuffer(w.source, w.head[:])
+		if err == nil {
+			err = ws.CheckHeader(header, state)
+		}
 		switch {
 		case err != nil:
 			return nil, err
 		case header.OpCode.IsControl():
-			if err := w.control(header, &w.messages); err != nil {
-				return nil, err
-			}
-		case header.OpCode != ws.OpBinary:
-			return nil, fmt.Errorf("%w: it is not binary", ErrFrame)
-		case header.Fin:
-			frame := make([]byte, header.Length)
-			_, err := io.ReadFull(&w.messages, frame)
-			return frame, err
+			err = w.control(header)
+		case header.OpCode == ws.OpText:
+			err = fmt.Errorf("%w: it is not binary", ErrFrame)
+		case header.Length > int64(w.maxFrame-len(frame)):
+			err = fmt.Errorf("%w: it is over %d bytes", ErrFrame, w.maxFrame)
+		case fragments == maxFragments:
+			err = fmt.Errorf("%w: it is in more than %d pieces", ErrFrame, maxFragments)
 		default:
-			return io.ReadAll(&w.messages)
+			if frame, err = w.appendBody(frame, header); err == nil && header.Fin {
+				return frame, nil
+			}
+			state, fragments = state.Set(ws.StateFragmented), fragments+1
+		}
+		if err != nil {
+			return nil, err
 		}
 	}
 }
 
-// errGoodbye is not io.EOF, which between fragments would pass for the end of the message.
-var errGoodbye = errors.New("the other end has closed the WebSocket")
+func (w *WebSocket) appendBody(b []byte, header ws.Header) ([]byte, error) {
+	b = slices.Grow(b, int(header.Length))
+	body := b[len(b) : len(b)+int(header.Length)]
+	if _, err := io.ReadFull(w.source, body); errors.Is(err, io.EOF) {
+		return nil, io.ErrUnexpectedEOF
+	} else if err != nil {
+		return nil, err
+	}
+	if header.Masked {
+		ws.Cipher(body, header.Mask, 0)
+	}
+	return b[:len(b)+len(body)], nil
+}
 
-func (w *WebSocket) control(header ws.Header, source io.Reader) error {
-	body := make([]byte, header.Length)
-	if _, err := io.ReadFull(source, body); err != nil {
-		return io.ErrUnexpectedEOF
+func (w *WebSocket) control(header ws.Header) error {
+	body, err := w.appendBody(nil, header)
+	if err != nil {
+		return err
 	}
 	if header.OpCode == ws.OpClose {
 		w.QueueClose()
 		_ = w.Flush() // the other end need not wait for it
-		return errGoodbye
+		return io.EOF
 	}
 	if w.pings++; w.pings > maxPings {
 		return fmt.Errorf("%w: more than %d pings", ErrFrame, maxPings)
 	}
 	if header.OpCode == ws.OpPing {
-		w.queueFrame(ws.NewPongFrame(body))
+		w.queue(message{ws.OpPong, body})
 		return w.Flush()
 	}
 	return nil
 }
 
-// Queue adds a frame to those that the next Flush sends. A server must not change
-// frame afterwards.
-func (w *WebSocket) Queue(frame []byte) { w.queueFrame(ws.NewBinaryFrame(frame)) }
+// Queue adds a frame to those that the next Flush sends. It copies nothing, so it is
+// fit for a turn, and nobody may change frame before that Flush.
+func (w *WebSocket) Queue(frame []byte) { w.queue(message{ws.OpBinary, frame}) }
 
-func (w *WebSocket) queueFrame(frame ws.Frame) {
-	if w.client {
-		frame = ws.MaskFrame(frame)
-	}
-	head := bytes.NewBuffer(make([]byte, 0, ws.MaxHeaderSize))
-	_ = ws.WriteHeader(head, frame.Header) // it fails only for a negative length
-	w.queue(parcel{head: head.Bytes(), body: frame.Payload, last: frame.Header.OpCode == ws.OpClose})
-}
-
-var goodbye = ws.NewCloseFrame(ws.NewCloseFrameBody(ws.StatusNormalClosure, ""))
+var goodbye = message{ws.OpClose, ws.NewCloseFrameBody(ws.StatusNormalClosure, "")}
 
 // QueueClose queues a goodbye, after which nothing is sent. Receive then ends
 // with the other end's answer, or soon without it. Closing before that could
 // cause a reset, which may overtake the last frames.
-func (w *WebSocket) QueueClose() { w.queueFrame(goodbye) }
+func (w *WebSocket) QueueClose() { w.queue(goodbye) }
+
+func (w *WebSocket) queue(m message) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if !w.ended {
+		w.queued, w.ended = append(w.queued, m), m.op == ws.OpClose
+	}
+}
+
+// A draft is where messages are put together for one write.
+type draft struct {
+	bytes.Buffer
+	messages []message
+	head     [ws.MaxHeaderSize]byte
+}
+
+var drafts = sync.Pool{New: func() any { return new(draft) }}
+
+// Flush encrypts what is queued and hands it to the kernel, in one write. It returns
+// why the connection has failed, if it has. The reader learns of that too.
+func (w *WebSocket) Flush() error {
+	d := drafts.Get().(*draft)
+	defer drafts.Put(d)
+	w.flushing.Lock()
+	defer w.flushing.Unlock()
+	w.mu.Lock()
+	d.messages, w.queued = append(d.messages[:0], w.queued...), w.room[:0]
+	clear(w.room[:])
+	w.mu.Unlock()
+
+	d.Reset()
+	d.Write(w.answer)
+	w.answer = nil
+	for _, m := range d.messages {
+		d.add(m, w.side.ClientSide())
+		if m.op == ws.OpClose {
+			_ = w.wire.SetReadDeadline(time.Now().Add(closeTimeout)) // a closed connection needs none
+		}
+	}
+	if clear(d.messages); d.Len() == 0 {
+		return nil
+	}
+	_, err := w.tls.Write(d.Bytes())
+	return err
+}
+
+func (d *draft) add(m message, masked bool) {
+	header := ws.Header{Fin: true, OpCode: m.op, Length: int64(len(m.body)), Masked: masked}
+	if masked {
+		header.Mask = ws.NewMask()
+	}
+	_ = ws.WriteHeaderBuffer(d, header, d.head[:]) // it fails only for a negative length
+	if d.Write(m.body); masked {
+		ws.Cipher(d.Bytes()[d.Len()-len(m.body):], header.Mask, 0)
+	}
+}
 
 // Send sends a frame.
 func (w *WebSocket) Send(frame []byte) error {
@@ -195,5 +214,6 @@ func (w *WebSocket) Send(frame []byte) error {
 // Close says goodbye behind what is queued, and makes Receive return.
 func (w *WebSocket) Close() error {
 	w.QueueClose()
-	return w.close()
+	_ = w.Flush() // finish returns the same error
+	return w.wire.finish()
 }

@@ -6,8 +6,9 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"net"
 	"net/http"
-	"net/http/httptest"
+	"slices"
 	"testing"
 
 	"github.com/coder/websocket"
@@ -23,15 +24,24 @@ const testFrame = 100_000
 
 func serveSockets(t testing.TB, handle func(*WebSocket)) federation.Replica {
 	n := newNetwork(t, federationtest.Flat(40))
-	server := http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if socket, err := Upgrade(w, r, testFrame); err == nil {
-			defer socket.abort()
-			handle(socket)
-		}
-	})}
-	go func() { _ = server.Serve(tls.NewListener(n.listeners[first], n.identity(first, nil).ServerTLS())) }()
-	t.Cleanup(func() { _ = server.Close() })
+	go upgradeAll(n.listeners[first], n.identity(first, nil).ServerTLS(), handle)
 	return n.Manifest.Replica(first)
+}
+
+// upgradeAll serves a port until it is closed.
+func upgradeAll(port net.Listener, config *tls.Config, handle func(*WebSocket)) {
+	for conn, err := port.Accept(); err == nil; conn, err = port.Accept() {
+		go func() {
+			wire := NewWire(conn)
+			defer wire.Close()
+			secure := tls.Server(wire, config)
+			if start, voter, _ := Peek(secure, make([]byte, 100)); voter {
+				if socket, err := Upgrade(secure, wire, start, testFrame); err == nil {
+					handle(socket)
+				}
+			}
+		}()
+	}
 }
 
 func echo(ended chan<- error) func(*WebSocket) {
@@ -116,12 +126,9 @@ func TestAVoterWhoDoesNotReadIsCutOffAndNeverWaitedFor(t *testing.T) {
 // dialOther opens a WebSocket with another library, to a server that echoes.
 func dialOther(t *testing.T) (conn *websocket.Conn, ended <-chan error) {
 	end := make(chan error, 1)
-	server := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		echo(end)(must.Get(Upgrade(w, r, testFrame)))
-	}))
-	t.Cleanup(server.Close)
-	conn, _, err := websocket.Dial(t.Context(), server.URL, &websocket.DialOptions{ //nolint:bodyclose // the library closes it
-		HTTPClient:      server.Client(),
+	replica := serveSockets(t, echo(end))
+	conn, _, err := websocket.Dial(t.Context(), "wss://"+replica.Address+protocol.Path, &websocket.DialOptions{ //nolint:bodyclose // the library closes it
+		HTTPClient:      &http.Client{Transport: &http.Transport{TLSClientConfig: ClientTLS(replica.Key)}},
 		HTTPHeader:      http.Header{"Origin": {"https://page.example"}},
 		Subprotocols:    protocol.Offer([]byte("early")),
 		CompressionMode: websocket.CompressionContextTakeover,
@@ -176,7 +183,7 @@ func TestAnotherLibraryIsUnderstood(t *testing.T) {
 
 // readAll returns what a server makes of the bytes that follow an upgrade.
 func readAll(input []byte, maxFrame int) (frames [][]byte, err error) {
-	socket := newWebSocket(nil, bytes.NewReader(input), ws.StateServerSide, maxFrame)
+	socket := &WebSocket{source: bytes.NewReader(input), side: ws.StateServerSide, maxFrame: maxFrame}
 	socket.ended, socket.pings = true, maxPings // so that nothing is written
 	for {
 		frame, err := socket.Receive()
@@ -200,6 +207,7 @@ func TestBrokenMessagesAreNeverDelivered(t *testing.T) {
 		"closed between fragments":  append(bytes.Clone(start), masked(ws.OpClose, true, "")...),
 		"too large in fragments":    append(bytes.Clone(start), masked(ws.OpContinuation, true, "6789")...),
 		"a fragment of nothing":     masked(ws.OpContinuation, true, "1"),
+		"endless empty fragments":   slices.Concat(start, bytes.Repeat(masked(ws.OpContinuation, false, ""), maxFragments), masked(ws.OpContinuation, true, "")),
 		"one ping more than is let": append(masked(ws.OpPing, true, ""), whole...),
 	} {
 		if frames, _ := readAll(input, 8); len(frames) > 0 {

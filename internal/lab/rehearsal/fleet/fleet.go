@@ -63,7 +63,7 @@ type Fleet struct {
 // even if there is an error.
 func Start(ctx context.Context, c Config) (*Fleet, error) {
 	f := &Fleet{
-		Config: c, client: remote.NewClient(c.Manifest, remote.ClientConfig{}),
+		Config: c, client: remote.NewClient(c.Manifest, remote.ClientConfig{Official: true}),
 		replicas: map[federation.ReplicaID]*replica{}, startedAt: c.Clock.Now(),
 	}
 	if err := os.MkdirAll(c.Dir, 0o750); err != nil {

@@ -7,9 +7,11 @@ import (
 	"errors"
 	"net"
 	"sync"
+	"syscall"
 	"time"
 
 	"referendum/internal/base/pause"
+	"referendum/internal/server/transport"
 )
 
 // maxInFlight is the most bytes on their way in one direction of a link. It is
@@ -24,7 +26,7 @@ func DialFar(ctx context.Context, network, address string, roundTrip time.Durati
 	if err := pause.For(ctx, roundTrip); err != nil { // TCP's handshake
 		return nil, err
 	}
-	socket, err := new(net.Dialer).DialContext(ctx, network, address)
+	socket, err := transport.OwnDialer().DialContext(ctx, network, address)
 	if err != nil || roundTrip == 0 {
 		return socket, err
 	}
@@ -70,6 +72,9 @@ func (l *link) deliver() {
 		}
 	}
 }
+
+// SyscallConn lets a replica ask the kernel how the link fares.
+func (l *link) SyscallConn() (syscall.RawConn, error) { return l.Conn.(syscall.Conn).SyscallConn() }
 
 func (l *link) Read(p []byte) (n int, err error) {
 	if len(l.unread) == 0 {

@@ -1,0 +1,166 @@
+// Package gate keeps a server's load to what its network and its processors can carry,
+// and finds that limit by itself. A window bounds the voters in hand while the network is
+// full. Whatever then holds up the lobby, the gate takes only as many dials as leave it.
+// The kernel drops the first packet of the others, so a refusal costs that packet and no
+// work. Dials from [transport.OwnDialer] always pass. journal/gate.md has the measurements.
+package gate
+
+import (
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"referendum/internal/server/transport"
+)
+
+const (
+	// tick is how often a busy gate is set anew.
+	tick = 100 * time.Millisecond
+	// A gate that is open looks at nothing unless wakeAfter voters come within a second.
+	wakeAfter = 20
+	// probesPerTick is the most new connections that are looked at for losses, probeAge later.
+	probesPerTick = 12
+	probeAge      = 500 * time.Millisecond
+)
+
+// A State is how things stand behind the gate.
+type State struct {
+	Load   int           // voters in hand, with those in their handshakes
+	Passed int64         // connections that have left the lobby for their handshakes
+	Wait   time.Duration // of the first who is still in it
+	Full   bool          // the lobby is, or nearly
+}
+
+// Config ties a Gate to its server. The functions are called on any goroutine.
+type Config struct {
+	State func() State
+	// Links lists the connections within the office.
+	Links func() []net.Conn
+	// Dropping is called again and again while dials are being dropped.
+	Dropping func()
+	Log      *slog.Logger
+}
+
+// A Gate is a listener.
+type Gate struct {
+	*net.TCPListener
+	config Config
+	room   atomic.Int64 // the window's size
+
+	mu       sync.Mutex
+	pace     pace
+	window   window
+	share    float64 // of the dials, that pass
+	filtered bool    // the kernel drops the others; if not, Accept does
+	unable   bool    // the kernel has refused the filter
+	dropped  int64   // in all
+
+	ticker *time.Timer // nil while it sleeps
+	second time.Time   // the start of the one in which voters are being counted
+	voters int
+	watch
+}
+
+// New puts an open gate before a port.
+func New(port *net.TCPListener, config Config) *Gate {
+	g := &Gate{TCPListener: port, config: config, share: 1, window: window{size: unlimited}}
+	g.room.Store(math.MaxInt32)
+	return g
+}
+
+// Window returns the most voters that the server should have in hand.
+func (g *Gate) Window() int { return int(g.room.Load()) }
+
+// Dropped returns the share of dials that are dropped now, and how many were so far.
+func (g *Gate) Dropped() (share float64, total int64) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return 1 - g.share, g.dropped
+}
+
+// Accept implements net.Listener.
+func (g *Gate) Accept() (net.Conn, error) {
+	for {
+		conn, err := g.AcceptTCP()
+		if err != nil {
+			return nil, err
+		}
+		if g.admit(conn) {
+			return conn, nil
+		}
+		transport.TurnAway(conn)
+		_ = conn.Close() // there is nobody left to tell
+	}
+}
+
+func (g *Gate) admit(conn *net.TCPConn) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if !g.filtered && rand.Float64() >= g.share && !transport.IsOwn(conn) {
+		g.turnedAway++
+		return false
+	}
+	now := time.Now()
+	if g.stir(now); g.ticker != nil {
+		g.arrived(conn, now)
+	}
+	return true
+}
+
+// Stir tells the gate of a voter who joins on a connection that it accepted earlier.
+func (g *Gate) Stir() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.stir(time.Now())
+}
+
+func (g *Gate) stir(now time.Time) {
+	if now.Sub(g.second) > time.Second {
+		g.second, g.voters = now, 0
+	}
+	if g.voters++; g.voters >= wakeAfter && g.ticker == nil {
+		g.watch, g.pace, g.window = watch{}, pace{}, window{size: unlimited, usual: g.window.usual}
+		g.observe(g.TCPListener, g.config, now, g.share) // for the counts from which to start
+		g.ticker = time.AfterFunc(tick, g.review)
+	}
+	if g.voters >= wakeAfter {
+		g.busy = now
+	}
+}
+
+// review sets the gate by what a tick has shown.
+func (g *Gate) review() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if !transport.WithSocket(g.TCPListener, func(int) {}) { // the port is closed
+		return
+	}
+	now := time.Now()
+	seen := g.observe(g.TCPListener, g.config, now, g.share)
+	g.window.take(seen)
+	g.room.Store(int64(min(g.window.size, math.MaxInt32)))
+	if g.dropped += int64(seen.dropped); g.share < 1 {
+		g.config.Dropping()
+	}
+	g.set(g.pace.next(seen))
+	if g.pace.limiting || g.window.size != unlimited || seen.Wait > 0 || now.Sub(g.busy) < forgetAfter {
+		g.ticker.Reset(tick)
+	} else {
+		g.ticker, g.watch = nil, watch{}
+	}
+}
+
+func (g *Gate) set(share float64) {
+	if share != g.share && !g.unable {
+		err := filter(g.TCPListener, share)
+		if g.filtered, g.unable = err == nil, err != nil; g.unable {
+			g.config.Log.Warn("overloaded, and not allowed to drop dials, so each refusal takes a connection; "+
+				"give the process CAP_NET_ADMIN, as the sample unit does", "cause", err)
+		}
+	}
+	g.share = share
+}

@@ -1,0 +1,104 @@
+package gate
+
+import (
+	"math"
+	"testing"
+	"time"
+)
+
+// An office is a model, in which voters flow like water. One takes a second while the
+// network has room. Beyond that a queue grows, and once it overflows, work is done twice.
+type office struct {
+	network, processors float64 // the voters a second that each carries
+	deep                bool    // the network queues before it drops
+	noise               symptoms
+
+	window      window
+	pace        pace
+	share       float64
+	lobby, load float64
+	wait        time.Duration
+}
+
+// run offers some dials a second for a time, and returns how many a second were served and dropped.
+func (o *office) run(offered float64, span time.Duration) (served, dropped float64) {
+	for range span / tick {
+		seen := observation{span: tick, symptoms: o.noise}
+		came := offered * tick.Seconds()
+		passed := max(min(o.lobby+came*o.share, o.window.size-o.load, o.processors*tick.Seconds()), 0)
+		o.lobby, o.load = min(o.lobby+came*o.share-passed, 4*offered), o.load+passed
+		if o.wait += tick; passed > 0 || o.lobby == 0 {
+			o.wait = min(o.wait, time.Duration(float64(tick)*o.lobby/max(passed, 1)))
+		}
+		seen.accepted, seen.dropped = int(came*o.share), int(came*(1-o.share))
+		seen.State = State{Load: int(math.Ceil(o.load)), Passed: int64(passed), Wait: o.wait}
+
+		excess, room := max(o.load/o.network-1, 0), 0.0
+		if o.deep {
+			room = 0.2
+			seen.queue += time.Duration(min(excess, room) * float64(time.Second))
+		}
+		loss := max(excess-room, 0) / (1 + excess)
+		seen.packets.add(count{200, int(200 * loss)})
+		done := min(o.load, o.network) * (1 - loss) * (1 - loss) * tick.Seconds()
+		o.load, served, dropped = o.load-done, served+done, dropped+came*(1-o.share)
+		o.window.take(seen)
+		o.share = o.pace.next(seen)
+	}
+	return served / span.Seconds(), dropped / span.Seconds()
+}
+
+func open(o office) *office {
+	o.share, o.window.size = 1, unlimited
+	return &o
+}
+
+func TestThreeTimesCapacityIsServedNearCapacityAndTheGateOpensAgain(t *testing.T) {
+	for name, o := range map[string]*office{
+		"a network that queues":         open(office{network: 300, processors: 1e6, deep: true}),
+		"a network that only drops":     open(office{network: 300, processors: 1e6}),
+		"a large network":               open(office{network: 9000, processors: 1e6, deep: true}),
+		"the processors":                open(office{network: 1e6, processors: 3000}),
+		"a network, with lossy clients": open(office{network: 300, processors: 1e6, deep: true, noise: symptoms{dials: count{12, 2}}}),
+	} {
+		capacity := min(o.network, o.processors)
+		if _, dropped := o.run(0.6*capacity, 30*time.Second); dropped > 0 {
+			t.Errorf("%s: %.0f dials a second were dropped before the surge", name, dropped)
+		}
+		if served, _ := o.run(3*capacity, 30*time.Second); served < 0.8*capacity {
+			t.Errorf("%s: %.0f a second were served in the surge, of %.0f", name, served, capacity)
+		}
+		if o.run(0.6*capacity, 20*time.Second); o.share != 1 || o.window.size != unlimited || o.pace.limiting {
+			t.Errorf("%s: after the surge %.2f of the dials pass, into a window of %.0f", name, o.share, o.window.size)
+		}
+	}
+}
+
+func TestSymptomsWithAnotherCauseAreSoonTakenForUsual(t *testing.T) {
+	for name, noise := range map[string]symptoms{
+		"a slower link": {queue: 300 * time.Millisecond},
+		"a lossy link":  {packets: count{0, 20}},
+		"lossy clients": {dials: count{12, 7}},
+	} {
+		o := open(office{network: 1e6, processors: 1e6})
+		o.run(1000, 30*time.Second)
+		o.noise = noise
+		if served, _ := o.run(1000, 15*time.Second); served < 600 {
+			t.Errorf("%s: %.0f a second were served at first", name, served)
+		}
+		if served, dropped := o.run(1000, 30*time.Second); served < 990 || dropped > 0 {
+			t.Errorf("%s: later %.0f a second were served, and %.0f dropped", name, served, dropped)
+		}
+	}
+}
+
+func TestAShortStallDropsNobody(t *testing.T) {
+	o := open(office{network: 1e6, processors: 3000})
+	o.run(1000, 5*time.Second)
+	o.processors = 0
+	_, during := o.run(1000, 400*time.Millisecond)
+	o.processors = 3000
+	if _, after := o.run(1000, 5*time.Second); during+after > 0 {
+		t.Errorf("%.0f and %.0f dials a second were dropped", during, after)
+	}
+}

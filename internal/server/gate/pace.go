@@ -1,0 +1,43 @@
+package gate
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// leastRate is the dials a second that always pass.
+	leastRate = 20
+	// Dials are dropped once a wait in the lobby reaches longWait. The wait is then kept
+	// near fullWait, at which the server is never idle and no voter dials twice.
+	longWait = 600 * time.Millisecond
+	fullWait = 250 * time.Millisecond
+	// How far back the two rates look. Voters leave in batches, and so pass the lobby in bursts.
+	offeredMemory, passedMemory = 200 * time.Millisecond, time.Second
+)
+
+// A pace works out what share of the dials may pass: as many as leave the lobby,
+// and a few more or fewer to mend the wait in it.
+type pace struct {
+	offered, passed float64 // a second
+	limiting        bool
+	empty           time.Duration // for how long the lobby has been
+}
+
+func (p *pace) next(seen observation) (share float64) {
+	follow := func(rate *float64, count int, memory time.Duration) {
+		weight := 1 - math.Exp(-float64(seen.span)/float64(memory))
+		*rate += weight * (float64(count)/seen.span.Seconds() - *rate)
+	}
+	follow(&p.offered, seen.accepted+seen.dropped, offeredMemory)
+	follow(&p.passed, int(seen.Passed), passedMemory)
+	if p.empty += seen.span; seen.Wait > 0 {
+		p.empty = 0
+	}
+	if p.limiting = seen.Wait >= longWait || seen.Full || p.limiting; !p.limiting {
+		return 1
+	}
+	rate := max(p.passed*(1+(fullWait-seen.Wait+p.empty).Seconds()), leastRate)
+	p.limiting = rate < p.offered || p.empty < time.Second
+	return min(1, rate/p.offered)
+}

@@ -1,0 +1,158 @@
+package gate
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// verdictEvery is the time over which the network is judged. A run's burst of packets is shorter.
+	verdictEvery = 400 * time.Millisecond
+
+	// The network is full when a symptom is this much worse than usual. A delayed
+	// acknowledgement adds up to 40 ms to a round trip, with no queue at all.
+	alarmingQueue     = 50 * time.Millisecond
+	alarmingLoss      = 0.02
+	alarmingSuffering = 0.2
+	// A share counts only once there are leastBad such cases.
+	leastBad = 4
+
+	// leastWindow lets an office's doors fill a batch.
+	leastWindow = 48
+	// A cut leaves this much of the window, and has cutTakes to show its effect.
+	cutTo    = 0.8
+	cutTakes = 800 * time.Millisecond
+	// After futileCuts in a row the symptoms have another cause, and are taken for usual.
+	futileCuts = 6
+	// A window that holds someone back grows by firstGrowth a second, and that doubles with each calm second.
+	firstGrowth, mostGrowth = 0.03, 0.5
+	// One that has held nobody back for so long is forgotten.
+	forgetAfter = 10 * time.Second
+)
+
+var unlimited = math.Inf(1)
+
+// A count is of cases, and of the bad ones among them.
+type count struct{ all, bad int }
+
+func (c *count) add(d count) { c.all, c.bad = c.all+d.all, c.bad+d.bad }
+
+// share is of the bad cases. It is zero while they are too few to tell.
+func (c count) share() float64 {
+	if c.bad < leastBad {
+		return 0
+	}
+	return float64(c.bad) / float64(max(c.all, c.bad))
+}
+
+// above reports whether more are bad than the usual share, a margin and chance explain.
+func (c count) above(usual, margin float64) bool {
+	return c.share() > usual+margin+2*math.Sqrt(usual*(1-usual)/float64(max(c.all, 1)))
+}
+
+// Symptoms show how full the network is. The office's busiest link meets any queue at
+// either of its ends, and the leader is at one. Voters meet one on their own way in.
+type symptoms struct {
+	queue   time.Duration // on that link: its round trip, less its shortest
+	packets count         // that it sent, and that were lost
+	dials   count         // new connections, and those that lost a packet
+}
+
+// usual is the symptoms of a network that has room. Phones lose packets of their own.
+type usual struct{ queue, loss, suffering float64 }
+
+// learn moves toward some symptoms, by one weight where they are better and by another where they are worse.
+func (u *usual) learn(s symptoms, better, worse float64) {
+	move := func(usual *float64, now float64) {
+		if now < *usual {
+			*usual += better * (now - *usual)
+		} else {
+			*usual += worse * (now - *usual)
+		}
+	}
+	move(&u.queue, s.queue.Seconds())
+	move(&u.loss, s.packets.share())
+	move(&u.suffering, s.dials.share())
+}
+
+func (u *usual) alarming(s symptoms) bool {
+	return (s.queue-alarmingQueue).Seconds() > u.queue ||
+		s.packets.above(u.loss, alarmingLoss) || s.dials.above(u.suffering, alarmingSuffering)
+}
+
+// A window is how many voters the network carries at once. It is found as TCP finds its
+// own. A limit on the rate would not do: most of a voter's packets follow a second or a
+// minute after its dial, whereas a window lets one in only when another has left.
+type window struct {
+	size  float64
+	usual usual
+
+	calmLoad     float64 // the mean of the last seconds without alarm
+	calmVerdicts int
+	calm         time.Duration // since the last alarm
+	sinceCut     time.Duration
+	unused       time.Duration // since it last held someone back
+	cuts         int           // since it was last calm
+	firstCut     float64       // the size after the first of them
+
+	// Toward the next verdict.
+	span     time.Duration
+	load     int // the highest
+	symptoms symptoms
+}
+
+func (w *window) take(seen observation) {
+	if w.span == 0 || seen.queue < w.symptoms.queue { // only a queue that never empties counts
+		w.symptoms.queue = seen.queue
+	}
+	w.symptoms.packets.add(seen.packets)
+	w.symptoms.dials.add(seen.dials)
+	w.span, w.sinceCut, w.load = w.span+seen.span, w.sinceCut+seen.span, max(w.load, seen.Load)
+	if w.unused += seen.span; float64(seen.Load+1) >= w.size {
+		w.unused = 0
+	}
+	if w.span < verdictEvery {
+		return
+	}
+	if w.usual.alarming(w.symptoms) {
+		w.cut()
+	} else {
+		w.relax()
+	}
+	w.span, w.load, w.symptoms = 0, 0, symptoms{}
+}
+
+func (w *window) cut() {
+	load := float64(w.load)
+	switch w.calm = 0; {
+	case w.size == unlimited: // by now the load is far above what the network carries
+		w.size = min(max(1.5*w.calmLoad, load/4), cutTo*load)
+	case w.sinceCut < cutTakes, cutTo*load > w.size: // the last cut has yet to work
+		return
+	default:
+		w.size = cutTo * min(w.size, load)
+	}
+	w.size, w.sinceCut, w.unused = max(w.size, leastWindow), 0, 0
+	if w.cuts++; w.cuts == 1 {
+		w.firstCut = w.size
+	} else if w.cuts == futileCuts {
+		w.usual.learn(w.symptoms, 1, 1)
+		w.size, w.cuts = w.firstCut/cutTo, 0
+	}
+}
+
+func (w *window) relax() {
+	const calmMemory = 25 // verdicts
+	w.calm, w.cuts, w.calmVerdicts = w.calm+w.span, 0, min(w.calmVerdicts+1, calmMemory)
+	w.calmLoad += (float64(w.load) - w.calmLoad) / float64(w.calmVerdicts)
+	switch {
+	case w.size == unlimited:
+		w.usual.learn(w.symptoms, 0.1, 0.01)
+		return
+	case w.unused >= forgetAfter:
+		w.size = unlimited
+	case w.unused < time.Second:
+		w.size *= 1 + min(firstGrowth*math.Exp2(w.calm.Seconds()), mostGrowth)*verdictEvery.Seconds()
+	}
+	w.usual.learn(w.symptoms, 0.1, 0) // or a queue that grows slowly would come to pass for the usual
+}

@@ -1,0 +1,139 @@
+package server
+
+import (
+	"bytes"
+	"crypto/tls"
+	"io"
+	"net"
+	"sync"
+	"time"
+
+	"referendum/internal/server/transport"
+)
+
+const (
+	// A greeter that has had nobody for greeterLife ends, and at most maxIdleGreeters wait.
+	greeterLife     = time.Second
+	maxIdleGreeters = 256
+)
+
+// greeters do the handshakes, and pass each connection on: to a link, to serveVoter or,
+// as a listener, to net/http. A handshake needs a large stack. So a greeter does
+// many, and a voter who stays for minutes gets a fresh goroutine with a small one.
+type greeters struct {
+	net.Listener // the port
+	server       *server
+	next         chan *client // to one that is idle
+	idle         chan struct{}
+	requests     chan net.Conn
+	closed       chan struct{}
+}
+
+func newGreeters(s *server, port net.Listener) *greeters {
+	return &greeters{
+		Listener: port, server: s, next: make(chan *client), idle: make(chan struct{}, maxIdleGreeters),
+		requests: make(chan net.Conn), closed: make(chan struct{}),
+	}
+}
+
+// Accept returns a connection whose first request is not for a voter's WebSocket.
+func (g *greeters) Accept() (net.Conn, error) {
+	select {
+	case conn := <-g.requests:
+		return conn, nil
+	case <-g.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+// take does not wait.
+func (g *greeters) take(c *client) {
+	g.server.limits.shaking.Add(1)
+	select {
+	case g.next <- c:
+	default:
+		go g.work(c)
+	}
+}
+
+func (g *greeters) work(c *client) {
+	life := time.NewTimer(greeterLife)
+	defer life.Stop()
+	for c != nil {
+		if !g.greet(c) {
+			g.server.badGreetings.Add(1) // and never logged, because the error holds the client's address
+			_ = c.Close()
+		}
+		g.server.limits.shaking.Add(-1)
+		c = g.await(life)
+	}
+}
+
+func (g *greeters) await(life *time.Timer) *client {
+	select {
+	case g.idle <- struct{}{}:
+		defer func() { <-g.idle }()
+	default:
+		return nil
+	}
+	life.Reset(greeterLife)
+	select {
+	case c := <-g.next:
+		return c
+	case <-life.C:
+		return nil
+	}
+}
+
+var starts = sync.Pool{New: func() any { return new([2 << 10]byte) }}
+
+// greet reports whether it has passed the connection on.
+func (g *greeters) greet(c *client) bool {
+	s := g.server
+	_ = c.SetReadDeadline(time.Now().Add(transport.GreetingTimeout)) // the read meets the same error
+	conn := tls.Server(c, s.identity.ServerTLS())
+	if conn.Handshake() != nil {
+		return false
+	}
+	if conn.ConnectionState().NegotiatedProtocol == s.identity.PeerProtocol() {
+		go s.serveLink(conn, c)
+		return true
+	}
+	space := starts.Get().(*[2 << 10]byte)
+	defer starts.Put(space)
+	start, voter, err := transport.Peek(conn, space[:])
+	if err != nil {
+		return false
+	}
+	if voter {
+		socket, err := transport.Upgrade(conn, c.Wire, start, s.maxFrame)
+		if err == nil {
+			go s.serveVoter(socket, c)
+		}
+		return err == nil
+	}
+	select {
+	case g.requests <- &request{conn, c, io.MultiReader(bytes.NewReader(bytes.Clone(start)), conn)}:
+		return true
+	case <-g.closed:
+		return false
+	}
+}
+
+// A request is a connection for net/http, whose first bytes have been looked at.
+type request struct {
+	net.Conn
+	client *client
+	source io.Reader
+}
+
+func (r *request) Read(p []byte) (int, error) { return r.source.Read(p) }
+
+// serveLink serves another replica, which has proved its key.
+func (s *server) serveLink(conn *tls.Conn, c *client) {
+	defer c.Close()
+	if c.SetReadDeadline(time.Time{}) == nil && c.hold(&s.limits.links) {
+		transport.MarkOwn(c)
+		s.turns.peers.Serve(conn)
+	}
+}

@@ -1,0 +1,38 @@
+package transport
+
+import (
+	"net"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// AwaitHellos has the kernel keep each connection to a port until its first bytes
+// have come, so that IsOwn and TurnAway can see them.
+func AwaitHellos(port *net.TCPListener) {
+	// After a failure they see only the bytes that have come by chance.
+	WithSocket(port, func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_DEFER_ACCEPT, 1) })
+}
+
+// HasLeft reports whether the other end is known to have closed conn, even with
+// bytes still to be read.
+func HasLeft(conn net.Conn) (left bool) {
+	WithSocket(conn, func(fd int) {
+		n, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLRDHUP}}, 0)
+		left = n > 0
+	})
+	return left
+}
+
+// DelayAcks has the acknowledgements of a port's connections wait for the answer that
+// will carry them. Linux otherwise sends its first sixteen by themselves.
+func DelayAcks(port *net.TCPListener) {
+	WithSocket(port, func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0) }) // a failure costs only packets
+}
+
+// transfer reads or writes a socket that does not block.
+func transfer(trap, fd uintptr, p []byte) (int, syscall.Errno) {
+	n, _, errno := syscall.RawSyscall(trap, fd, uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)))
+	return int(n), errno
+}

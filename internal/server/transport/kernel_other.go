@@ -1,0 +1,29 @@
+//go:build !linux
+
+package transport
+
+import (
+	"errors"
+	"net"
+	"syscall"
+)
+
+// AwaitHellos has no way to wait for a connection's first bytes here.
+func AwaitHellos(*net.TCPListener) {}
+
+// HasLeft reports false, since there is no way to know before reading.
+func HasLeft(net.Conn) bool { return false }
+
+// DelayAcks leaves acknowledgements as they are here.
+func DelayAcks(*net.TCPListener) {}
+
+// transfer reads or writes a socket that does not block.
+func transfer(trap, fd uintptr, p []byte) (int, syscall.Errno) {
+	call := syscall.Read
+	if trap == syscall.SYS_WRITE {
+		call = syscall.Write
+	}
+	n, err := call(int(fd), p)
+	errno, _ := errors.AsType[syscall.Errno](err)
+	return n, errno
+}

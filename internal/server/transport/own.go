@@ -1,0 +1,64 @@
+package transport
+
+import (
+	"net"
+	"net/http"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"referendum/federation"
+)
+
+// The federation's own connections mark their packets. A false mark gains only a place in the lobby.
+const (
+	// ownHops is the time to live that they start with. Phones and computers start with 64 or
+	// 128. Unlike an address or a class of service, that shows through any router and NAT.
+	ownHops = 255
+	// LeastOwnHops is the least that is left of it on arrival.
+	LeastOwnHops = 160
+	// ownClass is AF42, which Linux's queues, and routers that heed DSCP, serve before the rest.
+	ownClass = 0x90
+)
+
+// OwnDialer returns the dialer of replicas and officials, which no gate keeps out.
+// TCP's keep-alive holds an unused link open through a firewall.
+func OwnDialer() *net.Dialer {
+	return &net.Dialer{KeepAlive: time.Minute, Control: func(_, _ string, raw syscall.RawConn) error {
+		return raw.Control(func(fd uintptr) { markOwn(int(fd)) })
+	}}
+}
+
+// MarkOwn marks the answers on a link that another replica has dialled.
+func MarkOwn(conn net.Conn) { WithSocket(conn, markOwn) }
+
+// markOwn sets the options of both versions of IP, and those of the wrong one fail.
+func markOwn(fd int) {
+	_ = unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_TTL, ownHops)
+	_ = unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_TOS, ownClass)
+	_ = unix.SetsockoptInt(fd, unix.IPPROTO_IPV6, unix.IPV6_UNICAST_HOPS, ownHops)
+	_ = unix.SetsockoptInt(fd, unix.IPPROTO_IPV6, unix.IPV6_TCLASS, ownClass)
+}
+
+// Inside lists the sockets of the links within this replica's office, but for those of bulk.
+func (p *Peers) Inside() (sockets []net.Conn) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, l := range p.links {
+		for _, c := range []*peerConn{l.accepted.Load(), l.dialled.Load()} {
+			if c != nil && !l.bulk && l.peer.Office == p.identity.self.Office {
+				sockets = append(sockets, c.tls.NetConn())
+			}
+		}
+	}
+	return sockets
+}
+
+// OfficialHTTP is [HTTP] for orders, checks and monitoring. Its connections pass a busy replica's gate and lobby.
+func OfficialHTTP(m *federation.Manifest, dial DialFunc) *http.Transport {
+	if dial == nil {
+		dial = OwnDialer().DialContext
+	}
+	return newHTTP(m, dial, []string{"http/1.1", officialProtocol})
+}
