@@ -86,10 +86,11 @@ func (f *Fleet) play(ctx context.Context, number, office int, begun func(history
 		Number: number, Do: fault.Do, Office: office, From: f.Clock.Now(), To: history.Never,
 		Replicas: f.Plan.Scenario.Victims(number, office, leader),
 	}
-	if fault.Do == scenario.DeclareFailed {
+	officials := map[scenario.Action]func(context.Context, int){scenario.DeclareFailed: f.declare, scenario.Recover: f.recoverSums}
+	if act := officials[fault.Do]; act != nil {
 		record.Replicas, record.To = nil, record.From
 		begun(record)
-		f.declare(ctx, office)
+		act(ctx, office)
 		return
 	}
 	if fault.For != nil {

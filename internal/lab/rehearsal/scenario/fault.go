@@ -23,9 +23,10 @@ const (
 	Slow          Action = "slow"
 	Skew          Action = "skew"
 	DeclareFailed Action = "declare_failed"
+	Recover       Action = "recover"
 )
 
-var actions = []Action{Kill, Pause, Wipe, Rewind, Isolate, CutUplink, Slow, Skew, DeclareFailed}
+var actions = []Action{Kill, Pause, Wipe, Rewind, Isolate, CutUplink, Slow, Skew, DeclareFailed, Recover}
 
 // Victims says which of an office's replicas a fault hits.
 type Victims string
