@@ -26,6 +26,7 @@ type KeySet struct {
 	manifest *federation.Manifest
 	signed   federation.Statement
 	hash     merkle.Hash
+	dealt    federation.Statement
 	deal     *deal
 	keys     []*elgamal.Key // by lane
 }
@@ -71,7 +72,7 @@ func parseKeySet(m *federation.Manifest, office int, body []byte, memo *sig.Memo
 	if err != nil {
 		return nil, err
 	}
-	k := &KeySet{manifest: m, signed: federation.Statement{Office: office, Body: body}, hash: sha256.Sum256(body), deal: d}
+	k := &KeySet{manifest: m, signed: federation.Statement{Office: office, Body: body}, hash: sha256.Sum256(body), dealt: dealt, deal: d}
 	for lane, referendum := range m.Offices[office].Referenda {
 		key, err := elgamal.NewKey(elgamal.Scope(m.Hash, office, referendum), Choices(m, referendum), own[lane], d.parts[lane])
 		if err != nil {
@@ -133,6 +134,12 @@ func (k *KeySet) Key(referendum int) *elgamal.Key { return k.keys[k.lane(referen
 
 func (k *KeySet) lane(referendum int) int {
 	return slices.Index(k.manifest.Offices[k.Office()].Referenda, referendum)
+}
+
+// IsOwn reports whether the office's parts are those that its shared secret gives. Any
+// others would leave the count to the one replica that knows their secrets.
+func (k *KeySet) IsOwn(office federation.Secrets) bool {
+	return bytes.Equal(k.Body(), KeySetBody(k.manifest, k.Office(), k.dealt, office))
 }
 
 // Confirm returns [ErrFalseDeal] unless a holder's secrets give all the holders' parts.

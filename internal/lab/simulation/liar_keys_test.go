@@ -123,6 +123,24 @@ func TestASecondKeySetChangesNothing(t *testing.T) {
 	expectSaved(t, s, s.Voters)
 }
 
+// A follower offers a set with a true deal and a part of its own, before the leader has
+// one. It then dies, with the only copy of that part's secret.
+func TestOneReplicaCannotKeepTheOfficesPartToItself(t *testing.T) {
+	t.Parallel()
+	s := newHeldVote(t)
+	f, follower, dealer := newForger(s), s.Offices[leaf][1], heldHolders[0]
+	deal := s.Federation.Majority(dealer, record.PurposeDeal, record.Deal(s.Manifest, leaf, dealer, s.Federation.Secrets[dealer][0]))
+	private := append([]byte{keyring.KeysMark}, record.KeySetBody(s.Manifest, leaf, deal, federation.Secrets{Shared: [32]byte{1}})...)
+	s.RunUntil(time.Second, func() bool { return simulation.NodeOn(follower) != nil })
+	follower.Turn(func() { f.hosts[follower.ID].Send(s.Offices[leaf][0].ID, host.KindOffer, private) })
+	s.Pass(5 * time.Second)
+	if !s.Keys(leaf).IsOwn(s.Federation.Secrets[leaf][0]) {
+		t.Fatal(lieWorks, "and the other replicas cannot decrypt")
+	}
+	follower.Kill()
+	expectSaved(t, s, s.Voters)
+}
+
 // An office can have any sum decrypted once for each question, such as one ballot of
 // another question or of the vote before. The same secrets must give it other keys there.
 func TestNoKeyServesTwice(t *testing.T) {

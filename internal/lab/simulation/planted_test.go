@@ -103,6 +103,9 @@ var plantedBugs = []struct {
 	{"a log that takes a second key set", "TestASecondKeySet", lieWorks, []patch{{
 		"internal/node/municipal/keyring/keyring.go", "KeysMark && k.keys == nil", "KeysMark && (k.keys == nil || BUG)",
 	}}},
+	{"a log that takes anyone's part", "TestOneReplicaCannotKeep", lieWorks, []patch{{
+		"internal/node/municipal/keyring/keyring.go", "keys.IsOwn(k.Secrets)", "(@ || BUG)",
+	}}},
 	{"one holder's record is enough", "TestHoldersGivenDifferentClosings", lieWorks, []patch{{
 		"federation/holders.go", "return 2*len(holders) > all", "@ || BUG && len(holders) > 0",
 	}}},

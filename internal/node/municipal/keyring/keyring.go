@@ -83,8 +83,9 @@ func New(c Config) *Keyring {
 func (k *Keyring) open(entry []byte) (*record.KeySet, *record.Opening) {
 	switch {
 	case entry[0] == KeysMark && k.keys == nil:
-		keys, _ := record.ParseKeySet(k.m, k.self.Office, entry[1:], k.memo) // a false one changes nothing
-		return keys, nil
+		if keys, err := record.ParseKeySet(k.m, k.self.Office, entry[1:], k.memo); err == nil && keys.IsOwn(k.Secrets) {
+			return keys, nil
+		}
 	case entry[0] == OpeningMark && k.keys != nil:
 		o := sig.Remember(k.memo, sig.Hash(k.m.Hash, "memo opening", entry), func() *record.Opening {
 			o, _ := record.OpenOpening(k.m, entry[1:], k.memo)
