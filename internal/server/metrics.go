@@ -11,6 +11,7 @@ import (
 	dto "github.com/prometheus/client_model/go"
 
 	"referendum/api"
+	"referendum/internal/node/replica"
 )
 
 // metricsAge is how long one reading is served. Anyone may ask, and nobody is to
@@ -55,6 +56,9 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 	out <- t.turnWaits.metric("turn_wait_seconds", "The wait for a turn of the replica's logic.")
 	out <- t.turnTimes.metric("turn_seconds", "The length of a turn. Its sum grows by 1 a second when the lock is the limit.")
 	out <- t.jobWaits.metric("job_wait_seconds", "The wait of a run's cryptography for a processor.")
+	out <- t.entrySteps[replica.Sync].metric("sync_seconds", "One write to the log, with its sync.")
+	out <- t.entrySteps[replica.Examination].metric("examination_seconds", "From an entry coming into the log until its proofs are checked.")
+	out <- t.entrySteps[replica.Commit].metric("commit_seconds", "From an entry coming into the log until it is applied.")
 }
 
 type sink chan<- prometheus.Metric

@@ -1,6 +1,8 @@
 package server
 
 import (
+	"time"
+
 	"referendum/internal/node/host"
 	"referendum/internal/node/office"
 	"referendum/internal/node/replica"
@@ -8,7 +10,11 @@ import (
 )
 
 func openOffice(h host.Host, dir *setup.Directory) (node, error) {
-	return office.Open(office.Config{
+	config := office.Config{
 		Host: h, Manifest: dir.Manifest, ID: dir.ID, Secrets: dir.Secrets, Roll: dir.Roll, Disk: replica.Dir(dir.DataDir()),
-	})
+	}
+	if t, ok := h.(*turns); ok {
+		config.Timed = func(step replica.Step, d time.Duration) { t.entrySteps[step].observe(d) }
+	}
+	return office.Open(config)
 }

@@ -14,6 +14,7 @@ import (
 	"referendum/api"
 	"referendum/federation"
 	"referendum/internal/node/host"
+	"referendum/internal/node/replica"
 	"referendum/internal/server/public"
 	"referendum/internal/server/transport"
 )
@@ -49,6 +50,7 @@ type turns struct {
 
 	trouble                        trouble
 	turnWaits, turnTimes, jobWaits histogram
+	entrySteps                     [replica.Steps]histogram
 	snapshot                       snapshot
 	voterLine                      voterLine
 	queued                         atomic.Int32 // len(jobs), for the lobby
