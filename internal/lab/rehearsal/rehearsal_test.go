@@ -162,7 +162,7 @@ func expectOnlyDocumentedFields(t *testing.T, dir string) {
 	for _, page := range must.Get(filepath.Glob("../../../docs/*.md")) {
 		manual += string(must.Get(os.ReadFile(page)))
 	}
-	patterns := map[string]*regexp.Regexp{"/v1/status": regexp.MustCompile(`"(\w+)":`), "/metrics": regexp.MustCompile(`(?m)^referendum_(\w+)`)}
+	patterns := map[string]*regexp.Regexp{"/v1/status": regexp.MustCompile(`"(\w+)":`), "/metrics": regexp.MustCompile(`(?m)^# TYPE referendum_(\w+)`)}
 	fields := map[string]string{}
 	eachRecord(t, dir, func(h history.Record) {
 		if a := h.Answer; a != nil && patterns[a.Name] != nil {
