@@ -49,6 +49,8 @@ type Batch struct {
 	Members            []int // places on the roll
 	Roll               *federation.Roll
 	Ballots            []record.Ballot
+
+	keySet sig.Digest // that its roster named
 }
 
 // An auditor is the visitor that judges.

@@ -75,11 +75,18 @@ func TestRecountLiveAndFromAnArchive(t *testing.T) {
 
 func TestATranscriptIsReadOnceForAllItsReferenda(t *testing.T) {
 	client := finishedVote(t, townRuns()...).Client()
-	one := must.Get(audit.Run(t.Context(), client, audit.Options{Referenda: []int{federal}}))
+	var apart, transcripts int64
+	for _, referendum := range []int{federal, local} {
+		apart += must.Get(audit.Run(t.Context(), client, audit.Options{Referenda: []int{referendum}})).Bytes
+	}
+	for _, r := range townRuns() {
+		transcripts += int64(len(r.transcript))
+	}
+	shared := must.Get(audit.Run(t.Context(), finishedVote(t).Client(), audit.Options{Referenda: []int{local}})).Bytes // the roll and the evidence
 	copied := must.Get(audit.Download(t.Context(), client, t.TempDir(), audit.Options{}))
 	for name, both := range map[string]*audit.Report{"audit": recount(t, client), "download": copied} {
-		if both.Bytes-one.Bytes > int64(len(townRuns()[1].transcript)) {
-			t.Errorf("the %s read %d bytes for both referenda, and one alone has %d", name, both.Bytes, one.Bytes)
+		if both.Bytes > apart-transcripts-shared/2 {
+			t.Errorf("the %s read %d bytes for both referenda, and %d for each by itself", name, both.Bytes, apart)
 		}
 	}
 }

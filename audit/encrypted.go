@@ -34,6 +34,12 @@ func (c *checkedStretch) checkProofs(opening *record.Opening) error {
 	if opening == nil {
 		return fault(0, "the log has a ballot, and the seal names no closing")
 	}
+	for n, batch := range c.batches {
+		if batch.keySet != opening.Keys.Hash() {
+			c.batches = c.batches[:n]
+			return api.EntryError{Index: batch.Entry, Err: invalid("the run's roster names other keys than the closing")}
+		}
+	}
 	sum, bad := opening.Keys.Key(opening.Closing.Referendum).Verify(ballots)
 	if bad != nil {
 		return fault(bad[0], "the ballot's proof is false")

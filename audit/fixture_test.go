@@ -66,7 +66,7 @@ func playWith(f *federationtest.Federation, office, first, voters int, seed uint
 		seat.Choice = place % 3
 	}
 	r.Seats[1].Secrets = slices.Clone(secrets)
-	end := must.Get(r.Play([]int{3}, []int{11}))
+	end := must.Get(r.Play(3, 11))
 	r.transcript, r.Result = end.Transcript, end.Result
 	return r
 }
@@ -94,13 +94,13 @@ var townRuns = sync.OnceValue(func() []run {
 func jammedRun(f *federationtest.Federation) (record.Outcome, []byte) {
 	b := shuffletest.NewBatch(shuffletest.Config{Federation: f, Office: village, Voters: shuffletest.First(20)})
 	b.Seats[7].Cheat(shuffle.WrongVector)
-	end, _ := b.Play(nil, nil)
+	end, _ := b.Play()
 	evidence := end.Evidence
 	if evidence == nil {
 		panic("the cheat did not jam the run")
 	}
 	cheats := []shuffle.Cheat{{Credential: b.Seats[7].Credential.Public(), Offence: shuffle.WrongVector}}
-	return record.Outcome{Run: b.Roster.Run, Kind: record.Verdict, Evidence: sha256.Sum256(evidence), Cheats: cheats}, evidence
+	return record.Outcome{Run: b.Invite().Run, Kind: record.Verdict, Evidence: sha256.Sum256(evidence), Cheats: cheats}, evidence
 }
 
 // sealRuns has an office publish the logs of its runs in all its referenda.

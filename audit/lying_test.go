@@ -191,7 +191,7 @@ func TestAnOfficeThatSignsALieIsCaught(t *testing.T) {
 			f.entries = f.entries[:1]
 			f.entries[0].Batch.Run[31]++
 		}},
-		{"the voters of another office", ", entry 0: the transcript of run *not on the roll", func(f *forgery) {
+		{"the voters of another office", ", entry 0: the transcript of run *no relay of the office signed", func(f *forgery) {
 			*f = forgery{entries: []record.Entry{{Batch: new(foreign.batch(0))}}, transcripts: [][]byte{foreign.transcript}}
 		}},
 		{"a token in two batches", ", entry *: the token is counted twice", func(f *forgery) {

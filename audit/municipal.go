@@ -36,6 +36,7 @@ type loggedRun struct {
 // A checkedRun is what a transcript proves.
 type checkedRun struct {
 	id          shuffle.RunID
+	keySet      sig.Digest
 	members     map[int][]int       // places on the roll, by referendum
 	polynomials map[int]merkle.Hash // hashes, by referendum
 }
@@ -107,6 +108,7 @@ func (o *municipal) checkGroups(ctx context.Context, referendum int, groups []*g
 		o.logged.Store(loggedRun{referendum, c.batch.Run}, nil)
 		batches = append(batches, Batch{
 			Office: o.office, Referendum: referendum, Run: c.batch.Run, Entry: c.entry, Members: c.run.members[referendum], Roll: o.roll, Ballots: c.ballots,
+			keySet: c.run.keySet,
 		})
 	}
 	return batches, nil
@@ -140,7 +142,7 @@ func (o *municipal) checkTranscript(ctx context.Context, batch *record.Batch, si
 	if err != nil {
 		return nil, invalid("the transcript of run %v: %w", batch.Run, err)
 	}
-	run := &checkedRun{id: issue.Run, members: map[int][]int{}, polynomials: map[int]merkle.Hash{}}
+	run := &checkedRun{id: issue.Run, keySet: issue.KeySet, members: map[int][]int{}, polynomials: map[int]merkle.Hash{}}
 	for lane, referendum := range issue.Lanes {
 		run.members[referendum], run.polynomials[referendum] = issue.Voters[lane], hashPolynomial(issue.Polynomials[lane])
 	}

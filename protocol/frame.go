@@ -7,7 +7,7 @@
 package protocol
 
 // Path is the URL path at which a replica takes voters.
-const Path = "/v2/join"
+const Path = "/v3/join"
 
 // A Kind is the first byte of a frame.
 type Kind uint8
@@ -16,8 +16,7 @@ type Kind uint8
 const (
 	// To the office.
 	KindJoin   Kind = 1 // Join: first, and in answer to KindAgain
-	KindCommit Kind = 2
-	KindVector Kind = 3 // Vector
+	KindAnswer Kind = 2 // Answer
 	// KindEnquiry may come before the first join.
 	KindEnquiry Kind = 15 // Enquiry
 
@@ -25,10 +24,8 @@ const (
 	KindTicket     Kind = 16 // Ticket: in answer to a join, and whenever the door has been quiet for a beat
 	KindQueued     Kind = 17 // Queued
 	KindInvitation Kind = 18 // the roster
-	KindList       Kind = 19
-	KindMixed      Kind = 20 // Mixed
-	KindJammed     Kind = 21 // the 32-byte secret of the run's escrow key
-	KindVoid       Kind = 22 // Void
+	KindReceipts   Kind = 20 // see ReceiptsFrame
+	KindVoid       Kind = 22 // empty or Jammed: the run that the voter answered has come to nothing
 	KindAgain      Kind = 23 // empty or TooLate: join again, with a fresh key
 	KindRefusal    Kind = 24 // a signed Refusal
 	// KindBriefing answers KindEnquiry.
@@ -38,10 +35,13 @@ const (
 // TooLate is the body of KindAgain for a voter whose run has gone on without it.
 const TooLate = "\x01"
 
+// Jammed is the body of KindVoid if a cheat is the cause.
+const Jammed = "\x01"
+
 // Limits on the size of a frame, in bytes.
 const (
-	// MaxVoterFrame fits a vector of 32 lanes in a batch of 200, with ballots of 32 options.
-	MaxVoterFrame = 192 << 10
+	// MaxVoterFrame fits an answer of 32 lanes in a batch of 200, with ballots of 32 options.
+	MaxVoterFrame = 200 << 10
 	// MaxServerFrame fits the receipts of such a batch.
 	MaxServerFrame = 256 << 10
 )

@@ -13,31 +13,28 @@ import (
 type Join struct {
 	Credential sig.PublicKey
 	Lanes      federation.Lanes
-	Pad        sig.ExchangeKey
+	Offer      shuffle.Offer
 	// Salt is never published, so the request that a seal shows of a voter who was
 	// not served cannot be played back to a door.
 	Salt      [16]byte
 	Signature sig.Signature
 
 	// The office takes these two as hints, within limits of its own.
-	Work   time.Duration // what the device needs to compute its commit
+	Work   time.Duration // what the device needs to compute its answer
 	Waited time.Duration // since the voter first tried to reach the office
 
 	Ticket Ticket // zero, unless a door has given one
-	// After is set if the voter has sent a vector and not heard what came of it. The
-	// office tells that first, and queues the voter for what it has left.
-	After *After
-}
-
-// After names a voter's place in an earlier run.
-type After struct {
-	Run   shuffle.RunID
-	Place int
+	// Unsure is set if the voter may have answered a run that counted. The office first
+	// sends the receipts of any that did, and then queues the voter for what it has left.
+	Unsure bool
+	// Term is that of the last run that it answered, if it has not heard how that ended.
+	// The leader of an earlier term cannot know either.
+	Term uint64
 }
 
 // Request returns the part of the join that its credential signs.
 func (j *Join) Request(m *federation.Manifest) federation.Request {
-	return federation.Request{Credential: j.Credential, Lanes: j.Lanes, Rest: sig.Hash(m.Hash, "join", j.Pad[:], j.Salt[:]), Signature: j.Signature}
+	return federation.Request{Credential: j.Credential, Lanes: j.Lanes, Rest: sig.Hash(m.Hash, "join", j.Offer.Append(nil), j.Salt[:]), Signature: j.Signature}
 }
 
 // Sign makes j the join of a credential at an office.
@@ -49,31 +46,24 @@ func (j *Join) Sign(m *federation.Manifest, office int, credential *sig.PrivateK
 
 // Append appends the body of the frame.
 func (j *Join) Append(b []byte) []byte {
-	b = append(wire.AppendU32(append(b, j.Credential[:]...), int(j.Lanes)), j.Pad[:]...)
+	b = j.Offer.Append(wire.AppendU32(append(b, j.Credential[:]...), int(j.Lanes)))
 	b = append(append(b, j.Salt[:]...), j.Signature[:]...)
 	b = j.Ticket.Append(wire.AppendDuration(wire.AppendDuration(b, j.Work), j.Waited))
-	if b = wire.AppendBool(b, j.After != nil); j.After != nil {
-		b = wire.AppendU16(append(b, j.After.Run[:]...), j.After.Place)
-	}
-	return b
+	return wire.AppendU64(wire.AppendBool(b, j.Unsure), j.Term)
 }
 
 // Frame encodes j.
-func (j *Join) Frame() []byte { return j.Append(append(make([]byte, 0, 256), byte(KindJoin))) }
+func (j *Join) Frame() []byte { return j.Append(append(make([]byte, 0, 320), byte(KindJoin))) }
 
 // ParseJoin decodes the body of a frame. It does not check the signature.
 func ParseJoin(body []byte) (j Join, err error) {
 	r := wire.NewReader(body)
 	r.Fill(j.Credential[:])
-	j.Lanes, j.Pad = federation.Lanes(r.U32()), shuffle.ReadKey(r)
+	j.Lanes, j.Offer = federation.Lanes(r.U32()), shuffle.ReadOffer(r)
 	r.Fill(j.Salt[:])
 	r.Fill(j.Signature[:])
 	j.Work, j.Waited, j.Ticket = r.Duration(), r.Duration(), ReadTicket(r)
-	if r.Bool() {
-		j.After = new(After)
-		r.Fill(j.After.Run[:])
-		j.After.Place = r.U16()
-	}
+	j.Unsure, j.Term = r.Bool(), r.U64()
 	return j, r.Done()
 }
 
@@ -123,24 +113,4 @@ func ParseQueued(body []byte) (q Queued, err error) {
 		q.Gathering = time.UnixMilli(gathering).UTC()
 	}
 	return q, r.Done()
-}
-
-// A Vector is a member's answer to the list.
-type Vector struct {
-	// Next is a fresh pad key, with which the office can seat the voter again at
-	// once if this run gives it nothing.
-	Next sig.ExchangeKey
-	Body []byte // as package shuffle defines it
-}
-
-// Frame encodes v.
-func (v Vector) Frame() []byte {
-	return append(append(append(make([]byte, 0, 33+len(v.Body)), byte(KindVector)), v.Next[:]...), v.Body...)
-}
-
-// ParseVector decodes the body of a frame.
-func ParseVector(body []byte) (Vector, error) {
-	r := wire.NewReader(body)
-	v := Vector{shuffle.ReadKey(r), r.Rest()}
-	return v, r.Done()
 }

@@ -11,12 +11,10 @@ import (
 	"referendum/elgamal"
 	"referendum/federation"
 	"referendum/federation/federationtest"
-	"referendum/internal/base/must"
 	"referendum/merkle"
 	"referendum/protocol"
 	"referendum/record"
 	"referendum/shuffle"
-	"referendum/shuffle/shuffletest"
 	"referendum/sig"
 	"referendum/wire"
 )
@@ -25,18 +23,11 @@ var town = sync.OnceValue(func() *federationtest.Federation { return federationt
 
 func join() protocol.Join {
 	j := protocol.Join{
-		Lanes: 1, Pad: sig.NewExchange([32]byte{1}).Public, Salt: [16]byte{2}, Work: time.Second, Waited: time.Minute,
-		Ticket: protocol.Ticket{Lanes: 1, Asked: 3}, After: &protocol.After{Run: shuffle.RunID{5}, Place: 6},
+		Lanes: 1, Offer: shuffle.Offer{Pad: sig.NewExchange([32]byte{1}).Public, Promise: shuffle.Promise{7}}, Salt: [16]byte{2}, Work: time.Second, Waited: time.Minute,
+		Ticket: protocol.Ticket{Lanes: 1, Asked: 3}, Unsure: true, Term: 6,
 	}
 	j.Sign(town().Manifest, 0, new(town().Credentials[0][0].Key()))
 	return j
-}
-
-func void(run shuffle.RunID) protocol.Void {
-	relay := town().Manifest.Offices[0].Relays[1]
-	v := protocol.Void{Statement: town().Majority(0, record.PurposeOutcome, protocol.VoidBody(run))}
-	v.By = new(shuffle.SignAsRelay(town().Signer(relay.Office, relay.Replica), 0, protocol.PurposeCountersign, v.Statement.Body))
-	return v
 }
 
 func body(frame []byte) []byte {
@@ -63,23 +54,16 @@ func codec[T any](sample T, encode func(T) []byte, decode func([]byte) (T, error
 
 func messages() map[string]message {
 	f, run := town(), shuffle.RunID{7}
-	batch := shuffletest.NewBatch(shuffletest.Config{Federation: f, Voters: shuffletest.First(f.Manifest.Mixing.Floor)})
-	spare := must.Get(batch.Play(nil, nil)).Spare
-	signatures := f.Majority(0, protocol.PurposeHold, nil).Signatures
-	receipts := &record.Receipts{Bundle: record.NewBundle(spare.Run, 1, batch.Seats[0].Ballots...), Signatures: signatures}
+	receipts := &record.Receipts{Bundle: record.NewBundle(run, 1, shuffle.AllPlaces(30), record.Ballot{}), Signatures: f.Majority(0, record.PurposeReceipt, nil).Signatures}
 	return map[string]message{
 		"join":     codec(join(), func(j protocol.Join) []byte { return body(j.Frame()) }, protocol.ParseJoin),
 		"queued":   codec(protocol.Queued{Waiting: 1, Needed: 2, Gathering: federationtest.Opens}, func(q protocol.Queued) []byte { return body(q.Frame()) }, protocol.ParseQueued),
-		"mixed":    codec(&protocol.Mixed{Mixed: spare.Mixed, Receipts: receipts}, func(x *protocol.Mixed) []byte { return body(x.Frame()) }, protocol.ParseMixed),
-		"reveal":   codec(&protocol.Reveal{Cover: spare.Cover, Signatures: signatures}, (*protocol.Reveal).Encode, protocol.ParseReveal),
-		"vector":   codec(protocol.Vector{Next: join().Pad}, func(v protocol.Vector) []byte { return body(v.Frame()) }, protocol.ParseVector),
+		"receipts": codec(receipts, func(r *record.Receipts) []byte { return body(protocol.ReceiptsFrame(r)) }, protocol.ParseReceipts),
+		"answer":   codec(protocol.Answer{Next: new(join().Offer)}, func(a protocol.Answer) []byte { return body(a.Frame()) }, protocol.ParseAnswer),
 		"dispatch": codec(protocol.Dispatch{Topic: protocol.TopicLost, Run: run}, protocol.Dispatch.Encode, protocol.ParseDispatch),
 		"ticket": codec(join().Ticket, func(t protocol.Ticket) []byte { return body(t.Frame()) }, func(b []byte) (protocol.Ticket, error) {
 			r := wire.NewReader(b)
 			return protocol.ReadTicket(r), r.Done()
-		}),
-		"void": codec(void(run), func(v protocol.Void) []byte { return body(v.Frame()) }, func(b []byte) (protocol.Void, error) {
-			return protocol.OpenVoid(f.Manifest, 0, run, b, nil)
 		}),
 		"refusal": codec(refusal, func(r protocol.Refusal) []byte { return body(r.Frame(f.Signer(0, 1))) }, func(b []byte) (protocol.Refusal, error) {
 			return protocol.CheckRefusal(f.Manifest, 0, b, nil)
@@ -119,38 +103,17 @@ func FuzzMessages(f *testing.F) {
 	})
 }
 
-func TestNoByteOfAVoidOrARefusalCanChange(t *testing.T) {
-	all := messages()
-	for _, name := range []string{"void", "refusal"} {
-		for at := range all[name].sample {
-			changed := slices.Clone(all[name].sample)
-			changed[at] ^= 1 << (at % 8)
-			if _, err := all[name].again(changed); err == nil {
-				t.Errorf("byte %d of a %s changed unnoticed", at, name)
-			}
+func TestNoByteOfARefusalCanChange(t *testing.T) {
+	m := messages()["refusal"]
+	for at := range m.sample {
+		changed := slices.Clone(m.sample)
+		changed[at] ^= 1 << (at % 8)
+		if _, err := m.again(changed); err == nil {
+			t.Errorf("byte %d changed unnoticed", at)
 		}
 	}
 	if _, err := protocol.CheckRefusal(town().Manifest, 0, refusal.Sign(town().Signer(1, 0)), nil); err == nil {
 		t.Error("another office's refusal counts")
-	}
-}
-
-func TestVoidNeedsAMajorityOfItsOfficeForItsRun(t *testing.T) {
-	run := shuffle.RunID{7}
-	for name, forge := range map[string]func(v *protocol.Void){
-		"another run":    func(v *protocol.Void) { *v = void(shuffle.RunID{8}) },
-		"another office": func(v *protocol.Void) { v.Statement = town().Majority(1, record.PurposeOutcome, v.Statement.Body) },
-		"one replica":    func(v *protocol.Void) { v.Statement.Signatures = v.Statement.Signatures[:1] },
-		"one, twice":     func(v *protocol.Void) { v.Statement.Signatures[1] = v.Statement.Signatures[0] },
-		"a replica as the relay": func(v *protocol.Void) {
-			v.By.Signature = town().Signer(0, 0).Sign(protocol.PurposeCountersign, v.Statement.Body)
-		},
-	} {
-		v := void(run)
-		forge(&v)
-		if _, err := protocol.OpenVoid(town().Manifest, 0, run, v.Append(nil), nil); err == nil {
-			t.Errorf("a void by %s counts", name)
-		}
 	}
 }
 
@@ -164,7 +127,8 @@ func TestJoinIsSignedForItsOfficeLanesAndKey(t *testing.T) {
 	}
 	for name, change := range map[string]func(j *protocol.Join){
 		"lanes":   func(j *protocol.Join) { j.Lanes = 3 },
-		"pad key": func(j *protocol.Join) { j.Pad[0] ^= 1 },
+		"pad key": func(j *protocol.Join) { j.Offer.Pad[0] ^= 1 },
+		"promise": func(j *protocol.Join) { j.Offer.Promise[0] ^= 1 },
 		"salt":    func(j *protocol.Join) { j.Salt[0] ^= 1 },
 	} {
 		j := join()
@@ -177,31 +141,28 @@ func TestJoinIsSignedForItsOfficeLanesAndKey(t *testing.T) {
 // One such key would make a whole roster unreadable.
 func TestPadKeyOfSmallOrderIsRefused(t *testing.T) {
 	j := join()
-	j.Pad = sig.ExchangeKey{1}
+	j.Offer.Pad = sig.ExchangeKey{1}
 	_, inJoin := protocol.ParseJoin(body(j.Frame()))
-	if _, asNext := protocol.ParseVector(body(protocol.Vector{Next: j.Pad}.Frame())); inJoin == nil || asNext == nil {
+	if _, asNext := protocol.ParseAnswer(body(protocol.Answer{Next: &j.Offer}.Frame())); inJoin == nil || asNext == nil {
 		t.Fatalf("in a join it gives %v, and as the next key %v", inJoin, asNext)
 	}
 }
 
 func TestLargestFramesFitTheirLimits(t *testing.T) {
 	f, all := town(), ^federation.Lanes(0)
-	header := shuffle.Header{Lanes: all, Size: federation.MaxBatch}
-	vector := shuffle.Vector{
-		Lanes: all, Seeds: make([]shuffle.Seed, 24), Data: make([]byte, header.VectorSize()),
+	largest := federation.Manifest{Mixing: federation.Mixing{Largest: federation.MaxBatch}}
+	answer := shuffle.Answer{
+		Lanes: all, Vector: make([]byte, shuffle.VectorSize(&largest, all)+federation.MaxLanes*len(shuffle.Commitment{})), // with room for those
 		Deposit: make([]byte, sig.SealOverhead+32+federation.MaxLanes*(elgamal.BallotSize(elgamal.MaxChoices)+sig.SealOverhead)),
 	}
-	signed := vector.Sign(f.Manifest, 0, new(f.Credentials[0][0].Key()))
-	must.Get(shuffle.ParseVector(signed))
-	mixed := protocol.Mixed{
-		Mixed: shuffle.Mixed{Members: shuffle.AllPlaces(federation.MaxBatch)},
-		Receipts: &record.Receipts{
-			Bundle:     record.Bundle{Leaves: make([]merkle.Hash, federation.MaxLanes*federation.MaxBatch)},
-			Signatures: make([]federation.ReplicaSignature, federation.MaxReplicas),
-		},
+	signed := answer.Sign(f.Manifest, 0, new(f.Credentials[0][0].Key()))
+	receipts := &record.Receipts{
+		Bundle:     record.Bundle{Members: shuffle.AllPlaces(federation.MaxBatch), Leaves: make([]merkle.Hash, federation.MaxLanes*federation.MaxBatch)},
+		Signatures: make([]federation.ReplicaSignature, federation.MaxReplicas),
 	}
 	for limit, frame := range map[int][]byte{
-		protocol.MaxFirstFrame: new(join()).Frame(), protocol.MaxVoterFrame: protocol.Vector{Body: signed}.Frame(), protocol.MaxServerFrame: mixed.Frame(),
+		protocol.MaxFirstFrame: new(join()).Frame(), protocol.MaxVoterFrame: protocol.Answer{Next: new(join().Offer), Body: signed}.Frame(),
+		protocol.MaxServerFrame: protocol.ReceiptsFrame(receipts),
 	} {
 		if len(frame) > limit {
 			t.Errorf("a frame of kind %d has %d bytes, over the limit of %d", frame[0], len(frame), limit)

@@ -63,7 +63,7 @@ func TestTheSealIgnoresTheOrderOfArrival(t *testing.T) {
 			for _, j := range rng.Perm(3) {
 				parts = append(parts, record.CheckBallots(key, []elgamal.Ballot{elgamal.Ballot(runs[i][j].Encrypted)}))
 			}
-			stored := new(box.Admit(parts...)).Append(nil)
+			stored := new(box.Admit(func(sig.PublicKey) bool { return true }, parts...)).Append(nil)
 			box.Save(recordtest.Batch(fed, town, runs[i][0].Run, runs[i]...), record.ReadIntake(wire.NewReader(stored)))
 			clear(stored)
 		}

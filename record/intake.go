@@ -41,9 +41,9 @@ type Intake struct {
 }
 
 // Admit returns what the box would save of one batch's ballots: the first of each
-// token, unless the box has a ballot of that token already. The intake is good until
+// token that is issued, unless the box has a ballot of that token already. The intake is good until
 // the box saves another.
-func (b *Box) Admit(parts ...Checked) Intake {
+func (b *Box) Admit(issued func(token sig.PublicKey) bool, parts ...Checked) Intake {
 	var ballots []elgamal.Ballot
 	sums := []elgamal.Sum{b.sum}
 	for _, part := range parts {
@@ -52,7 +52,7 @@ func (b *Box) Admit(parts ...Checked) Intake {
 	all := len(ballots)
 	slices.SortStableFunc(ballots, func(x, y elgamal.Ballot) int { return bytes.Compare(x[:tokenSize], y[:tokenSize]) })
 	ballots = slices.CompactFunc(ballots, func(x, y elgamal.Ballot) bool { return markOf(x.Token()) == markOf(y.Token()) })
-	ballots = slices.DeleteFunc(ballots, func(x elgamal.Ballot) bool { return b.tokens.Has(x.Token()) })
+	ballots = slices.DeleteFunc(ballots, func(x elgamal.Ballot) bool { return !issued(x.Token()) || b.tokens.Has(x.Token()) })
 	if len(ballots) < all {
 		sums = sums[:1]
 		for _, ballot := range ballots {

@@ -16,26 +16,27 @@ import (
 // PurposeReceipt labels the replicas' signatures on a bundle's body.
 const PurposeReceipt sig.Purpose = "receipt"
 
-// bundleVersion is that of a bundle's body. Version 1 named no run.
-const bundleVersion = 2
+// bundleVersion is that of a bundle's body. Version 1 named no run, and 2 no members.
+const bundleVersion = 3
 
 // A Bundle is the ballots that one run saved. A majority signs the root of their
 // Merkle tree once, which makes a receipt for each of them.
 type Bundle struct {
-	Run   shuffle.RunID
-	Lanes federation.Lanes // those that the run issued
+	Run     shuffle.RunID
+	Lanes   federation.Lanes // those that the run issued
+	Members shuffle.Places   // the positions whose ballots it should have
 	// Leaves are sorted and distinct, so they tell nothing of the order of the ballots.
 	Leaves []merkle.Hash
 }
 
 // NewBundle returns the bundle of the given ballots.
-func NewBundle(run shuffle.RunID, lanes federation.Lanes, ballots ...Ballot) Bundle {
+func NewBundle(run shuffle.RunID, lanes federation.Lanes, members shuffle.Places, ballots ...Ballot) Bundle {
 	leaves := make([]merkle.Hash, len(ballots))
 	for i := range ballots {
 		leaves[i] = ballots[i].leaf()
 	}
 	slices.SortFunc(leaves, compareHashes)
-	return Bundle{run, lanes, slices.Compact(leaves)}
+	return Bundle{run, lanes, members, slices.Compact(leaves)}
 }
 
 func compareHashes(a, b merkle.Hash) int { return bytes.Compare(a[:], b[:]) }
@@ -46,7 +47,7 @@ func (b *Bundle) Body() []byte { return b.body(merkle.New(b.Leaves)) }
 func (b *Bundle) body(tree *merkle.Tree) []byte {
 	root := tree.Root()
 	body := append(wire.AppendU32([]byte{bundleVersion}, tree.Len()), root[:]...)
-	return wire.AppendU32(append(body, b.Run[:]...), int(b.Lanes))
+	return b.Members.Append(wire.AppendU32(append(body, b.Run[:]...), int(b.Lanes)))
 }
 
 // A bundleBody is what Body encodes.
@@ -61,9 +62,12 @@ func readBundleBody(r *wire.Reader) (b bundleBody) {
 	version := r.VersionUpTo(bundleVersion)
 	b.size = r.U32()
 	r.Fill(b.root[:])
-	if version == bundleVersion {
+	if version >= 2 {
 		r.Fill(b.run[:])
 		b.lanes = federation.Lanes(r.U32())
+	}
+	if version >= 3 {
+		shuffle.ReadPlaces(r)
 	}
 	return b
 }
@@ -83,13 +87,13 @@ func LanesOfBundle(body []byte) (shuffle.RunID, federation.Lanes, error) {
 // Append appends the bundle with all its leaves.
 func (b *Bundle) Append(to []byte) []byte {
 	to = wire.AppendU32(append(slices.Grow(to, 256+len(b.Leaves)*len(merkle.Hash{})), b.Run[:]...), int(b.Lanes))
-	return wire.AppendList(to, b.Leaves, func(to []byte, leaf merkle.Hash) []byte { return append(to, leaf[:]...) })
+	return wire.AppendList(b.Members.Append(to), b.Leaves, func(to []byte, leaf merkle.Hash) []byte { return append(to, leaf[:]...) })
 }
 
 // ReadBundle reads what Append wrote.
 func ReadBundle(r *wire.Reader) (b Bundle) {
 	r.Fill(b.Run[:])
-	b.Lanes = federation.Lanes(r.U32())
+	b.Lanes, b.Members = federation.Lanes(r.U32()), shuffle.ReadPlaces(r)
 	b.Leaves = wire.ReadList(r, federation.MaxLanes*federation.MaxBatch, func(r *wire.Reader) (leaf merkle.Hash) {
 		r.Fill(leaf[:])
 		return leaf

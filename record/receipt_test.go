@@ -10,8 +10,6 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/base/must"
-	"referendum/merkle"
-	"referendum/protocol"
 	"referendum/record"
 	"referendum/record/recordtest"
 	"referendum/shuffle"
@@ -22,7 +20,7 @@ import (
 func casts(n int) []record.Ballot { return trueBallots(1, n) }
 
 func bundleOf(casts []record.Ballot) *record.Bundle {
-	return new(record.NewBundle(shuffle.RunID{1}, federation.Lane(0), casts...))
+	return new(record.NewBundle(shuffle.RunID{1}, federation.Lane(0), shuffle.AllPlaces(30), casts...))
 }
 
 func receiptsOf(casts []record.Ballot) *record.Receipts {
@@ -109,16 +107,6 @@ func TestOnlyTheCastsOfABundleHaveReceipts(t *testing.T) {
 	}
 }
 
-func TestTheLargestReceiptsFitOneFrame(t *testing.T) {
-	x := protocol.Mixed{Mixed: shuffle.Mixed{Members: shuffle.AllPlaces(federation.MaxBatch)}, Receipts: &record.Receipts{
-		Bundle:     record.Bundle{Leaves: make([]merkle.Hash, federation.MaxLanes*federation.MaxBatch)},
-		Signatures: make([]federation.ReplicaSignature, federation.MaxReplicas),
-	}}
-	if size := len(x.Frame()); size > protocol.MaxServerFrame {
-		t.Errorf("a frame of %d bytes", size)
-	}
-}
-
 func TestAnEnvelopeOpensOnlyAtItsOwnOfficeAndReferendum(t *testing.T) {
 	gateway, ballot := sig.NewExchange([32]byte{9}), casts(1)[0]
 	envelope := ballot.Envelope(manifest, town, sig.NewSealer(random(1), gateway.Public))
@@ -158,20 +146,6 @@ func TestAnOutcomeReadsAsItWasWritten(t *testing.T) {
 		if got, err := record.ParseOutcome(want.Encode()); err != nil || !reflect.DeepEqual(got, want) {
 			t.Errorf("read %+v, %v; want %+v", got, err, want)
 		}
-	}
-}
-
-func TestAVoidCannotBeAltered(t *testing.T) {
-	run, relay := shuffle.RunID{1}, manifest.Offices[town].Relays[0]
-	body := protocol.VoidBody(run)
-	by := shuffle.SignAsRelay(fed.Signer(relay.Office, relay.Replica), town, protocol.PurposeCountersign, body)
-	signed := protocol.Void{Statement: fed.Majority(town, record.PurposeOutcome, body), By: &by}.Append(nil)
-	refusesEveryChange(t, signed, func(b []byte) error {
-		_, err := protocol.OpenVoid(manifest, town, run, b, nil)
-		return err
-	})
-	if _, err := protocol.OpenVoid(manifest, province, run, signed, nil); err == nil {
-		t.Error("another office's void passed")
 	}
 }
 

@@ -5,247 +5,182 @@ import (
 	"slices"
 	"testing"
 
-	"referendum/federation"
 	"referendum/internal/base/must"
-	"referendum/record/recordtest"
+	"referendum/internal/lab/cheat"
 	"referendum/shuffle"
 	"referendum/shuffle/shuffletest"
 	"referendum/sig"
 )
 
-// Each test here plays an attack on the escrows, the deposits or the spare. Its
-// control takes away the one thing that stops the attack, and shows it succeed.
+// Each test here has an office, a relay or voters who lie, and a control that shows
+// what they would gain but for the one check that stops them.
 
-const victim, colluder = 10, 11
-
-func TestCuriousRelayGetsNoMembersEscrow(t *testing.T) {
-	b := newBatch(30)
-	member, missing := overhear(b.Seats[victim]), overhear(b.Seats[2])
-	end := play(t, b, []int{1}, []int{2})
-	seen := slices.Concat(b.Request, end.Transcript, end.Spare.Append(nil))
-	if bytes.Contains(seen, member.commit.Escrow[:32]) || bytes.Contains(seen, member.commit.Escrow[32:]) {
-		t.Fatal("the relay sees a member's escrow")
+// redeposit seals a seat's own envelopes with any pad secret, or other envelopes.
+func redeposit(b *shuffletest.Batch, a *shuffle.Answer, pad [32]byte, envelopes ...shuffle.Envelope) {
+	for lane := range a.Lanes.All() {
+		if len(envelopes) < a.Lanes.Len() {
+			envelopes = append(envelopes, b.Seats[a.Place].Stakes[lane].Envelope())
+		}
 	}
-	if !bytes.Contains(seen, missing.commit.Escrow[:]) {
-		t.Fatal("the search misses the escrow that the relay does get")
-	}
-
-	pad, ok := b.Secrets.OpenEscrow(b.Roster, member.commit.Escrow, victim, b.Seats[victim].Credential.Public())
-	if !ok || !bytes.Contains(end.Transcript, member.vector.Data) || b.Roster.Unmask(victim, pad, member.vector.Data) != tagOf(b, victim) {
-		t.Fatal("control: with the escrow and the transcript, the relay should have the tag")
-	}
+	b.Run.Redeposit(a, sig.NewSealer(random(), b.Draft.Key.Mix), pad, envelopes)
 }
 
-func TestJunkDepositWithTheVictimsKeyOpensNothing(t *testing.T) {
-	for name, jammed := range map[string]bool{"in a run that is mixed": false, "in one that is jammed": true} {
-		t.Run(name, func(t *testing.T) {
-			b := newBatch(30)
-			heard := overhear(b.Seats[victim])
-			var junk []byte
-			rewrite(b.Seats[colluder], nil, func(v *shuffle.Vector) {
-				junk, v.Contents, v.Deposit = heard.vector.Deposit, heard.vector.Contents, heard.vector.Deposit
-			})
-			if jammed {
-				b.Seats[0].Cheat(shuffle.WrongVector)
-			}
-			check(t, b.Commit())
-			check(t, b.Vector())
-			answer := must.Get(b.Mix())
-			if b.Run.Members() != shuffle.Without(shuffle.AllPlaces(30), colluder) || jammed != (answer.Jammed != nil) {
-				t.Fatal("the copy should cost the colluder its place, and change nothing else")
-			}
-			opens := func(said []byte) bool {
-				for at := 0; at+32 <= len(said); at++ {
-					if word := [32]byte(said[at:]); heard.vector.OpensDeposit(word) || sig.Clamp(word) == sig.Clamp(b.Secrets.MixPair().Secret) {
-						return true
-					}
-				}
-				return false
-			}
-			said := slices.Concat(answer.Mixed, answer.Jammed)
-			if opens(said) {
-				t.Fatal("the relay's answer opens the victim's deposit")
-			}
-			if proof := b.Secrets.MixPair().CipherOf(junk); !opens(append(said, proof[:]...)) {
-				t.Fatal("control: a proof that the copy is junk should open the victim's deposit")
-			}
-		})
+// steal makes the stake of place 0 bring the batch's sum to tokens of its own.
+func steal(t *testing.T, b *shuffletest.Batch) (own []shuffle.Tag) {
+	t.Helper()
+	var stakes []*shuffle.Stake
+	var honest []shuffle.Tag
+	for place := range b.Seats {
+		stakes, honest, own = append(stakes, stakeOf(b, place)), append(honest, tagOf(b, place)), append(own, shuffle.Tag{0: 1, 1: byte(place)})
 	}
+	stakes[0].AddTags(own, honest)
+	stakes[0].Recommit()
+	if p, ok := shuffle.Solves(stakes); !ok || !p.IsRoot(own[1]) || p.IsRoot(honest[1]) {
+		t.Fatal("the thief's slip should own the batch")
+	}
+	return own
 }
 
-// The leader seats the victim's pad key at the colluder's place too, so that the
-// escrow would give the right key.
-func TestVictimsEscrowDoesNotOpenAtAnotherPlace(t *testing.T) {
-	b := newBatch(30)
-	pad := b.Roster.Pads[victim]
-	reseat(b, map[int]sig.ExchangeKey{colluder: pad})
-	s := b.Seats[victim]
-	body := must.Get(s.Commit(b.Roster.Encode(), s.Wants, s.Cast))
-	check(t, b.Run.AddCommit(victim, body))
-	copied := must.Get(shuffle.ParseCommit(body))
-	copied.Place = colluder
-	check(t, b.Run.AddCommit(colluder, copied.Sign(&b.Seats[colluder].Credential)))
-	checkVerdict(t, b, jam(t, b, []int{victim, colluder}, []int{colluder}), map[int]shuffle.Offence{colluder: shuffle.WrongEscrow})
-
-	if _, ok := b.Secrets.OpenEscrow(b.Roster, copied.Escrow, colluder, s.Credential.Public()); ok {
-		t.Fatal("the escrow opens if the leader gives the victim's credential for that place")
+// Office, relay and one voter see all the other answers, and then choose the last commitment.
+func TestTheLastVoterCannotReplaceABatchsTokens(t *testing.T) {
+	control := newBatch(22, 0)
+	own := steal(t, control)
+	if end, err := control.Play(); err != nil || !end.Polynomials[0].IsRoot(own[5]) {
+		t.Fatalf("control: a thief who knew the tags before it promised should own the batch (%v)", err)
 	}
-	if opened, ok := b.Secrets.OpenEscrow(b.Roster, copied.Escrow, victim, s.Credential.Public()); !ok || opened.Public != b.Roster.Pads[colluder] {
-		t.Fatal("control: but for its place, the escrow should pass as the colluder's")
-	}
-}
 
-func TestLeaderCannotFrameAVoterWithAnotherEscrow(t *testing.T) {
-	b := newBatch(30)
-	check(t, b.Commit())
-	b.Run.SwapEscrow(victim, shuffle.Escrow{9})
-	check(t, b.Vector(victim))
-	_, evidence, err := b.Run.Jammed(must.Get(b.Mix()).Jammed)
+	b := newBatch(22, 0)
+	check(t, b.Answer(0))
+	thief, signer := b.Seats[0], town().Signer(0, 0)
+	steal(t, b)
+	thief.Join()
+	// It answers a roster that has its new pad key, and moves that answer to the true run.
+	draft := *b.Draft
+	draft.Offers = slices.Concat([]shuffle.Offer{thief.Offer()}, draft.Offers[1:])
+	body, _, err := thief.Answer(shuffle.NewRun(signer, town().Rolls[0], &draft).Roster().Encode(), thief.Wants)
 	check(t, err)
-	_, err = shuffle.Blame(town().Manifest, evidence)
-	want(t, err, shuffle.ErrInvalid)
-
-	// Control: the same escrow names the voter once it has the voter's signature.
-	b = newBatch(30)
-	rewrite(b.Seats[victim], func(c *shuffle.Commit) { c.Escrow = shuffle.Escrow{9} }, nil)
-	checkVerdict(t, b, jam(t, b, nil, []int{victim}), map[int]shuffle.Offence{victim: shuffle.WrongEscrow})
+	a := must.Get(shuffle.ParseAnswer(body))
+	a.Run = b.Invite().Run
+	want(t, shuffle.NewRun(signer, town().Rolls[0], b.Draft).Add(0, thief.Wants, a.Sign(town().Manifest, 0, &thief.Credential)), shuffle.ErrInvalid)
+	b.Run.Admit(a, true)
+	if _, err := checkTranscript(b.Run.ForgeTranscript(b.Relay, stakesOf(b))); err == nil {
+		t.Fatal("a transcript stands whose roster had another promise")
+	}
 }
 
-// resigned returns a run's spare as its relay could sign it, with any envelopes and checksums.
-func resigned(b *shuffletest.Batch, end shuffletest.End, checksums sig.Digest, lanes [][]shuffle.Envelope) *shuffle.Spare {
-	return shuffle.NewSpare(b.Relay, 0, end.Spare.Mixed, checksums, lanes, random())
+// An office that has seen a commitment could seat its voter again, beside such a thief.
+func TestAStakeAnswersOneRoster(t *testing.T) {
+	b := newBatch(22)
+	s := b.Seats[0]
+	answerOf(b, 0)
+	second := func() error {
+		s.Join()
+		b.Draft, b.Run = nil, nil
+		_, _, err := s.Answer(b.Invite().Encode(), s.Wants)
+		return err
+	}
+	want(t, second(), shuffle.ErrOutOfTurn)
+	s.Stakes[0].Forget()
+	want(t, second(), shuffle.ErrOutOfTurn)
+	s.Stakes[1].Forget()
+	check(t, second())
 }
 
-// A run that the office has read must not be void, or its rerun could be subtracted from it.
-func TestNoVoterCanSpoilASpare(t *testing.T) {
+// A leader can call a member missing whose vector it has, and so work out its tag.
+func TestAVoterWhoIsCalledMissingGetsNoToken(t *testing.T) {
 	b := newBatch(30, 0)
-	rewrite(b.Seats[colluder], nil, func(v *shuffle.Vector) { v.Deposit = append(v.Deposit, junk(1)[0]...) })
-	if _, err := b.Play(nil, nil); err == nil || b.Run.Members().Has(colluder) {
-		t.Fatal("a deposit with a second envelope was taken")
+	b.Join()
+	pad := b.Seats[4].PadPair()
+	late := must.Get(shuffle.ParseAnswer(answerOf(b, 4)))
+	end := play(t, b, []int{4})
+	if tag := b.Run.Unmask(4, &pad, late.Vector); tag != tagOf(b, 4) || end.Polynomials[0].IsRoot(tag) {
+		t.Fatal("the late vector should open, to a tag that was not issued")
 	}
-
-	b = newBatch(30, 0)
-	rewrite(b.Seats[colluder], nil, func(v *shuffle.Vector) {
-		b.Roster.Redeposit(v, sig.NewSealer(random(), b.Roster.Keys.Mix), junk(1))
-	})
-	checkVerdict(t, b, jam(t, b, nil, nil), map[int]shuffle.Offence{colluder: shuffle.WrongVector})
-
-	// Control: had the relay mixed that deposit unchecked, the office would find out only with the key.
-	b = newBatch(30, 0)
-	end := play(t, b, nil, nil)
-	lanes := must.Get(end.Spare.Open(town().Manifest, 0, b.Key(end.Spare)))
-	lanes[0][0] = junk(1)[0]
-	unchecked := resigned(b, end, end.Checksums(), lanes)
-	check(t, unchecked.Check(town().Manifest, 0, &end.Result))
-	_, err := unchecked.Open(town().Manifest, 0, b.Key(unchecked))
-	want(t, err, shuffle.ErrFalseSpare)
-}
-
-func TestFalseKeyIsNotTakenForAFalseSpare(t *testing.T) {
-	b := newBatch(20)
-	spare := play(t, b, nil, nil).Spare
-	key := b.Key(spare)
-	if key[0] ^= 1; spare.Fits(key) {
-		t.Fatal("a false key fits")
+	b.Run.Admit(late, false)
+	if _, err := checkTranscript(b.Run.ForgeTranscript(town().Signer(0, 0), stakesOf(b))); err == nil {
+		t.Fatal("the office made it a member after all")
 	}
-	// Control: used unchecked, that key would convict an honest relay.
-	_, err := spare.Open(town().Manifest, 0, key)
-	want(t, err, shuffle.ErrFalseSpare)
-}
-
-func TestEachRelayUnwrapsTheKeyForThatOfficeOnly(t *testing.T) {
-	b := newBatch(20)
-	spare := play(t, b, nil, nil).Spare
-	relays := town().Manifest.Offices[0].Relays
-	for position, id := range relays {
-		own := town().Secrets[id.Office][id.Replica].Key.Exchange()
-		if key, ok := spare.Unwrap(0, position, &own); !ok || key != b.Key(spare) {
-			t.Errorf("relay %d has no key", position)
-		}
-		for _, other := range [][2]int{{1, position}, {0, (position + 1) % len(relays)}, {0, len(relays)}} {
-			if _, ok := spare.Unwrap(other[0], other[1], &own); ok {
-				t.Errorf("relay %d has a key as relay %d of office %d", position, other[1], other[0])
-			}
-		}
+	if result, err := checkTranscript(b.Run.ForgeTranscript(b.Relay, stakesOf(b))); err != nil || !result.Polynomials[0].IsRoot(tagOf(b, 4)) {
+		t.Fatalf("control: with the relay's signature it should be (%v)", err)
 	}
 }
 
-// The second lane has the floor, until the victim drops out. Its voters will run again with the victim.
-func TestLaneBelowTheFloorCannotBeSubtractedFromItsRerun(t *testing.T) {
-	noes := func(size int, noVector ...int) (count, ballotsRead int) {
-		b := newBatch(30)
-		b.Seats[victim].Choice = 1
-		for _, s := range b.Seats[size:] {
-			s.Wants = federation.Lane(0)
-		}
-		for _, lane := range ballots(t, b, play(t, b, nil, noVector))[1:] {
-			for _, cast := range lane {
-				count, ballotsRead = count+recordtest.Decrypt(town(), recordtest.KeySet(town(), 0), cast), ballotsRead+1
-			}
-		}
-		return count, ballotsRead
-	}
-	if _, read := noes(20, victim); read != 0 {
-		t.Fatalf("the office read %d ballots that will be cast again", read)
-	}
-	without, read := noes(21, victim)
-	if with, _ := noes(21); read != 20 || with-without != 1 {
-		t.Fatal("control: two readable runs that differ by the victim should give its choice")
+// With two replies that differ by one voter, or one of each kind, an office could link.
+func TestARunKeyGivesOneFinalReply(t *testing.T) {
+	b := newBatch(30, 0)
+	check(t, b.Answer())
+	kept, smaller := b.Secret.Clone(), must.Get(shuffle.NewMix(town().Manifest, 0, b.Run.ForgeRequest(3)))
+	must.Get(b.Mix())
+	_, err := smaller.Reply(b.Relay, b.Secret)
+	want(t, err, shuffle.ErrInvalid)
+	if must.Get(smaller.Reply(b.Relay, kept)).Mixed == nil {
+		t.Fatal("control: the secret should open the smaller batch")
 	}
 }
 
-// A leader that crashes before the hold has read nothing, so the rerun may differ.
-func TestOfficeSeesNoEnvelopeBeforeItHasTheKey(t *testing.T) {
-	b := newBatch(20)
-	heard := overhear(b.Seats[victim])
-	end := play(t, b, nil, nil)
-	if bytes.Contains(slices.Concat(heard.vector.Deposit, b.Request, end.Transcript, end.Spare.Append(nil)), heard.envelopes[0][:32]) {
-		t.Fatal("an envelope travels in the clear")
+func TestASecondRequestOnlyRemovesMembers(t *testing.T) {
+	b := newBatch(30, 0)
+	b.Seats[0].Cheat(cheat.SpoiltDeposit)
+	check(t, b.Answer())
+	reply := func(missing ...int) (shuffle.Reply, error) {
+		return must.Get(shuffle.NewMix(town().Manifest, 0, b.Run.ForgeRequest(missing...))).Reply(b.Relay, b.Secret)
 	}
-	if key := b.Key(end.Spare); bytes.Contains(end.Spare.Append(nil), key[:]) || !bytes.Contains(slices.Concat(must.Get(end.Spare.Open(town().Manifest, 0, key))[0]...), heard.envelopes[0]) {
-		t.Fatal("control: the key, which the spare does not show, should give the envelope")
+	if must.Get(reply(5)).Spoilt.Len() != 1 {
+		t.Fatal("the deposit is not spoilt")
+	}
+	_, err := reply(0)
+	want(t, err, shuffle.ErrInvalid)
+	if must.Get(reply(0, 5)).Mixed == nil {
+		t.Fatal("the smaller batch is not mixed")
 	}
 }
 
+// If all envelopes but one were junk, a village's total would be that voter's choice.
 func TestRelayCannotSwapEnvelopes(t *testing.T) {
-	b := newBatch(30)
-	end := play(t, b, nil, nil)
-	for name, swap := range map[string]func(lanes [][]shuffle.Envelope){
-		"one for junk":         func(lanes [][]shuffle.Envelope) { lanes[1][29][100] ^= 1 },
-		"one for a copy":       func(lanes [][]shuffle.Envelope) { lanes[0][0] = lanes[0][1] },
-		"two across the lanes": func(lanes [][]shuffle.Envelope) { lanes[0][0], lanes[1][0] = lanes[1][0], lanes[0][0] },
+	b, m := newBatch(22), town().Manifest
+	check(t, b.Answer())
+	reply := must.Get(b.Mix()).Mixed
+	issue := must.Get(b.Run.Clone().Mixed(reply))
+	first, second := issue.Envelopes[0], issue.Envelopes[1]
+	for name, swapped := range map[string][][]shuffle.Envelope{
+		"junk":              {first, slices.Concat(second[1:], [][]byte{make([]byte, len(second[0]))})},
+		"a copy":            {slices.Concat(first[1:], first[1:2]), second},
+		"of the other lane": {second, first},
 	} {
-		t.Run(name, func(t *testing.T) {
-			lanes := must.Get(end.Spare.Open(town().Manifest, 0, b.Key(end.Spare)))
-			swap(lanes)
-			spare := resigned(b, end, end.Checksums(), lanes)
-			_, err := spare.Open(town().Manifest, 0, b.Key(spare))
-			want(t, err, shuffle.ErrFalseSpare)
-
-			spare = resigned(b, end, shuffle.ChecksumsOf(end.Run, spare.Lanes, lanes), lanes)
-			want(t, spare.Check(town().Manifest, 0, &end.Result), shuffle.ErrInvalid)
-			if _, err := spare.Open(town().Manifest, 0, b.Key(spare)); err != nil {
-				t.Fatal("control: but for the voters' checksums, the swap should pass")
-			}
-		})
+		forged := slices.Concat(reply[:len(reply)-2*len(bytes.Join(first, nil))], bytes.Join(slices.Concat(swapped...), nil))
+		if _, err := b.Run.Clone().Mixed(forged); err == nil || issue.Holds(m, swapped) {
+			t.Errorf("%s passes", name)
+		}
 	}
-
-	lanes := must.Get(end.Spare.Open(town().Manifest, 0, b.Key(end.Spare)))
-	short := resigned(b, end, end.Checksums(), [][]shuffle.Envelope{lanes[0][1:], lanes[1]})
-	want(t, short.Check(town().Manifest, 0, &end.Result), shuffle.ErrInvalid)
-	other := town().Manifest.Offices[0].Relays[1]
-	b.Relay = town().Signer(other.Office, other.Replica)
-	want(t, resigned(b, end, end.Checksums(), lanes).Check(town().Manifest, 0, &end.Result), shuffle.ErrInvalid)
+	slices.Reverse(first)
+	if !issue.Holds(m, issue.Envelopes) {
+		t.Fatal("control: the order should not matter")
+	}
 }
 
-// A search for other envelopes with the same sum is hard only because all 24 elements must agree.
-func TestEveryElementOfAChecksumCounts(t *testing.T) {
-	if shuffle.ChecksumSize != 24*16 {
-		t.Fatalf("a checksum has %d bytes", shuffle.ChecksumSize)
+// With one member more than a slip has spare powers, any sum would decode.
+func TestNobodyTakesABatchOverTheLargest(t *testing.T) {
+	b := newBatch(town().Manifest.Mixing.Largest+1, 0)
+	_, _, err := b.Seats[0].Answer(b.Invite().Encode(), 1)
+	want(t, err, shuffle.ErrInvalid)
+	_, err = shuffle.NewMix(town().Manifest, 0, b.Run.ForgeRequest())
+	want(t, err, shuffle.ErrInvalid)
+	_, err = checkTranscript(b.Run.ForgeTranscript(b.Relay, nil))
+	want(t, err, shuffle.ErrInvalid)
+}
+
+func TestALaneBelowTheFloorShowsNothing(t *testing.T) {
+	b := newBatch(22)
+	for _, s := range b.Seats[1:] {
+		s.Wants = 1
 	}
-	for at := 0; at < shuffle.ChecksumSize; at += 16 {
-		b := newBatch(20, 0)
-		alterVector(b.Seats[0], func(data []byte) []byte { data[len(data)-1-at] ^= 1; return data })
-		jam(t, b, nil, nil)
+	check(t, b.Answer())
+	reply := must.Get(b.Mix()).Mixed
+	lone, tag := b.Seats[0].Stakes[1].Envelope(), b.Seats[0].Ballots[1].Tag(town().Manifest, 0)
+	if bytes.Contains(reply, lone) || bytes.Contains(reply, tag[:]) || bytes.Contains(b.Request, lone) {
+		t.Fatal("the office sees the lone voter's envelope or tag")
+	}
+	if !bytes.Contains(reply, b.Seats[0].Stakes[0].Envelope()) {
+		t.Fatal("control: it should see that of the issued lane")
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"referendum/internal/base/must"
 	"referendum/shuffle"
 	"referendum/shuffle/shuffletest"
+	"referendum/sig"
 )
 
 // city has the roll of an average office, and one referendum.
@@ -26,45 +27,46 @@ func cityBatch() *shuffletest.Batch {
 // BenchmarkMember times each step of one voter, who shares no work with another.
 func BenchmarkMember(b *testing.B) {
 	batch := cityBatch()
-	s, invitation := batch.Seats[0], batch.Roster.Encode()
-	joined := *s.Member
-	check(b, batch.Commit(10, 20))
-	b.Run("join", func(b *testing.B) {
+	invitation := batch.Invite().Encode()
+	s, stake := batch.Seats[0], stakeOf(batch, 0)
+	for name, memo := range map[string]*sig.Memo{"stake": nil, "simulated stake": memo} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				shuffle.NewStake(city().Manifest, shuffle.Tag{1: 1}, rand.Reader, memo).Enclose(stake.Envelope())
+			}
+		})
+	}
+	b.Run("answer", func(b *testing.B) {
 		for b.Loop() {
-			shuffle.NewMember(shuffle.MemberConfig{Manifest: city().Manifest, Credential: s.Credential, Rand: rand.Reader})
-		}
-	})
-	b.Run("commit", func(b *testing.B) {
-		for b.Loop() {
-			member := joined
-			s.Secrets, s.Ballots = nil, nil
-			b.ReportMetric(float64(len(must.Get(member.Commit(invitation, s.Wants, s.Cast)))), "sent-B")
+			member := *s.Member
+			stake.Forget()
+			answer, _, err := member.Answer(invitation, s.Wants)
+			check(b, err)
+			b.ReportMetric(float64(len(answer)), "sent-B")
 		}
 		b.ReportMetric(float64(len(invitation)), "received-B")
 	})
-	b.Run("vector", func(b *testing.B) {
-		for b.Loop() {
-			member := *s.Member
-			b.ReportMetric(float64(len(must.Get(member.Vector(batch.List)))), "sent-B")
-		}
-		b.ReportMetric(float64(len(batch.List)), "received-B")
-	})
 }
 
-// BenchmarkServers times the costly steps of a whole batch that loses two voters at each step.
+// BenchmarkServers times the costly steps of a whole batch that loses four voters.
 func BenchmarkServers(b *testing.B) {
-	batch, jammed, m := cityBatch(), cityBatch(), city().Manifest
-	end, err := batch.Play([]int{10, 20}, []int{30, 40})
-	check(b, err)
+	batch, jammed, m, absent := cityBatch(), cityBatch(), city().Manifest, []int{10, 20, 30, 40}
+	check(b, batch.Answer(absent...))
+	mix := func() []byte {
+		return must.Get(must.Get(shuffle.NewMix(m, 0, batch.Request)).Reply(batch.Relay, batch.Secret.Clone())).Mixed
+	}
+	reply := mix()
+	transcript := must.Get(batch.Run.Clone().Mixed(reply)).Transcript
 	jammed.Seats[0].Cheat(shuffle.WrongVector)
-	evidence := jam(b, jammed, []int{10, 20}, []int{30, 40})
+	evidence := jam(b, jammed, absent...)
 	for _, step := range []struct {
 		name  string
 		input []byte
 		do    func()
 	}{
-		{"mix", batch.Request, func() { must.Get(batch.Mix()) }},
-		{"transcript", end.Transcript, func() { must.Get(shuffle.CheckTranscript(m, 0, city().Rolls[0], end.Transcript)) }},
+		{"mix", batch.Request, func() { mix() }},
+		{"mixed", reply, func() { must.Get(batch.Run.Clone().Mixed(reply)) }},
+		{"transcript", transcript, func() { must.Get(shuffle.CheckTranscript(m, 0, city().Rolls[0], transcript)) }},
 		{"blame", evidence, func() { must.Get(shuffle.Blame(m, evidence)) }},
 	} {
 		b.Run(step.name, func(b *testing.B) {

@@ -1,6 +1,7 @@
 package shuffle
 
 import (
+	"fmt"
 	"slices"
 
 	"referendum/federation"
@@ -15,13 +16,15 @@ type Offence uint8
 const (
 	// WrongShare is dealing a false share of a pad key. Only runs of version 1 have shares.
 	WrongShare Offence = 1 + iota
-	// WrongSeed is giving a seed other than the one agreed with a neighbour.
+	// WrongSeed is giving a seed other than the one agreed with a neighbour, up to version 2.
 	WrongSeed
 	// WrongVector is sending anything but one tag's powers and one envelope's
 	// checksum in each of one's lanes, and zeros in the rest, under the agreed pads.
 	WrongVector
-	// WrongEscrow is committing an escrow that does not hold one's pad secret.
+	// WrongEscrow is committing an escrow that does not hold one's pad secret, in version 2.
 	WrongEscrow
+	// WrongCommitment is sending a well-formed vector that does not open one's commitments.
+	WrongCommitment
 )
 
 func (o Offence) String() string {
@@ -34,6 +37,8 @@ func (o Offence) String() string {
 		return "wrong vector"
 	case WrongEscrow:
 		return "wrong escrow"
+	case WrongCommitment:
+		return "wrong commitment"
 	}
 	return "no offence"
 }
@@ -49,6 +54,9 @@ type Verdict struct {
 	Office int
 	Run    RunID
 	Cheats []Cheat // by ascending place. If there is none, the run was not jammed by a voter
+	// Shown are the tags that the evidence ties to their voters, from version 3 on. The
+	// relay still has their envelopes, and must not get one counted through a friend.
+	Shown []Tag
 }
 
 // Blame judges the evidence that [Run.Jammed] returned. It is a pure function, which
@@ -57,54 +65,74 @@ type Verdict struct {
 // roster that it signed them for.
 func Blame(m *federation.Manifest, encoded []byte) (Verdict, error) {
 	r := wire.NewReader(encoded)
-	if r.VersionUpTo(version) == 1 {
+	switch v, err := readVersion(m, r); {
+	case err != nil:
+		return Verdict{}, fmt.Errorf("reading evidence: %w", err)
+	case v == 1:
 		return blameV1(m, r)
+	case v == 2:
+		return blameV2(m, r)
 	}
 	e, err := checkEvidence(m, r)
 	if err != nil {
 		return Verdict{}, err
 	}
-	pads := newKeyring(e.roster.Pads)
-	for place := range e.committed.All() {
-		p := &e.parts[place]
-		if pad, ok := p.escrow.open(&e.escrow, e.roster, place, p.credential); ok {
-			pads.opened[place] = pad
-		}
+	vectors := e.strip()
+	verdict := Verdict{Office: e.office, Run: e.run, Shown: e.tags(vectors), Cheats: e.name(vectors, WrongVector, (*part).wellFormed)}
+	// To open every commitment costs three times all the rest, and a batch waits for the
+	// verdict. A cheat who is passed over here has gained only what silence would have.
+	if verdict.Cheats == nil {
+		verdict.Cheats = e.name(vectors, WrongCommitment, (*part).opens)
 	}
-	pads.agreeAll()
-	v := Verdict{Office: e.office, Run: e.run}
-	for place := range e.committed.All() {
-		if offence := e.judge(&pads, place); offence != 0 {
-			v.Cheats = append(v.Cheats, Cheat{e.parts[place].credential, offence})
-		}
-	}
-	return v, nil
+	return verdict, nil
 }
 
-// judge returns the first offence of a place that committed, or zero.
-func (e *evidence) judge(pads *keyring, place int) Offence {
-	if pads.opened[place] == nil {
-		return WrongEscrow
+// strip returns each member's vector without its pads, by place.
+func (e *evidence) strip() []*vector {
+	e.pads.agreeAll()
+	vectors := make([]*vector, e.Size)
+	for place := range e.members.All() {
+		v := newVector(e.manifest, e.Lanes)
+		v.addBytes(e.parts[place].vector)
+		for _, other := range neighbours(place, e.Size) {
+			agreed, _ := e.pads.agreement(place, other)
+			v.removePad(e.run, place, other, agreed)
+		}
+		vectors[place] = v
 	}
-	if !e.members.Has(place) {
-		return 0
+	return vectors
+}
+
+// name returns the members who fail a test in any lane of the run.
+func (e *evidence) name(vectors []*vector, offence Offence, passes func(p *part, lane int, s slip) bool) (cheats []Cheat) {
+	lanes := slices.Collect(e.Lanes.All())
+	for place := range e.members.All() {
+		for i, lane := range lanes {
+			if p := &e.parts[place]; !passes(p, lane, vectors[place].slip(i)) {
+				cheats = append(cheats, Cheat{p.credential, offence})
+				break
+			}
+		}
 	}
-	p := &e.parts[place]
-	vector, ok := pads.strip(e.shape(e.run), e.committed, place, p.data, p.given)
-	if !ok {
-		return WrongSeed
+	return cheats
+}
+
+func (p *part) wellFormed(lane int, s slip) bool {
+	if !p.lanes.Has(lane) {
+		return !slices.ContainsFunc(s, func(a whole) bool { return a != whole{} })
 	}
-	hashes := p.opening.hashes
+	return s.wellFormed(p.opening.hashes[rank(p.lanes, lane)])
+}
+
+func (p *part) opens(lane int, s slip) bool { return !p.lanes.Has(lane) || s.opens(p.in(lane)) }
+
+func (e *evidence) tags(vectors []*vector) (tags []Tag) {
 	for i, lane := range slices.Collect(e.Lanes.All()) {
-		if p.lanes.Has(lane) {
-			ok = isPowers(vector.powers(i)) && slices.Equal(vector.checksum(i), checksumOf(hashes[0]))
-			hashes = hashes[1:]
-		} else {
-			ok = !slices.ContainsFunc(vector.lane(i), func(a element) bool { return a != element{} })
-		}
-		if !ok {
-			return WrongVector
+		for place := range e.members.All() {
+			if e.parts[place].lanes.Has(lane) {
+				tags = append(tags, Tag(vectors[place].slip(i).powers()[0].element().append(nil)))
+			}
 		}
 	}
-	return 0
+	return tags
 }

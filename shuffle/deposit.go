@@ -15,10 +15,44 @@ type Envelope = []byte
 
 // EnvelopeSize returns the size in bytes of a referendum's envelopes.
 func EnvelopeSize(m *federation.Manifest, referendum int) int {
-	if !m.TakesVoters() {
-		return 32 + 1 + 64 + 32 + sig.SealOverhead // a token, a plain choice, a signature and a salt
-	}
 	return elgamal.BallotSize(len(m.Referenda[referendum].Options)+1) + sig.SealOverhead
+}
+
+func envelopeHash(m *federation.Manifest, e Envelope) sig.Digest {
+	return sig.Hash(m.Hash, "envelope", e)
+}
+
+// An opening is what a relay shows of a deposit when its run is jammed: enough to
+// strip and check the member's vector, and nothing of its ballots.
+type opening struct {
+	pad    [32]byte     // the secret of the member's pad key
+	hashes []sig.Digest // of the envelopes, by ascending lane
+}
+
+// contents returns the hash that the member signs. The pad secret keeps the office
+// from matching envelopes to it.
+func (o *opening) contents(run RunID) sig.Digest { return sig.Hash(run, "contents", o.append(nil)) }
+
+func (o *opening) append(b []byte) []byte { return appendBlocks(append(b, o.pad[:]...), o.hashes) }
+
+func readOpening(r *wire.Reader, lanes federation.Lanes) (o opening) {
+	r.Fill(o.pad[:])
+	o.hashes = readBlocks(r, lanes.Len())
+	return o
+}
+
+// A deposit is a member's pad secret, and an envelope for each of its lanes.
+type deposit struct {
+	opening
+	envelopes []Envelope
+}
+
+func newDeposit(m *federation.Manifest, pad [32]byte, envelopes []Envelope) *deposit {
+	d := &deposit{opening{pad: pad}, envelopes}
+	for _, envelope := range envelopes {
+		d.hashes = append(d.hashes, envelopeHash(m, envelope))
+	}
+	return d
 }
 
 // envelopeSizes returns that of each of some of an office's lanes.
@@ -27,44 +61,6 @@ func envelopeSizes(m *federation.Manifest, office int, lanes federation.Lanes) (
 		sizes = append(sizes, EnvelopeSize(m, referendum))
 	}
 	return sizes
-}
-
-func envelopeHash(run RunID, lane int, e *Envelope) sig.Digest {
-	return sig.Hash(run, "envelope", wire.AppendU8(nil, lane), *e)
-}
-
-// An opening is what a relay shows of a deposit when its run is jammed: enough to
-// check the member's checksums, and nothing of its ballots.
-type opening struct {
-	salt   [32]byte     // without it, the office could match the envelopes to the signed hash
-	hashes []sig.Digest // of the envelopes, by ascending lane
-}
-
-// contents returns the hash that the member signs.
-func (o *opening) contents(run RunID) sig.Digest {
-	return sig.Hash(run, "contents", o.salt[:], appendBlocks(nil, o.hashes))
-}
-
-func (o *opening) append(b []byte) []byte { return appendBlocks(append(b, o.salt[:]...), o.hashes) }
-
-func readOpening(r *wire.Reader, lanes federation.Lanes) (o opening) {
-	r.Fill(o.salt[:])
-	o.hashes = readBlocks(r, lanes.Len())
-	return o
-}
-
-// A deposit is a member's envelopes, one for each of its lanes.
-type deposit struct {
-	opening
-	envelopes []Envelope
-}
-
-func newDeposit(run RunID, lanes federation.Lanes, salt [32]byte, envelopes []Envelope) *deposit {
-	d := &deposit{opening{salt: salt}, envelopes}
-	for lane := range lanes.All() {
-		d.hashes = append(d.hashes, envelopeHash(run, lane, &envelopes[len(d.hashes)]))
-	}
-	return d
 }
 
 func depositSize(m *federation.Manifest, office int, lanes federation.Lanes) int {
@@ -79,30 +75,16 @@ func depositContext(run RunID, place int) sig.Digest {
 	return sig.Hash(run, "deposit", wire.AppendU16(nil, place))
 }
 
-func depositHash(run RunID, sealed []byte) sig.Digest { return sig.Hash(run, "deposit hash", sealed) }
-
 func (d *deposit) seal(sealer sig.Sealer, run RunID, place int) []byte {
-	return sealer.Seal(depositContext(run, place), appendEnvelopes(slices.Clone(d.salt[:]), d.envelopes))
+	return sealer.Seal(depositContext(run, place), slices.Concat(append([][]byte{d.pad[:]}, d.envelopes...)...))
 }
 
-// openDeposit reports false unless a member's deposit holds what it signed for.
-func openDeposit(key *sig.Exchange, run RunID, place int, p *part, sizes []int) (*deposit, bool) {
-	plain, ok := key.Open(depositContext(run, place), p.deposit)
-	if !ok {
-		return nil, false
-	}
-	var envelopes []Envelope
+// parseDeposit takes apart the text of a deposit that has the size of its lanes.
+func parseDeposit(m *federation.Manifest, office int, lanes federation.Lanes, plain []byte) *deposit {
 	r := wire.NewReader(plain[32:])
-	for _, size := range sizes {
+	var envelopes []Envelope
+	for _, size := range envelopeSizes(m, office, lanes) {
 		envelopes = append(envelopes, r.Take(size))
 	}
-	d := newDeposit(run, p.lanes, [32]byte(plain), envelopes)
-	return d, d.contents(run) == p.contents
-}
-
-func appendEnvelopes(b []byte, envelopes []Envelope) []byte {
-	for i := range envelopes {
-		b = append(b, envelopes[i]...)
-	}
-	return b
+	return newDeposit(m, [32]byte(plain), envelopes)
 }

@@ -10,138 +10,135 @@ import (
 // What follows gives the tests the powers of a voter, an office or a relay that
 // has altered its own program.
 
-// ChecksumSize is the size in bytes of a lane's checksum.
-const ChecksumSize = checksumWidth * elementSize
+// Where the parts of a slip begin, in entries, and the size of one in bytes.
+const (
+	ChecksumAt = blindWidth
+	PowersAt   = blindWidth + checksumWidth
+	EntrySize  = wholeSize
+)
 
 // Without returns s less some places.
 func Without(s Places, places ...int) Places {
 	for _, place := range places {
-		s.remove(place)
+		s.bits[place/8] &^= 1 << (place % 8)
 	}
 	return s
 }
 
-// PadPair returns the pad key with its secret, which the member forgets with its vector.
+// PadPair returns the pad key with its secret, which the member forgets with its answer.
 func (m *Member) PadPair() sig.Exchange { return m.pad }
 
-// Data returns the vector that the member has committed to and not yet sent.
-func (m *Member) Data() []byte { return slices.Clone(m.data) }
+// Envelope returns the one that the stake holds.
+func (s *Stake) Envelope() Envelope { return s.envelope }
 
-// Envelopes returns those that the member has committed to and not yet sent.
-func (m *Member) Envelopes() []Envelope { return slices.Clone(m.deposit.envelopes) }
+// Forget lets a stake that has been shown answer again.
+func (s *Stake) Forget() { s.shown = false }
 
-func (r *Roster) sumOf(data ...[]byte) *sum {
-	total := newSum(r.shape(r.Run))
-	for _, d := range data {
-		addBytes(total.elements, d)
-	}
-	return total
-}
-
-// Alter returns a vector's data with the powers of some tags added to its first
-// lane, and those of others taken from it.
-func (r *Roster) Alter(data []byte, add, remove []Tag) []byte {
-	v, less := r.sumOf(data), r.sumOf()
+// AddTags adds the powers of some tags to the stake's slip, and takes away those of others.
+func (s *Stake) AddTags(add, remove []Tag) {
+	other := make(slip, len(s.slip))
 	for _, tag := range add {
-		addPowers(v.powers(0), elementOf(tag[:]))
+		other.fill(elementOf(tag[:]), sig.Digest{})
+		s.slip.powers().addBytes(other.powers().append(nil))
 	}
 	for _, tag := range remove {
-		addPowers(less.powers(0), elementOf(tag[:]))
+		other.fill(elementOf(tag[:]), sig.Digest{})
+		for i, a := range other.powers() {
+			s.slip.powers()[i] = s.slip.powers()[i].element().sub(a.element()).whole()
+		}
 	}
-	subBytes(v.elements, less.encode())
+}
+
+// AddToEntry adds 17 bytes to one entry of the stake's slip.
+func (s *Stake) AddToEntry(at int, b []byte) { s.slip[at] = s.slip[at].add(wholeOf(b)) }
+
+// Recommit makes the stake's commitment that of its slip, whatever that holds.
+func (s *Stake) Recommit() {
+	encoded, _ := s.slip.commitPublic(0, len(s.slip)).MarshalBinary()
+	s.commitment = Commitment(encoded)
+}
+
+// SetCommitment replaces the stake's commitment.
+func (s *Stake) SetCommitment(c Commitment) { s.commitment = c }
+
+// Solves reports whether the slips of some stakes add up to that many tags, and to which.
+func Solves(stakes []*Stake) (Polynomial, bool) {
+	total := make(slip, len(stakes[0].slip))
+	for _, s := range stakes {
+		wholes(total).addBytes(wholes(s.slip).append(nil))
+	}
+	return total.decode(len(stakes))
+}
+
+// WithPad returns the vector of a place with one more pad, as if agreed with other.
+func (r *Run) WithPad(data []byte, place, other int) []byte {
+	v := newVector(r.manifest, r.Lanes)
+	v.addBytes(data)
+	v.addPad(r.run, place, other, [32]byte{1})
 	return v.encode()
 }
 
-// WithPad returns the data of a place with one more pad, as if agreed with other.
-func (r *Roster) WithPad(data []byte, seed Seed, place, other int) []byte {
-	v := r.sumOf(data)
-	v.addPad(seed, place, other)
-	return v.encode()
-}
-
-// Solves reports whether the first lane of some vectors adds up to that many tags, and to which.
-func (r *Roster) Solves(members int, data ...[]byte) (Polynomial, bool) {
-	return solve(r.sumOf(data...).powers(0), members)
-}
-
-// Unmask returns the first tag in the data of a place, given its pad key.
-func (r *Roster) Unmask(place int, pad *sig.Exchange, data []byte) (tag Tag) {
-	v := r.sumOf(data)
+// Unmask returns the first tag in the vector of a place, given its pad key.
+func (r *Run) Unmask(place int, pad *sig.Exchange, data []byte) Tag {
+	v := newVector(r.manifest, r.Lanes)
+	v.addBytes(data)
 	for _, other := range neighbours(place, r.Size) {
-		agreed, _ := pad.Agree(r.Pads[other])
-		v.removePad(padSeed(r.Run, place, other, agreed), place, other)
+		agreed, _ := pad.Agree(r.roster.Pads[other])
+		v.removePad(r.run, place, other, agreed)
 	}
-	v.elements[0].append(tag[:0])
-	return tag
+	return Tag(v.slip(0).powers()[0].element().append(nil))
 }
 
-// ForgeList returns a signed list on which some places are absent.
-func (r *Roster) ForgeList(signer *federation.Signer, absent ...int) []byte {
-	l := list{run: r.Run, committed: Without(AllPlaces(r.Size), absent...)}
-	return signer.Statement(purposeList, l.encode()).Append(nil)
+// Redeposit puts another pad secret and other envelopes in an answer, properly sealed.
+func (r *Run) Redeposit(a *Answer, sealer sig.Sealer, pad [32]byte, envelopes []Envelope) {
+	d := newDeposit(r.manifest, pad, envelopes)
+	a.Contents, a.Deposit = d.contents(r.run), d.seal(sealer, r.run, a.Place)
 }
 
-// Redeposit puts other envelopes in a vector, properly sealed.
-func (r *Roster) Redeposit(v *Vector, sealer sig.Sealer, envelopes []Envelope) {
-	d := newDeposit(r.Run, v.Lanes, [32]byte{}, envelopes)
-	v.Contents, v.Deposit = d.contents(r.Run), d.seal(sealer, r.Run, v.Place)
+// Clone returns a copy of a run.
+func (r *Run) Clone() *Run {
+	clone := *r
+	clone.parts = slices.Clone(r.parts)
+	return &clone
 }
 
-// OpensDeposit reports whether a cipher opens the deposit of a vector.
-func (v *Vector) OpensDeposit(cipher sig.Cipher) bool {
-	_, ok := cipher.Open(depositContext(v.Run, v.Place), v.Deposit)
-	return ok
-}
-
-// MixPair returns the mix key with its secret.
-func (s *RunSecrets) MixPair() *sig.Exchange { return &s.mix }
-
-// OpenEscrow returns the pad key in an escrow, taken as that of a place and credential.
-func (s *RunSecrets) OpenEscrow(r *Roster, e Escrow, place int, credential sig.PublicKey) (*sig.Exchange, bool) {
-	return e.open(&s.escrow, r, place, credential)
-}
+// Clone returns a copy of a secret, which outlives the reply.
+func (s *RunSecret) Clone() *RunSecret { return new(*s) }
 
 // ForgeRequest returns a request to mix that calls more places missing, crowd or no crowd.
 func (r *Run) ForgeRequest(missing ...int) []byte {
-	forged := *r
+	forged := r.Clone()
 	forged.members = Without(r.members, missing...)
-	forged.total = forged.add()
 	return forged.mixRequest()
 }
 
+// Admit makes a place a member with any answer, whatever it promised. With rewrite, the
+// office also puts that answer's promise in its place.
+func (r *Run) Admit(a *Answer, rewrite bool) {
+	p := &r.parts[a.Place]
+	p.take(a)
+	p.hash(r.run)
+	if r.members.add(a.Place); rewrite {
+		p.promise = p.commitments.promise(r.manifest, p.credential)
+	}
+}
+
 // ForgeTranscript returns a transcript of what the members have sent, valid or not. It
-// calls some of them missing, whose pad keys it must be given.
-func (r *Run) ForgeTranscript(pads []sig.Exchange, missing ...int) []byte {
+// calls some of them missing, and has any signer sign the sums of the others' stakes.
+func (r *Run) ForgeTranscript(signer *federation.Signer, stakes []Stakes, missing ...int) []byte {
 	forged := r.Clone()
 	forged.members = Without(r.members, missing...)
-	for _, gone := range missing {
-		for _, member := range forged.members.near(gone) {
-			agreed, _ := pads[gone].Agree(r.roster.Pads[member])
-			forged.parts[member].rebuilt = append(forged.parts[member].rebuilt, padSeed(r.run, gone, member, agreed))
+	var o opened
+	for lane := range forged.issued().All() {
+		total := make(wholes, slipLength(r.manifest))
+		for place := range forged.members.All() {
+			total.addBytes(wholes(stakes[place][lane].slip).append(nil))
 		}
+		o.sums = total.append(o.sums)
 	}
-	return forged.transcript()
+	o.signature = SignAsRelay(signer, r.office, purposeMixed, forged.mixedBody(o.sums)).Signature
+	return forged.transcript(o)
 }
-
-// SealEscrow returns a well-made escrow of any secret.
-func (r *Roster) SealEscrow(sealer sig.Sealer, place int, credential sig.PublicKey, secret [32]byte) Escrow {
-	return Escrow(sealer.Seal(escrowContext(r.Run, place, credential), secret[:]))
-}
-
-// SwapEscrow replaces the escrow that a place committed.
-func (r *Run) SwapEscrow(place int, e Escrow) { r.parts[place].escrow = e }
-
-// SwapVector replaces a member's commitment and vector.
-func (r *Run) SwapVector(v *Vector) {
-	r.parts[v.Place].hash = vectorHash(v.Run, v.Place, v.Data)
-	r.parts[v.Place].take(v)
-}
-
-// Checksums returns the hash of those in the transcript.
-func (r *Result) Checksums() sig.Digest { return r.checksums }
-
-// ChecksumsOf returns the hash of the checksums of some envelopes.
-var ChecksumsOf = hashEnvelopes
 
 // Exposed returns the members whose tags the office can tell from the rest's, if it
 // has the pad keys of some places, and of all that are not members. It strips every pad
@@ -154,7 +151,7 @@ func (r *Run) Exposed(pads []sig.Exchange, colluders []int) (exposed []int) {
 		for place := range group.All() {
 			tags += int(r.parts[place].lanes & 1)
 		}
-		if _, ok := solve(total.powers(0), tags); !ok {
+		if _, ok := total.slip(0).decode(tags); !ok {
 			panic("a group with no unknown pad does not decode")
 		}
 		if left = left.without(group); group.Len() <= honest.Len()/2 {
@@ -165,16 +162,16 @@ func (r *Run) Exposed(pads []sig.Exchange, colluders []int) (exposed []int) {
 }
 
 // strip returns the honest members tied to start by their pads, and their sum without all others.
-func (r *Run) strip(pads []sig.Exchange, honest Places, start int) (Places, *sum) {
-	group, total := Places{size: r.Size}, r.roster.sumOf()
+func (r *Run) strip(pads []sig.Exchange, honest Places, start int) (Places, *vector) {
+	group, total := Places{size: r.Size}, newVector(r.manifest, r.Lanes)
 	group.add(start)
 	for queue := []int{start}; len(queue) > 0; queue = queue[1:] {
 		place := queue[0]
-		addBytes(total.elements, r.parts[place].data)
+		total.addBytes(r.parts[place].vector)
 		for _, other := range neighbours(place, r.Size) {
 			if !honest.Has(other) {
 				agreed, _ := pads[other].Agree(r.roster.Pads[place])
-				total.removePad(padSeed(r.run, place, other, agreed), place, other)
+				total.removePad(r.run, place, other, agreed)
 			} else if !group.Has(other) {
 				group.add(other)
 				queue = append(queue, other)
@@ -182,11 +179,4 @@ func (r *Run) strip(pads []sig.Exchange, honest Places, start int) (Places, *sum
 		}
 	}
 	return group, total
-}
-
-// Clone returns a copy of a run that waits for the relay's answer.
-func (r *Run) Clone() *Run {
-	clone := *r
-	clone.parts, clone.total = slices.Clone(r.parts), r.add()
-	return &clone
 }

@@ -3,13 +3,14 @@ package shuffle
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"referendum/federation"
-	"referendum/sig"
+	"referendum/wire"
 )
 
 // version is the first byte of every format that is stored or published.
-const version = 2
+const version = 3
 
 var (
 	// ErrInvalid means that a message is well formed but breaks a rule.
@@ -27,17 +28,41 @@ func invalid(format string, args ...any) error {
 	return fmt.Errorf("%w: %s", ErrInvalid, fmt.Sprintf(format, args...))
 }
 
-// checkStatement returns an error unless a replica of that office signed s.
-func checkStatement(m *federation.Manifest, office int, purpose sig.Purpose, s federation.Statement, memo *sig.Memo) error {
-	if s.Office != office {
-		return invalid("the %s is from another office", purpose)
-	}
-	return m.CheckSigned(purpose, s, memo)
-}
-
 func checkMunicipal(m *federation.Manifest, office int) error {
 	if !m.HasOffice(office) || !m.Offices[office].Municipal() {
 		return invalid("office %d takes no votes", office)
 	}
 	return nil
+}
+
+// readVersion reads the first byte of a transcript or of evidence. Each version spends
+// entitlements and binds ballots in its own way, so a manifest admits only one.
+func readVersion(m *federation.Manifest, r *wire.Reader) (int, error) {
+	got, want := r.VersionUpTo(version), 1
+	if m.TakesVoters() {
+		want = version
+	} else if m.Version >= federation.MixVersion {
+		want = 2
+	}
+	if r.Err() == nil && got != want {
+		return 0, invalid("a run of version %d is not valid under a manifest of version %d", got, m.Version)
+	}
+	return got, r.Err()
+}
+
+// appendBlocks appends seeds, hashes or keys.
+func appendBlocks(b []byte, blocks [][32]byte) []byte {
+	b = slices.Grow(b, len(blocks)*32)
+	for i := range blocks {
+		b = append(b, blocks[i][:]...)
+	}
+	return b
+}
+
+func readBlocks(r *wire.Reader, count int) [][32]byte {
+	blocks := make([][32]byte, count)
+	for i := range blocks {
+		r.Fill(blocks[i][:])
+	}
+	return blocks
 }

@@ -2,6 +2,7 @@ package shuffle_test
 
 import (
 	"bytes"
+	"os"
 	"slices"
 	"testing"
 
@@ -31,13 +32,12 @@ func readsBack[T any](t *testing.T, data []byte, read func(*wire.Reader) T, writ
 
 func FuzzFormats(f *testing.F) {
 	b := newBatch(22, 0)
-	heard, m := overhear(b.Seats[0]), town().Manifest
-	end, err := b.Play([]int{1}, []int{2})
+	answer, m, key := answerOf(b, 0), town().Manifest, b.Seats[0].Credential
+	end, err := b.Play(0)
 	check(f, err)
-	seat, key := b.Seats[0].Seat(), b.Seats[0].Credential
 	for _, seed := range [][]byte{
-		end.Transcript, end.Spare.Append(nil), end.Spare.Cover.Append(nil), end.Spare.Mixed.Append(nil), b.Roster.Encode(), b.Roster.Keys.Append(nil),
-		end.Polynomials[0].Append(nil), end.Members.Append(nil), seat.Append(nil), heard.commit.Sign(&key), heard.vector.Sign(m, 0, &key),
+		end.Transcript, b.Invite().Encode(), b.Draft.Key.Append(nil), b.Draft.Offers[0].Append(nil),
+		end.Polynomials[0].Append(nil), end.Members.Append(nil), answer, must.Get(os.ReadFile("testdata/v2/dropouts.spare")),
 	} {
 		f.Add(seed)
 	}
@@ -47,7 +47,6 @@ func FuzzFormats(f *testing.F) {
 		}
 		if spare, err := shuffle.ParseSpare(data); err == nil {
 			same(t, data, spare.Append(nil))
-			_, _ = spare.Open(town().Manifest, 0, b.Key(spare))
 		}
 		_, _ = shuffle.InvitationHeader(data)
 		if roster, err := shuffle.ParseRoster(m, data, nil); err == nil {
@@ -55,26 +54,20 @@ func FuzzFormats(f *testing.F) {
 		}
 		// Signing again replaces the signature, which comes last.
 		unsigned := func(b []byte) []byte { return b[:len(b)-len(sig.Signature{})] }
-		if commit, err := shuffle.ParseCommit(data); err == nil {
-			same(t, unsigned(data), unsigned(commit.Sign(&key)))
-		}
-		if vector, err := shuffle.ParseVector(data); err == nil {
-			same(t, unsigned(data), unsigned(vector.Sign(m, 0, &key)))
+		if a, err := shuffle.ParseAnswer(data); err == nil {
+			same(t, unsigned(data), unsigned(a.Sign(m, 0, &key)))
 		}
 		readsBack(t, data, shuffle.ReadPolynomial, (*shuffle.Polynomial).Append)
 		readsBack(t, data, shuffle.ReadPlaces, (*shuffle.Places).Append)
-		readsBack(t, data, shuffle.ReadRunKeys, (*shuffle.RunKeys).Append)
-		readsBack(t, data, shuffle.ReadMixed, (*shuffle.Mixed).Append)
-		readsBack(t, data, shuffle.ReadCover, (*shuffle.Cover).Append)
-		readsBack(t, data, shuffle.ReadSeat, (*shuffle.Seat).Append)
+		readsBack(t, data, shuffle.ReadRunKey, (*shuffle.RunKey).Append)
+		readsBack(t, data, shuffle.ReadOffer, (*shuffle.Offer).Append)
 	})
 }
 
 func FuzzEvidence(f *testing.F) {
 	b := newBatch(22, 0)
 	b.Seats[0].Cheat(shuffle.WrongVector)
-	b.Seats[1].Cheat(shuffle.WrongEscrow)
-	evidence := jam(f, b, []int{2}, nil)
+	evidence := jam(f, b, 2)
 	f.Add(evidence)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if _, err := shuffle.Blame(town().Manifest, data); err == nil {
@@ -100,57 +93,63 @@ func FuzzVersion1(f *testing.F) {
 	})
 }
 
-// FuzzMessages gives a message to a member and the run at one step. Whatever it
-// was, the other members must still get their tokens.
+func FuzzVersion2(f *testing.F) {
+	read := func(name string) []byte { return must.Get(os.ReadFile("testdata/v2/" + name)) }
+	m, roll := must.Get(federation.ParseManifest(read("manifest"))), must.Get(federation.ParseRoll(read("roll")))
+	transcript, evidence := read("dropouts.transcript"), read("wrong-seed.evidence")
+	f.Add(transcript)
+	f.Add(evidence)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if _, err := shuffle.CheckTranscript(m, 0, roll, data); err == nil {
+			same(t, data, transcript)
+		}
+		if _, err := shuffle.Blame(m, data); err == nil {
+			same(t, data, evidence)
+		}
+	})
+}
+
+// FuzzMessages gives a message to a member and to the run. Whatever it was, the other
+// members must still get their tokens.
 func FuzzMessages(f *testing.F) {
 	sample := newBatch(22, 0)
-	heard, key := overhear(sample.Seats[0]), sample.Seats[0].Credential
-	check(f, sample.Commit())
-	check(f, sample.Vector(1))
-	f.Add(sample.Roster.Encode(), false)
-	f.Add(heard.commit.Sign(&key), false)
-	f.Add(sample.List, true)
-	f.Add(heard.vector.Sign(town().Manifest, 0, &key), true)
-	f.Fuzz(func(t *testing.T, data []byte, second bool) {
+	f.Add(answerOf(sample, 0))
+	f.Add(sample.Invite().Encode())
+	f.Fuzz(func(t *testing.T, data []byte) {
 		b := newBatch(22, 0)
+		b.Invite()
 		// Place 0 is the fuzzer's, so the run must finish with or without it.
-		if s := b.Seats[0]; second {
-			check(t, b.Commit())
-			_, _ = s.Vector(data)
-			_ = b.Run.AddVector(0, s.Wants, data)
-		} else {
-			_, _ = s.Commit(data, s.Wants, s.Cast)
-			_ = b.Run.AddCommit(0, data)
-			check(t, b.Commit(0))
-		}
-		check(t, b.Vector(0, 1))
-		_, result, _, err := b.Run.Mixed(must.Get(b.Mix()).Mixed)
-		if check(t, err); !result.Polynomials[0].IsRoot(tagOf(b, 2)) {
+		_, _, _ = b.Seats[0].Answer(data, 1)
+		_ = b.Run.Add(0, 1, data)
+		end, err := b.Play(0, 1)
+		if check(t, err); !end.Polynomials[0].IsRoot(tagOf(b, 2)) {
 			t.Fatal("a token is lost")
 		}
 	})
 }
 
 // FuzzMixing gives a message to the relay as a request, and to the office as each
-// answer. The office must take nothing that the other replicas would refuse.
+// reply. The office must take nothing that the other replicas would refuse.
 func FuzzMixing(f *testing.F) {
-	sample := newBatch(22, 0)
-	check(f, sample.Commit(1))
-	check(f, sample.Vector(2))
+	sample, m := newBatch(22, 0), town().Manifest
+	check(f, sample.Answer(1))
+	reply := func(request []byte) (reply shuffle.Reply) {
+		if mix, err := shuffle.NewMix(m, 0, request); err == nil {
+			reply, _ = mix.Reply(sample.Relay, sample.Secret.Clone())
+		}
+		return reply
+	}
 	f.Add(slices.Clone(sample.Request))
-	f.Add(must.Get(sample.Mix()).Mixed)
+	f.Add(reply(sample.Request).Mixed)
 	sample.Request[len(sample.Request)-1] ^= 1
-	f.Add(must.Get(sample.Mix()).Jammed)
-	m := town().Manifest
+	f.Add(reply(sample.Request).Jammed)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		_, _ = shuffle.RequestedKeys(data)
-		if mix, err := shuffle.NewMix(m, 0, data); err == nil {
-			_, _ = mix.Answer(sample.Relay, sample.Secrets, random())
+		_, _ = shuffle.RequestedKey(data)
+		reply(data)
+		if issue, err := sample.Run.Clone().Mixed(data); err == nil {
+			must.Get(checkTranscript(issue.Transcript))
 		}
-		if transcript, _, spare, err := sample.Run.Clone().Mixed(data); err == nil {
-			check(t, spare.Check(m, 0, new(must.Get(checkTranscript(transcript)))))
-		}
-		if _, evidence, err := sample.Run.Clone().Jammed(data); err == nil {
+		if evidence, err := sample.Run.Clone().Jammed(data); err == nil {
 			if verdict, _ := shuffle.Blame(m, evidence); verdict.Cheats != nil {
 				t.Fatal("an honest voter is named")
 			}

@@ -52,22 +52,3 @@ func (k *keyring) agreeWithUnopened(place int) {
 		k.agreed[ascending(place, others[i])] = agreed
 	}
 }
-
-// strip returns the vector of a place whose pad key is open, without its pads. It
-// reports false if a seed that the place gave is not the one that it agreed on.
-func (k *keyring) strip(s shape, committed Places, place int, data []byte, given []Seed) (*sum, bool) {
-	vector := newSum(s)
-	addBytes(vector.elements, data)
-	for _, other := range neighbours(place, s.size) {
-		agreed, _ := k.agreement(place, other)
-		seed := padSeed(s.run, place, other, agreed)
-		if !committed.Has(other) {
-			if given[0] != seed {
-				return nil, false
-			}
-			given = given[1:]
-		}
-		vector.removePad(seed, place, other)
-	}
-	return vector, true
-}

@@ -44,41 +44,39 @@ func ReadRelaySignature(r *wire.Reader) (s RelaySignature) {
 	return s
 }
 
-const purposeRunKeys sig.Purpose = "run keys"
+const purposeRunKey sig.Purpose = "run key"
 
-// RunKeys are the two keys that a relay makes for one run. It gives up the secret
-// of the first, or uses that of the second, and never does both.
-type RunKeys struct {
-	Escrow sig.ExchangeKey // pad secrets are sealed to it
-	Mix    sig.ExchangeKey // deposits are sealed to it
-	By     RelaySignature
+// A RunKey is what a relay makes for one run. Deposits are sealed to it. With its
+// secret the relay gives the envelopes or the pad secrets, and never both.
+type RunKey struct {
+	Mix sig.ExchangeKey
+	By  RelaySignature
 }
 
-// RunSecrets are the relay's side of [RunKeys]. They belong in memory only.
-type RunSecrets struct{ escrow, mix sig.Exchange }
-
-// NewRunKeys makes the keys of one run of an office, as its relay.
-func NewRunKeys(signer *federation.Signer, office int, rand io.Reader) (RunKeys, *RunSecrets) {
-	secrets := &RunSecrets{sig.NewExchange(sig.Random(rand)), sig.NewExchange(sig.Random(rand))}
-	keys := RunKeys{Escrow: secrets.escrow.Public, Mix: secrets.mix.Public}
-	keys.By = SignAsRelay(signer, office, purposeRunKeys, keys.body())
-	return keys, secrets
+// A RunSecret is the relay's side of a [RunKey]. It belongs in memory only.
+type RunSecret struct {
+	mix sig.Exchange
+	// These are set once the relay has named spoilt deposits.
+	run     RunID
+	members Places
 }
 
-func (k *RunKeys) body() []byte { return slices.Concat(k.Escrow[:], k.Mix[:]) }
-
-// Check returns an error unless a relay of the office made the keys. The memo may be nil.
-func (k *RunKeys) Check(m *federation.Manifest, office int, memo *sig.Memo) error {
-	return k.By.Check(m, office, purposeRunKeys, k.body(), memo)
+// NewRunKey makes the key of one run of an office, as its relay.
+func NewRunKey(signer *federation.Signer, office int, rand io.Reader) (RunKey, *RunSecret) {
+	secret := &RunSecret{mix: sig.NewExchange(sig.Random(rand))}
+	return RunKey{secret.mix.Public, SignAsRelay(signer, office, purposeRunKey, secret.mix.Public[:])}, secret
 }
 
-// Append appends both keys and the relay's signature.
-func (k *RunKeys) Append(b []byte) []byte { return k.By.Append(append(b, k.body()...)) }
-
-// ReadRunKeys reads what Append wrote. It checks no signature.
-func ReadRunKeys(r *wire.Reader) RunKeys {
-	return RunKeys{Escrow: ReadKey(r), Mix: ReadKey(r), By: ReadRelaySignature(r)}
+// Check returns an error unless a relay of the office made the key. The memo may be nil.
+func (k *RunKey) Check(m *federation.Manifest, office int, memo *sig.Memo) error {
+	return k.By.Check(m, office, purposeRunKey, k.Mix[:], memo)
 }
+
+// Append appends the key and the relay's signature.
+func (k *RunKey) Append(b []byte) []byte { return k.By.Append(append(b, k.Mix[:]...)) }
+
+// ReadRunKey reads what Append wrote. It checks no signature.
+func ReadRunKey(r *wire.Reader) RunKey { return RunKey{ReadKey(r), ReadRelaySignature(r)} }
 
 // ReadKey reads an X25519 key, and refuses a weak one.
 func ReadKey(r *wire.Reader) (key sig.ExchangeKey) {

@@ -107,7 +107,7 @@ func TestCrowdRuleCountsEveryWindowOfTheRing(t *testing.T) {
 	for range 3000 {
 		s, thin := AllPlaces(20+random.IntN(30)), false
 		for range random.IntN(s.size) {
-			s.remove(random.IntN(s.size))
+			s = Without(s, random.IntN(s.size))
 		}
 		for start := range s.size {
 			count := 0
@@ -124,7 +124,7 @@ func TestCrowdRuleCountsEveryWindowOfTheRing(t *testing.T) {
 	}
 }
 
-// The values are those in docs/shuffle.md, and were computed with Python and OpenSSL.
+// The values are those of version 2, and were computed with Python and OpenSSL.
 func TestWorkedExample(t *testing.T) {
 	var run RunID
 	for i := range run {
@@ -137,7 +137,7 @@ func TestWorkedExample(t *testing.T) {
 		"399da8e3f15920a2f366325084e24b6f7436419134a3f22129d2719d95721d77":     slices.Concat(first[:], second[:]),
 		"0002522c158ada02ed3be2c75c11e5ab9718422a0a9b15ac4f7ecf7ff1dc1ff96a7f": NewPolynomial([]Tag{first, second}).Append(nil),
 		"729000b62a499fd0a9f39a6add2e7781705d76ae4ab99fe5a6f69b3148c2363e":     appendElements(nil, pad.elements),
-		"7e449696bf0facaafd5c0d8dd8565b20725f57e4a4589ac2ccb57bd64d3af43a":     appendElements(nil, checksumOf(envelopeHash(run, 3, new(make(Envelope, 177))))[:2]),
+		"7e449696bf0facaafd5c0d8dd8565b20725f57e4a4589ac2ccb57bd64d3af43a":     appendElements(nil, checksumOf(envelopeHashV2(run, 3, make(Envelope, envelopeSizeV2)))[:2]),
 	} {
 		if hex.EncodeToString(got) != want {
 			t.Errorf("got %x, want %s", got, want)

@@ -1,14 +1,11 @@
 package shuffle
 
 import (
-	"cmp"
-	"fmt"
 	"io"
 	"slices"
 
 	"referendum/federation"
 	"referendum/sig"
-	"referendum/wire"
 )
 
 // A MemberConfig says who a member is.
@@ -16,163 +13,94 @@ type MemberConfig struct {
 	Manifest   *federation.Manifest
 	Office     int
 	Credential sig.PrivateKey
-	Rand       io.Reader // a source of secrets that never fails
-	Memo       *sig.Memo // nil, unless many simulated voters share the process
+	KeySet     sig.Digest // the hash of the keys to which its ballots are encrypted
+	Rand       io.Reader  // a source of secrets that never fails
+	Memo       *sig.Memo  // nil, unless many simulated voters share the process
 }
 
-// A Member is one voter's side of one run. It answers each step once, so the
-// office cannot get two answers to compare. A message that it refuses leaves it
-// as it was.
+// Stakes are a voter's, by lane. It has none in a lane that it does not want.
+type Stakes [federation.MaxLanes]*Stake
+
+// A Member is one voter's side of one run. It answers one roster, so the office
+// cannot get two answers to compare. A roster that it refuses leaves it as it was.
 type Member struct {
 	config MemberConfig
 	pad    sig.Exchange
-
-	// From its commit on.
-	roster  *Roster
-	place   int
-	lanes   federation.Lanes
-	seeds   map[int]Seed // by neighbour
-	data    []byte       // nil once the vector has gone
-	deposit *deposit
+	stakes Stakes
+	commitments
 }
 
-// NewMember makes a fresh pad key, which serves one run.
-func NewMember(config MemberConfig) *Member {
-	m := &Member{config: config, pad: sig.NewExchange(sig.Random(config.Rand))}
+// NewMember makes a fresh pad key for some stakes, each of which has its envelope.
+func NewMember(config MemberConfig, stakes Stakes) *Member {
+	m := &Member{config: config, pad: sig.NewExchange(sig.Random(config.Rand)), stakes: stakes}
 	config.Memo.Confide(&m.pad)
+	for lane, stake := range stakes {
+		if stake != nil {
+			m.promised, m.points = m.promised|federation.Lane(lane), append(m.points, stake.commitment)
+		}
+	}
 	return m
 }
 
-// Pad returns the key with which the member asks for a place.
-func (m *Member) Pad() sig.ExchangeKey { return m.pad.Public }
-
-// Seat returns where the member sits, once Commit has succeeded.
-func (m *Member) Seat() Seat {
-	return Seat{Run: m.roster.Run, Place: m.place, Relay: m.roster.Keys.By.Relay, Escrow: m.roster.Keys.Escrow}
+// Offer returns what the member asks for a place with.
+func (m *Member) Offer() Offer {
+	return Offer{m.pad.Public, m.promise(m.config.Manifest, m.config.Credential.Public())}
 }
 
-// Lanes returns the lanes in which the member has a token, once Commit has succeeded.
-func (m *Member) Lanes() federation.Lanes { return m.lanes }
+// A Seat is where a member has answered.
+type Seat struct {
+	Run   RunID
+	Place int
+	Lanes federation.Lanes // in which it has a token
+}
 
-// A Caster returns a token that has never been in a run, and the envelope of its ballot.
-type Caster func(run RunID, referendum int) (token sig.PublicKey, envelope Envelope)
-
-// Commit answers an invitation. The member takes part in those of the wanted
-// lanes that the run has, and calls cast for each in turn.
+// Answer answers an invitation, in those of the wanted lanes that the run has. The
+// caller has saved the member's tokens, because from now on the run can count them.
 //
 // It does not ask who its neighbours are. Invented ones could strip its pads, but
 // the relay mixes only if the members are on the roll and a crowd in this very ring.
-func (m *Member) Commit(invitation []byte, wanted federation.Lanes, cast Caster) ([]byte, error) {
-	if m.roster != nil {
-		return nil, ErrOutOfTurn
+func (m *Member) Answer(invitation []byte, wanted federation.Lanes) ([]byte, Seat, error) {
+	if slices.ContainsFunc(m.stakes[:], func(s *Stake) bool { return s != nil && s.shown }) {
+		return nil, Seat{}, ErrOutOfTurn
 	}
 	c := &m.config
 	roster, err := ParseRoster(c.Manifest, invitation, c.Memo)
 	if err != nil {
-		return nil, err
+		return nil, Seat{}, err
 	}
-	place := slices.Index(roster.Pads, m.pad.Public)
-	if roster.Office() != c.Office || place < 0 || roster.Lanes&wanted == 0 {
-		return nil, invalid("the roster has no place or no lane for this voter")
+	seat := Seat{roster.Run, slices.Index(roster.Pads, m.pad.Public), roster.Lanes & wanted & m.promised}
+	if roster.Office() != c.Office || seat.Place < 0 || seat.Lanes == 0 {
+		return nil, Seat{}, invalid("the roster has no place or no lane for this voter")
 	}
-	m.roster, m.place, m.lanes = roster, place, roster.Lanes&wanted
-
-	vector := m.fill(cast)
-	m.seeds = make(map[int]Seed, 2*reach)
-	for _, other := range neighbours(place, roster.Size) {
-		agreed, _ := c.Memo.Agree(&m.pad, roster.Pads[other]) // a roster holds no weak key
-		m.seeds[other] = padSeed(roster.Run, place, other, agreed)
-		vector.addPad(m.seeds[other], place, other)
+	if roster.KeySet != c.KeySet {
+		return nil, Seat{}, invalid("the roster names other keys than those that this voter was given")
 	}
-	m.data = vector.encode()
+	for lane := range m.promised.All() {
+		m.stakes[lane].shown = true
+	}
 
-	escrow := sig.NewSealer(c.Rand, roster.Keys.Escrow).Seal(escrowContext(roster.Run, place, c.Credential.Public()), m.pad.Secret[:])
-	commit := Commit{Run: roster.Run, Place: place, Escrow: Escrow(escrow)}
-	commit.Bind(m.data)
-	return commit.Sign(&c.Credential), nil
-}
-
-// fill makes the member's deposit, and returns its vector without pads.
-func (m *Member) fill(cast Caster) *sum {
-	run, office := m.roster.Run, &m.config.Manifest.Offices[m.config.Office]
-	vector := newSum(m.roster.shape(run))
+	v := newVector(c.Manifest, roster.Lanes)
 	var envelopes []Envelope
-	for i, lane := range slices.Collect(m.roster.Lanes.All()) {
-		if !m.lanes.Has(lane) {
-			continue
+	for i, lane := range slices.Collect(roster.Lanes.All()) {
+		if seat.Lanes.Has(lane) {
+			copy(v.slip(i), m.stakes[lane].slip)
+			envelopes = append(envelopes, m.stakes[lane].envelope)
 		}
-		token, envelope := cast(run, office.Referenda[lane])
-		tag := TagIn(m.config.Manifest, m.config.Office, office.Referenda[lane], token)
-		addPowers(vector.powers(i), elementOf(tag[:]))
-		copy(vector.checksum(i), checksumOf(envelopeHash(run, lane, &envelope)))
-		envelopes = append(envelopes, envelope)
 	}
-	m.deposit = newDeposit(run, m.lanes, sig.Random(m.config.Rand), envelopes)
-	return vector
+	m.addPads(v, roster, seat.Place)
+	d := newDeposit(c.Manifest, m.pad.Secret, envelopes)
+	a := Answer{
+		Run: seat.Run, Place: seat.Place, commitments: m.commitments, Lanes: seat.Lanes, Vector: v.encode(),
+		Contents: d.contents(seat.Run), Deposit: d.seal(sig.NewSealer(c.Rand, roster.Key.Mix), seat.Run, seat.Place),
+	}
+	m.pad.Secret = [32]byte{}
+	return a.Sign(c.Manifest, c.Office, &c.Credential), seat, nil
 }
 
-// Vector answers the list. The caller saves the member's seat and tokens before
-// it sends the answer, because from then on the run can count its ballots.
-func (m *Member) Vector(body []byte) ([]byte, error) {
-	if m.data == nil {
-		return nil, ErrOutOfTurn
+// addPads is most of what a voter computes while its batch waits.
+func (m *Member) addPads(v *vector, roster *Roster, place int) {
+	for _, other := range neighbours(place, roster.Size) {
+		agreed, _ := m.config.Memo.Agree(&m.pad, roster.Pads[other]) // a roster holds no weak key
+		v.addPad(roster.Run, place, other, agreed)
 	}
-	c := &m.config
-	l, err := m.checkList(body)
-	if err != nil {
-		return nil, err
-	}
-	v := Vector{
-		Run: l.run, Place: m.place, List: l.digest(), Lanes: m.lanes, Data: m.data, Contents: m.deposit.contents(l.run),
-		Deposit: m.deposit.seal(sig.NewSealer(c.Rand, m.roster.Keys.Mix), l.run, m.place),
-	}
-	for _, other := range l.committed.others().near(m.place) {
-		v.Seeds = append(v.Seeds, m.seeds[other])
-	}
-	m.pad, m.seeds, m.data, m.deposit = sig.Exchange{}, nil, nil, nil
-	return v.Sign(c.Manifest, c.Office, &c.Credential), nil
 }
-
-func (m *Member) checkList(body []byte) (list, error) {
-	c, r := &m.config, wire.NewReader(body)
-	signed := federation.ReadStatement(r)
-	l, err := parseList(signed.Body)
-	if err = cmp.Or(r.Done(), err); err != nil {
-		return l, fmt.Errorf("reading a list: %w", err)
-	}
-	if l.run != m.roster.Run || l.committed.size != m.roster.Size || !l.committed.Has(m.place) {
-		return l, invalid("the list is not for this member")
-	}
-	if err := checkStatement(c.Manifest, c.Office, purposeList, signed, c.Memo); err != nil {
-		return l, err
-	}
-	// The answer gives up a seed for each neighbour who is not on the list, so
-	// this is what stops a list from stripping the vector bare.
-	return l, l.committed.CheckCrowd(c.Manifest.Mixing.Floor)
-}
-
-// A Seat is all that a voter must remember of a run in order to read its outcome.
-// It holds no secret.
-type Seat struct {
-	Run    RunID
-	Place  int
-	Relay  int // position among the office's relays
-	Escrow sig.ExchangeKey
-}
-
-// Append appends the seat.
-func (s *Seat) Append(b []byte) []byte {
-	return append(wire.AppendU8(wire.AppendU16(append(b, s.Run[:]...), s.Place), s.Relay), s.Escrow[:]...)
-}
-
-// ReadSeat reads what Append wrote.
-func ReadSeat(r *wire.Reader) (s Seat) {
-	r.Fill(s.Run[:])
-	s.Place, s.Relay = r.U16(), r.U8()
-	r.Fill(s.Escrow[:])
-	return s
-}
-
-// Jammed reports whether secret is that of the run's escrow key. The relay gives
-// it up only in place of a spare, so the member's deposit will never be opened.
-func (s *Seat) Jammed(secret [32]byte) bool { return sig.NewExchange(secret).Public == s.Escrow }

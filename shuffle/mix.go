@@ -3,7 +3,6 @@ package shuffle
 import (
 	"bytes"
 	"fmt"
-	"io"
 	"slices"
 
 	"referendum/federation"
@@ -12,169 +11,148 @@ import (
 	"referendum/wire"
 )
 
-// mixRequest gives the relay the members' deposits and only the escrows of the
-// missing. With a member's escrow and the public transcript, it could strip that
-// member's pads.
-//
-// The relay gets the sum of the vectors and not each one. A false sum harms
-// nobody: it earns either the escrow key, or a spare that fits no transcript.
-func (r *Run) mixRequest() []byte {
-	var indexes []int
-	b := wire.AppendBytes(nil, r.roster.Encode())
-	b = r.appendParts(b, func(b []byte, place int, p *part) []byte {
-		if !r.members.Has(place) {
-			return append(append(b, p.credential[:]...), p.escrow[:]...)
-		}
-		index, _ := r.roll.Index(p.credential)
-		indexes = append(indexes, index)
-		return append(wire.AppendU32(b, index), p.deposit...)
-	})
-	return append(r.roll.Tree().AppendMultiproof(b, indexes), r.total.encode()...)
-}
-
 // A Mix is the relay's side of one run: a request that it has checked.
 type Mix struct {
 	table
-	roster *Roster
-	sum    []byte
+	padKeys []sig.ExchangeKey
+	sum     []byte
 }
 
 // Run returns the id of the run that is to be mixed.
-func (x *Mix) Run() RunID { return x.roster.Run }
+func (x *Mix) Run() RunID { return x.run }
 
-// RequestedKeys returns the keys that a request is for, and checks nothing.
-func RequestedKeys(request []byte) (RunKeys, error) {
+// RequestedKey returns the key that a request is for, and checks nothing.
+func RequestedKey(request []byte) (RunKey, error) {
 	r := wire.NewReader(request)
 	header, err := InvitationHeader(r.Bytes(r.Len()))
-	return header.Keys, err
+	return header.Key, err
 }
 
 // NewMix checks that the members of an office's request are distinct voters on its
-// roll and a crowd, and that each signed its deposit for this roster and one list.
-// An office can therefore not hide one voter among deposits of its own making.
+// roll and a crowd, and that each signed its deposit for this roster. An office can
+// therefore not hide one voter among deposits of its own making.
 func NewMix(m *federation.Manifest, office int, request []byte) (*Mix, error) {
 	r := wire.NewReader(request)
-	roster, err := ParseRoster(m, r.Bytes(r.Len()), nil)
+	roster, err := readRoster(m, r)
 	if err != nil {
 		return nil, err
 	}
 	if roster.Office() != office {
 		return nil, invalid("the roster is from another office")
 	}
-	x := &Mix{table: newTable(roster), roster: roster}
+	x := &Mix{table: newTable(m, roster), padKeys: roster.Pads}
 	var voters []merkle.Leaf
-	x.readParts(r, func(place int, p *part) {
-		if !x.members.Has(place) {
-			r.Fill(p.credential[:])
-			r.Fill(p.escrow[:])
-			return
-		}
+	x.readParts(r, func(_ int, p *part) {
+		r.Fill(p.vectorHash[:])
+		r.Fill(p.contents[:])
 		voters = append(voters, merkle.Leaf{Index: r.U32(), Hash: merkle.LeafHash(p.credential[:])})
-		if p.deposit = r.Take(depositSize(m, office, p.lanes)); depositHash(x.run, p.deposit) != p.depositHash {
-			r.Fail("the deposit of place %d is not the one that it signed", place)
-		}
+		p.deposit = r.Take(depositSize(m, office, p.lanes))
+		p.hash(x.run)
 	})
 	o := &m.Offices[office]
 	rollRoot := merkle.ReadMultiproof(r, int(o.RollSize()), voters) // which refuses a voter twice
-	x.sum = r.Take(x.VectorSize())
+	x.sum = r.Take(VectorSize(m, x.Lanes))
 	switch err := r.Done(); {
 	case err != nil:
 		return nil, fmt.Errorf("reading a request to mix: %w", err)
 	case rollRoot != o.RollRoot:
 		return nil, invalid("a member is not on the roll")
-	case x.falseVectors(m) != nil:
+	case x.forged().Len() > 0:
 		return nil, invalid("a member's signature is false")
 	}
-	return x, x.members.CheckCrowd(m.Mixing.Floor)
+	return x, x.checkCrowd()
 }
 
-// An Answer is what a relay makes of a run. One of its fields is set.
-type Answer struct {
+// A Reply is what a relay makes of a run. One of its fields is set.
+type Reply struct {
 	// Spoilt holds the members whose deposit is not what they signed for. It is for
-	// [Run.Shed], and leaves the run's secrets unused.
+	// [Run.Shed], and the secret then serves only requests that add no member.
 	Spoilt Places
-	// Mixed is for [Run.Mixed], and Jammed for [Run.Jammed]. After either, the
-	// secrets must be erased.
+	// Mixed is for [Run.Mixed], and Jammed for [Run.Jammed]. Either erases the secret:
+	// with both, an office could tie each ballot to its voter.
 	Mixed, Jammed []byte
 }
 
-// Answer mixes the run, if its sum holds the members' tags and their envelopes' checksums.
-func (x *Mix) Answer(signer *federation.Signer, secrets *RunSecrets, rand io.Reader) (Answer, error) {
-	if x.Keys.Escrow != secrets.escrow.Public || x.Keys.Mix != secrets.mix.Public {
-		return Answer{}, invalid("the roster has other keys")
+// Reply mixes the run, if its sum holds the members' tags and their envelopes' checksums.
+func (x *Mix) Reply(signer *federation.Signer, secret *RunSecret) (Reply, error) {
+	if x.Key.Mix != secret.mix.Public {
+		return Reply{}, invalid("the roster has another key")
 	}
-	envelopes, spoilt := x.openDeposits(signer.Manifest(), secrets)
+	if secret.members.size > 0 && (x.run != secret.run || !x.members.within(secret.members)) {
+		return Reply{}, invalid("a second request has other members than the first")
+	}
+	pads, envelopes, spoilt := x.openDeposits(&secret.mix)
 	if spoilt.Len() > 0 {
-		return Answer{Spoilt: spoilt}, nil
+		secret.run, secret.members = x.run, x.members
+		return Reply{Spoilt: spoilt}, nil
 	}
-	s, ok := x.decode(secrets, signer.Manifest().Mixing.Floor)
-	var lanes [][]Envelope
-	for lane := range s.lanes.All() {
+	*secret = RunSecret{}
+	total, issued := x.unpad(pads), x.issued()
+	var sums, mixed []byte
+	for i, lane := range slices.Collect(x.Lanes.All()) {
+		if !issued.Has(lane) {
+			continue
+		}
+		if _, err := x.solve(lane, total.slip(i)); err != nil || !holds(x.manifest, total.slip(i).checksum(), envelopes[lane]) {
+			return Reply{Jammed: x.openings()}, nil
+		}
 		// Each starts with a fresh key, so their sorted order says nothing of their senders.
 		slices.SortFunc(envelopes[lane], bytes.Compare)
-		lanes = append(lanes, envelopes[lane])
+		sums, mixed = wholes(total.slip(i)).append(sums), append(mixed, slices.Concat(envelopes[lane]...)...)
 	}
-	checksums := hashChecksums(x.run, s.checksums)
-	var answer []byte
-	if !ok || checksums != hashEnvelopes(x.run, s.lanes, lanes) {
-		answer = append(answer, secrets.escrow.Secret[:]...)
-		for place := range x.members.All() {
-			answer = x.parts[place].opening.append(answer)
-		}
-		return Answer{Jammed: answer}, nil
-	}
-	for place := range x.members.All() {
-		answer = appendBlocks(answer, x.parts[place].rebuilt)
-	}
-	mixed := Mixed{Run: x.run, Members: x.members, Lanes: s.lanes}
-	return Answer{Mixed: NewSpare(signer, x.office, mixed, checksums, lanes, rand).Append(answer)}, nil
+	signature := SignAsRelay(signer, x.office, purposeMixed, x.mixedBody(sums)).Signature
+	return Reply{Mixed: slices.Concat(sums, signature[:], mixed)}, nil
 }
 
-func (x *Mix) openDeposits(m *federation.Manifest, secrets *RunSecrets) (envelopes [federation.MaxLanes][]Envelope, spoilt Places) {
-	spoilt.size = x.Size
+// openDeposits returns the members' pad keys by place, and their envelopes by lane.
+func (x *Mix) openDeposits(key *sig.Exchange) (pads []*sig.Exchange, envelopes [federation.MaxLanes][]Envelope, spoilt Places) {
+	pads, spoilt.size = make([]*sig.Exchange, x.Size), x.Size
 	for place := range x.members.All() {
 		p := &x.parts[place]
-		d, ok := openDeposit(&secrets.mix, x.run, place, p, envelopeSizes(m, x.office, p.lanes))
+		plain, ok := key.Open(depositContext(x.run, place), p.deposit)
 		if !ok {
 			spoilt.add(place)
 			continue
 		}
-		p.opening = d.opening
+		d := parseDeposit(x.manifest, x.office, p.lanes, plain)
+		p.opening, pads[place] = d.opening, new(sig.NewExchange(d.pad))
+		if pads[place].Public != x.padKeys[place] || d.contents(x.run) != p.contents {
+			spoilt.add(place)
+		}
 		for i, lane := range slices.Collect(p.lanes.All()) {
 			envelopes[lane] = append(envelopes[lane], d.envelopes[i])
 		}
 	}
-	return envelopes, spoilt
+	return pads, envelopes, spoilt
 }
 
-// decode opens the escrows of the missing, and solves the sum without their pads.
-func (x *Mix) decode(secrets *RunSecrets, floor int) (solution, bool) {
-	for gone := range x.missing().All() {
-		p := &x.parts[gone]
-		pad, ok := p.escrow.open(&secrets.escrow, x.roster, gone, p.credential)
-		if !ok {
-			return solution{}, false
-		}
+// unpad returns the sum without the pads that members share with other places.
+func (x *Mix) unpad(pads []*sig.Exchange) *vector {
+	total, keys := newVector(x.manifest, x.Lanes), newKeyring(x.padKeys)
+	total.addBytes(x.sum)
+	keys.opened = pads
+	for gone := range x.members.others().All() {
+		keys.agreeWithUnopened(gone)
 		for _, member := range x.members.near(gone) {
-			agreed, _ := pad.Agree(x.roster.Pads[member])
-			x.parts[member].rebuilt = append(x.parts[member].rebuilt, padSeed(x.run, gone, member, agreed))
+			agreed, _ := keys.agreement(member, gone)
+			total.removePad(x.run, member, gone, agreed)
 		}
 	}
-	total := newSum(x.shape(x.run))
-	addBytes(total.elements, x.sum)
-	s, err := x.solve(total, floor)
-	return s, err == nil
+	return total
 }
 
-// hashEnvelopes returns what hashChecksums gives for the vectors of their senders.
-func hashEnvelopes(run RunID, lanes federation.Lanes, envelopes [][]Envelope) sig.Digest {
-	var checksums [][]element
-	for i, lane := range slices.Collect(lanes.All()) {
-		hashes := make([]sig.Digest, len(envelopes[i]))
-		for j := range hashes {
-			hashes[j] = envelopeHash(run, lane, &envelopes[i][j])
-		}
-		checksums = append(checksums, checksumOf(hashes...))
+func (x *Mix) openings() (b []byte) {
+	for place := range x.members.All() {
+		b = x.parts[place].opening.append(b)
 	}
-	return hashChecksums(run, checksums)
+	return b
+}
+
+// holds reports whether a sum of checksums is that of some envelopes.
+func holds(m *federation.Manifest, checksum wholes, envelopes []Envelope) bool {
+	hashes := make([]sig.Digest, len(envelopes))
+	for i, envelope := range envelopes {
+		hashes[i] = envelopeHash(m, envelope)
+	}
+	return slices.Equal(checksum, exactChecksum(hashes...))
 }

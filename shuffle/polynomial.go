@@ -14,7 +14,7 @@ import (
 // 24 bytes of its roster's hash.
 type RunID [32]byte
 
-// Term returns the only Raft term in which the run can be held.
+// Term returns the only Raft term in which the run can be issued.
 func (r RunID) Term() uint64 { return binary.BigEndian.Uint64(r[:]) }
 
 // String returns the id in hexadecimal.

@@ -103,8 +103,7 @@ func ReadPlaces(r *wire.Reader) Places {
 	return s
 }
 
-func (s *Places) add(place int)    { s.bits[place/8] |= 1 << (place % 8) }
-func (s *Places) remove(place int) { s.bits[place/8] &^= 1 << (place % 8) }
+func (s *Places) add(place int) { s.bits[place/8] |= 1 << (place % 8) }
 
 // without returns the places of s that are not in t.
 func (s Places) without(t Places) Places {

@@ -2,188 +2,161 @@ package shuffle
 
 import (
 	"fmt"
-	"slices"
 
 	"referendum/federation"
 	"referendum/sig"
 	"referendum/wire"
 )
 
-// A step is what a run is collecting.
+// A step is what a run is waiting for.
 type step int
 
 const (
-	takingCommits step = iota
-	takingVectors
+	takingAnswers step = iota
 	mixing
 	over
 )
 
-// A Run is the office's side of one run. The caller decides when each step has
-// waited long enough. The Add methods are cheap and keep the bytes that they
-// are given; hashes and signatures are checked together when the step closes.
+// A Run is the office's side of one run. The caller decides when it has waited
+// long enough. Add is cheap and keeps the bytes that it is given; hashes and
+// signatures are checked together in Close.
 type Run struct {
 	table
-	signer *federation.Signer
 	roll   *federation.Roll
 	roster *Roster
 	step   step
-	listed sig.Digest
-	total  *sum // of the members' vectors, as the relay last got it
 	shed   bool // the relay has named spoilt deposits
 }
 
-// NewRun starts the run of a roster that signer signed. The credentials are those
-// of its places, and are on the roll.
-func NewRun(signer *federation.Signer, roll *federation.Roll, roster *Roster, credentials []sig.PublicKey) *Run {
-	r := &Run{table: newTable(roster), signer: signer, roll: roll, roster: roster}
-	for place, credential := range credentials {
-		r.parts[place].credential = credential
+// NewRun signs a roster, and starts its run.
+func NewRun(signer *federation.Signer, roll *federation.Roll, d *Draft) *Run {
+	roster := newRoster(signer, d)
+	r := &Run{table: newTable(signer.Manifest(), roster), roll: roll, roster: roster}
+	for place, credential := range d.Credentials {
+		r.parts[place].credential, r.parts[place].promise = credential, d.Offers[place].Promise
 	}
 	return r
 }
 
-// Committed returns the places whose commit counts.
-func (r *Run) Committed() Places { return r.committed }
+// Roster returns the run's roster.
+func (r *Run) Roster() *Roster { return r.roster }
 
-// Members returns the places whose vector counts.
+// Members returns the places whose answer counts.
 func (r *Run) Members() Places { return r.members }
 
-// AddCommit takes the commit of a place.
-func (r *Run) AddCommit(place int, body []byte) error {
-	if r.step != takingCommits || place < 0 || place >= r.Size || r.committed.Has(place) {
+// Add takes the answer of a place, whose voter is entitled in some lanes.
+func (r *Run) Add(place int, entitled federation.Lanes, body []byte) error {
+	if r.step != takingAnswers || place < 0 || place >= r.Size || r.members.Has(place) {
 		return ErrOutOfTurn
 	}
-	c, err := ParseCommit(body)
-	if err != nil {
-		return err
-	}
-	if c.Run != r.run || c.Place != place {
-		return invalid("the commit is not for place %d of this run", place)
-	}
-	p := &r.parts[place]
-	p.hash, p.escrow, p.commitSignature = c.VectorHash, c.Escrow, c.Signature
-	r.committed.add(place)
-	return nil
-}
-
-// CloseCommits returns the list, for every place that is then [Run.Committed].
-// The error may be ErrVoid.
-func (r *Run) CloseCommits() ([]byte, error) {
-	if r.step != takingCommits {
-		return nil, ErrOutOfTurn
-	}
-	for _, place := range r.falseCommits() {
-		r.committed.remove(place)
-	}
-	if err := r.checkCrowd(r.committed); err != nil {
-		return nil, err
-	}
-	l := r.list()
-	r.step, r.listed = takingVectors, l.digest()
-	return r.signer.Statement(purposeList, l.encode()).Append(nil), nil
-}
-
-// checkCrowd ends the run if some places do not hide each other.
-func (r *Run) checkCrowd(places Places) error {
-	err := places.CheckCrowd(r.signer.Manifest().Mixing.Floor)
-	if err != nil {
-		r.step = over
-	}
-	return err
-}
-
-// AddVector takes the vector of a place, whose voter is entitled in some lanes.
-func (r *Run) AddVector(place int, entitled federation.Lanes, body []byte) error {
-	if r.step != takingVectors || !r.committed.Has(place) || r.members.Has(place) {
-		return ErrOutOfTurn
-	}
-	v, err := ParseVector(body)
-	switch {
+	a, err := ParseAnswer(body)
+	switch p := &r.parts[place]; {
 	case err != nil:
 		return err
-	case v.Run != r.run || v.Place != place || v.List != r.listed:
-		return invalid("the vector is not for place %d of this list", place)
-	case v.Lanes == 0 || v.Lanes&^(r.Lanes&entitled) != 0:
-		return invalid("place %d is not entitled to the lanes of its vector", place)
-	case len(v.Seeds) != len(r.committed.others().near(place)) || len(v.Data) != r.VectorSize() ||
-		len(v.Deposit) != depositSize(r.signer.Manifest(), r.office, v.Lanes):
-		return invalid("the vector of place %d has the wrong size", place)
+	case a.Run != r.run || a.Place != place:
+		return invalid("the answer is not for place %d of this run", place)
+	case !r.admits(a.promised, a.Lanes) || a.Lanes&^entitled != 0:
+		return invalid("place %d is not entitled to the lanes of its answer", place)
+	case a.promise(r.manifest, p.credential) != p.promise:
+		return invalid("place %d has not kept its promise", place)
+	case len(a.Vector) != VectorSize(r.manifest, r.Lanes) || len(a.Deposit) != depositSize(r.manifest, r.office, a.Lanes):
+		return invalid("the answer of place %d has the wrong size", place)
 	}
-	r.parts[place].take(v)
+	r.parts[place].take(a)
 	r.members.add(place)
 	return nil
 }
 
-// CloseVectors fixes the members, and returns the request for the run's relay. A
-// vector that is not the one promised is as good as none. The error may be ErrVoid.
-func (r *Run) CloseVectors() ([]byte, error) {
-	if r.step != takingVectors {
+// Close fixes the members, and returns the request for the run's relay. An answer
+// with a false signature is as good as none. The error may be ErrVoid.
+func (r *Run) Close() ([]byte, error) {
+	if r.step != takingAnswers {
 		return nil, ErrOutOfTurn
 	}
 	r.step = mixing
-	return r.leaveOut(slices.Concat(r.falseData(), r.falseVectors(r.signer.Manifest())))
+	for place := range r.members.All() {
+		r.parts[place].hash(r.run)
+	}
+	return r.leaveOut(r.forged())
 }
 
 // Shed leaves out the members whose deposits the relay could not open, and returns
-// a new request. That hands the relay their escrows, so it works once, and only
-// if a crowd remains.
+// a new request. It works once, and only if a crowd remains.
 func (r *Run) Shed(spoilt Places) ([]byte, error) {
 	if r.step != mixing || r.shed || !spoilt.within(r.members) {
 		return nil, ErrOutOfTurn
 	}
 	r.shed = true
-	return r.leaveOut(slices.Collect(spoilt.All()))
+	return r.leaveOut(spoilt)
 }
 
-func (r *Run) leaveOut(places []int) ([]byte, error) {
-	for _, place := range places {
-		r.members.remove(place)
-	}
-	if err := r.checkCrowd(r.members); err != nil {
+func (r *Run) leaveOut(places Places) ([]byte, error) {
+	r.members = r.members.without(places)
+	if err := r.checkCrowd(); err != nil {
+		r.step = over
 		return nil, err
 	}
-	r.total = r.add()
 	return r.mixRequest(), nil
 }
 
-// Mixed takes the relay's answer to a run that decodes. It returns the transcript,
-// and what [CheckTranscript] and [Spare.Check] would make of the two.
-func (r *Run) Mixed(answer []byte) (transcript []byte, result Result, spare *Spare, err error) {
-	if r.step != mixing {
-		return nil, Result{}, nil, ErrOutOfTurn
-	}
-	r.step = over
-	in, m, missing := wire.NewReader(answer), r.signer.Manifest(), r.missing()
-	for place := range r.members.All() {
-		r.parts[place].rebuilt = readBlocks(in, len(missing.near(place)))
-	}
-	if spare, err = ParseSpare(in.Rest()); err != nil {
-		return nil, Result{}, nil, err
-	}
-	if result, err = r.result(m, r.roll, r.total); err != nil {
-		return nil, Result{}, nil, err
-	}
-	if err := spare.Check(m, r.office, &result); err != nil {
-		return nil, Result{}, nil, err
-	}
-	return r.transcript(), result, spare, nil
+// mixRequest gives the relay the deposits, and only the sum of the vectors. With one
+// vector and the pad secret in its deposit, the relay would have that member's tags.
+//
+// A false sum harms nobody: it earns the pad secrets, and no envelope.
+func (r *Run) mixRequest() []byte {
+	total := newVector(r.manifest, r.Lanes)
+	indexes := make([]int, 0, r.Size)
+	b := make([]byte, 0, r.Size*(depositSize(r.manifest, r.office, r.Lanes)+32*r.Lanes.Len()+768)+len(total.stream))
+	b = r.appendParts(wire.AppendBytes(b, r.roster.Encode()), func(b []byte, p *part) []byte {
+		index, _ := r.roll.Index(p.credential)
+		indexes = append(indexes, index)
+		total.addBytes(p.vector)
+		return append(wire.AppendU32(appendBlocks(b, []sig.Digest{p.vectorHash, p.contents}), index), p.deposit...)
+	})
+	return total.append(r.roll.Tree().AppendMultiproof(b, indexes))
 }
 
-// Jammed takes the relay's answer to a run that does not decode. It returns the
-// secret of the escrow key, and the input of [Blame].
-func (r *Run) Jammed(answer []byte) (secret [32]byte, evidence []byte, err error) {
+// An Issue is what comes of a run that the relay has mixed.
+type Issue struct {
+	Transcript []byte
+	Result                  // as [CheckTranscript] finds it
+	Envelopes  [][]Envelope // of each issued lane, which [Result.Holds]
+}
+
+// Mixed takes the relay's answer to a run that decodes, and checks it as every replica will.
+func (r *Run) Mixed(answer []byte) (*Issue, error) {
 	if r.step != mixing {
-		return secret, nil, ErrOutOfTurn
+		return nil, ErrOutOfTurn
 	}
 	r.step = over
 	in := wire.NewReader(answer)
-	in.Fill(secret[:])
+	opened := r.readOpened(in)
+	if err := in.Err(); err != nil {
+		return nil, fmt.Errorf("reading the sums of a mixed run: %w", err)
+	}
+	result, err := r.result(r.roll, opened)
+	if err != nil {
+		return nil, err
+	}
+	envelopes := result.ReadEnvelopes(r.manifest, in)
+	if in.Done() != nil || !result.Holds(r.manifest, envelopes) {
+		return nil, invalid("the envelopes are not the members'")
+	}
+	return &Issue{r.transcript(opened), result, envelopes}, nil
+}
+
+// Jammed takes the relay's answer to a run that does not decode, and returns the input of [Blame].
+func (r *Run) Jammed(answer []byte) (evidence []byte, err error) {
+	if r.step != mixing {
+		return nil, ErrOutOfTurn
+	}
+	r.step = over
+	in := wire.NewReader(answer)
 	for place := range r.members.All() {
 		r.parts[place].opening = readOpening(in, r.parts[place].lanes)
 	}
 	if err := in.Done(); err != nil {
-		return secret, nil, fmt.Errorf("reading the openings of a jammed run: %w", err)
+		return nil, fmt.Errorf("reading the openings of a jammed run: %w", err)
 	}
-	return secret, r.evidence(secret), nil
+	return r.evidence(), nil
 }

@@ -10,46 +10,41 @@ import (
 	"referendum/federation"
 	"referendum/internal/base/must"
 	"referendum/internal/lab/cheat"
-	"referendum/protocol"
 	"referendum/shuffle"
 	"referendum/shuffle/shuffletest"
 )
 
 func TestRunIssuesTheTokensOfThoseWhoStay(t *testing.T) {
-	for _, c := range []struct {
-		size               int
-		noCommit, noVector []int
-	}{
-		{size: 20},
-		{24, []int{0, 23}, []int{1, 12}},
-		{25, []int{3}, []int{24}},
-		{26, []int{13}, []int{0, 25}},
-		{60, span(10, 4), span(14, 4)},
-		{100, span(96, 4), span(0, 4)},
-		{federation.MaxBatch, []int{5, 199}, []int{0, 100}},
+	t.Parallel()
+	largest := town().Manifest.Mixing.Largest
+	for size, absent := range map[int][]int{
+		20: nil, 24: {0, 1, 12, 23}, 25: {3, 24}, 26: {0, 13, 25}, 60: span(10, 8),
+		100: slices.Concat(span(96, 4), span(0, 4)), largest - 1: {0, 5, largest - 2}, largest: nil,
 	} {
-		t.Run(fmt.Sprint(c.size), func(t *testing.T) { play(t, newBatch(c.size), c.noCommit, c.noVector) })
+		t.Run(fmt.Sprint(size), func(t *testing.T) { play(t, newBatch(size), absent) })
 	}
 }
 
-func TestRandomDropoutsAtEveryStepNeedNoRerun(t *testing.T) {
+func TestRandomDropoutsNeedNoRerun(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(20) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		b := newBatch(30 + random.IntN(40))
-		order, n := random.Perm(len(b.Seats)), len(b.Seats)/12 // 8% a step
+		b := newBatch(50 + random.IntN(20))
+		order, n := random.Perm(len(b.Seats)), len(b.Seats)/12
 		for _, place := range order[2*n : 3*n] {
 			b.Seats[place].Cheat(cheat.SpoiltDeposit)
 		}
 		for _, s := range b.Seats {
 			s.Choice, s.Wants = random.IntN(3), federation.Lanes(1+random.IntN(3))
 		}
-		play(t, b, order[:n], order[n:2*n], order[2*n:3*n]...)
+		play(t, b, order[:2*n], order[2*n:3*n]...)
 	}
 }
 
 func TestEachLaneHasItsOwnMembersAndFloor(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
-		first, second, noVector, issued []int
+		first, second, absent, issued []int
 	}{
 		"two crowds that do not overlap": {span(0, 20), span(20, 20), nil, []int{0, 1}},
 		"two that do":                    {span(0, 30), span(15, 25), nil, []int{0, 1}},
@@ -68,92 +63,96 @@ func TestEachLaneHasItsOwnMembersAndFloor(t *testing.T) {
 					}
 				}
 			}
-			if end := play(t, b, nil, c.noVector); !slices.Equal(end.Lanes, c.issued) {
+			if c.issued == nil {
+				want(t, b.Answer(c.absent...), shuffle.ErrVoid)
+			} else if end := play(t, b, c.absent); !slices.Equal(end.Lanes, c.issued) {
 				t.Fatalf("issued %v, want %v", end.Lanes, c.issued)
 			}
 		})
 	}
 }
 
+func TestAVoterMayPromiseLanesThatTheRunLacks(t *testing.T) {
+	b := newBatch(20, 1)
+	for _, s := range b.Seats[:10] {
+		s.Wants = 3
+	}
+	play(t, b, nil)
+}
+
+// The voters of a rehearsal commit in variable time, and all others in constant time.
 func TestMemoChangesNoByte(t *testing.T) {
-	shared := newBatch(30)
+	shared := newBatch(22)
 	config := shared.Config
 	config.Memo = nil
-	if !bytes.Equal(play(t, shared, []int{1}, []int{2}).Transcript, play(t, shuffletest.NewBatch(config), []int{1}, []int{2}).Transcript) {
+	if !bytes.Equal(play(t, shared, []int{1}).Transcript, play(t, shuffletest.NewBatch(config), []int{1}).Transcript) {
 		t.Fatal("the transcripts differ")
 	}
 }
 
+func TestAStakeTakesAnotherEnvelopeUntilItIsPromised(t *testing.T) {
+	b := newBatch(20)
+	stake := stakeOf(b, 0)
+	envelope := stake.Envelope()
+	stake.Enclose(stakeOf(b, 1).Envelope())
+	stake.Enclose(envelope)
+	play(t, b, nil)
+}
+
 func TestThinRunIsVoid(t *testing.T) {
 	for name, c := range map[string]struct {
-		size                       int
-		noCommit, noVector, spoilt []int
+		size           int
+		absent, spoilt []int
 	}{
-		"below the floor at the commits":  {22, []int{0, 5, 10}, nil, nil},
-		"below the floor at the vectors":  {22, []int{0, 5}, []int{10}, nil},
-		"below the floor at the deposits": {22, []int{0}, []int{5}, []int{10}},
-		"nine of twelve places gone":      {60, span(56, 4), span(0, 5), nil},
+		"below the floor at the answers":  {22, []int{0, 5, 10}, nil},
+		"below the floor at the deposits": {22, []int{0, 5}, []int{10}},
+		"nine of twelve places gone":      {60, slices.Concat(span(56, 4), span(0, 5)), nil},
 	} {
 		t.Run(name, func(t *testing.T) {
-			b := newBatch(c.size)
+			b := newBatch(c.size, 0)
 			for _, place := range c.spoilt {
 				b.Seats[place].Cheat(cheat.SpoiltDeposit)
 			}
-			_, err := b.Play(c.noCommit, c.noVector)
+			_, err := b.Play(c.absent...)
 			want(t, err, shuffle.ErrVoid)
-			_, _, _, err = b.Run.Mixed(nil)
+			_, err = b.Run.Mixed(nil)
 			want(t, err, shuffle.ErrOutOfTurn)
 		})
 	}
 }
 
-func TestFalseSignatureOnlyCostsItsSenderThePlace(t *testing.T) {
+// If the relay took either deposit, its opening would spoil the evidence of a jam.
+func TestFalseSignatureOrDepositOnlyCostsItsSenderThePlace(t *testing.T) {
 	b := newBatch(30)
-	for place, kind := range map[int]protocol.Kind{3: protocol.KindCommit, 9: protocol.KindVector} {
-		b.Seats[place].Rewrite = func(frame []byte) []byte {
-			if protocol.Kind(frame[0]) == kind {
-				frame[len(frame)-20] ^= 1
-			}
-			return frame
-		}
+	b.Seats[3].Rewrite = func(frame []byte) []byte { frame[len(frame)-20] ^= 1; return frame }
+	rewrite(b.Seats[9], func(a *shuffle.Answer) { a.Contents[0] ^= 1 })
+	rewrite(b.Seats[15], func(a *shuffle.Answer) { redeposit(b, a, [32]byte{1}) })
+	play(t, b, nil, 3, 9, 15)
+}
+
+func TestRunRefusesAnswersOutOfPlace(t *testing.T) {
+	b, other := newBatch(30), newBatch(31)
+	answer, both := answerOf(b, 0), other.Invite().Lanes
+	want(t, b.Run.Add(1, both, answer), shuffle.ErrInvalid)
+	want(t, b.Run.Add(30, both, answer), shuffle.ErrOutOfTurn)
+	want(t, other.Run.Add(0, both, answer), shuffle.ErrInvalid)
+	want(t, b.Run.Add(0, federation.Lane(1), answer), shuffle.ErrInvalid)
+	for _, shorten := range []func(*shuffle.Answer){
+		func(a *shuffle.Answer) { a.Vector = a.Vector[1:] }, func(a *shuffle.Answer) { a.Deposit = a.Deposit[1:] },
+	} {
+		a := must.Get(shuffle.ParseAnswer(answer))
+		shorten(a)
+		want(t, b.Run.Add(0, both, a.Sign(town().Manifest, 0, &b.Seats[0].Credential)), shuffle.ErrInvalid)
 	}
-	play(t, b, nil, nil, 3, 9)
-}
-
-// If the relay took such a deposit, its opening would spoil the evidence of a jam.
-func TestDepositThatMissesItsContentsOnlyCostsItsSenderThePlace(t *testing.T) {
-	b := newBatch(30)
-	rewrite(b.Seats[3], nil, func(v *shuffle.Vector) { v.Contents[0] ^= 1 })
-	play(t, b, nil, nil, 3)
-}
-
-func TestRunRefusesMessagesOutOfPlace(t *testing.T) {
-	b := newBatch(30)
-	s, both := b.Seats[0], b.Roster.Lanes
-	commit := must.Get(s.Commit(b.Roster.Encode(), both, s.Cast))
-	_, err := s.Commit(b.Roster.Encode(), both, s.Cast)
+	_, err := b.Run.Jammed(nil)
 	want(t, err, shuffle.ErrOutOfTurn)
-	want(t, b.Run.AddCommit(1, commit), shuffle.ErrInvalid)
-	want(t, b.Run.AddCommit(30, commit), shuffle.ErrOutOfTurn)
-	want(t, newBatch(31).Run.AddCommit(0, commit), shuffle.ErrInvalid)
-	check(t, b.Run.AddCommit(0, commit))
-	want(t, b.Run.AddCommit(0, commit), shuffle.ErrOutOfTurn)
-	check(t, b.Commit(0))
-
-	vector := must.Get(s.Vector(b.List))
-	want(t, b.Run.AddVector(1, both, vector), shuffle.ErrInvalid)
-	want(t, b.Run.AddVector(0, federation.Lane(1), vector), shuffle.ErrInvalid)
-	_, _, err = b.Run.Jammed(nil)
-	want(t, err, shuffle.ErrOutOfTurn)
-	check(t, b.Run.AddVector(0, both, vector))
-	want(t, b.Run.AddVector(0, both, vector), shuffle.ErrOutOfTurn)
+	check(t, b.Run.Add(0, both, answer))
+	want(t, b.Run.Add(0, both, answer), shuffle.ErrOutOfTurn)
 }
 
-// Each place that is shed gives the relay one more escrow.
 func TestOfficeShedsOnlyMembersAndOnlyOnce(t *testing.T) {
-	b := newBatch(30)
-	check(t, b.Commit())
-	check(t, b.Vector(29))
+	b := newBatch(30, 0)
+	check(t, b.Answer(29))
 	_, err := b.Run.Shed(shuffle.Without(shuffle.AllPlaces(30), span(0, 28)...))
 	want(t, err, shuffle.ErrOutOfTurn)
 	must.Get(b.Run.Shed(shuffle.Without(b.Run.Members(), span(1, 28)...)))
@@ -161,14 +160,11 @@ func TestOfficeShedsOnlyMembersAndOnlyOnce(t *testing.T) {
 	want(t, err, shuffle.ErrOutOfTurn)
 }
 
-// A relay has the tag of whoever it calls spoilt. It must not then get that ballot counted.
-func TestOfficeRefusesTheSpareOfAnEarlierRequest(t *testing.T) {
-	b := newBatch(30)
-	check(t, b.Commit())
-	check(t, b.Vector())
+func TestOfficeRefusesTheReplyToAnEarlierRequest(t *testing.T) {
+	b := newBatch(30, 0)
+	check(t, b.Answer())
 	earlier := must.Get(b.Mix())
-	b.Request = must.Get(b.Run.Shed(shuffle.Without(b.Run.Members(), span(1, 29)...)))
-	seeds := must.Get(b.Mix()).Mixed[:24*len(shuffle.Seed{})]
-	_, _, _, err := b.Run.Mixed(slices.Concat(seeds, earlier.Mixed))
+	must.Get(b.Run.Shed(shuffle.Without(b.Run.Members(), span(1, 29)...)))
+	_, err := b.Run.Mixed(earlier.Mixed)
 	want(t, err, shuffle.ErrInvalid)
 }

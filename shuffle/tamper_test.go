@@ -29,12 +29,12 @@ func noByteCanChange(t *testing.T, data []byte, dense int, accept func([]byte) e
 	check(t, accept(data))
 }
 
-// In each run below, place 0 is missing, place 1 is absent, and place 2 is the first member.
+// In each run below, place 0 is absent.
 
 func TestNoByteOfATranscriptCanChange(t *testing.T) {
 	t.Parallel()
-	transcript := play(t, newBatch(22, 1), []int{1}, []int{0}).Transcript
-	noByteCanChange(t, transcript, 1400, func(b []byte) error {
+	transcript := play(t, newBatch(22, 1), []int{0}).Transcript
+	noByteCanChange(t, transcript, 700, func(b []byte) error {
 		_, err := checkTranscript(b)
 		return err
 	})
@@ -47,56 +47,50 @@ func TestNoByteOfATranscriptCanChange(t *testing.T) {
 
 func TestNoByteOfEvidenceCanChange(t *testing.T) {
 	t.Parallel()
-	b := newBatch(22, 0)
+	b := newBatch(21, 0)
 	b.Seats[5].Cheat(shuffle.WrongVector)
-	noByteCanChange(t, jam(t, b, []int{1}, []int{0}), 2500, func(b []byte) error {
+	noByteCanChange(t, jam(t, b, 0), 1300, func(b []byte) error {
 		_, err := shuffle.Blame(town().Manifest, b)
 		return err
 	})
 }
 
-func TestNoByteOfASpareCanChange(t *testing.T) {
-	t.Parallel()
-	end := play(t, newBatch(22), []int{1}, []int{0})
-	encoded := end.Spare.Append(nil)
-	noByteCanChange(t, encoded, len(encoded), func(b []byte) error {
-		spare, err := shuffle.ParseSpare(b)
-		if err != nil {
-			return err
-		}
-		return spare.Check(town().Manifest, 0, &end.Result)
-	})
-}
-
-// Nobody signs the sum or the escrows of a request. A change to those is noticed as a jam.
-func TestNoByteOfARequestToMixCanChange(t *testing.T) {
+// Nobody signs the sum of a request. A change to it is noticed as a jam.
+func TestNoByteOfARequestOrItsReplyCanChange(t *testing.T) {
 	t.Parallel()
 	b := newBatch(22, 0)
-	check(t, b.Commit(1))
-	check(t, b.Vector(0))
-	noByteCanChange(t, b.Request, 1700, func(request []byte) error {
+	check(t, b.Answer(0))
+	noByteCanChange(t, b.Request, 1500, func(request []byte) error {
 		mix, err := shuffle.NewMix(town().Manifest, 0, request)
-		if err == nil && must.Get(mix.Answer(b.Relay, b.Secrets, random())).Mixed == nil {
+		if err == nil && must.Get(mix.Reply(b.Relay, b.Secret.Clone())).Mixed == nil {
 			return errors.New("not mixed")
 		}
 		return err
 	})
+	noByteCanChange(t, must.Get(b.Mix()).Mixed, 100, func(reply []byte) error {
+		_, err := b.Run.Clone().Mixed(reply)
+		return err
+	})
 }
 
-func TestNoByteOfARosterOrAListCanChange(t *testing.T) {
+func TestNoByteOfARosterOrAnAnswerCanChange(t *testing.T) {
 	t.Parallel()
-	b := newBatch(22)
-	s, roster := b.Seats[3], b.Roster.Encode()
-	noByteCanChange(t, roster, len(roster), func(invitation []byte) error {
-		commit, err := s.Commit(invitation, s.Wants, s.Cast)
-		if err != nil {
-			return err
-		}
-		return b.Run.AddCommit(3, commit)
+	b := newBatch(20, 0)
+	s, roster := b.Seats[3], b.Invite().Encode()
+	var answer []byte
+	noByteCanChange(t, roster, len(roster), func(invitation []byte) (err error) {
+		answer, _, err = s.Answer(invitation, s.Wants)
+		return err
 	})
-	check(t, b.Commit(3))
-	noByteCanChange(t, b.List, len(b.List), func(list []byte) error {
-		_, err := s.Vector(list)
+	for place := range b.Seats {
+		if place != 3 {
+			check(t, b.Run.Add(place, s.Wants, answerOf(b, place)))
+		}
+	}
+	noByteCanChange(t, answer, 150, func(answer []byte) error {
+		run := b.Run.Clone()
+		_ = run.Add(3, s.Wants, answer) // without it, the run is void
+		_, err := run.Close()
 		return err
 	})
 }

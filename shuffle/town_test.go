@@ -12,7 +12,6 @@ import (
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
 	"referendum/protocol"
-	"referendum/record"
 	"referendum/shuffle"
 	"referendum/shuffle/shuffletest"
 	"referendum/sig"
@@ -22,7 +21,7 @@ import (
 var town = sync.OnceValue(func() *federationtest.Federation {
 	spec := federationtest.Flat(333, 40)
 	spec.Mixing = federation.DefaultMixing()
-	spec.Mixing.Floor, spec.Mixing.Largest = federation.MinFloor, federation.MaxBatch
+	spec.Mixing.Floor = federation.MinFloor
 	spec.Referenda = []federation.DraftReferendum{{ID: "rail", Question: "Rail?"}, {ID: "park", Question: "Park?"}}
 	return federationtest.New(spec)
 })
@@ -46,129 +45,77 @@ func want(t testing.TB, got, want error) {
 
 func random() *rand.ChaCha8 { return rand.NewChaCha8([32]byte{}) }
 
-// newBatch seats the first voters of the roll, in some referenda or in both.
+// newBatch has the first voters of the roll, in some referenda or in both.
 func newBatch(size int, referenda ...int) *shuffletest.Batch {
 	return shuffletest.NewBatch(shuffletest.Config{Federation: town(), Voters: shuffletest.First(size), Lanes: referenda, Term: 7, Memo: memo})
-}
-
-// reseat has the office sign the batch's roster again, with some pad keys replaced.
-func reseat(b *shuffletest.Batch, replaced map[int]sig.ExchangeKey) {
-	pads, signer := slices.Clone(b.Roster.Pads), town().Signer(0, 0)
-	var credentials []sig.PublicKey
-	for place, s := range b.Seats {
-		if key, ok := replaced[place]; ok {
-			pads[place] = key
-		}
-		credentials = append(credentials, s.Credential.Public())
-	}
-	b.Roster = shuffle.NewRoster(signer, b.Term, b.Roster.Lanes, b.Roster.Keys, pads)
-	b.Run = shuffle.NewRun(signer, town().Rolls[0], b.Roster, credentials)
 }
 
 // span returns count places in a row.
 func span(from, count int) []int { return shuffletest.First(from + count)[from:] }
 
-// tagOf returns the tag of a place in the first of its lanes.
-func tagOf(b *shuffletest.Batch, place int) shuffle.Tag { return b.Seats[place].Ballots[0].Tag(town().Manifest, 0) }
+// stakeOf returns that of a place in the first of its lanes, and tagOf its tag.
+func stakeOf(b *shuffletest.Batch, place int) *shuffle.Stake {
+	s := b.Seats[place]
+	s.Prepare()
+	return s.Stakes[slices.Collect(s.Wants.All())[0]]
+}
 
-// rewrite lets a seat change its commit and its vector, and signs both again. Either
-// function may be nil.
-func rewrite(s *shuffletest.Seat, commit func(*shuffle.Commit), vector func(*shuffle.Vector)) {
+func tagOf(b *shuffletest.Batch, place int) shuffle.Tag {
+	b.Seats[place].Prepare()
+	return b.Seats[place].Ballots[0].Tag(town().Manifest, 0)
+}
+
+func stakesOf(b *shuffletest.Batch) (stakes []shuffle.Stakes) {
+	for _, s := range b.Seats {
+		stakes = append(stakes, s.Stakes)
+	}
+	return stakes
+}
+
+// rewrite lets a seat change its answer, and signs that again.
+func rewrite(s *shuffletest.Seat, change func(*shuffle.Answer)) {
 	s.Rewrite = func(frame []byte) []byte {
-		switch kind, body := protocol.Split(frame); {
-		case kind == protocol.KindCommit && commit != nil:
-			c := must.Get(shuffle.ParseCommit(body))
-			commit(c)
-			return protocol.Frame(kind, c.Sign(&s.Credential))
-		case kind == protocol.KindVector && vector != nil:
-			sent := must.Get(protocol.ParseVector(body))
-			v := must.Get(shuffle.ParseVector(sent.Body))
-			vector(v)
-			sent.Body = v.Sign(town().Manifest, 0, &s.Credential)
-			return sent.Frame()
-		}
-		return frame
+		sent := must.Get(protocol.ParseAnswer(frame[1:]))
+		a := must.Get(shuffle.ParseAnswer(sent.Body))
+		change(a)
+		sent.Body = a.Sign(town().Manifest, 0, &s.Credential)
+		return sent.Frame()
 	}
 }
 
-// alterVector makes a seat commit to and send what alter makes of its vector.
-func alterVector(s *shuffletest.Seat, alter func(data []byte) []byte) {
-	var data []byte
-	rewrite(s, func(c *shuffle.Commit) { data = alter(s.Data()); c.Bind(data) }, func(v *shuffle.Vector) { v.Data = data })
-}
-
-// overheard is what a seat sent to the office.
-type overheard struct {
-	commit    shuffle.Commit
-	vector    shuffle.Vector
-	envelopes []shuffle.Envelope
-}
-
-func overhear(s *shuffletest.Seat) *overheard {
-	o := new(overheard)
-	rewrite(s, func(c *shuffle.Commit) { o.commit, o.envelopes = *c, s.Envelopes() }, func(v *shuffle.Vector) { o.vector = *v })
-	return o
+// answerOf returns a seat's answer to its batch's roster, which the office has yet to get.
+func answerOf(b *shuffletest.Batch, place int) []byte {
+	invitation := b.Invite().Encode()
+	body, _, err := b.Seats[place].Answer(invitation, b.Seats[place].Wants)
+	must.Do(err)
+	return body
 }
 
 func checkTranscript(b []byte) (shuffle.Result, error) {
 	return shuffle.CheckTranscript(town().Manifest, 0, town().Rolls[0], b)
 }
 
-// openEnvelope reads an envelope as the office does.
-func openEnvelope(run shuffle.RunID, referendum int, envelope shuffle.Envelope) (record.Ballot, bool) {
-	gateway := sig.NewExchange(town().Secrets[0][0].Gateway)
-	encrypted, ok := record.OpenEnvelope(town().Manifest, 0, referendum, envelope, gateway.CipherOf(envelope))
-	if !ok {
-		return record.Ballot{}, false
-	}
-	return record.Ballot{Run: run, Referendum: referendum, Token: encrypted.Token(), Encrypted: string(encrypted)}, true
-}
-
-// junk returns envelopes of zeros for the first lanes.
-func junk(lanes int) (envelopes []shuffle.Envelope) {
-	for referendum := range lanes {
-		envelopes = append(envelopes, make(shuffle.Envelope, shuffle.EnvelopeSize(town().Manifest, referendum)))
-	}
-	return envelopes
-}
-
-// ballots returns the casts in each lane of a spare.
-func ballots(t *testing.T, b *shuffletest.Batch, end shuffletest.End) (lanes [][]record.Ballot) {
-	t.Helper()
-	opened, err := end.Spare.Open(town().Manifest, 0, b.Key(end.Spare))
-	check(t, err)
-	for i, envelopes := range opened {
-		var casts []record.Ballot
-		for _, envelope := range envelopes {
-			if cast, ok := openEnvelope(end.Run, end.Lanes[i], envelope); ok {
-				casts = append(casts, cast)
-			}
-		}
-		lanes = append(lanes, casts)
-	}
-	return lanes
-}
-
 // checkIssued fails unless a run issues exactly the tokens of those who stayed, in
-// the lanes that a floor of them wanted, and its spare has exactly their ballots.
-func checkIssued(t *testing.T, b *shuffletest.Batch, end shuffletest.End, gone ...int) {
+// the lanes that a floor of them wanted, and returns exactly their envelopes.
+func checkIssued(t *testing.T, b *shuffletest.Batch, end *shuffle.Issue, gone ...int) {
 	t.Helper()
 	result, err := checkTranscript(end.Transcript)
 	check(t, err)
-	check(t, must.Get(shuffle.ParseSpare(end.Spare.Append(nil))).Check(town().Manifest, 0, &result))
-	if result.Run != b.Roster.Run || result.Run.Term() != b.Term || result.Members != shuffle.Without(shuffle.AllPlaces(len(b.Seats)), gone...) {
-		t.Fatalf("wrong run or members: %v", slices.Collect(result.Members.All()))
+	if result.Run != b.Invite().Run || result.Run.Term() != b.Term || result.KeySet != b.Draft.KeySet ||
+		result.Members != shuffle.Without(shuffle.AllPlaces(len(b.Seats)), gone...) || !result.Holds(town().Manifest, end.Envelopes) {
+		t.Fatalf("wrong run, keys, envelopes or members: %v", slices.Collect(result.Members.All()))
 	}
 	var issued []int
-	read := ballots(t, b, end)
 	for _, referendum := range b.Lanes {
 		var tags []shuffle.Tag
 		var voters []int
-		var casts []record.Ballot
+		var envelopes []shuffle.Envelope
 		for place := range result.Members.All() {
-			for _, cast := range b.Seats[place].Ballots {
-				if cast.Referendum == referendum {
-					tags, voters, casts = append(tags, cast.Tag(town().Manifest, 0)), append(voters, b.Voters[place]), append(casts, cast)
+			s := b.Seats[place]
+			for _, ballot := range s.Ballots {
+				if ballot.Referendum == referendum {
+					tags, voters = append(tags, ballot.Tag(town().Manifest, 0)), append(voters, b.Voters[place])
+					envelopes = append(envelopes, s.Stakes[referendum].Envelope())
 				}
 			}
 		}
@@ -177,13 +124,14 @@ func checkIssued(t *testing.T, b *shuffletest.Batch, end shuffletest.End, gone .
 		}
 		i := len(issued)
 		issued = append(issued, referendum)
+		slices.SortFunc(envelopes, bytes.Compare)
 		switch {
 		case !bytes.Equal(result.Polynomials[i].Append(nil), shuffle.NewPolynomial(tags).Append(nil)):
 			t.Fatalf("the roots in referendum %d are not the members' tags", referendum)
 		case !slices.Equal(result.Voters[i], voters):
 			t.Fatalf("referendum %d spends the entitlements of %v", referendum, result.Voters[i])
-		case len(read[i]) != len(casts) || slices.ContainsFunc(casts, func(c record.Ballot) bool { return !slices.Contains(read[i], c) }):
-			t.Fatalf("the spare lacks a ballot in referendum %d", referendum)
+		case !slices.EqualFunc(end.Envelopes[i], envelopes, bytes.Equal):
+			t.Fatalf("the envelopes in referendum %d are not the members', in the order of their bytes", referendum)
 		}
 	}
 	if !slices.Equal(result.Lanes, issued) || !slices.Equal(end.Lanes, issued) {
@@ -192,24 +140,24 @@ func checkIssued(t *testing.T, b *shuffletest.Batch, end shuffletest.End, gone .
 }
 
 // play plays a run that must be issued to all but the dropouts and some others.
-func play(t *testing.T, b *shuffletest.Batch, noCommit, noVector []int, others ...int) shuffletest.End {
+func play(t *testing.T, b *shuffletest.Batch, absent []int, others ...int) shuffletest.End {
 	t.Helper()
-	end, err := b.Play(noCommit, noVector)
+	end, err := b.Play(absent...)
 	check(t, err)
-	checkIssued(t, b, end, slices.Concat(noCommit, noVector, others)...)
+	checkIssued(t, b, &end.Issue, slices.Concat(absent, others)...)
 	return end
 }
 
 // jam plays a run that must be jammed, and returns its evidence.
-func jam(t testing.TB, b *shuffletest.Batch, noCommit, noVector []int) []byte {
+func jam(t testing.TB, b *shuffletest.Batch, absent ...int) []byte {
 	t.Helper()
-	end, err := b.Play(noCommit, noVector)
+	end, err := b.Play(absent...)
 	want(t, err, shuffle.ErrJammed)
 	return end.Evidence
 }
 
 // checkVerdict fails unless evidence names exactly the cheats, by place.
-func checkVerdict(t *testing.T, b *shuffletest.Batch, evidence []byte, cheats map[int]shuffle.Offence) {
+func checkVerdict(t *testing.T, b *shuffletest.Batch, evidence []byte, cheats map[int]shuffle.Offence) shuffle.Verdict {
 	t.Helper()
 	got, err := shuffle.Blame(town().Manifest, evidence)
 	check(t, err)
@@ -219,7 +167,8 @@ func checkVerdict(t *testing.T, b *shuffletest.Batch, evidence []byte, cheats ma
 			expect = append(expect, shuffle.Cheat{Credential: s.Credential.Public(), Offence: cheats[place]})
 		}
 	}
-	if got.Run != b.Roster.Run || got.Office != 0 || !slices.Equal(got.Cheats, expect) {
+	if got.Run != b.Invite().Run || got.Office != 0 || !slices.Equal(got.Cheats, expect) {
 		t.Fatalf("the verdict names %v, want %v", got.Cheats, expect)
 	}
+	return got
 }

@@ -11,16 +11,37 @@ import (
 
 // A transcript proves that a run's polynomials are those of its members, each of
 // whom signed. It takes one signature a member and no key agreement to check. It
-// holds no escrow and no deposit.
-//
-// The seeds that members shared with the missing stand in it unsigned. They
-// need no proof: a wrong one adds a pseudorandom vector to the sum, which then
-// passes solve with a chance of 2⁻¹²⁷ at most.
+// holds no vector and no deposit.
+
+// purposeMixed labels a relay's word on whose deposits it opened, and to which sums.
+// An office that calls a voter missing can work out that voter's tag. Without this
+// word it could then make the voter a member after all, and so know whose a token is.
+const purposeMixed sig.Purpose = "mixed"
+
+func (t *table) mixedBody(sums []byte) []byte {
+	hash := sig.Hash(t.run, "sums", sums)
+	return append(t.members.Append(slices.Clone(t.run[:])), hash[:]...)
+}
+
+// opened is the sum of the slips in each issued lane, as the relay signed it.
+type opened struct {
+	sums      []byte
+	signature sig.Signature
+}
+
+func (t *table) readOpened(r *wire.Reader) opened {
+	o := opened{sums: r.Take(VectorSize(t.manifest, t.issued()))}
+	r.Fill(o.signature[:])
+	return o
+}
 
 // A Result is what a run issues.
 type Result struct {
 	Run     RunID
 	Members Places
+	// KeySet is the hash of the keys that the roster named. The caller must compare it
+	// with the office's. It is zero under a manifest of version 3 or earlier.
+	KeySet sig.Digest
 	// Lanes are the referenda that have a floor of members, ascending. The next two
 	// fields are in that order.
 	Lanes       []int
@@ -30,19 +51,31 @@ type Result struct {
 	// Requests are what the members signed, by ascending place.
 	Requests []federation.Request
 
-	relay     int
-	checksums sig.Digest
+	checksums   []wholes // of each lane
+	relay       int
+	checksumsV2 sig.Digest
 }
 
-func (t *table) transcript() []byte {
-	size := 256 + t.Size*(t.VectorSize()+384)
-	b := t.append(wire.AppendU8(make([]byte, 0, size), version))
-	return t.appendParts(b, func(b []byte, place int, p *part) []byte {
-		if !t.members.Has(place) {
-			return b
-		}
-		return appendBlocks(append(b, p.data...), p.rebuilt)
-	})
+// ReadEnvelopes reads one envelope for each token, lane by lane.
+func (r *Result) ReadEnvelopes(m *federation.Manifest, in *wire.Reader) [][]Envelope {
+	envelopes := make([][]Envelope, len(r.Lanes))
+	for i, referendum := range r.Lanes {
+		size := EnvelopeSize(m, referendum)
+		envelopes[i] = slices.Collect(slices.Chunk(in.Take(size*len(r.Voters[i])), size))
+	}
+	return envelopes
+}
+
+// Holds reports whether the envelopes that ReadEnvelopes read are just those that the
+// members committed to. A relay that swapped all but one could else single out a ballot.
+func (r *Result) Holds(m *federation.Manifest, envelopes [][]Envelope) bool {
+	return slices.EqualFunc(r.checksums, envelopes, func(checksum wholes, lane []Envelope) bool { return holds(m, checksum, lane) })
+}
+
+func (t *table) transcript(o opened) []byte {
+	b := make([]byte, 0, 512+len(o.sums)+t.Size*(136+32*t.Lanes.Len()))
+	b = t.appendParts(t.append(wire.AppendU8(b, version)), func(b []byte, p *part) []byte { return append(b, p.said[:]...) })
+	return append(append(b, o.sums...), o.signature[:]...)
 }
 
 // CheckTranscript recomputes a run's result, and checks that enough distinct
@@ -64,67 +97,88 @@ func CheckTranscript(m *federation.Manifest, office int, roll *federation.Roll, 
 // a batch. The result stands only if they are all true. After an error it has left none.
 func CheckTranscriptWith(batch *sig.Batch, m *federation.Manifest, office int, roll *federation.Roll, encoded []byte) (Result, error) {
 	r := wire.NewReader(encoded)
-	if r.VersionUpTo(version) == 1 {
+	switch v, err := readVersion(m, r); {
+	case err != nil:
+		return Result{}, fmt.Errorf("reading a transcript: %w", err)
+	case v == 1:
 		return checkTranscriptV1(batch, m, office, roll, r)
+	case v == 2:
+		return checkTranscriptV2(batch, m, office, roll, r)
 	}
-	t := &table{Header: readHeader(r), office: office}
-	t.readParts(r, func(place int, p *part) {
-		if t.members.Has(place) {
-			p.data, p.rebuilt = r.Take(t.VectorSize()), readBlocks(r, len(t.missing().near(place)))
-		}
-	})
-	if err := r.Done(); err != nil {
+	t := &table{Header: readHeader(r), manifest: m, office: office}
+	if err := r.Err(); err != nil {
 		return Result{}, fmt.Errorf("reading a transcript: %w", err)
 	}
 	if err := t.check(m, office); err != nil {
 		return Result{}, err
 	}
-	if err := t.members.CheckCrowd(m.Mixing.Floor); err != nil {
-		return Result{}, err
-	}
 	t.run = runID(m, office, t.Term, t.append(nil))
-	result, err := t.result(m, roll, t.add())
-	if err != nil {
+	t.readParts(r, func(_ int, p *part) { r.Fill(p.said[:]) })
+	opened := t.readOpened(r)
+	if err := r.Done(); err != nil {
+		return Result{}, fmt.Errorf("reading a transcript: %w", err)
+	}
+	if err := t.checkCrowd(); err != nil {
 		return Result{}, err
 	}
-	if t.falseData() != nil {
-		return Result{}, invalid("a vector is not the one that its member committed to")
+	result, err := t.result(roll, opened)
+	if err == nil {
+		addRequests(batch, m, office, result.Requests)
 	}
-	t.addRequests(batch, m, result.Requests)
+	return result, err
+}
+
+// result checks the relay's sums, solves them, and finds the members on the roll.
+func (t *table) result(roll *federation.Roll, o opened) (Result, error) {
+	m, issued := t.manifest, t.issued()
+	if err := (RelaySignature{t.Key.By.Relay, o.signature}).Check(m, t.office, purposeMixed, t.mixedBody(o.sums), nil); err != nil {
+		return Result{}, err
+	}
+	result := Result{Run: t.run, Members: t.members, KeySet: t.KeySet, Requests: t.requests()}
+	sums := slices.Collect(slices.Chunk(readWholes(o.sums), slipLength(m)))
+	for i, lane := range slices.Collect(issued.All()) {
+		p, err := t.solve(lane, slip(sums[i]))
+		if err != nil {
+			return Result{}, err
+		}
+		result.Polynomials, result.checksums = append(result.Polynomials, p), append(result.checksums, slip(sums[i]).checksum())
+	}
+	if err := result.enrol(m, t.office, roll, issued); err != nil {
+		return Result{}, err
+	}
 	return result, nil
 }
 
-// result finds the members on the roll and solves each lane of what add returned.
-func (t *table) result(m *federation.Manifest, roll *federation.Roll, total *sum) (Result, error) {
-	result := Result{Run: t.run, Members: t.members, Requests: t.requests(), relay: t.Keys.By.Relay}
-	indexes, err := enrolled(roll, t.members, func(place int) sig.PublicKey { return t.parts[place].credential })
-	if err != nil {
-		return Result{}, err
+// enrol fills in the issued lanes and their voters, from the requests.
+func (r *Result) enrol(m *federation.Manifest, office int, roll *federation.Roll, issued federation.Lanes) error {
+	credentials := make([]sig.PublicKey, len(r.Requests))
+	for i := range r.Requests {
+		credentials[i] = r.Requests[i].Credential
 	}
-	s, err := t.solve(total, m.Mixing.Floor)
+	indexes, err := enrolled(roll, credentials)
 	if err != nil {
-		return Result{}, err
+		return err
 	}
-	result.Lanes, result.Polynomials, result.checksums = m.Offices[t.office].ReferendaOf(s.lanes), s.polynomials, hashChecksums(t.run, s.checksums)
-	for lane := range s.lanes.All() {
+	r.Lanes = m.Offices[office].ReferendaOf(issued)
+	for lane := range issued.All() {
 		var voters []int
-		for i, request := range result.Requests {
-			if request.Lanes.Has(lane) {
+		for i := range r.Requests {
+			if r.Requests[i].Lanes.Has(lane) {
 				voters = append(voters, indexes[i])
 			}
 		}
-		result.Voters = append(result.Voters, voters)
+		r.Voters = append(r.Voters, voters)
 	}
-	return result, nil
+	return nil
 }
 
-// enrolled returns the members' indexes on the roll, by ascending place.
-func enrolled(roll *federation.Roll, members Places, credential func(place int) sig.PublicKey) ([]int, error) {
-	indexes := make([]int, 0, members.Len())
-	for place := range members.All() {
-		index, ok := roll.Index(credential(place))
+// enrolled returns the indexes on the roll of a run's members.
+func enrolled(roll *federation.Roll, credentials []sig.PublicKey) ([]int, error) {
+	indexes := make([]int, 0, len(credentials))
+	for i, credential := range credentials {
+		index, ok := roll.Index(credential)
 		if !ok || slices.Contains(indexes, index) {
-			return nil, invalid("the member at place %d is not on the roll, or is a member twice", place)
+			return nil, invalid("member %d is not on the roll, or is a member twice", i)
 		}
 		indexes = append(indexes, index)
 	}

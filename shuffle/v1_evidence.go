@@ -26,7 +26,7 @@ type joinV1 struct {
 // A placeV1 is what one place said.
 type placeV1 struct {
 	joinV1
-	vector                part
+	vector                partV2
 	shares                []dealtShare // by slot
 	openedPad, openedMail *sig.Exchange
 	spoilt                []share

@@ -56,16 +56,13 @@ func (h *headerV1) shape(m *federation.Manifest, office int) (shape, error) {
 }
 
 // vectorDigestV1 returns what a member signed with its vector.
-func vectorDigestV1(run RunID, place int, list sig.Digest, p *part) sig.Digest {
+func vectorDigestV1(run RunID, place int, list sig.Digest, p *partV2) sig.Digest {
 	return sig.Hash(run, "vector", wire.AppendU16(nil, place), list[:], p.hash[:], appendBlocks(nil, p.given))
 }
 
 func checkTranscriptV1(batch *sig.Batch, m *federation.Manifest, office int, roll *federation.Roll, r *wire.Reader) (Result, error) {
-	if m.Version >= federation.MixVersion {
-		return Result{}, invalid("a transcript of version 1 is not valid under a manifest of version %d", m.Version)
-	}
 	h := readHeaderV1(r)
-	t := &table{committed: ReadPlaces(r), members: ReadPlaces(r), parts: make([]part, h.size)}
+	t := &tableV2{committed: ReadPlaces(r), members: ReadPlaces(r), parts: make([]partV2, h.size)}
 	if t.committed.size != h.size || !t.members.within(t.committed) {
 		r.Fail("the members are not among those who committed")
 	}
@@ -84,7 +81,11 @@ func checkTranscriptV1(batch *sig.Batch, m *federation.Manifest, office int, rol
 	if err := t.members.CheckCrowd(m.Mixing.Floor); err != nil {
 		return Result{}, err
 	}
-	voters, err := enrolled(roll, t.members, func(place int) sig.PublicKey { return t.parts[place].credential })
+	var credentials []sig.PublicKey
+	for place := range t.members.All() {
+		credentials = append(credentials, t.parts[place].credential)
+	}
+	voters, err := enrolled(roll, credentials)
 	if err != nil {
 		return Result{}, err
 	}
@@ -105,7 +106,7 @@ func checkTranscriptV1(batch *sig.Batch, m *federation.Manifest, office int, rol
 }
 
 // readPartsV1 returns the sum of the members' vectors, less the pads that no other member cancels.
-func (t *table) readPartsV1(r *wire.Reader, s shape) *sum {
+func (t *tableV2) readPartsV1(r *wire.Reader, s shape) *sum {
 	total, absent, missing := newSum(s), t.committed.others(), t.missing()
 	for place := range t.committed.All() {
 		p := &t.parts[place]

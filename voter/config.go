@@ -35,9 +35,11 @@ type Config struct {
 	// another batch for them, and may find none.
 	// It may be empty if the wallet has unfinished work.
 	Choices Choices
-	// Work is how long this device computes for its commit, the heaviest step of a run. A
+	// Work is how long this device computes for its answer to an invitation. A
 	// slow device declares it so that the office waits long enough.
 	Work time.Duration
+	// Preparation, if set, has done some of the work already. The session takes it over.
+	Preparation *Preparation
 	// Rand is the source of keys and of jitter. Nil means crypto/rand.
 	Rand io.Reader
 	// Memo lets simulated voters share the results of identical checks. It may be nil.
@@ -86,7 +88,7 @@ func (c *Config) Choose(referendumID, option string) error {
 func (c *Config) office() *federation.Office { return &c.Manifest.Offices[c.Office] }
 
 func (c *Config) member() shuffle.MemberConfig {
-	return shuffle.MemberConfig{Manifest: c.Manifest, Office: c.Office, Credential: c.Key, Rand: c.Rand, Memo: c.Memo}
+	return shuffle.MemberConfig{Manifest: c.Manifest, Office: c.Office, Credential: c.Key, KeySet: c.Keys.Hash(), Rand: c.Rand, Memo: c.Memo}
 }
 
 func (c *Config) referendumIDs() string {

@@ -2,7 +2,6 @@ package voter_test
 
 import (
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"referendum/federation"
@@ -18,7 +17,6 @@ import (
 
 const (
 	bothLanes federation.Lanes = 1<<rail | 1<<park
-	runsRelay                  = 1 // of every run at a desk
 )
 
 // A desk is an office and its relays, played by hand for one voter. It holds all
@@ -31,11 +29,11 @@ type desk struct {
 	effects []voter.Effect // all so far
 	wallet  []byte
 
-	dial    voter.Effect    // the latest
-	pad     sig.ExchangeKey // the latest that the voter offered
-	run     shuffle.RunID   // the latest in which it sent a vector, at place 0
-	escrow  [32]byte        // the secret of that run's escrow key
-	vectors []*shuffle.Vector
+	dial    voter.Effect   // the latest
+	join    protocol.Join  // the latest
+	offer   *shuffle.Offer // the latest that the voter made, unless it has answered with it
+	run     shuffle.RunID  // the latest in which it answered, at place 0
+	answers []*shuffle.Answer
 }
 
 // newDesk starts the same visit each time, in two referenda.
@@ -59,12 +57,13 @@ func (d *desk) note(effects []voter.Effect) {
 		case e.Action == voter.Save:
 			d.wallet = e.Data
 		case kind == protocol.KindJoin:
-			if d.pad = must.Get(protocol.ParseJoin(body)).Pad; e.Action == voter.Dial {
+			d.join = must.Get(protocol.ParseJoin(body))
+			if d.offer = &d.join.Offer; e.Action == voter.Dial {
 				d.dial = e
 			}
-		case kind == protocol.KindVector:
-			sent := must.Get(protocol.ParseVector(body))
-			d.pad, d.vectors = sent.Next, append(d.vectors, must.Get(shuffle.ParseVector(sent.Body)))
+		case kind == protocol.KindAnswer:
+			sent := must.Get(protocol.ParseAnswer(body))
+			d.offer, d.answers = sent.Next, append(d.answers, must.Get(shuffle.ParseAnswer(sent.Body)))
 		}
 	}
 }
@@ -91,36 +90,25 @@ func relaySigner(position int) *federation.Signer {
 	return lanvale.Signer(id.Office, id.Replica)
 }
 
-// offerRun invites the voter to a run of both lanes, and returns those in which it sends a vector.
+// offerRun invites the voter to a run of both lanes, and returns those in which it answers.
 func (d *desk) offerRun() federation.Lanes {
-	same := *d.rand
-	keys, _ := shuffle.NewRunKeys(relaySigner(runsRelay), home, d.rand)
-	pads, credentials := []sig.ExchangeKey{d.pad}, []sig.PublicKey{d.config.Key.Public()}
-	for place := 1; place < batch; place++ {
-		key := lanvale.Credentials[home][place].Key()
-		pads, credentials = append(pads, sig.NewExchange(sig.Random(d.rand)).Public), append(credentials, key.Public())
+	if d.offer == nil {
+		d.say(protocol.Frame(protocol.KindAgain, nil))
 	}
-	signer := lanvale.Signer(home, 0)
-	roster := shuffle.NewRoster(signer, 1, bothLanes, keys, pads)
-	effects := d.say(protocol.Frame(protocol.KindInvitation, roster.Encode()))
-	i := slices.IndexFunc(effects, func(e voter.Effect) bool { return sends(e, protocol.KindCommit) })
-	if i < 0 {
+	if d.offer == nil {
 		return 0
 	}
-	run := shuffle.NewRun(signer, lanvale.Rolls[home], roster, credentials)
-	for place := range batch {
-		commit, key := effects[i].Data[1:], lanvale.Credentials[home][place].Key()
-		if place > 0 {
-			commit = (&shuffle.Commit{Run: roster.Run, Place: place}).Sign(&key)
-		}
-		must.Get(0, run.AddCommit(place, commit))
+	draft := shuffle.Draft{Term: 1, Lanes: bothLanes, KeySet: d.config.Keys.Hash(), Offers: []shuffle.Offer{*d.offer}}
+	draft.Key, _ = shuffle.NewRunKey(relaySigner(1), home, d.rand)
+	for range batch - 1 {
+		draft.Offers = append(draft.Offers, shuffle.Offer{Pad: sig.NewExchange(sig.Random(d.rand)).Public})
 	}
-	d.say(protocol.Frame(protocol.KindList, must.Get(run.CloseCommits())))
-	if last := d.vectors[len(d.vectors)-1]; last.Run == roster.Run {
-		d.run, d.escrow = roster.Run, sig.Random(&same)
-		return last.Lanes
+	roster, before := shuffle.NewRun(lanvale.Signer(home, 0), lanvale.Rolls[home], &draft).Roster(), len(d.answers)
+	if d.say(protocol.Frame(protocol.KindInvitation, roster.Encode())); len(d.answers) == before {
+		return 0
 	}
-	return 0
+	d.run = roster.Run
+	return d.answers[before].Lanes
 }
 
 // others returns every place but the voter's.
@@ -128,12 +116,6 @@ func others() shuffle.Places {
 	b := shuffle.AllPlaces(batch).Append(nil)
 	b[2] &^= 1
 	return shuffle.ReadPlaces(wire.NewReader(b))
-}
-
-// mixed returns a relay's word on a run, without receipts.
-func (d *desk) mixed(relay int, run shuffle.RunID, members shuffle.Places, lanes federation.Lanes) *protocol.Mixed {
-	spare := shuffle.NewSpare(relaySigner(relay), home, shuffle.Mixed{Run: run, Members: members, Lanes: lanes}, sig.Digest{}, nil, d.rand)
-	return &protocol.Mixed{Mixed: spare.Mixed}
 }
 
 // casts returns the voter's ballots in some lanes.
@@ -151,20 +133,13 @@ func choiceOf(ballot record.Ballot) int {
 }
 
 // issued returns the honest end of the voter's run, which had a crowd in some lanes.
-func (d *desk) issued(lanes federation.Lanes) *protocol.Mixed {
-	x := d.mixed(runsRelay, d.run, shuffle.AllPlaces(batch), lanes)
-	x.Receipts = receiptsOf(lanvale, home, d.run, lanes, d.casts(lanes)...)
-	return x
+func (d *desk) issued(lanes federation.Lanes) *record.Receipts {
+	return receiptsOf(lanvale, home, d.run, lanes, d.casts(lanes)...)
 }
 
-// voidOf returns an office's void of a run, countersigned by one of the town's relays.
-func voidOf(office int, run shuffle.RunID) protocol.Void {
-	body := protocol.VoidBody(run)
-	return protocol.Void{
-		Statement: lanvale.Majority(office, record.PurposeOutcome, body),
-		By:        new(shuffle.SignAsRelay(relaySigner(0), home, protocol.PurposeCountersign, body)),
-	}
-}
+var void = protocol.Frame(protocol.KindVoid, nil)
+
+func (d *desk) give(receipts *record.Receipts) { d.say(protocol.ReceiptsFrame(receipts)) }
 
 // refuse has the replica that the voter dialled last refuse it.
 func (d *desk) refuse(code protocol.Code, referenda ...int) {

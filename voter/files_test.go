@@ -32,10 +32,11 @@ func configOf(place int) voter.Config {
 func someWallet() *voter.Wallet {
 	config, receipt := configOf(0), receiptOf(lanvale, home, yes)
 	return &voter.Wallet{
-		Owner: config.WalletID(), Ticket: protocol.Ticket{Lanes: 3, Asked: 1}, Seat: &shuffle.Seat{Run: shuffle.RunID{2}, Place: 3, Relay: 1},
+		Owner: config.WalletID(), Ticket: protocol.Ticket{Lanes: 3, Asked: 1},
+		Others: []voter.Token{{Ballot: recordtest.Ballot(lanvale, home, shuffle.RunID{}, park, 1, 0), Secret: receipt.Secret}},
 		Tokens: []voter.Token{
 			{Ballot: receipt.Cast.Ballot, Secret: receipt.Secret, Issued: true, Choice: yes, Receipt: receipt},
-			{Ballot: recordtest.Ballot(lanvale, home, shuffle.RunID{2}, park, 0, 0), Secret: receipt.Secret, Choice: voter.NoAnswer},
+			{Ballot: recordtest.Ballot(lanvale, home, shuffle.RunID{2}, park, 0, 0), Secret: receipt.Secret, Choice: voter.NoAnswer, Place: 3},
 		},
 	}
 }
@@ -185,7 +186,7 @@ func TestAWalletMustFitItsVote(t *testing.T) {
 		"an unknown referendum":         func(w *voter.Wallet) { w.Tokens[0].Referendum = 9 },
 		"an unknown option":             func(w *voter.Wallet) { w.Tokens[0].Choice = 9 },
 		"two tokens in a referendum":    func(w *voter.Wallet) { w.Tokens[1].Referendum = rail },
-		"an open token without its run": func(w *voter.Wallet) { w.Seat = nil },
+		"an old token of no referendum": func(w *voter.Wallet) { w.Others[0].Referendum = 9 },
 	} {
 		w := someWallet()
 		spoil(w)
@@ -236,10 +237,9 @@ func FuzzOpenReceipts(f *testing.F) {
 // FuzzFrames sends two frames to a new or a returning voter.
 func FuzzFrames(f *testing.F) {
 	f.Add(false, protocol.Ticket{Lanes: 1}.Frame(), protocol.Frame(protocol.KindInvitation, []byte{1}))
-	f.Add(false, protocol.Queued{}.Frame(), protocol.Frame(protocol.KindList, nil))
-	f.Add(true, protocol.Frame(protocol.KindAgain, nil), (&protocol.Mixed{Mixed: shuffle.Mixed{Members: shuffle.AllPlaces(batch)}}).Frame())
-	f.Add(true, protocol.Frame(protocol.KindJammed, make([]byte, 32)), []byte{})
-	f.Add(true, protocol.Void{}.Frame(), protocol.Frame(protocol.KindRefusal, nil))
+	f.Add(false, protocol.Queued{}.Frame(), void)
+	f.Add(true, protocol.Frame(protocol.KindAgain, nil), protocol.ReceiptsFrame(&record.Receipts{Bundle: record.NewBundle(shuffle.RunID{2}, bothLanes, shuffle.AllPlaces(batch))}))
+	f.Add(true, void, protocol.Frame(protocol.KindRefusal, nil))
 	f.Fuzz(func(t *testing.T, returning bool, first, second []byte) {
 		config, wallet := configOf(0), []byte(nil)
 		config.Choices, config.Rand = voter.Choices{park: yes}, rand.NewChaCha8([32]byte{})
@@ -251,8 +251,8 @@ func FuzzFrames(f *testing.F) {
 		s.Connected(0, 1)
 		s.Frame(0, 1, first)
 		s.Frame(0, 1, second)
-		if s.Timer(time.Minute); s.Done() || returning && s.Results()[1].State != voter.NotKnown {
-			t.Errorf("frames that nobody signed ended a visit or a run: %+v", s.Results())
+		if s.Timer(time.Minute); s.Done() || s.Results()[len(s.Results())-1].State == voter.Saved {
+			t.Errorf("frames that nobody signed ended a visit or saved a ballot: %+v", s.Results())
 		}
 	})
 }

@@ -65,7 +65,7 @@ func (s *Session) withoutKeys(c *call, b *protocol.Briefing) error {
 			closed |= federation.Lane(lane)
 		}
 	}
-	if s.wanted()&^closed != 0 || s.wallet.Seat != nil {
+	if s.wanted()&^closed != 0 || s.unsettled() {
 		return protocol.Refusal{Code: protocol.Unavailable, RetryAfter: timing.RetryAfter}
 	}
 	s.denier = c.replica

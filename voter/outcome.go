@@ -1,7 +1,6 @@
 package voter
 
 import (
-	"errors"
 	"slices"
 
 	"referendum/federation"
@@ -9,112 +8,76 @@ import (
 	"referendum/record"
 )
 
-// This file reads how a run ended. A voter who has sent a vector gives up a token,
-// and so is free to send another, only on one of three proofs that the office will
-// never read its ballot: the secret of the escrow key, the relay's word that it left
-// the voter or the lane out, or a majority's void that a relay has countersigned.
+// This file reads how a run ended. Only a majority's receipts are proof. The office's
+// word that a run gave nothing is taken, since a rerun makes everything anew and the log
+// counts one ballot a voter. In case that word is false, the wallet keeps the old tokens.
 
-// maxVoids is how many of its runs a visit lets a majority void. A majority that
-// lies could read the batch each time, so the voter is then asked whether to go on.
-const maxVoids = 5
-
-func (s *Session) takeJammed(secret []byte) error {
-	if len(secret) != 32 || !s.wallet.Seat.Jammed([32]byte(secret)) {
-		return errors.New("that is not the secret of the run's escrow key")
-	}
-	s.leave(Progress{Stage: Voided, Blame: true})
-	return nil
+// takeVoid takes the word that the voter's run has come to nothing. The office has its next offer.
+func (s *Session) takeVoid(body []byte) {
+	s.leave(Progress{Stage: Voided, Blame: string(body) == protocol.Jammed})
 }
 
-func (s *Session) takeVoid(body []byte) error {
-	c := &s.config
-	void, err := protocol.OpenVoid(c.Manifest, c.Office, s.wallet.Seat.Run, body, c.Memo)
-	if err != nil {
-		return err
-	}
-	if void.By == nil {
-		s.unsaved = true // the refusals that follow say why
-		return nil
-	}
-	s.leave(Progress{Stage: Voided})
-	if s.voids++; s.voids == maxVoids {
-		s.deny(s.wanted(), ErrVoided)
-		s.dialer.close()
-		s.done = true
-	}
-	return nil
-}
-
-// leave ends a run that is proven to have given this voter nothing.
+// leave gives up the tokens of the voter's last run, if it has any.
 func (s *Session) leave(why Progress) {
-	why.Run = s.wallet.Seat.Run
-	s.forgetRun()
-	s.out.report(why)
+	if run, unsettled := s.wallet.Unsettled(); unsettled {
+		why.Run = run
+		s.retire(s.config.office().Lanes())
+		s.out.report(why)
+	}
 }
 
-func (s *Session) forgetRun() {
-	s.wallet.Seat, s.unsaved = nil, false
-	s.wallet.Tokens = slices.DeleteFunc(s.wallet.Tokens, func(t Token) bool { return !t.Issued })
+// retire stops counting on the voter's unsettled tokens in some lanes.
+func (s *Session) retire(lanes federation.Lanes) {
+	s.wallet.retire(func(t *Token) bool { return lanes&s.config.office().LanesOf(t.Referendum) != 0 })
 	s.settleChoices()
-	s.save()
+	s.changed = true
 }
 
-func (s *Session) takeMixed(body []byte) error {
-	c, seat := &s.config, *s.wallet.Seat
-	x, err := protocol.ParseMixed(body)
+func (s *Session) takeReceipts(body []byte) error {
+	c := &s.config
+	receipts, err := protocol.ParseReceipts(body)
 	if err != nil {
 		return err
 	}
-	if err := x.CheckBy(c.Manifest, c.Office, seat.Relay, c.Memo); err != nil {
+	if err := receipts.Check(c.Manifest, c.Office, c.Memo); err != nil {
 		return err
 	}
-	switch {
-	case x.Run != seat.Run:
-		return errors.New("the outcome of another run")
-	case !x.Members.Has(seat.Place):
-		s.leave(Progress{Stage: LeftOut})
-		return nil
-	case x.Receipts == nil || x.Receipts.Run != seat.Run:
-		return errors.New("the run's receipts are lacking")
-	}
-	if err := x.Receipts.Check(c.Manifest, c.Office, c.Memo); err != nil {
-		return err
-	}
-	var issued []*Token
-	for i := range s.wallet.Tokens {
-		if t := &s.wallet.Tokens[i]; !t.Issued && x.Lanes&c.office().LanesOf(t.Referendum) != 0 {
-			t.Issued, issued = true, append(issued, t)
-		}
+	s.told = true
+	referenda := s.wallet.issue(func(t *Token) bool { return s.issues(receipts, t) })
+	if referenda == nil {
+		return nil // another device has voted, and a refusal follows
 	}
 	// Whatever the voter does on the wire is settled here, before it looks for its own
 	// ballots. An office that left one out must not learn whose it was.
+	s.retire(c.office().Lanes())
 	if s.served = true; s.wanted() == 0 {
 		s.conclude()
 	}
-	s.takeReceipts(x.Receipts, x.Members.Len(), issued)
+	s.out.report(Progress{Stage: Issued, Run: receipts.Run, Referenda: referenda, Count: receipts.Members.Len()})
+	for _, referendum := range referenda {
+		t := s.wallet.token(referendum)
+		t.Run = receipts.Run
+		if receipt, found := receipts.Of(t.Ballot); found {
+			t.Receipt, receipt.Secret = receipt, t.Secret
+			s.out.report(Progress{Stage: Receipted, Run: t.Run, Ballot: &receipt.Cast.Ballot, Receipt: receipt})
+		}
+	}
 	return nil
 }
 
-func (s *Session) takeReceipts(receipts *record.Receipts, members int, tokens []*Token) {
-	office := s.config.office()
-	var lanes federation.Lanes
-	var reports []Progress
-	for _, t := range tokens {
-		lane := office.LanesOf(t.Referendum)
-		if receipts.Lanes&lane == 0 {
-			t.Refused = protocol.NoRelay // the referendum closed while the run was held
-			reports = append(reports, Progress{Stage: Refused, Referenda: []int{t.Referendum}, Err: protocol.Refusal{Code: t.Refused}})
-			continue
-		}
-		lanes |= lane
-		if receipt, found := receipts.Of(t.Ballot); found {
-			t.Receipt, receipt.Secret = receipt, t.Secret
-			reports = append(reports, Progress{Stage: Receipted, Run: t.Run, Ballot: &receipt.Cast.Ballot, Receipt: receipt})
-		}
+// issues reports whether the run of some receipts has issued a token.
+func (s *Session) issues(receipts *record.Receipts, t *Token) bool {
+	switch {
+	case !slices.Contains(s.config.office().ReferendaOf(receipts.Lanes), t.Referendum):
+		return false
+	case t.answered():
+		return t.Run == receipts.Run && receipts.Members.Has(t.Place)
+	case s.offers(t):
+		return false
 	}
-	s.out.report(Progress{Stage: Issued, Run: receipts.Run, Referenda: office.ReferendaOf(lanes), Count: members})
-	for _, report := range reports {
-		s.out.report(report)
-	}
-	s.forgetRun()
+	// An earlier visit may have crashed between its answer and saving that it had answered.
+	ballot := t.Ballot
+	ballot.Run = receipts.Run
+	_, found := receipts.Of(ballot)
+	return found
 }

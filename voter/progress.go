@@ -17,8 +17,8 @@ const (
 	Joined    Stage = iota + 1 // asked Replica for a place in a batch
 	Queued                     // Count voters are waiting, a batch needs Needed, and Gathering may be set
 	Invited                    // is on the roster of Run, in the lanes of Referenda
-	Deposited                  // sends Ballot, of Choice, with its vector; it counts if Run is issued with this voter in it
-	Mixing                     // the wallet is saved and the vector sent
+	Deposited                  // sends Ballot, of Choice, with its answer; it counts if Run is issued with this voter in it
+	Mixing                     // the answer is sent
 	Resumed                    // found Run in the wallet, and asks how it ended
 	Issued                     // holds tokens for Referenda, hidden among Count members
 	Receipted                  // Ballot is saved, and Receipt proves it

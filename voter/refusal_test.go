@@ -19,7 +19,7 @@ func TestARefusalIsCheckedWithAnotherReplica(t *testing.T) {
 				d.refuse(code)
 				wantRefusal(t, d.Results()[rail], code)
 			} else if d.offerRun() == bothLanes {
-				d.say(d.issued(bothLanes).Frame())
+				d.give(d.issued(bothLanes))
 			}
 			if got := d.Results()[rail]; !d.Done() || (got.State == voter.Saved) == upheld {
 				t.Errorf("%q, upheld %t: %+v", code, upheld, got)
@@ -73,7 +73,7 @@ func TestEarlyCloseKeepsThePlaceForTheRest(t *testing.T) {
 		if d.refuse(code, park); d.offerRun() != 1<<rail || d.dial.Link != line {
 			t.Fatalf("after %q the voter gave up its place", code)
 		}
-		d.say(d.issued(1 << rail).Frame())
+		d.give(d.issued(1 << rail))
 		d.refuse(code, park)
 		if wantRefusal(t, d.Results()[park], code); !d.Done() || d.Results()[rail].State != voter.Saved {
 			t.Errorf("after %q: %+v", code, d.Results())

@@ -11,10 +11,6 @@ import (
 
 // Besides the office's [protocol.Refusal], these are why a ballot is not saved.
 var (
-	// ErrVoided means that the office called off several of the voter's shuffles in a
-	// row. Faults can cause that, but so can an office whose majority is trying to read
-	// its ballots. Another visit goes on voting.
-	ErrVoided = errors.New("the office called off several shuffles in a row, which can be a fault or an attempt to learn your choice; you can try again")
 	// ErrNoReceipt means that a majority of the office signed receipts for the voter's
 	// batch, and left this ballot out. No honest majority does that.
 	ErrNoReceipt = errors.New("the office gave receipts for your batch, but none for this ballot")
@@ -60,7 +56,9 @@ func (s *Session) Results() []Result {
 			result.Err = s.doubted[referendum]
 		}
 		switch t := s.wallet.token(referendum); {
-		case t == nil || t.Choice == NoChoice || !t.Issued && s.unsaved:
+		case t == nil && s.blind && result.Err == nil:
+			result.State = NotKnown
+		case t == nil || t.Choice == NoChoice:
 		case t.Receipt != nil:
 			result.State, result.Receipt, result.Err = Saved, t.Receipt, nil
 		case t.Refused != 0:

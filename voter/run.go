@@ -2,21 +2,22 @@ package voter
 
 import (
 	"errors"
+	"maps"
+	"slices"
 
-	"referendum/elgamal"
+	"referendum/federation"
 	"referendum/internal/timing"
 	"referendum/protocol"
-	"referendum/record"
 	"referendum/shuffle"
 	"referendum/sig"
 	"referendum/wire"
 )
 
-// This file takes a voter from its join to its vector.
+// This file takes a voter from its join to its answer.
 
-// take handles a frame of the chosen line. An error gives that line up.
+// take handles a frame of the chosen connection. An error gives that connection up.
 func (s *Session) take(kind protocol.Kind, body []byte) error {
-	switch seated := s.wallet.Seat != nil; {
+	switch {
 	case kind == protocol.KindTicket:
 		return s.takeTicket(body)
 	case kind == protocol.KindQueued:
@@ -26,41 +27,70 @@ func (s *Session) take(kind protocol.Kind, body []byte) error {
 	case kind == protocol.KindAgain:
 		s.joinAgain(string(body) == protocol.TooLate)
 		return nil
-	case kind == protocol.KindInvitation && !seated:
-		return s.commit(body)
-	case kind == protocol.KindList && s.tokens != nil:
-		return s.sendVector(body)
-	case kind == protocol.KindMixed && seated:
-		return s.takeMixed(body)
-	case kind == protocol.KindJammed && seated:
-		return s.takeJammed(body)
-	case kind == protocol.KindVoid && seated:
-		return s.takeVoid(body)
+	case kind == protocol.KindInvitation && s.member != nil:
+		return s.answer(body)
+	case kind == protocol.KindReceipts:
+		return s.takeReceipts(body)
+	case kind == protocol.KindVoid:
+		s.takeVoid(body)
+		return nil
 	}
 	return unexpected(kind)
 }
 
+// preparation returns the config's, or one of the session's own, with the choices for new ballots.
+func (s *Session) preparation() *Preparation {
+	if s.config.Preparation == nil {
+		s.config.Preparation, s.prepares = NewPreparation(s.config), true
+	}
+	p := s.config.Preparation
+	p.Choose(s.choices)
+	maps.Copy(p.choices, s.config.Choices) // a new run is needed only if the wallet's came to nothing
+	return p
+}
+
+// offer makes a member for the voter's next run. Stakes that have answered no roster
+// serve again, so a join that comes to nothing costs no more than a pad key.
+//
+// Their tokens are saved at the end of this event. No invitation is answered before
+// then, and so no answer waits for the disk.
+func (s *Session) offer(lanes federation.Lanes) shuffle.Offer {
+	for lane := range lanes.All() {
+		if s.stakes[lane] == nil {
+			var t Token
+			s.stakes[lane], t = s.preparation().take(lane)
+			s.offered, s.changed = append(s.offered, t), true
+			s.wallet.keep(t)
+		}
+	}
+	s.member = shuffle.NewMember(s.config.member(), s.stakes)
+	return s.member.Offer()
+}
+
+// offers reports whether a token is among those of the voter's next run.
+func (s *Session) offers(t *Token) bool {
+	return slices.ContainsFunc(s.offered, func(own Token) bool { return own.Token == t.Token })
+}
+
 // joinFrame returns the voter's join. Dials that race each other carry the same one,
 // so that the office can tell them from a second device. Leaving a run before the
-// vector costs nothing, since only a vector spends an entitlement.
+// answer costs nothing, since only an answer spends an entitlement.
 func (s *Session) joinFrame() []byte {
 	c := &s.config
 	if s.join == nil {
 		salt := sig.Random(c.Rand)
-		s.member, s.tokens = shuffle.NewMember(c.member()), nil
-		s.join = &protocol.Join{Lanes: s.wanted(), Pad: s.member.Pad(), Salt: [16]byte(salt[:]), Work: c.Work}
+		last, _ := s.wallet.Unsettled()
+		s.join = &protocol.Join{Lanes: s.wanted(), Offer: s.offer(s.wanted()), Salt: [16]byte(salt[:]), Work: c.Work, Unsure: s.unsure, Term: last.Term()}
 		s.join.Sign(c.Manifest, c.Office, &c.Key)
-		if seat := s.wallet.Seat; seat != nil {
-			s.join.After = &protocol.After{Run: seat.Run, Place: seat.Place}
-		}
+		s.told = false
 	}
 	s.join.Waited, s.join.Ticket = s.now-s.started, s.wallet.Ticket
 	return s.join.Frame()
 }
 
 func (s *Session) joinAgain(tooLate bool) {
-	if tooLate && s.tokens != nil {
-		s.out.report(Progress{Stage: LeftOut, Run: s.member.Seat().Run})
+	if tooLate {
+		s.leave(Progress{Stage: LeftOut})
 	}
 	s.dialer.send(s.joinFrame())
 	s.join = nil
@@ -75,67 +105,59 @@ func (s *Session) reportJoined() {
 func (s *Session) takeTicket(body []byte) error {
 	r := wire.NewReader(body)
 	if ticket := protocol.ReadTicket(r); r.Done() == nil && ticket != s.wallet.Ticket {
-		s.wallet.Ticket = ticket
-		s.save()
+		s.wallet.Ticket, s.changed = ticket, true
 	}
+	s.prepareRerun()
 	return r.Done()
 }
 
 func (s *Session) queued(body []byte) error {
 	queued, err := protocol.ParseQueued(body)
-	if err == nil && s.tokens == nil && s.wallet.Seat == nil {
+	if err == nil && !s.unsettled() {
 		s.admitted()
 		s.out.report(Progress{Stage: Queued, Count: queued.Waiting, Needed: queued.Needed, Gathering: queued.Gathering})
 	}
 	return err
 }
 
-// admitted notes that the office has taken the join, whatever another replica said before.
-func (s *Session) admitted() { clear(s.doubted) }
+// prepareRerun does that work for a driver that has no Preparation, while the voter waits in line.
+func (s *Session) prepareRerun() {
+	if s.member != nil && !s.unsettled() && s.prepares {
+		s.preparation().finish(s.wanted())
+	}
+}
 
-// commit answers an invitation. The voter takes part only in lanes for which its
-// wallet has no token, whatever the office says: by running a batch again without
-// one voter, an office could subtract.
-func (s *Session) commit(invitation []byte) error {
-	commit, err := s.member.Commit(invitation, s.wanted(), s.cast)
+// admitted notes that the office has taken the join, whatever another replica said before.
+func (s *Session) admitted() {
+	s.blind = false
+	clear(s.doubted)
+}
+
+// answer answers an invitation. An office invites nobody whose last run has counted.
+func (s *Session) answer(invitation []byte) error {
+	c := &s.config
+	body, seat, err := s.member.Answer(invitation, s.wanted())
 	if err != nil {
 		return err
 	}
 	s.admitted()
-	s.out.report(Progress{Stage: Invited, Run: s.member.Seat().Run, Referenda: s.config.office().ReferendaOf(s.member.Lanes())})
-	s.dialer.send(protocol.Frame(protocol.KindCommit, commit))
-	return nil
-}
-
-// cast implements shuffle.Caster.
-func (s *Session) cast(run shuffle.RunID, referendum int) (sig.PublicKey, shuffle.Envelope) {
-	c := &s.config
-	t, key, secret := Token{Choice: s.choices[referendum]}, c.Keys.Key(referendum), elgamal.Secret(sig.Random(c.Rand))
-	t.Referendum = referendum
-	t.Ballot, t.Secret = record.Encrypt(key, run, referendum, secret, t.number(c.Manifest)), record.NewSecret(key, secret)
-	if len(s.sealers) == 0 {
-		s.sealers = append(s.sealers, sig.NewSealer(c.Rand, c.office().Gateway))
+	s.leave(Progress{Stage: LeftOut})
+	s.out.report(Progress{Stage: Invited, Run: seat.Run, Referenda: c.office().ReferendaOf(seat.Lanes)})
+	for _, t := range s.offered {
+		if seat.Lanes&c.office().LanesOf(t.Referendum) != 0 {
+			t.Run, t.Place = seat.Run, seat.Place
+			s.wallet.settle(t)
+			s.out.report(Progress{Stage: Deposited, Run: seat.Run, Ballot: &t.Ballot, Choice: t.number(c.Manifest)})
+		}
 	}
-	envelope := t.Envelope(c.Manifest, c.Office, s.sealers[0])
-	s.tokens, s.sealers = append(s.tokens, t), s.sealers[1:]
-	return t.Token, envelope
-}
-
-func (s *Session) sendVector(list []byte) error {
-	vector, err := s.member.Vector(list)
-	if err != nil {
-		return err
+	s.settleChoices()
+	s.member, s.stakes, s.offered, s.unsure = nil, shuffle.Stakes{}, nil, true
+	answer := protocol.Answer{Body: body}
+	if s.preparation().ready(s.wanted()) { // or else its batch would wait while it is made
+		answer.Next = new(s.offer(s.wanted()))
 	}
-	seat := s.member.Seat()
-	s.wallet.Seat, s.wallet.Tokens = &seat, append(s.wallet.Tokens, s.tokens...)
-	// A crash before the save leaves no trace, and one after it leaves a wallet
-	// that can ask how the run ended.
+	s.dialer.send(answer.Frame())
 	s.save()
-	for _, t := range s.tokens {
-		s.out.report(Progress{Stage: Deposited, Run: seat.Run, Ballot: &t.Ballot, Choice: t.number(s.config.Manifest)})
-	}
-	s.member, s.tokens = shuffle.NewMember(s.config.member()), nil
-	s.dialer.send(protocol.Vector{Next: s.member.Pad(), Body: vector}.Frame())
 	s.out.report(Progress{Stage: Mixing, Run: seat.Run})
 	return nil
 }
@@ -150,17 +172,19 @@ func (s *Session) refused(body []byte) error {
 	if refusal.Subject != c.Key.Public() && refusal.Subject != (sig.PublicKey{}) {
 		return errors.New("a refusal meant for somebody else")
 	}
+	lanes := c.office().LanesOf(refusal.Referenda...)
+	if len(refusal.Referenda) == 0 {
+		lanes = s.wanted()
+	} else if refusal.Code == protocol.Served && s.told && lanes&s.wanted() == 0 {
+		return nil // it follows the voter's own receipts
+	}
 	s.out.report(Progress{Stage: Refused, Referenda: refusal.Referenda, Err: refusal})
 	tooEarly := refusal.Code == protocol.NotOpen && (s.served || refusal.RetryAfter > timing.LongWait)
 	if refusal.Code.Temporary() && !tooEarly {
 		return refusal
 	}
-	if s.wallet.Seat != nil && !s.unsaved {
-		return errUntold // an office says that first, so it was lost on the way from the leader
-	}
-	lanes := c.office().LanesOf(refusal.Referenda...)
-	if len(refusal.Referenda) == 0 {
-		lanes = s.wanted()
+	if refusal.Code == protocol.Served && s.unsettled() && !s.told {
+		return errUntold // the receipts come first, so they were lost on the way from the leader
 	}
 	s.denier = s.dialer.chosen.replica
 	s.deny(lanes, refusal)

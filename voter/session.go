@@ -44,13 +44,18 @@ type Session struct {
 	newsBy       time.Duration // when a connection that brings only beats is given up
 	silences     int           // connections given up as silent
 
-	join    *protocol.Join  // as signed, until it has been answered
-	member  *shuffle.Member // whose pad key the office has, or gets with the join
-	tokens  []Token         // of the run that it has committed to, until the wallet takes them
-	sealers []sig.Sealer    // for the first run's envelopes, made while nobody waits for them
-	served  bool            // this visit has had receipts
-	voids   int             // runs of this visit that a majority voided
-	unsaved bool            // a majority has voided the wallet's run, and voting has closed
+	join *protocol.Join // as signed, until it has been answered
+	// The next three are of the voter's next run. The office has the member's offer, or gets it with the join.
+	member  *shuffle.Member
+	stakes  shuffle.Stakes
+	offered []Token
+
+	unsure   bool // a token of the wallet may have answered a run
+	blind    bool // an earlier visit may have answered one and died, and the office has yet to say
+	told     bool // receipts have come since the last join, the voter's or not
+	served   bool // this visit has had receipts of its own
+	prepares bool // its Preparation is its own
+	changed  bool // the wallet has, since it was saved
 }
 
 // NewSession starts a visit from a saved wallet, which is empty the first time.
@@ -66,6 +71,7 @@ func NewSession(config Config, wallet []byte) (*Session, error) {
 	if s.wallet, err = config.OpenWallet(wallet); err != nil {
 		return nil, err
 	}
+	s.unsure = s.unsettled() || len(s.wallet.Others) > 0
 	s.settleChoices()
 	if len(s.choices) == 0 {
 		return nil, ErrNoChoice
@@ -90,6 +96,7 @@ func (s *Session) settleChoices() {
 // Start begins the visit. It is called once, before any other event.
 func (s *Session) Start(now time.Duration) []Effect {
 	s.started, s.now = now, now
+	s.blind = slices.ContainsFunc(s.wallet.Others, func(t Token) bool { return !t.answered() })
 	if !s.config.Manifest.TakesVoters() {
 		s.deny(s.wanted(), ErrOldVote)
 		s.done = true
@@ -97,8 +104,8 @@ func (s *Session) Start(now time.Duration) []Effect {
 		s.dialer.dialAt = now
 		s.joinOnOpenLine()
 	}
-	if !s.done && s.wallet.Seat != nil {
-		s.out.report(Progress{Stage: Resumed, Run: s.wallet.Seat.Run})
+	if run, unsettled := s.wallet.Unsettled(); unsettled && !s.done {
+		s.out.report(Progress{Stage: Resumed, Run: run})
 	}
 	return s.flush()
 }
@@ -106,9 +113,6 @@ func (s *Session) Start(now time.Duration) []Effect {
 // Connected says that a link's dial has succeeded. The office has its first frame.
 func (s *Session) Connected(now time.Duration, _ Link) []Effect {
 	s.now = now
-	for len(s.sealers) < s.wanted().Len() {
-		s.sealers = append(s.sealers, sig.NewSealer(s.config.Rand, s.config.office().Gateway))
-	}
 	return s.flush()
 }
 
@@ -181,6 +185,9 @@ func (s *Session) Done() bool { return s.done }
 // early is harmless and most frames push a deadline back.
 func (s *Session) flush() []Effect {
 	s.dialer.dial(s.now, s.firstFrame)
+	if s.changed {
+		s.save()
+	}
 	at := s.dialer.deadline()
 	if s.dialer.chosen != nil {
 		at = min(at, s.newsBy)
@@ -214,21 +221,32 @@ func (s *Session) deny(lanes federation.Lanes, why error) {
 // ballot, so a voter who was refused first asks another.
 func (s *Session) conclude() {
 	s.dialer.close()
-	if s.done = len(s.denied) == 0 || s.doubted != nil; !s.done {
+	if s.done = len(s.denied) == 0 || s.doubted != nil; s.done {
+		s.wallet.retire(func(*Token) bool { return true }) // two replicas have said that they gave nothing
+		s.changed = s.changed || s.unsure
+	} else {
 		s.dialer.shun(s.denier)
 		s.doubted, s.denied, s.dialer.dialAt = s.denied, map[int]error{}, s.now
 		s.dialer.found()
 	}
 }
 
-func (s *Session) save() { s.out.add(Effect{Action: Save, Data: s.wallet.Encode()}) }
+func (s *Session) save() {
+	s.changed = false
+	s.out.add(Effect{Action: Save, Data: s.wallet.Encode()})
+}
+
+func (s *Session) unsettled() bool {
+	_, unsettled := s.wallet.Unsettled()
+	return unsettled
+}
 
 // fail gives up a connection and arranges the next dial.
 func (s *Session) fail(c *call, cause error) {
 	d := &s.dialer
 	spoke := d.chosen == c
 	d.drop(c, s.now)
-	if d.exhausted() && len(s.doubted) > 0 && s.wallet.Seat == nil && !isRefusal(cause) {
+	if d.exhausted() && len(s.doubted) > 0 && !s.unsettled() && !isRefusal(cause) {
 		d.close() // no other replica has anything else to say
 		s.done = true
 		return

@@ -54,7 +54,7 @@ func TestFailover(t *testing.T) {
 	var invitation shuffle.Header // the latest
 	leader := func(w *town) *world.Machine { return w.Leader(home) }
 	relay := func(w *town) *world.Machine {
-		id := w.Manifest.Offices[home].Relays[invitation.Keys.By.Relay]
+		id := w.Manifest.Offices[home].Relays[invitation.Key.By.Relay]
 		return w.Offices[id.Office][id.Replica]
 	}
 	kill := func(_ *town, m *world.Machine) { m.Kill() }
@@ -222,11 +222,13 @@ func TestReturnAfterTheClose(t *testing.T) {
 		})
 	}
 	queued, missing, mixed, issued := vanishAt(voter.Invited), vanishAt(0), vanishAt(voter.Mixing), vanishAt(voter.Issued)
-	w.cut = func(v *simulation.Voter, e voter.Effect) bool { return v == missing && sends(e, protocol.KindVector) }
+	w.cut = func(v *simulation.Voter, e voter.Effect) bool { return v == missing && sends(e, protocol.KindAnswer) }
 	w.serve(w.add(nil))
 	for _, v := range []*simulation.Voter{missing, mixed, issued} {
-		config := voter.Config{Manifest: w.Manifest, Office: home, Key: v.Credential}
-		if got := must.Get(voter.NewSession(config, v.Wallet)).Results()[0]; got.State != voter.NotKnown || got.Err != nil {
+		config := voter.Config{Manifest: w.Manifest, Office: home, Key: v.Credential, Choices: v.Choices}
+		next := must.Get(voter.NewSession(config, v.Wallet))
+		next.Start(0)
+		if got := next.Results()[0]; got.State != voter.NotKnown || got.Err != nil {
 			t.Errorf("the wallet of voter %d says %+v", v.Number, got)
 		}
 	}
@@ -234,7 +236,7 @@ func TestReturnAfterTheClose(t *testing.T) {
 	w.wantSaved(mixed, issued)
 	wantRefusal(t, resultOf(missing, rail), protocol.Stranded) // its ticket says that it asked in time
 	if wantRefusal(t, resultOf(queued, rail), protocol.Stranded); hasToken(queued) {
-		t.Error("a voter who sent no vector has a token")
+		t.Error("a voter who sent no answer has a token")
 	}
 }
 
@@ -242,7 +244,7 @@ func TestDamagedReceiptsAreAskedForAgain(t *testing.T) {
 	w, damaged := newTown(t), false
 	v := w.add(nil)
 	w.tamper = func(to *simulation.Voter, frame []byte) []byte {
-		if kind, _ := protocol.Split(frame); to == v && kind == protocol.KindMixed && !damaged {
+		if kind, _ := protocol.Split(frame); to == v && kind == protocol.KindReceipts && !damaged {
 			damaged, frame = true, slices.Clone(frame)
 			frame[len(frame)-1] ^= 1
 		}

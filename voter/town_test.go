@@ -14,6 +14,7 @@ import (
 	"referendum/internal/node/host"
 	"referendum/protocol"
 	"referendum/shuffle"
+	"referendum/sig"
 	"referendum/voter"
 )
 
@@ -167,9 +168,10 @@ func (w *town) count(v *simulation.Voter, stage voter.Stage) (n int) {
 
 type watched struct {
 	simulation.Session
-	town  *town
-	voter *simulation.Voter
-	saved []byte
+	town      *town
+	voter     *simulation.Voter
+	saved     []byte
+	deposited []sig.PublicKey // the tokens of the answer that is about to go
 }
 
 func (s *watched) Start(now time.Duration) []voter.Effect {
@@ -210,6 +212,7 @@ func (s *watched) pass(effects []voter.Effect) []voter.Effect {
 		case voter.Report:
 			if e.Progress.Stage == voter.Deposited {
 				s.requireFresh(e.Progress.Ballot.Token, "a token")
+				s.deposited = append(s.deposited, e.Progress.Ballot.Token)
 			}
 		}
 	}
@@ -240,25 +243,25 @@ func (s *watched) requireFresh(key [32]byte, what string) {
 
 func (s *watched) checkSend(e voter.Effect) {
 	w := s.wallet()
-	for _, t := range w.Tokens {
+	tokens := slices.Concat(w.Tokens, w.Others)
+	for _, t := range tokens {
 		s.require(!bytes.Contains(e.Data, t.Token[:]) && !bytes.Contains(e.Data, t.Secret.Seed[:]), "shows a token or its secret")
 	}
 	switch kind, body := protocol.Split(e.Data); kind {
 	case protocol.KindJoin:
-		s.require((must.Get(protocol.ParseJoin(body)).After != nil) == (w.Seat != nil), "does not ask how its run ended")
-	case protocol.KindCommit:
-		s.require(w.Seat == nil, "commits without knowing how its last run ended")
-	case protocol.KindVector:
-		sent := must.Get(protocol.ParseVector(body))
-		v := must.Get(shuffle.ParseVector(sent.Body))
-		var open federation.Lanes
-		for _, t := range w.Tokens {
-			if !t.Issued && t.Run == v.Run {
-				open |= federation.Lane(t.Referendum)
-			}
+		run, unsettled := w.Unsettled()
+		join := must.Get(protocol.ParseJoin(body))
+		s.require(!unsettled || join.Unsure && (join.Term == run.Term() || join.Term == 0), "does not ask how its run ended")
+	case protocol.KindAnswer:
+		sent := must.Get(protocol.ParseAnswer(body))
+		for _, token := range s.deposited {
+			s.require(slices.ContainsFunc(tokens, func(t voter.Token) bool { return t.Token == token }), "answers before saving its tokens")
 		}
-		s.require(w.Seat != nil && w.Seat.Run == v.Run && open == v.Lanes, "sends a vector before saving its seat and tokens")
-		s.requireFresh(sent.Next, "a pad key")
-		s.requireFresh([32]byte(v.Deposit), "a deposit's key")
+		s.require(len(s.deposited) > 0, "answers with no ballot")
+		if s.deposited = nil; sent.Next != nil {
+			s.requireFresh(sent.Next.Pad, "a pad key")
+			s.requireFresh(sent.Next.Promise, "a promise")
+		}
+		s.requireFresh([32]byte(must.Get(shuffle.ParseAnswer(sent.Body)).Deposit), "a deposit's key")
 	}
 }

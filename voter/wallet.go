@@ -8,7 +8,6 @@ import (
 	"referendum/federation"
 	"referendum/protocol"
 	"referendum/record"
-	"referendum/shuffle"
 	"referendum/sig"
 	"referendum/wire"
 )
@@ -18,7 +17,10 @@ const (
 	// The earlier versions that brought a deposit's key, its fingerprint, the token beside its seed, and the seat.
 	walletWithDeposit, walletWithFingerprint, walletWithToken, walletWithSeat = 2, 3, 4, 5
 	// MaxWalletSize is far more than a wallet with every lane in use takes.
-	MaxWalletSize = 1 << 20
+	MaxWalletSize = 4 << 20
+	// maxOthers is how many other tokens a wallet keeps for each referendum. Only the last
+	// two can count at an office that does not lie.
+	maxOthers = 8
 
 	// NoChoice marks a token that was never given a choice. Only wallets of version 4
 	// or earlier have such.
@@ -37,9 +39,12 @@ type Wallet struct {
 	Owner sig.Digest // see [Config.WalletID]
 	// Ticket is the office's word on when the voter first asked.
 	Ticket protocol.Ticket
-	// Seat is set while a vector may have been sent, and the end of its run is not known.
-	Seat   *shuffle.Seat
-	Tokens []Token // at most one for each referendum
+	// Tokens has at most one for each referendum: the one that is issued, or that of a run
+	// whose end the voter has yet to hear.
+	Tokens []Token
+	// Others count only if the office's receipts say so, the newest last. They were offered
+	// in a join, or are of a run that the office said had given the voter nothing.
+	Others []Token
 }
 
 // A Token is the voter's own copy of a ballot. One from a wallet of version 5 or
@@ -48,6 +53,7 @@ type Token struct {
 	record.Ballot
 	Secret *record.Secret
 	Choice int
+	Place  int // in its run, which is zero until the token has answered one
 	// Issued is false while the token's run has no known outcome.
 	Issued  bool
 	Receipt *record.Receipt // once the ballot is saved
@@ -57,10 +63,7 @@ type Token struct {
 // Encode encodes the wallet, with a checksum.
 func (w *Wallet) Encode() []byte {
 	b := append(wire.AppendU8(nil, walletVersion), w.Owner[:]...)
-	if b = wire.AppendBool(w.Ticket.Append(b), w.Seat != nil); w.Seat != nil {
-		b = w.Seat.Append(b)
-	}
-	b = wire.AppendList(b, w.Tokens, appendToken)
+	b = wire.AppendList(wire.AppendList(w.Ticket.Append(b), w.Tokens, appendToken), w.Others, appendToken)
 	checksum := sig.Hash([32]byte{}, purposeChecksum, b)
 	return append(b, checksum[:]...)
 }
@@ -69,7 +72,7 @@ func appendToken(b []byte, t Token) []byte {
 	if b = wire.AppendBool(t.Append(b), t.Secret != nil); t.Secret != nil {
 		b = t.Secret.Append(b)
 	}
-	b = wire.AppendU8(wire.AppendBool(wire.AppendU8(b, t.Choice-NoAnswer), t.Issued), int(t.Refused))
+	b = wire.AppendU8(wire.AppendBool(wire.AppendU8(wire.AppendU16(b, t.Place), t.Choice-NoAnswer), t.Issued), int(t.Refused))
 	if t.Receipt == nil {
 		return wire.AppendBytes(b, nil)
 	}
@@ -87,16 +90,16 @@ func ParseWallet(b []byte) (*Wallet, error) {
 	r.Fill(w.Owner[:])
 	if version < walletWithSeat {
 		r.Bytes(MaxWalletSize) // its keys in a run, which only a relay of that release could finish
-	} else {
-		w.Ticket = protocol.ReadTicket(r)
-		if version == walletWithSeat {
-			r.Fill(make([]byte, 16)) // the stamp that tickets had
-		}
+	} else if w.Ticket = protocol.ReadTicket(r); version == walletWithSeat {
+		r.Take(16) // the stamp that tickets had
 		if r.Bool() {
-			w.Seat = new(shuffle.ReadSeat(r))
+			r.Take(32 + 2 + 1 + 32) // its run, place, relay and escrow key
 		}
 	}
-	w.Tokens = wire.ReadList(r, federation.MaxLanes, func(r *wire.Reader) Token { return readToken(r, version) })
+	read := func(r *wire.Reader) Token { return readToken(r, version) }
+	if w.Tokens = wire.ReadList(r, federation.MaxLanes, read); version == walletVersion {
+		w.Others = wire.ReadList(r, federation.MaxLanes*maxOthers, read)
+	}
 	body := b[:len(b)-r.Len()]
 	var checksum sig.Digest
 	r.Fill(checksum[:])
@@ -116,7 +119,7 @@ func readToken(r *wire.Reader, version int) (t Token) {
 		if t.Ballot = record.ReadBallot(r); r.Bool() {
 			t.Secret = record.ReadSecret(r)
 		}
-		t.Choice, t.Issued, t.Refused = r.U8()+NoAnswer, r.Bool(), protocol.Code(r.U8())
+		t.Place, t.Choice, t.Issued, t.Refused = r.U16(), r.U8()+NoAnswer, r.Bool(), protocol.Code(r.U8())
 	}
 	if receipt := r.Bytes(MaxWalletSize); len(receipt) > 0 {
 		var err error
@@ -174,28 +177,11 @@ func (c *Config) OpenWallet(saved []byte) (*Wallet, error) {
 	if w.Owner != c.WalletID() {
 		return nil, fmt.Errorf("%w: it belongs to another credential or another vote", ErrWallet)
 	}
-	for i := range w.Tokens {
-		t := &w.Tokens[i]
+	for i, t := range slices.Concat(w.Tokens, w.Others) {
 		if !c.office().Holds(t.Referendum) || t.Choice >= len(c.Manifest.Referenda[t.Referendum].Options) ||
-			w.token(t.Referendum) != t || !t.Issued && w.Seat == nil && c.Manifest.Version >= federation.MixVersion {
+			i < len(w.Tokens) && w.token(t.Referendum) != &w.Tokens[i] {
 			return nil, fmt.Errorf("%w: a token does not fit the manifest", ErrWallet)
 		}
 	}
 	return w, nil
-}
-
-func (w *Wallet) token(referendum int) *Token {
-	i := slices.IndexFunc(w.Tokens, func(t Token) bool { return t.Referendum == referendum })
-	if i < 0 {
-		return nil
-	}
-	return &w.Tokens[i]
-}
-
-// number returns the token's choice as ballots and tallies number it.
-func (t *Token) number(m *federation.Manifest) int {
-	if t.Choice == NoAnswer {
-		return record.NoAnswer(m, t.Referendum)
-	}
-	return t.Choice
 }

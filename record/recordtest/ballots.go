@@ -36,7 +36,7 @@ func Intake(key *elgamal.Key, box *record.Box, ballots ...record.Ballot) record.
 	for _, ballot := range ballots {
 		encrypted = append(encrypted, elgamal.Ballot(ballot.Encrypted))
 	}
-	return box.Admit(record.CheckBallots(key, encrypted))
+	return box.Admit(func(sig.PublicKey) bool { return true }, record.CheckBallots(key, encrypted))
 }
 
 // Batch returns a batch whose tokens are those of some ballots. No transcript stands behind it.

@@ -25,34 +25,40 @@ type Config struct {
 	Term       uint64
 	Seed       uint64    // of all keys and tokens
 	Memo       *sig.Memo // shared by the members
-	// Keys, if set, are those of a real relay, and the batch can be played only as far as its request.
-	Keys *shuffle.RunKeys
+	// Key, if set, is that of a real relay, and the batch can be played only as far as its request.
+	Key *shuffle.RunKey
 }
 
 // A Batch is a run with all its parties, played one step at a time by the real
-// code. Each step takes the places that drop out of it.
+// code. A step first takes those before it, if they are yet to be taken.
 type Batch struct {
 	Config
-	Roster  *shuffle.Roster
-	Run     *shuffle.Run
-	Seats   []*Seat // by place
-	Relay   *federation.Signer
-	Secrets *shuffle.RunSecrets
+	Seats  []*Seat // by place
+	Relay  *federation.Signer
+	Secret *shuffle.RunSecret
+	KeySet sig.Digest // as the roster names it, and the members expect
 
-	List    []byte // after Commit
-	Request []byte // after Vector
+	Draft   *shuffle.Draft // after Join
+	Run     *shuffle.Run   // after Invite
+	Request []byte         // after Answer
 
+	key  shuffle.RunKey
+	keys *record.KeySet
 	rand *rand.ChaCha8
 }
 
 // A Seat is one voter of a batch.
 type Seat struct {
-	*shuffle.Member
 	Credential sig.PrivateKey
-	Wants      federation.Lanes // default: all
+	Wants      federation.Lanes // default: all of the run's
 	Choice     int              // in every referendum
-	Secrets    []elgamal.Secret // for each of its lanes; drawn by Commit, unless given
-	Ballots    []record.Ballot  // for each of its lanes, after Commit
+
+	// After Prepare.
+	Stakes  shuffle.Stakes
+	Secrets []elgamal.Secret // for each of its lanes; drawn unless given
+	Ballots []record.Ballot  // the same; they name their run once the seat has answered
+	// After Join.
+	*shuffle.Member
 	// Rewrite, if set, returns what to send instead of a frame, or nil to send nothing.
 	Rewrite func(frame []byte) []byte
 
@@ -68,164 +74,156 @@ func First(n int) []int {
 	return voters
 }
 
-// NewBatch has the office's first replica seat the voters, with keys from its first relay.
+// NewBatch returns voters who have yet to join at the office's first replica, which
+// has a key from its first relay.
 func NewBatch(c Config) *Batch {
 	f, office := c.Federation, &c.Federation.Manifest.Offices[c.Office]
 	if c.Lanes == nil {
 		c.Lanes = office.Referenda
 	}
-	b := &Batch{Config: c, Relay: f.Signer(office.Relays[0].Office, office.Relays[0].Replica)}
-	b.rand = rand.NewChaCha8(sig.Hash(f.Manifest.Hash, "test batch", fmt.Append(nil, c.Office, c.Seed, c.Voters)))
-	pads, credentials := make([]sig.ExchangeKey, len(c.Voters)), make([]sig.PublicKey, len(c.Voters))
-	for place, voter := range c.Voters {
-		s := &Seat{Credential: f.Credentials[c.Office][voter].Key(), Wants: office.Lanes(), batch: b}
-		s.Member = shuffle.NewMember(shuffle.MemberConfig{Manifest: f.Manifest, Office: c.Office, Credential: s.Credential, Rand: b.rand, Memo: c.Memo})
-		b.Seats, pads[place], credentials[place] = append(b.Seats, s), s.Pad(), s.Credential.Public()
+	b := &Batch{Config: c, Relay: f.Signer(office.Relays[0].Office, office.Relays[0].Replica), keys: recordtest.KeySet(f, c.Office)}
+	b.KeySet = b.keys.Hash()
+	b.rand = rand.NewChaCha8(sig.Hash(f.Manifest.Hash, "test batch", fmt.Append(nil, c.Office, c.Seed, c.Voters, c.Lanes, c.Term)))
+	for _, voter := range c.Voters {
+		b.Seats = append(b.Seats, &Seat{Credential: f.Credentials[c.Office][voter].Key(), Wants: office.LanesOf(c.Lanes...), batch: b})
 	}
-	var keys shuffle.RunKeys
-	keys, b.Secrets = shuffle.NewRunKeys(b.Relay, c.Office, b.rand)
-	if c.Keys != nil {
-		keys = *c.Keys
+	if b.key, b.Secret = shuffle.NewRunKey(b.Relay, c.Office, b.rand); c.Key != nil {
+		b.key = *c.Key
 	}
-	signer := f.Signer(c.Office, 0)
-	b.Roster = shuffle.NewRoster(signer, c.Term, office.LanesOf(c.Lanes...), keys, pads)
-	b.Run = shuffle.NewRun(signer, f.Rolls[c.Office], b.Roster, credentials)
 	return b
 }
 
-// Cast is the seat's [shuffle.Caster].
-func (s *Seat) Cast(run shuffle.RunID, referendum int) (sig.PublicKey, shuffle.Envelope) {
-	b, m := s.batch, s.batch.Federation.Manifest
-	if len(s.Secrets) == len(s.Ballots) {
-		s.Secrets = append(s.Secrets, sig.Random(b.rand))
+// Prepare makes the seat's ballots and stakes.
+func (s *Seat) Prepare() {
+	if s.Ballots != nil {
+		return
 	}
-	ballot := record.Encrypt(recordtest.Key(b.Federation, b.Office, referendum), run, referendum, s.Secrets[len(s.Ballots)], s.Choice)
-	s.Ballots = append(s.Ballots, ballot)
-	return ballot.Token, ballot.Envelope(m, b.Office, sig.NewSealer(b.rand, m.Offices[b.Office].Gateway))
+	b, m := s.batch, s.batch.Federation.Manifest
+	office := &m.Offices[b.Office]
+	for lane := range s.Wants.All() {
+		if len(s.Secrets) == len(s.Ballots) {
+			s.Secrets = append(s.Secrets, sig.Random(b.rand))
+		}
+		referendum := office.Referenda[lane]
+		ballot := record.Encrypt(b.keys.Key(referendum), shuffle.RunID{}, referendum, s.Secrets[len(s.Ballots)], s.Choice)
+		s.Ballots, s.Stakes[lane] = append(s.Ballots, ballot), shuffle.NewStake(m, ballot.Tag(m, b.Office), b.rand, b.Memo)
+		s.Stakes[lane].Enclose(ballot.Envelope(m, b.Office, sig.NewSealer(b.rand, office.Gateway)))
+	}
+}
+
+// Join has the seat promise its stakes as they are now.
+func (s *Seat) Join() {
+	s.Prepare()
+	b := s.batch
+	s.Member = shuffle.NewMember(shuffle.MemberConfig{
+		Manifest: b.Federation.Manifest, Office: b.Office, Credential: s.Credential, KeySet: b.KeySet, Rand: b.rand, Memo: b.Memo,
+	}, s.Stakes)
 }
 
 // Cheat makes the seat commit an offence.
 func (s *Seat) Cheat(offence shuffle.Offence) {
-	c := cheat.New(s.batch.Federation.Manifest, s.batch.Office, s.Credential, offence)
-	c.Incoming(protocol.Frame(protocol.KindInvitation, s.batch.Roster.Encode()))
-	s.Rewrite = c.Outgoing
+	s.Rewrite = cheat.New(s.batch.Federation.Manifest, s.batch.Office, s.Credential, offence).Outgoing
 }
 
-// sends returns the body of what the seat sends for a frame, or nil.
-func (s *Seat) sends(frame []byte) []byte {
-	if s.Rewrite != nil {
-		frame = s.Rewrite(frame)
+// Join has every seat join that has not, and drafts the roster.
+func (b *Batch) Join() *shuffle.Draft {
+	if b.Draft == nil {
+		b.Draft = &shuffle.Draft{Term: b.Term, Lanes: b.Federation.Manifest.Offices[b.Office].LanesOf(b.Lanes...), Key: b.key, KeySet: b.KeySet}
+		for _, s := range b.Seats {
+			if s.Member == nil {
+				s.Join()
+			}
+			b.Draft.Offers, b.Draft.Credentials = append(b.Draft.Offers, s.Offer()), append(b.Draft.Credentials, s.Credential.Public())
+		}
 	}
-	_, body := protocol.Split(frame)
-	return body
+	return b.Draft
 }
 
-// each calls do for the seats in places that are not absent.
-func (b *Batch) each(places shuffle.Places, absent []int, do func(*Seat, int) error) error {
-	for place := range places.All() {
+// Invite starts the run, and returns its roster.
+func (b *Batch) Invite() *shuffle.Roster {
+	if b.Run == nil {
+		b.Run = shuffle.NewRun(b.Federation.Signer(b.Office, 0), b.Federation.Rolls[b.Office], b.Join())
+	}
+	return b.Run.Roster()
+}
+
+// Answer has all but some places answer, and closes the run.
+func (b *Batch) Answer(absent ...int) (err error) {
+	invitation := b.Invite().Encode()
+	for place, s := range b.Seats {
 		if slices.Contains(absent, place) {
 			continue
 		}
-		if err := do(b.Seats[place], place); err != nil {
+		if err := b.answer(s, place, invitation); err != nil {
 			return fmt.Errorf("place %d: %w", place, err)
 		}
 	}
-	return nil
-}
-
-// Commit plays the commit step.
-func (b *Batch) Commit(absent ...int) error {
-	invitation := b.Roster.Encode()
-	err := b.each(shuffle.AllPlaces(len(b.Seats)), absent, func(s *Seat, place int) error {
-		body, err := s.Commit(invitation, s.Wants, s.Cast)
-		if err != nil {
-			return err
-		}
-		if body = s.sends(protocol.Frame(protocol.KindCommit, body)); body == nil {
-			return nil
-		}
-		return b.Run.AddCommit(place, body)
-	})
-	if err == nil {
-		b.List, err = b.Run.CloseCommits()
-	}
+	b.Request, err = b.Run.Close()
 	return err
 }
 
-// Vector plays the vector step.
-func (b *Batch) Vector(absent ...int) error {
-	err := b.each(b.Run.Committed(), absent, func(s *Seat, place int) error {
-		body, err := s.Vector(b.List)
-		if err != nil {
-			return err
-		}
-		if body = s.sends(protocol.Vector{Next: b.Roster.Pads[place], Body: body}.Frame()); body == nil {
+func (b *Batch) answer(s *Seat, place int, invitation []byte) error {
+	body, seat, err := s.Answer(invitation, s.Wants)
+	if err != nil {
+		return err
+	}
+	for i := range s.Ballots {
+		s.Ballots[i].Run = seat.Run
+	}
+	frame := protocol.Answer{Body: body}.Frame()
+	if s.Rewrite != nil {
+		if frame = s.Rewrite(frame); frame == nil {
 			return nil
 		}
-		sent, err := protocol.ParseVector(body)
-		if err != nil {
-			return err
-		}
-		return b.Run.AddVector(place, s.Wants, sent.Body)
-	})
-	if err == nil {
-		b.Request, err = b.Run.CloseVectors()
 	}
-	return err
+	sent, err := protocol.ParseAnswer(frame[1:])
+	if err != nil {
+		return err
+	}
+	return b.Run.Add(place, s.Wants, sent.Body)
 }
 
-// Mix returns the relay's last answer. If it names spoilt deposits, the office
+// Mix returns the relay's last reply. If it names spoilt deposits, the office
 // sheds them and asks again.
-func (b *Batch) Mix() (shuffle.Answer, error) {
+func (b *Batch) Mix() (shuffle.Reply, error) {
 	mix, err := shuffle.NewMix(b.Federation.Manifest, b.Office, b.Request)
 	if err != nil {
-		return shuffle.Answer{}, err
+		return shuffle.Reply{}, err
 	}
-	answer, err := mix.Answer(b.Relay, b.Secrets, b.rand)
-	if err != nil || answer.Spoilt.Len() == 0 {
-		return answer, err
+	reply, err := mix.Reply(b.Relay, b.Secret)
+	if err != nil || reply.Spoilt.Len() == 0 {
+		return reply, err
 	}
-	if b.Request, err = b.Run.Shed(answer.Spoilt); err != nil {
-		return shuffle.Answer{}, err
+	if b.Request, err = b.Run.Shed(reply.Spoilt); err != nil {
+		return shuffle.Reply{}, err
 	}
 	return b.Mix()
 }
 
-// An End is how a run ended: with the first three fields, or with evidence.
+// An End is how a run ended: with an issue, or with evidence.
 type End struct {
-	Transcript []byte
-	shuffle.Result
-	Spare *shuffle.Spare
-
+	shuffle.Issue
 	Evidence []byte
 }
 
-// Play plays every step, with dropouts at the first two. The error of a jammed
-// run is shuffle.ErrJammed.
-func (b *Batch) Play(noCommit, noVector []int) (end End, err error) {
-	if err := b.Commit(noCommit...); err != nil {
+// Play plays every step, with some places absent. The error of a jammed run is shuffle.ErrJammed.
+func (b *Batch) Play(absent ...int) (end End, err error) {
+	if err := b.Answer(absent...); err != nil {
 		return end, err
 	}
-	if err := b.Vector(noVector...); err != nil {
-		return end, err
-	}
-	answer, err := b.Mix()
+	reply, err := b.Mix()
 	if err != nil {
 		return end, err
 	}
-	if answer.Jammed == nil {
-		end.Transcript, end.Result, end.Spare, err = b.Run.Mixed(answer.Mixed)
+	if reply.Jammed != nil {
+		if end.Evidence, err = b.Run.Jammed(reply.Jammed); err != nil {
+			return end, err
+		}
+		return end, shuffle.ErrJammed
+	}
+	issue, err := b.Run.Mixed(reply.Mixed)
+	if err != nil {
 		return end, err
 	}
-	if _, end.Evidence, err = b.Run.Jammed(answer.Jammed); err != nil {
-		return end, err
-	}
-	return end, shuffle.ErrJammed
-}
-
-// Key returns a spare's key, as the batch's relay gives it.
-func (b *Batch) Key(spare *shuffle.Spare) sig.Cipher {
-	own := b.Relay.Key()
-	key, _ := spare.Unwrap(b.Office, 0, new(own.Exchange()))
-	return key
+	return End{Issue: *issue}, nil
 }

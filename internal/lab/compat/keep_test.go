@@ -173,7 +173,7 @@ type deafConn struct{ voter.Conn }
 func (c deafConn) Receive() ([]byte, error) {
 	for {
 		frame, err := c.Conn.Receive()
-		if kind, _ := protocol.Split(frame); kind != protocol.KindMixed {
+		if kind, _ := protocol.Split(frame); kind != protocol.KindReceipts {
 			return frame, err
 		}
 	}
@@ -195,22 +195,9 @@ func (j jamming) Dial(ctx context.Context, to federation.ReplicaID, first []byte
 
 type jammingConn struct {
 	voter.Conn
-	mu    sync.Mutex
 	cheat *cheat.Cheat
 }
 
 func (c *jammingConn) Send(frame []byte) error {
-	c.mu.Lock()
-	defer c.mu.Unlock()
 	return c.Conn.Send(c.cheat.Outgoing(frame))
-}
-
-func (c *jammingConn) Receive() ([]byte, error) {
-	frame, err := c.Conn.Receive()
-	if err == nil {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.cheat.Incoming(frame)
-	}
-	return frame, err
 }

@@ -1,7 +1,6 @@
 package simulation_test
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -11,9 +10,9 @@ import (
 	"referendum/shuffle"
 )
 
-// A join can name any run as the one that its voter was last in. That must earn it nothing.
+// A join can say that its voter has answered a run, in any term. That must earn it nothing.
 
-func TestDropoutCannotWipeItsStrikesByNamingAnIssuedRun(t *testing.T) {
+func TestDropoutCannotWipeItsStrikesByClaimingToHaveAnswered(t *testing.T) {
 	t.Parallel()
 	s := newTown(t, 1, 700, 30*time.Second)
 	addHonest(s, 600, time.Second, 20*time.Second)
@@ -25,10 +24,8 @@ func TestDropoutCannotWipeItsStrikesByNamingAnIssuedRun(t *testing.T) {
 		return nil
 	}
 	s.Tap(func(e world.Event) {
-		if p.after == nil && framed(world.FrameOut, protocol.KindMixed)(e) {
-			_, body := protocol.Split(e.Body)
-			x := must.Get(protocol.ParseMixed(body))
-			p.after = &protocol.After{Run: x.Run, Place: slices.Collect(x.Members.All())[0]}
+		if p.term == 0 && framed(world.FrameOut, protocol.KindReceipts)(e) {
+			p.term = must.Get(protocol.ParseReceipts(e.Body[1:])).Run.Term()
 			p.dial()
 		}
 	})
@@ -37,25 +34,25 @@ func TestDropoutCannotWipeItsStrikesByNamingAnIssuedRun(t *testing.T) {
 	}
 }
 
-func TestVoterCannotStartShortBatchesByNamingAVoidRun(t *testing.T) {
+func TestVoterCannotStartShortBatchesByNamingAnEarlierTerm(t *testing.T) {
 	t.Parallel()
-	batches := func(after *protocol.After) int {
+	batches := func(term uint64) int {
 		s, runs := newTown(t, 1, 1500, 30*time.Second), map[shuffle.RunID]bool{}
 		addHonest(s, 600, 6*time.Second, 12*time.Second)
 		p := newPest(s, 0)
-		p.after = after
+		p.term = term
 		for at := 6 * time.Second; at < 12*time.Second; at += 100 * time.Millisecond {
 			s.After(at, func() { s.After(90*time.Millisecond, p.dial().Close) })
 		}
 		s.Tap(func(e world.Event) {
-			if framed(world.FrameOut, protocol.KindMixed)(e) {
+			if framed(world.FrameOut, protocol.KindReceipts)(e) {
 				runs[shuffle.RunID(e.Body[1:])] = true
 			}
 		})
 		finishVote(t, s)
 		return len(runs)
 	}
-	if usual, got := batches(nil), batches(&protocol.After{Run: shuffle.RunID{31: 1}}); got > usual+1 {
+	if usual, got := batches(0), batches(1); got > usual+1 {
 		t.Errorf("%d batches, where there are usually %d", got, usual)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"referendum/internal/lab/cheat"
 	"referendum/internal/lab/simulation"
 	"referendum/internal/lab/simulation/world"
 	"referendum/shuffle"
@@ -14,7 +15,7 @@ import (
 func TestQueueDrainsWithJammersAndDropouts(t *testing.T) {
 	t.Parallel()
 	const crowd, rush, closes = 600, 20 * time.Second, 70 * time.Second
-	offences := []shuffle.Offence{shuffle.WrongVector, shuffle.WrongEscrow, shuffle.WrongSeed}
+	offences := []shuffle.Offence{shuffle.WrongVector, shuffle.WrongVector, cheat.SpoiltDeposit}
 	s := newTown(t, 1, 2*crowd, closes)
 	voters := addHonest(s, crowd, 0, rush)
 	for _, v := range voters {
@@ -56,7 +57,7 @@ func TestSlowVotersVoteWithoutSlowingEveryBatch(t *testing.T) {
 	expectSaved(t, s, voters)
 	slowed := 0
 	for _, d := range took {
-		if d > 2*time.Second {
+		if d > time.Second {
 			slowed++
 		}
 	}

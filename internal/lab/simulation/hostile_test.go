@@ -21,9 +21,10 @@ type pest struct {
 	s          *simulation.Simulation
 	credential sig.PrivateKey
 	pad        *sig.ExchangeKey // for every join, if set
-	after      *protocol.After
-	again      bool // dials again when it is hung up on
-	open       int  // connections
+	promise    shuffle.Promise
+	term       uint64 // in which it says that it has answered a run
+	again      bool   // dials again when it is hung up on
+	open       int    // connections
 	// frame, if set, answers the office's frames, or returns nil.
 	frame func(protocol.Kind, []byte) []byte
 }
@@ -57,30 +58,32 @@ func (p *pest) dial() (link *world.Link) {
 }
 
 func (p *pest) join() []byte {
-	j := protocol.Join{Lanes: p.s.Manifest.Offices[leaf].Lanes(), Pad: sig.NewExchange(sig.Random(p.s.NewRand())).Public, After: p.after}
+	j := protocol.Join{Lanes: p.s.Manifest.Offices[leaf].Lanes(), Unsure: p.term > 0, Term: p.term}
+	j.Offer = shuffle.Offer{Pad: sig.NewExchange(sig.Random(p.s.NewRand())).Public, Promise: p.promise}
 	if p.pad != nil {
-		j.Pad = *p.pad
+		j.Offer.Pad = *p.pad
 	}
 	j.Sign(p.s.Manifest, leaf, &p.credential)
 	return j.Frame()
 }
 
-// newColluder returns a pest who goes through one run, with a ballot of its own making.
-func newColluder(s *simulation.Simulation, fromEnd int, cast shuffle.Caster) *pest {
-	p := newPest(s, fromEnd)
-	member := shuffle.NewMember(shuffle.MemberConfig{Manifest: s.Manifest, Office: leaf, Credential: p.credential, Rand: s.NewRand()})
-	p.pad = new(member.Pad())
+// newColluder returns a pest who goes through one run, with a token and an envelope of its own making.
+func newColluder(s *simulation.Simulation, fromEnd int, token sig.PublicKey, envelope shuffle.Envelope) *pest {
+	p, stake := newPest(s, fromEnd), shuffle.NewStake(s.Manifest, shuffle.TagIn(s.Manifest, leaf, 0, token), s.NewRand(), s.Memo)
+	stake.Enclose(envelope)
+	member := shuffle.NewMember(shuffle.MemberConfig{
+		Manifest: s.Manifest, Office: leaf, Credential: p.credential, KeySet: s.Keys(leaf).Hash(), Rand: s.NewRand(),
+	}, shuffle.Stakes{stake})
+	p.pad, p.promise = new(member.Offer().Pad), member.Offer().Promise
 	p.frame = func(kind protocol.Kind, body []byte) []byte {
-		switch kind {
-		case protocol.KindInvitation:
-			if commit, err := member.Commit(body, federation.Lane(0), cast); err == nil {
-				return protocol.Frame(protocol.KindCommit, commit)
-			}
-		case protocol.KindList:
-			next := sig.NewExchange(sig.Random(s.NewRand())).Public
-			return protocol.Vector{Next: next, Body: must.Get(member.Vector(body))}.Frame()
+		if kind != protocol.KindInvitation {
+			return nil
 		}
-		return nil
+		answer, _, err := member.Answer(body, federation.Lane(0))
+		if err != nil {
+			return nil
+		}
+		return protocol.Answer{Body: answer}.Frame()
 	}
 	s.Colluders = append(s.Colluders, p.credential.Public())
 	return p
@@ -93,17 +96,16 @@ func TestJunkEnvelopesLoseNoOtherBallot(t *testing.T) {
 		s := newTown(t, 1, 200, 20*time.Second)
 		voters := addHonest(s, honest, time.Second, 2*time.Second)
 		for i := range townMixing.Floor - honest {
-			p := newColluder(s, i, func(shuffle.RunID, int) (sig.PublicKey, shuffle.Envelope) {
-				return sig.Random(s.NewRand()), make(shuffle.Envelope, shuffle.EnvelopeSize(s.Manifest, 0))
+			s.After(time.Second, func() {
+				newColluder(s, i, sig.Random(s.NewRand()), make(shuffle.Envelope, shuffle.EnvelopeSize(s.Manifest, 0))).dial()
 			})
-			s.After(time.Second, func() { p.dial() })
 		}
 		expectSaved(t, s, voters)
 		expectSeal(t, s, 0, honest, 0)
 	}
 }
 
-// Whoever gets the earlier place with another's pad key would have that voter commit there.
+// Whoever gets the earlier place with another's pad key would have that voter answer there.
 func TestACopiedPadKeyStopsNobody(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(4) {
@@ -143,7 +145,7 @@ func TestRepeatedKeysStopNobody(t *testing.T) {
 
 func TestOneCheatCannotStrandTheFinalBatch(t *testing.T) {
 	t.Parallel()
-	for _, offence := range []shuffle.Offence{shuffle.WrongVector, shuffle.WrongEscrow, cheat.SpoiltDeposit} {
+	for _, offence := range []shuffle.Offence{shuffle.WrongVector, cheat.SpoiltDeposit} {
 		t.Run(offence.String(), func(t *testing.T) {
 			for seed := range uint64(3) {
 				s := newTown(t, seed, 200, 15*time.Second)
@@ -194,7 +196,7 @@ func TestJoinsDuringABlameDoNotPileUp(t *testing.T) {
 	p := &pest{s: s, credential: voters[0].Credential}
 	dials := 0
 	s.Tap(func(e world.Event) {
-		if kind, _ := protocol.Split(e.Body); kind == protocol.KindJammed && e.Kind == world.FrameOut && p.open == 0 {
+		if kind, _ := protocol.Split(e.Body); kind == protocol.KindVoid && e.Kind == world.FrameOut && p.open == 0 {
 			dials++
 			p.dial()
 		}

@@ -10,6 +10,7 @@ import (
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
+	"referendum/internal/lab/cheat"
 	"referendum/internal/lab/simulation"
 	"referendum/internal/lab/simulation/world"
 	"referendum/protocol"
@@ -78,13 +79,13 @@ func TestCheatsCannotRunOutTheClock(t *testing.T) {
 		cheats             int
 		roundTrip, dawdles time.Duration
 	}{
-		"four false vectors in turn":    {shuffle.WrongVector, 4, 100 * ms, 0},
-		"two false escrows in turn":     {shuffle.WrongEscrow, 2, 100 * ms, 0},
-		"three false escrows in turn":   {shuffle.WrongEscrow, 3, 100 * ms, 0},
-		"a dawdler":                     {shuffle.WrongEscrow, 1, 100 * ms, 900 * ms},
-		"a longer dawdler":              {shuffle.WrongEscrow, 1, 100 * ms, 1600 * ms},
-		"a false escrow on a slow line": {shuffle.WrongEscrow, 1, 1200 * ms, 400 * ms},
-		"a dawdling jammer on the same": {shuffle.WrongVector, 1, 800 * ms, 1700 * ms},
+		"four false vectors in turn":      {shuffle.WrongVector, 4, 100 * ms, 0},
+		"two spoilt deposits in turn":     {cheat.SpoiltDeposit, 2, 100 * ms, 0},
+		"three spoilt deposits in turn":   {cheat.SpoiltDeposit, 3, 100 * ms, 0},
+		"a dawdler":                       {shuffle.WrongVector, 1, 100 * ms, 900 * ms},
+		"a longer dawdler":                {shuffle.WrongVector, 1, 100 * ms, 1600 * ms},
+		"a spoilt deposit on a slow line": {cheat.SpoiltDeposit, 1, 1200 * ms, 400 * ms},
+		"a dawdling jammer on the same":   {shuffle.WrongVector, 1, 800 * ms, 1700 * ms},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newTown(t, 1, 200, townCloses)
@@ -106,14 +107,14 @@ func takeTurns(s *simulation.Simulation, cheats []*simulation.Voter, dawdle time
 	}
 	s.WrapSession = func(v *simulation.Voter, session simulation.Session) simulation.Session {
 		if dawdle > 0 && v.Offence != 0 {
-			return &dawdler{Session: session, after: []protocol.Kind{protocol.KindInvitation, protocol.KindList}, wait: dawdle}
+			return &dawdler{Session: session, after: []protocol.Kind{protocol.KindInvitation}, wait: dawdle}
 		}
 		return session
 	}
 }
 
-// Under overload everybody's vector is late, and a rerun would only add to it.
-func TestLateVectorsAfterLastCallVoidNoRun(t *testing.T) {
+// Under overload everybody's answer is late, and a rerun would only add to it.
+func TestLateAnswersAfterLastCallVoidNoRun(t *testing.T) {
 	t.Parallel()
 	s := newTown(t, 1, 200, townCloses)
 	voters := addFinalBatch(s)
@@ -128,18 +129,18 @@ func TestLateVectorsAfterLastCallVoidNoRun(t *testing.T) {
 	dropout.Returns, dropout.Watch = 15*time.Second, func(v *simulation.Voter, p voter.Progress) {
 		switch p.Stage {
 		case voter.Mixing:
-			t.Error("the dropout sent its vector")
+			t.Error("the dropout answered")
 		case voter.Invited:
 			v.Vanish()
 		}
 	}
 	s.WrapSession = func(_ *simulation.Voter, session simulation.Session) simulation.Session {
-		return &dawdler{Session: session, after: []protocol.Kind{protocol.KindList}, wait: 1200 * time.Millisecond}
+		return &dawdler{Session: session, after: []protocol.Kind{protocol.KindInvitation}, wait: 1200 * time.Millisecond}
 	}
 	expectSaved(t, s, voters)
 }
 
-// A voter who may have sent a vector must hear how that run ended before it joins again.
+// A voter who may have answered must hear how that run ended before it joins again.
 func TestDropoutWhoIsBackByLastCallIsServed(t *testing.T) {
 	t.Parallel()
 	s := newTown(t, 1, 1000, townCloses)
@@ -148,7 +149,7 @@ func TestDropoutWhoIsBackByLastCallIsServed(t *testing.T) {
 	addHonest(s, 50, 15*time.Second, townLastCall-time.Second)
 	s.WrapSession = func(v *simulation.Voter, session simulation.Session) simulation.Session {
 		if v == dropout && v.Wallet == nil {
-			return vectorless(session)
+			return answerless(session)
 		}
 		return session
 	}
@@ -160,11 +161,11 @@ func TestDropoutWhoIsBackByLastCallIsServed(t *testing.T) {
 	expectSaved(t, s, s.Voters)
 }
 
-// vectorless is a session whose first vector never leaves the device.
-func vectorless(session simulation.Session) simulation.Session {
+// answerless is a session whose first answer never leaves the device.
+func answerless(session simulation.Session) simulation.Session {
 	lost := false
 	return edited{session, func(e *voter.Effect) {
-		if e.Action == voter.Send && e.Data[0] == byte(protocol.KindVector) && !lost {
+		if e.Action == voter.Send && e.Data[0] == byte(protocol.KindAnswer) && !lost {
 			e.Action, lost = 0, true
 		}
 	}}
@@ -177,7 +178,7 @@ func TestVoterCutFromTheFinalBatchIsToldStranded(t *testing.T) {
 	late := arriving(s, townLastCall+2*time.Second, 20*time.Millisecond)
 	s.WrapSession = func(v *simulation.Voter, session simulation.Session) simulation.Session {
 		if v == voters[0] {
-			return &dawdler{Session: session, after: []protocol.Kind{protocol.KindInvitation, protocol.KindList}, wait: 3 * time.Second}
+			return &dawdler{Session: session, after: []protocol.Kind{protocol.KindInvitation}, wait: 3 * time.Second}
 		}
 		return session
 	}
@@ -281,21 +282,23 @@ func TestSilenceDoesNotHoldUpTheFinalBatch(t *testing.T) {
 			s := newTown(t, 1, 1000, 14*time.Second)
 			voters := slices.Clone(addHonest(s, 40, 4*time.Second, 5*time.Second))
 			addHonest(s, earlier, time.Second, 1200*time.Millisecond)
-			var invited, answered time.Duration
+			var invited, mixed time.Duration
+			s.Tap(func(e world.Event) {
+				if sent(protocol.TopicMix)(e) {
+					mixed = s.Now()
+				}
+			})
 			for i, v := range s.Voters {
 				v.Silent, v.Returns = i != 1, time.Hour
 				v.Watch = func(v *simulation.Voter, p voter.Progress) {
-					switch {
-					case p.Stage == voter.Invited && (i == 0 || i == 1 && oneLeaves || i == len(voters)):
+					if p.Stage == voter.Invited && (i == 0 || i == 1 && oneLeaves || i == len(voters)) {
 						invited = s.Now()
 						v.Vanish()
-					case p.Stage == voter.Mixing:
-						answered = s.Now()
 					}
 				}
 			}
-			if s.Run(13 * time.Second); saved(s) < earlier+37 || answered-invited >= most {
-				t.Errorf("after %d, one leaves: %v; invited at %v and answered at %v; %d are saved", earlier, oneLeaves, invited, answered, saved(s))
+			if s.Run(13 * time.Second); saved(s) < earlier+37 || mixed-invited >= most {
+				t.Errorf("after %d, one leaves: %v; invited at %v and mixed at %v; %d are saved", earlier, oneLeaves, invited, mixed, saved(s))
 			}
 		}
 	}
@@ -338,9 +341,9 @@ func TestARushIsSpreadOverTheRelaysDuringARerun(t *testing.T) {
 	runs, begun := map[int]int{}, map[sig.ExchangeKey]bool{}
 	s.Tap(func(e world.Event) {
 		if kind, body := protocol.Split(e.Body); e.Kind == world.FrameOut && kind == protocol.KindInvitation {
-			if keys := must.Get(shuffle.InvitationHeader(body)).Keys; !begun[keys.Escrow] {
-				begun[keys.Escrow] = true
-				runs[keys.By.Relay]++
+			if key := must.Get(shuffle.InvitationHeader(body)).Key; !begun[key.Mix] {
+				begun[key.Mix] = true
+				runs[key.By.Relay]++
 			}
 		}
 	})

@@ -1,3 +1,5 @@
+//go:build tworounds
+
 package simulation_test
 
 import (

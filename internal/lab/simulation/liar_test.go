@@ -202,7 +202,7 @@ func (r *reader) read(referendum int) (readings []reading) {
 	gateway := sig.NewExchange(r.s.Federation.Secrets[leaf][0].Gateway)
 	for _, spare := range r.spares {
 		for key := range r.keys {
-			lanes, err := spare.Open(r.s.Manifest, leaf, key)
+			lanes, err := spare.Open(key)
 			if err != nil {
 				continue
 			}

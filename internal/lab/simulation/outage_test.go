@@ -9,6 +9,7 @@ import (
 	"referendum/federation/federationtest"
 	"referendum/internal/lab/simulation"
 	"referendum/internal/lab/simulation/world"
+	"referendum/internal/node/host"
 	"referendum/protocol"
 	"referendum/voter"
 )
@@ -48,28 +49,31 @@ func TestOutageLetsNoLatecomerIn(t *testing.T) {
 	}
 }
 
-// The office goes just after the hold, or the key, and is back after the close, or
-// long after the hard stop. Those ballots were cast in time.
-func TestAHeldRunIsFinishedHoweverLateTheOfficeRecovers(t *testing.T) {
+// The office goes once its log has the run and before any receipt, and is back after the
+// close, or long after the hard stop. Those ballots were cast in time.
+func TestAnIssuedRunHasItsReceiptsHoweverLateTheOfficeRecovers(t *testing.T) {
 	t.Parallel()
 	const closes = 15 * time.Second
 	for name, fault := range outages {
 		for _, back := range []time.Duration{closes + 4*time.Second, closes + 3*townMixing.Overtime} {
-			for _, at := range []protocol.Topic{protocol.TopicReveal, protocol.TopicKey} {
-				t.Run(fmt.Sprintf("%s at topic %d until %v", name, at, back), func(t *testing.T) {
-					s := newTown(t, 1, 40, closes)
-					voters := addHonest(s, 40, time.Second, 2*time.Second)
-					awaitDispatch(t, s, at)
-					for _, m := range s.Offices[leaf] {
-						s.After(back-s.Now(), fault(m))
-					}
-					if s.Pass(back - s.Now()); saved(s) > 0 {
-						t.Fatal("the outage came too late")
-					}
-					expectSaved(t, s, voters)
-					expectSeal(t, s, 0, len(voters), 0)
-				})
-			}
+			t.Run(fmt.Sprintf("%s until %v", name, back), func(t *testing.T) {
+				s := newTown(t, 1, 40, closes)
+				voters := addHonest(s, 40, time.Second, 2*time.Second)
+				awaitDispatch(t, s, protocol.TopicMixed)
+				s.Drop = func(e world.Event) bool { return e.Message == host.KindCosign }
+				if err := s.Await("the entry", time.Second, func() bool { return simulation.NodeOn(s.Leader(leaf)).Status().Runs.Issued > 0 }); err != nil {
+					t.Fatal(err)
+				}
+				for _, m := range s.Offices[leaf] {
+					s.After(back-s.Now(), fault(m))
+				}
+				if s.Pass(back - s.Now()); saved(s) > 0 {
+					t.Fatal("the outage came too late")
+				}
+				s.Drop = nil
+				expectSaved(t, s, voters)
+				expectSeal(t, s, 0, len(voters), 0)
+			})
 		}
 	}
 }
@@ -93,7 +97,7 @@ func TestAWipedReplicaDoesNotVoteABatchAway(t *testing.T) {
 }
 
 // The leader is cut off with the hold in its own log only, and is back once a voter has heard that the run is void.
-func TestADeposedLeaderHoldsNoRun(t *testing.T) {
+func TestADeposedLeaderIssuesNoRun(t *testing.T) {
 	t.Parallel()
 	s := newTown(t, 1, 200, townCloses)
 	voters := addFinalBatch(s)
@@ -102,7 +106,7 @@ func TestADeposedLeaderHoldsNoRun(t *testing.T) {
 		return e.Kind == world.Received && dispatchIn(e.Message, e.Body).Topic == protocol.TopicMixed
 	})
 	mend := s.Leader(leaf).Isolate()
-	if err := s.Await("the void", 5*time.Second, func() bool { return counts.most(voter.Voided) > 0 }); err != nil {
+	if err := s.Await("the rerun", 5*time.Second, func() bool { return counts.most(voter.Invited) > 1 }); err != nil {
 		t.Fatal(err)
 	}
 	mend()

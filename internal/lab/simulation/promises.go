@@ -7,10 +7,8 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/lab/simulation/world"
-	"referendum/internal/node/host"
 	"referendum/internal/node/municipal/ballotbox"
 	"referendum/internal/node/replica"
-	"referendum/protocol"
 	"referendum/record"
 	"referendum/shuffle"
 	"referendum/sig"
@@ -147,16 +145,6 @@ func (s *Simulation) checkOutcome(run shuffle.RunID, kind record.Kind) {
 	s.promises.outcomes[run] = kind
 }
 
-// checkReveal counts a run as issued once a relay gives its key, since the office can then read it.
-func (s *Simulation) checkReveal(e world.Event) {
-	if e.Kind != world.Sent || e.Message != host.KindToOffice || s.FalseSpares {
-		return
-	}
-	if d, err := protocol.ParseDispatch(e.Body); err == nil && d.Topic == protocol.TopicKey {
-		s.checkOutcome(d.Run, record.Issued)
-	}
-}
-
 func (s *Simulation) checkProgress(v *Voter, p voter.Progress) {
 	switch p.Stage {
 	case voter.Issued:
@@ -186,7 +174,7 @@ func (s *Simulation) checkToken(e entitlement, run shuffle.RunID) {
 func (s *Simulation) checkReceipt(v *Voter, ballot record.Ballot) {
 	holders := 0
 	for _, m := range s.Offices[v.Office] {
-		if m.Disk.HasSynced(ballotbox.IssueHead(ballot.Run)) { // the log has the run's spare before that
+		if m.Disk.HasSynced(ballotbox.IssueHead(ballot.Run)) {
 			holders++
 		}
 	}

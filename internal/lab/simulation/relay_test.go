@@ -29,14 +29,14 @@ func firstRelay(s *simulation.Simulation) func() *world.Machine {
 	var relay *world.Machine
 	s.Tap(func(e world.Event) {
 		if relay == nil && framed(world.FrameOut, protocol.KindInvitation)(e) {
-			relay = relaysOf(s)[must.Get(shuffle.InvitationHeader(e.Body[1:])).Keys.By.Relay]
+			relay = relaysOf(s)[must.Get(shuffle.InvitationHeader(e.Body[1:])).Key.By.Relay]
 		}
 	})
 	return func() *world.Machine { return relay }
 }
 
-// The batch is the final one, so a voter who is not rerun is stranded. From the spare
-// on, the run outlives its relay.
+// The batch is the final one, so a voter who is not rerun is stranded. Once it has
+// mixed, the run outlives its relay.
 func TestARelaysFailureCostsOneRerunOnTheSameConnection(t *testing.T) {
 	t.Parallel()
 	for name, fault := range relayFaults {
@@ -52,7 +52,7 @@ func TestARelaysFailureCostsOneRerunOnTheSameConnection(t *testing.T) {
 					t.Fatal(err)
 				}
 				runs := 2
-				if i >= spareStep {
+				if i >= mixedStep {
 					runs = 1
 				}
 				if counts.most(voter.Invited) != runs || counts.most(voter.Retrying) > 0 {
@@ -94,7 +94,7 @@ func TestTheCloseWaitsForSlowRelays(t *testing.T) {
 func TestWithAllRelaysDeadEveryVoterIsToldWhyAndCounted(t *testing.T) {
 	t.Parallel()
 	start := step{"the start", func(world.Event) bool { return true }}
-	for _, step := range slices.Concat([]step{start}, steps[:len(steps)-1]) {
+	for _, step := range slices.Concat([]step{start}, steps[:mixedStep]) {
 		t.Run("from "+step.name, func(t *testing.T) {
 			t.Parallel()
 			s := newTown(t, 1, 200, townCloses)
@@ -113,35 +113,6 @@ func TestWithAllRelaysDeadEveryVoterIsToldWhyAndCounted(t *testing.T) {
 				t.Errorf("the office began %d runs in vain", runs.Void)
 			}
 		})
-	}
-}
-
-// Time in which the office itself is down does not count against its relays.
-func TestAHeldRunIsDroppedOnlyAfterAWholeOvertimeOfAWorkingOffice(t *testing.T) {
-	t.Parallel()
-	for name, fault := range outages {
-		for _, relaysReturn := range []bool{true, false} {
-			t.Run(fmt.Sprintf("%s, relays return: %v", name, relaysReturn), func(t *testing.T) {
-				t.Parallel()
-				s := newTown(t, 1, 200, townCloses)
-				voters := addFinalBatch(s)
-				awaitDispatch(t, s, protocol.TopicMixed)
-				resume := stopRelays(s)
-				s.Pass(townMixing.Overtime / 2)
-				for _, m := range s.Offices[leaf] {
-					s.After(townMixing.Overtime, fault(m))
-				}
-				if s.Pass(2*townMixing.Overtime - 5*time.Second); s.Seal(leaf, 0) != nil {
-					t.Fatal("the held run was dropped too soon")
-				}
-				if relaysReturn {
-					resume()
-					expectSaved(t, s, voters)
-				} else {
-					expectUnserved(t, s, voters, protocol.NoRelay)
-				}
-			})
-		}
 	}
 }
 

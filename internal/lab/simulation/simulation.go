@@ -56,8 +56,6 @@ type Simulation struct {
 	Voters   []*Voter
 	// Colluders are credentials that a test uses by itself. Nothing is promised to them.
 	Colluders []sig.PublicKey
-	// FalseSpares says that a relay signs some, so that a run may be void although it was read.
-	FalseSpares bool
 
 	promises promises
 	keys     keyPromises
@@ -82,7 +80,6 @@ func New(c Config) *Simulation {
 	}
 	s.AfterTurn = func(m *world.Machine) { s.CheckKeys(m); s.checkReplica(m) }
 	s.Tap(s.checkShare)
-	s.Tap(s.checkReveal)
 	return s
 }
 

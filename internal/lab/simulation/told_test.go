@@ -220,7 +220,7 @@ func TestAVoterWhoMissesTheEndOfItsRunAsksAgain(t *testing.T) {
 			if kind, _ := protocol.Split(frame); !refused {
 				refused = true
 				return protocol.Refusal{Code: protocol.Closed}.Frame(s.Federation.Signer(leaf, 0))
-			} else if kind == protocol.KindJammed {
+			} else if kind == protocol.KindVoid {
 				return nil
 			}
 			return frame

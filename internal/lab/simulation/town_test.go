@@ -1,6 +1,7 @@
 package simulation_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -13,7 +14,9 @@ import (
 	"referendum/internal/lab/simulation"
 	"referendum/internal/lab/simulation/world"
 	"referendum/internal/node/host"
+	"referendum/internal/node/municipal/ballotbox"
 	"referendum/protocol"
+	"referendum/shuffle"
 	"referendum/voter"
 )
 
@@ -166,17 +169,17 @@ type step struct {
 
 func (p step) await(t *testing.T, s *simulation.Simulation) { awaitEvent(t, s, p.is) }
 
-// spareStep is the first of the steps at which the relay has mixed.
-const spareStep = 4
+// mixedStep is the first of the steps at which the relay has mixed.
+const mixedStep = 3
 
 var steps = []step{
 	{"the invitation", framed(world.FrameOut, protocol.KindInvitation)},
-	{"the list", framed(world.FrameOut, protocol.KindList)},
-	{"the first vector", framed(world.FrameIn, protocol.KindVector)},
+	{"the first answer", framed(world.FrameIn, protocol.KindAnswer)},
 	{"the request to mix", sent(protocol.TopicMix)},
-	{"the spare", sent(protocol.TopicMixed)},
-	{"the hold", sent(protocol.TopicReveal)},
-	{"the key", sent(protocol.TopicKey)},
+	{"the envelopes", sent(protocol.TopicMixed)},
+	{"the entry", func(e world.Event) bool {
+		return e.Kind == world.Sent && e.Message != host.KindToOffice && bytes.Contains(e.Body, ballotbox.IssueHead(shuffle.RunID{})[:2+7]) && len(e.Body) > 10_000
+	}},
 }
 
 func finishVote(t *testing.T, s *simulation.Simulation) {

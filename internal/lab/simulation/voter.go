@@ -35,8 +35,8 @@ type Plan struct {
 	Arrives       time.Duration // from now
 	RoundTrip     time.Duration
 
-	// Dropout is the chance that the device dies in place of a message of the
-	// shuffle, and once more in place of its first deposit, as in a rehearsal.
+	// Dropout is the chance that the device dies in place of its answer. As in a
+	// rehearsal it has three such chances in its first run, and two in a rerun.
 	// Crash is the chance of that before any other step.
 	Dropout, Crash float64
 	Silent         bool          // a dead device leaves its connections open
@@ -59,11 +59,11 @@ type Voter struct {
 	Done       bool
 	Results    []voter.Result // once Done
 
-	sim       *Simulation
-	visit     *visit // nil while it is away
-	last      voter.Progress
-	deposited bool
-	said      []byte // all that it has sent
+	sim      *Simulation
+	visit    *visit // nil while it is away
+	last     voter.Progress
+	answered bool
+	said     []byte // all that it has sent
 }
 
 type visit struct {
@@ -160,23 +160,18 @@ func (v *Voter) carryOut(this *visit, effects []voter.Effect) {
 	v.sim.After(time.Second+v.Returns, v.arrive)
 }
 
-// asksAgain reports whether the client has left it to its user whether to go on:
-// voting is yet to open, or several runs in a row were void. The user then comes back.
+// asksAgain reports whether the client has left it to its user whether to go on, because
+// voting is yet to open. The user then comes back.
 func asksAgain(result voter.Result) bool {
 	refusal, _ := errors.AsType[protocol.Refusal](result.Err)
-	return refusal.Code == protocol.NotOpen || errors.Is(result.Err, voter.ErrVoided)
+	return refusal.Code == protocol.NotOpen
 }
 
 func (v *Voter) diesBefore(e voter.Effect) bool {
-	if e.Action == voter.Send {
-		switch kind, _ := protocol.Split(e.Data); kind {
-		case protocol.KindCommit:
-			return v.sim.Chance(v.Dropout)
-		case protocol.KindVector:
-			first := !v.deposited
-			v.deposited = true
-			return v.sim.Chance(v.Dropout) || first && v.sim.Chance(v.Dropout)
-		}
+	if kind, _ := protocol.Split(e.Data); e.Action == voter.Send && kind == protocol.KindAnswer {
+		first := !v.answered
+		v.answered = true
+		return v.sim.Chance(v.Dropout) || v.sim.Chance(v.Dropout) || first && v.sim.Chance(v.Dropout)
 	}
 	return v.sim.Chance(v.Crash)
 }
@@ -207,9 +202,6 @@ func (v *Voter) dial(this *visit, e voter.Effect) {
 		Connected: func() { v.carryOut(this, this.Connected(s.Now(), e.Link)) },
 		Closed:    func(err error) { v.carryOut(this, this.Closed(s.Now(), e.Link, err)) },
 		Frame: func(frame []byte) {
-			if this.cheat != nil {
-				this.cheat.Incoming(frame)
-			}
 			v.carryOut(this, this.Frame(s.Now(), e.Link, frame))
 		},
 	})

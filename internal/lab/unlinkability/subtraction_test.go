@@ -1,3 +1,5 @@
+//go:build tworounds
+
 package unlinkability
 
 import (

@@ -8,7 +8,6 @@ import (
 	"referendum/internal/node/host"
 	"referendum/internal/node/municipal/ballotbox"
 	"referendum/internal/node/municipal/door"
-	"referendum/internal/node/municipal/finisher"
 	"referendum/internal/node/municipal/line"
 	"referendum/internal/node/municipal/run"
 	"referendum/internal/node/replica"
@@ -31,7 +30,6 @@ type municipal struct {
 	leading   *term
 	line      *line.Line
 	runs      *run.Runner
-	finisher  *finisher.Finisher
 	earlySize int // in bytes
 	early     []earlyNote
 
@@ -81,7 +79,6 @@ func (m *municipal) Apply(e replica.Entry, effect []byte) {
 	for _, id := range event.Runs {
 		if m.leading != nil {
 			m.line.Applied(id)
-			m.finisher.Applied(id)
 		} else if m.ready {
 			m.second(id)
 		}
@@ -97,10 +94,10 @@ func (m *municipal) Apply(e replica.Entry, effect []byte) {
 	}
 }
 
-// second gives the leader the signature that a run's new stage calls for.
+// second gives the leader the signature for a run's receipts.
 func (m *municipal) second(id shuffle.RunID) {
-	if purpose, body := m.box.Word(id); body != nil {
-		m.node.cosign.Offer(purpose, body, m.leader)
+	if body := m.box.Receipt(id); body != nil {
+		m.node.cosign.Offer(record.PurposeReceipt, body, m.leader)
 	}
 }
 
@@ -121,9 +118,8 @@ func (m *municipal) Changed(status replica.Status) {
 		m.node.Ready()
 	}
 	if m.leading != nil && (!status.Leading || status.Term != m.term) {
-		m.finisher.Stop()
 		m.leading.over = true
-		m.leading, m.line, m.runs, m.finisher = nil, nil, nil, nil
+		m.leading, m.line, m.runs = nil, nil, nil
 	}
 	leader := status.Leader
 	if leader == m.node.id.Replica && !status.Leading {
@@ -150,11 +146,7 @@ func (m *municipal) lead() {
 	m.runs = run.New(run.Config{Host: m.leading, Signer: n.signer, Roll: m.roll, Box: m.box, Term: m.term})
 	m.line = line.New(line.Config{
 		Host: m.leading, Signer: n.signer, Roll: m.roll, Box: m.box, Log: n.replica, Outbox: &m.outbox, Runs: m.runs,
-		Follow: func(id shuffle.RunID) { m.finisher.Follow(id) },
-	})
-	m.finisher = finisher.New(finisher.Config{
-		Host: m.leading, Signer: n.signer, Box: m.box, Cosign: n.cosign,
-		Propose: n.replica.Propose, Ended: m.line.Ended,
+		Cosign: termSigner{n.cosign, m.leading},
 	})
 	for _, note := range m.early {
 		m.line.Note(note.from, note.Note)
@@ -214,6 +206,5 @@ func (m *municipal) take(term uint64, from int, notes []door.Note) {
 func (m *municipal) fromRelay(from federation.ReplicaID, body []byte) {
 	if d, err := protocol.ParseDispatch(body); err == nil && m.leading != nil && slices.Contains(m.node.office().Relays, from) {
 		m.runs.Relayed(from, d)
-		m.finisher.Relayed(d)
 	}
 }

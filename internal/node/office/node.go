@@ -136,7 +136,6 @@ func (n *Node) Peer(from federation.ReplicaID, kind host.Kind, body []byte) {
 func (n *Node) LinkDown(peer federation.ReplicaID) {
 	n.presence.linkDown(peer)
 	n.replica.WitnessDown(peer)
-	n.relay.LinkDown(peer)
 	if peer.Office == n.id.Office && n.municipal != nil {
 		n.municipal.door.LinkDown(peer.Replica)
 	}

@@ -122,7 +122,7 @@ func (n *Node) Voted(credential sig.PublicKey) ([]int, error) {
 	if !onRoll || !box.Entitled(voter) && box.Cancellation(voter) == nil { // or of the reserve, and never issued
 		return nil, api.ErrNotFound
 	}
-	return n.office().ReferendaOf(box.Spent(voter) &^ box.Reserved(voter)), nil
+	return n.office().ReferendaOf(box.Spent(voter)), nil
 }
 
 // Verdicts implements public.Source.

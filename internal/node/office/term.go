@@ -3,7 +3,10 @@ package office
 import (
 	"time"
 
+	"referendum/federation"
+	"referendum/internal/node/cosign"
 	"referendum/internal/node/host"
+	"referendum/record"
 )
 
 // A term is the host of what lasts only while this replica leads. Once it is over,
@@ -28,4 +31,22 @@ func (t *term) guard(fn func()) func() {
 			fn()
 		}
 	}
+}
+
+// termSigner implements line.Cosigner. Signatures that come after the term are dropped.
+type termSigner struct {
+	collector *cosign.Collector
+	term      *term
+}
+
+func (s termSigner) Cosign(body []byte, fresh bool, done func([]federation.ReplicaSignature)) {
+	collect := s.collector.Ask
+	if fresh {
+		collect = s.collector.Collect
+	}
+	collect(record.PurposeReceipt, body, func(signed federation.Statement) {
+		if !s.term.over {
+			done(signed.Signatures)
+		}
+	})
 }

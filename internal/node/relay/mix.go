@@ -2,7 +2,6 @@ package relay
 
 import (
 	"errors"
-	"math/rand/v2"
 	"time"
 
 	"referendum/federation"
@@ -12,39 +11,39 @@ import (
 	"referendum/sig"
 )
 
-// maxPairs bounds the run keys that are kept for one replica. The oldest go first.
-const maxPairs = 8192
+// maxKeys bounds the run keys that are kept for one replica. The oldest go first.
+const maxKeys = 8192
 
-// A stock is the pairs that one replica has asked for. Only that replica can use
+// A stock is the keys that one replica has asked for. Only that replica can use
 // them, so a lying follower can neither crowd out the leader's nor use them up.
 type stock struct {
-	pairs map[sig.ExchangeKey]*pair // by escrow key
-	order []*pair                   // oldest first
+	owner federation.ReplicaID
+	keys  map[sig.ExchangeKey]*key
+	order []*key // oldest first
 }
 
-// A pair is the keys of one run. It gives one final answer: a spare, or the secret
-// of its escrow key. With both, an office could tie each ballot to its voter.
-type pair struct {
-	escrow  sig.ExchangeKey
+// A key is that of one run. It gives one final reply: the envelopes, or the pad
+// secrets. With both, an office could tie each ballot to its voter.
+type key struct {
+	public  sig.ExchangeKey
 	expires time.Duration
-	secrets *shuffle.RunSecrets // nil once there is an answer
+	secret  *shuffle.RunSecret // nil once there is a final reply
 	busy    bool
-	answer  protocol.Dispatch // for as long as the office may ask again
+	reply   protocol.Dispatch // for as long as the office may ask again
 }
 
-func (r *Relay) makeKeys(o *office, to federation.ReplicaID) {
-	keys, secrets := shuffle.NewRunKeys(r.signer, o.index, r.host.Rand())
-	p := &pair{escrow: keys.Escrow, expires: r.host.Now() + timing.KeyLife, secrets: secrets}
-	s := &o.stocks[to.Replica]
-	if len(s.order) == maxPairs {
+func (r *Relay) makeKey(s *stock) {
+	public, secret := shuffle.NewRunKey(r.signer, s.owner.Office, r.host.Rand())
+	k := &key{public: public.Mix, expires: r.host.Now() + timing.KeyLife, secret: secret}
+	if len(s.order) == maxKeys {
 		s.dropOldest()
 	}
 	if len(s.order) == 0 {
-		s.pairs = map[sig.ExchangeKey]*pair{}
+		s.keys = map[sig.ExchangeKey]*key{}
 		r.host.After(timing.KeyLife, func() { r.expire(s) })
 	}
-	s.pairs[p.escrow], s.order = p, append(s.order, p)
-	r.send(to, protocol.TopicKeys, shuffle.RunID{}, keys.Append(nil))
+	s.keys[k.public], s.order = k, append(s.order, k)
+	r.send(s.owner, protocol.TopicKey, shuffle.RunID{}, public.Append(nil))
 }
 
 // expire forgets the keys that were never used, so that they cannot be stolen later.
@@ -58,62 +57,58 @@ func (r *Relay) expire(s *stock) {
 }
 
 func (s *stock) dropOldest() {
-	delete(s.pairs, s.order[0].escrow)
+	delete(s.keys, s.order[0].public)
 	s.order[0], s.order = nil, s.order[1:]
 }
 
-func (r *Relay) mix(o *office, from federation.ReplicaID, d protocol.Dispatch) {
-	keys, _ := shuffle.RequestedKeys(d.Body)
-	switch p := o.stocks[from.Replica].pairs[keys.Escrow]; {
-	case p != nil && p.busy:
-	case p != nil && p.secrets != nil:
-		r.work(o, p, from, d)
-	case p != nil && p.answer.Run == d.Run:
-		r.send(from, p.answer.Topic, d.Run, p.answer.Body)
+func (r *Relay) mix(s *stock, d protocol.Dispatch) {
+	requested, _ := shuffle.RequestedKey(d.Body)
+	switch k := s.keys[requested.Mix]; {
+	case k != nil && k.busy:
+	case k != nil && k.secret != nil:
+		r.work(s, k, d)
+	case k != nil && k.reply.Run == d.Run:
+		r.send(s.owner, k.reply.Topic, d.Run, k.reply.Body)
 	default:
-		r.send(from, protocol.TopicLost, d.Run, nil)
+		r.send(s.owner, protocol.TopicLost, d.Run, nil)
 	}
 }
 
-func (r *Relay) work(o *office, p *pair, from federation.ReplicaID, d protocol.Dispatch) {
-	p.busy = true
-	random := rand.NewChaCha8(sig.Random(r.host.Rand()))
-	var answer shuffle.Answer
+func (r *Relay) work(s *stock, k *key, d protocol.Dispatch) {
+	k.busy = true
+	var reply shuffle.Reply
 	var err error
 	r.host.Compute(func() {
 		var mix *shuffle.Mix
-		if mix, err = shuffle.NewMix(r.manifest, o.index, d.Body); err != nil {
+		if mix, err = shuffle.NewMix(r.manifest, s.owner.Office, d.Body); err != nil {
 			return
 		}
 		if mix.Run() != d.Run {
 			err = errors.New("the request is that of another run")
 			return
 		}
-		answer, err = mix.Answer(r.signer, p.secrets, random)
+		reply, err = mix.Reply(r.signer, k.secret)
 	}, func() {
-		switch p.busy = false; {
+		switch k.busy = false; {
 		case err != nil:
-			r.warn(from, err)
-			r.send(from, protocol.TopicLost, d.Run, nil)
-		case answer.Mixed != nil:
-			o.mixed[d.Run] = true
-			r.answer(o, p, from, protocol.Dispatch{Topic: protocol.TopicMixed, Run: d.Run, Body: answer.Mixed})
-		case answer.Jammed != nil:
-			r.answer(o, p, from, protocol.Dispatch{Topic: protocol.TopicJammed, Run: d.Run, Body: answer.Jammed})
+			r.warn(s.owner, err)
+			r.send(s.owner, protocol.TopicLost, d.Run, nil)
+		case reply.Mixed != nil:
+			r.conclude(s, k, protocol.Dispatch{Topic: protocol.TopicMixed, Run: d.Run, Body: reply.Mixed})
+		case reply.Jammed != nil:
+			r.conclude(s, k, protocol.Dispatch{Topic: protocol.TopicJammed, Run: d.Run, Body: reply.Jammed})
 		default:
-			r.send(from, protocol.TopicSpoilt, d.Run, answer.Spoilt.Append(nil))
+			r.send(s.owner, protocol.TopicSpoilt, d.Run, reply.Spoilt.Append(nil))
 		}
 	})
 }
 
-// answer gives a pair's final answer, and erases its secrets.
-func (r *Relay) answer(o *office, p *pair, to federation.ReplicaID, d protocol.Dispatch) {
-	*p.secrets = shuffle.RunSecrets{}
-	p.secrets, p.answer = nil, d
-	r.send(to, d.Topic, d.Run, d.Body)
+// conclude gives a key's final reply. Making that has erased its secret.
+func (r *Relay) conclude(s *stock, k *key, d protocol.Dispatch) {
+	k.secret, k.reply = nil, d
+	r.send(s.owner, d.Topic, d.Run, d.Body)
 	r.host.After(timing.MixLimit, func() {
-		p.answer = protocol.Dispatch{}
-		delete(o.mixed, d.Run)
-		delete(o.stocks[to.Replica].pairs, p.escrow)
+		k.reply = protocol.Dispatch{}
+		delete(s.keys, k.public)
 	})
 }

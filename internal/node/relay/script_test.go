@@ -16,7 +16,6 @@ import (
 	"referendum/protocol"
 	"referendum/shuffle"
 	"referendum/shuffle/shuffletest"
-	"referendum/sig"
 	"referendum/wire"
 )
 
@@ -38,8 +37,7 @@ type script struct {
 	now       time.Duration
 	timers    []*timer
 	work      []func()
-	sent      []letter // to offices
-	toFellows []letter
+	sent      []letter
 }
 
 type timer struct {
@@ -69,12 +67,8 @@ func (s *script) After(d time.Duration, fn func()) (stop func()) {
 	return func() { t.fn = func() {} }
 }
 
-func (s *script) Send(to federation.ReplicaID, kind host.Kind, body []byte) {
-	if l := (letter{to, must.Get(protocol.ParseDispatch(body))}); kind == host.KindToRelay {
-		s.toFellows = append(s.toFellows, l)
-	} else {
-		s.sent = append(s.sent, l)
-	}
+func (s *script) Send(to federation.ReplicaID, _ host.Kind, body []byte) {
+	s.sent = append(s.sent, letter{to, must.Get(protocol.ParseDispatch(body))})
 }
 
 // wait lets time pass.
@@ -126,42 +120,27 @@ func (s *script) expectNothing() {
 	}
 }
 
-// keys asks for run keys as replica 0.
-func (s *script) keys() shuffle.RunKeys {
+// keys asks for a run key as replica 0.
+func (s *script) keys() shuffle.RunKey {
 	s.t.Helper()
-	s.say(0, protocol.TopicAskKeys, shuffle.RunID{}, nil)
-	return shuffle.ReadRunKeys(wire.NewReader(s.expect(0, protocol.TopicKeys)))
+	s.say(0, protocol.TopicAskKey, shuffle.RunID{}, nil)
+	return shuffle.ReadRunKey(wire.NewReader(s.expect(0, protocol.TopicKey)))
 }
 
 // batch seats the first voters of the roll, with the relay's keys.
-func batch(keys shuffle.RunKeys, size int) *shuffletest.Batch {
-	return shuffletest.NewBatch(shuffletest.Config{Federation: town(), Voters: shuffletest.First(size), Term: 1, Keys: &keys})
+func batch(keys shuffle.RunKey, size int) *shuffletest.Batch {
+	return shuffletest.NewBatch(shuffletest.Config{Federation: town(), Voters: shuffletest.First(size), Term: 1, Key: &keys})
 }
 
 // summed plays a batch as far as its request to mix.
 func summed(b *shuffletest.Batch) *shuffletest.Batch {
-	must.Do(b.Commit())
-	must.Do(b.Vector())
+	must.Do(b.Answer())
 	return b
 }
 
 // mix sends a batch's request as replica 0, and returns the answer.
 func (s *script) mix(b *shuffletest.Batch, answer protocol.Topic) []byte {
 	s.t.Helper()
-	s.say(0, protocol.TopicMix, b.Roster.Run, b.Request)
+	s.say(0, protocol.TopicMix, b.Invite().Run, b.Request)
 	return s.expect(0, answer)
-}
-
-// signedBy returns a statement that some replicas of an office have signed.
-func signedBy(office int, purpose sig.Purpose, body []byte, replicas ...int) federation.Statement {
-	s := federation.Statement{Office: office, Body: body}
-	for _, replica := range replicas {
-		s.Signatures = append(s.Signatures, town().Signer(office, replica).Statement(purpose, body).Signatures...)
-	}
-	return s
-}
-
-// mixedRun returns a run that the office's first relay has mixed.
-func mixedRun() shuffletest.End {
-	return must.Get(shuffletest.NewBatch(shuffletest.Config{Federation: town(), Voters: shuffletest.First(20), Term: 1}).Play(nil, nil))
 }

@@ -124,8 +124,8 @@ func BenchmarkSteps(b *testing.B) {
 		p.voteNo()
 		p.says("Your vote is saved")
 		times.add(evaluate[map[string]float64](p, fmt.Sprintf(
-			"({join: took.dial, commit: took[%d], vector: took[%d], receipt: shown.done - came[%d]})",
-			protocol.KindCommit, protocol.KindVector, protocol.KindMixed)))
+			"({join: took.dial, answer: took[%d], receipt: shown.done - came[%d]})",
+			protocol.KindAnswer, protocol.KindReceipts)))
 		browser.stop()
 	}
 	times.report(b)

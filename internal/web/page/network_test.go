@@ -73,4 +73,4 @@ func (s *polling) keepWrongTime(t *testing.T) {
 }
 
 // lastFrame is the one with which a voter's ballots leave the device.
-const lastFrame = protocol.KindVector
+const lastFrame = protocol.KindAnswer

@@ -17,8 +17,8 @@ type interruption struct {
 }
 
 var interruptions = []interruption{
-	{protocol.KindJoin, false, false}, {protocol.KindJoin, true, true}, {protocol.KindCommit, false, false}, {protocol.KindCommit, true, false},
-	{protocol.KindVector, false, false}, {protocol.KindVector, true, false}, {protocol.KindVector, true, true},
+	{protocol.KindJoin, false, false}, {protocol.KindJoin, true, true},
+	{protocol.KindAnswer, false, false}, {protocol.KindAnswer, true, false}, {protocol.KindAnswer, true, true},
 }
 
 func (i interruption) String() string {

@@ -19,19 +19,13 @@ type refusal struct {
 	code               protocol.Code
 	at                 float64
 	device, referendum int
-	// held says that the office sent no refusal, but receipts without this lane: it
-	// had held the entitlement, and dropped the lane for want of a relay.
-	held bool
 	// misplaced says that it puts the voter on the wrong side of last call.
 	misplaced bool
 }
 
 func (h *hearing) hearRefusal(e *history.Event) {
 	code := e.Code()
-	held := code == protocol.NoRelay && e.Signed == nil
-	if !held {
-		h.checkSigned(e)
-	}
+	h.checkSigned(e)
 	switch {
 	case e.Final == code.Temporary():
 		h.breach(told, anyReferendum, "mistook whether %s is final", e.Detail)
@@ -44,7 +38,7 @@ func (h *hearing) hearRefusal(e *history.Event) {
 		for _, referendum := range h.chosen {
 			if slices.Contains(e.Referenda, referendum) || len(e.Referenda) == 0 && h.asksFor(referendum, e.At) {
 				h.overrule(e.Device, referendum)
-				h.refusals = append(h.refusals, refusal{code, e.At, e.Device, referendum, held, h.misplaced(code, referendum)})
+				h.refusals = append(h.refusals, refusal{code, e.At, e.Device, referendum, h.misplaced(code, referendum)})
 			}
 		}
 	}

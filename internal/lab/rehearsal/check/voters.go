@@ -178,13 +178,13 @@ func (t *trial) checkRuns(w *Witness, at Place) {
 	}
 }
 
-// checkLost reports whether a voter has an entitlement spent or held, and that ballot in no sealed log.
+// checkLost reports whether a voter has an entitlement spent, and that ballot in no sealed log.
 func (t *trial) checkLost(w *Witness) (lost bool) {
 	for _, referendum := range w.chosen {
 		at := Place{w.Office, referendum}
 		_, spent := t.runOf(w, at)
 		spent = spent || slices.ContainsFunc(w.tokens, func(t token) bool { return t.referendum == referendum }) ||
-			slices.ContainsFunc(w.refusals, func(r refusal) bool { return r.referendum == referendum && (r.code == protocol.Served || r.held) })
+			slices.ContainsFunc(w.refusals, func(r refusal) bool { return r.referendum == referendum && r.code == protocol.Served })
 		if !spent || t.loggedIn(w, at) >= 0 {
 			continue
 		}

@@ -94,7 +94,7 @@ func (l *life) ownDoor(to federation.ReplicaID) federation.ReplicaID {
 
 // steps are what a device computes before each kind of frame that it sends.
 var steps = map[protocol.Kind]scenario.Step{
-	protocol.KindJoin: scenario.Join, protocol.KindCommit: scenario.Commit, protocol.KindVector: scenario.Vector,
+	protocol.KindJoin: scenario.Join, protocol.KindAnswer: scenario.Answer,
 }
 
 // A conn is where a voter misbehaves: it sees each frame that the client sends
@@ -104,9 +104,7 @@ type conn struct {
 	life *life
 
 	reading sync.Mutex
-
-	mu     sync.Mutex
-	jammer *cheat.Cheat
+	jammer  *cheat.Cheat
 }
 
 func (c *conn) Send(frame []byte) error {
@@ -123,9 +121,7 @@ func (c *conn) Send(frame []byte) error {
 	c.life.sent = append(c.life.sent, frame)
 	c.life.visit.mu.Unlock()
 	if c.jammer != nil {
-		c.mu.Lock()
 		frame = c.jammer.Outgoing(frame)
-		c.mu.Unlock()
 	}
 	return c.Conn.Send(frame)
 }
@@ -136,11 +132,6 @@ func (c *conn) Receive() ([]byte, error) {
 		return nil, err
 	}
 	c.life.overhear(protocol.Split(frame))
-	if c.jammer != nil {
-		c.mu.Lock()
-		c.jammer.Incoming(frame)
-		c.mu.Unlock()
-	}
 	return frame, nil
 }
 

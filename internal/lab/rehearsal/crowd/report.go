@@ -30,7 +30,7 @@ func (l *life) overhear(kind protocol.Kind, body []byte) {
 
 // report turns the client's progress into the history's events.
 func (l *life) report(p voter.Progress) {
-	if l.vanished != "" && p.Stage != voter.Invited {
+	if l.vanished != "" {
 		return // the client only thinks that it sent something
 	}
 	if p.Stage == voter.Issued {
@@ -68,7 +68,7 @@ func (l *life) eventOf(p voter.Progress) (e history.Event, kept bool) {
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		e = history.Event{What: history.Invited, At: l.invitedAt, Run: p.Run[:], Count: l.invitation.Size, Referenda: p.Referenda}
-		e.Server = serverOf(l.manifest.Offices[l.config.Office].Relays[l.invitation.Keys.By.Relay])
+		e.Server = serverOf(l.manifest.Offices[l.config.Office].Relays[l.invitation.Key.By.Relay])
 	case voter.Mixing:
 		e = history.Event{What: history.Mixing, Run: p.Run[:]}
 	case voter.Resumed:

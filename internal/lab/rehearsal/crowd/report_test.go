@@ -17,7 +17,7 @@ func TestATokenSentInTheClearIsFoundWithoutAReceipt(t *testing.T) {
 	d := &device{visit: &visit{Crowd: &Crowd{clock: history.NewClock(time.Now())}}}
 	l, ballot := newLife(t.Context(), d), record.Ballot{Token: sig.PublicKey{1, 2, 3}}
 	l.report(voter.Progress{Stage: voter.Deposited, Ballot: &ballot})
-	d.sent = append(d.sent, protocol.Frame(protocol.KindVector, ballot.Token[:]))
+	d.sent = append(d.sent, protocol.Frame(protocol.KindAnswer, ballot.Token[:]))
 	if d.noteLeaks(); len(d.record.Events) != 2 || d.record.Events[1].What != history.Leaked {
 		t.Errorf("the events are %+v", d.record.Events)
 	}

@@ -123,9 +123,6 @@ func (l *life) run() (*life, []voter.Result) {
 			d.note(history.Event{What: history.Failed, Detail: err.Error()})
 		case endsWith(results, voter.ErrNoReceipt):
 			d.note(history.Event{What: history.Failed, Detail: voter.ErrNoReceipt.Error()})
-		case endsWith(results, voter.ErrVoided):
-			l = d.signIn(ctx) // the client asks whether to go on, and the voter says yes
-			continue
 		}
 		return l, results
 	}

@@ -42,7 +42,7 @@ const (
 	// The steps that make up a voter's Service.
 	StepStart   Measure = "start"   // until the first batch has started
 	StepRerun   Measure = "rerun"   // from the first invitation to the last
-	StepCommit  Measure = "commit"  // until the vector is sent
+	StepCommit  Measure = "commit"  // until the answer is sent
 	StepOutcome Measure = "outcome" // until the receipts are checked
 	StepReceipt Measure = "receipt" // until the last receipt
 )

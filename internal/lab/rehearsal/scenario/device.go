@@ -11,8 +11,7 @@ type Step int
 // The steps. Each but the last ends with the message of its name.
 const (
 	Join Step = iota
-	Commit
-	Vector
+	Answer
 	Receipt
 )
 
@@ -20,8 +19,7 @@ const (
 // again when the client changes, with BenchmarkSteps of internal/web/page.
 var desktopTimes = []time.Duration{
 	Join:    25 * time.Millisecond,
-	Commit:  24 * time.Millisecond,
-	Vector:  11 * time.Millisecond,
+	Answer:  24 * time.Millisecond,
 	Receipt: 17 * time.Millisecond,
 }
 

@@ -7,11 +7,9 @@
 //
 // Invariants:
 //
-//   - A run is held at most once, and only by an entry of its own term.
-//   - A held run is issued in those of its lanes that are still open, if need be in
-//     none. Only proof that its relay lied voids it: no term, timeout or close does.
-//   - A voter is in at most one held or issued run of each lane.
-//   - A cancelled credential is in no held or issued run of a lane that was open then.
+//   - A run is issued at most once, and only by an entry of its own term.
+//   - A voter is in at most one issued run of each lane, and a token is saved at most once.
+//   - A cancelled credential is in no issued run of a lane that was open then.
 package ballotbox
 
 import (
@@ -38,13 +36,14 @@ type Box struct {
 	term     uint64        // of the last entry applied
 	lanes    []*record.Box // one for each of the office's referenda
 	closed   federation.Lanes
-	spent    []federation.Lanes       // by place on the roll; it includes the reserved
-	reserved map[int]federation.Lanes // of the members of held runs
-	cheats   map[int]bool             // by place on the roll
+	spent    []federation.Lanes            // by place on the roll
+	spentIn  [federation.MaxLanes][]uint32 // the same: the run's position in issues, from 1
+	shown    map[shuffle.Tag]bool          // by the evidence of a jam, and so never to be saved
+	cheats   map[int]bool                  // by place on the roll
 	ends     [federation.MaxLanes]End
-	liars    [federation.MaxRelays]bool
 	runs     map[shuffle.RunID]*Run
-	holds    []*Hold // in the order of the log
+	issues   []*Run // in the order of the log
+	holds    []*holdV2
 	issued   uint64
 	verdicts []record.Outcome
 
@@ -62,20 +61,16 @@ type Stage uint8
 // The stages.
 const (
 	Unknown Stage = iota
-	Held          // its entitlements are spent, and its spare waits for the key
 	Issued        // its ballots are saved
 	Void          // no ballot will come of it
 	blamed        // only in votes under a manifest of version 1 or 2
+	held          // only under version 3
 )
 
 // A Run is the latest word of the log on a run.
 type Run struct {
-	Stage Stage
-	// Mixed is set if the run has been held, and Bundle if it is issued.
-	Mixed  shuffle.Mixed
-	Bundle record.Bundle
-	// RelayLied is set if the run is void although it was held.
-	RelayLied bool
+	Stage  Stage
+	Bundle record.Bundle // if it is issued
 
 	index uint64 // of the entry with its transcript or evidence, if that is public
 }
@@ -84,7 +79,7 @@ type Run struct {
 func New(m *federation.Manifest, office int, roll *federation.Roll, secret [32]byte) *Box {
 	b := &Box{
 		manifest: m, office: office, roll: roll, gateway: sig.NewExchange(secret),
-		spent: make([]federation.Lanes, roll.Len()), reserved: map[int]federation.Lanes{}, cheats: map[int]bool{},
+		spent: make([]federation.Lanes, roll.Len()), shown: map[shuffle.Tag]bool{}, cheats: map[int]bool{},
 		amendments: record.NewAmendments(m, office, roll), orders: map[merkle.Hash]bool{},
 		runs: map[shuffle.RunID]*Run{}, trusted: map[shuffle.RunID]*finding{},
 	}
@@ -100,13 +95,9 @@ func (b *Box) lane(referendum int) (int, bool) {
 	return slices.BinarySearch(b.own().Referenda, referendum)
 }
 
-// TakesVoters reports whether the vote's manifest is one under which runs are held.
-// An older vote still closes, seals and serves what it has.
-func (b *Box) TakesVoters() bool { return b.manifest.Version >= federation.MixVersion }
-
 // An Event is what an entry changed.
 type Event struct {
-	Runs   []shuffle.RunID // have reached a new stage
+	Runs   []shuffle.RunID // have ended
 	Closed *record.Box     // a referendum has closed, and its box can be sealed
 	Order  *record.Order   // has been carried out
 }
@@ -119,14 +110,12 @@ func (b *Box) Judge(e replica.Entry) []byte {
 		return b.judgeV1(e)
 	}
 	switch kind, run, _ := split(e.Data); kind {
-	case kindHold:
-		return b.judgeHold(e.Term, run, f)
 	case kindIssue:
-		return b.judgeIssue(run, f)
+		return b.judgeIssue(e.Term, run, f.issue)
 	case kindVoid, kindVerdict:
 		return b.judgeVoid(run, f)
-	case kindUnopened:
-		return b.judgeUnopened(e.Data)
+	case kindHoldV2, kindIssueV2, kindUnopenedV2:
+		return b.judgeV2(e)
 	case kindClose:
 		return b.judgeClose(f)
 	case kindClock:
@@ -151,18 +140,18 @@ func (b *Box) Apply(e replica.Entry, effect []byte) Event {
 	kind, run, r := split(effect)
 	event := Event{Runs: []shuffle.RunID{run}}
 	switch kind {
-	case kindHold:
-		b.applyHold(e.Index, r)
 	case kindIssue:
-		b.applyIssue(run, r)
+		b.applyIssue(e.Index, r)
 	case kindVoid:
 		b.void(run)
 	case kindVerdict:
 		b.applyVerdict(e.Index, r)
-	case kindUnopened:
-		b.liars[b.runs[run].Mixed.By.Relay] = true
-		b.void(run)
-		b.runs[run].RelayLied = true
+	case kindHoldV2:
+		b.applyHoldV2(e.Index, r)
+	case kindIssueV2:
+		b.applyIssueV2(run, r)
+	case kindUnopenedV2:
+		b.releaseV2(b.holdV2(run), b.holdV2(run).lanes)
 	case kindClose:
 		event = b.applyClose(r)
 	case kindClock:
@@ -186,7 +175,7 @@ func mustRead(r *wire.Reader) {
 }
 
 // Run returns what the log says of a run. Once a later term has begun, a run that
-// is not held never will be, and is void.
+// is not issued never will be, and is void.
 func (b *Box) Run(id shuffle.RunID) Run {
 	switch run := b.runs[id]; {
 	case run != nil:
@@ -207,17 +196,11 @@ func (b *Box) Entry(id shuffle.RunID, stage Stage) (uint64, bool) {
 // Closed returns the referenda that take no more ballots.
 func (b *Box) Closed() federation.Lanes { return b.closed }
 
-// Spent returns the referenda in which a voter is a member of a held or issued run.
+// Spent returns the referenda in which a voter has a token.
 func (b *Box) Spent(voter int) federation.Lanes { return b.spent[voter] }
-
-// Reserved returns the part of Spent that is only held, and so may yet come back.
-func (b *Box) Reserved(voter int) federation.Lanes { return b.reserved[voter] }
 
 // Cheated reports whether a verdict has named a voter.
 func (b *Box) Cheated(voter int) bool { return b.cheats[voter] }
-
-// Lied reports whether the log proves that the relay at a position signed a false spare.
-func (b *Box) Lied(relay int) bool { return b.liars[relay] }
 
 // Tokens returns the number of tokens issued in a lane.
 func (b *Box) Tokens(lane int) uint64 { return b.lanes[lane].Tokens() }

@@ -2,6 +2,7 @@ package ballotbox
 
 import (
 	"bytes"
+	"maps"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -18,7 +19,6 @@ import (
 	"referendum/shuffle"
 	"referendum/shuffle/shuffletest"
 	"referendum/sig"
-	"referendum/wire"
 )
 
 // town has two referenda and the lowest floor. Their ballots differ in size.
@@ -70,7 +70,7 @@ func newLog(t *testing.T) *log {
 			}
 			restarted.Apply(replica.Entry{Index: e.Index, Term: e.Term}, effect)
 		}
-		if !slices.Equal(restarted.spent, l.spent) || !reflect.DeepEqual(restarted.runs, l.runs) || !reflect.DeepEqual(restarted.holds, l.holds) {
+		if !slices.Equal(restarted.spent, l.spent) || !reflect.DeepEqual(restarted.runs, l.runs) || !reflect.DeepEqual(restarted.spentIn, l.spentIn) || !maps.Equal(restarted.shown, l.shown) {
 			t.Fatal("a restart gives another state")
 		}
 	})
@@ -99,41 +99,19 @@ func newBatch(from, count int, referenda ...int) *shuffletest.Batch {
 	return shuffletest.NewBatch(shuffletest.Config{Federation: town(), Voters: shuffletest.First(from + count)[from:], Lanes: referenda, Term: 1, Memo: memo})
 }
 
-func mixed(b *shuffletest.Batch) *run { return &run{b, must.Get(b.Play(nil, nil)), b.Roster.Run} }
+func mixed(b *shuffletest.Batch) *run { return &run{b, must.Get(b.Play()), b.Invite().Run} }
 
 func newRun(from, count int, referenda ...int) *run {
 	return mixed(newBatch(from, count, referenda...))
 }
 
-func (r *run) hold() []byte { return HoldEntry(r.Spare, r.Transcript) }
-
-func (r *run) issue() []byte { return newBox().IssueEntry(&Hold{Spare: r.Spare}, r.Key(r.Spare)) }
-
-// unopened returns the word of the relay at a position that the spare has no key for it.
-func (r *run) unopened(position int) shuffle.RelaySignature {
-	id := town().Manifest.Offices[0].Relays[position]
-	return shuffle.SignAsRelay(town().Signer(id.Office, id.Replica), 0, protocol.PurposeUnopened, r.Spare.Name())
-}
-
-// falsified returns the run with a spare in which its relay has swapped an envelope.
-func (r *run) falsified() *run {
-	lanes, lie := must.Get(r.Spare.Open(town().Manifest, 0, r.Key(r.Spare))), *r
-	lanes[0][0] = lanes[0][1]
-	cover := r.Spare.Cover.Append(nil)[len(r.Spare.Mixed.Append(nil))+2*len(lanes):] // the checksums follow the counts
-	lie.Spare = shuffle.NewSpare(r.Relay, 0, r.Spare.Mixed, sig.Digest(cover), lanes, rand.NewChaCha8([32]byte{}))
-	return &lie
-}
+func (r *run) issue() []byte { return newBox().IssueEntry(&r.Issue) }
 
 // expect fails unless a run is at a stage, and its first voter has spent just some lanes.
 func (l *log) expect(r *run, stage Stage, spent federation.Lanes) {
 	l.t.Helper()
-	var reserved federation.Lanes
-	if stage == Held {
-		reserved = spent
-	}
-	voter := r.Batch.Voters[0]
-	if l.Run(r.id).Stage != stage || l.Spent(voter) != spent || l.Reserved(voter) != reserved || (l.Hold(r.id) != nil) != (stage == Held) {
-		l.t.Fatalf("stage %d, spent %b and reserved %b; want stage %d and spent %b", l.Run(r.id).Stage, l.Spent(voter), l.Reserved(voter), stage, spent)
+	if voter := r.Batch.Voters[0]; l.Run(r.id).Stage != stage || l.Spent(voter) != spent {
+		l.t.Fatalf("stage %d and spent %b; want stage %d and spent %b", l.Run(r.id).Stage, l.Spent(voter), stage, spent)
 	}
 }
 
@@ -154,20 +132,14 @@ func (l *log) expectSaved(r *run, lanes federation.Lanes, except ...int) {
 			}
 		}
 	}
-	if got, want := l.Run(r.id).Bundle, record.NewBundle(r.id, lanes, casts...); !bytes.Equal(got.Body(), want.Body()) {
+	if got, want := l.Run(r.id).Bundle, record.NewBundle(r.id, lanes, r.Members, casts...); !bytes.Equal(got.Body(), want.Body()) {
 		l.t.Fatalf("the bundle has %d leaves in lanes %b, want %d in %b", len(got.Leaves), got.Lanes, len(want.Leaves), lanes)
 	}
 }
 
-func TestHoldReservesAndIssueSavesEveryBallot(t *testing.T) {
+func TestOneEntrySpendsIssuesAndSaves(t *testing.T) {
 	l, r := newLog(t), newRun(0, 20)
-	l.add(r.issue())
 	l.expect(r, Unknown, 0)
-	l.add(r.hold())
-	l.expect(r, Held, both)
-	if _, public := l.Entry(r.id, Issued); public || l.Tokens(0) != 0 {
-		t.Fatal("a held run has tokens or a public transcript")
-	}
 	for range 2 {
 		l.add(r.issue())
 		l.expect(r, Issued, both)
@@ -179,118 +151,131 @@ func TestHoldReservesAndIssueSavesEveryBallot(t *testing.T) {
 	}
 }
 
-func TestRunIsHeldOnceAndOnlyInItsOwnTerm(t *testing.T) {
-	l, held, voided, late := newLog(t), newRun(0, 20), newRun(20, 20), newRun(40, 20)
-	l.add(held.hold())
-	if event := l.add(held.hold()); event.Runs != nil || len(l.Holds()) != 1 {
-		t.Fatal("the second hold counted")
+func TestARunEndsOnceAndIsIssuedOnlyInItsOwnTerm(t *testing.T) {
+	l, issued, voided, late := newLog(t), newRun(0, 20), newRun(20, 20), newRun(40, 20)
+	// The same roster, jammed by a false sum: a relay that gave both replies.
+	twin := newBatch(0, 20)
+	must.Do(twin.Answer())
+	twin.Request[len(twin.Request)-1] ^= 1
+	evidence := must.Get(twin.Run.Jammed(must.Get(twin.Mix()).Jammed))
+
+	l.add(issued.issue())
+	for _, entry := range [][]byte{VoidEntry(issued.id), VerdictEntry(issued.id, evidence), issued.issue()} {
+		if event := l.add(entry); event.Runs != nil {
+			t.Fatal("a second entry counted")
+		}
 	}
+	l.expect(issued, Issued, both)
 	l.add(VoidEntry(voided.id))
-	l.add(voided.hold())
+	l.add(voided.issue())
 	l.expect(voided, Void, 0)
 	l.newTerm()
 	l.expect(late, Void, 0)
-	l.add(late.hold())
+	l.add(late.issue())
 	l.expect(late, Void, 0)
 }
 
-func TestHeldRunOutlastsTermsVoidsAndVerdicts(t *testing.T) {
-	l, r := newLog(t), newRun(0, 20)
-	// The same roster, jammed by a false sum: a relay that gave both answers.
-	twin := newBatch(0, 20)
-	must.Do(twin.Commit())
-	must.Do(twin.Vector())
-	twin.Request[len(twin.Request)-1] ^= 1
-	_, evidence, err := twin.Run.Jammed(must.Get(twin.Mix()).Jammed)
-	must.Do(err)
-
-	l.add(r.hold())
-	for range 2 {
-		for _, entry := range [][]byte{VoidEntry(r.id), VerdictEntry(r.id, evidence), issueEntry(r.id, sig.Cipher{1}, nil), HoldEntry(r.Spare, nil)} {
-			l.add(entry)
-			l.expect(r, Held, both)
-		}
-		l.newTerm()
-	}
-	l.add(r.issue())
-	l.add(VoidEntry(r.id))
-	l.add(UnopenedEntry(r.id, r.unopened(1), r.unopened(2)))
-	l.expect(r, Issued, both)
-}
-
 func TestVoterIsInOneRunOfEachLane(t *testing.T) {
-	l, first := newLog(t), newRun(19, 20, 0)
-	whileHeld, afterIssue, otherLane := newRun(0, 20), newRun(0, 20, 0), newRun(19, 20, 1)
-	l.add(first.hold())
-	l.add(whileHeld.hold())
-	l.expect(whileHeld, Void, 0)
+	l, first, again, otherLane := newLog(t), newRun(19, 20, 0), newRun(0, 20), newRun(19, 20, 1)
 	l.add(first.issue())
-	l.add(afterIssue.hold())
-	l.expect(afterIssue, Void, 0)
-	l.add(otherLane.hold())
+	l.add(again.issue())
+	l.expect(again, Void, 0)
 	l.add(otherLane.issue())
 	l.expect(otherLane, Issued, both)
+	for lane, want := range []*run{first, otherLane} {
+		if id, spent := l.SpentIn(19, lane); !spent || id != want.id {
+			t.Errorf("lane %d was spent in run %v", lane, id)
+		}
+	}
+	if _, spent := l.SpentIn(0, 0); spent {
+		t.Error("a void run spent a lane")
+	}
 }
 
 func TestLaneBelowTheFloorCostsNoEntitlement(t *testing.T) {
-	for issued, wants := range map[federation.Lanes][]federation.Lanes{1: {1}, 0: {1, 2}} {
-		l, b := newLog(t), newBatch(0, 20)
-		for i, lanes := range wants {
-			b.Seats[19-i].Wants = lanes
-		}
-		r := mixed(b)
-		l.add(r.hold())
-		l.add(r.issue())
-		l.expect(r, Issued, issued)
-		l.expectSaved(r, issued)
-	}
+	l, b := newLog(t), newBatch(0, 20)
+	b.Seats[19].Wants = 1
+	r := mixed(b)
+	l.add(r.issue())
+	l.expect(r, Issued, 1)
+	l.expectSaved(r, 1)
 }
 
-func TestFalseHoldVoidsItsRun(t *testing.T) {
+func TestFalseEntryVoidsItsRun(t *testing.T) {
 	r, other := newRun(0, 20), newRun(0, 21)
+	with := func(change func(*shuffle.Issue)) []byte {
+		forged := r.Issue
+		forged.Transcript, forged.Envelopes = slices.Clone(r.Transcript), [][]shuffle.Envelope{slices.Clone(r.Envelopes[0]), r.Envelopes[1]}
+		change(&forged)
+		return newBox().IssueEntry(&forged)
+	}
 	for name, entry := range map[string][]byte{
-		"no transcript":            HoldEntry(r.Spare, nil),
-		"a damaged transcript":     HoldEntry(r.Spare, append(slices.Clone(r.Transcript[:len(r.Transcript)-1]), ^r.Transcript[len(r.Transcript)-1])),
-		"another run's transcript": HoldEntry(r.Spare, other.Transcript),
-		"another run's whole hold": append(head(kindHold, r.id, 0), other.hold()[2+len(r.id):]...),
-		"a damaged spare":          slices.Replace(r.hold(), 600, 601, ^r.hold()[600]),
+		"no transcript":            with(func(x *shuffle.Issue) { x.Transcript = nil }),
+		"a damaged transcript":     with(func(x *shuffle.Issue) { x.Transcript[len(x.Transcript)-1] ^= 1 }),
+		"another run's transcript": with(func(x *shuffle.Issue) { x.Transcript = other.Transcript }),
+		"another run's whole":      append(head(kindIssue, r.id, 0), other.issue()[2+len(r.id):]...),
+		"a swapped envelope":       with(func(x *shuffle.Issue) { x.Envelopes[0][0] = x.Envelopes[0][1] }),
+		"an envelope less":         with(func(x *shuffle.Issue) { x.Envelopes[0] = x.Envelopes[0][1:] }),
+		"a lane less":              with(func(x *shuffle.Issue) { x.Lanes, x.Envelopes = x.Lanes[:1], x.Envelopes[:1] }),
+		"an entry that ends early": r.issue()[:len(r.issue())-1],
 	} {
 		t.Run(name, func(t *testing.T) {
 			l := newLog(t)
 			l.add(entry)
 			l.expect(r, Void, 0)
-			if _, public := l.Entry(r.id, Void); public || l.Lied(0) {
-				t.Fatal("the entry is published, or the relay is held to account for it")
+			if _, public := l.Entry(r.id, Void); public {
+				t.Fatal("the entry is published")
 			}
 		})
 	}
 }
 
-func TestLeaderCannotLeaveOutABallotWithFalseCiphers(t *testing.T) {
-	r := newRun(0, 20)
-	_, _, in := split(r.issue())
-	key, ciphers := readCipher(in), wire.ReadList(in, 40, readCipher)
-	for name, given := range map[string][]sig.Cipher{
-		"none":      nil,
-		"one false": slices.Replace(slices.Clone(ciphers), 7, 8, sig.Cipher{1}),
-		"one less":  ciphers[1:],
-		"too many":  slices.Concat(ciphers, ciphers),
-	} {
-		t.Run(name, func(t *testing.T) {
-			l := newLog(t)
-			l.add(r.hold())
-			l.add(issueEntry(r.id, key, given))
-			l.expectSaved(r, both)
-		})
+// With a second set of keys, a majority could shift the count with every proof true.
+func TestARunUnderOtherKeysIsVoid(t *testing.T) {
+	b := newBatch(0, 20)
+	b.KeySet[0] ^= 1
+	l, r := newLog(t), mixed(b)
+	l.add(r.issue())
+	l.expect(r, Void, 0)
+	keyless, e := New(town().Manifest, 0, town().Rolls[0], town().Secrets[0][0].Gateway), replica.Entry{Index: 1, Term: 1, Data: newRun(0, 20).issue()}
+	if keyless.Apply(e, keyless.Judge(e)); keyless.Spent(0) != 0 {
+		t.Fatal("a run counts before the keys")
+	}
+}
+
+func TestLeaderCannotLeaveOutABallotWithAFalseCipher(t *testing.T) {
+	l, r := newLog(t), newRun(0, 20)
+	entry := r.issue()
+	entry[len(entry)-1] ^= 1
+	l.add(entry)
+	l.expectSaved(r, both)
+}
+
+// restake has a seat stake any token and envelope in place of its ballots'.
+func restake(s *shuffletest.Seat, spoil func(record.Ballot) (sig.PublicKey, shuffle.Envelope)) {
+	s.Prepare()
+	for _, ballot := range s.Ballots {
+		token, envelope := spoil(ballot)
+		s.Stakes[ballot.Referendum] = shuffle.NewStake(town().Manifest, shuffle.TagIn(town().Manifest, 0, ballot.Referendum, token), rand.NewChaCha8(ballot.Token), memo)
+		s.Stakes[ballot.Referendum].Enclose(envelope)
+	}
+}
+
+func seal(c record.Ballot) shuffle.Envelope {
+	return c.Envelope(town().Manifest, 0, sig.NewSealer(rand.NewChaCha8(c.Token), town().Manifest.Offices[0].Gateway))
+}
+
+// copying returns what a seat stakes that has another's ballots.
+func copying(victim *shuffletest.Seat) func(record.Ballot) (sig.PublicKey, shuffle.Envelope) {
+	return func(c record.Ballot) (sig.PublicKey, shuffle.Envelope) {
+		return victim.Ballots[c.Referendum].Token, seal(victim.Ballots[c.Referendum])
 	}
 }
 
 // Each of the first places spoils its own ballots, in a way that the relay cannot see.
 func TestBadEnvelopesCostOnlyTheirSendersBallots(t *testing.T) {
-	b, m := newBatch(0, 25), town().Manifest
-	seal := func(c record.Ballot) shuffle.Envelope {
-		return c.Envelope(m, 0, sig.NewSealer(rand.NewChaCha8(c.Token), m.Offices[0].Gateway))
-	}
+	b := newBatch(0, 25)
+	b.Seats[8].Prepare()
 	spoilers := []func(c record.Ballot) (sig.PublicKey, shuffle.Envelope){
 		func(c record.Ballot) (sig.PublicKey, shuffle.Envelope) {
 			return c.Token, make(shuffle.Envelope, len(seal(c)))
@@ -313,119 +298,77 @@ func TestBadEnvelopesCostOnlyTheirSendersBallots(t *testing.T) {
 		func(c record.Ballot) (sig.PublicKey, shuffle.Envelope) {
 			return c.Token, seal(b.Seats[8].Ballots[c.Referendum])
 		},
-		func(c record.Ballot) (sig.PublicKey, shuffle.Envelope) {
-			return b.Seats[8].Ballots[c.Referendum].Token, seal(b.Seats[8].Ballots[c.Referendum])
-		},
+		copying(b.Seats[8]),
 	}
-	for place, s := range slices.Backward(b.Seats) {
-		must.Do(b.Run.AddCommit(place, must.Get(s.Commit(b.Roster.Encode(), both, func(id shuffle.RunID, referendum int) (sig.PublicKey, shuffle.Envelope) {
-			token, envelope := s.Cast(id, referendum)
-			if place < len(spoilers) {
-				return spoilers[place](s.Ballots[referendum])
-			}
-			return token, envelope
-		}))))
+	for place, spoil := range spoilers {
+		restake(b.Seats[place], spoil)
 	}
-	l, r := newLog(t), &run{b, must.Get(b.Play(shuffletest.First(25), nil)), b.Roster.Run}
-	l.add(r.hold())
+	l, r := newLog(t), mixed(b)
 	l.add(r.issue())
 	l.expect(r, Issued, both)
-	if l.expectSaved(r, both, shuffletest.First(len(spoilers))...); l.Lied(0) {
-		t.Fatal("the relay is held to account for its voters")
+	l.expectSaved(r, both, shuffletest.First(len(spoilers))...)
+}
+
+func TestOneTokenInTwoBatchesIsSavedOnce(t *testing.T) {
+	first, b := newRun(0, 20), newBatch(20, 20)
+	restake(b.Seats[0], copying(first.Seats[0]))
+	second := mixed(b)
+	for want, before := range map[int][]*run{38: {first}, 40: nil} {
+		l := newLog(t)
+		for _, r := range append(before, second) {
+			l.add(r.issue())
+		}
+		if got := len(l.Run(second.id).Bundle.Leaves); got != want {
+			t.Errorf("after %d runs, the copier's saves %d ballots", len(before), got)
+		}
 	}
 }
 
-func TestFalseSpareGivesTheEntitlementsBack(t *testing.T) {
-	l, r, rerun := newLog(t), newRun(0, 20).falsified(), newRun(0, 21)
-	l.add(r.hold())
-	l.expect(r, Held, both)
+func jammed() *run {
+	b := newBatch(0, 20)
+	b.Seats[3].Cheat(shuffle.WrongVector)
+	end, _ := b.Play()
+	return &run{b, end, b.Invite().Run}
+}
+
+// The relay of a jammed run has its envelopes, and the evidence ties their tags to voters.
+func TestABallotOfAJammedRunIsNeverSaved(t *testing.T) {
+	dead, b := jammed(), newBatch(20, 20)
+	restake(b.Seats[0], copying(dead.Seats[0]))
+	r := mixed(b)
+	for want, end := range map[int][]byte{38: VerdictEntry(dead.id, dead.Evidence), 40: VoidEntry(dead.id)} {
+		l := newLog(t)
+		l.add(end)
+		if l.add(r.issue()); len(l.Run(r.id).Bundle.Leaves) != want {
+			t.Errorf("%d ballots are saved, want %d", len(l.Run(r.id).Bundle.Leaves), want)
+		}
+	}
+}
+
+func TestAReplicaSignsOnlyTheReceiptsThatItsLogHasProved(t *testing.T) {
+	l, other, r := newLog(t), newLog(t), newRun(0, 20)
+	other.add(r.issue())
+	body, bundle := other.Receipt(r.id), other.Run(r.id).Bundle
+	if l.Says(record.PurposeReceipt, body) {
+		t.Fatal("it signs before the entry")
+	}
 	l.add(r.issue())
-	l.expect(r, Void, 0)
-	if _, public := l.Entry(r.id, Void); public || !l.Lied(0) || l.Lied(1) || l.Tokens(0) != 0 {
-		t.Fatal("something of the run is published, or its relay is not known for a liar")
+	bundle.Leaves = bundle.Leaves[1:]
+	if !l.Says(record.PurposeReceipt, body) || l.Says(record.PurposeOutcome, body) || l.Says(record.PurposeReceipt, bundle.Body()) {
+		t.Fatal("it should sign just the run's own bundle")
 	}
-	l.add(rerun.hold())
-	l.expect(rerun, Held, both)
-}
-
-func TestOnlyTwoOtherRelaysCanSayThatASpareDoesNotOpen(t *testing.T) {
-	l, r := newLog(t), newRun(0, 20)
-	l.add(r.hold())
-	for _, words := range [][2]shuffle.RelaySignature{
-		{r.unopened(1), r.unopened(1)},
-		{r.unopened(1), r.unopened(0)},
-		{r.unopened(0), r.unopened(1)},
-		{r.unopened(1), {Relay: 2, Signature: r.unopened(1).Signature}},
-		{r.unopened(1), {Relay: 200}},
-		{r.unopened(1), r.falsified().unopened(2)},
-	} {
-		l.add(UnopenedEntry(r.id, words[0], words[1]))
-		l.expect(r, Held, both)
-	}
-	l.add(UnopenedEntry(r.id, r.unopened(2), r.unopened(1)))
-	if l.expect(r, Void, 0); !l.Lied(0) {
-		t.Fatal("the relay is not known for a liar")
-	}
-}
-
-func TestTwoRelaysOfOneOfficeAreEnoughOnlyIfThereIsNoOther(t *testing.T) {
-	b := &Box{manifest: &federation.Manifest{Offices: []federation.Office{{
-		Relays: []federation.ReplicaID{{Office: 1}, {Office: 1, Replica: 1}, {Office: 2}, {Office: 3}},
-	}}}}
-	if b.Independent(2, 0, 1) || !b.Independent(2, 0, 3) || !b.Independent(0, 1, 2) {
-		t.Error("with a third office at hand, the two must be of different ones")
-	}
-	if b.own().Relays = b.own().Relays[:3]; !b.Independent(2, 0, 1) {
-		t.Error("a lying relay could hold a run for ever")
-	}
-}
-
-func TestAReplicaSignsOnlyTheEndThatItsLogHasProved(t *testing.T) {
-	l, r := newLog(t), newRun(0, 20)
-	expect := func(id shuffle.RunID, hold, void, lie bool) {
-		t.Helper()
-		got := [3]bool{
-			l.Says(protocol.PurposeHold, r.Spare.Name()) && id == r.id,
-			l.Says(record.PurposeOutcome, protocol.VoidBody(id)), l.Says(record.PurposeOutcome, protocol.FalseSpareBody(id)),
-		}
-		if want := [3]bool{hold, void, lie}; got != want {
-			t.Errorf("it signs the hold, the void and the relay's lie: %v, want %v", got, want)
-		}
-	}
-	expect(r.id, false, false, false)
-	l.add(r.hold())
-	l.add(VoidEntry(r.id))
-	expect(r.id, true, false, false)
-	l.add(UnopenedEntry(r.id, r.unopened(1), r.unopened(2)))
-	expect(r.id, false, false, true)
-
-	present, future := shuffle.RunID{7: 1}, shuffle.RunID{7: 2}
-	l.add(VoidEntry(present))
-	l.add(VoidEntry(future))
-	expect(present, false, true, false)
-	expect(future, false, false, false)
-
-	r = newRun(20, 20)
-	l.add(r.hold())
-	l.add(CloseEntry(0, federationtest.Closes, nil))
-	l.add(CloseEntry(1, federationtest.Closes, nil))
-	l.add(VoidEntry(r.id))
-	expect(r.id, false, false, false) // a close drops a held run, but does not void it
 }
 
 func TestVerdictNamesOnlyWhomItsEvidenceDoes(t *testing.T) {
-	b := newBatch(0, 20)
-	b.Seats[3].Cheat(shuffle.WrongVector)
-	end, _ := b.Play(nil, nil)
-	l, r := newLog(t), &run{b, end, b.Roster.Run}
-	l.add(VerdictEntry(shuffle.RunID{7: 1}, end.Evidence))
+	l, r := newLog(t), jammed()
+	l.add(VerdictEntry(shuffle.RunID{7: 1}, r.Evidence))
 	if l.Cheated(3) || l.Verdicts() != nil {
 		t.Fatal("evidence counted for another run")
 	}
-	l.add(VerdictEntry(r.id, end.Evidence))
+	l.add(VerdictEntry(r.id, r.Evidence))
 	l.expect(r, Void, 0)
 	index, _ := l.Entry(r.id, Void)
-	if len(l.cheats) != 1 || !l.Cheated(3) || len(l.Verdicts()) != 1 || !bytes.Equal(must.Get(Proof(l.entries[index-1].Data)), end.Evidence) {
+	if len(l.cheats) != 1 || !l.Cheated(3) || len(l.Verdicts()) != 1 || !bytes.Equal(must.Get(Proof(l.entries[index-1].Data)), r.Evidence) {
 		t.Fatalf("the cheats are %v, or the evidence is not published", l.cheats)
 	}
 }
@@ -437,32 +380,13 @@ func (l *log) expectSeal(event Event, tokens, notServed uint64) {
 	}
 }
 
-func TestCloseDropsOneLaneOfAHeldRun(t *testing.T) {
-	l, r, late := newLog(t), newRun(0, 20), newRun(20, 20)
-	l.add(r.hold())
-	l.expectSeal(l.add(CloseEntry(0, federationtest.Closes, nil)), 0, 20)
-	l.expect(r, Held, federation.Lane(1))
-	l.add(late.hold())
+func TestARunWithAClosedLaneIsVoid(t *testing.T) {
+	l, late, other := newLog(t), newRun(0, 20), newRun(0, 20, 1)
+	l.expectSeal(l.add(CloseEntry(0, federationtest.Closes, nil)), 0, 0)
+	l.add(late.issue())
 	l.expect(late, Void, 0)
-	l.add(r.issue())
-	l.expect(r, Issued, federation.Lane(1))
-	l.expectSaved(r, federation.Lane(1))
+	l.add(other.issue())
 	l.expectSeal(l.add(CloseEntry(1, federationtest.Closes, nil)), 20, 0)
-}
-
-// The office may have read the run, so its voters must not be told that it is void.
-func TestRunWhoseLanesAllCloseIsIssuedInNone(t *testing.T) {
-	l, r := newLog(t), newRun(0, 20)
-	l.add(r.hold())
-	l.add(CloseEntry(1, federationtest.Closes, nil))
-	event := l.add(CloseEntry(0, federationtest.Closes, nil))
-	l.add(r.issue())
-	l.expect(r, Issued, 0)
-	l.expectSaved(r, 0)
-	l.expectSeal(event, 0, 20)
-	if _, public := l.Entry(r.id, Issued); public || !slices.Equal(event.Runs, []shuffle.RunID{r.id}) || l.Run(r.id).Mixed != r.Spare.Mixed {
-		t.Fatal("its transcript is published, or its voters cannot be told")
-	}
 }
 
 func TestCloseCountsEachTrueRequestOfAnUnservedVoterOnce(t *testing.T) {
@@ -474,7 +398,6 @@ func TestCloseCountsEachTrueRequestOfAnUnservedVoterOnce(t *testing.T) {
 	forged := request(0, 32, 2, 0)
 	forged.Lanes = both
 	l, r := newLog(t), newRun(0, 20)
-	l.add(r.hold())
 	l.add(r.issue())
 	l.expectSeal(l.add(CloseEntry(0, federationtest.Closes, []federation.Request{
 		forged, request(0, 30, both, 0), request(0, 30, 1, 1), forged, request(0, 31, 1, 0),
@@ -489,14 +412,14 @@ func TestCloseCountsEachTrueRequestOfAnUnservedVoterOnce(t *testing.T) {
 
 // Any entries in any order, as a lying leader could write them.
 func TestInvariantsHoldInEveryOrder(t *testing.T) {
-	runs := []*run{newRun(0, 20), newRun(10, 20, 0), newRun(15, 20, 1), newRun(25, 20), newRun(40, 20), newRun(30, 20).falsified()}
+	runs := []*run{newRun(0, 20), newRun(10, 20, 0), newRun(15, 20, 1), newRun(25, 20), newRun(40, 20)}
 	var entries [][]byte
 	for _, r := range runs {
-		entries = append(entries, r.hold(), r.hold(), r.hold(), r.issue(), r.issue(), VoidEntry(r.id))
+		entries = append(entries, r.issue(), r.issue(), VoidEntry(r.id))
 	}
-	entries = append(entries, UnopenedEntry(runs[3].id, runs[3].unopened(1), runs[3].unopened(2)), CloseEntry(0, federationtest.Closes, nil), CloseEntry(1, federationtest.Closes, nil), nil)
+	entries = append(entries, CloseEntry(0, federationtest.Closes, nil), CloseEntry(1, federationtest.Closes, nil), nil)
 	for seed := range uint64(40) {
-		l, wasHeld := newLog(t), map[*run]bool{}
+		l, ended := newLog(t), map[*run]Stage{}
 		for _, i := range rand.New(rand.NewPCG(seed, 0)).Perm(len(entries)) {
 			if entries[i] == nil {
 				l.term++
@@ -505,19 +428,17 @@ func TestInvariantsHoldInEveryOrder(t *testing.T) {
 			l.expectAccounts(runs)
 			for _, r := range runs {
 				stage := l.Run(r.id).Stage
-				if stage == Held && !wasHeld[r] && l.term != 1 {
-					t.Fatalf("seed %d: a run is held in a later term", seed)
+				if ended[r] != Unknown && stage != ended[r] {
+					t.Fatalf("seed %d: a run has two ends", seed)
 				}
-				if wasHeld[r] = wasHeld[r] || stage == Held; wasHeld[r] && stage == Void && r != runs[3] && r != runs[5] {
-					t.Fatalf("seed %d: a held run of an honest relay is void", seed)
-				}
+				ended[r] = stage
 			}
 		}
 	}
 }
 
-// expectAccounts fails unless the entitlements and tokens are just those of the held
-// and issued runs, and no voter is in two of them in one lane.
+// expectAccounts fails unless the entitlements and tokens are just those of the
+// issued runs, and no voter is in two of them in one lane.
 func (l *log) expectAccounts(runs []*run) {
 	l.t.Helper()
 	spent, tokens := make([]federation.Lanes, len(l.spent)), [2]uint64{}
@@ -525,9 +446,6 @@ func (l *log) expectAccounts(runs []*run) {
 		lanes := l.Run(r.id).Bundle.Lanes
 		for lane := range lanes.All() {
 			tokens[lane] += uint64(len(r.Seats))
-		}
-		if h := l.Hold(r.id); h != nil {
-			lanes = h.Lanes
 		}
 		for _, voter := range r.Batch.Voters {
 			if spent[voter]&lanes != 0 {
@@ -541,22 +459,24 @@ func (l *log) expectAccounts(runs []*run) {
 	}
 }
 
-// FuzzEntries gives the box any entry while a run is held. That run must stay held,
-// or be issued whole, or lose its lane to a close.
+// FuzzEntries gives the box any entry after one run. That run must stay as it is, and any
+// other that is issued must be whole.
 func FuzzEntries(f *testing.F) {
 	r, other := newRun(0, 20, 0), newRun(20, 20, 0)
-	hold, issue := replica.Entry{Index: 1, Term: 1, Data: r.hold()}, r.issue()
-	held := newBox().Judge(hold)
-	for _, seed := range [][]byte{other.hold(), issue, VoidEntry(r.id), UnopenedEntry(r.id, r.unopened(1), r.unopened(1)), CloseEntry(1, federationtest.Closes, other.Requests), {1, v1Close, 0}} {
+	first := replica.Entry{Index: 1, Term: 1, Data: r.issue()}
+	effect := newBox().Judge(first)
+	for _, seed := range [][]byte{other.issue(), VoidEntry(r.id), CloseEntry(1, federationtest.Closes, other.Requests), {1, v1Close, 0}, head(kindHoldV2, other.id, 0)} {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		b, e := newBox(), replica.Entry{Index: 2, Term: 1, Data: data}
-		b.Apply(hold, held)
+		b.Apply(first, effect)
 		b.Apply(e, b.Judge(e))
 		_, _ = Proof(data)
-		if run := b.Run(r.id); run.Stage != Held && (run.Stage != Issued || len(run.Bundle.Leaves) != 20 && b.Closed() == 0) {
-			t.Fatalf("the run is at stage %d, with %d ballots", run.Stage, len(run.Bundle.Leaves))
+		for _, run := range b.issues {
+			if len(run.Bundle.Leaves) != 20 || b.Run(r.id).Stage != Issued {
+				t.Fatalf("a run has %d ballots, or the first is lost", len(run.Bundle.Leaves))
+			}
 		}
 	})
 }

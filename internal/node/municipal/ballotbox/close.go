@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"referendum/federation"
-	"referendum/record"
 	"referendum/shuffle"
 	"referendum/sig"
 	"referendum/wire"
@@ -41,7 +40,7 @@ func readClose(r *wire.Reader) *Close {
 // An End is how a lane closed.
 type End struct {
 	At        time.Time
-	Left      int // voters who were in line, or in a held run
+	Left      int // voters who were in line
 	Uncounted bool
 }
 
@@ -56,7 +55,7 @@ func (b *Box) checkClose(r *wire.Reader) *Close {
 	}
 	requests := slices.DeleteFunc(c.Requests, func(q federation.Request) bool {
 		_, onRoll := b.roll.Index(q.Credential)
-		return !onRoll || !q.Lanes.Has(c.Lane) || !b.TakesVoters()
+		return !onRoll || !q.Lanes.Has(c.Lane) || b.manifest.Version < federation.MixVersion
 	})
 	var batch sig.Batch
 	for i := range requests {
@@ -77,27 +76,13 @@ func (b *Box) judgeClose(f *finding) []byte {
 	return c.Entry()
 }
 
-// applyClose closes a lane. The members of any run that is still held in it count
-// as not served, whether or not the entry names them.
 func (b *Box) applyClose(r *wire.Reader) Event {
 	c := readClose(r)
 	lane, requests := c.Lane, c.Requests
 	b.ends[lane] = End{At: c.At, Uncounted: c.Uncounted}
 	event := Event{Closed: b.lanes[lane]}
 	b.closed |= federation.Lane(lane)
-	for _, h := range slices.Clone(b.holds) {
-		if !h.Lanes.Has(lane) {
-			continue
-		}
-		requests = append(requests, h.members...)
-		b.settle(h, federation.Lane(lane), false)
-		if h.Lanes == 0 {
-			// It is issued in no lane, and not void. The office may have read it, and a
-			// leader who showed this close to one replica alone could rerun a void run.
-			b.runs[h.Spare.Run] = &Run{Stage: Issued, Mixed: h.Spare.Mixed, Bundle: record.NewBundle(h.Spare.Run, 0)}
-			event.Runs = append(event.Runs, h.Spare.Run)
-		}
-	}
+	requests = append(requests, b.closeV2(lane)...)
 	for i := range requests {
 		if q, voter := &requests[i], b.voterOf(&requests[i]); q.Lanes.Has(lane) && b.Entitled(voter) && !b.spent[voter].Has(lane) {
 			b.lanes[lane].NotServed(*q)

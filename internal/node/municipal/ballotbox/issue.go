@@ -5,103 +5,165 @@ import (
 
 	"referendum/elgamal"
 	"referendum/federation"
+	"referendum/merkle"
 	"referendum/record"
 	"referendum/shuffle"
 	"referendum/sig"
 	"referendum/wire"
 )
 
-// opened is what a held run's spare holds, given its key.
-type opened struct {
-	lie   bool             // not the members' envelopes
-	lanes []record.Checked // for each of the spare's
-	plain []record.Ballot  // in their place, under a manifest of version 3
-}
-
-// IssueEntry returns the entry that issues a held run, given the key that fits its
-// spare. It is costly, and may run outside any turn.
-func (b *Box) IssueEntry(h *Hold, key sig.Cipher) []byte {
-	var ciphers []sig.Cipher
-	lanes, _ := h.Spare.Open(b.manifest, b.office, key) // if the spare is false, the key alone shows that
-	for _, envelope := range slices.Concat(lanes...) {
-		ciphers = append(ciphers, b.gateway.CipherOf(envelope))
+// IssueEntry returns the entry that spends a run's entitlements, issues its tokens and
+// saves its ballots. It has each envelope's cipher, so that the other replicas need no
+// key agreement. It is costly, and may run outside any turn.
+func (b *Box) IssueEntry(issue *shuffle.Issue) []byte {
+	size := len(issue.Transcript)
+	for _, envelopes := range issue.Envelopes {
+		size += 2 + len(envelopes)*(len(envelopes[0])+len(sig.Cipher{}))
 	}
-	return issueEntry(h.Spare.Run, key, ciphers)
+	entry := wire.AppendU32(wire.AppendBytes(head(kindIssue, issue.Run, size), issue.Transcript), int(b.own().LanesOf(issue.Lanes...)))
+	for _, envelopes := range issue.Envelopes {
+		entry = wire.AppendU16(entry, len(envelopes))
+		for _, envelope := range envelopes {
+			cipher := b.gateway.CipherOf(envelope)
+			entry = append(append(entry, envelope...), cipher[:]...)
+		}
+	}
+	return entry
 }
 
-// checkIssue derives a run's ballots from its spare. It returns nil if the key is
-// not the spare's. A leader cannot leave a ballot out: where the cipher that it
-// gives does not open an envelope, this replica works out the right one.
-func (b *Box) checkIssue(h *Hold, keys *record.KeySet, r *wire.Reader) *opened {
-	key, ciphers := readCipher(r), wire.ReadList(r, federation.MaxLanes*federation.MaxBatch, readCipher)
-	if r.Done() != nil || !h.Spare.Fits(key) {
+// Trust spares the leader from checking a transcript and envelopes that it has just
+// checked. Only that leader writes entries of the run's term, so the entry that Judge
+// meets is this one. The ballots' proofs are still to be checked.
+func (b *Box) Trust(result *shuffle.Result) {
+	b.trusted[result.Run] = &finding{issue: &issue{result: result}}
+}
+
+// An issue is an entry of IssueEntry, taken apart.
+type issue struct {
+	transcript []byte
+	referenda  []int
+	envelopes  [][]shuffle.Envelope // for each of those
+	ciphers    [][]sig.Cipher
+
+	// Each of these is filled by a check of its own.
+	result  *shuffle.Result // nil unless the transcript is true, and the envelopes are its members'
+	hash    merkle.Hash     // of the transcript
+	ballots []record.Checked
+}
+
+// questionIssue returns an issue and its checks, which may run side by side. The result
+// is nil, unless this replica has checked the transcript as leader.
+func (b *Box) questionIssue(r *wire.Reader, result *shuffle.Result) (*issue, []func()) {
+	x := &issue{transcript: r.Bytes(maxField), referenda: b.own().ReferendaOf(federation.Lanes(r.U32())), result: result}
+	for _, referendum := range x.referenda {
+		count := r.U16()
+		if count > federation.MaxBatch {
+			return nil, nil
+		}
+		envelopes, ciphers := make([]shuffle.Envelope, count), make([]sig.Cipher, count)
+		for i := range count {
+			envelopes[i], ciphers[i] = r.Take(shuffle.EnvelopeSize(b.manifest, referendum)), readCipher(r)
+		}
+		x.envelopes, x.ciphers = append(x.envelopes, envelopes), append(x.ciphers, ciphers)
+	}
+	if r.Done() != nil {
+		return nil, nil
+	}
+	x.ballots = make([]record.Checked, len(x.referenda))
+	checks := []func(){func() { b.checkTranscript(x) }}
+	for i, referendum := range x.referenda {
+		key := b.keys.Key(referendum)
+		checks = append(checks, func() { x.ballots[i] = record.CheckBallots(key, b.open(referendum, x.envelopes[i], x.ciphers[i])) })
+	}
+	return x, checks
+}
+
+func (b *Box) checkTranscript(x *issue) {
+	if x.hash = record.HashTranscript(x.transcript); x.result != nil {
+		return
+	}
+	result, err := shuffle.CheckTranscript(b.manifest, b.office, b.roll, x.transcript)
+	if err == nil && slices.Equal(result.Lanes, x.referenda) && result.Holds(b.manifest, x.envelopes) {
+		x.result = &result
+	}
+}
+
+// open returns the ballots in some envelopes. A leader cannot leave one out: where the
+// cipher that it gives does not open an envelope, this replica works out the right one.
+func (b *Box) open(referendum int, envelopes []shuffle.Envelope, ciphers []sig.Cipher) []elgamal.Ballot {
+	ballots := make([]elgamal.Ballot, 0, len(envelopes))
+	for i, envelope := range envelopes {
+		ballot, ok := record.OpenEnvelope(b.manifest, b.office, referendum, envelope, ciphers[i])
+		if !ok {
+			ballot, ok = record.OpenEnvelope(b.manifest, b.office, referendum, envelope, b.gateway.CipherOf(envelope))
+		}
+		if ok {
+			ballots = append(ballots, ballot)
+		}
+	}
+	return ballots
+}
+
+// maySpend reports whether a run's lanes are open, and its members still entitled in them.
+func (b *Box) maySpend(result *shuffle.Result) bool {
+	for i, referendum := range result.Lanes {
+		lane, _ := b.lane(referendum)
+		if b.closed.Has(lane) || slices.ContainsFunc(result.Voters[i], func(voter int) bool { return !b.Entitled(voter) || b.spent[voter].Has(lane) }) {
+			return false
+		}
+	}
+	return true
+}
+
+// judgeIssue voids a run whose entry is false or comes too late.
+func (b *Box) judgeIssue(term uint64, run shuffle.RunID, x *issue) []byte {
+	if b.runs[run] != nil || run.Term() != term {
 		return nil
 	}
-	lanes, err := h.Spare.Open(b.manifest, b.office, key)
-	if err != nil {
-		return &opened{lie: true}
+	if x == nil || x.result == nil || x.result.Run != run || x.result.KeySet != b.keys.Hash() || !b.maySpend(x.result) {
+		return head(kindVoid, run, 0)
 	}
-	if !record.Encrypted(b.manifest) {
-		return &opened{plain: b.openPlain(h, lanes)}
+	var ballots []record.Ballot
+	intakes, size := make([]record.Intake, len(x.referenda)), 0
+	for i, referendum := range x.referenda {
+		lane, _ := b.lane(referendum)
+		intakes[i] = b.lanes[lane].Admit(func(token sig.PublicKey) bool {
+			tag := shuffle.TagIn(b.manifest, b.office, referendum, token)
+			return x.result.Polynomials[i].IsRoot(tag) && !b.shown[tag]
+		}, x.ballots[i])
+		ballots, size = append(ballots, intakes[i].Ballots(run, referendum)...), size+1024+len(x.envelopes[i])*(len(x.envelopes[i][0])+8)
 	}
-	o := new(opened)
-	for i, referendum := range b.own().ReferendaOf(h.Spare.Lanes) {
-		var ballots []elgamal.Ballot
-		for _, envelope := range lanes[i] {
-			var given sig.Cipher
-			if len(ciphers) > 0 {
-				given, ciphers = ciphers[0], ciphers[1:]
-			}
-			ballot, ok := record.OpenEnvelope(b.manifest, b.office, referendum, envelope, given)
-			if !ok {
-				ballot, ok = record.OpenEnvelope(b.manifest, b.office, referendum, envelope, b.gateway.CipherOf(envelope))
-			}
-			if ok && h.polynomials[i].IsRoot(shuffle.TagIn(b.manifest, b.office, referendum, ballot.Token())) {
-				ballots = append(ballots, ballot)
-			}
-		}
-		o.lanes = append(o.lanes, record.CheckBallots(keys.Key(referendum), ballots))
+	bundle := record.NewBundle(run, b.own().LanesOf(x.referenda...), x.result.Members, ballots...)
+	effect := append(bundle.Append(head(kindIssue, run, size)), x.hash[:]...)
+	for i := range intakes {
+		effect = intakes[i].Append(wire.AppendList(x.result.Polynomials[i].Append(effect), x.result.Voters[i], wire.AppendU32))
 	}
-	return o
+	return effect
 }
 
-func (b *Box) judgeIssue(run shuffle.RunID, f *finding) []byte {
-	h := b.Hold(run)
-	switch {
-	case h == nil || f.opened == nil:
-		return nil
-	case f.opened.lie:
-		return head(kindUnopened, run, 0)
-	}
-	var saved []byte
-	ballots := slices.DeleteFunc(f.opened.plain, func(c record.Ballot) bool { return h.Lanes&b.own().LanesOf(c.Referendum) == 0 })
-	for i := range ballots {
-		saved = ballots[i].Append(saved)
-	}
-	for i, lane := range slices.Collect(h.Spare.Lanes.All())[:len(f.opened.lanes)] {
-		if h.Lanes.Has(lane) {
-			intake := b.lanes[lane].Admit(f.opened.lanes[i])
-			saved, ballots = intake.Append(saved), append(ballots, intake.Ballots(run, b.own().Referenda[lane])...)
+func (b *Box) applyIssue(index uint64, r *wire.Reader) {
+	run := &Run{Stage: Issued, Bundle: record.ReadBundle(r), index: index}
+	batch := record.Batch{Run: run.Bundle.Run}
+	r.Fill(batch.Transcript[:])
+	b.runs[batch.Run], b.issues, b.issued = run, append(b.issues, run), b.issued+1
+	for lane := range run.Bundle.Lanes.All() {
+		if b.spentIn[lane] == nil {
+			b.spentIn[lane] = make([]uint32, len(b.spent))
 		}
+		batch.Polynomial = shuffle.ReadPolynomial(r)
+		for range r.Count(federation.MaxBatch) {
+			voter := r.U32()
+			b.spent[voter] |= federation.Lane(lane)
+			b.spentIn[lane][voter] = uint32(len(b.issues))
+		}
+		b.lanes[lane].Save(batch, record.ReadIntake(r))
 	}
-	bundle := record.NewBundle(run, h.Lanes, ballots...)
-	return append(bundle.Append(head(kindIssue, run, len(saved)+32*len(ballots)+512)), saved...)
 }
 
-// applyIssue spends a run's entitlements, issues its tokens and saves its ballots, in one step.
-func (b *Box) applyIssue(id shuffle.RunID, r *wire.Reader) {
-	h, run := b.Hold(id), b.runs[id]
-	run.Stage, run.Bundle = Issued, record.ReadBundle(r)
-	for i, lane := range slices.Collect(h.Spare.Lanes.All()) {
-		switch batch := (record.Batch{Run: id, Transcript: h.transcript, Polynomial: h.polynomials[i]}); {
-		case !h.Lanes.Has(lane):
-		case record.Encrypted(b.manifest):
-			b.lanes[lane].Save(batch, record.ReadIntake(r))
-		default:
-			b.lanes[lane].Issue(batch)
-		}
+// SpentIn returns the run that gave a voter its token in a lane, if one has.
+func (b *Box) SpentIn(voter, lane int) (shuffle.RunID, bool) {
+	if b.spentIn[lane] == nil || b.spentIn[lane][voter] == 0 {
+		return shuffle.RunID{}, false
 	}
-	b.settle(h, h.Lanes, true)
-	b.issued++
-	b.addPlain(r)
+	return b.issues[b.spentIn[lane][voter]-1].Bundle.Run, true
 }

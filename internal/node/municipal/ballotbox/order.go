@@ -29,7 +29,7 @@ func sentHash(order *record.Order) merkle.Hash {
 
 // CheckOrder says why an order cannot be carried out now, with record.ErrCannotAmend.
 //
-// A held run has spent its members' entitlements, and a hold with a cancelled member
+// An issued run has spent its members' entitlements, and a run with a cancelled member
 // is void. So whichever of the two entries comes first wins, and no resident gets a
 // token both for a credential and for its replacement.
 func (b *Box) CheckOrder(order *record.Order) error {

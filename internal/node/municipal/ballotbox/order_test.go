@@ -37,12 +37,12 @@ func (c *clerk) enter(data []byte) ballotbox.Event {
 	return c.Apply(e, c.Judge(e))
 }
 
-// hold reports whether the log holds a run of one voter with 29 others from some place on.
-func (c *clerk) hold(voter, others int) bool {
+// issue reports whether the log issues a run of one voter with 29 others from some place on.
+func (c *clerk) issue(voter, others int) bool {
 	voters := append([]int{voter}, shuffletest.First(others + 29)[others:]...)
-	end := must.Get(shuffletest.NewBatch(shuffletest.Config{Federation: withReserve, Voters: voters, Term: 1, Seed: c.index}).Play(nil, nil))
-	c.enter(ballotbox.HoldEntry(end.Spare, end.Transcript))
-	return c.Run(end.Run).Stage == ballotbox.Held
+	end := must.Get(shuffletest.NewBatch(shuffletest.Config{Federation: withReserve, Voters: voters, Term: 1, Seed: c.index}).Play())
+	c.enter(c.IssueEntry(&end.Issue))
+	return c.Run(end.Run).Stage == ballotbox.Issued
 }
 
 func (c *clerk) order(o *record.Order) bool {
@@ -60,18 +60,18 @@ func (c *clerk) extend(until time.Time) bool {
 	return c.order(must.Get(record.NewExtension(withReserve.Manifest, 0, record.Extension{Closes: until, Reason: "A court"})))
 }
 
-func TestOfAHoldAndACancellationOnlyTheFirstTakesEffect(t *testing.T) {
-	if c := newClerk(); !c.hold(0, 1) || c.replace(0, 40) || c.Entitled(40) {
-		t.Error("a held voter was not held, or was given a replacement")
+func TestOfARunAndACancellationOnlyTheFirstTakesEffect(t *testing.T) {
+	if c := newClerk(); !c.issue(0, 1) || c.replace(0, 40) || c.Entitled(40) {
+		t.Error("a voter got no token, or was given a replacement")
 	}
 	c := newClerk()
-	if c.hold(40, 1) {
-		t.Error("a run was held with a credential of the reserve that was never issued")
+	if c.issue(40, 1) {
+		t.Error("a run was issued with a credential of the reserve that was never issued")
 	}
-	if !c.replace(0, 40) || c.hold(0, 1) || c.Spent(1) != 0 {
-		t.Error("a run was held with a cancelled member, or cost another member its entitlement")
+	if !c.replace(0, 40) || c.issue(0, 1) || c.Spent(1) != 0 {
+		t.Error("a run was issued with a cancelled member, or cost another member its entitlement")
 	}
-	if !c.hold(40, 1) {
+	if !c.issue(40, 1) {
 		t.Error("the replacement cannot vote")
 	}
 }

@@ -4,31 +4,11 @@ import (
 	"slices"
 
 	"referendum/record"
-	"referendum/shuffle"
 	"referendum/sig"
 	"referendum/wire"
 )
 
 // This file reads the plain ballots of votes under a manifest of version 3 or earlier.
-
-// openPlain returns the valid ballots in a spare's envelopes, at most one for each token.
-func (b *Box) openPlain(h *Hold, lanes [][]shuffle.Envelope) (ballots []record.Ballot) {
-	for i, referendum := range b.own().ReferendaOf(h.Spare.Lanes) {
-		for _, envelope := range lanes[i] {
-			ballot, ok := record.OpenPlainEnvelope(h.Spare.Run, referendum, envelope, b.gateway.CipherOf(envelope))
-			if ok && h.polynomials[i].IsRoot(ballot.Tag(b.manifest, b.office)) {
-				ballots = append(ballots, ballot)
-			}
-		}
-	}
-	seen := make(map[shuffle.Tag]bool, len(ballots))
-	return slices.DeleteFunc(b.wellSigned(ballots), func(ballot record.Ballot) bool {
-		tag := ballot.Tag(b.manifest, b.office)
-		repeated := seen[tag]
-		seen[tag] = true
-		return repeated
-	})
-}
 
 // wellSigned returns the ballots whose token signed one of their referendum's choices.
 func (b *Box) wellSigned(ballots []record.Ballot) (kept []record.Ballot) {

@@ -51,7 +51,7 @@ func parseClaimV1(entry []byte) (c claimV1, err error) {
 }
 
 func (b *Box) judgeV1(e replica.Entry) []byte {
-	if b.TakesVoters() {
+	if b.manifest.Version >= federation.MixVersion {
 		return nil
 	}
 	switch r := wire.NewReader(e.Data[2:]); e.Data[1] {
@@ -98,7 +98,7 @@ func (b *Box) judgeRunV1(e replica.Entry) []byte {
 		outcome.Kind = record.Blame
 	case record.Verdict:
 		if verdict := b.checkVerdict(c.run, c.proof); verdict != nil {
-			outcome = verdict
+			outcome = &verdict.outcome
 		}
 	case record.Issued:
 		if result, ok := b.checkIssueV1(&c); ok {

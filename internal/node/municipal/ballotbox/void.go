@@ -2,34 +2,31 @@ package ballotbox
 
 import (
 	"crypto/sha256"
-	"slices"
 
 	"referendum/federation"
-	"referendum/protocol"
 	"referendum/record"
 	"referendum/shuffle"
 	"referendum/wire"
 )
 
-// void ends a run, and gives back whatever it held. Nothing of it is published.
-func (b *Box) void(run shuffle.RunID) {
-	if h := b.Hold(run); h != nil {
-		b.settle(h, h.Lanes, false)
-	}
-	b.runs[run] = &Run{Stage: Void}
+// void ends a run. Nothing of it is published.
+func (b *Box) void(run shuffle.RunID) { b.runs[run] = &Run{Stage: Void} }
+
+// A Verdict is what the evidence of a jammed run comes to.
+type Verdict struct {
+	outcome record.Outcome
+	shown   []shuffle.Tag
 }
 
-// TrustVerdict spares the leader from judging evidence a second time, as [Box.Trust] does for a hold.
-func (b *Box) TrustVerdict(outcome *record.Outcome) {
-	b.trusted[outcome.Run] = &finding{verdict: outcome}
+// VerdictOf returns the verdict that shuffle.Blame found in some evidence. It may run outside any turn.
+func VerdictOf(v shuffle.Verdict, evidence []byte) *Verdict {
+	return &Verdict{record.Outcome{Run: v.Run, Kind: record.Verdict, Evidence: sha256.Sum256(evidence), Cheats: v.Cheats}, v.Shown}
 }
 
-// VerdictOf returns the outcome of a jammed run.
-func VerdictOf(v shuffle.Verdict, evidence []byte) *record.Outcome {
-	return &record.Outcome{Run: v.Run, Kind: record.Verdict, Evidence: sha256.Sum256(evidence), Cheats: v.Cheats}
-}
+// TrustVerdict spares the leader from judging evidence a second time, as [Box.Trust] does for a transcript.
+func (b *Box) TrustVerdict(v *Verdict) { b.trusted[v.outcome.Run] = &finding{verdict: v} }
 
-func (b *Box) checkVerdict(run shuffle.RunID, evidence []byte) *record.Outcome {
+func (b *Box) checkVerdict(run shuffle.RunID, evidence []byte) *Verdict {
 	v, err := shuffle.Blame(b.manifest, evidence)
 	if err != nil || v.Office != b.office || v.Run != run {
 		return nil
@@ -37,7 +34,7 @@ func (b *Box) checkVerdict(run shuffle.RunID, evidence []byte) *record.Outcome {
 	return VerdictOf(v, evidence)
 }
 
-// judgeVoid ends a run that is not held, with a verdict if there is evidence that stands.
+// judgeVoid ends a run, with a verdict if there is evidence that stands.
 func (b *Box) judgeVoid(run shuffle.RunID, f *finding) []byte {
 	switch {
 	case b.runs[run] != nil:
@@ -45,10 +42,21 @@ func (b *Box) judgeVoid(run shuffle.RunID, f *finding) []byte {
 	case f.verdict == nil:
 		return head(kindVoid, run, 0)
 	}
-	return append(head(kindVerdict, run, 0), f.verdict.Encode()...)
+	effect := head(kindVerdict, run, 0)
+	if b.manifest.TakesVoters() {
+		effect = wire.AppendList(effect, f.verdict.shown, func(b []byte, tag shuffle.Tag) []byte { return append(b, tag[:]...) })
+	}
+	return append(effect, f.verdict.outcome.Encode()...)
 }
 
 func (b *Box) applyVerdict(index uint64, r *wire.Reader) {
+	if b.manifest.TakesVoters() {
+		for range r.Count(federation.MaxLanes * federation.MaxBatch) {
+			var tag shuffle.Tag
+			r.Fill(tag[:])
+			b.shown[tag] = true
+		}
+	}
 	outcome, err := record.ParseOutcome(r.Rest())
 	if err != nil {
 		r.Fail("%v", err)
@@ -64,32 +72,4 @@ func (b *Box) addVerdict(index uint64, outcome record.Outcome) {
 			b.cheats[voter] = true
 		}
 	}
-}
-
-// judgeUnopened voids a held run if two independent relays have signed that its spare
-// has no key for them. One of the two may be lying.
-func (b *Box) judgeUnopened(entry []byte) []byte {
-	_, run, r := split(entry)
-	h, words := b.Hold(run), [2]shuffle.RelaySignature{shuffle.ReadRelaySignature(r), shuffle.ReadRelaySignature(r)}
-	if h == nil || r.Done() != nil || !b.Independent(h.Spare.By.Relay, words[0].Relay, words[1].Relay) {
-		return nil
-	}
-	for _, word := range words {
-		if word.Check(b.manifest, b.office, protocol.PurposeUnopened, h.Spare.Name(), nil) != nil {
-			return nil
-		}
-	}
-	return head(kindUnopened, run, 0)
-}
-
-// Independent reports whether two relays may together speak against the one that made
-// a spare. They must be of two offices, unless all the maker's fellows are of one.
-func (b *Box) Independent(maker, first, second int) bool {
-	relays := b.own().Relays
-	if first == second || first == maker || second == maker || max(first, second) >= len(relays) {
-		return false
-	}
-	return relays[first].Office != relays[second].Office || !slices.ContainsFunc(relays, func(other federation.ReplicaID) bool {
-		return other != relays[maker] && other.Office != relays[first].Office
-	})
 }

@@ -226,11 +226,8 @@ func (d *Door) Note(note Note) {
 }
 
 func (d *Door) reply(g *guest, frame []byte) {
-	switch kind, _ := protocol.Split(frame); kind {
-	case protocol.KindInvitation:
-		g.expect = protocol.KindCommit
-	case protocol.KindList:
-		g.expect = protocol.KindVector
+	if kind, _ := protocol.Split(frame); kind == protocol.KindInvitation {
+		g.expect = protocol.KindAnswer
 	}
 	g.spoke = d.Host.Now()
 	d.Host.Reply(g.conn, frame)

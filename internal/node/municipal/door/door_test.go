@@ -13,22 +13,20 @@ import (
 
 var (
 	invitation = protocol.Frame(protocol.KindInvitation, []byte("roster"))
-	commit     = protocol.Frame(protocol.KindCommit, []byte("commit"))
-	list       = protocol.Frame(protocol.KindList, []byte("list"))
-	vector     = protocol.Frame(protocol.KindVector, []byte("vector"))
+	answer     = protocol.Frame(protocol.KindAnswer, []byte("answer"))
 )
 
 func TestAVotersFramesPassInTurn(t *testing.T) {
 	p := newPorch(t)
 	conn, stays := p.stay(0)
-	for _, step := range [][2][]byte{{invitation, commit}, {list, vector}} {
+	for _, step := range [][2][]byte{{invitation, answer}, {invitation, answer}} {
 		p.Note(Note{Tell, stays, step[0]})
 		p.Frame(conn, step[1])
 		if note := p.expectNotes(Answered)[0]; note.Stays[0] != stays[0] || !bytes.Equal(note.Body, step[1]) {
 			t.Errorf("the leader got %+v", note)
 		}
 	}
-	p.expectFrames(conn, protocol.KindTicket, protocol.KindInvitation, protocol.KindList)
+	p.expectFrames(conn, protocol.KindTicket, protocol.KindInvitation, protocol.KindInvitation)
 	p.Note(Note{Dismiss, stays, protocol.Refusal{Code: protocol.Served}.Frame(p.Signer)})
 	p.expectRefusal(conn, protocol.Served)
 	p.expectNotes()
@@ -41,11 +39,11 @@ func TestAFrameOutOfTurnEndsTheStay(t *testing.T) {
 		says [][]byte
 		want []Kind
 	}{
-		"a second join":         {says: [][]byte{join.Frame()}, want: []Kind{Left}},
-		"an empty frame":        {says: [][]byte{nil}, want: []Kind{Left}},
-		"a commit unasked":      {says: [][]byte{commit}, want: []Kind{Left}},
-		"a vector for a commit": {invitation, [][]byte{vector}, []Kind{Left}},
-		"two commits":           {invitation, [][]byte{commit, commit}, []Kind{Answered, Left}},
+		"a second join":        {says: [][]byte{join.Frame()}, want: []Kind{Left}},
+		"an empty frame":       {says: [][]byte{nil}, want: []Kind{Left}},
+		"an answer unasked":    {says: [][]byte{answer}, want: []Kind{Left}},
+		"a join for an answer": {invitation, [][]byte{join.Frame()}, []Kind{Left}},
+		"two answers":          {invitation, [][]byte{answer, answer}, []Kind{Answered, Left}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			p := newPorch(t)
@@ -98,22 +96,22 @@ func TestOneFrameMayCrossWithTheWordToJoinAgain(t *testing.T) {
 			conn, stays := p.stay(0)
 			p.Note(Note{Tell, stays, invitation})
 			restart(p, stays)
-			p.Frame(conn, commit)
+			p.Frame(conn, answer)
 			p.expectNotes()
 			p.Frame(conn, join.Frame())
 			if p.expectNotes(Joined)[0].Stays[0] == stays[0] {
 				t.Error("the new join has the old stay")
 			}
 			// A note for the old stay does not reach the new one.
-			p.Note(Note{Tell, stays, list})
+			p.Note(Note{Tell, stays, invitation})
 			p.expectNotes(Left)
 			p.expectFrames(conn, protocol.KindTicket, protocol.KindInvitation, protocol.KindAgain, protocol.KindTicket)
 
 			conn, stays = p.stay(1)
 			p.Note(Note{Tell, stays, invitation})
 			p.Note(Note{Kind: Restart, Stays: stays})
-			p.Frame(conn, commit)
-			p.Frame(conn, commit)
+			p.Frame(conn, answer)
+			p.Frame(conn, answer)
 			p.expectRefusal(conn, protocol.Malformed)
 		})
 	}

@@ -9,11 +9,10 @@ import (
 
 	"referendum/internal/node/host"
 	"referendum/protocol"
-	"referendum/shuffle"
 )
 
 func FuzzNotes(f *testing.F) {
-	want := []Note{{Tell, []Stay{1, 1 << 62}, []byte("frame")}, {Answered, []Stay{2}, commit}}
+	want := []Note{{Tell, []Stay{1, 1 << 62}, []byte("frame")}, {Answered, []Stay{2}, answer}}
 	if term, got, err := ParseNotes(EncodeNotes(3, want)); err != nil || term != 3 || !reflect.DeepEqual(got, want) {
 		f.Fatalf("got %+v of term %d, %v", got, term, err)
 	}
@@ -28,7 +27,7 @@ func FuzzNotes(f *testing.F) {
 
 func FuzzArrival(f *testing.F) {
 	want := Arrival{Join: joinOf(7, both), Voter: 7, RoundTrip: time.Millisecond}
-	want.Waited, want.Ticket, want.After = time.Hour, protocol.Ticket{Lanes: 1, Asked: 5}, &protocol.After{Run: shuffle.RunID{9}, Place: 4}
+	want.Waited, want.Ticket, want.Term = time.Hour, protocol.Ticket{Lanes: 1, Asked: 5}, 9
 	if got, err := ParseArrival(want.Encode()); err != nil || !reflect.DeepEqual(got, want) {
 		f.Fatalf("got %+v, %v", got, err)
 	}
@@ -42,7 +41,7 @@ func FuzzArrival(f *testing.F) {
 
 // FuzzGuest has two voters and a leader say anything in any order.
 func FuzzGuest(f *testing.F) {
-	f.Add([]byte{0, 2, 6, 4, 8, 2, 1, 3, 10, 12, 14, 0}, commit)
+	f.Add([]byte{0, 2, 6, 4, 8, 2, 1, 3, 10, 12, 14, 0}, answer)
 	f.Fuzz(func(t *testing.T, moves, junk []byte) {
 		p := newPorch(t)
 		var stays []Stay

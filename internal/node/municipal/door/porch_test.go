@@ -12,6 +12,7 @@ import (
 	"referendum/internal/lab/simulation/world"
 	"referendum/internal/node/host"
 	"referendum/protocol"
+	"referendum/shuffle"
 	"referendum/sig"
 )
 
@@ -70,7 +71,7 @@ func (p *porch) Arriving(time.Duration) bool             { return p.arriving }
 
 // joinOf returns the signed join of a voter of the first office.
 func joinOf(voter int, lanes federation.Lanes) protocol.Join {
-	join := protocol.Join{Lanes: lanes, Pad: sig.NewExchange([32]byte{1: 1}).Public}
+	join := protocol.Join{Lanes: lanes, Offer: shuffle.Offer{Pad: sig.NewExchange([32]byte{1: 1}).Public}}
 	join.Sign(town.Manifest, 0, new(town.Credentials[0][voter].Key()))
 	return join
 }

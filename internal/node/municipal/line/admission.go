@@ -3,13 +3,10 @@ package line
 import (
 	"time"
 
-	"referendum/internal/node/municipal/ballotbox"
 	"referendum/internal/node/municipal/door"
-	"referendum/internal/node/municipal/finisher"
 	"referendum/internal/node/municipal/run"
 	"referendum/internal/timing"
 	"referendum/protocol"
-	"referendum/shuffle"
 )
 
 // freeStrikes is how many runs a voter may leave unfinished without a delay.
@@ -54,7 +51,7 @@ func (l *Line) strike(v *voter, cut bool) {
 // arrive takes a join from a door.
 func (l *Line) arrive(at stay, a *door.Arrival) {
 	v := &voter{
-		stay: at, index: a.Voter, request: a.Request(l.manifest), lanes: a.Lanes & l.office.Lanes(), pad: a.Pad,
+		stay: at, index: a.Voter, request: a.Request(l.manifest), lanes: a.Lanes & l.office.Lanes(), offer: &a.Offer, unsure: a.Unsure,
 		asked: time.UnixMilli(a.Ticket.Asked), began: time.UnixMilli(a.Began), joined: l.Host.Now(), since: l.now().Add(-a.Waited),
 		pace: run.Pace{RoundTrip: min(max(a.RoundTrip, 0), timing.Slowest), Work: min(a.Work, timing.Slowest)},
 	}
@@ -76,77 +73,53 @@ func (l *Line) arrive(at stay, a *door.Arrival) {
 	}
 	l.stays[at], l.stale = v, true
 	l.giveUpEarlier(v)
-	switch {
-	case a.After == nil || !l.manifest.TakesVoters():
-		l.admit(v)
-	case l.Box.Run(a.After.Run).Stage == ballotbox.Unknown && l.byID[a.After.Run] == nil:
-		l.dismiss(v, protocol.Refusal{Code: protocol.Unavailable, RetryAfter: timing.RetryAfter}) // a later leader's run, or none
-	default:
-		// Anyone can name a void run, so only a voter's first join of the term is owed a rerun for it.
-		v.rerun = v.rerun || l.seen.Bit(v.index) == 0 && l.Box.Run(a.After.Run).Stage == ballotbox.Void
-		v.place = a.After.Place
-		l.become(v, following)
-		l.follow(a.After.Run, v)
+	if a.Term > l.Runs.Term {
+		l.dismiss(v, protocol.Refusal{Code: protocol.Unavailable, RetryAfter: timing.RetryAfter}) // only a later leader knows how its run ended
+		return
 	}
+	// Anyone can name an earlier term, so only a voter's first join of this one is owed a rerun for it.
+	v.rerun = v.rerun || a.Term > 0 && a.Term < l.Runs.Term && l.seen.Bit(v.index) == 0
+	l.admit(v)
 }
 
-// giveUpEarlier takes a device out of a run that still lacks its vector, if it has come
+// giveUpEarlier takes a device out of a run that still lacks its answer, if it has come
 // back on a new connection. When a door goes silent its voters notice first, so neither
 // they nor the rest of their batch wait for the step to run out.
 func (l *Line) giveUpEarlier(v *voter) {
 	earlier := l.present[v.index]
-	if earlier == nil || earlier.state != seated || earlier.pad == v.pad || v.asked.After(earlier.asked) {
+	if earlier == nil || earlier.state != seated || earlier.request == v.request || v.asked.After(earlier.asked) {
 		return // it is the same join by another door, or a device that came later
 	}
+	l.dismiss(earlier, protocol.Refusal{Code: protocol.Superseded, RetryAfter: timing.RetryAfter})
 	if !earlier.bound {
-		l.dismiss(earlier, protocol.Refusal{Code: protocol.Superseded, RetryAfter: timing.RetryAfter})
 		l.become(earlier, gone)
 	}
 }
 
-// follow has voters wait to hear how a run ended.
-func (l *Line) follow(id shuffle.RunID, voters ...*voter) {
-	l.followers[id] = append(l.followers[id], voters...)
-	l.Follow(id)
-}
-
-// Ended tells the followers of a run how it ended, and queues them for whatever
-// they have left.
-func (l *Line) Ended(id shuffle.RunID, end finisher.End) {
-	var served, members, others []*voter
-	for _, v := range l.followers[id] {
-		if !end.Mixed.Members.Has(v.place) {
-			others = append(others, v)
-			continue
-		}
-		if v.lanes &^= end.Mixed.Lanes & l.Box.Spent(v.index); v.lanes == 0 {
-			served = append(served, v)
-		} else {
-			members = append(members, v)
-		}
-	}
-	delete(l.followers, id)
-	l.endStay(door.Dismiss, end.ForMembers, served...)
-	l.note(door.Tell, end.ForMembers, members...)
-	l.note(door.Tell, end.ForOthers, others...)
-	l.readmit(append(members, others...))
-}
-
-// readmit queues those of some voters who are still connected, with their next pad keys.
+// readmit queues those of some voters who are still connected, or has them join again if
+// they have made no next offer.
 func (l *Line) readmit(voters []*voter) {
+	var unoffered []*voter
 	for _, v := range voters {
-		if l.connected(v) {
+		switch {
+		case !l.connected(v):
+			l.become(v, gone)
+		case v.offer == nil:
+			unoffered = append(unoffered, v)
+		default:
 			l.become(v, joining)
 			l.admit(v)
-		} else {
-			l.become(v, gone)
 		}
 	}
+	l.restart(unoffered)
 	l.stale = true
 }
 
 // admit puts a voter in the line, or refuses it.
 func (l *Line) admit(v *voter) {
+	if l.recall(v) {
+		return
+	}
 	now, earlier := l.now(), l.present[v.index]
 	l.keepHours(now)
 	if refusal := l.screen(v, earlier); refusal.Code != 0 {
@@ -177,10 +150,10 @@ func (l *Line) screen(v, earlier *voter) protocol.Refusal {
 	switch p := l.pasts[v.index]; {
 	case l.Box.Cheated(v.index):
 		return protocol.Refusal{Code: protocol.Blamed}
-	case earlier != nil && earlier.request == v.request && earlier.pad == v.pad:
+	case earlier != nil && earlier.request == v.request:
 		// One join has come by two doors, and its voter keeps the one that answered first.
 		return protocol.Refusal{Code: protocol.Reserved}
-	case earlier != nil && earlier.state == seated, l.Box.Reserved(v.index)&v.lanes != 0:
+	case earlier != nil && earlier.state == seated:
 		return protocol.Refusal{Code: protocol.Reserved, RetryAfter: timing.RetryAfter}
 	case p != nil && p.notBefore > l.Host.Now():
 		return protocol.Refusal{Code: protocol.Backoff, RetryAfter: p.notBefore - l.Host.Now()}

@@ -44,9 +44,6 @@ func (l *Line) callSlow(now time.Time) {
 
 func (l *Line) hasRoom() bool {
 	var running, backlog int
-	for _, h := range l.Box.Holds() {
-		backlog += h.Lanes.Len()
-	}
 	for _, b := range l.batches {
 		running += b.lanes.Len()
 		if b.collected {

@@ -14,10 +14,6 @@ import (
 // A standing is all that decides whether a lane closes, once its closing time has passed.
 type standing struct {
 	running bool // a run of it has no entry in the log yet
-	// A held run's ballots were cast in time and cannot be replaced. They are given up only
-	// if the office has been working, and no relay has answered, for a whole overtime.
-	held, heldInVain bool
-
 	calm    bool // whoever is trying to join has done so
 	settled bool // that, and nobody else is expected
 	enough  bool // those who are here and asked in time make a batch
@@ -44,7 +40,7 @@ func (d decision) closes() bool { return d >= tooFew }
 // decide is the one place where a voter who asked in time loses a vote.
 func (s standing) decide() decision {
 	switch {
-	case s.running, s.held && !(s.stopped && s.heldInVain):
+	case s.running:
 		return awaitRun
 	case !s.stopped && !s.settled:
 		return awaitVoters
@@ -52,7 +48,7 @@ func (s standing) decide() decision {
 		return awaitBatch
 	case !s.calm:
 		return uncounted
-	case s.held, s.enough && !s.relay:
+	case s.enough && !s.relay:
 		return noRelay
 	case s.enough:
 		return hardStop
@@ -85,10 +81,8 @@ func (l *Line) close(now time.Time) {
 
 func (l *Line) standing(lane int) standing {
 	s := standing{
-		running:    slices.ContainsFunc(l.batches, func(b *batch) bool { return b.lanes.Has(lane) }),
-		held:       slices.ContainsFunc(l.Box.Holds(), func(h *ballotbox.Hold) bool { return h.Lanes.Has(lane) }),
-		heldInVain: l.Host.Now()-max(l.troubles.own.Ended, l.lastHeld) >= l.manifest.Mixing.Overtime,
-		calm:       l.calm(), settled: l.hours.settled.Has(lane), relay: l.Runs.Ready(), stopped: l.hours.stopped.Has(lane),
+		running: slices.ContainsFunc(l.batches, func(b *batch) bool { return b.lanes.Has(lane) }),
+		calm:    l.calm(), settled: l.hours.settled.Has(lane), relay: l.Runs.Ready(), stopped: l.hours.stopped.Has(lane),
 	}
 	if s.running {
 		return s // without the cost of counting

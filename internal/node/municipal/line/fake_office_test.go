@@ -16,7 +16,6 @@ import (
 	"referendum/internal/node/host"
 	"referendum/internal/node/municipal/ballotbox"
 	"referendum/internal/node/municipal/door"
-	"referendum/internal/node/municipal/finisher"
 	"referendum/internal/node/municipal/line"
 	runs "referendum/internal/node/municipal/run"
 	"referendum/internal/node/replica"
@@ -46,7 +45,7 @@ type office struct {
 	trouble     door.Trouble // what every door reports
 
 	relays  []relayState
-	secrets map[sig.ExchangeKey]*shuffle.RunSecrets
+	secrets map[sig.ExchangeKey]*shuffle.RunSecret
 
 	voters map[int]*voter
 	stays  []*voter // a stay is an index here
@@ -60,9 +59,8 @@ type office struct {
 // A run is one that voters have been invited to.
 type run struct {
 	*shuffle.Roster
-	name     string
-	ended    bool // the log has an entry of it
-	followed bool
+	name  string
+	ended bool // the log has an entry of it
 }
 
 func newOffice(roll int, closes []time.Duration) *office {
@@ -76,7 +74,7 @@ func newOffice(roll int, closes []time.Duration) *office {
 	o := &office{
 		World: w, Federation: f, random: w.NewRand(), memo: sig.NewMemo(1 << 12),
 		box:    ballotbox.New(f.Manifest, 0, f.Rolls[0], f.Secrets[0][0].Gateway),
-		relays: slices.Repeat([]relayState{up}, len(f.Manifest.Offices[0].Relays)), secrets: map[sig.ExchangeKey]*shuffle.RunSecrets{},
+		relays: slices.Repeat([]relayState{up}, len(f.Manifest.Offices[0].Relays)), secrets: map[sig.ExchangeKey]*shuffle.RunSecret{},
 		voters: map[int]*voter{}, runs: map[shuffle.RunID]*run{}, seated: map[sig.ExchangeKey]bool{},
 	}
 	o.box.UseKeys(recordtest.KeySet(f, 0))
@@ -120,10 +118,7 @@ func (o *office) lead() {
 	o.runner = runs.New(runs.Config{Host: fakeHost{office: o}, Signer: o.Signer(0, 0), Roll: o.Rolls[0], Box: o.box, Term: o.term})
 	o.line = line.New(line.Config{
 		Host: fakeHost{office: o}, Signer: o.Signer(0, 0), Roll: o.Rolls[0], Box: o.box, Log: o, Outbox: &o.outbox, Runs: o.runner,
-		Follow: func(id shuffle.RunID) {
-			o.runs[id].followed = true
-			o.inTerm(hop, func() { o.finish(id) })
-		},
+		Cosign: o,
 	})
 	for _, r := range o.runs {
 		r.ended = true // or it is void now
@@ -182,14 +177,14 @@ func (o *office) askRelay(id federation.ReplicaID, d protocol.Dispatch) (answer 
 	signer := o.Signer(id.Office, id.Replica)
 	switch state := o.relays[slices.Index(o.Manifest.Offices[0].Relays, id)]; {
 	case state == silent || state == dead:
-	case d.Topic == protocol.TopicAskKeys:
-		keys, secrets := shuffle.NewRunKeys(signer, 0, o.random)
-		o.secrets[keys.Escrow], answer = secrets, protocol.Dispatch{Topic: protocol.TopicKeys, Body: keys.Append(nil)}
+	case d.Topic == protocol.TopicAskKey:
+		keys, secrets := shuffle.NewRunKey(signer, 0, o.random)
+		o.secrets[keys.Mix], answer = secrets, protocol.Dispatch{Topic: protocol.TopicKey, Body: keys.Append(nil)}
 	case state == forgetful:
 		answer = protocol.Dispatch{Topic: protocol.TopicLost, Run: d.Run}
 	case state == up:
-		secrets := o.secrets[must.Get(shuffle.RequestedKeys(d.Body)).Escrow]
-		mixed := must.Get(must.Get(shuffle.NewMix(o.Manifest, 0, d.Body)).Answer(signer, secrets, o.random))
+		secrets := o.secrets[must.Get(shuffle.RequestedKey(d.Body)).Mix]
+		mixed := must.Get(must.Get(shuffle.NewMix(o.Manifest, 0, d.Body)).Reply(signer, new(*secrets)))
 		if answer = (protocol.Dispatch{Topic: protocol.TopicMixed, Run: d.Run, Body: mixed.Mixed}); mixed.Jammed != nil {
 			answer.Topic, answer.Body = protocol.TopicJammed, mixed.Jammed
 		}
@@ -205,6 +200,11 @@ func (o *office) SlowClocks(uint8) uint8 { return 0 }
 
 // ResumeClock implements line.Log.
 func (o *office) ResumeClock(uint8) {}
+
+// Cosign implements line.Cosigner.
+func (o *office) Cosign(_ []byte, _ bool, done func([]federation.ReplicaSignature)) {
+	o.inTerm(hop, func() { done(nil) })
+}
 
 // Propose implements line.Log.
 func (o *office) Propose(entry []byte) error {
@@ -239,8 +239,8 @@ func (o *office) apply() {
 func (o *office) applied(id shuffle.RunID, void bool) {
 	r := o.runs[id]
 	switch logged := o.box.Run(id); {
-	case logged.Stage == ballotbox.Held:
-		o.story.tell("%s is held with %d members", r.name, logged.Mixed.Members.Len())
+	case logged.Stage == ballotbox.Issued:
+		o.story.tell("%s is issued with %d members", r.name, logged.Bundle.Members.Len())
 	case void:
 		o.story.tell("%s is void", r.name)
 	case logged.Stage == ballotbox.Void:
@@ -248,24 +248,4 @@ func (o *office) applied(id shuffle.RunID, void bool) {
 	}
 	r.ended = true
 	o.line.Applied(id)
-	o.inTerm(hop, func() { o.finish(id) })
-}
-
-// finish stands in for the finisher, and needs no relay's help.
-func (o *office) finish(id shuffle.RunID) {
-	switch logged, r := o.box.Run(id), o.runs[id]; {
-	case logged.Stage == ballotbox.Held:
-		h := o.box.Hold(id)
-		relay := o.Manifest.Offices[0].Relays[h.Spare.By.Relay]
-		own := o.Signer(relay.Office, relay.Replica).Key()
-		key, _ := h.Spare.Unwrap(0, h.Spare.By.Relay, new(own.Exchange()))
-		must.Do(o.Propose(o.box.IssueEntry(h, key)))
-	case logged.Stage == ballotbox.Unknown || !r.followed:
-	case logged.Stage == ballotbox.Issued:
-		r.followed = false
-		o.line.Ended(id, finisher.End{Mixed: logged.Mixed, ForMembers: protocol.Frame(protocol.KindMixed, nil), ForOthers: protocol.Frame(protocol.KindVoid, nil)})
-	default:
-		r.followed = false
-		o.line.Ended(id, finisher.End{ForOthers: protocol.Frame(protocol.KindVoid, nil)})
-	}
 }

@@ -15,7 +15,6 @@ import (
 	"referendum/protocol"
 	"referendum/shuffle"
 	"referendum/shuffle/shuffletest"
-	"referendum/sig"
 )
 
 // A voter is one connection and its door, with a real member of the shuffle.
@@ -33,9 +32,10 @@ type voter struct {
 	stay      door.Stay
 	seat      *shuffletest.Seat
 	cheat     *cheat.Cheat
-	run       *run            // the last that it was invited to, unless it has been let go
-	after     *protocol.After // set from its vector until it hears the end
-	time      time.Time       // the last that it was given
+	run       *run      // the last that it was invited to, unless it has been let go
+	answered  *run      // set from its answer until it hears the end
+	unsure    bool      // it has answered a run
+	time      time.Time // the last that it was given
 }
 
 // join has voters arrive. One who is connected already comes with a second device.
@@ -47,7 +47,7 @@ type voter struct {
 //	delay=D     what each answer takes, if not that round trip
 //	asked=T     the time on their tickets, if not now
 //	waited=D    how long the door believes them to have waited
-//	fails=HOW   "commit" or "vector" to go silent at that step for good, "jam" to send a false vector
+//	fails=HOW   "answer" to go silent for good once invited, "jam" to send a false vector, "next" to make no next offer
 func (o *office) join(c command) {
 	for i, number := range c.voters() {
 		v := &voter{
@@ -62,16 +62,22 @@ func (o *office) join(c command) {
 	}
 }
 
-// newPad returns a pad key that no join has had.
-func (v *voter) newPad() sig.ExchangeKey {
-	v.seat = shuffletest.NewBatch(shuffletest.Config{Federation: v.Federation, Voters: []int{v.number - 1}, Seed: v.Rand.Uint64(), Memo: v.memo}).Seats[0]
-	return v.seat.Pad()
+// newSeat returns stakes and a pad key that no join has had.
+func (v *voter) newSeat() *shuffletest.Seat {
+	seat := shuffletest.NewBatch(shuffletest.Config{Federation: v.Federation, Voters: []int{v.number - 1}, Seed: v.Rand.Uint64(), Memo: v.memo}).Seats[0]
+	seat.Wants = v.lanes
+	seat.Join()
+	return seat
 }
 
 func (v *voter) join() {
+	v.seat = v.newSeat()
 	a := door.Arrival{Voter: v.number - 1, RoundTrip: v.roundTrip, Began: v.Wall().Add(-v.waited).UnixMilli(), Join: protocol.Join{
-		Lanes: v.lanes, Pad: v.newPad(), Waited: v.waited, Ticket: protocol.Ticket{Asked: v.asked.UnixMilli()}, After: v.after,
+		Lanes: v.lanes, Offer: v.seat.Offer(), Waited: v.waited, Ticket: protocol.Ticket{Asked: v.asked.UnixMilli()}, Unsure: v.unsure,
 	}}
+	if v.answered != nil {
+		a.Term = v.answered.Term
+	}
 	a.Sign(v.Manifest, 0, &v.seat.Credential)
 	v.connected, v.stay, v.stays = true, door.Stay(len(v.stays)), append(v.stays, v)
 	v.post(door.Joined, a.Encode())
@@ -79,7 +85,7 @@ func (v *voter) join() {
 
 func (v *voter) joinAgain() {
 	v.connected, v.run, v.waited = false, nil, v.Wall().Sub(v.asked)
-	if v.fails == "" {
+	if v.fails == "" || v.fails == "next" {
 		v.inTerm(v.roundTrip, v.join)
 	}
 }
@@ -93,11 +99,11 @@ func (v *voter) post(kind door.Kind, body []byte) {
 	v.line.Note(v.door, door.Note{Kind: kind, Stays: []door.Stay{v.stay}, Body: body})
 }
 
-func (v *voter) answer(step string, frame []byte) {
+func (v *voter) answer(frame []byte) {
 	if v.cheat != nil {
 		frame = v.cheat.Outgoing(frame)
 	}
-	if stay := v.stay; v.fails != step {
+	if stay := v.stay; v.fails != "answer" {
 		v.inTerm(v.delay, func() {
 			if v.connected && v.stay == stay {
 				v.post(door.Answered, frame)
@@ -123,7 +129,7 @@ func (o *office) deliver(at int, note door.Note) {
 			o.story.tellOf(v.number, "told to join again")
 			v.joinAgain()
 		default:
-			if v.connected = note.Kind != door.Dismiss; !v.connected && v.after == nil {
+			if v.connected = note.Kind != door.Dismiss; !v.connected && v.answered == nil {
 				v.run = nil
 			}
 			v.hear(note.Body)
@@ -142,18 +148,14 @@ func (v *voter) hear(frame []byte) {
 		v.invited(must.Get(shuffle.ParseRoster(v.Manifest, body, v.memo)))
 		if v.fails == "jam" {
 			v.cheat = cheat.New(v.Manifest, 0, v.seat.Credential, shuffle.WrongVector)
-			v.cheat.Incoming(frame)
 		}
-		v.answer("commit", protocol.Frame(protocol.KindCommit, must.Get(v.seat.Commit(body, v.lanes, v.seat.Cast))))
-	case protocol.KindList:
-		v.after = &protocol.After{Run: v.run.Run, Place: slices.Index(v.run.Pads, v.seat.Pad())}
-		v.answer("vector", protocol.Vector{Body: must.Get(v.seat.Vector(body)), Next: v.newPad()}.Frame())
-	case protocol.KindMixed:
-		v.story.tellOf(v.number, "served by %s", v.runs[v.after.Run].name)
-		v.lanes, v.after = v.lanes&^v.box.Spent(v.number-1), nil
-	case protocol.KindVoid, protocol.KindJammed:
-		v.story.tellOf(v.number, "shown that %s gave them nothing", v.runs[v.after.Run].name)
-		v.run, v.after = nil, nil
+		v.answerTo(body)
+	case protocol.KindReceipts:
+		v.story.tellOf(v.number, "served by %s", v.runs[must.Get(protocol.ParseReceipts(body)).Run].name)
+		v.lanes, v.answered = v.lanes&^v.box.Spent(v.number-1), nil
+	case protocol.KindVoid:
+		v.story.tellOf(v.number, "told that %s gave them nothing", v.answered.name)
+		v.run, v.answered = nil, nil
 	case protocol.KindRefusal:
 		refusal, where := must.Get(protocol.CheckRefusal(v.Manifest, 0, body, v.memo)), ""
 		if len(v.Manifest.Referenda) > 1 && refusal.Referenda != nil {
@@ -161,6 +163,18 @@ func (v *voter) hear(frame []byte) {
 		}
 		v.story.tellOf(v.number, "refused%s: %v", where, refusal.Code)
 	}
+}
+
+func (v *voter) answerTo(invitation []byte) {
+	body, _, err := v.seat.Answer(invitation, v.lanes)
+	must.Do(err)
+	answer := protocol.Answer{Body: body}
+	if v.fails != "next" {
+		v.seat = v.newSeat()
+		answer.Next = new(v.seat.Offer())
+	}
+	v.answered, v.unsure = v.run, true
+	v.answer(answer.Frame())
 }
 
 func (v *voter) invited(roster *shuffle.Roster) {
@@ -176,7 +190,7 @@ func (v *voter) invited(roster *shuffle.Roster) {
 	for _, device := range v.stays {
 		v.insist(device.number != v.number || device.run == nil || device.run.ended, "a credential is in one run at a time")
 	}
-	v.insist(v.after == nil, "a voter who has sent a vector is told how that run ended before it is seated again")
+	v.insist(v.answered == nil || v.answered.ended, "a voter who has answered is not seated again before that run has ended")
 	v.run = r
 	if len(v.Manifest.Referenda) > 1 {
 		v.story.tellOf(v.number, "invited to %s, in lanes %v", r.name, slices.Collect(r.Lanes.All()))

@@ -11,8 +11,8 @@
 //   - A credential has at most one join that is waiting or seated. A run keeps its
 //     members seated until its entry is applied, so no two entries of one term spend
 //     the same entitlement.
-//   - Only a waiting voter is seated, so one who has sent a vector is told how that
-//     run ended first.
+//   - Only a waiting voter is seated, so one who has answered a run is told how that
+//     ended first.
 //   - Every run ends with one entry, and a lane closes only when all of its runs have.
 package line
 
@@ -36,10 +36,10 @@ const (
 	MaxWaiting = 32_768
 	// The next two count a run once for each of its lanes, as its bytes and its work do.
 
-	// maxRunning bounds the memory of the runs under way, and the vectors that a
+	// maxRunning bounds the memory of the runs under way, and the answers that a
 	// door may have to pass on at once.
 	maxRunning = 640
-	// maxBacklog is how many may be past their vectors and not yet issued. No batch
+	// maxBacklog is how many may be past their answers and not yet issued. No batch
 	// starts while so many are, so under overload the line grows and runs stay quick.
 	maxBacklog = 256
 )
@@ -62,8 +62,7 @@ type Config struct {
 	Log    Log
 	Outbox *door.Outbox
 	Runs   *run.Runner
-	// Follow asks for [Line.Ended] to be called for a run.
-	Follow func(shuffle.RunID)
+	Cosign Cosigner
 }
 
 // A Line is the leader's part in one term.
@@ -82,7 +81,7 @@ type Line struct {
 	policy     policy
 	batches    []*batch // oldest first
 	byID       map[shuffle.RunID]*batch
-	followers  map[shuffle.RunID][]*voter
+	audiences  map[shuffle.RunID]*audience
 	hours      hours
 	troubles   troubles
 	desertions desertions
@@ -90,7 +89,6 @@ type Line struct {
 
 	offset   time.Time     // turns the host's steady clock into the office's time
 	queuedAt time.Duration // when the voters were last told that they still wait
-	lastHeld time.Duration // when the log last held a run
 
 	stale    bool // something has changed since the last Flush
 	wakeAt   time.Duration
@@ -105,7 +103,7 @@ func New(config Config) *Line {
 		Config: config, manifest: m, office: office,
 		stays: map[stay]*voter{}, present: map[int]*voter{}, pasts: map[int]*past{},
 		away: map[int]absence{}, awaited: map[int]absence{},
-		byID: map[shuffle.RunID]*batch{}, followers: map[shuffle.RunID][]*voter{},
+		byID: map[shuffle.RunID]*batch{}, audiences: map[shuffle.RunID]*audience{},
 		policy: newPolicy(m.Mixing), queue: newQueue(),
 		offset: config.Host.Wall().Add(-config.Host.Now()), stale: true,
 	}
@@ -186,5 +184,5 @@ func (l *Line) Status() (api.QueueStatus, int) {
 	if since := l.queue.oldest(); !since.IsZero() {
 		status.OldestWaitMS = l.now().Sub(since).Milliseconds()
 	}
-	return status, len(l.batches) + len(l.Box.Holds())
+	return status, len(l.batches)
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"referendum/federation"
-	"referendum/internal/node/municipal/ballotbox"
 	"referendum/internal/node/municipal/door"
 	"referendum/internal/node/municipal/run"
 	"referendum/internal/timing"
@@ -49,7 +48,7 @@ func (l *Line) start(voters []*voter, lanes federation.Lanes, now time.Time) {
 	for place, v := range voters {
 		l.become(v, seated)
 		v.batch, v.place, v.rerun = b, place, false
-		seats[place] = run.Seat{Credential: v.request.Credential, Lanes: v.lanes, Pad: v.pad, Pace: v.pace, Doubts: v.doubts}
+		seats[place] = run.Seat{Credential: v.request.Credential, Lanes: v.lanes, Offer: *v.offer, Pace: v.pace, Doubts: v.doubts}
 		if b.patient && l.stayed(v) != 0 {
 			seats[place].Pace.Extra += timing.Stall
 		}
@@ -105,9 +104,9 @@ func (l *Line) end(b *batch, e run.Ended) {
 	if b.abandoned && !e.Void {
 		e = voided(e)
 	}
-	followers, cleared := b.at(e.Following), b.at(e.Cleared)
+	followers, cleared := b.at(e.Members), b.at(e.Cleared)
 	for _, v := range slices.Concat(followers, cleared) {
-		v.pad, v.rerun = e.Next[v.place], e.Void
+		v.offer, v.rerun = e.Next[v.place], e.Void
 		if e.Doubted != nil {
 			v.doubts = e.Doubted
 		}
@@ -120,8 +119,9 @@ func (l *Line) end(b *batch, e run.Ended) {
 	}
 	l.restart(b.at(e.Restarted))
 	l.readmit(cleared)
-	if len(followers) > 0 {
-		l.follow(b.id, followers...)
+	for _, v := range followers {
+		v.member = b.id
+		l.follow(b.id, v)
 	}
 	l.propose(e.Entry)
 }
@@ -146,12 +146,9 @@ func (l *Line) propose(entry []byte) {
 	}
 }
 
-// Applied says that the log has taken a run to a new stage. It frees the run's credentials.
+// Applied says that the log has ended a run. It frees the run's credentials.
 func (l *Line) Applied(id shuffle.RunID) {
 	l.stale = true
-	if l.Box.Run(id).Stage == ballotbox.Held {
-		l.lastHeld = l.Host.Now()
-	}
 	b := l.byID[id]
 	if b == nil || !b.ended {
 		return
@@ -167,4 +164,5 @@ func (l *Line) Applied(id shuffle.RunID) {
 	}
 	delete(l.byID, id)
 	l.batches = slices.DeleteFunc(l.batches, func(other *batch) bool { return other == b })
+	l.tell(id, true)
 }

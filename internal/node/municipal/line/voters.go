@@ -11,6 +11,7 @@ import (
 	"referendum/internal/node/municipal/run"
 	"referendum/internal/timing"
 	"referendum/protocol"
+	"referendum/shuffle"
 	"referendum/sig"
 )
 
@@ -27,7 +28,7 @@ type voter struct {
 	index   int // on the roll
 	request federation.Request
 	lanes   federation.Lanes // those that it still wants
-	pad     sig.ExchangeKey  // for its next run
+	offer   *shuffle.Offer   // for its next run, if it has made one
 	pace    run.Pace
 	asked   time.Time             // by its ticket
 	began   time.Time             // this visit
@@ -38,8 +39,12 @@ type voter struct {
 	doubts  *federation.ReplicaID // the relay that called deposits of its run spoilt, if it was rerun for that
 
 	batch *batch // while it is seated
-	place int    // in that batch, or in the run that it follows
-	bound bool   // it has sent that batch's run a vector, and so may get a token from it
+	place int    // in that batch
+	bound bool   // it has answered that batch's run, and so may get a token from it
+
+	member shuffle.RunID    // the last run whose entry has it as a member
+	unsure bool             // it may have answered a run before this stay
+	told   federation.Lanes // those whose receipts it has been sent
 }
 
 // Note takes a note that a door sent in this term.
@@ -65,8 +70,7 @@ func (l *Line) Note(from int, note door.Note) {
 				l.miss(v, true)
 			}
 		case note.Kind == door.Answered && v.state == seated:
-			kind, _ := protocol.Split(note.Body)
-			v.bound = v.bound || kind == protocol.KindVector
+			v.bound = true
 			l.Runs.Answer(v.batch.id, v.place, note.Body)
 		}
 	}

@@ -3,14 +3,13 @@ package run
 import (
 	"referendum/federation"
 	"referendum/shuffle"
-	"referendum/sig"
 )
 
 // An Effect is something that a Runner needs done, or has to report: one of the
 // types in this file. Voters are named by their positions in the batch.
 type Effect interface{ effect() }
 
-// Stocked says that a relay's keys have come, so a run may be able to start.
+// Stocked says that a relay's key has come, so a run may be able to start.
 type Stocked struct{}
 
 // Send asks for a frame to be sent to some voters.
@@ -39,12 +38,12 @@ type Ended struct {
 	Entry []byte
 	Void  bool // the entry saves no ballot
 
-	Following []int // must hear what the log made of the run before they go again
-	Cleared   []int // may go again at once, with their next pad keys
-	Restarted []int // must join again
+	Members   []int // are to have their receipts once the log has the entry
+	Cleared   []int // have answered in vain, and may go again at once
+	Restarted []int // had yet to answer, and must join again
 	Blamed    []int // jammed it
 
-	Next []sig.ExchangeKey // by position, the pad key for another run
+	Next []*shuffle.Offer // by position, what each has offered for another run, if anything
 	// Doubted is the relay that the next run of these voters should avoid, or nil.
 	Doubted *federation.ReplicaID
 }

@@ -9,11 +9,10 @@ import (
 	"referendum/internal/timing"
 	"referendum/protocol"
 	"referendum/shuffle"
-	"referendum/sig"
 	"referendum/wire"
 )
 
-// summed goes on from the vectors, or from leaving out spoilt deposits, to the relay.
+// summed goes on from the answers, or from leaving out spoilt deposits, to the relay.
 func (r *run) summed(request []byte, err error) {
 	r.stage = mixing
 	r.keep(r.shuffle.Members())
@@ -40,12 +39,12 @@ func (r *run) awaitMix(request []byte, first, sent time.Duration) {
 			sent = now
 			n.toRelay(r.relay, protocol.TopicMix, r.id, request)
 		}
-		n.askKeys(r.relay)
+		n.askKey(r.relay)
 		r.awaitMix(request, first, sent)
 	})
 }
 
-// relayed takes the relay's answer to the request to mix.
+// relayed takes the relay's reply to the request to mix.
 func (r *run) relayed(d protocol.Dispatch) {
 	switch d.Topic {
 	case protocol.TopicSpoilt:
@@ -80,22 +79,21 @@ func (r *run) spoilt(body []byte) {
 	r.work(func() { request, err = r.shuffle.Shed(places) }, func() { r.summed(request, err) })
 }
 
-func (r *run) mixed(answer []byte) {
-	var hold *ballotbox.Hold
+func (r *run) mixed(reply []byte) {
+	var issue *shuffle.Issue
 	var entry []byte
 	var err error
 	r.work(func() {
-		transcript, result, spare, failure := r.shuffle.Mixed(answer)
-		if err = failure; err == nil {
-			hold, entry = ballotbox.NewHold(spare, transcript, &result), ballotbox.HoldEntry(spare, transcript)
+		if issue, err = r.shuffle.Mixed(reply); err == nil {
+			entry = r.n.Box.IssueEntry(issue)
 		}
 	}, func() {
 		if err != nil {
 			r.distrust(err)
 			return
 		}
-		r.n.Box.Trust(hold)
-		r.end(Ended{Entry: entry, Following: r.places()})
+		r.n.Box.Trust(&issue.Result)
+		r.end(Ended{Entry: entry, Members: r.places()})
 	})
 }
 
@@ -103,27 +101,29 @@ var errNobodyJammed = errors.New("it called a run jammed that nobody had jammed"
 
 // jammed finds the cheats. The evidence alone names them, so the cleared run again
 // at once and do not wait for the log.
-func (r *run) jammed(answer []byte) {
-	var secret [32]byte
+func (r *run) jammed(reply []byte) {
 	var evidence []byte
 	var verdict shuffle.Verdict
+	var judged *ballotbox.Verdict
+	var entry []byte
 	var err error
 	r.work(func() {
-		if secret, evidence, err = r.shuffle.Jammed(answer); err == nil {
+		if evidence, err = r.shuffle.Jammed(reply); err == nil {
 			verdict, err = shuffle.Blame(r.n.manifest, evidence)
 		}
 		if err == nil && len(verdict.Cheats) == 0 {
 			err = errNobodyJammed
 		}
+		judged, entry = ballotbox.VerdictOf(verdict, evidence), ballotbox.VerdictEntry(r.id, evidence)
 	}, func() {
 		if err != nil {
 			r.distrust(err)
 			return
 		}
 		r.n.Host.Log().Info("a run was jammed", "run", r.id, "cheats", len(verdict.Cheats))
-		r.send(protocol.Frame(protocol.KindJammed, secret[:]))
-		r.n.Box.TrustVerdict(ballotbox.VerdictOf(verdict, evidence))
-		end := Ended{Entry: ballotbox.VerdictEntry(r.id, evidence), Void: true}
+		r.send(protocol.Frame(protocol.KindVoid, []byte(protocol.Jammed)))
+		r.n.Box.TrustVerdict(judged)
+		end := Ended{Entry: entry, Void: true}
 		for _, v := range r.voters {
 			if slices.ContainsFunc(verdict.Cheats, func(c shuffle.Cheat) bool { return c.Credential == v.Credential }) {
 				end.Blamed = append(end.Blamed, v.place)
@@ -135,9 +135,9 @@ func (r *run) jammed(answer []byte) {
 	})
 }
 
-// distrust voids a run whose relay gave a false answer, and uses that relay no more in this term.
+// distrust voids a run whose relay gave a false reply, and uses that relay no more in this term.
 func (r *run) distrust(err error) {
-	r.n.Host.Log().Error("a relay gave a false answer", "relay", r.n.manifest.ReplicaName(r.n.office.Relays[r.relay]), "error", err)
+	r.n.Host.Log().Error("a relay gave a false reply", "relay", r.n.manifest.ReplicaName(r.n.office.Relays[r.relay]), "error", err)
 	r.n.relays[r.relay].lied = true
 	r.void()
 }
@@ -152,26 +152,26 @@ func (r *run) abandon() {
 
 func (r *run) void() { r.end(r.voided()) }
 
-// voided returns the end of a run that will not be held. Voters who have sent a vector
-// wait for the proof of that, and the rest join again at once.
+// voided tells those who have answered that the run comes to nothing, and returns its end.
 func (r *run) voided() Ended {
 	end := Ended{Entry: ballotbox.VoidEntry(r.id), Void: true}
 	for _, v := range r.voters {
 		if r.shuffle.Members().Has(v.place) {
-			end.Following = append(end.Following, v.place)
+			end.Cleared = append(end.Cleared, v.place)
 		} else {
 			end.Restarted = append(end.Restarted, v.place)
 		}
 	}
+	r.n.emit(Send{r.id, end.Cleared, protocol.Frame(protocol.KindVoid, nil)})
 	return end
 }
 
 func (r *run) end(end Ended) {
 	r.stopTimer()
 	r.n.forget(r)
-	end.Run, end.Next = r.id, make([]sig.ExchangeKey, len(r.seats))
+	end.Run, end.Next = r.id, make([]*shuffle.Offer, len(r.seats))
 	for _, v := range r.voters {
-		end.Next[v.place] = v.Pad
+		end.Next[v.place] = v.next
 	}
 	r.n.emit(end)
 }

@@ -14,12 +14,12 @@ import (
 )
 
 // A relay is what a Runner knows of one of the office's relays. It keeps one
-// pair of run keys from each, and asks for the next as it starts a run with them.
-// So the answer shows, while the voters commit, whether that relay is still there.
+// run key from each, and asks for the next as it starts a run with that.
+// So the reply shows, while the voters answer, whether that relay is still there.
 type relay struct {
-	keys      *shuffle.RunKeys
-	heard     time.Duration   // when they came
-	last      sig.ExchangeKey // the escrow key that came last
+	key       *shuffle.RunKey
+	heard     time.Duration   // when it came
+	last      sig.ExchangeKey // the key that came last
 	asked     time.Duration
 	owes      bool // an answer
 	late      bool // with it, so the others have been asked too
@@ -31,13 +31,11 @@ func (n *Runner) toRelay(i int, topic protocol.Topic, run shuffle.RunID, body []
 	n.Host.Send(n.office.Relays[i], host.KindToRelay, protocol.Dispatch{Topic: topic, Run: run, Body: body}.Encode())
 }
 
-func (n *Runner) trusted(i int) bool { return !n.relays[i].lied && !n.Box.Lied(i) }
-
 func (n *Runner) stocked(i int) bool {
-	return n.relays[i].keys != nil && n.Host.Now()-n.relays[i].heard < timing.KeyUse && n.trusted(i)
+	return n.relays[i].key != nil && n.Host.Now()-n.relays[i].heard < timing.KeyUse && !n.relays[i].lied
 }
 
-// stockedRelay returns the next relay in turn whose keys are at hand, or -1.
+// stockedRelay returns the next relay in turn whose key is at hand, or -1.
 func (n *Runner) stockedRelay() int {
 	for step := range n.relays {
 		if i := (n.nextRelay + step) % len(n.relays); n.stocked(i) {
@@ -47,17 +45,17 @@ func (n *Runner) stockedRelay() int {
 	return -1
 }
 
-// takeKeys uses up the keys of the stocked relay, or of the next if a batch has reason to doubt that one.
-func (n *Runner) takeKeys(batch []Seat) shuffle.RunKeys {
+// takeKey uses up the key of the stocked relay, or of the next if a batch has reason to doubt that one.
+func (n *Runner) takeKey(batch []Seat) shuffle.RunKey {
 	i := n.stockedRelay()
 	if slices.ContainsFunc(batch, func(v Seat) bool { return v.Doubts != nil && *v.Doubts == n.office.Relays[i] }) {
 		n.nextRelay = i + 1
 		i = n.stockedRelay()
 	}
-	keys := *n.relays[i].keys
-	n.relays[i].keys, n.nextRelay = nil, i+1
-	n.askKeys(i)
-	return keys
+	key := *n.relays[i].key
+	n.relays[i].key, n.nextRelay = nil, i+1
+	n.askKey(i)
+	return key
 }
 
 // Ready reports whether a run can start.
@@ -68,19 +66,19 @@ func (n *Runner) Ready() bool { return n.stockedRelay() >= 0 }
 func (n *Runner) StockUp() {
 	for i := range n.relays {
 		if !n.stocked(i) {
-			n.askKeys(i)
+			n.askKey(i)
 		}
 	}
 }
 
-// askKeys asks a relay for keys, unless it was asked a moment ago and may still answer.
-func (n *Runner) askKeys(i int) {
+// askKey asks a relay for a key, unless it was asked a moment ago and may still answer.
+func (n *Runner) askKey(i int) {
 	c, now := &n.relays[i], n.Host.Now()
-	if c.owes && now-c.asked < timing.RetryAfter+2*c.roundTrip || !n.trusted(i) {
+	if c.owes && now-c.asked < timing.RetryAfter+2*c.roundTrip || c.lied {
 		return
 	}
 	c.owes, c.asked = true, now
-	n.toRelay(i, protocol.TopicAskKeys, shuffle.RunID{}, nil)
+	n.toRelay(i, protocol.TopicAskKey, shuffle.RunID{}, nil)
 	n.Host.After(timing.RelayWait+2*c.roundTrip, func() {
 		if c.owes && c.asked == now {
 			n.doubt(i)
@@ -92,10 +90,10 @@ func (n *Runner) askKeys(i int) {
 // slow, the fault is likely to be here, and giving up its runs would only add to the load.
 func (n *Runner) doubt(i int) {
 	c := &n.relays[i]
-	c.keys = nil
+	c.key = nil
 	if c.late = slices.ContainsFunc(n.runs, func(r *run) bool { return r.relay == i }); c.late {
 		for other := range n.relays {
-			n.askKeys(other)
+			n.askKey(other)
 		}
 	}
 }
@@ -103,7 +101,7 @@ func (n *Runner) doubt(i int) {
 // Relayed takes a relay's answer. One that is out of turn is passed over.
 func (n *Runner) Relayed(from federation.ReplicaID, d protocol.Dispatch) {
 	i := slices.Index(n.office.Relays, from)
-	if d.Topic == protocol.TopicKeys {
+	if d.Topic == protocol.TopicKey {
 		n.stock(i, d.Body)
 	} else if r := n.byID[d.Run]; r != nil && r.relay == i && r.stage == mixing && !r.busy {
 		r.relayed(d)
@@ -112,12 +110,12 @@ func (n *Runner) Relayed(from federation.ReplicaID, d protocol.Dispatch) {
 
 func (n *Runner) stock(i int, body []byte) {
 	c, now, in := &n.relays[i], n.Host.Now(), wire.NewReader(body)
-	keys := shuffle.ReadRunKeys(in)
-	// A link may repeat a message, and keys that served two runs would void the second.
-	if !c.owes || in.Done() != nil || keys.By.Relay != i || keys.Escrow == c.last || keys.Check(n.manifest, n.Signer.ID().Office, nil) != nil {
+	key := shuffle.ReadRunKey(in)
+	// A link may repeat a message, and a key that served two runs would void the second.
+	if !c.owes || in.Done() != nil || key.By.Relay != i || key.Mix == c.last || key.Check(n.manifest, n.Signer.ID().Office, nil) != nil {
 		return
 	}
-	c.keys, c.last, c.heard, c.owes, c.late, c.roundTrip = &keys, keys.Escrow, now, false, false, now-c.asked
+	c.key, c.last, c.heard, c.owes, c.late, c.roundTrip = &key, key.Mix, now, false, false, now-c.asked
 	n.emit(Stocked{})
 	for other := range n.relays {
 		if silent := &n.relays[other]; silent.late && c.asked-silent.asked >= timing.RelayWait {
@@ -128,7 +126,7 @@ func (n *Runner) stock(i int, body []byte) {
 
 // loseRelay gives up the runs that a relay has yet to mix.
 func (n *Runner) loseRelay(i int) {
-	n.relays[i].keys, n.relays[i].late = nil, false
+	n.relays[i].key, n.relays[i].late = nil, false
 	for _, r := range slices.Clone(n.runs) {
 		if r.relay == i {
 			r.abandon()

@@ -6,61 +6,60 @@ import (
 
 	"referendum/protocol"
 	"referendum/shuffle"
-	"referendum/sig"
 )
 
 // A stage is what a run is waiting for.
 type stage uint8
 
 const (
-	commits stage = iota
-	vectors
-	mixing // the relay's answer
+	answering stage = iota // its voters' answers
+	mixing                 // the relay's reply
 )
 
-// A run takes one batch through the shuffle. This file has the steps in which its
+// A run takes one batch through the shuffle. This file has the step in which its
 // voters answer; mix.go has the rest.
 type run struct {
-	n        *Runner
-	id       shuffle.RunID
-	relay    int
-	lastCall time.Duration // on the host's clock
-	shuffle  *shuffle.Run
-	seats    []seat  // by position
-	voters   []*seat // those who are still in it
+	n       *Runner
+	id      shuffle.RunID
+	relay   int
+	shuffle *shuffle.Run
+	seats   []seat  // by position
+	voters  []*seat // those who are still in it
 
 	stage     stage
 	busy      bool // with work outside the turn, so it takes no input
 	abandoned bool
 
-	pending   int // voters whose answer to this step is awaited
+	pending   int // voters whose answer is awaited
 	watch     stopwatch
 	deadline  time.Duration
 	stopTimer func()
 }
 
-// A seat is a Seat in a run. Its pad key is the next one, once it has sent a vector.
+// A seat is a Seat in a run.
 type seat struct {
 	Seat
 	place   int
-	pending bool // the step waits for its answer
-	gone    bool
+	pending bool           // the run waits for its answer
+	next    *shuffle.Offer // as it came with that
 }
 
 // Start signs a batch's roster and invites its voters. The Runner must be [Runner.Ready].
 func (n *Runner) Start(batch Batch) shuffle.RunID {
 	size := len(batch.Seats)
-	r := &run{n: n, lastCall: n.Host.Now() + batch.LastCall, seats: make([]seat, size), voters: make([]*seat, size), stopTimer: func() {}}
-	pads, credentials := make([]sig.ExchangeKey, size), make([]sig.PublicKey, size)
+	r := &run{n: n, seats: make([]seat, size), voters: make([]*seat, size), stopTimer: func() {}}
+	draft := shuffle.Draft{Term: n.Term, Lanes: batch.Lanes, Key: n.takeKey(batch.Seats), KeySet: n.Box.Keys().Hash()}
 	for place, v := range batch.Seats {
-		r.seats[place] = seat{Seat: v, place: place}
-		r.voters[place], pads[place], credentials[place] = &r.seats[place], v.Pad, v.Credential
+		r.seats[place] = seat{Seat: v, place: place, pending: true}
+		r.voters[place] = &r.seats[place]
+		draft.Offers, draft.Credentials = append(draft.Offers, v.Offer), append(draft.Credentials, v.Credential)
 	}
-	keys := n.takeKeys(batch.Seats)
-	roster := shuffle.NewRoster(n.Signer, n.Term, batch.Lanes, keys, pads)
-	r.id, r.relay, r.shuffle = roster.Run, keys.By.Relay, shuffle.NewRun(n.Signer, n.Roll, roster, credentials)
+	r.shuffle = shuffle.NewRun(n.Signer, n.Roll, &draft)
+	r.id, r.relay = r.shuffle.Roster().Run, draft.Key.By.Relay
 	n.runs, n.byID[r.id] = append(n.runs, r), r
-	r.beginStep(commits, protocol.Frame(protocol.KindInvitation, roster.Encode()))
+	r.send(protocol.Frame(protocol.KindInvitation, r.shuffle.Roster().Encode()))
+	r.pending, r.watch = size, stopwatch{began: n.Host.Now(), final: batch.LastCall <= 0}
+	r.review()
 	return r.id
 }
 
@@ -75,24 +74,6 @@ func (r *run) places() []int {
 
 func (r *run) send(frame []byte) { r.n.emit(Send{r.id, r.places(), frame}) }
 
-// beginStep sends a frame, and awaits an answer from every voter who is still connected.
-func (r *run) beginStep(step stage, frame []byte) {
-	r.send(frame)
-	now := r.n.Host.Now()
-	r.stage, r.pending, r.deadline = step, 0, 0
-	r.watch = stopwatch{began: now, final: now >= r.lastCall}
-	for _, v := range r.voters {
-		if step == vectors {
-			v.Pace.Work /= 2 // most of a device's work is in its commit
-		}
-		v.pending = !v.gone
-		if v.pending {
-			r.pending++
-		}
-	}
-	r.review()
-}
-
 // due returns the step's deadline, as things stand.
 func (r *run) due() time.Duration {
 	pending := make([]Pace, 0, r.pending)
@@ -105,19 +86,13 @@ func (r *run) due() time.Duration {
 }
 
 func (r *run) answer(v *seat, frame []byte) {
-	var err error
-	switch kind, body := protocol.Split(frame); {
-	case r.busy:
+	kind, body := protocol.Split(frame)
+	if r.busy || kind != protocol.KindAnswer {
 		return
-	case r.stage == commits && kind == protocol.KindCommit:
-		err = r.shuffle.AddCommit(v.place, body)
-	case r.stage == vectors && kind == protocol.KindVector:
-		var vector protocol.Vector
-		if vector, err = protocol.ParseVector(body); err == nil {
-			v.Pad, err = vector.Next, r.shuffle.AddVector(v.place, v.Lanes, vector.Body)
-		}
-	default:
-		return
+	}
+	answer, err := protocol.ParseAnswer(body)
+	if err == nil {
+		v.next, err = answer.Next, r.shuffle.Add(v.place, v.Lanes, answer.Body)
 	}
 	if err != nil {
 		r.n.Host.Log().Debug("a voter's answer was refused", "error", err)
@@ -174,22 +149,9 @@ func (r *run) work(work, done func()) {
 }
 
 func (r *run) endStep() {
-	var message []byte
+	var request []byte
 	var err error
-	if r.stage == commits {
-		r.work(func() { message, err = r.shuffle.CloseCommits() }, func() { r.listed(message, err) })
-	} else {
-		r.work(func() { message, err = r.shuffle.CloseVectors() }, func() { r.summed(message, err) })
-	}
-}
-
-func (r *run) listed(list []byte, err error) {
-	r.keep(r.shuffle.Committed())
-	if err != nil || r.abandoned {
-		r.void()
-	} else {
-		r.beginStep(vectors, protocol.Frame(protocol.KindList, list))
-	}
+	r.work(func() { request, err = r.shuffle.Close() }, func() { r.summed(request, err) })
 }
 
 // keep goes on with the voters in some places, and drops the rest.

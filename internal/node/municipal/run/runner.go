@@ -54,7 +54,7 @@ type Batch struct {
 type Seat struct {
 	Credential sig.PublicKey
 	Lanes      federation.Lanes // those that it wants
-	Pad        sig.ExchangeKey
+	Offer      shuffle.Offer
 	Pace       Pace
 	// Doubts is the [Ended.Doubted] of an earlier run, or nil.
 	Doubts *federation.ReplicaID
@@ -86,7 +86,6 @@ func (n *Runner) Answer(id shuffle.RunID, place int, frame []byte) {
 // Leave says that the voter at a position will send nothing more.
 func (n *Runner) Leave(id shuffle.RunID, place int) {
 	if r := n.byID[id]; r != nil {
-		r.seats[place].gone = true
 		r.stopAwaiting(&r.seats[place])
 	}
 }

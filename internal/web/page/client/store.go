@@ -84,9 +84,14 @@ func (s walletStore) Save(content []byte) error {
 	if err != nil {
 		return err
 	}
-	if wallet, err := voter.ParseWallet(content); err != nil || wallet.Seat != nil {
+	if wallet, err := voter.ParseWallet(content); err != nil || unsettled(wallet) {
 		return held.Save(content)
 	}
 	held.saveMeanwhile(content, s.fail)
 	return nil
+}
+
+func unsettled(wallet *voter.Wallet) bool {
+	_, unsettled := wallet.Unsettled()
+	return unsettled
 }

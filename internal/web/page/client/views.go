@@ -101,7 +101,7 @@ var refusalKeys = map[protocol.Code]string{
 
 var errorKeys = map[error]string{
 	federation.ErrMistyped: "mistyped", federation.ErrForeignCredential: "foreign",
-	voter.ErrVoided: "voided", voter.ErrNoReceipt: "noReceipt", voter.ErrOldVote: "oldVote",
+	voter.ErrNoReceipt: "noReceipt", voter.ErrOldVote: "oldVote",
 	voter.ErrWallet: "wallet", voter.ErrReceipt: "receipt", voter.ErrLocked: "locked", voter.ErrOtherCode: "otherCode",
 	api.ErrOtherVote: "otherVote", errStorage: "storage", errOwnOffice: "ownOffice",
 }

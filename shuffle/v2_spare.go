@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 
 	"referendum/federation"
@@ -12,10 +11,12 @@ import (
 	"referendum/wire"
 )
 
-const purposeSpare sig.Purpose = "spare"
+const (
+	purposeSpare   sig.Purpose = "spare"
+	envelopeSizeV2             = 32 + 1 + 64 + 32 + sig.SealOverhead
+)
 
-// Mixed is a relay's signed word on whose envelopes it mixed. For a voter or a lane
-// that it leaves out, it proves that no ballot will come of the run.
+// Mixed is a relay's signed word on whose envelopes it mixed, in a run of version 2.
 type Mixed struct {
 	Run     RunID
 	Members Places
@@ -41,16 +42,9 @@ func ReadMixed(r *wire.Reader) (x Mixed) {
 	return x
 }
 
-// CheckBy returns an error unless that relay of the office signed x. The memo may be nil.
-func (x *Mixed) CheckBy(m *federation.Manifest, office, relay int, memo *sig.Memo) error {
-	if x.By.Relay != relay {
-		return invalid("the spare is not from the run's own relay")
-	}
-	return x.By.Check(m, office, purposeSpare, x.body(), memo)
-}
 
-// Name returns the run's id and a hash of its whole spare. It stands for the spare
-// in what replicas and other relays sign.
+
+// Name returns what stood for the whole spare in what replicas and other relays signed.
 func (x *Mixed) Name() []byte {
 	hash := sig.Hash(x.Run, "spare hash", x.body())
 	return slices.Concat(x.Run[:], hash[:])
@@ -59,7 +53,7 @@ func (x *Mixed) Name() []byte {
 // A wrap is a spare's key, sealed for one relay.
 type wrap [len(sig.Cipher{}) + sig.SealOverhead]byte
 
-// A Cover is a spare without its envelopes: all that a relay needs to give its key.
+// A Cover is a spare without its envelopes.
 type Cover struct {
 	Mixed
 	counts     []int // of the envelopes in each lane
@@ -106,66 +100,32 @@ func (c *Cover) Fits(key sig.Cipher) bool { return keyHash(c.Run, key) == c.keyH
 
 func keyHash(run RunID, key sig.Cipher) sig.Digest { return sig.Hash(run, "spare key", key[:]) }
 
-// wrapContext ties a key to the envelopes that it opens, so that a copy of its wrap
-// is of no use in another run's cover, or to another office that has the same relay.
-func (c *Cover) wrapContext(office int) sig.Digest {
-	return sig.Hash(c.Run, "wrap", wire.AppendU32(nil, office), c.lockedHash[:])
-}
 
-// Unwrap returns the spare's key, as the office's relay at that position. It
-// reports false if the relay that made the spare left it none.
-func (c *Cover) Unwrap(office, relay int, own *sig.Exchange) (sig.Cipher, bool) {
-	if relay >= len(c.wraps) {
-		return sig.Cipher{}, false
-	}
-	key, ok := own.Open(c.wrapContext(office), c.wraps[relay][:])
-	if !ok {
-		return sig.Cipher{}, false
-	}
-	return sig.Cipher(key), c.Fits(sig.Cipher(key))
-}
 
 // A Spare is a run's envelopes, lane by lane and in an order that tells nothing,
-// locked with a key that each of the office's relays can give. The office logs it
-// before it can read it. So no crash can make it read a batch that is then run again.
+// locked with a key that a later entry gave. Spares stand in the logs of votes under
+// a manifest of version 3.
 type Spare struct {
 	Cover
 	locked []byte
 }
 
-// NewSpare locks the envelopes of each of the mixed lanes, as a relay of the office.
-func NewSpare(signer *federation.Signer, office int, mixed Mixed, checksums sig.Digest, lanes [][]Envelope, rand io.Reader) *Spare {
-	m, key := signer.Manifest(), sig.Cipher(sig.Random(rand))
-	s := &Spare{Cover: Cover{Mixed: mixed, checksums: checksums, keyHash: keyHash(mixed.Run, key)}}
-	var plain []byte
-	for _, envelopes := range lanes {
-		s.counts, plain = append(s.counts, len(envelopes)), appendEnvelopes(plain, envelopes)
-	}
-	s.locked = key.Lock(nil, s.Run, plain)
-	s.lockedHash = sha256.Sum256(s.locked)
-	for _, relay := range m.Offices[office].Relays {
-		var w wrap // stays empty for a key that is no point of the curve, with which no replica can run
-		if to, ok := m.Replica(relay).Key.Exchange(); ok {
-			w = wrap(sig.NewSealer(rand, to).Seal(s.wrapContext(office), key[:]))
-		}
-		s.wraps = append(s.wraps, w)
-	}
-	s.rest = s.hashRest()
-	s.By = SignAsRelay(signer, office, purposeSpare, s.body())
-	return s
-}
 
 // Append appends the spare.
 func (s *Spare) Append(b []byte) []byte {
-	return append(s.Cover.Append(wire.AppendU8(b, version)), s.locked...)
+	return append(s.Cover.Append(wire.AppendU8(b, 2)), s.locked...)
 }
 
 // ParseSpare decodes what Append wrote, and goes on using b. It checks no signature.
 func ParseSpare(b []byte) (*Spare, error) {
 	r := wire.NewReader(b)
-	r.Version(version)
+	r.Version(2)
 	s := &Spare{Cover: ReadCover(r)}
-	if s.locked = r.Rest(); sha256.Sum256(s.locked) != s.lockedHash {
+	size := sig.LockOverhead
+	for _, count := range s.counts {
+		size += count * envelopeSizeV2
+	}
+	if s.locked = r.Take(size); sha256.Sum256(s.locked) != s.lockedHash {
 		r.Fail("the envelopes are not those of the cover")
 	}
 	if err := r.Done(); err != nil {
@@ -178,28 +138,45 @@ func ParseSpare(b []byte) (*Spare, error) {
 // result. Whatever [Spare.Open] then finds wrong is the relay's doing.
 func (s *Spare) Check(m *federation.Manifest, office int, result *Result) error {
 	sameCount := func(count int, p Polynomial) bool { return count == p.Degree() }
-	if s.Run != result.Run || s.Members != result.Members || s.Lanes != m.Offices[office].LanesOf(result.Lanes...) ||
-		s.checksums != result.checksums || !slices.EqualFunc(s.counts, result.Polynomials, sameCount) {
+	if s.Run != result.Run || s.By.Relay != result.relay || s.Members != result.Members || s.Lanes != m.Offices[office].LanesOf(result.Lanes...) ||
+		s.checksums != result.checksumsV2 || !slices.EqualFunc(s.counts, result.Polynomials, sameCount) {
 		return invalid("the spare is not that of the transcript")
 	}
-	return s.CheckBy(m, office, result.relay, nil)
+	return s.By.Check(m, office, purposeSpare, s.body(), nil)
 }
 
 // ErrFalseSpare means that a spare does not hold its members' envelopes.
 var ErrFalseSpare = errors.New("the relay signed a spare that does not hold the members' envelopes")
 
 // Open returns the envelopes of each lane, given the key that [Cover.Fits].
-func (s *Spare) Open(m *federation.Manifest, office int, key sig.Cipher) ([][]Envelope, error) {
+func (s *Spare) Open(key sig.Cipher) ([][]Envelope, error) {
 	plain, ok := key.Unlock(s.Run, s.locked)
 	if !ok {
 		return nil, ErrFalseSpare
 	}
-	r, lanes := wire.NewReader(plain), make([][]Envelope, len(s.counts))
-	for i, size := range envelopeSizes(m, office, s.Lanes) {
-		lanes[i] = slices.Collect(slices.Chunk(r.Take(size*s.counts[i]), size))
+	all, lanes := slices.Collect(slices.Chunk(plain, envelopeSizeV2)), make([][]Envelope, len(s.counts))
+	for i, count := range s.counts {
+		lanes[i], all = all[:count], all[count:]
 	}
-	if r.Done() != nil || hashEnvelopes(s.Run, s.Lanes, lanes) != s.checksums {
+	if hashEnvelopes(s.Run, s.Lanes, lanes) != s.checksums {
 		return nil, ErrFalseSpare
 	}
 	return lanes, nil
+}
+
+// hashEnvelopes returns what hashChecksums gives for the vectors of their senders.
+func hashEnvelopes(run RunID, lanes federation.Lanes, envelopes [][]Envelope) sig.Digest {
+	var checksums [][]element
+	for i, lane := range slices.Collect(lanes.All()) {
+		hashes := make([]sig.Digest, len(envelopes[i]))
+		for j := range hashes {
+			hashes[j] = envelopeHashV2(run, lane, envelopes[i][j])
+		}
+		checksums = append(checksums, checksumOf(hashes...))
+	}
+	return hashChecksums(run, checksums)
+}
+
+func envelopeHashV2(run RunID, lane int, e Envelope) sig.Digest {
+	return sig.Hash(run, "envelope", wire.AppendU8(nil, lane), e)
 }

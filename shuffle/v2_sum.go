@@ -1,23 +1,17 @@
 package shuffle
 
 import (
-	"crypto/aes"
-	"crypto/cipher"
 	"slices"
 
+	"referendum/federation"
 	"referendum/sig"
 	"referendum/wire"
 )
 
-// A Seed is the secret from which two neighbours draw their pad.
-type Seed = [32]byte
 
-// checksumWidth is the number of elements in a lane's checksum. To swap envelopes
-// for others with the same sum is easy with one element, and within the reach of
-// lattice reduction with eight.
-const checksumWidth = 24
 
-// A shape is what fixes the layout of a run's vectors. Each lane has its powers,
+// A shape is what fixed the layout of vectors in versions 1 and 2, which were added
+// modulo p. Each lane has its powers,
 // and then its checksum.
 type shape struct {
 	run    RunID
@@ -32,14 +26,7 @@ func (s shape) width() int      { return s.size + 1 }
 func (s shape) laneLength() int { return s.width() + s.checks }
 func (s shape) vectorSize() int { return s.lanes * s.laneLength() * elementSize }
 
-// pair encodes two places.
-func pair(a, b int) []byte { return []byte{byte(a >> 8), byte(a), byte(b >> 8), byte(b)} }
 
-// padSeed returns the seed of places a and b from what their pad keys agree on.
-// It is good in this run only, and gives away nothing about the agreement.
-func padSeed(run RunID, a, b int, agreed [32]byte) Seed {
-	return sig.Hash(run, "pad seed", pair(min(a, b), max(a, b)), agreed[:])
-}
 
 // A sum is a vector, or several added up.
 type sum struct {
@@ -57,15 +44,7 @@ func (s *sum) lane(i int) []element     { return s.elements[i*s.laneLength():][:
 func (s *sum) powers(i int) []element   { return s.lane(i)[:s.width()] }
 func (s *sum) checksum(i int) []element { return s.lane(i)[s.width():] }
 
-func (s *sum) encode() []byte { return appendElements(make([]byte, 0, s.vectorSize()), s.elements) }
 
-// expand fills stream with the key stream of a seed, and returns it.
-func expand(stream []byte, seed Seed) []byte {
-	block, _ := aes.NewCipher(seed[:]) // any 32 bytes are a key
-	clear(stream)
-	cipher.NewCTR(block, make([]byte, aes.BlockSize)).XORKeyStream(stream, stream)
-	return stream
-}
 
 // addPad applies a seed's pad as the member at place does: the lower of two
 // neighbours adds it and the higher subtracts it.
@@ -118,19 +97,25 @@ func vectorHash(run RunID, place int, data []byte) sig.Digest {
 	return sig.Hash(run, "vector hash", wire.AppendU16(nil, place), data)
 }
 
-// appendBlocks appends seeds, hashes or keys.
-func appendBlocks(b []byte, blocks [][32]byte) []byte {
-	b = slices.Grow(b, len(blocks)*32)
-	for i := range blocks {
-		b = append(b, blocks[i][:]...)
+
+
+// strip returns the vector of a place whose pad key is open, without its pads. It
+// reports false if a seed that the place gave is not the one that it agreed on.
+func (k *keyring) strip(s shape, committed Places, place int, data []byte, given []Seed) (*sum, bool) {
+	vector := newSum(s)
+	addBytes(vector.elements, data)
+	for _, other := range neighbours(place, s.size) {
+		agreed, _ := k.agreement(place, other)
+		seed := padSeed(s.run, place, other, agreed)
+		if !committed.Has(other) {
+			if given[0] != seed {
+				return nil, false
+			}
+			given = given[1:]
+		}
+		vector.removePad(seed, place, other)
 	}
-	return b
+	return vector, true
 }
 
-func readBlocks(r *wire.Reader, count int) [][32]byte {
-	blocks := make([][32]byte, count)
-	for i := range blocks {
-		r.Fill(blocks[i][:])
-	}
-	return blocks
-}
+const maxVectorSize = federation.MaxLanes * (federation.MaxBatch + 1 + checksumWidth) * elementSize

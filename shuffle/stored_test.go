@@ -2,6 +2,7 @@ package shuffle_test
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"os"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 	"referendum/internal/base/must"
 	"referendum/record"
 	"referendum/shuffle"
+	"referendum/sig"
 )
 
 // A stored file is a transcript or evidence in the archive of a released version.
@@ -57,7 +59,7 @@ func TestTranscriptsOfVersion1StillCheck(t *testing.T) {
 			t.Errorf("%s gives a polynomial that its sealed log lacks", s.path)
 		}
 
-		// It has no requests, so a new vote would issue its tokens and spend no entitlement.
+		// It has no requests, so a later vote would issue its tokens and spend no entitlement.
 		newer := *s.manifest
 		newer.Version = federation.MixVersion
 		_, err = shuffle.CheckTranscript(&newer, s.office, roll, s.data)
@@ -121,6 +123,48 @@ func TestRunsOfVersion1KeepTheirResults(t *testing.T) {
 	head := slices.Clip(spoilt[:len(spoilt)-540])
 	noByteCanChange(t, spoilt[len(head):], 540, func(tail []byte) error {
 		_, err := shuffle.Blame(m, append(head, tail...))
+		return err
+	})
+}
+
+// Release 0.6.0 made the files in testdata/v2, from runs of 22 in which place 1 never
+// committed. Each cheat is the voter at index 0 of the roll.
+func TestRunsOfVersion2KeepTheirResults(t *testing.T) {
+	t.Parallel()
+	read := func(name string) []byte { return must.Get(os.ReadFile(filepath.Join("testdata", "v2", name))) }
+	m, roll, transcript := must.Get(federation.ParseManifest(read("manifest"))), must.Get(federation.ParseRoll(read("roll"))), read("dropouts.transcript")
+	result, err := shuffle.CheckTranscript(m, 0, roll, transcript)
+	if check(t, err); !bytes.Equal(result.Polynomials[0].Append(nil), read("dropouts.polynomial")) || len(result.Voters[0]) != 20 {
+		t.Error("the transcript with an absent and a missing place has another result")
+	}
+	noByteCanChange(t, transcript, 1400, func(b []byte) error {
+		_, err := shuffle.CheckTranscript(m, 0, roll, b)
+		return err
+	})
+	noByteCanChange(t, read("dropouts.spare"), 700, func(b []byte) error {
+		spare, err := shuffle.ParseSpare(b)
+		if err != nil {
+			return err
+		}
+		_, err = spare.Open(sig.Cipher(read("dropouts.key")))
+		return cmp.Or(err, spare.Check(m, 0, &result))
+	})
+	// Its ballots would be plain, and name no keys.
+	newer := *m
+	newer.Version = town().Manifest.Version
+	_, err = shuffle.CheckTranscript(&newer, 0, roll, transcript)
+	want(t, err, shuffle.ErrInvalid)
+
+	for name, offence := range map[string]shuffle.Offence{
+		"wrong-seed": shuffle.WrongSeed, "wrong-vector": shuffle.WrongVector, "wrong-escrow": shuffle.WrongEscrow,
+	} {
+		verdict, err := shuffle.Blame(m, read(name+".evidence"))
+		if err != nil || !slices.Equal(verdict.Cheats, []shuffle.Cheat{{Credential: roll.Key(0), Offence: offence}}) {
+			t.Errorf("%s gives %v, %v", name, verdict.Cheats, err)
+		}
+	}
+	noByteCanChange(t, read("wrong-vector.evidence"), 1200, func(b []byte) error {
+		_, err := shuffle.Blame(m, b)
 		return err
 	})
 }

@@ -1,0 +1,23 @@
+package ballotbox
+
+import (
+	"bytes"
+
+	"referendum/record"
+	"referendum/shuffle"
+	"referendum/sig"
+)
+
+// Receipt returns the body that a replica signs for a run's receipts, or nil unless it is issued.
+func (b *Box) Receipt(id shuffle.RunID) []byte {
+	if run := b.Run(id); run.Stage == Issued && b.manifest.TakesVoters() {
+		return run.Bundle.Body()
+	}
+	return nil
+}
+
+// Says reports whether a body is this replica's [Box.Receipt] of the run that it names.
+func (b *Box) Says(purpose sig.Purpose, body []byte) bool {
+	id, err := record.RunOfBundle(body)
+	return purpose == record.PurposeReceipt && err == nil && bytes.Equal(b.Receipt(id), body)
+}

@@ -1,0 +1,82 @@
+package voter
+
+import (
+	"slices"
+
+	"referendum/federation"
+	"referendum/record"
+	"referendum/shuffle"
+)
+
+// This file moves tokens between a wallet's two lists.
+
+func (w *Wallet) token(referendum int) *Token {
+	i := slices.IndexFunc(w.Tokens, func(t Token) bool { return t.Referendum == referendum })
+	if i < 0 {
+		return nil
+	}
+	return &w.Tokens[i]
+}
+
+// number returns the token's choice as ballots and tallies number it.
+func (t *Token) number(m *federation.Manifest) int {
+	if t.Choice == NoAnswer {
+		return record.NoAnswer(m, t.Referendum)
+	}
+	return t.Choice
+}
+
+func (t *Token) answered() bool { return t.Run != shuffle.RunID{} }
+
+// Unsettled returns the run that the voter has answered without hearing how it ended, if there is one.
+func (w *Wallet) Unsettled() (shuffle.RunID, bool) {
+	i := slices.IndexFunc(w.Tokens, func(t Token) bool { return !t.Issued })
+	if i < 0 {
+		return shuffle.RunID{}, false
+	}
+	return w.Tokens[i].Run, true
+}
+
+// keep adds one to the others, and forgets the oldest of its referendum if there are too many.
+func (w *Wallet) keep(t Token) {
+	w.Others = append(w.Others, t)
+	kept := 0
+	for i, other := range slices.Backward(w.Others) {
+		if other.Referendum != t.Referendum {
+			continue
+		}
+		if kept++; kept > maxOthers {
+			w.Others = slices.Delete(w.Others, i, i+1)
+			return
+		}
+	}
+}
+
+// retire moves some of the unsettled tokens to the others.
+func (w *Wallet) retire(which func(*Token) bool) {
+	w.Tokens = slices.DeleteFunc(w.Tokens, func(t Token) bool {
+		if t.Issued || !which(&t) {
+			return false
+		}
+		w.keep(t)
+		return true
+	})
+}
+
+// settle makes t the token of its referendum, which has none that is issued.
+func (w *Wallet) settle(t Token) {
+	w.Others = slices.DeleteFunc(w.Others, func(other Token) bool { return other.Token == t.Token || t.Issued && other.Referendum == t.Referendum })
+	w.Tokens = append(slices.DeleteFunc(w.Tokens, func(other Token) bool { return other.Referendum == t.Referendum }), t)
+}
+
+// issue finds the tokens that a run has issued, and returns their referenda in ascending order.
+func (w *Wallet) issue(issued func(*Token) bool) (referenda []int) {
+	for _, t := range slices.Concat(w.Tokens, w.Others) {
+		if current := w.token(t.Referendum); (current == nil || !current.Issued) && issued(&t) {
+			t.Issued, referenda = true, append(referenda, t.Referendum)
+			w.settle(t)
+		}
+	}
+	slices.Sort(referenda)
+	return referenda
+}
