@@ -106,7 +106,7 @@ func TestADeposedLeaderIssuesNoRun(t *testing.T) {
 		return e.Kind == world.Received && dispatchIn(e.Message, e.Body).Topic == protocol.TopicMixed
 	})
 	mend := s.Leader(leaf).Isolate()
-	if err := s.Await("the rerun", 5*time.Second, func() bool { return counts.most(voter.Invited) > 1 }); err != nil {
+	if err := s.Await("the next join", 5*time.Second, func() bool { return counts.most(voter.Joined) > 1 }); err != nil {
 		t.Fatal(err)
 	}
 	mend()
