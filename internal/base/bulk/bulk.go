@@ -13,7 +13,7 @@ import (
 	"referendum/internal/base/must"
 )
 
-// tuned chooses the form. GODEBUG=cpu.avx512ifma=off gives the plain one on any
+// tuned chooses the form. GODEBUG=cpu.avx512dq=off gives the plain one on any
 // processor. journal/encryption.md says what the tuned one gains.
 var tuned = ifma.Supported
 

@@ -74,7 +74,7 @@ type desk struct {
 
 var desks = sync.Pool{New: func() any { return new(desk) }}
 
-func (d *desk) add(p, q *points) { addPrepared(p, &d.room, d.prepared.from(q)) }
+func (d *desk) add(p, q *points) { addPrepared(p, &d.room, d.from(q)) }
 
 // tabulate uses up d.next.
 func (d *desk) tabulate(t *table) {

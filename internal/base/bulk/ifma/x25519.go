@@ -3,7 +3,7 @@ package ifma
 // rungs are the state of eight Montgomery ladders.
 type rungs struct {
 	x1, x2, z2, x3, z3 element
-	room               [9]element
+	_                  [9]element // temporaries
 }
 
 // X25519 returns the function of RFC 7748 for one secret and many points. A point of

@@ -1,0 +1,74 @@
+# Encrypted ballots, and what they cost
+
+## The problem
+
+With plain choices a unanimous batch showed its members' choice to everyone, and any disk gave the running count. Encryption ends both, and makes checking a ballot
+the largest single cost of a replica and of the audit: it was one short Merkle path, 0.6 µs ([tokens.md](tokens.md)). This entry has the ballot's proof and its arithmetic.
+The keys and the close are in [holders.md](holders.md).
+
+Unless said otherwise, a question has two options, so three choices, and times are for one core of a Zen 5 whose other thread was busy. That machine made single
+runs differ by a half, so each gain was timed alternately with what came before it.
+
+## The proof
+
+Nearly all of checking is decoding points and multiplying them. So the proof was chosen by its number of points, among those whose nonces are sent, since only
+those can be checked many in one equation.
+
+| proof | points | numbers | bytes | why, or why not |
+| --- | --- | --- | --- | --- |
+| An OR of Chaum–Pedersen proofs, on a ciphertext folded with hashed weights | 10 | 5 | 480 | The prototype's. It grows by three points a choice |
+| **Bootle's one-out-of-many proof, joined to a proof of the folded plaintext** | 8 | 3 | 352 | Chosen. It grows by one point a choice |
+| The same, with its second and third equations added up | 7 | 3 | 320 | **Unsound**; see below |
+| The same as chosen, with "no answer" as all zeros and no key of its own | 7 | 3 | 320 | Not built. With that key, anyone who has the shares sees that the counts add up to the ballots |
+
+The third row was our first design, and it fell on paper while we wrote out its argument. It merged two commitments, as Lelantus does. But there the committed vector
+is a Pedersen commitment, and here it is a ciphertext that must later decrypt. The prover picks tⱼ after the weight, so it can make up for any multiple of a generator Lⱼ that it
+has hidden in Cⱼ. Every proof would be true, and the office's sum would decrypt to nothing. One voter could have voided a city. `TestACiphertextHidesNoGenerator` holds that shape
+of ciphertext against the proof that we kept.
+
+What is left is two known Σ-protocols that share their responses. One thing is ours: T is blinded by r·H, with the ballot's own r, which saves a response. That hides under the
+assumption which hides the Cⱼ. **Nobody outside the project has reviewed this proof.**
+
+## Smaller decisions
+
+- **Everything is derived.** Nonces are hashes of the secret and the statement, so every replica makes the same part and share, and the simulator needs no source for them.
+- **The box's effect carries the running sum,** not the batch's. A restart then does no curve arithmetic: 1 to 1.5 µs a ballot, for a hash and a map. Adding up stored ballots
+  would have decoded four points of each, 20 µs with the library.
+- **The salt is gone.** It hid which entries of the log were in a bundle, but a bundle has long been one run, which the log shows anyway. So a ballot has one leaf hash for both trees.
+- **A receipt holds the key's parts,** 448 bytes, and so opens with no network. They need no signature: the proof is true under one key only, and a majority has checked it.
+- **Ballots stay in memory.** A sealed box of two million takes 1,006 MB. Serving tiles from the effects on disk would save 352 of those 500 bytes each, and is not built.
+- **Counts are found by baby and giant steps,** which the choices share: 2 ms for 10,000 ballots and 62 ms for 22 million.
+
+## The roofline
+
+A Zen 5 does two 512-bit IFMA instructions a cycle. A product of eight field elements takes 50 of them and a square 30. At 4 GHz, with nothing else counted:
+
+| for one ballot in a batch of 100 | field operations | limit, µs |
+| --- | --- | --- |
+| decode 8 points | 8 × (254 squares + 25 products) | 1.1 |
+| 5 full scalars and 3 short ones, by Straus's method | 480 additions of 8 products | 3.0 |
+| 20 products of scalars, and 400 bytes of SHA-256 | | 0.8 |
+| all | | 4.9 |
+
+Carries, folding and table lookups take as many vector instructions again as the multiplications do, and a busy second thread halves what is left.
+
+## What each step gained
+
+| step | check, µs a ballot in 100 | encrypt, µs | an Ed25519 check in 100, µs |
+| --- | --- | --- | --- |
+| the library, with one equation for the batch | 87 to 120 | 400 to 555 | 23 |
+| eight lanes | 31 to 37 | 106 to 127 | 6.4 to 6.9 |
+| scalars from filippo.io/edwards25519, recoded by one addition | 21 to 27 | 92 to 119 | 5.3 to 5.5 |
+| reducing and choosing in all lanes at once | 15 to 19, against 19 to 22 | the same | |
+
+Alone, a ballot takes 360 µs with the library, so batching by itself gains a factor of three. The eight lanes, part by part: decoding a point 5.8 to 0.84 µs, a term of a
+multiscalar product 5.8 to 2.0, and X25519 43 to 5.4.
+
+- **One kernel does all three.** Straus's method with a point in each lane needs no gather, and its table lookup is constant-time by construction. So the prover uses it too: a fixed point
+  keeps 2³²ⁱ times itself in lane i, and the lanes share out one scalar.
+- **Our wrong guess was the scalars.** We had taken them for noise. Once the points were quick, curve25519-voi's scalars were 28% of a check, at 200 ns a product.
+- **Pippenger's method was worked out and not built.** With a window in each lane it needs 36 additions a ballot where Straus needs 60, but must transpose each bucket in and out. That is
+  at most 3 µs a ballot in a batch of 100, and nothing in a batch of 30.
+- **No lattice trick shortens the scalars.** A random factor a and the product a·e can both be made 189 bits long, but their lengths add up as before.
+
+A phone has no such lanes. In WebAssembly under Node, a ballot takes 5.7 ms and checking a key 2.5 ms.
