@@ -157,14 +157,14 @@ func (d *dialer) beginRound(now time.Duration) {
 }
 
 // patience returns how long a new dial may take. An open dial costs an overloaded office
-// a packet each second, so only one at a time is kept for long.
+// a packet each second, so only one at a time is kept for long, and in a long search seldom.
 func (d *dialer) patience() time.Duration {
 	switch {
 	case len(d.calls) > 0:
 		return timing.DialWait
 	case d.round.search == 0:
 		return timing.DialLimit
-	case d.round.tried == 1:
+	case d.round.tried == 1 && (d.round.search < timing.DialLimit || d.round.luck%3 == 0):
 		return min(max(d.round.search, timing.DialWait), timing.Slowest)
 	}
 	return timing.DialWait

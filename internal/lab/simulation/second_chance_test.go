@@ -1,0 +1,100 @@
+package simulation_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"referendum/internal/lab/simulation"
+	"referendum/protocol"
+	"referendum/voter"
+)
+
+// A roamer changes network when it is invited, so many times. Its connection then hears nothing more.
+type roamer struct {
+	simulation.Session
+	changes int
+	noticed bool // the device reports the connection as broken at once
+	lost    map[voter.Link]bool
+}
+
+func (r *roamer) Frame(now time.Duration, link voter.Link, frame []byte) []voter.Effect {
+	if kind, _ := protocol.Split(frame); kind == protocol.KindInvitation && r.changes > 0 && !r.lost[link] {
+		r.changes, r.lost[link] = r.changes-1, true
+		if r.noticed {
+			return r.Closed(now, link, voter.ErrNoReason)
+		}
+	}
+	if r.lost[link] {
+		return nil
+	}
+	return r.Session.Frame(now, link, frame)
+}
+
+func roam(s *simulation.Simulation, voters []*simulation.Voter, changes int, noticed bool) {
+	s.WrapSession = func(v *simulation.Voter, session simulation.Session) simulation.Session {
+		if v.Number >= voters[0].Number && v.Number <= voters[len(voters)-1].Number {
+			return &roamer{session, changes, noticed, map[voter.Link]bool{}}
+		}
+		return session
+	}
+}
+
+func TestAVoterWhoChangesNetworkInTheFinalBatchIsServed(t *testing.T) {
+	t.Parallel()
+	for _, noticed := range []bool{true, false} {
+		for seed := range uint64(3) {
+			t.Run(fmt.Sprintf("noticed %v, seed %d", noticed, seed), func(t *testing.T) {
+				t.Parallel()
+				s := newTown(t, seed, 200, townCloses)
+				voters := addFinalBatch(s)
+				roam(s, voters[:2], 1, noticed)
+				expectSaved(t, s, voters)
+			})
+		}
+	}
+}
+
+func TestVotersWhoKeepLeavingCannotHoldTheFinalBatchForLong(t *testing.T) {
+	t.Parallel()
+	s := newTown(t, 1, 200, townCloses)
+	voters := addFinalBatch(s)
+	roam(s, voters[:8], 1000, false)
+	if s.Pass(townLastCall + 20*time.Second); saved(s) != len(voters)-8 || s.Seal(leaf, 0) == nil {
+		t.Fatalf("20 s after last call %d have voted, and the seal is %v", saved(s), s.Seal(leaf, 0))
+	}
+	expectSaved(t, s, voters[8:])
+	expectSeal(t, s, 0, len(voters)-8, 8)
+}
+
+// No door could take these voters, so the office has only their word.
+func TestVotersWhoBeganInAnOutageAreServed(t *testing.T) {
+	t.Parallel()
+	for name, fault := range outages {
+		for _, length := range []time.Duration{4 * time.Second, 13 * time.Second, 2 * time.Minute} {
+			t.Run(fmt.Sprint(name, " for ", length), func(t *testing.T) {
+				t.Parallel()
+				s := newTown(t, 1, 200, townCloses)
+				voters := addHonest(s, 40, townLastCall-3*time.Second, townLastCall)
+				for _, m := range s.Offices[leaf] {
+					s.After(townLastCall-3*time.Second, func() { s.After(length, fault(m)) })
+				}
+				s.Pass(townLastCall + length)
+				expectSaved(t, s, voters)
+			})
+		}
+	}
+}
+
+// Its last steps would take 16 s.
+func TestASlowVoterCannotPutOffTheHardStop(t *testing.T) {
+	t.Parallel()
+	s := newTown(t, 1, 200, townCloses)
+	voters, hardStop := addFinalBatch(s), townCloses+townMixing.Overtime
+	voters[0].RoundTrip, voters[0].Arrives = 2500*time.Millisecond, time.Second
+	s.After(hardStop-2*time.Second, stopRelays(s))
+	if s.Pass(hardStop + 500*time.Millisecond); s.Seal(leaf, 0) == nil {
+		t.Fatal("there is no seal")
+	}
+	expectUnserved(t, s, voters, protocol.HardStop)
+}
