@@ -26,6 +26,7 @@ type dialer struct {
 	calls  []*call // dials under way, or only the chosen call
 	chosen *call
 
+	joined    bool          // a leader has had the voter's join in this visit
 	searching bool          // since the voter last heard from a leader
 	since     time.Duration // when that began
 	round     round
@@ -93,7 +94,7 @@ func (d *dialer) send(frame []byte) {
 func (d *dialer) after(replica int) int { return (replica + 1) % len(d.replicas) }
 
 // found ends the search.
-func (d *dialer) found() { d.searching, d.round = false, round{} }
+func (d *dialer) found() { d.joined, d.searching, d.round = true, false, round{} }
 
 // searched returns how long the search has lasted.
 func (d *dialer) searched(now time.Duration) time.Duration {
@@ -125,6 +126,9 @@ func (d *dialer) due() time.Duration {
 	pause := timing.Pause(r.search)
 	if r.plain > len(d.replicas)/2 {
 		pause = min(pause, timing.MostPause)
+	}
+	if d.joined {
+		pause = min(pause, timing.NearPause)
 	}
 	pause = max(pause, r.least*3/2)
 	return max(d.dialAt, r.began+pause-time.Duration(r.luck%uint64(pause/3+1)))

@@ -71,7 +71,7 @@ const (
 // Last call and the close.
 const (
 	// DialTime is how long after a voter starts to connect its door first sees it.
-	DialTime = 400 * time.Millisecond
+	DialTime = 320 * time.Millisecond
 	// Grace is the longest wait for voters who were connecting at last call.
 	Grace = 2 * time.Second
 	// Regather is how long after a fault no short batch starts, so that those who

@@ -14,9 +14,11 @@ const (
 	DialWait  = 3 * time.Second
 	DialLimit = 15 * time.Second
 	// LeastPause and MostBackOff are the bounds of [Pause]. MostPause is the bound where the
-	// failures show that the office is down, and not overloaded.
+	// failures show that the office is down, and not overloaded. NearPause is that of a voter
+	// who has joined before: those are few beside the crowd outside, and have waited longest.
 	LeastPause  = 100 * time.Millisecond
 	MostPause   = 2 * time.Second
+	NearPause   = 6 * time.Second
 	MostBackOff = 30 * time.Second
 	// Reach is the time from an ordinary voter's dial until the leader has its join. It
 	// allows for a browser that asks by fetch before it dials again.

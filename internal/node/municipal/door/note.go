@@ -97,6 +97,11 @@ type Arrival struct {
 	Began     int64 // when this visit did, in Unix milliseconds
 }
 
+// Signed reports whether the join is its credential's.
+func (a *Arrival) Signed(signer *federation.Signer) bool {
+	return len(forgeries(signer, []*Arrival{a})) == 0
+}
+
 // Encode encodes a.
 func (a *Arrival) Encode() []byte {
 	b := wire.AppendU64(wire.AppendU32(make([]byte, 0, 256), a.Voter), uint64(a.RoundTrip))

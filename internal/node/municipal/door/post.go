@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"referendum/federation"
 	"referendum/internal/node/replica"
 	"referendum/internal/timing"
 	"referendum/protocol"
@@ -16,6 +17,8 @@ const (
 	burst = 400
 	// maxHeld is the most notes that wait.
 	maxHeld = 256
+	// fewJoins are checked in the turn itself, in about the time that handing them over would take.
+	fewJoins = 4
 )
 
 // A post is a busy door's notes to the leader, which wait a moment for each other.
@@ -25,6 +28,7 @@ type post struct {
 	held      []letter
 	busyUntil time.Duration // lies in the past by what is left of a burst
 	stop      func()
+	checking  bool // earlier notes wait for their signatures, so these do too
 }
 
 func newPost() post { return post{busyUntil: -burst * timing.BusyGap, stop: func() {}} }
@@ -40,7 +44,7 @@ func (d *Door) tell(l letter) {
 	d.held = append(d.held, l)
 	now := d.Host.Now()
 	d.busyUntil = min(max(d.busyUntil, now-burst*timing.BusyGap)+timing.BusyGap, now+timing.Linger)
-	if d.busyUntil <= now || len(d.held) == maxHeld {
+	if d.busyUntil <= now || len(d.held) >= maxHeld {
 		d.flush()
 	} else if len(d.held) == 1 {
 		d.stop = d.Host.After(timing.Linger, d.flush)
@@ -50,18 +54,48 @@ func (d *Door) tell(l letter) {
 // flush passes on the notes that wait. The leader never hears of a false join.
 // A true one gets its ticket, with or without a leader.
 func (d *Door) flush() {
+	if d.checking {
+		return
+	}
 	d.stop()
-	m, held := d.Signer.Manifest(), d.held
+	held, leader, term := d.held, d.leader, d.term
 	d.held, d.stop = nil, func() {}
-	var batch sig.Batch
+	var arrivals []*Arrival
 	for _, l := range held {
 		if l.arrival != nil {
-			request := l.arrival.Request(m)
-			batch.Add(request.Credential, request.Digest(m, d.Signer.ID().Office), request.Signature)
+			arrivals = append(arrivals, l.arrival)
 		}
 	}
-	forged, joins := batch.Verify(), 0
-	for _, l := range held {
+	if len(arrivals) <= fewJoins {
+		d.pass(held, forgeries(d.Signer, arrivals), leader)
+		return
+	}
+	var forged []int
+	d.checking = true
+	d.Host.Work(func() { forged = forgeries(d.Signer, arrivals) }, func() {
+		if d.leader != leader || d.term != term {
+			leader = replica.NoLeader
+		}
+		d.checking = false
+		d.pass(held, forged, leader)
+		d.flush()
+	})
+}
+
+// forgeries returns the positions of the joins that their credentials have not signed.
+func forgeries(signer *federation.Signer, arrivals []*Arrival) []int {
+	m := signer.Manifest()
+	var batch sig.Batch
+	for _, a := range arrivals {
+		request := a.Request(m)
+		batch.Add(request.Credential, request.Digest(m, signer.ID().Office), request.Signature)
+	}
+	return batch.Verify()
+}
+
+func (d *Door) pass(letters []letter, forged []int, leader int) {
+	joins := 0
+	for _, l := range letters {
 		if l.arrival != nil {
 			joins++
 			if !d.welcome(l, !slices.Contains(forged, joins-1)) {
@@ -69,8 +103,8 @@ func (d *Door) flush() {
 			}
 			l.Body = l.arrival.Encode()
 		}
-		if d.leader != replica.NoLeader {
-			d.Outbox.Add(d.leader, l.Note)
+		if leader != replica.NoLeader {
+			d.Outbox.Add(leader, l.Note)
 		}
 	}
 }

@@ -73,10 +73,6 @@ func (l *Line) arrive(at stay, a *door.Arrival) {
 	}
 	l.stays[at], l.stale = v, true
 	l.giveUpEarlier(v)
-	if a.Term > l.Runs.Term {
-		l.dismiss(v, protocol.Refusal{Code: protocol.Unavailable, RetryAfter: timing.RetryAfter}) // only a later leader knows how its run ended
-		return
-	}
 	// Anyone can name an earlier term, so only a voter's first join of this one is owed a rerun for it.
 	v.rerun = v.rerun || a.Term > 0 && a.Term < l.Runs.Term && l.seen.Bit(v.index) == 0
 	l.admit(v)
@@ -135,9 +131,10 @@ func (l *Line) admit(v *voter) {
 		v.since = earliest(v.since, earlier.since)
 	}
 	if l.seen.Bit(v.index) == 0 {
-		// Only once, or one voter could pass for a rush and so end the hold-back.
+		// Only once, or one voter could pass for a rush and so end the hold-back. One who
+		// comes back, to a gathering or to a new leader, is no new arrival either.
 		l.seen.SetBit(&l.seen, v.index, 1)
-		l.policy.forecast.observe(v.since)
+		l.policy.forecast.observe(v.asked)
 	}
 	l.become(v, waiting)
 	if l.calendar.quiet {

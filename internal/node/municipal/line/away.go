@@ -42,12 +42,16 @@ func (l *Line) welcomeBack(v *voter) {
 	}
 }
 
-// awaits returns the lanes for which somebody is awaited.
+// awaits returns the lanes for which somebody is awaited, and makes sure of a Flush when that changes.
 func (l *Line) awaits() (lanes federation.Lanes) {
+	now, next := l.Host.Now(), never
 	for index, a := range l.awaited {
-		if l.Host.Now() < a.until {
-			lanes |= l.inTime(a.voter) &^ l.Box.Spent(index)
+		if now < a.until {
+			lanes, next = lanes|l.inTime(a.voter)&^l.Box.Spent(index), min(next, a.until)
 		}
+	}
+	if lanes != 0 {
+		l.wakeIn(next - now)
 	}
 	return lanes
 }

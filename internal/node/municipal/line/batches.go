@@ -66,6 +66,7 @@ func (l *Line) nextBatch(open federation.Lanes, now time.Time) []*voter {
 	for _, lane := range lanes {
 		p := l.queue.party(lane)
 		p.scattered, p.absent = !l.calm() || l.hours.called.Has(lane), l.absent(lane)
+		p.closes = l.Box.Closes(lane)
 		l.calendar.gather(&p, l.manifest.Mixing.Patience, now)
 		if p.lastCall = l.lastCall(lane); !l.hours.final.Has(lane) {
 			p.reserveFor = l.firstLastCall(wanted &^ l.hours.final)

@@ -21,9 +21,52 @@ const maxRecalls = 3
 // desertions estimates how many of the voters whom a run drops have gone for good.
 type desertions struct{ seated, dropped, back int }
 
-// rare reports whether a silent member is more likely late than gone, or in any case so
-// seldom met that a final batch can afford to wait for it.
-func (d desertions) rare() bool { return (d.dropped-d.back)*200 <= d.seated }
+// A patience is how a batch treats a member who is silent or hangs up, and has stayed since last call.
+type patience uint8
+
+const (
+	// There will be another batch.
+	usual patience = iota
+	// Members are known to vanish, and none has been merely late. The run goes on to the
+	// relay, and only its entry waits out a lost packet.
+	hurried
+	// Some have been late, so the run itself waits that out.
+	lossy
+	// Hardly any have vanished, so there is time to notice a change of network and come back.
+	patient
+)
+
+func (d desertions) patience() patience {
+	switch {
+	case (d.dropped-d.back)*200 <= d.seated:
+		return patient
+	case d.back > 0:
+		return lossy
+	}
+	return hurried
+}
+
+// extraTime returns how much longer than usual a run waits for a member's answer.
+func (l *Line) extraTime(v *voter) time.Duration {
+	switch p := v.batch.patience; {
+	case p < lossy || l.stayed(v) == 0:
+		return 0
+	case p == lossy:
+		return v.pace.Resent()
+	}
+	return v.pace.Resent() + timing.Stall
+}
+
+// awaitDropped gives a voter whom a run is dropping the rest of its time to show a sign of life.
+func (l *Line) awaitDropped(v *voter, cut bool) {
+	switch p := v.batch.patience; {
+	case l.stayed(v) == 0:
+	case p == hurried && cut:
+		l.await(v, v.pace.Resent())
+	case p == patient && !cut:
+		l.await(v, timing.WayBack(0, len(l.office.Replicas)))
+	}
+}
 
 // A lastRun is what decides the fate of the last run that a lane has under way, after its last call.
 type lastRun struct {

@@ -55,7 +55,8 @@ func (c *calendar) plan(p *policy, d day, now time.Time) bool {
 	}
 	needed := float64(p.needed())
 	if c.stands(d.lastCall, now) {
-		c.quiet = c.quiet && needed > rate*timing.LongWait.Seconds()/2 // a rush calls it off
+		// A rush calls a gathering off, unless that is under way and may be the rush.
+		c.quiet = c.quiet && (needed > rate*timing.LongWait.Seconds()/2 || !now.Before(c.at.Add(-timing.Gather)))
 		return false
 	}
 	// The rest of the day is cut into equal parts, so that the last has company too.

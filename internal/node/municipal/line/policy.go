@@ -35,6 +35,7 @@ type party struct {
 
 	absent   int // voters on the roll who have neither a token nor a join
 	lastCall time.Time
+	closes   time.Time
 	// reserveFor is the next last call of any lane that has waiting voters. It is zero
 	// if this lane's own has passed, and all who asked by then have joined.
 	reserveFor time.Time
@@ -65,6 +66,8 @@ func (p *policy) take(v party, now time.Time) (int, time.Time) {
 	switch {
 	case v.waiting < full && now.Before(due):
 		return 0, due
+	case v.reserveFor.IsZero() && v.waiting < need && v.oldest.After(v.lastCall) && now.Before(v.closes.Add(-timing.Grace)):
+		return 0, v.closes.Add(-timing.Grace) // latecomers have time to wait for a batch that a dropout will not void
 	case v.reserveFor.IsZero():
 		return p.evenShare(v.waiting, full, need), time.Time{}
 	case v.reruns >= need && !now.Before(due) && !v.scattered:

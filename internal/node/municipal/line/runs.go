@@ -18,10 +18,10 @@ import (
 type batch struct {
 	id        shuffle.RunID
 	lanes     federation.Lanes
-	voters    []*voter   // by position, with those who have left it
-	seated    int        // how many have not
-	collected bool       // the run needs nothing more from them
-	patient   bool       // it waits long for a member, who may find no other batch
+	voters    []*voter // by position, with those who have left it
+	seated    int      // how many have not
+	collected bool     // the run needs nothing more from them
+	patience  patience
 	abandoned bool       // it is to end void
 	outcome   *run.Ended // of a run that was mixed, until finishRuns lets it go
 	ended     bool       // its entry is on its way to the log
@@ -43,15 +43,15 @@ func (l *Line) start(voters []*voter, lanes federation.Lanes, now time.Time) {
 	// Voters must not choose their neighbours, and those who fail together are best apart.
 	rand.New(rand.NewChaCha8(sig.Random(l.Host.Rand()))).Shuffle(len(voters), func(i, j int) { voters[i], voters[j] = voters[j], voters[i] })
 	b, seats := &batch{lanes: lanes, voters: voters, seated: len(voters)}, make([]run.Seat, len(voters))
-	b.patient = lanes&l.hours.called != 0 && l.desertions.rare()
+	if lanes&l.hours.final != 0 {
+		b.patience = l.desertions.patience()
+	}
 	l.desertions.seated += len(voters)
 	for place, v := range voters {
 		l.become(v, seated)
 		v.batch, v.place, v.rerun = b, place, false
 		seats[place] = run.Seat{Credential: v.request.Credential, Lanes: v.lanes, Offer: *v.offer, Pace: v.pace, Doubts: v.doubts}
-		if b.patient && l.stayed(v) != 0 {
-			seats[place].Pace.Extra += timing.Stall
-		}
+		seats[place].Pace.Extra += l.extraTime(v)
 	}
 	b.id = l.Runs.Start(run.Batch{Lanes: lanes, Seats: seats, LastCall: l.firstLastCall(lanes).Sub(now)})
 	l.batches, l.byID[b.id] = append(l.batches, b), b
@@ -88,9 +88,7 @@ func (l *Line) obeyRuns() {
 func (l *Line) drop(voters []*voter, cut bool) {
 	for _, v := range voters {
 		l.strike(v, cut)
-		if v.batch.patient && l.stayed(v) != 0 {
-			l.await(v, timing.WayBack(0, len(l.office.Replicas)))
-		}
+		l.awaitDropped(v, cut)
 		l.become(v, gone)
 	}
 	l.endStay(door.Restart, []byte(protocol.TooLate), voters...)

@@ -12,7 +12,6 @@ import (
 	"referendum/internal/timing"
 	"referendum/protocol"
 	"referendum/shuffle"
-	"referendum/sig"
 )
 
 // A stay is a voter's spell at one of the office's doors.
@@ -85,10 +84,7 @@ func (l *Line) genuine(from int, a *door.Arrival) bool {
 	if _, away := l.away[a.Voter]; from == l.Signer.ID().Replica || !away && l.present[a.Voter] == nil {
 		return true
 	}
-	request := a.Request(l.manifest)
-	var batch sig.Batch
-	batch.Add(request.Credential, request.Digest(l.manifest, l.Signer.ID().Office), request.Signature)
-	return len(batch.Verify()) == 0
+	return a.Signed(l.Signer)
 }
 
 // leave deals with a voter whose connection is gone.

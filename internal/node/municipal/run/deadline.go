@@ -21,6 +21,9 @@ func (p Pace) Allowed() time.Duration {
 	return min(p.usual()+p.RoundTrip/4, timing.Slowest) + p.Extra
 }
 
+// Resent returns how much more than that, with the least slack, an answer takes if a packet is lost.
+func (p Pace) Resent() time.Duration { return p.RoundTrip*3/4 + timing.Resent - timing.Slack/2 }
+
 // A stopwatch times the answers to one step. A step waits for each voter as long
 // as that voter needs, not for a fixed time. A silent dropout with a short round
 // trip then costs the batch nothing, and a voter on a bad line is not cut.
@@ -55,19 +58,11 @@ func (w *stopwatch) slack() time.Duration {
 	return timing.Slack + 2*w.late[(len(w.late)-1)*9/10] - w.late[(len(w.late)-1)/2]
 }
 
-// allowed returns how long the step waits for one voter, but for slack. A final step waits out one lost packet.
-func (w *stopwatch) allowed(p Pace) time.Duration {
-	if w.final {
-		return p.Allowed() + p.RoundTrip*3/4 + timing.Resent
-	}
-	return p.Allowed()
-}
-
 // deadline returns when to stop waiting for the pending, who are some of all the step's voters.
 func (w *stopwatch) deadline(pending []Pace, all int) time.Duration {
 	var longest time.Duration
 	for _, p := range pending {
-		longest = max(longest, w.allowed(p))
+		longest = max(longest, p.Allowed())
 	}
 	if len(pending) > all/4 {
 		longest += longest + timing.Stall
