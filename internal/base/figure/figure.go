@@ -80,13 +80,14 @@ func (s Sentence) String() string {
 type List[T any] struct {
 	Items []T
 	More  int
+	Whole []T
 }
 
 // FirstOf cuts a list so that even one of hundreds of offices fits a screen.
 func FirstOf[T any](items []T) List[T] {
 	const most = 12
 	n := min(len(items), most)
-	return List[T]{items[:n], len(items) - n}
+	return List[T]{items[:n], len(items) - n, items}
 }
 
 // Print writes an indented line for each item, and says how many more there are.

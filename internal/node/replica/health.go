@@ -60,18 +60,19 @@ func (r *Replica) alarmText() string {
 			"Switch off the one that should not run, and then restart the other", i)
 	}
 	if r.status.Leading && r.lacksWitnesses() {
-		return r.describeWitnesses() + ". Until they are back the office needs all its replicas, " +
-			"and might not notice a restore from a backup"
+		return r.describeWitnesses() + ". Have those offices start their replicas, or mend the network to them. " +
+			"Until then this office needs all its own replicas, and might not notice a restore from a backup"
 	}
 	return ""
 }
 
-func (r *Replica) witnessesInReach() int {
-	p, now := &r.panel, r.host.Now()
-	if p.told.term == 0 {
-		return p.known()
+func (r *Replica) witnessesInReach() int { return r.panel.count(r.inReach) }
+
+func (r *Replica) inReach(s seat) bool {
+	if r.panel.told.term == 0 {
+		return s.known
 	}
-	return p.count(func(s seat) bool { return s.holds == p.told.position || now-s.since < overdue })
+	return s.holds == r.panel.told.position || r.host.Now()-s.since < overdue
 }
 
 func (r *Replica) lacksWitnesses() bool { return r.witnessesInReach() < r.panel.quorum() }
@@ -79,9 +80,11 @@ func (r *Replica) lacksWitnesses() bool { return r.witnessesInReach() < r.panel.
 func (r *Replica) describeWitnesses() string {
 	var offices []string
 	for _, s := range r.panel.seats {
-		offices = append(offices, r.signer.Manifest().Offices[s.id.Office].ID)
+		if !r.inReach(s) {
+			offices = append(offices, r.signer.Manifest().Offices[s.id.Office].ID)
+		}
 	}
-	return fmt.Sprintf("only %d of the office's %d witnesses answer, in the offices %v",
+	return fmt.Sprintf("only %d of the office's %d witnesses answer, and the silent ones are in the offices %v",
 		r.witnessesInReach(), len(r.panel.seats), slices.Compact(offices))
 }
 

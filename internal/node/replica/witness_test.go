@@ -382,6 +382,20 @@ func TestWitnessAnswersOnlyAfterItsSync(t *testing.T) {
 	g.await("the commit", 11*time.Second, func() bool { return g.isCommitted("a") })
 }
 
+func TestTheAlarmNamesOnlyTheSilentWitnesses(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.settle()
+	for _, m := range g.witnesses[3:] {
+		m.Kill()
+	}
+	g.keepBusy(5 * time.Second)
+	offices := manifests[3].Offices
+	want := fmt.Sprintf("the silent ones are in the offices [%s %s]. Have", offices[g.witnesses[3].ID.Office].ID, offices[g.witnesses[6].ID.Office].ID)
+	if alarm := g.node(g.leader()).Status().Alarm; !strings.Contains(alarm, want) {
+		t.Errorf("the alarm is %q, and lacks %q", alarm, want)
+	}
+}
+
 func TestReplacedWitnessesLearnFromAnIdleOffice(t *testing.T) {
 	g := newGroup(t, 1, 3)
 	restore := backUp(g.machines...)

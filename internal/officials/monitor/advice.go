@@ -12,7 +12,9 @@ const (
 	startReplica = "Start each silent replica, or mend its network. If its machine is lost, replace it with “referendum init --replace”."
 	readReplica  = "The replica says what it waits for. If that does not pass within a minute, see to the cause that it names."
 	awaitAnswer  = "A busy replica may still be serving voters. If it stays too busy to answer, look at its load and at any proxy before it."
-	heedAlarm    = "Do what the replica's alarm says."
+	reachHolders = "Nobody can vote there until one of the offices that hold its keys has answered. “referendum check” names them."
+	saveStranded = "Ask more residents to vote before last call, or give them longer with “referendum extend”. " +
+		"If too few are left on the roll, those in line can still vote on paper, after “referendum cancel”."
 	useManifest  = "Give the monitor the manifest of the vote that is running, or start the replica from this vote's directory."
 	setClock     = "Set the clock of that machine, or of this one, from a time server."
 	openToRelays = "See that the office can reach its relays, which are replicas of other offices, and that those are running."
@@ -58,7 +60,7 @@ func (s *Snapshot) adviseAfterClose(o *Office) {
 	}
 	awaited := func(referendum int) bool {
 		q := &s.Manifest.Referenda[referendum]
-		return s.At.After(q.Closes) && q.District != o.Index && !s.settled(part{referendum, o.Index})
+		return s.At.After(q.Closes) && s.At.After(o.Hours[referendum].Closes) && q.District != o.Index && !s.settled(part{referendum, o.Index})
 	}
 	switch {
 	case o.awaitedHolders() != nil:

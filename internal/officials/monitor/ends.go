@@ -84,8 +84,8 @@ func (s *Snapshot) hearSeals(o *Office) {
 			continue
 		}
 		delete(s.ends, p)
-		for i := range s.answers[o.Index] {
-			if r := s.answers[o.Index][i].Referendum(id); r != nil && r.Phase == api.Sealed {
+		for i := range o.answers {
+			if r := o.answers[i].Referendum(id); r != nil && r.Phase == api.Sealed {
 				s.ends[p] = end{tokens: r.TokensIssued}
 			}
 		}
@@ -105,7 +105,10 @@ func (s *Snapshot) settled(p part) bool {
 
 // A Failure is an office that was recorded as failed in a referendum.
 type Failure struct {
-	ID, Name, Referendum, Reason string
+	ID         string `json:"id"`
+	Name       string `json:"name"`
+	Referendum string `json:"referendum"`
+	Reason     string `json:"reason"`
 }
 
 // failuresAround lists the failures at, beneath and above an office.

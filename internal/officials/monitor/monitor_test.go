@@ -189,7 +189,7 @@ func TestItSaysWhetherVotingGoesOnAndWhatToDo(t *testing.T) {
 		{time.Minute, "O-1", "-", []string{"Voting has stopped at 1 of 3", "100 eligible voters cannot vote", "!declare-failed"}},
 		{time.Minute, "-", "O-", []string{"Voting has stopped.", "O-0, O-1, O-2: See that the office can reach its relays"}},
 		{time.Minute, "", "-", []string{"No replica answers.", "Check its own network"}},
-		{-time.Minute, "O-1", "-", []string{"a total is not out yet", "waits for", "O-1: Its count is added by itself"}},
+		{-time.Minute, "O-1", "-", []string{"not known whether voting has closed", "waits for", "O-1: Its count is added by itself"}},
 	} {
 		r := closingIn(c.left, func(name string, s *api.Status) bool {
 			s.Referenda[0].Phase, s.Referenda[0].WaitsFor = api.Open, []string{"O-1"}
@@ -226,7 +226,7 @@ func TestAFailureIsShownAndNoTotalThatIsOutIsWaitedFor(t *testing.T) {
 
 	silent = append(silent, "TOP", "O-0")
 	wantText(t, r.poll(t, first).View(0), "every total is out", "flooded", "!waits for:")
-	wantText(t, r.poll(t, nil).View(0), "not known whether that total is out", "!waits for:")
+	wantText(t, r.poll(t, nil).View(0), "not known whether its count is out", "!waits for:")
 }
 
 func TestAnExtensionIsNoFault(t *testing.T) {

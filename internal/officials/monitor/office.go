@@ -9,6 +9,7 @@ import (
 
 	"referendum/api"
 	"referendum/federation"
+	"referendum/internal/base/figure"
 	"referendum/internal/server/transport"
 	"referendum/internal/timing"
 )
@@ -24,7 +25,7 @@ type Health int
 const (
 	Well    Health = iota
 	Warning        // it works, but something needs looking into
-	Down           // it has no ready majority, no leader or no relay, as far as can be seen
+	Down           // it has no ready majority, no leader, no relay or no keys, as far as can be seen
 )
 
 func (h Health) String() string { return [...]string{"well", "warning", "down"}[h] }
@@ -36,7 +37,9 @@ type Office struct {
 	Health   Health
 	Problem  string // why it is not Well
 	Sums
+	Hours map[int]Hours // of a municipal office, by referendum
 
+	answers []answer    // by replica
 	status  *api.Status // of its most advanced ready replica, or nil
 	heard   bool        // some replica gave a status
 	gathers bool        // it has named a gathering
@@ -45,37 +48,47 @@ type Office struct {
 
 // Sums add up a part of the federation.
 type Sums struct {
-	Offices, Warnings, Down uint64
-	Replicas, Ready         uint64
-	Queue                   uint64 // voters waiting for a batch
-	OldestWait              time.Duration
-	InFlight, Issued, Void  uint64 // runs
+	Offices  uint64 `json:"offices"`
+	Warnings uint64 `json:"warnings"`
+	Down     uint64 `json:"down"`
+	Replicas uint64 `json:"replicas"`
+	Ready    uint64 `json:"ready"`
+
+	Queue      uint64        `json:"queue"`           // voters waiting for a batch
+	Stranded   uint64        `json:"about_to_strand"` // those of them whose line is too short for last call
+	OldestWait time.Duration `json:"-"`
+
+	InFlight uint64 `json:"runs_in_flight"`
+	Issued   uint64 `json:"runs_issued"`
+	Void     uint64 `json:"runs_void"`
 }
 
 func (s *Sums) add(t Sums) {
 	s.Offices, s.Warnings, s.Down = s.Offices+t.Offices, s.Warnings+t.Warnings, s.Down+t.Down
 	s.Replicas, s.Ready = s.Replicas+t.Replicas, s.Ready+t.Ready
 	s.Queue, s.OldestWait = s.Queue+t.Queue, max(s.OldestWait, t.OldestWait)
+	s.Stranded += t.Stranded
 	s.InFlight, s.Issued, s.Void = s.InFlight+t.InFlight, s.Issued+t.Issued, s.Void+t.Void
 }
 
-// sum fills in an office and all beneath it.
+// sum adds to an office all that is beneath it.
 func (s *Snapshot) sum(office int) Sums {
-	o := s.judge(office)
+	o := &s.offices[office]
 	for _, child := range s.Manifest.Offices[office].Children {
 		o.add(s.sum(child))
 	}
-	s.offices[office] = o
 	return o.Sums
 }
 
-func (s *Snapshot) judge(office int) Office {
-	listed := &s.Manifest.Offices[office]
-	o := Office{Index: office, ID: listed.ID, Name: listed.FullName(), Sums: Sums{Offices: 1, Replicas: uint64(len(listed.Replicas))}}
+// judge makes an office out of its replicas' answers, and the judgement before if there is one.
+func judge(m *federation.Manifest, office int, answers []answer, before *Office, now time.Time) Office {
+	listed := &m.Offices[office]
+	o := Office{Index: office, ID: listed.ID, Name: listed.FullName(), answers: answers, Sums: Sums{Offices: 1, Replicas: uint64(len(answers))}}
 	var problems []string
-	led, relayed, busy := false, false, uint64(0)
-	for i := range s.answers[office] {
-		a := &s.answers[office][i]
+	led, relayed, keyed, busy := false, false, false, uint64(0)
+	for i := range answers {
+		a := &answers[i]
+		a.noRelayBefore = before != nil && before.answers[i].noRelay()
 		if problem, advice := a.problem(); problem != "" {
 			problems = append(problems, fmt.Sprintf("replica %d %s", i, problem))
 			o.advise(advice)
@@ -86,16 +99,12 @@ func (s *Snapshot) judge(office int) Office {
 		}
 		if a.Err == nil && a.Ready {
 			o.hear(&a.Status)
-			led, relayed = led || a.Leader >= 0, relayed || !a.cutOffFromRelays()
+			led, relayed, keyed = led || a.Leader >= 0, relayed || !a.cutOffFromRelays(), keyed || a.Keys == nil || a.Keys.Dealer != ""
 		}
 	}
-	if o.waitsTooLong(s.Manifest.Mixing) {
-		problems = append(problems, fmt.Sprintf("a voter has waited %v in a queue of %d", o.OldestWait, o.Queue))
-		if o.Queue < uint64(s.Manifest.Mixing.Floor) {
-			o.advise(inviteVoters)
-		} else {
-			o.advise(lookAtRuns)
-		}
+	if listed.Municipal() {
+		o.hearHours(m, before)
+		problems = append(problems, o.judgeLine(m, now)...)
 	}
 	if o.awaitedHolders() != nil {
 		problems = slices.Insert(problems, 0, "it waits for its holders")
@@ -110,11 +119,33 @@ func (s *Snapshot) judge(office int) Office {
 	case !led:
 		o.Health, o.Down, problems = Down, 1, slices.Insert(problems, 0, "it has no leader")
 		o.advise(joinPeers)
+	case !keyed:
+		o.Health, o.Down, problems = Down, 1, slices.Insert(problems, 0, "it has no keys for its ballots yet")
+		o.advise(reachHolders)
 	case len(problems) > 0:
 		o.Health, o.Warnings = Warning, 1
 	}
 	o.Problem = strings.Join(problems, "; ")
 	return o
+}
+
+// judgeLine returns what is wrong with a municipal office's line of voters.
+func (o *Office) judgeLine(m *federation.Manifest, now time.Time) (problems []string) {
+	var lastCall time.Time
+	if o.Stranded, lastCall = o.stranded(m, now); o.Stranded > 0 {
+		o.advise(saveStranded)
+		return []string{fmt.Sprintf("it is about to strand %s: a batch needs %d, and too few are coming before last call on %s",
+			figure.CountOf(o.Stranded, "voter"), m.Mixing.Floor, figure.Moment(lastCall.Local()))}
+	}
+	if !o.waitsTooLong(m.Mixing) {
+		return nil
+	}
+	if o.Queue < uint64(m.Mixing.Floor) {
+		o.advise(inviteVoters)
+	} else {
+		o.advise(lookAtRuns)
+	}
+	return []string{fmt.Sprintf("a voter has waited %v in a queue of %d", o.OldestWait, o.Queue)}
 }
 
 // waitsTooLong excuses voters who keep a page open for a gathering, unless they
@@ -150,7 +181,7 @@ func (a *answer) problem() (problem, advice string) {
 	case a.Err != nil:
 		return "does not answer", startReplica
 	case a.Alarm != "":
-		return fmt.Sprintf("raises an alarm: %.500q", a.Alarm), heedAlarm
+		return fmt.Sprintf("raises an alarm: %.500q", a.Alarm), fmt.Sprintf("Its alarm says %.500q.", a.Alarm)
 	case !a.Ready:
 		return fmt.Sprintf("is not ready: %.500q", a.Waiting), readReplica
 	case ahead > api.MaxSkew:
@@ -168,4 +199,6 @@ func (a *answer) busy() bool {
 	return errors.Is(a.Err, api.ErrBusy) || errors.Is(a.Err, api.ErrNotReady)
 }
 
-func (a *answer) cutOffFromRelays() bool { return a.noRelay && a.noRelayBefore }
+func (a *answer) cutOffFromRelays() bool { return a.noRelay() && a.noRelayBefore }
+
+func (a *answer) noRelay() bool { return a.Relays.Total > 0 && a.Relays.Reachable == 0 }

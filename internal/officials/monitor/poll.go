@@ -15,6 +15,7 @@ import (
 
 	"referendum/api"
 	"referendum/federation"
+	"referendum/internal/base/fan"
 	"referendum/internal/base/pause"
 	"referendum/record"
 )
@@ -40,7 +41,6 @@ type Snapshot struct {
 	At       time.Time
 	Took     time.Duration
 
-	answers [][]answer // by office and replica
 	offices []Office
 	ends    map[part]end
 }
@@ -49,7 +49,7 @@ type answer struct {
 	api.Reading
 	// A replica tries its relays when it is asked how it is, and knows by the
 	// next time. So it is cut off from them only if it says so twice.
-	noRelay, noRelayBefore bool
+	noRelayBefore bool
 }
 
 // Poll asks every replica at or beneath an office once. The round before, which
@@ -57,19 +57,18 @@ type answer struct {
 // fails only if ctx ends.
 func Poll(ctx context.Context, source Source, root int, before *Snapshot) (*Snapshot, error) {
 	m := source.Manifest()
-	s := &Snapshot{Manifest: m, Root: root, At: time.Now(), answers: make([][]answer, len(m.Offices))}
+	s := &Snapshot{Manifest: m, Root: root, At: time.Now()}
+	answers := make([][]answer, len(m.Offices))
 	var group errgroup.Group
 	group.SetLimit(askAtOnce)
 	for office := range m.Offices {
 		if !m.Covers(root, office) {
 			continue
 		}
-		s.answers[office] = make([]answer, len(m.Offices[office].Replicas))
-		for i := range s.answers[office] {
+		answers[office] = make([]answer, len(m.Offices[office].Replicas))
+		for i := range answers[office] {
 			group.Go(func() error {
-				a := ask(ctx, source, federation.ReplicaID{Office: office, Replica: i})
-				a.noRelayBefore = before != nil && before.answers[office][i].noRelay
-				s.answers[office][i] = a
+				answers[office][i].Reading = ask(ctx, source, office, i)
 				return ctx.Err()
 			})
 		}
@@ -79,6 +78,15 @@ func Poll(ctx context.Context, source Source, root int, before *Snapshot) (*Snap
 		return nil, err
 	}
 	s.Took, s.offices = time.Since(s.At), make([]Office, len(m.Offices))
+	for office := range m.Offices {
+		var was *Office
+		if before != nil {
+			was = &before.offices[office]
+		}
+		if answers[office] != nil {
+			s.offices[office] = judge(m, office, answers[office], was, s.At)
+		}
+	}
 	s.sum(root)
 	for _, o := range s.under(root) {
 		s.hearSeals(o)
@@ -87,9 +95,27 @@ func Poll(ctx context.Context, source Source, root int, before *Snapshot) (*Snap
 	return s, nil
 }
 
-func ask(ctx context.Context, source Source, id federation.ReplicaID) answer {
-	r := api.Ask(source.Status).Read(ctx, id, askTimeout)
-	return answer{Reading: r, noRelay: r.Relays.Total > 0 && r.Relays.Reachable == 0}
+func ask(ctx context.Context, source Source, office, replica int) api.Reading {
+	return api.Ask(source.Status).Read(ctx, federation.ReplicaID{Office: office, Replica: replica}, askTimeout)
+}
+
+// Glance judges one office for a reader who is waiting. It waits for no more
+// replicas once a majority is at work, so it tells only Down from the rest. The
+// glance before may be nil.
+func Glance(ctx context.Context, source Source, office int, before *Office) *Office {
+	m := source.Manifest()
+	listed := &m.Offices[office]
+	answers := slices.Repeat([]answer{{Reading: api.Reading{Err: api.ErrUnreachable}}}, len(listed.Replicas))
+	var o Office
+	for a := range fan.Once(ctx, len(answers), func(ctx context.Context, replica int) (api.Reading, error) {
+		return ask(ctx, source, office, replica), nil
+	}) {
+		answers[a.From].Reading = a.Value
+		if o = judge(m, office, answers, before, time.Now()); o.Health != Down && o.Ready >= uint64(listed.Majority()) {
+			break
+		}
+	}
+	return &o
 }
 
 // Once is Poll for whoever looks only once. If a replica says that it reaches no
@@ -97,7 +123,9 @@ func ask(ctx context.Context, source Source, id federation.ReplicaID) answer {
 func Once(ctx context.Context, source Source, root int) (*Snapshot, error) {
 	const tryRelays = time.Second
 	s, err := Poll(ctx, source, root, nil)
-	if err != nil || !slices.ContainsFunc(slices.Concat(s.answers...), func(a answer) bool { return a.noRelay }) {
+	if err != nil || !slices.ContainsFunc(s.offices, func(o Office) bool {
+		return slices.ContainsFunc(o.answers, func(a answer) bool { return a.noRelay() })
+	}) {
 		return s, err
 	}
 	if err := pause.For(ctx, tryRelays); err != nil {

@@ -57,10 +57,10 @@ func (v *View) writeTrouble(w io.Writer) {
 		}
 	}
 	fmt.Fprintln(w, "\nWhat to do next:")
-	if len(v.Steps) == 0 {
+	if len(v.Steps.Items) == 0 {
 		fmt.Fprintln(w, "  Nothing needs to be done.")
 	}
-	for _, step := range v.Steps {
+	v.Steps.Print(w, func(step Step) string {
 		var ids []string
 		for _, o := range step.For.Items {
 			ids = append(ids, o.ID)
@@ -68,6 +68,6 @@ func (v *View) writeTrouble(w io.Writer) {
 		if step.For.More > 0 {
 			ids = append(ids, fmt.Sprintf("and %d more", step.For.More))
 		}
-		fmt.Fprintf(w, "  %s: %s\n", strings.Join(ids, ", "), step.Do)
-	}
+		return strings.Join(ids, ", ") + ": " + step.Do
+	})
 }

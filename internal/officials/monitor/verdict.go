@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"referendum/api"
-	"referendum/federation"
 	"referendum/internal/base/figure"
 )
 
@@ -14,58 +13,104 @@ import (
 type Verdict struct {
 	Headline string
 	Lines    []figure.Sentence
-	Alarm    bool // voters or a total are held up
+	Alarm    bool // voters or a total are held up, or about to be
+}
+
+// A census sorts the municipal offices of a view by their own hours.
+type census struct {
+	open, pending crowd
+	usual         bool      // some office is open by the manifest's hours
+	lastClose     time.Time // of the open offices
+	unsure        uint64    // offices that are silent past their close, and may have been extended
+}
+
+// A crowd is the offices that wait for the same kind of moment: a close, or an opening.
+type crowd struct {
+	offices, down uint64
+	voters        uint64 // of those that are down
+	next          time.Time
+}
+
+func (c *crowd) add(o *Office, electorate uint64, moments []time.Time) {
+	if len(moments) == 0 {
+		return
+	}
+	if c.offices++; o.Health == Down {
+		c.down, c.voters = c.down+1, c.voters+electorate
+	}
+	if next := slices.MinFunc(moments, time.Time.Compare); c.next.IsZero() || next.Before(c.next) {
+		c.next = next
+	}
+}
+
+func (s *Snapshot) census(all []*Office) (c census) {
+	for _, o := range all {
+		var closes, opens []time.Time
+		unsure := false
+		for referendum, h := range o.Hours {
+			switch q := &s.Manifest.Referenda[referendum]; {
+			case s.At.Before(q.Opens):
+				opens = append(opens, q.Opens)
+			case s.At.Before(q.Closes):
+				closes, c.usual = append(closes, h.Closes), true
+			case h.Closed || s.settled(part{referendum, o.Index}):
+			case s.At.Before(h.Closes):
+				closes = append(closes, h.Closes)
+			case !h.Heard:
+				unsure = true
+			}
+		}
+		electorate := s.Manifest.Offices[o.Index].Electorate
+		c.open.add(o, electorate, closes)
+		c.pending.add(o, electorate, opens)
+		c.lastClose = slices.MaxFunc(append(closes, c.lastClose), time.Time.Compare)
+		if unsure {
+			c.unsure++
+		}
+	}
+	return c
 }
 
 func (s *Snapshot) verdict(v *View) Verdict {
-	all := s.under(v.Index)
-	if !slices.ContainsFunc(s.under(s.Root), func(o *Office) bool { return o.heard }) && len(s.ends) == 0 {
-		return s.unheard(all)
-	}
-	var open, pending []int
-	for _, referendum := range s.referendaAround(v.Index) {
-		if q := &s.Manifest.Referenda[referendum]; s.At.Before(q.Opens) {
-			pending = append(pending, referendum)
-		} else if s.At.Before(q.Closes) {
-			open = append(open, referendum)
-		}
-	}
+	c := s.census(v.all)
+	var verdict Verdict
 	switch {
-	case len(open) > 0:
-		return s.whileOpen(all, open)
-	case len(pending) > 0:
-		return s.beforeOpening(all, pending)
+	case !slices.ContainsFunc(s.under(s.Root), func(o *Office) bool { return o.heard }) && len(s.ends) == 0:
+		verdict = unheard(v.all)
+		if c.open.offices > 0 && !c.usual {
+			verdict.Lines = append(verdict.Lines, c.extension())
+		}
+		return verdict
 	case len(v.Referenda) == 0:
 		return Verdict{Headline: "No referendum is held here"}
-	}
-	if n, last := s.extended(all); n > 0 {
-		return Verdict{Headline: "Voting goes on only where it was extended", Lines: []figure.Sentence{
-			{Words: "It was extended at " + figure.CountOf(n, "municipal office") + ". The last close is on", At: last},
+	case c.open.offices > 0:
+		verdict = c.whileOpen()
+	case c.pending.offices > 0:
+		verdict = Verdict{Headline: "Voting has not opened yet", Alarm: c.pending.down > 0, Lines: []figure.Sentence{
+			{Words: "It opens on", At: c.pending.next},
+			figure.Say("Municipal offices that are ready for it: %s of %s", figure.Count(c.pending.offices-c.pending.down), figure.Count(c.pending.offices)),
 		}}
+	case c.unsure > 0:
+		verdict = Verdict{Headline: "It is not known whether voting has closed", Lines: s.afterClose(v).Lines}
+	default:
+		verdict = s.afterClose(v)
 	}
-	return afterClose(v)
+	if c.unsure > 0 {
+		verdict.warn("%s cannot say whether voting was extended there", figure.CountOf(c.unsure, "municipal office"))
+	}
+	if v.Stranded > 0 {
+		verdict.warn("%s in line will be stranded unless more come", figure.CountOf(v.Stranded, "voter"))
+	}
+	return verdict
 }
 
-// extended counts the offices whose own closing time is still to come, and returns the last such time.
-func (s *Snapshot) extended(all []*Office) (offices uint64, last time.Time) {
-	for _, o := range all {
-		if o.status == nil || len(o.status.Referenda) == 0 {
-			continue
-		}
-		closes := slices.MaxFunc(o.status.Referenda, func(a, b api.ReferendumStatus) int { return a.Closes.Compare(b.Closes) }).Closes
-		if closes.After(s.At) {
-			offices++
-		}
-		if closes.After(last) {
-			last = closes
-		}
-	}
-	return offices, last
+func (v *Verdict) warn(format string, args ...any) {
+	v.Alarm, v.Lines = true, append(v.Lines, figure.Say(format, args...))
 }
 
-func (s *Snapshot) unheard(all []*Office) Verdict {
+func unheard(all []*Office) Verdict {
 	for _, o := range all {
-		if slices.ContainsFunc(s.answers[o.Index], func(a answer) bool { return errors.Is(a.Err, api.ErrOtherVote) }) {
+		if slices.ContainsFunc(o.answers, func(a answer) bool { return errors.Is(a.Err, api.ErrOtherVote) }) {
 			return Verdict{Headline: "The servers run another vote", Alarm: true}
 		}
 	}
@@ -74,66 +119,58 @@ func (s *Snapshot) unheard(all []*Office) Verdict {
 	}}
 }
 
-// stopped counts the municipal offices that hold any of the referenda, and
-// those of them that cannot take a vote, with their voters.
-func (s *Snapshot) stopped(all []*Office, referenda []int) (offices, stopped, voters uint64) {
-	for _, o := range all {
-		if listed := &s.Manifest.Offices[o.Index]; listed.Municipal() && slices.ContainsFunc(referenda, listed.Holds) {
-			if offices++; o.Health == Down {
-				stopped, voters = stopped+1, voters+listed.Electorate
-			}
-		}
-	}
-	return offices, stopped, voters
+func (c *census) extension() figure.Sentence {
+	return figure.Sentence{Words: "It was extended at " + figure.CountOf(c.open.offices, "municipal office") + ". The last close is on", At: c.lastClose}
 }
 
-func (s *Snapshot) earliest(referenda []int, of func(*federation.Referendum) time.Time) time.Time {
-	times := make([]time.Time, len(referenda))
-	for i, referendum := range referenda {
-		times[i] = of(&s.Manifest.Referenda[referendum])
+func (c *census) whileOpen() Verdict {
+	closes := figure.Sentence{Words: "The next close is on", At: c.open.next}
+	if !c.usual {
+		closes = c.extension()
 	}
-	return slices.MinFunc(times, time.Time.Compare)
-}
-
-func (s *Snapshot) whileOpen(all []*Office, open []int) Verdict {
-	closes := figure.Sentence{Words: "The next close is on", At: s.earliest(open, func(q *federation.Referendum) time.Time { return q.Closes })}
-	offices, stopped, voters := s.stopped(all, open)
-	cannot := figure.Say("%s cannot vote just now", figure.CountOf(voters, "eligible voter"))
-	switch stopped {
-	case 0:
-		return Verdict{Headline: "Voting goes on", Lines: []figure.Sentence{figure.Say("Every municipal office here takes votes"), closes}}
-	case offices:
-		return Verdict{Headline: "Voting has stopped", Lines: []figure.Sentence{cannot, closes}, Alarm: true}
-	}
-	return Verdict{
-		Headline: "Voting has stopped at " + figure.Count(stopped) + " of " + figure.CountOf(offices, "municipal office"),
-		Lines:    []figure.Sentence{cannot, figure.Say("Voting goes on everywhere else"), closes}, Alarm: true,
-	}
-}
-
-func (s *Snapshot) beforeOpening(all []*Office, pending []int) Verdict {
-	offices, stopped, _ := s.stopped(all, pending)
-	return Verdict{Headline: "Voting has not opened yet", Alarm: stopped > 0, Lines: []figure.Sentence{
-		{Words: "It opens on", At: s.earliest(pending, func(q *federation.Referendum) time.Time { return q.Opens })},
-		figure.Say("Municipal offices that are ready for it: %s of %s", figure.Count(offices-stopped), figure.Count(offices)),
-	}}
-}
-
-func afterClose(v *View) Verdict {
-	anyIs := func(is func(Progress) bool) bool { return slices.ContainsFunc(v.Referenda, is) }
+	cannot := figure.Say("%s cannot vote just now", figure.CountOf(c.open.voters, "eligible voter"))
 	switch {
-	case anyIs(func(p Progress) bool { return len(p.Waits.Items) > 0 }):
+	case c.open.down == c.open.offices:
+		return Verdict{Headline: "Voting has stopped", Lines: []figure.Sentence{cannot, closes}, Alarm: true}
+	case c.open.down > 0:
+		return Verdict{
+			Headline: "Voting has stopped at " + figure.Count(c.open.down) + " of " + figure.CountOf(c.open.offices, "municipal office"),
+			Lines:    []figure.Sentence{cannot, figure.Say("Voting goes on at the others"), closes}, Alarm: true,
+		}
+	case !c.usual:
+		return Verdict{Headline: "Voting goes on only where it was extended", Lines: []figure.Sentence{closes}}
+	}
+	return Verdict{Headline: "Voting goes on", Lines: []figure.Sentence{figure.Say("Every municipal office here takes votes"), closes}}
+}
+
+func (s *Snapshot) afterClose(v *View) Verdict {
+	if slices.ContainsFunc(v.Referenda, func(p Progress) bool { return len(p.Waits.Items) > 0 }) {
 		verdict := Verdict{Headline: "Voting has closed, and a total is not out yet", Alarm: v.Down > 0}
 		if v.Queue > 0 {
 			verdict.Lines = []figure.Sentence{figure.Say("The offices are still serving %s in line", figure.CountOf(v.Queue, "voter"))}
 		}
 		return verdict
-	case anyIs(func(p Progress) bool { return !p.settled }):
-		return Verdict{Headline: "Voting has closed", Alarm: true, Lines: []figure.Sentence{
-			figure.Say("An office that adds up a total is down, so it is not known whether that total is out"),
-		}}
-	case anyIs(func(p Progress) bool { return p.Phase != string(api.Sealed) }):
-		return Verdict{Headline: "Voting has closed, and no total waits for this office"}
 	}
-	return Verdict{Headline: "Voting has closed, and every total is out"}
+	if i := slices.IndexFunc(v.Referenda, func(p Progress) bool { return !p.settled }); i >= 0 {
+		return Verdict{Headline: "Voting has closed", Alarm: true, Lines: []figure.Sentence{
+			figure.Say("%s does not say how it stands, so it is not known whether its count is out", v.Referenda[i].Office.Name),
+		}}
+	}
+	verdict := Verdict{Headline: "Voting has closed, and every total is out"}
+	for _, p := range v.Referenda {
+		district := s.Manifest.Referenda[p.referendum].District
+		if _, out := s.ends[part{p.referendum, district}]; out {
+			continue
+		}
+		how := "is not out yet"
+		if !s.Manifest.Covers(s.Root, district) || s.offices[district].status == nil {
+			how = "may not be out: this monitor has not heard from there"
+		}
+		verdict.Headline = "Voting has closed, and the counts here are out"
+		verdict.Lines = append(verdict.Lines, figure.Say("The total of %s at %s %s", p.ID, s.Manifest.Offices[district].FullName(), how))
+	}
+	if slices.ContainsFunc(v.Referenda, func(p Progress) bool { return p.Phase != string(api.Sealed) }) {
+		verdict.Headline = "Voting has closed, and no total waits for this office"
+	}
+	return verdict
 }

@@ -17,12 +17,15 @@ type View struct {
 	At        time.Time
 	Took      time.Duration
 	Verdict   Verdict
-	Steps     []Step // what to do next
+	Steps     figure.List[Step] // what to do next
 	Failures  figure.List[Failure]
 	Own       []Replica // this office's replicas
 	Children  []Child
 	Attention figure.List[*Office] // at any depth, the worst first
 	Referenda []Progress
+
+	manifest [32]byte
+	all      []*Office // this office and its descendants
 }
 
 // A Replica is one process.
@@ -51,7 +54,8 @@ type Progress struct {
 	Unheard            uint64              // municipal offices that the figures lack
 	Waits              figure.List[Holdup] // after the close
 
-	settled bool // no total waits for this part
+	referendum int
+	settled    bool // no total waits for this part
 }
 
 // A Holdup is an office that a total waits for, and that itself waits for nobody.
@@ -75,8 +79,8 @@ func (p Progress) Turnout() string {
 // View returns the view from an office that the snapshot covers.
 func (s *Snapshot) View(office int) *View {
 	m := s.Manifest
-	v := &View{Office: &s.offices[office], At: s.At, Took: s.Took}
-	for i := range s.answers[office] {
+	v := &View{Office: &s.offices[office], At: s.At, Took: s.Took, manifest: m.Hash, all: s.under(office)}
+	for i := range v.answers {
 		v.Own = append(v.Own, s.replica(federation.ReplicaID{Office: office, Replica: i}))
 	}
 	referenda := s.referendaAround(office)
@@ -98,13 +102,13 @@ func (s *Snapshot) View(office int) *View {
 	slices.SortStableFunc(troubled, func(a, b *Office) int {
 		return cmp.Or(cmp.Compare(b.Health, a.Health), cmp.Compare(m.Offices[b.Index].Electorate, m.Offices[a.Index].Electorate))
 	})
-	v.Attention, v.Steps, v.Failures = figure.FirstOf(troubled), steps(troubled), figure.FirstOf(s.failuresAround(office))
+	v.Attention, v.Steps, v.Failures = figure.FirstOf(troubled), figure.FirstOf(steps(troubled)), figure.FirstOf(s.failuresAround(office))
 	v.Verdict = s.verdict(v)
 	return v
 }
 
 func (s *Snapshot) replica(id federation.ReplicaID) Replica {
-	a := &s.answers[id.Office][id.Replica]
+	a := &s.offices[id.Office].answers[id.Replica]
 	r := Replica{Name: s.Manifest.ReplicaName(id), Address: s.Manifest.Replica(id).Address}
 	r.Problem, _ = a.problem()
 	if a.Err != nil {
@@ -139,7 +143,7 @@ func (s *Snapshot) referendaAround(office int) (referenda []int) {
 
 func (s *Snapshot) progress(referendum, office int) Progress {
 	m, q := s.Manifest, &s.Manifest.Referenda[referendum]
-	p := Progress{ID: q.ID, Office: &s.offices[office], Phase: "not known", Electorate: m.Offices[office].Electorate}
+	p := Progress{ID: q.ID, referendum: referendum, Office: &s.offices[office], Phase: "not known", Electorate: m.Offices[office].Electorate}
 	for _, o := range s.under(office) {
 		if !m.Offices[o.Index].Municipal() {
 			continue
@@ -183,8 +187,12 @@ func (s *Snapshot) holdups(p part) (found []Holdup) {
 		return []Holdup{{o, "cannot count, since another closing of its own is recorded at " + s.holders(p.office, r.OtherClosing)}}
 	case r != nil && r.Holders != nil:
 		return []Holdup{{o, "has closed, and waits for its holders " + s.holders(p.office, r.Holders)}}
-	case o.Health == Down || r == nil:
+	case o.Health == Down && o.Hours[p.referendum].Closes.After(s.At):
+		return []Holdup{{o, "is down, and was extended until " + figure.Moment(o.Hours[p.referendum].Closes.Local())}}
+	case o.Health == Down:
 		return []Holdup{{o, "is down"}}
+	case r == nil:
+		return []Holdup{{o, "does not say how it stands"}}
 	}
 	for _, child := range s.Manifest.Offices[p.office].Children {
 		if slices.Contains(r.WaitsFor, s.offices[child].ID) {

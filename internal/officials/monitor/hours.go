@@ -1,0 +1,62 @@
+package monitor
+
+import (
+	"time"
+
+	"referendum/api"
+	"referendum/federation"
+)
+
+// Hours are what a municipal office last said of the close of one referendum.
+// They outlast its silence, since an extension is never taken back.
+type Hours struct {
+	Closes time.Time // the manifest's, unless it named a later time
+	Closed bool      // it has said that it takes no more ballots
+	Heard  bool      // in this round, from a ready replica
+}
+
+// hearHours goes by the ready replicas. Without one, it adds what the others
+// say to what was known, since one that is catching up may lack an extension.
+func (o *Office) hearHours(m *federation.Manifest, before *Office) {
+	o.Hours = make(map[int]Hours)
+	for _, referendum := range m.Offices[o.Index].Referenda {
+		q := &m.Referenda[referendum]
+		h := Hours{Closes: q.Closes, Heard: o.status != nil}
+		if before != nil && !h.Heard {
+			h = before.Hours[referendum]
+			h.Heard = false
+		}
+		for i := range o.answers {
+			if r := o.answers[i].Referendum(q.ID); r != nil {
+				if r.Closes.After(h.Closes) {
+					h.Closes = r.Closes
+				}
+				h.Closed = h.Closed || r.Phase == api.Closed || r.Phase == api.Sealed
+			}
+		}
+		o.Hours[referendum] = h
+	}
+}
+
+// stranded returns how many voters are in a line that will not reach the floor
+// by a last call, and that last call. It takes voters to go on coming as they have
+// since the first in line came. A wait shorter than the patience says too little.
+func (o *Office) stranded(m *federation.Manifest, now time.Time) (voters uint64, lastCall time.Time) {
+	listed, floor := &m.Offices[o.Index], uint64(m.Mixing.Floor)
+	if o.Queue == 0 || o.Queue >= floor || o.OldestWait < max(m.Mixing.Patience, time.Second) {
+		return 0, lastCall
+	}
+	for _, referendum := range listed.Referenda {
+		q, h := &m.Referenda[referendum], o.Hours[referendum]
+		r, call := o.status.Referendum(q.ID), h.Closes.Add(-m.Mixing.LastCall)
+		if r == nil || h.Closed || now.Before(q.Opens) || !now.Before(h.Closes) {
+			continue
+		}
+		expected := float64(o.Queue) * (1 + max(call.Sub(now), 0).Seconds()/o.OldestWait.Seconds())
+		tooFew := expected < float64(floor) || r.TokensIssued+floor > listed.Electorate
+		if tooFew && (voters == 0 || call.Before(lastCall)) {
+			voters, lastCall = o.Queue, call
+		}
+	}
+	return voters, lastCall
+}
