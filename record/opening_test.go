@@ -75,15 +75,18 @@ func TestAWarrantNeedsAMajorityOfTheHolders(t *testing.T) {
 	keys := recordtest.KeySet(held, 0)
 	sound, other := recordtest.Warrant(held, keys, closingOf(keys, 0, 1)), recordtest.Warrant(held, keys, closingOf(keys, 0))
 	hash, records := sound.Closing.Hash(held.Manifest), sound.Records
+	firstAnd := func(second federation.Statement) []federation.Statement {
+		return []federation.Statement{records[0], second}
+	}
 	for name, change := range map[string]func(*record.Warrant){
 		"one record":             func(w *record.Warrant) { w.Records = records[:1] },
-		"one record twice":       func(w *record.Warrant) { w.Records = append(records[:1:1], records[0]) },
-		"one of another closing": func(w *record.Warrant) { w.Records = append(records[:1:1], other.Records[1]) },
+		"one record twice":       func(w *record.Warrant) { w.Records = firstAnd(records[0]) },
+		"one of another closing": func(w *record.Warrant) { w.Records = firstAnd(other.Records[1]) },
 		"one of no holder": func(w *record.Warrant) {
-			w.Records = append(records[:1:1], held.Majority(4, record.PurposeRecord, hash[:]))
+			w.Records = firstAnd(held.Majority(4, record.PurposeRecord, hash[:]))
 		},
 		"one of a single replica": func(w *record.Warrant) {
-			w.Records = append(records[:1:1], held.Signer(2, 0).Statement(record.PurposeRecord, hash[:]))
+			w.Records = firstAnd(held.Signer(2, 0).Statement(record.PurposeRecord, hash[:]))
 		},
 		"a record as a recovery":   func(w *record.Warrant) { w.Records, w.Recovered = records[:1], true },
 		"a recovery with no word":  func(w *record.Warrant) { w.Records, w.Recovered = nil, true },
