@@ -149,10 +149,7 @@ func readCancellation(p *textParser) (*Order, error) {
 
 func readExtension(p *textParser) (*Order, error) {
 	referendum, office := p.heading(extensionLabel)
-	closes, err := time.Parse(time.RFC3339, p.key("closes").word())
-	if err != nil {
-		p.fail("bad time")
-	}
+	closes := p.key("closes").time()
 	reason := p.key("reason").until("\n")
 	if p.err != nil {
 		return nil, p.err

@@ -31,7 +31,7 @@ func (s *Seal) checkClose(municipal, says bool) error {
 func (p *textParser) time() time.Time {
 	at, err := time.Parse(time.RFC3339, p.word())
 	if err != nil {
-		p.fail("not a time")
+		p.fail("bad time")
 	}
-	return at.UTC()
+	return at
 }

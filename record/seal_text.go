@@ -123,7 +123,7 @@ func readSeal(p *textParser) *Seal {
 	for p.more() {
 		switch p.word() {
 		case "closed":
-			s.Closed = p.time()
+			s.Closed = p.time().UTC()
 		case "closing":
 			s.Closing = p.hash()
 		case "sealed":
