@@ -7,6 +7,7 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 
+	"referendum/internal/base/bulk"
 	"referendum/wire"
 )
 
@@ -19,8 +20,9 @@ type Commitment = [32]byte
 // generators holds as many as have been asked for. A phone pays for each.
 var generators struct {
 	sync.Mutex
-	points   []*curve.RistrettoPoint
-	expanded []*curve.ExpandedRistrettoPoint
+	points []*curve.RistrettoPoint
+	list   bulk.List // of the first so many
+	listed int
 }
 
 func basis(count int) []*curve.RistrettoPoint {
@@ -34,45 +36,44 @@ func basis(count int) []*curve.RistrettoPoint {
 	return generators.points[:count]
 }
 
-func expandedBasis(count int) []*curve.ExpandedRistrettoPoint {
+func basisList(count int) bulk.List {
 	points := basis(count)
 	generators.Lock()
 	defer generators.Unlock()
-	for k := len(generators.expanded); k < count; k++ {
-		generators.expanded = append(generators.expanded, curve.NewExpandedRistrettoPoint(points[k]))
+	if generators.listed < count {
+		generators.list, generators.listed = bulk.ListOf(points...), count
 	}
-	return generators.expanded[:count]
-}
-
-func (v wholes) scalars() []*scalar.Scalar {
-	values, pointers := make([]scalar.Scalar, len(v)), make([]*scalar.Scalar, len(v))
-	for i := range v {
-		v[i].setScalar(&values[i])
-		pointers[i] = &values[i]
-	}
-	return pointers
+	return generators.list
 }
 
 // commitSecret returns the part of a commitment that entries from first to end make.
 // Its time does not depend on their values.
 func (s slip) commitSecret(first, end int) *curve.RistrettoPoint {
-	return new(curve.RistrettoPoint).MultiscalarMul(wholes(s[first:end]).scalars(), basis(end)[first:])
+	scalars := make([]*scalar.Scalar, end-first)
+	for i := range scalars {
+		scalars[i], _ = scalar.NewFromBits(new(s[first+i].scalar())[:]) // it fails only for another length
+	}
+	return new(curve.RistrettoPoint).MultiscalarMul(scalars, basis(end)[first:])
 }
 
-// commitPublic is commitSecret for entries that need no hiding, and five times as quick.
-func (s slip) commitPublic(first, end int) *curve.RistrettoPoint {
-	return new(curve.RistrettoPoint).ExpandedMultiscalarMulVartime(wholes(s[first:end]).scalars(), expandedBasis(end)[first:], nil, nil)
+// commitPublic returns the commitment to a slip that needs no hiding, many times as quickly.
+func (s slip) commitPublic() Commitment {
+	terms := make([]bulk.Term, len(s))
+	for k := range s {
+		terms[k] = bulk.Term{At: k, Scalar: s[k].scalar()}
+	}
+	return basisList(len(s)).Combine(terms)
 }
 
 // opens reports whether s is the sum of the slips in some commitments.
 func (s slip) opens(commitments ...Commitment) bool {
-	var total, point curve.RistrettoPoint
-	total.Identity()
-	for i := range commitments {
-		if _, err := point.SetCompressed((*curve.CompressedRistretto)(&commitments[i])); err != nil {
-			return false
-		}
-		total.Add(&total, &point)
+	if len(commitments) == 1 {
+		return s.commitPublic() == commitments[0] // a point has one encoding
 	}
-	return s.commitPublic(0, len(s)).Equal(&total) == 1
+	points, bad := bulk.Decode(commitments)
+	all := make([]int, len(commitments))
+	for i := range all {
+		all[i] = i
+	}
+	return bad == nil && s.commitPublic() == points.Sums(all)[0]
 }

@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	"referendum/federation"
-	"referendum/sig"
 	"referendum/wire"
 )
 
@@ -31,16 +30,18 @@ func checkEvidence(m *federation.Manifest, r *wire.Reader) (*evidence, error) {
 		return nil, fmt.Errorf("reading evidence: %w", err)
 	}
 	e := &evidence{newTable(m, roster), newKeyring(roster.Pads)}
-	e.readParts(r, func(place int, p *part) {
+	e.readParts(r, func(_ int, p *part) {
 		p.vector = r.Take(VectorSize(m, e.Lanes))
 		r.Fill(p.depositHash[:])
 		p.opening = readOpening(r, p.lanes)
 		p.contents = p.opening.contents(e.run)
 		p.hash(e.run)
-		if e.pads.opened[place] = new(sig.NewExchange(p.opening.pad)); e.pads.opened[place].Public != roster.Pads[place] {
+	})
+	if r.Err() == nil {
+		for place := range e.pads.openAll(e.members, e.parts).All() {
 			r.Fail("the pad secret of place %d is not that of its key", place)
 		}
-	})
+	}
 	if err := r.Done(); err != nil {
 		return nil, fmt.Errorf("reading evidence: %w", err)
 	}

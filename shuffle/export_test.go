@@ -54,8 +54,7 @@ func (s *Stake) AddToEntry(at int, b []byte) { s.slip[at] = s.slip[at].add(whole
 
 // Recommit makes the stake's commitment that of its slip, whatever that holds.
 func (s *Stake) Recommit() {
-	encoded, _ := s.slip.commitPublic(0, len(s.slip)).MarshalBinary()
-	s.commitment = Commitment(encoded)
+	s.commitment = s.slip.commitPublic()
 }
 
 // SetCommitment replaces the stake's commitment.

@@ -99,8 +99,12 @@ func (m *Member) Answer(invitation []byte, wanted federation.Lanes) ([]byte, Sea
 
 // addPads is most of what a voter computes while its batch waits.
 func (m *Member) addPads(v *vector, roster *Roster, place int) {
+	var others []int
+	var keys []sig.ExchangeKey // a roster holds no weak one
 	for _, other := range neighbours(place, roster.Size) {
-		agreed, _ := m.config.Memo.Agree(&m.pad, roster.Pads[other]) // a roster holds no weak key
-		v.addPad(roster.Run, place, other, agreed)
+		others, keys = append(others, other), append(keys, roster.Pads[other])
+	}
+	for i, agreed := range m.config.Memo.AgreeAll(&m.pad, keys) {
+		v.addPad(roster.Run, place, others[i], agreed)
 	}
 }

@@ -104,33 +104,40 @@ func (x *Mix) Reply(signer *federation.Signer, secret *RunSecret) (Reply, error)
 	return Reply{Mixed: slices.Concat(sums, signature[:], mixed)}, nil
 }
 
-// openDeposits returns the members' pad keys by place, and their envelopes by lane.
-func (x *Mix) openDeposits(key *sig.Exchange) (pads []*sig.Exchange, envelopes [federation.MaxLanes][]Envelope, spoilt Places) {
-	pads, spoilt.size = make([]*sig.Exchange, x.Size), x.Size
-	for place := range x.members.All() {
-		p := &x.parts[place]
-		plain, ok := key.Open(depositContext(x.run, place), p.deposit)
+// openDeposits returns the members' pad keys, and their envelopes by lane.
+func (x *Mix) openDeposits(key *sig.Exchange) (pads keyring, envelopes [federation.MaxLanes][]Envelope, spoilt Places) {
+	places := slices.Collect(x.members.All())
+	sealed := make([][]byte, len(places))
+	for i, place := range places {
+		sealed[i] = x.parts[place].deposit
+	}
+	spoilt.size = x.Size
+	for i, cipher := range key.CiphersOf(sealed) {
+		place, p := places[i], &x.parts[places[i]]
+		plain, ok := cipher.Open(depositContext(x.run, place), p.deposit)
 		if !ok {
 			spoilt.add(place)
 			continue
 		}
 		d := parseDeposit(x.manifest, x.office, p.lanes, plain)
-		p.opening, pads[place] = d.opening, new(sig.NewExchange(d.pad))
-		if pads[place].Public != x.padKeys[place] || d.contents(x.run) != p.contents {
+		if p.opening = d.opening; d.contents(x.run) != p.contents {
 			spoilt.add(place)
 		}
 		for i, lane := range slices.Collect(p.lanes.All()) {
 			envelopes[lane] = append(envelopes[lane], d.envelopes[i])
 		}
 	}
+	pads = newKeyring(x.padKeys)
+	for place := range pads.openAll(x.members.without(spoilt), x.parts).All() {
+		spoilt.add(place)
+	}
 	return pads, envelopes, spoilt
 }
 
 // unpad returns the sum without the pads that members share with other places.
-func (x *Mix) unpad(pads []*sig.Exchange) *vector {
-	total, keys := newVector(x.manifest, x.Lanes), newKeyring(x.padKeys)
+func (x *Mix) unpad(keys keyring) *vector {
+	total := newVector(x.manifest, x.Lanes)
 	total.addBytes(x.sum)
-	keys.opened = pads
 	for gone := range x.members.others().All() {
 		keys.agreeWithUnopened(gone)
 		for _, member := range x.members.near(gone) {

@@ -47,24 +47,18 @@ const stepLength = 24
 
 // Step does a little of the work that waits for no choice, and reports whether any is left.
 func (s *Stake) Step() bool {
-	first, end := s.done, len(s.slip)
+	if s.memo != nil {
+		return false // Enclose commits to all at once
+	}
+	first, end := s.done, min(len(s.slip), s.done+stepLength)
 	if first == 0 {
 		end = blindWidth
-	} else if s.memo == nil {
-		end = min(end, first+stepLength)
 	}
 	if first < end {
-		s.fixed.Add(&s.fixed, s.commit(first, end))
+		s.fixed.Add(&s.fixed, s.slip.commitSecret(first, end))
 	}
 	s.done = max(end, blindWidth+checksumWidth)
 	return s.done < len(s.slip)
-}
-
-func (s *Stake) commit(first, end int) *curve.RistrettoPoint {
-	if s.memo != nil {
-		return s.slip.commitPublic(first, end)
-	}
-	return s.slip.commitSecret(first, end)
 }
 
 // Enclose finishes the stake with the envelope of its token's ballot. A voter who
@@ -74,7 +68,11 @@ func (s *Stake) Enclose(envelope Envelope) {
 	}
 	s.envelope = envelope
 	copy(s.slip.checksum(), exactChecksum(envelopeHash(s.manifest, envelope)))
-	total := s.commit(blindWidth, blindWidth+checksumWidth)
+	if s.memo != nil {
+		s.commitment = s.slip.commitPublic()
+		return
+	}
+	total := s.slip.commitSecret(blindWidth, blindWidth+checksumWidth)
 	(*curve.CompressedRistretto)(&s.commitment).SetRistrettoPoint(total.Add(total, &s.fixed))
 }
 

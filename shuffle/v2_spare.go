@@ -42,8 +42,6 @@ func ReadMixed(r *wire.Reader) (x Mixed) {
 	return x
 }
 
-
-
 // Name returns what stood for the whole spare in what replicas and other relays signed.
 func (x *Mixed) Name() []byte {
 	hash := sig.Hash(x.Run, "spare hash", x.body())
@@ -100,8 +98,6 @@ func (c *Cover) Fits(key sig.Cipher) bool { return keyHash(c.Run, key) == c.keyH
 
 func keyHash(run RunID, key sig.Cipher) sig.Digest { return sig.Hash(run, "spare key", key[:]) }
 
-
-
 // A Spare is a run's envelopes, lane by lane and in an order that tells nothing,
 // locked with a key that a later entry gave. Spares stand in the logs of votes under
 // a manifest of version 3.
@@ -109,7 +105,6 @@ type Spare struct {
 	Cover
 	locked []byte
 }
-
 
 // Append appends the spare.
 func (s *Spare) Append(b []byte) []byte {

@@ -8,8 +8,6 @@ import (
 	"referendum/wire"
 )
 
-
-
 // A shape is what fixed the layout of vectors in versions 1 and 2, which were added
 // modulo p. Each lane has its powers,
 // and then its checksum.
@@ -26,8 +24,6 @@ func (s shape) width() int      { return s.size + 1 }
 func (s shape) laneLength() int { return s.width() + s.checks }
 func (s shape) vectorSize() int { return s.lanes * s.laneLength() * elementSize }
 
-
-
 // A sum is a vector, or several added up.
 type sum struct {
 	shape
@@ -43,8 +39,6 @@ func newSum(s shape) *sum {
 func (s *sum) lane(i int) []element     { return s.elements[i*s.laneLength():][:s.laneLength()] }
 func (s *sum) powers(i int) []element   { return s.lane(i)[:s.width()] }
 func (s *sum) checksum(i int) []element { return s.lane(i)[s.width():] }
-
-
 
 // addPad applies a seed's pad as the member at place does: the lower of two
 // neighbours adds it and the higher subtracts it.
@@ -96,8 +90,6 @@ func isPowers(lane []element) bool {
 func vectorHash(run RunID, place int, data []byte) sig.Digest {
 	return sig.Hash(run, "vector hash", wire.AppendU16(nil, place), data)
 }
-
-
 
 // strip returns the vector of a place whose pad key is open, without its pads. It
 // reports false if a seed that the place gave is not the one that it agreed on.

@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"math/bits"
 
-	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
+	"referendum/internal/base/bulk"
 )
 
 // A whole is a whole number modulo 2¹³⁶. An honest member's are below p, and a batch
@@ -39,12 +39,11 @@ func (a whole) sub(b whole) whole {
 // element returns a modulo p, for which 2¹²⁸ is 2.
 func (a whole) element() element { return reduce(a.hi, a.lo).add(small(2 * int(a.top))) }
 
-func (a whole) setScalar(s *scalar.Scalar) {
-	var b [scalar.ScalarSize]byte
+func (a whole) scalar() (b bulk.Scalar) {
 	binary.LittleEndian.PutUint64(b[:], a.lo)
 	binary.LittleEndian.PutUint64(b[8:], a.hi)
 	b[16] = a.top
-	_, _ = s.SetBits(b[:]) // it fails only for another length
+	return b
 }
 
 // wholes is a vector, a part of one, or several added up.

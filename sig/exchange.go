@@ -48,8 +48,4 @@ func (e *Exchange) AgreeAll(peers []ExchangeKey) [][32]byte { return bulk.X25519
 
 // Clamp returns an X25519 secret with the bits fixed that X25519 ignores
 // (RFC 7748, section 5).
-func Clamp(secret [32]byte) [32]byte {
-	secret[0] &= 248
-	secret[31] = secret[31]&127 | 64
-	return secret
-}
+func Clamp(secret [32]byte) [32]byte { return bulk.Clamp(secret) }

@@ -10,7 +10,7 @@ import "sync"
 // nothing and does all the work.
 type Memo struct {
 	results table[memoCell]
-	secrets table[confidant] // by public key
+	secrets table[Exchange] // by public key
 }
 
 type memoCell struct {
@@ -19,7 +19,7 @@ type memoCell struct {
 }
 
 // NewMemo returns a Memo that keeps about the last capacity results, and at
-// most twice as many. It keeps a quarter as many secrets, with their agreements.
+// most twice as many. It keeps a quarter as many secrets.
 func NewMemo(capacity int) *Memo {
 	m := new(Memo)
 	m.results.perShard, m.secrets.perShard = capacity/memoShards+1, capacity/4/memoShards+1

@@ -1,71 +1,35 @@
 package sig
 
-import (
-	"bytes"
-	"sync"
-
-	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
-)
-
-// maxAgreements is the most that a confidant remembers.
-const maxAgreements = 64
-
-// A confidant is a key pair whose secret a Memo knows.
-type confidant struct {
-	secret scalar.Scalar
-
-	mu     sync.Mutex
-	agreed []agreement // with confidants whose public keys are higher
-}
-
-type agreement struct {
-	peer   ExchangeKey
-	shared [32]byte
-}
-
 // Confide tells the memo a secret, which makes agreements with its public key
 // quicker for the others who share the memo. Their results do not change.
 func (m *Memo) Confide(e *Exchange) {
 	if m != nil {
-		m.confidant(e)
+		m.secrets.find(e.Public, func() *Exchange { return new(*e) })
 	}
 }
 
-func (m *Memo) confidant(e *Exchange) *confidant {
-	return m.secrets.find(e.Public, func() *confidant { return &confidant{secret: *e.scalar()} })
-}
-
-// Agree is e.Agree(peer), remembered for both ends if peer's secret was confided.
-func (m *Memo) Agree(e *Exchange, peer ExchangeKey) (shared [32]byte, ok bool) {
+// AgreeAll is e.AgreeAll(peers), and quicker for those whose secret was confided.
+func (m *Memo) AgreeAll(e *Exchange, peers []ExchangeKey) [][32]byte {
 	if m == nil {
-		return e.Agree(peer)
+		return e.AgreeAll(peers)
 	}
-	theirs := m.secrets.find(peer, nil)
-	if theirs == nil {
-		return e.Agree(peer)
-	}
-	if bytes.Compare(e.Public[:], peer[:]) < 0 {
-		return m.confidant(e).agree(theirs, peer), true
-	}
-	return theirs.agree(m.confidant(e), e.Public), true
-}
-
-// agree remembers an agreement. If both ends ask at once, both work it out: that
-// is rare, and neither waits for a goroutine that may not be running.
-func (c *confidant) agree(other *confidant, key ExchangeKey) [32]byte {
-	c.mu.Lock()
-	agreed := c.agreed // entries never change
-	c.mu.Unlock()
-	for i := range agreed {
-		if agreed[i].peer == key {
-			return agreed[i].shared
+	var pairs [][2]*Exchange
+	var strangers []ExchangeKey
+	confided := make([]bool, len(peers))
+	for i, peer := range peers {
+		if theirs := m.secrets.find(peer, nil); theirs != nil {
+			pairs, confided[i] = append(pairs, [2]*Exchange{e, theirs}), true
+		} else {
+			strangers = append(strangers, peer)
 		}
 	}
-	shared := agreeOpened(&c.secret, &other.secret)
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if len(c.agreed) < maxAgreements {
-		c.agreed = append(c.agreed, agreement{key, shared})
+	shared, quick, slow := make([][32]byte, len(peers)), AgreeOpened(pairs), e.AgreeAll(strangers)
+	for i := range shared {
+		if confided[i] {
+			shared[i], quick = quick[0], quick[1:]
+		} else {
+			shared[i], slow = slow[0], slow[1:]
+		}
 	}
 	return shared
 }

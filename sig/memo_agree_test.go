@@ -1,21 +1,19 @@
 package sig
 
-import (
-	"math/rand/v2"
-	"testing"
-)
+import "testing"
 
 func TestAConfidedSecretChangesNoAgreement(t *testing.T) {
-	random, memo := rand.NewChaCha8([32]byte{}), NewMemo(1000)
-	for range 200 {
-		ours, theirs := NewExchange(Random(random)), NewExchange(Random(random))
-		memo.Confide(&theirs)
-		want, _ := ours.Agree(theirs.Public)
-		if got, ok := memo.Agree(&ours, theirs.Public); !ok || got != want {
-			t.Fatalf("got %x, want %x", got, want)
+	memo, own := NewMemo(1<<10), NewExchange([32]byte{1})
+	peers := []ExchangeKey{{1}} // of small order
+	for i := range byte(40) {
+		theirs := NewExchange([32]byte{2, i})
+		if peers = append(peers, theirs.Public); i%3 > 0 {
+			memo.Confide(&theirs)
 		}
-		if got, ok := memo.Agree(&theirs, ours.Public); !ok || got != want {
-			t.Fatalf("the other end got %x, want %x", got, want)
+	}
+	for i, got := range memo.AgreeAll(&own, peers) {
+		if want, _ := own.Agree(peers[i]); got != want {
+			t.Errorf("with peer %d: got %x, want %x", i, got, want)
 		}
 	}
 }

@@ -1,61 +1,50 @@
 package sig
 
 import (
-	"github.com/oasisprotocol/curve25519-voi/curve"
-	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
+	"filippo.io/edwards25519"
+
+	"referendum/internal/base/bulk"
 )
 
-// This file has shortcuts for whoever holds many secrets, as the judge of a
-// jammed run does. Each gives exactly what [Exchange.Agree] gives.
+// This file has shortcuts for whoever holds many secrets, as a relay or the judge of a
+// jammed run does. Each gives exactly what [NewExchange] or [Exchange.Agree] gives.
 
-// AgreeOpened returns what two pairs agree on, in a third of the time.
-func AgreeOpened(a, b *Exchange) [32]byte { return agreeOpened(a.scalar(), b.scalar()) }
-
-// agreeOpened finds a(bG) as (ab)G, since G has a table of its multiples.
-func agreeOpened(a, b *scalar.Scalar) [32]byte {
-	return multiple(curve.ED25519_BASEPOINT_TABLE, new(scalar.Scalar).Mul(a, b))
+// NewExchanges returns the pair of each secret.
+func NewExchanges(secrets [][32]byte) []Exchange {
+	pairs, scalars := make([]Exchange, len(secrets)), make([]bulk.Scalar, len(secrets))
+	for i := range secrets {
+		pairs[i].Secret = secrets[i]
+		scalars[i] = bulk.Scalar(pairs[i].scalar().Bytes())
+	}
+	for i, public := range bulk.BaseMultiples(scalars) {
+		pairs[i].Public = public
+	}
+	return pairs
 }
 
-// worthATable is the number of agreements with one key that repay its table.
-const worthATable = 4
+// AgreeOpened returns what each two pairs agree on. It finds a(bG) as (ab)G, since G
+// has a table of its multiples.
+func AgreeOpened(pairs [][2]*Exchange) [][32]byte {
+	products := make([]bulk.Scalar, len(pairs))
+	for i, pair := range pairs {
+		a := pair[0].scalar()
+		products[i] = bulk.Scalar(a.Multiply(a, pair[1].scalar()).Bytes())
+	}
+	return bulk.BaseMultiples(products)
+}
 
 // AgreeEach returns what each of the pairs agrees on with one peer: zeros, if
 // the peer has small order.
 func AgreeEach(pairs []*Exchange, peer ExchangeKey) [][32]byte {
-	var table *curve.EdwardsBasepointTable
-	if len(pairs) >= worthATable {
-		table = tableOf(peer)
-	}
-	shared := make([][32]byte, len(pairs))
+	secrets := make([][32]byte, len(pairs))
 	for i, e := range pairs {
-		if table != nil {
-			shared[i] = multiple(table, e.scalar())
-		} else {
-			shared[i], _ = e.Agree(peer)
-		}
+		secrets[i] = e.Secret
 	}
-	return shared
+	return bulk.X25519With(secrets, peer)
 }
 
-// tableOf returns nil for a key on the curve's twist, where only the ladder
-// works. The key leaves the point's sign open, and the agreement drops it again.
-func tableOf(key ExchangeKey) *curve.EdwardsBasepointTable {
-	point, err := new(curve.EdwardsPoint).SetMontgomery((*curve.MontgomeryPoint)(&key), 0)
-	if err != nil {
-		return nil
-	}
-	return curve.NewEdwardsBasepointTable(point)
-}
-
-func multiple(table *curve.EdwardsBasepointTable, s *scalar.Scalar) [32]byte {
-	return *new(curve.MontgomeryPoint).SetEdwards(new(curve.EdwardsPoint).MulBasepoint(table, s))
-}
-
-// scalar returns the clamped secret. It is not reduced by the group's order, so
-// that it stays a multiple of 8 and clears any part of small order from a key.
-func (e *Exchange) scalar() *scalar.Scalar {
-	var s scalar.Scalar
-	secret := Clamp(e.Secret)
-	_, _ = s.SetBits(secret[:]) // it fails only for another length
-	return &s
+// scalar returns the clamped secret modulo the base point's order.
+func (e *Exchange) scalar() *edwards25519.Scalar {
+	s, _ := new(edwards25519.Scalar).SetBytesWithClamping(e.Secret[:]) // it fails only for another length
+	return s
 }

@@ -22,15 +22,24 @@ func FuzzShortcutsAgreeWithTheLadder(f *testing.F) {
 		var peer ExchangeKey
 		copy(peer[:], key)
 		random := rand.NewChaCha8([32]byte{byte(seed), byte(seed >> 8), byte(seed >> 16)})
-		pairs := make([]*Exchange, 1+seed%(4*worthATable))
+		pairs := make([]*Exchange, 1+seed%(16))
 		for i := range pairs {
 			pairs[i] = new(NewExchange(Random(random)))
 		}
+		var secrets [][32]byte
+		var withFirst [][2]*Exchange
+		for _, e := range pairs {
+			secrets, withFirst = append(secrets, e.Secret), append(withFirst, [2]*Exchange{e, pairs[0]})
+		}
+		again, opened := NewExchanges(secrets), AgreeOpened(withFirst)
 		for i, got := range AgreeEach(pairs, peer) {
+			if again[i] != *pairs[i] {
+				t.Fatal("a secret has another public key among many")
+			}
 			if want, _ := pairs[i].Agree(peer); got != want {
 				t.Fatalf("with a peer: got %x, want %x", got, want)
 			}
-			if want, _ := pairs[i].Agree(pairs[0].Public); AgreeOpened(pairs[i], pairs[0]) != want {
+			if want, _ := pairs[i].Agree(pairs[0].Public); opened[i] != want {
 				t.Fatal("two opened pairs agree on something else")
 			}
 		}

@@ -85,15 +85,12 @@ func TestAgreeMatchesStandardLibrary(t *testing.T) {
 	secret, _ := ecdh.X25519().NewPrivateKey(a.Secret[:])
 	other, _ := ecdh.X25519().NewPrivateKey(b.Secret[:])
 	want, _ := secret.ECDH(other.PublicKey())
-	for _, memo := range []*Memo{nil, NewMemo(10)} {
-		ab, _ := memo.Agree(&a, b.Public)
-		ba, ok := memo.Agree(&b, a.Public)
-		if !ok || ab != ba || ab != [32]byte(want) {
-			t.Fatalf("agreed on %x and %x, want %x", ab, ba, want)
-		}
-		if _, ok := memo.Agree(&a, ExchangeKey{1}); ok {
-			t.Fatal("agreed with a key of small order")
-		}
+	ab, _ := a.Agree(b.Public)
+	if ba, ok := b.Agree(a.Public); !ok || ab != ba || ab != [32]byte(want) {
+		t.Fatalf("agreed on %x and %x, want %x", ab, ba, want)
+	}
+	if _, ok := a.Agree(ExchangeKey{1}); ok {
+		t.Fatal("agreed with a key of small order")
 	}
 }
 

@@ -96,6 +96,7 @@ func checkEncodings(t testing.TB, encoded []Encoded, secret Encoded) {
 	})
 	same(t, "X25519", func() []Encoded { return X25519(secret, encoded) })
 	for _, e := range encoded {
+		same(t, "X25519 with one peer", func() []Encoded { return X25519With([]Encoded{secret, e, {}, encoded[0]}, e) })
 		one, minus := Scalar{1}, negative(1)
 		same(t, fmt.Sprintf("Ed25519 point %x", e), func() []bool {
 			return []bool{Cancel([]Encoded{e, e}, []Scalar{one, minus}), Cancel([]Encoded{e}, []Scalar{one})}
@@ -136,6 +137,11 @@ func TestBothFormsCombineAlike(t *testing.T) {
 			terms = append(terms, Term{set[i], s.scalar()})
 			multiples = append(multiples, Multiple{NewFixed(points[set[i]]), terms[i].Scalar, false})
 		}
+		var scalars []Scalar
+		for _, term := range terms {
+			scalars = append(scalars, term.Scalar)
+		}
+		same(t, "multiples of the base", func() []Encoded { return BaseMultiples(scalars) })
 		public := same(t, "a combination", func() Encoded { return ListOf(points...).Combine(terms) })
 		same(t, "a sum", func() []Encoded { return ListOf(points...).Sums(set) })
 		more := []Multiple{{Base, s.scalar(), false}, {NewFixed(points[1]), Scalar{byte(n % 2)}, true}}
@@ -169,13 +175,15 @@ func TestPointsCancelUpToSmallOrder(t *testing.T) {
 
 // Each figure is for one point. A product of eight lanes takes 25 cycles of a Zen 5's two
 // multipliers, and a square 15. So at 4 GHz the limits are 0.14 µs to decode, 0.45 to
-// combine, and 1.5 for X25519.
+// combine, 0.5 for a multiple of the base, and 1.7 for X25519.
 func BenchmarkEachPoint(b *testing.B) {
 	const n = 800
+	var scalars []Scalar
 	s, encoded, terms := newSource(0), make([]Encoded, n), make([]Term, n)
 	for i := range n {
 		encoded[i], terms[i] = encode(s.point()), Term{i, s.bytes()}
 		terms[i].Scalar[31] &= 15
+		scalars = append(scalars, terms[i].Scalar)
 	}
 	defer func() { tuned = ifma.Supported }()
 	for _, tuned = range slices.Compact([]bool{false, ifma.Supported}) {
@@ -190,6 +198,7 @@ func BenchmarkEachPoint(b *testing.B) {
 		l, _ := Decode(encoded)
 		measure("decode", func() { Decode(encoded) })
 		measure("combine", func() { l.Combine(terms) })
+		measure("base", func() { BaseMultiples(scalars) })
 		measure("x25519", func() { X25519(encoded[0], encoded) })
 	}
 }

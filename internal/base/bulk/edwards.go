@@ -1,7 +1,6 @@
 package bulk
 
 import (
-	circl "github.com/cloudflare/circl/dh/x25519"
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 
@@ -26,20 +25,4 @@ func Cancel(encoded []Encoded, scalars []Scalar) bool {
 		points, factors = append(points, &room[i]), append(factors, plainScalar(&scalars[i]))
 	}
 	return new(curve.EdwardsPoint).MultiscalarMulVartime(factors, points).IsSmallOrder()
-}
-
-// worthALadder is the number of agreements that repay eight lanes.
-const worthALadder = 2
-
-// X25519 returns what one secret agrees on with each of many peers: zeros, for a peer
-// of small order.
-func X25519(secret [32]byte, peers []Encoded) []Encoded {
-	if tuned && len(peers) >= worthALadder {
-		return ifma.X25519(secret, peers)
-	}
-	shared := make([]Encoded, len(peers))
-	for i := range peers {
-		circl.Shared((*circl.Key)(&shared[i]), (*circl.Key)(&secret), (*circl.Key)(&peers[i]))
-	}
-	return shared
 }

@@ -30,6 +30,9 @@ func addPrepared(p *points, r *room, q *prepared)
 func addMultiple(p *points, r *room, t *table, d *digits)
 
 //go:noescape
+func addShared(p *points, r *room, q *prepared, d *digits)
+
+//go:noescape
 func double(p *points, r *room, times int)
 
 //go:noescape

@@ -39,6 +39,16 @@ func recode(s *Scalar) (out [windows]int8) {
 	return out
 }
 
+// recodeAll recodes a scalar for each of the first lanes.
+func recodeAll(count int, scalar func(lane int) *Scalar) (byWindow [windows]digits) {
+	for lane := range count {
+		for w, digit := range recode(scalar(lane)) {
+			byWindow[w][lane] = digit
+		}
+	}
+	return byWindow
+}
+
 var (
 	identities = points{y: spread(one), z: spread(one)}
 	twoDs      = spread(limbs{2 * curveD[0], 2 * curveD[1], 2 * curveD[2], 2 * curveD[3], 2 * curveD[4]})
@@ -131,12 +141,7 @@ func Combine(n int, point func(int) *Point, scalar func(int) *Scalar) Point {
 	defer desks.Put(d)
 	used := 0
 	for first := 0; first < n; first += lanes {
-		var byWindow [windows]digits
-		for lane := range d.gather(first, n, point) {
-			for w, digit := range recode(scalar(first + lane)) {
-				byWindow[w][lane] = digit
-			}
-		}
+		byWindow := recodeAll(d.gather(first, n, point), func(lane int) *Scalar { return scalar(first + lane) })
 		d.tabulate(&d.table)
 		for w := range byWindow {
 			if byWindow[w] == (digits{}) {

@@ -1,38 +1,86 @@
 package ifma
 
+import (
+	"bytes"
+	"sync"
+)
+
 // rungs are the state of eight Montgomery ladders.
 type rungs struct {
 	x1, x2, z2, x3, z3 element
 	_                  [9]element // temporaries
 }
 
-// X25519 returns the function of RFC 7748 for one secret and many points. A point of
+// X25519 returns the function of RFC 7748 for n secrets and their points. A point of
 // small order gives zeros.
-func X25519(secret [32]byte, peers [][32]byte) (shared [][32]byte) {
-	secret[0], secret[31] = secret[0]&248, secret[31]&127|64
-	var swaps [256]byte // for each bit, all lanes if it differs from the bit above
-	bit := func(i int) byte { return secret[i/8] >> (i % 8) & 1 }
-	for i := range 255 {
-		swaps[i] = -(bit(i) ^ bit(i+1))
-	}
-	shared, s := make([][32]byte, len(peers)), new(rungs)
-	inRows(len(peers), func(b *bench, from, count int) {
+func X25519(n int, pair func(int) (secret, point *[32]byte)) (shared [][32]byte) {
+	shared, s := make([][32]byte, n), new(rungs)
+	inRows(n, func(b *bench, from, count int) {
 		x, z := b.row(), b.row()
-		for i := range count {
-			x.set(i, limbsOf(&peers[from+i]))
-		}
 		for i := range x {
-			s.x1, s.x2, s.z2, s.x3, s.z3 = x[i], ones[0], element{}, x[i], ones[0]
+			var swaps [256]byte // for each bit, the lanes whose secret differs there from the bit above
+			for lane := range min(lanes, count-i*lanes) {
+				secret, point := pair(from + i*lanes + lane)
+				x[i].set(lane, limbsOf(point))
+				k, above := *secret, byte(0)
+				k[0], k[31] = k[0]&248, k[31]&127|64
+				for at := 254; at >= 0; at-- {
+					bit := k[at/8] >> (at % 8) & 1
+					swaps[at], above = swaps[at]|(bit^above)<<lane, bit
+				}
+			}
+			s.x1, s.x2, s.z2, s.x3, s.z3 = x[i], ones[0], zeros[0], x[i], ones[0]
 			ladder(s, &swaps) // no swap is left over, since the lowest bit is zero
-			addEach(&x[i], &s.x2, &element{}, 1)
-			addEach(&z[i], &s.z2, &element{}, 1)
+			addEach(&x[i], &s.x2, &zeros[0], 1)
+			addEach(&z[i], &s.z2, &zeros[0], 1)
 		}
-		inverse := b.power(z) // p − 2 is eight times that exponent, and three
-		x.mul(x.mul(x, inverse.square(inverse, 3)), z)
-		x.mul(x, z.square(z, 1)).reduce()
-		for i := range count {
-			x.at(i).encode(&shared[from+i])
-		}
+		b.encodeRatio(shared[from:][:count], x, z)
 	})
 	return shared
+}
+
+func (b *bench) encodeRatio(out [][32]byte, x, z row) {
+	inverse := b.power(z) // p − 2 is eight times that exponent, and three
+	x.mul(x.mul(x, inverse.square(inverse, 3)), z)
+	x.mul(x, z.square(z, 1)).reduce()
+	for i := range out {
+		x.at(i).encode(&out[i])
+	}
+}
+
+// baseTable has, in lane i of window w, the base point times (i + 1)·16ʷ.
+var baseTable = sync.OnceValue(func() *[windows]prepared {
+	encoded := [32]byte(append([]byte{0x58}, bytes.Repeat([]byte{0x66}, 31)...)) // y is 4/5
+	base, _ := DecodeEdwards([][32]byte{encoded})
+	d, table := new(desk), new([windows]prepared)
+	for lane := range lanes {
+		d.sum.set(lane, new(Sum(lane+1, func(int) *Point { return &base[0] })))
+	}
+	for w := range table {
+		table[w].from(&d.sum)
+		double(&d.sum, &d.room, 4)
+	}
+	return table
+})
+
+// BaseMultiples returns the base point times each of some secret scalars, as X25519 encodes it.
+func BaseMultiples(scalars []Scalar) (encoded [][32]byte) {
+	d, table := desks.Get().(*desk), baseTable()
+	defer desks.Put(d)
+	encoded = make([][32]byte, len(scalars))
+	inRows(len(scalars), func(b *bench, from, count int) {
+		x, z := b.row(), b.row()
+		for i := range x {
+			first := from + i*lanes
+			byWindow := recodeAll(min(lanes, from+count-first), func(lane int) *Scalar { return &scalars[first+lane] })
+			d.sum = identities
+			for w := range table {
+				addShared(&d.sum, &d.room, &table[w], &byWindow[w])
+			}
+			addEach(&x[i], &d.sum.z, &d.sum.y, 1)
+			subEach(&z[i], &d.sum.z, &d.sum.y, 1)
+		}
+		b.encodeRatio(encoded[from:][:count], x, z)
+	})
+	return encoded
 }

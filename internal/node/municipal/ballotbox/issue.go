@@ -23,9 +23,8 @@ func (b *Box) IssueEntry(issue *shuffle.Issue) []byte {
 	entry := wire.AppendU32(wire.AppendBytes(head(kindIssue, issue.Run, size), issue.Transcript), int(b.own().LanesOf(issue.Lanes...)))
 	for _, envelopes := range issue.Envelopes {
 		entry = wire.AppendU16(entry, len(envelopes))
-		for _, envelope := range envelopes {
-			cipher := b.gateway.CipherOf(envelope)
-			entry = append(append(entry, envelope...), cipher[:]...)
+		for i, cipher := range b.gateway.CiphersOf(envelopes) {
+			entry = append(append(entry, envelopes[i]...), cipher[:]...)
 		}
 	}
 	return entry
