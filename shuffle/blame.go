@@ -92,13 +92,19 @@ func (e *evidence) strip() []*vector {
 	e.pads.agreeAll()
 	vectors := make([]*vector, e.Size)
 	for place := range e.members.All() {
-		v := newVector(e.manifest, e.Lanes)
-		v.addBytes(e.parts[place].vector)
-		for _, other := range neighbours(place, e.Size) {
-			agreed, _ := e.pads.agreement(place, other)
-			v.removePad(e.run, place, other, agreed)
+		vectors[place] = newVector(e.manifest, e.Lanes)
+		vectors[place].addBytes(e.parts[place].vector)
+	}
+	stream := make([]byte, VectorSize(e.manifest, e.Lanes))
+	for pair, agreed := range e.pads.agreed { // each pad is drawn once, for both its ends
+		lower, higher := vectors[pair[0]], vectors[pair[1]]
+		pad := expand(stream, padSeed(e.run, pair[0], pair[1], agreed))
+		if lower != nil {
+			lower.subBytes(pad)
 		}
-		vectors[place] = v
+		if higher != nil {
+			higher.addBytes(pad)
+		}
 	}
 	return vectors
 }
