@@ -33,7 +33,9 @@ func (t *turns) behind() bool {
 }
 
 // crowded reports whether work in progress needs the processors or the network.
-func (s *server) crowded() bool { return s.limits.load() >= s.window() || s.turns.behind() }
+func (s *server) crowded() bool {
+	return s.limits.load() >= s.window() || len(s.firstForSeat) > 0 || s.turns.behind()
+}
 
 // A lobby holds newcomers back while the server is crowded. There they are not ahead
 // of Raft or of the voters in a run. One costs a descriptor and no goroutine, and

@@ -27,7 +27,7 @@ func (s *server) serveVoter(socket *transport.WebSocket, c *client) {
 		return
 	}
 	t := s.turns
-	waited, seated := s.awaitSeat(socket, c)
+	waited, seated := s.awaitSeat(socket, c, frame)
 	if !seated { // a page cannot read the status of a refused upgrade, but it can read a frame
 		t.trouble.note(t.Now())
 		socket.Queue(s.overloaded)
@@ -46,36 +46,6 @@ func (s *server) serveVoter(socket *transport.WebSocket, c *client) {
 		}
 		frame, _ = socket.Receive() // which gives nil with any error
 	}
-}
-
-// awaitSeat counts a voter as in hand, once the window has room. It reports false if that takes too long.
-func (s *server) awaitSeat(socket *transport.WebSocket, c *client) (waited time.Duration, seated bool) {
-	if s.gate != nil {
-		s.gate.Stir()
-	}
-	voters := s.limits.voters
-	full := func() bool { return voters.open.Load() >= int64(s.window()) }
-	if len(s.firstForSeat) == 0 && !full() {
-		return 0, c.hold(voters)
-	}
-	t, came := s.turns, s.turns.Now()
-	c.touch()
-	_ = socket.Flush() // the answer to its request, if that has yet to go
-	limit := time.NewTimer(heldUp)
-	defer limit.Stop()
-	select {
-	case s.firstForSeat <- struct{}{}:
-		defer func() { <-s.firstForSeat }()
-	case <-limit.C:
-		return 0, false
-	}
-	for full() {
-		if t.Now()-came >= heldUp {
-			return 0, false
-		}
-		time.Sleep(usherPause)
-	}
-	return t.Now() - came, c.hold(voters)
 }
 
 // A visit is a voter's connection, from its join on.

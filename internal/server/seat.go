@@ -1,0 +1,68 @@
+package server
+
+import (
+	"time"
+
+	"referendum/internal/server/transport"
+	"referendum/internal/timing"
+	"referendum/protocol"
+)
+
+// firstBeat is how soon a join that is held back gets a beat. Its voter would soon dial another door.
+const firstBeat = 100 * time.Millisecond
+
+// awaitSeat counts a voter who joins as in hand, once the gate's window has room. Joins wait
+// in order, and ahead of the lobby. It reports false if there is no room within longestWait.
+func (s *server) awaitSeat(socket *transport.WebSocket, c *client, frame []byte) (waited time.Duration, seated bool) {
+	if s.gate != nil {
+		s.gate.Stir()
+	}
+	t, voters := s.turns, s.limits.voters
+	full := func() bool { return voters.open.Load() >= int64(s.window()) }
+	if len(s.firstForSeat) == 0 && !full() {
+		return 0, c.hold(voters)
+	}
+	c.touch()
+	_, body := protocol.Split(frame)
+	join, _ := protocol.ParseJoin(body) // the door refuses one that is not sound
+	came, failed, done := t.Now(), make(chan struct{}), make(chan struct{})
+	defer close(done)
+	go func() {
+		if !s.keepWaiting(socket, join.Ticket.Frame(), came, done) {
+			close(failed)
+		}
+	}()
+	select {
+	case s.firstForSeat <- struct{}{}:
+		defer func() { <-s.firstForSeat }()
+	case <-failed:
+		return 0, false
+	}
+	for full() {
+		select {
+		case <-time.After(usherPause):
+		case <-failed:
+			return 0, false
+		}
+	}
+	return t.Now() - came, c.hold(voters)
+}
+
+// keepWaiting sends beats, each the ticket that the voter has already, until a wait is done.
+// It reports false if the voter has gone, or waited too long.
+func (s *server) keepWaiting(socket *transport.WebSocket, beat []byte, came time.Duration, done <-chan struct{}) bool {
+	t := s.turns
+	for pause := firstBeat; ; pause = timing.LeastBeat {
+		select {
+		case <-done:
+			return true
+		case <-time.After(pause):
+		}
+		if t.Now()-came > heldUp {
+			t.trouble.note(t.Now())
+		}
+		if t.Now()-came > longestWait || socket.Send(beat) != nil {
+			return false
+		}
+	}
+}
