@@ -43,7 +43,10 @@ func (o *Office) check(municipal bool) error {
 	if err := CheckText("name", o.Name, MaxNameBytes); err != nil {
 		return err
 	}
-	for _, replica := range o.Replicas {
+	if err := o.checkDoors(municipal); err != nil {
+		return err
+	}
+	for _, replica := range o.Servers() {
 		if err := CheckAddress(replica.Address); err != nil {
 			return err
 		}
@@ -104,7 +107,7 @@ func inRange(t time.Time) bool {
 func (m *Manifest) checkReplicaKeys() error {
 	owners := make(map[sig.PublicKey]int32, 3*len(m.Offices))
 	for i := range m.Offices {
-		for _, replica := range m.Offices[i].Replicas {
+		for _, replica := range m.Offices[i].Servers() {
 			if other, taken := owners[replica.Key]; taken {
 				return fmt.Errorf("a replica of %s and one of %s have the same key", m.Offices[other].ID, m.Offices[i].ID)
 			}

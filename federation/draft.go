@@ -33,6 +33,7 @@ type DraftOffice struct {
 	RollRoot merkle.Hash
 	Register uint64
 	Gateway  [32]byte
+	Doors    []Replica
 	Places   []Place // the roll must hold their voters too
 }
 
@@ -51,7 +52,7 @@ func (o DraftOffice) Check() error {
 
 func (o DraftOffice) under(parent int) Office {
 	return Office{
-		ID: o.ID, Name: o.Name, Parent: parent, Replicas: o.Replicas, Officials: o.Officials, Exchange: o.Exchange,
+		ID: o.ID, Name: o.Name, Parent: parent, Replicas: o.Replicas, Doors: o.Doors, Officials: o.Officials, Exchange: o.Exchange,
 		Electorate: uint64(o.RollSize), Reserve: uint64(o.Reserve), RollRoot: o.RollRoot, Register: o.Register, Gateway: o.Gateway, Places: o.Places,
 	}
 }

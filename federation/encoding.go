@@ -131,9 +131,7 @@ func readManifest(r *wire.Reader, version int) *Manifest {
 
 func (m *Manifest) appendOffice(b []byte, o Office) []byte {
 	b = wire.AppendU16(appendText(appendText(b, o.ID), o.Name), o.Parent&noParent)
-	b = wire.AppendList(b, o.Replicas, func(b []byte, replica Replica) []byte {
-		return appendKey(appendText(b, replica.Address), replica.Key)
-	})
+	b = wire.AppendList(b, o.Replicas, appendReplica)
 	b = wire.AppendList(b, o.Officials, appendKey)
 	if m.Version >= KeysVersion {
 		b = append(b, o.Exchange[:]...)
@@ -147,7 +145,7 @@ func (m *Manifest) appendOffice(b []byte, o Office) []byte {
 	}
 	b = append(append(wire.AppendU32(b, int(o.Electorate)), o.RollRoot[:]...), o.Gateway[:]...)
 	if m.Version >= KeysVersion {
-		b = wire.AppendU64(b, o.Register)
+		b = wire.AppendList(wire.AppendU64(b, o.Register), o.Doors, appendReplica)
 	}
 	if m.Version < placesVersion {
 		return b
@@ -162,9 +160,7 @@ func (m *Manifest) readOffice(r *wire.Reader) Office {
 	if o.Parent == noParent {
 		o.Parent = -1
 	}
-	o.Replicas = wire.ReadList(r, MaxReplicas, func(r *wire.Reader) Replica {
-		return Replica{Address: readText(r), Key: readKey(r)}
-	})
+	o.Replicas = wire.ReadList(r, MaxReplicas, readReplica)
 	o.Officials = wire.ReadList(r, MaxOfficials, readKey)
 	if m.Version >= KeysVersion {
 		r.Fill(o.Exchange[:])
@@ -179,7 +175,7 @@ func (m *Manifest) readOffice(r *wire.Reader) Office {
 	r.Fill(o.RollRoot[:])
 	r.Fill(o.Gateway[:])
 	if m.Version >= KeysVersion {
-		o.Register = r.U64()
+		o.Register, o.Doors = r.U64(), wire.ReadList(r, MaxDoors, readReplica)
 	}
 	if m.Version >= placesVersion {
 		o.Reserve = uint64(r.U32())
@@ -221,6 +217,12 @@ func (m *Manifest) readReferendum(r *wire.Reader) Referendum {
 	}
 	return ref
 }
+
+func appendReplica(b []byte, replica Replica) []byte {
+	return appendKey(appendText(b, replica.Address), replica.Key)
+}
+
+func readReplica(r *wire.Reader) Replica { return Replica{Address: readText(r), Key: readKey(r)} }
 
 func appendText(b []byte, text string) []byte { return wire.AppendBytes(b, []byte(text)) }
 

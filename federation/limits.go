@@ -16,6 +16,8 @@ const (
 	MaxOffices       = 20_000
 	MaxDepth         = 32 // offices on the path from the top to a leaf, both included
 	MaxReplicas      = 5  // an office has three or five
+	MaxDoors         = 27 // that an office adds to those of its replicas
+	MaxServers       = MaxReplicas + MaxDoors
 	MaxOfficials     = 16
 	OfficialsQuorum  = 2 // officials who must sign a declaration of failure
 	MinRelays        = 3

@@ -43,7 +43,8 @@ type Office struct {
 	Register uint64   // see [Label]; for a shared box the exclusive or of all, and zero if unknown
 	Gateway  [32]byte // X25519 key to which envelopes are sealed, shared by its replicas
 	Relays   []ReplicaID
-	Places   []Place // the others that share its ballot box
+	Doors    []Replica // added ones, which are no replicas
+	Places   []Place   // the others that share its ballot box
 }
 
 // A Place is a municipality that is counted with a neighbour. Its voters are on
@@ -169,20 +170,26 @@ func (m *Manifest) HasReplica(id ReplicaID) bool {
 	return m.HasOffice(id.Office) && id.Replica >= 0 && id.Replica < len(m.Offices[id.Office].Replicas)
 }
 
-// Replica returns the replica with an id that is known to exist.
-func (m *Manifest) Replica(id ReplicaID) Replica { return m.Offices[id.Office].Replicas[id.Replica] }
+// Replica returns the replica, or the added door, with an id that is known to exist.
+func (m *Manifest) Replica(id ReplicaID) Replica {
+	office := &m.Offices[id.Office]
+	if id.Replica >= len(office.Replicas) {
+		return office.Doors[id.Replica-len(office.Replicas)]
+	}
+	return office.Replicas[id.Replica]
+}
 
 // ReplicaName names a replica for people, as in "M0001/2".
 func (m *Manifest) ReplicaName(id ReplicaID) string {
 	return m.Offices[id.Office].ID + "/" + strconv.Itoa(id.Replica)
 }
 
-// FindReplica finds the replica that owns a key, by a scan of all of them.
+// FindReplica finds the replica, or the added door, that owns a key, by a scan of all of them.
 func (m *Manifest) FindReplica(key sig.PublicKey) (ReplicaID, bool) {
 	for office := range m.Offices {
-		for i, replica := range m.Offices[office].Replicas {
-			if replica.Key == key {
-				return ReplicaID{office, i}, true
+		for i := range len(m.Offices[office].Replicas) + len(m.Offices[office].Doors) {
+			if id := (ReplicaID{office, i}); m.Replica(id).Key == key {
+				return id, true
 			}
 		}
 	}

@@ -64,6 +64,9 @@ func (m *Manifest) CheckSecrets(s Secrets) (ReplicaID, error) {
 	if !found {
 		return id, errors.New("these secrets belong to no replica in this manifest")
 	}
+	if m.IsDoor(id) { // which has only its key
+		return id, nil
+	}
 	office := &m.Offices[id.Office]
 	if m.Version >= KeysVersion && s.Exchange().Public != office.Exchange {
 		return id, fmt.Errorf("the exchange key in these secrets is not the one that the manifest holds for %s", office.ID)

@@ -100,7 +100,9 @@ func CheckRefusal(m *federation.Manifest, office int, signed []byte, memo *sig.M
 	if err := r.Done(); err != nil {
 		return Refusal{}, err
 	}
-	if err := m.CheckSigned(purposeRefusal, statement, memo); err != nil {
+	// An added door can make a voter wait, but never end its ballot.
+	passing := len(statement.Body) > 0 && Code(statement.Body[0]).Temporary() && m.SignedByDoor(purposeRefusal, statement, memo)
+	if err := m.CheckSigned(purposeRefusal, statement, memo); err != nil && !passing {
 		return Refusal{}, err
 	}
 	r = wire.NewReader(statement.Body)

@@ -65,13 +65,18 @@ func (c *initCmd) Run() (err error) {
 	for i := range secrets {
 		dir := c.Dir
 		if contents.Secrets = secrets[i]; c.Keys != "" {
-			dir = filepath.Join(dir, fmt.Sprint("replica-", i))
+			id, _ := contents.Manifest.FindReplica(secrets[i].Key.Public()) // Check has found it
+			dir = filepath.Join(dir, setup.ServerName(len(contents.Manifest.Offices[id.Office].Replicas), i))
 		}
 		d, err := setup.Write(dir, contents)
 		if err != nil {
 			return err
 		}
-		fmt.Printf("%s is replica %s, which must be reachable at %s.\n", dir, d.Manifest.ReplicaName(d.ID), d.Manifest.Replica(d.ID).Address)
+		kind := "replica"
+		if d.Manifest.IsDoor(d.ID) {
+			kind = "door"
+		}
+		fmt.Printf("%s is %s %s, which must be reachable at %s.\n", dir, kind, d.Manifest.ReplicaName(d.ID), d.Manifest.Replica(d.ID).Address)
 	}
 	return nil
 }

@@ -39,6 +39,7 @@ type commands struct {
 	Roll          rollCmd          `cmd:"" group:"officials" help:"Check a list of residents, or draw an office's credentials from it."`
 	Keygen        keygenCmd        `cmd:"" group:"officials" help:"Make the key of an official or of the organiser."`
 	Office        officeCmd        `cmd:"" group:"officials" help:"Make an office's keys, and its entry for the manifest."`
+	Doors         doorsCmd         `cmd:"" group:"officials" help:"Add doors to a large office: machines that only take voters' connections."`
 	Manifest      manifestCmd      `cmd:"" group:"officials" help:"Freeze the manifest, or read one."`
 	Letters       lettersCmd       `cmd:"" group:"officials" help:"Write an office's letters, ready to print."`
 	Init          initCmd          `cmd:"" group:"officials" help:"Make the directories of an office's replicas."`

@@ -24,6 +24,7 @@ type rehearseCmd struct {
 	Archive  string         `placeholder:"DIR" help:"Download the public data here at the end, for audit to recount offline."`
 	Seed     *int64         `placeholder:"N" help:"Use this seed in place of the scenario's."`
 	Pin      map[string]int `placeholder:"OFFICE=CORES" help:"Give each replica of an office that many cores of its own. May be repeated."`
+	Doors    map[string]int `placeholder:"OFFICE=N" help:"Add that many doors to an office, in place of the scenario's. Each is placed and pinned like a replica."`
 	Profile  []string       `placeholder:"OFFICE/N" help:"Write a CPU profile of a replica, or of \"voters\", into DIR. May be repeated."`
 	Watch    bool           `help:"Question every replica throughout the vote. At the end, start all again from their disks and audit once more. This adds to the replicas' load."`
 
@@ -48,7 +49,7 @@ func (c *rehearseCmd) Run(ctx context.Context) (err error) {
 	if len(c.Profile) > 0 && c.Dir == "" {
 		return errors.New("--profile needs --dir, to keep the profiles in")
 	}
-	options.Scenario.Seed = c.Seed
+	options.Scenario.Seed, options.Scenario.Doors = c.Seed, c.Doors
 	if options.Program, err = childProgram(); err != nil {
 		return err
 	}

@@ -45,6 +45,7 @@ type Office struct {
 	ID, Parent string
 	Voters     int
 	Reserve    int
+	Doors      int                // their secrets follow those of the replicas
 	Officials  int                // at a municipal office; a parent always has three
 	Places     []federation.Place // their voters are among Voters, with codes of the office itself
 }
@@ -143,14 +144,18 @@ func (f *Federation) addOffice(spec Spec, index int, parent bool, random *rand.C
 	office := spec.Offices[index]
 	draft := federation.DraftOffice{ID: office.ID, Name: "Office " + office.ID, Parent: office.Parent, Places: office.Places}
 	gateway := sig.NewExchange(sig.Random(random))
-	secrets := make([]federation.Secrets, cmp.Or(spec.Replicas, 3))
+	secrets := make([]federation.Secrets, cmp.Or(spec.Replicas, 3)+office.Doors)
 	for i := range secrets {
 		secrets[i] = federation.Secrets{Key: sig.NewKey(sig.Random(random)), Gateway: gateway.Secret, Shared: sha256.Sum256(gateway.Secret[:])}
 		address := fmt.Sprintf("replica%d.office%d.invalid:7100", i, index)
 		if spec.Address != nil {
 			address = spec.Address(federation.ReplicaID{Office: index, Replica: i})
 		}
-		draft.Replicas = append(draft.Replicas, federation.Replica{Address: address, Key: secrets[i].Key.Public()})
+		if server := (federation.Replica{Address: address, Key: secrets[i].Key.Public()}); i < len(secrets)-office.Doors {
+			draft.Replicas = append(draft.Replicas, server)
+		} else {
+			draft.Doors, secrets[i] = append(draft.Doors, server), federation.Secrets{Key: secrets[i].Key}
+		}
 	}
 	draft.Exchange = secrets[0].Exchange().Public
 	var (

@@ -53,7 +53,7 @@ func (s *server) awaitJoin(socket *transport.WebSocket, c *client) ([]byte, host
 	}
 }
 
-// brief answers an enquiry from this replica's own state, and reports false if it cannot.
+// brief answers an enquiry from what the node knows, and reports false if it cannot.
 func (s *server) brief(socket *transport.WebSocket, enquiry protocol.Enquiry) bool {
 	t, done := s.turns, make(chan struct{})
 	status := t.status(briefingAge)
@@ -61,15 +61,24 @@ func (s *server) brief(socket *transport.WebSocket, enquiry protocol.Enquiry) bo
 	var keys []byte
 	err := api.ErrNotReady
 	t.voterLine.add(t, event{ask: func(n node) {
-		defer close(done)
-		if n != nil {
-			voted, err = n.Voted(enquiry.Credential)
-			if enquiry.WantsKeys {
-				keys, _ = n.Keys() // a briefing without them says that there are none yet
-			}
+		if n == nil {
+			close(done)
+			return
 		}
+		if enquiry.WantsKeys {
+			keys, _ = n.Keys() // a briefing without them says that there are none yet
+		}
+		n.Enquire(enquiry.Credential, func(referenda []int, failure error) {
+			voted, err = referenda, failure
+			close(done)
+		})
 	}})
-	if <-done; err != nil && !errors.Is(err, api.ErrNotFound) {
+	select {
+	case <-done:
+	case <-t.stopped:
+		return false
+	}
+	if err != nil && !errors.Is(err, api.ErrNotFound) {
 		return false
 	}
 	office := &t.manifest.Offices[t.self.Office]

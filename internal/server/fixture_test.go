@@ -21,6 +21,7 @@ import (
 	"referendum/internal/officials/setup"
 	"referendum/internal/server/public"
 	"referendum/internal/server/transport"
+	"referendum/sig"
 )
 
 // patience is far longer than any loaded machine needs.
@@ -240,4 +241,8 @@ func (b *lockedBuffer) String() string {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return b.bytes.String()
+}
+
+func (p *parrot) Enquire(credential sig.PublicKey, reply func([]int, error)) {
+	reply(p.Voted(credential))
 }

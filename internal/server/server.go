@@ -125,7 +125,7 @@ func newServer(dir *setup.Directory, options Options, cores int) (_ *server, err
 		options.Wall = time.Now
 	}
 	s.turns = &turns{
-		manifest: dir.Manifest, self: dir.ID, limits: s.limits, started: time.Now(), wall: options.Wall,
+		manifest: dir.Manifest, self: dir.ID, limits: s.limits, started: time.Now(), wall: options.Wall, stopped: make(chan struct{}),
 		log:    options.Log.With("replica", dir.Manifest.ReplicaName(dir.ID)),
 		voters: map[host.Conn]*transport.WebSocket{}, down: map[federation.ReplicaID]bool{},
 	}
@@ -165,8 +165,9 @@ func (s *server) run(ctx context.Context, dir *setup.Directory, options Options,
 		return err
 	}
 
+	source, _ := logic.(public.Source)
 	handler := public.NewHandler(public.Config{
-		Signer: signerOf(dir), RollFile: dir.RollFile(), Source: logic, Lock: t, Dial: options.Dial,
+		Signer: signerOf(dir), RollFile: dir.RollFile(), Source: source, Lock: t, Dial: options.Dial,
 		Status: func() api.Status { return t.status(0) }, Room: int(s.limits.requests.limit),
 	})
 	greeters := newGreeters(s, listener)

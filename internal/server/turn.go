@@ -15,11 +15,11 @@ import (
 	"referendum/federation"
 	"referendum/internal/node/host"
 	"referendum/internal/node/replica"
-	"referendum/internal/server/public"
 	"referendum/internal/server/transport"
+	"referendum/sig"
 )
 
-// A node is a replica's logic, as package office provides it.
+// A node is the logic of a replica, which is also a public.Source, or of an added door.
 type node interface {
 	Peer(from federation.ReplicaID, kind host.Kind, body []byte)
 	LinkDown(peer federation.ReplicaID)
@@ -30,7 +30,9 @@ type node interface {
 	Flush()
 	Err() error
 	Close() error
-	public.Source
+	Keys() ([]byte, error)
+	// Enquire calls reply in this turn or a later one, with what public.Source's Voted returns.
+	Enquire(credential sig.PublicKey, reply func(voted []int, err error))
 }
 
 // turns is the host.Host of a real process. Whichever goroutine has news takes
@@ -46,6 +48,7 @@ type turns struct {
 	wall     func() time.Time
 	log      *slog.Logger
 	fail     func(error) // stops the server
+	stopped  chan struct{}
 	working  sync.WaitGroup
 
 	trouble                        trouble
@@ -152,6 +155,7 @@ func (t *turns) stop() {
 		t.Hangup(conn)
 	}
 	t.Unlock()
+	close(t.stopped)
 	t.working.Wait()
 }
 

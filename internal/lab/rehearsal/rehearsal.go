@@ -104,7 +104,7 @@ func Run(ctx context.Context, o Options, deliver func(*report.Partial) error) er
 
 func namesReplica(s *scenario.Scenario, name string) bool {
 	id, number, _ := strings.Cut(name, "/")
-	_, unknown := s.OfficeIndex(id)
+	office, unknown := s.OfficeIndex(id)
 	replica, err := strconv.ParseUint(number, 10, 8)
-	return unknown == nil && err == nil && int(replica) < s.Replicas
+	return unknown == nil && err == nil && int(replica) < s.Servers(office)
 }

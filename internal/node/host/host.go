@@ -82,6 +82,7 @@ const (
 	KindToParent Kind = 6 // a child's seal
 	KindToChild  Kind = 7 // the parent's acknowledgement
 	KindPresence Kind = 8 // from an office to its relays and back: "are you there?"
+	KindAnnex    Kind = 9 // between an added door and its office's replicas: bulletins and enquiries
 
 	KindLog        Kind = 19 // within an office: what KindReplica would carry, if it holds entries. It has a connection to itself
 	KindWitness    Kind = 20 // between an office and the witnesses of its log

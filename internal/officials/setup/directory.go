@@ -95,6 +95,9 @@ func Write(path string, c Contents) (*Directory, error) {
 }
 
 func (d *Directory) makeData(replacement bool) error {
+	if d.Manifest.IsDoor(d.ID) { // which keeps nothing
+		return nil
+	}
 	if err := os.Mkdir(d.DataDir(), durable.SecretDir); err != nil || replacement {
 		return err
 	}

@@ -25,6 +25,7 @@ type entry struct {
 	Name      string          `json:"name"`
 	Parent    string          `json:"parent,omitempty"`
 	Replicas  []entryReplica  `json:"replicas,omitempty"`
+	Doors     []entryReplica  `json:"doors,omitempty"`
 	Officials []sig.PublicKey `json:"officials,omitempty"`
 	Exchange  sig.PublicKey   `json:"exchange,omitzero"` // an X25519 key, spelt like the others
 	Voters    int             `json:"voters,omitzero"`
@@ -46,6 +47,9 @@ func encodeEntry(o federation.DraftOffice) ([]byte, error) {
 	}
 	for _, replica := range o.Replicas {
 		e.Replicas = append(e.Replicas, entryReplica(replica))
+	}
+	for _, door := range o.Doors {
+		e.Doors = append(e.Doors, entryReplica(door))
 	}
 	text, err := json.MarshalIndent(e, "", "  ")
 	return append(text, '\n'), err
@@ -73,6 +77,9 @@ func parseEntry(file []byte) (federation.DraftOffice, error) {
 	}
 	for _, replica := range e.Replicas {
 		o.Replicas = append(o.Replicas, federation.Replica(replica))
+	}
+	for _, door := range e.Doors {
+		o.Doors = append(o.Doors, federation.Replica(door))
 	}
 	return o, checkEntry(o)
 }
@@ -126,7 +133,7 @@ func CheckEntry(m *federation.Manifest, sent federation.DraftOffice, rolls ...*f
 	frozen := federation.DraftOffice{ID: o.ID, Name: o.Name, Replicas: o.Replicas, Officials: o.Officials, Exchange: o.Exchange}
 	if o.Municipal() {
 		frozen.RollSize, frozen.Reserve, frozen.RollRoot, frozen.Gateway = int(o.Electorate), int(o.Reserve), o.RollRoot, o.Gateway
-		frozen.Register = o.Register
+		frozen.Register, frozen.Doors = o.Register, append(frozen.Doors, o.Doors...)
 	}
 	if len(o.Places) > 0 {
 		if err := checkSharedRoll(m, index, sent, rolls); err != nil {

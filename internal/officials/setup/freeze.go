@@ -108,7 +108,7 @@ func Warnings(m *federation.Manifest, now time.Time) []string {
 	var warnings []string
 	for i := range m.Offices {
 		office := &m.Offices[i]
-		for _, replica := range office.Replicas {
+		for _, replica := range office.Servers() {
 			if err := preflight.CheckPort(replica.Address); err != nil {
 				warnings = append(warnings, fmt.Sprintf("%s has a replica at %s, but %v", office.ID, replica.Address, err))
 			}

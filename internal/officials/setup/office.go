@@ -41,10 +41,8 @@ func CreateOffice(dir string, office Office) (OfficeFiles, error) {
 	if err := checkEntry(draft); err != nil {
 		return OfficeFiles{}, err
 	}
-	for _, address := range office.Addresses {
-		if err := preflight.CheckPort(address); err != nil {
-			return OfficeFiles{}, fmt.Errorf("the address %s: %w, so choose another, such as 443 or 7100", address, err)
-		}
+	if err := checkPorts(office.Addresses); err != nil {
+		return OfficeFiles{}, err
 	}
 	entry, err := encodeEntry(draft)
 	if err != nil {
@@ -53,7 +51,7 @@ func CreateOffice(dir string, office Office) (OfficeFiles, error) {
 	files := OfficeFiles{Entry: filepath.Join(dir, office.ID+entrySuffix)}
 	err = durable.CreateDir(dir, func(unfinished string) error {
 		for i := range secrets {
-			name := secretsFile(i)
+			name := secretsFile(len(secrets), i)
 			files.Secrets = append(files.Secrets, filepath.Join(dir, name))
 			if err := durable.WriteFile(filepath.Join(unfinished, name), durable.Secret, secrets[i].Encode()); err != nil {
 				return err
@@ -64,25 +62,52 @@ func CreateOffice(dir string, office Office) (OfficeFiles, error) {
 	return files, err
 }
 
-func secretsFile(replica int) string { return fmt.Sprintf("replica-%d.secrets", replica) }
+func checkPorts(addresses []string) error {
+	for _, address := range addresses {
+		if err := preflight.CheckPort(address); err != nil {
+			return fmt.Errorf("the address %s: %w, so choose another, such as 443 or 7100", address, err)
+		}
+	}
+	return nil
+}
 
-// ReadOffice reads what [CreateOffice] made.
-func ReadOffice(dir string) (sent federation.DraftOffice, secrets []federation.Secrets, err error) {
+// ServerName names the files of a replica or of an added door, at an office of so many replicas.
+func ServerName(replicas, server int) string {
+	if server >= replicas {
+		return fmt.Sprint("door-", server)
+	}
+	return fmt.Sprint("replica-", server)
+}
+
+func secretsFile(replicas, server int) string { return ServerName(replicas, server) + ".secrets" }
+
+func entryIn(dir string) (string, error) {
 	files, err := ListFiles(dir)
 	if err != nil {
-		return sent, nil, err
+		return "", err
 	}
 	files = slices.DeleteFunc(files, func(path string) bool { return filepath.Ext(path) != entrySuffix })
 	if len(files) != 1 {
-		return sent, nil, fmt.Errorf("%s must hold one entry, ID%s, as `referendum office` made it", dir, entrySuffix)
+		return "", fmt.Errorf("%s must hold one entry, ID%s, as `referendum office` made it", dir, entrySuffix)
 	}
-	if sent, err = ReadEntry(files[0]); err == nil && len(sent.Replicas) == 0 {
+	return files[0], nil
+}
+
+// ReadOffice reads what [CreateOffice] and [AddDoors] made. The doors' secrets come last.
+func ReadOffice(dir string) (sent federation.DraftOffice, secrets []federation.Secrets, err error) {
+	entry, err := entryIn(dir)
+	if err != nil {
+		return sent, nil, err
+	}
+	if sent, err = ReadEntry(entry); err == nil && len(sent.Replicas) == 0 {
 		err = fmt.Errorf("%s has no replicas", sent.ID)
 	}
-	secrets = make([]federation.Secrets, len(sent.Replicas))
+	servers := slices.Concat(sent.Replicas, sent.Doors)
+	secrets = make([]federation.Secrets, len(servers))
 	for i := 0; err == nil && i < len(secrets); i++ {
-		if secrets[i], err = ReadSecrets(filepath.Join(dir, secretsFile(i))); err == nil && secrets[i].Key.Public() != sent.Replicas[i].Key {
-			err = fmt.Errorf("%s in %s is not that of %s/%d", secretsFile(i), dir, sent.ID, i)
+		name := secretsFile(len(sent.Replicas), i)
+		if secrets[i], err = ReadSecrets(filepath.Join(dir, name)); err == nil && secrets[i].Key.Public() != servers[i].Key {
+			err = fmt.Errorf("%s in %s is not that of %s/%d", name, dir, sent.ID, i)
 		}
 	}
 	return sent, secrets, err
@@ -128,7 +153,7 @@ func checkEntry(draft federation.DraftOffice) error {
 func checkAddresses(offices []federation.DraftOffice) error {
 	users := make(map[string]string)
 	for _, office := range offices {
-		for i, replica := range office.Replicas {
+		for i, replica := range slices.Concat(office.Replicas, office.Doors) {
 			name := fmt.Sprintf("%s/%d", office.ID, i)
 			if other, taken := users[replica.Address]; taken {
 				return fmt.Errorf("the replicas %s and %s have the same address, %s", other, name, replica.Address)

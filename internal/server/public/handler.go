@@ -25,8 +25,8 @@ import (
 // A Config ties a Handler to its replica.
 type Config struct {
 	Signer   *federation.Signer
-	RollFile string // the encoded roll of a municipal office
-	Source   Source
+	RollFile string      // the encoded roll of a municipal office
+	Source   Source      // nil at an added door, which serves only its status
 	Lock     sync.Locker // held for each call of the Source
 	// Status describes the replica, ready or not. It is called without the lock.
 	Status func() api.Status
@@ -82,7 +82,9 @@ func NewHandler(config Config) *Handler {
 	}
 	h.open, h.close = context.WithCancel(context.Background())
 	h.news.Store(new(make(chan struct{})))
-	h.route()
+	if h.route(); config.Source == nil {
+		return h
+	}
 	config.Lock.Lock()
 	defer config.Lock.Unlock()
 	config.Source.OnSeal(func() { close(*h.news.Swap(new(make(chan struct{})))) })
@@ -156,6 +158,9 @@ func (h *Handler) route() {
 	post := func(name string, r resource) { h.handle("POST "+api.Prefix+name, r) }
 
 	get(api.StatusName, resource{contentType: jsonText, answer: h.status})
+	if h.config.Source == nil {
+		return
+	}
 	get(api.ManifestName, resource{bulk: true, answer: func(query) ([]byte, error) { return h.manifest.Encode(), nil }})
 	get(referendum+api.SealName, resource{answer: h.seal})
 	get(referendum+api.ChainName, resource{chained: true, answer: serveChain})

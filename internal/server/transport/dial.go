@@ -57,7 +57,7 @@ func newHTTP(m *federation.Manifest, dial DialFunc, protocols []string) *http.Tr
 	replicas := sync.OnceValue(func() map[string]federation.Replica {
 		byAddress := map[string]federation.Replica{}
 		for i := range m.Offices {
-			for _, replica := range m.Offices[i].Replicas {
+			for _, replica := range m.Offices[i].Servers() {
 				byAddress[replica.Address] = replica
 			}
 		}

@@ -174,6 +174,9 @@ func (id *Identity) peerOf(state tls.ConnectionState) (federation.ReplicaID, boo
 // whether either of the two is a relay or a witness of the other's office, or both
 // are relays of one office.
 func (id *Identity) related(peer federation.ReplicaID) bool {
+	if m := id.manifest; m.IsDoor(peer) || m.IsDoor(id.self) { // which deals only with its own office's replicas
+		return peer.Office == id.self.Office && (m.HasReplica(peer) || m.HasReplica(id.self))
+	}
 	if peer == id.self || !id.manifest.HasReplica(peer) {
 		return false
 	}

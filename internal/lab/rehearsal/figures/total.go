@@ -50,7 +50,9 @@ func (t Total) waitedFor(s *scenario.Scenario, fault history.Fault) bool {
 	for _, other := range t.Faults {
 		if other.Office == fault.Office && other.From <= fault.To && fault.To <= other.To && t.stops(s, other) {
 			for _, replica := range other.Replicas {
-				stopped[replica] = true
+				if replica < s.Replicas { // and no added door
+					stopped[replica] = true
+				}
 			}
 		}
 	}

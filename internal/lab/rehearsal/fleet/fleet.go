@@ -89,7 +89,7 @@ func (f *Fleet) newReplica(id federation.ReplicaID, exposed bool) *replica {
 	name := f.Manifest.ReplicaName(id)
 	dir := filepath.Join(f.Dir, f.Manifest.Offices[id.Office].ID+"."+strconv.Itoa(id.Replica))
 	var colleagues []string
-	for _, colleague := range f.Manifest.Offices[id.Office].Replicas {
+	for _, colleague := range f.Manifest.Offices[id.Office].Servers() {
 		colleagues = append(colleagues, colleague.Address)
 	}
 	links := f.Plan.Scenario.Links
@@ -127,6 +127,9 @@ func (f *Fleet) layOut(r *replica) error {
 	}
 	office := &f.Manifest.Offices[r.id.Office]
 	contents := setup.Contents{Manifest: f.Manifest, ManifestFile: f.ManifestFile, Secrets: plan.Secrets(office.ID, r.id.Replica)}
+	if f.Manifest.IsDoor(r.id) {
+		contents.Secrets = federation.Secrets{Key: contents.Secrets.Key}
+	}
 	if office.Municipal() {
 		contents.RollFile = f.RollFile(r.id.Office)
 	}

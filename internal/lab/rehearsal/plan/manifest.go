@@ -63,11 +63,12 @@ func (p *Plan) draftOffice(office int, root Root) federation.DraftOffice {
 	if row.Parent >= 0 {
 		draft.Parent = p.Scenario.Offices[row.Parent].ID
 	}
-	for replica := range p.Scenario.Replicas {
+	for replica := range p.Scenario.Servers(office) {
 		secrets := Secrets(row.ID, replica)
 		address := p.address(federation.ReplicaID{Office: office, Replica: replica})
 		draft.Replicas = append(draft.Replicas, federation.Replica{Address: address, Key: secrets.Key.Public()})
 	}
+	draft.Replicas, draft.Doors = draft.Replicas[:p.Scenario.Replicas], draft.Replicas[p.Scenario.Replicas:]
 	if row.Municipal {
 		draft.RollSize, draft.RollRoot = root.Size, root.Hash
 		draft.Gateway = sig.NewExchange(Secrets(row.ID, 0).Gateway).Public

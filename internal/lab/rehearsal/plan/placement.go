@@ -87,7 +87,7 @@ func (p *Plan) placeReplicas(offices, work []int) {
 		if own := func(h Host) bool { return h.Office == p.Scenario.Offices[office].ID }; slices.ContainsFunc(p.Hosts, own) {
 			suitable = own
 		}
-		for replica := range p.Scenario.Replicas {
+		for replica := range p.Scenario.Servers(office) {
 			cost := costOfIdling + costOfFollowing*p.peaks[office]
 			if replica == 0 {
 				cost = costOfIdling + costOfLeading*p.peaks[office]

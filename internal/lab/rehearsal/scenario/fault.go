@@ -36,7 +36,9 @@ const (
 	Leader   Victims = "leader"
 	Follower Victims = "follower"
 	Majority Victims = "majority"
-	All      Victims = "all"
+	All      Victims = "all"  // but for added doors
+	Door     Victims = "door" // an added one
+	Doors    Victims = "doors"
 )
 
 // A Fault is something that breaks at a given time.
@@ -85,8 +87,10 @@ func (s *Scenario) checkFault(f *Fault) error {
 	switch {
 	case !slices.Contains(actions, f.Do):
 		return fmt.Errorf("do must be one of %q", actions)
-	case !slices.Contains([]Victims{Leader, Follower, Majority, All}, f.Replicas):
-		return errors.New("replicas must be leader, follower, majority or all")
+	case !slices.Contains([]Victims{Leader, Follower, Majority, All, Door, Doors}, f.Replicas):
+		return errors.New("replicas must be leader, follower, majority, all, door or doors")
+	case (f.Replicas == Door || f.Replicas == Doors) && !slices.Contains([]Action{Kill, Pause, Isolate, Slow}, f.Do):
+		return errors.New("a door can be killed, paused, isolated or slowed")
 	case !isTime(f.At) || f.For != nil && !isTime(*f.For):
 		return errors.New("at_s and for_s must be from 0 to a day")
 	case (f.Do == Rewind) != (f.CopyAt != nil) || f.CopyAt != nil && (*f.CopyAt < 0 || *f.CopyAt > f.At):
@@ -154,7 +158,16 @@ func (s *Scenario) Victims(fault, office, leader int) []int {
 		}
 	}
 	shuffle(s.stream(streamFault, fault, 1+office), followers)
+	var doors []int
+	for door := s.Replicas; door < s.Servers(office); door++ {
+		doors = append(doors, door)
+	}
+	shuffle(s.stream(streamFault, fault, 1+office), doors)
 	switch s.Faults[fault].Replicas {
+	case Door:
+		return doors[:min(len(doors), 1)]
+	case Doors:
+		return doors
 	case Leader:
 		return []int{leader}
 	case Follower:

@@ -14,6 +14,8 @@ import (
 	"math"
 	"math/rand/v2"
 	"time"
+
+	"referendum/federation"
 )
 
 // maxSeconds bounds every time in a scenario, so that none overflows a Duration.
@@ -21,17 +23,18 @@ const maxSeconds = 24 * 60 * 60
 
 // A Scenario is one rehearsal of a vote. It comes from [Source.Load], and is checked.
 type Scenario struct {
-	Seed        int64       `json:"seed"`
-	OfficesFile string      `json:"offices"`
-	Replicas    int         `json:"replicas"`
-	Mixing      Mixing      `json:"mixing"`
-	Links       Links       `json:"links_ms"`
-	Referenda   []Question  `json:"referenda"`
-	Arrivals    [][]float64 `json:"arrivals"`
-	Surges      []Surge     `json:"surges"`
-	Voters      Behaviour   `json:"voters"`
-	Faults      []Fault     `json:"faults"`
-	Auditors    Auditors    `json:"auditors"`
+	Seed        int64          `json:"seed"`
+	OfficesFile string         `json:"offices"`
+	Replicas    int            `json:"replicas"`
+	Doors       map[string]int `json:"doors"` // that each office adds
+	Mixing      Mixing         `json:"mixing"`
+	Links       Links          `json:"links_ms"`
+	Referenda   []Question     `json:"referenda"`
+	Arrivals    [][]float64    `json:"arrivals"`
+	Surges      []Surge        `json:"surges"`
+	Voters      Behaviour      `json:"voters"`
+	Faults      []Fault        `json:"faults"`
+	Auditors    Auditors       `json:"auditors"`
 
 	Offices []Office `json:"-"` // in the order of the CSV
 	index   map[string]int
@@ -110,7 +113,7 @@ func load(text []byte, read readFile) (*Scenario, error) {
 			return nil, fmt.Errorf("fault %d (%s): %w", i+1, s.Faults[i].Do, err)
 		}
 	}
-	if err := errors.Join(s.checkSizes(), s.checkArrivals(), s.Voters.check()); err != nil {
+	if err := errors.Join(s.checkSizes(), s.checkDoors(), s.checkArrivals(), s.Voters.check()); err != nil {
 		return nil, err
 	}
 	return s, nil
@@ -144,6 +147,20 @@ func (s *Scenario) checkSizes() error {
 	}
 	return nil
 }
+
+func (s *Scenario) checkDoors() error {
+	for id, doors := range s.Doors {
+		if office, err := s.OfficeIndex(id); err != nil {
+			return fmt.Errorf("doors: %w", err)
+		} else if !s.Offices[office].Municipal || doors < 0 || doors > federation.MaxDoors {
+			return fmt.Errorf("doors: %s must take votes, and may add 0 to %d", id, federation.MaxDoors)
+		}
+	}
+	return nil
+}
+
+// Servers returns how many processes an office has: its replicas, and then its added doors.
+func (s *Scenario) Servers(office int) int { return s.Replicas + s.Doors[s.Offices[office].ID] }
 
 func (b Behaviour) check() error {
 	for _, share := range []float64{b.Browsers, b.Late, b.Dropout, b.Silent, b.Jammers, b.DoubleRequest, b.DoubleCast, b.Ineligible} {

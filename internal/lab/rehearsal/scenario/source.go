@@ -14,7 +14,8 @@ import (
 type Source struct {
 	Text  []byte
 	Files map[string][]byte
-	Seed  *int64 // if set, it takes the place of the scenario's
+	Seed  *int64         // if set, it takes the place of the scenario's
+	Doors map[string]int // the same
 }
 
 // Read reads the scenario at path and the files that it names. Without a path
@@ -55,6 +56,10 @@ func (source Source) Load() (*Scenario, error) {
 	})
 	if err == nil && source.Seed != nil {
 		s.Seed = *source.Seed
+	}
+	if err == nil && len(source.Doors) > 0 {
+		s.Doors = source.Doors
+		err = s.checkDoors()
 	}
 	return s, err
 }

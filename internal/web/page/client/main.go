@@ -105,7 +105,7 @@ func (c *client) servedBy(office int) bool {
 	if host == "127.0.0.1" || host == "localhost" || host == "[::1]" {
 		return false
 	}
-	return slices.ContainsFunc(c.manifest.Offices[office].Replicas, func(r federation.Replica) bool {
+	return slices.ContainsFunc(c.manifest.Offices[office].Servers(), func(r federation.Replica) bool {
 		return strings.HasPrefix(strings.ToLower(r.Address), host+":")
 	})
 }

@@ -1,0 +1,29 @@
+package main
+
+import (
+	"fmt"
+
+	"referendum/internal/officials/setup"
+)
+
+type doorsCmd struct {
+	Keys    string   `arg:"" type:"existingdir" help:"The directory that referendum office made."`
+	Address []string `required:"" placeholder:"HOST:PORT" help:"Where each new door can be reached."`
+}
+
+func (*doorsCmd) Help() string {
+	return "A door takes voters' connections for a large office. It has no log and none of the office's secrets. " +
+		"Add doors before the manifest is frozen; init and serve then work for them as for replicas."
+}
+
+func (c *doorsCmd) Run() error {
+	files, err := setup.AddDoors(c.Keys, c.Address)
+	if err != nil {
+		return err
+	}
+	fmt.Printf("%s has changed: send it to the organiser again.\n", files.Entry)
+	for i, file := range files.Secrets {
+		fmt.Printf("%s is secret: it is for the door at %s.\n", file, c.Address[i])
+	}
+	return nil
+}

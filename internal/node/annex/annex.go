@@ -1,0 +1,221 @@
+// Package annex is a door that an office has added as a process of its own, and the desk at
+// which a replica answers it. Such a door passes voters' frames to and from the leader as a
+// replica's does. It has no disk: all that it knows of its office it has just been told, so
+// killing it only sends its voters to another. It runs in host turns.
+package annex
+
+import (
+	"encoding/json"
+	"time"
+
+	"referendum/api"
+	"referendum/federation"
+	"referendum/internal/node/host"
+	"referendum/internal/node/municipal/door"
+	"referendum/internal/node/replica"
+	"referendum/internal/timing"
+	"referendum/record"
+	"referendum/wire"
+)
+
+// bulletinLife is how long a replica's word holds. A door calls each replica in every timing.Tick.
+const bulletinLife = timing.LeaderWait
+
+// An Annex is one added door. Each turn ends with Flush.
+type Annex struct {
+	host   host.Host
+	signer *federation.Signer
+	office *federation.Office
+	door   *door.Door
+	outbox door.Outbox
+
+	words  []word // by replica
+	leader int
+	term   uint64
+	last   word // that of the last leader, or of any replica before there was one
+	keys   []byte
+
+	enquiries
+}
+
+// A word is a bulletin, and when it came.
+type word struct {
+	*Bulletin
+	at time.Duration
+}
+
+// Open starts a door. It counts as a turn.
+func Open(h host.Host, signer *federation.Signer, roll *federation.Roll) *Annex {
+	office := &signer.Manifest().Offices[signer.ID().Office]
+	a := &Annex{host: h, signer: signer, office: office, words: make([]word, len(office.Replicas)), leader: replica.NoLeader}
+	a.door = door.New(door.Config{Host: h, Signer: signer, Roll: roll, Outbox: &a.outbox, Clock: a.clock, Closes: a.closes})
+	a.call()
+	return a
+}
+
+func (a *Annex) call() {
+	body := appendFlag([]byte{kindCall}, a.keys == nil)
+	for to := range a.office.Replicas {
+		send(a.host, a.signer.ID(), to, body)
+	}
+	a.follow()
+	a.host.After(timing.Tick, a.call)
+}
+
+func (a *Annex) clock() time.Time {
+	if a.last.Bulletin == nil {
+		return time.Time{}
+	}
+	return a.last.Clock.Add(a.host.Now() - a.last.at)
+}
+
+func (a *Annex) closes(lane int) time.Time {
+	if a.last.Bulletin == nil {
+		return a.signer.Manifest().Referenda[a.office.Referenda[lane]].Closes
+	}
+	return a.last.Status.Referenda[lane].Closes
+}
+
+// Peer takes a message from one of the office's replicas, which are all that can link to a door.
+func (a *Annex) Peer(from federation.ReplicaID, kind host.Kind, body []byte) {
+	if kind == host.KindDoor {
+		if term, notes, err := door.ParseNotes(body); err == nil && from.Replica == a.leader && term == a.term {
+			a.take(notes)
+		}
+		return
+	}
+	switch r := wire.NewReader(body); {
+	case kind != host.KindAnnex:
+	case len(body) > 0 && body[0] == kindBulletin:
+		a.hear(from.Replica, body[1:])
+	case r.U8() == kindAnswer:
+		if answer := readAnswer(r); r.Done() == nil {
+			a.answered(from.Replica, answer)
+		}
+	}
+}
+
+func (a *Annex) take(notes []door.Note) {
+	for _, note := range notes {
+		if note.Kind.ForDoor() {
+			a.door.Note(note)
+		}
+	}
+}
+
+func (a *Annex) hear(from int, text []byte) {
+	b := new(Bulletin)
+	if json.Unmarshal(text, b) != nil || len(b.Status.Referenda) != len(a.office.Referenda) {
+		return
+	}
+	if a.keys == nil && b.Keys != nil {
+		if _, err := record.OpenKeySet(a.signer.Manifest(), a.signer.ID().Office, b.Keys, nil); err == nil {
+			a.keys = b.Keys
+		}
+	}
+	a.words[from] = word{b, a.host.Now()}
+	if a.follow(); from == a.leader || a.last.Bulletin == nil && b.Status.Ready {
+		a.last = a.words[from]
+	}
+}
+
+func (a *Annex) fresh(w word) bool { return w.Bulletin != nil && a.host.Now()-w.at < bulletinLife }
+
+// follow goes by the leader whom a majority names, so that no one replica can lead the door astray.
+func (a *Annex) follow() {
+	leader, term := replica.NoLeader, a.term
+	for candidate, own := range a.words {
+		if !a.fresh(own) || own.Leader != candidate {
+			continue
+		}
+		agreeing := 0
+		for _, w := range a.words {
+			if a.fresh(w) && w.Leader == candidate && w.Term == own.Term {
+				agreeing++
+			}
+		}
+		if agreeing >= a.office.Majority() {
+			leader, term, a.last = candidate, own.Term, own
+		}
+	}
+	if leader != a.leader || term != a.term {
+		a.leader, a.term, a.outbox = leader, term, door.Outbox{}
+		a.door.Follow(leader, term)
+	}
+}
+
+// LinkDown says that the link to a replica broke, or could not be made.
+func (a *Annex) LinkDown(peer federation.ReplicaID) {
+	a.door.LinkDown(peer.Replica)
+	a.words[peer.Replica] = word{}
+	a.follow()
+}
+
+// serves reports whether the door takes new voters. Like a replica's, it keeps them through a change of leader.
+func (a *Annex) serves() bool {
+	heard := 0
+	for _, w := range a.words {
+		if a.fresh(w) && w.Status.Ready {
+			heard++
+		}
+	}
+	return heard >= a.office.Majority()
+}
+
+// Connected takes a voter's connection.
+func (a *Annex) Connected(conn host.Conn, opening host.Opening) {
+	if a.serves() {
+		a.door.Connected(conn, opening)
+	} else {
+		a.host.Hangup(conn)
+	}
+}
+
+// Frame takes a voter's frame.
+func (a *Annex) Frame(conn host.Conn, frame []byte) { a.door.Frame(conn, frame) }
+
+// Disconnected takes the end of a voter's connection.
+func (a *Annex) Disconnected(conn host.Conn) { a.door.Disconnected(conn) }
+
+// Flush ends a turn.
+func (a *Annex) Flush() {
+	a.door.Look()
+	for to := range a.office.Replicas {
+		if notes := a.outbox.Take(to); len(notes) > 0 {
+			a.host.Send(federation.ReplicaID{Office: a.signer.ID().Office, Replica: to}, host.KindDoor, door.EncodeNotes(a.term, notes))
+		}
+	}
+}
+
+// Status is the leader's, as last heard, with this door's own readiness.
+func (a *Annex) Status() (status api.Status) {
+	if a.last.Bulletin != nil {
+		last := &a.last.Status
+		status = api.Status{Term: last.Term, Queue: last.Queue, Referenda: last.Referenda}
+	}
+	status.Ready, status.Leader, status.Clock = a.serves(), a.leader, a.host.Wall()
+	if !status.Ready {
+		status.Waiting = "this door does not hear a majority of its office's replicas"
+	}
+	status.Peers.Total = len(a.words)
+	for _, w := range a.words {
+		if a.fresh(w) {
+			status.Peers.Reachable++
+		}
+	}
+	return status
+}
+
+// Keys returns the office's set of keys, or api.ErrNotReady.
+func (a *Annex) Keys() ([]byte, error) {
+	if a.keys == nil {
+		return nil, api.ErrNotReady
+	}
+	return a.keys, nil
+}
+
+// Err returns nil, since nothing that a door meets must stop it.
+func (*Annex) Err() error { return nil }
+
+// Close has nothing to close.
+func (*Annex) Close() error { return nil }
