@@ -65,6 +65,8 @@ type account struct {
 	keys   []byte    // as encoded, if they were wanted
 	line   *openLine // on which it came
 	err    error
+
+	secondHand bool // from an added door, which only passes on a replica's word
 }
 
 type enquirer struct {
@@ -72,8 +74,6 @@ type enquirer struct {
 	transport Transport
 	wantsKeys bool
 }
-
-func (q enquirer) large() bool { return q.office().Electorate >= protocol.LargeOffice }
 
 // askOffice returns the account to go by. Its line, if it has one, is the best on which to join.
 func (q enquirer) askOffice(ctx context.Context) account {
@@ -88,7 +88,7 @@ func (q enquirer) askOffice(ctx context.Context) account {
 	case !slices.Contains(a.hours(), Open) && !slices.Contains(a.hours(), AfterLastCall), !q.Manifest.HasReplica(leader):
 		a.line.close() // it has no join to take, or nobody to pass one to
 		a.line = nil
-	case leader != a.line.to && !q.large():
+	case leader != a.line.to && !large(q.office()):
 		// Only the leader knows the queue. A large office's has no time for every voter, nor any need of gatherings.
 		ctx, cancel := context.WithTimeout(ctx, enquiryAlone)
 		defer cancel()
@@ -105,10 +105,7 @@ func (q enquirer) askOffice(ctx context.Context) account {
 func (q enquirer) askReplicas(ctx context.Context) account {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	order := dialer{replicas: replicasOf(q.Manifest, q.Office)}
-	if q.large() {
-		order.spread(rand.Uint64())
-	}
+	order := newDialer(q.Manifest, q.Office, rand.Uint64, nil)
 	unasked := slices.Concat(order.replicas[order.next:], order.replicas[:order.next])
 	accounts, decided := make(chan account), make(chan struct{})
 	defer close(decided)
@@ -169,7 +166,7 @@ func (a *account) agrees(other account) bool {
 
 func (a *account) sharedBy(heard []account) (count int) {
 	for _, other := range heard {
-		if a.agrees(other) {
+		if a.agrees(other) && !other.secondHand {
 			count++
 		}
 	}
@@ -224,7 +221,10 @@ func (q enquirer) ask(ctx context.Context, replica federation.ReplicaID) account
 		_ = conn.Close() // the first error says more
 		return account{err: err}
 	}
-	return account{Enquiry: q.enquiryOf(&b, time.Now()), leader: b.Leader, keys: b.Keys, line: keepOpen(conn, replica, time.Since(dialled))}
+	return account{
+		Enquiry: q.enquiryOf(&b, time.Now()), leader: b.Leader, keys: b.Keys,
+		line: keepOpen(conn, replica, time.Since(dialled)), secondHand: q.Manifest.IsDoor(replica),
+	}
 }
 
 func (q enquirer) awaitBriefing(ctx context.Context, conn Conn) (protocol.Briefing, error) {

@@ -76,10 +76,8 @@ func NewSession(config Config, wallet []byte) (*Session, error) {
 	if len(s.choices) == 0 {
 		return nil, ErrNoChoice
 	}
-	s.dialer = dialer{out: &s.out, random: s.random, dialAt: never, replicas: replicasOf(config.Manifest, config.Office)}
-	if config.office().Electorate >= protocol.LargeOffice {
-		s.dialer.spread(s.random())
-	}
+	s.dialer = newDialer(config.Manifest, config.Office, s.random, config.open)
+	s.dialer.out, s.dialer.random = &s.out, s.random
 	return s, nil
 }
 

@@ -39,3 +39,10 @@ func WayBack(trouble time.Duration, replicas int) time.Duration {
 	pause := Pause(trouble)
 	return pause + time.Duration(replicas/2)*Gap(trouble+pause) + Reach
 }
+
+// DoorsTried is the most added doors that a round dials, before the replicas.
+const DoorsTried = 2
+
+// Breadth returns the replicas to give [WayBack] for an office that has added doors. All of those
+// that a voter tries may be silent, which takes as long as a minority of two more replicas for each.
+func Breadth(replicas, doors int) int { return replicas + 2*min(doors, DoorsTried) }

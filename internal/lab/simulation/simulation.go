@@ -18,6 +18,7 @@ import (
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/lab/simulation/world"
+	"referendum/internal/node/annex"
 	"referendum/internal/node/host"
 	"referendum/internal/node/office"
 	"referendum/internal/node/replica"
@@ -53,6 +54,7 @@ type Simulation struct {
 	Config
 	Manifest *federation.Manifest
 	Offices  [][]*world.Machine // by office and replica
+	Doors    [][]*world.Machine // the added ones, by office
 	Voters   []*Voter
 	// Colluders are credentials that a test uses by itself. Nothing is promised to them.
 	Colluders []sig.PublicKey
@@ -73,12 +75,21 @@ func New(c Config) *Simulation {
 		promises: newPromises(), keys: newKeyPromises(),
 	}
 	s.Offices = make([][]*world.Machine, len(s.Manifest.Offices))
+	s.Doors = make([][]*world.Machine, len(s.Offices))
 	for o := range s.Offices {
 		for i := range s.Manifest.Offices[o].Replicas {
 			s.Offices[o] = append(s.Offices[o], s.addMachine(federation.ReplicaID{Office: o, Replica: i}))
 		}
+		for i := range s.Manifest.Offices[o].Doors {
+			s.Doors[o] = append(s.Doors[o], s.addDoor(o, len(s.Offices[o])+i))
+		}
 	}
-	s.AfterTurn = func(m *world.Machine) { s.CheckKeys(m); s.checkReplica(m) }
+	s.AfterTurn = func(m *world.Machine) {
+		if !s.Manifest.IsDoor(m.ID) {
+			s.CheckKeys(m)
+			s.checkReplica(m)
+		}
+	}
 	s.Tap(s.checkShare)
 	return s
 }
@@ -108,6 +119,14 @@ func (s *Simulation) addMachine(id federation.ReplicaID) *world.Machine {
 	if err := replica.Init(m.Disk, s.Manifest, id); err != nil {
 		s.violate(ErrStopped, "%v", err)
 	}
+	s.After(0, m.Start)
+	return m
+}
+
+func (s *Simulation) addDoor(office, number int) *world.Machine {
+	m := s.Add(federation.ReplicaID{Office: office, Replica: number}, func(h host.Host, _ replica.Disk) (world.Program, error) {
+		return annex.Open(h, s.Federation.Signer(office, number), s.Federation.Rolls[office]), nil
+	})
 	s.After(0, m.Start)
 	return m
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"referendum/federation"
+	"referendum/internal/node/annex"
 	"referendum/internal/node/host"
 	"referendum/internal/node/municipal/ballotbox"
 	"referendum/internal/node/municipal/door"
@@ -23,6 +24,7 @@ type municipal struct {
 	roll   *federation.Roll
 	box    *ballotbox.Box
 	door   *door.Door
+	desk   annex.Desk
 	outbox door.Outbox
 	logs   map[int]*record.SealedLog
 
@@ -33,11 +35,12 @@ type municipal struct {
 	earlySize int // in bytes
 	early     []earlyNote
 
-	ready   bool
-	aside   bool
-	leader  int
-	term    uint64
-	changed bool // the replica has called in since the last flush
+	ready       bool
+	aside       bool
+	leader      int
+	term        uint64
+	unannounced bool // the added doors have yet to hear of that leader
+	changed     bool // the replica has called in since the last flush
 }
 
 // An earlyNote came before the line of its term began. Followers know of a leader,
@@ -63,6 +66,9 @@ func newMunicipal(n *Node, c Config) *municipal {
 		Host: c.Host, Signer: n.signer, Roll: c.Roll, Closes: m.box.Closes, Outbox: &m.outbox,
 		Clock: func() time.Time { return n.replica.LastAgreed() },
 	})
+	m.desk = annex.Desk{Host: c.Host, Signer: n.signer, Keys: n.Keys, Voted: n.Voted, Bulletin: func() annex.Bulletin {
+		return annex.Bulletin{Status: n.Status(), Leader: m.leader, Term: m.term, Clock: n.replica.LastAgreed()}
+	}}
 	return m
 }
 
@@ -138,6 +144,7 @@ func (m *municipal) Changed(status replica.Status) {
 		m.lead()
 	}
 	m.door.Follow(leader, m.term)
+	m.unannounced = true
 }
 
 func (m *municipal) lead() {
@@ -163,6 +170,10 @@ func (m *municipal) flush() {
 	m.changed = false
 	self := m.node.id
 	m.door.Look()
+	if m.unannounced {
+		m.unannounced = false
+		m.desk.Announce()
+	}
 	for {
 		if m.leading != nil {
 			m.line.Flush()
@@ -173,7 +184,7 @@ func (m *municipal) flush() {
 		}
 		m.take(m.term, self.Replica, notes)
 	}
-	for to := range m.node.office().Replicas {
+	for to := range len(m.node.office().Replicas) + len(m.node.office().Doors) {
 		if notes := m.outbox.Take(to); len(notes) > 0 {
 			m.node.host.Send(federation.ReplicaID{Office: self.Office, Replica: to}, host.KindDoor, door.EncodeNotes(m.term, notes))
 		}

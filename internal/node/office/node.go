@@ -105,6 +105,9 @@ func (n *Node) vouch(purpose sig.Purpose, body []byte) bool {
 func (n *Node) Peer(from federation.ReplicaID, kind host.Kind, body []byte) {
 	colleague := from.Office == n.id.Office
 	switch {
+	case n.manifest.IsDoor(from) && kind == host.KindAnnex:
+		n.municipal.desk.Peer(from.Replica, body)
+	case n.manifest.IsDoor(from) && kind != host.KindDoor: // it has no other say
 	case (kind == host.KindReplica || kind == host.KindLog) && colleague:
 		n.replica.Peer(from.Replica, body)
 	case kind == host.KindWitness:
@@ -134,6 +137,12 @@ func (n *Node) Peer(from federation.ReplicaID, kind host.Kind, body []byte) {
 
 // LinkDown says that the link to a replica broke, or could not be made.
 func (n *Node) LinkDown(peer federation.ReplicaID) {
+	if n.manifest.IsDoor(peer) { // which links only to its own office
+		if line := n.municipal.line; line != nil {
+			line.LinkDown(peer)
+		}
+		return
+	}
 	n.presence.linkDown(peer)
 	n.replica.WitnessDown(peer)
 	if peer.Office == n.id.Office && n.municipal != nil {

@@ -45,7 +45,7 @@ type Note struct {
 
 // An Outbox gathers the notes of one turn, so that each replica gets one message.
 type Outbox struct {
-	notes [federation.MaxReplicas][]Note
+	notes [federation.MaxServers][]Note
 }
 
 // Add queues a note for a replica of the office, which may be this one.

@@ -57,8 +57,10 @@ func (d *Door) newWatch() watch {
 	return watch{trouble: Trouble{now - open, now}, looked: now, seen: d.Host.Troubled(), hungUp: now - time.Hour}
 }
 
+func (d *Door) breadth() int { return timing.Breadth(len(d.office().Replicas), len(d.office().Doors)) }
+
 func (d *Door) troubled(began, ended time.Duration) {
-	d.trouble.Add(Trouble{began, ended}, len(d.office().Replicas))
+	d.trouble.Add(Trouble{began, ended}, d.breadth())
 }
 
 // Look notes any trouble since the last look, and keeps the leader told of it. It is called
@@ -77,7 +79,7 @@ func (d *Door) Look() {
 	}
 	d.looked = now
 	// A note may be lost, so it is repeated for as long as it matters.
-	if now-d.reported >= timing.Tick && now < d.trouble.Over(len(d.office().Replicas)) {
+	if now-d.reported >= timing.Tick && now < d.trouble.Over(d.breadth()) {
 		d.report()
 	}
 }

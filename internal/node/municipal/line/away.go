@@ -19,7 +19,7 @@ type absence struct {
 func (l *Line) miss(v *voter, hungUp bool) {
 	now, expected := l.Host.Now(), 2*timing.LongWait
 	if hungUp {
-		expected = timing.WayBack(timing.Unnoticed, len(l.office.Replicas))
+		expected = timing.WayBack(timing.Unnoticed, l.breadth())
 	}
 	if earlier := l.away[v.index]; v.lanes != 0 && (earlier.voter == nil || earlier.until < now || l.covers(v, earlier.voter)) {
 		l.away[v.index] = absence{v, now + expected}

@@ -64,7 +64,7 @@ func (l *Line) awaitDropped(v *voter, cut bool) {
 	case p == hurried && cut:
 		l.await(v, v.pace.Resent())
 	case p == patient && !cut:
-		l.await(v, timing.WayBack(0, len(l.office.Replicas)))
+		l.await(v, timing.WayBack(0, l.breadth()))
 	}
 }
 

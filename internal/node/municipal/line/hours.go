@@ -110,11 +110,11 @@ func (l *Line) keepHours(now time.Time) {
 // doors, since at most offices nobody is still connecting and the final batch need not wait.
 func (l *Line) settle(lastCall time.Time, reached func(time.Time) bool) bool {
 	h := &l.hours
-	if reached(lastCall.Add(timing.Unheard + timing.Reach)) {
+	if reached(lastCall.Add(time.Duration(1+min(len(l.office.Doors), timing.DoorsTried))*timing.Unheard + timing.Reach)) {
 		return true // a door that is silent or cut off has lost its voters to the others
 	}
 	if reached(lastCall.Add(timing.DialTime)) && lastCall.After(h.drainedFor) {
-		h.drainedFor, h.unheard = lastCall, 1<<len(l.office.Replicas)-1
+		h.drainedFor, h.unheard = lastCall, 1<<(len(l.office.Replicas)+len(l.office.Doors))-1
 		l.tellDoors(door.Note{Kind: door.Drain, Body: h.call()})
 	}
 	return !lastCall.After(h.drainedFor) && h.unheard == 0

@@ -18,20 +18,22 @@ const never = time.Duration(math.MaxInt64)
 // for the whole of a voter's way back. All times are on the host's clock.
 type troubles struct {
 	own     door.Trouble
-	doors   [federation.MaxReplicas]*door.Trouble // nil until it has reported in this term
+	doors   [federation.MaxServers]*door.Trouble // nil until it has reported in this term
 	calmAt  time.Duration
-	asked   time.Duration                         // when the doors were last asked to report
-	flushed time.Duration                         // when the last turn ended
-	broken  [federation.MaxReplicas]time.Duration // until when each link counts as just broken
+	asked   time.Duration                        // when the doors were last asked to report
+	flushed time.Duration                        // when the last turn ended
+	broken  [federation.MaxServers]time.Duration // until when each link counts as just broken
 }
+
+func (l *Line) breadth() int { return timing.Breadth(len(l.office.Replicas), len(l.office.Doors)) }
 
 // calm reports whether everyone who is trying to join has done so.
 func (l *Line) calm() bool { return l.Host.Now() >= l.troubles.calmAt }
 
 // disturb notes that since some time voters may have been unable to join, by this leader's fault.
 func (l *Line) disturb(since time.Duration) {
-	l.troubles.own.Add(door.Trouble{Began: since, Ended: l.Host.Now()}, len(l.office.Replicas))
-	l.troubles.reckon(len(l.office.Replicas))
+	l.troubles.own.Add(door.Trouble{Began: since, Ended: l.Host.Now()}, l.breadth())
+	l.troubles.reckon(len(l.office.Replicas), l.breadth())
 	l.expect(timing.Regather)
 }
 
@@ -44,15 +46,15 @@ func (l *Line) expect(d time.Duration) {
 func (l *Line) hearTrouble(from int, body []byte) {
 	if trouble, err := door.ParseTrouble(body, l.Host.Now()); err == nil {
 		l.troubles.doors[from], l.stale = &trouble, true
-		l.troubles.reckon(len(l.office.Replicas))
+		l.troubles.reckon(len(l.office.Replicas), l.breadth())
 	}
 }
 
 // reckon works out when the office is calm. Its doors' trouble ended when a majority was serving
 // again. It began when the last of them failed, since one door is enough to end a search.
-func (t *troubles) reckon(replicas int) {
+func (t *troubles) reckon(replicas, breadth int) {
 	var ends []time.Duration
-	for _, d := range t.doors {
+	for _, d := range t.doors[:replicas] {
 		if d != nil {
 			ends = append(ends, d.Ended)
 		}
@@ -63,12 +65,18 @@ func (t *troubles) reckon(replicas int) {
 	}
 	slices.Sort(ends)
 	doors := door.Trouble{Began: -never, Ended: ends[replicas/2]}
-	for _, d := range t.doors {
+	for _, d := range t.doors[:replicas] {
 		if d != nil && d.Began <= doors.Ended {
 			doors.Began = max(doors.Began, d.Began)
 		}
 	}
-	t.calmAt = max(doors.Over(replicas), t.own.Over(replicas))
+	t.calmAt = max(doors.Over(breadth), t.own.Over(breadth))
+	// An added door in trouble may have held voters up. It starts no long search, since each round reaches the replicas.
+	for _, d := range t.doors[replicas:] {
+		if d != nil {
+			t.calmAt = max(t.calmAt, door.Trouble{Began: max(d.Began, d.Ended-timing.Unnoticed), Ended: d.Ended}.Over(breadth))
+		}
+	}
 }
 
 // watch notes this leader's own trouble at the end of a turn, and asks for reports that are missing.
@@ -98,8 +106,8 @@ func (l *Line) noticeStall() {
 }
 
 func (l *Line) tellDoors(note door.Note) {
-	for replica := range l.office.Replicas {
-		l.Outbox.Add(replica, note)
+	for to := range len(l.office.Replicas) + len(l.office.Doors) {
+		l.Outbox.Add(to, note)
 	}
 }
 
@@ -113,7 +121,7 @@ func (l *Line) LinkDown(peer federation.ReplicaID) {
 	for _, v := range l.connectedVoters() {
 		if v.door == peer.Replica {
 			l.expect(timing.Regather)
-			l.await(v, timing.WayBack(timing.Unnoticed, len(l.office.Replicas)))
+			l.await(v, timing.WayBack(timing.Unnoticed, l.breadth()))
 			l.note(door.Restart, nil, v) // in case the door is alive after all
 			l.leave(v)
 		}

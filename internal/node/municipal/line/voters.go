@@ -106,7 +106,7 @@ func (l *Line) connectedVoters() []*voter {
 
 // note sends each door one note for those of the voters who are connected to it.
 func (l *Line) note(kind door.Kind, frame []byte, voters ...*voter) {
-	var stays [federation.MaxReplicas][]door.Stay
+	var stays [federation.MaxServers][]door.Stay
 	for _, v := range voters {
 		if l.connected(v) {
 			stays[v.door] = append(stays[v.door], v.id)
