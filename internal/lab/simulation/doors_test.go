@@ -1,0 +1,155 @@
+package simulation_test
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"referendum/api"
+	"referendum/federation"
+	"referendum/federation/federationtest"
+	"referendum/internal/base/must"
+	"referendum/internal/lab/simulation"
+	"referendum/internal/lab/simulation/world"
+	"referendum/internal/node/annex"
+	"referendum/internal/node/host"
+	"referendum/protocol"
+	"referendum/sig"
+)
+
+const (
+	cityLastCall = 6 * time.Second
+	cityRoll     = 80
+)
+
+// newCity returns a town that has added doors.
+func newCity(t testing.TB, seed uint64, doors int) *simulation.Simulation {
+	return newSimulation(t, simulation.Config{Seed: seed, Federation: federationtest.New(federationtest.Spec{
+		Seed: seed, Mixing: townMixing, Referenda: []federation.DraftReferendum{hours{0, cityLastCall + townMixing.LastCall}.referendum(0)},
+		Offices: []federationtest.Office{{ID: "M", Parent: "P", Voters: cityRoll, Doors: doors}, {ID: "P"}},
+	})})
+}
+
+func TestVotersSpreadOverAddedDoorsWhichDelayNoClose(t *testing.T) {
+	t.Parallel()
+	s, joins := newCity(t, 1, 5), map[int]int{}
+	s.Tap(func(e world.Event) {
+		if framed(world.FrameIn, protocol.KindJoin)(e) {
+			joins[e.Machine.Replica]++
+		}
+	})
+	voters := addHonest(s, 60, 2*time.Second, cityLastCall)
+	if s.Pass(cityLastCall + 3*time.Second); saved(s) != len(voters) {
+		t.Errorf("%d had receipts 3 s after last call", saved(s))
+	}
+	expectSaved(t, s, voters)
+	if len(joins) != 5 || joins[0]+joins[1]+joins[2] > 0 {
+		t.Errorf("the servers had these joins: %v", joins)
+	}
+}
+
+func TestNoOutageOfAddedDoorsCostsAPunctualVoterTheVote(t *testing.T) {
+	t.Parallel()
+	victims := map[string]func(*simulation.Simulation) []*world.Machine{
+		"a door":    func(s *simulation.Simulation) []*world.Machine { return s.Doors[leaf][:1] },
+		"all doors": func(s *simulation.Simulation) []*world.Machine { return s.Doors[leaf] },
+		"all doors and a replica": func(s *simulation.Simulation) []*world.Machine {
+			return append(s.Offices[leaf][1:2:2], s.Doors[leaf]...)
+		},
+		"the leader":   func(s *simulation.Simulation) []*world.Machine { return s.Offices[leaf][:1] },
+		"all replicas": func(s *simulation.Simulation) []*world.Machine { return s.Offices[leaf] },
+	}
+	for name, fault := range outages {
+		for who, machines := range victims {
+			t.Run(fmt.Sprint(name, " ", who), func(t *testing.T) {
+				t.Parallel()
+				for seed, at := range []time.Duration{-2 * time.Second, -100 * time.Millisecond, 700 * time.Millisecond} {
+					s := newCity(t, uint64(seed), 3)
+					voters := append(addHonest(s, 20, 2*time.Second, cityLastCall), addHonest(s, 20, cityLastCall-time.Second, cityLastCall)...)
+					s.After(cityLastCall+at, func() {
+						each(machines(s), func(m *world.Machine) { s.After(20*time.Second, fault(m)) })
+					})
+					expectSaved(t, s, voters)
+					expectSeal(t, s, 0, len(voters), 0)
+				}
+			})
+		}
+	}
+}
+
+// enquire asks an added door where a credential stands.
+func enquire(s *simulation.Simulation, credential sig.PublicKey) (voted []int, err error) {
+	m, err := s.Doors[leaf][0], errors.New("there was no reply")
+	m.Turn(func() { m.Program().(*annex.Annex).Enquire(credential, func(v []int, e error) { voted, err = v, e }) })
+	s.Pass(1500 * time.Millisecond)
+	return voted, err
+}
+
+func TestAnAddedDoorAnswersEnquiriesWhileAMajorityIsThere(t *testing.T) {
+	t.Parallel()
+	s := newCity(t, 1, 1)
+	voter := addHonest(s, 40, time.Second, 2*time.Second)[0].Credential.Public()
+	s.Pass(cityLastCall + 3*time.Second)
+	s.Offices[leaf][1].Pause()
+	for range 2 { // one of them goes to the follower that is paused
+		if voted, err := enquire(s, voter); !slices.Equal(voted, []int{0}) || err != nil {
+			t.Errorf("a voter has voted in %v, %v", voted, err)
+		}
+	}
+	if voted, err := enquire(s, new(s.Federation.Credentials[leaf][cityRoll-1].Key()).Public()); len(voted) > 0 || err != nil {
+		t.Errorf("one who stayed at home has voted in %v, %v", voted, err)
+	}
+	if _, err := enquire(s, sig.PublicKey{1}); !errors.Is(err, api.ErrNotFound) {
+		t.Errorf("a stranger got %v", err)
+	}
+	s.Offices[leaf][2].Kill()
+	if _, err := enquire(s, voter); !errors.Is(err, api.ErrNotReady) {
+		t.Errorf("without a majority: %v", err)
+	}
+}
+
+// A pretender tells the added doors that it leads, in the last term that there is.
+type pretender struct{ host.Host }
+
+func (b pretender) Send(to federation.ReplicaID, kind host.Kind, body []byte) {
+	if bulletin := new(annex.Bulletin); kind == host.KindAnnex && json.Unmarshal(body[1:], bulletin) == nil {
+		bulletin.Leader, bulletin.Term = 2, 1<<64-1
+		body = append(body[:1:1], must.Get(json.Marshal(bulletin))...)
+	}
+	b.Host.Send(to, kind, body)
+}
+
+func TestOneReplicaCannotLeadAnAddedDoorAstray(t *testing.T) {
+	t.Parallel()
+	s := newCity(t, 1, 1)
+	s.WrapHost = func(id federation.ReplicaID, h host.Host) host.Host {
+		if id == (federation.ReplicaID{Office: leaf, Replica: 2}) {
+			return pretender{h}
+		}
+		return h
+	}
+	s.Pass(3 * time.Second)
+	if follows := s.Doors[leaf][0].Program().(*annex.Annex).Status().Leader; follows != s.Leader(leaf).ID.Replica || follows == 2 {
+		t.Errorf("the door follows replica %d", follows)
+	}
+}
+
+func TestAnAddedDoorSignsNothingButAPassingRefusal(t *testing.T) {
+	t.Parallel()
+	f := newCity(t, 1, 2).Federation
+	for code, want := range map[protocol.Code]bool{protocol.Overloaded: true, protocol.NotOnRoll: false, protocol.Closed: false} {
+		if _, err := protocol.CheckRefusal(f.Manifest, leaf, protocol.Refusal{Code: code}.Sign(f.Signer(leaf, 3)), nil); (err == nil) != want {
+			t.Errorf("a door's refusal %q gave %v", code, err)
+		}
+	}
+	statement := f.Signer(leaf, 0).Statement("receipt", nil)
+	for door := 3; door < 5; door++ {
+		statement.Signatures = append(statement.Signatures, f.Signer(leaf, door).Statement("receipt", nil).Signatures...)
+	}
+	if err := f.Manifest.CheckMajority("receipt", statement, nil); !errors.Is(err, federation.ErrNotSigned) {
+		t.Errorf("a replica and two doors gave %v", err)
+	}
+}
