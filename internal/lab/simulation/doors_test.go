@@ -70,7 +70,7 @@ func TestNoOutageOfAddedDoorsCostsAPunctualVoterTheVote(t *testing.T) {
 					s := newCity(t, uint64(seed), 3)
 					voters := append(addHonest(s, 20, 2*time.Second, cityLastCall), addHonest(s, 20, cityLastCall-time.Second, cityLastCall)...)
 					s.After(cityLastCall+at, func() {
-						each(machines(s), func(m *world.Machine) { s.After(20*time.Second, fault(m)) })
+						each(machines(s), func(m *world.Machine) { s.After(12*time.Second, fault(m)) })
 					})
 					expectSaved(t, s, voters)
 					expectSeal(t, s, 0, len(voters), 0)
@@ -106,6 +106,7 @@ func TestAnAddedDoorAnswersEnquiriesWhileAMajorityIsThere(t *testing.T) {
 		t.Errorf("a stranger got %v", err)
 	}
 	s.Offices[leaf][2].Kill()
+	s.Pass(time.Second)
 	if _, err := enquire(s, voter); !errors.Is(err, api.ErrNotReady) {
 		t.Errorf("without a majority: %v", err)
 	}

@@ -69,7 +69,7 @@ func TestAnOfficeIsCalmAWayBackAfterAMajorityOfItsDoors(t *testing.T) {
 	} {
 		var troubles troubles
 		copy(troubles.doors[:], c.doors)
-		if troubles.reckon(3); troubles.calmAt != c.want {
+		if troubles.reckon(3, 3); troubles.calmAt != c.want {
 			t.Errorf("%s: calm at %v, want %v", name, troubles.calmAt, c.want)
 		}
 	}

@@ -118,6 +118,9 @@ func (l *Line) LinkDown(peer federation.ReplicaID) {
 	}
 	now := l.Host.Now()
 	l.drained(peer.Replica, l.hours.call())
+	if l.manifest.IsDoor(peer) { // those who are dialling it have further to go
+		l.hearTrouble(peer.Replica, door.Trouble{}.Encode(0))
+	}
 	for _, v := range l.connectedVoters() {
 		if v.door == peer.Replica {
 			l.expect(timing.Regather)
