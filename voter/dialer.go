@@ -26,7 +26,7 @@ type dialer struct {
 	calls  []*call // dials under way, or only the chosen call
 	chosen *call
 
-	joined    bool          // a leader has had the voter's join in this visit
+	joined    bool          // a door has taken the voter's join in this visit
 	searching bool          // since the voter last heard from a leader
 	since     time.Duration // when that began
 	round     round
@@ -37,6 +37,7 @@ type round struct {
 	began  time.Duration
 	search time.Duration // how long the search had lasted then
 	tried  int
+	passed []int         // the replicas that were still being dialled when their turn came
 	plain  int           // failures that show no sign of overload
 	least  time.Duration // of the pause after it, as the office has asked
 	luck   uint64        // shortens that pause, so that those who failed together return apart
@@ -94,7 +95,7 @@ func (d *dialer) send(frame []byte) {
 func (d *dialer) after(replica int) int { return (replica + 1) % len(d.replicas) }
 
 // found ends the search.
-func (d *dialer) found() { d.joined, d.searching, d.round = true, false, round{} }
+func (d *dialer) found() { d.searching, d.round = false, round{} }
 
 // searched returns how long the search has lasted.
 func (d *dialer) searched(now time.Duration) time.Duration {
@@ -112,6 +113,11 @@ func (d *dialer) drop(failed *call, now time.Duration) {
 		d.chosen = nil
 	}
 	d.dialAt = now
+	// An old dial was no try of this round's, and a long pause must not follow without one.
+	if r := &d.round; r.search >= timing.DialWait && r.tried >= len(d.replicas) && slices.Contains(r.passed, failed.replica) {
+		r.passed = slices.DeleteFunc(r.passed, func(replica int) bool { return replica == failed.replica })
+		r.tried, d.next = len(d.replicas)-1, failed.replica
+	}
 }
 
 // exhausted reports whether every replica has failed in this round.
@@ -144,6 +150,7 @@ func (d *dialer) dial(now time.Duration, first func() []byte) {
 		d.next = d.after(replica)
 		d.round.tried++
 		if slices.ContainsFunc(d.calls, func(other *call) bool { return other.replica == replica }) {
+			d.round.passed = append(d.round.passed, replica)
 			continue
 		}
 		d.calls = append(d.calls, &call{link: d.out.dial(d.replicas[replica], first()), replica: replica, dialled: now, deadline: now + d.patience()})

@@ -147,7 +147,9 @@ func (s *Session) hear(c *call, kind protocol.Kind) {
 	}
 	patience := timing.Silence(s.now-c.dialled)<<min(s.silences, 5) + s.reach/3 + max(s.reach-timing.Stagger, 0)
 	c.deadline = s.now + min(patience, max(timing.MostSilence, min(s.dialer.searched(s.now), timing.DialLimit)))
-	if kind != protocol.KindTicket {
+	if kind == protocol.KindTicket {
+		s.dialer.joined = true
+	} else {
 		s.newsBy = s.now + timing.Forgotten + s.reach
 	}
 }

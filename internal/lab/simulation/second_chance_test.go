@@ -98,3 +98,22 @@ func TestASlowVoterCannotPutOffTheHardStop(t *testing.T) {
 	}
 	expectUnserved(t, s, voters, protocol.HardStop)
 }
+
+// The replicas hear each other throughout, so only the voters can tell of the outage.
+func TestVotersWhomTheNetworkKeptOutAreServed(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		s := newTown(t, seed, 200, townCloses)
+		voters := addHonest(s, 70, townLastCall-12*time.Second, townLastCall)
+		s.WrapSession = func(_ *simulation.Voter, session simulation.Session) simulation.Session {
+			lost := map[voter.Link]bool{}
+			return edited{session, func(e *voter.Effect) {
+				if e.Action == voter.Dial && s.Now() < townLastCall+time.Second || e.Action == voter.Close && lost[e.Link] {
+					e.Action, lost[e.Link] = 0, true
+				}
+			}}
+		}
+		s.Pass(townCloses + 30*time.Second)
+		expectSaved(t, s, voters)
+	}
+}

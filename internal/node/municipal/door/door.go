@@ -69,13 +69,11 @@ type guest struct {
 // New returns a door that knows no leader yet.
 func New(config Config) *Door {
 	random := sig.Random(config.Host.Rand())
-	d := &Door{
+	return &Door{
 		Config: config, leader: replica.NoLeader, byConn: map[host.Conn]*guest{}, byStay: map[Stay]*guest{},
 		lastStay: Stay(binary.BigEndian.Uint64(random[:]) >> 1), // unlike those of the replica's earlier processes
-		post:     newPost(), leaderless: config.Host.Now(),
+		post:     newPost(), watch: newWatch(config.Host), leaderless: config.Host.Now(),
 	}
-	d.watch = d.newWatch()
-	return d
 }
 
 func (d *Door) office() *federation.Office { return &d.Signer.Manifest().Offices[d.Signer.ID().Office] }
@@ -93,8 +91,7 @@ func (d *Door) Follow(leader int, term uint64) {
 	if d.leader, d.term = leader, term; leader == replica.NoLeader {
 		return
 	}
-	d.troubled(d.leaderless, d.Host.Now())
-	d.report()
+	d.gainLeader()
 	for _, g := range d.guests {
 		if d.byStay[g.stay] == g {
 			d.restart(g, nil)

@@ -3,6 +3,7 @@ package door
 import (
 	"time"
 
+	"referendum/internal/node/host"
 	"referendum/internal/node/replica"
 	"referendum/internal/timing"
 	"referendum/wire"
@@ -44,17 +45,27 @@ type watch struct {
 	looked   time.Duration
 	seen     time.Duration // what the host then said of itself
 	reported time.Duration
+	led      bool          // it has had a leader
 	hungUp   time.Duration // when the link to the leader last broke
 }
 
-// newWatch takes a new process to have been down for as long as voting has been open.
-func (d *Door) newWatch() watch {
-	m, now := d.Signer.Manifest(), d.Host.Now()
-	var open time.Duration
-	for _, referendum := range d.office().Referenda {
-		open = max(open, d.Host.Wall().Sub(m.Referenda[referendum].Opens))
+func newWatch(h host.Host) watch {
+	now := h.Now()
+	return watch{trouble: Trouble{now, now}, looked: now, seen: h.Troubled(), hungUp: now - time.Hour}
+}
+
+// gainLeader notes the end of a time without one. A new process has been down for as long as
+// voting has been open, for all that it knows.
+func (d *Door) gainLeader() {
+	now, began := d.Host.Now(), d.leaderless
+	if !d.led {
+		for _, referendum := range d.office().Referenda {
+			began = min(began, now-d.time().Sub(d.Signer.Manifest().Referenda[referendum].Opens))
+		}
 	}
-	return watch{trouble: Trouble{now - open, now}, looked: now, seen: d.Host.Troubled(), hungUp: now - time.Hour}
+	d.led = true
+	d.troubled(began, now)
+	d.report()
 }
 
 func (d *Door) breadth() int { return timing.Breadth(len(d.office().Replicas), len(d.office().Doors)) }

@@ -55,6 +55,9 @@ func (l *Line) arrive(at stay, a *door.Arrival) {
 		asked: time.UnixMilli(a.Ticket.Asked), began: time.UnixMilli(a.Began), joined: l.Host.Now(), since: l.now().Add(-a.Waited),
 		pace: run.Pace{RoundTrip: min(max(a.RoundTrip, 0), timing.Slowest), Work: min(a.Work, timing.Slowest)},
 	}
+	if l.seen.Bit(v.index) == 0 {
+		l.hearNewcomer(v, a.Waited)
+	}
 	if l.calm() {
 		v.since = latest(v.since, l.now().Add(-timing.Grace)) // or any voter could make every batch a short one
 	}

@@ -66,7 +66,7 @@ func (p *policy) take(v party, now time.Time) (int, time.Time) {
 	switch {
 	case v.waiting < full && now.Before(due):
 		return 0, due
-	case v.reserveFor.IsZero() && v.waiting < need && v.oldest.After(v.lastCall) && now.Before(v.closes.Add(-timing.Grace)):
+	case v.reserveFor.IsZero() && v.waiting < need && v.reruns == 0 && v.oldest.After(v.lastCall) && now.Before(v.closes.Add(-timing.Grace)):
 		return 0, v.closes.Add(-timing.Grace) // latecomers have time to wait for a batch that a dropout will not void
 	case v.reserveFor.IsZero():
 		return p.evenShare(v.waiting, full, need), time.Time{}

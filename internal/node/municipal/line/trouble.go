@@ -17,12 +17,14 @@ const never = time.Duration(math.MaxInt64)
 // while its leader and a majority of its doors are, and it is calm once it has been serving
 // for the whole of a voter's way back. All times are on the host's clock.
 type troubles struct {
-	own     door.Trouble
-	doors   [federation.MaxServers]*door.Trouble // nil until it has reported in this term
-	calmAt  time.Duration
-	asked   time.Duration                        // when the doors were last asked to report
-	flushed time.Duration                        // when the last turn ended
-	broken  [federation.MaxServers]time.Duration // until when each link counts as just broken
+	own      door.Trouble
+	doors    [federation.MaxServers]*door.Trouble // nil until it has reported in this term
+	calmAt   time.Duration
+	keptOut  []time.Duration                      // when the last few newcomers began, if each says that it was kept out
+	believed int                                  // how often they have been taken for trouble
+	asked    time.Duration                        // when the doors were last asked to report
+	flushed  time.Duration                        // when the last turn ended
+	broken   [federation.MaxServers]time.Duration // until when each link counts as just broken
 }
 
 func (l *Line) breadth() int { return timing.Breadth(len(l.office.Replicas), len(l.office.Doors)) }
@@ -47,6 +49,29 @@ func (l *Line) hearTrouble(from int, body []byte) {
 	if trouble, err := door.ParseTrouble(body, l.Host.Now()); err == nil {
 		l.troubles.doors[from], l.stale = &trouble, true
 		l.troubles.reckon(len(l.office.Replicas), l.breadth())
+	}
+}
+
+// It takes so many newcomers in a row to show trouble that no replica has seen. Since they
+// may be lying, a leader believes that only so often.
+const witnesses, mostBelieved = 3, 2
+
+// hearNewcomer takes a voter's word for how long it has tried to get in. If the fault was
+// in the network between the office and its voters, there is no other sign of it.
+func (l *Line) hearNewcomer(v *voter, waited time.Duration) {
+	t, early := &l.troubles, false
+	for lane := range v.lanes.All() {
+		early = early || v.began.Before(l.opens(lane))
+	}
+	if waited < timing.DialWait+3*v.pace.RoundTrip || early || !l.calm() || t.believed == mostBelieved {
+		t.keptOut = t.keptOut[:0]
+		return
+	}
+	t.keptOut = append(t.keptOut, l.Host.Now()-waited)
+	if len(t.keptOut) == witnesses {
+		t.believed++
+		l.disturb(slices.Min(t.keptOut))
+		t.keptOut = t.keptOut[:0]
 	}
 }
 
