@@ -151,6 +151,23 @@ func TestBothFormsCombineAlike(t *testing.T) {
 	}
 }
 
+func TestBothFormsCombineManyAlike(t *testing.T) {
+	for seed, n := range []int{249, 250, 251, 357, 1000, 2049} {
+		s := newSource(seed)
+		points, terms := []*curve.RistrettoPoint{new(curve.RistrettoPoint).Identity()}, make([]Term, n)
+		for range 50 {
+			points = append(points, s.point())
+		}
+		for i := range terms {
+			terms[i] = Term{int(s.Uint64() % 51), s.scalar()}
+			if seed == 2 {
+				clear(terms[i].Scalar[9:])
+			}
+		}
+		same(t, fmt.Sprint(n, " terms"), func() Encoded { return ListOf(points...).Combine(terms) })
+	}
+}
+
 func TestPointsCancelUpToSmallOrder(t *testing.T) {
 	for n := range 40 {
 		s, total := newSource(n), new(curve.EdwardsPoint).Set(curve.EIGHT_TORSION[n%8])

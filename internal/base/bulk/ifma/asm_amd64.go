@@ -33,6 +33,12 @@ func addMultiple(p *points, r *room, t *table, d *digits)
 func addShared(p *points, r *room, q *prepared, d *digits)
 
 //go:noescape
+func takeBuckets(p *points, r *room, b *buckets, d *digits)
+
+//go:noescape
+func addToBuckets(p *points, r *room, b *buckets, d *digits, q *uint64)
+
+//go:noescape
 func double(p *points, r *room, times int)
 
 //go:noescape

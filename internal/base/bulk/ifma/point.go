@@ -15,7 +15,7 @@ type prepared struct{ plus, minus, z2, t2d element }
 // A table has the multiples from 1 to 8.
 type table [8]prepared
 
-// digits are one from −8 to 8 for each lane.
+// digits are one for each lane.
 type digits [lanes]int8
 
 // room is for the temporaries of an addition.
@@ -131,12 +131,10 @@ func Sum(n int, point func(int) *Point) Point {
 	return d.total()
 }
 
-// Combine adds up n points, each times a public scalar. Eight neighbours take as long as
-// the longest of their scalars.
-//
-// It is Straus's method with a sum for each window, so that each table is used up while
-// it is in the first cache, and no addition waits for the one before.
-func Combine(n int, point func(int) *Point, scalar func(int) *Scalar) Point {
+// straus is Straus's method with a point in each lane, and a sum for each window. So each
+// table is used up while it is in the first cache, and no addition waits for the one before.
+// Eight neighbours take as long as the longest of their scalars.
+func straus(n int, point func(int) *Point, scalar func(int) *Scalar) Point {
 	d := desks.Get().(*desk)
 	defer desks.Put(d)
 	used := 0
