@@ -5,16 +5,12 @@ import (
 	"net/http/httptest"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/chromedp/cdproto/network"
 	"github.com/chromedp/chromedp"
 
-	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
-	"referendum/internal/lab/livetest"
-	"referendum/protocol"
 )
 
 // medians gathers times in milliseconds, by name.
@@ -82,51 +78,4 @@ func lanvale() federationtest.Spec {
 		}
 	}
 	return spec
-}
-
-// noteFrames records when the first frame of each kind comes, how long after the last
-// one that came the first of each kind is sent, and the time from the last click to the dial.
-const noteFrames = `window.came = {}; window.took = {};
-	addEventListener("click", () => came.click = performance.now(), true);
-	window.WebSocket = class extends WebSocket {
-		constructor(...args) {
-			took.dial ??= performance.now() - came.click;
-			super(...args);
-			this.addEventListener("message", ({data}) => {
-				came.last = performance.now();
-				came[new Uint8Array(data)[0]] ??= came.last;
-			});
-		}
-		send(frame) {
-			took[frame[0]] ??= performance.now() - came.last;
-			super.send(frame);
-		}
-	};`
-
-// BenchmarkSteps times the client at each step of a first vote on two questions, in a
-// new browser, from the frame that it answers to its own frame or its last screen.
-// That includes saving the wallet. The join takes from Cast to the dial.
-func BenchmarkSteps(b *testing.B) {
-	const choosing = 3 * time.Second
-	f := livetest.Start(b, federation.DraftReferendum{ID: "rail", Question: "Rail?"}, federation.DraftReferendum{ID: "park", Question: "Park?"})
-	site := httptest.NewTLSServer(must.Get(newHandler(Config{Manifest: f.Manifest}, buildClient(b))))
-	defer site.Close()
-	f.KeepNeighbours()
-	times := medians{}
-	for b.Loop() {
-		browser := startBrowser(b, f.Certificate)
-		p := browser.newTab(b)
-		p.onEachLoad(noteScreens + noteFrames)
-		p.visit(site.URL)
-		p.signIn(f.Resident().Code())
-		p.at("choose")
-		time.Sleep(choosing)
-		p.voteNo()
-		p.says("Your vote is saved")
-		times.add(evaluate[map[string]float64](p, fmt.Sprintf(
-			"({join: took.dial, answer: took[%d], receipt: shown.done - came[%d]})",
-			protocol.KindAnswer, protocol.KindReceipts)))
-		browser.stop()
-	}
-	times.report(b)
 }

@@ -39,12 +39,13 @@ type browser struct {
 }
 
 // startBrowser starts a Chromium that trusts one certificate, and reaches only this machine.
-func startBrowser(t testing.TB, trusted tls.Certificate) *browser {
+func startBrowser(t testing.TB, trusted tls.Certificate, more ...chromedp.ExecAllocatorOption) *browser {
 	key := sha256.Sum256(must.Get(x509.ParseCertificate(trusted.Certificate[0])).RawSubjectPublicKeyInfo)
-	ctx, stop := browsertest.Start(t,
+	ctx, stop := browsertest.Start(t, append([]chromedp.ExecAllocatorOption{
 		chromedp.Flag("host-resolver-rules", "MAP office0.test 127.0.0.1, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"),
 		chromedp.Flag("enable-features", "BackForwardCache,NetworkServiceInProcess"),
-		chromedp.Flag("ignore-certificate-errors-spki-list", base64.StdEncoding.EncodeToString(key[:])))
+		chromedp.Flag("ignore-certificate-errors-spki-list", base64.StdEncoding.EncodeToString(key[:])),
+	}, more...)...)
 	return &browser{ctx: ctx, stop: stop}
 }
 
