@@ -16,6 +16,7 @@ type MemberConfig struct {
 	KeySet     sig.Digest // the hash of the keys to which its ballots are encrypted
 	Rand       io.Reader  // a source of secrets that never fails
 	Memo       *sig.Memo  // nil, unless many simulated voters share the process
+	Engine     Engine     // may be nil
 }
 
 // Stakes are a voter's, by lane. It has none in a lane that it does not want.
@@ -103,6 +104,9 @@ func (m *Member) addPads(v *vector, roster *Roster, place int) {
 	var keys []sig.ExchangeKey // a roster holds no weak one
 	for _, other := range neighbours(place, roster.Size) {
 		others, keys = append(others, other), append(keys, roster.Pads[other])
+	}
+	if m.config.Engine != nil && m.addPadsByEngine(v, roster.Run, place, others, keys) {
+		return
 	}
 	for i, agreed := range m.config.Memo.AgreeAll(&m.pad, keys) {
 		v.addPad(roster.Run, place, others[i], agreed)

@@ -96,7 +96,11 @@ func (v *vector) encode() []byte { return v.append(make([]byte, 0, len(v.stream)
 // addPad applies the pad that two neighbours agreed on, as the one at place does:
 // the lower of them adds it and the higher subtracts it.
 func (v *vector) addPad(run RunID, place, other int, agreed [32]byte) {
-	if pad := expand(v.stream, padSeed(run, place, other, agreed)); place < other {
+	v.applyPad(expand(v.stream, padSeed(run, place, other, agreed)), place, other)
+}
+
+func (v *vector) applyPad(pad []byte, place, other int) {
+	if place < other {
 		v.addBytes(pad)
 	} else {
 		v.subBytes(pad)

@@ -40,6 +40,8 @@ type Config struct {
 	Work time.Duration
 	// Preparation, if set, has done some of the work already. The session takes it over.
 	Preparation *Preparation
+	// Engine, if set, is this platform's faster cryptography.
+	Engine shuffle.Engine
 	// Rand is the source of keys and of jitter. Nil means crypto/rand.
 	Rand io.Reader
 	// Memo lets simulated voters share the results of identical checks. It may be nil.
@@ -88,7 +90,7 @@ func (c *Config) Choose(referendumID, option string) error {
 func (c *Config) office() *federation.Office { return &c.Manifest.Offices[c.Office] }
 
 func (c *Config) member() shuffle.MemberConfig {
-	return shuffle.MemberConfig{Manifest: c.Manifest, Office: c.Office, Credential: c.Key, KeySet: c.Keys.Hash(), Rand: c.Rand, Memo: c.Memo}
+	return shuffle.MemberConfig{Manifest: c.Manifest, Office: c.Office, Credential: c.Key, KeySet: c.Keys.Hash(), Rand: c.Rand, Memo: c.Memo, Engine: c.Engine}
 }
 
 func (c *Config) referendumIDs() string {

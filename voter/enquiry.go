@@ -11,6 +11,7 @@ import (
 
 	"referendum/api"
 	"referendum/federation"
+	"referendum/internal/timing"
 	"referendum/protocol"
 )
 
@@ -202,6 +203,14 @@ func (c *Config) enquiryOf(b *protocol.Briefing, now time.Time) Enquiry {
 			e.Hours[referendum] = AfterLastCall
 		default:
 			e.Hours[referendum] = AfterClose
+		}
+	}
+	// A voter who is a moment early for the whole vote can choose, and the session waits for the opening.
+	if !slices.ContainsFunc(e.hours(), func(h Hours) bool { return h != BeforeOpening }) {
+		for referendum := range e.Hours {
+			if c.Manifest.Referenda[referendum].Opens.Sub(b.Clock) < timing.LongWait/2 {
+				e.Hours[referendum] = Open
+			}
 		}
 	}
 	return e

@@ -70,6 +70,7 @@ func TestOnlyAMajorityTurnsAVoterAway(t *testing.T) {
 		"one says that the code has voted": {replies: replies{used, open, open}, hours: voter.Open},
 		"one says that voting has closed":  {replies: replies{closed, open, {}}, hours: voter.Open},
 		"two say that the code has voted":  {replies: replies{used, used, {}}, hours: voter.Open, voted: true},
+		"voting opens in a moment":         {replies: replies{{clock: federationtest.Opens.Add(-5 * time.Second), phase: api.Pending}}, hours: voter.Open},
 		"the line is still being served":   {replies: replies{serving, serving, serving}, hours: voter.AfterLastCall},
 		"voting was extended":              {replies: replies{extended, extended, {}}, hours: voter.Open},
 		"two say that voting has closed":   {replies: replies{closed, {}, closed}, hours: voter.AfterClose},

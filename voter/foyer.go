@@ -22,7 +22,7 @@ const (
 
 // A Foyer is where a voter is between entering a code and casting. It asks the office
 // for its keys and for where the code stands, and keeps that connection, so that the join takes half a round
-// trip in place of two and a half. It knows no choice, and so can give none away.
+// trip in place of two and a half. Nothing that it sends depends on a choice.
 type Foyer struct {
 	enquirer
 
@@ -31,6 +31,8 @@ type Foyer struct {
 	heard   time.Time
 	keys    *record.KeySet     // verified
 	leave   context.CancelFunc // ends the enquiries
+
+	preparation *Preparation
 }
 
 // NewFoyer returns a foyer that has not called the office yet.
@@ -128,13 +130,36 @@ func (f *Foyer) take() *openLine {
 // Close ends the enquiries and their connection. The foyer can be used again.
 func (f *Foyer) Close() { f.take().close() }
 
-// Vote is the function [Vote], with the join on the foyer's connection if that is still open.
+// Keys returns the office's verified keys, or nil if they have not come.
+func (f *Foyer) Keys() *record.KeySet {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.keys
+}
+
+// Preparation returns the work for the questions that the office says are open to the
+// voter, or nil until its keys have come. The caller steps through it until it calls Vote.
+func (f *Foyer) Preparation() *Preparation {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.preparation == nil && f.keys != nil {
+		config, open := *f.Config, slices.Clone(f.office().Referenda)
+		config.Keys = f.keys
+		f.preparation = NewPreparation(config, slices.DeleteFunc(open, func(referendum int) bool {
+			return f.account.Hours[referendum] != Open || slices.Contains(f.account.Voted, referendum)
+		})...)
+	}
+	return f.preparation
+}
+
+// Vote is the function [Vote], with the foyer's keys and preparation, and with the join on
+// its connection if that is still open.
 func (f *Foyer) Vote(ctx context.Context, config Config, store Store, report func(Progress)) ([]Result, error) {
 	transport := &headStart{Transport: f.transport}
 	defer func() { transport.line.Swap(nil).close() }()
 	line := f.take()
 	f.mu.Lock()
-	config.Keys = cmp.Or(config.Keys, f.keys)
+	config.Keys, config.Preparation, f.preparation = cmp.Or(config.Keys, f.keys), f.preparation, nil
 	f.mu.Unlock()
 	if line.ended() {
 		line.close()

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"referendum/federation"
+	"referendum/protocol"
 )
 
 // A Transport opens connections. Each must be a fresh one, which shares no
@@ -38,6 +39,14 @@ type Store interface {
 	Load() ([]byte, error)
 	// Save replaces the wallet atomically, and returns once it would survive a crash.
 	Save(wallet []byte) error
+}
+
+// An EagerStore is a Store whose Save returns at once. A vote then waits for the disk only
+// before its ballots leave, by when their tokens have mostly been written.
+type EagerStore interface {
+	Store
+	// Sync returns once all that was saved would survive a crash.
+	Sync() error
 }
 
 // Memory is a Store that lasts only as long as the process, for voters who are
@@ -158,6 +167,9 @@ func (d *driver) deliver(e event) []Effect {
 
 func (d *driver) perform(ctx context.Context, effects []Effect) error {
 	for _, e := range effects {
+		if err := d.syncBefore(e); err != nil {
+			return fmt.Errorf("saving the wallet: %w", err)
+		}
 		// A report may end ctx, and a voter who has left must send nothing more.
 		if ctx.Err() != nil && (e.Action == Dial || e.Action == Send) {
 			return ctx.Err()
@@ -184,6 +196,14 @@ func (d *driver) perform(ctx context.Context, effects []Effect) error {
 				d.report(*e.Progress)
 			}
 		}
+	}
+	return nil
+}
+
+func (d *driver) syncBefore(e Effect) error {
+	store, eager := d.store.(EagerStore)
+	if kind, _ := protocol.Split(e.Data); eager && e.Action == Send && kind == protocol.KindAnswer {
+		return store.Sync()
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package page
 
 import (
+	"bufio"
 	"crypto/tls"
 	"encoding/json"
 	"fmt"
@@ -15,7 +16,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/chromedp/cdproto/cdp"
 	"github.com/chromedp/cdproto/emulation"
+	"github.com/chromedp/cdproto/performance"
 	"github.com/chromedp/chromedp"
 
 	"referendum/federation"
@@ -37,7 +40,7 @@ const (
 		{"id": "park", "district": "V", "options": {"yes": 0.5, "no": 0.48, "blank": 0.02}, "closes_s": %[2]d}],
 		"links_ms": {"office": 4, "federation": 20}, "auditors": {"proofs": 10, "concurrency": 1},
 		"voters": {"rtt_ms": [%[3]d, %[3]d], "dropout": 0, "browsers": 1, "slowdown": [%[4]d, %[4]d]}}`
-	// quick is how long a quick voter stays at the questions, and then at the review.
+	// quick is how long a quick voter stays at each of the code, the questions and the review.
 	quick = time.Second
 )
 
@@ -53,6 +56,7 @@ const noteSteps = `window.came = {}; window.went = {}; window.frozen = 0;
 		send(frame) {
 			super.send(frame);
 			went[frame[0]] ??= performance.now();
+			window.join ??= [...frame];
 		}
 	};
 	(function listen(last) {
@@ -101,18 +105,16 @@ func startRush(b *testing.B, program string, slowdown int) *rush {
 	must.Do(os.WriteFile(in("offices.csv"), []byte(rushOffices), 0o600))
 	must.Do(os.WriteFile(in("rush.json"), fmt.Appendf(nil, rushScenario, rushSeconds, rushSeconds+8, rushRoundTrip.Milliseconds(), slowdown), 0o600))
 	rehearsal := exec.CommandContext(b.Context(), program, "rehearse", in("rush.json"), "--dir", in("run"), "--report", in("report.json"))
+	news := bufio.NewScanner(must.Get(rehearsal.StderrPipe()))
 	must.Do(rehearsal.Start())
+	for news.Scan() && !strings.HasPrefix(news.Text(), "Voting is open") {
+	}
 	r := &rush{finish: func() (whole report.Report) {
 		_ = rehearsal.Wait() // its checker objects to the ballots of voters that it does not know
 		must.Do(json.Unmarshal(must.Get(os.ReadFile(in("report.json"))), &whole))
 		return whole
 	}}
-	for deadline := time.Now().Add(patience); r.manifest == nil; time.Sleep(100 * time.Millisecond) {
-		file, err := os.ReadFile(in("run/manifest"))
-		if r.manifest, _ = federation.ParseManifest(file); time.Now().After(deadline) {
-			b.Fatal("the rehearsal wrote no manifest: ", err)
-		}
-	}
+	r.manifest = must.Get(federation.ParseManifest(must.Get(os.ReadFile(in("run/manifest")))))
 	office := slices.IndexFunc(r.manifest.Offices, func(o federation.Office) bool { return o.ID == "A" })
 	r.office, r.arrivals = &r.manifest.Offices[office], must.Get(must.Get(scenario.Read(in("rush.json"))).Load()).Schedule()[office]
 	var rules []string
@@ -157,8 +159,10 @@ func (r *rush) vote(b *testing.B, site *httptest.Server, slowdown int) map[strin
 	p := browser.newTab(b)
 	p.onEachLoad(noteScreens + noteSteps)
 	p.visit(site.URL + "#code=" + plan.Credential(r.office.ID, r.resident).Code())
-	p.until(`about.textContent`)
+	p.until(`about.textContent.includes("Fingerprint")`)
+	time.Sleep(quick)
 	must.Get(chromedp.Call(p.ctx, emulation.SetCPUThrottlingRate, emulation.SetCPUThrottlingRateParams{Rate: float64(slowdown)}))
+	must.Get(chromedp.Call(p.ctx, performance.Enable, performance.EnableParams{}))
 	p.click("#sign-in")
 	p.until("shown.choose")
 	time.Sleep(quick)
@@ -166,11 +170,24 @@ func (r *rush) vote(b *testing.B, site *httptest.Server, slowdown int) map[strin
 	p.click(option(1, 0))
 	p.click("#review")
 	time.Sleep(quick)
+	before := p.scriptTime()
 	p.click("#cast")
 	time.Sleep(quick) // so that nothing looks at the page while it votes
 	p.until("shown.done")
 	p.says("Your vote is saved")
-	return evaluate[map[string]float64](p, fmt.Sprintf(
+	times := evaluate[map[string]float64](p, fmt.Sprintf(
 		`({join: went[%d] - came.click, answer: went[%d] - came[%d], receipt: shown.done - came.last, saved: shown.done - came.click, frozen})`,
-		protocol.KindJoin, protocol.KindCommit, protocol.KindInvitation))
+		protocol.KindJoin, protocol.KindAnswer, protocol.KindInvitation))
+	var frame []byte
+	for _, n := range evaluate[[]int](p, "join") {
+		frame = append(frame, byte(n))
+	}
+	times["before"], times["declared"] = before, 1000 * must.Get(protocol.ParseJoin(frame[1:])).Work.Seconds()
+	return times
+}
+
+// scriptTime returns the milliseconds that scripts have run since metrics were enabled.
+func (p *tab) scriptTime() float64 {
+	metrics := must.Get(chromedp.Call(p.ctx, performance.GetMetrics, cdp.Empty{})).Metrics
+	return 1000 * metrics[slices.IndexFunc(metrics, func(m *performance.Metric) bool { return m.Name == "ScriptDuration" })].Value
 }

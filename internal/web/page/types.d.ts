@@ -4,9 +4,11 @@
 /** Every promise of the client is rejected with a Problem. */
 interface Client {
   /** Returns the manifest's fingerprint. */
-  open(manifest: ArrayBuffer, prefix: string, shelf: Shelf): Promise<string>;
+  open(manifest: ArrayBuffer, prefix: string, shelf: Shelf, engine: Engine): Promise<string>;
   /** Says where a code's vote stands, and gets ready for it until vote or leave is called. */
   signIn(code: string): Promise<Visit>;
+  /** Says what is ticked so far, so that the ballots are ready by Cast. */
+  choose(choices: Choice[]): void;
   leave(): void;
   /** Keeps the choices until they have their answer. With none, it goes on with those that it kept. */
   vote(code: string, choices: Choice[], report: (progress: Progress) => void, signal: AbortSignal, hold: () => Promise<Shelf>): Promise<Visit>;
@@ -22,6 +24,12 @@ interface Client {
 interface Shelf {
   get(name: string): Promise<Uint8Array | undefined>;
   put(name: string, value: Uint8Array): Promise<void>;
+}
+
+/** shuffle.Engine, with each list of 32-byte blocks joined into one array. */
+interface Engine {
+  agree(secret: Uint8Array, peers: Uint8Array<ArrayBuffer>): Promise<Uint8Array>;
+  expand(seeds: Uint8Array<ArrayBuffer>, size: number): Promise<Uint8Array>;
 }
 
 interface Visit {

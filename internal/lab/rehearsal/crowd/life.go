@@ -28,6 +28,7 @@ type life struct {
 	end   context.CancelFunc
 	foyer *voter.Foyer
 
+	headway   headway
 	enquiries atomic.Int32 // dials that carried one
 
 	vanished string // the step at which; only the client's own goroutine uses it
@@ -71,7 +72,7 @@ func (l *life) Dial(ctx context.Context, to federation.ReplicaID, first []byte) 
 	}
 	if kind, _ := protocol.Split(first); kind == protocol.KindEnquiry {
 		l.enquiries.Add(1)
-	} else if err := pause.For(ctx, l.Computes(scenario.Join)); err != nil {
+	} else if err := pause.For(ctx, l.computesBefore(kind)); err != nil {
 		return nil, err
 	}
 	if c.Conn, err = l.path.dial(ctx, to, first); err != nil {
@@ -90,11 +91,6 @@ func (l *life) ownDoor(to federation.ReplicaID) federation.ReplicaID {
 	}
 	to.Replica = (to.Replica + *l.shift) % replicas
 	return to
-}
-
-// steps are what a device computes before each kind of frame that it sends.
-var steps = map[protocol.Kind]scenario.Step{
-	protocol.KindJoin: scenario.Join, protocol.KindAnswer: scenario.Answer,
 }
 
 // A conn is where a voter misbehaves: it sees each frame that the client sends
@@ -116,7 +112,7 @@ func (c *conn) Send(frame []byte) error {
 	if kind != protocol.KindJoin && (c.life.vanished != "" || c.life.vanishesAt(kind)) || c.life.ctx.Err() != nil {
 		return nil
 	}
-	time.Sleep(c.life.Computes(steps[kind]))
+	time.Sleep(c.life.computesBefore(kind))
 	c.life.visit.mu.Lock()
 	c.life.sent = append(c.life.sent, frame)
 	c.life.visit.mu.Unlock()

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"time"
 
 	"referendum/federation"
 	"referendum/internal/lab/rehearsal/history"
@@ -13,8 +14,9 @@ import (
 
 // This file is what the voting page does at its office, besides the vote itself.
 
-// signIn starts a life, and does all that the page does between the code and Cast.
-func (d *device) signIn(ctx context.Context) *life {
+// signIn starts a life, and does all that the page does between the code and Cast,
+// which comes at a time on the rehearsal's clock.
+func (d *device) signIn(ctx context.Context, cast float64) *life {
 	l := newLife(ctx, d)
 	if !d.Browser {
 		return l
@@ -26,6 +28,7 @@ func (d *device) signIn(ctx context.Context) *life {
 		}
 	}
 	l.describe(results)
+	l.prepare(time.Duration((cast - d.clock.Now()) * float64(time.Second)))
 	return l
 }
 

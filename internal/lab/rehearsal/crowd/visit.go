@@ -51,7 +51,7 @@ func (c *Crowd) Visit(ctx context.Context, office int, arrival scenario.Arrival)
 	if late := c.scenario.Voters.Late; late > 0 {
 		v.path.mishaps = &mishaps{chance: late, delay: retransmission + person.RoundTrip, random: c.scenario.Mishaps(office, arrival.Resident)}
 	}
-	first := v.newDevice(0).signIn(ctx)
+	first := v.newDevice(0).signIn(ctx, arrival.At)
 	c.clock.Await(ctx.Done(), arrival.At)
 	v.record.Began = c.clock.Now()
 	if person.Kind == scenario.DoubleRequest {
@@ -114,7 +114,7 @@ func (l *life) run() (*life, []voter.Result) {
 			if !d.awaitReturn(ctx) {
 				return l, nil
 			}
-			l = d.signIn(ctx)
+			l = d.signIn(ctx, d.clock.Now())
 			d.note(history.Event{What: history.Returned})
 			continue
 		case ctx.Err() != nil && err != nil:

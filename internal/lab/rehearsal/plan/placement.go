@@ -209,9 +209,14 @@ func (p *Plan) inQueueOrder(office int) []scenario.Arrival {
 	return arrivals
 }
 
-// timeToJoin is how long after a voter's arrival the office has their join. TCP and
-// TLS each take a round trip, and the join half of one.
-func timeToJoin(v scenario.Voter) time.Duration { return v.Computes(scenario.Join) + v.RoundTrip*5/2 }
+// timeToJoin is how long after a voter's arrival the office has their join. It takes half a
+// round trip. A program first needs one each for TCP, TLS and the office's keys.
+func timeToJoin(v scenario.Voter) time.Duration {
+	if v.Browser {
+		return v.Computes(scenario.Join) + v.RoundTrip/2
+	}
+	return v.RoundTrip * 7 / 2
+}
 
 // Processes deals a machine's voters among processes.
 func (p *Plan) Processes(machine int) [][]Party {

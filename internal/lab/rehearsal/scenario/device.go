@@ -1,33 +1,34 @@
 package scenario
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 // A Step is a point at which the page's client computes.
 type Step int
 
-// The steps. Each but the last ends with the message of its name.
+// The steps.
 const (
-	Join Step = iota
-	Answer
-	Receipt
+	SignIn  Step = iota // checking the office's keys, and the dry runs
+	Draft               // a token, a ballot and a commitment for one question
+	Join                // from Cast until the join has left
+	Answer              // from the invitation until the answer has left
+	Receipt             // from the receipts until the page says "saved"
 )
 
 // desktopTimes is how long each step takes in Chromium on a desktop. Measure them
-// again when the client changes, with BenchmarkSteps of internal/web/page.
+// again when the client changes, with BenchmarkRush of internal/web/page.
 var desktopTimes = []time.Duration{
-	Join:    25 * time.Millisecond,
-	Answer:  24 * time.Millisecond,
-	Receipt: 17 * time.Millisecond,
+	SignIn:  140 * time.Millisecond,
+	Draft:   40 * time.Millisecond,
+	Join:    8 * time.Millisecond,
+	Answer:  13 * time.Millisecond,
+	Receipt: 21 * time.Millisecond,
 }
 
 // Computes returns how long the voter's device takes for a step.
 func (v Voter) Computes(step Step) time.Duration { return v.slowed(desktopTimes[step]) }
 
-// Work returns the time of the heaviest step, which the page declares to its office.
-func (v Voter) Work() time.Duration { return v.slowed(slices.Max(desktopTimes)) }
+// Work returns the time of an answer, which the page declares to its office.
+func (v Voter) Work() time.Duration { return v.Computes(Answer) }
 
 func (v Voter) slowed(d time.Duration) time.Duration { return time.Duration(float64(d) * v.Slowdown) }
 

@@ -24,6 +24,9 @@ type client struct {
 	transport voter.Transport
 	shelf     js.Value
 	booth     *visit // of the voter who is at the screen, from the code until Cast
+	engine    engine
+	work      time.Duration // what an answer takes this device, once a dry run has shown it
+	dryRuns   int
 }
 
 func main() {
@@ -32,6 +35,7 @@ func main() {
 		"open":     promised(c.open),
 		"signIn":   promised(c.signIn),
 		"leave":    immediate(c.leave),
+		"choose":   immediate(c.choose),
 		"forget":   promised(c.forget),
 		"vote":     promised(c.vote),
 		"verify":   promised(c.verify),
@@ -41,17 +45,17 @@ func main() {
 	select {}
 }
 
-// open takes the manifest, the prefix of the replicas' URLs and the Shelf, and
+// open takes the manifest, the prefix of the replicas' URLs, the Shelf and the Engine, and
 // returns the manifest's fingerprint.
 func (c *client) open(args []js.Value) (any, error) {
 	m, err := federation.ParseManifest(bytesFrom(args[0]))
 	if err != nil {
 		return nil, err
 	}
-	c.network, c.shelf = network{m, args[1].String()}, args[2]
+	c.network, c.shelf, c.engine = network{m, args[1].String()}, args[2], engine{args[3]}
 	firefox := strings.Contains(js.Global().Get("navigator").Get("userAgent").String(), "Gecko/")
 	c.transport = &voter.Browser{Manifest: m, Sockets: c.network, Web: c.network, Queues: firefox}
-	go warmUp()
+	go c.warmUp()
 	return m.Fingerprint(), nil
 }
 

@@ -43,55 +43,58 @@ func (s store) Load() ([]byte, error) {
 	return content, nil
 }
 
-func (s store) Save(content []byte) error { return written(s.put(content)) }
-
-// saveMeanwhile is Save without the wait. The Shelf keeps the order of its calls.
-func (s store) saveMeanwhile(content []byte, fail func(error)) {
-	writing := s.put(content)
-	go func() {
-		if err := written(writing); err != nil {
-			fail(err)
-		}
-	}()
-}
-
-func (s store) put(content []byte) (promise js.Value) {
-	return s.shelf.Call("put", s.name, arrayOf(s.aead.Seal(nil, nil, content, nil)))
-}
-
-func written(promise js.Value) error {
-	if _, err := await(promise); err != nil {
+func (s store) Save(content []byte) error {
+	if _, err := await(s.shelf.Call("put", s.name, arrayOf(s.aead.Seal(nil, nil, content, nil)))); err != nil {
 		return fmt.Errorf("%w: %w", errStorage, err)
 	}
 	return nil
 }
 
-// A walletStore is the wallet of a vote that starts at once, from what was read before Cast.
-// Its saves wait until this tab holds the wallet, and has found it unchanged.
-//
-// The vote waits for the disk only when its wallet has a seat, as it has before a vector.
-// To lose any other save in a crash loses nothing that the office cannot give again.
+// A walletStore is a voter.EagerStore for a vote that starts at once, from the wallet as it
+// was read before Cast. It needs no lock, because WebAssembly runs one goroutine at a time.
 type walletStore struct {
 	read []byte
-	held func() (store, error)
+	to   *store
 	fail func(error)
+
+	unsaved []byte        // the latest, if its write has not begun
+	last    chan struct{} // closed when all that was enqueued has ended
+	err     error
 }
 
-func (s walletStore) Load() ([]byte, error) { return s.read, nil }
+func (s *walletStore) Load() ([]byte, error) { return s.read, nil }
 
-func (s walletStore) Save(content []byte) error {
-	held, err := s.held()
-	if err != nil {
-		return err
+func (s *walletStore) Save(content []byte) error {
+	if s.unsaved == nil {
+		s.enqueue(func() error {
+			content := s.unsaved
+			s.unsaved = nil
+			return s.to.Save(content)
+		})
 	}
-	if wallet, err := voter.ParseWallet(content); err != nil || unsettled(wallet) {
-		return held.Save(content)
-	}
-	held.saveMeanwhile(content, s.fail)
+	s.unsaved = content
 	return nil
 }
 
-func unsettled(wallet *voter.Wallet) bool {
-	_, unsettled := wallet.Unsettled()
-	return unsettled
+func (s *walletStore) Sync() error {
+	<-s.last
+	return s.err
+}
+
+// enqueue does some work on the disk after all that came before, unless that has failed.
+func (s *walletStore) enqueue(work func() error) {
+	before, done := s.last, make(chan struct{})
+	s.last = done
+	go func() {
+		defer close(done)
+		if before != nil {
+			<-before
+		}
+		if s.err != nil {
+			return
+		}
+		if s.err = work(); s.err != nil {
+			s.fail(s.err)
+		}
+	}()
 }

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"syscall/js"
 
 	"referendum/federation"
@@ -23,8 +24,12 @@ type visit struct {
 
 	// As last read or heard.
 	saved    []byte           // the wallet
+	doubtful bool             // it has a ballot that may count
 	refusals map[int]*problem // why the last vote gave a referendum no ballot
 	skew     int64
+
+	ticked    voter.Choices // so far
+	preparing bool
 }
 
 func (c *client) visitOf(code string) (*visit, error) {
@@ -39,6 +44,7 @@ func (c *client) visitOf(code string) (*visit, error) {
 	if c.servedBy(config.Office) {
 		return nil, errOwnOffice
 	}
+	config.Engine = c.engine
 	name := fmt.Sprintf("%x", config.WalletID())
 	return &visit{
 		code: code, config: config, foyer: voter.NewFoyer(config, c.transport),
@@ -69,7 +75,9 @@ func (v *visit) recall() ([]voter.Result, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	return session.Results(), nil
+	results := session.Results()
+	v.doubtful = slices.ContainsFunc(results, func(r voter.Result) bool { return r.State == voter.NotKnown && r.Err == nil })
+	return results, nil
 }
 
 // describe asks the office about whatever the results leave open.
@@ -91,10 +99,11 @@ func (c *client) signIn(args []js.Value) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	go dryRun(v.config)
 	view := v.describe(context.Background(), results)
 	if c.booth != v {
 		v.foyer.Close()
+	} else if !view.Unfinished {
+		go c.prepare(v)
 	}
 	return view, nil
 }

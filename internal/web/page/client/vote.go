@@ -9,12 +9,16 @@ import (
 	"encoding/json"
 	"errors"
 	"slices"
-	"sync"
 	"syscall/js"
+	"time"
 
 	"referendum/internal/base/must"
+	"referendum/protocol"
 	"referendum/voter"
 )
+
+// unknownWork is what a slow phone takes for its answer without a dry run.
+const unknownWork = 200 * time.Millisecond
 
 var errStale = errors.New("another tab has changed the wallet")
 
@@ -34,6 +38,7 @@ func (c *client) vote(args []js.Value) (any, error) {
 		}
 	}
 	defer v.foyer.Close()
+	v.config.Work = cmp.Or(c.work, unknownWork)
 	ctx, stop := contextOf(signal)
 	defer stop()
 	if !signedIn || len(cast) == 0 {
@@ -57,7 +62,6 @@ func (c *client) vote(args []js.Value) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	v.conclude(results)
 	return v.describe(ctx, results), nil
 }
 
@@ -82,39 +86,41 @@ func (v *visit) vote(ctx context.Context, cast voter.Choices, hold, report js.Va
 	if len(cast) > 0 {
 		v.config.Choices = cast
 	}
-	v.config.Work = warmUp()
-	tell, read := v.reportTo(report), v.saved
-	held := sync.OnceValues(func() (_ store, err error) {
-		if err = v.hold(hold); err == nil && len(cast) > 0 {
-			err = v.choices.Save(v.config.EncodeChoices())
-		}
-		if err == nil {
-			v.saved, err = v.wallet.Load()
-		}
-		if err == nil && !bytes.Equal(v.saved, read) {
-			err = errStale
-		}
-		return v.wallet, err
-	})
-	go func() {
-		if _, err := held(); err != nil {
-			fail(err)
-		}
-	}()
-	results, err := v.foyer.Vote(ctx, v.config, walletStore{read, held, fail}, tell)
-	if _, err := held(); err != nil {
-		return nil, err
+	wallet := &walletStore{read: v.saved, to: &v.wallet, fail: fail}
+	wallet.enqueue(func() error { return v.claim(hold, len(cast) > 0) })
+	claimed := wallet.last
+	results, err := v.foyer.Vote(ctx, v.config, wallet, v.reportTo(report, v.doubtful))
+	if <-claimed; errors.Is(wallet.err, errStale) {
+		return nil, errStale
 	}
 	if err != nil && !errors.Is(err, voter.ErrNoChoice) && (results == nil || slices.ContainsFunc(results, unfinished)) {
 		return nil, cmp.Or(context.Cause(ctx), err)
 	}
+	// Nothing waits for these writes: the office can give again what they hold.
+	wallet.enqueue(func() error { return v.conclude(results) })
 	return results, nil
 }
 
-// conclude drops the choices, and keeps the refusals for a voter who is no longer at the
-// screen. Nothing waits for that: choices that are left over only lead to the same answers.
-func (v *visit) conclude(results []voter.Result) {
-	v.choices.saveMeanwhile(nil, func(error) {})
+// claim makes this tab the holder, keeps the choices, and finds the wallet as it was last read.
+func (v *visit) claim(hold js.Value, cast bool) (err error) {
+	if err := v.hold(hold); err != nil {
+		return err
+	}
+	read := v.saved
+	if v.saved, err = v.wallet.Load(); err != nil {
+		return err
+	}
+	if !bytes.Equal(v.saved, read) {
+		return errStale
+	}
+	if cast {
+		return v.choices.Save(v.config.EncodeChoices())
+	}
+	return nil
+}
+
+// conclude drops the choices, and keeps the refusals for a voter who is no longer at the screen.
+func (v *visit) conclude(results []voter.Result) error {
 	refusals := map[int]*problem{}
 	for _, result := range results {
 		if result.Err != nil {
@@ -122,8 +128,11 @@ func (v *visit) conclude(results []voter.Result) {
 		}
 	}
 	if len(refusals)+len(v.refusals) > 0 {
-		v.refused.saveMeanwhile(must.Get(json.Marshal(refusals)), func(error) {})
+		if err := v.refused.Save(must.Get(json.Marshal(refusals))); err != nil {
+			return err
+		}
 	}
+	return v.choices.Save(nil)
 }
 
 func choicesFrom(pairs js.Value) voter.Choices {
@@ -138,20 +147,22 @@ func choicesFrom(pairs js.Value) voter.Choices {
 	return choices
 }
 
-func (v *visit) reportTo(report js.Value) func(voter.Progress) {
-	saved, binding := 0, false
+func (v *visit) reportTo(report js.Value, binding bool) func(voter.Progress) {
+	saved := 0
 	return func(p voter.Progress) {
 		switch p.Stage {
 		case voter.Receipted:
 			saved++
 		case voter.Mixing, voter.Resumed:
 			binding = true
-		case voter.Issued, voter.LeftOut, voter.Voided:
+		case voter.Queued, voter.Issued, voter.LeftOut, voter.Voided:
 			binding = false
 		}
 		stage, shown := stageNames[p.Stage]
 		if errors.Is(p.Err, voter.ErrBlocked) {
 			stage = "blocked"
+		} else if refusal, _ := errors.AsType[protocol.Refusal](p.Err); refusal.Code == protocol.NotOpen {
+			stage = "early"
 		}
 		if shown {
 			report.Invoke(plain(progressView{stage, p.Count, p.Needed, saved, milliseconds(p.Gathering), v.skew, binding}))

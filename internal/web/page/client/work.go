@@ -5,44 +5,97 @@ package main
 import (
 	"context"
 	"crypto/rand"
-	"sync"
+	"syscall/js"
 	"time"
 
+	"referendum/shuffle"
 	"referendum/sig"
 	"referendum/voter"
 )
 
-// warmUp runs the client's cryptography until the browser has optimised it, which
-// makes the commit step several times as fast. It returns an estimate of that step.
-// It starts as soon as the client is there, and ends while the voter chooses.
-var warmUp = sync.OnceValue(func() time.Duration {
-	// The commit step costs about as much as this many rounds.
-	const rounds, roundsInCommit = 48, 12
-	var last time.Duration
-	for round := range rounds {
-		start := time.Now()
+// This file is what the client computes before Cast, in slices between which the page answers its voter.
+
+// slice is how long the client computes before it lets the page in.
+const slice = 8 * time.Millisecond
+
+// inSlices calls step until that reports false.
+func inSlices(step func() bool) {
+	for more := true; more; time.Sleep(time.Millisecond) {
+		for start := time.Now(); more && time.Since(start) < slice; {
+			more = step()
+		}
+	}
+}
+
+// warmUp runs the client's cryptography while the voter types, until the browser has
+// optimised it. It also makes the generators that every stake needs.
+func (c *client) warmUp() {
+	const rounds = 24
+	if !c.manifest.TakesVoters() {
+		return
+	}
+	round, stake := 0, shuffle.NewStake(c.manifest, shuffle.Tag{1}, rand.Reader, nil)
+	inSlices(func() bool {
+		if round++; round > rounds {
+			return stake.Step()
+		}
 		key := sig.NewKey(sig.Random(rand.Reader))
-		sealed := sig.NewSealer(rand.Reader, sig.NewExchange(key.Seed()).Public).Seal(sig.Digest{}, make([]byte, 1024))
+		sealed := sig.NewSealer(rand.Reader, sig.NewExchange(key.Seed()).Public).Seal(sig.Digest{}, make([]byte, 4096))
 		digest := sig.Hash(sig.Digest{}, "warm-up", sealed)
 		key.Public().Verify(digest, key.Sign(digest))
-		if round >= rounds-roundsInCommit {
-			last += time.Since(start)
-		}
-		time.Sleep(time.Millisecond) // so that the page can answer the voter
-	}
-	return last
-})
+		return true
+	})
+}
 
-// dryRun takes a visit as far as its join, which it does not send, so that the
-// browser has compiled that code before the voter casts.
-func dryRun(config voter.Config) {
-	config.Choices = voter.Choices{}
-	for _, referendum := range config.Manifest.Offices[config.Office].Referenda {
-		config.Choices[referendum] = voter.NoAnswer
+// choose takes what the voter at the screen has ticked so far.
+func (c *client) choose(args []js.Value) any {
+	if v := c.booth; v != nil {
+		v.ticked = choicesFrom(args[0])
+		go c.prepare(v)
 	}
-	config.EncodeChoices()
-	config.LockReceipts(nil)
-	gone, leave := context.WithCancel(context.Background())
-	leave()
-	_, _ = voter.Vote(gone, config, nil, new(voter.Memory), nil) // a voter who has left dials nobody
+	return nil
+}
+
+// prepare does all that can be done for a visit, for as long as it is at the screen and has not cast.
+func (c *client) prepare(v *visit) {
+	if v.preparing {
+		return
+	}
+	v.preparing = true
+	time.Sleep(time.Millisecond) // the screen is drawn first
+	inSlices(func() bool {
+		p := v.foyer.Preparation()
+		if v.preparing = c.booth == v && p != nil; !v.preparing {
+			return false
+		}
+		if p.Choose(v.ticked); p.Step() {
+			return true
+		}
+		if v.preparing = c.dryRuns < dryRuns; v.preparing {
+			c.dryRun(v)
+		}
+		return v.preparing
+	})
+}
+
+// The first dry run has the browser compile the code, and the second shows how quick that is.
+const dryRuns = 2
+
+// dryRun ends early if the voter casts or leaves.
+func (c *client) dryRun(v *visit) {
+	ctx, end := context.WithCancel(context.Background())
+	defer end()
+	config := v.config
+	config.Keys = v.foyer.Keys()
+	ignore := js.Global().Get("Boolean")
+	results, work := voter.DryRun(ctx, config, v.reportTo(ignore, false), func() {
+		if time.Sleep(time.Millisecond); c.booth != v {
+			end()
+		}
+	})
+	if ctx.Err() == nil {
+		c.work, c.dryRuns = work, c.dryRuns+1
+		config.EncodeChoices()
+		plain(visitViewOf(v, results, config.Timetable(time.Now()), nil))
+	}
 }

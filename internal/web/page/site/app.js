@@ -1,6 +1,6 @@
 // Starts the page. Each module imports only those in the rows above its own:
 //
-//   dom, texts, shelf, client   nodes, words, storage, and the WebAssembly client
+//   dom, texts, shelf, engine, client   nodes, words, storage, cryptography, and the WebAssembly client
 //   ledger, casting             votes that were cast, and go on whatever the screen shows
 //   booth                       the voter at the screen, and when they are forgotten
 //   flow                        which screen a voter's action leads to

@@ -42,7 +42,7 @@ function fieldsetOf(question) {
   const radio = (choice, label) => {
     const input = element("input", { type: "radio", name: `q${referendum}`, value: `${choice}` });
     input.checked = booth.picks.get(referendum) === choice;
-    input.addEventListener("change", () => booth.picks.set(referendum, choice));
+    input.addEventListener("change", () => referendumClient.choose([...booth.picks.set(referendum, choice)]));
     return element("label", { class: choice === noAnswer ? "option quiet" : "option" }, input, label);
   };
   return element("fieldset", { class: "card" },
@@ -62,6 +62,7 @@ export function drawReview() {
   const visit = visitInBooth();
   /** @type {Choice[]} */
   const choices = answerable(visit).map(({ referendum }) => [referendum, pickOf(referendum)]);
+  referendumClient.choose(choices);
   const submit = () => {
     castAndWait(choices);
     void navigator.storage?.persist?.(); // or a browser that is short of space may delete the wallet

@@ -2,6 +2,7 @@
 // whoever serves the page learns nothing of their office or their code.
 
 import { element, part } from "./dom.js";
+import { engine } from "./engine.js";
 import settings from "./settings.js";
 import { shelf } from "./shelf.js";
 import { text } from "./texts.js";
@@ -46,7 +47,7 @@ async function load() {
     throw { key: "download", detail: String(error) };
   }).finally(() => part("loading").replaceChildren());
   void go.run(instance); // it sets referendumClient before it first waits
-  const fingerprint = await referendumClient.open(manifest, settings.bridge ? new URL("bridge/", location.href).href : "https://", shelf);
+  const fingerprint = await referendumClient.open(manifest, settings.bridge ? new URL("bridge/", location.href).href : "https://", shelf, engine);
   loaded = referendumClient;
   onLoad(fingerprint);
 }

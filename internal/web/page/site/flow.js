@@ -5,7 +5,7 @@ import { cast, dismiss, withdraw } from "./casting.js";
 import { client } from "./client.js";
 
 /** The problems after which another try can succeed. */
-const passing = [undefined, "voided", "notOpen"];
+const passing = [undefined, "notOpen"];
 
 /**
  * The questions on which this code may still vote. Only its office can say that it is too late.

@@ -25,11 +25,12 @@ let last = Promise.resolve();
  * @template T
  * @param {IDBTransactionMode} mode
  * @param {(store: IDBObjectStore) => IDBRequest<T>} act
+ * @param {IDBTransactionDurability} durability
  * @returns {Promise<T>}
  */
-async function transact(mode, act) {
+async function transact(mode, act, durability = "strict") {
   const once = async () => {
-    const transaction = (await (database ??= openDatabase())).transaction(table, mode, { durability: "strict" });
+    const transaction = (await (database ??= openDatabase())).transaction(table, mode, { durability });
     const request = act(transaction.objectStore(table));
     await new Promise((resolve, reject) => {
       transaction.oncomplete = resolve;
@@ -61,7 +62,7 @@ export const shelf = {
 export async function hold(wallet) {
   const holder = `${wallet} holder`;
   const thisTab = crypto.randomUUID();
-  await transact("readwrite", (store) => store.put(thisTab, holder));
+  await transact("readwrite", (store) => store.put(thisTab, holder), "relaxed"); // no tab outlives a crash
   return {
     get: shelf.get,
     async put(name, value) {
