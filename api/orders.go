@@ -3,6 +3,7 @@ package api
 import (
 	"encoding/hex"
 	"errors"
+	"slices"
 
 	"referendum/record"
 	"referendum/sig"
@@ -30,4 +31,42 @@ func (r Reader) Cancellation(credential sig.PublicKey) (*record.Order, error) {
 		}
 		return order, err
 	})
+}
+
+// Extensions returns the extensions in a municipal office's sealed log, in the order in
+// which it carried them out. Orders lie between the ballots and the requests of the
+// voters who were not served, so it reads backward from there.
+func (r Reader) Extensions(seal *record.Seal) (extensions []record.Extension, _ error) {
+	outline, err := r.Outline(seal)
+	if err != nil {
+		return nil, err
+	}
+	var bundle [][]byte
+	for i := int(seal.Size-min(seal.NotServed, seal.Size)) - 1; i >= 0; i-- {
+		if bundle == nil || i%record.TileWidth == record.TileWidth-1 {
+			if bundle, err = r.Bundle(outline, i/record.TileWidth); err != nil {
+				return nil, err
+			}
+		}
+		if !record.InTail(bundle[i%record.TileWidth]) {
+			break
+		}
+		order, err := r.orderIn(bundle[i%record.TileWidth])
+		if err != nil {
+			return nil, EntryError{i, err}
+		}
+		if order.Extend != nil {
+			extensions = append(extensions, *order.Extend)
+		}
+	}
+	slices.Reverse(extensions)
+	return extensions, nil
+}
+
+func (r Reader) orderIn(encoded []byte) (*record.Order, error) {
+	entry, err := record.ParseEntry(encoded)
+	if err != nil {
+		return nil, err
+	}
+	return record.OpenOrder(r.Manifest, entry.Order)
 }

@@ -6,6 +6,7 @@ import (
 
 	"referendum/api"
 	"referendum/federation"
+	"referendum/internal/base/fan"
 	"referendum/record"
 )
 
@@ -23,59 +24,41 @@ func (c AtOnce) Fillings(ctx context.Context, office, referendum int) ([]record.
 	return first(ctx, c.Client, office, func(r api.Reader) ([]record.Filling, error) { return r.Fillings(referendum) })
 }
 
-// OfficeStatus returns the status of the first of an office's replicas to say that it is ready.
-func (c AtOnce) OfficeStatus(ctx context.Context, office int) (api.Status, error) {
-	return firstReplica(ctx, c.Client, office, func(ctx context.Context, id federation.ReplicaID) (api.Status, error) {
-		s, err := c.Status(ctx, id)
-		if err == nil && !s.Ready {
-			err = api.ErrNotReady
-		}
-		return s, err
-	})
+// Extensions is like [api.Reader.Extensions].
+func (c AtOnce) Extensions(ctx context.Context, seal *record.Seal) ([]record.Extension, error) {
+	return first(ctx, c.Client, seal.Office, func(r api.Reader) ([]record.Extension, error) { return r.Extensions(seal) })
 }
 
-// first is firstReplica for what a Reader reads.
-func first[T any](ctx context.Context, c *Client, office int, read func(api.Reader) (T, error)) (T, error) {
-	return firstReplica(ctx, c, office, func(ctx context.Context, id federation.ReplicaID) (T, error) { return read(c.reader(ctx, id, 0)) })
-}
-
-// firstReplica returns the first valid answer, or a plain no once a majority has given
+// first returns the first valid answer, or a plain no once a majority has given
 // one. Failing both, it returns the most telling error.
-func firstReplica[T any](
-	ctx context.Context, c *Client, office int, ask func(context.Context, federation.ReplicaID) (T, error),
-) (none T, worst error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	type answer struct {
-		value T
-		err   error
-	}
-	o := &c.manifest.Offices[office]
-	answers := make(chan answer, len(o.Replicas))
-	for replica := range o.Replicas {
-		go func() {
-			id := federation.ReplicaID{Office: office, Replica: replica}
-			value, err := ask(ctx, id)
-			if err != nil {
-				err = fmt.Errorf("replica %s: %w", c.manifest.ReplicaName(id), err)
-			}
-			answers <- answer{value, err}
-		}()
-	}
-	noes := 0
-	for range o.Replicas {
-		a := <-answers
-		if plainNo(a.err) {
+func first[T any](ctx context.Context, c *Client, office int, read func(api.Reader) (T, error)) (none T, worst error) {
+	ask := question[T](func(ctx context.Context, id federation.ReplicaID) (T, error) { return read(c.reader(ctx, id, 0)) })
+	o, noes := &c.manifest.Offices[office], 0
+	for a := range fan.Once(ctx, len(o.Replicas), ask.at(office)) {
+		if a.Err == nil {
+			return a.Value, nil
+		}
+		err := fmt.Errorf("replica %s: %w", c.manifest.ReplicaName(federation.ReplicaID{Office: office, Replica: a.From}), a.Err)
+		if plainNo(err) {
 			noes++
 		}
-		if a.err == nil || noes == o.Majority() {
-			return a.value, a.err
+		if noes == o.Majority() {
+			return none, err
 		}
-		if worst == nil || gravity(a.err) > gravity(worst) {
-			worst = a.err
+		if worst == nil || gravity(err) > gravity(worst) {
+			worst = err
 		}
 	}
 	return none, worst
+}
+
+// A question is put to one replica.
+type question[T any] func(context.Context, federation.ReplicaID) (T, error)
+
+func (ask question[T]) at(office int) fan.Ask[T] {
+	return func(ctx context.Context, replica int) (T, error) {
+		return ask(ctx, federation.ReplicaID{Office: office, Replica: replica})
+	}
 }
 
 // plainNo reports whether a replica has answered that it lacks or refuses what was

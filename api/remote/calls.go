@@ -7,7 +7,7 @@ import (
 
 	"referendum/api"
 	"referendum/federation"
-	"referendum/internal/base/pause"
+	"referendum/internal/base/fan"
 	"referendum/record"
 	"referendum/shuffle"
 )
@@ -43,30 +43,14 @@ func (c *Client) Seal(ctx context.Context, office, referendum int) (seal *record
 // WaitSeal returns an office's seal the moment that any replica has it. It
 // gives up only when ctx ends.
 func (c *Client) WaitSeal(ctx context.Context, office, referendum int) (*record.SignedSeal, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	replicas := len(c.manifest.Offices[office].Replicas)
-	found := make(chan *record.SignedSeal, replicas)
-	for replica := range replicas {
-		r := c.reader(ctx, federation.ReplicaID{Office: office, Replica: replica}, api.MaxSealWait)
-		go func() {
-			for {
-				if seal, err := r.Seal(referendum); err == nil {
-					found <- seal
-					return
-				}
-				if pause.For(ctx, retryPause) != nil {
-					return
-				}
-			}
-		}()
+	for a := range fan.Again(ctx, len(c.manifest.Offices[office].Replicas), retryPause, func(ctx context.Context, replica int) (*record.SignedSeal, error) {
+		return c.reader(ctx, federation.ReplicaID{Office: office, Replica: replica}, api.MaxSealWait).Seal(referendum)
+	}) {
+		if a.Err == nil {
+			return a.Value, nil
+		}
 	}
-	select {
-	case seal := <-found:
-		return seal, nil
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
+	return nil, ctx.Err()
 }
 
 // Fillings returns what a parent office has recorded so far for each child.

@@ -6,11 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"referendum/api"
 	"referendum/federation"
-	"referendum/internal/base/pause"
+	"referendum/internal/base/fan"
 	"referendum/record"
 	"referendum/sig"
 )
@@ -63,49 +62,26 @@ func (c *Client) exchangeJSON(ctx context.Context, q request, answer any) error 
 
 // agreed keeps asking each of an office's replicas, until the latest answers of
 // a majority are alike, or are all a plain no. It is for answers that nobody signs.
-func agreed[T any](ctx context.Context, c *Client, office int, ask func(context.Context, federation.ReplicaID) (T, error), alike func(a, b T) bool) (none T, _ error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	type answer struct {
-		replica int
-		value   T
-		err     error
-	}
-	o, answers := &c.manifest.Offices[office], make(chan answer)
-	for replica := range o.Replicas {
-		go func() {
-			for wait := time.Duration(0); pause.For(ctx, wait) == nil; wait = retryPause {
-				value, err := ask(ctx, federation.ReplicaID{Office: office, Replica: replica})
-				select {
-				case answers <- answer{replica, value, err}:
-				case <-ctx.Done():
-				}
-			}
-		}()
-	}
-	latest, trouble := map[int]answer{}, errors.New("its replicas are silent, or do not agree")
-	for {
-		var a answer
-		select {
-		case a = <-answers:
-		case <-ctx.Done():
-			return none, fmt.Errorf("no majority of %s answered in time: %w", o.ID, trouble)
-		}
-		latest[a.replica] = a
-		if a.err != nil && !plainNo(a.err) {
+func agreed[T any](ctx context.Context, c *Client, office int, ask question[T], alike func(a, b T) bool) (none T, _ error) {
+	o := &c.manifest.Offices[office]
+	latest, trouble := map[int]fan.Answer[T]{}, errors.New("its replicas are silent, or do not agree")
+	for a := range fan.Again(ctx, len(o.Replicas), retryPause, ask.at(office)) {
+		latest[a.From] = a
+		if a.Err != nil && !plainNo(a.Err) {
 			if ctx.Err() == nil {
-				trouble = a.err
+				trouble = a.Err
 			}
 			continue
 		}
 		same := 0
 		for _, b := range latest {
-			if a.err == nil && b.err == nil && alike(a.value, b.value) || a.err != nil && api.StatusOf(a.err) == api.StatusOf(b.err) {
+			if a.Err == nil && b.Err == nil && alike(a.Value, b.Value) || a.Err != nil && api.StatusOf(a.Err) == api.StatusOf(b.Err) {
 				same++
 			}
 		}
 		if same >= o.Majority() {
-			return a.value, a.err
+			return a.Value, a.Err
 		}
 	}
+	return none, fmt.Errorf("no majority of %s answered in time: %w", o.ID, trouble)
 }

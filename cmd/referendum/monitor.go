@@ -21,6 +21,7 @@ type monitorCmd struct {
 	Office   string        `placeholder:"ID" help:"Watch only this office and those beneath it."`
 	Watch    bool          `xor:"mode" help:"Keep printing, until interrupted."`
 	Listen   string        `xor:"mode" placeholder:"ADDR" help:"Serve the monitor as pages at this address, such as localhost:8081."`
+	Format   string        `enum:"text,json" default:"text" help:"Either text or json, which is one line for each round."`
 	Every    time.Duration `default:"5s" help:"The pause between two rounds of questions, with --watch or --listen."`
 }
 
@@ -51,21 +52,30 @@ func (c *monitorCmd) Run(ctx context.Context) error {
 	case c.Listen != "":
 		return servePages(ctx, c.Listen, web.Monitor(ctx, client, root, c.Every))
 	case c.Watch:
-		return monitor.Watch(ctx, source, root, c.Every, redraw)
+		return monitor.Watch(ctx, source, root, c.Every, c.redraw)
 	}
 	snapshot, err := monitor.Once(ctx, source, root)
 	if err != nil {
 		return err
 	}
-	return snapshot.View(root).WriteText(os.Stdout)
+	return c.print(snapshot)
 }
 
-func redraw(s *monitor.Snapshot) error {
-	const clearScreen = "\x1b[H\x1b[2J"
-	if term.IsTerminal(int(os.Stdout.Fd())) {
-		fmt.Print(clearScreen)
-	} else {
-		defer fmt.Println()
+func (c *monitorCmd) print(s *monitor.Snapshot) error {
+	if c.Format == "json" {
+		return s.View(s.Root).WriteJSON(os.Stdout)
 	}
 	return s.View(s.Root).WriteText(os.Stdout)
+}
+
+func (c *monitorCmd) redraw(s *monitor.Snapshot) error {
+	const clearScreen = "\x1b[H\x1b[2J"
+	switch {
+	case c.Format == "json":
+	case term.IsTerminal(int(os.Stdout.Fd())):
+		fmt.Print(clearScreen)
+	default:
+		defer fmt.Println()
+	}
+	return c.print(s)
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"io/fs"
 	"net"
 	"net/http"
 	"os"
@@ -14,6 +15,7 @@ import (
 	"referendum/internal/officials/setup"
 	"referendum/internal/web"
 	"referendum/internal/web/results"
+	"referendum/internal/web/texts"
 )
 
 type resultsCmd struct {
@@ -22,7 +24,10 @@ type resultsCmd struct {
 	Archive    string   `type:"existingdir" placeholder:"DIR" help:"Read this archive, offline, and not the offices."`
 	Office     string   `placeholder:"ID" xor:"office" help:"Print this office's figures (default: each referendum's district)."`
 	All        bool     `xor:"all" help:"List every office beneath, and not only the children."`
-	Format     string   `enum:"text,json,csv,excel" default:"text" help:"One of text, json, csv and excel, which is CSV marked so that Excel reads its accents."`
+	Format     string   `enum:"text,json,csv,excel,nist,record" default:"text" help:"One of text, json, csv, excel (CSV marked so that Excel reads its accents), nist (NIST SP 1500-100) and record (HTML to print and sign)."`
+	Language   string   `default:"en" placeholder:"TAG" help:"The language of a record (default: ${default})."`
+	Texts      string   `type:"existingdir" placeholder:"DIR" help:"Translations of the pages and records, named like de.json."`
+	English    bool     `help:"Print the English texts, to start a translation from, and exit."`
 	Listen     string   `placeholder:"ADDR" xor:"office,all" help:"Serve the results pages at this address, such as localhost:8080, and print nothing."`
 }
 
@@ -31,10 +36,14 @@ func (*resultsCmd) Help() string {
 
 Once the servers have gone on to another vote, give the archive of this one.
 
-Exits with 0 once it has printed what is known, sealed or not, and with 3 if an office that it was asked about gave no valid answer.`
+Exits with 0 once it has printed what is known, sealed or not, and with 3 if an office that it was asked about gave no valid answer, or a record cannot be signed yet.`
 }
 
 func (c *resultsCmd) Run(ctx context.Context) error {
+	if c.English {
+		_, err := os.Stdout.Write(results.English())
+		return err
+	}
 	if c.Archive != "" {
 		archive, err := openArchive(c.Archive, c.Manifest)
 		if err != nil {
@@ -53,15 +62,26 @@ func (c *resultsCmd) Run(ctx context.Context) error {
 }
 
 func (c *resultsCmd) show(ctx context.Context, source results.Source) error {
+	var extra fs.FS
+	if c.Texts != "" {
+		extra = os.DirFS(c.Texts)
+	}
+	languages, err := results.ReadTexts(extra)
+	if err != nil {
+		return err
+	}
 	if c.Listen != "" {
-		return servePages(ctx, c.Listen, web.Results(source))
+		return servePages(ctx, c.Listen, web.Results(source, languages))
 	}
 	all, err := c.read(ctx, source.Manifest(), results.NewReader(source))
 	if err != nil {
 		return err
 	}
+	if c.Format == "record" {
+		return c.printRecords(source.Manifest(), languages, all)
+	}
 	write := map[string]func(io.Writer, ...*results.Result) error{
-		"text": results.WriteText, "json": results.WriteJSON, "csv": results.WriteCSV, "excel": results.WriteSpreadsheet,
+		"text": results.WriteText, "json": results.WriteJSON, "csv": results.WriteCSV, "excel": results.WriteSpreadsheet, "nist": results.WriteNIST,
 	}[c.Format]
 	if err := write(os.Stdout, all...); err != nil {
 		return err
@@ -70,11 +90,31 @@ func (c *resultsCmd) show(ctx context.Context, source results.Source) error {
 		if r.Office.State != results.Unknown {
 			continue
 		}
-		problem := r.Office.ID + ": " + r.Office.Note()
+		problem := r.Office.ID + ": " + r.Note(r.Office)
 		if r.Office.Cause == results.OtherVote || r.Office.Cause == results.OtherKeys {
 			problem += ". Give the archive of this vote with --archive"
 		}
 		return exitError{problem, exitNotKnown}
+	}
+	return nil
+}
+
+func (c *resultsCmd) printRecords(m *federation.Manifest, languages map[string]texts.Texts, all []*results.Result) error {
+	if len(all) == 0 {
+		return fmt.Errorf("%s takes part in no referendum", c.Office)
+	}
+	for _, r := range all {
+		if r.Seal == nil {
+			return exitError{fmt.Sprintf("there is no record of %s at %s: %s", r.Referendum.ID, r.Office.ID, r.Note(r.Office)), exitNotKnown}
+		}
+	}
+	if err := web.WriteRecords(os.Stdout, m, languages, c.Language, all...); err != nil {
+		return err
+	}
+	for _, r := range all {
+		if unread := r.Record().Unread; unread != nil {
+			return exitError{fmt.Sprintf("the record of %s is incomplete: %s could not be read. Try again, or use an archive", r.Referendum.ID, unread[0].ID), exitNotKnown}
+		}
 	}
 	return nil
 }
@@ -92,6 +132,9 @@ func (c *resultsCmd) read(ctx context.Context, m *federation.Manifest, reader *r
 	}
 	if c.All {
 		depth = results.Descendants
+	}
+	if c.Format == "record" {
+		depth = results.Full
 	}
 	return reader.ReadEach(ctx, referenda, office, depth)
 }

@@ -53,7 +53,7 @@ func timePages(b *testing.B, n *publictest.Network, stage string, pages ...[2]st
 			for range b.N {
 				b.StopTimer()
 				client := remote.NewClient(n.Manifest, remote.ClientConfig{Dial: n.Dial})
-				site := web.Results(results.Live(client))
+				site := web.Results(results.Live(client), must.Get(results.ReadTexts(nil)))
 				b.StartTimer()
 				serve(b, site)
 				client.Close()

@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -137,7 +138,9 @@ func valley(t *testing.T, closes time.Time, late string) *publictest.Network {
 	return n
 }
 
-func resultsOf(n *publictest.Network) http.Handler { return web.Results(results.Live(n.Client())) }
+func resultsOf(n *publictest.Network) http.Handler {
+	return web.Results(results.Live(n.Client()), must.Get(results.ReadTexts(nil)))
+}
 
 func TestTheResultsInABrowser(t *testing.T) {
 	t.Parallel()
@@ -157,10 +160,10 @@ func TestTheResultsInABrowser(t *testing.T) {
 	s.set(resultsOf(valley(t, now.Add(-time.Minute), "O-3")))
 	p.do(chromedp.Navigate(s.url + "rail/TOP"))
 	p.shows("waiting", "Voting has closed", "The total waits for:\n\nDun-sur-Aire")
-	p.until(`window.link = document.querySelector("#offices a[href=O-5]"), link.focus(), window.before = scrollY, before > 0`)
+	p.until(`window.link = document.querySelector("#offices a[href=O-5]"), link.focus(), link.scrollIntoView({block: "center"}), window.before = link.getBoundingClientRect().top, scrollY > 0`)
 	s.set(resultsOf(valley(t, now.Add(-time.Minute), "")))
 	p.until(`document.body.innerText.includes("Passed")`)
-	p.until(`document.activeElement === link && scrollY >= before`)
+	p.until(`document.activeElement === link && Math.abs(link.getBoundingClientRect().top - before) < 1`)
 	p.until(`!document.querySelector("main").dataset.refresh`)
 	p.shows("sealed", "29 voters who asked in time", "They could have changed the outcome")
 
@@ -168,6 +171,15 @@ func TestTheResultsInABrowser(t *testing.T) {
 	p.shows("index", "Not passed: too few people voted")
 	p.do(chromedp.Navigate(s.url + "park/TOP"))
 	p.shows("quorum", "So it makes no difference")
+	p.do(chromedp.Click(chromedp.CSS(`a[href$=".record"]`)))
+	p.shows("record", "Record of the result", "Flooded")
+
+	p.do(chromedp.Navigate(s.url), chromedp.Click(chromedp.CSS(`a[lang=it]`)))
+	p.shows("italian-index", "Non approvato")
+	p.do(chromedp.Click(chromedp.CSS(`.card a`))) // which names no language
+	p.shows("italian", "Approvato", "Aventi diritto", "3.200")
+	p.do(chromedp.Click(chromedp.CSS(`a[lang=fr]`)))
+	p.shows("french", "français", "Faut-il rouvrir", "for “oui”")
 }
 
 func TestTheMonitorInABrowser(t *testing.T) {
@@ -188,4 +200,30 @@ func TestTheMonitorInABrowser(t *testing.T) {
 	p.until(`document.body.innerText.includes("may be out of date")`)
 	s.set(site)
 	p.until(`!document.body.innerText.includes("may be out of date")`)
+}
+
+func TestFocusStaysWithItsOfficeInAListThatChanges(t *testing.T) {
+	t.Parallel()
+	closes := time.Now().Truncate(time.Minute).Add(time.Hour)
+	monitorWithout := func(offices ...string) http.Handler {
+		n := valley(t, closes, "")
+		for _, id := range offices {
+			n.StopOffice(n.Office(id))
+		}
+		site := web.Monitor(t.Context(), n.Client(), 0, time.Second)
+		for strings.Contains(get(site, "/").Body.String(), "Asking the replicas") {
+			time.Sleep(10 * time.Millisecond)
+		}
+		return site
+	}
+	p, s := openTab(t), newStage(t, monitorWithout("O-3", "O-5"))
+	p.do(chromedp.Navigate(s.url))
+	for _, list := range []string{"#verdict", "#attention"} {
+		link := fmt.Sprintf(`document.querySelector("%s a[href=O-5]")`, list)
+		p.until("!" + link + ".focus()")
+		for _, down := range [][]string{{"O-1", "O-3", "O-5"}, {"O-5"}, {"O-5", "O-6"}} {
+			s.set(monitorWithout(down...))
+			p.until(fmt.Sprintf(`document.body.innerText.includes("stopped at %d of") && document.activeElement === %s`, len(down), link))
+		}
+	}
 }

@@ -2,7 +2,6 @@ package web
 
 import (
 	"encoding/json"
-	"fmt"
 	"io"
 	"mime"
 	"net/http"
@@ -10,6 +9,7 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/web/results"
+	"referendum/internal/web/texts"
 )
 
 const (
@@ -24,29 +24,24 @@ type resultsSite struct {
 	places results.Gazetteer
 }
 
-// Results returns the results pages of the source's federation. docs/results.md
-// lists their paths.
-func Results(source results.Source) http.Handler {
-	s := resultsSite{newSite(source.Manifest(), true), results.NewReader(source), results.NewGazetteer(source.Manifest())}
-	mux := s.newMux()
-	mux.HandleFunc("GET /{$}", s.index)
-	mux.HandleFunc("GET /search", s.search)
-	mux.HandleFunc("GET /{file}", s.everything)
-	mux.HandleFunc("GET /{referendum}/{file}", s.result)
-	return mux
+// Results returns the results pages of the source's federation, in the languages
+// that results.ReadTexts has found. docs/results.md lists their paths.
+func Results(source results.Source, languages map[string]texts.Texts) http.Handler {
+	s := resultsSite{newSite(source.Manifest(), true, languages), results.NewReader(source), results.NewGazetteer(source.Manifest())}
+	return s.newMux(map[string]func(reply){"/{$}": s.index, "/search": s.search, "/{file}": s.everything, "/{referendum}/{file}": s.result})
 }
 
-func (s resultsSite) index(w http.ResponseWriter, r *http.Request) {
-	all, err := s.reader.ReadEach(r.Context(), nil, results.District, results.Alone)
+func (s resultsSite) index(a reply) {
+	all, err := s.reader.ReadEach(a.r.Context(), nil, results.District, results.Alone)
 	if err != nil {
 		return // the reader has gone
 	}
-	s.render(w, r, "index.html", page{Title: "Results", Refresh: refreshFor(all...), Data: all})
+	a.render("index.html", page{Title: a.edition.Say("index.title"), Refresh: refreshFor(all...), Data: a.edition.translate(all...)})
 }
 
 func refreshFor(shown ...*results.Result) int {
 	for _, result := range shown {
-		if o := result.Office; o.State == results.NotSealed || o.State == results.Unknown && o.Cause != results.NotArchived {
+		if o := result.Office; o.State == results.NotSealed || o.ExtensionsUnknown || o.State == results.Unknown && o.Cause != results.NotArchived {
 			return unsealedRefresh
 		}
 	}
@@ -61,10 +56,10 @@ type match struct {
 	Referenda []*federation.Referendum
 }
 
-func (s resultsSite) search(w http.ResponseWriter, r *http.Request) {
-	query := strings.ToValidUTF8(r.URL.Query().Get("q"), "\ufffd")
+func (s resultsSite) search(a reply) {
+	query := strings.ToValidUTF8(a.r.URL.Query().Get("q"), "\ufffd")
 	if len(query) > results.MaxQueryBytes {
-		s.fail(w, r, http.StatusBadRequest, "That name is too long", "No place has a name as long as that. Try its first word.")
+		a.refuse(http.StatusBadRequest, "error.long")
 		return
 	}
 	found := s.places.Find(query)
@@ -80,77 +75,89 @@ func (s resultsSite) search(w http.ResponseWriter, r *http.Request) {
 		data.Matches = append(data.Matches, m)
 	}
 	data.More = len(found) - len(data.Matches)
-	s.render(w, r, "search.html", page{Title: "Find a town", Query: query, Data: data})
+	a.render("search.html", page{Title: a.edition.Say("search.title"), Query: query, Data: data})
 }
 
-// sheets are the writers of CSV, by the ending of the file's name.
-var sheets = map[string]func(io.Writer, ...*results.Result) error{"csv": results.WriteCSV, "excel.csv": results.WriteSpreadsheet}
+// A download is a form of results that is saved as a file.
+type download struct {
+	contentType string
+	write       func(io.Writer, ...*results.Result) error
+}
+
+// downloads has them by the ending of the file's name.
+var downloads = map[string]download{
+	"csv":       {"text/csv; charset=utf-8", results.WriteCSV},
+	"excel.csv": {"text/csv; charset=utf-8", results.WriteSpreadsheet},
+	"nist.json": {"application/json", results.WriteNIST},
+}
+
+func (d download) send(a reply, name string, all ...*results.Result) {
+	a.w.Header().Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": name}))
+	a.send(http.StatusOK, d.contentType, func(body io.Writer) error { return d.write(body, all...) })
+}
 
 // everything serves every referendum at every office as one file.
-func (s resultsSite) everything(w http.ResponseWriter, r *http.Request) {
-	format, isAll := strings.CutPrefix(r.PathValue("file"), "all.")
-	if !isAll || format != "json" && sheets[format] == nil {
-		s.notFound(w, r)
+func (s resultsSite) everything(a reply) {
+	format, isAll := strings.CutPrefix(a.r.PathValue("file"), "all.")
+	file, isFile := downloads[format]
+	if !isAll || format != "json" && !isFile {
+		a.notFound()
 		return
 	}
-	all, err := s.reader.ReadEach(r.Context(), nil, results.District, results.Descendants)
+	all, err := s.reader.ReadEach(a.r.Context(), nil, results.District, results.Descendants)
 	switch {
 	case err != nil: // the reader has gone
-	case format == "json":
-		s.sendJSON(w, func(body io.Writer) error { return json.NewEncoder(body).Encode(all) })
+	case isFile:
+		file.send(a, "results."+format, all...)
 	default:
-		s.sendSheet(w, "results.csv", format, all...)
+		a.sendJSON(func(body io.Writer) error { return json.NewEncoder(body).Encode(all) })
 	}
 }
 
-func (s resultsSite) result(w http.ResponseWriter, r *http.Request) {
-	id, format, _ := strings.Cut(r.PathValue("file"), ".") // an id has no dot
+func (s resultsSite) result(a reply) {
+	name := a.r.PathValue("file")
+	id, format, _ := strings.Cut(name, ".") // an id has no dot
 	depth := results.Children
 	if rest, all := strings.CutPrefix(format, "all."); all {
 		format, depth = rest, results.Descendants
 	}
-	referendum, isReferendum := s.m.ReferendumIndex(r.PathValue("referendum"))
+	if format == "record" {
+		depth = results.Full
+	}
+	referendum, isReferendum := s.m.ReferendumIndex(a.r.PathValue("referendum"))
 	office, isOffice := s.m.OfficeIndex(id)
 	if !isReferendum || !isOffice {
-		s.notFound(w, r)
+		a.notFound()
 		return
 	}
 	district := s.m.Referenda[referendum].District
 	if !s.m.Offices[office].Holds(referendum) {
-		s.fail(w, r, http.StatusNotFound, "This question has no count here",
-			fmt.Sprintf("It is put only to the voters of %s.", s.m.Offices[district].FullName()))
+		a.refuse(http.StatusNotFound, "error.outside", "name", s.m.Offices[district].FullName())
 		return
 	}
-	result, err := s.reader.Read(r.Context(), referendum, office, depth)
-	switch {
+	result, err := s.reader.Read(a.r.Context(), referendum, office, depth)
+	switch file, isFile := downloads[format]; {
 	case err != nil: // the reader has gone
-	case r.PathValue("file") == id:
-		s.render(w, r, "result.html", page{
-			Title:   result.Office.Name + ": " + result.Referendum.Paragraphs()[0],
-			Refresh: refreshFor(result), Trail: s.trail(district, office), Data: result,
+	case name == id:
+		shown := result.In(a.edition.Language)
+		a.render("result.html", page{
+			Title:   shown.Office.Name + ": " + shown.Referendum.Paragraphs()[0],
+			Refresh: refreshFor(shown), Trail: s.trail(district, office), Data: shown,
 		})
 	case format == "json":
-		s.sendJSON(w, func(body io.Writer) error { return results.WriteJSON(body, result) })
-	case sheets[format] != nil:
-		s.sendSheet(w, result.Referendum.ID+"-"+id+".csv", format, result)
-	case format == "seal" && result.Seal == nil:
-		s.fail(w, r, http.StatusNotFound, "There is no signed count to download", result.Office.Name+": "+result.News.Headline+".")
-	case format == "seal":
-		s.send(w, http.StatusOK, "application/octet-stream", func(body io.Writer) error {
+		a.sendJSON(func(body io.Writer) error { return results.WriteJSON(body, result) })
+	case isFile:
+		file.send(a, result.Referendum.ID+"-"+name, result)
+	case format != "seal" && format != "record":
+		a.notFound()
+	case result.Seal == nil:
+		a.fail(http.StatusNotFound, a.edition.Say("error.unsealed"), result.Office.Name+": "+result.In(a.edition.Language).News.Headline+".")
+	case format == "record":
+		a.render("record.html", a.edition.recordPage(s.m, result))
+	default:
+		a.send(http.StatusOK, "application/octet-stream", func(body io.Writer) error {
 			_, err := body.Write(result.Seal.Statement.Append(nil))
 			return err
 		})
-	default:
-		s.notFound(w, r)
 	}
-}
-
-func (s resultsSite) sendJSON(w http.ResponseWriter, write func(io.Writer) error) {
-	w.Header().Set("Access-Control-Allow-Origin", "*")
-	s.send(w, http.StatusOK, "application/json", write)
-}
-
-func (s resultsSite) sendSheet(w http.ResponseWriter, name, format string, all ...*results.Result) {
-	w.Header().Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": name}))
-	s.send(w, http.StatusOK, "text/csv; charset=utf-8", func(body io.Writer) error { return sheets[format](body, all...) })
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"html/template"
 	"io"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
@@ -15,6 +16,7 @@ import (
 	"referendum/federation"
 	"referendum/internal/base/figure"
 	"referendum/internal/web/results"
+	"referendum/internal/web/texts"
 )
 
 var (
@@ -31,27 +33,43 @@ var (
 type site struct {
 	m          *federation.Manifest
 	searchable bool
-	templates  *template.Template
+	editions   []edition // in the order of their tags
 	policy     string
 }
 
-func newSite(m *federation.Manifest, searchable bool) site {
-	const colours = 6 // in style.css
-	return site{
-		m: m, searchable: searchable,
-		templates: template.Must(template.New("").Funcs(template.FuncMap{
-			"style":   func() template.CSS { return template.CSS(style) },
-			"script":  func() template.JS { return template.JS(script) },
-			"count":   figure.Count,
-			"moment":  figure.Moment,
-			"firstOf": figure.FirstOf[results.Area],
-			"colour":  func(option int) string { return fmt.Sprint("c", option%colours) },
-			"length":  func(fraction float64) string { return fmt.Sprintf("%.2f%%", 100*fraction) },
-			"ratio":   func(part, whole uint64) float64 { return float64(part) / float64(whole) },
-		}).ParseFS(templateFiles, "templates/*.html")),
-		policy: fmt.Sprintf("default-src 'none'; style-src %s; script-src %s; connect-src 'self'; form-action 'self'; "+
-			"base-uri 'none'; frame-ancestors 'none'", hashSource(style), hashSource(script)),
+// An edition is a site's templates in one language.
+type edition struct {
+	*texts.Language
+	templates *template.Template
+}
+
+func newSite(m *federation.Manifest, searchable bool, languages map[string]texts.Texts) site {
+	s := site{m: m, searchable: searchable, policy: fmt.Sprintf("default-src 'none'; style-src %s; script-src %s; connect-src 'self'; "+
+		"form-action 'self'; base-uri 'none'; frame-ancestors 'none'", hashSource(style), hashSource(script))}
+	if searchable {
+		languages = maps.Clone(languages)
+		texts.OfferWordings(languages, m)
 	}
+	for _, tag := range slices.Sorted(maps.Keys(languages)) {
+		s.editions = append(s.editions, newEdition(texts.NewLanguage(languages, tag)))
+	}
+	return s
+}
+
+func newEdition(l *texts.Language) edition {
+	const colours = 6 // in style.css
+	return edition{l, template.Must(template.New("").Funcs(template.FuncMap{
+		"style":    func() template.CSS { return template.CSS(style) },
+		"script":   func() template.JS { return template.JS(script) },
+		"say":      l.Say,
+		"count":    l.Count,
+		"decimals": l.Decimals,
+		"moment":   l.Moment,
+		"firstOf":  figure.FirstOf[results.Area],
+		"colour":   func(option int) string { return fmt.Sprint("c", option%colours) },
+		"length":   func(fraction float64) string { return fmt.Sprintf("%.2f%%", 100*fraction) },
+		"ratio":    func(part, whole uint64) float64 { return float64(part) / float64(whole) },
+	}).ParseFS(templateFiles, "templates/*.html"))}
 }
 
 // hashSource lets a Content-Security-Policy allow exactly one inline text.
@@ -60,10 +78,21 @@ func hashSource(text string) string {
 	return "'sha256-" + base64.StdEncoding.EncodeToString(hash[:]) + "'"
 }
 
-// newMux returns a mux that answers every unknown path with the error page.
-func (s site) newMux() *http.ServeMux {
+// A reply is the answer to one request, in the reader's language.
+type reply struct {
+	site
+	edition edition
+	w       http.ResponseWriter
+	r       *http.Request
+}
+
+// newMux returns a mux of the given handlers, which answers every other path with the error page.
+func (s site) newMux(handlers map[string]func(reply)) *http.ServeMux {
 	mux := http.NewServeMux()
-	mux.HandleFunc("GET /", s.notFound)
+	handlers["/"] = reply.notFound
+	for path, handle := range handlers {
+		mux.HandleFunc("GET "+path, func(w http.ResponseWriter, r *http.Request) { handle(reply{s, s.editionFor(w, r), w, r}) })
+	}
 	return mux
 }
 
@@ -79,6 +108,8 @@ type page struct {
 	Manifest   *federation.Manifest
 	Home       string // the link to the site's root
 	Searchable bool
+	Language   *texts.Language
+	Languages  []edition
 }
 
 // trail lists the ancestors of an office up to top, from there downward.
@@ -91,26 +122,36 @@ func (s site) trail(top, office int) (trail []*federation.Office) {
 	return trail
 }
 
-func (s site) render(w http.ResponseWriter, r *http.Request, name string, p page) {
-	s.renderAs(w, r, http.StatusOK, name, p)
+func (a reply) render(name string, p page) { a.renderAs(http.StatusOK, name, p) }
+
+func (a reply) fail(status int, title, explanation string) {
+	a.renderAs(status, "error.html", page{Title: title, Data: explanation})
 }
 
-func (s site) fail(w http.ResponseWriter, r *http.Request, status int, title, explanation string) {
-	s.renderAs(w, r, status, "error.html", page{Title: title, Data: explanation})
+// refuse fails with a text and its ".why".
+func (a reply) refuse(status int, key string, pairs ...any) {
+	a.fail(status, a.edition.Say(key), a.edition.Say(key+".why", pairs...))
 }
 
-func (s site) notFound(w http.ResponseWriter, r *http.Request) {
-	s.fail(w, r, http.StatusNotFound, "There is no such page", "The address may be mistyped, or it may belong to another vote.")
+func (a reply) notFound() { a.refuse(http.StatusNotFound, "error.page") }
+
+func (a reply) renderAs(status int, name string, p page) {
+	depth := strings.Count(a.r.URL.EscapedPath(), "/") - 1
+	p.Manifest, p.Searchable, p.Home = a.m, a.searchable, "./"+strings.Repeat("../", depth)
+	p.Language, p.Languages = a.edition.Language, a.editions
+	a.send(status, "text/html; charset=utf-8", func(body io.Writer) error { return a.edition.templates.ExecuteTemplate(body, name, p) })
 }
 
-func (s site) renderAs(w http.ResponseWriter, r *http.Request, status int, name string, p page) {
-	depth := strings.Count(r.URL.EscapedPath(), "/") - 1
-	p.Manifest, p.Searchable, p.Home = s.m, s.searchable, "./"+strings.Repeat("../", depth)
-	s.send(w, status, "text/html; charset=utf-8", func(body io.Writer) error { return s.templates.ExecuteTemplate(body, name, p) })
+func (a reply) sendJSON(write func(io.Writer) error) {
+	if a.searchable { // results are for anyone's programs, and the monitor is not
+		a.w.Header().Set("Access-Control-Allow-Origin", "*")
+	}
+	a.send(http.StatusOK, "application/json", write)
 }
 
 // send answers with all that write makes or, if that fails, with none of it.
-func (s site) send(w http.ResponseWriter, status int, contentType string, write func(io.Writer) error) {
+func (a reply) send(status int, contentType string, write func(io.Writer) error) {
+	w := a.w
 	var body bytes.Buffer
 	if err := write(&body); err != nil {
 		http.Error(w, err.Error(), http.StatusInternalServerError)
@@ -118,7 +159,7 @@ func (s site) send(w http.ResponseWriter, status int, contentType string, write 
 	}
 	h := w.Header()
 	h.Set("Content-Type", contentType)
-	h.Set("Content-Security-Policy", s.policy)
+	h.Set("Content-Security-Policy", a.policy)
 	h.Set("X-Content-Type-Options", "nosniff")
 	h.Set("Referrer-Policy", "no-referrer")
 	h.Set("Cache-Control", "max-age=1")

@@ -19,7 +19,6 @@ import (
 	"referendum/federation/federationtest"
 	"referendum/internal/server/public/publictest"
 	"referendum/internal/web"
-	"referendum/internal/web/results"
 	"referendum/record"
 	"referendum/record/recordtest"
 )
@@ -112,7 +111,7 @@ func wantText(t *testing.T, bodies map[string]string, path string, texts ...stri
 
 func TestEveryLevelHasAPageAndUsersTextStaysText(t *testing.T) {
 	n := start(t, hostileFederation(), "O-0-0", "")
-	bodies, seal := crawl(t, web.Results(results.Live(n.Client()))), n.Offices[0].Referenda[0].Seal
+	bodies, seal := crawl(t, resultsOf(n)), n.Offices[0].Referenda[0].Seal
 	wantText(t, bodies, "/", "Passed", html.EscapeString(hostile))
 	wantText(t, bodies, "/federal/TOP", "Passed", "They could have changed the outcome", fmt.Sprintf("%x", seal.Hash[:]))
 	wantText(t, bodies, "/federal/TOP.seal", string(seal.Statement.Append(nil)))
@@ -126,7 +125,7 @@ func TestEveryLevelHasAPageAndUsersTextStaysText(t *testing.T) {
 }
 
 func TestAPageWithoutASealShowsNoFigure(t *testing.T) {
-	site := web.Results(results.Live(start(t, hostileFederation(), "", "O-0-0").Client()))
+	site := resultsOf(start(t, hostileFederation(), "", "O-0-0"))
 	bodies := crawl(t, site)
 	wantText(t, bodies, "/federal/TOP", "The total waits for", `href="O-0-0"`)
 	for _, path := range []string{"/", "/federal/O-0-0"} {
@@ -135,7 +134,7 @@ func TestAPageWithoutASealShowsNoFigure(t *testing.T) {
 			t.Errorf("%s:%s", path, body)
 		}
 	}
-	for _, path := range []string{"/federal/TOP.seal", "/federal/TOP.", "/federal/TOP.all.", "/federal/NONE", "/none/TOP", "/federal", "/all.", "/a/b/c/"} {
+	for _, path := range []string{"/federal/TOP.seal", "/federal/TOP.record", "/federal/TOP.", "/federal/TOP.all.", "/federal/NONE", "/none/TOP", "/federal", "/all.", "/a/b/c/"} {
 		if w := get(site, path); w.Code != http.StatusNotFound || !strings.Contains(w.Body.String(), "Go to the first page") {
 			t.Errorf("%s: %d %s", path, w.Code, w.Body)
 		}
@@ -154,12 +153,13 @@ func TestTheMonitorHasAPageForEveryOfficeAndNoChoice(t *testing.T) {
 	bodies := crawl(t, site)
 	wantText(t, bodies, "/", "no replica answers")
 	wantText(t, bodies, "/O-1-0", "does not answer")
+	wantText(t, bodies, "/O-1.json", `"health":"down"`)
 	for path, body := range bodies {
 		if strings.Contains(body, "an option") {
 			t.Errorf("%s names an option", path)
 		}
 	}
-	if w := get(web.Monitor(t.Context(), n.Client(), n.Office("O-0"), time.Hour), "/O-1"); w.Code != http.StatusNotFound || len(bodies) != 8 {
+	if w := get(web.Monitor(t.Context(), n.Client(), n.Office("O-0"), time.Hour), "/O-1"); w.Code != http.StatusNotFound || len(bodies) != 15 {
 		t.Errorf("%d pages, and %d for an office that is not watched", len(bodies), w.Code)
 	}
 }

@@ -46,6 +46,11 @@ type Office struct {
 	advice  []string    // what to do about Problem
 }
 
+// Says returns what the office's most advanced ready replica says of a referendum, or nil.
+func (o *Office) Says(referendum string) *api.ReferendumStatus {
+	return o.status.Referendum(referendum)
+}
+
 // Sums add up a part of the federation.
 type Sums struct {
 	Offices  uint64 `json:"offices"`

@@ -22,6 +22,7 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/base/must"
+	"referendum/internal/web/texts"
 )
 
 //go:generate go run ./generate generated
@@ -44,11 +45,11 @@ type Config struct {
 // settings are all that the page needs to ask for a code. The client and the
 // manifest are far larger, and come while the voter types.
 type settings struct {
-	Name     string           `json:"name"`
-	Vote     string           `json:"vote"` // the manifest's hash
-	Bridge   bool             `json:"bridge"`
-	Download int              `json:"download"` // the bytes of the client and the manifest
-	Texts    map[string]texts `json:"texts"`
+	Name     string                 `json:"name"`
+	Vote     string                 `json:"vote"` // the manifest's hash
+	Bridge   bool                   `json:"bridge"`
+	Download int                    `json:"download"` // the bytes of the client and the manifest
+	Texts    map[string]texts.Texts `json:"texts"`
 }
 
 var contentTypes = map[string]string{
@@ -59,6 +60,9 @@ var contentTypes = map[string]string{
 	".gz":   "application/gzip",
 	"":      "application/octet-stream",
 }
+
+// English returns the file that a translation starts from.
+func English() []byte { return texts.English(embedded) }
 
 // New returns the handler of the page. Its links are all relative.
 func New(config Config) (http.Handler, error) {
@@ -77,11 +81,11 @@ func newHandler(config Config, client fs.FS) (http.Handler, error) {
 	if err := readFiles(files, client, "*"); err != nil {
 		return nil, err
 	}
-	languages, err := readTexts(config.Texts)
+	languages, err := texts.Read(embedded, config.Texts)
 	if err != nil {
 		return nil, err
 	}
-	offerWordings(languages, config.Manifest)
+	texts.OfferWordings(languages, config.Manifest)
 	s, err := json.Marshal(settings{
 		Name: config.Manifest.Name, Vote: fmt.Sprintf("%x", config.Manifest.Hash), Bridge: config.Bridge,
 		Download: len(files["client.wasm.gz"]) + len(files["manifest"]), Texts: languages,

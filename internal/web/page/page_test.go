@@ -1,15 +1,11 @@
 package page
 
 import (
-	"encoding/json"
-	"maps"
 	"net"
 	"net/http"
 	"net/http/httptest"
-	"slices"
 	"strings"
 	"testing"
-	"testing/fstest"
 
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
@@ -49,38 +45,5 @@ func TestBridgeReachesOnlyReplicas(t *testing.T) {
 	h := must.Get(New(Config{Manifest: manifest, Bridge: true}))
 	if code := get(h, "/bridge/"+stranger.Listener.Addr().String()+"/v1/status").Code; code != http.StatusBadGateway {
 		t.Errorf("got status %d", code)
-	}
-}
-
-func TestBuiltInTranslationsAreWhole(t *testing.T) {
-	files := map[string][]byte{}
-	must.Do(readFiles(files, embedded, "texts/*"))
-	keys := func(file []byte) []string {
-		var all texts
-		must.Do(json.Unmarshal(file, &all))
-		return slices.Sorted(maps.Keys(all))
-	}
-	for name, file := range files {
-		if !slices.Equal(keys(file), keys(English())) {
-			t.Errorf("%s has other keys than en.json", name)
-		}
-	}
-}
-
-func TestOperatorsTranslations(t *testing.T) {
-	read := func(name, content string) (map[string]texts, error) {
-		return readTexts(fstest.MapFS{name: {Data: []byte(content)}})
-	}
-	languages := must.Get(read("pt-BR.json", `{"review.choice": "Sua escolha: {option}"}`))
-	if got := languages["pt-BR"]; got["review.choice"] != "Sua escolha: {option}" || got["leave"] != languages["en"]["leave"] {
-		t.Errorf("got %v", got)
-	}
-	for _, bad := range [][2]string{
-		{"de.json", `{"review.choice": "Ihre Wahl"}`}, {"de.json", `{"reviews": "x"}`}, {"de.json", `{"leave": ""}`},
-		{"de.json", `[`}, {"German.json", `{}`}, {"de.txt", `{}`},
-	} {
-		if _, err := read(bad[0], bad[1]); err == nil {
-			t.Errorf("%s was accepted", bad)
-		}
 	}
 }

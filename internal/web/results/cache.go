@@ -2,8 +2,11 @@ package results
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/singleflight"
 )
 
 const (
@@ -12,81 +15,72 @@ const (
 	freshFor = time.Second
 	// fetchTimeout is how long an office has to answer.
 	fetchTimeout = 4 * time.Second
-	// silentFor is how long an office that took all of fetchTimeout is believed
-	// to be silent still. It is asked again meanwhile, but no reader waits for it.
-	silentFor = time.Minute
+	// watchFor is how long after its last reader a silent office goes on being asked.
+	watchFor = time.Minute
 )
 
 type key struct{ referendum, office int }
 
 // A cache remembers what offices answered: for good once that is final, and
 // otherwise for freshFor. The manifest bounds the number of its keys.
+//
+// No reader after the first waits for an office that took all of fetchTimeout. It is
+// asked without a break instead, so that its silence is never old news.
 type cache[T any] struct {
-	fetch func(context.Context, key) (value T, final bool, err error)
+	fetch func(ctx context.Context, k key, last T) (value T, final bool, err error)
 
-	mu    sync.Mutex
-	cells map[key]*cell[T]
+	flights singleflight.Group
+	mu      sync.Mutex
+	cells   map[key]cell[T]
 }
 
 type cell[T any] struct {
-	done  chan struct{} // closed when the rest is set
-	value T
-	err   error
-	final bool
-	at    time.Time
-
-	silent  bool     // the fetch ran out of time
-	standIn *cell[T] // the silent cell that this one follows, if any
+	value          T
+	err            error
+	final, watched bool
+	at, wanted     time.Time
 }
 
-func (c *cell[T]) fetched() bool {
-	select {
-	case <-c.done:
-		return true
-	default:
-		return false
-	}
-}
+// A promise waits for what a cache was asked for.
+type promise[T any] func(context.Context) (T, error)
 
 // start begins to fetch what is not at hand. The fetch is shared, so it does
 // not end with the request that began it.
-func (c *cache[T]) start(k key) *cell[T] {
+func (c *cache[T]) start(k key) promise[T] {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	known := c.cells[k]
-	if known == nil || known.fetched() && !known.final && time.Since(known.at) > freshFor {
-		known = c.renew(k, known)
-	}
-	if known.standIn != nil && !known.fetched() {
-		return known.standIn
-	}
-	return known
-}
-
-func (c *cache[T]) renew(k key, last *cell[T]) *cell[T] {
-	next := &cell[T]{done: make(chan struct{})}
-	if last != nil && last.silent && time.Since(last.at) < silentFor {
-		next.standIn, last.standIn = last, nil
-	}
 	if c.cells == nil {
-		c.cells = make(map[key]*cell[T])
+		c.cells = make(map[key]cell[T])
 	}
-	c.cells[k] = next
-	go func() {
-		defer close(next.done)
-		ctx, cancel := context.WithTimeout(context.Background(), fetchTimeout)
-		defer cancel()
-		next.value, next.final, next.err = c.fetch(ctx, k)
-		next.at, next.silent = time.Now(), ctx.Err() != nil
-	}()
-	return next
+	known := c.cells[k]
+	known.wanted = time.Now()
+	if c.cells[k] = known; known.final || known.watched || time.Since(known.at) <= freshFor {
+		return func(context.Context) (T, error) { return known.value, known.err }
+	}
+	flight := c.flights.DoChan(fmt.Sprint(k), func() (any, error) { return c.renew(k, known.value), nil })
+	return func(ctx context.Context) (none T, _ error) {
+		select {
+		case landed := <-flight:
+			fresh := landed.Val.(cell[T])
+			return fresh.value, fresh.err
+		case <-ctx.Done():
+			return none, ctx.Err()
+		}
+	}
 }
 
-func (c *cell[T]) wait(ctx context.Context) (value T, err error) {
-	select {
-	case <-c.done:
-		return c.value, c.err
-	case <-ctx.Done():
-		return value, ctx.Err()
+func (c *cache[T]) get(ctx context.Context, k key) (T, error) { return c.start(k)(ctx) }
+
+func (c *cache[T]) renew(k key, last T) (fresh cell[T]) {
+	ctx, cancel := context.WithTimeout(context.Background(), fetchTimeout)
+	defer cancel()
+	fresh.value, fresh.final, fresh.err = c.fetch(ctx, k, last)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	fresh.at, fresh.wanted = time.Now(), c.cells[k].wanted
+	fresh.watched = ctx.Err() != nil && !fresh.final && time.Since(fresh.wanted) < watchFor
+	if c.cells[k] = fresh; fresh.watched {
+		go c.renew(k, fresh.value)
 	}
+	return fresh
 }

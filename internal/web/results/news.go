@@ -5,6 +5,7 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/base/figure"
+	"referendum/record"
 )
 
 // A Voting says where a referendum stands at an office, by the clock.
@@ -33,71 +34,70 @@ type News struct {
 	Lines    []figure.Sentence
 }
 
-// newsOf explains a result that has no count.
-func newsOf(m *federation.Manifest, r *Result, now time.Time) *News {
-	const useArchive = "The results of this vote can be read from its archive, which its organiser or an auditor may keep"
-	name := r.Office.Name
-	switch {
-	case r.Office.State == Failed:
-		return &News{Failed.Words(), []figure.Sentence{
-			figure.Say("There is no count for its %s", figure.CountOf(r.Office.Electorate, "eligible voter")),
-		}}
-	case r.Office.Cause == OtherVote:
-		return &News{"The servers now run another vote", []figure.Sentence{
-			figure.Say("The servers of %s hold a different vote from this one", name), figure.Say(useArchive),
-		}}
-	case r.Office.Cause == OtherKeys:
-		return &News{"The servers now have other keys", []figure.Sentence{
-			figure.Say("The servers at the addresses of %s do not hold this vote's keys. They may have been set up anew for another vote", name),
-			figure.Say(useArchive),
-		}}
-	case r.Office.Cause == NotArchived:
-		return &News{NotArchived.Words(), []figure.Sentence{
-			figure.Say("The archive holds no count for %s. It may be incomplete, or older than the count", name),
-		}}
+// news explains a result that has no count.
+func (r *Result) news() *News {
+	o := &r.Office
+	say := func(key string) figure.Sentence {
+		return figure.Sentence{Words: r.l.Say(key, "name", o.Name, "count", o.Electorate, "names", o.holderNames())}
 	}
-	news := timetable(r, m.Mixing.Overtime, now)
 	switch {
-	case r.Office.Cause == Invalid:
-		news.Lines = append(news.Lines, figure.Say("What came from %s is not properly signed or does not add up, so it is not shown", name))
-	case r.Office.Cause == NoReply && r.Voting == Closed:
-		news.Lines = append(news.Lines, figure.Say("%s cannot be reached just now, so it is not known whether its count is out", name))
-	case r.Office.Cause == NoReply:
-		news.Lines = append(news.Lines, figure.Say("%s cannot be reached just now", name))
-	case r.Office.Holders != nil:
-		news.Lines = append(news.Lines, figure.Say("%s cannot count its ballots without the offices that hold its keys, and waits for %s", name, r.Office.holderNames()))
+	case o.State == Failed:
+		return r.newNews("state.failed", say("news.failed"))
+	case o.Cause == OtherVote:
+		return r.newNews("news.otherVote", say("news.otherVote.why"), say("news.useArchive"))
+	case o.Cause == OtherKeys:
+		return r.newNews("news.otherKeys", say("news.otherKeys.why"), say("news.useArchive"))
+	case o.Cause == NotArchived:
+		return r.newNews("cause.not_archived", say("news.notArchived"))
+	}
+	news := r.timetable()
+	switch {
+	case o.Cause == Invalid:
+		news.Lines = append(news.Lines, say("news.invalid"))
+	case o.Cause == NoReply:
+		news.Lines = append(news.Lines, say(either(r.Voting == Closed, "news.silent.closed", "news.silent")))
+	case o.Holders != nil:
+		news.Lines = append(news.Lines, say("news.holders"))
 	case r.Voting == Closed && len(r.WaitsFor) == 0:
-		news.Lines = append(news.Lines, figure.Say("%s has not published its count yet", name))
+		news.Lines = append(news.Lines, say("news.unpublished"))
 	}
 	return news
 }
 
-func timetable(r *Result, overtime time.Duration, now time.Time) *News {
-	closes, it := r.Referendum.Closes, "It"
-	if !r.Office.ExtendedUntil.IsZero() {
-		closes, it = r.Office.ExtendedUntil, "It was extended here, and"
+func (r *Result) newNews(headline string, lines ...figure.Sentence) *News {
+	return &News{r.l.Say(headline), lines}
+}
+
+func (r *Result) timetable() *News {
+	say := func(key string, at time.Time) figure.Sentence { return figure.Sentence{Words: r.l.Say(key), At: at} }
+	o, closes, extended := &r.Office, r.Referendum.Closes, ""
+	if !o.ExtendedUntil.IsZero() {
+		closes, extended = o.ExtendedUntil, ".extended"
 	}
-	willClose := figure.Sentence{Words: it + " closes on", At: closes}
-	if r.Voting == NotOpen {
-		return &News{"Voting has not opened yet", []figure.Sentence{{Words: "It opens on", At: r.Referendum.Opens}, willClose}}
+	willClose := say("time.closes"+extended, closes)
+	switch {
+	case r.Voting == NotOpen:
+		return r.newNews("news.notOpen", say("time.opens", r.Referendum.Opens), willClose)
+	case r.Voting == Open && o.municipal && o.Cause == NoReply:
+		return r.newNews("news.unreachable", willClose)
+	case r.Voting == Open:
+		return r.newNews(either(o.Stopped, "news.stopped", "news.open"), willClose, say("news.noCount", time.Time{}))
 	}
-	if r.Voting == Open {
-		return &News{"Voting is open", []figure.Sentence{willClose, figure.Say("No count is published before then")}}
-	}
-	last := closes
+	last, sure := closes, o.hoursKnown || !o.municipal && o.State == NotSealed
 	for _, a := range r.WaitsFor {
-		if a.ExtendedUntil.After(last) {
+		if sure = sure && a.hoursKnown; a.ExtendedUntil.After(last) {
 			last = a.ExtendedUntil
 		}
 	}
-	if now.Before(last) {
-		return &News{"Voting goes on only where it was extended", []figure.Sentence{
-			{Words: "It was to close on", At: closes}, {Words: "It was extended in some places, until", At: last},
-		}}
+	if r.at.Before(last) {
+		return r.newNews("news.extended", say("time.due", closes), say("time.extended", last))
 	}
-	news := &News{"Voting has closed", []figure.Sentence{{Words: it + " closed on", At: closes}}}
-	if stop := last.Add(overtime); r.Office.State == NotSealed && r.Office.Holders == nil && now.Before(stop) {
-		news.Lines = append(news.Lines, figure.Sentence{Words: "Voters who were in line are still served, at the latest until", At: stop})
+	news := r.newNews("news.closed", say("time.closed"+extended, closes))
+	if !sure && r.at.Before(r.Referendum.Closes.Add(record.MaxExtension)) {
+		news = r.newNews("news.unsure", say("time.due", closes), say("news.unsure.why", time.Time{}))
+	}
+	if stop := last.Add(r.m.Mixing.Overtime); o.State == NotSealed && o.Holders == nil && r.at.Before(stop) {
+		news.Lines = append(news.Lines, say("time.overtime", stop))
 	}
 	return news
 }

@@ -1,7 +1,6 @@
 package results
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 
@@ -31,65 +30,47 @@ type Outcome struct {
 	Caveat   string `json:"caveat,omitempty"`
 }
 
-// grounds has each ground's headlines at the
-// district and below it, where only a simple majority is reported.
-var grounds = map[record.Ground]struct{ binding, local string }{
-	record.NoBallots:    {"Not passed: no ballots were cast", "No ballots here"},
-	record.QuorumMissed: {"Not passed: too few people voted", ""},
-	record.OnlyBlanks:   {"Not passed: no ballot was for or against", "No ballot for or against, here"},
-	record.Tie:          {"Not passed: a tie", "A tie, here"},
-	record.Outvoted:     {"Rejected", "A majority against, here"},
-	record.ShareMissed:  {"Not passed: the majority is too small", ""},
-	record.AreasMissed:  {"Not passed: too few areas were for it", ""},
-	record.Carried:      {"Passed", "A majority for, here"},
-}
-
 // QuorumMissed reports whether the turnout decided, and not the split of the ballots.
 func (o *Outcome) QuorumMissed() bool { return o.Ground == record.QuorumMissed.String() }
 
-func newOutcome(m *federation.Manifest, seal *record.Seal) *Outcome {
-	d := record.Decide(m, seal)
+func (r *Result) outcome() *Outcome {
+	d := record.Decide(r.m, r.Seal.Seal)
 	o := &Outcome{
 		Binding: d.Binding, Passed: d.Passed, Ground: d.Ground.String(), QuorumBallots: d.QuorumBallots,
 		CouldChange: d.CouldChange, GapsCouldChange: d.GapsCouldChange, NotServedCouldChange: d.NotServedCouldChange,
 		PaperCouldChange: d.PaperCouldChange,
-		Headline:         grounds[d.Ground].local, Detail: detail(m, seal, d), Caveat: caveat(seal, d),
+		// Below the district, only a simple majority is reported.
+		Headline: r.l.Say(either(d.Binding, "ground.", "local.") + d.Ground.String()), Detail: r.detail(d), Caveat: r.caveat(d),
 	}
 	if share, found := d.Share(); found {
 		o.Share = &share
 	}
-	if d.Binding {
-		o.Headline = grounds[d.Ground].binding
-	}
 	return o
 }
 
-func detail(m *federation.Manifest, seal *record.Seal, d record.Decision) string {
-	q := &m.Referenda[seal.Referendum]
-	split := fmt.Sprintf("%s for “%s” and %s against", figure.Count(d.For), q.Options[q.Rule.Proposal], figure.Count(d.Against))
-	quorum := fmt.Sprintf("The quorum is %s, or %v of the electorate, and the turnout was %s, or %s.",
-		figure.CountOf(d.QuorumBallots, "ballot"), q.Rule.Quorum,
-		figure.Count(seal.Ballots()), figure.PercentNear(seal.Ballots(), seal.Electorate, percentOf(q.Rule.Quorum)))
+func (r *Result) detail(d record.Decision) string {
+	l, rule, seal := r.l, r.question().Rule, r.Seal
+	split := l.Say("detail.split", "for", d.For, "option", r.Referendum.Options[rule.Proposal], "against", d.Against)
+	quorum := l.Say("detail.quorum", "count", d.QuorumBallots, "share", r.share(rule.Quorum), "ballots", seal.Ballots(),
+		"percent", l.Decimals(figure.PercentNear(seal.Ballots(), seal.Electorate, percentOf(rule.Quorum))))
 	if d.Ground == record.QuorumMissed {
-		return fmt.Sprintf("%s So it makes no difference that there were %s.", quorum, split)
+		return quorum + " " + l.Say("detail.moot", "split", split)
 	}
 	if d.For+d.Against > 0 {
-		split += fmt.Sprintf(", which is %s in favour", figure.PercentNear(d.For, d.For+d.Against, percentOf(q.Rule.Majority)))
+		split = l.Say("detail.share", "split", split, "percent", l.Decimals(figure.PercentNear(d.For, d.For+d.Against, percentOf(rule.Majority))))
 	}
 	if !d.Binding {
-		return fmt.Sprintf("%s. The referendum is decided by the total of %s.", split, m.Offices[q.District].FullName())
+		return split + ". " + l.Say("detail.local", "name", r.m.Offices[r.question().District].FullName())
 	}
 	sentences := []string{split + "."}
-	if q.Rule.Majority != federation.MoreThanHalf {
-		sentences = append(sentences, fmt.Sprintf("It needs %v, which is %s.", q.Rule.Majority, figure.Count(d.ForNeeded)))
+	if rule.Majority != federation.MoreThanHalf {
+		sentences = append(sentences, l.Say("detail.needs", "share", r.share(rule.Majority), "count", d.ForNeeded))
 	}
 	if d.QuorumBallots > 0 {
 		sentences = append(sentences, quorum)
 	}
-	if q.Rule.Weighted() {
-		sentences = append(sentences, fmt.Sprintf("It has a majority in areas that weigh %d of %d, and needs %d.", d.Won, d.Areas, d.AreasNeeded))
-	} else if d.Areas > 0 {
-		sentences = append(sentences, fmt.Sprintf("It has a majority in %d of %d areas, and needs %d.", d.Won, d.Areas, d.AreasNeeded))
+	if d.Areas > 0 {
+		sentences = append(sentences, l.Say(either(rule.Weighted(), "detail.weights", "detail.areas"), "won", d.Won, "areas", d.Areas, "needed", d.AreasNeeded))
 	}
 	return strings.Join(sentences, " ")
 }
@@ -102,47 +83,17 @@ func percentOf(s federation.Share) int {
 	return 100 * s.Numerator / s.Denominator
 }
 
-func caveat(seal *record.Seal, d record.Decision) string {
-	var groups []string
-	if len(seal.Gaps) > 0 {
-		groups = append(groups, figure.CountOf(seal.Missing(), "eligible voter")+" in offices recorded as failed")
-	}
-	if seal.NotServed > 0 {
-		groups = append(groups, figure.CountOf(seal.NotServed, "voter")+" who asked in time and could not be served")
-	}
-	if seal.Uncounted > 0 {
-		groups = append(groups, figure.CountOf(seal.Uncounted, "non-voter")+" in offices that could not count who was still waiting")
-	}
-	if seal.Paper > 0 {
-		groups = append(groups, figure.CountOf(seal.Paper, "voter")+" whose ballots are on paper")
-	}
+func (r *Result) caveat(d record.Decision) string {
+	groups := r.leftOut("caveat.", r.Office.Count)
 	if len(groups) == 0 {
 		return ""
 	}
-	they, could, what := "They", "could not", "the majority here"
-	if d.CouldChange && !d.GapsCouldChange && !d.NotServedCouldChange && !d.PaperCouldChange {
-		they = "Together they"
-	}
+	could := "caveat.couldNot"
 	if d.CouldChange {
-		could = "could"
+		could = either(d.GapsCouldChange || d.NotServedCouldChange || d.PaperCouldChange, "caveat.could", "caveat.together")
 	}
-	if d.Binding {
-		what = "the outcome"
-	}
-	return fmt.Sprintf("This total leaves out %s. %s %s have changed %s.", strings.Join(groups, ", and "), they, could, what)
-}
-
-func ruleInWords(q *federation.Referendum) string {
-	words := fmt.Sprintf("“%s” passes with %v.", q.Options[q.Rule.Proposal], q.Rule)
-	for option, name := range q.Options {
-		switch {
-		case q.Rule.IsBlank(option):
-			words += fmt.Sprintf(" “%s” counts for neither side.", name)
-		case option != q.Rule.Proposal && len(q.Options)-len(q.Rule.Blank) > 2:
-			words += fmt.Sprintf(" “%s” counts against.", name)
-		}
-	}
-	return words
+	return r.l.Say("caveat", "groups", strings.Join(groups, r.l.Say("caveat.and"))) + " " +
+		r.l.Say(could, "what", r.l.Say(either(d.Binding, "caveat.outcome", "caveat.majority")))
 }
 
 // half is the percentage that a proposal must exceed.

@@ -41,10 +41,10 @@ func TestAnOutcomeIsToldAsItIs(t *testing.T) {
 	}{
 		"stranded voters": {0, 0, cast(22, 12, 0), &record.Tally{Counts: []uint64{0, 0, 0}, NotServed: 29}, "TOP", []string{
 			"Passed.", "29 voters who asked in time and could not be served. They could have changed the outcome",
-			"29 voters not served", `"not_served": 29`, `"not_served_could_change": true`, ",0,29,carried,true\r\n",
+			"29 voters not served", `"not_served": 29`, `"not_served_could_change": true`, ",0,29,carried,true,0,0\r\n",
 		}},
 		"too few stranded to matter": {0, 0, cast(22, 12, 0), &record.Tally{Counts: []uint64{0, 0, 0}, NotServed: 9, NoAnswer: 4}, "TOP", []string{
-			"They could not have changed", "Gave no answer: 4.", "34 ballots", ",4,9,carried,false\r\n",
+			"They could not have changed", "Gave no answer: 4.", "34 ballots", ",4,9,carried,false,0,0\r\n",
 		}},
 		"only both groups matter": {0, 0, &record.Tally{Counts: []uint64{45, 0, 0}, NotServed: 5}, nil, "TOP", []string{
 			"40 eligible voters in offices recorded as failed, and 5 voters", "Together they could have", `"gaps_could_change": false`,
@@ -76,5 +76,18 @@ func TestAnOutcomeIsToldAsItIs(t *testing.T) {
 			})
 			wantWords(t, read(t, n, c.at, results.Children), c.want...)
 		})
+	}
+}
+
+func TestTheRuleIsWordedAsTheOrganiserSawIt(t *testing.T) {
+	for _, rule := range []federation.Rule{
+		{Majority: federation.Share{Numerator: 2, Denominator: 3}, Quorum: federation.Share{Numerator: 335, Denominator: 1000, Exceed: true}},
+		{Areas: []federation.Area{{Office: 1, Weight: 1}, {Office: 2, Weight: 1}}, AreaMajority: federation.MoreThanHalf},
+		{Areas: []federation.Area{{Office: 1, Weight: 2}, {Office: 2, Weight: 1}}, AreaMajority: federation.AtLeastPercent(60)},
+	} {
+		spec := federationtest.Tree(100, 2)
+		spec.Referenda = []federation.DraftReferendum{{ID: "rail", Rule: rule}}
+		n := publictest.Start(t, federationtest.New(spec))
+		wantWords(t, read(t, n, "TOP", results.Alone), "passes with "+n.Manifest.Referenda[0].Rule.String()+".")
 	}
 }

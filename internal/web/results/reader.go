@@ -5,12 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	"referendum/api"
 	"referendum/federation"
+	"referendum/internal/officials/monitor"
 	"referendum/record"
 )
 
@@ -28,6 +29,7 @@ const (
 	Alone Depth = iota
 	Children
 	Descendants
+	Full // the descendants with their extensions, as a record needs them
 )
 
 // A Reader fetches results and keeps the seals. It is safe for concurrent use.
@@ -35,29 +37,33 @@ const (
 // A parent's slots hold its children's signed seals, so it asks parents where it
 // can. That spares the municipal offices, and works when one of them is down.
 type Reader struct {
-	m        *federation.Manifest
-	seals    cache[*record.SignedSeal]
-	fillings cache[[]record.Filling]
-	standing cache[api.ReferendumStatus] // at a municipal office; zero if it does not say
+	m          *federation.Manifest
+	seals      cache[*record.SignedSeal]
+	fillings   cache[[]record.Filling]
+	glances    cache[*monitor.Office] // at municipal offices; the key has no referendum
+	extensions cache[[]record.Extension]
+	// sealsOfLogs has, by key, the *record.Seal against which the extensions are checked.
+	sealsOfLogs sync.Map
 }
 
 // NewReader returns a Reader of the source's federation.
 func NewReader(source Source) *Reader {
 	r := &Reader{m: source.Manifest()}
-	r.seals.fetch = func(ctx context.Context, k key) (*record.SignedSeal, bool, error) {
+	r.seals.fetch = func(ctx context.Context, k key, _ *record.SignedSeal) (*record.SignedSeal, bool, error) {
 		seal, err := source.Seal(ctx, k.office, k.referendum)
 		return seal, err == nil, err
 	}
-	r.fillings.fetch = func(ctx context.Context, k key) ([]record.Filling, bool, error) {
+	r.fillings.fetch = func(ctx context.Context, k key, _ []record.Filling) ([]record.Filling, bool, error) {
 		fillings, err := source.Fillings(ctx, k.office, k.referendum)
 		return fillings, err == nil && !slices.ContainsFunc(fillings, record.Filling.Empty), err
 	}
-	r.standing.fetch = func(ctx context.Context, k key) (standing api.ReferendumStatus, final bool, err error) {
-		status, err := source.OfficeStatus(ctx, k.office)
-		if q := status.Referendum(r.m.Referenda[k.referendum].ID); q != nil {
-			standing = *q
-		}
-		return standing, false, err
+	r.glances.fetch = func(ctx context.Context, k key, last *monitor.Office) (*monitor.Office, bool, error) {
+		return monitor.Glance(ctx, source, k.office, last), false, nil
+	}
+	r.extensions.fetch = func(ctx context.Context, k key, _ []record.Extension) ([]record.Extension, bool, error) {
+		seal, _ := r.sealsOfLogs.Load(k)
+		extensions, err := source.Extensions(ctx, seal.(*record.Seal))
+		return extensions, err == nil, err
 	}
 	return r
 }
@@ -73,17 +79,23 @@ func (r *Reader) Read(ctx context.Context, referendum, office int, depth Depth) 
 	own, result.Failure = r.above(ctx, here)
 	seal, err := own.Seal, error(nil)
 	if seal == nil {
-		seal, err = r.seals.start(here).wait(ctx)
+		if r.m.Offices[office].Municipal() {
+			r.glances.start(key{office: office}) // so that a silent office costs one wait
+		}
+		seal, err = r.seals.get(ctx, here)
 	}
 	switch {
 	case err == nil:
-		result.Seal, result.Outcome = seal, newOutcome(r.m, seal.Seal)
+		result.Seal = seal
 		result.Office = r.counted(office, newCount(r.m, seal.Tally, seal.Missing(), seal.Hash), result.Failure != nil)
 		for _, gap := range seal.Gaps {
 			result.Gaps = append(result.Gaps, newArea(r.m, gap.Office, Failed))
 		}
-	case own.Declaration != nil:
-		result.Office = r.failed(office, own)
+		if result.Office.municipal {
+			r.findExtensions(ctx, here, seal, &result.Office)
+		}
+	case result.Failure != nil && result.Failure.ID == r.m.Offices[office].ID:
+		result.Office = *result.Failure
 	default:
 		result.Office = r.absent(office, err)
 	}
@@ -91,25 +103,26 @@ func (r *Reader) Read(ctx context.Context, referendum, office int, depth Depth) 
 		r.explain(ctx, here, result)
 	}
 	if depth != Alone {
-		result.Beneath = r.beneath(ctx, here, seal, result.Failure != nil, depth)
+		result.Beneath = r.beneath(ctx, branch{key: here, seal: seal, nearest: seal, excluded: result.Failure != nil, depth: depth})
 	}
+	result.word(english(), result.question().Wording())
 	return result, ctx.Err()
 }
 
-// explain says why a result has no count.
+// explain finds out why a result has no count.
 func (r *Reader) explain(ctx context.Context, here key, result *Result) {
-	now := time.Now()
-	result.Voting = votingAt(&r.m.Referenda[here.referendum], now)
-	if result.Voting != NotOpen && result.Office.State == NotSealed {
-		if result.Voting == Closed {
-			result.WaitsFor = r.waitsFor(ctx, here)
-		}
-		r.findDelays(ctx, here.referendum, result)
-		if now.Before(result.Office.ExtendedUntil) {
-			result.Voting = Open
-		}
+	o := &result.Office
+	result.Voting = votingAt(&r.m.Referenda[here.referendum], result.at)
+	if result.Voting == NotOpen || o.State != NotSealed && o.Cause != NoReply {
+		return
 	}
-	result.News = newsOf(r.m, result, now)
+	if result.Voting == Closed && o.State == NotSealed {
+		result.WaitsFor = r.waitsFor(ctx, here)
+	}
+	r.findDelays(ctx, here.referendum, result)
+	if result.at.Before(o.ExtendedUntil) {
+		result.Voting = Open
+	}
 }
 
 // District stands for each referendum's own district, in ReadEach.
@@ -142,16 +155,17 @@ func (r *Reader) ReadEach(ctx context.Context, referenda []int, office int, dept
 }
 
 // above returns what fills the office's own slot, and the nearest failure on
-// the way from there to the district. An ancestor that is silent shows neither.
+// the way from there to the district. A silent ancestor shows neither, until
+// a seal further up names the gap.
 func (r *Reader) above(ctx context.Context, here key) (own record.Filling, failure *Area) {
-	var cells []*cell[[]record.Filling]
+	var cells []promise[[]record.Filling]
 	for at := here.office; at != r.m.Referenda[here.referendum].District; at = r.m.Offices[at].Parent {
 		cells = append(cells, r.fillings.start(key{here.referendum, r.m.Offices[at].Parent}))
 	}
 	child := here.office
 	for _, cell := range cells {
 		parent := r.m.Offices[child].Parent
-		if fillings, err := cell.wait(ctx); err == nil {
+		if fillings, err := cell(ctx); err == nil {
 			slot, _ := r.m.Offices[parent].Slot(child)
 			if child == here.office {
 				own = fillings[slot]
@@ -160,64 +174,15 @@ func (r *Reader) above(ctx context.Context, here key) (own record.Filling, failu
 				failed := r.failed(child, fillings[slot])
 				return own, &failed
 			}
+			if seal := fillings[slot].Seal; seal != nil {
+				if gap, found := seal.GapOver(r.m, here.office); found {
+					return own, new(newArea(r.m, gap.Office, Failed))
+				}
+			}
 		}
 		child = parent
 	}
 	return own, nil
-}
-
-// beneath lists an office's children, given its seal if it has one.
-func (r *Reader) beneath(ctx context.Context, here key, seal *record.SignedSeal, excluded bool, depth Depth) []Area {
-	children := r.m.Offices[here.office].Children
-	if len(children) == 0 {
-		return nil
-	}
-	fillings, err := r.slots(ctx, here, seal, depth)
-	branches := make([][]Area, len(children))
-	var group errgroup.Group
-	group.SetLimit(readAtOnce)
-	for i, child := range children {
-		var a Area
-		switch f := fillings[i]; {
-		case f.Declaration != nil || seal != nil && seal.Slots[i].Failed:
-			a = r.failed(child, f)
-		case seal != nil:
-			a = r.counted(child, newCount(r.m, seal.Slots[i].Tally, seal.MissingUnder(r.m, child), seal.Slots[i].Hash), excluded)
-		case f.Seal != nil:
-			a = r.counted(child, newCount(r.m, f.Seal.Tally, f.Seal.Missing(), f.Seal.Hash), excluded)
-		default:
-			a = r.absent(child, err)
-		}
-		if branches[i] = []Area{a}; depth == Descendants && !r.m.Offices[child].Municipal() {
-			group.Go(func() error {
-				below := r.beneath(ctx, key{here.referendum, child}, fillings[i].Seal, excluded || a.State == Failed, depth)
-				branches[i] = append(branches[i], below...)
-				return nil
-			})
-		}
-	}
-	_ = group.Wait() // each error is in its area
-	return slices.Concat(branches...)
-}
-
-// slots returns a filling for each child, which is empty where the office has
-// none or did not say. A seal outranks them: it has a majority's signatures,
-// where the choice of fillings is one replica's word.
-func (r *Reader) slots(ctx context.Context, here key, seal *record.SignedSeal, depth Depth) ([]record.Filling, error) {
-	children := r.m.Offices[here.office].Children
-	fillings := make([]record.Filling, len(children))
-	if seal != nil && !slices.ContainsFunc(seal.Slots, func(slot record.Slot) bool {
-		return slot.Failed || depth == Descendants && !r.m.Offices[slot.Office].Municipal()
-	}) {
-		return fillings, nil // the seal says all that will be shown
-	}
-	fetched, err := r.fillings.start(here).wait(ctx)
-	for i, f := range fetched {
-		if seal == nil || f.Hash() == seal.Slots[i].Hash {
-			fillings[i] = f
-		}
-	}
-	return fillings, err
 }
 
 func (r *Reader) counted(office int, count *Count, excluded bool) Area {

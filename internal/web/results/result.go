@@ -12,6 +12,7 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/base/figure"
+	"referendum/internal/web/texts"
 	"referendum/record"
 )
 
@@ -29,14 +30,6 @@ const (
 	NotSealed State = "not_sealed" // it has no seal, or its parent has none of it
 	Unknown   State = "unknown"    // nobody who could say gave a valid answer
 )
-
-// Words returns the state as people are shown it.
-func (s State) Words() string {
-	return map[State]string{
-		Sealed: "Final", Excluded: "Counted, but left out of the totals above", Failed: "Recorded as failed",
-		NotSealed: "No count yet", Unknown: "Not known",
-	}[s]
-}
 
 // A Result is one referendum at one office.
 type Result struct {
@@ -60,6 +53,11 @@ type Result struct {
 	Seal *record.SignedSeal `json:"-"`
 	// News stands in for the count, and is nil if there is one.
 	News *News `json:"-"`
+
+	m          *federation.Manifest
+	referendum int
+	at         time.Time // when it was read
+	l          *texts.Language
 }
 
 // A Referendum is the question, as the manifest has it.
@@ -106,10 +104,21 @@ type Area struct {
 	// Reason is the officials' for a failure, or the error behind Unknown.
 	Reason string `json:"reason,omitempty"`
 	Cause  Cause  `json:"cause,omitempty"` // of Unknown
-	// ExtendedUntil is the later closing time that a municipal office without a count names, if any.
+	// ExtendedUntil is the later closing time of a municipal office, if it was asked and has one.
 	ExtendedUntil time.Time `json:"extended_until,omitzero"`
 	// Holders are those that a closed municipal office says it waits for, if any.
 	Holders []Holder `json:"waits_for_holders,omitempty"`
+	// Stopped says that a municipal office should be taking votes, and cannot.
+	Stopped bool `json:"stopped,omitempty"`
+
+	// These three come from a municipal office's seal and log, if they were read.
+	ClosedAt          time.Time   `json:"closed_at,omitzero"`
+	Extensions        []Extension `json:"extensions,omitempty"`
+	ExtensionsUnknown bool        `json:"extensions_unknown,omitempty"`
+
+	municipal  bool
+	hoursKnown bool // it has closed, or has just said when it will
+	lost       bool // a failure keeps it out of the total that it is listed under
 }
 
 // A Holder is an office whose help another needs to decrypt its sum.
@@ -132,9 +141,11 @@ type Count struct {
 	Ballots uint64   `json:"ballots"`
 	Tokens  uint64   `json:"tokens"`
 	Missing uint64   `json:"missing"` // the electorate of the gaps
-	// NoAnswer and NotServed are nil in a vote whose seals do not count them.
+	// These four are nil in a vote whose seals do not count them.
 	NoAnswer  *uint64 `json:"no_answer"`  // voters who skipped this question; no part of Ballots
 	NotServed *uint64 `json:"not_served"` // voters who asked in time and got no token
+	Uncounted *uint64 `json:"uncounted"`  // the other non-voters of offices that could not count their line
+	Paper     *uint64 `json:"paper"`      // residents whose ballots are on paper
 	Seal      string  `json:"seal"`       // the seal's hash, in hex
 }
 
@@ -146,45 +157,20 @@ func (q *Referendum) Turnout(a Area) string {
 	return figure.Percent(a.Count.Ballots, a.Electorate)
 }
 
-// Note returns what a row about the area must say beside its figures, if anything.
-func (a Area) Note() string {
-	switch {
-	case a.State == Failed && a.Reason != "":
-		return a.State.Words() + ": " + a.Reason
-	case a.State == Unknown:
-		return a.Cause.Words()
-	case a.Holders != nil:
-		return "Waits for the offices that hold its keys: " + a.holderNames()
-	case !a.ExtendedUntil.IsZero():
-		return "Voting was extended there"
-	case a.State != Sealed:
-		return a.State.Words()
-	}
-	var notes []string
-	if n := a.Count.Missing; n > 0 {
-		notes = append(notes, figure.CountOf(n, "eligible voter")+" in failed offices")
-	}
-	if n := a.Count.NotServed; n != nil && *n > 0 {
-		notes = append(notes, figure.CountOf(*n, "voter")+" not served")
-	}
-	return strings.Join(notes, "; ")
-}
-
 func newResult(m *federation.Manifest, referendum int) *Result {
 	q := &m.Referenda[referendum]
-	r := &Result{Version: Version, Voting: Closed, Manifest: hex.EncodeToString(m.Hash[:]), Referendum: Referendum{
-		ID: q.ID, District: m.Offices[q.District].ID, Opens: q.Opens, Closes: q.Closes, Wording: Wording(q.Wording()),
-		Rule: ruleInWords(q), Proposal: q.Rule.Proposal, Blank: q.Rule.Blank, quorumPercent: percentOf(q.Rule.Quorum),
-	}}
-	for _, w := range q.Translations {
-		r.Referendum.Translations = append(r.Referendum.Translations, Wording(w))
+	return &Result{
+		Version: Version, Voting: Closed, Manifest: hex.EncodeToString(m.Hash[:]), m: m, referendum: referendum, at: time.Now(),
+		Referendum: Referendum{
+			ID: q.ID, District: m.Offices[q.District].ID, Opens: q.Opens, Closes: q.Closes,
+			Proposal: q.Rule.Proposal, Blank: q.Rule.Blank, quorumPercent: percentOf(q.Rule.Quorum),
+		},
 	}
-	return r
 }
 
 func newArea(m *federation.Manifest, office int, state State) Area {
 	o := &m.Offices[office]
-	a := Area{ID: o.ID, Name: o.FullName(), Electorate: o.Electorate, State: state}
+	a := Area{ID: o.ID, Name: o.FullName(), Electorate: o.Electorate, State: state, municipal: o.Municipal()}
 	if o.Parent >= 0 {
 		a.Parent = m.Offices[o.Parent].ID
 	}
@@ -198,10 +184,17 @@ func newArea(m *federation.Manifest, office int, state State) Area {
 // gave no answer and those who were not served.
 const tallyVersion = 3
 
+// closeVersion is the first whose seals say when an office closed, whether it
+// could count its line, and how many vote on paper.
+const closeVersion = 4
+
 func newCount(m *federation.Manifest, t record.Tally, missing uint64, seal [32]byte) *Count {
 	c := &Count{Options: t.Counts, Ballots: t.Ballots(), Tokens: t.Tokens, Missing: missing, Seal: hex.EncodeToString(seal[:])}
 	if m.Version >= tallyVersion {
 		c.NoAnswer, c.NotServed = &t.NoAnswer, &t.NotServed
+	}
+	if m.Version >= closeVersion {
+		c.Uncounted, c.Paper = &t.Uncounted, &t.Paper
 	}
 	return c
 }

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"referendum/federation"
 	"referendum/federation/federationtest"
@@ -26,6 +27,7 @@ import (
 func start(t *testing.T, failed, late string) *publictest.Network {
 	spec := federationtest.Tree(100, 2, 2)
 	spec.Referenda = []federation.DraftReferendum{{ID: "rail"}, {ID: "park", District: "O-1"}}
+	spec.Referenda[0].Opens, spec.Referenda[0].Closes = time.Unix(1.7e9, 0), time.Unix(1.7e9, 0).Add(time.Hour)
 	f := federationtest.New(spec)
 	n := publictest.Start(t, f)
 	n.RollUp(0, func(office int) record.Filling {
@@ -79,14 +81,14 @@ func TestWhatIsNotSealedHasNoCountInAnyFormat(t *testing.T) {
 	if err := errors.Join(results.WriteText(&text, r), results.WriteJSON(&asJSON, r), results.WriteCSV(&asCSV, r)); err != nil {
 		t.Fatal(err)
 	}
-	if strings.Count(text.String(), "No count yet") != 1 || strings.Contains(text.String(), "Turnout") {
+	if strings.Count(text.String(), "No count yet") != 2 || strings.Contains(text.String(), "Turnout") {
 		t.Errorf("as text:\n%s", &text)
 	}
 	var back results.Result
 	if err := json.Unmarshal(asJSON.Bytes(), &back); err != nil || back.Office.Count != nil || back.Outcome != nil {
 		t.Errorf("as JSON: %v\n%s", err, &asJSON)
 	}
-	if !strings.Contains(asCSV.String(), "\nrail,TOP,Office TOP,,not_sealed,400,,,,,,,,,,,\r\n") {
+	if !strings.Contains(asCSV.String(), "\nrail,TOP,Office TOP,,not_sealed,400,,,,,,,,,,,,,\r\n") {
 		t.Errorf("as CSV:\n%s", &asCSV)
 	}
 }
@@ -99,12 +101,12 @@ func TestSealsUnderAFailedOfficeAreMarkedAsNotCounted(t *testing.T) {
 	}
 }
 
-func TestASilentOfficeIsReadFromItsParentOrElseUnknown(t *testing.T) {
+func TestASilentOfficeIsReadFromItsParentAndItsChildren(t *testing.T) {
 	n := start(t, "", "O-0-0")
 	n.StopOffice(n.Office("O-0"))
 	n.StopOffice(n.Office("O-1"))
 	wantStates(t, read(t, n, "O-1", results.Children), "O-1 sealed[60 40 0], O-1-0 sealed[30 20 0], O-1-1 sealed[30 20 0]")
-	wantStates(t, read(t, n, "O-0", results.Children), "O-0 unknown, O-0-0 unknown, O-0-1 unknown")
+	wantStates(t, read(t, n, "O-0", results.Children), "O-0 unknown, O-0-0 not_sealed, O-0-1 sealed[30 20 0]")
 }
 
 func TestASealWithoutAMajorityIsNeverShown(t *testing.T) {

@@ -21,7 +21,8 @@ type Entry struct {
 	Name   string
 	Office int
 
-	name, id [][]byte // as wordsOf gives them
+	tails [][]byte // the name from each of its words on, without spaces
+	id    [][]byte // as wordsOf gives it
 }
 
 // A Gazetteer finds the places of a federation by name.
@@ -30,9 +31,9 @@ type Gazetteer []Entry
 // NewGazetteer lists a federation's places, the largest first.
 func NewGazetteer(m *federation.Manifest) (g Gazetteer) {
 	for i, o := range m.Offices {
-		g = append(g, Entry{o.Name, i, wordsOf(o.Name), wordsOf(o.ID)})
+		g = append(g, Entry{o.Name, i, tailsOf(o.Name), wordsOf(o.ID)})
 		for _, place := range o.Places {
-			g = append(g, Entry{place.Name, i, wordsOf(place.Name), wordsOf(place.ID)})
+			g = append(g, Entry{place.Name, i, tailsOf(place.Name), wordsOf(place.ID)})
 		}
 	}
 	slices.SortStableFunc(g, func(a, b Entry) int {
@@ -42,31 +43,39 @@ func NewGazetteer(m *federation.Manifest) (g Gazetteer) {
 }
 
 // Find returns the places whose name or office id is the query, and then those
-// in whose name each word of the query starts a word. Case, accents and
-// punctuation make no difference.
+// in whose name each word of the query starts a word. Case, accents, punctuation
+// and the spaces between words make no difference.
 func (g Gazetteer) Find(query string) []Entry {
 	asked := wordsOf(query)
 	if len(asked) == 0 {
 		return nil
 	}
 	var exact, others []Entry
+	joined := bytes.Join(asked, nil)
 	for _, entry := range g {
-		if slices.EqualFunc(asked, entry.name, bytes.Equal) || slices.EqualFunc(asked, entry.id, bytes.Equal) {
+		if len(entry.tails) > 0 && bytes.Equal(joined, entry.tails[0]) || slices.EqualFunc(asked, entry.id, bytes.Equal) {
 			exact = append(exact, entry)
-		} else if entry.has(asked) {
+		} else if entry.has(asked...) || entry.has(joined) {
 			others = append(others, entry)
 		}
 	}
 	return append(exact, others...)
 }
 
-func (e Entry) has(starts [][]byte) bool {
+func (e Entry) has(starts ...[]byte) bool {
 	for _, start := range starts {
-		if !slices.ContainsFunc(e.name, func(word []byte) bool { return bytes.HasPrefix(word, start) }) {
+		if !slices.ContainsFunc(e.tails, func(tail []byte) bool { return bytes.HasPrefix(tail, start) }) {
 			return false
 		}
 	}
 	return true
+}
+
+func tailsOf(name string) (tails [][]byte) {
+	for words := wordsOf(name); len(words) > 0; words = words[1:] {
+		tails = append(tails, bytes.Join(words, nil))
+	}
+	return tails
 }
 
 // wordsOf returns a collation key for each word. A loose key holds only the

@@ -13,6 +13,8 @@ func gazetteer() results.Gazetteer {
 		{ID: "FC-1", Name: "Forlì del Sannio", Electorate: 900},
 		{ID: "FC-2", Name: "Forlì", Electorate: 800},
 		{ID: "SA", Name: "Sant’Agapito", Places: []federation.Place{{ID: "TR", Name: "Tromsø"}}},
+		{ID: "CB", Name: "Cedar Bay"},
+		{ID: "NW", Name: "Northwood"},
 		{ID: "GI", Name: "Gießen"},
 		{ID: "AT", Name: "Αθήνα"},
 	}})
@@ -23,6 +25,7 @@ func TestATownIsFoundAsPeopleTypeIt(t *testing.T) {
 	for query, want := range map[string]string{
 		"forli": "Forlì, Forlì del Sannio", "SANNIO  for": "Forlì del Sannio", "Forli\u0300 d": "Forlì del Sannio", "fc-1": "Forlì del Sannio",
 		"sant'aga": "Sant’Agapito", "tromso": "Tromsø", "giessen": "Gießen", "αθηνα": "Αθήνα", "ｆｏｒｌｉ ｄ": "Forlì del Sannio",
+		"cedarbay": "Cedar Bay", "cedarb": "Cedar Bay", "north wood": "Northwood", "delsannio": "Forlì del Sannio", "santagapito": "Sant’Agapito",
 		"": "", " - ": "", "orli": "",
 	} {
 		var names []string

@@ -9,17 +9,16 @@ import (
 	"referendum/api/remote"
 	"referendum/audit"
 	"referendum/federation"
+	"referendum/internal/officials/monitor"
 	"referendum/internal/server/transport"
 	"referendum/record"
 )
 
 // A Source gives what offices have published, once it has checked the signatures.
 type Source interface {
-	Manifest() *federation.Manifest
+	monitor.Source
 	Seal(ctx context.Context, office, referendum int) (*record.SignedSeal, error)
-	Fillings(ctx context.Context, office, referendum int) ([]record.Filling, error)
-	// OfficeStatus is one replica's unsigned word.
-	OfficeStatus(ctx context.Context, office int) (api.Status, error)
+	Extensions(ctx context.Context, seal *record.Seal) ([]record.Extension, error)
 }
 
 // Live reads from the offices themselves.
@@ -48,7 +47,15 @@ func (a archived) Fillings(ctx context.Context, office, referendum int) (filling
 	return fillings, err
 }
 
-func (archived) OfficeStatus(context.Context, int) (api.Status, error) {
+func (a archived) Extensions(ctx context.Context, seal *record.Seal) (extensions []record.Extension, err error) {
+	err = a.read(ctx, seal.Office, func(r api.Reader) (err error) {
+		extensions, err = r.Extensions(seal)
+		return err
+	})
+	return extensions, err
+}
+
+func (archived) Status(context.Context, federation.ReplicaID) (api.Status, error) {
 	return api.Status{}, errNotArchived
 }
 
@@ -84,12 +91,4 @@ func causeOf(err error) Cause {
 		return NoReply
 	}
 	return Invalid
-}
-
-// Words returns the cause as it is shown in place of an office's count.
-func (c Cause) Words() string {
-	return map[Cause]string{
-		NoReply: "Cannot be reached", OtherVote: "Its servers now run another vote", OtherKeys: "Its servers now have other keys",
-		Invalid: "Its count fails the checks", NotArchived: "Not in this archive",
-	}[c]
 }

@@ -54,6 +54,15 @@ func (r *Result) writeOwn(w io.Writer) {
 	if c.NotServed != nil {
 		fmt.Fprintf(w, "Gave no answer: %s. Asked in time and not served: %s.\n", figure.Count(*c.NoAnswer), figure.Count(*c.NotServed))
 	}
+	if c.Paper != nil {
+		fmt.Fprintf(w, "On paper: %s. Non-voters in offices that could not count their line: %s.\n", figure.Count(*c.Paper), figure.Count(*c.Uncounted))
+	}
+	for _, e := range r.Office.Extensions {
+		fmt.Fprintln(w, figure.Sentence{Words: r.l.Say("extension.until"), At: e.Closes}, r.l.Say("result.reason"), e.Reason)
+	}
+	if r.Office.ExtensionsUnknown {
+		fmt.Fprintln(w, figure.Sentence{Words: r.l.Say("extension.unknown")})
+	}
 	fmt.Fprintf(w, "Seal %s\n", c.Seal)
 }
 
@@ -67,7 +76,7 @@ func (r *Result) writeNews(w io.Writer) {
 	}
 	if len(r.WaitsFor) > 0 {
 		fmt.Fprintln(w, "The total waits for:")
-		figure.FirstOf(r.WaitsFor).Print(w, func(a Area) string { return fmt.Sprintf("%s (%s)\t%s", a.Name, a.ID, a.Note()) })
+		figure.FirstOf(r.WaitsFor).Print(w, func(a Area) string { return fmt.Sprintf("%s (%s)\t%s", a.Name, a.ID, r.Note(a)) })
 	}
 }
 
@@ -86,6 +95,6 @@ func (r *Result) writeBeneath(w io.Writer) {
 				fmt.Fprintf(w, "%s\t", figure.Count(n))
 			}
 		}
-		fmt.Fprintln(w, a.Note())
+		fmt.Fprintln(w, r.Note(a))
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"referendum/internal/base/figure"
+	"referendum/internal/officials/monitor"
 )
 
 // waitsFor follows the empty slots of an office down to the offices that are
@@ -25,7 +26,7 @@ func (r *Reader) holdups(ctx context.Context, here key) ([]Area, error) {
 	if office.Municipal() {
 		return nil, nil
 	}
-	fillings, err := r.fillings.start(here).wait(ctx)
+	fillings, err := r.fillings.get(ctx, here)
 	found := make([][]Area, len(fillings))
 	var group errgroup.Group
 	group.SetLimit(readAtOnce)
@@ -37,7 +38,9 @@ func (r *Reader) holdups(ctx context.Context, here key) ([]Area, error) {
 			child := office.Children[slot]
 			below, err := r.holdups(ctx, key{here.referendum, child})
 			if found[slot] = below; len(below) == 0 {
-				found[slot] = []Area{r.absent(child, err)}
+				a := r.absent(child, err)
+				a.hoursKnown = !a.municipal && err == nil // all beneath it have ended
+				found[slot] = []Area{a}
 			}
 			return nil
 		})
@@ -46,8 +49,8 @@ func (r *Reader) holdups(ctx context.Context, here key) ([]Area, error) {
 	return slices.Concat(found...), err
 }
 
-// findDelays asks the municipal offices that a result names whether voting was extended
-// there, or they wait for holders. Of those that it waits for, it asks the ones that are shown.
+// findDelays asks the municipal offices that a result names how they stand. Of those
+// that it waits for, it asks the ones that are shown.
 func (r *Reader) findDelays(ctx context.Context, referendum int, result *Result) {
 	areas := []*Area{&result.Office}
 	for i := range figure.FirstOf(result.WaitsFor).Items {
@@ -55,19 +58,29 @@ func (r *Reader) findDelays(ctx context.Context, referendum int, result *Result)
 	}
 	var asking sync.WaitGroup
 	for _, a := range areas {
-		if office, _ := r.m.OfficeIndex(a.ID); r.m.Offices[office].Municipal() {
+		if office, _ := r.m.OfficeIndex(a.ID); a.municipal {
 			asking.Go(func() {
-				standing, _ := r.standing.start(key{referendum, office}).wait(ctx)
-				if standing.Closes.After(result.Referendum.Closes) {
-					a.ExtendedUntil = standing.Closes
-				}
-				for _, holder := range r.m.Holders(office) {
-					if o := &r.m.Offices[holder]; slices.Contains(standing.Holders, o.ID) {
-						a.Holders = append(a.Holders, Holder{o.ID, o.Name})
-					}
+				if o, err := r.glances.get(ctx, key{office: office}); err == nil {
+					r.noteStanding(a, o, referendum, result)
 				}
 			})
 		}
 	}
 	asking.Wait()
+}
+
+func (r *Reader) noteStanding(a *Area, o *monitor.Office, referendum int, result *Result) {
+	hours := o.Hours[referendum]
+	if hours.Closes.After(result.Referendum.Closes) {
+		a.ExtendedUntil = hours.Closes
+	}
+	a.hoursKnown = hours.Heard || hours.Closed
+	a.Stopped = o.Health == monitor.Down && a.State == NotSealed && result.at.Before(hours.Closes)
+	if said := o.Says(result.Referendum.ID); said != nil {
+		for _, holder := range r.m.Holders(o.Index) {
+			if listed := &r.m.Offices[holder]; slices.Contains(said.Holders, listed.ID) {
+				a.Holders = append(a.Holders, Holder{listed.ID, listed.Name})
+			}
+		}
+	}
 }

@@ -3,24 +3,34 @@
 
 const timeout = 30_000;
 
+const language = document.documentElement.lang;
+const locale = navigator.languages.find((tag) => `${tag}-`.startsWith(`${language}-`)) ?? (language === "en" ? "en-GB" : language);
+
 /** @param {ParentNode} root */
 function localise(root) {
   for (const time of root.querySelectorAll("time")) {
     const at = new Date(time.dateTime);
-    time.textContent = at.toLocaleString(navigator.languages.find((tag) => tag.startsWith("en")) ?? "en-GB", {
+    time.textContent = at.toLocaleString(locale, {
       weekday: "long", day: "numeric", month: "long", year: "numeric",
       hour: "numeric", minute: "2-digit", second: at.getSeconds() ? "2-digit" : undefined, timeZoneName: "short",
     });
   }
 }
 
-/** @param {Node} node */
-const idOf = (node) => (node instanceof Element ? node.id : "");
+/**
+ * What a node stands for: its id, or else the office that a link, a row or an item leads to.
+ * @param {Node} node
+ */
+function keyOf(node) {
+  if (!(node instanceof Element)) return node.nodeName;
+  const link = node.matches("tr, li") ? node.querySelector("a") : node;
+  return `${node.nodeName} ${node.id || (link?.getAttribute("href") ?? "")}`;
+}
 
 /**
  * Makes a node like a fresh one. Whatever stays is the same node afterwards, so
- * it keeps its focus and its scroll position. A child with an id is found again
- * even if others before it have come or gone; those without are matched by their place.
+ * it keeps its focus and its scroll position. Children are matched by their keys,
+ * so no link ever turns into another.
  * @param {Node} old
  * @param {Node} fresh
  */
@@ -35,18 +45,39 @@ function patch(old, fresh) {
   }
   for (const { name, value } of fresh.attributes) old.setAttribute(name, value);
 
-  const left = [...old.childNodes];
-  for (const child of [...fresh.childNodes]) {
-    const candidates = idOf(child) ? left : left.slice(0, 1);
-    const place = candidates.findIndex((node) => node.nodeName === child.nodeName && idOf(node) === idOf(child));
-    if (place < 0) {
-      old.insertBefore(child, left[0] ?? null);
-      continue;
-    }
-    patch(left[place], child);
-    for (const gone of left.splice(0, place + 1).slice(0, -1)) gone.remove();
+  const unused = Map.groupBy(old.childNodes, keyOf);
+  const children = [...fresh.childNodes].map((child) => {
+    const kept = unused.get(keyOf(child))?.shift();
+    if (kept) patch(kept, child);
+    return kept ?? child;
+  });
+  for (const gone of [...unused.values()].flat()) gone.remove();
+  let next = old.firstChild;
+  for (const child of children) {
+    if (child === next) next = child.nextSibling;
+    else old.insertBefore(child, next);
   }
-  for (const gone of left) gone.remove();
+}
+
+/**
+ * Makes a change so that the reader's row stays where it is on the screen, and the focus on
+ * its link, even one that has moved. The row is the focused one, or that nearest the middle.
+ * @param {HTMLElement} main
+ * @param {() => void} change
+ */
+function keepingPlace(main, change) {
+  const focused = main.contains(document.activeElement) ? document.activeElement : null;
+  const places = [...main.querySelectorAll("h1, h2, tbody tr, li")]
+    .map((node) => ({ node, top: node.getBoundingClientRect().top }))
+    .filter(({ top }) => scrollY > 0 && top >= 0 && top < innerHeight)
+    .sort((a, b) => Number(b.node.contains(focused)) - Number(a.node.contains(focused)) ||
+      Math.abs(a.top - innerHeight / 2) - Math.abs(b.top - innerHeight / 2));
+  change();
+  const place = places.find(({ node }) => node.isConnected);
+  if (place) scrollBy(0, place.node.getBoundingClientRect().top - place.top);
+  if (!focused || focused === document.activeElement) return;
+  const heir = focused.isConnected ? focused : [...main.querySelectorAll("a:not([tabindex])")].find((link) => keyOf(link) === keyOf(focused));
+  if (heir instanceof HTMLElement) heir.focus({ preventScroll: true });
 }
 
 async function fetchMain() {
@@ -64,11 +95,16 @@ async function keepFresh(main, stale) {
     stale.hidden = fresh !== null;
     if (fresh) {
       localise(fresh);
-      patch(main, fresh);
+      keepingPlace(main, () => patch(main, fresh));
     }
   }
 }
 
 localise(document);
+// A language into which only the questions are translated comes with no name but its tag.
+for (const offer of document.querySelectorAll(".languages a")) {
+  const tag = offer.getAttribute("lang") ?? "";
+  if (offer.textContent === tag) offer.textContent = new Intl.DisplayNames([tag], { type: "language" }).of(tag) ?? tag;
+}
 const main = document.querySelector("main"), stale = document.getElementById("stale");
 if (main && stale) keepFresh(main, stale);

@@ -165,10 +165,14 @@ func (d *Demo) pages(ctx context.Context) (http.Handler, error) {
 	if err != nil {
 		return nil, err
 	}
+	languages, err := results.ReadTexts(nil)
+	if err != nil {
+		return nil, err
+	}
 	mux := http.NewServeMux()
 	mux.Handle("/", voting)
 	for path, handler := range map[string]http.Handler{
-		ResultsPath: web.Results(results.Live(d.Client)),
+		ResultsPath: web.Results(results.Live(d.Client), languages),
 		MonitorPath: web.Monitor(ctx, d.Client, d.Manifest.Top, monitorPause),
 	} {
 		mux.Handle(path, http.StripPrefix(path[:len(path)-1], handler))

@@ -1,0 +1,108 @@
+package results
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"referendum/record"
+)
+
+// A branch is an office whose children are to be listed.
+type branch struct {
+	key
+	seal     *record.SignedSeal // its own, or nil
+	nearest  *record.SignedSeal // its own, or else the nearest above it, or nil
+	excluded bool               // it or any office above it has failed
+	lost     bool               // one has failed on the way from the result's office
+	depth    Depth
+}
+
+// beneath lists an office's children, and theirs if the depth asks for it.
+func (r *Reader) beneath(ctx context.Context, b branch) []Area {
+	children := r.m.Offices[b.office].Children
+	if len(children) == 0 {
+		return nil
+	}
+	fillings, err := r.slots(ctx, b)
+	areas := make([][]Area, len(children))
+	var group errgroup.Group
+	group.SetLimit(readAtOnce)
+	for slot, child := range children {
+		group.Go(func() error {
+			a, seal := r.child(ctx, b, slot, fillings[slot], err)
+			a.lost = b.lost
+			if areas[slot] = []Area{a}; b.depth >= Descendants {
+				below := branch{key{b.referendum, child}, seal, seal, b.excluded || a.State == Failed, b.lost || a.State == Failed, b.depth}
+				if seal == nil {
+					below.nearest = b.nearest
+				}
+				areas[slot] = append(areas[slot], r.beneath(ctx, below)...)
+			}
+			return nil
+		})
+	}
+	_ = group.Wait() // each error is in its area
+	return slices.Concat(areas...)
+}
+
+// child returns one child's row, and its seal if that is at hand. After the close it
+// asks the child itself for a seal that the parent lacks, or is too silent to give.
+func (r *Reader) child(ctx context.Context, b branch, slot int, f record.Filling, parentErr error) (Area, *record.SignedSeal) {
+	office := r.m.Offices[b.office].Children[slot]
+	here, municipal := key{b.referendum, office}, r.m.Offices[office].Municipal()
+	if f.Declaration != nil || b.nearest != nil && slices.ContainsFunc(b.nearest.Gaps, func(gap record.Gap) bool { return gap.Office == office }) {
+		return r.failed(office, f), nil
+	}
+	seal, err := f.Seal, parentErr
+	switch closed := !time.Now().Before(r.m.Referenda[b.referendum].Closes); {
+	case seal != nil || b.seal != nil && b.depth != Full:
+	case closed:
+		if b.depth >= Descendants && !municipal {
+			r.fillings.start(here) // so that a silent child costs one wait
+		}
+		if seal, err = r.seals.get(ctx, here); err != nil && parentErr == nil {
+			err = nil // the parent has said that there is no count yet
+		}
+	case err != nil && causeOf(err) == NoReply:
+		err = nil // and nobody need say so before the close
+	}
+	var a Area
+	switch {
+	case b.seal != nil:
+		sealed := b.seal.Slots[slot]
+		a = r.counted(office, newCount(r.m, sealed.Tally, b.seal.MissingUnder(r.m, office), sealed.Hash), b.excluded)
+		if seal != nil && seal.Hash != sealed.Hash {
+			seal = nil
+		}
+	case seal != nil:
+		a = r.counted(office, newCount(r.m, seal.Tally, seal.Missing(), seal.Hash), b.excluded)
+	default:
+		return r.absent(office, err), nil
+	}
+	if b.depth == Full && municipal {
+		r.findExtensions(ctx, here, seal, &a)
+	}
+	return a, seal
+}
+
+// slots returns a filling for each child, which is empty where the office has
+// none or did not say. A seal outranks them: it has a majority's signatures,
+// where the choice of fillings is one replica's word.
+func (r *Reader) slots(ctx context.Context, b branch) ([]record.Filling, error) {
+	fillings := make([]record.Filling, len(r.m.Offices[b.office].Children))
+	if b.seal != nil && b.depth != Full && !slices.ContainsFunc(b.seal.Slots, func(slot record.Slot) bool {
+		return slot.Failed || b.depth == Descendants && !r.m.Offices[slot.Office].Municipal()
+	}) {
+		return fillings, nil // the seal says all that will be shown
+	}
+	fetched, err := r.fillings.get(ctx, b.key)
+	for i, f := range fetched {
+		if b.seal == nil || f.Hash() == b.seal.Slots[i].Hash {
+			fillings[i] = f
+		}
+	}
+	return fillings, err
+}

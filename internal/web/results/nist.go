@@ -1,0 +1,146 @@
+package results
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"referendum/federation"
+)
+
+// An object is one of the classes of NIST SP 1500-100, version 2.
+type object map[string]any
+
+func class(name string, fields object) object {
+	fields["@type"] = "ElectionResults." + name
+	return fields
+}
+
+// WriteNIST writes results of one vote as an election report of NIST SP 1500-100,
+// version 2, in JSON. It has the counts of the offices that are in each total.
+func WriteNIST(w io.Writer, results ...*Result) error {
+	if len(results) == 0 {
+		return fmt.Errorf("%w: there is nothing to report", ErrNoPart)
+	}
+	m, now := results[0].m, time.Now().UTC()
+	opens, closes := results[0].Referendum.Opens, results[0].Referendum.Closes
+	var contests []object
+	var notes []string
+	complete, detailed := true, false
+	for _, r := range results {
+		contests, notes = append(contests, r.contest()), append(notes, r.nistNote())
+		complete, detailed = complete && r.Seal != nil, detailed || r.Beneath != nil
+		opens = slices.MinFunc([]time.Time{opens, r.Referendum.Opens}, time.Time.Compare)
+		closes = slices.MaxFunc([]time.Time{closes, r.Referendum.Closes}, time.Time.Compare)
+	}
+	top := &m.Offices[m.Top]
+	return json.NewEncoder(w).Encode(class("ElectionReport", object{
+		"Format": either(detailed, "precinct-level", "summary-contest"),
+		// Only officials can certify a result.
+		"Status":        either(complete, "unofficial-complete", "unofficial-partial"),
+		"GeneratedDate": now.Format(time.RFC3339), "SequenceStart": 1, "SequenceEnd": 1,
+		"Issuer": top.Name, "IssuerAbbreviation": top.ID, "VendorApplicationId": "referendum",
+		"ExternalIdentifier": identifier("manifest-sha256", results[0].Manifest),
+		"Notes":              strings.Join(notes, "\n"),
+		"GpUnit":             units(m),
+		"Election": []object{class("Election", object{
+			"Name": untranslated(m.Name), "Type": "other", "OtherType": "referendum", "ElectionScopeId": unitID(top.ID),
+			"StartDate": opens.UTC().Format(time.DateOnly), "EndDate": closes.UTC().Format(time.DateOnly), "Contest": contests,
+		})},
+	}))
+}
+
+// unitID cannot clash with another id, since those of a manifest have no dots.
+func unitID(office string) string { return "office." + office }
+
+func units(m *federation.Manifest) (all []object) {
+	for _, o := range m.Offices {
+		unit := class("ReportingUnit", object{
+			"@id": unitID(o.ID), "Name": untranslated(o.FullName()), "Type": "municipality", "VotersRegistered": o.Electorate,
+			"ExternalIdentifier": identifier("office", o.ID),
+		})
+		if !o.Municipal() {
+			var children []string
+			for _, child := range o.Children {
+				children = append(children, unitID(m.Offices[child].ID))
+			}
+			unit["Type"], unit["OtherType"], unit["ComposingGpUnitIds"] = "other", "office", children
+		}
+		all = append(all, unit)
+	}
+	return all
+}
+
+func (r *Result) contest() object {
+	q, id := r.question(), "referendum."+r.Referendum.ID
+	counted := slices.DeleteFunc(slices.Concat([]Area{r.Office}, r.Beneath), func(a Area) bool { return a.Count == nil || a.lost })
+	var selections, skipped []object
+	for option := range q.Options {
+		counts := []object{}
+		for _, a := range counted {
+			counts = append(counts, class("VoteCounts", object{"GpUnitId": unitID(a.ID), "Type": "total", "Count": a.Count.Options[option]}))
+		}
+		selections = append(selections, class("BallotMeasureSelection", object{
+			"@id": fmt.Sprint(id, ".", option), "SequenceOrder": option + 1, "VoteCounts": counts,
+			"Selection": translated(q, func(w federation.Wording) string { return w.Options[option] }),
+		}))
+	}
+	for _, a := range counted {
+		if a.Count.NoAnswer != nil {
+			skipped = append(skipped, class("OtherCounts", object{"GpUnitId": unitID(a.ID), "Undervotes": a.Count.NoAnswer}))
+		}
+	}
+	contest := class("BallotMeasureContest", object{
+		"@id": id, "Name": q.ID, "Type": "referendum", "ElectionDistrictId": unitID(r.Referendum.District), "ContestSelection": selections,
+		"FullText":         translated(q, func(w federation.Wording) string { return w.Question }),
+		"PassageThreshold": class("InternationalizedText", object{"Text": []object{inLanguage(r.l.Speaks, r.Referendum.Rule)}}),
+		"CountStatus":      []object{class("CountStatus", object{"Type": "total", "Status": either(r.Seal != nil, "completed", "in-process")})},
+	})
+	if skipped != nil {
+		contest["OtherCounts"] = skipped
+	}
+	if r.Seal != nil {
+		contest["ExternalIdentifier"] = identifier("seal-sha256", r.Office.Count.Seal)
+	}
+	return contest
+}
+
+// nistNote has what the format has no field for: the decision, and whom it leaves out.
+func (r *Result) nistNote() string {
+	head := r.Referendum.ID + " at " + r.Office.ID + ": "
+	if r.Seal == nil {
+		return head + r.News.Headline + "."
+	}
+	note := strings.TrimSpace(head + r.Outcome.Headline + ". " + r.Outcome.Detail + " " + r.Outcome.Caveat)
+	for _, gap := range r.Gaps {
+		note += fmt.Sprintf(" %s: %s.", r.l.Say("state.failed"), gap.ID)
+	}
+	if r.Office.State == Excluded {
+		note += " " + r.Note(r.Office) + "."
+	}
+	return note
+}
+
+func identifier(kind, value string) []object {
+	return []object{class("ExternalIdentifier", object{"Type": "other", "OtherType": kind, "Value": value})}
+}
+
+func inLanguage(tag, content string) object {
+	return class("LanguageString", object{"Language": cmp.Or(tag, "und"), "Content": content})
+}
+
+func untranslated(name string) object {
+	return class("InternationalizedText", object{"Text": []object{inLanguage("", name)}})
+}
+
+func translated(q *federation.Referendum, text func(federation.Wording) string) object {
+	var all []object
+	for _, w := range q.Wordings() {
+		all = append(all, inLanguage(w.Language, text(w)))
+	}
+	return class("InternationalizedText", object{"Text": all})
+}

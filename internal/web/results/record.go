@@ -1,0 +1,68 @@
+package results
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"referendum/record"
+)
+
+// An Extension is an order that moved an office's closing time, from its sealed log.
+type Extension struct {
+	Closes time.Time `json:"closes"`
+	Reason string    `json:"reason"`
+}
+
+// findExtensions reads the orders in a municipal office's sealed log, unless its seal,
+// which may be nil, shows that it closed on time.
+func (r *Reader) findExtensions(ctx context.Context, here key, seal *record.SignedSeal, a *Area) {
+	if r.m.Version < tallyVersion { // which was also the first to take orders
+		return
+	}
+	if a.ExtensionsUnknown = seal == nil; seal == nil {
+		return
+	}
+	if a.ClosedAt = seal.Closed; r.m.Version >= closeVersion && !seal.Closed.After(r.m.Referenda[here.referendum].Closes) {
+		return
+	}
+	r.sealsOfLogs.Store(here, seal.Seal)
+	extensions, err := r.extensions.get(ctx, here)
+	a.ExtensionsUnknown = err != nil
+	for _, e := range extensions {
+		a.Extensions, a.ExtendedUntil = append(a.Extensions, Extension{e.Closes, e.Reason}), e.Closes
+	}
+}
+
+// A Record lists what those who certify a result must know of the offices in its total.
+type Record struct {
+	Children []Area
+	Failed   []Area
+	Extended []Area
+	Unserved []Area // municipal offices that left voters unserved, or could not count them
+	Unread   []Area // with any of these, the lists above may lack something
+}
+
+// Record sorts the offices of a result that was read to the depth Full.
+func (r *Result) Record() (lists Record) {
+	for _, a := range slices.Concat([]Area{r.Office}, r.Beneath) {
+		if a.Parent == r.Office.ID {
+			lists.Children = append(lists.Children, a)
+		}
+		switch c := a.Count; {
+		case a.lost:
+		case a.State == Failed:
+			lists.Failed = append(lists.Failed, a)
+		case c == nil || a.ExtensionsUnknown:
+			lists.Unread = append(lists.Unread, a)
+		case a.Extensions != nil:
+			lists.Extended = append(lists.Extended, a)
+		}
+		if c := a.Count; a.municipal && !a.lost && c != nil && (positive(c.NotServed) || positive(c.Uncounted)) {
+			lists.Unserved = append(lists.Unserved, a)
+		}
+	}
+	return lists
+}
+
+func positive(n *uint64) bool { return n != nil && *n > 0 }
