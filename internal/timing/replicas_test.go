@@ -37,7 +37,7 @@ func TestFailoverBudget(t *testing.T) {
 		{"a follower's disk has been reported before a leader judges its own", Heartbeat, SlowWrites * SlowWrite},
 		{"a vote is synced before it is given up", 2 * step, VoteWait},
 		{"a replica that restarts is dialled before its head start ends", MostRedial, HeadStart},
-		{"a note that was put off costs a run less than its slack", NoteGap, Slack},
+		{"a note that was put off costs a run less than a slow voter does", NoteGap, Leeway},
 	} {
 		if r.shorter >= r.than {
 			t.Errorf("%s: want %v < %v", r.why, r.shorter, r.than)

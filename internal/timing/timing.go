@@ -54,7 +54,9 @@ const (
 // The steps of a run.
 const (
 	// Slack is what a step allows for jitter on a quiet machine and network.
-	Slack = 100 * time.Millisecond
+	Slack = 50 * time.Millisecond
+	// Leeway is the extra time of a voter who was too slow for one run. It doubles with each.
+	Leeway = 100 * time.Millisecond
 	// Stall is the extra time of a step that many have yet to answer, when the fault is
 	// more likely the office's than theirs. A timer this late shows that the leader was held up.
 	Stall = 1500 * time.Millisecond
@@ -70,6 +72,8 @@ const (
 
 // Last call and the close.
 const (
+	// JoinTime is how long after Cast a door has a join on a connection that was open.
+	JoinTime = 130 * time.Millisecond
 	// DialTime is how long after a voter starts to connect its door first sees it.
 	DialTime = 320 * time.Millisecond
 	// Grace is the longest wait for voters who were connecting at last call.
@@ -101,6 +105,4 @@ const (
 	// keys of more than KeyUse.
 	KeyLife = 2 * time.Minute
 	KeyUse  = 30 * time.Second
-	// PledgeWait is how long a relay waits for another relay's pledge before it goes on without.
-	PledgeWait = 500 * time.Millisecond
 )

@@ -71,7 +71,7 @@ func (l *Line) arrive(at stay, a *door.Arrival) {
 			v.since = l.now() // or with one long wait it could start batch after batch early
 		}
 		if p.cuts > 0 {
-			v.pace.Extra = timing.Slack << min(p.cuts-1, 5)
+			v.pace.Extra = timing.Leeway << min(p.cuts-1, 5)
 		}
 	}
 	l.stays[at], l.stale = v, true

@@ -33,6 +33,7 @@ const (
 	// Some have been late, so the run itself waits that out.
 	lossy
 	// Hardly any have vanished, so there is time to notice a change of network and come back.
+	// That ends if more than a few are missing from this very batch.
 	patient
 )
 
@@ -46,24 +47,26 @@ func (d desertions) patience() patience {
 	return hurried
 }
 
-// extraTime returns how much longer than usual a run waits for a member's answer.
-func (l *Line) extraTime(v *voter) time.Duration {
-	switch p := v.batch.patience; {
-	case p < lossy || l.stayed(v) == 0:
-		return 0
-	case p == lossy:
-		return v.pace.Resent()
+// pace returns a member's, with as much more time as its batch's patience gives it.
+func (l *Line) pace(v *voter) run.Pace {
+	pace := v.pace
+	if v.batch.patience >= lossy && l.stayed(v) != 0 {
+		pace.Extra += pace.Resent()
+		if v.batch.patience == patient {
+			pace.Alone = timing.Stall
+		}
 	}
-	return v.pace.Resent() + timing.Stall
+	return pace
 }
 
 // awaitDropped gives a voter whom a run is dropping the rest of its time to show a sign of life.
-func (l *Line) awaitDropped(v *voter, cut bool) {
+// So many are missing from that run.
+func (l *Line) awaitDropped(v *voter, cut bool, missing int) {
 	switch p := v.batch.patience; {
 	case l.stayed(v) == 0:
 	case p == hurried && cut:
 		l.await(v, v.pace.Resent())
-	case p == patient && !cut:
+	case p == patient && !cut && missing <= run.Few:
 		l.await(v, timing.WayBack(0, l.breadth()))
 	}
 }
@@ -140,7 +143,7 @@ func (l *Line) lastBatch(lane int) (last *batch) {
 }
 
 func (l *Line) describe(lane int, now time.Time) lastRun {
-	r := lastRun{settled: l.hours.final.Has(lane), recalled: l.hours.recalls[lane], left: l.hardStop(lane).Sub(now)}
+	r := lastRun{settled: l.hours.sure.Has(lane), recalled: l.hours.recalls[lane], left: l.hardStop(lane).Sub(now)}
 	if l.queue.wanting[lane] >= l.manifest.Mixing.Floor {
 		r.enough = true
 		return r

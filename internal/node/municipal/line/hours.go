@@ -20,7 +20,8 @@ type hours struct {
 	opened  federation.Lanes // they stay so even if the clock steps back
 	called  federation.Lanes // past last call
 	settled federation.Lanes // all who asked by then have joined
-	final   federation.Lanes // settled, or so near the hard stop that the final batch must start
+	sure    federation.Lanes // settled, or so near the hard stop that nobody can be waited for
+	final   federation.Lanes // sure, or likely enough to be settled that the final batch starts
 	overdue federation.Lanes // past the closing time
 	stopped federation.Lanes // past the hard stop
 	closing federation.Lanes // their close has been proposed
@@ -30,7 +31,8 @@ type hours struct {
 	logged   ballotbox.Clock // as last proposed
 	loggedAt time.Duration   // when that was last held against the clocks
 
-	drainedFor time.Time // the last call about which the doors were last asked
+	drainedFor time.Time // the moment about which the doors were last asked
+	drainedTo  time.Time // the latest about which all have answered
 	unheard    int       // a bit for each door that has yet to answer
 }
 
@@ -77,7 +79,7 @@ func (l *Line) keepHours(now time.Time) {
 		}
 		return !now.Before(t)
 	}
-	h.called, h.settled, h.final, h.overdue, h.stopped = 0, 0, 0, 0, 0
+	h.called, h.settled, h.sure, h.final, h.overdue, h.stopped = 0, 0, 0, 0, 0, 0
 	for lane := range (l.office.Lanes() &^ l.Box.Closed()).All() {
 		bit := federation.Lane(lane)
 		if reached(l.opens(lane)) {
@@ -88,10 +90,14 @@ func (l *Line) keepHours(now time.Time) {
 		}
 		h.called |= bit
 		l.wakeIn(timing.Tick) // which also shows at once if this process is held up
-		if l.settle(l.lastCall(lane), reached) && l.calm() && !l.awaits().Has(lane) {
+		quiet := l.calm() && !l.awaits().Has(lane)
+		if l.settle(l.lastCall(lane), timing.DialTime, reached) && quiet {
 			h.settled |= bit
 		}
 		if h.settled.Has(lane) || reached(latest(l.hardStop(lane).Add(-timing.LastRun), l.lastCall(lane).Add(timing.Grace))) {
+			h.sure |= bit
+		}
+		if h.sure.Has(lane) || l.fewDial(now) && l.settle(l.lastCall(lane), timing.JoinTime, reached) && quiet {
 			h.final |= bit
 		}
 		if reached(l.Box.Closes(lane)) {
@@ -106,25 +112,35 @@ func (l *Line) keepHours(now time.Time) {
 	}
 }
 
-// settle reports whether all who asked by a last call have joined. It asks the
-// doors, since at most offices nobody is still connecting and the final batch need not wait.
-func (l *Line) settle(lastCall time.Time, reached func(time.Time) bool) bool {
+// fewDial reports whether it is unlikely that anybody began to dial in the last moments before
+// last call. The final batch then starts without waiting to see. Its entry still waits, and
+// whoever does come has it run again.
+func (l *Line) fewDial(now time.Time) bool {
+	return l.policy.forecast.rate(now)*timing.DialTime.Seconds() < 8
+}
+
+// settle reports whether all whom a door had seen some time after a last call have joined. It asks
+// the doors, since at most offices nobody is still connecting and the final batch need not wait.
+func (l *Line) settle(lastCall time.Time, after time.Duration, reached func(time.Time) bool) bool {
 	h := &l.hours
 	if reached(lastCall.Add(time.Duration(1+min(len(l.office.Doors), timing.DoorsTried))*timing.Unheard + timing.Reach)) {
 		return true // a door that is silent or cut off has lost its voters to the others
 	}
-	if reached(lastCall.Add(timing.DialTime)) && lastCall.After(h.drainedFor) {
-		h.drainedFor, h.unheard = lastCall, 1<<(len(l.office.Replicas)+len(l.office.Doors))-1
+	by := lastCall.Add(after)
+	if reached(by) && by.After(h.drainedFor) {
+		h.drainedFor, h.unheard = by, 1<<(len(l.office.Replicas)+len(l.office.Doors))-1
 		l.tellDoors(door.Note{Kind: door.Drain, Body: h.call()})
 	}
-	return !lastCall.After(h.drainedFor) && h.unheard == 0
+	return !by.After(h.drainedTo)
 }
 
 func (h *hours) call() []byte { return wire.AppendU64(nil, uint64(h.drainedFor.UnixMilli())) }
 
 func (l *Line) drained(replica int, call []byte) {
 	if bytes.Equal(call, l.hours.call()) {
-		l.hours.unheard &^= 1 << replica
+		if l.hours.unheard &^= 1 << replica; l.hours.unheard == 0 {
+			l.hours.drainedTo = l.hours.drainedFor
+		}
 		l.stale = true
 	}
 }

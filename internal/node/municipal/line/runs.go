@@ -50,8 +50,7 @@ func (l *Line) start(voters []*voter, lanes federation.Lanes, now time.Time) {
 	for place, v := range voters {
 		l.become(v, seated)
 		v.batch, v.place, v.rerun = b, place, false
-		seats[place] = run.Seat{Credential: v.request.Credential, Lanes: v.lanes, Offer: *v.offer, Pace: v.pace, Doubts: v.doubts}
-		seats[place].Pace.Extra += l.extraTime(v)
+		seats[place] = run.Seat{Credential: v.request.Credential, Lanes: v.lanes, Offer: *v.offer, Pace: l.pace(v), Doubts: v.doubts}
 	}
 	b.id = l.Runs.Start(run.Batch{Lanes: lanes, Seats: seats, LastCall: l.firstLastCall(lanes).Sub(now)})
 	l.batches, l.byID[b.id] = append(l.batches, b), b
@@ -67,8 +66,8 @@ func (l *Line) obeyRuns() {
 			case run.Send:
 				l.note(door.Tell, e.Frame, l.byID[e.Run].at(e.To)...)
 			case run.Dropped:
-				l.drop(l.byID[e.Run].at(e.Cut), true)
-				l.drop(l.byID[e.Run].at(e.Lost), false)
+				l.drop(l.byID[e.Run].at(e.Cut), true, len(e.Cut)+len(e.Lost))
+				l.drop(l.byID[e.Run].at(e.Lost), false, len(e.Cut)+len(e.Lost))
 			case run.Collected:
 				b := l.byID[e.Run]
 				b.collected = true
@@ -85,10 +84,10 @@ func (l *Line) obeyRuns() {
 }
 
 // drop lets go of voters whose run goes on without them. They are free to join again at once.
-func (l *Line) drop(voters []*voter, cut bool) {
+func (l *Line) drop(voters []*voter, cut bool, missing int) {
 	for _, v := range voters {
 		l.strike(v, cut)
-		l.awaitDropped(v, cut)
+		l.awaitDropped(v, cut, missing)
 		l.become(v, gone)
 	}
 	l.endStay(door.Restart, []byte(protocol.TooLate), voters...)

@@ -12,7 +12,11 @@ type Pace struct {
 	RoundTrip time.Duration // as its door measured it
 	Work      time.Duration // of its device, as it states
 	Extra     time.Duration // granted because it was too slow before
+	Alone     time.Duration // granted as well, unless more than Few are missing
 }
+
+// Few is how many members may be missing from a run by mishap. More show that voters here vanish.
+const Few = 2
 
 func (p Pace) usual() time.Duration { return p.RoundTrip + p.Work }
 
@@ -43,7 +47,7 @@ func (w *stopwatch) answered(p Pace, now time.Duration) {
 // overslept allows, once, for a timer that was late. If this process was held up,
 // the answers may be lying unread in its sockets.
 func (w *stopwatch) overslept(now, by time.Duration) {
-	if by > timing.Slack/4 && w.notBefore == 0 {
+	if by > timing.Slack/2 && w.notBefore == 0 {
 		w.notBefore = now + min(by, timing.Stall)
 	}
 }
@@ -59,10 +63,14 @@ func (w *stopwatch) slack() time.Duration {
 }
 
 // deadline returns when to stop waiting for the pending, who are some of all the step's voters.
-func (w *stopwatch) deadline(pending []Pace, all int) time.Duration {
+// Some others have left.
+func (w *stopwatch) deadline(pending []Pace, left, all int) time.Duration {
 	var longest time.Duration
 	for _, p := range pending {
-		longest = max(longest, p.Allowed())
+		if len(pending)+left > Few {
+			p.Alone = 0
+		}
+		longest = max(longest, p.Allowed()+p.Alone)
 	}
 	if len(pending) > all/4 {
 		longest += longest + timing.Stall

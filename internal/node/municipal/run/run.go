@@ -82,7 +82,7 @@ func (r *run) due() time.Duration {
 			pending = append(pending, v.Pace)
 		}
 	}
-	return r.watch.deadline(pending, len(r.voters))
+	return r.watch.deadline(pending, len(r.voters)-len(pending)-len(r.watch.late), len(r.voters))
 }
 
 func (r *run) answer(v *seat, frame []byte) {
