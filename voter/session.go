@@ -38,7 +38,7 @@ type Session struct {
 
 	out          outbox
 	dialer       dialer
-	started, now time.Duration
+	started, now time.Duration // before Start, started is how long the voter has waited already
 	timer        time.Duration // as last set
 	reach        time.Duration // how long the chosen connection took to speak
 	newsBy       time.Duration // when a connection that brings only beats is given up
@@ -93,7 +93,7 @@ func (s *Session) settleChoices() {
 
 // Start begins the visit. It is called once, before any other event.
 func (s *Session) Start(now time.Duration) []Effect {
-	s.started, s.now = now, now
+	s.started, s.now = now-s.started, now
 	s.blind = slices.ContainsFunc(s.wallet.Others, func(t Token) bool { return !t.answered() })
 	if !s.config.Manifest.TakesVoters() {
 		s.deny(s.wanted(), ErrOldVote)
@@ -133,7 +133,7 @@ func fromLeader(kind protocol.Kind) bool {
 	return kind != protocol.KindTicket && kind != protocol.KindAgain && kind != protocol.KindRefusal && kind != protocol.KindBriefing
 }
 
-// hear notes that a connection has spoken. A voter is given one of its round trips more to
+// hear notes that a connection has spoken. A voter allows half a round trip more to
 // hear from it again. An office that is merely late must not be flooded with dials, so
 // the voter is more patient if the connection was slow to open, and after each that it gave up.
 // The office makes up only for so much patience, unless the search has been a long one.
@@ -145,7 +145,7 @@ func (s *Session) hear(c *call, kind protocol.Kind) {
 			s.reportJoined()
 		}
 	}
-	patience := timing.Silence(s.now-c.dialled)<<min(s.silences, 5) + s.reach/3 + max(s.reach-timing.Stagger, 0)
+	patience := timing.Silence(s.now-c.dialled)<<min(s.silences, 5) + s.reach/6 + max(s.reach-timing.Stagger, 0)
 	c.deadline = s.now + min(patience, max(timing.MostSilence, min(s.dialer.searched(s.now), timing.DialLimit)))
 	if kind == protocol.KindTicket {
 		s.dialer.joined = true

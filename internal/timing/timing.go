@@ -11,8 +11,8 @@ const (
 	Tick = 200 * time.Millisecond
 	// Soon is how often something is looked at that should come within moments.
 	Soon = 15 * time.Millisecond
-	// DoorLook is how often a door looks at its voters.
-	DoorLook = 100 * time.Millisecond
+	// DoorLook is how late a beat may be, so that a busy door sends many at each look.
+	DoorLook = 50 * time.Millisecond
 	// LeastBeat and MostBeat are the bounds of [Beat].
 	LeastBeat = 500 * time.Millisecond
 	MostBeat  = 1500 * time.Millisecond

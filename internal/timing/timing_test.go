@@ -19,7 +19,7 @@ func TestRelations(t *testing.T) {
 		{"a voter is not forgotten while it waits for a leader", LeaderWait + QueuedEvery, Forgotten},
 		{"a silence is noticed no later than the most patient voter would", Silence(time.Hour), MostSilence},
 		{"whoever waited at a silent door is back before the close", MostSilence + Reach, WayBack(Unnoticed, 3)},
-		{"so is whoever waited at a door that is cut off from the leader", Unheard + DoorLook + Reach, WayBack(Unnoticed, 3)},
+		{"so is whoever waited at a door that is cut off from the leader", Unheard + Tick + Reach, WayBack(Unnoticed, 3)},
 		{"and whoever a full line told to come again", RetryAfter*5/4 + Stagger + Reach, WayBack(RetryAfter, 3)},
 		{"a browser that asks by fetch first is within reach", 11 * roundTrip / 2, Reach},
 		{"a quick failover costs about two seconds", WayBack(100*time.Millisecond, 3), 2200 * time.Millisecond},

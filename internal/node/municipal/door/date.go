@@ -27,24 +27,30 @@ func (d *Door) date(g *guest, a *Arrival) {
 		a.Waited += g.held
 	}
 	g.roundTrip = min(g.roundTrip, a.RoundTrip)
+	// A join is written as soon as it is asked for, so any delay was on its way here.
+	way := a.RoundTrip - g.roundTrip/2
 	if g.joins == 0 && !g.briefed {
 		// It was written at the dial, a round trip and a half before the connection was accepted.
 		// If the door has had trouble since, that round trip is unknown.
-		a.Waited += a.RoundTrip
+		way = a.RoundTrip
 		if d.trouble.Ended <= g.accepted {
-			a.Waited += a.RoundTrip * 3 / 2
+			way += a.RoundTrip * 3 / 2
 		}
-	} else {
-		// It was written as soon as it was asked for, and any delay was on its way here.
-		a.Waited += a.RoundTrip - g.roundTrip/2
 	}
-	a.Began = now.Add(-a.Waited - a.Work - timing.Linger).UnixMilli()
-
 	shown := a.Ticket
+	dated := a.Lanes&^shown.Lanes == 0
+	if dated {
+		way = min(way, timing.Resent) // or each delay of a device would date its voter earlier
+	}
+	a.Waited += way
+	a.Began = now.Add(-a.Waited - a.Work - timing.Linger).UnixMilli()
 	a.Ticket = protocol.Ticket{Lanes: a.Lanes, Asked: a.Began}
-	if a.Lanes&^shown.Lanes == 0 {
+	if dated {
 		// It keeps all its lanes, since the voter may ask for them again.
 		a.Ticket = protocol.Ticket{Lanes: shown.Lanes, Asked: min(shown.Asked, a.Began)}
+		if a.Began-shown.Asked < timing.Grace.Milliseconds()/2 {
+			a.Began = a.Ticket.Asked // it is of this visit
+		}
 	}
 }
 
@@ -56,9 +62,9 @@ func (d *Door) doubtful(g *guest, a *Arrival) bool {
 	var late federation.Lanes
 	recent := false
 	for lane := range a.Lanes.All() {
-		if by := time.UnixMilli(a.Began).Sub(d.Closes(lane)) + d.Signer.Manifest().Mixing.LastCall; by > 0 {
+		if by := time.UnixMilli(a.Ticket.Asked).Sub(d.Closes(lane)) + d.Signer.Manifest().Mixing.LastCall; by > 0 {
 			late |= federation.Lane(lane)
-			recent = recent || by < timing.DialLimit && a.Began == a.Ticket.Asked
+			recent = recent || by < timing.DialLimit
 		}
 	}
 	return g.joins == 0 && recent && (late == a.Lanes || d.Host.Now()-d.trouble.Ended < timing.DialLimit)

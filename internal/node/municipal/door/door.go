@@ -66,6 +66,8 @@ type guest struct {
 	stale     bool          // a frame may still come that it sent before it was told to join again
 }
 
+func (g *guest) beatDue() time.Duration { return g.spoke + timing.Beat(g.spoke-g.accepted) }
+
 // New returns a door that knows no leader yet.
 func New(config Config) *Door {
 	random := sig.Random(config.Host.Rand())
@@ -105,13 +107,13 @@ func (d *Door) Connected(conn host.Conn, opening host.Opening) {
 	d.guests, d.byConn[conn] = append(d.guests, g), g
 	if !d.ticking {
 		d.ticking = true
-		d.Host.After(timing.DoorLook, d.tick)
+		d.Host.After(timing.Tick, d.tick)
 	}
 }
 
 // tick sends the beats, and turns away those whom the door cannot serve.
 func (d *Door) tick() {
-	now := d.Host.Now()
+	now, next := d.Host.Now(), timing.Tick
 	d.guests = slices.DeleteFunc(d.guests, func(g *guest) bool { return g.gone })
 	for _, g := range d.guests {
 		switch {
@@ -123,12 +125,14 @@ func (d *Door) tick() {
 		case g.stay != 0 && now-max(d.heard, g.joined) >= timing.Unheard:
 			d.troubled(now, now)
 			d.refuse(g, protocol.Unavailable, sig.PublicKey{})
-		case now-g.spoke >= timing.Beat(g.spoke-g.accepted):
+		case now >= g.beatDue():
 			d.reply(g, g.ticket)
+		default:
+			next = min(next, g.beatDue()-now)
 		}
 	}
 	if d.ticking = len(d.guests) > 0; d.ticking {
-		d.Host.After(timing.DoorLook, d.tick)
+		d.Host.After(max(next, timing.DoorLook), d.tick)
 	}
 }
 
