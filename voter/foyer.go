@@ -155,6 +155,7 @@ func (f *Foyer) Preparation() *Preparation {
 // Vote is the function [Vote], with the foyer's keys and preparation, and with the join on
 // its connection if that is still open.
 func (f *Foyer) Vote(ctx context.Context, config Config, store Store, report func(Progress)) ([]Result, error) {
+	cast := time.Now()
 	transport := &headStart{Transport: f.transport}
 	defer func() { transport.line.Swap(nil).close() }()
 	line := f.take()
@@ -167,5 +168,5 @@ func (f *Foyer) Vote(ctx context.Context, config Config, store Store, report fun
 		config.open = line
 		transport.line.Store(line)
 	}
-	return Vote(ctx, config, transport, store, report)
+	return vote(ctx, cast, config, transport, store, report)
 }

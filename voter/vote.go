@@ -69,7 +69,11 @@ func (m *Memory) Save(wallet []byte) error {
 //
 // If report is not nil, it is called on the caller's goroutine.
 func Vote(ctx context.Context, config Config, transport Transport, store Store, report func(Progress)) ([]Result, error) {
-	called := time.Now()
+	return vote(ctx, time.Now(), config, transport, store, report)
+}
+
+// vote is Vote for a voter who pressed Cast at some time.
+func vote(ctx context.Context, cast time.Time, config Config, transport Transport, store Store, report func(Progress)) ([]Result, error) {
 	wallet, err := store.Load()
 	if err != nil {
 		return nil, fmt.Errorf("loading the wallet: %w", err)
@@ -78,7 +82,7 @@ func Vote(ctx context.Context, config Config, transport Transport, store Store, 
 	if err != nil {
 		return nil, err
 	}
-	session.started = time.Since(called) // a slow disk must not make the voter late
+	session.started = time.Since(cast) // a slow device must not make the voter late
 	d := &driver{
 		session: session, transport: transport, store: store, report: report,
 		started: time.Now(), timer: time.NewTimer(never),
