@@ -2,6 +2,7 @@ package voter
 
 import (
 	"math"
+	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -12,12 +13,16 @@ import (
 
 const never = time.Duration(math.MaxInt64)
 
+// early ends a dial just before the kernel would send it once more, which it does on the second.
+const early = 50 * time.Millisecond
+
 // A dialer keeps one working connection to one of an office's replicas. It searches in the
 // rounds that package timing describes, and so is back within [timing.WayBack]. While a dial
 // goes unanswered it starts the next one beside it. So a dead replica costs little time, and
 // a slow voter, whose first dial still ends first, is not moved on by mistake.
 type dialer struct {
 	replicas []federation.ReplicaID
+	office   timing.Office
 	out      *outbox
 	random   func() uint64
 
@@ -29,6 +34,7 @@ type dialer struct {
 	joined    bool          // a door has taken the voter's join in this visit
 	searching bool          // since the voter last heard from a leader
 	since     time.Duration // when that began
+	silent    uint32        // a bit for each door at which a dial of it has run out
 	round     round
 }
 
@@ -95,7 +101,7 @@ func (d *dialer) send(frame []byte) {
 func (d *dialer) after(replica int) int { return (replica + 1) % len(d.replicas) }
 
 // found ends the search.
-func (d *dialer) found() { d.searching, d.round = false, round{} }
+func (d *dialer) found() { d.searching, d.silent, d.round = false, 0, round{} }
 
 // searched returns how long the search has lasted.
 func (d *dialer) searched(now time.Duration) time.Duration {
@@ -111,6 +117,8 @@ func (d *dialer) drop(failed *call, now time.Duration) {
 	d.calls = slices.DeleteFunc(d.calls, func(other *call) bool { return other == failed })
 	if d.chosen == failed {
 		d.chosen = nil
+	} else if now >= failed.deadline && failed.deadline-failed.dialled >= timing.DialWait-early {
+		d.silent |= 1 << failed.replica
 	}
 	d.dialAt = now
 	// An old dial was no try of this round's, and a long pause must not follow without one.
@@ -136,6 +144,9 @@ func (d *dialer) due() time.Duration {
 	if d.joined {
 		pause = min(pause, timing.NearPause)
 	}
+	if d.office.Large && r.plain == 0 && bits.OnesCount32(d.silent) > d.office.MayBeDead() {
+		pause = max(pause, timing.Quiet)
+	}
 	pause = max(pause, r.least*3/2)
 	return max(d.dialAt, r.began+pause-time.Duration(r.luck%uint64(pause/3+1)))
 }
@@ -153,7 +164,7 @@ func (d *dialer) dial(now time.Duration, first func() []byte) {
 			d.round.passed = append(d.round.passed, replica)
 			continue
 		}
-		d.calls = append(d.calls, &call{link: d.out.dial(d.replicas[replica], first()), replica: replica, dialled: now, deadline: now + d.patience()})
+		d.calls = append(d.calls, &call{link: d.out.dial(d.replicas[replica], first()), replica: replica, dialled: now, deadline: now + d.patience() - early})
 		d.dialAt = now + timing.Gap(d.round.search)
 	}
 }
@@ -173,6 +184,8 @@ func (d *dialer) patience() time.Duration {
 	switch {
 	case len(d.calls) > 0:
 		return timing.DialWait
+	case d.round.search == 0 && d.office.Large:
+		return timing.LargeDialLimit
 	case d.round.search == 0:
 		return timing.DialLimit
 	case d.round.tried == 1 && (d.round.search < timing.DialLimit || d.round.luck%3 == 0):

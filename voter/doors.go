@@ -13,15 +13,13 @@ import (
 const followerLoad, leaderLoad = 0.2, 0.4
 
 // large reports whether an office's voters spread over its doors.
-func large(office *federation.Office) bool {
-	return office.Electorate >= protocol.LargeOffice || len(office.Doors) > 0
-}
+func large(office *federation.Office) bool { return protocol.Breadth(office).Large }
 
 // newDialer returns a dialer with one voter's order of the office's doors. The one that has
 // the voter's open line, if any, is among them.
 func newDialer(m *federation.Manifest, office int, draw func() uint64, open *openLine) dialer {
 	d, o := dialer{replicas: replicasOf(m, office), dialAt: never}, &m.Offices[office]
-	if !large(o) {
+	if d.office = protocol.Breadth(o); !d.office.Large {
 		return d
 	}
 	seed := draw()

@@ -20,9 +20,10 @@ type outage struct {
 
 // search plays one voter who begins at time 0. It returns when a door has its join, and
 // how many packets its dials took. A dial that is dropped is sent again each second.
-func (o outage) search(replicas int, rng *rand.Rand) (joined time.Duration, packets int) {
+func (o outage) search(office timing.Office, rng *rand.Rand) (joined time.Duration, packets int) {
 	const step, roundTrip = 10 * time.Millisecond, 200 * time.Millisecond
-	d := dialer{out: new(outbox), random: rng.Uint64, replicas: make([]federation.ReplicaID, replicas), next: rng.IntN(replicas)}
+	replicas := office.Replicas + office.Doors
+	d := dialer{office: office, out: new(outbox), random: rng.Uint64, replicas: make([]federation.ReplicaID, replicas), next: rng.IntN(replicas)}
 	for now := time.Duration(0); ; now += step {
 		for c := d.overdue(now); c != nil; c = d.overdue(now) {
 			d.drop(c, now)
@@ -48,10 +49,17 @@ func TestAVoterIsBackWithinTheTimeThatTheOfficeMakesUp(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 1))
 	for range 3000 {
 		replicas := 3 + 2*rng.IntN(2)
+		office := timing.Office{Replicas: replicas, Large: rng.IntN(2) == 0}
+		if office.Large {
+			office.Doors = rng.IntN(timing.DoorsTried + 1)
+		}
 		o := outage{ends: time.Duration(rng.Int64N(int64(100 * time.Millisecond << rng.IntN(11)))), silent: rng.IntN(2) == 0}
 		o.dead = rng.Perm(replicas)[:rng.IntN(replicas/2+1)]
-		if joined, _ := o.search(replicas, rng); joined > o.ends+timing.WayBack(o.ends, replicas) {
-			t.Fatalf("%+v, of %d replicas: joined %v after its end, and the office waits %v", o, replicas, joined-o.ends, timing.WayBack(o.ends, replicas))
+		for door := range rng.IntN(office.Doors + 1) {
+			o.dead = append(o.dead, replicas+door)
+		}
+		if joined, _ := o.search(office, rng); joined > o.ends+timing.WayBack(o.ends, office) {
+			t.Fatalf("%+v, of %+v: joined %v after its end, and the office waits %v", o, office, joined-o.ends, timing.WayBack(o.ends, office))
 		}
 	}
 }
@@ -59,8 +67,16 @@ func TestAVoterIsBackWithinTheTimeThatTheOfficeMakesUp(t *testing.T) {
 func TestAVoterWhoCannotGetInSendsFewPackets(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 1))
 	for length, most := range map[time.Duration]int{10 * time.Second: 24, 5 * time.Minute: 170} {
-		if _, packets := (outage{ends: length, silent: true}).search(3, rng); packets > most {
+		if _, packets := (outage{ends: length, silent: true}).search(timing.Office{Replicas: 3}, rng); packets > most {
 			t.Errorf("%d packets in %v, want at most %d", packets, length, most)
 		}
+	}
+}
+
+func TestAVoterWhomALargeOfficeDropsSoonFallsQuiet(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 1))
+	// The last is that of the dial which gets in.
+	if _, packets := (outage{ends: 12 * time.Second, silent: true}).search(timing.Office{Replicas: 3, Large: true}, rng); packets > 11+1 {
+		t.Errorf("%d packets in 12 s", packets)
 	}
 }

@@ -32,17 +32,34 @@ func Gap(search time.Duration) time.Duration { return min(max(search/6, Stagger)
 // Pause returns the longest time from the start of such a round to that of the next.
 func Pause(search time.Duration) time.Duration { return min(max(2*search, LeastPause), MostBackOff) }
 
-// WayBack returns how long after the end of some trouble every voter who is still trying
-// has joined, even if a minority of the office's replicas stays silent. The office makes up
-// that much time before it starts its final batch or closes.
-func WayBack(trouble time.Duration, replicas int) time.Duration {
-	pause := Pause(trouble)
-	return pause + time.Duration(replicas/2)*Gap(trouble+pause) + Reach
+// A large office that cannot take everyone drops dials, and each dial that stays open sends it a
+// packet every second. So when more of its doors have let a dial run out than can be dead, the
+// pause is at least Quiet. Only trouble of QuietAfter or more can cause that.
+const (
+	Quiet      = 16 * time.Second
+	QuietAfter = Stagger + DialWait - time.Second
+	// LargeDialLimit takes the place of DialLimit at such an office.
+	LargeDialLimit = 5 * time.Second
+	// DoorsTried is the most added doors that a round dials, before the replicas.
+	DoorsTried = 2
+)
+
+// An Office is what the length of a search depends on.
+type Office struct {
+	Replicas, Doors int // the latter are added ones
+	Large           bool
 }
 
-// DoorsTried is the most added doors that a round dials, before the replicas.
-const DoorsTried = 2
+// MayBeDead returns how many of the doors in a round may be silent at an office that is serving.
+func (o Office) MayBeDead() int { return o.Replicas/2 + min(o.Doors, DoorsTried) }
 
-// Breadth returns the replicas to give [WayBack] for an office that has added doors. All of those
-// that a voter tries may be silent, which takes as long as a minority of two more replicas for each.
-func Breadth(replicas, doors int) int { return replicas + 2*min(doors, DoorsTried) }
+// WayBack returns how long after the end of some trouble every voter who is still trying
+// has joined, even if a minority of the office's replicas stays silent, and all its added doors.
+// The office makes up that much time before it starts its final batch or closes.
+func WayBack(trouble time.Duration, office Office) time.Duration {
+	pause := Pause(trouble)
+	if office.Large && trouble >= QuietAfter {
+		pause = max(pause, Quiet)
+	}
+	return pause + time.Duration(office.MayBeDead())*Gap(trouble+pause) + Reach
+}

@@ -6,6 +6,7 @@ import (
 	"referendum/internal/node/host"
 	"referendum/internal/node/replica"
 	"referendum/internal/timing"
+	"referendum/protocol"
 	"referendum/wire"
 )
 
@@ -13,14 +14,14 @@ import (
 type Trouble struct{ Began, Ended time.Duration }
 
 // Over returns when everyone whom the trouble kept away from an office has joined.
-func (t Trouble) Over(replicas int) time.Duration {
-	return t.Ended + timing.WayBack(t.Ended-t.Began, replicas)
+func (t Trouble) Over(office timing.Office) time.Duration {
+	return t.Ended + timing.WayBack(t.Ended-t.Began, office)
 }
 
 // Add takes in a later span. If some voters were not back yet when that began, their
 // search has gone on, and the two count as one.
-func (t *Trouble) Add(later Trouble, replicas int) {
-	if later.Began < t.Over(replicas) {
+func (t *Trouble) Add(later Trouble, office timing.Office) {
+	if later.Began < t.Over(office) {
 		later = Trouble{min(t.Began, later.Began), max(t.Ended, later.Ended)}
 	}
 	*t = later
@@ -68,10 +69,8 @@ func (d *Door) gainLeader() {
 	d.report()
 }
 
-func (d *Door) breadth() int { return timing.Breadth(len(d.office().Replicas), len(d.office().Doors)) }
-
 func (d *Door) troubled(began, ended time.Duration) {
-	d.trouble.Add(Trouble{began, ended}, d.breadth())
+	d.trouble.Add(Trouble{began, ended}, protocol.Breadth(d.office()))
 }
 
 // Look notes any trouble since the last look, and keeps the leader told of it. It is called
@@ -90,7 +89,7 @@ func (d *Door) Look() {
 	}
 	d.looked = now
 	// A note may be lost, so it is repeated for as long as it matters.
-	if now-d.reported >= timing.Tick && now < d.trouble.Over(d.breadth()) {
+	if now-d.reported >= timing.Tick && now < d.trouble.Over(protocol.Breadth(d.office())) {
 		d.report()
 	}
 }

@@ -56,7 +56,7 @@ func TestAnOfficeIsCalmAWayBackAfterAMajorityOfItsDoors(t *testing.T) {
 		return &door.Trouble{Began: began * time.Second, Ended: ended * time.Second}
 	}
 	after := func(ended, length time.Duration) time.Duration {
-		return ended*time.Second + timing.WayBack(length*time.Second, 3)
+		return ended*time.Second + timing.WayBack(length*time.Second, timing.Office{Replicas: 3})
 	}
 	for name, c := range map[string]struct {
 		doors []*door.Trouble
@@ -69,7 +69,7 @@ func TestAnOfficeIsCalmAWayBackAfterAMajorityOfItsDoors(t *testing.T) {
 	} {
 		var troubles troubles
 		copy(troubles.doors[:], c.doors)
-		if troubles.reckon(3, 3); troubles.calmAt != c.want {
+		if troubles.reckon(timing.Office{Replicas: 3}); troubles.calmAt != c.want {
 			t.Errorf("%s: calm at %v, want %v", name, troubles.calmAt, c.want)
 		}
 	}

@@ -27,7 +27,7 @@ type troubles struct {
 	broken   [federation.MaxServers]time.Duration // until when each link counts as just broken
 }
 
-func (l *Line) breadth() int { return timing.Breadth(len(l.office.Replicas), len(l.office.Doors)) }
+func (l *Line) breadth() timing.Office { return protocol.Breadth(l.office) }
 
 // calm reports whether everyone who is trying to join has done so.
 func (l *Line) calm() bool { return l.Host.Now() >= l.troubles.calmAt }
@@ -35,7 +35,7 @@ func (l *Line) calm() bool { return l.Host.Now() >= l.troubles.calmAt }
 // disturb notes that since some time voters may have been unable to join, by this leader's fault.
 func (l *Line) disturb(since time.Duration) {
 	l.troubles.own.Add(door.Trouble{Began: since, Ended: l.Host.Now()}, l.breadth())
-	l.troubles.reckon(len(l.office.Replicas), l.breadth())
+	l.troubles.reckon(l.breadth())
 	l.expect(timing.Regather)
 }
 
@@ -48,7 +48,7 @@ func (l *Line) expect(d time.Duration) {
 func (l *Line) hearTrouble(from int, body []byte) {
 	if trouble, err := door.ParseTrouble(body, l.Host.Now()); err == nil {
 		l.troubles.doors[from], l.stale = &trouble, true
-		l.troubles.reckon(len(l.office.Replicas), l.breadth())
+		l.troubles.reckon(l.breadth())
 	}
 }
 
@@ -77,7 +77,8 @@ func (l *Line) hearNewcomer(v *voter, waited time.Duration) {
 
 // reckon works out when the office is calm. Its doors' trouble ended when a majority was serving
 // again. It began when the last of them failed, since one door is enough to end a search.
-func (t *troubles) reckon(replicas, breadth int) {
+func (t *troubles) reckon(breadth timing.Office) {
+	replicas := breadth.Replicas
 	var ends []time.Duration
 	for _, d := range t.doors[:replicas] {
 		if d != nil {
