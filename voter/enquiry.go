@@ -102,7 +102,8 @@ func (q enquirer) askOffice(ctx context.Context) account {
 }
 
 // askReplicas starts with the replica that a join would go to. It asks one more after each
-// answer that does not settle the matter, and all the rest once one is overdue.
+// answer that does not settle the matter, and all the rest once one is overdue. A large
+// office that is silent is more likely dropping dials, so it is asked once more, and briefly.
 func (q enquirer) askReplicas(ctx context.Context) account {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -135,8 +136,17 @@ func (q enquirer) askReplicas(ctx context.Context) account {
 		select {
 		case a = <-accounts:
 		case <-time.After(enquiryAlone):
-			askNext(len(unasked))
-			a = <-accounts
+			if len(heard) > 0 || !large(q.office()) {
+				askNext(len(unasked))
+				a = <-accounts
+				break
+			}
+			askNext(1)
+			select {
+			case a = <-accounts:
+			case <-time.After(timing.DialWait - early - enquiryAlone):
+				return account{err: fmt.Errorf("%w: %w", api.ErrUnreachable, errSilent)}
+			}
 		}
 		if a.err != nil {
 			failure = a

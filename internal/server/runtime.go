@@ -26,14 +26,15 @@ const (
 type processors struct {
 	taken, most int
 	since, cpu  time.Duration // the window's start, and the CPU time used before it
+	heap        *heapRoom
 }
 
 // newProcessors leaves the scheduler alone if the operator has set GOMAXPROCS.
 func newProcessors() processors {
 	if os.Getenv("GOMAXPROCS") != "" {
-		return processors{}
+		return processors{heap: newHeapRoom()}
 	}
-	return processors{taken: 1, most: runtime.GOMAXPROCS(1)}
+	return processors{taken: 1, most: runtime.GOMAXPROCS(1), heap: newHeapRoom()}
 }
 
 // start opens a window, so that the work of starting up is not counted.
@@ -41,6 +42,9 @@ func (p *processors) start(now time.Duration) { p.since, p.cpu = now, self.CPU()
 
 // fit is called in every turn, since a timer would wake an idle replica.
 func (p *processors) fit(now time.Duration) {
+	if p.heap != nil {
+		p.heap.fit(now)
+	}
 	if p.taken == p.most || now-p.since < loadWindow {
 		return
 	}

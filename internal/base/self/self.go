@@ -22,6 +22,13 @@ func Runnable() int {
 	return int(sample[0].Value.Uint64())
 }
 
+// Heap returns the bytes that have been allocated so far, and those that the last collection had to keep.
+func Heap() (allocated, live uint64) {
+	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
+	metrics.Read(samples)
+	return samples[0].Value.Uint64(), samples[1].Value.Uint64() + samples[2].Value.Uint64()
+}
+
 // usualFiles is how many descriptors a busy process of voters holds.
 const usualFiles = 16 << 10
 
