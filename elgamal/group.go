@@ -18,7 +18,7 @@ var ErrFalse = errors.New("false")
 
 type (
 	point  = curve.RistrettoPoint
-	number = edwards25519.Scalar // modulo the group's order; it multiplies in a third of the time that voi's takes
+	number = edwards25519.Scalar // modulo the group's order; it is several times as quick as voi's
 )
 
 // size is the length of an encoded point or number.

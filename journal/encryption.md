@@ -66,9 +66,26 @@ multiscalar product 5.8 to 2.0, and X25519 43 to 5.4.
 
 - **One kernel does all three.** Straus's method with a point in each lane needs no gather, and its table lookup is constant-time by construction. So the prover uses it too: a fixed point
   keeps 2³²ⁱ times itself in lane i, and the lanes share out one scalar.
-- **Our wrong guess was the scalars.** We had taken them for noise. Once the points were quick, curve25519-voi's scalars were 28% of a check, at 200 ns a product.
-- **Pippenger's method was worked out and not built.** With a window in each lane it needs 36 additions a ballot where Straus needs 60, but must transpose each bucket in and out. That is
-  at most 3 µs a ballot in a batch of 100, and nothing in a batch of 30.
+- **Our wrong guess was the scalars.** We had taken them for noise. Once the points were quick, curve25519-voi's scalars were 29% of a check.
+- **Pippenger's method we first declined on paper,** as worth 3 µs at most, and then built because the audit was only just at its target. Each lane takes one byte of the same scalar
+  and has buckets of its own, which are transposed in and out; we did not try gather and scatter instructions. It needs 36 additions a ballot in a batch of 100, where Straus needs 60.
+  The two are level at about 250 points, and it is 1.6 times as quick at 800 and 1.8 at 4,096. The audit went from 20,900–22,100 to 26,500–27,400 ballots a CPU-second.
+  A replica's batch of 100 gained less than the additions promised: nothing, 7% and 12% in three pairs of runs.
 - **No lattice trick shortens the scalars.** A random factor a and the product a·e can both be made 189 bits long, but their lengths add up as before.
+
+The same routines serve the rest of a run. For a batch of 100 with one question and four places missing:
+
+| | library | eight lanes | what is in lanes |
+| --- | --- | --- | --- |
+| the relay's reply | 11 ms | 4.1 | deposits' ciphers, pad keys, agreements with the missing, commitments |
+| the leader's check of that reply | 1.5 ms | 0.6 | commitments |
+| a follower's check of the transcript | 2.1 ms | 1.05 | commitments; its signatures were in lanes in both |
+| a blame | 27 to 32 ms | 10 | pad keys, and every agreement as a multiple of the base point |
+| a simulated voter's stake | 350 to 420 µs | 160 | the commitment |
+| a native voter's answer | 1.3 ms | 0.46 | its pads' agreements |
+
+A multiple of the base point is the cheapest case: all lanes share one table, whose eight entries lie across the lanes, so one permutation looks them up. Drawing each pad of a blame once, for
+both its ends, gave 3% less to 21% more speed in three pairs. We dropped the simulated voters' cache of agreements, since the lanes make both ends for less than the library made one.
+A processor without IFMA now makes each of those twice.
 
 A phone has no such lanes. In WebAssembly under Node, a ballot takes 5.7 ms and checking a key 2.5 ms.
