@@ -20,7 +20,7 @@ func (t Tally) unaccounted(electorate uint64) uint64 {
 // which could not count its line gives up on all who have not voted. The tally is checked.
 func (s *Seal) checkClose(municipal, says bool) error {
 	switch rest := s.unaccounted(s.Electorate); {
-	case !s.Closed.IsZero() && !(municipal && says):
+	case !s.Closed.IsZero() && (!municipal || !says):
 		return inconsistent("a time of closing, where there is no line to close")
 	case municipal && s.Uncounted != 0 && s.Uncounted != rest:
 		return inconsistent("%d voters are uncounted, where %d have not voted", s.Uncounted, rest)
