@@ -54,9 +54,6 @@ type Verdict struct {
 	Office int
 	Run    RunID
 	Cheats []Cheat // by ascending place. If there is none, the run was not jammed by a voter
-	// Shown are the tags that the evidence ties to their voters, from version 3 on. The
-	// relay still has their envelopes, and must not get one counted through a friend.
-	Shown []Tag
 }
 
 // Blame judges the evidence that [Run.Jammed] returned. It is a pure function, which
@@ -78,7 +75,7 @@ func Blame(m *federation.Manifest, encoded []byte) (Verdict, error) {
 		return Verdict{}, err
 	}
 	vectors := e.strip()
-	verdict := Verdict{Office: e.office, Run: e.run, Shown: e.tags(vectors), Cheats: e.name(vectors, WrongVector, (*part).wellFormed)}
+	verdict := Verdict{Office: e.office, Run: e.run, Cheats: e.name(vectors, WrongVector, (*part).wellFormed)}
 	// To open every commitment costs three times all the rest, and a batch waits for the
 	// verdict. A cheat who is passed over here has gained only what silence would have.
 	if verdict.Cheats == nil {
@@ -131,14 +128,3 @@ func (p *part) wellFormed(lane int, s slip) bool {
 }
 
 func (p *part) opens(lane int, s slip) bool { return !p.lanes.Has(lane) || s.opens(p.in(lane)) }
-
-func (e *evidence) tags(vectors []*vector) (tags []Tag) {
-	for i, lane := range slices.Collect(e.Lanes.All()) {
-		for place := range e.members.All() {
-			if e.parts[place].lanes.Has(lane) {
-				tags = append(tags, Tag(vectors[place].slip(i).powers()[0].element().append(nil)))
-			}
-		}
-	}
-	return tags
-}

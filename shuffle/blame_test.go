@@ -67,9 +67,9 @@ func TestBlameNamesEachKindOfCheat(t *testing.T) {
 			b := newBatch(size)
 			c.setUp(b)
 			evidence := jam(t, b, append(c.absent, 2, 15)...)
-			verdict := checkVerdict(t, b, evidence, map[int]shuffle.Offence{cheat: max(c.offence, shuffle.WrongVector)})
-			if !slices.Contains(verdict.Shown, tagOf(b, 0)) || slices.Contains(verdict.Shown, tagOf(b, 2)) || bytes.Contains(evidence, stakeOf(b, 0).Envelope()) {
-				t.Fatal("the evidence should show the members' tags, no other, and no envelope")
+			checkVerdict(t, b, evidence, map[int]shuffle.Offence{cheat: max(c.offence, shuffle.WrongVector)})
+			if bytes.Contains(evidence, stakeOf(b, 0).Envelope()) {
+				t.Fatal("the evidence shows an envelope")
 			}
 		})
 	}

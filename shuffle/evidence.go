@@ -8,8 +8,8 @@ import (
 )
 
 // The evidence of a jammed run is all that its members said but their deposits, with
-// their pad secrets and their envelopes' hashes. It shows who drew which tag, and
-// those tags never become tokens. It shows no ballot.
+// their pad secrets and their envelopes' hashes. It shows who drew which tag, which
+// no honest voter uses again. It shows no ballot.
 type evidence struct {
 	table
 	pads keyring // with every member's key opened

@@ -38,7 +38,6 @@ type Box struct {
 	closed   federation.Lanes
 	spent    []federation.Lanes            // by place on the roll
 	spentIn  [federation.MaxLanes][]uint32 // the same: the run's position in issues, from 1
-	shown    map[shuffle.Tag]bool          // by the evidence of a jam, and so never to be saved
 	cheats   map[int]bool                  // by place on the roll
 	ends     [federation.MaxLanes]End
 	runs     map[shuffle.RunID]*Run
@@ -79,7 +78,7 @@ type Run struct {
 func New(m *federation.Manifest, office int, roll *federation.Roll, secret [32]byte) *Box {
 	b := &Box{
 		manifest: m, office: office, roll: roll, gateway: sig.NewExchange(secret),
-		spent: make([]federation.Lanes, roll.Len()), shown: map[shuffle.Tag]bool{}, cheats: map[int]bool{},
+		spent: make([]federation.Lanes, roll.Len()), cheats: map[int]bool{},
 		amendments: record.NewAmendments(m, office, roll), orders: map[merkle.Hash]bool{},
 		runs: map[shuffle.RunID]*Run{}, trusted: map[shuffle.RunID]*finding{},
 	}

@@ -2,7 +2,6 @@ package ballotbox
 
 import (
 	"bytes"
-	"maps"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -70,7 +69,7 @@ func newLog(t *testing.T) *log {
 			}
 			restarted.Apply(replica.Entry{Index: e.Index, Term: e.Term}, effect)
 		}
-		if !slices.Equal(restarted.spent, l.spent) || !reflect.DeepEqual(restarted.runs, l.runs) || !reflect.DeepEqual(restarted.spentIn, l.spentIn) || !maps.Equal(restarted.shown, l.shown) {
+		if !slices.Equal(restarted.spent, l.spent) || !reflect.DeepEqual(restarted.runs, l.runs) || !reflect.DeepEqual(restarted.spentIn, l.spentIn) {
 			t.Fatal("a restart gives another state")
 		}
 	})
@@ -331,17 +330,14 @@ func jammed() *run {
 	return &run{b, end, b.Invite().Run}
 }
 
-// The relay of a jammed run has its envelopes, and the evidence ties their tags to voters.
-func TestABallotOfAJammedRunIsNeverSaved(t *testing.T) {
-	dead, b := jammed(), newBatch(20, 20)
+// A leader can write evidence that shows any tag, so evidence must bar none.
+func TestEvidenceKeepsNoBallotOut(t *testing.T) {
+	l, dead, b := newLog(t), jammed(), newBatch(20, 20)
 	restake(b.Seats[0], copying(dead.Seats[0]))
 	r := mixed(b)
-	for want, end := range map[int][]byte{38: VerdictEntry(dead.id, dead.Evidence), 40: VoidEntry(dead.id)} {
-		l := newLog(t)
-		l.add(end)
-		if l.add(r.issue()); len(l.Run(r.id).Bundle.Leaves) != want {
-			t.Errorf("%d ballots are saved, want %d", len(l.Run(r.id).Bundle.Leaves), want)
-		}
+	l.add(VerdictEntry(dead.id, dead.Evidence))
+	if l.add(r.issue()); len(l.Run(r.id).Bundle.Leaves) != 40 {
+		t.Errorf("%d ballots are saved, want 40", len(l.Run(r.id).Bundle.Leaves))
 	}
 }
 

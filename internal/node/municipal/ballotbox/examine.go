@@ -13,7 +13,7 @@ import (
 // field is nil unless the entry is of its kind and its proof holds.
 type finding struct {
 	issue   *issue
-	verdict *Verdict
+	verdict *record.Outcome
 	closing *Close
 	order   *record.Order
 }

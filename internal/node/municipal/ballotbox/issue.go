@@ -127,8 +127,7 @@ func (b *Box) judgeIssue(term uint64, run shuffle.RunID, x *issue) []byte {
 	for i, referendum := range x.referenda {
 		lane, _ := b.lane(referendum)
 		intakes[i] = b.lanes[lane].Admit(func(token sig.PublicKey) bool {
-			tag := shuffle.TagIn(b.manifest, b.office, referendum, token)
-			return x.result.Polynomials[i].IsRoot(tag) && !b.shown[tag]
+			return x.result.Polynomials[i].IsRoot(shuffle.TagIn(b.manifest, b.office, referendum, token))
 		}, x.ballots[i])
 		ballots, size = append(ballots, intakes[i].Ballots(run, referendum)...), size+1024+len(x.envelopes[i])*(len(x.envelopes[i][0])+8)
 	}

@@ -98,7 +98,7 @@ func (b *Box) judgeRunV1(e replica.Entry) []byte {
 		outcome.Kind = record.Blame
 	case record.Verdict:
 		if verdict := b.checkVerdict(c.run, c.proof); verdict != nil {
-			outcome = &verdict.outcome
+			outcome = verdict
 		}
 	case record.Issued:
 		if result, ok := b.checkIssueV1(&c); ok {

@@ -3,7 +3,6 @@ package ballotbox
 import (
 	"crypto/sha256"
 
-	"referendum/federation"
 	"referendum/record"
 	"referendum/shuffle"
 	"referendum/wire"
@@ -12,21 +11,17 @@ import (
 // void ends a run. Nothing of it is published.
 func (b *Box) void(run shuffle.RunID) { b.runs[run] = &Run{Stage: Void} }
 
-// A Verdict is what the evidence of a jammed run comes to.
-type Verdict struct {
-	outcome record.Outcome
-	shown   []shuffle.Tag
-}
-
-// VerdictOf returns the verdict that shuffle.Blame found in some evidence. It may run outside any turn.
-func VerdictOf(v shuffle.Verdict, evidence []byte) *Verdict {
-	return &Verdict{record.Outcome{Run: v.Run, Kind: record.Verdict, Evidence: sha256.Sum256(evidence), Cheats: v.Cheats}, v.Shown}
+// VerdictOf returns what shuffle.Blame found in some evidence, as it is published. It may run outside any turn.
+//
+// It bars no tag. A leader has a run's tags before its followers do, and evidence can show any.
+func VerdictOf(v shuffle.Verdict, evidence []byte) *record.Outcome {
+	return &record.Outcome{Run: v.Run, Kind: record.Verdict, Evidence: sha256.Sum256(evidence), Cheats: v.Cheats}
 }
 
 // TrustVerdict spares the leader from judging evidence a second time, as [Box.Trust] does for a transcript.
-func (b *Box) TrustVerdict(v *Verdict) { b.trusted[v.outcome.Run] = &finding{verdict: v} }
+func (b *Box) TrustVerdict(v *record.Outcome) { b.trusted[v.Run] = &finding{verdict: v} }
 
-func (b *Box) checkVerdict(run shuffle.RunID, evidence []byte) *Verdict {
+func (b *Box) checkVerdict(run shuffle.RunID, evidence []byte) *record.Outcome {
 	v, err := shuffle.Blame(b.manifest, evidence)
 	if err != nil || v.Office != b.office || v.Run != run {
 		return nil
@@ -42,21 +37,10 @@ func (b *Box) judgeVoid(run shuffle.RunID, f *finding) []byte {
 	case f.verdict == nil:
 		return head(kindVoid, run, 0)
 	}
-	effect := head(kindVerdict, run, 0)
-	if b.manifest.TakesVoters() {
-		effect = wire.AppendList(effect, f.verdict.shown, func(b []byte, tag shuffle.Tag) []byte { return append(b, tag[:]...) })
-	}
-	return append(effect, f.verdict.outcome.Encode()...)
+	return append(head(kindVerdict, run, 0), f.verdict.Encode()...)
 }
 
 func (b *Box) applyVerdict(index uint64, r *wire.Reader) {
-	if b.manifest.TakesVoters() {
-		for range r.Count(federation.MaxLanes * federation.MaxBatch) {
-			var tag shuffle.Tag
-			r.Fill(tag[:])
-			b.shown[tag] = true
-		}
-	}
 	outcome, err := record.ParseOutcome(r.Rest())
 	if err != nil {
 		r.Fail("%v", err)

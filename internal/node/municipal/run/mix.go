@@ -8,6 +8,7 @@ import (
 	"referendum/internal/node/municipal/ballotbox"
 	"referendum/internal/timing"
 	"referendum/protocol"
+	"referendum/record"
 	"referendum/shuffle"
 	"referendum/wire"
 )
@@ -104,7 +105,7 @@ var errNobodyJammed = errors.New("it called a run jammed that nobody had jammed"
 func (r *run) jammed(reply []byte) {
 	var evidence []byte
 	var verdict shuffle.Verdict
-	var judged *ballotbox.Verdict
+	var judged *record.Outcome
 	var entry []byte
 	var err error
 	r.work(func() {
