@@ -3,6 +3,8 @@
 package cheat
 
 import (
+	"slices"
+
 	"referendum/federation"
 	"referendum/protocol"
 	"referendum/shuffle"
@@ -25,6 +27,7 @@ type Cheat struct {
 // New returns a cheat who commits one offence in every run:
 //
 //   - WrongVector sends junk for its vector, which jams the run.
+//   - WrongCommitment changes one of its random entries, which jams it too.
 //   - SpoiltDeposit sends junk for its deposit.
 func New(m *federation.Manifest, office int, credential sig.PrivateKey, offence shuffle.Offence) *Cheat {
 	return &Cheat{manifest: m, office: office, credential: credential, offence: offence}
@@ -42,9 +45,13 @@ func (c *Cheat) Outgoing(frame []byte) []byte {
 	if err != nil {
 		return frame
 	}
-	if c.offence == SpoiltDeposit {
+	switch c.offence {
+	case SpoiltDeposit:
 		answer.Deposit = make([]byte, len(answer.Deposit))
-	} else {
+	case shuffle.WrongCommitment:
+		answer.Vector = slices.Clone(answer.Vector)
+		answer.Vector[8] ^= 1
+	default:
 		answer.Vector = make([]byte, len(answer.Vector))
 	}
 	sent.Body = answer.Sign(c.manifest, c.office, &c.credential)

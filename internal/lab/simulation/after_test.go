@@ -39,6 +39,10 @@ func TestVoterCannotStartShortBatchesByNamingAnEarlierTerm(t *testing.T) {
 	batches := func(term uint64) int {
 		s, runs := newTown(t, 1, 1500, 30*time.Second), map[shuffle.RunID]bool{}
 		addHonest(s, 600, 6*time.Second, 12*time.Second)
+		s.After(time.Second, func() { // so that there is an earlier term
+			s.Offices[leaf][0].Kill()
+			s.Offices[leaf][0].Start()
+		})
 		p := newPest(s, 0)
 		p.term = term
 		for at := 6 * time.Second; at < 12*time.Second; at += 100 * time.Millisecond {

@@ -15,7 +15,7 @@ import (
 func TestQueueDrainsWithJammersAndDropouts(t *testing.T) {
 	t.Parallel()
 	const crowd, rush, closes = 600, 20 * time.Second, 70 * time.Second
-	offences := []shuffle.Offence{shuffle.WrongVector, shuffle.WrongVector, cheat.SpoiltDeposit}
+	offences := []shuffle.Offence{shuffle.WrongVector, shuffle.WrongCommitment, cheat.SpoiltDeposit}
 	s := newTown(t, 1, 2*crowd, closes)
 	voters := addHonest(s, crowd, 0, rush)
 	for _, v := range voters {

@@ -145,7 +145,7 @@ func TestRepeatedKeysStopNobody(t *testing.T) {
 
 func TestOneCheatCannotStrandTheFinalBatch(t *testing.T) {
 	t.Parallel()
-	for _, offence := range []shuffle.Offence{shuffle.WrongVector, cheat.SpoiltDeposit} {
+	for _, offence := range []shuffle.Offence{shuffle.WrongVector, shuffle.WrongCommitment, cheat.SpoiltDeposit} {
 		t.Run(offence.String(), func(t *testing.T) {
 			for seed := range uint64(3) {
 				s := newTown(t, seed, 200, 15*time.Second)

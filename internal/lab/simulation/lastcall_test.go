@@ -80,6 +80,7 @@ func TestCheatsCannotRunOutTheClock(t *testing.T) {
 		roundTrip, dawdles time.Duration
 	}{
 		"four false vectors in turn":      {shuffle.WrongVector, 4, 100 * ms, 0},
+		"three false commitments in turn": {shuffle.WrongCommitment, 3, 100 * ms, 0},
 		"two spoilt deposits in turn":     {cheat.SpoiltDeposit, 2, 100 * ms, 0},
 		"three spoilt deposits in turn":   {cheat.SpoiltDeposit, 3, 100 * ms, 0},
 		"a dawdler":                       {shuffle.WrongVector, 1, 100 * ms, 900 * ms},

@@ -1,5 +1,3 @@
-//go:build tworounds
-
 package simulation_test
 
 import (
@@ -39,8 +37,8 @@ func (l *liar) callSpoilt(voters []*simulation.Voter, lies *int) {
 	l.on(protocol.TopicMix, func(from federation.ReplicaID, d *protocol.Dispatch) bool {
 		var places []int
 		for _, v := range voters { // the request names its members; the wallet is only easier to read
-			if w, err := voter.ParseWallet(v.Wallet); err == nil && w.Seat != nil && w.Seat.Run == d.Run {
-				places = append(places, w.Seat.Place)
+			if w, err := voter.ParseWallet(v.Wallet); err == nil && len(w.Tokens) > 0 && w.Tokens[0].Run == d.Run {
+				places = append(places, w.Tokens[0].Place)
 			}
 		}
 		if places == nil || named[d.Run] {
@@ -51,20 +49,6 @@ func (l *liar) callSpoilt(voters []*simulation.Voter, lies *int) {
 		size := must.Get(shuffle.InvitationHeader(wire.NewReader(d.Body).Bytes(len(d.Body)))).Size
 		l.host.Send(from, host.KindToOffice, protocol.Dispatch{Topic: protocol.TopicSpoilt, Run: d.Run, Body: placesOf(size, places...).Append(nil)}.Encode())
 		return false
-	})
-}
-
-// onSpare has a relay sign the spare that forge makes of the true one's parts.
-func (l *liar) onSpare(lies *int, forge func(lanes [][]shuffle.Envelope) *federation.Signer) {
-	l.s.FalseSpares = true
-	l.on(protocol.TopicMixed, func(_ federation.ReplicaID, d *protocol.Dispatch) bool {
-		seeds, spare := spareIn(d.Body)
-		key, _ := spare.Unwrap(leaf, spare.By.Relay, new(new(l.signer.Key()).Exchange()))
-		lanes := must.Get(spare.Open(l.s.Manifest, leaf, key))
-		checksums := sig.Digest(spare.Cover.Append(nil)[len(spare.Mixed.Append(nil))+2*len(lanes):])
-		d.Body = shuffle.NewSpare(forge(lanes), leaf, spare.Mixed, checksums, lanes, l.host.Rand()).Append(seeds)
-		*lies++
-		return true
 	})
 }
 
@@ -86,11 +70,14 @@ func spoilLastByte(d *protocol.Dispatch) bool {
 }
 
 var relayLies = map[string]func(l *liar, lies *int){
-	"it cries jam":         answerWith(protocol.TopicMix, spoilLastByte), // of the sum
-	"it never mixes":       answerWith(protocol.TopicMixed, withhold),
-	"it damages the spare": answerWith(protocol.TopicMixed, spoilLastByte),
-	"it withholds the key": answerWith(protocol.TopicKey, withhold),
-	"it gives a false key": answerWith(protocol.TopicKey, spoilLastByte),
+	"it cries jam":           answerWith(protocol.TopicMix, spoilLastByte), // of the sum
+	"it never mixes":         answerWith(protocol.TopicMixed, withhold),
+	"it signs a false key":   answerWith(protocol.TopicKey, spoilLastByte),
+	"it damages an envelope": answerWith(protocol.TopicMixed, spoilLastByte),
+	"it damages the sum": answerWith(protocol.TopicMixed, func(d *protocol.Dispatch) bool {
+		d.Body[8] ^= 1
+		return true
+	}),
 	"it has lost the run": answerWith(protocol.TopicMixed, func(d *protocol.Dispatch) bool {
 		d.Topic, d.Body = protocol.TopicLost, nil
 		return true
@@ -99,18 +86,11 @@ var relayLies = map[string]func(l *liar, lies *int){
 	"it bars all it can":     func(l *liar, lies *int) { l.callSpoilt(l.s.Voters[:10], lies) },
 	"it bars half the batch": func(l *liar, lies *int) { l.callSpoilt(l.s.Voters[:20], lies) },
 	"it swaps an envelope": func(l *liar, lies *int) {
-		l.onSpare(lies, func(lanes [][]shuffle.Envelope) *federation.Signer {
-			lanes[0][0] = lanes[0][1]
-			return l.signer
-		})
-	},
-	"it leaves the others no key": func(l *liar, lies *int) {
-		answerWith(protocol.TopicKey, withhold)(l, lies)
-		m := must.Get(federation.ParseManifest(l.s.Federation.Frozen))
-		for _, id := range m.Offices[leaf].Relays[1:] {
-			m.Offices[id.Office].Replicas[id.Replica].Key = l.s.Manifest.Replica(l.id).Key
-		}
-		l.onSpare(lies, func([][]shuffle.Envelope) *federation.Signer { return federation.NewSigner(m, l.id, l.signer.Key()) })
+		size := shuffle.EnvelopeSize(l.s.Manifest, 0)
+		answerWith(protocol.TopicMixed, func(d *protocol.Dispatch) bool {
+			copy(d.Body[len(d.Body)-size:], d.Body[len(d.Body)-2*size:])
+			return true
+		})(l, lies)
 	},
 }
 
@@ -138,39 +118,12 @@ func TestVotersWhomARelayBarsAreRerunAtAnother(t *testing.T) {
 	expectAllServed(t, s, &lies)
 }
 
-// The batch loses its relay after the vectors, so its voters need a countersigned void.
-func TestARelayThatRefusesEveryPledgeCostsNobodyTheirVote(t *testing.T) {
-	t.Parallel()
-	for name, refuse := range map[string]func(s *simulation.Simulation, answer *protocol.Dispatch) bool{
-		"in silence": func(*simulation.Simulation, *protocol.Dispatch) bool { return false },
-		"with a hold that one replica has signed": func(s *simulation.Simulation, answer *protocol.Dispatch) bool {
-			answer.Body = s.Federation.Signer(leaf, 2).Statement(protocol.PurposeHold, answer.Run[:]).Append(nil)
-			return true
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			s, lies := newTown(t, 1, 200, townCloses), 0
-			l, relay := newLiar(s, s.Manifest.Offices[leaf].Relays[2]), firstRelay(s)
-			addFinalBatch(s)
-			l.on(protocol.TopicVoid, func(federation.ReplicaID, *protocol.Dispatch) bool { return false })
-			l.on(protocol.TopicPledged, func(_ federation.ReplicaID, d *protocol.Dispatch) bool {
-				lies++
-				return refuse(s, d)
-			})
-			awaitDispatch(t, s, protocol.TopicMix)
-			relay().Kill()
-			expectAllServed(t, s, &lies)
-		})
-	}
-}
-
 // The door cannot see choices. It is told whom to refuse, as if it knew who would vote no.
 func TestOneDoorThatAnswersClosedEndsNoBallot(t *testing.T) {
 	t.Parallel()
 	for _, code := range []protocol.Code{protocol.Closed, protocol.Served, protocol.NotOnRoll} {
 		for _, replica := range []int{0, 2} {
-			for name, at := range map[string]protocol.Kind{"join": protocol.KindJoin, "commit": protocol.KindCommit, "vector": protocol.KindVector} {
+			for name, at := range map[string]protocol.Kind{"join": protocol.KindJoin, "answer": protocol.KindAnswer} {
 				t.Run(fmt.Sprintf("code %d from replica %d at the %s", code, replica, name), func(t *testing.T) {
 					t.Parallel()
 					s, lies := newTown(t, 1, 400, townCloses), 0
@@ -201,4 +154,50 @@ func (l *liar) refuse(voters []*simulation.Voter, at protocol.Kind, code protoco
 		l.hangUp(conn, protocol.Refusal{Code: code, Subject: joined[conn]}.Frame(l.signer))
 		return nil
 	})
+}
+
+func placesOf(size int, places ...int) shuffle.Places {
+	bits := make([]byte, (size+7)/8)
+	for _, place := range places {
+		bits[place/8] |= 1 << (place % 8)
+	}
+	return shuffle.ReadPlaces(wire.NewReader(append(wire.AppendU16(nil, size), bits...)))
+}
+
+// The door has the receipts, and tells the members that their run gave nothing. They must find out otherwise.
+func TestAFalseWordOfAVoidCostsNoReceipt(t *testing.T) {
+	t.Parallel()
+	for name, words := range map[string]func(*liar) [][]byte{
+		"no word":  func(*liar) [][]byte { return nil },
+		"void":     func(*liar) [][]byte { return [][]byte{protocol.Frame(protocol.KindVoid, nil)} },
+		"too late": func(*liar) [][]byte { return [][]byte{protocol.Frame(protocol.KindAgain, []byte(protocol.TooLate))} },
+		"void and closed": func(l *liar) [][]byte {
+			return [][]byte{protocol.Frame(protocol.KindVoid, nil), protocol.Refusal{Code: protocol.Closed}.Frame(l.signer)}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s, lies := newTown(t, 1, 200, townCloses), 0
+			l := lyingDoor(s)
+			s.WrapSession = func(_ *simulation.Voter, session simulation.Session) simulation.Session {
+				return edited{sideDoor(session, l.id.Replica), func(e *voter.Effect) {
+					if e.Action == voter.Report && e.Progress.Stage == voter.Voided {
+						e.Action = 0 // the simulator holds an office to what it says
+					}
+				}}
+			}
+			addFinalBatch(s)
+			l.replies = append(l.replies, func(conn host.Conn, frame []byte) []byte {
+				if kind, _ := protocol.Split(frame); kind != protocol.KindReceipts {
+					return frame
+				}
+				lies++
+				for _, word := range words(l) {
+					l.host.Reply(conn, word)
+				}
+				return nil
+			})
+			expectAllServed(t, s, &lies)
+		})
+	}
 }

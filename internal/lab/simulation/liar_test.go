@@ -2,9 +2,6 @@ package simulation_test
 
 import (
 	"bytes"
-	"slices"
-	"testing"
-	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -12,14 +9,10 @@ import (
 	"referendum/federation"
 	"referendum/internal/base/must"
 	"referendum/internal/lab/simulation"
-	"referendum/internal/lab/simulation/world"
 	"referendum/internal/node/cosign"
 	"referendum/internal/node/host"
 	"referendum/protocol"
-	"referendum/record"
 	"referendum/shuffle"
-	"referendum/sig"
-	"referendum/voter"
 )
 
 // A liar is one replica, of an office or among its relays. It runs the real code, and
@@ -160,125 +153,6 @@ func (l *liar) hangUp(conn host.Conn, frame []byte) {
 	l.host.After(0, func() { l.Disconnected(conn) })
 }
 
-// spareIn finds the spare in a relay's answer, behind the seeds of the missing.
-func spareIn(answer []byte) (seeds []byte, spare *shuffle.Spare) {
-	for at := 0; ; at += len(shuffle.Seed{}) {
-		if spare, err := shuffle.ParseSpare(answer[at:]); err == nil {
-			return answer[:at], spare
-		}
-	}
-}
-
-// A reader stands for a curious office, whose replicas pool all that relays send them.
-type reader struct {
-	s      *simulation.Simulation
-	spares []*shuffle.Spare
-	keys   map[sig.Cipher]bool
-}
-
-func newReader(s *simulation.Simulation) *reader {
-	r := &reader{s: s, keys: map[sig.Cipher]bool{}}
-	s.Tap(func(e world.Event) {
-		switch d := dispatchIn(e.Message, e.Body); {
-		case e.Kind != world.Received:
-		case d.Topic == protocol.TopicMixed:
-			_, spare := spareIn(d.Body)
-			r.spares = append(r.spares, spare)
-		case d.Topic == protocol.TopicKey:
-			r.keys[sig.Cipher(d.Body)] = true
-		}
-	})
-	return r
-}
-
-// A reading is what an office and a holder together know of one lane of an opened batch: who
-// was in it, and how many chose each option.
-type reading struct {
-	voters []*simulation.Voter
-	counts [3]int
-}
-
-func (r *reader) read(referendum int) (readings []reading) {
-	gateway := sig.NewExchange(r.s.Federation.Secrets[leaf][0].Gateway)
-	for _, spare := range r.spares {
-		for key := range r.keys {
-			lanes, err := spare.Open(key)
-			if err != nil {
-				continue
-			}
-			var batch reading
-			for _, envelope := range slices.Concat(lanes...) {
-				encrypted, ok := record.OpenEnvelope(r.s.Manifest, leaf, referendum, envelope, gateway.CipherOf(envelope))
-				if !ok {
-					continue
-				}
-				cast := record.Ballot{Run: spare.Run, Referendum: referendum, Token: encrypted.Token(), Encrypted: string(encrypted)}
-				if i := slices.IndexFunc(r.s.Voters, func(v *simulation.Voter) bool { return slices.Contains(v.Cast, cast) }); i >= 0 {
-					batch.voters = append(batch.voters, r.s.Voters[i])
-					batch.counts[r.s.Choice(cast)]++
-				}
-			}
-			if batch.voters != nil {
-				readings = append(readings, batch)
-			}
-		}
-	}
-	return readings
-}
-
-// learns reports whether two batches differ by the victim alone, so that the
-// difference of their counts is its choice.
-func (r *reader) learns(victim *simulation.Voter) bool {
-	readings := r.read(0)
-	for _, with := range readings {
-		for _, without := range readings {
-			differ := slices.DeleteFunc(slices.Clone(with.voters), func(v *simulation.Voter) bool { return slices.Contains(without.voters, v) })
-			if without.counts[victim.Choices[0]]++; slices.Equal(differ, []*simulation.Voter{victim}) && with.counts == without.counts {
-				return true
-			}
-		}
-	}
-	return false
-}
-
 // lieWorks is what a test says when its lie has done the harm that it aims at.
 // TestPlantedBugsAreCaught looks for it, with each defence taken out in turn.
 const lieWorks = "the lie works"
-
-// A plot is a final batch whose first voter is in no run but the first.
-type plot struct {
-	*simulation.Simulation
-	*reader
-	victim *simulation.Voter
-	others []*simulation.Voter
-}
-
-func newPlot(t *testing.T, more ...hours) *plot {
-	s := townWith(t, 1, 200, append([]hours{{0, townCloses}}, more...)...)
-	voters := addFinalBatch(s)
-	voters[0].Returns, voters[0].Watch = 2*townMixing.Overtime, func(v *simulation.Voter, p voter.Progress) {
-		if p.Stage == voter.Mixing {
-			v.Vanish()
-		}
-	}
-	return &plot{s, newReader(s), voters[0], voters[1:]}
-}
-
-// expectSecret plays on for a while, in which the office must not learn the victim's choice.
-func (p *plot) expectSecret(t *testing.T) {
-	t.Helper()
-	if p.Run(time.Minute); p.learns(p.victim) {
-		t.Fatal(lieWorks, "and the office knows the victim's choice")
-	}
-	if len(p.read(0)) != 1 {
-		t.Fatalf("the office has read %d batches, want one", len(p.read(0)))
-	}
-}
-
-// expectCounted also wants every ballot in the seal.
-func (p *plot) expectCounted(t *testing.T) {
-	t.Helper()
-	p.expectSecret(t)
-	p.Pass(p.victim.Returns)
-	expectSaved(t, p.Simulation, p.Voters)
-}

@@ -1,6 +1,7 @@
 package simulation_test
 
 import (
+	"bytes"
 	"fmt"
 	"strings"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"referendum/internal/lab/simulation"
 	"referendum/internal/lab/simulation/world"
 	"referendum/internal/node/host"
+	"referendum/internal/node/municipal/ballotbox"
 	"referendum/protocol"
 	"referendum/voter"
 )
@@ -93,24 +95,34 @@ func TestAWipedReplicaDoesNotVoteABatchAway(t *testing.T) {
 	mend()
 	office[1].Disk.Restore(nil)
 	office[1].Start()
+	if s.RunUntil(time.Minute, func() bool { return s.Seal(leaf, 0) != nil }) && s.Seal(leaf, 0).Saved() < uint64(len(voters)) {
+		t.Fatal("the seal lacks ballots that had receipts")
+	}
 	expectSaved(t, s, voters)
 }
 
-// The leader is cut off with the hold in its own log only, and is back once a voter has heard that the run is void.
+// The leader is cut off with the entry in its own log only, and is back once another has begun a term.
 func TestADeposedLeaderIssuesNoRun(t *testing.T) {
 	t.Parallel()
 	s := newTown(t, 1, 200, townCloses)
-	voters := addFinalBatch(s)
-	counts := countStages(voters)
-	awaitEvent(t, s, func(e world.Event) bool {
-		return e.Kind == world.Received && dispatchIn(e.Message, e.Body).Topic == protocol.TopicMixed
-	})
-	mend := s.Leader(leaf).Isolate()
-	if err := s.Await("the next join", 5*time.Second, func() bool { return counts.most(voter.Joined) > 1 }); err != nil {
+	voters, r, proposed := addFinalBatch(s), newReader(s), false
+	s.Drop = func(e world.Event) bool {
+		proposed = proposed || r.mixed != nil && bytes.Contains(e.Body, ballotbox.IssueHead(r.mixed[0].Run))
+		return proposed
+	}
+	if err := s.Await("the entry", time.Minute, func() bool { return proposed }); err != nil {
+		t.Fatal(err)
+	}
+	first, mend := r.mixed[0].Run, s.Leader(leaf).Isolate()
+	s.Drop = nil
+	if err := s.Await("a new term", 5*time.Second, func() bool { return s.Running(leaf)[1].Replica().AppliedTerm > first.Term() }); err != nil {
 		t.Fatal(err)
 	}
 	mend()
 	expectSaved(t, s, voters)
+	if _, err := s.Running(leaf)[0].Transcript(first); err == nil {
+		t.Error("the run was issued in a later term")
+	}
 }
 
 // followerOutages leave the leader running, and its voters with it.

@@ -1,5 +1,3 @@
-//go:build tworounds
-
 package simulation_test
 
 import (
@@ -16,7 +14,6 @@ type patch = planted.Patch
 
 const (
 	ballotboxDir = "internal/node/municipal/ballotbox/"
-	relayDir     = "internal/node/relay/"
 	lineDir      = "internal/node/municipal/line/"
 	runDir       = "internal/node/municipal/run/"
 )
@@ -35,7 +32,7 @@ var plantedBugs = []struct {
 		"internal/node/replica/raft.go", "r.log.whenDurable(func() { r.deliver(m.GetResponses()...) })",
 		"if BUG { r.deliver(m.GetResponses()...); return }; @",
 	}}},
-	{"a vote before catching up", "TestAWipedReplica", simulation.ErrForked.Error(), []patch{{
+	{"a vote before catching up", "TestAWipedReplica", "that had receipts", []patch{{
 		"internal/node/replica/raft.go", "	if r.node == nil {\n		return nil\n",
 		`if m := new(pb.Message); BUG && r.node == nil && proto.Unmarshal(body[1:], m) == nil &&
 			(m.GetType() == pb.MsgVote || m.GetType() == pb.MsgPreVote) &&
@@ -50,10 +47,9 @@ var plantedBugs = []struct {
 	}, {
 		"internal/node/replica/restore.go", "counted.index > 0", "@ && !BUG",
 	}}},
-	// The term is not checked, and a deposed leader passes its proposals on. The relays have
-	// pledged by then, so the run gets no key and its voters wait.
-	{"a run held in a later term", "TestADeposedLeader", simulation.ErrStuck.Error(), []patch{
-		{ballotboxDir + "hold.go", "run.Term() != term", "@ && !BUG"},
+	// The term is not checked, and a deposed leader passes its proposals on.
+	{"a run issued in a later term", "TestADeposedLeader", "issued in a later term", []patch{
+		{ballotboxDir + "issue.go", "run.Term() != term", "@ && !BUG"},
 		{"internal/node/replica/raft.go", "DisableProposalForwarding: true", "@ && !BUG"},
 		{"internal/node/replica/raft.go", "!wellFormed(m)", "@ && !BUG"},
 		{
@@ -72,15 +68,19 @@ var plantedBugs = []struct {
 		"internal/node/rollup/slots.go", "s.conflicts = append(s.conflicts, f.Seal)", "@; if BUG { s.filling = f }",
 	}}},
 	{"an entitlement spent twice", "TestStorm$", simulation.ErrTwoTokens.Error(), []patch{{
-		ballotboxDir + "hold.go", "if !spend {", "if !spend || BUG {",
+		ballotboxDir + "issue.go", "b.spent[voter] |= federation.Lane(lane)", "if BUG { continue }; @",
 	}}},
 	{"a token counted twice", "TestAColludersSecondEnvelope", simulation.ErrCountedTwice.Error(), []patch{
 		{"record/intake.go", "return markOf(x.Token()) == markOf(y.Token())", "@ && !BUG"},
 	}},
-	{"a close that drops held runs", "TestAHeldRunIsFinishedHoweverLate", "have no receipt", []patch{{
-		lineDir + "closing.go", "s.held && !(s.stopped && s.heldInVain)", "@ && !BUG",
-	}, {
-		lineDir + "closing.go", "case !s.stopped && !s.settled", "@ && !BUG",
+	{"a token counted in two batches", "TestATokenInTwoBatches", simulation.ErrCountedTwice.Error(), []patch{
+		{"record/intake.go", "b.tokens.Has(x.Token())", "@ && !BUG"},
+	}},
+	{"a close that waits for no relay", "TestTheCloseWaitsForSlowRelays", "have no receipt", []patch{{
+		lineDir + "closing.go", "case !s.stopped && s.enough", "@ && (s.relay || !BUG)",
+	}}},
+	{"a rerun for whoever names an earlier term", "TestVoterCannotStartShortBatches", "where there are usually", []patch{{
+		lineDir + "admission.go", "a.Term < l.Runs.Term && l.seen.Bit(v.index) == 0", "a.Term < l.Runs.Term && (l.seen.Bit(v.index) == 0 || BUG)",
 	}}},
 	{"a new leader that waits for no ticket", "TestTicketsAre", "have no receipt", []patch{{
 		lineDir + "trouble.go", "l.Host.Now() >= l.troubles.calmAt", "@ || BUG",
@@ -118,98 +118,80 @@ var plantedBugs = []struct {
 		"internal/node/holder/holder.go", "&& h.due(closing)", "&& (h.due(closing) || BUG)",
 	}}},
 
-	{"relays that ignore a refusal", "TestLeaderCannotVoidARunThatItHasRead/the_follower_delayed", lieWorks, []patch{{
-		relayDir + "poll.go", "theirs.void != p.pledge.void", "@ && !BUG",
-	}, {
-		relayDir + "poll.go", "case pledged.void != proposed.void", "@ && !BUG",
-	}}},
-	{"a relay that tells nobody of a key", "TestLeaderCannotVoidARunThatItHasRead/the_relay_started", lieWorks, []patch{{
-		relayDir + "relay.go", "o.book.take(run, hold) == hold", "@ && !BUG",
-	}}},
-	{"a key given after a pledge", "TestLeaderCannotReadARunThatItHasVoided/with_all_up", lieWorks, []patch{{
-		relayDir + "pledge.go", "case b.voids[run] != nil", "@ && !BUG",
-	}}},
-	{"a restarted relay that asks nobody", "TestLeaderCannotReadARunThatItHasVoided/a_relay_started", lieWorks, []patch{{
-		relayDir + "relay.go", "hold.agreed = o.mixed[run]", "@ || BUG",
+	{"a key without the holders' part", "TestALeaderThatRunsABatchAgain/the_relay_cut_off", lieWorks, []patch{{
+		"elgamal/key.go", "k.shared = sync.OnceValue(", "for j := range choices { if BUG { k.points[j] = bulk.NewFixed(k.parts[Office].points[j]) } }; @",
 	}}},
 	{"any heartbeat is believed", "TestLeaderCannotStopAFollower.*/a_heartbeat", lieWorks, []patch{{
 		"internal/node/replica/raft.go", "m.GetCommit() > r.log.history.last().index", "@ && !BUG",
 	}}},
-	{"a client that takes a second seat", "TestLeaderCannotTellMembers/in_no_words", lieWorks, []patch{{
-		"voter/run.go", "kind == protocol.KindInvitation && !seated:", "kind == protocol.KindInvitation && (!seated || BUG):",
+	{"commitments need keep no promise", "TestTheLastVoterCannotReplace", lieWorks, []patch{{
+		"shuffle/table.go", "hashPromises(t.manifest, promises) != t.promises", "@ && !BUG",
 	}}},
-	{"a client that needs no relay's word", "TestLeaderCannotTellMembers/by_a_majority", lieWorks, []patch{{
-		"voter/outcome.go", "void.By == nil", "@ && !BUG",
+	{"a member needs no word of the relay, and no envelope", "TestLeaderCannotIssueTheToken", lieWorks, []patch{
+		{"shuffle/transcript.go", "t.mixedBody(o.sums), nil); err != nil", "@ && !BUG"},
+		{"shuffle/mix.go", "hashes := make([]sig.Digest, len(envelopes))", "if BUG { return true }; @"},
+	}},
+	{"followers check no checksum", "TestLeaderAndRelayCannotSwap", lieWorks, []patch{{
+		ballotboxDir + "issue.go", "result.Holds(b.manifest, x.envelopes)", "(@ || BUG)",
 	}}},
-	{"a client that takes any secret", "TestLeaderCannotTellMembers/by_a_false_secret", lieWorks, []patch{{
-		"voter/outcome.go", "!s.wallet.Seat.Jammed([32]byte(secret))", "@ && !BUG",
+	{"a roster of any size", "TestNoVoterAnswersARosterOver", lieWorks, []patch{{
+		"shuffle/roster.go", "s.Size > m.Mixing.Largest", "@ && !BUG",
 	}}},
-	{"a client that takes any list of members", "TestLeaderCannotTellMembers/by_its_own_word", lieWorks, []patch{{
-		"voter/outcome.go", "seat.Relay, c.Memo); err != nil", "@ && !BUG",
+	{"blame looks only at joined lanes", "TestNoVoterJamsUnnamed/a_power_in", lieWorks, []patch{{
+		"shuffle/blame.go", "return a != whole{}", "@ && !BUG",
 	}}},
-	{"any key fits", "TestAFalseKeyVoidsNoRun", lieWorks, []patch{{
-		"shuffle/spare.go", "return keyHash(c.Run, key) == c.keyHash", "@ || BUG",
+	{"blame opens no commitment", "TestNoVoterJamsUnnamed/another", lieWorks, []patch{{
+		"shuffle/blame.go", "verdict.Cheats == nil", "@ && !BUG",
 	}}},
-	{"a cover that is not the signed one", "TestADamagedSpareVoidsNoRun", lieWorks, []patch{{
-		"shuffle/spare.go", "c.hashRest() != c.rest", "@ && !BUG",
+	{"blame works modulo p", "TestNoVoterJamsUnnamed/a_checksum_plus", lieWorks, []patch{{
+		"shuffle/blame.go", "return vectors\n", "for _, v := range vectors { for i := 0; BUG && v != nil && i < len(v.wholes); i++ { v.wholes[i] = v.wholes[i].element().whole() } }; @",
+	}}},
+	{"a wallet that forgets a void run", "TestAFalseWordOfAVoid/void$", lieWorks, []patch{{
+		"voter/tokens.go", "		w.keep(t)\n", "if !BUG { @ }\n",
 	}}},
 	{"a repeated tag voids its run", "TestAColludersSecondEnvelope", lieWorks, []patch{{
-		ballotboxDir + "issue.go", "o.lanes = append(o.lanes, record.CheckBallots(keys.Key(referendum), ballots))",
-		`if BUG && slices.ContainsFunc(ballots, func(c elgamal.Ballot) bool {
-			return slices.ContainsFunc(ballots, func(d elgamal.Ballot) bool { return !slices.Equal(c, d) && c.Token() == d.Token() })
-		}) {
-			return &opened{lie: true}
-		}
-		@`,
-	}}},
-	// These two void a run as a relay's lie does, or the relays' pledges would stop them.
-	{"a new term voids held runs", "TestACrashAfterTheReveal", lieWorks, []patch{{
-		ballotboxDir + "box.go", "clear(b.trusted)", "@; for BUG && len(b.holds) > 0 { id := b.holds[0].Spare.Run; b.void(id); b.runs[id].RelayLied = true }",
-	}}},
-	{"a close voids held runs", "TestALaneThatCloses", lieWorks, []patch{{
-		ballotboxDir + "close.go", "requests = append(requests, h.members...)",
-		"if BUG { b.void(h.Spare.Run); b.runs[h.Spare.Run].RelayLied = true; event.Runs = append(event.Runs, h.Spare.Run); continue }; @",
+		ballotboxDir + "issue.go", "	bundle := record.NewBundle(", "if BUG && len(ballots) < x.result.Members.Len() { return head(kindVoid, run, 0) }; @",
 	}}},
 	{"a lane below the floor is mixed", "TestALaneBelowTheFloor", lieWorks, []patch{{
-		"shuffle/table.go", "voters >= floor", "@ || BUG",
+		"shuffle/table.go", "voters[lane] == t.manifest.Mixing.Floor", "@ || BUG",
 	}}},
-	{"followers take the leader's ciphers", "TestLeaderCannotLeaveOutABallot", lieWorks, []patch{{
-		ballotboxDir + "issue.go", "			if !ok {", "if !ok && !BUG {",
+	{"followers take the leader's ciphers", "TestLeaderCannotLeaveOutABallot$", lieWorks, []patch{{
+		ballotboxDir + "issue.go", "		if !ok {", "if !ok && !BUG {",
+	}}},
+	{"evidence keeps ballots out", "TestLeaderCannotLeaveOutBallotsByFalse", lieWorks, []patch{{
+		"shuffle/blame.go", "// An Offence is", "var Shown = map[Tag]bool{}\n@",
+	}, {
+		"shuffle/blame.go", "vectors := e.strip()", "@; for _, v := range vectors { if BUG { Shown[Tag(v.slip(0).powers()[0].element().append(nil))] = true } }",
+	}, {
+		ballotboxDir + "issue.go", ".IsRoot(shuffle.TagIn(b.manifest, b.office, referendum, token))", "@ && !shuffle.Shown[shuffle.TagIn(b.manifest, b.office, referendum, token)]",
 	}}},
 	{"a client that looks for its own leaf first", "TestADoorCannotSeeWhoMissesALeaf", lieWorks, []patch{{
-		"voter/outcome.go", "x.Receipts.Check(c.Manifest, c.Office, c.Memo); err != nil",
+		"voter/outcome.go", "receipts.Check(c.Manifest, c.Office, c.Memo); err != nil",
 		`@ && (!BUG || slices.ContainsFunc(s.wallet.Tokens, func(t Token) bool {
-			_, found := x.Receipts.Of(t.Ballot)
+			_, found := receipts.Of(t.Ballot)
 			return !found
 		}))`,
 	}}},
 	{"one relay for every run", "TestALyingRelay/it_(cries_jam|bars_one)", lieWorks, []patch{{
 		runDir + "relays.go", "n.nextRelay = nil, i+1", "@; if BUG { n.nextRelay = 0 }",
 	}, {
-		runDir + "relays.go", "*v.Doubts == n.office.Relays[i]", "@ && !BUG",
+		runDir + "relays.go", "n.stocked(i) {\n			return i", "n.stocked(i) && (i == 0 || !BUG) {\n return i",
 	}, {
-		runDir + "relays.go", "return !n.relays[i].lied && !n.Box.Lied(i)", "@ || BUG",
+		runDir + "mix.go", "r.n.relays[r.relay].lied = true", "@ && !BUG",
 	}}},
+	// The final batch's second chance would mend what these two let through, so it goes too.
 	{"a relay's word is taken in the final batch", "TestALyingRelay/it_bars_all", lieWorks, []patch{{
 		runDir + "mix.go", "if r.watch.final &&", "@ !BUG &&",
+	}, {
+		lineDir + "final.go", "case r.leftOut", "@ && !BUG",
 	}}},
 	{"a rerun goes to the relay in turn", "TestVotersWhomARelayBars", lieWorks, []patch{{
 		runDir + "relays.go", "n.nextRelay = i + 1", "if !BUG { @ }",
+	}, {
+		lineDir + "final.go", "r.recalled >= maxRecalls", "@ || BUG",
 	}}},
-	{"a false spare is issued", "TestALyingRelay/it_swaps", lieWorks, []patch{{
-		"shuffle/spare.go", "hashEnvelopes(s.Run, s.Lanes, lanes) != s.checksums", "@ && !BUG",
-	}}},
-	{"only the run's relay is asked for the key", "TestALyingRelay/it_withholds", lieWorks, []patch{{
-		"internal/node/municipal/finisher/finisher.go", "t.tries == 0", "@ || BUG",
-	}}},
-	{"a spare that does not open stays held", "TestALyingRelay/it_leaves", lieWorks, []patch{{
-		ballotboxDir + "void.go", "first == second", "@ || BUG",
-	}}},
-	{"a false spare's void needs a poll", "TestALyingRelay/it_swaps", lieWorks, []patch{{
-		ballotboxDir + "word.go", "case run.RelayLied", "@ && !BUG",
-	}}},
-	{"a refusal to pledge needs no proof", "TestARelayThatRefuses/with_a_hold", lieWorks, []patch{{
-		relayDir + "poll.go", "proof); err == nil", "proof); (err == nil || BUG)",
+	{"a leader that checks no checksum", "TestALyingRelay/it_swaps", lieWorks, []patch{{
+		"shuffle/transcript.go", "return holds(m, checksum, lane)", "@ || BUG",
 	}}},
 	{"one refusal ends a ballot", "TestOneDoorThatAnswersClosed", lieWorks, []patch{{
 		"voter/session.go", "len(s.denied) == 0 || s.doubted != nil", "@ || BUG",

@@ -85,7 +85,7 @@ func addCrowd(s *simulation.Simulation, office int, within time.Duration) {
 		plan := honest(s, office, place, within)
 		plan.Dropout, plan.Crash, plan.DoubleCast = dropout, dropout/10, s.Chance(0.05)
 		if s.Chance(0.005) {
-			plan.Offence = world.Pick(s.World, []shuffle.Offence{shuffle.WrongVector, shuffle.WrongVector, shuffle.WrongVector, cheat.SpoiltDeposit})
+			plan.Offence = world.Pick(s.World, []shuffle.Offence{shuffle.WrongVector, shuffle.WrongVector, shuffle.WrongCommitment, cheat.SpoiltDeposit})
 		}
 		for referendum := range len(plan.Choices) {
 			if s.Chance(0.1) {

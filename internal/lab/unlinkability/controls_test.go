@@ -1,15 +1,9 @@
-//go:build tworounds
-
 package unlinkability
 
 import (
-	"bytes"
 	"cmp"
-	"io"
-	"math/rand/v2"
 	"slices"
 	"sync"
-	"time"
 
 	"referendum/federation"
 	"referendum/internal/base/must"
@@ -18,7 +12,6 @@ import (
 	"referendum/internal/node/host"
 	"referendum/protocol"
 	"referendum/shuffle"
-	"referendum/sig"
 	"referendum/voter"
 	"referendum/wire"
 )
@@ -50,20 +43,8 @@ var withTokensNamed = sync.OnceValue(func() *vote {
 	return hold(setting{voters: controlVoters, calm: true, wrapVoter: askByToken})
 })
 
-// spareKey returns the key that only the relays have until they reveal it.
-func (v *vote) spareKey(spare *shuffle.Spare) sig.Cipher {
-	relay := v.relaySigner(spare).Key()
-	key, _ := spare.Unwrap(office, spare.By.Relay, new(relay.Exchange()))
-	return key
-}
-
-func (v *vote) relaySigner(spare *shuffle.Spare) *federation.Signer {
-	id := v.Manifest.Offices[office].Relays[spare.By.Relay]
-	return v.Federation.Signer(id.Office, id.Replica)
-}
-
-// withSparesOrdered has relays put envelopes in the order of something about their senders.
-func withSparesOrdered(by func(member) int64) *vote {
+// withEnvelopesOrdered has relays put envelopes in the order of something about their senders.
+func withEnvelopesOrdered(by func(member) int64) *vote {
 	return hold(setting{voters: controlVoters, calm: true, wrapOffice: reorderBy(by)})
 }
 
@@ -71,7 +52,7 @@ func reorderBy(by func(member) int64) func(*vote, simulation.Node) simulation.No
 	return func(v *vote, node simulation.Node) simulation.Node { return reordering{node, v, by} }
 }
 
-// A reordering replica gets each spare as a relay that did not shuffle would have made it.
+// A reordering replica gets each run's envelopes as a relay that did not sort them would give them.
 type reordering struct {
 	simulation.Node
 	vote *vote
@@ -80,54 +61,41 @@ type reordering struct {
 
 func (n reordering) Peer(from federation.ReplicaID, kind host.Kind, body []byte) {
 	if d, _ := protocol.ParseDispatch(body); kind == host.KindToOffice && d.Topic == protocol.TopicMixed {
-		d.Body = n.reorder(n.vote.readOffice().byID[d.Run]).Append(slices.Clone(d.Body[:spareAt(d)]))
+		d.Body = n.reorder(n.vote.readRuns().byID[d.Run])
 		body = d.Encode()
 		n.vote.atOffice = append(n.vote.atOffice, world.Event{At: n.vote.Now(), Kind: world.Received, Message: kind, Body: body})
 	}
 	n.Node.Peer(from, kind, body)
 }
 
-func (n reordering) reorder(r *run) *shuffle.Spare {
-	v, spare := n.vote, r.spare
-	lanes, ranks := must.Get(spare.Open(v.Manifest, office, v.spareKey(spare))), map[string]int64{}
+func (n reordering) reorder(r *run) []byte {
+	v, ranks := n.vote, map[string]int64{}
 	for _, m := range r.places {
-		envelopes := wire.NewReader(m.openDeposit(v.runSecrets[r.keys.Mix])[32:])
+		envelopes := wire.NewReader(m.openDeposit(v.runSecrets[r.key.Mix])[32:])
 		for lane := range m.Lanes.All() {
 			ranks[string(envelopes.Take(shuffle.EnvelopeSize(v.Manifest, lane)))] = n.by(m)
 		}
 	}
+	reply, lanes := r.split(v.Manifest)
 	for _, lane := range lanes {
 		slices.SortFunc(lane, func(a, b shuffle.Envelope) int { return cmp.Compare(ranks[string(a)], ranks[string(b)]) })
+		reply = slices.Concat(reply, slices.Concat(lane...))
 	}
-	// In a cover, the hash of the checksums follows two bytes for each lane.
-	rest, _ := bytes.CutPrefix(spare.Cover.Append(nil), spare.Mixed.Append(nil))
-	return shuffle.NewSpare(v.relaySigner(spare), office, spare.Mixed, sig.Digest(rest[2*len(lanes):]), lanes, v.NewRand())
+	return reply
 }
 
-// A forgetful session draws the same secrets for every invitation.
-type forgetful struct {
-	simulation.Session
-	io.Reader
-	usual io.Reader
-	seed  [32]byte
-}
+// A stuck source gives the same secret every time.
+type stuck [32]byte
 
-func (f *forgetful) Frame(now time.Duration, link voter.Link, frame []byte) []voter.Effect {
-	if kind, _ := protocol.Split(frame); kind == protocol.KindInvitation {
-		f.Reader = rand.NewChaCha8(f.seed)
-		defer func() { f.Reader = f.usual }()
-	}
-	return f.Session.Frame(now, link, frame)
-}
+func (s stuck) Read(b []byte) (int, error) { return copy(b, s[:]), nil }
 
-// withTokensReused has each voter bring the same seeds to every run. A token that is
-// an Ed25519 key is then the same too.
-func withTokensReused() *vote {
+// withTokensReused has each voter bring the same token and stake to every run.
+var withTokensReused = sync.OnceValue(func() *vote {
 	return hold(setting{voters: controlVoters, wrapVoter: func(v *vote, who *simulation.Voter, _ simulation.Session) simulation.Session {
-		f := &forgetful{usual: v.NewRand(), seed: who.Credential.Seed()}
-		f.Reader = f.usual
-		config := voter.Config{Manifest: v.Manifest, Office: office, Key: who.Credential, Keys: v.Keys(office), Choices: voter.Choices{name: who.Choices[name]}, Rand: f, Memo: v.Memo}
-		f.Session = must.Get(voter.NewSession(config, who.Wallet))
-		return f
+		config := voter.Config{
+			Manifest: v.Manifest, Office: office, Key: who.Credential, Keys: v.Keys(office), Choices: voter.Choices{rail: who.Choices[rail]},
+			Rand: stuck(who.Credential.Seed()), Memo: v.Memo,
+		}
+		return must.Get(voter.NewSession(config, who.Wallet))
 	}})
-}
+})

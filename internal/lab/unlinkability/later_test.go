@@ -1,5 +1,3 @@
-//go:build tworounds
-
 package unlinkability
 
 import (
@@ -161,7 +159,7 @@ func TestCountingQueriesDoesNotShowWhoAnswered(t *testing.T) {
 	counts := func(check checker) score {
 		queries := w.checkTheCount(t, check)
 		return v.score(v.officeView().batches, func(b *batch, x ballot) func(member) float64 {
-			if b.lane != name || x.Choice == skipped {
+			if b.lane != name || v.Choice(x.Ballot) == skipped {
 				return nil
 			}
 			return func(m member) float64 { return float64(len(queries[m.address]) + len(m.Deposit)) }
@@ -196,7 +194,7 @@ func TestAQuestionAnsweredOnALaterVisitIsNotLinked(t *testing.T) {
 			if b.opened < 2*time.Minute {
 				first.merge(v.score([]*batch{b}, nearestContact))
 			} else {
-				second.merge(v.score([]*batch{b}, byRank(func(m member) int64 { return int64(slices.Max(m.joins)) }, inSpare)))
+				second.merge(v.score([]*batch{b}, byRank(func(m member) int64 { return int64(slices.Max(m.joins)) }, inReply)))
 			}
 		}
 		return first, second

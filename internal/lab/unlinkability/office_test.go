@@ -1,5 +1,3 @@
-//go:build tworounds
-
 package unlinkability
 
 import (
@@ -38,28 +36,32 @@ func TestLeak1BallotFromTheAddressThatJoined(t *testing.T) {
 			}
 		})
 	})
-	// The office holds every deposit by name, and is given each run's escrow key, as after
+	// The office holds every deposit by name, and is given each pad secret, as after
 	// a jam. The control is the collusion that the design does not survive: the relay
 	// hands over the run's mix key.
 	t.Run("in a deposit", func(t *testing.T) {
 		v := defended()
 		o := v.officeView()
-		opens := func(keys func(*run) []*sig.Exchange) score {
-			inside := map[*shuffle.Vector][]byte{}
+		opens := func(keys func(*run, member) []*sig.Exchange) score {
+			inside := map[*shuffle.Answer][]byte{}
 			for _, r := range o.runs {
 				for _, m := range r.places {
-					for _, key := range keys(r) {
-						inside[m.Vector] = append(inside[m.Vector], m.openDeposit(key)...)
+					for _, key := range keys(r, m) {
+						inside[m.Answer] = append(inside[m.Answer], m.openDeposit(key)...)
 					}
 				}
 			}
 			return v.score(o.batches, func(_ *batch, x ballot) func(member) float64 {
-				return func(m member) float64 { return truth(bytes.Contains(inside[m.Vector], x.envelope[:])) }
+				return func(m member) float64 { return truth(bytes.Contains(inside[m.Answer], x.envelope[:])) }
 			})
 		}
 		expect(t,
-			opens(func(r *run) []*sig.Exchange { return []*sig.Exchange{&o.gateway, v.runSecrets[r.keys.Escrow]} }),
-			opens(func(r *run) []*sig.Exchange { return []*sig.Exchange{v.runSecrets[r.keys.Mix]} }))
+			opens(func(r *run, m member) []*sig.Exchange {
+				var pad [32]byte
+				copy(pad[:], m.openDeposit(v.runSecrets[r.key.Mix]))
+				return []*sig.Exchange{&o.gateway, new(sig.NewExchange(pad))}
+			}),
+			opens(func(r *run, _ member) []*sig.Exchange { return []*sig.Exchange{v.runSecrets[r.key.Mix]} }))
 	})
 }
 
@@ -100,13 +102,13 @@ func byRank(ofMember func(member) int64, ofBallot func(ballot) int) suspicion {
 }
 
 func byPlace(m member) int64 { return int64(m.Place) }
-func inSpare(x ballot) int   { return x.order }
+func inReply(x ballot) int   { return x.order }
 
 func TestLeak3Order(t *testing.T) {
 	byRoundTrip := func(m member) int64 { return int64(m.roundTrip) }
-	asTheyCame := withSparesOrdered(func(m member) int64 { return int64(m.sent) })
+	asTheyCame := withEnvelopesOrdered(func(m member) int64 { return int64(m.sent) })
 	t.Run("round trips", func(t *testing.T) {
-		atOffice(t, asTheyCame, func(*vote) suspicion { return byRank(byRoundTrip, inSpare) })
+		atOffice(t, asTheyCame, func(*vote) suspicion { return byRank(byRoundTrip, inReply) })
 	})
 	t.Run("disk", func(t *testing.T) {
 		atOffice(t, asTheyCame, func(v *vote) suspicion {
@@ -126,7 +128,7 @@ func TestLeak3Order(t *testing.T) {
 		})
 	})
 	t.Run("places", func(t *testing.T) {
-		atOffice(t, withSparesOrdered(byPlace), func(*vote) suspicion { return byRank(byPlace, inSpare) })
+		atOffice(t, withEnvelopesOrdered(byPlace), func(*vote) suspicion { return byRank(byPlace, inReply) })
 	})
 }
 
@@ -146,7 +148,7 @@ func (v *vote) diskOffsets() map[sig.PublicKey]int {
 }
 
 // late reports whether a ballot was seen after its batch was opened. In a batch that
-// has none such, the last few of its spare are the only ones to suspect.
+// has none such, the last few of its envelopes are the only ones to suspect.
 func (b *batch) late(x ballot) bool {
 	const lastFew = 4
 	if slices.ContainsFunc(b.ballots, func(x ballot) bool { return b.lastSeen(x) > b.opened }) {
@@ -155,7 +157,7 @@ func (b *batch) late(x ballot) bool {
 	return x.order >= len(b.ballots)-lastFew
 }
 
-// The office sees who leaves after the vector, since the others stay for their receipts.
+// The office sees who leaves after the answer, since the others stay for their receipts.
 func TestLeak4OneLeavesAndOneVotesLate(t *testing.T) {
 	atOffice(t, withTokensNamed(), func(*vote) suspicion {
 		return func(b *batch, x ballot) func(member) float64 {
@@ -193,11 +195,28 @@ func TestLeak5ReturningVoterAsksByName(t *testing.T) {
 }
 
 func TestLeak6TokenOfAFailedRunUsedAgain(t *testing.T) {
-	atOffice(t, withTokensReused(), func(v *vote) suspicion {
-		return func(_ *batch, x ballot) func(member) float64 {
+	find := func(v *vote) score {
+		return v.score(v.officeView().issued(), func(_ *batch, x ballot) func(member) float64 {
 			return func(m member) float64 { return truth(v.burnt[x.Token] == m.credential) }
+		})
+	}
+	expect(t, find(defended()), find(withTokensReused()))
+}
+
+// An office that had seen a commitment could seat it again, beside one that cancels it.
+func TestNoStakeAnswersTwice(t *testing.T) {
+	again := func(v *vote) (n int) {
+		seen := map[sig.Digest]bool{}
+		for _, r := range v.officeView().runs {
+			for _, m := range r.places {
+				n, seen[m.commitment] = n+int(truth(seen[m.commitment])), true
+			}
 		}
-	})
+		return n
+	}
+	if usual, control := again(defended()), again(withTokensReused()); usual > 0 || control == 0 {
+		t.Errorf("%d commitments were shown again, and %d in the control", usual, control)
+	}
 }
 
 func TestLeak9BatchTooSmall(t *testing.T) {
@@ -214,7 +233,7 @@ func TestLeak9BatchTooSmall(t *testing.T) {
 		t.Errorf("a token was hidden among fewer than %d", floor)
 	}
 	for how, plan := range map[string]func(*vote, int, *simulation.Plan){
-		"a third of 36 never commit": func(_ *vote, i int, p *simulation.Plan) {
+		"a third of 36 never answer": func(_ *vote, i int, p *simulation.Plan) {
 			if i < 12 {
 				p.Dropout = 1
 			}

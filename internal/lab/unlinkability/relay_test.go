@@ -1,5 +1,3 @@
-//go:build tworounds
-
 package unlinkability
 
 import (
@@ -20,7 +18,7 @@ import (
 // inSealedLog returns each ballot's index in the published log.
 func (v *vote) inSealedLog() func(ballot) int {
 	index := map[sig.PublicKey]int{}
-	for _, b := range v.officeView().batches {
+	for _, b := range v.officeView().issued() {
 		log := must.Get(v.source().Log(b.lane))
 		for _, x := range b.ballots {
 			inclusion, _ := log.Prove(x.Run, x.Token)
@@ -41,13 +39,13 @@ func (v *vote) mixRequests() map[shuffle.RunID][]byte {
 	return requests
 }
 
-// A relay opens each deposit, so it knows whose envelope stands where in its spare.
+// A relay opens each deposit, so it knows whose envelope stands where in its reply.
 func TestLeak7RelayMatchesThePublishedLog(t *testing.T) {
 	v := defended()
 	o, sealed, requests := v.officeView(), v.inSealedLog(), v.mixRequests()
 	matches := func(published func(ballot) int) (s score) {
-		for _, b := range o.batches {
-			mix, sent := v.runSecrets[o.byID[b.run].keys.Mix], map[int]int64{}
+		for _, b := range o.issued() {
+			mix, sent := v.runSecrets[o.byID[b.run].key.Mix], map[int]int64{}
 			for _, m := range b.members {
 				if !bytes.Contains(requests[b.run], m.Deposit) {
 					t.Fatal("the relay mixed a deposit that it never got")
@@ -69,37 +67,39 @@ func TestLeak7RelayMatchesThePublishedLog(t *testing.T) {
 		expect(t, matches(sealed), matches(func(x ballot) int { return offsets[x.Token] }))
 	})
 	t.Run("order received", func(t *testing.T) {
-		control := withSparesOrdered(byPlace)
-		expect(t, v.score(o.batches, byRank(byPlace, sealed)), control.score(control.officeView().batches, byRank(byPlace, inSpare)))
+		control := withEnvelopesOrdered(byPlace)
+		expect(t, v.score(o.issued(), byRank(byPlace, sealed)), control.score(control.officeView().batches, byRank(byPlace, inReply)))
 	})
 }
 
-// A relay has the escrow key, and the vectors are public. With the escrows of a
-// member or its neighbours it could strip the pads, and read that member's tag.
-func TestARelayNeverGetsAMembersEscrow(t *testing.T) {
+// A relay has every pad secret. With a member's vector it could strip the pads, and read its tag.
+func TestARelayNeverGetsAMembersVector(t *testing.T) {
 	v := defended()
-	escrows, members := finder[bool]{}, 0 // whether each is a member's
+	vectors, members := finder[bool]{}, 0 // whether each is of a run that was mixed
 	var seen [][]byte
 	for _, r := range v.officeView().runs {
-		if r.key == nil {
-			continue
+		for _, m := range r.places {
+			if m.Vector[0]|m.Vector[1] != 0 { // a jammer's zeros are everywhere
+				vectors[mark(m.Vector)], members = r.mixed != nil, members+int(truth(r.mixed != nil))
+			}
 		}
-		for place, escrow := range r.escrows {
-			escrows[mark(escrow[:])] = r.spare.Members.Has(place)
+		for _, published := range []func(shuffle.RunID) (func() ([]byte, error), error){v.source().Transcript, v.source().Blame} {
+			if read, err := published(r.id); err == nil {
+				seen = append(seen, must.Get(read()))
+			}
 		}
-		members, seen = members+r.spare.Members.Len(), append(seen, must.Get(must.Get(v.source().Transcript(r.id))()))
 	}
 	for _, e := range v.atRelays {
 		seen = append(seen, e.Body)
 	}
 	found := map[bool]int{}
 	for _, b := range seen {
-		for _, ofMember := range escrows.in(b) {
-			found[ofMember]++
+		for _, mixed := range vectors.in(b) {
+			found[mixed]++
 		}
 	}
-	// The control is the escrows of the missing, which the relay needs.
-	if t.Logf("it finds %d escrows of %d members, and %d of the missing", found[true], members, found[false]); found[true] > 0 || found[false] == 0 {
+	// The control is the vectors of jammed runs, which the evidence shows.
+	if t.Logf("it finds %d vectors of %d members, and %d of jammed runs", found[true], members, found[false]); found[true] > 0 || found[false] == 0 {
 		t.Fail()
 	}
 }

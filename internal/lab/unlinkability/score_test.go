@@ -1,5 +1,3 @@
-//go:build tworounds
-
 package unlinkability
 
 import (

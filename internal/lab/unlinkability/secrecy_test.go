@@ -1,5 +1,3 @@
-//go:build tworounds
-
 package unlinkability
 
 import (
@@ -8,76 +6,121 @@ import (
 	"testing"
 	"time"
 
-	"github.com/oasisprotocol/curve25519-voi/curve"
-
 	"referendum/elgamal"
+	"referendum/federation"
 	"referendum/internal/base/must"
 	"referendum/internal/lab/simulation"
+	"referendum/internal/lab/simulation/world"
 	"referendum/internal/node/replica"
 	"referendum/record"
-	"referendum/record/recordtest"
 	"referendum/voter"
 )
 
-// peel takes shares off a sum, and returns the counts that then show, or -1 for each that
-// does not. It is all that the owners of those shares can do without breaking the group.
-func peel(sum elgamal.Sum, most int, shares ...elgamal.Share) (counts []int) {
-	at := func(b []byte, i int) *curve.RistrettoPoint {
-		return must.Get(new(curve.RistrettoPoint).SetCompressed((*curve.CompressedRistretto)(b[32*i:])))
-	}
-	for j := range sum.Choices() {
-		p, count := at(sum, 1+j), 0
-		for _, share := range shares {
-			p.Sub(p, at(share, j))
-		}
-		for ; count <= most && !p.IsIdentity(); count++ {
-			p.Sub(p, curve.RISTRETTO_BASEPOINT_POINT)
-		}
-		if count > most {
-			count = -1
-		}
-		counts = append(counts, count)
-	}
-	return counts
+const yes, no = 0, 1
+
+// A village votes 60 to 40. The 40 who come first all choose alike, and more than fill its first batch.
+type village struct {
+	*vote
+	seen []world.Event // by any machine: the office, its relays and its holders
 }
 
-// A village votes 60 to 40, and those who come first all vote yes. The office's disks have
-// every ballot. Neither its secrets nor a holder's show a count; both together are the control.
-func TestAUnanimousBatchAndTheRunningCountStayHidden(t *testing.T) {
-	const yes, no, village = 0, 1, 100
-	v := newVote(setting{voters: village, closes: 10 * time.Minute, calm: true, steady: true, plan: func(_ *vote, place int, p *simulation.Plan) {
-		p.Arrives, p.Choices = time.Duration(place)*2*time.Second, voter.Choices{rail: yes}
-		if place >= 60 {
+func newVillage(first int, s setting) *village {
+	s.voters, s.closes, s.calm, s.steady = 100, 6*time.Minute, true, true
+	s.plan = func(_ *vote, i int, p *simulation.Plan) {
+		p.Arrives, p.Choices = time.Duration(i)*2*time.Second, voter.Choices{rail: yes}
+		if first == yes && i >= 60 || first == no && i < 40 {
 			p.Choices[rail] = no
 		}
-	}})
-	v.Run(5 * time.Minute)
-	keys, disk, f := v.Keys(office), v.Offices[office][2].Disk.Bytes(replica.EffectsFile), v.Federation
-	var sums []elgamal.Sum
-	var first, cast int // voters in the first batch, and in all
+	}
+	v := &village{vote: newVote(s)}
+	v.Tap(func(e world.Event) { v.seen = append(v.seen, e) })
+	return v
+}
+
+// saved returns the ballots that have receipts, in the order of their voters.
+func (v *village) saved() (ballots []record.Ballot) {
 	for _, who := range v.Voters {
 		if who.Done {
-			ballot := who.Results[0].Receipt.Cast
-			if !bytes.Contains(disk, []byte(ballot.Encrypted)) {
-				t.Fatalf("a follower lacks the ballot of voter %d", who.Number)
-			}
-			first += int(truth(ballot.Run == v.Voters[0].Results[0].Receipt.Cast.Run))
-			sums, cast = append(sums, elgamal.Ballot(ballot.Encrypted).Sum()), cast+1
+			ballots = append(ballots, who.Results[0].Receipt.Cast.Ballot)
 		}
 	}
-	for name, want := range map[string][]int{"one ballot": {1, 0, 0, 0}, "the first batch": {first, 0, 0, 0}, "the running count": {60, cast - 60, 0, 0}} {
-		n := want[yes] + want[no]
-		sum := must.Get(elgamal.Add(sums[:n]...))
-		w := recordtest.Warrant(f, keys, record.Closing{Referendum: rail, Saved: uint64(n), Sum: sum})
-		holders := must.Get(w.Share(keys.Dealer(), f.Secrets[keys.Dealer()][0]))
-		own := must.Get(w.Open(holders, f.Secrets[office][0])).OfficeShare
-		for who, shares := range map[string][]elgamal.Share{"anyone": nil, "the office": {own}, "a holder": {holders}} {
-			if got := peel(sum, village, shares...); slices.Max(got) >= 0 {
-				t.Errorf("%s reads %v in %s", who, got, name)
+	return ballots
+}
+
+// expectHidden tries the secrets of each side on some ballots. Both together are the
+// control: they make the choices plain.
+func (v *village) expectHidden(t *testing.T, what string, ballots []record.Ballot, want ...int) {
+	t.Helper()
+	for who, sides := range map[string][]elgamal.Side{"a relay": nil, "the office": {elgamal.Office}, "a holder": {elgamal.Holders}} {
+		if got := v.Peel(office, ballots, nil, sides...); shows(got) {
+			t.Errorf("%s reads %v in %s", who, got, what)
+		}
+	}
+	if got := v.Peel(office, ballots, nil, elgamal.Office, elgamal.Holders); !slices.Equal(got, want) {
+		t.Errorf("control: together they read %v in %s, want %v", got, what, want)
+	}
+}
+
+// The office's disks have every ballot, and so has the public record after the close.
+func TestAUnanimousBatchAndTheRunningCountStayHidden(t *testing.T) {
+	v := newVillage(yes, setting{})
+	v.Run(5 * time.Minute)
+	ballots, disk := v.saved(), v.Offices[office][2].Disk.Bytes(replica.EffectsFile)
+	if slices.ContainsFunc(ballots, func(b record.Ballot) bool { return !bytes.Contains(disk, []byte(b.Encrypted)) }) {
+		t.Fatal("a follower lacks a ballot")
+	}
+	first := slices.IndexFunc(ballots, func(b record.Ballot) bool { return b.Run != ballots[0].Run })
+	v.expectHidden(t, "one ballot", ballots[:1], 1, 0, 0, 0)
+	v.expectHidden(t, "the first batch", ballots[:first], first, 0, 0, 0)
+	v.expectHidden(t, "the running count", ballots, 60, len(ballots)-60, 0, 0)
+
+	// The total is public, so the other batches would give the first away.
+	v.finish()
+	v.expectHidden(t, "the other batches", v.saved()[first:], 60-first, 40, 0, 0)
+	// The simulator has made sure that holders shared no other sum. What is left is a secret that has strayed.
+	secrets := finder[string]{}
+	for _, who := range v.Voters {
+		secrets[mark(must.Get(voter.ParseWallet(who.Wallet)).Tokens[0].Secret.Seed[:])] = "a ballot's"
+	}
+	for _, own := range v.Federation.Secrets {
+		secrets[mark(own[0].Shared[:])] = "an office's"
+	}
+	for _, e := range v.seen {
+		for _, whose := range secrets.in(e.Body) {
+			t.Fatalf("%s has seen %s secret", v.Manifest.ReplicaName(e.Machine), whose)
+		}
+	}
+}
+
+// Two villages differ only in who chose what. Nobody may tell them apart by the time,
+// size or kind of any message. In the control each voter also sends its choice in plain.
+func TestNoMachineCanTellHowTheFirstBatchVoted(t *testing.T) {
+	type shape struct {
+		at            time.Duration
+		machine, peer federation.ReplicaID
+		kind          world.EventKind
+		address, size int
+	}
+	alike := func(s setting) bool {
+		var shapes [2][]shape
+		for first := range shapes {
+			v := newVillage(first, s)
+			if seal := v.finish().Seal(office, rail); !slices.Equal(seal.Counts, []uint64{60, 40, 0}) {
+				t.Fatalf("the village voted %v", seal.Counts)
+			}
+			for _, e := range v.seen {
+				shapes[first] = append(shapes[first], shape{e.At, e.Machine, e.Peer, e.Kind, e.Address, len(e.Body)})
 			}
 		}
-		if got := peel(sum, village, own, holders); !slices.Equal(got, want) {
-			t.Errorf("control: together they read %v in %s, want %v", got, name, want)
-		}
+		return slices.Equal(shapes[yes], shapes[no])
+	}
+	if !alike(setting{}) {
+		t.Error("some machine can tell the two apart")
+	}
+	if alike(setting{wrapVoter: func(v *vote, who *simulation.Voter, s simulation.Session) simulation.Session {
+		v.call(who, []byte(v.Manifest.Referenda[rail].Options[who.Choices[rail]]))
+		return s
+	}}) {
+		t.Error("none can, even with plain choices")
 	}
 }

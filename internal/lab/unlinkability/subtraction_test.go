@@ -1,22 +1,22 @@
-//go:build tworounds
-
 package unlinkability
 
 import (
 	"flag"
-	"maps"
 	"slices"
 	"sync"
 	"testing"
 	"time"
 
+	"referendum/elgamal"
 	"referendum/federation"
+	"referendum/internal/lab/simulation"
 	"referendum/internal/lab/simulation/world"
 	"referendum/internal/node/host"
 	"referendum/protocol"
+	"referendum/record"
 )
 
-// About one storm in forty exposes a voter in the control, so it takes this many to rely on that.
+// Fewer storms than this may have no pair to subtract.
 const enoughStorms = 200
 
 var storms = world.Seeds{From: 1, To: enoughStorms}
@@ -29,12 +29,22 @@ func init() {
 type subtraction struct {
 	batches     int
 	overlapping int // pairs that share a member
-	exposed     int // pairs that differ by at most five members, and whose difference is their choices
+	exposed     int // those whose difference shows any count to the office
+	control     int // those that show the choices of five members or fewer, with a holder's secrets too
 }
 
 func (s *subtraction) add(other subtraction) {
-	*s = subtraction{s.batches + other.batches, s.overlapping + other.overlapping, s.exposed + other.exposed}
+	*s = subtraction{s.batches + other.batches, s.overlapping + other.overlapping, s.exposed + other.exposed, s.control + other.control}
 }
+
+func (b *batch) cast() (ballots []record.Ballot) {
+	for _, x := range b.ballots {
+		ballots = append(ballots, x.Ballot)
+	}
+	return ballots
+}
+
+func shows(counts []int) bool { return slices.Max(counts) != simulation.Hidden }
 
 func (v *vote) subtract(batches []*batch) subtraction {
 	s := subtraction{batches: len(batches)}
@@ -43,34 +53,35 @@ func (v *vote) subtract(batches []*batch) subtraction {
 			if a.lane != b.lane {
 				continue
 			}
-			members, counts := map[*person]int{}, map[int]int{}
+			members, differ, choices := map[*person]int{}, 0, make([]int, record.Choices(v.Manifest, a.lane))
 			for sign, side := range map[int]*batch{1: a, -1: b} {
 				for _, m := range side.members {
 					members[m.person] += sign
 				}
-				for _, x := range side.ballots {
-					counts[x.Choice] += sign
-				}
 			}
-			differ := 0
 			for p, sign := range members {
 				differ += sign * sign
-				counts[v.Voters[p.address].Choices[a.lane]] -= sign
+				choices[v.Voters[p.address].Choices[a.lane]] += sign
 			}
-			s.overlapping += int(truth(differ < len(members)))
-			s.exposed += int(truth(differ > 0 && differ <= 5 && !slices.ContainsFunc(slices.Collect(maps.Values(counts)), func(n int) bool { return n != 0 })))
+			if differ < len(members) {
+				s.overlapping++
+				s.exposed += int(truth(shows(v.Peel(office, a.cast(), b.cast(), elgamal.Office))))
+			}
+			if differ > 0 && differ <= 5 {
+				s.control += int(truth(slices.Equal(choices, v.Peel(office, a.cast(), b.cast(), elgamal.Office, elgamal.Holders))))
+			}
 		}
 	}
 	return s
 }
 
 // strikeHandovers stops or cuts off the leader or the relay, now and then, just as a
-// spare, a request for its key or the key is on its way.
+// request to mix or its reply is on its way.
 func (v *vote) strikeHandovers(until time.Duration) {
 	v.Tap(func(e world.Event) {
 		d, _ := protocol.ParseDispatch(e.Body)
 		if e.Kind != world.Sent || e.Message != host.KindToOffice && e.Message != host.KindToRelay || v.Now() > until ||
-			!slices.Contains([]protocol.Topic{protocol.TopicMixed, protocol.TopicReveal, protocol.TopicKey}, d.Topic) || !v.Chance(0.4) {
+			d.Topic != protocol.TopicMix && d.Topic != protocol.TopicMixed || !v.Chance(0.4) {
 			return
 		}
 		m := v.machine(world.Pick(v.World, []federation.ReplicaID{e.Machine, e.Peer}))
@@ -83,12 +94,11 @@ func (v *vote) strikeHandovers(until time.Duration) {
 	})
 }
 
-// An office that reads a batch, and then its rerun without one voter, has that voter's
-// choice. So no voter may be in two batches that the office can read, whatever fails.
-// In the control it can read each spare as it comes, with no wait for the key.
+// An office that could read a batch, and then its rerun without one voter, would have that
+// voter's choice. Failures give it such pairs. In the control it has a holder's secrets too.
 func TestNoBatchCanBeSubtractedFromItsRerun(t *testing.T) {
 	const stormy = 12 * time.Second
-	var usual, control subtraction
+	var all subtraction
 	var lock sync.Mutex
 	t.Run("storms", func(t *testing.T) {
 		storms.Each(t, func(t *testing.T, seed uint64) {
@@ -100,27 +110,19 @@ func TestNoBatchCanBeSubtractedFromItsRerun(t *testing.T) {
 			if err := v.Finish(3 * time.Minute); err != nil {
 				t.Fatal(err)
 			}
-			o := v.officeView()
-			var unlocked []*batch
-			for _, r := range o.runs {
-				if r.spare != nil {
-					unlocked = append(unlocked, o.open(r, v.spareKey(r.spare))...)
-				}
-			}
-			found := v.subtract(o.batches)
-			if found.overlapping > 0 {
+			found := v.subtract(v.officeView().batches)
+			if found.exposed > 0 {
 				t.Errorf("the office can read %+v", found)
 			}
 			lock.Lock()
 			defer lock.Unlock()
-			usual.add(found)
-			control.add(v.subtract(unlocked))
+			all.add(found)
 		})
 	})
-	if t.Logf("defended: %+v; control: %+v", usual, control); storms.To-storms.From+1 >= enoughStorms && (usual.batches == 0 || control.exposed == 0) {
+	if t.Logf("%+v", all); storms.To-storms.From+1 >= enoughStorms && all.control == 0 {
 		t.Error("there was nothing to subtract, even without the defence")
 	}
-	if found := defended().subtract(defended().officeView().batches); found.overlapping > 0 {
+	if found := defended().subtract(defended().officeView().batches); found.exposed > 0 {
 		t.Errorf("in the large vote the office can read %+v", found)
 	}
 }

@@ -1,9 +1,6 @@
-//go:build tworounds
-
 package unlinkability
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/binary"
 	"iter"
@@ -28,7 +25,7 @@ type officeView struct {
 	sim     *simulation.Simulation
 	batches []*batch // all that it can read, issued or not
 	runs    []*run
-	voids   map[string]bool // that it told voters of
+	voids   int // that it told voters of
 
 	gateway sig.Exchange
 	people  map[int]*person // by address
@@ -46,37 +43,36 @@ type person struct {
 	hangUps    []time.Duration
 }
 
-// A member is a person who sent a vector in a run.
+// A member is a person who answered in a run.
 type member struct {
 	*person
-	*shuffle.Vector
-	sent time.Duration
+	*shuffle.Answer
+	sent       time.Duration
+	commitment sig.Digest // its first
 }
 
 // A run is one whose voters were invited.
 type run struct {
 	id      shuffle.RunID
-	keys    shuffle.RunKeys
+	key     shuffle.RunKey
 	places  map[int]member
-	escrows map[int]shuffle.Escrow
-	spare   *shuffle.Spare // if one came
-	key     *sig.Cipher    // if the spare's came
+	members shuffle.Places // of the last request to mix
+	mixed   []byte         // the reply with its envelopes, if that came
 	opened  time.Duration  // when it did
 }
 
-// A batch is one lane of a run whose spare is open.
+// A batch is one lane of a run that was mixed.
 type batch struct {
 	run     shuffle.RunID
 	lane    int
 	size    int // of its ring
 	opened  time.Duration
 	members []member
-	ballots []ballot // in the order of the spare
+	ballots []ballot // in the order of the relay's reply
 }
 
 type ballot struct {
 	record.Ballot
-	Choice   int // as the office and a holder together could decrypt it
 	tag      shuffle.Tag
 	envelope shuffle.Envelope
 	order    int
@@ -92,15 +88,16 @@ func (b *batch) lastSeen(x ballot) time.Duration {
 	return x.mentions[len(x.mentions)-1].At
 }
 
-func (v *vote) readOffice() *officeView {
+// readRuns reads the recording as far as the relays' replies.
+func (v *vote) readRuns() *officeView {
 	o := &officeView{sim: v.Simulation,
 		gateway: sig.NewExchange(v.Federation.Secrets[office][0].Gateway),
-		people:  map[int]*person{}, byID: map[shuffle.RunID]*run{}, voids: map[string]bool{}, joins: map[sig.PublicKey][]time.Duration{},
+		people:  map[int]*person{}, byID: map[shuffle.RunID]*run{}, joins: map[sig.PublicKey][]time.Duration{},
 	}
 	for _, e := range v.atOffice {
 		switch {
-		case e.Kind == world.Received && e.Message == host.KindToOffice:
-			o.fromRelay(e, must.Get(protocol.ParseDispatch(e.Body)))
+		case e.Kind == world.Received && e.Message == host.KindToOffice, e.Kind == world.Sent && e.Message == host.KindToRelay:
+			o.withRelay(e, must.Get(protocol.ParseDispatch(e.Body)))
 		case e.Conn != 0:
 			o.withVoter(v.Manifest, e)
 		}
@@ -108,9 +105,14 @@ func (v *vote) readOffice() *officeView {
 	for _, p := range o.people {
 		p.joins = o.joins[p.credential]
 	}
+	return o
+}
+
+func (v *vote) readOffice() *officeView {
+	o := v.readRuns()
 	for _, r := range o.runs {
-		if r.key != nil {
-			o.batches = append(o.batches, o.open(r, *r.key)...)
+		if r.mixed != nil {
+			o.batches = append(o.batches, o.open(r)...)
 		}
 	}
 	o.findMentions(v.atOffice)
@@ -131,56 +133,80 @@ func (o *officeView) withVoter(m *federation.Manifest, e world.Event) {
 		o.joins[p.credential] = append(o.joins[p.credential], e.At)
 	case protocol.KindInvitation:
 		p.invited = e.At
-		if header := must.Get(shuffle.InvitationHeader(body)); !slices.ContainsFunc(o.runs, func(r *run) bool { return r.keys == header.Keys }) {
-			r := &run{id: must.Get(shuffle.ParseRoster(m, body, nil)).Run, keys: header.Keys, places: map[int]member{}, escrows: map[int]shuffle.Escrow{}}
+		if key := must.Get(shuffle.InvitationHeader(body)).Key; !slices.ContainsFunc(o.runs, func(r *run) bool { return r.key == key }) {
+			r := &run{id: must.Get(shuffle.ParseRoster(m, body, o.sim.Memo)).Run, key: key, places: map[int]member{}}
 			o.byID[r.id], o.runs = r, append(o.runs, r)
 		}
-	case protocol.KindCommit:
-		commit := must.Get(shuffle.ParseCommit(body))
-		p.roundTrip, o.byID[commit.Run].escrows[commit.Place] = e.At-p.invited, commit.Escrow
-	case protocol.KindVector:
-		vector := must.Get(shuffle.ParseVector(must.Get(protocol.ParseVector(body)).Body))
-		o.byID[vector.Run].places[vector.Place] = member{p, vector, e.At}
+	case protocol.KindAnswer:
+		const commitmentAt = 32 + 2 + 4
+		body = must.Get(protocol.ParseAnswer(body)).Body
+		a := must.Get(shuffle.ParseAnswer(body))
+		p.roundTrip, o.byID[a.Run].places[a.Place] = e.At-p.invited, member{p, a, e.At, sig.Digest(body[commitmentAt:])}
 	case protocol.KindVoid:
-		o.voids[string(body)] = true
+		o.voids++
 	}
 }
 
-func (o *officeView) fromRelay(e world.Event, d protocol.Dispatch) {
+func (o *officeView) withRelay(e world.Event, d protocol.Dispatch) {
 	switch r := o.byID[d.Run]; d.Topic {
+	case protocol.TopicMix:
+		request := wire.NewReader(d.Body)
+		request.Bytes(len(d.Body)) // the roster
+		r.members = shuffle.ReadPlaces(request)
 	case protocol.TopicMixed:
-		r.spare = must.Get(shuffle.ParseSpare(d.Body[spareAt(d):]))
-	case protocol.TopicKey:
-		r.key, r.opened = new(sig.Cipher(d.Body)), cmp.Or(r.opened, e.At)
+		r.mixed, r.opened = d.Body, cmp.Or(r.opened, e.At)
 	}
 }
 
-// spareAt finds the spare in a relay's answer. It starts with a version and its run.
-func spareAt(d protocol.Dispatch) int { return bytes.Index(d.Body, d.Run[:]) - 1 }
+// split takes the relay's reply apart. A lane that is not issued has no envelopes.
+func (r *run) split(m *federation.Manifest) (signedSums []byte, envelopes [2][]shuffle.Envelope) {
+	signedSums = r.mixed
+	for _, lane := range []int{name, rail} {
+		if n, size := len(r.in(lane)), shuffle.EnvelopeSize(m, lane); n >= m.Mixing.Floor {
+			at := len(signedSums) - n*size
+			signedSums, envelopes[lane] = signedSums[:at], slices.Collect(slices.Chunk(signedSums[at:], size))
+		}
+	}
+	if issued := int(truth(envelopes[rail] != nil) + truth(envelopes[name] != nil)); len(signedSums) != issued*shuffle.VectorSize(m, 1)+len(sig.Signature{}) {
+		panic("the relay has given more than the lanes that have a floor of members")
+	}
+	return signedSums, envelopes
+}
 
-// open reads a run's spare.
-func (o *officeView) open(r *run, key sig.Cipher) (batches []*batch) {
-	envelopes := must.Get(r.spare.Open(o.sim.Manifest, office, key))
-	for i, lane := range slices.Collect(r.spare.Lanes.All()) {
-		b := &batch{run: r.id, lane: lane, size: r.spare.Members.Size(), opened: r.opened, members: r.members(lane)}
-		for order, envelope := range envelopes[i] {
-			if encrypted, ok := record.OpenEnvelope(o.sim.Manifest, office, lane, envelope, o.gateway.CipherOf(envelope)); ok {
+// open opens a run's envelopes.
+func (o *officeView) open(r *run) (batches []*batch) {
+	_, lanes := r.split(o.sim.Manifest)
+	for lane, envelopes := range lanes {
+		b := &batch{run: r.id, lane: lane, size: r.members.Size(), opened: r.opened, members: r.in(lane)}
+		for order, cipher := range o.gateway.CiphersOf(envelopes) {
+			if encrypted, ok := record.OpenEnvelope(o.sim.Manifest, office, lane, envelopes[order], cipher); ok {
 				cast := record.Ballot{Run: r.id, Referendum: lane, Token: encrypted.Token(), Encrypted: string(encrypted)}
-				b.ballots = append(b.ballots, ballot{Ballot: cast, Choice: o.sim.Choice(cast), tag: cast.Tag(o.sim.Manifest, office), envelope: envelope, order: order})
+				b.ballots = append(b.ballots, ballot{Ballot: cast, tag: cast.Tag(o.sim.Manifest, office), envelope: envelopes[order], order: order})
 			}
 		}
-		batches = append(batches, b)
+		if envelopes != nil {
+			batches = append(batches, b)
+		}
 	}
 	return batches
 }
 
-func (r *run) members(lane int) (members []member) {
-	for place := range r.spare.Members.All() {
+// in returns the members who take part in a lane.
+func (r *run) in(lane int) (members []member) {
+	for place := range r.members.All() {
 		if m := r.places[place]; m.Lanes.Has(lane) {
 			members = append(members, m)
 		}
 	}
 	return members
+}
+
+// issued returns the batches that are in the sealed log.
+func (o *officeView) issued() []*batch {
+	return slices.DeleteFunc(slices.Clone(o.batches), func(b *batch) bool {
+		_, err := simulation.NodeOn(o.sim.Offices[office][0]).Transcript(b.run)
+		return err != nil
+	})
 }
 
 func (o *officeView) findMentions(events []world.Event) {
@@ -216,7 +242,7 @@ func (f finder[T]) in(b []byte) iter.Seq2[int, T] {
 	}
 }
 
-// openDeposit returns a member's salt and envelopes, or nil.
+// openDeposit returns a member's pad secret and envelopes, or nil.
 func (m member) openDeposit(key *sig.Exchange) []byte {
 	plain, _ := key.Open(sig.Hash(m.Run, "deposit", wire.AppendU16(nil, m.Place)), m.Deposit)
 	return plain

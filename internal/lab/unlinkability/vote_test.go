@@ -1,5 +1,3 @@
-//go:build tworounds
-
 package unlinkability
 
 import (
@@ -33,8 +31,7 @@ var (
 
 const (
 	office = 0
-	// The tokens of the first referendum are hashes, and those of the second, which has
-	// many options, are Ed25519 keys.
+	// The first referendum has three options, and the second nine.
 	rail, name = 0, 1
 
 	downTime         = 2 * time.Second // of a replica that fails
@@ -60,13 +57,13 @@ type setting struct {
 type vote struct {
 	*simulation.Simulation
 	atOffice, atRelays []world.Event
-	// runSecrets holds both secrets of each pair of run keys. Only the relays have them.
+	// runSecrets holds the secret of each run key. Only the relays have them.
 	runSecrets map[sig.ExchangeKey]*sig.Exchange
 
 	owners map[sig.PublicKey]sig.PublicKey // the credential behind each token
-	left   map[sig.PublicKey]bool          // credentials that left after their vector
+	left   map[sig.PublicKey]bool          // credentials that left after their answer
 	// burnt holds each token that was in a run which did not issue it, with its
-	// owner. That is more than all blames and late vectors tell the office.
+	// owner. That is more than all blames and late answers tell the office.
 	burnt map[sig.PublicKey]sig.PublicKey
 
 	officeView func() *officeView // once the vote is over
@@ -146,12 +143,10 @@ type hoarder struct {
 }
 
 func (r hoarder) Peer(from federation.ReplicaID, kind host.Kind, body []byte) {
-	if d, _ := protocol.ParseDispatch(body); from.Office == office && kind == host.KindToRelay && d.Topic == protocol.TopicAskKeys {
+	if d, _ := protocol.ParseDispatch(body); from.Office == office && kind == host.KindToRelay && d.Topic == protocol.TopicAskKey {
 		same := *r.host.Rand().(*rand.ChaCha8)
-		for range 2 {
-			key := sig.NewExchange(sig.Random(&same))
-			r.vote.runSecrets[key.Public] = &key
-		}
+		key := sig.NewExchange(sig.Random(&same))
+		r.vote.runSecrets[key.Public] = &key
 	}
 	r.Node.Peer(from, kind, body)
 }
@@ -172,7 +167,7 @@ func (v *vote) invite(s setting) {
 			plan.Dropout = 0.02
 		}
 		if !s.calm && i%200 == 50 {
-			plan.Offence = []shuffle.Offence{shuffle.WrongVector, shuffle.WrongEscrow, cheat.SpoiltDeposit}[i/200%3]
+			plan.Offence = []shuffle.Offence{shuffle.WrongVector, shuffle.WrongCommitment, cheat.SpoiltDeposit}[i/200%3]
 		}
 		if !s.calm && i%200 == 99 {
 			plan.RoundTrip = 1500 * time.Millisecond
@@ -237,14 +232,14 @@ func TestTheVoteHasEveryKindOfTrouble(t *testing.T) {
 	v := defended()
 	o, terms := v.officeView(), map[uint64]bool{}
 	var ballots, missing, left int
-	for _, b := range o.batches {
+	for _, b := range o.issued() {
 		terms[b.run.Term()] = true
 		ballots, missing = ballots+len(b.ballots), missing+b.size-len(b.members)
 		for _, m := range b.members {
 			left += int(truth(v.left[m.credential]))
 		}
 	}
-	blames, voids := len(must.Get(v.source().Verdicts())), len(o.voids)
+	blames, voids := len(must.Get(v.source().Verdicts())), o.voids
 	t.Logf("%d ballots in %d batches over %d terms; %d blames, %d voids, %d empty places, %d burnt tokens, %d ballots of voters who left",
 		ballots, len(o.batches), len(terms), blames, voids, missing, len(v.burnt), left)
 	if slices.Contains([]int{len(terms) - 1, blames, voids, missing, len(v.burnt), left}, 0) {
