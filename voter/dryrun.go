@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"io"
 	"slices"
+	"sync"
 	"time"
 
 	"referendum/federation"
@@ -14,45 +15,47 @@ import (
 	"referendum/sig"
 )
 
-// DryRun takes a made-up voter through a whole vote on one question, with an office that it
-// plays itself. It uses no network and keeps nothing. A browser compiles each function at its
-// first call, so a vote that follows is several times as quick.
+// DryRun has vote take a made-up voter from Cast to its receipt, with an office that DryRun
+// plays itself. It uses no network. A browser compiles each function at its first call, so
+// the vote that follows is several times as quick.
 //
-// The config needs its Keys. DryRun calls rest between its steps, and returns the made-up
-// results and how long the answer took, which is a fit value for [Config.Work].
-func DryRun(ctx context.Context, config Config, report func(Progress), rest func()) ([]Result, time.Duration) {
-	o := newPlayedOffice(&config, rest)
-	referendum := config.office().Referenda[0]
-	config.Rand, config.Key, config.Choices = rand.Reader, o.key, Choices{referendum: NoAnswer}
-	config.Preparation = NewPreparation(config, referendum)
-	config.Preparation.Choose(config.Choices)
-	for !config.Preparation.ready(config.office().LanesOf(referendum)) && config.Preparation.Step() {
-		if rest(); ctx.Err() != nil {
-			return nil, 0
-		}
-	}
-	ctx, end := context.WithCancel(ctx)
+// The config needs its Keys. DryRun calls rest between its steps, and ends if that reports
+// false. It returns how long the answer took, which is a fit value for [Config.Work], or 0.
+func DryRun(config Config, rest func() bool, vote func(context.Context, Config, *Foyer)) time.Duration {
+	ctx, end := context.WithCancel(context.Background())
 	defer end()
-	results, _ := Vote(ctx, config, o, new(Memory), func(p Progress) {
-		switch report(p); p.Stage {
-		case Deposited:
-			o.ballot = *p.Ballot
-		case Retrying: // nothing is lost but the warming
+	o := newPlayedOffice(&config, func() {
+		if !rest() {
 			end()
 		}
 	})
-	return results, max(o.took, time.Millisecond)
+	referendum := config.office().Referenda[0]
+	config.Rand, config.Key, config.Choices = rand.Reader, o.key, Choices{referendum: NoAnswer}
+	foyer, p := NewFoyer(config, o), NewPreparation(config, referendum)
+	foyer.account, foyer.heard = account{Enquiry: config.Timetable(time.Now()), line: keepOpen(o, federation.ReplicaID{Office: config.Office}, time.Minute)}, time.Now()
+	defer foyer.Close()
+	for p.Choose(config.Choices); !p.ready(federation.Lane(0)); p.Step() {
+		if o.rest(); ctx.Err() != nil {
+			return 0
+		}
+	}
+	foyer.preparation, o.ballot, o.end = p, p.drafts[0][0].token.Ballot, end
+	if vote(ctx, config, foyer); ctx.Err() != nil {
+		return 0
+	}
+	return max(o.took, time.Millisecond)
 }
 
 // A playedOffice is a Transport and its one Conn. It holds the key of every replica and relay
 // in a copy of the manifest, so nothing that it signs is good under the real one.
 type playedOffice struct {
-	config *Config
-	key    sig.PrivateKey
-	rest   func()
+	config    *Config
+	key       sig.PrivateKey
+	rest, end func()
 
 	sent    chan []byte // by the voter
 	closed  chan struct{}
+	closing sync.Once
 	ballot  record.Ballot
 	invited time.Time
 	took    time.Duration
@@ -76,13 +79,10 @@ func (o *playedOffice) signer(id federation.ReplicaID) *federation.Signer {
 	return federation.NewSigner(o.config.Manifest, id, o.key)
 }
 
-func (o *playedOffice) Dial(ctx context.Context, _ federation.ReplicaID, join []byte) (Conn, error) {
-	if !o.invited.IsZero() { // a slow device dials a second replica
-		<-ctx.Done()
-		return nil, ctx.Err()
-	}
-	o.invited = time.Now()
-	return o, o.Send(join)
+// Dial ends the dry run. Nothing is lost but the warming.
+func (o *playedOffice) Dial(context.Context, federation.ReplicaID, []byte) (Conn, error) {
+	o.end()
+	return nil, io.EOF
 }
 
 func (o *playedOffice) Send(frame []byte) error {
@@ -92,7 +92,7 @@ func (o *playedOffice) Send(frame []byte) error {
 }
 
 func (o *playedOffice) Close() error {
-	close(o.closed)
+	o.closing.Do(func() { close(o.closed) })
 	return nil
 }
 
@@ -123,6 +123,7 @@ func (o *playedOffice) invitation(body []byte) ([]byte, error) {
 	draft := shuffle.Draft{Term: 1, Lanes: join.Lanes, KeySet: c.Keys.Hash(), Offers: slices.Repeat([]shuffle.Offer{join.Offer}, playedBatch)}
 	draft.Key, _ = shuffle.NewRunKey(o.signer(c.office().Relays[0]), c.Office, rand.Reader)
 	roster := shuffle.NewRun(o.signer(federation.ReplicaID{Office: c.Office}), nil, &draft).Roster()
+	o.ballot.Run = roster.Run
 	return protocol.Frame(protocol.KindInvitation, roster.Encode()), nil
 }
 

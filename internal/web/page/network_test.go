@@ -15,6 +15,7 @@ type obstacle struct {
 	name, script string
 	choosing     string
 	joinsAtOnce  bool // on the connection of its enquiry
+	usesEngine   bool
 }
 
 // sockets is a script that lists WebSockets, and gives them a fate at Cast.
@@ -28,10 +29,20 @@ func sockets(offer, atCast string) string {
 }
 
 var obstacles = []obstacle{
-	{name: "one connection from the code to the receipts", script: sockets("offer", "open"), joinsAtOnce: true},
 	{name: "a connection that was closed", script: sockets("offer", "open.close()")},
 	{name: "a connection that died unnoticed", script: sockets("offer", "open.send = () => {}")},
 	{name: "a proxy that passes on one subprotocol", script: sockets("offer[0]", "open.close()")},
+	{name: "a browser without X25519", script: `crypto.subtle.deriveBits = () => Promise.reject(new DOMException("", "NotSupportedError"))`},
+	{
+		name: "one connection, and the browser's own cryptography", joinsAtOnce: true, usesEngine: true,
+		script: sockets("offer", "{ window.hasCast = true }") + `;
+			const {encrypt} = SubtleCrypto.prototype;
+			crypto.subtle.encrypt = async (...args) => {
+				const pad = await encrypt.apply(crypto.subtle, args);
+				window.padded = window.hasCast;
+				return pad;
+			}`,
+	},
 	{name: "16 KB of cookies", script: `for (const name of "abcd") document.cookie = name + "=" + "x".repeat(4000)`},
 	{
 		// As in an extension, of which the page knows nothing.
@@ -49,6 +60,9 @@ func (s *polling) pass(t *testing.T, o obstacle) {
 	p.says(o.choosing)
 	p.voteNo()
 	s.saved(p, "Your vote is saved")
+	if o.usesEngine {
+		p.until("window.padded")
+	}
 	if o.joinsAtOnce {
 		p.until(fmt.Sprint("sockets.some(s => s.sent == ", protocol.KindJoin, ")"))
 	}

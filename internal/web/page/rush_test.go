@@ -182,7 +182,7 @@ func (r *rush) vote(b *testing.B, site *httptest.Server, slowdown int) map[strin
 	for _, n := range evaluate[[]int](p, "join") {
 		frame = append(frame, byte(n))
 	}
-	times["before"], times["declared"] = before, 1000 * must.Get(protocol.ParseJoin(frame[1:])).Work.Seconds()
+	times["before"], times["declared"] = before, 1000*must.Get(protocol.ParseJoin(frame[1:])).Work.Seconds()
 	return times
 }
 

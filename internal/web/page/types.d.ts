@@ -4,7 +4,7 @@
 /** Every promise of the client is rejected with a Problem. */
 interface Client {
   /** Returns the manifest's fingerprint. */
-  open(manifest: ArrayBuffer, prefix: string, shelf: Shelf, engine: Engine): Promise<string>;
+  open(manifest: ArrayBuffer, prefix: string, shelf: Shelf, engine: Engine, holdNothing: () => Promise<Shelf>): Promise<string>;
   /** Says where a code's vote stands, and gets ready for it until vote or leave is called. */
   signIn(code: string): Promise<Visit>;
   /** Says what is ticked so far, so that the ballots are ready by Cast. */

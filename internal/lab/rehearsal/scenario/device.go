@@ -7,7 +7,7 @@ type Step int
 
 // The steps.
 const (
-	SignIn  Step = iota // checking the office's keys, and the dry runs
+	SignIn  Step = iota // checking the office's keys, drawing the questions, and the dry runs
 	Draft               // a token, a ballot and a commitment for one question
 	Join                // from Cast until the join has left
 	Answer              // from the invitation until the answer has left
@@ -17,11 +17,11 @@ const (
 // desktopTimes is how long each step takes in Chromium on a desktop. Measure them
 // again when the client changes, with BenchmarkRush of internal/web/page.
 var desktopTimes = []time.Duration{
-	SignIn:  140 * time.Millisecond,
+	SignIn:  110 * time.Millisecond,
 	Draft:   40 * time.Millisecond,
-	Join:    8 * time.Millisecond,
-	Answer:  13 * time.Millisecond,
-	Receipt: 21 * time.Millisecond,
+	Join:    4 * time.Millisecond,
+	Answer:  10 * time.Millisecond,
+	Receipt: 9 * time.Millisecond,
 }
 
 // Computes returns how long the voter's device takes for a step.

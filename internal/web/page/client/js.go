@@ -11,7 +11,9 @@ import (
 
 // promised makes a JavaScript function that runs work on a goroutine, where it
 // may block. The promise gives work's result as plain data, or is rejected with
-// a problem.
+// a problem. It is not inlined, so that the browser compiles it once.
+//
+//go:noinline
 func promised(work func(args []js.Value) (any, error)) js.Func {
 	return js.FuncOf(func(_ js.Value, args []js.Value) any {
 		executor := js.FuncOf(func(_ js.Value, settle []js.Value) any {

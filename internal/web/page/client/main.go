@@ -7,6 +7,7 @@ package main
 import (
 	"context"
 	"errors"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"syscall/js"
@@ -17,16 +18,19 @@ import (
 	"referendum/voter"
 )
 
+const spareMemory = 48 << 20
+
 var errOwnOffice = errors.New("this page comes from the voter's own office")
 
 type client struct {
 	network
-	transport voter.Transport
-	shelf     js.Value
-	booth     *visit // of the voter who is at the screen, from the code until Cast
-	engine    engine
-	work      time.Duration // what an answer takes this device, once a dry run has shown it
-	dryRuns   int
+	transport   voter.Transport
+	shelf       js.Value
+	booth       *visit // of the voter who is at the screen, from the code until Cast
+	engine      engine
+	work        time.Duration // what an answer takes this device, once a dry run has shown it
+	holdNothing js.Value
+	dryRuns     int
 }
 
 func main() {
@@ -45,14 +49,18 @@ func main() {
 	select {}
 }
 
-// open takes the manifest, the prefix of the replicas' URLs, the Shelf and the Engine, and
-// returns the manifest's fingerprint.
+// open takes the manifest, the prefix of the replicas' URLs, the Shelf, the Engine and a
+// function that returns a Shelf which keeps nothing. It returns the manifest's fingerprint.
 func (c *client) open(args []js.Value) (any, error) {
 	m, err := federation.ParseManifest(bytesFrom(args[0]))
 	if err != nil {
 		return nil, err
 	}
 	c.network, c.shelf, c.engine = network{m, args[1].String()}, args[2], engine{args[3]}
+	c.holdNothing = args[4]
+	// A collection takes as long as an answer. A visit mostly ends before it has used this much.
+	debug.SetGCPercent(-1)
+	debug.SetMemoryLimit(int64(spareMemory + 8*args[0].Get("byteLength").Int()))
 	firefox := strings.Contains(js.Global().Get("navigator").Get("userAgent").String(), "Gecko/")
 	c.transport = &voter.Browser{Manifest: m, Sockets: c.network, Web: c.network, Queues: firefox}
 	go c.warmUp()

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"syscall/js"
+	"time"
 
 	"referendum/sig"
 	"referendum/voter"
@@ -90,6 +91,7 @@ func (s *walletStore) enqueue(work func() error) {
 		if before != nil {
 			<-before
 		}
+		time.Sleep(time.Millisecond) // what the voter or its batch waits for goes first
 		if s.err != nil {
 			return
 		}

@@ -45,13 +45,17 @@ func (c *client) visitOf(code string) (*visit, error) {
 		return nil, errOwnOffice
 	}
 	config.Engine = c.engine
+	return newVisit(code, config, voter.NewFoyer(config, c.transport), c.shelf), nil
+}
+
+func newVisit(code string, config voter.Config, foyer *voter.Foyer, shelf js.Value) *visit {
 	name := fmt.Sprintf("%x", config.WalletID())
 	return &visit{
-		code: code, config: config, foyer: voter.NewFoyer(config, c.transport),
-		wallet:  store{c.shelf, name, config.Cipher(purposeWalletKey)},
-		choices: store{c.shelf, name + " choices", config.Cipher(purposeChoicesKey)},
-		refused: store{c.shelf, name + " refusals", config.Cipher(purposeRefusalsKey)},
-	}, nil
+		code: code, config: config, foyer: foyer,
+		wallet:  store{shelf, name, config.Cipher(purposeWalletKey)},
+		choices: store{shelf, name + " choices", config.Cipher(purposeChoicesKey)},
+		refused: store{shelf, name + " refusals", config.Cipher(purposeRefusalsKey)},
+	}
 }
 
 // recall reads all that is kept, and returns what has become of the ballots so far.

@@ -15,8 +15,8 @@ import (
 
 // This file is what the client computes before Cast, in slices between which the page answers its voter.
 
-// slice is how long the client computes before it lets the page in.
-const slice = 8 * time.Millisecond
+// slice is how long the client may have computed and still begin another step. The longest takes a desktop 10 ms.
+const slice = 2 * time.Millisecond
 
 // inSlices calls step until that reports false.
 func inSlices(step func() bool) {
@@ -68,7 +68,7 @@ func (c *client) prepare(v *visit) {
 		if v.preparing = c.booth == v && p != nil; !v.preparing {
 			return false
 		}
-		if p.Choose(v.ticked); p.Step() {
+		if p.Choose(v.ticked); c.dryRuns > 0 && p.Step() {
 			return true
 		}
 		if v.preparing = c.dryRuns < dryRuns; v.preparing {
@@ -78,24 +78,32 @@ func (c *client) prepare(v *visit) {
 	})
 }
 
-// The first dry run has the browser compile the code, and the second shows how quick that is.
+// The first dry run has the browser compile the code, and so comes before the drafts.
+// The second comes after them, and shows how quick that code now is.
 const dryRuns = 2
 
-// dryRun ends early if the voter casts or leaves.
+// dryRun casts a made-up vote just as the page would, on a shelf that keeps nothing. It ends
+// early if the voter casts or leaves.
 func (c *client) dryRun(v *visit) {
-	ctx, end := context.WithCancel(context.Background())
-	defer end()
 	config := v.config
 	config.Keys = v.foyer.Keys()
-	ignore := js.Global().Get("Boolean")
-	results, work := voter.DryRun(ctx, config, v.reportTo(ignore, false), func() {
-		if time.Sleep(time.Millisecond); c.booth != v {
-			end()
+	rest := func() bool {
+		time.Sleep(time.Millisecond)
+		return c.booth == v
+	}
+	work := voter.DryRun(config, rest, func(ctx context.Context, config voter.Config, foyer *voter.Foyer) {
+		abort := js.Global().Get("AbortController").New()
+		defer context.AfterFunc(ctx, func() { abort.Call("abort") })()
+		made := *c
+		made.booth = newVisit("", config, foyer, js.Undefined())
+		cast := plain([][2]int{{config.Manifest.Offices[config.Office].Referenda[0], skipped}})
+		if view, err := made.vote([]js.Value{js.ValueOf(""), cast, js.Global().Get("Boolean"), abort.Get("signal"), c.holdNothing}); err == nil {
+			plain(view)
 		}
 	})
-	if ctx.Err() == nil {
-		c.work, c.dryRuns = work, c.dryRuns+1
-		config.EncodeChoices()
-		plain(visitViewOf(v, results, config.Timetable(time.Now()), nil))
+	if c.dryRuns++; work > 0 {
+		c.work = work
+	} else if c.booth != v {
+		c.dryRuns--
 	}
 }

@@ -16,7 +16,7 @@ import { drawCode } from "./code.js";
 import { attempt, element, part, redraw, show } from "./dom.js";
 import { drawDone } from "./outcome.js";
 import settings from "./settings.js";
-import { offerLanguages, text } from "./texts.js";
+import { offerLanguages, text, warmTexts } from "./texts.js";
 import { drawWait, updateWait } from "./wait.js";
 
 /**
@@ -57,6 +57,7 @@ if (isSecureContext) {
     fingerprint = checked;
     drawFrame();
     resumeCastings();
+    setTimeout(warmTexts);
   }));
 } else {
   show("insecure", () => [text("code.title"), element("p", { class: "bad" }, text("problem.insecure"))]);

@@ -52,6 +52,7 @@ export function castAndWait(choices, notice = "") {
 
 /** Withdraws the booth's vote, unless that turns out to be too late. */
 export async function stop() {
+  if (booth.casting?.progress.binding) return go("wait", "wait.tooLate");
   await withdraw(visitInBooth().wallet, booth.code);
   await signIn("stop");
 }

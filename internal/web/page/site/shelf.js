@@ -76,6 +76,11 @@ export async function hold(wallet) {
   };
 }
 
+/** @returns {Promise<Shelf>} for a dry run */
+export async function holdNothing() {
+  return { get: async () => undefined, put: async () => {} };
+}
+
 /** @typedef {"local" | "session"} Scope the whole browser, or this tab */
 
 /**

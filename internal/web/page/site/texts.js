@@ -5,6 +5,8 @@ import settings from "./settings.js";
 import { recall, remember } from "./shelf.js";
 
 let language = "en";
+/** @type {Record<string, Wording>} by language and referendum */
+const wordings = {};
 
 /**
  * Takes the language last chosen in this browser, or that in the address, or else the
@@ -54,6 +56,12 @@ function format(value) {
   return value.toLocaleString(locale, { dateStyle: "medium", timeStyle: value.getSeconds() ? "medium" : "short" });
 }
 
+/** Has the browser load what it needs for dates, numbers and languages, while nobody waits for that. */
+export function warmTexts() {
+  [new Date(), 0].forEach(format);
+  wordingOf(0);
+}
+
 /** @param {unknown} error a Problem, or whatever the browser threw */
 export function explain(error) {
   if (error instanceof DOMException && error.name === "SecurityError") return text("problem.storage");
@@ -63,7 +71,7 @@ export function explain(error) {
 
 /** @param {number} referendum */
 export function wordingOf(referendum) {
-  return referendumClient.wording(referendum, [language, ...navigator.languages]);
+  return (wordings[`${language} ${referendum}`] ??= referendumClient.wording(referendum, [language, ...navigator.languages]));
 }
 
 /**
