@@ -53,8 +53,9 @@ func (l *Line) hasRoom() bool {
 	return running < maxRunning && backlog < maxBacklog
 }
 
-// nextBatch returns the voters of a batch, if one is due. The most wanted lane goes
-// first, so that voters who have only that one left go along with the rest.
+// nextBatch returns the voters of a batch, if one is due. A lane whose final batch may start goes
+// first, or another lane's reserve would leave too few for it. Then the most wanted does,
+// so that voters who have only that one left go along with the rest.
 func (l *Line) nextBatch(open federation.Lanes, now time.Time) []*voter {
 	var wanted federation.Lanes
 	for lane := range open.All() {
@@ -62,7 +63,10 @@ func (l *Line) nextBatch(open federation.Lanes, now time.Time) []*voter {
 			wanted |= federation.Lane(lane)
 		}
 	}
-	lanes := slices.SortedStableFunc(wanted.All(), func(a, b int) int { return l.queue.wanting[b] - l.queue.wanting[a] })
+	mostWanted := func(lanes federation.Lanes) []int {
+		return slices.SortedStableFunc(lanes.All(), func(a, b int) int { return l.queue.wanting[b] - l.queue.wanting[a] })
+	}
+	lanes := append(mostWanted(wanted&l.hours.final), mostWanted(wanted&^l.hours.final)...)
 	for _, lane := range lanes {
 		p := l.queue.party(lane)
 		p.scattered, p.absent = !l.calm() || l.hours.called.Has(lane), l.absent(lane)
