@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"testing"
 	"time"
@@ -65,9 +64,6 @@ func playClosings(b *testing.B, seed uint64, rate int) (held []time.Duration, lo
 			continue
 		}
 		could := r.couldStart(waiting)
-		if os.Getenv("DBG") != "" && r.start-could > 1500*time.Millisecond {
-			fmt.Println(seed, rate, referenda, "start", r.start, "could", could, "n", len(r.arrivals), "waiting", len(waiting), "lc", r.lastCall)
-		}
 		for v, own := range first {
 			if own == r {
 				held = append(held, r.start-max(could, v.Arrives))

@@ -72,9 +72,7 @@ func (l *Line) nextBatch(open federation.Lanes, now time.Time) []*voter {
 		p.scattered, p.absent = !l.calm() || l.hours.called.Has(lane), l.absent(lane)
 		p.closes = l.Box.Closes(lane)
 		l.calendar.gather(&p, l.manifest.Mixing.Patience, now)
-		if p.lastCall = l.lastCall(lane); !l.hours.final.Has(lane) {
-			p.reserveFor = l.firstLastCall(wanted &^ l.hours.final)
-		}
+		p.lastCall, p.final, p.reserveFor = l.lastCall(lane), l.hours.final.Has(lane), l.firstLastCall(wanted&^l.hours.final)
 		take, again := l.policy.take(p, now)
 		if take > 0 {
 			l.policy.held = false

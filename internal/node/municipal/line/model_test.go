@@ -26,7 +26,7 @@ func (m *model) office(arrivals []time.Time, lastCall time.Time, electorate int)
 	var line []time.Time
 	serve := func(now, reserveFor time.Time) (again time.Time) {
 		for len(line) > 0 {
-			take, again := p.take(party{waiting: len(line), oldest: line[0], absent: absent, lastCall: lastCall, reserveFor: reserveFor}, now)
+			take, again := p.take(party{waiting: len(line), oldest: line[0], absent: absent, lastCall: lastCall, final: reserveFor.IsZero(), reserveFor: reserveFor}, now)
 			if take == 0 {
 				return again
 			}

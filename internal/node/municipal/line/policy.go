@@ -36,8 +36,8 @@ type party struct {
 	absent   int // voters on the roll who have neither a token nor a join
 	lastCall time.Time
 	closes   time.Time
-	// reserveFor is the next last call of any lane that has waiting voters. It is zero
-	// if this lane's own has passed, and all who asked by then have joined.
+	final    bool // that has passed, and all who asked by then have joined
+	// reserveFor is the next last call of any lane that has waiting voters and is not final, or zero.
 	reserveFor time.Time
 }
 
@@ -66,9 +66,11 @@ func (p *policy) take(v party, now time.Time) (int, time.Time) {
 	switch {
 	case v.waiting < full && now.Before(due):
 		return 0, due
-	case v.reserveFor.IsZero() && v.waiting < need && v.reruns == 0 && v.oldest.After(v.lastCall) && now.Before(v.closes.Add(-timing.Grace)):
+	case v.final && v.waiting < need && v.reruns == 0 && v.oldest.After(v.lastCall) && now.Before(v.closes.Add(-timing.Grace)):
 		return 0, v.closes.Add(-timing.Grace) // latecomers have time to wait for a batch that a dropout will not void
-	case v.reserveFor.IsZero():
+	case v.final && v.waiting < full && p.joinsNext(v, now):
+		return 0, v.closes.Add(-timing.Grace)
+	case v.final:
 		return p.evenShare(v.waiting, full, need), time.Time{}
 	case v.reruns >= need && !now.Before(due) && !v.scattered:
 		return p.evenShare(v.reruns, full, need), time.Time{} // by themselves, since a newcomer may jam them again
@@ -96,6 +98,14 @@ func (p *policy) take(v party, now time.Time) (int, time.Time) {
 	}
 	p.held = true
 	return 0, time.Time{}
+}
+
+// joinsNext reports whether a final batch should wait for that of another lane, whose last call
+// comes before its own closing time. Too few may come between the two to make a batch.
+func (p *policy) joinsNext(v party, now time.Time) bool {
+	latest := v.closes.Add(-timing.Grace)
+	return !v.reserveFor.IsZero() && v.reserveFor.Before(latest) && now.Before(latest) &&
+		p.forecast.atLeast(now, v.reserveFor.Sub(now), v.absent) < p.mixing.Floor
 }
 
 // evenShare splits voters into batches of like size, so that none is left with too
