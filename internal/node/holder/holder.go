@@ -38,10 +38,11 @@ type Config struct {
 // A Holder is one replica's part in holding keys. Its methods run in host turns.
 type Holder struct {
 	Config
-	m     *federation.Manifest
-	self  int // the office
-	memo  *sig.Memo
-	ready bool
+	m       *federation.Manifest
+	self    int // the office
+	memo    *sig.Memo
+	ready   bool
+	follows bool // another replica leads
 
 	records map[subject]*record.Closing // applied state; each is written once
 	backlog Backlog[subject]
@@ -101,10 +102,13 @@ func (h *Holder) record(from federation.ReplicaID, q Message) error {
 		return err
 	}
 	s := subject{closing.Office, closing.Referendum}
-	if !slices.Contains(h.askers[s], from) {
+	again := slices.Contains(h.askers[s], from)
+	if !again {
 		h.askers[s] = append(h.askers[s], from)
 	}
-	h.Offer(append([]byte{EntryMark}, q.Body...))
+	if again || !h.follows { // a follower's leader has most likely been asked too
+		h.Offer(append([]byte{EntryMark}, q.Body...))
+	}
 	h.tell(s)
 	return nil
 }
@@ -182,7 +186,7 @@ func (h *Holder) Apply(_ replica.Entry, effect []byte) {
 
 // Changed implements replica.Machine.
 func (h *Holder) Changed(status replica.Status) {
-	h.ready = status.Ready
+	h.ready, h.follows = status.Ready, status.Leader != replica.NoLeader && status.Leader != h.Signer.ID().Replica
 	h.backlog.Changed(status)
 }
 

@@ -14,6 +14,9 @@ import (
 	"referendum/wire"
 )
 
+// leastReplicas is how many replicas every holder has.
+const leastReplicas = 3
+
 // A count is one closed referendum on its way to a seal. All of it is worked out
 // anew after a restart, unless the log has the opening by then.
 type count struct {
@@ -21,12 +24,13 @@ type count struct {
 	closing *record.Closing
 	hash    merkle.Hash
 
-	signing bool
-	tries   int
-	records answers
-	warrant *record.Warrant // once a majority of the holders has recorded the closing
-	opening bool            // a true share has come
-	counted bool
+	signing   bool
+	errand    *errand // once a majority has signed the closing
+	records   answers
+	warrant   *record.Warrant // once a majority of the holders has recorded the closing
+	lastHeard federation.ReplicaID
+	opening   bool // a true share has come
+	counted   bool
 }
 
 // Close takes the sealed log of a referendum: its seal, and the number and the sum of
@@ -65,24 +69,28 @@ func (k *Keyring) advanceCount(c *count) {
 		if c.counted {
 			return
 		}
-		if c.closing.Signatures = s.Signatures; k.status.Leading {
-			k.askToCount(c)
-		}
+		c.closing.Signatures = s.Signatures
+		c.errand = k.begin(func() bool { return !c.counted }, func() { k.askToCount(c) })
 	})
 }
 
 func (k *Keyring) askToCount(c *count) {
 	switch {
-	case c.closing.Signatures == nil || c.opening:
+	case c.opening:
 	case c.warrant == nil:
 		k.send(holder.Message{Topic: holder.Record, Referendum: c.closing.Referendum, Body: c.closing.Encode()}, c.records.lacks)
 	default:
-		k.askForShare(c, func(federation.ReplicaID) bool { return true })
+		k.send(holder.Message{Topic: holder.Share, Referendum: c.closing.Referendum, Body: c.warrant.Append(nil)}, c.mayShare)
 	}
 }
 
-func (k *Keyring) askForShare(c *count, want func(federation.ReplicaID) bool) {
-	k.send(holder.Message{Topic: holder.Share, Referendum: c.closing.Referendum, Body: c.warrant.Append(nil)}, want)
+// mayShare picks whom to ask for the share. One is enough and each costs milliseconds, so it is
+// first the replica that has just completed the warrant, and then one of each holder in turn.
+func (c *count) mayShare(id federation.ReplicaID) bool {
+	if c.errand.asked == 0 {
+		return id == c.lastHeard
+	}
+	return (id.Replica+c.errand.asked)%leastReplicas == 0
 }
 
 // recorded returns the holders that have recorded the closing, and their records.
@@ -107,12 +115,8 @@ func (k *Keyring) takeRecord(c *count, from federation.ReplicaID, body []byte) e
 		return nil
 	}
 	c.warrant = &record.Warrant{Keys: k.dealing.signed, Closing: c.closing, Records: records}
-	// One share is enough, so at first only one replica of each record is asked: it has just answered.
-	k.askForShare(c, func(id federation.ReplicaID) bool {
-		return slices.ContainsFunc(records, func(s federation.Statement) bool {
-			return s.Office == id.Office && s.Signatures[0].Replica == id.Replica
-		})
-	})
+	c.lastHeard, c.errand.asked = from, 0
+	c.errand.hurry()
 	return nil
 }
 
@@ -132,7 +136,9 @@ func (k *Keyring) takeShare(c *count, w *record.Warrant, share elgamal.Share) er
 			k.Host.Log().Error("cannot decrypt the sum", "referendum", k.m.Referenda[c.closing.Referendum].ID, "error", err)
 			return
 		}
-		k.Offer(append([]byte{OpeningMark}, opening.Encode()...))
+		entry := append([]byte{OpeningMark}, opening.Encode()...)
+		k.rememberOpening(entry, func() *record.Opening { return opening }) // all of it has been checked
+		k.Offer(entry)
 	})
 	return nil
 }
@@ -177,7 +183,7 @@ func (k *Keyring) Opening(referendum int) *record.Opening {
 // Some of them may have recorded another closing, and those are also returned apart.
 func (k *Keyring) WaitsFor(referendum int) (all, conflicting []string) {
 	c := k.count(referendum)
-	if c == nil || c.counted || c.opening || c.closing.Signatures == nil || c.tries <= leadersTries+1 {
+	if c == nil || c.counted || c.opening || !c.errand.overdue() {
 		return nil, nil // it has not asked, or the answers may be on their way
 	}
 	recorded, _ := k.recorded(c)

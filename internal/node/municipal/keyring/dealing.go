@@ -16,7 +16,7 @@ const confirmEvery = 900 * time.Millisecond
 
 // dealing is what a replica has gathered about the keys, beside the log.
 type dealing struct {
-	tries   int
+	errand  *errand
 	deals   answers
 	signing bool
 	encoded []byte         // of signed

@@ -8,8 +8,6 @@
 package keyring
 
 import (
-	"time"
-
 	"referendum/federation"
 	"referendum/internal/node/cosign"
 	"referendum/internal/node/holder"
@@ -26,14 +24,8 @@ const (
 	OpeningMark = 0x82 // an opening follows
 )
 
-const (
-	// askEvery paces whatever has had no answer.
-	askEvery = 250 * time.Millisecond
-	// leadersTries is how many times the leader asks before the followers join in.
-	leadersTries = 4
-	// remembered is how many checks of signatures and key sets are not repeated.
-	remembered = 256
-)
+// remembered is how many checks of signatures, key sets and openings are not repeated.
+const remembered = 256
 
 // Config is what a Keyring needs.
 type Config struct {
@@ -64,7 +56,6 @@ type Keyring struct {
 	dealing dealing
 	counts  []*count // in the order of the closes
 	closed  int      // referenda, with ballots or none
-	ticking bool
 }
 
 // New returns the state before the first entry.
@@ -87,7 +78,7 @@ func (k *Keyring) open(entry []byte) (*record.KeySet, *record.Opening) {
 			return keys, nil
 		}
 	case entry[0] == OpeningMark && k.keys != nil:
-		o := sig.Remember(k.memo, sig.Hash(k.m.Hash, "memo opening", entry), func() *record.Opening {
+		o := k.rememberOpening(entry, func() *record.Opening {
 			o, _ := record.OpenOpening(k.m, entry[1:], k.memo)
 			return o
 		})
@@ -96,6 +87,10 @@ func (k *Keyring) open(entry []byte) (*record.KeySet, *record.Opening) {
 		}
 	}
 	return nil, nil
+}
+
+func (k *Keyring) rememberOpening(entry []byte, open func() *record.Opening) *record.Opening {
+	return sig.Remember(k.memo, sig.Hash(k.m.Hash, "memo opening", entry), open)
 }
 
 // Offer takes an entry that begins with one of the marks, and tries to get it into the log.
@@ -135,8 +130,12 @@ func (k *Keyring) Changed(status replica.Status) {
 	k.status = status
 	k.backlog.Changed(status)
 	k.advance()
-	if elected && status.Ready {
-		k.ask()
+	if !elected {
+		return
+	}
+	k.dealing.errand.hurry()
+	for _, c := range k.counts {
+		c.errand.hurry()
 	}
 }
 
@@ -145,45 +144,13 @@ func (k *Keyring) advance() {
 	if !k.status.Ready {
 		return
 	}
+	if k.wantsKeys() && k.dealing.errand == nil {
+		k.dealing.errand = k.begin(k.wantsKeys, k.askForDeals)
+	}
 	k.signKeys()
 	for _, c := range k.counts {
 		k.advanceCount(c)
 	}
-	if k.ticking || !k.wanting() {
-		return
-	}
-	k.ticking = true
-	k.Host.After(askEvery, func() {
-		k.ticking = false
-		k.backlog.Resend()
-		k.ask()
-		k.advance()
-	})
-}
-
-func (k *Keyring) wanting() bool {
-	for _, c := range k.counts {
-		if !c.counted {
-			return true
-		}
-	}
-	return k.wantsKeys()
-}
-
-func (k *Keyring) ask() {
-	if k.wantsKeys() && k.mayAsk(&k.dealing.tries) {
-		k.askForDeals()
-	}
-	for _, c := range k.counts {
-		if !c.counted && k.mayAsk(&c.tries) {
-			k.askToCount(c)
-		}
-	}
-}
-
-func (k *Keyring) mayAsk(tries *int) bool {
-	*tries++
-	return k.status.Leading || *tries > leadersTries
 }
 
 // send puts a question to those of the holders' replicas that want picks.
@@ -207,7 +174,7 @@ func (k *Keyring) Peer(from federation.ReplicaID, raw []byte) {
 		err = k.takeDeal(from, a.Body)
 	case a.Topic == holder.Confirm:
 		k.takeConfirmation(from, a.Body)
-	case c == nil || c.counted || c.closing.Signatures == nil:
+	case c == nil || c.counted || c.errand == nil:
 	case a.Topic == holder.Record:
 		err = k.takeRecord(c, from, a.Body)
 	case a.Topic == holder.Share && c.warrant != nil:
