@@ -37,20 +37,15 @@ func (d *Door) date(g *guest, a *Arrival) {
 			way += a.RoundTrip * 3 / 2
 		}
 	}
-	shown := a.Ticket
-	dated := a.Lanes&^shown.Lanes == 0
-	if dated {
-		way = min(way, timing.Resent) // or each delay of a device would date its voter earlier
-	}
 	a.Waited += way
 	a.Began = now.Add(-a.Waited - a.Work - timing.Linger).UnixMilli()
+
+	shown := a.Ticket
 	a.Ticket = protocol.Ticket{Lanes: a.Lanes, Asked: a.Began}
-	if dated {
-		// It keeps all its lanes, since the voter may ask for them again.
-		a.Ticket = protocol.Ticket{Lanes: shown.Lanes, Asked: min(shown.Asked, a.Began)}
-		if a.Began-shown.Asked < timing.Grace.Milliseconds()/2 {
-			a.Began = a.Ticket.Asked // it is of this visit
-		}
+	if a.Lanes&^shown.Lanes == 0 {
+		// It keeps all its lanes, since the voter may ask for them again. A long way counts
+		// only in part, or each delay of a device would date its voter earlier.
+		a.Ticket = protocol.Ticket{Lanes: shown.Lanes, Asked: min(shown.Asked, a.Began+max(way-timing.Resent, 0).Milliseconds())}
 	}
 }
 
