@@ -16,7 +16,18 @@ These are arithmetic. The last 2 ms would take a second way to commit, beside Ra
 ## Checking while syncing
 
 A replica used to check committed entries in one batch, and the next batch only after it. Now it starts each entry's checks when the entry comes into its log, up to 16 MiB ahead, each as a job of its own under the host's limit.
-The finding travels with the entry and is dropped if that is overwritten; the storms check that. MEASURED
+The finding travels with the entry and is dropped if that is overwritten; the storms check that.
+
+**By itself that gained nothing, and the new histograms showed why.** A replica with little load has one processor, and Go runs the newest goroutine first. So the write started only after the checks, and a sync seemed to take 6 ms in place of 2.
+A job now yields once before it starts. The table has followers' means in ms, from an entry's arrival until it is applied, at four offices of 75 voters a second with the links of `rush.json`. The builds in one row ran
+side by side, on a machine with up to four times more work than cores, so only a row can be compared. The checks took about 6 ms.
+
+| seeds | checks after the commit | on arrival | and yielding | and a spare processor |
+| --- | --- | --- | --- | --- |
+| 4, 5, 6 | 17.8, 19.7, 16.0 | 17.2, 19.8, 15.1 | | |
+| 7, 8, 9 | | 20.9, 29.0, 17.5 | 17.7, 24.1, 11.7 | 17.7, 18.6, 10.5 |
+
+A spare processor costs 11 to 14% more CPU, so we left it out. We did not measure the yield at a saturated office, nor the parallel checks at a city's rate.
 
 ## The wait for every replica, or six witnesses
 

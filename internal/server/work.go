@@ -29,7 +29,12 @@ func (t *turns) startJobs() {
 		t.jobs[0], t.jobs = job{}, t.jobs[1:]
 		t.computing++
 		t.jobWaits.observe(t.began - next.asked)
-		t.Work(next.work, func() {
+		t.Work(func() {
+			// Go runs the newest goroutine first. The turn's writes to the disk and to peers
+			// must start before the job, or a replica with one processor does them after it.
+			runtime.Gosched()
+			next.work()
+		}, func() {
 			t.computing--
 			next.done()
 		})
