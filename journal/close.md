@@ -1,5 +1,7 @@
 # Closing like a polling station
 
+Superseded by [lost-time.md](lost-time.md), but for the idea of a polling station.
+
 ## The problem
 
 Up to 0.5.0 the closing time ended everything, and a family of rules tried to fit runs into the last seconds. In 29 of 174 rehearsals with faults,

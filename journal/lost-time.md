@@ -1,0 +1,49 @@
+# The close makes up lost time
+
+Current. It replaces the stamped tickets, the note of the line and the fixed wait in [close.md](close.md).
+
+## The problem
+
+In 0.6.0 a voter was punctual only if a working door had said so, and an office waited 5 s after a fault. Every kind of trouble near a close found a gap in that.
+A pause of 7 s turned away 273 of 715 while the seal listed none. One silence at 20 s made a client so patient that a failover 100 s later stranded 9 or 10 of 40.
+The cause was the same each time: the client's back-off and the office's wait were two rules that nothing tied together.
+
+## What we built
+
+- **One function.** `timing.WayBack` is the pause between two rounds of dials, plus the time to pass a silent minority, plus one connection. The client searches by the same `Pause` and `Gap`.
+  A property test plays 3,000 outages of up to 100 s against the real dialer, and holds each return to the bound.
+- **Each door reports its own trouble,** as a span: paused, restarted, turning dials away, or without a leader. Spans merge if the second begins before the first one's voters can be back.
+  The office's trouble ends when a majority of doors serve again. It begins when the *last* door failed, because one working door ends a search. So two replicas that restart
+  and know nothing do not cost the longest wait, if the third knows that the outage took a second.
+- **The voter's word is taken.** A ticket only gives the time back for a reload.
+
+| option | what came of it |
+| --- | --- |
+| The leader polls its doors from last call on | Not built. It is 160 messages an office for nothing, when all is well. Doors push, and only while they are in trouble |
+| Count the relays in "serving" | Not built. Voters stay connected while relays are down, so they are counted anyway, and an empty village would wait for nobody |
+| A voter who is told *closed* asks again | Too late by itself: the office refuses and closes in one turn. The door now asks again at once for a first join that seems late, which costs that voter one round trip |
+| A frame that corrects the wait, in place of a second join | Not built. It saves that round trip for about 20 lines and a new frame |
+| The time in the log as a floor | Not built. It needs an entry every few seconds, and misses a clock that is slow by less than the outage. The log has a bit for each slow clock, and changes only when a clock does |
+| Back off for 30 s, whoever you are | In `ticket-holders-miss-the-close`, an outage of 20 s with 30 s of overtime, 106 of 552 met the hard stop. With at most 6 s for a voter whom the leader had answered, 25 and 34 did. With 6 s for any whom a door had taken, none did |
+
+A killed leader hangs up on its voters, and a silent one keeps them for up to 3 s. A follower can tell the two apart by whether its link broke. So the first costs the close 2 s, and the second about 5.
+
+## What failed on the way
+
+- **Waiting out the whole way back can reach the hard stop with a full batch in line.** The final batch now starts 5 s before it, whoever is still expected.
+- **A paused door dated latecomers 2 s early.** On waking it took its leader's time from messages that had lain unread, and it took the pause for a round trip, which it then counted
+  two and a half times. Both put five latecomers into the seal's count. On a starved machine each rejoin could also date a voter earlier, so a ticket now moves by at most 300 ms of such a guess.
+  Applying that cap to the visit as well stranded a far voter who came back exactly at last call.
+- **A round that skipped a replica, because an old dial to it was still open, and then paused 7 s.** One voter of 688 was in no count, on a machine with twenty times more work than cores. Such a replica is now dialled again first.
+- **A restarted door with a slow clock** believed that voting had only just opened, and so reported no outage. It now goes by the office's time.
+- **An outage that no replica sees.** If only the voters' network fails, the office is calm throughout. In the simulator 22 to 33 of 70 were then turned away. Three newcomers in a row who say that they
+  were kept out now count as trouble, and all 70 are served. They may be lying, so a leader believes that twice.
+- **Beats that came late by design.** The door reckoned a beat from the connection's age now, and the voter from its age at the last frame. Two beats of slack had hidden the difference.
+
+## What it costs, and what is left
+
+- After a long outage the final batch and the seal wait for up to 35 s, though the last voter may be back after two. The office cannot know.
+- A failover at the close used to cost nothing where the log's note showed an empty line. It now costs 2 s.
+- A voter who lies can come late while an office makes up time. One lying door can shorten the wait to 2 s, by reporting that it was serving.
+- If the voters' network is still down at the closing time, the office closes and does not know.
+- With an overtime shorter than the way back, the seal says *uncounted*. `stale-line-note` and `long-line-failover` have 3 s and 10 s, and must end so.
