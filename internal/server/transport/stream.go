@@ -27,7 +27,6 @@ var ErrBacklog = errors.New("too much is waiting to be sent")
 type parcel struct {
 	head, body []byte
 	urgent     bool // it overtakes the parcels that are not
-	last       bool // nothing is sent after it
 }
 
 func (p parcel) size() int { return len(p.head) + len(p.body) }
@@ -45,13 +44,10 @@ type stream struct {
 	waiting        int  // bytes
 	ended          bool // it takes no more parcels
 	writing        bool
-	written        sync.Cond // writing has become false
 }
 
 func newStream(conn *tls.Conn, limit int) *stream {
-	s := &stream{tls: conn, limit: limit}
-	s.written.L = &s.mu
-	return s
+	return &stream{tls: conn, limit: limit}
 }
 
 func (s *stream) queue(p parcel) {
@@ -60,7 +56,7 @@ func (s *stream) queue(p parcel) {
 	if s.ended {
 		return
 	}
-	s.ended, s.waiting = p.last, s.waiting+p.size()
+	s.waiting += p.size()
 	switch {
 	case s.waiting > s.limit:
 		s.ended, s.urgent, s.others = true, nil, nil
@@ -94,15 +90,14 @@ var writers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, record
 func (s *stream) write() {
 	out := writers.Get().(*bufio.Writer)
 	out.Reset(records{s})
-	for more, last := true, false; more; more = s.keepWriting() {
+	for more := true; more; more = s.keepWriting() {
 		for p, ok := s.next(); ok; p, ok = s.next() {
 			_, _ = out.Write(p.head) // Flush returns the error again
 			_, _ = out.Write(p.body)
-			last = p.last
 		}
 		if err := out.Flush(); errors.Is(err, os.ErrDeadlineExceeded) {
 			s.fail(err)
-		} else if err != nil || last {
+		} else if err != nil {
 			_ = s.tls.SetReadDeadline(time.Now().Add(closeTimeout)) // a closed connection needs none
 		}
 	}
@@ -126,9 +121,7 @@ func (s *stream) next() (p parcel, ok bool) {
 func (s *stream) keepWriting() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.writing = len(s.urgent)+len(s.others) > 0; !s.writing {
-		s.written.Broadcast()
-	}
+	s.writing = len(s.urgent)+len(s.others) > 0
 	return s.writing
 }
 
@@ -143,20 +136,6 @@ func (r records) Write(p []byte) (sent int, err error) {
 		sent += n
 	}
 	return sent, err
-}
-
-// close ends the connection once all that is queued has been written, or after closeTimeout.
-func (s *stream) close() error {
-	err := s.Flush()
-	giveUp := time.AfterFunc(closeTimeout, s.abort)
-	defer giveUp.Stop()
-	s.mu.Lock()
-	for s.writing {
-		s.written.Wait()
-	}
-	s.mu.Unlock()
-	s.abort()
-	return err
 }
 
 func (s *stream) fail(cause error) {
