@@ -59,6 +59,10 @@ func TestElectionDay(t *testing.T) {
 	v.expect(v.run("referendum archive archive\nreferendum audit archive"), fmt.Sprintf(`%d +yes\s+%d +no`, saved, residentsPerTown),
 		fmt.Sprintf("NORTH: credentials cancelled: 1 lost and replaced, %d for a vote on paper, 1 for a death", 2+raced), fmt.Sprintf(`%d +vote on paper`, 2+raced),
 		`SOUTH: voting was extended until .*District Court`, "PASSED")
+	v.expect(v.run("referendum results rail --office SOUTH"), `Voting was extended here until .*District Court`)
+	v.expect(v.run("referendum results --archive archive --format record --language it"), `(?s)Proroghe.*\(SOUTH\).*District Court.*Certifichiamo`)
+	v.expect(v.run("referendum results --all --format nist"), `"Status":"unofficial-complete"`)
+	v.expect(v.run("referendum monitor --format json"), `"headline":"Voting has closed, and every total is out"`)
 	v.expect(v.follow(day, "List residents by name"), fmt.Sprintf("%d of the 60 residents", saved))
 	v.expect(v.run("cat voted.csv"), "0000003,Anna Rossi") // who voted with a letter of the reserve
 	v.expect(v.run(listCommand("not-voted")+" --archive archive"), "0000009,Anna Rossi", "1 of the 60 residents")

@@ -51,6 +51,7 @@ func (*metrics) Describe(chan<- *prometheus.Desc) {}
 // Collect implements prometheus.Collector.
 func (m *metrics) Collect(out chan<- prometheus.Metric) {
 	sink(out).status(m.server.turns.status(0), m.server.turns.self.Replica)
+	sink(out).put(gauge, "batch_floor", "The fewest voters in a batch.", float64(m.server.turns.manifest.Mixing.Floor), nil)
 	sink(out).edge(m.server)
 	t := m.server.turns
 	out <- t.turnWaits.metric("turn_wait_seconds", "The wait for a turn of the replica's logic.")
@@ -80,6 +81,7 @@ func (s sink) status(st api.Status, self int) {
 	s.put(gauge, "ready", "Whether the replica has caught up with its peers.", oneIf(st.Ready), nil)
 	s.put(gauge, "has_leader", "Whether the replica knows its office's leader.", oneIf(st.Ready && st.Leader >= 0), nil)
 	s.put(gauge, "leading", "Whether the replica is the leader.", oneIf(st.Ready && st.Leader == self), nil)
+	s.put(gauge, "alarm", "Whether the replica raises an alarm.", oneIf(st.Alarm != ""), nil)
 	s.put(gauge, "term", "The Raft term.", float64(st.Term), nil)
 	s.put(gauge, "applied_index", "The last log entry applied.", float64(st.Applied), nil)
 	s.put(gauge, "peers_reachable", "The office's other replicas that answer.", float64(st.Peers.Reachable), nil)
@@ -95,6 +97,10 @@ func (s sink) status(st api.Status, self int) {
 		s.put(counter, "tokens_issued_total", "Tokens issued.", float64(r.TokensIssued), labels)
 		s.put(gauge, "sealed", "Whether the office has sealed.", oneIf(r.Phase == api.Sealed), labels)
 		s.put(gauge, "empty_slots", "Children that a total waits for.", float64(len(r.WaitsFor)), labels)
+		if !r.Closes.IsZero() {
+			s.put(gauge, "closes_timestamp_seconds", "The closing time in force.", float64(r.Closes.Unix()), labels)
+			s.put(gauge, "holders_awaited", "Holders that a closed office waits for.", float64(len(r.Holders)), labels)
+		}
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 	"referendum/internal/base/must"
 	"referendum/internal/web/results"
 	"referendum/record"
+	"referendum/record/recordtest"
 )
 
 // A town is the replicas of an unsealed office, of which the first few may be paused.
@@ -108,6 +109,10 @@ func TestTownsAreReadWhileTheirProvinceIsDown(t *testing.T) {
 	province := n.Offices[n.Office("O-1")] // which answers, and has no majority to record a seal
 	province.Change(func() { clear(province.Referenda[0].Fillings) })
 	wantStates(t, read(t, n, "O-1", results.Children), "O-1 not_sealed, O-1-0 sealed[30 20 0], O-1-1 not_sealed")
+
+	second := n.Offices[n.Office("O-0-1")]
+	second.Change(func() { second.Referenda[0].Seal = recordtest.Sealed(n.Federation, 0, n.Office("O-0-1"), 1, 2, 0).Seal })
+	wantWords(t, read(t, n, "O-0", results.Children), "Voting has closed", "!may have been extended")
 
 	n = closingIn(t, time.Minute)
 	n.StopOffice(n.Office("O-0"))

@@ -105,6 +105,9 @@ func (r *Reader) Read(ctx context.Context, referendum, office int, depth Depth) 
 	if depth != Alone {
 		result.Beneath = r.beneath(ctx, branch{key: here, seal: seal, nearest: seal, excluded: result.Failure != nil, depth: depth})
 	}
+	if result.Beneath != nil && !slices.ContainsFunc(result.Beneath, func(a Area) bool { return a.Count == nil && a.State != Failed }) {
+		result.Office.hoursKnown = true // even if it is silent, since all beneath it have ended
+	}
 	result.word(english(), result.question().Wording())
 	return result, ctx.Err()
 }
