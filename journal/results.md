@@ -26,6 +26,32 @@ A wholly silent office is the usual reason why a total is late, and that is when
 used up its 4 s is taken to be silent still while it is asked again, and only the first reader waits. Serving every
 answer stale in that way would be simpler, but a lone reader would then see a total one update late.
 
+In 0.6.0 only a reader made the server ask again, so a lone reader got a failure up to a minute old. The server now goes
+on asking a silent office until a minute after its last reader, and then forgets the silence. A short wait for the
+fresh answer was rejected unbuilt: it needs a constant that fits every network.
+
+## An office's own hours
+
+The monitor and the results went by the manifest's clock, and took an extension as an exception that a ready replica
+had to name. So silence read as "closed". Both now use one judgement of a municipal office, `monitor.Glance` for the
+results, which remembers its closing time and knows whether it was heard. With neither, they say that it is not known.
+
+A sealed town's extensions are read from the end of its log. Its seal's closing time alone cannot tell a short extension
+from overtime, and has no reason; it only spares the read for a town that closed on time. A line in the seal would
+have saved the read, but would not serve the votes already stored.
+
+The warning of stranded voters has no window before the close. It projects the line's own rate to last call, so a quiet
+village is warned hours ahead, and a city between two batches is not. It does not see voters who left to return for a
+gathering, so it may warn of a line that they then fill.
+
+## Shared fetches and loops
+
+The results' cache uses `singleflight`, which replaced its channel in each cell. The cache of the seals above a replica
+(`public/chain.go`) was left as it is after reading: its waiters share one deadline and a quota, and `singleflight`
+gives neither. Of the five loops over an office's replicas, three asked all of them side by side, and now share
+package `fan` with `Glance`. `Client.round` asks one at a time and shuns failures, and the voter's enquiry hedges and
+owns connections, so those two stay.
+
 ## Accents in Excel
 
 Excel reads a CSV file as UTF-8 only if it starts with a byte order mark. Adding the mark to the documented file would
@@ -42,7 +68,9 @@ that differ, so the server still renders everything once and the page reads the 
 The browser test holds a link's focus, and a table's sideways scroll, through an update that adds blocks above them.
 
 The test first asked that the focused link stay at the same height on the screen. It moved, as the card above it grew
-from a notice into a result. The test now asks only that the page is not scrolled back towards its top.
+from a notice into a result, and 0.6.0 loosened the test. That was wrong: readers lost their row. The script now scrolls
+by as much as the row moved, and the test again asks for the same pixel. Nodes were also matched by their place, which
+turned a focused link into another office's. They are now matched by where they lead.
 
 ## The monitor's wait for a total that was out
 

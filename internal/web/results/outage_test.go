@@ -110,6 +110,8 @@ func TestTownsAreReadWhileTheirProvinceIsDown(t *testing.T) {
 	province.Change(func() { clear(province.Referenda[0].Fillings) })
 	wantStates(t, read(t, n, "O-1", results.Children), "O-1 not_sealed, O-1-0 sealed[30 20 0], O-1-1 not_sealed")
 
+	n = closingIn(t, -time.Minute)
+	n.StopOffice(n.Office("O-0"))
 	second := n.Offices[n.Office("O-0-1")]
 	second.Change(func() { second.Referenda[0].Seal = recordtest.Sealed(n.Federation, 0, n.Office("O-0-1"), 1, 2, 0).Seal })
 	wantWords(t, read(t, n, "O-0", results.Children), "Voting has closed", "!may have been extended")
