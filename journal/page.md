@@ -95,3 +95,15 @@ The vector gained nothing. The machine was busier than for the table before, so 
 the medians of this one's last row.
 
 WebCrypto's X25519 was not tried: it is asynchronous, the shuffle is not, and at most 5 ms are to be had.
+
+## Votes that nobody was told of
+
+In 0.6.0 the only trace of a waiting vote outside its tab was its stored code. So a vote whose code was forgotten, or whose tab was closed, had no card, and a neighbour's green "saved" stood for
+both. The *ledger* now lists each vote from Cast to its answer, with a number and a time and no choice. The code's last characters would have told cards apart too, but are part of a secret.
+
+Stop looked at the stage, and a lost connection replaced the stage. Now the client says whether ballots may have left, and that holds until the office says otherwise.
+
+The page took the device's clock and the manifest's closing time for facts, and so turned away voters in an extension. It now says nothing of the hours until the office has, and lets a voter cast if
+the office is silent. Only a signed refusal ends a vote.
+
+The guard against a double tap was on some buttons. It is now on every new screen, in the one function that shows one.
