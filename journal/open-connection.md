@@ -63,6 +63,6 @@ A question that has closed still needs a majority, since one replica could hide 
 | fault | cure | tried |
 | --- | --- | --- |
 | Firefox opens one WebSocket to an address at a time, so a silent replica holds up its neighbours on that address | Ask the next replica by `fetch`, and give up the dials ahead if it answers | In Firefox 153 with the first replica paused: the questions came in 1.1 and 1.2 s, and the voter was in line 0.1 s after Cast. Without the cure, 5.2 s and 15.1 s |
-| Firefox delays a WebSocket by up to a minute after many failures | After two failures at a replica, dial it only when it answers a `fetch` | Against a model of Firefox's rule only |
+| Firefox delays a WebSocket by up to a minute after many failures | After two failures at a replica, dial it only when it answers a `fetch` | In Firefox 153, through the bridge, with the office gone for a minute: in line 3.3 and 3.5 s after its return, on 8 WebSockets. Without asking, 8.9 and 17.0 s, on 67 and 79 |
 | A proxy passes on only the first subprotocol | The replica says whether the frame reached it | In Chromium |
 | 12 KB of cookies | A header may have 32 KiB. If requests pass and WebSockets keep failing, the page says so | In Chromium, with 16 KB |
