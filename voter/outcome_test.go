@@ -59,6 +59,21 @@ func TestATokenIsSavedBeforeItsInvitation(t *testing.T) {
 	}
 }
 
+// Each visit offers new tokens, whether or not it reaches the office.
+func TestReloadsDuringAnOutageKeepTheFirstToken(t *testing.T) {
+	d := newDesk()
+	joined := d.wallet
+	d.offerRun()
+	receipts := d.issued(bothLanes)
+	d.wallet, d.config.Rand = joined, nil
+	for range 20 {
+		d.visit()
+	}
+	if d.give(receipts); d.Results()[rail].State != voter.Saved {
+		t.Errorf("the voter is told %+v", d.Results())
+	}
+}
+
 func TestNothingPreparedAnswersTwice(t *testing.T) {
 	d := newDesk()
 	d.config.Rand = nil // or each visit would draw the same

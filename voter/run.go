@@ -135,10 +135,16 @@ func (s *Session) admitted() {
 
 // answer answers an invitation. An office invites nobody whose last run has counted.
 func (s *Session) answer(invitation []byte) error {
-	c := &s.config
+	c, door := &s.config, s.dialer.replicas[s.dialer.chosen.replica]
+	if door == s.door && s.answers == maxAnswers {
+		return errManyRuns
+	}
 	body, seat, err := s.member.Answer(invitation, s.wanted())
 	if err != nil {
 		return err
+	}
+	if s.answers++; door != s.door {
+		s.door, s.answers = door, 1
 	}
 	s.admitted()
 	s.leave(Progress{Stage: LeftOut})

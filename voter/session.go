@@ -21,6 +21,7 @@ var (
 	errSilent    = errors.New("no answer")
 	errHungUp    = errors.New("the connection was closed")
 	errUntold    = errors.New("the office has not said how the voter's last shuffle ended")
+	errManyRuns  = errors.New("too many shuffles in a row have given the voter nothing")
 	errForgotten = errors.New("the office's leader has said nothing for a long time")
 )
 
@@ -49,6 +50,9 @@ type Session struct {
 	member  *shuffle.Member
 	stakes  shuffle.Stakes
 	offered []Token
+
+	door    federation.ReplicaID // at which the voter last answered
+	answers int                  // there, in a row and without receipts
 
 	unsure   bool // a token of the wallet may have answered a run
 	blind    bool // an earlier visit may have answered one and died, and the office has yet to say

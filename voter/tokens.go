@@ -37,18 +37,18 @@ func (w *Wallet) Unsettled() (shuffle.RunID, bool) {
 	return w.Tokens[i].Run, true
 }
 
-// keep adds one to the others, and forgets the oldest of its referendum if there are too many.
+// keep adds one to the others. If its referendum then has too many, it forgets the oldest
+// but one: the first may have answered in a visit that died, and every later visit adds one.
 func (w *Wallet) keep(t Token) {
 	w.Others = append(w.Others, t)
-	kept := 0
-	for i, other := range slices.Backward(w.Others) {
-		if other.Referendum != t.Referendum {
-			continue
+	var kept []int
+	for i, other := range w.Others {
+		if other.Referendum == t.Referendum {
+			kept = append(kept, i)
 		}
-		if kept++; kept > maxOthers {
-			w.Others = slices.Delete(w.Others, i, i+1)
-			return
-		}
+	}
+	if len(kept) > maxOthers {
+		w.Others = slices.Delete(w.Others, kept[1], kept[1]+1)
 	}
 }
 

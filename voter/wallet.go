@@ -18,9 +18,11 @@ const (
 	walletWithDeposit, walletWithFingerprint, walletWithToken, walletWithSeat = 2, 3, 4, 5
 	// MaxWalletSize is far more than a wallet with every lane in use takes.
 	MaxWalletSize = 4 << 20
-	// maxOthers is how many other tokens a wallet keeps for each referendum. Only the last
-	// two can count at an office that does not lie.
+	// maxOthers is how many other tokens a wallet keeps for each referendum.
 	maxOthers = 8
+	// maxAnswers is how many runs in a row a voter answers at one door. The first may have counted
+	// behind that door's back, and its token must be among the others until another door has been asked.
+	maxAnswers = maxOthers - 2
 
 	// NoChoice marks a token that was never given a choice. Only wallets of version 4
 	// or earlier have such.

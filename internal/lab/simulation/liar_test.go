@@ -27,6 +27,7 @@ type liar struct {
 
 	sends, hears   []func(peer federation.ReplicaID, kind host.Kind, body []byte) []byte
 	replies, takes []func(conn host.Conn, frame []byte) []byte
+	kept           map[host.Conn]bool // the real code cannot hang up on these
 }
 
 // newLiar must be called before the first step. Each of its filters returns what is
@@ -85,6 +86,12 @@ func (h liarsHost) Send(to federation.ReplicaID, kind host.Kind, body []byte) {
 
 func (h liarsHost) Reply(conn host.Conn, frame []byte) {
 	filtered(frame, h.liar.replies, func(f frameFilter, b []byte) []byte { return f(conn, b) }, func(b []byte) { h.Host.Reply(conn, b) })
+}
+
+func (h liarsHost) Hangup(conn host.Conn) {
+	if !h.liar.kept[conn] {
+		h.Host.Hangup(conn)
+	}
 }
 
 func (l *liar) Peer(from federation.ReplicaID, kind host.Kind, body []byte) {

@@ -149,6 +149,9 @@ var plantedBugs = []struct {
 	{"a wallet that forgets a void run", "TestAFalseWordOfAVoid/void$", lieWorks, []patch{{
 		"voter/tokens.go", "		w.keep(t)\n", "if !BUG { @ }\n",
 	}}},
+	{"a client that answers one door for ever", "TestADoorCannotMakeAVoterForget", lieWorks, []patch{{
+		"voter/run.go", "s.answers == maxAnswers", "@ && !BUG",
+	}}},
 	{"a repeated tag voids its run", "TestAColludersSecondEnvelope", lieWorks, []patch{{
 		ballotboxDir + "issue.go", "	bundle := record.NewBundle(", "if BUG && len(ballots) < x.result.Members.Len() { return head(kindVoid, run, 0) }; @",
 	}}},
