@@ -24,7 +24,7 @@ import (
 )
 
 // MaxEntry is the size in bytes of the largest entry, and of the largest effect.
-const MaxEntry = 24 << 20
+const MaxEntry = 25 << 20
 
 // NoLeader is [Status.Leader] while no leader is known.
 const NoLeader = -1

@@ -376,6 +376,15 @@ func (l *log) expectSeal(event Event, tokens, notServed uint64) {
 	}
 }
 
+// A leader would propose a larger entry for ever, and never close.
+func TestTheLargestEvidenceFitsAnEntry(t *testing.T) {
+	const lanes, perLane, perMember = federation.MaxLanes, 2 * 32, 2*32 + 2*4 + 64 + 2*32
+	vector := shuffle.VectorSize(&federation.Manifest{Mixing: federation.Mixing{Largest: federation.MaxBatch}}, 1)
+	if size := 1024 + federation.MaxBatch*(perMember+lanes*(vector+perLane)); size > replica.MaxEntry {
+		t.Errorf("it has %d bytes, and an entry at most %d", size, replica.MaxEntry)
+	}
+}
+
 func TestARunWithAClosedLaneIsVoid(t *testing.T) {
 	l, late, other := newLog(t), newRun(0, 20), newRun(0, 20, 1)
 	l.expectSeal(l.add(CloseEntry(0, federationtest.Closes, nil)), 0, 0)
