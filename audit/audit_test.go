@@ -83,6 +83,9 @@ func TestATranscriptIsReadOnceForAllItsReferenda(t *testing.T) {
 		transcripts += int64(len(r.transcript))
 	}
 	shared := must.Get(audit.Run(t.Context(), finishedVote(t).Client(), audit.Options{Referenda: []int{local}})).Bytes // the roll and the evidence
+	if transcripts <= shared {
+		t.Fatalf("%d bytes of transcripts would be lost among %d others", transcripts, shared)
+	}
 	copied := must.Get(audit.Download(t.Context(), client, t.TempDir(), audit.Options{}))
 	for name, both := range map[string]*audit.Report{"audit": recount(t, client), "download": copied} {
 		if both.Bytes > apart-transcripts-shared/2 {

@@ -9,6 +9,8 @@ import (
 
 	"referendum/audit"
 	"referendum/elgamal"
+	"referendum/federation"
+	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
 	"referendum/internal/server/public/publictest"
 	"referendum/merkle"
@@ -112,7 +114,7 @@ func TestAnOfficeThatSignsALieIsCaught(t *testing.T) {
 		return slices.SortedFunc(slices.Values(runs), func(a, b run) int { return record.CompareRuns(a.Result.Run, b.Result.Run) })
 	}
 	rerun, other := inOrder(first, play(n.Federation, town, 0, 22, 2)), inOrder(first, play(n.Federation, town, 22, 22, 2))
-	foreign := play(n.Federation, village, 0, 22, 1)
+	foreign, strangers := play(n.Federation, village, 0, 22, 1), playStrangers(n.Federation)
 
 	for _, c := range []struct {
 		name, want string
@@ -194,6 +196,9 @@ func TestAnOfficeThatSignsALieIsCaught(t *testing.T) {
 		{"the voters of another office", ", entry 0: the transcript of run *no relay of the office signed", func(f *forgery) {
 			*f = forgery{entries: []record.Entry{{Batch: new(foreign.batch(0))}}, transcripts: [][]byte{foreign.transcript}}
 		}},
+		{"voters who are not on the roll", ", entry 0: the transcript of run *not on the roll", func(f *forgery) {
+			*f = forgery{entries: []record.Entry{{Batch: new(strangers.batch(0))}}, transcripts: [][]byte{strangers.transcript}}
+		}},
 		{"a token in two batches", ", entry *: the token is counted twice", func(f *forgery) {
 			*f = forgery{}
 			for _, r := range inOrder(first, playWith(fed, town, 22, 22, 2, first.Seats[1].Secrets)) {
@@ -273,4 +278,13 @@ func (f *forgery) audit(t *testing.T, n *publictest.Network, honest files) *audi
 	archive := maps.Clone(honest)
 	f.publish(n, archive)
 	return must.Get(audit.Run(t.Context(), archive, audit.Options{Referenda: []int{local}}))
+}
+
+// playStrangers has the town and its relay make a run of the village's voters.
+func playStrangers(f *federationtest.Federation) run {
+	m, forged := must.Get(federation.ParseManifest(f.Frozen)), *f
+	m.Offices[town].RollRoot, m.Offices[town].Electorate, m.Offices[town].Reserve = f.Rolls[village].Root(), m.Offices[village].Electorate, m.Offices[village].Reserve
+	forged.Manifest, forged.Rolls, forged.Credentials = m, slices.Clone(f.Rolls), slices.Clone(f.Credentials)
+	forged.Rolls[town], forged.Credentials[town] = f.Rolls[village], f.Credentials[village]
+	return play(&forged, town, 0, 22, 1)
 }

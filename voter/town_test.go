@@ -251,7 +251,7 @@ func (s *watched) checkSend(e voter.Effect) {
 	case protocol.KindJoin:
 		run, unsettled := w.Unsettled()
 		join := must.Get(protocol.ParseJoin(body))
-		s.require(!unsettled || join.Unsure && (join.Term == run.Term() || join.Term == 0), "does not ask how its run ended")
+		s.require(!unsettled || join.Unsure && join.Term == run.Term(), "does not ask how its run ended")
 	case protocol.KindAnswer:
 		sent := must.Get(protocol.ParseAnswer(body))
 		for _, token := range s.deposited {
@@ -262,6 +262,7 @@ func (s *watched) checkSend(e voter.Effect) {
 			s.requireFresh(sent.Next.Pad, "a pad key")
 			s.requireFresh(sent.Next.Promise, "a promise")
 		}
+		s.requireFresh([32]byte(sent.Body[32+2+4:]), "a commitment")
 		s.requireFresh([32]byte(must.Get(shuffle.ParseAnswer(sent.Body)).Deposit), "a deposit's key")
 	}
 }

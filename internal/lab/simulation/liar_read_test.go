@@ -1,6 +1,7 @@
 package simulation_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -207,4 +208,27 @@ func TestADoorCannotSeeWhoMissesALeaf(t *testing.T) {
 	if expectSaved(t, s, voters); len(back) != len(voters) {
 		t.Errorf("%d of %d voters came back", len(back), len(voters))
 	}
+}
+
+// A limit: a token is saved once, in the first run that the log has. The leader holds back a
+// mixed run, while a colluder casts one of its ballots in another. That ballot counts once, as
+// all the others do, but its voter gets no receipt.
+func TestLimitALeaderAndAVoterCanMoveABallotOutOfItsReceipts(t *testing.T) {
+	t.Parallel()
+	s := newTown(t, 1, 1000, townCloses)
+	l, r := lyingLeader(s), newReader(s)
+	addHonest(s, 100, time.Second, 1200*time.Millisecond)
+	addHonest(s, 99, 4*time.Second, 4200*time.Millisecond)
+	l.on(protocol.TopicMixed, func(_ federation.ReplicaID, d *protocol.Dispatch) bool {
+		return d.Run != r.mixed[0].Run || saved(s) > 0
+	})
+	s.Run(4 * time.Second)
+	moved := ballotsIn(s, 0, r.mixed[0])[0]
+	newColluder(s, 0, moved.Token, moved.Envelope(s.Manifest, leaf, sig.NewSealer(s.NewRand(), s.Manifest.Offices[leaf].Gateway))).dial()
+	s.Run(time.Minute)
+	left := slices.DeleteFunc(slices.Clone(s.Voters), hasVoted)
+	if len(left) != 1 || !errors.Is(left[0].Results[0].Err, voter.ErrNoReceipt) {
+		t.Errorf("%d voters have no receipt", len(left))
+	}
+	expectSeal(t, s, 0, len(s.Voters), 0)
 }

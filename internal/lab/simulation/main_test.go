@@ -1,6 +1,7 @@
 package simulation_test
 
 import (
+	"runtime/debug"
 	"testing"
 
 	"referendum/internal/lab/cores"
@@ -8,5 +9,6 @@ import (
 
 func TestMain(m *testing.M) {
 	defer cores.Take()()
+	debug.SetGCPercent(800) // a simulation keeps little, and a fifth of its time went into collecting
 	m.Run()
 }
