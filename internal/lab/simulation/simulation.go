@@ -39,7 +39,7 @@ type Node interface {
 type Config struct {
 	Seed       uint64
 	Federation *federationtest.Federation
-	// Memo shares the voters' checks and key agreements. Simulations of one seed
+	// Memo shares the voters' and the offices' checks and key agreements. Simulations of one seed
 	// can share one, and so save most of their work.
 	Memo *sig.Memo
 	// These let a test put a variant in front of the real thing.
@@ -100,7 +100,7 @@ func (s *Simulation) addMachine(id federation.ReplicaID) *world.Machine {
 			h = s.WrapHost(id, h)
 		}
 		node, err := office.Open(office.Config{
-			Host: h, Manifest: s.Manifest, ID: id, Disk: disk,
+			Host: h, Manifest: s.Manifest, ID: id, Disk: disk, Memo: s.Memo,
 			Secrets: s.Federation.Secrets[id.Office][id.Replica], Roll: s.Federation.Rolls[id.Office],
 		})
 		if err != nil {

@@ -22,14 +22,12 @@ import (
 // EntryMark is the first byte of a holder's entries and effects. A signed closing follows.
 const EntryMark = 0x80
 
-// remembered is how many checks of signatures and key sets are not repeated.
-const remembered = 256
-
 // Config is what a Holder needs.
 type Config struct {
 	Host    host.Host
 	Signer  *federation.Signer
 	Secrets federation.Secrets
+	Memo    *sig.Memo
 	Propose func(entry []byte) error
 	// Clock returns a time that most of the office's clocks have reached.
 	Clock func() time.Time
@@ -40,7 +38,6 @@ type Holder struct {
 	Config
 	m       *federation.Manifest
 	self    int // the office
-	memo    *sig.Memo
 	ready   bool
 	follows bool // another replica leads
 
@@ -54,7 +51,7 @@ type subject struct{ office, referendum int }
 // New returns the state before the first entry.
 func New(c Config) *Holder {
 	return &Holder{
-		Config: c, m: c.Signer.Manifest(), self: c.Signer.ID().Office, memo: sig.NewMemo(remembered),
+		Config: c, m: c.Signer.Manifest(), self: c.Signer.ID().Office,
 		records: map[subject]*record.Closing{}, askers: map[subject][]federation.ReplicaID{},
 		backlog: Backlog[subject]{Host: c.Host, Self: c.Signer.ID(), Propose: c.Propose},
 	}
@@ -87,7 +84,7 @@ func (h *Holder) answer(to federation.ReplicaID, q Message, body []byte) {
 }
 
 func (h *Holder) confirm(from federation.ReplicaID, q Message) error {
-	keys, err := record.OpenKeySet(h.m, from.Office, q.Body, h.memo)
+	keys, err := record.OpenKeySet(h.m, from.Office, q.Body, h.Memo)
 	if err == nil {
 		err = keys.Confirm(h.self, h.Secrets)
 		h.answer(from, q, wire.AppendBool(nil, err == nil))
@@ -97,7 +94,7 @@ func (h *Holder) confirm(from federation.ReplicaID, q Message) error {
 
 // record answers with the closing in the log, which may be another than the one shown.
 func (h *Holder) record(from federation.ReplicaID, q Message) error {
-	closing, err := record.OpenClosing(h.m, q.Body, h.memo)
+	closing, err := record.OpenClosing(h.m, q.Body, h.Memo)
 	if err != nil || closing.Office != from.Office {
 		return err
 	}
@@ -130,7 +127,7 @@ func (h *Holder) tell(s subject) {
 // share needs nothing of the log, since the warrant is proof enough. So a lone
 // replica can give it, and so can a holder that was in the minority.
 func (h *Holder) share(from federation.ReplicaID, q Message) error {
-	w, err := record.OpenWarrant(h.m, q.Body, h.memo)
+	w, err := record.OpenWarrant(h.m, q.Body, h.Memo)
 	if err != nil || w.Recovered || w.Closing.Office != from.Office {
 		return err
 	}
@@ -143,7 +140,7 @@ func (h *Holder) share(from federation.ReplicaID, q Message) error {
 
 // open returns an entry's closing, if it is the first on its subject.
 func (h *Holder) open(entry []byte) (*record.Closing, subject) {
-	closing, err := record.OpenClosing(h.m, entry[1:], h.memo)
+	closing, err := record.OpenClosing(h.m, entry[1:], h.Memo)
 	if err != nil {
 		return nil, subject{}
 	}

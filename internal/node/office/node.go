@@ -27,6 +27,8 @@ type Config struct {
 	Roll     *federation.Roll // nil above the municipal level
 	Disk     replica.Disk
 	Timed    func(replica.Step, time.Duration) // may be nil
+	// Memo spares a replica from checking keys and closings twice. Simulated ones share one; nil gives it its own.
+	Memo *sig.Memo
 }
 
 // A Node is one replica of one office. Its methods are called in host turns,
@@ -63,13 +65,17 @@ func Open(c Config) (*Node, error) {
 	n.Publisher = rollup.NewPublisher(n.cosign)
 
 	propose := func(entry []byte) error { return n.replica.Propose(entry) }
-	n.holder = holder.New(holder.Config{Host: c.Host, Signer: n.signer, Secrets: c.Secrets, Propose: propose, Clock: n.clock})
+	if c.Memo == nil {
+		const remembered = 512
+		c.Memo = sig.NewMemo(remembered)
+	}
+	n.holder = holder.New(holder.Config{Memo: c.Memo, Host: c.Host, Signer: n.signer, Secrets: c.Secrets, Propose: propose, Clock: n.clock})
 
 	config := replica.Config{Host: c.Host, Signer: n.signer, Disk: c.Disk, Machine: &n.machine, Timed: c.Timed}
 	if n.office().Municipal() {
 		n.municipal = newMunicipal(n, c)
 		n.keyring = keyring.New(keyring.Config{
-			Host: c.Host, Secrets: c.Secrets, Cosign: n.cosign, Propose: propose, Dealt: n.municipal.box.UseKeys, Counted: n.Publish,
+			Host: c.Host, Secrets: c.Secrets, Cosign: n.cosign, Memo: c.Memo, Propose: propose, Dealt: n.municipal.box.UseKeys, Counted: n.Publish,
 		})
 		n.main, config.Examine = n.municipal, n.municipal.box.Examine
 	} else {

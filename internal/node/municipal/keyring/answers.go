@@ -21,7 +21,7 @@ func (k *Keyring) take(a answers, purpose sig.Purpose, from federation.ReplicaID
 	if r.Done() != nil || s.Office != from.Office || len(s.Signatures) != 1 || s.Signatures[0].Replica != from.Replica {
 		return s, errors.New("it is not a statement of its sender")
 	}
-	if err := k.m.CheckSigned(purpose, s, k.memo); err != nil {
+	if err := k.m.CheckSigned(purpose, s, k.Memo); err != nil {
 		return s, err
 	}
 	a[from] = s

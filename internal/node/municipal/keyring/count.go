@@ -152,7 +152,7 @@ func (k *Keyring) Recover(referendum int, encoded []byte) error {
 	}
 	r := wire.NewReader(encoded)
 	claimed := record.Warrant{Keys: k.dealing.signed, Closing: closing, Records: []federation.Statement{federation.ReadStatement(r)}, Recovered: true}
-	w, err := record.OpenWarrant(k.m, claimed.Append(nil), k.memo)
+	w, err := record.OpenWarrant(k.m, claimed.Append(nil), k.Memo)
 	if err = errors.Join(r.Err(), err); err == nil {
 		err = k.takeShare(k.count(referendum), w, r.Rest())
 	}

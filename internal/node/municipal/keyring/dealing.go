@@ -46,7 +46,7 @@ func (k *Keyring) takeDeal(from federation.ReplicaID, body []byte) error {
 	if err != nil || !k.isMajority(deal) {
 		return err
 	}
-	keys, err := record.ParseKeySet(k.m, k.self.Office, record.KeySetBody(k.m, k.self.Office, deal, k.Secrets), k.memo)
+	keys, err := record.ParseKeySet(k.m, k.self.Office, record.KeySetBody(k.m, k.self.Office, deal, k.Secrets), k.Memo)
 	if err == nil {
 		k.Offer(append([]byte{KeysMark}, keys.Body()...))
 	}

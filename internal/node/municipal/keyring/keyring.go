@@ -24,14 +24,12 @@ const (
 	OpeningMark = 0x82 // an opening follows
 )
 
-// remembered is how many checks of signatures, key sets and openings are not repeated.
-const remembered = 256
-
 // Config is what a Keyring needs.
 type Config struct {
 	Host    host.Host
 	Secrets federation.Secrets
 	Cosign  *cosign.Collector
+	Memo    *sig.Memo
 	Propose func(entry []byte) error
 	// Dealt is called once, at the place in the log where the key set stands.
 	Dealt func(*record.KeySet)
@@ -45,7 +43,6 @@ type Keyring struct {
 	m       *federation.Manifest
 	self    federation.ReplicaID
 	holders []int
-	memo    *sig.Memo
 	status  replica.Status
 
 	// The applied state.
@@ -62,7 +59,7 @@ type Keyring struct {
 func New(c Config) *Keyring {
 	m, self := c.Cosign.Signer.Manifest(), c.Cosign.Signer.ID()
 	return &Keyring{
-		Config: c, m: m, self: self, holders: m.Holders(self.Office), memo: sig.NewMemo(remembered),
+		Config: c, m: m, self: self, holders: m.Holders(self.Office),
 		openings: map[merkle.Hash]*record.Opening{},
 		backlog:  holder.Backlog[merkle.Hash]{Host: c.Host, Self: self, Propose: c.Propose},
 		dealing:  dealing{deals: answers{}, confirmed: map[federation.ReplicaID]bool{}},
@@ -74,12 +71,12 @@ func New(c Config) *Keyring {
 func (k *Keyring) open(entry []byte) (*record.KeySet, *record.Opening) {
 	switch {
 	case entry[0] == KeysMark && k.keys == nil:
-		if keys, err := record.ParseKeySet(k.m, k.self.Office, entry[1:], k.memo); err == nil && keys.IsOwn(k.Secrets) {
+		if keys, err := record.ParseKeySet(k.m, k.self.Office, entry[1:], k.Memo); err == nil && keys.IsOwn(k.Secrets) {
 			return keys, nil
 		}
 	case entry[0] == OpeningMark && k.keys != nil:
 		o := k.rememberOpening(entry, func() *record.Opening {
-			o, _ := record.OpenOpening(k.m, entry[1:], k.memo)
+			o, _ := record.OpenOpening(k.m, entry[1:], k.Memo)
 			return o
 		})
 		if o != nil && o.Closing.Keys == k.keys.Hash() && k.openings[o.Closing.Hash(k.m)] == nil {
@@ -89,8 +86,9 @@ func (k *Keyring) open(entry []byte) (*record.KeySet, *record.Opening) {
 	return nil, nil
 }
 
+// rememberOpening is for this replica alone, which does not check an opening that it has made.
 func (k *Keyring) rememberOpening(entry []byte, open func() *record.Opening) *record.Opening {
-	return sig.Remember(k.memo, sig.Hash(k.m.Hash, "memo opening", entry), open)
+	return sig.Remember(k.Memo, sig.Hash(k.m.Hash, "memo opening", []byte{byte(k.self.Replica)}, entry), open)
 }
 
 // Offer takes an entry that begins with one of the marks, and tries to get it into the log.
