@@ -43,8 +43,7 @@ func (s *server) listen(ctx context.Context, own string, options Options) (liste
 	return listener, nil
 }
 
-// window returns the most voters that the network carries at once.
-func (s *server) window() int {
+func (s *server) gateWindow() int {
 	if s.gate == nil {
 		return math.MaxInt32
 	}

@@ -19,3 +19,11 @@ func TestABusyReplicaTakesMoreProcessorsAndKeepsThem(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyABusyServerLetsGarbagePileUp(t *testing.T) {
+	for _, c := range []struct{ room, live, want int }{{1 << 20, 0, 100}, {1 << 20, 8 << 20, 100}, {400 << 20, 50 << 20, 800}, {400 << 20, 1 << 30, 100}} {
+		if got := percentFor(float64(c.room), uint64(c.live)); got != c.want {
+			t.Errorf("%+v gave %d", c, got)
+		}
+	}
+}

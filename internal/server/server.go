@@ -50,6 +50,7 @@ type Options struct {
 	WrapListener func(net.Listener) net.Listener
 	Dial         transport.DialFunc
 	Wall         func() time.Time
+	window       func() int // in place of the gate's
 }
 
 type server struct {
@@ -58,6 +59,7 @@ type server struct {
 	turns        *turns
 	limits       *limits
 	gate         *gate.Gate // nil if the port is not the kernel's own
+	window       func() int // the most voters that the network carries at once
 	lobby        *lobby
 	firstForSeat chan struct{} // holds the join that is next for the window
 	maxFrame     int           // from a voter
@@ -101,7 +103,10 @@ func run(ctx context.Context, options Options, open opener) (err error) {
 
 func newServer(dir *setup.Directory, options Options, cores int) (_ *server, err error) {
 	office := &dir.Manifest.Offices[dir.ID.Office]
-	s := &server{maxFrame: maxFrame(office), firstForSeat: make(chan struct{}, 1)}
+	s := &server{maxFrame: maxFrame(office), firstForSeat: make(chan struct{}, 1), window: options.window}
+	if s.window == nil {
+		s.window = s.gateWindow
+	}
 	var browsers func() *tls.Certificate
 	if options.CertFile != "" || options.KeyFile != "" {
 		s.certificate = &certificate{certFile: options.CertFile, keyFile: options.KeyFile}

@@ -87,3 +87,34 @@ func TestPartsOfAnotherManifestAreRefused(t *testing.T) {
 	_, err = Open(t.TempDir())
 	wantError(t, err, "not a replica's directory")
 }
+
+func TestDoorsAreAddedToAnOfficeWithKeysOfTheirOwn(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "keys")
+	must.Get(CreateOffice(dir, Office{ID: "CITY", Name: "City", Parent: "TOP", TakesVotes: true, Addresses: []string{"a:7100", "b:7100", "c:7100"}}))
+	must.Get(AddDoors(dir, []string{"d:7100"}))
+	put(t, filepath.Join(dir, "door-4.secrets"), []byte("left by a crash"))
+	files := must.Get(AddDoors(dir, []string{"e:7100", "f:7100"}))
+	wantPrivate(t, files.Secrets[1])
+	_, err := AddDoors(dir, []string{"a:7100"})
+	wantError(t, err, "same address")
+
+	sent, secrets, err := ReadOffice(dir)
+	if err != nil || len(sent.Replicas) != 3 || len(sent.Doors) != 3 || sent.Doors[2].Address != "f:7100" {
+		t.Fatalf("the entry is %+v, %v", sent, err)
+	}
+	for _, door := range secrets[3:] {
+		if door != (federation.Secrets{Key: door.Key}) {
+			t.Error("a door has a secret of the office")
+		}
+	}
+}
+
+func TestADoorsDirectoryHasNoData(t *testing.T) {
+	spec := federationtest.Flat(3)
+	spec.Offices[0].Doors = 1
+	f := federationtest.New(spec)
+	d := must.Get(Open(must.Get(Write(t.TempDir(), contents(f, 0, 3))).Path))
+	if _, err := os.Stat(d.DataDir()); !f.Manifest.IsDoor(d.ID) || d.Roll == nil || err == nil {
+		t.Errorf("it opened as %v, and its data gave %v", d.ID, err)
+	}
+}
