@@ -72,6 +72,7 @@ func TestNoOutageOfAddedDoorsCostsAPunctualVoterTheVote(t *testing.T) {
 					s.After(cityLastCall+at, func() {
 						each(machines(s), func(m *world.Machine) { s.After(12*time.Second, fault(m)) })
 					})
+					s.Pass(cityLastCall + at + 12*time.Second) // the office then makes up for that time
 					expectSaved(t, s, voters)
 					expectSeal(t, s, 0, len(voters), 0)
 				}

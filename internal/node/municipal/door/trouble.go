@@ -47,25 +47,31 @@ type watch struct {
 	seen     time.Duration // what the host then said of itself
 	reported time.Duration
 	led      bool          // it has had a leader
+	lost     time.Duration // since when the last leader may have been of no use
 	hungUp   time.Duration // when the link to the leader last broke
 }
 
 func newWatch(h host.Host) watch {
 	now := h.Now()
-	return watch{trouble: Trouble{now, now}, looked: now, seen: h.Troubled(), hungUp: now - time.Hour}
+	return watch{trouble: Trouble{now, now}, looked: now, lost: now, seen: h.Troubled(), hungUp: now - time.Hour}
 }
 
 // gainLeader notes the end of a time without one. A new process has been down for as long as
 // voting has been open, for all that it knows.
 func (d *Door) gainLeader() {
-	now, began := d.Host.Now(), d.leaderless
+	now := d.Host.Now()
 	if !d.led {
 		for _, referendum := range d.office().Referenda {
-			began = min(began, now-d.time().Sub(d.Signer.Manifest().Referenda[referendum].Opens))
+			d.troubled(min(d.leaderless, now-d.time().Sub(d.Signer.Manifest().Referenda[referendum].Opens)), now)
 		}
 	}
 	d.led = true
-	d.troubled(began, now)
+	// A leader that hung up, and was replaced before anyone was turned away, has made no search longer.
+	if change := (Trouble{d.lost, now}); d.lost < d.leaderless || now-d.leaderless >= timing.LeaderWait {
+		d.troubled(change.Began, now)
+	} else if breadth := protocol.Breadth(d.office()); change.Over(breadth) > d.trouble.Over(breadth) {
+		d.trouble = change
+	}
 	d.report()
 }
 
@@ -81,7 +87,7 @@ func (d *Door) Look() {
 		return
 	}
 	switch last := d.Host.Troubled(); {
-	case d.leader == replica.NoLeader || now-d.looked >= timing.Stall:
+	case now-d.looked >= timing.Stall:
 		d.troubled(d.looked, now)
 	case last > d.seen:
 		d.seen = last
@@ -109,14 +115,12 @@ func (d *Door) LinkDown(peer int) {
 	}
 }
 
-// loseLeader notes the trouble of a change of leader. A process that ends hangs up on its
+// loseLeader notes when a change of leader began. A process that ends hangs up on its
 // voters as it does on its peers. One that falls silent keeps them until they notice.
 func (d *Door) loseLeader() {
 	now := d.Host.Now()
-	d.leaderless = now
-	if now-d.hungUp < timing.Tick {
-		d.troubled(now, now)
-	} else {
-		d.troubled(now-timing.Unnoticed, now)
+	d.leaderless, d.lost = now, now
+	if now-d.hungUp >= timing.Tick {
+		d.lost -= timing.Unnoticed
 	}
 }

@@ -41,12 +41,13 @@ func TestADoorReportsTheTimeThatItLost(t *testing.T) {
 		fault func(*porch)
 		want  time.Duration
 	}{
-		"none":                    {func(*porch) {}, -1},
-		"a pause":                 {func(p *porch) { p.world.Run(7 * time.Second); p.Look() }, 7 * time.Second},
-		"a leader that is killed": {func(p *porch) { p.LinkDown(leader); elect(p) }, time.Second},
-		"one that falls silent":   {elect, timing.Unnoticed + time.Second},
-		"two overloads in a row":  {func(p *porch) { turnAway(p); p.serve(time.Second); turnAway(p) }, time.Second + 2*timing.DoorLook},
-		"two that are far apart":  {func(p *porch) { turnAway(p); p.serve(time.Minute); turnAway(p) }, timing.DoorLook},
+		"none":                               {func(*porch) {}, -1},
+		"a pause":                            {func(p *porch) { p.world.Run(7 * time.Second); p.Look() }, 7 * time.Second},
+		"a leader that is killed":            {func(p *porch) { p.LinkDown(leader); elect(p) }, time.Second},
+		"one that falls silent":              {elect, timing.Unnoticed + time.Second},
+		"a pause, and then a quick failover": {func(p *porch) { p.world.Run(7 * time.Second); p.Look(); p.LinkDown(leader); elect(p) }, 7 * time.Second},
+		"two overloads in a row":             {func(p *porch) { turnAway(p); p.serve(time.Second); turnAway(p) }, time.Second + 2*timing.DoorLook},
+		"two that are far apart":             {func(p *porch) { turnAway(p); p.serve(time.Minute); turnAway(p) }, timing.DoorLook},
 	} {
 		p := porchOf(t, 0, 0)
 		if p.Follow(leader, 1); p.reportedTrouble() != time.Hour {

@@ -91,14 +91,15 @@ func (l *Line) keepHours(now time.Time) {
 		h.called |= bit
 		l.wakeIn(timing.Tick) // which also shows at once if this process is held up
 		quiet := l.calm() && !l.awaits().Has(lane)
-		if l.settle(l.lastCall(lane), timing.DialTime, reached) && quiet {
+		start, wait := l.dialTimes(now)
+		if l.settle(l.lastCall(lane), start, reached) && quiet {
+			h.final |= bit
+		}
+		if l.settle(l.lastCall(lane), wait, reached) && quiet {
 			h.settled |= bit
 		}
 		if h.settled.Has(lane) || reached(latest(l.hardStop(lane).Add(-timing.LastRun), l.lastCall(lane).Add(timing.Grace))) {
-			h.sure |= bit
-		}
-		if h.sure.Has(lane) || l.fewDial(now) && l.settle(l.lastCall(lane), timing.JoinTime, reached) && quiet {
-			h.final |= bit
+			h.sure, h.final = h.sure|bit, h.final|bit
 		}
 		if reached(l.Box.Closes(lane)) {
 			h.overdue |= bit
@@ -112,11 +113,16 @@ func (l *Line) keepHours(now time.Time) {
 	}
 }
 
-// fewDial reports whether it is unlikely that anybody began to dial in the last moments before
-// last call. The final batch then starts without waiting to see. Its entry still waits, and
-// whoever does come has it run again.
-func (l *Line) fewDial(now time.Time) bool {
-	return l.policy.forecast.rate(now)*timing.DialTime.Seconds() < 8
+// dialTimes returns how long after last call the doors are asked who is still connecting: for the
+// final batch to start, and for its entry. Whoever comes between the two has it run again.
+func (l *Line) dialTimes(now time.Time) (start, entry time.Duration) {
+	switch {
+	case l.desertions.patience() == patient: // even for a device that stalls before it dials
+		return timing.DialTime, max(min(timing.Reach, l.manifest.Mixing.LastCall), timing.DialTime)
+	case l.policy.forecast.rate(now)*timing.DialTime.Seconds() < 8: // hardly anybody began to dial in the last moments
+		return timing.JoinTime, timing.DialTime
+	}
+	return timing.DialTime, timing.DialTime
 }
 
 // settle reports whether all whom a door had seen some time after a last call have joined. It asks
