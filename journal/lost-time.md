@@ -38,11 +38,13 @@ A killed leader hangs up on its voters, and a silent one keeps them for up to 3 
 - **A restarted door with a slow clock** believed that voting had only just opened, and so reported no outage. It now goes by the office's time.
 - **An outage that no replica sees.** If only the voters' network fails, the office is calm throughout. In the simulator 22 to 33 of 70 were then turned away. Three newcomers in a row who say that they
   were kept out now count as trouble, and all 70 are served. They may be lying, so a leader believes that twice.
+- **A leader killed during the way back from a long outage** began that whole wait again, and two of `storm.json`'s offices stayed open until the hard stop. Such a failover turns nobody away, so it now
+  merges with nothing. We tried the same for a leader that falls silent, and three of those in a row stranded 35 of 70. An office that is not large also halves the longest pause, since restarted replicas must assume the worst.
 - **Beats that came late by design.** The door reckoned a beat from the connection's age now, and the voter from its age at the last frame. Two beats of slack had hidden the difference.
 
 ## What it costs, and what is left
 
-- After a long outage the final batch and the seal wait for up to 35 s, though the last voter may be back after two. The office cannot know.
+- After a long outage the final batch and the seal wait for up to 19 s, or 35 s at a large office, though the last voter may be back after two. The office cannot know.
 - A failover at the close used to cost nothing where the log's note showed an empty line. It now costs 2 s.
 - A voter who lies can come late while an office makes up time. One lying door can shorten the wait to 2 s, by reporting that it was serving.
 - If the voters' network is still down at the closing time, the office closes and does not know.

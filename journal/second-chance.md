@@ -30,11 +30,13 @@ A voter has this twice, and a lane three reruns. Eight hostile voters of 40 who 
 ## What failed on the way
 
 - The first form both waited longer in the run and then awaited whoever it had cut. A village's first batch took 4.5 s.
+- Molise still lost 6 of 128,185. Each began within 63 ms of last call, and had its first answer 0.7 to 1.0 s later, where three round trips are 0.3 to 0.6 s. The doors had not seen them when asked.
+  Where hardly anyone has vanished, the entry now waits 1.2 s after last call, and not 0.32 s.
 - Six voters could strand 29 of 64 by making up the reserve and leaving. A reserve that nobody else is expected to join now has a third of the floor more, so it takes 16 of them. That raises the price, and is no cure.
 
 ## What is left
 
-Where dropouts are common, a voter whose network changes without a word, and who needs a second to notice, is stranded and counted. Covering that would add a second to nearly every final batch.
+Where dropouts are common, a voter whose network changes without a word, or whose device stalls at last call, is stranded and counted. Covering that would add a second to nearly every final batch.
 
 ## Several closing times
 

@@ -43,7 +43,7 @@ func TestABrowserBacksOffOnceEveryReplicaHasFailed(t *testing.T) {
 			link++
 			wait = waitIn(s.Closed(now, link, voter.ErrNoReason))
 		}
-		if want := timing.Pause(now); wait < want*2/3 || wait > want {
+		if want := (timing.Office{}).Pause(now); wait < want*2/3 || wait > want {
 			t.Fatalf("after round %d it waits %v, want up to %v", round, wait, want)
 		}
 		now += wait

@@ -137,7 +137,7 @@ func (d *dialer) due() time.Duration {
 	if r.tried < len(d.replicas) {
 		return d.dialAt
 	}
-	pause := timing.Pause(r.search)
+	pause := d.office.Pause(r.search)
 	if r.plain > len(d.replicas)/2 {
 		pause = min(pause, timing.MostPause)
 	}

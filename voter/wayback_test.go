@@ -66,9 +66,13 @@ func TestAVoterIsBackWithinTheTimeThatTheOfficeMakesUp(t *testing.T) {
 
 func TestAVoterWhoCannotGetInSendsFewPackets(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 1))
-	for length, most := range map[time.Duration]int{10 * time.Second: 24, 5 * time.Minute: 170} {
-		if _, packets := (outage{ends: length, silent: true}).search(timing.Office{Replicas: 3}, rng); packets > most {
-			t.Errorf("%d packets in %v, want at most %d", packets, length, most)
+	for _, c := range []struct {
+		large  bool
+		length time.Duration
+		most   int
+	}{{false, 10 * time.Second, 24}, {true, 5 * time.Minute, 170}, {false, 5 * time.Minute, 300}} {
+		if _, packets := (outage{ends: c.length, silent: true}).search(timing.Office{Replicas: 3, Large: c.large}, rng); packets > c.most {
+			t.Errorf("%+v: %d packets", c, packets)
 		}
 	}
 }

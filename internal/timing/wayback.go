@@ -13,7 +13,7 @@ const (
 	// up to DialLimit, for the sake of very slow lines.
 	DialWait  = 3 * time.Second
 	DialLimit = 15 * time.Second
-	// LeastPause and MostBackOff are the bounds of [Pause]. MostPause is the bound where the
+	// LeastPause and MostBackOff are the bounds of [Office.Pause]. MostPause is the bound where the
 	// failures show that the office is down, and not overloaded. NearPause is that of a voter
 	// who has joined before: those are few beside the crowd outside, and have waited longest.
 	LeastPause  = 100 * time.Millisecond
@@ -30,7 +30,13 @@ const (
 func Gap(search time.Duration) time.Duration { return min(max(search/6, Stagger), DialWait) }
 
 // Pause returns the longest time from the start of such a round to that of the next.
-func Pause(search time.Duration) time.Duration { return min(max(2*search, LeastPause), MostBackOff) }
+func (o Office) Pause(search time.Duration) time.Duration {
+	most := MostBackOff
+	if !o.Large {
+		most /= 2 // its crowd is too small to need more, and its close must wait as long
+	}
+	return min(max(2*search, LeastPause), most)
+}
 
 // A large office that cannot take everyone drops dials, and each dial that stays open sends it a
 // packet every second. So when more of its doors have let a dial run out than can be dead, the
@@ -57,7 +63,7 @@ func (o Office) MayBeDead() int { return o.Replicas/2 + min(o.Doors, DoorsTried)
 // has joined, even if a minority of the office's replicas stays silent, and all its added doors.
 // The office makes up that much time before it starts its final batch or closes.
 func WayBack(trouble time.Duration, office Office) time.Duration {
-	pause := Pause(trouble)
+	pause := office.Pause(trouble)
 	if office.Large && trouble >= QuietAfter {
 		pause = max(pause, Quiet)
 	}
