@@ -41,10 +41,28 @@ Both were found while writing its attacks as tests. Each now has a test and a co
 
 | | figure | method |
 | --- | --- | --- |
-| From the close to the seal | 11 more one-way hops, of which 4 are between offices; 2 syncs and the decryption; 28 messages about keys | The simulator with a fixed 10 ms for each message, and then for each piece of work. An office with ballots against one without: 150 ms to 40, and 50 to 20 |
+| From the close to the seal | 11 more one-way hops, of which 4 are between offices; 2 syncs and the decryption; 28 messages about keys, before the change below | The simulator with a fixed 10 ms for each message, and then for each piece of work. An office with ballots against one without: 150 ms to 40, and 50 to 20 |
 | Dealing for 1,800 offices, of 1,933 | All had their keys within 0.5 s of starting, after 18 messages and 4.3 kB each. Nothing was sent after 0.27 s | The simulator, with 10 to 20 ms for a message and 2 to 10 ms for a sync. It was not run on real machines at this size |
 | A device's check of the set | 1,404 bytes for two questions; 1.0 ms native, and 7.4 to 8.7 ms as WebAssembly in Node | `BenchmarkOpenKeySet`, three runs each, on a busy AMD EPYC VM |
 | Code in the node | 990 lines | `holder`, `keyring` and their joint in `office` |
+
+### The total comes later than it should
+
+The limit was 0.3 s more. By the count of hops it should be about 0.1 s. On one machine it was 0.6 s.
+
+| `total_s` | plain ballots, 9b8c28b | with the closing, e4c05b5 |
+| --- | --- | --- |
+| `rush.json` cut to 12 s of arrivals, without dropouts or jammers, so that every line is served before the close | 0.43, 0.42, 0.41 | 1.05, 0.94, 1.01 |
+
+These are three runs of each, in turn, on an idle 32-core AMD EPYC VM. All 492 replicas share those cores, and all offices close in the same instant, so the close is
+bound by CPU and not by round trips. In runs on a busy machine, the replicas used 15 to 19 CPU-seconds between the close and the total, and 6.5 to 8 when no office had a ballot.
+In the simulator a closing takes about 15 ms of computing over all the replicas in it. It also takes four log entries, each with its note to nine witnesses.
+
+ee0a7ff asks one replica for the share in place of two, repeats no question before its 250 ms are up, and spares the leader a second check of its own opening.
+That cut the simulator's figure to about 12 ms. Three runs each on the busy machine were too noisy to show any gain in `total_s`.
+
+Two further cuts were not built. Asking the third holder only later saves one entry in four, but a silent holder then costs 250 ms. Sealing before the opening is in the
+log saves another, but an office could then publish a seal and lose its proofs. Offices on machines of their own have not been measured.
 
 ## What went wrong
 
@@ -52,7 +70,7 @@ Both were found while writing its attacks as tests. Each now has a test and a co
   witnesses, without which it did not start. So in practice an office's opening waits for its witnesses before it waits for a holder.
 - Two of the first 200 storms with a holder dead for good never sealed. In both, an office had restarted whole, and too few of its
   witnesses answered, the dead holder being three of the nine. That is the witnesses' known limit, and the test was wrong to expect a seal. It now starts the dead
-  office when, and only when, a replica says that it waits for witnesses.
+  office when, and only when, a replica says that it waits for witnesses. That was so in 91 of the next 8,000 storms, and all 8,000 passed.
 - The test that follows the manual's recovery showed that the monitor called the waiting office "down", since its dead holders were also its relays, and
   offered `declare-failed`, which would have left its ballots out for good. It now names the holders and `recover`.
 - Two fault scenarios kill all of a province's relays for good, and with them two holders of one town. They now recover that town's sum from a backup.
