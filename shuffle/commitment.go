@@ -41,7 +41,7 @@ func basisList(count int) bulk.List {
 	generators.Lock()
 	defer generators.Unlock()
 	if generators.listed < count {
-		generators.list, generators.listed = bulk.ListOf(points...), count
+		generators.list, generators.listed = bulk.Basis(points...), count
 	}
 	return generators.list
 }

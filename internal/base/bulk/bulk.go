@@ -4,8 +4,6 @@
 package bulk
 
 import (
-	"sync"
-
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 
@@ -27,8 +25,9 @@ func plainScalar(s *Scalar) *scalar.Scalar { return must.Get(scalar.NewFromBits(
 
 // A List is points of ristretto255. It is safe for concurrent use.
 type List struct {
-	tuned []ifma.Point
-	plain []*curve.RistrettoPoint
+	tuned    []ifma.Point
+	plain    []*curve.RistrettoPoint
+	expanded []*curve.ExpandedRistrettoPoint // the same with their tables, in a Basis
 }
 
 // Decode also returns the positions of the encodings that are no point, in ascending
@@ -59,6 +58,15 @@ func ListOf(points ...*curve.RistrettoPoint) List {
 		encoded[i] = encode(p)
 	}
 	l, _ := Decode(encoded)
+	return l
+}
+
+// Basis is ListOf for points that are combined again and again.
+func Basis(points ...*curve.RistrettoPoint) List {
+	l := ListOf(points...)
+	for _, p := range l.plain {
+		l.expanded = append(l.expanded, curve.NewExpandedRistrettoPoint(p))
+	}
 	return l
 }
 
@@ -99,71 +107,20 @@ func (l List) Combine(terms []Term) Encoded {
 			func(i int) *Scalar { return &terms[i].Scalar })
 		return ifma.EncodeRistretto([]ifma.Point{total})[0]
 	}
-	scalars, points := make([]*scalar.Scalar, len(terms)), make([]*curve.RistrettoPoint, len(terms))
+	scalars := make([]*scalar.Scalar, len(terms))
+	for i := range terms {
+		scalars[i] = plainScalar(&terms[i].Scalar)
+	}
+	if l.expanded != nil {
+		return encode(new(curve.RistrettoPoint).ExpandedMultiscalarMulVartime(scalars, pick(l.expanded, terms), nil, nil))
+	}
+	return encode(new(curve.RistrettoPoint).MultiscalarMulVartime(scalars, pick(l.plain, terms)))
+}
+
+func pick[P any](points []P, terms []Term) []P {
+	picked := make([]P, len(terms))
 	for i, term := range terms {
-		scalars[i], points[i] = plainScalar(&term.Scalar), l.plain[term.At]
+		picked[i] = points[term.At]
 	}
-	return encode(new(curve.RistrettoPoint).MultiscalarMulVartime(scalars, points))
-}
-
-// A Fixed is a point of ristretto255 that is multiplied often. It is safe for concurrent use.
-type Fixed struct {
-	Point *curve.RistrettoPoint
-	table func() *ifma.Fixed
-}
-
-// NewFixed takes a point, which the caller must not change. Its table waits for its first use.
-func NewFixed(p *curve.RistrettoPoint) *Fixed {
-	return &Fixed{p, sync.OnceValue(func() *ifma.Fixed { return ifma.NewFixed(&ListOf(p).tuned[0]) })}
-}
-
-// Base is the group's generator.
-var Base = NewFixed(curve.RISTRETTO_BASEPOINT_POINT)
-
-// A Multiple is a fixed point times a secret scalar.
-type Multiple struct {
-	Of     *Fixed
-	Scalar Scalar
-	Bit    bool // it is no secret that the scalar is 0 or 1
-}
-
-// CombineSecret adds up each of several sets of multiples. Its time and the memory that it
-// touches do not depend on the scalars.
-func CombineSecret(sets ...[]Multiple) (sums []Encoded) {
-	if !tuned {
-		for _, set := range sets {
-			sums = append(sums, encode(combineSecret(set)))
-		}
-		return sums
-	}
-	totals := make([]ifma.Point, len(sets))
-	for i, set := range sets {
-		multiples := make([]ifma.Multiple, len(set))
-		for j, m := range set {
-			multiples[j] = ifma.Multiple{Of: m.Of.table(), Scalar: m.Scalar, Bit: m.Bit}
-		}
-		totals[i] = ifma.CombineFixed(multiples)
-	}
-	return ifma.EncodeRistretto(totals)
-}
-
-func combineSecret(set []Multiple) *curve.RistrettoPoint {
-	var scalars []*scalar.Scalar
-	var points []*curve.RistrettoPoint
-	total := new(curve.RistrettoPoint).Identity()
-	for _, m := range set {
-		switch p := new(curve.RistrettoPoint).Identity(); {
-		case m.Bit:
-			p.ConditionalSelect(p, m.Of.Point, int(m.Scalar[0]))
-			total.Add(total, p)
-		case m.Of == Base:
-			total.Add(total, p.MulBasepoint(curve.RISTRETTO_BASEPOINT_TABLE, plainScalar(&m.Scalar)))
-		default:
-			scalars, points = append(scalars, plainScalar(&m.Scalar)), append(points, m.Of.Point)
-		}
-	}
-	if points != nil {
-		total.Add(total, new(curve.RistrettoPoint).MultiscalarMul(scalars, points))
-	}
-	return total
+	return picked
 }

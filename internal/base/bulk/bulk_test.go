@@ -143,10 +143,22 @@ func TestBothFormsCombineAlike(t *testing.T) {
 		}
 		same(t, "multiples of the base", func() []Encoded { return BaseMultiples(scalars) })
 		public := same(t, "a combination", func() Encoded { return ListOf(points...).Combine(terms) })
+		same(t, "a combination in a basis", func() Encoded { return Basis(points...).Combine(terms) })
 		same(t, "a sum", func() []Encoded { return ListOf(points...).Sums(set) })
 		more := []Multiple{{Base, s.scalar(), false}, {NewFixed(points[1]), Scalar{byte(n % 2)}, true}}
 		if secret := same(t, "a secret combination", func() []Encoded { return CombineSecret(multiples, more) }); secret[0] != public {
 			t.Fatalf("%d terms give another point in secret", n)
+		}
+	}
+}
+
+func TestAPointThatIsUsedOftenGivesTheSameMultiples(t *testing.T) {
+	s := newSource(0)
+	often := NewFixed(s.point())
+	for range 2 * worthAPlainTable {
+		x := s.scalar()
+		if got := same(t, "a multiple", func() []Encoded { return CombineSecret([]Multiple{{often, x, false}}) }); got[0] != ListOf(often.Point).Combine([]Term{{0, x}}) {
+			t.Fatalf("another multiple by %x", x)
 		}
 	}
 }
