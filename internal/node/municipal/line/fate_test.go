@@ -52,11 +52,11 @@ func TestTheFateOfALanesLastRun(t *testing.T) {
 }
 
 func TestAnOfficeIsCalmAWayBackAfterAMajorityOfItsDoors(t *testing.T) {
-	span := func(began, ended time.Duration) *door.Trouble {
-		return &door.Trouble{Began: began * time.Second, Ended: ended * time.Second}
+	span := func(began, ended int) *door.Trouble {
+		return &door.Trouble{Began: time.Duration(began) * time.Second, Ended: time.Duration(ended) * time.Second}
 	}
-	after := func(ended, length time.Duration) time.Duration {
-		return ended*time.Second + timing.WayBack(length*time.Second, timing.Office{Replicas: 3})
+	after := func(ended, length int) time.Duration {
+		return time.Duration(ended)*time.Second + timing.WayBack(time.Duration(length)*time.Second, timing.Office{Replicas: 3})
 	}
 	for name, c := range map[string]struct {
 		doors []*door.Trouble
