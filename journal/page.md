@@ -107,3 +107,13 @@ The page took the device's clock and the manifest's closing time for facts, and 
 the office is silent. Only a signed refusal ends a vote.
 
 The guard against a double tap was on some buttons. It is now on every new screen, in the one function that shows one.
+
+## A first visit, at release 0.6.0
+
+The page asks for the code before the client and the manifest have come. These are medians of five first visits at 4 Mbit/s with 100 ms for each request, in Chromium 156 on a shared 32-core AMD EPYC,
+by `go test ./internal/web/page -run none -bench . -benchtime 5x`.
+
+| offices in the manifest | the code can be typed | the client is ready |
+| --- | --- | --- |
+| 3 | 0.33 s | 3.7 s |
+| 1,953 | 0.39 s | 4.6 s |

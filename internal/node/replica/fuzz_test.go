@@ -71,7 +71,7 @@ func FuzzRecord(f *testing.F) {
 	})
 }
 
-// appendRecord frames a payload as docs/storage.md says.
+// appendRecord frames a payload as README.md says.
 func appendRecord(file, payload []byte) []byte {
 	covered := append(binary.BigEndian.AppendUint64(nil, uint64(len(file))), payload...)
 	file = binary.BigEndian.AppendUint32(file, uint32(len(payload)))

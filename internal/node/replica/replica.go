@@ -6,8 +6,8 @@
 // replica takes no part in Raft; see recovery.go. Witnesses in other offices
 // remember how far the log has come, for when no replica can; see tally.go.
 //
-// All methods run in the turns of a [host.Host]. docs/storage.md gives the
-// formats and what each failure leads to.
+// All methods run in the turns of a [host.Host]. README.md gives the
+// formats, and docs/storage.md what each failure leads to.
 package replica
 
 import (
