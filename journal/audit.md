@@ -109,3 +109,13 @@ do not compress.
   failed. Seals are now read from the top down, and such an office is asked once.
 - The second verifier, written from the docs, failed a record that this audit passed: two different seals from an office
   that was recorded as failed. They had been compared only with the slot, which held no seal.
+
+## Time and memory, with the plain ballots of release 0.6.0
+
+| One office's roll | Ballots | Ballots a CPU-second | Peak memory |
+| --- | --- | --- | --- |
+| 20,000 | 19,400 | 23,000 to 26,000 | 34 to 37 MB |
+| 200,000 | 194,000 | 33,000 to 37,000 | 71 to 74 MB |
+
+These are three runs each of the whole process `referendum audit archive`, on four cores of a busy AMD EPYC, with batches of 100 and one referendum.
+The archives are those that `go test ./audit -run none -bench LargeOffice -voters 200000` makes and recounts, and the same with 20,000.

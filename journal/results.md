@@ -80,3 +80,20 @@ and when the office had been recorded as failed. It now believes any replica tha
 office is silent, and reads the parents' slots after the close. A field in the status could have named failed children
 more cheaply, but it would be unsigned and would lack the officials' reason. A round over 1,953 offices took 1.85 s
 before and 1.62 s after, so reading the slots is lost in the noise of 5,859 handshakes.
+
+## The pages' times, at release 0.6.0
+
+These times are for the 1,953 offices of `scenarios/lanvale.csv`, with one referendum. The replicas are TLS servers
+on loopback that serve prepared seals, so a real network adds its round trips. They were measured on 4 cores of a
+busy AMD EPYC with `go test ./internal/web -run '^$' -bench . -benchtime 5x -cpu 4`.
+
+| Page | Size | From a new server | Later |
+| --- | --- | --- | --- |
+| The country | 19 kB | 7 ms | 2 ms |
+| A town | 13 kB | 12 ms | 0.6 ms |
+| A search | 13 kB | 1 ms | 0.7 ms |
+| Everything as CSV | 856 kB | 60 ms | 20 ms |
+| Everything as JSON | 578 kB | 45 ms | 8 ms |
+| The country, while it waits for one town | 16 kB | 21 ms | 2 ms |
+| The same, with a silent replica in every office | 16 kB | 20 ms | 1 ms |
+| The monitor of the country | 55 kB | 2.0 s for a round of questions | 4 ms |
