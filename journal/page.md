@@ -50,7 +50,7 @@ At 4 Mbit/s the 1.6 MB client takes over three seconds, and no build flag change
 to show the questions early, would have been a second copy of the manifest's reader. But typing 29 characters takes longer
 than the download, so the page only had to ask first and fetch meanwhile.
 
-In 0.5.0 the code could be typed after 4.2 s, or 5.5 s with a manifest of 1,953 offices. [voters.md](../docs/voters.md#speed) has
+In 0.5.0 the code could be typed after 4.2 s, or 5.5 s with a manifest of 1,953 offices. [The last section](#a-first-visit-at-release-060) has
 today's figures. A voter who pastes the code still waits for the client.
 
 ## The client's steps

@@ -1,7 +1,7 @@
 // Package check holds the record of a rehearsal against the promises: what its
 // clients sent and got back, what its replicas said in public and in their logs,
 // and the sealed logs and totals that package audit has recounted.
-// docs/checker.md lists the rules. Each line that it returns is a broken promise.
+// ../README.md lists the rules. Each line that it returns is a broken promise.
 package check
 
 import (

@@ -1,5 +1,5 @@
 // Package figures computes the numbers of a rehearsal's report from what its
-// voters saw. docs/report.md defines each of them.
+// voters saw. ../README.md defines them.
 //
 // Everything here can be merged, so that each machine reduces its own voters.
 // Where a time must be rounded, it is rounded against the system.

@@ -1,6 +1,6 @@
 // Package history defines history.jsonl: what the clients of a rehearsal sent
 // and got back. The report is computed from these records, and another program
-// can check the promises from them. docs/history.md gives the format.
+// can check the promises from them. The JSON of these types is the format.
 //
 // Offices, referenda and options are given by their places in the manifest.
 // Times are seconds from the opening, and bytes are in base64.

@@ -1,5 +1,5 @@
 // Package report puts together the report of a rehearsal from what each of its
-// machines found. docs/report.md defines the fields.
+// machines found. ../README.md defines the figures.
 package report
 
 import (

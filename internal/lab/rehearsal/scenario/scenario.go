@@ -1,6 +1,6 @@
 // Package scenario reads the description of a rehearsal, and draws from its
 // seed who comes when, what they choose and which offices a fault hits.
-// docs/scenarios.md gives the format.
+// ../README.md gives the format.
 //
 // All times are seconds from the moment at which voting opens.
 package scenario
