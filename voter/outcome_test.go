@@ -237,3 +237,19 @@ func TestAQuestionThatIsLeftOutGetsNoBallot(t *testing.T) {
 		t.Errorf("the voter answered in lanes %b", d.answers[0].Lanes)
 	}
 }
+
+func TestASlowDevicePreparesItsNextRunBitByBitWhileItWaits(t *testing.T) {
+	for steps, prepared := range map[int]bool{1: false, 40: true} {
+		d := newDesk()
+		d.config.Work, d.wallet = 10*time.Millisecond, nil
+		d.visit()
+		d.say(protocol.Ticket{}.Frame())
+		for range steps {
+			d.now += d.config.Work
+			d.event(d.Timer(d.now))
+		}
+		if d.offerRun(); (d.offer != nil) != prepared {
+			t.Errorf("after %d steps its next offer is %v", steps, d.offer)
+		}
+	}
+}

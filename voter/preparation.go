@@ -94,17 +94,20 @@ func (p *Preparation) ready(lanes federation.Lanes) bool {
 	return true
 }
 
-// finish makes ready what take will take.
-func (p *Preparation) finish(lanes federation.Lanes) {
+// stepNext is Step for no more than the next drafts of some lanes.
+func (p *Preparation) stepNext(lanes federation.Lanes) bool {
 	for lane := range lanes.All() {
-		for p.advance(lane, &p.drafts[lane][0]) {
+		if p.advance(lane, &p.drafts[lane][0]) {
+			return true
 		}
 	}
+	return false
 }
 
 // take hands over the next draft of a lane that has a choice.
 func (p *Preparation) take(lane int) (*shuffle.Stake, Token) {
-	p.finish(federation.Lane(lane))
+	for p.stepNext(federation.Lane(lane)) {
+	}
 	drafts := &p.drafts[lane]
 	d := drafts[0]
 	copy(drafts[:], drafts[1:])

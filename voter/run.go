@@ -41,7 +41,7 @@ func (s *Session) take(kind protocol.Kind, body []byte) error {
 // preparation returns the config's, or one of the session's own, with the choices for new ballots.
 func (s *Session) preparation() *Preparation {
 	if s.config.Preparation == nil {
-		s.config.Preparation, s.prepares = NewPreparation(s.config), true
+		s.config.Preparation = NewPreparation(s.config)
 	}
 	p := s.config.Preparation
 	p.Choose(s.choices)
@@ -107,7 +107,7 @@ func (s *Session) takeTicket(body []byte) error {
 	if ticket := protocol.ReadTicket(r); r.Done() == nil && ticket != s.wallet.Ticket {
 		s.wallet.Ticket, s.changed = ticket, true
 	}
-	s.prepareRerun()
+	s.prepareAt = min(s.prepareAt, s.now)
 	return r.Done()
 }
 
@@ -120,10 +120,18 @@ func (s *Session) queued(body []byte) error {
 	return err
 }
 
-// prepareRerun does that work for a driver that has no Preparation, while the voter waits in line.
+// prepareRerun does what is left of that work while the voter waits in line, since a rerun would
+// wait for it. A step takes no longer than an answer, and a slow device hears its office between two.
 func (s *Session) prepareRerun() {
-	if s.member != nil && !s.unsettled() && s.prepares {
-		s.preparation().finish(s.wanted())
+	if s.prepareAt > s.now {
+		return
+	}
+	s.prepareAt = never
+	for s.member != nil && !s.unsettled() && s.preparation().stepNext(s.wanted()) {
+		if s.config.Work > 0 {
+			s.prepareAt = s.now + s.config.Work
+			return
+		}
 	}
 }
 

@@ -43,6 +43,7 @@ type Session struct {
 	timer        time.Duration // as last set
 	reach        time.Duration // how long the chosen connection took to speak
 	newsBy       time.Duration // when a connection that brings only beats is given up
+	prepareAt    time.Duration // when the next step towards a rerun is due
 	silences     int           // connections given up as silent
 
 	join *protocol.Join // as signed, until it has been answered
@@ -54,12 +55,11 @@ type Session struct {
 	door    federation.ReplicaID // at which the voter last answered
 	answers int                  // there, in a row and without receipts
 
-	unsure   bool // a token of the wallet may have answered a run
-	blind    bool // an earlier visit may have answered one and died, and the office has yet to say
-	told     bool // receipts have come since the last join, the voter's or not
-	served   bool // this visit has had receipts of its own
-	prepares bool // its Preparation is its own
-	changed  bool // the wallet has, since it was saved
+	unsure  bool // a token of the wallet may have answered a run
+	blind   bool // an earlier visit may have answered one and died, and the office has yet to say
+	told    bool // receipts have come since the last join, the voter's or not
+	served  bool // this visit has had receipts of its own
+	changed bool // the wallet has, since it was saved
 }
 
 // NewSession starts a visit from a saved wallet, which is empty the first time.
@@ -70,7 +70,7 @@ func NewSession(config Config, wallet []byte) (*Session, error) {
 	if config.Rand == nil {
 		config.Rand = rand.Reader
 	}
-	s := &Session{config: config, choices: Choices{}, denied: map[int]error{}, timer: never, newsBy: never}
+	s := &Session{config: config, choices: Choices{}, denied: map[int]error{}, timer: never, newsBy: never, prepareAt: never}
 	var err error
 	if s.wallet, err = config.OpenWallet(wallet); err != nil {
 		return nil, err
@@ -192,7 +192,8 @@ func (s *Session) flush() []Effect {
 	if s.changed {
 		s.save()
 	}
-	at := s.dialer.deadline()
+	s.prepareRerun()
+	at := min(s.dialer.deadline(), s.prepareAt)
 	if s.dialer.chosen != nil {
 		at = min(at, s.newsBy)
 	}

@@ -72,7 +72,7 @@ func (l *life) Dial(ctx context.Context, to federation.ReplicaID, first []byte) 
 	}
 	if kind, _ := protocol.Split(first); kind == protocol.KindEnquiry {
 		l.enquiries.Add(1)
-	} else if err := pause.For(ctx, l.computesBefore(kind)); err != nil {
+	} else if err := pause.For(ctx, l.computesJoin()); err != nil {
 		return nil, err
 	}
 	if c.Conn, err = l.path.dial(ctx, to, first); err != nil {
@@ -112,7 +112,13 @@ func (c *conn) Send(frame []byte) error {
 	if kind != protocol.KindJoin && (c.life.vanished != "" || c.life.vanishesAt(kind)) || c.life.ctx.Err() != nil {
 		return nil
 	}
-	time.Sleep(c.life.computesBefore(kind))
+	var computes time.Duration
+	if kind == protocol.KindAnswer {
+		frame, computes = c.life.computesAnswer(frame)
+	} else {
+		computes = c.life.computesJoin()
+	}
+	time.Sleep(computes)
 	c.life.visit.mu.Lock()
 	c.life.sent = append(c.life.sent, frame)
 	c.life.visit.mu.Unlock()
