@@ -206,6 +206,8 @@ func (d *Door) Note(note Note) {
 	switch note.Kind {
 	case Drain:
 		d.drain(d.term, d.Host.Now(), note.Body)
+	case Glance:
+		d.glance(d.term, d.Host.Now()+timing.JoinTime, note.Body)
 	case Report:
 		d.report()
 	}
@@ -232,6 +234,15 @@ func (d *Door) reply(g *guest, frame []byte) {
 	}
 	g.spoke = d.Host.Now()
 	d.Host.Reply(g.conn, frame)
+}
+
+// glance drains once no open connection is left to bring a join, or at some time.
+func (d *Door) glance(term uint64, until time.Duration, body []byte) {
+	if now := d.Host.Now(); now < until && d.Host.Choosing() {
+		d.Host.After(min(timing.Soon, until-now), func() { d.glance(term, until, body) })
+	} else {
+		d.Host.After(timing.BusyGap, func() { d.drain(term, now, body) }) // the last join may be just behind
+	}
 }
 
 // drain tells the leader once everyone who had connected by some time has joined.

@@ -160,6 +160,20 @@ func TestTheLeaderHearsOfLeavingAgainIfItMissedIt(t *testing.T) {
 	p.expectNotes(Left)
 }
 
+func TestAGlanceWaitsOnlyForThoseWhoAreChoosing(t *testing.T) {
+	p := newPorch(t)
+	p.Note(Note{Kind: Glance})
+	p.world.Run(timing.Soon + timing.Linger)
+	p.expectNotes(Drained)
+
+	p.choosing = true
+	p.Note(Note{Kind: Glance})
+	p.world.Run(timing.JoinTime / 2)
+	p.come(joinOf(0, both))
+	p.world.Run(timing.JoinTime)
+	p.expectNotes(Joined, Drained)
+}
+
 func TestLastCallIsAnsweredOnceNobodyIsStillConnecting(t *testing.T) {
 	call := Note{Kind: Drain, Body: []byte("call")}
 	for name, c := range map[string]struct {

@@ -30,6 +30,7 @@ const (
 	Restart Kind = 18 // have each voter join again; the body is that of protocol.KindAgain
 	Drain   Kind = 19 // last call has passed; no stay
 	Report  Kind = 20 // send Troubled; no stay
+	Glance  Kind = 21 // a Drain at last call itself, which waits for a join only if one can be on its way
 )
 
 // ForDoor reports whether notes of this kind come from the leader.

@@ -114,7 +114,7 @@ func (v *voter) answer(frame []byte) {
 
 // deliver does what a door does with the leader's note.
 func (o *office) deliver(at int, note door.Note) {
-	if note.Kind == door.Drain {
+	if note.Kind == door.Drain || note.Kind == door.Glance {
 		o.inTerm(hop, func() { o.line.Note(at, door.Note{Kind: door.Drained, Body: note.Body}) })
 	}
 	if note.Kind == door.Report {
