@@ -12,6 +12,7 @@ import (
 type absence struct {
 	*voter
 	until time.Duration
+	faint bool // it has most likely gone, so only a run's entry waits for it
 }
 
 // miss remembers a voter who has gone with lanes left, so that a close counts it. One who only
@@ -22,7 +23,7 @@ func (l *Line) miss(v *voter, hungUp bool) {
 		expected = timing.WayBack(timing.Unnoticed, l.breadth())
 	}
 	if earlier := l.away[v.index]; v.lanes != 0 && (earlier.voter == nil || earlier.until < now || l.covers(v, earlier.voter)) {
-		l.away[v.index] = absence{v, now + expected}
+		l.away[v.index] = absence{voter: v, until: now + expected}
 	}
 }
 
@@ -32,7 +33,9 @@ func (l *Line) covers(v, other *voter) bool {
 }
 
 // await keeps the final batch and the close waiting for a voter, for no longer than d.
-func (l *Line) await(v *voter, d time.Duration) { l.awaited[v.index] = absence{v, l.Host.Now() + d} }
+func (l *Line) await(v *voter, d time.Duration) {
+	l.awaited[v.index] = absence{voter: v, until: l.Host.Now() + d}
+}
 
 // welcomeBack ends the absence of a voter who is in the queue again.
 func (l *Line) welcomeBack(v *voter) {
@@ -42,18 +45,22 @@ func (l *Line) welcomeBack(v *voter) {
 	}
 }
 
-// awaits returns the lanes for which somebody is awaited, and makes sure of a Flush when that changes.
-func (l *Line) awaits() (lanes federation.Lanes) {
+// awaits returns the lanes for which somebody is awaited, and those of them for which somebody is
+// likely to come. It makes sure of a Flush when that changes.
+func (l *Line) awaits() (lanes, likely federation.Lanes) {
 	now, next := l.Host.Now(), never
 	for index, a := range l.awaited {
 		if now < a.until {
-			lanes, next = lanes|l.inTime(a.voter)&^l.Box.Spent(index), min(next, a.until)
+			wanted := l.inTime(a.voter) &^ l.Box.Spent(index)
+			if lanes, next = lanes|wanted, min(next, a.until); !a.faint {
+				likely |= wanted
+			}
 		}
 	}
 	if lanes != 0 {
 		l.wakeIn(next - now)
 	}
-	return lanes
+	return lanes, likely
 }
 
 // forgetAbsent lets go of those who are not coming back.

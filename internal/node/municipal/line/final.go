@@ -65,7 +65,7 @@ func (l *Line) awaitDropped(v *voter, cut bool, missing int) {
 	switch p := v.batch.patience; {
 	case l.stayed(v) == 0:
 	case p == hurried && cut:
-		l.await(v, v.pace.Resent())
+		l.awaited[v.index] = absence{voter: v, until: l.Host.Now() + v.pace.Resent(), faint: true}
 	case p == patient && !cut && missing <= run.Few:
 		l.await(v, timing.WayBack(0, l.breadth()))
 	}
@@ -76,6 +76,7 @@ type lastRun struct {
 	enough   bool // others are waiting to make a batch of their own, or the whole roll has come
 	settled  bool // nobody else is expected
 	leftOut  bool // a voter is waiting who has stayed since last call
+	answered bool // its members have, so that they can be seated again at once
 	recalled int
 	left     time.Duration // until the hard stop
 }
@@ -92,10 +93,10 @@ func (r lastRun) fate() fate {
 	switch {
 	case r.enough || r.recalled >= maxRecalls || r.left < timing.LastRun:
 		return goOn
+	case r.leftOut && (r.settled || r.answered && r.recalled == 0):
+		return recall
 	case !r.settled:
 		return holdBack
-	case r.leftOut:
-		return recall
 	}
 	return goOn
 }
@@ -109,7 +110,7 @@ func (l *Line) finishRuns(now time.Time) {
 		if b == nil {
 			continue
 		}
-		switch l.describe(lane, now).fate() {
+		switch l.describe(b, lane, now).fate() {
 		case holdBack:
 			held = append(held, b)
 		case recall:
@@ -142,8 +143,8 @@ func (l *Line) lastBatch(lane int) (last *batch) {
 	return last
 }
 
-func (l *Line) describe(lane int, now time.Time) lastRun {
-	r := lastRun{settled: l.hours.sure.Has(lane), recalled: l.hours.recalls[lane], left: l.hardStop(lane).Sub(now)}
+func (l *Line) describe(b *batch, lane int, now time.Time) lastRun {
+	r := lastRun{answered: b.collected, settled: l.hours.sure.Has(lane), recalled: l.hours.recalls[lane], left: l.hardStop(lane).Sub(now)}
 	if l.queue.wanting[lane] >= l.manifest.Mixing.Floor {
 		r.enough = true
 		return r

@@ -90,12 +90,12 @@ func (l *Line) keepHours(now time.Time) {
 		}
 		h.called |= bit
 		l.wakeIn(timing.Tick) // which also shows at once if this process is held up
-		quiet := l.calm() && !l.awaits().Has(lane)
+		awaited, likely := l.awaits()
 		start, wait := l.dialTimes(now)
-		if l.settle(l.lastCall(lane), start, reached) && quiet {
+		if l.settle(l.lastCall(lane), start, reached) && l.calm() && !likely.Has(lane) {
 			h.final |= bit
 		}
-		if l.settle(l.lastCall(lane), wait, reached) && quiet {
+		if l.settle(l.lastCall(lane), wait, reached) && l.calm() && !awaited.Has(lane) {
 			h.settled |= bit
 		}
 		if h.settled.Has(lane) || reached(latest(l.hardStop(lane).Add(-timing.LastRun), l.lastCall(lane).Add(timing.Grace))) {
@@ -116,10 +116,12 @@ func (l *Line) keepHours(now time.Time) {
 // dialTimes returns how long after last call the doors are asked who is still connecting: for the
 // final batch to start, and for its entry. Whoever comes between the two has it run again.
 func (l *Line) dialTimes(now time.Time) (start, entry time.Duration) {
-	switch {
+	switch dialling := l.policy.forecast.rate(now) * timing.DialTime.Seconds(); {
 	case l.desertions.patience() == patient: // even for a device that stalls before it dials
 		return timing.DialTime, max(min(timing.Reach, l.manifest.Mixing.LastCall), timing.DialTime)
-	case l.policy.forecast.rate(now)*timing.DialTime.Seconds() < 8: // hardly anybody began to dial in the last moments
+	case dialling < 1: // most often the doors know that nobody is
+		return 0, timing.DialTime
+	case dialling < 8: // hardly anybody began to dial in the last moments
 		return timing.JoinTime, timing.DialTime
 	}
 	return timing.DialTime, timing.DialTime
@@ -135,7 +137,11 @@ func (l *Line) settle(lastCall time.Time, after time.Duration, reached func(time
 	by := lastCall.Add(after)
 	if reached(by) && by.After(h.drainedFor) {
 		h.drainedFor, h.unheard = by, 1<<(len(l.office.Replicas)+len(l.office.Doors))-1
-		l.tellDoors(door.Note{Kind: door.Drain, Body: h.call()})
+		call := door.Note{Kind: door.Drain, Body: h.call()}
+		if after == 0 {
+			call.Kind = door.Glance
+		}
+		l.tellDoors(call)
 	}
 	return !by.After(h.drainedTo)
 }
