@@ -1,6 +1,77 @@
-# Reviewing the one-connection protocol
+# Reviewing the protocol
 
-## The problem
+Each review was a reading by a model that had not written the code. Neither is an outside audit, and nothing here is a proof.
+
+## One round and encrypted choices (release 0.7.0)
+
+The design had been reviewed five times on paper, and the code departs from it in five ways. It was read against the five promises and all that
+release 0.6.0 defends, less the price that the design states. The reading covered `elgamal`, `shuffle`, the key set, the deal, the warrant, the holder,
+the keyring, the ballot box, the run, the relay, the line's receipts and the client. It did not cover the vector arithmetic in `internal/base/bulk`, the page or added doors.
+
+### What did not hold
+
+Each was shown by a failing test before it was mended.
+
+| | who | the attack | the fix | test |
+| --- | --- | --- | --- | --- |
+| 1 | the leader, alone | No ballot was saved whose tag some evidence had shown. The leader has a run's tags before its followers do, and evidence needs no roll. It wrote evidence with 39 of 40 tags and put it before the run. The followers spent 40 entitlements and sealed one ballot, which is a village's total | Evidence bars no tag | `simulation.TestLeaderCannotLeaveOutBallotsByFalseEvidence` |
+| 2 | a door, alone | It passes on a voter's answer, and then invites that voter to runs of its own. The wallet keeps eight old tokens, and forgot the one that had counted. The voter was told "not saved: this credential has already voted" | A voter answers six runs in a row at one door, and then dials another | `simulation.TestADoorCannotMakeAVoterForgetTheTokenThatCounts` |
+| 3 | nobody | A device dies between its answer and saving that. Each reload offers new tokens, so eight during an outage lost the receipt | A wallet also keeps its first token | `voter.TestReloadsDuringAnOutageKeepTheFirstToken` |
+| 4 | a voter | With 200 members and 32 lanes, the evidence of a jam is 25,257,024 bytes at most, and an entry could have 25,165,824. By the code, the leader would propose it for ever and never close. The test works out the size, and plays no such run | An entry may have 25 MiB | `ballotbox.TestTheLargestEvidenceFitsAnEntry` |
+
+The first was the design's own suggestion for keeping a failed run's ballot out of the count. No cheap repair of it held:
+
+| option | why not |
+| --- | --- |
+| Evidence must have a crowd on the roll, or the relay's signature | One colluder in a real run shows any tag, and the leader can hold an entry back for as many runs as it likes |
+| A run with a shown tag is void | A cheat's friend voids run after run with that tag, and no verdict names it |
+| It is void only the first time | The leader spends that time on a run of its own |
+| The roster names a hash of the verdicts before it | It looks sound, but changes the header and both verifiers, and a rerun starts before its verdict is in the log. Not built |
+| Evidence is published only after the close | A relay would have to guess which tag goes with an envelope. But a blamed voter could not see why, and a lane below the floor shows the relay its tags anyway. Not built |
+
+So the design's price stands: a relay or a replica, with one voter, can have a failed run's ballot counted in that voter's place.
+
+The second came from deleting the rule that a client stops after five voids. That rule was there against subtraction, which had gone, but it also bounded what a wallet must keep.
+
+### What is still open
+
+- **A leader and one voter can cost another voter its receipt.** The leader holds back a mixed run while the colluder casts one of its ballots in a second. A token is saved once, so the
+  first run's receipts lack it. The total is right. But the voter has no receipt, is told that no honest majority does this, and by complaining shows whose token it is.
+  Release 0.6.0 stopped this, since a tag named its run. A mend needs the receipts to name the earlier run (`simulation.TestLimitALeaderAndAVoterCanMoveABallotOutOfItsReceipts`).
+- **A leader can count a run that it called void.** It speaks through every door, so it can still make a wallet forget, or have a voter told "not saved". If the voter chose anew in between,
+  the leader picks blindly between the two. Release 0.6.0 asked for proof of a void. This was found by reading, and has no test.
+- The third fix covers a crash in a voter's first visit. One in a later visit, followed by seven more visits that reach no door, still loses the receipt and not the vote.
+
+### What held
+
+| part | what was tried | why it holds |
+| --- | --- | --- |
+| The ballot's proof | The choices are committed to after the weight is known. Batch factors that cancel. A nonce used twice | The weight binds the ciphertext, so only n² guesses fit a false one. The three equations of each ballot have factors of their own. Nonces follow from r and the whole ciphertext |
+| Three random entries, in place of one scalar | A relay has a vector's hash, all its pads, its checksum and 100 candidate tags | The entries add 381 bits that it lacks, to the commitment and to that hash |
+| Blame opens commitments only if no vector is malformed | Entries plus p, entries in a lane not joined, a commitment that is no point | Well-formed slips that open their commitments add up to a sum that decodes and opens, so every jam names somebody |
+| Pad keys | Keys on the twist, or outside the subgroup | The voter's and the relay's agreements both matched Go's `crypto/ecdh` for 2,000 random keys |
+| Receipts name their members | The receipts of another run, or of one that left the voter out | A voter acts on the signed members before it looks for its ballot |
+| Keys and the closing | An office's part without the holders', a second set, a warrant from one holder | No way was found beyond the limits in [guarantees.md](../docs/guarantees.md#limits) |
+
+### Tests that had gone slack
+
+The tests that changed with the protocol were read against their earlier forms.
+
+| test | what had happened | now |
+| --- | --- | --- |
+| A deposed leader | It waited only for a second join, so the leader was back before any election | It waits for the entry and a new term, and a planted bug must fail it |
+| Naming an earlier term | It named term 1 in term 1 | It has a failover first, and a planted bug |
+| A wiped replica | With its planted bug it failed only as "stuck" | It counts the seal's ballots |
+| Cheats in storms and at last call | Three offences that earn a verdict had become one | Cheats also send false commitments |
+| The audit, with voters of another office | The relay's signature failed first, so nothing tested the roll | It has both cases |
+| A client's frames | Nothing was checked to be fresh in an answer without a next offer | Its commitment is |
+| An earlier silence | It ran 3 of the 10 seeds that had shown the fault | It runs all 10 |
+
+Two controls of a lying relay now also take out the final batch's second chance, which by itself mends what they let through.
+
+## One connection (release 0.6.0)
+
+### The problem
 
 The design had been reviewed only on paper, and the code departs from it in six ways. It was therefore read a second time by a model that
 had not written it, against the five promises and all that release 0.5.0 defends: one lying replica, even the leader, with up to seven colluding
@@ -8,7 +79,7 @@ voters; one lying relay; hostile voters; and crashes. This is no outside audit, 
 
 The reading covered `shuffle`, sealing, `protocol`, the relay, the ballot box, the finisher, pledges, the door, the scheduler and the client.
 
-## What did not hold
+### What did not hold
 
 Eight holes were found by reading, and all are fixed. Two of them let one liar link a voter. Each has a test that fails when
 its fix is taken out. The first six script the real relay, ballot box and pledges, and do not run the whole attack through Raft.
@@ -30,7 +101,7 @@ without proof, and it had considered only a liar who leads. It also lets a close
 For the first hole, a second kind of signature for the leader's request would also have served. Naming the collector costs one byte and no new message.
 For the second, a replica could have refused every void of a run whose hold it had signed. That needs an exception for a relay's lie, and leaves the voters of a dropped run without an answer.
 
-## What held
+### What held
 
 | departure from the design | what was tried | why it holds |
 | --- | --- | --- |
@@ -46,7 +117,7 @@ A leader stops using a relay whose jam names nobody, so hostile voters must not 
 
 The design says that evidence which names nobody convicts the relay. That is no longer so in public, because the leader chooses the sum. Only the leader knows.
 
-## What is still open
+### What is still open
 
 - **A lying leader can link a voter if it can silence one follower.** It has that follower sign the hold, reads the batch, and has the other sign a void. The relay
   countersigns once the first has been silent for 500 ms or has restarted (`relay.TestLimitAReadRunIsVoidedIfItsSignerIsSilentOrRestarts`). The leader need not wait for luck:
@@ -60,7 +131,7 @@ The design says that evidence which names nobody convicts the relay. That is no 
 - **Two liars can do more.** A relay's false spare, together with a follower that refuses its pledge with the true hold, keeps a batch from voting again. Two relays
   can void a held run by signing that it does not open, and an office's relays usually include two of one office.
 
-## How good the tests are
+### How good the tests are
 
 Fifteen checks were taken out of the code, one at a time. The first version of the tests missed four: a transcript's crowd, an escrow that opens to
 another secret, a deposit that misses its contents, and a wrong seed in evidence of version 1. Each now has a test. For the last, release 0.5.0 made

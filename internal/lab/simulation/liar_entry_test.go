@@ -202,7 +202,7 @@ func TestLeaderCannotLeaveOutBallotsByFalseEvidence(t *testing.T) {
 	f.onRaft(func(_ int, m *pb.Message) {
 		if entries := m.GetEntries(); issue != nil && len(entries) > 0 {
 			last := entries[len(entries)-1]
-			m.Entries, m.Commit = append(entries, &pb.Entry{Term: last.Term, Index: new(last.GetIndex() + 1), Data: issue}), new(last.GetIndex()+1)
+			m.Entries, m.Commit = append(m.Entries, &pb.Entry{Term: last.Term, Index: new(last.GetIndex() + 1), Data: issue}), new(last.GetIndex()+1)
 		}
 	})
 	f.hears = append(f.hears, func(_ federation.ReplicaID, _ host.Kind, body []byte) []byte {
