@@ -103,9 +103,8 @@ type Mixing struct {
 	Patience time.Duration // after this wait, a smaller batch starts
 	LastCall time.Duration // whoever asks this long before a close is served
 	// Overtime is how long after a close an office may go on serving its line: the
-	// hard stop is the closing time plus Overtime. It is also how long a working
-	// office waits for any relay before it drops a held batch. It is zero in
-	// manifests of versions 1 and 2.
+	// hard stop is the closing time plus Overtime. It is zero in manifests of
+	// versions 1 and 2.
 	Overtime time.Duration
 	// Largest is the size of the largest batch that anyone accepts. It is MaxBatch in
 	// manifests of versions 1 to 3.

@@ -75,3 +75,8 @@ log saves another, but an office could then publish a seal and lose its proofs. 
   offered `declare-failed`, which would have left its ballots out for good. It now names the holders and `recover`.
 - Two fault scenarios kill all of a province's relays for good, and with them two holders of one town. They now recover that town's sum from a backup.
   Holders lie evenly spaced in the manifest, so in a small federation one province can have two of them.
+
+## `recover --second-sum`
+
+If a holder has recorded another closing, a backup's share would decrypt a second sum, and the difference of the two can show one voter's choice. Refusing always would let one lying leader
+void all of an office's ballots. So the command stops, and the flag leaves that choice to officials.

@@ -1,6 +1,6 @@
 # Results that do not wait and do not mislead
 
-[docs/results.md](../docs/results.md) describes the pages and has today's figures.
+[docs/results.md](../docs/results.md) describes the pages.
 
 ## A silent replica
 

@@ -59,3 +59,7 @@ first id is not, or that a name has no letter. A footer with a plain number and 
 
 Workbooks are now read through once with limits before the library sees them. Three small files that had run out of memory under 1 GiB are refused in 0.02 to 0.24 s and 27 MB.
 The new checks and the fingerprint for each office cost `roll check` 26% more CPU: 4.2 to 4.5 s for 2 million rows, against 3.4 to 3.5 s, in three alternate runs.
+
+## Two checks that can be switched
+
+`--any-id` is the way out for a real list whose ids trip the rule for footers. `check` passes a vote with no certificate at all, so that it can be practised on one machine; `--browsers` makes that a failure.

@@ -38,16 +38,19 @@ type Config struct {
 	// Work is how long this device computes for its answer to an invitation. A
 	// slow device declares it so that the office waits long enough.
 	Work time.Duration
-	// Preparation, if set, has done some of the work already. The session takes it over.
+	// Preparation, if set, has done the arithmetic before Cast, and the session takes it over.
+	// It is nil by default, as it needs idle time. Set it if a person is choosing. See journal/page.md.
 	Preparation *Preparation
-	// Engine, if set, is this platform's faster cryptography.
+	// Engine, if set, is this platform's faster cryptography. It is nil by default, as native Go
+	// is fast enough. Set it under WebAssembly. See journal/page.md.
 	Engine shuffle.Engine
 	// Rand is the source of keys and of jitter. Nil means crypto/rand.
 	Rand io.Reader
-	// Memo lets simulated voters share the results of identical checks. It may be nil.
+	// Memo saves CPU by sharing checks and key agreements between voters. It is nil by default, as
+	// it pools their secrets. Set it only for simulated ones. See journal/measurement.md.
 	Memo *sig.Memo
 
-	open *openLine // set by a Foyer
+	open *openConn // set by a Foyer
 }
 
 var (

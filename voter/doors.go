@@ -16,8 +16,8 @@ const followerLoad, leaderLoad = 0.2, 0.4
 func large(office *federation.Office) bool { return protocol.Breadth(office).Large }
 
 // newDialer returns a dialer with one voter's order of the office's doors. The one that has
-// the voter's open line, if any, is among them.
-func newDialer(m *federation.Manifest, office int, draw func() uint64, open *openLine) dialer {
+// the voter's open connection, if any, is among them.
+func newDialer(m *federation.Manifest, office int, draw func() uint64, open *openConn) dialer {
 	d, o := dialer{replicas: replicasOf(m, office), dialAt: never}, &m.Offices[office]
 	if d.office = protocol.Breadth(o); !d.office.Large {
 		return d

@@ -64,7 +64,7 @@ type account struct {
 	Enquiry
 	leader int
 	keys   []byte    // as encoded, if they were wanted
-	line   *openLine // on which it came
+	line   *openConn // on which it came
 	err    error
 
 	secondHand bool // from an added door, which only passes on a replica's word

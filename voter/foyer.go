@@ -118,7 +118,7 @@ func (f *Foyer) call(ctx context.Context) account {
 }
 
 // take ends the enquiries, and returns their line if there is one.
-func (f *Foyer) take() *openLine {
+func (f *Foyer) take() *openConn {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.leave()

@@ -49,8 +49,8 @@ func TestKilledAtEveryStep(t *testing.T) {
 }
 
 func TestFailover(t *testing.T) {
-	// No voter sees the moments at which the relay sends the spare and its key.
-	const atSpare, atKey voter.Stage = 253, 254
+	// No voter sees the moments at which the relay sends the mixed envelopes, or a run key.
+	const atMixed, atKey voter.Stage = 253, 254
 	var invitation shuffle.Header // the latest
 	leader := func(w *town) *world.Machine { return w.Leader(home) }
 	relay := func(w *town) *world.Machine {
@@ -78,17 +78,17 @@ func TestFailover(t *testing.T) {
 		{"leader killed in the queue", voter.Joined, leader, kill, time.Second},
 		{"leader killed at the commit", voter.Invited, leader, kill, time.Second},
 		{"leader killed at the vector", voter.Mixing, leader, kill, 2 * time.Second},
-		{"leader killed at the spare", atSpare, leader, kill, 2 * time.Second},
+		{"leader killed at the reply", atMixed, leader, kill, 2 * time.Second},
 		{"leader killed at the key", atKey, leader, kill, 2 * time.Second},
 		{"leader paused before", 0, leader, pause, 4 * time.Second},
 		{"leader paused in the queue", voter.Joined, leader, pause, 5 * time.Second},
 		{"relay killed at the commit", voter.Invited, relay, kill, 2 * time.Second},
 		{"relay killed at the vector", voter.Mixing, relay, kill, 2 * time.Second},
-		{"relay killed at the spare", atSpare, relay, kill, 2 * time.Second},
+		{"relay killed at the reply", atMixed, relay, kill, 2 * time.Second},
 		{"relay killed at the key", atKey, relay, kill, 2 * time.Second},
 		{"relay paused at the commit", voter.Invited, relay, pause, 4 * time.Second},
 		{"relay paused at the vector", voter.Mixing, relay, pause, 4 * time.Second},
-		{"relay paused at the spare", atSpare, relay, pause, 4 * time.Second},
+		{"relay paused at the reply", atMixed, relay, pause, 4 * time.Second},
 		{"relay paused at the key", atKey, relay, pause, 4 * time.Second},
 		{"relay cut off from the office", voter.Invited, relay, cutOff, 10 * time.Second},
 	} {
@@ -101,7 +101,7 @@ func TestFailover(t *testing.T) {
 				}
 			}
 			strike(nil, voter.Progress{})
-			w.onAnswer(protocol.TopicMixed, func() { strike(nil, voter.Progress{Stage: atSpare}) })
+			w.onAnswer(protocol.TopicMixed, func() { strike(nil, voter.Progress{Stage: atMixed}) })
 			w.onAnswer(protocol.TopicKey, func() { strike(nil, voter.Progress{Stage: atKey}) })
 			w.tamper = func(_ *simulation.Voter, frame []byte) []byte {
 				if kind, body := protocol.Split(frame); kind == protocol.KindInvitation {

@@ -14,7 +14,9 @@ import (
 type checkCmd struct {
 	Manifest string   `default:"manifest" placeholder:"FILE" help:"The frozen manifest (default: ${default})."`
 	Office   []string `placeholder:"ID" help:"The offices to check (default: all)."`
-	Browsers bool     `help:"Fail even if no replica at all has a certificate for browsers."`
+	// Browsers catches a vote in which no browser could take part. It is off so that a practice on
+	// one machine passes. Turn it on for any vote with a voting page. See journal/set-up.md.
+	Browsers bool `help:"Fail even if no replica at all has a certificate for browsers."`
 }
 
 func (c *checkCmd) Run(ctx context.Context) error {

@@ -6,6 +6,9 @@ import (
 	"referendum/internal/officials/setup"
 )
 
+// doorsCmd takes handshakes and connections off an office's replicas. An office has no added door
+// unless it asks, since each is one more machine, and lengthens the wait at a troubled close.
+// Add some where the peak is beyond what the replicas carry. See journal/city.md.
 type doorsCmd struct {
 	Keys    string   `arg:"" type:"existingdir" help:"The directory that referendum office made."`
 	Address []string `required:"" placeholder:"HOST:PORT" help:"Where each new door can be reached."`

@@ -30,7 +30,10 @@ type initCmd struct {
 	Keys    string   `required:"" xor:"whose" placeholder:"DIR" help:"The directory that referendum office made. Checks the office's entry, and makes each replica's directory."`
 	Secrets string   `required:"" xor:"whose" placeholder:"FILE" help:"One replica's .secrets file."`
 	Roll    []string `placeholder:"FILE" sep:"none" help:"The office's roll, if it takes votes. Repeat it for each place that the office counts."`
-	Replace bool     `help:"Stand in for a replica that has run before: take the log from its peers."`
+	// Replace makes a disk that claims no history, so the replica copies its peers' log. It is off
+	// because such disks never form a new group. Turn it on for every init after the office's
+	// first start: without it, a majority of new disks opens an empty box. See journal/recovery.md.
+	Replace bool `help:"Stand in for a replica that has run before: take the log from its peers."`
 }
 
 func (c *initCmd) Run() (err error) {

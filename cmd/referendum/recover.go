@@ -17,7 +17,10 @@ type recoverCmd struct {
 	Referendum string `required:"" placeholder:"ID" help:"The referendum that it cannot count."`
 	Secrets    string `and:"share" placeholder:"FILE" help:"The backup of a .secrets file of any replica of one of its holders."`
 	Closing    string `and:"share" placeholder:"FINGERPRINT" help:"The closing that was announced. Without it, the command only shows the closing."`
-	SecondSum  bool   `help:"Go on although a holder has recorded another closing. The difference of two sums can show one voter's choice."`
+	// SecondSum gets a count for an office that has signed two closings. It is off because the
+	// two sums can be subtracted. Turn it on only if losing that office's ballots is judged worse
+	// than showing those in which the closings differ. See journal/holders.md.
+	SecondSum bool `help:"Go on although a holder has recorded another closing. The difference of two sums can show one voter's choice."`
 	errand
 }
 

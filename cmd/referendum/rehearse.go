@@ -26,7 +26,10 @@ type rehearseCmd struct {
 	Pin      map[string]int `placeholder:"OFFICE=CORES" help:"Give each replica of an office that many cores of its own. May be repeated."`
 	Doors    map[string]int `placeholder:"OFFICE=N" help:"Add that many doors to an office, in place of the scenario's. Each is placed and pinned like a replica."`
 	Profile  []string       `placeholder:"OFFICE/N" help:"Write a CPU profile of a replica, or of \"voters\", into DIR. May be repeated."`
-	Watch    bool           `help:"Question every replica throughout the vote. At the end, start all again from their disks and audit once more. This adds to the replicas' load."`
+	// Watch lets the checker see early counts, changed seals and false statuses. It is off because
+	// its questions load the replicas. Turn it on to hunt faults, and never to measure. See
+	// journal/measurement.md.
+	Watch bool `help:"Question every replica throughout the vote. At the end, start all again from their disks and audit once more. This adds to the replicas' load."`
 
 	Hosts  string        `group:"On several machines:" and:"cluster" type:"existingfile" placeholder:"FILE" help:"A line \"NAME[:PORT] CORES [servers|voters|only=OFFICE]\" for each machine."`
 	Index  *int          `group:"On several machines:" and:"cluster" placeholder:"N" help:"This machine's place in the host list, from 0."`

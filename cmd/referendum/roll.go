@@ -31,6 +31,9 @@ type residentsFile struct {
 	Encoding string `placeholder:"NAME" help:"The encoding of the list and of --places, such as windows-1252, unless it is UTF-8 or a file has a byte-order mark."`
 	Sheet    string `placeholder:"NAME" help:"The sheet to read, if a workbook has several."`
 
+	// AnyID admits residents whose ids are words or dates among numbers. It is off because such a
+	// row is usually a footer, which would get a code. Turn it on after reading the lines that
+	// were refused. See journal/set-up.md.
 	AnyID bool `name:"any-id" help:"Take a row for a resident even if its id looks like a footer's text."`
 
 	IDColumn     string   `placeholder:"HEADING" name:"id-column" help:"The column of ids, if it is not called id."`

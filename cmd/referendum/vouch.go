@@ -7,6 +7,9 @@ import (
 	"referendum/internal/officials/setup"
 )
 
+// vouchCmd lets an office start without its witnesses. No timeout does that, since a restored
+// office would then go on without its saved ballots. Use it only when the witnesses are gone
+// for good and no disk was restored. See journal/witnesses.md.
 type vouchCmd struct {
 	Dir string `arg:"" help:"The directory of one of the office's replicas, which must be stopped." type:"existingdir"`
 }

@@ -60,7 +60,7 @@ func (s *server) brief(socket *transport.WebSocket, enquiry protocol.Enquiry) bo
 	var voted []int
 	var keys []byte
 	err := api.ErrNotReady
-	t.voterLine.add(t, event{ask: func(n node) {
+	t.voterInbox.add(t, event{ask: func(n node) {
 		if n == nil {
 			close(done)
 			return

@@ -27,7 +27,9 @@ type heapRoom struct {
 	percent   int
 }
 
-// newHeapRoom returns nil if the operator has set GOGC.
+// newHeapRoom returns nil if the operator has set GOGC, which ties memory to the live heap. It is
+// unset by default, since a low one costs a busy replica CPU and a high one costs every quiet
+// replica memory. Set it where memory is shorter than CPU. See journal/transport.md.
 func newHeapRoom() *heapRoom {
 	if os.Getenv("GOGC") != "" {
 		return nil

@@ -29,7 +29,9 @@ type processors struct {
 	heap        *heapRoom
 }
 
-// newProcessors leaves the scheduler alone if the operator has set GOMAXPROCS.
+// newProcessors leaves the scheduler alone if the operator has set GOMAXPROCS, which gives a
+// replica its cores from the start, or caps them. It is unset by default, since idle processors
+// cost CPU. Set it to cap a replica that shares its machine. See journal/transport.md.
 func newProcessors() processors {
 	if os.Getenv("GOMAXPROCS") != "" {
 		return processors{heap: newHeapRoom()}

@@ -42,7 +42,8 @@ type Options struct {
 	CPUProfile string
 	// Log defaults to slog.Default.
 	Log *slog.Logger
-	// SharedProcess leaves the Go runtime's settings alone.
+	// SharedProcess leaves the Go runtime's settings alone. It is off because fitting them to
+	// the load saves CPU. Turn it on if the process does other work. See journal/transport.md.
 	SharedProcess bool
 
 	// The rest stand in for the machine's network and time of day.

@@ -55,7 +55,7 @@ type turns struct {
 	turnWaits, turnTimes, jobWaits histogram
 	entrySteps                     [replica.Steps]histogram
 	snapshot                       snapshot
-	voterLine                      voterLine
+	voterInbox                     voterInbox
 	queued                         atomic.Int32 // len(jobs), for the lobby
 	waiting                        atomic.Int32 // goroutines and voters' events, for a turn
 

@@ -41,7 +41,7 @@ func (s *server) serveVoter(socket *transport.WebSocket, c *client) {
 	v := &visit{socket: socket, opening: opening, waiting: make(chan struct{}, 1)}
 	for {
 		v.waiting <- struct{}{}
-		if t.voterLine.add(t, event{visit: v, frame: frame}); frame == nil {
+		if t.voterInbox.add(t, event{visit: v, frame: frame}); frame == nil {
 			return
 		}
 		frame, _ = socket.Receive() // which gives nil with any error
@@ -98,16 +98,16 @@ const (
 	lineLife = time.Second
 )
 
-// A voterLine holds the voters' events that wait for a turn. One goroutine serves
+// A voterInbox holds the voters' events that wait for a turn. One goroutine serves
 // it, so thousands of voters never queue at the lock. The busier the replica is,
 // the more events share a turn, and with it one message to the leader.
-type voterLine struct {
+type voterInbox struct {
 	mu     sync.Mutex
 	events []event
 	more   chan struct{} // nil while no goroutine serves
 }
 
-func (l *voterLine) add(t *turns, e event) {
+func (l *voterInbox) add(t *turns, e event) {
 	t.waiting.Add(1)
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -120,7 +120,7 @@ func (l *voterLine) add(t *turns, e event) {
 	}
 }
 
-func (l *voterLine) serve(t *turns, more <-chan struct{}) {
+func (l *voterInbox) serve(t *turns, more <-chan struct{}) {
 	life := time.NewTicker(lineLife)
 	defer life.Stop()
 	var events []event
@@ -144,7 +144,7 @@ func (l *voterLine) serve(t *turns, more <-chan struct{}) {
 	}
 }
 
-func (l *voterLine) retire() bool {
+func (l *voterInbox) retire() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if len(l.events) == 0 {

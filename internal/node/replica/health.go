@@ -47,7 +47,7 @@ func (r *Replica) waitsFor() string {
 func (r *Replica) heldUp() bool {
 	now := r.role()
 	if now.state == raft.StateLeader {
-		return r.tally.firm < r.panel.told.index && r.host.Now()-r.tally.firmAt >= overdue
+		return r.consent.firm < r.panel.told.index && r.host.Now()-r.consent.firmAt >= overdue
 	}
 	return now.leader == NoLeader && r.panel.told.term > r.appliedTerm
 }
@@ -68,7 +68,7 @@ func (r *Replica) alarmText() string {
 
 func (r *Replica) witnessesInReach() int { return r.panel.count(r.inReach) }
 
-func (r *Replica) inReach(s seat) bool {
+func (r *Replica) inReach(s panelist) bool {
 	if r.panel.told.term == 0 {
 		return s.known
 	}
@@ -79,13 +79,13 @@ func (r *Replica) lacksWitnesses() bool { return r.witnessesInReach() < r.panel.
 
 func (r *Replica) describeWitnesses() string {
 	var offices []string
-	for _, s := range r.panel.seats {
+	for _, s := range r.panel.panelists {
 		if !r.inReach(s) {
 			offices = append(offices, r.signer.Manifest().Offices[s.id.Office].ID)
 		}
 	}
 	return fmt.Sprintf("only %d of the office's %d witnesses answer, and the silent ones are in the offices %v",
-		r.witnessesInReach(), len(r.panel.seats), slices.Compact(offices))
+		r.witnessesInReach(), len(r.panel.panelists), slices.Compact(offices))
 }
 
 func (r *Replica) describeLoss(best position) string {

@@ -12,16 +12,16 @@ import (
 
 // A panel is what a process knows of its office's witnesses.
 type panel struct {
-	seats []seat
-	told  note     // the last that this process made
-	term  uint64   // the highest that anybody is known to have claimed
-	floor position // the furthest that a log is known to have come
+	panelists []panelist
+	told      note     // the last that this process made
+	term      uint64   // the highest that anybody is known to have claimed
+	floor     position // the furthest that a log is known to have come
 
 	restored string // says what this log was found to lack; the replica has then stopped for good
 }
 
-// A seat is one witness.
-type seat struct {
+// A panelist is one witness.
+type panelist struct {
 	id       federation.ReplicaID
 	answered bool
 	known    bool          // it has answered from a memory that it trusts
@@ -32,10 +32,10 @@ type seat struct {
 
 // quorum is two thirds of the witnesses. Two quorums of nine share three, so two
 // witnesses may have forgotten without knowing it.
-func (p *panel) quorum() int { return max(1, (2*len(p.seats)+2)/3) }
+func (p *panel) quorum() int { return max(1, (2*len(p.panelists)+2)/3) }
 
-func (p *panel) count(counts func(seat) bool) (n int) {
-	for _, s := range p.seats {
+func (p *panel) count(counts func(panelist) bool) (n int) {
+	for _, s := range p.panelists {
 		if counts(s) {
 			n++
 		}
@@ -43,22 +43,22 @@ func (p *panel) count(counts func(seat) bool) (n int) {
 	return n
 }
 
-func (p *panel) known() int { return p.count(func(s seat) bool { return s.known }) }
+func (p *panel) known() int { return p.count(func(s panelist) bool { return s.known }) }
 
 // consulted reports whether every quorum has a member that has answered, or
 // nobody is left to ask.
 func (p *panel) consulted() bool {
-	return p.known() > len(p.seats)-p.quorum() || p.complete()
+	return p.known() > len(p.panelists)-p.quorum() || p.complete()
 }
 
 func (p *panel) complete() bool {
-	return p.count(func(s seat) bool { return s.answered }) == len(p.seats)
+	return p.count(func(s panelist) bool { return s.answered }) == len(p.panelists)
 }
 
 // held returns the furthest of this process's notes that a quorum has synced.
 func (p *panel) held() (furthest position) {
-	for _, s := range p.seats {
-		if s.holds.compare(furthest) > 0 && p.count(func(o seat) bool { return o.holds.compare(s.holds) >= 0 }) >= p.quorum() {
+	for _, s := range p.panelists {
+		if s.holds.compare(furthest) > 0 && p.count(func(o panelist) bool { return o.holds.compare(s.holds) >= 0 }) >= p.quorum() {
 			furthest = s.holds
 		}
 	}
@@ -67,7 +67,7 @@ func (p *panel) held() (furthest position) {
 
 // askWitnesses asks those that have not answered this process yet.
 func (r *Replica) askWitnesses() {
-	for _, s := range r.panel.seats {
+	for _, s := range r.panel.panelists {
 		if !s.answered {
 			r.host.Send(s.id, host.KindWitness, outsideHeader(kindAsk, r.life))
 		}
@@ -77,8 +77,8 @@ func (r *Replica) askWitnesses() {
 // tellWitnesses sends a note that goes further than the last.
 func (r *Replica) tellWitnesses(n note) {
 	p := &r.panel
-	for i := range p.seats {
-		if s := &p.seats[i]; s.holds == p.told.position {
+	for i := range p.panelists {
+		if s := &p.panelists[i]; s.holds == p.told.position {
 			s.since = r.host.Now()
 		}
 	}
@@ -97,12 +97,12 @@ func (r *Replica) remindWitnesses() {
 	if p.restored != "" {
 		return
 	}
-	if p.told.term == r.tally.term {
-		p.told.counted = r.inTerm(min(r.tally.firm, p.told.index))
+	if p.told.term == r.consent.term {
+		p.told.counted = r.inTerm(min(r.consent.firm, p.told.index))
 	}
 	r.askWitnesses()
 	unheld := p.held() != p.told.position
-	for _, s := range p.seats {
+	for _, s := range p.panelists {
 		if s.answered && (unheld || s.holds != p.told.position) {
 			r.tell(s.id)
 		}
@@ -116,14 +116,14 @@ func (r *Replica) tell(witness federation.ReplicaID) {
 // WitnessDown says that the link to a replica of another office broke. If that is
 // a witness, it may come back on another disk, so a leader tells it again.
 func (r *Replica) WitnessDown(id federation.ReplicaID) {
-	if s := r.panel.seat(id); s != nil && s.holds != (position{}) {
+	if s := r.panel.panelist(id); s != nil && s.holds != (position{}) {
 		s.holds, s.since = position{}, r.host.Now()
 	}
 }
 
-func (p *panel) seat(id federation.ReplicaID) *seat {
-	if i := slices.IndexFunc(p.seats, func(s seat) bool { return s.id == id }); i >= 0 {
-		return &p.seats[i]
+func (p *panel) panelist(id federation.ReplicaID) *panelist {
+	if i := slices.IndexFunc(p.panelists, func(s panelist) bool { return s.id == id }); i >= 0 {
+		return &p.panelists[i]
 	}
 	return nil
 }
@@ -141,7 +141,7 @@ func (p *panel) learn(n note) {
 
 func (r *Replica) receiveMemory(from federation.ReplicaID, life uint64, in *wire.Reader) error {
 	p, m := &r.panel, readMemory(in)
-	s := p.seat(from)
+	s := p.panelist(from)
 	if s == nil {
 		return errors.New("it is no witness of this office")
 	}

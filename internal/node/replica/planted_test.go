@@ -8,9 +8,9 @@ import (
 
 // plantedBugs each take out one rule of recovery, and name the test that must notice.
 var plantedBugs = []struct{ name, file, old, new, test string }{
-	{"a bare majority commits", "tally.go", "slices.Min(t.synced))", "slices.Sorted(slices.Values(t.synced))[len(t.synced)/2])", "TestBareMajorityNeedsTheWitnesses"},
-	{"a bare majority elects", "tally.go", "len(votes) == len(r.peers)", "true", "TestBareMajorityNeedsTheWitnesses"},
-	{"a candidate ignores the witnesses' entry", "tally.go", " || r.lacksWitnessed()", "", "TestNoteThatComesBeforeAnElectionStopsIt"},
+	{"a bare majority commits", "consent.go", "slices.Min(t.synced))", "slices.Sorted(slices.Values(t.synced))[len(t.synced)/2])", "TestBareMajorityNeedsTheWitnesses"},
+	{"a bare majority elects", "consent.go", "len(votes) == len(r.peers)", "true", "TestBareMajorityNeedsTheWitnesses"},
+	{"a candidate ignores the witnesses' entry", "consent.go", " || r.lacksWitnessed()", "", "TestNoteThatComesBeforeAnElectionStopsIt"},
 	{
 		"witnesses hear of no entry", "words.go", "&& !r.log.history.holds(n.position)", "",
 		"TestRestoredOffice",
@@ -29,7 +29,7 @@ var plantedBugs = []struct{ name, file, old, new, test string }{
 	{"a witness waits for its own office", "witness.go", "if w.writing ||", "if r.recovery != nil || w.writing ||", "TestFederationComesBack"},
 	{"a replaced witness says zero", "witness.go", "{{known: whole}}", "{{known: true}}", "TestWitnessesThatForget"},
 	{"a damaged witness trusts its file", "witness.go", "clear(w.memories)", "", "TestWitnessesThatForget"},
-	{"five of nine are a quorum", "panel.go", "(2*len(p.seats)+2)/3", "len(p.seats)/2+1", "TestWitnessesThatForget"},
+	{"five of nine are a quorum", "panel.go", "(2*len(p.panelists)+2)/3", "len(p.panelists)/2+1", "TestWitnessesThatForget"},
 	{"a note's signature is not checked", "panel.go", "r.id.Office); err != nil", "r.id.Office); err != nil && false", "TestWitnessCannotInvent"},
 	{"a restarted witness is not told again", "pace.go", "r.remindWitnesses()", "", "TestReplacedWitnessesLearn"},
 	{"an official's word lasts", "log.go", "l.vouched = kind", "l.vouched = l.vouched || kind", "TestOfficeOutlivesItsWitnesses"},

@@ -4,7 +4,7 @@
 // Consensus is go.etcd.io/raft. Raft trusts its disk, and a replica cannot know
 // that its disk is current, so every start begins with a recovery in which the
 // replica takes no part in Raft; see recovery.go. Witnesses in other offices
-// remember how far the log has come, for when no replica can; see tally.go.
+// remember how far the log has come, for when no replica can; see consent.go.
 //
 // All methods run in the turns of a [host.Host]. README.md gives the
 // formats, and docs/storage.md what each failure leads to.
@@ -129,7 +129,7 @@ type Replica struct {
 	lateness lateness
 	alarm    alarm
 	watch    watch
-	tally    tally
+	consent  consent
 	given    given
 	panel    panel
 	witness  *witness
@@ -204,7 +204,7 @@ func Open(c Config) (*Replica, error) {
 		return nil, errors.Join(err, r.Close())
 	}
 	for _, witness := range m.Witnesses(id.Office) {
-		r.panel.seats = append(r.panel.seats, seat{id: witness})
+		r.panel.panelists = append(r.panel.panelists, panelist{id: witness})
 	}
 	r.life = r.random()
 	for i := range r.peers {

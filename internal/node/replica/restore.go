@@ -17,7 +17,7 @@ const termLeap = 1 << 16
 // describeRestore says so if a log has gone on without an entry that had counted. Every
 // leader has all such entries of earlier terms.
 func (r *Replica) describeRestore(log history) string {
-	for _, s := range r.panel.seats {
+	for _, s := range r.panel.panelists {
 		if counted := s.counted; counted.index > 0 && log.last().term > counted.term && !log.holds(counted) {
 			return fmt.Sprintf("stopped: the witness %s knows of entry %d of term %d, and this office has gone on without it. "+
 				oldDisks+"Keep every disk, and have the office recorded as failed",

@@ -42,9 +42,9 @@ func (r *Replica) attachWord(to int, m *pb.Message) {
 	}
 }
 
-// takeWord keeps the word in a vote or acknowledgement of the tally's term. It is
+// takeWord keeps the word in a vote or acknowledgement of the consent's term. It is
 // checked only when a note needs it, which the slowest follower's seldom does.
-func (t *tally) takeWord(from int, m *pb.Message) {
+func (t *consent) takeWord(from int, m *pb.Message) {
 	if len(m.GetContext()) > 0 && (t.words[from] == nil || m.GetIndex() > t.words[from].index) {
 		t.words[from] = &heardWord{word: word{replica: from, index: m.GetIndex(), signature: sig.Signature(m.GetContext())}}
 	}
@@ -58,7 +58,7 @@ type heardWord struct {
 // noteMajority tells the witnesses how far a majority has given its word, if that is
 // news. This replica's own word is for the given index.
 func (r *Replica) noteMajority(own uint64) {
-	t, self := &r.tally, r.id.Replica
+	t, self := &r.consent, r.id.Replica
 	t.words[self] = &heardWord{word: word{replica: self, index: own}, checked: true}
 	words := slices.DeleteFunc(slices.Clone(t.words), func(w *heardWord) bool { return w == nil })
 	if len(words) < r.majority() {
@@ -91,7 +91,7 @@ func (r *Replica) noteMajority(own uint64) {
 // noteCanWait reports whether notes have been frequent, and every replica had the last one's entry.
 // It sees to a turn for when the next is due.
 func (r *Replica) noteCanWait() bool {
-	t := &r.tally
+	t := &r.consent
 	left := t.noteDue - r.host.Now()
 	if left <= 0 || slices.Min(t.synced) < r.panel.told.index {
 		return false
@@ -105,7 +105,7 @@ func (r *Replica) noteCanWait() bool {
 
 func (r *Replica) believe(w *heardWord) bool {
 	if !w.checked {
-		w.checked = w.check(r.signer.Manifest(), purposeWord, r.id.Office, r.tally.term, r.life) == nil
+		w.checked = w.check(r.signer.Manifest(), purposeWord, r.id.Office, r.consent.term, r.life) == nil
 	}
 	return w.checked
 }

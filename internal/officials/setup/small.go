@@ -15,7 +15,10 @@ const lowTurnoutPercent = 20
 // smallRolls is what a plan says about rolls that may never fill a batch.
 type smallRolls struct {
 	CountWith map[string]string `toml:"count_with"` // from a place to the office that counts it
-	Accept    []string          `toml:"accept"`     // offices that stay on their own
+	// Accept lets small offices keep their own counts and local referenda. It is empty by default,
+	// because such an office loses every vote if fewer than the floor come. Name one where a
+	// separate count is required. See journal/manifest.md.
+	Accept []string `toml:"accept"`
 }
 
 // share turns each office that is counted with a neighbour into a place of that

@@ -11,8 +11,8 @@ import (
 	"referendum/protocol"
 )
 
-// An openLine is a connection on which an enquiry was answered, and no join has gone yet.
-type openLine struct {
+// An openConn is a connection on which an enquiry was answered, and no join has gone yet.
+type openConn struct {
 	Conn
 	to    federation.ReplicaID
 	reach time.Duration // from its dial to its briefing: three round trips
@@ -24,8 +24,8 @@ type openLine struct {
 }
 
 // keepOpen reads from conn, so that its end is known before a join is trusted to it.
-func keepOpen(conn Conn, to federation.ReplicaID, reach time.Duration) *openLine {
-	l := &openLine{Conn: conn, to: to, reach: reach, spoken: make(chan struct{})}
+func keepOpen(conn Conn, to federation.ReplicaID, reach time.Duration) *openConn {
+	l := &openConn{Conn: conn, to: to, reach: reach, spoken: make(chan struct{})}
 	go func() {
 		defer close(l.spoken)
 		for {
@@ -40,7 +40,7 @@ func keepOpen(conn Conn, to federation.ReplicaID, reach time.Duration) *openLine
 }
 
 // ended reports whether the line is known to be of no use. A nil line has ended.
-func (l *openLine) ended() bool {
+func (l *openConn) ended() bool {
 	if l == nil {
 		return true
 	}
@@ -52,18 +52,18 @@ func (l *openLine) ended() bool {
 	}
 }
 
-func (l *openLine) close() {
+func (l *openConn) close() {
 	if l != nil {
 		_ = l.Close() // nothing more is wanted from it
 	}
 }
 
 // renew repeats the enquiry, and reports false if the line has ended or left the last one unanswered.
-func (l *openLine) renew(enquiry []byte) bool {
+func (l *openConn) renew(enquiry []byte) bool {
 	return !l.ended() && !l.unanswered.Swap(true) && l.Send(enquiry) == nil
 }
 
-func (l *openLine) Receive() ([]byte, error) {
+func (l *openConn) Receive() ([]byte, error) {
 	if l.passed {
 		return l.Conn.Receive()
 	}
@@ -75,7 +75,7 @@ func (l *openLine) Receive() ([]byte, error) {
 // A headStart is a Transport whose first dial to one replica finds its connection open.
 type headStart struct {
 	Transport
-	line atomic.Pointer[openLine]
+	line atomic.Pointer[openConn]
 }
 
 func (h *headStart) Dial(ctx context.Context, to federation.ReplicaID, first []byte) (Conn, error) {

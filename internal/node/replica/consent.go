@@ -10,7 +10,7 @@ import (
 	"referendum/internal/timing"
 )
 
-// A tally stands between Raft and the votes and acknowledgements of one term.
+// A consent stands between Raft and the votes and acknowledgements of one term.
 //
 // Raft is content with a majority. That is not enough here, because one of that
 // majority may die and another come back on an old disk. So Raft hears of a
@@ -18,7 +18,7 @@ import (
 // agreed, or a quorum of witnesses has synced a note of it. The witnesses are told
 // in either case, which is how a restore of the whole office is noticed, but an
 // office whose replicas all keep up never waits for them.
-type tally struct {
+type consent struct {
 	term   uint64
 	votes  []*pb.Message // for this replica, by voter
 	words  []*heardWord  // by replica: the furthest
@@ -36,12 +36,12 @@ func (r *Replica) step(m *pb.Message) error {
 	now, from := r.role(), replicaOf(m.GetFrom())
 	switch counts := m.GetTerm() == now.term && agrees(m); {
 	case counts && m.GetType() == pb.MsgVoteResp && now.state == raft.StateCandidate:
-		t := r.tallyOf(now.term)
+		t := r.consentOf(now.term)
 		t.takeWord(from, m)
 		t.votes[from] = m
 		return nil
 	case counts && m.GetType() == pb.MsgAppResp && now.state == raft.StateLeader:
-		t := r.tallyOf(now.term)
+		t := r.consentOf(now.term)
 		t.takeWord(from, m)
 		t.synced[from] = max(t.synced[from], m.GetIndex())
 		// Even an old index is news to Raft, if it is looking for where the logs agree.
@@ -50,20 +50,20 @@ func (r *Replica) step(m *pb.Message) error {
 	return r.node.Step(m)
 }
 
-func (r *Replica) tallyOf(term uint64) *tally {
-	if n := len(r.peers); r.tally.term != term {
+func (r *Replica) consentOf(term uint64) *consent {
+	if n := len(r.peers); r.consent.term != term {
 		// Raft commits no entry by its acknowledgements that is older than the term.
-		r.tally = tally{
+		r.consent = consent{
 			noteDue: r.host.Now() - timing.NoteBurst*timing.NoteGap,
 			term:    term, firm: r.log.history.last().index,
 			votes: make([]*pb.Message, n), words: make([]*heardWord, n), synced: make([]uint64, n), shown: make([]uint64, n),
 		}
 	}
-	return &r.tally
+	return &r.consent
 }
 
 func (r *Replica) acknowledge(from int, index uint64) error {
-	t := &r.tally
+	t := &r.consent
 	t.shown[from] = max(t.shown[from], index)
 	return r.node.Step(r.appendResponse(from, t.term, index))
 }
@@ -89,7 +89,7 @@ func (r *Replica) settleTally() {
 	switch now := r.role(); {
 	case r.panel.term > now.term:
 		r.moveToTerm(r.panel.term)
-	case r.tally.term != now.term:
+	case r.consent.term != now.term:
 	case now.state == raft.StateCandidate:
 		r.settleVotes()
 	case now.state == raft.StateLeader:
@@ -100,7 +100,7 @@ func (r *Replica) settleTally() {
 // settleVotes claims the term only with a majority, or two candidates could split
 // the witnesses so that neither leads.
 func (r *Replica) settleVotes() {
-	t := &r.tally
+	t := &r.consent
 	votes := slices.DeleteFunc(slices.Clone(t.votes), func(m *pb.Message) bool { return m == nil })
 	if len(votes) < r.majority() || t.votes[r.id.Replica] == nil || r.lacksWitnessed() {
 		return
@@ -118,7 +118,7 @@ func (r *Replica) settleVotes() {
 func (r *Replica) lacksWitnessed() bool { return r.log.history.last().compare(r.panel.floor) < 0 }
 
 func (r *Replica) settleEntries() {
-	t := &r.tally
+	t := &r.consent
 	r.noteMajority(r.inTerm(t.synced[r.id.Replica]))
 	firm := max(t.firm, slices.Min(t.synced))
 	if held := r.panel.held(); held.term == t.term {
@@ -134,9 +134,9 @@ func (r *Replica) settleEntries() {
 	}
 }
 
-// inTerm returns an index if its entry is of the tally's term, and otherwise 0.
+// inTerm returns an index if its entry is of the consent's term, and otherwise 0.
 func (r *Replica) inTerm(index uint64) uint64 {
-	if r.log.history.term(index) != r.tally.term {
+	if r.log.history.term(index) != r.consent.term {
 		return 0
 	}
 	return index
