@@ -67,3 +67,13 @@ For the same reason a translation maps each option to its label and is not a lis
 
 Options are compared by Unicode's skeleton for confusable letters, after NFKC and without invisible characters. That is
 done when freezing and not when reading, so the voting page carries none of those tables.
+
+## The order in which relays are chosen
+
+`manifest freeze` gives an office one for every 40,000 voters, from 3 to 31,
+among the replicas of other municipal offices; a lone municipal office gets those of the offices above it. It prefers,
+in this order: an office that it has used least for this one, a replica number that it has used least, an office under
+another parent, the replica that relays for the fewest offices so far, and the smallest office.
+
+If all of them lie in different offices, it adds a second replica of one of those. So an office keeps a relay when every
+other office has lost one replica, and also when one office is down altogether, if the federation has others to choose from.
