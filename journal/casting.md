@@ -1,5 +1,7 @@
 # Casting alone, a busy office, and growth
 
+Superseded by [one-connection](one-connection.md).
+
 The two benchmarks of this page, `casting` and `growth`, sent bundles of envelopes as a relay of release 0.5.0 did. They went
 when voters' ballots stopped travelling that way. Commit `99096db` is the last that has them, and the loader for etcd.
 

@@ -1,5 +1,7 @@
 # Ballots before vectors
 
+Superseded by [one-connection](one-connection.md) and [one-round](one-round.md).
+
 ## The problem
 
 The office knows every member's round trip. So whenever a batch's ballots reach it in parts, and the parts follow

@@ -1,5 +1,7 @@
 # Dropouts: finish without them, or abort and rerun
 
+Superseded by [one-round](one-round.md). A run still finishes without its dropouts.
+
 **Decision:** a run finishes without its dropouts. Their neighbours return Shamir shares through the relay,
 which rebuilds the missing pad keys.
 

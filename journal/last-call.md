@@ -1,5 +1,7 @@
 # The burst at last call, and the cost of a jam
 
+Superseded by [lost-time](lost-time.md) and [second-chance](second-chance.md).
+
 ## The problem
 
 `baseline` had a median service of 1.6 s on `region.json` and a p99 of 4.65 s. The report's steps showed

@@ -1,5 +1,7 @@
 # Who pledges
 
+Superseded by [one-round](one-round.md).
+
 ## The problem
 
 A lying leader is in every majority. It can have one follower sign a run's hold and the other its void, read the batch, run it again without one voter,

@@ -1,5 +1,7 @@
 # A quiet hour
 
+Superseded by [gatherings](gatherings.md).
+
 ## What we measured
 
 `scenarios/quiet.json` is the region's 150 municipal offices at 20 voters a second for an hour, ending in a

@@ -1,6 +1,6 @@
 # What the relay may say, and when
 
-The hold that is described here has since given way to [deposits](deposit.md). The other decisions stand.
+Superseded by [deposit](deposit.md), and then by [one-connection](one-connection.md).
 
 ## The problem
 

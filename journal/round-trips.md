@@ -1,5 +1,7 @@
 # Taking round trips off the path
 
+Superseded by [one-connection](one-connection.md).
+
 ## The problem
 
 With R the slowest round trip of a batch, 200 ms in the rehearsals, a run needs about four of them:

@@ -1,5 +1,7 @@
 # What a token is
 
+Superseded by [encryption](encryption.md).
+
 ## The problem
 
 Casting had to be twice as fast as etcd, and was 1.1 to 1.9 times. Every replica checks every ballot, and with Ed25519 those three checks were 43% of the cost.

@@ -1,0 +1,84 @@
+# Journal
+
+Each entry has one design decision: the problem, the options with their numbers, and what failed. An entry's figures are of the commit that it names. [performance.md](../docs/performance.md) has today's.
+
+## The protocol
+
+| Entry | Subject | Status |
+| --- | --- | --- |
+| [one-round](one-round.md) | One answer from each voter, and one log entry for a run | Current |
+| [encryption](encryption.md) | Encrypted ballots, their proof and their cost | Current |
+| [holders](holders.md) | Three other offices hold part of the keys | Current |
+| [shuffle](shuffle.md) | Power sums on a sparse ring | Current, but its rounds and shares are superseded by [one-round](one-round.md) |
+| [one-connection](one-connection.md) | A voter talks only to its own office | Current, but its steps are superseded by [one-round](one-round.md) |
+| [protocol-review](protocol-review.md) | What reading the protocol found | Current; its second half is of 0.6.0 |
+| [unlinkability](unlinkability.md) | Measuring what a server can link | The method is current. The early leaks are of protocols that are gone |
+| [pledges](pledges.md) | Relays promise to act on a hold or a void | Superseded by [one-round](one-round.md) |
+| [deposit](deposit.md) | Ballots go to the relay before vectors | Superseded by [one-connection](one-connection.md) and [one-round](one-round.md) |
+| [relay](relay.md) | A relay that held voters' ballots | Superseded by [deposit](deposit.md) |
+| [dropouts](dropouts.md) | Shamir shares for the missing | Superseded by [one-round](one-round.md). A run still finishes without its dropouts |
+| [round-trips](round-trips.md) | Shortening a run with two connections | Superseded by [one-connection](one-connection.md) |
+| [tokens](tokens.md) | Tokens as trees of hashes | Superseded by [encryption](encryption.md) |
+
+## The line and the close
+
+| Entry | Subject | Status |
+| --- | --- | --- |
+| [lost-time](lost-time.md) | The close makes up lost time | Current |
+| [second-chance](second-chance.md) | The final batch may run again | Current |
+| [gatherings](gatherings.md) | Named times at quiet offices | Current |
+| [queue](queue.md) | How many voters are held back | Current |
+| [timeouts](timeouts.md) | Deadlines fitted to each voter | Current, but its figures are of runs with several steps |
+| [silence](silence.md) | Noticing a silent door | Current, but the leader's silence is superseded by [brisk](brisk.md) |
+| [close](close.md) | Closing like a polling station | Superseded by [lost-time](lost-time.md), but for the idea |
+| [last-call](last-call.md) | The burst at last call | Superseded by [lost-time](lost-time.md) and [second-chance](second-chance.md) |
+| [quiet-hour](quiet-hour.md) | A village's wait | Superseded by [gatherings](gatherings.md) |
+
+## Replicas
+
+| Entry | Subject | Status |
+| --- | --- | --- |
+| [recovery](recovery.md) | Recovery after every start | Current, with [witnesses](witnesses.md) |
+| [witnesses](witnesses.md) | Telling a restore from a restart | Current, with [liars](liars.md) |
+| [liars](liars.md) | An unnoticed restore, and one lying replica | Current |
+| [entries](entries.md) | From a proposal to a majority's signature | Current |
+| [brisk](brisk.md) | Replacing a silent leader | Current |
+| [failover](failover.md) | Heartbeats, idle cost and hung disks | Current, but a busy office's times are superseded by [brisk](brisk.md) |
+| [rollup](rollup.md) | How seals travel up | Current |
+| [sealed-log](sealed-log.md) | Holding and sealing millions of ballots | Current, but its figures are of plain ballots |
+
+## Load
+
+| Entry | Subject | Status |
+| --- | --- | --- |
+| [roofline](roofline.md) | How fast the job could be | Current |
+| [gate](gate.md) | Dropping dials under overload | Current |
+| [city](city.md) | How much one office carries | Current |
+| [open-connection](open-connection.md) | A connection that is open before Cast | Current |
+| [overload](overload.md) | Doors at every replica, the lobby, idle connections | Current, but refusing is superseded by [gate](gate.md), and the last two sections by [one-connection](one-connection.md) |
+| [transport](transport.md) | What a connection costs | The join in the upgrade is current. The server's form is superseded by [gate](gate.md) |
+| [casting](casting.md) | Casting alone, against etcd | Superseded by [one-connection](one-connection.md) |
+
+## Voters, officials and auditors
+
+| Entry | Subject | Status |
+| --- | --- | --- |
+| [page](page.md) | The voting page | Current |
+| [client](client.md) | One client, as a state machine | Current, but what it saves and prepares is superseded by [one-round](one-round.md) |
+| [credentials](credentials.md) | What a code is | Current |
+| [manifest](manifest.md) | A binary manifest, small rolls and relays | Current |
+| [set-up](set-up.md) | One tree, and rolls that serve one vote | Current |
+| [residents](residents.md) | Reading 22 million rows | Current |
+| [orders](orders.md) | Cancellations and extensions | Current |
+| [results](results.md) | Results and the monitor | Current |
+| [proofs](proofs.md) | Checking a ballot by its batch | Current |
+| [audit](audit.md) | The audit and the archive | Current, but its figures are of plain ballots |
+
+## Testing and measuring
+
+| Entry | Subject | Status |
+| --- | --- | --- |
+| [simulator](simulator.md) | The simulator | Current |
+| [measurement](measurement.md) | Measuring a vote | Current, with [honest-rehearsal](honest-rehearsal.md) |
+| [honest-rehearsal](honest-rehearsal.md) | A rehearsal that can fail | Current |
+| [baseline](baseline.md) | The commits that releases are timed against | Current |
