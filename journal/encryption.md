@@ -88,4 +88,44 @@ A multiple of the base point is the cheapest case: all lanes share one table, wh
 both its ends, gave 3% less to 21% more speed in three pairs. We dropped the simulated voters' cache of agreements, since the lanes make both ends for less than the library made one.
 A processor without IFMA now makes each of those twice.
 
+**We slowed the library's form without noticing,** because every machine that we timed on had the lanes. Moving the commitments behind the plain interface lost their generators' tables, and
+a simulated stake took 580 to 720 µs. With the tables back it takes 350. Tables for the prover's points, once each has been used 100 times, took its ballot from 540 to between 260 and 330.
+Time both forms after any change here: `GODEBUG=cpu.avx512dq=off` gives the library's.
+
 A phone has no such lanes. In WebAssembly under Node, a ballot takes 5.7 ms and checking a key 2.5 ms.
+
+## What encryption costs by itself
+
+The last commit with plain choices, 9b8c28b, against e4c05b5 with the first three tunings above, both on the two-round run. Each pair had the same seed, and they ran in turn.
+The tunings also speed up signatures, which flatters the second column where there are lanes.
+
+**Without IFMA,** on 32 cores that ran nothing else: `rush.json` cut to 36 s and 2,000 voters a second, 492 replicas and all the voters on one machine.
+
+| three runs | plain | encrypted |
+| --- | --- | --- |
+| the largest office's CPU, µs a voter | 5,924; 5,548; 5,281 | 6,699; 6,131; 6,073 |
+| each office's busiest replica, CPU-seconds in all | 277; 264; 260 | 262; 262; 259 |
+| the other replicas | 156; 139; 150 | 205; 162; 151 |
+| a simulated voter's CPU, ms | 5.9; 5.6; 5.7 | 7.5; 6.7; 6.4 |
+| `service_s.p99` | 3.49; 3.53; 3.30 | **9.18; 4.37; 4.49** |
+| `total_s` | 0.50; 1.15; 1.22 | **1.46; 1.41; 1.51** |
+| the audit, ballots a CPU-second, with every office's roll | 11,400; 10,900; 9,100 | 4,200; 4,800; 5,500 |
+| published, MB | 256; 253; 254 | 280; 280; 281 |
+| the largest replica's memory, MB | 144; 145; 145 | 267; 188; 185 |
+| violations | 2; 0; 0 | 1; 0; 5 |
+
+So there encryption misses both its limits, of no rise in the p99 and 0.3 s in `total_s`. That machine was over 80% busy in both columns, and its voters lagged two to six times as much in the second,
+so we cannot tell the offices' share of the wait from the simulated voters'. We did not keep the violations' text. Both commits precede the close that makes up lost time, and every run failed the rehearsal.
+
+**With IFMA,** on a machine that others shared: one city at 900 voters a second, with two questions of two options.
+
+| three runs | plain | encrypted |
+| --- | --- | --- |
+| the city's CPU, µs a voter | 5,177; 5,929; 5,641 | 4,502; 6,162; 5,506 |
+| `service_s.p99` | 1.42; 1.19; 1.45 | 4.09; 1.14; 1.74 |
+| `total_s` | 0.03; 0.03; 0.22 | 0.07; 0.05; 0.05 |
+| the audit, ballots a CPU-second | 15,200; 14,800; 14,300 | 12,900; 11,200; 13,000 |
+| a voter's bytes | 32,350; 32,320; 32,340 | 33,850; 32,730; 32,700 |
+
+The noise is larger than the difference in CPU, so a profile says more. In that city, on the one-round run, checking ballots was 5.0% of the three replicas' samples, and signatures 3.1%, most of it joins
+that are checked alone. TLS handshakes were 28%, and system calls 24%. The office took 3,800 µs a voter there, so **no tuning of the curve brings it to 900**.
