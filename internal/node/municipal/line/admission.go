@@ -17,6 +17,7 @@ type past struct {
 	strikes   int           // runs left unfinished
 	cuts      int           // those of them in which it was too slow
 	struck    time.Time     // when it last left one
+	door      int           // at which it did
 	notBefore time.Duration // the end of the delay that the strikes have earned
 	rerun     bool          // its last run came to nothing through no fault of its own
 }
@@ -38,7 +39,7 @@ func (l *Line) unreliable(v *voter) bool {
 // earns only a delay that doubles, and more time to answer in the next run.
 func (l *Line) strike(v *voter, cut bool) {
 	p := l.pastOf(v)
-	p.strikes, p.struck = p.strikes+1, l.now()
+	p.strikes, p.struck, p.door = p.strikes+1, l.now(), v.door
 	l.desertions.dropped++
 	if cut {
 		p.cuts++
@@ -64,6 +65,9 @@ func (l *Line) arrive(at stay, a *door.Arrival) {
 	if p := l.pasts[v.index]; p != nil {
 		if v.began.Before(p.struck) {
 			l.desertions.back++ // it was only late
+			if p.cuts > 0 && p.door == at.door && l.calm() {
+				l.desertions.wasLate()
+			}
 		}
 		p.struck = time.Time{}
 		v.rerun, p.rerun = p.rerun, false

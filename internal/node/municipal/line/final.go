@@ -19,7 +19,30 @@ import (
 const maxRecalls = 3
 
 // desertions estimates how many of the voters whom a run drops have gone for good.
-type desertions struct{ seated, dropped, back int }
+type desertions struct {
+	seated, dropped, back int
+	lenient               int // for so many more seats every run waits out a lost packet
+}
+
+// Each voter who was merely late earns leniency for so many seats, up to a limit. One run
+// in some ten then goes without, and shows whether packets are still being lost.
+const leniency, mostLeniency = 500, 2000
+
+func (d *desertions) wasLate() { d.lenient = min(d.lenient+leniency, mostLeniency) }
+
+// patienceOf returns that of a batch which starts now. Before last call a voter who is cut only
+// waits for the next, which at a busy office is no longer than a lost packet takes.
+func (l *Line) patienceOf(lanes federation.Lanes, size int, now time.Time) patience {
+	d := &l.desertions
+	defer func() { d.seated, d.lenient = d.seated+size, max(d.lenient-size, 0) }()
+	switch {
+	case lanes&l.hours.final != 0:
+		return d.patience()
+	case d.lenient > 0 && l.policy.forecast.rate(now)*timing.Resent.Seconds() < float64(l.manifest.Mixing.Batch)/2:
+		return lossy
+	}
+	return usual
+}
 
 // A patience is how a batch treats a member who is silent or hangs up, and has stayed since last call.
 type patience uint8

@@ -43,10 +43,7 @@ func (l *Line) start(voters []*voter, lanes federation.Lanes, now time.Time) {
 	// Voters must not choose their neighbours, and those who fail together are best apart.
 	rand.New(rand.NewChaCha8(sig.Random(l.Host.Rand()))).Shuffle(len(voters), func(i, j int) { voters[i], voters[j] = voters[j], voters[i] })
 	b, seats := &batch{patience: usual, lanes: lanes, voters: voters, seated: len(voters)}, make([]run.Seat, len(voters))
-	if lanes&l.hours.final != 0 {
-		b.patience = l.desertions.patience()
-	}
-	l.desertions.seated += len(voters)
+	b.patience = l.patienceOf(lanes, len(voters), now)
 	for place, v := range voters {
 		l.become(v, seated)
 		v.batch, v.place, v.rerun = b, place, false
