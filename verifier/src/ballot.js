@@ -1,5 +1,7 @@
-// A ballot and its signature: "Ballot" in docs/formats.md.
+// A plain ballot and its signature: "Plain ballot" in docs/formats.md.
 import { digest, signed } from "./crypto.js";
+import { must } from "./fault.js";
+import { tagOf } from "./field.js";
 import { times } from "./lists.js";
 import { u32, u8 } from "./wire.js";
 
@@ -41,4 +43,39 @@ export function signedByToken(m, options, { run, referendum, token, choice, unsi
     beneath = Buffer.concat(n % 2 === 0 ? [node, sibling] : [sibling, node]);
   }
   return digest(scope, "option root", beneath).equals(token);
+}
+
+/** The plain ballots of one log, which are counted one by one. */
+export class PlainBallots {
+  /**
+   * @param {import("./manifest.js").Manifest} m
+   * @param {import("./manifest.js").Referendum} referendum
+   */
+  constructor(m, referendum) {
+    this.m = m;
+    this.options = referendum.options.length;
+    this.tally = times(this.options + 1, () => 0);
+  }
+
+  /**
+   * @param {import("./wire.js").Reader} r It has read the entry's version and kind.
+   * @returns {import("./log.js").Cast}
+   */
+  read(r) {
+    const ballot = readBallot(r);
+    must(ballot.choice < choicesOf(this.m, this.options), "the choice is no option");
+    const tag = tagOf(ballot.run, ballot.referendum, ballot.token);
+    const count = () => {
+      must(signedByToken(this.m, this.options, ballot), "the ballot's signature is false");
+      this.tally[ballot.choice]++;
+    };
+    return { ...ballot, tag, rank: tag, count };
+  }
+
+  /** Each signature was checked as it came. */
+  prove() {}
+
+  counts() {
+    return this.tally;
+  }
 }

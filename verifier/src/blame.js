@@ -1,99 +1,67 @@
-// Judges a jammed run again from its evidence, and refuses any that is not sound: docs/shuffle.md.
-import { agree, clamped, digest, importSecret, publicOf, signed, unseal } from "./crypto.js";
-import { about, must } from "./fault.js";
-import { expand, isPowers, num } from "./field.js";
-import { times } from "./lists.js";
+// Judges a jammed run again from its evidence, and refuses any that is not sound: "Blame" in docs/shuffle.md.
+import { agree, importSecret, publicOf } from "./crypto.js";
+import { must } from "./fault.js";
+import { pointBytes } from "./group.js";
 import { offences } from "./offences.js";
-import { checksumWidth, lanesIn, readExchangeKey, Run } from "./run.js";
-import { readStatement, signedBody } from "./statement.js";
-import { decode, u16, u32 } from "./wire.js";
+import { parseRoster } from "./roster.js";
+import { Run } from "./run.js";
+import { addPad, commitmentTo, entriesOf, entrySize, isSlip, slipWidth } from "./slip.js";
+import { decode } from "./wire.js";
 
-/** @typedef {import("node:crypto").KeyObject} KeyObject */
-/** @typedef {import("./manifest.js").Manifest} Manifest */
-/** @typedef {import("./manifest.js").Office} Office */
-/** @typedef {import("./run.js").Row} Row */
-/** @typedef {import("./wire.js").Reader} Reader */
+/** @typedef {ReturnType<typeof readTail> & {place: number, credential: Buffer, own: Map<number, Buffer>}} Member */
 
 /**
- * @param {Manifest} m
- * @param {Office} office
+ * @param {import("./manifest.js").Manifest} m
+ * @param {import("./manifest.js").Office} office
  * @param {Buffer} file
  * @returns {import("./verdict.js").Judgement}
  */
 export function judge(m, office, file) {
-  return decode(file, (r) => {
-    must(r.u8() === 2, "the version is unknown");
-    const { run, pads } = about("roster", () => decode(r.bytes(), (roster) => readRoster(roster, m, office)));
-    const secret = r.take(32);
-    const escrowKey = importSecret("X25519", secret);
-    must(clamped(secret) && publicOf(escrowKey).equals(run.keys.escrow), "it lacks the secret of the escrow key");
-    const { rows } = run.readRows(r, (row) => about(`place ${row.place}`, () => readRest(r, run, row)));
-    return { run: run.id, places: rows.map((row) => ({ credential: row.credential, offence: offenceOf(run, pads, escrowKey, row) })) };
+  const { run, pads, members } = decode(file, (r) => {
+    r.version("", 3);
+    const roster = parseRoster(Run, m, office, r.bytes());
+    return { ...roster, members: roster.run.readTable(r, (own) => readTail(r, roster.run, own)) };
   });
+  const bare = members.map((member) => ({ ...member, slips: slipsOf(run, pads, member) }));
+  const jammers = bare.filter(({ slips, envelopes }) => !slips.every(({ lane, slip }) => isHonest(slip, envelopes.get(lane))));
+  const [cheats, offence] =
+    jammers.length > 0
+      ? [jammers, offences.wrongVector]
+      : [bare.filter(({ slips, own }) => !slips.every(({ lane, slip }) => opens(slip, own.get(lane)))), offences.wrongCommitment];
+  return { run: run.id, places: cheats.map(({ credential }) => ({ credential, offence })) };
 }
 
 /**
- * @param {Reader} r
- * @param {Manifest} m
- * @param {Office} office
- */
-function readRoster(r, m, office) {
-  const run = decode(signedBody(m, office, "roster", readStatement(r), 1), (header) => new Run(m, office, header));
-  const pads = times(run.size, () => readExchangeKey(r));
-  must(digest(m.hash, "pad keys", ...pads).equals(run.padsHash), "the pad keys are not the header's");
-  const { escrow, mix, signature } = run.keys;
-  const relay = office.relays[run.keys.relay];
-  const message = digest(m.hash, "run keys", u32(office.index), escrow, mix);
-  must(relay && signed(m.offices[relay.office].replicas[relay.replica], message, signature), "no relay of the office signed the run keys");
-  return { run, pads };
-}
-
-/**
- * Reads a place's commit and, for a member, its data and the hashes of its envelopes.
- * @param {Reader} r
+ * @param {import("./wire.js").Reader} r
  * @param {Run} run
- * @param {Row} row
+ * @param {number[]} own The member's lanes.
  */
-function readRest(r, run, row) {
-  const { place, hash, vector } = row;
-  const [escrow, signature] = [r.take(80), r.take(64)];
-  const credential = vector?.credential ?? r.take(32);
-  must(signed(credential, digest(run.id, "commit", u16(place), hash, escrow), signature), "its commit's signature is false");
-  if (!vector) return { credential, escrow };
-  const [data, salt] = [run.readData(r, row), r.take(32)];
-  const envelopes = new Map(lanesIn(vector.lanes).map((lane) => [lane, r.take(32)]));
-  must(digest(run.id, "contents", salt, ...envelopes.values()).equals(vector.contents), "the opening is not that of its deposit");
-  return { credential, escrow, sent: { given: vector.given, data, envelopes } };
+function readTail(r, run, own) {
+  const [vector, depositHash] = [r.take(run.lanes.length * slipWidth(run.m) * entrySize), r.take(32)];
+  const start = r.offset;
+  const [secret, envelopes] = [r.take(32), new Map(own.map((lane) => [lane, r.take(32)]))];
+  return { vector, secret, envelopes, said: run.said(vector, r.since(start), depositHash) };
 }
 
 /**
+ * What a member's vector has in each lane of the run, without its pads.
  * @param {Run} run
  * @param {Buffer[]} pads The roster's keys.
- * @param {KeyObject} escrowKey
- * @param {Row & ReturnType<typeof readRest>} row
+ * @param {Member} member
  */
-function offenceOf(run, pads, escrowKey, { place, credential, escrow, sent }) {
-  const secret = unseal(escrowKey, digest(run.id, "escrow", u16(place), credential), escrow);
-  const padKey = secret && importSecret("X25519", secret);
-  if (!padKey || !publicOf(padKey).equals(pads[place])) return offences.wrongEscrow;
-  if (!sent) return offences.none;
-  const bare = run.emptySum();
-  bare.add(sent.data);
+function slipsOf(run, pads, { place, secret, vector }) {
+  const padKey = importSecret("X25519", secret);
+  must(publicOf(padKey).equals(pads[place]), `the opening at place ${place} lacks the secret of its pad key`);
+  let entries = entriesOf(vector);
   for (const neighbour of run.neighbours(place)) {
-    const seed = run.padSeed(place, neighbour, agree(padKey, pads[neighbour]));
-    if (sent.given.get(neighbour)?.equals(seed) === false) return offences.wrongSeed;
-    bare.removePad(seed, place, neighbour);
+    entries = addPad(entries, run.padSeed(place, neighbour, agree(padKey, pads[neighbour])), place < neighbour ? -1n : 1n);
   }
-  return bare.lanes().every((entries, i) => isHonest(entries, sent.envelopes.get(run.lanes[i]))) ? offences.none : offences.wrongVector;
+  const width = slipWidth(run.m);
+  return run.lanes.map((lane, i) => ({ lane, slip: entries.slice(i * width, (i + 1) * width) }));
 }
 
-/**
- * Whether a lane without its pads holds one tag's powers and the envelope's checksum, or zeros if there is no envelope.
- * @param {bigint[]} entries
- * @param {Buffer | undefined} envelope Its hash.
- */
-function isHonest(entries, envelope) {
-  if (!envelope) return entries.every((entry) => entry === 0n);
-  const checksum = expand(envelope, checksumWidth);
-  return isPowers(entries.slice(0, -checksumWidth)) && entries.slice(-checksumWidth).every((entry, i) => entry === num(checksum.subarray(16 * i)));
-}
+/** @type {(slip: bigint[], envelope: Buffer | undefined) => boolean} A member has no envelope in a lane that is not its own. */
+const isHonest = (slip, envelope) => (envelope ? isSlip(slip, envelope) : slip.every((entry) => entry === 0n));
+
+/** @type {(slip: bigint[], commitment: Buffer | undefined) => boolean} */
+const opens = (slip, commitment) => !commitment || pointBytes(commitmentTo(slip)).equals(commitment);

@@ -34,7 +34,7 @@ export function about(subject, check) {
 }
 
 /**
- * Runs a check, and names the entry in any fault.
+ * Runs a check, and names the entry in any fault that names none.
  * @param {number} entry
  * @param {() => void} check
  */
@@ -42,7 +42,20 @@ export function atEntry(entry, check) {
   try {
     check();
   } catch (error) {
-    if (error instanceof Fault) error.entry = entry;
+    if (error instanceof Fault) error.entry ??= entry;
+    throw error;
+  }
+}
+
+/**
+ * Whether a claim is true, with no fault on the way.
+ * @param {() => unknown} claim
+ */
+export function holds(claim) {
+  try {
+    return Boolean(claim());
+  } catch (error) {
+    if (error instanceof Fault) return false;
     throw error;
   }
 }

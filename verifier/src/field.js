@@ -15,7 +15,7 @@ export const reduce = (n) => mod(n, p);
  * @param {Buffer} data
  * @param {number} offset
  */
-const u128 = (data, offset) => (data.readBigUInt64BE(offset) << 64n) | data.readBigUInt64BE(offset + 8);
+export const u128 = (data, offset) => (data.readBigUInt64BE(offset) << 64n) | data.readBigUInt64BE(offset + 8);
 
 /** @param {Buffer} data */
 export const num = (data) => u128(data, 0) % p;
@@ -31,6 +31,7 @@ export function readElement(r) {
 export const elementBytes = (n) => Buffer.from(n.toString(16).padStart(32, "0"), "hex");
 
 /**
+ * The tag of a plain ballot's token.
  * @param {Buffer} run
  * @param {number} referendum
  * @param {Buffer} token
@@ -80,11 +81,22 @@ export const isPowers = (entries) => entries.every((entry, i) => i === 0 || entr
 
 /**
  * @param {Buffer} seed
- * @param {number} count of entries
+ * @param {number} length in bytes
  */
-export const expand = (seed, count) => createCipheriv("aes-256-ctr", seed, Buffer.alloc(16)).update(Buffer.alloc(16 * count));
+export const stream = (seed, length) => createCipheriv("aes-256-ctr", seed, Buffer.alloc(16)).update(Buffer.alloc(length));
 
-/** A sum of vectors and pads. It is reduced only when it is read. */
+export const checksumWidth = 24;
+
+/** @param {Buffer} envelope Its hash. */
+export function checksumOf(envelope) {
+  const blocks = stream(envelope, 16 * checksumWidth);
+  return times(checksumWidth, (i) => num(blocks.subarray(16 * i)));
+}
+
+/** @type {(entries: bigint[], envelope: Buffer) => boolean} */
+export const isChecksum = (entries, envelope) => entries.join() === checksumOf(envelope).join();
+
+/** A sum of vectors and pads of version 1 or 2. It is reduced only when it is read. */
 export class VectorSum {
   /**
    * @param {number} lanes
@@ -110,7 +122,7 @@ export class VectorSum {
    * @param {number} neighbour
    */
   removePad(seed, place, neighbour) {
-    this.add(expand(seed, this.entries.length), place < neighbour ? -1n : 1n);
+    this.add(stream(seed, 16 * this.entries.length), place < neighbour ? -1n : 1n);
   }
 
   lanes() {

@@ -1,7 +1,8 @@
 // Counts the entries of a sealed log: "Sealed log" in docs/formats.md.
-import { choicesOf, readBallot, signedByToken } from "./ballot.js";
+import { PlainBallots } from "./ballot.js";
+import { EncryptedBallots } from "./encrypted.js";
 import { atEntry, must } from "./fault.js";
-import { isRoot, readElement, tagOf } from "./field.js";
+import { isRoot, readElement } from "./field.js";
 import { between, times } from "./lists.js";
 import { lanesOf } from "./manifest.js";
 import { Orders } from "./orders.js";
@@ -14,6 +15,16 @@ import { decode, hex } from "./wire.js";
 /** @typedef {import("./manifest.js").Roll} Roll */
 /** @typedef {import("./wire.js").Reader} Reader */
 /** @typedef {(run: Buffer) => import("./transcript.js").Issue} Issues Gives a run's checked transcript. */
+/** @typedef {import("./opening.js").Opening} Opening */
+/**
+ * A ballot of either kind.
+ * @typedef {object} Cast
+ * @property {Buffer} run
+ * @property {number} referendum
+ * @property {bigint} tag
+ * @property {bigint} rank It rises within a batch.
+ * @property {() => void} count
+ */
 
 export const kinds = { batch: 1, ballot: 2, order: 3, request: 4 };
 
@@ -24,21 +35,30 @@ export const kinds = { batch: 1, ballot: 2, order: 3, request: 4 };
  * @param {Roll} roll
  * @param {Buffer[]} entries
  * @param {Issues} issueOf
+ * @param {Opening} [opening] That of the closing which the seal names.
  */
-export function countLog(m, referendum, office, roll, entries, issueOf) {
-  const count = new Count(m, referendum, office, roll, issueOf);
-  entries.forEach((entry, index) => atEntry(index, () => decode(entry, (r) => count.add(r))));
-  const { voters, orders, counts, noAnswer, notServed } = count;
+export function countLog(m, referendum, office, roll, entries, issueOf, opening) {
+  const count = new Count(m, referendum, office, roll, issueOf, opening);
+  const { voters, orders, ballots } = count;
+  try {
+    entries.forEach((entry, index) => atEntry(index, () => decode(entry, (r) => count.add(r, index))));
+  } finally {
+    ballots.prove(); // A false proof that is still due stands before any other fault.
+  }
   for (const voter of voters) must(orders.entitled(voter), `voter ${voter} of the roll has a token, but is cancelled or in the reserve`);
-  return { total: { tokens: voters.size, counts, noAnswer, notServed }, changes: orders.changes };
+  const counts = ballots.counts();
+  const paper = m.version >= 4 ? (orders.changes.cancelled.paper ?? 0) : 0;
+  const total = { tokens: voters.size, counts: counts.slice(0, -1), noAnswer: counts[counts.length - 1], notServed: count.notServed, paper };
+  return { total, changes: orders.changes, runs: count.runs };
 }
 
 class Count {
-  /** @type {{run: Buffer, polynomial: bigint[], lastTag: bigint} | undefined} */
+  /** @type {{run: Buffer, polynomial: bigint[], lastRank: bigint} | undefined} */
   batch;
   /** @type {Set<number>} The roll indexes that have had a token. */
   voters = new Set();
-  noAnswer = 0;
+  /** @type {Set<string>} */
+  runs = new Set();
   notServed = 0;
   lastKind = kinds.batch;
   lastRequest = "";
@@ -49,26 +69,31 @@ class Count {
    * @param {Office} office
    * @param {Roll} roll
    * @param {Issues} issueOf
+   * @param {Opening} [opening]
    */
-  constructor(m, referendum, office, roll, issueOf) {
+  constructor(m, referendum, office, roll, issueOf, opening) {
     this.m = m;
     this.referendum = referendum;
     this.office = office;
     this.roll = roll;
     this.orders = new Orders(m, referendum, office, roll);
     this.issueOf = issueOf;
-    this.counts = referendum.options.map(() => 0);
+    this.keySet = opening?.closing.keySet;
+    this.ballots = m.version >= 4 ? new EncryptedBallots(m, referendum, office, opening) : new PlainBallots(m, referendum);
   }
 
-  /** @param {Reader} r */
-  add(r) {
-    r.version();
-    const kind = r.u8();
+  /**
+   * @param {Reader} r
+   * @param {number} entry
+   */
+  add(r, entry) {
+    const [version, kind] = [r.u8(), r.u8()];
+    must(version === (kind === kinds.ballot && this.m.version >= 4 ? 2 : 1), "its version is not valid under this manifest");
     must(between(kind, kinds.batch, this.m.version >= 3 ? kinds.request : kinds.ballot), "its kind is unknown");
     must(kind >= this.lastKind || this.lastKind === kinds.ballot, "its kind is out of order");
     this.lastKind = kind;
     if (kind === kinds.batch) this.addBatch(r);
-    else if (kind === kinds.ballot) this.addBallot(r);
+    else if (kind === kinds.ballot) this.addBallot(this.ballots.read(r, entry));
     else if (kind === kinds.order) this.orders.add(r.bytes());
     else this.addRequest(r);
   }
@@ -96,30 +121,26 @@ class Count {
     must(polynomial.length >= this.m.floor, "the batch is below the floor");
     const issue = this.issueOf(run);
     must(issue.hash.equals(hash) && issue.run.equals(run), "the transcript is not the batch's");
+    must(!this.keySet || issue.keySet?.equals(this.keySet), "the run's roster names other keys than the closing");
     const lane = issue.lanes.get(this.referendum.index);
     must(lane && lane.polynomial.join() === polynomial.join(), "the transcript gives other tokens");
     for (const voter of lane.voters) {
       must(!this.voters.has(voter), `voter ${voter} of the roll is in two batches`);
       this.voters.add(voter);
     }
-    this.batch = { run, polynomial, lastTag: -1n };
+    this.runs.add(hex(run));
+    this.batch = { run, polynomial, lastRank: -1n };
   }
 
-  /** @param {Reader} r */
-  addBallot(r) {
-    const ballot = readBallot(r);
-    const { run, referendum, token, choice } = ballot;
+  /** @param {Cast} ballot */
+  addBallot({ run, referendum, tag, rank, count }) {
     const { batch } = this;
     must(batch?.run.equals(run), "the ballot does not follow its batch");
     must(referendum === this.referendum.index, "the ballot is of another referendum");
-    must(choice < choicesOf(this.m, this.counts.length), "the choice is no option");
-    const tag = tagOf(run, referendum, token);
     must(batch && isRoot(batch.polynomial, tag), "the batch did not issue the token");
-    must(tag !== batch.lastTag, "the token is counted twice");
-    must(tag > batch.lastTag, "the ballot is out of order");
-    must(signedByToken(this.m, this.counts.length, ballot), "the ballot's signature is false");
-    batch.lastTag = tag;
-    if (choice < this.counts.length) this.counts[choice]++;
-    else this.noAnswer++;
+    must(rank !== batch.lastRank, "the token is counted twice");
+    must(rank > batch.lastRank, "the ballot is out of order");
+    batch.lastRank = rank;
+    count();
   }
 }

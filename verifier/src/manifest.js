@@ -1,8 +1,9 @@
 // The manifest and the rolls: docs/manifest.md.
 import { digest, sha256, signed } from "./crypto.js";
 import { about, must } from "./fault.js";
-import { ascending, between, distinct, times } from "./lists.js";
+import { between, distinct, times } from "./lists.js";
 import { rootOf } from "./merkle.js";
+import { readRule } from "./rule.js";
 import { decode, hex, plainText } from "./wire.js";
 
 /** @typedef {import("./wire.js").Reader} Reader */
@@ -14,6 +15,7 @@ import { decode, hex, plainText } from "./wire.js";
  * @property {Office[]} children
  * @property {Office[]} path The office and its ancestors.
  * @property {Buffer[]} replicas
+ * @property {Buffer[]} doors No signature of one counts.
  * @property {Buffer[]} officials
  * @property {{office: number, replica: number}[]} relays
  * @property {{size: number, root: Buffer}} [roll]
@@ -21,14 +23,13 @@ import { decode, hex, plainText } from "./wire.js";
  * @property {{id: string, name: string, voters: number}[]} places The others that it counts.
  * @property {number} electorate
  */
-/** @typedef {{index: number, id: string, question: string, district: Office, options: string[], closes: number}} Referendum */
-/** @typedef {{version: number, hash: Buffer, floor: number, top: Office, offices: Office[], byId: Map<string, Office>, referenda: Referendum[]}} Manifest */
+/** @typedef {{index: number, id: string, question: string, district: Office, options: string[], closes: number, rule: import("./rule.js").Rule}} Referendum */
+/** @typedef {{version: number, hash: Buffer, floor: number, largest: number, top: Office, offices: Office[], byId: Map<string, Office>, referenda: Referendum[]}} Manifest */
 /** @typedef {Map<string, number>} Roll The roll index of each key, by its hex. */
 
-export const largestBatch = 200;
+const largestBatch = 200;
 const noParent = 0xffff;
 const day = 24 * 3600 * 1000;
-const rules = { majority: 0, quorum: 1, doubleMajority: 2 };
 
 /**
  * Whether an office is another, or lies beneath it.
@@ -45,6 +46,18 @@ export const within = (office, other) => office.path.includes(other);
 export const lanesOf = (m, office) => m.referenda.filter(({ district }) => within(office, district));
 
 /**
+ * @param {Manifest} m
+ * @param {Office} office
+ */
+export function holdersOf({ offices }, office) {
+  const spread = [1, 2, 3].map((k) => offices[(office.index + Math.floor((k * offices.length) / 4)) % offices.length]);
+  return [...new Set(spread)].filter((holder) => holder !== office);
+}
+
+/** @param {Manifest} m It gives the version of its seals, transcripts and evidence. */
+export const runVersionOf = (m) => Math.max(1, m.version - 1);
+
+/**
  * @param {Buffer} file
  * @returns {Manifest}
  */
@@ -54,19 +67,19 @@ export function parseManifest(file) {
     const version = r.version("referendum manifest\n", 4);
     plainText(r.bytes(), 200);
     const organiser = r.take(32);
-    const floor = readMixing(r, version);
+    const mixing = readMixing(r, version);
     const offices = r.list(() => readOffice(r, version));
     const top = linkTree(offices);
     const referenda = r.list(() => readReferendum(r, offices, version)).map((referendum, index) => ({ ...referendum, index }));
     checkReferenda(referenda, offices);
     const message = digest(sha256(r.since(0)), "manifest");
     must(signed(organiser, message, r.take(64)), "the organiser's signature is false");
-    return { version, hash: sha256(file), floor, top, offices, byId: new Map(offices.map((o) => [o.id, o])), referenda };
+    return { version, hash: sha256(file), ...mixing, top, offices, byId: new Map(offices.map((o) => [o.id, o])), referenda };
   });
 }
 
 /**
- * Checks the mixing rules, and gives the floor.
+ * Checks the mixing rules, and gives the bounds of a batch.
  * @param {Reader} r
  * @param {number} version
  */
@@ -76,8 +89,9 @@ function readMixing(r, version) {
   must(between(patience, 1, day) && between(lastCall, 1, day), "the patience or the last call is out of range");
   must(version < 3 || between(r.u32(), 1, day), "the overtime is out of range");
   const least = Math.min(Math.max(batch, Math.floor(2.5 * floor)), largestBatch);
-  must(version < 4 || between(r.u16(), least, largestBatch), "the largest batch is out of range");
-  return floor;
+  const largest = version < 4 ? largestBatch : r.u16();
+  must(between(largest, least, largestBatch), "the largest batch is out of range");
+  return { floor, largest };
 }
 
 /**
@@ -115,9 +129,12 @@ function readOffice(r, version) {
   const relays = r.list(() => ({ office: r.u16(), replica: r.u8() }));
   const roll = relays.length > 0 ? { size: r.u32(), root: r.take(32) } : undefined;
   must(!roll || r.take(32).some((byte) => byte !== 0), "a gateway key is zero");
+  if (roll && version >= 4) r.u64(); // The register tells only officials something.
+  const doors = roll && version >= 4 ? r.list(readReplica) : [];
+  must(doors.length <= 27, "an office has too many doors");
   const reserve = roll && version >= 3 ? r.u32() : 0;
   const places = roll && version >= 3 ? readPlaces(r, roll.size) : [];
-  return { index: 0, id, parent, children: [], path: [], replicas, officials, relays, roll, reserve, places, electorate: 0 };
+  return { index: 0, id, parent, children: [], path: [], replicas, doors, officials, relays, roll, reserve, places, electorate: 0 };
 }
 
 /**
@@ -140,7 +157,7 @@ function linkTree(offices) {
   const tops = offices.filter((o) => o.parent === noParent);
   must(tops.length === 1, "there is not exactly one office at the top");
   must(distinct(offices.flatMap((o) => [o, ...o.places].map(folded))), "two ids of offices or places fold alike");
-  must(distinct(offices.flatMap((o) => o.replicas)), "a replica's key stands twice");
+  must(distinct(offices.flatMap((o) => [...o.replicas, ...o.doors])), "a replica's key stands twice");
   for (const [index, office] of offices.entries()) {
     office.index = index;
     for (let at = index; at !== noParent; at = offices[at].parent) {
@@ -187,9 +204,9 @@ function readReferendum(r, offices, version) {
     const options = readOptions(r);
     const [opens, closes] = [r.u64(), r.u64()];
     must(opens < closes && closes < Date.UTC(2200, 0), "its times are out of order or range");
-    checkDecision(r, district, options.length);
+    const rule = readRule(r, version, offices, district, options.length);
     if (version >= 3) checkTranslations(r, version, options.length);
-    return { id, question, district, options, closes: Number(closes) };
+    return { id, question, district, options, closes: Number(closes), rule };
   });
 }
 
@@ -240,21 +257,6 @@ function differByMoreThanCase(texts) {
     const pattern = new RegExp(`^${text.replace(/[\\^$.*+?()[\]{}|]/g, "\\$&")}$`, "iu");
     return !texts.slice(0, i).some((earlier) => pattern.test(earlier));
   });
-}
-
-/**
- * @param {Reader} r
- * @param {Office} district
- * @param {number} options
- */
-function checkDecision(r, district, options) {
-  const [rule, proposal, blanks, percent] = [r.u8(), r.u8(), r.list(() => r.u8()), r.u8()];
-  must(Object.values(rules).includes(rule), "its rule is unknown");
-  must(ascending(blanks) && blanks.every((blank) => blank < options), "its blank options are malformed");
-  must(proposal < options && !blanks.includes(proposal), "its proposal is blank or no option");
-  must(options - blanks.length >= 2, "no option stands against the proposal");
-  must(rule === rules.quorum ? between(percent, 1, 100) : percent === 0, "its percent does not fit its rule");
-  must(rule !== rules.doubleMajority || district.children.length > 0, "a double majority needs children");
 }
 
 /**

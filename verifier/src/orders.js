@@ -68,13 +68,11 @@ export class Orders {
     const addressee = this.m.byId.get(order.take("office (.+)", "an office")[1]);
     must(addressee && this.office.path.includes(addressee), "the extension is not for this office");
     must(addressee.path.includes(this.referendum.district), "the extension comes from outside the district");
-    const closes = order.take("closes (\\d{4}-\\d\\d-\\d\\dT\\d\\d:\\d\\d:\\d\\dZ)", "a time")[1];
+    const { text: closes, time } = order.takeTime("closes");
     const reason = order.takeReason();
     order.takeSignatures(this.m, "order", signersOf(addressee));
-    const time = new Date(closes);
-    must(time.toJSON() === closes.replace("Z", ".000Z"), "the time does not exist");
-    must(Number(time) > this.closes && Number(time) <= this.referendum.closes + week, "the time is not later, or is too late");
+    must(time > this.closes && time <= this.referendum.closes + week, "the time is not later, or is too late");
     must(this.changes.extensions.push({ closes, reason }) <= 64, "there are too many extensions");
-    this.closes = Number(time);
+    this.closes = time;
   }
 }

@@ -1,8 +1,12 @@
 // Walks the tree of offices: "Writing another verifier" in docs/auditors.md.
-import { about, Fault, Missing, must } from "./fault.js";
+import { decide } from "./decision.js";
+import { about, Fault, holds, Missing, must } from "./fault.js";
+import { distinct } from "./lists.js";
 import { countLog } from "./log.js";
-import { parseRoll } from "./manifest.js";
+import { holdersOf, parseRoll } from "./manifest.js";
+import { parseClosing, parseOpening } from "./opening.js";
 import { checkHolds, parseDeclaration, parseSeal, sameTotal } from "./seal.js";
+import { checkSigned } from "./signed.js";
 import { parseSignedList, readStatement } from "./statement.js";
 import { checkCheckpoint, readEntries } from "./tiles.js";
 import { checkTranscript } from "./transcript.js";
@@ -36,7 +40,9 @@ export function recount({ m, offices }) {
   const walk = new Walk(m, offices);
   walk.visit(m.top, []);
   const totals = walk.parts.flatMap((part) => (part.seal && proven(part) ? [{ referendum: part.referendum, seal: part.seal }] : []));
-  return { m, totals, findings: walk.findings, changes: walk.changes, blames: walk.blames };
+  const districts = totals.filter(({ referendum, seal }) => seal.office === referendum.district);
+  const results = districts.map((total) => ({ ...total, decision: decide(total.referendum.rule, total.seal) }));
+  return { m, totals, results, findings: walk.findings, changes: walk.changes, blames: walk.blames };
 }
 
 /**
@@ -143,6 +149,7 @@ class Walk {
     const folder = this.folderOf(part);
     this.attempt(part, () => {
       folder.parse("slots", (file) => decode(file, (r) => this.checkFillings(r, part, seal)));
+      this.checkSigned(part, seal);
       part.sound = true;
     });
     this.attempt(part, () => folder.parse("conflicts", (file) => this.checkConflicts(part, file)));
@@ -197,7 +204,11 @@ class Walk {
       for (const part of parts) this.attempt(part, () => this.checkLog(part, roll, issueOf));
     }
     const verdicts = this.attempt(where, () =>
-      folder.parse("verdicts", (file) => parseSignedList(this.m, office, "verdicts", file, readVerdict)),
+      folder.parse("verdicts", (file) => {
+        const list = parseSignedList(this.m, office, "verdicts", file, readVerdict);
+        must(distinct(list.map(({ run }) => run)), "a run has two verdicts");
+        return list;
+      }),
     );
     for (const verdict of verdicts ?? []) {
       this.attempt(where, () => {
@@ -234,11 +245,48 @@ class Walk {
     if (!seal) return;
     const log = this.folderOf(part);
     this.attempt(part, () => log.parse("checkpoint", (file) => checkCheckpoint(this.m, referendum, seal, file)));
-    const { total, changes } = countLog(this.m, referendum, part.office, roll, readEntries(log, seal), issueOf);
-    must(sameTotal(total, seal), "the seal's total is not that of the entries");
+    const opening = seal.closing ? log.parse("opening", (file) => parseOpening(this.m, referendum, seal, file)) : undefined;
+    if (opening) this.checkHolders(part, opening);
+    const { total, changes, runs } = countLog(this.m, referendum, part.office, roll, readEntries(log, seal), issueOf, opening);
+    // No entry shows who was uncounted. That number's arithmetic was checked with the seal.
+    must(sameTotal({ ...total, uncounted: seal.uncounted }, seal), "the seal's total is not that of the entries");
+    this.checkSigned(part, seal, runs);
     if (Object.keys(changes.cancelled).length + changes.extensions.length > 0) {
       this.changes.push({ office: part.office.id, referendum: referendum.id, ...changes });
     }
     part.sound = true;
+  }
+
+  /**
+   * An archive has this list only if it holds a proof. A list that cannot be read proves nothing.
+   * @param {Part} part
+   * @param {Seal} seal
+   * @param {Set<string>} [runs]
+   */
+  checkSigned(part, seal, runs) {
+    const { office, referendum } = part;
+    const folder = this.folderOf(part);
+    if (!folder.has("signed")) return;
+    folder.parse("signed", (file) => {
+      const read = () => parseSignedList(this.m, office, `referenda/${referendum.id}/signed`, file, readStatement);
+      if (holds(read)) read().forEach((statement) => checkSigned(this.m, referendum, seal, statement, runs));
+      else this.note(part, "its list of what else it signed is damaged");
+    });
+  }
+
+  /**
+   * A share from a backup, or a second closing, may mean that two sums were decrypted. A holder owes no file.
+   * @param {Part} part
+   * @param {import("./opening.js").Opening} opening
+   */
+  checkHolders(part, { closing, recoveredBy }) {
+    const { office, referendum } = part;
+    if (recoveredBy) this.note(part, `the officials of ${recoveredBy.id} helped decrypt its sum from a backup, in place of its holders`);
+    for (const holder of holdersOf(this.m, office)) {
+      const held = this.attempt({ office: holder, referendum, owed: false }, () =>
+        this.offices.folder(holder.id).parse(`held/${office.id}/${referendum.id}`, (file) => parseClosing(this.m, referendum, office, decode(file, readStatement))),
+      );
+      this.attempt(part, () => must(!held || held.hash.equals(closing.hash), `it signed two different closings, and ${holder.id} has recorded the other`));
+    }
   }
 }

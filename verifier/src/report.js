@@ -20,27 +20,29 @@ const lastLines = {
 };
 
 /** @param {Report} report */
-export function asJson({ m, totals, findings, changes, blames }) {
+export function asJson({ m, totals, results, findings, changes, blames }) {
   const rows = totals.map(({ referendum, seal }) => ({
     referendum: referendum.id,
     office: seal.office.id,
     counts: Object.fromEntries(referendum.options.map((option, i) => [option, seal.counts[i]])),
     no_answer: seal.noAnswer,
     not_served: seal.notServed,
+    paper: seal.paper,
+    uncounted: seal.uncounted,
     tokens: seal.tokens,
     electorate: seal.office.electorate,
     gaps: seal.gaps.map((gap) => gap.id),
   }));
-  return { version: 1, manifest: hex(m.hash), totals: rows, findings, changes, blames };
+  const decisions = Object.fromEntries(results.map(({ referendum, decision }) => [referendum.id, decision]));
+  return { version: 1, manifest: hex(m.hash), totals: rows, decisions, findings, changes, blames };
 }
 
 /** @param {Report} report */
 export function asText(report) {
   const fingerprint = hex(report.m.hash.subarray(0, 16)).replace(/.{4}(?=.)/g, "$& ");
-  const districts = report.totals.filter(({ referendum, seal }) => seal.office === referendum.district);
   return [
     `Manifest ${fingerprint}\n`,
-    ...districts.map((total) => totalText(report.m, total)),
+    ...report.results.map((result) => resultText(report.m, result)),
     ...report.changes.flatMap(changeLines),
     ...report.findings.map(findingText),
     `Recounted ${report.totals.length} seals and judged ${report.blames} blames.`,
@@ -58,16 +60,20 @@ function changeLines({ office, referendum, cancelled, extensions }) {
 
 /**
  * @param {Report["m"]} m
- * @param {Report["totals"][number]} total
+ * @param {Report["results"][number]} result
  */
-function totalText(m, { referendum, seal }) {
+function resultText(m, { referendum, seal, decision }) {
   const row = (/** @type {number} */ n, /** @type {string} */ what) => `${String(n).padStart(12)}  ${what}\n`;
   return [
     `${referendum.id}, at ${seal.office.id}: ${referendum.question}\n`,
     ...referendum.options.map((option, i) => row(seal.counts[i], option)),
     row(sum(seal.counts), `ballots, from ${seal.tokens} tokens and an electorate of ${seal.office.electorate}`),
     m.version >= 3 ? row(seal.noAnswer, "gave no answer") + row(seal.notServed, "asked in time and were not served") : "",
+    seal.uncounted > 0 ? row(seal.uncounted, "may have been waiting at an office that could not count them") : "",
+    seal.paper > 0 ? row(seal.paper, "vote on paper") : "",
     seal.gaps.length > 0 ? row(sum(seal.gaps.map((gap) => gap.electorate)), "voters are in offices recorded as failed") : "",
+    decision.carried ? "  The proposal is carried.\n" : `  The proposal is rejected: ${decision.ground}.\n`,
+    decision.could_change ? "  The voters whom the total leaves out could have changed that.\n" : "",
   ].join("");
 }
 

@@ -2,7 +2,6 @@
 import { digest } from "./crypto.js";
 import { must } from "./fault.js";
 import { between, times } from "./lists.js";
-import { largestBatch } from "./manifest.js";
 import { u16, u32 } from "./wire.js";
 
 /** @typedef {import("./wire.js").Reader} Reader */
@@ -17,7 +16,7 @@ export class Ring {
    * @param {number} size
    */
   constructor(m, office, header, size) {
-    must(between(size, m.floor, largestBatch), "the ring is below the floor, or too large");
+    must(between(size, m.floor, m.largest), "the ring is below the floor, or too large");
     this.id = Buffer.concat([header.subarray(0, 8), digest(m.hash, "roster", u32(office.index), header)], 32);
     this.size = size;
   }
@@ -57,20 +56,6 @@ export class Ring {
   }
 
   /**
-   * @param {number} place
-   * @param {Buffer} data
-   */
-  vectorHash(place, data) {
-    return digest(this.id, "vector hash", u16(place), data);
-  }
-
-  /** @param {Map<number, Buffer>} vectorHashes of the committed places, ascending */
-  listHash(vectorHashes) {
-    const commitments = digest(this.id, "commitments", ...vectorHashes.values());
-    return digest(this.id, "list hash", this.placesBytes(vectorHashes.keys()), commitments);
-  }
-
-  /**
    * @param {number} a
    * @param {number} b
    * @param {Buffer} agreed by their pad keys
@@ -87,21 +72,4 @@ export class Ring {
     must(members.size >= floor, "the members are fewer than the floor");
     must(this.staysConnected(members), "the members are no crowd");
   }
-
-  /**
-   * Reads who committed, and who of those sent a vector.
-   * @param {Reader} r
-   */
-  readAttendance(r) {
-    const [committed, members] = [this.readPlaces(r), this.readPlaces(r)];
-    must([...members].every((place) => committed.has(place)), "a member is not committed");
-    return [committed, members];
-  }
 }
-
-/**
- * Reads one seed for each of these neighbours.
- * @param {Reader} r
- * @param {number[]} neighbours
- */
-export const readSeeds = (r, neighbours) => new Map(neighbours.map((neighbour) => [neighbour, r.take(32)]));

@@ -1,29 +1,14 @@
-// The header of a run, and what its places signed. Transcripts and blame evidence both hold these: docs/shuffle.md.
-import { digest, soundExchangeKey } from "./crypto.js";
+// The header of a run, and its table. Transcripts and blame evidence both hold these: docs/shuffle.md.
+import { digest } from "./crypto.js";
 import { must } from "./fault.js";
-import { VectorSum } from "./field.js";
 import { times } from "./lists.js";
 import { lanesOf } from "./manifest.js";
 import { signedByCredential } from "./request.js";
-import { readSeeds, Ring } from "./ring.js";
+import { Ring } from "./ring.js";
+import { readExchangeKey, readLanes, readRelayed } from "./roster.js";
 import { u16 } from "./wire.js";
 
 /** @typedef {import("./wire.js").Reader} Reader */
-/** @typedef {ReturnType<Run["readVector"]>} Vector */
-/** @typedef {{place: number, hash: Buffer, vector?: Vector}} Row A place that committed. Only a member has a vector. */
-
-/** How many entries follow the powers of each lane. */
-export const checksumWidth = 24;
-
-/** @param {number} bits */
-export const lanesIn = (bits) => times(32, (lane) => lane).filter((lane) => (bits >>> lane) & 1);
-
-/** @param {Reader} r */
-export function readExchangeKey(r) {
-  const key = r.take(32);
-  must(soundExchangeKey(key), "an X25519 key is unsound");
-  return key;
-}
 
 export class Run extends Ring {
   /**
@@ -34,76 +19,85 @@ export class Run extends Ring {
    */
   constructor(m, office, r) {
     const start = r.offset;
-    const [, lanes, size] = [r.take(8), lanesIn(r.u32()), r.u16()];
-    const keys = { escrow: readExchangeKey(r), mix: readExchangeKey(r), relay: r.u8(), signature: r.take(64) };
-    const padsHash = r.take(32);
+    const [, lanes, size] = [r.take(8), readLanes(r, m, office), r.u16()];
+    const vouched = { purpose: "run key", body: readExchangeKey(r), ...readRelayed(r) };
+    const [keySet, padsHash, promisesHash] = times(3, () => r.take(32));
     super(m, office, r.since(start), size);
     this.m = m;
     this.office = office;
     this.lanes = lanes;
-    this.keys = keys;
+    this.vouched = vouched;
+    this.keySet = keySet;
     this.padsHash = padsHash;
+    this.promisesHash = promisesHash;
     this.referenda = lanesOf(m, office);
-    this.dataLength = lanes.length * (size + 1 + checksumWidth) * 16;
-    must(lanes.length > 0 && lanes.every((lane) => this.referenda[lane]), "it has no lane, or one that is not the office's");
-  }
-
-  emptySum() {
-    return new VectorSum(this.lanes.length, this.size + 1 + checksumWidth);
   }
 
   /**
-   * Reads a row for each place that committed, and checks each member's signature.
-   * @template T
+   * Gives the members, if the table stands.
+   * @template {{said: Buffer}} T
    * @param {Reader} r
-   * @param {(row: Row, missing: number[]) => T} readRest Reads the end of a row, given the place's missing neighbours.
+   * @param {(own: number[]) => T} readTail It is given the member's lanes.
    */
-  readRows(r, readRest) {
-    const [committed, members] = this.readAttendance(r);
-    const rows = [...committed].map((place) => {
-      const gone = this.neighbours(place).filter((neighbour) => !members.has(neighbour));
-      const hash = r.take(32);
-      const vector = members.has(place) ? this.readVector(r, gone.filter((neighbour) => !committed.has(neighbour))) : undefined;
-      return { place, hash, vector, ...readRest({ place, hash, vector }, gone.filter((neighbour) => committed.has(neighbour))) };
-    });
-    const listHash = this.listHash(new Map(rows.map(({ place, hash }) => [place, hash])));
-    for (const { place, hash, vector } of rows) {
-      if (!vector) continue;
-      const request = { ...vector, rest: this.restOf(place, listHash, hash, vector) };
-      must(signedByCredential(this.m, this.office, request), `the signature of the member at place ${place} is false`);
+  readTable(r, readTail) {
+    const places = this.readPlaces(r);
+    const members = [];
+    const promises = [];
+    for (let place = 0; place < this.size; place++) {
+      const member = places.has(place) ? this.readMember(r, place, readTail) : undefined;
+      promises.push(member?.promise ?? r.take(32));
+      if (member) members.push(member);
     }
-    return { rows, members };
+    must(digest(this.m.hash, "promises", ...promises).equals(this.promisesHash), "the promises are not the header's");
+    return members;
   }
 
   /**
-   * Reads all that a member signed but its data.
+   * @template {{said: Buffer}} T
    * @param {Reader} r
-   * @param {number[]} absent Its neighbours who never committed.
+   * @param {number} place
+   * @param {(own: number[]) => T} readTail
    */
-  readVector(r, absent) {
-    const [credential, lanes, contents, depositHash] = [r.take(32), r.u32(), r.take(32), r.take(32)];
-    must(lanes !== 0 && lanesIn(lanes).every((lane) => this.lanes.includes(lane)), "a member's lanes are not among the run's");
-    return { credential, lanes, contents, depositHash, given: readSeeds(r, absent), signature: r.take(64) };
-  }
-
-  /**
-   * @param {Reader} r
-   * @param {Row} row of a member
-   */
-  readData(r, { place, hash }) {
-    const data = r.take(this.dataLength);
-    must(this.vectorHash(place, data).equals(hash), `the member at place ${place} committed to other data`);
-    return data;
+  readMember(r, place, readTail) {
+    const { m, office } = this;
+    const start = r.offset;
+    const credential = r.take(32);
+    const commitments = new Map(readLanes(r, m, office).map((lane) => [lane, r.take(32)]));
+    const promise = digest(m.hash, "promise", r.since(start));
+    const own = readLanes(r, m, office);
+    must(own.every((lane) => commitments.has(lane) && this.lanes.includes(lane)), "a member's lanes are not among its promised and the run's");
+    const signature = r.take(64);
+    const tail = readTail(own);
+    const request = { credential, lanes: own.reduce((bits, lane) => bits + 2 ** lane, 0), rest: this.restOf(place, promise, tail.said), signature };
+    must(signedByCredential(m, office, request), `the signature of the member at place ${place} is false`);
+    return { place, credential, promise, own: new Map([...commitments].filter(([lane]) => own.includes(lane))), ...tail };
   }
 
   /**
    * The rest of the request that a member signs.
    * @param {number} place
-   * @param {Buffer} listHash
-   * @param {Buffer} vectorHash
-   * @param {{contents: Buffer, depositHash: Buffer, given: {values: () => Iterable<Buffer>}}} vector
+   * @param {Buffer} promise
+   * @param {Buffer} said
    */
-  restOf(place, listHash, vectorHash, { contents, depositHash, given }) {
-    return digest(this.id, "vector", u16(place), listHash, vectorHash, contents, depositHash, ...given.values());
+  restOf(place, promise, said) {
+    return digest(this.id, "answer", u16(place), promise, said);
+  }
+
+  /**
+   * @param {Buffer} vector
+   * @param {Buffer} opening
+   * @param {Buffer} depositHash
+   */
+  said(vector, opening, depositHash) {
+    return digest(this.id, "said", digest(this.id, "vector hash", vector), digest(this.id, "contents", opening), depositHash);
+  }
+
+  /**
+   * What the relay signs of a run that it mixed.
+   * @param {Iterable<number>} members
+   * @param {Buffer} sums
+   */
+  mixed(members, sums) {
+    return Buffer.concat([this.id, this.placesBytes(members), digest(this.id, "sums", sums)]);
   }
 }

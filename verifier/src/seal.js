@@ -2,7 +2,7 @@
 import { sha256 } from "./crypto.js";
 import { must } from "./fault.js";
 import { ascending, between, sum } from "./lists.js";
-import { within } from "./manifest.js";
+import { runVersionOf, within } from "./manifest.js";
 import { rootOf } from "./merkle.js";
 import { signedBody } from "./statement.js";
 import { Document, hash, Lines, number } from "./text.js";
@@ -11,17 +11,42 @@ import { hex } from "./wire.js";
 /** @typedef {import("./manifest.js").Manifest} Manifest */
 /** @typedef {import("./manifest.js").Office} Office */
 /** @typedef {import("./manifest.js").Referendum} Referendum */
-/** @typedef {{tokens: number, counts: number[], noAnswer: number, notServed: number}} Total */
+/** @typedef {{tokens: number, counts: number[], noAnswer: number, notServed: number, paper: number, uncounted: number}} Total */
 /** @typedef {{child: Office, line: string, hash: string, total?: Total}} Slot A failed slot has no total. */
-/** @typedef {Total & {office: Office, hash: string, size: number, root: string, slots: Slot[], gaps: Office[]}} Seal */
+/**
+ * @typedef {object} Tree
+ * @property {Office} office
+ * @property {string} hash
+ * @property {number} size
+ * @property {string} root
+ * @property {string} [closing] Its hash, at a municipal office with an encrypted ballot.
+ * @property {Slot[]} slots
+ * @property {Map<Office, Slot>} quoted The slots, and those of the areas further down.
+ * @property {Office[]} gaps
+ */
+/** @typedef {Total & Tree} Seal */
 
 const mostOrders = 2 ** 25 + 64;
 
-/** @param {string} text numbers, each after a space */
-const numbers = (text) => text.split(" ").slice(1).map(Number);
+/** The numbers that follow the counts, by the seal's version. */
+const apartKeys = [[], ["no-answer", "not-served"], ["no-answer", "not-served", "paper", "uncounted"]];
 
-/** @param {Referendum} referendum */
-const countsPattern = (referendum) => `((?: ${number}){${referendum.options.length}})`;
+/** @param {Total} total It gives its numbers in the order of a seal. */
+const numbersOf = ({ tokens, counts, noAnswer, notServed, paper, uncounted }) => [tokens, ...counts, noAnswer, notServed, paper, uncounted];
+
+/**
+ * @param {Referendum} referendum
+ * @param {string} text Numbers in the order of a seal, each after a space. Those that its version lacks are zero.
+ * @returns {Total}
+ */
+function totalOf({ options }, text) {
+  const [tokens, ...rest] = text.split(" ").slice(1).map(Number);
+  const [noAnswer = 0, notServed = 0, paper = 0, uncounted = 0] = rest.slice(options.length);
+  return { tokens, counts: rest.slice(0, options.length), noAnswer, notServed, paper, uncounted };
+}
+
+/** @param {number} count */
+const numbersPattern = (count) => `((?: ${number}){${count}})`;
 
 /**
  * Makes the checks on one seal, which must be this office's in this referendum.
@@ -35,39 +60,78 @@ export function parseSeal(m, referendum, office, statement) {
   const body = signedBody(m, office, "seal", statement);
   must(body.length <= 12 << 20, "it is too large");
   const lines = new Lines(body);
-  const second = m.version >= 3;
-  lines.takeHead(second ? "seal v2" : "seal v1", m, `referendum ${referendum.id}`, `office ${office.id}`);
+  const version = runVersionOf(m);
+  lines.takeHead(`seal v${version}`, m, `referendum ${referendum.id}`, `office ${office.id}`);
   const size = Number(lines.take(`size (${number})`, "a size")[1]);
   const root = lines.take(`root (${hash})`, "a root")[1];
   lines.take(`electorate ${office.electorate}`, "the manifest's electorate");
-  const tokens = Number(lines.take(`tokens (${number})`, "the tokens")[1]);
-  const counts = numbers(lines.take(`counts${countsPattern(referendum)}`, "one count for each option")[1]);
-  const [noAnswer, notServed] = ["no-answer", "not-served"].map((key) => (second ? Number(lines.take(`${key} (${number})`, key)[1]) : 0));
-  const slots = office.children.map((child) => takeSlot(lines, referendum, child, second));
+  const numbers = [
+    lines.take(`tokens${numbersPattern(1)}`, "the tokens"),
+    lines.take(`counts${numbersPattern(referendum.options.length)}`, "one count for each option"),
+    ...apartKeys[version - 1].map((key) => lines.take(`${key}${numbersPattern(1)}`, key)),
+  ];
+  const total = totalOf(referendum, numbers.map((match) => match[1]).join(""));
+  const saved = sum(total.counts) + total.noAnswer;
+  const closing = version >= 3 && office.children.length === 0 ? takeClose(lines, saved) : undefined;
+  const slots = office.children.map((child) => takeSlot(lines, m, referendum, child));
+  const areas = takeAreas(lines, m, referendum);
   const gaps = takeGaps(lines, m, office);
-  const seal = { office, hash: hex(sha256(body)), size, root, tokens, counts, noAnswer, notServed, slots, gaps };
-  checkTotal(seal, office.electorate - sum(gaps.map((gap) => gap.electorate)));
-  if (slots.length > 0) checkSlots(seal);
-  else must(between(size - sum(counts) - noAnswer - notServed, 0, tokens + (second ? mostOrders : 0)), "its size does not fit its ballots and tokens");
+  const due = referendum.rule.areas.filter((area) => area.office.path.indexOf(office) >= 2 && !gaps.some((gap) => within(area.office, gap)));
+  must(idsOf(areas.map((area) => area.child)) === idsOf(due.map((area) => area.office)), "its areas are not those beneath its children and in no gap");
+  const quoted = new Map([...slots, ...areas].map((slot) => [slot.child, slot]));
+  const seal = { office, hash: hex(sha256(body)), size, root, ...total, closing, slots, quoted, gaps };
+  const spare = checkTotal(seal, office.electorate - sum(gaps.map((gap) => gap.electorate)));
+  if (slots.length > 0) {
+    checkSlots(seal);
+  } else {
+    must(between(size - saved - total.notServed, 0, total.tokens + (version >= 2 ? mostOrders : 0)), "its size does not fit its ballots and tokens");
+    must(total.uncounted === 0 || spare === 0, "its uncounted voters are not all the rest");
+  }
   return seal;
+}
+
+/** @param {Office[]} offices */
+const idsOf = (offices) => offices.map((office) => office.id).join();
+
+/**
+ * Gives the hash of a municipal office's closing, if it has one.
+ * @param {Lines} lines
+ * @param {number} saved
+ */
+function takeClose(lines, saved) {
+  if (lines.peek().startsWith("closed ")) lines.takeTime("closed");
+  if (!lines.more()) return undefined;
+  must(saved > 0, "it has a closing and no ballot");
+  return lines.take(`closing (${hash})`, "a closing")[1];
 }
 
 /**
  * @param {Lines} lines
+ * @param {Manifest} m
  * @param {Referendum} referendum
  * @param {Office} child
- * @param {boolean} second Whether the seal is of version 2.
  * @returns {Slot}
  */
-function takeSlot(lines, referendum, child, second) {
-  const apart = second ? ` (${number}) (${number})` : "";
-  const [line, failed, sealed, tokens, counts, noAnswer = 0, notServed = 0] = lines.take(
-    `(?:failed ${child.id} (${hash})|sealed ${child.id} (${hash}) (${number})${countsPattern(referendum)}${apart})`,
+function takeSlot(lines, m, referendum, child, prefix = "") {
+  const count = 1 + referendum.options.length + apartKeys[runVersionOf(m) - 1].length;
+  const [, line, failed, sealed, numbers] = lines.take(
+    `${prefix}(failed ${child.id} (${hash})|sealed ${child.id} (${hash})${numbersPattern(count)})`,
     `the slot of ${child.id}`,
   );
-  if (failed) return { child, line, hash: failed };
-  const total = { tokens: Number(tokens), counts: numbers(counts), noAnswer: Number(noAnswer), notServed: Number(notServed) };
-  return { child, line, hash: sealed, total };
+  return failed ? { child, line, hash: failed } : { child, line, hash: sealed, total: totalOf(referendum, numbers) };
+}
+
+/**
+ * @param {Lines} lines
+ * @param {Manifest} m
+ * @param {Referendum} referendum
+ */
+function takeAreas(lines, m, referendum) {
+  const areas = [];
+  for (const { office } of referendum.rule.areas) {
+    if (lines.peek().startsWith(`area sealed ${office.id} `)) areas.push(takeSlot(lines, m, referendum, office, "area "));
+  }
+  return areas;
 }
 
 /**
@@ -91,35 +155,32 @@ function takeGaps(lines, m, office) {
 }
 
 /**
+ * Gives how many of the voters it does not account for.
  * @param {Total} total
  * @param {number} voters
  */
-function checkTotal({ tokens, counts, noAnswer, notServed }, voters) {
+function checkTotal({ tokens, counts, noAnswer, notServed, paper, uncounted }, voters) {
   must(sum(counts) + noAnswer <= tokens, "it counts more ballots than tokens");
   must(tokens <= voters, "it counts more tokens than voters");
-  must(tokens + notServed <= voters, "it counts more voters not served than have no token");
+  const spare = voters - tokens - notServed - paper - uncounted;
+  must(spare >= 0, "it counts more voters not served, on paper or uncounted than have no token");
+  return spare;
 }
 
 /**
  * @param {Total} a
  * @param {Total} b
  */
-export const sameTotal = (a, b) =>
-  a.tokens === b.tokens && a.noAnswer === b.noAnswer && a.notServed === b.notServed && a.counts.join() === b.counts.join();
+export const sameTotal = (a, b) => numbersOf(a).join() === numbersOf(b).join();
 
 /** @param {Seal} seal */
 function checkSlots(seal) {
-  const added = { tokens: 0, counts: seal.counts.map(() => 0), noAnswer: 0, notServed: 0 };
-  for (const { child, total } of seal.slots) {
+  for (const { child, total } of seal.quoted.values()) {
     must(seal.gaps.includes(child) === !total, `the slot of ${child.id} disagrees with the gaps`);
-    if (!total) continue;
-    checkTotal(total, child.electorate);
-    added.tokens += total.tokens;
-    added.noAnswer += total.noAnswer;
-    added.notServed += total.notServed;
-    total.counts.forEach((count, option) => (added.counts[option] += count));
+    if (total) checkTotal(total, child.electorate);
   }
-  must(sameTotal(seal, added), "its total is not the sum of its slots");
+  const sealed = seal.slots.flatMap(({ total }) => (total ? [numbersOf(total)] : []));
+  must(numbersOf(seal).every((n, i) => n === sum(sealed.map((numbers) => numbers[i]))), "its total is not the sum of its slots");
   const root = rootOf(seal.slots.map((slot) => `${slot.line}\n`));
   must(seal.size === seal.slots.length && seal.root === hex(root), "its tree is not that of its slots");
 }
@@ -133,9 +194,11 @@ function checkSlots(seal) {
 export function checkHolds(parent, slot, child) {
   must(slot.hash === child.hash, "the slot names another seal");
   must(slot.total && sameTotal(slot.total, child), "the slot misquotes the child's seal");
-  const ids = (/** @type {Office[]} */ gaps) => gaps.map((gap) => gap.id).join();
   const beneath = parent.gaps.filter((gap) => within(gap, child.office));
-  must(ids(beneath) === ids(child.gaps), "the gaps beneath the child are not the child's");
+  must(idsOf(beneath) === idsOf(child.gaps), "the gaps beneath the child are not the child's");
+  for (const [area, { line }] of parent.quoted) {
+    must(area.path.indexOf(child.office) < 1 || line === child.quoted.get(area)?.line, `the area ${area.id} is misquoted`);
+  }
 }
 
 /**

@@ -19,6 +19,9 @@ export function readStatement(r) {
   return { office, body, signatures: times(r.u8(), () => ({ replica: r.u8(), signature: r.take(64) })) };
 }
 
+/** @type {(m: {hash: Buffer}, office: {index: number}, purpose: string, body: Buffer) => Buffer} What is signed in an office's name. */
+export const messageOf = (m, office, purpose, body) => digest(m.hash, purpose, u32(office.index), body);
+
 /**
  * Gives the body, if enough replicas of this very office have signed it.
  * @param {Manifest} m
@@ -32,7 +35,7 @@ export function signedBody(m, office, purpose, statement, enough = majority(offi
   must(statement.office === office.index, "it is another office's statement");
   must(distinct(signatures.map((s) => s.replica)), "a replica signs twice");
   must(signatures.length >= enough, "too few replicas signed it");
-  const message = digest(m.hash, purpose, u32(office.index), body);
+  const message = messageOf(m, office, purpose, body);
   for (const { replica, signature } of signatures) {
     const key = office.replicas[replica];
     must(key && signed(key, message, signature), `the signature of replica ${replica} is false`);

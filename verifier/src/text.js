@@ -24,6 +24,10 @@ export class Lines {
     return this.next < this.lines.length;
   }
 
+  peek() {
+    return this.lines[this.next] ?? "";
+  }
+
   /**
    * @param {string} pattern
    * @param {string} what the line should be
@@ -32,6 +36,14 @@ export class Lines {
     const match = new RegExp(`^${pattern}$`, "s").exec(this.lines[this.next++] ?? "");
     must(match, `line ${this.next} is not ${what}`);
     return match;
+  }
+
+  /** @param {string} key It gives the time that follows the key, and its spelling. */
+  takeTime(key) {
+    const text = this.take(`${key} (\\d{4}-\\d\\d-\\d\\dT\\d\\d:\\d\\d:\\d\\dZ)`, "a time")[1];
+    const time = new Date(text);
+    must(time.toJSON() === text.replace("Z", ".000Z"), "the time does not exist");
+    return { text, time: Number(time) };
   }
 
   /**

@@ -2,21 +2,26 @@
 import { sha256 } from "./crypto.js";
 import { must } from "./fault.js";
 import { polynomialOf } from "./field.js";
+import { Point, pointOf } from "./group.js";
 import { distinct } from "./lists.js";
-import { readSeeds } from "./ring.js";
-import { lanesIn, Run } from "./run.js";
+import { runVersionOf } from "./manifest.js";
+import { signedByRelay } from "./roster.js";
+import { Run } from "./run.js";
+import { commitmentTo, entriesOf, entrySize, powersOf, slipWidth } from "./slip.js";
 import { redo as redoV1 } from "./v1/transcript.js";
+import { redo as redoV2 } from "./v2/transcript.js";
 import { decode, hex } from "./wire.js";
 
 /** @typedef {import("./manifest.js").Manifest} Manifest */
 /** @typedef {import("./manifest.js").Office} Office */
 /** @typedef {{place: number, credential: Buffer}} Member */
-/** @typedef {{run: Buffer, members: Member[], lanes: {referendum: number, polynomial: bigint[], members: Member[]}[]}} Redone */
+/** @typedef {{run: Buffer, keySet?: Buffer, members: Member[], lanes: {referendum: number, polynomial: bigint[], members: Member[]}[]}} Redone */
 /**
  * What a run issued, and to whom.
  * @typedef {object} Issue
  * @property {Buffer} hash of the transcript
  * @property {Buffer} run
+ * @property {Buffer} [keySet] Its hash, if the run's ballots are encrypted.
  * @property {Map<number, {polynomial: bigint[], voters: number[]}>} lanes By referendum. Voters are roll indexes.
  */
 
@@ -28,10 +33,10 @@ import { decode, hex } from "./wire.js";
  * @returns {Issue}
  */
 export function checkTranscript(m, office, roll, file) {
-  const { run, members, lanes } = decode(file, (r) => {
-    const version = r.version("", 2);
-    must(version === 2 || m.version < 3, "a transcript of version 1 is not valid under this manifest");
-    return (version === 1 ? redoV1 : redo)(m, office, r);
+  const { run, keySet, members, lanes } = decode(file, (r) => {
+    const version = r.version("", 3);
+    must(version === runVersionOf(m), `a transcript of version ${version} is not valid under this manifest`);
+    return [redoV1, redoV2, redo][version - 1](m, office, r);
   });
   const indexOf = (/** @type {Member} */ { place, credential }) => {
     const index = roll.get(hex(credential));
@@ -40,7 +45,7 @@ export function checkTranscript(m, office, roll, file) {
   };
   must(distinct(members.map(indexOf)), "a credential stands twice");
   const issued = lanes.map((lane) => /** @type {const} */ ([lane.referendum, { polynomial: lane.polynomial, voters: lane.members.map(indexOf) }]));
-  return { hash: sha256(file), run, lanes: new Map(issued) };
+  return { hash: sha256(file), run, keySet, lanes: new Map(issued) };
 }
 
 /**
@@ -51,23 +56,29 @@ export function checkTranscript(m, office, roll, file) {
  */
 function redo(m, office, r) {
   const run = new Run(m, office, r);
-  const total = run.emptySum();
-  const table = run.readRows(r, (row, missing) => {
-    if (row.vector) {
-      total.add(run.readData(r, row));
-      for (const [neighbour, seed] of [...row.vector.given, ...readSeeds(r, missing)]) total.removePad(seed, row.place, neighbour);
-    }
-    return {};
-  });
-  run.checkCrowd(table.members, m.floor);
-  const members = table.rows.flatMap(({ place, vector }) => (vector ? [{ place, ...vector }] : []));
-  const lanes = total.lanes().map((entries, i) => {
-    const lane = run.lanes[i];
-    const inLane = members.filter((member) => lanesIn(member.lanes).includes(lane));
-    const polynomial = polynomialOf(entries.slice(0, run.size + 1), inLane.length);
+  const members = run.readTable(r, () => ({ said: r.take(32) }));
+  const places = new Set(members.map(({ place }) => place));
+  run.checkCrowd(places, m.floor);
+  const issued = run.lanes.map((lane) => ({ lane, members: members.filter(({ own }) => own.has(lane)) })).filter((lane) => lane.members.length >= m.floor);
+  must(issued.length > 0, "no lane has a floor of members");
+  const start = r.offset;
+  const sums = issued.map(() => entriesOf(r.take(slipWidth(m) * entrySize)));
+  const mixed = { purpose: "mixed", body: run.mixed(places, r.since(start)), relay: run.vouched.relay, signature: r.take(64) };
+  must(signedByRelay(m, office, mixed), "the relay's signature of the sums is false");
+  const lanes = issued.map(({ lane, members }, i) => {
+    const polynomial = polynomialOf(powersOf(sums[i]), members.length);
     must(polynomial, `lane ${lane} does not decode`);
-    return { referendum: run.referenda[lane].index, polynomial, members: inLane };
+    must(opens(sums[i], members.flatMap(({ own }) => own.get(lane) ?? [])), `lane ${lane} does not open its members' commitments`);
+    return { referendum: run.referenda[lane].index, polynomial, members };
   });
-  // Every lane must decode, but one below the floor issues nothing.
-  return { run: run.id, members, lanes: lanes.filter((lane) => lane.members.length >= m.floor) };
+  return { run: run.id, keySet: run.keySet, members, lanes };
+}
+
+/**
+ * @param {bigint[]} sum
+ * @param {Buffer[]} commitments
+ */
+function opens(sum, commitments) {
+  const points = commitments.flatMap((commitment) => pointOf(commitment) ?? []);
+  return points.length === commitments.length && points.reduce((a, b) => a.add(b), Point.ZERO).equals(commitmentTo(sum));
 }

@@ -30,6 +30,12 @@ export class Reader {
     return this.take(1)[0];
   }
 
+  flag() {
+    const flag = this.u8();
+    must(flag <= 1, "a flag is neither 0 nor 1");
+    return flag === 1;
+  }
+
   u16() {
     return this.take(2).readUInt16BE();
   }

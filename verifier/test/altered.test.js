@@ -2,10 +2,10 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { sha256 } from "../src/crypto.js";
-import { cat } from "./federation.js";
 import { bothSay, flipped, written } from "./programs.js";
 import { publish } from "./publish.js";
 import { Shuffle } from "./shuffle.js";
+import { cat } from "./wire.js";
 
 const jammed = new Shuffle({ term: 5, first: 50, size: 20 });
 const files = publish({ blames: [jammed.innocent()] });
@@ -20,7 +20,8 @@ for (const [path, content] of files) {
       assert.match(bothSay(written(t, new Map(files).set(path, altered)), 2), new RegExp(`wrong: office ${office}`));
     }
     const rest = new Map([...files].filter(([other]) => other !== path));
-    assert.match(bothSay(written(t, rest), 3), new RegExp(`missing: office ${office}`));
+    if (path.includes("/held/")) bothSay(written(t, rest), 0);
+    else assert.match(bothSay(written(t, rest), 3), new RegExp(`missing: office ${office}`));
   });
 }
 

@@ -1,11 +1,11 @@
-// What the voters of a run in TOWN do alike in both versions of the shuffle.
-import assert from "node:assert/strict";
-import { agree, sha256 } from "../src/crypto.js";
+// What the voters of a run in TOWN do alike in all versions of the shuffle.
+import { agree, importSecret, publicOf, sha256 } from "../src/crypto.js";
 import { elementBytes, p, reduce, tagOf } from "../src/field.js";
 import { times } from "../src/lists.js";
 import { u16, u32, u8 } from "../src/wire.js";
-import { cat, keyOf, m, takesMenus } from "./federation.js";
+import { keyOf, m, signer, takesMenus } from "./federation.js";
 import { ballotOf, ed25519Token, menu } from "./token.js";
+import { cat } from "./wire.js";
 
 /**
  * @typedef {object} Plan
@@ -19,7 +19,23 @@ import { ballotOf, ed25519Token, menu } from "./token.js";
  */
 /** @typedef {{name: string, credential: import("./federation.js").Key, pad: import("node:crypto").KeyObject, padKey: Buffer}} Voter */
 
-export const town = m.byId.get("TOWN") ?? assert.fail();
+export const town = signer.office("TOWN");
+
+/** @param {string} name */
+export function exchange(name) {
+  const secret = sha256(name);
+  secret[0] &= 248;
+  secret[31] = (secret[31] & 63) | 64;
+  const pad = importSecret("X25519", secret);
+  return { secret, pad, padKey: publicOf(pad) };
+}
+
+/** @param {Plan} plan */
+export const votersOf = ({ term, first, size = 24 }) =>
+  times(size, (place) => {
+    const name = `voter ${first + place} in term ${term}`;
+    return { name, credential: keyOf(`TOWN voter ${first + place}`), ...exchange(name) };
+  });
 
 export class Batch {
   /**
@@ -100,7 +116,7 @@ export class Batch {
   }
 
   /**
-   * @param {Omit<import("./token.js").Token, "seed">} token
+   * @param {import("./token.js").Token} token
    * @param {number} choice
    */
   ballot(token, choice, referendum = 0) {

@@ -4,50 +4,35 @@
 //        │       └─ ISLE    is recorded as failed
 //        └─ EMPTY           has an empty log
 //
-// Its manifest is of version 3, or of MANIFEST_VERSION. Its referendum has three options, or OPTION_COUNT.
-// `npm test` runs the tests under each version, and those of ballots with seven and eight options too.
-import { sign } from "node:crypto";
+// Its manifest is of version 4, or of MANIFEST_VERSION. Its referendum has three options, or OPTION_COUNT.
+// Under version 4 the municipal offices are its areas, and TOWN has a weight of 3, or TOWN_WEIGHT. test/run.sh tries each.
 import { digest, importSecret, publicOf, sha256 } from "../src/crypto.js";
 import { times } from "../src/lists.js";
 import { parseManifest } from "../src/manifest.js";
 import { rootOf } from "../src/merkle.js";
 import { u16, u32, u8 } from "../src/wire.js";
+import { keyFrom, Signer } from "./signer.js";
+import { bytes, cat, list, u64 } from "./wire.js";
 
-/** @typedef {ReturnType<typeof makeKey>} Key */
-
-/** @param {(Buffer | string)[]} parts */
-export const cat = (...parts) => Buffer.concat(parts.map((part) => Buffer.from(part)));
-
-/** @param {Buffer | string} data */
-export const bytes = (data) => cat(u32(Buffer.byteLength(data)), data);
-
-/** @param {Buffer[]} items */
-export const list = (items) => cat(u32(items.length), ...items);
-
-/** @param {number} n */
-export const u64 = (n) => cat(u32(0), u32(n));
-
-/** @param {string} name */
-function makeKey(name) {
-  const seed = sha256(name);
-  const secret = importSecret("Ed25519", seed);
-  return { seed, key: publicOf(secret), sign: (/** @type {Buffer} */ message) => sign(null, message, secret) };
-}
+/** @typedef {ReturnType<typeof keyFrom>} Key */
 
 /** @type {Map<string, Key>} */
 const keys = new Map();
 
 /** @param {string} name */
 export function keyOf(name) {
-  const key = keys.get(name) ?? makeKey(name);
+  const key = keys.get(name) ?? keyFrom(sha256(name));
   keys.set(name, key);
   return key;
 }
 
-export const version = Number(process.env.MANIFEST_VERSION ?? 3);
+export const version = Number(process.env.MANIFEST_VERSION ?? 4);
 
 /** @param {Buffer[]} fields */
 const sinceVersion3 = (...fields) => cat(...(version >= 3 ? fields : []));
+
+/** @param {Buffer[]} fields */
+const sinceVersion4 = (...fields) => cat(...(version >= 4 ? fields : []));
 
 const ids = ["TOP", "MID", "EMPTY", "TOWN", "ISLE"];
 const parents = [0xffff, 0, 0, 1, 1];
@@ -77,18 +62,28 @@ export function rollFile(id) {
 function officeBytes(id, index) {
   const replicas = times(3, (i) => cat(bytes(`127.0.0.1:7${index}0${i}`), keyOf(`${id} replica ${i}`).key));
   const head = cat(bytes(id), bytes(`Office ${id}`), u16(parents[index]), list(replicas));
-  if (parents.includes(index)) return cat(head, list(times(2, (i) => keyOf(`${id} official ${i}`).key)), list([]));
   const gateway = publicOf(importSecret("X25519", sha256(id)));
+  const exchange = sinceVersion4(publicOf(importSecret("X25519", sha256(`${id} exchange`))));
+  if (parents.includes(index)) return cat(head, list(times(2, (i) => keyOf(`${id} official ${i}`).key)), exchange, list([]));
+  const doors = sinceVersion4(u64(7), list(id === "TOWN" ? [cat(bytes("127.0.0.1:7303"), keyOf("TOWN replica 3").key)] : []));
   const places = sinceVersion3(u32(reserveOf(id).length), list(id === "TOWN" ? [cat(bytes("HAMLET"), bytes("Hamlet"), u32(9))] : []));
-  return cat(head, list([]), list(times(3, (i) => cat(u16(0), u8(i)))), u32(electorates[id]), rootOf([...rollOf(id), ...reserveOf(id)]), gateway, places);
+  return cat(head, list([]), exchange, list(times(3, (i) => cat(u16(0), u8(i)))), u32(electorates[id]), rootOf([...rollOf(id), ...reserveOf(id)]), gateway, doors, places);
 }
 
 export const optionCount = Number(process.env.OPTION_COUNT ?? 3);
 const options = times(optionCount, (i) => ["yes", "no", "blank"][i] ?? `plan${i}`);
 
+export const townWeight = Number(process.env.TOWN_WEIGHT ?? 3);
+
+/** @type {(n: number, d: number, exceed: number) => Buffer} */
+const share = (n, d, exceed) => cat(u32(n), u32(d), u8(exceed));
+const areas = [1, townWeight, 1].map((weight, i) => cat(u16(2 + i), u32(weight)));
+const [proposal, blanks] = [u8(0), list([u8(2)])];
+const rule = version < 4 ? [u8(0), proposal, blanks, u8(0)] : [proposal, blanks, share(8, 15, 0), share(1, 4, 1), share(1, 2, 1), list(areas)];
+
 const rail = cat(
   ...[bytes("rail"), bytes("Build it?"), u16(0), list(options.map(bytes))],
-  ...[u64(1000), u64(2000), u8(0), u8(0), list([u8(2)]), u8(0)],
+  ...[u64(1000), u64(2000), ...rule],
   sinceVersion3(bytes("en"), list([cat(bytes("de-CH"), bytes("Eine Bahn.\n\nBauen?"), list(times(optionCount, (i) => bytes(`Wahl ${i}`))))])),
 );
 
@@ -97,7 +92,7 @@ export const takesMenus = version > 1 && choiceCount <= 8;
 
 export const unsignedManifest = cat(
   ...["referendum manifest\n", u8(version), bytes("A test"), keyOf("organiser").key],
-  ...[u16(40), u16(20), u32(1000), u32(1000), sinceVersion3(u32(60000)), list(ids.map(officeBytes)), list([rail])],
+  ...[u16(40), u16(20), u32(1000), u32(1000), sinceVersion3(u32(60000)), sinceVersion4(u16(50)), list(ids.map(officeBytes)), list([rail])],
 );
 
 /** @param {Buffer} unsigned */
@@ -105,19 +100,10 @@ export const signManifest = (unsigned) => cat(unsigned, keyOf("organiser").sign(
 
 export const manifestFile = signManifest(unsignedManifest);
 export const m = parseManifest(manifestFile);
+export const signer = new Signer(m, (id, kind, index) => sha256(`${id} ${kind} ${index}`));
 
-/**
- * @param {string} id
- * @param {string} purpose
- * @param {Buffer | string} body
- * @param {number[]} [signers]
- */
-export function statement(id, purpose, body, signers = [2, 0]) {
-  const office = u32(indexOf(id));
-  const message = digest(m.hash, purpose, office, cat(body));
-  const signatures = signers.map((replica) => cat(u8(replica), keyOf(`${id} replica ${replica}`).sign(message)));
-  return cat(office, bytes(body), u8(signers.length), ...signatures);
-}
+/** @type {(id: string, purpose: string, body: Buffer | string, replicas?: number[]) => Buffer} */
+export const statement = (id, ...rest) => signer.statement(signer.office(id), ...rest);
 
 /**
  * @param {string} id

@@ -1,18 +1,19 @@
-// The worked example of a shuffle, and the corners that no small vote reaches.
+// Known answers for a shuffle, and the corners that no small vote reaches.
 import assert from "node:assert/strict";
 import { join } from "node:path";
 import { test } from "node:test";
 import { sha256 } from "../src/crypto.js";
-import { Fault } from "../src/fault.js";
+import { holds } from "../src/fault.js";
 import { polynomialOf, tagOf, VectorSum } from "../src/field.js";
 import { times } from "../src/lists.js";
 import { parseManifest } from "../src/manifest.js";
 import { tilesOf } from "../src/tiles.js";
 import { hex, u8 } from "../src/wire.js";
-import { bytes, cat, manifestFile, signManifest, unsignedManifest } from "./federation.js";
+import { manifestFile, signManifest, unsignedManifest, version } from "./federation.js";
 import { flipped, referendum, written } from "./programs.js";
+import { bytes, cat, u64 } from "./wire.js";
 
-test("the worked example of shuffle.md", () => {
+test("a tag, a polynomial and a pad of a stored run", () => {
   const run = Buffer.from(times(32, (i) => i));
   const [a, b] = [5, 6].map((referendum) => tagOf(run, referendum, Buffer.alloc(32)));
   assert.equal(a, 0x399da8e3f15920a2f366325084e24b6fn);
@@ -29,15 +30,7 @@ test("tiles beyond the first thousand are named in groups", () => {
 });
 
 /** @param {Buffer} file */
-function isManifest(file) {
-  try {
-    parseManifest(file);
-    return true;
-  } catch (error) {
-    assert(error instanceof Fault, String(error));
-    return false;
-  }
-}
+const isManifest = (file) => holds(() => parseManifest(file));
 
 test("a manifest with any byte changed is refused", () => {
   for (let offset = 0; offset < manifestFile.length; offset++) assert(!isManifest(flipped(manifestFile, offset)));
@@ -57,8 +50,8 @@ function bothTake(t, offset, put, removed = 1) {
 }
 
 test("both programs take a manifest only under the version whose layout it has", (t) => {
-  const taken = [0, 1, 2, 3, 4, 255].filter((version) => bothTake(t, "referendum manifest\n".length, u8(version)));
-  assert.deepEqual(taken, [3]);
+  const taken = [0, 1, 2, 3, 4, 5, 255].filter((n) => bothTake(t, "referendum manifest\n".length, u8(n)));
+  assert.deepEqual(taken, [version]);
 });
 
 test("both programs take the same addresses and options", (t) => {
@@ -78,5 +71,12 @@ test("both programs take the same manifests, when the organiser signs changed on
     const random = sha256(`manifest ${seed}`);
     return bothTake(t, random.readUInt32BE() % unsignedManifest.length, u8(seed % 2 ? random[4] : random[4] % 5));
   });
+  assert(verdicts.includes(true) && verdicts.includes(false));
+});
+
+test("both programs take the same rules of decision", (t) => {
+  const start = unsignedManifest.indexOf(u64(2000)) + 8;
+  const end = unsignedManifest.indexOf(bytes("en"), start);
+  const verdicts = times(end - start, (i) => [1, 3, 16].map((byte) => bothTake(t, start + i, u8(byte)))).flat();
   assert(verdicts.includes(true) && verdicts.includes(false));
 });

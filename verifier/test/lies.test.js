@@ -1,36 +1,18 @@
 // Offices that sign what breaks a rule. Every signature and hash above the lie is right, so only that rule can tell.
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { sha256 } from "../src/crypto.js";
 import { times } from "../src/lists.js";
-import { cat, choiceCount, statement, version } from "./federation.js";
+import { u32, u8 } from "../src/wire.js";
+import { choiceCount, statement, version } from "./federation.js";
 import { bothSay, flipped, written } from "./programs.js";
-import { honestRuns, publish, sealText } from "./publish.js";
+import { at, change, honestRuns, lie, publish, sealText } from "./publish.js";
 import { Shuffle } from "./shuffle.js";
 import { Shuffle as ShuffleV1 } from "./v1/shuffle.js";
+import { cat } from "./wire.js";
 
 const [first, second] = honestRuns;
 const isleSeal = (/** @type {string[]} */ entries) => statement("ISLE", "seal", sealText("ISLE", entries, [entries.length, 0, 0, 0]));
-
-/**
- * @param {string} name
- * @param {RegExp} finding
- * @param {import("./publish.js").Story} story
- */
-function lie(name, finding, story) {
-  test(name, (t) => assert.match(bothSay(written(t, publish(story)), 2), finding));
-}
-
-/**
- * @param {number} entry
- * @param {string} text
- */
-const at = (entry, text) => new RegExp(`wrong: office TOWN, referendum rail, entry ${entry}: .*${text}`);
-
-/**
- * @param {string | RegExp} from
- * @param {string} to
- */
-const change = (from, to) => (/** @type {string} */ text) => text.replace(from, to);
 
 test("with no lie, both programs pass", (t) => {
   const text = bothSay(written(t, publish()), 0);
@@ -50,8 +32,8 @@ lie("a ballot twice", at(5, "counted twice"), { entries: (e) => (e[5] = e[4]) })
 lie("two choices of one token", at(2, "counted twice"), { entries: (e) => (e[2] = first.ballot(first.tokens[0], 1)) });
 lie("ballots out of order", at(5, "out of order"), { entries: (e) => ([e[4], e[5]] = [e[5], e[4]]) });
 lie("a stuffed ballot", at(7, "did not issue"), { entries: (e) => (e[7] = first.ballot(first.token("stuffed"), 0)) });
-lie("a changed choice", at(1, "signature is false"), { entries: (e) => (e[1] = flipped(e[1], 70)) });
-lie("a choice that is no option", at(1, "no option"), { entries: (e) => (e[1] = first.ballot(first.tokens[0], choiceCount)) });
+if (version < 4) lie("a changed choice", at(1, "signature is false"), { entries: (e) => (e[1] = flipped(e[1], 70)) });
+if (version < 4) lie("a choice that is no option", at(1, "no option"), { entries: (e) => (e[1] = first.ballot(first.tokens[0], choiceCount)) });
 lie("another referendum's ballot", at(1, "another referendum"), { entries: (e) => (e[1] = first.ballot(first.tokens[0], 0, 1)) });
 lie("a ballot under another batch", at(22, "follow its batch"), { entries: (e) => (e[22] = e[24]) });
 lie("a ballot before any batch", at(0, "follow its batch"), { entries: (e) => ([e[0], e[1]] = [e[1], e[0]]) });
@@ -65,10 +47,12 @@ lie("a member who is not on the roll", at(0, "place 23 is not on the roll"), { r
 lie("a batch below the floor", at(0, "floor"), { runs: [new Shuffle({ term: 1, first: 0, missing: [1, 5, 9, 13, 17] })] });
 lie("a ring with a hole", at(0, "no crowd"), { runs: [new Shuffle({ term: 1, first: 0, size: 32, absent: times(9, (i) => i) })] });
 lie("a jammed run", at(0, "does not decode"), { runs: [new Shuffle({ term: 1, first: 0, cheats: { 2: "two tokens" } })] });
-lie("a changed vector", at(0, "member at place 0"), { transcript: (file) => flipped(file, file.indexOf(first.data[0])) });
-lie("a changed seed that was given", at(0, "member at place 23"), { transcript: (file) => flipped(file, file.indexOf(first.given(23)[0])) });
-lie("a changed seed that was rebuilt", at(0, "does not decode"), { transcript: (file) => flipped(file, -1) });
-if (version >= 3) lie("a transcript of an earlier release", at(0, "version 1 is not valid"), { runs: [new ShuffleV1({ term: 1, first: 0 })] });
+if (version < 4) {
+  lie("a changed vector", at(0, "member at place 0"), { transcript: (file) => flipped(file, file.indexOf(first.data[0])) });
+  lie("a changed seed that was given", at(0, "member at place 23"), { transcript: (file) => flipped(file, file.indexOf(first.given(23)[0])) });
+  lie("a changed seed that was rebuilt", at(0, "does not decode"), { transcript: (file) => flipped(file, -1) });
+}
+if (version >= 3) lie("a transcript of an earlier release", at(0, "version 1 is not valid"), { transcript: () => new ShuffleV1({ term: 1, first: 0 }).transcript() });
 lie("another run's transcript", at(0, "not the batch's"), { transcript: () => second.transcript() });
 
 lie("a moved vote", /TOWN.*not that of the entries/, { seal: { TOWN: change("counts 16 15", "counts 15 16") } });
@@ -81,7 +65,7 @@ lie("a leading zero", /TOWN.*not the tokens/, { seal: { TOWN: change("tokens 46"
 lie("another vote's seal", /TOWN.*is not "manifest/, { seal: { TOWN: change(/manifest ..../, "manifest 0000") } });
 lie("a seal of one replica", /TOWN.*too few replicas/, { signers: [1] });
 lie("a replica that signs twice", /TOWN.*signs twice/, { signers: [1, 1] });
-lie("a replica that does not exist", /TOWN.*replica 3 is false/, { signers: [1, 3] });
+lie("a door, or a replica that does not exist", /TOWN.*replica 3 is false/, { signers: [1, 3] });
 
 lie("a false sum", /TOP.*not the sum/, { seal: { TOP: change("counts 16 15", "counts 15 16") } });
 lie("a false root of the slots", /TOP.*tree is not/, { seal: { TOP: change(/root ..../, "root 0000") } });
@@ -89,7 +73,7 @@ lie("a misquoted child", /MID.*TOWN: the slot misquotes/, { slots: { MID: (lines
 lie("another hash of a child", /MID.*another seal/, { slots: { MID: (lines) => lines.map(change(/TOWN ..../, "TOWN 0000")) } });
 lie("a child counted twice", /TOP.*slot of EMPTY/, { slots: { TOP: ([mid]) => [mid, mid] } });
 lie("a child left out", /TOP.*slot of MID/, { slots: { TOP: ([, empty]) => [empty] } });
-lie("a hidden gap", /TOP.*gaps beneath/, { seal: { TOP: change(/gap.*\n/, "") } });
+lie("a hidden gap", version < 4 ? /TOP.*gaps beneath/ : /TOP.*areas are not/, { seal: { TOP: change(/gap.*\n/, "") } });
 lie("a failed child that is no gap", /MID.*disagrees with the gaps/, { seal: { MID: change(/gap.*\n/, "") } });
 lie("a smaller gap", /TOP.*gap ISLE/, { seal: { TOP: change("gap ISLE 40", "gap ISLE 4") } });
 lie("a declaration of one official", /MID.*lacks two officials/, { officials: [0] });
@@ -109,4 +93,17 @@ test("what a failed office does publish must be right", (t) => {
 test("a failed office publishes another seal than its parent got", (t) => {
   const files = publish({ conflicts: [isleSeal(["x"])] }).set("offices/ISLE/referenda/rail/seal", isleSeal([]));
   assert.match(bothSay(written(t, files), 2), /ISLE signed two/);
+});
+
+/** @type {(run: Buffer, lanes?: number, replicas?: number[]) => Buffer} */
+const receipts = (run, lanes = 1, replicas) => statement("TOWN", "receipt", cat(u8(2), u32(20), sha256(), run, u32(lanes)), replicas);
+const lost = sha256("a run");
+
+lie("a second seal at one replica", /TOWN.*two different seals/, { signed: [statement("TOWN", "seal", sealText("TOWN", [], [0, 0, 0, 0]))] });
+lie("receipts for a run that was left out", /TOWN.*gave receipts for a run/, { signed: [receipts(lost)] });
+
+test("what else an office signed is no fault unless a majority contradicts its seal", (t) => {
+  const own = publish().get("offices/TOWN/referenda/rail/seal") ?? assert.fail();
+  bothSay(written(t, publish({ signed: [own, receipts(first.run.id), receipts(lost, 2), receipts(lost, 1, [0])] })), 0);
+  bothSay(written(t, publish().set("offices/TOWN/referenda/rail/signed", cat("damaged"))), 0);
 });

@@ -1,17 +1,23 @@
 // Publishes the test federation's archive. Whatever a lie changes, everything above it is signed afresh.
+import assert from "node:assert/strict";
+import { test } from "node:test";
 import { digest, sha256 } from "../src/crypto.js";
 import { sum, times } from "../src/lists.js";
 import { kinds } from "../src/log.js";
-import { leafHash, rootOf } from "../src/merkle.js";
-import { hashTiles, keyId, tilesOf } from "../src/tiles.js";
-import { hex, u16, u8 } from "../src/wire.js";
-import { bytes, cat, choiceCount, electorates, keyOf, list, m, manifestFile, optionCount, rollFile, signedList, statement, version } from "./federation.js";
-import { Shuffle } from "./shuffle.js";
+import { rootOf } from "../src/merkle.js";
+import { hex, u8 } from "../src/wire.js";
+import { choiceCount, electorates, keyOf, m, manifestFile, optionCount, rollFile, signedList, signer, statement, version } from "./federation.js";
+import { bothSay, written } from "./programs.js";
+import { closer, keySet, Shuffle } from "./shuffle.js";
+import { bytes, cat, list } from "./wire.js";
 
 /**
  * @typedef {object} Story
  * @property {InstanceType<typeof Shuffle>[]} [runs]
  * @property {(transcript: Buffer) => Buffer} [transcript] Changes the first run's.
+ * @property {(n: number) => number} [choose] The choice of the log's nth ballot.
+ * @property {Buffer} [keySet] Its body.
+ * @property {import("./closer.js").Lie} [close]
  * @property {(entries: Buffer[]) => void} [entries]
  * @property {Record<string, (text: string) => string>} [seal] Changes an office's seal.
  * @property {Record<string, (lines: string[]) => string[]>} [slots] Changes a parent's slot lines, before it adds them up.
@@ -19,6 +25,7 @@ import { Shuffle } from "./shuffle.js";
  * @property {number[]} [officials] Who declare ISLE failed.
  * @property {(body: string) => string} [declaration]
  * @property {Buffer[]} [conflicts] At MID.
+ * @property {Buffer[]} [signed] What else a replica of TOWN holds.
  * @property {{run: Buffer, evidence: Buffer, verdict: Buffer}[]} [blames]
  */
 /** @typedef {{line: string, filling: Buffer}} Child */
@@ -29,20 +36,41 @@ export const honestRuns = [new Shuffle({ term: 1, first: 0, absent: [3], missing
 /**
  * @param {string} id
  * @param {(Buffer | string)[]} entries
- * @param {number[]} total The tokens, the counts, the ballots without an answer, and the voters not served.
+ * @param {number[]} total The tokens, the counts, the ballots without an answer, and the voters not served, on paper and uncounted.
  */
 export const sealText = (id, entries, [tokens, ...rest]) =>
-  `referendum seal v${version >= 3 ? 2 : 1}\nmanifest ${hex(m.hash)}\nreferendum rail\noffice ${id}\nsize ${entries.length}\n` +
+  `referendum seal v${Math.max(1, version - 1)}\nmanifest ${hex(m.hash)}\nreferendum rail\noffice ${id}\nsize ${entries.length}\n` +
   `root ${hex(rootOf(entries))}\nelectorate ${electorates[id]}\ntokens ${tokens}\ncounts ${rest.slice(0, optionCount).join(" ")}\n` +
-  (version >= 3 ? `no-answer ${rest[optionCount] ?? 0}\nnot-served ${rest[optionCount + 1] ?? 0}\n` : "");
+  (version >= 3 ? `no-answer ${rest[optionCount] ?? 0}\nnot-served ${rest[optionCount + 1] ?? 0}\n` : "") +
+  (version >= 4 ? `paper ${rest[optionCount + 2] ?? 0}\nuncounted ${rest[optionCount + 3] ?? 0}\n` : "");
+
+/** @param {Buffer[]} entries */
+const plainCounts = (entries) => times(choiceCount, (choice) => entries.filter((e) => e[1] === kinds.ballot && e[70] % choiceCount === choice).length);
 
 /** @param {Story} [story] */
 export function publish(story = {}) {
   const archive = new Publisher(story);
-  const mid = archive.parent("MID", [archive.town(), archive.failedIsle()], story.conflicts);
-  archive.parent("TOP", [mid, archive.municipal("EMPTY", [], [])]);
+  const town = archive.town();
+  const mid = archive.parent("MID", [town, archive.failedIsle()], story.conflicts);
+  archive.parent("TOP", [mid, archive.municipal("EMPTY", [], [])], [], version >= 4 ? `area ${town.line}` : "");
   return archive.files;
 }
+
+/**
+ * Tests that both programs fail a story, and that the verifier says why.
+ * @param {string} name
+ * @param {RegExp} finding
+ * @param {Story} story
+ */
+export function lie(name, finding, story) {
+  test(name, (t) => assert.match(bothSay(written(t, publish(story)), 2), finding));
+}
+
+/** @type {(entry: number, text: string) => RegExp} */
+export const at = (entry, text) => new RegExp(`wrong: office TOWN, referendum rail, entry ${entry}: .*${text}`);
+
+/** @type {(from: string | RegExp, to: string) => (text: string) => string} */
+export const change = (from, to) => (text) => text.replace(from, to);
 
 class Publisher {
   /** @type {Map<string, Buffer>} */
@@ -63,13 +91,15 @@ class Publisher {
   }
 
   town() {
-    const { runs = honestRuns, blames = [] } = this.story;
+    const { runs = honestRuns, blames = [], choose } = this.story;
+    let cast = 0;
     const entries = runs.flatMap((shuffle, i) => {
       const transcript = (i === 0 && this.story.transcript?.(shuffle.transcript())) || shuffle.transcript();
       this.put("TOWN", `transcripts/${hex(shuffle.run.id)}`, transcript);
-      return [shuffle.batch(transcript), ...shuffle.tokens.map((token, n) => shuffle.ballot(token, n % optionCount))];
+      return [shuffle.batch(transcript), ...shuffle.tokens.map((token, n) => shuffle.ballot(token, choose?.(cast++) ?? n % optionCount))];
     });
     this.story.entries?.(entries);
+    if (this.story.signed) this.put("TOWN", "referenda/rail/signed", signedList("TOWN", "referenda/rail/signed", this.story.signed));
     for (const { run, evidence } of blames) this.put("TOWN", `blame/${hex(run)}`, evidence);
     return this.municipal("TOWN", entries, blames.map((blame) => bytes(blame.verdict)));
   }
@@ -82,17 +112,25 @@ class Publisher {
   municipal(id, entries, verdicts) {
     this.put(id, "roll", rollFile(id));
     this.put(id, "verdicts", signedList(id, "verdicts", verdicts));
-    for (const { first, width, path } of tilesOf("entries", entries.length)) {
-      this.put(id, `referenda/rail/${path}`, cat(...entries.slice(first, first + width).flatMap((e) => [u16(e.length), e])));
-    }
-    for (const { path, content } of hashTiles(entries.map(leafHash))) this.put(id, `referenda/rail/${path}`, content);
-    const origin = `referendum/${hex(m.hash)}/${id}/rail`;
-    const text = cat(`${origin}\n${entries.length}\n${rootOf(entries).toString("base64")}\n`);
-    const notes = times(2, (i) => keyOf(`${id} replica ${i}`)).map(({ key, sign }) => cat(keyId(origin, key), sign(text)));
-    this.put(id, "referenda/rail/checkpoint", cat(text, "\n", ...notes.map((note) => `— ${origin} ${note.toString("base64")}\n`)));
+    for (const { path, content } of signer.log(signer.office(id), "rail", entries)) this.put(id, `referenda/rail/${path}`, content);
     const tokens = sum(entries.filter((e) => e[1] === kinds.batch).map((e) => e.readUInt16BE(66)));
-    const counts = times(choiceCount, (choice) => entries.filter((e) => e[1] === kinds.ballot && e[70] % choiceCount === choice).length);
-    return this.seal(id, sealText(id, entries, [tokens, ...counts, entries.filter((e) => e[1] === kinds.request).length]));
+    const { counts, lines } = version >= 4 ? this.close(id, entries) : { counts: plainCounts(entries), lines: "" };
+    const requests = entries.filter((e) => e[1] === kinds.request);
+    const paper = entries.filter((e) => e[1] === kinds.order && e.includes("cause paper"));
+    return this.seal(id, sealText(id, entries, [tokens, ...counts, requests.length, paper.length]) + lines);
+  }
+
+  /**
+   * @param {string} id
+   * @param {Buffer[]} entries
+   */
+  close(id, entries) {
+    const closed = "closed 1970-01-01T00:00:02Z\n";
+    if (entries.length === 0) return { counts: plainCounts([]), lines: closed };
+    const { closing, hash, opening, counts } = closer.open(this.story.keySet ?? keySet, entries, this.story.close);
+    this.put(id, "referenda/rail/opening", opening);
+    this.put("MID", `held/${id}/rail`, closing);
+    return { counts, lines: `${closed}closing ${hex(hash)}\n` };
   }
 
   /**
@@ -104,7 +142,7 @@ class Publisher {
     const text = this.story.seal?.[id]?.(honest) ?? honest;
     const seal = statement(id, "seal", text, id === "TOWN" ? this.story.signers : undefined);
     this.put(id, "referenda/rail/seal", seal);
-    const total = [...text.matchAll(/^(?:tokens|counts|no-answer|not-served) (.*)/gm)].map((match) => match[1]);
+    const total = [...text.matchAll(/^(?:tokens|counts|no-answer|not-served|paper|uncounted) (.*)/gm)].map((match) => match[1]);
     return { line: `sealed ${id} ${hex(sha256(text))} ${total.join(" ")}\n`, filling: cat(u8(1), seal) };
   }
 
@@ -124,12 +162,12 @@ class Publisher {
    * @param {Child[]} children
    * @param {Buffer[]} [conflicts]
    */
-  parent(id, children, conflicts = []) {
+  parent(id, children, conflicts = [], areas = "") {
     this.put(id, "referenda/rail/slots", cat(u8(1), list(children.map((child) => child.filling))));
     this.put(id, "referenda/rail/conflicts", signedList(id, "referenda/rail/conflicts", conflicts));
     const honest = children.map((child) => child.line);
     const lines = this.story.slots?.[id]?.(honest) ?? honest;
-    const total = times(3 + optionCount, (i) => sum(lines.map((line) => Number(line.split(" ")[3 + i] ?? 0))));
-    return this.seal(id, `${sealText(id, lines, total)}${lines.join("")}gap ISLE ${electorates.ISLE}\n`);
+    const total = times(5 + optionCount, (i) => sum(lines.map((line) => Number(line.split(" ")[3 + i] ?? 0))));
+    return this.seal(id, `${sealText(id, lines, total)}${lines.join("")}${areas}gap ISLE ${electorates.ISLE}\n`);
   }
 }

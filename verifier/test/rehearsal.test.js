@@ -29,24 +29,26 @@ test("the recount gives every office's total as the rehearsal's report and the a
   assert.deepEqual([...new Set(recounted.totals.flatMap((row) => row.gaps))], report.failed_offices);
   const audit = JSON.parse(referendum("audit", archive, "--json").stdout);
   assert.deepEqual(totals, audit.totals);
+  assert.deepEqual(recounted.decisions, audit.decisions);
   assert.equal(recounted.blames, audit.blames);
 });
 
-test("the rehearsal's manifest is of version 3", () => assert.equal(openArchive(archive).m.version, 3));
+test("the rehearsal's manifest is of version 4", () => assert.equal(openArchive(archive).m.version, 4));
 
 test("the archives of earlier releases are recounted as the audit does", () => {
   const releases = join(import.meta.dirname, "../../internal/lab/compat/testdata");
   const archives = readdirSync(releases).map((release) => join(releases, release, "archive")).filter((dir) => existsSync(dir));
-  assert.deepEqual([...new Set(archives.map((dir) => openArchive(dir).m.version))].slice(0, 2), [1, 2]);
+  assert.deepEqual([...new Set(archives.map((dir) => openArchive(dir).m.version))].slice(0, 3), [1, 2, 3]);
   for (const dir of archives) {
     // Each lacks the files of its second referendum.
     assert.match(bothSay(dir, 3), /^rail, at LV/m);
-    const totals = totalsOf(JSON.parse(verifier(dir, "--json").stdout));
-    assert.deepEqual(totals.rail, JSON.parse(referendum("audit", dir, "--json").stdout).totals.rail);
+    const [recounted, audit] = [verifier(dir, "--json"), referendum("audit", dir, "--json")].map(({ stdout }) => JSON.parse(stdout));
+    assert.deepEqual(totalsOf(recounted).rail, audit.totals.rail);
+    assert.deepEqual(recounted.decisions, audit.decisions);
   }
 });
 
-test("a changed choice is named by its office and entry", (t) => {
+test("a changed ballot is named by its office and entry", (t) => {
   const copy = written(t, new Map());
   cpSync(archive, copy, { recursive: true });
   const bundles = join(copy, "offices/M0001/referenda/main/tile/entries");

@@ -1,94 +1,142 @@
-// Plays every voter of one run in TOWN, honest or not, and gives its transcript or its evidence.
-import { createCipheriv } from "node:crypto";
-import { agree, digest, importSecret, publicOf, sealKey, sha256 } from "../src/crypto.js";
-import { expand } from "../src/field.js";
+// Plays every voter and the relay of one run in TOWN, honest or not, and gives its transcript or its evidence.
+import { numberToBytesBE } from "@noble/curves/utils.js";
+import { digest, sha256 } from "../src/crypto.js";
+import { tagOf } from "../src/encrypted.js";
+import { checksumOf, num, p } from "../src/field.js";
+import { pointBytes } from "../src/group.js";
 import { times } from "../src/lists.js";
 import { requestDigest } from "../src/request.js";
-import { checksumWidth, Run } from "../src/run.js";
-import { decode, u16, u32, u8 } from "../src/wire.js";
-import { Batch, town } from "./batch.js";
-import { bytes, cat, keyOf, m, statement, u64, version } from "./federation.js";
+import { Run } from "../src/run.js";
+import { addPad, commitmentTo, entrySize } from "../src/slip.js";
+import { messageOf } from "../src/statement.js";
+import { decode, hex, u16, u32, u8 } from "../src/wire.js";
+import { Batch, exchange, town, votersOf } from "./batch.js";
+import { Closer } from "./closer.js";
+import { choiceCount, keyOf, m, signer, statement, version } from "./federation.js";
+import { encrypt, tokenOf } from "./prover.js";
 import { Shuffle as ShuffleV1 } from "./v1/shuffle.js";
+import { ShuffleV2 } from "./v2/shuffle.js";
+import { bytes, cat, u64 } from "./wire.js";
+
+/** @typedef {import("./token.js").Token} Token */
+
+/** TOWN's holders are ISLE, TOP and MID. */
+export const closer = new Closer(signer, town, signer.office("MID"), m.referenda[0]);
+export const keySet = closer.keySet();
+
+/** @type {Map<string, Buffer>} To encrypt is slow, so each ballot is made once. */
+const encrypted = new Map();
+
+/** @param {bigint[]} entries */
+const entryBytes = (entries) => Buffer.concat(entries.map((entry) => numberToBytesBE(entry, entrySize)));
 
 /** @param {string} name */
-function exchange(name) {
-  const secret = sha256(name);
-  secret[0] &= 248;
-  secret[31] = (secret[31] & 63) | 64;
-  const pad = importSecret("X25519", secret);
-  return { secret, pad, padKey: publicOf(pad) };
+function tokenNamed(name) {
+  const seed = sha256(name);
+  return { seed, key: tokenOf(seed), sign: () => cat() };
 }
 
-export class ShuffleV2 extends Batch {
+/**
+ * @param {string} name The voter's.
+ * @param {string} [cheat]
+ * @param {string} [tokenName]
+ */
+function stakeOf(name, cheat, tokenName = `${name} token`) {
+  const token = tokenNamed(tokenName);
+  const envelope = sha256(`${name} envelope`);
+  const [tag, second] = [tagOf(m, town, 0, token.key), cheat === "two tokens" ? 7n : 0n];
+  const blind = times(3, (i) => num(sha256(`${name} blind ${i}`)) + (cheat === "large blind" ? p : 0n));
+  const powers = times(m.largest + 1, (i) => (tag ** BigInt(i + 1) + second ** BigInt(i + 1)) % p);
+  const slip = [...blind, ...checksumOf(cheat === "wrong checksum" ? sha256("another") : envelope), ...powers];
+  const commitment = pointBytes(commitmentTo(cheat === "other commitment" ? [0n, ...slip.slice(1)] : slip));
+  return { token, envelope, slip, commitments: cat(u32(1), cheat === "no commitment" ? Buffer.alloc(32, 0xff) : commitment) };
+}
+
+export class ShuffleV3 extends Batch {
   /**
-   * @param {import("./batch.js").Plan} plan Its cheats may also be "wrong checksum", "another's escrow" and "other secret".
-   * An "open escrow" is sealed with a key of small order, which is no offence.
+   * @param {import("./batch.js").Plan} plan Its cheats may be "two tokens", "wrong checksum", "large blind", "wrong seed",
+   * "other commitment" and "no commitment". A voter with a "shared token" has the same one in every run.
    */
-  constructor(plan, relay = "TOP replica 1") {
-    const { term, first, size = 24 } = plan;
-    const voters = times(size, (place) => {
-      const name = `voter ${first + place} in term ${term}`;
-      return { name, credential: keyOf(`TOWN voter ${first + place}`), ...exchange(name) };
-    });
-    const [escrow, mix] = [exchange(`escrow ${term}`), exchange(`mix ${term}`)];
-    const keys = cat(escrow.padKey, mix.padKey);
-    const vouched = cat(keys, u8(1), keyOf(relay).sign(digest(m.hash, "run keys", u32(town.index), keys)));
-    const header = cat(u64(term), u32(1), u16(size), vouched, digest(m.hash, "pad keys", ...voters.map((voter) => voter.padKey)));
+  constructor(plan, relay = "TOP replica 1", keys = keySet) {
+    const voters = votersOf(plan);
+    const stakes = voters.map(({ name }, place) => stakeOf(name, plan.cheats?.[place], plan.cheats?.[place] === "shared token" ? "shared" : undefined));
+    const promises = stakes.map(({ commitments }, place) => digest(m.hash, "promise", voters[place].credential.key, commitments));
+    const mixKey = exchange(`mix ${plan.term}`).padKey;
+    const runKey = cat(mixKey, u8(1), keyOf(relay).sign(messageOf(m, town, "run key", mixKey)));
+    const lists = [digest(m.hash, "pad keys", ...voters.map((voter) => voter.padKey)), digest(m.hash, "promises", ...promises)];
+    const header = cat(u64(plan.term), u32(1), u16(voters.length), runKey, sha256(keys), ...lists);
     const run = decode(header, (r) => new Run(m, town, r));
     super(plan, run, voters);
     this.run = run;
     this.voters = voters;
     this.header = header;
-    this.escrow = escrow;
-    this.data = times(size, (place) => {
-      const envelope = this.cheats[place] === "wrong checksum" ? sha256("another") : this.opening(place).subarray(32);
-      return this.padded(place, run.emptySum(), cat(this.powers(place), expand(envelope, checksumWidth)));
-    });
-    this.hashes = this.data.map((data, place) => run.vectorHash(place, data));
-    this.listHash = run.listHash(new Map(this.committed.map((place) => [place, this.hashes[place]])));
+    this.relay = keyOf(relay);
+    this.stakes = stakes;
+    this.promises = promises;
+    this.tokens = this.members.map((place) => stakes[place].token).sort((a, b) => a.key.compare(b.key));
+    this.data = stakes.map(({ slip }, place) => this.vector(place, slip));
   }
 
-  /** @param {number} place It gives a salt and the hash of an envelope. */
-  opening(place) {
-    return cat(sha256(`salt ${place}`), sha256(`envelope ${place}`));
+  /** @param {string} name */
+  token(name) {
+    return tokenNamed(name);
   }
 
-  /** @param {(place: number, member: boolean) => Buffer} rest */
-  rows(rest) {
-    const rows = this.committed.map((place) => {
-      if (!this.members.includes(place)) return cat(this.hashes[place], rest(place, false));
-      const { credential } = this.voters[place];
-      const vector = { contents: digest(this.run.id, "contents", this.opening(place)), depositHash: sha256("a deposit"), given: this.given(place) };
-      const request = { credential: credential.key, lanes: 1, rest: this.run.restOf(place, this.listHash, this.hashes[place], vector) };
-      const signature = credential.sign(requestDigest(m, town, request));
-      return cat(this.hashes[place], credential.key, u32(1), vector.contents, vector.depositHash, ...vector.given, signature, rest(place, true));
-    });
-    return cat(this.run.placesBytes(this.committed), this.run.placesBytes(this.members), ...rows);
+  /** @param {{key: Buffer}} token */
+  tag(token) {
+    return tagOf(m, town, 0, token.key);
   }
 
-  transcript() {
-    return cat(u8(2), this.header, this.rows((place, member) => (member ? cat(this.data[place], ...this.rebuilt(place)) : cat())));
+  /**
+   * @param {Token} token
+   * @param {number} choice
+   */
+  ballot({ seed }, choice, referendum = 0) {
+    const name = `${hex(seed)} ${choice}`;
+    const ballot = encrypted.get(name) ?? encrypt(closer.key, seed, times(choiceCount, (j) => BigInt(j === choice)));
+    encrypted.set(name, ballot);
+    return cat(u8(2), u8(2), this.run.id, u32(referendum), u8(choiceCount), ballot);
+  }
+
+  /**
+   * @param {number} place
+   * @param {bigint[]} slip
+   */
+  vector(place, slip) {
+    const seed = (/** @type {number} */ other) => (this.cheats[place] === "wrong seed" ? sha256("wrong") : this.seed(place, other));
+    return entryBytes(this.run.neighbours(place).reduce((entries, other) => addPad(entries, seed(other), place < other ? 1n : -1n), slip));
   }
 
   /** @param {number} place */
-  escrowOf(place) {
-    const cheat = this.cheats[place];
-    const owner = cheat === "another's escrow" ? place + 1 : place;
-    const fresh = exchange(`fresh ${owner}`);
-    const [key, agreed] = cheat === "open escrow" ? [Buffer.alloc(32), Buffer.alloc(32)] : [fresh.padKey, agree(fresh.pad, this.escrow.padKey)];
-    const cipher = createCipheriv("aes-256-gcm", sealKey(this.escrow.padKey, key, agreed), Buffer.alloc(12));
-    cipher.setAAD(digest(this.run.id, "escrow", u16(owner), this.voters[owner].credential.key));
-    return cat(key, cipher.update(cheat === "other secret" ? sha256("other") : this.voters[owner].secret), cipher.final(), cipher.getAuthTag());
+  opening(place) {
+    return cat(this.cheats[place] === "other secret" ? sha256("other") : this.voters[place].secret, this.stakes[place].envelope);
+  }
+
+  /** @param {number} place */
+  said(place) {
+    return this.run.said(this.data[place], this.opening(place), sha256("a deposit"));
+  }
+
+  /** @param {(place: number) => Buffer} tail */
+  table(tail) {
+    const rows = this.voters.map(({ credential }, place) => {
+      if (!this.members.includes(place)) return this.promises[place];
+      const request = { credential: credential.key, lanes: 1, rest: this.run.restOf(place, this.promises[place], this.said(place)) };
+      return cat(credential.key, this.stakes[place].commitments, u32(1), credential.sign(requestDigest(m, town, request)), tail(place));
+    });
+    return cat(this.run.placesBytes(this.members), ...rows);
+  }
+
+  /** @param {bigint[][]} slips Those that the relay adds up. */
+  transcript(slips = this.members.map((place) => this.stakes[place].slip)) {
+    const sums = entryBytes(slips.reduce((a, b) => a.map((entry, k) => entry + b[k])));
+    const signature = this.relay.sign(messageOf(m, town, "mixed", this.run.mixed(this.members, sums)));
+    return cat(u8(3), this.header, this.table((place) => this.said(place)), sums, signature);
   }
 
   evidence() {
     const roster = cat(statement("TOWN", "roster", this.header, [0]), ...this.voters.map((voter) => voter.padKey));
-    const rows = this.rows((place, member) => {
-      const { credential } = this.voters[place];
-      const signature = credential.sign(digest(this.run.id, "commit", u16(place), this.hashes[place], this.escrowOf(place)));
-      return cat(this.escrowOf(place), signature, member ? cat(this.data[place], this.opening(place)) : credential.key);
-    });
-    return cat(u8(2), bytes(roster), this.escrow.secret, rows);
+    return cat(u8(3), bytes(roster), this.table((place) => cat(this.data[place], sha256("a deposit"), this.opening(place))));
   }
 
   /** A blame that names nobody. */
@@ -97,5 +145,5 @@ export class ShuffleV2 extends Batch {
   }
 }
 
-/** The shuffle that votes under this version of the manifest were held with. */
-export const Shuffle = version >= 3 ? ShuffleV2 : ShuffleV1;
+/** The shuffle that votes under this version of the manifest are held with. */
+export const Shuffle = [ShuffleV1, ShuffleV1, ShuffleV2, ShuffleV3][version - 1];

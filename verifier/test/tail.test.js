@@ -4,9 +4,10 @@ import { test } from "node:test";
 import { digest, sha256 } from "../src/crypto.js";
 import { requestDigest } from "../src/request.js";
 import { hex, u32, u8 } from "../src/wire.js";
-import { bytes, cat, indexOf, keyOf, m, optionCount } from "./federation.js";
+import { indexOf, keyOf, m, optionCount, version } from "./federation.js";
 import { bothSay, flipped, written } from "./programs.js";
 import { honestRuns, publish } from "./publish.js";
+import { bytes, cat } from "./wire.js";
 
 // Voters 0 to 47 of TOWN have a token, but for 3 and 9. Its log has 48 entries before the tail.
 const voter = (/** @type {number} */ i) => keyOf(`TOWN voter ${i}`);
@@ -41,7 +42,7 @@ const sorted = (/** @type {Buffer[]} */ ...entries) => entries.sort(Buffer.compa
 test("both programs count the voters not served, and list the orders", (t) => {
   const [first] = honestRuns;
   const tail = [
-    ...[replace(voter(60), reserve(0)), replace(reserve(0), reserve(1)), cancel(voter(61), "died")],
+    ...[replace(voter(60), reserve(0)), replace(reserve(0), reserve(1)), cancel(voter(61), "paper")],
     ...[extend("TOWN", "1970-01-01T01:00:00Z"), extend("TOP", "1970-01-08T00:00:02Z", "TOP")],
     ...sorted(request(voter(3)), request(voter(70)), request(reserve(1))),
   ];
@@ -51,7 +52,8 @@ test("both programs count the voters not served, and list the orders", (t) => {
   };
   const text = bothSay(written(t, publish({ entries })), 0);
   assert.match(text, /45 {2}ballots, from 46 tokens.*\n +1 {2}gave no answer\n +3 {2}asked in time and were not served/);
-  assert.match(text, /cause lost: 2\n.*cause died: 1\n.*until 1970-01-01T01:00:00Z.*\n.*until 1970-01-08T00:00:02Z/);
+  assert.equal(/ 1 {2}vote on paper/.test(text), version >= 4);
+  assert.match(text, /cause lost: 2\n.*cause paper: 1\n.*until 1970-01-01T01:00:00Z.*\n.*until 1970-01-08T00:00:02Z/);
 });
 
 for (const [name, finding, tail] of /** @type {[string, RegExp, Buffer[]][]} */ ([

@@ -2,7 +2,7 @@
 import { digest } from "../src/crypto.js";
 import { times } from "../src/lists.js";
 import { u32, u8 } from "../src/wire.js";
-import { cat } from "./federation.js";
+import { cat } from "./wire.js";
 
 /** @typedef {{key: Buffer, seed: Buffer, sign: (unsigned: Buffer) => Buffer}} Token It signs a ballot's first 71 bytes. */
 

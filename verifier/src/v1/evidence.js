@@ -4,7 +4,7 @@ import { about, must } from "../fault.js";
 import { elementBytes, interpolate, readElement } from "../field.js";
 import { ascending, distinct, times } from "../lists.js";
 import { rootOf } from "../merkle.js";
-import { readSeeds } from "../ring.js";
+import { readSeeds } from "./ring.js";
 import { Run } from "./run.js";
 import { readStatement, signedBody } from "../statement.js";
 import { decode, u16 } from "../wire.js";

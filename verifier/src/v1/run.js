@@ -4,10 +4,10 @@ import { must } from "../fault.js";
 import { VectorSum } from "../field.js";
 import { ascending, between, times } from "../lists.js";
 import { within } from "../manifest.js";
-import { Ring } from "../ring.js";
 import { u16 } from "../wire.js";
+import { TwoRounds } from "./ring.js";
 
-export class Run extends Ring {
+export class Run extends TwoRounds {
   /**
    * Reads a roster's header.
    * @param {import("../manifest.js").Manifest} m

@@ -2,7 +2,7 @@
 import { signed } from "../crypto.js";
 import { must } from "../fault.js";
 import { polynomialOf } from "../field.js";
-import { readSeeds } from "../ring.js";
+import { readSeeds } from "./ring.js";
 import { Run } from "./run.js";
 
 /** @typedef {import("../wire.js").Reader} Reader */

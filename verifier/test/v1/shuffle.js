@@ -7,8 +7,9 @@ import { times } from "../../src/lists.js";
 import { rootOf } from "../../src/merkle.js";
 import { Run } from "../../src/v1/run.js";
 import { decode, u16, u32, u8 } from "../../src/wire.js";
-import { bytes, cat, indexOf, keyOf, m, statement, u64 } from "../federation.js";
+import { indexOf, keyOf, m, statement } from "../federation.js";
 import { Batch, town } from "../batch.js";
+import { bytes, cat, u64 } from "../wire.js";
 
 /**
  * @param {number} term
