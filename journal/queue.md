@@ -1,5 +1,7 @@
 # How many voters the queue holds back
 
+The code calls these voters the cushion, since a roll has a reserve too.
+
 ## The problem
 
 No batch may start below the floor of 30. When last call comes, an office that has just started a

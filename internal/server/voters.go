@@ -11,8 +11,8 @@ import (
 	"referendum/protocol"
 )
 
-// maxFrame returns the size of the largest frame that a voter may send. It is a
-// vector, whose size goes with the office's lanes.
+// maxFrame returns the size of the largest frame that a voter may send. It is an
+// answer, whose size goes with the office's lanes.
 func maxFrame(office *federation.Office) int {
 	const perLane, rest = protocol.MaxVoterFrame / federation.MaxLanes, 8 << 10
 	return min(protocol.MaxVoterFrame, rest+perLane*len(office.Referenda))

@@ -54,7 +54,7 @@ func (l *Line) hasRoom() bool {
 }
 
 // nextBatch returns the voters of a batch, if one is due. A lane whose final batch may start goes
-// first, or another lane's reserve would leave too few for it. Then the most wanted does,
+// first, or another lane's cushion would leave too few for it. Then the most wanted does,
 // so that voters who have only that one left go along with the rest.
 func (l *Line) nextBatch(open federation.Lanes, now time.Time) []*voter {
 	var wanted federation.Lanes
@@ -72,7 +72,7 @@ func (l *Line) nextBatch(open federation.Lanes, now time.Time) []*voter {
 		p.scattered, p.absent = !l.calm() || l.hours.called.Has(lane), l.absent(lane)
 		p.closes = l.Box.Closes(lane)
 		l.calendar.gather(&p, l.manifest.Mixing.Patience, now)
-		p.lastCall, p.final, p.reserveFor = l.lastCall(lane), l.hours.final.Has(lane), l.firstLastCall(wanted&^l.hours.final)
+		p.lastCall, p.final, p.cushionFor = l.lastCall(lane), l.hours.final.Has(lane), l.firstLastCall(wanted&^l.hours.final)
 		take, again := l.policy.take(p, now)
 		if take > 0 {
 			l.policy.held = false

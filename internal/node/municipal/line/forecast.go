@@ -57,7 +57,7 @@ func (f *forecast) atLeast(now time.Time, span time.Duration, absent int) int {
 // losses estimates the share of a run's voters who do not finish it.
 type losses struct{ started, lost float64 }
 
-// newLosses starts from 2% at each of the two steps that a voter must answer.
+// newLosses starts from a guess of 4%.
 func newLosses() losses { return losses{started: 100, lost: 4} }
 
 func (l *losses) observe(started, lost int) {

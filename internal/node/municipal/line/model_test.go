@@ -24,9 +24,9 @@ func (m *model) office(arrivals []time.Time, lastCall time.Time, electorate int)
 	mixing.Largest = mixing.Batch + mixing.Batch/5
 	p, absent := newPolicy(mixing), electorate
 	var line []time.Time
-	serve := func(now, reserveFor time.Time) (again time.Time) {
+	serve := func(now, cushionFor time.Time) (again time.Time) {
 		for len(line) > 0 {
-			take, again := p.take(party{waiting: len(line), oldest: line[0], absent: absent, lastCall: lastCall, final: reserveFor.IsZero(), reserveFor: reserveFor}, now)
+			take, again := p.take(party{waiting: len(line), oldest: line[0], absent: absent, lastCall: lastCall, final: cushionFor.IsZero(), cushionFor: cushionFor}, now)
 			if take == 0 {
 				return again
 			}
@@ -82,7 +82,7 @@ func steady(float64) float64 { return 1 }
 
 func fading(x float64) float64 { return min(1, 0.3+2.1*(1-x)) }
 
-func TestTheReserveStrandsAlmostNobody(t *testing.T) {
+func TestTheCushionStrandsAlmostNobody(t *testing.T) {
 	var m model
 	if m.region(1, steady); m.strandedShare() > 0.0005 {
 		t.Errorf("%d voters were stranded, and %d served", m.stranded, len(m.waits))

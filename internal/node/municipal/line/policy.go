@@ -12,7 +12,7 @@ import (
 //
 // A batch starts when it is full, or when its oldest voter's patience has run out
 // and enough wait to stay above the floor after dropouts. Near last call the policy
-// holds back a reserve: as many voters as the final batch may lack.
+// holds back a cushion: as many voters as the final batch may lack.
 type policy struct {
 	mixing   federation.Mixing
 	forecast forecast
@@ -37,8 +37,8 @@ type party struct {
 	lastCall time.Time
 	closes   time.Time
 	final    bool // that has passed, and all who asked by then have joined
-	// reserveFor is the next last call of any lane that has waiting voters and is not final, or zero.
-	reserveFor time.Time
+	// cushionFor is the next last call of any lane that has waiting voters and is not final, or zero.
+	cushionFor time.Time
 }
 
 // needed returns the fewest voters with which a batch starts before last call.
@@ -75,22 +75,22 @@ func (p *policy) take(v party, now time.Time) (int, time.Time) {
 	case v.reruns >= need && !now.Before(due) && !v.scattered:
 		return p.evenShare(v.reruns, full, need), time.Time{} // by themselves, since a newcomer may jam them again
 	}
-	left := v.reserveFor.Sub(now)
+	left := v.cushionFor.Sub(now)
 	if !v.gathering.IsZero() {
 		left = 0 // nobody is expected after it, so a full batch must leave enough behind for another
 	}
 	coming := p.forecast.atLeast(now, left, v.absent)
-	reserve := max(need-coming, 0)
-	if _, guessed := p.forecast.expected(now, left, v.absent); guessed && reserve > 0 && v.waiting >= 2*need {
-		reserve = need // the line can spare a whole final batch, which needs nobody else to come
+	cushion := max(need-coming, 0)
+	if _, guessed := p.forecast.expected(now, left, v.absent); guessed && cushion > 0 && v.waiting >= 2*need {
+		cushion = need // the line can spare a whole final batch, which needs nobody else to come
 	}
 	if coming == 0 && left >= p.mixing.Patience {
-		reserve += p.mixing.Floor / 3 // they have long to wait, and nobody will make up for those who leave
+		cushion += p.mixing.Floor / 3 // they have long to wait, and nobody will make up for those who leave
 	}
 	// To split a line that has been held until this close to last call would
 	// save its oldest little time, and halve the crowd that hides them.
-	keepWhole := p.held && reserve > 0 && v.waiting < full && left < p.mixing.Patience
-	if take := min(full, v.waiting-reserve); take >= need && !keepWhole {
+	keepWhole := p.held && cushion > 0 && v.waiting < full && left < p.mixing.Patience
+	if take := min(full, v.waiting-cushion); take >= need && !keepWhole {
 		return take, time.Time{}
 	}
 	if v.absent == 0 && v.waiting <= p.mixing.Largest {
@@ -104,8 +104,8 @@ func (p *policy) take(v party, now time.Time) (int, time.Time) {
 // comes before its own closing time. Too few may come between the two to make a batch.
 func (p *policy) joinsNext(v party, now time.Time) bool {
 	latest := v.closes.Add(-timing.Grace)
-	return !v.reserveFor.IsZero() && v.reserveFor.Before(latest) && now.Before(latest) &&
-		p.forecast.atLeast(now, v.reserveFor.Sub(now), v.absent) < p.mixing.Floor
+	return !v.cushionFor.IsZero() && v.cushionFor.Before(latest) && now.Before(latest) &&
+		p.forecast.atLeast(now, v.cushionFor.Sub(now), v.absent) < p.mixing.Floor
 }
 
 // evenShare splits voters into batches of like size, so that none is left with too
