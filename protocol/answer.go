@@ -43,3 +43,22 @@ func ParseReceipts(body []byte) (*record.Receipts, error) {
 	receipts := record.ReadReceipts(r)
 	return receipts, r.Done()
 }
+
+// A Void is the office's word that a run has come to nothing. It names the run, since a
+// leader's frames may reach a door out of order.
+type Void struct {
+	Run    shuffle.RunID
+	Jammed bool // a cheat is the cause
+}
+
+// Frame returns the frame that carries it.
+func (v Void) Frame() []byte { return wire.AppendBool(Frame(KindVoid, v.Run[:]), v.Jammed) }
+
+// ParseVoid decodes the body of a frame.
+func ParseVoid(body []byte) (Void, error) {
+	r := wire.NewReader(body)
+	var v Void
+	r.Fill(v.Run[:])
+	v.Jammed = r.Bool()
+	return v, r.Done()
+}

@@ -25,7 +25,7 @@ const (
 	KindQueued     Kind = 17 // Queued
 	KindInvitation Kind = 18 // the roster
 	KindReceipts   Kind = 20 // see ReceiptsFrame
-	KindVoid       Kind = 22 // empty or Jammed: the run that the voter answered has come to nothing
+	KindVoid       Kind = 22 // Void
 	KindAgain      Kind = 23 // empty or TooLate: join again, with a fresh key
 	KindRefusal    Kind = 24 // a signed Refusal
 	// KindBriefing answers KindEnquiry.
@@ -34,9 +34,6 @@ const (
 
 // TooLate is the body of KindAgain for a voter whose run has gone on without it.
 const TooLate = "\x01"
-
-// Jammed is the body of KindVoid if a cheat is the cause.
-const Jammed = "\x01"
 
 // Limits on the size of a frame, in bytes.
 const (

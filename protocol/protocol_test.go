@@ -58,6 +58,7 @@ func messages() map[string]message {
 	return map[string]message{
 		"join":     codec(join(), func(j protocol.Join) []byte { return body(j.Frame()) }, protocol.ParseJoin),
 		"queued":   codec(protocol.Queued{Waiting: 1, Needed: 2, Gathering: federationtest.Opens}, func(q protocol.Queued) []byte { return body(q.Frame()) }, protocol.ParseQueued),
+		"void":     codec(protocol.Void{Run: run, Jammed: true}, func(v protocol.Void) []byte { return body(v.Frame()) }, protocol.ParseVoid),
 		"receipts": codec(receipts, func(r *record.Receipts) []byte { return body(protocol.ReceiptsFrame(r)) }, protocol.ParseReceipts),
 		"answer":   codec(protocol.Answer{Next: new(join().Offer)}, func(a protocol.Answer) []byte { return body(a.Frame()) }, protocol.ParseAnswer),
 		"dispatch": codec(protocol.Dispatch{Topic: protocol.TopicLost, Run: run}, protocol.Dispatch.Encode, protocol.ParseDispatch),

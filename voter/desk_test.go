@@ -137,7 +137,7 @@ func (d *desk) issued(lanes federation.Lanes) *record.Receipts {
 	return receiptsOf(lanvale, home, d.run, lanes, d.casts(lanes)...)
 }
 
-var void = protocol.Frame(protocol.KindVoid, nil)
+func (d *desk) void() []byte { return protocol.Void{Run: d.run}.Frame() }
 
 func (d *desk) give(receipts *record.Receipts) { d.say(protocol.ReceiptsFrame(receipts)) }
 

@@ -237,9 +237,9 @@ func FuzzOpenReceipts(f *testing.F) {
 // FuzzFrames sends two frames to a new or a returning voter.
 func FuzzFrames(f *testing.F) {
 	f.Add(false, protocol.Ticket{Lanes: 1}.Frame(), protocol.Frame(protocol.KindInvitation, []byte{1}))
-	f.Add(false, protocol.Queued{}.Frame(), void)
+	f.Add(false, protocol.Queued{}.Frame(), protocol.Void{}.Frame())
 	f.Add(true, protocol.Frame(protocol.KindAgain, nil), protocol.ReceiptsFrame(&record.Receipts{Bundle: record.NewBundle(shuffle.RunID{2}, bothLanes, shuffle.AllPlaces(batch))}))
-	f.Add(true, void, protocol.Frame(protocol.KindRefusal, nil))
+	f.Add(true, protocol.Void{Jammed: true}.Frame(), protocol.Frame(protocol.KindRefusal, nil))
 	f.Fuzz(func(t *testing.T, returning bool, first, second []byte) {
 		config, wallet := configOf(0), []byte(nil)
 		config.Choices, config.Rand = voter.Choices{park: yes}, rand.NewChaCha8([32]byte{})

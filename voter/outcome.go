@@ -13,8 +13,12 @@ import (
 // counts one ballot a voter. In case that word is false, the wallet keeps the old tokens.
 
 // takeVoid takes the word that the voter's run has come to nothing. The office has its next offer.
-func (s *Session) takeVoid(body []byte) {
-	s.leave(Progress{Stage: Voided, Blame: string(body) == protocol.Jammed})
+func (s *Session) takeVoid(body []byte) error {
+	void, err := protocol.ParseVoid(body)
+	if run, _ := s.wallet.Unsettled(); err == nil && void.Run == run {
+		s.leave(Progress{Stage: Voided, Blame: void.Jammed})
+	}
+	return err
 }
 
 // leave gives up the tokens of the voter's last run, if it has any.

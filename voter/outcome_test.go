@@ -19,15 +19,17 @@ import (
 
 // A leader can say that a run gave nothing, and have it counted all the same.
 func TestReceiptsOfAnEarlierRunStillCount(t *testing.T) {
-	for name, word := range map[string][]byte{
-		"void": void, "too late": protocol.Frame(protocol.KindAgain, []byte(protocol.TooLate)), "again": protocol.Frame(protocol.KindAgain, nil),
+	for name, word := range map[string]func(*desk) []byte{
+		"void":     (*desk).void,
+		"too late": func(*desk) []byte { return protocol.Frame(protocol.KindAgain, []byte(protocol.TooLate)) },
+		"again":    func(*desk) []byte { return protocol.Frame(protocol.KindAgain, nil) },
 	} {
 		// A reload may come after the word, after the rerun, or not at all.
 		for reload := range 3 {
 			d := newDesk()
 			d.offerRun()
 			first := d.issued(bothLanes)
-			if d.say(word); reload == 1 {
+			if d.say(word(d)); reload == 1 {
 				d.visit()
 			}
 			if d.offerRun() != bothLanes {
@@ -41,6 +43,22 @@ func TestReceiptsOfAnEarlierRunStillCount(t *testing.T) {
 				t.Errorf("%s, reload %d: %+v", name, reload, got)
 			}
 		}
+	}
+}
+
+// The next invitation may overtake the word that a run is void.
+func TestAVoidEndsOnlyTheRunThatItNames(t *testing.T) {
+	d := newDesk()
+	d.offerRun()
+	late := d.void()
+	d.offerRun()
+	d.say(late)
+	if run, unsettled := must.Get(voter.ParseWallet(d.wallet)).Unsettled(); !unsettled || run != d.run {
+		t.Error("the voter gave up a run that may count")
+	}
+	d.say(d.void())
+	if _, unsettled := must.Get(voter.ParseWallet(d.wallet)).Unsettled(); unsettled {
+		t.Error("the voter still counts on a void run")
 	}
 }
 
@@ -90,7 +108,7 @@ func TestNothingPreparedAnswersTwice(t *testing.T) {
 		}
 		promised[d.offer.Promise] = true
 		d.offerRun()
-		d.say(void)
+		d.say(d.void())
 	}
 	if w := must.Get(voter.ParseWallet(d.wallet)); len(d.answers) != 12 || len(w.Others) > 16 {
 		t.Errorf("%d answers, and %d old tokens", len(d.answers), len(w.Others))
@@ -109,7 +127,7 @@ func TestAPreparedVoterOffersItsNextRunWithItsAnswer(t *testing.T) {
 	if d.offerRun(); d.offer == nil || choiceOf(d.casts(bothLanes)[rail]) != yes {
 		t.Fatal("it makes no next offer, or casts a choice that it had changed")
 	}
-	d.say(void)
+	d.say(d.void())
 	if d.offerRun() != bothLanes || d.offer != nil || choiceOf(d.casts(bothLanes)[rail]) != yes {
 		t.Fatal("its rerun should need no join, and wait for no third offer")
 	}
@@ -223,7 +241,7 @@ func TestAChoiceIsFixedOnlyWhileItsBallotMayCount(t *testing.T) {
 	if d.visit(); d.Results()[rail].Choice != yes {
 		t.Errorf("with the run's end unknown: %+v", d.Results())
 	}
-	d.say(void)
+	d.say(d.void())
 	d.offerRun()
 	if casts := d.casts(bothLanes); len(casts) != 2 || choiceOf(casts[rail]) != no || choiceOf(casts[park]) != no {
 		t.Errorf("after a void it cast %+v", casts)

@@ -32,8 +32,7 @@ func (s *Session) take(kind protocol.Kind, body []byte) error {
 	case kind == protocol.KindReceipts:
 		return s.takeReceipts(body)
 	case kind == protocol.KindVoid:
-		s.takeVoid(body)
-		return nil
+		return s.takeVoid(body)
 	}
 	return unexpected(kind)
 }

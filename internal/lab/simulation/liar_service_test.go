@@ -167,12 +167,14 @@ func placesOf(size int, places ...int) shuffle.Places {
 // The door has the receipts, and tells the members that their run gave nothing. They must find out otherwise.
 func TestAFalseWordOfAVoidCostsNoReceipt(t *testing.T) {
 	t.Parallel()
-	for name, words := range map[string]func(*liar) [][]byte{
-		"no word":  func(*liar) [][]byte { return nil },
-		"void":     func(*liar) [][]byte { return [][]byte{protocol.Frame(protocol.KindVoid, nil)} },
-		"too late": func(*liar) [][]byte { return [][]byte{protocol.Frame(protocol.KindAgain, []byte(protocol.TooLate))} },
-		"void and closed": func(l *liar) [][]byte {
-			return [][]byte{protocol.Frame(protocol.KindVoid, nil), protocol.Refusal{Code: protocol.Closed}.Frame(l.signer)}
+	for name, words := range map[string]func(l *liar, void []byte) [][]byte{
+		"no word": func(*liar, []byte) [][]byte { return nil },
+		"void":    func(_ *liar, void []byte) [][]byte { return [][]byte{void} },
+		"too late": func(*liar, []byte) [][]byte {
+			return [][]byte{protocol.Frame(protocol.KindAgain, []byte(protocol.TooLate))}
+		},
+		"void and closed": func(l *liar, void []byte) [][]byte {
+			return [][]byte{void, protocol.Refusal{Code: protocol.Closed}.Frame(l.signer)}
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -188,11 +190,12 @@ func TestAFalseWordOfAVoidCostsNoReceipt(t *testing.T) {
 			}
 			addFinalBatch(s)
 			l.replies = append(l.replies, func(conn host.Conn, frame []byte) []byte {
-				if kind, _ := protocol.Split(frame); kind != protocol.KindReceipts {
+				kind, body := protocol.Split(frame)
+				if kind != protocol.KindReceipts {
 					return frame
 				}
 				lies++
-				for _, word := range words(l) {
+				for _, word := range words(l, protocol.Void{Run: must.Get(protocol.ParseReceipts(body)).Run}.Frame()) {
 					l.host.Reply(conn, word)
 				}
 				return nil

@@ -61,7 +61,7 @@ func (l *Line) tell(id shuffle.RunID, fresh bool) {
 	case a == nil || a.asking || l.byID[id] != nil:
 	case body == nil:
 		delete(l.audiences, id)
-		l.note(door.Tell, protocol.Frame(protocol.KindVoid, nil), slices.DeleteFunc(slices.Clone(a.voters), func(v *voter) bool { return v.member != id })...)
+		l.note(door.Tell, protocol.Void{Run: id}.Frame(), slices.DeleteFunc(slices.Clone(a.voters), func(v *voter) bool { return v.member != id })...)
 		l.readmit(a.voters)
 	default:
 		a.asking = true

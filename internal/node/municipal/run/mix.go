@@ -122,7 +122,7 @@ func (r *run) jammed(reply []byte) {
 			return
 		}
 		r.n.Host.Log().Info("a run was jammed", "run", r.id, "cheats", len(verdict.Cheats))
-		r.send(protocol.Frame(protocol.KindVoid, []byte(protocol.Jammed)))
+		r.send(protocol.Void{Run: r.id, Jammed: true}.Frame())
 		r.n.Box.TrustVerdict(judged)
 		end := Ended{Entry: entry, Void: true}
 		for _, v := range r.voters {
@@ -163,7 +163,7 @@ func (r *run) voided() Ended {
 			end.Restarted = append(end.Restarted, v.place)
 		}
 	}
-	r.n.emit(Send{r.id, end.Cleared, protocol.Frame(protocol.KindVoid, nil)})
+	r.n.emit(Send{r.id, end.Cleared, protocol.Void{Run: r.id}.Frame()})
 	return end
 }
 
