@@ -17,7 +17,7 @@ const (
 
 	// TopicMix holds the request of package shuffle.
 	TopicMix    Topic = 3
-	TopicSpoilt Topic = 4 // shuffle.Places
+	TopicSpoilt Topic = 4 // shuffle.Positions
 	TopicMixed  Topic = 5
 	TopicJammed Topic = 6
 	TopicLost   Topic = 7 // no body: the relay does not have the run's key, or refuses the request

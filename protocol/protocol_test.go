@@ -54,7 +54,7 @@ func codec[T any](sample T, encode func(T) []byte, decode func([]byte) (T, error
 
 func messages() map[string]message {
 	f, run := town(), shuffle.RunID{7}
-	receipts := &record.Receipts{Bundle: record.NewBundle(run, 1, shuffle.AllPlaces(30), record.Ballot{}), Signatures: f.Majority(0, record.PurposeReceipt, nil).Signatures}
+	receipts := &record.Receipts{Bundle: record.NewBundle(run, 1, shuffle.AllPositions(30), record.Ballot{}), Signatures: f.Majority(0, record.PurposeReceipt, nil).Signatures}
 	return map[string]message{
 		"join":     codec(join(), func(j protocol.Join) []byte { return body(j.Frame()) }, protocol.ParseJoin),
 		"queued":   codec(protocol.Queued{Waiting: 1, Needed: 2, Gathering: federationtest.Opens}, func(q protocol.Queued) []byte { return body(q.Frame()) }, protocol.ParseQueued),
@@ -158,7 +158,7 @@ func TestLargestFramesFitTheirLimits(t *testing.T) {
 	}
 	signed := answer.Sign(f.Manifest, 0, new(f.Credentials[0][0].Key()))
 	receipts := &record.Receipts{
-		Bundle:     record.Bundle{Members: shuffle.AllPlaces(federation.MaxBatch), Leaves: make([]merkle.Hash, federation.MaxLanes*federation.MaxBatch)},
+		Bundle:     record.Bundle{Members: shuffle.AllPositions(federation.MaxBatch), Leaves: make([]merkle.Hash, federation.MaxLanes*federation.MaxBatch)},
 		Signatures: make([]federation.ReplicaSignature, federation.MaxReplicas),
 	}
 	for limit, frame := range map[int][]byte{

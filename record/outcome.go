@@ -37,7 +37,7 @@ type Outcome struct {
 
 	// For Issued.
 	Hold        time.Duration        // zero, but in outcomes stored before release 0.3.0; nothing acts on it
-	Members     shuffle.Places       // those who got tokens
+	Members     shuffle.Positions       // those who got tokens
 	Lanes       []int                // referenda, ascending
 	Polynomials []shuffle.Polynomial // one for each lane, of degree Members.Len()
 
@@ -89,7 +89,7 @@ func (o *Outcome) readIssue(r *wire.Reader) {
 	if o.Hold = r.Duration(); o.Hold < 0 || o.Hold > MaxHold {
 		r.Fail("a hold of %v", o.Hold)
 	}
-	o.Members = shuffle.ReadPlaces(r)
+	o.Members = shuffle.ReadPositions(r)
 	o.Lanes = wire.ReadList(r, federation.MaxLanes, (*wire.Reader).U32)
 	for i, referendum := range o.Lanes {
 		if referendum >= federation.MaxReferenda || i > 0 && referendum <= o.Lanes[i-1] {

@@ -24,13 +24,13 @@ const bundleVersion = 3
 type Bundle struct {
 	Run     shuffle.RunID
 	Lanes   federation.Lanes // those that the run issued
-	Members shuffle.Places   // the positions whose ballots it should have
+	Members shuffle.Positions   // the positions whose ballots it should have
 	// Leaves are sorted and distinct, so they tell nothing of the order of the ballots.
 	Leaves []merkle.Hash
 }
 
 // NewBundle returns the bundle of the given ballots.
-func NewBundle(run shuffle.RunID, lanes federation.Lanes, members shuffle.Places, ballots ...Ballot) Bundle {
+func NewBundle(run shuffle.RunID, lanes federation.Lanes, members shuffle.Positions, ballots ...Ballot) Bundle {
 	leaves := make([]merkle.Hash, len(ballots))
 	for i := range ballots {
 		leaves[i] = ballots[i].leaf()
@@ -67,7 +67,7 @@ func readBundleBody(r *wire.Reader) (b bundleBody) {
 		b.lanes = federation.Lanes(r.U32())
 	}
 	if version >= 3 {
-		shuffle.ReadPlaces(r)
+		shuffle.ReadPositions(r)
 	}
 	return b
 }
@@ -93,7 +93,7 @@ func (b *Bundle) Append(to []byte) []byte {
 // ReadBundle reads what Append wrote.
 func ReadBundle(r *wire.Reader) (b Bundle) {
 	r.Fill(b.Run[:])
-	b.Lanes, b.Members = federation.Lanes(r.U32()), shuffle.ReadPlaces(r)
+	b.Lanes, b.Members = federation.Lanes(r.U32()), shuffle.ReadPositions(r)
 	b.Leaves = wire.ReadList(r, federation.MaxLanes*federation.MaxBatch, func(r *wire.Reader) (leaf merkle.Hash) {
 		r.Fill(leaf[:])
 		return leaf

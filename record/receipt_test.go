@@ -20,7 +20,7 @@ import (
 func casts(n int) []record.Ballot { return trueBallots(1, n) }
 
 func bundleOf(casts []record.Ballot) *record.Bundle {
-	return new(record.NewBundle(shuffle.RunID{1}, federation.Lane(0), shuffle.AllPlaces(30), casts...))
+	return new(record.NewBundle(shuffle.RunID{1}, federation.Lane(0), shuffle.AllPositions(30), casts...))
 }
 
 func receiptsOf(casts []record.Ballot) *record.Receipts {
@@ -132,7 +132,7 @@ func outcomes() []record.Outcome {
 	batch := recordtest.Batch(fed, town, shuffle.RunID{5}, make([]record.Ballot, 3)...)
 	return []record.Outcome{
 		{
-			Run: batch.Run, Kind: record.Issued, Hold: 250 * time.Millisecond, Members: shuffle.AllPlaces(3),
+			Run: batch.Run, Kind: record.Issued, Hold: 250 * time.Millisecond, Members: shuffle.AllPositions(3),
 			Lanes: []int{0, 7}, Polynomials: []shuffle.Polynomial{batch.Polynomial, batch.Polynomial},
 		},
 		{Run: batch.Run, Kind: record.Void},
@@ -152,7 +152,7 @@ func TestAnOutcomeReadsAsItWasWritten(t *testing.T) {
 func TestAnOutcomeHasOneTokenForEachMember(t *testing.T) {
 	for _, members := range []int{0, 2, 4} {
 		o := outcomes()[0]
-		o.Members = shuffle.AllPlaces(members)
+		o.Members = shuffle.AllPositions(members)
 		if _, err := record.ParseOutcome(o.Encode()); !errors.Is(err, record.ErrMalformed) {
 			t.Errorf("three tokens for %d members: %v", members, err)
 		}

@@ -11,8 +11,8 @@ import (
 // An Answer is all that a member says in a run. Signing it spends the member's
 // entitlement in each of its lanes that the run issues.
 type Answer struct {
-	Run   RunID
-	Place int
+	Run      RunID
+	Position int
 	commitments
 	Lanes     federation.Lanes // those in which the member has a token; it has zeros in the rest
 	Vector    []byte           // padded
@@ -26,7 +26,7 @@ type Answer struct {
 func ParseAnswer(body []byte) (*Answer, error) {
 	r, a := wire.NewReader(body), new(Answer)
 	r.Fill(a.Run[:])
-	a.Place, a.commitments, a.Lanes = r.U16(), readCommitments(r), federation.Lanes(r.U32())
+	a.Position, a.commitments, a.Lanes = r.U16(), readCommitments(r), federation.Lanes(r.U32())
 	a.Vector = r.Bytes(len(body))
 	r.Fill(a.Contents[:])
 	a.Deposit = r.Bytes(len(body))
@@ -43,11 +43,11 @@ func (a *Answer) Sign(m *federation.Manifest, office int, credential *sig.Privat
 	p.take(a)
 	p.promise = p.commitments.promise(m, p.credential)
 	p.hash(a.Run)
-	request := p.request(a.Run, a.Place)
+	request := p.request(a.Run, a.Position)
 	a.Signature = credential.Sign(request.Digest(m, office))
 
 	b := append(make([]byte, 0, 256+32*len(a.points)+len(a.Vector)+len(a.Deposit)), a.Run[:]...)
-	b = wire.AppendU32(a.commitments.append(wire.AppendU16(b, a.Place)), int(a.Lanes))
+	b = wire.AppendU32(a.commitments.append(wire.AppendU16(b, a.Position)), int(a.Lanes))
 	b = wire.AppendBytes(append(wire.AppendBytes(b, a.Vector), a.Contents[:]...), a.Deposit)
 	return append(b, a.Signature[:]...)
 }

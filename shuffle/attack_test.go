@@ -19,19 +19,19 @@ import (
 func redeposit(b *shuffletest.Batch, a *shuffle.Answer, pad [32]byte, envelopes ...shuffle.Envelope) {
 	for lane := range a.Lanes.All() {
 		if len(envelopes) < a.Lanes.Len() {
-			envelopes = append(envelopes, b.Seats[a.Place].Stakes[lane].Envelope())
+			envelopes = append(envelopes, b.Seats[a.Position].Stakes[lane].Envelope())
 		}
 	}
 	b.Run.Redeposit(a, sig.NewSealer(random(), b.Draft.Key.Mix), pad, envelopes)
 }
 
-// steal makes the stake of place 0 bring the batch's sum to tokens of its own.
+// steal makes the stake of position 0 bring the batch's sum to tokens of its own.
 func steal(t *testing.T, b *shuffletest.Batch) (own []shuffle.Tag) {
 	t.Helper()
 	var stakes []*shuffle.Stake
 	var honest []shuffle.Tag
-	for place := range b.Seats {
-		stakes, honest, own = append(stakes, stakeOf(b, place)), append(honest, tagOf(b, place)), append(own, shuffle.Tag{0: 1, 1: byte(place)})
+	for position := range b.Seats {
+		stakes, honest, own = append(stakes, stakeOf(b, position)), append(honest, tagOf(b, position)), append(own, shuffle.Tag{0: 1, 1: byte(position)})
 	}
 	stakes[0].AddTags(own, honest)
 	stakes[0].Recommit()

@@ -53,7 +53,7 @@ type Cheat struct {
 type Verdict struct {
 	Office int
 	Run    RunID
-	Cheats []Cheat // by ascending place. If there is none, the run was not jammed by a voter
+	Cheats []Cheat // by ascending position. If there is none, the run was not jammed by a voter
 }
 
 // Blame judges the evidence that [Run.Jammed] returned. It is a pure function, which
@@ -84,13 +84,13 @@ func Blame(m *federation.Manifest, encoded []byte) (Verdict, error) {
 	return verdict, nil
 }
 
-// strip returns each member's vector without its pads, by place.
+// strip returns each member's vector without its pads, by position.
 func (e *evidence) strip() []*vector {
 	e.pads.agreeAll()
 	vectors := make([]*vector, e.Size)
-	for place := range e.members.All() {
-		vectors[place] = newVector(e.manifest, e.Lanes)
-		vectors[place].addBytes(e.parts[place].vector)
+	for position := range e.members.All() {
+		vectors[position] = newVector(e.manifest, e.Lanes)
+		vectors[position].addBytes(e.parts[position].vector)
 	}
 	stream := make([]byte, VectorSize(e.manifest, e.Lanes))
 	for pair, agreed := range e.pads.agreed { // each pad is drawn once, for both its ends
@@ -109,9 +109,9 @@ func (e *evidence) strip() []*vector {
 // name returns the members who fail a test in any lane of the run.
 func (e *evidence) name(vectors []*vector, offence Offence, passes func(p *part, lane int, s slip) bool) (cheats []Cheat) {
 	lanes := slices.Collect(e.Lanes.All())
-	for place := range e.members.All() {
+	for position := range e.members.All() {
 		for i, lane := range lanes {
-			if p := &e.parts[place]; !passes(p, lane, vectors[place].slip(i)) {
+			if p := &e.parts[position]; !passes(p, lane, vectors[position].slip(i)) {
 				cheats = append(cheats, Cheat{p.credential, offence})
 				break
 			}

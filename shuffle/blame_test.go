@@ -92,9 +92,9 @@ func TestEveryJamNamesACheatAndNoHonestVoter(t *testing.T) {
 		order := random.Perm(len(b.Seats))
 		// Each spoils one bit anywhere in its vector.
 		var cheats []sig.PublicKey
-		for _, place := range order[:1+random.IntN(3)] {
-			cheats = append(cheats, b.Seats[place].Credential.Public())
-			rewrite(b.Seats[place], func(a *shuffle.Answer) { a.Vector[random.IntN(len(a.Vector))] ^= 1 << random.IntN(8) })
+		for _, position := range order[:1+random.IntN(3)] {
+			cheats = append(cheats, b.Seats[position].Credential.Public())
+			rewrite(b.Seats[position], func(a *shuffle.Answer) { a.Vector[random.IntN(len(a.Vector))] ^= 1 << random.IntN(8) })
 		}
 		named := must.Get(shuffle.Blame(town().Manifest, jam(t, b, order[3:7]...))).Cheats
 		if named == nil || slices.ContainsFunc(named, func(c shuffle.Cheat) bool { return !slices.Contains(cheats, c.Credential) }) {
@@ -109,8 +109,8 @@ func TestOddPadKeysJamNothingAndGetNoNeighbourNamed(t *testing.T) {
 	absent := []int{0, 4, 8, 12, 16, 24, 28, 32, 36}
 	odd := func() *shuffletest.Batch {
 		b := newBatch(40, 0)
-		for i, place := range absent {
-			b.Join().Offers[place].Pad = sig.ExchangeKey{byte(2 + i)}
+		for i, position := range absent {
+			b.Join().Offers[position].Pad = sig.ExchangeKey{byte(2 + i)}
 		}
 		b.Draft.Offers[36] = b.Draft.Offers[35]
 		return b

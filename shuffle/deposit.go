@@ -71,12 +71,12 @@ func depositSize(m *federation.Manifest, office int, lanes federation.Lanes) int
 	return total
 }
 
-func depositContext(run RunID, place int) sig.Digest {
-	return sig.Hash(run, "deposit", wire.AppendU16(nil, place))
+func depositContext(run RunID, position int) sig.Digest {
+	return sig.Hash(run, "deposit", wire.AppendU16(nil, position))
 }
 
-func (d *deposit) seal(sealer sig.Sealer, run RunID, place int) []byte {
-	return sealer.Seal(depositContext(run, place), slices.Concat(append([][]byte{d.pad[:]}, d.envelopes...)...))
+func (d *deposit) seal(sealer sig.Sealer, run RunID, position int) []byte {
+	return sealer.Seal(depositContext(run, position), slices.Concat(append([][]byte{d.pad[:]}, d.envelopes...)...))
 }
 
 // parseDeposit takes apart the text of a deposit that has the size of its lanes.

@@ -13,7 +13,7 @@ type Engine interface {
 }
 
 // addPadsByEngine reports false, and leaves v alone, if the engine fails.
-func (m *Member) addPadsByEngine(v *vector, run RunID, place int, others []int, peers []sig.ExchangeKey) bool {
+func (m *Member) addPadsByEngine(v *vector, run RunID, position int, others []int, peers []sig.ExchangeKey) bool {
 	engine := m.config.Engine
 	agreed, err := engine.Agree(m.pad.Secret, peers)
 	if err != nil || len(agreed) != 32*len(others) {
@@ -21,14 +21,14 @@ func (m *Member) addPadsByEngine(v *vector, run RunID, place int, others []int, 
 	}
 	seeds, size := make([]Seed, len(others)), len(v.wholes)*wholeSize
 	for i, other := range others {
-		seeds[i] = padSeed(run, place, other, [32]byte(agreed[32*i:]))
+		seeds[i] = padSeed(run, position, other, [32]byte(agreed[32*i:]))
 	}
 	pads, err := engine.Expand(seeds, size)
 	if err != nil || len(pads) != size*len(others) {
 		return false
 	}
 	for i, other := range others {
-		v.applyPad(pads[size*i:], place, other)
+		v.applyPad(pads[size*i:], position, other)
 	}
 	return true
 }

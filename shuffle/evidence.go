@@ -23,7 +23,7 @@ func (r *Run) evidence() []byte {
 	})
 }
 
-// checkEvidence decodes evidence in which everything is signed by its place.
+// checkEvidence decodes evidence in which everything is signed by its position.
 func checkEvidence(m *federation.Manifest, r *wire.Reader) (*evidence, error) {
 	roster, err := readRoster(m, r)
 	if err != nil {
@@ -38,15 +38,15 @@ func checkEvidence(m *federation.Manifest, r *wire.Reader) (*evidence, error) {
 		p.hash(e.run)
 	})
 	if r.Err() == nil {
-		for place := range e.pads.openAll(e.members, e.parts).All() {
-			r.Fail("the pad secret of place %d is not that of its key", place)
+		for position := range e.pads.openAll(e.members, e.parts).All() {
+			r.Fail("the pad secret of position %d is not that of its key", position)
 		}
 	}
 	if err := r.Done(); err != nil {
 		return nil, fmt.Errorf("reading evidence: %w", err)
 	}
 	if e.forged().Len() > 0 {
-		return nil, invalid("the evidence holds something that its place did not sign")
+		return nil, invalid("the evidence holds something that its position did not sign")
 	}
 	return e, nil
 }

@@ -17,10 +17,10 @@ const (
 	EntrySize  = wholeSize
 )
 
-// Without returns s less some places.
-func Without(s Places, places ...int) Places {
-	for _, place := range places {
-		s.bits[place/8] &^= 1 << (place % 8)
+// Without returns s less some positions.
+func Without(s Positions, positions ...int) Positions {
+	for _, position := range positions {
+		s.bits[position/8] &^= 1 << (position % 8)
 	}
 	return s
 }
@@ -69,21 +69,21 @@ func Solves(stakes []*Stake) (Polynomial, bool) {
 	return total.decode(len(stakes))
 }
 
-// WithPad returns the vector of a place with one more pad, as if agreed with other.
-func (r *Run) WithPad(data []byte, place, other int) []byte {
+// WithPad returns the vector of a position with one more pad, as if agreed with other.
+func (r *Run) WithPad(data []byte, position, other int) []byte {
 	v := newVector(r.manifest, r.Lanes)
 	v.addBytes(data)
-	v.addPad(r.run, place, other, [32]byte{1})
+	v.addPad(r.run, position, other, [32]byte{1})
 	return v.encode()
 }
 
-// Unmask returns the first tag in the vector of a place, given its pad key.
-func (r *Run) Unmask(place int, pad *sig.Exchange, data []byte) Tag {
+// Unmask returns the first tag in the vector of a position, given its pad key.
+func (r *Run) Unmask(position int, pad *sig.Exchange, data []byte) Tag {
 	v := newVector(r.manifest, r.Lanes)
 	v.addBytes(data)
-	for _, other := range neighbours(place, r.Size) {
+	for _, other := range neighbours(position, r.Size) {
 		agreed, _ := pad.Agree(r.roster.Pads[other])
-		v.removePad(r.run, place, other, agreed)
+		v.removePad(r.run, position, other, agreed)
 	}
 	return Tag(v.slip(0).powers()[0].element().append(nil))
 }
@@ -91,7 +91,7 @@ func (r *Run) Unmask(place int, pad *sig.Exchange, data []byte) Tag {
 // Redeposit puts another pad secret and other envelopes in an answer, properly sealed.
 func (r *Run) Redeposit(a *Answer, sealer sig.Sealer, pad [32]byte, envelopes []Envelope) {
 	d := newDeposit(r.manifest, pad, envelopes)
-	a.Contents, a.Deposit = d.contents(r.run), d.seal(sealer, r.run, a.Place)
+	a.Contents, a.Deposit = d.contents(r.run), d.seal(sealer, r.run, a.Position)
 }
 
 // Clone returns a copy of a run.
@@ -104,20 +104,20 @@ func (r *Run) Clone() *Run {
 // Clone returns a copy of a secret, which outlives the reply.
 func (s *RunSecret) Clone() *RunSecret { return new(*s) }
 
-// ForgeRequest returns a request to mix that calls more places missing, crowd or no crowd.
+// ForgeRequest returns a request to mix that calls more positions missing, crowd or no crowd.
 func (r *Run) ForgeRequest(missing ...int) []byte {
 	forged := r.Clone()
 	forged.members = Without(r.members, missing...)
 	return forged.mixRequest()
 }
 
-// Admit makes a place a member with any answer, whatever it promised. With rewrite, the
-// office also puts that answer's promise in its place.
+// Admit makes a position a member with any answer, whatever it promised. With rewrite, the
+// office also puts that answer's promise in its position.
 func (r *Run) Admit(a *Answer, rewrite bool) {
-	p := &r.parts[a.Place]
+	p := &r.parts[a.Position]
 	p.take(a)
 	p.hash(r.run)
-	if r.members.add(a.Place); rewrite {
+	if r.members.add(a.Position); rewrite {
 		p.promise = p.commitments.promise(r.manifest, p.credential)
 	}
 }
@@ -130,8 +130,8 @@ func (r *Run) ForgeTranscript(signer *federation.Signer, stakes []Stakes, missin
 	var o opened
 	for lane := range forged.issued().All() {
 		total := make(wholes, slipLength(r.manifest))
-		for place := range forged.members.All() {
-			total.addBytes(wholes(stakes[place][lane].slip).append(nil))
+		for position := range forged.members.All() {
+			total.addBytes(wholes(stakes[position][lane].slip).append(nil))
 		}
 		o.sums = total.append(o.sums)
 	}
@@ -140,15 +140,15 @@ func (r *Run) ForgeTranscript(signer *federation.Signer, stakes []Stakes, missin
 }
 
 // Exposed returns the members whose tags the office can tell from the rest's, if it
-// has the pad keys of some places, and of all that are not members. It strips every pad
+// has the pad keys of some positions, and of all that are not members. It strips every pad
 // that it then knows, and looks for a proper group of honest members whose sum decodes.
 func (r *Run) Exposed(pads []sig.Exchange, colluders []int) (exposed []int) {
 	honest := Without(r.members, colluders...)
 	for left := honest; left.Len() > 0; {
 		group, total := r.strip(pads, honest, slices.Collect(left.All())[0])
 		tags := 0
-		for place := range group.All() {
-			tags += int(r.parts[place].lanes & 1)
+		for position := range group.All() {
+			tags += int(r.parts[position].lanes & 1)
 		}
 		if _, ok := total.slip(0).decode(tags); !ok {
 			panic("a group with no unknown pad does not decode")
@@ -161,16 +161,16 @@ func (r *Run) Exposed(pads []sig.Exchange, colluders []int) (exposed []int) {
 }
 
 // strip returns the honest members tied to start by their pads, and their sum without all others.
-func (r *Run) strip(pads []sig.Exchange, honest Places, start int) (Places, *vector) {
-	group, total := Places{size: r.Size}, newVector(r.manifest, r.Lanes)
+func (r *Run) strip(pads []sig.Exchange, honest Positions, start int) (Positions, *vector) {
+	group, total := Positions{size: r.Size}, newVector(r.manifest, r.Lanes)
 	group.add(start)
 	for queue := []int{start}; len(queue) > 0; queue = queue[1:] {
-		place := queue[0]
-		total.addBytes(r.parts[place].vector)
-		for _, other := range neighbours(place, r.Size) {
+		position := queue[0]
+		total.addBytes(r.parts[position].vector)
+		for _, other := range neighbours(position, r.Size) {
 			if !honest.Has(other) {
-				agreed, _ := pads[other].Agree(r.roster.Pads[place])
-				total.removePad(r.run, place, other, agreed)
+				agreed, _ := pads[other].Agree(r.roster.Pads[position])
+				total.removePad(r.run, position, other, agreed)
 			} else if !group.Has(other) {
 				group.add(other)
 				queue = append(queue, other)

@@ -58,7 +58,7 @@ func FuzzFormats(f *testing.F) {
 			same(t, unsigned(data), unsigned(a.Sign(m, 0, &key)))
 		}
 		readsBack(t, data, shuffle.ReadPolynomial, (*shuffle.Polynomial).Append)
-		readsBack(t, data, shuffle.ReadPlaces, (*shuffle.Places).Append)
+		readsBack(t, data, shuffle.ReadPositions, (*shuffle.Positions).Append)
 		readsBack(t, data, shuffle.ReadRunKey, (*shuffle.RunKey).Append)
 		readsBack(t, data, shuffle.ReadOffer, (*shuffle.Offer).Append)
 	})
@@ -118,7 +118,7 @@ func FuzzMessages(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		b := newBatch(22, 0)
 		b.Invite()
-		// Place 0 is the fuzzer's, so the run must finish with or without it.
+		// Position 0 is the fuzzer's, so the run must finish with or without it.
 		_, _, _ = b.Seats[0].Answer(data, 1)
 		_ = b.Run.Add(0, 1, data)
 		end, err := b.Play(0, 1)

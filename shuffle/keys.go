@@ -58,7 +58,7 @@ type RunSecret struct {
 	mix sig.Exchange
 	// These are set once the relay has named spoilt deposits.
 	run     RunID
-	members Places
+	members Positions
 }
 
 // NewRunKey makes the key of one run of an office, as its relay.

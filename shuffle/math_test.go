@@ -105,7 +105,7 @@ func TestWeakKeysAreThoseThatAgreeOnNothing(t *testing.T) {
 func TestCrowdRuleCountsEveryWindowOfTheRing(t *testing.T) {
 	random := rand.New(rand.NewPCG(3, 3))
 	for range 3000 {
-		s, thin := AllPlaces(20+random.IntN(30)), false
+		s, thin := AllPositions(20+random.IntN(30)), false
 		for range random.IntN(s.size) {
 			s = Without(s, random.IntN(s.size))
 		}

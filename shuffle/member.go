@@ -43,16 +43,16 @@ func NewMember(config MemberConfig, stakes Stakes) *Member {
 	return m
 }
 
-// Offer returns what the member asks for a place with.
+// Offer returns what the member asks for a position with.
 func (m *Member) Offer() Offer {
 	return Offer{m.pad.Public, m.promise(m.config.Manifest, m.config.Credential.Public())}
 }
 
 // A Seat is where a member has answered.
 type Seat struct {
-	Run   RunID
-	Place int
-	Lanes federation.Lanes // in which it has a token
+	Run      RunID
+	Position int
+	Lanes    federation.Lanes // in which it has a token
 }
 
 // Answer answers an invitation, in those of the wanted lanes that the run has. The
@@ -70,8 +70,8 @@ func (m *Member) Answer(invitation []byte, wanted federation.Lanes) ([]byte, Sea
 		return nil, Seat{}, err
 	}
 	seat := Seat{roster.Run, slices.Index(roster.Pads, m.pad.Public), roster.Lanes & wanted & m.promised}
-	if roster.Office() != c.Office || seat.Place < 0 || seat.Lanes == 0 {
-		return nil, Seat{}, invalid("the roster has no place or no lane for this voter")
+	if roster.Office() != c.Office || seat.Position < 0 || seat.Lanes == 0 {
+		return nil, Seat{}, invalid("the roster has no position or no lane for this voter")
 	}
 	if roster.KeySet != c.KeySet {
 		return nil, Seat{}, invalid("the roster names other keys than those that this voter was given")
@@ -88,27 +88,27 @@ func (m *Member) Answer(invitation []byte, wanted federation.Lanes) ([]byte, Sea
 			envelopes = append(envelopes, m.stakes[lane].envelope)
 		}
 	}
-	m.addPads(v, roster, seat.Place)
+	m.addPads(v, roster, seat.Position)
 	d := newDeposit(c.Manifest, m.pad.Secret, envelopes)
 	a := Answer{
-		Run: seat.Run, Place: seat.Place, commitments: m.commitments, Lanes: seat.Lanes, Vector: v.encode(),
-		Contents: d.contents(seat.Run), Deposit: d.seal(sig.NewSealer(c.Rand, roster.Key.Mix), seat.Run, seat.Place),
+		Run: seat.Run, Position: seat.Position, commitments: m.commitments, Lanes: seat.Lanes, Vector: v.encode(),
+		Contents: d.contents(seat.Run), Deposit: d.seal(sig.NewSealer(c.Rand, roster.Key.Mix), seat.Run, seat.Position),
 	}
 	m.pad.Secret = [32]byte{}
 	return a.Sign(c.Manifest, c.Office, &c.Credential), seat, nil
 }
 
 // addPads is most of what a voter computes while its batch waits.
-func (m *Member) addPads(v *vector, roster *Roster, place int) {
+func (m *Member) addPads(v *vector, roster *Roster, position int) {
 	var others []int
 	var keys []sig.ExchangeKey // a roster holds no weak one
-	for _, other := range neighbours(place, roster.Size) {
+	for _, other := range neighbours(position, roster.Size) {
 		others, keys = append(others, other), append(keys, roster.Pads[other])
 	}
-	if m.config.Engine != nil && m.addPadsByEngine(v, roster.Run, place, others, keys) {
+	if m.config.Engine != nil && m.addPadsByEngine(v, roster.Run, position, others, keys) {
 		return
 	}
 	for i, agreed := range m.config.Memo.AgreeAll(&m.pad, keys) {
-		v.addPad(roster.Run, place, others[i], agreed)
+		v.addPad(roster.Run, position, others[i], agreed)
 	}
 }

@@ -67,7 +67,7 @@ func NewMix(m *federation.Manifest, office int, request []byte) (*Mix, error) {
 type Reply struct {
 	// Spoilt holds the members whose deposit is not what they signed for. It is for
 	// [Run.Shed], and the secret then serves only requests that add no member.
-	Spoilt Places
+	Spoilt Positions
 	// Mixed is for [Run.Mixed], and Jammed for [Run.Jammed]. Either erases the secret:
 	// with both, an office could tie each ballot to its voter.
 	Mixed, Jammed []byte
@@ -105,36 +105,36 @@ func (x *Mix) Reply(signer *federation.Signer, secret *RunSecret) (Reply, error)
 }
 
 // openDeposits returns the members' pad keys, and their envelopes by lane.
-func (x *Mix) openDeposits(key *sig.Exchange) (pads keyring, envelopes [federation.MaxLanes][]Envelope, spoilt Places) {
-	places := slices.Collect(x.members.All())
-	sealed := make([][]byte, len(places))
-	for i, place := range places {
-		sealed[i] = x.parts[place].deposit
+func (x *Mix) openDeposits(key *sig.Exchange) (pads keyring, envelopes [federation.MaxLanes][]Envelope, spoilt Positions) {
+	positions := slices.Collect(x.members.All())
+	sealed := make([][]byte, len(positions))
+	for i, position := range positions {
+		sealed[i] = x.parts[position].deposit
 	}
 	spoilt.size = x.Size
 	for i, cipher := range key.CiphersOf(sealed) {
-		place, p := places[i], &x.parts[places[i]]
-		plain, ok := cipher.Open(depositContext(x.run, place), p.deposit)
+		position, p := positions[i], &x.parts[positions[i]]
+		plain, ok := cipher.Open(depositContext(x.run, position), p.deposit)
 		if !ok {
-			spoilt.add(place)
+			spoilt.add(position)
 			continue
 		}
 		d := parseDeposit(x.manifest, x.office, p.lanes, plain)
 		if p.opening = d.opening; d.contents(x.run) != p.contents {
-			spoilt.add(place)
+			spoilt.add(position)
 		}
 		for i, lane := range slices.Collect(p.lanes.All()) {
 			envelopes[lane] = append(envelopes[lane], d.envelopes[i])
 		}
 	}
 	pads = newKeyring(x.padKeys)
-	for place := range pads.openAll(x.members.without(spoilt), x.parts).All() {
-		spoilt.add(place)
+	for position := range pads.openAll(x.members.without(spoilt), x.parts).All() {
+		spoilt.add(position)
 	}
 	return pads, envelopes, spoilt
 }
 
-// unpad returns the sum without the pads that members share with other places.
+// unpad returns the sum without the pads that members share with other positions.
 func (x *Mix) unpad(keys keyring) *vector {
 	total := newVector(x.manifest, x.Lanes)
 	total.addBytes(x.sum)
@@ -149,8 +149,8 @@ func (x *Mix) unpad(keys keyring) *vector {
 }
 
 func (x *Mix) openings() (b []byte) {
-	for place := range x.members.All() {
-		b = x.parts[place].opening.append(b)
+	for position := range x.members.All() {
+		b = x.parts[position].opening.append(b)
 	}
 	return b
 }

@@ -23,7 +23,7 @@ func padsOf(b *shuffletest.Batch) (pads []sig.Exchange) {
 }
 
 // The dropouts and the colluders are all neighbours of one voter. Since the office
-// is given the dropouts' secrets, they might as well be places that it invented.
+// is given the dropouts' secrets, they might as well be positions that it invented.
 func TestSevenColludersAndADozenDropoutsExposeNobody(t *testing.T) {
 	const victim = 30
 	b := newBatch(60)
@@ -43,7 +43,7 @@ func TestSevenColludersAndADozenDropoutsExposeNobody(t *testing.T) {
 }
 
 func TestSevenColludersCannotCutTheThinnestRing(t *testing.T) {
-	// Two stretches keep just four of twelve places, and it takes all eight to cut the ring.
+	// Two stretches keep just four of twelve positions, and it takes all eight to cut the ring.
 	b := newBatch(72)
 	pads := padsOf(b)
 	play(t, b, slices.Concat(span(0, 4), span(38, 4), span(8, 4), span(30, 4)))
@@ -64,8 +64,8 @@ func TestOpenedKeysExposeNobodyWhereverColludersSit(t *testing.T) {
 	for seed := range uint64(12) {
 		random := rand.New(rand.NewPCG(seed, 2))
 		b := newBatch(50)
-		for _, place := range random.Perm(50)[:15] {
-			b.Seats[place].Wants = federation.Lane(1)
+		for _, position := range random.Perm(50)[:15] {
+			b.Seats[position].Wants = federation.Lane(1)
 		}
 		// Everybody who drops out or colludes is in one half of the ring.
 		pads, order := padsOf(b), random.Perm(25)
@@ -91,7 +91,7 @@ func TestOnlyACrowdOfVotersOnTheRollIsMixed(t *testing.T) {
 	}{
 		"a member whom the office made up": {setUp: func(b *shuffletest.Batch) { b.Seats[1].Credential = sig.NewKey([32]byte{9}) }},
 		"a member from another roll":       {setUp: func(b *shuffletest.Batch) { b.Seats[1].Credential = town().Credentials[1][0].Key() }},
-		"one colluder in two places":       {setUp: func(b *shuffletest.Batch) { b.Seats[1].Credential = b.Seats[2].Credential }},
+		"one colluder in two positions":    {setUp: func(b *shuffletest.Batch) { b.Seats[1].Credential = b.Seats[2].Credential }},
 		"too few members":                  {missing: []int{0, 2, 4, 6, 8, 10, 12, 14, 16, 18, 20}},
 		"a gap in the ring":                {missing: span(0, 9)},
 	} {
@@ -131,16 +131,16 @@ func TestMemberRefusesAFalseRoster(t *testing.T) {
 	}
 	f, own := town(), sig.NewExchange([32]byte{1}).Public
 	for name, forge := range map[string]func(d *draft){
-		"the office's own mix key":          func(d *draft) { d.Key.Mix = own },
-		"a key that the office signed":      func(d *draft) { d.Key, _ = shuffle.NewRunKey(d.signer, 0, random()); d.Key.By.Relay = 0 },
-		"a key under another relay's name":  func(d *draft) { d.Key.By.Relay++ },
-		"another set of keys for ballots":   func(d *draft) { d.KeySet[0] ^= 1 },
-		"another key in the voter's place":  func(d *draft) { d.Offers[0].Pad = own },
-		"a key of small order":              func(d *draft) { d.Offers[1].Pad = sig.ExchangeKey{1} },
-		"too few voters":                    func(d *draft) { d.Offers, d.Credentials = d.Offers[:19], d.Credentials[:19] },
-		"a lane that the office lacks":      func(d *draft) { d.Lanes |= federation.Lane(2) },
-		"no lane that the voter asked for":  func(d *draft) { d.Lanes = federation.Lane(1) },
-		"a true roster of the other office": func(d *draft) { d.signer = f.Signer(1, 0); d.Key, _ = shuffle.NewRunKey(relayOf(1), 1, random()) },
+		"the office's own mix key":            func(d *draft) { d.Key.Mix = own },
+		"a key that the office signed":        func(d *draft) { d.Key, _ = shuffle.NewRunKey(d.signer, 0, random()); d.Key.By.Relay = 0 },
+		"a key under another relay's name":    func(d *draft) { d.Key.By.Relay++ },
+		"another set of keys for ballots":     func(d *draft) { d.KeySet[0] ^= 1 },
+		"another key in the voter's position": func(d *draft) { d.Offers[0].Pad = own },
+		"a key of small order":                func(d *draft) { d.Offers[1].Pad = sig.ExchangeKey{1} },
+		"too few voters":                      func(d *draft) { d.Offers, d.Credentials = d.Offers[:19], d.Credentials[:19] },
+		"a lane that the office lacks":        func(d *draft) { d.Lanes |= federation.Lane(2) },
+		"no lane that the voter asked for":    func(d *draft) { d.Lanes = federation.Lane(1) },
+		"a true roster of the other office":   func(d *draft) { d.signer = f.Signer(1, 0); d.Key, _ = shuffle.NewRunKey(relayOf(1), 1, random()) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			b := newBatch(22, 0)

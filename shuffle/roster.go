@@ -16,7 +16,7 @@ const purposeRoster sig.Purpose = "roster"
 type seating struct {
 	Term  uint64
 	Lanes federation.Lanes
-	Size  int // places in the ring
+	Size  int // positions in the ring
 }
 
 func (s *seating) append(b []byte) []byte {
@@ -64,7 +64,7 @@ type Header struct {
 	Key    RunKey
 	KeySet sig.Digest // the hash of the keys to which the ballots are encrypted
 
-	pads, promises sig.Digest // the hashes of those, by place
+	pads, promises sig.Digest // the hashes of those, by position
 }
 
 func (h *Header) append(b []byte) []byte {
@@ -92,12 +92,12 @@ func runID(m *federation.Manifest, office int, term uint64, header []byte) (run 
 type Roster struct {
 	Header
 	Run  RunID
-	Pads []sig.ExchangeKey // by place
+	Pads []sig.ExchangeKey // by position
 
 	signed federation.Statement
 }
 
-// An Offer is what a voter needs for a place in one run.
+// An Offer is what a voter needs for a position in one run.
 type Offer struct {
 	Pad     sig.ExchangeKey
 	Promise Promise
@@ -127,8 +127,8 @@ type Draft struct {
 
 func newRoster(signer *federation.Signer, d *Draft) *Roster {
 	m, pads, promises := signer.Manifest(), make([]sig.ExchangeKey, len(d.Offers)), make([]Promise, len(d.Offers))
-	for place, offer := range d.Offers {
-		pads[place], promises[place] = offer.Pad, offer.Promise
+	for position, offer := range d.Offers {
+		pads[position], promises[position] = offer.Pad, offer.Promise
 	}
 	r := &Roster{Pads: pads, Header: Header{seating{d.Term, d.Lanes, len(pads)}, d.Key, d.KeySet, hashPads(m, pads), hashPromises(m, promises)}}
 	r.signed = signer.Statement(purposeRoster, r.append(nil))

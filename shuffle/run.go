@@ -32,8 +32,8 @@ type Run struct {
 func NewRun(signer *federation.Signer, roll *federation.Roll, d *Draft) *Run {
 	roster := newRoster(signer, d)
 	r := &Run{table: newTable(signer.Manifest(), roster), roll: roll, roster: roster}
-	for place, credential := range d.Credentials {
-		r.parts[place].credential, r.parts[place].promise = credential, d.Offers[place].Promise
+	for position, credential := range d.Credentials {
+		r.parts[position].credential, r.parts[position].promise = credential, d.Offers[position].Promise
 	}
 	return r
 }
@@ -41,29 +41,29 @@ func NewRun(signer *federation.Signer, roll *federation.Roll, d *Draft) *Run {
 // Roster returns the run's roster.
 func (r *Run) Roster() *Roster { return r.roster }
 
-// Members returns the places whose answer counts.
-func (r *Run) Members() Places { return r.members }
+// Members returns the positions whose answer counts.
+func (r *Run) Members() Positions { return r.members }
 
-// Add takes the answer of a place, whose voter is entitled in some lanes.
-func (r *Run) Add(place int, entitled federation.Lanes, body []byte) error {
-	if r.step != takingAnswers || place < 0 || place >= r.Size || r.members.Has(place) {
+// Add takes the answer of a position, whose voter is entitled in some lanes.
+func (r *Run) Add(position int, entitled federation.Lanes, body []byte) error {
+	if r.step != takingAnswers || position < 0 || position >= r.Size || r.members.Has(position) {
 		return ErrOutOfTurn
 	}
 	a, err := ParseAnswer(body)
-	switch p := &r.parts[place]; {
+	switch p := &r.parts[position]; {
 	case err != nil:
 		return err
-	case a.Run != r.run || a.Place != place:
-		return invalid("the answer is not for place %d of this run", place)
+	case a.Run != r.run || a.Position != position:
+		return invalid("the answer is not for position %d of this run", position)
 	case !r.admits(a.promised, a.Lanes) || a.Lanes&^entitled != 0:
-		return invalid("place %d is not entitled to the lanes of its answer", place)
+		return invalid("position %d is not entitled to the lanes of its answer", position)
 	case a.promise(r.manifest, p.credential) != p.promise:
-		return invalid("place %d has not kept its promise", place)
+		return invalid("position %d has not kept its promise", position)
 	case len(a.Vector) != VectorSize(r.manifest, r.Lanes) || len(a.Deposit) != depositSize(r.manifest, r.office, a.Lanes):
-		return invalid("the answer of place %d has the wrong size", place)
+		return invalid("the answer of position %d has the wrong size", position)
 	}
-	r.parts[place].take(a)
-	r.members.add(place)
+	r.parts[position].take(a)
+	r.members.add(position)
 	return nil
 }
 
@@ -74,15 +74,15 @@ func (r *Run) Close() ([]byte, error) {
 		return nil, ErrOutOfTurn
 	}
 	r.step = mixing
-	for place := range r.members.All() {
-		r.parts[place].hash(r.run)
+	for position := range r.members.All() {
+		r.parts[position].hash(r.run)
 	}
 	return r.leaveOut(r.forged())
 }
 
 // Shed leaves out the members whose deposits the relay could not open, and returns
 // a new request. It works once, and only if a crowd remains.
-func (r *Run) Shed(spoilt Places) ([]byte, error) {
+func (r *Run) Shed(spoilt Positions) ([]byte, error) {
 	if r.step != mixing || r.shed || !spoilt.within(r.members) {
 		return nil, ErrOutOfTurn
 	}
@@ -90,8 +90,8 @@ func (r *Run) Shed(spoilt Places) ([]byte, error) {
 	return r.leaveOut(spoilt)
 }
 
-func (r *Run) leaveOut(places Places) ([]byte, error) {
-	r.members = r.members.without(places)
+func (r *Run) leaveOut(positions Positions) ([]byte, error) {
+	r.members = r.members.without(positions)
 	if err := r.checkCrowd(); err != nil {
 		r.step = over
 		return nil, err
@@ -152,8 +152,8 @@ func (r *Run) Jammed(answer []byte) (evidence []byte, err error) {
 	}
 	r.step = over
 	in := wire.NewReader(answer)
-	for place := range r.members.All() {
-		r.parts[place].opening = readOpening(in, r.parts[place].lanes)
+	for position := range r.members.All() {
+		r.parts[position].opening = readOpening(in, r.parts[position].lanes)
 	}
 	if err := in.Done(); err != nil {
 		return nil, fmt.Errorf("reading the openings of a jammed run: %w", err)

@@ -31,8 +31,8 @@ func TestRandomDropoutsNeedNoRerun(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		b := newBatch(50 + random.IntN(20))
 		order, n := random.Perm(len(b.Seats)), len(b.Seats)/12
-		for _, place := range order[2*n : 3*n] {
-			b.Seats[place].Cheat(cheat.SpoiltDeposit)
+		for _, position := range order[2*n : 3*n] {
+			b.Seats[position].Cheat(cheat.SpoiltDeposit)
 		}
 		for _, s := range b.Seats {
 			s.Choice, s.Wants = random.IntN(3), federation.Lanes(1+random.IntN(3))
@@ -55,10 +55,10 @@ func TestEachLaneHasItsOwnMembersAndFloor(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			b := newBatch(40)
-			for place, s := range b.Seats {
+			for position, s := range b.Seats {
 				s.Wants = 0
-				for lane, places := range [][]int{c.first, c.second} {
-					if slices.Contains(places, place) {
+				for lane, positions := range [][]int{c.first, c.second} {
+					if slices.Contains(positions, position) {
 						s.Wants |= federation.Lane(lane)
 					}
 				}
@@ -106,12 +106,12 @@ func TestThinRunIsVoid(t *testing.T) {
 	}{
 		"below the floor at the answers":  {22, []int{0, 5, 10}, nil},
 		"below the floor at the deposits": {22, []int{0, 5}, []int{10}},
-		"nine of twelve places gone":      {60, slices.Concat(span(56, 4), span(0, 5)), nil},
+		"nine of twelve positions gone":   {60, slices.Concat(span(56, 4), span(0, 5)), nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			b := newBatch(c.size, 0)
-			for _, place := range c.spoilt {
-				b.Seats[place].Cheat(cheat.SpoiltDeposit)
+			for _, position := range c.spoilt {
+				b.Seats[position].Cheat(cheat.SpoiltDeposit)
 			}
 			_, err := b.Play(c.absent...)
 			want(t, err, shuffle.ErrVoid)
@@ -153,7 +153,7 @@ func TestRunRefusesAnswersOutOfPlace(t *testing.T) {
 func TestOfficeShedsOnlyMembersAndOnlyOnce(t *testing.T) {
 	b := newBatch(30, 0)
 	check(t, b.Answer(29))
-	_, err := b.Run.Shed(shuffle.Without(shuffle.AllPlaces(30), span(0, 28)...))
+	_, err := b.Run.Shed(shuffle.Without(shuffle.AllPositions(30), span(0, 28)...))
 	want(t, err, shuffle.ErrOutOfTurn)
 	must.Get(b.Run.Shed(shuffle.Without(b.Run.Members(), span(1, 28)...)))
 	_, err = b.Run.Shed(shuffle.Without(b.Run.Members(), span(2, 27)...))

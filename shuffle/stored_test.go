@@ -92,14 +92,14 @@ func TestEvidenceOfVersion1StillGivesItsVerdict(t *testing.T) {
 	})
 }
 
-// Release 0.5.0 made the files in testdata/v1, from runs of 22 in which place 1 never
+// Release 0.5.0 made the files in testdata/v1, from runs of 22 in which position 1 never
 // committed. Each cheat is the voter at index 1 of the roll.
 func TestRunsOfVersion1KeepTheirResults(t *testing.T) {
 	read := func(name string) []byte { return must.Get(os.ReadFile(filepath.Join("testdata", "v1", name))) }
 	m, roll := must.Get(federation.ParseManifest(read("manifest"))), must.Get(federation.ParseRoll(read("roll")))
 	result, err := shuffle.CheckTranscript(m, 0, roll, read("dropouts.transcript"))
 	if check(t, err); !bytes.Equal(result.Polynomials[0].Append(nil), read("dropouts.polynomial")) || len(result.Voters[0]) != 20 {
-		t.Error("the transcript with an absent and a missing place has another result")
+		t.Error("the transcript with an absent and a missing position has another result")
 	}
 	for name, offence := range map[string]shuffle.Offence{
 		"wrong-seed":      shuffle.WrongSeed,
@@ -127,7 +127,7 @@ func TestRunsOfVersion1KeepTheirResults(t *testing.T) {
 	})
 }
 
-// Release 0.6.0 made the files in testdata/v2, from runs of 22 in which place 1 never
+// Release 0.6.0 made the files in testdata/v2, from runs of 22 in which position 1 never
 // committed. Each cheat is the voter at index 0 of the roll.
 func TestRunsOfVersion2KeepTheirResults(t *testing.T) {
 	t.Parallel()
@@ -135,7 +135,7 @@ func TestRunsOfVersion2KeepTheirResults(t *testing.T) {
 	m, roll, transcript := must.Get(federation.ParseManifest(read("manifest"))), must.Get(federation.ParseRoll(read("roll"))), read("dropouts.transcript")
 	result, err := shuffle.CheckTranscript(m, 0, roll, transcript)
 	if check(t, err); !bytes.Equal(result.Polynomials[0].Append(nil), read("dropouts.polynomial")) || len(result.Voters[0]) != 20 {
-		t.Error("the transcript with an absent and a missing place has another result")
+		t.Error("the transcript with an absent and a missing position has another result")
 	}
 	noByteCanChange(t, transcript, 1400, func(b []byte) error {
 		_, err := shuffle.CheckTranscript(m, 0, roll, b)

@@ -8,18 +8,18 @@ import (
 	"referendum/wire"
 )
 
-// A table is what the places of a run have said. A transcript, a request to mix
+// A table is what the positions of a run have said. A transcript, a request to mix
 // and the evidence of a jam are each a table with a different tail for each member.
 type table struct {
 	Header
 	manifest *federation.Manifest
 	run      RunID
 	office   int
-	members  Places
-	parts    []part // by place
+	members  Positions
+	parts    []part // by position
 }
 
-// A part is what one place has said. Each format fills only what it needs.
+// A part is what one position has said. Each format fills only what it needs.
 type part struct {
 	credential sig.PublicKey
 	promise    Promise
@@ -54,22 +54,22 @@ func (p *part) hash(run RunID) {
 }
 
 // request returns what a member signed with its answer.
-func (p *part) request(run RunID, place int) federation.Request {
-	rest := sig.Hash(run, "answer", wire.AppendU16(nil, place), p.promise[:], p.said[:])
+func (p *part) request(run RunID, position int) federation.Request {
+	rest := sig.Hash(run, "answer", wire.AppendU16(nil, position), p.promise[:], p.said[:])
 	return federation.Request{Credential: p.credential, Lanes: p.lanes, Rest: rest, Signature: p.signature}
 }
 
 func newTable(m *federation.Manifest, r *Roster) table {
-	return table{Header: r.Header, manifest: m, run: r.Run, office: r.Office(), members: Places{size: r.Size}, parts: make([]part, r.Size)}
+	return table{Header: r.Header, manifest: m, run: r.Run, office: r.Office(), members: Positions{size: r.Size}, parts: make([]part, r.Size)}
 }
 
-// appendParts appends the members, and for each place its promise or, if it is a
+// appendParts appends the members, and for each position its promise or, if it is a
 // member, what it promised, its signature and its tail.
 func (t *table) appendParts(b []byte, tail func(b []byte, p *part) []byte) []byte {
 	b = t.members.Append(b)
-	for place := range t.parts {
-		p := &t.parts[place]
-		if !t.members.Has(place) {
+	for position := range t.parts {
+		p := &t.parts[position]
+		if !t.members.Has(position) {
 			b = append(b, p.promise[:]...)
 			continue
 		}
@@ -81,28 +81,28 @@ func (t *table) appendParts(b []byte, tail func(b []byte, p *part) []byte) []byt
 
 // readParts reads what appendParts wrote, into a table that has a valid header. It
 // refuses commitments other than those whose promises the header fixed.
-func (t *table) readParts(r *wire.Reader, tail func(place int, p *part)) {
-	if t.members = ReadPlaces(r); t.members.size != t.Size {
+func (t *table) readParts(r *wire.Reader, tail func(position int, p *part)) {
+	if t.members = ReadPositions(r); t.members.size != t.Size {
 		r.Fail("the members are of another ring")
 	}
 	t.parts = make([]part, t.Size)
 	promises := make([]Promise, t.Size)
-	for place := 0; place < t.Size && r.Err() == nil; place++ {
-		p := &t.parts[place]
-		if t.members.Has(place) {
+	for position := 0; position < t.Size && r.Err() == nil; position++ {
+		p := &t.parts[position]
+		if t.members.Has(position) {
 			r.Fill(p.credential[:])
 			p.commitments, p.lanes = readCommitments(r), federation.Lanes(r.U32())
 			if !t.admits(p.promised, p.lanes) {
-				r.Fail("the lanes of place %d are not among the run's and those that it promised", place)
+				r.Fail("the lanes of position %d are not among the run's and those that it promised", position)
 				return
 			}
 			r.Fill(p.signature[:])
 			p.promise = p.commitments.promise(t.manifest, p.credential)
-			tail(place, p)
+			tail(position, p)
 		} else {
 			r.Fill(p.promise[:])
 		}
-		promises[place] = p.promise
+		promises[position] = p.promise
 	}
 	if hashPromises(t.manifest, promises) != t.promises {
 		r.Fail("the promises are not those of the roster")
@@ -114,11 +114,11 @@ func (t *table) admits(promised, lanes federation.Lanes) bool {
 	return lanes != 0 && lanes&^(t.Lanes&promised) == 0 && promised&^t.manifest.Offices[t.office].Lanes() == 0
 }
 
-// requests returns what each member signed, by ascending place.
+// requests returns what each member signed, by ascending position.
 func (t *table) requests() []federation.Request {
 	requests := make([]federation.Request, 0, t.members.Len())
-	for place := range t.members.All() {
-		requests = append(requests, t.parts[place].request(t.run, place))
+	for position := range t.members.All() {
+		requests = append(requests, t.parts[position].request(t.run, position))
 	}
 	return requests
 }
@@ -131,24 +131,24 @@ func addRequests(batch *sig.Batch, m *federation.Manifest, office int, requests 
 }
 
 // forged returns the members whose credential did not sign their answer.
-func (t *table) forged() Places {
+func (t *table) forged() Positions {
 	var batch sig.Batch
 	addRequests(&batch, t.manifest, t.office, t.requests())
-	bad, forged, position := batch.Verify(), Places{size: t.Size}, 0
-	for place := range t.members.All() {
-		if len(bad) > 0 && bad[0] == position {
+	bad, forged, checked := batch.Verify(), Positions{size: t.Size}, 0
+	for position := range t.members.All() {
+		if len(bad) > 0 && bad[0] == checked {
 			bad = bad[1:]
-			forged.add(place)
+			forged.add(position)
 		}
-		position++
+		checked++
 	}
 	return forged
 }
 
 // committed returns the commitment of each member who has a token in a lane.
 func (t *table) committed(lane int) (points []Commitment) {
-	for place := range t.members.All() {
-		if p := &t.parts[place]; p.lanes.Has(lane) {
+	for position := range t.members.All() {
+		if p := &t.parts[position]; p.lanes.Has(lane) {
 			points = append(points, p.in(lane))
 		}
 	}
@@ -159,8 +159,8 @@ func (t *table) committed(lane int) (points []Commitment) {
 // the run: nothing of it is shown, and it costs no entitlement.
 func (t *table) issued() (lanes federation.Lanes) {
 	var voters [federation.MaxLanes]int
-	for place := range t.members.All() {
-		for lane := range t.parts[place].lanes.All() {
+	for position := range t.members.All() {
+		for lane := range t.parts[position].lanes.All() {
 			if voters[lane]++; voters[lane] == t.manifest.Mixing.Floor {
 				lanes |= federation.Lane(lane)
 			}

@@ -29,7 +29,7 @@ func noByteCanChange(t *testing.T, data []byte, dense int, accept func([]byte) e
 	check(t, accept(data))
 }
 
-// In each run below, place 0 is absent.
+// In each run below, position 0 is absent.
 
 func TestNoByteOfATranscriptCanChange(t *testing.T) {
 	t.Parallel()
@@ -82,9 +82,9 @@ func TestNoByteOfARosterOrAnAnswerCanChange(t *testing.T) {
 		answer, _, err = s.Answer(invitation, s.Wants)
 		return err
 	})
-	for place := range b.Seats {
-		if place != 3 {
-			check(t, b.Run.Add(place, s.Wants, answerOf(b, place)))
+	for position := range b.Seats {
+		if position != 3 {
+			check(t, b.Run.Add(position, s.Wants, answerOf(b, position)))
 		}
 	}
 	noByteCanChange(t, answer, 150, func(answer []byte) error {

@@ -50,19 +50,19 @@ func newBatch(size int, referenda ...int) *shuffletest.Batch {
 	return shuffletest.NewBatch(shuffletest.Config{Federation: town(), Voters: shuffletest.First(size), Lanes: referenda, Term: 7, Memo: memo})
 }
 
-// span returns count places in a row.
+// span returns count positions in a row.
 func span(from, count int) []int { return shuffletest.First(from + count)[from:] }
 
-// stakeOf returns that of a place in the first of its lanes, and tagOf its tag.
-func stakeOf(b *shuffletest.Batch, place int) *shuffle.Stake {
-	s := b.Seats[place]
+// stakeOf returns that of a position in the first of its lanes, and tagOf its tag.
+func stakeOf(b *shuffletest.Batch, position int) *shuffle.Stake {
+	s := b.Seats[position]
 	s.Prepare()
 	return s.Stakes[slices.Collect(s.Wants.All())[0]]
 }
 
-func tagOf(b *shuffletest.Batch, place int) shuffle.Tag {
-	b.Seats[place].Prepare()
-	return b.Seats[place].Ballots[0].Tag(town().Manifest, 0)
+func tagOf(b *shuffletest.Batch, position int) shuffle.Tag {
+	b.Seats[position].Prepare()
+	return b.Seats[position].Ballots[0].Tag(town().Manifest, 0)
 }
 
 func stakesOf(b *shuffletest.Batch) (stakes []shuffle.Stakes) {
@@ -84,9 +84,9 @@ func rewrite(s *shuffletest.Seat, change func(*shuffle.Answer)) {
 }
 
 // answerOf returns a seat's answer to its batch's roster, which the office has yet to get.
-func answerOf(b *shuffletest.Batch, place int) []byte {
+func answerOf(b *shuffletest.Batch, position int) []byte {
 	invitation := b.Invite().Encode()
-	body, _, err := b.Seats[place].Answer(invitation, b.Seats[place].Wants)
+	body, _, err := b.Seats[position].Answer(invitation, b.Seats[position].Wants)
 	must.Do(err)
 	return body
 }
@@ -102,7 +102,7 @@ func checkIssued(t *testing.T, b *shuffletest.Batch, end *shuffle.Issue, gone ..
 	result, err := checkTranscript(end.Transcript)
 	check(t, err)
 	if result.Run != b.Invite().Run || result.Run.Term() != b.Term || result.KeySet != b.Draft.KeySet ||
-		result.Members != shuffle.Without(shuffle.AllPlaces(len(b.Seats)), gone...) || !result.Holds(town().Manifest, end.Envelopes) {
+		result.Members != shuffle.Without(shuffle.AllPositions(len(b.Seats)), gone...) || !result.Holds(town().Manifest, end.Envelopes) {
 		t.Fatalf("wrong run, keys, envelopes or members: %v", slices.Collect(result.Members.All()))
 	}
 	var issued []int
@@ -110,11 +110,11 @@ func checkIssued(t *testing.T, b *shuffletest.Batch, end *shuffle.Issue, gone ..
 		var tags []shuffle.Tag
 		var voters []int
 		var envelopes []shuffle.Envelope
-		for place := range result.Members.All() {
-			s := b.Seats[place]
+		for position := range result.Members.All() {
+			s := b.Seats[position]
 			for _, ballot := range s.Ballots {
 				if ballot.Referendum == referendum {
-					tags, voters = append(tags, ballot.Tag(town().Manifest, 0)), append(voters, b.Voters[place])
+					tags, voters = append(tags, ballot.Tag(town().Manifest, 0)), append(voters, b.Voters[position])
 					envelopes = append(envelopes, s.Stakes[referendum].Envelope())
 				}
 			}
@@ -156,15 +156,15 @@ func jam(t testing.TB, b *shuffletest.Batch, absent ...int) []byte {
 	return end.Evidence
 }
 
-// checkVerdict fails unless evidence names exactly the cheats, by place.
+// checkVerdict fails unless evidence names exactly the cheats, by position.
 func checkVerdict(t *testing.T, b *shuffletest.Batch, evidence []byte, cheats map[int]shuffle.Offence) shuffle.Verdict {
 	t.Helper()
 	got, err := shuffle.Blame(town().Manifest, evidence)
 	check(t, err)
 	var expect []shuffle.Cheat
-	for place, s := range b.Seats {
-		if cheats[place] != 0 {
-			expect = append(expect, shuffle.Cheat{Credential: s.Credential.Public(), Offence: cheats[place]})
+	for position, s := range b.Seats {
+		if cheats[position] != 0 {
+			expect = append(expect, shuffle.Cheat{Credential: s.Credential.Public(), Offence: cheats[position]})
 		}
 	}
 	if got.Run != b.Invite().Run || got.Office != 0 || !slices.Equal(got.Cheats, expect) {

@@ -38,7 +38,7 @@ func (t *table) readOpened(r *wire.Reader) opened {
 // A Result is what a run issues.
 type Result struct {
 	Run     RunID
-	Members Places
+	Members Positions
 	// KeySet is the hash of the keys that the roster named. The caller must compare it
 	// with the office's. It is zero under a manifest of version 3 or earlier.
 	KeySet sig.Digest
@@ -48,7 +48,7 @@ type Result struct {
 	Polynomials []Polynomial
 	Voters      [][]int // the indexes on the roll of those who get a token
 
-	// Requests are what the members signed, by ascending place.
+	// Requests are what the members signed, by ascending position.
 	Requests []federation.Request
 
 	checksums   []wholes // of each lane

@@ -13,26 +13,26 @@ func blameV1(m *federation.Manifest, r *wire.Reader) (Verdict, error) {
 		return Verdict{}, err
 	}
 	pads, mails := newKeyring(make([]sig.ExchangeKey, e.size)), newKeyring(make([]sig.ExchangeKey, e.size))
-	for place, p := range e.places {
-		pads.public[place], pads.opened[place] = p.pad, p.openedPad
-		mails.public[place], mails.opened[place] = p.mail, p.openedMail
+	for position, p := range e.positions {
+		pads.public[position], pads.opened[position] = p.pad, p.openedPad
+		mails.public[position], mails.opened[position] = p.mail, p.openedMail
 	}
 	mails.agreeAll()
-	dealtWell := Places{size: e.size}
+	dealtWell := Positions{size: e.size}
 	for dealer := range e.committed.All() {
-		if e.places[dealer].spoilt == nil && e.checkShares(&pads, &mails, dealer) {
+		if e.positions[dealer].spoilt == nil && e.checkShares(&pads, &mails, dealer) {
 			dealtWell.add(dealer)
 		}
 	}
 	pads.agreeAll()
 	v := Verdict{Office: e.office, Run: e.run}
-	for place := range e.committed.All() {
+	for position := range e.committed.All() {
 		offence := WrongShare
-		if dealtWell.Has(place) {
-			offence = e.judgeVector(&pads, place)
+		if dealtWell.Has(position) {
+			offence = e.judgeVector(&pads, position)
 		}
 		if offence != 0 {
-			v.Cheats = append(v.Cheats, Cheat{e.places[place].credential, offence})
+			v.Cheats = append(v.Cheats, Cheat{e.positions[position].credential, offence})
 		}
 	}
 	return v, nil
@@ -41,7 +41,7 @@ func blameV1(m *federation.Manifest, r *wire.Reader) (Verdict, error) {
 // checkShares checks the shares that the opened mail keys reveal. If there are
 // enough, they rebuild the dealer's pad key, so silence does not hide a vector.
 func (e *evidenceV1) checkShares(pads, mails *keyring, dealer int) bool {
-	p := &e.places[dealer]
+	p := &e.positions[dealer]
 	var shares []share
 	for slot, holder := range neighbours(dealer, e.size) {
 		if agreed, ok := mails.agreement(dealer, holder); ok {
@@ -64,12 +64,12 @@ func (e *evidenceV1) checkShares(pads, mails *keyring, dealer int) bool {
 }
 
 // judgeVector returns the offence of a member whose pad key is known, or zero.
-func (e *evidenceV1) judgeVector(pads *keyring, place int) Offence {
-	if !e.members.Has(place) || pads.opened[place] == nil {
+func (e *evidenceV1) judgeVector(pads *keyring, position int) Offence {
+	if !e.members.Has(position) || pads.opened[position] == nil {
 		return 0
 	}
-	v := &e.places[place].vector
-	vector, ok := pads.strip(e.shape, e.committed, place, v.data, v.given)
+	v := &e.positions[position].vector
+	vector, ok := pads.strip(e.shape, e.committed, position, v.data, v.given)
 	if !ok {
 		return WrongSeed
 	}

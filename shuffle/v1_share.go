@@ -105,7 +105,7 @@ func readElement(r *wire.Reader) element {
 // other than its pad secret.
 func readSpoilt(r *wire.Reader, dealer int) (shares []share) {
 	if r.U16() != dealer || !r.Bool() {
-		r.Fail("the spoilt shares are not those of place %d", dealer)
+		r.Fail("the spoilt shares are not those of position %d", dealer)
 	}
 	for i := range threshold {
 		shares = append(shares, share{r.U8(), readElement(r)})
@@ -118,7 +118,7 @@ func readSpoilt(r *wire.Reader, dealer int) (shares []share) {
 
 // provesSpoilt reports whether the dealer signed the hashes of some shares, and
 // they do not rebuild its key. Those of an honest dealer always do.
-func (p *placeV1) provesSpoilt(run RunID, dealer int) bool {
+func (p *positionV1) provesSpoilt(run RunID, dealer int) bool {
 	for _, s := range p.spoilt {
 		if s.slot >= len(p.shares) || s.hash(run, dealer) != p.shares[s.slot].hash {
 			return false

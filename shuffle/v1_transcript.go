@@ -56,13 +56,13 @@ func (h *headerV1) shape(m *federation.Manifest, office int) (shape, error) {
 }
 
 // vectorDigestV1 returns what a member signed with its vector.
-func vectorDigestV1(run RunID, place int, list sig.Digest, p *partV2) sig.Digest {
-	return sig.Hash(run, "vector", wire.AppendU16(nil, place), list[:], p.hash[:], appendBlocks(nil, p.given))
+func vectorDigestV1(run RunID, position int, list sig.Digest, p *partV2) sig.Digest {
+	return sig.Hash(run, "vector", wire.AppendU16(nil, position), list[:], p.hash[:], appendBlocks(nil, p.given))
 }
 
 func checkTranscriptV1(batch *sig.Batch, m *federation.Manifest, office int, roll *federation.Roll, r *wire.Reader) (Result, error) {
 	h := readHeaderV1(r)
-	t := &tableV2{committed: ReadPlaces(r), members: ReadPlaces(r), parts: make([]partV2, h.size)}
+	t := &tableV2{committed: ReadPositions(r), members: ReadPositions(r), parts: make([]partV2, h.size)}
 	if t.committed.size != h.size || !t.members.within(t.committed) {
 		r.Fail("the members are not among those who committed")
 	}
@@ -82,8 +82,8 @@ func checkTranscriptV1(batch *sig.Batch, m *federation.Manifest, office int, rol
 		return Result{}, err
 	}
 	var credentials []sig.PublicKey
-	for place := range t.members.All() {
-		credentials = append(credentials, t.parts[place].credential)
+	for position := range t.members.All() {
+		credentials = append(credentials, t.parts[position].credential)
 	}
 	voters, err := enrolled(roll, credentials)
 	if err != nil {
@@ -98,9 +98,9 @@ func checkTranscriptV1(batch *sig.Batch, m *federation.Manifest, office int, rol
 		result.Polynomials, result.Voters = append(result.Polynomials, p), append(result.Voters, voters)
 	}
 	list := t.list().digest()
-	for place := range t.members.All() {
-		p := &t.parts[place]
-		batch.Add(p.credential, vectorDigestV1(s.run, place, list, p), p.signature)
+	for position := range t.members.All() {
+		p := &t.parts[position]
+		batch.Add(p.credential, vectorDigestV1(s.run, position, list, p), p.signature)
 	}
 	return result, nil
 }
@@ -108,9 +108,9 @@ func checkTranscriptV1(batch *sig.Batch, m *federation.Manifest, office int, rol
 // readPartsV1 returns the sum of the members' vectors, less the pads that no other member cancels.
 func (t *tableV2) readPartsV1(r *wire.Reader, s shape) *sum {
 	total, absent, missing := newSum(s), t.committed.others(), t.missing()
-	for place := range t.committed.All() {
-		p := &t.parts[place]
-		if missing.Has(place) {
+	for position := range t.committed.All() {
+		p := &t.parts[position]
+		if missing.Has(position) {
 			r.Fill(p.hash[:])
 			continue
 		}
@@ -119,10 +119,10 @@ func (t *tableV2) readPartsV1(r *wire.Reader, s shape) *sum {
 		if p.data = r.Take(s.vectorSize()); r.Err() != nil {
 			break
 		}
-		p.hash, p.given = vectorHash(s.run, place, p.data), readBlocks(r, len(absent.near(place)))
+		p.hash, p.given = vectorHash(s.run, position, p.data), readBlocks(r, len(absent.near(position)))
 		addBytes(total.elements, p.data)
-		total.removePads(place, absent, p.given)
-		total.removePads(place, missing, readBlocks(r, len(missing.near(place))))
+		total.removePads(position, absent, p.given)
+		total.removePads(position, missing, readBlocks(r, len(missing.near(position))))
 	}
 	return total
 }

@@ -33,34 +33,34 @@ func blameV2(m *federation.Manifest, r *wire.Reader) (Verdict, error) {
 		return Verdict{}, err
 	}
 	pads := newKeyring(e.padKeys)
-	for place := range e.committed.All() {
-		p := &e.parts[place]
-		if secret, ok := e.secret.Open(sig.Hash(e.run, "escrow", wire.AppendU16(nil, place), p.credential[:]), p.escrow[:]); ok {
-			if pad := sig.NewExchange([32]byte(secret)); pad.Public == e.padKeys[place] {
-				pads.opened[place] = &pad
+	for position := range e.committed.All() {
+		p := &e.parts[position]
+		if secret, ok := e.secret.Open(sig.Hash(e.run, "escrow", wire.AppendU16(nil, position), p.credential[:]), p.escrow[:]); ok {
+			if pad := sig.NewExchange([32]byte(secret)); pad.Public == e.padKeys[position] {
+				pads.opened[position] = &pad
 			}
 		}
 	}
 	pads.agreeAll()
 	v := Verdict{Office: e.office, Run: e.run}
-	for place := range e.committed.All() {
-		if offence := e.judge(&pads, place); offence != 0 {
-			v.Cheats = append(v.Cheats, Cheat{e.parts[place].credential, offence})
+	for position := range e.committed.All() {
+		if offence := e.judge(&pads, position); offence != 0 {
+			v.Cheats = append(v.Cheats, Cheat{e.parts[position].credential, offence})
 		}
 	}
 	return v, nil
 }
 
-// judge returns the first offence of a place that committed, or zero.
-func (e *evidenceV2) judge(pads *keyring, place int) Offence {
-	if pads.opened[place] == nil {
+// judge returns the first offence of a position that committed, or zero.
+func (e *evidenceV2) judge(pads *keyring, position int) Offence {
+	if pads.opened[position] == nil {
 		return WrongEscrow
 	}
-	if !e.members.Has(place) {
+	if !e.members.Has(position) {
 		return 0
 	}
-	p := &e.parts[place]
-	vector, ok := pads.strip(e.shape(e.run), e.committed, place, p.data, p.given)
+	p := &e.parts[position]
+	vector, ok := pads.strip(e.shape(e.run), e.committed, position, p.data, p.given)
 	if !ok {
 		return WrongSeed
 	}
@@ -79,7 +79,7 @@ func (e *evidenceV2) judge(pads *keyring, place int) Offence {
 	return 0
 }
 
-// checkEvidenceV2 decodes evidence in which everything is signed by its place.
+// checkEvidenceV2 decodes evidence in which everything is signed by its position.
 func checkEvidenceV2(m *federation.Manifest, r *wire.Reader) (*evidenceV2, error) {
 	e, err := parseRosterV2(m, r.Bytes(r.Len()))
 	if err != nil {
@@ -89,20 +89,20 @@ func checkEvidenceV2(m *federation.Manifest, r *wire.Reader) (*evidenceV2, error
 	r.Fill(secret[:])
 	e.secret = sig.NewExchange(secret)
 	var batch sig.Batch
-	e.readParts(r, func(place int, p *partV2) {
+	e.readParts(r, func(position int, p *partV2) {
 		r.Fill(p.escrow[:])
 		r.Fill(p.commitSignature[:])
-		if e.members.Has(place) {
+		if e.members.Has(position) {
 			p.data = r.Take(e.shape(e.run).vectorSize())
 			r.Fill(p.opening.salt[:])
 			p.opening.hashes = readBlocks(r, p.lanes.Len())
 			if sig.Hash(e.run, "contents", p.opening.salt[:], appendBlocks(nil, p.opening.hashes)) != p.contents {
-				r.Fail("the opening of place %d is not that of its deposit", place)
+				r.Fail("the opening of position %d is not that of its deposit", position)
 			}
 		} else {
 			r.Fill(p.credential[:])
 		}
-		batch.Add(p.credential, sig.Hash(e.run, "commit", wire.AppendU16(nil, place), p.hash[:], p.escrow[:]), p.commitSignature)
+		batch.Add(p.credential, sig.Hash(e.run, "commit", wire.AppendU16(nil, position), p.hash[:], p.escrow[:]), p.commitSignature)
 	})
 	if err := r.Done(); err != nil {
 		return nil, fmt.Errorf("reading evidence: %w", err)
@@ -112,7 +112,7 @@ func checkEvidenceV2(m *federation.Manifest, r *wire.Reader) (*evidenceV2, error
 	}
 	addRequests(&batch, m, e.office, e.requests())
 	if !e.holdsData() || batch.Verify() != nil {
-		return nil, invalid("the evidence holds something that its place did not sign")
+		return nil, invalid("the evidence holds something that its position did not sign")
 	}
 	return e, nil
 }

@@ -19,7 +19,7 @@ const (
 // Mixed is a relay's signed word on whose envelopes it mixed, in a run of version 2.
 type Mixed struct {
 	Run     RunID
-	Members Places
+	Members Positions
 	Lanes   federation.Lanes // those with a floor of members
 	By      RelaySignature
 
@@ -36,7 +36,7 @@ func (x *Mixed) Append(b []byte) []byte { return x.By.Append(append(b, x.body().
 // ReadMixed reads what Append wrote. It checks no signature.
 func ReadMixed(r *wire.Reader) (x Mixed) {
 	r.Fill(x.Run[:])
-	x.Members, x.Lanes = ReadPlaces(r), federation.Lanes(r.U32())
+	x.Members, x.Lanes = ReadPositions(r), federation.Lanes(r.U32())
 	r.Fill(x.rest[:])
 	x.By = ReadRelaySignature(r)
 	return x

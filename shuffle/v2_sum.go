@@ -13,7 +13,7 @@ import (
 // and then its checksum.
 type shape struct {
 	run    RunID
-	size   int // places in the ring
+	size   int // positions in the ring
 	lanes  int
 	checks int // elements in a lane's checksum
 }
@@ -40,10 +40,10 @@ func (s *sum) lane(i int) []element     { return s.elements[i*s.laneLength():][:
 func (s *sum) powers(i int) []element   { return s.lane(i)[:s.width()] }
 func (s *sum) checksum(i int) []element { return s.lane(i)[s.width():] }
 
-// addPad applies a seed's pad as the member at place does: the lower of two
+// addPad applies a seed's pad as the member at position does: the lower of two
 // neighbours adds it and the higher subtracts it.
-func (s *sum) addPad(seed Seed, place, other int) {
-	if place < other {
+func (s *sum) addPad(seed Seed, position, other int) {
+	if position < other {
 		addBytes(s.elements, expand(s.stream, seed))
 	} else {
 		subBytes(s.elements, expand(s.stream, seed))
@@ -51,13 +51,13 @@ func (s *sum) addPad(seed Seed, place, other int) {
 }
 
 // removePad undoes addPad, by doing what the other neighbour would have done.
-func (s *sum) removePad(seed Seed, place, other int) { s.addPad(seed, other, place) }
+func (s *sum) removePad(seed Seed, position, other int) { s.addPad(seed, other, position) }
 
-// removePads removes the pads that a place shares with its neighbours in a set,
-// given their seeds in ascending order of place.
-func (s *sum) removePads(place int, others Places, seeds []Seed) {
-	for i, other := range others.near(place) {
-		s.removePad(seeds[i], place, other)
+// removePads removes the pads that a position shares with its neighbours in a set,
+// given their seeds in ascending order of position.
+func (s *sum) removePads(position int, others Positions, seeds []Seed) {
+	for i, other := range others.near(position) {
+		s.removePad(seeds[i], position, other)
 	}
 }
 
@@ -87,25 +87,25 @@ func isPowers(lane []element) bool {
 }
 
 // vectorHash is a member's commitment to its vector.
-func vectorHash(run RunID, place int, data []byte) sig.Digest {
-	return sig.Hash(run, "vector hash", wire.AppendU16(nil, place), data)
+func vectorHash(run RunID, position int, data []byte) sig.Digest {
+	return sig.Hash(run, "vector hash", wire.AppendU16(nil, position), data)
 }
 
-// strip returns the vector of a place whose pad key is open, without its pads. It
-// reports false if a seed that the place gave is not the one that it agreed on.
-func (k *keyring) strip(s shape, committed Places, place int, data []byte, given []Seed) (*sum, bool) {
+// strip returns the vector of a position whose pad key is open, without its pads. It
+// reports false if a seed that the position gave is not the one that it agreed on.
+func (k *keyring) strip(s shape, committed Positions, position int, data []byte, given []Seed) (*sum, bool) {
 	vector := newSum(s)
 	addBytes(vector.elements, data)
-	for _, other := range neighbours(place, s.size) {
-		agreed, _ := k.agreement(place, other)
-		seed := padSeed(s.run, place, other, agreed)
+	for _, other := range neighbours(position, s.size) {
+		agreed, _ := k.agreement(position, other)
+		seed := padSeed(s.run, position, other, agreed)
 		if !committed.Has(other) {
 			if given[0] != seed {
 				return nil, false
 			}
 			given = given[1:]
 		}
-		vector.removePad(seed, place, other)
+		vector.removePad(seed, position, other)
 	}
 	return vector, true
 }

@@ -9,17 +9,17 @@ import (
 	"referendum/wire"
 )
 
-// A tableV2 is what the places of a run of two rounds said. A transcript and the
-// evidence of a jam are each a table with a different tail for each place.
+// A tableV2 is what the positions of a run of two rounds said. A transcript and the
+// evidence of a jam are each a table with a different tail for each position.
 type tableV2 struct {
 	headerV2
 	run                RunID
 	office             int
-	committed, members Places
-	parts              []partV2 // by place
+	committed, members Positions
+	parts              []partV2 // by position
 }
 
-// A partV2 is what one place has said. Each format fills only what it needs.
+// A partV2 is what one position has said. Each format fills only what it needs.
 type partV2 struct {
 	credential sig.PublicKey
 
@@ -42,52 +42,52 @@ type partV2 struct {
 }
 
 // request returns what a member signed with its vector.
-func (p *partV2) request(run RunID, place int, list sig.Digest) federation.Request {
-	rest := sig.Hash(run, "vector", wire.AppendU16(nil, place), list[:], p.hash[:], p.contents[:], p.depositHash[:], appendBlocks(nil, p.given))
+func (p *partV2) request(run RunID, position int, list sig.Digest) federation.Request {
+	rest := sig.Hash(run, "vector", wire.AppendU16(nil, position), list[:], p.hash[:], p.contents[:], p.depositHash[:], appendBlocks(nil, p.given))
 	return federation.Request{Credential: p.credential, Lanes: p.lanes, Rest: rest, Signature: p.signature}
 }
 
-// missing returns the places that committed and are not members.
-func (t *tableV2) missing() Places { return t.committed.without(t.members) }
+// missing returns the positions that committed and are not members.
+func (t *tableV2) missing() Positions { return t.committed.without(t.members) }
 
 func (t *tableV2) list() list {
-	return newList(t.run, t.committed, func(place int) sig.Digest { return t.parts[place].hash })
+	return newList(t.run, t.committed, func(position int) sig.Digest { return t.parts[position].hash })
 }
 
-// readParts reads who took part, and for each place that committed its vector's hash,
+// readParts reads who took part, and for each position that committed its vector's hash,
 // all that it signed if it is a member, and its tail. The table has its header.
-func (t *tableV2) readParts(r *wire.Reader, tail func(place int, p *partV2)) {
-	t.committed, t.members = ReadPlaces(r), ReadPlaces(r)
+func (t *tableV2) readParts(r *wire.Reader, tail func(position int, p *partV2)) {
+	t.committed, t.members = ReadPositions(r), ReadPositions(r)
 	if t.committed.size != t.Size || !t.members.within(t.committed) {
 		r.Fail("the members are not among those who committed")
 	}
 	t.parts = make([]partV2, t.Size)
 	absent := t.committed.others()
-	for place := range t.committed.All() {
+	for position := range t.committed.All() {
 		if r.Err() != nil {
 			return
 		}
-		p := &t.parts[place]
+		p := &t.parts[position]
 		r.Fill(p.hash[:])
-		if t.members.Has(place) {
+		if t.members.Has(position) {
 			r.Fill(p.credential[:])
 			if p.lanes = federation.Lanes(r.U32()); p.lanes == 0 || p.lanes&^t.Lanes != 0 {
-				r.Fail("the lanes of place %d are not among the run's", place)
+				r.Fail("the lanes of position %d are not among the run's", position)
 			}
 			r.Fill(p.contents[:])
 			r.Fill(p.depositHash[:])
-			p.given = readBlocks(r, len(absent.near(place)))
+			p.given = readBlocks(r, len(absent.near(position)))
 			r.Fill(p.signature[:])
 		}
-		tail(place, p)
+		tail(position, p)
 	}
 }
 
-// requests returns what each member signed, by ascending place.
+// requests returns what each member signed, by ascending position.
 func (t *tableV2) requests() []federation.Request {
 	list, requests := t.list().digest(), make([]federation.Request, 0, t.members.Len())
-	for place := range t.members.All() {
-		requests = append(requests, t.parts[place].request(t.run, place, list))
+	for position := range t.members.All() {
+		requests = append(requests, t.parts[position].request(t.run, position, list))
 	}
 	return requests
 }
@@ -96,17 +96,17 @@ func (t *tableV2) requests() []federation.Request {
 // those who never committed. The pads of the missing are still in it.
 func (t *tableV2) add() *sum {
 	total, absent := newSum(t.shape(t.run)), t.committed.others()
-	for place := range t.members.All() {
-		addBytes(total.elements, t.parts[place].data)
-		total.removePads(place, absent, t.parts[place].given)
+	for position := range t.members.All() {
+		addBytes(total.elements, t.parts[position].data)
+		total.removePads(position, absent, t.parts[position].given)
 	}
 	return total
 }
 
 // voters returns the number of members who have a token in a lane.
 func (t *tableV2) voters(lane int) (n int) {
-	for place := range t.members.All() {
-		if t.parts[place].lanes.Has(lane) {
+	for position := range t.members.All() {
+		if t.parts[position].lanes.Has(lane) {
 			n++
 		}
 	}
@@ -123,8 +123,8 @@ type solution struct {
 // solve removes the pads of the missing from what add returned, and decodes every lane.
 func (t *tableV2) solve(total *sum, floor int) (s solution, err error) {
 	missing := t.missing()
-	for place := range t.members.All() {
-		total.removePads(place, missing, t.parts[place].rebuilt)
+	for position := range t.members.All() {
+		total.removePads(position, missing, t.parts[position].rebuilt)
 	}
 	for i, lane := range slices.Collect(t.Lanes.All()) {
 		voters := t.voters(lane)
@@ -147,8 +147,8 @@ func hashChecksums(run RunID, checksums [][]element) sig.Digest {
 
 // holdsData reports whether each member's data is what it committed to.
 func (t *tableV2) holdsData() bool {
-	for place := range t.members.All() {
-		if p := &t.parts[place]; vectorHash(t.run, place, p.data) != p.hash {
+	for position := range t.members.All() {
+		if p := &t.parts[position]; vectorHash(t.run, position, p.data) != p.hash {
 			return false
 		}
 	}
@@ -158,15 +158,15 @@ func (t *tableV2) holdsData() bool {
 // A list closed the commit step. Every vector is signed over it.
 type list struct {
 	run         RunID
-	committed   Places
+	committed   Positions
 	commitments sig.Digest
 }
 
-// newList returns the list of the given places, whose vector hashes hashOf knows.
-func newList(run RunID, committed Places, hashOf func(place int) sig.Digest) list {
+// newList returns the list of the given positions, whose vector hashes hashOf knows.
+func newList(run RunID, committed Positions, hashOf func(position int) sig.Digest) list {
 	hashes := make([]sig.Digest, 0, committed.Len())
-	for place := range committed.All() {
-		hashes = append(hashes, hashOf(place))
+	for position := range committed.All() {
+		hashes = append(hashes, hashOf(position))
 	}
 	return list{run, committed, sig.Hash(run, "commitments", appendBlocks(nil, hashes))}
 }

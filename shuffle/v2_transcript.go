@@ -15,9 +15,9 @@ import (
 // with a chance of 2⁻¹²⁷ at most.
 func checkTranscriptV2(batch *sig.Batch, m *federation.Manifest, office int, roll *federation.Roll, r *wire.Reader) (Result, error) {
 	t := &tableV2{headerV2: readHeaderV2(r), office: office}
-	t.readParts(r, func(place int, p *partV2) {
-		if t.members.Has(place) {
-			p.data, p.rebuilt = r.Take(t.shape(t.run).vectorSize()), readBlocks(r, len(t.missing().near(place)))
+	t.readParts(r, func(position int, p *partV2) {
+		if t.members.Has(position) {
+			p.data, p.rebuilt = r.Take(t.shape(t.run).vectorSize()), readBlocks(r, len(t.missing().near(position)))
 		}
 	})
 	if err := r.Done(); err != nil {

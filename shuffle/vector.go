@@ -93,14 +93,14 @@ func (v *vector) slip(i int) slip { return slip(v.wholes[i*v.length:][:v.length]
 
 func (v *vector) encode() []byte { return v.append(make([]byte, 0, len(v.stream))) }
 
-// addPad applies the pad that two neighbours agreed on, as the one at place does:
+// addPad applies the pad that two neighbours agreed on, as the one at position does:
 // the lower of them adds it and the higher subtracts it.
-func (v *vector) addPad(run RunID, place, other int, agreed [32]byte) {
-	v.applyPad(expand(v.stream, padSeed(run, place, other, agreed)), place, other)
+func (v *vector) addPad(run RunID, position, other int, agreed [32]byte) {
+	v.applyPad(expand(v.stream, padSeed(run, position, other, agreed)), position, other)
 }
 
-func (v *vector) applyPad(pad []byte, place, other int) {
-	if place < other {
+func (v *vector) applyPad(pad []byte, position, other int) {
+	if position < other {
 		v.addBytes(pad)
 	} else {
 		v.subBytes(pad)
@@ -108,17 +108,17 @@ func (v *vector) applyPad(pad []byte, place, other int) {
 }
 
 // removePad undoes addPad, by doing what the other neighbour would have done.
-func (v *vector) removePad(run RunID, place, other int, agreed [32]byte) {
-	v.addPad(run, other, place, agreed)
+func (v *vector) removePad(run RunID, position, other int, agreed [32]byte) {
+	v.addPad(run, other, position, agreed)
 }
 
 // A Seed is the secret from which two neighbours draw their pad.
 type Seed = [32]byte
 
-// pair encodes two places.
+// pair encodes two positions.
 func pair(a, b int) []byte { return []byte{byte(a >> 8), byte(a), byte(b >> 8), byte(b)} }
 
-// padSeed returns the seed of places a and b from what their pad keys agree on.
+// padSeed returns the seed of positions a and b from what their pad keys agree on.
 // It is good in this run only, and gives away nothing about the agreement.
 func padSeed(run RunID, a, b int, agreed [32]byte) Seed {
 	return sig.Hash(run, "pad seed", pair(min(a, b), max(a, b)), agreed[:])

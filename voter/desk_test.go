@@ -112,10 +112,10 @@ func (d *desk) offerRun() federation.Lanes {
 }
 
 // others returns every place but the voter's.
-func others() shuffle.Places {
-	b := shuffle.AllPlaces(batch).Append(nil)
+func others() shuffle.Positions {
+	b := shuffle.AllPositions(batch).Append(nil)
 	b[2] &^= 1
-	return shuffle.ReadPlaces(wire.NewReader(b))
+	return shuffle.ReadPositions(wire.NewReader(b))
 }
 
 // casts returns the voter's ballots in some lanes.

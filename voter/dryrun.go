@@ -133,7 +133,7 @@ func (o *playedOffice) receipts() []byte {
 	for i := range ballots[1:] {
 		ballots[i].Token = sig.Random(rand.Reader)
 	}
-	receipts := record.Receipts{Bundle: record.NewBundle(o.ballot.Run, c.office().LanesOf(o.ballot.Referendum), shuffle.AllPlaces(playedBatch), ballots...)}
+	receipts := record.Receipts{Bundle: record.NewBundle(o.ballot.Run, c.office().LanesOf(o.ballot.Referendum), shuffle.AllPositions(playedBatch), ballots...)}
 	for _, replica := range replicasOf(c.Manifest, c.Office)[:c.office().Majority()] {
 		receipts.Signatures = append(receipts.Signatures, o.signer(replica).Statement(record.PurposeReceipt, receipts.Body()).Signatures...)
 	}

@@ -36,7 +36,7 @@ func someWallet() *voter.Wallet {
 		Others: []voter.Token{{Ballot: recordtest.Ballot(lanvale, home, shuffle.RunID{}, park, 1, 0), Secret: receipt.Secret}},
 		Tokens: []voter.Token{
 			{Ballot: receipt.Cast.Ballot, Secret: receipt.Secret, Issued: true, Choice: yes, Receipt: receipt},
-			{Ballot: recordtest.Ballot(lanvale, home, shuffle.RunID{2}, park, 0, 0), Secret: receipt.Secret, Choice: voter.NoAnswer, Place: 3},
+			{Ballot: recordtest.Ballot(lanvale, home, shuffle.RunID{2}, park, 0, 0), Secret: receipt.Secret, Choice: voter.NoAnswer, Position: 3},
 		},
 	}
 }
@@ -238,7 +238,7 @@ func FuzzOpenReceipts(f *testing.F) {
 func FuzzFrames(f *testing.F) {
 	f.Add(false, protocol.Ticket{Lanes: 1}.Frame(), protocol.Frame(protocol.KindInvitation, []byte{1}))
 	f.Add(false, protocol.Queued{}.Frame(), protocol.Void{}.Frame())
-	f.Add(true, protocol.Frame(protocol.KindAgain, nil), protocol.ReceiptsFrame(&record.Receipts{Bundle: record.NewBundle(shuffle.RunID{2}, bothLanes, shuffle.AllPlaces(batch))}))
+	f.Add(true, protocol.Frame(protocol.KindAgain, nil), protocol.ReceiptsFrame(&record.Receipts{Bundle: record.NewBundle(shuffle.RunID{2}, bothLanes, shuffle.AllPositions(batch))}))
 	f.Add(true, protocol.Void{Jammed: true}.Frame(), protocol.Frame(protocol.KindRefusal, nil))
 	f.Fuzz(func(t *testing.T, returning bool, first, second []byte) {
 		config, wallet := configOf(0), []byte(nil)

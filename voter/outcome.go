@@ -75,7 +75,7 @@ func (s *Session) issues(receipts *record.Receipts, t *Token) bool {
 	case !slices.Contains(s.config.office().ReferendaOf(receipts.Lanes), t.Referendum):
 		return false
 	case t.answered():
-		return t.Run == receipts.Run && receipts.Members.Has(t.Place)
+		return t.Run == receipts.Run && receipts.Members.Has(t.Position)
 	case s.offers(t):
 		return false
 	}

@@ -158,7 +158,7 @@ func (s *Session) answer(invitation []byte) error {
 	s.out.report(Progress{Stage: Invited, Run: seat.Run, Referenda: c.office().ReferendaOf(seat.Lanes)})
 	for _, t := range s.offered {
 		if seat.Lanes&c.office().LanesOf(t.Referendum) != 0 {
-			t.Run, t.Place = seat.Run, seat.Place
+			t.Run, t.Position = seat.Run, seat.Position
 			s.wallet.settle(t)
 			s.out.report(Progress{Stage: Deposited, Run: seat.Run, Ballot: &t.Ballot, Choice: t.number(c.Manifest)})
 		}

@@ -54,7 +54,7 @@ func receiptOf(f *federationtest.Federation, office, choice int) *record.Receipt
 }
 
 func receiptsOf(f *federationtest.Federation, office int, run shuffle.RunID, lanes federation.Lanes, casts ...record.Ballot) *record.Receipts {
-	bundle := record.NewBundle(run, lanes, shuffle.AllPlaces(batch), casts...)
+	bundle := record.NewBundle(run, lanes, shuffle.AllPositions(batch), casts...)
 	return &record.Receipts{Bundle: bundle, Signatures: f.Majority(office, record.PurposeReceipt, bundle.Body()).Signatures}
 }
 

@@ -53,9 +53,9 @@ type Wallet struct {
 // earlier has no secret, and its ballot only a run, a referendum and a token.
 type Token struct {
 	record.Ballot
-	Secret *record.Secret
-	Choice int
-	Place  int // in its run, which is zero until the token has answered one
+	Secret   *record.Secret
+	Choice   int
+	Position int // in its run, which is zero until the token has answered one
 	// Issued is false while the token's run has no known outcome.
 	Issued  bool
 	Receipt *record.Receipt // once the ballot is saved
@@ -74,7 +74,7 @@ func appendToken(b []byte, t Token) []byte {
 	if b = wire.AppendBool(t.Append(b), t.Secret != nil); t.Secret != nil {
 		b = t.Secret.Append(b)
 	}
-	b = wire.AppendU8(wire.AppendBool(wire.AppendU8(wire.AppendU16(b, t.Place), t.Choice-NoAnswer), t.Issued), int(t.Refused))
+	b = wire.AppendU8(wire.AppendBool(wire.AppendU8(wire.AppendU16(b, t.Position), t.Choice-NoAnswer), t.Issued), int(t.Refused))
 	if t.Receipt == nil {
 		return wire.AppendBytes(b, nil)
 	}
@@ -121,7 +121,7 @@ func readToken(r *wire.Reader, version int) (t Token) {
 		if t.Ballot = record.ReadBallot(r); r.Bool() {
 			t.Secret = record.ReadSecret(r)
 		}
-		t.Place, t.Choice, t.Issued, t.Refused = r.U16(), r.U8()+NoAnswer, r.Bool(), protocol.Code(r.U8())
+		t.Position, t.Choice, t.Issued, t.Refused = r.U16(), r.U8()+NoAnswer, r.Bool(), protocol.Code(r.U8())
 	}
 	if receipt := r.Bytes(MaxWalletSize); len(receipt) > 0 {
 		var err error

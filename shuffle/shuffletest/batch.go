@@ -20,7 +20,7 @@ import (
 type Config struct {
 	Federation *federationtest.Federation
 	Office     int
-	Voters     []int // indexes on the office's roll, by place
+	Voters     []int // indexes on the office's roll, by position
 	Lanes      []int // referenda; default: all the office's
 	Term       uint64
 	Seed       uint64    // of all keys and tokens
@@ -33,7 +33,7 @@ type Config struct {
 // code. A step first takes those before it, if they are yet to be taken.
 type Batch struct {
 	Config
-	Seats  []*Seat // by place
+	Seats  []*Seat // by position
 	Relay  *federation.Signer
 	Secret *shuffle.RunSecret
 	KeySet sig.Digest // as the roster names it, and the members expect
@@ -147,22 +147,22 @@ func (b *Batch) Invite() *shuffle.Roster {
 	return b.Run.Roster()
 }
 
-// Answer has all but some places answer, and closes the run.
+// Answer has all but some positions answer, and closes the run.
 func (b *Batch) Answer(absent ...int) (err error) {
 	invitation := b.Invite().Encode()
-	for place, s := range b.Seats {
-		if slices.Contains(absent, place) {
+	for position, s := range b.Seats {
+		if slices.Contains(absent, position) {
 			continue
 		}
-		if err := b.answer(s, place, invitation); err != nil {
-			return fmt.Errorf("place %d: %w", place, err)
+		if err := b.answer(s, position, invitation); err != nil {
+			return fmt.Errorf("position %d: %w", position, err)
 		}
 	}
 	b.Request, err = b.Run.Close()
 	return err
 }
 
-func (b *Batch) answer(s *Seat, place int, invitation []byte) error {
+func (b *Batch) answer(s *Seat, position int, invitation []byte) error {
 	body, seat, err := s.Answer(invitation, s.Wants)
 	if err != nil {
 		return err
@@ -180,7 +180,7 @@ func (b *Batch) answer(s *Seat, place int, invitation []byte) error {
 	if err != nil {
 		return err
 	}
-	return b.Run.Add(place, s.Wants, sent.Body)
+	return b.Run.Add(position, s.Wants, sent.Body)
 }
 
 // Mix returns the relay's last reply. If it names spoilt deposits, the office
@@ -206,7 +206,7 @@ type End struct {
 	Evidence []byte
 }
 
-// Play plays every step, with some places absent. The error of a jammed run is shuffle.ErrJammed.
+// Play plays every step, with some positions absent. The error of a jammed run is shuffle.ErrJammed.
 func (b *Batch) Play(absent ...int) (end End, err error) {
 	if err := b.Answer(absent...); err != nil {
 		return end, err

@@ -46,7 +46,7 @@ func readDraft(s *simulation.Simulation, issue *shuffle.Issue) *draft {
 	const headSize = 1 + 8 + 4 + 2 + 32 + 65 + 3*32
 	r := wire.NewReader(slices.Clone(issue.Transcript))
 	d := &draft{s: s, run: issue.Run, head: r.Take(headSize), envelopes: issue.Envelopes[0]}
-	members := shuffle.ReadPlaces(r)
+	members := shuffle.ReadPositions(r)
 	d.places = make([]draftPlace, members.Size())
 	for place := range d.places {
 		if p := &d.places[place]; members.Has(place) {
@@ -59,7 +59,7 @@ func readDraft(s *simulation.Simulation, issue *shuffle.Issue) *draft {
 	return must.Get(d, r.Done())
 }
 
-func (d *draft) members() shuffle.Places {
+func (d *draft) members() shuffle.Positions {
 	var members []int
 	for place, p := range d.places {
 		if p.promise == nil {
@@ -270,7 +270,7 @@ func TestLeaderCannotIssueTheTokenOfAVoterWhomItCalledMissing(t *testing.T) {
 	f := newForgery(t, func(_ *forgery, d *draft) []byte {
 		a := answers[0]
 		said := sig.Hash(d.run, "said", new(sig.Hash(d.run, "vector hash", a.Vector))[:], a.Contents[:], new(sig.Hash(d.run, "deposit hash", a.Deposit))[:])
-		d.places[a.Place] = draftPlace{nil, victim[:], late[32+2+4:][:32], a.Signature[:], said[:]}
+		d.places[a.Position] = draftPlace{nil, victim[:], late[32+2+4:][:32], a.Signature[:], said[:]}
 		clear(d.sum)
 		for _, a := range answers[:len(d.places)] { // all the pads cancel
 			addEntries(d.sum, a.Vector)

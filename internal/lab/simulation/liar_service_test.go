@@ -38,7 +38,7 @@ func (l *liar) callSpoilt(voters []*simulation.Voter, lies *int) {
 		var places []int
 		for _, v := range voters { // the request names its members; the wallet is only easier to read
 			if w, err := voter.ParseWallet(v.Wallet); err == nil && len(w.Tokens) > 0 && w.Tokens[0].Run == d.Run {
-				places = append(places, w.Tokens[0].Place)
+				places = append(places, w.Tokens[0].Position)
 			}
 		}
 		if places == nil || named[d.Run] {
@@ -156,12 +156,12 @@ func (l *liar) refuse(voters []*simulation.Voter, at protocol.Kind, code protoco
 	})
 }
 
-func placesOf(size int, places ...int) shuffle.Places {
+func placesOf(size int, places ...int) shuffle.Positions {
 	bits := make([]byte, (size+7)/8)
 	for _, place := range places {
 		bits[place/8] |= 1 << (place % 8)
 	}
-	return shuffle.ReadPlaces(wire.NewReader(append(wire.AppendU16(nil, size), bits...)))
+	return shuffle.ReadPositions(wire.NewReader(append(wire.AppendU16(nil, size), bits...)))
 }
 
 // The door has the receipts, and tells the members that their run gave nothing. They must find out otherwise.

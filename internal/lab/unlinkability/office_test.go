@@ -93,15 +93,15 @@ func byRank(ofMember func(member) int64, ofBallot func(ballot) int) suspicion {
 		if ranks[b] == nil {
 			ranks[b] = map[int]float64{}
 			for _, m := range b.members {
-				ranks[b][m.Place] = fraction(b.members, m, ofMember)
+				ranks[b][m.Position] = fraction(b.members, m, ofMember)
 			}
 		}
 		rank := fraction(b.ballots, x, ofBallot)
-		return func(m member) float64 { return -math.Abs(ranks[b][m.Place] - rank) }
+		return func(m member) float64 { return -math.Abs(ranks[b][m.Position] - rank) }
 	}
 }
 
-func byPlace(m member) int64 { return int64(m.Place) }
+func byPlace(m member) int64 { return int64(m.Position) }
 func inReply(x ballot) int   { return x.order }
 
 func TestLeak3Order(t *testing.T) {

@@ -53,11 +53,11 @@ func TestLeak7RelayMatchesThePublishedLog(t *testing.T) {
 				deposit := m.openDeposit(mix)
 				for _, x := range b.ballots {
 					if bytes.Contains(deposit, x.envelope[:]) {
-						sent[m.Place] = int64(x.order)
+						sent[m.Position] = int64(x.order)
 					}
 				}
 			}
-			s.merge(v.score([]*batch{b}, byRank(func(m member) int64 { return sent[m.Place] }, published)))
+			s.merge(v.score([]*batch{b}, byRank(func(m member) int64 { return sent[m.Position] }, published)))
 		}
 		return s
 	}

@@ -56,9 +56,9 @@ type run struct {
 	id      shuffle.RunID
 	key     shuffle.RunKey
 	places  map[int]member
-	members shuffle.Places // of the last request to mix
-	mixed   []byte         // the reply with its envelopes, if that came
-	opened  time.Duration  // when it did
+	members shuffle.Positions // of the last request to mix
+	mixed   []byte            // the reply with its envelopes, if that came
+	opened  time.Duration     // when it did
 }
 
 // A batch is one lane of a run that was mixed.
@@ -141,7 +141,7 @@ func (o *officeView) withVoter(m *federation.Manifest, e world.Event) {
 		const commitmentAt = 32 + 2 + 4
 		body = must.Get(protocol.ParseAnswer(body)).Body
 		a := must.Get(shuffle.ParseAnswer(body))
-		p.roundTrip, o.byID[a.Run].places[a.Place] = e.At-p.invited, member{p, a, e.At, sig.Digest(body[commitmentAt:])}
+		p.roundTrip, o.byID[a.Run].places[a.Position] = e.At-p.invited, member{p, a, e.At, sig.Digest(body[commitmentAt:])}
 	case protocol.KindVoid:
 		o.voids++
 	}
@@ -152,7 +152,7 @@ func (o *officeView) withRelay(e world.Event, d protocol.Dispatch) {
 	case protocol.TopicMix:
 		request := wire.NewReader(d.Body)
 		request.Bytes(len(d.Body)) // the roster
-		r.members = shuffle.ReadPlaces(request)
+		r.members = shuffle.ReadPositions(request)
 	case protocol.TopicMixed:
 		r.mixed, r.opened = d.Body, cmp.Or(r.opened, e.At)
 	}
@@ -244,6 +244,6 @@ func (f finder[T]) in(b []byte) iter.Seq2[int, T] {
 
 // openDeposit returns a member's pad secret and envelopes, or nil.
 func (m member) openDeposit(key *sig.Exchange) []byte {
-	plain, _ := key.Open(sig.Hash(m.Run, "deposit", wire.AppendU16(nil, m.Place)), m.Deposit)
+	plain, _ := key.Open(sig.Hash(m.Run, "deposit", wire.AppendU16(nil, m.Position)), m.Deposit)
 	return plain
 }

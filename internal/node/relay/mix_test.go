@@ -58,10 +58,10 @@ func TestAKeyGivesOneAnswerAndRepeatsIt(t *testing.T) {
 }
 
 // onlyFirst returns the set of place 0 in a ring.
-func onlyFirst(size int) shuffle.Places {
+func onlyFirst(size int) shuffle.Positions {
 	bits := make([]byte, (size+7)/8)
 	bits[0] = 1
-	return shuffle.ReadPlaces(wire.NewReader(append(wire.AppendU16(nil, size), bits...)))
+	return shuffle.ReadPositions(wire.NewReader(append(wire.AppendU16(nil, size), bits...)))
 }
 
 func TestRequestsThatRaceGetOneAnswer(t *testing.T) {
@@ -88,7 +88,7 @@ func TestSpoiltDepositsAndFalseRequestsLeaveTheKeyUnused(t *testing.T) {
 	s.say(0, protocol.TopicMix, b.Invite().Run, nil)
 	s.expect(0, protocol.TopicLost)
 	for range 2 {
-		if spoilt := shuffle.ReadPlaces(wire.NewReader(s.mix(b, protocol.TopicSpoilt))); spoilt != onlyFirst(21) {
+		if spoilt := shuffle.ReadPositions(wire.NewReader(s.mix(b, protocol.TopicSpoilt))); spoilt != onlyFirst(21) {
 			t.Fatalf("spoilt are %v", slices.Collect(spoilt.All()))
 		}
 	}

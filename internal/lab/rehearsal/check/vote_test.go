@@ -59,7 +59,7 @@ func deposit(b record.Ballot) history.Event {
 
 // receipts returns the receipts of ballots that were saved together.
 func receipts(ballots ...record.Ballot) (events []history.Event) {
-	bundle := record.NewBundle(run, federation.Lane(0), shuffle.AllPlaces(len(ballots)), ballots...)
+	bundle := record.NewBundle(run, federation.Lane(0), shuffle.AllPositions(len(ballots)), ballots...)
 	signed := record.Receipts{Bundle: bundle, Signatures: offices.Majority(town, record.PurposeReceipt, bundle.Body()).Signatures}
 	must.Do(signed.Check(offices.Manifest, town, nil))
 	for _, cast := range ballots {

@@ -123,7 +123,7 @@ func (b *Box) checkIssueV1(c *claimV1) (shuffle.Result, bool) {
 
 // hasSpareV1 reports whether the relay that the run's id picks signed its spare.
 // Under the first manifest, a run needed none.
-func (b *Box) hasSpareV1(c *claimV1, members shuffle.Places) bool {
+func (b *Box) hasSpareV1(c *claimV1, members shuffle.Positions) bool {
 	if b.manifest.Version == federation.FirstVersion {
 		return true
 	}

@@ -28,10 +28,10 @@ type batch struct {
 }
 
 // at returns those of the voters at some positions who are still seated in b.
-func (b *batch) at(places []int) []*voter {
-	voters := make([]*voter, 0, len(places))
-	for _, place := range places {
-		if v := b.voters[place]; v.batch == b {
+func (b *batch) at(positions []int) []*voter {
+	voters := make([]*voter, 0, len(positions))
+	for _, position := range positions {
+		if v := b.voters[position]; v.batch == b {
 			voters = append(voters, v)
 		}
 	}
@@ -44,10 +44,10 @@ func (l *Line) start(voters []*voter, lanes federation.Lanes, now time.Time) {
 	rand.New(rand.NewChaCha8(sig.Random(l.Host.Rand()))).Shuffle(len(voters), func(i, j int) { voters[i], voters[j] = voters[j], voters[i] })
 	b, seats := &batch{patience: usual, lanes: lanes, voters: voters, seated: len(voters)}, make([]run.Seat, len(voters))
 	b.patience = l.patienceOf(lanes, len(voters), now)
-	for place, v := range voters {
+	for position, v := range voters {
 		l.become(v, seated)
-		v.batch, v.place, v.rerun = b, place, false
-		seats[place] = run.Seat{Credential: v.request.Credential, Lanes: v.lanes, Offer: *v.offer, Pace: l.pace(v), Doubts: v.doubts}
+		v.batch, v.position, v.rerun = b, position, false
+		seats[position] = run.Seat{Credential: v.request.Credential, Lanes: v.lanes, Offer: *v.offer, Pace: l.pace(v), Doubts: v.doubts}
 	}
 	b.id = l.Runs.Start(run.Batch{Lanes: lanes, Seats: seats, LastCall: l.firstLastCall(lanes).Sub(now)})
 	l.batches, l.byID[b.id] = append(l.batches, b), b
@@ -100,7 +100,7 @@ func (l *Line) end(b *batch, e run.Ended) {
 	}
 	followers, cleared := b.at(e.Members), b.at(e.Cleared)
 	for _, v := range slices.Concat(followers, cleared) {
-		v.offer, v.rerun = e.Next[v.place], e.Void
+		v.offer, v.rerun = e.Next[v.position], e.Void
 		if e.Doubted != nil {
 			v.doubts = e.Doubted
 		}

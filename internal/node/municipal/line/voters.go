@@ -37,9 +37,9 @@ type voter struct {
 	rerun   bool                  // its last run came to nothing through no fault of its own
 	doubts  *federation.ReplicaID // the relay that called deposits of its run spoilt, if it was rerun for that
 
-	batch *batch // while it is seated
-	place int    // in that batch
-	bound bool   // it has answered that batch's run, and so may get a token from it
+	batch    *batch // while it is seated
+	position int    // in that batch
+	bound    bool   // it has answered that batch's run, and so may get a token from it
 
 	member shuffle.RunID    // the last run whose entry has it as a member
 	unsure bool             // it may have answered a run before this stay
@@ -70,7 +70,7 @@ func (l *Line) Note(from int, note door.Note) {
 			}
 		case note.Kind == door.Answered && v.state == seated:
 			v.bound = true
-			l.Runs.Answer(v.batch.id, v.place, note.Body)
+			l.Runs.Answer(v.batch.id, v.position, note.Body)
 		}
 	}
 }
@@ -91,7 +91,7 @@ func (l *Line) genuine(from int, a *door.Arrival) bool {
 func (l *Line) leave(v *voter) {
 	delete(l.stays, v.stay)
 	if v.state == seated {
-		l.Runs.Leave(v.batch.id, v.place)
+		l.Runs.Leave(v.batch.id, v.position)
 	} else {
 		l.become(v, gone)
 	}

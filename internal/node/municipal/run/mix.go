@@ -63,8 +63,8 @@ func (r *run) relayed(d protocol.Dispatch) {
 // lying, so they are not blamed.
 func (r *run) spoilt(body []byte) {
 	in := wire.NewReader(body)
-	places, members := shuffle.ReadPlaces(in), r.shuffle.Members()
-	if in.Done() != nil || !slices.ContainsFunc(slices.Collect(places.All()), members.Has) {
+	positions, members := shuffle.ReadPositions(in), r.shuffle.Members()
+	if in.Done() != nil || !slices.ContainsFunc(slices.Collect(positions.All()), members.Has) {
 		return // it answers a request that has been replaced
 	}
 	// After last call they may find no other batch, so another relay is heard first. That
@@ -77,7 +77,7 @@ func (r *run) spoilt(body []byte) {
 	}
 	var request []byte
 	var err error
-	r.work(func() { request, err = r.shuffle.Shed(places) }, func() { r.summed(request, err) })
+	r.work(func() { request, err = r.shuffle.Shed(positions) }, func() { r.summed(request, err) })
 }
 
 func (r *run) mixed(reply []byte) {
@@ -94,7 +94,7 @@ func (r *run) mixed(reply []byte) {
 			return
 		}
 		r.n.Box.Trust(&issue.Result)
-		r.end(Ended{Entry: entry, Members: r.places()})
+		r.end(Ended{Entry: entry, Members: r.positions()})
 	})
 }
 
@@ -127,9 +127,9 @@ func (r *run) jammed(reply []byte) {
 		end := Ended{Entry: entry, Void: true}
 		for _, v := range r.voters {
 			if slices.ContainsFunc(verdict.Cheats, func(c shuffle.Cheat) bool { return c.Credential == v.Credential }) {
-				end.Blamed = append(end.Blamed, v.place)
+				end.Blamed = append(end.Blamed, v.position)
 			} else {
-				end.Cleared = append(end.Cleared, v.place)
+				end.Cleared = append(end.Cleared, v.position)
 			}
 		}
 		r.end(end)
@@ -157,10 +157,10 @@ func (r *run) void() { r.end(r.voided()) }
 func (r *run) voided() Ended {
 	end := Ended{Entry: ballotbox.VoidEntry(r.id), Void: true}
 	for _, v := range r.voters {
-		if r.shuffle.Members().Has(v.place) {
-			end.Cleared = append(end.Cleared, v.place)
+		if r.shuffle.Members().Has(v.position) {
+			end.Cleared = append(end.Cleared, v.position)
 		} else {
-			end.Restarted = append(end.Restarted, v.place)
+			end.Restarted = append(end.Restarted, v.position)
 		}
 	}
 	r.n.emit(Send{r.id, end.Cleared, protocol.Void{Run: r.id}.Frame()})
@@ -172,7 +172,7 @@ func (r *run) end(end Ended) {
 	r.n.forget(r)
 	end.Run, end.Next = r.id, make([]*shuffle.Offer, len(r.seats))
 	for _, v := range r.voters {
-		end.Next[v.place] = v.next
+		end.Next[v.position] = v.next
 	}
 	r.n.emit(end)
 }

@@ -39,9 +39,9 @@ type run struct {
 // A seat is a Seat in a run.
 type seat struct {
 	Seat
-	place   int
-	pending bool           // the run waits for its answer
-	next    *shuffle.Offer // as it came with that
+	position int
+	pending  bool           // the run waits for its answer
+	next     *shuffle.Offer // as it came with that
 }
 
 // Start signs a batch's roster and invites its voters. The Runner must be [Runner.Ready].
@@ -49,9 +49,9 @@ func (n *Runner) Start(batch Batch) shuffle.RunID {
 	size := len(batch.Seats)
 	r := &run{n: n, seats: make([]seat, size), voters: make([]*seat, size), stopTimer: func() {}}
 	draft := shuffle.Draft{Term: n.Term, Lanes: batch.Lanes, Key: n.takeKey(batch.Seats), KeySet: n.Box.Keys().Hash()}
-	for place, v := range batch.Seats {
-		r.seats[place] = seat{Seat: v, place: place, pending: true}
-		r.voters[place] = &r.seats[place]
+	for position, v := range batch.Seats {
+		r.seats[position] = seat{Seat: v, position: position, pending: true}
+		r.voters[position] = &r.seats[position]
 		draft.Offers, draft.Credentials = append(draft.Offers, v.Offer), append(draft.Credentials, v.Credential)
 	}
 	r.shuffle = shuffle.NewRun(n.Signer, n.Roll, &draft)
@@ -63,16 +63,16 @@ func (n *Runner) Start(batch Batch) shuffle.RunID {
 	return r.id
 }
 
-// places returns the positions of all who are still in the run.
-func (r *run) places() []int {
-	places := make([]int, len(r.voters))
+// positions returns the positions of all who are still in the run.
+func (r *run) positions() []int {
+	positions := make([]int, len(r.voters))
 	for i, v := range r.voters {
-		places[i] = v.place
+		positions[i] = v.position
 	}
-	return places
+	return positions
 }
 
-func (r *run) send(frame []byte) { r.n.emit(Send{r.id, r.places(), frame}) }
+func (r *run) send(frame []byte) { r.n.emit(Send{r.id, r.positions(), frame}) }
 
 // due returns the step's deadline, as things stand.
 func (r *run) due() time.Duration {
@@ -92,7 +92,7 @@ func (r *run) answer(v *seat, frame []byte) {
 	}
 	answer, err := protocol.ParseAnswer(body)
 	if err == nil {
-		v.next, err = answer.Next, r.shuffle.Add(v.place, v.Lanes, answer.Body)
+		v.next, err = answer.Next, r.shuffle.Add(v.position, v.Lanes, answer.Body)
 	}
 	if err != nil {
 		r.n.Host.Log().Debug("a voter's answer was refused", "error", err)
@@ -154,17 +154,17 @@ func (r *run) endStep() {
 	r.work(func() { request, err = r.shuffle.Close() }, func() { r.summed(request, err) })
 }
 
-// keep goes on with the voters in some places, and drops the rest.
-func (r *run) keep(places shuffle.Places) {
+// keep goes on with the voters in some positions, and drops the rest.
+func (r *run) keep(positions shuffle.Positions) {
 	dropped := Dropped{Run: r.id}
 	r.voters = slices.DeleteFunc(r.voters, func(v *seat) bool {
 		switch {
-		case places.Has(v.place):
+		case positions.Has(v.position):
 			return false
 		case v.pending:
-			dropped.Cut = append(dropped.Cut, v.place)
+			dropped.Cut = append(dropped.Cut, v.position)
 		default:
-			dropped.Lost = append(dropped.Lost, v.place)
+			dropped.Lost = append(dropped.Lost, v.position)
 		}
 		v.pending = false
 		return true

@@ -77,16 +77,16 @@ func (n *Runner) Take() []Effect {
 func (n *Runner) emit(effect Effect) { n.effects = append(n.effects, effect) }
 
 // Answer takes a frame from the voter at a position. One that is out of turn is passed over.
-func (n *Runner) Answer(id shuffle.RunID, place int, frame []byte) {
-	if r := n.byID[id]; r != nil && r.seats[place].pending {
-		r.answer(&r.seats[place], frame)
+func (n *Runner) Answer(id shuffle.RunID, position int, frame []byte) {
+	if r := n.byID[id]; r != nil && r.seats[position].pending {
+		r.answer(&r.seats[position], frame)
 	}
 }
 
 // Leave says that the voter at a position will send nothing more.
-func (n *Runner) Leave(id shuffle.RunID, place int) {
+func (n *Runner) Leave(id shuffle.RunID, position int) {
 	if r := n.byID[id]; r != nil {
-		r.stopAwaiting(&r.seats[place])
+		r.stopAwaiting(&r.seats[position])
 	}
 }
 
