@@ -85,6 +85,3 @@ func (s *polling) keepWrongTime(t *testing.T) {
 		p.close()
 	}
 }
-
-// lastFrame is the one with which a voter's ballots leave the device.
-const lastFrame = protocol.KindAnswer

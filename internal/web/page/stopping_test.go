@@ -12,20 +12,25 @@ import (
 
 // The subtests of TestBrowser in which a voter changes their mind, or loses the screen.
 
-// cutAfter is a script that cuts the network once a frame of some kind is sent, until window.cut is false.
-func cutAfter(kind protocol.Kind) string {
-	return fmt.Sprintf(`window.WebSocket = class extends WebSocket {
-		constructor(url, offer) { super(url, window.cut ? "none" : offer); }
-		send(frame) {
-			super.send(frame);
-			if (frame[0] == %d && (window.cut ??= true)) this.close();
-		}
-	}`, kind)
-}
+// cutAtAnswer is a script that lets nothing in after the first invitation, and nothing out after its
+// answer, until window.cut is false. So a page that was late for its run does not learn that either.
+var cutAtAnswer = fmt.Sprintf(`window.WebSocket = class extends WebSocket {
+	constructor(url, offer) {
+		super(url, window.cut ? "none" : offer);
+		this.addEventListener("message", (event) => {
+			if (this.invited && window.cut !== false) event.stopImmediatePropagation();
+			this.invited ||= new Uint8Array(event.data)[0] == %d;
+		});
+	}
+	send(frame) {
+		super.send(frame);
+		if (frame[0] == %d && (window.cut ??= true)) this.close();
+	}
+}`, protocol.KindInvitation, protocol.KindAnswer)
 
 func (s *polling) stopTooLate(t *testing.T) {
 	p := s.open(t, s.url)
-	p.run(cutAfter(lastFrame))
+	p.run(cutAtAnswer)
 	p.signIn(s.Resident().Code())
 	p.voteNo()
 	p.until(`window.cut && document.querySelector("[data-stage=retrying]")`)

@@ -54,6 +54,10 @@ func (c *client) vote(args []js.Value) (any, error) {
 				return view, nil
 			}
 		}
+		if p := v.foyer.Preparation(); p != nil { // or else the session would freeze the page with it
+			p.Choose(v.config.Choices)
+			inSlices(func() bool { return ctx.Err() == nil && p.Step() })
+		}
 	}
 	results, err := v.vote(ctx, cast, hold, report)
 	if errors.Is(err, errStale) {
