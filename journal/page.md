@@ -55,6 +55,8 @@ today's figures. A voter who pastes the code still waits for the client.
 
 ## The client's steps
 
+This section and the next are of 0.6.0, and are superseded by [page-floor.md](page-floor.md).
+
 One slow phone sets its batch's pace. The guess was that the 24 key agreements are the cost, and that a faster X25519 would help.
 It was wrong. Hot, in Node 20, an agreement takes 0.22 ms with either circl or curve25519-voi, so 5 ms of a 38 ms commit. The rest is
 the browser compiling each function at its first call, and running it unoptimised.

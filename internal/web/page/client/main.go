@@ -7,7 +7,6 @@ package main
 import (
 	"context"
 	"errors"
-	"runtime/debug"
 	"slices"
 	"strings"
 	"syscall/js"
@@ -17,8 +16,6 @@ import (
 	"referendum/internal/base/calendar"
 	"referendum/voter"
 )
-
-const spareMemory = 48 << 20
 
 var errOwnOffice = errors.New("this page comes from the voter's own office")
 
@@ -58,9 +55,6 @@ func (c *client) open(args []js.Value) (any, error) {
 	}
 	c.network, c.shelf, c.engine = network{m, args[1].String()}, args[2], engine{args[3]}
 	c.holdNothing = args[4]
-	// A collection takes as long as an answer. A visit mostly ends before it has used this much.
-	debug.SetGCPercent(-1)
-	debug.SetMemoryLimit(int64(spareMemory + 8*args[0].Get("byteLength").Int()))
 	firefox := strings.Contains(js.Global().Get("navigator").Get("userAgent").String(), "Gecko/")
 	c.transport = &voter.Browser{Manifest: m, Sockets: c.network, Web: c.network, Queues: firefox}
 	go c.warmUp()
