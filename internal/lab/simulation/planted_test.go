@@ -41,9 +41,9 @@ var plantedBugs = []struct {
 		}
 		@`,
 	}, {
-		"internal/node/replica/tally.go", "len(votes) == len(r.peers)", "(@ || BUG)", // or the witnesses would stop it
+		"internal/node/replica/consent.go", "len(votes) == len(r.peers)", "(@ || BUG)", // or the witnesses would stop it
 	}, {
-		"internal/node/replica/tally.go", "compare(r.panel.floor) < 0", "@ && !BUG",
+		"internal/node/replica/consent.go", "compare(r.panel.floor) < 0", "@ && !BUG",
 	}, {
 		"internal/node/replica/restore.go", "counted.index > 0", "@ && !BUG",
 	}}},
