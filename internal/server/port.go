@@ -3,11 +3,11 @@ package server
 import (
 	"context"
 	"fmt"
-	"math"
 	"net"
 	"net/netip"
 	"slices"
 
+	"referendum/internal/node/municipal/line"
 	"referendum/internal/server/gate"
 	"referendum/internal/server/transport"
 )
@@ -43,11 +43,15 @@ func (s *server) listen(ctx context.Context, own string, options Options) (liste
 	return listener, nil
 }
 
+// gateWindow is what the network carries, and no more than this server's part of the leader's
+// line and runs. So an office whose leader is the limit holds voters back at its doors, where that is cheap.
 func (s *server) gateWindow() int {
+	office := &s.turns.manifest.Offices[s.turns.self.Office]
+	part := 2 * line.MaxWaiting / (len(office.Replicas) + len(office.Doors))
 	if s.gate == nil {
-		return math.MaxInt32
+		return part
 	}
-	return s.gate.Window()
+	return min(s.gate.Window(), part)
 }
 
 // listenAddress returns where a replica listens, given its address in the manifest.

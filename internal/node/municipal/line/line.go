@@ -88,6 +88,7 @@ type Line struct {
 	calendar   calendar
 
 	offset   time.Time     // turns the host's steady clock into the office's time
+	offsetAt time.Duration // when that was last agreed
 	queuedAt time.Duration // when the voters were last told that they still wait
 
 	stale    bool // something has changed since the last Flush
@@ -105,7 +106,7 @@ func New(config Config) *Line {
 		away: map[int]absence{}, awaited: map[int]absence{},
 		byID: map[shuffle.RunID]*batch{}, audiences: map[shuffle.RunID]*audience{},
 		policy: newPolicy(m.Mixing), queue: newQueue(),
-		offset: config.Host.Wall().Add(-config.Host.Now()), stale: true,
+		offset: config.Host.Wall().Add(-config.Host.Now()), offsetAt: config.Host.Now() - time.Hour, stale: true,
 	}
 	now := l.Host.Now()
 	l.troubles = troubles{own: door.Trouble{Began: now, Ended: now}, asked: now, flushed: now}
@@ -119,6 +120,9 @@ func New(config Config) *Line {
 // now returns the office's time: that of a majority of its replicas, as last
 // heard. One wrong clock neither opens a referendum nor strands its voters.
 func (l *Line) now() time.Time {
+	if steady := l.Host.Now(); steady-l.offsetAt < time.Millisecond { // each join asks several times
+		return l.offset.Add(steady)
+	}
 	now, _ := l.clock()
 	return now
 }
@@ -126,7 +130,7 @@ func (l *Line) now() time.Time {
 func (l *Line) clock() (now time.Time, agreed bool) {
 	steady := l.Host.Now()
 	if now, agreed = l.Log.Clock(); agreed {
-		l.offset = now.Add(-steady)
+		l.offset, l.offsetAt = now.Add(-steady), steady
 	}
 	return l.offset.Add(steady), agreed
 }
