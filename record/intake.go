@@ -34,6 +34,15 @@ func CheckBallots(key *elgamal.Key, ballots []elgamal.Ballot) Checked {
 	return Checked{ballots, sum}
 }
 
+// Ballots returns the ballots, as they stand under a run's batch.
+func (c Checked) Ballots(run shuffle.RunID, referendum int) []Ballot {
+	ballots := make([]Ballot, len(c.ballots))
+	for i, encrypted := range c.ballots {
+		ballots[i] = ballotOf(run, referendum, encrypted)
+	}
+	return ballots
+}
+
 // An Intake is what one batch adds to a box.
 type Intake struct {
 	ballots []byte      // end to end, by ascending token
@@ -70,12 +79,15 @@ func (in *Intake) Ballots(run shuffle.RunID, referendum int) (ballots []Ballot) 
 	return ballots
 }
 
+// Len returns the number of its ballots.
+func (in *Intake) Len() int { return len(in.ballots) / in.ballotSize() }
+
 func (in *Intake) ballotSize() int { return elgamal.BallotSize(in.sum.Choices()) }
 
 // Append appends the intake.
 func (in *Intake) Append(b []byte) []byte {
 	b = append(wire.AppendU8(b, in.sum.Choices()), in.sum...)
-	return append(wire.AppendU16(b, len(in.ballots)/in.ballotSize()), in.ballots...)
+	return append(wire.AppendU16(b, in.Len()), in.ballots...)
 }
 
 // ReadIntake reads what Append wrote, and goes on using those bytes.

@@ -153,7 +153,7 @@ var plantedBugs = []struct {
 		"voter/run.go", "s.answers == maxAnswers", "@ && !BUG",
 	}}},
 	{"a repeated tag voids its run", "TestAColludersSecondEnvelope", lieWorks, []patch{{
-		ballotboxDir + "issue.go", "	bundle := record.NewBundle(", "if BUG && len(ballots) < x.result.Members.Len() { return head(kindVoid, run, 0) }; @",
+		ballotboxDir + "issue.go", "	bundle := x.bundle", "if BUG && saved < x.result.Members.Len() { return head(kindVoid, run, 0) }; @",
 	}}},
 	{"a lane below the floor is mixed", "TestALaneBelowTheFloor", lieWorks, []patch{{
 		"shuffle/table.go", "voters[lane] == t.manifest.Mixing.Floor", "@ || BUG",

@@ -2,6 +2,7 @@ package ballotbox
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"referendum/elgamal"
 	"referendum/federation"
@@ -48,6 +49,11 @@ type issue struct {
 	result  *shuffle.Result // nil unless the transcript is true, and the envelopes are its members'
 	hash    merkle.Hash     // of the transcript
 	ballots []record.Checked
+
+	// The check that ends last adds what spares the turn most of its work, as long as every ballot is saved.
+	unchecked atomic.Int32
+	allIssued bool           // every token's tag is a root
+	bundle    *record.Bundle // of them all
 }
 
 // questionIssue returns an issue and its checks, which may run side by side. The result
@@ -74,7 +80,40 @@ func (b *Box) questionIssue(r *wire.Reader, result *shuffle.Result) (*issue, []f
 		key := b.keys.Key(referendum)
 		checks = append(checks, func() { x.ballots[i] = record.CheckBallots(key, b.open(referendum, x.envelopes[i], x.ciphers[i])) })
 	}
+	x.unchecked.Store(int32(len(checks)))
+	for i, check := range checks {
+		checks[i] = func() {
+			if check(); x.unchecked.Add(-1) == 0 {
+				b.foresee(x)
+			}
+		}
+	}
 	return x, checks
+}
+
+func (b *Box) foresee(x *issue) {
+	if x.result == nil {
+		return
+	}
+	var all []record.Ballot
+	for i, referendum := range x.referenda {
+		ballots := x.ballots[i].Ballots(x.result.Run, referendum)
+		if slices.ContainsFunc(ballots, func(ballot record.Ballot) bool { return !b.issuedIn(x, i, ballot.Token) }) {
+			return
+		}
+		all = append(all, ballots...)
+	}
+	x.allIssued, x.bundle = true, new(b.bundleOf(x, all))
+}
+
+// issuedIn reports whether a token is one of those in the i-th referendum of an issue.
+func (b *Box) issuedIn(x *issue, i int, token sig.PublicKey) bool {
+	referendum := x.referenda[i]
+	return x.allIssued || x.result.Polynomials[i].IsRoot(shuffle.TagIn(b.manifest, b.office, referendum, token))
+}
+
+func (b *Box) bundleOf(x *issue, ballots []record.Ballot) record.Bundle {
+	return record.NewBundle(x.result.Run, b.own().LanesOf(x.referenda...), x.result.Members, ballots...)
 }
 
 func (b *Box) checkTranscript(x *issue) {
@@ -122,16 +161,20 @@ func (b *Box) judgeIssue(term uint64, run shuffle.RunID, x *issue) []byte {
 	if x == nil || x.result == nil || x.result.Run != run || x.result.KeySet != b.keys.Hash() || !b.maySpend(x.result) {
 		return head(kindVoid, run, 0)
 	}
-	var ballots []record.Ballot
-	intakes, size := make([]record.Intake, len(x.referenda)), 0
+	intakes, saved, size := make([]record.Intake, len(x.referenda)), 0, 0
 	for i, referendum := range x.referenda {
 		lane, _ := b.lane(referendum)
-		intakes[i] = b.lanes[lane].Admit(func(token sig.PublicKey) bool {
-			return x.result.Polynomials[i].IsRoot(shuffle.TagIn(b.manifest, b.office, referendum, token))
-		}, x.ballots[i])
-		ballots, size = append(ballots, intakes[i].Ballots(run, referendum)...), size+1024+len(x.envelopes[i])*(len(x.envelopes[i][0])+8)
+		intakes[i] = b.lanes[lane].Admit(func(token sig.PublicKey) bool { return b.issuedIn(x, i, token) }, x.ballots[i])
+		saved, size = saved+intakes[i].Len(), size+1024+len(x.envelopes[i])*(len(x.envelopes[i][0])+8)
 	}
-	bundle := record.NewBundle(run, b.own().LanesOf(x.referenda...), x.result.Members, ballots...)
+	bundle := x.bundle
+	if bundle == nil || len(bundle.Leaves) != saved {
+		var ballots []record.Ballot
+		for i, referendum := range x.referenda {
+			ballots = append(ballots, intakes[i].Ballots(run, referendum)...)
+		}
+		bundle = new(b.bundleOf(x, ballots))
+	}
 	effect := append(bundle.Append(head(kindIssue, run, size)), x.hash[:]...)
 	for i := range intakes {
 		effect = intakes[i].Append(wire.AppendList(x.result.Polynomials[i].Append(effect), x.result.Voters[i], wire.AppendU32))
