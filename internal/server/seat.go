@@ -52,7 +52,7 @@ func (s *server) awaitSeat(socket *transport.WebSocket, c *client, frame []byte)
 // It reports false if the voter has gone, or waited too long.
 func (s *server) keepWaiting(socket *transport.WebSocket, beat []byte, came time.Duration, done <-chan struct{}) bool {
 	t := s.turns
-	for pause := firstBeat; ; pause = timing.LeastBeat {
+	for pause := firstBeat; ; pause = timing.Beat(t.Now() - came) {
 		select {
 		case <-done:
 			return true

@@ -11,7 +11,9 @@ const (
 
 	// The network is full when a symptom is this much worse than usual. A delayed
 	// acknowledgement adds up to 40 ms to a round trip, with no queue at all.
-	alarmingQueue     = 50 * time.Millisecond
+	alarmingQueue = 50 * time.Millisecond
+	// Once there is a window it is kept smaller than that, since a run leaves out whoever is 0.1 s late.
+	tolerableQueue    = 20 * time.Millisecond
 	alarmingLoss      = 0.02
 	alarmingSuffering = 0.2
 	// A share counts only once there are leastBad such cases.
@@ -75,8 +77,8 @@ func (u *usual) learn(s symptoms, better, worse float64) {
 	move(&u.suffering, s.dials.share())
 }
 
-func (u *usual) alarming(s symptoms) bool {
-	return (s.queue-alarmingQueue).Seconds() > u.queue ||
+func (u *usual) alarming(s symptoms, queue time.Duration) bool {
+	return (s.queue-queue).Seconds() > u.queue ||
 		s.packets.above(u.loss, alarmingLoss) || s.dials.above(u.suffering, alarmingSuffering)
 }
 
@@ -114,7 +116,11 @@ func (w *window) take(seen observation) {
 	if w.span < verdictEvery {
 		return
 	}
-	if w.usual.alarming(w.symptoms) {
+	queue := tolerableQueue
+	if w.size == unlimited {
+		queue = alarmingQueue
+	}
+	if w.usual.alarming(w.symptoms, queue) {
 		w.cut()
 	} else {
 		w.relax()
