@@ -19,7 +19,7 @@ const (
 	maxBacklog = 8
 	// usherPause is the time between two looks at a backlog that is too long.
 	usherPause = time.Millisecond
-	// longestWait is how long a connection may stay in the lobby, and a join be held back.
+	// longestWait is how long a connection may stay in the lobby.
 	longestWait = 4 * time.Second
 	// acceptPause is the wait after a failed accept, which is mostly for want of files.
 	acceptPause = 50 * time.Millisecond

@@ -8,11 +8,15 @@ import (
 	"referendum/protocol"
 )
 
-// firstBeat is how soon a join that is held back gets a beat. Its voter would soon dial another door.
-const firstBeat = 100 * time.Millisecond
+const (
+	// firstBeat is how soon a join that is held back gets a beat. Its voter would soon dial another door.
+	firstBeat = 100 * time.Millisecond
+	// longestHold ends that wait before the voter would, who hears nothing of the leader.
+	longestHold = timing.Forgotten - 2*timing.MostBeat
+)
 
 // awaitSeat counts a voter who joins as in hand, once the gate's window has room. Joins wait
-// in order, and ahead of the lobby. It reports false if there is no room within longestWait.
+// in order, and ahead of the lobby. It reports false if there is no room within longestHold.
 func (s *server) awaitSeat(socket *transport.WebSocket, c *client, frame []byte) (waited time.Duration, seated bool) {
 	if s.gate != nil {
 		s.gate.Stir()
@@ -61,7 +65,7 @@ func (s *server) keepWaiting(socket *transport.WebSocket, beat []byte, came time
 		if t.Now()-came > heldUp {
 			t.trouble.note(t.Now())
 		}
-		if t.Now()-came > longestWait || socket.Send(beat) != nil {
+		if t.Now()-came > longestHold || socket.Send(beat) != nil {
 			return false
 		}
 	}

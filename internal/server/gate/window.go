@@ -9,13 +9,11 @@ const (
 	// verdictEvery is the time over which the network is judged. A run's burst of packets is shorter.
 	verdictEvery = 400 * time.Millisecond
 
-	// The network is full when a symptom is this much worse than usual. A delayed
-	// acknowledgement adds up to 40 ms to a round trip, with no queue at all.
-	alarmingQueue = 50 * time.Millisecond
-	// Once there is a window it is kept smaller than that, since a run leaves out whoever is 0.1 s late.
-	tolerableQueue    = 20 * time.Millisecond
-	alarmingLoss      = 0.02
-	alarmingSuffering = 0.2
+	// The network is full when a symptom is this much worse than usual. Once there is a window
+	// the queue is kept shorter still, since a run leaves out whoever is 0.1 s late.
+	alarmingQueue, tolerableQueue = 50 * time.Millisecond, 15 * time.Millisecond
+	alarmingLoss                  = 0.02
+	alarmingSuffering             = 0.2
 	// A share counts only once there are leastBad such cases.
 	leastBad = 4
 
@@ -26,8 +24,8 @@ const (
 	cutTakes = 800 * time.Millisecond
 	// After futileCuts in a row the symptoms have another cause, and are taken for usual.
 	futileCuts = 6
-	// A window that holds someone back grows by firstGrowth a second, and that doubles with each calm second.
-	firstGrowth, mostGrowth = 0.03, 0.5
+	// A window that holds someone back grows by firstGrowth a second, and that doubles with each two calm ones.
+	firstGrowth, mostGrowth = 0.03, 0.2
 	// One that has held nobody back for so long is forgotten.
 	forgetAfter = 10 * time.Second
 )
@@ -158,7 +156,7 @@ func (w *window) relax() {
 	case w.unused >= forgetAfter:
 		w.size = unlimited
 	case w.unused < time.Second:
-		w.size *= 1 + min(firstGrowth*math.Exp2(w.calm.Seconds()), mostGrowth)*verdictEvery.Seconds()
+		w.size *= 1 + min(firstGrowth*math.Exp2(w.calm.Seconds()/2), mostGrowth)*verdictEvery.Seconds()
 	}
 	w.usual.learn(w.symptoms, 0.1, 0) // or a queue that grows slowly would come to pass for the usual
 }

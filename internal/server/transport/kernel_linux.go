@@ -31,6 +31,11 @@ func DelayAcks(port *net.TCPListener) {
 	WithSocket(port, func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0) }) // a failure costs only packets
 }
 
+// ackNow acknowledges what has been read. The 40 ms that Linux would wait look like a queue to the sender.
+func ackNow(conn net.Conn) {
+	WithSocket(conn, func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 1) })
+}
+
 // transfer reads or writes a socket that does not block.
 func transfer(trap, fd uintptr, p []byte) (int, syscall.Errno) {
 	n, _, errno := syscall.RawSyscall(trap, fd, uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)))

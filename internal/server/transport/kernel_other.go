@@ -17,6 +17,8 @@ func HasLeft(net.Conn) bool { return false }
 // DelayAcks leaves acknowledgements as they are here.
 func DelayAcks(*net.TCPListener) {}
 
+func ackNow(net.Conn) {}
+
 // transfer reads or writes a socket that does not block.
 func transfer(trap, fd uintptr, p []byte) (int, syscall.Errno) {
 	call := syscall.Read

@@ -47,7 +47,7 @@ func (p *Peers) Inside() (sockets []net.Conn) {
 	defer p.mu.Unlock()
 	for _, l := range p.links {
 		for _, c := range []*peerConn{l.accepted.Load(), l.dialled.Load()} {
-			if c != nil && !l.bulk && l.peer.Office == p.identity.self.Office {
+			if c != nil && c.timed {
 				sockets = append(sockets, c.tls.NetConn())
 			}
 		}

@@ -29,6 +29,7 @@ type peerConn struct {
 	*stream
 	process *x509.Certificate // at the other end; each process makes its own
 	ended   chan struct{}
+	timed   bool // the peer's gate goes by its round trip
 	worked  bool // the peer has sent something; for the reader only
 
 	wrote    atomic.Bool  // since the last pulse
@@ -38,7 +39,10 @@ type peerConn struct {
 }
 
 func (l *link) newConn(conn *tls.Conn) *peerConn {
-	return &peerConn{stream: newStream(conn, l.limits.backlog), process: conn.ConnectionState().PeerCertificates[0], ended: make(chan struct{})}
+	return &peerConn{
+		stream: newStream(conn, l.limits.backlog), process: conn.ConnectionState().PeerCertificates[0], ended: make(chan struct{}),
+		timed: !l.bulk && l.peer.Office == l.peers.identity.self.Office,
+	}
 }
 
 func messageHead(m Message) (head [headSize]byte) {
@@ -70,7 +74,9 @@ func (c *peerConn) pulse() {
 func (c *peerConn) Read(p []byte) (int, error) {
 	n, err := c.tls.Read(p)
 	if n > 0 {
-		c.worked = true
+		if c.worked = true; c.timed {
+			ackNow(c.tls.NetConn())
+		}
 		c.expected.Store(0)
 		if c.inBody {
 			c.owes.Store(true)
