@@ -18,6 +18,9 @@ type Exchange struct {
 
 // NewExchange returns the pair with the given secret, which X25519 clamps.
 func NewExchange(secret [32]byte) Exchange {
+	if bulk.Exposed() {
+		return Exchange{secret, bulk.X25519Exposed(secret, bulk.BasePoint)[0]}
+	}
 	e := Exchange{Secret: secret}
 	x25519.ScalarBaseMult(&e.Public, &e.Secret)
 	return e

@@ -23,14 +23,14 @@ func NewExchanges(secrets [][32]byte) []Exchange {
 }
 
 // AgreeOpened returns what each two pairs agree on. It finds a(bG) as (ab)G, since G
-// has a table of its multiples.
+// has a table of its multiples. Its time depends on the secrets.
 func AgreeOpened(pairs [][2]*Exchange) [][32]byte {
 	products := make([]bulk.Scalar, len(pairs))
 	for i, pair := range pairs {
 		a := pair[0].scalar()
 		products[i] = bulk.Scalar(a.Multiply(a, pair[1].scalar()).Bytes())
 	}
-	return bulk.BaseMultiples(products)
+	return bulk.PublicBaseMultiples(products)
 }
 
 // AgreeEach returns what each of the pairs agrees on with one peer: zeros, if

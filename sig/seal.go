@@ -4,6 +4,8 @@ import (
 	"crypto/aes"
 	"crypto/cipher"
 	"io"
+
+	"referendum/internal/base/bulk"
 )
 
 // To seal is to encrypt for the holder of an X25519 key: a fresh key pair agrees
@@ -60,6 +62,16 @@ func NewSealer(rand io.Reader, to ExchangeKey) Sealer {
 	ephemeral := NewExchange(Random(rand))
 	agreed, _ := ephemeral.Agree(to)
 	return Sealer{ephemeral.Public, cipherOf(ephemeral.Public, to, agreed)}
+}
+
+// NewLastingSealer is NewSealer for a key that serves a whole vote, to which a process of
+// simulated voters seals thousands of texts.
+func NewLastingSealer(rand io.Reader, to ExchangeKey) Sealer {
+	if !bulk.Exposed() {
+		return NewSealer(rand, to)
+	}
+	both := bulk.X25519Exposed(Random(rand), bulk.BasePoint, to)
+	return Sealer{both[0], cipherOf(both[0], to, both[1])}
 }
 
 // Seal returns the fresh public key and the locked text. It must be called once.

@@ -76,7 +76,7 @@ func (p *Preparation) advance(lane int, d *draft) bool {
 		d.token, d.encased = Token{Ballot: record.Ballot{Referendum: referendum}, Choice: choice, Secret: record.NewSecret(key, d.secret)}, false
 		d.token.Ballot = record.Encrypt(key, shuffle.RunID{}, referendum, d.secret, d.token.number(c.Manifest))
 	case !d.encased:
-		d.stake.Enclose(d.token.Envelope(c.Manifest, c.Office, sig.NewSealer(c.Rand, c.office().Gateway)))
+		d.stake.Enclose(d.token.Envelope(c.Manifest, c.Office, sig.NewLastingSealer(c.Rand, c.office().Gateway)))
 		d.encased = true
 	default:
 		return false

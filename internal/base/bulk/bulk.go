@@ -4,10 +4,13 @@
 package bulk
 
 import (
+	"sync"
+
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 
 	"referendum/internal/base/bulk/ifma"
+	"referendum/internal/base/bulk/lookup"
 	"referendum/internal/base/must"
 )
 
@@ -28,6 +31,7 @@ type List struct {
 	tuned    []ifma.Point
 	plain    []*curve.RistrettoPoint
 	expanded []*curve.ExpandedRistrettoPoint // the same with their tables, in a Basis
+	lookup   func() lookup.Basis             // only in a Basis
 }
 
 // Decode also returns the positions of the encodings that are no point, in ascending
@@ -67,6 +71,13 @@ func Basis(points ...*curve.RistrettoPoint) List {
 	for _, p := range l.plain {
 		l.expanded = append(l.expanded, curve.NewExpandedRistrettoPoint(p))
 	}
+	l.lookup = sync.OnceValue(func() lookup.Basis {
+		converted := make([]lookup.Point, len(points))
+		for i, p := range points {
+			converted[i] = lookup.FromRistretto(encode(p))
+		}
+		return lookup.NewBasis(converted)
+	})
 	return l
 }
 
@@ -101,6 +112,11 @@ type Term struct {
 
 // Combine adds up terms whose scalars are public. It is quickest if short scalars stand together.
 func (l List) Combine(terms []Term) Encoded {
+	if l.lookup != nil && Exposed() {
+		if total, ok := l.combineExposed(terms); ok {
+			return total
+		}
+	}
 	if tuned {
 		total := ifma.Combine(len(terms),
 			func(i int) *ifma.Point { return &l.tuned[terms[i].At] },

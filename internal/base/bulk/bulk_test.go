@@ -14,12 +14,18 @@ import (
 	"referendum/internal/base/must"
 )
 
-// same returns what both forms give.
+// same returns what all forms give.
 func same[T any](t testing.TB, what string, compute func() T) T {
 	t.Helper()
 	defer func() { tuned = ifma.Supported }()
 	got := compute()
 	tuned = false
+	exposed.Store(true)
+	third := compute()
+	exposed.Store(false)
+	if !reflect.DeepEqual(got, third) {
+		t.Fatalf("%s: the exposed form gives %x, and not %x", what, any(third), any(got))
+	}
 	if want := compute(); !reflect.DeepEqual(got, want) {
 		t.Fatalf("%s: the tuned form gives %x, and the plain one %x", what, any(got), any(want))
 	}
@@ -97,6 +103,10 @@ func checkEncodings(t testing.TB, encoded []Encoded, secret Encoded) {
 	same(t, "X25519", func() []Encoded { return X25519(secret, encoded) })
 	for _, e := range encoded {
 		same(t, "X25519 with one peer", func() []Encoded { return X25519With([]Encoded{secret, e, {}, encoded[0]}, e) })
+		if got, want := X25519Exposed(secret, BasePoint, e), X25519(secret, []Encoded{BasePoint, e}); !slices.Equal(got, want) {
+			t.Fatalf("exposed, %x agrees on %x and not %x", e, got, want)
+		}
+		peers.Delete(e)
 		one, minus := Scalar{1}, negative(1)
 		same(t, fmt.Sprintf("Ed25519 point %x", e), func() []bool {
 			return []bool{Cancel([]Encoded{e, e}, []Scalar{one, minus}), Cancel([]Encoded{e}, []Scalar{one})}
@@ -141,24 +151,21 @@ func TestBothFormsCombineAlike(t *testing.T) {
 		for _, term := range terms {
 			scalars = append(scalars, term.Scalar)
 		}
-		same(t, "multiples of the base", func() []Encoded { return BaseMultiples(scalars) })
+		if !slices.Equal(same(t, "multiples of the base", func() []Encoded { return BaseMultiples(scalars) }),
+			same(t, "public multiples of the base", func() []Encoded { return PublicBaseMultiples(scalars) })) {
+			t.Fatalf("%d multiples of the base differ in public", n)
+		}
 		public := same(t, "a combination", func() Encoded { return ListOf(points...).Combine(terms) })
 		same(t, "a combination in a basis", func() Encoded { return Basis(points...).Combine(terms) })
+		inOrder := slices.Clone(terms)
+		for i := range inOrder {
+			inOrder[i].At = i
+		}
+		same(t, "a whole basis", func() Encoded { return Basis(points...).Combine(inOrder) })
 		same(t, "a sum", func() []Encoded { return ListOf(points...).Sums(set) })
 		more := []Multiple{{Base, s.scalar(), false}, {NewFixed(points[1]), Scalar{byte(n % 2)}, true}}
 		if secret := same(t, "a secret combination", func() []Encoded { return CombineSecret(multiples, more) }); secret[0] != public {
 			t.Fatalf("%d terms give another point in secret", n)
-		}
-	}
-}
-
-func TestAPointThatIsUsedOftenGivesTheSameMultiples(t *testing.T) {
-	s := newSource(0)
-	often := NewFixed(s.point())
-	for range 2 * worthAPlainTable {
-		x := s.scalar()
-		if got := same(t, "a multiple", func() []Encoded { return CombineSecret([]Multiple{{often, x, false}}) }); got[0] != ListOf(often.Point).Combine([]Term{{0, x}}) {
-			t.Fatalf("another multiple by %x", x)
 		}
 	}
 }

@@ -2,36 +2,31 @@ package bulk
 
 import (
 	"sync"
-	"sync/atomic"
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 
 	"referendum/internal/base/bulk/ifma"
+	"referendum/internal/base/bulk/lookup"
 )
 
 // A Fixed is a point of ristretto255 that is multiplied often. It is safe for concurrent use.
 type Fixed struct {
-	Point *curve.RistrettoPoint
-	table func() *ifma.Fixed
-	plain func() *curve.RistrettoBasepointTable
-	uses  atomic.Int64
+	Point  *curve.RistrettoPoint
+	table  func() *ifma.Fixed
+	lookup func() lookup.Fixed
 }
 
 // NewFixed takes a point, which the caller must not change. Its tables wait until they are needed.
 func NewFixed(p *curve.RistrettoPoint) *Fixed {
 	return &Fixed{
 		Point: p, table: sync.OnceValue(func() *ifma.Fixed { return ifma.NewFixed(&ListOf(p).tuned[0]) }),
-		plain: sync.OnceValue(func() *curve.RistrettoBasepointTable { return curve.NewRistrettoBasepointTable(p) }),
+		lookup: sync.OnceValue(func() lookup.Fixed { return lookup.NewFixed(lookup.FromRistretto(encode(p))) }),
 	}
 }
 
 // Base is the group's generator.
 var Base = NewFixed(curve.RISTRETTO_BASEPOINT_POINT)
-
-// worthAPlainTable is the number of uses that repay the library's table. A voter's device
-// stays below it, and a process of simulated voters does not.
-const worthAPlainTable = 100
 
 // A Multiple is a fixed point times a secret scalar.
 type Multiple struct {
@@ -41,8 +36,14 @@ type Multiple struct {
 }
 
 // CombineSecret adds up each of several sets of multiples. Its time and the memory that it
-// touches do not depend on the scalars.
+// touches do not depend on the scalars, but for [ExposeSecrets].
 func CombineSecret(sets ...[]Multiple) (sums []Encoded) {
+	if Exposed() {
+		for _, set := range sets {
+			sums = append(sums, combineExposed(set))
+		}
+		return sums
+	}
 	if !tuned {
 		for _, set := range sets {
 			sums = append(sums, encode(combineSecret(set)))
@@ -71,8 +72,6 @@ func combineSecret(set []Multiple) *curve.RistrettoPoint {
 			total.Add(total, p)
 		case m.Of == Base:
 			total.Add(total, p.MulBasepoint(curve.RISTRETTO_BASEPOINT_TABLE, plainScalar(&m.Scalar)))
-		case m.Of.uses.Load() > worthAPlainTable || m.Of.uses.Add(1) > worthAPlainTable:
-			total.Add(total, p.MulBasepoint(m.Of.plain(), plainScalar(&m.Scalar)))
 		default:
 			scalars, points = append(scalars, plainScalar(&m.Scalar)), append(points, m.Of.Point)
 		}

@@ -81,7 +81,8 @@ func Start(program []string, cores []int, o Orders, each func(history.Record, []
 	}
 	defer stdout.Close()
 	child, err := proc.Start(proc.Command{
-		Args: append(slices.Clone(program), Role), Env: []string{keepStacks}, Stdout: stdout, Stderr: os.Stderr, Cores: cores,
+		Args: append(slices.Clone(program), Role), Env: []string{"GODEBUG=" + keepStacks + "," + os.Getenv("GODEBUG")},
+		Stdout: stdout, Stderr: os.Stderr, Cores: cores,
 	})
 	if err != nil {
 		return nil, errors.Join(err, records.Close())
