@@ -8,7 +8,7 @@ import { Run } from "./run.js";
 import { addPad, commitmentTo, entriesOf, entrySize, isSlip, slipWidth } from "./slip.js";
 import { decode } from "./wire.js";
 
-/** @typedef {ReturnType<typeof readTail> & {place: number, credential: Buffer, own: Map<number, Buffer>}} Member */
+/** @typedef {ReturnType<typeof readTail> & {position: number, credential: Buffer, own: Map<number, Buffer>}} Member */
 
 /**
  * @param {import("./manifest.js").Manifest} m
@@ -28,7 +28,7 @@ export function judge(m, office, file) {
     jammers.length > 0
       ? [jammers, offences.wrongVector]
       : [bare.filter(({ slips, own }) => !slips.every(({ lane, slip }) => opens(slip, own.get(lane)))), offences.wrongCommitment];
-  return { run: run.id, places: cheats.map(({ credential }) => ({ credential, offence })) };
+  return { run: run.id, positions: cheats.map(({ credential }) => ({ credential, offence })) };
 }
 
 /**
@@ -49,12 +49,12 @@ function readTail(r, run, own) {
  * @param {Buffer[]} pads The roster's keys.
  * @param {Member} member
  */
-function slipsOf(run, pads, { place, secret, vector }) {
+function slipsOf(run, pads, { position, secret, vector }) {
   const padKey = importSecret("X25519", secret);
-  must(publicOf(padKey).equals(pads[place]), `the opening at place ${place} lacks the secret of its pad key`);
+  must(publicOf(padKey).equals(pads[position]), `the opening at position ${position} lacks the secret of its pad key`);
   let entries = entriesOf(vector);
-  for (const neighbour of run.neighbours(place)) {
-    entries = addPad(entries, run.padSeed(place, neighbour, agree(padKey, pads[neighbour])), place < neighbour ? -1n : 1n);
+  for (const neighbour of run.neighbours(position)) {
+    entries = addPad(entries, run.padSeed(position, neighbour, agree(padKey, pads[neighbour])), position < neighbour ? -1n : 1n);
   }
   const width = slipWidth(run.m);
   return run.lanes.map((lane, i) => ({ lane, slip: entries.slice(i * width, (i + 1) * width) }));

@@ -116,13 +116,13 @@ export class VectorSum {
   }
 
   /**
-   * Takes out the pad that the member at a place put in for a neighbour.
+   * Takes out the pad that the member at a position put in for a neighbour.
    * @param {Buffer} seed
-   * @param {number} place
+   * @param {number} position
    * @param {number} neighbour
    */
-  removePad(seed, place, neighbour) {
-    this.add(stream(seed, 16 * this.entries.length), place < neighbour ? -1n : 1n);
+  removePad(seed, position, neighbour) {
+    this.add(stream(seed, 16 * this.entries.length), position < neighbour ? -1n : 1n);
   }
 
   lanes() {

@@ -22,36 +22,36 @@ export class Ring {
   }
 
   /**
-   * A place's neighbours, by slot.
-   * @param {number} place
+   * A position's neighbours, by slot.
+   * @param {number} position
    */
-  neighbours(place) {
-    const around = times(2 * reach + 1, (i) => (place + i - reach + this.size) % this.size);
-    return [...new Set(around)].filter((other) => other !== place).sort((a, b) => a - b);
+  neighbours(position) {
+    const around = times(2 * reach + 1, (i) => (position + i - reach + this.size) % this.size);
+    return [...new Set(around)].filter((other) => other !== position).sort((a, b) => a - b);
   }
 
-  /** @param {Set<number>} places */
-  staysConnected(places) {
-    const held = (/** @type {number} */ from) => times(reach, (i) => (from + i) % this.size).filter((at) => places.has(at));
+  /** @param {Set<number>} positions */
+  staysConnected(positions) {
+    const held = (/** @type {number} */ from) => times(reach, (i) => (from + i) % this.size).filter((at) => positions.has(at));
     return times(this.size, held).every((stretch) => stretch.length >= 4);
   }
 
   /**
-   * Reads a set of places, which then iterates in ascending order.
+   * Reads a set of positions, which then iterates in ascending order.
    * @param {Reader} r
    */
-  readPlaces(r) {
+  readPositions(r) {
     must(r.u16() === this.size, "a set is of another ring");
     const bits = r.take(Math.ceil(this.size / 8));
-    const places = times(8 * bits.length, (i) => i).filter((i) => (bits[i >> 3] >> (i % 8)) & 1);
-    must(places.every((place) => place < this.size), "a set has a place beyond the ring");
-    return new Set(places);
+    const positions = times(8 * bits.length, (i) => i).filter((i) => (bits[i >> 3] >> (i % 8)) & 1);
+    must(positions.every((position) => position < this.size), "a set has a position beyond the ring");
+    return new Set(positions);
   }
 
-  /** @param {Iterable<number>} places */
-  placesBytes(places) {
+  /** @param {Iterable<number>} positions */
+  positionsBytes(positions) {
     const bits = Buffer.alloc(Math.ceil(this.size / 8));
-    for (const place of places) bits[place >> 3] |= 1 << (place % 8);
+    for (const position of positions) bits[position >> 3] |= 1 << (position % 8);
     return Buffer.concat([u16(this.size), bits]);
   }
 

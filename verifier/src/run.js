@@ -40,11 +40,11 @@ export class Run extends Ring {
    * @param {(own: number[]) => T} readTail It is given the member's lanes.
    */
   readTable(r, readTail) {
-    const places = this.readPlaces(r);
+    const positions = this.readPositions(r);
     const members = [];
     const promises = [];
-    for (let place = 0; place < this.size; place++) {
-      const member = places.has(place) ? this.readMember(r, place, readTail) : undefined;
+    for (let position = 0; position < this.size; position++) {
+      const member = positions.has(position) ? this.readMember(r, position, readTail) : undefined;
       promises.push(member?.promise ?? r.take(32));
       if (member) members.push(member);
     }
@@ -55,10 +55,10 @@ export class Run extends Ring {
   /**
    * @template {{said: Buffer}} T
    * @param {Reader} r
-   * @param {number} place
+   * @param {number} position
    * @param {(own: number[]) => T} readTail
    */
-  readMember(r, place, readTail) {
+  readMember(r, position, readTail) {
     const { m, office } = this;
     const start = r.offset;
     const credential = r.take(32);
@@ -68,19 +68,19 @@ export class Run extends Ring {
     must(own.every((lane) => commitments.has(lane) && this.lanes.includes(lane)), "a member's lanes are not among its promised and the run's");
     const signature = r.take(64);
     const tail = readTail(own);
-    const request = { credential, lanes: own.reduce((bits, lane) => bits + 2 ** lane, 0), rest: this.restOf(place, promise, tail.said), signature };
-    must(signedByCredential(m, office, request), `the signature of the member at place ${place} is false`);
-    return { place, credential, promise, own: new Map([...commitments].filter(([lane]) => own.includes(lane))), ...tail };
+    const request = { credential, lanes: own.reduce((bits, lane) => bits + 2 ** lane, 0), rest: this.restOf(position, promise, tail.said), signature };
+    must(signedByCredential(m, office, request), `the signature of the member at position ${position} is false`);
+    return { position, credential, promise, own: new Map([...commitments].filter(([lane]) => own.includes(lane))), ...tail };
   }
 
   /**
    * The rest of the request that a member signs.
-   * @param {number} place
+   * @param {number} position
    * @param {Buffer} promise
    * @param {Buffer} said
    */
-  restOf(place, promise, said) {
-    return digest(this.id, "answer", u16(place), promise, said);
+  restOf(position, promise, said) {
+    return digest(this.id, "answer", u16(position), promise, said);
   }
 
   /**
@@ -98,6 +98,6 @@ export class Run extends Ring {
    * @param {Buffer} sums
    */
   mixed(members, sums) {
-    return Buffer.concat([this.id, this.placesBytes(members), digest(this.id, "sums", sums)]);
+    return Buffer.concat([this.id, this.positionsBytes(members), digest(this.id, "sums", sums)]);
   }
 }

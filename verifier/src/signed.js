@@ -27,9 +27,9 @@ export function checkSigned(m, referendum, seal, statement, runs) {
   must(!lacked, `${office.id} gave receipts for a run that its sealed log lacks`);
 }
 
-/** @param {import("./wire.js").Reader} r The body of a run's receipts. */
+/** @param {import("./wire.js").Reader} r The body of a run's receipts. What follows its lanes has no bearing on a seal. */
 function readReceipts(r) {
-  must(r.u8() === 2, "it names no run");
+  must(r.version("", 3) >= 2, "it names no run");
   r.take(4 + 32);
-  return { run: hex(r.take(32)), lanes: lanesIn(r.u32()) };
+  return { run: hex(r.take(32)), lanes: lanesIn(r.u32()), rest: r.take(r.left()) };
 }

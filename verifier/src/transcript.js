@@ -14,7 +14,7 @@ import { decode, hex } from "./wire.js";
 
 /** @typedef {import("./manifest.js").Manifest} Manifest */
 /** @typedef {import("./manifest.js").Office} Office */
-/** @typedef {{place: number, credential: Buffer}} Member */
+/** @typedef {{position: number, credential: Buffer}} Member */
 /** @typedef {{run: Buffer, keySet?: Buffer, members: Member[], lanes: {referendum: number, polynomial: bigint[], members: Member[]}[]}} Redone */
 /**
  * What a run issued, and to whom.
@@ -38,9 +38,9 @@ export function checkTranscript(m, office, roll, file) {
     must(version === runVersionOf(m), `a transcript of version ${version} is not valid under this manifest`);
     return [redoV1, redoV2, redo][version - 1](m, office, r);
   });
-  const indexOf = (/** @type {Member} */ { place, credential }) => {
+  const indexOf = (/** @type {Member} */ { position, credential }) => {
     const index = roll.get(hex(credential));
-    must(index !== undefined, `the member at place ${place} is not on the roll`);
+    must(index !== undefined, `the member at position ${position} is not on the roll`);
     return index;
   };
   must(distinct(members.map(indexOf)), "a credential stands twice");
@@ -57,13 +57,13 @@ export function checkTranscript(m, office, roll, file) {
 function redo(m, office, r) {
   const run = new Run(m, office, r);
   const members = run.readTable(r, () => ({ said: r.take(32) }));
-  const places = new Set(members.map(({ place }) => place));
-  run.checkCrowd(places, m.floor);
+  const positions = new Set(members.map(({ position }) => position));
+  run.checkCrowd(positions, m.floor);
   const issued = run.lanes.map((lane) => ({ lane, members: members.filter(({ own }) => own.has(lane)) })).filter((lane) => lane.members.length >= m.floor);
   must(issued.length > 0, "no lane has a floor of members");
   const start = r.offset;
   const sums = issued.map(() => entriesOf(r.take(slipWidth(m) * entrySize)));
-  const mixed = { purpose: "mixed", body: run.mixed(places, r.since(start)), relay: run.vouched.relay, signature: r.take(64) };
+  const mixed = { purpose: "mixed", body: run.mixed(positions, r.since(start)), relay: run.vouched.relay, signature: r.take(64) };
   must(signedByRelay(m, office, mixed), "the relay's signature of the sums is false");
   const lanes = issued.map(({ lane, members }, i) => {
     const polynomial = polynomialOf(powersOf(sums[i]), members.length);

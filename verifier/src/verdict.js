@@ -8,7 +8,7 @@ import { judge as judgeV1 } from "./v1/blame.js";
 import { judge as judgeV2 } from "./v2/blame.js";
 import { decode, hex } from "./wire.js";
 
-/** @typedef {{run: Buffer, places: {credential: Buffer, offence: number}[]}} Judgement It has at least the cheats, by ascending place. */
+/** @typedef {{run: Buffer, positions: {credential: Buffer, offence: number}[]}} Judgement It has at least the cheats, by ascending position. */
 
 /**
  * Reads an item of an office's list of verdicts.
@@ -32,8 +32,8 @@ export function readVerdict(list) {
 export function checkBlame(m, office, verdict, file) {
   must(sha256(file).equals(verdict.evidence), "it is not the verdict's evidence");
   must(file[0] === runVersionOf(m), "its version is not valid under this manifest");
-  const { run, places } = [judgeV1, judgeV2, judge][file[0] - 1](m, office, file);
+  const { run, positions } = [judgeV1, judgeV2, judge][file[0] - 1](m, office, file);
   must(run.equals(verdict.run), "it is the evidence of another run");
-  const cheats = places.filter(({ offence }) => offence !== offences.none).map(({ credential, offence }) => `${hex(credential)} ${offence}`);
+  const cheats = positions.filter(({ offence }) => offence !== offences.none).map(({ credential, offence }) => `${hex(credential)} ${offence}`);
   must(cheats.join() === verdict.cheats.join(), "it does not prove exactly the cheats that the verdict names");
 }

@@ -10,12 +10,12 @@ import { cat } from "./wire.js";
 /**
  * @typedef {object} Plan
  * @property {number} term It makes the run's id, and orders the batches.
- * @property {number} first The number of the voter at place 0. The others follow.
+ * @property {number} first The number of the voter at position 0. The others follow.
  * @property {number} [size]
  * @property {boolean} [menus] Whether the voters' tokens are menus, or else Ed25519 keys.
- * @property {number[]} [absent] Places that never commit.
- * @property {number[]} [missing] Places that commit and send no vector.
- * @property {Record<number, string>} [cheats] By place, such as "wrong seed" or "two tokens".
+ * @property {number[]} [absent] Positions that never commit.
+ * @property {number[]} [missing] Positions that commit and send no vector.
+ * @property {Record<number, string>} [cheats] By position, such as "wrong seed" or "two tokens".
  */
 /** @typedef {{name: string, credential: import("./federation.js").Key, pad: import("node:crypto").KeyObject, padKey: Buffer}} Voter */
 
@@ -32,9 +32,9 @@ export function exchange(name) {
 
 /** @param {Plan} plan */
 export const votersOf = ({ term, first, size = 24 }) =>
-  times(size, (place) => {
-    const name = `voter ${first + place} in term ${term}`;
-    return { name, credential: keyOf(`TOWN voter ${first + place}`), ...exchange(name) };
+  times(size, (position) => {
+    const name = `voter ${first + position} in term ${term}`;
+    return { name, credential: keyOf(`TOWN voter ${first + position}`), ...exchange(name) };
   });
 
 export class Batch {
@@ -49,9 +49,9 @@ export class Batch {
     this.run = run;
     this.voters = voters;
     this.tokenAt = voters.map(({ name }) => this.token(`${name} token`));
-    this.committed = times(run.size, (place) => place).filter((place) => !absent.includes(place));
-    this.members = this.committed.filter((place) => !missing.includes(place));
-    this.tokens = this.members.map((place) => this.tokenAt[place]).sort((a, b) => Number(this.tag(a) - this.tag(b)));
+    this.committed = times(run.size, (position) => position).filter((position) => !absent.includes(position));
+    this.members = this.committed.filter((position) => !missing.includes(position));
+    this.tokens = this.members.map((position) => this.tokenAt[position]).sort((a, b) => Number(this.tag(a) - this.tag(b)));
   }
 
   /**
@@ -68,40 +68,40 @@ export class Batch {
   }
 
   /**
-   * @param {number} place
+   * @param {number} position
    * @param {number} neighbour
    */
-  seed(place, neighbour) {
-    return this.run.padSeed(place, neighbour, agree(this.voters[place].pad, this.voters[neighbour].padKey));
+  seed(position, neighbour) {
+    return this.run.padSeed(position, neighbour, agree(this.voters[position].pad, this.voters[neighbour].padKey));
   }
 
-  /** @param {number} place */
-  given(place) {
-    const absent = this.run.neighbours(place).filter((other) => !this.committed.includes(other));
-    return absent.map((other) => (this.cheats[place] === "wrong seed" ? sha256("wrong") : this.seed(place, other)));
+  /** @param {number} position */
+  given(position) {
+    const absent = this.run.neighbours(position).filter((other) => !this.committed.includes(other));
+    return absent.map((other) => (this.cheats[position] === "wrong seed" ? sha256("wrong") : this.seed(position, other)));
   }
 
-  /** @param {number} place */
-  rebuilt(place) {
-    const missing = this.run.neighbours(place).filter((other) => this.committed.includes(other) && !this.members.includes(other));
-    return missing.map((other) => this.seed(place, other));
+  /** @param {number} position */
+  rebuilt(position) {
+    const missing = this.run.neighbours(position).filter((other) => this.committed.includes(other) && !this.members.includes(other));
+    return missing.map((other) => this.seed(position, other));
   }
 
-  /** @param {number} place */
-  powers(place) {
-    const [tag, second] = [this.tag(this.tokenAt[place]), this.cheats[place] === "two tokens" ? 7n : 0n];
+  /** @param {number} position */
+  powers(position) {
+    const [tag, second] = [this.tag(this.tokenAt[position]), this.cheats[position] === "two tokens" ? 7n : 0n];
     return cat(...times(this.run.size + 1, (i) => elementBytes((tag ** BigInt(i + 1) + second ** BigInt(i + 1)) % p)));
   }
 
   /**
-   * @param {number} place
+   * @param {number} position
    * @param {import("../src/field.js").VectorSum} vector An empty one.
    * @param {Buffer} bare
    */
-  padded(place, vector, bare) {
+  padded(position, vector, bare) {
     vector.add(bare);
     // To put a pad in is to take out the neighbour's.
-    for (const neighbour of this.run.neighbours(place)) vector.removePad(this.seed(place, neighbour), neighbour, place);
+    for (const neighbour of this.run.neighbours(position)) vector.removePad(this.seed(position, neighbour), neighbour, position);
     return cat(...vector.lanes().flat().map(elementBytes));
   }
 
@@ -125,10 +125,10 @@ export class Batch {
 
   /**
    * @param {Buffer} evidence
-   * @param {Record<number, number>} named The offence of each place that the verdict names.
+   * @param {Record<number, number>} named The offence of each position that the verdict names.
    */
   verdict(evidence, named) {
-    const cheats = Object.entries(named).map(([place, offence]) => cat(this.voters[Number(place)].credential.key, u8(offence)));
+    const cheats = Object.entries(named).map(([position, offence]) => cat(this.voters[Number(position)].credential.key, u8(offence)));
     return { run: this.run.id, evidence, verdict: cat(u8(1), this.run.id, u8(4), sha256(evidence), u32(cheats.length), ...cheats) };
   }
 }

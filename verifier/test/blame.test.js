@@ -37,9 +37,9 @@ for (const [name, part, finding] of /** @type {[string, Buffer, RegExp][]} */ ([
   ["the header", jammed.header, /roster: the signature/],
   ["a pad key", jammed.voters[7].padKey, /not the header's/],
   ["the promise of a voter who did not answer", jammed.promises[4], /promises are not the header's/],
-  ["a commitment", jammed.stakes[7].commitments.subarray(4), /member at place 7 is false/],
-  ["a vector", jammed.data[7], /member at place 7 is false/],
-  ["the bits that X25519 ignores in a pad secret", jammed.opening(7), /member at place 7 is false/],
+  ["a commitment", jammed.stakes[7].commitments.subarray(4), /member at position 7 is false/],
+  ["a vector", jammed.data[7], /member at position 7 is false/],
+  ["the bits that X25519 ignores in a pad secret", jammed.opening(7), /member at position 7 is false/],
 ])) {
   test(`a change of ${name} is refused`, (t) => {
     assert.match(judged(t, jammed.verdict(flipped(evidence, evidence.indexOf(part)), everyCheat), 2), finding);
@@ -47,7 +47,7 @@ for (const [name, part, finding] of /** @type {[string, Buffer, RegExp][]} */ ([
 }
 
 test("a signed opening without the secret of its pad key is refused", (t) => {
-  assert.match(judged(t, new ShuffleV3({ term: 6, first: 0, cheats: { 3: "other secret" } }).innocent(), 2), /place 3 lacks the secret/);
+  assert.match(judged(t, new ShuffleV3({ term: 6, first: 0, cheats: { 3: "other secret" } }).innocent(), 2), /position 3 lacks the secret/);
 });
 
 test("a run key that no relay of the office signed is refused", (t) => {

@@ -91,5 +91,5 @@ const honest = new ShuffleV3({ term: 1, first: 0 });
 const slips = honest.stakes.map(({ slip }) => slip);
 lie("a relay's sum with another token", at(0, "does not open"), { runs: [honest], transcript: () => honest.transcript([sharing[0].stakes[5].slip, ...slips.slice(1)]) });
 lie("a changed sum", at(0, "relay's signature"), { transcript: (file) => flipped(file, -65) });
-lie("a changed answer", at(0, "member at place 0"), { runs: [honest], transcript: (file) => flipped(file, file.indexOf(honest.said(0))) });
+lie("a changed answer", at(0, "member at position 0"), { runs: [honest], transcript: (file) => flipped(file, file.indexOf(honest.said(0))) });
 lie("a commitment that is no point", at(0, "does not open"), { runs: [new ShuffleV3({ term: 1, first: 0, cheats: { 2: "no commitment" } })] });

@@ -43,13 +43,13 @@ lie("batches out of order", at(25, "out of order"), { runs: [second, first] });
 lie("a batch with other tokens", at(23, "other tokens"), { entries: (e) => (e[23] = flipped(e[23], -1)) });
 lie("a batch with another hash", at(23, "not the batch's"), { entries: (e) => (e[23] = flipped(e[23], 40)) });
 lie("a voter in two batches", at(25, "in two batches"), { runs: [second, new Shuffle({ term: 3, first: 47 })] });
-lie("a member who is not on the roll", at(0, "place 23 is not on the roll"), { runs: [new Shuffle({ term: 1, first: 67 })] });
+lie("a member who is not on the roll", at(0, "position 23 is not on the roll"), { runs: [new Shuffle({ term: 1, first: 67 })] });
 lie("a batch below the floor", at(0, "floor"), { runs: [new Shuffle({ term: 1, first: 0, missing: [1, 5, 9, 13, 17] })] });
 lie("a ring with a hole", at(0, "no crowd"), { runs: [new Shuffle({ term: 1, first: 0, size: 32, absent: times(9, (i) => i) })] });
 lie("a jammed run", at(0, "does not decode"), { runs: [new Shuffle({ term: 1, first: 0, cheats: { 2: "two tokens" } })] });
 if (version < 4) {
-  lie("a changed vector", at(0, "member at place 0"), { transcript: (file) => flipped(file, file.indexOf(first.data[0])) });
-  lie("a changed seed that was given", at(0, "member at place 23"), { transcript: (file) => flipped(file, file.indexOf(first.given(23)[0])) });
+  lie("a changed vector", at(0, "member at position 0"), { transcript: (file) => flipped(file, file.indexOf(first.data[0])) });
+  lie("a changed seed that was given", at(0, "member at position 23"), { transcript: (file) => flipped(file, file.indexOf(first.given(23)[0])) });
   lie("a changed seed that was rebuilt", at(0, "does not decode"), { transcript: (file) => flipped(file, -1) });
 }
 if (version >= 3) lie("a transcript of an earlier release", at(0, "version 1 is not valid"), { transcript: () => new ShuffleV1({ term: 1, first: 0 }).transcript() });
@@ -95,8 +95,9 @@ test("a failed office publishes another seal than its parent got", (t) => {
   assert.match(bothSay(written(t, files), 2), /ISLE signed two/);
 });
 
+const members = version < 4 ? cat() : first.run.positionsBytes(first.members);
 /** @type {(run: Buffer, lanes?: number, replicas?: number[]) => Buffer} */
-const receipts = (run, lanes = 1, replicas) => statement("TOWN", "receipt", cat(u8(2), u32(20), sha256(), run, u32(lanes)), replicas);
+const receipts = (run, lanes = 1, replicas) => statement("TOWN", "receipt", cat(u8(version < 4 ? 2 : 3), u32(20), sha256(), run, u32(lanes), members), replicas);
 const lost = sha256("a run");
 
 lie("a second seal at one replica", /TOWN.*two different seals/, { signed: [statement("TOWN", "seal", sealText("TOWN", [], [0, 0, 0, 0]))] });

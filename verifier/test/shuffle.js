@@ -59,8 +59,8 @@ export class ShuffleV3 extends Batch {
    */
   constructor(plan, relay = "TOP replica 1", keys = keySet) {
     const voters = votersOf(plan);
-    const stakes = voters.map(({ name }, place) => stakeOf(name, plan.cheats?.[place], plan.cheats?.[place] === "shared token" ? "shared" : undefined));
-    const promises = stakes.map(({ commitments }, place) => digest(m.hash, "promise", voters[place].credential.key, commitments));
+    const stakes = voters.map(({ name }, position) => stakeOf(name, plan.cheats?.[position], plan.cheats?.[position] === "shared token" ? "shared" : undefined));
+    const promises = stakes.map(({ commitments }, position) => digest(m.hash, "promise", voters[position].credential.key, commitments));
     const mixKey = exchange(`mix ${plan.term}`).padKey;
     const runKey = cat(mixKey, u8(1), keyOf(relay).sign(messageOf(m, town, "run key", mixKey)));
     const lists = [digest(m.hash, "pad keys", ...voters.map((voter) => voter.padKey)), digest(m.hash, "promises", ...promises)];
@@ -73,8 +73,8 @@ export class ShuffleV3 extends Batch {
     this.relay = keyOf(relay);
     this.stakes = stakes;
     this.promises = promises;
-    this.tokens = this.members.map((place) => stakes[place].token).sort((a, b) => a.key.compare(b.key));
-    this.data = stakes.map(({ slip }, place) => this.vector(place, slip));
+    this.tokens = this.members.map((position) => stakes[position].token).sort((a, b) => a.key.compare(b.key));
+    this.data = stakes.map(({ slip }, position) => this.vector(position, slip));
   }
 
   /** @param {string} name */
@@ -99,44 +99,44 @@ export class ShuffleV3 extends Batch {
   }
 
   /**
-   * @param {number} place
+   * @param {number} position
    * @param {bigint[]} slip
    */
-  vector(place, slip) {
-    const seed = (/** @type {number} */ other) => (this.cheats[place] === "wrong seed" ? sha256("wrong") : this.seed(place, other));
-    return entryBytes(this.run.neighbours(place).reduce((entries, other) => addPad(entries, seed(other), place < other ? 1n : -1n), slip));
+  vector(position, slip) {
+    const seed = (/** @type {number} */ other) => (this.cheats[position] === "wrong seed" ? sha256("wrong") : this.seed(position, other));
+    return entryBytes(this.run.neighbours(position).reduce((entries, other) => addPad(entries, seed(other), position < other ? 1n : -1n), slip));
   }
 
-  /** @param {number} place */
-  opening(place) {
-    return cat(this.cheats[place] === "other secret" ? sha256("other") : this.voters[place].secret, this.stakes[place].envelope);
+  /** @param {number} position */
+  opening(position) {
+    return cat(this.cheats[position] === "other secret" ? sha256("other") : this.voters[position].secret, this.stakes[position].envelope);
   }
 
-  /** @param {number} place */
-  said(place) {
-    return this.run.said(this.data[place], this.opening(place), sha256("a deposit"));
+  /** @param {number} position */
+  said(position) {
+    return this.run.said(this.data[position], this.opening(position), sha256("a deposit"));
   }
 
-  /** @param {(place: number) => Buffer} tail */
+  /** @param {(position: number) => Buffer} tail */
   table(tail) {
-    const rows = this.voters.map(({ credential }, place) => {
-      if (!this.members.includes(place)) return this.promises[place];
-      const request = { credential: credential.key, lanes: 1, rest: this.run.restOf(place, this.promises[place], this.said(place)) };
-      return cat(credential.key, this.stakes[place].commitments, u32(1), credential.sign(requestDigest(m, town, request)), tail(place));
+    const rows = this.voters.map(({ credential }, position) => {
+      if (!this.members.includes(position)) return this.promises[position];
+      const request = { credential: credential.key, lanes: 1, rest: this.run.restOf(position, this.promises[position], this.said(position)) };
+      return cat(credential.key, this.stakes[position].commitments, u32(1), credential.sign(requestDigest(m, town, request)), tail(position));
     });
-    return cat(this.run.placesBytes(this.members), ...rows);
+    return cat(this.run.positionsBytes(this.members), ...rows);
   }
 
   /** @param {bigint[][]} slips Those that the relay adds up. */
-  transcript(slips = this.members.map((place) => this.stakes[place].slip)) {
+  transcript(slips = this.members.map((position) => this.stakes[position].slip)) {
     const sums = entryBytes(slips.reduce((a, b) => a.map((entry, k) => entry + b[k])));
     const signature = this.relay.sign(messageOf(m, town, "mixed", this.run.mixed(this.members, sums)));
-    return cat(u8(3), this.header, this.table((place) => this.said(place)), sums, signature);
+    return cat(u8(3), this.header, this.table((position) => this.said(position)), sums, signature);
   }
 
   evidence() {
     const roster = cat(statement("TOWN", "roster", this.header, [0]), ...this.voters.map((voter) => voter.padKey));
-    return cat(u8(3), bytes(roster), this.table((place) => cat(this.data[place], sha256("a deposit"), this.opening(place))));
+    return cat(u8(3), bytes(roster), this.table((position) => cat(this.data[position], sha256("a deposit"), this.opening(position))));
   }
 
   /** A blame that names nobody. */

@@ -20,8 +20,8 @@ import { u16 } from "../wire.js";
  */
 export function judge(m, office, file) {
   const evidence = parseEvidence(m, office, file);
-  const places = [...evidence.commits.values()].map((commit) => ({ credential: commit.join.credential, offence: offenceOf(evidence, commit) }));
-  return { run: evidence.run.id, places };
+  const positions = [...evidence.commits.values()].map((commit) => ({ credential: commit.join.credential, offence: offenceOf(evidence, commit) }));
+  return { run: evidence.run.id, positions };
 }
 
 /**
@@ -42,14 +42,14 @@ export function maskShare(run, dealer, neighbour, agreed, share) {
  * @param {Commit} commit
  */
 function offenceOf(evidence, commit) {
-  const { place, join, dealt } = commit;
-  if (evidence.spoilt.has(place)) return offences.wrongShare;
+  const { position, join, dealt } = commit;
+  if (evidence.spoilt.has(position)) return offences.wrongShare;
   const shares = unsealShares(evidence, commit);
-  if (shares.some((share) => !shareHash(evidence.run, place, share).equals(dealt[share.slot].hash))) return offences.wrongShare;
+  if (shares.some((share) => !shareHash(evidence.run, position, share).equals(dealt[share.slot].hash))) return offences.wrongShare;
   // An opening unseals every share, and there are at least 19. So with fewer than 12 the pad key is unknown.
   if (shares.length < threshold) return offences.none;
   const padKey = rebuildPadKey(join, shares);
-  return padKey ? offenceInVector(evidence, place, padKey) : offences.wrongShare;
+  return padKey ? offenceInVector(evidence, position, padKey) : offences.wrongShare;
 }
 
 /**
@@ -57,29 +57,29 @@ function offenceOf(evidence, commit) {
  * @param {Evidence} evidence
  * @param {Commit} commit
  */
-function unsealShares({ run, joins, openings }, { place, dealt }) {
+function unsealShares({ run, joins, openings }, { position, dealt }) {
   return dealt.flatMap(({ neighbour, sealed }, slot) => {
-    const [opener, other] = openings.has(place) ? [place, neighbour] : [neighbour, place];
+    const [opener, other] = openings.has(position) ? [position, neighbour] : [neighbour, position];
     const secret = openings.get(opener);
     if (!secret) return [];
-    return [{ slot, value: num(maskShare(run, place, neighbour, agree(secret, joins[other].mail), sealed)) }];
+    return [{ slot, value: num(maskShare(run, position, neighbour, agree(secret, joins[other].mail), sealed)) }];
   });
 }
 
 /**
  * @param {Evidence} evidence
- * @param {number} place
+ * @param {number} position
  * @param {KeyObject} padKey
  */
-function offenceInVector({ run, joins, vectors }, place, padKey) {
-  const vector = vectors.get(place);
+function offenceInVector({ run, joins, vectors }, position, padKey) {
+  const vector = vectors.get(position);
   if (!vector) return offences.none;
   const bare = run.emptySum();
   bare.add(vector.data);
-  for (const neighbour of run.neighbours(place)) {
-    const seed = run.padSeed(place, neighbour, agree(padKey, joins[neighbour].pad));
+  for (const neighbour of run.neighbours(position)) {
+    const seed = run.padSeed(position, neighbour, agree(padKey, joins[neighbour].pad));
     if (vector.given.get(neighbour)?.equals(seed) === false) return offences.wrongSeed;
-    bare.removePad(seed, place, neighbour);
+    bare.removePad(seed, position, neighbour);
   }
   return bare.lanes().every(isPowers) ? offences.none : offences.wrongVector;
 }

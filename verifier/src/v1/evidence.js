@@ -56,17 +56,17 @@ export function parseEvidence(m, office, file) {
   return decode(file, (whole) => {
     whole.version();
     const { run, joins } = about("roster", () => decode(whole.bytes(), (r) => readRoster(r, m, office)));
-    const commits = readSection(whole, run, "commit", (r, place) => readCommit(r, run, place, joins[place]));
-    const listHash = run.listHash(new Map([...commits].map(([place, commit]) => [place, commit.vectorHash])));
+    const commits = readSection(whole, run, "commit", (r, position) => readCommit(r, run, position, joins[position]));
+    const listHash = run.listHash(new Map([...commits].map(([position, commit]) => [position, commit.vectorHash])));
     /**
      * @template T
      * @param {string} name
      * @param {(r: Reader, commit: Commit) => T} read
      */
     const ofCommitted = (name, read) =>
-      readSection(whole, run, name, (r, place) => {
-        const commit = commits.get(place);
-        must(commit, "the place is not committed");
+      readSection(whole, run, name, (r, position) => {
+        const commit = commits.get(position);
+        must(commit, "the position is not committed");
         return read(r, commit);
       });
     const vectors = ofCommitted("vector", (r, commit) => readVector(r, run, commit, commits, listHash));
@@ -77,20 +77,20 @@ export function parseEvidence(m, office, file) {
 }
 
 /**
- * Reads one item or nothing for each place.
+ * Reads one item or nothing for each position.
  * @template T
  * @param {Reader} r
  * @param {Run} run
  * @param {string} name
- * @param {(r: Reader, place: number) => T} read
+ * @param {(r: Reader, position: number) => T} read
  */
 function readSection(r, run, name, read) {
   /** @type {Map<number, T>} */
   const items = new Map();
-  for (let place = 0; place < run.size; place++) {
+  for (let position = 0; position < run.size; position++) {
     const data = r.bytes();
     if (data.length === 0) continue;
-    items.set(place, about(`${name} at place ${place}`, () => decode(data, (item) => read(item, place))));
+    items.set(position, about(`${name} at position ${position}`, () => decode(data, (item) => read(item, position))));
   }
   return items;
 }
@@ -123,9 +123,9 @@ function readJoin(r) {
 
 /**
  * @param {Reader} r
- * @param {number} place
+ * @param {number} position
  */
-const takePlace = (r, place) => must(r.u16() === place, "it is of another place");
+const takePosition = (r, position) => must(r.u16() === position, "it is of another position");
 
 /**
  * @param {Reader} r
@@ -136,20 +136,20 @@ const takeRun = (r, run) => must(r.take(32).equals(run.id), "it is of another ru
 /**
  * @param {Reader} r
  * @param {Run} run
- * @param {number} place
+ * @param {number} position
  * @param {Join} join
  */
-function readCommit(r, run, place, join) {
+function readCommit(r, run, position, join) {
   takeRun(r, run);
   const start = r.offset;
-  takePlace(r, place);
+  takePosition(r, position);
   const vectorHash = r.take(32);
-  const neighbours = run.neighbours(place);
+  const neighbours = run.neighbours(position);
   must(r.u8() === neighbours.length, "it has not one share for each neighbour");
   const dealt = neighbours.map((neighbour) => ({ neighbour, sealed: r.take(16), hash: r.take(16) }));
   const message = digest(run.id, "commit", r.since(start));
   must(signed(join.credential, message, r.take(64)), "its signature is false");
-  return { place, join, vectorHash, dealt };
+  return { position, join, vectorHash, dealt };
 }
 
 /**
@@ -159,16 +159,16 @@ function readCommit(r, run, place, join) {
  * @param {Map<number, Commit>} commits
  * @param {Buffer} listHash
  */
-function readVector(r, run, { place, join, vectorHash }, commits, listHash) {
+function readVector(r, run, { position, join, vectorHash }, commits, listHash) {
   takeRun(r, run);
-  takePlace(r, place);
+  takePosition(r, position);
   must(r.take(32).equals(listHash), "it answers another list");
-  const absent = run.neighbours(place).filter((neighbour) => !commits.has(neighbour));
+  const absent = run.neighbours(position).filter((neighbour) => !commits.has(neighbour));
   must(r.u8() === absent.length, "it has not one seed for each neighbour who is not committed");
   const given = readSeeds(r, absent);
   const data = r.bytes();
-  must(data.length === run.dataLength && run.vectorHash(place, data).equals(vectorHash), "it is not the committed vector");
-  const message = run.vectorDigest(place, listHash, vectorHash, given.values());
+  must(data.length === run.dataLength && run.vectorHash(position, data).equals(vectorHash), "it is not the committed vector");
+  const message = run.vectorDigest(position, listHash, vectorHash, given.values());
   must(signed(join.credential, message, r.take(64)), "its signature is false");
   return { given, data };
 }
@@ -178,8 +178,8 @@ function readVector(r, run, { place, join, vectorHash }, commits, listHash) {
  * @param {Reader} r
  * @param {Commit} commit
  */
-function readOpening(r, { place, join }) {
-  takePlace(r, place);
+function readOpening(r, { position, join }) {
+  takePosition(r, position);
   const pad = padKeyOf(join.credential, readElement(r));
   const secret = r.take(32);
   must(clamped(secret), "its mail secret is not clamped");
@@ -193,11 +193,11 @@ function readOpening(r, { place, join }) {
  * @param {Run} run
  * @param {Commit} commit
  */
-function checkSpoilt(r, run, { place, join, dealt }) {
-  takePlace(r, place);
+function checkSpoilt(r, run, { position, join, dealt }) {
+  takePosition(r, position);
   must(r.u8() === 1, "it is of another kind");
   const shares = times(threshold, () => ({ slot: r.u8(), value: readElement(r) }));
   must(ascending(shares.map((share) => share.slot)), "its slots are out of order");
-  for (const share of shares) must(dealt[share.slot]?.hash.equals(shareHash(run, place, share)), "a share misses its hash");
+  for (const share of shares) must(dealt[share.slot]?.hash.equals(shareHash(run, position, share)), "a share misses its hash");
   must(!rebuildPadKey(join, shares), "its shares give the dealer's pad key");
 }

@@ -8,17 +8,17 @@ import { u16 } from "../wire.js";
 
 export class TwoRounds extends Ring {
   /**
-   * @param {number} place
+   * @param {number} position
    * @param {Buffer} data
    */
-  vectorHash(place, data) {
-    return digest(this.id, "vector hash", u16(place), data);
+  vectorHash(position, data) {
+    return digest(this.id, "vector hash", u16(position), data);
   }
 
-  /** @param {Map<number, Buffer>} vectorHashes of the committed places, ascending */
+  /** @param {Map<number, Buffer>} vectorHashes of the committed positions, ascending */
   listHash(vectorHashes) {
     const commitments = digest(this.id, "commitments", ...vectorHashes.values());
-    return digest(this.id, "list hash", this.placesBytes(vectorHashes.keys()), commitments);
+    return digest(this.id, "list hash", this.positionsBytes(vectorHashes.keys()), commitments);
   }
 
   /**
@@ -26,8 +26,8 @@ export class TwoRounds extends Ring {
    * @param {Reader} r
    */
   readAttendance(r) {
-    const [committed, members] = [this.readPlaces(r), this.readPlaces(r)];
-    must([...members].every((place) => committed.has(place)), "a member is not committed");
+    const [committed, members] = [this.readPositions(r), this.readPositions(r)];
+    must([...members].every((position) => committed.has(position)), "a member is not committed");
     return [committed, members];
   }
 }

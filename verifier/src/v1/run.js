@@ -30,13 +30,13 @@ export class Run extends TwoRounds {
   }
 
   /**
-   * @param {number} place
+   * @param {number} position
    * @param {Buffer} listHash
    * @param {Buffer} vectorHash
    * @param {Iterable<Buffer>} given
    */
-  vectorDigest(place, listHash, vectorHash, given) {
-    return digest(this.id, "vector", u16(place), listHash, vectorHash, ...given);
+  vectorDigest(position, listHash, vectorHash, given) {
+    return digest(this.id, "vector", u16(position), listHash, vectorHash, ...given);
   }
 
   emptySum() {

@@ -16,9 +16,9 @@ import { Run } from "./run.js";
  */
 export function redo(m, office, r) {
   const { run, members, listHash } = readTranscript(r, new Run(m, office, r), m.floor);
-  for (const { place, credential, signature, vectorHash, given } of members) {
-    const message = run.vectorDigest(place, listHash, vectorHash, given.values());
-    must(signed(credential, message, signature), `the signature of the member at place ${place} is false`);
+  for (const { position, credential, signature, vectorHash, given } of members) {
+    const message = run.vectorDigest(position, listHash, vectorHash, given.values());
+    must(signed(credential, message, signature), `the signature of the member at position ${position} is false`);
   }
   return { run: run.id, members, lanes: decodeLanes(run, members) };
 }
@@ -33,9 +33,9 @@ function readTranscript(r, run, floor) {
   run.checkCrowd(stayed, floor);
   const members = [];
   const vectorHashes = new Map();
-  for (const place of committed) {
-    const member = stayed.has(place) ? readMember(r, run, place, committed, stayed) : undefined;
-    vectorHashes.set(place, member?.vectorHash ?? r.take(32));
+  for (const position of committed) {
+    const member = stayed.has(position) ? readMember(r, run, position, committed, stayed) : undefined;
+    vectorHashes.set(position, member?.vectorHash ?? r.take(32));
     if (member) members.push(member);
   }
   return { run, members, listHash: run.listHash(vectorHashes) };
@@ -44,16 +44,16 @@ function readTranscript(r, run, floor) {
 /**
  * @param {Reader} r
  * @param {Run} run
- * @param {number} place
+ * @param {number} position
  * @param {Set<number>} committed
  * @param {Set<number>} stayed
  */
-function readMember(r, run, place, committed, stayed) {
+function readMember(r, run, position, committed, stayed) {
   const [credential, signature, data] = [r.take(32), r.take(64), r.take(run.dataLength)];
-  const gone = run.neighbours(place).filter((neighbour) => !stayed.has(neighbour));
+  const gone = run.neighbours(position).filter((neighbour) => !stayed.has(neighbour));
   const given = readSeeds(r, gone.filter((neighbour) => !committed.has(neighbour)));
   const rebuilt = readSeeds(r, gone.filter((neighbour) => committed.has(neighbour)));
-  return { place, credential, signature, data, given, rebuilt, vectorHash: run.vectorHash(place, data) };
+  return { position, credential, signature, data, given, rebuilt, vectorHash: run.vectorHash(position, data) };
 }
 
 /**
@@ -62,9 +62,9 @@ function readMember(r, run, place, committed, stayed) {
  */
 function decodeLanes(run, members) {
   const total = run.emptySum();
-  for (const { place, data, given, rebuilt } of members) {
+  for (const { position, data, given, rebuilt } of members) {
     total.add(data);
-    for (const [neighbour, seed] of [...given, ...rebuilt]) total.removePad(seed, place, neighbour);
+    for (const [neighbour, seed] of [...given, ...rebuilt]) total.removePad(seed, position, neighbour);
   }
   return total.lanes().map((sums, lane) => {
     const polynomial = polynomialOf(sums, members.length);

@@ -26,22 +26,22 @@ export function judge(m, office, file) {
     const secret = r.take(32);
     const escrowKey = importSecret("X25519", secret);
     must(clamped(secret) && publicOf(escrowKey).equals(run.escrow), "it lacks the secret of the escrow key");
-    const { rows } = run.readRows(r, (row) => about(`place ${row.place}`, () => readRest(r, run, row)));
-    return { run: run.id, places: rows.map((row) => ({ credential: row.credential, offence: offenceOf(run, pads, escrowKey, row) })) };
+    const { rows } = run.readRows(r, (row) => about(`position ${row.position}`, () => readRest(r, run, row)));
+    return { run: run.id, positions: rows.map((row) => ({ credential: row.credential, offence: offenceOf(run, pads, escrowKey, row) })) };
   });
 }
 
 /**
- * Reads a place's commit and, for a member, its data and the hashes of its envelopes.
+ * Reads a position's commit and, for a member, its data and the hashes of its envelopes.
  * @param {Reader} r
  * @param {Run} run
  * @param {Row} row
  */
 function readRest(r, run, row) {
-  const { place, hash, vector } = row;
+  const { position, hash, vector } = row;
   const [escrow, signature] = [r.take(80), r.take(64)];
   const credential = vector?.credential ?? r.take(32);
-  must(signed(credential, digest(run.id, "commit", u16(place), hash, escrow), signature), "its commit's signature is false");
+  must(signed(credential, digest(run.id, "commit", u16(position), hash, escrow), signature), "its commit's signature is false");
   if (!vector) return { credential, escrow };
   const [data, salt] = [run.readData(r, row), r.take(32)];
   const envelopes = new Map(lanesIn(vector.lanes).map((lane) => [lane, r.take(32)]));
@@ -55,17 +55,17 @@ function readRest(r, run, row) {
  * @param {KeyObject} escrowKey
  * @param {Row & ReturnType<typeof readRest>} row
  */
-function offenceOf(run, pads, escrowKey, { place, credential, escrow, sent }) {
-  const secret = unseal(escrowKey, digest(run.id, "escrow", u16(place), credential), escrow);
+function offenceOf(run, pads, escrowKey, { position, credential, escrow, sent }) {
+  const secret = unseal(escrowKey, digest(run.id, "escrow", u16(position), credential), escrow);
   const padKey = secret && importSecret("X25519", secret);
-  if (!padKey || !publicOf(padKey).equals(pads[place])) return offences.wrongEscrow;
+  if (!padKey || !publicOf(padKey).equals(pads[position])) return offences.wrongEscrow;
   if (!sent) return offences.none;
   const bare = run.emptySum();
   bare.add(sent.data);
-  for (const neighbour of run.neighbours(place)) {
-    const seed = run.padSeed(place, neighbour, agree(padKey, pads[neighbour]));
+  for (const neighbour of run.neighbours(position)) {
+    const seed = run.padSeed(position, neighbour, agree(padKey, pads[neighbour]));
     if (sent.given.get(neighbour)?.equals(seed) === false) return offences.wrongSeed;
-    bare.removePad(seed, place, neighbour);
+    bare.removePad(seed, position, neighbour);
   }
   return bare.lanes().every((entries, i) => isHonest(entries, sent.envelopes.get(run.lanes[i]))) ? offences.none : offences.wrongVector;
 }

@@ -1,4 +1,4 @@
-// The header of a run of version 2, and what its places signed: shuffle/STORED.md.
+// The header of a run of version 2, and what its positions signed: shuffle/STORED.md.
 import { digest } from "../crypto.js";
 import { must } from "../fault.js";
 import { checksumWidth, VectorSum } from "../field.js";
@@ -10,7 +10,7 @@ import { u16 } from "../wire.js";
 
 /** @typedef {import("../wire.js").Reader} Reader */
 /** @typedef {ReturnType<Run["readVector"]>} Vector */
-/** @typedef {{place: number, hash: Buffer, vector?: Vector}} Row A place that committed. Only a member has a vector. */
+/** @typedef {{position: number, hash: Buffer, vector?: Vector}} Row A position that committed. Only a member has a vector. */
 
 export class Run extends TwoRounds {
   /**
@@ -41,24 +41,24 @@ export class Run extends TwoRounds {
   }
 
   /**
-   * Reads a row for each place that committed, and checks each member's signature.
+   * Reads a row for each position that committed, and checks each member's signature.
    * @template T
    * @param {Reader} r
-   * @param {(row: Row, missing: number[]) => T} readRest Reads the end of a row, given the place's missing neighbours.
+   * @param {(row: Row, missing: number[]) => T} readRest Reads the end of a row, given the position's missing neighbours.
    */
   readRows(r, readRest) {
     const [committed, members] = this.readAttendance(r);
-    const rows = [...committed].map((place) => {
-      const gone = this.neighbours(place).filter((neighbour) => !members.has(neighbour));
+    const rows = [...committed].map((position) => {
+      const gone = this.neighbours(position).filter((neighbour) => !members.has(neighbour));
       const hash = r.take(32);
-      const vector = members.has(place) ? this.readVector(r, gone.filter((neighbour) => !committed.has(neighbour))) : undefined;
-      return { place, hash, vector, ...readRest({ place, hash, vector }, gone.filter((neighbour) => committed.has(neighbour))) };
+      const vector = members.has(position) ? this.readVector(r, gone.filter((neighbour) => !committed.has(neighbour))) : undefined;
+      return { position, hash, vector, ...readRest({ position, hash, vector }, gone.filter((neighbour) => committed.has(neighbour))) };
     });
-    const listHash = this.listHash(new Map(rows.map(({ place, hash }) => [place, hash])));
-    for (const { place, hash, vector } of rows) {
+    const listHash = this.listHash(new Map(rows.map(({ position, hash }) => [position, hash])));
+    for (const { position, hash, vector } of rows) {
       if (!vector) continue;
-      const request = { ...vector, rest: this.restOf(place, listHash, hash, vector) };
-      must(signedByCredential(this.m, this.office, request), `the signature of the member at place ${place} is false`);
+      const request = { ...vector, rest: this.restOf(position, listHash, hash, vector) };
+      must(signedByCredential(this.m, this.office, request), `the signature of the member at position ${position} is false`);
     }
     return { rows, members };
   }
@@ -78,20 +78,20 @@ export class Run extends TwoRounds {
    * @param {Reader} r
    * @param {Row} row of a member
    */
-  readData(r, { place, hash }) {
+  readData(r, { position, hash }) {
     const data = r.take(this.dataLength);
-    must(this.vectorHash(place, data).equals(hash), `the member at place ${place} committed to other data`);
+    must(this.vectorHash(position, data).equals(hash), `the member at position ${position} committed to other data`);
     return data;
   }
 
   /**
    * The rest of the request that a member signs.
-   * @param {number} place
+   * @param {number} position
    * @param {Buffer} listHash
    * @param {Buffer} vectorHash
    * @param {{contents: Buffer, depositHash: Buffer, given: {values: () => Iterable<Buffer>}}} vector
    */
-  restOf(place, listHash, vectorHash, { contents, depositHash, given }) {
-    return digest(this.id, "vector", u16(place), listHash, vectorHash, contents, depositHash, ...given.values());
+  restOf(position, listHash, vectorHash, { contents, depositHash, given }) {
+    return digest(this.id, "vector", u16(position), listHash, vectorHash, contents, depositHash, ...given.values());
   }
 }

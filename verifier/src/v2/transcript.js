@@ -17,12 +17,12 @@ export function redo(m, office, r) {
   const table = run.readRows(r, (row, missing) => {
     if (row.vector) {
       total.add(run.readData(r, row));
-      for (const [neighbour, seed] of [...row.vector.given, ...readSeeds(r, missing)]) total.removePad(seed, row.place, neighbour);
+      for (const [neighbour, seed] of [...row.vector.given, ...readSeeds(r, missing)]) total.removePad(seed, row.position, neighbour);
     }
     return {};
   });
   run.checkCrowd(table.members, m.floor);
-  const members = table.rows.flatMap(({ place, vector }) => (vector ? [{ place, ...vector }] : []));
+  const members = table.rows.flatMap(({ position, vector }) => (vector ? [{ position, ...vector }] : []));
   const lanes = total.lanes().map((entries, i) => {
     const lane = run.lanes[i];
     const inLane = members.filter((member) => lanesIn(member.lanes).includes(lane));

@@ -60,7 +60,7 @@ for (const section of /** @type {const} */ (["commits", "vectors", "openings"]))
   test(`a change among the ${section} is refused`, (t) => {
     const items = allOpen[section];
     for (const item of [flipped(items[7]), flipped(items[7], -1), items[9]]) {
-      assert.match(judged(t, { ...allOpen, [section]: items.with(7, item) }, everyCheat, 2), /at place 7/);
+      assert.match(judged(t, { ...allOpen, [section]: items.with(7, item) }, everyCheat, 2), /at position 7/);
     }
   });
 }
@@ -70,7 +70,7 @@ test("an opening with a mail secret that is not clamped is refused", (t) => {
   assert.match(judged(t, { ...allOpen, openings }, everyCheat, 2), /not clamped/);
 });
 
-test("an opening of a place that never committed is refused", (t) => {
+test("an opening of a position that never committed is refused", (t) => {
   assert.match(judged(t, jammed.evidence([0]), {}, 2), /not committed/);
 });
 

@@ -33,89 +33,89 @@ export class Shuffle extends Batch {
   /** @param {import("../batch.js").Plan} plan Its cheats may be "unhashed share", "stray share" and "other secret" too. */
   constructor(plan) {
     const { term, first, size = 24 } = plan;
-    const voters = times(size, (place) => makeVoter(term, first + place));
+    const voters = times(size, (position) => makeVoter(term, first + position));
     const header = cat(u64(term), u8(1), u32(0), u16(0), u16(size), rootOf(voters.map((voter) => voter.join)));
     const run = decode(header, (r) => new Run(m, town, r));
     super(plan, run, voters);
     this.run = run;
     this.voters = voters;
     this.header = header;
-    this.data = times(size, (place) => this.vectorData(place));
-    this.listHash = run.listHash(new Map(this.committed.map((place) => [place, this.vectorHash(place)])));
+    this.data = times(size, (position) => this.vectorData(position));
+    this.listHash = run.listHash(new Map(this.committed.map((position) => [position, this.vectorHash(position)])));
   }
 
-  /** @param {number} place */
-  vectorData(place) {
-    return this.padded(place, this.run.emptySum(), this.powers(place));
+  /** @param {number} position */
+  vectorData(position) {
+    return this.padded(position, this.run.emptySum(), this.powers(position));
   }
 
-  /** @param {number} place */
-  vectorHash(place) {
-    return this.run.vectorHash(place, this.data[place]);
+  /** @param {number} position */
+  vectorHash(position) {
+    return this.run.vectorHash(position, this.data[position]);
   }
 
-  /** @param {number} place */
-  vector(place) {
-    const given = this.given(place);
-    const signature = this.voters[place].credential.sign(this.run.vectorDigest(place, this.listHash, this.vectorHash(place), given));
-    const message = cat(this.run.id, u16(place), this.listHash, u8(given.length), ...given, bytes(this.data[place]), signature);
+  /** @param {number} position */
+  vector(position) {
+    const given = this.given(position);
+    const signature = this.voters[position].credential.sign(this.run.vectorDigest(position, this.listHash, this.vectorHash(position), given));
+    const message = cat(this.run.id, u16(position), this.listHash, u8(given.length), ...given, bytes(this.data[position]), signature);
     return { given, signature, message };
   }
 
   transcript() {
-    const rows = this.committed.map((place) => {
-      if (!this.members.includes(place)) return this.vectorHash(place);
-      const { given, signature } = this.vector(place);
-      return cat(this.voters[place].credential.key, signature, this.data[place], ...given, ...this.rebuilt(place));
+    const rows = this.committed.map((position) => {
+      if (!this.members.includes(position)) return this.vectorHash(position);
+      const { given, signature } = this.vector(position);
+      return cat(this.voters[position].credential.key, signature, this.data[position], ...given, ...this.rebuilt(position));
     });
-    return cat(u8(1), this.header, this.run.placesBytes(this.committed), this.run.placesBytes(this.members), ...rows);
+    return cat(u8(1), this.header, this.run.positionsBytes(this.committed), this.run.positionsBytes(this.members), ...rows);
   }
 
   /**
-   * @param {number} place
+   * @param {number} position
    * @param {number} slot
    */
-  share(place, slot) {
-    const cheat = this.cheats[place];
+  share(position, slot) {
+    const cheat = this.cheats[position];
     const off = cheat === "other secret" || (cheat === "stray share" && slot === 17);
-    const value = this.voters[place].dealing.reduceRight((y, c) => (y * BigInt(slot + 1) + c) % p);
+    const value = this.voters[position].dealing.reduceRight((y, c) => (y * BigInt(slot + 1) + c) % p);
     return { slot, value: off ? value + 1n : value };
   }
 
-  /** @param {number} place */
-  commit(place) {
-    const { mail, credential } = this.voters[place];
-    const dealt = this.run.neighbours(place).map((neighbour, slot) => {
-      const share = this.share(place, slot);
-      const sent = this.cheats[place] === "unhashed share" && slot === 0 ? 1n : share.value;
-      const sealed = maskShare(this.run, place, neighbour, agree(mail, this.voters[neighbour].mailKey), elementBytes(sent));
-      return cat(sealed, shareHash(this.run, place, share));
+  /** @param {number} position */
+  commit(position) {
+    const { mail, credential } = this.voters[position];
+    const dealt = this.run.neighbours(position).map((neighbour, slot) => {
+      const share = this.share(position, slot);
+      const sent = this.cheats[position] === "unhashed share" && slot === 0 ? 1n : share.value;
+      const sealed = maskShare(this.run, position, neighbour, agree(mail, this.voters[neighbour].mailKey), elementBytes(sent));
+      return cat(sealed, shareHash(this.run, position, share));
     });
-    const content = cat(u16(place), this.vectorHash(place), u8(dealt.length), ...dealt);
+    const content = cat(u16(position), this.vectorHash(position), u8(dealt.length), ...dealt);
     return cat(this.run.id, content, credential.sign(digest(this.run.id, "commit", content)));
   }
 
   /**
-   * The parts of the evidence: the roster, and each section's items by place.
+   * The parts of the evidence: the roster, and each section's items by position.
    * @param {number[]} opened
    * @param {number[]} [spoilt]
    */
   evidence(opened, spoilt = []) {
-    const section = (/** @type {number[]} */ places, /** @type {(place: number) => Buffer} */ item) =>
-      times(this.run.size, (place) => (places.includes(place) ? item(place) : cat()));
-    const shares = (/** @type {number} */ place) => times(threshold, (slot) => cat(u8(slot), elementBytes(this.share(place, slot).value)));
+    const section = (/** @type {number[]} */ positions, /** @type {(position: number) => Buffer} */ item) =>
+      times(this.run.size, (position) => (positions.includes(position) ? item(position) : cat()));
+    const shares = (/** @type {number} */ position) => times(threshold, (slot) => cat(u8(slot), elementBytes(this.share(position, slot).value)));
     return {
       roster: cat(u8(1), statement("TOWN", "roster", this.header, [0]), ...this.voters.map((voter) => voter.join)),
-      commits: section(this.committed, (place) => this.commit(place)),
-      vectors: section(this.members, (place) => this.vector(place).message),
-      openings: section(opened, (place) => cat(u16(place), elementBytes(this.voters[place].dealing[0]), this.voters[place].mailSecret)),
-      spoilt: section(spoilt, (place) => cat(u16(place), u8(1), ...shares(place))),
+      commits: section(this.committed, (position) => this.commit(position)),
+      vectors: section(this.members, (position) => this.vector(position).message),
+      openings: section(opened, (position) => cat(u16(position), elementBytes(this.voters[position].dealing[0]), this.voters[position].mailSecret)),
+      spoilt: section(spoilt, (position) => cat(u16(position), u8(1), ...shares(position))),
     };
   }
 
   /**
    * @param {ReturnType<Shuffle["evidence"]>} parts
-   * @param {Record<number, number>} named The offence of each place that the verdict names.
+   * @param {Record<number, number>} named The offence of each position that the verdict names.
    */
   blame({ roster, commits, vectors, openings, spoilt }, named) {
     return this.verdict(cat(u8(1), ...[roster, ...commits, ...vectors, ...openings, ...spoilt].map(bytes)), named);

@@ -35,11 +35,11 @@ for (const [name, part, finding] of /** @type {[string, Buffer, RegExp][]} */ ([
   ["the header", jammed.header, /roster: the signature/],
   ["a pad key", jammed.voters[7].padKey, /not the header's/],
   ["the bits that X25519 ignores in the escrow key's secret", jammed.escrow.secret, /lacks the secret/],
-  ["a member's escrow", jammed.escrowOf(7), /place 7: its commit/],
-  ["a missing voter's credential", jammed.voters[5].credential.key, /place 5: its commit/],
-  ["a member's data", jammed.data[7], /place 7 committed to other data/],
-  ["a seed that was given", jammed.given(7)[0], /member at place 7 is false/],
-  ["an opening", jammed.opening(7), /place 7: the opening/],
+  ["a member's escrow", jammed.escrowOf(7), /position 7: its commit/],
+  ["a missing voter's credential", jammed.voters[5].credential.key, /position 5: its commit/],
+  ["a member's data", jammed.data[7], /position 7 committed to other data/],
+  ["a seed that was given", jammed.given(7)[0], /member at position 7 is false/],
+  ["an opening", jammed.opening(7), /position 7: the opening/],
 ])) {
   test(`a change of ${name} is refused`, (t) => {
     assert.match(judged(t, jammed.verdict(flipped(evidence, evidence.indexOf(part)), everyCheat), 2), finding);

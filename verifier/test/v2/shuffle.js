@@ -28,40 +28,40 @@ export class ShuffleV2 extends Batch {
     this.voters = voters;
     this.header = header;
     this.escrow = escrow;
-    this.data = times(size, (place) => {
-      const envelope = this.cheats[place] === "wrong checksum" ? sha256("another") : this.opening(place).subarray(32);
-      return this.padded(place, run.emptySum(), cat(this.powers(place), stream(envelope, 16 * checksumWidth)));
+    this.data = times(size, (position) => {
+      const envelope = this.cheats[position] === "wrong checksum" ? sha256("another") : this.opening(position).subarray(32);
+      return this.padded(position, run.emptySum(), cat(this.powers(position), stream(envelope, 16 * checksumWidth)));
     });
-    this.hashes = this.data.map((data, place) => run.vectorHash(place, data));
-    this.listHash = run.listHash(new Map(this.committed.map((place) => [place, this.hashes[place]])));
+    this.hashes = this.data.map((data, position) => run.vectorHash(position, data));
+    this.listHash = run.listHash(new Map(this.committed.map((position) => [position, this.hashes[position]])));
   }
 
-  /** @param {number} place It gives a salt and the hash of an envelope. */
-  opening(place) {
-    return cat(sha256(`salt ${place}`), sha256(`envelope ${place}`));
+  /** @param {number} position It gives a salt and the hash of an envelope. */
+  opening(position) {
+    return cat(sha256(`salt ${position}`), sha256(`envelope ${position}`));
   }
 
-  /** @param {(place: number, member: boolean) => Buffer} rest */
+  /** @param {(position: number, member: boolean) => Buffer} rest */
   rows(rest) {
-    const rows = this.committed.map((place) => {
-      if (!this.members.includes(place)) return cat(this.hashes[place], rest(place, false));
-      const { credential } = this.voters[place];
-      const vector = { contents: digest(this.run.id, "contents", this.opening(place)), depositHash: sha256("a deposit"), given: this.given(place) };
-      const request = { credential: credential.key, lanes: 1, rest: this.run.restOf(place, this.listHash, this.hashes[place], vector) };
+    const rows = this.committed.map((position) => {
+      if (!this.members.includes(position)) return cat(this.hashes[position], rest(position, false));
+      const { credential } = this.voters[position];
+      const vector = { contents: digest(this.run.id, "contents", this.opening(position)), depositHash: sha256("a deposit"), given: this.given(position) };
+      const request = { credential: credential.key, lanes: 1, rest: this.run.restOf(position, this.listHash, this.hashes[position], vector) };
       const signature = credential.sign(requestDigest(m, town, request));
-      return cat(this.hashes[place], credential.key, u32(1), vector.contents, vector.depositHash, ...vector.given, signature, rest(place, true));
+      return cat(this.hashes[position], credential.key, u32(1), vector.contents, vector.depositHash, ...vector.given, signature, rest(position, true));
     });
-    return cat(this.run.placesBytes(this.committed), this.run.placesBytes(this.members), ...rows);
+    return cat(this.run.positionsBytes(this.committed), this.run.positionsBytes(this.members), ...rows);
   }
 
   transcript() {
-    return cat(u8(2), this.header, this.rows((place, member) => (member ? cat(this.data[place], ...this.rebuilt(place)) : cat())));
+    return cat(u8(2), this.header, this.rows((position, member) => (member ? cat(this.data[position], ...this.rebuilt(position)) : cat())));
   }
 
-  /** @param {number} place */
-  escrowOf(place) {
-    const cheat = this.cheats[place];
-    const owner = cheat === "another's escrow" ? place + 1 : place;
+  /** @param {number} position */
+  escrowOf(position) {
+    const cheat = this.cheats[position];
+    const owner = cheat === "another's escrow" ? position + 1 : position;
     const fresh = exchange(`fresh ${owner}`);
     const [key, agreed] = cheat === "open escrow" ? [Buffer.alloc(32), Buffer.alloc(32)] : [fresh.padKey, agree(fresh.pad, this.escrow.padKey)];
     const cipher = createCipheriv("aes-256-gcm", sealKey(this.escrow.padKey, key, agreed), Buffer.alloc(12));
@@ -71,10 +71,10 @@ export class ShuffleV2 extends Batch {
 
   evidence() {
     const roster = cat(statement("TOWN", "roster", this.header, [0]), ...this.voters.map((voter) => voter.padKey));
-    const rows = this.rows((place, member) => {
-      const { credential } = this.voters[place];
-      const signature = credential.sign(digest(this.run.id, "commit", u16(place), this.hashes[place], this.escrowOf(place)));
-      return cat(this.escrowOf(place), signature, member ? cat(this.data[place], this.opening(place)) : credential.key);
+    const rows = this.rows((position, member) => {
+      const { credential } = this.voters[position];
+      const signature = credential.sign(digest(this.run.id, "commit", u16(position), this.hashes[position], this.escrowOf(position)));
+      return cat(this.escrowOf(position), signature, member ? cat(this.data[position], this.opening(position)) : credential.key);
     });
     return cat(u8(2), bytes(roster), this.escrow.secret, rows);
   }
