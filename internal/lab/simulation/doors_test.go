@@ -70,9 +70,9 @@ func TestNoOutageOfAddedDoorsCostsAPunctualVoterTheVote(t *testing.T) {
 					s := newCity(t, uint64(seed), 3)
 					voters := append(addHonest(s, 20, 2*time.Second, cityLastCall), addHonest(s, 20, cityLastCall-time.Second, cityLastCall)...)
 					s.After(cityLastCall+at, func() {
-						each(machines(s), func(m *world.Machine) { s.After(12*time.Second, fault(m)) })
+						each(machines(s), func(m *world.Machine) { s.After(20*time.Second, fault(m)) })
 					})
-					s.Pass(cityLastCall + at + 12*time.Second) // the office then makes up for that time
+					s.Pass(cityLastCall + at + 20*time.Second) // the office then makes up for that time
 					expectSaved(t, s, voters)
 					expectSeal(t, s, 0, len(voters), 0)
 				}
