@@ -63,7 +63,8 @@ Each entry has one design decision: the problem, the options with their numbers,
 
 | Entry | Subject | Status |
 | --- | --- | --- |
-| [page](page.md) | The voting page | Current |
+| [page](page.md) | The voting page | Current, but its steps are superseded by [page-floor](page-floor.md) |
+| [page-floor](page-floor.md) | The page from Cast to "saved" | Current |
 | [client](client.md) | One client, as a state machine | Current, but what it saves and prepares is superseded by [one-round](one-round.md) |
 | [credentials](credentials.md) | What a code is | Current |
 | [manifest](manifest.md) | A binary manifest, small rolls and relays | Current |
@@ -73,6 +74,7 @@ Each entry has one design decision: the problem, the options with their numbers,
 | [results](results.md) | Results and the monitor | Current |
 | [proofs](proofs.md) | Checking a ballot by its batch | Current |
 | [audit](audit.md) | The audit and the archive | Current, but its figures are of plain ballots |
+| [second-verifier](second-verifier.md) | The recount in JavaScript | Current |
 
 ## Testing and measuring
 

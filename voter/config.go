@@ -39,10 +39,10 @@ type Config struct {
 	// slow device declares it so that the office waits long enough.
 	Work time.Duration
 	// Preparation, if set, has done the arithmetic before Cast, and the session takes it over.
-	// It is nil by default, as it needs idle time. Set it if a person is choosing. See journal/page.md.
+	// It is nil by default, as it needs idle time. Set it if a person is choosing. See journal/page-floor.md.
 	Preparation *Preparation
 	// Engine, if set, is this platform's faster cryptography. It is nil by default, as native Go
-	// is fast enough. Set it under WebAssembly. See journal/page.md.
+	// is fast enough. Set it under WebAssembly. See journal/page-floor.md.
 	Engine shuffle.Engine
 	// Rand is the source of keys and of jitter. Nil means crypto/rand.
 	Rand io.Reader

@@ -1,4 +1,4 @@
-// A plain ballot and its signature: "Plain ballot" in docs/formats.md.
+// A plain ballot and its signature: "Plain ballot" in record/STORED.md.
 import { digest, signed } from "./crypto.js";
 import { must } from "./fault.js";
 import { tagOf } from "./field.js";

@@ -1,4 +1,4 @@
-// Hashes, signatures and key agreement, as docs/formats.md and docs/shuffle.md use them.
+// Hashes, signatures and key agreement, as docs/manifest.md and docs/shuffle.md use them.
 import { createDecipheriv, createHash, createPrivateKey, createPublicKey, diffieHellman, verify } from "node:crypto";
 import { ed25519, ED25519_TORSION_SUBGROUP } from "@noble/curves/ed25519.js";
 import { bytesToNumberLE } from "@noble/curves/utils.js";

@@ -1,4 +1,4 @@
-// Walks the tree of offices: "Writing another verifier" in docs/auditors.md.
+// Walks the tree of offices: "What is checked" in docs/auditors.md.
 import { decide } from "./decision.js";
 import { about, Fault, holds, Missing, must } from "./fault.js";
 import { distinct } from "./lists.js";

@@ -1,4 +1,4 @@
-// The notation of docs/formats.md: integers, byte strings, lists and texts.
+// The notation of docs/manifest.md: integers, byte strings, lists and texts.
 import { isUtf8 } from "node:buffer";
 import { must } from "./fault.js";
 import { between, times } from "./lists.js";
