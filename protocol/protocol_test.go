@@ -158,7 +158,10 @@ func TestLargestFramesFitTheirLimits(t *testing.T) {
 	}
 	signed := answer.Sign(f.Manifest, 0, new(f.Credentials[0][0].Key()))
 	receipts := &record.Receipts{
-		Bundle:     record.Bundle{Members: shuffle.AllPositions(federation.MaxBatch), Leaves: make([]merkle.Hash, federation.MaxLanes*federation.MaxBatch)},
+		Bundle: record.Bundle{
+			Members: shuffle.AllPositions(federation.MaxBatch), Leaves: make([]merkle.Hash, federation.MaxLanes*federation.MaxBatch),
+			Earlier: make([]record.Earlier, record.MaxEarlier),
+		},
 		Signatures: make([]federation.ReplicaSignature, federation.MaxReplicas),
 	}
 	for limit, frame := range map[int][]byte{

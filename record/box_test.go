@@ -33,8 +33,8 @@ func TestATokenCountsOnce(t *testing.T) {
 
 	second := append(trueBallots(2, 2), otherChoice, first[1], first[2])
 	intake := recordtest.Intake(key, box, second...)
-	if saved := intake.Ballots(shuffle.RunID{2}, 0); len(saved) != 3 {
-		t.Errorf("a second batch saves %d ballots", len(saved))
+	if covered := intake.Ballots(shuffle.RunID{2}, 0); len(covered) != 5 || !slices.Contains(covered, first[0]) || !slices.Contains(covered, first[1]) {
+		t.Errorf("a second batch covers %d ballots, or not the two that the first has saved", len(covered))
 	}
 	box.Save(recordtest.Batch(fed, town, shuffle.RunID{2}, second...), intake)
 	wantCounts(t, box, record.Tally{Tokens: 8, Counts: []uint64{2, 2, 1}})

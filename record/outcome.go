@@ -37,7 +37,7 @@ type Outcome struct {
 
 	// For Issued.
 	Hold        time.Duration        // zero, but in outcomes stored before release 0.3.0; nothing acts on it
-	Members     shuffle.Positions       // those who got tokens
+	Members     shuffle.Positions    // those who got tokens
 	Lanes       []int                // referenda, ascending
 	Polynomials []shuffle.Polynomial // one for each lane, of degree Members.Len()
 

@@ -23,20 +23,22 @@ const bundleVersion = 3
 // Merkle tree once, which makes a receipt for each of them.
 type Bundle struct {
 	Run     shuffle.RunID
-	Lanes   federation.Lanes // those that the run issued
-	Members shuffle.Positions   // the positions whose ballots it should have
+	Lanes   federation.Lanes  // those that the run issued
+	Members shuffle.Positions // the positions whose ballots it should have
 	// Leaves are sorted and distinct, so they tell nothing of the order of the ballots.
 	Leaves []merkle.Hash
+	// Earlier is empty unless a cheat has cast one of the ballots in two runs.
+	Earlier []Earlier
 }
 
-// NewBundle returns the bundle of the given ballots.
+// NewBundle returns the bundle of the given ballots, each as it stands in the log.
 func NewBundle(run shuffle.RunID, lanes federation.Lanes, members shuffle.Positions, ballots ...Ballot) Bundle {
 	leaves := make([]merkle.Hash, len(ballots))
 	for i := range ballots {
 		leaves[i] = ballots[i].leaf()
 	}
 	slices.SortFunc(leaves, compareHashes)
-	return Bundle{run, lanes, members, slices.Compact(leaves)}
+	return Bundle{run, lanes, members, slices.Compact(leaves), earlierOf(run, ballots)}
 }
 
 func compareHashes(a, b merkle.Hash) int { return bytes.Compare(a[:], b[:]) }
@@ -47,15 +49,20 @@ func (b *Bundle) Body() []byte { return b.body(merkle.New(b.Leaves)) }
 func (b *Bundle) body(tree *merkle.Tree) []byte {
 	root := tree.Root()
 	body := append(wire.AppendU32([]byte{bundleVersion}, tree.Len()), root[:]...)
-	return b.Members.Append(wire.AppendU32(append(body, b.Run[:]...), int(b.Lanes)))
+	body = b.Members.Append(wire.AppendU32(append(body, b.Run[:]...), int(b.Lanes)))
+	for _, e := range b.Earlier {
+		body = appendEarlier(body, e)
+	}
+	return body
 }
 
 // A bundleBody is what Body encodes.
 type bundleBody struct {
-	size  int
-	root  merkle.Hash
-	run   shuffle.RunID
-	lanes federation.Lanes
+	size    int
+	root    merkle.Hash
+	run     shuffle.RunID
+	lanes   federation.Lanes
+	earlier []Earlier
 }
 
 func readBundleBody(r *wire.Reader) (b bundleBody) {
@@ -68,6 +75,9 @@ func readBundleBody(r *wire.Reader) (b bundleBody) {
 	}
 	if version >= 3 {
 		shuffle.ReadPositions(r)
+		for r.Len() > 0 && r.Err() == nil && len(b.earlier) < MaxEarlier {
+			b.earlier = append(b.earlier, readEarlier(r))
+		}
 	}
 	return b
 }
@@ -87,7 +97,8 @@ func LanesOfBundle(body []byte) (shuffle.RunID, federation.Lanes, error) {
 // Append appends the bundle with all its leaves.
 func (b *Bundle) Append(to []byte) []byte {
 	to = wire.AppendU32(append(slices.Grow(to, 256+len(b.Leaves)*len(merkle.Hash{})), b.Run[:]...), int(b.Lanes))
-	return wire.AppendList(b.Members.Append(to), b.Leaves, func(to []byte, leaf merkle.Hash) []byte { return append(to, leaf[:]...) })
+	to = wire.AppendList(b.Members.Append(to), b.Leaves, func(to []byte, leaf merkle.Hash) []byte { return append(to, leaf[:]...) })
+	return wire.AppendList(to, b.Earlier, appendEarlier)
 }
 
 // ReadBundle reads what Append wrote.
@@ -98,6 +109,7 @@ func ReadBundle(r *wire.Reader) (b Bundle) {
 		r.Fill(leaf[:])
 		return leaf
 	})
+	b.Earlier = wire.ReadList(r, MaxEarlier, readEarlier)
 	return b
 }
 
@@ -129,13 +141,14 @@ func (r *Receipts) Check(m *federation.Manifest, office int, memo *sig.Memo) err
 }
 
 // Of returns a ballot's receipt, once Check has succeeded. It reports false if the
-// ballot is not in the bundle.
+// ballot is not in the bundle, under its own run or an earlier one.
 func (r *Receipts) Of(ballot Ballot) (*Receipt, bool) {
-	index := slices.Index(r.Leaves, ballot.leaf())
-	if index < 0 {
-		return nil, false
+	for _, ballot.Run = range runsOf(ballot.Run, r.Earlier, ballot.Referendum) {
+		if index := slices.Index(r.Leaves, ballot.leaf()); index >= 0 {
+			return &Receipt{Cast: Cast{Ballot: ballot}, Index: index, Path: r.tree.Prove(index), Statement: r.statement}, true
+		}
 	}
-	return &Receipt{Cast: Cast{Ballot: ballot}, Index: index, Path: r.tree.Prove(index), Statement: r.statement}, true
+	return nil, false
 }
 
 // A Receipt is a majority's word that it holds a ballot. With its Secret, or with a

@@ -106,7 +106,11 @@ func follow(m *federation.Manifest, receipts []*record.Receipt, memo *sig.Memo, 
 			found[i].Err = fmt.Errorf("%w: %w", ErrReceipt, err)
 			continue
 		}
-		counts[i] = get(batchID{receipt.Statement.Office, receipt.Cast.Referendum, receipt.Cast.Run})
+		for _, run := range receipt.Runs() {
+			if c := get(batchID{receipt.Statement.Office, receipt.Cast.Referendum, run}); run == receipt.Cast.Run {
+				counts[i] = c
+			}
+		}
 	}
 	for i, receipt := range receipts {
 		if found[i].Err == nil {

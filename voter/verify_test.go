@@ -18,6 +18,7 @@ import (
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
 	"referendum/internal/server/public/publictest"
+	"referendum/protocol"
 	"referendum/record"
 	"referendum/record/recordtest"
 	"referendum/shuffle"
@@ -242,7 +243,7 @@ func (s *spy) Fetch(_ context.Context, _ federation.ReplicaID, path string) (int
 		chain.Seals[i] = recordtest.Sign(s.Federation, total)
 	}
 	for _, batch := range s.receipts {
-		if run := batch[0].Cast.Run; strings.Contains(path, run.String()) {
+		if run := batch[1].Cast.Run; strings.Contains(path, run.String()) {
 			answer := s.log.AppendRange(chain.Append(nil), run)
 			if s.alter != nil {
 				answer, s.alter = s.alter(answer), nil
@@ -312,5 +313,30 @@ func TestMembersOfABatchAreAlikeOnTheWire(t *testing.T) {
 		if ways := c.behaviours(t, test.office, control); ways != 1+test.broken {
 			t.Errorf("%s: the control's members ask in %d different ways, want %d", name, ways, 1+test.broken)
 		}
+	}
+}
+
+// A cheat has cast the first member's ballot in the other run first.
+func TestAMemberWhoseBallotWasMovedAsksLikeTheRest(t *testing.T) {
+	c, ctx := newCount(), context.WithoutCancel(t.Context())
+	log, casts := c.log(c.receipts[0][0]), []record.Ballot{c.receipts[0][0].Cast.Ballot}
+	for _, receipt := range c.receipts[1][1:] {
+		casts = append(casts, receipt.Cast.Ballot)
+	}
+	receipts := must.Get(protocol.ParseReceipts(protocol.ReceiptsFrame(receiptsOf(c.Federation, c.town, casts[1].Run, federation.Lane(0), casts...))[1:]))
+	must.Get(receipts, receipts.Check(c.Manifest, c.town, nil))
+	for member, cast := range casts {
+		cast.Run = receipts.Run
+		if c.receipts[1][member], _ = receipts.Of(cast); c.receipts[1][member] == nil {
+			t.Fatalf("member %d has no receipt", member)
+		}
+	}
+	ways := c.behaviours(t, spy{log: log}, func(receipts []*record.Receipt, web voter.Web) {
+		if found := voter.VerifyAll(ctx, c.Manifest, receipts[1:], web, nil, time.Minute)[0]; found.Standing != voter.Counted {
+			t.Errorf("a member finds %+v", found)
+		}
+	})
+	if ways != 1 {
+		t.Errorf("the members ask in %d different ways", ways)
 	}
 }

@@ -1,7 +1,6 @@
 package simulation_test
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -210,10 +209,9 @@ func TestADoorCannotSeeWhoMissesALeaf(t *testing.T) {
 	}
 }
 
-// A limit: a token is saved once, in the first run that the log has. The leader holds back a
-// mixed run, while a colluder casts one of its ballots in another. That ballot counts once, as
-// all the others do, but its voter gets no receipt.
-func TestLimitALeaderAndAVoterCanMoveABallotOutOfItsReceipts(t *testing.T) {
+// A token is saved once, in the first run that the log has. The leader holds back a mixed
+// run, while a colluder casts one of its ballots in another.
+func TestABallotMovedToAnEarlierRunHasItsReceipt(t *testing.T) {
 	t.Parallel()
 	s := newTown(t, 1, 1000, townCloses)
 	l, r := lyingLeader(s), newReader(s)
@@ -226,9 +224,15 @@ func TestLimitALeaderAndAVoterCanMoveABallotOutOfItsReceipts(t *testing.T) {
 	moved := ballotsIn(s, 0, r.mixed[0])[0]
 	newColluder(s, 0, moved.Token, moved.Envelope(s.Manifest, leaf, sig.NewSealer(s.NewRand(), s.Manifest.Offices[leaf].Gateway))).dial()
 	s.Run(time.Minute)
-	left := slices.DeleteFunc(slices.Clone(s.Voters), hasVoted)
-	if len(left) != 1 || !errors.Is(left[0].Results[0].Err, voter.ErrNoReceipt) {
-		t.Errorf("%d voters have no receipt", len(left))
+	if left := slices.DeleteFunc(slices.Clone(s.Voters), hasVoted); len(left) > 0 {
+		t.Fatalf("%s, and %d voters have no receipt", lieWorks, len(left))
 	}
+	owner := s.Voters[slices.IndexFunc(s.Voters, func(v *simulation.Voter) bool { return slices.Contains(v.Cast, moved) })]
+	saved := owner.Results[0].Receipt.Cast.Ballot
+	if saved.Run == moved.Run {
+		t.Error("the ballot was not moved")
+	}
+	s.Expect(saved, s.Choice(moved))
+	expectSaved(t, s, s.Voters)
 	expectSeal(t, s, 0, len(s.Voters), 0)
 }

@@ -152,6 +152,9 @@ var plantedBugs = []struct {
 	{"a client that answers one door for ever", "TestADoorCannotMakeAVoterForget", lieWorks, []patch{{
 		"voter/run.go", "s.answers == maxAnswers", "@ && !BUG",
 	}}},
+	{"a bundle lacks what an earlier run saved", "TestABallotMovedToAnEarlierRun", lieWorks, []patch{{
+		"record/intake.go", "	ballots := slices.Clone(in.repeats)\n", "@; if BUG { ballots = nil }\n",
+	}}},
 	{"a repeated tag voids its run", "TestAColludersSecondEnvelope", lieWorks, []patch{{
 		ballotboxDir + "issue.go", "	bundle := x.bundle", "if BUG && saved < x.result.Members.Len() { return head(kindVoid, run, 0) }; @",
 	}}},

@@ -157,7 +157,7 @@ func (s *Simulation) checkMembers(at place, counted map[sig.PublicKey]record.Bal
 		}
 	}
 	for _, v := range s.Voters {
-		if v.Office == at.office && (v.Offence != 0 || slices.ContainsFunc(v.Cast, func(b record.Ballot) bool { return counted[b.Token] == b })) {
+		if v.Office == at.office && (v.Offence != 0 || slices.ContainsFunc(v.Cast, func(b record.Ballot) bool { return counts(b, counted) })) {
 			voted[v.Place] = true
 		}
 	}
@@ -166,6 +166,11 @@ func (s *Simulation) checkMembers(at place, counted map[sig.PublicKey]record.Bal
 			s.violate(ErrBallotLost, "%+v is spent", e)
 		}
 	}
+}
+
+// counts reports whether a ballot is in the log, under any run.
+func counts(b record.Ballot, counted map[sig.PublicKey]record.Ballot) bool {
+	return counted[b.Token].Encrypted == b.Encrypted
 }
 
 // checkNotServed relies on a log's requests coming after its batches.
@@ -214,7 +219,7 @@ func (s *Simulation) checkResult(v *Voter, result voter.Result, log *record.Seal
 		s.violate(ErrFalseAnswer, "voter %d's last answer is that its ballot may count: %v", v.Number, result.Err)
 	}
 	for _, ballot := range v.Cast {
-		if counted[ballot.Token] == ballot {
+		if counts(ballot, counted) {
 			s.violate(ErrFalseAnswer, "voter %d's ballot counts, and is %v: %v", v.Number, result.State, result.Err)
 		}
 	}

@@ -123,7 +123,7 @@ func (l *log) expectSaved(r *run, lanes federation.Lanes, except ...int) {
 		for _, cast := range s.Ballots {
 			want := lanes.Has(cast.Referendum) && !slices.Contains(except, place)
 			again := recordtest.Intake(keys().Key(cast.Referendum), l.lanes[cast.Referendum], cast)
-			if saved := again.Ballots(r.id, 0) == nil; saved != want {
+			if saved := again.Ballots(shuffle.RunID{}, 0)[0].Run == r.id; saved != want {
 				l.t.Fatalf("the ballot of place %d in referendum %d is saved: %v", place, cast.Referendum, saved)
 			}
 			if want {
@@ -312,14 +312,30 @@ func TestOneTokenInTwoBatchesIsSavedOnce(t *testing.T) {
 	first, b := newRun(0, 20), newBatch(20, 20)
 	restake(b.Seats[0], copying(first.Seats[0]))
 	second := mixed(b)
-	for want, before := range map[int][]*run{38: {first}, 40: nil} {
+	for repeats, before := range map[int][]*run{2: {first}, 0: nil} {
 		l := newLog(t)
 		for _, r := range append(before, second) {
 			l.add(r.issue())
 		}
-		if got := len(l.Run(second.id).Bundle.Leaves); got != want {
-			t.Errorf("after %d runs, the copier's saves %d ballots", len(before), got)
+		bundle := l.Run(second.id).Bundle
+		if len(bundle.Leaves) != 40 || len(bundle.Earlier) != repeats || repeats > 0 && bundle.Earlier[0].Run != first.id {
+			t.Errorf("after %d runs, the copier's covers %d ballots, with some under %v", len(before), len(bundle.Leaves), bundle.Earlier)
 		}
+		if got, want := l.lanes[0].Seal().Saved(), 20+20*len(before)-repeats/2; got != uint64(want) {
+			t.Errorf("after %d runs, the lane has %d ballots, want %d", len(before), got, want)
+		}
+	}
+}
+
+func TestABundleCoversOnlySoManyRepeats(t *testing.T) {
+	first, b := newRun(0, 20), newBatch(20, 20)
+	for i := range record.MaxRepeats + 1 {
+		restake(b.Seats[i], copying(first.Seats[i]))
+	}
+	l, second := newLog(t), mixed(b)
+	l.add(first.issue())
+	if l.add(second.issue()); len(l.Run(second.id).Bundle.Leaves) != 38 {
+		t.Errorf("it covers %d ballots, want all but one in each lane", len(l.Run(second.id).Bundle.Leaves))
 	}
 }
 
