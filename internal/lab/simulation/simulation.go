@@ -17,6 +17,7 @@ import (
 	"referendum/api"
 	"referendum/federation"
 	"referendum/federation/federationtest"
+	"referendum/internal/base/bulk"
 	"referendum/internal/lab/simulation/world"
 	"referendum/internal/node/annex"
 	"referendum/internal/node/host"
@@ -66,6 +67,7 @@ type Simulation struct {
 
 // New sets up every replica. They start with the first step.
 func New(c Config) *Simulation {
+	bulk.ExposeSecrets() // a simulated secret is nobody's
 	if c.Memo == nil {
 		const rememberedChecks = 1 << 12
 		c.Memo = sig.NewMemo(rememberedChecks)
