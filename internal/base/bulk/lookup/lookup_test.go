@@ -49,6 +49,7 @@ func TestNarrowAndWideTablesAgreeWithTheLibrary(t *testing.T) {
 		}
 	}
 	basis.left.Store(int64(2 * len(scalars)))
+	fixed.left.Store(int64(2 * len(scalars)))
 	check()
 	fixed.widen()
 	basis.widen()
@@ -66,5 +67,17 @@ func BenchmarkAddition(b *testing.B) {
 func BenchmarkEncoding(b *testing.B) {
 	for p := FromRistretto(encode(curve.RISTRETTO_BASEPOINT_POINT)); b.Loop(); {
 		p.Ristretto()
+	}
+}
+
+// BenchmarkBasis has the size of a slip.
+func BenchmarkBasis(b *testing.B) {
+	random, scalars := rand.NewChaCha8([32]byte{}), make([][32]byte, 133)
+	basis := NewBasis(slices.Repeat([]Point{FromRistretto(encode(curve.RISTRETTO_BASEPOINT_POINT))}, len(scalars)))
+	for basis.widen(); b.Loop(); {
+		for i := range scalars {
+			_, _ = random.Read(scalars[i][:16])
+		}
+		basis.Combine(scalars)
 	}
 }

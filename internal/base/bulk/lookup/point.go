@@ -11,46 +11,36 @@ type Point struct{ x, y, z, t fp.Elt }
 func Identity() Point { return Point{y: one, z: one} }
 
 // An entry is a point in the form that is quickest to add: y + x, y − x and 2dxy.
-type entry struct{ plus, minus, product fp.Elt }
+type entry struct {
+	plus, minus, product fp.Elt
+	_                    fp.Elt // so that it lies in two cache lines
+}
 
 // add adds or subtracts an entry, in seven products (Hisil and others, 2008).
-func (p *Point) add(e *entry, subtract bool) {
-	plus, minus := &e.plus, &e.minus
+func (p *Point) add(q *entry, subtract bool) {
+	var e, f, g, h fp.Elt
+	plus, minus, above, below := &q.plus, &q.minus, &g, &f
 	if subtract {
-		plus, minus = minus, plus
+		plus, minus, above, below = minus, plus, below, above
 	}
 	fp.AddSub(&p.y, &p.x)
-	fp.Mul(&p.t, &p.t, &e.product)
-	fp.Mul(&p.y, &p.y, plus)
-	fp.Mul(&p.x, &p.x, minus)
-	fp.Add(&p.z, &p.z, &p.z)
-	p.complete(subtract)
+	fp.Mul(&f, &p.t, &q.product)
+	fp.Mul(&h, &p.y, plus)
+	fp.Mul(&e, &p.x, minus)
+	fp.Add(&g, &p.z, &p.z)
+	fp.AddSub(&g, &f)
+	fp.AddSub(&h, &e)
+	fp.Mul(&p.z, &f, &g)
+	fp.Mul(&p.x, &e, below)
+	fp.Mul(&p.y, &h, above)
+	fp.Mul(&p.t, &e, &h)
 }
 
 // Add adds another point.
 func (p *Point) Add(q *Point) {
-	e, z := q.scaled(), q.z
-	fp.AddSub(&p.y, &p.x)
-	fp.Mul(&p.t, &p.t, &e.product)
-	fp.Mul(&p.y, &p.y, &e.plus)
-	fp.Mul(&p.x, &p.x, &e.minus)
-	fp.Mul(&p.z, &p.z, &z)
-	fp.Add(&p.z, &p.z, &p.z)
-	p.complete(false)
-}
-
-// complete ends an addition whose four first products are in p's coordinates.
-func (p *Point) complete(subtract bool) {
-	fp.AddSub(&p.z, &p.t)
-	fp.AddSub(&p.y, &p.x)
-	e, f, g, h := p.x, p.t, p.z, p.y
-	if subtract {
-		f, g = g, f
-	}
-	fp.Mul(&p.t, &e, &h)
-	fp.Mul(&p.x, &e, &f)
-	fp.Mul(&p.y, &g, &h)
-	fp.Mul(&p.z, &f, &g)
+	e := q.scaled()
+	fp.Mul(&p.z, &p.z, &q.z) // the only product in which an entry's z would stand
+	p.add(&e, false)
 }
 
 // scaled returns the point's entry, times its z.

@@ -49,21 +49,31 @@ func (t *table) digit(scalar *[32]byte, place int) int {
 	return int(int32(window<<(31-t.width))>>(32-t.width)) + int(window&1)
 }
 
-// addDigits adds each row's point times its digit. It fetches several entries before it
-// adds any, so that the waits for memory overlap.
-func (t *table) addDigits(p *Point, rows int, digit func(row int) int) {
-	var fetched [32]entry
-	var negative [len(fetched)]bool
-	for row := 0; row < rows; {
-		n := 0
-		for ; row < rows && n < len(fetched); row++ {
-			if d := digit(row); d != 0 {
-				fetched[n], negative[n] = t.entries[row<<(t.width-1)+max(d, -d)-1], d < 0
-				n++
-			}
+// A pick is an entry to add or subtract.
+type pick struct {
+	*entry
+	subtract bool
+}
+
+// pick appends the entry of one digit of a scalar, from a row.
+func (t *table) pick(picks []pick, row int, scalar *[32]byte, place int) []pick {
+	d := t.digit(scalar, place)
+	if d == 0 {
+		return picks
+	}
+	return append(picks, pick{&t.entries[row<<(t.width-1)+max(d, -d)-1], d < 0})
+}
+
+// addAll asks for each entry some additions ahead. In a busy process hardly any is in a
+// cache, and waiting for one takes as long as adding it.
+func (p *Point) addAll(picks []pick) {
+	const ahead = 12
+	for i := range len(picks) + ahead {
+		if i < len(picks) {
+			prefetch(picks[i].entry)
 		}
-		for i := range n {
-			p.add(&fetched[i], negative[i])
+		if i >= ahead {
+			p.add(picks[i-ahead].entry, picks[i-ahead].subtract)
 		}
 	}
 }
@@ -90,10 +100,10 @@ func (g *growing) use() *table {
 }
 
 // A Fixed is one point with a row for each place of a scalar, so that it needs no doubling.
-// It takes 130 kB, and 1.3 MB once it is wide. It is safe for concurrent use.
+// It takes 180 kB, and 520 kB once it is wide. It is safe for concurrent use.
 type Fixed struct{ *growing }
 
-// NewFixed takes about 0.3 ms.
+// NewFixed takes about 0.5 ms.
 func NewFixed(p Point) Fixed {
 	return Fixed{newGrowing(func(width int) *table {
 		places := slices.Repeat([]Point{p}, 255/width+1)
@@ -102,13 +112,16 @@ func NewFixed(p Point) Fixed {
 			places[i].double(width)
 		}
 		return newTable(places, width)
-	}, 6, 10, 3000)}
+	}, 6, 8, 500)}
 }
 
 // AddMultiple adds a fixed point times a little-endian scalar below 2²⁵⁵.
 func (p *Point) AddMultiple(f Fixed, scalar *[32]byte) {
-	t := f.use()
-	t.addDigits(p, length(scalar)/t.width+1, func(place int) int { return t.digit(scalar, place) })
+	t, picks := f.use(), make([]pick, 0, 64)
+	for place := range length(scalar)/t.width + 1 {
+		picks = t.pick(picks, place, scalar, place)
+	}
+	p.addAll(picks)
 }
 
 // length is in bits.
@@ -122,12 +135,12 @@ func length(scalar *[32]byte) int {
 }
 
 // A Basis is points with one row each, which share their doublings (Straus). Each takes
-// 12 kB, and 393 kB once it is wide. It is safe for concurrent use.
+// 16 kB, and 66 kB once it is wide. It is safe for concurrent use.
 type Basis struct{ *growing }
 
 // NewBasis takes points, which the caller must not change.
 func NewBasis(points []Point) Basis {
-	return Basis{newGrowing(func(width int) *table { return newTable(points, width) }, 8, 13, 500)}
+	return Basis{newGrowing(func(width int) *table { return newTable(points, width) }, 8, 10, 500)}
 }
 
 // Combine adds up the first points, each times its scalar below 2²⁵⁵.
@@ -136,9 +149,13 @@ func (b Basis) Combine(scalars [][32]byte) Point {
 	for i := range scalars {
 		longest = max(longest, length(&scalars[i]))
 	}
+	picks := make([]pick, 0, 256)
 	for place := longest / t.width; place >= 0; place-- {
-		t.addDigits(&total, len(scalars), func(row int) int { return t.digit(&scalars[row], place) })
-		if place > 0 {
+		picks = picks[:0]
+		for row := range scalars {
+			picks = t.pick(picks, row, &scalars[row], place)
+		}
+		if total.addAll(picks); place > 0 {
 			total.double(t.width)
 		}
 	}
