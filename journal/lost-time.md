@@ -42,6 +42,25 @@ A killed leader hangs up on its voters, and a silent one keeps them for up to 3 
   merges with nothing. We tried the same for a leader that falls silent, and three of those in a row stranded 35 of 70. An office that is not large also halves the longest pause, since restarted replicas must assume the worst.
 - **Beats that came late by design.** The door reckoned a beat from the connection's age now, and the voter from its age at the last frame. Two beats of slack had hidden the difference.
 
+## Figures
+
+Single runs on real processes, on a shared machine of 32 cores. None had a violation. The scenarios have 30 s of overtime, but for the last two.
+
+| scenario | voted | in no list | the seal could count |
+| --- | --- | --- | --- |
+| `paused-across-last-call`, `office-dark-across-close`, `restarted-door-gives-no-ticket`, both slow clocks | all 688 in each | 0 | |
+| `ticket-holders-miss-the-close` | all 552 | 0 | |
+| `overload-at-close`, one core a replica | all 52,801 | 0 | yes |
+| `molise.json` | all 128,185 | 0 | yes |
+| `surge-across-close`, one core a replica | 137,287 of 142,139 | 2,779 | no |
+| `stale-line-note` | 114 of 171 | 3 | no |
+| `long-line-failover` | 200 of 11,619 | 11,419 | no |
+
+Molise on 14 cores that other work also used collapsed: its voters ran 137 s late, and 1,987 violations were reported. That run shows only that an office cannot count voters whose own devices send nothing.
+
+A door now sends each beat within 50 ms of its time, where it looked every 200 ms, and a new connection's beat is 500 ms, where it was 300. A voter leaves after 750 ms and half a round trip, where it took 800 ms and a whole one.
+By arithmetic that is 150 ms sooner on a line of 200 ms. We have no clean measurement of it. In three pairs of runs of a shortened `silence.json` on a loaded machine, the faulted p99 was 27, 36 and 1.77 s with a look every 100 ms and a whole round trip, and 10.4, 2.17 and 2.23 s as it is now.
+
 ## What it costs, and what is left
 
 - After a long outage the final batch and the seal wait for up to 19 s, or 35 s at a large office, though the last voter may be back after two. The office cannot know.

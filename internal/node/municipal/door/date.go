@@ -27,8 +27,9 @@ func (d *Door) date(g *guest, a *Arrival) {
 		a.Waited += g.held
 	}
 	g.roundTrip = min(g.roundTrip, a.RoundTrip)
-	// A join is written as soon as it is asked for, so any delay was on its way here.
-	way := a.RoundTrip - g.roundTrip/2
+	// A join is written as soon as it is asked for, so any delay was on its way here. Even the
+	// shortest round trip may have had a lost packet, and the voter gets the benefit of that doubt.
+	way := a.RoundTrip - min(g.roundTrip/2, timing.Resent)
 	if g.joins == 0 && !g.briefed {
 		// It was written at the dial, a round trip and a half before the connection was accepted.
 		// If the door has had trouble since, that round trip is unknown.

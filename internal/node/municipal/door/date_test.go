@@ -107,6 +107,22 @@ func TestAJoinOnAnOpenConnectionHadNoHandshakesToWaitFor(t *testing.T) {
 	}
 }
 
+func TestAVoterBothOfWhoseJoinsLoseAPacketIsNotDatedLate(t *testing.T) {
+	const roundTrip = 600 * time.Millisecond
+	const late = 2*roundTrip + timing.Resent
+	p, join := newPorch(t), joinOf(0, both)
+	p.closes = p.Wall().Add(town.Manifest.Mixing.LastCall - 10*time.Second)
+	conn := p.connect()
+	p.world.Run(late)
+	p.Frame(conn, join.Frame())
+	p.expectFrames(conn, protocol.KindAgain)
+	p.world.Run(late)
+	p.Frame(conn, join.Frame())
+	if age := p.age(p.expectTicket(conn)); age < late-roundTrip/2 {
+		t.Errorf("the second join was written %v ago, and is dated %v ago", late-roundTrip/2, age)
+	}
+}
+
 // The first join may have lain in a queue since before last call.
 func TestAJoinThatSeemsLateIsAskedForOnceMore(t *testing.T) {
 	for _, waited := range []time.Duration{0, 3 * time.Second} {
