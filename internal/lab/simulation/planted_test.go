@@ -169,7 +169,7 @@ var plantedBugs = []struct {
 	}, {
 		"shuffle/blame.go", "vectors := e.strip()", "@; for _, v := range vectors { if BUG { Shown[Tag(v.slip(0).powers()[0].element().append(nil))] = true } }",
 	}, {
-		ballotboxDir + "issue.go", ".IsRoot(shuffle.TagIn(b.manifest, b.office, referendum, token))", "@ && !shuffle.Shown[shuffle.TagIn(b.manifest, b.office, referendum, token)]",
+		ballotboxDir + "issue.go", "return b.issuedIn(x, i, token)", "@ && !shuffle.Shown[shuffle.TagIn(b.manifest, b.office, referendum, token)]",
 	}}},
 	{"a client that looks for its own leaf first", "TestADoorCannotSeeWhoMissesALeaf", lieWorks, []patch{{
 		"voter/outcome.go", "receipts.Check(c.Manifest, c.Office, c.Memo); err != nil",
