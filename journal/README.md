@@ -74,7 +74,6 @@ Each entry has one design decision: the problem, the options with their numbers,
 | [results](results.md) | Results and the monitor | Current |
 | [proofs](proofs.md) | Checking a ballot by its batch | Current |
 | [audit](audit.md) | The audit and the archive | Current, but its figures are of plain ballots |
-| [second-verifier](second-verifier.md) | Recounting encrypted ballots in JavaScript | Current |
 | [second-verifier](second-verifier.md) | The recount in JavaScript | Current |
 
 ## Testing and measuring
