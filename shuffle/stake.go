@@ -76,6 +76,28 @@ func (s *Stake) Enclose(envelope Envelope) {
 	(*curve.CompressedRistretto)(&s.commitment).SetRistrettoPoint(total.Add(total, &s.fixed))
 }
 
+// A PackedStake is a finished stake that no join has promised, less what is quick to work out again.
+type PackedStake struct {
+	blind      [blindWidth]whole
+	tag        element
+	envelope   Envelope
+	commitment Commitment
+}
+
+// Pack takes the place of a stake that has its envelope. The stake must not be used again.
+func (s *Stake) Pack() PackedStake {
+	return PackedStake{[blindWidth]whole(s.slip.blind()), s.slip.powers()[0].element(), s.envelope, s.commitment}
+}
+
+// Unpack undoes [Stake.Pack], and must be called once.
+func (p *PackedStake) Unpack(m *federation.Manifest, memo *sig.Memo) *Stake {
+	s := &Stake{manifest: m, memo: memo, slip: make(slip, slipLength(m)), envelope: p.envelope, commitment: p.commitment}
+	copy(s.slip.blind(), p.blind[:])
+	s.slip.fill(p.tag, envelopeHash(m, p.envelope))
+	s.fixed.Identity()
+	return s
+}
+
 // Shown reports whether the stake has answered a roster, and so can answer no other.
 func (s *Stake) Shown() bool { return s.shown }
 

@@ -41,6 +41,9 @@ type Config struct {
 	// Preparation, if set, has done the arithmetic before Cast, and the session takes it over.
 	// It is nil by default, as it needs idle time. Set it if a person is choosing. See journal/page-floor.md.
 	Preparation *Preparation
+	// Stock, if set, has drafts that were made long before, which a preparation takes first. It is nil by
+	// default, as it needs the choices early. Set it for thousands of simulated voters. See journal/generator.md.
+	Stock *Stock
 	// Engine, if set, is this platform's faster cryptography. It is nil by default, as native Go
 	// is fast enough. Set it under WebAssembly. See journal/page-floor.md.
 	Engine shuffle.Engine

@@ -65,6 +65,11 @@ func (p *Preparation) advance(lane int, d *draft) bool {
 	c, referendum := &p.config, p.config.office().Referenda[lane]
 	switch choice, chosen := p.choices[referendum]; {
 	case d.stake == nil:
+		if chosen {
+			if *d = c.Stock.take(c, referendum, choice); d.stake != nil {
+				break
+			}
+		}
 		d.secret = sig.Random(c.Rand)
 		d.stake = shuffle.NewStake(c.Manifest, shuffle.TagIn(c.Manifest, c.Office, referendum, d.secret.Token()), c.Rand, c.Memo)
 	case !d.staked:

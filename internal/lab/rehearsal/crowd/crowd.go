@@ -14,6 +14,7 @@ import (
 	"referendum/internal/lab/rehearsal/plan"
 	"referendum/internal/lab/rehearsal/scenario"
 	"referendum/sig"
+	"referendum/voter"
 )
 
 // memoCapacity holds the checks of some seconds of a process's voters.
@@ -33,24 +34,29 @@ func New(s *scenario.Scenario, m *federation.Manifest, clock history.Clock, to *
 	return &Crowd{scenario: s, manifest: m, clock: clock, history: to, memo: sig.NewMemo(memoCapacity)}
 }
 
+// A comer is a voter who has yet to sign in.
+type comer struct {
+	office int
+	scenario.Arrival
+	stock *voter.Stock // may be nil
+}
+
 // Run starts each voter at their time, however slow the system is, and returns
 // when all have finished. Once ctx ends, the rest are recorded as abandoned.
 func (c *Crowd) Run(ctx context.Context, parties []plan.Party) {
-	type comer struct {
-		office int
-		scenario.Arrival
-	}
 	var comers []comer
 	for _, party := range parties {
 		for _, arrival := range party.Arrivals {
-			comers = append(comers, comer{party.Office, arrival})
+			comers = append(comers, comer{office: party.Office, Arrival: arrival})
 		}
 	}
 	slices.SortFunc(comers, func(a, b comer) int { return cmp.Compare(a.At, b.At) })
+	c.stock(ctx, comers)
 	var visits sync.WaitGroup
-	for _, next := range comers {
+	for i, next := range comers {
+		comers[i].stock = nil
 		c.clock.Await(ctx.Done(), next.At-c.scenario.Lead())
-		visits.Go(func() { c.Visit(ctx, next.office, next.Arrival) })
+		visits.Go(func() { c.play(ctx, next) })
 	}
 	visits.Wait()
 }

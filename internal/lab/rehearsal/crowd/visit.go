@@ -30,8 +30,9 @@ type visit struct {
 	record history.Voter
 }
 
-// Visit plays one person, and records what they saw. They enter their code now, and cast at their arrival.
-func (c *Crowd) Visit(ctx context.Context, office int, arrival scenario.Arrival) {
+// play plays one person, and records what they saw. They enter their code now, and cast at their arrival.
+func (c *Crowd) play(ctx context.Context, who comer) {
+	office, arrival := who.office, who.Arrival
 	person := c.scenario.Voter(office, arrival.Resident)
 	key := plan.Credential(c.manifest.Offices[office].ID, arrival.Resident).Key()
 	v := &visit{
@@ -51,7 +52,9 @@ func (c *Crowd) Visit(ctx context.Context, office int, arrival scenario.Arrival)
 	if late := c.scenario.Voters.Late; late > 0 {
 		v.path.mishaps = &mishaps{chance: late, delay: retransmission + person.RoundTrip, random: c.scenario.Mishaps(office, arrival.Resident)}
 	}
-	first := v.newDevice(0).signIn(ctx, arrival.At)
+	phone := v.newDevice(0)
+	phone.config.Stock = who.stock
+	first := phone.signIn(ctx, arrival.At)
 	c.clock.Await(ctx.Done(), arrival.At)
 	v.record.Began = c.clock.Now()
 	if person.Kind == scenario.DoubleRequest {

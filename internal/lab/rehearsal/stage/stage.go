@@ -114,7 +114,7 @@ func (s *Stage) standAlone(ctx context.Context) error {
 	allowed := 1500*time.Millisecond + perReplica*time.Duration(len(s.Plan.Replicas(0))/runtime.GOMAXPROCS(0))
 	for attempt := 1; ; attempt++ {
 		ready := time.Now().Add(allowed)
-		err := s.freeze(roots, ready.Add(forVoters+scenario.Duration(s.Scenario.Lead())))
+		err := s.freeze(roots, ready.Add(forVoters+s.stockTime()+scenario.Duration(s.Scenario.Lead())))
 		if err == nil {
 			err = s.startBy(ctx, ready)
 		}
@@ -127,6 +127,24 @@ func (s *Stage) standAlone(ctx context.Context) error {
 		s.Fleet.Stop()
 		allowed *= 2
 	}
+}
+
+// stockTime is how long the simulated voters get to make their ballots before the vote.
+// A small crowd gets none, and makes them as it comes.
+func (s *Stage) stockTime() time.Duration {
+	const (
+		perBallot = 1500 * time.Microsecond // of one core, for its two drafts
+		few       = 20_000
+		longest   = time.Minute
+	)
+	ballots := 0
+	for office, arrivals := range s.Plan.Schedule {
+		ballots += len(arrivals) * len(s.Scenario.Offices[office].Referenda)
+	}
+	if ballots < few {
+		return 0
+	}
+	return min(perBallot*time.Duration(ballots/runtime.GOMAXPROCS(0)), longest)
 }
 
 func (s *Stage) startBy(ctx context.Context, ready time.Time) error {
