@@ -20,7 +20,7 @@ const { Point } = ed25519;
 const order = Point.Fn.ORDER;
 const torsion = ED25519_TORSION_SUBGROUP.map((point) => Point.fromHex(point));
 
-// The worked example of record/STORED.md.
+// Known answers, from the manual of release 0.6.0.
 const [hash, run, seed] = [0x11, 0x22, 0x33].map((byte) => Buffer.alloc(32, byte));
 /** @type {(token: string, signature: string) => Buffer} */
 const spelt = (token, signature) => cat(u8(1), u8(2), run, u32(0), Buffer.from(token, "hex"), u8(1), Buffer.from(signature, "hex"));
@@ -49,7 +49,7 @@ const valid = (entry, version, options = 2, manifestHash = hash) =>
 /** @type {(ballot: Buffer, choice: number) => Buffer} The same signature under another choice. */
 const moved = (ballot, choice) => cat(ballot.subarray(0, 70), u8(choice), ballot.subarray(71));
 
-test("the worked example of record/STORED.md", () => {
+test("the known answer for a menu", () => {
   const token = menu(hash, run, 0, seed);
   assert.deepEqual(ballotOf(run, 0, token, 1), examples[2]);
   const tag = tagOf(run, 0, token.key);
@@ -57,7 +57,7 @@ test("the worked example of record/STORED.md", () => {
   assert.deepEqual(polynomialOf([tag, tag ** 2n], 1), [0x4716b12caa3ee476db29ad766cee8434n]);
 });
 
-test("the worked example under version 1", () => {
+test("the known answer under version 1", () => {
   const token = Buffer.from(ed25519.getPublicKey(seed));
   assert.deepEqual(token, examples[1].subarray(38, 70));
   assert.equal(hex(elementBytes(tagOf(run, 0, token))), "703d36631409f87508f8c0115cfa9dfb");
