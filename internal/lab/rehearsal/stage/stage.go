@@ -133,7 +133,8 @@ func (s *Stage) standAlone(ctx context.Context) error {
 // A small crowd gets none, and makes them as it comes.
 func (s *Stage) stockTime() time.Duration {
 	const (
-		perBallot = 1500 * time.Microsecond // of one core, for its two drafts
+		perBallot = 2500 * time.Microsecond // of one core, for its two drafts; a busy one takes 1.5 ms
+		forKeys   = 2 * time.Second
 		few       = 20_000
 		longest   = time.Minute
 	)
@@ -144,7 +145,7 @@ func (s *Stage) stockTime() time.Duration {
 	if ballots < few {
 		return 0
 	}
-	return min(perBallot*time.Duration(ballots/runtime.GOMAXPROCS(0)), longest)
+	return min(forKeys+perBallot*time.Duration(ballots/runtime.GOMAXPROCS(0)), longest)
 }
 
 func (s *Stage) startBy(ctx context.Context, ready time.Time) error {
