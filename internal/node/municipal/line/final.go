@@ -25,8 +25,8 @@ type desertions struct {
 }
 
 // Each voter who was merely late earns leniency for so many seats, up to a limit. One run
-// in some ten then goes without, and shows whether packets are still being lost.
-const leniency, mostLeniency = 500, 2000
+// in some forty then goes without, and shows whether packets are still being lost.
+const leniency, mostLeniency = 2000, 4000
 
 func (d *desertions) wasLate() { d.lenient = min(d.lenient+leniency, mostLeniency) }
 
