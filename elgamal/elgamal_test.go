@@ -252,8 +252,9 @@ func FuzzNothingElseIsTrue(f *testing.F) {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, b []byte) {
+		_, badPart := checkPart(testScope, Office, 3, b)
 		if _, bad := q.Verify([]Ballot{b}); (bad == nil) != slices.Equal(b, ballot) ||
-			(CheckPart(testScope, Office, 3, b) == nil) != slices.Equal(b, part) ||
+			(badPart == nil) != slices.Equal(b, part) ||
 			(q.CheckShare(Office, closing, ballot.Sum(), b) == nil) != slices.Equal(b, share) {
 			t.Fatal("wrong verdict")
 		}

@@ -83,12 +83,6 @@ type checkedPart struct {
 	points  []*point
 }
 
-// CheckPart verifies one side's part by itself.
-func CheckPart(scope sig.Digest, side Side, choices int, part Part) error {
-	_, err := checkPart(scope, side, choices, part)
-	return err
-}
-
 func checkPart(scope sig.Digest, side Side, choices int, part Part) (checkedPart, error) {
 	if choices >= 1 && choices <= MaxChoices && len(part) == PartSize(choices) {
 		p := checkedPart{context: partContext(scope, side, choices), whole: slices.Clone(part)}
