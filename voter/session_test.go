@@ -121,21 +121,27 @@ func TestFailover(t *testing.T) {
 	}
 }
 
-// Its first answer takes longer than the pause between two dials, so all three
-// replicas get its join. They must not take that for a second device.
+// Its first answer takes longer than the pause between two dials, so it dials all three
+// replicas. They must not take that for a second device. Only a voter for whom the
+// later dials are too short gives any up, and never its first.
 func TestFarVoterGetsThrough(t *testing.T) {
-	w, doors := newTown(t), map[int]bool{}
-	v := w.add(func(p *simulation.Plan) { p.RoundTrip = 1500 * time.Millisecond })
-	w.cut = func(who *simulation.Voter, e voter.Effect) bool {
-		if who == v && e.Action == voter.Dial {
-			doors[e.To.Replica] = true
+	for roundTrip, givesUp := range map[time.Duration]int{time.Second: 0, 1500 * time.Millisecond: 2} {
+		w, dialled := newTown(t), []int{}
+		v := w.add(func(p *simulation.Plan) { p.RoundTrip = roundTrip })
+		w.cut = func(who *simulation.Voter, e voter.Effect) bool {
+			if who == v && e.Action == voter.Dial {
+				dialled = append(dialled, e.To.Replica)
+			}
+			return false
 		}
-		return false
-	}
-	w.Run(5 * time.Second)
-	t.Log(w.serve(v))
-	if w.wantSaved(v); len(doors) != 3 || w.count(v, voter.Joined) != 1 || w.count(v, voter.Refused) > 0 || w.count(v, voter.Invited) != 1 {
-		t.Errorf("after dials to %d replicas: %+v", len(doors), w.seen[v])
+		w.Run(5 * time.Second)
+		t.Log(w.serve(v))
+		w.wantSaved(v)
+		leftFirst := slices.ContainsFunc(w.seen[v], func(p voter.Progress) bool { return p.Stage == voter.Retrying && p.Replica.Replica == dialled[0] })
+		if len(dialled) != 3 || leftFirst || w.count(v, voter.Retrying) != givesUp || w.count(v, voter.Refused) > 0 ||
+			w.count(v, voter.Joined) != 1 || w.count(v, voter.Invited) != 1 {
+			t.Errorf("at %v, after dials to %v: %+v", roundTrip, dialled, w.seen[v])
+		}
 	}
 }
 
