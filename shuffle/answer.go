@@ -47,7 +47,7 @@ func (a *Answer) Sign(m *federation.Manifest, office int, credential *sig.Privat
 	a.Signature = credential.Sign(request.Digest(m, office))
 
 	b := append(make([]byte, 0, 256+32*len(a.points)+len(a.Vector)+len(a.Deposit)), a.Run[:]...)
-	b = wire.AppendU32(a.commitments.append(wire.AppendU16(b, a.Position)), int(a.Lanes))
+	b = wire.AppendU32(a.append(wire.AppendU16(b, a.Position)), int(a.Lanes))
 	b = wire.AppendBytes(append(wire.AppendBytes(b, a.Vector), a.Contents[:]...), a.Deposit)
 	return append(b, a.Signature[:]...)
 }

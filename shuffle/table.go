@@ -73,7 +73,7 @@ func (t *table) appendParts(b []byte, tail func(b []byte, p *part) []byte) []byt
 			b = append(b, p.promise[:]...)
 			continue
 		}
-		b = wire.AppendU32(p.commitments.append(append(b, p.credential[:]...)), int(p.lanes))
+		b = wire.AppendU32(p.append(append(b, p.credential[:]...)), int(p.lanes))
 		b = tail(append(b, p.signature[:]...), p)
 	}
 	return b

@@ -43,7 +43,8 @@ func newDialer(m *federation.Manifest, office int, draw func() uint64, open *ope
 		}
 	}
 	replicas := slices.Concat(d.replicas[1:], d.replicas[:1]) // replica 0 usually leads
-	d.replicas, d.next = append(order, slices.DeleteFunc(replicas, func(id federation.ReplicaID) bool { return id == first })...), 0
+	replicas = slices.DeleteFunc(replicas, func(id federation.ReplicaID) bool { return id == first })
+	d.replicas, d.next = slices.Concat(order, replicas), 0
 	return d
 }
 

@@ -169,9 +169,17 @@ func asksAgain(result voter.Result) bool {
 
 func (v *Voter) diesBefore(e voter.Effect) bool {
 	if kind, _ := protocol.Split(e.Data); e.Action == voter.Send && kind == protocol.KindAnswer {
-		first := !v.answered
+		chances := 2
+		if !v.answered {
+			chances++
+		}
 		v.answered = true
-		return v.sim.Chance(v.Dropout) || v.sim.Chance(v.Dropout) || first && v.sim.Chance(v.Dropout)
+		for range chances {
+			if v.sim.Chance(v.Dropout) {
+				return true
+			}
+		}
+		return false
 	}
 	return v.sim.Chance(v.Crash)
 }

@@ -109,7 +109,7 @@ func (r *run) issue() []byte { return newBox().IssueEntry(&r.Issue) }
 // expect fails unless a run is at a stage, and its first voter has spent just some lanes.
 func (l *log) expect(r *run, stage Stage, spent federation.Lanes) {
 	l.t.Helper()
-	if voter := r.Batch.Voters[0]; l.Run(r.id).Stage != stage || l.Spent(voter) != spent {
+	if voter := r.Voters[0]; l.Run(r.id).Stage != stage || l.Spent(voter) != spent {
 		l.t.Fatalf("stage %d and spent %b; want stage %d and spent %b", l.Run(r.id).Stage, l.Spent(voter), stage, spent)
 	}
 }
@@ -468,7 +468,7 @@ func (l *log) expectAccounts(runs []*run) {
 		for lane := range lanes.All() {
 			tokens[lane] += uint64(len(r.Seats))
 		}
-		for _, voter := range r.Batch.Voters {
+		for _, voter := range r.Voters {
 			if spent[voter]&lanes != 0 {
 				l.t.Fatalf("voter %d is in two runs of a lane", voter)
 			}
