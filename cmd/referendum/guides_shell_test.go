@@ -4,15 +4,14 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -140,14 +139,17 @@ func (s *shell) command(ctx context.Context, line string) *exec.Cmd {
 	return cmd
 }
 
+// The shells of all tests take their ports in turn, so that no two get the same one.
+var (
+	firstPort  = 7000 + rand.IntN(2500)
+	portsTaken atomic.Int32
+)
+
 // address finds a free port below those that the system gives to outgoing
 // connections, since the port stands unused until its server starts.
 func (s *shell) address(example string) string {
 	for s.addresses[example] == "" {
-		address := fmt.Sprint("127.0.0.1:", 7000+rand.IntN(3000))
-		if slices.Contains(slices.Collect(maps.Values(s.addresses)), address) {
-			continue
-		}
+		address := fmt.Sprint("127.0.0.1:", firstPort+int(portsTaken.Add(1)))
 		if listener, err := net.Listen("tcp", address); err == nil {
 			listener.Close()
 			s.addresses[example] = address
