@@ -81,6 +81,7 @@ Each entry has one design decision: the problem, the options with their numbers,
 | Entry | Subject | Status |
 | --- | --- | --- |
 | [simulator](simulator.md) | The simulator | Current |
+| [generator](generator.md) | The simulated voters' CPU | Current |
 | [measurement](measurement.md) | Measuring a vote | Current, with [honest-rehearsal](honest-rehearsal.md) |
 | [honest-rehearsal](honest-rehearsal.md) | A rehearsal that can fail | Current |
 | [baseline](baseline.md) | The commits that releases are timed against | Current |

@@ -90,6 +90,7 @@ A processor without IFMA now makes each of those twice.
 
 **We slowed the library's form without noticing,** because every machine that we timed on had the lanes. Moving the commitments behind the plain interface lost their generators' tables, and
 a simulated stake took 580 to 720 µs. With the tables back it takes 350. Tables for the prover's points, once each has been used 100 times, took its ballot from 540 to between 260 and 330.
+[generator.md](generator.md) has the tables that replaced those.
 Time both forms after any change here: `GODEBUG=cpu.avx512dq=off` gives the library's.
 
 A phone has no such lanes. In WebAssembly under Node, a ballot takes 5.7 ms and checking a key 2.5 ms.

@@ -34,6 +34,8 @@ On one machine a rehearsal of over 20,000 ballots opens later for this, `rush.js
   of tables took 420 µs, and waiting for memory was over 40% of all lookups' time. With random scalars and prefetching, widths of 9, 10, 11 and 13 bits took 280–350, 210–290, 260–310 and 280–330 µs.
   Prefetching by itself showed no gain beyond the noise: the instruction itself stalls, we think on the page tables. So tables gain less than 2 times, where we had counted on 3.5.
 - **Our first rehearsal without IFMA had it.** The voters' processes were given a `GODEBUG` of their own in place of the inherited one. They now get both.
+- **One processor at least in place of two,** for a quiet process of voters. It saved 0.3 and 0.6 ms a voter in two pairs at 130 voters a second. But the p99 went from 1.54 and 1.37 s
+  to 2.67 and 1.54, so it was not kept.
 - **The first allowance for the stock,** 1.5 ms a ballot with nothing for fetching keys, stocked an eighth of the voters on a busy machine.
 
 ## What was not built

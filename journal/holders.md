@@ -61,6 +61,10 @@ In the simulator a closing takes about 15 ms of computing over all the replicas 
 ee0a7ff asks one replica for the share in place of two, repeats no question before its 250 ms are up, and spares the leader a second check of its own opening.
 That cut the simulator's figure to about 12 ms. Three runs each on the busy machine were too noisy to show any gain in `total_s`.
 
+**Quicker arithmetic would not mend it.** We merged the profiles of all 492 replicas from 1.5 s before a close to 0.9 s after it: one run with 6,300 voters, without IFMA, on a busy machine.
+Making and checking shares, with the decryption, was 5% of the samples, and checking signatures 9%, over half of it by witnesses. System calls were 26%, TLS handshakes 13%, Go's scheduler 11% and its collector 6%.
+So the cost is spread over the messages and syncs of the log entries, and we changed nothing on the strength of that profile.
+
 Two further cuts were not built. Asking the third holder only later saves one entry in four, but a silent holder then costs 250 ms. Sealing before the opening is in the
 log saves another, but an office could then publish a seal and lose its proofs. Offices on machines of their own have not been measured.
 

@@ -8,7 +8,7 @@ import (
 	"referendum/shuffle"
 )
 
-// A Stock is one voter's finished drafts, in a quarter of the memory of a [Preparation].
+// A Stock is one voter's finished drafts, which take far less memory than a [Preparation].
 // Each is handed out once. It is not safe for concurrent use.
 type Stock struct {
 	keys   *record.KeySet

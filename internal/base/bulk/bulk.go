@@ -1,6 +1,7 @@
 // Package bulk does the work on Curve25519 that comes many points at a time. Each
 // function has a plain form on the library, and a tuned one for processors with AVX-512
-// IFMA. Both give the same results, so replicas on different processors agree.
+// IFMA. Both give the same results, so replicas on different processors agree. A third
+// form, on large tables, serves scalars that need no hiding.
 package bulk
 
 import (

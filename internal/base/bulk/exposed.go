@@ -7,13 +7,10 @@ import (
 	"referendum/internal/base/bulk/lookup"
 )
 
-// This file is a third form, for scalars that need no hiding and points that are used
-// thousands of times. It gives the results of the other two.
-
 var exposed atomic.Bool
 
 // ExposeSecrets lets the time of every multiplication in this process depend on its secret.
-// A simulated voter's draft then takes a quarter of the CPU (journal/generator.md). It is off
+// A simulated voter's draft then takes about half the CPU (journal/generator.md). It is off
 // because timing could show a real voter's choice or a replica's key. Call it only in a process
 // that is nothing but simulated voters.
 func ExposeSecrets() { exposed.Store(true) }
