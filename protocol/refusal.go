@@ -71,6 +71,8 @@ type Refusal struct {
 	RetryAfter time.Duration // for a temporary code
 	Subject    sig.PublicKey // the credential refused; zero if none was read
 	Referenda  []int         // those that it speaks of; none for all
+	// Seconded is set by CheckRefusal if the refusal is final, and two replicas have signed it.
+	Seconded bool
 }
 
 func (r Refusal) Error() string { return r.Code.String() }
@@ -105,7 +107,29 @@ func CheckRefusal(m *federation.Manifest, office int, signed []byte, memo *sig.M
 	if err := m.CheckSigned(purposeRefusal, statement, memo); err != nil && !passing {
 		return Refusal{}, err
 	}
-	r = wire.NewReader(statement.Body)
+	refusal, err := parseRefusal(statement.Body)
+	refusal.Seconded = len(statement.Signatures) > 1 && !refusal.Code.Temporary()
+	return refusal, err
+}
+
+// Second returns a refusal's frame with a replica's signature added, if it is final, is another's
+// alone, and that replica agrees. It checks no signature, which the voter does.
+func Second(signer *federation.Signer, frame []byte, agrees func(Refusal) bool) []byte {
+	_, signed := Split(frame)
+	r, id := wire.NewReader(signed), signer.ID()
+	s := federation.ReadStatement(r)
+	if r.Done() != nil || len(s.Signatures) != 1 || s.Signatures[0].Replica == id.Replica {
+		return frame
+	}
+	if refusal, err := parseRefusal(s.Body); err != nil || refusal.Code.Temporary() || !agrees(refusal) {
+		return frame
+	}
+	s.Signatures = append(s.Signatures, federation.ReplicaSignature{Replica: id.Replica, Signature: signer.Sign(purposeRefusal, s.Body)})
+	return Frame(KindRefusal, s.Append(nil))
+}
+
+func parseRefusal(body []byte) (Refusal, error) {
+	r := wire.NewReader(body)
 	refusal := Refusal{Code: Code(r.U8()), RetryAfter: r.Duration()}
 	r.Fill(refusal.Subject[:])
 	refusal.Referenda = wire.ReadList(r, maxReferenda, (*wire.Reader).U32)

@@ -2,6 +2,7 @@ package voter_test
 
 import (
 	"testing"
+	"time"
 
 	"referendum/protocol"
 	"referendum/voter"
@@ -93,6 +94,42 @@ func TestARefusalMustBeTheOfficesAndThisVoters(t *testing.T) {
 		}
 		if d.Done() || d.Results()[rail].Err != nil {
 			t.Errorf("%s refusal gave %+v", name, d.Results())
+		}
+	}
+}
+
+// second has a refusal come with two signatures.
+func (d *desk) second(code protocol.Code) {
+	frame := protocol.Refusal{Code: code, Subject: d.config.Key.Public()}.Frame(lanvale.Signer(home, 0))
+	d.say(protocol.Second(lanvale.Signer(home, 1), frame, func(protocol.Refusal) bool { return true }))
+}
+
+func TestAfterAnAnswerOnlyASecondedRefusalMeansNotSaved(t *testing.T) {
+	for name, c := range map[string]struct {
+		runs, plain int
+		code        protocol.Code
+		want        voter.State
+	}{
+		"at once":                          {1, 1, protocol.Stranded, voter.NotSaved},
+		"from a follower that lagged":      {1, 3, protocol.Stranded, voter.NotSaved},
+		"another device has voted":         {1, 1, protocol.Served, voter.NotSaved},
+		"a token may have been pushed out": {6, 1, protocol.Served, voter.NotKnown},
+	} {
+		d := newDesk()
+		for range c.runs {
+			d.offerRun()
+			d.say(d.void())
+		}
+		for range c.plain {
+			if d.refuse(c.code); d.Done() || d.Results()[rail].State != voter.NotKnown {
+				t.Fatalf("%s: the leader's word gave %+v", name, d.Results())
+			}
+			d.now += 2 * time.Second
+			d.note(d.Timer(d.now))
+		}
+		d.second(c.code)
+		if got := d.Results()[rail]; got.State != c.want || !d.Done() {
+			t.Errorf("%s: %+v", name, got)
 		}
 	}
 }

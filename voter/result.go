@@ -22,7 +22,7 @@ var (
 type State uint8
 
 const (
-	// NotSaved means that the ballot does not count: it was refused, or its run gave no token.
+	// NotSaved means that the ballot does not count: it was never in a run, or two replicas have signed its refusal.
 	NotSaved State = iota
 	// NotKnown means that the ballot may count, and no answer has come.
 	// Voting again with the same wallet finds out, even after the close.
@@ -56,7 +56,7 @@ func (s *Session) Results() []Result {
 			result.Err = s.doubted[referendum]
 		}
 		switch t := s.wallet.token(referendum); {
-		case t == nil && s.blind && result.Err == nil:
+		case t == nil && (s.blind && result.Err == nil || s.wallet.answers(referendum) > 0):
 			result.State = NotKnown
 		case t == nil || t.Choice == NoChoice:
 		case t.Receipt != nil:

@@ -199,7 +199,11 @@ func (s *Session) refused(body []byte) error {
 	if refusal.Code == protocol.Served && s.unsettled() && !s.told {
 		return errUntold // the receipts come first, so they were lost on the way from the leader
 	}
-	s.denier = s.dialer.chosen.replica
+	if s.denier = s.dialer.chosen.replica; refusal.Seconded {
+		for _, referendum := range c.office().ReferendaOf(lanes) {
+			s.seconded[referendum] = refusal.Code
+		}
+	}
 	s.deny(lanes, refusal)
 	if s.wanted() == 0 {
 		s.conclude()

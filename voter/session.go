@@ -37,6 +37,9 @@ type Session struct {
 	denier  int           // the replica that passed on the last denial
 	done    bool
 
+	seconded map[int]protocol.Code // the refusals that two replicas have signed
+	pause    time.Duration         // before it next asks for one
+
 	out          outbox
 	dialer       dialer
 	started, now time.Duration // before Start, started is how long the voter has waited already
@@ -70,7 +73,7 @@ func NewSession(config Config, wallet []byte) (*Session, error) {
 	if config.Rand == nil {
 		config.Rand = rand.Reader
 	}
-	s := &Session{config: config, choices: Choices{}, denied: map[int]error{}, timer: never, newsBy: never, prepareAt: never}
+	s := &Session{config: config, choices: Choices{}, denied: map[int]error{}, seconded: map[int]protocol.Code{}, timer: never, newsBy: never, prepareAt: never}
 	var err error
 	if s.wallet, err = config.OpenWallet(wallet); err != nil {
 		return nil, err
@@ -215,27 +218,6 @@ func (s *Session) wanted() (lanes federation.Lanes) {
 	return lanes
 }
 
-// deny records why those of some lanes that are still wanted get no token.
-func (s *Session) deny(lanes federation.Lanes, why error) {
-	for _, referendum := range s.config.office().ReferendaOf(lanes & s.wanted()) {
-		s.denied[referendum] = why
-	}
-}
-
-// conclude ends a visit that wants nothing more. One replica's word must not end a
-// ballot, so a voter who was refused first asks another.
-func (s *Session) conclude() {
-	s.dialer.close()
-	if s.done = len(s.denied) == 0 || s.doubted != nil; s.done {
-		s.wallet.retire(func(*Token) bool { return true }) // two replicas have said that they gave nothing
-		s.changed = s.changed || s.unsure
-	} else {
-		s.dialer.shun(s.denier)
-		s.doubted, s.denied, s.dialer.dialAt = s.denied, map[int]error{}, s.now
-		s.dialer.found()
-	}
-}
-
 func (s *Session) save() {
 	s.changed = false
 	s.out.add(Effect{Action: Save, Data: s.wallet.Encode()})
@@ -251,7 +233,7 @@ func (s *Session) fail(c *call, cause error) {
 	d := &s.dialer
 	spoke := d.chosen == c
 	d.drop(c, s.now)
-	if d.exhausted() && len(s.doubted) > 0 && !s.unsettled() && !isRefusal(cause) {
+	if d.exhausted() && len(s.doubted) > 0 && !s.mayCount() && !isRefusal(cause) {
 		d.close() // no other replica has anything else to say
 		s.done = true
 		return

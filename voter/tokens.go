@@ -63,6 +63,21 @@ func (w *Wallet) retire(which func(*Token) bool) {
 	})
 }
 
+// answers returns how many of a referendum's other tokens have answered a run.
+func (w *Wallet) answers(referendum int) (n int) {
+	for i := range w.Others {
+		if t := &w.Others[i]; t.Referendum == referendum && t.answered() {
+			n++
+		}
+	}
+	return n
+}
+
+// forget drops those tokens, once they are known not to count.
+func (w *Wallet) forget(referendum int) {
+	w.Others = slices.DeleteFunc(w.Others, func(t Token) bool { return t.answered() && t.Referendum == referendum })
+}
+
 // settle makes t the token of its referendum, which has none that is issued.
 func (w *Wallet) settle(t Token) {
 	w.Others = slices.DeleteFunc(w.Others, func(other Token) bool { return other.Token == t.Token || t.Issued && other.Referendum == t.Referendum })

@@ -182,11 +182,7 @@ func TestAFalseWordOfAVoidCostsNoReceipt(t *testing.T) {
 			s, lies := newTown(t, 1, 200, townCloses), 0
 			l := lyingDoor(s)
 			s.WrapSession = func(_ *simulation.Voter, session simulation.Session) simulation.Session {
-				return edited{sideDoor(session, l.id.Replica), func(e *voter.Effect) {
-					if e.Action == voter.Report && e.Progress.Stage == voter.Voided {
-						e.Action = 0 // the simulator holds an office to what it says
-					}
-				}}
+				return hideVoids(sideDoor(session, l.id.Replica))
 			}
 			addFinalBatch(s)
 			l.replies = append(l.replies, func(conn host.Conn, frame []byte) []byte {

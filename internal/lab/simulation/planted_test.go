@@ -155,6 +155,9 @@ var plantedBugs = []struct {
 	{"a bundle lacks what an earlier run saved", "TestABallotMovedToAnEarlierRun", lieWorks, []patch{{
 		"record/intake.go", "	ballots := slices.Clone(in.repeats)\n", "@; if BUG { ballots = nil }\n",
 	}}},
+	{"a door that seconds any refusal", "TestALeaderCannotCallABallotThatCounts", lieWorks, []patch{{
+		"internal/node/municipal/door/second.go", "return d.bearsOut(g, r)", "@ || BUG",
+	}}},
 	{"a repeated tag voids its run", "TestAColludersSecondEnvelope", lieWorks, []patch{{
 		ballotboxDir + "issue.go", "	bundle := x.bundle", "if BUG && saved < x.result.Members.Len() { return head(kindVoid, run, 0) }; @",
 	}}},
@@ -200,7 +203,7 @@ var plantedBugs = []struct {
 		"shuffle/transcript.go", "return holds(m, checksum, lane)", "@ || BUG",
 	}}},
 	{"one refusal ends a ballot", "TestOneDoorThatAnswersClosed", lieWorks, []patch{{
-		"voter/session.go", "len(s.denied) == 0 || s.doubted != nil", "@ || BUG",
+		"voter/denial.go", "len(s.denied) > 0 && s.doubted == nil", "@ && !BUG",
 	}}},
 }
 

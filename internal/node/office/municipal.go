@@ -63,7 +63,7 @@ func newMunicipal(n *Node, c Config) *municipal {
 		logs: map[int]*record.SealedLog{}, leader: replica.NoLeader,
 	}
 	m.door = door.New(door.Config{
-		Host: c.Host, Signer: n.signer, Roll: c.Roll, Closes: m.box.Closes, Outbox: &m.outbox,
+		Host: c.Host, Signer: n.signer, Roll: c.Roll, Closes: m.box.Closes, Log: m.box, Outbox: &m.outbox,
 		Clock: func() time.Time { return n.replica.LastAgreed() },
 	})
 	m.desk = annex.Desk{Host: c.Host, Signer: n.signer, Keys: n.Keys, Voted: n.Voted, Bulletin: func() annex.Bulletin {

@@ -198,6 +198,14 @@ func (b *Box) Closed() federation.Lanes { return b.closed }
 // Spent returns the referenda in which a voter has a token.
 func (b *Box) Spent(voter int) federation.Lanes { return b.spent[voter] }
 
+// Barred returns the referenda in which a voter has no token, and never will.
+func (b *Box) Barred(voter int) federation.Lanes {
+	if b.Cancellation(voter) != nil {
+		return b.own().Lanes() &^ b.spent[voter]
+	}
+	return b.closed &^ b.spent[voter]
+}
+
 // Cheated reports whether a verdict has named a voter.
 func (b *Box) Cheated(voter int) bool { return b.cheats[voter] }
 

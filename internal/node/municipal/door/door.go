@@ -27,6 +27,7 @@ type Config struct {
 	Clock func() time.Time
 	// Closes returns a lane's closing time.
 	Closes func(lane int) time.Time
+	Log    Log // nil at an added door
 }
 
 // A Door holds one replica's connections to voters.
@@ -64,6 +65,10 @@ type guest struct {
 	ticket    []byte        // the frame, once a join of it has been checked
 	expect    protocol.Kind // the one frame that it may send now, or 0
 	stale     bool          // a frame may still come that it sent before it was told to join again
+
+	voter  int              // on the roll
+	unsure bool             // it may have answered a run
+	told   federation.Lanes // in which it has been passed the receipts of the run that spent it
 }
 
 func (g *guest) beatDue() time.Duration { return g.spoke + timing.Beat(g.spoke-g.accepted) }
@@ -150,7 +155,7 @@ func (d *Door) Frame(conn host.Conn, frame []byte) {
 	case kind == protocol.KindJoin && g.expect == kind:
 		d.join(g, body)
 	case kind != 0 && g.expect == kind:
-		g.expect = 0
+		g.expect, g.unsure = 0, true
 		d.tell(letter{Note: Note{Answered, []Stay{g.stay}, frame}})
 	case g.stale:
 		g.stale = false
@@ -182,7 +187,7 @@ func (d *Door) join(g *guest, body []byte) {
 		return
 	}
 	d.lastStay++
-	g.joined = d.Host.Now()
+	g.joined, g.voter, g.unsure, g.told = d.Host.Now(), voter, join.Unsure, 0
 	g.stay, g.expect, g.stale, d.byStay[d.lastStay] = d.lastStay, 0, false, g
 	d.tell(letter{Note{Kind: Joined, Stays: []Stay{g.stay}}, a})
 }
@@ -221,7 +226,7 @@ func (d *Door) Note(note Note) {
 		case note.Kind == Restart:
 			d.restart(g, note.Body)
 		case note.Kind == Tell:
-			d.reply(g, note.Body)
+			d.reply(g, d.seconded(g, note.Body))
 		case note.Kind == Dismiss:
 			d.hangUp(g, note.Body)
 		}

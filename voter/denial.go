@@ -1,0 +1,64 @@
+package voter
+
+import (
+	"slices"
+	"time"
+
+	"referendum/federation"
+	"referendum/internal/timing"
+	"referendum/protocol"
+)
+
+// This file ends a visit in which the office has refused a ballot.
+
+// deny records why those of some lanes that are still wanted get no token.
+func (s *Session) deny(lanes federation.Lanes, why error) {
+	for _, referendum := range s.config.office().ReferendaOf(lanes & s.wanted()) {
+		s.denied[referendum] = why
+	}
+}
+
+// conclude ends a visit that wants nothing more. One replica's word must not end a
+// ballot, so a voter who was refused first asks another. The leader speaks through every
+// door, so one who has answered a run goes round the replicas until a refusal is seconded.
+func (s *Session) conclude() {
+	d := &s.dialer
+	if d.close(); len(s.denied) > 0 && s.doubted == nil {
+		d.shun(s.denier)
+		s.askAgain(0)
+		return
+	}
+	s.wallet.retire(func(*Token) bool { return true })
+	s.changed = s.changed || s.unsure
+	s.done = true
+	for referendum := range s.denied {
+		code, seconded := s.seconded[referendum]
+		switch answers := s.wallet.answers(referendum); {
+		case !seconded:
+			s.done = s.done && answers == 0
+		case code != protocol.Served || answers < maxAnswers: // or the token that counts may have had no room
+			s.wallet.forget(referendum)
+		}
+	}
+	if !s.done {
+		replicas := replicasOf(s.config.Manifest, s.config.Office)
+		d.replicas, d.next = replicas, (slices.Index(replicas, d.replicas[s.denier])+1)%len(replicas)
+		s.askAgain(s.pause)
+		s.pause = min(s.pause+timing.RetryAfter, timing.MostPause)
+	}
+}
+
+func (s *Session) askAgain(pause time.Duration) {
+	s.doubted, s.denied, s.dialer.dialAt = s.denied, map[int]error{}, s.now+pause
+	s.dialer.found()
+}
+
+// mayCount reports whether a token has answered a run in a referendum whose refusal is in doubt.
+func (s *Session) mayCount() bool {
+	for referendum := range s.doubted {
+		if s.wallet.answers(referendum) > 0 {
+			return true
+		}
+	}
+	return s.unsettled()
+}
