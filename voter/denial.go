@@ -36,7 +36,7 @@ func (s *Session) conclude() {
 		switch answers := s.wallet.answers(referendum); {
 		case !seconded:
 			s.done = s.done && answers == 0
-		case code != protocol.Served || answers < maxAnswers: // or the token that counts may have had no room
+		case code != protocol.Served || answers < maxStubs: // or the token that counts may have had no room
 			s.wallet.forget(referendum)
 		}
 	}

@@ -110,8 +110,36 @@ func TestNothingPreparedAnswersTwice(t *testing.T) {
 		d.offerRun()
 		d.say(d.void())
 	}
-	if w := must.Get(voter.ParseWallet(d.wallet)); len(d.answers) != 12 || len(w.Others) > 16 {
-		t.Errorf("%d answers, and %d old tokens", len(d.answers), len(w.Others))
+	whole := slices.DeleteFunc(must.Get(voter.ParseWallet(d.wallet)).Others, func(t voter.Token) bool { return t.Secret == nil })
+	if len(d.answers) != 12 || len(whole) > 16 {
+		t.Errorf("%d answers, and %d old tokens", len(d.answers), len(whole))
+	}
+}
+
+// A leader counts a voter's second run, and has it answer many more.
+func TestAWalletKnowsARunWhoseTokenItHasGivenUp(t *testing.T) {
+	for runs, want := range map[int]error{12: voter.ErrTokenLost, 80: protocol.Refusal{Code: protocol.Served}} {
+		d := newDesk()
+		d.config.Rand = nil
+		var counted *record.Receipts
+		for run := range runs {
+			d.visit()
+			if d.offerRun(); run == 1 || run == 70 { // the later one finds no room for its stub
+				counted = d.issued(bothLanes)
+			}
+			d.say(d.void())
+		}
+		d.give(counted)
+		for range 2 {
+			d.second(protocol.Served)
+		}
+		got := d.Results()[rail]
+		if !d.Done() || got.State != voter.NotKnown || got.Err.Error() != want.Error() {
+			t.Errorf("after %d runs: %+v", runs, got)
+		}
+		if n := len(must.Get(voter.ParseWallet(d.wallet)).Others); n > 2*(8+64) {
+			t.Errorf("after %d runs the wallet has %d old tokens", runs, n)
+		}
 	}
 }
 

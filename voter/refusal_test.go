@@ -108,12 +108,11 @@ func TestAfterAnAnswerOnlyASecondedRefusalMeansNotSaved(t *testing.T) {
 	for name, c := range map[string]struct {
 		runs, plain int
 		code        protocol.Code
-		want        voter.State
 	}{
-		"at once":                          {1, 1, protocol.Stranded, voter.NotSaved},
-		"from a follower that lagged":      {1, 3, protocol.Stranded, voter.NotSaved},
-		"another device has voted":         {1, 1, protocol.Served, voter.NotSaved},
-		"a token may have been pushed out": {6, 1, protocol.Served, voter.NotKnown},
+		"at once":                     {1, 1, protocol.Stranded},
+		"from a follower that lagged": {1, 3, protocol.Stranded},
+		"another device has voted":    {1, 1, protocol.Served},
+		"after many runs":             {6, 1, protocol.Served},
 	} {
 		d := newDesk()
 		for range c.runs {
@@ -128,7 +127,7 @@ func TestAfterAnAnswerOnlyASecondedRefusalMeansNotSaved(t *testing.T) {
 			d.note(d.Timer(d.now))
 		}
 		d.second(c.code)
-		if got := d.Results()[rail]; got.State != c.want || !d.Done() {
+		if got := d.Results()[rail]; got.State != voter.NotSaved || !d.Done() {
 			t.Errorf("%s: %+v", name, got)
 		}
 	}

@@ -14,6 +14,9 @@ var (
 	// ErrNoReceipt means that a majority of the office signed receipts for the voter's
 	// batch, and left this ballot out. No honest majority does that.
 	ErrNoReceipt = errors.New("the office gave receipts for your batch, but none for this ballot")
+	// ErrTokenLost means that the office counted a run which it had called void, so many runs ago
+	// that the wallet no longer has that ballot.
+	ErrTokenLost = errors.New("the office counted a shuffle that it had called void, and this device no longer has that ballot to find its receipt")
 	// ErrOldVote means that the manifest is of a version under which this release takes no ballots.
 	ErrOldVote = errors.New("this vote was set up for an earlier release, and can only be checked with this one")
 )
@@ -65,6 +68,8 @@ func (s *Session) Results() []Result {
 			result.Err = protocol.Refusal{Code: t.Refused}
 		case t.Issued && !s.config.Manifest.TakesVoters():
 			result.State, result.Err = NotKnown, ErrOldVote
+		case t.Issued && t.Secret == nil:
+			result.State, result.Err = NotKnown, ErrTokenLost
 		case t.Issued:
 			result.State, result.Err = NotKnown, ErrNoReceipt
 		default:

@@ -37,18 +37,28 @@ func (w *Wallet) Unsettled() (shuffle.RunID, bool) {
 	return w.Tokens[i].Run, true
 }
 
-// keep adds one to the others. If its referendum then has too many, it forgets the oldest
+// keep adds one to the others. If its referendum then has too many, it gives up the oldest
 // but one: the first may have answered in a visit that died, and every later visit adds one.
+// Of a token that has answered it keeps a stub, by which it still knows its run's receipts.
 func (w *Wallet) keep(t Token) {
 	w.Others = append(w.Others, t)
-	var kept []int
+	var whole, stubs []int
 	for i, other := range w.Others {
-		if other.Referendum == t.Referendum {
-			kept = append(kept, i)
+		switch {
+		case other.Referendum != t.Referendum:
+		case other.Secret == nil:
+			stubs = append(stubs, i)
+		default:
+			whole = append(whole, i)
 		}
 	}
-	if len(kept) > maxOthers {
-		w.Others = slices.Delete(w.Others, kept[1], kept[1]+1)
+	if len(whole) <= maxOthers {
+		return
+	}
+	if old := &w.Others[whole[1]]; old.answered() && len(stubs) < maxStubs {
+		old.Secret, old.Encrypted = nil, ""
+	} else {
+		w.Others = slices.Delete(w.Others, whole[1], whole[1]+1)
 	}
 }
 

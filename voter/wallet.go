@@ -20,6 +20,8 @@ const (
 	MaxWalletSize = 4 << 20
 	// maxOthers is how many other tokens a wallet keeps for each referendum.
 	maxOthers = 8
+	// maxStubs is how many more it keeps without their ballots and secrets.
+	maxStubs = 64
 	// maxAnswers is how many runs in a row a voter answers at one door. The first may have counted
 	// behind that door's back, and its token must be among the others until another door has been asked.
 	maxAnswers = maxOthers - 2
@@ -100,7 +102,7 @@ func ParseWallet(b []byte) (*Wallet, error) {
 	}
 	read := func(r *wire.Reader) Token { return readToken(r, version) }
 	if w.Tokens = wire.ReadList(r, federation.MaxLanes, read); version == walletVersion {
-		w.Others = wire.ReadList(r, federation.MaxLanes*maxOthers, read)
+		w.Others = wire.ReadList(r, federation.MaxLanes*(maxOthers+maxStubs), read)
 	}
 	body := b[:len(b)-r.Len()]
 	var checksum sig.Digest
