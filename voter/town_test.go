@@ -245,7 +245,7 @@ func (s *watched) checkSend(e voter.Effect) {
 	w := s.wallet()
 	tokens := slices.Concat(w.Tokens, w.Others)
 	for _, t := range tokens {
-		s.require(!bytes.Contains(e.Data, t.Token[:]) && !bytes.Contains(e.Data, t.Secret.Seed[:]), "shows a token or its secret")
+		s.require(!bytes.Contains(e.Data, t.Token[:]) && (t.Secret == nil || !bytes.Contains(e.Data, t.Secret.Seed[:])), "shows a token or its secret")
 	}
 	switch kind, body := protocol.Split(e.Data); kind {
 	case protocol.KindJoin:
