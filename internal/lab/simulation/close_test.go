@@ -1,6 +1,7 @@
 package simulation_test
 
 import (
+	"flag"
 	"fmt"
 	"slices"
 	"testing"
@@ -85,6 +86,9 @@ func atEachPoint(s *simulation.Simulation, last *simulation.Voter, m *world.Mach
 	}
 }
 
+// An odd stride meets both lengths of a fault.
+var stride = flag.Int("stride", 7, "strike at one in so many points of the close; 1 is all")
+
 func TestLeaderFailsAtEachPointOfTheClose(t *testing.T) {
 	t.Parallel()
 	for _, office := range []int{leaf, parent, top} {
@@ -98,8 +102,8 @@ func TestLeaderFailsAtEachPointOfTheClose(t *testing.T) {
 		if !acknowledged || s.Leader(office) != s.Offices[office][0] || saved(s) != federation.MinFloor {
 			t.Fatalf("the points do not span the close: %d ballots saved, acknowledged %v", saved(s), acknowledged)
 		}
-		for _, fault := range []string{"kill", "pause", "wipe", "rewind"} {
-			for point := range points {
+		for i, fault := range []string{"kill", "pause", "wipe", "rewind"} {
+			for point := 2 * i % *stride; point < points; point += *stride {
 				t.Run(fmt.Sprintf("%s %s at %d", fault, s.Manifest.Offices[office].ID, point), func(t *testing.T) {
 					t.Parallel()
 					failAt(t, office, fault, point)

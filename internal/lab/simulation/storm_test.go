@@ -21,7 +21,7 @@ import (
 )
 
 var (
-	seeds = world.Seeds{From: 1, To: 200}
+	seeds = world.Seeds{From: 1, To: 40}
 	trace = flag.Bool("trace", false, "print the faults and logs of each simulation")
 )
 

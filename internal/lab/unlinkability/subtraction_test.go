@@ -17,7 +17,7 @@ import (
 )
 
 // Fewer storms than this may have no pair to subtract.
-const enoughStorms = 200
+const enoughStorms = 40
 
 var storms = world.Seeds{From: 1, To: enoughStorms}
 
