@@ -148,11 +148,12 @@ func (v *vote) auditForged(lie func(*forgery)) []audit.Finding {
 	var bundle, tile []byte
 	for _, e := range f.entries {
 		entry := e.Ballot.Append(nil)
-		if e.Batch != nil {
+		switch {
+		case e.Batch != nil:
 			entry = e.Batch.Append(nil)
-		} else if e.Request != nil {
+		case e.Request != nil:
 			entry = record.RequestEntry(e.Request)
-		} else if e.Order != nil {
+		case e.Order != nil:
 			entry = record.OrderEntry(must.Get(record.OpenOrder(v.m, e.Order)))
 		}
 		leaf := merkle.LeafHash(entry)
