@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -24,6 +25,7 @@ import (
 )
 
 func TestEveryReleaseStillOpens(t *testing.T) {
+	t.Parallel()
 	manifests := must.Get(filepath.Glob("testdata/*/manifest"))
 	if len(manifests) == 0 {
 		t.Fatal("testdata holds no set")
@@ -37,8 +39,10 @@ func TestEveryReleaseStillOpens(t *testing.T) {
 	}
 }
 
-// checkSet gives each check a copy of its own, since most of them write.
+// checkSet gives each check a copy of its own, since most of them write. They run
+// side by side, since an office that restarts waits for its voters before it closes.
 func checkSet(t *testing.T, set string) {
+	var checks sync.WaitGroup
 	for _, check := range []struct {
 		name string
 		run  func(*vote)
@@ -54,12 +58,15 @@ func checkSet(t *testing.T, set string) {
 			v.finishVote()
 		}},
 	} {
-		t.Run(check.name, func(t *testing.T) {
-			dir := t.TempDir()
-			must.Do(os.CopyFS(dir, os.DirFS(set)))
-			check.run(openVote(t, dir))
+		checks.Go(func() {
+			t.Run(check.name, func(t *testing.T) {
+				dir := t.TempDir()
+				must.Do(os.CopyFS(dir, os.DirFS(set)))
+				check.run(openVote(t, dir))
+			})
 		})
 	}
+	checks.Wait()
 }
 
 const acceptSmallRolls = `

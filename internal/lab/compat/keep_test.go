@@ -55,6 +55,7 @@ quorum_percent = 25
 
 // TestKeep makes a set with today's code and tests it. With -release, a set that passes is kept.
 func TestKeep(t *testing.T) {
+	t.Parallel()
 	kept := filepath.Join("testdata", *release)
 	if _, err := os.Stat(kept); err == nil && *release != "" {
 		t.Fatalf("%s exists, and a set is never changed", kept)

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"sync"
 
 	"github.com/gofrs/flock"
 
@@ -16,15 +17,32 @@ import (
 // plenty is how many cores leave room for every package at once.
 const plenty = 8
 
-// Take waits for this test binary's turn, and returns what ends it.
+// turn is this binary's. Its parallel tests share it.
+var turn struct {
+	sync.Mutex
+	takers int
+	lock   *flock.Flock
+}
+
+// Take waits for this test binary's turn, and returns what gives it up.
 func Take() (release func()) {
 	if runtime.NumCPU() >= plenty {
 		return func() {}
 	}
-	// The go command builds each test binary in a directory of its own, under one
-	// that belongs to this run alone. Locking that leaves no file behind.
-	run := filepath.Dir(filepath.Dir(must.Get(os.Executable())))
-	lock := flock.New(run, flock.SetFlag(os.O_RDONLY))
-	must.Do(lock.Lock())
-	return func() { must.Do(lock.Unlock()) }
+	turn.Lock()
+	defer turn.Unlock()
+	if turn.takers++; turn.takers == 1 {
+		// The go command builds each test binary in a directory of its own, under one
+		// that belongs to this run alone. Locking that leaves no file behind.
+		run := filepath.Dir(filepath.Dir(must.Get(os.Executable())))
+		turn.lock = flock.New(run, flock.SetFlag(os.O_RDONLY))
+		must.Do(turn.lock.Lock())
+	}
+	return func() {
+		turn.Lock()
+		defer turn.Unlock()
+		if turn.takers--; turn.takers == 0 {
+			must.Do(turn.lock.Unlock())
+		}
+	}
 }
