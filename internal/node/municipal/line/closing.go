@@ -87,6 +87,10 @@ func (l *Line) standing(lane int) standing {
 	if s.running {
 		return s // without the cost of counting
 	}
+	if s.settled { // another lane's run may have sent voters back since the hours were kept
+		awaited, _ := l.awaits()
+		s.settled = !awaited.Has(lane)
+	}
 	here := map[int]bool{}
 	for _, v := range l.stays {
 		// Some may be following a run that will give them nothing.
