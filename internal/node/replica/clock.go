@@ -11,6 +11,9 @@ import (
 // clockSlip is how far the office's time goes back without waiting for fresh messages.
 const clockSlip = 200 * time.Millisecond
 
+// peakLife is how long the time stays back before that is taken for a correction of the clocks.
+const peakLife = time.Minute
+
 // Clocks are kept as origins: what each read when this host's steady clock read
 // 0. A message's time on the way is left out, so an origin never runs ahead.
 
@@ -31,13 +34,34 @@ func (r *Replica) Clock() (time.Time, bool) {
 	// were heard. Within that range the time goes on as it was last agreed, so
 	// that a slow clock does not take over when a right one falls silent.
 	slices.SortFunc(origins, time.Time.Compare)
-	if earliest := origins[len(origins)-r.majority()]; r.origin.Before(earliest) {
-		r.origin = earliest
+	origin := slices.MaxFunc([]time.Time{r.origin, r.peak.origin, origins[len(origins)-r.majority()]}, time.Time.Compare)
+	if latest := origins[r.majority()-1]; !r.believes(latest, own) {
+		origin = r.origin
+	} else if origin.After(latest) {
+		origin = latest
 	}
-	if latest := origins[r.majority()-1]; r.believes(latest, own) && r.origin.After(latest) {
-		r.origin = latest
+	r.agree(origin)
+	return origin.Add(now), true
+}
+
+// A peak is the latest origin that has been agreed. A late message sets the time back. While a
+// replica is missing and a clock is slow, nothing else would bring it forward again.
+type peak struct {
+	origin time.Time
+	fell   time.Duration // since when the time has been far behind it, or 0
+}
+
+// agree takes an origin for the majority's.
+func (r *Replica) agree(origin time.Time) {
+	r.origin = origin
+	switch now, p := r.host.Now(), &r.peak; {
+	case origin.After(p.origin) || p.fell != 0 && now-p.fell > peakLife:
+		*p = peak{origin: origin}
+	case p.origin.Sub(origin) <= clockSlip:
+		p.fell = 0
+	case p.fell == 0:
+		p.fell = now
 	}
-	return r.origin.Add(now), true
 }
 
 // LastAgreed goes on from the majority's time as it was last known here, which for

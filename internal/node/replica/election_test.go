@@ -223,3 +223,41 @@ func TestClockFollowsACorrectionOfAll(t *testing.T) {
 		t.Errorf("the time is %v and not %v (%v)", now, g.Wall(), ok)
 	}
 }
+
+// With one replica dead and one clock slow, only the last agreed time says which clock is right.
+func TestLateMessagesDoNotSetTheClockBackForGood(t *testing.T) {
+	for slow := range 2 {
+		g := newGroup(t, 1, 3)
+		g.settle()
+		g.node(0).Clock()
+		g.machines[2].Kill()
+		g.machines[slow].Skew = -12 * time.Second
+		usual := g.Weather.Message
+		for _, delay := range []world.Delay{usual, {Min: time.Second, Max: time.Second}, usual} {
+			g.Weather.Message = delay
+			for range 100 {
+				g.Run(50 * time.Millisecond)
+				g.node(0).Clock()
+			}
+		}
+		if now, ok := g.node(g.awaitLeader()).Clock(); !ok || g.Wall().Sub(now).Abs() > 5*time.Millisecond {
+			t.Errorf("with replica %d slow, the clock is %v behind (%v)", slow, g.Wall().Sub(now), ok)
+		}
+	}
+}
+
+func TestCorrectedTimeIsForgotten(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.settle()
+	g.machines[2].Kill()
+	for _, skews := range [][2]time.Duration{{time.Hour, time.Hour}, {0, 0}, {0, time.Hour}} {
+		g.machines[0].Skew, g.machines[1].Skew = skews[0], skews[1]
+		for range 90 {
+			g.Run(time.Second)
+			g.node(0).Clock()
+		}
+	}
+	if now, ok := g.node(0).Clock(); !ok || now.After(g.Wall()) {
+		t.Errorf("the time is %v and not %v (%v)", now, g.Wall(), ok)
+	}
+}

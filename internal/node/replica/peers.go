@@ -149,7 +149,7 @@ func (r *Replica) receive(from int, in *wire.Reader) error {
 	p.heard, p.heardAt, p.origin = true, r.host.Now(), own
 	p.lag, p.aside = lag, aside
 	if from == r.status.Leader && !agreed.IsZero() && r.believes(agreed, r.host.Wall().Round(0).Add(-r.host.Now())) {
-		r.origin = agreed // for when this replica leads, and that one is gone
+		r.agree(agreed) // for when this replica leads, and that one is gone
 	}
 	switch kind {
 	case kindRaft:

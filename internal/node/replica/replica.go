@@ -117,9 +117,10 @@ type Replica struct {
 
 	log     *diskLog
 	effects *effectFile
-	life    uint64        // random: tells this process from the replica's earlier ones
-	peers   []peer        // by replica number; this replica's own is unused
-	origin  time.Time     // of the majority's clock
+	life    uint64    // random: tells this process from the replica's earlier ones
+	peers   []peer    // by replica number; this replica's own is unused
+	origin  time.Time // of the majority's clock
+	peak    peak
 	doubted time.Duration // since when the clocks have been far behind it, or 0
 
 	recovery *recovery     // nil once the log is known to be current
