@@ -268,12 +268,13 @@ func TestWaitAfterRefusals(t *testing.T) {
 		code       protocol.Code
 		retryAfter time.Duration
 		waits      []time.Duration // the least
+		quarters   time.Duration   // the most, in quarters of that
 		replicas   []int
 	}{
-		{protocol.Unavailable, second, []time.Duration{0, 0, 66 * time.Millisecond}, []int{0, 1, 2}},
-		{protocol.Reserved, second, []time.Duration{second, second}, []int{0, 0}},
-		{protocol.NotOpen, 50 * second, []time.Duration{timing.MostPause}, []int{0}},
-		{protocol.Overloaded, 3 * second, []time.Duration{3 * second, 4 * second}, []int{0, 2}},
+		{protocol.Unavailable, second, []time.Duration{0, 0, 66 * time.Millisecond}, 7, []int{0, 1, 2}},
+		{protocol.Reserved, second, []time.Duration{second, second}, 5, []int{0, 0}},
+		{protocol.NotOpen, 50 * second, []time.Duration{timing.MostPause}, 5, []int{0}},
+		{protocol.Overloaded, 3 * second, []time.Duration{3 * second, 4 * second}, 9, []int{0, 2}},
 	} {
 		config := configOf(0)
 		config.Choices[rail] = yes
@@ -283,7 +284,7 @@ func TestWaitAfterRefusals(t *testing.T) {
 		for i, want := range c.waits {
 			effects := s.Frame(now, voter.Link(i+1), protocol.Frame(protocol.KindRefusal, refusal))
 			retry := effects[slices.IndexFunc(effects, func(e voter.Effect) bool { return e.Progress != nil && e.Progress.Stage == voter.Retrying })].Progress
-			if retry.Wait < want || retry.Wait > want*9/4 || retry.Replica.Replica != c.replicas[i] {
+			if retry.Wait < want || retry.Wait > want*c.quarters/4 || retry.Replica.Replica != c.replicas[i] {
 				t.Errorf("%v, number %d: %+v", c.code, i+1, retry)
 			}
 			now += retry.Wait

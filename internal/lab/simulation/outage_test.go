@@ -88,7 +88,7 @@ func TestAWipedReplicaDoesNotVoteABatchAway(t *testing.T) {
 	voters, office := addFinalBatch(s), s.Offices[leaf]
 	s.Pass(townLastCall - time.Second)
 	mend := s.Cut(office[0], office[2])
-	if err := s.Await("the receipts", 7*time.Second, func() bool { return saved(s) == len(voters) }); err != nil {
+	if err := s.Await("the receipts", 6*time.Second, func() bool { return saved(s) == len(voters) }); err != nil {
 		t.Fatal(err)
 	}
 	s.After(10*time.Second, office[0].Isolate())
