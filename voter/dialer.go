@@ -35,6 +35,7 @@ type dialer struct {
 	searching bool          // since the voter last heard from a leader
 	since     time.Duration // when that began
 	silent    uint32        // a bit for each door at which a dial of it has run out
+	slowest   time.Duration // the longest that a door has taken to answer a dial, if only by refusing it
 	round     round
 }
 
@@ -119,6 +120,9 @@ func (d *dialer) drop(failed *call, now time.Duration) {
 		d.chosen = nil
 	} else if now >= failed.deadline && failed.deadline-failed.dialled >= timing.DialWait-early {
 		d.silent |= 1 << failed.replica
+	} else if now < failed.deadline {
+		d.slowest = max(d.slowest, now-failed.dialled)
+		d.lengthen()
 	}
 	d.dialAt = now
 	// An old dial was no try of this round's, and a long pause must not follow without one.
@@ -164,7 +168,7 @@ func (d *dialer) dial(now time.Duration, first func() []byte) {
 			d.round.passed = append(d.round.passed, replica)
 			continue
 		}
-		d.calls = append(d.calls, &call{link: d.out.dial(d.replicas[replica], first()), replica: replica, dialled: now, deadline: now + d.patience() - early})
+		d.calls = append(d.calls, &call{link: d.out.dial(d.replicas[replica], first()), replica: replica, dialled: now, deadline: now + max(d.patience(), d.needed()) - early})
 		d.dialAt = now + timing.Gap(d.round.search)
 	}
 }
@@ -182,8 +186,10 @@ func (d *dialer) beginRound(now time.Duration) {
 // a packet each second, so only one at a time is kept for long, and in a long search seldom.
 func (d *dialer) patience() time.Duration {
 	switch {
-	case len(d.calls) > 0:
+	case len(d.calls) > 0 && (d.round.search > 0 || d.office.Large):
 		return timing.DialWait
+	case len(d.calls) > 0: // the long one may be at a silent door
+		return timing.LargeDialLimit
 	case d.round.search == 0 && d.office.Large:
 		return timing.LargeDialLimit
 	case d.round.search == 0:
@@ -192,6 +198,24 @@ func (d *dialer) patience() time.Duration {
 		return min(max(d.round.search, timing.DialWait), timing.Slowest)
 	}
 	return timing.DialWait
+}
+
+// needed returns how long every dial must be given on this voter's line. A refusal takes one round
+// trip, and a first frame three. At a large office a late refusal more likely shows a crowd.
+func (d *dialer) needed() time.Duration {
+	if d.office.Large {
+		return 0
+	}
+	return min(4*d.slowest, timing.Slowest)
+}
+
+// lengthen gives the dials that are under way what the line has since been found to need.
+func (d *dialer) lengthen() {
+	for _, c := range d.calls {
+		if c != d.chosen {
+			c.deadline = max(c.deadline, c.dialled+d.needed()-early)
+		}
+	}
 }
 
 // overdue returns a connection that has been silent for too long, or nil.

@@ -122,10 +122,9 @@ func TestFailover(t *testing.T) {
 }
 
 // Its first answer takes longer than the pause between two dials, so it dials all three
-// replicas. They must not take that for a second device. Only a voter for whom the
-// later dials are too short gives any up, and never its first.
+// replicas. They must not take that for a second device. It gives none of them up.
 func TestFarVoterGetsThrough(t *testing.T) {
-	for roundTrip, givesUp := range map[time.Duration]int{time.Second: 0, 1500 * time.Millisecond: 2} {
+	for _, roundTrip := range []time.Duration{time.Second, 1500 * time.Millisecond} {
 		w, dialled := newTown(t), []int{}
 		v := w.add(func(p *simulation.Plan) { p.RoundTrip = roundTrip })
 		w.cut = func(who *simulation.Voter, e voter.Effect) bool {
@@ -137,8 +136,7 @@ func TestFarVoterGetsThrough(t *testing.T) {
 		w.Run(5 * time.Second)
 		t.Log(w.serve(v))
 		w.wantSaved(v)
-		leftFirst := slices.ContainsFunc(w.seen[v], func(p voter.Progress) bool { return p.Stage == voter.Retrying && p.Replica.Replica == dialled[0] })
-		if len(dialled) != 3 || leftFirst || w.count(v, voter.Retrying) != givesUp || w.count(v, voter.Refused) > 0 ||
+		if len(dialled) != 3 || w.count(v, voter.Retrying)+w.count(v, voter.Refused) > 0 ||
 			w.count(v, voter.Joined) != 1 || w.count(v, voter.Invited) != 1 {
 			t.Errorf("at %v, after dials to %v: %+v", roundTrip, dialled, w.seen[v])
 		}

@@ -70,7 +70,7 @@ func TestAVoterWhoCannotGetInSendsFewPackets(t *testing.T) {
 		large  bool
 		length time.Duration
 		most   int
-	}{{false, 10 * time.Second, 24}, {true, 5 * time.Minute, 170}, {false, 5 * time.Minute, 300}} {
+	}{{false, 10 * time.Second, 27}, {true, 5 * time.Minute, 170}, {false, 5 * time.Minute, 300}} {
 		if _, packets := (outage{ends: c.length, silent: true}).search(timing.Office{Replicas: 3, Large: c.large}, rng); packets > c.most {
 			t.Errorf("%+v: %d packets", c, packets)
 		}

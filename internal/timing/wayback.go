@@ -44,7 +44,7 @@ func (o Office) Pause(search time.Duration) time.Duration {
 const (
 	Quiet      = 16 * time.Second
 	QuietAfter = Stagger + DialWait - time.Second
-	// LargeDialLimit takes the place of DialLimit at such an office.
+	// LargeDialLimit takes the place of DialLimit at such an office. At any other, every dial of the first round has it.
 	LargeDialLimit = 5 * time.Second
 	// DoorsTried is the most added doors that a round dials, before the replicas.
 	DoorsTried = 2

@@ -62,7 +62,9 @@ func (l *Line) arrive(at stay, a *door.Arrival) {
 	if l.calm() {
 		v.since = latest(v.since, l.now().Add(-timing.Grace)) // or any voter could make every batch a short one
 	}
-	if p := l.pasts[v.index]; p != nil {
+	if p := l.pasts[v.index]; p == nil {
+		v.doubt = timing.Doubt
+	} else {
 		if v.began.Before(p.struck) {
 			l.desertions.back++ // it was only late
 			if p.cuts > 0 && p.door == at.door && l.calm() {

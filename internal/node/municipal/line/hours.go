@@ -158,7 +158,9 @@ func (l *Line) drained(replica int, call []byte) {
 }
 
 // inTime returns the lanes whose last call a voter made.
-func (l *Line) inTime(v *voter) federation.Lanes { return l.calledBy(v.asked, v.lanes) }
+func (l *Line) inTime(v *voter) federation.Lanes {
+	return l.calledBy(v.asked, v.lanes)
+}
 
 // calledBy returns those of some lanes whose last call had not passed at a time.
 func (l *Line) calledBy(at time.Time, lanes federation.Lanes) federation.Lanes {

@@ -31,6 +31,7 @@ type voter struct {
 	pace    run.Pace
 	asked   time.Time             // by its ticket
 	began   time.Time             // this visit
+	doubt   time.Duration         // how much earlier that may have been, if it has left no run
 	joined  time.Duration         // when the leader got the join
 	since   time.Time             // from when it counts as waiting
 	turn    uint64                // orders those in the queue who have waited equally long
