@@ -54,9 +54,11 @@ Each entry has one design decision: the problem, the options with their numbers,
 | [roofline](roofline.md) | How fast the job could be | Current |
 | [gate](gate.md) | Dropping dials under overload | Current |
 | [city](city.md) | How much one office carries | Current |
+| [doors](doors.md) | Doors as processes with no state | Current |
+| [voter-cost](voter-cost.md) | What a voter costs an office | Current |
 | [open-connection](open-connection.md) | A connection that is open before Cast | Current |
 | [overload](overload.md) | Doors at every replica, the lobby, idle connections | Current, but refusing is superseded by [gate](gate.md), and the last two sections by [one-connection](one-connection.md) |
-| [transport](transport.md) | What a connection costs | The join in the upgrade is current. The server's form is superseded by [gate](gate.md) |
+| [transport](transport.md) | What a connection costs | The join in the upgrade is current. The server's form is superseded by [voter-cost](voter-cost.md) |
 | [casting](casting.md) | Casting alone, against etcd | Superseded by [one-connection](one-connection.md) |
 
 ## Voters, officials and auditors

@@ -29,7 +29,7 @@ type heapRoom struct {
 
 // newHeapRoom returns nil if the operator has set GOGC, which ties memory to the live heap. It is
 // unset by default, since a low one costs a busy replica CPU and a high one costs every quiet
-// replica memory. Set it where memory is shorter than CPU. See journal/transport.md.
+// replica memory. Set it where memory is shorter than CPU. See journal/voter-cost.md.
 func newHeapRoom() *heapRoom {
 	if os.Getenv("GOGC") != "" {
 		return nil
