@@ -8,7 +8,7 @@ import (
 
 // doorsCmd takes handshakes and connections off an office's replicas. An office has no added door
 // unless it asks, since each is one more machine, and lengthens the wait at a troubled close.
-// Add some where the peak is beyond what the replicas carry. See journal/city.md.
+// Add some where the peak is beyond what the replicas carry. See journal/doors.md.
 type doorsCmd struct {
 	Keys    string   `arg:"" type:"existingdir" help:"The directory that referendum office made."`
 	Address []string `required:"" placeholder:"HOST:PORT" help:"Where each new door can be reached."`
