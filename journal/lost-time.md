@@ -68,3 +68,15 @@ By arithmetic that is 150 ms sooner on a line of 200 ms. We have no clean measur
 - A voter who lies can come late while an office makes up time. One lying door can shorten the wait to 2 s, by reporting that it was serving.
 - If the voters' network is still down at the closing time, the office closes and does not know.
 - With an overtime shorter than the way back, the seal says *uncounted*. `stale-line-note` and `long-line-failover` have 3 s and 10 s, and must end so.
+
+## Slow lines
+
+`checks/slow.json` has round trips of up to 1.5 s. It left punctual voters in no count on four seeds of four, for three reasons.
+
+- **Only one dial of a round was given more than 3 s,** and such a voter needs 4.5 s. If that dial met the dead replica, the voter took up to two minutes. A client now learns its line from how long a refusal takes,
+  and every dial of a small office's first round has 5 s. That costs 3 packets in the first ten seconds of a silence. By itself it made 4 runs of 10 pass.
+- **A paused leader shortened the way back when it woke.** Its door dated the trouble from the pause, the others from 1.5 s before, and the latest date counts. It now dates it as they do.
+- **The way back allowed for ordinary lines only.** The leader adds four times what the slowest line of its term takes beyond 0.3 s, up to 6.8 s.
+
+With all three, 20 runs of 20 passed. In `rush.json` on a crowded machine, a voter who began 2 ms before last call was dated after it, and missed the final batch. A first join that is dated up to 0.2 s late now has that batch run again.
+Counting such a voter as in time everywhere was tried, and told true latecomers *stranded*.

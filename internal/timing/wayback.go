@@ -69,3 +69,9 @@ func WayBack(trouble time.Duration, office Office) time.Duration {
 	}
 	return pause + time.Duration(office.MayBeDead())*Gap(trouble+pause) + Reach
 }
+
+// Detour returns how much longer than that the way back is on a slow line. Such a voter is later to
+// give up a silent door, and its dial takes longer. No line counts for more than MostPause.
+func Detour(roundTrip time.Duration) time.Duration {
+	return 4 * max(min(roundTrip, MostPause)-Reach/4, 0)
+}

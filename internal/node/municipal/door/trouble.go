@@ -88,7 +88,7 @@ func (d *Door) Look() {
 	}
 	switch last := d.Host.Troubled(); {
 	case now-d.looked >= timing.Stall:
-		d.troubled(d.looked, now)
+		d.troubled(d.looked-timing.Unnoticed, now) // as the others date a leader that falls silent
 	case last > d.seen:
 		d.seen = last
 		d.troubled(min(d.looked, last), last)

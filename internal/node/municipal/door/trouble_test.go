@@ -42,10 +42,10 @@ func TestADoorReportsTheTimeThatItLost(t *testing.T) {
 		want  time.Duration
 	}{
 		"none":                               {func(*porch) {}, -1},
-		"a pause":                            {func(p *porch) { p.world.Run(7 * time.Second); p.Look() }, 7 * time.Second},
+		"a pause":                            {func(p *porch) { p.world.Run(7 * time.Second); p.Look() }, 7*time.Second + timing.Unnoticed},
 		"a leader that is killed":            {func(p *porch) { p.LinkDown(leader); elect(p) }, time.Second},
 		"one that falls silent":              {elect, timing.Unnoticed + time.Second},
-		"a pause, and then a quick failover": {func(p *porch) { p.world.Run(7 * time.Second); p.Look(); p.LinkDown(leader); elect(p) }, 7 * time.Second},
+		"a pause, and then a quick failover": {func(p *porch) { p.world.Run(7 * time.Second); p.Look(); p.LinkDown(leader); elect(p) }, 7*time.Second + timing.Unnoticed},
 		"two overloads in a row":             {func(p *porch) { turnAway(p); p.serve(time.Second); turnAway(p) }, time.Second + 2*timing.DoorLook},
 		"two that are far apart":             {func(p *porch) { turnAway(p); p.serve(time.Minute); turnAway(p) }, timing.DoorLook},
 	} {

@@ -56,6 +56,7 @@ func (l *Line) arrive(at stay, a *door.Arrival) {
 		asked: time.UnixMilli(a.Ticket.Asked), began: time.UnixMilli(a.Began), joined: l.Host.Now(), since: l.now().Add(-a.Waited),
 		pace: run.Pace{RoundTrip: min(max(a.RoundTrip, 0), timing.Slowest), Work: min(a.Work, timing.Slowest)},
 	}
+	l.hearRoundTrip(a.RoundTrip)
 	if l.seen.Bit(v.index) == 0 {
 		l.hearNewcomer(v, a.Waited)
 	}

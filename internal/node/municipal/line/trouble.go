@@ -19,7 +19,8 @@ const never = time.Duration(math.MaxInt64)
 type troubles struct {
 	own      door.Trouble
 	doors    [federation.MaxServers]*door.Trouble // nil until it has reported in this term
-	calmAt   time.Duration
+	calmAt   time.Duration                        // for ordinary lines
+	farthest time.Duration                        // the longest round trip of a join in this term
 	keptOut  []time.Duration                      // when the last few newcomers began, if each says that it was kept out
 	believed int                                  // how often they have been taken for trouble
 	asked    time.Duration                        // when the doors were last asked to report
@@ -30,7 +31,16 @@ type troubles struct {
 func (l *Line) breadth() timing.Office { return protocol.Breadth(l.office) }
 
 // calm reports whether everyone who is trying to join has done so.
-func (l *Line) calm() bool { return l.Host.Now() >= l.troubles.calmAt }
+func (l *Line) calm() bool {
+	return l.Host.Now()-timing.Detour(l.troubles.farthest) >= l.troubles.calmAt
+}
+
+// hearRoundTrip takes that of a join, unless the office's own trouble may have stretched it.
+func (l *Line) hearRoundTrip(d time.Duration) {
+	if t := &l.troubles; l.Host.Now()-d >= t.own.Ended-timing.Slack {
+		t.farthest = max(t.farthest, d)
+	}
+}
 
 // disturb notes that since some time voters may have been unable to join, by this leader's fault.
 func (l *Line) disturb(since time.Duration) {
