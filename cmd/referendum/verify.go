@@ -27,7 +27,7 @@ type verifyCmd struct {
 	Wait     time.Duration `help:"Keep asking for this long if there is no total yet, and then ask the offices above yours directly."`
 	Proofs   string        `placeholder:"DIR" help:"Also write each ballot's proof into this directory."`
 	Code     string        `placeholder:"CODE" help:"The code on your letter, which unlocks a file from the voting page. Without it, the code is read from standard input."`
-	Evidence string        `aliases:"unlocked" placeholder:"FILE" help:"Also write the receipts without their lock and their choices, to show them to others."`
+	Evidence string        `placeholder:"FILE" help:"Also write the receipts without their lock and their choices, to show them to others."`
 }
 
 func (*verifyCmd) Help() string {

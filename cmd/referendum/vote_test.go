@@ -110,8 +110,8 @@ func TestVoteAndVerify(t *testing.T) {
 	config := must.Get(voter.NewConfig(f.Manifest, bob))
 	must.Do(os.WriteFile(in("download"), append([]byte("From the page.\n\n"), config.LockReceipts(must.Get(os.ReadFile(in("bob.receipts"))))...), 0o600))
 	exits(exitFailure, "verify", "--code", ann.Code(), in("download"))
-	exits(exitFailure, "verify", "--code", bob.Code(), "--unlocked", in("ann"), in("download")) // which would replace her wallet
-	exits(0, "verify", "--code", bob.Code(), "--unlocked", in("evidence"), in("download"))
+	exits(exitFailure, "verify", "--code", bob.Code(), "--evidence", in("ann"), in("download")) // which would replace her wallet
+	exits(0, "verify", "--code", bob.Code(), "--evidence", in("evidence"), in("download"))
 	exits(0, "verify", in("evidence"))
 	vote(exitNo, f.Resident(), "late", "rail=yes")
 }
