@@ -57,7 +57,7 @@ func Start(t testing.TB, referenda ...federation.DraftReferendum) *Federation {
 	dir, listeners := t.TempDir(), map[federation.ReplicaID]*net.TCPListener{}
 	spec := federationtest.Flat(electorate, 1)
 	spec.Mixing = federation.Mixing{Batch: Batch, Floor: federation.MinFloor, Patience: 5 * time.Second, LastCall: time.Minute}
-	opens := time.Now().Truncate(time.Hour)
+	opens := time.Now().Truncate(time.Second) // any earlier, and the offices would have lost time to make up
 	for _, r := range referenda {
 		r.Opens, r.Closes = opens, opens.Add(voting)
 		spec.Referenda = append(spec.Referenda, r)

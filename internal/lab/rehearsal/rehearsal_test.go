@@ -32,7 +32,10 @@ import (
 	"referendum/wire"
 )
 
-var molise = flag.Bool("molise", false, "replay Molise's referendum, which takes over 20 cores")
+var (
+	molise   = flag.Bool("molise", false, "replay Molise's referendum, which takes over 20 cores")
+	gauntlet = flag.Bool("gauntlet", false, "rehearse every fault and hostile voter, which takes over a minute")
+)
 
 const (
 	scenariosDir = "../../../scenarios"
@@ -209,6 +212,9 @@ func expectHistoryStandsAlone(t *testing.T, dir string, m *federation.Manifest, 
 }
 
 func TestEveryFaultAndHostileVoterWithFiveReplicas(t *testing.T) {
+	if !*gauntlet {
+		t.Skip("it takes over a minute: .ci/run asks for it with -gauntlet")
+	}
 	o := optionsFor(t, filepath.Join(scenariosDir, "gauntlet.json"))
 	r := rehearse(t, o)
 	dealt := map[string]bool{}
