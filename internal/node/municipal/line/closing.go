@@ -113,6 +113,11 @@ func (l *Line) unserved(lane int) (requests []federation.Request) {
 			requests = append(requests, v.request)
 		}
 	}
+	for _, v := range l.present { // one who has hung up in another lane's run is away only once that has ended
+		if !l.connected(v) && l.owed(v, lane) {
+			requests = append(requests, v.request)
+		}
+	}
 	for _, a := range l.away {
 		if l.Host.Now() <= a.until && l.owed(a.voter, lane) {
 			requests = append(requests, a.request)
