@@ -40,6 +40,11 @@ A killed leader hangs up on its voters, and a silent one keeps them for up to 3 
   were kept out now count as trouble, and all 70 are served. They may be lying, so a leader believes that twice.
 - **A leader killed during the way back from a long outage** began that whole wait again, and two of `storm.json`'s offices stayed open until the hard stop. Such a failover turns nobody away, so it now
   merges with nothing. We tried the same for a leader that falls silent, and three of those in a row stranded 35 of 70. An office that is not large also halves the longest pause, since restarted replicas must assume the worst.
+- **A late message set the office's time back for good,** if one replica was dead and one clock slow: the slow clock gave no floor to return to. In `skew-dead-from-start` 24 latecomers got tokens once, and a test with
+  messages 1 s late left the time 1 s behind. A replica now returns to the latest time that was agreed, as far as some clock allows. It forgets that after a minute, so that clocks can be corrected.
+- **A voter who hung up in another lane's run was in no list,** being neither connected nor yet away. A close now counts those too.
+- **`overtime` on too few cores.** It takes about 290 CPU-seconds, with 38 s of voting. On 5 and 6 cores its simulated voters stood still for up to 7 s, and a hamlet closed without those who missed the 2 s after a failover.
+  In the simulator the same kinds of fault lose nobody in 200 seeds. The scenario now has 16 cores.
 - **Beats that came late by design.** The door reckoned a beat from the connection's age now, and the voter from its age at the last frame. Two beats of slack had hidden the difference.
 
 ## Figures
