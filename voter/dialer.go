@@ -116,11 +116,12 @@ func (d *dialer) searched(now time.Duration) time.Duration {
 func (d *dialer) drop(failed *call, now time.Duration) {
 	d.out.close(failed.link)
 	d.calls = slices.DeleteFunc(d.calls, func(other *call) bool { return other == failed })
-	if d.chosen == failed {
+	switch {
+	case d.chosen == failed:
 		d.chosen = nil
-	} else if now >= failed.deadline && failed.deadline-failed.dialled >= timing.DialWait-early {
+	case now >= failed.deadline && failed.deadline-failed.dialled >= timing.DialWait-early:
 		d.silent |= 1 << failed.replica
-	} else if now < failed.deadline {
+	case now < failed.deadline:
 		d.slowest = max(d.slowest, now-failed.dialled)
 		d.lengthen()
 	}

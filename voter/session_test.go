@@ -266,7 +266,7 @@ func TestWaitAfterRefusals(t *testing.T) {
 		code       protocol.Code
 		retryAfter time.Duration
 		waits      []time.Duration // the least
-		quarters   time.Duration   // the most, in quarters of that
+		quarters   int             // the most, in quarters of that
 		replicas   []int
 	}{
 		{protocol.Unavailable, second, []time.Duration{0, 0, 66 * time.Millisecond}, 7, []int{0, 1, 2}},
@@ -282,7 +282,7 @@ func TestWaitAfterRefusals(t *testing.T) {
 		for i, want := range c.waits {
 			effects := s.Frame(now, voter.Link(i+1), protocol.Frame(protocol.KindRefusal, refusal))
 			retry := effects[slices.IndexFunc(effects, func(e voter.Effect) bool { return e.Progress != nil && e.Progress.Stage == voter.Retrying })].Progress
-			if retry.Wait < want || retry.Wait > want*c.quarters/4 || retry.Replica.Replica != c.replicas[i] {
+			if retry.Wait < want || retry.Wait > want*time.Duration(c.quarters)/4 || retry.Replica.Replica != c.replicas[i] {
 				t.Errorf("%v, number %d: %+v", c.code, i+1, retry)
 			}
 			now += retry.Wait
