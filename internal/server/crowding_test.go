@@ -45,13 +45,21 @@ func TestThoseWhoWaitForASealStarveNobody(t *testing.T) {
 	const waiters, room = 96, someConnections / 16
 	c := newCluster(t)
 	r, answered := c.start(0, someConnections), make(chan int, waiters)
-	for range waiters {
-		go func() {
-			answered <- r.ask(t.Context(), http.MethodGet, api.Prefix+api.ReferendumDir+c.Manifest.Referenda[0].ID+"/seal?wait=30")
-		}()
+	wait := func() {
+		answered <- r.ask(t.Context(), http.MethodGet, api.Prefix+api.ReferendumDir+c.Manifest.Referenda[0].ID+"/seal?wait=30")
 	}
+	for range waiters {
+		go wait()
+	}
+	lobby, turnedAway := r.host.(*turns).limits.lobby, int64(0)
 	for range waiters - room/2 {
-		if status := await(t, answered); status != http.StatusConflict && status != http.StatusTooManyRequests {
+		status := await(t, answered)
+		// On few cores the lobby overflows. Only those whom it has turned away may come again.
+		for ; status == 0 && turnedAway < lobby.refused.Load(); status = await(t, answered) {
+			turnedAway++
+			go wait()
+		}
+		if status != http.StatusConflict && status != http.StatusTooManyRequests {
 			t.Errorf("one too many got %d", status)
 		}
 	}
