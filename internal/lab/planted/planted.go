@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"flag"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -14,12 +15,18 @@ import (
 	"testing"
 )
 
+var wanted = flag.Bool("planted", false, "check that the tests catch planted bugs")
+
 // A Patch replaces text that stands exactly once in a file of the module. The
 // package under test must lie three folders deep.
 type Patch = struct{ File, Old, New string }
 
 // Build compiles the tests of the package under test from patched sources.
+// Without -planted it skips the test, for it is slow.
 func Build(t *testing.T, patches ...Patch) (binary string) {
+	if !*wanted {
+		t.Skip(".ci/run asks for it with -planted")
+	}
 	check := func(err error) {
 		if err != nil {
 			t.Fatal(err)

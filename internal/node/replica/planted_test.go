@@ -40,9 +40,6 @@ var plantedBugs = []struct{ name, file, old, new, test string }{
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it compiles the package once for each bug")
-	}
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
