@@ -33,8 +33,8 @@ import (
 )
 
 var (
-	molise   = flag.Bool("molise", false, "replay Molise's referendum, which takes over 20 cores")
-	gauntlet = flag.Bool("gauntlet", false, "rehearse every fault and hostile voter, which takes over a minute")
+	molise = flag.Bool("molise", false, "replay Molise's referendum, which takes over 20 cores")
+	long   = flag.Bool("long", false, "also rehearse every fault, and several machines, which takes 100 s")
 )
 
 const (
@@ -137,6 +137,12 @@ func expectNoReplicaLeft(t *testing.T, m *federation.Manifest) {
 	}
 }
 
+func skipUnlessLong(t *testing.T) {
+	if !*long {
+		t.Skip(".ci/run asks for it with -long")
+	}
+}
+
 func TestTown(t *testing.T) {
 	o := optionsFor(t, "")
 	o.Watch = true
@@ -212,9 +218,7 @@ func expectHistoryStandsAlone(t *testing.T, dir string, m *federation.Manifest, 
 }
 
 func TestEveryFaultAndHostileVoterWithFiveReplicas(t *testing.T) {
-	if !*gauntlet {
-		t.Skip("it takes over a minute: .ci/run asks for it with -gauntlet")
-	}
+	skipUnlessLong(t)
 	o := optionsFor(t, filepath.Join(scenariosDir, "gauntlet.json"))
 	r := rehearse(t, o)
 	dealt := map[string]bool{}
@@ -246,6 +250,7 @@ func TestEveryFaultAndHostileVoterWithFiveReplicas(t *testing.T) {
 // Machine 1 runs only servers, and is stopped and started again. The largest
 // office's voters run on both of the last two.
 func TestSeveralMachines(t *testing.T) {
+	skipUnlessLong(t)
 	base, local := optionsFor(t, filepath.Join("testdata", "cluster.json")), plan.Local()
 	var list strings.Builder
 	for i, role := range []string{"servers", "servers", "servers", "voters", "voters"} {

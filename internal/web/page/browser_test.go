@@ -26,7 +26,20 @@ import (
 	"referendum/internal/web/browsertest"
 )
 
-var committed = flag.Bool("committed", false, "test the client in generated/, not one built from source")
+var (
+	committed = flag.Bool("committed", false, "test the client in generated/, not one built from source")
+	long      = flag.Bool("long", false, "try every interruption and obstacle, not one in three")
+)
+
+// sample returns the cases to try.
+func sample[T any](cases []T) (some []T) {
+	for i, c := range cases {
+		if *long || i%3 == 0 {
+			some = append(some, c)
+		}
+	}
+	return some
+}
 
 const markup = `<img src=x onerror=alert(1)><b>{option}</b>`
 
@@ -69,7 +82,7 @@ func TestBrowser(t *testing.T) {
 	if !t.Run("by keyboard", func(t *testing.T) { s.voteByKeyboard(t, first, downloads) }) {
 		return // every other subtest would wait as long to fail
 	}
-	for _, i := range interruptions {
+	for _, i := range sample(interruptions) {
 		t.Run(i.String(), func(t *testing.T) { s.interrupt(t, i) })
 	}
 	t.Run("a shared browser", func(t *testing.T) { s.shareBrowser(t, first.Code()) })
@@ -80,7 +93,7 @@ func TestBrowser(t *testing.T) {
 	t.Run("Stop comes too late", s.stopTooLate)
 	t.Run("other choices in a second tab", s.castTwice)
 	t.Run("unsaved ticks", s.loseTicks)
-	for _, o := range obstacles {
+	for _, o := range sample(obstacles) {
 		t.Run(o.name, func(t *testing.T) { s.pass(t, o) })
 	}
 	stopNeighbours()
