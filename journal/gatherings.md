@@ -76,3 +76,27 @@ Sixty is the minute that is promised anyway, and needs no constant of its own.
   A longer wait would add itself to everybody's time on the page. So the page and the reminder call voters back a minute early; they had said a few minutes, and five.
 - A tenth of a village forgets, by assumption, and nothing here wins them back.
 - After last call there is no time to give. A line whose relays are down then waits until the hard stop.
+
+## A whole day
+
+This is twelve hours at all 150 offices of `scenarios/region.csv`, in the simulator, with real replicas, clients and cryptography.
+55% of the roll comes, which is 1,008,078 voters, and traffic varies by the hour between 0.4 and 1.6 times the mean. A voter keeps the page
+open for two minutes, unless given a time more than a minute away. Nine in ten then come back within 30 s of it. These habits are assumptions.
+
+| roll | voters | served without gatherings | served | served, of those who kept their time | their time on the page, median and p99 |
+| --- | --- | --- | --- | --- | --- |
+| 150 to 599 | 1,848 | 0% | 90.4% | 100% | 36 s, 73 s |
+| to 2,499 | 32,925 | 0% | 89.9% | 100% | 37 s, 83 s |
+| to 9,999 | 169,542 | 0.3% | 90.7% | 100% | 42 s, 85 s |
+| to 29,999 | 277,802 | 51.3% | 92.4% | 100% | 43 s, 90 s |
+| to 59,999 | 182,811 | 94.8% | 96.9% | 100% | 32 s, 88 s |
+| larger | 343,150 | 99.99% | 99.75% | 100% | 9 s, 58 s |
+| all | 1,008,078 | 65.4% | 95.3% | 100% | 30 s, 84 s |
+
+Time on the page is the sum of a voter's visits. Without gatherings its median was 36 s, and its p99 the two minutes at which voters give up.
+Nobody waited more than 58 s without a batch or a time. The result depends on punctuality: at twelve small offices whose voters came up to two minutes
+early or late, 87% of those who came back were served.
+
+It is one run, at 30e33e6, of `go test ./internal/lab/simulation -run '^$' -bench Day -benchtime 1x -timeout 1h`. The times are simulated, so they do not depend on the machine.
+The run takes five minutes and 13 GB on six cores. The column without gatherings is the same run with the call to `keepCalendar` removed from `Scheduler.Flush`.
+

@@ -18,7 +18,7 @@ Ballots already left the device before the vector did, so the voter needs no ano
 | No commit step | Not built. The office and one voter could replace a batch's tokens and pass the audit |
 | No reveal | Not built. A crash after the office had read a batch would leak by subtraction |
 
-[performance.md](../docs/performance.md#the-closing-rush) has the runs. In `rush.json` the p99 is 0.43 of that of `two-legs`, the median 0.54, and the servers' CPU for a ballot 0.68.
+docs/performance.md had the runs at 554bb23. In `rush.json` the p99 is 0.43 of that of `two-legs`, the median 0.54, and the servers' CPU for a ballot 0.68.
 A voter moves 17.6 KB where it moved 32.2. The total comes about 1.4 s later ([close.md](close.md)).
 
 ## Where the build left the paper design

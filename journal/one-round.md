@@ -54,3 +54,8 @@ Of those whom the last two runs stranded, the ones that we read had all vanished
 | A checksum that is a sum of hashed points, in place of 24 entries | It saves 400 bytes a lane, and costs a phone a hash to the curve and each replica one for every ballot |
 | Finding the jammer from proofs, so that the run goes on without it | The model gives 0.08 s at the p99. It needs a proof of form from every phone, or a second party who sees each vector |
 | Running the final batch ahead of last call, and again for each newcomer | Each run is two more chances to drop out, and a dropout at last call is stranded |
+
+## What it costs
+
+A simulated voter now makes two sets of ballots and commitments. On 32 cores without AVX-512 IFMA, servers and voters together then needed 33 cores, and the rush collapsed: its p99 was 47 s. We had measured only on machines
+that have those instructions. [generator.md](generator.md) has the cure. A real phone pays 0.25 s times its slowdown, before Cast.

@@ -53,14 +53,15 @@ With `voters.late` at 0.01, a frame in a hundred comes 0.3 s and a round trip la
 
 | | model, p50 and p99 | measured |
 | --- | --- | --- |
-| they are cut, and join the next batch | 0.47 s, 2.8 to 3.2 s | LATE_CUT |
-| **runs wait for them, except at the busiest offices** | 0.78 s, 1.60 s | LATE_WAIT |
+| they are cut, and join the next batch | 0.47 s, 2.8 to 3.2 s | 0.55 s, 4.36 s; 4,575 cut and 86 stranded |
+| **runs wait for them, except at the busiest offices** | 0.78 s, 1.60 s | 0.83 s, 2.60 s; 1,246 cut and 83 stranded |
 
-Waiting costs every voter 0.3 s, since a lost packet looks like a silent dropout. So an office waits only for the next 500 seats after a voter whom it cut has turned out to be merely late.
+Waiting costs every voter 0.3 s, since a lost packet looks like a silent dropout. So an office waits only for some seats after a voter whom it cut has turned out to be merely late.
+The table has 500 seats, on one seed. We took 2,000, which on another seed gave 2.89 s with 1,083 cut, and so showed no gain. **We are 1.6 to 1.8 times the model, and did not find why.**
 Above 167 arrivals a second the next batch comes sooner than the lost packet, and it does not wait at all.
 
 ## A silent machine
 
 A busy office has a new leader 0.45 s after its leader goes silent ([brisk.md](brisk.md)). The voter's leg is longer: 0.75 s and half a round trip to give up on a door, three round trips to dial the next, and a run.
-At 200 ms that is 0.85 + 0.6 + 0.4 s, after up to 0.4 s in the run that was lost. So the floor of the faulted p99 is 1.8 to 2.0 s, unless voters keep a second connection open or doors beat more often.
-Both cost a busy office packets, which are what limits it first.
+At 200 ms that is 0.85 + 0.6 + 0.4 s, after up to 0.4 s in the run that was lost. So the farthest voters take about 2 s, unless voters keep a second connection open or doors beat more often.
+Both cost a busy office packets, which are what limits it first. `silence.json` measures 1.5 to 2.0 s: few of its voters are both far away and at the silent door.

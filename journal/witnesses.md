@@ -95,3 +95,9 @@ Two older tests turned out to hold only for their seeds. Before this work, 4 fai
 as now, and `TestCommonHangUnseatsNobody` failed for 12 seeds in 100, because it let one disk hang on for a second after the others.
 
 Power loss on separate machines was run once, and lost nothing ([performance.md](../docs/performance.md#faults)).
+
+## 201,600 storms of release 0.7.0
+
+168,000 of `TestStorm` and 33,600 of `TestStormAtTheCount`, from seed 2,000,000. All but two passed. In seeds 2032737 and 2112085 two replicas applied different entries. Both federations have two offices, and so three witnesses.
+In both, one replica of the office was cut off and a second wiped, while a witness was put back on an old disk without knowing it. The manual allows two such witnesses of nine, and none of three.
+Both seeds pass if that one witness keeps its file. The storm limits damage by office, and so does not avoid this; we left it so, and listed the limit.
