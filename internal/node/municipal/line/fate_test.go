@@ -40,12 +40,13 @@ func TestTheFateOfALanesLastRun(t *testing.T) {
 		"nobody is left":                   {lastRun{settled: true, left: long}, goOn},
 		"somebody is expected":             {lastRun{left: long}, holdBack},
 		"and another is here already":      {lastRun{leftOut: true, left: long}, holdBack},
+		"while its members are answering":  {lastRun{settled: true, leftOut: true, left: long}, goOn},
 		"and the run has its answers":      {lastRun{leftOut: true, answered: true, left: long}, recall},
 		"but was run again once":           {lastRun{leftOut: true, answered: true, recalled: 1, left: long}, holdBack},
-		"a voter who stayed is left out":   {lastRun{settled: true, leftOut: true, left: long}, recall},
-		"with enough others for a batch":   {lastRun{settled: true, leftOut: true, enough: true, left: long}, goOn},
-		"after too many recalls":           {lastRun{settled: true, leftOut: true, recalled: maxRecalls, left: long}, goOn},
-		"with no time left to run it anew": {lastRun{settled: true, leftOut: true, left: time.Second}, goOn},
+		"a voter who stayed is left out":   {lastRun{settled: true, leftOut: true, answered: true, left: long}, recall},
+		"with enough others for a batch":   {lastRun{settled: true, leftOut: true, answered: true, enough: true, left: long}, goOn},
+		"after too many recalls":           {lastRun{settled: true, leftOut: true, answered: true, recalled: maxRecalls, left: long}, goOn},
+		"with no time left to run it anew": {lastRun{settled: true, leftOut: true, answered: true, left: time.Second}, goOn},
 	} {
 		if got := c.fate(); got != c.want {
 			t.Errorf("%s: fate %d, want %d", name, got, c.want)

@@ -116,7 +116,7 @@ func (r lastRun) fate() fate {
 	switch {
 	case r.enough || r.recalled >= maxRecalls || r.left < timing.LastRun:
 		return goOn
-	case r.leftOut && (r.settled || r.answered && r.recalled == 0):
+	case r.leftOut && r.answered && (r.settled || r.recalled == 0):
 		return recall
 	case !r.settled:
 		return holdBack
