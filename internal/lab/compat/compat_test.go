@@ -16,6 +16,7 @@ import (
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
+	"referendum/internal/base/pause"
 	"referendum/internal/officials/setup"
 	"referendum/protocol"
 	"referendum/record"
@@ -200,7 +201,12 @@ func (v *vote) finishVote() {
 	v.closeAndSeal(park)
 	v.audit(v.client, park)
 	for _, receipt := range append(must.Get(voter.OpenReceipts(v.m, v.read("finished.receipts"))), late...) {
-		if found := must.Get(voter.Verify(v.ctx, v.m, receipt, v.transport(), nil)); found.Standing != voter.Counted {
+		// A town hears of the seals above it up to half a second late.
+		found := must.Get(voter.Verify(v.ctx, v.m, receipt, v.transport(), nil))
+		for found.Standing == voter.Pending && pause.For(v.ctx, 100*time.Millisecond) == nil {
+			found = must.Get(voter.Verify(v.ctx, v.m, receipt, v.transport(), nil))
+		}
+		if found.Standing != voter.Counted {
 			v.t.Errorf("the receipt of %+v leads to %+v", receipt.Cast.Ballot, found)
 		}
 	}
