@@ -37,7 +37,8 @@ With nothing to hide about a dead run, the spare ballot, the hold, the reveal, t
 | about the same code with twice the machines (921cac0) | 16 | 0.52 s | 1.43 s | 47 |
 | a rerun's offer is made in the line; [the final batch](roofline.md#the-final-batch) starts at last call | 16 | 0.50 s | 1.30 s | 47 |
 
-Of those whom the last two runs stranded, the ones that we read had all vanished from a run and come back after their office's final batch. `two-rounds` stranded 36 to 66 on other seeds.
+Of those whom the last two runs stranded, the ones that we read had all vanished from a run and come back after their office's final batch. On the same three seeds, `two-rounds` stranded 48, 72 and 31, and this release 79, 87 and 48.
+We did not separate the causes. The final batch starts sooner, and a phone that comes back must prepare before it can join.
 
 ## Mistakes
 

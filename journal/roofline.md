@@ -21,7 +21,7 @@ could have started at its last arrival, and at one arrival a second that is a se
 
 ## Where the rest goes
 
-From the histories of one run on 16 machines, at a p99 of 1.30 s. The last column must add up to 1% for a p99 of 1.1 s.
+From the histories of one run on 16 machines, at a p99 of 1.30 s. That is the seed that we tuned on, and it flattered us: new seeds give 1.4 to 1.5 s. The one that we examined had four times as many voters in final batches that ran twice. The last column must add up to 1% for a p99 of 1.1 s.
 
 | voters | share | median | until invited | from then to the log | over 1.1 s |
 | --- | --- | --- | --- | --- | --- |
@@ -34,7 +34,7 @@ From the histories of one run on 16 machines, at a p99 of 1.30 s. The last colum
 
 Of an ordinary run's 0.33 s, 0.23 s pass until the slowest member's answer is in. About 0.04 s more go to the deadline of a silent one, and the rest to the relay and the log. So faster servers would buy at most 0.04 s.
 The tail is policy. A real office does not know its arrivals, so it keeps a reserve two standard deviations larger than the model's. And four final batches in five have a silent member, for whom they wait 0.27 s.
-Dropping that wait would meet 1.1 s, and strand whoever loses one packet at last call. We kept it.
+By the model, dropping that wait would gain 0.16 s. It would strand whoever loses one packet at last call. We kept it.
 
 ## The final batch
 
@@ -44,6 +44,7 @@ Dropping that wait would meet 1.1 s, and strand whoever loses one packet at last
 | Start at last call itself under three arrivals a second, if no door has a voter who is still choosing | Those with an early last voter were invited after 0.58 s, not 0.63 s |
 | A rerun does not wait for the silent members of the run before. Only its entry does | A jammed final batch was run again after 0.28 s, not 0.60 s |
 | Run again as soon as the answers are in, if somebody is left out | Nothing that we could see: such reruns still came after 0.81 s |
+| And never before they are in | That was the cause. A run that was given up halfway sent its far members to join again. Three seeds on 16 machines went from 1.44, 1.61 and 1.49 s to 1.40, 1.50 and 1.40 s |
 
 Starting at last call everywhere would not pay. At six arrivals a second, about one office in seven has a dial that no door has seen yet, and its rerun costs more than the others gain.
 
