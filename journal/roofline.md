@@ -65,4 +65,4 @@ Above 167 arrivals a second the next batch comes sooner than the lost packet, an
 
 A busy office has a new leader 0.45 s after its leader goes silent ([brisk.md](brisk.md)). The voter's leg is longer: 0.75 s and half a round trip to give up on a door, three round trips to dial the next, and a run.
 At 200 ms that is 0.85 + 0.6 + 0.4 s, after up to 0.4 s in the run that was lost. So the farthest voters take about 2 s, unless voters keep a second connection open or doors beat more often.
-Both cost a busy office packets, which are what limits it first. `silence.json` measures 1.5 to 2.0 s: few of its voters are both far away and at the silent door.
+Both cost a busy office packets, which are what limits it first. `silence.json` measures 1.4 to 2.0 s: few of its voters are both far away and at the silent door.

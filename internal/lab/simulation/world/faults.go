@@ -180,7 +180,8 @@ func (s *Storm) flip(m *Machine, office []*Machine) {
 }
 
 // mayDamage reports whether m can lose data and leave the damaged a minority,
-// and if so counts it among them.
+// and if so counts it among them. It looks at one office, so about one storm in 100,000 also
+// rewinds more witnesses than are allowed for. See journal/witnesses.md.
 func (s *Storm) mayDamage(m *Machine, office []*Machine) bool {
 	others := 0
 	for _, other := range office {
