@@ -203,7 +203,7 @@ func (v *vote) finishVote() {
 	for _, receipt := range append(must.Get(voter.OpenReceipts(v.m, v.read("finished.receipts"))), late...) {
 		// A town hears of the seals above it up to half a second late.
 		found := must.Get(voter.Verify(v.ctx, v.m, receipt, v.transport(), nil))
-		for found.Standing == voter.Pending && pause.For(v.ctx, 100*time.Millisecond) == nil {
+		for try := 0; try < 30 && found.Standing == voter.Pending && pause.For(v.ctx, 100*time.Millisecond) == nil; try++ {
 			found = must.Get(voter.Verify(v.ctx, v.m, receipt, v.transport(), nil))
 		}
 		if found.Standing != voter.Counted {

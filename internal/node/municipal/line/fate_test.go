@@ -43,6 +43,7 @@ func TestTheFateOfALanesLastRun(t *testing.T) {
 		"while its members are answering":  {lastRun{settled: true, leftOut: true, left: long}, goOn},
 		"and the run has its answers":      {lastRun{leftOut: true, answered: true, left: long}, recall},
 		"but was run again once":           {lastRun{leftOut: true, answered: true, recalled: 1, left: long}, holdBack},
+		"until nobody else is expected":    {lastRun{settled: true, leftOut: true, answered: true, recalled: 1, left: long}, recall},
 		"a voter who stayed is left out":   {lastRun{settled: true, leftOut: true, answered: true, left: long}, recall},
 		"with enough others for a batch":   {lastRun{settled: true, leftOut: true, answered: true, enough: true, left: long}, goOn},
 		"after too many recalls":           {lastRun{settled: true, leftOut: true, answered: true, recalled: maxRecalls, left: long}, goOn},
