@@ -1,0 +1,52 @@
+// Package known marks the test of a bug that is still open as expected to fail.
+package known
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+// showVariable, if set in the environment, lets marked tests run and fail like any other.
+const showVariable = "SHOW_KNOWN_BUGS"
+
+// Bug is the first call in a test of the right behaviour that fails today. The name is the bug's in the
+// README's known issues, and failure is a regular expression for what the test then prints.
+//
+// The test runs in a process of its own, with the default flags. It is skipped if it fails in that way.
+// If it passes, or fails otherwise, it fails.
+func Bug(t *testing.T, name, failure string) {
+	t.Helper()
+	if os.Getenv(showVariable) != "" {
+		return
+	}
+	if err := failsWith(t, regexp.MustCompile(failure)); err != nil {
+		t.Fatalf("known bug %s: %v", name, err)
+	}
+	t.Skipf("known bug %s; to see it, set %s=1", name, showVariable)
+}
+
+func failsWith(t *testing.T, failure *regexp.Regexp) error {
+	var levels []string
+	for level := range strings.SplitSeq(t.Name(), "/") {
+		levels = append(levels, "^"+regexp.QuoteMeta(level)+"$")
+	}
+	self, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	test := exec.CommandContext(t.Context(), self, "-test.run="+strings.Join(levels, "/"))
+	test.Env = append(os.Environ(), showVariable+"=1")
+	output, err := test.CombinedOutput()
+	switch {
+	case err == nil:
+		return errors.New("its test passes: take out the mark, and the line in the README")
+	case !failure.Match(output):
+		return fmt.Errorf("its test does not fail with %q (%w):\n%s", failure, err, output)
+	}
+	return nil
+}
