@@ -35,7 +35,6 @@ type dialer struct {
 	searching bool          // since the voter last heard from a leader
 	since     time.Duration // when that began
 	silent    uint32        // a bit for each door at which a dial of it has run out
-	slowest   time.Duration // the longest that a door has taken to answer a dial, if only by refusing it
 	round     round
 }
 
@@ -45,6 +44,7 @@ type round struct {
 	search time.Duration // how long the search had lasted then
 	tried  int
 	passed []int         // the replicas that were still being dialled when their turn came
+	ranOut int           // dials on which nothing came
 	plain  int           // failures that show no sign of overload
 	least  time.Duration // of the pause after it, as the office has asked
 	luck   uint64        // shortens that pause, so that those who failed together return apart
@@ -121,9 +121,9 @@ func (d *dialer) drop(failed *call, now time.Duration) {
 		d.chosen = nil
 	case now >= failed.deadline && failed.deadline-failed.dialled >= timing.DialWait-early:
 		d.silent |= 1 << failed.replica
-	case now < failed.deadline:
-		d.slowest = max(d.slowest, now-failed.dialled)
-		d.lengthen()
+		if failed.dialled >= d.round.began {
+			d.round.ranOut++
+		}
 	}
 	d.dialAt = now
 	// An old dial was no try of this round's, and a long pause must not follow without one.
@@ -133,14 +133,26 @@ func (d *dialer) drop(failed *call, now time.Duration) {
 	}
 }
 
-// exhausted reports whether every replica has failed in this round.
-func (d *dialer) exhausted() bool { return d.round.tried >= len(d.replicas) && len(d.calls) == 0 }
+// exhausted reports whether the round has failed.
+func (d *dialer) exhausted() bool { return d.roundIsOver() && len(d.calls) == 0 }
+
+// roundIsOver reports whether each replica has had its turn, or enough have. An open dial costs
+// an overloaded office a packet each second, and of more doors than can be dead one would have
+// answered. Only an ordinary office's first round tries them all regardless.
+func (d *dialer) roundIsOver() bool {
+	return d.round.tried >= len(d.replicas) || d.sparing() && d.round.ranOut+len(d.calls) > d.office.MayBeDead()
+}
+
+func (d *dialer) sparing() bool { return d.office.Large || d.round.search > 0 }
 
 // due returns the time of the next dial.
 func (d *dialer) due() time.Duration {
 	r := &d.round
-	if r.tried < len(d.replicas) {
+	switch {
+	case !d.roundIsOver():
 		return d.dialAt
+	case d.sparing() && len(d.calls) > d.office.MayBeDead():
+		return never
 	}
 	pause := d.office.Pause(r.search)
 	if r.plain > len(d.replicas)/2 {
@@ -149,17 +161,26 @@ func (d *dialer) due() time.Duration {
 	if d.joined {
 		pause = min(pause, timing.NearPause)
 	}
-	if d.office.Large && r.plain == 0 && bits.OnesCount32(d.silent) > d.office.MayBeDead() {
+	if d.office.Large && r.plain == 0 && d.silent != 0 && d.unanswered() > d.office.MayBeDead() {
 		pause = max(pause, timing.Quiet)
 	}
 	pause = max(pause, r.least*3/2)
 	return max(d.dialAt, r.began+pause-time.Duration(r.luck%uint64(pause/3+1)))
 }
 
+// unanswered counts the doors that have let a dial run out, or have one open.
+func (d *dialer) unanswered() int {
+	doors := d.silent
+	for _, c := range d.calls {
+		doors |= 1 << c.replica
+	}
+	return bits.OnesCount32(doors)
+}
+
 // dial starts the next dial, if one is due. A replica that is being dialled already is passed over.
 func (d *dialer) dial(now time.Duration, first func() []byte) {
 	for now >= d.due() {
-		if !d.searching || d.round.tried >= len(d.replicas) {
+		if !d.searching || d.roundIsOver() {
 			d.beginRound(now)
 		}
 		replica := d.next
@@ -169,7 +190,7 @@ func (d *dialer) dial(now time.Duration, first func() []byte) {
 			d.round.passed = append(d.round.passed, replica)
 			continue
 		}
-		d.calls = append(d.calls, &call{link: d.out.dial(d.replicas[replica], first()), replica: replica, dialled: now, deadline: now + max(d.patience(), d.needed()) - early})
+		d.calls = append(d.calls, &call{link: d.out.dial(d.replicas[replica], first()), replica: replica, dialled: now, deadline: now + d.patience() - early})
 		d.dialAt = now + timing.Gap(d.round.search)
 	}
 }
@@ -183,41 +204,20 @@ func (d *dialer) beginRound(now time.Duration) {
 	d.round = round{began: now, search: now - d.since, luck: d.random()}
 }
 
-// patience returns how long a new dial may take. An open dial costs an overloaded office
-// a packet each second, so only one at a time is kept for long, and in a long search seldom.
+// patience returns how long a new dial may take. Each has time for a slow line, and some
+// for one that is slower still.
 func (d *dialer) patience() time.Duration {
 	switch {
-	case len(d.calls) > 0 && (d.round.search > 0 || d.office.Large):
-		return timing.DialWait
-	case len(d.calls) > 0: // the long one may be at a silent door
-		return timing.LargeDialLimit
-	case d.round.search == 0 && d.office.Large:
-		return timing.LargeDialLimit
-	case d.round.search == 0:
+	case len(d.calls) == 0 && !d.sparing():
 		return timing.DialLimit
-	case d.round.tried == 1 && (d.round.search < timing.DialLimit || d.round.luck%3 == 0):
-		return min(max(d.round.search, timing.DialWait), timing.Slowest)
+	case d.round.search > 0 && d.round.tried == 1 && (d.round.search < timing.DialLimit || d.round.luck%3 == 0):
+		return timing.Slowest
 	}
-	return timing.DialWait
+	return timing.LeastDial
 }
 
-// needed returns how long every dial must be given on this voter's line. A refusal takes one round
-// trip, and a first frame three. At a large office a late refusal more likely shows a crowd.
-func (d *dialer) needed() time.Duration {
-	if d.office.Large {
-		return 0
-	}
-	return min(4*d.slowest, timing.Slowest)
-}
-
-// lengthen gives the dials that are under way what the line has since been found to need.
-func (d *dialer) lengthen() {
-	for _, c := range d.calls {
-		if c != d.chosen {
-			c.deadline = max(c.deadline, c.dialled+d.needed()-early)
-		}
-	}
-}
+// renew gives a dial on which a frame has come the time for its next.
+func (c *call) renew(now time.Duration) { c.deadline = max(c.deadline, now+timing.LeastDial) }
 
 // overdue returns a connection that has been silent for too long, or nil.
 func (d *dialer) overdue(now time.Duration) *call {

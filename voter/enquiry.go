@@ -144,7 +144,7 @@ func (q enquirer) askReplicas(ctx context.Context) account {
 			askNext(1)
 			select {
 			case a = <-accounts:
-			case <-time.After(timing.DialWait - early - enquiryAlone):
+			case <-time.After(timing.LeastDial - early):
 				return account{err: fmt.Errorf("%w: %w", api.ErrUnreachable, errSilent)}
 			}
 		}

@@ -52,6 +52,7 @@ func (s *Session) briefed(c *call, body []byte) error {
 	// From here on the connection is reckoned as if the join had been its first frame.
 	roundTrip := (s.now - c.dialled) / 3
 	c.briefed, c.dialled = true, c.dialled+roundTrip
+	c.renew(s.now)
 	s.dialer.dialAt = max(s.dialer.dialAt, s.now+roundTrip+timing.Tick)
 	s.out.add(Effect{Action: Send, Link: c.link, Data: s.joinFrame()})
 	return nil

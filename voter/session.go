@@ -148,7 +148,6 @@ func (s *Session) hear(c *call, kind protocol.Kind) {
 	if s.dialer.chosen == nil {
 		s.dialer.choose(c)
 		s.reach, s.newsBy, s.join = s.now-c.dialled, s.now+timing.Forgotten, nil
-		s.dialer.slowest = max(s.dialer.slowest, s.reach/3)
 		if kind != protocol.KindRefusal { // a door that takes a join answers with a ticket
 			s.reportJoined()
 		}

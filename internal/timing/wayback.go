@@ -2,16 +2,18 @@ package timing
 
 import "time"
 
-// A voter who has lost its office looks for it in rounds. A round dials each replica in turn,
+// A voter who has lost its office looks for it in rounds. A round dials the replicas in turn,
 // and the next dial follows as soon as one fails, or after a [Gap]. Both that and the time
 // between rounds grow with the length of the search, so that a crowd which cannot get in
 // does not keep its office down.
 const (
 	// Stagger is the least Gap. A browser's first answer takes three round trips.
 	Stagger = 750 * time.Millisecond
-	// DialWait ends a dial on which no frame has come. One dial of a round may take longer,
-	// up to DialLimit, for the sake of very slow lines.
-	DialWait  = 3 * time.Second
+	// DialWait is the most Gap. A dial that takes longer is out of the ordinary.
+	DialWait = 3 * time.Second
+	// LeastDial is the least time that a dial has for each frame: three round trips of a slow
+	// line. One dial of a round may have longer, up to DialLimit.
+	LeastDial = 5 * time.Second
 	DialLimit = 15 * time.Second
 	// LeastPause and MostBackOff are the bounds of [Office.Pause]. MostPause is the bound where the
 	// failures show that the office is down, and not overloaded. NearPause is that of a voter
@@ -44,8 +46,6 @@ func (o Office) Pause(search time.Duration) time.Duration {
 const (
 	Quiet      = 16 * time.Second
 	QuietAfter = Stagger + DialWait - time.Second
-	// LargeDialLimit takes the place of DialLimit at such an office. At any other, every dial of the first round has it.
-	LargeDialLimit = 5 * time.Second
 	// DoorsTried is the most added doors that a round dials, before the replicas.
 	DoorsTried = 2
 )
