@@ -33,7 +33,8 @@ type Config struct {
 	Keys *record.KeySet
 	// Choices may leave referenda out. The voter stays entitled in those, but needs
 	// another batch for them, and may find none.
-	// It may be empty if the wallet has unfinished work.
+	// No other choice is ever cast. The visit also fetches the receipts of the wallet's
+	// earlier ballots, and for that alone Choices may be empty.
 	Choices Choices
 	// Work is how long this device computes for its answer to an invitation. A
 	// slow device declares it so that the office waits long enough.

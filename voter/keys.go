@@ -41,7 +41,7 @@ func (s *Session) briefed(c *call, body []byte) error {
 		return unexpected(protocol.KindBriefing)
 	case s.config.Keys != nil: // another replica was quicker
 	case b.Manifest != s.config.Manifest.Hash:
-		return api.ErrOtherVote
+		return s.otherVote(c)
 	case len(b.Keys) == 0:
 		return s.withoutKeys(c, &b)
 	default:
@@ -55,6 +55,20 @@ func (s *Session) briefed(c *call, body []byte) error {
 	c.renew(s.now)
 	s.dialer.dialAt = max(s.dialer.dialAt, s.now+roundTrip+timing.Tick)
 	s.out.add(Effect{Action: Send, Link: c.link, Data: s.joinFrame()})
+	return nil
+}
+
+// otherVote ends the visit once a majority of the office's replicas serve another vote.
+func (s *Session) otherVote(c *call) error {
+	if replica := s.dialer.replicas[c.replica]; !s.config.Manifest.IsDoor(replica) {
+		s.strangers[replica] = true
+	}
+	if len(s.strangers) < s.config.office().Majority() {
+		return api.ErrOtherVote
+	}
+	s.deny(s.wanted(), api.ErrOtherVote)
+	s.dialer.close()
+	s.done = true
 	return nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"referendum/api"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
 	"referendum/protocol"
@@ -49,6 +50,21 @@ func TestAVoterJoinsOnlyWithKeysThatItHasVerified(t *testing.T) {
 		if joins != (name == "sound") || s.Done() {
 			t.Errorf("with keys that are %s, joining is %v and being done %v", name, joins, s.Done())
 		}
+	}
+}
+
+func TestAVoterGivesUpOnAnOfficeThatServesAnotherVote(t *testing.T) {
+	s := withoutKeys()
+	effects := s.Start(0)
+	for heard := range 2 {
+		if s.Done() {
+			t.Fatalf("the word of %d replicas ended the visit", heard)
+		}
+		dial := effects[slices.IndexFunc(effects, func(e voter.Effect) bool { return e.Action == voter.Dial })]
+		effects = s.Frame(time.Millisecond, dial.Link, (&protocol.Briefing{}).Frame())
+	}
+	if got := s.Results()[0]; !s.Done() || got.State != voter.NotSaved || !errors.Is(got.Err, api.ErrOtherVote) {
+		t.Errorf("got %+v", got)
 	}
 }
 

@@ -76,10 +76,8 @@ func (s *Session) issues(receipts *record.Receipts, t *Token) bool {
 		return false
 	case t.answered():
 		return t.Run == receipts.Run && receipts.Members.Has(t.Position)
-	case s.offers(t):
-		return false
 	}
-	// An earlier visit may have crashed between its answer and saving that it had answered.
+	// Release 0.7.0 saved a token before its invitation, and its run only after the answer had left.
 	ballot := t.Ballot
 	ballot.Run = receipts.Run
 	_, found := receipts.Of(ballot)

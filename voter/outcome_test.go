@@ -62,33 +62,97 @@ func TestAVoidEndsOnlyTheRunThatItNames(t *testing.T) {
 	}
 }
 
-// No answer waits for the disk, so a device may die before it has saved that it answered.
-func TestATokenIsSavedBeforeItsInvitation(t *testing.T) {
-	d := newDesk()
-	joined := d.wallet
-	d.offerRun()
-	receipts := d.issued(bothLanes)
-	d.wallet, d.config.Choices, d.config.Rand = joined, voter.Choices{rail: no, park: yes}, rand.NewChaCha8([32]byte{3})
-	if d.visit(); !d.join.Unsure {
-		t.Fatal("the voter does not ask for its receipts")
+// unnoted returns a wallet as 0.7.0 left it if the device died just as its answer had left.
+func unnoted(saved []byte) []byte {
+	w := must.Get(voter.ParseWallet(saved))
+	for _, t := range w.Tokens {
+		t.Run, t.Position = shuffle.RunID{}, 0
+		w.Others = append(w.Others, t)
 	}
-	if d.give(receipts); !d.Done() || d.Results()[rail].State != voter.Saved || d.Results()[rail].Choice != yes {
+	w.Tokens = nil
+	return w.Encode()
+}
+
+// lostAnswers are the wallets that a voter may have after an answer that counts.
+var lostAnswers = map[string]func(*desk){
+	"its end unheard":  func(*desk) {},
+	"called void":      func(d *desk) { d.say(d.void()) },
+	"unnoted by 0.7.0": func(d *desk) { d.wallet = unnoted(d.wallet) },
+}
+
+func TestEveryVisitAsksAboutAllThatMayCount(t *testing.T) {
+	for name, lose := range lostAnswers {
+		for _, choices := range []voter.Choices{nil, {park: yes}, {rail: no, park: yes}} {
+			d := newDesk()
+			d.offerRun()
+			receipts := d.issued(bothLanes)
+			lose(d)
+			d.config.Choices, d.config.Rand = choices, nil
+			if got := must.Get(voter.NewSession(d.config, d.wallet)).Results(); len(got) != 2 || got[rail].State != voter.NotKnown {
+				t.Fatalf("%s, with %v: before its start the visit says %+v", name, choices, got)
+			}
+			for range 20 { // that reach no door
+				d.visit()
+			}
+			if !d.join.Unsure || d.join.Lanes != bothLanes {
+				t.Fatalf("%s, with %v: the voter does not ask for its receipts", name, choices)
+			}
+			if d.give(receipts); !d.Done() || d.Results()[rail].State != voter.Saved || d.Results()[rail].Choice != yes {
+				t.Errorf("%s, with %v: the voter is told %+v", name, choices, d.Results())
+			}
+		}
+	}
+}
+
+func TestAPlaceInLineIsNoProofThatABallotDoesNotCount(t *testing.T) {
+	for name, lose := range lostAnswers {
+		d := newDesk()
+		d.offerRun()
+		lose(d)
+		d.visit()
+		if d.say(protocol.Queued{}.Frame()); d.Results()[rail].State != voter.NotKnown {
+			t.Errorf("%s: %+v", name, d.Results())
+		}
+		for range 2 {
+			d.second(protocol.Closed)
+		}
+		if wantRefusal(t, d.Results()[rail], protocol.Closed); !d.Done() {
+			t.Errorf("%s: a seconded refusal does not end the visit", name)
+		}
+	}
+}
+
+func TestAVoterWhoHasSentNoAnswerKnowsThatNothingCounts(t *testing.T) {
+	d := newDesk()
+	d.say(protocol.Ticket{Asked: 1}.Frame())
+	if d.visit(); d.join.Unsure || d.Results()[rail].State != voter.NotSaved {
 		t.Errorf("the voter is told %+v", d.Results())
 	}
 }
 
-// Each visit offers new tokens, whether or not it reaches the office.
-func TestReloadsDuringAnOutageKeepTheFirstToken(t *testing.T) {
-	d := newDesk()
-	joined := d.wallet
-	d.offerRun()
-	receipts := d.issued(bothLanes)
-	d.wallet, d.config.Rand = joined, nil
-	for range 20 {
-		d.visit()
-	}
-	if d.give(receipts); d.Results()[rail].State != voter.Saved {
-		t.Errorf("the voter is told %+v", d.Results())
+func TestAnEarlierChoiceIsNeverCastAnew(t *testing.T) {
+	for _, queued := range []bool{true, false} {
+		for _, choices := range []voter.Choices{nil, {park: yes}} {
+			d := newDesk()
+			d.offerRun()
+			d.config.Choices, d.config.Rand = choices, nil
+			d.visit()
+			if d.say(d.void()); queued {
+				d.say(protocol.Queued{}.Frame())
+			}
+			want := federation.Lanes(len(choices)) << park
+			if queued && want != 0 && d.join.Lanes != want {
+				t.Errorf("the voter stays in line for the lanes %b", d.join.Lanes)
+			}
+			if lanes := d.offerRun(); lanes != want {
+				t.Fatalf("with %v it answers in the lanes %b", choices, lanes)
+			} else if lanes != 0 {
+				d.give(d.issued(lanes))
+			}
+			if got := d.Results()[rail]; !d.Done() || got.State != voter.NotKnown || !errors.Is(got.Err, voter.ErrNotRecast) {
+				t.Errorf("with %v: %+v", choices, got)
+			}
+		}
 	}
 }
 
@@ -265,7 +329,7 @@ func TestADamagedLeafLooksAlikeWhoeverOwnsIt(t *testing.T) {
 func TestAChoiceIsFixedOnlyWhileItsBallotMayCount(t *testing.T) {
 	d := newDesk()
 	d.offerRun()
-	d.config.Choices = voter.Choices{rail: no}
+	d.config.Choices = voter.Choices{rail: no, park: no}
 	if d.visit(); d.Results()[rail].Choice != yes {
 		t.Errorf("with the run's end unknown: %+v", d.Results())
 	}

@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -17,6 +18,9 @@ var (
 	// ErrTokenLost means that the office counted a run which it had called void, so many runs ago
 	// that the wallet no longer has that ballot.
 	ErrTokenLost = errors.New("the office counted a shuffle that it had called void, and this device no longer has that ballot to find its receipt")
+	// ErrNotRecast means that the office has no receipt for a ballot of an earlier visit, and that this
+	// visit had no choice in its referendum. Only the close can prove that it does not count.
+	ErrNotRecast = errors.New("the office has no receipt for the ballot that you sent earlier; give your choice again to cast a new one")
 	// ErrOldVote means that the manifest is of a version under which this release takes no ballots.
 	ErrOldVote = errors.New("this vote was set up for an earlier release, and can only be checked with this one")
 )
@@ -50,7 +54,8 @@ type Result struct {
 	Err     error           // why it is not Saved; nil if the visit was cut short
 }
 
-// Results says what has become of each ballot so far, in manifest order.
+// Results says what has become of each ballot so far, in manifest order: those of the config's choices, and
+// all that the wallet has. It may be called before Start.
 func (s *Session) Results() []Result {
 	var results []Result
 	for _, referendum := range slices.Sorted(maps.Keys(s.choices)) {
@@ -58,22 +63,24 @@ func (s *Session) Results() []Result {
 		if result.Err == nil {
 			result.Err = s.doubted[referendum]
 		}
-		switch t := s.wallet.token(referendum); {
-		case t == nil && (s.blind && result.Err == nil || s.wallet.answers(referendum) > 0):
+		if s.wallet.MayCount(referendum) {
 			result.State = NotKnown
+		}
+		_, chosen := s.config.Choices[referendum]
+		switch t := s.wallet.token(referendum); {
+		case t == nil && s.asked && !chosen:
+			result.Err = cmp.Or(result.Err, ErrNotRecast)
 		case t == nil || t.Choice == NoChoice:
 		case t.Receipt != nil:
 			result.State, result.Receipt, result.Err = Saved, t.Receipt, nil
 		case t.Refused != 0:
 			result.Err = protocol.Refusal{Code: t.Refused}
 		case t.Issued && !s.config.Manifest.TakesVoters():
-			result.State, result.Err = NotKnown, ErrOldVote
+			result.Err = ErrOldVote
 		case t.Issued && t.Secret == nil:
-			result.State, result.Err = NotKnown, ErrTokenLost
+			result.Err = ErrTokenLost
 		case t.Issued:
-			result.State, result.Err = NotKnown, ErrNoReceipt
-		default:
-			result.State = NotKnown
+			result.Err = ErrNoReceipt
 		}
 		results = append(results, result)
 	}

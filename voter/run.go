@@ -3,7 +3,6 @@ package voter
 import (
 	"errors"
 	"maps"
-	"slices"
 
 	"referendum/federation"
 	"referendum/internal/timing"
@@ -50,25 +49,16 @@ func (s *Session) preparation() *Preparation {
 
 // offer makes a member for the voter's next run. Stakes that have answered no roster
 // serve again, so a join that comes to nothing costs no more than a pad key.
-//
-// Their tokens are saved at the end of this event. No invitation is answered before
-// then, and so no answer waits for the disk.
 func (s *Session) offer(lanes federation.Lanes) shuffle.Offer {
 	for lane := range lanes.All() {
 		if s.stakes[lane] == nil {
 			var t Token
 			s.stakes[lane], t = s.preparation().take(lane)
-			s.offered, s.changed = append(s.offered, t), true
-			s.wallet.keep(t)
+			s.offered = append(s.offered, t)
 		}
 	}
 	s.member = shuffle.NewMember(s.config.member(), s.stakes)
 	return s.member.Offer()
-}
-
-// offers reports whether a token is among those of the voter's next run.
-func (s *Session) offers(t *Token) bool {
-	return slices.ContainsFunc(s.offered, func(own Token) bool { return own.Token == t.Token })
 }
 
 // joinFrame returns the voter's join. Dials that race each other carry the same one,
@@ -79,7 +69,7 @@ func (s *Session) joinFrame() []byte {
 	if s.join == nil {
 		salt := sig.Random(c.Rand)
 		last, _ := s.wallet.Unsettled()
-		s.join = &protocol.Join{Lanes: s.wanted(), Offer: s.offer(s.wanted()), Salt: [16]byte(salt[:]), Work: c.Work, Unsure: s.unsure, Term: last.Term()}
+		s.join = &protocol.Join{Lanes: s.wanted(), Offer: s.offer(s.wanted()), Salt: [16]byte(salt[:]), Work: c.Work + s.disk, Unsure: s.unsure, Term: last.Term()}
 		s.join.Sign(c.Manifest, c.Office, &c.Key)
 		s.told = false
 	}
@@ -112,11 +102,28 @@ func (s *Session) takeTicket(body []byte) error {
 
 func (s *Session) queued(body []byte) error {
 	queued, err := protocol.ParseQueued(body)
-	if err == nil && !s.unsettled() {
-		s.admitted()
+	if err != nil || s.unsettled() {
+		return err
+	}
+	s.admitted()
+	switch narrowed := s.stopAsking(); {
+	case s.wanted() == 0:
+		s.conclude()
+	case narrowed: // or the office would count on the voter in a lane that it will not answer
+		s.dialer.close()
+		s.dialer.found()
+		s.dialer.dialAt = s.now
+	default:
 		s.out.report(Progress{Stage: Queued, Count: queued.Waiting, Needed: queued.Needed, Gathering: queued.Gathering})
 	}
-	return err
+	return nil
+}
+
+// stopAsking gives up the lanes that the voter has only asked about, and reports whether there were any.
+func (s *Session) stopAsking() bool {
+	before := s.wanted()
+	s.asked = true
+	return s.wanted() != before
 }
 
 // prepareRerun does what is left of that work while the voter waits in line, since a rerun would
@@ -135,16 +142,19 @@ func (s *Session) prepareRerun() {
 }
 
 // admitted notes that the office has taken the join, whatever another replica said before.
-func (s *Session) admitted() {
-	s.blind = false
-	clear(s.doubted)
-}
+func (s *Session) admitted() { clear(s.doubted) }
 
 // answer answers an invitation. An office invites nobody whose last run has counted.
+//
+// The wallet has the answer's tokens before it leaves, so a ballot that the wallet lacks cannot count.
 func (s *Session) answer(invitation []byte) error {
 	c, door := &s.config, s.dialer.replicas[s.dialer.chosen.replica]
 	if door == s.door && s.answers == maxAnswers {
 		return errManyRuns
+	}
+	if s.stopAsking(); s.wanted() == 0 {
+		s.conclude()
+		return nil
 	}
 	body, seat, err := s.member.Answer(invitation, s.wanted())
 	if err != nil {
@@ -169,8 +179,8 @@ func (s *Session) answer(invitation []byte) error {
 	if s.preparation().ready(s.wanted()) { // or else its batch would wait while it is made
 		answer.Next = new(s.offer(s.wanted()))
 	}
-	s.dialer.send(answer.Frame())
 	s.save()
+	s.dialer.send(answer.Frame())
 	s.out.report(Progress{Stage: Mixing, Run: seat.Run})
 	return nil
 }

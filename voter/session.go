@@ -31,7 +31,7 @@ var (
 type Session struct {
 	config  Config
 	wallet  *Wallet
-	choices Choices       // the config's, overruled by those that the wallet has fixed
+	choices Choices       // of every referendum that the visit casts in or asks about; see settleChoices
 	denied  map[int]error // why a referendum gets no token in this visit
 	doubted map[int]error // the same, as one replica had it, while another is asked
 	denier  int           // the replica that passed on the last denial
@@ -39,6 +39,8 @@ type Session struct {
 
 	seconded map[int]protocol.Code // the refusals that two replicas have signed
 	pause    time.Duration         // before it next asks for one
+
+	strangers map[federation.ReplicaID]bool // the replicas that say that they serve another vote
 
 	out          outbox
 	dialer       dialer
@@ -48,6 +50,7 @@ type Session struct {
 	newsBy       time.Duration // when a connection that brings only beats is given up
 	prepareAt    time.Duration // when the next step towards a rerun is due
 	silences     int           // connections given up as silent
+	disk         time.Duration // what an answer is allowed for saving the wallet
 
 	join *protocol.Join // as signed, until it has been answered
 	// The next three are of the voter's next run. The office has the member's offer, or gets it with the join.
@@ -59,7 +62,7 @@ type Session struct {
 	answers int                  // there, in a row and without receipts
 
 	unsure  bool // a token of the wallet may have answered a run
-	blind   bool // an earlier visit may have answered one and died, and the office has yet to say
+	asked   bool // the office has put the voter in line, so it has no receipts to give for the wallet's tokens
 	told    bool // receipts have come since the last join, the voter's or not
 	served  bool // this visit has had receipts of its own
 	changed bool // the wallet has, since it was saved
@@ -74,6 +77,7 @@ func NewSession(config Config, wallet []byte) (*Session, error) {
 		config.Rand = rand.Reader
 	}
 	s := &Session{config: config, choices: Choices{}, denied: map[int]error{}, seconded: map[int]protocol.Code{}, timer: never, newsBy: never, prepareAt: never}
+	s.strangers = map[federation.ReplicaID]bool{}
 	var err error
 	if s.wallet, err = config.OpenWallet(wallet); err != nil {
 		return nil, err
@@ -88,8 +92,14 @@ func NewSession(config Config, wallet []byte) (*Session, error) {
 	return s, nil
 }
 
-// settleChoices lets the wallet overrule the config where a ballot may count already.
+// settleChoices gives a choice to each referendum in which the config has one or the wallet has a
+// token. One whose run has counted, or has no known end, overrules the config.
 func (s *Session) settleChoices() {
+	for _, t := range s.wallet.Others {
+		if t.Choice != NoChoice {
+			s.choices[t.Referendum] = t.Choice
+		}
+	}
 	maps.Copy(s.choices, s.config.Choices)
 	for _, t := range s.wallet.Tokens {
 		if t.Choice != NoChoice {
@@ -101,7 +111,6 @@ func (s *Session) settleChoices() {
 // Start begins the visit. It is called once, before any other event.
 func (s *Session) Start(now time.Duration) []Effect {
 	s.started, s.now = now-s.started, now
-	s.blind = slices.ContainsFunc(s.wallet.Others, func(t Token) bool { return !t.answered() })
 	if !s.config.Manifest.TakesVoters() {
 		s.deny(s.wanted(), ErrOldVote)
 		s.done = true
@@ -207,10 +216,15 @@ func (s *Session) flush() []Effect {
 	return s.out.take()
 }
 
-// wanted returns the chosen lanes whose ballot is not issued and may still be.
+// wanted returns the lanes whose ballot is not issued and may still be. Only the config's choices are ever
+// cast. Any other lane in which a token may count is wanted until the office has been asked about it.
 func (s *Session) wanted() (lanes federation.Lanes) {
+	choices := s.choices
+	if s.asked {
+		choices = s.config.Choices
+	}
 	for lane, referendum := range s.config.office().Referenda {
-		_, chosen := s.choices[referendum]
+		_, chosen := choices[referendum]
 		if t := s.wallet.token(referendum); chosen && (t == nil || !t.Issued) && s.denied[referendum] == nil {
 			lanes |= federation.Lane(lane)
 		}

@@ -38,7 +38,7 @@ func (w *Wallet) Unsettled() (shuffle.RunID, bool) {
 }
 
 // keep adds one to the others. If its referendum then has too many, it gives up the oldest
-// but one: the first may have answered in a visit that died, and every later visit adds one.
+// but one: a leader that counts a run behind the voter's back has most likely counted the first.
 // Of a token that has answered it keeps a stub, by which it still knows its run's receipts.
 func (w *Wallet) keep(t Token) {
 	w.Others = append(w.Others, t)
@@ -73,6 +73,15 @@ func (w *Wallet) retire(which func(*Token) bool) {
 	})
 }
 
+// MayCount reports whether a ballot in a referendum may have left the device, with neither
+// a receipt nor proof that it does not count. If not, and it has no receipt, none from this wallet counts.
+func (w *Wallet) MayCount(referendum int) bool {
+	if t := w.token(referendum); t != nil {
+		return t.Receipt == nil && t.Refused == 0 && t.Choice != NoChoice
+	}
+	return slices.ContainsFunc(w.Others, func(t Token) bool { return t.Referendum == referendum && t.Choice != NoChoice })
+}
+
 // answers returns how many of a referendum's other tokens have answered a run.
 func (w *Wallet) answers(referendum int) (n int) {
 	for i := range w.Others {
@@ -83,9 +92,9 @@ func (w *Wallet) answers(referendum int) (n int) {
 	return n
 }
 
-// forget drops those tokens, once they are known not to count.
+// forget drops a referendum's other tokens, once they are known not to count.
 func (w *Wallet) forget(referendum int) {
-	w.Others = slices.DeleteFunc(w.Others, func(t Token) bool { return t.answered() && t.Referendum == referendum })
+	w.Others = slices.DeleteFunc(w.Others, func(t Token) bool { return t.Referendum == referendum })
 }
 
 // settle makes t the token of its referendum, which has none that is issued.

@@ -255,7 +255,8 @@ func (s *watched) checkSend(e voter.Effect) {
 	case protocol.KindAnswer:
 		sent := must.Get(protocol.ParseAnswer(body))
 		for _, token := range s.deposited {
-			s.require(slices.ContainsFunc(tokens, func(t voter.Token) bool { return t.Token == token }), "answers before saving its tokens")
+			noted := func(t voter.Token) bool { return t.Token == token && t.Run != shuffle.RunID{} }
+			s.require(slices.ContainsFunc(w.Tokens, noted), "answers before saving its tokens and their run")
 		}
 		s.require(len(s.deposited) > 0, "answers with no ballot")
 		if s.deposited = nil; sent.Next != nil {

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"referendum/federation"
-	"referendum/protocol"
 )
 
 // A Transport opens connections. Each must be a fresh one, which shares no
@@ -41,13 +40,9 @@ type Store interface {
 	Save(wallet []byte) error
 }
 
-// An EagerStore is a Store whose Save returns at once. A vote then waits for the disk only
-// before its ballots leave, by when their tokens have mostly been written.
-type EagerStore interface {
-	Store
-	// Sync returns once all that was saved would survive a crash.
-	Sync() error
-}
+// ErrNotKept means that the Store failed to save. Nothing was sent after that, and the results may hold
+// receipts that the wallet lacks. Another visit fetches them again.
+var ErrNotKept = errors.New("saving the wallet")
 
 // Memory is a Store that lasts only as long as the process, for voters who are
 // simulated. The zero value holds no wallet.
@@ -82,6 +77,14 @@ func vote(ctx context.Context, cast time.Time, config Config, transport Transpor
 	if err != nil {
 		return nil, err
 	}
+	if session.wanted() != 0 {
+		// A whole batch would wait for an answer that cannot be saved, and must be told how long a save takes.
+		began := time.Now()
+		if err := store.Save(session.wallet.Encode()); err != nil {
+			return session.Results(), fmt.Errorf("%w: %w", ErrNotKept, err)
+		}
+		session.disk = diskAllowance(time.Since(began))
+	}
 	session.started = time.Since(cast) // a slow device must not make the voter late
 	d := &driver{
 		session: session, transport: transport, store: store, report: report,
@@ -91,6 +94,15 @@ func vote(ctx context.Context, cast time.Time, config Config, transport Transpor
 	defer d.stop()
 	err = d.run(ctx)
 	return session.Results(), err
+}
+
+// diskAllowance returns what the voter's run is asked to allow for a save, given how long one took. A disk's
+// times spread widely, and the run waits that long only for a voter who is silent. Memory needs nothing.
+func diskAllowance(took time.Duration) time.Duration {
+	if took < 100*time.Microsecond {
+		return 0
+	}
+	return 200*time.Millisecond + 4*took
 }
 
 // A driver carries out a Session's effects with real connections and time.
@@ -173,9 +185,6 @@ func (d *driver) deliver(e event) []Effect {
 
 func (d *driver) perform(ctx context.Context, effects []Effect) error {
 	for _, e := range effects {
-		if err := d.syncBefore(e); err != nil {
-			return fmt.Errorf("saving the wallet: %w", err)
-		}
 		// A report may end ctx, and a voter who has left must send nothing more.
 		if ctx.Err() != nil && (e.Action == Dial || e.Action == Send) {
 			return ctx.Err()
@@ -193,7 +202,7 @@ func (d *driver) perform(ctx context.Context, effects []Effect) error {
 			d.close(e.Link)
 		case Save:
 			if err := d.store.Save(e.Data); err != nil {
-				return fmt.Errorf("saving the wallet: %w", err)
+				return fmt.Errorf("%w: %w", ErrNotKept, err)
 			}
 		case SetTimer:
 			d.timer.Reset(e.At - d.now())
@@ -202,14 +211,6 @@ func (d *driver) perform(ctx context.Context, effects []Effect) error {
 				d.report(*e.Progress)
 			}
 		}
-	}
-	return nil
-}
-
-func (d *driver) syncBefore(e Effect) error {
-	store, eager := d.store.(EagerStore)
-	if kind, _ := protocol.Split(e.Data); eager && e.Action == Send && kind == protocol.KindAnswer {
-		return store.Sync()
 	}
 	return nil
 }

@@ -46,8 +46,9 @@ type Wallet struct {
 	// Tokens has at most one for each referendum: the one that is issued, or that of a run
 	// whose end the voter has yet to hear.
 	Tokens []Token
-	// Others count only if the office's receipts say so, the newest last. They were offered
-	// in a join, or are of a run that the office said had given the voter nothing.
+	// Others count only if the office's receipts say so, the newest last. They are of a run that
+	// the office said had given the voter nothing. Release 0.7.0 also kept those that it offered in
+	// a join, which have no run, and may have answered one all the same.
 	Others []Token
 }
 
