@@ -32,6 +32,8 @@ var (
 	ErrLocked = errors.New("the receipts are locked with the voter's code")
 	// ErrOtherCode means that a locked file did not open.
 	ErrOtherCode = errors.New("the receipts were locked with another code, or the file is damaged")
+
+	errSeveralFiles = fmt.Errorf("%w: the file holds more than its locked receipts; check each download by itself", ErrReceipt)
 )
 
 // EncodeReceipts returns a file with the receipts among results, or nothing if
@@ -66,14 +68,17 @@ func OpenReceipts(m *federation.Manifest, file []byte) ([]*record.Receipt, error
 	if len(file) > MaxReceiptsSize {
 		return nil, fmt.Errorf("%w: the file is too large", ErrReceipt)
 	}
+	// Decode skips a damaged block, and a voter must not take the rest for all.
+	begun := blocksBegun(file)
 	if block, _ := pem.Decode(file); block != nil && block.Type == lockedBlock {
+		if begun > 1 {
+			return nil, errSeveralFiles
+		}
 		if err := checkBlock(m, block, lockedBlock); err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrReceipt, err)
 		}
 		return nil, ErrLocked
 	}
-	// Decode skips a damaged block, and a voter must not take the rest for all.
-	begun := bytes.Count(file, []byte("-----BEGIN "))
 	var receipts []*record.Receipt
 	for block, rest := pem.Decode(file); block != nil; block, rest = pem.Decode(rest) {
 		receipt, err := openReceipt(m, block)
@@ -87,6 +92,8 @@ func OpenReceipts(m *federation.Manifest, file []byte) ([]*record.Receipt, error
 	}
 	return receipts, nil
 }
+
+func blocksBegun(file []byte) int { return bytes.Count(file, []byte("-----BEGIN ")) }
 
 func openReceipt(m *federation.Manifest, block *pem.Block) (*record.Receipt, error) {
 	if err := checkBlock(m, block, receiptBlock); err != nil {
@@ -128,6 +135,9 @@ func (c *Config) UnlockReceipts(locked []byte) ([]byte, error) {
 	block, _ := pem.Decode(locked)
 	if block == nil || block.Headers["Version"] != "1" {
 		return nil, fmt.Errorf("%w: it is not a locked file of version 1", ErrReceipt)
+	}
+	if blocksBegun(locked) > 1 {
+		return nil, errSeveralFiles
 	}
 	file, err := c.Cipher(purposeReceiptsKey).Open(nil, nil, block.Bytes, nil)
 	if err != nil {

@@ -77,7 +77,7 @@ func vote(ctx context.Context, cast time.Time, config Config, transport Transpor
 	if err != nil {
 		return nil, err
 	}
-	if session.wanted() != 0 {
+	if session.wanted() != 0 && config.Manifest.TakesVoters() {
 		// A whole batch would wait for an answer that cannot be saved, and must be told how long a save takes.
 		began := time.Now()
 		if err := store.Save(session.wallet.Encode()); err != nil {

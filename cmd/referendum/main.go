@@ -74,6 +74,9 @@ const (
 )
 
 func main() {
+	if len(os.Args) > 1 && (os.Args[1] == "vote" || os.Args[1] == "verify") {
+		concealArguments()
+	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// The first signal asks for a clean stop. A second one kills.
 	context.AfterFunc(ctx, stop)
@@ -95,7 +98,7 @@ func run(ctx context.Context, args []string) int {
 	case args[0] == "help" || args[0] == "version":
 		args = append(slices.Clone(args[1:]), "--"+args[0])
 	}
-	command, err := parser.Parse(args)
+	command, err := parser.Parse(gatherChoices(parser, args))
 	if err == nil {
 		err = checkNoneRepeated(command)
 	}

@@ -56,7 +56,7 @@ func (c *verifyCmd) Run(ctx context.Context) error {
 	}
 	receipts, err := voter.OpenReceipts(m, file)
 	if errors.Is(err, voter.ErrLocked) {
-		receipts, err = c.unlock(m, file)
+		receipts, err = c.unlock(ctx, m, file)
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.File, err)
@@ -69,8 +69,8 @@ func (c *verifyCmd) Run(ctx context.Context) error {
 	return c.follow(ctx, m, archive, receipts)
 }
 
-func (c *verifyCmd) unlock(m *federation.Manifest, locked []byte) ([]*record.Receipt, error) {
-	config, err := voterOf(m, c.Code)
+func (c *verifyCmd) unlock(ctx context.Context, m *federation.Manifest, locked []byte) ([]*record.Receipt, error) {
+	config, err := voterOf(ctx, m, c.Code)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", voter.ErrLocked, err)
 	}
@@ -105,26 +105,30 @@ func (c *verifyCmd) follow(ctx context.Context, m *federation.Manifest, archive 
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
+	var unwritten error
 	for i, found := range findings {
 		err := printVerification(m, ballotWords(m, receipts[i]), receipts[i].Statement.Office, found.Verification, found.Err)
 		if verdict == nil || errors.Is(err, errNotCounted) {
 			verdict = err
 		}
-		if err := c.keep(m, found.Proof); err != nil {
-			return err
-		}
+		unwritten = cmp.Or(unwritten, c.keep(m, found.Verification))
 	}
-	return verdict
+	return cmp.Or(unwritten, verdict)
 }
 
-func (c *verifyCmd) keep(m *federation.Manifest, proof *record.Proof) error {
-	if c.Proofs == "" || proof == nil {
+func (c *verifyCmd) keep(m *federation.Manifest, found voter.Verification) error {
+	if c.Proofs == "" || found.Proof == nil {
 		return nil
 	}
 	if err := os.MkdirAll(c.Proofs, durable.SecretDir); err != nil {
 		return err
 	}
-	return native.ReplaceFile(filepath.Join(c.Proofs, m.Referenda[proof.Ballot.Referendum].ID+".proof"), proof.Encode())
+	path := filepath.Join(c.Proofs, m.Referenda[found.Proof.Ballot.Referendum].ID+".proof")
+	left, err := writeProof(m, path, found)
+	if left {
+		fmt.Printf("  %s shows more than this, and is left as it is\n", path)
+	}
+	return err
 }
 
 var (

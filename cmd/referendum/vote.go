@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/alecthomas/kong"
 	"golang.org/x/term"
 
 	"referendum/federation"
@@ -22,7 +23,7 @@ import (
 )
 
 type voteCmd struct {
-	Choices  []string      `arg:"" optional:"" placeholder:"REFERENDUM=OPTION" help:"Your choices, as in rail=yes. Give none to list your questions, or to finish an earlier visit."`
+	Choices  []string      `arg:"" optional:"" placeholder:"REFERENDUM=OPTION" help:"Your choices, as in rail=yes. Give - to read them from standard input, one a line, after the code. Give none to list your questions, or to finish an earlier visit."`
 	NoAnswer []string      `placeholder:"REFERENDUM" help:"Cast a final ballot for no answer in these referenda. One that you only leave out stays open to you, but needs another batch."`
 	Manifest string        `default:"manifest" placeholder:"FILE" help:"The frozen manifest (default: ${default})."`
 	Code     string        `placeholder:"CODE" help:"The code on your letter. Without it, the code is read from standard input, where other users cannot see it."`
@@ -44,7 +45,7 @@ Exits with 0 if every ballot is saved, 2 if one is not saved, and 3 if one may c
 }
 
 func (c *voteCmd) Run(ctx context.Context) error {
-	config, err := c.config()
+	config, err := c.config(ctx)
 	if err != nil {
 		return err
 	}
@@ -64,12 +65,15 @@ func (c *voteCmd) Run(ctx context.Context) error {
 	defer store.Close()
 	c.Wallet = store.Path()
 	c.Receipts = cmp.Or(c.Receipts, c.Wallet+".receipts")
-	if err := c.checkReceiptsFile(m); err != nil {
+	if err := c.checkOwnFile(); err != nil {
 		return err
 	}
 	wallet, err := openWallet(config, store)
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.Wallet, err)
+	}
+	if err := checkReceiptsFile(m, c.Receipts, wallet); err != nil {
+		return err
 	}
 	if err := c.keepChoices(&config); err != nil {
 		return err
@@ -80,7 +84,7 @@ func (c *voteCmd) Run(ctx context.Context) error {
 		defer cancel()
 	}
 	noteLeftOut(os.Stderr, config, wallet)
-	results, err := voter.Vote(ctx, config, native.Transport{Manifest: m}, store, narrate(os.Stderr, m, c.Wallet+".ics"))
+	results, err := voter.Vote(ctx, config, native.Transport{Manifest: m}, store, narrate(os.Stderr, m, c.reminderFile()))
 	switch {
 	case errors.Is(err, voter.ErrNoChoice):
 		printQuestions(ctx, config)
@@ -89,20 +93,47 @@ func (c *voteCmd) Run(ctx context.Context) error {
 		return fmt.Errorf("%s: %w", c.Wallet, err)
 	case results == nil:
 		return err
-	case err != nil && ctx.Err() == nil:
+	case errors.Is(err, voter.ErrNotKept), err != nil && ctx.Err() == nil:
 		fmt.Fprintln(os.Stderr, "Stopped:", err)
 	}
-	return c.conclude(config, results)
+	return c.conclude(config, results, !errors.Is(err, voter.ErrNotKept))
+}
+
+// gatherChoices moves the choices of the vote command behind its flags, since the parser takes them only in one piece.
+func gatherChoices(parser *kong.Kong, args []string) []string {
+	if args[0] != "vote" {
+		return args
+	}
+	command := parser.Model.Children[slices.IndexFunc(parser.Model.Children, func(n *kong.Node) bool { return n.Name == args[0] })]
+	var flags, choices []string
+	for i := 1; i < len(args); i++ {
+		switch arg := args[i]; {
+		case arg == "--":
+			return slices.Concat(args[:1], flags, args[i:i+1], choices, args[i+1:])
+		case arg == "-" || !strings.HasPrefix(arg, "-"):
+			choices = append(choices, arg)
+		case !slices.ContainsFunc(command.Flags, func(f *kong.Flag) bool { return arg == "--"+f.Name && !f.IsBool() }):
+			flags = append(flags, arg)
+		case i+1 == len(args):
+			return args // the parser says that its value is missing
+		default:
+			flags, i = append(flags, arg, args[i+1]), i+1
+		}
+	}
+	return slices.Concat(args[:1], flags, choices)
 }
 
 // config checks all that can be checked without the office, so that a mistake
 // costs nothing.
-func (c *voteCmd) config() (config voter.Config, err error) {
+func (c *voteCmd) config(ctx context.Context) (config voter.Config, err error) {
 	m, err := setup.ReadManifest(c.Manifest)
 	if err != nil {
 		return config, err
 	}
-	if config, err = voterOf(m, c.Code); err != nil {
+	if config, err = voterOf(ctx, m, c.Code); err != nil {
+		return config, err
+	}
+	if err := c.readChoices(ctx); err != nil {
 		return config, err
 	}
 	for _, choice := range c.Choices {
@@ -135,45 +166,39 @@ func openWallet(config voter.Config, store voter.Store) (*voter.Wallet, error) {
 	return config.OpenWallet(saved)
 }
 
-// checkReceiptsFile keeps the receipts from replacing a wallet, or any other file.
-func (c *voteCmd) checkReceiptsFile(m *federation.Manifest) error {
-	switch resolved, err := native.Resolve(c.Receipts); {
-	case err != nil:
-		return err
-	case resolved == c.Wallet:
+// checkOwnFile keeps the receipts from replacing the wallet, or a file that goes with it.
+func (c *voteCmd) checkOwnFile() error {
+	resolved, err := native.Resolve(c.Receipts)
+	if err == nil && slices.Contains([]string{c.Wallet, c.choicesFile(), c.reminderFile(), c.Wallet + ".lock"}, resolved) {
 		return errors.New("the wallet and the receipts need a file each")
 	}
-	return checkReplaceable(m, c.Receipts)
+	return err
 }
 
-// checkReplaceable accepts a file that is missing, is empty, or holds receipts of this vote.
-func checkReplaceable(m *federation.Manifest, path string) error {
-	file, err := native.ReadFile(path, voter.MaxReceiptsSize)
-	if errors.Is(err, fs.ErrNotExist) || err == nil && len(file) == 0 {
-		return nil
-	}
-	if _, err := voter.OpenReceipts(m, file); err != nil {
-		return fmt.Errorf("%s holds something other than plain receipts of this vote: give the receipts another name", path)
-	}
-	return nil
-}
+// input is standard input, which has the code and then the choices, unless they are arguments.
+var input = bufio.NewScanner(os.Stdin)
 
-func writeReceipts(m *federation.Manifest, path string, receipts []byte) error {
-	if err := checkReplaceable(m, path); err != nil {
-		return err
+// ask returns the next line of input, or nothing if there is none.
+func ask(ctx context.Context, prompt string) (string, error) {
+	if term.IsTerminal(int(os.Stdin.Fd())) {
+		fmt.Fprint(os.Stderr, prompt)
 	}
-	return native.ReplaceFile(path, receipts)
+	read := make(chan bool, 1)
+	go func() { read <- input.Scan() }()
+	select {
+	case <-read:
+		return input.Text(), input.Err()
+	case <-ctx.Done():
+		return "", ctx.Err()
+	}
 }
 
 // voterOf reads the code from standard input if none is given.
-func voterOf(m *federation.Manifest, code string) (voter.Config, error) {
+func voterOf(ctx context.Context, m *federation.Manifest, code string) (_ voter.Config, err error) {
 	if code == "" {
-		if term.IsTerminal(int(os.Stdin.Fd())) {
-			fmt.Fprint(os.Stderr, "The code on your letter: ")
+		if code, err = ask(ctx, "The code on your letter: "); err != nil {
+			return voter.Config{}, err
 		}
-		line := bufio.NewScanner(os.Stdin)
-		line.Scan() // no line is an empty code, which is refused as too short
-		code = line.Text()
 	}
 	credential, err := federation.ParseCredential(code)
 	if err != nil {
@@ -182,12 +207,29 @@ func voterOf(m *federation.Manifest, code string) (voter.Config, error) {
 	return voter.NewConfig(m, credential)
 }
 
+// readChoices replaces the argument "-" with the lines of standard input, up to an empty one.
+func (c *voteCmd) readChoices(ctx context.Context) error {
+	at := slices.Index(c.Choices, "-")
+	if at < 0 {
+		return nil
+	}
+	for c.Choices = slices.Delete(c.Choices, at, at+1); ; {
+		line, err := ask(ctx, "A choice, or an empty line after the last: ")
+		if line = strings.TrimSpace(line); line == "" || err != nil {
+			return err
+		}
+		c.Choices = append(c.Choices, line)
+	}
+}
+
+func (c *voteCmd) reminderFile() string { return c.Wallet + ".ics" }
+
 func (c *voteCmd) choicesFile() string { return c.Wallet + ".choices" }
 
 // keepChoices stores the choices until they have their answers. If none are
 // given, it takes those of an earlier visit that was still waiting.
 func (c *voteCmd) keepChoices(config *voter.Config) error {
-	saved, err := native.ReadFile(c.choicesFile(), voter.MaxWalletSize)
+	saved, err := native.ReadRegular(c.choicesFile(), voter.MaxWalletSize)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
@@ -202,7 +244,8 @@ func (c *voteCmd) keepChoices(config *voter.Config) error {
 	return native.ReplaceFile(c.choicesFile(), config.EncodeChoices())
 }
 
-func (c *voteCmd) conclude(config voter.Config, results []voter.Result) error {
+// conclude tells the voter the results, which the wallet may not have kept, and writes the receipts.
+func (c *voteCmd) conclude(config voter.Config, results []voter.Result, kept bool) error {
 	var verdict error
 	if !slices.ContainsFunc(results, func(r voter.Result) bool { return r.State != voter.Saved && r.Err == nil }) {
 		_ = os.Remove(c.choicesFile()) // choices that are left over only lead to the same answers
@@ -219,17 +262,18 @@ func (c *voteCmd) conclude(config voter.Config, results []voter.Result) error {
 			verdict = exitError{"not saved", exitNo}
 		}
 	}
-	if receipts := voter.EncodeReceipts(config.Manifest, results); receipts != nil {
-		// On a file system that ignores case, only now can it show that they are one file.
-		if err := c.checkReceiptsFile(config.Manifest); err != nil {
-			return err
-		}
-		if err := native.ReplaceFile(c.Receipts, receipts); err != nil {
-			return fmt.Errorf("the receipts are in the wallet, but could not be copied: %w", err)
-		}
-		fmt.Printf("Your receipts show how you voted, so keep them private. After the close, check them with:\n"+
-			"  referendum verify --manifest %q %q\n", c.Manifest, c.Receipts)
+	receipts := voter.EncodeReceipts(config.Manifest, results)
+	if receipts == nil {
+		return verdict
 	}
+	switch err := writeReceipts(config.Manifest, c.Receipts, receipts); {
+	case err != nil && kept:
+		return fmt.Errorf("the receipts are in the wallet, but could not be copied: %w", err)
+	case err != nil:
+		return fmt.Errorf("the receipts could not be kept anywhere, so run the command again to fetch them: %w", err)
+	}
+	fmt.Printf("Your receipts show how you voted, so keep them private. After the close, check them with:\n"+
+		"  referendum verify --manifest %q %q\n", c.Manifest, c.Receipts)
 	return verdict
 }
 

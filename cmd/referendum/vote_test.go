@@ -7,6 +7,9 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
 	"testing"
 
 	"referendum/federation"
@@ -52,6 +55,10 @@ func TestVoteAndVerify(t *testing.T) {
 	vote(exitFailure, ann, "ann", "road=yes")
 	vote(exitNo, ann, "ann")
 	vote(exitFailure, ann, "ann", "--no-answer", "road")
+	vote(exitNo, ann, "sides", "rail=yes", "--timeout", "1ns", "park=no")
+	if kept := must.Get(os.ReadFile(in("sides.choices"))); !bytes.Contains(kept, []byte(`{"0":0,"1":1}`)) {
+		t.Errorf("choices on both sides of a flag gave %s", kept)
+	}
 	vote(exitFailure, ann, "ann", "--no-answer", "rail", "rail=yes")
 	// There is no batch to join, so the office names a gathering as soon as it is up.
 	for tries, reminder := 0, []byte(nil); !bytes.Contains(reminder, []byte("DTSTART")); tries++ {
@@ -77,7 +84,10 @@ func TestVoteAndVerify(t *testing.T) {
 	}
 	vote(exitNo, ann, "her other device", "rail=no")
 	vote(exitFailure, bob, "ann", "rail=no")
-	vote(exitFailure, bob, "bob", "--receipts", in("ann"), "rail=no") // which would replace her wallet
+	vote(exitFailure, bob, "bob", "--receipts", in("ann"), "rail=no")          // which would replace her wallet
+	vote(exitFailure, bob, "bob", "--receipts", in("ann.receipts"), "rail=no") // or her receipts
+	must.Do(syscall.Mkfifo(in("pipe"), 0o600))
+	vote(exitFailure, bob, "bob", "--receipts", in("pipe"), "rail=no")
 	must.Do(os.Symlink(in("."), in("here")))
 	vote(exitFailure, bob, "bob", "--receipts", in("here/bob"), "rail=no") // or his own, which is not there yet
 	exits(exitNotKnown, "verify", in("ann.receipts"))
@@ -113,5 +123,29 @@ func TestVoteAndVerify(t *testing.T) {
 	exits(exitFailure, "verify", "--code", bob.Code(), "--evidence", in("ann"), in("download")) // which would replace her wallet
 	exits(0, "verify", "--code", bob.Code(), "--evidence", in("evidence"), in("download"))
 	exits(0, "verify", in("evidence"))
+	for _, file := range []string{"ann.receipts", "bob.receipts"} { // the one would be gone, and the other show no choice
+		exits(exitFailure, "verify", "--evidence", in(file), in("bob.receipts"))
+	}
+	hers := must.Get(voter.NewConfig(f.Manifest, ann))
+	must.Do(os.WriteFile(in("both"), slices.Concat(must.Get(os.ReadFile(in("download"))), hers.LockReceipts(must.Get(os.ReadFile(in("ann.receipts"))))), 0o600))
+	exits(exitFailure, "verify", "--code", bob.Code(), in("both"))
+
+	whole := must.Get(os.ReadFile(in("proofs/rail.proof")))
+	exits(exitFailure, "verify", "--wait", "2m", "--proofs", in("proofs"), in("ann.receipts"))
+	part := must.Get(record.ParseProof(whole))
+	part.Seals = part.Seals[:1]
+	left := must.Get(writeProof(f.Manifest, in("proofs/rail.proof"), must.Get(voter.CheckProof(f.Manifest, part, nil))))
+	if !left || !bytes.Equal(must.Get(os.ReadFile(in("proofs/rail.proof"))), whole) {
+		t.Error("his whole proof was replaced")
+	}
+	must.Do(os.WriteFile(in("proofs/rail.proof"), part.Encode(), 0o600))
+	exits(0, "verify", "--wait", "2m", "--proofs", in("proofs"), in("bob.receipts"))
+	exits(0, "verify", in("proofs/rail.proof"))
+
+	saved := must.Get(voter.NewSession(config, must.Get(os.ReadFile(in("bob"))))).Results()
+	unkept := voteCmd{Wallet: in("gone/bob"), Receipts: in("gone/bob.receipts")}
+	if err := unkept.conclude(config, saved, false); err == nil || !strings.Contains(err.Error(), "run the command again") {
+		t.Errorf("receipts that are nowhere gave %v", err)
+	}
 	vote(exitNo, f.Resident(), "late", "rail=yes")
 }

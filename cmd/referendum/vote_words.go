@@ -34,7 +34,7 @@ func noteLeftOut(w io.Writer, config voter.Config, wallet *voter.Wallet) {
 	}
 	hours := config.Timetable(time.Now()).Hours
 	for _, i := range config.Manifest.Offices[config.Office].Referenda {
-		voted := slices.ContainsFunc(wallet.Tokens, func(t voter.Token) bool { return t.Referendum == i })
+		voted := wallet.MayCount(i) || slices.ContainsFunc(wallet.Tokens, func(t voter.Token) bool { return t.Referendum == i })
 		if _, chosen := config.Choices[i]; !chosen && !voted && hours[i] == voter.Open {
 			fmt.Fprintf(w, "You leave out %[1]s. Answering it later needs another batch, which you may not find. To skip it for good, add --no-answer %[1]s.\n", config.Manifest.Referenda[i].ID)
 		}

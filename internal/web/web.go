@@ -5,11 +5,16 @@
 package web
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
+	"io"
+	"log"
 	"net"
 	"net/http"
+	"os"
+	"regexp"
 	"time"
 
 	"golang.org/x/net/netutil"
@@ -36,11 +41,29 @@ func ServeTLS(ctx context.Context, listener net.Listener, handler http.Handler, 
 	return serve(ctx, tls.NewListener(netutil.LimitListener(listener, maxConnections), config), handler)
 }
 
-func serve(ctx context.Context, listener net.Listener, handler http.Handler) error {
-	server := &http.Server{
-		Handler: handler, MaxHeaderBytes: maxHeaderBytes,
+// withoutAddresses keeps clients out of net/http's log. A line that names one tells of that
+// client's own fault and is dropped, or of a panic and is passed on without the address.
+type withoutAddresses struct{ io.Writer }
+
+var address = regexp.MustCompile(`(\d+(\.\d+){3}|\[[[:xdigit:]:.]+(%[^\]]+)?\]):\d+`)
+
+func (w withoutAddresses) Write(line []byte) (int, error) {
+	if address.Match(line) && !bytes.Contains(line, []byte("panic")) {
+		return len(line), nil
+	}
+	_, err := w.Writer.Write(address.ReplaceAll(line, []byte("a client")))
+	return len(line), err
+}
+
+func newServer(handler http.Handler, errorLog io.Writer) *http.Server {
+	return &http.Server{
+		Handler: handler, MaxHeaderBytes: maxHeaderBytes, ErrorLog: log.New(withoutAddresses{errorLog}, "", log.LstdFlags),
 		ReadTimeout: readTimeout, WriteTimeout: writeTimeout, IdleTimeout: idleTimeout,
 	}
+}
+
+func serve(ctx context.Context, listener net.Listener, handler http.Handler) error {
+	server := newServer(handler, os.Stderr)
 	defer context.AfterFunc(ctx, func() { server.Close() })()
 	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return err

@@ -1,6 +1,7 @@
 package native
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -64,7 +65,7 @@ func (f *File) Path() string { return f.path }
 
 // Load implements [voter.Store].
 func (f *File) Load() ([]byte, error) {
-	wallet, err := ReadFile(f.path, voter.MaxWalletSize)
+	wallet, err := ReadRegular(f.path, voter.MaxWalletSize)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
@@ -91,12 +92,51 @@ func ReadFile(path string, limit int) ([]byte, error) {
 	return data, err
 }
 
+// ReadRegular is ReadFile for a file that may be replaced. It refuses a device or a pipe.
+func ReadRegular(path string, limit int) ([]byte, error) {
+	if err := checkRegular(path); err != nil {
+		return nil, err
+	}
+	return ReadFile(path, limit)
+}
+
+func checkRegular(path string) error {
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+		return fmt.Errorf("%s is not an ordinary file", path)
+	}
+	return nil
+}
+
+// UpdateFile replaces a file of at most limit bytes with what change makes of its content, which is
+// empty if there is no file. Updates in one directory take turns, so none writes over what it has not seen.
+func UpdateFile(path string, limit int, change func(old []byte) ([]byte, error)) error {
+	path, err := Resolve(path)
+	if err != nil {
+		return err
+	}
+	turn := flock.New(filepath.Dir(path), flock.SetFlag(os.O_RDONLY))
+	_ = turn.Lock() // a network file system may lock no directory, and the file is needed all the same
+	defer turn.Close()
+	old, err := ReadRegular(path, limit)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	data, err := change(old)
+	if err != nil || bytes.Equal(data, old) {
+		return err
+	}
+	return ReplaceFile(path, data)
+}
+
 // ReplaceFile writes a secret file so that a crash leaves either all the old
 // content or all the new, and only the new once it has returned. It follows
 // a link, whose target would otherwise stay behind as a stale copy.
 func ReplaceFile(path string, data []byte) error {
 	path, err := Resolve(path)
 	if err != nil {
+		return err
+	}
+	if err := checkRegular(path); err != nil {
 		return err
 	}
 	dir := filepath.Dir(path)

@@ -5,6 +5,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync"
+	"syscall"
 	"testing"
 
 	"referendum/internal/base/must"
@@ -55,5 +57,28 @@ func TestALinkIsTheWalletThatItNames(t *testing.T) {
 	must.Do(linked.Save([]byte("new")))
 	if _, err := native.OpenFile(target); !errors.Is(err, native.ErrLocked) || string(must.Get(os.ReadFile(target))) != "new" {
 		t.Errorf("the target is stale, or opening it gave %v", err)
+	}
+}
+
+func TestUpdatesOfAFileTakeTurns(t *testing.T) {
+	const writers = 16
+	path := filepath.Join(t.TempDir(), "receipts")
+	var all sync.WaitGroup
+	for range writers {
+		all.Go(func() {
+			must.Do(native.UpdateFile(path, writers, func(old []byte) ([]byte, error) { return append(old, 'x'), nil }))
+		})
+	}
+	all.Wait()
+	if file := must.Get(os.ReadFile(path)); len(file) != writers {
+		t.Errorf("%d updates of %d are left", len(file), writers)
+	}
+}
+
+func TestAPipeIsNotReplaced(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "pipe")
+	must.Do(syscall.Mkfifo(path, 0o600))
+	if err := native.ReplaceFile(path, []byte("new")); err == nil || must.Get(os.Stat(path)).Mode().IsRegular() {
+		t.Errorf("got %v", err)
 	}
 }

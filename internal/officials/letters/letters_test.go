@@ -53,7 +53,7 @@ func TestALetterHasAllThatAVoterNeeds(t *testing.T) {
 		}
 	}
 	picture := must.Get(base64.StdEncoding.DecodeString(html.UnescapeString(regexp.MustCompile(`base64,([^"]+)`).FindStringSubmatch(text)[1])))
-	if got, err := qr.Decode(must.Get(png.Decode(bytes.NewReader(picture)))); got != "https://vote.example.org/#code="+voters[0].Code {
+	if got, err := qr.Decode(must.Get(png.Decode(bytes.NewReader(picture)))); got != "https://vote.example.org/" {
 		t.Errorf("the QR code reads %q, %v", got, err)
 	}
 	if strings.Contains(text, spares[0].Code) || !bytes.Contains(must.Get(os.ReadFile(filepath.Join(out, "reserve-0001.html"))), []byte("reserve-1")) {

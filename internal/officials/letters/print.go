@@ -119,11 +119,11 @@ func (m Mailing) printFile(t *template.Template, letters []*Letter, path string)
 	return durable.WriteFile(path, durable.Secret, text.Bytes())
 }
 
-// QR returns an image of the voting page's address with the code. That stands in the
-// fragment, which a browser sends to no server.
+// QR returns an image of the voting page's address. It must not hold the code, because a
+// browser keeps every address in its history.
 func (l *Letter) QR() (template.URL, error) {
 	const margin, pixels = 4, 4 // modules around the symbol, and pixels across a module
-	symbol, err := qr.EncodeText(l.page+"#code="+l.Code, qr.Medium)
+	symbol, err := qr.EncodeText(l.page, qr.Medium)
 	if err != nil {
 		return "", err
 	}

@@ -51,7 +51,7 @@ func (s store) Save(content []byte) error {
 	return nil
 }
 
-// A walletStore is a voter.EagerStore for a vote that starts at once, from the wallet as it
+// A walletStore is a voter.Store for a vote that starts at once, from the wallet as it
 // was read before Cast. It needs no lock, because WebAssembly runs one goroutine at a time.
 type walletStore struct {
 	read []byte
@@ -74,10 +74,6 @@ func (s *walletStore) Save(content []byte) error {
 		})
 	}
 	s.unsaved = content
-	return nil
-}
-
-func (s *walletStore) Sync() error {
 	<-s.last
 	return s.err
 }

@@ -1,0 +1,84 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"referendum/federation"
+	"referendum/record"
+	"referendum/voter"
+	"referendum/voter/native"
+)
+
+// This file writes receipts and proofs. None replaces a file that holds something which it lacks.
+
+// checkReceipts accepts the content of a file if it is empty, or is plain receipts of this vote that are all kept.
+func checkReceipts(m *federation.Manifest, path string, file []byte, kept func(*record.Receipt) bool) error {
+	if len(file) == 0 {
+		return nil
+	}
+	receipts, err := voter.OpenReceipts(m, file)
+	if err != nil {
+		return fmt.Errorf("%s holds something other than plain receipts of this vote: give the receipts another name", path)
+	}
+	if slices.ContainsFunc(receipts, func(r *record.Receipt) bool { return !kept(r) }) {
+		return fmt.Errorf("%s holds receipts that would be lost, or lose their choices: give the new ones another name", path)
+	}
+	return nil
+}
+
+// checkReceiptsFile finds out before a vote whether its receipts could be written.
+func checkReceiptsFile(m *federation.Manifest, path string, wallet *voter.Wallet) error {
+	file, err := native.ReadRegular(path, voter.MaxReceiptsSize)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return checkReceipts(m, path, file, func(r *record.Receipt) bool {
+		return slices.ContainsFunc(slices.Concat(wallet.Tokens, wallet.Others), func(t voter.Token) bool { return t.Token == r.Cast.Token })
+	})
+}
+
+func writeReceipts(m *federation.Manifest, path string, file []byte) error {
+	receipts, err := voter.OpenReceipts(m, file)
+	if err != nil {
+		return err
+	}
+	return native.UpdateFile(path, voter.MaxReceiptsSize, func(old []byte) ([]byte, error) {
+		return file, checkReceipts(m, path, old, func(old *record.Receipt) bool {
+			return slices.ContainsFunc(receipts, func(r *record.Receipt) bool {
+				return r.Cast.Ballot == old.Cast.Ballot && (r.Secret != nil || old.Secret == nil)
+			})
+		})
+	})
+}
+
+// writeProof leaves a proof of the same ballot in place if that shows more, and then reports true.
+func writeProof(m *federation.Manifest, path string, found voter.Verification) (left bool, err error) {
+	err = native.UpdateFile(path, voter.MaxReceiptsSize, func(file []byte) ([]byte, error) {
+		if len(file) == 0 {
+			return found.Proof.Encode(), nil
+		}
+		proof, err := record.ParseProof(file)
+		if err != nil || proof.Ballot != found.Proof.Ballot {
+			return nil, fmt.Errorf("%s holds something other than a proof of this ballot: give --proofs another directory", path)
+		}
+		if old, err := voter.CheckProof(m, proof, nil); err == nil && !showsAll(found, old) {
+			left = true
+			return file, nil
+		}
+		return found.Proof.Encode(), nil
+	})
+	return left, err
+}
+
+// showsAll reports whether one proof of a ballot has every seal of another.
+func showsAll(found, old voter.Verification) bool {
+	if old.Standing != voter.Pending && old.Standing != found.Standing {
+		return false
+	}
+	return !slices.ContainsFunc(old.Seals, func(seal *record.SignedSeal) bool {
+		return !slices.ContainsFunc(found.Seals, func(other *record.SignedSeal) bool { return other.Hash == seal.Hash })
+	})
+}
