@@ -97,7 +97,7 @@ func (v *visit) vote(ctx context.Context, cast voter.Choices, hold, report js.Va
 	if <-claimed; errors.Is(wallet.err, errStale) {
 		return nil, errStale
 	}
-	if err != nil && !errors.Is(err, voter.ErrNoChoice) && (results == nil || slices.ContainsFunc(results, unfinished)) {
+	if err != nil && !errors.Is(err, voter.ErrNoChoice) && (results == nil || errors.Is(err, voter.ErrNotKept) || slices.ContainsFunc(results, unfinished)) {
 		return nil, cmp.Or(context.Cause(ctx), err)
 	}
 	// Nothing waits for these writes: the office can give again what they hold.
