@@ -51,3 +51,9 @@ func (a *Answer) Sign(m *federation.Manifest, office int, credential *sig.Privat
 	b = wire.AppendBytes(append(wire.AppendBytes(b, a.Vector), a.Contents[:]...), a.Deposit)
 	return append(b, a.Signature[:]...)
 }
+
+// ExchangeSize returns about how many bytes a member's invitation and answer have together, in a run of so many.
+func ExchangeSize(m *federation.Manifest, office, members int, lanes federation.Lanes) int {
+	const fixed = 1024 // the roster's header and the signatures
+	return fixed + 32*members + VectorSize(m, lanes) + depositSize(m, office, lanes)
+}

@@ -22,9 +22,10 @@ type pest struct {
 	credential sig.PrivateKey
 	pad        *sig.ExchangeKey // for every join, if set
 	promise    shuffle.Promise
-	term       uint64 // in which it says that it has answered a run
-	again      bool   // dials again when it is hung up on
-	open       int    // connections
+	term       uint64        // in which it says that it has answered a run
+	waited     time.Duration // for how long it says that it has tried
+	again      bool          // dials again when it is hung up on
+	open       int           // connections
 	// frame, if set, answers the office's frames, or returns nil.
 	frame func(protocol.Kind, []byte) []byte
 }
@@ -58,7 +59,7 @@ func (p *pest) dial() (link *world.Link) {
 }
 
 func (p *pest) join() []byte {
-	j := protocol.Join{Lanes: p.s.Manifest.Offices[leaf].Lanes(), Unsure: p.term > 0, Term: p.term}
+	j := protocol.Join{Lanes: p.s.Manifest.Offices[leaf].Lanes(), Unsure: p.term > 0, Term: p.term, Waited: p.waited}
 	j.Offer = shuffle.Offer{Pad: sig.NewExchange(sig.Random(p.s.NewRand())).Public, Promise: p.promise}
 	if p.pad != nil {
 		j.Offer.Pad = *p.pad

@@ -12,7 +12,7 @@ import (
 
 func TestNoAnswerIsABallotThatAddsToNoTurnout(t *testing.T) {
 	t.Parallel()
-	s := townWith(t, 1, 200, hours{0, townCloses}, hours{0, townCloses})
+	s := townWith(t, 1, 1000, hours{0, townCloses}, hours{0, townCloses})
 	voters := addHonest(s, 100, time.Second, 2*time.Second)
 	for _, v := range voters[:70] {
 		v.Choices[1] = voter.NoAnswer

@@ -86,12 +86,14 @@ func TestVotersWhoBeganInAnOutageAreServed(t *testing.T) {
 	}
 }
 
-// Its last steps would take 16 s.
-func TestASlowVoterCannotPutOffTheHardStop(t *testing.T) {
+// They are too many to leave out, and their run would end after it.
+func TestSlowVotersCannotPutOffTheHardStop(t *testing.T) {
 	t.Parallel()
 	s := newTown(t, 1, 200, townCloses)
 	voters, hardStop := addFinalBatch(s), townCloses+townMixing.Overtime
-	voters[0].RoundTrip, voters[0].Arrives = 2500*time.Millisecond, time.Second
+	for _, v := range voters[:11] {
+		v.RoundTrip = 2500 * time.Millisecond
+	}
 	s.After(hardStop-2*time.Second, stopRelays(s))
 	if s.Pass(hardStop + 500*time.Millisecond); s.Seal(leaf, 0) == nil {
 		t.Fatal("there is no seal")

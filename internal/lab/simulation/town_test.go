@@ -43,8 +43,12 @@ func (h hours) referendum(number int) federation.DraftReferendum {
 }
 
 func townWith(t testing.TB, seed uint64, roll int, referenda ...hours) *simulation.Simulation {
+	return townMixedBy(t, seed, roll, townMixing, referenda...)
+}
+
+func townMixedBy(t testing.TB, seed uint64, roll int, mixing federation.Mixing, referenda ...hours) *simulation.Simulation {
 	spec := federationtest.Spec{
-		Seed: seed, Replicas: 3, Mixing: townMixing,
+		Seed: seed, Replicas: 3, Mixing: mixing,
 		Offices: []federationtest.Office{{ID: "M", Parent: "P", Voters: roll}, {ID: "P"}},
 	}
 	for i, h := range referenda {

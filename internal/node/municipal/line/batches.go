@@ -21,21 +21,22 @@ func (l *Line) startBatches(now time.Time) {
 		return
 	}
 	for l.hasRoom() && l.Runs.Ready() {
-		voters := l.nextBatch(open, now)
-		if voters == nil {
+		next := l.nextBatch(open, now)
+		if next.voters == nil {
 			return
 		}
-		l.start(voters, l.crowded(voters)&open, now)
+		l.start(next.voters, next.lanes, now)
 	}
 }
 
+// callSlow ends the sitting out of the slow, once they are due or a lane has had its last call.
 func (l *Line) callSlow(now time.Time) {
 	first, found := l.queue.aside.Min()
 	if !found {
 		return
 	}
 	due := l.policy.due(first.since, l.firstLastCall(first.lanes))
-	if now.Before(due) && l.queue.aside.Len() < l.manifest.Mixing.Batch {
+	if l.hours.called == 0 && now.Before(due) && l.queue.aside.Len() < l.manifest.Mixing.Batch {
 		l.wakeBy(due, now)
 	} else {
 		l.queue.callSlow()
@@ -53,50 +54,85 @@ func (l *Line) hasRoom() bool {
 	return running < maxRunning && backlog < maxBacklog
 }
 
-// nextBatch returns the voters of a batch, if one is due. A lane whose final batch may start goes
-// first, or another lane's cushion would leave too few for it. Then the most wanted does,
-// so that voters who have only that one left go along with the rest.
-func (l *Line) nextBatch(open federation.Lanes, now time.Time) []*voter {
-	var wanted federation.Lanes
-	for lane := range open.All() {
-		if l.queue.wanting[lane] > 0 {
-			wanted |= federation.Lane(lane)
-		}
-	}
+// nextBatch returns the plan of a batch, if one is due. A lane whose final batch may start goes
+// first. Then the most wanted does, so that voters who have only that one left go along with the rest.
+func (l *Line) nextBatch(open federation.Lanes, now time.Time) plan {
+	floor, final := l.manifest.Mixing.Floor, open&l.hours.final
 	mostWanted := func(lanes federation.Lanes) []int {
 		return slices.SortedStableFunc(lanes.All(), func(a, b int) int { return l.queue.wanting[b] - l.queue.wanting[a] })
 	}
-	lanes := append(mostWanted(wanted&l.hours.final), mostWanted(wanted&^l.hours.final)...)
-	for _, lane := range lanes {
-		p := l.queue.party(lane)
-		p.scattered, p.absent = !l.calm() || l.hours.called.Has(lane), l.absent(lane)
-		p.closes = l.Box.Closes(lane)
-		l.calendar.gather(&p, l.manifest.Mixing.Patience, now)
-		p.lastCall, p.final, p.cushionFor = l.lastCall(lane), l.hours.final.Has(lane), l.firstLastCall(wanted&^l.hours.final)
+	punctual := l.punctual(final, floor)
+	for _, lane := range append(mostWanted(final), mostWanted(l.queue.wanting.atLeast(floor, open&^final))...) {
+		p := l.party(lane, now)
+		p.latecomers = p.final && punctual[lane] == 0
 		take, again := l.policy.take(p, now)
-		if take > 0 {
-			l.policy.held = false
-			return l.queue.first(lane, take)
+		if take == 0 {
+			l.wakeBy(again, now)
+		} else if next := l.choose(lane, take, open, now); next.voters != nil {
+			return next
 		}
-		l.wakeBy(again, now)
+		if punctual[lane] >= floor && l.hardStop(lane).Sub(now) > timing.LastRun {
+			break // its voters are coming out of other runs, and no new one is to take the rest away
+		}
 	}
-	return nil
+	return plan{}
 }
 
-// absent returns the number on the roll who have neither a token in a lane nor a join.
+// party describes those who wait for a lane.
+func (l *Line) party(lane int, now time.Time) party {
+	p := l.queue.party(lane)
+	p.scattered, p.absent = !l.calm() || l.hours.called.Has(lane), l.absent(lane)
+	p.lastCall, p.closes, p.final = l.lastCall(lane), l.Box.Closes(lane), l.hours.final.Has(lane)
+	if p.absent == 0 {
+		p.absent = l.absentExactly(lane)
+	}
+	l.calendar.gather(&p, l.manifest.Mixing.Patience, now)
+	return p
+}
+
+// choose plans a run of about n voters, for a lane whose batch is due.
+func (l *Line) choose(lead, n int, open federation.Lanes, now time.Time) plan {
+	mixing, reserve := l.manifest.Mixing, l.policy.reserve()
+	if l.queue.wanting[lead] < n+reserve {
+		l.queue.callSlow() // too few would stay behind with them
+	}
+	p := planner{Line: l, lead: lead, least: min(n, l.policy.needed()), open: l.queue.wanting.atLeast(mixing.Floor, open)}
+	p.punctual = l.punctual(p.open, mixing.Largest+2*reserve)
+	awaited, _ := l.awaits()
+	for lane := range p.open.All() {
+		v, share := l.party(lane, now), min(float64(l.queue.wanting[lane])/float64(l.queue.wanting[lead]), 1)
+		// A final batch does not send its voters home for a lane that closes long after.
+		goesAlong := l.hours.final.Has(lead) && v.lastCall.Sub(now) > timing.LongWait
+		p.margins[lane] = margin{reserve, v.final || !awaited.Has(lane) && (goesAlong || l.policy.mayEmpty(v, share, now))}
+	}
+	if !l.hours.final.Has(lead) {
+		next := p.best(n)
+		if next.omitted != 0 && n < mixing.Batch && l.firstLastCall(next.omitted).Sub(now) < mixing.Patience {
+			return plan{} // one run will soon serve them in all their lanes
+		}
+		return next
+	}
+	p.least = mixing.Floor
+	next := p.best(n)
+	if next.voters == nil && (l.queue.wanting[lead] > mixing.Largest || l.hardStop(lead).Sub(now) <= timing.LastRun) {
+		p.margins[lead].reserve = 0 // the line is too short for two good batches and too long for one, or time is up
+		next = p.best(n)
+	}
+	return next
+}
+
+// absent returns about how many on the roll have neither a token in a lane nor a join. It is never too many.
 func (l *Line) absent(lane int) int {
 	return max(l.Box.Electorate()-int(l.Box.Tokens(lane))-len(l.present), 0)
 }
 
-// crowded returns the lanes that at least the floor of a batch wants.
-func (l *Line) crowded(batch []*voter) (lanes federation.Lanes) {
-	var wanting [federation.MaxLanes]int
-	for _, v := range batch {
-		for lane := range v.lanes.All() {
-			if wanting[lane]++; wanting[lane] == l.manifest.Mixing.Floor {
-				lanes |= federation.Lane(lane)
-			}
+// absentExactly allows for those who have both, as they are here for another lane.
+func (l *Line) absentExactly(lane int) int {
+	absent := l.Box.Electorate() - int(l.Box.Tokens(lane)) - len(l.present)
+	for index := range l.present {
+		if l.Box.Spent(index).Has(lane) {
+			absent++
 		}
 	}
-	return lanes
+	return max(absent, 0)
 }

@@ -32,22 +32,20 @@ func TestWhoLosesAVote(t *testing.T) {
 }
 
 func TestTheFateOfALanesLastRun(t *testing.T) {
-	const long = time.Minute
 	for name, c := range map[string]struct {
 		lastRun
 		want fate
 	}{
-		"nobody is left":                   {lastRun{settled: true, left: long}, goOn},
-		"somebody is expected":             {lastRun{left: long}, holdBack},
-		"and another is here already":      {lastRun{leftOut: true, left: long}, holdBack},
-		"while its members are answering":  {lastRun{settled: true, leftOut: true, left: long}, goOn},
-		"and the run has its answers":      {lastRun{leftOut: true, answered: true, left: long}, recall},
-		"but was run again once":           {lastRun{leftOut: true, answered: true, recalled: 1, left: long}, holdBack},
-		"until nobody else is expected":    {lastRun{settled: true, leftOut: true, answered: true, recalled: 1, left: long}, recall},
-		"a voter who stayed is left out":   {lastRun{settled: true, leftOut: true, answered: true, left: long}, recall},
-		"with enough others for a batch":   {lastRun{settled: true, leftOut: true, answered: true, enough: true, left: long}, goOn},
-		"after too many recalls":           {lastRun{settled: true, leftOut: true, answered: true, recalled: maxRecalls, left: long}, goOn},
-		"with no time left to run it anew": {lastRun{settled: true, leftOut: true, answered: true, left: time.Second}, goOn},
+		"nobody is left":                     {lastRun{settled: true, possible: true}, goOn},
+		"somebody is expected":               {lastRun{possible: true}, holdBack},
+		"and another is here already":        {lastRun{leftOut: true, possible: true}, holdBack},
+		"while its members are answering":    {lastRun{settled: true, leftOut: true, possible: true}, goOn},
+		"and the run has its answers":        {lastRun{leftOut: true, answered: true, possible: true}, recall},
+		"but was run again once":             {lastRun{leftOut: true, answered: true, again: true, possible: true}, holdBack},
+		"until nobody else is expected":      {lastRun{settled: true, leftOut: true, answered: true, again: true, possible: true}, recall},
+		"a voter who stayed is left out":     {lastRun{settled: true, leftOut: true, answered: true, possible: true}, recall},
+		"with enough others for a batch":     {lastRun{settled: true, leftOut: true, answered: true, enough: true, possible: true}, goOn},
+		"unless that would lose its members": {lastRun{settled: true, leftOut: true, answered: true}, goOn},
 	} {
 		if got := c.fate(); got != c.want {
 			t.Errorf("%s: fate %d, want %d", name, got, c.want)

@@ -8,100 +8,60 @@ import (
 	"referendum/internal/node/municipal/ballotbox"
 	"referendum/internal/node/municipal/run"
 	"referendum/internal/timing"
+	"referendum/protocol"
+	"referendum/shuffle"
 )
 
 // This file gives the final batch a second chance. Nothing is spent before a run's entry, so
 // a lane's last run is not proposed while somebody is expected, and is run again if a voter
 // who has stayed since last call is left with too few others.
 
-// maxRecalls is how often a leader runs the last batch of a lane again. It bounds what
-// hostile voters can do with that.
-const maxRecalls = 3
+// maxVoids is after how many void runs in a row the office gives up no more of a voter's runs by
+// choice. That leaves one to a jam or a relay's failure, before the voter would turn to another door.
+const maxVoids = protocol.MaxAnswers - 2
 
-// desertions estimates how many of the voters whom a run drops have gone for good.
-type desertions struct {
-	seated, dropped, back int
-	lenient               int // for so many more seats every run waits out a lost packet
-}
-
-// Each voter who was merely late earns leniency for so many seats, up to a limit. One run
-// in some forty then goes without, and shows whether packets are still being lost.
-const leniency, mostLeniency = 2000, 4000
-
-func (d *desertions) wasLate() { d.lenient = min(d.lenient+leniency, mostLeniency) }
-
-// patienceOf returns that of a batch which starts now. Before last call a voter who is cut only
-// waits for the next, which at a busy office is no longer than a lost packet takes.
-func (l *Line) patienceOf(lanes federation.Lanes, size int, now time.Time) patience {
-	d := &l.desertions
-	defer func() { d.seated, d.lenient = d.seated+size, max(d.lenient-size, 0) }()
-	switch {
-	case lanes&l.hours.final != 0:
-		return d.patience()
-	case d.lenient > 0 && l.policy.forecast.rate(now)*timing.Resent.Seconds() < float64(l.manifest.Mixing.Batch)/2:
-		return lossy
-	}
-	return usual
-}
-
-// A patience is how a batch treats a member who is silent or hangs up, and has stayed since last call.
-type patience uint8
-
-const (
-	// There will be another batch.
-	usual patience = iota
-	// Members are known to vanish, and none has been merely late. The run goes on to the
-	// relay, and only its entry waits out a lost packet.
-	hurried
-	// Some have been late, so the run itself waits that out.
-	lossy
-	// Hardly any have vanished, so there is time to notice a change of network and come back.
-	// That ends if more than a few are missing from this very batch.
-	patient
-)
-
-func (d desertions) patience() patience {
-	switch {
-	case (d.dropped-d.back)*200 <= d.seated:
-		return patient
-	case d.back > 0:
-		return lossy
-	}
-	return hurried
-}
-
-// pace returns a member's, with as much more time as its batch's patience gives it.
-func (l *Line) pace(v *voter) run.Pace {
+// pace returns a member's. It gets time for a lost packet if its run is patient or the office's
+// lines are lossy, and in a patient run also to notice a change of network.
+func (l *Line) pace(v *voter, lossy bool) run.Pace {
 	pace := v.pace
-	if v.batch.patience >= lossy && l.stayed(v) != 0 {
+	if l.stayed(v) != 0 && (v.batch.patient || lossy) {
 		pace.Extra += pace.Resent()
-		if v.batch.patience == patient {
+		if v.batch.patient {
 			pace.Alone = timing.Stall
 		}
 	}
 	return pace
 }
 
-// awaitDropped gives a voter whom a run is dropping the rest of its time to show a sign of life.
-// So many are missing from that run.
-func (l *Line) awaitDropped(v *voter, cut bool, missing int) {
-	switch p := v.batch.patience; {
-	case l.stayed(v) == 0:
-	case p == hurried && cut:
-		l.awaited[v.index] = absence{voter: v, until: l.Host.Now() + v.pace.Resent(), faint: true}
-	case p == patient && !cut && missing <= run.Few:
-		l.await(v, timing.WayBack(0, l.breadth()))
+// awaitDropped gives a voter whom a run is dropping the time to come back, however many are. One
+// who has hung up must dial again. One who is silent may have yet to notice that, or have a thin line.
+func (l *Line) awaitDropped(v *voter, cut bool) {
+	if l.stayed(v) == 0 || v.lanes&l.hours.called == 0 && !v.batch.patient {
+		return
 	}
+	wait := timing.WayBack(0, l.breadth())
+	if cut {
+		now := l.Host.Now()
+		wait = v.batch.began + max(timing.Silence(now-v.joined)+timing.Reach, l.thinAnswer(v)) - now
+	}
+	l.await(v, max(wait, timing.Resent+v.pace.RoundTrip)+timing.Detour(v.pace.RoundTrip))
+}
+
+// thinAnswer returns how long a member's invitation and answer take on the thinnest line that is served.
+func (l *Line) thinAnswer(v *voter) time.Duration {
+	const bytesASecond = 4000
+	size := shuffle.ExchangeSize(l.manifest, l.Signer.ID().Office, len(v.batch.voters), v.batch.lanes)
+	return min(v.pace.Allowed()+time.Duration(size)*time.Second/bytesASecond, timing.Slowest)
 }
 
 // A lastRun is what decides the fate of the last run that a lane has under way, after its last call.
 type lastRun struct {
-	enough   bool // others are waiting to make a batch of their own, or the whole roll has come
+	enough   bool // others who asked in time make a batch of their own, or the whole roll has come
 	settled  bool // nobody else is expected
 	leftOut  bool // a voter is waiting who has stayed since last call
 	answered bool // its members have, so that they can be seated again at once
-	recalled int
-	left     time.Duration // until the hard stop
+	again    bool // some of them have answered in vain before
+	possible bool // it can be run again
 }
 
 type fate uint8
@@ -114,9 +74,9 @@ const (
 
 func (r lastRun) fate() fate {
 	switch {
-	case r.enough || r.recalled >= maxRecalls || r.left < timing.LastRun:
+	case r.enough || !r.possible:
 		return goOn
-	case r.leftOut && r.answered && (r.settled || r.recalled == 0):
+	case r.leftOut && r.answered && (r.settled || !r.again):
 		return recall
 	case !r.settled:
 		return holdBack
@@ -137,7 +97,6 @@ func (l *Line) finishRuns(now time.Time) {
 		case holdBack:
 			held = append(held, b)
 		case recall:
-			l.hours.recalls[lane]++
 			l.abandon(b)
 		}
 	}
@@ -167,14 +126,52 @@ func (l *Line) lastBatch(lane int) (last *batch) {
 }
 
 func (l *Line) describe(b *batch, lane int, now time.Time) lastRun {
-	r := lastRun{answered: b.collected, settled: l.hours.sure.Has(lane), recalled: l.hours.recalls[lane], left: l.hardStop(lane).Sub(now)}
-	if l.queue.wanting[lane] >= l.manifest.Mixing.Floor {
-		r.enough = true
-		return r
+	r, left := lastRun{answered: b.collected, settled: l.hours.sure.Has(lane)}, 0
+	for v, wanted := range l.unplaced(federation.Lane(lane)) {
+		if wanted&l.inTime(v) != 0 {
+			left++
+		}
+		if r.leftOut = r.leftOut || l.stayed(v).Has(lane); left == l.manifest.Mixing.Floor {
+			return lastRun{enough: true}
+		}
 	}
-	r.enough = l.absent(lane) == 0 && l.queue.len() == 0
-	r.leftOut = slices.ContainsFunc(l.queue.first(lane, l.queue.wanting[lane]), func(v *voter) bool { return l.stayed(v).Has(lane) })
+	r.enough = !r.leftOut && l.absent(lane) == 0 && l.absentExactly(lane) == 0
+	r.again, r.possible = l.voids(b) > 0, l.mayRerun(b, now)
 	return r
+}
+
+// mayRerun reports whether a run can be given up with no loss to its members: there is time for
+// another, they will all answer it, and each lane keeps its floor without those whom the closing time sends away.
+func (l *Line) mayRerun(b *batch, now time.Time) bool {
+	if l.voids(b) >= maxVoids || l.timeLeft(b.lanes, now) < timing.LastRun {
+		return false
+	}
+	var early federation.Lanes
+	for lane := range b.lanes.All() {
+		if l.Box.Closes(lane).Sub(now) > timing.Grace {
+			early |= federation.Lane(lane)
+		}
+	}
+	floor := l.manifest.Mixing.Floor
+	var present census
+	kept := l.punctual(b.lanes&^early, floor)
+	for _, v := range b.voters {
+		if v.batch == b {
+			present.add(v.lanes, 1)
+			kept.add(l.inTime(v), 1)
+		}
+	}
+	issued := present.atLeast(floor, b.lanes&^early)
+	return kept.atLeast(floor, issued) == issued
+}
+
+// timeLeft returns the time until the first hard stop of some lanes.
+func (l *Line) timeLeft(lanes federation.Lanes, now time.Time) time.Duration {
+	left := never
+	for lane := range lanes.All() {
+		left = min(left, l.hardStop(lane).Sub(now))
+	}
+	return left
 }
 
 // stayed returns the lanes whose last call a voter's present visit made. One who has left run

@@ -36,16 +36,10 @@ func (f *forecast) rate(now time.Time) float64 {
 	return float64(len(f.times)-1) / max(now.Sub(f.times[0]), time.Millisecond).Seconds()
 }
 
-// expected returns the mean of the arrivals in the coming span. No more can come than are
-// absent, and not all of those will. If that caps it, it is only a guess at the turnout.
-func (f *forecast) expected(now time.Time, span time.Duration, absent int) (mean float64, capped bool) {
-	byRate, byRoll := f.rate(now)*span.Seconds(), float64(absent)/2
-	return min(byRate, byRoll), byRate > byRoll
-}
-
-// atLeast returns a number of arrivals that the coming span will very likely reach.
+// atLeast returns a number of arrivals that the coming span will very likely reach. No more
+// can come than are absent, and not all of those will.
 func (f *forecast) atLeast(now time.Time, span time.Duration, absent int) int {
-	mean, _ := f.expected(now, span, absent)
+	mean := min(f.rate(now)*span.Seconds(), float64(absent)/2)
 	if mean <= 0 {
 		return 0
 	}

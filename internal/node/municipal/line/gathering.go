@@ -83,9 +83,12 @@ func (c *calendar) named() time.Time {
 	return time.Time{}
 }
 
-// timeFor returns the time to give a voter who is in line since some moment, or
-// zero if it is better to keep the page open.
-func (c *calendar) timeFor(since, now time.Time) time.Time {
+// timeFor returns the time to give a voter who is in line since some moment, or zero if it
+// is better to keep the page open. It always is if that time is too late for the voter's first last call.
+func (c *calendar) timeFor(since, lastCall, now time.Time) time.Time {
+	if c.ends().After(lastCall) {
+		return time.Time{}
+	}
 	if c.quiet && now.Before(c.at) || now.Sub(since) >= timing.LongWait-2*timing.QueuedEvery {
 		return c.at
 	}
@@ -93,10 +96,10 @@ func (c *calendar) timeFor(since, now time.Time) time.Time {
 }
 
 // gather keeps a party waiting while voters come for a gathering, and ends its
-// patience when they have.
+// patience when they have. One that ends after its last call is another lane's.
 func (c *calendar) gather(p *party, patience time.Duration, now time.Time) {
 	switch {
-	case !c.quiet || now.Before(c.at.Add(-timing.Gather)):
+	case !c.quiet || c.ends().After(p.lastCall) || now.Before(c.at.Add(-timing.Gather)):
 	case now.Before(c.ends()):
 		p.gathering = c.ends()
 	default:
@@ -138,7 +141,7 @@ func (l *Line) tellWait(voters ...*voter) {
 	var timed, others []*voter
 	now := l.now()
 	for _, v := range voters {
-		if v.state != seated && !l.calendar.timeFor(v.since, now).IsZero() {
+		if v.state != seated && !l.calendar.timeFor(v.since, l.firstLastCall(v.lanes), now).IsZero() {
 			timed = append(timed, v)
 		} else {
 			others = append(others, v)

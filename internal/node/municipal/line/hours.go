@@ -26,7 +26,6 @@ type hours struct {
 	stopped federation.Lanes // past the hard stop
 	closing federation.Lanes // their close has been proposed
 	noRelay federation.Lanes // closed by this leader with voters left, for want of a relay
-	recalls [federation.MaxLanes]int
 
 	logged   ballotbox.Clock // as last proposed
 	loggedAt time.Duration   // when that was last held against the clocks
@@ -91,7 +90,7 @@ func (l *Line) keepHours(now time.Time) {
 		h.called |= bit
 		l.wakeIn(timing.Tick) // which also shows at once if this process is held up
 		awaited, likely := l.awaits()
-		start, wait := l.dialTimes(now)
+		start, wait := l.dialTimes()
 		if l.settle(l.lastCall(lane), start, reached) && l.calm() && !likely.Has(lane) {
 			h.final |= bit
 		}
@@ -115,16 +114,8 @@ func (l *Line) keepHours(now time.Time) {
 
 // dialTimes returns how long after last call the doors are asked who is still connecting: for the
 // final batch to start, and for its entry. Whoever comes between the two has it run again.
-func (l *Line) dialTimes(now time.Time) (start, entry time.Duration) {
-	switch dialling := l.policy.forecast.rate(now) * timing.DialTime.Seconds(); {
-	case l.desertions.patience() == patient: // even for a device that stalls before it dials
-		return timing.DialTime, max(min(timing.Reach, l.manifest.Mixing.LastCall), timing.DialTime)
-	case dialling < 1: // most often the doors know that nobody is
-		return 0, timing.DialTime
-	case dialling < 8: // hardly anybody began to dial in the last moments
-		return timing.JoinTime, timing.DialTime
-	}
-	return timing.DialTime, timing.DialTime
+func (l *Line) dialTimes() (start, entry time.Duration) {
+	return timing.DialTime, max(min(timing.Reach, l.manifest.Mixing.LastCall), timing.DialTime)
 }
 
 // settle reports whether all whom a door had seen some time after a last call have joined. It asks

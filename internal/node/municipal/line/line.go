@@ -71,21 +71,21 @@ type Line struct {
 	manifest *federation.Manifest
 	office   *federation.Office
 
-	stays      map[stay]*voter // those who are connected
-	present    map[int]*voter  // those who are waiting or seated, by place on the roll
-	away       map[int]absence // those whom a close counts although they have gone, by place
-	awaited    map[int]absence // those for whom it waits
-	pasts      map[int]*past
-	seen       big.Int // a bit for each place on the roll that has joined in this term
-	queue      queue
-	policy     policy
-	batches    []*batch // oldest first
-	byID       map[shuffle.RunID]*batch
-	audiences  map[shuffle.RunID]*audience
-	hours      hours
-	troubles   troubles
-	desertions desertions
-	calendar   calendar
+	stays     map[stay]*voter // those who are connected
+	present   map[int]*voter  // those who are waiting or seated, by place on the roll
+	away      map[int]absence // those whom a close counts although they have gone, by place
+	awaited   map[int]absence // those for whom it waits
+	pasts     map[int]*past
+	seen      big.Int // a bit for each place on the roll that has joined in this term
+	queue     queue
+	policy    policy
+	batches   []*batch // oldest first
+	byID      map[shuffle.RunID]*batch
+	audiences map[shuffle.RunID]*audience
+	hours     hours
+	troubles  troubles
+	lateness  lateness
+	calendar  calendar
 
 	offset   time.Time     // turns the host's steady clock into the office's time
 	offsetAt time.Duration // when that was last agreed

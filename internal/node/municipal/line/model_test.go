@@ -24,13 +24,22 @@ func (m *model) office(arrivals []time.Time, lastCall time.Time, electorate int)
 	mixing.Largest = mixing.Batch + mixing.Batch/5
 	p, absent := newPolicy(mixing), electorate
 	var line []time.Time
-	serve := func(now, cushionFor time.Time) (again time.Time) {
+	serve := func(now time.Time, final bool) (again time.Time) {
 		for len(line) > 0 {
-			take, again := p.take(party{waiting: len(line), oldest: line[0], absent: absent, lastCall: lastCall, final: cushionFor.IsZero(), cushionFor: cushionFor}, now)
+			v := party{waiting: len(line), oldest: line[0], absent: absent, lastCall: lastCall, final: final}
+			take, again := p.take(v, now)
 			if take == 0 {
 				return again
 			}
-			p.held = false
+			switch m := (margin{p.reserve(), final || p.mayEmpty(v, 1, now)}); {
+			case m.allows(len(line) - take):
+			case m.orNobody && len(line) <= mixing.Largest:
+				take = len(line)
+			case len(line)-m.reserve >= p.needed():
+				take = len(line) - m.reserve
+			default:
+				return time.Time{}
+			}
 			for _, since := range line[:take] {
 				m.waits = append(m.waits, now.Sub(since))
 			}
@@ -41,18 +50,18 @@ func (m *model) office(arrivals []time.Time, lastCall time.Time, electorate int)
 	var again time.Time
 	waitUntil := func(t time.Time) {
 		for !again.IsZero() && again.Before(t) {
-			again = serve(again, lastCall)
+			again = serve(again, false)
 		}
 	}
 	for _, now := range arrivals {
 		waitUntil(now)
 		p.forecast.observe(now)
 		line, absent = append(line, now), absent-1
-		again = serve(now, lastCall)
+		again = serve(now, false)
 	}
 	settled := lastCall.Add(750 * time.Millisecond) // as if someone far away came at the last moment
 	waitUntil(settled)
-	serve(settled, time.Time{})
+	serve(settled, true)
 	m.stranded += len(line)
 }
 
@@ -82,7 +91,7 @@ func steady(float64) float64 { return 1 }
 
 func fading(x float64) float64 { return min(1, 0.3+2.1*(1-x)) }
 
-func TestTheCushionStrandsAlmostNobody(t *testing.T) {
+func TestTheReserveStrandsAlmostNobody(t *testing.T) {
 	var m model
 	if m.region(1, steady); m.strandedShare() > 0.0005 {
 		t.Errorf("%d voters were stranded, and %d served", m.stranded, len(m.waits))

@@ -1,8 +1,11 @@
 package line
 
 import (
+	"cmp"
 	"time"
 
+	"referendum/federation"
+	"referendum/internal/node/municipal/run"
 	"referendum/internal/timing"
 	"referendum/protocol"
 )
@@ -12,12 +15,36 @@ const freeStrikes = 2
 
 // A past is what the leader remembers of a voter who was in a run and has to join again.
 type past struct {
-	strikes   int           // runs left unfinished
-	cuts      int           // those of them in which it was too slow
-	struck    time.Time     // when it last left one
-	door      int           // at which it did
-	notBefore time.Duration // the end of the delay that the strikes have earned
-	rerun     bool          // its last run came to nothing through no fault of its own
+	strikes   int                   // runs left unfinished
+	extra     time.Duration         // the time that it has shown to need for an answer, beyond its pace
+	cut       *cut                  // the last run that it was too slow for, until it is back
+	voids     int                   // runs in a row that it has answered in vain
+	doubts    *federation.ReplicaID // the relay that called deposits of such a run spoilt
+	notBefore time.Duration         // the end of the delay that the strikes have earned
+	rerun     bool                  // its last run came to nothing through no fault of its own
+}
+
+// A cut is the loss of a voter who was still awaited when a run went on.
+type cut struct {
+	invited time.Duration
+	at      time.Time
+	door    int
+}
+
+// lateness is for how many more seats every run waits out a lost packet.
+type lateness int
+
+// Each voter who was merely late earns that for so many seats, up to a limit. One run
+// in some forty then goes without, and shows whether packets are still being lost.
+const leniency, mostLeniency = 2000, 4000
+
+func (n *lateness) seen() { *n = min(*n+leniency, mostLeniency) }
+
+// allows takes the seats of a run, and reports whether that is to wait.
+func (n *lateness) allows(seats int) bool {
+	before := *n
+	*n = max(before-lateness(seats), 0)
+	return before > 0
 }
 
 func (l *Line) pastOf(v *voter) *past {
@@ -35,16 +62,42 @@ func (l *Line) unreliable(v *voter) bool {
 
 // strike notes that a voter did not finish a run. Silence proves nothing, so it
 // earns only a delay that doubles, and more time to answer in the next run.
-func (l *Line) strike(v *voter, cut bool) {
+func (l *Line) strike(v *voter, tooSlow bool) {
 	p := l.pastOf(v)
-	p.strikes, p.struck, p.door = p.strikes+1, l.now(), v.door
-	l.desertions.dropped++
-	if cut {
-		p.cuts++
+	p.strikes++
+	if tooSlow {
+		p.cut, p.extra = &cut{v.batch.began, l.now(), v.door}, min(max(2*p.extra, timing.Leeway), timing.Slowest)
 	}
 	if over := p.strikes - freeStrikes; over > 0 {
 		p.notBefore = l.Host.Now() + min(timing.RetryAfter<<min(over-1, 6), timing.LongWait)
 	}
+}
+
+// noteEnd notes how the run that a voter has answered ended. The count goes by credential, since a join may be replaced.
+func (l *Line) noteEnd(v *voter, e run.Ended) {
+	if e.Void {
+		p := l.pastOf(v)
+		p.voids, p.doubts = p.voids+1, cmp.Or(e.Doubted, p.doubts)
+	} else if p := l.pasts[v.index]; p != nil {
+		p.voids, p.doubts = 0, nil
+	}
+}
+
+// voids returns the most runs in a row that any member of a batch has answered in vain.
+func (l *Line) voids(b *batch) (most int) {
+	for _, v := range b.voters {
+		if p := l.pasts[v.index]; p != nil && v.batch == b {
+			most = max(most, p.voids)
+		}
+	}
+	return most
+}
+
+func (l *Line) doubts(v *voter) *federation.ReplicaID {
+	if p := l.pasts[v.index]; p != nil {
+		return p.doubts
+	}
+	return nil
 }
 
 // delay returns how much longer a voter's strikes keep it out of the line.
@@ -61,19 +114,18 @@ func (l *Line) remember(v *voter) {
 	if p == nil {
 		return
 	}
-	if v.began.Before(p.struck) {
-		l.desertions.back++ // it was only late
-		if p.cuts > 0 && p.door == v.door && l.calm() {
-			l.desertions.wasLate()
+	if c := p.cut; c != nil && v.began.Before(c.at) && c.door == v.door {
+		// It was only late. This join came behind its answer, and so shows how long that took.
+		took := l.Host.Now() - c.invited - v.pace.RoundTrip
+		p.extra = min(max(p.extra, took+took/4-v.pace.Allowed()), timing.Slowest)
+		if l.calm() {
+			l.lateness.seen()
 		}
 	}
-	p.struck = time.Time{}
+	p.cut, v.pace.Extra = nil, p.extra
 	v.rerun, p.rerun = p.rerun, false
 	if p.strikes > 0 {
 		v.since = l.now() // or with one long wait it could start batch after batch early
-	}
-	if p.cuts > 0 {
-		v.pace.Extra = timing.Leeway << min(p.cuts-1, 5)
 	}
 }
 
@@ -85,8 +137,13 @@ func (l *Line) giveUpEarlier(v *voter) {
 	if earlier == nil || earlier.state != seated || earlier.request == v.request || v.asked.After(earlier.asked) {
 		return // it is the same join by another door, or a device that came later
 	}
+	answering := !earlier.bound && l.connected(earlier) && l.Host.Now() < earlier.batch.began+earlier.pace.Allowed()+timing.Resent
+	if answering && !v.asked.Equal(earlier.asked) {
+		return // it is another device, since it has another ticket
+	}
 	l.dismiss(earlier, protocol.Refusal{Code: protocol.Superseded, RetryAfter: timing.RetryAfter})
 	if !earlier.bound {
+		l.strike(earlier, false) // or one voter could leave run after run in this way, and always be waited for
 		l.become(earlier, gone)
 	}
 }

@@ -14,7 +14,7 @@ import (
 // lanes, times and claim to a rerun must not change while it is in the queue.
 type queue struct {
 	voters  *btree.BTreeG[*voter]
-	wanting [federation.MaxLanes]int
+	wanting census
 	// aside are the slow, who sit out until the first of them is called and then all
 	// go together. They hold up one batch in each spell of patience, and not every batch.
 	aside *btree.BTreeG[*voter]
@@ -37,6 +37,12 @@ func ahead(a, b *voter) bool {
 func (q *queue) len() int { return q.voters.Len() + q.aside.Len() }
 
 func (q *queue) all() []*voter { return append(q.voters.Items(), q.aside.Items()...) }
+
+// scan visits all in the queue, until visit returns false.
+func (q *queue) scan(visit func(*voter) bool) {
+	q.voters.Scan(visit)
+	q.aside.Scan(visit)
+}
 
 // oldest returns since when the longest wait has lasted, or the zero time.
 func (q *queue) oldest() (since time.Time) {
@@ -61,13 +67,7 @@ func (q *queue) add(v *voter) {
 
 func (q *queue) insert(v *voter) {
 	q.voters.Set(v)
-	q.count(v, 1)
-}
-
-func (q *queue) count(v *voter, change int) {
-	for lane := range v.lanes.All() {
-		q.wanting[lane] += change
-	}
+	q.wanting.add(v.lanes, 1)
 }
 
 // callSlow brings those who sit aside into the queue proper.
@@ -80,7 +80,7 @@ func (q *queue) callSlow() {
 
 func (q *queue) remove(v *voter) {
 	if _, found := q.voters.Delete(v); found {
-		q.count(v, -1)
+		q.wanting.add(v.lanes, -1)
 		return
 	}
 	_, found := q.aside.Delete(v)
@@ -89,7 +89,7 @@ func (q *queue) remove(v *voter) {
 
 // party describes those who want a lane.
 func (q *queue) party(lane int) (p party) {
-	p.waiting = q.wanting[lane]
+	p.waiting, p.aside = q.wanting[lane], q.aside.Len() > 0
 	q.voters.Scan(func(v *voter) bool {
 		if !v.lanes.Has(lane) {
 			return true
@@ -103,11 +103,11 @@ func (q *queue) party(lane int) (p party) {
 	return p
 }
 
-// first returns the first n who want a lane.
-func (q *queue) first(lane, n int) []*voter {
+// first returns the first n who want any of some lanes.
+func (q *queue) first(lanes federation.Lanes, n int) []*voter {
 	voters := make([]*voter, 0, n)
 	q.voters.Scan(func(v *voter) bool {
-		if v.lanes.Has(lane) {
+		if v.lanes&lanes != 0 {
 			voters = append(voters, v)
 		}
 		return len(voters) < n

@@ -18,10 +18,12 @@ import (
 type batch struct {
 	id        shuffle.RunID
 	lanes     federation.Lanes
-	voters    []*voter // by position, with those who have left it
-	seated    int      // how many have not
-	collected bool     // the run needs nothing more from them
-	patience  patience
+	voters    []*voter         // by position, with those who have left it
+	seated    int              // how many have not
+	collected bool             // the run needs nothing more from them
+	omits     federation.Lanes // those that some of its voters want besides
+	began     time.Duration
+	patient   bool       // it is worth a wait not to lose a member
 	abandoned bool       // it is to end void
 	outcome   *run.Ended // of a run that was mixed, until finishRuns lets it go
 	ended     bool       // its entry is on its way to the log
@@ -38,18 +40,36 @@ func (b *batch) at(positions []int) []*voter {
 	return voters
 }
 
+// spends returns the lanes in which its voters are likely to need no other run.
+func (b *batch) spends() federation.Lanes {
+	if b.abandoned {
+		return 0
+	}
+	return b.lanes
+}
+
+// returning returns its voters, if any of them may need another run in some lanes.
+func (b *batch) returning(lanes federation.Lanes) []*voter {
+	if (b.lanes|b.omits)&^b.spends()&lanes == 0 {
+		return nil
+	}
+	return b.voters
+}
+
 // start seats some waiting voters, and begins their run.
 func (l *Line) start(voters []*voter, lanes federation.Lanes, now time.Time) {
 	// Voters must not choose their neighbours, and those who fail together are best apart.
 	rand.New(rand.NewChaCha8(sig.Random(l.Host.Rand()))).Shuffle(len(voters), func(i, j int) { voters[i], voters[j] = voters[j], voters[i] })
-	b, seats := &batch{patience: usual, lanes: lanes, voters: voters, seated: len(voters)}, make([]run.Seat, len(voters))
-	b.patience = l.patienceOf(lanes, len(voters), now)
+	b, seats := &batch{began: l.Host.Now(), lanes: lanes, voters: voters, seated: len(voters)}, make([]run.Seat, len(voters))
+	b.patient = lanes&l.hours.called != 0 || l.calendar.quiet
+	lossy := l.lateness.allows(len(voters)) && l.policy.forecast.rate(now)*timing.Resent.Seconds() < float64(l.manifest.Mixing.Batch)/2
 	for position, v := range voters {
 		l.become(v, seated)
 		v.batch, v.position, v.rerun = b, position, false
-		seats[position] = run.Seat{Credential: v.request.Credential, Lanes: v.lanes, Offer: *v.offer, Pace: l.pace(v), Doubts: v.doubts}
+		b.omits |= v.lanes &^ lanes
+		seats[position] = run.Seat{Credential: v.request.Credential, Lanes: v.lanes, Offer: *v.offer, Pace: l.pace(v, lossy), Doubts: l.doubts(v)}
 	}
-	b.id = l.Runs.Start(run.Batch{Lanes: lanes, Seats: seats, LastCall: l.firstLastCall(lanes).Sub(now)})
+	b.id = l.Runs.Start(run.Batch{Lanes: lanes, Seats: seats, Recheck: lanes&l.hours.called != 0 && l.mayRerun(b, now), Left: l.timeLeft(lanes, now)})
 	l.batches, l.byID[b.id] = append(l.batches, b), b
 }
 
@@ -63,8 +83,8 @@ func (l *Line) obeyRuns() {
 			case run.Send:
 				l.note(door.Tell, e.Frame, l.byID[e.Run].at(e.To)...)
 			case run.Dropped:
-				l.drop(l.byID[e.Run].at(e.Cut), true, len(e.Cut)+len(e.Lost))
-				l.drop(l.byID[e.Run].at(e.Lost), false, len(e.Cut)+len(e.Lost))
+				l.drop(l.byID[e.Run].at(e.Cut), true)
+				l.drop(l.byID[e.Run].at(e.Lost), false)
 			case run.Collected:
 				b := l.byID[e.Run]
 				b.collected = true
@@ -81,10 +101,10 @@ func (l *Line) obeyRuns() {
 }
 
 // drop lets go of voters whose run goes on without them. They are free to join again at once.
-func (l *Line) drop(voters []*voter, cut bool, missing int) {
+func (l *Line) drop(voters []*voter, cut bool) {
 	for _, v := range voters {
 		l.strike(v, cut)
-		l.awaitDropped(v, cut, missing)
+		l.awaitDropped(v, cut)
 		l.become(v, gone)
 	}
 	l.endStay(door.Restart, []byte(protocol.TooLate), voters...)
@@ -101,9 +121,7 @@ func (l *Line) end(b *batch, e run.Ended) {
 	followers, cleared := b.at(e.Members), b.at(e.Cleared)
 	for _, v := range slices.Concat(followers, cleared) {
 		v.offer, v.rerun = e.Next[v.position], e.Void
-		if e.Doubted != nil {
-			v.doubts = e.Doubted
-		}
+		l.noteEnd(v, e)
 		if e.Void && l.connected(v) {
 			l.await(v, timing.Grace)
 		}
@@ -125,7 +143,7 @@ func (l *Line) restart(voters []*voter) {
 	for _, v := range voters {
 		l.pastOf(v).rerun = l.connected(v)
 		if l.connected(v) {
-			l.await(v, v.pace.Allowed()+v.pace.RoundTrip+timing.Resent)
+			l.await(v, v.pace.Allowed()+timing.Slowest) // it may have every ballot to make anew
 		}
 		l.expect(min(v.pace.Allowed(), timing.Stall))
 		l.become(v, gone)

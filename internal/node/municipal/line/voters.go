@@ -29,14 +29,13 @@ type voter struct {
 	lanes   federation.Lanes // those that it still wants
 	offer   *shuffle.Offer   // for its next run, if it has made one
 	pace    run.Pace
-	asked   time.Time             // by its ticket
-	began   time.Time             // this visit
-	doubt   time.Duration         // how much earlier that may have been, if it has left no run
-	joined  time.Duration         // when the leader got the join
-	since   time.Time             // from when it counts as waiting
-	turn    uint64                // orders those in the queue who have waited equally long
-	rerun   bool                  // its last run came to nothing through no fault of its own
-	doubts  *federation.ReplicaID // the relay that called deposits of its run spoilt, if it was rerun for that
+	asked   time.Time     // by its ticket
+	began   time.Time     // this visit
+	doubt   time.Duration // how much earlier that may have been, if it has left no run
+	joined  time.Duration // when the leader got the join
+	since   time.Time     // from when it counts as waiting
+	turn    uint64        // orders those in the queue who have waited equally long
+	rerun   bool          // its last run came to nothing through no fault of its own
 
 	batch    *batch // while it is seated
 	position int    // in that batch

@@ -33,7 +33,7 @@ func (p Pace) Resent() time.Duration { return p.RoundTrip*3/4 + timing.Resent - 
 // trip then costs the batch nothing, and a voter on a bad line is not cut.
 type stopwatch struct {
 	began     time.Duration
-	final     bool            // last call has passed, and whoever is cut may find no other batch
+	left      time.Duration   // until the hard stop, when it began
 	notBefore time.Duration   // the step goes on at least until then
 	late      []time.Duration // by how much each answer exceeded its usual time, ascending
 }
@@ -74,6 +74,8 @@ func (w *stopwatch) deadline(pending []Pace, left, all int) time.Duration {
 	}
 	if len(pending) > all/4 {
 		longest += longest + timing.Stall
+	} else {
+		longest = min(longest, max(w.left/2, w.left-timing.Grace)) // a few must not use up the time in which the rest can still be served
 	}
 	return max(w.began+min(longest+w.slack(), timing.StepLimit), w.notBefore)
 }

@@ -69,7 +69,7 @@ func (r *run) spoilt(body []byte) {
 	}
 	// After last call they may find no other batch, so another relay is heard first. That
 	// is done once for a voter, or cheats who took turns could void run after run.
-	if r.watch.final && !slices.ContainsFunc(r.voters, func(v *seat) bool { return v.Doubts != nil }) {
+	if r.recheck && !slices.ContainsFunc(r.voters, func(v *seat) bool { return v.Doubts != nil }) {
 		end := r.voided()
 		end.Doubted = &r.n.office.Relays[r.relay]
 		r.end(end)

@@ -29,6 +29,7 @@ type run struct {
 	stage     stage
 	busy      bool // with work outside the turn, so it takes no input
 	abandoned bool
+	recheck   bool // as in its Batch
 
 	pending   int // voters whose answer is awaited
 	watch     stopwatch
@@ -47,7 +48,7 @@ type seat struct {
 // Start signs a batch's roster and invites its voters. The Runner must be [Runner.Ready].
 func (n *Runner) Start(batch Batch) shuffle.RunID {
 	size := len(batch.Seats)
-	r := &run{n: n, seats: make([]seat, size), voters: make([]*seat, size), stopTimer: func() {}}
+	r := &run{n: n, recheck: batch.Recheck, seats: make([]seat, size), voters: make([]*seat, size), stopTimer: func() {}}
 	draft := shuffle.Draft{Term: n.Term, Lanes: batch.Lanes, Key: n.takeKey(batch.Seats), KeySet: n.Box.Keys().Hash()}
 	for position, v := range batch.Seats {
 		r.seats[position] = seat{Seat: v, position: position, pending: true}
@@ -58,7 +59,7 @@ func (n *Runner) Start(batch Batch) shuffle.RunID {
 	r.id, r.relay = r.shuffle.Roster().Run, draft.Key.By.Relay
 	n.runs, n.byID[r.id] = append(n.runs, r), r
 	r.send(protocol.Frame(protocol.KindInvitation, r.shuffle.Roster().Encode()))
-	r.pending, r.watch = size, stopwatch{began: n.Host.Now(), final: batch.LastCall <= 0}
+	r.pending, r.watch = size, stopwatch{began: n.Host.Now(), left: batch.Left}
 	r.review()
 	return r.id
 }

@@ -46,8 +46,10 @@ type Runner struct {
 type Batch struct {
 	Lanes federation.Lanes
 	Seats []Seat
-	// LastCall is the time that is left until last call. It is negative after that.
-	LastCall time.Duration
+	// Recheck has the run given up if its relay calls deposits spoilt, so that another relay is heard.
+	Recheck bool
+	// Left is the time until the hard stop.
+	Left time.Duration
 }
 
 // A Seat is what a run knows of one voter.
