@@ -22,8 +22,9 @@ func assignRelays(offices []Office) {
 	municipal := largestFirst(offices)
 	var candidates []candidate
 	for i := range offices {
-		// A lone municipal office has only the offices above it to turn to.
-		if office := &offices[i]; office.Municipal() || len(municipal) == 1 {
+		// Relays must lie in two offices to outlast the failure of one. Where there are not
+		// two other municipal ones, those above help out.
+		if office := &offices[i]; office.Municipal() || len(municipal) <= 2 {
 			for replica := range office.Replicas {
 				candidates = append(candidates, candidate{id: ReplicaID{i, replica}, province: office.Parent, voters: office.Electorate})
 			}

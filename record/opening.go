@@ -39,8 +39,15 @@ type Warrant struct {
 
 // Append appends the warrant's encoding.
 func (w *Warrant) Append(b []byte) []byte {
-	b = append(append(append(b, version), w.Keys.Encode()...), w.Closing.Encode()...)
-	return wire.AppendList(wire.AppendBool(b, w.Recovered), w.Records, func(b []byte, s federation.Statement) []byte { return s.Append(b) })
+	return w.AppendTail(w.AppendHead(b))
+}
+
+// AppendHead appends the start of the encoding, which all of an office's warrants share. It holds the key set.
+func (w *Warrant) AppendHead(b []byte) []byte { return append(append(b, version), w.Keys.Encode()...) }
+
+// AppendTail appends the rest.
+func (w *Warrant) AppendTail(b []byte) []byte {
+	return wire.AppendList(wire.AppendBool(append(b, w.Closing.Encode()...), w.Recovered), w.Records, func(b []byte, s federation.Statement) []byte { return s.Append(b) })
 }
 
 // OpenWarrant verifies what [Warrant.Append] wrote. The memo may be nil.

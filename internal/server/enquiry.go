@@ -7,6 +7,7 @@ import (
 	"referendum/api"
 	"referendum/internal/node/host"
 	"referendum/internal/server/transport"
+	"referendum/internal/timing"
 	"referendum/protocol"
 )
 
@@ -22,7 +23,8 @@ const briefingAge = 100 * time.Millisecond
 func (s *server) awaitJoin(socket *transport.WebSocket, c *client) ([]byte, host.Opening) {
 	t := s.turns
 	opening := host.Opening{Accepted: c.accepted, Held: c.held}
-	roundTrip := t.Now() - c.accepted // from the ClientHello to the request
+	roundTrip := t.Now() - c.accepted                                   // from the ClientHello to the request
+	_ = c.SetReadDeadline(time.Now().Add(timing.DialLimit - roundTrip)) // the read meets the same error
 	for enquiries := 0; ; enquiries++ {
 		frame, err := socket.Receive()
 		kind, body := protocol.Split(frame)

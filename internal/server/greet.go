@@ -106,7 +106,7 @@ func (g *greeters) greet(c *client) bool {
 		return false
 	}
 	if voter {
-		socket, err := transport.Upgrade(conn, c.Wire, start, s.maxFrame)
+		socket, err := transport.Upgrade(conn, c.Wire, start)
 		if err == nil {
 			go s.serveVoter(socket, c)
 		}

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
-	"slices"
 
 	"referendum/internal/node/municipal/line"
 	"referendum/internal/server/gate"
@@ -17,7 +16,7 @@ func (s *server) listen(ctx context.Context, own string, options Options) (liste
 	if listener = options.Listener; listener == nil {
 		address := options.Listen
 		if address == "" {
-			address = listenAddress(ctx, own, net.DefaultResolver.LookupNetIP)
+			address = listenAddress(ctx, own, transport.LookUp)
 		}
 		// Every protocol here notices silence by itself, and none has a use for
 		// several paths, so neither is worth its system calls.
@@ -56,14 +55,18 @@ func (s *server) gateWindow() int {
 
 // listenAddress returns where a replica listens, given its address in the manifest.
 // Many machines resolve their own name to loopback, where nobody else could reach
-// them. Such a replica listens on every interface.
-func listenAddress(ctx context.Context, own string, lookUp func(ctx context.Context, network, host string) ([]netip.Addr, error)) string {
+// them. Such a replica listens on every interface, and so does one whose name has several addresses.
+func listenAddress(ctx context.Context, own string, lookUp func(ctx context.Context, host string) ([]netip.Addr, error)) string {
 	host, port, _ := net.SplitHostPort(own) // the manifest has checked it
 	if net.ParseIP(host) != nil || host == "localhost" {
 		return own
 	}
-	if found, _ := lookUp(ctx, "ip", host); slices.ContainsFunc(found, netip.Addr.IsLoopback) { // listening reports a failure
+	switch found, _ := lookUp(ctx, host); {
+	case len(found) == 0:
+		return own // listening reports the failure
+	case len(found) > 1 || found[0].IsLoopback():
 		return net.JoinHostPort("", port)
+	default:
+		return net.JoinHostPort(found[0].String(), port)
 	}
-	return own
 }

@@ -63,7 +63,6 @@ type server struct {
 	window       func() int // the most voters that the network carries at once
 	lobby        *lobby
 	firstForSeat chan struct{} // holds the join that is next for the window
-	maxFrame     int           // from a voter
 	overloaded   []byte        // a refusal, signed once so that saying no is cheap
 
 	badGreetings atomic.Int64
@@ -104,7 +103,7 @@ func run(ctx context.Context, options Options, open opener) (err error) {
 
 func newServer(dir *setup.Directory, options Options, cores int) (_ *server, err error) {
 	office := &dir.Manifest.Offices[dir.ID.Office]
-	s := &server{maxFrame: maxFrame(office), firstForSeat: make(chan struct{}, 1), window: options.window}
+	s := &server{firstForSeat: make(chan struct{}, 1), window: options.window}
 	if s.window == nil {
 		s.window = s.gateWindow
 	}
@@ -131,7 +130,7 @@ func newServer(dir *setup.Directory, options Options, cores int) (_ *server, err
 		options.Wall = time.Now
 	}
 	s.turns = &turns{
-		manifest: dir.Manifest, self: dir.ID, limits: s.limits, started: time.Now(), wall: options.Wall, stopped: make(chan struct{}),
+		manifest: dir.Manifest, self: dir.ID, limits: s.limits, maxFrame: maxFrame(office), started: time.Now(), wall: options.Wall, stopped: make(chan struct{}),
 		log:    options.Log.With("replica", dir.Manifest.ReplicaName(dir.ID)),
 		voters: map[host.Conn]*transport.WebSocket{}, down: map[federation.ReplicaID]bool{},
 	}

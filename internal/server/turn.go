@@ -16,6 +16,7 @@ import (
 	"referendum/internal/node/host"
 	"referendum/internal/node/replica"
 	"referendum/internal/server/transport"
+	"referendum/protocol"
 	"referendum/sig"
 )
 
@@ -44,6 +45,7 @@ type turns struct {
 	self     federation.ReplicaID
 	peers    *transport.Peers
 	limits   *limits
+	maxFrame int // from a voter who has joined
 	started  time.Time
 	wall     func() time.Time
 	log      *slog.Logger
@@ -188,6 +190,10 @@ func (t *turns) Send(to federation.ReplicaID, kind host.Kind, body []byte) {
 
 func (t *turns) Reply(conn host.Conn, frame []byte) {
 	if socket := t.voters[conn]; socket != nil {
+		// Only a voter whose join is answered, and not refused, has more to say than a first frame holds.
+		if kind, _ := protocol.Split(frame); kind != protocol.KindRefusal {
+			socket.Allow(t.maxFrame)
+		}
 		socket.Queue(frame)
 		t.replyLater(socket)
 	}
@@ -212,6 +218,11 @@ func (t *turns) Receive(from federation.ReplicaID, messages []transport.Message)
 			n.Peer(from, m.Kind, m.Body)
 		}
 	})
+}
+
+// Slow implements transport.Receiver.
+func (t *turns) Slow(peer federation.ReplicaID) {
+	t.take(func(n node) { n.Peer(peer, host.KindSlow, nil) })
 }
 
 // LinkDown implements transport.Receiver.

@@ -72,6 +72,10 @@ const (
 	// nothing for LinkPatience pulses after a message is taken for dead.
 	LinkPulse    = time.Second
 	LinkPatience = 5
+	// A message between offices that is not whole SlowMessage after it began to arrive shows a
+	// slow line. For SlowFor after the last such sign, a late answer is put down to the line.
+	SlowMessage = 100 * time.Millisecond
+	SlowFor     = 1500 * time.Millisecond
 	// LinkDialLimit ends a dial, with its handshake.
 	LinkDialLimit = 5 * time.Second
 	// The pause between two dials doubles from the first of these to the second.

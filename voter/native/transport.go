@@ -38,7 +38,7 @@ func (t Transport) Fetch(ctx context.Context, from federation.ReplicaID, path st
 	if err != nil {
 		return 0, nil, err
 	}
-	once := http.Transport{DialContext: t.DialTCP, TLSClientConfig: transport.ClientTLS(replica.Key), DisableKeepAlives: true}
+	once := http.Transport{DialContext: transport.DialFunc(t.DialTCP).DialContext, TLSClientConfig: transport.ClientTLS(replica.Key), DisableKeepAlives: true}
 	response, err := once.RoundTrip(request)
 	if err != nil {
 		return 0, nil, err

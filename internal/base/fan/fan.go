@@ -41,6 +41,41 @@ func Once[T any](ctx context.Context, n int, ask Ask[T]) iter.Seq[Answer[T]] {
 	}
 }
 
+// InTurn is like Once, but gives each server a head start over the next, which ends if an answer
+// comes. If spare is not nil, it gets the values that come without an error after the loop is left.
+func InTurn[T any](ctx context.Context, n int, headStart time.Duration, ask Ask[T], spare func(T)) iter.Seq[Answer[T]] {
+	return func(yield func(Answer[T]) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		answers, left := make(chan Answer[T]), make(chan struct{})
+		defer close(left)
+		put := func(whom int) {
+			value, err := ask(ctx, whom)
+			select {
+			case answers <- Answer[T]{whom, value, err}:
+			case <-left:
+				if err == nil && spare != nil {
+					spare(value)
+				}
+			}
+		}
+		for asked, answered := 0, 0; answered < n; {
+			var next <-chan time.Time
+			if asked < n {
+				go put(asked)
+				asked, next = asked+1, time.After(headStart)
+			}
+			select {
+			case a := <-answers:
+				if answered++; !yield(a) {
+					return
+				}
+			case <-next:
+			}
+		}
+	}
+}
+
 // Again is like Once, but asks each server anew a pause after its answer, until ctx ends.
 func Again[T any](ctx context.Context, n int, between time.Duration, ask Ask[T]) iter.Seq[Answer[T]] {
 	return func(yield func(Answer[T]) bool) {

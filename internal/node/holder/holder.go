@@ -41,9 +41,10 @@ type Holder struct {
 	ready   bool
 	follows bool // another replica leads
 
-	records map[subject]*record.Closing // applied state; each is written once
-	backlog Backlog[subject]
-	askers  map[subject][]federation.ReplicaID // wait for the record
+	records  map[subject]*record.Closing // applied state; each is written once
+	backlog  Backlog[subject]
+	askers   map[subject][]federation.ReplicaID       // wait for the record
+	warrants map[federation.ReplicaID]*record.Warrant // the last of each asker, for its key set
 }
 
 type subject struct{ office, referendum int }
@@ -53,7 +54,8 @@ func New(c Config) *Holder {
 	return &Holder{
 		Config: c, m: c.Signer.Manifest(), self: c.Signer.ID().Office,
 		records: map[subject]*record.Closing{}, askers: map[subject][]federation.ReplicaID{},
-		backlog: Backlog[subject]{Host: c.Host, Self: c.Signer.ID(), Propose: c.Propose},
+		warrants: map[federation.ReplicaID]*record.Warrant{},
+		backlog:  Backlog[subject]{Host: c.Host, Self: c.Signer.ID(), Propose: c.Propose},
 	}
 }
 
@@ -72,7 +74,13 @@ func (h *Holder) Peer(from federation.ReplicaID, raw []byte) {
 	case Record:
 		err = h.record(from, q)
 	case Share:
-		err = h.share(from, q)
+		err = h.share(from, q.Body)
+	case AnotherShare:
+		if last := h.warrants[from]; last != nil {
+			err = h.share(from, append(last.AppendHead(nil), q.Body...))
+		} else {
+			h.answer(from, q, nil)
+		}
 	}
 	if err != nil {
 		h.Host.Log().Warn("refused an office whose keys this one holds", "from", h.m.ReplicaName(from), "error", err)
@@ -126,11 +134,12 @@ func (h *Holder) tell(s subject) {
 
 // share needs nothing of the log, since the warrant is proof enough. So a lone
 // replica can give it, and so can a holder that was in the minority.
-func (h *Holder) share(from federation.ReplicaID, q Message) error {
-	w, err := record.OpenWarrant(h.m, q.Body, h.Memo)
+func (h *Holder) share(from federation.ReplicaID, warrant []byte) error {
+	w, err := record.OpenWarrant(h.m, warrant, h.Memo)
 	if err != nil || w.Recovered || w.Closing.Office != from.Office {
 		return err
 	}
+	h.warrants[from] = w
 	share, err := w.Share(h.self, h.Secrets)
 	if err == nil {
 		h.answer(from, Message{Topic: Share, Referendum: w.Closing.Referendum}, share)

@@ -13,6 +13,9 @@ const (
 	Confirm Topic = 2 // the signed key set; 1 if the holder knows the secrets of its parts, or else 0
 	Record  Topic = 3 // the signed closing; the hash of the one recorded, signed by the replica that answers
 	Share   Topic = 4 // the warrant; the holders' share
+	// AnotherShare spares the line the key set, which can be large. It is answered as Share is, or
+	// with its own topic and no body by a replica that has not had a whole warrant from the asker.
+	AnotherShare Topic = 5 // the warrant's tail
 )
 
 // A Message is of host.KindToHolder or host.KindFromHolder.

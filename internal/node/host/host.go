@@ -91,6 +91,11 @@ const (
 	KindToHolder   Kind = 21 // from an office whose keys it holds
 	KindFromHolder Kind = 22 // the holder's answer
 	KindOffer      Kind = 23 // within an office: an entry about keys, for the leader to propose
+	KindExtension  Kind = 24 // from an office to its holders and its parent, and back: voting has been extended
+
+	// KindSlow has no body, and comes from the link itself: a long message to or from that
+	// replica is still on its way. Nobody need repeat a question, or give up on its answer.
+	KindSlow Kind = 255
 )
 
 // MaxMessage is the size in bytes of the largest body that Send carries.

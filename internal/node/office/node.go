@@ -136,6 +136,10 @@ func (n *Node) Peer(from federation.ReplicaID, kind host.Kind, body []byte) {
 		n.keyring.Peer(from, body)
 	case kind == host.KindOffer && colleague && n.guestOf(body) != nil:
 		n.guestOf(body).Offer(body)
+	case kind == host.KindSlow && n.municipal != nil:
+		if n.keyring.Slow(from); n.municipal.runs != nil {
+			n.municipal.runs.Slow(from)
+		}
 	case kind == host.KindPresence:
 		n.presence.peer(from, body)
 	}

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"referendum/federation"
+	"referendum/internal/server/transport"
 )
 
 // blockedPorts are the "bad ports" of the Fetch standard, to which no browser connects.
@@ -90,14 +91,18 @@ func handshake(ctx context.Context, address string) shown {
 	}
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	// The chain is verified by judge, which can tell a missing certificate from a bad one.
-	dialer := tls.Dialer{Config: &tls.Config{InsecureSkipVerify: true, NextProtos: []string{"http/1.1"}}}
-	conn, err := dialer.DialContext(ctx, "tcp", address)
+	plain, err := transport.DialFunc(nil).DialContext(ctx, "tcp", address)
 	if err != nil {
 		return shown{err: err}
 	}
+	host, _, _ := net.SplitHostPort(address) // it has been dialled
+	// The chain is verified by judge, which can tell a missing certificate from a bad one.
+	conn := tls.Client(plain, &tls.Config{ServerName: host, InsecureSkipVerify: true, NextProtos: []string{"http/1.1"}})
 	defer conn.Close()
-	return shown{chain: conn.(*tls.Conn).ConnectionState().PeerCertificates}
+	if err := conn.HandshakeContext(ctx); err != nil {
+		return shown{err: err}
+	}
+	return shown{chain: conn.ConnectionState().PeerCertificates}
 }
 
 // isPinned recognises the certificate that a replica shows when it was given none.

@@ -27,17 +27,18 @@ const (
 // DialFunc is the ordinary one.
 type DialFunc func(ctx context.Context, network, address string) (net.Conn, error)
 
-func (dial DialFunc) tcp(ctx context.Context, address string) (net.Conn, error) {
+// DialContext calls dial, or the ordinary one.
+func (dial DialFunc) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
 	if dial == nil {
 		// Voters and auditors notice silence by themselves.
-		dial = (&net.Dialer{KeepAlive: -1}).DialContext
+		dial = ByName((&net.Dialer{KeepAlive: -1}).DialContext)
 	}
-	return dial(ctx, "tcp", address)
+	return dial(ctx, network, address)
 }
 
 // open connects to address and shakes hands. The context covers both.
 func (dial DialFunc) open(ctx context.Context, address string, config *tls.Config) (*tls.Conn, error) {
-	plain, err := dial.tcp(ctx, address)
+	plain, err := dial.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
@@ -72,7 +73,7 @@ func newHTTP(m *federation.Manifest, dial DialFunc, protocols []string) *http.Tr
 			if !ok {
 				return nil, fmt.Errorf("the manifest has no replica at %s", address)
 			}
-			conn, err := dial.tcp(ctx, address)
+			conn, err := dial.DialContext(ctx, "tcp", address)
 			if err != nil {
 				return nil, err
 			}

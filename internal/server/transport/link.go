@@ -16,7 +16,8 @@ import (
 type linkLimits struct{ message, backlog int }
 
 var (
-	withinOffice   = linkLimits{message: host.MaxMessage, backlog: 2 * host.MaxMessage}
+	// A whole batch goes in one message, to a relay and back, and then into the log.
+	forBatches     = linkLimits{message: host.MaxMessage, backlog: 2 * host.MaxMessage}
 	betweenOffices = linkLimits{message: 8 << 20, backlog: 16 << 20}
 )
 

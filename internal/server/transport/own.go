@@ -58,7 +58,7 @@ func (p *Peers) Inside() (sockets []net.Conn) {
 // OfficialHTTP is [HTTP] for orders, checks and monitoring. Its connections pass a busy replica's gate and lobby.
 func OfficialHTTP(m *federation.Manifest, dial DialFunc) *http.Transport {
 	if dial == nil {
-		dial = OwnDialer().DialContext
+		dial = ByName(OwnDialer().DialContext)
 	}
 	return newHTTP(m, dial, []string{"http/1.1", officialProtocol})
 }

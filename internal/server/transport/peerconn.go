@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"sync/atomic"
+	"time"
 
 	"referendum/internal/node/host"
 	"referendum/internal/timing"
@@ -29,8 +30,9 @@ type peerConn struct {
 	*stream
 	process *x509.Certificate // at the other end; each process makes its own
 	ended   chan struct{}
-	timed   bool // the peer's gate goes by its round trip
-	worked  bool // the peer has sent something; for the reader only
+	long    *underWay // nil within an office
+	timed   bool      // the peer's gate goes by its round trip
+	worked  bool      // the peer has sent something; for the reader only
 
 	wrote    atomic.Bool  // since the last pulse
 	owes     atomic.Bool  // a message, or part of one, has come since the last write
@@ -39,10 +41,14 @@ type peerConn struct {
 }
 
 func (l *link) newConn(conn *tls.Conn) *peerConn {
-	return &peerConn{
+	c := &peerConn{
 		stream: newStream(conn, l.limits.backlog), process: conn.ConnectionState().PeerCertificates[0], ended: make(chan struct{}),
 		timed: !l.bulk && l.peer.Office == l.peers.identity.self.Office,
 	}
+	if l.peer.Office != l.peers.identity.self.Office {
+		c.long = &underWay{sign: c.sign, slow: func() { l.peers.receiver.Slow(l.peer) }, opened: time.Now()}
+	}
+	return c
 }
 
 func messageHead(m Message) (head [headSize]byte) {
@@ -53,8 +59,15 @@ func messageHead(m Message) (head [headSize]byte) {
 
 // send queues a message. No rush of voters' frames is to unseat a leader, or to hold up a commit or a receipt.
 func (c *peerConn) send(m Message) {
+	if c.long != nil && !c.long.depart(m) {
+		c.expected.CompareAndSwap(0, 1) // or a peer that died over the last copy would never be found out
+		return
+	}
 	head := messageHead(m)
-	c.queue(parcel{head: head[:], body: m.Body, urgent: m.Kind == host.KindReplica || m.Kind == host.KindCosign || m.Kind == host.KindWitness})
+	c.queue(parcel{
+		head: head[:], body: m.Body, herald: c.long != nil && len(m.Body) > recordSize,
+		urgent: m.Kind == host.KindReplica || m.Kind == host.KindCosign || m.Kind == host.KindWitness,
+	})
 	c.wrote.Store(true)
 	c.owes.Store(false)
 	c.expected.CompareAndSwap(0, 1)
@@ -64,9 +77,15 @@ func (c *peerConn) pulse() {
 	if n := c.expected.Load(); n > 0 && c.expected.CompareAndSwap(n, n+1) && n >= timing.LinkPatience {
 		c.fail(errSilent)
 	} else if !c.wrote.Swap(false) && c.owes.Swap(false) {
-		c.queue(parcel{head: make([]byte, headSize)})
-		_ = c.Flush() // the reader reports a failure
+		c.sign()
 	}
+}
+
+// sign sends a message of kind zero, which asks for no answer.
+func (c *peerConn) sign(body ...byte) {
+	head := messageHead(Message{Body: body})
+	c.queue(parcel{head: head[:], body: body, urgent: true})
+	_ = c.Flush() // the reader reports a failure
 }
 
 // Read takes any bytes as a sign of life, so that a long message on a slow line
@@ -81,6 +100,9 @@ func (c *peerConn) Read(p []byte) (int, error) {
 		if c.inBody {
 			c.owes.Store(true)
 		}
+		if c.long != nil {
+			c.long.progress(c.inBody)
+		}
 	}
 	return n, err
 }
@@ -90,14 +112,16 @@ func (c *peerConn) read(limit int, receive func([]Message)) error {
 	source := bufio.NewReaderSize(c, recordSize)
 	var messages []Message
 	for {
-		m, err := readMessage(source, limit, &c.inBody)
-		if err != nil {
+		m, err := readMessage(source, limit, c.beginBody)
+		if c.inBody = false; err != nil {
 			c.fail(err)
 			return *c.cause.Load()
 		}
 		if m.Kind != 0 {
 			c.owes.Store(true)
 			messages = append(messages, m)
+		} else if c.long != nil {
+			c.long.takeSign(m.Body)
 		}
 		if len(messages) == maxTogether || len(messages) > 0 && !holdsMessage(source) {
 			receive(messages)
@@ -107,7 +131,15 @@ func (c *peerConn) read(limit int, receive func([]Message)) error {
 	}
 }
 
-func readMessage(source *bufio.Reader, limit int, inBody *bool) (Message, error) {
+// beginBody is called between a message's head and its body, and end, unless nil, after the body.
+func (c *peerConn) beginBody(m Message) (end func()) {
+	if c.inBody = true; c.long == nil || len(m.Body) < longMessage {
+		return nil
+	}
+	return c.long.arrive(m.Kind)
+}
+
+func readMessage(source *bufio.Reader, limit int, begin func(Message) (end func())) (Message, error) {
 	head, err := source.Peek(headSize)
 	if err != nil {
 		return Message{}, err
@@ -118,9 +150,10 @@ func readMessage(source *bufio.Reader, limit int, inBody *bool) (Message, error)
 	}
 	_, _ = source.Discard(headSize) // they are buffered
 	m := Message{kind, make([]byte, size)}
-	*inBody = true
+	if end := begin(m); end != nil {
+		defer end()
+	}
 	_, err = io.ReadFull(source, m.Body)
-	*inBody = false
 	return m, err
 }
 

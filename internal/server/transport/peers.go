@@ -24,6 +24,9 @@ type Receiver interface {
 	// LinkDown says that a connection broke or a dial failed. No message is
 	// lost without this call following, unless Peers is closed.
 	LinkDown(peer federation.ReplicaID, cause error)
+	// Slow says that a long message to or from another office is on its way, and is taking its
+	// time. It is called about every timing.SlowMessage while the other end shows that it is there.
+	Slow(peer federation.ReplicaID)
 }
 
 // A Flusher sends what was queued on it, without waiting for the other end.
@@ -57,7 +60,7 @@ type Peers struct {
 // NewPeers returns the links of a replica, none of them connected yet.
 func NewPeers(identity *Identity, dial DialFunc, receiver Receiver) *Peers {
 	if dial == nil {
-		dial = OwnDialer().DialContext
+		dial = ByName(OwnDialer().DialContext)
 	}
 	return newPeers(identity, dial, receiver, timing.LinkPulse)
 }
@@ -71,6 +74,7 @@ func newPeers(identity *Identity, dial DialFunc, receiver Receiver, pulse time.D
 
 // Queue adds a message to those that the result's Flush sends. Messages of one kind
 // keep their order. Raft's, signatures and notes overtake others that are still waiting.
+// Between offices, a long message is left out while its last copy is still on its way.
 // It returns nil for a replica that has no business with this one.
 func (p *Peers) Queue(to federation.ReplicaID, m Message) Flusher {
 	l := p.link(route{to, m.Kind == host.KindLog})
@@ -101,8 +105,8 @@ func (p *Peers) link(to route) *link {
 	l := p.links[to]
 	if l == nil && p.identity.related(to.peer) {
 		l = &link{peers: p, route: to, limits: betweenOffices}
-		if colleague {
-			l.limits = withinOffice
+		if colleague || p.identity.mixesWith(to.peer) {
+			l.limits = forBatches
 		}
 		p.links[to] = l
 	}

@@ -26,6 +26,7 @@ type testPeer struct {
 	*Peers
 	arrivals chan arrival
 	downs    chan error
+	slow     atomic.Int32
 }
 
 func (p *testPeer) Receive(from federation.ReplicaID, messages []Message) {
@@ -35,6 +36,8 @@ func (p *testPeer) Receive(from federation.ReplicaID, messages []Message) {
 }
 
 func (p *testPeer) LinkDown(_ federation.ReplicaID, cause error) { p.downs <- cause }
+
+func (p *testPeer) Slow(federation.ReplicaID) { p.slow.Add(1) }
 
 func (p *testPeer) send(to federation.ReplicaID, body []byte) {
 	_ = p.Queue(to, Message{host.KindReplica, body}).Flush()
@@ -293,7 +296,7 @@ func FuzzPeerMessages(f *testing.F) {
 	f.Fuzz(func(t *testing.T, input []byte) {
 		var again []byte
 		for source := bufio.NewReader(bytes.NewReader(input)); ; {
-			m, err := readMessage(source, 100, new(bool))
+			m, err := readMessage(source, 100, func(Message) func() { return nil })
 			if err != nil {
 				break
 			}

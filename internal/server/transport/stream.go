@@ -27,6 +27,7 @@ var ErrBacklog = errors.New("too much is waiting to be sent")
 type parcel struct {
 	head, body []byte
 	urgent     bool // it overtakes the parcels that are not
+	herald     bool // its head goes in a record of its own, which a slow line delivers long before the body
 }
 
 func (p parcel) size() int { return len(p.head) + len(p.body) }
@@ -40,6 +41,7 @@ type stream struct {
 	cause atomic.Pointer[error] // of the first failure
 
 	mu             sync.Mutex
+	queued         []parcel // since the last Flush
 	urgent, others []parcel
 	waiting        int  // bytes
 	ended          bool // it takes no more parcels
@@ -56,16 +58,12 @@ func (s *stream) queue(p parcel) {
 	if s.ended {
 		return
 	}
-	s.waiting += p.size()
-	switch {
-	case s.waiting > s.limit:
-		s.ended, s.urgent, s.others = true, nil, nil
+	if s.waiting += p.size(); s.waiting > s.limit {
+		s.ended, s.queued, s.urgent, s.others = true, nil, nil, nil
 		s.fail(ErrBacklog)
-	case p.urgent:
-		s.urgent = append(s.urgent, p)
-	default:
-		s.others = append(s.others, p)
+		return
 	}
+	s.queued = append(s.queued, p)
 }
 
 // Flush starts what is queued on its way. It returns why the stream has failed,
@@ -73,6 +71,15 @@ func (s *stream) queue(p parcel) {
 func (s *stream) Flush() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	for _, p := range s.queued {
+		if p.urgent {
+			s.urgent = append(s.urgent, p)
+		} else {
+			s.others = append(s.others, p)
+		}
+	}
+	clear(s.queued)
+	s.queued = s.queued[:0]
 	if !s.writing && len(s.urgent)+len(s.others) > 0 {
 		s.writing = true
 		go s.write()
@@ -93,6 +100,9 @@ func (s *stream) write() {
 	for more := true; more; more = s.keepWriting() {
 		for p, ok := s.next(); ok; p, ok = s.next() {
 			_, _ = out.Write(p.head) // Flush returns the error again
+			if p.herald {
+				_ = out.Flush()
+			}
 			_, _ = out.Write(p.body)
 		}
 		if err := out.Flush(); errors.Is(err, os.ErrDeadlineExceeded) {

@@ -182,10 +182,16 @@ func (id *Identity) related(peer federation.ReplicaID) bool {
 	}
 	ours, theirs := &id.manifest.Offices[id.self.Office], &id.manifest.Offices[peer.Office]
 	return ours == theirs || ours.Parent == peer.Office || theirs.Parent == id.self.Office ||
-		slices.Contains(ours.Relays, peer) || slices.Contains(theirs.Relays, id.self) ||
+		id.mixesWith(peer) ||
 		id.manifest.HoldsFor(peer.Office, id.self.Office) || id.manifest.HoldsFor(id.self.Office, peer.Office) ||
 		slices.Contains(id.manifest.Witnessed(peer), id.self.Office) || slices.Contains(id.manifest.Witnessed(id.self), peer.Office) ||
 		slices.ContainsFunc(id.manifest.Offices, func(o federation.Office) bool {
 			return slices.Contains(o.Relays, id.self) && slices.Contains(o.Relays, peer)
 		})
+}
+
+// mixesWith reports whether one of this replica and a related one is a relay of the other's office.
+func (id *Identity) mixesWith(peer federation.ReplicaID) bool {
+	offices := id.manifest.Offices
+	return slices.Contains(offices[id.self.Office].Relays, peer) || slices.Contains(offices[peer.Office].Relays, id.self)
 }

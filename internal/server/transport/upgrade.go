@@ -28,7 +28,7 @@ const MaxRequestHead = 32 << 10
 func Dial(ctx context.Context, dial DialFunc, to federation.Replica, first []byte) (*WebSocket, error) {
 	var wire *Wire
 	conn, err := DialFunc(func(ctx context.Context, _, address string) (net.Conn, error) {
-		plain, err := dial.tcp(ctx, address)
+		plain, err := dial.DialContext(ctx, "tcp", address)
 		wire = NewWire(plain)
 		return wire, err
 	}).open(ctx, to.Address, ClientTLS(to.Key))
@@ -67,9 +67,10 @@ func Peek(conn io.Reader, space []byte) (start []byte, voter bool, err error) {
 
 // Upgrade answers a request for a WebSocket, whose start has been read. A frame in the request
 // is the first that Receive returns, and the answer then leaves with the first that is sent.
+// Until [WebSocket.Allow], no frame may be larger than a first one.
 // After an error the client has been told why. Any origin may connect: the connection
 // carries no cookie or other ambient authority for a strange page to borrow.
-func Upgrade(conn *tls.Conn, wire *Wire, start []byte, maxFrame int) (*WebSocket, error) {
+func Upgrade(conn *tls.Conn, wire *Wire, start []byte) (*WebSocket, error) {
 	var offers []string
 	var first []byte
 	upgrader := ws.Upgrader{
@@ -91,7 +92,7 @@ func Upgrade(conn *tls.Conn, wire *Wire, start []byte, maxFrame int) (*WebSocket
 		_, _ = conn.Write(answer.Bytes()) // the client may have gone
 		return nil, err
 	}
-	socket := newWebSocket(conn, wire, ws.StateServerSide, maxFrame)
+	socket := newWebSocket(conn, wire, ws.StateServerSide, protocol.MaxFirstFrame)
 	if socket.answer, socket.unread = answer.Bytes(), first; first == nil {
 		_ = socket.Flush() // Receive reports a failure
 	}

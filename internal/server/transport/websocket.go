@@ -9,6 +9,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/gobwas/ws"
@@ -38,12 +39,13 @@ type WebSocket struct {
 	wire *Wire
 	side ws.State
 
+	maxFrame atomic.Int64
+
 	// For the reader only.
-	source   io.Reader
-	unread   []byte // a frame that came with the request
-	maxFrame int
-	pings    int
-	head     [ws.MaxHeaderSize]byte
+	source io.Reader
+	unread []byte // a frame that came with the request
+	pings  int
+	head   [ws.MaxHeaderSize]byte
 
 	mu     sync.Mutex
 	queued []message
@@ -65,10 +67,14 @@ func newWebSocket(conn *tls.Conn, wire *Wire, side ws.State, maxFrame int) *WebS
 	} else {
 		wire.neverWait(maxVoterBacklog)
 	}
-	w := &WebSocket{tls: conn, wire: wire, side: side, source: conn, maxFrame: maxFrame}
+	w := &WebSocket{tls: conn, wire: wire, side: side, source: conn}
+	w.Allow(maxFrame)
 	w.queued = w.room[:0]
 	return w
 }
+
+// Allow sets the size of the largest frame.
+func (w *WebSocket) Allow(maxFrame int) { w.maxFrame.Store(int64(maxFrame)) }
 
 // Receive returns the next frame, or io.EOF once the other end has said goodbye.
 func (w *WebSocket) Receive() (frame []byte, err error) {
@@ -88,8 +94,8 @@ func (w *WebSocket) Receive() (frame []byte, err error) {
 			err = w.control(header)
 		case header.OpCode == ws.OpText:
 			err = fmt.Errorf("%w: it is not binary", ErrFrame)
-		case header.Length > int64(w.maxFrame-len(frame)):
-			err = fmt.Errorf("%w: it is over %d bytes", ErrFrame, w.maxFrame)
+		case header.Length > w.maxFrame.Load()-int64(len(frame)):
+			err = fmt.Errorf("%w: it is over %d bytes", ErrFrame, w.maxFrame.Load())
 		case fragments == maxFragments:
 			err = fmt.Errorf("%w: it is in more than %d pieces", ErrFrame, maxFragments)
 		default:

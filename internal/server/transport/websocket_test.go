@@ -36,7 +36,8 @@ func upgradeAll(port net.Listener, config *tls.Config, handle func(*WebSocket)) 
 			defer wire.Close()
 			secure := tls.Server(wire, config)
 			if start, voter, _ := Peek(secure, make([]byte, 100)); voter {
-				if socket, err := Upgrade(secure, wire, start, testFrame); err == nil {
+				if socket, err := Upgrade(secure, wire, start); err == nil {
+					socket.Allow(testFrame)
 					handle(socket)
 				}
 			}
@@ -183,7 +184,8 @@ func TestAnotherLibraryIsUnderstood(t *testing.T) {
 
 // readAll returns what a server makes of the bytes that follow an upgrade.
 func readAll(input []byte, maxFrame int) (frames [][]byte, err error) {
-	socket := &WebSocket{source: bytes.NewReader(input), side: ws.StateServerSide, maxFrame: maxFrame}
+	socket := &WebSocket{source: bytes.NewReader(input), side: ws.StateServerSide}
+	socket.Allow(maxFrame)
 	socket.ended, socket.pings = true, maxPings // so that nothing is written
 	for {
 		frame, err := socket.Receive()

@@ -9,6 +9,7 @@ import (
 	"referendum/elgamal"
 	"referendum/federation"
 	"referendum/internal/node/holder"
+	"referendum/internal/node/host"
 	"referendum/merkle"
 	"referendum/record"
 	"referendum/wire"
@@ -80,7 +81,21 @@ func (k *Keyring) askToCount(c *count) {
 	case c.warrant == nil:
 		k.send(holder.Message{Topic: holder.Record, Referendum: c.closing.Referendum, Body: c.closing.Encode()}, c.records.lacks)
 	default:
-		k.send(holder.Message{Topic: holder.Share, Referendum: c.closing.Referendum, Body: c.warrant.Append(nil)}, c.mayShare)
+		k.askForShare(c)
+	}
+}
+
+// askForShare sends the key set to each of the holders' replicas with one referendum's warrant only.
+func (k *Keyring) askForShare(c *count) {
+	for id := range k.holdersReplicas {
+		if !c.mayShare(id) {
+			continue
+		}
+		q := holder.Message{Topic: holder.AnotherShare, Referendum: c.closing.Referendum, Body: c.warrant.AppendTail(nil)}
+		if carrier := k.carriers[id]; carrier == nil || carrier == c {
+			k.carriers[id], q.Topic, q.Body = c, holder.Share, c.warrant.Append(nil)
+		}
+		k.Host.Send(id, host.KindToHolder, q.Encode())
 	}
 }
 

@@ -5,6 +5,9 @@ import "time"
 const (
 	// askEvery is how long a question goes without an answer before it is put again.
 	askEvery = 250 * time.Millisecond
+	// On a slow line it may be this long, since to ask elsewhere would only add to the load.
+	// A holder that pretends to be slow gains no more than that.
+	askSlowlyEvery = 4 * time.Second
 	// followersWait is how long the followers leave an errand to the leader.
 	followersWait = time.Second
 )
@@ -16,6 +19,7 @@ type errand struct {
 	wanted func() bool
 	ask    func()
 	asked  int // times, since the last step forward
+	last   time.Duration
 	stop   func()
 }
 
@@ -37,8 +41,16 @@ func (e *errand) hurry() {
 	e.stop()
 	e.k.backlog.Resend()
 	e.ask()
-	e.asked++
-	e.stop = e.k.Host.After(askEvery, e.hurry)
+	e.asked, e.last = e.asked+1, e.k.Host.Now()
+	e.stop = e.k.Host.After(askEvery, e.repeat)
+}
+
+func (e *errand) repeat() {
+	if now := e.k.Host.Now(); now < e.k.slowUntil && now-e.last < askSlowlyEvery {
+		e.stop = e.k.Host.After(askEvery, e.repeat)
+	} else {
+		e.hurry()
+	}
 }
 
 // overdue reports whether some question has had its time, and no answer that helped.

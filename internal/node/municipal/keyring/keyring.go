@@ -8,11 +8,14 @@
 package keyring
 
 import (
+	"time"
+
 	"referendum/federation"
 	"referendum/internal/node/cosign"
 	"referendum/internal/node/holder"
 	"referendum/internal/node/host"
 	"referendum/internal/node/replica"
+	"referendum/internal/timing"
 	"referendum/merkle"
 	"referendum/record"
 	"referendum/sig"
@@ -53,6 +56,9 @@ type Keyring struct {
 	dealing dealing
 	counts  []*count // in the order of the closes
 	closed  int      // referenda, with ballots or none
+
+	carriers  map[federation.ReplicaID]*count // whose warrant has taken the key set to a holder's replica
+	slowUntil time.Duration                   // a long message to or from a holder is taken to be on its way
 }
 
 // New returns the state before the first entry.
@@ -61,6 +67,7 @@ func New(c Config) *Keyring {
 	return &Keyring{
 		Config: c, m: m, self: self, holders: m.Holders(self.Office),
 		openings: map[merkle.Hash]*record.Opening{},
+		carriers: map[federation.ReplicaID]*count{},
 		backlog:  holder.Backlog[merkle.Hash]{Host: c.Host, Self: self, Propose: c.Propose},
 		dealing:  dealing{deals: answers{}, confirmed: map[federation.ReplicaID]bool{}},
 	}
@@ -154,12 +161,27 @@ func (k *Keyring) advance() {
 // send puts a question to those of the holders' replicas that want picks.
 func (k *Keyring) send(q holder.Message, want func(federation.ReplicaID) bool) {
 	encoded := q.Encode()
+	for id := range k.holdersReplicas {
+		if want(id) {
+			k.Host.Send(id, host.KindToHolder, encoded)
+		}
+	}
+}
+
+func (k *Keyring) holdersReplicas(yield func(federation.ReplicaID) bool) {
 	for _, office := range k.holders {
 		for i := range k.m.Offices[office].Replicas {
-			if id := (federation.ReplicaID{Office: office, Replica: i}); want(id) {
-				k.Host.Send(id, host.KindToHolder, encoded)
+			if !yield(federation.ReplicaID{Office: office, Replica: i}) {
+				return
 			}
 		}
+	}
+}
+
+// Slow says that a long message to or from a replica is still on its way.
+func (k *Keyring) Slow(peer federation.ReplicaID) {
+	if k.m.HoldsFor(peer.Office, k.self.Office) {
+		k.slowUntil = k.Host.Now() + timing.SlowFor
 	}
 }
 
@@ -172,6 +194,8 @@ func (k *Keyring) Peer(from federation.ReplicaID, raw []byte) {
 		err = k.takeDeal(from, a.Body)
 	case a.Topic == holder.Confirm:
 		k.takeConfirmation(from, a.Body)
+	case a.Topic == holder.AnotherShare:
+		delete(k.carriers, from)
 	case c == nil || c.counted || c.errand == nil:
 	case a.Topic == holder.Record:
 		err = k.takeRecord(c, from, a.Body)

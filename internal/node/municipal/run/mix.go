@@ -23,16 +23,23 @@ func (r *run) summed(request []byte, err error) {
 		return
 	}
 	r.n.toRelay(r.relay, protocol.TopicMix, r.id, request)
-	r.awaitMix(request, r.n.Host.Now(), r.n.Host.Now())
+	r.awaitMix(request, timing.MixLimit, r.n.Host.Now(), r.n.Host.Now())
 }
 
 // awaitMix checks on a relay that has not answered yet. The request is large, so it
 // is sent again only if the wait is long enough for it to have been lost.
-func (r *run) awaitMix(request []byte, first, sent time.Duration) {
+//
+// The time that the request and its reply spend on a slow line is added to the limit. A relay
+// may only pretend to be slow, so that ends with what the runs would need on the slowest line.
+func (r *run) awaitMix(request []byte, limit, first, sent time.Duration) {
 	n := r.n
 	r.setTimer(n.Host.Now()+timing.RelayWait, func() {
 		now := n.Host.Now()
-		if now-first >= timing.MixLimit {
+		if now < n.relays[r.relay].slowUntil {
+			most := timing.MixLimit + time.Duration(2*len(n.runs)*len(request))*time.Second/timing.SlowestLine
+			sent, limit = now, max(limit, min(now-first+timing.MixLimit, most, timing.SlowMixLimit))
+		}
+		if now-first >= limit {
 			r.void()
 			return
 		}
@@ -41,7 +48,7 @@ func (r *run) awaitMix(request []byte, first, sent time.Duration) {
 			n.toRelay(r.relay, protocol.TopicMix, r.id, request)
 		}
 		n.askKey(r.relay)
-		r.awaitMix(request, first, sent)
+		r.awaitMix(request, limit, first, sent)
 	})
 }
 

@@ -25,6 +25,7 @@ type relay struct {
 	late      bool // with it, so the others have been asked too
 	roundTrip time.Duration
 	lied      bool
+	slowUntil time.Duration // a long message to or from it is taken to be on its way
 }
 
 func (n *Runner) toRelay(i int, topic protocol.Topic, run shuffle.RunID, body []byte) {
@@ -86,6 +87,19 @@ func (n *Runner) askKey(i int) {
 	})
 }
 
+// Slow says that a long message to or from a replica is still on its way.
+func (n *Runner) Slow(peer federation.ReplicaID) {
+	if i := slices.Index(n.office.Relays, peer); i >= 0 {
+		n.relays[i].slowUntil = n.Host.Now() + timing.SlowFor
+	}
+}
+
+// lineIsSlow reports whether any relay's answer may be waiting behind a long message. They
+// all share the office's line. A relay that is gone is then found out by its link.
+func (n *Runner) lineIsSlow() bool {
+	return slices.ContainsFunc(n.relays, func(c relay) bool { return n.Host.Now() < c.slowUntil })
+}
+
 // doubt asks the other relays when one is late and runs depend on it. If they are as
 // slow, the fault is likely to be here, and giving up its runs would only add to the load.
 func (n *Runner) doubt(i int) {
@@ -118,7 +132,7 @@ func (n *Runner) stock(i int, body []byte) {
 	c.key, c.last, c.heard, c.owes, c.late, c.roundTrip = &key, key.Mix, now, false, false, now-c.asked
 	n.emit(Stocked{})
 	for other := range n.relays {
-		if silent := &n.relays[other]; silent.late && c.asked-silent.asked >= timing.RelayWait {
+		if silent := &n.relays[other]; silent.late && c.asked-silent.asked >= timing.RelayWait && !n.lineIsSlow() {
 			n.loseRelay(other)
 		}
 	}

@@ -1,0 +1,95 @@
+package simulation_test
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"referendum/federation"
+	"referendum/internal/lab/simulation"
+	"referendum/internal/lab/simulation/world"
+	holding "referendum/internal/node/holder"
+	"referendum/internal/node/host"
+	"referendum/internal/timing"
+	"referendum/protocol"
+	"referendum/voter"
+)
+
+// slowRequests has each request to mix take some time to reach its relay. As on a real
+// link, the questions behind it wait, and its sender is told that it is on its way.
+func slowRequests(s *simulation.Simulation, takes time.Duration) (requests *int) {
+	requests, busy := new(int), map[federation.ReplicaID]time.Duration{}
+	deliver := func(after time.Duration, from, to federation.ReplicaID, kind host.Kind, body []byte) {
+		m := s.Offices[to.Office][to.Replica]
+		s.After(after, func() { m.Turn(func() { m.Program().Peer(from, kind, body) }) })
+	}
+	s.Drop = func(e world.Event) bool {
+		if e.Message != host.KindToRelay {
+			return false
+		}
+		if sent(protocol.TopicMix)(e) {
+			*requests++
+			busy[e.Peer] = max(busy[e.Peer], s.Now()) + takes
+			for at := timing.SlowMessage; at < takes; at += timing.SlowMessage {
+				deliver(at, e.Peer, e.Machine, host.KindSlow, nil)
+			}
+		}
+		deliver(max(busy[e.Peer]-s.Now(), 0)+time.Millisecond, e.Machine, e.Peer, e.Message, e.Body)
+		return true
+	}
+	return requests
+}
+
+func TestARelayThatIsStillTakingInARequestIsNotLost(t *testing.T) {
+	t.Parallel()
+	for _, takes := range []time.Duration{3 * time.Second, timing.MixLimit + 500*time.Millisecond} {
+		s := newTown(t, 1, 200, townCloses)
+		voters, requests := addFinalBatch(s), slowRequests(s, takes)
+		counts := countStages(voters)
+		if expectSaved(t, s, voters); counts.most(voter.Invited) != 1 || *requests != 1 {
+			t.Errorf("with %v for a request: %d runs and %d requests", takes, counts.most(voter.Invited), *requests)
+		}
+	}
+}
+
+func TestARelayThatPretendsToBeSlowLosesItsRun(t *testing.T) {
+	t.Parallel()
+	s := newTown(t, 1, 200, townCloses)
+	voters := addFinalBatch(s)
+	slowRequests(s, time.Minute)
+	awaitDispatch(t, s, protocol.TopicMix)
+	s.Pass(time.Second)
+	s.Drop = nil
+	if err := s.Await("the receipts", 2*timing.MixLimit, func() bool { return saved(s) == len(voters) }); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestAHolderIsSentTheKeySetWithOneWarrantOnly(t *testing.T) {
+	t.Parallel()
+	for _, restart := range []bool{false, true} {
+		open := hours{0, townCloses}
+		s := townWith(t, 1, 200, open, open, open, hours{0, townCloses + 10*time.Second})
+		voters := addHonest(s, townMixing.Floor, time.Second, 2*time.Second)
+		carried := map[[2]federation.ReplicaID]int{}
+		s.Tap(func(e world.Event) {
+			if e.Kind != world.Sent || e.Message != host.KindToHolder {
+				return
+			}
+			if q, _ := holding.ParseMessage(e.Body); q.Topic != holding.Deal && q.Topic != holding.Confirm && bytes.Contains(q.Body, s.Keys(leaf).Body()) {
+				way := [2]federation.ReplicaID{e.Machine, e.Peer}
+				if carried[way]++; carried[way] > 1 && !restart {
+					t.Errorf("%v was sent the key set again", e.Peer)
+				}
+			}
+		})
+		if passUntil(s, townCloses+3*time.Second); restart { // and so forget it
+			for _, office := range s.Manifest.Holders(leaf) {
+				each(s.Offices[office], func(m *world.Machine) { m.Kill(); m.Start() })
+			}
+		}
+		if expectSaved(t, s, voters); len(carried) == 0 {
+			t.Error("no warrant was seen")
+		}
+	}
+}

@@ -1,0 +1,164 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"referendum/internal/base/fan"
+)
+
+const (
+	// nextTry is how long a name server or an address has before the next is tried beside it.
+	nextTry = 250 * time.Millisecond
+	// nameServers is the most that a machine's resolver uses.
+	nameServers = 3
+	// lookUpLimit outlasts a resolver that tries each of them twice, for 5 s.
+	lookUpLimit = 35 * time.Second
+)
+
+// A directory finds the addresses of host names. A look-up outlives the dial that began
+// it, and the last answer serves while no new one is to be had. An old address is safe,
+// since whoever answers there must prove the manifest's key.
+type directory struct {
+	ask func(ctx context.Context, host string, skip int) ([]netip.Addr, error)
+
+	mu      sync.Mutex
+	last    map[string][]netip.Addr
+	pending map[string]*lookUp
+}
+
+type lookUp struct {
+	done  chan struct{}
+	found []netip.Addr
+	err   error
+}
+
+var names = newDirectory(askNameServer)
+
+func newDirectory(ask func(ctx context.Context, host string, skip int) ([]netip.Addr, error)) *directory {
+	return &directory{ask: ask, last: map[string][]netip.Addr{}, pending: map[string]*lookUp{}}
+}
+
+// LookUp returns the addresses of a host, in the order in which to try them.
+func LookUp(ctx context.Context, host string) ([]netip.Addr, error) { return names.find(ctx, host) }
+
+func (d *directory) find(ctx context.Context, host string) ([]netip.Addr, error) {
+	if address, err := netip.ParseAddr(host); err == nil {
+		return []netip.Addr{address}, nil
+	}
+	l, last := d.begin(host)
+	var enough <-chan time.Time
+	if last != nil {
+		enough = time.After(nameServers * nextTry)
+	}
+	select {
+	case <-l.done:
+		if l.err == nil || last == nil {
+			return l.found, l.err
+		}
+	case <-enough:
+	case <-ctx.Done():
+		return nil, fmt.Errorf("no name server has answered for %s: %w", host, ctx.Err())
+	}
+	return last, nil
+}
+
+func (d *directory) begin(host string) (_ *lookUp, last []netip.Addr) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.pending[host] == nil {
+		d.pending[host] = &lookUp{done: make(chan struct{})}
+		go d.finish(host, d.pending[host])
+	}
+	return d.pending[host], d.last[host]
+}
+
+// finish takes the first addresses that any name server gives. Only the machine's own
+// resolver, which skips none, can say that there are none.
+func (d *directory) finish(host string, l *lookUp) {
+	defer close(l.done)
+	ctx, cancel := context.WithTimeout(context.Background(), lookUpLimit)
+	defer cancel()
+	ask := func(ctx context.Context, skip int) ([]netip.Addr, error) { return d.ask(ctx, host, skip) }
+	for a := range fan.InTurn(ctx, nameServers, nextTry, ask, nil) {
+		if l.found, l.err = a.Value, a.Err; a.Err == nil || a.From == 0 {
+			break
+		}
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if delete(d.pending, host); l.err == nil {
+		d.last[host] = l.found
+	}
+}
+
+var errSkipped = errors.New("this name server is being asked already")
+
+// askNameServer passes over the machine's first name servers. A resolver would
+// wait 5 s for each that is silent, which is longer than anything here waits.
+func askNameServer(ctx context.Context, host string, skip int) ([]netip.Addr, error) {
+	resolver := net.DefaultResolver
+	if skip > 0 {
+		resolver = &net.Resolver{PreferGo: true, Dial: skipping(skip, new(net.Dialer).DialContext)}
+	}
+	found, err := resolver.LookupNetIP(ctx, "ip", host)
+	for i := range found {
+		found[i] = found[i].Unmap()
+	}
+	return found, err
+}
+
+// skipping refuses the first n addresses that it is given, whenever it is given them.
+func skipping(n int, dial DialFunc) DialFunc {
+	var mu sync.Mutex
+	var skipped []string
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		mu.Lock()
+		if len(skipped) < n && !slices.Contains(skipped, address) {
+			skipped = append(skipped, address)
+		}
+		skip := slices.Contains(skipped, address)
+		mu.Unlock()
+		if skip {
+			return nil, errSkipped
+		}
+		return dial(ctx, network, address)
+	}
+}
+
+// ByName returns a DialFunc that tries all addresses of a name side by side, each a
+// moment after the one before. It gives dial only numeric addresses.
+func ByName(dial DialFunc) DialFunc { return names.dialer(dial) }
+
+func (d *directory) dialer(dial DialFunc) DialFunc {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		host, port, err := net.SplitHostPort(address)
+		if err != nil {
+			return nil, err
+		}
+		found, err := d.find(ctx, host)
+		if err != nil {
+			return nil, err
+		}
+		try := func(ctx context.Context, i int) (net.Conn, error) {
+			return dial(ctx, network, net.JoinHostPort(found[i].String(), port))
+		}
+		if len(found) == 1 {
+			return try(ctx, 0)
+		}
+		for a := range fan.InTurn(ctx, len(found), nextTry, try, func(spare net.Conn) { _ = spare.Close() }) {
+			if a.Err == nil {
+				return a.Value, nil
+			} else if err == nil {
+				err = a.Err
+			}
+		}
+		return nil, err
+	}
+}

@@ -1,0 +1,95 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"referendum/internal/timing"
+)
+
+var twoAddresses = []netip.Addr{netip.MustParseAddr("192.0.2.1"), netip.MustParseAddr("192.0.2.2")}
+
+func silent(ctx context.Context) ([]netip.Addr, error) {
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func findWithin(d *directory, limit time.Duration) ([]netip.Addr, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), limit)
+	defer cancel()
+	return d.find(ctx, "north.example")
+}
+
+func TestSilentNameServersArePassedOver(t *testing.T) {
+	for dead := range nameServers {
+		synctest.Test(t, func(t *testing.T) {
+			d := newDirectory(func(ctx context.Context, _ string, skip int) ([]netip.Addr, error) {
+				if skip < dead {
+					return silent(ctx)
+				}
+				return twoAddresses, nil
+			})
+			if found, err := findWithin(d, time.Second); !slices.Equal(found, twoAddresses) {
+				t.Errorf("with %d silent name servers: %v, %v", dead, found, err)
+			}
+		})
+	}
+}
+
+func TestALookUpOutlivesItsDialAndServesWhileNoOtherDoes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		d := newDirectory(func(ctx context.Context, _ string, skip int) ([]netip.Addr, error) {
+			if skip > 0 || time.Since(began) > 0 {
+				return silent(ctx)
+			}
+			time.Sleep(timing.LinkDialLimit + time.Second)
+			return twoAddresses, nil
+		})
+		if _, err := findWithin(d, timing.LinkDialLimit); err == nil {
+			t.Fatal("the first dial was not too early")
+		}
+		for range 3 {
+			if found, err := findWithin(d, timing.LinkDialLimit); !slices.Equal(found, twoAddresses) {
+				t.Errorf("after %v: %v, %v", time.Since(began), found, err)
+			}
+			time.Sleep(2 * lookUpLimit)
+		}
+	})
+}
+
+func TestSkippingRefusesTheFirstNameServerEveryTime(t *testing.T) {
+	dial := skipping(1, func(context.Context, string, string) (net.Conn, error) { return nil, net.ErrClosed })
+	for _, server := range []string{"first", "first", "second", "first", "second"} {
+		if _, err := dial(t.Context(), "udp", server); errors.Is(err, errSkipped) != (server == "first") {
+			t.Errorf("%s: %v", server, err)
+		}
+	}
+}
+
+func TestADialGetsPastASilentAddress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newDirectory(func(context.Context, string, int) ([]netip.Addr, error) { return twoAddresses, nil })
+		late, lateEnd := net.Pipe()
+		want, _ := net.Pipe()
+		dial := d.dialer(func(_ context.Context, _, address string) (net.Conn, error) {
+			if address == "192.0.2.1:443" {
+				time.Sleep(time.Minute)
+				return late, nil
+			}
+			return want, nil
+		})
+		if conn, err := dial(t.Context(), "tcp", "north.example:443"); conn != want {
+			t.Errorf("got %v, %v", conn, err)
+		}
+		if _, err := lateEnd.Read(make([]byte, 1)); err == nil {
+			t.Error("the connection that came too late stays open")
+		}
+	})
+}

@@ -1,0 +1,22 @@
+# A slow uplink was filled with repeats
+
+**Found by** a model that tested 0.7.0 as separate processes, with a town's line limited to 1 or 2 Mbit/s.
+
+**How it showed.** With no fault, none of 100 voters was served: run after run was void. In another test, 0 or 1 of 32 totals existed 90 s after the close, and the town had sent 23 MB.
+
+**Cause.** A replica's logic repeats what has had no answer, and could not tell a lost message from one that was still on its way. The question that tests a relay waited behind the request to mix, so the relay was taken for lost.
+At the close, each question's warrant carried the whole key set of 138 kB, from three replicas, every 250 ms.
+
+**Fix.** The link knows, so the rule is there (`transport/underway.go`), for every kind of message between offices:
+
+- The receiver confirms each message of 512 bytes or more, and the sender leaves out an equal one until then.
+- A message that is not whole after 100 ms makes both ends tell their logic (`host.KindSlow`). No relay is then given up for being late, and holders are asked less often. A relay or holder that only pretends gains a bounded time.
+- The key set goes to a holder's replica with one warrant only.
+
+A relay that is silent gives no such sign, so it is still given up within a second.
+
+**Not taken.** The kernel's count of unacknowledged bytes: a proxy or a paused process acknowledges too. A longer fixed wait: it slows every failover, and some line is always slower.
+
+**Cost.** One small packet for each long message between offices. A relay that dies in the middle of a slow transfer is noticed up to 1.5 s later.
+
+**Tests.** `TestNothingIsSentAgainWhileItsLastCopyIsOnItsWay`, `TestBothEndsHearOfAMessageThatIsSlowToArrive`, `TestARelayThatIsStillTakingInARequestIsNotLost`, `TestARelayThatPretendsToBeSlowLosesItsRun`, `TestAHolderIsSentTheKeySetWithOneWarrantOnly`.
