@@ -29,6 +29,9 @@ func (s *server) awaitJoin(socket *transport.WebSocket, c *client) ([]byte, host
 		frame, err := socket.Receive()
 		kind, body := protocol.Split(frame)
 		switch {
+		case errors.Is(err, transport.ErrFrame):
+			socket.Dismiss()
+			return nil, opening
 		case err != nil:
 			return nil, opening
 		case kind != protocol.KindEnquiry && enquiries > 0:

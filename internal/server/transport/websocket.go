@@ -217,6 +217,14 @@ func (w *WebSocket) Send(frame []byte) error {
 	return w.Flush()
 }
 
+// Dismiss says goodbye, and throws away what still comes for closeTimeout, so that no reset
+// overtakes the goodbye. It is for the goroutine that calls Receive, after ErrFrame.
+func (w *WebSocket) Dismiss() {
+	if w.QueueClose(); w.Flush() == nil {
+		_, _ = io.CopyN(io.Discard, w.source, protocol.MaxVoterFrame) // the connection ends either way
+	}
+}
+
 // Close says goodbye behind what is queued, and makes Receive return.
 func (w *WebSocket) Close() error {
 	w.QueueClose()
