@@ -15,6 +15,13 @@ const (
 	CancellationDir = "cancellations/"
 )
 
+// The names under which any office takes a notice of an extension at the office whose id
+// follows, and shows a referendum's latest at or beneath itself.
+const (
+	NoticeDir     = "extensions/"
+	ExtensionName = "extension"
+)
+
 // An OrderAnswer is a replica's JSON answer to an order that it does not refuse.
 type OrderAnswer struct {
 	// Done says that the order is in the office's log, and has been carried out.
@@ -27,6 +34,18 @@ func (r Reader) Cancellation(credential sig.PublicKey) (*record.Order, error) {
 	return read(r, CancellationDir+hex.EncodeToString(credential[:]), record.MaxDocumentSize, func(text []byte) (*record.Order, error) {
 		order, err := record.OpenOrder(r.Manifest, text)
 		if err == nil && (order.Cancel == nil || order.Cancel.Credential != credential || order.Office != r.Office) {
+			return nil, errors.New("this is another order")
+		}
+		return order, err
+	})
+}
+
+// Extension returns the order that keeps the office, or one beneath it, open longest, or ErrNotFound.
+func (r Reader) Extension(referendum int) (*record.Order, error) {
+	m := r.Manifest
+	return read(r, ReferendumName(m, referendum, ExtensionName), record.MaxDocumentSize, func(text []byte) (*record.Order, error) {
+		order, err := record.OpenOrder(m, text)
+		if err == nil && (order.Extend == nil || order.Extend.Referendum != referendum || !m.Covers(order.Office, r.Office) && !m.Covers(r.Office, order.Office)) {
 			return nil, errors.New("this is another order")
 		}
 		return order, err

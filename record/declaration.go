@@ -1,6 +1,9 @@
 package record
 
 import (
+	"fmt"
+	"time"
+
 	"referendum/federation"
 	"referendum/sig"
 )
@@ -34,6 +37,15 @@ func NewDeclaration(m *federation.Manifest, referendum, office int, reason strin
 	}
 	document := Document{Signers: m.Offices[office].Parent, purpose: purposeDeclaration, body: body}
 	return &Declaration{Document: document, Referendum: referendum, Office: office, Reason: reason}, nil
+}
+
+// TooEarly returns the refusal of a declaration whose office, or one beneath it, is open until some time.
+func (d *Declaration) TooEarly(m *federation.Manifest, closes time.Time) error {
+	referendum, by := &m.Referenda[d.Referendum], ""
+	if closes.After(referendum.Closes) {
+		by = " by an extension at " + m.Offices[d.Office].ID
+	}
+	return fmt.Errorf("%s is open until %s%s, and no office is recorded as failed before then", referendum.ID, closes.Format(time.RFC3339), by)
 }
 
 // ParseDeclaration reads a declaration and checks the signatures that it has,

@@ -103,3 +103,16 @@ func TestAnExtensionIsLaterAndBounded(t *testing.T) {
 		}
 	}
 }
+
+func FuzzOpenNotice(f *testing.F) {
+	fed := federationtest.New(federationtest.Flat(30, 30))
+	order := recordtest.Signed(fed, must.Get(record.NewExtension(fed.Manifest, 0, record.Extension{Closes: federationtest.Closes.Add(time.Hour), Reason: "Snow"})))
+	for office := range 4 {
+		f.Add(record.Notice{Office: office, Order: order}.Append(nil))
+	}
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		if n, err := record.OpenNotice(fed.Manifest, encoded); err == nil && (n.Office != 0 || n.Order.Hash() != order.Hash()) {
+			t.Errorf("a notice of office %d was taken", n.Office)
+		}
+	})
+}

@@ -21,9 +21,13 @@ var errPending = errors.New("the order is not in the log yet")
 // error is api.ErrRefused. After any other error the order may yet take effect, and it
 // is safe to send it again.
 func (c *Client) Order(ctx context.Context, office int, order *record.Order) error {
+	return c.insist(ctx, office, api.OrdersName, order.Dispatched())
+}
+
+func (c *Client) insist(ctx context.Context, office int, name string, body []byte) error {
 	_, err := agreed(ctx, c, office, func(ctx context.Context, id federation.ReplicaID) (struct{}, error) {
 		var answer api.OrderAnswer
-		err := c.exchangeJSON(ctx, request{to: id, name: api.OrdersName, body: order.Dispatched()}, &answer)
+		err := c.exchangeJSON(ctx, request{to: id, name: name, body: body}, &answer)
 		if err == nil && !answer.Done {
 			err = errPending
 		}

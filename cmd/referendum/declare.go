@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"referendum/api"
 	"referendum/api/remote"
@@ -46,6 +47,9 @@ func (c *declareFailedCmd) submit(ctx context.Context, m *federation.Manifest, d
 	defer client.Close()
 	office := &m.Offices[d.Office]
 	parent := m.Offices[office.Parent].ID
+	if err := checkNotExtended(ctx, client, d, min(c.Timeout/4, 2*time.Second)); err != nil {
+		return err
+	}
 	filling, err := setup.SubmitDeclaration(ctx, m, client, d)
 	switch {
 	case errors.Is(err, api.ErrRefused):
@@ -57,5 +61,16 @@ func (c *declareFailedCmd) submit(ctx context.Context, m *federation.Manifest, d
 	}
 	fmt.Printf("%s has recorded %s as failed in %s: %s\nIts %d voters show as missing in every total above it.\n",
 		parent, office.ID, c.Referendum, filling.Declaration.Reason, office.Electorate)
+	return nil
+}
+
+// checkNotExtended asks the office itself, in case its parent has not heard of an extension.
+// Most likely it does not answer. Only an order with its signatures is believed.
+func checkNotExtended(ctx context.Context, client *remote.Client, d *record.Declaration, wait time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, wait)
+	defer cancel()
+	if order, _ := client.Extension(ctx, d.Office, d.Referendum); order != nil && time.Now().Before(order.Extend.Closes) {
+		return d.TooEarly(client.Manifest(), order.Extend.Closes)
+	}
 	return nil
 }

@@ -13,6 +13,8 @@ import (
 	"referendum/record"
 )
 
+var errUnconfirmed = errors.New("the offices named above have not confirmed the extension; it is safe to run this again")
+
 type extendCmd struct {
 	Office     string    `arg:"" help:"The office that stays open, with all beneath it."`
 	Referendum []string  `required:"" placeholder:"ID" help:"The referendum. May be repeated."`
@@ -69,7 +71,10 @@ func (c *extendCmd) deliver(ctx context.Context, client *remote.Client, orders [
 			if d.Err != nil {
 				confirmed--
 				fmt.Printf("%s: %v\n", client.Manifest().Offices[d.Office].ID, d.Err)
-				err = errors.New("the offices named above have not confirmed the extension; it is safe to run this again")
+				err = errUnconfirmed
+			} else if d.Untold != nil {
+				fmt.Printf("%s has the extension, and passes it on when it can. But %v\n", client.Manifest().Offices[d.Office].ID, d.Untold)
+				err = errUnconfirmed
 			}
 		}
 		fmt.Printf("%s is open until %s at %d of %d offices.\n", c.Referendum[i], c.Until.Format(time.RFC3339), confirmed, len(all))

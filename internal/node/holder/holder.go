@@ -31,6 +31,8 @@ type Config struct {
 	Propose func(entry []byte) error
 	// Clock returns a time that most of the office's clocks have reached.
 	Clock func() time.Time
+	// Closes returns an office's closing time, with any extension.
+	Closes func(office, referendum int) time.Time
 }
 
 // A Holder is one replica's part in holding keys. Its methods run in host turns.
@@ -170,8 +172,11 @@ func (h *Holder) Offer(entry []byte) {
 // due keeps whoever has an office's secrets from reading its running count. It allows for
 // the skew that the check before opening does, so that a true closing need not wait.
 func (h *Holder) due(closing *record.Closing) bool {
-	return !h.Clock().Before(h.m.Referenda[closing.Referendum].Closes.Add(-api.MaxSkew))
+	return !h.Clock().Before(h.Closes(closing.Office, closing.Referendum).Add(-api.MaxSkew))
 }
+
+// Withdraw drops a closing that is on its way into the log, since the closing time has moved.
+func (h *Holder) Withdraw(office, referendum int) { h.backlog.Settle(subject{office, referendum}) }
 
 // Judge implements replica.Machine. The effect is the entry, since it is published.
 func (h *Holder) Judge(e replica.Entry) []byte {

@@ -1,6 +1,7 @@
 package office
 
 import (
+	"referendum/internal/node/extension"
 	"referendum/internal/node/holder"
 	"referendum/internal/node/municipal/keyring"
 	"referendum/internal/node/replica"
@@ -16,9 +17,10 @@ type guest interface {
 
 // machine gives each entry of the log to the state machine that it is for.
 type machine struct {
-	main    replica.Machine
-	holder  *holder.Holder
-	keyring *keyring.Keyring // nil above the municipal level
+	main       replica.Machine
+	holder     *holder.Holder
+	extensions *extension.Ledger
+	keyring    *keyring.Keyring // nil above the municipal level
 }
 
 // guestOf returns nil for an entry or effect of the main machine.
@@ -27,6 +29,8 @@ func (m *machine) guestOf(data []byte) guest {
 	case len(data) == 0:
 	case data[0] == holder.EntryMark:
 		return m.holder
+	case data[0] == extension.EntryMark:
+		return m.extensions
 	case m.keyring != nil && (data[0] == keyring.KeysMark || data[0] == keyring.OpeningMark):
 		return m.keyring
 	}
@@ -50,6 +54,7 @@ func (m *machine) Apply(e replica.Entry, effect []byte) { m.ownerOf(effect).Appl
 func (m *machine) Changed(status replica.Status) {
 	m.main.Changed(status)
 	m.holder.Changed(status)
+	m.extensions.Changed(status)
 	if m.keyring != nil {
 		m.keyring.Changed(status)
 	}

@@ -89,6 +89,9 @@ func (m *municipal) Apply(e replica.Entry, effect []byte) {
 			m.second(id)
 		}
 	}
+	if event.Order != nil && event.Order.Extend != nil {
+		m.node.extensions.Extended(record.Notice{Office: m.node.id.Office, Order: event.Order})
+	}
 	if event.Order != nil && m.leading != nil {
 		m.line.Amended(event.Order)
 	}

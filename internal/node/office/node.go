@@ -9,6 +9,7 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/node/cosign"
+	"referendum/internal/node/extension"
 	"referendum/internal/node/holder"
 	"referendum/internal/node/host"
 	"referendum/internal/node/municipal/keyring"
@@ -69,7 +70,13 @@ func Open(c Config) (*Node, error) {
 		const remembered = 512
 		c.Memo = sig.NewMemo(remembered)
 	}
-	n.holder = holder.New(holder.Config{Memo: c.Memo, Host: c.Host, Signer: n.signer, Secrets: c.Secrets, Propose: propose, Clock: n.clock})
+	n.extensions = extension.New(extension.Config{
+		Host: c.Host, Manifest: c.Manifest, Self: c.ID, Propose: propose, Ended: n.ended,
+		Moved: func(office, referendum int) { n.holder.Withdraw(office, referendum) },
+	})
+	n.holder = holder.New(holder.Config{
+		Memo: c.Memo, Host: c.Host, Signer: n.signer, Secrets: c.Secrets, Propose: propose, Clock: n.clock, Closes: n.extensions.Closes,
+	})
 
 	config := replica.Config{Host: c.Host, Signer: n.signer, Disk: c.Disk, Machine: &n.machine, Timed: c.Timed}
 	if n.office().Municipal() {
@@ -80,7 +87,7 @@ func Open(c Config) (*Node, error) {
 		n.main, config.Examine = n.municipal, n.municipal.box.Examine
 	} else {
 		n.parent = rollup.NewParent(n.Publisher)
-		n.main = n.parent
+		n.main, n.parent.Closes = n.parent, n.extensions.Closes
 	}
 	var err error
 	n.replica, err = replica.Open(config)
@@ -140,6 +147,8 @@ func (n *Node) Peer(from federation.ReplicaID, kind host.Kind, body []byte) {
 		if n.keyring.Slow(from); n.municipal.runs != nil {
 			n.municipal.runs.Slow(from)
 		}
+	case kind == host.KindExtension:
+		n.extensions.Peer(from, body)
 	case kind == host.KindPresence:
 		n.presence.peer(from, body)
 	}

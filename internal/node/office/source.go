@@ -36,7 +36,7 @@ func (n *Node) Status() api.Status {
 
 func (n *Node) referendumStatus(lane, referendum int) api.ReferendumStatus {
 	r, now := &n.manifest.Referenda[referendum], n.host.Wall()
-	status, closed := api.ReferendumStatus{ID: r.ID}, !now.Before(r.Closes)
+	status, closed := api.ReferendumStatus{ID: r.ID}, !now.Before(n.closes(referendum))
 	if n.municipal != nil {
 		status.TokensIssued, closed = n.municipal.box.Tokens(lane), n.municipal.box.Closed().Has(lane)
 		status.Closes = n.municipal.box.Closes(lane)
@@ -160,7 +160,7 @@ func (n *Node) Signed(referendum int) []federation.Statement {
 	if closing, err := n.Closing(referendum); err == nil {
 		signed = append(signed, federation.Statement{Office: n.id.Office, Body: closing.Body(), Signatures: closing.Signatures})
 	}
-	if signed == nil && n.host.Wall().Before(n.manifest.Referenda[referendum].Closes) {
+	if signed == nil && n.host.Wall().Before(n.closes(referendum)) {
 		return nil
 	}
 	return append(signed, n.cosign.Receipts()...)

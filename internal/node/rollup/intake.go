@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"referendum/api"
 	"referendum/federation"
@@ -64,7 +63,7 @@ func (p *Parent) Declare(text []byte) error {
 	}
 	f := record.Filling{Declaration: d}
 	s, err := p.slot(f)
-	switch referendum := &p.m.Referenda[d.Referendum]; {
+	switch closes := p.Closes(d.Office, d.Referendum); {
 	case err != nil:
 		return err
 	case !p.status.Ready:
@@ -73,9 +72,8 @@ func (p *Parent) Declare(text []byte) error {
 		return fmt.Errorf("%s: %w", p.m.Offices[d.Office].ID, errAlreadySealed)
 	case s.filling.Declaration != nil:
 		return nil
-	case p.host.Wall().Before(referendum.Closes):
-		return fmt.Errorf("%s is open until %s, and no office is recorded as failed before then",
-			referendum.ID, referendum.Closes.Format(time.RFC3339))
+	case p.host.Wall().Before(closes):
+		return d.TooEarly(p.m, closes)
 	case p.hold(s, f) == nil:
 		return api.ErrBusy
 	}
@@ -127,7 +125,18 @@ func (p *Parent) due(f record.Filling) bool {
 		return true
 	}
 	now, known := p.log.Clock()
-	return known && !now.Before(p.m.Referenda[f.Declaration.Referendum].Closes)
+	return known && !now.Before(p.Closes(f.Declaration.Office, f.Declaration.Referendum))
+}
+
+// overtaken reports whether an extension has come since a declaration was made. If that
+// were kept until it was due, it would race with the seal of an office that works.
+func (p *Parent) overtaken(held *proposal) bool {
+	d := held.filling.Declaration
+	if d == nil {
+		return false
+	}
+	closes := p.Closes(d.Office, d.Referendum)
+	return closes.After(p.m.Referenda[d.Referendum].Closes) && p.host.Wall().Before(closes)
 }
 
 // settle drops the proposals that can no longer change the slot.
@@ -152,6 +161,7 @@ func (p *Parent) acknowledge(to federation.ReplicaID, s *slot, f record.Filling)
 func (p *Parent) resend() {
 	p.busy = slices.DeleteFunc(p.busy, func(s *slot) bool { return len(s.proposals) == 0 })
 	for _, s := range p.busy {
+		s.proposals = slices.DeleteFunc(s.proposals, p.overtaken)
 		for _, held := range s.proposals {
 			p.forward(held)
 		}

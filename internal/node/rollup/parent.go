@@ -22,6 +22,9 @@ type Log interface {
 // declaration that the log commits for a slot stays there, no timeout fills a
 // slot, and the office seals when a referendum's slots are all full.
 type Parent struct {
+	// Closes returns the latest closing time of a child and all beneath it. At first it goes by the manifest.
+	Closes func(child, referendum int) time.Time
+
 	publisher *Publisher
 	host      host.Host
 	m         *federation.Manifest
@@ -44,6 +47,7 @@ func NewParent(publisher *Publisher) *Parent {
 	return &Parent{
 		publisher: publisher, host: publisher.host, m: publisher.m, self: publisher.self,
 		status: replica.Status{Leader: replica.NoLeader}, memo: sig.NewMemo(rememberedSeals),
+		Closes: func(_, referendum int) time.Time { return publisher.m.Referenda[referendum].Closes },
 		sheets: newSheets(publisher.office()),
 	}
 }
@@ -124,6 +128,12 @@ func (p *Parent) WaitsFor(referendum int) []string {
 		}
 	}
 	return ids
+}
+
+// Failed reports whether an office is a child that has been recorded as failed.
+func (p *Parent) Failed(office, referendum int) bool {
+	i, isChild := p.publisher.office().Slot(office)
+	return isChild && p.sheets[referendum] != nil && p.sheets[referendum].slots[i].filling.Declaration != nil
 }
 
 // Fillings implements public.Source.

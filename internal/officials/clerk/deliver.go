@@ -2,42 +2,152 @@ package clerk
 
 import (
 	"context"
-
-	"golang.org/x/sync/errgroup"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
 
 	"referendum/api/remote"
+	"referendum/internal/base/fan"
 	"referendum/record"
 )
 
-// officesAtOnce bounds the connections that Deliver keeps open.
-const officesAtOnce = 256
+const (
+	// officesAtOnce bounds the connections that Deliver keeps open, for orders and for notices each.
+	officesAtOnce = 256
+	// glance is how long an office that is about to close is kept waiting for a look at its parent.
+	glance = time.Second
+)
 
-// A Delivery is what became of an order at one municipal office.
+// A Delivery is what became of an extension at one municipal office.
 type Delivery struct {
 	Office int
 	Err    error // as from [remote.Client.Order]
+	// Untold says who may still take the office for closed at the old time, although it has the order.
+	Untold error
 }
 
-// Deliver hands an order to every municipal office that it binds. Each gets its own
-// context from limit, so that offices which are down hold up no others for long.
+// A courier takes one extension round.
+type courier struct {
+	client *remote.Client
+	limit  func() (context.Context, context.CancelFunc)
+	glance time.Duration
+	// These have a step for each office with a parent, which does its work once for all beneath.
+	failed, tellParent map[int]step
+}
+
+type step func(record.Notice) error
+
+// once takes a step with the first notice that it is given, and gives all the same answer.
+func once(take step) step {
+	var first sync.Once
+	var err error
+	return func(n record.Notice) error {
+		first.Do(func() { err = take(n) })
+		return err
+	}
+}
+
+// Deliver hands an extension to every municipal office that it binds. Once an office has it, it
+// tells that office's holders and the offices above. Each errand gets its own context from limit,
+// so that offices which are down hold up no others for long.
 func Deliver(client *remote.Client, order *record.Order, limit func() (context.Context, context.CancelFunc)) []Delivery {
-	m := client.Manifest()
-	var deliveries []Delivery
+	m, c := client.Manifest(), courier{client, limit, glance, map[int]step{}, map[int]step{}}
+	var notices []record.Notice
 	for office := range m.Offices {
-		if m.Offices[office].Municipal() && m.Covers(order.Office, office) {
-			deliveries = append(deliveries, Delivery{Office: office})
+		if n, err := record.NewNotice(m, office, order); err == nil {
+			notices = append(notices, n)
+			c.plan(n)
 		}
 	}
-	var senders errgroup.Group
-	senders.SetLimit(officesAtOnce)
-	for i := range deliveries {
-		senders.Go(func() error {
-			ctx, cancel := limit()
-			defer cancel()
-			deliveries[i].Err = client.Order(ctx, deliveries[i].Office, order)
-			return nil
+	deliveries := make([]Delivery, len(notices))
+	ordering, telling := make(chan struct{}, officesAtOnce), make(chan struct{}, officesAtOnce)
+	var senders sync.WaitGroup
+	for i, n := range notices {
+		senders.Go(func() {
+			d := &deliveries[i]
+			ordering <- struct{}{}
+			d.Office, d.Err = n.Office, c.order(n)
+			if <-ordering; d.Err == nil {
+				telling <- struct{}{}
+				d.Untold = errors.Join(c.tellHolders(n), c.alongPath(n, c.tellParent))
+				<-telling
+			}
 		})
 	}
-	_ = senders.Wait() // each error is kept with its office
+	senders.Wait()
 	return deliveries
+}
+
+func (c courier) plan(n record.Notice) {
+	m := c.client.Manifest()
+	for _, office := range n.Path(m) {
+		c.failed[office] = once(func(n record.Notice) error { return c.checkSlot(office, n.Order.Extend.Referendum) })
+		c.tellParent[office] = once(func(n record.Notice) error {
+			ctx, cancel := c.limit()
+			defer cancel()
+			return c.tell(ctx, m.Offices[office].Parent, n)
+		})
+	}
+}
+
+func (c courier) alongPath(n record.Notice, steps map[int]step) error {
+	path := n.Path(c.client.Manifest())
+	errs := make([]error, len(path))
+	var walkers sync.WaitGroup
+	for i, office := range path {
+		walkers.Go(func() { errs[i] = steps[office](n) })
+	}
+	walkers.Wait()
+	return errors.Join(errs...)
+}
+
+func (c courier) order(n record.Notice) error {
+	if err := c.alongPath(n, c.failed); err != nil {
+		return err
+	}
+	ctx, cancel := c.limit()
+	defer cancel()
+	return c.client.Order(ctx, n.Office, n.Order)
+}
+
+// checkSlot keeps an office from being extended whose ballots no total would count.
+func (c courier) checkSlot(office, referendum int) error {
+	m := c.client.Manifest()
+	if time.Now().Before(m.Referenda[referendum].Closes) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), c.glance)
+	defer cancel()
+	parent := m.Offices[office].Parent
+	slot, _ := m.Offices[parent].Slot(office)
+	if fillings, _ := (remote.AtOnce{Client: c.client}).Fillings(ctx, parent, referendum); fillings != nil && fillings[slot].Declaration != nil {
+		return fmt.Errorf("%s has recorded %s as failed, so no total would count more ballots", m.Offices[parent].ID, m.Offices[office].ID)
+	}
+	return nil
+}
+
+func (c courier) tell(ctx context.Context, office int, n record.Notice) error {
+	if err := c.client.Notify(ctx, office, n); err != nil {
+		return fmt.Errorf("%s has not noted the extension: %w", c.client.Manifest().Offices[office].ID, err)
+	}
+	return nil
+}
+
+// tellHolders is done when those who are left could not warrant a count by themselves.
+func (c courier) tellHolders(n record.Notice) (all error) {
+	ctx, cancel := c.limit()
+	defer cancel()
+	m := c.client.Manifest()
+	holders, untold := m.Holders(n.Office), m.Holders(n.Office)
+	for a := range fan.Once(ctx, len(holders), func(ctx context.Context, i int) (int, error) { return holders[i], c.tell(ctx, holders[i], n) }) {
+		if all = errors.Join(all, a.Err); a.Err == nil {
+			untold = slices.DeleteFunc(untold, func(holder int) bool { return holder == a.Value })
+		}
+		if !m.MostHolders(n.Office, untold) {
+			return nil
+		}
+	}
+	return all
 }

@@ -166,6 +166,8 @@ func (h *Handler) route() {
 	get(referendum+api.ChainName, resource{chained: true, answer: serveChain})
 	get(referendum+api.SignedName, resource{bulk: true, answer: h.signed})
 	get(api.HeldDir+"{office}/{question}", resource{answer: h.held})
+	get(referendum+api.ExtensionName, resource{contentType: plainText, answer: h.extension})
+	post(api.NoticeDir+"{office}", resource{contentType: jsonText, maxRequest: record.MaxDocumentSize, answer: h.notice})
 	if !h.office.Municipal() {
 		get(referendum+api.SlotsName, resource{bulk: true, answer: h.slots})
 		get(referendum+api.ConflictsName, resource{bulk: true, answer: h.conflicts})

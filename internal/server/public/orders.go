@@ -3,6 +3,7 @@ package public
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 
 	"referendum/api"
 	"referendum/record"
@@ -14,7 +15,30 @@ func (h *Handler) order(q query) ([]byte, error) {
 	if err != nil {
 		return nil, refused("%v", err)
 	}
-	done, err := locked(h, func(s Source) (bool, error) { return s.Order(order) })
+	return orderAnswer(locked(h, func(s Source) (bool, error) { return s.Order(order) }))
+}
+
+func (h *Handler) notice(q query) ([]byte, error) {
+	office, found := h.manifest.OfficeIndex(q.PathValue("office"))
+	if !found {
+		return nil, fmt.Errorf("%w: the manifest has no such office", api.ErrNotFound)
+	}
+	order, err := record.OpenOrder(h.manifest, q.body)
+	if err != nil {
+		return nil, refused("%v", err)
+	}
+	notice, err := record.NewNotice(h.manifest, office, order)
+	if err != nil {
+		return nil, refused("%v", err)
+	}
+	return orderAnswer(locked(h, func(s Source) (bool, error) { return s.Notify(notice) }))
+}
+
+func (h *Handler) extension(q query) ([]byte, error) {
+	return encoded(locked(h, func(s Source) (*record.Order, error) { return s.Extension(q.referendum) }))
+}
+
+func orderAnswer(done bool, err error) ([]byte, error) {
 	switch {
 	case errors.Is(err, record.ErrCannotAmend):
 		return nil, refused("%v", err)

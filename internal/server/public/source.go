@@ -63,6 +63,13 @@ type Source interface {
 	// record.ErrCannotAmend if the order does not fit the office's state.
 	Order(order *record.Order) (done bool, err error)
 
+	// Notify is like Order, for a holder of the notice's office or an office above that.
+	Notify(notice record.Notice) (done bool, err error)
+
+	// Extension returns the order that keeps the office, or one beneath it, open
+	// longest, or ErrNotFound or ErrNotReady.
+	Extension(referendum int) (*record.Order, error)
+
 	// Cancellation returns the order that cancelled a credential, or ErrNotFound
 	// or ErrNotReady.
 	Cancellation(credential sig.PublicKey) (*record.Order, error)

@@ -22,10 +22,12 @@ type Office struct {
 	Tokens      map[sig.PublicKey][]int // the referenda, by credential
 	KeySet      *record.KeySet
 	Records     []*record.Closing // of the offices whose keys it holds
+	Extended    *record.Order
 	Judged      []record.Outcome
 	Standing    []api.ReferendumStatus // for its status
 	// OnDeclare receives what is submitted to a parent.
 	OnOrder   func(*record.Order) (done bool, err error)
+	OnNotify  func(record.Notice) (done bool, err error)
 	OnDeclare func(declaration []byte) error
 
 	listeners []func()
@@ -121,6 +123,22 @@ func (o *Office) Voted(credential sig.PublicKey) ([]int, error) {
 
 // Order implements public.Source.
 func (o *Office) Order(order *record.Order) (bool, error) { return o.OnOrder(order) }
+
+// Notify implements public.Source. Without OnNotify, every notice is in the log at once.
+func (o *Office) Notify(n record.Notice) (bool, error) {
+	if o.OnNotify == nil {
+		return true, nil
+	}
+	return o.OnNotify(n)
+}
+
+// Extension implements public.Source.
+func (o *Office) Extension(int) (*record.Order, error) {
+	if o.Extended == nil {
+		return nil, api.ErrNotFound
+	}
+	return o.Extended, nil
+}
 
 // Cancellation implements public.Source. Nothing is ever cancelled here.
 func (o *Office) Cancellation(sig.PublicKey) (*record.Order, error) { return nil, api.ErrNotFound }

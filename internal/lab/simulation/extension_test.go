@@ -1,0 +1,202 @@
+package simulation_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"referendum/federation/federationtest"
+	"referendum/internal/base/must"
+	"referendum/internal/lab/simulation"
+	"referendum/internal/lab/simulation/world"
+	holding "referendum/internal/node/holder"
+	"referendum/internal/node/host"
+	"referendum/record"
+	"referendum/record/recordtest"
+)
+
+// In a held vote, M is beneath P, which is beneath TOP.
+const (
+	heldParent, heldTop = 3, 4
+	extendedCloses      = heldCloses + 20*time.Second
+)
+
+func extensionOfM(s *simulation.Simulation) record.Notice {
+	e := record.Extension{Closes: federationtest.Opens.Add(extendedCloses), Reason: "Snow"}
+	return record.Notice{Office: leaf, Order: recordtest.Signed(s.Federation, must.Get(record.NewExtension(s.Manifest, leaf, e)))}
+}
+
+// insist does as the officials' commands do: it asks all of an office's replicas until a majority has an answer.
+func insist(t *testing.T, s *simulation.Simulation, office int, ask func(simulation.Node) (bool, error)) error {
+	t.Helper()
+	for range 50 {
+		var answers []error
+		for _, m := range s.Offices[office] {
+			m.Turn(func() {
+				if done, err := ask(simulation.NodeOn(m)); done || errors.Is(err, record.ErrCannotAmend) {
+					answers = append(answers, err)
+				}
+			})
+		}
+		if s.Pass(100 * time.Millisecond); len(answers) >= s.Manifest.Offices[office].Majority() {
+			return answers[0]
+		}
+	}
+	t.Fatalf("office %d gave no answer", office)
+	return nil
+}
+
+func orderM(t *testing.T, s *simulation.Simulation) {
+	t.Helper()
+	order := extensionOfM(s).Order
+	if err := insist(t, s, leaf, func(n simulation.Node) (bool, error) { return n.Order(order) }); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func notify(t *testing.T, s *simulation.Simulation, office int) error {
+	t.Helper()
+	notice := extensionOfM(s)
+	return insist(t, s, office, func(n simulation.Node) (bool, error) { return n.Notify(notice) })
+}
+
+func recordedAsFailed(s *simulation.Simulation, parent int) bool {
+	return slices.ContainsFunc(s.Running(parent), func(n simulation.Node) bool {
+		fillings, _ := n.Fillings(0)
+		return len(fillings) > 0 && fillings[0].Declaration != nil
+	})
+}
+
+func expectWholeTotal(t *testing.T, s *simulation.Simulation) {
+	t.Helper()
+	if err := s.Await("the total", time.Minute, func() bool { return s.Seal(heldTop, 0) != nil }); err != nil {
+		t.Fatal(err)
+	}
+	if total := s.Seal(heldTop, 0).Saved(); total != uint64(len(s.Voters)) {
+		t.Errorf("the total has %d of %d ballots", total, len(s.Voters))
+	}
+}
+
+func restartOffices(s *simulation.Simulation, offices ...int) {
+	for _, office := range offices {
+		killOffice(s, office)
+		each(s.Offices[office], (*world.Machine).Start)
+	}
+}
+
+// Nobody but M is told by the officials.
+func TestNoOfficeIsRecordedAsFailedDuringAnExtensionAtOrBeneathIt(t *testing.T) {
+	t.Parallel()
+	for name, extend := range map[string]func(*testing.T, *simulation.Simulation){
+		"with no fault": orderM,
+		"those above are down at the time": func(t *testing.T, s *simulation.Simulation) {
+			killOffice(s, heldParent)
+			killOffice(s, heldTop)
+			orderM(t, s)
+			restartOffices(s, heldParent, heldTop)
+		},
+		"those above restart, and hear no more": func(t *testing.T, s *simulation.Simulation) {
+			orderM(t, s)
+			s.Pass(time.Second)
+			s.Drop = func(e world.Event) bool { return e.Message == host.KindExtension }
+			restartOffices(s, heldParent, heldTop)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newHeldVote(t)
+			s.Pass(5 * time.Second)
+			extend(t, s)
+			for passUntil(s, heldCloses); s.Now() < extendedCloses-time.Second; s.Pass(time.Second / 2) {
+				declare(s, leaf)
+				declare(s, heldParent)
+			}
+			if expectWholeTotal(t, s); recordedAsFailed(s, heldParent) || recordedAsFailed(s, heldTop) {
+				t.Error("an office that was open was recorded as failed")
+			}
+		})
+	}
+}
+
+func TestAnExtendedOfficeCanBeRecordedAsFailedAfterItsNewTime(t *testing.T) {
+	t.Parallel()
+	s := newHeldVote(t)
+	s.Pass(5 * time.Second)
+	orderM(t, s)
+	s.Pass(2 * time.Second)
+	s.Tap(func(e world.Event) {
+		if e.Message == host.KindExtension {
+			t.Fatal("a notice is still being sent")
+		}
+	})
+	s.Pass(time.Second)
+	killOffice(s, leaf)
+	passUntil(s, extendedCloses)
+	declare(s, leaf)
+	if s.Pass(time.Second); !recordedAsFailed(s, heldParent) {
+		t.Error("the declaration was not recorded")
+	}
+}
+
+// The office tells nobody, so the officials must.
+func TestAllOfAnOfficesSecretsGetNoCountDuringAnExtension(t *testing.T) {
+	t.Parallel()
+	s := newHeldVote(t)
+	f := newForger(s)
+	s.Drop = func(e world.Event) bool { return e.Message == host.KindExtension }
+	s.Pass(5 * time.Second)
+	orderM(t, s)
+	for _, holder := range heldHolders[:2] {
+		if err := notify(t, s, holder); err != nil {
+			t.Fatal(err)
+		}
+	}
+	running := f.closingOf(s.Voters)
+	for passUntil(s, heldCloses); s.Now() < extendedCloses-3*time.Second; s.Pass(time.Second) {
+		f.beg(running, heldHolders...)
+	}
+	if f.shares > 0 {
+		t.Fatal(lieWorks, "and the running count can be read")
+	}
+	expectWholeTotal(t, s)
+}
+
+// Of a notice and what it forbids, whichever is second is refused, however close they come.
+func TestANoticeThatCrossesADeclarationOrAClosingHasOneWinner(t *testing.T) {
+	t.Parallel()
+	outcomes := map[[2]bool]bool{}
+	for lead := -4 * time.Millisecond; lead <= 4*time.Millisecond; lead += time.Millisecond {
+		s := newHeldVote(t)
+		f := newForger(s)
+		s.Pass(5 * time.Second)
+		running, notice := f.closingOf(s.Voters), extensionOfM(s)
+		each(s.Offices[leaf], func(m *world.Machine) { m.Isolate() })
+		passUntil(s, heldCloses+time.Second)
+		holder := heldHolders[0]
+		s.After(5*time.Millisecond+lead, func() {
+			for _, office := range []int{holder, heldParent} {
+				m := world.Pick(s.World, s.Offices[office])
+				m.Turn(func() { _, _ = simulation.NodeOn(m).Notify(notice) })
+			}
+		})
+		s.After(5*time.Millisecond, func() {
+			declare(s, leaf)
+			m := s.Leader(holder)
+			m.Turn(func() {
+				m.Program().Peer(s.Offices[leaf][0].ID, host.KindToHolder, holding.Message{Topic: holding.Record, Body: running.Encode()}.Encode())
+			})
+		})
+		s.Pass(time.Second)
+		lateAtHolder, lateAtParent := notify(t, s, holder) != nil, notify(t, s, heldParent) != nil
+		passUntil(s, extendedCloses+time.Second)
+		closing, _ := s.Running(holder)[0].Held(leaf, 0)
+		if lateAtHolder != (closing != nil) || lateAtParent != recordedAsFailed(s, heldParent) {
+			t.Errorf("at %v the notice was late at the holder: %v, and at the parent: %v", lead, lateAtHolder, lateAtParent)
+		}
+		outcomes[[2]bool{false, lateAtHolder}], outcomes[[2]bool{true, lateAtParent}] = true, true
+	}
+	if len(outcomes) != 4 {
+		t.Errorf("one side always won: %v", outcomes)
+	}
+}

@@ -1,0 +1,178 @@
+// Package extension makes an extension of the hours known to all who go by an office's
+// closing time: its holders, who record no closing before it, and the offices above,
+// which record no failure before it.
+//
+// Each of those keeps a [record.Notice] in its log. The officials send it, since they need not
+// trust the office. So does the office, since they may not reach everybody. It runs in host turns.
+package extension
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"referendum/api"
+	"referendum/federation"
+	"referendum/internal/node/holder"
+	"referendum/internal/node/host"
+	"referendum/internal/node/replica"
+	"referendum/record"
+)
+
+// EntryMark is the first byte of a ledger's entries and effects. A notice follows.
+const EntryMark = 0x83
+
+// Config is what a Ledger needs.
+type Config struct {
+	Host     host.Host
+	Manifest *federation.Manifest
+	Self     federation.ReplicaID
+	Propose  func(entry []byte) error
+	// Ended says what in the applied state has taken an office for closed. It is empty if nothing has.
+	Ended func(office, referendum int) string
+	// Moved is called whenever [Ledger.Closes] has a later answer.
+	Moved func(office, referendum int)
+}
+
+// A Ledger is what one replica knows of extensions.
+type Ledger struct {
+	Config
+	ready bool
+
+	// The applied state.
+	known  map[subject]hours
+	latest map[int]record.Notice // of this office and those beneath it, by referendum
+
+	offered map[subject]time.Time // the latest that has been on its way into the log
+	backlog holder.Backlog[subject]
+	told    map[int]map[federation.ReplicaID]bool // by referendum: who has said that its log has the latest
+	telling bool
+}
+
+// A subject's office is a child of this one, or one whose keys it holds.
+type subject struct{ office, referendum int }
+
+type hours struct {
+	closes time.Time
+	late   string // what Ended said when the notice was applied
+}
+
+// New returns the state before the first entry.
+func New(c Config) *Ledger {
+	return &Ledger{
+		Config: c, known: map[subject]hours{}, latest: map[int]record.Notice{}, offered: map[subject]time.Time{},
+		backlog: holder.Backlog[subject]{Host: c.Host, Self: c.Self, Propose: c.Propose}, told: map[int]map[federation.ReplicaID]bool{},
+	}
+}
+
+// Closes returns the latest closing time of an office and all beneath it. A notice counts from
+// when it is offered, so that a leader never proposes behind it what it forbids.
+func (l *Ledger) Closes(office, referendum int) time.Time {
+	s := subject{office, referendum}
+	return slices.MaxFunc([]time.Time{l.Manifest.Referenda[referendum].Closes, l.known[s].closes, l.offered[s]}, time.Time.Compare)
+}
+
+// Latest returns the order that keeps this office, or one beneath it, open longest. It may be nil.
+func (l *Ledger) Latest(referendum int) *record.Order { return l.latest[referendum].Order }
+
+// subjects returns what a notice speaks of, as far as this office is concerned.
+func (l *Ledger) subjects(n record.Notice) (subjects []subject) {
+	m := l.Manifest
+	if m.HoldsFor(l.Self.Office, n.Office) {
+		subjects = append(subjects, subject{n.Office, n.Order.Extend.Referendum})
+	}
+	for _, office := range n.Path(m) {
+		if m.Offices[office].Parent == l.Self.Office {
+			subjects = append(subjects, subject{office, n.Order.Extend.Referendum})
+		}
+	}
+	return slices.Compact(subjects)
+}
+
+// news returns the subjects that a notice would change.
+func (l *Ledger) news(n record.Notice) []subject {
+	return slices.DeleteFunc(l.subjects(n), func(s subject) bool { return !n.Order.Extend.Closes.After(l.known[s].closes) })
+}
+
+// Notify reports whether the log has a notice's time or a later one, and otherwise tries to get it there.
+// It is record.ErrCannotAmend if the notice came too late, or is no business of this office.
+func (l *Ledger) Notify(n record.Notice) (done bool, _ error) {
+	subjects := l.subjects(n)
+	switch {
+	case subjects == nil:
+		return false, fmt.Errorf("%w: this office is neither a holder of %s nor above it", record.ErrCannotAmend, l.Manifest.Offices[n.Office].ID)
+	case !l.ready:
+		return false, api.ErrNotReady
+	case l.offer(n):
+		return false, nil
+	}
+	for _, s := range subjects {
+		if late := l.known[s].late; late != "" {
+			return false, fmt.Errorf("%w: %s", record.ErrCannotAmend, late)
+		}
+	}
+	return true, nil
+}
+
+// offer reports whether the notice is news.
+func (l *Ledger) offer(n record.Notice) bool {
+	news := l.news(n)
+	for _, s := range news {
+		if closes := n.Order.Extend.Closes; closes.After(l.offered[s]) {
+			l.offered[s] = closes
+			l.backlog.Settle(s)
+			l.Moved(s.office, s.referendum)
+		}
+		l.backlog.Offer(s, n.Append([]byte{EntryMark}))
+	}
+	return len(news) > 0
+}
+
+// Offer takes an entry that begins with EntryMark, and tries to get it into the log.
+func (l *Ledger) Offer(entry []byte) {
+	if n, err := record.OpenNotice(l.Manifest, entry[1:]); err == nil {
+		l.offer(n)
+	}
+}
+
+// Judge implements replica.Machine.
+func (l *Ledger) Judge(e replica.Entry) []byte {
+	if n, err := record.OpenNotice(l.Manifest, e.Data[1:]); err != nil || len(l.news(n)) == 0 {
+		return nil
+	}
+	return e.Data
+}
+
+// Apply implements replica.Machine.
+func (l *Ledger) Apply(_ replica.Entry, effect []byte) {
+	n, err := record.OpenNotice(l.Manifest, effect[1:])
+	if err != nil {
+		return
+	}
+	for _, s := range l.news(n) {
+		l.known[s] = hours{n.Order.Extend.Closes, l.Ended(s.office, s.referendum)}
+		if !l.offered[s].After(l.known[s].closes) {
+			l.backlog.Settle(s)
+		}
+		l.Moved(s.office, s.referendum)
+	}
+	if l.Manifest.Covers(l.Self.Office, n.Office) {
+		l.Extended(n)
+	}
+}
+
+// Extended takes a notice of this office or one beneath it, at its place in the log.
+func (l *Ledger) Extended(n record.Notice) {
+	e := n.Order.Extend
+	if last := l.Latest(e.Referendum); last == nil || e.Closes.After(last.Extend.Closes) {
+		l.latest[e.Referendum], l.told[e.Referendum] = n, map[federation.ReplicaID]bool{}
+		l.tell()
+	}
+}
+
+// Changed implements replica.Machine.
+func (l *Ledger) Changed(status replica.Status) {
+	l.ready = status.Ready
+	l.backlog.Changed(status)
+	l.tell()
+}

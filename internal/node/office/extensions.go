@@ -1,0 +1,38 @@
+package office
+
+import (
+	"time"
+
+	"referendum/api"
+	"referendum/record"
+)
+
+// Notify implements public.Source.
+func (n *Node) Notify(notice record.Notice) (done bool, _ error) { return n.extensions.Notify(notice) }
+
+// Extension implements public.Source.
+func (n *Node) Extension(referendum int) (*record.Order, error) {
+	if !n.replica.Status().Ready {
+		return nil, api.ErrNotReady
+	}
+	return found(n.extensions.Latest(referendum))
+}
+
+// ended says what in the applied state has taken another office for closed.
+func (n *Node) ended(office, referendum int) string {
+	switch id := n.manifest.Offices[office].ID; {
+	case n.parent != nil && n.parent.Failed(office, referendum):
+		return id + " was recorded as failed before, so no total counts its ballots"
+	case n.holder.Recorded(office, referendum) != nil:
+		return "a closing of " + id + " was recorded before, so its count may be known, and it cannot seal another"
+	}
+	return ""
+}
+
+// closes returns the closing time in force at this office, or the latest beneath it.
+func (n *Node) closes(referendum int) time.Time {
+	if order := n.extensions.Latest(referendum); order != nil {
+		return order.Extend.Closes
+	}
+	return n.manifest.Referenda[referendum].Closes
+}
