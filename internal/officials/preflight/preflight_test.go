@@ -23,7 +23,7 @@ func healthy() api.Status {
 }
 
 func TestEachFaultIsReportedUnderItsTopic(t *testing.T) {
-	m := federationtest.New(federationtest.Flat(1, 1)).Manifest
+	m := federationtest.New(federationtest.Flat(1, 1, 1)).Manifest
 	type status = api.Status
 	var asked atomic.Int32
 	for name, c := range map[string]struct {
