@@ -102,9 +102,10 @@ func (s *Session) takeTicket(body []byte) error {
 
 func (s *Session) queued(body []byte) error {
 	queued, err := protocol.ParseQueued(body)
-	if err != nil || s.unsettled() {
-		return err
+	if err != nil || s.unsettled() && queued.Gathering.IsZero() {
+		return err // one who is in a run, or is to hear its end, is told this too, but is given no time
 	}
+	s.leave(Progress{Stage: LeftOut})
 	s.admitted()
 	switch narrowed := s.stopAsking(); {
 	case s.wanted() == 0:

@@ -136,12 +136,12 @@ func inheritCalendar(box *ballotbox.Box, now time.Time) calendar {
 	return calendar{}
 }
 
-// tellWait tells some voters how the line stands, and those who need one a time.
+// tellWait tells some voters how the line stands, and those in it who need one a time.
 func (l *Line) tellWait(voters ...*voter) {
 	var timed, others []*voter
 	now := l.now()
 	for _, v := range voters {
-		if v.state != seated && !l.calendar.timeFor(v.since, l.firstLastCall(v.lanes), now).IsZero() {
+		if v.state == waiting && !l.calendar.timeFor(v.since, l.firstLastCall(v.lanes), now).IsZero() {
 			timed = append(timed, v)
 		} else {
 			others = append(others, v)
