@@ -30,7 +30,7 @@ func TestSlowVoterIsServedAtLastCall(t *testing.T) {
 	}{
 		"in a line that is held back":             {34, 0, 12 * time.Second, time.Second, slowLine},
 		"in the last batch before that":           {95, 0, townLastCall, 3 * time.Second, slowLine},
-		"at last call, ahead of the cushion":      {80, 14 * time.Second, townLastCall, 15 * time.Second, slowLine},
+		"at last call, ahead of the reserve":      {80, 14 * time.Second, townLastCall, 15 * time.Second, slowLine},
 		"in the final batch, where it fits":       {40, 0, townLastCall, 14 * time.Second, 1300 * time.Millisecond},
 		"in the final batch, asking just in time": {40, 0, townLastCall, townLastCall - 8*time.Second, slowLine},
 		"in the final batch of a busy office":     {330, 0, townLastCall, townLastCall - 8*time.Second, slowLine},

@@ -73,6 +73,9 @@ func (s *Simulation) recountLog(at place, transcripts map[shuffle.RunID]shuffle.
 			s.checkNotServed(at, entry.Request.Credential)
 			continue
 		}
+		if entry.Order != nil {
+			continue
+		}
 		ballot := entry.Ballot
 		if _, twice := counted[ballot.Token]; twice {
 			s.violate(ErrCountedTwice, "in the log of %+v", at)

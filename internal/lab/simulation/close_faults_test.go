@@ -1,0 +1,179 @@
+package simulation_test
+
+// This file has what may happen around the last call of a random close. But for "down-until-stop",
+// each fault leaves a majority that reaches its voters and a relay over 40 s before the hard stop.
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"referendum/api"
+	"referendum/federation/federationtest"
+	"referendum/internal/base/must"
+	"referendum/internal/lab/simulation"
+	"referendum/internal/lab/simulation/world"
+	"referendum/protocol"
+	"referendum/record"
+	"referendum/record/recordtest"
+	"referendum/voter"
+)
+
+// An outage is a time in which voters may have been unable to reach a leader who could serve them.
+type outage struct {
+	from, to time.Duration
+	// traceless says that only the voters' network failed, while hardly any were connected.
+	traceless bool
+}
+
+// strike has a fault begin near the first last call.
+func (e *evening) strike(name string) {
+	at, lasts := e.Day+e.Between(-4*sec, 6*sec), e.Between(sec, 12*sec)
+	switch name {
+	case "dark":
+		lasts = time.Minute
+	case "leader-uplink":
+		lasts = e.Gap + e.Extension + e.Overtime + 20*sec
+	case "down-until-stop":
+		lasts += e.closes(0) + e.Overtime - at - 6*sec
+	}
+	e.After(at, func() {
+		e.tell("%s, for %v", name, lasts)
+		switch name {
+		case "door-restart", "door-flaps", "relay-restart":
+		case "leader-uplink", "replica0-off": // the others take over
+			e.outages = append(e.outages, outage{from: at, to: at + 12*sec})
+		default:
+			e.outages = append(e.outages, outage{at, at + lasts, name == "voters-cut" && e.connected() < 3})
+		}
+		mends := e.fail(name)
+		e.After(lasts, func() {
+			for _, mend := range mends {
+				mend()
+			}
+		})
+	})
+}
+
+// fail starts a fault, and returns what ends it.
+func (e *evening) fail(name string) (mends []func()) {
+	office, leader := e.Offices[leaf], e.Leader(leaf)
+	if leader == nil {
+		leader = office[1]
+	}
+	kill := func(machines ...*world.Machine) {
+		for _, m := range machines {
+			if m.Program() != nil {
+				mends = append(mends, outages["kill"](m))
+			}
+		}
+	}
+	cutUplink := func(machines ...*world.Machine) {
+		for _, m := range machines {
+			for _, other := range e.Offices[parent] {
+				mends = append(mends, e.Cut(m, other), e.Cut(other, m))
+			}
+		}
+	}
+	switch name {
+	case "leader-kill":
+		kill(leader)
+	case "leader-pause":
+		mends = append(mends, leader.Pause())
+	case "restart", "down-until-stop":
+		kill(office...)
+	case "door-restart":
+		kill(e.Doors[leaf][0])
+	case "door-flaps":
+		e.flap()
+	case "relay-restart":
+		kill(relaysOf(e.Simulation)[0])
+	case "replica0-off":
+		office[0].CutPower()
+	case "leader-uplink":
+		cutUplink(leader)
+	case "office-uplink", "dark":
+		cutUplink(office...)
+	}
+	if name == "dark" || name == "voters-cut" {
+		e.cut++
+		mends = append(mends, func() { e.cut-- })
+	}
+	return mends
+}
+
+// flap restarts an added door for ever.
+func (e *evening) flap() {
+	e.After(2*sec, outages["kill"](e.Doors[leaf][0]))
+	e.After(4*sec, e.flap)
+}
+
+// connected counts the voters whom the office has for certain.
+func (e *evening) connected() (n int) {
+	for _, p := range e.people {
+		if len(p.joins) > 0 && !p.Done && !p.away {
+			n++
+		}
+	}
+	return n
+}
+
+// extend asks every replica for the extension, as officials do, until it is carried out or refused.
+func (e *evening) extend() {
+	closes := federationtest.Opens.Add(e.closes(0) + e.Extension)
+	order := recordtest.Signed(e.Federation, must.Get(record.NewExtension(e.Manifest, leaf, record.Extension{Closes: closes, Reason: "Snow"})))
+	var ask func()
+	ask = func() {
+		for _, m := range e.Offices[leaf] {
+			m.Turn(func() {
+				done, err := simulation.NodeOn(m).Order(order)
+				if done && e.extended == 0 {
+					e.extended = e.Now()
+					e.tell("the extension is carried out")
+				} else if err != nil && !errors.Is(err, api.ErrNotReady) {
+					e.tell("the extension is refused: %v", err)
+				}
+			})
+		}
+		if e.extended == 0 && e.Seal(leaf, 0) == nil {
+			e.After(sec/5, ask)
+		}
+	}
+	ask()
+}
+
+// A deaf session hears nothing while its network is cut, and what it dials or sends then goes nowhere.
+// The office does see it hang up, as when a proxy fails.
+type deaf struct {
+	simulation.Session
+	cuts *int
+}
+
+func (d deaf) drop(effects []voter.Effect) []voter.Effect {
+	if *d.cuts == 0 {
+		return effects
+	}
+	for i, e := range effects {
+		if e.Action == voter.Dial {
+			effects[i].Data = protocol.Enquiry{}.Frame() // the door gets no join
+		}
+	}
+	return slices.DeleteFunc(effects, func(e voter.Effect) bool { return e.Action == voter.Send })
+}
+
+func (d deaf) Start(now time.Duration) []voter.Effect { return d.drop(d.Session.Start(now)) }
+func (d deaf) Timer(now time.Duration) []voter.Effect { return d.drop(d.Session.Timer(now)) }
+
+func (d deaf) Frame(now time.Duration, link voter.Link, frame []byte) []voter.Effect {
+	if *d.cuts > 0 {
+		return nil
+	}
+	return d.Session.Frame(now, link, frame)
+}
+
+func (d deaf) Closed(now time.Duration, link voter.Link, cause error) []voter.Effect {
+	if *d.cuts > 0 {
+		return nil
+	}
+	return d.Session.Closed(now, link, cause)
+}
