@@ -70,8 +70,14 @@ func newLimits(connections, cores, files int, municipal bool) (*limits, error) {
 	return l, nil
 }
 
-// load is the voters in hand, and those who are about to be.
-func (l *limits) load() int { return int(l.voters.open.Load() + l.shaking.Load()) }
+// load is the voters in hand, and those who are about to be. A parent has none: its
+// requests mostly wait for a seal, and take nothing of the network meanwhile.
+func (l *limits) load() int {
+	if l.voters == l.requests {
+		return int(l.shaking.Load())
+	}
+	return int(l.voters.open.Load() + l.shaking.Load())
+}
 
 // A client is a connection that the port has accepted.
 type client struct {
@@ -79,6 +85,7 @@ type client struct {
 	limits   *limits
 	accepted time.Duration // or let out of the lobby
 	held     time.Duration // in the lobby
+	own      bool          // it says that it is a replica's or an official's
 
 	// Under the limits' lock. One of the first two is set until it is closed.
 	idle   *list.Element

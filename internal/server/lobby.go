@@ -93,8 +93,9 @@ func (l *lobby) run(port net.Listener, log *slog.Logger) {
 }
 
 func (l *lobby) enter(conn net.Conn) {
-	switch c := l.limits.admit(conn, l.now()); {
-	case l.limits.lobby.open.Load() == 0 && !l.crowded(), transport.IsOwn(conn):
+	c := l.limits.admit(conn, l.now())
+	switch c.own = transport.IsOwn(conn); {
+	case c.own, l.limits.lobby.open.Load() == 0 && !l.crowded():
 		l.pass(c)
 	case c.hold(l.limits.lobby):
 		l.line <- c

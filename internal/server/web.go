@@ -44,8 +44,12 @@ func (s *server) routes(publicAPI http.Handler) http.Handler {
 	mux.Handle("GET "+api.Prefix+api.StatusName, publicAPI) // like the two below, it needs no share
 	mux.HandleFunc("GET /healthz", s.health)
 	mux.Handle("GET /metrics", &metrics{server: s, now: time.Now})
+	readers := newTurnstile(s.turns.behind)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		requester(r).touch()
+		c := requester(r)
+		if c.touch(); !c.own {
+			readers.pass()
+		}
 		mux.ServeHTTP(w, r)
 	})
 }

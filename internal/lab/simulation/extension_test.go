@@ -132,7 +132,7 @@ func TestAnExtendedOfficeCanBeRecordedAsFailedAfterItsNewTime(t *testing.T) {
 	})
 	s.Pass(time.Second)
 	killOffice(s, leaf)
-	passUntil(s, extendedCloses)
+	passUntil(s, extendedCloses+100*time.Millisecond)
 	declare(s, leaf)
 	if s.Pass(time.Second); !recordedAsFailed(s, heldParent) {
 		t.Error("the declaration was not recorded")

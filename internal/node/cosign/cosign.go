@@ -148,7 +148,7 @@ func (c *Collector) Peer(from federation.ReplicaID, raw []byte) {
 			c.sign(msg.purpose, msg.body)
 		}
 		if !p.has[c.self.Replica] {
-			c.noteDemand(from.Replica, msg.purpose, p)
+			c.noteDemand(from.Replica, subjectOf(msg.purpose, msg.body), p)
 		}
 	}
 	c.finish(p)

@@ -1,6 +1,7 @@
 package cosign
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"slices"
 	"time"
@@ -17,8 +18,8 @@ import (
 const (
 	// dissentAfter is how long replicas may differ because one of them is behind.
 	dissentAfter = 10 * time.Second
-	// maxDemands bounds the purposes for which a peer's demand is remembered.
-	maxDemands = 16
+	// maxDemands bounds the subjects on which a peer's demand is remembered.
+	maxDemands = 4 * federation.MaxLanes
 )
 
 // A receipt is signed first by the replica that collects it. The others give their
@@ -61,26 +62,36 @@ func (c *Collector) Receipts() []federation.Statement { return slices.Clip(c.rec
 
 // A demand is a body that a peer asked for, and that this replica had not signed.
 type demand struct {
-	purpose sig.Purpose
+	subject
 	paper   *paper
 	since   time.Duration
 }
 
-// noteDemand remembers the oldest open demand of each purpose.
-func (c *Collector) noteDemand(peer int, purpose sig.Purpose, p *paper) {
+// A subject is what a body speaks of. Sound replicas sign the same body on each.
+type subject struct {
+	purpose sig.Purpose
+	hash    [sha256.Size]byte
+}
+
+func subjectOf(purpose sig.Purpose, body []byte) subject {
+	return subject{purpose, sha256.Sum256(record.Subject(purpose, body))}
+}
+
+// noteDemand remembers the oldest open demand on each subject.
+func (c *Collector) noteDemand(peer int, s subject, p *paper) {
 	demands := slices.DeleteFunc(c.demands[peer], func(d demand) bool { return d.paper.has[c.self.Replica] })
-	if len(demands) < maxDemands && !slices.ContainsFunc(demands, func(d demand) bool { return d.purpose == purpose }) {
-		demands = append(demands, demand{purpose, p, c.Host.Now()})
+	if len(demands) < maxDemands && !slices.ContainsFunc(demands, func(d demand) bool { return d.subject == s }) {
+		demands = append(demands, demand{s, p, c.Host.Now()})
 	}
 	c.demands[peer] = demands
 }
 
-// Alarm says so if this replica and a peer each insist on a body that the other does not sign.
-// One that is merely behind has signed nothing that the other has not.
+// Alarm says so if this replica and a peer insist on different bodies on one subject. To lack a
+// signature shows nothing, since a replica may be behind, and a message may be lost.
 func (c *Collector) Alarm() string {
 	for peer, demands := range c.demands {
 		for _, d := range demands {
-			refused := func(p *paper) bool { return p.purpose == d.purpose && !p.has[peer] }
+			refused := func(p *paper) bool { return !p.has[peer] && subjectOf(p.purpose, p.body) == d.subject }
 			if !d.paper.has[c.self.Replica] && c.Host.Now()-d.since >= dissentAfter && slices.ContainsFunc(c.insisted, refused) {
 				return fmt.Sprintf("this replica and replica %d have each signed a different %s, so one of the office's replicas has lied, "+
 					"and ballots with receipts may be missing. Leave all running, keep every disk, and run \"referendum audit\"", peer, d.purpose)

@@ -41,7 +41,7 @@ func (p *Parent) Peer(from federation.ReplicaID, body []byte) {
 		// Nothing is remembered of it, so it cannot block the child's true seal.
 		p.host.Log().Warn("refused a seal", "from", p.m.ReplicaName(from), "error", err)
 	}
-	if s == nil || !passedOn && (f.Seal == nil || f.Seal.Office != from.Office) {
+	if s == nil || !passedOn && (f.Seal == nil || f.Seal.Office != from.Office) || p.early(f) {
 		return
 	}
 	if !s.takes(f) {
@@ -72,8 +72,10 @@ func (p *Parent) Declare(text []byte) error {
 		return fmt.Errorf("%s: %w", p.m.Offices[d.Office].ID, errAlreadySealed)
 	case s.filling.Declaration != nil:
 		return nil
-	case p.host.Wall().Before(closes):
+	case p.early(f) && p.host.Wall().Before(closes):
 		return d.TooEarly(p.m, closes)
+	case p.early(f): // this replica's clock is fast, or it has not heard the others'
+		return api.ErrNotReady
 	case p.hold(s, f) == nil:
 		return api.ErrBusy
 	}
@@ -128,15 +130,17 @@ func (p *Parent) due(f record.Filling) bool {
 	return known && !now.Before(p.Closes(f.Declaration.Office, f.Declaration.Referendum))
 }
 
-// overtaken reports whether an extension has come since a declaration was made. If that
-// were kept until it was due, it would race with the seal of an office that works.
-func (p *Parent) overtaken(held *proposal) bool {
-	d := held.filling.Declaration
-	if d == nil {
+// early reports whether a filling is a declaration whose office is open, as far as a majority's
+// clocks are known. It is never kept: once due, it would race with the seal of an office that works.
+func (p *Parent) early(f record.Filling) bool {
+	if f.Declaration == nil {
 		return false
 	}
-	closes := p.Closes(d.Office, d.Referendum)
-	return closes.After(p.m.Referenda[d.Referendum].Closes) && p.host.Wall().Before(closes)
+	now, known := p.log.Clock()
+	if !known {
+		now = p.log.LastAgreed()
+	}
+	return now.Before(p.Closes(f.Declaration.Office, f.Declaration.Referendum))
 }
 
 // settle drops the proposals that can no longer change the slot.
@@ -161,7 +165,7 @@ func (p *Parent) acknowledge(to federation.ReplicaID, s *slot, f record.Filling)
 func (p *Parent) resend() {
 	p.busy = slices.DeleteFunc(p.busy, func(s *slot) bool { return len(s.proposals) == 0 })
 	for _, s := range p.busy {
-		s.proposals = slices.DeleteFunc(s.proposals, p.overtaken)
+		s.proposals = slices.DeleteFunc(s.proposals, func(held *proposal) bool { return p.early(held.filling) }) // by an extension
 		for _, held := range s.proposals {
 			p.forward(held)
 		}

@@ -16,6 +16,7 @@ import (
 type Log interface {
 	Propose(data []byte) error
 	Clock() (time.Time, bool)
+	LastAgreed() time.Time
 }
 
 // A Parent is the state machine of an office with children. The first seal or

@@ -130,12 +130,14 @@ func TestNoOfficeIsRecordedAsFailedBeforeTheClose(t *testing.T) {
 	if tr.declare(town, 1) == nil {
 		t.Error("a replica with a true clock took the declaration")
 	}
+	if tr.declare(town, 0) == nil {
+		t.Error("a leader with a fast clock took the declaration")
+	}
+	if tr.RunUntil(closesAfter, func() bool { _, filled := tr.slots[town]; return filled }) {
+		t.Errorf("a leader with a fast clock filled the slot at %v", tr.Now())
+	}
 	if err := tr.declare(town, 0); err != nil {
 		t.Fatal(err)
-	}
-	tr.RunUntil(time.Minute, func() bool { _, filled := tr.slots[town]; return filled })
-	if tr.Now() < closesAfter {
-		t.Errorf("a leader with a fast clock filled the slot at %v", tr.Now())
 	}
 	wantOffices(t, tr.total(time.Second), 3)
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/google/renameio/v2"
 
+	"referendum/api"
 	"referendum/federation"
 	"referendum/internal/base/durable"
 	"referendum/internal/base/pause"
@@ -101,7 +102,9 @@ func SubmitDeclaration(ctx context.Context, m *federation.Manifest, to Parent, d
 		case refused != nil: // and not because the slot had just filled
 			return record.Filling{}, refused
 		}
-		refused = to.Declare(ctx, parent, d.Encode())
+		if refused = to.Declare(ctx, parent, d.Encode()); errors.Is(refused, api.ErrNotReady) {
+			refused = nil // its replicas have yet to agree on the time
+		}
 		if err := pause.For(ctx, resubmitEvery); err != nil {
 			return record.Filling{}, err
 		}
