@@ -15,4 +15,6 @@ func VotedName(credential sig.PublicKey) string { return VotedDir + hex.EncodeTo
 // Voted is one replica's unsigned word on where a credential has its token.
 type Voted struct {
 	Referenda []string `json:"referenda"` // ids
+	// Paper has the ids of those for which the credential was cancelled for a vote on paper.
+	Paper []string `json:"paper,omitempty"`
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -129,13 +128,11 @@ func TestUnsealedIsNotAltered(t *testing.T) {
 	wantFindings(t, recount(t, n.Client()), "not sealed: office TOWN, referendum local:")
 }
 
-func TestAPartSaysThatItsParentHasNoSeal(t *testing.T) {
+func TestAPartDoesNotPassWithoutItsParent(t *testing.T) {
 	n := finishedVote(t)
 	n.StopOffice(province)
 	report := must.Get(audit.Run(t.Context(), n.Client(), audit.Options{Offices: func(office int) bool { return office == town }}))
-	if wantFindings(t, report); len(report.Notes) != 1 || !strings.Contains(report.Notes[0], "not compared with its parent's seal") {
-		t.Errorf("noted %q", report.Notes)
-	}
+	wantFindings(t, report, "unreachable: office P, referendum federal:")
 }
 
 func TestAnInterruptedAuditGivesNoReport(t *testing.T) {

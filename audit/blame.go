@@ -13,7 +13,7 @@ import (
 // calling them a cheat without proof. Only one replica signs a list of verdicts, so
 // a false list is passed over for another replica's, and a download must judge it too.
 func (w *walker) checkBlame(ctx context.Context, office, width int) error {
-	blames, err := read(ctx, w, office, func(r api.Reader) (int, error) {
+	blames, err := readFullest(ctx, w, office, func(r api.Reader) (int, error) {
 		verdicts, err := r.Verdicts()
 		if err != nil {
 			return 0, err
@@ -29,7 +29,7 @@ func (w *walker) checkBlame(ctx context.Context, office, width int) error {
 			}
 		}
 		return len(verdicts), nil
-	})
+	}, func(blames int) int { return blames })
 	w.update(func(r *Report) { r.Blames += int64(blames) })
 	return err
 }

@@ -16,12 +16,15 @@ type copier struct{ *walker }
 
 func anySeal(*record.SignedSeal) error { return nil }
 
+// visitTop asks for the parent's seal itself, since an archive keeps no slots that may still change.
+func (c copier) visitTop(_ context.Context, at place) { c.checkAbove(at, nil) }
+
 func (c copier) visitParent(ctx context.Context, office int) {
 	for _, seal := range c.soundSeals(office, anySeal) {
 		_, slots := read(ctx, c.walker, office, func(r api.Reader) ([]record.Filling, error) { return r.SealedFillings(seal.Seal) })
-		_, conflicts := read(ctx, c.walker, office, func(r api.Reader) ([]*record.SignedSeal, error) { return r.Conflicts(seal.Referendum) })
-		_ = c.checkSigned(ctx, seal, nil) // what it proves is for the audit to say
-		c.settle(seal, errors.Join(slots, conflicts))
+		_, conflicts := c.conflicts(ctx, seal)
+		_, signed := c.readProof(ctx, seal, nil) // what it proves is for the audit to say
+		c.settle(seal, errors.Join(slots, conflicts, damage(signed)))
 	}
 }
 
@@ -72,6 +75,6 @@ func (c copier) copyLog(ctx context.Context, seal *record.SignedSeal, width int,
 		}
 		c.advance(len(s.tail.entries))
 	}
-	_ = c.checkSigned(ctx, seal, func(run shuffle.RunID) bool { return logged[run] }) // as for a parent
-	return nil
+	_, err = c.readProof(ctx, seal, func(run shuffle.RunID) bool { return logged[run] }) // as for a parent
+	return damage(err)
 }

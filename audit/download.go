@@ -57,6 +57,9 @@ func create(dir string, m *federation.Manifest) error {
 		return err
 	}
 	names, err := os.ReadDir(dir)
+	names = slices.DeleteFunc(names, func(e os.DirEntry) bool {
+		return durable.IsDraft(e.Name(), formatFile) || durable.IsDraft(e.Name(), manifestFile)
+	})
 	switch {
 	case err != nil:
 	case len(names) == 0:
@@ -84,13 +87,17 @@ func (m *mirror) Read(ctx context.Context, office int, read func(api.Reader) err
 		files = nil
 		return read(r.Watched(func(name string, body []byte) { files = append(files, file{name, body}) }))
 	}
-	kept := m.Archive.Read(ctx, office, recorded) == nil
+	flaw := m.Archive.Read(ctx, office, recorded)
+	kept := flaw == nil
 	if kept && !slices.ContainsFunc(files, func(f file) bool { return api.Grows(f.name) }) {
 		return nil
 	}
 	if err := m.from.Read(ctx, office, recorded); err != nil {
 		if kept {
 			return m.Archive.Read(ctx, office, read)
+		}
+		if api.Absent(err) && !api.Absent(flaw) {
+			return fmt.Errorf("the archive's own copy is damaged, and cannot be had again now (%s): %w", err.Error(), flaw)
 		}
 		return err
 	}
@@ -100,6 +107,16 @@ func (m *mirror) Read(ctx context.Context, office int, read func(api.Reader) err
 			return err
 		}
 	}
+	return nil
+}
+
+// ReadEach implements replicated. The archive's own copy is one more, so that no list gives way to a shorter one.
+func (m *mirror) ReadEach(ctx context.Context, office int, read func(api.Reader) error) []error {
+	_ = m.Archive.Read(ctx, office, read) // Read deals with its faults
+	if source, has := m.from.(replicated); has {
+		return source.ReadEach(ctx, office, read)
+	}
+	_ = m.from.Read(ctx, office, read)
 	return nil
 }
 

@@ -2,16 +2,10 @@ package audit
 
 import (
 	"context"
-	"time"
 
 	"referendum/api"
-	"referendum/api/remote"
 	"referendum/record"
 )
-
-// holderLimit is how long a holder gets to show its record. The opening has all that
-// the count needs, so one that does not answer is no finding.
-const holderLimit = 5 * time.Second
 
 // readHeld returns, by holder, what an office's holders have recorded in place of an opening's closing.
 func (w *walker) readHeld(ctx context.Context, opening *record.Opening) map[int]*record.Closing {
@@ -21,15 +15,20 @@ func (w *walker) readHeld(ctx context.Context, opening *record.Opening) map[int]
 	}
 	m, own := w.manifest, opening.Closing
 	for _, holder := range m.Holders(own.Office) {
-		asking, cancel := context.WithTimeout(remote.WithoutPatience(ctx), holderLimit)
-		held, err := read(asking, w, holder, func(r api.Reader) (*record.Closing, error) { return r.Held(own.Office, own.Referendum) })
+		// The opening has all that the count needs, so a holder that does not answer is no finding.
+		differs := func(held *record.Closing) int {
+			if held.Hash(m) != own.Hash(m) {
+				return 1
+			}
+			return 0
+		}
+		held, err := readIfAny(ctx, w, holder, func(r api.Reader) (*record.Closing, error) { return r.Held(own.Office, own.Referendum) }, differs)
 		switch {
-		case err != nil && asking.Err() == nil && !api.Absent(err):
+		case err != nil && ctx.Err() == nil && !api.Absent(err):
 			w.fail(place{holder, own.Referendum}, err)
-		case err == nil && held.Hash(m) != own.Hash(m):
+		case err == nil && differs(held) > 0:
 			others[holder] = held
 		}
-		cancel()
 	}
 	return others
 }

@@ -13,6 +13,8 @@ import (
 
 // This file judges how seals add up.
 
+const noTotalCounts = "no total counts its %d ballots, since it or an office above was recorded as failed"
+
 // checkCounted makes sure that a seal is the very one that its parent counted.
 func (a auditor) checkCounted(seal *record.SignedSeal) error {
 	office := &a.manifest.Offices[seal.Office]
@@ -20,15 +22,11 @@ func (a auditor) checkCounted(seal *record.SignedSeal) error {
 		return nil
 	}
 	if at := (place{seal.Office, seal.Referendum}); a.excused(at) && !a.selected(office.Parent) { // else the notes of those above say so
-		a.note(at, "no total counts its %d ballots, since it or an office above was recorded as failed", seal.Saved())
+		a.note(at, noTotalCounts, seal.Saved())
 	}
-	above := a.seals[place{office.Parent, seal.Referendum}]
-	parent := above.seal
+	parent := a.seals[place{office.Parent, seal.Referendum}].seal
 	if parent == nil {
-		if !a.selected(office.Parent) { // else it is a finding at the parent
-			a.note(place{seal.Office, seal.Referendum}, "not compared with its parent's seal: %v", above.err)
-		}
-		return nil
+		return nil // which is a finding at the parent, or checkAbove's
 	}
 	if slot, _ := parent.Slot(seal.Office); slot.Failed {
 		return nil
@@ -37,6 +35,67 @@ func (a auditor) checkCounted(seal *record.SignedSeal) error {
 		return invalidError{err}
 	}
 	return nil
+}
+
+// checkAbove judges the seals above a part, which the walk reads and does not visit. The part's top is
+// compared with its parent's, so that one must be had. Of the others it is enough that none is wrong.
+func (w *walker) checkAbove(at place, unsealedParent func(at place) error) {
+	parent := w.manifest.Offices[at.office].Parent
+	for _, office := range w.manifest.Ancestors(at.office) {
+		above := place{office, at.referendum}
+		err := w.seals[above].err
+		if office == parent && errors.Is(err, api.ErrNotSealed) && unsealedParent != nil {
+			err = unsealedParent(at)
+		}
+		switch {
+		case err == nil || w.selected(office):
+		case office == parent || kindOf(err) <= Altered:
+			w.fail(above, err)
+		case kindOf(err) == Unreachable:
+			w.note(at, "it is not known whether %s has recorded a failure above it: %v", w.manifest.Offices[office].ID, err)
+		}
+	}
+}
+
+// checkSlot compares a seal with its slot, at a parent that still waits for other children.
+func (a auditor) checkSlot(ctx context.Context, at place) error {
+	parent, own := a.manifest.Offices[at.office].Parent, a.seals[at].seal
+	slot, _ := a.manifest.Offices[parent].Slot(at.office)
+	filling, err := read(ctx, a.walker, parent, func(r api.Reader) (record.Filling, error) {
+		fillings, err := r.Fillings(at.referendum)
+		if err == nil && fillings[slot].Empty() {
+			err = api.ErrNotSealed
+		}
+		if err != nil {
+			return record.Filling{}, err
+		}
+		return fillings[slot], nil
+	})
+	switch {
+	case err != nil:
+		return err
+	case filling.Seal == nil:
+		a.note(at, noTotalCounts, own.Saved())
+	case filling.Seal.Hash != own.Hash:
+		a.fail(at, invalid("signed two different seals: %x and %x", own.Hash[:], filling.Seal.Hash[:]))
+	}
+	return nil
+}
+
+func (a auditor) visitTop(ctx context.Context, at place) {
+	a.checkAbove(at, func(at place) error { return a.checkSlot(ctx, at) })
+}
+
+// conflicts returns the seals that came to a parent's full slots.
+func (w *walker) conflicts(ctx context.Context, seal *record.SignedSeal) ([]*record.SignedSeal, error) {
+	return readFullest(ctx, w, seal.Office, func(r api.Reader) ([]*record.SignedSeal, error) { return r.Conflicts(seal.Referendum) },
+		func(seals []*record.SignedSeal) int {
+			different := map[merkle.Hash]bool{}
+			for _, s := range seals {
+				different[s.Hash] = true
+			}
+			return len(different)
+		})
 }
 
 func (a auditor) visitParent(ctx context.Context, office int) {
@@ -71,7 +130,7 @@ func (a auditor) checkSlots(ctx context.Context, seal *record.SignedSeal) error 
 // checkConflicts judges the seals that came to full slots. They change no
 // total, but two seals from one office prove that a majority of it lied.
 func (a auditor) checkConflicts(ctx context.Context, seal *record.SignedSeal) error {
-	conflicts, err := read(ctx, a.walker, seal.Office, func(r api.Reader) ([]*record.SignedSeal, error) { return r.Conflicts(seal.Referendum) })
+	conflicts, err := a.conflicts(ctx, seal)
 	if err != nil {
 		return err
 	}

@@ -2,41 +2,52 @@ package audit
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 
 	"referendum/api"
-	"referendum/api/remote"
 	"referendum/federation"
 	"referendum/record"
 	"referendum/shuffle"
 	"referendum/sig"
 )
 
-// checkSigned asks each of an office's replicas for what else a majority has signed. A leader
+// readProof asks each of an office's replicas for what else a majority has signed. A leader
 // that showed its followers different logs has left a second seal or closing with one of them, or the
 // receipts of a run that the sealed log lacks. Either is proof, so no replica can
 // accuse falsely, and one that shows nothing changes nothing.
-func (w *walker) checkSigned(ctx context.Context, seal *record.SignedSeal, logged func(shuffle.RunID) bool) error {
-	// Only a list with a proof counts as read. So every replica is asked, and an archive keeps the proof.
-	proven, _ := read(remote.WithoutPatience(ctx), w, seal.Office, func(r api.Reader) (proven, _ error) {
+func (w *walker) readProof(ctx context.Context, seal *record.SignedSeal, logged func(shuffle.RunID) bool) (proven, _ error) {
+	proofIn := func(r api.Reader) (proven, _ error) {
 		statements, err := r.Signed(seal.Referendum)
 		if err != nil {
 			return nil, err
 		}
 		for _, s := range statements {
-			purpose, fault := w.contradiction(seal, s, logged)
-			if fault == nil {
-				continue
+			if purpose, fault := w.contradiction(seal, s, logged); fault != nil {
+				if err := w.manifest.CheckMajority(purpose, s, nil); err != nil {
+					return nil, err
+				}
+				return fault, nil
 			}
-			if err := w.manifest.CheckMajority(purpose, s, nil); err != nil {
-				return nil, err
-			}
-			return fault, nil
 		}
-		return nil, api.ErrNotFound
-	})
-	return proven
+		return nil, api.ErrNotFound // only a list with a proof counts as read, so an archive keeps no other
+	}
+	return readIfAny(ctx, w, seal.Office, proofIn, func(error) int { return 0 })
+}
+
+// checkSigned returns the proof that readProof finds, or the damage that may hide one.
+func (w *walker) checkSigned(ctx context.Context, seal *record.SignedSeal, logged func(shuffle.RunID) bool) error {
+	proven, err := w.readProof(ctx, seal, logged)
+	return cmp.Or(proven, damage(err))
+}
+
+// damage returns an error unless it says that something is absent.
+func damage(err error) error {
+	if api.Absent(err) {
+		return nil
+	}
+	return err
 }
 
 // contradiction says what a statement would prove against a seal, if it is signed for the purpose.

@@ -41,6 +41,8 @@ type visitor interface {
 	// visitMunicipal may run width jobs at once.
 	visitMunicipal(ctx context.Context, office, width int)
 	visitParent(ctx context.Context, office int)
+	// visitTop is for a seal whose parent is not visited.
+	visitTop(ctx context.Context, at place)
 }
 
 // A place is one referendum at one office.
@@ -58,6 +60,14 @@ func (w *walker) run(ctx context.Context, v visitor) (*Report, error) {
 		}
 	}
 	w.fetchSeals(ctx, offices)
+	for _, office := range offices {
+		for _, referendum := range w.referendaOf(office) {
+			at := place{office, referendum}
+			if w.seals[at].seal != nil && office != w.manifest.Referenda[referendum].District && !w.selected(w.manifest.Offices[office].Parent) {
+				v.visitTop(ctx, at)
+			}
+		}
+	}
 	w.visitOffices(ctx, offices, v)
 	if ctx.Err() != nil {
 		return nil, context.Cause(ctx)
@@ -70,6 +80,7 @@ func (w *walker) run(ctx context.Context, v visitor) (*Report, error) {
 	slices.SortFunc(r.Findings, func(x, y Finding) int {
 		return cmp.Or(cmp.Compare(x.Kind, y.Kind), cmp.Compare(x.String(), y.String()))
 	})
+	r.Findings = slices.CompactFunc(r.Findings, func(x, y Finding) bool { return x.String() == y.String() })
 	r.Notes = slices.Compact(slices.Sorted(slices.Values(r.Notes)))
 	slices.SortFunc(r.Changes, func(x, y Changes) int {
 		return cmp.Or(cmp.Compare(x.Referendum, y.Referendum), cmp.Compare(x.Office, y.Office))

@@ -17,7 +17,7 @@ type Dispatch struct {
 	// only to the one whose copy it carried out, so only one hands out a paper ballot.
 	Sender merkle.Hash
 	// Open, unless empty, has the order refused if these are not exactly the lanes
-	// that are still open.
+	// whose closing time has not come.
 	Open federation.Lanes
 }
 

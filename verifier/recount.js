@@ -2,7 +2,7 @@
 // The command: flags and printing only.
 import { readFileSync } from "node:fs";
 import { parseArgs } from "node:util";
-import { openArchive } from "./src/archive.js";
+import { openArchive, OtherVote } from "./src/archive.js";
 import { recount } from "./src/recount.js";
 import { asJson, asText, statusOf } from "./src/report.js";
 
@@ -13,7 +13,7 @@ Recounts every total of a whole archive, offline.
   --manifest FILE  The manifest that you trust. The archive must hold the same one.
   --json           Print the total of every office, and every finding, as JSON.
 
-Exits with 0 if all is right, 1 if it could not start, 2 if data is wrong, and 3 if files are missing.`;
+Exits with 0 if all is right, 1 if it could not start or print, 2 if data is wrong, and 3 if files are missing.`;
 
 function main() {
   const { values, positionals } = parseArgs({
@@ -27,13 +27,25 @@ function main() {
   if (positionals.length !== 1) throw new Error(`name one archive\n\n${usage}`);
   const trusted = values.manifest === undefined ? undefined : readFileSync(values.manifest);
   const report = recount(openArchive(positionals[0], trusted));
-  console.log(values.json ? JSON.stringify(asJson(report), null, 2) : asText(report));
+  process.stdout.write(`${values.json ? JSON.stringify(asJson(report), null, 2) : asText(report)}\n`);
   return statusOf(report);
 }
+
+/** @param {unknown} error */
+function fail(error) {
+  console.error(`error: ${error instanceof Error ? error.message : error}`);
+  process.exitCode = error instanceof OtherVote ? 2 : 1;
+}
+
+// As in the audit, a finding's status outranks a report that could not be printed.
+process.stdout.on("error", (error) => {
+  const verdict = process.exitCode;
+  fail(error);
+  process.exitCode = verdict || 1;
+});
 
 try {
   process.exitCode = main();
 } catch (error) {
-  console.error(`error: ${error instanceof Error ? error.message : error}`);
-  process.exitCode = 1;
+  fail(error);
 }

@@ -1,8 +1,11 @@
 package remote
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 
 	"referendum/api"
 	"referendum/federation"
@@ -21,7 +24,7 @@ func (c AtOnce) Seal(ctx context.Context, office, referendum int) (*record.Signe
 
 // Fillings is like [Client.Fillings].
 func (c AtOnce) Fillings(ctx context.Context, office, referendum int) ([]record.Filling, error) {
-	return first(ctx, c.Client, office, func(r api.Reader) ([]record.Filling, error) { return r.Fillings(referendum) })
+	return c.slots(ctx, office, referendum)
 }
 
 // Extensions is like [api.Reader.Extensions].
@@ -30,7 +33,7 @@ func (c AtOnce) Extensions(ctx context.Context, seal *record.Seal) ([]record.Ext
 }
 
 // first returns the first valid answer, or a plain no once a majority has given
-// one. Failing both, it returns the most telling error.
+// one. Failing both, it returns the most telling error, which is never a plain no.
 func first[T any](ctx context.Context, c *Client, office int, read func(api.Reader) (T, error)) (none T, worst error) {
 	ask := question[T](func(ctx context.Context, id federation.ReplicaID) (T, error) { return read(c.reader(ctx, id, 0)) })
 	o, noes := &c.manifest.Offices[office], 0
@@ -49,7 +52,42 @@ func first[T any](ctx context.Context, c *Client, office int, read func(api.Read
 			worst = err
 		}
 	}
-	return none, worst
+	return none, ofMinority(worst)
+}
+
+// ofMinority is the error for answers that fall short of a majority. A replica that is cut off
+// goes on serving what it had, so its plain no says nothing of the office.
+func ofMinority(worst error) error {
+	if errors.Is(worst, api.ErrNotFound) || errors.Is(worst, api.ErrNotSealed) {
+		return fmt.Errorf("%w: no majority of the office answered; %s", api.ErrUnreachable, worst.Error())
+	}
+	return worst
+}
+
+// slots returns what any replica has in each slot of a parent. It calls one empty only on the word of a majority.
+func (c *Client) slots(ctx context.Context, office, referendum int) (merged []record.Filling, worst error) {
+	ask := question[[]record.Filling](func(ctx context.Context, id federation.ReplicaID) ([]record.Filling, error) {
+		return c.reader(ctx, id, 0).Fillings(referendum)
+	})
+	o, answers := &c.manifest.Offices[office], 0
+	for a := range fan.Once(ctx, len(o.Replicas), ask.at(office)) {
+		if a.Err != nil {
+			id := federation.ReplicaID{Office: office, Replica: a.From}
+			if c.noteFailure(id, a.Err); worst == nil || gravity(a.Err) > gravity(worst) {
+				worst = fmt.Errorf("replica %s: %w", c.manifest.ReplicaName(id), a.Err)
+			}
+			continue
+		}
+		for slot, earlier := range merged {
+			if !earlier.Empty() {
+				a.Value[slot] = earlier
+			}
+		}
+		if merged, answers = a.Value, answers+1; answers == o.Majority() || !slices.ContainsFunc(merged, record.Filling.Empty) {
+			return merged, nil
+		}
+	}
+	return nil, cmp.Or(worst, ctx.Err())
 }
 
 // A question is put to one replica.

@@ -54,11 +54,11 @@ func (c *Client) WaitSeal(ctx context.Context, office, referendum int) (*record.
 }
 
 // Fillings returns what a parent office has recorded so far for each child.
-// One replica answers, which may lag.
+// A slot is empty only if a majority of its replicas say so.
 func (c *Client) Fillings(ctx context.Context, office, referendum int) (fillings []record.Filling, err error) {
-	err = c.Read(ctx, office, func(r api.Reader) (err error) {
-		fillings, err = r.Fillings(referendum)
-		return err
+	err = c.persist(ctx, func() (again bool, err error) {
+		fillings, err = c.slots(ctx, office, referendum)
+		return api.Passing(err), err
 	})
 	return fillings, err
 }

@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -75,9 +76,34 @@ func (c *Client) Manifest() *federation.Manifest { return c.manifest }
 func (c *Client) Close() { c.http.CloseIdleConnections() }
 
 // Read calls read with a Reader of one of the office's replicas after another,
-// until it succeeds. Otherwise it returns the most telling of their errors.
+// until it succeeds. Otherwise it returns the most telling of their errors,
+// which is "not found" or "not sealed" only if a majority answered.
 func (c *Client) Read(ctx context.Context, office int, read func(api.Reader) error) error {
 	return c.try(ctx, office, func(id federation.ReplicaID) error { return read(c.reader(ctx, id, 0)) })
+}
+
+// ReadEach calls read with a Reader of each of the office's replicas, side by side, for what one may hold and another
+// lack. It returns their errors. It waits for a replica that is busy, and not for one that has just failed.
+func (c *Client) ReadEach(ctx context.Context, office int, read func(api.Reader) error) []error {
+	errs := make([]error, len(c.manifest.Offices[office].Replicas))
+	var readers sync.WaitGroup
+	for replica := range errs {
+		id := federation.ReplicaID{Office: office, Replica: replica}
+		if errs[replica] = api.ErrUnreachable; c.shunned[office][replica].Load() > time.Now().UnixNano() {
+			continue
+		}
+		readers.Go(func() {
+			errs[replica] = c.persist(ctx, func() (again bool, err error) {
+				err = read(c.reader(ctx, id, 0))
+				return errors.Is(err, api.ErrBusy), err
+			})
+			if errs[replica] != nil && ctx.Err() == nil {
+				c.noteFailure(id, errs[replica])
+			}
+		})
+	}
+	readers.Wait()
+	return errs
 }
 
 // reader returns a Reader of one replica, which may take up to wait to have
@@ -96,9 +122,14 @@ func WithoutPatience(ctx context.Context) context.Context {
 }
 
 func (c *Client) try(ctx context.Context, office int, attempt func(federation.ReplicaID) error) error {
+	return c.persist(ctx, func() (bool, error) { return c.round(ctx, office, attempt) })
+}
+
+// persist repeats a round for as long as it and the client's patience say.
+func (c *Client) persist(ctx context.Context, round func() (again bool, _ error)) error {
 	deadline := time.Now().Add(c.config.Patience)
 	for {
-		again, worst := c.round(ctx, office, attempt)
+		again, worst := round()
 		if !again || ctx.Value(impatient{}) != nil || time.Now().After(deadline) {
 			return worst
 		}
@@ -128,7 +159,10 @@ func (c *Client) round(ctx context.Context, office int, attempt func(federation.
 			worst = fmt.Errorf("replica %s: %w", c.manifest.ReplicaName(id), err)
 		}
 	}
-	return definite < c.manifest.Offices[office].Majority(), worst
+	if definite < c.manifest.Offices[office].Majority() {
+		return true, ofMinority(worst)
+	}
+	return false, worst
 }
 
 // gravity ranks errors: wrong data says more than a plain no, and a plain no

@@ -10,6 +10,7 @@ import (
 	"referendum/api"
 	"referendum/federation"
 	"referendum/internal/base/fan"
+	"referendum/internal/base/pause"
 	"referendum/record"
 	"referendum/sig"
 )
@@ -36,23 +37,35 @@ func (c *Client) insist(ctx context.Context, office int, name string, body []byt
 	return err
 }
 
-// Cancellation returns the order that cancelled a credential, or nil if the office knows of none.
+// Cancellation returns the order that cancelled a credential, or nil if a majority of the office's replicas
+// know of none. It asks until it has one of these answers.
 func (c *Client) Cancellation(ctx context.Context, office int, credential sig.PublicKey) (*record.Order, error) {
-	order, err := first(ctx, c, office, func(r api.Reader) (*record.Order, error) { return r.Cancellation(credential) })
-	if errors.Is(err, api.ErrNotFound) {
-		return nil, nil
+	for {
+		order, err := first(ctx, c, office, func(r api.Reader) (*record.Order, error) { return r.Cancellation(credential) })
+		if errors.Is(err, api.ErrNotFound) {
+			return nil, nil
+		}
+		if !api.Passing(err) || pause.For(ctx, retryPause) != nil {
+			return order, err
+		}
 	}
-	return order, err
 }
 
 // Voted returns the ids of the referenda in which a credential has its token, as
 // a majority of the office's replicas give them.
 func (c *Client) Voted(ctx context.Context, office int, credential sig.PublicKey) ([]string, error) {
-	return agreed(ctx, c, office, func(ctx context.Context, id federation.ReplicaID) ([]string, error) {
-		var answer api.Voted
-		err := c.exchangeJSON(ctx, request{to: id, name: api.VotedName(credential)}, &answer)
-		return answer.Referenda, err
-	}, slices.Equal)
+	answer, err := c.Participation(ctx, office, credential)
+	return answer.Referenda, err
+}
+
+// Participation is like Voted, with all of the answer.
+func (c *Client) Participation(ctx context.Context, office int, credential sig.PublicKey) (api.Voted, error) {
+	return agreed(ctx, c, office, func(ctx context.Context, id federation.ReplicaID) (answer api.Voted, err error) {
+		err = c.exchangeJSON(ctx, request{to: id, name: api.VotedName(credential)}, &answer)
+		return answer, err
+	}, func(a, b api.Voted) bool {
+		return slices.Equal(a.Referenda, b.Referenda) && slices.Equal(a.Paper, b.Paper)
+	})
 }
 
 func (c *Client) exchangeJSON(ctx context.Context, q request, answer any) error {

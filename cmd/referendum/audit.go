@@ -31,6 +31,8 @@ type auditScope struct {
 	Referendum []string      `placeholder:"ID" help:"Only this referendum. May be repeated."`
 	Office     string        `placeholder:"ID" help:"Only this office and those beneath it."`
 	Patience   time.Duration `default:"10s" help:"How long to keep trying an office that does not answer."`
+
+	official bool // a clerk is reading, who passes an overloaded office's gate
 }
 
 func (*auditCmd) Help() string {
@@ -96,7 +98,7 @@ func openArchive(dir, manifestFile string) (*audit.Archive, error) {
 // passes if another replica has it right.
 func (s *auditScope) client(m *federation.Manifest) *remote.Client {
 	var warned sync.Map
-	return remote.NewClient(m, remote.ClientConfig{Patience: s.Patience, Rejected: func(id federation.ReplicaID, err error) {
+	return remote.NewClient(m, remote.ClientConfig{Official: s.official, Patience: s.Patience, Rejected: func(id federation.ReplicaID, err error) {
 		if _, again := warned.LoadOrStore(id, true); !again {
 			fmt.Fprintf(os.Stderr, "warning: replica %s serves bad data: %v\n", m.ReplicaName(id), err)
 		}
@@ -222,7 +224,7 @@ func printAuditJSON(w io.Writer, m *federation.Manifest, report *audit.Report) e
 		}
 		d := record.Decide(m, seal.Seal)
 		apart[referendum.ID][m.Offices[seal.Office].ID] = map[string]any{
-			"no_answer": seal.NoAnswer, "not_served": seal.NotServed, "uncounted": seal.Uncounted, "paper": seal.Paper, "missing": seal.Missing(), "could_change": d.Binding && d.CouldChange,
+			"no_answer": seal.NoAnswer, "not_served": seal.NotServed, "uncounted": seal.Uncounted, "paper": seal.Paper, "missing": seal.Missing(), "could_change": d.CouldChange,
 		}
 		totals[referendum.ID][m.Offices[seal.Office].ID] = counts
 	}

@@ -1,15 +1,23 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"os/signal"
+	"path/filepath"
 	"strings"
+	"syscall"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"referendum/federation"
 	"referendum/internal/officials/clerk"
+	"referendum/internal/officials/residents"
+	"referendum/internal/officials/setup"
 	"referendum/record"
 )
 
@@ -20,6 +28,8 @@ type cancelCmd struct {
 	Cause       record.Cause `required:"" enum:"lost,paper,died,other" placeholder:"CAUSE" help:"One of ${enum}. It is published."`
 	Replacement string       `placeholder:"ID" help:"For a lost letter: the id on the letter of the reserve that the resident gets."`
 	Referendum  []string     `placeholder:"ID" help:"For paper, once a referendum has closed: each that is still open (default: all of the office's)."`
+	Roll        string       `placeholder:"FILE" help:"Before the opening: the roll that init was given (default: roll, beside the poll book)."`
+	Sent        string       `placeholder:"FILE" help:"This desk's record of what it has sent (default: the poll book's name with .sent)."`
 	signing
 }
 
@@ -42,46 +52,72 @@ func (c *cancelCmd) Run(ctx context.Context) error {
 	case c.Cause != record.Paper && c.Referendum != nil:
 		return errors.New("only --cause paper takes --referendum: a credential is cancelled for all that are open")
 	}
-	ids, err := c.ids()
-	if err != nil {
-		return err
-	}
-	d, err := c.open(append(ids, c.Replacement)...)
+	d, rows, err := c.openRows()
 	if err != nil {
 		return err
 	}
 	defer d.client.Close()
-	all, err := c.prepare(ctx, d, ids)
+	sent, err := clerk.OpenSent(ctx, cmp.Or(c.Sent, c.PollBook+".sent"), func() {
+		fmt.Fprintln(os.Stderr, "Waiting for another cancel at this desk. A second desk in one folder gives a --sent of its own.")
+	})
+	if err != nil {
+		return fmt.Errorf("the desk's record, whose place --sent can name: %w", err)
+	}
+	defer sent.Close()
+	all, err := c.prepare(ctx, d, rows, sent)
 	if err != nil {
 		return err
 	}
 	var documents []*record.Document
 	for _, one := range all {
-		if one.err == nil {
+		if one.err == nil && !one.order.Complete() {
 			documents = append(documents, &one.order.Document)
 		}
 	}
 	if len(documents) > 0 {
-		if complete, err := c.sign(d.client.Manifest(), documents...); !complete {
+		if complete, err := c.sign(d.client.Manifest(), documents...); err == nil && !complete && c.Cause == record.Paper {
+			return errors.New("nothing is cancelled yet, so hand out no paper ballot")
+		} else if !complete {
+			return err
+		}
+		roll := cmp.Or(c.Roll, filepath.Join(filepath.Dir(c.PollBook), residents.RollName))
+		if err := setup.NoteCancelling(roll, d.client.Manifest(), time.Now()); err != nil {
 			return err
 		}
 	}
-	return c.send(ctx, d, all)
+	if err := c.send(ctx, d, all, sent); err != nil {
+		return err
+	}
+	return c.report(d, all, sent)
 }
 
-func (c *cancelCmd) ids() ([]string, error) {
+// openRows finds the residents. An id that is not in the poll book stops all of them.
+func (c *cancelCmd) openRows() (*desk, []clerk.Row, error) {
 	if c.List == "" {
-		return []string{c.Resident}, nil
+		d, err := c.open(c.Resident, c.Replacement)
+		if err != nil {
+			return nil, nil, err
+		}
+		row, err := d.book.Find(c.Resident)
+		return d, []clerk.Row{row}, err
 	}
-	return clerk.ReadIDs(c.List)
+	list, err := clerk.ReadList(c.List)
+	if err != nil {
+		return nil, nil, err
+	}
+	d, err := c.open(list.IDs()...)
+	if err != nil {
+		return nil, nil, err
+	}
+	rows, titles, err := list.Rows(d.book)
+	for _, line := range titles {
+		fmt.Printf("Passed over: line %d of %s, which stands above the header and is no resident's id.\n", line, c.List)
+	}
+	return d, rows, err
 }
 
-// prepare makes every order. An id that is not in the poll book stops all of them.
-func (c *cancelCmd) prepare(ctx context.Context, d *desk, ids []string) ([]cancellation, error) {
-	rows, err := readEach(ids, d.book.Find)
-	if err != nil {
-		return nil, err
-	}
+// prepare makes every order.
+func (c *cancelCmd) prepare(ctx context.Context, d *desk, rows []clerk.Row, sent *clerk.Sent) (_ []cancellation, err error) {
 	var spare clerk.Row
 	if c.Cause == record.Lost {
 		if spare, err = d.book.Find(c.Replacement); err != nil {
@@ -101,7 +137,7 @@ func (c *cancelCmd) prepare(ctx context.Context, d *desk, ids []string) ([]cance
 			if err != nil {
 				return fmt.Errorf("resident %v: %w", row, err)
 			}
-			order, refusal := standing.Cancellation(d.client.Manifest(), d.office, c.Cause, spare, paper)
+			order, refusal := standing.Cancellation(d.client.Manifest(), d.office, c.Cause, spare, paper, sent)
 			all[i] = cancellation{row, standing, order, refusal}
 			return nil
 		})
@@ -128,48 +164,76 @@ func (c *cancelCmd) paperLanes(d *desk) (federation.Lanes, error) {
 	return office.LanesOf(referenda...), err
 }
 
-func (c *cancelCmd) send(ctx context.Context, d *desk, all []cancellation) error {
+// send starts no order after an interrupt, and waits for those that are on their way.
+func (c *cancelCmd) send(ctx context.Context, d *desk, all []cancellation, sent *clerk.Sent) error {
+	var orders []*record.Order
+	for _, one := range all {
+		if one.err == nil {
+			orders = append(orders, one.order)
+		}
+	}
+	if err := sent.Note(clerk.Sending, orders...); err != nil {
+		return fmt.Errorf("nothing was sent: %w", err)
+	}
 	var senders errgroup.Group
 	senders.SetLimit(clerk.ResidentsAtOnce)
 	for i := range all {
 		if one := &all[i]; one.err == nil {
 			senders.Go(func() error {
-				ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+				if ctx.Err() != nil {
+					one.err = errors.New("it was not sent, since the command was interrupted")
+					return nil
+				}
+				ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), c.Timeout)
 				defer cancel()
-				one.err = clerk.Cancel(ctx, d.client, one.order)
+				one.err = clerk.Cancel(ctx, d.client, one.order, sent)
 				return nil
 			})
 		}
 	}
-	_ = senders.Wait() // each error is kept with its resident
+	return senders.Wait() // each error is kept with its resident
+}
+
+func (c *cancelCmd) report(d *desk, all []cancellation, sent *clerk.Sent) error {
+	signal.Ignore(syscall.SIGPIPE) // a closed pipe is an error of the write, after which the record can be put right
 	failed := 0
 	for _, one := range all {
+		var err error
 		switch {
 		case one.err == nil:
-			c.printDone(d, one)
+			err = sent.Tell(one.order, os.Stdout, c.done(d, one))
 		case c.List == "":
 			return fmt.Errorf("resident %v: %w", one.Row, one.err)
 		default:
 			failed++
-			fmt.Printf("NOT DONE for resident %v: %v\n", one.Row, one.err)
+			_, err = fmt.Printf("NOT DONE for resident %v: %v\n", one.Row, one.err)
+		}
+		if err != nil {
+			return fmt.Errorf("nothing could be said of resident %v and those who follow; run this again at this desk: %w", one.Row, err)
 		}
 	}
 	if failed > 0 {
-		return fmt.Errorf("%d of the %d residents are marked NOT DONE above, and must get no paper ballot", failed, len(all))
+		return fmt.Errorf("%d of the %d residents are marked NOT DONE above, and must get no paper ballot on this run's word", failed, len(all))
 	}
 	return nil
 }
 
-func (c *cancelCmd) printDone(d *desk, one cancellation) {
-	fmt.Printf("%s has cancelled the credential of resident %v, with the cause %q.\n", c.Office, one.Row, c.Cause)
+// done returns what the clerk is told of an order that took effect.
+func (c *cancelCmd) done(d *desk, one cancellation) []byte {
+	text := fmt.Appendf(nil, "%s has cancelled the credential of resident %v, with the cause %q.\n", c.Office, one.Row, c.Cause)
 	if len(one.Voted) > 0 {
-		fmt.Printf("  The resident's vote in %s stands.\n", strings.Join(one.Voted, ", "))
+		text = fmt.Appendf(text, "  The resident's vote in %s stands.\n", strings.Join(one.Voted, ", "))
 	}
 	m := d.client.Manifest()
 	for _, referendum := range m.Offices[d.office].ReferendaOf(one.order.Dispatch.Open) {
-		fmt.Printf("  Hand out the paper ballot for %s.\n", m.Referenda[referendum].ID)
+		if r := &m.Referenda[referendum]; time.Now().Before(r.Opens) {
+			text = fmt.Appendf(text, "  The paper ballot for %s is due when it opens, at %s, and not before.\n", r.ID, r.Opens.Local().Format(time.RFC3339))
+		} else {
+			text = fmt.Appendf(text, "  Hand out the paper ballot for %s.\n", r.ID)
+		}
 	}
 	if c.Cause == record.Lost {
-		fmt.Printf("  The letter %s is now good. Hand it to the resident unopened.\n", c.Replacement)
+		text = fmt.Appendf(text, "  The letter %s is now good. Hand it to the resident unopened.\n", c.Replacement)
 	}
+	return text
 }

@@ -16,6 +16,7 @@ import (
 	"referendum/federation"
 	"referendum/internal/base/must"
 	"referendum/internal/lab/livetest"
+	"referendum/internal/officials/clerk"
 	"referendum/record"
 )
 
@@ -104,6 +105,13 @@ func TestPaperIsOnlyForQuestionsThatAreStillOpen(t *testing.T) {
 	if c.toPaper("1") || c.toPaper("1 --referendum rail") || !c.toPaper("1 --referendum park") {
 		t.Error("there must be a paper ballot for park, and for park only")
 	}
+	book := must.Get(clerk.ReadPollBook(filepath.Join(c.dir, "pollbook.csv")))
+	for id, want := range map[string]clerk.Part{"rail": clerk.NotVoted, "park": clerk.OnPaper} {
+		referendum, _ := c.Manifest.ReferendumIndex(id)
+		if parts := must.Get(clerk.PresentParts(t.Context(), client, livetest.Home, referendum, book.Rows[1:2], time.Minute)); parts[0] != want {
+			t.Errorf("in %s the resident is listed as %s", id, parts[0])
+		}
+	}
 }
 
 func TestEveryRepeatedQuestionIsExtendedAndEveryListedResidentCancelled(t *testing.T) {
@@ -125,5 +133,31 @@ func TestEveryRepeatedQuestionIsExtendedAndEveryListedResidentCancelled(t *testi
 			order, _ := client.Cancellation(t.Context(), livetest.Home, key)
 			return order != nil && order.Cancel.Cause == record.Paper
 		})
+	}
+}
+
+// The first run's order takes effect, and the clerk cannot be told.
+func TestAClerkWhoRunsCancelAgainLearnsWhatTheFirstRunDid(t *testing.T) {
+	c := newCounter(t)
+	cancel := func(flags, redirect string) (printed string, ok bool) {
+		printed, status := newShell(t).try(fmt.Sprintf("referendum cancel 1 --cause paper --office %s --poll-book %s/pollbook.csv --manifest %s --key %s %s %s",
+			c.home, c.dir, c.ManifestFile, c.keys[0], flags, redirect))
+		return printed, status == 0
+	}
+	if printed, ok := cancel("--file "+c.dir+"/order", ""); ok {
+		t.Errorf("with one signature, the command succeeds: %s", printed)
+	}
+	second := "--key " + c.keys[1]
+	if _, ok := cancel(second, ">/dev/full"); ok {
+		t.Error("the command succeeds though it said nothing")
+	}
+	if printed, ok := cancel(second+" --sent "+c.dir+"/another", ""); ok {
+		t.Errorf("another desk is told: %s", printed)
+	}
+	if printed, ok := cancel(second, ""); !ok || !strings.Contains(printed, "Hand out the paper ballot for rail") {
+		t.Errorf("the second run says: %s", printed)
+	}
+	if printed, ok := cancel(second, ""); ok {
+		t.Errorf("the third run says: %s", printed)
 	}
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -95,11 +96,20 @@ func (c *initCmd) secrets(m *federation.Manifest, rolls []*federation.Roll) ([]f
 	return secrets, acceptEntry(m, sent, rolls)
 }
 
+// noteServing keeps a record beside each roll, and one beside the keys. They serve every vote, so that
+// one also knows a roll that was copied without its own.
 func (c *initCmd) noteServing(m *federation.Manifest, rolls []*federation.Roll) error {
+	withKeys := filepath.Join(cmp.Or(c.Keys, filepath.Dir(c.Secrets)), "rolls")
 	for i := 0; i < len(rolls) && !c.Replace; i++ {
-		// On a read-only medium, the organiser's record is the only one.
-		if err := setup.NoteServing(c.Roll[i], rolls[i], m, time.Now()); err != nil && !setup.Unwritable(err) {
-			return err
+		noted := false
+		for _, beside := range []string{c.Roll[i], withKeys} {
+			err := setup.NoteServing(beside, c.Roll[i], rolls[i], m, time.Now())
+			if noted = noted || err == nil; err != nil && !setup.Unwritable(err) {
+				return err
+			}
+		}
+		if !noted {
+			return fmt.Errorf("%s and the secrets both lie where nothing can be written, so it cannot be recorded that the roll has served: copy the roll to a folder that you keep", c.Roll[i])
 		}
 	}
 	return nil

@@ -63,7 +63,7 @@ func (c *listCmd) Run(ctx context.Context) error {
 }
 
 func (c *listCmd) parts(ctx context.Context, residents []clerk.Row) ([]clerk.Part, error) {
-	source, err := (&auditCmd{Archive: c.Archive, Manifest: c.Manifest, auditScope: auditScope{Patience: c.Timeout}}).source()
+	source, err := (&auditCmd{Archive: c.Archive, Manifest: c.Manifest, auditScope: auditScope{Patience: c.Timeout, official: true}}).source()
 	if err != nil {
 		return nil, err
 	}

@@ -46,7 +46,9 @@ func (c *manifestFreezeCmd) Run() error {
 	if err != nil {
 		return err
 	}
-	if !c.Preview {
+	if c.Preview {
+		err = frozen.CheckUnserved(c.Key, time.Now())
+	} else {
 		// The file is claimed first, so that no roll is noted for a manifest that could not be written.
 		err = durable.Create(c.Out, durable.Public, func(w io.Writer) error {
 			if err := frozen.NoteFrozen(c.Key, time.Now()); err != nil {

@@ -37,9 +37,7 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 	if !m.Offices[office].Municipal() || !m.Offices[office].Holds(referendum) {
 		return fmt.Errorf("%s takes no votes in %s", c.Office, c.Referendum)
 	}
-	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
-	defer cancel()
-	client := remote.NewClient(m, remote.ClientConfig{Patience: c.Timeout / 4})
+	client := remote.NewClient(m, remote.ClientConfig{Official: true, Patience: c.Timeout / 4})
 	defer client.Close()
 	found, err := recovery.Examine(ctx, client, office, referendum)
 	if err != nil {
@@ -62,6 +60,8 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+	defer cancel()
 	seal, err := found.Recover(ctx, client, backup)
 	if err != nil {
 		return err

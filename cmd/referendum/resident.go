@@ -39,7 +39,7 @@ func (f *deskFlags) open(ids ...string) (*desk, error) {
 	if d.book, err = clerk.ReadPollBook(f.PollBook, ids...); err != nil {
 		return nil, err
 	}
-	d.client = remote.NewClient(m, remote.ClientConfig{})
+	d.client = remote.NewClient(m, remote.ClientConfig{Official: true})
 	return d, nil
 }
 

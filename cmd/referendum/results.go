@@ -87,6 +87,9 @@ func (c *resultsCmd) show(ctx context.Context, source results.Source) error {
 		return err
 	}
 	for _, r := range all {
+		if r.UnreadAbove != nil {
+			warn([]string{fmt.Sprintf("%s could not be read, so it is not known whether the totals above count %s", r.UnreadAbove[0].ID, r.Office.ID)})
+		}
 		if r.Office.State != results.Unknown {
 			continue
 		}

@@ -91,6 +91,9 @@ func (f *residentsFile) read(office string, job func(residents.List) (*residents
 	}
 	fmt.Printf("Residents:   %d\nOffices:     %d\nFingerprint: %s\n",
 		summary.Residents, len(summary.Offices), federation.Fingerprint(summary.Hash))
+	if summary.Titles.Count > 0 {
+		fmt.Printf("Passed over: a title, on %s\n", describeLines(&summary.Titles))
+	}
 	if summary.Headers.Count > 0 {
 		fmt.Printf("Passed over: the header, which is repeated on %s\n", describeLines(&summary.Headers))
 	}

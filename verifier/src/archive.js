@@ -1,11 +1,23 @@
 // The files of an archive: "The archive" in docs/auditors.md.
-import { readFileSync, statSync } from "node:fs";
+import { existsSync, readFileSync, statSync } from "node:fs";
 import { join } from "node:path";
 import { about, Missing, must } from "./fault.js";
 import { parseManifest } from "./manifest.js";
 
 // The largest file of the format, a roll of 2^25 keys, has 1 GiB.
 const largestFile = 1.5 * 2 ** 30;
+
+/** An archive of another vote than the one that the reader trusts. */
+export class OtherVote extends Error {}
+
+/** @param {string} path */
+function read(path) {
+  try {
+    return readFileSync(path);
+  } catch (error) {
+    throw new Missing(`it cannot be read: ${error}`);
+  }
+}
 
 export class Folder {
   /** @param {string} dir */
@@ -18,9 +30,12 @@ export class Folder {
     return new Folder(join(this.dir, path));
   }
 
-  /** @param {string} path */
+  /**
+   * Whether anything stands at a path.
+   * @param {string} path
+   */
   has(path) {
-    return statSync(join(this.dir, path), { throwIfNoEntry: false })?.isFile() ?? false;
+    return existsSync(join(this.dir, path));
   }
 
   /**
@@ -32,8 +47,9 @@ export class Folder {
   parse(path, check) {
     return about(path, () => {
       if (!this.has(path)) throw new Missing("the archive lacks it");
-      must(statSync(join(this.dir, path)).size <= largestFile, "it is too large");
-      return check(readFileSync(join(this.dir, path)));
+      const stat = statSync(join(this.dir, path));
+      must(stat.isFile() && stat.size <= largestFile, "it is no plain file, or too large");
+      return check(read(join(this.dir, path)));
     });
   }
 }
@@ -45,9 +61,7 @@ export class Folder {
 export function openArchive(dir, trusted) {
   const root = new Folder(dir);
   root.parse("format", (file) => must(file.toString() === "referendum archive 1\n", "it is unknown"));
-  const m = root.parse("manifest", (file) => {
-    must(!trusted || trusted.equals(file), "it is not the one that you trust");
-    return parseManifest(file);
-  });
+  const m = root.parse("manifest", parseManifest);
+  if (trusted && !parseManifest(trusted).hash.equals(m.hash)) throw new OtherVote("the archive's manifest is not the one that you trust");
   return { m, offices: root.folder("offices") };
 }

@@ -1,5 +1,6 @@
 // The command, on the archive of a vote that the real program held.
 import assert from "node:assert/strict";
+import { spawnSync } from "node:child_process";
 import { cpSync, existsSync, readFileSync, readdirSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
@@ -62,10 +63,20 @@ test("a changed ballot is named by its office and entry", (t) => {
   assert.match(text, /^early, at R01/m);
 });
 
-test("the command does not start on another manifest, on no archive or on bad flags", (t) => {
+test("an archive of another manifest is wrong, as in the audit", (t) => {
+  const { status, stderr } = verifier(archive, "--manifest", join(written(t, new Map([["manifest", manifestFile]])), "manifest"));
+  assert.equal(status, 2);
+  assert.match(stderr, /not the one that you trust/);
+});
+
+test("a report that cannot be written is a failure", () => {
+  const command = new URL("../recount.js", import.meta.url).pathname;
+  assert.equal(spawnSync("sh", ["-c", '"$@" >/dev/full', "sh", process.execPath, command, archive]).status, 1);
+});
+
+test("the command does not start on no archive or on bad flags", (t) => {
   const other = written(t, new Map([["manifest", manifestFile]]));
   for (const [args, message] of /** @type {[string[], RegExp][]} */ ([
-    [[archive, "--manifest", join(other, "manifest")], /not the one that you trust/],
     [[other], /format: the archive lacks it/],
     [[], /name one archive/],
     [[archive, "--fast"], /--fast/],

@@ -11,6 +11,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 )
 
 // The modes of what only its owner may read, and of what anyone may.
@@ -76,7 +77,7 @@ func CreateDir(path string, fill func(dir string) error) error {
 		return exists(path)
 	}
 	parent := filepath.Dir(path)
-	if err := os.MkdirAll(parent, SecretDir); err != nil {
+	if err := makeDirs(parent); err != nil {
 		return err
 	}
 	draft, err := os.MkdirTemp(parent, filepath.Base(path)+unfinished)
@@ -91,6 +92,23 @@ func CreateDir(path string, fill func(dir string) error) error {
 	}
 	return SyncDir(parent)
 }
+
+// makeDirs is os.MkdirAll with each new name made durable.
+func makeDirs(path string) error {
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) || path == filepath.Dir(path) {
+		return err
+	}
+	if err := makeDirs(filepath.Dir(path)); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(path, SecretDir); err != nil {
+		return err
+	}
+	return SyncDir(filepath.Dir(path))
+}
+
+// IsDraft reports whether a name is that of an unfinished file of the other name.
+func IsDraft(name, of string) bool { return strings.HasPrefix(name, of+unfinished) }
 
 // SyncDir makes the names in a directory durable.
 func SyncDir(path string) error {

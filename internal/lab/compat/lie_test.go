@@ -178,5 +178,9 @@ func (v *vote) auditForged(lie func(*forgery)) []audit.Finding {
 		v.write(logDir("NORTH")+name, forged)
 	}
 	options := audit.Options{Referenda: []int{rail}, Offices: func(office int) bool { return office == seal.Office }}
-	return must.Get(audit.Run(v.ctx, must.Get(audit.OpenArchive(v.path("archive"))), options)).Findings
+	findings := must.Get(audit.Run(v.ctx, must.Get(audit.OpenArchive(v.path("archive"))), options)).Findings
+	if findings = slices.DeleteFunc(findings, func(f audit.Finding) bool { return f.Office == "LV" && f.Kind == audit.Unreachable }); len(findings) == 0 {
+		return nil // but for the parent's seal, which the test took out
+	}
+	return findings
 }

@@ -20,6 +20,9 @@ func (n *Node) Order(order *record.Order) (done bool, _ error) {
 	if err := box.CheckOrder(order); err != nil {
 		return false, err
 	}
+	if err := box.CheckPaper(order, n.clock()); err != nil {
+		return false, err
+	}
 	if n.municipal.leading != nil && n.replica.Propose(ballotbox.OrderEntry(order)) != nil {
 		return false, api.ErrNotReady
 	}

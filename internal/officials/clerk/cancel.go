@@ -1,8 +1,8 @@
 package clerk
 
 import (
+	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 
@@ -10,12 +10,24 @@ import (
 	"referendum/api/remote"
 	"referendum/federation"
 	"referendum/record"
-	"referendum/sig"
 )
 
-// Cancellation returns the unsigned order that cancels a resident's latest credential. For the
+// Cancellation returns the order that cancels a resident's latest credential. For the
 // cause Lost it takes a row of the reserve, and for Paper the lanes whose paper ballots are handed out.
-func (s *Standing) Cancellation(m *federation.Manifest, office int, cause record.Cause, spare Row, paper federation.Lanes) (*record.Order, error) {
+// It is unsigned, unless it is one that has taken effect, which this desk has sent without learning the end.
+func (s *Standing) Cancellation(m *federation.Manifest, office int, cause record.Cause, spare Row, paper federation.Lanes, sent *Sent) (*record.Order, error) {
+	if n := len(s.Cancellations); n > 0 {
+		if last := s.Cancellations[n-1]; last.Cancel.Cause == cause && last.Cancel.Replacement == spare.Key {
+			switch sent.Step(last) {
+			case Sending:
+				last.Dispatch = sent.dispatch(last, sent.lanes[nameOf(last)][0])
+				return last, nil
+			case Telling:
+				return nil, errors.New("an earlier run at this desk cancelled the credential, and was cut off as it said so: " +
+					"only this desk can know whether the resident got what is due")
+			}
+		}
+	}
 	if cause, ended := s.Ended(); ended {
 		return nil, fmt.Errorf("the credential was cancelled earlier, with the cause %q", cause)
 	}
@@ -26,17 +38,32 @@ func (s *Standing) Cancellation(m *federation.Manifest, office int, cause record
 	if err != nil {
 		return nil, err
 	}
-	order.Dispatch = record.Dispatch{Sender: sig.Random(rand.Reader), Open: paper}
+	order.Dispatch = sent.dispatch(order, paper)
 	return order, nil
 }
 
-// Cancel sends a signed cancellation. It succeeds for one sender at most, however many send the same.
-func Cancel(ctx context.Context, client *remote.Client, order *record.Order) error {
-	switch err := client.Order(ctx, order.Office, order); {
+// Cancel sends a signed cancellation that is noted as [Sending]. It succeeds for one desk at most, however many send
+// the same. The order then has the dispatch of the copy that took effect, which may be an earlier run's.
+func Cancel(ctx context.Context, client *remote.Client, order *record.Order, sent *Sent) error {
+	refusal := client.Order(ctx, order.Office, order)
+	err, first := refusal, order.Dispatch.Open
+	for _, paper := range sent.lanes[nameOf(order)] {
+		if paper == first || !errors.Is(err, api.ErrRefused) {
+			continue
+		}
+		// A copy with other lanes is sent again only to ask about it, when it can have no effect.
+		if taken, lookErr := client.Cancellation(ctx, order.Office, order.Cancel.Credential); taken == nil {
+			err = cmp.Or(lookErr, err)
+			break
+		}
+		order.Dispatch = sent.dispatch(order, paper)
+		err = client.Order(ctx, order.Office, order)
+	}
+	switch {
 	case errors.Is(err, api.ErrRefused):
-		return fmt.Errorf("the office did not cancel the credential, and nothing has changed: %w", err)
+		return fmt.Errorf("the office did not cancel the credential, and nothing has changed: %w", refusal)
 	case err != nil:
-		return fmt.Errorf("it is not known whether the office has cancelled the credential; `referendum voted` will tell: %w", err)
+		return fmt.Errorf("it is not known whether the office has cancelled the credential; run this again at this desk, and it will tell: %w", err)
 	}
 	return nil
 }

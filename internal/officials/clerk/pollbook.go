@@ -18,6 +18,7 @@ import (
 type Row struct {
 	ID, Name string
 	Key      sig.PublicKey // of the credential that was printed for it
+	Letter   string        // the check value of that letter's line, or empty
 }
 
 func (r Row) String() string { return fmt.Sprintf("%s, %q", r.ID, r.Name) }
@@ -28,15 +29,16 @@ type PollBook struct {
 	byID map[string]int
 }
 
-// ReadPollBook reads the poll book as `roll import` wrote it. If ids are given, it keeps only their rows.
+// ReadPollBook reads the poll book as `roll import` wrote it. If ids are given, it keeps only their rows,
+// and those whose ids a spreadsheet would turn into the same.
 func ReadPollBook(path string, ids ...string) (*PollBook, error) {
 	wanted := map[string]bool{}
 	for _, id := range ids {
-		wanted[plainID(id)] = true
+		wanted[asNumber(id)] = true
 	}
 	var lines []residents.Line
 	err := residents.VisitFile(path, "", []string{"id", "name", "key"}, func(line residents.Line) {
-		if len(ids) == 0 || wanted[plainID(line.Cells[0])] {
+		if !line.Title && (len(ids) == 0 || wanted[asNumber(line.Cells[0])]) {
 			lines = append(lines, line)
 		}
 	})
@@ -50,6 +52,11 @@ func ReadPollBook(path string, ids ...string) (*PollBook, error) {
 		if _, repeated := book.byID[row.ID]; repeated || err != nil || len(key) != len(row.Key) {
 			return nil, fmt.Errorf("%s: line %d: the id %q is repeated, or its key is damaged: give the poll book as `roll import` wrote it", path, line.Number, row.ID)
 		}
+		if check, has := line.Under(residents.RowCheckColumn); has && check != residents.CheckValue(line.Cells...) {
+			return nil, fmt.Errorf("%s: line %d: the id %q, its name and its key do not belong together, as after a spreadsheet has changed ids or sorted some columns alone: "+
+				"give the poll book as `roll import` wrote it", path, line.Number, row.ID)
+		}
+		row.Letter, _ = line.Under(residents.LetterCheckColumn)
 		row.Key, book.byID[row.ID] = sig.PublicKey(key), len(book.Rows)
 		book.Rows = append(book.Rows, row)
 	}
@@ -72,22 +79,10 @@ func (b *PollBook) Residents() []Row {
 	return slices.DeleteFunc(slices.Clone(b.Rows), func(r Row) bool { return r.Name == "" })
 }
 
-// ReadIDs reads the column id of a table that a clerk keeps.
-func ReadIDs(path string) (ids []string, _ error) {
-	lines, err := residents.ReadFile(path, "", "id")
-	if err != nil {
-		return nil, err
+// asNumber returns what is left of an id in a spreadsheet that takes it for a number.
+func asNumber(id string) string {
+	if id = plainID(id); strings.Trim(id, "0123456789") == "" {
+		return strings.TrimLeft(id, "0")
 	}
-	first := map[string]int{}
-	for _, line := range lines {
-		id := line.Cells[0]
-		if other, repeated := first[id]; repeated {
-			return nil, fmt.Errorf("%s: line %d: the id %q is also on line %d", path, line.Number, id, other)
-		}
-		first[id], ids = line.Number, append(ids, id)
-	}
-	if len(ids) == 0 {
-		return nil, fmt.Errorf("%s lists nobody", path)
-	}
-	return ids, nil
+	return id
 }

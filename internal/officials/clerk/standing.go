@@ -21,19 +21,21 @@ type Standing struct {
 	Credential sig.PublicKey
 	// Voted has the ids of the referenda in which any of these credentials has a token.
 	Voted []string
+	// Paper has the ids of those in which the resident votes on paper.
+	Paper []string
 }
 
 // Look follows a resident's first credential through its replacements.
 func Look(ctx context.Context, client *remote.Client, office int, credential sig.PublicKey) (Standing, error) {
 	s := Standing{Credential: credential}
 	for {
-		voted, err := client.Voted(ctx, office, s.Credential)
+		voted, err := client.Participation(ctx, office, s.Credential)
 		if errors.Is(err, api.ErrNotFound) {
 			return s, fmt.Errorf("the credential is not a voter's at %s: check the office and the poll book", client.Manifest().Offices[office].ID)
 		} else if err != nil {
 			return s, err
 		}
-		s.Voted = append(s.Voted, voted...)
+		s.Voted, s.Paper = append(s.Voted, voted.Referenda...), voted.Paper
 		order, err := client.Cancellation(ctx, office, s.Credential)
 		if order == nil {
 			return s, err

@@ -42,10 +42,16 @@ func CheckPollBook(ctx context.Context, source audit.Source, office int, residen
 	if err != nil {
 		return err
 	}
+	seen := make([]bool, roll.Electorate())
 	for _, resident := range residents {
-		if _, found := roll.Index(resident.Key); !found {
+		place, found := roll.Index(resident.Key)
+		switch {
+		case !found || place >= len(seen):
 			return fmt.Errorf("resident %s is not on the office's roll: this is the poll book of another office or vote", resident.ID)
+		case seen[place]:
+			return fmt.Errorf("the key of resident %s stands twice: give each poll book once", resident.ID)
 		}
+		seen[place] = true
 	}
 	if len(residents) != roll.Electorate() {
 		return fmt.Errorf("the roll has %d voters, and the poll book %d: give the whole of it, and that of each place which shares the box",
@@ -78,9 +84,12 @@ func SealedParts(ctx context.Context, source audit.Source, office, referendum in
 			}
 		},
 	})
-	switch {
-	case err != nil:
+	if err != nil {
 		return nil, nil, err
+	}
+	// Who voted does not depend on the offices above, or on the holders.
+	report.Findings = slices.DeleteFunc(report.Findings, func(f audit.Finding) bool { return f.Office != source.Manifest().Offices[office].ID })
+	switch {
 	case len(report.Findings) > 0 && report.Findings[0].Kind == audit.Unsealed:
 		return nil, nil, api.ErrNotSealed
 	case len(report.Findings) > 0:
@@ -112,10 +121,10 @@ func PresentParts(ctx context.Context, client *remote.Client, office, referendum
 			ctx, cancel := context.WithTimeout(ctx, timeout)
 			defer cancel()
 			s, err := Look(ctx, client, office, residents[i].Key)
-			switch cause, _ := s.Ended(); {
-			case slices.Contains(s.Voted, client.Manifest().Referenda[referendum].ID):
+			switch id := client.Manifest().Referenda[referendum].ID; {
+			case slices.Contains(s.Voted, id):
 				parts[i] = Voted
-			case cause == record.Paper:
+			case slices.Contains(s.Paper, id):
 				parts[i] = OnPaper
 			default:
 				parts[i] = NotVoted

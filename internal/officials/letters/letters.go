@@ -86,6 +86,9 @@ func readCodes(path string, roll *federation.Roll, holders map[sig.PublicKey]cle
 			problem = "the code stands twice, or is not in the poll book"
 		case !slices.ContainsFunc(lines[i].All(), isHolder):
 			problem = fmt.Sprintf("the code was drawn for the id %q, which this line does not have: a spreadsheet may have changed the ids, or sorted one column alone", holder.ID)
+		case holder.Letter != "" && holder.Letter != residents.CheckValue(lines[i].Through(residents.CredentialColumn)...):
+			problem = fmt.Sprintf("this is not the line that `roll import` wrote for the id %q: a spreadsheet may have changed a cell, or sorted some columns alone. "+
+				"If you changed it on purpose, empty that id's %s in the poll book", holder.ID, residents.LetterCheckColumn)
 		}
 		if problem != "" {
 			return nil, fmt.Errorf("%s: line %d: %s", path, lines[i].Number, problem)

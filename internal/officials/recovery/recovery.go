@@ -10,6 +10,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"referendum/api"
@@ -28,7 +30,7 @@ var ErrSealed = errors.New("it has sealed already")
 type Case struct {
 	Keys    *record.KeySet
 	Closing *record.Closing
-	// Silent are the holders that do not answer, and Contradicting those that have
+	// Silent are the holders of which no majority answers, and Contradicting those that have
 	// recorded another closing.
 	Silent, Contradicting []int
 }
@@ -36,7 +38,7 @@ type Case struct {
 // Examine fetches an office's closing, and compares it with what its holders have recorded.
 func Examine(ctx context.Context, client *remote.Client, office, referendum int) (*Case, error) {
 	m, c := client.Manifest(), new(Case)
-	if _, err := client.Seal(ctx, office, referendum); err == nil {
+	if _, err := (remote.AtOnce{Client: client}).Seal(ctx, office, referendum); err == nil {
 		return nil, ErrSealed
 	}
 	err := client.Read(ctx, office, func(r api.Reader) (err error) {
@@ -50,15 +52,28 @@ func Examine(ctx context.Context, client *remote.Client, office, referendum int)
 	} else if err != nil {
 		return nil, err
 	}
-	for _, holder := range m.Holders(office) {
-		var held *record.Closing
-		switch err := client.Read(remote.WithoutPatience(ctx), holder, func(r api.Reader) (err error) {
-			held, err = r.Held(office, referendum)
-			return err
-		}); {
-		case err == nil && held.Hash(m) != c.Closing.Hash(m):
+	holders := m.Holders(office)
+	differs, answers := make([]atomic.Bool, len(holders)), make([]atomic.Int32, len(holders))
+	var askers sync.WaitGroup
+	for i, holder := range holders { // side by side, since machines that are off take their time to say nothing
+		askers.Go(func() {
+			client.ReadEach(ctx, holder, func(r api.Reader) error {
+				held, err := r.Held(office, referendum)
+				if err == nil && held.Hash(m) != c.Closing.Hash(m) {
+					differs[i].Store(true)
+				}
+				if err == nil || errors.Is(err, api.ErrNotFound) {
+					answers[i].Add(1)
+				}
+				return err
+			})
+		})
+	}
+	askers.Wait()
+	for i, holder := range holders {
+		if differs[i].Load() {
 			c.Contradicting = append(c.Contradicting, holder)
-		case err != nil && !errors.Is(err, api.ErrNotFound):
+		} else if int(answers[i].Load()) < m.Offices[holder].Majority() {
 			c.Silent = append(c.Silent, holder)
 		}
 	}

@@ -13,7 +13,6 @@ import (
 	"hash"
 	"io"
 	"slices"
-	"strings"
 
 	"referendum/federation"
 )
@@ -54,6 +53,7 @@ var ErrFaulty = errors.New("the list has faults")
 type Summary struct {
 	Residents int
 	Offices   map[string]*Rows // by federation.FoldID of their id
+	Titles    Rows             // what stands above the header, and was passed over
 	Headers   Rows             // repeats of the header, which were passed over
 	OneOffice bool             // the list has no column of offices, so all were taken for List.Office's
 	Reserve   int              // the spare credentials that Import drew
@@ -98,8 +98,10 @@ type scan struct {
 	table   *table
 	summary Summary
 	offices map[string]string // what officeOf made of each cell so far
+	spelt   map[string]string // the first spelling of each office, by federation.FoldID
 
-	firstID string
+	firstID    string
+	shortestID int // in bytes, of the rows so far
 
 	byID, faults sorter
 	faulty       bool
@@ -111,7 +113,7 @@ func newScan(list List) (s *scan, err error) {
 			return nil, err
 		}
 	}
-	s = &scan{list: list, input: countingReader{Reader: list.Reader}, offices: map[string]string{}}
+	s = &scan{list: list, input: countingReader{Reader: list.Reader}, offices: map[string]string{}, spelt: map[string]string{}}
 	list.Reader = &s.input
 	if s.table, err = openTable(list); err != nil {
 		return nil, err
@@ -196,22 +198,16 @@ func (s *scan) take(r row, visit func(resident, row) error) error {
 
 // passOver reports whether a row is a title or a header.
 func (s *scan) passOver(r row) bool {
-	switch t := s.table; {
-	case r.line == t.headerLine:
-	case r.line < t.headerLine:
-		// A title is passed over, but a resident never is, and sorting a sheet can
-		// move its header down.
-		if t.cell(r, columnID) != "" && (t.cell(r, columnOffice) != "" || s.summary.OneOffice && t.cell(r, columnName) != "") {
-			s.report(Fault{r.line, fmt.Sprintf("this looks like a resident, but the header comes later, on line %d", t.headerLine)})
-		}
-	case !t.isHeader(r):
-		return false
-	case slices.EqualFunc(r.cells, t.header, strings.EqualFold):
+	kind, problem := s.table.kindOf(r)
+	switch kind {
+	case titleRow:
+		s.summary.Titles.add(r.line)
+	case repeatedHeader:
 		s.summary.Headers.add(r.line)
-	default:
-		s.report(Fault{r.line, fmt.Sprintf("this is a second header, whose columns are not those of line %d", t.headerLine)})
+	case faultyRow:
+		s.report(Fault{r.line, problem})
 	}
-	return true
+	return kind != dataRow
 }
 
 // compareIDs finds the repeated ids, which sorting has brought together, and

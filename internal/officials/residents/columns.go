@@ -12,6 +12,7 @@ import (
 type Line struct {
 	Number int
 	Cells  []string
+	Title  bool // it stands above the header, and only [VisitFile] shows it
 
 	all    []string
 	places map[string]int // of the table's headings, by matchKey
@@ -19,6 +20,9 @@ type Line struct {
 
 // All returns every cell of the row.
 func (l Line) All() []string { return l.all }
+
+// Through returns the row's cells up to and with that under a heading of the table.
+func (l Line) Through(heading string) []string { return l.all[:l.places[matchKey(heading)]+1] }
 
 // Under returns the row's cell under any heading, and whether the table has it.
 func (l Line) Under(heading string) (cell string, found bool) {
@@ -29,10 +33,25 @@ func (l Line) Under(heading string) (cell string, found bool) {
 	return cell, found
 }
 
-// ReadFile is [ReadColumns] for a file, whose name its errors have.
+// ReadFile reads a whole table as a list of residents is read: CSV with any separator, or a
+// workbook. It returns the cells under some headings, for each row below the header.
 func ReadFile(path, encoding string, headings ...string) (lines []Line, err error) {
-	err = VisitFile(path, encoding, headings, func(line Line) { lines = append(lines, line) })
+	err = VisitFile(path, encoding, headings, keep(&lines))
 	return lines, err
+}
+
+// ReadColumns is [ReadFile] for a table that is in no file.
+func ReadColumns(file io.Reader, encoding string, headings ...string) (lines []Line, err error) {
+	err = visitColumns(file, encoding, headings, keep(&lines))
+	return lines, err
+}
+
+func keep(lines *[]Line) func(Line) {
+	return func(line Line) {
+		if !line.Title {
+			*lines = append(*lines, line)
+		}
+	}
 }
 
 // VisitFile is [ReadFile] for a table that is too long to keep.
@@ -46,13 +65,6 @@ func VisitFile(path, encoding string, headings []string, visit func(Line)) error
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil
-}
-
-// ReadColumns reads a whole table as a list of residents is read: CSV with any separator, or a
-// workbook. It returns the cells under some headings, for each row below the header.
-func ReadColumns(file io.Reader, encoding string, headings ...string) (lines []Line, err error) {
-	err = visitColumns(file, encoding, headings, func(line Line) { lines = append(lines, line) })
-	return lines, err
 }
 
 func visitColumns(file io.Reader, encoding string, headings []string, visit func(Line)) error {
@@ -76,15 +88,18 @@ func visitColumns(file io.Reader, encoding string, headings []string, visit func
 			return err
 		case slices.ContainsFunc(r.cells, garbled):
 			return Fault{r.line, `not UTF-8 text: save the file as "CSV UTF-8"`}
-		case r.line < t.headerLine && len(r.cells) > 1 && len(r.cells) == len(t.header):
-			return Fault{r.line, fmt.Sprintf("this looks like a row of the table, but the header comes later, on line %d", t.headerLine)}
-		case r.line <= t.headerLine || t.isHeader(r):
-			continue
 		}
-		if problem := t.checkRow(r); problem != "" {
+		kind, problem := t.kindOf(r)
+		if kind == dataRow {
+			problem = t.checkRow(r)
+		}
+		if problem != "" {
 			return Fault{r.line, problem}
 		}
-		line := Line{r.line, make([]string, len(headings)), make([]string, len(t.header)), places}
+		if kind != dataRow && kind != titleRow {
+			continue
+		}
+		line := Line{r.line, make([]string, len(headings)), kind == titleRow, make([]string, max(len(t.header), len(r.cells))), places}
 		for place, cell := range r.cells {
 			line.all[place] = plainText(cell)
 		}

@@ -3,13 +3,13 @@ package residents
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
-
-	"golang.org/x/text/runes"
-	"golang.org/x/text/transform"
+	"slices"
+	"strings"
 )
 
 const (
@@ -21,29 +21,22 @@ const (
 
 // openCSV finds the header, which also shows what separates the cells.
 func (t *table) openCSV(text io.Reader) error {
-	buffered := bufio.NewReaderSize(text, maxRowBytes)
+	buffered := bufio.NewReaderSize(&lineEnds{text: text}, maxRowBytes)
 	start, err := buffered.Peek(maxRowBytes)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return err
 	}
-	if bytes.IndexByte(start, '\n') < 0 && bytes.IndexByte(start, '\r') >= 0 {
-		// A spreadsheet's "CSV (Macintosh)" ends each line in a bare carriage return.
-		return t.openCSV(transform.NewReader(buffered, runes.Map(returnToNewline)))
-	}
-	number := 0
-	for line := range bytes.Lines(start) {
-		number++
-		for _, separator := range separators {
-			cells, err := newCSV(bytes.NewReader(line), separator).Read()
-			if err != nil {
-				continue
-			}
-			if taken, err := t.takeHeader(row{line: number, cells: trimRow(cells)}); taken {
-				quota := &io.LimitedReader{R: buffered}
-				t.next = csvRows{newCSV(quota, separator), quota}.next
-				return err
-			}
+	rows := &csvRows{table: t, quota: &io.LimitedReader{R: buffered}}
+	var header row
+	for _, separator := range separators {
+		if r, width := t.firstHeader(start, separator); width > 0 && (rows.csv == nil || r.line < header.line) {
+			header, rows.headerWidth, rows.csv = r, width, newCSV(rows.quota, separator)
 		}
+	}
+	if rows.csv != nil {
+		t.next = rows.next
+		_, err := t.takeHeader(header)
+		return err
 	}
 	first, _, _ := bytes.Cut(bytes.TrimSpace(start), []byte("\n"))
 	switch {
@@ -55,17 +48,46 @@ func (t *table) openCSV(text io.Reader) error {
 	return t.noHeader(string(bytes.TrimSpace(first)))
 }
 
+// firstHeader returns the first row that a separator makes a header, and its cells' number, empty ones included.
+func (t *table) firstHeader(start []byte, separator rune) (_ row, width int) {
+	for reader := newCSV(bytes.NewReader(start), separator); ; {
+		cells, err := reader.Read()
+		if errors.Is(err, io.EOF) {
+			return row{}, 0
+		} else if err != nil {
+			continue // such a row is named when the table is read
+		}
+		if _, is := t.locate(trimRow(cells)); is {
+			line, _ := reader.FieldPos(0)
+			return row{line: line, cells: trimRow(cells)}, len(cells)
+		}
+	}
+}
+
 // wrongEncoding ends the reading, since it would be said of most lines.
 func wrongEncoding(line int) error {
 	return fmt.Errorf(`line %d is not UTF-8 text, or not in the encoding that was named: `+
 		`save the file as "CSV UTF-8", or name its encoding, such as --encoding windows-1252`, line)
 }
 
-func returnToNewline(c rune) rune {
-	if c == '\r' {
-		return '\n'
+// lineEnds reads CRLF, and the bare CR of a spreadsheet's "CSV (Macintosh)", as LF. One file may have all three.
+type lineEnds struct {
+	text    io.Reader
+	afterCR bool
+}
+
+func (l *lineEnds) Read(p []byte) (kept int, err error) {
+	n, err := l.text.Read(p)
+	for _, c := range p[:n] {
+		switch {
+		case c == '\r':
+			p[kept], kept = '\n', kept+1
+		case c != '\n' || !l.afterCR:
+			p[kept], kept = c, kept+1
+		}
+		l.afterCR = c == '\r'
 	}
-	return c
+	return kept, err
 }
 
 func newCSV(r io.Reader, separator rune) *csv.Reader {
@@ -76,11 +98,22 @@ func newCSV(r io.Reader, separator rune) *csv.Reader {
 }
 
 type csvRows struct {
+	table *table
 	csv   *csv.Reader
 	quota *io.LimitedReader // what csv reads from
+
+	// Widths count empty cells too. Some programs end every row but the header with a separator,
+	// so a row is too wide only beside one that is not.
+	headerWidth    int
+	width, widthOn int // of the narrowest full row so far, and its line
+	held           row // is returned next, if it has cells
 }
 
-func (c csvRows) next() (row, error) {
+func (c *csvRows) next() (row, error) {
+	if r := c.held; r.cells != nil {
+		c.held = row{}
+		return r, nil
+	}
 	for {
 		c.quota.N = maxRowBytes
 		cells, err := c.csv.Read()
@@ -100,10 +133,65 @@ func (c csvRows) next() (row, error) {
 		case err != nil:
 			return row{}, err
 		}
-		if cells = trimRow(cells); len(cells) > 0 {
-			return row{line: line, cells: cells}, nil
+		problem := c.swallowed(cells)
+		if r := (row{line: line, cells: trimRow(cells), problem: problem}); len(r.cells) > 0 {
+			return c.measure(r, len(cells))
 		}
 	}
+}
+
+// measure finds a row that a separator too many has shifted, although its last cell is empty.
+func (c *csvRows) measure(r row, width int) (row, error) {
+	if r.line <= c.table.headerLine || width < c.headerWidth || len(r.cells) > len(c.table.header) {
+		return r, nil
+	}
+	earlier, on := c.width, c.widthOn
+	switch {
+	case earlier == 0:
+		c.width, c.widthOn = width, r.line
+	case width > earlier:
+		r.problem = cmp.Or(r.problem, tooWide(width, c.headerWidth))
+	case width < earlier:
+		c.width, c.widthOn, c.held = width, r.line, r
+		return row{}, Fault{on, tooWide(earlier, c.headerWidth)}
+	}
+	return r, nil
+}
+
+// swallowed finds two stray quotation marks, such as ditto marks, which make one cell of all the rows
+// between them. It takes the cells with their spaces. An address of several lines does not read as two rows.
+func (c *csvRows) swallowed(cells []string) (problem string) {
+	quoted := slices.IndexFunc(cells, func(cell string) bool { return strings.Contains(cell, "\n") })
+	if quoted < 0 {
+		return ""
+	}
+	separator, flat := string(c.csv.Comma), slices.Clone(cells)
+	for i, cell := range flat {
+		if !strings.Contains(cell, "\n") {
+			flat[i] = strings.ReplaceAll(cell, separator, " ")
+		}
+	}
+	inner := strings.TrimLeft(cells[quoted], " ")
+	alone := strings.HasPrefix(inner, "\n") || strings.HasPrefix(inner, separator) // the first mark was a whole cell
+	needed := max(1, slices.Max(slices.Concat(c.table.columns[:]...))) + 1
+	if !alone {
+		needed = max(needed, quoted+1)
+	}
+	var ids []string
+	for line := range strings.Lines(strings.Join(flat, separator)) {
+		parts := strings.Split(line, separator)
+		if len(parts) < needed {
+			continue
+		}
+		if id := c.table.cell(row{cells: trimRow(parts)}, columnID); id != "" && (alone || ids == nil || isText(id) == isText(ids[0])) {
+			ids = append(ids, id)
+		}
+	}
+	if len(ids) < 2 {
+		return ""
+	}
+	return fmt.Sprintf("a quotation mark makes one cell of several lines, which read as rows, such as that of %.64q: "+
+		"take out the stray marks, or the line breaks", ids[1])
 }
 
 func tooLong(line int) error {

@@ -30,8 +30,9 @@ const CredentialColumn = "credential"
 
 const (
 	// keysAtOnce is how many credentials' keys are derived together, on all cores.
-	keysAtOnce = 1 << 16
-	maxReserve = 1 << 20
+	keysAtOnce  = 1 << 16
+	maxReserve  = 1 << 20
+	sparePrefix = "reserve-"
 )
 
 // UsualReserve asks Import for one spare credential for every hundred voters, and at least five.
@@ -79,6 +80,7 @@ type importer struct {
 	// The credentials whose keys are not derived yet, and whose they are.
 	drawn   []federation.Credential
 	holders []resident
+	letters []string // the check values of their lines
 
 	keys        sorter
 	voters      int
@@ -86,7 +88,7 @@ type importer struct {
 }
 
 func (im *importer) write(ctx context.Context, dir string) error {
-	err := writeTable(filepath.Join(dir, PollbookName), []string{"id", "name", "key"}, func(pollbook *spreadsheet.Writer) error {
+	err := writeTable(filepath.Join(dir, PollbookName), []string{"id", "name", "key", RowCheckColumn, LetterCheckColumn}, func(pollbook *spreadsheet.Writer) error {
 		im.pollbook = pollbook
 		enrolAll := func(letters *spreadsheet.Writer) error { return im.enrolAll(ctx, letters) }
 		if err := writeTable(filepath.Join(dir, LettersName), im.lettersHeader(), enrolAll); err != nil {
@@ -168,7 +170,9 @@ func (im *importer) draw(letters *spreadsheet.Writer, holder resident, cells []s
 		return err
 	}
 	im.drawn, im.holders = append(im.drawn, credential), append(im.holders, holder)
-	return letters.Write(append(cells, credential.Code())...)
+	cells = append(cells, credential.Code())
+	im.letters = append(im.letters, CheckValue(cells...))
+	return letters.Write(cells...)
 }
 
 func (im *importer) enterVoters() error {
@@ -183,17 +187,18 @@ func (im *importer) enterVoters() error {
 func (im *importer) enterInPollbook() ([]sig.PublicKey, error) {
 	keys := federation.PublicKeys(im.drawn)
 	for i, holder := range im.holders {
-		if err := im.pollbook.Write(holder[columnID], holder[columnName], hex.EncodeToString(keys[i][:])); err != nil {
+		cells := []string{holder[columnID], holder[columnName], hex.EncodeToString(keys[i][:])}
+		if err := im.pollbook.Write(append(cells, CheckValue(cells...), im.letters[i])...); err != nil {
 			return nil, err
 		}
 	}
-	im.drawn, im.holders = im.drawn[:0], im.holders[:0]
+	im.drawn, im.holders, im.letters = im.drawn[:0], im.holders[:0], im.letters[:0]
 	return keys, nil
 }
 
 func (im *importer) drawReserve(letters *spreadsheet.Writer) (err error) {
 	for i := range im.reserve {
-		id := fmt.Sprint("reserve-", i+1)
+		id := fmt.Sprint(sparePrefix, i+1)
 		if err := im.draw(letters, resident{columnID: id}, []string{id}); err != nil {
 			return err
 		}

@@ -30,10 +30,10 @@ const (
 // checkParts reads every part of a workbook to its end, before the library sees it. The library
 // takes damage for the end of the data, which would leave residents out in silence, and it
 // builds in memory whatever a small file unpacks to.
-func checkParts(zipped []byte) error {
+func checkParts(zipped []byte) (*doubts, error) {
 	parts, err := zip.NewReader(bytes.NewReader(zipped), int64(len(zipped)))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	var all, held uint64
 	for _, part := range parts.File {
@@ -44,26 +44,28 @@ func checkParts(zipped []byte) error {
 		}
 	}
 	if all > maxUnzippedBytes || held > maxHeldBytes {
-		return errors.New("it unpacks to far more than a list of residents needs")
+		return nil, errors.New("it unpacks to far more than a list of residents needs")
 	}
-	var c partCounts
+	c := partCounts{doubts: newDoubts()}
 	for _, part := range parts.File {
-		if ext := strings.ToLower(path.Ext(part.Name)); ext != ".xml" && ext != ".rels" {
+		// The custom parts hold no cells, but queries and the like, in any encoding.
+		if name := strings.ToLower(part.Name); path.Ext(name) != ".xml" && path.Ext(name) != ".rels" || path.Dir(name) == "customxml" {
 			continue
 		}
 		if err := c.read(part); err != nil {
-			return fmt.Errorf("its part %.100q is damaged or too large: %w", part.Name, err)
+			return nil, fmt.Errorf("its part %.100q is damaged or too large: %w", part.Name, err)
 		}
 	}
 	if c.stringsUsed > c.strings {
-		return fmt.Errorf("it is damaged: its cells use %d shared strings, and it has %d", c.stringsUsed, c.strings)
+		return nil, fmt.Errorf("it is damaged: its cells use %d shared strings, and it has %d", c.stringsUsed, c.strings)
 	}
-	return nil
+	return c.doubts, nil
 }
 
 // partCounts are what the parts of one workbook hold so far.
 type partCounts struct {
 	elements, strings, stringsUsed int
+	doubts                         *doubts
 
 	open      []string // the elements around the place that is being read
 	cells     int      // of the open row
@@ -76,6 +78,7 @@ func (c *partCounts) read(part *zip.File) error {
 		return err
 	}
 	defer text.Close()
+	c.doubts.begin(part.Name)
 	quota := &io.LimitedReader{R: text}
 	for decoder := xml.NewDecoder(quota); ; {
 		if !c.inRecord() {
@@ -95,8 +98,13 @@ func (c *partCounts) read(part *zip.File) error {
 		if err := c.take(token); err != nil {
 			return err
 		}
+		if c.doubts.take(token); c.doubts.count > maxStrings {
+			return errTooMuch
+		}
 	}
 }
+
+var errTooMuch = errors.New("it has far more in it than a list of residents needs")
 
 // inRecord reports whether the place lies in a row of a sheet or in a shared string.
 func (c *partCounts) inRecord() bool {
@@ -137,7 +145,7 @@ func (c *partCounts) start(t xml.StartElement) error {
 		c.cells++
 	}
 	if len(c.open) > maxNesting || c.elements > maxElements || c.strings > maxStrings || c.cells > maxRowCells {
-		return errors.New("it has far more in it than a list of residents needs")
+		return errTooMuch
 	}
 	return nil
 }

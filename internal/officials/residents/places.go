@@ -1,7 +1,10 @@
 package residents
 
 import (
+	"cmp"
 	"fmt"
+	"regexp"
+	"slices"
 	"strings"
 
 	"referendum/federation"
@@ -37,6 +40,8 @@ func (p Places) AddFile(path, encoding string) error {
 	return nil
 }
 
+var numbers = regexp.MustCompile(`\d+`)
+
 // officeOf returns the id of a row's office. It is empty if the row is faulty.
 // An unknown place is reported at its first row only, since it may have a million.
 func (s *scan) officeOf(r row) string {
@@ -59,7 +64,13 @@ func (s *scan) officeOf(r row) string {
 			"If it is a place's name, give its office with --place or --places", cell)})
 	}
 	if len(s.offices) < federation.MaxOffices && len(cell) <= federation.MaxNameBytes {
-		s.offices[strings.Clone(cell)] = strings.Clone(office)
+		cell, office = strings.Clone(cell), strings.Clone(office)
+		s.offices[cell] = office
+		folded := federation.FoldID(office)
+		if s.spelt[folded] = cmp.Or(s.spelt[folded], office); !slices.Equal(numbers.FindAllString(office, -1), numbers.FindAllString(s.spelt[folded], -1)) {
+			s.report(Fault{r.line, fmt.Sprintf("the offices %q and %q would be taken for one, since dashes do not count: "+
+				"give each its office with --place or --places", s.spelt[folded], office)})
+		}
 	}
 	return office
 }

@@ -15,7 +15,10 @@ import (
 var maxCellBytes = [...]int{columnID: 64, columnName: 300}
 
 // rounded matches what a spreadsheet leaves of a long id that it took for a number.
-var rounded = regexp.MustCompile(`^\d([.,]\d+)?E\+\d+$`)
+var rounded = regexp.MustCompile(`^\d([.,]\d+)?[Ee]\+\d+$`)
+
+// spareID matches the ids that Import gives to the reserve.
+var spareID = regexp.MustCompile(`^` + sparePrefix + `\d+$`)
 
 // A resident is the id, name and office of one row. A faulty cell is left empty.
 type resident [len(columnNames)]string
@@ -37,8 +40,10 @@ func (s *scan) resident(r row) (person resident) {
 		}
 	}
 	if s.firstID = cmp.Or(s.firstID, person[columnID]); rowProblem == "" && !s.list.AnyID && s.looksLikeFooter(person, r) {
-		s.report(Fault{r.line, fmt.Sprintf("the id %q is not written as the first one, %q, is: this looks like a footer. "+
-			"Delete the line, or if it is a resident, give --any-id", person[columnID], s.firstID)})
+		s.report(Fault{r.line, fmt.Sprintf("the id %q with the name %q is unlike the rows above, whose first id is %q: this looks like a footer. "+
+			"Delete the line, or if it is a resident, give --any-id", person[columnID], person[columnName], s.firstID)})
+	} else if length := len(person[columnID]); length > 0 {
+		s.shortestID = min(cmp.Or(s.shortestID, length), length)
 	}
 	return person
 }
@@ -48,15 +53,15 @@ func (s *scan) resident(r row) (person resident) {
 func plainText(cell string) string { return strings.ReplaceAll(norm.NFC.String(cell), "\u00a0", " ") }
 
 // formulaError matches what a spreadsheet shows, in any language, for a value that it could not work out.
-var formulaError = regexp.MustCompile(`^(#{3,}|#[¡¿]?\p{Lu}[\p{Lu}/_.]+0?[!?]?|Err:\d{3})$`)
+var formulaError = regexp.MustCompile(`^(#{3,}|#[¡¿]?\p{Lu}[\p{Lu}/_.]+0?[!?]|#\p{Lu}[\p{Lu}.]*[/_.][\p{Lu}/_.]+|#(N[ABDV]|YOK|\p{Lu}{5,})|Err:\d{3})$`)
 
 // checkRow says what is wrong with a row of any table, whatever its columns mean.
 func (t *table) checkRow(r row) (problem string) {
-	if r.hidden {
-		return "the row is hidden, as by a filter: delete it if it does not belong in the list, and otherwise show it"
+	if r.problem != "" {
+		return r.problem
 	}
 	if len(r.cells) > len(t.header) {
-		return fmt.Sprintf("%d cells, but the header has %d: a cell that holds the separator needs quotation marks", len(r.cells), len(t.header))
+		return tooWide(len(r.cells), len(t.header))
 	}
 	for i, cell := range r.cells {
 		if (strings.HasPrefix(cell, "#") || strings.HasPrefix(cell, "Err:")) && formulaError.MatchString(cell) {
@@ -66,27 +71,8 @@ func (t *table) checkRow(r row) (problem string) {
 	return ""
 }
 
-var date = regexp.MustCompile(`^(\d\d?[./]\d\d?[./]\d{4}|\d{4}-\d\d-\d\d)( |$)`)
-
-// isText reports whether an id is a date, or has a word without a digit, as "Total" and "Page 1 of 9" do.
-func isText(id string) bool {
-	for word := range strings.FieldsSeq(id) {
-		if !strings.ContainsFunc(word, unicode.IsDigit) {
-			return true
-		}
-	}
-	return strings.ContainsAny(id, "./-") && date.MatchString(id)
-}
-
-// looksLikeFooter finds the lines that a report prints under its pages. An id that was drawn from
-// letters and digits may lack a digit by chance, but then it is as long as the first, in an ordinary row.
-func (s *scan) looksLikeFooter(person resident, r row) bool {
-	id := person[columnID]
-	if !isText(id) || isText(s.firstID) {
-		return false
-	}
-	return len(id) != len(s.firstID) || len(r.cells) < len(s.table.header) || strings.ContainsFunc(id, unicode.IsSpace) ||
-		person[columnName] == "" || strings.ContainsFunc(person[columnName], unicode.IsDigit)
+func tooWide(cells, headings int) string {
+	return fmt.Sprintf("%d cells, but the header has %d: a cell that holds the separator needs quotation marks", cells, headings)
 }
 
 func checkCell(column int, cell string) (problem string) {
@@ -102,10 +88,16 @@ func checkCell(column int, cell string) (problem string) {
 		return fmt.Sprintf("the name %q has no letter: delete the line if it is a sum or a footer", cell)
 	case column == columnID && strings.ContainsFunc(cell, invisible):
 		return fmt.Sprintf("the id %+q has an invisible character, which could hide a repeat", cell)
-	case column == columnID && strings.Contains(cell, "E+") && rounded.MatchString(cell):
-		return fmt.Sprintf("the id %q was rounded by a spreadsheet: export the list again, with the ids as text", cell)
+	case column == columnID && strings.Contains(cell, "+") && rounded.MatchString(cell):
+		return roundedID(cell)
+	case column == columnID && strings.HasPrefix(cell, sparePrefix) && spareID.MatchString(cell):
+		return fmt.Sprintf("the id %q is kept for a letter of the reserve", cell)
 	}
 	return ""
+}
+
+func roundedID(id string) string {
+	return fmt.Sprintf("the id %q was rounded by a spreadsheet: export the list again, with the ids as text", id)
 }
 
 // garbled also finds bytes that are not UTF-8, which read as this rune.

@@ -174,7 +174,7 @@ func TestImportGivesEachResidentACredentialOnTheRoll(t *testing.T) {
 		if _, found := roll.Index(key.Public()); err != nil || !found {
 			t.Errorf("the credential of %s is not on the roll: %v", row[0], err)
 		}
-		if public := key.Public(); !strings.Contains(pollbook, fmt.Sprintf("\n%s,%s,%x\r", row[1], row[0], public[:])) || strings.Contains(pollbook, row[4]) {
+		if public := key.Public(); !strings.Contains(pollbook, fmt.Sprintf("\n%s,%s,%x,", row[1], row[0], public[:])) || strings.Contains(pollbook, row[4]) {
 			t.Errorf("the poll book must have the key of %s, and not the code:\n%s", row[0], pollbook)
 		}
 	}

@@ -49,9 +49,9 @@ type table struct {
 
 // A row is the cells that start on one line.
 type row struct {
-	line   int
-	cells  []string // valid until the next row is read
-	hidden bool     // in a workbook, by a filter or by hand
+	line    int
+	cells   []string // valid until the next row is read
+	problem string   // what only the file's format shows to be wrong with it
 }
 
 var errNoHeader = errors.New("no line names the columns")
@@ -141,6 +141,45 @@ func (t *table) isHeader(r row) bool {
 	}
 	_, is := t.locate(r.cells)
 	return is
+}
+
+// What a row of a table is.
+type rowKind int
+
+const (
+	dataRow rowKind = iota
+	titleRow
+	headerRow
+	repeatedHeader
+	faultyRow
+)
+
+// kindOf gives the account of a row, which is the same for every table.
+func (t *table) kindOf(r row) (_ rowKind, problem string) {
+	switch {
+	case r.line == t.headerLine:
+		return headerRow, ""
+	case r.line < t.headerLine && t.readsAsData(r):
+		return faultyRow, t.aboveHeader()
+	case r.line < t.headerLine:
+		return titleRow, ""
+	case !t.isHeader(r):
+		return dataRow, ""
+	case slices.EqualFunc(r.cells, t.header, strings.EqualFold):
+		return repeatedHeader, ""
+	}
+	return faultyRow, fmt.Sprintf("this is a second header, whose columns are not those of line %d", t.headerLine)
+}
+
+// readsAsData tells a title from a row that stands above the header because a sheet was sorted with it.
+func (t *table) readsAsData(r row) bool {
+	id := t.cell(r, columnID)
+	reaches := len(r.cells) > max(1, slices.Max(slices.Concat(t.columns[:]...)))
+	return id != "" && (!isText(id) || reaches) || len(r.cells) == 0 // as a row of formulas without values does
+}
+
+func (t *table) aboveHeader() string {
+	return fmt.Sprintf("this looks like a row of the table, but the header comes later, on line %d", t.headerLine)
 }
 
 func (t *table) noHeader(first string) error {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/xuri/excelize/v2"
@@ -32,7 +33,8 @@ func (t *table) openWorkbook(file io.Reader, sheet string) error {
 		return fmt.Errorf(`the workbook is larger than %d MiB: save it as "CSV UTF-8"`, maxWorkbookBytes>>20)
 	}
 	var book *excelize.File
-	if err = checkParts(zipped); err == nil {
+	doubts, err := checkParts(zipped)
+	if err == nil {
 		book, err = excelize.OpenReader(bytes.NewReader(zipped),
 			excelize.Options{UnzipSizeLimit: maxUnzippedBytes, UnzipXMLSizeLimit: streamedBytes, ShortDatePattern: "yyyy-mm-dd"})
 	}
@@ -41,14 +43,14 @@ func (t *table) openWorkbook(file io.Reader, sheet string) error {
 	}
 	t.close = func() { _ = book.Close() } // nothing was written
 	if sheet == "" {
-		if sheet, err = onlySheet(book); err != nil {
+		if sheet, err = t.onlySheet(book, doubts); err != nil {
 			return err
 		}
 	}
 	if err := t.findHeader(book, sheet); err != nil {
 		return err
 	}
-	rows, err := openSheet(book, sheet)
+	rows, err := t.openSheet(book, sheet, doubts.of(sheet))
 	if err != nil {
 		return err
 	}
@@ -57,10 +59,10 @@ func (t *table) openWorkbook(file io.Reader, sheet string) error {
 }
 
 // onlySheet refuses to choose among sheets, since residents on the others would be left out.
-func onlySheet(book *excelize.File) (string, error) {
+func (t *table) onlySheet(book *excelize.File, doubts *doubts) (string, error) {
 	var filled []string
 	for _, name := range book.GetSheetList() {
-		rows, err := openSheet(book, name)
+		rows, err := t.openSheet(book, name, doubts.of(name))
 		if err != nil {
 			return "", err
 		}
@@ -75,11 +77,11 @@ func onlySheet(book *excelize.File) (string, error) {
 	case 1:
 		return filled[0], nil
 	}
-	return "", fmt.Errorf("the workbook has the sheets %.40q: name the one that holds all residents with --sheet", filled)
+	return "", fmt.Errorf("the workbook has the sheets %.40q: keep only the one that holds the whole table, or name it with --sheet if the command has that", filled)
 }
 
 func (t *table) findHeader(book *excelize.File, sheet string) error {
-	rows, err := openSheet(book, sheet)
+	rows, err := t.openSheet(book, sheet, nil)
 	if err != nil {
 		return err
 	}
@@ -101,16 +103,18 @@ func (t *table) findHeader(book *excelize.File, sheet string) error {
 }
 
 type sheetRows struct {
-	rows *excelize.Rows
-	line int
+	table  *table
+	rows   *excelize.Rows
+	line   int
+	doubts []doubt // of the rows to come
 }
 
-func openSheet(book *excelize.File, name string) (*sheetRows, error) {
+func (t *table) openSheet(book *excelize.File, name string, doubts []doubt) (*sheetRows, error) {
 	rows, err := book.Rows(name)
 	if err != nil {
 		return nil, fmt.Errorf("reading the workbook, whose sheets are %.40q: %w", book.GetSheetList(), err)
 	}
-	return &sheetRows{rows: rows}, nil
+	return &sheetRows{table: t, rows: rows, doubts: doubts}, nil
 }
 
 func (s *sheetRows) next() (row, error) {
@@ -121,11 +125,28 @@ func (s *sheetRows) next() (row, error) {
 		if err != nil {
 			return row{}, fmt.Errorf("line %d: %w", s.line, err)
 		}
-		if cells = trimRow(cells); len(cells) > 0 {
-			return row{s.line, cells, options.Hidden}, nil
+		r := row{line: s.line, cells: trimRow(cells)}
+		if r.problem = s.doubt(r); options.Hidden && len(r.cells) > 0 {
+			r.problem = "the row is hidden, as by a filter: delete it if it does not belong in the list, and otherwise show it"
+		}
+		if len(r.cells) > 0 || r.problem != "" {
+			return r, nil
 		}
 	}
 	return row{}, cmp.Or(s.rows.Error(), io.EOF)
+}
+
+// doubt says what is wrong with a row's cells that do not read as what they hold.
+func (s *sheetRows) doubt(r row) (problem string) {
+	for ; len(s.doubts) > 0 && int(s.doubts[0].line) <= r.line; s.doubts = s.doubts[1:] {
+		switch d := s.doubts[0]; {
+		case d.unworked:
+			problem = "a formula has no value yet: open the workbook in a spreadsheet, and save it again"
+		case slices.Contains(s.table.columns[columnID], int(d.column)-1):
+			problem = roundedID(s.table.cell(r, columnID))
+		}
+	}
+	return problem
 }
 
 func (s *sheetRows) close() { _ = s.rows.Close() } // nothing was written

@@ -20,12 +20,12 @@ func ReadOwnRoll(path string) (*federation.Roll, error) {
 	return roll, err
 }
 
-// ListFiles returns all in a directory but the hidden files that desktops leave behind.
+// ListFiles returns all in a directory but the hidden files that desktops leave behind, and the records of served rolls.
 // Anything else that was passed over could be an office left out of the vote.
 func ListFiles(dir string) (paths []string, _ error) {
 	files, err := os.ReadDir(dir)
 	for _, file := range files {
-		if !strings.HasPrefix(file.Name(), ".") {
+		if !strings.HasPrefix(file.Name(), ".") && !strings.HasSuffix(file.Name(), servedSuffix) {
 			paths = append(paths, filepath.Join(dir, file.Name()))
 		}
 	}

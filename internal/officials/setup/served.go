@@ -4,10 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
 
+	"github.com/gofrs/flock"
 	"github.com/google/renameio/v2"
 
 	"referendum/federation"
@@ -18,77 +21,179 @@ import (
 // A roll serves one vote. Orders are no part of it, so in a second vote the lost letters and those
 // of the dead would be good again. Nothing in a roll can show that it has served, so the
 // organiser and each office keep a record of that, in a file beside their key and their roll.
+//
+// A corrected manifest starts with an empty log too. So an office's record also decides, under
+// a lock, between a correction and a cancellation before the opening: only the first goes ahead.
 const (
 	servedSuffix   = ".served"
-	servedHeader   = "referendum served rolls v1\n"
-	servedLine     = "%s %s %d %d\n"
+	servedHeader   = "referendum served rolls v2\n"
+	servedLine     = "%s %s %d %d %t\n"
 	maxServedBytes = 256 << 20
+
+	servedHeaderV1 = "referendum served rolls v1\n" // its lines lack the last word
 )
 
 // A service is one roll in one manifest.
 type service struct {
 	root, manifest string // in hex
 	opens, closes  int64  // the first and last of the manifest's times, in seconds
+	ordered        bool   // a credential of it may have been cancelled
+}
+
+func serviceIn(m *federation.Manifest) service {
+	s := service{manifest: fmt.Sprintf("%x", m.Hash), opens: m.Referenda[0].Opens.Unix()}
+	for _, ref := range m.Referenda {
+		s.opens, s.closes = min(s.opens, ref.Opens.Unix()), max(s.closes, ref.Closes.Unix())
+	}
+	return s
 }
 
 // NoteFrozen refuses a manifest with a roll that this organiser has frozen for another vote,
 // and otherwise records its rolls. A manifest may be corrected until its vote is over.
 func (a *Assembly) NoteFrozen(organiserKeyFile string, now time.Time) error {
-	return noteServed(organiserKeyFile, a.Manifest, a.rolls, func(s service) bool { return now.Unix() >= s.closes })
+	return changeServed(organiserKeyFile, a.frozenAt(now))
 }
 
-// NoteServing is the same for an office that starts replicas. These may have taken orders
-// from the opening on, so the time for a correction ends there.
-func NoteServing(rollFile string, roll *federation.Roll, m *federation.Manifest, now time.Time) error {
-	return noteServed(rollFile, m, map[merkle.Hash]string{roll.Root(): rollFile}, func(s service) bool { return now.Unix() >= s.opens })
+// CheckUnserved is NoteFrozen that records nothing.
+func (a *Assembly) CheckUnserved(organiserKeyFile string, now time.Time) error {
+	earlier, err := readServed(servedPath(organiserKeyFile))
+	if err == nil {
+		_, err = a.frozenAt(now)(earlier)
+	}
+	return err
 }
 
-// noteServed takes the rolls' names by their roots. A manifest corrects an earlier one if
+func (a *Assembly) frozenAt(now time.Time) func([]service) ([]service, error) {
+	return serve(a.Manifest, a.rolls, func(s service) bool { return now.Unix() >= s.closes })
+}
+
+// NoteServing is the same for an office that starts replicas, with a record beside some file.
+// The time for a correction ends at the opening, or at the first cancellation.
+func NoteServing(beside, rollFile string, roll *federation.Roll, m *federation.Manifest, now time.Time) error {
+	return changeServed(beside, serve(m, map[merkle.Hash]string{roll.Root(): rollFile}, func(s service) bool { return now.Unix() >= s.opens }))
+}
+
+// NoteCancelling comes before a cancellation is sent, and rules out a correction that would undo it.
+// From the opening on the time does that, so a clerk then needs no record.
+func NoteCancelling(rollFile string, m *federation.Manifest, now time.Time) error {
+	this := serviceIn(m)
+	opened := now.Unix() >= this.opens
+	all, err := readServed(servedPath(rollFile))
+	mine := func(s service) bool { return s.manifest == this.manifest }
+	if err == nil && !slices.ContainsFunc(all, func(s service) bool { return mine(s) && s.ordered }) {
+		err = errors.New("`referendum init` has left no record there")
+	}
+	if err != nil && len(all) > 0 { // also just after the opening, since another clock may be behind
+		err = changeServed(rollFile, func(all []service) ([]service, error) {
+			i := slices.IndexFunc(all, mine)
+			if i < 0 {
+				return nil, errors.New("`referendum init` has since been given another manifest")
+			}
+			all[i].ordered = true
+			return all, nil
+		})
+	}
+	if err == nil || opened {
+		return nil
+	}
+	return fmt.Errorf("%s: %w\nUntil the opening a corrected manifest could undo a cancellation, so it must be noted beside the roll. "+
+		"Run this where `init` was run, with the --roll and the manifest that it was given, or wait for the opening", servedPath(rollFile), err)
+}
+
+// serve adds rolls, given with their names by their roots, to a record. A manifest corrects an earlier one if
 // their times overlap, and it is not too late.
-func noteServed(beside string, m *federation.Manifest, rolls map[merkle.Hash]string, tooLate func(service) bool) error {
-	path := beside + servedSuffix
-	earlier, err := parseFile(path, maxServedBytes, parseServed)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+func serve(m *federation.Manifest, rolls map[merkle.Hash]string, tooLate func(service) bool) func([]service) ([]service, error) {
+	return func(all []service) ([]service, error) {
+		this, places := serviceIn(m), map[string]int{}
+		for i, s := range all {
+			places[s.root] = i
+		}
+		var faults []string
+		for root, name := range rolls {
+			this.root = fmt.Sprintf("%x", root[:])
+			switch i, used := places[this.root]; {
+			case !used:
+				all = append(all, this)
+			case all[i].manifest == this.manifest:
+			case all[i].ordered:
+				faults = append(faults, fmt.Sprintf("%s: credentials of this roll were cancelled under another manifest. "+
+					"Go on with that one, or cancel them again on a new roll", name))
+			case tooLate(all[i]) || all[i].closes <= this.opens || this.closes <= all[i].opens:
+				faults = append(faults, fmt.Sprintf("%s: this roll belongs to the vote that opens at %s", name, time.Unix(all[i].opens, 0).Format(time.RFC3339)))
+			default:
+				all[i] = this
+			}
+		}
+		slices.Sort(faults)
+		if err := listFaults(faults); err != nil {
+			return nil, fmt.Errorf("%w\nA roll serves one vote, or its lost and cancelled letters would be good again. "+
+				"Make a new one with `referendum roll import`, and hand it in; the office's keys stay", err)
+		}
+		return all, nil
+	}
+}
+
+// servedPath gives a file and every symbolic link to it one record.
+func servedPath(beside string) string {
+	if target, err := filepath.EvalSymlinks(beside); err == nil {
+		beside = target
+	}
+	return beside + servedSuffix
+}
+
+func changeServed(beside string, change func([]service) ([]service, error)) error {
+	path := servedPath(beside)
+	all, err := readServed(path)
+	if err == nil {
+		_, err = change(all) // a record on a read-only medium still refuses
+	}
+	if err != nil {
 		return err
 	}
-	this := service{manifest: fmt.Sprintf("%x", m.Hash), opens: m.Referenda[0].Opens.Unix()}
-	for _, ref := range m.Referenda {
-		this.opens, this.closes = min(this.opens, ref.Opens.Unix()), max(this.closes, ref.Closes.Unix())
+	lock := flock.New(filepath.Join(filepath.Dir(path), "."+filepath.Base(path)+".lock"))
+	if err := lock.Lock(); err != nil {
+		return err
 	}
-	names, text := map[string]string{}, []byte(servedHeader)
-	for root, name := range rolls {
-		names[fmt.Sprintf("%x", root[:])] = name
-		text = fmt.Appendf(text, servedLine, fmt.Sprintf("%x", root[:]), this.manifest, this.opens, this.closes)
+	defer lock.Close()
+	if all, err = readServed(path); err == nil {
+		all, err = change(all)
 	}
-	var faults []string
-	for _, s := range earlier {
-		switch name, used := names[s.root]; {
-		case !used:
-			text = fmt.Appendf(text, servedLine, s.root, s.manifest, s.opens, s.closes)
-		case s.manifest != this.manifest && (tooLate(s) || s.closes <= this.opens || this.closes <= s.opens):
-			faults = append(faults, fmt.Sprintf("%s: this roll belongs to the vote that opens at %s", name, time.Unix(s.opens, 0).Format(time.RFC3339)))
-		}
+	if err != nil {
+		return err
 	}
-	if err := listFaults(faults); err != nil {
-		return fmt.Errorf("%w\nA roll serves one vote, or its lost and cancelled letters would be good again. "+
-			"Make a new one with `referendum roll import`, and hand it in; the office's keys stay", err)
+	text := []byte(servedHeader)
+	for _, s := range all {
+		text = fmt.Appendf(text, servedLine, s.root, s.manifest, s.opens, s.closes, s.ordered)
 	}
-	return renameio.WriteFile(path, text, durable.Public)
+	if err := renameio.WriteFile(path, text, durable.Public); err != nil {
+		return err
+	}
+	return durable.SyncDir(filepath.Dir(path))
 }
 
-// Unwritable reports whether an error of NoteServing says only that the roll lies on a read-only medium.
+// Unwritable reports whether an error of NoteServing says only that the record lies on a read-only medium.
 func Unwritable(err error) bool {
 	return errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS)
 }
 
+func readServed(path string) ([]service, error) {
+	all, err := parseFile(path, maxServedBytes, parseServed)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return all, err
+}
+
 func parseServed(file []byte) (all []service, _ error) {
 	lines, found := strings.CutPrefix(string(file), servedHeader)
-	if !found {
+	if old, isOld := strings.CutPrefix(lines, servedHeaderV1); !found && isOld {
+		lines = strings.ReplaceAll(old, "\n", " false\n")
+	} else if !found {
 		return nil, errors.New("this is not a record of served rolls")
 	}
 	for line := range strings.Lines(lines) {
 		var s service
-		if _, err := fmt.Sscanf(line, servedLine, &s.root, &s.manifest, &s.opens, &s.closes); err != nil {
+		if _, err := fmt.Sscanf(line, servedLine, &s.root, &s.manifest, &s.opens, &s.closes, &s.ordered); err != nil {
 			return nil, fmt.Errorf("line %d is damaged: %w", len(all)+2, err)
 		}
 		all = append(all, s)

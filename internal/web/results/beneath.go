@@ -83,7 +83,7 @@ func (r *Reader) child(ctx context.Context, b branch, slot int, f record.Filling
 		return r.absent(office, err), nil
 	}
 	if b.depth == Full && municipal {
-		r.findExtensions(ctx, here, seal, &a)
+		r.findExtensions(ctx, here, seal, &a, b.depth)
 	}
 	return a, seal
 }

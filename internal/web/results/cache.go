@@ -1,6 +1,7 @@
 package results
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -15,6 +16,8 @@ const (
 	freshFor = time.Second
 	// fetchTimeout is how long an office has to answer.
 	fetchTimeout = 4 * time.Second
+	// logTimeout is how long it has to give all the orders in its log, for as long as data keeps coming.
+	logTimeout = 30 * time.Minute
 	// watchFor is how long after its last reader a silent office goes on being asked.
 	watchFor = time.Minute
 )
@@ -28,6 +31,7 @@ type key struct{ referendum, office int }
 // asked without a break instead, so that its silence is never old news.
 type cache[T any] struct {
 	fetch func(ctx context.Context, k key, last T) (value T, final bool, err error)
+	limit time.Duration // of a fetch, if not fetchTimeout
 
 	flights singleflight.Group
 	mu      sync.Mutex
@@ -72,13 +76,14 @@ func (c *cache[T]) start(k key) promise[T] {
 func (c *cache[T]) get(ctx context.Context, k key) (T, error) { return c.start(k)(ctx) }
 
 func (c *cache[T]) renew(k key, last T) (fresh cell[T]) {
-	ctx, cancel := context.WithTimeout(context.Background(), fetchTimeout)
+	start := time.Now()
+	ctx, cancel := context.WithTimeout(context.Background(), cmp.Or(c.limit, fetchTimeout))
 	defer cancel()
 	fresh.value, fresh.final, fresh.err = c.fetch(ctx, k, last)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	fresh.at, fresh.wanted = time.Now(), c.cells[k].wanted
-	fresh.watched = ctx.Err() != nil && !fresh.final && time.Since(fresh.wanted) < watchFor
+	fresh.watched = time.Since(start) >= fetchTimeout && !fresh.final && time.Since(fresh.wanted) < watchFor
 	if c.cells[k] = fresh; fresh.watched {
 		go c.renew(k, fresh.value)
 	}

@@ -60,6 +60,7 @@ func NewReader(source Source) *Reader {
 	r.glances.fetch = func(ctx context.Context, k key, last *monitor.Office) (*monitor.Office, bool, error) {
 		return monitor.Glance(ctx, source, k.office, last), false, nil
 	}
+	r.extensions.limit = logTimeout
 	r.extensions.fetch = func(ctx context.Context, k key, _ []record.Extension) ([]record.Extension, bool, error) {
 		seal, _ := r.sealsOfLogs.Load(k)
 		extensions, err := source.Extensions(ctx, seal.(*record.Seal))
@@ -75,9 +76,7 @@ func (r *Reader) Read(ctx context.Context, referendum, office int, depth Depth) 
 		return nil, fmt.Errorf("%s %w %s", r.m.Offices[office].ID, ErrNoPart, r.m.Referenda[referendum].ID)
 	}
 	result, here := newResult(r.m, referendum), key{referendum, office}
-	var own record.Filling
-	own, result.Failure = r.above(ctx, here)
-	seal, err := own.Seal, error(nil)
+	seal, err := r.above(ctx, here, result).Seal, error(nil)
 	if seal == nil {
 		if r.m.Offices[office].Municipal() {
 			r.glances.start(key{office: office}) // so that a silent office costs one wait
@@ -92,7 +91,7 @@ func (r *Reader) Read(ctx context.Context, referendum, office int, depth Depth) 
 			result.Gaps = append(result.Gaps, newArea(r.m, gap.Office, Failed))
 		}
 		if result.Office.municipal {
-			r.findExtensions(ctx, here, seal, &result.Office)
+			r.findExtensions(ctx, here, seal, &result.Office, depth)
 		}
 	case result.Failure != nil && result.Failure.ID == r.m.Offices[office].ID:
 		result.Office = *result.Failure
@@ -100,6 +99,7 @@ func (r *Reader) Read(ctx context.Context, referendum, office int, depth Depth) 
 		result.Office = r.absent(office, err)
 	}
 	if result.Office.Count == nil {
+		result.UnreadAbove = nil // there is no count that a total could leave out
 		r.explain(ctx, here, result)
 	}
 	if depth != Alone {
@@ -157,10 +157,9 @@ func (r *Reader) ReadEach(ctx context.Context, referenda []int, office int, dept
 	return all, group.Wait()
 }
 
-// above returns what fills the office's own slot, and the nearest failure on
-// the way from there to the district. A silent ancestor shows neither, until
-// a seal further up names the gap.
-func (r *Reader) above(ctx context.Context, here key) (own record.Filling, failure *Area) {
+// above returns what fills the office's own slot, and notes the nearest failure on the way from there
+// to the district. An ancestor that cannot be read may have recorded one, unless a seal further up shows otherwise.
+func (r *Reader) above(ctx context.Context, here key, result *Result) (own record.Filling) {
 	var cells []promise[[]record.Filling]
 	for at := here.office; at != r.m.Referenda[here.referendum].District; at = r.m.Offices[at].Parent {
 		cells = append(cells, r.fillings.start(key{here.referendum, r.m.Offices[at].Parent}))
@@ -168,24 +167,31 @@ func (r *Reader) above(ctx context.Context, here key) (own record.Filling, failu
 	child := here.office
 	for _, cell := range cells {
 		parent := r.m.Offices[child].Parent
-		if fillings, err := cell(ctx); err == nil {
-			slot, _ := r.m.Offices[parent].Slot(child)
-			if child == here.office {
-				own = fillings[slot]
+		var filling record.Filling // with a seal that covers the office, if there is one
+		fillings, err := cell(ctx)
+		if slot, _ := r.m.Offices[parent].Slot(child); err == nil {
+			if filling = fillings[slot]; child == here.office {
+				own = filling
 			}
-			if fillings[slot].Declaration != nil {
-				failed := r.failed(child, fillings[slot])
-				return own, &failed
-			}
-			if seal := fillings[slot].Seal; seal != nil {
-				if gap, found := seal.GapOver(r.m, here.office); found {
-					return own, new(newArea(r.m, gap.Office, Failed))
-				}
+		} else if causeOf(err) != NoReply { // an archive of a part has the seals above, and not their slots
+			filling.Seal, err = r.seals.get(ctx, key{here.referendum, parent})
+		}
+		switch {
+		case err != nil:
+			result.UnreadAbove = append(result.UnreadAbove, r.absent(parent, err))
+		case filling.Declaration != nil:
+			result.Failure, result.UnreadAbove = new(r.failed(child, filling)), nil
+			return own
+		case filling.Seal != nil:
+			result.UnreadAbove = nil
+			if gap, found := filling.Seal.GapOver(r.m, here.office); found {
+				result.Failure = new(newArea(r.m, gap.Office, Failed))
+				return own
 			}
 		}
 		child = parent
 	}
-	return own, nil
+	return own
 }
 
 func (r *Reader) counted(office int, count *Count, excluded bool) Area {

@@ -16,7 +16,7 @@ type Extension struct {
 
 // findExtensions reads the orders in a municipal office's sealed log, unless its seal,
 // which may be nil, shows that it closed on time.
-func (r *Reader) findExtensions(ctx context.Context, here key, seal *record.SignedSeal, a *Area) {
+func (r *Reader) findExtensions(ctx context.Context, here key, seal *record.SignedSeal, a *Area, depth Depth) {
 	if r.m.Version < tallyVersion { // which was also the first to take orders
 		return
 	}
@@ -27,6 +27,11 @@ func (r *Reader) findExtensions(ctx context.Context, here key, seal *record.Sign
 		return
 	}
 	r.sealsOfLogs.Store(here, seal.Seal)
+	if depth != Full { // only a record is worth the wait for a long log; the reading goes on
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, fetchTimeout)
+		defer cancel()
+	}
 	extensions, err := r.extensions.get(ctx, here)
 	a.ExtensionsUnknown = err != nil
 	for _, e := range extensions {
@@ -45,12 +50,15 @@ type Record struct {
 
 // Record sorts the offices of a result that was read to the depth Full.
 func (r *Result) Record() (lists Record) {
+	if lists.Unread = slices.Clone(r.UnreadAbove); r.Failure != nil {
+		lists.Failed = []Area{*r.Failure}
+	}
 	for _, a := range slices.Concat([]Area{r.Office}, r.Beneath) {
 		if a.Parent == r.Office.ID {
 			lists.Children = append(lists.Children, a)
 		}
 		switch c := a.Count; {
-		case a.lost:
+		case a.lost, a.State == Failed && r.Failure != nil && a.ID == r.Failure.ID:
 		case a.State == Failed:
 			lists.Failed = append(lists.Failed, a)
 		case c == nil || a.ExtensionsUnknown:

@@ -42,6 +42,8 @@ type Result struct {
 	// Failure is the office, this one or one above, whose recorded failure keeps
 	// this office out of the totals from there on.
 	Failure *Area `json:"failure,omitempty"`
+	// UnreadAbove has the offices above that could not be read, and so may have recorded such a failure.
+	UnreadAbove []Area `json:"unread_above,omitempty"`
 	// Gaps are the failed offices at any depth beneath a sealed one.
 	Gaps []Area `json:"gaps,omitempty"`
 	// WaitsFor are the offices at any depth that hold up the count after the close.

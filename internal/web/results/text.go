@@ -27,6 +27,9 @@ func WriteText(w io.Writer, results ...*Result) error {
 
 func (r *Result) writeOwn(w io.Writer) {
 	fmt.Fprintf(w, "%s at %s (%s): %s\n", r.Referendum.ID, r.Office.Name, r.Office.ID, r.Referendum.Question)
+	for _, a := range r.UnreadAbove {
+		fmt.Fprintf(w, "%s could not be read, so it is not known whether the totals above count this office.\n", a.Name)
+	}
 	if r.Failure != nil {
 		fmt.Fprintf(w, "%s was recorded as failed, so no total above it counts this office: %s\n", r.Failure.Name, r.Failure.Reason)
 	}

@@ -1,6 +1,7 @@
 package ballotbox
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"strings"
@@ -45,13 +46,32 @@ func (b *Box) CheckOrder(order *record.Order) error {
 		why = "every referendum has closed"
 	} else if b.spent[voter]&open != 0 {
 		why = "the credential has voted"
-	} else if meant := order.Dispatch.Open; meant != 0 && meant != open {
-		why = fmt.Sprintf("it is meant for %s, but what is open is %s", b.names(meant), b.names(open))
+	} else if meant := order.Dispatch.Open; meant&^open != 0 {
+		return b.otherLanes(meant, open)
 	}
 	if why != "" {
 		return fmt.Errorf("%w: %s", record.ErrCannotAmend, why)
 	}
 	return nil
+}
+
+// CheckPaper refuses a paper ballot unless it is for just the lanes whose closing time has not come.
+// The log has no clock, so this is asked before an order is proposed.
+func (b *Box) CheckPaper(order *record.Order, now time.Time) error {
+	open := b.own().Lanes() &^ b.closed
+	for lane := range open.All() {
+		if !now.Before(b.Closes(lane)) {
+			open &^= b.own().LanesOf(b.own().Referenda[lane])
+		}
+	}
+	if meant := order.Dispatch.Open; order.Cancel != nil && meant != 0 && meant != open {
+		return b.otherLanes(meant, open)
+	}
+	return nil
+}
+
+func (b *Box) otherLanes(meant, open federation.Lanes) error {
+	return fmt.Errorf("%w: it is meant for %s, but what is open is %s", record.ErrCannotAmend, b.names(meant), cmp.Or(b.names(open), "nothing"))
 }
 
 func (b *Box) names(lanes federation.Lanes) string {
@@ -77,7 +97,10 @@ func (b *Box) applyOrder(r *wire.Reader) Event {
 	}
 	b.amendments.Apply(order)
 	b.orders[sentHash(order)] = true
-	for lane := range (b.own().Lanes() &^ b.closed).All() {
+	if order.Cancel == nil || order.Dispatch.Open == 0 { // from here on, these are the lanes whose logs have it
+		order.Dispatch.Open = b.own().Lanes() &^ b.closed
+	}
+	for lane := range order.Dispatch.Open.All() {
 		b.lanes[lane].Order(order)
 	}
 	return Event{Order: order}

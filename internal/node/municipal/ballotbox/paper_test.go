@@ -1,0 +1,38 @@
+package ballotbox_test
+
+import (
+	"testing"
+	"time"
+
+	"referendum/federation"
+	"referendum/federation/federationtest"
+	"referendum/internal/base/must"
+	"referendum/internal/node/municipal/ballotbox"
+	"referendum/internal/node/replica"
+	"referendum/record"
+	"referendum/record/recordtest"
+)
+
+func TestPaperIsForTheQuestionsWhoseClosingTimeHasNotCome(t *testing.T) {
+	spec, closes := federationtest.Flat(30, 30), federationtest.Closes
+	spec.Referenda = []federation.DraftReferendum{{ID: "rail"}, {ID: "road", Opens: closes.Add(-time.Hour), Closes: closes.Add(time.Hour)}}
+	f := federationtest.New(spec)
+	box := ballotbox.New(f.Manifest, 0, f.Rolls[0], f.Secrets[0][0].Gateway)
+	order := recordtest.Signed(f, must.Get(record.NewCancellation(f.Manifest, 0, record.Cancellation{Credential: f.Rolls[0].Key(0), Cause: record.Paper})))
+	both, road := f.Manifest.Offices[0].Lanes(), f.Manifest.Offices[0].LanesOf(1)
+	for _, c := range []struct {
+		lanes federation.Lanes
+		now   time.Time
+		taken bool
+	}{{both, closes.Add(-time.Second), true}, {road, closes.Add(-time.Second), false}, {both, closes, false}, {road, closes, true}} {
+		order.Dispatch.Open = c.lanes
+		if err := box.CheckPaper(order, c.now); (err == nil) != c.taken {
+			t.Errorf("lanes %b at %v: %v", c.lanes, c.now, err)
+		}
+	}
+	// Rail is in overtime, so its box is not closed yet.
+	entry := replica.Entry{Index: 1, Term: 1, Data: ballotbox.OrderEntry(order)}
+	if box.Apply(entry, box.Judge(entry)); box.Cancellation(0) == nil || box.Cancellation(0).Dispatch.Open != road {
+		t.Errorf("the cancellation is %+v", box.Cancellation(0))
+	}
+}

@@ -1,0 +1,63 @@
+package clerk
+
+import (
+	"fmt"
+	"strings"
+
+	"referendum/internal/base/spreadsheet"
+	"referendum/internal/officials/residents"
+)
+
+// A List is a table with a column id, which a clerk keeps.
+type List struct {
+	path  string
+	lines []residents.Line
+}
+
+// ReadList reads a clerk's table.
+func ReadList(path string) (*List, error) {
+	l := &List{path: path}
+	return l, residents.VisitFile(path, "", []string{"id"}, func(line residents.Line) { l.lines = append(l.lines, line) })
+}
+
+// IDs returns every cell that may be an id, so also those above the header.
+func (l *List) IDs() (ids []string) {
+	for _, line := range l.lines {
+		ids = append(ids, line.Cells[0])
+	}
+	return ids
+}
+
+// Rows accounts for every line: it is one resident of the poll book, or a title, or the list is refused.
+func (l *List) Rows(book *PollBook) (rows []Row, titles []int, _ error) {
+	first, longer := map[string]int{}, map[string]string{}
+	for _, row := range book.Rows {
+		if number := asNumber(row.ID); number != row.ID {
+			longer[number] = row.ID
+		}
+	}
+	for _, line := range l.lines {
+		row, err := book.Find(line.Cells[0])
+		name, _ := line.Under("name")
+		switch {
+		case line.Title && err != nil:
+			titles = append(titles, line.Number)
+			continue
+		case line.Title:
+			err = fmt.Errorf("resident %v stands above the header", row)
+		case err != nil:
+		case first[row.ID] != 0:
+			err = fmt.Errorf("the id %q is also on line %d", row.ID, first[row.ID])
+		case longer[row.ID] != "" && !strings.EqualFold(spreadsheet.Plain(name), row.Name):
+			err = fmt.Errorf("the id %q is also what a spreadsheet leaves of %q: if %q is meant, say so in a column name", row.ID, longer[row.ID], row.Name)
+		}
+		if err != nil {
+			return nil, nil, fmt.Errorf("%s: line %d: %w", l.path, line.Number, err)
+		}
+		first[row.ID], rows = line.Number, append(rows, row)
+	}
+	if len(rows) == 0 {
+		return nil, nil, fmt.Errorf("%s lists nobody", l.path)
+	}
+	return rows, titles, nil
+}

@@ -1,0 +1,50 @@
+package clerk
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"referendum/internal/base/must"
+)
+
+func TestAListNamesOnlyThoseWhoAreMeant(t *testing.T) {
+	write := func(text string) string {
+		path := filepath.Join(t.TempDir(), "table.csv")
+		must.Do(os.WriteFile(path, []byte(text), 0o600))
+		return path
+	}
+	book := write(strings.ReplaceAll("id,name,key\n007,Ann,K\n7,Bo,K\nabc,Cy,K\n", "K", strings.Repeat("07", 32)))
+	for text, want := range map[string]string{
+		"On paper\nid\n007\nabc\n": `[007, "Ann" abc, "Cy"] [1] <nil>`,
+		"abc\nid\n007\n":           "line 1: resident abc",
+		"id\n7\n":                  `what a spreadsheet leaves of "007"`,
+		"id,name\n7,Ann\n":         `what a spreadsheet leaves of "007"`,
+		"id,name\n7,Bo\n":          `[7, "Bo"] [] <nil>`,
+		"id\nabc\nabc\n":           "also on line 2",
+	} {
+		list := must.Get(ReadList(write(text)))
+		rows, titles, err := list.Rows(must.Get(ReadPollBook(book, list.IDs()...)))
+		if got := fmt.Sprint(rows, titles, err); !strings.Contains(got, want) {
+			t.Errorf("%q: got %s, want %s", text, got, want)
+		}
+	}
+}
+
+func FuzzOpenSent(f *testing.F) {
+	f.Add(fmt.Sprintf(sentHeader+sentLine+"tel", "secret", Sending, "00", 3))
+	f.Add("referendum sent ord")
+	f.Add("id,name,key\n")
+	f.Fuzz(func(t *testing.T, text string) {
+		path := filepath.Join(t.TempDir(), "sent")
+		must.Do(os.WriteFile(path, []byte(text), 0o600))
+		if sent, err := OpenSent(t.Context(), path, func() {}); err == nil {
+			must.Do(sent.Close())
+		}
+		if kept := text[:strings.LastIndexByte(text, '\n')+1]; !strings.HasPrefix(string(must.Get(os.ReadFile(path))), kept) {
+			t.Errorf("whole lines of %q are gone", text)
+		}
+	})
+}

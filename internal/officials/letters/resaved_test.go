@@ -1,0 +1,34 @@
+package letters
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"referendum/internal/base/must"
+	"referendum/internal/officials/residents"
+)
+
+func TestFilesThatWereSavedAgainMeanTheSameOrAreRefused(t *testing.T) {
+	for _, c := range []struct {
+		file    string
+		changes []string
+		want    string
+	}{
+		{residents.LettersName, []string{",", ";", "\r\n", "\r"}, "<nil>"},
+		{residents.PollbookName, []string{",", "\t", "\ufeff", ""}, "<nil>"},
+		{residents.LettersName, []string{",0815", ",815"}, "line 2: this is not the line"},
+		{residents.LettersName, []string{"1 Quay", "2 Quay", "2 Quay", "1 Quay"}, "line 2: this is not the line"},
+		{residents.PollbookName, []string{"007,<b>Anna</b>", "008,Li Wei", "008,Li Wei", "007,<b>Anna</b>"}, "line 2: the id \"008\", its name and its key"},
+		{residents.PollbookName, []string{"\n008,", "\n8,"}, "line 3: the id \"8\", its name and its key"},
+	} {
+		dir, roll := draw(t)
+		path := filepath.Join(dir, c.file)
+		must.Do(os.WriteFile(path, []byte(strings.NewReplacer(c.changes...).Replace(string(must.Get(os.ReadFile(path))))), 0o600))
+		if _, _, err := Read(dir, roll, address); !strings.Contains(fmt.Sprint(err), c.want) {
+			t.Errorf("%s with %q: got %v, want %q", c.file, c.changes, err, c.want)
+		}
+	}
+}

@@ -1,0 +1,30 @@
+package residents
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"strings"
+
+	"referendum/internal/base/spreadsheet"
+)
+
+// The poll book's columns of check values. A spreadsheet changes cells that look like numbers or dates,
+// and sorts some columns without the others, and nothing else would show that. The poll books
+// of releases up to 0.7.0 lack both columns.
+const (
+	RowCheckColumn    = "check"        // of the row's own id, name and key
+	LetterCheckColumn = "letter_check" // of the line of the letters or the reserve, up to its code
+)
+
+// CheckValue returns ten letters that stand for some cells, however a sound file spells them.
+func CheckValue(cells ...string) string {
+	hash := sha256.New()
+	for _, cell := range cells {
+		fmt.Fprintln(hash, strings.Join(strings.Fields(plainText(spreadsheet.Plain(cell))), " "))
+	}
+	value := hash.Sum(nil)[:10]
+	for i := range value {
+		value[i] = "bcdfghjklmnpqrst"[value[i]%16] // no number, date or word
+	}
+	return string(value)
+}

@@ -1,0 +1,84 @@
+package results_test
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"referendum/api"
+	"referendum/audit"
+	"referendum/federation"
+	"referendum/federation/federationtest"
+	"referendum/internal/base/must"
+	"referendum/internal/server/public/publictest"
+	"referendum/internal/web/results"
+	"referendum/record"
+	"referendum/record/recordtest"
+)
+
+// sealedLate serves O-0-0 with a seal that came after it was recorded as failed.
+func sealedLate(t *testing.T) (*publictest.Network, int) {
+	n := start(t, "O-0-0", "")
+	late := n.Office("O-0-0")
+	n.Offices[late].Change(func() { n.Offices[late].Referenda[0].Seal = recordtest.Sealed(n.Federation, 0, late, 30, 20, 0).Seal })
+	return n, late
+}
+
+func TestAnArchiveOfAPartShowsTheFailureAboveIt(t *testing.T) {
+	n, late := sealedLate(t)
+	dir := t.TempDir()
+	must.Get(audit.Download(t.Context(), n.Client(), dir, audit.Options{Offices: func(office int) bool { return office == late }}))
+	r := must.Get(results.NewReader(results.Archived(must.Get(audit.OpenArchive(dir)))).Read(t.Context(), 0, late, results.Full))
+	if wantStates(t, r, "O-0-0 excluded[30 20 0]"); len(r.Record().Failed) != 1 {
+		t.Errorf("the record has %+v", r.Record())
+	}
+}
+
+func TestARecordIsIncompleteWhileAnOfficeAboveMayHideAFailure(t *testing.T) {
+	n := start(t, "", "")
+	n.StopOffice(n.Office("O-0"))
+	if unread := read(t, n, "O-0-0", results.Full).Record().Unread; unread != nil {
+		t.Errorf("the seal of O-0 is at its parent, yet %+v is unread", unread)
+	}
+	n.StopOffice(n.Office("TOP"))
+	if unread := read(t, n, "O-0-0", results.Full).Record().Unread; len(unread) != 2 {
+		t.Errorf("unread are %+v", unread)
+	}
+}
+
+// A longLog is a sealed town whose orders take a minute to read.
+type longLog struct {
+	town
+	seal *record.SignedSeal
+}
+
+func (o *longLog) Seal(_ context.Context, office, _ int) (*record.SignedSeal, error) {
+	if office != o.seal.Office {
+		return nil, api.ErrNotSealed
+	}
+	return o.seal, nil
+}
+
+func (*longLog) Extensions(ctx context.Context, _ *record.Seal) ([]record.Extension, error) {
+	select {
+	case <-time.After(time.Minute):
+		return []record.Extension{{Reason: "A court"}}, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func TestARecordWaitsForALongLog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		spec := federationtest.Tree(100, 1)
+		spec.Referenda = []federation.DraftReferendum{{ID: "rail"}}
+		f := federationtest.New(spec)
+		o := &longLog{town{m: f.Manifest}, recordtest.Sealed(f, 0, 1, 30, 20, 0).Seal}
+		o.seal.Closed = f.Manifest.Referenda[0].Closes.Add(time.Hour)
+		if lists := must.Get(results.NewReader(o).Read(t.Context(), 0, 1, results.Full)).Record(); lists.Unread != nil || len(lists.Extended) != 1 {
+			t.Errorf("the record has %+v", lists)
+		}
+		time.Sleep(time.Hour) // so that nothing is watched any more
+	})
+}

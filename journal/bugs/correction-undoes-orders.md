@@ -1,0 +1,15 @@
+# A corrected manifest undid every order
+
+**Found by** a check that followed the manual on real processes, which a model ran on 0.7.0.
+
+**How it showed.** Clerks cancelled three letters before the opening, and the organiser then mended a typing error. The paper voter voted online too, and so did the dead.
+
+**Cause.** `init` allowed a correction until the opening, because orders were thought to begin there. Replicas take them from their first start, and a corrected manifest has an empty log.
+
+**Fix.** `roll.served` decides between the two under a lock. `cancel` marks the roll there before it sends, and `init` refuses a marked roll for another manifest. If the correction came first, `cancel` refuses the old manifest. Before the opening a clerk without that file is refused; that is the cost. The record is of version 2. `init` keeps a second one beside the keys, which knows a roll that was copied alone, and `freeze --preview` reads the organiser's.
+
+**Test.** `setup.TestOfACorrectionAndAnEarlyCancellationOnlyTheFirstGoesAhead`.
+
+**What we dropped.** Carrying the orders over needs two officials to sign each again. Refusing every order before the opening is one line, and leaves a dead resident's letter good at the opening. Having `init` ask the old replicas fails when they are stopped, and an order can come after it has asked.
+
+**What is left.** A program that posts orders to the API by itself passes the record by, and so does a clerk who was given a copy of it.

@@ -1,0 +1,13 @@
+# Rows of a list vanished or shifted, with status 0
+
+**Found by** a check with files as people save them, on the real commands, which a model ran on 0.7.0.
+
+**How it showed.** Ids sorted above the header of a list for `cancel`; two ditto marks; one LF in a file of CRs; a row of formulas with no values; an unquoted comma before an empty last cell. Residents got no letter, or both a paper and an online ballot. Two sound files were refused: one with a heading of two lines, and a workbook with a query in UTF-16.
+
+**Cause.** The reader passed over whatever it did not recognise, and had one rule for the register and another for other tables. It looked for the header by physical lines, and chose one kind of line end from the start of the file.
+
+**Fix.** One function, `kindOf`, gives the account of every row of every table, and titles are named. Line ends are always translated, and the header is read as a record. A cell of several lines that reads as two rows is a fault. Widths count empty cells. The pass that checks a workbook's parts notes the cells that the library would misread. `cancel --list` also refuses `7` where the poll book has `007` too, unless the name tells.
+
+**Test.** `residents.TestEveryLineIsAResidentOrIsNamed`, `TestNoRowOfAnyTableIsPassedOver`, `TestCellsThatReadAsSomethingElseAreNamed`, `TestAQueryInAWorkbookIsNotRead`, `clerk.TestAListNamesOnlyThoseWhoAreMeant`.
+
+Our first rule for ditto marks was "a further line reads as a row". It refuses every address of two lines in the first column, whose last line has all the other cells after it. Two lines must read as rows.
