@@ -12,6 +12,7 @@ import (
 	"github.com/gofrs/flock"
 
 	"referendum/internal/base/must"
+	"referendum/internal/lab/known"
 )
 
 // plenty is how many cores leave room for every package at once.
@@ -26,7 +27,8 @@ var turn struct {
 
 // Take waits for this test binary's turn, and returns what gives it up.
 func Take() (release func()) {
-	if runtime.NumCPU() >= plenty {
+	// The test of a known bug runs in a second process, within the turn of the first.
+	if runtime.NumCPU() >= plenty || os.Getenv(known.ShowVariable) != "" {
 		return func() {}
 	}
 	turn.Lock()

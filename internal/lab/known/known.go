@@ -11,8 +11,8 @@ import (
 	"testing"
 )
 
-// showVariable, if set in the environment, lets marked tests run and fail like any other.
-const showVariable = "SHOW_KNOWN_BUGS"
+// ShowVariable, if set in the environment, lets marked tests run and fail like any other.
+const ShowVariable = "SHOW_KNOWN_BUGS"
 
 // Bug is the first call in a test of the right behaviour that fails today. The name is the bug's in the
 // README's known issues, and failure is a regular expression for what the test then prints.
@@ -21,13 +21,13 @@ const showVariable = "SHOW_KNOWN_BUGS"
 // If it passes, or fails otherwise, it fails.
 func Bug(t *testing.T, name, failure string) {
 	t.Helper()
-	if os.Getenv(showVariable) != "" {
+	if os.Getenv(ShowVariable) != "" {
 		return
 	}
 	if err := failsWith(t, regexp.MustCompile(failure)); err != nil {
 		t.Fatalf("known bug %s: %v", name, err)
 	}
-	t.Skipf("known bug %s; to see it, set %s=1", name, showVariable)
+	t.Skipf("known bug %s; to see it, set %s=1", name, ShowVariable)
 }
 
 func failsWith(t *testing.T, failure *regexp.Regexp) error {
@@ -40,7 +40,7 @@ func failsWith(t *testing.T, failure *regexp.Regexp) error {
 		return err
 	}
 	test := exec.CommandContext(t.Context(), self, "-test.run="+strings.Join(levels, "/"))
-	test.Env = append(os.Environ(), showVariable+"=1")
+	test.Env = append(os.Environ(), ShowVariable+"=1")
 	output, err := test.CombinedOutput()
 	switch {
 	case err == nil:

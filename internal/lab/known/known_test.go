@@ -12,7 +12,7 @@ func TestOnlyTheExpectedFailureIsExcused(t *testing.T) {
 		excused bool
 	}{"expected": {"the total is short", true}, "another": {"no leader", false}, "passes": {}} {
 		t.Run(name, func(t *testing.T) {
-			if os.Getenv(showVariable) != "" {
+			if os.Getenv(ShowVariable) != "" {
 				if c.prints != "" {
 					t.Fatal(c.prints)
 				}
