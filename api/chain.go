@@ -102,9 +102,25 @@ func (c *Chain) Climb(ctx context.Context, source Source, offices []int) (failur
 	return failure
 }
 
+// fitting leaves out the upper seals for which an answer has no room. Their offices can be asked.
+func (c *Chain) fitting() (seals []*record.SignedSeal, current bool) {
+	const forRange = 4 << 20
+	room := MaxChainSize - forRange
+	for i, seal := range c.Seals {
+		if seal == nil {
+			continue
+		}
+		if room -= len(seal.Statement.Body); room < 0 {
+			return append(c.Seals[:i:i], make([]*record.SignedSeal, len(c.Seals)-i)...), false
+		}
+	}
+	return c.Seals, c.Current
+}
+
 // Append appends what [Reader.Chain] reads.
 func (c *Chain) Append(b []byte) []byte {
-	return wire.AppendList(wire.AppendBool(append(b, version), c.Current), c.Seals, func(b []byte, seal *record.SignedSeal) []byte {
+	seals, current := c.fitting()
+	return wire.AppendList(wire.AppendBool(append(b, version), current), seals, func(b []byte, seal *record.SignedSeal) []byte {
 		if b = wire.AppendBool(b, seal != nil); seal != nil {
 			b = seal.Statement.Append(b)
 		}

@@ -15,9 +15,14 @@ import (
 const (
 	maxSealSize       = record.MaxSealSize + 1024
 	maxCheckpointSize = 4096
-	maxSlotsSize      = 32 << 20
 	maxRunSize        = 32 << 20 // a transcript or blame evidence
 )
+
+// maxSlotsSize has room for a declaration, or a town's seal, in each slot. The further lines
+// of all the children's seals are about offices beneath this one, and so would fit in one seal.
+func maxSlotsSize(parent *federation.Office) int {
+	return len(parent.Children)*(record.MaxDocumentSize+16) + maxSealSize
+}
 
 // A Reader reads one copy of what one office published: a replica's, or an
 // archive's. Each method makes sure that its result is what the office signed,
@@ -123,7 +128,7 @@ func (r Reader) hashed(name string, hash merkle.Hash) ([]byte, error) {
 
 // Fillings returns what a parent has recorded so far for each child.
 func (r Reader) Fillings(referendum int) ([]record.Filling, error) {
-	return read(r, ReferendumName(r.Manifest, referendum, SlotsName), maxSlotsSize, func(body []byte) ([]record.Filling, error) {
+	return read(r, ReferendumName(r.Manifest, referendum, SlotsName), maxSlotsSize(&r.Manifest.Offices[r.Office]), func(body []byte) ([]record.Filling, error) {
 		return r.openFillings(referendum, body)
 	})
 }

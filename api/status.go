@@ -10,6 +10,11 @@ import (
 // StatusVersion is the version of the JSON form of [Status].
 const StatusVersion = 1
 
+// MaxStatusSize bounds the JSON of an office's status, in which each referendum may list every child.
+func MaxStatusSize(o *federation.Office) int {
+	return 1<<20 + len(o.Referenda)*len(o.Children)*(federation.MaxIDBytes+len(`"",`))
+}
+
 // Status is one replica's own account of its health. It is unsigned and only
 // for monitoring. It never holds a choice or a count of choices.
 type Status struct {

@@ -1,19 +1,32 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"sync"
 	"time"
 
+	"referendum/api"
 	"referendum/api/remote"
 	"referendum/internal/officials/clerk"
 	"referendum/internal/officials/setup"
 	"referendum/record"
 )
 
-var errUnconfirmed = errors.New("the offices named above have not confirmed the extension; it is safe to run this again")
+var (
+	errUnconfirmed = errors.New("the offices named above have not confirmed the extension; it is safe to run this again")
+	errDeclined    = errors.New("the offices named above have not confirmed the extension, for the reasons given; to run this again changes nothing")
+)
+
+// worse returns how the command ends, given how it would so far and one more office's failure.
+func worse(soFar, failure error) error {
+	if errors.Is(failure, api.ErrRefused) {
+		return cmp.Or(soFar, errDeclined)
+	}
+	return errUnconfirmed
+}
 
 type extendCmd struct {
 	Office     string    `arg:"" help:"The office that stays open, with all beneath it."`
@@ -71,10 +84,10 @@ func (c *extendCmd) deliver(ctx context.Context, client *remote.Client, orders [
 			if d.Err != nil {
 				confirmed--
 				fmt.Printf("%s: %v\n", client.Manifest().Offices[d.Office].ID, d.Err)
-				err = errUnconfirmed
+				err = worse(err, d.Err)
 			} else if d.Untold != nil {
 				fmt.Printf("%s has the extension, and passes it on when it can. But %v\n", client.Manifest().Offices[d.Office].ID, d.Untold)
-				err = errUnconfirmed
+				err = worse(err, d.Untold)
 			}
 		}
 		fmt.Printf("%s is open until %s at %d of %d offices.\n", c.Referendum[i], c.Until.Format(time.RFC3339), confirmed, len(all))

@@ -6,7 +6,9 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
+	"time"
 
+	"referendum/internal/base/spool"
 	"referendum/internal/server"
 )
 
@@ -31,9 +33,15 @@ func (c *serveCmd) Run(ctx context.Context) error {
 	signal.Ignore(syscall.SIGPIPE)
 	hangups := make(chan os.Signal, 1)
 	signal.Notify(hangups, syscall.SIGHUP)
+	// Lines are logged in turns, which must never wait.
+	direct := slog.New(slog.NewJSONHandler(os.Stderr, nil))
+	log := spool.New(os.Stderr, func(dropped int64) {
+		direct.Warn("dropped lines of this log, since its reader had stalled", "lines", dropped)
+	})
+	defer log.End(time.Second)
 	return server.Run(ctx, server.Options{
 		Dir: c.Dir, Listen: c.Listen, CertFile: c.Cert, KeyFile: c.Key, Reload: hangups,
 		Connections: c.Connections, CPUProfile: c.CPUProfile,
-		Log: slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: c.LogLevel})),
+		Log: slog.New(slog.NewJSONHandler(log, &slog.HandlerOptions{Level: c.LogLevel})),
 	})
 }

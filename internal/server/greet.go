@@ -90,7 +90,7 @@ var starts = sync.Pool{New: func() any { return new([2 << 10]byte) }}
 // greet reports whether it has passed the connection on.
 func (g *greeters) greet(c *client) bool {
 	s := g.server
-	_ = c.SetReadDeadline(time.Now().Add(transport.GreetingTimeout)) // the read meets the same error
+	_ = c.SetDeadline(time.Now().Add(transport.GreetingTimeout)) // the handshake meets the same error
 	conn := tls.Server(c, s.identity.ServerTLS())
 	if conn.Handshake() != nil {
 		return false
@@ -108,6 +108,7 @@ func (g *greeters) greet(c *client) bool {
 	if voter {
 		socket, err := transport.Upgrade(conn, c.Wire, start)
 		if err == nil {
+			_ = c.SetWriteDeadline(time.Time{}) // from here on no write waits
 			go s.serveVoter(socket, c)
 		}
 		return err == nil
@@ -132,7 +133,7 @@ func (r *request) Read(p []byte) (int, error) { return r.source.Read(p) }
 // serveLink serves another replica, which has proved its key.
 func (s *server) serveLink(conn *tls.Conn, c *client) {
 	defer c.Close()
-	if c.SetReadDeadline(time.Time{}) == nil && c.hold(&s.limits.links) {
+	if c.SetDeadline(time.Time{}) == nil && c.hold(&s.limits.links) {
 		transport.MarkOwn(c)
 		s.turns.peers.Serve(conn)
 	}

@@ -138,6 +138,8 @@ func newServer(dir *setup.Directory, options Options, cores int) (_ *server, err
 	return s, nil
 }
 
+var errWorkHangs = errors.New("stopped with work unfinished, which is most likely a write to a disk that hangs")
+
 func signerOf(dir *setup.Directory) *federation.Signer {
 	return federation.NewSigner(dir.Manifest, dir.ID, dir.Secrets.Key)
 }
@@ -197,9 +199,11 @@ func (s *server) run(ctx context.Context, dir *setup.Directory, options Options,
 	_ = listener.Close() // which ends the loops
 	loops.Wait()
 	handler.Close()
-	t.stop()
+	idle := t.stop()
 	t.peers.Close()
-	s.stopWeb(web)
+	if s.stopWeb(web); !idle {
+		return errors.Join(err, errWorkHangs)
+	}
 
 	t.Lock() // closing stops timers, which only a turn may touch
 	defer t.Unlock()

@@ -149,8 +149,9 @@ func (t *turns) abandon(cause error) {
 	t.fail(cause)
 }
 
-// stop takes the node out of service and closes every voter's connection.
-func (t *turns) stop() {
+// stop takes the node out of service and closes every voter's connection. It reports whether
+// the work in hand has ended. A write to a disk that hangs never does.
+func (t *turns) stop() (idle bool) {
 	t.Lock()
 	t.node = nil
 	for conn := range t.voters {
@@ -158,8 +159,21 @@ func (t *turns) stop() {
 	}
 	t.Unlock()
 	close(t.stopped)
-	t.working.Wait()
+	ended := make(chan struct{})
+	go func() {
+		t.working.Wait()
+		close(ended)
+	}()
+	select {
+	case <-ended:
+		return true
+	case <-time.After(stopLimit):
+		return false
+	}
 }
+
+// stopLimit is how long a replica that stops waits for its work. To end in a write is as safe as a crash.
+const stopLimit = 10 * time.Second
 
 func (t *turns) flushLater(f transport.Flusher) {
 	if n := len(t.unsent); n == 0 || t.unsent[n-1] != f {

@@ -63,8 +63,8 @@ func (c *Collector) Receipts() []federation.Statement { return slices.Clip(c.rec
 // A demand is a body that a peer asked for, and that this replica had not signed.
 type demand struct {
 	subject
-	paper   *paper
-	since   time.Duration
+	paper *paper
+	since time.Duration
 }
 
 // A subject is what a body speaks of. Sound replicas sign the same body on each.

@@ -2,11 +2,16 @@ package holder
 
 import (
 	"slices"
+	"time"
 
 	"referendum/federation"
 	"referendum/internal/node/host"
 	"referendum/internal/node/replica"
 )
+
+// A follower passes an entry on to the same leader again only after a pause, which doubles.
+// Entries can be large, and a leader that is slow to commit them has no use for more copies.
+const firstPause, longestPause = 200 * time.Millisecond, 2 * time.Second
 
 // A Backlog keeps checked entries on their way into the log, one for each subject,
 // until its replica has applied one on that subject. So a change of leader loses none.
@@ -23,6 +28,9 @@ type proposal[Subject comparable] struct {
 	subject Subject
 	entry   []byte
 	term    uint64 // the last in which this replica proposed it
+
+	passedIn    uint64 // the last term in which this replica passed it on
+	next, pause time.Duration
 }
 
 func (b *Backlog[Subject]) find(subject Subject) int {
@@ -65,7 +73,13 @@ func (b *Backlog[Subject]) forward(p *proposal[Subject]) {
 	switch leader := b.status.Leader; {
 	case !b.status.Ready || leader == replica.NoLeader:
 	case leader != b.Self.Replica:
-		b.Host.Send(federation.ReplicaID{Office: b.Self.Office, Replica: leader}, host.KindOffer, p.entry)
+		if p.passedIn != b.status.Term {
+			p.passedIn, p.next, p.pause = b.status.Term, 0, firstPause
+		}
+		if now := b.Host.Now(); now >= p.next {
+			p.next, p.pause = now+p.pause, min(2*p.pause, longestPause)
+			b.Host.Send(federation.ReplicaID{Office: b.Self.Office, Replica: leader}, host.KindOffer, p.entry)
+		}
 	case p.term != b.status.Term && b.Propose(p.entry) == nil:
 		p.term = b.status.Term // a leader keeps its entry for as long as it keeps its term
 	}

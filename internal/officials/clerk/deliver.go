@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"referendum/api"
 	"referendum/api/remote"
 	"referendum/internal/base/fan"
 	"referendum/record"
@@ -123,7 +124,7 @@ func (c courier) checkSlot(office, referendum int) error {
 	parent := m.Offices[office].Parent
 	slot, _ := m.Offices[parent].Slot(office)
 	if fillings, _ := (remote.AtOnce{Client: c.client}).Fillings(ctx, parent, referendum); fillings != nil && fillings[slot].Declaration != nil {
-		return fmt.Errorf("%s has recorded %s as failed, so no total would count more ballots", m.Offices[parent].ID, m.Offices[office].ID)
+		return fmt.Errorf("%w: %s has recorded %s as failed, so no total would count more ballots", api.ErrRefused, m.Offices[parent].ID, m.Offices[office].ID)
 	}
 	return nil
 }

@@ -8,18 +8,38 @@ import (
 	"sync/atomic"
 	"time"
 
+	"referendum/federation"
 	"referendum/internal/node/host"
 	"referendum/internal/timing"
+	"referendum/record"
 )
 
 // linkLimits are in bytes: of one message, and of all that wait to be sent.
 type linkLimits struct{ message, backlog int }
 
+const (
+	// MaxMessage is what every link carries. It has room for the largest seal and its signatures.
+	MaxMessage = record.MaxSealSize + 1<<10
+	// allSeals may be on their way to a parent at once.
+	allSeals = federation.MaxLanes * MaxMessage
+)
+
 var (
 	// A whole batch goes in one message, to a relay and back, and then into the log.
 	forBatches     = linkLimits{message: host.MaxMessage, backlog: 2 * host.MaxMessage}
-	betweenOffices = linkLimits{message: 8 << 20, backlog: 16 << 20}
+	betweenOffices = linkLimits{message: MaxMessage, backlog: 16 << 20}
 )
+
+func (id *Identity) limitsWith(peer federation.ReplicaID) linkLimits {
+	limits := betweenOffices
+	if peer.Office == id.self.Office || id.mixesWith(peer) {
+		limits = forBatches
+	}
+	if peer.Office == id.manifest.Offices[id.self.Office].Parent {
+		limits.backlog = max(limits.backlog, allSeals)
+	}
+	return limits
+}
 
 var errReplaced = errors.New("the peer has connected again")
 

@@ -104,10 +104,7 @@ func (p *Peers) link(to route) *link {
 	to.bulk = to.bulk && colleague
 	l := p.links[to]
 	if l == nil && p.identity.related(to.peer) {
-		l = &link{peers: p, route: to, limits: betweenOffices}
-		if colleague || p.identity.mixesWith(to.peer) {
-			l.limits = forBatches
-		}
+		l = &link{peers: p, route: to, limits: p.identity.limitsWith(to.peer)}
 		p.links[to] = l
 	}
 	return l

@@ -1,0 +1,49 @@
+package server
+
+import (
+	"crypto/tls"
+	"errors"
+	"net"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"referendum/federation"
+	"referendum/internal/base/must"
+	"referendum/internal/officials/setup"
+	"referendum/internal/server/transport"
+)
+
+func TestAReplicaStopsThoughAWriteHangs(t *testing.T) {
+	t.Parallel()
+	r, hung := newCluster(t).start(0, 0), make(chan struct{})
+	defer close(hung)
+	r.turn(func() { r.host.Work(func() { <-hung }, func() {}) })
+	r.stop()
+	if err := await(t, r.ended); !errors.Is(err, errWorkHangs) {
+		t.Errorf("it ended with %v", err)
+	}
+}
+
+// A deaf connection never reads.
+type deaf struct{ net.Conn }
+
+func (deaf) Read([]byte) (int, error) { return 0, net.ErrClosed }
+
+func TestAClientThatReadsNothingHasNoMoreTimeForItsHandshake(t *testing.T) {
+	c := newCluster(t)
+	dir := must.Get(setup.Open(c.directory(federation.ReplicaID{})))
+	synctest.Test(t, func(t *testing.T) {
+		s := must.Get(newServer(dir, Options{}, 1))
+		near, far := net.Pipe()
+		defer far.Close()
+		defer time.AfterFunc(time.Hour, func() { _ = far.Close() }).Stop()
+		go func() {
+			_ = tls.Client(deaf{far}, transport.ClientTLS(c.Manifest.Offices[0].Replicas[0].Key)).Handshake()
+		}()
+		began := time.Now()
+		if newGreeters(s, nil).greet(s.limits.admit(near, 0)) || time.Since(began) > 2*transport.GreetingTimeout {
+			t.Errorf("it was kept for %v", time.Since(began))
+		}
+	})
+}
