@@ -41,9 +41,12 @@ func TestReadersOnKeptConnectionsWaitWhileTheProcessorsAreBehindAndOfficialsDoNo
 	reader, official := transport.HTTP(r.cluster.Manifest, nil), transport.OfficialHTTP(r.cluster.Manifest, nil)
 	get := func(client *http.Transport) {
 		request := must.Get(http.NewRequestWithContext(context.Background(), http.MethodGet, "https://"+r.replica.Address+"/v1/referenda/federal/seal", nil))
-		response := must.Get(client.RoundTrip(request))
+		response, err := client.RoundTrip(request)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer response.Body.Close()
 		must.Get(io.Copy(io.Discard, response.Body))
-		_ = response.Body.Close()
 	}
 	t.Cleanup(reader.CloseIdleConnections)
 	t.Cleanup(official.CloseIdleConnections)

@@ -119,7 +119,9 @@ func TestAllThatAManifestAllowsFitsItsLimit(t *testing.T) {
 	seal := fullSeal(wide, parent, children)
 	filling := record.Filling{Seal: seal}.Append([]byte{1})
 	chain := api.Chain{Seals: slices.Repeat([]*record.SignedSeal{seal}, federation.MaxDepth)}
-	slots := func(f record.Filling) []byte { return api.EncodeFillings(slices.Repeat([]record.Filling{f}, len(children))) }
+	slots := func(f record.Filling) []byte {
+		return api.EncodeFillings(slices.Repeat([]record.Filling{f}, len(children)))
+	}
 	slotsLimit := limitOf(wide, func(r api.Reader) { _, _ = r.Fillings(0) })
 	aRange := federation.MaxBatch * (1024 + elgamal.BallotSize(elgamal.MaxChoices) + len(sig.Signature{}))
 
