@@ -66,6 +66,7 @@ func (c *initCmd) Run() (err error) {
 	if err := c.noteServing(contents.Manifest, rolls); err != nil {
 		return err
 	}
+	var made []*setup.Directory
 	for i := range secrets {
 		dir := c.Dir
 		if contents.Secrets = secrets[i]; c.Keys != "" {
@@ -74,13 +75,19 @@ func (c *initCmd) Run() (err error) {
 		}
 		d, err := setup.Write(dir, contents)
 		if err != nil {
+			for _, d := range made {
+				err = errors.Join(err, d.Unmake())
+			}
 			return err
 		}
+		made = append(made, d)
+	}
+	for _, d := range made {
 		kind := "replica"
 		if d.Manifest.IsDoor(d.ID) {
 			kind = "door"
 		}
-		fmt.Printf("%s is %s %s, which must be reachable at %s.\n", dir, kind, d.Manifest.ReplicaName(d.ID), d.Manifest.Replica(d.ID).Address)
+		fmt.Printf("%s is %s %s, which must be reachable at %s.\n", d.Path, kind, d.Manifest.ReplicaName(d.ID), d.Manifest.Replica(d.ID).Address)
 	}
 	return nil
 }

@@ -43,6 +43,9 @@ func (n *Node) referendumStatus(lane, referendum int) api.ReferendumStatus {
 		status.Holders, status.OtherClosing = n.keyring.WaitsFor(referendum)
 	} else {
 		status.WaitsFor = n.parent.WaitsFor(referendum)
+		if order := n.extensions.Latest(referendum); order != nil && n.manifest.Covers(order.Office, n.id.Office) {
+			status.Closes = order.Extend.Closes
+		}
 	}
 	switch _, err := n.Seal(referendum); {
 	case err == nil:

@@ -10,6 +10,9 @@ import (
 // What the officials can do about each problem. docs/officials.md has the steps.
 const (
 	startReplica = "Start each silent replica, or mend its network. If its machine is lost, replace it with “referendum init --replace”."
+	startDoor    = "Start each added door that is silent, or mend its network. Until then its voters go to the others, which must bear that load."
+	freezeAnew   = "Nobody can vote under this manifest. Set the vote up again with this release, or serve it with the one that froze it."
+	reachParent  = "It has sealed, and the office above does not have the seal. See that their replicas can reach each other."
 	readReplica  = "The replica says what it waits for. If that does not pass within a minute, see to the cause that it names."
 	awaitAnswer  = "A busy replica may still be serving voters. If it stays too busy to answer, look at its load and at any proxy before it."
 	reachHolders = "Nobody can vote there until one of the offices that hold its keys has answered. “referendum check” names them."
@@ -60,11 +63,17 @@ func (s *Snapshot) adviseAfterClose(o *Office) {
 	}
 	awaited := func(referendum int) bool {
 		q := &s.Manifest.Referenda[referendum]
-		return s.At.After(q.Closes) && s.At.After(o.Hours[referendum].Closes) && q.District != o.Index && !s.settled(part{referendum, o.Index})
+		return s.At.After(q.Closes) && !slices.ContainsFunc(s.under(o.Index), func(below *Office) bool { return s.At.Before(below.Hours[referendum].Closes) }) &&
+			q.District != o.Index && !s.settled(part{referendum, o.Index})
 	}
 	switch {
 	case o.awaitedHolders() != nil:
 		o.advice = []string{awaitHolders}
+	case o.Health != Down && slices.ContainsFunc(listed.Referenda, func(referendum int) bool { return s.undelivered(part{referendum, o.Index}) }):
+		o.advise(reachParent)
+		if o.Health == Well {
+			o.Health, o.Warnings, o.Problem = Warning, 1, "its seal has not reached its parent"
+		}
 	case s.awaitedAsHolder(o):
 		o.advise(holdsKeys)
 	case inAll(func(p part) bool { return s.ends[p].failed }):

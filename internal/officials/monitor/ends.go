@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -17,9 +18,10 @@ type part struct{ referendum, office int }
 
 // An end is how a part ended: with a seal, or with a record of failure.
 type end struct {
-	failed bool
-	reason string // the officials', if it is known
-	tokens uint64 // under a seal
+	failed  bool
+	reason  string // the officials', if it is known
+	tokens  uint64 // under a seal
+	turnout uint64 // its ballots, which leave out "no answer"; the tokens, until the seal itself is at hand
 	// recorded says that a parent holds it. Otherwise it is only a replica's
 	// word, and is kept only for as long as the office says nothing else.
 	recorded bool
@@ -42,6 +44,17 @@ func (s *Snapshot) askParents(ctx context.Context, group *errgroup.Group, source
 			continue
 		}
 		for _, referendum := range o.Referenda {
+			if here := (part{referendum, parent}); o.Municipal() && m.Referenda[referendum].District == parent && !known[here].recorded && s.At.After(m.Referenda[referendum].Closes) {
+				group.Go(func() error { // no parent has a town's own total
+					ctx, cancel := context.WithTimeout(ctx, askTimeout)
+					defer cancel()
+					seal, _ := source.Seal(ctx, parent, referendum)
+					mu.Lock()
+					defer mu.Unlock()
+					s.record(here, record.Filling{Seal: seal})
+					return nil
+				})
+			}
 			awaited := func(child int) bool { return !known[part{referendum, child}].recorded }
 			if s.At.Before(m.Referenda[referendum].Closes) || !slices.ContainsFunc(o.Children, awaited) {
 				continue
@@ -66,7 +79,7 @@ func (s *Snapshot) record(p part, f record.Filling) {
 	case f.Declaration != nil:
 		s.ends[p] = end{failed: true, reason: f.Declaration.Reason, recorded: true}
 	case f.Seal != nil:
-		s.ends[p] = end{tokens: f.Seal.Tokens, recorded: true}
+		s.ends[p] = end{tokens: f.Seal.Tokens, turnout: f.Seal.Ballots(), recorded: true}
 		for _, gap := range f.Seal.Gaps { // whose own parents may be silent by now
 			if failed := (part{p.referendum, gap.Office}); !s.ends[failed].failed {
 				s.ends[failed] = end{failed: true}
@@ -86,10 +99,38 @@ func (s *Snapshot) hearSeals(o *Office) {
 		delete(s.ends, p)
 		for i := range o.answers {
 			if r := o.answers[i].Referendum(id); r != nil && r.Phase == api.Sealed {
-				s.ends[p] = end{tokens: r.TokensIssued}
+				s.ends[p] = end{tokens: r.TokensIssued, turnout: r.TokensIssued}
 			}
 		}
 	}
+}
+
+// overdue reports whether a part's closing time is longer past than a count, and its way up, should take.
+func (s *Snapshot) overdue(p part) bool {
+	const wayUp = 10 * time.Second
+	return s.At.Sub(s.Manifest.Referenda[p.referendum].Closes) > wayUp &&
+		!slices.ContainsFunc(s.under(p.office), func(o *Office) bool { return s.At.Sub(o.Hours[p.referendum].Closes) <= wayUp })
+}
+
+// undelivered reports whether a part has sealed, and its parent, which is at work, says that it still waits for it.
+func (s *Snapshot) undelivered(p part) bool {
+	listed, q := &s.Manifest.Offices[p.office], &s.Manifest.Referenda[p.referendum]
+	if e, ended := s.ends[p]; !ended || e.recorded || e.failed || q.District == p.office || !s.overdue(p) {
+		return false
+	}
+	parent := &s.offices[listed.Parent]
+	said := parent.Says(q.ID)
+	return parent.Health != Down && said != nil && slices.Contains(said.WaitsFor, listed.ID)
+}
+
+// leftOut reports whether a part, or an office above it up to a top, was recorded as failed.
+func (s *Snapshot) leftOut(p part, top int) bool {
+	for ; p.office != top; p.office = s.Manifest.Offices[p.office].Parent {
+		if s.ends[p].failed {
+			return true
+		}
+	}
+	return false
 }
 
 // settled reports whether no total waits for a part any more, because it or an

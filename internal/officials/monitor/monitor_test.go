@@ -47,6 +47,13 @@ func (r replicas) Fillings(ctx context.Context, office, _ int) (fillings []recor
 	return fillings, nil
 }
 
+func (r replicas) Seal(_ context.Context, office, _ int) (*record.SignedSeal, error) {
+	if r.recorded == nil || r.recorded[office].Seal == nil {
+		return nil, api.ErrNotSealed
+	}
+	return r.recorded[office].Seal, nil
+}
+
 func (r replicas) Manifest() *federation.Manifest { return r.Federation.Manifest }
 
 func (r replicas) Status(_ context.Context, id federation.ReplicaID) (api.Status, error) {

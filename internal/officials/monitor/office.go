@@ -39,7 +39,7 @@ type Office struct {
 	Sums
 	Hours map[int]Hours // of a municipal office, by referendum
 
-	answers []answer    // by replica
+	answers []answer    // by replica, and then by added door
 	status  *api.Status // of its most advanced ready replica, or nil
 	heard   bool        // some replica gave a status
 	gathers bool        // it has named a gathering
@@ -88,11 +88,18 @@ func (s *Snapshot) sum(office int) Sums {
 // judge makes an office out of its replicas' answers, and the judgement before if there is one.
 func judge(m *federation.Manifest, office int, answers []answer, before *Office, now time.Time) Office {
 	listed := &m.Offices[office]
-	o := Office{Index: office, ID: listed.ID, Name: listed.FullName(), answers: answers, Sums: Sums{Offices: 1, Replicas: uint64(len(answers))}}
+	o := Office{Index: office, ID: listed.ID, Name: listed.FullName(), answers: answers, Sums: Sums{Offices: 1, Replicas: uint64(len(listed.Replicas))}}
 	var problems []string
 	led, relayed, keyed, busy := false, false, false, uint64(0)
 	for i := range answers {
 		a := &answers[i]
+		if door := i - len(listed.Replicas); door >= 0 {
+			if problem, _ := a.problem(); problem != "" {
+				problems = append(problems, fmt.Sprintf("added door %d %s", door, problem))
+				o.advise(startDoor)
+			}
+			continue
+		}
 		a.noRelayBefore = before != nil && before.answers[i].noRelay()
 		if problem, advice := a.problem(); problem != "" {
 			problems = append(problems, fmt.Sprintf("replica %d %s", i, problem))
@@ -124,6 +131,9 @@ func judge(m *federation.Manifest, office int, answers []answer, before *Office,
 	case !led:
 		o.Health, o.Down, problems = Down, 1, slices.Insert(problems, 0, "it has no leader")
 		o.advise(joinPeers)
+	case listed.Municipal() && !m.TakesVoters() && slices.ContainsFunc(listed.Referenda, func(r int) bool { return now.Before(o.Hours[r].Closes) }):
+		o.Health, o.Down, problems = Down, 1, slices.Insert(problems, 0, "its manifest is of an earlier release, and takes no voters")
+		o.advise(freezeAnew)
 	case !keyed:
 		o.Health, o.Down, problems = Down, 1, slices.Insert(problems, 0, "it has no keys for its ballots yet")
 		o.advise(reachHolders)

@@ -25,6 +25,8 @@ const (
 	// askTimeout to a round, and stays well below the usual limit of 1,024 files.
 	askAtOnce  = 256
 	askTimeout = 4 * time.Second
+	// tryRelays is how long a replica needs to find out which relays it reaches.
+	tryRelays = time.Second
 )
 
 // A Source is what a monitor needs of a remote.AtOnce.
@@ -32,6 +34,7 @@ type Source interface {
 	Manifest() *federation.Manifest
 	Status(context.Context, federation.ReplicaID) (api.Status, error)
 	Fillings(ctx context.Context, office, referendum int) ([]record.Filling, error)
+	Seal(ctx context.Context, office, referendum int) (*record.SignedSeal, error)
 }
 
 // A Snapshot is what one round of questions found. It never changes.
@@ -65,7 +68,7 @@ func Poll(ctx context.Context, source Source, root int, before *Snapshot) (*Snap
 		if !m.Covers(root, office) {
 			continue
 		}
-		answers[office] = make([]answer, len(m.Offices[office].Replicas))
+		answers[office] = make([]answer, len(m.Offices[office].Servers()))
 		for i := range answers[office] {
 			group.Go(func() error {
 				answers[office][i].Reading = ask(ctx, source, office, i)
@@ -87,11 +90,13 @@ func Poll(ctx context.Context, source Source, root int, before *Snapshot) (*Snap
 			s.offices[office] = judge(m, office, answers[office], was, s.At)
 		}
 	}
-	s.sum(root)
 	for _, o := range s.under(root) {
 		s.hearSeals(o)
+	}
+	for _, o := range s.under(root) {
 		s.adviseAfterClose(o)
 	}
+	s.sum(root)
 	return s, nil
 }
 
@@ -104,6 +109,14 @@ func ask(ctx context.Context, source Source, office, replica int) api.Reading {
 // glance before may be nil.
 func Glance(ctx context.Context, source Source, office int, before *Office) *Office {
 	m := source.Manifest()
+	o := glance(ctx, source, m, office, before)
+	if before == nil && o.Health != Down && !slices.ContainsFunc(o.answers, func(a answer) bool { return a.Err == nil && !a.noRelay() }) && pause.For(ctx, tryRelays) == nil {
+		return glance(ctx, source, m, office, o)
+	}
+	return o
+}
+
+func glance(ctx context.Context, source Source, m *federation.Manifest, office int, before *Office) *Office {
 	listed := &m.Offices[office]
 	answers := slices.Repeat([]answer{{Reading: api.Reading{Err: api.ErrUnreachable}}}, len(listed.Replicas))
 	var o Office
@@ -111,7 +124,7 @@ func Glance(ctx context.Context, source Source, office int, before *Office) *Off
 		return ask(ctx, source, office, replica), nil
 	}) {
 		answers[a.From].Reading = a.Value
-		if o = judge(m, office, answers, before, time.Now()); o.Health != Down && o.Ready >= uint64(listed.Majority()) {
+		if o = judge(m, office, answers, before, time.Now()); o.Health != Down && o.Ready >= uint64(listed.Majority()) && !answers[a.From].noRelay() {
 			break
 		}
 	}
@@ -121,7 +134,6 @@ func Glance(ctx context.Context, source Source, office int, before *Office) *Off
 // Once is Poll for whoever looks only once. If a replica says that it reaches no
 // relay, which it also says until it has tried them, it polls a second time.
 func Once(ctx context.Context, source Source, root int) (*Snapshot, error) {
-	const tryRelays = time.Second
 	s, err := Poll(ctx, source, root, nil)
 	if err != nil || !slices.ContainsFunc(s.offices, func(o Office) bool {
 		return slices.ContainsFunc(o.answers, func(a answer) bool { return a.noRelay() })

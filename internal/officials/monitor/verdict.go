@@ -95,6 +95,11 @@ func (s *Snapshot) verdict(v *View) Verdict {
 	default:
 		verdict = s.afterClose(v)
 	}
+	for _, p := range v.Referenda {
+		if p.stuck && (!verdict.Alarm || c.open.offices+c.pending.offices > 0) {
+			verdict.warn("The total of %s is held up", p.ID)
+		}
+	}
 	if c.unsure > 0 {
 		verdict.warn("%s cannot say whether voting was extended there", figure.CountOf(c.unsure, "municipal office"))
 	}

@@ -55,7 +55,9 @@ type Progress struct {
 	Waits              figure.List[Holdup] // after the close
 
 	referendum int
-	settled    bool // no total waits for this part
+	turnout    uint64 // as the results will count it, where that is known
+	stuck      bool   // its total waits for something that will not pass by itself
+	settled    bool   // no total waits for this part
 }
 
 // A Holdup is an office that a total waits for, and that itself waits for nobody.
@@ -64,9 +66,9 @@ type Holdup struct {
 	Why string
 }
 
-// Turnout returns the share of the electorate that has tokens.
+// Turnout returns the share of the electorate that has tokens, or ballots where an office has sealed.
 func (p Progress) Turnout() string {
-	switch share := figure.Percent(p.Tokens, p.Electorate); p.Unheard {
+	switch share := figure.Percent(p.turnout, p.Electorate); p.Unheard {
 	case 0:
 		return share
 	case p.Municipal:
@@ -149,12 +151,17 @@ func (s *Snapshot) progress(referendum, office int) Progress {
 			continue
 		}
 		p.Municipal++
-		if e, ended := s.ends[part{referendum, o.Index}]; ended && !e.failed {
-			p.Sealed, p.Tokens = p.Sealed+1, p.Tokens+min(e.tokens, m.Offices[o.Index].Electorate)
-		} else if r := o.status.Referendum(q.ID); r != nil {
-			p.Tokens += min(r.TokensIssued, m.Offices[o.Index].Electorate)
+		town, most := part{referendum, o.Index}, m.Offices[o.Index].Electorate
+		e, ended := s.ends[town]
+		if r := o.status.Referendum(q.ID); ended && !e.failed {
+			p.Sealed++
+		} else if r != nil {
+			e.tokens, e.turnout = r.TokensIssued, r.TokensIssued
 		} else {
 			p.Unheard++
+		}
+		if p.Tokens += min(e.tokens, most); !s.leftOut(town, office) {
+			p.turnout += min(e.turnout, most)
 		}
 	}
 	here := part{referendum, office}
@@ -168,8 +175,15 @@ func (s *Snapshot) progress(referendum, office int) Progress {
 		p.Phase = string(r.Phase)
 	}
 	// An office that says nothing may have sealed before it fell silent.
-	if p.settled = s.settled(here); !p.settled && r != nil && s.At.After(q.Closes) {
-		p.Waits = figure.FirstOf(s.holdups(here))
+	if p.settled = s.settled(here); !p.settled && s.At.After(q.Closes) {
+		holdups := s.holdups(here)
+		p.stuck = slices.ContainsFunc(holdups, func(h Holdup) bool {
+			at, said := part{referendum, h.Index}, h.Says(q.ID)
+			return h.Health == Down || s.undelivered(at) || said != nil && (said.OtherClosing != nil || said.Holders != nil && s.overdue(at))
+		})
+		if r != nil {
+			p.Waits = figure.FirstOf(holdups)
+		}
 	}
 	return p
 }

@@ -3,7 +3,11 @@ package preflight
 import (
 	"cmp"
 	"context"
+	"crypto"
+	"crypto/ecdsa"
 	"crypto/ed25519"
+	"crypto/elliptic"
+	"crypto/rsa"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -61,7 +65,7 @@ func (b BrowserCheck) Run(ctx context.Context, m *federation.Manifest, offices [
 	reached := make(map[federation.ReplicaID]bool)
 	for _, office := range offices {
 		for _, o := range append(m.Ancestors(office), office) {
-			for _, id := range replicas(m, o) {
+			for _, id := range servers(m, o) {
 				reached[id] = true
 			}
 		}
@@ -110,6 +114,18 @@ func isPinned(certificate *x509.Certificate, replica federation.Replica) bool {
 	return ed25519.PublicKey(replica.Key[:]).Equal(certificate.PublicKey)
 }
 
+// browsersTake knows the keys that every browser can use, which are fewer than Go can.
+func browsersTake(key crypto.PublicKey) bool {
+	const leastRSABits = 2048
+	switch key := key.(type) {
+	case *ecdsa.PublicKey:
+		return key.Curve == elliptic.P256() || key.Curve == elliptic.P384()
+	case *rsa.PublicKey:
+		return key.N.BitLen() >= leastRSABits
+	}
+	return false
+}
+
 func (b BrowserCheck) judge(s shown, replica federation.Replica, until time.Time) (problem string) {
 	if s.err != nil {
 		return fmt.Sprintf("cannot be reached: %v", s.err)
@@ -118,8 +134,8 @@ func (b BrowserCheck) judge(s shown, replica federation.Replica, until time.Time
 	switch {
 	case isPinned(leaf, replica):
 		return "has no certificate for browsers: serve it with --cert and --key"
-	case leaf.PublicKeyAlgorithm == x509.Ed25519:
-		return "has an Ed25519 certificate, which browsers refuse: get one with an ECDSA key"
+	case !browsersTake(leaf.PublicKey):
+		return fmt.Sprintf("has an %v certificate of a kind that browsers refuse: get one with an ECDSA key on P-256", leaf.PublicKeyAlgorithm)
 	}
 	options := x509.VerifyOptions{Roots: b.Roots, Intermediates: x509.NewCertPool()}
 	options.DNSName, _, _ = net.SplitHostPort(replica.Address)

@@ -74,6 +74,7 @@ func TestACertificateThatBrowsersRefuseIsAProblem(t *testing.T) {
 		{"M0/1", func(s *site) { s.host = "127.0.0.2" }, "not 127.0.0.1"},
 		{"M0/1", func(s *site) { s.untrusted = true }, "unknown authority"},
 		{"M0/1", func(s *site) { s.key = ed25519.NewKeyFromSeed(make([]byte, 32)) }, "Ed25519"},
+		{"M0/1", func(s *site) { s.key = must.Get(ecdsa.GenerateKey(elliptic.P521(), rand.Reader)) }, "of a kind that browsers refuse"},
 		{"M0/1", func(s *site) { s.key = nil }, "has no certificate"},
 		{"TOP/2", func(s *site) { s.key = nil }, "has no certificate"},
 		{"M1/0", func(s *site) { s.key = nil }, ""}, // a relay of M0, which no browser reaches

@@ -31,8 +31,8 @@ const (
 	Clocks   Topic = "clocks"   // every clock is within api.MaxSkew
 	Peers    Topic = "peers"    // every replica is ready, reaches the others and has a leader
 	Relays   Topic = "relays"   // every relay answers, and every replica reaches every relay
-	Holders  Topic = "holders"  // the keys for the ballots are dealt, and every holder has confirmed them
-	Parent   Topic = "parent"   // the office above answers
+	Holders  Topic = "holders"  // the keys for the ballots are dealt, and every holder has confirmed them and is at work
+	Parent   Topic = "parent"   // the office above is at work
 	Browsers Topic = "browsers" // browsers accept every certificate and port that they need
 	Box      Topic = "box"      // no token is issued, so there is no ballot, and nothing has closed
 )
@@ -52,22 +52,27 @@ type check struct {
 	problems []Problem
 }
 
-// Run checks some offices, with the relays and parents that they depend on.
+// Run checks some offices, with the relays, holders and parents that they depend on.
 func Run(ctx context.Context, m *federation.Manifest, offices []int, ask api.Ask) ([]Problem, error) {
 	c := &check{m: m, answers: askAll(ctx, involved(m, offices), ask)}
 	c.askAgain(ctx, ask)
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
+	if !m.TakesVoters() {
+		c.problems = append(c.problems, Problem{Box, fmt.Sprintf("a manifest of version %d takes no voters: set the vote up again with this release", m.Version)})
+	}
+	judged := map[federation.ReplicaID]bool{}
 	for _, office := range offices {
-		for _, id := range replicas(m, office) {
+		for _, id := range servers(m, office) {
 			c.replica(id)
+			judged[id] = true
 		}
-		for _, relay := range m.Offices[office].Relays {
-			c.dependency(Relays, office, relay)
-		}
-		for _, above := range replicas(m, m.Offices[office].Parent) {
-			c.dependency(Parent, office, above)
+	}
+	for _, office := range offices {
+		for _, need := range needs(m, office) {
+			c.dependency(need, office, judged[need.id])
+			judged[need.id] = true
 		}
 	}
 	return c.problems, nil
@@ -84,14 +89,44 @@ func replicas(m *federation.Manifest, office int) []federation.ReplicaID {
 	return ids
 }
 
+// servers returns an office's replicas, and its added doors.
+func servers(m *federation.Manifest, office int) (ids []federation.ReplicaID) {
+	for i := range m.Offices[office].Servers() {
+		ids = append(ids, federation.ReplicaID{Office: office, Replica: i})
+	}
+	return ids
+}
+
+// A need is a replica of another office that an office depends on.
+type need struct {
+	topic Topic
+	id    federation.ReplicaID
+}
+
+func needs(m *federation.Manifest, office int) (all []need) {
+	add := func(topic Topic, ids []federation.ReplicaID) {
+		for _, id := range ids {
+			all = append(all, need{topic, id})
+		}
+	}
+	add(Relays, m.Offices[office].Relays)
+	if m.Offices[office].Municipal() {
+		for _, holder := range m.Holders(office) {
+			add(Holders, replicas(m, holder))
+		}
+	}
+	add(Parent, replicas(m, m.Offices[office].Parent))
+	return all
+}
+
 func involved(m *federation.Manifest, offices []int) map[federation.ReplicaID]bool {
 	set := make(map[federation.ReplicaID]bool)
 	for _, office := range offices {
-		o := &m.Offices[office]
-		for _, ids := range [][]federation.ReplicaID{replicas(m, office), replicas(m, o.Parent), o.Relays} {
-			for _, id := range ids {
-				set[id] = true
-			}
+		for _, id := range servers(m, office) {
+			set[id] = true
+		}
+		for _, need := range needs(m, office) {
+			set[need.id] = true
 		}
 	}
 	return set
@@ -147,14 +182,10 @@ func (c *check) replica(id federation.ReplicaID) {
 		c.report(Keys, id, "at %s: %v", c.m.Replica(id).Address, a.Err)
 		return
 	}
-	if ahead, behind := a.Skew(); ahead > api.MaxSkew {
-		c.report(Clocks, id, "is at least %v ahead of this machine", ahead.Round(time.Millisecond))
-	} else if behind > api.MaxSkew {
-		c.report(Clocks, id, "is at least %v behind this machine", behind.Round(time.Millisecond))
-	}
+	c.clock(id)
 	switch {
-	case !a.Ready:
-		c.report(Peers, id, "is not ready: %q", a.Waiting)
+	case trouble(a.Status) != "":
+		c.report(Peers, id, "%s", trouble(a.Status))
 	case a.Peers.Reachable < a.Peers.Total:
 		c.report(Peers, id, "reaches %d of its %d peers", a.Peers.Reachable, a.Peers.Total)
 	case a.Leader < 0:
@@ -167,6 +198,25 @@ func (c *check) replica(id federation.ReplicaID) {
 		c.report(Holders, id, "%s", problem)
 	}
 	c.box(id, a.Status)
+}
+
+func (c *check) clock(id federation.ReplicaID) {
+	a := c.answers[id]
+	if ahead, behind := a.Skew(); ahead > api.MaxSkew {
+		c.report(Clocks, id, "is at least %v ahead of this machine", ahead.Round(time.Millisecond))
+	} else if behind > api.MaxSkew {
+		c.report(Clocks, id, "is at least %v behind this machine", behind.Round(time.Millisecond))
+	}
+}
+
+func trouble(s api.Status) string {
+	switch {
+	case !s.Ready:
+		return fmt.Sprintf("is not ready: %q", s.Waiting)
+	case s.Alarm != "":
+		return fmt.Sprintf("raises an alarm: %q", s.Alarm)
+	}
+	return ""
 }
 
 func keysProblem(keys *api.KeyStatus) string {
@@ -193,8 +243,22 @@ func (c *check) box(id federation.ReplicaID, s api.Status) {
 	}
 }
 
-func (c *check) dependency(topic Topic, office int, id federation.ReplicaID) {
-	if err := c.answers[id].Err; err != nil {
-		c.report(topic, id, "at %s, which %s needs: %v", c.m.Replica(id).Address, c.m.Offices[office].ID, err)
+// dependency judges a replica of another office. Its clock counts too, since an office
+// whose machines are all wrong alike shows it only beside others.
+func (c *check) dependency(n need, office int, judged bool) {
+	a, needer := c.answers[n.id], c.m.Offices[office].ID
+	if a.Err != nil {
+		c.report(n.topic, n.id, "at %s, which %s needs: %v", c.m.Replica(n.id).Address, needer, a.Err)
+		return
+	}
+	if !judged {
+		c.clock(n.id)
+	}
+	switch {
+	case n.topic == Relays: // which works whatever its own office does
+	case !a.Ready:
+		c.report(n.topic, n.id, "is needed by %s, and %s", needer, trouble(a.Status))
+	case a.Leader < 0:
+		c.report(n.topic, n.id, "is needed by %s, and knows of no leader", needer)
 	}
 }

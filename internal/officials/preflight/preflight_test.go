@@ -23,7 +23,9 @@ func healthy() api.Status {
 }
 
 func TestEachFaultIsReportedUnderItsTopic(t *testing.T) {
-	m := federationtest.New(federationtest.Flat(1, 1, 1)).Manifest
+	spec := federationtest.Flat(1, 1, 1)
+	spec.Offices[0].Doors = 1
+	m := federationtest.New(spec).Manifest
 	type status = api.Status
 	var asked atomic.Int32
 	for name, c := range map[string]struct {
@@ -33,8 +35,13 @@ func TestEachFaultIsReportedUnderItsTopic(t *testing.T) {
 	}{
 		"all is well":     {"M0/1", func(*status) {}, nil},
 		"replica down":    {"M0/1", nil, []Topic{Keys}},
-		"relay down":      {"M1/2", nil, []Topic{Relays}},
-		"parent down":     {"TOP/0", nil, []Topic{Parent}},
+		"relay down":      {"M1/2", nil, []Topic{Relays, Holders}}, // it is both
+		"parent down":     {"TOP/0", nil, []Topic{Holders, Parent}},
+		"holder down":     {"M2/2", nil, []Topic{Holders}},
+		"door down":       {"M0/3", nil, []Topic{Keys}},
+		"parent stopped":  {"TOP/0", func(s *status) { s.Ready = false }, []Topic{Holders, Parent}},
+		"their clock":     {"TOP/0", func(s *status) { s.Clock = s.Clock.Add(time.Hour) }, []Topic{Clocks}},
+		"an alarm":        {"M0/1", func(s *status) { s.Alarm = "a twin is running" }, []Topic{Peers}},
 		"clock ahead":     {"M0/1", func(s *status) { s.Clock = s.Clock.Add(time.Hour) }, []Topic{Clocks}},
 		"clock behind":    {"M0/1", func(s *status) { s.Clock = s.Clock.Add(-time.Hour) }, []Topic{Clocks}},
 		"not ready":       {"M0/1", func(s *status) { s.Ready = false }, []Topic{Peers}},
@@ -61,5 +68,14 @@ func TestEachFaultIsReportedUnderItsTopic(t *testing.T) {
 				t.Errorf("got %v, %v; want %v", problems, err, c.want)
 			}
 		})
+	}
+}
+
+func TestAManifestThatTakesNoVotersIsNotReady(t *testing.T) {
+	spec := federationtest.Flat(1, 1, 1)
+	spec.Version = federation.KeysVersion - 1
+	problems, _ := Run(t.Context(), federationtest.New(spec).Manifest, []int{0}, func(context.Context, federation.ReplicaID) (api.Status, error) { return healthy(), nil })
+	if len(problems) != 1 || !strings.Contains(problems[0].Text, "takes no voters") {
+		t.Errorf("got %v", problems)
 	}
 }

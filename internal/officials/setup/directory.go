@@ -79,19 +79,34 @@ func Write(path string, c Contents) (*Directory, error) {
 	if err := makeEmptyDir(path); err != nil {
 		return nil, err
 	}
+	if err := d.fill(c); err != nil {
+		return nil, errors.Join(err, d.Unmake())
+	}
+	return d, nil
+}
+
+func (d *Directory) fill(c Contents) error {
 	if err := linkOrCreate(c.ManifestFile, d.ManifestFile(), c.Manifest.Encode); err != nil {
-		return nil, err
+		return err
 	}
 	if d.municipal() {
 		if err := linkOrCreate(c.RollFile, d.RollFile(), c.Roll.Encode); err != nil {
-			return nil, err
+			return err
 		}
 	}
 	if err := d.makeData(c.Replacement); err != nil {
-		return nil, err
+		return err
 	}
 	// The secrets come last, so that a directory left half made never opens.
-	return d, durable.WriteFile(filepath.Join(path, secretsName), durable.Secret, c.Secrets.Encode())
+	return durable.WriteFile(filepath.Join(d.Path, secretsName), durable.Secret, c.Secrets.Encode())
+}
+
+// Unmake takes back what Write has just put into an empty directory, so that it can be tried again.
+func (d *Directory) Unmake() (err error) {
+	for _, path := range []string{filepath.Join(d.Path, secretsName), d.DataDir(), d.RollFile(), d.ManifestFile()} {
+		err = errors.Join(err, os.RemoveAll(path))
+	}
+	return err
 }
 
 func (d *Directory) makeData(replacement bool) error {

@@ -106,6 +106,9 @@ func SameFingerprint(a, b string) bool {
 // Warnings lists what a manifest allows, but its officials may not want.
 func Warnings(m *federation.Manifest, now time.Time) []string {
 	var warnings []string
+	if !m.TakesVoters() {
+		warnings = append(warnings, "this manifest is of an earlier release, and nobody can vote under it with this one")
+	}
 	for i := range m.Offices {
 		office := &m.Offices[i]
 		for _, replica := range office.Servers() {

@@ -82,3 +82,14 @@ func TestARecordWaitsForALongLog(t *testing.T) {
 		time.Sleep(time.Hour) // so that nothing is watched any more
 	})
 }
+
+func TestAnExtensionOfAWholeDistrictIsShownThere(t *testing.T) {
+	for _, left := range []time.Duration{time.Minute, -time.Minute} {
+		n := closingIn(t, left)
+		top := n.Offices[n.Office("TOP")]
+		top.Change(func() {
+			top.Standing = []api.ReferendumStatus{{ID: "rail", Phase: api.Open, Closes: time.Now().Add(time.Hour)}}
+		})
+		wantWords(t, read(t, n, "TOP", results.Children), "Voting is open", "It was extended here", `"voting": "open"`)
+	}
+}

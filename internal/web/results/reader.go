@@ -40,7 +40,7 @@ type Reader struct {
 	m          *federation.Manifest
 	seals      cache[*record.SignedSeal]
 	fillings   cache[[]record.Filling]
-	glances    cache[*monitor.Office] // at municipal offices; the key has no referendum
+	glances    cache[*monitor.Office] // the key has no referendum
 	extensions cache[[]record.Extension]
 	// sealsOfLogs has, by key, the *record.Seal against which the extensions are checked.
 	sealsOfLogs sync.Map
@@ -124,7 +124,7 @@ func (r *Reader) explain(ctx context.Context, here key, result *Result) {
 	}
 	r.findDelays(ctx, here.referendum, result)
 	if result.at.Before(o.ExtendedUntil) {
-		result.Voting = Open
+		result.Voting, result.WaitsFor = Open, nil
 	}
 }
 

@@ -17,7 +17,6 @@ import (
 // A Source gives what offices have published, once it has checked the signatures.
 type Source interface {
 	monitor.Source
-	Seal(ctx context.Context, office, referendum int) (*record.SignedSeal, error)
 	Extensions(ctx context.Context, seal *record.Seal) ([]record.Extension, error)
 }
 

@@ -49,7 +49,7 @@ func (r *Reader) holdups(ctx context.Context, here key) ([]Area, error) {
 	return slices.Concat(found...), err
 }
 
-// findDelays asks the municipal offices that a result names how they stand. Of those
+// findDelays asks a result's office, and the municipal ones that it names, how they stand. Of those
 // that it waits for, it asks the ones that are shown.
 func (r *Reader) findDelays(ctx context.Context, referendum int, result *Result) {
 	areas := []*Area{&result.Office}
@@ -58,7 +58,7 @@ func (r *Reader) findDelays(ctx context.Context, referendum int, result *Result)
 	}
 	var asking sync.WaitGroup
 	for _, a := range areas {
-		if office, _ := r.m.OfficeIndex(a.ID); a.municipal {
+		if office, _ := r.m.OfficeIndex(a.ID); a.municipal || a == &result.Office && a.State == NotSealed {
 			asking.Go(func() {
 				if o, err := r.glances.get(ctx, key{office: office}); err == nil {
 					r.noteStanding(a, o, referendum, result)
@@ -70,6 +70,12 @@ func (r *Reader) findDelays(ctx context.Context, referendum int, result *Result)
 }
 
 func (r *Reader) noteStanding(a *Area, o *monitor.Office, referendum int, result *Result) {
+	if !a.municipal { // which names a time only if it was extended as a whole
+		if said := o.Says(result.Referendum.ID); said != nil && said.Closes.After(result.Referendum.Closes) {
+			a.ExtendedUntil = said.Closes
+		}
+		return
+	}
 	hours := o.Hours[referendum]
 	if hours.Closes.After(result.Referendum.Closes) {
 		a.ExtendedUntil = hours.Closes

@@ -1,0 +1,55 @@
+package recovery_test
+
+import (
+	"context"
+	"net"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"referendum/api/remote"
+	"referendum/elgamal"
+	"referendum/federation/federationtest"
+	"referendum/internal/base/must"
+	"referendum/internal/officials/recovery"
+	"referendum/internal/server/public/publictest"
+	"referendum/record"
+	"referendum/record/recordtest"
+)
+
+// No holder's machine says anything until all nine have been dialled.
+func TestHoldersThatAreOffAreAskedSideBySide(t *testing.T) {
+	f := federationtest.New(federationtest.Flat(30, 30, 30, 30))
+	n, keys := publictest.Start(t, f), recordtest.KeySet(f, 0)
+	n.Offices[0].Change(func() {
+		n.Offices[0].KeySet, n.Offices[0].Referenda[0].Opening = keys, &record.Opening{Warrant: *recordtest.Warrant(f, keys, record.Closing{Size: 21, Saved: 20, Sum: elgamal.EmptySum(len(f.Manifest.Referenda[0].Options) + 1)})}
+	})
+	var off []string
+	for _, holder := range f.Manifest.Holders(0) {
+		for _, replica := range f.Manifest.Offices[holder].Replicas {
+			off = append(off, replica.Address)
+		}
+	}
+	var dials atomic.Int32
+	all := make(chan struct{})
+	var early atomic.Bool
+	client := remote.NewClient(f.Manifest, remote.ClientConfig{Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+		if !slices.Contains(off, address) {
+			return n.Dial(ctx, network, address)
+		}
+		if dials.Add(1) == int32(len(off)) {
+			close(all)
+		}
+		select {
+		case <-all:
+		case <-time.After(3 * time.Second):
+			early.Store(true)
+		}
+		return nil, net.ErrClosed
+	}})
+	defer client.Close()
+	if found := must.Get(recovery.Examine(t.Context(), client, 0, 0)); !slices.Equal(found.Silent, f.Manifest.Holders(0)) || early.Load() {
+		t.Errorf("silent are %v; one was waited for before the others were dialled: %v", found.Silent, early.Load())
+	}
+}
