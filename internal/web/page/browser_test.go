@@ -77,6 +77,7 @@ func TestBrowser(t *testing.T) {
 
 	first, downloads := f.Resident(), t.TempDir()
 	t.Run("a wrong clock", s.keepWrongTime)
+	t.Run("a gathering passes at the review", s.missGathering)
 	t.Run("a gathering", s.comeToGathering)
 	stopNeighbours := f.KeepNeighbours()
 	if !t.Run("by keyboard", func(t *testing.T) { s.voteByKeyboard(t, first, downloads) }) {
@@ -99,6 +100,9 @@ func TestBrowser(t *testing.T) {
 	stopNeighbours()
 	t.Run("Stop in a second tab", s.stopElsewhere)
 	t.Run("waiting", s.waitForCompany)
+	for _, m := range sample(s.mishaps()) {
+		t.Run(m.name, m.test)
+	}
 	t.Run("a question that needs another batch", s.voteInTwoBatches)
 	tooLate := f.Resident().Code()
 	t.Run("leaving before a batch", func(t *testing.T) { s.leaveWaiting(t, tooLate) })

@@ -77,15 +77,17 @@ func (s *polling) castTwice(t *testing.T) {
 	late.photograph("overruled")
 }
 
-// loseTicks comes with the code in the address, and then idles and leaves before Cast.
+// loseTicks comes with an old letter's code in the address, and then idles and leaves before Cast.
 func (s *polling) loseTicks(t *testing.T) {
 	code := s.Resident().Code()
 	p := s.open(t, s.url+"#code="+code)
 	tick := func() {
-		p.click("#sign-in")
+		p.says("stays in this browser’s history")
+		p.until(`!location.hash`)
+		p.hides(code)
+		p.signIn(code)
 		p.click(option(rail, 1))
 	}
-	p.until(`!location.hash`)
 	tick()
 	p.run(shiftClock(100 * time.Second))
 	p.says("You have not cast your ballots, and this screen will soon be cleared")
@@ -97,7 +99,6 @@ func (s *polling) loseTicks(t *testing.T) {
 	p.hides(code)
 
 	p.run(`location.hash = "code=` + code + `"`)
-	p.until(`!location.hash && code.value`)
 	tick()
 	if evaluate[bool](p, `dispatchEvent(new Event("beforeunload", {cancelable: true}))`) {
 		t.Error("the browser would not ask before a reload")

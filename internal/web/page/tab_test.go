@@ -212,10 +212,10 @@ func (p *tab) onEachLoad(script string) {
 	must.Get(chromedp.Call(p.ctx, cdppage.AddScriptToEvaluateOnNewDocument, cdppage.AddScriptToEvaluateOnNewDocumentParams{Source: script}))
 }
 
-// keepsNothing waits until the browser holds no code and no note of a vote.
+// keepsNothing waits until the browser holds no code, and no note of a vote but that it has just ended.
 func (p *tab) keepsNothing() {
 	p.t.Helper()
-	p.until(`[...Object.keys(sessionStorage), ...Object.keys(localStorage)].every(name => name == "language")`)
+	p.until(`[...Object.entries(sessionStorage), ...Object.entries(localStorage)].every(([name, note]) => name == "language" || name.startsWith("cast ") && JSON.parse(note).outcome)`)
 }
 
 // shiftClock returns a script that sets the device's clock wrong.

@@ -4,16 +4,20 @@
 /** Every promise of the client is rejected with a Problem. */
 interface Client {
   /** Returns the manifest's fingerprint. */
-  open(manifest: ArrayBuffer, prefix: string, shelf: Shelf, engine: Engine, holdNothing: () => Promise<Shelf>): Promise<string>;
+  open(manifest: ArrayBuffer, prefix: string, shelf: Shelf, engine: Engine, scratch: () => Shelf): Promise<string>;
   /** Says where a code's vote stands, and gets ready for it until vote or leave is called. */
   signIn(code: string): Promise<Visit>;
   /** Says what is ticked so far, so that the ballots are ready by Cast. */
   choose(choices: Choice[]): void;
   leave(): void;
-  /** Keeps the choices until they have their answer. With none, it goes on with those that it kept. */
-  vote(code: string, choices: Choice[], report: (progress: Progress) => void, signal: AbortSignal, hold: () => Promise<Shelf>): Promise<Visit>;
-  /** Deletes the kept choices. */
-  forget(code: string): Promise<void>;
+  /** Asks again for the next gathering, after signIn. */
+  gathering(): Promise<number>;
+  /** Stores the choices until they have their answer. This and the next two need a shelf that only this tab can write on. */
+  keep(code: string, shelf: Shelf, choices: Choice[]): Promise<void>;
+  /** Deletes the stored choices, unless their ballots have left. Reports whether any was still waiting. */
+  withdraw(code: string, shelf: Shelf): Promise<boolean>;
+  /** Carries the stored vote on, allowing for a household of votes that answer at once. */
+  vote(code: string, shelf: Shelf, report: (progress: Progress) => void, signal: AbortSignal, household: number): Promise<Visit>;
   verify(receipts: string, code: string): Promise<Check[]>;
   wording(referendum: number, languages: string[]): Wording;
   /** Returns the text of an iCalendar file. */
@@ -36,8 +40,14 @@ interface Visit {
   wallet: string;
   office: string;
   questions: Question[];
-  /** A choice was cast, and still lacks its answer. */
+  /** A choice still lacks its answer, or the office has something to say of a ballot that may count. */
   unfinished: boolean;
+  /** Choices were stored. */
+  chosen: boolean;
+  /** As in Progress. */
+  binding: boolean;
+  /** The wallet could not be stored at the end of this vote. */
+  unkept: boolean;
   /** A file of receipts that is locked with the code, or "". */
   receipts: string;
   gathering: number;

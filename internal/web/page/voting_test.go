@@ -129,11 +129,17 @@ func (s *polling) fumble(t *testing.T) {
 	p.says("Your choice: no")
 	p.run("history.back()")
 	p.at("choose")
-	p.run("history.back()")
-	p.at("code")
-	p.click("#sign-in")
-	p.at("choose")
 	p.until(`document.querySelector('` + option(rail, 1) + `').checked`)
+	for _, step := range []string{"back", "forward"} {
+		p.run(`addEventListener("popstate", () => window.popped = true, {once: true}); window.popped = false; history.` + step + `()`)
+		p.until("window.popped")
+		p.at("code")
+		p.hides(code)
+	}
+	p.signIn(code)
+	p.at("choose")
+	p.until(`!document.querySelector(":checked")`)
+	p.click(option(rail, 1))
 
 	// Wherever the layout puts Cast, the second half of a double tap does not press it.
 	p.run(`review.click(); queueMicrotask(() => cast.dispatchEvent(new MouseEvent("click", {detail: 1})))`)

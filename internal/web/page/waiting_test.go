@@ -30,15 +30,10 @@ func (s *polling) interrupt(t *testing.T, i interruption) {
 	p := s.open(t, s.url)
 	// The page stops dead at that moment, however long reloading it takes.
 	p.run(fmt.Sprintf(`
-		const {put} = IDBObjectStore.prototype;
-		IDBObjectStore.prototype.put = function (value, name) {
-			if (name.endsWith(" choices")) this.transaction.addEventListener("complete", () => window.choicesKept = true);
-			return put.call(this, value, name);
-		};
 		const passes = (kind) => {
 			const stopped = window.stopped;
 			if (kind == %[1]d) window.stopped = true;
-			if (kind == %[1]d && kind != %[3]d) IDBDatabase.prototype.transaction = () => ({objectStore: () => ({get: () => ({})})});
+			if (kind == %[1]d) IDBDatabase.prototype.transaction = () => ({objectStore: () => ({get: () => ({})})});
 			return !stopped && (kind != %[1]d || %[2]t);
 		};
 		window.WebSocket = class extends WebSocket {
@@ -47,18 +42,16 @@ func (s *polling) interrupt(t *testing.T, i interruption) {
 				this.addEventListener("message", (event) => window.stopped && event.stopImmediatePropagation());
 			}
 			send(frame) { if (passes(frame[0])) super.send(frame); }
-		}`, i.kind, i.sent, protocol.KindJoin))
+		}`, i.kind, i.sent))
 	p.signIn(code)
 	p.voteNo()
 	p.until("window.stopped")
-	if i.kind == protocol.KindJoin { // which leaves before the choices are kept
-		p.until(`window.choicesKept`)
-	}
 	p.says("Your vote is not saved yet")
 	if i.closed {
 		p.close()
 		p = s.open(t, s.url)
 		p.says("Vote 1 is waiting for its code")
+		p.says("It may be saved")
 	} else {
 		p.reload()
 		p.says("Vote 1 is saved")

@@ -21,40 +21,42 @@ var errOwnOffice = errors.New("this page comes from the voter's own office")
 
 type client struct {
 	network
-	transport   voter.Transport
-	shelf       js.Value
-	booth       *visit // of the voter who is at the screen, from the code until Cast
-	engine      engine
-	work        time.Duration // what an answer takes this device, once a dry run has shown it
-	holdNothing js.Value
-	dryRuns     int
+	transport voter.Transport
+	shelf     js.Value
+	booth     *visit // of the voter who is at the screen, from the code until Cast
+	engine    engine
+	work      time.Duration // what an answer takes this device, once a dry run has shown it
+	scratch   js.Value
+	dryRuns   int
 }
 
 func main() {
 	var c client
 	js.Global().Set("referendumClient", map[string]any{
-		"open":     promised(c.open),
-		"signIn":   promised(c.signIn),
-		"leave":    immediate(c.leave),
-		"choose":   immediate(c.choose),
-		"forget":   promised(c.forget),
-		"vote":     promised(c.vote),
-		"verify":   promised(c.verify),
-		"wording":  immediate(c.wording),
-		"reminder": immediate(reminder),
+		"open":      promised(c.open),
+		"signIn":    promised(c.signIn),
+		"leave":     immediate(c.leave),
+		"choose":    immediate(c.choose),
+		"gathering": promised(c.gathering),
+		"keep":      promised(c.keep),
+		"withdraw":  promised(c.withdraw),
+		"vote":      promised(c.vote),
+		"verify":    promised(c.verify),
+		"wording":   immediate(c.wording),
+		"reminder":  immediate(reminder),
 	})
 	select {}
 }
 
 // open takes the manifest, the prefix of the replicas' URLs, the Shelf, the Engine and a
-// function that returns a Shelf which keeps nothing. It returns the manifest's fingerprint.
+// function that returns a Shelf in memory. It returns the manifest's fingerprint.
 func (c *client) open(args []js.Value) (any, error) {
 	m, err := federation.ParseManifest(bytesFrom(args[0]))
 	if err != nil {
 		return nil, err
 	}
 	c.network, c.shelf, c.engine = network{m, args[1].String()}, args[2], engine{args[3]}
-	c.holdNothing = args[4]
+	c.scratch = args[4]
 	firefox := strings.Contains(js.Global().Get("navigator").Get("userAgent").String(), "Gecko/")
 	c.transport = &voter.Browser{Manifest: m, Sockets: c.network, Web: c.network, Queues: firefox}
 	go c.warmUp()

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"syscall/js"
-	"time"
 
 	"referendum/sig"
 	"referendum/voter"
@@ -51,48 +50,8 @@ func (s store) Save(content []byte) error {
 	return nil
 }
 
-// A walletStore is a voter.Store for a vote that starts at once, from the wallet as it
-// was read before Cast. It needs no lock, because WebAssembly runs one goroutine at a time.
-type walletStore struct {
-	read []byte
-	to   *store
-	fail func(error)
-
-	unsaved []byte        // the latest, if its write has not begun
-	last    chan struct{} // closed when all that was enqueued has ended
-	err     error
-}
-
-func (s *walletStore) Load() ([]byte, error) { return s.read, nil }
-
-func (s *walletStore) Save(content []byte) error {
-	if s.unsaved == nil {
-		s.enqueue(func() error {
-			content := s.unsaved
-			s.unsaved = nil
-			return s.to.Save(content)
-		})
-	}
-	s.unsaved = content
-	<-s.last
-	return s.err
-}
-
-// enqueue does some work on the disk after all that came before, unless that has failed.
-func (s *walletStore) enqueue(work func() error) {
-	before, done := s.last, make(chan struct{})
-	s.last = done
-	go func() {
-		defer close(done)
-		if before != nil {
-			<-before
-		}
-		time.Sleep(time.Millisecond) // what the voter or its batch waits for goes first
-		if s.err != nil {
-			return
-		}
-		if s.err = work(); s.err != nil {
-			s.fail(s.err)
-		}
-	}()
+// on returns the same store on another Shelf.
+func (s store) on(shelf js.Value) store {
+	s.shelf = shelf
+	return s
 }

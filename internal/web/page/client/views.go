@@ -32,6 +32,9 @@ type visitView struct {
 	Office     string         `json:"office"`
 	Questions  []questionView `json:"questions"`
 	Unfinished bool           `json:"unfinished"`
+	Chosen     bool           `json:"chosen"`
+	Binding    bool           `json:"binding"`
+	Unkept     bool           `json:"unkept"`
 	Receipts   string         `json:"receipts"`
 	Gathering  int64          `json:"gathering"`
 	Skew       int64          `json:"skew"`
@@ -101,7 +104,7 @@ var refusalKeys = map[protocol.Code]string{
 
 var errorKeys = map[error]string{
 	federation.ErrMistyped: "mistyped", federation.ErrForeignCredential: "foreign",
-	voter.ErrNoReceipt: "noReceipt", voter.ErrOldVote: "oldVote",
+	voter.ErrNoReceipt: "noReceipt", voter.ErrNotRecast: "notRecast", voter.ErrOldVote: "oldVote",
 	voter.ErrWallet: "wallet", voter.ErrReceipt: "receipt", voter.ErrLocked: "locked", voter.ErrOtherCode: "otherCode",
 	api.ErrOtherVote: "otherVote", errStorage: "storage", errOwnOffice: "ownOffice",
 }
@@ -129,24 +132,33 @@ func visitViewOf(v *visit, results []voter.Result, enquiry voter.Enquiry, unhear
 	m := v.config.Manifest
 	office := &m.Offices[v.config.Office]
 	view := visitView{
-		Wallet: v.wallet.name, Office: office.FullName(), Questions: []questionView{},
+		Wallet: v.wallet.name, Office: office.FullName(), Questions: []questionView{}, Chosen: len(v.config.Choices) > 0, Binding: v.binding,
 		Gathering: milliseconds(enquiry.Gathering), Skew: enquiry.Skew.Milliseconds(), NotOnRoll: enquiry.NotOnRoll, Unheard: problemOf(unheard),
 	}
 	if receipts := voter.EncodeReceipts(m, results); receipts != nil {
 		view.Receipts = string(v.config.LockReceipts(receipts))
 	}
 	hours := func(referendum int) string {
-		if unheard != nil { // this device's clock may be wrong, and it knows of no extension
+		// This device's clock may be wrong, and it knows of no extension. So unless the office has spoken, the
+		// clock only keeps back a question that opens after another, whose skip would be called final and not be.
+		opensLater := slices.ContainsFunc(office.Referenda, func(i int) bool { return m.Referenda[i].Opens.Before(m.Referenda[referendum].Opens) })
+		if unheard != nil && (!opensLater || enquiry.Hours[referendum] != voter.BeforeOpening) {
 			return "unknown"
 		}
 		return hoursNames[enquiry.Hours[referendum]]
 	}
 	answers := map[int]*resultView{}
 	for _, result := range results {
+		switch closed := hours(result.Referendum) == "closed"; {
+		case !unfinished(result):
+		case result.State == voter.NotSaved: // a choice that never reached a batch ends with the vote
+			view.Unfinished = view.Unfinished || !closed
+		case !v.stopped(result) || closed || slices.Contains(enquiry.Voted, result.Referendum):
+			view.Unfinished = true
+		default: // the office has nothing to say of it yet
+			result.Err = voter.ErrNotRecast
+		}
 		answers[result.Referendum] = &resultView{max(result.Choice, skipped), stateNames[result.State], problemOf(result.Err)}
-		// A choice that never reached a batch ends with the vote. One that did may count.
-		over := result.State == voter.NotSaved && hours(result.Referendum) == "closed"
-		view.Unfinished = view.Unfinished || unfinished(result) && !over
 	}
 	for _, i := range office.Referenda {
 		if answer, refusal := answers[i], v.refusals[i]; refusal != nil && (answer == nil || answer.State == "notSaved" && answer.Problem == nil) &&
@@ -154,6 +166,9 @@ func visitViewOf(v *visit, results []voter.Result, enquiry voter.Enquiry, unhear
 			answers[i] = &resultView{skipped, "notSaved", refusal}
 		}
 		opens, closes := m.Referenda[i].Opens, enquiry.Closes[i]
+		if hours(i) == "open" && enquiry.Gathering.After(closes) && !slices.Contains(enquiry.Voted, i) {
+			view.Gathering = 0 // it is for the questions that close later
+		}
 		view.Questions = append(view.Questions, questionView{
 			Referendum: i, Opens: milliseconds(opens), LastCall: milliseconds(closes.Add(-m.Mixing.LastCall)), Closes: milliseconds(closes),
 			Hours: hours(i), Used: slices.Contains(enquiry.Voted, i), Result: answers[i],

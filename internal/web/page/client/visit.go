@@ -20,16 +20,15 @@ type visit struct {
 	config                   voter.Config
 	foyer                    *voter.Foyer
 	wallet, choices, refused store
-	held                     bool // the stores write only while this tab is the holder
 
 	// As last read or heard.
-	saved    []byte           // the wallet
-	doubtful bool             // it has a ballot that may count
+	binding  bool             // the wallet has ballots in a run whose end is not known
 	refusals map[int]*problem // why the last vote gave a referendum no ballot
 	skew     int64
 
 	ticked    voter.Choices // so far
 	preparing bool
+	prepared  bool // its voter has just cast, so its office has been asked and its ballots are nearly ready
 }
 
 func (c *client) visitOf(code string) (*visit, error) {
@@ -64,29 +63,44 @@ func (v *visit) recall() ([]voter.Result, error) {
 	if err != nil {
 		return nil, err
 	}
+	v.config.Choices = nil
 	if err := v.config.RecallChoices(choices); err != nil {
 		return nil, err
 	}
 	if refusals, err := v.refused.Load(); err == nil {
 		_ = json.Unmarshal(refusals, &v.refusals) // they are only an explanation, and mostly there are none
 	}
-	if v.saved, err = v.wallet.Load(); err != nil {
+	saved, err := v.wallet.Load()
+	if err != nil {
 		return nil, err
 	}
-	session, err := voter.NewSession(v.config, v.saved)
+	wallet, err := v.config.OpenWallet(saved)
+	if err != nil {
+		return nil, err
+	}
+	_, v.binding = wallet.Unsettled()
+	session, err := voter.NewSession(v.config, saved)
 	if errors.Is(err, voter.ErrNoChoice) {
 		return nil, nil
 	} else if err != nil {
 		return nil, err
 	}
-	results := session.Results()
-	v.doubtful = slices.ContainsFunc(results, func(r voter.Result) bool { return r.State == voter.NotKnown && r.Err == nil })
-	return results, nil
+	return session.Results(), nil
+}
+
+// stopped reports whether a ballot may count although its choice was withdrawn.
+func (v *visit) stopped(result voter.Result) bool {
+	_, chosen := v.config.Choices[result.Referendum]
+	return unfinished(result) && !chosen && !v.binding
 }
 
 // describe asks the office about whatever the results leave open.
 func (v *visit) describe(ctx context.Context, results []voter.Result) visitView {
-	enquiry, err := v.foyer.Enquire(ctx, results)
+	known := results
+	if slices.ContainsFunc(results, v.stopped) {
+		known = nil // only the office can say whether there is a receipt to fetch
+	}
+	enquiry, err := v.foyer.Enquire(ctx, known)
 	v.skew = enquiry.Skew.Milliseconds()
 	return visitViewOf(v, results, enquiry, err)
 }
@@ -121,11 +135,10 @@ func (c *client) leave([]js.Value) any {
 	return nil
 }
 
-// forget takes a code, and deletes its kept choices.
-func (c *client) forget(args []js.Value) (any, error) {
-	v, err := c.visitOf(args[0].String())
-	if err != nil {
-		return nil, err
+// gathering asks the office of the voter at the screen again for the time of its next batch.
+func (c *client) gathering([]js.Value) (any, error) {
+	if v := c.booth; v != nil {
+		return v.describe(context.Background(), nil).Gathering, nil
 	}
-	return nil, v.choices.Save(nil)
+	return 0, nil
 }

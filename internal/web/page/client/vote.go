@@ -3,9 +3,7 @@
 package main
 
 import (
-	"bytes"
 	"cmp"
-	"context"
 	"encoding/json"
 	"errors"
 	"slices"
@@ -17,126 +15,107 @@ import (
 	"referendum/voter"
 )
 
+// Each function here takes a code, and a Shelf on which only this tab can write. It reads the
+// stored vote anew, since another tab may have changed it.
+
 // unknownWork is what a slow phone takes for its answer without a dry run.
 const unknownWork = 200 * time.Millisecond
 
-var errStale = errors.New("another tab has changed the wallet")
+// visitFor returns the booth's visit if it is that of the code, and else a new one.
+func (c *client) visitFor(code string) (*visit, error) {
+	if c.booth != nil && c.booth.code == code {
+		return c.booth, nil
+	}
+	return c.visitOf(code)
+}
 
-// vote takes a code, the choices that its voter has just cast, a function for progress,
-// an AbortSignal, and a function that makes this tab the wallet's holder and returns the
-// Shelf on which only the holder can write. With no choices it goes on with those that were kept.
+// keep also takes the choices that the voter has just cast, and stores them in place of any others.
+func (c *client) keep(args []js.Value) (any, error) {
+	v, err := c.visitFor(args[0].String())
+	if err != nil {
+		return nil, err
+	}
+	config := v.config
+	config.Choices, v.prepared = choicesFrom(args[2]), v == c.booth
+	return nil, v.choices.on(args[1]).Save(config.EncodeChoices())
+}
+
+// withdraw deletes the choices, and reports whether any was still waiting. It leaves them while
+// ballots are in a run whose end is not known.
+func (c *client) withdraw(args []js.Value) (any, error) {
+	v, err := c.visitOf(args[0].String())
+	if err != nil {
+		return nil, err
+	}
+	results, err := v.recall()
+	if err != nil || v.binding || !slices.ContainsFunc(results, unfinished) {
+		return false, err
+	}
+	return true, v.choices.on(args[1]).Save(nil)
+}
+
+// vote carries the stored vote on. It also takes a function for progress, an AbortSignal, and
+// how many votes may have to answer on this page at once.
 func (c *client) vote(args []js.Value) (any, error) {
-	code, cast, report, signal, hold := args[0].String(), choicesFrom(args[1]), args[2], args[3], args[4]
-	v := c.booth
-	signedIn := v != nil && v.code == code
-	if signedIn {
+	shelf, report, signal, household := args[1], args[2], args[3], args[4].Int()
+	v, err := c.visitFor(args[0].String())
+	if err != nil {
+		return nil, err
+	}
+	if v == c.booth {
 		c.booth = nil
-	} else {
-		var err error
-		if v, err = c.visitOf(code); err != nil {
-			return nil, err
-		}
 	}
 	defer v.foyer.Close()
-	v.config.Work = cmp.Or(c.work, unknownWork)
+	v.wallet, v.choices, v.refused = v.wallet.on(shelf), v.choices.on(shelf), v.refused.on(shelf)
+	v.config.Work = cmp.Or(c.work, unknownWork) * time.Duration(household)
 	ctx, stop := contextOf(signal)
 	defer stop()
-	if !signedIn || len(cast) == 0 {
-		if err := v.hold(hold); err != nil {
-			return nil, err
-		}
-		results, err := v.recall()
-		if err != nil {
-			return nil, err
-		}
-		if !signedIn && len(cast) == 0 { // voting may have closed since
-			if view := v.describe(ctx, results); !view.Unfinished {
-				return view, nil
-			}
+	results, err := v.recall()
+	if err != nil {
+		return nil, err
+	}
+	report.Invoke(plain(progressView{Stage: "joining", Skew: v.skew, Binding: v.binding}))
+	if !v.prepared {
+		// Voting may have closed since, or another tab may have ended the vote.
+		if view := v.describe(ctx, results); !view.Unfinished || ctx.Err() != nil {
+			return view, ctx.Err()
 		}
 		if p := v.foyer.Preparation(); p != nil { // or else the session would freeze the page with it
 			p.Choose(v.config.Choices)
 			inSlices(func() bool { return ctx.Err() == nil && p.Step() })
 		}
 	}
-	results, err := v.vote(ctx, cast, hold, report)
-	if errors.Is(err, errStale) {
-		results, err = v.vote(ctx, cast, hold, report)
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
 	}
-	if err != nil {
+	results, err = v.foyer.Vote(ctx, v.config, v.wallet, v.reportTo(report))
+	unkept := errors.Is(err, voter.ErrNotKept)
+	if err != nil && !errors.Is(err, voter.ErrNoChoice) && (results == nil || slices.ContainsFunc(results, unfinished)) {
 		return nil, err
 	}
-	return v.describe(ctx, results), nil
-}
-
-// hold makes this tab the only one that can write for the visit.
-func (v *visit) hold(hold js.Value) error {
-	if v.held {
-		return nil
+	if !unkept {
+		_ = v.conclude(results) // choices that are left over only lead to the same answers
 	}
-	held, err := await(hold.Invoke())
-	if err != nil {
-		return errors.Join(errStorage, err)
-	}
-	v.held, v.wallet.shelf, v.choices.shelf, v.refused.shelf = true, held, held, held
-	return nil
-}
-
-// vote sends the join first, and only then turns to the disk. A join spends nothing, so it
-// does no harm if the page ends before the choices are kept, or the wallet proves stale.
-func (v *visit) vote(ctx context.Context, cast voter.Choices, hold, report js.Value) ([]voter.Result, error) {
-	ctx, fail := context.WithCancelCause(ctx)
-	defer fail(nil)
-	if len(cast) > 0 {
-		v.config.Choices = cast
-	}
-	wallet := &walletStore{read: v.saved, to: &v.wallet, fail: fail}
-	wallet.enqueue(func() error { return v.claim(hold, len(cast) > 0) })
-	claimed := wallet.last
-	results, err := v.foyer.Vote(ctx, v.config, wallet, v.reportTo(report, v.doubtful))
-	if <-claimed; errors.Is(wallet.err, errStale) {
-		return nil, errStale
-	}
-	if err != nil && !errors.Is(err, voter.ErrNoChoice) && (results == nil || errors.Is(err, voter.ErrNotKept) || slices.ContainsFunc(results, unfinished)) {
-		return nil, cmp.Or(context.Cause(ctx), err)
-	}
-	// Nothing waits for these writes: the office can give again what they hold.
-	wallet.enqueue(func() error { return v.conclude(results) })
-	return results, nil
-}
-
-// claim makes this tab the holder, keeps the choices, and finds the wallet as it was last read.
-func (v *visit) claim(hold js.Value, cast bool) (err error) {
-	if err := v.hold(hold); err != nil {
-		return err
-	}
-	read := v.saved
-	if v.saved, err = v.wallet.Load(); err != nil {
-		return err
-	}
-	if !bytes.Equal(v.saved, read) {
-		return errStale
-	}
-	if cast {
-		return v.choices.Save(v.config.EncodeChoices())
-	}
-	return nil
+	view := v.describe(ctx, results)
+	view.Unkept = unkept
+	return view, nil
 }
 
 // conclude drops the choices, and keeps the refusals for a voter who is no longer at the screen.
 func (v *visit) conclude(results []voter.Result) error {
+	if err := v.choices.Save(nil); err != nil {
+		return err
+	}
 	refusals := map[int]*problem{}
 	for _, result := range results {
-		if result.Err != nil {
+		if result.Err != nil && result.State == voter.NotSaved {
 			refusals[result.Referendum] = problemOf(result.Err)
 		}
 	}
-	if len(refusals)+len(v.refusals) > 0 {
-		if err := v.refused.Save(must.Get(json.Marshal(refusals))); err != nil {
-			return err
-		}
+	if len(refusals)+len(v.refusals) == 0 {
+		return nil
 	}
-	return v.choices.Save(nil)
+	return v.refused.Save(must.Get(json.Marshal(refusals)))
 }
 
 func choicesFrom(pairs js.Value) voter.Choices {
@@ -151,15 +130,15 @@ func choicesFrom(pairs js.Value) voter.Choices {
 	return choices
 }
 
-func (v *visit) reportTo(report js.Value, binding bool) func(voter.Progress) {
-	saved := 0
+func (v *visit) reportTo(report js.Value) func(voter.Progress) {
+	saved, binding := 0, v.binding
 	return func(p voter.Progress) {
 		switch p.Stage {
 		case voter.Receipted:
 			saved++
-		case voter.Mixing, voter.Resumed:
+		case voter.Invited, voter.Resumed:
 			binding = true
-		case voter.Queued, voter.Issued, voter.LeftOut, voter.Voided:
+		case voter.Issued, voter.LeftOut, voter.Voided:
 			binding = false
 		}
 		stage, shown := stageNames[p.Stage]

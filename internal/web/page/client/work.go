@@ -20,11 +20,25 @@ const slice = 2 * time.Millisecond
 
 // inSlices calls step until that reports false.
 func inSlices(step func() bool) {
-	for more := true; more; time.Sleep(time.Millisecond) {
+	for more := true; more; yield() {
 		for start := time.Now(); more && time.Since(start) < slice; {
 			more = step()
 		}
 	}
+}
+
+// yield lets the page handle its events. It uses no timer, which a hidden tab would hold up for a second or more.
+func yield() {
+	channel, passed := js.Global().Get("MessageChannel").New(), make(chan struct{})
+	received := js.FuncOf(func(js.Value, []js.Value) any {
+		close(passed)
+		return nil
+	})
+	defer received.Release()
+	channel.Get("port1").Set("onmessage", received)
+	channel.Get("port2").Call("postMessage", nil)
+	<-passed
+	channel.Get("port1").Call("close")
 }
 
 // warmUp runs the client's cryptography while the voter types, until the browser has
@@ -82,7 +96,7 @@ func (c *client) prepare(v *visit) {
 // The second comes after them, and shows how quick that code now is.
 const dryRuns = 2
 
-// dryRun casts a made-up vote just as the page would, on a shelf that keeps nothing. It ends
+// dryRun casts a made-up vote just as the page would, on a shelf in memory. It ends
 // early if the voter casts or leaves.
 func (c *client) dryRun(v *visit) {
 	config := v.config
@@ -97,7 +111,11 @@ func (c *client) dryRun(v *visit) {
 		made := *c
 		made.booth = newVisit("", config, foyer, js.Undefined())
 		cast := plain([][2]int{{config.Manifest.Offices[config.Office].Referenda[0], skipped}})
-		if view, err := made.vote([]js.Value{js.ValueOf(""), cast, js.Global().Get("Boolean"), abort.Get("signal"), c.holdNothing}); err == nil {
+		code, shelf := js.ValueOf(""), c.scratch.Invoke()
+		if _, err := made.keep([]js.Value{code, shelf, cast}); err != nil {
+			return
+		}
+		if view, err := made.vote([]js.Value{code, shelf, js.Global().Get("Boolean"), abort.Get("signal"), js.ValueOf(1)}); err == nil {
 			plain(view)
 		}
 	})

@@ -1,19 +1,22 @@
 // Starts the page. Each module imports only those in the rows above its own:
 //
 //   dom, texts, shelf, engine, client   nodes, words, storage, cryptography, and the WebAssembly client
-//   ledger, casting             votes that were cast, and go on whatever the screen shows
+//   ledger, turns               what the tabs share
+//   casting                     votes that were cast, and go on whatever the screen shows
 //   booth                       the voter at the screen, and when they are forgotten
 //   flow                        which screen a voter's action leads to
 //   code, choose, wait, outcome, check, cards   what is drawn
 
 import { openBooth } from "./booth.js";
 import { drawCards } from "./cards.js";
-import { resumeCastings, watchCastings } from "./casting.js";
+import { tend, watchCastings } from "./casting.js";
 import { drawChecked, drawFile } from "./check.js";
 import { drawChoose, drawReview } from "./choose.js";
 import { loadClient } from "./client.js";
 import { drawCode } from "./code.js";
 import { attempt, element, part, redraw, show } from "./dom.js";
+import { watchGathering } from "./flow.js";
+import { tidy } from "./ledger.js";
 import { drawDone } from "./outcome.js";
 import settings from "./settings.js";
 import { offerLanguages, text, warmTexts } from "./texts.js";
@@ -21,7 +24,7 @@ import { drawWait, updateWait } from "./wait.js";
 
 /**
  * The states of the page. Back and Forward move among those that are not final, and Back
- * from a final one empties the booth. Leaving, or idling, leads from any of them to "code".
+ * from a final one, or to "code", empties the booth. Leaving, or idling, leads from any of them to "code".
  * @type {import("./booth.js").Screens}
  */
 const screens = {
@@ -50,13 +53,15 @@ offerLanguages(() => {
 });
 drawFrame();
 if (isSecureContext) {
+  tidy();
   openBooth(screens, drawCards);
+  setInterval(watchGathering, 1000);
   watchCastings(updateWait);
   watchCastings(drawCards);
   void attempt(() => loadClient((checked) => {
     fingerprint = checked;
     drawFrame();
-    resumeCastings();
+    void tend();
     setTimeout(warmTexts);
   }));
 } else {

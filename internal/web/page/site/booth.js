@@ -15,7 +15,9 @@ import { text } from "./texts.js";
  * @property {string} code as typed
  * @property {Visit} [visit] once the code is accepted
  * @property {Map<number, number>} picks the options ticked so far, by referendum
+ * @property {"storing" | "failed"} [cast] how the last press of Cast stands, until it has led to a casting
  * @property {import("./casting.js").Casting} [casting] once they are cast
+ * @property {number} [askAt] when to ask the office for the gathering after one that has passed
  * @property {{ receipts: string, checks: Check[] }} [checked]
  * @property {Set<string>} steps the states that Back and Forward lead to
  */
@@ -55,10 +57,11 @@ export function openBooth(table, changed) {
   });
   addEventListener("popstate", ({ state }) => {
     if (codeInAddress()) arrive();
-    else if (booth.steps.has(state ?? "code")) draw(state ?? "code");
+    else if (booth.steps.has(state)) draw(state);
     else leave();
   });
-  for (const use of ["pointerdown", "keydown", "input", "wheel", "focusin"]) {
+  // Not the focus, which the page moves by itself. A screen reader may send only a click.
+  for (const use of ["pointerdown", "click", "keydown", "input", "wheel"]) {
     addEventListener(use, () => (watchIdling(), (lastUse = Date.now())), { capture: true, passive: true });
   }
   // Timers stand still while a phone is locked, and its clock does not.
@@ -66,21 +69,21 @@ export function openBooth(table, changed) {
   document.addEventListener("visibilitychange", watchIdling);
 }
 
-/** The address on a letter may end in #code= and the code. */
+/** A letter of release 0.7.0 has its code in the address. That is never used, since the history gives it to anyone. */
 function codeInAddress() {
-  return new URLSearchParams(location.hash.slice(1)).get("code") ?? "";
+  return new URLSearchParams(location.hash.slice(1)).has("code");
 }
 
 function arrive() {
-  const code = codeInAddress();
-  if (code) history.replaceState(null, "", location.pathname + location.search);
-  leave(recall("session", "uncast") ? "code.reloaded" : "", code);
+  const exposed = codeInAddress();
+  if (exposed) history.replaceState(null, "", location.pathname + location.search);
+  leave(exposed ? "code.inAddress" : recall("session", "uncast") ? "code.reloaded" : "");
   remember("session", "uncast", undefined);
 }
 
 /** Reports whether emptying the booth would lose a voter's work. */
 function uncast() {
-  return booth.code !== "" && ["code", "choose", "review"].includes(shown());
+  return booth.cast !== "storing" && ["choose", "review"].includes(shown());
 }
 
 function watchIdling() {
@@ -92,8 +95,8 @@ function watchIdling() {
   leave(uncast() ? "code.idleUncast" : "code.idle");
 }
 
-function leave(notice = "", code = "") {
-  booth = { ...emptyBooth(), code };
+function leave(notice = "") {
+  booth = emptyBooth();
   loadedClient()?.leave();
   history.replaceState(null, "");
   draw("code", notice);
@@ -121,7 +124,7 @@ export function go(state, notice = "") {
     booth.steps.clear();
     if (history.state === null) history.pushState("end", "");
   } else {
-    booth.steps.add("code").add(state);
+    booth.steps.add(state);
     if (history.state !== state) history.pushState(state, "");
   }
   draw(state, notice);

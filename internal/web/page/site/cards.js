@@ -8,9 +8,8 @@ import { clockWarning, gatheringTime, progressOf, text } from "./texts.js";
 
 export function drawCards() {
   const all = entries();
-  for (const [wallet, { entry }] of castings) all.set(wallet, entry);
   all.delete(booth.visit?.wallet ?? "");
-  const votes = [...all].sort(([, a], [, b]) => a.number - b.number).map(([wallet, entry]) => ({ wallet, entry, state: stateOf(wallet) }));
+  const votes = [...all].sort(([, a], [, b]) => a.number - b.number).map(([wallet, entry]) => ({ wallet, entry, state: entry.outcome ?? stateOf(wallet) }));
   const count = votes.filter(({ state }) => state !== "saved" && state !== "stopped").length;
   const [pending, cards] = [count > 0 ? text("casting.pending", { count }) : "", votes.map(cardOf)];
   // A screen reader would repeat what is written again.
@@ -20,23 +19,20 @@ export function drawCards() {
 
 /** @param {string} wallet */
 function stateOf(wallet) {
-  const casting = castings.get(wallet);
-  if (casting) return casting.outcome ?? "waiting";
-  return storedCodes().some(([other]) => other === wallet) ? "waiting" : "needsCode";
+  return castings.has(wallet) || storedCodes().some(([other]) => other === wallet) ? "waiting" : "needsCode";
 }
 
 /** @param {{ wallet: string, entry: import("./ledger.js").Entry, state: string }} vote */
-function cardOf({ wallet, entry: { number, time, gathering }, state }) {
-  const casting = castings.get(wallet);
-  const over = Boolean(casting?.outcome);
+function cardOf({ wallet, entry: { number, time, gathering, outcome }, state }) {
+  const casting = outcome ? undefined : castings.get(wallet);
   return element("section", { class: "card notice", "data-state": state },
-    element("h2", { class: state === "saved" ? "good" : state === "needsCode" || state === "notSaved" ? "bad" : "" }, text(`casting.${state}`, { number })),
+    element("h2", { class: state === "saved" ? "good" : state === "waiting" || state === "stopped" ? "" : "bad" }, text(`casting.${state}`, { number })),
     paragraph(text("casting.time", { time: new Date(time - time % 60_000) }), "quiet"),
     state === "needsCode" && paragraph(text("casting.needsCodeHelp")),
-    ...(over ? [paragraph(text("casting.details"))] : gatheringTime(gathering)),
-    casting && !over && gathering > 0 && clockWarning(casting.progress.skew),
-    casting && !over && paragraph(progressOf(casting)),
+    ...(outcome ? [paragraph(text("casting.details"))] : gatheringTime(gathering)),
+    casting && gathering > 0 && clockWarning(casting.progress.skew),
+    casting && paragraph(progressOf(casting)),
     element("div", { class: "actions minor" },
-      casting && Boolean(casting.error) && button(`again-${number}`, text("again"), () => void run(wallet, casting)),
+      Boolean(casting?.error) && button(`again-${number}`, text("again"), () => void run(wallet)),
       state !== "waiting" && button(`dismiss-${number}`, text("casting.dismiss"), () => dismiss(wallet))));
 }

@@ -1,38 +1,41 @@
 // A casting is a vote from the press of Cast until its answer. It goes on whatever
 // the screen shows, so several voters who share a device can wait for one batch.
 //
-// Its choices are on the disk, encrypted under the code. To go on by itself it also
-// needs the code, which the ledger keeps only until the answer.
+// The stored vote is the only truth. Cast writes its choices to the disk, Stop deletes them, and
+// each try reads them from there. So any tab that has a vote's code can carry it on, and does.
 
 import { client, loadedClient } from "./client.js";
-import { enter, entryOf, storedCodes, strike } from "./ledger.js";
-import { hold } from "./shelf.js";
+import { end, enter, forget, storedCodes, strike, tidy, waiting } from "./ledger.js";
+import { busy, inTurn, neglected, overtaken } from "./turns.js";
 
 /**
  * @typedef {object} Casting
- * @property {string} code is "" once the casting has ended
- * @property {Choice[]} asked what was cast in this tab, if anything
- * @property {Choice[]} choices to cast, or none if they are to be those that the client kept
- * @property {import("./ledger.js").Entry} entry
+ * @property {string} code
+ * @property {number} number in the ledger
  * @property {Progress} progress
- * @property {boolean} shared the voter has asked that the code not be stored
- * @property {AbortController} turn ends this tab's present try
+ * @property {number} household how many votes its present try allows for
+ * @property {AbortController} attempt ends that try
  * @property {unknown} [error] why it has come to a halt
- * @property {"saved" | "notSaved" | "stopped"} [outcome]
- * @property {(visit: Visit) => void} [onEnd]
+ * @property {(visit: Visit, outcome: import("./ledger.js").Outcome) => void} [onEnd]
  */
+
+/** @typedef {Pick<Progress, "gathering" | "skew" | "binding">} Known */
 
 /** From this long before a gathering, the screen is kept on. */
 const awakeBeforeMs = 10 * 60_000;
-/** How long a casting is shown after its end. */
-const shownAfterMs = 10 * 60_000;
+/** For this long after a press, its voter cannot have chosen anew in another tab. */
+const freshMs = 2000;
+/** How often a casting that has come to a halt is tried again. */
+const retryMs = 10_000;
 
-/** @type {Map<string, Casting>} by wallet */
+/** @type {Map<string, Casting>} those that have not ended, by wallet */
 export const castings = new Map();
+/** @type {Set<string>} the wallets whose choices this tab is changing */
+const changing = new Set();
 /** @type {Set<() => void>} */
 const watchers = new Set();
 
-/** @param {() => void} watcher is called when any casting changes */
+/** @param {() => void} watcher is called when any casting may have changed */
 export function watchCastings(watcher) {
   watchers.add(watcher);
 }
@@ -42,53 +45,96 @@ function changed() {
   void keepAwake();
 }
 
-/** Goes on with the castings whose codes are stored. */
-export function resumeCastings() {
-  for (const [wallet, code] of storedCodes()) cast(wallet, code, [], { gathering: entryOf(wallet, []).gathering, skew: 0 });
-}
-
 /**
- * Starts a casting. Without new choices, one that this code has already goes on.
+ * Stores some choices in place of any earlier ones. If that fails, they are not cast.
  * @param {string} wallet
  * @param {string} code
  * @param {Choice[]} choices
- * @param {{ gathering: number, skew: number }} known
+ * @param {number} gathering
  */
-export function cast(wallet, code, choices, { gathering, skew }) {
+export async function cast(wallet, code, choices, gathering) {
+  const listed = waiting(wallet);
+  enter(wallet, code, gathering); // first, so that no stored vote is missing from the ledger
+  await change(wallet, (referendum, shelf) => referendum.keep(code, shelf, choices)).catch((error) => {
+    if (!listed) strike(wallet);
+    throw error;
+  });
+}
+
+/**
+ * Deletes a vote's choices unless its ballots have left, and reports whether any were still waiting.
+ * @param {string} wallet
+ * @param {string} code
+ */
+export async function withdraw(wallet, code) {
+  return await change(wallet, async (referendum, shelf) => {
+    const withdrawn = await referendum.withdraw(code, shelf);
+    if (withdrawn) dismiss(wallet);
+    return withdrawn;
+  });
+}
+
+/**
+ * Changes a stored vote, once no try in any tab can send its ballots. Each then starts anew.
+ * @template T
+ * @param {string} wallet
+ * @param {(referendum: Client, shelf: Shelf) => Promise<T>} work
+ */
+async function change(wallet, work) {
+  changing.add(wallet);
+  castings.get(wallet)?.attempt.abort();
+  try {
+    for (const pressed = Date.now(); ;) {
+      try {
+        return await inTurn(wallet, { steal: true }, async (shelf) => work(await client(), shelf));
+      } catch (error) {
+        if (error !== overtaken) throw error;
+        if (Date.now() - pressed > freshMs) throw { key: "storage" };
+      }
+    }
+  } finally {
+    changing.delete(wallet);
+    void run(wallet);
+  }
+}
+
+/**
+ * Carries a stored vote on in this tab, at its voter's wish.
+ * @param {string} wallet
+ * @param {string} code
+ * @param {Known} known
+ */
+export function carryOn(wallet, code, known) {
   const earlier = castings.get(wallet);
-  if (earlier && !earlier.outcome && choices.length === 0) return earlier;
-  earlier?.turn.abort();
-  /** @type {Casting} */
-  const casting = {
-    code, asked: choices, choices, entry: { number: 0, time: 0, gathering }, shared: false, turn: new AbortController(),
-    progress: { stage: "joining", count: 0, needed: 0, saved: 0, gathering, skew, binding: false },
-  };
-  void run(wallet, casting); // first, since it sends the join
-  casting.entry = entryOf(wallet, [...castings.values()].map(({ entry }) => entry.number));
-  castings.set(wallet, casting);
-  store(wallet, casting);
+  const casting = earlier ?? adopt(wallet, code, known);
+  if (!earlier || earlier.error || ["joining", "otherTab"].includes(earlier.progress.stage)) void run(wallet);
+  casting.number = enter(wallet, code, casting.progress.gathering);
   changed();
   return casting;
 }
 
 /**
  * @param {string} wallet
- * @param {Casting} casting
+ * @param {string} code
+ * @param {Known} known
  */
-function store(wallet, casting) {
-  casting.entry.gathering = casting.progress.gathering;
-  // If the storage is full, the voter is told to enter the code again.
-  if (!enter(wallet, casting.entry, casting.shared ? "" : casting.code)) casting.shared = true;
+function adopt(wallet, code, { gathering, skew, binding }) {
+  /** @type {Casting} */
+  const casting = {
+    code, number: waiting(wallet)?.number ?? 0, household: 0, attempt: new AbortController(),
+    progress: { stage: "joining", count: 0, needed: 0, saved: 0, gathering, skew, binding },
+  };
+  castings.set(wallet, casting);
+  return casting;
 }
 
 /**
- * Stops storing a casting's code. It goes on while the page is open, and later when the code is entered.
+ * Stops storing a casting's code. It goes on while a tab that has it is open, and later when the code is entered.
  * @param {string} wallet
- * @param {Casting} casting
  */
-export function forgetCode(wallet, casting) {
-  casting.shared = true;
-  store(wallet, casting);
+export function forgetCode(wallet) {
+  forget(wallet);
+  changed();
 }
 
 /**
@@ -96,86 +142,103 @@ export function forgetCode(wallet, casting) {
  * @param {string} wallet
  */
 export function dismiss(wallet) {
-  castings.get(wallet)?.turn.abort();
+  castings.get(wallet)?.attempt.abort();
   castings.delete(wallet);
   strike(wallet);
   changed();
 }
 
-/**
- * Ends a casting at its voter's wish, in every tab.
- * @param {string} wallet
- * @param {string} code
- */
-export async function withdraw(wallet, code) {
-  dismiss(wallet);
-  await navigator.locks.request(wallet, { steal: true }, async () => {
-    await hold(wallet); // so that no earlier try can write any more
-    await (await client()).forget(code);
-  });
+/** A page's votes are invited together, and answer one after another. This grows in steps, since each step costs them a new join. */
+function household() {
+  return castings.size <= 1 ? 1 : 4 * Math.ceil(castings.size / 4);
 }
 
 /**
- * Starts a try in this tab. The tab that the voter opened last takes the wallet, since
- * the browser may have frozen the others. They wait until it is free again.
+ * Starts a new try of a casting, if this tab has one for the wallet.
  * @param {string} wallet
- * @param {Casting} casting
- * @param {boolean} steal
+ * @param {boolean} steal or else it waits for its turn
  */
-export async function run(wallet, casting, steal = true) {
-  casting.turn.abort();
-  const turn = (casting.turn = new AbortController());
+export async function run(wallet, steal = true) {
+  const casting = castings.get(wallet);
+  if (!casting || changing.has(wallet)) return;
+  casting.attempt.abort();
+  const { signal } = (casting.attempt = new AbortController());
   casting.error = undefined;
+  casting.progress = { ...casting.progress, stage: "joining" };
   try {
-    const start = () => vote(wallet, casting, turn.signal);
-    const started = steal && start(); // a theft cannot fail, so there is no need to wait for it
+    if (!steal && await busy(wallet) && !signal.aborted) casting.progress.stage = "otherTab";
     queueMicrotask(changed);
-    const visit = await navigator.locks.request(wallet, steal ? { steal } : { signal: turn.signal }, () => started || start());
-    if (turn.signal.aborted) return;
-    casting.outcome = outcomeOf(visit);
-    [casting.code, casting.choices] = ["", []];
-    casting.onEnd?.(visit);
-    casting.asked = [];
-    strike(wallet);
-    setTimeout(() => castings.get(wallet) === casting && dismiss(wallet), shownAfterMs);
+    const visit = await inTurn(wallet, steal ? { steal } : { signal }, (shelf, taken) => {
+      const ended = new AbortController();
+      for (const cause of [signal, taken]) cause.addEventListener("abort", () => ended.abort());
+      if (signal.aborted || taken.aborted) throw overtaken;
+      return vote(wallet, casting, shelf, ended.signal);
+    });
+    if (signal.aborted) return;
+    const outcome = outcomeOf(visit);
+    casting.attempt.abort();
+    castings.delete(wallet);
+    end(wallet, outcome);
+    casting.onEnd?.(visit, outcome);
   } catch (error) {
-    if (turn.signal.aborted) return;
-    if (error instanceof DOMException && error.name === "AbortError") { // the lock was stolen
-      casting.progress = { ...casting.progress, stage: "otherTab" };
-      casting.choices = []; // the voter may change or withdraw them there
-      return void run(wallet, casting, false);
-    }
+    if (signal.aborted) return;
+    if (error === overtaken) return void run(wallet, false);
     casting.error = error;
+    casting.progress.binding = false; // Stop finds out from the wallet
   }
   changed();
 }
 
-/** @param {Visit} visit */
-function outcomeOf({ questions, receipts }) {
+/**
+ * @param {Visit} visit
+ * @returns {import("./ledger.js").Outcome}
+ */
+function outcomeOf({ questions, receipts, chosen }) {
   if (questions.every(({ result }) => !result)) return "stopped";
-  return receipts && questions.every(({ result }) => !result || result.state === "saved") ? "saved" : "notSaved";
+  if (questions.some(({ result }) => result?.state === "notKnown")) return "notKnown";
+  // Without choices, the receipts may all be those of an earlier vote.
+  const lacking = questions.some(({ result, hours }) => result ? result.state !== "saved" : !chosen && hours !== "early");
+  return receipts && !lacking ? "saved" : "notSaved";
 }
 
 /**
  * @param {string} wallet
  * @param {Casting} casting
+ * @param {Shelf} shelf
  * @param {AbortSignal} signal
  */
-async function vote(wallet, casting, signal) {
+async function vote(wallet, casting, shelf, signal) {
   let drawing = 0;
-  return await (loadedClient() ?? await client()).vote(casting.code, casting.choices, (progress) => {
+  return await (await client()).vote(casting.code, shelf, (progress) => {
     if (signal.aborted) return;
     // Only the queue says when the gathering is, and it stands while the connection is made again.
-    const gathering = ["joined", "retrying", "blocked"].includes(progress.stage) ? casting.progress.gathering : progress.gathering;
+    const gathering = ["joining", "joined", "retrying", "blocked"].includes(progress.stage) ? casting.progress.gathering : progress.gathering;
     casting.progress = { ...progress, gathering };
     // The client reports before it sends, and its whole batch would wait for the drawing.
     clearTimeout(drawing);
     drawing = setTimeout(() => {
-      if (signal.aborted || casting.outcome) return;
-      if (casting.entry.gathering !== casting.progress.gathering) store(wallet, casting);
+      if (signal.aborted) return;
+      if (progress.stage !== "joining" && waiting(wallet)?.gathering !== gathering) casting.number = enter(wallet, casting.code, gathering);
       changed();
     });
-  }, signal, () => hold(wallet));
+  }, signal, (casting.household = household()));
+}
+
+/** Carries on every vote whose code is stored, and takes over those that are left to a tab out of view. */
+export async function tend() {
+  tidy();
+  const unknown = storedCodes().filter(([wallet]) => loadedClient() && !castings.has(wallet) && !changing.has(wallet));
+  for (const [wallet, code] of unknown) adopt(wallet, code, { gathering: waiting(wallet)?.gathering ?? 0, skew: 0, binding: false });
+  for (const [wallet] of unknown) void run(wallet, false);
+  for (const [wallet, casting] of castings) {
+    if (casting.progress.stage === "queued" && !casting.error && casting.household < household()) void run(wallet);
+  }
+  changed();
+  for (const wallet of await neglected([...castings.keys(), ...changing])) void run(wallet);
+}
+
+function retry() {
+  for (const [wallet, { error }] of castings) if (error) void run(wallet, false);
 }
 
 /** @type {Promise<WakeLockSentinel | undefined> | undefined} */
@@ -183,8 +246,7 @@ let wakeLock;
 
 /** Keeps the screen on while a batch may start, because a locked phone misses it. */
 async function keepAwake() {
-  const soon = !document.hidden && [...castings.values()].some(({ outcome, error, progress }) =>
-    !outcome && !error && progress.gathering - progress.skew - Date.now() < awakeBeforeMs);
+  const soon = !document.hidden && [...castings.values()].some(({ progress }) => progress.gathering - progress.skew - Date.now() < awakeBeforeMs);
   if (soon) {
     wakeLock ??= navigator.wakeLock?.request("screen").catch(() => undefined); // refused on a low battery
   } else {
@@ -194,13 +256,11 @@ async function keepAwake() {
   }
 }
 
-setInterval(keepAwake, 10_000);
-addEventListener("storage", changed); // another tab has changed the ledger
-
-// What was halted, or left to another tab, goes on in the tab that the voter looks at.
+// No event tells of a turn that has passed from one tab to another.
+setInterval(tend, 1000);
+setInterval(retry, retryMs);
+addEventListener("storage", tend); // another tab has changed the ledger
 document.addEventListener("visibilitychange", () => {
-  void keepAwake();
-  for (const [wallet, casting] of castings) {
-    if (!document.hidden && !casting.outcome && (casting.error || casting.progress.stage === "otherTab")) void run(wallet, casting);
-  }
+  if (!document.hidden) retry();
+  void tend();
 });

@@ -13,6 +13,7 @@ export function drawChoose() {
   const questions = answerable(visit);
   const next = () => {
     if (questions.every(({ referendum }) => pickOf(referendum) === noAnswer)) throw { key: "nothingChosen" };
+    booth.cast = undefined;
     go("review");
   };
   return [text("choose.title"),
@@ -63,8 +64,8 @@ export function drawReview() {
   /** @type {Choice[]} */
   const choices = answerable(visit).map(({ referendum }) => [referendum, pickOf(referendum)]);
   referendumClient.choose(choices);
-  const submit = () => {
-    castAndWait(choices);
+  const submit = async () => {
+    await castAndWait(choices);
     void navigator.storage?.persist?.(); // or a browser that is short of space may delete the wallet
   };
   return [text("review.title"),
@@ -73,6 +74,6 @@ export function drawReview() {
     visit.gathering > 0 && clockWarning(visit.skew),
     paragraph(text("review.final")),
     actions(
-      button("cast", text(visit.gathering ? "review.submitLater" : "review.submit"), submit),
+      booth.cast === "failed" ? button("again", text("again"), submit) : button("cast", text(visit.gathering ? "review.submitLater" : "review.submit"), submit),
       button("back", text("review.back"), () => history.back()))];
 }

@@ -4,7 +4,7 @@
 import { element, part } from "./dom.js";
 import { engine } from "./engine.js";
 import settings from "./settings.js";
-import { holdNothing, shelf } from "./shelf.js";
+import { scratchShelf, shelf } from "./shelf.js";
 import { text } from "./texts.js";
 
 /** @type {Promise<void> | undefined} */
@@ -47,7 +47,7 @@ async function load() {
     throw { key: "download", detail: String(error) };
   }).finally(() => part("loading").replaceChildren());
   void go.run(instance); // it sets referendumClient before it first waits
-  const fingerprint = await referendumClient.open(manifest, settings.bridge ? new URL("bridge/", location.href).href : "https://", shelf, engine, holdNothing);
+  const fingerprint = await referendumClient.open(manifest, settings.bridge ? new URL("bridge/", location.href).href : "https://", shelf, engine, scratchShelf);
   loaded = referendumClient;
   onLoad(fingerprint);
 }

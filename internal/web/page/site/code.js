@@ -27,7 +27,7 @@ export function codeField(hint, required) {
   field.value = booth.code;
   field.addEventListener("input", () => {
     booth.code = field.value;
-    booth.steps = new Set(["code", "file"]); // Forward must not lead to another code's choices
+    booth.steps = new Set(["file"]); // Forward must not lead to another code's choices
   });
   field.addEventListener("beforeinput", (event) => {
     if (event.inputType !== "insertLineBreak") return;

@@ -8,6 +8,8 @@ import { explain } from "./texts.js";
 
 /** Longer than the gap in a slow double tap, and shorter than it takes to read a screen. */
 const doubleTapMs = 800;
+/** A tick can be changed, and one that is ignored may go unnoticed. So it is held off only for less than it takes to aim. */
+const quickTapMs = 400;
 
 /**
  * @template {keyof HTMLElementTagNameMap} Tag
@@ -62,10 +64,12 @@ export function shown() {
 }
 
 let settling = 0;
+let changedAt = 0;
 
 /** Keeps a tap that was meant for the screen before, such as the second half of a double tap, off a new one. */
 function settle() {
   document.body.dataset.settling = "";
+  changedAt = performance.now();
   clearTimeout(settling);
   settling = setTimeout(() => delete document.body.dataset.settling, doubleTapMs);
 }
@@ -73,6 +77,7 @@ function settle() {
 addEventListener("click", (event) => {
   const byPointer = event.detail > 0;
   if (!byPointer || !("settling" in document.body.dataset)) return;
+  if (event.target instanceof Element && event.target.closest(".option") && event.timeStamp - changedAt > quickTapMs) return;
   event.preventDefault();
   event.stopPropagation();
 }, { capture: true });

@@ -1,8 +1,9 @@
 // What a voter's actions lead to. The screens call these, and never each other.
 
 import { admit, booth, go, visitInBooth } from "./booth.js";
-import { cast, dismiss, withdraw } from "./casting.js";
+import { carryOn, cast, dismiss, withdraw } from "./casting.js";
 import { client } from "./client.js";
+import { redraw, shown } from "./dom.js";
 
 /** The problems after which another try can succeed. */
 const passing = [undefined, "notOpen"];
@@ -13,38 +14,64 @@ const passing = [undefined, "notOpen"];
  */
 export function answerable(visit) {
   return visit.questions.filter(({ hours, used, result }) => (hours === "open" || hours === "unknown") && !used &&
-    (!result || (result.state === "notSaved" && passing.includes(result.problem?.key))));
+    (!result || result.problem?.key === "notRecast" || (result.state === "notSaved" && passing.includes(result.problem?.key))));
 }
 
 /**
  * Finds out where the vote of the booth's code stands, and shows that.
- * @param {"look" | "stop" | "choose"} wish what the voter has just asked for
+ * @param {"look" | "choose" | "stopped" | "tooLate"} wish what the voter has just asked for, or what became of Stop
  */
 export async function signIn(wish = "look") {
   const [voter, { code }] = [booth, booth];
   const visit = await (await client()).signIn(code);
   if (voter !== booth || code !== booth.code) return;
   admit(visit);
-  if (visit.unfinished) return castAndWait([], wish === "stop" ? "wait.tooLate" : "");
+  if (visit.unfinished) return wait([], wish === "stopped" || wish === "tooLate" ? "wait.tooLate" : "");
   dismiss(visit.wallet);
   if (visit.notOnRoll) throw { key: "notOnRoll" };
   if (visit.unheard?.key === "otherVote" && !visit.receipts) throw visit.unheard;
   const answered = visit.questions.some(({ result, used }) => result || used);
   const state = answerable(visit).length > 0 && (!answered || wish === "choose") ? "choose" : "done";
-  if (wish !== "stop") go(state);
-  else go(state, !visit.receipts ? "stopped" : answerable(visit).length > 0 ? "stoppedRest" : "wait.tooLate");
+  go(state, wish === "stopped" || wish === "tooLate" ? afterStop(visit, wish) : "");
 }
 
-/** @param {Choice[]} choices or none, to go on with those that the client has kept */
-export function castAndWait(choices, notice = "") {
-  const [voter, visit] = [booth, visitInBooth()];
-  const casting = (booth.casting = cast(visit.wallet, voter.code, choices, visit));
-  casting.onEnd = (ended) => {
+/**
+ * @param {Visit} visit
+ * @param {"stopped" | "tooLate"} stop
+ */
+function afterStop({ questions, receipts }, stop) {
+  const mayCount = questions.some(({ result }) => result?.state === "notKnown");
+  if (stop === "tooLate" && (receipts || mayCount)) return "wait.tooLate";
+  return mayCount ? "stoppedSent" : receipts ? "stoppedRest" : "stopped";
+}
+
+/** @param {Choice[]} choices */
+export async function castAndWait(choices) {
+  const [voter, { wallet, gathering }] = [booth, visitInBooth()];
+  voter.cast = "storing";
+  try {
+    await cast(wallet, voter.code, choices, gathering);
+  } catch (error) {
+    voter.cast = "failed";
+    if (voter === booth) redraw();
+    throw error;
+  }
+  voter.cast = undefined;
+  wait(choices, "", voter);
+}
+
+/** @param {Choice[]} asked what the voter has just cast, if anything */
+function wait(asked, notice = "", voter = booth) {
+  const visit = /** @type {Visit} */ (voter.visit);
+  const casting = carryOn(visit.wallet, voter.code, visit);
+  if (voter !== booth) return;
+  booth.casting = casting;
+  casting.onEnd = (ended, outcome) => {
     if (voter !== booth) return;
     admit(ended);
-    const overruled = casting.asked.some(([referendum, choice]) =>
-      ended.questions.some((q) => q.referendum === referendum && q.result && q.result.state !== "notSaved" && q.result.choice !== choice));
-    go("done", overruled ? "done.overruled" : casting.outcome === "stopped" ? "done.stoppedElsewhere" : "");
+    const results = asked.map(([referendum]) => ended.questions.find((q) => q.referendum === referendum)?.result);
+    const overruled = results.some((result, i) => result?.state === "saved" && result.choice !== asked[i][1]);
+    go("done", overruled ? "done.overruled" : outcome === "stopped" || results.includes(undefined) ? "done.stoppedElsewhere" : "");
     dismiss(visit.wallet);
   };
   go("wait", notice);
@@ -52,9 +79,35 @@ export function castAndWait(choices, notice = "") {
 
 /** Withdraws the booth's vote, unless that turns out to be too late. */
 export async function stop() {
-  if (booth.casting?.progress.binding) return go("wait", "wait.tooLate");
-  await withdraw(visitInBooth().wallet, booth.code);
-  await signIn("stop");
+  const voter = booth;
+  if (voter.casting?.progress.binding && voter.casting.progress.stage !== "otherTab") return go("wait", "wait.tooLate");
+  const withdrawn = await withdraw(visitInBooth().wallet, voter.code).catch(() => undefined);
+  if (voter !== booth) return;
+  if (withdrawn === undefined) go("wait", "wait.notStopped");
+  else await signIn(withdrawn ? "stopped" : "tooLate");
+}
+
+/** How often the office is asked for its next gathering, while it names none. */
+const askEveryMs = 5000;
+
+/** Keeps the questions and the review from offering a gathering that has passed. */
+export async function watchGathering() {
+  const [voter, { visit }] = [booth, booth];
+  const choosing = () => voter === booth && voter.visit === visit && voter.cast === undefined && ["choose", "review"].includes(shown());
+  if (!visit || !choosing()) return;
+  if (visit.gathering > 0 && visit.gathering <= Date.now() + visit.skew) {
+    [visit.gathering, voter.askAt] = [0, 0];
+    redraw();
+  }
+  if (voter.askAt === undefined || Date.now() < voter.askAt) return;
+  voter.askAt = undefined;
+  const next = await (await client()).gathering();
+  if (next <= Date.now() + visit.skew) {
+    voter.askAt = Date.now() + askEveryMs;
+  } else if (choosing()) {
+    visit.gathering = next;
+    redraw();
+  }
 }
 
 /**

@@ -27,14 +27,14 @@ export function drawDone() {
   const lost = questions.some(({ result }, i) => result && states[i] === "missed");
   let title = titles.find((state) => states.some((other) => other === state)) ?? "none";
   if (receipts && (title === "refused" || lost)) title = "partly";
-  const more = title === "refused" ? "again" : title === "open" || title === "unknown" ? "done.vote" : "done.more";
+  const more = title === "refused" ? "again" : ["open", "unknown", "notKnown"].includes(title) ? "done.vote" : "done.more";
   return [text(`done.${title}`),
     states.includes("elsewhere") && paragraph(text("done.elsewhereHelp", { office }), "card notice"),
     ...questions.map((question, i) => cardOf(question, states[i])),
-    receipts !== "" && paragraph(text("done.keep"), "quiet"),
+    receipts !== "" && (visit.unkept ? paragraph(text("done.unkept"), "card notice") : paragraph(text("done.keep"), "quiet")),
     actions(
       answerable(visit).length > 0 && button("more", text(more), () => signIn("choose")),
-      ["notKnown", "early"].includes(title) && button("again", text("again"), () => signIn()),
+      (["notKnown", "early"].includes(title) || visit.unkept) && button("again", text("again"), () => signIn()),
       leaveButton(),
       receipts !== "" && button("download", text("done.download"), () => download(visit)),
       receipts !== "" && button("check", text("done.check"), () => check(receipts)))];

@@ -55,30 +55,39 @@ export const shelf = {
 /**
  * Makes this tab the holder of a wallet, and returns a shelf that writes only until
  * another tab does the same. So a tab that the browser had frozen cannot wake up
- * and write over its successor's wallet.
+ * and write over its successor's wallet, or send ballots that were withdrawn.
  * @param {string} wallet
+ * @param {() => void} onLoss is called when a write finds another holder
  * @returns {Promise<Shelf>}
  */
-export async function hold(wallet) {
+export async function hold(wallet, onLoss) {
   const holder = `${wallet} holder`;
   const thisTab = crypto.randomUUID();
-  await transact("readwrite", (store) => store.put(thisTab, holder), "relaxed"); // no tab outlives a crash
+  await transact("readwrite", (store) => store.put(thisTab, holder), "relaxed").catch((error) => { // no tab outlives a crash
+    throw { key: "storage", detail: String(error) };
+  });
   return {
     get: shelf.get,
     async put(name, value) {
       const present = await transact("readwrite", (store) => {
         const request = store.get(holder);
-        request.onsuccess = () => request.result === thisTab && store.put(value, name);
+        request.onsuccess = () => {
+          if (request.result === undefined) store.put(thisTab, holder); // the browser has cleared the site's data
+          if ((request.result ?? thisTab) === thisTab) store.put(value, name);
+        };
         return request;
       });
-      if (present !== thisTab) throw new Error("another tab holds the wallet");
+      if ((present ?? thisTab) === thisTab) return;
+      onLoss();
+      throw new Error("another tab holds the wallet");
     },
   };
 }
 
-/** @returns {Promise<Shelf>} for a dry run */
-export async function holdNothing() {
-  return { get: async () => undefined, put: async () => {} };
+/** @returns {Shelf} for a dry run */
+export function scratchShelf() {
+  const kept = new Map();
+  return { get: async (name) => kept.get(name), put: async (name, value) => void kept.set(name, value) };
 }
 
 /** @typedef {"local" | "session"} Scope the whole browser, or this tab */

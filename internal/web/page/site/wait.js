@@ -1,9 +1,10 @@
 // What a voter is shown between Cast and the answer. None of it names a choice.
 
 import { booth, leaveButton, visitInBooth } from "./booth.js";
-import { forgetCode, run } from "./casting.js";
+import { castings, forgetCode, run } from "./casting.js";
 import { button, element, paragraph, redraw, saveFile, shown } from "./dom.js";
 import { stop } from "./flow.js";
+import { storedCodes } from "./ledger.js";
 import settings from "./settings.js";
 import { clockWarning, gatheringTime, progressOf, text } from "./texts.js";
 
@@ -11,7 +12,7 @@ let update = () => {};
 
 /** Brings the waiting screen up to date, if that is the one shown. */
 export function updateWait() {
-  if (shown() === "wait") update();
+  if (shown() === "wait" && castings.has(visitInBooth().wallet)) update();
 }
 
 /**
@@ -21,8 +22,10 @@ export function updateWait() {
 export function drawWait() {
   const { wallet, skew } = visitInBooth();
   const casting = /** @type {import("./casting.js").Casting} */ (booth.casting);
-  const { error, shared, entry: { number }, progress: { gathering } } = casting;
-  const layout = () => String([Boolean(casting.error), casting.shared, casting.progress.gathering]);
+  const { error, number, progress: { gathering } } = casting;
+  const keepsCode = () => storedCodes().some(([other]) => other === wallet);
+  const shared = !keepsCode();
+  const layout = () => String([Boolean(casting.error), casting.number, keepsCode(), casting.progress.gathering]);
   const [drawn, status] = [layout(), element("p", { id: "status", role: "status" })];
   const bar = element("progress", { "aria-label": text("wait.title") });
   const [stopButton, tooLate] = [button("stop", text("wait.stop"), stop), paragraph(text("wait.binding"), "quiet")];
@@ -43,10 +46,10 @@ export function drawWait() {
     paragraph(text(shared ? "wait.keptShared" : gathering ? "wait.keptGathering" : "wait.kept")),
     paragraph(text("wait.number", { number }), "quiet"),
     element("div", { class: error || gathering ? "actions" : "actions minor" },
-      Boolean(error) && button("again", text("again"), () => void run(wallet, casting)),
+      Boolean(error) && button("again", text("again"), () => void run(wallet)),
       gathering > 0 && reminderButton(gathering),
       leaveButton("leave.waiting"),
-      gathering > 0 && !shared && button("forget", text("wait.forget"), () => (forgetCode(wallet, casting), redraw())),
+      gathering > 0 && !shared && button("forget", text("wait.forget"), () => forgetCode(wallet)),
       stopButton),
     tooLate];
 }

@@ -1,0 +1,377 @@
+package page
+
+import (
+	"context"
+	"encoding/base64"
+	"fmt"
+	"testing"
+	"time"
+
+	cdppage "github.com/chromedp/cdproto/page"
+	"github.com/chromedp/chromedp"
+
+	"referendum/federation"
+	"referendum/internal/base/must"
+	"referendum/protocol"
+	"referendum/shuffle"
+	"referendum/sig"
+	"referendum/voter"
+	"referendum/voter/native"
+)
+
+// The subtests of TestBrowser in which several tabs share a vote, or the browser's storage fails. Each has
+// a browser of its own, and begins at an office where nobody else is voting.
+
+type mishap struct {
+	name string
+	test func(*testing.T)
+}
+
+func (s *polling) mishaps() []mishap {
+	return []mishap{
+		{"a Cast that fails is never sent", s.failToCast},
+		{"a forgotten code stays forgotten", s.forgetInOneTab},
+		{"the tab in view takes over from a hidden one", s.returnToFirstTab},
+		{"an open tab carries on a closed one's vote", s.carryOnForClosedTab},
+		{"the site's data is cleared", s.clearStorage},
+		{"Stop on a full disk", s.failToStop},
+		{"the storage of 0.7.0", s.openOldStorage},
+		{"no answer leaves unless the wallet has it", s.failAtInvitation},
+		{"a reload at Cast", s.reloadAtCast},
+		{"the screen says only what it knows", s.claimNothing},
+		{"Stop with one ballot saved", s.stopTheRest},
+		{"a hidden tab joins without timers", s.joinWithoutTimers},
+		{"a household declares its work", s.declareHousehold},
+	}
+}
+
+// fallible is a script by which a test fills the disk, and hides the tab without the browser's help.
+const fallible = `{
+	const {transaction} = IDBDatabase.prototype;
+	IDBDatabase.prototype.transaction = function (table, mode, options) {
+		if (window.full && mode == "readwrite") throw new DOMException("full", "QuotaExceededError");
+		return transaction.call(this, table, mode, options);
+	};
+	let hidden = false;
+	Object.defineProperty(document, "hidden", {get: () => hidden});
+	window.hide = (now) => (hidden = now, document.dispatchEvent(new Event("visibilitychange")));
+}`
+
+// openFallible opens a tab, with more scripts before the page's own.
+func (s *polling) openFallible(t *testing.T, b *browser, scripts ...string) *tab {
+	p := b.newTab(t)
+	for _, script := range append(scripts, fallible) {
+		p.onEachLoad(script)
+	}
+	p.visit(s.url)
+	return p
+}
+
+func (s *polling) newBrowser(t *testing.T) *browser { return startBrowser(t, s.Certificate) }
+
+func (p *tab) queued() {
+	p.t.Helper()
+	p.until(`document.querySelector("[data-stage=queued]")`)
+}
+
+func (s *polling) failToCast(t *testing.T) {
+	b, code := s.newBrowser(t), s.Resident().Code()
+	old := s.openFallible(t, b)
+	old.signIn(code)
+	old.click(option(rail, 0))
+	old.click("#review")
+	old.run("window.full = true")
+	old.click("#cast")
+	old.says("could not store data")
+	old.hides("Your choices are kept", "not saved yet")
+	old.keepsNothing()
+	old.run("window.full = false; hide(true)")
+
+	fresh := s.openFallible(t, b)
+	fresh.signIn(code)
+	fresh.voteNo()
+	fresh.queued()
+	old.run("hide(false)")
+	defer s.KeepNeighbours()()
+	s.saved(fresh, "Your vote is saved")
+	fresh.says("Your choice: no")
+}
+
+// waitForGathering casts a vote, and waits until its code is kept for every tab. The office has had
+// too many voters to name a gathering, so the page is told of one.
+func (s *polling) waitForGathering(p *tab, who federation.Credential) {
+	p.t.Helper()
+	p.until(`about.textContent.includes("Fingerprint")`)
+	p.run(`const {vote} = referendumClient, gathering = Date.now() + 60_000;
+		referendumClient.vote = (code, shelf, report, ...rest) => vote(code, shelf, (progress) => report({...progress, gathering}), ...rest)`)
+	p.signIn(who.Code())
+	p.voteNo()
+	p.says("You may close this page")
+}
+
+func (s *polling) forgetInOneTab(t *testing.T) {
+	b, who := s.newBrowser(t), s.Resident()
+	first := s.openFallible(t, b)
+	s.waitForGathering(first, who)
+	second := s.openFallible(t, b)
+	second.signIn(who.Code())
+	second.queued()
+	second.click("#forget")
+	first.says("enter your code")
+	second.close()
+	first.reload()
+	first.says("Vote 1 is waiting for its code")
+	first.signIn(who.Code())
+	first.queued()
+	if evaluate[bool](first, fmt.Sprintf("JSON.stringify([localStorage, sessionStorage]).includes(%q)", who.Code())) {
+		t.Error("the code is stored again")
+	}
+}
+
+func (s *polling) returnToFirstTab(t *testing.T) {
+	b, who := s.newBrowser(t), s.Resident()
+	first := s.openFallible(t, b)
+	s.waitForGathering(first, who)
+	setState := func(p *tab, state cdppage.SetWebLifecycleStateState) {
+		must.Get(chromedp.Call(p.ctx, cdppage.SetWebLifecycleState, cdppage.SetWebLifecycleStateParams{State: state}))
+	}
+	// It comes into view before it hears that it has lost its turn, as a tab does that was frozen.
+	first.run(`hide(true); addEventListener("resume", () => hide(false), true)`)
+	setState(first, "frozen")
+	second := s.openFallible(t, b)
+	second.says("Voters waiting")
+	second.run("hide(true)")
+	second.await("out of view", func() bool {
+		second.run(`navigator.locks.query().then(({held}) => window.locks = held.length)`)
+		return evaluate[bool](second, "window.locks == 1")
+	})
+	setState(second, "frozen")
+	setState(first, "active")
+	defer s.KeepNeighbours()()
+	s.saved(first, "Your vote is saved")
+}
+
+func (s *polling) carryOnForClosedTab(t *testing.T) {
+	b := s.newBrowser(t)
+	first := s.openFallible(t, b)
+	s.waitForGathering(first, s.Resident())
+	first.click("#leave")
+	second := s.openFallible(t, b)
+	s.waitForGathering(second, s.Resident())
+	second.close()
+	stop := s.KeepNeighbours()
+	s.saved(first, "Vote 1 is saved")
+	s.saved(first, "Vote 2 is saved")
+	stop()
+
+	third := s.openFallible(t, b)
+	third.signIn(s.Resident().Code())
+	third.voteNo()
+	third.says("yours is vote 3")
+}
+
+func (s *polling) clearStorage(t *testing.T) {
+	p := s.openFallible(t, s.newBrowser(t))
+	code := s.Resident().Code()
+	p.signIn(code)
+	p.voteNo()
+	p.queued()
+	p.run(`indexedDB.open("referendum").onsuccess = ({target: {result}}) =>
+		result.transaction("wallets", "readwrite").objectStore("wallets").clear().onsuccess = () => window.cleared = true`)
+	p.until("window.cleared")
+	defer s.KeepNeighbours()()
+	s.saved(p, "Your vote is saved")
+	p.reload()
+	p.signIn(code)
+	p.says("Download receipts")
+}
+
+func (s *polling) failToStop(t *testing.T) {
+	p := s.openFallible(t, s.newBrowser(t))
+	p.signIn(s.Resident().Code())
+	p.voteNo()
+	p.queued()
+	p.run("window.full = true")
+	p.click("#stop")
+	p.says("Your vote could not be stopped")
+	p.says("Try again")
+	p.hides("Stopped.")
+	p.run(`window.full = false; document.getElementById("stop").click()`)
+	p.says("Stopped. Nothing was cast.")
+	p.keepsNothing()
+}
+
+// openOldStorage has what 0.7.0 left of a vote whose answer had just gone: the choices, the ledger's
+// entry, and tokens that name no run. Its voter comes back while the office is out of reach.
+func (s *polling) openOldStorage(t *testing.T) {
+	who := s.Resident()
+	config := must.Get(voter.NewConfig(s.Manifest, who))
+	config.Choices = voter.Choices{rail: 1, park: voter.NoAnswer, odd: voter.NoAnswer}
+	stop, store := s.KeepNeighbours(), new(voter.Memory)
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	must.Get(voter.Vote(ctx, config, native.Transport{Manifest: s.Manifest}, store, nil))
+	stop()
+	wallet := must.Get(voter.ParseWallet(store.Wallet))
+	for _, token := range wallet.Tokens {
+		token.Run, token.Position, token.Issued, token.Receipt = shuffle.RunID{}, 0, false, nil
+		wallet.Others = append(wallet.Others, token)
+	}
+	wallet.Tokens = nil
+	sealed := func(purpose sig.Purpose, content []byte) string {
+		return base64.StdEncoding.EncodeToString(config.Cipher(purpose).Seal(nil, nil, content, nil))
+	}
+
+	p := s.openFallible(t, s.newBrowser(t), `window.WebSocket = class extends WebSocket {
+		constructor(url, offer) { super(url, window.inReach ? offer : "none"); }
+	}`)
+	p.run(fmt.Sprintf(`
+		const name = "%x", bytes = (text) => Uint8Array.from(atob(text), (c) => c.charCodeAt(0)), opening = indexedDB.open("referendum", 1);
+		localStorage.setItem("cast %x " + name, JSON.stringify({number: 1, time: Date.now(), gathering: 0}));
+		opening.onupgradeneeded = () => opening.result.createObjectStore("wallets");
+		opening.onsuccess = () => {
+			const wallets = opening.result.transaction("wallets", "readwrite").objectStore("wallets");
+			wallets.put(bytes(%q), name);
+			wallets.put(bytes(%q), name + " choices");
+			wallets.put("a tab", name + " holder");
+			wallets.transaction.oncomplete = () => window.stored = true;
+		}`, config.WalletID(), s.Manifest.Hash, sealed("browser wallet key", wallet.Encode()), sealed("browser choices key", config.EncodeChoices())))
+	p.until("window.stored")
+	p.says("Vote 1 is waiting for its code")
+	p.signIn(who.Code())
+	p.click("#stop")
+	p.says("so they may still count")
+	p.hides("Nothing was cast")
+	p.run("window.inReach = true")
+	p.click("#again")
+	s.saved(p, "Your vote is saved")
+	p.says("Your choice: no")
+}
+
+func (s *polling) failAtInvitation(t *testing.T) {
+	p := s.openFallible(t, s.newBrowser(t), fmt.Sprintf(`window.WebSocket = class extends WebSocket {
+		constructor(...args) {
+			super(...args);
+			this.addEventListener("message", ({data}) => new Uint8Array(data)[0] == %d && (window.full ??= true));
+		}
+		send(frame) {
+			window.answered ||= window.full && frame[0] == %d;
+			super.send(frame);
+		}
+	}`, protocol.KindInvitation, protocol.KindAnswer))
+	defer s.KeepNeighbours()()
+	p.signIn(s.Resident().Code())
+	p.voteNo()
+	p.says("could not store data")
+	if evaluate[bool](p, "Boolean(window.answered)") {
+		t.Error("an answer left that the wallet does not know of")
+	}
+	p.run(`window.full = false; document.getElementById("again")?.click()`)
+	s.saved(p, "Your vote is saved")
+}
+
+func (s *polling) reloadAtCast(t *testing.T) {
+	p, code := s.openFallible(t, s.newBrowser(t)), s.Resident().Code()
+	p.signIn(code)
+	p.click(option(rail, 1))
+	p.run(`IDBDatabase.prototype.transaction = () => (window.stalled = true, {objectStore: () => ({get: () => ({}), put: () => ({})})})`)
+	p.click("#review")
+	p.click("#cast")
+	p.until("window.stalled")
+	p.hides("Your choices are kept")
+	p.reload()
+	p.says("Vote 1 was not cast")
+	p.signIn(code)
+	p.at("choose")
+}
+
+func (s *polling) claimNothing(t *testing.T) {
+	p, code := s.openFallible(t, s.newBrowser(t)), s.Resident().Code()
+	p.click("#code")
+	p.press(code)
+	p.run(shiftClock(121 * time.Second))
+	p.says("nobody used it")
+	p.hides("othing was cast")
+
+	// A tick that was aimed is taken, however new its screen is.
+	p.signIn(code)
+	p.click(option(rail, 0))
+	p.click("#review")
+	p.click("#back")
+	p.at("choose")
+	time.Sleep(550 * time.Millisecond)
+	p.run(`document.body.dataset.settling = ""`)
+	p.tap(option(rail, 1))
+	p.click("#review")
+	p.says("Your choice: no")
+
+	// A screen that the page draws by itself is no sign of a user.
+	p.click("#cast")
+	p.queued()
+	p.run(`const stopped = Date.now(); Date.now = () => stopped + window.idled; window.idled = 80_000`)
+	defer s.KeepNeighbours()()
+	s.saved(p, "Your vote is saved")
+	p.run("window.idled = 121_000")
+	p.at("code")
+	p.hides("Your choice")
+}
+
+func (s *polling) missGathering(t *testing.T) {
+	p := s.openFallible(t, s.newBrowser(t))
+	s.gathering(p)
+	p.until(`about.textContent.includes("Fingerprint")`)
+	p.run(`const {signIn} = referendumClient;
+		referendumClient.signIn = async (code) => window.visit = await signIn(code)`)
+	p.signIn(s.Resident().Code())
+	p.click(option(rail, 1))
+	p.click("#review")
+	p.at("review")
+	p.run(`visit.gathering = window.passed = Date.now() - 60_000`)
+	p.until(`visit.gathering > Date.now() && document.querySelector(".time")`)
+}
+
+func (s *polling) stopTheRest(t *testing.T) {
+	p := s.openFallible(t, s.newBrowser(t))
+	stop := s.KeepNeighbours(odd)
+	// The office's word on the hours is that of a moment after last call.
+	p.until(`about.textContent.includes("Fingerprint")`)
+	p.run(`const {signIn} = referendumClient;
+		referendumClient.signIn = async (code) => {
+			const visit = await signIn(code);
+			if (visit.receipts) for (const question of visit.questions) question.hours = "late";
+			return visit;
+		}`)
+	p.signIn(s.Resident().Code())
+	p.voteNo()
+	p.says("Ballots saved so far: 2.")
+	stop()
+	p.click("#stop")
+	p.says("The others were withdrawn")
+	p.hides("too late to stop")
+	s.noes++
+}
+
+// joinWithoutTimers holds timers up as a hidden tab does, only for longer.
+func (s *polling) joinWithoutTimers(t *testing.T) {
+	b := s.newBrowser(t)
+	first := s.openFallible(t, b)
+	s.waitForGathering(first, s.Resident())
+	first.close()
+	p := s.openFallible(t, b, fmt.Sprintf(`window.setTimeout = () => 0;
+		window.WebSocket = class extends WebSocket {
+			send(frame) { window.joined ||= frame[0] == %d; super.send(frame); }
+		}`, protocol.KindJoin))
+	p.until("window.joined")
+}
+
+func (s *polling) declareHousehold(t *testing.T) {
+	p := s.openFallible(t, s.newBrowser(t))
+	p.until(`about.textContent.includes("Fingerprint")`)
+	p.run(`const {vote} = referendumClient;
+		window.declared = {};
+		referendumClient.vote = (...args) => (declared[args[0]] = args[4], vote(...args))`)
+	for range 2 {
+		p.castAndHide(s.Resident().Code())
+	}
+	p.until("Object.values(declared).every((household) => household >= 2)")
+}
