@@ -2,21 +2,26 @@ package federation
 
 import "slices"
 
-const (
-	// witnessOffices is how many other offices remember how far an office's log has come.
-	witnessOffices = 3
-	// witnessesPerOffice is how many replicas of each do so.
-	witnessesPerOffice = 3
-)
+// witnessOffices is how many offices, besides its parent, remember how far an office's log has come.
+const witnessOffices = 3
 
-// Witnesses returns the replicas of other offices that remember how far an
-// office's log has come. There are nine, unless the federation has fewer than four
-// offices. Their offices lie evenly spaced in the manifest, which usually lists
+// WitnessOffices returns the other offices that remember how far an office's log has come: its
+// [Manifest.Holders] and its parent. The holders lie evenly spaced in the manifest, which usually lists
 // neighbours together, so that one outage or one restore strikes few of them.
+// The parent lets an office close when they are all gone.
+func (m *Manifest) WitnessOffices(office int) []int {
+	offices := m.Holders(office)
+	if parent := m.Offices[office].Parent; office != m.Top && !slices.Contains(offices, parent) {
+		offices = append(offices, parent)
+	}
+	return offices
+}
+
+// Witnesses returns all replicas of an office's [Manifest.WitnessOffices].
 func (m *Manifest) Witnesses(office int) (witnesses []ReplicaID) {
-	for _, step := range m.witnessSteps() {
-		for replica := range witnessesPerOffice {
-			witnesses = append(witnesses, ReplicaID{(office + step) % len(m.Offices), replica})
+	for _, other := range m.WitnessOffices(office) {
+		for replica := range m.Offices[other].Replicas {
+			witnesses = append(witnesses, ReplicaID{other, replica})
 		}
 	}
 	return witnesses
@@ -24,16 +29,22 @@ func (m *Manifest) Witnesses(office int) (witnesses []ReplicaID) {
 
 // Witnessed returns the offices that have a replica among their [Manifest.Witnesses].
 func (m *Manifest) Witnessed(witness ReplicaID) (offices []int) {
-	if witness.Replica >= witnessesPerOffice {
+	if !m.HasReplica(witness) {
 		return nil
 	}
 	for _, step := range m.witnessSteps() {
 		offices = append(offices, (witness.Office+len(m.Offices)-step)%len(m.Offices))
 	}
+	held := len(offices)
+	for _, child := range m.Offices[witness.Office].Children {
+		if !slices.Contains(offices[:held], child) {
+			offices = append(offices, child)
+		}
+	}
 	return offices
 }
 
-// witnessSteps returns how many places after an office its witnesses' offices come.
+// witnessSteps returns how many places after an office its holders come.
 func (m *Manifest) witnessSteps() (steps []int) {
 	for i := 1; i <= witnessOffices; i++ {
 		if step := i * len(m.Offices) / (witnessOffices + 1); step > 0 {

@@ -27,7 +27,8 @@ func TestWitnessesAreInOtherOfficesAndKnowWhomTheyServe(t *testing.T) {
 					}
 				}
 			}
-			if found != len(witnesses) || found != 3*min(towns, 3) {
+			if found != len(witnesses) || found < spec.Replicas*min(towns, 3) || found != spec.Replicas*len(m.WitnessOffices(office)) ||
+				office != m.Top && !slices.Contains(m.WitnessOffices(office), m.Top) {
 				t.Errorf("of %d offices, %d has the witnesses %v", towns+1, office, witnesses)
 			}
 		}

@@ -50,11 +50,23 @@ const (
 	HeadStart = 500 * time.Millisecond
 )
 
-// A note costs nine messages and nine syncs. So an office whose replicas all keep up, and which
-// waits for no witness, sends them NoteBurst notes at once and then one every NoteGap.
+// A leader's way to other offices.
 const (
-	NoteGap   = 50 * time.Millisecond
-	NoteBurst = 8
+	// A leader lacks its witnesses, or its relays, once they have owed an answer for this long.
+	WitnessSilence = 1500 * time.Millisecond
+	RelaySilence   = 3 * time.Second
+	// It hands over to a peer that has reached them at HandoverBeats of its heartbeats
+	// in a row, and then does not campaign for HandoverHold.
+	HandoverBeats = 2
+	HandoverHold  = 3 * time.Second
+	// LeaveOutOffice is how long most witnesses of an office may owe an answer before it is left out.
+	LeaveOutOffice = 3 * time.Second
+	// IdleWitnesses is how often an idle leader calls its witnesses, to leave out an office that has gone.
+	IdleWitnesses = 30 * time.Second
+	// BrokenFor is how long a follower whose link has broken may be silent before it counts as missing.
+	BrokenFor = 300 * time.Millisecond
+	// Once a follower has been silent for PeerDoubt, the leader calls its witnesses, and does not rely on those that take as long.
+	PeerDoubt = time.Second
 )
 
 // A replica's disk. If its peers' disks are far quicker, a replica steps aside in a write that

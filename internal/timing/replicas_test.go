@@ -37,7 +37,8 @@ func TestFailoverBudget(t *testing.T) {
 		{"a follower's disk has been reported before a leader judges its own", Heartbeat, SlowWrites * SlowWrite},
 		{"a vote is synced before it is given up", 2 * step, VoteWait},
 		{"a replica that restarts is dialled before its head start ends", MostRedial, HeadStart},
-		{"a note that was put off costs a run less than a slow voter does", NoteGap, Leeway},
+		{"an idle leader asks twice before it lacks its witnesses", 2 * IdleHeartbeat, WitnessSilence},
+		{"a successor has two campaigns before the old leader stands again", 2 * VoteWait, HandoverHold},
 	} {
 		if r.shorter >= r.than {
 			t.Errorf("%s: want %v < %v", r.why, r.shorter, r.than)

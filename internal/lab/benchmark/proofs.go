@@ -17,6 +17,8 @@ import (
 
 	"referendum/api"
 	"referendum/federation"
+	"referendum/internal/base/pause"
+	"referendum/internal/timing"
 	"referendum/record"
 	"referendum/sig"
 	"referendum/voter"
@@ -47,6 +49,10 @@ func (c *proofsCmd) Run(ctx context.Context, out io.Writer) error {
 	}
 	f.ahead = time.Until(f.Manifest.Referenda[0].Closes)
 	f.kill(village)
+	// The others must leave it out as a witness before they can restart without it.
+	if err := pause.For(ctx, 2*timing.LeaveOutOffice); err != nil {
+		return err
+	}
 
 	for _, stage := range []struct {
 		name    string

@@ -196,6 +196,7 @@ func TestRivalSealsFillOneSlot(t *testing.T) {
 			s.After(closesAfter+time.Second, func() { deliver(s.Offices[parent][i], sibling, otherSeal(sibling, uint64(i))) })
 		}
 		s.After(closesAfter+time.Second+delay, s.Offices[parent][0].Kill)
+		s.Pass(closesAfter + 5*time.Second) // until the others have left out the dead office as a witness
 		finish(t, s)
 		if got, want := s.Seal(top, 0).Ballots(), federation.MinFloor+s.Slot(sibling, 0).Seal.Ballots(); got != want {
 			t.Errorf("the total counts %d ballots, want %d", got, want)

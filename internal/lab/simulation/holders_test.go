@@ -165,7 +165,7 @@ func TestAHolderServesAfterItsOwnSealAndAfterItsFailureIsRecorded(t *testing.T) 
 	if s.Seal(1, 0) == nil || s.Slot(2, 0).Declaration == nil {
 		t.Fatal("N1 has not sealed, or N2 is not recorded as failed")
 	}
-	killOffice(s, 3)
+	s.Drop = func(e world.Event) bool { return e.Message == host.KindToHolder && e.Peer.Office == 3 } // it is still a witness
 	each(slices.Concat(s.Offices[leaf], s.Offices[2]), (*world.Machine).Start)
 	expectSealWithin(t, s, 2*overtime)
 }
@@ -259,8 +259,8 @@ func TestStormAtTheCount(t *testing.T) {
 		passUntil(s, heldCloses+s.Between(0, 8*time.Second))
 		storm.End()
 		storm.Revive()
-		// The dead office is also a third of the others' witnesses. If more of those were wiped,
-		// an office that restarts whole waits for it, as docs/backup.md says.
+		// The dead office is also a witness of the others. One that restarts whole before it has
+		// left that one out waits for it, as docs/storage.md says.
 		if s.RunUntil(patience, func() bool { return s.Seal(leaf, 0) != nil }); lacksWitnesses(s) {
 			t.Log("an office waits for the dead one as its witness")
 			each(s.Offices[dead], (*world.Machine).Start)

@@ -102,8 +102,11 @@ func TestWithAllRelaysDeadEveryVoterIsToldWhyAndCounted(t *testing.T) {
 			if step.await(t, s); step.name == start.name {
 				s.Pass(time.Second)
 			}
+			// The relays' machines are also the office's only witnesses, without which it could not close.
+			s.Drop = func(e world.Event) bool { return e.Message == host.KindToRelay || e.Message == host.KindToOffice }
 			for _, m := range relaysOf(s) {
 				m.Kill()
+				s.After(time.Second, m.Start)
 			}
 			if s.Pass(townCloses + townMixing.Overtime - time.Second - s.Now()); s.Seal(leaf, 0) != nil {
 				t.Error("the office gave up before the hard stop")

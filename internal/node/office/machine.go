@@ -53,8 +53,10 @@ func (m *machine) Apply(e replica.Entry, effect []byte) { m.ownerOf(effect).Appl
 // Changed implements replica.Machine.
 func (m *machine) Changed(status replica.Status) {
 	m.main.Changed(status)
-	m.holder.Changed(status)
-	m.extensions.Changed(status)
+	if !status.Retired { // what it knows of other offices may be out of date
+		m.holder.Changed(status)
+		m.extensions.Changed(status)
+	}
 	if m.keyring != nil {
 		m.keyring.Changed(status)
 	}

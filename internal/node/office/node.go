@@ -5,6 +5,7 @@ package office
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"referendum/federation"
@@ -16,6 +17,7 @@ import (
 	"referendum/internal/node/relay"
 	"referendum/internal/node/replica"
 	"referendum/internal/node/rollup"
+	"referendum/record"
 	"referendum/sig"
 )
 
@@ -45,6 +47,7 @@ type Node struct {
 	cosign   *cosign.Collector
 	relay    *relay.Relay
 	presence presence
+	counts   int // the referenda whose seal a municipal replica has worked out
 	machine
 
 	// One of these is the main state machine.
@@ -61,6 +64,7 @@ func Open(c Config) (*Node, error) {
 		signer:   federation.NewSigner(c.Manifest, c.ID, c.Secrets.Key),
 		presence: newPresence(c.Host, c.Manifest, c.ID),
 	}
+	n.host = watching{c.Host, &n.presence}
 	n.relay = relay.New(c.Host, n.signer)
 	n.cosign = cosign.New(cosign.Config{Host: c.Host, Signer: n.signer, Vouch: n.vouch})
 	n.Publisher = rollup.NewPublisher(n.cosign)
@@ -78,11 +82,11 @@ func Open(c Config) (*Node, error) {
 		Memo: c.Memo, Host: c.Host, Signer: n.signer, Secrets: c.Secrets, Propose: propose, Clock: n.clock, Closes: n.extensions.Closes,
 	})
 
-	config := replica.Config{Host: c.Host, Signer: n.signer, Disk: c.Disk, Machine: &n.machine, Timed: c.Timed}
+	config := replica.Config{Host: c.Host, Signer: n.signer, Disk: c.Disk, Machine: &n.machine, Relays: &n.presence, Finished: n.finished, Timed: c.Timed}
 	if n.office().Municipal() {
 		n.municipal = newMunicipal(n, c)
 		n.keyring = keyring.New(keyring.Config{
-			Host: c.Host, Secrets: c.Secrets, Cosign: n.cosign, Memo: c.Memo, Propose: propose, Dealt: n.municipal.box.UseKeys, Counted: n.Publish,
+			Host: c.Host, Secrets: c.Secrets, Cosign: n.cosign, Memo: c.Memo, Propose: propose, Dealt: n.municipal.box.UseKeys, Counted: n.counted,
 		})
 		n.main, config.Examine = n.municipal, n.municipal.box.Examine
 	} else {
@@ -101,6 +105,22 @@ func Open(c Config) (*Node, error) {
 }
 
 func (n *Node) office() *federation.Office { return &n.manifest.Offices[n.id.Office] }
+
+func (n *Node) counted(seal *record.Seal) {
+	n.counts++
+	n.Publish(seal)
+}
+
+// finished reports whether the log so far gives the seals of all the office's referenda.
+func (n *Node) finished() bool {
+	if len(n.office().Referenda) == 0 { // it runs only for the sake of others
+		return false
+	}
+	if n.parent == nil {
+		return n.counts == len(n.office().Referenda)
+	}
+	return !slices.ContainsFunc(n.office().Referenda, func(referendum int) bool { return len(n.parent.WaitsFor(referendum)) > 0 })
+}
 
 // clock returns the majority's time, or goes on from that as it was last known.
 func (n *Node) clock() time.Time {
@@ -130,6 +150,7 @@ func (n *Node) Peer(from federation.ReplicaID, kind host.Kind, body []byte) {
 	case kind == host.KindDoor && colleague && n.municipal != nil:
 		n.municipal.fromColleague(from.Replica, body)
 	case kind == host.KindToOffice && n.municipal != nil:
+		n.presence.heard(from, true)
 		n.municipal.fromRelay(from, body)
 	case kind == host.KindToRelay:
 		n.relay.Peer(from, body)

@@ -7,6 +7,7 @@ import (
 	"referendum/api"
 	"referendum/federation"
 	"referendum/internal/node/host"
+	"referendum/internal/timing"
 )
 
 // The bodies of host.KindPresence.
@@ -25,6 +26,10 @@ type presence struct {
 	contacts []contact // the office's other replicas, then its relays
 	peers    int
 	next     time.Duration // no round of pings starts before it
+
+	awaited      bool // something was sent to a relay, and none has been heard since
+	awaitedSince time.Duration
+	reachedUntil time.Duration // a relay has been heard lately, until then
 }
 
 type contact struct {
@@ -72,6 +77,9 @@ func (p *presence) linkDown(id federation.ReplicaID) { p.heard(id, false) }
 func (p *presence) heard(id federation.ReplicaID, reachable bool) {
 	if i := slices.IndexFunc(p.contacts, func(c contact) bool { return c.id == id }); i >= 0 {
 		p.contacts[i].reachable, p.contacts[i].owes = reachable, false
+		if reachable && i >= p.peers {
+			p.awaited, p.reachedUntil = false, p.host.Now()+2*askEvery
+		}
 	}
 }
 
@@ -79,6 +87,35 @@ func (p *presence) heard(id federation.ReplicaID, reachable bool) {
 func (p *presence) reach() (peers, relays api.Reach) {
 	p.ask()
 	return count(p.contacts[:p.peers]), count(p.contacts[p.peers:])
+}
+
+// watching is a host that lets presence see what is sent to relays.
+type watching struct {
+	host.Host
+	presence *presence
+}
+
+// Send implements host.Host.
+func (w watching) Send(to federation.ReplicaID, kind host.Kind, body []byte) {
+	if p := w.presence; kind == host.KindToRelay && !p.awaited {
+		p.awaited, p.awaitedSince = true, w.Now()
+	}
+	w.Host.Send(to, kind, body)
+}
+
+// Silent implements replica.Relays. One relay may be dead or busy, so all are called first.
+func (p *presence) Silent() bool {
+	waited := p.host.Now() - p.awaitedSince
+	if p.awaited && waited >= askEvery {
+		p.ask()
+	}
+	return p.awaited && waited >= timing.RelaySilence
+}
+
+// Reached implements replica.Relays.
+func (p *presence) Reached() bool {
+	p.ask()
+	return p.host.Now() < p.reachedUntil
 }
 
 func count(contacts []contact) api.Reach {

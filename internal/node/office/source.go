@@ -17,6 +17,7 @@ import (
 
 // Status describes the replica, ready or not.
 func (n *Node) Status() api.Status {
+	n.replica.Check()
 	r := n.replica.Status()
 	status := api.Status{Ready: r.Ready && r.Waiting == "", Waiting: r.Waiting, Leader: r.Leader, Term: r.Term, Applied: r.Applied, Clock: n.host.Wall()}
 	status.Alarm = cmp.Or(n.cosign.Alarm(), r.Alarm)

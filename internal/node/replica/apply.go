@@ -3,6 +3,9 @@ package replica
 import pb "go.etcd.io/raft/v3/raftpb"
 
 func entryOf(e *pb.Entry) Entry {
+	if isList(e.GetData()) {
+		return Entry{Index: e.GetIndex(), Term: e.GetTerm()}
+	}
 	return Entry{Index: e.GetIndex(), Term: e.GetTerm(), Data: e.GetData()}
 }
 

@@ -17,6 +17,31 @@ const peakLife = time.Minute
 // Clocks are kept as origins: what each read when this host's steady clock read
 // 0. A message's time on the way is left out, so an origin never runs ahead.
 
+// A reading is what this replica knows of a peer's clock.
+type reading struct {
+	origin time.Time
+	// steady is how far the peer's steady clock is ahead of this host's, at least. Messages
+	// to the peer echo that clock, so that it can tell how long they took there and back.
+	steady time.Duration
+	timed  bool // whether that is known
+}
+
+// stamps are the clocks in a message, as origins.
+type stamps struct {
+	own, agreed time.Time // the sender's, and the majority's or the zero time
+	latest      time.Time // the sender's, had the message taken all of a round trip; or the zero time
+	steady      time.Duration
+}
+
+// take notes a message. A late one makes a clock look slow, so the origin goes back only
+// if the message cannot have been as late as that.
+func (c *reading) take(s stamps) {
+	if s.own.After(c.origin) || c.origin.After(s.latest) {
+		c.origin = s.own
+	}
+	c.steady, c.timed = s.steady, true
+}
+
 // Clock returns a time that the clocks of a majority of the replicas have
 // reached, so that no minority can move it past the truth. It reports false if
 // too few were heard lately; only a leader hears them all.
@@ -25,16 +50,20 @@ func (r *Replica) Clock() (time.Time, bool) {
 	own := r.host.Wall().Round(0).Add(-now)
 	origins := []time.Time{own}
 	for _, p := range r.heardLately() {
-		origins = append(origins, p.origin)
+		origins = append(origins, p.clock.origin)
 	}
 	if len(origins) < r.majority() {
 		return time.Time{}, false
 	}
 	// The truth lies between two of the clocks, which are the same one if all
 	// were heard. Within that range the time goes on as it was last agreed, so
-	// that a slow clock does not take over when a right one falls silent.
+	// that a slow clock does not take over when a right one falls silent. If none
+	// was agreed, the witnesses' clocks say which is right.
 	slices.SortFunc(origins, time.Time.Compare)
 	origin := slices.MaxFunc([]time.Time{r.origin, r.peak.origin, origins[len(origins)-r.majority()]}, time.Time.Compare)
+	if origin.Before(origins[r.majority()-1]) {
+		origin = slices.MaxFunc([]time.Time{origin, r.witnessedOrigin()}, time.Time.Compare)
+	}
 	if latest := origins[r.majority()-1]; !r.believes(latest, own) {
 		origin = r.origin
 	} else if origin.After(latest) {
@@ -42,6 +71,29 @@ func (r *Replica) Clock() (time.Time, bool) {
 	}
 	r.agree(origin)
 	return origin.Add(now), true
+}
+
+// witnessedOrigin returns a time that has been reached in most of the witnesses' offices that
+// have answered lately, in each by a majority of its clocks. It is the zero time if there is none.
+func (r *Replica) witnessedOrigin() time.Time {
+	var reached []time.Time
+	for _, office := range r.panel.offices {
+		var origins []time.Time
+		for _, s := range r.panel.panelists {
+			if s.id.Office == office && s.answered && r.host.Now()-s.heardAt <= lately {
+				origins = append(origins, s.origin)
+			}
+		}
+		slices.SortFunc(origins, time.Time.Compare)
+		if spare := len(origins) - r.signer.Manifest().Offices[office].Majority(); spare >= 0 {
+			reached = append(reached, origins[spare])
+		}
+	}
+	if len(reached) == 0 {
+		return time.Time{}
+	}
+	slices.SortFunc(reached, time.Time.Compare)
+	return reached[(len(reached)-1)/2]
 }
 
 // A peak is the latest origin that has been agreed. A late message sets the time back. While a
@@ -83,13 +135,29 @@ func (r *Replica) believes(origin, own time.Time) bool {
 	return true
 }
 
-// appendClocks appends this replica's own time, and the majority's or 0.
-func (r *Replica) appendClocks(b []byte) []byte {
-	var agreed int64
+// appendStamps appends this replica's own time, the majority's or 0, its steady clock, and the receiver's or 0.
+func (r *Replica) appendStamps(b []byte, to reading) []byte {
+	now := r.host.Now()
+	var agreed, echo int64
 	if !r.origin.IsZero() {
-		agreed = r.origin.Add(r.host.Now()).UnixMicro()
+		agreed = r.origin.Add(now).UnixMicro()
 	}
-	return wire.AppendU64(wire.AppendU64(b, uint64(r.host.Wall().UnixMicro())), uint64(agreed))
+	if to.timed {
+		echo = int64(to.steady + now)
+	}
+	for _, n := range []int64{r.host.Wall().UnixMicro(), agreed, int64(now), echo} {
+		b = wire.AppendU64(b, uint64(n))
+	}
+	return b
+}
+
+func (r *Replica) readStamps(in *wire.Reader) stamps {
+	now := r.host.Now()
+	s := stamps{own: r.readClock(in), agreed: r.readClock(in), steady: time.Duration(in.U64()) - now}
+	if echo := time.Duration(in.U64()); echo != 0 {
+		s.latest = s.own.Add(now - echo + time.Microsecond)
+	}
+	return s
 }
 
 // readClock returns the origin of a time in a message, or the zero time for 0.

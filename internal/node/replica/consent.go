@@ -2,33 +2,32 @@ package replica
 
 import (
 	"slices"
-	"time"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
-
-	"referendum/internal/timing"
 )
 
 // A consent stands between Raft and the votes and acknowledgements of one term.
 //
-// Raft is content with a majority. That is not enough here, because one of that
-// majority may die and another come back on an old disk. So Raft hears of a
-// majority only once the knowledge would outlive that: every replica has
-// agreed, or a quorum of witnesses has synced a note of it. The witnesses are told
-// in either case, which is how a restore of the whole office is noticed, but an
-// office whose replicas all keep up never waits for them.
+// Raft is content with a majority. That is not enough here: the whole majority may be put
+// back on old disks, or one of it while another is away. So Raft hears of a majority only
+// once the witnesses hold a note of it. See quorum.go for how many of them.
+//
+// Two notes may be written to different witnesses, so it is the replicas' logs that carry
+// one leader's entries to the next. But a voter that missed a peer at its start is unsure:
+// it may have lost an entry that only that peer has. An election that depends on one is a fence.
+// It counts once enough witnesses hold its claim to read them, so that no earlier leader can write
+// again, and none of them knows of a log that went further. A later candidate that has no
+// entry from beyond the fence may have its votes from processes that are gone, and must read them too.
 type consent struct {
 	term   uint64
 	votes  []*pb.Message // for this replica, by voter
+	sure   set           // the voters that were
+	fence  bool          // the claim is one
 	words  []*heardWord  // by replica: the furthest
 	synced []uint64      // by replica: the index that it has acknowledged
 	shown  []uint64      // by replica: the index that Raft has heard of
 	firm   uint64        // the index up to which Raft may hear
-	firmAt time.Duration // when that last grew, or had no way to go
-
-	noteDue   time.Duration // the next note, if it can wait
-	noteAsked bool          // a timer will give it a turn
 }
 
 // step gives Raft a message, or the part of it that Raft may act on yet.
@@ -38,7 +37,7 @@ func (r *Replica) step(m *pb.Message) error {
 	case counts && m.GetType() == pb.MsgVoteResp && now.state == raft.StateCandidate:
 		t := r.consentOf(now.term)
 		t.takeWord(from, m)
-		t.votes[from] = m
+		t.votes[from], t.sure = m, t.sure.with(from, r.isSure(from))
 		return nil
 	case counts && m.GetType() == pb.MsgAppResp && now.state == raft.StateLeader:
 		t := r.consentOf(now.term)
@@ -54,8 +53,7 @@ func (r *Replica) consentOf(term uint64) *consent {
 	if n := len(r.peers); r.consent.term != term {
 		// Raft commits no entry by its acknowledgements that is older than the term.
 		r.consent = consent{
-			noteDue: r.host.Now() - timing.NoteBurst*timing.NoteGap,
-			term:    term, firm: r.log.history.last().index,
+			term: term, firm: r.log.history.last().index,
 			votes: make([]*pb.Message, n), words: make([]*heardWord, n), synced: make([]uint64, n), shown: make([]uint64, n),
 		}
 	}
@@ -94,6 +92,7 @@ func (r *Replica) settleTally() {
 		r.settleVotes()
 	case now.state == raft.StateLeader:
 		r.settleEntries()
+		r.settleLists()
 	}
 }
 
@@ -101,17 +100,55 @@ func (r *Replica) settleTally() {
 // the witnesses so that neither leads.
 func (r *Replica) settleVotes() {
 	t := &r.consent
-	votes := slices.DeleteFunc(slices.Clone(t.votes), func(m *pb.Message) bool { return m == nil })
+	votes := slices.DeleteFunc(slices.Clone(t.votes), func(m *pb.Message) bool { return m == nil || r.isOut(replicaOf(m.GetFrom())) })
 	if len(votes) < r.majority() || t.votes[r.id.Replica] == nil || r.lacksWitnessed() {
 		return
 	}
-	r.noteMajority(0)
-	if len(votes) == len(r.peers) || r.panel.held().term == t.term {
+	if r.panel.told.term != t.term {
+		t.fence = (t.sure &^ r.log.lists.either().replicas).len() < r.majority()
+		r.noteMajority(0)
+	}
+	if r.isElected() {
 		for _, m := range votes {
 			must(r.node.Step(m))
 		}
 	}
 }
+
+// isElected reports whether a majority's votes count.
+func (r *Replica) isElected() bool {
+	t, p, end := &r.consent, &r.panel, r.log.history.last()
+	holds := func(s panelist) bool { return s.holds.term == t.term }
+	unanimous := !slices.Contains(t.votes, nil)
+	switch {
+	case !r.written(holds):
+		return unanimous && r.excused()
+	case unanimous, !t.fence && p.fence <= end.term:
+		return true
+	}
+	return p.read(holds, r.log.lists.roster())
+}
+
+// isClaiming reports whether this replica has a majority's votes, and waits only for witnesses.
+func (r *Replica) isClaiming() bool {
+	now := r.role()
+	return now.state == raft.StateCandidate && r.panel.told.term == now.term && !r.lacksWitnessed()
+}
+
+func (r *Replica) isSure(replica int) bool {
+	if replica != r.id.Replica {
+		return r.peers[replica].sure
+	}
+	return r.recovery == nil && r.appliedTerm >= r.sureFrom
+}
+
+// vouchedFor reports whether a running replica of the office has an official's word.
+func (r *Replica) vouchedFor() bool {
+	return r.vouched || slices.ContainsFunc(r.peers, func(p peer) bool { return p.vouched })
+}
+
+// excused reports whether what all replicas have agreed to counts without witnesses.
+func (r *Replica) excused() bool { return r.vouchedFor() && r.lacksWitnesses() }
 
 // lacksWitnessed reports whether a witness knows of a log that went further than
 // this one. It need not hold that very entry: one of a later term rules it out.
@@ -120,13 +157,14 @@ func (r *Replica) lacksWitnessed() bool { return r.log.history.last().compare(r.
 func (r *Replica) settleEntries() {
 	t := &r.consent
 	r.noteMajority(r.inTerm(t.synced[r.id.Replica]))
-	firm := max(t.firm, slices.Min(t.synced))
-	if held := r.panel.held(); held.term == t.term {
+	firm := t.firm
+	if r.excused() {
+		firm = max(firm, slices.Min(t.synced))
+	}
+	if held := r.held(); held.term == t.term {
 		firm = max(firm, held.index)
 	}
-	if firm > t.firm || firm >= r.panel.told.index {
-		t.firm, t.firmAt = firm, r.host.Now()
-	}
+	t.firm = firm
 	for from, index := range t.synced {
 		if index = min(index, t.firm); index > t.shown[from] {
 			must(r.acknowledge(from, index))

@@ -83,7 +83,7 @@ func TestEveryFlippedByteIsRepaired(t *testing.T) {
 			m.Disk.Flip(file, 8*i+i%8)
 			m.Start()
 			g.settle()
-			if data, err := g.node(1).Entry(3)(); string(data) != "second" {
+			if data, err := g.node(1).Entry(founding + 2)(); string(data) != "second" {
 				t.Fatalf("byte %d of the %s: read %q, error %v", i, file, data, err)
 			}
 		}
@@ -96,13 +96,13 @@ func TestDamageFoundByAReadStopsTheReplica(t *testing.T) {
 	g.settle()
 	m := g.machines[1]
 	m.Disk.Flip(replica.LogFile, 8*strings.Index(string(m.Disk.Bytes(replica.LogFile)), "first"))
-	if data, err := g.node(1).Entry(2)(); !errors.Is(err, replica.ErrDamaged) {
+	if data, err := g.node(1).Entry(founding + 1)(); !errors.Is(err, replica.ErrDamaged) {
 		t.Fatalf("read %q, error %v", data, err)
 	}
 	g.await("replica 1 to stop", time.Second, func() bool { return g.node(1) == nil })
 	m.Start()
 	g.settle()
-	if data, err := g.node(1).Entry(2)(); string(data) != "first" {
+	if data, err := g.node(1).Entry(founding + 1)(); string(data) != "first" {
 		t.Fatalf("read %q, error %v", data, err)
 	}
 }

@@ -17,10 +17,20 @@ const (
 type effectFile struct {
 	file    *recordFile
 	end     int64 // known once the file is replayed
+	replay  replayState
 	queued  []record
 	due     bool // a timer will write what is queued
 	writing bool
 }
+
+type replayState int
+
+const (
+	unread  replayState = iota
+	unsound             // the log lacks some of their entries, so they wait for its repair
+	replaying
+	replayed
+)
 
 // A savedEffect is the payload of one record.
 type savedEffect struct {
@@ -56,7 +66,34 @@ func (f *effectFile) last() (last position, err error) {
 	return last, err
 }
 
-// replay applies the saved effects, some in each turn, and then joins Raft.
+// replayIfSound has a replica that cannot recover apply its saved effects, to see whether its office has finished.
+// They are all of entries that have counted.
+func (r *Replica) replayIfSound() {
+	if r.finished == nil || r.effects.replay != unread {
+		return
+	}
+	last, err := r.effects.last()
+	must(err)
+	if r.effects.replay = unsound; r.log.history.holds(last) {
+		r.replayOnce()
+	}
+}
+
+// replayOnce sees to it that the saved effects are applied, and that a recovered replica then joins Raft.
+func (r *Replica) replayOnce() {
+	switch r.effects.replay {
+	case unread, unsound:
+		r.effects.replay = replaying
+		r.replay(r.effects.file.scan())
+	case replaying:
+	case replayed:
+		if r.recovery == nil {
+			r.joinRaft()
+		}
+	}
+}
+
+// replay applies the saved effects, some in each turn.
 func (r *Replica) replay(s *scanner) {
 	var effects []savedEffect
 	var more bool
@@ -77,8 +114,8 @@ func (r *Replica) replay(s *scanner) {
 			r.replay(s)
 			return
 		}
-		r.effects.end = s.offset
-		r.joinRaft()
+		r.effects.end, r.effects.replay = s.offset, replayed
+		r.replayOnce()
 	})
 }
 

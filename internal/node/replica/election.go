@@ -57,8 +57,18 @@ func (r *Replica) noteRole() {
 		} else {
 			r.setAlarm(r.silence(now.leader), r.wake)
 		}
+	case now.state == raft.StateCandidate: // it must show its voters that it waits, before they give up
+		r.setAlarm(timing.VoteWait, r.awaitVotes)
 	case now.term != was.term || was.state == raft.StateLeader:
 		r.setAlarm(r.jitter(timing.VoteWait+backOff(2*timing.CampaignRetry, e.tries, 5)), r.wake)
+	}
+}
+
+func (r *Replica) awaitVotes() {
+	if r.isClaiming() {
+		r.wake()
+	} else {
+		r.setAlarm(r.jitter(timing.VoteWait+backOff(2*timing.CampaignRetry, r.election.tries, 5))-timing.VoteWait, r.wake)
 	}
 }
 
@@ -69,14 +79,32 @@ func (r *Replica) wake() {
 		r.beat()
 	case now.leader != NoLeader:
 		r.watchLeader(now.leader)
+	case r.isClaiming() && !r.aside():
+		r.keepClaiming()
 	default:
-		if r.applied >= r.readyAt && !r.aside() { // one with a backlog or a stuck disk would keep the office waiting
+		// One with a backlog or a stuck disk would keep the office waiting.
+		if r.applied >= r.readyAt && !r.aside() && !r.isOut(r.id.Replica) && r.host.Now() >= r.handover.holdUntil {
 			must(r.node.Campaign())
 		}
 		r.askWitnesses()
 		r.setAlarm(r.jitter(backOff(timing.CampaignRetry, e.tries, 5)), r.wake)
 		e.tries++
 	}
+}
+
+// keepClaiming has a candidate's voters wait with it, however far away the witnesses are.
+func (r *Replica) keepClaiming() {
+	if r.considerHandover() {
+		return
+	}
+	r.sendAll(kindBeat)
+	r.remindWitnesses()
+	r.setAlarm(timing.Heartbeat, r.wake)
+}
+
+// awaits reports whether this replica has voted for a peer, which does not lead yet.
+func (r *Replica) awaits(candidate int) bool {
+	return r.role().leader == NoLeader && r.node.BasicStatus().GetVote() == raftID(candidate)
 }
 
 func (r *Replica) watchLeader(leader int) {

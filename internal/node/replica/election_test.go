@@ -136,16 +136,16 @@ func TestCutOffLeaderStepsDown(t *testing.T) {
 	}
 }
 
-// The leader's sync runs beside the followers', and they hear of the commit at once.
-func TestCommitTakesOneSyncAndOneRoundTrip(t *testing.T) {
+// The leader's sync runs beside the followers', the witnesses' follows, and all hear of the commit at once.
+func TestCommitTakesTwoSyncsAndTwoRoundTrips(t *testing.T) {
 	g := newGroup(t, 1, 3)
 	g.settle()
 	const hop, sync = 10 * time.Millisecond, 30 * time.Millisecond
 	g.Weather = world.Weather{Message: world.Delay{Min: hop, Max: hop}, Work: world.Delay{Min: sync, Max: sync}}
 	g.Run(time.Second)
 	g.propose(0, "a")
-	g.await("the leader to apply", 2*hop+sync+time.Millisecond, func() bool { return g.node(0).applied == 2 })
-	g.await("the followers to apply", hop+time.Millisecond, func() bool { return g.node(1).applied == 2 && g.node(2).applied == 2 })
+	g.await("the leader to apply", 4*hop+2*sync+time.Millisecond, func() bool { return g.node(0).applied == founding+1 })
+	g.await("the followers to apply", hop+time.Millisecond, func() bool { return g.node(1).applied == founding+1 && g.node(2).applied == founding+1 })
 }
 
 func TestOnlyTheLeaderTakesEntriesAndNoEmptyOne(t *testing.T) {

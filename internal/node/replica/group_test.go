@@ -181,9 +181,12 @@ func (g *group) await(what string, limit time.Duration, done func() bool) {
 	}
 }
 
+// founding is how many entries a new office writes by itself: its leader's first, and its first list twice.
+const founding = 3
+
 func (g *group) awaitLeader() int {
 	g.t.Helper()
-	g.await("a leader", 10*time.Second, func() bool { return g.leader() != replica.NoLeader })
+	g.await("a leader", 10*time.Second, func() bool { return g.leader() != replica.NoLeader && len(g.committed) >= founding })
 	return g.leader()
 }
 
@@ -214,7 +217,7 @@ func (g *group) settle() {
 	g.t.Helper()
 	g.await("all replicas to catch up", 30*time.Second, func() bool {
 		for i := range g.machines {
-			if n := g.node(i); n == nil || !n.Status().Ready || n.applied < len(g.committed) {
+			if n := g.node(i); n == nil || !n.Status().Ready || n.applied < max(len(g.committed), founding) {
 				return false
 			}
 		}

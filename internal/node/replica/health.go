@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3"
+	"referendum/internal/timing"
 )
 
 const (
@@ -14,6 +14,7 @@ const (
 	// twinAlarm is how long a replica reports that a peer had two processes.
 	twinAlarm = time.Hour
 
+	seeVouch = ". If they are gone for good and no disk was restored, see \"referendum vouch\""
 	oldDisks = "These disks are old, as after a restore from a backup. "
 )
 
@@ -26,6 +27,8 @@ func (r *Replica) waitsFor() string {
 			"Switch off the one that should not run, and then restart the other"
 	case r.panel.restored != "":
 		return r.panel.restored
+	case r.status.Retired && r.recovery != nil:
+		return "serving only its seals, which are final. It is otherwise " + r.recoveryWaitsFor()
 	case r.status.Aside, !r.status.Ready && r.watch.looks >= stuckLooks:
 		return r.stuckFor()
 	case r.recovery != nil:
@@ -34,22 +37,40 @@ func (r *Replica) waitsFor() string {
 		return fmt.Sprintf("applying its log: at entry %d of %d", r.applied, max(r.applied, r.readyAt))
 	case r.role().leader == NoLeader && r.lacksWitnessed():
 		return r.describeLoss(r.log.history.last())
+	case r.status.Ready && r.isFinished():
 	case r.lacksWitnesses() && r.heldUp():
+		return "stalled: " + r.describeWitnesses() + ". Have those offices start their replicas, or mend the network to them" + seeVouch
+	case r.isClaiming() && !r.panel.read(r.inReach, r.log.lists.roster()) && r.consent.fence:
 		return "stalled: a replica is missing, and " + r.describeWitnesses() +
 			". Bring back either; the replica may start on an empty data folder"
-	case !r.status.Ready:
+	case r.status.Ready:
+	case r.isOut(r.id.Replica):
+		return "waiting for a leader to take it back, since the office went on without it"
+	case !r.isSure(r.id.Replica):
 		return "waiting for the office to elect a leader, since a replica was missing when this one started"
+	default:
+		return fmt.Sprintf("applying its log: at entry %d of %d, as far as a leader confirms it", r.applied, max(r.applied, r.readyGoal.index))
 	}
 	return ""
 }
 
-// heldUp reports whether a majority's entry or election has waited in vain to become firm.
+// heldUp reports whether the office's leader, or the one that it would elect, waits for witnesses.
 func (r *Replica) heldUp() bool {
-	now := r.role()
-	if now.state == raft.StateLeader {
-		return r.consent.firm < r.panel.told.index && r.host.Now()-r.consent.firmAt >= overdue
+	switch now := r.role(); now.leader {
+	case NoLeader:
+		return r.panel.told.term > r.appliedTerm
+	case r.id.Replica:
+		return !r.vouchedFor() || r.missesPeer()
+	default:
+		return r.peers[now.leader].lacks.has(needWitnesses) && !r.vouchedFor()
 	}
-	return now.leader == NoLeader && r.panel.told.term > r.appliedTerm
+}
+
+// Check has a leader call its witnesses, so that even an idle office's status shows whether they are there.
+func (r *Replica) Check() {
+	if r.status.Leading {
+		r.guard(func() { r.callWitnesses(timing.PeerDoubt) })
+	}
 }
 
 // alarmText says what an official should see to, although the replica may be working.
@@ -59,9 +80,9 @@ func (r *Replica) alarmText() string {
 		return fmt.Sprintf("two machines have run as replica %d within the last hour. "+
 			"Switch off the one that should not run, and then restart the other", i)
 	}
-	if r.status.Leading && r.lacksWitnesses() {
+	if r.status.Leading && r.lacksWitnesses() && !r.isFinished() {
 		return r.describeWitnesses() + ". Have those offices start their replicas, or mend the network to them. " +
-			"Until then this office needs all its own replicas, and might not notice a restore from a backup"
+			"Until then this office can save nothing, unless an official has vouched for it"
 	}
 	return ""
 }
@@ -69,13 +90,13 @@ func (r *Replica) alarmText() string {
 func (r *Replica) witnessesInReach() int { return r.panel.count(r.inReach) }
 
 func (r *Replica) inReach(s panelist) bool {
-	if r.panel.told.term == 0 {
-		return s.known
+	if r.recovery != nil {
+		return s.answered && s.known
 	}
-	return s.holds == r.panel.told.position || r.host.Now()-s.since < overdue
+	return r.answersWithin(overdue)(s)
 }
 
-func (r *Replica) lacksWitnesses() bool { return r.witnessesInReach() < r.panel.quorum() }
+func (r *Replica) lacksWitnesses() bool { return !r.written(r.inReach) }
 
 func (r *Replica) describeWitnesses() string {
 	var offices []string
@@ -95,19 +116,20 @@ func (r *Replica) describeLoss(best position) string {
 }
 
 func (r *Replica) recoveryWaitsFor() string {
-	rec, missing := r.recovery, r.unanswered()
+	rec, missing := r.recovery, r.missingMembers()
 	switch {
 	case rec.copying:
 		return fmt.Sprintf("copying the log of replica %d: at entry %d of %d", rec.source, len(r.log.places), rec.goal.index)
+	case rec.stopped != "" && len(missing) > 0:
+		return fmt.Sprintf("waiting for an answer from replicas %v, which may have what the others lack. Otherwise it has %s", missing, rec.stopped)
 	case rec.stopped != "":
 		return rec.stopped
-	case len(missing) == 0 && !r.lacksWitnesses():
-		return "waiting for its last witnesses to answer"
-	case len(r.peers)-len(missing) < r.majority() || !r.lacksWitnesses():
+	case len(missing) == 0 && (!r.needsWitnesses() || r.hasReadWitnesses()):
+		return "waiting for its peers to answer again"
+	case len(r.peers)-len(r.unanswered()) < r.majority() || r.hasReadWitnesses():
 		return fmt.Sprintf("waiting for an answer from replicas %v", missing)
 	case len(missing) > 0:
 		return fmt.Sprintf("waiting for an answer from replicas %v, or from more witnesses: %s", missing, r.describeWitnesses())
 	}
-	return "waiting to hear that its disk is not old: " + r.describeWitnesses() +
-		". If they are gone for good and no disk was restored, see \"referendum vouch\""
+	return "waiting to hear that its disk is not old: " + r.describeWitnesses() + seeVouch
 }

@@ -1,8 +1,11 @@
 package replica
 
 import (
+	"bufio"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -13,10 +16,11 @@ import (
 
 // The kinds of record in the log file.
 const (
-	recordState = 1
-	recordEntry = 2
-	recordMark  = 3 // all before it had been synced when it was written
-	recordVouch = 4 // an official says that the log up to here is not from a backup
+	recordState   = 1
+	recordEntry   = 2
+	recordMark    = 3 // all before it had been synced when it was written
+	recordVouch   = 4 // an official says that the log up to here is not from a backup
+	recordTenures = 5
 )
 
 var mark = record{head: []byte{recordMark}}
@@ -39,6 +43,8 @@ type diskLog struct {
 	state   logState
 	vouched bool // when the file was opened, its last record said so
 	history history
+	lists   lists
+	tenures tenures // as last written
 	places  []place // of the entry with index i, at i-1
 
 	recent      []*pb.Entry // the last entries, at least all that are not synced
@@ -65,7 +71,7 @@ func openFiles(disk Disk, m *federation.Manifest, id federation.ReplicaID) (*dis
 	if err != nil {
 		return nil, nil, errors.Join(err, log.close())
 	}
-	return &diskLog{file: log, end: log.label.size()}, &effectFile{file: effects}, nil
+	return &diskLog{file: log, end: log.label.size(), tenures: make(tenures, len(m.Offices[id.Office].Replicas))}, &effectFile{file: effects}, nil
 }
 
 func stateRecord(s logState) record {
@@ -83,8 +89,7 @@ func newEntry(p position, data []byte) *pb.Entry {
 }
 
 // load reads the log, and finds out whether it is known to have lost anything.
-func (r *Replica) load() error {
-	l := r.log
+func (l *diskLog) load(effects *effectFile) error {
 	if err := l.scan(); err != nil {
 		return l.file.wrap(err)
 	}
@@ -94,13 +99,27 @@ func (r *Replica) load() error {
 	// A torn write and a damaged record look alike, and recovery makes up for
 	// either. But an entry is applied only once it is synced, so one that has an
 	// effect and is gone was lost for certain.
-	applied, err := r.effects.last()
+	applied, err := effects.last()
 	if applied.index > 0 && !l.history.holds(applied) {
 		l.state.whole = false
 	}
-	r.host.Log().Warn("the log ends in a torn or damaged record",
-		"sound_bytes", l.end, "bytes", l.file.size, "entries_lost", !l.state.whole)
 	return err
+}
+
+// isDamaged reports whether the log goes on behind its first unsound record. A power cut tears
+// only the last write, so no later one can have left its mark there.
+func (l *diskLog) isDamaged() bool {
+	in := bufio.NewReader(io.NewSectionReader(l.file.file, l.end, max(0, l.file.size-l.end)))
+	for offset := l.end; ; offset++ {
+		b, err := in.Peek(int(mark.size()))
+		if err != nil {
+			return !errors.Is(err, io.EOF)
+		}
+		if binary.BigEndian.Uint32(b) == 1 && b[frameSize] == recordMark && binary.BigEndian.Uint32(b[4:]) == mark.checksum(offset) {
+			return true
+		}
+		_, _ = in.Discard(1) // it has just been peeked at
+	}
 }
 
 func (l *diskLog) scan() (err error) {
@@ -127,12 +146,15 @@ func (l *diskLog) loadRecord(payload []byte, at place) error {
 	case recordState:
 		l.state = logState{term: r.U64(), vote: r.U64(), whole: r.Bool()}
 		return r.Done()
+	case recordTenures:
+		l.tenures = readTenures(r, len(l.tenures))
+		return r.Done()
 	case recordMark:
 		l.marked = at.offset
 		return r.Done()
 	case recordEntry:
 		if p := readPosition(r); r.Err() == nil && l.history.admits(p) {
-			l.index(p, at)
+			l.index(p, at, r.Rest())
 		} else {
 			r.Fail("an entry is out of order")
 		}
@@ -142,8 +164,8 @@ func (l *diskLog) loadRecord(payload []byte, at place) error {
 	return r.Err()
 }
 
-func (l *diskLog) index(p position, at place) {
-	l.history = l.history.put(p)
+func (l *diskLog) index(p position, at place, data []byte) {
+	l.history, l.lists = l.history.put(p), l.lists.put(p.index, data)
 	l.places = append(l.places[:p.index-1], at)
 }
 
@@ -174,7 +196,7 @@ func (l *diskLog) put(entries ...*pb.Entry) {
 		}
 		l.recent = append(l.recent, e)
 		l.recentBytes += len(e.GetData())
-		l.index(positionOf(e), l.queue(entryRecord(e)))
+		l.index(positionOf(e), l.queue(entryRecord(e)), e.GetData())
 	}
 }
 

@@ -8,13 +8,17 @@ import (
 	"referendum/wire"
 )
 
-const witnessVersion = 2
+const (
+	witnessVersion = 3 // of a message
+	memoryVersion  = 3
+)
 
 // The kinds of message between a replica and a witness of its office.
 const (
 	kindAsk    = 1 // what do you remember?
 	kindTell   = 2 // remember this note
-	kindMemory = 3 // the answer to both
+	kindMemory = 3 // the answer to each of the others
+	kindFence  = 4 // remember this claim, and that it is a fence
 )
 
 const (
@@ -116,9 +120,10 @@ func (n note) checkRemembered(m *federation.Manifest, office int) error {
 
 // A memory is all that a witness keeps of one office.
 type memory struct {
-	known   bool // false from a known loss of the witness's disk until a leader tells it of an entry
-	claim   note // the first of the highest term
-	reached note // the furthest entry
+	known   bool   // false from a known loss of the witness's disk until a leader tells it of an entry
+	claim   note   // the first of the highest term
+	reached note   // the furthest entry
+	fence   uint64 // the last term whose claim was a fence; see consent.go
 }
 
 // with returns the memory after a note. A term belongs to the first process that
@@ -135,18 +140,42 @@ func (m memory) with(n note) memory {
 	return m
 }
 
-func (m memory) append(b []byte) []byte {
-	return m.reached.append(m.claim.append(wire.AppendBool(append(b, witnessVersion), m.known)))
+// withFence is with, for a claim that is a fence.
+func (m memory) withFence(n note) memory {
+	if m = m.with(n); m.claim.term == n.term && m.claim.life == n.life {
+		m.fence = n.term
+	}
+	return m
 }
 
-// readMemory also reads version 1, which began with its flag.
+// merged returns the memory that knows all that two know.
+func (m memory) merged(other memory) memory {
+	if other.claim.term > m.claim.term {
+		m.claim = other.claim
+	}
+	if other.reached.index > 0 && other.reached.compare(m.reached.position) > 0 {
+		m.reached = other.reached
+	}
+	m.known, m.fence = m.known || other.known, max(m.fence, other.fence)
+	return m
+}
+
+func (m memory) append(b []byte) []byte {
+	return wire.AppendU64(m.reached.append(m.claim.append(wire.AppendBool(append(b, memoryVersion), m.known))), m.fence)
+}
+
+// readMemory also reads version 1, which began with its flag, and version 2, which had no fence.
 func readMemory(in *wire.Reader) memory {
-	first := in.U8()
-	if first <= 1 {
-		return memory{known: first == 1, claim: readLoneNote(in), reached: readLoneNote(in)}
+	version := in.U8()
+	if version <= 1 {
+		return memory{known: version == 1, claim: readLoneNote(in), reached: readLoneNote(in)}
 	}
-	if first != witnessVersion {
-		in.Fail("a memory of version %d", first)
+	m := memory{known: in.Bool(), claim: readNote(in), reached: readNote(in)}
+	if version == memoryVersion {
+		m.fence = in.U64()
 	}
-	return memory{known: in.Bool(), claim: readNote(in), reached: readNote(in)}
+	if version > memoryVersion || m.fence > m.claim.term {
+		in.Fail("a memory of version %d, or with a fence beyond its claim", version)
+	}
+	return m
 }

@@ -19,6 +19,7 @@ type pace struct {
 
 func (r *Replica) startPace() {
 	now := r.host.Now()
+	r.handover.lacks = 0
 	r.pace = pace{proposedAt: now, tickAt: now + timing.Heartbeat}
 	r.setAlarm(timing.Heartbeat, r.wake)
 }
@@ -38,6 +39,8 @@ func (r *Replica) beat() {
 	p.brisk = p.brisk && now-p.proposedAt < timing.BriskFor
 	if now+timing.BriskBeat/2 < p.tickAt {
 		r.sendAll(kindBeat)
+	} else if r.considerHandover() {
+		return
 	} else {
 		r.heartbeat()
 	}
@@ -57,6 +60,11 @@ func (r *Replica) heartbeat() {
 	r.Clock() // so that the heartbeat passes on a fresh one
 	r.node.Tick()
 	r.remindWitnesses()
+	if r.missesPeer() { // it then matters at once who is there
+		r.callWitnesses(0)
+	} else {
+		r.callWitnesses(timing.IdleWitnesses)
+	}
 }
 
 func (r *Replica) isBrisk() bool { return r.pace.brisk && r.election.role.state == raft.StateLeader }
@@ -70,13 +78,12 @@ func (l lateness) left(now time.Duration) time.Duration {
 
 // notePace takes what a peer's message says of its pace. A peer that was given up for
 // nothing shows here how late it was. One that was gone for longer was rightly given up.
-func (r *Replica) notePace(p *peer, brisk bool) {
+func (r *Replica) notePace(p *peer) {
 	now := r.host.Now()
 	gap := now - p.heardAt
 	if late := gap - timing.BriskBeat; p.heard && p.brisk && gap < timing.LeaderSilence && late > r.lateness.left(now) {
 		r.lateness = lateness{most: late, at: now}
 	}
-	p.brisk = brisk
 }
 
 // silence returns how long a follower waits to hear its leader.
@@ -97,7 +104,12 @@ func (r *Replica) hearLeader(leader int) {
 }
 
 func (r *Replica) receiveBeat(from int) {
-	if r.node != nil && r.role().leader == from && !r.peers[from].aside {
+	switch {
+	case r.node == nil || r.peers[from].aside:
+	case r.role().leader == from:
 		r.hearLeader(from)
+	case r.awaits(from):
+		r.setAlarm(timing.LeaderSilence, r.wake)
+		r.send(from, r.header(from, kindTicket))
 	}
 }

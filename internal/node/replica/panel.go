@@ -12,10 +12,12 @@ import (
 
 // A panel is what a process knows of its office's witnesses.
 type panel struct {
+	offices   []int
 	panelists []panelist
 	told      note     // the last that this process made
 	term      uint64   // the highest that anybody is known to have claimed
 	floor     position // the furthest that a log is known to have come
+	fence     uint64   // the last term whose claim is known to be one
 
 	restored string // says what this log was found to lack; the replica has then stopped for good
 }
@@ -23,16 +25,30 @@ type panel struct {
 // A panelist is one witness.
 type panelist struct {
 	id       federation.ReplicaID
+	office   int // its place among the panel's
 	answered bool
-	known    bool          // it has answered from a memory that it trusts
-	counted  position      // the last entry that it knew to count, before this process told it anything
-	holds    position      // of this process's notes; zero again once its link breaks
-	since    time.Duration // when it last made progress, or had none left to make
+	known    bool     // it has answered from a memory that it trusts
+	counted  position // the last entry that it knew to count, before this process told it anything
+	holds    position // of this process's notes; zero again once its link breaks
+
+	heardAt time.Duration
+	origin  time.Time     // of its clock, by the answer heard then
+	owes    bool          // an answer
+	since   time.Duration // when it began to
+	broken  bool          // its link, since it was last heard
 }
 
-// quorum is two thirds of the witnesses. Two quorums of nine share three, so two
-// witnesses may have forgotten without knowing it.
-func (p *panel) quorum() int { return max(1, (2*len(p.panelists)+2)/3) }
+// newPanel puts the parent last, where it breaks a tie.
+func newPanel(m *federation.Manifest, office int) panel {
+	p := panel{offices: m.WitnessOffices(office)}
+	if i := slices.Index(p.offices, m.Offices[office].Parent); i >= 0 {
+		p.offices = append(slices.Delete(p.offices, i, i+1), m.Offices[office].Parent)
+	}
+	for _, id := range m.Witnesses(office) {
+		p.panelists = append(p.panelists, panelist{id: id, office: slices.Index(p.offices, id.Office)})
+	}
+	return p
+}
 
 func (p *panel) count(counts func(panelist) bool) (n int) {
 	for _, s := range p.panelists {
@@ -43,53 +59,46 @@ func (p *panel) count(counts func(panelist) bool) (n int) {
 	return n
 }
 
-func (p *panel) known() int { return p.count(func(s panelist) bool { return s.known }) }
-
-// consulted reports whether every quorum has a member that has answered, or
-// nobody is left to ask.
-func (p *panel) consulted() bool {
-	return p.known() > len(p.panelists)-p.quorum() || p.complete()
+// answersWithin returns a test of whether a witness has kept this process waiting for less than a limit.
+func (r *Replica) answersWithin(limit time.Duration) func(panelist) bool {
+	now := r.host.Now()
+	return func(s panelist) bool { return !s.owes || now-s.since < limit }
 }
 
-func (p *panel) complete() bool {
-	return p.count(func(s panelist) bool { return s.answered }) == len(p.panelists)
-}
-
-// held returns the furthest of this process's notes that a quorum has synced.
-func (p *panel) held() (furthest position) {
-	for _, s := range p.panelists {
-		if s.holds.compare(furthest) > 0 && p.count(func(o panelist) bool { return o.holds.compare(s.holds) >= 0 }) >= p.quorum() {
-			furthest = s.holds
-		}
+func (r *Replica) sendWitness(s *panelist, message []byte) {
+	if !s.owes {
+		s.owes, s.since = true, r.host.Now()
 	}
-	return furthest
+	r.host.Send(s.id, host.KindWitness, message)
+}
+
+func (r *Replica) ask(s *panelist) { r.sendWitness(s, outsideHeader(kindAsk, r.life)) }
+
+func (r *Replica) tell(s *panelist) {
+	kind, told := kindTell, r.panel.told
+	if told.index == 0 && told.term == r.consent.term && r.consent.fence {
+		kind = kindFence
+	}
+	r.sendWitness(s, told.append(outsideHeader(kind, r.life)))
 }
 
 // askWitnesses asks those that have not answered this process yet.
 func (r *Replica) askWitnesses() {
-	for _, s := range r.panel.panelists {
+	for i, s := range r.panel.panelists {
 		if !s.answered {
-			r.host.Send(s.id, host.KindWitness, outsideHeader(kindAsk, r.life))
+			r.ask(&r.panel.panelists[i])
 		}
 	}
 }
 
 // tellWitnesses sends a note that goes further than the last.
 func (r *Replica) tellWitnesses(n note) {
-	p := &r.panel
-	for i := range p.panelists {
-		if s := &p.panelists[i]; s.holds == p.told.position {
-			s.since = r.host.Now()
-		}
-	}
-	p.told = n
-	p.learn(n)
+	r.panel.told = n
+	r.panel.learn(n)
 	r.remindWitnesses()
 }
 
-// remindWitnesses sends the last note to those that may lack it. While no quorum has
-// it, a restored office could go on before it hears of it, and is then stopped only
-// by an entry that is known to count. So until then all are told how far that is.
+// remindWitnesses sends the last note to those that may lack it.
 //
 // A witness is told nothing before it has answered, since a note replaces what it knows.
 func (r *Replica) remindWitnesses() {
@@ -100,24 +109,30 @@ func (r *Replica) remindWitnesses() {
 	if p.told.term == r.consent.term {
 		p.told.counted = r.inTerm(min(r.consent.firm, p.told.index))
 	}
-	r.askWitnesses()
-	unheld := p.held() != p.told.position
-	for _, s := range p.panelists {
-		if s.answered && (unheld || s.holds != p.told.position) {
-			r.tell(s.id)
+	for i := range p.panelists {
+		switch s := &p.panelists[i]; {
+		case s.answered && s.holds != p.told.position:
+			r.tell(s)
+		case !s.answered || s.owes:
+			r.ask(s)
 		}
 	}
 }
 
-func (r *Replica) tell(witness federation.ReplicaID) {
-	r.host.Send(witness, host.KindWitness, r.panel.told.append(outsideHeader(kindTell, r.life)))
+// callWitnesses asks those that have had nothing to answer for a while.
+func (r *Replica) callWitnesses(after time.Duration) {
+	for i, s := range r.panel.panelists {
+		if !s.owes && r.host.Now()-s.heardAt >= after {
+			r.ask(&r.panel.panelists[i])
+		}
+	}
 }
 
 // WitnessDown says that the link to a replica of another office broke. If that is
 // a witness, it may come back on another disk, so a leader tells it again.
 func (r *Replica) WitnessDown(id federation.ReplicaID) {
-	if s := r.panel.panelist(id); s != nil && s.holds != (position{}) {
-		s.holds, s.since = position{}, r.host.Now()
+	if s := r.panel.panelist(id); s != nil {
+		s.holds, s.broken = position{}, true
 	}
 }
 
@@ -140,7 +155,7 @@ func (p *panel) learn(n note) {
 }
 
 func (r *Replica) receiveMemory(from federation.ReplicaID, life uint64, in *wire.Reader) error {
-	p, m := &r.panel, readMemory(in)
+	p, m, origin := &r.panel, readMemory(in), r.readClock(in)
 	s := p.panelist(from)
 	if s == nil {
 		return errors.New("it is no witness of this office")
@@ -160,10 +175,12 @@ func (r *Replica) receiveMemory(from federation.ReplicaID, life uint64, in *wire
 	if rival { // this process can never have a quorum's word for that term
 		p.term = max(p.term, p.told.term+1)
 	}
+	p.fence = max(p.fence, min(m.fence, p.term))
+	s.heardAt, s.origin, s.owes, s.broken = r.host.Now(), origin, false, false
 	if !s.answered {
 		s.answered, s.counted = true, position{term: m.reached.term, index: m.reached.counted}
 		if r.node != nil && !r.noticeRestore() && p.told.term > 0 {
-			r.tell(s.id)
+			r.tell(s)
 		}
 	}
 	s.known = s.known || m.known
@@ -171,8 +188,8 @@ func (r *Replica) receiveMemory(from federation.ReplicaID, life uint64, in *wire
 	if m.reached.term == holds.term {
 		holds = m.reached.position
 	}
-	if m.known && m.claim.life == r.life && holds.compare(s.holds) > 0 && holds.compare(p.told.position) <= 0 {
-		s.holds, s.since = holds, r.host.Now()
+	if m.claim.life == r.life && holds.compare(s.holds) > 0 && holds.compare(p.told.position) <= 0 {
+		s.holds = holds
 	}
 	if r.recovery != nil {
 		r.weighAnswers()

@@ -16,18 +16,21 @@ import (
 	"referendum/wire"
 )
 
-const messageVersion = 3
+const messageVersion = 4
 
 // The kinds of message between an office's replicas. Kind 2 is not used.
 const (
-	kindRaft    = 1
-	kindTicket  = 3 // only a header: one of the two did not know the other's process
-	kindProbe   = 4
-	kindAnswer  = 5
-	kindFetch   = 6
-	kindEntries = 7
-	kindTwin    = 8 // only a header: another process has taken the sender's place
-	kindBeat    = 9 // only a header: a brisk leader's sign of life
+	kindRaft     = 1
+	kindTicket   = 3 // only a header: one of the two did not know the other's process
+	kindProbe    = 4
+	kindAnswer   = 5
+	kindFetch    = 6
+	kindEntries  = 7
+	kindTwin     = 8 // only a header: another process has taken the sender's place
+	kindBeat     = 9 // only a header: the sign of life of a brisk leader, or of a candidate that waits for witnesses
+	kindHandover = 10
+	kindPoll     = 11 // has the last fetch been answered?
+	kindPolled   = 12 // it has, or it never came
 )
 
 // lately is how long a peer's last message counts as a sign of life, and as a
@@ -39,38 +42,60 @@ const lately = 4 * timing.Heartbeat
 // A message counts only between the two processes that it names. A new process
 // takes the place of the one before by showing the ticket that was last issued for
 // that place, and the ticket then changes. So nothing sent to or by a dead process
-// has any effect once its successor is known, however late it comes, and of two
-// machines that run as one replica only one is heard.
+// has any effect once its successor is known, however late it comes. Of two
+// machines that run as one replica, only the later is heard; see tenure.go.
 type peer struct {
-	life     uint64 // of the process that has the place
-	issued   uint64 // the ticket that another must show to take it
-	held     uint64 // the ticket to show it
-	admitted uint64 // the ticket that it issued once this process had its place there, or 0
+	life   uint64 // of the process that has the place
+	issued uint64 // the ticket that another must show to take it
+	held   uint64 // the ticket to show it
+	met    bool   // each of the two has had its place at the other
+	echoed bool   // it has known this process's tenure for the latest
 
 	// A leader goes on counting what the process before had acknowledged. That is
 	// right only for a successor that has copied that leader's log.
 	takenIn   uint64 // the term that this process led when the place last changed hands, or 0
 	consulted bool   // this process has recovered with that one's answer
+	copied    bool   // and has its memories
 
 	twinUntil time.Duration // two machines were found to run as this peer; the end of the alarm
 
-	heard   bool
-	heardAt time.Duration
-	origin  time.Time // of its clock, by the message heard then
-	lag     int       // of its disk, by the same
-	aside   bool
-	brisk   bool
+	heard     bool
+	heardAt   time.Duration
+	clock     reading
+	condition     // by the message heard then
+	betterFor int // heartbeats in a row at which it has reached what this replica lacks
+}
+
+// A condition is what each message says of its sender.
+type condition struct {
+	lag            int // of its disk
+	brisk, aside   bool
+	sure, vouched  bool
+	lacks, reaches set
+}
+
+func (r *Replica) appendCondition(b []byte) []byte {
+	b = wire.AppendU16(b, min(r.watch.lag(), math.MaxUint16))
+	for _, flag := range []bool{r.isBrisk(), r.aside(), r.isSure(r.id.Replica), r.vouched} {
+		b = wire.AppendBool(b, flag)
+	}
+	lacks, reaches := r.needs()
+	return append(b, byte(lacks), byte(reaches))
+}
+
+func readCondition(in *wire.Reader) condition {
+	return condition{lag: in.U16(), brisk: in.Bool(), aside: in.Bool(), sure: in.Bool(), vouched: in.Bool(), lacks: set(in.U8()), reaches: set(in.U8())}
 }
 
 // header starts a message to a peer.
 func (r *Replica) header(to, kind int) []byte {
-	b := append(make([]byte, 0, 64), messageVersion, byte(kind))
+	b := append(make([]byte, 0, 256), messageVersion, byte(kind))
 	p := &r.peers[to]
 	for _, n := range []uint64{r.life, p.life, p.held, p.issued} {
 		b = wire.AppendU64(b, n)
 	}
-	b = wire.AppendU16(r.appendClocks(b), min(r.watch.lag(), math.MaxUint16))
-	return wire.AppendBool(wire.AppendBool(b, r.isBrisk()), r.aside())
+	b = wire.AppendU64(r.appendCondition(r.appendStamps(b, p.clock)), r.tenure.number)
+	return r.tenures.append(append(b, byte(r.running())))
 }
 
 func (r *Replica) send(to int, body []byte) {
@@ -110,8 +135,12 @@ func (r *Replica) Peer(from int, body []byte) {
 func (r *Replica) receive(from int, in *wire.Reader) error {
 	in.Version(messageVersion)
 	kind, sender, receiver, shown, issued := in.U8(), in.U64(), in.U64(), in.U64(), in.U64()
-	own, agreed := r.readClock(in), r.readClock(in)
-	lag, brisk, aside := in.U16(), in.Bool(), in.Bool()
+	stamps := r.readStamps(in)
+	says, its, running := readCondition(in), tenure{number: in.U64(), life: sender}, set(in.U8())
+	known := readTenures(in, len(r.peers))
+	if slices.MaxFunc(known, tenure.compare).number > r.lastTerm() {
+		in.Fail("a tenure is beyond belief")
+	}
 	if in.Err() != nil {
 		return in.Err()
 	}
@@ -122,33 +151,33 @@ func (r *Replica) receive(from int, in *wire.Reader) error {
 		return in.Done()
 	}
 	p.held = issued
-	if sender != p.life && shown == p.issued {
-		if r.node != nil && r.role().state == raft.StateLeader && p.life != 0 {
-			p.takenIn = r.role().term
+	if sender != p.life && shown == p.issued && its.compare(r.tenures[from]) >= 0 {
+		r.admit(from, sender)
+	}
+	if sender == p.life {
+		if r.learnTenures(from, known, running); r.superseded {
+			return nil
 		}
-		p.life, p.admitted, p.consulted = sender, 0, false
-		p.issued++
-		r.lostTouch(from)
 	}
 	switch {
-	case sender == p.life && receiver != r.life && p.admitted != 0 && int64(issued-p.admitted) > 0:
-		r.giveWay()
-		return nil
-	case sender != p.life || receiver != r.life:
+	case its.compare(r.tenures[from]) < 0 && kind == kindTicket && receiver == r.life && known[from] == r.tenures[from]:
+		return nil // it knows that it is outdated
+	case sender != p.life || receiver != r.life || its != r.tenures[from]:
 		r.send(from, r.header(from, kindTicket))
 		return nil
-	case p.admitted == 0: // both ends have only now met, so all that was sent before is lost
-		p.admitted = issued
+	case !p.met: // both ends have only now met, so all that was sent before is lost
+		p.met = true
 		if rec := r.recovery; rec != nil && rec.answers[from] == nil {
 			r.probe(from)
 		} else {
 			r.send(from, r.header(from, kindTicket))
 		}
 	}
-	r.notePace(p, brisk)
-	p.heard, p.heardAt, p.origin = true, r.host.Now(), own
-	p.lag, p.aside = lag, aside
-	if from == r.status.Leader && !agreed.IsZero() && r.believes(agreed, r.host.Wall().Round(0).Add(-r.host.Now())) {
+	r.notePace(p)
+	p.heard, p.heardAt, p.condition = true, r.host.Now(), says
+	p.clock.take(stamps)
+	r.tryFor(says.lacks)
+	if agreed := stamps.agreed; from == r.status.Leader && !agreed.IsZero() && r.believes(agreed, r.host.Wall().Round(0).Add(-r.host.Now())) {
 		r.agree(agreed) // for when this replica leads, and that one is gone
 	}
 	switch kind {
@@ -159,6 +188,10 @@ func (r *Replica) receive(from int, in *wire.Reader) error {
 	case kindBeat:
 		r.receiveBeat(from)
 		return in.Done()
+	case kindHandover:
+		return r.receiveHandover(from, in)
+	case kindPoll, kindPolled:
+		return r.receivePoll(from, kind, in)
 	case kindProbe:
 		return r.receiveProbe(from, in)
 	case kindAnswer:
@@ -171,16 +204,16 @@ func (r *Replica) receive(from int, in *wire.Reader) error {
 	return fmt.Errorf("%w: unknown kind %d", wire.ErrMalformed, kind)
 }
 
-// giveWay silences this process for good, because a peer has admitted another in
-// its place. It does not end: whatever restarted it would only take the place back.
-func (r *Replica) giveWay() {
-	r.sendAll(kindTwin)
-	r.superseded = true
-	r.host.Log().Error(r.waitsFor())
-	if r.status.Ready {
-		r.status = Status{Ready: true, Aside: true, Leader: NoLeader, Term: r.status.Term}
-		r.machine.Changed(r.Status())
+// admit gives a replica's place to another of its processes.
+func (r *Replica) admit(from int, life uint64) {
+	p := &r.peers[from]
+	if r.node != nil && r.role().state == raft.StateLeader && p.life != 0 {
+		p.takenIn = r.role().term
 	}
+	p.life, p.met, p.echoed, p.consulted, p.copied, p.vouched = life, false, false, false, false, false
+	p.clock.timed = false
+	p.issued++
+	r.lostTouch(from)
 }
 
 // Superseded reports whether another machine has taken this replica's place. The

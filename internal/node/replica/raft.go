@@ -106,6 +106,7 @@ func (r *Replica) handleReady() {
 }
 
 func (r *Replica) store(m *pb.Message) {
+	r.saveTenures()
 	// The term goes first, so that no torn write leaves an entry ahead of it.
 	if s := (logState{term: m.GetTerm(), vote: m.GetVote(), whole: true}); m.Term != nil && s != r.log.state {
 		r.log.setState(s)
@@ -138,7 +139,14 @@ func (r *Replica) deliver(messages ...*pb.Message) {
 
 // announce tells the machine of a new status.
 func (r *Replica) announce() {
-	if r.node == nil || r.applied < r.readyAt || r.appliedTerm < r.readyTerm {
+	if r.superseded {
+		return
+	}
+	if (!r.status.Ready || r.status.Retired) && !r.hasCaughtUp() {
+		if !r.status.Retired && r.recovery != nil && r.effects.replay == replayed && r.isFinished() {
+			r.status = Status{Ready: true, Retired: true, Aside: true, Leader: NoLeader}
+			r.machine.Changed(r.Status())
+		}
 		return
 	}
 	seen := r.election.role
@@ -150,6 +158,17 @@ func (r *Replica) announce() {
 		r.status = s
 		r.machine.Changed(r.Status())
 	}
+}
+
+func (r *Replica) isFinished() bool { return r.finished != nil && r.finished() }
+
+// hasCaughtUp reports whether the replica has applied all that could have counted before it
+// recovered. No commit index is stored, so that is its whole log, unless a later leader has
+// cut that short. It must also be of use: a replica that is left out cannot yet stand in for another.
+func (r *Replica) hasCaughtUp() bool {
+	last, _ := r.log.lists.lastTwo()
+	return r.node != nil && r.applied >= max(r.readyAt, last.index) && r.isSure(r.id.Replica) && !r.isOut(r.id.Replica) &&
+		(r.applied >= r.readyGoal.index || r.appliedTerm > r.readyGoal.term) && !r.witness.copied && !r.witness.writingCopy
 }
 
 func (r *Replica) receiveInRaft(from int, body []byte) error {

@@ -6,9 +6,6 @@ import (
 	"slices"
 	"time"
 
-	pb "go.etcd.io/raft/v3/raftpb"
-
-	"referendum/federation"
 	"referendum/wire"
 )
 
@@ -20,10 +17,12 @@ import (
 // An earlier process may have promised something to just one peer: a vote to a
 // candidate, or an acknowledgement to a leader. If that peer answers, its term and
 // log cover the promise, the uncommitted tail included, and it refuses the earlier
-// process's messages from then on. If a peer is missing, the replica moves to a
-// term above all that a quorum of witnesses has heard of, so that no leader can go
-// on counting an old promise. It is then ready only once it has applied an entry
-// of a new leader.
+// process's messages from then on. So it hears every member: each replica that the log does not leave out.
+// If the members that are starting could be a majority, all may be on old disks, and it also reads the witnesses.
+//
+// If a member is missing, it makes do with a majority and a reading of the witnesses, and is unsure. It moves
+// to a term above all that they have heard of, so that no leader can go on counting an old promise, and
+// is ready only once it has applied an entry of a new leader. See consent.go for how that one is elected.
 //
 // It asks until two rounds in a row are answered by the same processes. Between
 // those rounds they all ran at once, and at that moment only a minority of disks
@@ -41,32 +40,31 @@ type recovery struct {
 	tries   int           // of the request that is out
 	stopped string        // why the answers will not do, if they show a loss
 
-	abandoned int // copies so far, whose source fell silent
 	copying   bool
-	source    int      // whom to copy from, or this replica once there is no need
-	goal      position // the end of the source's log when it answered
-	next      uint64   // the first entry that is still missing; 0 if none is asked for
+	source    int           // whom to copy from, or this replica once there is no need
+	goal      position      // the end of the source's log when it answered
+	abandoned int           // copies so far, whose source fell silent
+	askedAt   time.Duration // the last fetch
+	request   uint64        // the number of the last fetch
+	next      uint64        // the first entry that is still missing; 0 if none is asked for
 }
 
 // An answer is a replica's state at some moment after it got a probe.
 type answer struct {
 	life, term, commit uint64
-	whole, recovered   bool
+	whole, sure        bool
+	vouched            bool // the official's word covers the process that asked
+	roster             roster
 	history            history
 }
 
 const (
 	probeRetry = 50 * time.Millisecond
-	fetchRetry = 250 * time.Millisecond
-	fetchBytes = 4 << 20
-	maxFetched = fetchBytes // entries in one message: each counts for a byte at least
 
 	// patience is how long a replica waits for everybody before it makes do with
 	// enough. At an office's first start it waits longer, so that replica 0 can lead.
 	patience      = 500 * time.Millisecond
 	firstPatience = 2500 * time.Millisecond
-	// witnessPatience is how long an office that has restarted whole waits for its last witnesses.
-	witnessPatience = time.Second
 )
 
 func (r *Replica) beginRound() {
@@ -75,6 +73,7 @@ func (r *Replica) beginRound() {
 		since: rec.since, began: r.host.Now(), round: r.random(), floor: r.panel.floor, stopped: rec.stopped, abandoned: rec.abandoned,
 		answers: make([]*answer, len(r.peers)), earlier: rec.answers,
 	}
+	rec.answers[r.id.Replica] = r.ownAnswer()
 	r.probeAll()
 }
 
@@ -94,7 +93,7 @@ func (r *Replica) probeAll() {
 }
 
 func (r *Replica) probe(to int) {
-	r.send(to, wire.AppendU64(r.header(to, kindProbe), r.recovery.round))
+	r.send(to, wire.AppendBool(wire.AppendU64(r.header(to, kindProbe), r.recovery.round), !r.peers[to].copied))
 }
 
 func (r *Replica) unanswered() (peers []int) {
@@ -109,33 +108,43 @@ func (r *Replica) unanswered() (peers []int) {
 // receiveProbe answers in any state, so that a whole office can start at once. The answer
 // also opens the connection for entries, which a later leader then need not wait for.
 func (r *Replica) receiveProbe(from int, in *wire.Reader) error {
-	round := in.U64()
+	round, wantsMemories := in.U64(), in.Bool()
 	if err := in.Done(); err != nil {
 		return err
 	}
-	r.sendBulk(from, r.ownAnswer().append(wire.AppendU64(r.header(from, kindAnswer), round)))
+	a := r.ownAnswer()
+	a.vouched = a.vouched && (r.recovery != nil || r.peers[from].consulted)
+	b := a.append(wire.AppendU64(r.header(from, kindAnswer), round))
+	if wantsMemories {
+		for _, m := range r.witness.memories {
+			b = m.append(b)
+		}
+	}
+	r.sendBulk(from, b)
 	return nil
 }
 
 // ownAnswer includes what is not yet synced: a leader sends entries while it
 // syncs them, so a follower may have acknowledged those too.
 func (r *Replica) ownAnswer() *answer {
-	a := &answer{life: r.life, commit: r.applied, recovered: r.recovery == nil}
+	a := &answer{life: r.life, commit: r.applied, sure: r.isSure(r.id.Replica), vouched: r.vouched}
 	if r.node != nil {
 		r.handleReady()
 		a.commit = r.node.BasicStatus().GetCommit()
 	}
-	a.term, a.whole, a.history = r.log.state.term, r.log.state.whole, r.log.history
+	a.term, a.whole, a.history, a.roster = r.log.state.term, r.log.state.whole, r.log.history, r.log.lists.roster()
 	return a
 }
 
 func (a *answer) append(b []byte) []byte {
 	b = wire.AppendU64(wire.AppendU64(b, a.term), a.commit)
-	return wire.AppendList(wire.AppendBool(wire.AppendBool(b, a.whole), a.recovered), a.history, appendPosition)
+	b = wire.AppendBool(wire.AppendBool(wire.AppendBool(b, a.whole), a.sure), a.vouched)
+	return wire.AppendList(wire.AppendBool(append(b, byte(a.roster.replicas), byte(a.roster.offices)), a.roster.listed), a.history, appendPosition)
 }
 
 func readAnswer(in *wire.Reader) *answer {
-	a := &answer{term: in.U64(), commit: in.U64(), whole: in.Bool(), recovered: in.Bool(), history: readHistory(in)}
+	a := &answer{term: in.U64(), commit: in.U64(), whole: in.Bool(), sure: in.Bool(), vouched: in.Bool()}
+	a.roster, a.history = roster{absence{set(in.U8()), set(in.U8())}, in.Bool()}, readHistory(in)
 	if last := a.history.last(); last.term > a.term || last.index < a.commit {
 		in.Fail("an answer contradicts its own log")
 	}
@@ -144,6 +153,10 @@ func readAnswer(in *wire.Reader) *answer {
 
 func (r *Replica) receiveAnswer(from int, in *wire.Reader) error {
 	round, a := in.U64(), readAnswer(in)
+	var memories []memory
+	for in.Err() == nil && in.Len() > 0 && len(memories) < len(r.witness.offices) {
+		memories = append(memories, readMemory(in))
+	}
 	rec := r.recovery
 	if a.term > r.lastTerm() {
 		in.Fail("an answer's term is beyond belief")
@@ -151,6 +164,10 @@ func (r *Replica) receiveAnswer(from int, in *wire.Reader) error {
 	if err := in.Done(); err != nil || rec == nil || round != rec.round || rec.copying || rec.answers[from] != nil {
 		return err
 	}
+	if err := r.witness.copyMemories(r.signer.Manifest(), memories); err != nil {
+		return err
+	}
+	r.peers[from].copied = true
 	a.life, rec.answers[from] = r.peers[from].life, a
 	r.weighAnswers()
 	return nil
@@ -172,36 +189,48 @@ func (r *Replica) weighAnswers() {
 		r.beginRound()
 		return
 	}
-	rec.source, rec.goal = r.id.Replica, r.log.history.last()
-	for i, a := range rec.answers {
-		if a != nil && a.history.last().compare(rec.goal) > 0 {
-			rec.source, rec.goal = i, a.history.last()
-		}
-	}
+	rec.source = r.best()
+	rec.goal = rec.answers[rec.source].history.last()
 	loss := r.findLoss()
 	if loss != "" && loss != rec.stopped {
 		r.host.Log().Error(loss)
 	}
 	switch rec.stopped = loss; {
-	case loss == "" && (r.heardWitnesses() || r.needsNoWitness()):
+	case loss == "" && (!r.needsWitnesses() || r.hasReadWitnesses() || r.isVouchedFor()):
 		r.adopt()
 	case r.host.Now()-rec.began >= patience: // somebody may yet put a disk back
+		r.replayIfSound()
 		r.beginRound()
 	}
 }
 
-// roundIsOver reports whether all peers have answered, or else enough of them and
-// of the witnesses, with no more to be expected.
+// best returns the replica that has answered with the most advanced log.
+func (r *Replica) best() int {
+	answers, best := r.recovery.answers, r.id.Replica
+	for i, a := range answers {
+		if a != nil && a.history.last().compare(answers[best].history.last()) > 0 {
+			best = i
+		}
+	}
+	return best
+}
+
+// missingMembers returns the peers that have not answered, and that the best log does not leave out.
+func (r *Replica) missingMembers() []int {
+	return slices.DeleteFunc(r.unanswered(), r.recovery.answers[r.best()].roster.replicas.has)
+}
+
+// roundIsOver reports whether all members have answered, or else a majority and the
+// witnesses, with no more to be expected.
 func (r *Replica) roundIsOver() bool {
-	rec, missing := r.recovery, r.unanswered()
-	switch {
-	case len(missing) == 0:
-		return true
-	case len(r.peers)-len(missing) < r.majority() || r.panel.known() < r.panel.quorum():
+	rec, missing := r.recovery, r.missingMembers()
+	if len(missing) > 0 && (len(r.peers)-len(r.unanswered()) < r.majority() || !r.hasReadWitnesses()) {
 		return false
 	}
-	expected := func(peer int) bool { return rec.earlier == nil || rec.earlier[peer] != nil }
-	return !slices.ContainsFunc(missing, expected) || r.waited(rec.began)
+	expected := func(peer int) bool {
+		return rec.earlier == nil && slices.Contains(missing, peer) || rec.earlier != nil && rec.earlier[peer] != nil
+	}
+	return !slices.ContainsFunc(r.unanswered(), expected) || r.waited(rec.began)
 }
 
 func (r *Replica) waited(since time.Duration) bool {
@@ -218,9 +247,9 @@ func (r *Replica) findLoss() string {
 		}
 	}
 	switch {
-	case len(lost) >= r.majority():
+	case len(lost) >= r.majority() && (!r.isVouchedFor() || !r.hasReadWitnesses()):
 		return fmt.Sprintf("stopped: a majority of the office's disks is lost, those of replicas %v. "+
-			"Put a current disk back, or have the office recorded as failed", lost)
+			"Put a current disk back, vouch for one that is left, or have the office recorded as failed", lost)
 	case r.recovery.goal.compare(r.panel.floor) < 0:
 		return r.describeLoss(r.recovery.goal)
 	}
@@ -243,31 +272,28 @@ func (r *Replica) describeRewrite(best history) string {
 		"or a majority of the office's disks has lost data. Keep every disk", r.recovery.source, applied.index)
 }
 
-// heardWitnesses reports whether enough witnesses have answered. After a restart of the whole
-// office that is all that can. What counted while too few were in reach may be known to just one.
-func (r *Replica) heardWitnesses() bool {
-	p := &r.panel
-	return p.complete() || p.consulted() && (r.peerHasRecovered() || r.host.Now()-r.recovery.since >= witnessPatience)
+// needsWitnesses reports whether a majority of the members could lack an entry that has counted.
+func (r *Replica) needsWitnesses() bool {
+	unsure, out := 0, r.recovery.answers[r.best()].roster.replicas
+	for i, a := range r.recovery.answers {
+		if !out.has(i) && (a == nil || !a.sure) {
+			unsure++
+		}
+	}
+	return unsure >= r.majority() || len(r.missingMembers()) > 0
 }
 
-func (r *Replica) peerHasRecovered() bool {
-	return slices.ContainsFunc(r.recovery.answers, func(a *answer) bool { return a != nil && a.recovered })
+func (r *Replica) hasReadWitnesses() bool {
+	best, p := r.recovery.answers[r.best()], &r.panel
+	answered := func(s panelist) bool { return s.answered }
+	nobodyLeft := p.count(answered) == len(p.panelists) && len(r.missingMembers()) == 0
+	return nobodyLeft || p.read(answered, best.roster)
 }
 
-// needsNoWitness reports whether the replica, which has heard all its peers, has
-// waited for the witnesses and has other grounds to think that the office was not
-// restored: a peer has got past this check, an official has vouched for the disk, or
-// nobody can have voted yet.
-func (r *Replica) needsNoWitness() bool {
-	if !r.waited(r.recovery.since) {
-		return false
-	}
-	if r.log.vouched || r.peerHasRecovered() {
-		return true
-	}
-	now, agreed := r.Clock()
-	opened := func(referendum federation.Referendum) bool { return !now.Before(referendum.Opens) }
-	return agreed && !slices.ContainsFunc(r.signer.Manifest().Referenda, opened)
+// isVouchedFor reports whether an official has said that the office was not restored, and the
+// witnesses have had time to say otherwise. A witness is never given up for its silence alone.
+func (r *Replica) isVouchedFor() bool {
+	return r.waited(r.recovery.since) && slices.ContainsFunc(r.recovery.answers, func(a *answer) bool { return a != nil && a.vouched })
 }
 
 // adopt takes the highest term and starts to copy the most advanced log.
@@ -279,89 +305,21 @@ func (r *Replica) adopt() {
 			state.term = max(state.term, a.term)
 		}
 	}
-	if !r.panel.complete() && !r.peerHasRecovered() {
+	if r.needsWitnesses() && !r.hasReadWitnesses() {
 		state.term += r.random() % termLeap
 	}
-	if len(r.unanswered()) > 0 {
+	if len(r.missingMembers()) > 0 {
 		state.term++
-		r.readyTerm = state.term
+		r.sureFrom = state.term
 	}
+	r.readyGoal = rec.goal
 	// A vote for itself keeps the replica from giving another in this term, and
 	// is never counted, since a campaign starts a new term.
 	state.vote = raftID(r.id.Replica)
 	r.log.setState(state)
+	r.saveTenures()
 	rec.copying = true
 	r.copyFrom(r.log.history.shared(rec.answers[rec.source].history) + 1)
-}
-
-func (r *Replica) copyFrom(next uint64) {
-	rec := r.recovery
-	if next <= rec.goal.index {
-		rec.next, rec.tries = next, 0
-		r.fetch()
-		return
-	}
-	r.alarm.cancel()
-	state := r.log.state
-	state.whole = true
-	r.log.setState(state)
-	r.log.whenDurable(r.finishRecovery)
-}
-
-// fetch asks for the next entries. It gives up a source that may have died, each time
-// later, so that a slow one gets through in the end.
-func (r *Replica) fetch() {
-	rec := r.recovery
-	if rec.tries > 1+rec.abandoned {
-		rec.abandoned++
-		r.beginRound()
-		return
-	}
-	b := wire.AppendU64(r.header(rec.source, kindFetch), rec.round)
-	r.send(rec.source, appendPosition(wire.AppendU64(b, rec.next), rec.goal))
-	r.setAlarm(backOff(fetchRetry, rec.tries, 3), r.fetch)
-	rec.tries++
-}
-
-// receiveFetch sends entries that lead up to the asker's goal, or none if this
-// log no longer does.
-func (r *Replica) receiveFetch(from int, in *wire.Reader) error {
-	round, next, goal := in.U64(), in.U64(), readPosition(in)
-	if err := in.Done(); err != nil {
-		return err
-	}
-	var entries []*pb.Entry
-	if next > 0 && r.log.history.holds(goal) {
-		var err error
-		entries, err = r.log.entries(next, goal.index+1, fetchBytes)
-		must(err)
-	}
-	b := wire.AppendU64(wire.AppendU64(r.header(from, kindEntries), round), next)
-	r.sendBulk(from, wire.AppendList(b, entries, func(b []byte, e *pb.Entry) []byte { return wire.AppendBytes(b, e.GetData()) }))
-	return nil
-}
-
-func (r *Replica) receiveEntries(from int, in *wire.Reader) error {
-	round, next := in.U64(), in.U64()
-	data := wire.ReadList(in, maxFetched, func(in *wire.Reader) []byte { return in.Bytes(MaxEntry) })
-	rec := r.recovery
-	if err := in.Done(); err != nil || rec == nil || round != rec.round || from != rec.source || next != rec.next || next == 0 {
-		return err
-	}
-	if len(data) == 0 || uint64(len(data)-1) > rec.goal.index-next {
-		r.beginRound()
-		return nil
-	}
-	// The first entry may replace a tail of this log. No entry of that tail was
-	// committed, or the most advanced log would hold it.
-	for _, d := range data {
-		r.log.put(newEntry(position{term: rec.answers[from].history.term(next), index: next}, d))
-		next++
-	}
-	rec.next = 0
-	r.alarm.cancel()
-	r.log.whenDurable(func() { r.copyFrom(next) })
-	return nil
 }
 
 func (r *Replica) finishRecovery() {
@@ -373,5 +331,5 @@ func (r *Replica) finishRecovery() {
 	}
 	r.host.Log().Info("recovered", "term", r.log.state.term, "entries", len(r.log.places), "source", r.recovery.source)
 	r.recovery = nil
-	r.replay(r.effects.file.scan())
+	r.replayOnce()
 }

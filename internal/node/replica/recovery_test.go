@@ -47,9 +47,9 @@ func TestLostDiskWaitsForThePeerThatHasMore(t *testing.T) {
 
 // raftMessage returns the message of Raft that an event holds, or nil.
 func raftMessage(e world.Event) *pb.Message {
-	const kindRaft, headerSize = 1, 55
+	const kindRaft = 1
 	m := new(pb.Message)
-	if e.Message != host.KindReplica && e.Message != host.KindLog || e.Body[1] != kindRaft || proto.Unmarshal(e.Body[headerSize:], m) != nil {
+	if e.Message != host.KindReplica && e.Message != host.KindLog || e.Body[1] != kindRaft || proto.Unmarshal(e.Body[85+16*int(e.Body[83]):], m) != nil {
 		return nil
 	}
 	return m
@@ -233,7 +233,7 @@ func TestRestartJudgesNothingAgain(t *testing.T) {
 	g.machines[1].Kill()
 	g.machines[1].Start()
 	g.settle()
-	if n := g.node(1); n.judged != 0 || n.applied != 4 {
+	if n := g.node(1); n.judged != 0 || n.applied != founding+3 {
 		t.Fatalf("judged %d of %d entries", n.judged, n.applied)
 	}
 }
@@ -244,7 +244,7 @@ func TestWipedReplicaCopiesLargeEntries(t *testing.T) {
 	g.machines[0].Disk.Restore(nil)
 	g.machines[0].Start()
 	g.await("replica 0", 10*time.Second, func() bool { return g.node(0).Status().Ready })
-	for index, size := range map[uint64]int{1: 0, 2: 3 << 20, 4: replica.MaxEntry} {
+	for index, size := range map[uint64]int{1: 0, founding + 1: 3 << 20, founding + 3: replica.MaxEntry} {
 		if data, err := g.node(0).Entry(index)(); err != nil || len(data) != size {
 			t.Errorf("entry %d has %d bytes, error %v", index, len(data), err)
 		}

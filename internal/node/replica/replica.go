@@ -13,6 +13,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -33,14 +34,15 @@ const NoLeader = -1
 var (
 	ErrNotLeader = errors.New("this replica does not lead its office")
 	ErrBusy      = errors.New("too many entries are waiting to be committed")
+	ErrEntryKind = errors.New("entries of that kind are the replica's own")
 	ErrEntrySize = fmt.Errorf("an entry must have 1 to %d bytes", MaxEntry)
 )
 
 // An Entry is a committed entry of the log, which this replica has synced.
 type Entry struct {
 	Index, Term uint64
-	// Data is empty in the entry with which a leader begins its term, and in a
-	// replay. Nobody may change it.
+	// Data is empty in the entry with which a leader begins its term, in those that the
+	// replica writes for itself, and in a replay. Nobody may change it.
 	Data []byte
 	// Finding is what the [Examiner] found, if anything. Only Judge gets it.
 	Finding any
@@ -56,16 +58,19 @@ type Machine interface {
 	// Apply changes the state by the effect alone. It may keep the effect, but
 	// not change it.
 	Apply(e Entry, effect []byte)
-	// Changed reports a change of Ready, Leader, Term, Leading or Aside.
+	// Changed reports a change of Ready, Retired, Leader, Term, Leading or Aside.
 	Changed(Status)
 }
 
 // Status is what a replica knows of its place in the office.
 type Status struct {
-	// Ready says that the replica has recovered, and has applied what its peers
-	// then knew to be committed. Until then it must sign and serve nothing.
+	// Ready says that the replica has recovered, and has applied all that could
+	// have counted by then. Until then it must sign and serve nothing.
 	// It never becomes false again.
 	Ready bool
+	// Retired says that the replica is ready without having recovered, because [Config.Finished] holds.
+	// What is final may be served. All else may be out of date.
+	Retired bool
 	// Aside says that the replica's disk is stuck and its peers' are not, or that
 	// it is superseded. What it has applied still holds, but it should leave new work to them.
 	Aside bool
@@ -102,6 +107,9 @@ type Config struct {
 	Disk    Disk
 	Machine Machine
 	Examine Examiner // may be nil
+	Relays  Relays   // may be nil
+	// Finished, which may be nil, reports whether the entries applied so far give all the office's seals.
+	Finished func() bool
 	// Timed, which may be nil, is told how long each step took.
 	Timed func(Step, time.Duration)
 }
@@ -113,11 +121,15 @@ type Replica struct {
 	signer   *federation.Signer
 	machine  Machine
 	examiner Examiner
+	finished func() bool
+	relays   Relays
 	timed    func(Step, time.Duration)
 
 	log     *diskLog
 	effects *effectFile
-	life    uint64    // random: tells this process from the replica's earlier ones
+	life    uint64 // random: tells this process from the replica's earlier ones
+	tenure  tenure // this process's
+	tenures tenures
 	peers   []peer    // by replica number; this replica's own is unused
 	origin  time.Time // of the majority's clock
 	peak    peak
@@ -127,6 +139,7 @@ type Replica struct {
 	node     *raft.RawNode // nil until the saved effects are replayed
 	election election
 	pace     pace
+	handover handover
 	lateness lateness
 	alarm    alarm
 	watch    watch
@@ -140,10 +153,12 @@ type Replica struct {
 	examinations examinations
 	applied      uint64
 	appliedTerm  uint64
-	readyAt      uint64 // the index to apply before the replica is ready
-	readyTerm    uint64 // and the least term of an entry to apply
-	superseded   bool   // by another machine
-	status       Status // as last told to the machine
+	readyAt      uint64   // the last index that was known to be committed at the start
+	readyGoal    position // the end of the log as it was recovered
+	sureFrom     uint64   // it has missed a peer at the start, and is unsure until it applies an entry of this term; or 0
+	vouched      bool     // an official's word was on its disk at the start
+	superseded   bool     // by another machine
+	status       Status   // as last told to the machine
 
 	err     error
 	readErr atomic.Pointer[error] // a failure outside any turn
@@ -165,14 +180,14 @@ func Init(disk Disk, m *federation.Manifest, id federation.ReplicaID) error {
 }
 
 // Vouch records on a stopped replica's disk that the office was not restored from
-// a backup. Its next start then needs all its peers, but no witness. A witness
-// that does answer is still believed.
+// a backup. While its next process runs, the office can do without witnesses if it
+// has all its replicas. A witness that does answer is still believed.
 func Vouch(disk Disk, m *federation.Manifest, id federation.ReplicaID) error {
 	log, effects, err := openFiles(disk, m, id)
 	if err != nil {
 		return err
 	}
-	if err = log.file.wrap(log.scan()); err == nil && !log.state.whole {
+	if err = log.load(effects); err == nil && (!log.state.whole || log.isDamaged()) {
 		err = errors.New("the replica's log is empty or damaged; vouch for another replica")
 	}
 	if err == nil {
@@ -190,7 +205,8 @@ func Open(c Config) (*Replica, error) {
 		return nil, err
 	}
 	r := &Replica{
-		host: c.Host, id: id, signer: c.Signer, machine: c.Machine, examiner: c.Examine, timed: c.Timed, log: log, effects: effects,
+		host: c.Host, id: id, signer: c.Signer, machine: c.Machine, examiner: c.Examine, relays: c.Relays, finished: c.Finished, timed: c.Timed,
+		log: log, effects: effects, panel: newPanel(m, id.Office),
 		peers:   make([]peer, len(m.Offices[id.Office].Replicas)),
 		witness: &witness{offices: m.Witnessed(id)},
 		status:  Status{Leader: NoLeader},
@@ -198,16 +214,20 @@ func Open(c Config) (*Replica, error) {
 	if r.witness.file, err = openRecords(c.Disk, WitnessFile, m, id); err != nil {
 		return nil, errors.Join(err, log.file.close(), effects.file.close())
 	}
-	if err = r.load(); err == nil {
+	if err = log.load(effects); err == nil {
+		if log.end < log.file.size {
+			c.Host.Log().Warn("the log ends in a torn or damaged record", "sound_bytes", log.end, "bytes", log.file.size, "entries_lost", !log.state.whole)
+		}
 		err = r.witness.load(log.state.whole)
 	}
 	if err != nil {
 		return nil, errors.Join(err, r.Close())
 	}
-	for _, witness := range m.Witnesses(id.Office) {
-		r.panel.panelists = append(r.panel.panelists, panelist{id: witness})
+	if r.vouched = log.vouched; r.vouched {
+		log.queue(mark) // the word is for one start
 	}
-	r.life = r.random()
+	r.life, r.tenures = r.random(), slices.Clone(log.tenures)
+	r.takeTenure(r.tenures[id.Replica])
 	for i := range r.peers {
 		r.peers[i].issued = r.random()
 	}
@@ -227,6 +247,9 @@ func (r *Replica) Propose(data []byte) (err error) {
 	}
 	if len(data) == 0 || len(data) > MaxEntry {
 		return ErrEntrySize
+	}
+	if isList(data) {
+		return ErrEntryKind
 	}
 	r.guard(func() {
 		if r.node.Propose(data) != nil {

@@ -6,9 +6,8 @@ import (
 	"go.etcd.io/raft/v3"
 )
 
-// An office whose replicas all run needs no witness, so an entry can count that only
-// one witness has heard of. If the office is then restored while that one is out of
-// reach, it goes on. It stops as soon as that witness answers.
+// An office that an official has vouched for goes on without its witnesses. If it was
+// restored after all, it stops as soon as one answers that knows of a lost entry.
 
 // termLeap is the most terms that an office skips, at random, when it goes on like that. If it
 // took a term again, its new entries would pass for those that the witness knows of.

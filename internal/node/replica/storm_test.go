@@ -48,7 +48,7 @@ func storm(t *testing.T, seed uint64) *group {
 	gap := world.Pick(g.World, []time.Duration{10 * time.Millisecond, 100 * time.Millisecond, time.Second})
 	storm := g.NewStorm([][]*world.Machine{g.machines}, gap, statusOf)
 	storm.Worsen()
-	outside := g.NewStorm(slices.Collect(slices.Chunk(g.witnesses, 3)), gap*time.Duration(1+g.Rand.IntN(10)), statusOf)
+	outside := g.NewStorm(slices.Collect(slices.Chunk(g.witnesses, len(g.machines))), gap*time.Duration(1+g.Rand.IntN(10)), statusOf)
 	outside.Worsen()
 	backups := make([][]world.Image, len(g.machines))
 	for n := range 200 {
@@ -63,8 +63,8 @@ func storm(t *testing.T, seed uint64) *group {
 	storm.End()
 	outside.End()
 	g.Run(5 * time.Second)
-	if !storm.Damaged() && !outside.Damaged() && g.leader() == replica.NoLeader {
-		g.await("a leader, with a minority of every office dead", 0, func() bool { return false })
+	if !storm.Damaged() && !outside.Damaged() && g.hasWholeWitnessOffice() && g.leader() == replica.NoLeader && !g.hasLeftOutTheLiving() {
+		g.await("a leader, with a minority of all offices but one dead", 0, func() bool { return false })
 	}
 	storm.Revive()
 	outside.Revive()
@@ -79,11 +79,29 @@ func storm(t *testing.T, seed uint64) *group {
 	g.settle()
 	g.expectRestoreToBeNoticed(backups)
 	for _, err := range g.errs {
-		if !errors.Is(err, world.ErrDisk) && !errors.Is(err, replica.ErrDamaged) {
+		if !errors.Is(err, world.ErrDisk) && !errors.Is(err, replica.ErrDamaged) && !errors.Is(err, replica.ErrOutdated) {
 			t.Errorf("a replica stopped: %v", err)
 		}
 	}
 	return g
+}
+
+func (g *group) hasWholeWitnessOffice() bool {
+	return slices.ContainsFunc(slices.Collect(slices.Chunk(g.witnesses, len(g.machines))), func(office []*world.Machine) bool {
+		return !slices.ContainsFunc(office, func(m *world.Machine) bool { return m.Program() == nil })
+	})
+}
+
+// hasLeftOutTheLiving reports whether the office went on without a replica, and lost another before it took that one back.
+func (g *group) hasLeftOutTheLiving() bool {
+	for i := range g.machines {
+		for j := range g.machines {
+			if g.node(i) != nil && g.node(j) != nil && g.node(i).LeavesOut(j) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // expectRestoreToBeNoticed gives each replica one of its backups, all at once.

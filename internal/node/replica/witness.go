@@ -20,6 +20,9 @@ type witness struct {
 	written  []memory // as this process last began to write them; nil before that
 	askers   []asker  // to answer once the memories are synced
 	writing  bool
+
+	copied      bool // some of a peer's memories have yet to be written
+	writingCopy bool // or are being written
 }
 
 type asker struct {
@@ -110,7 +113,7 @@ func (w *witness) receive(m *federation.Manifest, from asker, kind int, in *wire
 	switch {
 	case i < 0:
 		in.Fail("this replica is no witness of that office")
-	case kind == kindTell:
+	case kind == kindTell || kind == kindFence:
 		told = readNote(in)
 	case kind != kindAsk:
 		in.Fail("unknown kind %d", kind)
@@ -118,7 +121,11 @@ func (w *witness) receive(m *federation.Manifest, from asker, kind int, in *wire
 	if err := in.Done(); err != nil {
 		return err
 	}
-	if next := w.memories[i].with(told); next != w.memories[i] {
+	next := w.memories[i].with(told)
+	if kind == kindFence {
+		next = next.withFence(told)
+	}
+	if next != w.memories[i] {
 		if err := told.check(m, from.id.Office); err != nil {
 			return err
 		}
@@ -128,22 +135,42 @@ func (w *witness) receive(m *federation.Manifest, from asker, kind int, in *wire
 	return nil
 }
 
+// copyMemories takes over what a peer remembers. Otherwise the disks of this office could be put back
+// one after another, each once the last was repaired, until none had a note.
+func (w *witness) copyMemories(m *federation.Manifest, theirs []memory) error {
+	for i, other := range theirs {
+		own := w.memories[i]
+		next := own.merged(other)
+		for _, n := range []note{next.claim, next.reached} {
+			if n != own.claim && n != own.reached {
+				if err := n.checkRemembered(m, w.offices[i]); err != nil {
+					return err
+				}
+			}
+		}
+		if next != own {
+			w.memories[i], w.copied = next, true
+		}
+	}
+	return nil
+}
+
 // answerAskers syncs what has changed, and then answers. All that comes in during
 // one sync shares the next. A process first writes the whole file again, since an
 // earlier one may have left bytes that can be read and are not on the disk.
 func (r *Replica) answerAskers() {
 	w := r.witness
-	if w.writing || len(w.askers) == 0 {
+	if w.writing || len(w.askers) == 0 && !w.copied {
 		return
 	}
 	askers, memories, first, start := w.askers, slices.Clone(w.memories), w.written == nil, w.end
 	records := w.queue(memories)
-	w.askers, w.written = nil, memories
+	w.askers, w.written, w.writingCopy, w.copied = nil, memories, w.copied, false
 	answer := func() {
-		w.writing = false
+		w.writing, w.writingCopy = false, false
 		for _, a := range askers {
 			m := memories[slices.Index(w.offices, a.id.Office)]
-			r.host.Send(a.id, host.KindWitness, m.append(outsideHeader(kindMemory, a.life)))
+			r.host.Send(a.id, host.KindWitness, wire.AppendU64(m.append(outsideHeader(kindMemory, a.life)), uint64(r.host.Wall().UnixMicro())))
 		}
 	}
 	if len(records) == 0 {

@@ -2,6 +2,7 @@ package replica_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,11 +11,11 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/lab/simulation/world"
 	"referendum/internal/node/host"
 	"referendum/internal/node/replica"
-	"referendum/internal/timing"
 )
 
 // backUp copies some machines' disks. restore puts the copies back, and starts the machines.
@@ -73,7 +74,16 @@ func (g *group) expectService(within time.Duration) {
 
 const oldDisks = "These disks are old"
 
-// Every office has lost as many replicas as it may, among them its witnesses'.
+// minorities returns as many machines of each witness office as it may lose.
+func (g *group) minorities() (machines []*world.Machine) {
+	for i, office := range slices.Collect(slices.Chunk(g.witnesses, len(g.machines))) {
+		machines = append(machines, office[i:i+len(office)/2]...)
+	}
+	return machines
+}
+
+// Every office has lost as many replicas as it may. If all the rest restart, they could be on old disks, and
+// then the witnesses of one office must all be there.
 func TestMinorityDeadAndTheRestRestart(t *testing.T) {
 	for seed := range uint64(60) {
 		g := newGroup(t, seed, 3+2*int(seed%2))
@@ -83,13 +93,16 @@ func TestMinorityDeadAndTheRestRestart(t *testing.T) {
 		g.Rand.Shuffle(len(order), func(i, j int) { order[i], order[j] = order[j], order[i] })
 		dead, rest := order[:len(order)/2], order[len(order)/2:]
 		spoil := world.Pick(g.World, []func(){func() {}, backUp(rest[0]), func() { wipe(rest[0]) }})
-		cutPower(slices.Concat(dead, []*world.Machine{g.witnesses[0], g.witnesses[4], g.witnesses[8]})...)
-		g.Run(2 * time.Second)
+		cutPower(slices.Concat(dead, g.minorities())...)
+		g.Run(3 * time.Second)
 		g.commit("b")
 		restarted := rest[:1+g.Rand.IntN(len(rest))]
 		cutPower(restarted...)
 		spoil()
-		start(restarted...)
+		if start(restarted...); len(restarted) == len(rest) {
+			g.expectStall("waiting to hear that its disk is not old", rest[0].ID.Replica)
+			start(g.witnesses[:len(g.machines)]...)
+		}
 		g.await("the restarted replica", 5*time.Second, func() bool { return g.node(rest[0].ID.Replica).Status().Ready })
 		g.expectService(time.Second)
 	}
@@ -123,55 +136,79 @@ func TestRestoredOfficeStopsUntilANewerDiskIsFound(t *testing.T) {
 				t.Fatal("a restored replica is ready")
 			}
 			newest()
+			start(g.witnesses...)
 			g.expectService(5 * time.Second)
 			g.settle()
 		})
 	}
 }
 
-// Only one witness hears of the entries since the backup. The others answer first when the office is restored.
-func TestRestoreThatOnlyASlowWitnessKnowsOf(t *testing.T) {
-	for name, c := range map[string]struct {
-		lag      time.Duration
-		election bool // since the backup, so that the restored office takes that term again
-		goesOn   bool
-	}{
-		"it is far away":              {lag: 300 * time.Millisecond},
-		"it answers late":             {lag: 3 * time.Second, goesOn: true},
-		"and the term is taken again": {lag: 3 * time.Second, election: true, goesOn: true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			g := newGroup(t, 1, 3)
-			g.commit("a")
-			g.Run(time.Second)
-			restore := backUp(g.machines...)
-			g.Drop = func(e world.Event) bool {
-				const kindTell = 2
-				return e.Message == host.KindWitness && e.Body[1] == kindTell && e.Peer != g.witnesses[0].ID
-			}
-			if c.election {
-				cutPower(g.machines...)
-				start(g.machines...)
-			}
-			g.commit("saved")
-			g.Run(time.Second)
-			cutPower(g.machines...)
-			g.Drop = nil
-			g.witnesses[0].Lag, g.committed, g.leaders = c.lag, g.committed[:2], map[uint64]int{}
+// onlyOneOfficeHears lets the witnesses of only one office hear of an entry, and then has them answer late.
+// It returns what puts the office back to before that entry.
+func onlyOneOfficeHears(t *testing.T, election bool, lag time.Duration) (g *group, restore func()) {
+	g = newGroup(t, 1, 3)
+	g.commit("a")
+	g.Run(2 * time.Second)
+	restore = backUp(g.machines...)
+	g.Drop = func(e world.Event) bool {
+		const kindTell = 2
+		return e.Message == host.KindWitness && e.Body[1] == kindTell && e.Peer.Office != g.witnesses[0].ID.Office
+	}
+	if election {
+		cutPower(g.machines...)
+		start(g.machines...)
+	}
+	g.commit("saved", "and known to count")
+	cutPower(g.machines...)
+	g.Drop, g.committed, g.leaders = nil, g.committed[:founding+1], map[uint64]int{}
+	for _, m := range g.witnesses[:3] {
+		m.Lag = lag
+	}
+	return g, restore
+}
+
+func TestRestoreThatOnlySlowWitnessesKnowOf(t *testing.T) {
+	for _, lag := range []time.Duration{300 * time.Millisecond, 3 * time.Second} {
+		for _, election := range []bool{false, true} {
+			g, restore := onlyOneOfficeHears(t, election, lag)
 			restore()
-			if g.keepBusy(15 * time.Second); c.goesOn != (len(g.committed) > 2) {
+			if g.keepBusy(15 * time.Second); len(g.committed) > founding+1 {
 				t.Fatalf("the restored office has applied %d entries", len(g.committed))
 			}
-			g.keepBusy(time.Second)
 			g.expectStall(oldDisks, 0, 1, 2)
+		}
+	}
+}
 
-			g.witnesses[0].Lag = 0
-			cutPower(g.machines...)
-			start(g.machines...)
-			if g.expectStall(oldDisks, 0, 1, 2); g.node(0).Status().Ready {
-				t.Fatal("a restart has made the office forget")
-			}
-		})
+func (g *group) vouch(i int) {
+	g.machines[i].Kill()
+	if err := replica.Vouch(g.machines[i].Disk, g.manifest(), g.machines[i].ID); err != nil {
+		g.t.Fatal(err)
+	}
+	g.machines[i].Start()
+}
+
+func (g *group) manifest() *federation.Manifest { return manifests[len(g.machines)] }
+
+// With an election since the backup, the restored office could take that term again.
+func TestFalselyVouchedOfficeStopsWhenItsWitnessesAnswer(t *testing.T) {
+	for _, election := range []bool{false, true} {
+		g, restore := onlyOneOfficeHears(t, election, 3*time.Second)
+		restore()
+		g.vouch(0)
+		if g.keepBusy(15 * time.Second); len(g.committed) == founding+1 {
+			t.Fatal("the office has not gone on")
+		}
+		g.expectStall(oldDisks, 0, 1, 2)
+
+		for _, m := range g.witnesses {
+			m.Lag = 0
+		}
+		cutPower(g.machines...)
+		start(g.machines...)
+		if g.expectStall(oldDisks, 0, 1, 2); g.node(0).Status().Ready {
+			t.Fatal("a restart has made the office forget")
+		}
 	}
 }
 
@@ -191,33 +228,43 @@ func TestFederationComesBackInAnyOrder(t *testing.T) {
 	}
 }
 
-func TestOfficeOutlivesItsWitnesses(t *testing.T) {
+func TestOfficeOutlivesItsWitnessesOnAnOfficialsWord(t *testing.T) {
 	g := newGroup(t, 1, 3)
 	g.commit("a")
 	cutPower(g.witnesses...)
-	for _, m := range g.machines { // one at a time needs nobody's help
-		wipe(m)
+	g.propose(0, "b")
+	if g.expectStall("referendum vouch", 0); !strings.Contains(g.node(0).Status().Alarm, "only 0 of the office's 9 witnesses") {
+		t.Errorf("the leader says %+v", g.node(0).Status())
+	}
+	g.vouch(1)
+	g.expectService(5 * time.Second)
+	for _, i := range []int{0, 2} { // one at a time needs nobody's help
+		wipe(g.machines[i])
 		g.settle()
 		g.expectService(time.Second)
-	}
-	if g.Run(5 * time.Second); !strings.Contains(g.node(g.leader()).Status().Alarm, "only 0 of the office's 9 witnesses") {
-		t.Errorf("the leader says %+v", g.node(g.leader()).Status())
 	}
 
 	cutPower(g.machines...)
 	start(g.machines...)
 	g.expectStall("referendum vouch", 0, 1, 2)
-	g.machines[1].Kill()
-	if err := replica.Vouch(g.machines[1].Disk, manifests[3], g.machines[1].ID); err != nil {
-		t.Fatal(err)
-	}
-	g.machines[1].Start()
+	g.vouch(1)
 	g.expectService(5 * time.Second)
 	g.settle()
 
 	cutPower(g.machines...) // the official's word was for one start
 	start(g.machines...)
 	g.expectStall("referendum vouch", 0, 1, 2)
+}
+
+func TestVouchIsUsedUpByAStartThatComesToNothing(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.commit("a")
+	cutPower(slices.Concat(g.machines, g.witnesses)...)
+	g.vouch(1)
+	g.Run(time.Second)
+	g.machines[1].Kill()
+	start(g.machines...)
+	g.expectStall("waiting to hear that its disk is not old", 0, 1, 2)
 }
 
 func TestVouchingDoesNotOverruleAWitness(t *testing.T) {
@@ -227,35 +274,37 @@ func TestVouchingDoesNotOverruleAWitness(t *testing.T) {
 	g.Run(time.Second)
 	cutPower(g.witnesses[1:]...)
 	restore()
-	g.machines[0].Kill()
-	if err := replica.Vouch(g.machines[0].Disk, manifests[3], g.machines[0].ID); err != nil {
-		t.Fatal(err)
-	}
-	g.machines[0].Start()
+	g.vouch(0)
 	g.expectStall(oldDisks, 0, 1, 2)
 }
 
-func TestFirstOfficeStartsAloneBeforeTheOpening(t *testing.T) {
+// Orders are taken before the opening, so no date excuses an office from its witnesses.
+func TestNewOfficeStartsWithMostOfItsWitnessOffices(t *testing.T) {
 	g := newGroup(t, 1, 3)
-	cutPower(g.witnesses...)
+	cutPower(slices.Concat(g.machines, g.witnesses)...)
 	for _, m := range g.machines {
 		m.Skew = federationtest.Opens.Add(-time.Hour).Sub(g.Wall())
 	}
+	start(slices.Concat(g.machines, g.witnesses[:3])...)
+	g.expectStall("waiting to hear that its disk is not old", 0, 1, 2)
+	start(g.witnesses[3:6]...)
 	g.expectService(5 * time.Second)
 }
 
-func TestBareMajorityNeedsTheWitnesses(t *testing.T) {
-	for name, victim := range map[string]int{"to elect": 0, "to commit": 2} {
+func TestNothingCountsWithoutTheWitnesses(t *testing.T) {
+	for name, c := range map[string]struct{ victim, speaker int }{"to elect": {0, 1}, "to commit": {2, 0}, "with all replicas": {-1, 0}} {
 		t.Run(name, func(t *testing.T) {
 			g := newGroup(t, 1, 3)
 			g.settle()
 			g.Run(time.Second)
-			cutPower(g.witnesses[:4]...)
-			g.machines[victim].Kill()
-			if victim != 0 {
+			cutPower(append(g.minorities(), g.witnesses[1])...)
+			if c.victim >= 0 {
+				g.machines[c.victim].Kill()
+			}
+			if c.victim != 0 {
 				g.propose(0, "a")
 			}
-			g.expectStall("only 5 of the office's 9 witnesses", max(0, 1-victim))
+			g.expectStall("only 5 of the office's 9 witnesses", c.speaker)
 			if len(g.leaders) != 1 {
 				t.Fatalf("the leaders by term were %v", g.leaders)
 			}
@@ -331,8 +380,8 @@ func TestWitnessesThatForget(t *testing.T) {
 		away   int
 		reason string
 	}{
-		"two are rewound": {func(_ *group, rewindTwo func()) { rewindTwo() }, 3, oldDisks},
-		"and more away":   {func(_ *group, rewindTwo func()) { rewindTwo() }, 4, "from more witnesses"},
+		"two are rewound": {func(_ *group, rewindTwo func()) { rewindTwo() }, 1, oldDisks},
+		"and more away":   {func(_ *group, rewindTwo func()) { rewindTwo() }, 3, "from more witnesses"},
 		"all are wiped": {func(g *group, _ func()) {
 			wipe(g.witnesses[:6]...)
 			cutPower(g.witnesses[:6]...)
@@ -354,7 +403,7 @@ func TestWitnessesThatForget(t *testing.T) {
 			g := newGroup(t, 1, 3)
 			g.commit("a", "b", "c")
 			g.Run(time.Second)
-			rewindTwo, rewind := backUp(g.witnesses[:2]...), backUp(g.machines[2])
+			rewindTwo, rewind := backUp(g.witnesses[0], g.witnesses[3]), backUp(g.machines[2])
 			cutPower(g.witnesses[6:]...)
 			g.cutOff(0, 1)
 			g.commit("saved")
@@ -385,12 +434,11 @@ func TestWitnessAnswersOnlyAfterItsSync(t *testing.T) {
 func TestTheAlarmNamesOnlyTheSilentWitnesses(t *testing.T) {
 	g := newGroup(t, 1, 3)
 	g.settle()
-	for _, m := range g.witnesses[3:] {
+	for _, m := range append(g.minorities()[1:], g.witnesses[3], g.witnesses[6], g.witnesses[0]) {
 		m.Kill()
 	}
 	g.keepBusy(5 * time.Second)
-	offices := manifests[3].Offices
-	want := fmt.Sprintf("the silent ones are in the offices [%s %s]. Have", offices[g.witnesses[3].ID.Office].ID, offices[g.witnesses[6].ID.Office].ID)
+	want := "only 4 of the office's 9 witnesses answer, and the silent ones are in the offices [M1 M2 TOP]. Have"
 	if alarm := g.node(g.leader()).Status().Alarm; !strings.Contains(alarm, want) {
 		t.Errorf("the alarm is %q, and lacks %q", alarm, want)
 	}
@@ -429,37 +477,24 @@ func TestWitnessCannotInventAnEntry(t *testing.T) {
 	}
 }
 
-func TestHealthyOfficeDoesNotWaitForWitnesses(t *testing.T) {
+func TestOfficeWaitsOnlyForItsNearestWitnessOffice(t *testing.T) {
 	g := newGroup(t, 1, 3)
 	g.settle()
-	for _, m := range g.witnesses {
+	for _, m := range g.witnesses[3:] {
 		m.Lag = time.Second
 	}
 	g.propose(0, "a")
-	g.await("the commit", 5*time.Millisecond, func() bool { return g.isCommitted("a") })
+	g.await("the commit", 9*time.Millisecond, func() bool { return g.isCommitted("a") })
 }
 
-func TestBusyOfficeSendsFewNotesUnlessItWaitsForThem(t *testing.T) {
+// The restore follows the last commit at once.
+func TestBusyOfficeIsRestored(t *testing.T) {
 	g := newGroup(t, 1, 3)
 	g.settle()
-	notes := 0
-	g.Tap(func(e world.Event) {
-		if e.Kind == world.Sent && e.Peer == g.witnesses[0].ID {
-			notes++
-		}
-	})
+	var restore func()
 	for i := range 400 {
-		g.propose(0, fmt.Sprint(i))
-		g.Run(5 * time.Millisecond)
-	}
-	if notes > 2*20+timing.NoteBurst+4 { // with the heartbeats' reminders
-		t.Errorf("%d notes in 2 s", notes)
-	}
-	restore := backUp(g.machines...)
-	g.machines[2].Kill()
-	g.commit("the first without it")
-	for i := range 100 {
-		data := fmt.Sprint("later ", i)
+		data := fmt.Sprint("entry ", i)
+		restore = backUp(g.machines...)
 		g.propose(0, data)
 		g.await("the commit", 10*time.Millisecond, func() bool { return g.isCommitted(data) })
 	}
@@ -492,21 +527,33 @@ func TestTwinDoesNoHarmAndRaisesAnAlarm(t *testing.T) {
 	}
 }
 
-// Replica 2 sleeps while its peers restart and its twin acknowledges an entry. To the
-// leader it is then a new process, which has not copied that entry.
+// Replica 2 sleeps while its twin acknowledges an entry, and its peers restart.
 func TestProcessThatWakesBehindItsTwin(t *testing.T) {
-	g := newGroup(t, 1, 3)
-	g.settle()
-	back := g.machines[2].Isolate()
-	cutPower(g.machines[:2]...)
-	start(g.machines[:2]...)
-	twin := g.machines[2].Twin(nil)
-	g.commit("a")
-	g.Run(time.Second)
-	twin.Kill()
-	back()
-	if g.settle(); len(g.errs) > 0 {
-		t.Error(g.errs)
+	for _, twinLives := range []bool{true, false} {
+		g := newGroup(t, 1, 3)
+		g.settle()
+		back := g.machines[2].Isolate()
+		twin := g.machines[2].Twin(nil)
+		g.commit("a")
+		g.Run(time.Second)
+		if !twinLives {
+			twin.Kill()
+		}
+		cutPower(g.machines[:2]...)
+		start(g.machines[:2]...)
+		g.keepBusy(5 * time.Second)
+		back()
+		g.keepBusy(15 * time.Second)
+		if twinLives && (!g.node(2).Superseded() || twin.Program().(*notebook).Superseded() || len(g.errs) > 0) {
+			t.Errorf("the earlier says %+v, and the later %+v; errors: %v", g.node(2).Status(), statusOf(twin.Program()), g.errs)
+		}
+		if !twinLives {
+			if len(g.errs) != 1 || !errors.Is(g.errs[0], replica.ErrOutdated) {
+				t.Fatalf("the errors are %v", g.errs)
+			}
+			g.machines[2].Start()
+			g.settle()
+		}
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"referendum/internal/timing"
 	"referendum/sig"
 )
 
@@ -60,7 +59,7 @@ type heardWord struct {
 func (r *Replica) noteMajority(own uint64) {
 	t, self := &r.consent, r.id.Replica
 	t.words[self] = &heardWord{word: word{replica: self, index: own}, checked: true}
-	words := slices.DeleteFunc(slices.Clone(t.words), func(w *heardWord) bool { return w == nil })
+	words := slices.DeleteFunc(slices.Clone(t.words), func(w *heardWord) bool { return w == nil || r.isOut(w.replica) })
 	if len(words) < r.majority() {
 		return
 	}
@@ -68,9 +67,6 @@ func (r *Replica) noteMajority(own uint64) {
 	words = words[:r.majority()]
 	n := note{position: position{term: t.term, index: words[len(words)-1].index}, life: r.life, signers: len(words)}
 	if n.compare(r.panel.told.position) <= 0 || n.index > 0 && !r.log.history.holds(n.position) {
-		return
-	}
-	if r.noteCanWait() {
 		return
 	}
 	slices.SortFunc(words, func(a, b *heardWord) int { return a.replica - b.replica })
@@ -84,23 +80,7 @@ func (r *Replica) noteMajority(own uint64) {
 			n.words[i] = r.giveWord(position{term: t.term, index: own}, r.life)
 		}
 	}
-	t.noteDue = max(t.noteDue, r.host.Now()-timing.NoteBurst*timing.NoteGap) + timing.NoteGap
 	r.tellWitnesses(n)
-}
-
-// noteCanWait reports whether notes have been frequent, and every replica had the last one's entry.
-// It sees to a turn for when the next is due.
-func (r *Replica) noteCanWait() bool {
-	t := &r.consent
-	left := t.noteDue - r.host.Now()
-	if left <= 0 || slices.Min(t.synced) < r.panel.told.index {
-		return false
-	}
-	if !t.noteAsked {
-		t.noteAsked = true
-		r.host.After(left, func() { t.noteAsked = false })
-	}
-	return true
 }
 
 func (r *Replica) believe(w *heardWord) bool {

@@ -50,8 +50,8 @@ func TestTheTotalWaitsForNoTimer(t *testing.T) {
 		if err := errors.Join(err, tr.leaves[town].CheckCheckpoint(tr.Manifest, checkpoint)); err != nil {
 			t.Error(err)
 		}
-		if entries := tr.node(province, 0).replica.Status().Applied; entries != 3 {
-			t.Errorf("%d entries for a leader and two children", entries)
+		if entries := tr.node(province, 0).replica.Status().Applied; entries != 5 {
+			t.Errorf("%d entries for a leader, its two lists and two children", entries)
 		}
 	}
 }
@@ -184,7 +184,7 @@ func TestALyingChildChangesNoSlotAndFillsNoLog(t *testing.T) {
 	}
 	tr.settle()
 	n := tr.node(province, 0)
-	if kept, _ := n.parent.Conflicts(0); len(kept) != maxConflicts || n.replica.Status().Applied != 3+maxConflicts {
+	if kept, _ := n.parent.Conflicts(0); len(kept) != maxConflicts || n.replica.Status().Applied != 5+maxConflicts {
 		t.Errorf("kept %d seals in %d entries", len(kept), n.replica.Status().Applied)
 	}
 }

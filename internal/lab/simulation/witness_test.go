@@ -1,0 +1,85 @@
+package simulation_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"referendum/federation/federationtest"
+	"referendum/internal/lab/simulation"
+	"referendum/internal/lab/simulation/world"
+	"referendum/internal/node/host"
+)
+
+func voteAll(t *testing.T, s *simulation.Simulation, voters []*simulation.Voter, within time.Duration) {
+	t.Helper()
+	if err := s.Await("the receipts", within, func() bool {
+		return !slices.ContainsFunc(voters, func(v *simulation.Voter) bool { return !hasVoted(v) })
+	}); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// In a federation of two offices, replicas 0 and 1 of each know of a batch. Then each 0 is away, and each 1 loses it.
+func TestABatchOutlivesOneBadDiskInEachOffice(t *testing.T) {
+	t.Parallel()
+	s := newTown(t, 1, 200, time.Minute)
+	town, parent := s.Offices[leaf], s.Offices[1]
+	s.Pass(time.Second)
+	old := parent[1].Disk.Image()
+	mends := []func(){town[2].Isolate(), parent[2].Isolate()}
+	voters := addHonest(s, 48, time.Second, 2*time.Second)
+	voteAll(t, s, voters, 20*time.Second)
+	back := []func(){town[0].Isolate(), parent[0].Isolate()}
+	town[1].Disk.Restore(nil)
+	parent[1].Disk.Restore(old)
+	each([]*world.Machine{town[1], parent[1]}, (*world.Machine).Start)
+	for _, step := range [][]func(){mends, back} {
+		for _, mend := range step {
+			mend()
+		}
+		s.Pass(10 * time.Second)
+	}
+	expectSaved(t, s, voters)
+}
+
+// The town is down, so it cannot tell its witnesses again.
+func TestANoteOutlivesEachOfItsWitnessesDisksInTurn(t *testing.T) {
+	t.Parallel()
+	s := newTown(t, 1, 200, time.Minute)
+	s.Pass(time.Second)
+	old := map[*world.Machine]world.Image{}
+	for _, m := range slices.Concat(s.Offices...) {
+		old[m] = m.Disk.Image()
+	}
+	voteAll(t, s, addHonest(s, 48, time.Second, 2*time.Second), 20*time.Second)
+	killOffice(s, leaf)
+	for _, m := range slices.Concat(s.Offices[1], s.Offices[leaf]) {
+		if m.Disk.Restore(old[m]); m.ID.Office != leaf {
+			m.Start()
+			s.Pass(time.Second)
+		}
+	}
+	each(s.Offices[leaf], (*world.Machine).Start)
+	s.Pass(5 * time.Second)
+	for _, node := range s.Running(leaf) {
+		if status := node.Replica(); status.Ready || !strings.Contains(status.Waiting, "These disks are old") {
+			t.Errorf("a restored replica says %+v", status)
+		}
+	}
+}
+
+// It still reaches its witnesses, so only the relays' silence can move it.
+func TestALeaderThatReachesNoRelayHandsOver(t *testing.T) {
+	t.Parallel()
+	spec := federationtest.Flat(200, 40, 40)
+	spec.Mixing, spec.Referenda = townMixing, append(spec.Referenda, hours{0, 5 * time.Minute}.referendum(0))
+	s := newSimulation(t, simulation.Config{Seed: 1, Federation: federationtest.New(spec)})
+	s.Pass(time.Second)
+	leader := s.Leader(leaf).ID
+	s.Drop = func(e world.Event) bool {
+		return e.Machine == leader && e.Peer.Office != leaf && e.Message != host.KindWitness
+	}
+	voteAll(t, s, addHonest(s, 48, time.Second, 2*time.Second), 20*time.Second)
+}

@@ -1,0 +1,109 @@
+package replica
+
+import (
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"referendum/wire"
+)
+
+// A recovery copies a peer's log piece by piece. On a slow link a piece may take any time, so it is never
+// asked for again on a timeout. The replica polls instead. The reply is small and travels behind
+// the piece, so if it comes first, the piece was lost.
+
+const (
+	pollEvery  = 250 * time.Millisecond
+	fetchBytes = 4 << 20
+	maxFetched = fetchBytes // entries in one message: each counts for a byte at least
+)
+
+func (r *Replica) copyFrom(next uint64) {
+	rec := r.recovery
+	if next <= rec.goal.index {
+		rec.next = next
+		r.fetch()
+		return
+	}
+	r.alarm.cancel()
+	state := r.log.state
+	state.whole = true
+	r.log.setState(state)
+	r.log.whenDurable(r.finishRecovery)
+}
+
+func (r *Replica) fetch() {
+	rec := r.recovery
+	rec.request = r.random()
+	b := wire.AppendU64(r.header(rec.source, kindFetch), rec.round)
+	r.sendBulk(rec.source, appendPosition(wire.AppendU64(b, rec.next), rec.goal))
+	rec.askedAt = r.host.Now()
+	r.setAlarm(pollEvery, r.poll)
+}
+
+// poll gives up a source that may have died, each time later, so that one behind a full link gets through in the end.
+func (r *Replica) poll() {
+	rec := r.recovery
+	if silence := r.host.Now() - max(rec.askedAt, r.peers[rec.source].heardAt); silence > backOff(lately, rec.abandoned, 4) {
+		rec.abandoned++
+		r.beginRound()
+		return
+	}
+	r.sendBulk(rec.source, wire.AppendU64(r.header(rec.source, kindPoll), rec.request))
+	r.setAlarm(pollEvery, r.poll)
+}
+
+func (r *Replica) receivePoll(from, kind int, in *wire.Reader) error {
+	request, rec := in.U64(), r.recovery
+	switch err := in.Done(); {
+	case err != nil:
+		return err
+	case kind == kindPoll:
+		r.send(from, r.header(from, kindTicket)) // a sign of life, which need not wait
+		r.sendBulk(from, wire.AppendU64(r.header(from, kindPolled), request))
+	case rec != nil && rec.next != 0 && from == rec.source && request == rec.request:
+		r.fetch()
+	}
+	return nil
+}
+
+// receiveFetch sends entries that lead up to the asker's goal, or none if this
+// log no longer does.
+func (r *Replica) receiveFetch(from int, in *wire.Reader) error {
+	round, next, goal := in.U64(), in.U64(), readPosition(in)
+	if err := in.Done(); err != nil {
+		return err
+	}
+	var entries []*pb.Entry
+	if next > 0 && r.log.history.holds(goal) {
+		var err error
+		entries, err = r.log.entries(next, goal.index+1, fetchBytes)
+		must(err)
+	}
+	b := wire.AppendU64(wire.AppendU64(r.header(from, kindEntries), round), next)
+	r.sendBulk(from, wire.AppendList(b, entries, func(b []byte, e *pb.Entry) []byte { return wire.AppendBytes(b, e.GetData()) }))
+	return nil
+}
+
+func (r *Replica) receiveEntries(from int, in *wire.Reader) error {
+	round, next := in.U64(), in.U64()
+	data := wire.ReadList(in, maxFetched, func(in *wire.Reader) []byte { return in.Bytes(MaxEntry) })
+	rec := r.recovery
+	if err := in.Done(); err != nil || rec == nil || round != rec.round || from != rec.source || next != rec.next || next == 0 {
+		return err
+	}
+	if len(data) == 0 || uint64(len(data)-1) > rec.goal.index-next {
+		r.beginRound()
+		return nil
+	}
+	// The first entry may replace a tail of this log. No entry of that tail was
+	// committed, or the most advanced log would hold it.
+	for _, d := range data {
+		r.log.put(newEntry(position{term: rec.answers[from].history.term(next), index: next}, d))
+		next++
+	}
+	rec.next = 0
+	r.alarm.cancel()
+	r.log.whenDurable(func() { r.copyFrom(next) })
+	return nil
+}

@@ -1,0 +1,109 @@
+package replica
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"referendum/internal/timing"
+	"referendum/wire"
+)
+
+// A leader that reaches its peers and no other office can do no work, and its heartbeats would keep
+// them from electing another. So its messages say what it lacks. Its peers then try to reach that,
+// and say whether they do. It hands over only to one that does: while the whole office is cut off,
+// nobody could do better. A candidate that waits for its witnesses does the same.
+
+// Relays are what a leader needs in other offices, besides its witnesses.
+type Relays interface {
+	// Silent reports whether they have all left this replica without an answer for long.
+	Silent() bool
+	// Reached calls them, and reports whether any has answered lately.
+	Reached() bool
+}
+
+// What a replica may lack or reach, as members of a set.
+const (
+	needWitnesses = iota
+	needRelays
+)
+
+// A handover is what a replica last found out about its way to other offices.
+type handover struct {
+	lacks     set // as a leader or candidate
+	reaches   set
+	triedAt   time.Duration // for a peer that lacks something
+	holdUntil time.Duration // it has handed over, and does not campaign before
+}
+
+// considerHandover is called at each of a leader's or a waiting candidate's heartbeats.
+// It reports whether the replica has handed over.
+func (r *Replica) considerHandover() bool {
+	h, now := &r.handover, r.host.Now()
+	h.lacks = set(0).
+		with(needWitnesses, !r.written(r.answersWithin(timing.WitnessSilence))).
+		with(needRelays, r.relays != nil && r.role().state == raft.StateLeader && r.relays.Silent())
+	needs, successor := h.lacks.with(needWitnesses, true), NoLeader
+	for i := range r.peers {
+		p := &r.peers[i]
+		// One that lacks entries would not get this replica's vote.
+		caughtUp := r.role().state != raft.StateLeader || r.consent.synced[i] >= r.panel.told.index
+		if h.lacks == 0 || !r.isPeer(i) || r.isMissing(i) || r.isOut(i) || p.aside || !caughtUp || p.reaches&needs != needs {
+			p.betterFor = 0
+		} else if p.betterFor++; p.betterFor >= timing.HandoverBeats && successor == NoLeader {
+			successor = i
+		}
+	}
+	if successor == NoLeader {
+		return false
+	}
+	r.host.Log().Warn("this replica does not reach the other offices, and hands over to one that does", "successor", successor)
+	h.lacks, h.holdUntil = 0, now+timing.HandoverHold
+	for to := range r.peers {
+		if r.peers[to].betterFor = 0; r.isPeer(to) {
+			r.send(to, wire.AppendU8(r.header(to, kindHandover), successor))
+		}
+	}
+	r.moveToTerm(r.role().term + 1)
+	return true
+}
+
+func (r *Replica) receiveHandover(from int, in *wire.Reader) error {
+	successor := in.U8()
+	if err := in.Done(); err != nil || r.node == nil || r.role().leader != from && !r.awaits(from) {
+		return err
+	}
+	r.giveUpLeader(from)
+	if successor == r.id.Replica {
+		r.setAlarm(timing.FirstCampaign, r.wake)
+	} else {
+		r.setAlarm(timing.LeaderSilence, r.wake)
+	}
+	return nil
+}
+
+// tryFor finds out whether this replica reaches what a peer lacks.
+func (r *Replica) tryFor(lacks set) {
+	h, now := &r.handover, r.host.Now()
+	if lacks == 0 || r.node == nil || now-h.triedAt < timing.Heartbeat/2 {
+		return
+	}
+	h.triedAt = now
+	h.reaches = set(0).
+		with(needWitnesses, r.written(func(s panelist) bool { return s.answered && now-s.heardAt < timing.WitnessSilence })).
+		with(needRelays, lacks.has(needRelays) && r.relays != nil && r.relays.Reached())
+	for i := range r.panel.panelists {
+		r.ask(&r.panel.panelists[i])
+	}
+}
+
+// needs returns what this replica lacks and what it reaches, for a message's header.
+func (r *Replica) needs() (lacks, reaches set) {
+	if r.election.role.state == raft.StateLeader || r.election.role.state == raft.StateCandidate {
+		lacks = r.handover.lacks
+	}
+	if r.host.Now()-r.handover.triedAt < timing.LeaderSilence {
+		reaches = r.handover.reaches
+	}
+	return lacks, reaches
+}

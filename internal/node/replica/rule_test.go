@@ -1,0 +1,320 @@
+package replica_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"referendum/internal/lab/simulation/world"
+	"referendum/internal/node/host"
+	"referendum/internal/node/replica"
+)
+
+// sever cuts each of some machines off from each of others, both ways.
+func (g *group) sever(some, others []*world.Machine) (mend func()) {
+	var mends []func()
+	for _, a := range some {
+		for _, b := range others {
+			mends = append(mends, g.Cut(a, b), g.Cut(b, a))
+		}
+	}
+	return func() {
+		for _, mend := range mends {
+			mend()
+		}
+	}
+}
+
+// The third replica has run all along, and is behind. The witnesses are out of reach at first.
+func TestRestoredMajorityDoesNotTrustARunningPeer(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.commit("a")
+	g.Run(time.Second)
+	back, restore := g.machines[2].Isolate(), backUp(g.machines[:2]...)
+	g.commit("saved")
+	mend := g.sever(g.machines, g.witnesses)
+	restore()
+	back()
+	g.expectStall("waiting to hear that its disk is not old", 0, 1)
+	mend()
+	g.expectStall(oldDisks, 0, 1)
+}
+
+// Replicas 0 and 1 of every office know of an entry. Then each 0 is away, and each 1 is put back to before it.
+func TestOneOldDiskInEveryOfficeForksNothing(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.commit("a")
+	g.Run(time.Second)
+	var numbered [3][]*world.Machine
+	for _, m := range slices.Concat(g.machines, g.witnesses) {
+		numbered[m.ID.Replica] = append(numbered[m.ID.Replica], m)
+	}
+	rewind, mend := backUp(numbered[1]...), g.sever(numbered[2], g.machines[:2])
+	g.commit("saved")
+	back := g.sever(numbered[0], slices.Concat(numbered[1], numbered[2]))
+	rewind()
+	mend()
+	g.expectStall("waiting for an answer from replicas [0]", 1)
+	back()
+	g.commit("new")
+	g.settle()
+}
+
+func TestNoReplicaIsReadyBeforeItHasAppliedAllThatCounted(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.commit("a", "b", "c")
+	counted := len(g.committed)
+	cutPower(g.machines...) // before any effect is written
+	g.AfterTurn = func(m *world.Machine) {
+		if n := m.Program().(*notebook); m.ID.Office == 0 && n.Status().Ready && n.applied < counted {
+			t.Fatalf("replica %d is ready at entry %d of %d", n.id, n.applied, counted)
+		}
+	}
+	start(g.machines...)
+	g.settle()
+}
+
+func TestPowerCutAfterWhichAnyMinorityStaysDown(t *testing.T) {
+	for seed := range uint64(40) {
+		g := newGroup(t, seed, 3+2*int(seed%2))
+		g.commit("a")
+		if seed%4 < 2 { // it need not be the one that was down before
+			g.machines[1].Kill()
+			g.keepBusy(5 * time.Second)
+		}
+		g.propose(0, "in flight")
+		g.Run(g.Between(0, 10*time.Millisecond))
+		order := slices.Clone(g.machines)
+		g.Rand.Shuffle(len(order), func(i, j int) { order[i], order[j] = order[j], order[i] })
+		cutPower(order...)
+		start(order[len(order)/2:]...)
+		g.expectService(3 * time.Second)
+	}
+}
+
+func TestOfficeRestartsWithoutAWitnessOfficeThatItHasLeftOut(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.commit("a")
+	gone := g.witnesses[:3]
+	cutPower(gone...)
+	g.keepBusy(5 * time.Second)
+	cutPower(g.machines...)
+	start(g.machines...)
+	g.expectService(3 * time.Second)
+
+	// Until it is taken back, a note that it alone holds would be lost to a restore.
+	restore, mend := backUp(g.machines...), g.sever(g.machines, g.witnesses[3:])
+	start(gone...)
+	g.propose(g.leader(), "b")
+	g.expectStall("stalled", g.leader())
+	mend()
+	g.keepBusy(2 * time.Second)
+	mend = g.sever(g.machines, g.witnesses[3:])
+	g.commit("saved")
+	mend()
+	cutPower(gone...)
+	restore()
+	g.expectStall(oldDisks, 0, 1, 2)
+}
+
+// Replica 0 has a vote of replica 1 for a high term, which no witness has heard of. Replica 1 then loses its
+// disk, and goes on with replica 2 in a lower term. Replica 0 reaches only witnesses that hear of no entry.
+func TestVoteOfADeadProcessElectsNobodyBehindAFence(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.commit("a")
+	g.Run(time.Second)
+	rewind, apart := backUp(g.machines[1]), g.cutOff(2, 0, 1)
+	dark, votes, term := g.sever(g.machines, g.witnesses), 0, uint64(0)
+	g.Drop = func(e world.Event) bool {
+		m := raftMessage(e)
+		if m.GetType() == pb.MsgVoteResp && !m.GetReject() {
+			votes, term = votes+1, m.GetTerm()
+			return votes < 6
+		}
+		return m.GetType() == pb.MsgPreVote && e.Machine.Replica != 0 || votes == 0 && m.GetType() == pb.MsgHeartbeatResp
+	}
+	g.await("a high term", time.Minute, func() bool { return votes == 6 })
+	g.Run(10 * time.Millisecond)
+	back := g.machines[0].Isolate()
+	dark()
+	apart()
+	g.cutOff(0, 1)
+	mend := g.cutOff(0, 2)
+	g.Drop = func(e world.Event) bool {
+		const kindTell = 2
+		return e.Message == host.KindWitness && e.Body[1] == kindTell && e.Machine.Replica != 0 && e.Peer.Office == g.witnesses[0].ID.Office
+	}
+	rewind()
+	g.commit("saved")
+	if now := g.node(g.leader()).Status().Term; now >= term {
+		t.Fatalf("the office is in term %d, and replica 0 stands in %d", now, term)
+	}
+	g.sever(g.machines[:1], g.witnesses[3:])
+	back()
+	g.Run(2 * time.Second)
+	mend()
+	if g.Run(5 * time.Second); g.leaders[term] != 0 || g.node(0).Status().Leader == 0 || len(g.errs) > 0 {
+		t.Errorf("replica 0 says %+v; errors: %v", g.node(0).Status(), g.errs)
+	}
+	if _, led := g.leaders[term]; led {
+		t.Errorf("replica 0 has led term %d", term)
+	}
+}
+
+// Replica 2's old process sleeps, and a twin takes its place. Replica 1 restarts, and meets only the old one.
+func TestTwinsMakeNoSecondMajority(t *testing.T) {
+	for _, meetsLeader := range []bool{true, false} {
+		g := newGroup(t, 1, 3)
+		g.commit("a")
+		g.settle()
+		leader, follower, old := g.machines[:1], g.machines[1:2], g.machines[2:]
+		back := old[0].Isolate()
+		twin := []*world.Machine{old[0].Twin(nil)}
+		if !meetsLeader {
+			g.sever(follower, slices.Concat(leader, twin))
+		}
+		g.keepBusy(5 * time.Second)
+		g.sever(twin, follower)
+		g.sever(old, leader)
+		follower[0].Kill()
+		back()
+		follower[0].Start()
+		g.Run(900 * time.Millisecond)
+		g.sever(leader, slices.Concat(follower, g.witnesses[3:]))
+		g.sever(slices.Concat(follower, old), g.witnesses[:3])
+		before := len(g.committed)
+		if g.keepBusy(10 * time.Second); len(g.committed) < before+90 {
+			t.Errorf("only %d entries", len(g.committed)-before)
+		}
+	}
+}
+
+func TestOneOfTwoTwinsThatStartTogetherGoesOn(t *testing.T) {
+	for seed := range uint64(200) {
+		g := newGroup(t, seed, 3)
+		g.Weather.Message.Max = 20 * time.Millisecond
+		twin := g.machines[1].Twin(g.machines[1].Disk.Image())
+		g.keepBusy(5 * time.Second)
+		if a, b := g.node(1), twin.Program().(*notebook); a.Superseded() == b.Superseded() {
+			t.Fatalf("seed %d: one says %+v, and the other %+v", seed, a.Status(), b.Status())
+		}
+	}
+}
+
+func TestLeaderThatReachesNoWitnessHandsOver(t *testing.T) {
+	for seed := range uint64(20) {
+		g := newGroup(t, seed, 3+2*int(seed%2))
+		g.commit("a")
+		cut := 1 + int(seed%4)/2 // the next in turn may be no better off
+		g.sever(g.machines[:cut], g.witnesses)
+		if len(g.machines) == 5 {
+			g.machines[4].Kill()
+		}
+		g.propose(0, "b")
+		g.await("a commit", 5*time.Second, func() bool { return g.isCommitted("b") })
+		if g.keepBusy(20 * time.Second); g.leader() < cut || len(g.leaders) != 2 {
+			t.Errorf("seed %d: the leaders by term were %v", seed, g.leaders)
+		}
+	}
+}
+
+func TestCandidateThatReachesNoWitnessHandsOver(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.commit("a")
+	g.settle()
+	g.sever(g.machines[1:2], g.witnesses)
+	g.machines[0].Kill()
+	g.expectService(5 * time.Second)
+}
+
+// Nobody could do better, so the leader keeps its line.
+func TestOfficeThatIsCutOffWholeKeepsItsLeader(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.settle()
+	mend := g.sever(g.machines, g.witnesses)
+	g.keepBusy(20 * time.Second)
+	mend()
+	g.commit("a")
+	for _, m := range g.witnesses {
+		m.Lag = 2 * time.Second
+	}
+	if g.keepBusy(30 * time.Second); len(g.leaders) != 1 {
+		t.Errorf("the leaders by term were %v", g.leaders)
+	}
+	g.machines[0].Kill()
+	g.expectService(10 * time.Second)
+}
+
+func TestCopyOverASlowLinkSendsEachEntryOnce(t *testing.T) {
+	const entry, entries, perByte = 3 << 20, 3, 2 * time.Microsecond
+	g := newGroup(t, 1, 3)
+	for i := range entries {
+		g.commit(strings.Repeat(string(rune('a'+i)), entry))
+	}
+	var sent int
+	var free time.Duration // when the link will have carried all that it has taken
+	g.Drop = func(e world.Event) bool {
+		if e.Message != host.KindLog || e.Peer != g.machines[2].ID {
+			return false
+		}
+		sent, free = sent+len(e.Body), max(free, g.Now())+time.Duration(len(e.Body))*perByte
+		g.After(free-g.Now(), func() { g.machines[2].Turn(func() { g.node(2).Replica.Peer(e.Machine.Replica, e.Body) }) })
+		return true
+	}
+	wipe(g.machines[2])
+	g.await("the copy", entries*entry*perByte+2*time.Second, func() bool { return g.node(2).Status().Ready })
+	if sent > entries*entry+entry/10 {
+		t.Errorf("%d bytes were sent for %d", sent, entries*entry)
+	}
+}
+
+// One replica stays down after a power cut, so the office has never agreed on a time, and one of its two clocks is wrong.
+func TestWitnessesSayWhichOfTwoClocksIsRight(t *testing.T) {
+	for _, skew := range []time.Duration{-time.Hour, -3 * time.Second, 3 * time.Second, time.Hour} {
+		for wrong := range 2 {
+			g := newGroup(t, 1, 3)
+			g.commit("a")
+			cutPower(g.machines...)
+			for _, m := range append(g.minorities(), g.machines[wrong]) {
+				m.Skew = skew
+			}
+			start(g.machines[:2]...)
+			now, ok := g.node(g.awaitLeader()).Clock()
+			if behind := g.Wall().Sub(now); !ok || behind < 0 || behind > 5*time.Millisecond {
+				t.Errorf("with replica %d off by %v, the clock is %v behind (%v)", wrong, skew, behind, ok)
+			}
+		}
+	}
+}
+
+func TestLateMessagesDoNotSetTheClockBack(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.settle()
+	cutPower(g.witnesses...)
+	var delay time.Duration
+	g.Drop = func(e world.Event) bool {
+		if e.Peer != g.machines[0].ID {
+			return false
+		}
+		g.After(delay, func() { g.machines[0].Turn(func() { g.node(0).Replica.Peer(e.Machine.Replica, e.Body) }) })
+		return true
+	}
+	for range 200 {
+		delay = min(delay+200*time.Millisecond, 3*time.Second)
+		g.Run(700 * time.Millisecond)
+		if now, ok := g.node(0).Clock(); !ok || g.Wall().Sub(now).Abs() > 5*time.Millisecond {
+			t.Fatalf("with messages %v late, the clock is %v behind (%v)", delay, g.Wall().Sub(now), ok)
+		}
+	}
+}
+
+func TestListIsNoEntryOfTheMachine(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.settle()
+	if g.propose(0, "\xff\x02\x00"); len(g.proposed) > 0 || g.leader() == replica.NoLeader {
+		t.Error("the machine can leave out a replica")
+	}
+}

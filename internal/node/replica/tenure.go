@@ -1,0 +1,117 @@
+package replica
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"referendum/wire"
+)
+
+// A tenure orders the processes that have run as one replica. If two were heard at once, each
+// by another peer, the office would have two majorities that share no process.
+//
+// A starting process takes a number above all that its peers know of, and they know of it before they
+// answer its probes. Every message spreads the latest tenure of each replica, and every log keeps them.
+// No peer listens to a process whose tenure is not the latest.
+type tenure struct{ number, life uint64 }
+
+func (t tenure) compare(u tenure) int {
+	return cmp.Or(cmp.Compare(t.number, u.number), cmp.Compare(t.life, u.life))
+}
+
+// tenures has the latest of each replica.
+type tenures []tenure
+
+func (ts tenures) append(b []byte) []byte {
+	b = wire.AppendU8(b, len(ts))
+	for _, t := range ts {
+		b = wire.AppendU64(wire.AppendU64(b, t.number), t.life)
+	}
+	return b
+}
+
+func readTenures(in *wire.Reader, replicas int) tenures {
+	if in.U8() != replicas {
+		in.Fail("the tenures are not those of %d replicas", replicas)
+	}
+	ts := make(tenures, replicas)
+	for i := range ts {
+		ts[i] = tenure{number: in.U64(), life: in.U64()}
+	}
+	return ts
+}
+
+// ErrOutdated ends a process whose place was taken by another, which is gone again.
+var ErrOutdated = errors.New("another process has run as this replica since this one started; start it again")
+
+// outdatedFor is how long a process waits to hear that the one after it still runs.
+const outdatedFor = 10 * time.Second
+
+// takeTenure gives this process a number above another's. Going by the clock as well puts it above
+// those of processes that only a missing peer has heard of.
+func (r *Replica) takeTenure(above tenure) {
+	r.tenure = tenure{number: max(above.number+1, uint64(max(0, r.host.Wall().UnixMilli()))), life: r.life}
+	r.tenures[r.id.Replica] = r.tenure
+}
+
+// saveTenures has the log's next write keep them, if they have changed.
+func (r *Replica) saveTenures() {
+	if !slices.Equal(r.tenures, r.log.tenures) {
+		r.log.tenures = slices.Clone(r.tenures)
+		r.log.queue(record{head: r.tenures.append([]byte{recordTenures})})
+	}
+}
+
+// running returns the replicas whose latest process has been heard here lately.
+func (r *Replica) running() (s set) {
+	for i, p := range r.peers {
+		s = s.with(i, p.life == r.tenures[i].life && r.host.Now()-p.heardAt <= lately)
+	}
+	return s
+}
+
+// learnTenures takes what a peer knows, and which of those processes it has heard lately.
+func (r *Replica) learnTenures(from int, known tenures, running set) {
+	self := r.id.Replica
+	for i, t := range known {
+		if i == self || t.compare(r.tenures[i]) <= 0 {
+			continue
+		}
+		if r.tenures[i] = t; t.life != r.peers[i].life {
+			r.peers[i].heard = false
+			r.lostTouch(i)
+		}
+	}
+	p, own, rec := &r.peers[from], known[self], r.recovery
+	starting := rec != nil && !rec.copying
+	switch {
+	case own.compare(r.tenure) <= 0:
+		p.echoed = p.echoed || own == r.tenure
+	case running.has(self) && (p.echoed || !starting):
+		r.giveWay()
+	case starting:
+		r.takeTenure(own)
+		for i := range r.peers {
+			r.peers[i].echoed = false
+		}
+		rec.answers = nil // they were given to the lower number
+		r.beginRound()
+	case r.tenures[self] == r.tenure:
+		r.tenures[self] = own
+		r.host.After(outdatedFor, func() { r.guard(func() { r.fail(ErrOutdated) }) })
+	}
+}
+
+// giveWay silences this process for good, because a later one runs in its place.
+// It does not end: whatever restarted it would only take the place back.
+func (r *Replica) giveWay() {
+	r.sendAll(kindTwin)
+	r.superseded = true
+	r.host.Log().Error(r.waitsFor())
+	if r.status.Ready {
+		r.status = Status{Ready: true, Retired: r.status.Retired, Aside: true, Leader: NoLeader, Term: r.status.Term}
+		r.machine.Changed(r.Status())
+	}
+}
