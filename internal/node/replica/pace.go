@@ -37,11 +37,12 @@ func (r *Replica) quicken() {
 func (r *Replica) beat() {
 	p, now := &r.pace, r.host.Now()
 	p.brisk = p.brisk && now-p.proposedAt < timing.BriskFor
-	if now+timing.BriskBeat/2 < p.tickAt {
+	switch {
+	case now+timing.BriskBeat/2 < p.tickAt:
 		r.sendAll(kindBeat)
-	} else if r.considerHandover() {
+	case r.considerHandover():
 		return
-	} else {
+	default:
 		r.heartbeat()
 	}
 	if wait := p.tickAt - now; p.brisk {
