@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 
 	"referendum/api"
 	"referendum/federation"
@@ -31,7 +32,7 @@ func Download(ctx context.Context, from Source, dir string, options Options) (*R
 	}
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
-	w := &walker{source: &mirror{archive, from, abort}, manifest: archive.manifest, options: options}
+	w := &walker{source: &mirror{Archive: archive, from: from, abort: abort}, manifest: archive.manifest, options: options}
 	return w.run(ctx, copier{w})
 }
 
@@ -78,6 +79,8 @@ type mirror struct {
 	*Archive
 	from  Source
 	abort context.CancelCauseFunc // a failed write is no office's fault, and ends the download
+
+	writing sync.Mutex // two reads may bring the same file
 }
 
 // Read implements Source.
@@ -101,6 +104,8 @@ func (m *mirror) Read(ctx context.Context, office int, read func(api.Reader) err
 		}
 		return err
 	}
+	m.writing.Lock()
+	defer m.writing.Unlock()
 	for _, f := range files {
 		if err := replaceFile(m.path(office, f.name), f.body); err != nil {
 			m.abort(fmt.Errorf("writing the archive: %w", err))

@@ -1,11 +1,9 @@
 package remote
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"referendum/api"
 	"referendum/federation"
@@ -62,32 +60,6 @@ func ofMinority(worst error) error {
 		return fmt.Errorf("%w: no majority of the office answered; %s", api.ErrUnreachable, worst.Error())
 	}
 	return worst
-}
-
-// slots returns what any replica has in each slot of a parent. It calls one empty only on the word of a majority.
-func (c *Client) slots(ctx context.Context, office, referendum int) (merged []record.Filling, worst error) {
-	ask := question[[]record.Filling](func(ctx context.Context, id federation.ReplicaID) ([]record.Filling, error) {
-		return c.reader(ctx, id, 0).Fillings(referendum)
-	})
-	o, answers := &c.manifest.Offices[office], 0
-	for a := range fan.Once(ctx, len(o.Replicas), ask.at(office)) {
-		if a.Err != nil {
-			id := federation.ReplicaID{Office: office, Replica: a.From}
-			if c.noteFailure(id, a.Err); worst == nil || gravity(a.Err) > gravity(worst) {
-				worst = fmt.Errorf("replica %s: %w", c.manifest.ReplicaName(id), a.Err)
-			}
-			continue
-		}
-		for slot, earlier := range merged {
-			if !earlier.Empty() {
-				a.Value[slot] = earlier
-			}
-		}
-		if merged, answers = a.Value, answers+1; answers == o.Majority() || !slices.ContainsFunc(merged, record.Filling.Empty) {
-			return merged, nil
-		}
-	}
-	return nil, cmp.Or(worst, ctx.Err())
 }
 
 // A question is put to one replica.

@@ -12,11 +12,9 @@ import (
 	"referendum/shuffle"
 )
 
-const maxStatusSize = 1 << 20
-
 // Status asks one replica, once, how it is.
 func (c *Client) Status(ctx context.Context, id federation.ReplicaID) (api.Status, error) {
-	body, err := c.exchange(ctx, request{to: id, name: api.StatusName, limit: maxStatusSize})
+	body, err := c.exchange(ctx, request{to: id, name: api.StatusName, limit: api.MaxStatusSize(&c.manifest.Offices[id.Office])})
 	if err != nil {
 		return api.Status{}, err
 	}
@@ -54,7 +52,7 @@ func (c *Client) WaitSeal(ctx context.Context, office, referendum int) (*record.
 }
 
 // Fillings returns what a parent office has recorded so far for each child.
-// A slot is empty only if a majority of its replicas say so.
+// It goes by the office's seal, or else by a majority of its replicas.
 func (c *Client) Fillings(ctx context.Context, office, referendum int) (fillings []record.Filling, err error) {
 	err = c.persist(ctx, func() (again bool, err error) {
 		fillings, err = c.slots(ctx, office, referendum)

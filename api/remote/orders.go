@@ -69,7 +69,8 @@ func (c *Client) Participation(ctx context.Context, office int, credential sig.P
 }
 
 func (c *Client) exchangeJSON(ctx context.Context, q request, answer any) error {
-	q.limit = maxStatusSize
+	const maxAnswerSize = 1 << 20
+	q.limit = maxAnswerSize
 	body, err := c.exchange(ctx, q)
 	if err != nil {
 		return err

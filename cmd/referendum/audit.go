@@ -43,7 +43,9 @@ Exits with 0 if all is right, 2 if data is altered or invalid, and 3 if nothing 
 
 func (c *auditCmd) Run(ctx context.Context) error {
 	source, err := c.source()
-	if err != nil {
+	if errors.Is(err, errOtherArchive) { // which to an auditor is a made-up one, and to others only the wrong file
+		return exitError{err.Error(), exitAuditWrong}
+	} else if err != nil {
 		return err
 	}
 	m := source.Manifest()
@@ -77,6 +79,8 @@ func (c *auditCmd) source() (audit.Source, error) {
 	return openArchive(c.Archive, c.Manifest)
 }
 
+var errOtherArchive = errors.New("the archive's manifest is")
+
 // openArchive makes sure that an archive holds the manifest in the given file,
 // unless that name is empty.
 func openArchive(dir, manifestFile string) (*audit.Archive, error) {
@@ -89,7 +93,7 @@ func openArchive(dir, manifestFile string) (*audit.Archive, error) {
 		return nil, err
 	}
 	if got := archive.Manifest(); got.Hash != trusted.Hash {
-		return nil, exitError{fmt.Sprintf("the archive's manifest is %s, not %s", got.Fingerprint(), trusted.Fingerprint()), exitAuditWrong}
+		return nil, fmt.Errorf("%w %s, not %s", errOtherArchive, got.Fingerprint(), trusted.Fingerprint())
 	}
 	return archive, nil
 }

@@ -54,3 +54,16 @@ func TestAFailedInitLeavesNothing(t *testing.T) {
 	}
 	s.run(line)
 }
+
+func TestAnArchiveOfAnotherVoteIsAWrongFileToAllButTheAudit(t *testing.T) {
+	s := newShell(t)
+	s.run("mkdir archive")
+	s.write("archive/format", "referendum archive 1\n")
+	s.write("archive/manifest", string(federationtest.New(federationtest.Flat(30, 30)).Frozen))
+	s.write("manifest", string(federationtest.New(federationtest.Flat(31, 30)).Frozen))
+	for command, want := range map[string]int{"audit": exitAuditWrong, "results --archive": exitFailure, "verify manifest --archive": exitFailure} {
+		if printed, status := s.try("referendum " + command + " archive --manifest manifest"); status != want || !strings.Contains(printed, "the archive's manifest is") {
+			t.Errorf("%s exits with %d: %s", command, status, printed)
+		}
+	}
+}

@@ -15,19 +15,22 @@ import (
 const (
 	// unsealedRefresh is how often, in seconds, a page without a count is updated.
 	unsealedRefresh = 10
-	maxFound        = 50
+	// wholeAtOnce bounds the memory for answers with every office, which have megabytes each.
+	wholeAtOnce = 64
+	maxFound    = 50
 )
 
 type resultsSite struct {
 	site
 	reader *results.Reader
 	places results.Gazetteer
+	whole  chan struct{} // has one item for each answer with every office that is being held in memory
 }
 
 // Results returns the results pages of the source's federation, in the languages
 // that results.ReadTexts has found. docs/results.md lists their paths.
 func Results(source results.Source, languages map[string]texts.Texts) http.Handler {
-	s := resultsSite{newSite(source.Manifest(), true, languages), results.NewReader(source), results.NewGazetteer(source.Manifest())}
+	s := resultsSite{newSite(source.Manifest(), true, languages), results.NewReader(source), results.NewGazetteer(source.Manifest()), make(chan struct{}, wholeAtOnce)}
 	return s.newMux(map[string]func(reply){"/{$}": s.index, "/search": s.search, "/{file}": s.everything, "/{referendum}/{file}": s.result})
 }
 
@@ -41,7 +44,8 @@ func (s resultsSite) index(a reply) {
 
 func refreshFor(shown ...*results.Result) int {
 	for _, result := range shown {
-		if o := result.Office; o.State == results.NotSealed || o.ExtensionsUnknown || o.State == results.Unknown && o.Cause != results.NotArchived {
+		if o := result.Office; o.State == results.NotSealed || o.State == results.Failed || o.ExtensionsUnknown || result.UnreadAbove != nil ||
+			o.State == results.Unknown && o.Cause != results.NotArchived {
 			return unsealedRefresh
 		}
 	}
@@ -102,6 +106,12 @@ func (s resultsSite) everything(a reply) {
 	file, isFile := downloads[format]
 	if !isAll || format != "json" && !isFile {
 		a.notFound()
+		return
+	}
+	select {
+	case s.whole <- struct{}{}:
+		defer func() { <-s.whole }()
+	case <-a.r.Context().Done():
 		return
 	}
 	all, err := s.reader.ReadEach(a.r.Context(), nil, results.District, results.Descendants)

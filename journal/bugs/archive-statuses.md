@@ -9,3 +9,5 @@
 **Fix.** The mirror returns the damage if it cannot mend it. Drafts are passed over. The verifier has the audit's statuses, also for a directory in a file's place.
 
 **Test.** `audit.TestADamagedFileThatCannotBeFetchedAgainIsAFinding`, `TestADownloadThatWasKilledAtItsStartResumes`, and `verifier/test/rehearsal.test.js`.
+
+A later check of the voter's tools, which a model ran, found that `verify` and `results` shared the audit's status 2 for another vote's archive, which to a voter means "not counted". They exit with 1 (`referendum.TestAnArchiveOfAnotherVoteIsAWrongFileToAllButTheAudit`).

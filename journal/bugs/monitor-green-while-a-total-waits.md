@@ -11,3 +11,5 @@
 **Test.** `monitor.TestATotalThatIsHeldUpRaisesTheAlarm`, `TestTheTurnoutOfSealedOfficesIsThatOfTheResults`, `TestOneGlanceShowsATownWithoutRelays`, `results.TestAnExtensionOfAWholeDistrictIsShownThere`.
 
 A monitor that has seen every total stays green when the servers stop, and a fresh one raises the alarm. Both say what they know, so we left that.
+
+A later check that followed the manual, which a model ran, stalled an office of five: only its leader said so, and three ready followers made a majority. A leader now counts only if it does not itself say that it cannot work (`monitor.TestAnOfficeWhoseLeaderIsStalledIsDown`).

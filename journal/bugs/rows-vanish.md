@@ -11,3 +11,5 @@
 **Test.** `residents.TestEveryLineIsAResidentOrIsNamed`, `TestNoRowOfAnyTableIsPassedOver`, `TestCellsThatReadAsSomethingElseAreNamed`, `TestAQueryInAWorkbookIsNotRead`, `clerk.TestAListNamesOnlyThoseWhoAreMeant`.
 
 Our first rule for ditto marks was "a further line reads as a row". It refuses every address of two lines in the first column, whose last line has all the other cells after it. Two lines must read as rows.
+
+A later check found that `cancel --list` passed over a second header with other columns, and cancelled the wrong residents. `kindOf` had mended that already. In a plan, `Floor` silently replaced `floor`; two keys that differ in case are now refused (`setup.TestFaultyPlansAreRefused`).

@@ -101,3 +101,15 @@ func TestTheTurnoutOfSealedOfficesIsThatOfTheResults(t *testing.T) {
 		t.Errorf("the turnout is %s", turnout)
 	}
 }
+
+func TestAnOfficeWhoseLeaderIsStalledIsDown(t *testing.T) {
+	spec := federationtest.Tree(100, 2)
+	spec.Replicas = 5
+	r := replicas{Federation: openFor(spec), change: func(name string, s *api.Status) bool {
+		if name == "O-0/0" {
+			s.Ready, s.Waiting, s.Alarm = false, "stalled", "witnesses are away"
+		}
+		return answering("O-0/4")(name, s)
+	}}
+	wantText(t, r.poll(t, nil).View(0), "Voting has stopped at 1 of 2", "stalled")
+}

@@ -111,7 +111,7 @@ func judge(m *federation.Manifest, office int, answers []answer, before *Office,
 		}
 		if a.Err == nil && a.Ready {
 			o.hear(&a.Status)
-			led, relayed, keyed = led || a.Leader >= 0, relayed || !a.cutOffFromRelays(), keyed || a.Keys == nil || a.Keys.Dealer != ""
+			led, relayed, keyed = led || leads(answers, a.Leader), relayed || !a.cutOffFromRelays(), keyed || a.Keys == nil || a.Keys.Dealer != ""
 		}
 	}
 	if listed.Municipal() {
@@ -142,6 +142,11 @@ func judge(m *federation.Manifest, office int, answers []answer, before *Office,
 	}
 	o.Problem = strings.Join(problems, "; ")
 	return o
+}
+
+// leads reports whether a replica that is named as the leader does not itself say that it cannot work.
+func leads(answers []answer, leader int) bool {
+	return leader >= 0 && (leader >= len(answers) || answers[leader].Err != nil || answers[leader].Ready)
 }
 
 // judgeLine returns what is wrong with a municipal office's line of voters.
@@ -195,8 +200,10 @@ func (a *answer) problem() (problem, advice string) {
 		return "is too busy to say how it is", awaitAnswer
 	case a.Err != nil:
 		return "does not answer", startReplica
-	case a.Alarm != "":
+	case a.Alarm != "" && a.Ready:
 		return fmt.Sprintf("raises an alarm: %.500q", a.Alarm), fmt.Sprintf("Its alarm says %.500q.", a.Alarm)
+	case a.Alarm != "":
+		return fmt.Sprintf("is not ready: %.500q, and raises an alarm: %.500q", a.Waiting, a.Alarm), fmt.Sprintf("Its alarm says %.500q.", a.Alarm)
 	case !a.Ready:
 		return fmt.Sprintf("is not ready: %.500q", a.Waiting), readReplica
 	case ahead > api.MaxSkew:

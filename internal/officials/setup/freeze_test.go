@@ -173,6 +173,7 @@ func TestFaultyPlansAreRefused(t *testing.T) {
 		{"quorum_percent", "quorom", "quorom"},
 		{`"Lanvale"`, "Lanvale", "line 2"},
 		{"version = 2", "version = 4", "version = 3"},
+		{"floor = 20", "floor = 40\nFloor = 20", "are one setting"},
 		{"floor = 20", "floor = 19", "hides too little"},
 		{"floor = 20", `patience = "10"`, "with its unit"},
 		{"floor = 20", "patience = 10", "quotation marks"},

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -22,6 +24,29 @@ func toUTF8(file []byte) ([]byte, error) {
 	return text, err
 }
 
+// checkOnce refuses two keys of a table that differ only in case. The library takes both for one setting, and keeps the last.
+func checkOnce(value any) error {
+	var inner []any
+	switch value := value.(type) {
+	case []any:
+		inner = value
+	case map[string]any:
+		seen := map[string]string{}
+		for _, key := range slices.Sorted(maps.Keys(value)) {
+			if other, twice := seen[strings.ToLower(key)]; twice {
+				return fmt.Errorf("%q and %q are one setting: keep one", other, key)
+			}
+			seen[strings.ToLower(key)], inner = key, append(inner, value[key])
+		}
+	}
+	for _, value := range inner {
+		if err := checkOnce(value); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // decodeTOML fills a struct, and explains a mistake to someone who knows no TOML.
 func decodeTOML(file []byte, into any) error {
 	text, err := toUTF8(file)
@@ -32,6 +57,13 @@ func decodeTOML(file []byte, into any) error {
 	err = toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(into)
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		return fmt.Errorf("a setting is unknown:\n%s", unknown.String())
+	}
+	if err == nil {
+		var tables map[string]any
+		if err := toml.Unmarshal(text, &tables); err != nil {
+			return err
+		}
+		return checkOnce(tables)
 	}
 	broken, ok := errors.AsType[*toml.DecodeError](err)
 	if !ok {

@@ -2,6 +2,9 @@ package results_test
 
 import (
 	"context"
+	"net/http"
+	"os"
+	"path/filepath"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -91,5 +94,22 @@ func TestAnExtensionOfAWholeDistrictIsShownThere(t *testing.T) {
 			top.Standing = []api.ReferendumStatus{{ID: "rail", Phase: api.Open, Closes: time.Now().Add(time.Hour)}}
 		})
 		wantWords(t, read(t, n, "TOP", results.Children), "Voting is open", "It was extended here", `"voting": "open"`)
+	}
+}
+
+func TestADeclarationThatLostToTheSealIsNotBelieved(t *testing.T) {
+	n, dir := start(t, "", ""), t.TempDir()
+	town, parent := n.Office("O-0-0"), n.Office("O-0")
+	must.Get(audit.Download(t.Context(), n.Client(), dir, audit.Options{Offices: func(office int) bool { return office == parent }}))
+	forged := api.EncodeFillings([]record.Filling{recordtest.Failed(n.Federation, 0, town, "Too late"), n.Offices[parent].Referenda[0].Fillings[1]})
+	must.Do(os.WriteFile(filepath.Join(dir, "offices", "O-0", "referenda", "rail", "slots"), forged, 0o600))
+	if r := must.Get(results.NewReader(results.Archived(must.Get(audit.OpenArchive(dir)))).Read(t.Context(), 0, town, results.Alone)); r.Failure != nil {
+		t.Errorf("the archive shows the failure %+v", r.Failure)
+	}
+	n.Wrap(federation.ReplicaID{Office: parent}, func(http.Handler) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { must.Get(w.Write(forged)) })
+	})
+	for range 10 {
+		wantStates(t, read(t, n, "O-0-0", results.Alone), "O-0-0 sealed[30 20 0]")
 	}
 }

@@ -87,6 +87,9 @@ func (r *Reader) Read(ctx context.Context, referendum, office int, depth Depth) 
 	case err == nil:
 		result.Seal = seal
 		result.Office = r.counted(office, newCount(r.m, seal.Tally, seal.Missing(), seal.Hash), result.Failure != nil)
+		if result.Failure != nil {
+			result.Office.Reason = result.Failure.Reason
+		}
 		for _, gap := range seal.Gaps {
 			result.Gaps = append(result.Gaps, newArea(r.m, gap.Office, Failed))
 		}

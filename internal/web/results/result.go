@@ -103,7 +103,7 @@ type Area struct {
 	Electorate uint64  `json:"electorate"`
 	State      State   `json:"state"`
 	Count      *Count  `json:"count"`
-	// Reason is the officials' for a failure, or the error behind Unknown.
+	// Reason is the officials' for the failure behind Failed or Excluded, or the error behind Unknown.
 	Reason string `json:"reason,omitempty"`
 	Cause  Cause  `json:"cause,omitempty"` // of Unknown
 	// ExtendedUntil is the later closing time of a municipal office, if it was asked and has one.

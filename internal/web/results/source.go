@@ -40,7 +40,10 @@ func (a archived) Seal(ctx context.Context, office, referendum int) (seal *recor
 
 func (a archived) Fillings(ctx context.Context, office, referendum int) (fillings []record.Filling, err error) {
 	err = a.read(ctx, office, func(r api.Reader) (err error) {
-		fillings, err = r.Fillings(referendum)
+		seal, err := r.Seal(referendum) // an archive has slots only under a seal
+		if err == nil {
+			fillings, err = r.SealedFillings(seal.Seal)
+		}
 		return err
 	})
 	return fillings, err
