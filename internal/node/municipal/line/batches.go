@@ -71,6 +71,9 @@ func (l *Line) nextBatch(open federation.Lanes, now time.Time) plan {
 		} else if next := l.choose(lane, take, open, now); next.voters != nil {
 			return next
 		}
+		if p.returning {
+			l.wakeIn(timing.Tick)
+		}
 		if punctual[lane] >= floor && l.hardStop(lane).Sub(now) > timing.LastRun {
 			break // its voters are coming out of other runs, and no new one is to take the rest away
 		}
@@ -83,6 +86,7 @@ func (l *Line) party(lane int, now time.Time) party {
 	p := l.queue.party(lane)
 	p.scattered, p.absent = !l.calm() || l.hours.called.Has(lane), l.absent(lane)
 	p.lastCall, p.closes, p.final = l.lastCall(lane), l.Box.Closes(lane), l.hours.final.Has(lane)
+	p.returning = !l.calm() && p.oldest.Before(l.policy.regather)
 	if p.absent == 0 {
 		p.absent = l.absentExactly(lane)
 	}

@@ -16,8 +16,8 @@ import (
 // a lane's last run is not proposed while somebody is expected, and is run again if a voter
 // who has stayed since last call is left with too few others.
 
-// maxVoids is after how many void runs in a row the office gives up no more of a voter's runs by
-// choice. That leaves one to a jam or a relay's failure, before the voter would turn to another door.
+// maxVoids is how many of a voter's runs the office gives up by choice, for whatever lane or cause.
+// With the jam that one cheat can add, that is still fewer than make a voter turn to another door.
 const maxVoids = protocol.MaxAnswers - 2
 
 // pace returns a member's. It gets time for a lost packet if its run is patient or the office's
@@ -60,7 +60,7 @@ type lastRun struct {
 	settled  bool // nobody else is expected
 	leftOut  bool // a voter is waiting who has stayed since last call
 	answered bool // its members have, so that they can be seated again at once
-	again    bool // some of them have answered in vain before
+	again    bool // some of them have had a run given up before
 	possible bool // it can be run again
 }
 

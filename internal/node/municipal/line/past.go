@@ -18,7 +18,7 @@ type past struct {
 	strikes   int                   // runs left unfinished
 	extra     time.Duration         // the time that it has shown to need for an answer, beyond its pace
 	cut       *cut                  // the last run that it was too slow for, until it is back
-	voids     int                   // runs in a row that it has answered in vain
+	voids     int                   // runs that it has answered and the office has given up, since it was last served
 	doubts    *federation.ReplicaID // the relay that called deposits of such a run spoilt
 	notBefore time.Duration         // the end of the delay that the strikes have earned
 	rerun     bool                  // its last run came to nothing through no fault of its own
@@ -75,15 +75,15 @@ func (l *Line) strike(v *voter, tooSlow bool) {
 
 // noteEnd notes how the run that a voter has answered ended. The count goes by credential, since a join may be replaced.
 func (l *Line) noteEnd(v *voter, e run.Ended) {
-	if e.Void {
-		p := l.pastOf(v)
-		p.voids, p.doubts = p.voids+1, cmp.Or(e.Doubted, p.doubts)
-	} else if p := l.pasts[v.index]; p != nil {
+	if p := l.pasts[v.index]; p != nil && !e.Void {
 		p.voids, p.doubts = 0, nil
+	} else if v.batch.abandoned || e.Doubted != nil {
+		p = l.pastOf(v)
+		p.voids, p.doubts = p.voids+1, cmp.Or(e.Doubted, p.doubts)
 	}
 }
 
-// voids returns the most runs in a row that any member of a batch has answered in vain.
+// voids returns the most runs that the office has given up for any member of a batch.
 func (l *Line) voids(b *batch) (most int) {
 	for _, v := range b.voters {
 		if p := l.pasts[v.index]; p != nil && v.batch == b {

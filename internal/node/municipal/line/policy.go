@@ -30,6 +30,8 @@ type party struct {
 	aside   bool // slow voters are sitting out
 	// scattered says that more may be on their way back from a fault.
 	scattered bool
+	// returning says that some of these were kept out by it, so there are likely to be more.
+	returning bool
 	// gathering is the end of the one for which voters are coming now, or zero.
 	gathering time.Time
 
@@ -54,8 +56,8 @@ func (p *policy) mayEmpty(v party, share float64, now time.Time) bool {
 	if v.absent == 0 {
 		return true
 	}
-	// Nobody is expected just after a gathering.
-	return v.gathering.IsZero() && share*float64(p.forecast.atLeast(now, v.lastCall.Sub(now), v.absent)) >= float64(p.needed())
+	// The forecast knows nothing of those who are late for a gathering, or on their way back.
+	return v.gathering.IsZero() && !v.returning && share*float64(p.forecast.atLeast(now, v.lastCall.Sub(now), v.absent)) >= float64(p.needed())
 }
 
 // due returns when a voter has waited long enough to start a short batch.
