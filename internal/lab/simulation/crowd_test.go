@@ -1,6 +1,7 @@
 package simulation_test
 
 import (
+	"flag"
 	"slices"
 	"testing"
 	"time"
@@ -12,11 +13,19 @@ import (
 	"referendum/voter"
 )
 
+var drainSeeds = world.Seeds{From: 1, To: 2}
+
+func init() { flag.Var(&drainSeeds, "drains", "the queues to drain, as FIRST-LAST or one number") }
+
 func TestQueueDrainsWithJammersAndDropouts(t *testing.T) {
 	t.Parallel()
+	drainSeeds.Each(t, drainQueue)
+}
+
+func drainQueue(t *testing.T, seed uint64) {
 	const crowd, rush, closes = 600, 20 * time.Second, 70 * time.Second
 	offences := []shuffle.Offence{shuffle.WrongVector, shuffle.WrongCommitment, cheat.SpoiltDeposit}
-	s := newTown(t, 1, 2*crowd, closes)
+	s := newTown(t, seed, 2*crowd, closes)
 	voters := addHonest(s, crowd, 0, rush)
 	for _, v := range voters {
 		v.Dropout = 0.08 // at every step

@@ -1,6 +1,7 @@
 package simulation_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -90,4 +91,23 @@ func TestASlowVoterCannotUseUpTheTimeUntilTheHardStop(t *testing.T) {
 	s.After(hardStop-2*time.Second, stopRelays(s))
 	s.Pass(hardStop)
 	expectSaved(t, s, voters[1:])
+}
+
+// The cheat has the final batch moved on to the liar, who then bars honest voters.
+func TestARelayAndACheatStrandNobody(t *testing.T) {
+	t.Parallel()
+	for liar := range 3 {
+		for _, barred := range []int{1, 10, 20} {
+			t.Run(fmt.Sprintf("relay %d bars %d", liar, barred), func(t *testing.T) {
+				t.Parallel()
+				s, lies := newTown(t, 1, 200, townCloses), 0
+				voters := addFinalBatch(s)
+				voters[0].Offence = cheat.SpoiltDeposit
+				newLiar(s, s.Manifest.Offices[leaf].Relays[liar]).callSpoilt(voters[1:1+barred], &lies)
+				counts := countStages(voters[1:])
+				expectSaved(t, s, voters[1:])
+				expectFewVoids(t, counts)
+			})
+		}
+	}
 }

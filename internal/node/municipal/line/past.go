@@ -2,6 +2,7 @@ package line
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"referendum/federation"
@@ -19,7 +20,8 @@ type past struct {
 	extra     time.Duration         // the time that it has shown to need for an answer, beyond its pace
 	cut       *cut                  // the last run that it was too slow for, until it is back
 	voids     int                   // runs that it has answered and the office has given up, since it was last served
-	doubts    *federation.ReplicaID // the relay that called deposits of such a run spoilt
+	doubts    *federation.ReplicaID // the relay that last called deposits of such a run spoilt
+	accuser   *federation.ReplicaID // one that said so of its own
 	notBefore time.Duration         // the end of the delay that the strikes have earned
 	rerun     bool                  // its last run came to nothing through no fault of its own
 }
@@ -76,10 +78,13 @@ func (l *Line) strike(v *voter, tooSlow bool) {
 // noteEnd notes how the run that a voter has answered ended. The count goes by credential, since a join may be replaced.
 func (l *Line) noteEnd(v *voter, e run.Ended) {
 	if p := l.pasts[v.index]; p != nil && !e.Void {
-		p.voids, p.doubts = 0, nil
+		p.voids, p.doubts, p.accuser = 0, nil, nil
 	} else if v.batch.abandoned || e.Doubted != nil {
 		p = l.pastOf(v)
 		p.voids, p.doubts = p.voids+1, cmp.Or(e.Doubted, p.doubts)
+		if slices.Contains(e.Accused, v.position) {
+			p.accuser = e.Doubted
+		}
 	}
 }
 
@@ -91,13 +96,6 @@ func (l *Line) voids(b *batch) (most int) {
 		}
 	}
 	return most
-}
-
-func (l *Line) doubts(v *voter) *federation.ReplicaID {
-	if p := l.pasts[v.index]; p != nil {
-		return p.doubts
-	}
-	return nil
 }
 
 // delay returns how much longer a voter's strikes keep it out of the line.

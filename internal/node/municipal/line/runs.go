@@ -67,7 +67,10 @@ func (l *Line) start(voters []*voter, lanes federation.Lanes, now time.Time) {
 		l.become(v, seated)
 		v.batch, v.position, v.rerun = b, position, false
 		b.omits |= v.lanes &^ lanes
-		seats[position] = run.Seat{Credential: v.request.Credential, Lanes: v.lanes, Offer: *v.offer, Pace: l.pace(v, lossy), Doubts: l.doubts(v)}
+		seats[position] = run.Seat{Credential: v.request.Credential, Lanes: v.lanes, Offer: *v.offer, Pace: l.pace(v, lossy)}
+		if p := l.pasts[v.index]; p != nil {
+			seats[position].Doubts, seats[position].Accuser = p.doubts, p.accuser
+		}
 	}
 	b.id = l.Runs.Start(run.Batch{Lanes: lanes, Seats: seats, Recheck: lanes&l.hours.called != 0 && l.mayRerun(b, now), Left: l.timeLeft(lanes, now)})
 	l.batches, l.byID[b.id] = append(l.batches, b), b

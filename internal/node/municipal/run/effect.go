@@ -46,6 +46,8 @@ type Ended struct {
 	Next []*shuffle.Offer // by position, what each has offered for another run, if anything
 	// Doubted is the relay that the next run of these voters should avoid, or nil.
 	Doubted *federation.ReplicaID
+	// Accused are those whose deposits that relay alone has called spoilt.
+	Accused []int
 }
 
 func (Stocked) effect()   {}

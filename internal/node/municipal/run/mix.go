@@ -74,11 +74,16 @@ func (r *run) spoilt(body []byte) {
 	if in.Done() != nil || !slices.ContainsFunc(slices.Collect(positions.All()), members.Has) {
 		return // it answers a request that has been replaced
 	}
-	// After last call they may find no other batch, so another relay is heard first. That
-	// is done once for a voter, or cheats who took turns could void run after run.
-	if r.recheck && !slices.ContainsFunc(r.voters, func(v *seat) bool { return v.Doubts != nil }) {
+	// After last call they may find no other batch, so it takes the word of two relays to leave one out.
+	relay, unconfirmed := &r.n.office.Relays[r.relay], []int(nil)
+	for _, v := range r.voters {
+		if positions.Has(v.position) && (v.Accuser == nil || *v.Accuser == *relay) {
+			unconfirmed = append(unconfirmed, v.position)
+		}
+	}
+	if r.recheck && unconfirmed != nil {
 		end := r.voided()
-		end.Doubted = &r.n.office.Relays[r.relay]
+		end.Doubted, end.Accused = relay, unconfirmed
 		r.end(end)
 		return
 	}
