@@ -1,6 +1,6 @@
 # How many voters the queue holds back
 
-The code calls these voters the cushion, since a roll has a reserve too.
+Superseded in part by [reserve](reserve.md). The code then called these voters the cushion.
 
 ## The problem
 

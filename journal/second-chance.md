@@ -1,6 +1,6 @@
 # A second chance for the final batch
 
-Current. It reverses the choice in [last-call.md](last-call.md) never to run a final batch again.
+Superseded in part by [reserve](reserve.md). It reverses the choice in [last-call.md](last-call.md) never to run a final batch again.
 
 ## The problem
 

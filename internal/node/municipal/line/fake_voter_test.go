@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/cockroachdb/datadriven"
+
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
@@ -24,6 +26,8 @@ type voter struct {
 	lanes        federation.Lanes
 	roundTrip    time.Duration
 	delay        time.Duration // of each answer
+	thin         bool
+	sentBy       time.Duration // when its last answer is through, if its line is thin
 	fails        string
 	asked        time.Time
 	waited       time.Duration
@@ -45,6 +49,7 @@ type voter struct {
 //	door=N      and not the leader's
 //	rtt=D       the round trip that the door measured, where otherwise it is 20 ms
 //	delay=D     what each answer takes, if not that round trip
+//	thin          a join waits behind the answer before it
 //	asked=T     the time on their tickets, if not now
 //	waited=D    how long the door believes them to have waited
 //	fails=HOW   "answer" to go silent for good once invited, "jam" to send a false vector, "next" to make no next offer
@@ -57,6 +62,7 @@ func (o *office) join(c command) {
 		}
 		after := time.Duration(i) * c.duration("every")
 		v.delay, v.asked = cmp.Or(c.duration("delay"), v.roundTrip), federationtest.Opens.Add(cmp.Or(c.duration("asked"), o.Now()+after))
+		v.thin = slices.ContainsFunc(c, func(arg datadriven.CmdArg) bool { return arg.Key == "thin" })
 		o.voters[number] = v
 		o.turn(after, v.join)
 	}
@@ -86,7 +92,8 @@ func (v *voter) join() {
 func (v *voter) joinAgain() {
 	v.connected, v.run, v.waited = false, nil, v.Wall().Sub(v.asked)
 	if v.fails == "" || v.fails == "next" {
-		v.inTerm(v.roundTrip, v.join)
+		v.waited += max(v.sentBy-v.Now(), 0)
+		v.inTerm(max(v.sentBy-v.Now(), 0)+v.roundTrip, v.join)
 	}
 }
 
@@ -102,6 +109,9 @@ func (v *voter) post(kind door.Kind, body []byte) {
 func (v *voter) answer(frame []byte) {
 	if v.cheat != nil {
 		frame = v.cheat.Outgoing(frame)
+	}
+	if v.thin {
+		v.sentBy = v.Now() + v.delay
 	}
 	if stay := v.stay; v.fails != "answer" {
 		v.inTerm(v.delay, func() {

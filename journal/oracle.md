@@ -1,0 +1,19 @@
+# An oracle for the close
+
+## Why
+
+Three releases rebuilt the close, and their tests missed that it lost whole batches with no fault. The storms' voters all wanted the same questions, and both the storms and the rehearsal's checker took the product's own `uncounted` as an excuse.
+
+`TestRandomClose` judges by the harness's record alone. `close_oracle_test.go` has its six rules. A model wrote its first form while reviewing 0.7.0, which failed 190 of 500 seeds, 40 of them with no fault.
+
+## What it draws
+
+Skipped questions, staggered closings, gatherings, extensions, latecomers who are honest or who lie, cheats, quitters, slow lines, added doors, lines of several batches, and up to two of twelve faults around last call.
+
+It has no overload, since the simulator has no processor to run short of, and its voters are handed the keys. The rehearsals cover both.
+
+## What it excuses
+
+- An outage that reaches the hard stop, if the seal lists its voters or calls them uncounted.
+- An outage of the voters' network that nobody was connected to see, and that lasts until the closing time. It looks like an empty town.
+- A liar's vote, if an outage covered last call. It sends the same bytes as a punctual voter who was kept out.
