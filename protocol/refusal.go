@@ -32,6 +32,7 @@ const (
 	NoRelay   Code = 19
 	HardStop  Code = 20
 	Cancelled Code = 21
+	Unheard   Code = 22
 )
 
 var reasons = map[Code]string{
@@ -51,6 +52,7 @@ var reasons = map[Code]string{
 	TokenUsed:   "the token has already cast a different ballot",
 	NoRelay:     "none of the other offices that mix this office's ballots could be reached",
 	HardStop:    "the office could not serve its whole line before the hard stop",
+	Unheard:     "the voter's request did not reach the office before the closing time",
 	Cancelled:   "officials have cancelled this credential",
 }
 

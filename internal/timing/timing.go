@@ -19,6 +19,8 @@ const (
 	// MostSilence is the longest that a voter stays at a silent door, however often it has
 	// been wrong to leave one.
 	MostSilence = 3 * time.Second
+	// Unacked is how long a door keeps a voter from whom no packet comes while one is owed.
+	Unacked = MostSilence
 	// Unnoticed is the length of trouble that is assumed of a door that falls silent, or is
 	// cut off, so that its voters' way back includes noticing that.
 	Unnoticed = 1500 * time.Millisecond
@@ -84,6 +86,9 @@ const (
 	// Regather is how long after a fault no short batch starts, so that those who
 	// come back go together.
 	Regather = 750 * time.Millisecond
+	// RollCall is how long after last call an office that has been serving has heard everyone
+	// who began by then, on slow lines too.
+	RollCall = 5 * time.Second
 	// LastRun is how long before the hard stop the final batch starts, whoever is still expected.
 	LastRun = 5 * time.Second
 )

@@ -13,6 +13,7 @@ import (
 	"referendum/internal/base/must"
 	"referendum/internal/lab/simulation"
 	"referendum/internal/lab/simulation/world"
+	"referendum/internal/timing"
 	"referendum/protocol"
 	"referendum/record"
 	"referendum/record/recordtest"
@@ -143,10 +144,16 @@ func (e *evening) extend() {
 }
 
 // A deaf session hears nothing while its network is cut, and what it dials or sends then goes nowhere.
-// The office does see it hang up, as when a proxy fails.
+// The office sees a connection end when the voter hangs up, as behind a proxy that fails, or when
+// its frames have gone unacknowledged for as long as a server allows.
 type deaf struct {
 	simulation.Session
-	cuts *int
+	cuts   *int
+	missed map[voter.Link]time.Duration // when each first lost a frame
+}
+
+func newDeaf(session simulation.Session, cuts *int) deaf {
+	return deaf{session, cuts, map[voter.Link]time.Duration{}}
 }
 
 func (d deaf) drop(effects []voter.Effect) []voter.Effect {
@@ -165,10 +172,16 @@ func (d deaf) Start(now time.Duration) []voter.Effect { return d.drop(d.Session.
 func (d deaf) Timer(now time.Duration) []voter.Effect { return d.drop(d.Session.Timer(now)) }
 
 func (d deaf) Frame(now time.Duration, link voter.Link, frame []byte) []voter.Effect {
-	if *d.cuts > 0 {
-		return nil
+	if *d.cuts == 0 {
+		delete(d.missed, link)
+		return d.Session.Frame(now, link, frame)
 	}
-	return d.Session.Frame(now, link, frame)
+	if first, found := d.missed[link]; !found {
+		d.missed[link] = now
+	} else if now-first >= timing.Unacked {
+		return []voter.Effect{{Action: voter.Close, Link: link}}
+	}
+	return nil
 }
 
 func (d deaf) Closed(now time.Duration, link voter.Link, cause error) []voter.Effect {

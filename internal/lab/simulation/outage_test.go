@@ -3,6 +3,7 @@ package simulation_test
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -25,7 +26,8 @@ var outages = map[string]func(*world.Machine) (mend func()){
 	},
 }
 
-// An office makes up the time that it has lost, but not for those who came after the closing time.
+// By the time that an office is back, others have published their counts. Nobody
+// who came after the closing time may get a ballot in, whatever wait they claim.
 func TestOutageLetsNoLatecomerIn(t *testing.T) {
 	t.Parallel()
 	const closes, outage = 15 * time.Second, 6 * time.Second
@@ -35,6 +37,13 @@ func TestOutageLetsNoLatecomerIn(t *testing.T) {
 				s := newTown(t, seed, 120, closes)
 				voters := addHonest(s, 40, time.Second, 2*time.Second)
 				late := addHonest(s, 80, closes+time.Millisecond, closes+outage)
+				honest, lying := late[:40], late[40:]
+				s.WrapSession = func(v *simulation.Voter, session simulation.Session) simulation.Session {
+					if slices.Contains(lying, v) {
+						return boaster(session, time.Hour)
+					}
+					return session
+				}
 				for i, m := range s.Offices[leaf] {
 					// The leader goes first, so that old messages wait for it.
 					s.After(closes-2*time.Second+time.Duration(min(i, 1)*600)*time.Millisecond, func() {
@@ -42,9 +51,17 @@ func TestOutageLetsNoLatecomerIn(t *testing.T) {
 					})
 				}
 				expectSaved(t, s, voters)
-				expectSeal(t, s, 0, len(voters), 0)
-				for _, v := range late {
+				for _, v := range honest {
 					expectRefusal(t, v, 0, protocol.Closed)
+				}
+				// A liar is listed if the office was still open, since it sends what a voter whose own network was down does.
+				for _, v := range lying {
+					if code := refusalOf(v); code != protocol.Unheard && code != protocol.Stranded {
+						t.Errorf("a liar ended with %+v", v.Results)
+					}
+				}
+				if seal := s.Seal(leaf, 0); seal.Saved() != uint64(len(voters)) || seal.NotServed > uint64(len(lying)) || seal.Uncounted != 0 {
+					t.Errorf("the seal is %+v", seal.Seal)
 				}
 			}
 		})

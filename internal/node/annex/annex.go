@@ -5,7 +5,10 @@
 package annex
 
 import (
+	"bytes"
+	"encoding/binary"
 	"encoding/json"
+	"math/bits"
 	"time"
 
 	"referendum/api"
@@ -15,6 +18,7 @@ import (
 	"referendum/internal/node/replica"
 	"referendum/internal/timing"
 	"referendum/record"
+	"referendum/sig"
 	"referendum/wire"
 )
 
@@ -28,6 +32,10 @@ type Annex struct {
 	office *federation.Office
 	door   *door.Door
 	outbox door.Outbox
+
+	// rank tells this process from another of the same door. The one that started later has the higher.
+	rank      uint64
+	outranked int // a bit for each replica that has heard such a one
 
 	words  []word // by replica
 	leader int
@@ -48,18 +56,34 @@ type word struct {
 func Open(h host.Host, signer *federation.Signer, roll *federation.Roll) *Annex {
 	office := &signer.Manifest().Offices[signer.ID().Office]
 	a := &Annex{host: h, signer: signer, office: office, words: make([]word, len(office.Replicas)), leader: replica.NoLeader}
+	a.rank = uint64(h.Wall().UnixMilli())<<16 | uint64(binary.BigEndian.Uint16(new(sig.Random(h.Rand()))[:]))
 	a.door = door.New(door.Config{Host: h, Signer: signer, Roll: roll, Outbox: &a.outbox, Clock: a.clock, Closes: a.closes})
 	a.call()
 	return a
 }
 
 func (a *Annex) call() {
-	body := appendFlag([]byte{kindCall}, a.keys == nil)
+	if a.replaced() {
+		return
+	}
+	body := wire.AppendU64(appendFlag([]byte{kindCall}, a.keys == nil), a.rank)
 	for to := range a.office.Replicas {
 		send(a.host, a.signer.ID(), to, body)
 	}
 	a.follow()
 	a.host.After(timing.Tick, a.call)
+}
+
+// replaced reports whether another process has taken this door's place. This one then says no more.
+func (a *Annex) replaced() bool { return bits.OnesCount(uint(a.outranked)) >= a.office.Majority() }
+
+func (a *Annex) giveWay(replica int) {
+	if a.outranked |= 1 << replica; a.replaced() {
+		a.host.Log().Error("another process has taken this door's place, so this one takes no more voters")
+		clear(a.words)
+		a.follow()
+		a.door.Shut()
+	}
 }
 
 func (a *Annex) clock() time.Time {
@@ -78,6 +102,9 @@ func (a *Annex) closes(lane int) time.Time {
 
 // Peer takes a message from one of the office's replicas, which are all that can link to a door.
 func (a *Annex) Peer(from federation.ReplicaID, kind host.Kind, body []byte) {
+	if a.replaced() {
+		return
+	}
 	if kind == host.KindDoor {
 		if term, notes, err := door.ParseNotes(body); err == nil && from.Replica == a.leader && term == a.term {
 			a.take(notes)
@@ -88,6 +115,8 @@ func (a *Annex) Peer(from federation.ReplicaID, kind host.Kind, body []byte) {
 	case kind != host.KindAnnex:
 	case len(body) > 0 && body[0] == kindBulletin:
 		a.hear(from.Replica, body[1:])
+	case bytes.Equal(body, wire.AppendU64([]byte{kindReplaced}, a.rank)):
+		a.giveWay(from.Replica)
 	case r.U8() == kindAnswer:
 		if answer := readAnswer(r); r.Done() == nil {
 			a.answered(from.Replica, answer)
@@ -194,7 +223,9 @@ func (a *Annex) Status() (status api.Status) {
 		status = api.Status{Term: last.Term, Queue: last.Queue, Referenda: last.Referenda}
 	}
 	status.Ready, status.Leader, status.Clock = a.serves(), a.leader, a.host.Wall()
-	if !status.Ready {
+	if a.replaced() {
+		status.Waiting = "another process has taken this door's place"
+	} else if !status.Ready {
 		status.Waiting = "this door does not hear a majority of its office's replicas"
 	}
 	status.Peers.Total = len(a.words)

@@ -17,6 +17,9 @@ type Desk struct {
 	Bulletin func() Bulletin // without the keys
 	Keys     func() ([]byte, error)
 	Voted    func(sig.PublicKey) ([]int, error)
+
+	// callers are the ranks of the last two processes that called as each door, the latest last.
+	callers [federation.MaxServers][2]uint64
 }
 
 func (d *Desk) office() *federation.Office { return &d.Signer.Manifest().Offices[d.Signer.ID().Office] }
@@ -39,12 +42,26 @@ func (d *Desk) Peer(door int, body []byte) {
 		if r.U8() == 1 {
 			bulletin.Keys, _ = d.Keys() // the door asks again until there are some
 		}
+		if rank := r.U64(); d.outranked(door, rank) {
+			send(d.Host, d.Signer.ID(), door, wire.AppendU64([]byte{kindReplaced}, rank))
+		}
 		send(d.Host, d.Signer.ID(), door, bulletin.encode())
 	case kindQuestion:
 		if q := readQuestion(r); r.Done() == nil {
 			send(d.Host, d.Signer.ID(), door, new(d.answer(q)).encode())
 		}
 	}
+}
+
+// outranked reports whether a process of a higher rank has called as a door between two calls of
+// this one. Both are running then, and each breaks the other's links.
+func (d *Desk) outranked(door int, rank uint64) bool {
+	last := &d.callers[door]
+	outranked := rank == last[0] && rank < last[1]
+	if rank != last[1] {
+		*last = [2]uint64{last[1], rank}
+	}
+	return outranked
 }
 
 func (d *Desk) answer(q question) answer {

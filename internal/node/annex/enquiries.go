@@ -51,7 +51,7 @@ func (a *Annex) ask(b *batch) {
 	if b.stop(); a.gathering == b {
 		a.gathering = nil
 	}
-	if b.tries++; b.tries > len(a.words) {
+	if b.tries++; b.tries > len(a.words) || a.replaced() {
 		a.finish(b, nil)
 		return
 	}

@@ -14,11 +14,12 @@ import (
 // The first byte of a message of host.KindAnnex says what it is.
 const (
 	// To a replica.
-	kindCall     = 1 // send a bulletin; one more byte, which is 1 if the keys are wanted too
+	kindCall     = 1 // send a bulletin; one more byte, which is 1 if the keys are wanted too, and the process's rank
 	kindQuestion = 2
 	// To an added door.
 	kindBulletin = 3
 	kindAnswer   = 4
+	kindReplaced = 5 // a process of a higher rank is calling as this door; the rank of the one that is to give way
 )
 
 // maxAsked is the most credentials in one question.

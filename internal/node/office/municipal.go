@@ -20,13 +20,14 @@ import (
 // municipal is the part of a Node that takes votes. It is the replica's state
 // machine, and passes what each entry changed to whoever waits for it.
 type municipal struct {
-	node   *Node
-	roll   *federation.Roll
-	box    *ballotbox.Box
-	door   *door.Door
-	desk   annex.Desk
-	outbox door.Outbox
-	logs   map[int]*record.SealedLog
+	node    *Node
+	roll    *federation.Roll
+	box     *ballotbox.Box
+	door    *door.Door
+	desk    annex.Desk
+	outside *outside
+	outbox  door.Outbox
+	logs    map[int]*record.SealedLog
 
 	// These are nil unless this replica leads.
 	leading   *term
@@ -60,7 +61,7 @@ func sizeOf(note door.Note) int { return 96 + 8*len(note.Stays) + len(note.Body)
 func newMunicipal(n *Node, c Config) *municipal {
 	m := &municipal{
 		node: n, roll: c.Roll, box: ballotbox.New(c.Manifest, c.ID.Office, c.Roll, c.Secrets.Gateway),
-		logs: map[int]*record.SealedLog{}, leader: replica.NoLeader,
+		logs: map[int]*record.SealedLog{}, leader: replica.NoLeader, outside: newOutside(c.Host, c.Manifest, c.ID.Office),
 	}
 	m.door = door.New(door.Config{
 		Host: c.Host, Signer: n.signer, Roll: c.Roll, Closes: m.box.Closes, Log: m.box, Outbox: &m.outbox,
@@ -156,7 +157,7 @@ func (m *municipal) lead() {
 	m.runs = run.New(run.Config{Host: m.leading, Signer: n.signer, Roll: m.roll, Box: m.box, Term: m.term})
 	m.line = line.New(line.Config{
 		Host: m.leading, Signer: n.signer, Roll: m.roll, Box: m.box, Log: n.replica, Outbox: &m.outbox, Runs: m.runs,
-		Cosign: termSigner{n.cosign, m.leading},
+		Cosign: termSigner{n.cosign, m.leading}, Outside: m.outside,
 	})
 	for _, note := range m.early {
 		m.line.Note(note.from, note.Note)

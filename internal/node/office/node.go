@@ -4,6 +4,7 @@
 package office
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"referendum/internal/node/extension"
 	"referendum/internal/node/holder"
 	"referendum/internal/node/host"
+	"referendum/internal/node/municipal/door"
 	"referendum/internal/node/municipal/keyring"
 	"referendum/internal/node/relay"
 	"referendum/internal/node/replica"
@@ -100,6 +102,8 @@ func Open(c Config) (*Node, error) {
 	}
 	if n.parent != nil {
 		n.parent.Attach(n.replica)
+	} else if n.municipal.door.Diary, err = door.OpenDiary(c.Host, c.Disk); err != nil {
+		return nil, errors.Join(fmt.Errorf("replica %s: %w", c.Manifest.ReplicaName(c.ID), err), n.replica.Close())
 	}
 	return n, nil
 }
@@ -137,6 +141,9 @@ func (n *Node) vouch(purpose sig.Purpose, body []byte) bool {
 // Peer takes a message from a replica whose identity its link has proven.
 func (n *Node) Peer(from federation.ReplicaID, kind host.Kind, body []byte) {
 	colleague := from.Office == n.id.Office
+	if !colleague && n.municipal != nil {
+		n.municipal.outside.hear(from)
+	}
 	switch {
 	case n.manifest.IsDoor(from) && kind == host.KindAnnex:
 		n.municipal.desk.Peer(from.Replica, body)
@@ -245,4 +252,9 @@ func (n *Node) Replica() replica.Status { return n.replica.Status() }
 func (n *Node) Err() error { return n.replica.Err() }
 
 // Close stops the replica and closes its files.
-func (n *Node) Close() error { return n.replica.Close() }
+func (n *Node) Close() error {
+	if n.municipal != nil {
+		return errors.Join(n.replica.Close(), n.municipal.door.Diary.Close())
+	}
+	return n.replica.Close()
+}

@@ -3,6 +3,7 @@ package transport
 import (
 	"net"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -23,6 +24,15 @@ func HasLeft(conn net.Conn) (left bool) {
 		left = n > 0
 	})
 	return left
+}
+
+// unreachable reports whether the kernel is sending to conn again, and has had no packet from it for d.
+func unreachable(conn net.Conn, d time.Duration) (lost bool) {
+	WithSocket(conn, func(fd int) {
+		info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+		lost = err == nil && info.Retransmits > 0 && time.Duration(min(info.Last_ack_recv, info.Last_data_recv))*time.Millisecond >= d
+	})
+	return lost
 }
 
 // DelayAcks has the acknowledgements of a port's connections wait for the answer that

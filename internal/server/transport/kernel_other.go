@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"syscall"
+	"time"
 )
 
 // AwaitHellos has no way to wait for a connection's first bytes here.
@@ -16,6 +17,8 @@ func HasLeft(net.Conn) bool { return false }
 
 // DelayAcks leaves acknowledgements as they are here.
 func DelayAcks(*net.TCPListener) {}
+
+func unreachable(net.Conn, time.Duration) bool { return false }
 
 func ackNow(net.Conn) {}
 

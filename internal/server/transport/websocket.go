@@ -14,6 +14,7 @@ import (
 
 	"github.com/gobwas/ws"
 
+	"referendum/internal/timing"
 	"referendum/protocol"
 )
 
@@ -53,6 +54,7 @@ type WebSocket struct {
 	ended  bool       // it takes no more
 
 	flushing sync.Mutex // which keeps messages in order
+	checked  time.Time  // when the other end was last looked for
 	answer   []byte     // to the request, until it has been sent
 }
 
@@ -67,7 +69,7 @@ func newWebSocket(conn *tls.Conn, wire *Wire, side ws.State, maxFrame int) *WebS
 	} else {
 		wire.neverWait(maxVoterBacklog)
 	}
-	w := &WebSocket{tls: conn, wire: wire, side: side, source: conn}
+	w := &WebSocket{tls: conn, wire: wire, side: side, source: conn, checked: time.Now()}
 	w.Allow(maxFrame)
 	w.queued = w.room[:0]
 	return w
@@ -184,6 +186,7 @@ func (w *WebSocket) Flush() error {
 	clear(w.room[:])
 	w.mu.Unlock()
 
+	w.checkReach()
 	d.Reset()
 	d.Write(w.answer)
 	w.answer = nil
@@ -198,6 +201,17 @@ func (w *WebSocket) Flush() error {
 	}
 	_, err := w.tls.Write(d.Bytes())
 	return err
+}
+
+// checkReach ends a voter's connection if its packets have stopped. A voter who waits sends nothing
+// but acknowledgements, so their lack is the only sign that its network has failed.
+func (w *WebSocket) checkReach() {
+	if w.side.ClientSide() || w.wire == nil || time.Since(w.checked) < timing.LeastBeat {
+		return
+	}
+	if w.checked = time.Now(); unreachable(w.wire, timing.Unacked) {
+		_ = w.wire.Close() // the reader reports the end
+	}
 }
 
 func (d *draft) add(m message, masked bool) {

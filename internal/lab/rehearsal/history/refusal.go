@@ -24,6 +24,7 @@ var refusalNames = map[protocol.Code]string{
 	protocol.Blamed:      "blamed",
 	protocol.NoRelay:     "no_relay",
 	protocol.HardStop:    "hard_stop",
+	protocol.Unheard:     "unheard",
 	protocol.Cancelled:   "cancelled",
 }
 

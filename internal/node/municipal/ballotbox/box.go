@@ -48,6 +48,7 @@ type Box struct {
 
 	gathering  time.Time
 	clock      Clock
+	rollCall   RollCall
 	amendments *record.Amendments
 	orders     map[merkle.Hash]bool // those carried out
 
@@ -119,6 +120,8 @@ func (b *Box) Judge(e replica.Entry) []byte {
 		return b.judgeClose(f)
 	case kindClock:
 		return judgeClock(e.Data)
+	case kindRollCall:
+		return judgeRollCall(e.Data)
 	case kindOrder:
 		return b.judgeOrder(f)
 	case kindGathering:
@@ -155,6 +158,8 @@ func (b *Box) Apply(e replica.Entry, effect []byte) Event {
 		event = b.applyClose(r)
 	case kindClock:
 		event = b.applyClock(r)
+	case kindRollCall:
+		event = b.applyRollCall(r)
 	case kindGathering:
 		event = b.applyGathering(r)
 	case kindOrder:

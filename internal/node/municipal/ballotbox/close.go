@@ -20,19 +20,24 @@ type Close struct {
 	At       time.Time
 	// Uncounted says that others may have been waiting, of whom the leader could not know.
 	Uncounted bool
+	// NoRelay says that a batch was waiting, and no relay answered.
+	NoRelay bool
 }
 
 // Entry returns the entry that carries c out.
 func (c *Close) Entry() []byte {
 	b := wire.AppendU8(head(kindClose, shuffle.RunID{}, len(c.Requests)*federation.RequestSize), c.Lane)
 	b = wire.AppendList(wire.AppendU64(b, uint64(c.Closes.UnixMilli())), c.Requests, appendRequest)
-	return wire.AppendBool(wire.AppendU64(b, uint64(c.At.UnixMilli())), c.Uncounted)
+	return wire.AppendBool(wire.AppendBool(wire.AppendU64(b, uint64(c.At.UnixMilli())), c.Uncounted), c.NoRelay)
 }
 
 func readClose(r *wire.Reader) *Close {
 	c := &Close{Lane: r.U8(), Closes: time.UnixMilli(int64(r.U64())), Requests: wire.ReadList(r, MaxRequests, federation.ReadRequest)}
 	if r.Len() > 0 { // an entry of release 0.6.0 ends before these
 		c.At, c.Uncounted = time.UnixMilli(int64(r.U64())), r.Bool()
+	}
+	if r.Len() > 0 { // and one of 0.7.0 before this
+		c.NoRelay = r.Bool()
 	}
 	return c
 }
@@ -42,6 +47,7 @@ type End struct {
 	At        time.Time
 	Left      int // voters who were in line
 	Uncounted bool
+	NoRelay   bool
 }
 
 // End returns how a closed lane closed.
@@ -79,9 +85,10 @@ func (b *Box) judgeClose(f *finding) []byte {
 func (b *Box) applyClose(r *wire.Reader) Event {
 	c := readClose(r)
 	lane, requests := c.Lane, c.Requests
-	b.ends[lane] = End{At: c.At, Uncounted: c.Uncounted}
+	b.ends[lane] = End{At: c.At, Uncounted: c.Uncounted, NoRelay: c.NoRelay}
 	event := Event{Closed: b.lanes[lane]}
 	b.closed |= federation.Lane(lane)
+	b.settleClaims()
 	requests = append(requests, b.closeV2(lane)...)
 	for i := range requests {
 		if q, voter := &requests[i], b.voterOf(&requests[i]); q.Lanes.Has(lane) && b.Entitled(voter) && !b.spent[voter].Has(lane) {

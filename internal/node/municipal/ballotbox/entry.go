@@ -24,6 +24,7 @@ const (
 
 	kindGathering = 9
 	kindClock     = 10
+	kindRollCall  = 11
 	kindIssue     = 16
 )
 

@@ -8,20 +8,15 @@ import (
 	"referendum/protocol"
 )
 
-// time returns the office's time, or this machine's if none was ever agreed.
-func (d *Door) time() time.Time {
-	if now := d.Clock(); now.Year() >= 1970 {
-		return now
-	}
-	return d.Host.Wall()
-}
+// knowsTime reports whether the office's time has been agreed. This machine's own clock dates nobody.
+func (d *Door) knowsTime() bool { return d.Clock().Year() >= 1970 }
 
 // date works out since when a voter has been asking. Only the voter knows how long it spent
 // on replicas that did not answer, so its word is taken. A liar can therefore come after
 // last call, but only for as long as the office stays open for others.
 func (d *Door) date(g *guest, a *Arrival) {
 	d.Look()
-	now := d.time()
+	now := d.Clock()
 	if g.joins == 0 {
 		g.roundTrip = a.RoundTrip
 		a.Waited += g.held

@@ -67,11 +67,21 @@ func TestADoorWithoutALeaderGivesATicketThatAnotherHonours(t *testing.T) {
 	}
 }
 
-func TestADoorWhoseOfficeNeverAgreedOnTheTimeGoesByItsOwnClock(t *testing.T) {
-	p := porchOf(t, 0, 0)
-	p.Clock = func() time.Time { return time.Time{} }
-	if age := p.age(p.expectTicket(p.come(joinOf(0, both)))); age != 0 {
-		t.Errorf("the ticket is %v old", age)
+func TestADoorDatesNobodyUntilItKnowsTheOfficesTime(t *testing.T) {
+	p, join := porchOf(t, 0, 0), joinOf(0, both)
+	p.Clock, join.Ticket = func() time.Time { return time.Time{} }, protocol.Ticket{Lanes: both, Asked: p.Wall().Add(time.Hour).UnixMilli()}
+	p.Follow(leader, 1)
+	conn := p.come(join)
+	if ticket, notes := p.expectTicket(conn), p.Outbox.Take(leader); ticket != join.Ticket || notes != nil {
+		t.Fatalf("the voter got %+v, and the leader %v", ticket, notes)
+	}
+	p.Clock = p.Wall
+	p.world.Run(timing.Tick)
+	p.expectFrames(conn, protocol.KindAgain)
+	join.Waited = time.Second
+	p.Frame(conn, join.Frame())
+	if a := must.Get(ParseArrival(p.expectNotes(Joined)[0].Body)); p.age(a.Ticket) != time.Second {
+		t.Errorf("the ticket is %v old", p.age(a.Ticket))
 	}
 }
 

@@ -27,7 +27,8 @@ type Config struct {
 	Clock func() time.Time
 	// Closes returns a lane's closing time.
 	Closes func(lane int) time.Time
-	Log    Log // nil at an added door
+	Log    Log    // nil at an added door
+	Diary  *Diary // the same
 }
 
 // A Door holds one replica's connections to voters.
@@ -61,6 +62,7 @@ type guest struct {
 	joins     int
 	roundTrip time.Duration // the shortest that any of them took
 	gone      bool
+	undated   bool          // its join came before the door knew the time, and it is to be asked for another
 	stay      Stay          // zero until its join has come
 	ticket    []byte        // the frame, once a join of it has been checked
 	expect    protocol.Kind // the one frame that it may send now, or 0
@@ -79,7 +81,7 @@ func New(config Config) *Door {
 	return &Door{
 		Config: config, leader: replica.NoLeader, byConn: map[host.Conn]*guest{}, byStay: map[Stay]*guest{},
 		lastStay: Stay(binary.BigEndian.Uint64(random[:]) >> 1), // unlike those of the replica's earlier processes
-		post:     newPost(), watch: newWatch(config.Host), leaderless: config.Host.Now(),
+		post:     newPost(), watch: newWatch(config.Host, config.Signer.Manifest().IsDoor(config.Signer.ID())), leaderless: config.Host.Now(),
 	}
 }
 
@@ -127,8 +129,10 @@ func (d *Door) tick() {
 		case g.ticket == nil:
 		case d.leader == replica.NoLeader && now-d.leaderless >= timing.LeaderWait:
 			d.refuse(g, protocol.Unavailable, sig.PublicKey{})
-		case g.stay != 0 && now-max(d.heard, g.joined) >= timing.Unheard:
-			d.troubled(now, now)
+		case g.undated && d.knowsTime():
+			d.restart(g, nil)
+		case g.undated && now-g.joined >= timing.Unheard, g.stay != 0 && now-max(d.heard, g.joined) >= timing.Unheard:
+			d.cutOff()
 			d.refuse(g, protocol.Unavailable, sig.PublicKey{})
 		case now >= g.beatDue():
 			d.reply(g, g.ticket)
@@ -141,9 +145,18 @@ func (d *Door) tick() {
 	}
 }
 
+// Shut sends all voters to other doors.
+func (d *Door) Shut() {
+	for _, g := range d.guests {
+		if !g.gone {
+			d.refuse(g, protocol.Unavailable, sig.PublicKey{})
+		}
+	}
+}
+
 func (d *Door) restart(g *guest, why []byte) {
 	delete(d.byStay, g.stay)
-	g.stay, g.asked, g.stale, g.expect = 0, d.Host.Now(), g.expect != 0, protocol.KindJoin
+	g.stay, g.undated, g.asked, g.stale, g.expect = 0, false, d.Host.Now(), g.expect != 0, protocol.KindJoin
 	d.reply(g, protocol.Frame(protocol.KindAgain, why))
 }
 
@@ -180,7 +193,11 @@ func (d *Door) join(g *guest, body []byte) {
 	a := &Arrival{Join: join, Voter: voter, RoundTrip: d.Host.Now() - g.asked}
 	d.date(g, a)
 	doubtful := d.doubtful(g, a)
-	g.joins++
+	if g.joins++; !d.knowsTime() {
+		g.expect, g.undated, g.joined, g.ticket = 0, true, d.Host.Now(), join.Ticket.Frame()
+		d.reply(g, g.ticket)
+		return
+	}
 	if doubtful {
 		g.expect = 0
 		d.restart(g, nil)

@@ -16,6 +16,7 @@ import (
 type Log interface {
 	// Barred returns the lanes in which a voter has no token, and never will.
 	Barred(voter int) federation.Lanes
+	Closed() federation.Lanes
 	Cheated(voter int) bool
 	SpentIn(voter, lane int) (shuffle.RunID, bool)
 }

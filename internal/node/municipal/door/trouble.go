@@ -42,30 +42,35 @@ func ParseTrouble(b []byte, now time.Duration) (Trouble, error) {
 
 // A watch is what a door knows of its own trouble.
 type watch struct {
+	// added doors report only overload and pauses. One that is down or has no leader turns
+	// its voters away at once, and costs them no more than any way back allows for.
+	added    bool
 	trouble  Trouble
 	looked   time.Duration
 	seen     time.Duration // what the host then said of itself
 	reported time.Duration
-	led      bool          // it has had a leader
+	led      bool          // it has had a leader and the time, and so knows how long it was down
 	lost     time.Duration // since when the last leader may have been of no use
 	hungUp   time.Duration // when the link to the leader last broke
 }
 
-func newWatch(h host.Host) watch {
+func newWatch(h host.Host, added bool) watch {
 	now := h.Now()
-	return watch{trouble: Trouble{now, now}, looked: now, lost: now, seen: h.Troubled(), hungUp: now - time.Hour}
+	w := watch{added: added, led: added, trouble: Trouble{now, now}, looked: now, lost: now, seen: h.Troubled(), hungUp: now - time.Hour}
+	if added {
+		w.trouble = Trouble{now - time.Hour, now - time.Hour}
+	}
+	return w
 }
 
-// gainLeader notes the end of a time without one. A new process has been down for as long as
-// voting has been open, for all that it knows.
+// gainLeader notes the end of a time without one.
 func (d *Door) gainLeader() {
 	now := d.Host.Now()
-	if !d.led {
-		for _, referendum := range d.office().Referenda {
-			d.troubled(min(d.leaderless, now-d.time().Sub(d.Signer.Manifest().Referenda[referendum].Opens)), now)
-		}
+	if d.added {
+		d.seen = max(d.seen, d.Host.Troubled())
+		return
 	}
-	d.led = true
+	d.noteStart()
 	// A leader that hung up, and was replaced before anyone was turned away, has made no search longer.
 	if change := (Trouble{d.lost, now}); d.lost < d.leaderless || now-d.leaderless >= timing.LeaderWait {
 		d.troubled(change.Began, now)
@@ -73,6 +78,53 @@ func (d *Door) gainLeader() {
 		d.trouble = change
 	}
 	d.report()
+}
+
+// noteStart notes the time for which a new process has been down, as soon as it can serve.
+func (d *Door) noteStart() {
+	if now := d.Host.Now(); !d.led && d.leader != replica.NoLeader && d.knowsTime() {
+		d.led = true
+		d.troubled(min(d.leaderless, now-d.Clock().Sub(d.lastServed())), now)
+		d.report()
+	}
+}
+
+// lastServed returns since when a new process has been down, for all that it knows.
+func (d *Door) lastServed() time.Time {
+	since := d.Clock()
+	for _, referendum := range d.office().Referenda {
+		if opens := d.Signer.Manifest().Referenda[referendum].Opens; opens.Before(since) {
+			since = opens
+		}
+	}
+	if d.Diary != nil && d.Diary.last.After(since) && d.Diary.last.Before(d.Clock()) {
+		return d.Diary.last
+	}
+	return since
+}
+
+// keepDiary notes that the door is serving, while a restart could put off a close.
+func (d *Door) keepDiary() {
+	if d.Diary == nil || !d.led || d.leader == replica.NoLeader || d.Host.Now() < d.trouble.Over(protocol.Breadth(d.office())) {
+		return
+	}
+	now, mixing := d.Clock(), d.Signer.Manifest().Mixing
+	if now.Sub(d.Diary.last).Abs() < timing.Heartbeat {
+		return
+	}
+	for lane := range d.office().Lanes().All() {
+		if left := d.Closes(lane).Sub(now); left < mixing.LastCall+timing.LongWait && left > -mixing.Overtime && !d.Log.Closed().Has(lane) {
+			d.Diary.note(now)
+			return
+		}
+	}
+}
+
+// cutOff notes that the leader has not been heard for too long.
+func (d *Door) cutOff() {
+	if now := d.Host.Now(); !d.added {
+		d.troubled(now, now)
+	}
 }
 
 func (d *Door) troubled(began, ended time.Duration) {
@@ -89,11 +141,13 @@ func (d *Door) Look() {
 	switch last := d.Host.Troubled(); {
 	case now-d.looked >= timing.Stall:
 		d.troubled(d.looked-timing.Unnoticed, now) // as the others date a leader that falls silent
-	case last > d.seen:
+	case last > d.seen && (!d.added || d.leader != replica.NoLeader):
 		d.seen = last
 		d.troubled(min(d.looked, last), last)
 	}
 	d.looked = now
+	d.noteStart()
+	d.keepDiary()
 	// A note may be lost, so it is repeated for as long as it matters.
 	if now-d.reported >= timing.Tick && now < d.trouble.Over(protocol.Breadth(d.office())) {
 		d.report()
@@ -101,7 +155,7 @@ func (d *Door) Look() {
 }
 
 func (d *Door) report() {
-	if d.leader != replica.NoLeader {
+	if d.leader != replica.NoLeader && d.led {
 		d.reported = d.Host.Now()
 		d.Outbox.Add(d.leader, Note{Kind: Troubled, Body: d.trouble.Encode(d.reported)})
 	}

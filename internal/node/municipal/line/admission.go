@@ -13,13 +13,13 @@ import (
 func (l *Line) arrive(at stay, a *door.Arrival) {
 	v := &voter{
 		stay: at, index: a.Voter, request: a.Request(l.manifest), lanes: a.Lanes & l.office.Lanes(), offer: &a.Offer, unsure: a.Unsure,
-		asked: time.UnixMilli(a.Ticket.Asked), began: time.UnixMilli(a.Began), joined: l.Host.Now(), since: l.now().Add(-a.Waited),
+		asked: time.UnixMilli(a.Ticket.Asked), began: time.UnixMilli(a.Began), waited: a.Waited, joined: l.Host.Now(), since: l.now().Add(-a.Waited),
 		pace: run.Pace{RoundTrip: min(max(a.RoundTrip, 0), timing.Slowest), Work: min(a.Work, timing.Slowest)},
 	}
 	l.hearRoundTrip(a.RoundTrip)
-	if l.seen.Bit(v.index) == 0 {
-		l.hearNewcomer(v, a.Waited)
-	}
+	l.hearVoter()
+	l.keepHours(l.now())
+	l.register(v)
 	if l.calm() {
 		v.since = latest(v.since, l.now().Add(-timing.Grace)) // or any voter could make every batch a short one
 	}
@@ -77,6 +77,7 @@ func (l *Line) admit(v *voter) {
 		// comes back, to a gathering or to a new leader, is no new arrival either.
 		l.seen.SetBit(&l.seen, v.index, 1)
 		l.policy.forecast.observe(v.asked)
+		l.hearNewcomer(v)
 	}
 	l.become(v, waiting)
 	if l.calendar.quiet {

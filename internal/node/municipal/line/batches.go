@@ -102,7 +102,7 @@ func (l *Line) choose(lead, n int, open federation.Lanes, now time.Time) plan {
 	}
 	p := planner{Line: l, lead: lead, least: min(n, l.policy.needed()), open: l.queue.wanting.atLeast(mixing.Floor, open)}
 	p.punctual = l.punctual(p.open, mixing.Largest+2*reserve)
-	awaited, _ := l.awaits()
+	awaited := l.awaits()
 	for lane := range p.open.All() {
 		v, share := l.party(lane, now), min(float64(l.queue.wanting[lane])/float64(l.queue.wanting[lead]), 1)
 		// A final batch does not send its voters home for a lane that closes long after.

@@ -1,8 +1,6 @@
 package line
 
 import (
-	"bytes"
-	"cmp"
 	"slices"
 	"time"
 
@@ -14,8 +12,8 @@ import (
 // A standing is all that decides whether a lane closes, once its closing time has passed.
 type standing struct {
 	running bool // a run of it has no entry in the log yet
-	calm    bool // whoever is trying to join has done so
-	settled bool // that, and nobody else is expected
+	calm    bool // the office knows of everyone who asked in time
+	settled bool // whoever is trying to join has done so, and nobody else is expected
 	enough  bool // those who are here and asked in time make a batch
 	relay   bool // a relay has given keys
 	stopped bool // the hard stop has come
@@ -67,29 +65,25 @@ func (l *Line) close(now time.Time) {
 		requests := l.unserved(lane)
 		c := ballotbox.Close{
 			Lane: lane, Closes: l.Box.Closes(lane), At: now, Requests: requests[:min(len(requests), ballotbox.MaxRequests)],
-			Uncounted: decision == uncounted || len(requests) > ballotbox.MaxRequests,
+			Uncounted: decision == uncounted || len(requests) > ballotbox.MaxRequests, NoRelay: decision == noRelay,
 		}
 		if l.Log.Propose(c.Entry()) != nil {
 			continue
 		}
 		l.hours.closing |= federation.Lane(lane)
-		if decision == noRelay {
-			l.hours.noRelay |= federation.Lane(lane)
-		}
 	}
 }
 
 func (l *Line) standing(lane int) standing {
 	s := standing{
 		running: slices.ContainsFunc(l.batches, func(b *batch) bool { return b.lanes.Has(lane) }),
-		calm:    l.calm(), settled: l.hours.settled.Has(lane), relay: l.Runs.Ready(), stopped: l.hours.stopped.Has(lane),
+		calm:    l.counted(lane), settled: l.hours.settled.Has(lane), relay: l.Runs.Ready(), stopped: l.hours.stopped.Has(lane),
 	}
 	if s.running {
 		return s // without the cost of counting
 	}
 	if s.settled { // another lane's run may have sent voters back since the hours were kept
-		awaited, _ := l.awaits()
-		s.settled = !awaited.Has(lane)
+		s.settled = !l.awaits().Has(lane)
 	}
 	here := map[int]bool{}
 	for _, v := range l.stays {
@@ -102,35 +96,28 @@ func (l *Line) standing(lane int) standing {
 			break
 		}
 	}
+	s.settled = s.settled && (s.enough || !l.batchIsComing(lane, here))
 	return s
 }
 
-// unserved returns a request of each voter who asked for a lane in time and has no token in
-// it, and is here or may be on the way back. Their order is one that a simulation can replay.
-func (l *Line) unserved(lane int) (requests []federation.Request) {
-	for _, v := range l.stays {
-		if l.owed(v, lane) {
-			requests = append(requests, v.request)
+// counted reports whether the office knows of everyone who asked for a lane in time.
+func (l *Line) counted(lane int) bool {
+	return !l.rumoured() && (l.heard().Has(lane) || l.madeUp() && !l.addedDoorsTurnAway(l.lastCall(lane)))
+}
+
+// batchIsComing reports whether those whose connections have just broken would make a batch with those who are here.
+func (l *Line) batchIsComing(lane int, here map[int]bool) bool {
+	voters, now := len(here), l.Host.Now()
+	for index, claims := range l.ledger.claims {
+		if !here[index] && slices.ContainsFunc(claims, func(c claim) bool { return now < c.lost && l.due(index, c).Has(lane) }) {
+			voters++
 		}
 	}
-	for _, v := range l.present { // one who has hung up in another lane's run is away only once that has ended
-		if !l.connected(v) && l.owed(v, lane) {
-			requests = append(requests, v.request)
-		}
-	}
-	for _, a := range l.away {
-		if l.Host.Now() <= a.until && l.owed(a.voter, lane) {
-			requests = append(requests, a.request)
-		}
-	}
-	slices.SortFunc(requests, func(a, b federation.Request) int {
-		return cmp.Or(bytes.Compare(a.Credential[:], b.Credential[:]), bytes.Compare(a.Rest[:], b.Rest[:]))
-	})
-	return slices.Compact(requests) // a credential may keep two, since a door may have forged one
+	return voters >= l.manifest.Mixing.Floor
 }
 
 func (l *Line) owed(v *voter, lane int) bool {
-	return l.inTime(v).Has(lane) && !l.Box.Spent(v.index).Has(lane) && l.Box.Entitled(v.index) && !l.Box.Cheated(v.index)
+	return (l.inTime(v) & l.ledger.met[v.index]).Has(lane) && !l.Box.Spent(v.index).Has(lane) && l.Box.Entitled(v.index) && !l.Box.Cheated(v.index)
 }
 
 // Amended says that the log has carried out an officials' order.
@@ -139,7 +126,6 @@ func (l *Line) Amended(order *record.Order) {
 		// A close that was proposed for the old time will change nothing.
 		for lane := range l.office.LanesOf(order.Extend.Referendum).All() {
 			l.hours.closing &^= federation.Lane(lane)
-			l.hours.noRelay &^= federation.Lane(lane)
 		}
 	}
 	l.keepHours(l.now())

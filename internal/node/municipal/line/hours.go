@@ -17,15 +17,15 @@ import (
 // may join until the closing time, and whoever asked by last call is served even
 // after that, until the hard stop.
 type hours struct {
-	opened  federation.Lanes // they stay so even if the clock steps back
-	called  federation.Lanes // past last call
-	settled federation.Lanes // all who asked by then have joined
-	sure    federation.Lanes // settled, or so near the hard stop that nobody can be waited for
-	final   federation.Lanes // sure, or likely enough to be settled that the final batch starts
-	overdue federation.Lanes // past the closing time
-	stopped federation.Lanes // past the hard stop
-	closing federation.Lanes // their close has been proposed
-	noRelay federation.Lanes // closed by this leader with voters left, for want of a relay
+	opened   federation.Lanes // they stay so even if the clock steps back
+	called   federation.Lanes // past last call
+	complete federation.Lanes // all who began by then have joined, for all that the office has seen
+	settled  federation.Lanes // that, and nobody is expected by anyone's word either
+	sure     federation.Lanes // settled, or so near the hard stop that nobody can be waited for
+	final    federation.Lanes // sure, or likely enough to be settled that the final batch starts
+	overdue  federation.Lanes // past the closing time
+	stopped  federation.Lanes // past the hard stop
+	closing  federation.Lanes // their close has been proposed
 
 	logged   ballotbox.Clock // as last proposed
 	loggedAt time.Duration   // when that was last held against the clocks
@@ -78,7 +78,7 @@ func (l *Line) keepHours(now time.Time) {
 		}
 		return !now.Before(t)
 	}
-	h.called, h.settled, h.sure, h.final, h.overdue, h.stopped = 0, 0, 0, 0, 0, 0
+	h.called, h.complete, h.settled, h.sure, h.final, h.overdue, h.stopped = 0, 0, 0, 0, 0, 0, 0
 	for lane := range (l.office.Lanes() &^ l.Box.Closed()).All() {
 		bit := federation.Lane(lane)
 		if reached(l.opens(lane)) {
@@ -89,12 +89,15 @@ func (l *Line) keepHours(now time.Time) {
 		}
 		h.called |= bit
 		l.wakeIn(timing.Tick) // which also shows at once if this process is held up
-		awaited, likely := l.awaits()
+		awaited := l.awaits()
 		start, wait := l.dialTimes()
-		if l.settle(l.lastCall(lane), start, reached) && l.calm() && !likely.Has(lane) {
+		if l.settle(l.lastCall(lane), start, reached) && l.calm() && !awaited.Has(lane) {
 			h.final |= bit
 		}
-		if l.settle(l.lastCall(lane), wait, reached) && l.calm() && !awaited.Has(lane) {
+		if l.settle(l.lastCall(lane), wait, reached) && l.madeUp() {
+			h.complete |= bit
+		}
+		if h.complete.Has(lane) && l.calm() && !awaited.Has(lane) {
 			h.settled |= bit
 		}
 		if h.settled.Has(lane) || reached(latest(l.hardStop(lane).Add(-timing.LastRun), l.lastCall(lane).Add(timing.Grace))) {
@@ -122,6 +125,9 @@ func (l *Line) dialTimes() (start, entry time.Duration) {
 // the doors, since at most offices nobody is still connecting and the final batch need not wait.
 func (l *Line) settle(lastCall time.Time, after time.Duration, reached func(time.Time) bool) bool {
 	h := &l.hours
+	if l.addedDoorsTurnAway(lastCall) {
+		return false
+	}
 	if reached(lastCall.Add(time.Duration(1+min(len(l.office.Doors), timing.DoorsTried))*timing.Unheard + timing.Reach)) {
 		return true // a door that is silent or cut off has lost its voters to the others
 	}
@@ -134,7 +140,7 @@ func (l *Line) settle(lastCall time.Time, after time.Duration, reached func(time
 		}
 		l.tellDoors(call)
 	}
-	return !by.After(h.drainedTo)
+	return !by.After(h.drainedTo) && l.Host.Now() >= l.troubles.detoured
 }
 
 func (h *hours) call() []byte { return wire.AppendU64(nil, uint64(h.drainedFor.UnixMilli())) }
@@ -194,6 +200,7 @@ func (l *Line) narrow(v *voter, now time.Time) bool {
 		refuse(v.lanes, protocol.Refusal{Code: protocol.Closed})
 	}
 	refuse((closed|l.hours.overdue)&^l.inTime(v), protocol.Refusal{Code: protocol.Closed})
+	refuse(l.barred()&^l.ledger.met[v.index], protocol.Refusal{Code: protocol.Unheard})
 	var lost [len(losings)]federation.Lanes
 	for lane := range (closed & v.lanes).All() {
 		lost[slices.Index(losings[:], l.whyLost(lane))] |= federation.Lane(lane)
@@ -221,7 +228,7 @@ var losings = [...]protocol.Code{protocol.NoRelay, protocol.HardStop, protocol.S
 // come back, so before the hard stop even a long list does not mean that a batch was waiting.
 func (l *Line) whyLost(lane int) protocol.Code {
 	switch end := l.Box.End(lane); {
-	case l.hours.noRelay.Has(lane):
+	case end.NoRelay:
 		return protocol.NoRelay
 	case !end.At.Before(l.hardStop(lane)) && (end.Uncounted || end.Left >= l.manifest.Mixing.Floor):
 		return protocol.HardStop

@@ -55,14 +55,15 @@ type Log interface {
 // Config is what a Line works with.
 type Config struct {
 	// Host must do nothing more for the Line once its term is over.
-	Host   host.Host
-	Signer *federation.Signer
-	Roll   *federation.Roll
-	Box    *ballotbox.Box
-	Log    Log
-	Outbox *door.Outbox
-	Runs   *run.Runner
-	Cosign Cosigner
+	Host    host.Host
+	Signer  *federation.Signer
+	Roll    *federation.Roll
+	Box     *ballotbox.Box
+	Log     Log
+	Outbox  *door.Outbox
+	Runs    *run.Runner
+	Cosign  Cosigner
+	Outside Outside // may be nil
 }
 
 // A Line is the leader's part in one term.
@@ -73,8 +74,8 @@ type Line struct {
 
 	stays     map[stay]*voter // those who are connected
 	present   map[int]*voter  // those who are waiting or seated, by place on the roll
-	away      map[int]absence // those whom a close counts although they have gone, by place
-	awaited   map[int]absence // those for whom it waits
+	awaited   map[int]absence // those who have gone, and for whom a close waits
+	ledger    ledger
 	pasts     map[int]*past
 	seen      big.Int // a bit for each place on the roll that has joined in this term
 	queue     queue
@@ -84,6 +85,7 @@ type Line struct {
 	audiences map[shuffle.RunID]*audience
 	hours     hours
 	troubles  troubles
+	blackout  blackout
 	lateness  lateness
 	calendar  calendar
 
@@ -103,8 +105,8 @@ func New(config Config) *Line {
 	l := &Line{
 		Config: config, manifest: m, office: office,
 		stays: map[stay]*voter{}, present: map[int]*voter{}, pasts: map[int]*past{},
-		away: map[int]absence{}, awaited: map[int]absence{},
-		byID: map[shuffle.RunID]*batch{}, audiences: map[shuffle.RunID]*audience{},
+		awaited: map[int]absence{},
+		byID:    map[shuffle.RunID]*batch{}, audiences: map[shuffle.RunID]*audience{},
 		policy: newPolicy(m.Mixing), queue: newQueue(),
 		offset: config.Host.Wall().Add(-config.Host.Now()), offsetAt: config.Host.Now() - time.Hour, stale: true,
 	}
@@ -114,6 +116,8 @@ func New(config Config) *Line {
 	l.Log.ResumeClock(l.hours.logged.Slow)
 	l.calendar = inheritCalendar(l.Box, l.now())
 	l.disturb(now)
+	l.inheritLedger()
+	l.inheritBlackout()
 	return l
 }
 
@@ -154,6 +158,7 @@ func (l *Line) Flush() {
 		l.obeyRuns()
 		l.keepCalendar(now)
 		l.close(now)
+		l.callRoll(now)
 		l.tellQueued()
 	}
 }

@@ -107,6 +107,7 @@ func (l *Line) obeyRuns() {
 func (l *Line) drop(voters []*voter, cut bool) {
 	for _, v := range voters {
 		l.strike(v, cut)
+		l.lose(v)
 		l.awaitDropped(v, cut)
 		l.become(v, gone)
 	}

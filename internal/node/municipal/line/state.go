@@ -36,7 +36,7 @@ func (l *Line) become(v *voter, next state) {
 		delete(l.present, v.index)
 	}
 	if next == gone && v.state != gone {
-		l.miss(v, false)
+		l.miss(v)
 	}
 	v.state = next
 	if next == waiting || next == seated {
@@ -45,7 +45,10 @@ func (l *Line) become(v *voter, next state) {
 	}
 	if next == waiting {
 		l.queue.add(v)
-		l.welcomeBack(v)
+		delete(l.awaited, v.index)
+	}
+	if next == seated {
+		v.seatedAt = l.Host.Now()
 	}
 }
 

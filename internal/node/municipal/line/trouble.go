@@ -21,8 +21,7 @@ type troubles struct {
 	doors    [federation.MaxServers]*door.Trouble // nil until it has reported in this term
 	calmAt   time.Duration                        // for ordinary lines
 	farthest time.Duration                        // the longest round trip of a join in this term
-	keptOut  []time.Duration                      // when the last few newcomers began, if each says that it was kept out
-	believed int                                  // how often they have been taken for trouble
+	detoured time.Duration                        // when those who were dialling an added door that failed have joined
 	asked    time.Duration                        // when the doors were last asked to report
 	flushed  time.Duration                        // when the last turn ended
 	broken   [federation.MaxServers]time.Duration // until when each link counts as just broken
@@ -31,8 +30,24 @@ type troubles struct {
 func (l *Line) breadth() timing.Office { return protocol.Breadth(l.office) }
 
 // calm reports whether everyone who is trying to join has done so.
-func (l *Line) calm() bool {
-	return l.Host.Now()-timing.Detour(l.troubles.farthest) >= l.troubles.calmAt
+func (l *Line) calm() bool { return l.madeUp() && !l.rumoured() }
+
+// madeUp is calm, but for the voters' word.
+func (l *Line) madeUp() bool { return l.passed(l.troubles.calmAt) }
+
+func (l *Line) rumoured() bool { return !l.passed(l.blackout.rumour.Over(l.breadth())) }
+
+// passed reports whether the end of a way back has come, also for voters on slow lines.
+func (l *Line) passed(end time.Duration) bool {
+	return l.Host.Now()-timing.Detour(l.troubles.farthest) >= end
+}
+
+// addedDoorsTurnAway reports whether one may be keeping out a voter who began by a last call. Each
+// search comes to the replicas, so whatever such a door says, that ends with the longest way back.
+func (l *Line) addedDoorsTurnAway(lastCall time.Time) bool {
+	return slices.ContainsFunc(l.troubles.doors[len(l.office.Replicas):], func(d *door.Trouble) bool {
+		return d != nil && !l.passed(door.Trouble{Began: max(d.Began, d.Ended-timing.Unnoticed), Ended: d.Ended}.Over(l.breadth()))
+	}) && l.now().Before(lastCall.Add(timing.WayBack(timing.MostBackOff, l.breadth())))
 }
 
 // hearRoundTrip takes that of a join, unless the office's own trouble may have stretched it.
@@ -62,29 +77,6 @@ func (l *Line) hearTrouble(from int, body []byte) {
 	}
 }
 
-// It takes so many newcomers in a row to show trouble that no replica has seen. Since they
-// may be lying, a leader believes that only so often.
-const witnesses, mostBelieved = 3, 2
-
-// hearNewcomer takes a voter's word for how long it has tried to get in. If the fault was
-// in the network between the office and its voters, there is no other sign of it.
-func (l *Line) hearNewcomer(v *voter, waited time.Duration) {
-	t, early := &l.troubles, false
-	for lane := range v.lanes.All() {
-		early = early || v.began.Before(l.opens(lane))
-	}
-	if waited < timing.DialWait+3*v.pace.RoundTrip || early || !l.calm() || t.believed == mostBelieved {
-		t.keptOut = t.keptOut[:0]
-		return
-	}
-	t.keptOut = append(t.keptOut, l.Host.Now()-waited)
-	if len(t.keptOut) == witnesses {
-		t.believed++
-		l.disturb(slices.Min(t.keptOut))
-		t.keptOut = t.keptOut[:0]
-	}
-}
-
 // reckon works out when the office is calm. Its doors' trouble ended when a majority was serving
 // again. It began when the last of them failed, since one door is enough to end a search.
 func (t *troubles) reckon(breadth timing.Office) {
@@ -107,12 +99,6 @@ func (t *troubles) reckon(breadth timing.Office) {
 		}
 	}
 	t.calmAt = max(doors.Over(breadth), t.own.Over(breadth))
-	// An added door in trouble may have held voters up. It starts no long search, since each round reaches the replicas.
-	for _, d := range t.doors[replicas:] {
-		if d != nil {
-			t.calmAt = max(t.calmAt, door.Trouble{Began: max(d.Began, d.Ended-timing.Unnoticed), Ended: d.Ended}.Over(breadth))
-		}
-	}
 }
 
 // watch notes this leader's own trouble at the end of a turn, and asks for reports that are missing.
@@ -123,6 +109,7 @@ func (l *Line) watch() {
 		l.disturb(t.flushed) // nobody can join without them
 	}
 	t.flushed = now
+	l.watchTheWay()
 	if t.calmAt != never {
 		return
 	}
@@ -155,7 +142,7 @@ func (l *Line) LinkDown(peer federation.ReplicaID) {
 	now := l.Host.Now()
 	l.drained(peer.Replica, l.hours.call())
 	if l.manifest.IsDoor(peer) { // those who are dialling it have further to go
-		l.hearTrouble(peer.Replica, door.Trouble{}.Encode(0))
+		l.troubles.detoured = now + timing.WayBack(0, l.breadth())
 	}
 	for _, v := range l.connectedVoters() {
 		if v.door == peer.Replica {

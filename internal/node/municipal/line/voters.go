@@ -32,6 +32,7 @@ type voter struct {
 	asked   time.Time     // by its ticket
 	began   time.Time     // this visit
 	doubt   time.Duration // how much earlier that may have been, if it has left no run
+	waited  time.Duration // by its word, before the join
 	joined  time.Duration // when the leader got the join
 	since   time.Time     // from when it counts as waiting
 	turn    uint64        // orders those in the queue who have waited equally long
@@ -39,7 +40,8 @@ type voter struct {
 
 	batch    *batch // while it is seated
 	position int    // in that batch
-	bound    bool   // it has answered that batch's run, and so may get a token from it
+	seatedAt time.Duration
+	bound    bool // it has answered that batch's run, and so may get a token from it
 
 	member shuffle.RunID    // the last run whose entry has it as a member
 	unsure bool             // it may have answered a run before this stay
@@ -63,13 +65,14 @@ func (l *Line) Note(from int, note door.Note) {
 			}
 		case v == nil:
 		case note.Kind == door.Left:
-			hungUp := v.state == waiting && !v.rerun
-			l.leave(v)
-			if hungUp {
-				l.miss(v, true)
+			if v.state != seated || v.bound { // or else its run drops it
+				l.lose(v)
 			}
+			l.leave(v)
 		case note.Kind == door.Answered && v.state == seated:
 			v.bound = true
+			l.hearVoter()
+			l.blackout.lost = 0
 			l.Runs.Answer(v.batch.id, v.position, note.Body)
 		}
 	}
@@ -81,7 +84,7 @@ func (l *Line) genuine(from int, a *door.Arrival) bool {
 	if index, onRoll := l.Roll.Index(a.Credential); !onRoll || index != a.Voter {
 		return false
 	}
-	if _, away := l.away[a.Voter]; from == l.Signer.ID().Replica || !away && l.present[a.Voter] == nil {
+	if from == l.Signer.ID().Replica || len(l.ledger.claims[a.Voter]) == 0 && l.present[a.Voter] == nil {
 		return true
 	}
 	return a.Signed(l.Signer)
@@ -90,6 +93,7 @@ func (l *Line) genuine(from int, a *door.Arrival) bool {
 // leave deals with a voter whose connection is gone.
 func (l *Line) leave(v *voter) {
 	delete(l.stays, v.stay)
+	l.blackout.emptied = l.Host.Now()
 	if v.state == seated {
 		l.Runs.Leave(v.batch.id, v.position)
 	} else {
@@ -126,6 +130,9 @@ func (l *Line) endStay(kind door.Kind, frame []byte, voters ...*voter) {
 		if l.connected(v) {
 			l.leave(v)
 		}
+	}
+	if kind == door.Dismiss && len(voters) > 0 {
+		l.blackout.lost = 0
 	}
 }
 

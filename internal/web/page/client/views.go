@@ -99,7 +99,7 @@ var hoursNames = [...]string{voter.BeforeOpening: "early", voter.Open: "open", v
 var refusalKeys = map[protocol.Code]string{
 	protocol.NotOpen: "notOpen", protocol.NotOnRoll: "notOnRoll", protocol.Served: "served", protocol.Closed: "closed",
 	protocol.Stranded: "stranded", protocol.Blamed: "blamed", protocol.NoRelay: "noRelay", protocol.HardStop: "hardStop",
-	protocol.Cancelled: "cancelled",
+	protocol.Cancelled: "cancelled", protocol.Unheard: "closed",
 }
 
 var errorKeys = map[error]string{

@@ -1,0 +1,198 @@
+package simulation_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"referendum/federation/federationtest"
+	"referendum/internal/lab/known"
+	"referendum/internal/lab/simulation"
+	"referendum/protocol"
+	"referendum/voter"
+)
+
+// cutVoters takes the voters' network down for a span of time.
+func cutVoters(s *simulation.Simulation, from, to time.Duration) {
+	cuts := 0
+	s.WrapSession = func(_ *simulation.Voter, session simulation.Session) simulation.Session {
+		return newDeaf(session, &cuts)
+	}
+	s.After(from, func() { cuts++ })
+	s.After(to, func() { cuts-- })
+}
+
+func refusalOf(v *simulation.Voter) protocol.Code {
+	refusal, _ := errors.AsType[protocol.Refusal](v.Results[0].Err)
+	return refusal.Code
+}
+
+// closedAfter returns how long after the closing time the town closed.
+func closedAfter(s *simulation.Simulation, closes time.Duration) time.Duration {
+	return s.Seal(leaf, 0).Closed.Sub(federationtest.Opens) - closes
+}
+
+// Five voters are in line when the network fails, and the others begin while it is down.
+func TestAnOfficeWhoseVotersAllLoseTheirConnectionsWaitsForTheirNetwork(t *testing.T) {
+	t.Parallel()
+	const fails, mended = townLastCall - 4*time.Second, townCloses + 25*time.Second
+	for name, failover := range map[string]time.Duration{"one leader": 0, "a failover in it": townCloses, "a failover just after": mended + 3*time.Second} {
+		t.Run(name, func(t *testing.T) {
+			s := newTown(t, 1, 200, townCloses)
+			addHonest(s, 5, fails-3*time.Second, fails-time.Second)
+			addHonest(s, 45, fails, townLastCall)
+			if cutVoters(s, fails, mended); failover != 0 {
+				s.After(failover, func() { s.Leader(leaf).Kill() })
+			}
+			s.Pass(mended)
+			expectSaved(t, s, s.Voters)
+			expectSeal(t, s, 0, len(s.Voters), 0)
+		})
+	}
+}
+
+func TestAnOfficeWhoseVotersNetworkStaysDownSaysThatItCouldNotCount(t *testing.T) {
+	t.Parallel()
+	const fails, hardStop = townLastCall - 4*time.Second, townCloses + 5*time.Second
+	s := newTown(t, 1, 200, townCloses)
+	addHonest(s, 5, fails-3*time.Second, fails-time.Second)
+	cutVoters(s, fails, hardStop+townMixing.Overtime)
+	s.Pass(hardStop + townMixing.Overtime)
+	finishVote(t, s)
+	if seal := s.Seal(leaf, 0); seal.NotServed != 5 || seal.Uncounted != 195 {
+		t.Errorf("the seal is %+v", seal.Seal)
+	}
+}
+
+// Nobody is in line, so the silence of the other offices is the only sign.
+func TestAnOfficeWithoutOutsideLinksKnowsThatItWasNotServing(t *testing.T) {
+	t.Parallel()
+	const fails = townLastCall - 6*time.Second
+	for _, mended := range []time.Duration{townCloses - time.Second, townCloses + 40*time.Second} {
+		s := newTown(t, 1, 200, townCloses)
+		addHonest(s, 40, fails, townLastCall)
+		cutVoters(s, fails, mended)
+		s.After(fails, func() {
+			for _, m := range s.Offices[leaf] {
+				for _, other := range s.Offices[parent] {
+					s.After(mended-fails, s.Cut(m, other))
+					s.After(mended-fails, s.Cut(other, m))
+				}
+			}
+		})
+		s.Pass(mended)
+		expectSaved(t, s, s.Voters)
+	}
+}
+
+// The next leader has only the log's word for the voter who left.
+func TestWhoeverAskedInTimeIsListedHoweverLongAgoItLeft(t *testing.T) {
+	t.Parallel()
+	const closes = 5 * time.Minute
+	for _, failover := range []bool{false, true} {
+		s := newTown(t, 1, 200, closes)
+		s.After(5*time.Second, arriving(s, time.Second, 20*time.Millisecond).Quit)
+		if failover {
+			s.After(closes-time.Second, func() { s.Leader(leaf).Kill() })
+		}
+		s.Pass(closes)
+		finishVote(t, s)
+		expectSeal(t, s, 0, 0, 1)
+	}
+}
+
+// The office had heard everyone before it went down, so it has nobody to guess at.
+func TestAnOutageAfterTheRollCallLeavesNobodyUncounted(t *testing.T) {
+	t.Parallel()
+	s := newTown(t, 1, 200, townCloses)
+	addHonest(s, 12, time.Second, townLastCall)
+	s.Pass(townCloses - time.Second)
+	for _, m := range s.Offices[leaf] {
+		s.After(townMixing.Overtime+5*time.Second, outages["kill"](m))
+	}
+	s.Pass(townMixing.Overtime + 5*time.Second)
+	finishVote(t, s)
+	expectSeal(t, s, 0, 0, 12)
+}
+
+func TestARestartCostsOnlyTheTimeThatItTook(t *testing.T) {
+	t.Parallel()
+	const closes = time.Minute
+	s := newTown(t, 1, 200, closes)
+	voters := addHonest(s, 40, closes-11*time.Second, closes-10*time.Second)
+	s.Pass(closes - 8500*time.Millisecond)
+	for _, m := range s.Offices[leaf] {
+		s.After(time.Second, outages["kill"](m))
+	}
+	if expectSaved(t, s, voters); closedAfter(s, closes) > 2*time.Second {
+		t.Errorf("the office closed %v late", closedAfter(s, closes))
+	}
+}
+
+func TestAnAddedDoorThatKeepsFailingCostsNoMoreThanASilentOne(t *testing.T) {
+	t.Parallel()
+	for _, doors := range []int{1, 2} {
+		for _, name := range []string{"restarts", "has a twin"} {
+			t.Run(fmt.Sprint("one of ", doors, " ", name), func(t *testing.T) {
+				s := newCity(t, 1, doors)
+				voters, door := addHonest(s, 40, time.Second, 2*time.Second), s.Doors[leaf][0]
+				var restart func()
+				restart = func() { s.After(time.Second, outages["kill"](door)); s.After(3*time.Second, restart) }
+				if s.Pass(3 * time.Second); name == "restarts" {
+					restart()
+				} else {
+					door.Twin(nil)
+				}
+				expectSaved(t, s, voters)
+				if expectSeal(t, s, 0, len(voters), 0); closedAfter(s, cityLastCall+townMixing.LastCall) > 5*time.Second {
+					t.Errorf("the office closed %v late", closedAfter(s, cityLastCall+townMixing.LastCall))
+				}
+			})
+		}
+	}
+}
+
+// lateLiars adds a batch of voters who begin after the closing time, and say that they began long before.
+func lateLiars(s *simulation.Simulation, others ...*simulation.Voter) []*simulation.Voter {
+	liars := slices.Clone(addHonest(s, 40, townCloses+2*time.Second, townCloses+3*time.Second))
+	s.WrapSession = func(v *simulation.Voter, session simulation.Session) simulation.Session {
+		if slices.Contains(liars, v) || slices.Contains(others, v) {
+			return boaster(session, 15*time.Second)
+		}
+		return session
+	}
+	return liars
+}
+
+func expectNoneSaved(t testing.TB, voters []*simulation.Voter) {
+	t.Helper()
+	if i := slices.IndexFunc(voters, func(v *simulation.Voter) bool { return v.Results[0].State == voter.Saved }); i >= 0 {
+		t.Errorf("a latecomer has voted: %+v", voters[i].Plan)
+	}
+}
+
+// Three say before the closing time that they were kept out. The office had voters then, and knows better.
+func TestVotersCannotTalkAnOfficeIntoServingLatecomers(t *testing.T) {
+	t.Parallel()
+	s := newTown(t, 1, 200, townCloses)
+	addFinalBatch(s)
+	liars := lateLiars(s, slices.Clone(addHonest(s, 3, townLastCall+3*time.Second, townLastCall+4*time.Second))...)
+	finishVote(t, s)
+	expectNoneSaved(t, liars)
+}
+
+// An office that was down at last call has only their word for when voters began. A latecomer who
+// lies sends the very bytes of one of those whom TestVotersWhoBeganInAnOutageAreServed wants served.
+func TestAnOutageOverLastCallLetsNoLyingLatecomerIn(t *testing.T) {
+	known.Bug(t, "liars-after-outage-over-last-call", "a latecomer has voted")
+	s := newTown(t, 1, 200, townCloses)
+	liars := lateLiars(s)
+	s.Pass(townLastCall - time.Second)
+	for _, m := range s.Offices[leaf] {
+		s.After(townMixing.LastCall+2*time.Second, outages["kill"](m))
+	}
+	finishVote(t, s)
+	expectNoneSaved(t, liars)
+}

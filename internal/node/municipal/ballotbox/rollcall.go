@@ -1,0 +1,78 @@
+package ballotbox
+
+import (
+	"slices"
+	"time"
+
+	"referendum/federation"
+	"referendum/shuffle"
+	"referendum/wire"
+)
+
+// A RollCall is what a leader knows of the voters at a close, and the next must know too.
+type RollCall struct {
+	// HeardTo is the last call by which the office has heard everyone who began, or zero.
+	HeardTo time.Time
+	Reach   Reach
+	// Claims add to those of earlier entries.
+	Claims []Claim
+}
+
+// A Reach says whether voters can get to the office.
+type Reach uint8
+
+// The states of the way from the voters to the office.
+const (
+	Reached  Reach = iota
+	Mended         // it has been down, and they may not all be back
+	Severed        // it is down, until a voter shows otherwise
+	reachEnd       // is none
+)
+
+// A Claim is the request of a voter who asked in time for some lanes, and had no token in them.
+type Claim struct {
+	Lanes   federation.Lanes
+	Request federation.Request
+}
+
+// Entry returns the entry that notes c. It holds at most MaxRequests claims.
+func (c *RollCall) Entry() []byte {
+	b := head(kindRollCall, shuffle.RunID{}, len(c.Claims)*(4+federation.RequestSize))
+	b = wire.AppendU8(wire.AppendU64(b, uint64(max(c.HeardTo.UnixMilli(), 0))), int(c.Reach))
+	return wire.AppendList(b, c.Claims, func(b []byte, c Claim) []byte { return c.Request.Append(wire.AppendU32(b, int(c.Lanes))) })
+}
+
+func readRollCall(r *wire.Reader) (c RollCall) {
+	if at := int64(r.U64()); at > 0 {
+		c.HeardTo = time.UnixMilli(at)
+	}
+	if c.Reach = Reach(r.U8()); c.Reach >= reachEnd {
+		r.Fail("an unknown reach")
+	}
+	c.Claims = wire.ReadList(r, MaxRequests, func(r *wire.Reader) Claim { return Claim{federation.Lanes(r.U32()), federation.ReadRequest(r)} })
+	return c
+}
+
+// judgeRollCall takes the leader's word, since a close checks each request that it lists. The entry is its own effect.
+func judgeRollCall(entry []byte) []byte {
+	_, _, r := split(entry)
+	if readRollCall(r); r.Done() != nil {
+		return nil
+	}
+	return entry
+}
+
+func (b *Box) applyRollCall(r *wire.Reader) Event {
+	c := readRollCall(r)
+	c.Claims = append(b.rollCall.Claims, c.Claims...)
+	b.rollCall = c
+	return Event{}
+}
+
+// settleClaims forgets those that the lanes' closes have dealt with.
+func (b *Box) settleClaims() {
+	b.rollCall.Claims = slices.DeleteFunc(b.rollCall.Claims, func(c Claim) bool { return c.Lanes&^b.closed == 0 })
+}
+
+// RollCall returns the last that the log has, with all claims to open lanes. They hold until the next entry.
+func (b *Box) RollCall() RollCall { return b.rollCall }

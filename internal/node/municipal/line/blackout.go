@@ -1,0 +1,154 @@
+package line
+
+import (
+	"slices"
+	"time"
+
+	"referendum/internal/node/municipal/ballotbox"
+	"referendum/internal/node/municipal/door"
+	"referendum/internal/timing"
+)
+
+// This file finds the outages that no replica suffers: those of the way from the voters to the
+// office. There are three signs of one. The line's connections all die together, nothing
+// outside the office answers, or voters who get through say that they were kept out.
+
+// Outside is the rest of the federation.
+type Outside interface {
+	// Call asks for a sign of life if one is due, and returns when the last came.
+	Call() time.Duration
+}
+
+// witnesses is how many voters it takes to show an outage.
+const witnesses = 3
+
+// together is the longest gap between the deaths of two connections that have one cause.
+const together = 2*timing.Unacked + timing.MostBeat
+
+// A blackout is what a leader knows of the way to its office. All times are on the host's clock.
+type blackout struct {
+	spoke time.Duration // when a voter last did
+
+	lost        int           // voters whose connections have died since one answered a run or was sent away, each soon after the last
+	first, last time.Duration // of those
+	severed     bool          // they were all that there were, and nobody has come since
+	watched     time.Duration // since when the outside has been called, or never
+	over        time.Duration // when everyone whom the last one kept out has joined
+
+	emptied time.Duration   // when the line last lost a voter
+	lull    door.Trouble    // the last long span in which it had none
+	keptOut []time.Duration // when the last few newcomers began, if each says that it was kept out
+	rumour  door.Trouble    // trouble for which there is only their word
+}
+
+// inheritBlackout goes on from what the log says, with the longest way back.
+func (l *Line) inheritBlackout() {
+	now, long := l.Host.Now(), timing.MostBackOff
+	l.blackout = blackout{spoke: now - long, watched: never, emptied: now, rumour: door.Trouble{Began: now - 4*long, Ended: now - 4*long}}
+	if reach := l.Box.RollCall().Reach; reach != ballotbox.Reached {
+		l.blackout.severed, l.blackout.first = reach == ballotbox.Severed, now-long
+		l.makeUp(now - long)
+	}
+}
+
+// makeUp notes that no voter may have got through since some time.
+func (l *Line) makeUp(since time.Duration) {
+	l.disturb(since)
+	l.blackout.over = door.Trouble{Began: since, Ended: l.Host.Now()}.Over(l.breadth())
+}
+
+func (l *Line) timeOf(d time.Duration) time.Time { return l.now().Add(d - l.Host.Now()) }
+
+// fell returns when the way to the office may have failed, by the connections that died.
+func (b *blackout) fell() time.Duration { return max(b.first-timing.Unacked-timing.MostBeat, b.spoke) }
+
+func (l *Line) reach() ballotbox.Reach {
+	switch b := &l.blackout; {
+	case b.severed:
+		return ballotbox.Severed
+	case l.Host.Now() < b.over:
+		l.wakeIn(b.over - l.Host.Now())
+		return ballotbox.Mended
+	}
+	return ballotbox.Reached
+}
+
+// hearVoter notes a frame from a voter, which ends a blackout.
+func (l *Line) hearVoter() {
+	b, now := &l.blackout, l.Host.Now()
+	if b.severed {
+		l.makeUp(b.fell())
+	}
+	if len(l.stays) == 0 && now-b.emptied >= timing.DialWait {
+		b.lull = door.Trouble{Began: b.emptied, Ended: now}
+	}
+	b.spoke, b.severed, b.emptied = now, false, now
+}
+
+// lose notes a voter who is gone unbidden, unless it has left unanswered a run that others have answered.
+func (l *Line) lose(v *voter) {
+	b, now := &l.blackout, l.Host.Now()
+	owed, sentHome := l.inTime(v)&^(l.Box.Closed()|l.Box.Spent(v.index)) != 0, l.calendar.timeFor(v.since, l.firstLastCall(v.lanes), l.now()).After(l.now())
+	if !owed || sentHome || v.state == seated && !v.bound && b.spoke > v.seatedAt {
+		return
+	}
+	for i := range l.ledger.claims[v.index] {
+		l.ledger.claims[v.index][i].lost = now + timing.WayBack(timing.Unnoticed, l.breadth())
+	}
+	if !b.severed && (b.lost == 0 || now-b.last > together) {
+		b.lost, b.first = 0, now
+	}
+	b.lost, b.last, l.stale = b.lost+1, now, true
+}
+
+// watchTheWay notes a blackout at the end of each turn in which it lasts.
+func (l *Line) watchTheWay() {
+	b, now := &l.blackout, l.Host.Now()
+	unheard := l.office.Lanes() &^ (l.Box.Closed() | l.heard())
+	if !b.severed && b.lost >= witnesses && len(l.stays) == 0 && b.last > b.spoke && now-b.last < timing.Unacked {
+		l.doubtHearing(l.timeOf(b.fell()))
+		// Where everyone has been heard, only a whole batch is worth waiting for.
+		b.severed = l.office.Lanes()&^(l.Box.Closed()|l.heard()) != 0 || b.lost >= l.manifest.Mixing.Floor
+	}
+	if b.severed {
+		l.makeUp(b.fell())
+	}
+	// An outage that ends over a way back before last call keeps nobody out.
+	from := l.firstLastCall(unheard).Add(-timing.LongWait)
+	if l.Outside == nil || unheard == 0 || l.now().Before(from) {
+		if b.watched = never; unheard != 0 {
+			l.wakeBy(from, l.now())
+		}
+		return
+	}
+	b.watched = min(b.watched, now)
+	l.wakeIn(timing.Heartbeat)
+	if since := max(l.Outside.Call(), b.spoke, b.watched); now-since >= timing.Unheard && len(l.stays) == 0 {
+		l.makeUp(since)
+	}
+}
+
+// hearNewcomer takes the word of a voter who was admitted in time for how long it tried to get in.
+// That has the office wait for others. Only if it had no voter then, and so cannot know better,
+// does it go on taking their word after the closing time.
+func (l *Line) hearNewcomer(v *voter) {
+	b, now, lanes := &l.blackout, l.Host.Now(), l.inTime(v)&^l.hours.overdue
+	if lanes == 0 {
+		return
+	}
+	early := slices.ContainsFunc(slices.Collect(v.lanes.All()), func(lane int) bool { return v.began.Before(l.opens(lane)) })
+	if v.waited < timing.DialWait+3*v.pace.RoundTrip || early || !l.calm() {
+		b.keptOut = b.keptOut[:0]
+		return
+	}
+	if b.keptOut = append(b.keptOut, now-v.waited); len(b.keptOut) < witnesses {
+		return
+	}
+	since := slices.Min(b.keptOut)
+	b.keptOut, b.rumour = b.keptOut[:0], door.Trouble{Began: since, Ended: now}
+	l.expect(timing.Regather)
+	if since = max(since, b.lull.Began); now-b.lull.Ended < timing.DialWait+timing.Reach && since < b.lull.Ended && !l.timeOf(since).After(l.firstLastCall(lanes)) {
+		l.doubtHearing(l.timeOf(since))
+		l.makeUp(since)
+	}
+}

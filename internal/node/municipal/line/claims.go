@@ -1,0 +1,179 @@
+package line
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"referendum/federation"
+	"referendum/internal/node/municipal/ballotbox"
+	"referendum/internal/timing"
+)
+
+// This file keeps two invariants.
+//
+//   - Whoever has asked in time is served or listed. Its claim does not expire.
+//   - A voter's word for when it began gets it in only until the closing time, or until the office
+//     has heard everyone who began by last call, if that is later. Then the office knows who
+//     they are, and a roll call in the log tells the next leader.
+
+// A claim is a join that a close must list, in those of its lanes for which it was in time.
+type claim struct {
+	request federation.Request
+	asked   time.Time
+	lanes   federation.Lanes
+	logged  federation.Lanes
+	lost    time.Duration // until when its voter may be on the way back from a broken connection
+}
+
+// maxClaims is how many are kept of a credential. It has several only if its devices ask for different lanes.
+const maxClaims = 4
+
+type ledger struct {
+	claims map[int][]claim    // by place on the roll
+	met    []federation.Lanes // the same: the lanes in which the voter came while its word was taken
+
+	heardTo  time.Time          // the last call by which everyone who began has been heard
+	logged   ballotbox.RollCall // as last proposed, without the claims
+	loggedAt time.Duration
+	unlogged bool // some claim to a lane that has been heard
+}
+
+// inheritLedger begins with the claims that the log has.
+func (l *Line) inheritLedger() {
+	c := l.Box.RollCall()
+	l.ledger = ledger{claims: map[int][]claim{}, met: make([]federation.Lanes, l.Roll.Len()), heardTo: c.HeardTo}
+	l.ledger.logged = ballotbox.RollCall{HeardTo: c.HeardTo, Reach: c.Reach}
+	for _, logged := range c.Claims {
+		if index, onRoll := l.Roll.Index(logged.Request.Credential); onRoll {
+			lanes := logged.Lanes & l.office.Lanes()
+			l.ledger.met[index] |= lanes
+			l.ledger.claims[index] = append(l.ledger.claims[index], claim{request: logged.Request, lanes: lanes, logged: lanes})
+		}
+	}
+}
+
+// heard returns the open lanes in which everyone who began by last call has been heard.
+func (l *Line) heard() federation.Lanes {
+	return l.hours.called &^ l.calledBy(l.ledger.heardTo.Add(time.Millisecond), l.hours.called)
+}
+
+// heardBy returns when that can be so at the earliest.
+func (l *Line) heardBy(lane int) time.Time {
+	return l.lastCall(lane).Add(min(timing.RollCall, l.manifest.Mixing.LastCall))
+}
+
+// doubtHearing takes back that voters have been heard, if trouble that began at some time may have kept them out.
+func (l *Line) doubtHearing(since time.Time) {
+	for lane := range l.heard().All() {
+		if since.Before(l.heardBy(lane)) {
+			l.ledger.heardTo = earliest(l.ledger.heardTo, l.lastCall(lane).Add(-time.Millisecond))
+		}
+	}
+}
+
+// barred returns the lanes in which a voter's word is taken no more. A leader that has been
+// deposed may think that it has heard everyone, so the log must say so too.
+func (l *Line) barred() federation.Lanes {
+	lanes := l.hours.overdue & l.heard()
+	return lanes &^ l.calledBy(l.Box.RollCall().HeardTo.Add(time.Millisecond), lanes)
+}
+
+// due returns the lanes in which a voter's claim is still to be served or listed.
+func (l *Line) due(index int, c claim) federation.Lanes {
+	if !l.Box.Entitled(index) || l.Box.Cheated(index) {
+		return 0
+	}
+	return l.calledBy(c.asked, c.lanes) &^ (l.Box.Spent(index) | l.Box.Closed())
+}
+
+// register notes a new join's claim. It takes the place of those that it covers.
+func (l *Line) register(v *voter) {
+	l.ledger.met[v.index] |= l.office.Lanes() &^ l.barred()
+	c := claim{request: v.request, asked: v.asked, lanes: v.lanes}
+	due := l.due(v.index, c)
+	claims := slices.DeleteFunc(l.ledger.claims[v.index], func(earlier claim) bool {
+		covered := l.due(v.index, earlier)&^due == 0
+		if covered {
+			c.logged |= earlier.logged
+		}
+		return covered
+	})
+	l.ledger.claims[v.index] = append(claims[:min(len(claims), maxClaims-1)], c)
+	l.ledger.unlogged = l.ledger.unlogged || due&l.heard()&^c.logged != 0
+}
+
+// miss notes that a voter has gone. It has no claim to a lane that has yet to open.
+func (l *Line) miss(v *voter) {
+	claims := l.ledger.claims[v.index]
+	for i := range claims {
+		if claims[i].request == v.request && !l.joinedTwice(v) {
+			claims[i].lanes &= l.hours.opened
+		}
+	}
+	if claims = slices.DeleteFunc(claims, func(c claim) bool { return l.due(v.index, c) == 0 }); len(claims) > 0 {
+		l.ledger.claims[v.index] = claims
+	} else if l.present[v.index] == nil {
+		delete(l.ledger.claims, v.index)
+	} else {
+		l.ledger.claims[v.index] = nil
+	}
+}
+
+// joinedTwice reports whether a voter's join is in the line by another door.
+func (l *Line) joinedTwice(v *voter) bool {
+	other := l.present[v.index]
+	return other != nil && other.request == v.request
+}
+
+// unserved returns a request of each voter who asked for a lane in time and has no token in it.
+// Their order is one that a simulation can replay.
+func (l *Line) unserved(lane int) (requests []federation.Request) {
+	for _, index := range slices.Sorted(maps.Keys(l.ledger.claims)) {
+		for _, c := range l.ledger.claims[index] { // all of them, since a door may have forged one
+			if l.due(index, c).Has(lane) {
+				requests = append(requests, c.request)
+			}
+		}
+	}
+	return requests
+}
+
+// callRoll keeps the log up with who has been heard, and whether voters can reach the office.
+func (l *Line) callRoll(now time.Time) {
+	g := &l.ledger
+	for lane := range (l.hours.complete &^ l.heard()).All() {
+		if l.wakeBy(l.heardBy(lane), now); !now.Before(l.heardBy(lane)) {
+			g.heardTo, g.unlogged = latest(g.heardTo, l.lastCall(lane)), true
+		}
+	}
+	c := ballotbox.RollCall{HeardTo: g.heardTo, Reach: l.reach()}
+	changed := !c.HeardTo.Equal(g.logged.HeardTo) || c.Reach != g.logged.Reach
+	if !changed && (!g.unlogged || l.Host.Now()-g.loggedAt < timing.Tick) {
+		return
+	}
+	// A lane that closes in this turn needs none, since its close lists them.
+	lanes := l.heard() &^ l.hours.closing
+	var marks []func()
+	for _, index := range slices.Sorted(maps.Keys(g.claims)) {
+		for i := range g.claims[index] {
+			own := &g.claims[index][i]
+			if due := l.due(index, *own) & lanes & g.met[index]; due&^own.logged != 0 {
+				c.Claims, marks = append(c.Claims, ballotbox.Claim{Lanes: due, Request: own.request}), append(marks, func() { own.logged |= due })
+			}
+		}
+	}
+	whole := len(c.Claims) <= ballotbox.MaxRequests
+	if !whole {
+		if c.Claims = c.Claims[:ballotbox.MaxRequests]; c.HeardTo.After(g.logged.HeardTo) {
+			c.HeardTo = g.logged.HeardTo
+		}
+	}
+	if (changed || len(c.Claims) > 0) && l.Log.Propose(c.Entry()) != nil {
+		return
+	}
+	for _, mark := range marks[:len(c.Claims)] {
+		mark()
+	}
+	g.logged.HeardTo, g.logged.Reach, g.loggedAt, g.unlogged = c.HeardTo, c.Reach, l.Host.Now(), !whole
+}

@@ -1,0 +1,50 @@
+package transport
+
+import (
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"referendum/internal/base/must"
+	"referendum/internal/timing"
+)
+
+func TestAVoterWhosePacketsStopIsHungUpOnAndASilentOneIsNot(t *testing.T) {
+	t.Parallel()
+	ended := make(chan string, 2)
+	server := serveSockets(t, func(socket *WebSocket) {
+		name := must.Get(socket.Receive())
+		go func() {
+			for socket.Send([]byte("beat")) == nil {
+				time.Sleep(timing.LeastBeat)
+			}
+		}()
+		_, _ = socket.Receive()
+		ended <- string(name)
+		_ = socket.Close()
+	})
+	for _, name := range []string{"silent", "cut off"} {
+		socket := must.Get(Dial(t.Context(), nil, server, []byte(name)))
+		defer socket.wire.Close()
+		if must.Get(socket.Receive()); name == "cut off" {
+			dropAll := unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}
+			WithSocket(socket.wire, func(fd int) {
+				must.Do(unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: 1, Filter: &dropAll}))
+			})
+		}
+	}
+	select {
+	case name := <-ended:
+		if name != "cut off" {
+			t.Errorf("the %s voter's connection ended", name)
+		}
+	case <-time.After(time.Minute):
+		t.Fatal("the connection is still open")
+	}
+	select {
+	case name := <-ended:
+		t.Errorf("the %s voter's connection ended too", name)
+	case <-time.After(2 * timing.LeastBeat):
+	}
+}
