@@ -105,11 +105,11 @@ func (p *parrot) Seal(int) (federation.Statement, error) {
 func (p *parrot) Peer(_ federation.ReplicaID, _ host.Kind, body []byte) {
 	p.note("peer " + string(body))
 }
-func (p *parrot) LinkDown(federation.ReplicaID) { p.note("link down") }
-func (p *parrot) Disconnected(host.Conn)        { p.note("disconnected") }
-func (p *parrot) OnSeal(func())                 {}
-func (p *parrot) Flush()                        {}
-func (p *parrot) Err() error                    { return p.err }
+func (p *parrot) LinkDown(federation.ReplicaID)       { p.note("link down") }
+func (p *parrot) Disconnected(host.Conn, host.Ending) { p.note("disconnected") }
+func (p *parrot) OnSeal(func())                       {}
+func (p *parrot) Flush()                              {}
+func (p *parrot) Err() error                          { return p.err }
 
 func (p *parrot) Close() error {
 	if lock := &p.host.(*turns).mu; lock.TryLock() { // a real node stops its timers here

@@ -26,7 +26,7 @@ type node interface {
 	LinkDown(peer federation.ReplicaID)
 	Connected(conn host.Conn, opening host.Opening)
 	Frame(conn host.Conn, frame []byte)
-	Disconnected(conn host.Conn)
+	Disconnected(conn host.Conn, how host.Ending)
 	Status() api.Status
 	Flush()
 	Err() error

@@ -44,7 +44,9 @@ func (s *server) serveVoter(socket *transport.WebSocket, c *client) {
 		if t.voterInbox.add(t, event{visit: v, frame: frame}); frame == nil {
 			return
 		}
-		frame, _ = socket.Receive() // which gives nil with any error
+		if frame, _ = socket.Receive(); frame == nil { // as with any error
+			v.ending = socket.Ending()
+		}
 	}
 }
 
@@ -52,7 +54,8 @@ func (s *server) serveVoter(socket *transport.WebSocket, c *client) {
 type visit struct {
 	socket  *transport.WebSocket
 	opening host.Opening
-	conn    host.Conn // used only in turns, and zero until the node is told
+	ending  host.Ending // set before its last event
+	conn    host.Conn   // used only in turns, and zero until the node is told
 	// At most one frame waits for its turn, so a voter who floods holds up only itself.
 	waiting chan struct{}
 }
@@ -85,7 +88,7 @@ func (e *event) happen(t *turns, n node) {
 	case t.voters[v.conn] == nil: // the node has hung up
 	case e.frame == nil:
 		delete(t.voters, v.conn)
-		n.Disconnected(v.conn)
+		n.Disconnected(v.conn, v.ending)
 	default:
 		n.Frame(v.conn, e.frame)
 	}

@@ -12,7 +12,7 @@ func TestRelations(t *testing.T) {
 		shorter, than time.Duration
 	}{
 		{"an ordinary voter dials only one replica", 3 * roundTrip, Stagger},
-		{"a dial has time for the slowest line that is promised service", 3 * 1500 * time.Millisecond, LeastDial},
+		{"a dial has time for the slowest line that is promised service", 3 * SlowLine, LeastDial},
 		{"a join on an open connection is in before the final batch", roundTrip/2 + Linger, JoinTime},
 		{"a door sees an ordinary voter before it is asked who is still connecting", roundTrip * 3 / 2, DialTime},
 		{"and has that voter's join within the grace", DialTime + roundTrip + Linger, Grace},

@@ -22,6 +22,8 @@ const (
 	MostPause   = 2 * time.Second
 	NearPause   = 6 * time.Second
 	MostBackOff = 30 * time.Second
+	// SlowLine is the longest round trip on which a voter is promised service.
+	SlowLine = 1500 * time.Millisecond
 	// Reach is the time from an ordinary voter's dial until the leader has its join. It
 	// allows for a browser that asks by fetch before it dials again.
 	Reach = 1200 * time.Millisecond

@@ -16,12 +16,7 @@ import (
 
 // cutVoters takes the voters' network down for a span of time.
 func cutVoters(s *simulation.Simulation, from, to time.Duration) {
-	cuts := 0
-	s.WrapSession = func(_ *simulation.Voter, session simulation.Session) simulation.Session {
-		return newDeaf(session, &cuts)
-	}
-	s.After(from, func() { cuts++ })
-	s.After(to, func() { cuts-- })
+	s.After(from, func() { s.After(to-from, s.CutVoters()) })
 }
 
 func refusalOf(v *simulation.Voter) protocol.Code {
@@ -63,6 +58,22 @@ func TestAnOfficeWhoseVotersNetworkStaysDownSaysThatItCouldNotCount(t *testing.T
 	finishVote(t, s)
 	if seal := s.Seal(leaf, 0); seal.NotServed != 5 || seal.Uncounted != 195 {
 		t.Errorf("the seal is %+v", seal.Seal)
+	}
+}
+
+// A proxy that fails closes its connections, and so do voters whose programs are ended.
+func TestAnOfficeWaitsAWhileForVotersWhoseConnectionsWereClosed(t *testing.T) {
+	t.Parallel()
+	for returns, served := range map[time.Duration]int{25 * time.Second: 40, time.Hour: 0} {
+		s := newTown(t, 1, 200, townCloses)
+		voters := addHonest(s, 40, townLastCall-5*time.Second, townLastCall-3*time.Second)
+		s.Pass(townLastCall - time.Second)
+		for _, v := range voters {
+			v.Silent, v.Returns = false, returns
+			v.Vanish()
+		}
+		s.Pass(45 * time.Second)
+		expectSeal(t, s, 0, served, len(voters)-served)
 	}
 }
 
@@ -126,7 +137,7 @@ func TestARestartCostsOnlyTheTimeThatItTook(t *testing.T) {
 	for _, m := range s.Offices[leaf] {
 		s.After(time.Second, outages["kill"](m))
 	}
-	if expectSaved(t, s, voters); closedAfter(s, closes) > 2*time.Second {
+	if expectSaved(t, s, voters); closedAfter(s, closes) > 5*time.Second {
 		t.Errorf("the office closed %v late", closedAfter(s, closes))
 	}
 }

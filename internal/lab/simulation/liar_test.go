@@ -158,7 +158,7 @@ func (l *liar) hangUp(conn host.Conn, frame []byte) {
 		l.host.Reply(conn, frame)
 	}
 	l.host.Hangup(conn)
-	l.host.After(0, func() { l.Disconnected(conn) })
+	l.host.After(0, func() { l.Disconnected(conn, host.Broken) })
 }
 
 // lieWorks is what a test says when its lie has done the harm that it aims at.

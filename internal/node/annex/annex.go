@@ -204,7 +204,7 @@ func (a *Annex) Connected(conn host.Conn, opening host.Opening) {
 func (a *Annex) Frame(conn host.Conn, frame []byte) { a.door.Frame(conn, frame) }
 
 // Disconnected takes the end of a voter's connection.
-func (a *Annex) Disconnected(conn host.Conn) { a.door.Disconnected(conn) }
+func (a *Annex) Disconnected(conn host.Conn, how host.Ending) { a.door.Disconnected(conn, how) }
 
 // Flush ends a turn.
 func (a *Annex) Flush() {

@@ -70,6 +70,16 @@ type Opening struct {
 	Briefed bool
 }
 
+// An Ending is how a voter's connection ended.
+type Ending uint8
+
+// The endings.
+const (
+	Broken      Ending = iota // the other end, or a proxy, closed it without a word
+	Goodbye                   // the voter left
+	Unreachable               // packets to the voter were going unanswered
+)
+
 // A Kind says which part of the receiving replica a message is for. The values
 // travel on peer links, so they never change.
 type Kind uint8

@@ -223,9 +223,9 @@ func (n *Node) Frame(conn host.Conn, frame []byte) {
 }
 
 // Disconnected takes the end of a voter's connection.
-func (n *Node) Disconnected(conn host.Conn) {
+func (n *Node) Disconnected(conn host.Conn, how host.Ending) {
 	if n.municipal != nil {
-		n.municipal.door.Disconnected(conn)
+		n.municipal.door.Disconnected(conn, how)
 	}
 }
 

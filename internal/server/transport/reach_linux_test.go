@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"referendum/internal/base/must"
+	"referendum/internal/node/host"
 	"referendum/internal/timing"
 )
 
@@ -21,6 +22,9 @@ func TestAVoterWhosePacketsStopIsHungUpOnAndASilentOneIsNot(t *testing.T) {
 			}
 		}()
 		_, _ = socket.Receive()
+		if socket.Ending() != host.Unreachable {
+			name = append(name, " and reachable"...)
+		}
 		ended <- string(name)
 		_ = socket.Close()
 	})

@@ -14,6 +14,7 @@ import (
 
 	"github.com/gobwas/ws"
 
+	"referendum/internal/node/host"
 	"referendum/internal/timing"
 	"referendum/protocol"
 )
@@ -43,10 +44,11 @@ type WebSocket struct {
 	maxFrame atomic.Int64
 
 	// For the reader only.
-	source io.Reader
-	unread []byte // a frame that came with the request
-	pings  int
-	head   [ws.MaxHeaderSize]byte
+	goodbye bool // the other end has said it
+	source  io.Reader
+	unread  []byte // a frame that came with the request
+	pings   int
+	head    [ws.MaxHeaderSize]byte
 
 	mu     sync.Mutex
 	queued []message
@@ -55,6 +57,7 @@ type WebSocket struct {
 
 	flushing sync.Mutex // which keeps messages in order
 	checked  time.Time  // when the other end was last looked for
+	cutOff   bool       // it was not found
 	answer   []byte     // to the request, until it has been sent
 }
 
@@ -132,6 +135,7 @@ func (w *WebSocket) control(header ws.Header) error {
 		return err
 	}
 	if header.OpCode == ws.OpClose {
+		w.goodbye = true
 		w.QueueClose()
 		_ = w.Flush() // the other end need not wait for it
 		return io.EOF
@@ -210,8 +214,23 @@ func (w *WebSocket) checkReach() {
 		return
 	}
 	if w.checked = time.Now(); unreachable(w.wire, timing.Unacked) {
+		w.cutOff = true
 		_ = w.wire.Close() // the reader reports the end
 	}
+}
+
+// Ending tells the reader how the connection has ended. A voter who hears nothing says
+// goodbye too, and that gets through if only the way to the voter has failed.
+func (w *WebSocket) Ending() host.Ending {
+	w.flushing.Lock()
+	defer w.flushing.Unlock()
+	switch {
+	case w.cutOff || unreachable(w.wire, 0):
+		return host.Unreachable
+	case w.goodbye:
+		return host.Goodbye
+	}
+	return host.Broken
 }
 
 func (d *draft) add(m message, masked bool) {

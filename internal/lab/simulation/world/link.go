@@ -8,13 +8,14 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/node/host"
+	"referendum/internal/timing"
 )
 
 // A Server is a Program that takes voters' connections.
 type Server interface {
 	Connected(c host.Conn, opening host.Opening)
 	Frame(c host.Conn, frame []byte)
-	Disconnected(c host.Conn)
+	Disconnected(c host.Conn, how host.Ending)
 }
 
 // A Client is the voter's end of a connection. After Closed it hears no more.
@@ -50,6 +51,7 @@ type Link struct {
 	up, down                   time.Duration // when the last frame each way arrives
 	clientClosed, serverClosed bool
 	dead                       bool
+	ending                     host.Ending
 }
 
 // Dial opens a voter's connection to a machine that runs a [Server].
@@ -58,6 +60,12 @@ func (w *World) Dial(to federation.ReplicaID, first []byte, client Client) *Link
 	l := &Link{client: client, machine: w.machines[to], first: first, up: w.now + client.RoundTrip*3/2}
 	l.carry(&l.up, l.accept)
 	return l
+}
+
+// CutVoters loses every packet between voters and servers, until mend is called.
+func (w *World) CutVoters() (mend func()) {
+	w.votersCut++
+	return func() { w.votersCut-- }
 }
 
 func (l *Link) accept() {
@@ -106,6 +114,10 @@ func (l *Link) Abandon() {
 // carry has something arrive at one end, behind all that is on its way there.
 func (l *Link) carry(last *time.Duration, arrive func()) {
 	m, w := l.machine, l.machine.world
+	if !l.dead && w.votersCut > 0 {
+		l.dead, l.ending = true, host.Unreachable
+		w.After(timing.Unacked, l.closeServer)
+	}
 	if !l.dead && (m.dark || m.isolated > 0) {
 		l.dead = true
 		w.After(deadLink, func() {
@@ -145,7 +157,7 @@ func (l *Link) toClient(fn func()) {
 func (l *Link) closeServer() {
 	l.serverTurn(Disconnected, nil, func(s Server) {
 		l.serverClosed = true
-		s.Disconnected(l.conn)
+		s.Disconnected(l.conn, l.ending)
 	})
 }
 

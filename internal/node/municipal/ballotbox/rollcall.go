@@ -14,6 +14,8 @@ type RollCall struct {
 	// HeardTo is the last call by which the office has heard everyone who began, or zero.
 	HeardTo time.Time
 	Reach   Reach
+	// Farthest is the longest round trip that a voter has had.
+	Farthest time.Duration
 	// Claims add to those of earlier entries.
 	Claims []Claim
 }
@@ -39,7 +41,7 @@ type Claim struct {
 func (c *RollCall) Entry() []byte {
 	b := head(kindRollCall, shuffle.RunID{}, len(c.Claims)*(4+federation.RequestSize))
 	b = wire.AppendU8(wire.AppendU64(b, uint64(max(c.HeardTo.UnixMilli(), 0))), int(c.Reach))
-	return wire.AppendList(b, c.Claims, func(b []byte, c Claim) []byte { return c.Request.Append(wire.AppendU32(b, int(c.Lanes))) })
+	return wire.AppendList(wire.AppendDuration(b, c.Farthest), c.Claims, func(b []byte, c Claim) []byte { return c.Request.Append(wire.AppendU32(b, int(c.Lanes))) })
 }
 
 func readRollCall(r *wire.Reader) (c RollCall) {
@@ -49,6 +51,7 @@ func readRollCall(r *wire.Reader) (c RollCall) {
 	if c.Reach = Reach(r.U8()); c.Reach >= reachEnd {
 		r.Fail("an unknown reach")
 	}
+	c.Farthest = r.Duration()
 	c.Claims = wire.ReadList(r, MaxRequests, func(r *wire.Reader) Claim { return Claim{federation.Lanes(r.U32()), federation.ReadRequest(r)} })
 	return c
 }

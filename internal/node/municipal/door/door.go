@@ -210,9 +210,18 @@ func (d *Door) join(g *guest, body []byte) {
 }
 
 // Disconnected takes the end of a connection.
-func (d *Door) Disconnected(conn host.Conn) {
-	if g := d.byConn[conn]; g != nil {
-		d.tellLeft(d.forget(g))
+func (d *Door) Disconnected(conn host.Conn, how host.Ending) {
+	g := d.byConn[conn]
+	if g == nil {
+		return
+	}
+	if how == host.Unreachable && g.ticket != nil {
+		d.tell(letter{Note: Note{Kind: Lost}})
+	}
+	if stay := d.forget(g); how == host.Goodbye && stay != 0 {
+		d.tell(letter{Note: Note{Left, []Stay{stay}, []byte(Goodbye)}})
+	} else {
+		d.tellLeft(stay)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"referendum/internal/node/host"
 	"referendum/internal/node/replica"
 	"referendum/internal/timing"
 	"referendum/protocol"
@@ -153,8 +154,8 @@ func TestAConnectionThatSendsNoJoinGetsNoBeatAndIsClosed(t *testing.T) {
 func TestTheLeaderHearsOfLeavingAgainIfItMissedIt(t *testing.T) {
 	p := newPorch(t)
 	conn, stays := p.stay(0)
-	p.Disconnected(conn)
-	p.Disconnected(p.connect())
+	p.Disconnected(conn, host.Broken)
+	p.Disconnected(p.connect(), host.Broken)
 	p.expectNotes(Left)
 	p.Note(Note{Tell, stays, invitation})
 	p.expectNotes(Left)

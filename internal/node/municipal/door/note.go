@@ -20,9 +20,10 @@ const (
 	// To the leader, each of one stay.
 	Joined   Kind = 1 // an encoded Arrival
 	Answered Kind = 2 // the voter's answer
-	Left     Kind = 3 // the voter's connection closed
+	Left     Kind = 3 // the voter's connection closed; nothing, or Goodbye
 	Drained  Kind = 4 // all who had connected before a Drain have joined or gone; its body, and no stay
 	Troubled Kind = 5 // the door's last Trouble; no stay
+	Lost     Kind = 6 // a voter's packets have stopped; no stay, since it may be between two
 
 	// To a door.
 	Tell    Kind = 16 // a frame for each of the voters
@@ -32,6 +33,9 @@ const (
 	Report  Kind = 20 // send Troubled; no stay
 	Glance  Kind = 21 // a Drain at last call itself, which waits for a join only if one can be on its way
 )
+
+// Goodbye is the body of Left for a voter who has chosen to go.
+const Goodbye = "\x01"
 
 // ForDoor reports whether notes of this kind come from the leader.
 func (k Kind) ForDoor() bool { return k >= Tell }

@@ -54,7 +54,7 @@ func FuzzGuest(f *testing.F) {
 				func() { p.Note(Note{Tell, stays, invitation}) },
 				func() { p.Note(Note{Kind: Restart, Stays: stays}) },
 				func() { p.Follow(int(move%2)*2-1, uint64(move)) },
-				func() { p.Disconnected(conn) },
+				func() { p.Disconnected(conn, host.Broken) },
 				func() { p.world.Run(time.Second) },
 			}[move/2%8]()
 			for _, note := range p.Outbox.Take(leader) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"referendum/internal/base/must"
+	"referendum/internal/node/host"
 	"referendum/internal/timing"
 	"referendum/protocol"
 )
@@ -39,7 +40,7 @@ func TestAForgedJoinIsRefusedAndThoseCheckedWithItGoOnInOrder(t *testing.T) {
 	p, forged := newPorch(t), joinOf(1, both)
 	forged.Salt[0]++
 	p.rush(burst)
-	p.Disconnected(p.come(joinOf(3, both)))
+	p.Disconnected(p.come(joinOf(3, both)), host.Broken)
 	p.come(joinOf(0, both))
 	forger := p.come(forged)
 	p.come(joinOf(2, both))

@@ -10,7 +10,7 @@ import (
 )
 
 // This file finds the outages that no replica suffers: those of the way from the voters to the
-// office. There are three signs of one. The line's connections all die together, nothing
+// office. There are three signs of one. Most of the line's connections die together, nothing
 // outside the office answers, or voters who get through say that they were kept out.
 
 // Outside is the rest of the federation.
@@ -31,6 +31,7 @@ type blackout struct {
 
 	lost        int           // voters whose connections have died since one answered a run or was sent away, each soon after the last
 	first, last time.Duration // of those
+	silent      int           // connections whose packets have stopped since a voter spoke
 	severed     bool          // they were all that there were, and nobody has come since
 	watched     time.Duration // since when the outside has been called, or never
 	over        time.Duration // when everyone whom the last one kept out has joined
@@ -46,7 +47,9 @@ func (l *Line) inheritBlackout() {
 	now, long := l.Host.Now(), timing.MostBackOff
 	l.blackout = blackout{spoke: now - long, watched: never, emptied: now, rumour: door.Trouble{Began: now - 4*long, Ended: now - 4*long}}
 	if reach := l.Box.RollCall().Reach; reach != ballotbox.Reached {
-		l.blackout.severed, l.blackout.first = reach == ballotbox.Severed, now-long
+		if reach == ballotbox.Severed {
+			l.blackout.severed, l.blackout.silent, l.blackout.first = true, witnesses, now-long
+		}
 		l.makeUp(now - long)
 	}
 }
@@ -64,7 +67,7 @@ func (b *blackout) fell() time.Duration { return max(b.first-timing.Unacked-timi
 
 func (l *Line) reach() ballotbox.Reach {
 	switch b := &l.blackout; {
-	case b.severed:
+	case b.severed && b.silent >= witnesses:
 		return ballotbox.Severed
 	case l.Host.Now() < b.over:
 		l.wakeIn(b.over - l.Host.Now())
@@ -82,14 +85,14 @@ func (l *Line) hearVoter() {
 	if len(l.stays) == 0 && now-b.emptied >= timing.DialWait {
 		b.lull = door.Trouble{Began: b.emptied, Ended: now}
 	}
-	b.spoke, b.severed, b.emptied = now, false, now
+	b.spoke, b.silent, b.severed, b.emptied = now, 0, false, now
 }
 
 // lose notes a voter who is gone unbidden, unless it has left unanswered a run that others have answered.
 func (l *Line) lose(v *voter) {
 	b, now := &l.blackout, l.Host.Now()
 	owed, sentHome := l.inTime(v)&^(l.Box.Closed()|l.Box.Spent(v.index)) != 0, l.calendar.timeFor(v.since, l.firstLastCall(v.lanes), l.now()).After(l.now())
-	if !owed || sentHome || v.state == seated && !v.bound && b.spoke > v.seatedAt {
+	if !owed || v.quit || sentHome || v.state == seated && !v.bound && b.spoke > v.seatedAt {
 		return
 	}
 	for i := range l.ledger.claims[v.index] {
@@ -98,7 +101,10 @@ func (l *Line) lose(v *voter) {
 	if !b.severed && (b.lost == 0 || now-b.last > together) {
 		b.lost, b.first = 0, now
 	}
-	b.lost, b.last, l.stale = b.lost+1, now, true
+	if b.lost, b.last, l.stale = b.lost+1, now, true; b.lost >= witnesses && b.lost >= len(l.stays) {
+		l.doubtHearing(l.timeOf(b.fell()))
+		l.makeUp(b.fell())
+	}
 }
 
 // watchTheWay notes a blackout at the end of each turn in which it lasts.
@@ -106,11 +112,11 @@ func (l *Line) watchTheWay() {
 	b, now := &l.blackout, l.Host.Now()
 	unheard := l.office.Lanes() &^ (l.Box.Closed() | l.heard())
 	if !b.severed && b.lost >= witnesses && len(l.stays) == 0 && b.last > b.spoke && now-b.last < timing.Unacked {
-		l.doubtHearing(l.timeOf(b.fell()))
 		// Where everyone has been heard, only a whole batch is worth waiting for.
 		b.severed = l.office.Lanes()&^(l.Box.Closed()|l.heard()) != 0 || b.lost >= l.manifest.Mixing.Floor
 	}
-	if b.severed {
+	// Connections that were closed may have been a failing proxy's, or those of voters who are gone for good.
+	if b.severed = b.severed && (b.silent >= witnesses || now-b.last < timing.DialLimit); b.severed {
 		l.makeUp(b.fell())
 	}
 	// An outage that ends over a way back before last call keeps nobody out.

@@ -43,7 +43,8 @@ type ledger struct {
 func (l *Line) inheritLedger() {
 	c := l.Box.RollCall()
 	l.ledger = ledger{claims: map[int][]claim{}, met: make([]federation.Lanes, l.Roll.Len()), heardTo: c.HeardTo}
-	l.ledger.logged = ballotbox.RollCall{HeardTo: c.HeardTo, Reach: c.Reach}
+	l.ledger.logged = ballotbox.RollCall{HeardTo: c.HeardTo, Reach: c.Reach, Farthest: c.Farthest}
+	l.troubles.farthest = c.Farthest
 	for _, logged := range c.Claims {
 		if index, onRoll := l.Roll.Index(logged.Request.Credential); onRoll {
 			lanes := logged.Lanes & l.office.Lanes()
@@ -143,16 +144,15 @@ func (l *Line) unserved(lane int) (requests []federation.Request) {
 func (l *Line) callRoll(now time.Time) {
 	g := &l.ledger
 	for lane := range (l.hours.complete &^ l.heard()).All() {
-		if l.wakeBy(l.heardBy(lane), now); !now.Before(l.heardBy(lane)) {
+		if l.wakeBy(l.heardBy(lane), now); !now.Before(l.heardBy(lane)) && l.slowLinesAreBack() {
 			g.heardTo, g.unlogged = latest(g.heardTo, l.lastCall(lane)), true
 		}
 	}
-	c := ballotbox.RollCall{HeardTo: g.heardTo, Reach: l.reach()}
-	changed := !c.HeardTo.Equal(g.logged.HeardTo) || c.Reach != g.logged.Reach
+	c := ballotbox.RollCall{HeardTo: g.heardTo, Reach: l.reach(), Farthest: min(l.troubles.farthest, timing.MostPause)}
+	changed := !c.HeardTo.Equal(g.logged.HeardTo) || c.Reach != g.logged.Reach || timing.Detour(c.Farthest) > timing.Detour(g.logged.Farthest)+timing.Slow
 	if !changed && (!g.unlogged || l.Host.Now()-g.loggedAt < timing.Tick) {
 		return
 	}
-	// A lane that closes in this turn needs none, since its close lists them.
 	lanes := l.heard() &^ l.hours.closing
 	var marks []func()
 	for _, index := range slices.Sorted(maps.Keys(g.claims)) {
@@ -169,11 +169,14 @@ func (l *Line) callRoll(now time.Time) {
 			c.HeardTo = g.logged.HeardTo
 		}
 	}
-	if (changed || len(c.Claims) > 0) && l.Log.Propose(c.Entry()) != nil {
-		return
+	if changed || len(c.Claims) > 0 {
+		if l.Log.Propose(c.Entry()) != nil {
+			return
+		}
+		g.logged = ballotbox.RollCall{HeardTo: c.HeardTo, Reach: c.Reach, Farthest: c.Farthest}
 	}
 	for _, mark := range marks[:len(c.Claims)] {
 		mark()
 	}
-	g.logged.HeardTo, g.logged.Reach, g.loggedAt, g.unlogged = c.HeardTo, c.Reach, l.Host.Now(), !whole
+	g.loggedAt, g.unlogged = l.Host.Now(), !whole
 }

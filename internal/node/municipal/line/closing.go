@@ -77,7 +77,7 @@ func (l *Line) close(now time.Time) {
 func (l *Line) standing(lane int) standing {
 	s := standing{
 		running: slices.ContainsFunc(l.batches, func(b *batch) bool { return b.lanes.Has(lane) }),
-		calm:    l.counted(lane), settled: l.hours.settled.Has(lane), relay: l.Runs.Ready(), stopped: l.hours.stopped.Has(lane),
+		calm:    l.counted(lane), settled: (l.hours.settled & l.heard()).Has(lane), relay: l.Runs.Ready(), stopped: l.hours.stopped.Has(lane),
 	}
 	if s.running {
 		return s // without the cost of counting

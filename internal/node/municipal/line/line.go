@@ -157,8 +157,8 @@ func (l *Line) Flush() {
 		l.finishRuns(now)
 		l.obeyRuns()
 		l.keepCalendar(now)
-		l.close(now)
 		l.callRoll(now)
+		l.close(now)
 		l.tellQueued()
 	}
 }

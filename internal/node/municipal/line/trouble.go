@@ -20,6 +20,7 @@ type troubles struct {
 	own      door.Trouble
 	doors    [federation.MaxServers]*door.Trouble // nil until it has reported in this term
 	calmAt   time.Duration                        // for ordinary lines
+	ended    time.Duration                        // the trouble that it goes by
 	farthest time.Duration                        // the longest round trip of a join in this term
 	detoured time.Duration                        // when those who were dialling an added door that failed have joined
 	asked    time.Duration                        // when the doors were last asked to report
@@ -40,6 +41,13 @@ func (l *Line) rumoured() bool { return !l.passed(l.blackout.rumour.Over(l.bread
 // passed reports whether the end of a way back has come, also for voters on slow lines.
 func (l *Line) passed(end time.Duration) bool {
 	return l.Host.Now()-timing.Detour(l.troubles.farthest) >= end
+}
+
+// slowLinesAreBack allows for one that the office has never seen. The longest ways back have that
+// time to spare, unless doors are dead as well.
+func (l *Line) slowLinesAreBack() bool {
+	t, now := &l.troubles, l.Host.Now()
+	return now-timing.Detour(timing.SlowLine) >= t.calmAt || now-t.ended >= timing.MostBackOff
 }
 
 // addedDoorsTurnAway reports whether one may be keeping out a voter who began by a last call. Each
@@ -98,7 +106,7 @@ func (t *troubles) reckon(breadth timing.Office) {
 			doors.Began = max(doors.Began, d.Began)
 		}
 	}
-	t.calmAt = max(doors.Over(breadth), t.own.Over(breadth))
+	t.calmAt, t.ended = max(doors.Over(breadth), t.own.Over(breadth)), max(doors.Ended, t.own.Ended)
 }
 
 // watch notes this leader's own trouble at the end of a turn, and asks for reports that are missing.

@@ -44,6 +44,7 @@ type voter struct {
 	bound    bool // it has answered that batch's run, and so may get a token from it
 
 	member shuffle.RunID    // the last run whose entry has it as a member
+	quit   bool             // it has said goodbye
 	unsure bool             // it may have answered a run before this stay
 	told   federation.Lanes // those whose receipts it has been sent
 }
@@ -55,6 +56,8 @@ func (l *Line) Note(from int, note door.Note) {
 		l.drained(from, note.Body)
 	case door.Troubled:
 		l.hearTrouble(from, note.Body)
+	case door.Lost:
+		l.blackout.silent, l.stale = l.blackout.silent+1, true
 	}
 	for _, id := range note.Stays {
 		at := stay{from, id}
@@ -65,7 +68,7 @@ func (l *Line) Note(from int, note door.Note) {
 			}
 		case v == nil:
 		case note.Kind == door.Left:
-			if v.state != seated || v.bound { // or else its run drops it
+			if v.quit = string(note.Body) == door.Goodbye; v.state != seated || v.bound { // or else its run drops it
 				l.lose(v)
 			}
 			l.leave(v)
