@@ -19,7 +19,8 @@ import (
 
 // A Web makes HTTPS requests to replicas, with no cookie or referrer.
 type Web interface {
-	// Fetch gets a path, which may have a query. It reads at most MaxAnswer bytes.
+	// Fetch gets a path, which may have a query. It reads at most MaxAnswer bytes,
+	// and calls [Heard] as they come.
 	Fetch(ctx context.Context, from federation.ReplicaID, path string) (status int, body []byte, err error)
 }
 
@@ -27,9 +28,20 @@ type Web interface {
 const MaxAnswer = api.MaxChainSize
 
 const (
-	fetchLimit = 10 * time.Second
-	statusOK   = 200
+	// fetchSilence is how long a replica may send nothing, and fetchLimit how long it may dawdle.
+	fetchSilence = 10 * time.Second
+	fetchLimit   = 10 * time.Minute
+	statusOK     = 200
 )
+
+type watchdogKey struct{}
+
+// Heard says that more of the answer to a [Web]'s Fetch has come. Its context ends only after a silence.
+func Heard(ctx context.Context) {
+	if watchdog, ok := ctx.Value(watchdogKey{}).(*time.Timer); ok {
+		watchdog.Reset(fetchSilence)
+	}
+}
 
 // A batchID names the ballots of one run in one referendum.
 type batchID struct {
@@ -42,6 +54,7 @@ type batchID struct {
 type count struct {
 	api.Batch
 	closed  api.ClosedBatch // in its place, from an office that waits for its holders
+	failed  *int            // an office on the way whose parent has recorded it as failed, and has not sealed yet
 	missing error           // why the lowest seal that the chain lacks could not be had, if anything went wrong
 }
 
@@ -82,6 +95,31 @@ func (c *count) askEachAbove(ctx context.Context, offices api.Source) {
 	}
 }
 
+// askSlots looks for a failure that no seal shows yet. A replica may hold a declaration
+// that lost to its office's seal, so it takes the word of a majority.
+func (c *count) askSlots(ctx context.Context, offices onWeb) {
+	m := offices.manifest
+	for i := 1; i < len(c.Chain.Offices) && !c.Chain.Settled(m); i++ {
+		if c.Chain.Seals[i] != nil {
+			continue
+		}
+		child, parent := c.Chain.Offices[i-1], &m.Offices[c.Chain.Offices[i]]
+		slot, _ := parent.Slot(child)
+		declared, others := 0, 0
+		for _, id := range replicasOf(m, c.Chain.Offices[i]) {
+			if fillings, err := offices.reader(ctx, id).Fillings(c.Chain.Referendum); err == nil && fillings[slot].Declaration != nil {
+				declared++
+			} else if others++; others > len(parent.Replicas)-parent.Majority() {
+				break
+			}
+		}
+		if declared >= parent.Majority() {
+			c.failed = &child
+			return
+		}
+	}
+}
+
 // readCount is fetchCount for an archive, which holds seals and tiles.
 func readCount(ctx context.Context, archive api.Source, id batchID) count {
 	c := count{Batch: api.Batch{Chain: api.NewChain(archive.Manifest(), id.office, id.referendum)}}
@@ -118,9 +156,7 @@ func (w onWeb) Read(ctx context.Context, office int, read func(api.Reader) error
 	replicas := replicasOf(w.manifest, office)
 	rand.Shuffle(len(replicas), func(i, j int) { replicas[i], replicas[j] = replicas[j], replicas[i] })
 	for _, id := range replicas {
-		err := read(api.Reader{Manifest: w.manifest, Office: office, Memo: w.memo, Get: func(name string, _ int) ([]byte, error) {
-			return w.get(ctx, id, name)
-		}})
+		err := read(w.reader(ctx, id))
 		if err == nil {
 			return nil
 		}
@@ -136,11 +172,21 @@ func (w onWeb) Read(ctx context.Context, office int, read func(api.Reader) error
 	return fmt.Errorf("%w from %d servers; the first was %w", ErrUnreachable, len(failures), failures[0])
 }
 
+func (w onWeb) reader(ctx context.Context, id federation.ReplicaID) api.Reader {
+	return api.Reader{Manifest: w.manifest, Office: id.Office, Memo: w.memo, Get: func(name string, _ int) ([]byte, error) {
+		return w.get(ctx, id, name)
+	}}
+}
+
 func (w onWeb) get(ctx context.Context, from federation.ReplicaID, name string) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, fetchLimit)
 	defer cancel()
-	status, body, err := w.web.Fetch(ctx, from, api.Path(w.manifest, name))
+	watchdog := time.AfterFunc(fetchSilence, cancel)
+	defer watchdog.Stop()
+	status, body, err := w.web.Fetch(context.WithValue(ctx, watchdogKey{}, watchdog), from, api.Path(w.manifest, name))
 	switch {
+	case err != nil && !watchdog.Stop():
+		return nil, fmt.Errorf("%w: %w", api.ErrUnreachable, errSilent)
 	case err != nil:
 		return nil, fmt.Errorf("%w: %w", api.ErrUnreachable, err)
 	case status != statusOK:

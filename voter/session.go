@@ -200,10 +200,10 @@ func (s *Session) Done() bool { return s.done }
 // flush ends an event. The timer is only ever brought forward, because waking
 // early is harmless and most frames push a deadline back.
 func (s *Session) flush() []Effect {
-	s.dialer.dial(s.now, s.firstFrame)
 	if s.changed {
 		s.save()
 	}
+	s.dialer.dial(s.now, s.firstFrame)
 	s.prepareRerun()
 	at := min(s.dialer.deadline(), s.prepareAt)
 	if s.dialer.chosen != nil {

@@ -89,6 +89,9 @@ func VerifyAll(ctx context.Context, m *federation.Manifest, receipts []*record.R
 			}
 			c = fetchCount(ctx, offices, id)
 		}
+		if wait > 0 || c.trouble() != nil {
+			c.askSlots(ctx, offices)
+		}
 		c.askUncounted(ctx, offices, id)
 		return c
 	})
@@ -115,6 +118,9 @@ func follow(m *federation.Manifest, receipts []*record.Receipt, memo *sig.Memo, 
 	for i, receipt := range receipts {
 		if found[i].Err == nil {
 			found[i].Verification, found[i].Err = counts[i].judge(m, receipt.Cast.Ballot, memo)
+		}
+		if failed := counts[i].failed; failed != nil && !errors.Is(found[i].Err, ErrBroken) {
+			found[i].Standing, found[i].Office, found[i].Err = Uncounted, *failed, nil
 		}
 	}
 	return found

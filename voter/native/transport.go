@@ -44,6 +44,17 @@ func (t Transport) Fetch(ctx context.Context, from federation.ReplicaID, path st
 		return 0, nil, err
 	}
 	defer response.Body.Close()
-	body, err := io.ReadAll(io.LimitReader(response.Body, voter.MaxAnswer))
+	body, err := io.ReadAll(io.LimitReader(heard{ctx, response.Body}, voter.MaxAnswer))
 	return response.StatusCode, body, err
+}
+
+// heard tells of each read that the answer is still coming.
+type heard struct {
+	ctx context.Context
+	io.Reader
+}
+
+func (h heard) Read(p []byte) (int, error) {
+	voter.Heard(h.ctx)
+	return h.Reader.Read(p)
 }

@@ -89,6 +89,7 @@ func TestBrowser(t *testing.T) {
 	t.Run("a shared browser", func(t *testing.T) { s.shareBrowser(t, first.Code()) })
 	t.Run("language, Back and double taps", s.fumble)
 	t.Run("a used code on another device", func(t *testing.T) { s.useAgain(t, first.Code()) })
+	t.Run("the profile after a vote", s.searchProfile)
 	t.Run("a closed database", s.closeDatabase)
 	t.Run("a failed download, then the bridge in Italian", s.voteThroughBridge)
 	t.Run("Stop comes too late", s.stopTooLate)

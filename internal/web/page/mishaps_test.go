@@ -1,9 +1,13 @@
 package page
 
 import (
+	"bytes"
 	"context"
 	"encoding/base64"
 	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -123,7 +127,7 @@ func (s *polling) forgetInOneTab(t *testing.T) {
 	first.says("Vote 1 is waiting for its code")
 	first.signIn(who.Code())
 	first.queued()
-	if evaluate[bool](first, fmt.Sprintf("JSON.stringify([localStorage, sessionStorage]).includes(%q)", who.Code())) {
+	if evaluate[bool](first, `[...Object.keys(localStorage), ...Object.keys(sessionStorage)].some((name) => name.startsWith("code "))`) {
 		t.Error("the code is stored again")
 	}
 }
@@ -374,4 +378,42 @@ func (s *polling) declareHousehold(t *testing.T) {
 		p.castAndHide(s.Resident().Code())
 	}
 	p.until("Object.values(declared).every((household) => household >= 2)")
+}
+
+// searchProfile has the next user search the browser's files, once a vote has waited long enough to reach them.
+func (s *polling) searchProfile(t *testing.T) {
+	profile, code := t.TempDir(), s.Resident().Code()
+	b := startBrowser(t, s.Certificate, chromedp.UserDataDir(profile))
+	holds := func(secret []byte) (found bool) {
+		_ = filepath.WalkDir(profile, func(path string, entry fs.DirEntry, err error) error { // files come and go
+			if err == nil && entry.Type().IsRegular() {
+				content, _ := os.ReadFile(path)
+				found = found || bytes.Contains(content, secret) || bytes.Contains(bytes.ReplaceAll(content, []byte{0}, nil), secret)
+			}
+			return nil
+		})
+		return found
+	}
+	p := s.openFallible(t, b, `window.WebSocket = class extends WebSocket {
+		constructor(url, offer) { super(url, window.away ? "none" : offer); }
+		send(frame) { window.away ? this.close() : super.send(frame); }
+	}`)
+	p.signIn(code)
+	p.at("choose")
+	p.run("window.away = true")
+	p.voteNo()
+	p.at("wait")
+	p.run(`caches.open("pads").then(async (cache) => window.pad = [...await (await cache.matchAll())[0]?.bytes() ?? []])`)
+	p.until("window.pad")
+	var pad []byte
+	for _, n := range evaluate[[]int](p, "pad") {
+		pad = append(pad, byte(n))
+	}
+	p.await("on the disk", func() bool { return holds(pad) && holds(fmt.Appendf(nil, "code %x", s.Manifest.Hash)) })
+	p.run("window.away = false")
+	s.saved(p, "Your vote is saved")
+	if holds([]byte(code)) {
+		t.Fatal("the code is in the profile")
+	}
+	p.await("rid of the pad", func() bool { return !holds(pad) })
 }

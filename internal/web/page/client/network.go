@@ -54,16 +54,17 @@ func (n network) Fetch(ctx context.Context, from federation.ReplicaID, path stri
 	if err != nil {
 		return 0, nil, err
 	}
-	body, err := readBody(response.Get("body"))
+	body, err := readBody(ctx, response.Get("body"))
 	return response.Get("status").Int(), body, err
 }
 
-func readBody(stream js.Value) (body []byte, err error) {
+func readBody(ctx context.Context, stream js.Value) (body []byte, err error) {
 	if stream.IsNull() {
 		return nil, nil
 	}
 	reader := stream.Call("getReader")
 	for len(body) <= voter.MaxAnswer {
+		voter.Heard(ctx)
 		chunk, err := await(reader.Call("read"))
 		if err != nil || chunk.Get("done").Bool() {
 			return body, err

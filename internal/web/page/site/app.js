@@ -1,7 +1,8 @@
 // Starts the page. Each module imports only those in the rows above its own:
 //
 //   dom, texts, shelf, engine, client   nodes, words, storage, cryptography, and the WebAssembly client
-//   ledger, turns               what the tabs share
+//   pads, turns                 erasable secrets, and which tab may act
+//   ledger                      the list of votes that the tabs share
 //   casting                     votes that were cast, and go on whatever the screen shows
 //   booth                       the voter at the screen, and when they are forgotten
 //   flow                        which screen a voter's action leads to
@@ -16,7 +17,7 @@ import { loadClient } from "./client.js";
 import { drawCode } from "./code.js";
 import { attempt, element, part, redraw, show } from "./dom.js";
 import { watchGathering } from "./flow.js";
-import { tidy } from "./ledger.js";
+import { openLedger } from "./ledger.js";
 import { drawDone } from "./outcome.js";
 import settings from "./settings.js";
 import { offerLanguages, text, warmTexts } from "./texts.js";
@@ -53,7 +54,7 @@ offerLanguages(() => {
 });
 drawFrame();
 if (isSecureContext) {
-  tidy();
+  openLedger();
   openBooth(screens, drawCards);
   setInterval(watchGathering, 1000);
   watchCastings(updateWait);

@@ -4,6 +4,7 @@
 
 import { loadedClient } from "./client.js";
 import { button, element, part, show, shown } from "./dom.js";
+import { waiting } from "./ledger.js";
 import { recall, remember } from "./shelf.js";
 import { text } from "./texts.js";
 
@@ -83,7 +84,8 @@ function arrive() {
 
 /** Reports whether emptying the booth would lose a voter's work. */
 function uncast() {
-  return booth.cast !== "storing" && ["choose", "review"].includes(shown());
+  const listed = booth.cast === "storing" && waiting(booth.visit?.wallet ?? ""); // its card says what became of it
+  return !listed && ["choose", "review"].includes(shown());
 }
 
 function watchIdling() {

@@ -3,7 +3,7 @@
 import { booth } from "./booth.js";
 import { castings, dismiss, run } from "./casting.js";
 import { button, element, paragraph, part } from "./dom.js";
-import { entries, storedCodes } from "./ledger.js";
+import { coded, entries } from "./ledger.js";
 import { clockWarning, gatheringTime, progressOf, text } from "./texts.js";
 
 export function drawCards() {
@@ -19,7 +19,7 @@ export function drawCards() {
 
 /** @param {string} wallet */
 function stateOf(wallet) {
-  return castings.has(wallet) || storedCodes().some(([other]) => other === wallet) ? "waiting" : "needsCode";
+  return castings.has(wallet) || coded().includes(wallet) ? "waiting" : "needsCode";
 }
 
 /** @param {{ wallet: string, entry: import("./ledger.js").Entry, state: string }} vote */

@@ -5,7 +5,7 @@
 // each try reads them from there. So any tab that has a vote's code can carry it on, and does.
 
 import { client, loadedClient } from "./client.js";
-import { end, enter, forget, storedCodes, strike, tidy, waiting } from "./ledger.js";
+import { coded, codeOf, end, enter, forget, strike, tidy, waiting } from "./ledger.js";
 import { busy, inTurn, neglected, overtaken } from "./turns.js";
 
 /**
@@ -41,6 +41,7 @@ export function watchCastings(watcher) {
 }
 
 function changed() {
+  for (const [wallet, casting] of castings) casting.number = waiting(wallet)?.number ?? casting.number;
   for (const watcher of watchers) watcher();
   void keepAwake();
 }
@@ -54,7 +55,7 @@ function changed() {
  */
 export async function cast(wallet, code, choices, gathering) {
   const listed = waiting(wallet);
-  enter(wallet, code, gathering); // first, so that no stored vote is missing from the ledger
+  await enter(wallet, code, gathering); // first, so that no stored vote is missing from the ledger
   await change(wallet, (referendum, shelf) => referendum.keep(code, shelf, choices)).catch((error) => {
     if (!listed) strike(wallet);
     throw error;
@@ -104,11 +105,11 @@ async function change(wallet, work) {
  * @param {string} code
  * @param {Known} known
  */
-export function carryOn(wallet, code, known) {
+export async function carryOn(wallet, code, known) {
+  await enter(wallet, code, castings.get(wallet)?.progress.gathering ?? known.gathering);
   const earlier = castings.get(wallet);
   const casting = earlier ?? adopt(wallet, code, known);
   if (!earlier || earlier.error || ["joining", "otherTab"].includes(earlier.progress.stage)) void run(wallet);
-  casting.number = enter(wallet, code, casting.progress.gathering);
   changed();
   return casting;
 }
@@ -121,7 +122,7 @@ export function carryOn(wallet, code, known) {
 function adopt(wallet, code, { gathering, skew, binding }) {
   /** @type {Casting} */
   const casting = {
-    code, number: waiting(wallet)?.number ?? 0, household: 0, attempt: new AbortController(),
+    code, number: 0, household: 0, attempt: new AbortController(),
     progress: { stage: "joining", count: 0, needed: 0, saved: 0, gathering, skew, binding },
   };
   castings.set(wallet, casting);
@@ -216,9 +217,9 @@ async function vote(wallet, casting, shelf, signal) {
     casting.progress = { ...progress, gathering };
     // The client reports before it sends, and its whole batch would wait for the drawing.
     clearTimeout(drawing);
-    drawing = setTimeout(() => {
+    drawing = setTimeout(async () => {
       if (signal.aborted) return;
-      if (progress.stage !== "joining" && waiting(wallet)?.gathering !== gathering) casting.number = enter(wallet, casting.code, gathering);
+      if (progress.stage !== "joining" && waiting(wallet)?.gathering !== gathering) await enter(wallet, casting.code, gathering, () => !signal.aborted);
       changed();
     });
   }, signal, (casting.household = household()));
@@ -227,9 +228,13 @@ async function vote(wallet, casting, shelf, signal) {
 /** Carries on every vote whose code is stored, and takes over those that are left to a tab out of view. */
 export async function tend() {
   tidy();
-  const unknown = storedCodes().filter(([wallet]) => loadedClient() && !castings.has(wallet) && !changing.has(wallet));
-  for (const [wallet, code] of unknown) adopt(wallet, code, { gathering: waiting(wallet)?.gathering ?? 0, skew: 0, binding: false });
-  for (const [wallet] of unknown) void run(wallet, false);
+  /** @param {string} wallet */
+  const unknown = (wallet) => loadedClient() && waiting(wallet) && !castings.has(wallet) && !changing.has(wallet);
+  for (const [wallet, code] of await Promise.all(coded().filter(unknown).map(async (wallet) => [wallet, await codeOf(wallet)]))) {
+    if (!code || !unknown(wallet)) continue;
+    adopt(wallet, code, { gathering: waiting(wallet)?.gathering ?? 0, skew: 0, binding: false });
+    void run(wallet, false);
+  }
   for (const [wallet, casting] of castings) {
     if (casting.progress.stage === "queued" && !casting.error && casting.household < household()) void run(wallet);
   }

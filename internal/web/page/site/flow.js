@@ -26,7 +26,7 @@ export async function signIn(wish = "look") {
   const visit = await (await client()).signIn(code);
   if (voter !== booth || code !== booth.code) return;
   admit(visit);
-  if (visit.unfinished) return wait([], wish === "stopped" || wish === "tooLate" ? "wait.tooLate" : "");
+  if (visit.unfinished) return await wait([], wish === "stopped" || wish === "tooLate" ? "wait.tooLate" : "");
   dismiss(visit.wallet);
   if (visit.notOnRoll) throw { key: "notOnRoll" };
   if (visit.unheard?.key === "otherVote" && !visit.receipts) throw visit.unheard;
@@ -56,14 +56,14 @@ export async function castAndWait(choices) {
     if (voter === booth) redraw();
     throw error;
   }
+  await wait(choices, "", voter);
   voter.cast = undefined;
-  wait(choices, "", voter);
 }
 
 /** @param {Choice[]} asked what the voter has just cast, if anything */
-function wait(asked, notice = "", voter = booth) {
+async function wait(asked, notice = "", voter = booth) {
   const visit = /** @type {Visit} */ (voter.visit);
-  const casting = carryOn(visit.wallet, voter.code, visit);
+  const casting = await carryOn(visit.wallet, voter.code, visit);
   if (voter !== booth) return;
   booth.casting = casting;
   casting.onEnd = (ended, outcome) => {

@@ -2,6 +2,7 @@
 // none is overlooked once its tab is closed, and those that have just had one. It holds no choice.
 // It holds a vote's code only while that is to go on by itself.
 
+import { cover, erase, sweep, uncover } from "./pads.js";
 import settings from "./settings.js";
 import { recall, remember, remembered } from "./shelf.js";
 
@@ -45,32 +46,49 @@ export function waiting(wallet) {
 }
 
 /** @param {string} wallet */
-export function forgotten(wallet) {
+function forgotten(wallet) {
   return recall("local", forgottenPrefix + wallet) !== "";
 }
 
-/** @returns {[wallet: string, code: string][]} */
-export function storedCodes() {
-  return [...remembered("local", codePrefix), ...remembered("session", codePrefix)];
+/** Returns the wallets whose codes are stored, for this tab or for all. */
+export function coded() {
+  return [...remembered("local", codePrefix), ...remembered("session", codePrefix)].map(([wallet]) => wallet);
+}
+
+/** @param {string} wallet */
+function noteOf(wallet) {
+  return recall("local", codePrefix + wallet) || recall("session", codePrefix + wallet);
 }
 
 /**
- * Lists a vote as waiting, if it is not, and returns its number. Its code is kept for this tab, so that a
- * reload changes nothing, or for the whole browser once there is a gathering to come back for.
+ * Returns a wallet's stored code, or "".
+ * @param {string} wallet
+ */
+export async function codeOf(wallet) {
+  const note = noteOf(wallet);
+  const code = await uncover(wallet, note).catch(() => undefined);
+  if (code === "" && noteOf(wallet) === note) dropNotes(wallet);
+  return code ?? "";
+}
+
+/**
+ * Lists a vote as waiting, if it is not. Its code is kept for this tab, so that a reload
+ * changes nothing, or for the whole browser once there is a gathering to come back for.
  * @param {string} wallet
  * @param {string} code
  * @param {number} gathering
+ * @param {() => boolean} wanted is asked last, since the vote may end meanwhile
  */
-export function enter(wallet, code, gathering) {
+export async function enter(wallet, code, gathering, wanted = () => true) {
+  const note = forgotten(wallet) ? "" : waiting(wallet) && await codeOf(wallet) ? noteOf(wallet) : await cover(wallet, code);
+  if (!wanted()) return;
   const all = entries();
   const number = all.get(wallet)?.number ?? Math.max(0, ...[...all.values()].map((other) => other.number)) + 1;
   write(wallet, { number, time: waiting(wallet)?.time ?? Date.now(), gathering });
-  if (!forgotten(wallet)) {
-    const forAll = gathering > 0 || recall("local", codePrefix + wallet) !== "";
-    remember("session", codePrefix + wallet, forAll ? undefined : code);
-    if (forAll) remember("local", codePrefix + wallet, code);
-  }
-  return number;
+  if (!note || forgotten(wallet)) return;
+  const forAll = gathering > 0 || recall("local", codePrefix + wallet) !== "";
+  remember("session", codePrefix + wallet, forAll ? undefined : note);
+  if (forAll) remember("local", codePrefix + wallet, note);
 }
 
 /**
@@ -93,6 +111,12 @@ export function forget(wallet) {
 
 /** @param {string} wallet */
 function dropCode(wallet) {
+  dropNotes(wallet);
+  void erase(wallet);
+}
+
+/** @param {string} wallet */
+function dropNotes(wallet) {
   remember("session", codePrefix + wallet, undefined);
   remember("local", codePrefix + wallet, undefined);
 }
@@ -114,10 +138,16 @@ export function strike(wallet) {
   for (const prefix of [entryPrefix, forgottenPrefix]) remember("local", prefix + wallet, undefined);
 }
 
+/** Is called when the page loads. */
+export function openLedger() {
+  tidy();
+  void sweep((wallet) => waiting(wallet) !== undefined && !forgotten(wallet));
+}
+
 /** Deletes the codes that are no longer to be kept, and the entries that have been shown long enough. */
 export function tidy() {
-  for (const [wallet] of storedCodes()) {
-    if (!waiting(wallet) || forgotten(wallet)) dropCode(wallet);
+  for (const wallet of coded()) {
+    if (!waiting(wallet) || forgotten(wallet)) dropNotes(wallet);
   }
   for (const [wallet, { ended }] of entries()) {
     if (ended && Math.abs(Date.now() - ended) > shownAfterMs) strike(wallet);

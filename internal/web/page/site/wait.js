@@ -4,7 +4,7 @@ import { booth, leaveButton, visitInBooth } from "./booth.js";
 import { castings, forgetCode, run } from "./casting.js";
 import { button, element, paragraph, redraw, saveFile, shown } from "./dom.js";
 import { stop } from "./flow.js";
-import { storedCodes } from "./ledger.js";
+import { coded } from "./ledger.js";
 import settings from "./settings.js";
 import { clockWarning, gatheringTime, progressOf, text } from "./texts.js";
 
@@ -23,7 +23,7 @@ export function drawWait() {
   const { wallet, skew } = visitInBooth();
   const casting = /** @type {import("./casting.js").Casting} */ (booth.casting);
   const { error, number, progress: { gathering } } = casting;
-  const keepsCode = () => storedCodes().some(([other]) => other === wallet);
+  const keepsCode = () => coded().includes(wallet);
   const shared = !keepsCode();
   const layout = () => String([Boolean(casting.error), casting.number, keepsCode(), casting.progress.gathering]);
   const [drawn, status] = [layout(), element("p", { id: "status", role: "status" })];

@@ -1,0 +1,77 @@
+// A browser's notes cannot be erased: it leaves what was deleted in its logs, and keeps a closed
+// tab's. So a note holds a code only under a one-time pad. The pad is an entry of the cache,
+// which is a file of its own and is gone once deleted.
+
+import settings from "./settings.js";
+
+const cacheName = "pads";
+const marker = "padded ";
+/** A pad is written before the note that needs it. */
+const graceMs = 60_000;
+
+const root = new URL(`pad/${settings.vote}/`, location.origin).href;
+
+/**
+ * @param {Uint8Array} bytes
+ * @param {Uint8Array} pad
+ */
+function mask(bytes, pad) {
+  return bytes.map((byte, i) => byte ^ pad[i]);
+}
+
+/**
+ * Returns a note from which uncover gives the code until the wallet's pads are erased, or "" if the browser keeps none.
+ * @param {string} wallet
+ * @param {string} code
+ */
+export async function cover(wallet, code) {
+  try {
+    const bytes = new TextEncoder().encode(code);
+    const [name, pad] = [`${Date.now()}-${crypto.randomUUID()}`, crypto.getRandomValues(new Uint8Array(bytes.length))];
+    await (await caches.open(cacheName)).put(`${root}${wallet}/${name}`, new Response(pad));
+    return marker + JSON.stringify({ name, bytes: [...mask(bytes, pad)] });
+  } catch {
+    return "";
+  }
+}
+
+/**
+ * Returns the code in a note, or "" if its pad is gone. Release 0.7.0 kept codes as they are.
+ * @param {string} wallet
+ * @param {string} note
+ */
+export async function uncover(wallet, note) {
+  if (!note.startsWith(marker)) return note;
+  const { name, bytes } = JSON.parse(note.slice(marker.length));
+  const pad = await caches.match(`${root}${wallet}/${name}`, { cacheName });
+  return pad ? new TextDecoder().decode(mask(Uint8Array.from(bytes), new Uint8Array(await pad.arrayBuffer()))) : "";
+}
+
+/** @param {(wallet: string, made: number) => boolean} spent */
+async function eraseWhere(spent) {
+  try {
+    const cache = await caches.open(cacheName);
+    for (const request of await cache.keys()) {
+      const [wallet, name] = request.url.slice(root.length).split("/");
+      if (request.url.startsWith(root) && spent(wallet, parseInt(name))) await cache.delete(request);
+    }
+  } catch { // the next load sweeps them up
+  }
+}
+
+/**
+ * Makes every note of a wallet's code useless, wherever a copy of it is.
+ * @param {string} wallet
+ */
+export async function erase(wallet) {
+  const now = Date.now();
+  await eraseWhere((other, made) => other === wallet && (made <= now || made > Date.now()));
+}
+
+/**
+ * Erases the pads that a page left because it ended too soon.
+ * @param {(wallet: string) => boolean} needed
+ */
+export async function sweep(needed) {
+  await eraseWhere((wallet, made) => !needed(wallet) && Math.abs(Date.now() - made) > graceMs);
+}

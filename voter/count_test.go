@@ -1,0 +1,60 @@
+package voter_test
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"referendum/api"
+	"referendum/federation"
+	"referendum/record"
+	"referendum/record/recordtest"
+	"referendum/voter"
+)
+
+type webFunc func(ctx context.Context, from federation.ReplicaID, path string) (int, []byte, error)
+
+func (f webFunc) Fetch(ctx context.Context, from federation.ReplicaID, path string) (int, []byte, error) {
+	return f(ctx, from, path)
+}
+
+func TestAFailureIsKnownBeforeTheParentSeals(t *testing.T) {
+	c := newCount()
+	slots := api.Path(c.Manifest, api.ReferendumName(c.Manifest, 0, api.SlotsName))
+	for declared, want := range []voter.Standing{voter.Pending, voter.Pending, voter.Uncounted} {
+		web := webFunc(func(_ context.Context, from federation.ReplicaID, path string) (int, []byte, error) {
+			if from.Office != c.province || path != slots || from.Replica >= declared {
+				return 0, nil, errors.New("down")
+			}
+			return 200, api.EncodeFillings([]record.Filling{recordtest.Failed(c.Federation, 0, c.town, "flooded")}), nil
+		})
+		if found, _ := voter.Verify(t.Context(), c.Manifest, c.receipts[0][0], web, nil); found.Standing != want || found.Office != c.town {
+			t.Errorf("on the word of %d replicas: %+v", declared, found)
+		}
+	}
+}
+
+func TestOnlySilenceEndsAFetch(t *testing.T) {
+	c := newCount()
+	receipt := c.receipts[0][0]
+	log, chain := c.log(receipt), api.NewChain(c.Manifest, c.town, 0)
+	chain.Current, chain.Seals[0] = true, recordtest.Sign(c.Federation, log.Seal())
+	for gap, proven := range map[time.Duration]bool{9 * time.Second: true, 11 * time.Second: false} {
+		synctest.Test(t, func(t *testing.T) {
+			web := webFunc(func(ctx context.Context, _ federation.ReplicaID, _ string) (int, []byte, error) {
+				for range 6 {
+					if time.Sleep(gap); ctx.Err() != nil {
+						return 0, nil, ctx.Err()
+					}
+					voter.Heard(ctx)
+				}
+				return 200, log.AppendRange(chain.Append(nil), receipt.Cast.Run), nil
+			})
+			if found, err := voter.Verify(t.Context(), c.Manifest, receipt, web, nil); (found.Proof != nil) != proven {
+				t.Errorf("with a piece every %v: %+v, %v", gap, found, err)
+			}
+		})
+	}
+}
