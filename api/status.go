@@ -32,8 +32,10 @@ type Status struct {
 	Applied uint64    `json:"applied"` // index of the last log entry applied
 	Clock   time.Time `json:"clock"`   // this replica's own wall clock
 
-	Peers  Reach `json:"peers"`  // the office's other replicas
-	Relays Reach `json:"relays"` // the office's relays
+	Peers   Reach `json:"peers"`            // the office's other replicas
+	Relays  Reach `json:"relays"`           // the office's relays
+	Holders Reach `json:"holders,omitzero"` // the replicas of a municipal office's holders
+	Parent  Reach `json:"parent,omitzero"`  // those of the office above
 
 	Keys *KeyStatus `json:"keys,omitempty"` // at an office that needs keys
 
@@ -47,6 +49,9 @@ type Reach struct {
 	Reachable int `json:"reachable"`
 	Total     int `json:"total"`
 }
+
+// Short reports whether some of them are not reached.
+func (r Reach) Short() bool { return r.Reachable < r.Total }
 
 // KeyStatus says how far an office's keys have come. It names holders by their ids.
 type KeyStatus struct {
@@ -93,7 +98,7 @@ type ReferendumStatus struct {
 	Holders      []string `json:"waits_for_holders,omitempty"`
 	OtherClosing []string `json:"other_closing,omitempty"`
 	// Closes is the closing time in force at a municipal office. It is later than
-	// the manifest's if voting was extended there.
+	// the manifest's if voting was extended there. An office above has one only if it was extended as a whole.
 	Closes time.Time `json:"closes,omitzero"`
 }
 

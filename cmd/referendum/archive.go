@@ -37,9 +37,9 @@ func (c *archiveCmd) Run(ctx context.Context) error {
 		return err
 	}
 	printLines(os.Stdout, "", report.Findings)
-	fmt.Printf("%s holds %d ballots and %d seals, after %.1f s.\n", c.Dir, report.Ballots, len(report.Seals), report.Elapsed.Seconds())
+	fmt.Fprintf(stdout, "%s holds %d ballots and %d seals, after %.1f s.\n", c.Dir, report.Ballots, len(report.Seals), report.Elapsed.Seconds())
 	if len(report.Findings) > 0 {
-		fmt.Println("It is not whole. Run the same command again to fetch the rest.")
+		fmt.Fprintln(stdout, "It is not whole. Run the same command again to fetch the rest.")
 	}
 	return auditVerdict(report)
 }

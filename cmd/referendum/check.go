@@ -43,15 +43,15 @@ func (c *checkCmd) Run(ctx context.Context) error {
 	if problems = append(problems, refused...); ctx.Err() != nil {
 		return ctx.Err()
 	}
-	fmt.Printf("%s, manifest %s\n", m.Name, m.Fingerprint())
+	fmt.Fprintf(stdout, "%s, manifest %s\n", m.Name, m.Fingerprint())
 	printProblems(problems, forBrowsers)
 	if len(problems) > 0 {
 		return errors.New("not ready to open")
 	}
 	if forBrowsers {
-		fmt.Println("Ready to open.")
+		fmt.Fprintln(stdout, "Ready to open.")
 	} else {
-		fmt.Println("Ready to open for `referendum vote` only. NO BROWSER CAN VOTE until the replicas have certificates.")
+		fmt.Fprintln(stdout, "Ready to open for `referendum vote` only. NO BROWSER CAN VOTE until the replicas have certificates.")
 	}
 	return nil
 }
@@ -70,10 +70,10 @@ func printProblems(problems []preflight.Problem, forBrowsers bool) {
 		case topic == preflight.Browsers && !forBrowsers:
 			verdict = "no replica has a certificate"
 		}
-		fmt.Printf("  %-8s %s\n", topic, verdict)
+		fmt.Fprintf(stdout, "  %-8s %s\n", topic, verdict)
 		for _, problem := range problems {
 			if problem.Topic == topic {
-				fmt.Printf("           %s\n", problem.Text)
+				fmt.Fprintf(stdout, "           %s\n", problem.Text)
 			}
 		}
 	}

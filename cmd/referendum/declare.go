@@ -59,7 +59,7 @@ func (c *declareFailedCmd) submit(ctx context.Context, m *federation.Manifest, d
 	case filling.Seal != nil:
 		return fmt.Errorf("the seal of %s reached %s first: its ballots count, and it is not recorded as failed", office.ID, parent)
 	}
-	fmt.Printf("%s has recorded %s as failed in %s: %s\nIts %d voters show as missing in every total above it.\n",
+	fmt.Fprintf(stdout, "%s has recorded %s as failed in %s: %s\nIts %d voters show as missing in every total above it.\n",
 		parent, office.ID, c.Referendum, filling.Declaration.Reason, office.Electorate)
 	return nil
 }

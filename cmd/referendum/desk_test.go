@@ -67,3 +67,14 @@ func TestAnArchiveOfAnotherVoteIsAWrongFileToAllButTheAudit(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAnswerThatCannotBePrintedIsAFailure(t *testing.T) {
+	s := newShell(t)
+	s.write("manifest", string(federationtest.New(federationtest.Flat(30, 30)).Frozen))
+	s.write("list.csv", "id,name,office\n1,Ann,A\n")
+	for _, command := range []string{"manifest show", "manifest keys M0", "roll check list.csv"} {
+		if !s.succeeds("referendum "+command) || s.succeeds("referendum "+command+" >/dev/full") {
+			t.Errorf("%s exits alike whether or not it could print", command)
+		}
+	}
+}

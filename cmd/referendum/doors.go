@@ -24,9 +24,9 @@ func (c *doorsCmd) Run() error {
 	if err != nil {
 		return err
 	}
-	fmt.Printf("%s has changed: send it to the organiser again.\n", files.Entry)
+	fmt.Fprintf(stdout, "%s has changed: send it to the organiser again.\n", files.Entry)
 	for i, file := range files.Secrets {
-		fmt.Printf("%s is secret: it is for the door at %s.\n", file, c.Address[i])
+		fmt.Fprintf(stdout, "%s is secret: it is for the door at %s.\n", file, c.Address[i])
 	}
 	return nil
 }

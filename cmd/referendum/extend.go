@@ -83,14 +83,14 @@ func (c *extendCmd) deliver(ctx context.Context, client *remote.Client, orders [
 		for _, d := range all {
 			if d.Err != nil {
 				confirmed--
-				fmt.Printf("%s: %v\n", client.Manifest().Offices[d.Office].ID, d.Err)
+				fmt.Fprintf(stdout, "%s: %v\n", client.Manifest().Offices[d.Office].ID, d.Err)
 				err = worse(err, d.Err)
 			} else if d.Untold != nil {
-				fmt.Printf("%s has the extension, and passes it on when it can. But %v\n", client.Manifest().Offices[d.Office].ID, d.Untold)
+				fmt.Fprintf(stdout, "%s has the extension, and passes it on when it can. But %v\n", client.Manifest().Offices[d.Office].ID, d.Untold)
 				err = worse(err, d.Untold)
 			}
 		}
-		fmt.Printf("%s is open until %s at %d of %d offices.\n", c.Referendum[i], c.Until.Format(time.RFC3339), confirmed, len(all))
+		fmt.Fprintf(stdout, "%s is open until %s at %d of %d offices.\n", c.Referendum[i], c.Until.Format(time.RFC3339), confirmed, len(all))
 	}
 	return err
 }

@@ -87,7 +87,7 @@ func (c *initCmd) Run() (err error) {
 		if d.Manifest.IsDoor(d.ID) {
 			kind = "door"
 		}
-		fmt.Printf("%s is %s %s, which must be reachable at %s.\n", d.Path, kind, d.Manifest.ReplicaName(d.ID), d.Manifest.Replica(d.ID).Address)
+		fmt.Fprintf(stdout, "%s is %s %s, which must be reachable at %s.\n", d.Path, kind, d.Manifest.ReplicaName(d.ID), d.Manifest.Replica(d.ID).Address)
 	}
 	return nil
 }

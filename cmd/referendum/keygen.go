@@ -15,6 +15,6 @@ func (c *keygenCmd) Run() error {
 	if err != nil {
 		return err
 	}
-	fmt.Printf("%s is secret: keep it to yourself.\n%s is public.\n", secret, public)
+	fmt.Fprintf(stdout, "%s is secret: keep it to yourself.\n%s is public.\n", secret, public)
 	return nil
 }

@@ -110,6 +110,10 @@ func run(ctx context.Context, args []string) int {
 		fmt.Fprintln(os.Stderr, "referendum:", strings.ReplaceAll(err.Error(), context.Canceled.Error(), "interrupted"))
 		return exitCode(err)
 	}
+	if lost := stdout.err.Load(); lost != nil {
+		fmt.Fprintln(os.Stderr, "referendum: the command has done its work, and could not print it:", *lost)
+		return exitFailure
+	}
 	return 0
 }
 

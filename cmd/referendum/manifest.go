@@ -64,7 +64,7 @@ func (c *manifestFreezeCmd) Run() error {
 	printManifest(frozen.Manifest)
 	warn(setup.Warnings(frozen.Manifest, time.Now()))
 	if c.Preview {
-		fmt.Println("\nThis is a preview. Nothing is frozen.")
+		fmt.Fprintln(stdout, "\nThis is a preview. Nothing is frozen.")
 	}
 	return nil
 }
@@ -93,7 +93,7 @@ func (c *manifestShowCmd) Run() error {
 	if err != nil {
 		return err
 	}
-	fmt.Println()
+	fmt.Fprintln(stdout)
 	return acceptEntry(m, sent, rolls)
 }
 
@@ -104,10 +104,10 @@ func acceptEntry(m *federation.Manifest, sent federation.DraftOffice, rolls []*f
 		return err
 	}
 	o := &m.Offices[office]
-	fmt.Printf("The manifest holds %s just as it was sent in.\n", sent.ID)
+	fmt.Fprintf(stdout, "The manifest holds %s just as it was sent in.\n", sent.ID)
 	printPlace(o.ID, o.FullName(), idsOf(m, m.Ancestors(office)), idsOf(m, o.Children))
 	for _, relay := range o.Relays {
-		fmt.Printf("  relay %s at %s\n", m.ReplicaName(relay), m.Replica(relay).Address)
+		fmt.Fprintf(stdout, "  relay %s at %s\n", m.ReplicaName(relay), m.Replica(relay).Address)
 	}
 	return nil
 }
@@ -157,7 +157,7 @@ func (c *manifestKeysCmd) Run() error {
 			if err != nil {
 				return err
 			}
-			fmt.Println(key)
+			fmt.Fprintln(stdout, key)
 		}
 	}
 	return nil
@@ -165,32 +165,32 @@ func (c *manifestKeysCmd) Run() error {
 
 func printManifest(m *federation.Manifest) {
 	organiser, _ := m.Organiser.MarshalText() // never fails
-	fmt.Printf("%s\nFingerprint: %s\nOrganiser:   %s\nVersion:     %d\n", m.Name, m.Fingerprint(), organiser, m.Version)
-	fmt.Printf("Offices:     %d\nVoters:      %d\n", len(m.Offices), m.Offices[m.Top].Electorate)
-	fmt.Printf("Mixing:      batch %d, floor %d, largest %d, patience %v, last call %v, overtime %v\n",
+	fmt.Fprintf(stdout, "%s\nFingerprint: %s\nOrganiser:   %s\nVersion:     %d\n", m.Name, m.Fingerprint(), organiser, m.Version)
+	fmt.Fprintf(stdout, "Offices:     %d\nVoters:      %d\n", len(m.Offices), m.Offices[m.Top].Electorate)
+	fmt.Fprintf(stdout, "Mixing:      batch %d, floor %d, largest %d, patience %v, last call %v, overtime %v\n",
 		m.Mixing.Batch, m.Mixing.Floor, m.Mixing.Largest, m.Mixing.Patience, m.Mixing.LastCall, m.Mixing.Overtime)
 	for _, office := range m.Offices {
 		if !office.Municipal() {
-			fmt.Printf("Under %s: %s\n", office.ID, strings.Join(idsOf(m, office.Children), ", "))
+			fmt.Fprintf(stdout, "Under %s: %s\n", office.ID, strings.Join(idsOf(m, office.Children), ", "))
 		}
 	}
 	for _, office := range m.Offices {
 		for _, place := range office.Places {
-			fmt.Printf("Shared box:  %s (%s), %d voters, is counted with %s (%s)\n", place.Name, place.ID, place.Voters, office.Name, office.ID)
+			fmt.Fprintf(stdout, "Shared box:  %s (%s), %d voters, is counted with %s (%s)\n", place.Name, place.ID, place.Voters, office.Name, office.ID)
 		}
 	}
 	for _, ref := range m.Referenda {
 		district := &m.Offices[ref.District]
-		fmt.Printf("\n%s: %s\n", ref.ID, strings.Join(ref.Wording().Paragraphs(), "\n  "))
-		fmt.Printf("  district  %s (%s), %d voters\n", district.FullName(), district.ID, district.Electorate)
-		fmt.Printf("  open      from %s to %s\n", ref.Opens.Format(time.RFC3339), ref.Closes.Format(time.RFC3339))
-		fmt.Printf("  options   %s\n  needs     %v\n", describeOptions(ref.Options, ref.Rule), ref.Rule)
+		fmt.Fprintf(stdout, "\n%s: %s\n", ref.ID, strings.Join(ref.Wording().Paragraphs(), "\n  "))
+		fmt.Fprintf(stdout, "  district  %s (%s), %d voters\n", district.FullName(), district.ID, district.Electorate)
+		fmt.Fprintf(stdout, "  open      from %s to %s\n", ref.Opens.Format(time.RFC3339), ref.Closes.Format(time.RFC3339))
+		fmt.Fprintf(stdout, "  options   %s\n  needs     %v\n", describeOptions(ref.Options, ref.Rule), ref.Rule)
 		for _, area := range ref.Rule.Areas {
 			o := &m.Offices[area.Office]
-			fmt.Printf("  area      %s (%s), %d voters, weight %d\n", o.FullName(), o.ID, o.Electorate, area.Weight)
+			fmt.Fprintf(stdout, "  area      %s (%s), %d voters, weight %d\n", o.FullName(), o.ID, o.Electorate, area.Weight)
 		}
 		for _, w := range ref.Translations {
-			fmt.Printf("  in %-6s %s\n            %s\n", w.Language, strings.Join(w.Paragraphs(), "\n            "), describeOptions(w.Options, ref.Rule))
+			fmt.Fprintf(stdout, "  in %-6s %s\n            %s\n", w.Language, strings.Join(w.Paragraphs(), "\n            "), describeOptions(w.Options, ref.Rule))
 		}
 	}
 }

@@ -41,12 +41,12 @@ func (c *officeCmd) Run() (err error) {
 	if err != nil {
 		return err
 	}
-	fmt.Printf("%s is public: send it to the organiser.\n", files.Entry)
+	fmt.Fprintf(stdout, "%s is public: send it to the organiser.\n", files.Entry)
 	if len(c.Address) == 0 {
-		fmt.Printf("%s has no replicas, so the organiser's plan must count it with a neighbour. Send its roll to both.\n", c.ID)
+		fmt.Fprintf(stdout, "%s has no replicas, so the organiser's plan must count it with a neighbour. Send its roll to both.\n", c.ID)
 	}
 	for i, file := range files.Secrets {
-		fmt.Printf("%s is secret: it is for the replica at %s.\n", file, c.Address[i])
+		fmt.Fprintf(stdout, "%s is secret: it is for the replica at %s.\n", file, c.Address[i])
 	}
 	return nil
 }
@@ -70,9 +70,9 @@ func (c *officeCmd) findInTree(office *setup.Office) error {
 
 // printPlace shows officials their office's place in the tree, which only they may know to be wrong.
 func printPlace(id, name string, above, children []string) {
-	fmt.Printf("%s (%s) is under: %s\n", name, id, cmp.Or(strings.Join(above, ", "), "no other office"))
+	fmt.Fprintf(stdout, "%s (%s) is under: %s\n", name, id, cmp.Or(strings.Join(above, ", "), "no other office"))
 	if len(children) > 0 {
-		fmt.Printf("Under it are %d: %s\n", len(children), strings.Join(children, ", "))
+		fmt.Fprintf(stdout, "Under it are %d: %s\n", len(children), strings.Join(children, ", "))
 	}
 }
 

@@ -44,14 +44,14 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 		return fmt.Errorf("%s: %w", c.Office, err)
 	}
 	fingerprint := federation.Fingerprint(found.Closing.Hash(m))
-	fmt.Printf("%s has closed %s with %d ballots.\nClosing: %s\nHolders: %s\nSilent:  %s\n",
+	fmt.Fprintf(stdout, "%s has closed %s with %d ballots.\nClosing: %s\nHolders: %s\nSilent:  %s\n",
 		c.Office, c.Referendum, found.Closing.Saved, fingerprint, officeIDs(m, m.Holders(office)), officeIDs(m, found.Silent))
 	switch {
 	case found.Contradicting != nil && !c.SecondSum:
 		return fmt.Errorf("%s has signed two closings, and the other is recorded at %s: to decrypt both can show a voter's choice",
 			c.Office, officeIDs(m, found.Contradicting))
 	case c.Closing == "":
-		fmt.Println("Nothing was decrypted. Announce this closing, and then give it with --closing, and a backup with --secrets.")
+		fmt.Fprintln(stdout, "Nothing was decrypted. Announce this closing, and then give it with --closing, and a backup with --secrets.")
 		return nil
 	case !setup.SameFingerprint(c.Closing, fingerprint):
 		return errors.New("this is not the closing that you gave: if you typed it right, the office has signed two, and nothing was decrypted")
@@ -66,7 +66,7 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	fmt.Printf("%s has sealed its %d ballots, and publishes that the share came from a backup.\n", c.Office, seal.Saved())
+	fmt.Fprintf(stdout, "%s has sealed its %d ballots, and publishes that the share came from a backup.\n", c.Office, seal.Saved())
 	return nil
 }
 

@@ -68,20 +68,20 @@ func (c *votedCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	fmt.Printf("Resident %v, of %s\n", row, c.Office)
+	fmt.Fprintf(stdout, "Resident %v, of %s\n", row, c.Office)
 	m := d.client.Manifest()
 	for _, referendum := range m.Offices[d.office].Referenda {
 		if id := m.Referenda[referendum].ID; slices.Contains(standing.Voted, id) {
-			fmt.Printf("  %s: has voted\n", id)
+			fmt.Fprintf(stdout, "  %s: has voted\n", id)
 		} else {
-			fmt.Printf("  %s: has not voted\n", id)
+			fmt.Fprintf(stdout, "  %s: has not voted\n", id)
 		}
 	}
 	for _, order := range standing.Cancellations {
-		fmt.Printf("  a credential was cancelled, with the cause %q\n", order.Cancel.Cause)
+		fmt.Fprintf(stdout, "  a credential was cancelled, with the cause %q\n", order.Cancel.Cause)
 	}
 	if _, ended := standing.Ended(); ended {
-		fmt.Println("  has no credential any more")
+		fmt.Fprintln(stdout, "  has no credential any more")
 	}
 	return nil
 }

@@ -76,7 +76,7 @@ func (f *residentsFile) read(office string, job func(residents.List) (*residents
 		return nil, err
 	}
 	var bar progress
-	faults := bufio.NewWriter(os.Stdout)
+	faults := bufio.NewWriter(stdout)
 	summary, err := job(residents.List{
 		Reader: file, Size: info.Size(), Encoding: f.Encoding, Sheet: f.Sheet, AnyID: f.AnyID, Progress: bar.show,
 		Columns: residents.Columns{ID: f.IDColumn, Name: f.NameColumn, Office: f.OfficeColumn}, Places: places, Office: office,
@@ -89,16 +89,16 @@ func (f *residentsFile) read(office string, job func(residents.List) (*residents
 	if err = errors.Join(err, faults.Flush()); err != nil {
 		return nil, fmt.Errorf("%s: %w", f.File, err)
 	}
-	fmt.Printf("Residents:   %d\nOffices:     %d\nFingerprint: %s\n",
+	fmt.Fprintf(stdout, "Residents:   %d\nOffices:     %d\nFingerprint: %s\n",
 		summary.Residents, len(summary.Offices), federation.Fingerprint(summary.Hash))
 	if summary.Titles.Count > 0 {
-		fmt.Printf("Passed over: a title, on %s\n", describeLines(&summary.Titles))
+		fmt.Fprintf(stdout, "Passed over: a title, on %s\n", describeLines(&summary.Titles))
 	}
 	if summary.Headers.Count > 0 {
-		fmt.Printf("Passed over: the header, which is repeated on %s\n", describeLines(&summary.Headers))
+		fmt.Fprintf(stdout, "Passed over: the header, which is repeated on %s\n", describeLines(&summary.Headers))
 	}
 	if summary.OneOffice {
-		fmt.Printf("The list has no column called office, so ALL of its residents were taken for those of %s.\n"+
+		fmt.Fprintf(stdout, "The list has no column called office, so ALL of its residents were taken for those of %s.\n"+
 			"If one of its columns gives each resident's place, name it with --office-column.\n", office)
 	}
 	return summary, nil
@@ -112,10 +112,10 @@ func printOffices(offices map[string]*residents.Rows) {
 		return cmp.Or(offices[a].Count-offices[b].Count, strings.Compare(a, b))
 	})
 	for _, id := range ids[:min(len(ids), maxOfficesListed)] {
-		fmt.Printf("  %s has %s, on %s\n", id, english.Plural(offices[id].Count, "resident", ""), describeLines(offices[id]))
+		fmt.Fprintf(stdout, "  %s has %s, on %s\n", id, english.Plural(offices[id].Count, "resident", ""), describeLines(offices[id]))
 	}
 	if more := len(ids) - maxOfficesListed; more > 0 {
-		fmt.Printf("  and %s, with %d or more residents each\n", english.Plural(more, "more office", ""), offices[ids[maxOfficesListed]].Count)
+		fmt.Fprintf(stdout, "  and %s, with %d or more residents each\n", english.Plural(more, "more office", ""), offices[ids[maxOfficesListed]].Count)
 	}
 }
 
@@ -152,10 +152,10 @@ func (c *rollCheckCmd) Run(ctx context.Context) (err error) {
 		return nil
 	}
 	if differences := setup.CompareRolls(m, summary.Offices); len(differences) > 0 {
-		fmt.Println(strings.Join(differences, "\n"))
+		fmt.Fprintln(stdout, strings.Join(differences, "\n"))
 		return errors.New("the manifest's rolls do not match the list")
 	}
-	fmt.Println("Every roll in the manifest matches the list.")
+	fmt.Fprintln(stdout, "Every roll in the manifest matches the list.")
 	return nil
 }
 
@@ -180,14 +180,14 @@ func (c *rollImportCmd) Run(ctx context.Context) error {
 	voters := summary.Offices[federation.FoldID(c.Office)].Count
 	delete(summary.Offices, federation.FoldID(c.Office))
 	if len(summary.Offices) > 0 {
-		fmt.Printf("Left out:    %s of other offices. Look for a mistyped one:\n", english.Plural(summary.Residents-voters, "resident", ""))
+		fmt.Fprintf(stdout, "Left out:    %s of other offices. Look for a mistyped one:\n", english.Plural(summary.Residents-voters, "resident", ""))
 		printOffices(summary.Offices)
 	}
-	fmt.Printf("\n%s is public: the keys of the %d voters of %s, without names. Hand it in to the organiser, for one vote only.\n", filepath.Join(c.Out, residents.RollName), voters, c.Office)
-	fmt.Printf("%s is secret: their credentials, for `referendum letters print`.\n", filepath.Join(c.Out, residents.LettersName))
-	fmt.Printf("%s is confidential: whose each key is, for the clerks.\n", filepath.Join(c.Out, residents.PollbookName))
+	fmt.Fprintf(stdout, "\n%s is public: the keys of the %d voters of %s, without names. Hand it in to the organiser, for one vote only.\n", filepath.Join(c.Out, residents.RollName), voters, c.Office)
+	fmt.Fprintf(stdout, "%s is secret: their credentials, for `referendum letters print`.\n", filepath.Join(c.Out, residents.LettersName))
+	fmt.Fprintf(stdout, "%s is confidential: whose each key is, for the clerks.\n", filepath.Join(c.Out, residents.PollbookName))
 	if summary.Reserve > 0 {
-		fmt.Printf("%s is secret: %d spare credentials, to replace lost letters.\n", filepath.Join(c.Out, residents.ReserveName), summary.Reserve)
+		fmt.Fprintf(stdout, "%s is secret: %d spare credentials, to replace lost letters.\n", filepath.Join(c.Out, residents.ReserveName), summary.Reserve)
 	}
 	if risk := setup.RollRisk(c.Office, voters, federation.DefaultMixing().Floor); risk != "" {
 		warn([]string{risk + ". Ask the organiser to count it with a neighbour; these letters stay good"})

@@ -47,6 +47,6 @@ func (s *signing) sign(m *federation.Manifest, documents ...*record.Document) (c
 	case s.File == "":
 		return false, errors.New("it takes two different officials: give a second --key, or --file to hand your signature on")
 	}
-	fmt.Printf("Signed, and not sent yet. Hand %s to a second official, who runs this same command with their own key.\n", s.File)
+	fmt.Fprintf(stdout, "Signed, and not sent yet. Hand %s to a second official, who runs this same command with their own key.\n", s.File)
 	return false, nil
 }

@@ -28,6 +28,6 @@ func (c *vouchCmd) Run() error {
 	if err := replica.Vouch(replica.Dir(dir.DataDir()), dir.Manifest, dir.ID); err != nil {
 		return err
 	}
-	fmt.Printf("Start %s again. It will need all its peers, and no witness.\n", dir.Manifest.ReplicaName(dir.ID))
+	fmt.Fprintf(stdout, "Start %s again. It will need all its peers, and no witness.\n", dir.Manifest.ReplicaName(dir.ID))
 	return nil
 }

@@ -9,3 +9,5 @@
 **Fix.** All are asked side by side, and the deadline is for the last step only. Any one replica's other closing counts, and a holder is silent unless a majority answers.
 
 **Test.** `recovery.TestHoldersThatAreOffAreAskedSideBySide`.
+
+A later reading by a model found that it would also decrypt a closing before the closing time, which no holder records. It refuses that (`recovery.TestNothingIsDecryptedBeforeTheClosingTime`).

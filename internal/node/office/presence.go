@@ -19,13 +19,16 @@ const (
 // askEvery limits how often monitoring makes a replica call its peers and relays.
 const askEvery = 900 * time.Millisecond
 
-// presence finds out which of a replica's peers and relays answer. It asks only
+// presence finds out which of a replica's peers, relays, holders and parent's replicas answer. It asks only
 // when somebody wants to know, so it costs an idle replica nothing.
 type presence struct {
 	host     host.Host
 	contacts []contact // the office's other replicas, then its relays
 	peers    int
 	next     time.Duration // no round of pings starts before it
+
+	holders, parent []contact // these are asked only for a status
+	nextOutside     time.Duration
 
 	awaited      bool // something was sent to a relay, and none has been heard since
 	awaitedSince time.Duration
@@ -49,19 +52,39 @@ func newPresence(h host.Host, m *federation.Manifest, self federation.ReplicaID)
 	for _, relay := range office.Relays {
 		p.contacts = append(p.contacts, contact{id: relay})
 	}
+	if office.Municipal() {
+		p.holders = contactsAt(m, m.Holders(self.Office)...)
+	}
+	if office.Parent >= 0 {
+		p.parent = contactsAt(m, office.Parent)
+	}
 	return p
 }
 
-// ask pings everyone. Whoever left the last ping unanswered counts as gone.
-func (p *presence) ask() {
-	if p.host.Now() < p.next {
+func contactsAt(m *federation.Manifest, offices ...int) (contacts []contact) {
+	for _, office := range offices {
+		for i := range m.Offices[office].Replicas {
+			contacts = append(contacts, contact{id: federation.ReplicaID{Office: office, Replica: i}})
+		}
+	}
+	return contacts
+}
+
+// ask pings the peers and relays.
+func (p *presence) ask() { p.ping(&p.next, p.contacts) }
+
+// ping starts a round, unless it is too soon. Whoever left the last ping unanswered counts as gone.
+func (p *presence) ping(next *time.Duration, groups ...[]contact) {
+	if p.host.Now() < *next {
 		return
 	}
-	p.next = p.host.Now() + askEvery
-	for i := range p.contacts {
-		c := &p.contacts[i]
-		c.reachable, c.owes = c.reachable && !c.owes, true
-		p.host.Send(c.id, host.KindPresence, []byte{ping})
+	*next = p.host.Now() + askEvery
+	for _, contacts := range groups {
+		for i := range contacts {
+			c := &contacts[i]
+			c.reachable, c.owes = c.reachable && !c.owes, true
+			p.host.Send(c.id, host.KindPresence, []byte{ping})
+		}
 	}
 }
 
@@ -75,18 +98,25 @@ func (p *presence) peer(from federation.ReplicaID, body []byte) {
 func (p *presence) linkDown(id federation.ReplicaID) { p.heard(id, false) }
 
 func (p *presence) heard(id federation.ReplicaID, reachable bool) {
-	if i := slices.IndexFunc(p.contacts, func(c contact) bool { return c.id == id }); i >= 0 {
-		p.contacts[i].reachable, p.contacts[i].owes = reachable, false
-		if reachable && i >= p.peers {
-			p.awaited, p.reachedUntil = false, p.host.Now()+2*askEvery
+	mark := func(contacts []contact) int {
+		i := slices.IndexFunc(contacts, func(c contact) bool { return c.id == id })
+		if i >= 0 {
+			contacts[i].reachable, contacts[i].owes = reachable, false
 		}
+		return i
+	}
+	mark(p.holders)
+	mark(p.parent)
+	if mark(p.contacts) >= p.peers && reachable {
+		p.awaited, p.reachedUntil = false, p.host.Now()+2*askEvery
 	}
 }
 
-// reach returns what the pings so far have shown, and sends new ones.
-func (p *presence) reach() (peers, relays api.Reach) {
+// report puts what the pings so far have shown into a status, and sends new ones.
+func (p *presence) report(s *api.Status) {
 	p.ask()
-	return count(p.contacts[:p.peers]), count(p.contacts[p.peers:])
+	p.ping(&p.nextOutside, p.holders, p.parent)
+	s.Peers, s.Relays, s.Holders, s.Parent = count(p.contacts[:p.peers]), count(p.contacts[p.peers:]), count(p.holders), count(p.parent)
 }
 
 // watching is a host that lets presence see what is sent to relays.

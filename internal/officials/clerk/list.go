@@ -2,7 +2,9 @@ package clerk
 
 import (
 	"fmt"
+	"slices"
 	"strings"
+	"unicode"
 
 	"referendum/internal/base/spreadsheet"
 	"referendum/internal/officials/residents"
@@ -48,6 +50,8 @@ func (l *List) Rows(book *PollBook) (rows []Row, titles []int, _ error) {
 		case err != nil:
 		case first[row.ID] != 0:
 			err = fmt.Errorf("the id %q is also on line %d", row.ID, first[row.ID])
+		case name != "" && !shareAWord(name, row.Name):
+			err = fmt.Errorf("the id %q is that of %q in the poll book, and not of %q", row.ID, row.Name, name)
 		case longer[row.ID] != "" && !strings.EqualFold(spreadsheet.Plain(name), row.Name):
 			err = fmt.Errorf("the id %q is also what a spreadsheet leaves of %q: if %q is meant, say so in a column name", row.ID, longer[row.ID], row.Name)
 		}
@@ -60,4 +64,12 @@ func (l *List) Rows(book *PollBook) (rows []Row, titles []int, _ error) {
 		return nil, nil, fmt.Errorf("%s lists nobody", l.path)
 	}
 	return rows, titles, nil
+}
+
+// shareAWord lets a clerk write a name in any order, or in part.
+func shareAWord(a, b string) bool {
+	words := func(name string) []string {
+		return strings.FieldsFunc(strings.ToLower(name), func(c rune) bool { return !unicode.IsLetter(c) })
+	}
+	return slices.ContainsFunc(words(a), func(word string) bool { return slices.Contains(words(b), word) })
 }

@@ -161,7 +161,7 @@ func inParallel[T any](ids map[federation.ReplicaID]bool, ask func(federation.Re
 func (c *check) askAgain(ctx context.Context, ask api.Ask) {
 	unsure := make(map[federation.ReplicaID]bool)
 	for id, a := range c.answers {
-		if a.Peers.Reachable < a.Peers.Total || a.Relays.Reachable < a.Relays.Total || keysProblem(a.Keys) != "" {
+		if a.Peers.Short() || a.Relays.Short() || a.Holders.Short() || a.Parent.Short() || keysProblem(a.Keys) != "" {
 			unsure[id] = true
 		}
 	}
@@ -186,13 +186,19 @@ func (c *check) replica(id federation.ReplicaID) {
 	switch {
 	case trouble(a.Status) != "":
 		c.report(Peers, id, "%s", trouble(a.Status))
-	case a.Peers.Reachable < a.Peers.Total:
+	case a.Peers.Short():
 		c.report(Peers, id, "reaches %d of its %d peers", a.Peers.Reachable, a.Peers.Total)
 	case a.Leader < 0:
 		c.report(Peers, id, "knows of no leader")
 	}
-	if a.Relays.Reachable < a.Relays.Total {
+	if a.Relays.Short() {
 		c.report(Relays, id, "reaches %d of its %d relays", a.Relays.Reachable, a.Relays.Total)
+	}
+	if a.Holders.Short() {
+		c.report(Holders, id, "reaches %d of its holders' %d replicas", a.Holders.Reachable, a.Holders.Total)
+	}
+	if a.Parent.Short() {
+		c.report(Parent, id, "reaches %d of its parent's %d replicas", a.Parent.Reachable, a.Parent.Total)
 	}
 	if problem := keysProblem(a.Keys); problem != "" && a.Ready {
 		c.report(Holders, id, "%s", problem)

@@ -37,6 +37,7 @@ func TestEachFaultIsReportedUnderItsTopic(t *testing.T) {
 		"replica down":    {"M0/1", nil, []Topic{Keys}},
 		"relay down":      {"M1/2", nil, []Topic{Relays, Holders}}, // it is both
 		"parent down":     {"TOP/0", nil, []Topic{Holders, Parent}},
+		"cut from both":   {"M0/1", func(s *status) { s.Holders.Total, s.Parent.Total = 9, 3 }, []Topic{Holders, Parent}},
 		"holder down":     {"M2/2", nil, []Topic{Holders}},
 		"door down":       {"M0/3", nil, []Topic{Keys}},
 		"parent stopped":  {"TOP/0", func(s *status) { s.Ready = false }, []Topic{Holders, Parent}},

@@ -83,6 +83,9 @@ func Examine(ctx context.Context, client *remote.Client, office, referendum int)
 // Recover makes the holders' share of the case's closing, and hands it to the office
 // until that has sealed. The secrets never leave this machine.
 func (c *Case) Recover(ctx context.Context, client *remote.Client, backup federation.Secrets) (*record.SignedSeal, error) {
+	if closes := client.Manifest().Referenda[c.Closing.Referendum].Closes; time.Now().Before(closes) {
+		return nil, fmt.Errorf("voting is open until %s, so no holder would record this closing, and nothing was decrypted", closes.Local().Format(time.RFC3339))
+	}
 	share, err := record.Recover(c.Keys, c.Closing, backup)
 	if err != nil {
 		return nil, err
@@ -93,8 +96,10 @@ func (c *Case) Recover(ctx context.Context, client *remote.Client, backup federa
 		}
 		waiting, cancel := context.WithTimeout(ctx, resubmitEvery)
 		seal, err := client.WaitSeal(waiting, c.Closing.Office, c.Closing.Referendum)
-		if cancel(); err == nil || ctx.Err() != nil {
-			return seal, err
+		if cancel(); err == nil {
+			return seal, nil
+		} else if ctx.Err() != nil {
+			return nil, fmt.Errorf("the office has the share, and has not sealed yet; `referendum monitor` says what it waits for: %w", err)
 		}
 	}
 }

@@ -2,14 +2,17 @@ package recovery_test
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"referendum/api/remote"
 	"referendum/elgamal"
+	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
 	"referendum/internal/officials/recovery"
@@ -49,7 +52,19 @@ func TestHoldersThatAreOffAreAskedSideBySide(t *testing.T) {
 		return nil, net.ErrClosed
 	}})
 	defer client.Close()
-	if found := must.Get(recovery.Examine(t.Context(), client, 0, 0)); !slices.Equal(found.Silent, f.Manifest.Holders(0)) || early.Load() {
+	found := must.Get(recovery.Examine(t.Context(), client, 0, 0))
+	if !slices.Equal(found.Silent, f.Manifest.Holders(0)) || early.Load() {
 		t.Errorf("silent are %v; one was waited for before the others were dialled: %v", found.Silent, early.Load())
+	}
+}
+
+func TestNothingIsDecryptedBeforeTheClosingTime(t *testing.T) {
+	spec := federationtest.Flat(30, 30, 30, 30)
+	spec.Referenda = []federation.DraftReferendum{{ID: "rail", Opens: time.Now(), Closes: time.Now().Add(time.Hour)}}
+	f := federationtest.New(spec)
+	keys := recordtest.KeySet(f, 0)
+	early := recovery.Case{Keys: keys, Closing: recordtest.Warrant(f, keys, record.Closing{Size: 21, Saved: 20, Sum: elgamal.EmptySum(4)}).Closing}
+	if _, err := early.Recover(t.Context(), publictest.Start(t, f).Client(), f.Secrets[keys.Dealer()][0]); !strings.Contains(fmt.Sprint(err), "nothing was decrypted") {
+		t.Errorf("got %v", err)
 	}
 }
