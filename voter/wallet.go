@@ -19,12 +19,12 @@ const (
 	// MaxWalletSize is far more than a wallet with every lane in use takes.
 	MaxWalletSize = 4 << 20
 	// maxOthers is how many other tokens a wallet keeps for each referendum.
-	maxOthers = 8
+	maxOthers = maxAnswers + 2
 	// maxStubs is how many more it keeps without their ballots and secrets.
 	maxStubs = 64
 	// maxAnswers is how many runs in a row a voter answers at one door. The first may have counted
 	// behind that door's back, and its token must be among the others until another door has been asked.
-	maxAnswers = maxOthers - 2
+	maxAnswers = protocol.MaxAnswers
 
 	// NoChoice marks a token that was never given a choice. Only wallets of version 4
 	// or earlier have such.

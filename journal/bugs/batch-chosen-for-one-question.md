@@ -11,3 +11,5 @@ With a restarted door, a reserve had 15 latecomers, whom the closing time sent a
 It counts those who sit out as slow, or in another lane's run. "The whole roll has come" no longer counts a voter twice who has one token and waits for another.
 
 **Tests.** `line/testdata/spend.txt`, each of whose cases strands voters without the fix, and `TestRandomClose`.
+
+**Nearby.** One ticket that named a time long ago made the forecast see no arrivals, and so held the line until last call. The forecast now passes over its oldest few.

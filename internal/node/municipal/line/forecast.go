@@ -27,13 +27,13 @@ func (f *forecast) observe(at time.Time) {
 	}
 }
 
-// rate returns the arrivals a second. Measured up to now, it falls by itself
-// when they stop.
-func (f *forecast) rate(now time.Time) float64 {
-	if len(f.times) < 2 {
-		return 0
+// rate returns the arrivals a second. Measured up to now, it falls by itself when they stop.
+// It leaves out the oldest few if they lower it, since a ticket may name any time.
+func (f *forecast) rate(now time.Time) (rate float64) {
+	for i, first := range f.times[:min(len(f.times), 1+len(f.times)/16)] {
+		rate = max(rate, float64(len(f.times)-1-i)/max(now.Sub(first), time.Millisecond).Seconds())
 	}
-	return float64(len(f.times)-1) / max(now.Sub(f.times[0]), time.Millisecond).Seconds()
+	return rate
 }
 
 // atLeast returns a number of arrivals that the coming span will very likely reach. No more

@@ -57,9 +57,10 @@ func (l *Line) unplaced(lanes federation.Lanes) iter.Seq2[*voter, federation.Lan
 				}
 			}
 		}
-		for _, a := range l.audiences {
+		for id, a := range l.audiences {
 			for _, v := range a.voters {
-				if v.state == following && !offer(v, l.Box.Spent(v.index)) {
+				// Only the members count, since anyone may follow a run on any number of connections.
+				if v.state == following && v.member == id && !offer(v, l.Box.Spent(v.index)) {
 					return
 				}
 			}
