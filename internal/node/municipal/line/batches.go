@@ -81,12 +81,16 @@ func (l *Line) nextBatch(open federation.Lanes, now time.Time) plan {
 	return plan{}
 }
 
+// lastStretch is from when before last call a batch waits for all who are on their way back from
+// a fault. Earlier in the day those whom it misses have time to find another.
+const lastStretch = 10 * timing.LongWait
+
 // party describes those who wait for a lane.
 func (l *Line) party(lane int, now time.Time) party {
 	p := l.queue.party(lane)
 	p.scattered, p.absent = !l.calm() || l.hours.called.Has(lane), l.absent(lane)
 	p.lastCall, p.closes, p.final = l.lastCall(lane), l.Box.Closes(lane), l.hours.final.Has(lane)
-	p.returning = !l.calm() && p.oldest.Before(l.policy.regather)
+	p.returning = !l.calm() && p.oldest.Before(l.policy.regather) && p.lastCall.Sub(now) < lastStretch
 	if p.absent == 0 {
 		p.absent = l.absentExactly(lane)
 	}
