@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"referendum/federation"
+	"referendum/sig"
 )
 
 // MaxExtensions is how often one referendum can be extended at one office.
@@ -27,19 +28,19 @@ type Amendments struct {
 	roll     *federation.Roll
 
 	cancelled  map[int]*Order       // by place
-	issued     map[int]bool         // the places of the reserve that have replaced another
+	issued     map[int]*Order       // the same, of the reserve
 	extensions map[int][]*Extension // by referendum, in the order of their times
 }
 
 // NewAmendments returns those of an office that has had no order.
 func NewAmendments(m *federation.Manifest, office int, roll *federation.Roll) *Amendments {
-	return &Amendments{m, office, roll, map[int]*Order{}, map[int]bool{}, map[int][]*Extension{}}
+	return &Amendments{m, office, roll, map[int]*Order{}, map[int]*Order{}, map[int][]*Extension{}}
 }
 
 // Entitled reports whether the credential at a place on the roll may have a token:
 // it is of the electorate or replaces a lost one, and has not been cancelled.
 func (a *Amendments) Entitled(place int) bool {
-	return (place < a.roll.Electorate() || a.issued[place]) && a.cancelled[place] == nil
+	return (place < a.roll.Electorate() || a.issued[place] != nil) && a.cancelled[place] == nil
 }
 
 // Electorate returns the number of entitled credentials.
@@ -47,6 +48,20 @@ func (a *Amendments) Electorate() int { return a.roll.Electorate() + len(a.issue
 
 // Cancellation returns the order that cancelled the credential at a place, or nil.
 func (a *Amendments) Cancellation(place int) *Order { return a.cancelled[place] }
+
+// Replacements returns the proof for each of some credentials that an order has issued.
+func (a *Amendments) Replacements(credentials []sig.PublicKey) map[sig.PublicKey]federation.Replacement {
+	if len(a.issued) == 0 {
+		return nil
+	}
+	proofs := map[sig.PublicKey]federation.Replacement{}
+	for _, credential := range credentials {
+		if place, found := a.roll.Index(credential); found && a.issued[place] != nil {
+			proofs[credential] = a.issued[place].Replacement()
+		}
+	}
+	return proofs
+}
 
 // Closes returns a referendum's closing time at this office.
 func (a *Amendments) Closes(referendum int) time.Time {
@@ -88,7 +103,7 @@ func (a *Amendments) checkCancellation(c *Cancellation) error {
 	switch place, found := a.roll.Index(c.Replacement); {
 	case !found || place < a.roll.Electorate():
 		return cannotAmend("the replacement is not of the roll's reserve")
-	case a.issued[place]:
+	case a.issued[place] != nil:
 		return cannotAmend("the replacement has been issued already")
 	}
 	return nil
@@ -103,7 +118,7 @@ func (a *Amendments) Apply(o *Order) {
 	place, _ := a.roll.Index(o.Cancel.Credential)
 	if a.cancelled[place] = o; o.Cancel.Cause == Lost {
 		place, _ = a.roll.Index(o.Cancel.Replacement)
-		a.issued[place] = true
+		a.issued[place] = o
 	}
 }
 

@@ -34,10 +34,7 @@ type Document struct {
 }
 
 // An OfficialSignature is one official's signature of a document.
-type OfficialSignature struct {
-	Official  int // position in the manifest's list
-	Signature sig.Signature
-}
+type OfficialSignature = federation.OfficialSignature
 
 // Hash identifies the document, whoever signed it.
 func (d *Document) Hash() merkle.Hash { return sha256.Sum256(d.body) }
@@ -50,7 +47,7 @@ func (d *Document) Sign(m *federation.Manifest, key *sig.PrivateKey) error {
 	}
 	at, signed := slices.BinarySearchFunc(d.Signatures, official, func(s OfficialSignature, i int) int { return s.Official - i })
 	if !signed {
-		d.Signatures = slices.Insert(d.Signatures, at, OfficialSignature{official, key.Sign(d.digest(m))})
+		d.Signatures = slices.Insert(d.Signatures, at, OfficialSignature{Official: official, Signature: key.Sign(d.digest(m))})
 	}
 	return nil
 }
@@ -93,7 +90,7 @@ func (d *Document) TakeSignatures(m *federation.Manifest, text []byte) error {
 		if !officials[official].Verify(digest, signature) {
 			return fmt.Errorf("%w of official %d of %s", ErrSignature, official, m.Offices[d.Signers].ID)
 		}
-		d.Signatures, next = append(d.Signatures, OfficialSignature{int(official), signature}), official+1
+		d.Signatures, next = append(d.Signatures, OfficialSignature{Official: int(official), Signature: signature}), official+1
 	}
 	if !bytes.Equal(d.Encode(), text) {
 		p.fail("its signatures are not in canonical form")

@@ -11,9 +11,7 @@ import (
 )
 
 const (
-	cancellationLabel             = "referendum cancellation v1"
-	extensionLabel                = "referendum extension v1"
-	purposeOrder      sig.Purpose = "order"
+	extensionLabel = "referendum extension v1"
 
 	// MaxExtension is how far past the manifest's closing time voting can be
 	// extended. No order can be taken back, so a slip of the pen must not keep
@@ -49,8 +47,8 @@ type Cause string
 
 // The causes.
 const (
-	Lost  Cause = "lost"  // the letter was lost, stolen or damaged, and is replaced
-	Paper Cause = "paper" // the resident votes on paper
+	Lost  Cause = federation.CauseLost // the letter was lost, stolen or damaged, and is replaced
+	Paper Cause = "paper"              // the resident votes on paper
 	Died  Cause = "died"
 	Other Cause = "other"
 )
@@ -75,12 +73,7 @@ func NewCancellation(m *federation.Manifest, office int, c Cancellation) (*Order
 	case (c.Cause == Lost) != (c.Replacement != sig.PublicKey{}):
 		return nil, malformed("a lost credential needs a replacement, and no other gets one")
 	}
-	body := fmt.Appendf(nil, "%s\nmanifest %x\noffice %s\ncredential %x\ncause %s\n",
-		cancellationLabel, m.Hash[:], m.Offices[office].ID, c.Credential[:], c.Cause)
-	if c.Cause == Lost {
-		body = fmt.Appendf(body, "replacement %x\n", c.Replacement[:])
-	}
-	return newOrder(m, &Order{Office: office, Cancel: &c}, body)
+	return newOrder(m, &Order{Office: office, Cancel: &c}, m.CancellationText(office, c.Credential, string(c.Cause), c.Replacement))
 }
 
 // NewExtension returns an order that nobody has signed yet, to an office of any
@@ -103,17 +96,12 @@ func NewExtension(m *federation.Manifest, office int, e Extension) (*Order, erro
 	return newOrder(m, &Order{Office: office, Extend: &e}, body)
 }
 
-// newOrder leaves the signing to the office's own officials. The manifest need
-// not name any for a municipal office, and then its parent's stand in.
 func newOrder(m *federation.Manifest, o *Order, body []byte) (*Order, error) {
 	if !secondSeal(m) {
 		return nil, malformed("a vote under a manifest of version %d takes no orders", m.Version)
 	}
 	o.counted = countsPaper(m)
-	o.Document = Document{Signers: o.Office, purpose: purposeOrder, body: body}
-	if office := &m.Offices[o.Office]; len(office.Officials) < federation.OfficialsQuorum {
-		o.Signers = office.Parent
-	}
+	o.Document = Document{Signers: m.OrderSigners(o.Office), purpose: federation.PurposeOrder, body: body}
 	return o, nil
 }
 
@@ -135,7 +123,7 @@ func OpenOrder(m *federation.Manifest, text []byte) (*Order, error) {
 }
 
 func readCancellation(p *textParser) (*Order, error) {
-	p.opening(cancellationLabel)
+	p.opening(federation.CancellationLabel)
 	office := p.key("office").office()
 	c := Cancellation{Credential: sig.PublicKey(p.key("credential").hash()), Cause: Cause(p.key("cause").word())}
 	if c.Cause == Lost {
@@ -155,6 +143,11 @@ func readExtension(p *textParser) (*Order, error) {
 		return nil, p.err
 	}
 	return NewExtension(p.m, office, Extension{referendum, closes, reason})
+}
+
+// Replacement returns what shows a relay that a complete order has replaced a lost credential.
+func (o *Order) Replacement() federation.Replacement {
+	return federation.Replacement{Lost: o.Cancel.Credential, Signatures: [federation.OfficialsQuorum]OfficialSignature(o.Signatures)}
 }
 
 // Concerns reports whether the order belongs in a referendum's sealed log.

@@ -30,7 +30,8 @@ func RequestedKey(request []byte) (RunKey, error) {
 
 // NewMix checks that the members of an office's request are distinct voters on its
 // roll and a crowd, and that each signed its deposit for this roster. An office can
-// therefore not hide one voter among deposits of its own making.
+// therefore not hide one voter among deposits of its own making, nor among the letters
+// of its reserve: one of those is a voter only with the order that issued it.
 func NewMix(m *federation.Manifest, office int, request []byte) (*Mix, error) {
 	r := wire.NewReader(request)
 	roster, err := readRoster(m, r)
@@ -41,15 +42,19 @@ func NewMix(m *federation.Manifest, office int, request []byte) (*Mix, error) {
 		return nil, invalid("the roster is from another office")
 	}
 	x := &Mix{table: newTable(m, roster), padKeys: roster.Pads}
+	o := &m.Offices[office]
 	var voters []merkle.Leaf
+	reserve := map[sig.PublicKey]federation.Replacement{}
 	x.readParts(r, func(_ int, p *part) {
 		r.Fill(p.vectorHash[:])
 		r.Fill(p.contents[:])
-		voters = append(voters, merkle.Leaf{Index: r.U32(), Hash: merkle.LeafHash(p.credential[:])})
+		index := r.U32()
+		if voters = append(voters, merkle.Leaf{Index: index, Hash: merkle.LeafHash(p.credential[:])}); uint64(index) >= o.Electorate {
+			reserve[p.credential] = federation.ReadReplacement(r)
+		}
 		p.deposit = r.Take(depositSize(m, office, p.lanes))
 		p.hash(x.run)
 	})
-	o := &m.Offices[office]
 	rollRoot := merkle.ReadMultiproof(r, int(o.RollSize()), voters) // which refuses a voter twice
 	x.sum = r.Take(VectorSize(m, x.Lanes))
 	switch err := r.Done(); {
@@ -59,8 +64,22 @@ func NewMix(m *federation.Manifest, office int, request []byte) (*Mix, error) {
 		return nil, invalid("a member is not on the roll")
 	case x.forged().Len() > 0:
 		return nil, invalid("a member's signature is false")
+	case !x.replaces(reserve):
+		return nil, invalid("a member is of the reserve, and no order has put it in another's place")
 	}
 	return x, x.checkCrowd()
+}
+
+// replaces reports whether officials have issued each member of the reserve, in place of
+// a credential that is no member and that no other member replaces.
+func (x *Mix) replaces(reserve map[sig.PublicKey]federation.Replacement) bool {
+	lost := map[sig.PublicKey]bool{}
+	for credential, r := range reserve {
+		if lost[r.Lost] = true; !r.Issues(x.manifest, x.office, credential) {
+			return false
+		}
+	}
+	return len(lost) == len(reserve) && !slices.ContainsFunc(slices.Collect(x.members.All()), func(i int) bool { return lost[x.parts[i].credential] })
 }
 
 // A Reply is what a relay makes of a run. One of its fields is set.

@@ -123,6 +123,8 @@ type Draft struct {
 	Offers []Offer
 	// Credentials are those of the offers, and are on the roll.
 	Credentials []sig.PublicKey
+	// Replacements has each of those that is of the reserve.
+	Replacements map[sig.PublicKey]federation.Replacement
 }
 
 func newRoster(signer *federation.Signer, d *Draft) *Roster {

@@ -22,16 +22,17 @@ const (
 // signatures are checked together in Close.
 type Run struct {
 	table
-	roll   *federation.Roll
-	roster *Roster
-	step   step
-	shed   bool // the relay has named spoilt deposits
+	roll         *federation.Roll
+	replacements map[sig.PublicKey]federation.Replacement
+	roster       *Roster
+	step         step
+	shed         bool // the relay has named spoilt deposits
 }
 
 // NewRun signs a roster, and starts its run.
 func NewRun(signer *federation.Signer, roll *federation.Roll, d *Draft) *Run {
 	roster := newRoster(signer, d)
-	r := &Run{table: newTable(signer.Manifest(), roster), roll: roll, roster: roster}
+	r := &Run{table: newTable(signer.Manifest(), roster), roll: roll, replacements: d.Replacements, roster: roster}
 	for position, credential := range d.Credentials {
 		r.parts[position].credential, r.parts[position].promise = credential, d.Offers[position].Promise
 	}
@@ -111,7 +112,10 @@ func (r *Run) mixRequest() []byte {
 		index, _ := r.roll.Index(p.credential)
 		indexes = append(indexes, index)
 		total.addBytes(p.vector)
-		return append(wire.AppendU32(appendBlocks(b, []sig.Digest{p.vectorHash, p.contents}), index), p.deposit...)
+		if b = wire.AppendU32(appendBlocks(b, []sig.Digest{p.vectorHash, p.contents}), index); index >= r.roll.Electorate() {
+			b = new(r.replacements[p.credential]).Append(b)
+		}
+		return append(b, p.deposit...)
 	})
 	return total.append(r.roll.Tree().AppendMultiproof(b, indexes))
 }

@@ -8,6 +8,7 @@ import (
 	"referendum/elgamal"
 	"referendum/federation"
 	"referendum/federation/federationtest"
+	"referendum/internal/base/must"
 	"referendum/internal/lab/cheat"
 	"referendum/protocol"
 	"referendum/record"
@@ -135,8 +136,21 @@ func (b *Batch) Join() *shuffle.Draft {
 			}
 			b.Draft.Offers, b.Draft.Credentials = append(b.Draft.Offers, s.Offer()), append(b.Draft.Credentials, s.Credential.Public())
 		}
+		b.Draft.Replacements = b.replacements()
 	}
 	return b.Draft
+}
+
+// replacements has officials issue each seat of the reserve, by an order that no office has seen.
+func (b *Batch) replacements() map[sig.PublicKey]federation.Replacement {
+	f, proofs := b.Federation, map[sig.PublicKey]federation.Replacement{}
+	for _, voter := range b.Voters {
+		if roll := f.Rolls[b.Office]; voter >= roll.Electorate() {
+			c := record.Cancellation{Credential: sig.Random(b.rand), Cause: record.Lost, Replacement: roll.Key(voter)}
+			proofs[c.Replacement] = recordtest.Signed(f, must.Get(record.NewCancellation(f.Manifest, b.Office, c))).Replacement()
+		}
+	}
+	return proofs
 }
 
 // Invite starts the run, and returns its roster.

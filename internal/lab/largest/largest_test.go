@@ -114,7 +114,7 @@ func TestAllThatAManifestAllowsFitsItsLimit(t *testing.T) {
 	}
 	order.Dispatch = record.Dispatch{Sender: [32]byte{1}, Open: lanes}
 	vector := shuffle.VectorSize(m, lanes) // the members' are added up
-	request := federation.MaxBatch*(shuffle.ExchangeSize(m, town, federation.MaxBatch, lanes)-vector) + 2*vector
+	request := federation.MaxBatch*(shuffle.ExchangeSize(m, town, federation.MaxBatch, lanes)-vector+len(new(federation.Replacement).Append(nil))) + 2*vector
 
 	seal := fullSeal(wide, parent, children)
 	filling := record.Filling{Seal: seal}.Append([]byte{1})

@@ -208,3 +208,8 @@ func (b *Box) SpentIn(voter, lane int) (shuffle.RunID, bool) {
 	}
 	return b.issues[b.spentIn[lane][voter]-1].Bundle.Run, true
 }
+
+// Replacements returns what a relay must be shown for those of some credentials that are of the reserve.
+func (b *Box) Replacements(credentials []sig.PublicKey) map[sig.PublicKey]federation.Replacement {
+	return b.amendments.Replacements(credentials)
+}

@@ -55,6 +55,7 @@ func (n *Runner) Start(batch Batch) shuffle.RunID {
 		r.voters[position] = &r.seats[position]
 		draft.Offers, draft.Credentials = append(draft.Offers, v.Offer), append(draft.Credentials, v.Credential)
 	}
+	draft.Replacements = n.Box.Replacements(draft.Credentials)
 	r.shuffle = shuffle.NewRun(n.Signer, n.Roll, &draft)
 	r.id, r.relay = r.shuffle.Roster().Run, draft.Key.By.Relay
 	n.runs, n.byID[r.id] = append(n.runs, r), r

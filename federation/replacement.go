@@ -1,0 +1,83 @@
+package federation
+
+import (
+	"fmt"
+
+	"referendum/sig"
+	"referendum/wire"
+)
+
+// This file has as much of the officials' orders as a relay must know. Package record has the rest.
+
+const (
+	// PurposeOrder labels the officials' signatures on an order.
+	PurposeOrder sig.Purpose = "order"
+	// CancellationLabel is the first line of an order that cancels a credential.
+	CancellationLabel = "referendum cancellation v1"
+	// CauseLost is the one cause for which a cancelled credential is replaced.
+	CauseLost = "lost"
+)
+
+// An OfficialSignature is one official's signature of a document.
+type OfficialSignature struct {
+	Official  int // position in the manifest's list
+	Signature sig.Signature
+}
+
+// OrderSigners returns the office whose officials sign the orders to an office: its own.
+// The manifest need not name any for a municipal office, and then its parent's stand in.
+func (m *Manifest) OrderSigners(office int) int {
+	if o := &m.Offices[office]; len(o.Officials) < OfficialsQuorum {
+		return o.Parent
+	}
+	return office
+}
+
+// CancellationText returns what officials sign to cancel a credential.
+func (m *Manifest) CancellationText(office int, credential sig.PublicKey, cause string, replacement sig.PublicKey) []byte {
+	text := fmt.Appendf(nil, "%s\nmanifest %x\noffice %s\ncredential %x\ncause %s\n",
+		CancellationLabel, m.Hash[:], m.Offices[office].ID, credential[:], cause)
+	if cause == CauseLost {
+		text = fmt.Appendf(text, "replacement %x\n", replacement[:])
+	}
+	return text
+}
+
+// A Replacement proves that officials have issued a credential of the reserve. It is their
+// order, less what its reader knows.
+type Replacement struct {
+	Lost       sig.PublicKey
+	Signatures [OfficialsQuorum]OfficialSignature // by ascending official
+}
+
+// Append appends the replacement.
+func (r *Replacement) Append(b []byte) []byte {
+	b = appendKey(b, r.Lost)
+	for _, s := range r.Signatures {
+		b = append(wire.AppendU8(b, s.Official), s.Signature[:]...)
+	}
+	return b
+}
+
+// ReadReplacement reads what Append wrote.
+func ReadReplacement(in *wire.Reader) Replacement {
+	r := Replacement{Lost: readKey(in)}
+	for i := range r.Signatures {
+		r.Signatures[i].Official = in.U8()
+		in.Fill(r.Signatures[i].Signature[:])
+	}
+	return r
+}
+
+// Issues reports whether the replacement issues a credential at an office.
+func (r *Replacement) Issues(m *Manifest, office int, credential sig.PublicKey) bool {
+	officials, next := m.Offices[m.OrderSigners(office)].Officials, 0
+	digest := sig.Hash(m.Hash, PurposeOrder, m.CancellationText(office, r.Lost, CauseLost, credential))
+	for _, s := range r.Signatures {
+		if s.Official < next || s.Official >= len(officials) || !officials[s.Official].Verify(digest, s.Signature) {
+			return false
+		}
+		next = s.Official + 1
+	}
+	return true
+}
