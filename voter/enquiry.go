@@ -103,7 +103,7 @@ func (q enquirer) askOffice(ctx context.Context) account {
 
 // askReplicas starts with the replica that a join would go to. It asks one more after each
 // answer that does not settle the matter, and all the rest once one is overdue. A large
-// office that is silent is more likely dropping dials, so it is asked once more, and briefly.
+// office that is silent is more likely dropping dials, so no more of its doors are asked than it takes.
 func (q enquirer) askReplicas(ctx context.Context) account {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -141,10 +141,8 @@ func (q enquirer) askReplicas(ctx context.Context) account {
 				a = <-accounts
 				break
 			}
-			askNext(1)
-			select {
-			case a = <-accounts:
-			case <-time.After(timing.LeastDial - early):
+			var answered bool
+			if a, answered = awaitAny(accounts, order.office.MayBeDead(), func() { askNext(1) }); !answered {
 				return account{err: fmt.Errorf("%w: %w", api.ErrUnreachable, errSilent)}
 			}
 		}
@@ -157,6 +155,22 @@ func (q enquirer) askReplicas(ctx context.Context) account {
 		}
 	}
 	return failure
+}
+
+// awaitAny asks so many more doors one by one, and gives the last the time that a dial has.
+func awaitAny(accounts <-chan account, more int, askNext func()) (account, bool) {
+	for ; more > 0; more-- {
+		wait := timing.Stagger
+		if askNext(); more == 1 {
+			wait = timing.LeastDial - early
+		}
+		select {
+		case a := <-accounts:
+			return a, true
+		case <-time.After(wait):
+		}
+	}
+	return account{}, false
 }
 
 func (e *Enquiry) hours() []Hours { return slices.Collect(maps.Values(e.Hours)) }

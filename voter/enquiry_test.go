@@ -85,6 +85,33 @@ func TestOnlyAMajorityTurnsAVoterAway(t *testing.T) {
 	}
 }
 
+// silentDoors are those that an office has added. Its replicas answer.
+type silentDoors struct{ *federation.Manifest }
+
+func (m silentDoors) Dial(ctx context.Context, to federation.ReplicaID, _ []byte) (voter.Conn, error) {
+	if m.IsDoor(to) {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	conn := newPipe()
+	conn.frames <- (&protocol.Briefing{Manifest: m.Hash, Clock: federationtest.Opens, OnRoll: true, Voted: 1, Open: 1}).Frame()
+	return conn, nil
+}
+
+func TestSilentAddedDoorsDoNotHideTheirOffice(t *testing.T) {
+	spec := federationtest.Flat(2, 1)
+	spec.Offices[slices.IndexFunc(spec.Offices, func(o federationtest.Office) bool { return o.Voters == 2 })].Doors = 2
+	f := federationtest.New(spec)
+	for range 20 { // each has its own order of the doors
+		synctest.Test(t, func(t *testing.T) {
+			e, err := voter.Enquire(t.Context(), must.Get(voter.NewConfig(f.Manifest, f.Credentials[0][0])), silentDoors{f.Manifest})
+			if err != nil || len(e.Voted) != 1 {
+				t.Fatalf("got %+v, %v", e, err)
+			}
+		})
+	}
+}
+
 func TestTheLeaderNamesTheGathering(t *testing.T) {
 	config, _ := residents()
 	follower := reply{clock: federationtest.Opens, phase: api.Open}

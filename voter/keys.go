@@ -16,7 +16,7 @@ func (s *Session) deliver(c *call, kind protocol.Kind, body []byte) error {
 	if kind == protocol.KindBriefing {
 		return s.briefed(c, body)
 	}
-	if s.config.Keys == nil && kind != protocol.KindRefusal {
+	if s.config.Keys == nil && kind != protocol.KindRefusal && !c.briefed {
 		return unexpected(kind) // no join has gone
 	}
 	s.hear(c, kind)
@@ -42,9 +42,11 @@ func (s *Session) briefed(c *call, body []byte) error {
 	case s.config.Keys != nil: // another replica was quicker
 	case b.Manifest != s.config.Manifest.Hash:
 		return s.otherVote(c)
-	case len(b.Keys) == 0:
-		return s.withoutKeys(c, &b)
+	case len(b.Keys) == 0 && !s.isOver(&b):
+		return protocol.Refusal{Code: protocol.Unavailable, RetryAfter: timing.RetryAfter} // its holders have yet to deal
+	case len(b.Keys) == 0: // a join gets the office's signed reason
 	default:
+		s.join = nil
 		if s.config.Keys, err = record.OpenKeySet(s.config.Manifest, s.config.Office, b.Keys, s.config.Memo); err != nil {
 			return err
 		}
@@ -72,19 +74,13 @@ func (s *Session) otherVote(c *call) error {
 	return nil
 }
 
-// withoutKeys waits for an office whose holders have not dealt, unless it has closed.
-func (s *Session) withoutKeys(c *call, b *protocol.Briefing) error {
+// isOver reports whether a briefing says that all the voter's referenda have closed.
+func (s *Session) isOver(b *protocol.Briefing) bool {
 	var closed federation.Lanes
 	for lane, closes := range b.Closes {
 		if !b.Open.Has(lane) && !b.Clock.Before(closes) {
 			closed |= federation.Lane(lane)
 		}
 	}
-	if s.wanted()&^closed != 0 || s.unsettled() {
-		return protocol.Refusal{Code: protocol.Unavailable, RetryAfter: timing.RetryAfter}
-	}
-	s.denier = c.replica
-	s.deny(closed, protocol.Refusal{Code: protocol.Closed, Referenda: s.config.office().ReferendaOf(s.wanted())})
-	s.conclude()
-	return nil
+	return s.wanted()&^closed == 0 && !s.unsettled()
 }

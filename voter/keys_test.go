@@ -71,12 +71,20 @@ func TestAVoterGivesUpOnAnOfficeThatServesAnotherVote(t *testing.T) {
 func TestAVoterGivesUpOnAnOfficeThatClosedWithoutKeys(t *testing.T) {
 	s := withoutKeys()
 	closed := protocol.Briefing{Clock: federationtest.Closes, Closes: []time.Time{federationtest.Closes}}
-	effects := brief(t, s, s.Start(0), closed)
-	if s.Done() {
-		t.Fatal("one replica's word ended the ballot")
+	effects := s.Start(0)
+	for replica := range 2 {
+		if s.Done() {
+			t.Fatalf("the word of %d replicas ended the ballot", replica)
+		}
+		effects = brief(t, s, effects, closed)
+		join := slices.IndexFunc(effects, func(e voter.Effect) bool { return e.Action == voter.Send })
+		if join < 0 || s.Done() {
+			t.Fatalf("an unsigned briefing was taken for a refusal: %+v", s.Results())
+		}
+		s.Frame(time.Millisecond, effects[join].Link, protocol.Ticket{}.Frame())
+		effects = s.Frame(time.Millisecond, effects[join].Link, protocol.Refusal{Code: protocol.HardStop}.Frame(lanvale.Signer(home, replica)))
 	}
-	brief(t, s, effects, closed)
-	if refusal, _ := errors.AsType[protocol.Refusal](s.Results()[0].Err); !s.Done() || refusal.Code != protocol.Closed {
+	if refusal, _ := errors.AsType[protocol.Refusal](s.Results()[0].Err); !s.Done() || refusal.Code != protocol.HardStop {
 		t.Errorf("got %+v", s.Results())
 	}
 }

@@ -67,9 +67,17 @@ func (s *Session) offer(lanes federation.Lanes) shuffle.Offer {
 func (s *Session) joinFrame() []byte {
 	c := &s.config
 	if s.join == nil {
+		// Officials may have extended a referendum that the office has refused but not closed.
+		maps.DeleteFunc(s.denied, func(_ int, why error) bool {
+			refusal, _ := errors.AsType[protocol.Refusal](why)
+			return refusal.Code == protocol.Closed && !refusal.Seconded
+		})
 		salt := sig.Random(c.Rand)
 		last, _ := s.wallet.Unsettled()
-		s.join = &protocol.Join{Lanes: s.wanted(), Offer: s.offer(s.wanted()), Salt: [16]byte(salt[:]), Work: c.Work + s.disk, Unsure: s.unsure, Term: last.Term()}
+		s.join = &protocol.Join{Lanes: s.wanted(), Salt: [16]byte(salt[:]), Work: c.Work + s.disk, Unsure: s.unsure, Term: last.Term()}
+		if c.Keys != nil { // or else it asks only for a refusal
+			s.join.Offer = s.offer(s.wanted())
+		}
 		s.join.Sign(c.Manifest, c.Office, &c.Key)
 		s.told = false
 	}

@@ -78,9 +78,6 @@ const (
 	JoinTime = 130 * time.Millisecond
 	// DialTime is how long after a voter starts to connect its door first sees it.
 	DialTime = 320 * time.Millisecond
-	// Doubt is how long after last call a first join may be dated and still have the final batch run
-	// again. A device or a machine that is held up for a moment makes a voter seem later.
-	Doubt = 200 * time.Millisecond
 	// Grace is the longest wait for voters who were connecting at last call.
 	Grace = 2 * time.Second
 	// Regather is how long after a fault no short batch starts, so that those who

@@ -102,11 +102,11 @@ func TestAnOfficeWithoutOutsideLinksKnowsThatItWasNotServing(t *testing.T) {
 func TestWhoeverAskedInTimeIsListedHoweverLongAgoItLeft(t *testing.T) {
 	t.Parallel()
 	const closes = 5 * time.Minute
-	for _, failover := range []bool{false, true} {
+	for _, failover := range []time.Duration{0, time.Minute, closes - time.Second} {
 		s := newTown(t, 1, 200, closes)
 		s.After(5*time.Second, arriving(s, time.Second, 20*time.Millisecond).Quit)
-		if failover {
-			s.After(closes-time.Second, func() { s.Leader(leaf).Kill() })
+		if failover != 0 {
+			s.After(failover, func() { s.Leader(leaf).Kill() })
 		}
 		s.Pass(closes)
 		finishVote(t, s)

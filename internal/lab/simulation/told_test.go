@@ -57,11 +57,12 @@ func expectTold(t *testing.T, s *simulation.Simulation, voters []*simulation.Vot
 	}
 }
 
-// aroundLastCall sends a near voter and a far one just before last call, and two more just after.
+// aroundLastCall sends a near voter and a far one just before last call, and two more just after. A door
+// cannot know how a round trip divides between the two ways, so just after means by half of one.
 func aroundLastCall(s *simulation.Simulation) []*simulation.Voter {
 	for _, roundTrip := range []time.Duration{20 * time.Millisecond, 600 * time.Millisecond} {
 		arriving(s, townLastCall-50*time.Millisecond, roundTrip)
-		arriving(s, townLastCall+50*time.Millisecond, roundTrip)
+		arriving(s, townLastCall+50*time.Millisecond+roundTrip/2, roundTrip)
 	}
 	return s.Voters[len(s.Voters)-4:]
 }
@@ -130,7 +131,7 @@ func TestWayToTheLeaderDoesNotChangeTheRefusal(t *testing.T) {
 	expectTold(t, s, aroundLastCall(s))
 }
 
-func TestWaitPastTheCloseIsBelievedWithOrWithoutATicket(t *testing.T) {
+func TestAVoterWhoGetsThroughOnlyAfterTheCloseIsToldSo(t *testing.T) {
 	t.Parallel()
 	s := newTown(t, 1, 40, townCloses)
 	voters := aroundLastCall(s)
@@ -140,7 +141,7 @@ func TestWaitPastTheCloseIsBelievedWithOrWithoutATicket(t *testing.T) {
 	without := arriving(s, townLastCall-50*time.Millisecond, 20*time.Millisecond)
 	keepWaiting(s, []*simulation.Voter{without}, 9*time.Second)
 	expectTold(t, s, voters)
-	expectRefusal(t, without, 0, protocol.Stranded)
+	expectRefusal(t, without, 0, protocol.Unheard)
 }
 
 // The seal counts each voter who asked by last call once, and none who came later or was served.

@@ -79,7 +79,8 @@ func (h *hearing) misplaced(code protocol.Code, referendum int) bool {
 	case code == protocol.Closed:
 		return first(history.Vanished) < 0 && events[joined].At < lastCall-slack
 	}
-	return code == protocol.Stranded && h.began > lastCall+slack
+	// No door can tell how a round trip divides between the two ways, so it may date a voter half of one early.
+	return code == protocol.Stranded && h.began > lastCall+slack+h.voter.RoundTripMS/2000
 }
 
 // checkRefusal checks that a final refusal tells the truth.

@@ -39,6 +39,7 @@ type Box struct {
 	spent    []federation.Lanes            // by place on the roll
 	spentIn  [federation.MaxLanes][]uint32 // the same: the run's position in issues, from 1
 	cheats   map[int]bool                  // by place on the roll
+	listed   map[int]federation.Lanes      // the same
 	ends     [federation.MaxLanes]End
 	runs     map[shuffle.RunID]*Run
 	issues   []*Run // in the order of the log
@@ -79,7 +80,7 @@ type Run struct {
 func New(m *federation.Manifest, office int, roll *federation.Roll, secret [32]byte) *Box {
 	b := &Box{
 		manifest: m, office: office, roll: roll, gateway: sig.NewExchange(secret),
-		spent: make([]federation.Lanes, roll.Len()), cheats: map[int]bool{},
+		spent: make([]federation.Lanes, roll.Len()), cheats: map[int]bool{}, listed: map[int]federation.Lanes{},
 		amendments: record.NewAmendments(m, office, roll), orders: map[merkle.Hash]bool{},
 		runs: map[shuffle.RunID]*Run{}, trusted: map[shuffle.RunID]*finding{},
 	}

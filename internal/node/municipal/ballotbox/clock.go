@@ -9,12 +9,11 @@ import (
 // A Clock is what an office must not forget of its time when its replicas restart.
 type Clock struct {
 	Opened federation.Lanes // they stay open whatever any clock says
-	Slow   uint8            // a bit for each replica whose clock lags the agreed time
 }
 
 // ClockEntry returns the entry with which a leader notes a change of its Clock.
 func ClockEntry(c Clock) []byte {
-	return append(wire.AppendU32(head(kindClock, shuffle.RunID{}, 5), int(c.Opened)), c.Slow)
+	return append(wire.AppendU32(head(kindClock, shuffle.RunID{}, 5), int(c.Opened)), 0)
 }
 
 // judgeClock takes the leader's word, as the office does for its time. The entry is its own effect.
@@ -27,7 +26,7 @@ func judgeClock(entry []byte) []byte {
 
 func (b *Box) applyClock(r *wire.Reader) Event {
 	b.clock.Opened |= federation.Lanes(r.U32()) & b.own().Lanes()
-	b.clock.Slow = uint8(r.U8())
+	r.U8() // release 0.7.0 marked slow clocks here
 	return Event{}
 }
 

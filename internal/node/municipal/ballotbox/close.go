@@ -53,6 +53,9 @@ type End struct {
 // End returns how a closed lane closed.
 func (b *Box) End(lane int) End { return b.ends[lane] }
 
+// Listed returns the closed lanes that count a voter as not served.
+func (b *Box) Listed(voter int) federation.Lanes { return b.listed[voter] }
+
 // checkClose returns a close with those of its requests that voters on the roll have signed.
 func (b *Box) checkClose(r *wire.Reader) *Close {
 	c := readClose(r)
@@ -94,6 +97,7 @@ func (b *Box) applyClose(r *wire.Reader) Event {
 		if q, voter := &requests[i], b.voterOf(&requests[i]); q.Lanes.Has(lane) && b.Entitled(voter) && !b.spent[voter].Has(lane) {
 			b.lanes[lane].NotServed(*q)
 			b.ends[lane].Left++
+			b.listed[voter] |= federation.Lane(lane)
 		}
 	}
 	if b.manifest.TakesVoters() {

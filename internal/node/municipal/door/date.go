@@ -3,7 +3,6 @@ package door
 import (
 	"time"
 
-	"referendum/federation"
 	"referendum/internal/timing"
 	"referendum/protocol"
 )
@@ -11,27 +10,21 @@ import (
 // knowsTime reports whether the office's time has been agreed. This machine's own clock dates nobody.
 func (d *Door) knowsTime() bool { return d.Clock().Year() >= 1970 }
 
-// date works out since when a voter has been asking. Only the voter knows how long it spent
-// on replicas that did not answer, so its word is taken. A liar can therefore come after
-// last call, but only for as long as the office stays open for others.
+// date works out since when a voter has been asking, at the earliest. Only the voter knows how long it
+// spent on doors that did not answer, so its word is taken. The leader decides how far that gets it.
 func (d *Door) date(g *guest, a *Arrival) {
 	d.Look()
 	now := d.Clock()
 	if g.joins == 0 {
-		g.roundTrip = a.RoundTrip
 		a.Waited += g.held
 	}
-	g.roundTrip = min(g.roundTrip, a.RoundTrip)
-	// A join is written as soon as it is asked for, so any delay was on its way here. Even the
-	// shortest round trip may have had a lost packet, and the voter gets the benefit of that doubt.
-	way := a.RoundTrip - min(g.roundTrip/2, timing.Resent)
-	if g.joins == 0 && !g.briefed {
+	// A join is written as soon as it is asked for. No door can tell how a round trip divides
+	// between the two ways, so the voter gets the benefit of that doubt.
+	way := a.RoundTrip
+	if g.joins == 0 && !g.briefed && d.trouble.Ended <= g.accepted {
 		// It was written at the dial, a round trip and a half before the connection was accepted.
 		// If the door has had trouble since, that round trip is unknown.
-		way = a.RoundTrip
-		if d.trouble.Ended <= g.accepted {
-			way += a.RoundTrip * 3 / 2
-		}
+		way += a.RoundTrip * 3 / 2
 	}
 	a.Waited += way
 	a.Began = now.Add(-a.Waited - a.Work - timing.Linger).UnixMilli()
@@ -47,16 +40,12 @@ func (d *Door) date(g *guest, a *Arrival) {
 
 // doubtful reports whether a connection's first join may only seem to have missed a last call.
 // It was written before its dial, and does not tell of the time that it then spent in
-// retransmissions or in a kernel's queue. A voter with other lanes to go on for is not
-// held up over that, unless this door has had trouble.
+// retransmissions or in a kernel's queue.
 func (d *Door) doubtful(g *guest, a *Arrival) bool {
-	var late federation.Lanes
-	recent := false
 	for lane := range a.Lanes.All() {
-		if by := time.UnixMilli(a.Ticket.Asked).Sub(d.Closes(lane)) + d.Signer.Manifest().Mixing.LastCall; by > 0 {
-			late |= federation.Lane(lane)
-			recent = recent || by < timing.DialLimit
+		if by := time.UnixMilli(a.Ticket.Asked).Sub(d.Closes(lane)) + d.Signer.Manifest().Mixing.LastCall; by > 0 && by < timing.DialLimit {
+			return g.joins == 0
 		}
 	}
-	return g.joins == 0 && recent && (late == a.Lanes || d.Host.Now()-d.trouble.Ended < timing.DialLimit)
+	return false
 }

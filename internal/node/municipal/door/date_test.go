@@ -112,9 +112,18 @@ func TestAJoinOnAnOpenConnectionHadNoHandshakesToWaitFor(t *testing.T) {
 	p, join := newPorch(t), joinOf(0, both)
 	p.Connected(1, host.Opening{Accepted: p.Now() - 200*time.Millisecond, Briefed: true})
 	p.Frame(1, join.Frame())
-	if age := p.age(p.expectTicket(1)); age != 100*time.Millisecond {
+	if age := p.age(p.expectTicket(1)); age != 200*time.Millisecond { // all of it may have been on the way here
 		t.Errorf("the ticket is %v old", age)
 	}
+}
+
+func TestAJoinThatSeemsLateForOneLaneOfTwoIsAskedForOnceMore(t *testing.T) {
+	p := newPorch(t)
+	p.world.Run(time.Minute)
+	p.Closes = func(lane int) time.Time {
+		return p.Wall().Add(town.Manifest.Mixing.LastCall - time.Second + time.Duration(lane)*time.Hour)
+	}
+	p.expectFrames(p.come(joinOf(0, both)), protocol.KindAgain)
 }
 
 func TestAVoterBothOfWhoseJoinsLoseAPacketIsNotDatedLate(t *testing.T) {

@@ -52,21 +52,20 @@ type Door struct {
 
 // A guest is a connected voter.
 type guest struct {
-	conn      host.Conn
-	accepted  time.Duration
-	held      time.Duration // before that; its first join was written before that wait
-	asked     time.Duration // for a join: when it was accepted, or last told to join again
-	joined    time.Duration // when its last join came
-	spoke     time.Duration // when it was last sent a frame
-	briefed   bool          // its connection was open before its first join was written
-	joins     int
-	roundTrip time.Duration // the shortest that any of them took
-	gone      bool
-	undated   bool          // its join came before the door knew the time, and it is to be asked for another
-	stay      Stay          // zero until its join has come
-	ticket    []byte        // the frame, once a join of it has been checked
-	expect    protocol.Kind // the one frame that it may send now, or 0
-	stale     bool          // a frame may still come that it sent before it was told to join again
+	conn     host.Conn
+	accepted time.Duration
+	held     time.Duration // before that; its first join was written before that wait
+	asked    time.Duration // for a join: when it was accepted, or last told to join again
+	joined   time.Duration // when its last join came
+	spoke    time.Duration // when it was last sent a frame
+	briefed  bool          // its connection was open before its first join was written
+	joins    int
+	gone     bool
+	undated  bool          // its join came before the door knew the time, and it is to be asked for another
+	stay     Stay          // zero until its join has come
+	ticket   []byte        // the frame, once a join of it has been checked
+	expect   protocol.Kind // the one frame that it may send now, or 0
+	stale    bool          // a frame may still come that it sent before it was told to join again
 
 	voter  int              // on the roll
 	unsure bool             // it may have answered a run

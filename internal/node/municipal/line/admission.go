@@ -23,9 +23,6 @@ func (l *Line) arrive(at stay, a *door.Arrival) {
 	if l.calm() {
 		v.since = latest(v.since, l.now().Add(-timing.Grace)) // or any voter could make every batch a short one
 	}
-	if l.pasts[v.index] == nil {
-		v.doubt = timing.Doubt
-	}
 	l.remember(v)
 	l.stays[at], l.stale = v, true
 	l.giveUpEarlier(v)
@@ -42,7 +39,7 @@ func (l *Line) readmit(voters []*voter) {
 		switch {
 		case !l.connected(v):
 			l.become(v, gone)
-		case v.offer == nil:
+		case v.offer == nil || v.reopened != 0:
 			unoffered = append(unoffered, v)
 		default:
 			l.become(v, joining)

@@ -12,7 +12,8 @@ import (
 
 // This file keeps two invariants.
 //
-//   - Whoever has asked in time is served or listed. Its claim does not expire.
+//   - Whoever has asked in time is served or listed. Its claim does not expire, and goes into the
+//     log if the voter leaves.
 //   - A voter's word for when it began gets it in only until the closing time, or until the office
 //     has heard everyone who began by last call, if that is later. Then the office knows who
 //     they are, and a roll call in the log tells the next leader.
@@ -23,6 +24,7 @@ type claim struct {
 	asked   time.Time
 	lanes   federation.Lanes
 	logged  federation.Lanes
+	left    time.Duration // when its voter went, or zero
 	lost    time.Duration // until when its voter may be on the way back from a broken connection
 }
 
@@ -34,9 +36,10 @@ type ledger struct {
 	met    []federation.Lanes // the same: the lanes in which the voter came while its word was taken
 
 	heardTo  time.Time          // the last call by which everyone who began has been heard
+	rolled   federation.Lanes   // in which all claims are logged, and not only those of voters who have gone
 	logged   ballotbox.RollCall // as last proposed, without the claims
 	loggedAt time.Duration
-	unlogged bool // some claim to a lane that has been heard
+	unlogged bool // some claim that the log should have, now or soon
 }
 
 // inheritLedger begins with the claims that the log has.
@@ -101,7 +104,7 @@ func (l *Line) register(v *voter) {
 		return covered
 	})
 	l.ledger.claims[v.index] = append(claims[:min(len(claims), maxClaims-1)], c)
-	l.ledger.unlogged = l.ledger.unlogged || due&l.heard()&^c.logged != 0
+	l.ledger.unlogged = l.ledger.unlogged || due&l.ledger.rolled&^c.logged != 0
 }
 
 // miss notes that a voter has gone. It has no claim to a lane that has yet to open.
@@ -110,6 +113,7 @@ func (l *Line) miss(v *voter) {
 	for i := range claims {
 		if claims[i].request == v.request && !l.joinedTwice(v) {
 			claims[i].lanes &= l.hours.opened
+			claims[i].left, l.ledger.unlogged = l.Host.Now(), l.ledger.unlogged || l.due(v.index, claims[i])&^claims[i].logged != 0
 		}
 	}
 	if claims = slices.DeleteFunc(claims, func(c claim) bool { return l.due(v.index, c) == 0 }); len(claims) > 0 {
@@ -140,43 +144,79 @@ func (l *Line) unserved(lane int) (requests []federation.Request) {
 	return requests
 }
 
-// callRoll keeps the log up with who has been heard, and whether voters can reach the office.
+// callRoll keeps the log up with who is owed, who has been heard, and whether voters can reach the office.
 func (l *Line) callRoll(now time.Time) {
 	g := &l.ledger
 	for lane := range (l.hours.complete &^ l.heard()).All() {
 		if l.wakeBy(l.heardBy(lane), now); !now.Before(l.heardBy(lane)) && l.slowLinesAreBack() {
-			g.heardTo, g.unlogged = latest(g.heardTo, l.lastCall(lane)), true
+			g.heardTo = latest(g.heardTo, l.lastCall(lane))
 		}
 	}
+	rolled := l.heard() | l.hours.called&^l.calledBy(now.Add(-timing.Reach), l.hours.called) // most final batches are over by then
+	g.rolled, g.unlogged = rolled, g.unlogged || rolled&^g.rolled != 0
 	c := ballotbox.RollCall{HeardTo: g.heardTo, Reach: l.reach(), Farthest: min(l.troubles.farthest, timing.MostPause)}
 	changed := !c.HeardTo.Equal(g.logged.HeardTo) || c.Reach != g.logged.Reach || timing.Detour(c.Farthest) > timing.Detour(g.logged.Farthest)+timing.Slow
-	if !changed && (!g.unlogged || l.Host.Now()-g.loggedAt < timing.Tick) {
+	pause := timing.Forgotten
+	if l.hours.called != 0 {
+		pause = timing.Tick
+	}
+	if wait := g.loggedAt + pause - l.Host.Now(); !changed && (!g.unlogged || wait > 0) {
+		if g.unlogged {
+			l.wakeIn(wait)
+		}
 		return
 	}
-	lanes := l.heard() &^ l.hours.closing
-	var marks []func()
-	for _, index := range slices.Sorted(maps.Keys(g.claims)) {
-		for i := range g.claims[index] {
-			own := &g.claims[index][i]
-			if due := l.due(index, *own) & lanes & g.met[index]; due&^own.logged != 0 {
-				c.Claims, marks = append(c.Claims, ballotbox.Claim{Lanes: due, Request: own.request}), append(marks, func() { own.logged |= due })
-			}
-		}
-	}
-	whole := len(c.Claims) <= ballotbox.MaxRequests
-	if !whole {
-		if c.Claims = c.Claims[:ballotbox.MaxRequests]; c.HeardTo.After(g.logged.HeardTo) {
+	ripe, more := l.unloggedClaims()
+	if len(ripe) > ballotbox.MaxRequests {
+		if ripe, more = ripe[:ballotbox.MaxRequests], true; c.HeardTo.After(g.logged.HeardTo) {
 			c.HeardTo = g.logged.HeardTo
 		}
 	}
-	if changed || len(c.Claims) > 0 {
+	for _, r := range ripe {
+		c.Claims = append(c.Claims, ballotbox.Claim{Lanes: r.lanes, Request: r.claim.request})
+	}
+	if changed || len(ripe) > 0 {
 		if l.Log.Propose(c.Entry()) != nil {
 			return
 		}
 		g.logged = ballotbox.RollCall{HeardTo: c.HeardTo, Reach: c.Reach, Farthest: c.Farthest}
 	}
-	for _, mark := range marks[:len(c.Claims)] {
-		mark()
+	for _, r := range ripe {
+		r.claim.logged |= r.lanes
 	}
-	g.loggedAt, g.unlogged = l.Host.Now(), !whole
+	g.loggedAt, g.unlogged = l.Host.Now(), more
+}
+
+// A ripeClaim is one that the log should have in some lanes.
+type ripeClaim struct {
+	index int
+	claim *claim
+	lanes federation.Lanes
+}
+
+// unloggedClaims returns those that a new leader might not learn from their voters. Most voters who go
+// are soon back, so before last call their claims ripen for a while. It reports whether any have yet to.
+func (l *Line) unloggedClaims() (ripe []ripeClaim, more bool) {
+	now := l.Host.Now()
+	for index, claims := range l.ledger.claims {
+		for i := range claims {
+			c, lanes := &claims[i], l.ledger.rolled
+			if c.left != 0 && now-c.left >= timing.Forgotten {
+				lanes = l.hours.opened
+			} else if c.left != 0 {
+				lanes |= l.hours.called
+			}
+			if lanes == 0 && c.left == 0 {
+				continue
+			}
+			due := l.due(index, *c) & l.ledger.met[index] &^ (c.logged | l.hours.closing)
+			if due&lanes != 0 {
+				ripe = append(ripe, ripeClaim{index, c, due})
+			} else if due != 0 && c.left != 0 {
+				more = true
+			}
+		}
+	}
+	slices.SortStableFunc(ripe, func(a, b ripeClaim) int { return a.index - b.index })
+	return ripe, more
 }

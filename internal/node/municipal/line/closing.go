@@ -6,6 +6,7 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/node/municipal/ballotbox"
+	"referendum/internal/timing"
 	"referendum/record"
 )
 
@@ -54,6 +55,9 @@ func (s standing) decide() decision {
 	return tooFew
 }
 
+// longList is the length of a close after which a turn ends, or many would outlast the followers' patience.
+const longList = 1000
+
 // close proposes the close of each lane that is past its closing time and has
 // nobody left whom it could serve.
 func (l *Line) close(now time.Time) {
@@ -70,7 +74,10 @@ func (l *Line) close(now time.Time) {
 		if l.Log.Propose(c.Entry()) != nil {
 			continue
 		}
-		l.hours.closing |= federation.Lane(lane)
+		if l.hours.closing |= federation.Lane(lane); len(requests) > longList {
+			l.wakeIn(timing.Soon)
+			return
+		}
 	}
 }
 
@@ -123,14 +130,23 @@ func (l *Line) owed(v *voter, lane int) bool {
 // Amended says that the log has carried out an officials' order.
 func (l *Line) Amended(order *record.Order) {
 	if order.Extend != nil {
-		// A close that was proposed for the old time will change nothing.
-		for lane := range l.office.LanesOf(order.Extend.Referendum).All() {
-			l.hours.closing &^= federation.Lane(lane)
+		lanes := l.office.LanesOf(order.Extend.Referendum)
+		l.hours.closing &^= lanes // a close that was proposed for the old time will change nothing
+		for _, v := range l.stays {
+			v.reopened |= lanes & l.hours.overdue &^ (v.lanes | l.Box.Spent(v.index))
 		}
 	}
-	l.keepHours(l.now())
-	l.sweep(l.now())
-	l.stale = true
+	l.hours.amended, l.stale = true, true
+}
+
+// amend has the line obey the orders of a turn. Whoever may have been refused a lane that is
+// open again is told to join again, and so asks for it once more.
+func (l *Line) amend(now time.Time) {
+	if l.hours.amended {
+		l.hours.amended = false
+		l.restart(slices.DeleteFunc(l.queue.all(), func(v *voter) bool { return v.reopened == 0 }))
+		l.sweep(now)
+	}
 }
 
 // Closed says that the log has closed a lane. Only now are its voters refused, since

@@ -195,12 +195,6 @@ func (o *office) askRelay(id federation.ReplicaID, d protocol.Dispatch) (answer 
 // Clock implements line.Log.
 func (o *office) Clock() (time.Time, bool) { return o.Wall(), true }
 
-// SlowClocks implements line.Log.
-func (o *office) SlowClocks(uint8) uint8 { return 0 }
-
-// ResumeClock implements line.Log.
-func (o *office) ResumeClock(uint8) {}
-
 // Cosign implements line.Cosigner.
 func (o *office) Cosign(_ []byte, _ bool, done func([]federation.ReplicaSignature)) {
 	o.inTerm(hop, func() { done(nil) })

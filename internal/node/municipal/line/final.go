@@ -180,7 +180,7 @@ func (l *Line) stayed(v *voter) federation.Lanes {
 	if l.unreliable(v) {
 		return 0
 	}
-	return l.calledBy(v.began.Add(-v.doubt), v.lanes)
+	return l.calledBy(v.began, v.lanes)
 }
 
 // abandon sees to it that a run ends void, even if it has been mixed.

@@ -25,10 +25,10 @@ type hours struct {
 	final    federation.Lanes // sure, or likely enough to be settled that the final batch starts
 	overdue  federation.Lanes // past the closing time
 	stopped  federation.Lanes // past the hard stop
+	amended  bool             // the line has yet to be swept after an order
 	closing  federation.Lanes // their close has been proposed
 
-	logged   ballotbox.Clock // as last proposed
-	loggedAt time.Duration   // when that was last held against the clocks
+	logged ballotbox.Clock // as last proposed
 
 	drainedFor time.Time // the moment about which the doors were last asked
 	drainedTo  time.Time // the latest about which all have answered
@@ -53,18 +53,10 @@ func (l *Line) firstLastCall(lanes federation.Lanes) (first time.Time) {
 	return first
 }
 
-// logClock keeps in the log what a restart must not undo: the opening, and which clocks are slow.
+// logClock keeps in the log what a restart must not undo: the opening.
 func (l *Line) logClock() {
 	h := &l.hours
-	if l.Host.Now()-h.loggedAt < timing.Tick || l.Box.Closed() == l.office.Lanes() {
-		return
-	}
-	h.loggedAt = l.Host.Now()
-	if _, agreed := l.clock(); !agreed {
-		return
-	}
-	clock := ballotbox.Clock{Opened: h.opened, Slow: l.Log.SlowClocks(h.logged.Slow)}
-	if clock != h.logged && l.Log.Propose(ballotbox.ClockEntry(clock)) == nil {
+	if clock := (ballotbox.Clock{Opened: h.opened}); clock != h.logged && l.Log.Propose(ballotbox.ClockEntry(clock)) == nil {
 		h.logged = clock
 	}
 }
@@ -203,7 +195,7 @@ func (l *Line) narrow(v *voter, now time.Time) bool {
 	refuse(l.barred()&^l.ledger.met[v.index], protocol.Refusal{Code: protocol.Unheard})
 	var lost [len(losings)]federation.Lanes
 	for lane := range (closed & v.lanes).All() {
-		lost[slices.Index(losings[:], l.whyLost(lane))] |= federation.Lane(lane)
+		lost[slices.Index(losings[:], l.whyLost(v, lane))] |= federation.Lane(lane)
 	}
 	for i, code := range losings {
 		refuse(lost[i], protocol.Refusal{Code: code})
@@ -222,12 +214,16 @@ func (l *Line) narrow(v *voter, now time.Time) bool {
 }
 
 // losings are the reasons for which a voter who asked in time gets no token.
-var losings = [...]protocol.Code{protocol.NoRelay, protocol.HardStop, protocol.Stranded}
+var losings = [...]protocol.Code{protocol.NoRelay, protocol.HardStop, protocol.Stranded, protocol.Unheard, protocol.Closed}
 
 // whyLost returns the reason of a closed lane. A close also counts those who might have
 // come back, so before the hard stop even a long list does not mean that a batch was waiting.
-func (l *Line) whyLost(lane int) protocol.Code {
+func (l *Line) whyLost(v *voter, lane int) protocol.Code {
 	switch end := l.Box.End(lane); {
+	case !end.Uncounted && !l.Box.Listed(v.index).Has(lane):
+		return protocol.Unheard
+	case v.began.After(end.At) && l.Box.Tokens(lane) > 0: // it was away while others were served
+		return protocol.Closed
 	case end.NoRelay:
 		return protocol.NoRelay
 	case !end.At.Before(l.hardStop(lane)) && (end.Uncounted || end.Left >= l.manifest.Mixing.Floor):

@@ -48,8 +48,6 @@ const (
 type Log interface {
 	Propose(entry []byte) error
 	Clock() (time.Time, bool)
-	SlowClocks(slow uint8) uint8
-	ResumeClock(slow uint8)
 }
 
 // Config is what a Line works with.
@@ -113,7 +111,6 @@ func New(config Config) *Line {
 	now := l.Host.Now()
 	l.troubles = troubles{own: door.Trouble{Began: now, Ended: now}, asked: now, flushed: now}
 	l.hours.opened, l.hours.logged = l.Box.Clock().Opened, l.Box.Clock()
-	l.Log.ResumeClock(l.hours.logged.Slow)
 	l.calendar = inheritCalendar(l.Box, l.now())
 	l.disturb(now)
 	l.inheritLedger()
@@ -143,7 +140,6 @@ func (l *Line) clock() (now time.Time, agreed bool) {
 func (l *Line) Flush() {
 	l.watch()
 	l.obeyRuns()
-	l.logClock()
 	for l.stale {
 		l.stale = false
 		now, agreed := l.clock()
@@ -153,6 +149,8 @@ func (l *Line) Flush() {
 			return
 		}
 		l.keepHours(now)
+		l.logClock()
+		l.amend(now)
 		l.startBatches(now)
 		l.finishRuns(now)
 		l.obeyRuns()

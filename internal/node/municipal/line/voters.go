@@ -31,7 +31,6 @@ type voter struct {
 	pace    run.Pace
 	asked   time.Time     // by its ticket
 	began   time.Time     // this visit
-	doubt   time.Duration // how much earlier that may have been, if it has left no run
 	waited  time.Duration // by its word, before the join
 	joined  time.Duration // when the leader got the join
 	since   time.Time     // from when it counts as waiting
@@ -43,10 +42,11 @@ type voter struct {
 	seatedAt time.Duration
 	bound    bool // it has answered that batch's run, and so may get a token from it
 
-	member shuffle.RunID    // the last run whose entry has it as a member
-	quit   bool             // it has said goodbye
-	unsure bool             // it may have answered a run before this stay
-	told   federation.Lanes // those whose receipts it has been sent
+	member   shuffle.RunID    // the last run whose entry has it as a member
+	quit     bool             // it has said goodbye
+	unsure   bool             // it may have answered a run before this stay
+	reopened federation.Lanes // extended after it may have been refused them
+	told     federation.Lanes // those whose receipts it has been sent
 }
 
 // Note takes a note that a door sent in this term.

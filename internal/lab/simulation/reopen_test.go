@@ -1,0 +1,62 @@
+package simulation_test
+
+import (
+	"testing"
+	"time"
+
+	"referendum/federation"
+	"referendum/federation/federationtest"
+	"referendum/internal/base/must"
+	"referendum/internal/lab/simulation"
+	"referendum/protocol"
+	"referendum/record"
+	"referendum/record/recordtest"
+)
+
+// An outage keeps the first question open. Twenty voters miss its last call and wait for the second,
+// and twenty more come after the extension. Only together are they a batch.
+func TestAnExtensionInOvertimeGivesTheQuestionBackToThoseInLine(t *testing.T) {
+	t.Parallel()
+	const extended = townCloses + 20*time.Second
+	s := newSimulation(t, simulation.Config{Seed: 1, Federation: federationtest.New(federationtest.Spec{
+		Seed: 1, Mixing: townMixing, Offices: []federationtest.Office{{ID: "M", Parent: "P", Voters: 200}, {ID: "P"}},
+		Referenda: []federation.DraftReferendum{hours{0, townCloses}.referendum(0), hours{0, extended + 30*time.Second}.referendum(1)},
+	})})
+	addHonest(s, 20, townLastCall+2*time.Second, townLastCall+3*time.Second)
+	addHonest(s, 20, townCloses+3*time.Second, townCloses+4*time.Second)
+	s.Pass(townLastCall - time.Second)
+	for _, m := range s.Offices[leaf] {
+		s.After(4*time.Second, outages["kill"](m))
+	}
+	s.Pass(townCloses + 2*time.Second - s.Now())
+	order := recordtest.Signed(s.Federation, must.Get(record.NewExtension(s.Manifest, leaf, record.Extension{Closes: federationtest.Opens.Add(extended), Reason: "Snow"})))
+	leader := s.Leader(leaf)
+	leader.Turn(func() { must.Get(simulation.NodeOn(leader).Order(order)) })
+	s.Pass(time.Minute)
+	finishVote(t, s)
+	expectSeal(t, s, 0, len(s.Voters), 0)
+}
+
+// Nobody can tell how a round trip divides between the two ways.
+func TestAVoterWhoseUplinkTakesTheWholeRoundTripIsInTime(t *testing.T) {
+	t.Parallel()
+	const roundTrip = 1200 * time.Millisecond
+	s := newTown(t, 1, 200, townCloses)
+	v := arriving(s, townLastCall+roundTrip/2-50*time.Millisecond, roundTrip) // which looks the same
+	expectUnserved(t, s, []*simulation.Voter{v}, protocol.Stranded)
+}
+
+func TestNoRelayIsStillTheReasonAfterAFailover(t *testing.T) {
+	t.Parallel()
+	s := newTown(t, 1, 200, townCloses)
+	voters, resume := addFinalBatch(s), stopRelays(s)
+	hardStop := townCloses + townMixing.Overtime
+	s.Pass(hardStop - time.Second)
+	voters[0].Returns = 10 * time.Second
+	voters[0].Vanish()
+	s.Pass(3 * time.Second)
+	resume()
+	s.Pass(2 * time.Second)
+	s.Leader(leaf).Kill()
+	expectUnserved(t, s, voters, protocol.NoRelay)
+}
