@@ -33,6 +33,7 @@ func newFederation(replicas int) *federationtest.Federation {
 type group struct {
 	*world.World
 	t         testing.TB
+	office    int
 	machines  []*world.Machine
 	witnesses []*world.Machine
 
@@ -58,10 +59,10 @@ func newGroup(t testing.TB, seed uint64, size int) *group {
 
 func (g *group) add(f *federationtest.Federation, id federation.ReplicaID) *world.Machine {
 	m := g.Add(id, func(h host.Host, disk replica.Disk) (world.Program, error) {
-		if id.Office != 0 {
+		if id.Office != g.office {
 			h = witnessOnly{h}
 		}
-		n := &notebook{group: g, id: id.Replica}
+		n := &notebook{group: g, id: id.Replica, due: len(g.committed)}
 		var err error
 		n.Replica, err = replica.Open(replica.Config{Host: h, Signer: f.Signer(id.Office, id.Replica), Disk: disk, Machine: n, Examine: examine})
 		return n, err
@@ -96,6 +97,7 @@ type notebook struct {
 	group           *group
 	id              int
 	applied, judged int
+	due             int // entries that had counted when this process started
 }
 
 func (n *notebook) Peer(from federation.ReplicaID, kind host.Kind, body []byte) {
@@ -107,7 +109,7 @@ func (n *notebook) Peer(from federation.ReplicaID, kind host.Kind, body []byte) 
 }
 
 func (n *notebook) LinkDown(peer federation.ReplicaID) {
-	if n.WitnessDown(peer); peer.Office == 0 {
+	if n.WitnessDown(peer); peer.Office == n.group.office {
 		n.Replica.LinkDown(peer.Replica)
 	}
 }
@@ -140,6 +142,9 @@ func (n *notebook) Apply(e replica.Entry, effect []byte) {
 
 func (n *notebook) Changed(s replica.Status) {
 	g := n.group
+	if n.applied < n.due {
+		g.t.Fatalf("replica %d of office %d is ready at entry %d, and %d had counted before it started", n.id, g.office, n.applied, n.due)
+	}
 	if s.Leader == replica.NoLeader {
 		return
 	}
@@ -177,7 +182,7 @@ func (g *group) await(what string, limit time.Duration, done func() bool) {
 				fmt.Fprintf(&state, "\n%d: %+v", i, n.Status())
 			}
 		}
-		g.t.Fatalf("waited %v for %s; errors: %v%s", limit, what, errors.Join(g.errs...), &state)
+		g.t.Fatalf("office %d waited %v for %s; errors: %v%s", g.office, limit, what, errors.Join(g.errs...), &state)
 	}
 }
 

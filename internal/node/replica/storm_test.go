@@ -14,8 +14,9 @@ import (
 )
 
 var (
-	seeds = world.Seeds{From: 1, To: 300}
-	trace = flag.Bool("trace", false, "print the faults and logs of each storm")
+	defaultSeeds = world.Seeds{From: 1, To: 300}
+	seeds        = defaultSeeds
+	trace        = flag.Bool("trace", false, "print the faults and logs of each storm")
 )
 
 func init() { flag.Var(&seeds, "seeds", "the storms to run, as FIRST-LAST or one number") }
@@ -68,6 +69,17 @@ func storm(t *testing.T, seed uint64) *group {
 	}
 	storm.Revive()
 	outside.Revive()
+	g.expectToGoOn()
+	g.expectRestoreToBeNoticed(backups)
+	for _, err := range g.errs {
+		if !errors.Is(err, world.ErrDisk) && !errors.Is(err, replica.ErrDamaged) && !errors.Is(err, replica.ErrOutdated) {
+			t.Errorf("a replica stopped: %v", err)
+		}
+	}
+	return g
+}
+
+func (g *group) expectToGoOn() {
 	g.settle()
 	stops := len(g.errs)
 	g.propose(g.leader(), "after the storm")
@@ -77,13 +89,6 @@ func storm(t *testing.T, seed uint64) *group {
 		g.commit("after the repair")
 	}
 	g.settle()
-	g.expectRestoreToBeNoticed(backups)
-	for _, err := range g.errs {
-		if !errors.Is(err, world.ErrDisk) && !errors.Is(err, replica.ErrDamaged) && !errors.Is(err, replica.ErrOutdated) {
-			t.Errorf("a replica stopped: %v", err)
-		}
-	}
-	return g
 }
 
 func (g *group) hasWholeWitnessOffice() bool {

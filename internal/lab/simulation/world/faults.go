@@ -180,21 +180,28 @@ func (s *Storm) flip(m *Machine, office []*Machine) {
 }
 
 // mayDamage reports whether m can lose data and leave the damaged a minority,
-// and if so counts it among them. It looks at one office, so about one storm in 100,000 also
-// rewinds more witnesses than are allowed for. See journal/witnesses.md.
+// and if so counts it among them.
 func (s *Storm) mayDamage(m *Machine, office []*Machine) bool {
+	s.noteRepairs(office)
 	others := 0
 	for _, other := range office {
-		struck, damaged := s.damaged[other]
-		if now := other.Program(); damaged && !s.twinned[other] && now != nil && now != struck && s.status(now).Ready {
-			delete(s.damaged, other)
-		} else if damaged && other != m {
+		if _, damaged := s.damaged[other]; damaged && other != m {
 			others++
 		}
 	}
-	if others >= len(office)/2 {
+	if others >= len(office)/2 || s.restored != nil {
 		return false
 	}
 	s.damaged[m] = m.Program()
 	return true
+}
+
+// noteRepairs forgets the damage of each machine on which a later process has become ready.
+func (s *Storm) noteRepairs(office []*Machine) {
+	for _, m := range office {
+		struck, damaged := s.damaged[m]
+		if now := m.Program(); damaged && !s.twinned[m] && now != nil && now != struck && s.status(now).Ready && !s.status(now).Retired {
+			delete(s.damaged, m)
+		}
+	}
 }

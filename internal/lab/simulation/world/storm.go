@@ -24,6 +24,9 @@ type Storm struct {
 	damaged map[*Machine]Program // has lost data, and what ran then, which cannot repair it
 	twinned map[*Machine]bool
 	dead    map[*Machine]bool // until the storm has ended and Revive is called
+
+	restored []*Machine // the office that was put back on old disks, if any
+	undone   bool       // and then on its newer ones
 }
 
 // A fault strikes a machine of an office.
@@ -153,7 +156,12 @@ func (s *Storm) Revive() {
 }
 
 // Damaged reports whether a machine has lost data, and may not have made up for it.
-func (s *Storm) Damaged() bool { return len(s.damaged) > 0 }
+func (s *Storm) Damaged() bool {
+	for _, office := range s.offices {
+		s.noteRepairs(office)
+	}
+	return len(s.damaged) > 0
+}
 
 // awhile has mend called after a while, or at the end of the storm.
 func (s *Storm) awhile(mend func()) { s.within(2*s.span, mend) }

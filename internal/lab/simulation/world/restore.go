@@ -1,0 +1,102 @@
+package world
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"referendum/internal/node/replica"
+)
+
+// Widen adds to the mix the faults that try the witnesses: broken uplinks, shifting
+// majorities in every office at once, twins, and the restore of one office.
+func (s *Storm) Widen() {
+	wide := []fault{(*Storm).cutUplink, (*Storm).narrowUplink, (*Storm).ambushAll, (*Storm).restore, (*Storm).twin}
+	for range 2 + s.world.Rand.IntN(6) {
+		s.faults = append(s.faults, Pick(s.world, wide))
+	}
+}
+
+func (s *Storm) cutApart(some, others []*Machine) {
+	var mends []func()
+	for _, a := range some {
+		for _, b := range others {
+			mends = append(mends, s.world.Cut(a, b), s.world.Cut(b, a))
+		}
+	}
+	s.within(6*time.Second, func() {
+		for _, mend := range mends {
+			mend()
+		}
+	})
+}
+
+func (s *Storm) others(office []*Machine) [][]*Machine {
+	return slices.DeleteFunc(slices.Clone(s.offices), func(other []*Machine) bool { return other[0] == office[0] })
+}
+
+// cutUplink leaves a machine only its peers.
+func (s *Storm) cutUplink(m *Machine, office []*Machine) {
+	s.cutApart([]*Machine{m}, slices.Concat(s.others(office)...))
+}
+
+// narrowUplink leaves each machine of an office one other office, and not the same one.
+func (s *Storm) narrowUplink(_ *Machine, office []*Machine) {
+	for _, m := range office {
+		others := s.others(office)
+		left := s.world.Rand.IntN(len(others))
+		s.cutApart([]*Machine{m}, slices.Concat(slices.Delete(others, left, left+1)...))
+	}
+}
+
+// ambushAll cuts off one replica of every office. Then another goes away instead, and a third loses its disk.
+func (s *Storm) ambushAll(*Machine, []*Machine) {
+	w := s.world
+	for _, office := range s.offices {
+		order := w.Rand.Perm(len(office))
+		s.backUp(office[order[2]], office)
+		back := office[order[0]].Isolate()
+		s.within(s.span, func() {
+			if back(); !s.over {
+				s.awhile(office[order[1]].Isolate())
+				s.rewind(office[order[2]], office)
+			}
+		})
+	}
+}
+
+// restore puts a majority of an office, or all of it, back on old disks. That happens once
+// in a storm, and not while another office is short of data, which may need this one's notes.
+// An official later finds the newer disks, unless the office has gone on.
+func (s *Storm) restore(_ *Machine, office []*Machine) {
+	w := s.world
+	if s.restored != nil || s.Damaged() {
+		return
+	}
+	s.restored = office
+	order := w.Rand.Perm(len(office))[:Pick(w, []int{len(office)/2 + 1, len(office)})]
+	kept, old := map[int]Image{}, map[int]Image{}
+	for _, i := range order {
+		old[i] = Pick(w, s.images[office[i]])
+		s.backUp(office[i], office)
+		kept[i] = office[i].Disk.Image()
+		office[i].Disk.Restore(old[i])
+	}
+	s.within(10*time.Second, func() {
+		if slices.ContainsFunc(order, func(i int) bool { return !bytes.Equal(office[i].Disk.Bytes(replica.LogFile), old[i][replica.LogFile]) }) {
+			return
+		}
+		for _, i := range order {
+			office[i].Disk.Restore(kept[i])
+		}
+		s.undone = true
+	})
+}
+
+// Restored returns the office that has gone on from old disks, or nil. It may yet have to stop.
+func (s *Storm) Restored() []*Machine {
+	if s.undone {
+		return nil
+	}
+	return s.restored
+}
