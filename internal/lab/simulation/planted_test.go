@@ -41,7 +41,7 @@ var plantedBugs = []struct {
 		}
 		@`,
 	}, {
-		"internal/node/replica/consent.go", "len(votes) == len(r.peers)", "(@ || BUG)", // or the witnesses would stop it
+		"internal/node/replica/consent.go", "t, p, end := &r.consent", "if BUG { return true }; @", // or the witnesses would stop it
 	}, {
 		"internal/node/replica/consent.go", "compare(r.panel.floor) < 0", "@ && !BUG",
 	}, {

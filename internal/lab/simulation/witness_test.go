@@ -83,3 +83,30 @@ func TestALeaderThatReachesNoRelayHandsOver(t *testing.T) {
 	}
 	voteAll(t, s, addHonest(s, 48, time.Second, 2*time.Second), 20*time.Second)
 }
+
+// The office is started once more after its backup, so its witnesses know of entries that the backup lacks.
+func TestABackupMadeAfterTheLastSealServesIt(t *testing.T) {
+	t.Parallel()
+	for _, office := range []int{leaf, 1} {
+		s := newTown(t, 1, 200, townCloses)
+		expectSaved(t, s, addFinalBatch(s))
+		s.Pass(2 * time.Second)
+		killOffice(s, office)
+		var backups []world.Image
+		for _, m := range s.Offices[office] {
+			backups = append(backups, m.Disk.Image())
+			m.Start()
+		}
+		s.Pass(2 * time.Second)
+		for i, m := range s.Offices[office] {
+			m.Disk.Restore(backups[i])
+		}
+		each(s.Offices[office], (*world.Machine).Start)
+		s.Pass(3 * time.Second)
+		for _, node := range s.Running(office) {
+			if _, err := node.Seal(0); err != nil || !strings.Contains(node.Replica().Waiting, "These disks are old") || s.Err() != nil {
+				t.Errorf("a replica says %q, and of its seal %v; the simulator: %v", node.Replica().Waiting, err, s.Err())
+			}
+		}
+	}
+}

@@ -19,7 +19,6 @@ import (
 	"referendum/internal/node/relay"
 	"referendum/internal/node/replica"
 	"referendum/internal/node/rollup"
-	"referendum/record"
 	"referendum/sig"
 )
 
@@ -49,7 +48,6 @@ type Node struct {
 	cosign   *cosign.Collector
 	relay    *relay.Relay
 	presence presence
-	counts   int // the referenda whose seal a municipal replica has worked out
 	machine
 
 	// One of these is the main state machine.
@@ -88,7 +86,7 @@ func Open(c Config) (*Node, error) {
 	if n.office().Municipal() {
 		n.municipal = newMunicipal(n, c)
 		n.keyring = keyring.New(keyring.Config{
-			Host: c.Host, Secrets: c.Secrets, Cosign: n.cosign, Memo: c.Memo, Propose: propose, Dealt: n.municipal.box.UseKeys, Counted: n.counted,
+			Host: c.Host, Secrets: c.Secrets, Cosign: n.cosign, Memo: c.Memo, Propose: propose, Dealt: n.municipal.box.UseKeys, Counted: n.Publish,
 		})
 		n.main, config.Examine = n.municipal, n.municipal.box.Examine
 	} else {
@@ -110,18 +108,13 @@ func Open(c Config) (*Node, error) {
 
 func (n *Node) office() *federation.Office { return &n.manifest.Offices[n.id.Office] }
 
-func (n *Node) counted(seal *record.Seal) {
-	n.counts++
-	n.Publish(seal)
-}
-
 // finished reports whether the log so far gives the seals of all the office's referenda.
 func (n *Node) finished() bool {
 	if len(n.office().Referenda) == 0 { // it runs only for the sake of others
 		return false
 	}
 	if n.parent == nil {
-		return n.counts == len(n.office().Referenda)
+		return n.keyring.Finished()
 	}
 	return !slices.ContainsFunc(n.office().Referenda, func(referendum int) bool { return len(n.parent.WaitsFor(referendum)) > 0 })
 }

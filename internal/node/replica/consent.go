@@ -139,7 +139,7 @@ func (r *Replica) isSure(replica int) bool {
 	if replica != r.id.Replica {
 		return r.peers[replica].sure
 	}
-	return r.recovery == nil && r.appliedTerm >= r.sureFrom
+	return r.recovery == nil && r.appliedTerm >= r.sureFrom && (!r.early || r.applied > 0)
 }
 
 // vouchedFor reports whether a running replica of the office has an official's word.

@@ -37,7 +37,7 @@ func (r *Replica) waitsFor() string {
 		return fmt.Sprintf("applying its log: at entry %d of %d", r.applied, max(r.applied, r.readyAt))
 	case r.role().leader == NoLeader && r.lacksWitnessed():
 		return r.describeLoss(r.log.history.last())
-	case r.status.Ready && r.isFinished():
+	case r.status.Ready && (r.isFinished() || r.isBeingSetUp()):
 	case r.lacksWitnesses() && r.heldUp():
 		return "stalled: " + r.describeWitnesses() + ". Have those offices start their replicas, or mend the network to them" + seeVouch
 	case r.isClaiming() && !r.panel.read(r.inReach, r.log.lists.roster()) && r.consent.fence:
@@ -52,6 +52,10 @@ func (r *Replica) waitsFor() string {
 		return fmt.Sprintf("applying its log: at entry %d of %d, as far as a leader confirms it", r.applied, max(r.applied, r.readyGoal.index))
 	}
 	return ""
+}
+
+func (r *Replica) isBeingSetUp() bool {
+	return r.early && r.applied == 0 && !r.hasOpened(r.host.Wall())
 }
 
 // heldUp reports whether the office's leader, or the one that it would elect, waits for witnesses.
@@ -80,7 +84,7 @@ func (r *Replica) alarmText() string {
 		return fmt.Sprintf("two machines have run as replica %d within the last hour. "+
 			"Switch off the one that should not run, and then restart the other", i)
 	}
-	if r.status.Leading && r.lacksWitnesses() && !r.isFinished() {
+	if (r.status.Leading || r.isBeingSetUp()) && r.lacksWitnesses() && !r.isFinished() {
 		return r.describeWitnesses() + ". Have those offices start their replicas, or mend the network to them. " +
 			"Until then this office can save nothing, unless an official has vouched for it"
 	}

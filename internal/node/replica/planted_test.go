@@ -41,7 +41,7 @@ var plantedBugs = []struct{ name, file, old, new, test string }{
 	{"a twin does not give way", "tenure.go", "r.superseded = true", "", "TestTwinDoesNoHarm"},
 	{"a leader never hands over", "handover.go", "if successor == NoLeader {\n\t\treturn", "if successor < len(r.peers) {\n\t\treturn", "TestLeaderThatReachesNoWitness"},
 	{"a leader hands over to anyone", "handover.go", " || p.reaches&needs != needs", " || needs == 0", "TestOfficeThatIsCutOffWhole"},
-	{"a dead process's message takes its place back", "peers.go", " && shown == p.issued", " && shown != 1", "TestRestartsRaiseNoAlarm"},
+	{"a dead process's message takes its place back", "peers.go", " && shown == p.issued", " && shown != 1", "TestDeadProcessWithAFastClock"},
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {

@@ -167,7 +167,7 @@ func (r *Replica) isFinished() bool { return r.finished != nil && r.finished() }
 // cut that short. It must also be of use: a replica that is left out cannot yet stand in for another.
 func (r *Replica) hasCaughtUp() bool {
 	last, _ := r.log.lists.lastTwo()
-	return r.node != nil && r.applied >= max(r.readyAt, last.index) && r.isSure(r.id.Replica) && !r.isOut(r.id.Replica) &&
+	return r.node != nil && r.applied >= max(r.readyAt, last.index) && r.appliedTerm >= r.sureFrom && !r.isOut(r.id.Replica) &&
 		(r.applied >= r.readyGoal.index || r.appliedTerm > r.readyGoal.term) && !r.witness.copied && !r.witness.writingCopy
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"referendum/federation"
 	"referendum/wire"
 )
 
@@ -198,6 +199,9 @@ func (r *Replica) weighAnswers() {
 	switch rec.stopped = loss; {
 	case loss == "" && (!r.needsWitnesses() || r.hasReadWitnesses() || r.isVouchedFor()):
 		r.adopt()
+	case loss == "" && r.isEarly():
+		r.early = true
+		r.adopt()
 	case r.host.Now()-rec.began >= patience: // somebody may yet put a disk back
 		r.replayIfSound()
 		r.beginRound()
@@ -296,6 +300,17 @@ func (r *Replica) isVouchedFor() bool {
 	return r.waited(r.recovery.since) && slices.ContainsFunc(r.recovery.answers, func(a *answer) bool { return a != nil && a.vouched })
 }
 
+// isEarly reports whether the office is new, and no referendum has opened. Offices are set up one
+// by one, so it goes on without its witnesses. It has nothing to serve, and is unsure: its first election reads them.
+func (r *Replica) isEarly() bool {
+	now, agreed := r.Clock()
+	return r.recovery.goal.index == 0 && r.waited(r.recovery.since) && agreed && !r.hasOpened(now)
+}
+
+func (r *Replica) hasOpened(now time.Time) bool {
+	return slices.ContainsFunc(r.signer.Manifest().Referenda, func(referendum federation.Referendum) bool { return !now.Before(referendum.Opens) })
+}
+
 // adopt takes the highest term and starts to copy the most advanced log.
 func (r *Replica) adopt() {
 	rec, state := r.recovery, r.log.state
@@ -305,7 +320,7 @@ func (r *Replica) adopt() {
 			state.term = max(state.term, a.term)
 		}
 	}
-	if r.needsWitnesses() && !r.hasReadWitnesses() {
+	if r.needsWitnesses() && !r.hasReadWitnesses() && !r.early {
 		state.term += r.random() % termLeap
 	}
 	if len(r.missingMembers()) > 0 {

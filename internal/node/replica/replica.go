@@ -65,7 +65,7 @@ type Machine interface {
 // Status is what a replica knows of its place in the office.
 type Status struct {
 	// Ready says that the replica has recovered, and has applied all that could
-	// have counted by then. Until then it must sign and serve nothing.
+	// have counted by then, or that nothing has opened and its log is empty. Until then it must sign and serve nothing.
 	// It never becomes false again.
 	Ready bool
 	// Retired says that the replica is ready without having recovered, because [Config.Finished] holds.
@@ -156,6 +156,7 @@ type Replica struct {
 	readyAt      uint64   // the last index that was known to be committed at the start
 	readyGoal    position // the end of the log as it was recovered
 	sureFrom     uint64   // it has missed a peer at the start, and is unsure until it applies an entry of this term; or 0
+	early        bool     // it has started on an empty log, without witnesses
 	vouched      bool     // an official's word was on its disk at the start
 	superseded   bool     // by another machine
 	status       Status   // as last told to the machine

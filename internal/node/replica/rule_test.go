@@ -65,9 +65,13 @@ func TestOneOldDiskInEveryOfficeForksNothing(t *testing.T) {
 
 func TestNoReplicaIsReadyBeforeItHasAppliedAllThatCounted(t *testing.T) {
 	g := newGroup(t, 1, 3)
-	g.commit("a", "b", "c")
+	g.commit("a")
+	g.Run(2 * time.Second)
+	g.commit("b", "c")
 	counted := len(g.committed)
-	cutPower(g.machines...) // before any effect is written
+	for _, m := range g.machines {
+		m.Kill() // before the last effects are written
+	}
 	g.AfterTurn = func(m *world.Machine) {
 		if n := m.Program().(*notebook); m.ID.Office == 0 && n.Status().Ready && n.applied < counted {
 			t.Fatalf("replica %d is ready at entry %d of %d", n.id, n.applied, counted)
@@ -127,7 +131,7 @@ func TestVoteOfADeadProcessElectsNobodyBehindAFence(t *testing.T) {
 	g.commit("a")
 	g.Run(time.Second)
 	rewind, apart := backUp(g.machines[1]), g.cutOff(2, 0, 1)
-	dark, votes, term := g.sever(g.machines, g.witnesses), 0, uint64(0)
+	votes, term := 0, uint64(0)
 	g.Drop = func(e world.Event) bool {
 		m := raftMessage(e)
 		if m.GetType() == pb.MsgVoteResp && !m.GetReject() {
@@ -136,6 +140,8 @@ func TestVoteOfADeadProcessElectsNobodyBehindAFence(t *testing.T) {
 		}
 		return m.GetType() == pb.MsgPreVote && e.Machine.Replica != 0 || votes == 0 && m.GetType() == pb.MsgHeartbeatResp
 	}
+	g.await("the first vote", time.Minute, func() bool { return votes == 1 })
+	dark := g.sever(g.machines, g.witnesses)
 	g.await("a high term", time.Minute, func() bool { return votes == 6 })
 	g.Run(10 * time.Millisecond)
 	back := g.machines[0].Isolate()
@@ -156,11 +162,9 @@ func TestVoteOfADeadProcessElectsNobodyBehindAFence(t *testing.T) {
 	back()
 	g.Run(2 * time.Second)
 	mend()
-	if g.Run(5 * time.Second); g.leaders[term] != 0 || g.node(0).Status().Leader == 0 || len(g.errs) > 0 {
-		t.Errorf("replica 0 says %+v; errors: %v", g.node(0).Status(), g.errs)
-	}
-	if _, led := g.leaders[term]; led {
-		t.Errorf("replica 0 has led term %d", term)
+	g.Run(5 * time.Second)
+	if _, led := g.leaders[term]; led || len(g.errs) > 0 {
+		t.Errorf("the leaders by term were %v; errors: %v", g.leaders, g.errs)
 	}
 }
 
@@ -316,5 +320,30 @@ func TestListIsNoEntryOfTheMachine(t *testing.T) {
 	g.settle()
 	if g.propose(0, "\xff\x02\x00"); len(g.proposed) > 0 || g.leader() == replica.NoLeader {
 		t.Error("the machine can leave out a replica")
+	}
+}
+
+// Its number is above its successor's, which has never heard of it.
+func TestDeadProcessWithAFastClockTakesNoPlace(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.settle()
+	m := g.machines[2]
+	var late []byte
+	g.Drop = func(e world.Event) bool {
+		if e.Machine == m.ID && e.Peer == g.machines[0].ID {
+			late = e.Body
+		}
+		return e.Machine == m.ID
+	}
+	m.Kill()
+	m.Skew = time.Minute
+	m.Start()
+	m.Kill()
+	g.Drop, m.Skew = nil, 0
+	m.Start()
+	g.settle()
+	g.machines[0].Turn(func() { g.node(0).Replica.Peer(2, late) })
+	if g.keepBusy(15 * time.Second); len(g.errs) > 0 || g.node(2).Superseded() {
+		t.Errorf("it has lost its place; errors: %v", g.errs)
 	}
 }

@@ -278,17 +278,29 @@ func TestVouchingDoesNotOverruleAWitness(t *testing.T) {
 	g.expectStall(oldDisks, 0, 1, 2)
 }
 
-// Orders are taken before the opening, so no date excuses an office from its witnesses.
-func TestNewOfficeStartsWithMostOfItsWitnessOffices(t *testing.T) {
+func TestNewOfficeIsReadyBeforeTheOpeningAndWritesWithMostOfItsWitnessOffices(t *testing.T) {
 	g := newGroup(t, 1, 3)
 	cutPower(slices.Concat(g.machines, g.witnesses)...)
 	for _, m := range g.machines {
 		m.Skew = federationtest.Opens.Add(-time.Hour).Sub(g.Wall())
 	}
+	restore := backUp(g.machines...)
 	start(slices.Concat(g.machines, g.witnesses[:3])...)
-	g.expectStall("waiting to hear that its disk is not old", 0, 1, 2)
+	g.expectStall("")
+	if s := g.node(0).Status(); !s.Ready || s.Waiting != "" || !strings.Contains(s.Alarm, "only 3 of the office's 9 witnesses") {
+		t.Fatalf("replica 0 says %+v", s)
+	}
 	start(g.witnesses[3:6]...)
 	g.expectService(5 * time.Second)
+
+	// Orders are taken before the opening, so an empty log may be an old one.
+	cutPower(g.witnesses...)
+	start(g.witnesses[6:]...)
+	g.committed = nil
+	restore()
+	g.expectStall("")
+	start(g.witnesses[:3]...)
+	g.expectStall(oldDisks, 0)
 }
 
 func TestNothingCountsWithoutTheWitnesses(t *testing.T) {
@@ -557,10 +569,10 @@ func TestProcessThatWakesBehindItsTwin(t *testing.T) {
 	}
 }
 
-// However late its messages come, a dead process is not taken for a twin.
+// However late its messages come, a dead process is not taken for a twin, even if its clock was ahead.
 func TestRestartsRaiseNoAlarm(t *testing.T) {
-	for seed := range uint64(20) {
-		g := newGroup(t, seed, 3)
+	for seed := range uint64(40) {
+		g := newGroup(t, seed%20, 3)
 		g.Weather.Message.Rare, g.Weather.Message.Worst, g.Weather.Repeat = 0.3, 2*time.Second, 0.2
 		for range 40 {
 			g.Run(g.Between(0, 300*time.Millisecond))
@@ -568,8 +580,47 @@ func TestRestartsRaiseNoAlarm(t *testing.T) {
 			if n := g.node(m.ID.Replica); n.Superseded() || strings.Contains(n.Status().Alarm, "two machines") {
 				t.Fatalf("seed %d: %+v", seed, n.Status())
 			}
-			m.Kill()
+			if m.Kill(); seed >= 20 && m.ID.Replica == 0 {
+				m.Skew -= time.Minute
+			}
 			m.Start()
+		}
+	}
+}
+
+func TestVouchRefusesADamagedLogAndNotATornOne(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.commit("first", "second", "third")
+	g.settle()
+	m := g.machines[1]
+	m.Kill()
+	image := m.Disk.Image()
+	m.Disk.Flip(replica.LogFile, 8*bytes.Index(image[replica.LogFile], []byte("first")))
+	if err := replica.Vouch(m.Disk, g.manifest(), m.ID); err == nil || len(m.Disk.Bytes(replica.LogFile)) != len(image[replica.LogFile]) {
+		t.Errorf("vouching for a damaged log gives %v, and leaves %d bytes", err, len(m.Disk.Bytes(replica.LogFile)))
+	}
+	image[replica.LogFile] = append(image[replica.LogFile], "torn"...)
+	m.Disk.Restore(image)
+	if err := replica.Vouch(m.Disk, g.manifest(), m.ID); err != nil {
+		t.Errorf("vouching for a torn log gives %v", err)
+	}
+}
+
+func TestOneDiskServesOnAnOfficialsWordIfItHasAllThatWitnessesKnowOf(t *testing.T) {
+	for _, behind := range []bool{false, true} {
+		g := newGroup(t, 1, 3)
+		g.commit("a")
+		if g.settle(); behind {
+			g.machines[0].Kill()
+			g.commit("b")
+		}
+		cutPower(g.machines...)
+		wipe(g.machines[1:]...)
+		g.vouch(0)
+		if !behind {
+			g.expectService(5 * time.Second)
+		} else {
+			g.expectStall(oldDisks, 0, 1, 2)
 		}
 	}
 }
