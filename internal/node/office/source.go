@@ -80,7 +80,7 @@ func (n *Node) ballotBox() (*ballotbox.Box, error) {
 	switch {
 	case n.municipal == nil:
 		return nil, api.ErrNotFound
-	case !n.municipal.ready:
+	case !n.municipal.ready || !n.replica.HasApplied(): // an empty log may be an old one
 		return nil, api.ErrNotReady
 	}
 	return n.municipal.box, nil

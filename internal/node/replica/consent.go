@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -20,14 +21,15 @@ import (
 // again, and none of them knows of a log that went further. A later candidate that has no
 // entry from beyond the fence may have its votes from processes that are gone, and must read them too.
 type consent struct {
-	term   uint64
-	votes  []*pb.Message // for this replica, by voter
-	sure   set           // the voters that were
-	fence  bool          // the claim is one
-	words  []*heardWord  // by replica: the furthest
-	synced []uint64      // by replica: the index that it has acknowledged
-	shown  []uint64      // by replica: the index that Raft has heard of
-	firm   uint64        // the index up to which Raft may hear
+	term      uint64
+	votes     []*pb.Message // for this replica, by voter
+	sure      set           // the voters that were
+	claimedAt time.Duration
+	fence     bool         // the claim is one
+	words     []*heardWord // by replica: the furthest
+	synced    []uint64     // by replica: the index that it has acknowledged
+	shown     []uint64     // by replica: the index that Raft has heard of
+	firm      uint64       // the index up to which Raft may hear
 }
 
 // step gives Raft a message, or the part of it that Raft may act on yet.
@@ -106,6 +108,7 @@ func (r *Replica) settleVotes() {
 	}
 	if r.panel.told.term != t.term {
 		t.fence = (t.sure &^ r.log.lists.either().replicas).len() < r.majority()
+		t.claimedAt = r.host.Now()
 		r.noteMajority(0)
 	}
 	if r.isElected() {

@@ -58,6 +58,17 @@ func (r *Replica) isBeingSetUp() bool {
 	return r.early && r.applied == 0 && !r.hasOpened(r.host.Wall())
 }
 
+// elect returns the candidate that has a majority's votes and waits for witnesses, or NoLeader.
+func (r *Replica) elect() int {
+	if r.isClaiming() {
+		return r.id.Replica
+	}
+	if i := slices.IndexFunc(r.peers, func(p peer) bool { return p.claims && r.host.Now()-p.heardAt <= lately }); i >= 0 {
+		return i
+	}
+	return NoLeader
+}
+
 // heldUp reports whether the office's leader, or the one that it would elect, waits for witnesses.
 func (r *Replica) heldUp() bool {
 	switch now := r.role(); now.leader {
@@ -84,7 +95,8 @@ func (r *Replica) alarmText() string {
 		return fmt.Sprintf("two machines have run as replica %d within the last hour. "+
 			"Switch off the one that should not run, and then restart the other", i)
 	}
-	if (r.status.Leading || r.isBeingSetUp()) && r.lacksWitnesses() && !r.isFinished() {
+	waitsToLead := r.status.Ready && r.isBeingSetUp() && r.isClaiming() && now-r.consent.claimedAt >= overdue
+	if (r.status.Leading || waitsToLead) && r.lacksWitnesses() && !r.isFinished() {
 		return r.describeWitnesses() + ". Have those offices start their replicas, or mend the network to them. " +
 			"Until then this office can save nothing, unless an official has vouched for it"
 	}

@@ -62,8 +62,9 @@ type peer struct {
 	heard     bool
 	heardAt   time.Duration
 	clock     reading
-	condition     // by the message heard then
-	betterFor int // heartbeats in a row at which it has reached what this replica lacks
+	condition      // by the message heard then
+	claims    bool // that message was a waiting candidate's sign of life
+	betterFor int  // heartbeats in a row at which it has reached what this replica lacks
 }
 
 // A condition is what each message says of its sender.
@@ -175,6 +176,7 @@ func (r *Replica) receive(from int, in *wire.Reader) error {
 	}
 	r.notePace(p)
 	p.heard, p.heardAt, p.condition = true, r.host.Now(), says
+	p.claims = kind == kindBeat && r.node != nil && r.role().leader == NoLeader
 	p.clock.take(stamps)
 	r.tryFor(says.lacks)
 	if agreed := stamps.agreed; from == r.status.Leader && !agreed.IsZero() && r.believes(agreed, r.host.Wall().Round(0).Add(-r.host.Now())) {

@@ -145,7 +145,7 @@ func (r *Replica) announce() {
 	if (!r.status.Ready || r.status.Retired) && !r.hasCaughtUp() {
 		if !r.status.Retired && r.recovery != nil && r.effects.replay == replayed && r.isFinished() {
 			r.status = Status{Ready: true, Retired: true, Aside: true, Leader: NoLeader}
-			r.machine.Changed(r.Status())
+			r.machine.Changed(r.machineStatus())
 		}
 		return
 	}
@@ -156,7 +156,7 @@ func (r *Replica) announce() {
 	}
 	if s != r.status {
 		r.status = s
-		r.machine.Changed(r.Status())
+		r.machine.Changed(r.machineStatus())
 	}
 }
 

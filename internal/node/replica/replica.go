@@ -240,6 +240,9 @@ func Open(c Config) (*Replica, error) {
 // Unused reports whether the disk is still as Init left it.
 func (r *Replica) Unused() bool { return r.log.state == logState{whole: true} }
 
+// HasApplied reports whether any entry is applied.
+func (r *Replica) HasApplied() bool { return r.applied > 0 }
+
 // Propose appends an entry to the leader's log. It is never forwarded, so it is
 // committed in Status().Term or not at all. Nobody may change data afterwards.
 func (r *Replica) Propose(data []byte) (err error) {
@@ -263,8 +266,17 @@ func (r *Replica) Propose(data []byte) (err error) {
 }
 
 // Status returns the replica's status. Ready, Leader, Term, Leading and Aside are
-// as last given to [Machine.Changed].
+// as last given to [Machine.Changed], except that an office that is being set up names
+// the leader that it has elected, who leads once the witnesses are there.
 func (r *Replica) Status() Status {
+	s := r.machineStatus()
+	if s.Ready && r.isBeingSetUp() && s.Leader == NoLeader {
+		s.Leader = r.elect()
+	}
+	return s
+}
+
+func (r *Replica) machineStatus() Status {
 	s := r.status
 	s.Applied, s.AppliedTerm = r.applied, r.appliedTerm
 	s.Waiting, s.Alarm = r.waitsFor(), r.alarmText()

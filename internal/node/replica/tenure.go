@@ -112,6 +112,6 @@ func (r *Replica) giveWay() {
 	r.host.Log().Error(r.waitsFor())
 	if r.status.Ready {
 		r.status = Status{Ready: true, Retired: r.status.Retired, Aside: true, Leader: NoLeader, Term: r.status.Term}
-		r.machine.Changed(r.Status())
+		r.machine.Changed(r.machineStatus())
 	}
 }

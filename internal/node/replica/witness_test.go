@@ -287,7 +287,7 @@ func TestNewOfficeIsReadyBeforeTheOpeningAndWritesWithMostOfItsWitnessOffices(t 
 	restore := backUp(g.machines...)
 	start(slices.Concat(g.machines, g.witnesses[:3])...)
 	g.expectStall("")
-	if s := g.node(0).Status(); !s.Ready || s.Waiting != "" || !strings.Contains(s.Alarm, "only 3 of the office's 9 witnesses") {
+	if s := g.node(0).Status(); !s.Ready || s.Waiting != "" || s.Leading || g.node(2).Status().Leader != 0 || !strings.Contains(s.Alarm, "only 3 of the office's 9 witnesses") {
 		t.Fatalf("replica 0 says %+v", s)
 	}
 	start(g.witnesses[3:6]...)
