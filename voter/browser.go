@@ -36,11 +36,15 @@ type Browser struct {
 	Queues bool
 
 	mu       sync.Mutex
-	failures map[federation.ReplicaID]int // in a row
-	dials    []*browserDial               // under way, the oldest first
+	failures map[federation.ReplicaID]int  // in a row
+	fetched  map[federation.ReplicaID]bool // the browser may have kept that connection
+	dials    []*browserDial                // under way, the oldest first
 }
 
-type browserDial struct{ end context.CancelFunc }
+type browserDial struct {
+	began time.Time
+	end   context.CancelFunc
+}
 
 // Dial implements [Transport]. Each WebSocket that fails makes a browser delay the next
 // one more, by up to a minute in Firefox. So none is spent on a replica that stays down.
@@ -53,7 +57,7 @@ func (b *Browser) Dial(ctx context.Context, to federation.ReplicaID, first []byt
 	}
 	ctx, end := context.WithCancel(ctx)
 	defer end()
-	dial := &browserDial{end}
+	dial := &browserDial{time.Now(), end}
 	if ahead := b.begin(dial); b.Queues && len(ahead) > 0 {
 		go b.overtake(ctx, to, ahead)
 	}
@@ -67,6 +71,12 @@ func (b *Browser) Dial(ctx context.Context, to federation.ReplicaID, first []byt
 
 func (b *Browser) answers(ctx context.Context, replica federation.ReplicaID) bool {
 	_, _, err := b.Web.Fetch(ctx, replica, api.Path(b.Manifest, api.StatusName))
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.fetched == nil {
+		b.fetched = map[federation.ReplicaID]bool{}
+	}
+	b.fetched[replica] = err == nil
 	return err == nil
 }
 
@@ -83,7 +93,7 @@ func (b *Browser) end(dial *browserDial, to federation.ReplicaID, err error) {
 	defer b.mu.Unlock()
 	b.dials = slices.DeleteFunc(b.dials, func(other *browserDial) bool { return other == dial })
 	if err == nil {
-		delete(b.failures, to)
+		clear(b.failures) // those at other replicas may have been this line's own
 	} else if errors.Is(err, ErrNoReason) {
 		if b.failures == nil {
 			b.failures = map[federation.ReplicaID]int{}
@@ -92,14 +102,24 @@ func (b *Browser) end(dial *browserDial, to federation.ReplicaID, err error) {
 	}
 }
 
-// overtake ends the dials ahead of one, in turn, if its own replica answers a request. They
-// began before that request and need as many round trips, so a slow line loses none of them.
+// overtake ends the dials ahead of one, in turn, if its own replica answers a request. A slow line
+// loses none of them: they began before it, and need as many round trips, or three times as many
+// if the request had a connection already.
 func (b *Browser) overtake(ctx context.Context, to federation.ReplicaID, ahead []*browserDial) {
-	asked := time.Now()
+	b.mu.Lock()
+	asked, kept := time.Now(), b.fetched[to]
+	b.mu.Unlock()
 	if !b.answers(ctx, to) {
 		return
 	}
-	turn := time.Since(asked) + timing.Stagger
+	need := time.Since(asked)
+	if kept {
+		need = min(3*need+timing.Tick, timing.LeastDial)
+	}
+	if pause.For(ctx, time.Until(ahead[0].began.Add(need))) != nil {
+		return
+	}
+	turn := need + timing.Stagger
 	for _, dial := range ahead {
 		dial.end()
 		if pause.For(ctx, turn) != nil {

@@ -62,6 +62,7 @@ func (s *server) awaitJoin(socket *transport.WebSocket, c *client) ([]byte, host
 func (s *server) brief(socket *transport.WebSocket, enquiry protocol.Enquiry) bool {
 	t, done := s.turns, make(chan struct{})
 	status := t.status(briefingAge)
+	clock := status.Clock // this machine's, until the office has agreed on one
 	var voted []int
 	var keys []byte
 	err := api.ErrNotReady
@@ -69,6 +70,9 @@ func (s *server) brief(socket *transport.WebSocket, enquiry protocol.Enquiry) bo
 		if n == nil {
 			close(done)
 			return
+		}
+		if now := n.Time(); now.Year() >= 1970 {
+			clock = now
 		}
 		if enquiry.WantsKeys {
 			keys, _ = n.Keys() // a briefing without them says that there are none yet
@@ -88,7 +92,7 @@ func (s *server) brief(socket *transport.WebSocket, enquiry protocol.Enquiry) bo
 	}
 	office := &t.manifest.Offices[t.self.Office]
 	b := protocol.Briefing{
-		Manifest: t.manifest.Hash, Clock: status.Clock, Leader: status.Leader, Gathering: status.Queue.Gathering,
+		Manifest: t.manifest.Hash, Clock: clock, Leader: status.Leader, Gathering: status.Queue.Gathering,
 		OnRoll: err == nil, Voted: office.LanesOf(voted...), Keys: keys,
 	}
 	for lane, r := range status.Referenda {

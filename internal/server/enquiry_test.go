@@ -44,7 +44,7 @@ func TestTheNodeMeetsAnEnquirerOnlyAtItsJoin(t *testing.T) {
 	var dialled, briefed, joining time.Duration
 	r.turn(func() { dialled = r.host.Now() })
 	socket, b := r.enquire(onRoll)
-	if !b.OnRoll || b.Voted != 1 || b.Open != 1 || !b.Closes[0].Equal(closes) || b.Manifest != r.cluster.Manifest.Hash {
+	if !b.OnRoll || !b.Clock.Equal(parrotTime) || b.Voted != 1 || b.Open != 1 || !b.Closes[0].Equal(closes) || b.Manifest != r.cluster.Manifest.Hash {
 		t.Errorf("got %+v", b)
 	}
 	r.turn(func() { briefed = r.host.Now() })

@@ -243,6 +243,11 @@ func (b *lockedBuffer) String() string {
 	return b.bytes.String()
 }
 
+// parrotTime is the time on which a parrot's office has agreed.
+var parrotTime = time.Date(2030, 1, 2, 3, 4, 5, 0, time.UTC)
+
+func (*parrot) Time() time.Time { return parrotTime }
+
 func (p *parrot) Enquire(credential sig.PublicKey, reply func([]int, error)) {
 	reply(p.Voted(credential))
 }

@@ -33,6 +33,8 @@ type node interface {
 	Close() error
 	Keys() ([]byte, error)
 	// Enquire calls reply in this turn or a later one, with what public.Source's Voted returns.
+	// Time returns the office's time, which is long past if it was never agreed.
+	Time() time.Time
 	Enquire(credential sig.PublicKey, reply func(voted []int, err error))
 }
 

@@ -57,7 +57,7 @@ func Open(h host.Host, signer *federation.Signer, roll *federation.Roll) *Annex 
 	office := &signer.Manifest().Offices[signer.ID().Office]
 	a := &Annex{host: h, signer: signer, office: office, words: make([]word, len(office.Replicas)), leader: replica.NoLeader}
 	a.rank = uint64(h.Wall().UnixMilli())<<16 | uint64(binary.BigEndian.Uint16(new(sig.Random(h.Rand()))[:]))
-	a.door = door.New(door.Config{Host: h, Signer: signer, Roll: roll, Outbox: &a.outbox, Clock: a.clock, Closes: a.closes})
+	a.door = door.New(door.Config{Host: h, Signer: signer, Roll: roll, Outbox: &a.outbox, Clock: a.Time, Closes: a.closes})
 	a.call()
 	return a
 }
@@ -86,7 +86,8 @@ func (a *Annex) giveWay(replica int) {
 	}
 }
 
-func (a *Annex) clock() time.Time {
+// Time returns the office's time as last heard, which is long past if it never was.
+func (a *Annex) Time() time.Time {
 	if a.last.Bulletin == nil {
 		return time.Time{}
 	}

@@ -127,6 +127,9 @@ func (n *Node) clock() time.Time {
 	return n.replica.LastAgreed()
 }
 
+// Time returns the office's time as it was last agreed, which is long past if it never was.
+func (n *Node) Time() time.Time { return n.replica.LastAgreed() }
+
 func (n *Node) vouch(purpose sig.Purpose, body []byte) bool {
 	return n.municipal != nil && n.municipal.ready && n.municipal.box.Says(purpose, body)
 }

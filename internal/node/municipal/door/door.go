@@ -294,7 +294,15 @@ func (d *Door) refuse(g *guest, code protocol.Code, subject sig.PublicKey) {
 	if code.Temporary() {
 		refusal.RetryAfter = timing.RetryAfter
 	}
-	d.tellLeft(d.hangUp(g, refusal.Frame(d.Signer)))
+	d.tellLeft(d.hangUp(g, d.signed(refusal)))
+}
+
+// signed returns a refusal's frame, or none if it is final and this an added door. The voter then asks a replica.
+func (d *Door) signed(refusal protocol.Refusal) []byte {
+	if d.added && !refusal.Code.Temporary() {
+		return nil
+	}
+	return refusal.Frame(d.Signer)
 }
 
 // hangUp sends a last frame, unless it is empty, and returns the stay that has ended.

@@ -199,3 +199,11 @@ func TestLastCallIsAnsweredOnceNobodyIsStillConnecting(t *testing.T) {
 		})
 	}
 }
+
+func TestAnAddedDoorHangsUpOnAStrangerAndSignsNothing(t *testing.T) {
+	p, join := newPorch(t), joinOf(0, both)
+	p.added, join.Credential[0] = true, ^join.Credential[0]
+	if conn := p.come(join); !p.hungUp[conn] || len(p.heard[conn]) > 0 {
+		t.Errorf("the stranger got %v; hung up: %v", p.heard[conn], p.hungUp[conn])
+	}
+}

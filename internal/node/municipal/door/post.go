@@ -117,7 +117,7 @@ func (d *Door) welcome(l letter, signed bool) bool {
 	case g == nil:
 		return false
 	case !signed:
-		d.hangUp(g, protocol.Refusal{Code: protocol.Malformed, Subject: l.arrival.Credential}.Frame(d.Signer))
+		d.hangUp(g, d.signed(protocol.Refusal{Code: protocol.Malformed, Subject: l.arrival.Credential}))
 		return false
 	}
 	g.ticket = l.arrival.Ticket.Frame()

@@ -88,6 +88,7 @@ type Line struct {
 	calendar  calendar
 
 	offset   time.Time     // turns the host's steady clock into the office's time
+	timed    bool          // it has been agreed in this term
 	offsetAt time.Duration // when that was last agreed
 	queuedAt time.Duration // when the voters were last told that they still wait
 
@@ -131,7 +132,7 @@ func (l *Line) now() time.Time {
 func (l *Line) clock() (now time.Time, agreed bool) {
 	steady := l.Host.Now()
 	if now, agreed = l.Log.Clock(); agreed {
-		l.offset, l.offsetAt = now.Add(-steady), steady
+		l.offset, l.offsetAt, l.timed = now.Add(-steady), steady, true
 	}
 	return l.offset.Add(steady), agreed
 }

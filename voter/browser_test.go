@@ -1,0 +1,71 @@
+package voter_test
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"referendum/federation"
+	"referendum/internal/base/pause"
+	"referendum/internal/timing"
+	"referendum/voter"
+)
+
+// A slowBrowser has a round trip of 1.5 s, and keeps the connection of each request.
+type slowBrowser struct {
+	down    bool
+	fetches map[int]int // by replica
+}
+
+func (b *slowBrowser) Fetch(ctx context.Context, from federation.ReplicaID, _ string) (int, []byte, error) {
+	took := timing.SlowLine
+	if b.fetches[from.Replica]++; b.fetches[from.Replica] == 1 {
+		took *= 3
+	}
+	return 200, nil, pause.For(ctx, took)
+}
+
+func (b *slowBrowser) Dial(ctx context.Context, _ federation.ReplicaID, _ []byte) (voter.Conn, error) {
+	if b.down {
+		return nil, voter.ErrNoReason
+	}
+	return nil, pause.For(ctx, 3*timing.SlowLine)
+}
+
+func TestAConnectionThatOpensClearsTheFailuresAtOtherReplicas(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		line := &slowBrowser{down: true, fetches: map[int]int{}}
+		b := &voter.Browser{Manifest: lanvale.Manifest, Sockets: line, Web: line}
+		for range 2 {
+			_, _ = b.Dial(t.Context(), federation.ReplicaID{Replica: 1}, nil)
+		}
+		line.down = false
+		for replica := range 2 {
+			_, _ = b.Dial(t.Context(), federation.ReplicaID{Replica: replica}, nil)
+		}
+		if len(line.fetches) > 0 {
+			t.Errorf("it asked first: %v", line.fetches)
+		}
+	})
+}
+
+func TestARequestOnAKeptConnectionOvertakesNoDialOfASlowLine(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		line := &slowBrowser{fetches: map[int]int{}}
+		b := &voter.Browser{Manifest: lanvale.Manifest, Sockets: line, Web: line, Queues: true}
+		for search := range 3 {
+			var dials sync.WaitGroup
+			dials.Go(func() {
+				if _, err := b.Dial(t.Context(), federation.ReplicaID{}, nil); err != nil {
+					t.Errorf("in search %d the first dial ended: %v", search, err)
+				}
+			})
+			time.Sleep(timing.Stagger)
+			_, _ = b.Dial(t.Context(), federation.ReplicaID{Replica: 1}, nil)
+			dials.Wait()
+			time.Sleep(time.Minute)
+		}
+	})
+}
