@@ -26,13 +26,13 @@ The forecast now answers one question, whether a run may leave nobody before las
 
 - We deleted the rule that keeps a line whole just before last call. It strands nobody, but a line of 85 was then halved five seconds before its final batch. It is back, without its flag.
 - A later lane's short batch ran alone a moment before the earlier lane's final batch, so that its voters had to make their ballots twice. It now waits.
-- After an outage the first 35 who were back took the whole line, as the forecast took them for a rush. The oracle showed that in 3 of 1,200 seeds. Our first fix held all day, and added seconds to every failover.
+- After an outage the first 35 who were back took the whole line, as the forecast took them for a rush. The oracle showed that in 3 of 1,200 seeds. Our first fix held all day, and added seconds to every failover. The six minutes are a compromise: they cover the closings that the oracle draws, and an earlier failover can still leave a few behind for good if nobody else comes.
 
 ## What it costs
 
 - A batch near last call is smaller, as the reserve is 45 and not 35. A line under 80 that cannot be emptied waits for last call.
 - Closings that are seconds apart take a run each.
-- After a failover in the last ten minutes, a reserve of those who come back waits until the office is calm.
+- After a failover in the last six minutes, a reserve of those who come back waits until the office is calm.
 - Where slow voters sit out, a full batch starts only when 45 more wait, or with patience.
 - Every final batch is patient. One with a silent member takes about 2 s longer where dropouts are common, and every last entry waits until 1.2 s after last call.
 

@@ -83,7 +83,7 @@ func (l *Line) nextBatch(open federation.Lanes, now time.Time) plan {
 
 // lastStretch is from when before last call a batch waits for all who are on their way back from
 // a fault. Earlier in the day those whom it misses have time to find another.
-const lastStretch = 10 * timing.LongWait
+const lastStretch = 6 * timing.LongWait
 
 // party describes those who wait for a lane.
 func (l *Line) party(lane int, now time.Time) party {
