@@ -52,6 +52,9 @@ func (c *extendCmd) Run(ctx context.Context) error {
 		if err != nil {
 			return nil, err
 		}
+		if district := m.Referenda[referendum].District; !m.Offices[office].Holds(referendum) {
+			return nil, fmt.Errorf("%s is a question of %s, so name that office or one beneath it, in a command of its own", id, m.Offices[district].ID)
+		}
 		order, err := record.NewExtension(m, office, record.Extension{Referendum: referendum, Closes: c.Until, Reason: c.Reason})
 		if err == nil {
 			documents = append(documents, &order.Document)

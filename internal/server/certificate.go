@@ -1,11 +1,14 @@
 package server
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"fmt"
 	"log/slog"
 	"os"
+	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -17,6 +20,7 @@ const certificatePoll = 10 * time.Second
 // renewing it needs no restart.
 type certificate struct {
 	certFile, keyFile string
+	host              string // the replica's, in the manifest
 	current           atomic.Pointer[tls.Certificate]
 }
 
@@ -26,8 +30,32 @@ func (c *certificate) load() (changed bool, err error) {
 	if err != nil {
 		return false, fmt.Errorf("loading the certificate for browsers: %w", err)
 	}
-	before := c.current.Swap(&loaded)
+	before := c.current.Load()
+	for _, flaw := range c.flaws(&loaded) {
+		if before != nil && !slices.Contains(c.flaws(before), flaw) {
+			return false, fmt.Errorf("the new certificate for browsers %s; to use it all the same, restart the replica", flaw)
+		}
+	}
+	c.current.Store(&loaded)
 	return before == nil || !before.Leaf.Equal(loaded.Leaf), nil
+}
+
+// flaws lists what would make a browser refuse a certificate. A renewal must not bring a new one.
+func (c *certificate) flaws(cert *tls.Certificate) (flaws []string) {
+	leaf, now := cert.Leaf, time.Now()
+	if now.Before(leaf.NotBefore) || now.After(leaf.NotAfter) {
+		flaws = append(flaws, "is not valid at this time")
+	}
+	if leaf.VerifyHostname(c.host) != nil {
+		flaws = append(flaws, "is not for "+c.host)
+	}
+	if leaf.PublicKeyAlgorithm == x509.Ed25519 {
+		flaws = append(flaws, "has an Ed25519 key")
+	}
+	if len(cert.Certificate) == 1 && !bytes.Equal(leaf.RawIssuer, leaf.RawSubject) {
+		flaws = append(flaws, "comes without its issuer's")
+	}
+	return flaws
 }
 
 // follow loads the files again at each tick and each signal, until ctx ends.

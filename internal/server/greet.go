@@ -134,7 +134,9 @@ func (r *request) Read(p []byte) (int, error) { return r.source.Read(p) }
 func (s *server) serveLink(conn *tls.Conn, c *client) {
 	defer c.Close()
 	if c.SetDeadline(time.Time{}) == nil && c.hold(&s.limits.links) {
-		transport.MarkOwn(c)
+		if transport.MarkOwn(c); s.gate != nil {
+			s.gate.Linked(c)
+		}
 		s.turns.peers.Serve(conn)
 	}
 }

@@ -109,7 +109,8 @@ func newServer(dir *setup.Directory, options Options, cores int) (_ *server, err
 	}
 	var browsers func() *tls.Certificate
 	if options.CertFile != "" || options.KeyFile != "" {
-		s.certificate = &certificate{certFile: options.CertFile, keyFile: options.KeyFile}
+		host, _, _ := net.SplitHostPort(dir.Manifest.Replica(dir.ID).Address) // the manifest has checked it
+		s.certificate = &certificate{certFile: options.CertFile, keyFile: options.KeyFile, host: host}
 		if _, err := s.certificate.load(); err != nil {
 			return nil, err
 		}

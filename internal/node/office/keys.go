@@ -40,12 +40,13 @@ func (n *Node) Recover(referendum int, share []byte) error {
 	return n.keyring.Recover(referendum, share)
 }
 
-// Held implements public.Source.
+// Held implements public.Source. A record never changes, so only its absence needs a replica that has caught up.
 func (n *Node) Held(office, referendum int) (*record.Closing, error) {
-	if !n.replica.Status().Ready {
+	closing := n.holder.Recorded(office, referendum)
+	if closing == nil && !n.replica.Status().Ready {
 		return nil, api.ErrNotReady
 	}
-	return found(n.holder.Recorded(office, referendum))
+	return found(closing)
 }
 
 func found[T any](value *T) (*T, error) {

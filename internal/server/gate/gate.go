@@ -58,6 +58,7 @@ type Gate struct {
 	filtered bool    // the kernel drops the others; if not, Accept does
 	unable   bool    // the kernel has refused the filter
 	dropped  int64   // in all
+	shutter  shutter
 
 	ticker *time.Timer // nil while it sleeps
 	second time.Time   // the start of the one in which voters are being counted
@@ -69,6 +70,7 @@ type Gate struct {
 func New(port *net.TCPListener, config Config) *Gate {
 	g := &Gate{TCPListener: port, config: config, share: 1, window: window{size: unlimited}}
 	g.room.Store(math.MaxInt32)
+	keepFirstPackets(port)
 	return g
 }
 
@@ -100,6 +102,9 @@ func (g *Gate) Accept() (net.Conn, error) {
 func (g *Gate) admit(conn *net.TCPConn) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	if g.shutter.used {
+		_ = ignoreStrangers(conn, false) // it has worked for the port
+	}
 	if !g.filtered && rand.Float64() >= g.share && !transport.IsOwn(conn) {
 		g.turnedAway++
 		return false
@@ -158,9 +163,11 @@ func (g *Gate) set(share float64) {
 	if share != g.share && !g.unable {
 		err := filter(g.TCPListener, share)
 		if g.filtered, g.unable = err == nil, err != nil; g.unable {
-			g.config.Log.Warn("overloaded, and not allowed to drop dials, so each refusal takes a connection; "+
+			g.config.Log.Warn("overloaded, and not allowed to filter dials, so it serves fewer voters than it could; "+
 				"give the process CAP_NET_ADMIN, as the sample unit does", "cause", err)
 		}
 	}
-	g.share = share
+	if g.share = share; g.unable && share < 1 {
+		g.filtered = g.startBlinking()
+	}
 }

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"referendum/internal/base/must"
 	"referendum/internal/server/transport"
 )
@@ -82,8 +84,10 @@ func TestAShutGateDropsOnlyTheDialsOfStrangers(t *testing.T) {
 	}
 }
 
-func TestWithoutAFilterDialsAreTurnedAwayAfterTheAccept(t *testing.T) {
+func TestWithoutAFilterAndBehindAProxyDialsAreTurnedAwayAfterTheAccept(t *testing.T) {
 	g := newGate(t, "127.0.0.1:0")
+	must.Get(say(t.Context(), t, new(net.Dialer), g, "a replica, by way of a proxy"))
+	g.Linked(must.Get(g.Accept()))
 	g.unable = true
 	g.set(0)
 	stranger := must.Get(say(t.Context(), t, new(net.Dialer), g, "stranger"))
@@ -91,5 +95,47 @@ func TestWithoutAFilterDialsAreTurnedAwayAfterTheAccept(t *testing.T) {
 	hear(t, must.Get(g.Accept()), "referendum-peer/1")
 	if _, err := stranger.Read(make([]byte, 1)); err == nil || g.turnedAway != 1 {
 		t.Errorf("a stranger got %v, and %d were turned away", err, g.turnedAway)
+	}
+}
+
+func TestWithoutAFilterTheKernelStillDropsTheDialsOfStrangers(t *testing.T) {
+	for _, address := range []string{"127.0.0.1:0", "[::1]:0"} {
+		t.Run(address, func(t *testing.T) {
+			g, stranger := newGate(t, address), new(net.Dialer)
+			set := func(share float64, shut bool) {
+				g.mu.Lock()
+				defer g.mu.Unlock()
+				for g.set(share); g.shutter.isShut != shut && g.shutter.timer != nil; g.mu.Lock() {
+					g.mu.Unlock()
+					time.Sleep(time.Millisecond)
+				}
+			}
+			must.Get(say(t.Context(), t, transport.OwnDialer(), g, "a replica"))
+			g.Linked(must.Get(g.Accept()))
+			g.unable = true
+			set(0, true)
+			ctx, giveUp := context.WithTimeout(t.Context(), 5*blink)
+			defer giveUp()
+			if _, err := say(ctx, t, stranger, g, "stranger"); err == nil {
+				t.Fatal("a stranger's dial was answered")
+			}
+
+			// A connection that opens meanwhile must hear its later packets, whatever their mark.
+			conn := must.Get(say(t.Context(), t, transport.OwnDialer(), g, "own"))
+			admitted := must.Get(g.Accept())
+			defer admitted.Close()
+			hear(t, admitted, "own")
+			transport.WithSocket(conn, func(fd int) {
+				_ = unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_TTL, 64)
+				_ = unix.SetsockoptInt(fd, unix.IPPROTO_IPV6, unix.IPV6_UNICAST_HOPS, 64)
+			})
+			must.Get(conn.Write([]byte("still heard")))
+			must.Do(admitted.SetReadDeadline(time.Now().Add(time.Minute)))
+			hear(t, admitted, "still heard")
+
+			set(1, false)
+			must.Get(say(t.Context(), t, stranger, g, "after"))
+			hear(t, must.Get(g.Accept()), "after")
+		})
 	}
 }

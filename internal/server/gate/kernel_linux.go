@@ -76,3 +76,37 @@ func trafficOf(conn net.Conn) (t traffic) {
 	})
 	return t
 }
+
+// ignoreStrangers has a port or a connection drop all packets that lack the mark of an own dial, or none.
+func ignoreStrangers(socket any, on bool) error {
+	least, err := 0, error(net.ErrClosed)
+	if on {
+		least = transport.LeastOwnHops
+	}
+	transport.WithSocket(socket, func(fd int) {
+		err = unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_MINTTL, least)
+		_ = unix.SetsockoptInt(fd, unix.IPPROTO_IPV6, unix.IPV6_MINHOPCOUNT, least) // a socket of IPv4 has none
+	})
+	return err
+}
+
+// keepFirstPackets lets lostItsMark see those of a port's connections.
+func keepFirstPackets(port *net.TCPListener) {
+	transport.WithSocket(port, func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_SAVE_SYN, 1) }) // or it sees none
+}
+
+// lostItsMark reports whether a connection's first packet is known to have lacked the mark of an own dial.
+func lostItsMark(conn net.Conn) (lost bool) {
+	transport.WithSocket(conn, func(fd int) {
+		var header [512]byte // IP's, and then TCP's
+		size := uint32(len(header))
+		_, _, errno := unix.Syscall6(unix.SYS_GETSOCKOPT, uintptr(fd), unix.IPPROTO_TCP, unix.TCP_SAVED_SYN,
+			uintptr(unsafe.Pointer(&header)), uintptr(unsafe.Pointer(&size)), 0)
+		hops := header[8]
+		if header[0]>>4 == 6 {
+			hops = header[7]
+		}
+		lost = errno == 0 && size > 0 && hops < transport.LeastOwnHops
+	})
+	return lost
+}

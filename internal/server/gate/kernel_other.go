@@ -12,3 +12,6 @@ import (
 func filter(*net.TCPListener, float64) error { return errors.ErrUnsupported }
 func drops(*net.TCPListener) uint32          { return 0 }
 func trafficOf(net.Conn) traffic             { return traffic{} }
+func ignoreStrangers(any, bool) error        { return errors.ErrUnsupported }
+func keepFirstPackets(*net.TCPListener)      {}
+func lostItsMark(net.Conn) bool              { return false }

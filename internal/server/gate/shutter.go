@@ -1,0 +1,53 @@
+package gate
+
+import (
+	"net"
+	"time"
+)
+
+// blink is the time in which a shutter opens and shuts once.
+const blink = 20 * time.Millisecond
+
+// A shutter stands in for the filter where that is not allowed. Any process may have its port
+// ignore packets with a low time to live, which those of own dials never have. That takes
+// all of the others or none, so the shutter is open for a share of each blink.
+type shutter struct {
+	timer   *time.Timer // nil while it stays open
+	isShut  bool
+	used    bool // a connection takes over the port's setting, and must then be rid of it
+	proxied bool // a replica's dial has come without its mark, so the port cannot tell own dials
+}
+
+// Linked tells the gate of a connection on which another replica has proved its key.
+func (g *Gate) Linked(conn net.Conn) {
+	if lostItsMark(conn) {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		g.shutter.proxied = true
+	}
+}
+
+// startBlinking reports whether the shutter can keep to the gate's share.
+func (g *Gate) startBlinking() bool {
+	s := &g.shutter
+	if s.timer == nil && !s.proxied && ignoreStrangers(g.TCPListener, false) == nil {
+		s.timer, s.used = time.AfterFunc(0, g.moveShutter), true
+	}
+	return s.timer != nil && !s.proxied
+}
+
+func (g *Gate) moveShutter() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	s, open := &g.shutter, time.Duration(g.share*float64(blink))
+	needed := g.share < 1 && !s.proxied
+	s.isShut = needed && (!s.isShut || open == 0)
+	switch {
+	case ignoreStrangers(g.TCPListener, s.isShut) != nil || !needed:
+		s.timer, g.filtered = nil, false
+	case s.isShut:
+		s.timer.Reset(blink - open)
+	default:
+		s.timer.Reset(open)
+	}
+}
