@@ -43,7 +43,7 @@ func (n *Node) Recover(referendum int, share []byte) error {
 // Held implements public.Source. A record never changes, so only its absence needs a replica that has caught up.
 func (n *Node) Held(office, referendum int) (*record.Closing, error) {
 	closing := n.holder.Recorded(office, referendum)
-	if closing == nil && !n.replica.Status().Ready {
+	if s := n.replica.Status(); closing == nil && (!s.Ready || s.Retired) {
 		return nil, api.ErrNotReady
 	}
 	return found(closing)

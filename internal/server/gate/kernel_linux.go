@@ -79,7 +79,7 @@ func trafficOf(conn net.Conn) (t traffic) {
 
 // ignoreStrangers has a port or a connection drop all packets that lack the mark of an own dial, or none.
 func ignoreStrangers(socket any, on bool) error {
-	least, err := 0, error(net.ErrClosed)
+	least, err := 0, net.ErrClosed
 	if on {
 		least = transport.LeastOwnHops
 	}
