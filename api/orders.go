@@ -15,12 +15,9 @@ const (
 	CancellationDir = "cancellations/"
 )
 
-// The names under which any office takes a notice of an extension at the office whose id
-// follows, and shows a referendum's latest at or beneath itself.
-const (
-	NoticeDir     = "extensions/"
-	ExtensionName = "extension"
-)
+// NoticeDir is where any office takes a notice of an extension, under the town's id, and
+// shows the latest, under an office's id and a referendum's.
+const NoticeDir = "extensions/"
 
 // An OrderAnswer is a replica's JSON answer to an order that it does not refuse.
 type OrderAnswer struct {
@@ -40,12 +37,13 @@ func (r Reader) Cancellation(credential sig.PublicKey) (*record.Order, error) {
 	})
 }
 
-// Extension returns the order that keeps the office, or one beneath it, open longest, or ErrNotFound.
-func (r Reader) Extension(referendum int) (*record.Order, error) {
+// Extension returns the order that keeps an office, or one beneath it, open longest, or ErrNotFound.
+// That office, its parent and its holders know of it.
+func (r Reader) Extension(office, referendum int) (*record.Order, error) {
 	m := r.Manifest
-	return read(r, ReferendumName(m, referendum, ExtensionName), record.MaxDocumentSize, func(text []byte) (*record.Order, error) {
+	return read(r, NoticeDir+m.Offices[office].ID+"/"+m.Referenda[referendum].ID, record.MaxDocumentSize, func(text []byte) (*record.Order, error) {
 		order, err := record.OpenOrder(m, text)
-		if err == nil && (order.Extend == nil || order.Extend.Referendum != referendum || !m.Covers(order.Office, r.Office) && !m.Covers(r.Office, order.Office)) {
+		if err == nil && (order.Extend == nil || order.Extend.Referendum != referendum || !m.Covers(order.Office, office) && !m.Covers(office, order.Office)) {
 			return nil, errors.New("this is another order")
 		}
 		return order, err

@@ -12,7 +12,7 @@ func (c *Client) Notify(ctx context.Context, office int, n record.Notice) error 
 	return c.insist(ctx, office, api.NoticeDir+c.manifest.Offices[n.Office].ID, n.Order.Encode())
 }
 
-// Extension is like [api.Reader.Extension]. It asks all replicas at once.
+// Extension is like [api.Reader.Extension]. It asks all of the office's own replicas at once.
 func (c *Client) Extension(ctx context.Context, office, referendum int) (*record.Order, error) {
-	return first(ctx, c, office, func(r api.Reader) (*record.Order, error) { return r.Extension(referendum) })
+	return first(ctx, c, office, func(r api.Reader) (*record.Order, error) { return r.Extension(office, referendum) })
 }

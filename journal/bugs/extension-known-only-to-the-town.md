@@ -14,7 +14,7 @@ In the same hours, whoever had a town's secrets could get its holders to open it
 - `declare-failed` also asks the office itself, and believes only a signed order. `extend` looks first whether the failure is recorded already.
 - A leader counts a notice from the moment that it is offered, so of a notice and a closing or declaration that cross, the second is refused.
 
-The other readers of the manifest's time were the list `<r>/signed`, which gave away the runs during an extension, and a parent's `phase`. Both use the ledger now. The early handshake before a seal does not, which costs only a handshake.
+The other readers of the manifest's time were the list `<r>/signed`, which gave away the runs during an extension, and a parent's `phase`. Both use the ledger now, and `recover` asks the holders and the parent for theirs. The early handshake before a seal does not, which costs only a handshake.
 
 **Not taken.** To have the holders log the order before the town may apply it. An extension is mostly ordered because something is down, so it must need nothing but the town.
 And if the town then turned out to be closed, its count would wait for up to seven days. For the same reason a notice names one town, and is sent only once that town has the order.

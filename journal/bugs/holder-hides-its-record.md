@@ -8,4 +8,4 @@
 
 **Fix.** Only "none" needs a replica that is ready. One that is alone in its office replays nothing, and still counts as silent.
 
-**Test.** `TestAHolderThatIsNotReadyShowsItsRecord`.
+**Tests.** `TestAHolderThatIsNotReadyShowsItsRecord`, `TestAHolderThatHasNotCaughtUpDeniesNoRecord`.

@@ -13,7 +13,8 @@
 | A seal on a link | 10 MB | 8 MiB | 12 MiB, and all of an office's seals may wait at once |
 | A chain of seals | 310 MB | 32 MiB | The upper seals are left out, and the client asks their offices |
 | A parent's slots | 80 MB, if each declaration has all its officials' signatures | 32 MiB | It follows from the number of children |
+| A door's notes of one turn | 52 MB | 48 MiB | They go in several messages |
 
 **Cost.** A lying peer can make a replica allocate that much more for one message.
 
-**Test.** `TestAllThatAManifestAllowsFitsItsLimit`. A voter's frames are in `TestLargestFramesFitTheirLimits`.
+**Test.** `TestAllThatAManifestAllowsFitsItsLimit`. A door's notes are in `TestAllTheAnswersThatADoorHoldsReachTheLeaderInOrder`, and a voter's frames in `TestLargestFramesFitTheirLimits`.

@@ -200,3 +200,19 @@ func TestANoticeThatCrossesADeclarationOrAClosingHasOneWinner(t *testing.T) {
 		t.Errorf("one side always won: %v", outcomes)
 	}
 }
+
+func TestAnOfficeItsHoldersAndItsParentShowAnExtension(t *testing.T) {
+	t.Parallel()
+	s := newHeldVote(t)
+	s.Pass(5 * time.Second)
+	orderM(t, s)
+	s.Pass(2 * time.Second)
+	for _, at := range [][2]int{{leaf, leaf}, {heldHolders[0], leaf}, {heldParent, leaf}, {heldParent, heldParent}, {heldTop, heldParent}} {
+		if order, err := s.Running(at[0])[0].Extension(at[1], 0); err != nil || order.Hash() != extensionOfM(s).Order.Hash() {
+			t.Errorf("office %d, of office %d: %v", at[0], at[1], err)
+		}
+	}
+	if order, _ := s.Running(heldParent)[0].Extension(heldHolders[0], 0); order != nil {
+		t.Error("a neighbour is shown as extended")
+	}
+}

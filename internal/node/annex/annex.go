@@ -211,8 +211,8 @@ func (a *Annex) Disconnected(conn host.Conn, how host.Ending) { a.door.Disconnec
 func (a *Annex) Flush() {
 	a.door.Look()
 	for to := range a.office.Replicas {
-		if notes := a.outbox.Take(to); len(notes) > 0 {
-			a.host.Send(federation.ReplicaID{Office: a.signer.ID().Office, Replica: to}, host.KindDoor, door.EncodeNotes(a.term, notes))
+		for message := range door.Bundles(a.term, a.outbox.Take(to)) {
+			a.host.Send(federation.ReplicaID{Office: a.signer.ID().Office, Replica: to}, host.KindDoor, message)
 		}
 	}
 }

@@ -53,6 +53,7 @@ type Ledger struct {
 type subject struct{ office, referendum int }
 
 type hours struct {
+	order  *record.Order
 	closes time.Time
 	late   string // what Ended said when the notice was applied
 }
@@ -74,6 +75,14 @@ func (l *Ledger) Closes(office, referendum int) time.Time {
 
 // Latest returns the order that keeps this office, or one beneath it, open longest. It may be nil.
 func (l *Ledger) Latest(referendum int) *record.Order { return l.latest[referendum].Order }
+
+// Of is like Latest for this office, a child, or one whose keys it holds.
+func (l *Ledger) Of(office, referendum int) *record.Order {
+	if office == l.Self.Office {
+		return l.Latest(referendum)
+	}
+	return l.known[subject{office, referendum}].order
+}
 
 // subjects returns what a notice speaks of, as far as this office is concerned.
 func (l *Ledger) subjects(n record.Notice) (subjects []subject) {
@@ -150,7 +159,7 @@ func (l *Ledger) Apply(_ replica.Entry, effect []byte) {
 		return
 	}
 	for _, s := range l.news(n) {
-		l.known[s] = hours{n.Order.Extend.Closes, l.Ended(s.office, s.referendum)}
+		l.known[s] = hours{n.Order, n.Order.Extend.Closes, l.Ended(s.office, s.referendum)}
 		if !l.offered[s].After(l.known[s].closes) {
 			l.backlog.Settle(s)
 		}

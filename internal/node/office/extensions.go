@@ -3,7 +3,6 @@ package office
 import (
 	"time"
 
-	"referendum/api"
 	"referendum/record"
 )
 
@@ -11,11 +10,8 @@ import (
 func (n *Node) Notify(notice record.Notice) (done bool, _ error) { return n.extensions.Notify(notice) }
 
 // Extension implements public.Source.
-func (n *Node) Extension(referendum int) (*record.Order, error) {
-	if !n.replica.Status().Ready {
-		return nil, api.ErrNotReady
-	}
-	return found(n.extensions.Latest(referendum))
+func (n *Node) Extension(office, referendum int) (*record.Order, error) {
+	return lasting(n, n.extensions.Of(office, referendum))
 }
 
 // ended says what in the applied state has taken another office for closed.

@@ -40,13 +40,17 @@ func (n *Node) Recover(referendum int, share []byte) error {
 	return n.keyring.Recover(referendum, share)
 }
 
-// Held implements public.Source. A record never changes, so only its absence needs a replica that has caught up.
+// Held implements public.Source.
 func (n *Node) Held(office, referendum int) (*record.Closing, error) {
-	closing := n.holder.Recorded(office, referendum)
-	if s := n.replica.Status(); closing == nil && (!s.Ready || s.Retired) {
+	return lasting(n, n.holder.Recorded(office, referendum))
+}
+
+// lasting answers with something that is signed, and stays true. Only its absence needs a replica that has caught up.
+func lasting[T any](n *Node, value *T) (*T, error) {
+	if s := n.replica.Status(); value == nil && (!s.Ready || s.Retired) {
 		return nil, api.ErrNotReady
 	}
-	return found(closing)
+	return found(value)
 }
 
 func found[T any](value *T) (*T, error) {

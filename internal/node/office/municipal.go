@@ -189,8 +189,8 @@ func (m *municipal) flush() {
 		m.take(m.term, self.Replica, notes)
 	}
 	for to := range len(m.node.office().Replicas) + len(m.node.office().Doors) {
-		if notes := m.outbox.Take(to); len(notes) > 0 {
-			m.node.host.Send(federation.ReplicaID{Office: self.Office, Replica: to}, host.KindDoor, door.EncodeNotes(m.term, notes))
+		for message := range door.Bundles(m.term, m.outbox.Take(to)) {
+			m.node.host.Send(federation.ReplicaID{Office: self.Office, Replica: to}, host.KindDoor, message)
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -33,6 +34,8 @@ type Case struct {
 	// Silent are the holders of which no majority answers, and Contradicting those that have
 	// recorded another closing.
 	Silent, Contradicting []int
+	// Extensions are the closing times that the holders and the parent have shown orders for.
+	Extensions []time.Time
 }
 
 // Examine fetches an office's closing, and compares it with what its holders have recorded.
@@ -55,6 +58,19 @@ func Examine(ctx context.Context, client *remote.Client, office, referendum int)
 	holders := m.Holders(office)
 	differs, answers := make([]atomic.Bool, len(holders)), make([]atomic.Int32, len(holders))
 	var askers sync.WaitGroup
+	var mu sync.Mutex
+	extension := func(r api.Reader) error {
+		order, err := r.Extension(office, referendum)
+		if err == nil {
+			mu.Lock()
+			defer mu.Unlock()
+			c.Extensions = append(c.Extensions, order.Extend.Closes)
+		}
+		return err
+	}
+	if parent := m.Offices[office].Parent; !slices.Contains(holders, parent) {
+		askers.Go(func() { client.ReadEach(ctx, parent, extension) })
+	}
 	for i, holder := range holders { // side by side, since machines that are off take their time to say nothing
 		askers.Go(func() {
 			client.ReadEach(ctx, holder, func(r api.Reader) error {
@@ -64,6 +80,9 @@ func Examine(ctx context.Context, client *remote.Client, office, referendum int)
 				}
 				if err == nil || errors.Is(err, api.ErrNotFound) {
 					answers[i].Add(1)
+				}
+				if !errors.Is(err, api.ErrUnreachable) {
+					_ = extension(r) // mostly there is none
 				}
 				return err
 			})
@@ -83,7 +102,8 @@ func Examine(ctx context.Context, client *remote.Client, office, referendum int)
 // Recover makes the holders' share of the case's closing, and hands it to the office
 // until that has sealed. The secrets never leave this machine.
 func (c *Case) Recover(ctx context.Context, client *remote.Client, backup federation.Secrets) (*record.SignedSeal, error) {
-	if closes := client.Manifest().Referenda[c.Closing.Referendum].Closes; time.Now().Before(closes) {
+	closes := slices.MaxFunc(append([]time.Time{client.Manifest().Referenda[c.Closing.Referendum].Closes}, c.Extensions...), time.Time.Compare)
+	if time.Now().Before(closes) {
 		return nil, fmt.Errorf("voting is open until %s, so no holder would record this closing, and nothing was decrypted", closes.Local().Format(time.RFC3339))
 	}
 	share, err := record.Recover(c.Keys, c.Closing, backup)

@@ -68,3 +68,24 @@ func TestNothingIsDecryptedBeforeTheClosingTime(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestNothingIsDecryptedDuringAnExtension(t *testing.T) {
+	spec := federationtest.Flat(30, 30, 30, 30, 30, 30, 30)
+	spec.Referenda = []federation.DraftReferendum{{ID: "rail", Opens: time.Now().Add(-time.Hour), Closes: time.Now().Add(-time.Minute)}}
+	f := federationtest.New(spec)
+	keys := recordtest.KeySet(f, 0)
+	order := recordtest.Signed(f, must.Get(record.NewExtension(f.Manifest, 0, record.Extension{Closes: time.Now().Add(time.Hour), Reason: "Snow"})))
+	for _, knows := range []int{f.Manifest.Top, keys.Dealer()} {
+		n := publictest.Start(t, f)
+		n.Offices[0].Change(func() {
+			n.Offices[0].KeySet = keys
+			n.Offices[0].Referenda[0].Opening = &record.Opening{Warrant: *recordtest.Warrant(f, keys, record.Closing{Size: 21, Saved: 20, Sum: elgamal.EmptySum(4)})}
+		})
+		n.Offices[knows].Change(func() { n.Offices[knows].Extended = order })
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+		_, err := must.Get(recovery.Examine(ctx, n.Client(), 0, 0)).Recover(ctx, n.Client(), f.Secrets[keys.Dealer()][0])
+		if cancel(); !strings.Contains(fmt.Sprint(err), "nothing was decrypted") {
+			t.Errorf("with the order at office %d: %v", knows, err)
+		}
+	}
+}

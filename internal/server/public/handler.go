@@ -166,7 +166,7 @@ func (h *Handler) route() {
 	get(referendum+api.ChainName, resource{chained: true, answer: serveChain})
 	get(referendum+api.SignedName, resource{bulk: true, answer: h.signed})
 	get(api.HeldDir+"{office}/{question}", resource{answer: h.held})
-	get(referendum+api.ExtensionName, resource{contentType: plainText, answer: h.extension})
+	get(api.NoticeDir+"{office}/{question}", resource{contentType: plainText, answer: h.extension})
 	post(api.NoticeDir+"{office}", resource{contentType: jsonText, maxRequest: record.MaxDocumentSize, answer: h.notice})
 	if !h.office.Municipal() {
 		get(referendum+api.SlotsName, resource{bulk: true, answer: h.slots})

@@ -38,12 +38,20 @@ func (h *Handler) recover(q query) ([]byte, error) {
 	return locked(h, func(s Source) ([]byte, error) { return nil, s.Recover(q.referendum, q.body) })
 }
 
-// held may be asked about a referendum in which this office takes no part.
-func (h *Handler) held(q query) ([]byte, error) {
+// subject reads a path that may name a referendum in which this office takes no part.
+func (h *Handler) subject(q query) (office, referendum int, _ error) {
 	office, isOffice := h.manifest.OfficeIndex(q.PathValue("office"))
 	referendum, isReferendum := h.manifest.ReferendumIndex(q.PathValue("question"))
 	if !isOffice || !isReferendum {
-		return nil, fmt.Errorf("%w: the manifest has no such office or referendum", api.ErrNotFound)
+		return 0, 0, fmt.Errorf("%w: the manifest has no such office or referendum", api.ErrNotFound)
+	}
+	return office, referendum, nil
+}
+
+func (h *Handler) held(q query) ([]byte, error) {
+	office, referendum, err := h.subject(q)
+	if err != nil {
+		return nil, err
 	}
 	return encoded(locked(h, func(s Source) (*record.Closing, error) { return s.Held(office, referendum) }))
 }

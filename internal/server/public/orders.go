@@ -35,7 +35,11 @@ func (h *Handler) notice(q query) ([]byte, error) {
 }
 
 func (h *Handler) extension(q query) ([]byte, error) {
-	return encoded(locked(h, func(s Source) (*record.Order, error) { return s.Extension(q.referendum) }))
+	office, referendum, err := h.subject(q)
+	if err != nil {
+		return nil, err
+	}
+	return encoded(locked(h, func(s Source) (*record.Order, error) { return s.Extension(office, referendum) }))
 }
 
 func orderAnswer(done bool, err error) ([]byte, error) {

@@ -66,9 +66,9 @@ type Source interface {
 	// Notify is like Order, for a holder of the notice's office or an office above that.
 	Notify(notice record.Notice) (done bool, err error)
 
-	// Extension returns the order that keeps the office, or one beneath it, open
-	// longest, or ErrNotFound or ErrNotReady.
-	Extension(referendum int) (*record.Order, error)
+	// Extension returns the order that keeps an office, or one beneath it, open longest,
+	// or ErrNotFound or ErrNotReady. The referendum need not be one of its own.
+	Extension(office, referendum int) (*record.Order, error)
 
 	// Cancellation returns the order that cancelled a credential, or ErrNotFound
 	// or ErrNotReady.

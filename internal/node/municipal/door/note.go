@@ -69,7 +69,7 @@ const notesVersion = 3
 func EncodeNotes(term uint64, notes []Note) []byte {
 	size := 16
 	for _, note := range notes {
-		size += 9 + 8*len(note.Stays) + len(note.Body)
+		size += note.size()
 	}
 	b := wire.AppendU64(append(make([]byte, 0, size), notesVersion), term)
 	return wire.AppendList(b, notes, func(b []byte, n Note) []byte {

@@ -133,7 +133,7 @@ func (o *Office) Notify(n record.Notice) (bool, error) {
 }
 
 // Extension implements public.Source.
-func (o *Office) Extension(int) (*record.Order, error) {
+func (o *Office) Extension(_, _ int) (*record.Order, error) {
 	if o.Extended == nil {
 		return nil, api.ErrNotFound
 	}

@@ -1,0 +1,31 @@
+package main
+
+import (
+	"testing"
+	"time"
+
+	"referendum/federation"
+	"referendum/federation/federationtest"
+	"referendum/internal/base/must"
+	"referendum/internal/server/public/publictest"
+	"referendum/record"
+	"referendum/record/recordtest"
+)
+
+func TestOnlyAnOfficesOwnSignedExtensionHoldsUpItsDeclaration(t *testing.T) {
+	spec := federationtest.Flat(30, 30)
+	spec.Referenda = []federation.DraftReferendum{{ID: "rail", Opens: time.Now().Add(-time.Hour), Closes: time.Now()}}
+	f := federationtest.New(spec)
+	n, d := publictest.Start(t, f), recordtest.Failed(f, 0, 0, "No word").Declaration
+	extension := func(office int) *record.Order {
+		return must.Get(record.NewExtension(f.Manifest, office, record.Extension{Closes: time.Now().Add(time.Hour), Reason: "Snow"}))
+	}
+	for name, shown := range map[string]*record.Order{
+		"none": nil, "unsigned": extension(0), "a neighbour's": recordtest.Signed(f, extension(1)), "its own": recordtest.Signed(f, extension(0)),
+	} {
+		n.Offices[0].Change(func() { n.Offices[0].Extended = shown })
+		if err := checkNotExtended(t.Context(), n.Client(), d, time.Minute); (err != nil) != (name == "its own") {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
