@@ -3,6 +3,7 @@ package record
 import (
 	"bytes"
 
+	"referendum/federation"
 	"referendum/sig"
 )
 
@@ -22,4 +23,15 @@ func Subject(purpose sig.Purpose, body []byte) []byte {
 		return body[:min(len(body), 1+4)] // the version and the referendum
 	}
 	return nil
+}
+
+// Ends reports whether a body is a seal or a closing in a referendum. It reads only the subject.
+func Ends(m *federation.Manifest, purpose sig.Purpose, body []byte, referendum int) bool {
+	switch subject := Subject(purpose, body); purpose {
+	case PurposeSeal:
+		return bytes.Contains(subject, []byte("\nreferendum "+m.Referenda[referendum].ID+"\n"))
+	case PurposeClosing:
+		return bytes.Equal(subject, Subject(purpose, (&Closing{Referendum: referendum}).Body()))
+	}
+	return false
 }

@@ -41,6 +41,8 @@ type Config struct {
 	// Vouch, which may be nil, is asked about a body that a peer wants signed and
 	// that this replica has not offered lately: does my applied state say this?
 	Vouch func(purpose sig.Purpose, body []byte) bool
+	// Keep, which may be nil, calls done once a proof is on disk for [Collector.Recall].
+	Keep func(proof []byte, done func())
 }
 
 // A Collector is one replica's end of the exchange.
@@ -54,7 +56,8 @@ type Collector struct {
 
 	insisted []*paper
 	demands  [federation.MaxReplicas][]demand // by peer
-	receipts []federation.Statement
+	proofs   []Proof
+	filed    map[sig.Digest]bool // the proofs, and whether each is on disk
 }
 
 // A paper holds the signatures of one body.
@@ -67,7 +70,6 @@ type paper struct {
 	verified   replicaSet
 	wanted     replicaSet // are owed this replica's signature
 	kept       bool
-	filed      bool // among the receipts
 	collection *collection
 }
 
@@ -83,7 +85,7 @@ func New(config Config) *Collector {
 	self := config.Signer.ID()
 	return &Collector{
 		Config: config, self: self, office: &config.Signer.Manifest().Offices[self.Office],
-		papers: make(map[sig.Digest]*paper),
+		papers: make(map[sig.Digest]*paper), filed: make(map[sig.Digest]bool),
 	}
 }
 
@@ -249,7 +251,6 @@ func (c *Collector) ask(p *paper) {
 // finish does what the paper's signatures allow, and ends its collection if they are a majority.
 func (c *Collector) finish(p *paper) {
 	c.release(p)
-	c.file(p)
 	if p.collection == nil {
 		return
 	}

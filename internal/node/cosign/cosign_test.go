@@ -182,7 +182,7 @@ func TestWhoeverHelpsToMakeAReceiptHoldsIt(t *testing.T) {
 		o.at(0).Collect(record.PurposeReceipt, body, func(federation.Statement) { o.done++ })
 		o.expect(3*time.Millisecond, 1)
 		for i := range replicas {
-			if held := o.at(i).Receipts(); len(held) != 1 || o.fed.Manifest.CheckMajority(record.PurposeReceipt, held[0], nil) != nil {
+			if held := o.at(i).Proofs(); len(held) != 1 || o.fed.Manifest.CheckMajority(record.PurposeReceipt, held[0].Statement, nil) != nil {
 				t.Errorf("replica %d of %d holds %v", i, replicas, held)
 			}
 		}

@@ -9,6 +9,7 @@ import (
 	"referendum/federation"
 	"referendum/record"
 	"referendum/sig"
+	"referendum/wire"
 )
 
 // A leader that shows its followers different logs can have one of them sign a receipt,
@@ -26,9 +27,14 @@ const (
 // signatures only for that one, so each who helps to make a receipt also holds it.
 func (p *paper) isReceipt() bool { return p.purpose == record.PurposeReceipt }
 
-// release sends this replica's signature to the peers that wait for it, and may have it.
+// release sends this replica's signature to the peers that wait for it, and may have it. One
+// that completes a receipt waits until the receipt is on disk.
 func (c *Collector) release(p *paper) {
 	if !p.has[c.self.Replica] {
+		return
+	}
+	c.file(p)
+	if onDisk, filed := c.filed[p.digest]; p.isReceipt() && filed && !onDisk {
 		return
 	}
 	for _, peer := range c.peers() {
@@ -37,7 +43,7 @@ func (c *Collector) release(p *paper) {
 		}
 		p.wanted[peer] = false
 		c.send(peer, p, false)
-		if p.isReceipt() && !p.filed && c.office.Majority() > 2 { // two signatures are no receipt there
+		if p.isReceipt() && c.office.Majority() > 2 { // two signatures are no receipt there
 			for _, other := range slices.DeleteFunc(c.peers(), func(other int) bool { return other == peer }) {
 				c.send(other, p, false)
 			}
@@ -45,20 +51,45 @@ func (c *Collector) release(p *paper) {
 	}
 }
 
-// file keeps a receipt's statement once it has a majority.
+// A Proof is a receipt, closing or seal that this replica has signed with a majority.
+type Proof struct {
+	Purpose   sig.Purpose
+	Statement federation.Statement
+	Filed     time.Duration // when this process got it
+}
+
+// file keeps a proof once it has a majority.
 func (c *Collector) file(p *paper) {
-	if !p.isReceipt() || p.filed {
+	if _, filed := c.filed[p.digest]; filed || !p.isReceipt() && p.purpose != record.PurposeClosing && p.purpose != record.PurposeSeal {
 		return
 	}
-	if signatures := c.majority(p); signatures != nil {
-		p.filed = true
-		c.receipts = append(c.receipts, federation.Statement{Office: c.self.Office, Body: p.body, Signatures: signatures})
+	signatures := c.majority(p)
+	if signatures == nil {
+		return
+	}
+	s := federation.Statement{Office: c.self.Office, Body: p.body, Signatures: signatures}
+	c.proofs, c.filed[p.digest] = append(c.proofs, Proof{p.purpose, s, c.Host.Now()}), c.Keep == nil
+	if c.Keep != nil {
+		c.Keep(s.Append(wire.AppendBytes(nil, []byte(p.purpose))), func() {
+			c.filed[p.digest] = true
+			c.release(p)
+		})
 	}
 }
 
-// Receipts returns the statements behind the receipts that this process has helped to
-// make. Nobody may change them.
-func (c *Collector) Receipts() []federation.Statement { return slices.Clip(c.receipts) }
+// Recall takes what earlier processes gave to [Config.Keep].
+func (c *Collector) Recall(proofs [][]byte) {
+	for _, proof := range proofs {
+		r := wire.NewReader(proof)
+		if purpose, s := sig.Purpose(r.Bytes(maxPurposeBytes)), federation.ReadStatement(r); r.Done() == nil {
+			c.proofs = append(c.proofs, Proof{purpose, s, c.Host.Now()})
+			c.filed[c.Signer.Manifest().StatementDigest(purpose, s.Office, s.Body)] = true
+		}
+	}
+}
+
+// Proofs returns them in the order in which they came, which must not be published. Nobody may change them.
+func (c *Collector) Proofs() []Proof { return slices.Clip(c.proofs) }
 
 // A demand is a body that a peer asked for, and that this replica had not signed.
 type demand struct {
@@ -94,7 +125,7 @@ func (c *Collector) Alarm() string {
 			refused := func(p *paper) bool { return !p.has[peer] && subjectOf(p.purpose, p.body) == d.subject }
 			if !d.paper.has[c.self.Replica] && c.Host.Now()-d.since >= dissentAfter && slices.ContainsFunc(c.insisted, refused) {
 				return fmt.Sprintf("this replica and replica %d have each signed a different %s, so one of the office's replicas has lied, "+
-					"and ballots with receipts may be missing. Leave all running, keep every disk, and run \"referendum audit\"", peer, d.purpose)
+					"and ballots with receipts may be missing. Keep every disk, and run \"referendum audit\"", peer, d.purpose)
 			}
 		}
 	}

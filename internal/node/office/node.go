@@ -14,6 +14,7 @@ import (
 	"referendum/internal/node/extension"
 	"referendum/internal/node/holder"
 	"referendum/internal/node/host"
+	"referendum/internal/node/municipal/ballotbox"
 	"referendum/internal/node/municipal/door"
 	"referendum/internal/node/municipal/keyring"
 	"referendum/internal/node/relay"
@@ -66,7 +67,8 @@ func Open(c Config) (*Node, error) {
 	}
 	n.host = watching{c.Host, &n.presence}
 	n.relay = relay.New(c.Host, n.signer)
-	n.cosign = cosign.New(cosign.Config{Host: c.Host, Signer: n.signer, Vouch: n.vouch})
+	keep := func(proof []byte, done func()) { n.replica.KeepProof(proof, done) }
+	n.cosign = cosign.New(cosign.Config{Host: c.Host, Signer: n.signer, Vouch: n.vouch, Keep: keep})
 	n.Publisher = rollup.NewPublisher(n.cosign)
 
 	propose := func(entry []byte) error { return n.replica.Propose(entry) }
@@ -88,7 +90,7 @@ func Open(c Config) (*Node, error) {
 		n.keyring = keyring.New(keyring.Config{
 			Host: c.Host, Secrets: c.Secrets, Cosign: n.cosign, Memo: c.Memo, Propose: propose, Dealt: n.municipal.box.UseKeys, Counted: n.Publish,
 		})
-		n.main, config.Examine = n.municipal, n.municipal.box.Examine
+		n.main, config.Examine, config.Due = n.municipal, n.municipal.box.Examine, ballotbox.Due
 	} else {
 		n.parent = rollup.NewParent(n.Publisher)
 		n.main, n.parent.Closes = n.parent, n.extensions.Closes
@@ -98,6 +100,7 @@ func Open(c Config) (*Node, error) {
 	if err != nil {
 		return nil, fmt.Errorf("replica %s: %w", c.Manifest.ReplicaName(c.ID), err)
 	}
+	n.cosign.Recall(n.replica.TakeProofs())
 	if n.parent != nil {
 		n.parent.Attach(n.replica)
 	} else if n.municipal.door.Diary, err = door.OpenDiary(c.Host, c.Disk); err != nil {

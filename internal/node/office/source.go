@@ -154,22 +154,6 @@ func (n *Node) Conflicts(referendum int) ([]federation.Statement, error) {
 	return n.parent.Conflicts(referendum)
 }
 
-// Signed implements public.Source. Nobody needs the receipts before the close, and by them
-// anyone could watch the batches come.
-func (n *Node) Signed(referendum int) []federation.Statement {
-	var signed []federation.Statement
-	if seal, err := n.Seal(referendum); err == nil {
-		signed = append(signed, seal)
-	}
-	if closing, err := n.Closing(referendum); err == nil {
-		signed = append(signed, federation.Statement{Office: n.id.Office, Body: closing.Body(), Signatures: closing.Signatures})
-	}
-	if signed == nil && n.host.Wall().Before(n.closes(referendum)) {
-		return nil
-	}
-	return append(signed, n.cosign.Receipts()...)
-}
-
 // Declare implements public.Source.
 func (n *Node) Declare(declaration []byte) error {
 	if n.parent == nil {

@@ -95,6 +95,10 @@ func (r *Replica) alarmText() string {
 		return fmt.Sprintf("two machines have run as replica %d within the last hour. "+
 			"Switch off the one that should not run, and then restart the other", i)
 	}
+	if now < r.earlyEntry.until {
+		return fmt.Sprintf("replica %d wants to close a vote whose closing time has not come, by this clock and the witnesses'. "+
+			"It lies, or most of the office's clocks are fast. Switch it off, and check the clocks", r.earlyEntry.from)
+	}
 	waitsToLead := r.status.Ready && r.isBeingSetUp() && r.isClaiming() && now-r.consent.claimedAt >= overdue
 	if (r.status.Leading || waitsToLead) && r.lacksWitnesses() && !r.isFinished() {
 		return r.describeWitnesses() + ". Have those offices start their replicas, or mend the network to them. " +

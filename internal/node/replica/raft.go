@@ -194,7 +194,7 @@ func (r *Replica) receiveInRaft(from int, body []byte) error {
 	if m.GetType() == pb.MsgHeartbeat && m.GetTerm() >= r.role().term && m.GetCommit() > r.log.history.last().index {
 		return fmt.Errorf("%w: a heartbeat that commits beyond the log", wire.ErrMalformed)
 	}
-	if !r.noteMessage(from, m) {
+	if !r.noteMessage(from, m) || r.tooEarly(from, m.GetEntries()) {
 		return nil
 	}
 	return r.step(m)

@@ -19,6 +19,7 @@ const (
 	LogFile     = "log"
 	EffectsFile = "effects"
 	WitnessFile = "witness"
+	ProofFile   = "proofs"
 )
 
 const (

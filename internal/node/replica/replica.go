@@ -110,6 +110,8 @@ type Config struct {
 	Relays  Relays   // may be nil
 	// Finished, which may be nil, reports whether the entries applied so far give all the office's seals.
 	Finished func() bool
+	// Due, which may be nil, returns the time before which no follower may store an entry.
+	Due func(data []byte) time.Time
 	// Timed, which may be nil, is told how long each step took.
 	Timed func(Step, time.Duration)
 }
@@ -122,6 +124,7 @@ type Replica struct {
 	machine  Machine
 	examiner Examiner
 	finished func() bool
+	due      func([]byte) time.Time
 	relays   Relays
 	timed    func(Step, time.Duration)
 
@@ -135,18 +138,20 @@ type Replica struct {
 	peak    peak
 	doubted time.Duration // since when the clocks have been far behind it, or 0
 
-	recovery *recovery     // nil once the log is known to be current
-	node     *raft.RawNode // nil until the saved effects are replayed
-	election election
-	pace     pace
-	handover handover
-	lateness lateness
-	alarm    alarm
-	watch    watch
-	consent  consent
-	given    given
-	panel    panel
-	witness  *witness
+	recovery   *recovery     // nil once the log is known to be current
+	node       *raft.RawNode // nil until the saved effects are replayed
+	election   election
+	pace       pace
+	handover   handover
+	lateness   lateness
+	alarm      alarm
+	watch      watch
+	consent    consent
+	given      given
+	panel      panel
+	witness    *witness
+	proofs     proofFile
+	earlyEntry earliness
 
 	toApply      []*pb.Message // Raft's orders to apply entries
 	turnAsked    bool          // to go on with them
@@ -207,7 +212,7 @@ func Open(c Config) (*Replica, error) {
 	}
 	r := &Replica{
 		host: c.Host, id: id, signer: c.Signer, machine: c.Machine, examiner: c.Examine, relays: c.Relays, finished: c.Finished, timed: c.Timed,
-		log: log, effects: effects, panel: newPanel(m, id.Office),
+		due: c.Due, log: log, effects: effects, panel: newPanel(m, id.Office),
 		peers:   make([]peer, len(m.Offices[id.Office].Replicas)),
 		witness: &witness{offices: m.Witnessed(id)},
 		status:  Status{Leader: NoLeader},
@@ -215,7 +220,10 @@ func Open(c Config) (*Replica, error) {
 	if r.witness.file, err = openRecords(c.Disk, WitnessFile, m, id); err != nil {
 		return nil, errors.Join(err, log.file.close(), effects.file.close())
 	}
-	if err = log.load(effects); err == nil {
+	if r.proofs.file, err = openRecords(c.Disk, ProofFile, m, id); err != nil {
+		return nil, errors.Join(err, log.file.close(), effects.file.close(), r.witness.file.close())
+	}
+	if err = errors.Join(log.load(effects), r.proofs.load()); err == nil {
 		if log.end < log.file.size {
 			c.Host.Log().Warn("the log ends in a torn or damaged record", "sound_bytes", log.end, "bytes", log.file.size, "entries_lost", !log.state.whole)
 		}
@@ -311,7 +319,7 @@ func (r *Replica) Close() error {
 		err = r.effects.finish()
 	}
 	r.fail(errors.New("the replica is closed"))
-	return errors.Join(err, r.log.file.close(), r.effects.file.close(), r.witness.file.close())
+	return errors.Join(err, r.log.file.close(), r.effects.file.close(), r.witness.file.close(), r.proofs.file.close())
 }
 
 func (r *Replica) fail(err error) {
