@@ -2,7 +2,6 @@ package audit
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"crypto/sha256"
 
@@ -13,11 +12,11 @@ import (
 	"referendum/sig"
 )
 
-// readProof asks each of an office's replicas for what else a majority has signed. A leader
+// checkSigned asks each of an office's replicas for what else a majority has signed. A leader
 // that showed its followers different logs has left a second seal or closing with one of them, or the
 // receipts of a run that the sealed log lacks. Either is proof, so no replica can
 // accuse falsely, and one that shows nothing changes nothing.
-func (w *walker) readProof(ctx context.Context, seal *record.SignedSeal, logged func(shuffle.RunID) bool) (proven, _ error) {
+func (w *walker) checkSigned(ctx context.Context, seal *record.SignedSeal, logged func(shuffle.RunID) bool) error {
 	proofIn := func(r api.Reader) (proven, _ error) {
 		statements, err := r.Signed(seal.Referendum)
 		if err != nil {
@@ -33,21 +32,11 @@ func (w *walker) readProof(ctx context.Context, seal *record.SignedSeal, logged 
 		}
 		return nil, api.ErrNotFound // only a list with a proof counts as read, so an archive keeps no other
 	}
-	return readIfAny(ctx, w, seal.Office, proofIn, func(error) int { return 0 })
-}
-
-// checkSigned returns the proof that readProof finds, or the damage that may hide one.
-func (w *walker) checkSigned(ctx context.Context, seal *record.SignedSeal, logged func(shuffle.RunID) bool) error {
-	proven, err := w.readProof(ctx, seal, logged)
-	return cmp.Or(proven, damage(err))
-}
-
-// damage returns an error unless it says that something is absent.
-func damage(err error) error {
-	if api.Absent(err) {
-		return nil
+	proven, err := readIfAny(ctx, w, seal.Office, proofIn, func(error) int { return 0 })
+	if err != nil && !api.Absent(err) { // no office owes the list, so its damage is no finding
+		w.note(place{seal.Office, seal.Referendum}, "its list of what else it signed proves nothing: %v", err)
 	}
-	return err
+	return proven
 }
 
 // contradiction says what a statement would prove against a seal, if it is signed for the purpose.

@@ -73,7 +73,7 @@ func (c *resultsCmd) show(ctx context.Context, source results.Source) error {
 	if c.Listen != "" {
 		return servePages(ctx, c.Listen, web.Results(source, languages))
 	}
-	all, err := c.read(ctx, source.Manifest(), results.NewReader(source))
+	all, err := c.read(ctx, source.Manifest(), results.NewReader(source).Patient())
 	if err != nil {
 		return err
 	}

@@ -9,3 +9,5 @@
 **Fix.** It goes on while data comes. A record waits for it, and other readers for 4 s, after which a later one has it.
 
 **Test.** `results.TestARecordWaitsForALongLog`.
+
+The same 4 s made every office `unknown` on a round trip of 1.5 s, as a model saw by reading. The command now waits as long as its client does (`results.TestAPatientReaderGetsACountOverASlowLine`); the pages keep the 4 s.

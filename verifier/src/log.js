@@ -12,7 +12,7 @@ import { decode, hex } from "./wire.js";
 /** @typedef {import("./manifest.js").Manifest} Manifest */
 /** @typedef {import("./manifest.js").Referendum} Referendum */
 /** @typedef {import("./manifest.js").Office} Office */
-/** @typedef {import("./manifest.js").Roll} Roll */
+/** @typedef {import("./roll.js").Roll} Roll */
 /** @typedef {import("./wire.js").Reader} Reader */
 /** @typedef {(run: Buffer) => import("./transcript.js").Issue} Issues Gives a run's checked transcript. */
 /** @typedef {import("./opening.js").Opening} Opening */

@@ -1,10 +1,9 @@
-// The manifest and the rolls: docs/manifest.md.
+// The manifest: docs/manifest.md.
 import { digest, sha256, signed } from "./crypto.js";
 import { about, must } from "./fault.js";
-import { between, distinct, times } from "./lists.js";
-import { rootOf } from "./merkle.js";
+import { between, distinct } from "./lists.js";
 import { readRule } from "./rule.js";
-import { decode, hex, plainText } from "./wire.js";
+import { decode, plainText } from "./wire.js";
 
 /** @typedef {import("./wire.js").Reader} Reader */
 /**
@@ -25,7 +24,6 @@ import { decode, hex, plainText } from "./wire.js";
  */
 /** @typedef {{index: number, id: string, question: string, district: Office, options: string[], closes: number, rule: import("./rule.js").Rule}} Referendum */
 /** @typedef {{version: number, hash: Buffer, floor: number, largest: number, top: Office, offices: Office[], byId: Map<string, Office>, referenda: Referendum[]}} Manifest */
-/** @typedef {Map<string, number>} Roll The roll index of each key, by its hex. */
 
 const largestBatch = 200;
 const noParent = 0xffff;
@@ -271,25 +269,4 @@ function checkReferenda(referenda, offices) {
   for (const { id, path } of offices) {
     must(path.reduce((n, above) => n + held[above.index], 0) <= 32, `office ${id} takes part in too many referenda`);
   }
-}
-
-/**
- * @param {Office} office
- * @param {Buffer} file
- * @returns {Roll}
- */
-export function parseRoll(office, file) {
-  const [voters, reserve] = decode(file, (r) => {
-    const version = r.version("referendum roll\n", 2);
-    must((version === 2) === office.reserve > 0, "its version does not fit the office's reserve");
-    const sizes = [r.u32(), version === 2 ? r.u32() : 0];
-    must(sizes[0] === office.electorate && sizes[1] === office.reserve, "it is not the manifest's roll");
-    return sizes.map((size) => times(size, () => r.take(32)));
-  });
-  const keys = voters.concat(reserve);
-  must(office.roll?.root.equals(rootOf(keys)), "it is not the manifest's roll");
-  for (const part of [voters, reserve]) must(part.every((key, i) => i === 0 || part[i - 1].compare(key) < 0), "its keys do not rise strictly");
-  const roll = new Map(keys.map((key, index) => [hex(key), index]));
-  must(roll.size === keys.length, "a voter's key is in the reserve too");
-  return roll;
 }

@@ -23,7 +23,7 @@ export class Orders {
    * @param {Manifest} m
    * @param {Referendum} referendum
    * @param {Office} office
-   * @param {import("./manifest.js").Roll} roll
+   * @param {import("./roll.js").Roll} roll
    */
   constructor(m, referendum, office, roll) {
     this.m = m;

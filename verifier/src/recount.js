@@ -3,9 +3,10 @@ import { decide } from "./decision.js";
 import { about, Fault, holds, Missing, must } from "./fault.js";
 import { distinct } from "./lists.js";
 import { countLog } from "./log.js";
-import { holdersOf, parseRoll } from "./manifest.js";
+import { holdersOf } from "./manifest.js";
 import { parseClosing, parseOpening } from "./opening.js";
 import { checkHolds, parseDeclaration, parseSeal, sameTotal } from "./seal.js";
+import { parseRoll } from "./roll.js";
 import { checkSigned } from "./signed.js";
 import { parseSignedList, readStatement } from "./statement.js";
 import { checkCheckpoint, readEntries } from "./tiles.js";
@@ -221,7 +222,7 @@ class Walk {
   /**
    * A run serves several referenda, so each transcript is checked once and remembered.
    * @param {Office} office
-   * @param {import("./manifest.js").Roll} roll
+   * @param {import("./roll.js").Roll} roll
    * @returns {import("./log.js").Issues}
    */
   transcriptsOf(office, roll) {
@@ -237,7 +238,7 @@ class Walk {
 
   /**
    * @param {Part} part
-   * @param {import("./manifest.js").Roll} roll
+   * @param {import("./roll.js").Roll} roll
    * @param {import("./log.js").Issues} issueOf
    */
   checkLog(part, roll, issueOf) {

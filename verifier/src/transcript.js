@@ -28,7 +28,7 @@ import { decode, hex } from "./wire.js";
 /**
  * @param {Manifest} m
  * @param {Office} office
- * @param {import("./manifest.js").Roll} roll
+ * @param {import("./roll.js").Roll} roll
  * @param {Buffer} file
  * @returns {Issue}
  */

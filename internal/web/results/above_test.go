@@ -14,6 +14,8 @@ import (
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
+	"referendum/internal/base/pause"
+	"referendum/internal/lab/known"
 	"referendum/internal/server/public/publictest"
 	"referendum/internal/web/results"
 	"referendum/record"
@@ -111,5 +113,38 @@ func TestADeclarationThatLostToTheSealIsNotBelieved(t *testing.T) {
 	})
 	for range 10 {
 		wantStates(t, read(t, n, "O-0-0", results.Alone), "O-0-0 sealed[30 20 0]")
+	}
+}
+
+// A farOff is a sealed town at the end of a line on which an answer takes 4.5 s.
+type farOff struct{ longLog }
+
+func (o *farOff) Seal(ctx context.Context, office, referendum int) (*record.SignedSeal, error) {
+	if err := pause.For(ctx, 4500*time.Millisecond); err != nil {
+		return nil, api.ErrUnreachable
+	}
+	return o.longLog.Seal(ctx, office, referendum)
+}
+
+func TestAPatientReaderGetsACountOverASlowLine(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := federationtest.New(federationtest.Tree(100, 1))
+		o := &farOff{longLog{town{m: f.Manifest}, recordtest.Sealed(f, 0, 1, 30, 20, 0).Seal}}
+		wantStates(t, must.Get(results.NewReader(o).Patient().Read(t.Context(), 0, 1, results.Alone)), "O-0 sealed[30 20 0]")
+		time.Sleep(time.Hour) // so that nothing is watched any more
+	})
+}
+
+func TestAnOfficeHasOneStateInItsOwnResultAndInItsParents(t *testing.T) {
+	known.Bug(t, "two-states-of-one-office", "O-0-0 is excluded in its own result, and failed in its parent's")
+	n, _ := sealedLate(t)
+	silent := closingIn(t, -time.Minute)
+	silent.StopOffice(silent.Office("O-0-1"))
+	for id, n := range map[string]*publictest.Network{"O-0-0": n, "O-0-1": silent} {
+		for _, listed := range read(t, n, "O-0", results.Children).Beneath {
+			if own := read(t, n, id, results.Alone).Office; listed.ID == id && listed.State != own.State {
+				t.Errorf("%s is %s in its own result, and %s in its parent's", id, own.State, listed.State)
+			}
+		}
 	}
 }

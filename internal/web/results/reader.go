@@ -69,6 +69,12 @@ func NewReader(source Source) *Reader {
 	return r
 }
 
+// Patient makes a new Reader wait as long as its source does. A page cannot, but a command on a slow line must.
+func (r *Reader) Patient() *Reader {
+	r.seals.limit, r.fillings.limit = logTimeout, logTimeout
+	return r
+}
+
 // Read returns a referendum at an office. An office that does not answer is no
 // error: the result says so.
 func (r *Reader) Read(ctx context.Context, referendum, office int, depth Depth) (*Result, error) {
