@@ -22,12 +22,19 @@ func TestAVoterWhoseAnswerWasLostIsToldTheGathering(t *testing.T) {
 	}
 }
 
-func TestAVoterAnswersAsManyRunsInARowAsOfficesCountOn(t *testing.T) {
+func TestAVoterTurnsToAnotherDoorBeforeItIsSeatedAgain(t *testing.T) {
 	d := newDesk()
-	for d.offerRun() != 0 && len(d.answers) <= protocol.MaxAnswers {
+	first := d.dial.To
+	for range protocol.MaxAnswers {
+		if d.offerRun() == 0 || d.dial.To != first {
+			t.Fatalf("it has left after %d answers", len(d.answers))
+		}
 		d.say(d.void())
 	}
-	if len(d.answers) != protocol.MaxAnswers {
-		t.Errorf("it answered %d", len(d.answers))
+	if d.offer != nil {
+		t.Fatal("it has made an offer for a run that it will not answer")
+	}
+	if d.say(protocol.Frame(protocol.KindAgain, nil)); d.dial.To == first {
+		t.Error("it joins again at the same door")
 	}
 }

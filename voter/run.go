@@ -24,8 +24,7 @@ func (s *Session) take(kind protocol.Kind, body []byte) error {
 	case kind == protocol.KindRefusal:
 		return s.refused(body)
 	case kind == protocol.KindAgain:
-		s.joinAgain(string(body) == protocol.TooLate)
-		return nil
+		return s.joinAgain(string(body) == protocol.TooLate)
 	case kind == protocol.KindInvitation && s.member != nil:
 		return s.answer(body)
 	case kind == protocol.KindReceipts:
@@ -85,13 +84,23 @@ func (s *Session) joinFrame() []byte {
 	return s.join.Frame()
 }
 
-func (s *Session) joinAgain(tooLate bool) {
+func (s *Session) joinAgain(tooLate bool) error {
 	if tooLate {
 		s.leave(Progress{Stage: LeftOut})
+	}
+	if s.weary() {
+		return errManyRuns
 	}
 	s.dialer.send(s.joinFrame())
 	s.join = nil
 	s.reportJoined()
+	return nil
+}
+
+// weary reports whether the voter has answered all the runs in a row that it will at this door.
+// With the last it makes no next offer, so the office waits for its join by another door, and no run goes without it.
+func (s *Session) weary() bool {
+	return s.dialer.replicas[s.dialer.chosen.replica] == s.door && s.answers == maxAnswers
 }
 
 func (s *Session) reportJoined() {
@@ -158,7 +167,7 @@ func (s *Session) admitted() { clear(s.doubted) }
 // The wallet has the answer's tokens before it leaves, so a ballot that the wallet lacks cannot count.
 func (s *Session) answer(invitation []byte) error {
 	c, door := &s.config, s.dialer.replicas[s.dialer.chosen.replica]
-	if door == s.door && s.answers == maxAnswers {
+	if s.weary() {
 		return errManyRuns
 	}
 	if s.stopAsking(); s.wanted() == 0 {
@@ -185,7 +194,7 @@ func (s *Session) answer(invitation []byte) error {
 	s.settleChoices()
 	s.member, s.stakes, s.offered, s.unsure = nil, shuffle.Stakes{}, nil, true
 	answer := protocol.Answer{Body: body}
-	if s.preparation().ready(s.wanted()) { // or else its batch would wait while it is made
+	if !s.weary() && s.preparation().ready(s.wanted()) { // or else its batch would wait while it is made
 		answer.Next = new(s.offer(s.wanted()))
 	}
 	s.save()

@@ -67,6 +67,9 @@ func (l *Line) unreliable(v *voter) bool {
 func (l *Line) strike(v *voter, tooSlow bool) {
 	p := l.pastOf(v)
 	p.strikes++
+	if !tooSlow && v.bound && p.accuser != nil {
+		p.strikes = max(p.strikes, freeStrikes+1) // a second relay could not open its deposit, so no run is repeated for it
+	}
 	if tooSlow {
 		p.cut, p.extra = &cut{v.batch.began, l.now(), v.door}, min(max(2*p.extra, timing.Leeway), timing.Slowest)
 	}
