@@ -1,6 +1,6 @@
 # The close makes up lost time
 
-Current. It replaces the stamped tickets, the note of the line and the fixed wait in [close.md](close.md).
+Current, but for what [roll-call.md](roll-call.md) changes. It replaces the stamped tickets, the note of the line and the fixed wait in [close.md](close.md).
 
 ## The problem
 

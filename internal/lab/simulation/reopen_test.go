@@ -81,3 +81,24 @@ func TestAnOfficeWithLittleOvertimeGivesUpNoFinalRun(t *testing.T) {
 		t.Errorf("%d are saved, and a failover now would outlast the hard stop", saved(s))
 	}
 }
+
+func TestANewLeaderWaitsForTheSlowLinesThatTheLastOneSaw(t *testing.T) {
+	t.Parallel()
+	s := newTown(t, 1, 200, townCloses)
+	arriving(s, time.Second, slowLine)
+	addFinalBatch(s)
+	s.After(townLastCall, func() { s.Leader(leaf).Kill() })
+	expectSaved(t, s, s.Voters)
+}
+
+// They say truly that they have been trying for some seconds, and that they began after last call.
+func TestRefusedLatecomersAreNoSignOfAnOutage(t *testing.T) {
+	t.Parallel()
+	s := newTown(t, 1, 200, townCloses)
+	voters := addFinalBatch(s)
+	s.After(townCloses+2*time.Second, stopRelays(s))
+	keepWaiting(s, addHonest(s, 10, townCloses-4*time.Second, townCloses-3500*time.Millisecond), 4500*time.Millisecond)
+	if expectSaved(t, s, voters); closedAfter(s, townCloses) > 6*time.Second {
+		t.Errorf("the office closed %v late", closedAfter(s, townCloses))
+	}
+}

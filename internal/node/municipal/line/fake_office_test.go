@@ -42,6 +42,7 @@ type office struct {
 	term, index uint64
 	proposed    [][]byte
 	stalled     bool
+	untimed     bool         // the replicas have not agreed on the time
 	trouble     door.Trouble // what every door reports
 
 	relays  []relayState
@@ -193,7 +194,7 @@ func (o *office) askRelay(id federation.ReplicaID, d protocol.Dispatch) (answer 
 }
 
 // Clock implements line.Log.
-func (o *office) Clock() (time.Time, bool) { return o.Wall(), true }
+func (o *office) Clock() (time.Time, bool) { return o.Wall(), !o.untimed }
 
 // Cosign implements line.Cosigner.
 func (o *office) Cosign(_ []byte, _ bool, done func([]federation.ReplicaSignature)) {

@@ -1,0 +1,55 @@
+# The roll call, and blackouts
+
+Current. It changes how [lost-time.md](lost-time.md) admits and counts, and keeps its way back.
+
+## The problem
+
+One guess, that the office was *calm*, decided three things: how long to wait, whose word to take, and whether the seal could count. Whatever made the office wait also let liars in and spoilt the seal.
+Whatever it did not see, such as a failure of the voters' network, did neither.
+
+## What we built
+
+- **Count.** A join leaves a claim, which does not expire. Claims go into the log once their voter has been gone for 10 s, and all of them from 1.2 s after last call.
+- **Admit.** The first time that the office is calm, 5 s or more after last call, it logs that it has heard everyone. After that and the closing time, it serves only voters whom it has met.
+- **Uncounted** now means that this moment never came. An outage after it costs time, and leaves the count whole.
+- **Wait.** A leader also counts as trouble that its voters' connections die together, or that no other office answers.
+
+| option | what came of it |
+| --- | --- |
+| Always wait the longest way back, 19 to 35 s | Not built. It delays every total, and still misses any longer outage. The oracle passes without it, but for outages that leave no trace |
+| Signed tickets | Not built. They change the join, the wallet and the browser's storage, and cost a signature for each voter. The log says the same for one or two entries a close |
+| Have waiting voters answer each beat | Not built. A frozen tab would look like an outage. The kernel's acknowledgements say the same, and need no new frame |
+| `TCP_USER_TIMEOUT` | Not used. A thin line that is busy uploading acknowledges late, and would be cut. We ask whether any packet at all has come |
+
+## What failed on the way
+
+- **Any three voters who left together held the office open to the hard stop.** A test whose crowd is stopped at once showed it. A goodbye now counts for nothing, a closed connection for 15 s, and only packets that stop for as long as it takes.
+- **A slow voter's join, in flight when the network failed, ended the blackout.** A join no longer wipes the count of those lost.
+- **Voters who were waiting for their receipts were not counted as lost,** so an office that went dark in its last run closed on 81 of them.
+- **Three liars could feign an outage** by pointing at any earlier moment when the line was empty. That span must now have just ended.
+
+## What no protocol can tell apart
+
+Take two evenings on which an office hears nothing from before last call until after the closing time. On one, Ann began before last call, and her network was down. On the other she began after the close, and lies.
+Every server gets the same bytes at the same times. So an office serves both or neither. We serve both if the office has its own sign of an outage over last call, and else neither, and count both.
+
+An outage of the voters' network while fewer than three are connected, which lasts past the closing time, gives the office the very input of an empty town.
+
+## What could be told apart, and is not
+
+If only the office is down, a punctual voter could fetch a signed time from another office, and a liar could not. We worked that through and did not build it:
+
+- A voter would no longer talk only to its own office. The page would need every such office's certificate to be one that browsers accept.
+- A city that is down or overloaded would turn its whole crowd on a province, at the moment when that must take seals.
+- The stamp is only of use if voters without one are refused. Any fault that took both offices would then cost honest voters their vote, which today it does not.
+
+So lying latecomers still get in after an outage that covers last call or the 5 s after it. `TestAnOutageOverLastCallLetsNoLyingLatecomerIn` shows that, as a known bug.
+Three voters can feign such an outage at an office whose line is otherwise empty.
+
+## What it costs
+
+- One to three more log entries at each close, and one every 10 s at most while voters leave unserved.
+- A ping to another office twice a second, from a minute before last call. A write of 13 bytes as often, with no sync.
+- After trouble near last call the close comes up to 4.8 s later.
+- `not-served` now includes voters who joined and went away for good, so more results say that they could have changed.
+- An office that loses all its voters' packets, and that nobody reaches afterwards, waits until its hard stop.
