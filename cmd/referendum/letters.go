@@ -19,7 +19,7 @@ type lettersCmd struct {
 type lettersTemplateCmd struct{}
 
 func (*lettersTemplateCmd) Run() error {
-	_, err := fmt.Print(letters.Template)
+	_, err := fmt.Fprint(stdout, letters.Template)
 	return err
 }
 
@@ -73,7 +73,7 @@ func (c *lettersPrintCmd) Run(ctx context.Context) error {
 	if err := mailing.Print(ctx, template, voters, spares, c.Out); err != nil {
 		return err
 	}
-	fmt.Printf("%s is secret: %d letters and %d spares, each with a code that the manifest holds.\n"+
+	fmt.Fprintf(stdout, "%s is secret: %d letters and %d spares, each with a code that the manifest holds.\n"+
 		"Print its files from a browser, and then delete it, %s and %s.\n", c.Out, len(voters), len(spares), residents.LettersName, residents.ReserveName)
 	return nil
 }

@@ -91,7 +91,7 @@ func (c *verifyCmd) open() (*federation.Manifest, *audit.Archive, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	fmt.Printf("From the archive of the vote with the fingerprint %s\n", archive.Manifest().Fingerprint())
+	fmt.Fprintf(stdout, "From the archive of the vote with the fingerprint %s\n", archive.Manifest().Fingerprint())
 	return archive.Manifest(), archive, nil
 }
 
@@ -126,7 +126,7 @@ func (c *verifyCmd) keep(m *federation.Manifest, found voter.Verification) error
 	path := filepath.Join(c.Proofs, m.Referenda[found.Proof.Ballot.Referendum].ID+".proof")
 	left, err := writeProof(m, path, found)
 	if left {
-		fmt.Printf("  %s shows more than this, and is left as it is\n", path)
+		fmt.Fprintf(stdout, "  %s shows more than this, and is left as it is\n", path)
 	}
 	return err
 }
@@ -149,33 +149,33 @@ func ballotWords(m *federation.Manifest, receipt *record.Receipt) string {
 // printVerification returns nil if the ballot is counted.
 func printVerification(m *federation.Manifest, ballot string, office int, found voter.Verification, err error) error {
 	name := func(office int) string { return m.Offices[office].FullName() + " (" + m.Offices[office].ID + ")" }
-	fmt.Printf("%s\n  saved by %s\n", ballot, name(office))
+	fmt.Fprintf(stdout, "%s\n  saved by %s\n", ballot, name(office))
 	for _, seal := range found.Seals {
-		fmt.Printf("  among the %d ballots of %s, seal %x\n", seal.Saved(), name(seal.Office), seal.Hash[:8])
+		fmt.Fprintf(stdout, "  among the %d ballots of %s, seal %x\n", seal.Saved(), name(seal.Office), seal.Hash[:8])
 	}
 	switch {
 	case errors.Is(err, voter.ErrBroken):
-		fmt.Printf("  NOT COUNTED: %v. Keep the receipt. --evidence writes a copy to show to others.\n", err)
+		fmt.Fprintf(stdout, "  NOT COUNTED: %v. Keep the receipt. --evidence writes a copy to show to others.\n", err)
 		return errNotCounted
 	case found.Standing == voter.Uncounted:
-		fmt.Printf("  not counted in the total: %s was recorded as failed\n", name(found.Office))
+		fmt.Fprintf(stdout, "  not counted in the total: %s was recorded as failed\n", name(found.Office))
 		return errNotCounted
 	case errors.Is(err, api.ErrOtherVote):
-		fmt.Printf("  not known here: %v. Ask the organiser for the archive of this vote, and give it with --archive.\n", err)
+		fmt.Fprintf(stdout, "  not known here: %v. Ask the organiser for the archive of this vote, and give it with --archive.\n", err)
 		return errNotCountedYet
 	case errors.Is(err, transport.ErrWrongKey):
-		fmt.Printf("  not known here: %v. If the servers have gone on to another vote, give the archive of this one with --archive.\n", err)
+		fmt.Fprintf(stdout, "  not known here: %v. If the servers have gone on to another vote, give the archive of this one with --archive.\n", err)
 		return errNotCountedYet
 	case err != nil:
-		fmt.Printf("  not known yet: no seal could be had from %s: %v\n", name(found.Office), err)
+		fmt.Fprintf(stdout, "  not known yet: no seal could be had from %s: %v\n", name(found.Office), err)
 		return errNotCountedYet
 	case found.Closing != nil:
-		fmt.Printf("  not known yet: it is in the log that %s has signed, whose %d ballots are not counted so far\n", name(found.Office), found.Closing.Saved)
+		fmt.Fprintf(stdout, "  not known yet: it is in the log that %s has signed, whose %d ballots are not counted so far\n", name(found.Office), found.Closing.Saved)
 		return errNotCountedYet
 	case found.Standing == voter.Pending:
-		fmt.Printf("  not known yet: there is no seal from %s so far\n", name(found.Office))
+		fmt.Fprintf(stdout, "  not known yet: there is no seal from %s so far\n", name(found.Office))
 		return errNotCountedYet
 	}
-	fmt.Printf("  counted in the total of %s\n", name(found.Office))
+	fmt.Fprintf(stdout, "  counted in the total of %s\n", name(found.Office))
 	return nil
 }

@@ -43,49 +43,49 @@ func noteLeftOut(w io.Writer, config voter.Config, wallet *voter.Wallet) {
 
 func printResult(config voter.Config, result voter.Result) {
 	referendum := &config.Manifest.Referenda[result.Referendum]
-	fmt.Printf("%s: %s", choiceWords(referendum, result.Choice), result.State)
+	fmt.Fprintf(stdout, "%s: %s", choiceWords(referendum, result.Choice), result.State)
 	if asked, chosen := config.Choices[result.Referendum]; chosen && asked != result.Choice {
-		fmt.Print(" (this is your earlier choice: a ballot cannot be changed)")
+		fmt.Fprint(stdout, " (this is your earlier choice: a ballot cannot be changed)")
 	}
 	if result.Err != nil {
-		fmt.Printf(": %v", result.Err)
+		fmt.Fprintf(stdout, ": %v", result.Err)
 	}
 	switch refusal, _ := errors.AsType[protocol.Refusal](result.Err); refusal.Code {
 	case protocol.NotOpen:
-		fmt.Printf(" (%s is %s)", referendum.ID, openingHours(config.Manifest, referendum.Opens, referendum.Closes))
+		fmt.Fprintf(stdout, " (%s is %s)", referendum.ID, openingHours(config.Manifest, referendum.Opens, referendum.Closes))
 	case protocol.Served:
-		fmt.Print("\n  " + votedElsewhere)
+		fmt.Fprint(stdout, "\n  " + votedElsewhere)
 	}
-	fmt.Println()
+	fmt.Fprintln(stdout)
 }
 
 // printQuestions also asks the office where this code stands.
 func printQuestions(ctx context.Context, config voter.Config) {
 	m := config.Manifest
 	office := &m.Offices[config.Office]
-	fmt.Printf("%s, at %s\nManifest %s\n", m.Name, office.FullName(), m.Fingerprint())
+	fmt.Fprintf(stdout, "%s, at %s\nManifest %s\n", m.Name, office.FullName(), m.Fingerprint())
 	enquiry, err := voter.Enquire(ctx, config, native.Transport{Manifest: m})
 	for _, i := range office.Referenda {
 		r := &m.Referenda[i]
-		fmt.Printf("\n%s:", r.ID)
+		fmt.Fprintf(stdout, "\n%s:", r.ID)
 		for _, wording := range r.Wordings() {
-			fmt.Printf(" %s\n ", strings.Join(wording.Paragraphs(), "\n  "))
+			fmt.Fprintf(stdout, " %s\n ", strings.Join(wording.Paragraphs(), "\n  "))
 		}
-		fmt.Printf(" options: %s\n  %s\n", strings.Join(r.Options, ", "), openingHours(m, r.Opens, enquiry.Closes[i]))
+		fmt.Fprintf(stdout, " options: %s\n  %s\n", strings.Join(r.Options, ", "), openingHours(m, r.Opens, enquiry.Closes[i]))
 		switch {
 		case slices.Contains(enquiry.Voted, i):
-			fmt.Println("  " + votedElsewhere)
+			fmt.Fprintln(stdout, "  " + votedElsewhere)
 		case err == nil && enquiry.Hours[i] == voter.AfterClose:
-			fmt.Println("  Voting has closed, and this code did not vote.")
+			fmt.Fprintln(stdout, "  Voting has closed, and this code did not vote.")
 		}
 	}
 	switch {
 	case err != nil:
-		fmt.Printf("\nThe office did not say whether this code has voted: %v\n", err)
+		fmt.Fprintf(stdout, "\nThe office did not say whether this code has voted: %v\n", err)
 	case enquiry.NotOnRoll:
-		fmt.Println("\nThis code is not on the office's roll. Contact your office.")
+		fmt.Fprintln(stdout, "\nThis code is not on the office's roll. Contact your office.")
 	case !enquiry.Gathering.IsZero():
-		fmt.Printf("\nFew are voting now. The office's next batch gathers on %s, and a vote is saved only then.\n", localTime(enquiry.Gathering))
+		fmt.Fprintf(stdout, "\nFew are voting now. The office's next batch gathers on %s, and a vote is saved only then.\n", localTime(enquiry.Gathering))
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strings"
 	"time"
 
 	qr "github.com/piglig/go-qr"
@@ -67,14 +68,25 @@ func NewMailing(m *federation.Manifest, office int, id, page, language string, z
 			mailing.Office = place.Name
 		}
 	}
+	translated := language == "" || len(o.Referenda) == 0
 	for _, referendum := range o.Referenda {
 		ref := &m.Referenda[referendum]
 		wording := ref.Wording(language)
+		translated = translated || primary(wording.Language) == primary(language)
 		mailing.Referenda = append(mailing.Referenda, Question{
 			ref.ID, wording.Paragraphs(), wording.Options, Moment{ref.Opens.In(zone)}, Moment{ref.Closes.In(zone)},
 		})
 	}
+	if !translated {
+		return Mailing{}, fmt.Errorf("the plan has none of this office's questions in the language %q", language)
+	}
 	return mailing, nil
+}
+
+// primary returns a language's tag without its region.
+func primary(tag string) string {
+	language, _, _ := strings.Cut(tag, "-")
+	return strings.ToLower(language)
 }
 
 // Print writes the letters into a new private directory: all of them, or after any error none.

@@ -28,7 +28,7 @@ import (
 
 var (
 	committed = flag.Bool("committed", false, "test the client in generated/, not one built from source")
-	long      = flag.Bool("long", false, "try every interruption and obstacle, not one in three")
+	long      = flag.Bool("long", false, "try every interruption, obstacle and mishap, not one in three, and a stumble at each step")
 )
 
 // sample returns the cases to try.
@@ -56,8 +56,7 @@ type polling struct {
 	noes uint64
 }
 
-// TestBrowser takes voters through one vote, in the order of its subtests.
-func TestBrowser(t *testing.T) {
+func startPolling(t *testing.T) *polling {
 	browsertest.Find(t)
 	t.Cleanup(cores.Take())
 	f := livetest.Start(t,
@@ -72,9 +71,15 @@ func TestBrowser(t *testing.T) {
 		federation.DraftReferendum{ID: "odd", Question: markup, Options: []string{markup, strings.Repeat("long", 40)}})
 	s := &polling{Federation: f, browser: startBrowser(t, f.Certificate), client: buildClient(t)}
 	site := httptest.NewTLSServer(must.Get(newHandler(Config{Manifest: f.Manifest}, s.client)))
-	defer site.Close()
+	t.Cleanup(site.Close)
 	s.url = site.URL
+	return s
+}
 
+// TestBrowser takes voters through one vote, in the order of its subtests.
+func TestBrowser(t *testing.T) {
+	s := startPolling(t)
+	f := s.Federation
 	first, downloads := f.Resident(), t.TempDir()
 	t.Run("a wrong clock", s.keepWrongTime)
 	t.Run("a gathering passes at the review", s.missGathering)

@@ -6,6 +6,7 @@ import (
 	"encoding/base64"
 	"fmt"
 	"io/fs"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"testing"
@@ -15,7 +16,9 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"referendum/federation"
+	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
+	"referendum/internal/web/browsertest"
 	"referendum/protocol"
 	"referendum/shuffle"
 	"referendum/sig"
@@ -416,4 +419,24 @@ func (s *polling) searchProfile(t *testing.T) {
 		t.Fatal("the code is in the profile")
 	}
 	p.await("rid of the pad", func() bool { return !holds(pad) })
+}
+
+// TestASilentOfficesLaterQuestionIsNotOffered has an office that nothing serves.
+func TestASilentOfficesLaterQuestionIsNotOffered(t *testing.T) {
+	browsertest.Find(t)
+	spec, now := federationtest.Flat(1, 1), time.Now().Truncate(time.Second)
+	spec.Referenda = []federation.DraftReferendum{
+		{ID: "rail", Question: "Rail?", Opens: now.Add(-time.Hour), Closes: now.Add(48 * time.Hour)},
+		{ID: "park", Question: "Park?", Opens: now.Add(24 * time.Hour), Closes: now.Add(48 * time.Hour)},
+	}
+	f := federationtest.New(spec)
+	site := httptest.NewTLSServer(must.Get(newHandler(Config{Manifest: f.Manifest}, buildClient(t))))
+	defer site.Close()
+	p := startBrowser(t, site.TLS.Certificates[0]).open(t, site.URL)
+	p.signIn(f.Credentials[0][0].Code())
+	p.says("Your office has not said yet")
+	p.click(option(rail, 1))
+	p.click("#review")
+	p.at("review")
+	p.hides("Park?")
 }
