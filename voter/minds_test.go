@@ -39,6 +39,32 @@ func (f *fickle) hears(results []voter.Result) {
 	}
 }
 
+// cut reports whether the visit ends before an effect, and notes the ballots that leave if not.
+func (f *fickle) cut(t *testing.T, v *simulation.Voter, e voter.Effect) bool {
+	if e.Action == voter.Report && e.Progress.Stage == voter.Deposited {
+		f.deposited = append(f.deposited, *e.Progress)
+	}
+	if e.Action == voter.Report || e.Action == voter.SetTimer {
+		return false
+	}
+	if f.steps--; f.steps == 0 && f.cuts > 0 {
+		f.hears(f.session.Results())
+		f.cuts--
+		return true
+	}
+	if sends(e, protocol.KindAnswer) {
+		for _, p := range f.deposited {
+			choice, chosen := v.Choices[p.Ballot.Referendum]
+			if !chosen || choice != p.Choice {
+				t.Errorf("voter %d chose %v, and sent %d in referendum %d", v.Number, v.Choices, p.Choice, p.Ballot.Referendum)
+			}
+			f.sent[p.Ballot.Token], f.lane[p.Ballot.Token] = choice, p.Ballot.Referendum
+		}
+		f.deposited = nil
+	}
+	return false
+}
+
 // TestKillsAndChangesOfMind cuts a visit short before each of its steps, and so also after each. That stands
 // for a kill, an interrupt, or a save that fails with or without taking effect. Some runs are jammed.
 func TestKillsAndChangesOfMind(t *testing.T) {
@@ -65,31 +91,11 @@ func killAndChangeMinds(t *testing.T, random *rand.Rand) {
 	}
 	w.cut = func(v *simulation.Voter, e voter.Effect) bool {
 		f := victims[v]
-		if f == nil || e.Action == voter.SetTimer {
+		if f == nil || !f.cut(t, v, e) {
 			return false
 		}
-		if e.Action == voter.Report {
-			if e.Progress.Stage == voter.Deposited {
-				f.deposited = append(f.deposited, *e.Progress)
-			}
-			return false
-		}
-		if f.steps--; f.steps == 0 && f.cuts > 0 {
-			f.hears(f.session.Results())
-			f.steps, f.cuts, v.Choices, v.Returns = 1+random.IntN(steps), f.cuts-1, choose(), time.Duration(random.IntN(3000))*time.Millisecond
-			return true
-		}
-		if sends(e, protocol.KindAnswer) {
-			for _, p := range f.deposited {
-				choice, chosen := v.Choices[p.Ballot.Referendum]
-				if !chosen || choice != p.Choice {
-					t.Errorf("voter %d chose %v, and sent %d in referendum %d", v.Number, v.Choices, p.Choice, p.Ballot.Referendum)
-				}
-				f.sent[p.Ballot.Token], f.lane[p.Ballot.Token] = choice, p.Ballot.Referendum
-			}
-			f.deposited = nil
-		}
-		return false
+		f.steps, v.Choices, v.Returns = 1+random.IntN(steps), choose(), time.Duration(random.IntN(3000))*time.Millisecond
+		return true
 	}
 	var all []*simulation.Voter
 	for step := range 2 * steps {
@@ -105,8 +111,11 @@ func killAndChangeMinds(t *testing.T, random *rand.Rand) {
 			w.serve(all...)
 		}
 	}
+	checkAfterClose(t, w, victims)
+}
 
-	// After the close each comes once more, with no choice.
+// checkAfterClose has each victim come once more, with no choice.
+func checkAfterClose(t *testing.T, w *town, victims map[*simulation.Voter]*fickle) {
 	w.Run(closes + 2*time.Minute - w.Now())
 	counts := [2][2]uint64{}
 	for _, v := range slices.Clone(w.Voters) {

@@ -54,7 +54,7 @@ func printResult(config voter.Config, result voter.Result) {
 	case protocol.NotOpen:
 		fmt.Fprintf(stdout, " (%s is %s)", referendum.ID, openingHours(config.Manifest, referendum.Opens, referendum.Closes))
 	case protocol.Served:
-		fmt.Fprint(stdout, "\n  " + votedElsewhere)
+		fmt.Fprint(stdout, "\n  "+votedElsewhere)
 	}
 	fmt.Fprintln(stdout)
 }
@@ -74,7 +74,7 @@ func printQuestions(ctx context.Context, config voter.Config) {
 		fmt.Fprintf(stdout, " options: %s\n  %s\n", strings.Join(r.Options, ", "), openingHours(m, r.Opens, enquiry.Closes[i]))
 		switch {
 		case slices.Contains(enquiry.Voted, i):
-			fmt.Fprintln(stdout, "  " + votedElsewhere)
+			fmt.Fprintln(stdout, "  "+votedElsewhere)
 		case err == nil && enquiry.Hours[i] == voter.AfterClose:
 			fmt.Fprintln(stdout, "  Voting has closed, and this code did not vote.")
 		}
