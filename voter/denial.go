@@ -24,7 +24,9 @@ func (s *Session) deny(lanes federation.Lanes, why error) {
 func (s *Session) conclude() {
 	d := &s.dialer
 	if d.close(); len(s.denied) > 0 && s.doubted == nil {
-		d.shun(s.denier)
+		denier := d.replicas[s.denier]
+		d.replicas = s.servers // an earlier refusal may have been put to the others, and contradicted
+		d.shun(slices.Index(s.servers, denier))
 		s.askAgain(0)
 		return
 	}

@@ -67,6 +67,17 @@ func TestARefusalThatWasContradictedDoesNotComeBack(t *testing.T) {
 	}
 }
 
+func TestEveryRefusalIsCheckedAnew(t *testing.T) {
+	d := newDesk()
+	for range 5 {
+		denier := d.dial.To
+		if d.refuse(protocol.Closed); d.Done() || d.dial.To == denier {
+			t.Fatalf("one replica ended the visit with %+v", d.Results())
+		}
+		d.say(protocol.Queued{}.Frame())
+	}
+}
+
 func TestEarlyCloseKeepsThePlaceForTheRest(t *testing.T) {
 	for _, code := range []protocol.Code{protocol.Closed, protocol.Stranded} {
 		d := newDesk()

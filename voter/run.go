@@ -160,7 +160,7 @@ func (s *Session) prepareRerun() {
 }
 
 // admitted notes that the office has taken the join, whatever another replica said before.
-func (s *Session) admitted() { clear(s.doubted) }
+func (s *Session) admitted() { s.doubted = nil }
 
 // answer answers an invitation. An office invites nobody whose last run has counted.
 //

@@ -40,6 +40,7 @@ type Session struct {
 	seconded map[int]protocol.Code // the refusals that two replicas have signed
 	pause    time.Duration         // before it next asks for one
 
+	servers   []federation.ReplicaID        // all at which the voter may join
 	strangers map[federation.ReplicaID]bool // the replicas that say that they serve another vote
 
 	out          outbox
@@ -88,6 +89,7 @@ func NewSession(config Config, wallet []byte) (*Session, error) {
 		return nil, ErrNoChoice
 	}
 	s.dialer = newDialer(config.Manifest, config.Office, s.random, config.open)
+	s.servers = s.dialer.replicas
 	s.dialer.out, s.dialer.random = &s.out, s.random
 	return s, nil
 }

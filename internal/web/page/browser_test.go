@@ -231,14 +231,16 @@ func (s *polling) checkTraffic(t *testing.T) {
 func (s *polling) refuseOwnOffice(t *testing.T) {
 	spec := federationtest.Flat(1, 1)
 	spec.Address = func(id federation.ReplicaID) string {
-		return fmt.Sprintf("office%d.test:%d", id.Office, 1+id.Replica)
+		return fmt.Sprintf("office%d.localhost:%d", id.Office, 1+id.Replica)
 	}
 	f := federationtest.New(spec)
-	site := httptest.NewTLSServer(must.Get(newHandler(Config{Manifest: f.Manifest}, s.client)))
+	site := httptest.NewServer(must.Get(newHandler(Config{Manifest: f.Manifest}, s.client)))
 	defer site.Close()
-	p := s.open(t, strings.Replace(site.URL, "127.0.0.1", "office0.test", 1))
-	p.signIn(f.Credentials[0][0].Code())
-	p.says("comes from your own office")
+	for _, host := range []string{"office0.localhost", "office0.localhost."} {
+		p := s.open(t, strings.Replace(site.URL, "127.0.0.1", host, 1))
+		p.signIn(f.Credentials[0][0].Code())
+		p.says("comes from your own office")
+	}
 }
 
 // otherDevice opens the page in a browser that has stored nothing.

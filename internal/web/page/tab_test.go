@@ -42,7 +42,7 @@ type browser struct {
 func startBrowser(t testing.TB, trusted tls.Certificate, more ...chromedp.ExecAllocatorOption) *browser {
 	key := sha256.Sum256(must.Get(x509.ParseCertificate(trusted.Certificate[0])).RawSubjectPublicKeyInfo)
 	ctx, stop := browsertest.Start(t, append([]chromedp.ExecAllocatorOption{
-		chromedp.Flag("host-resolver-rules", "MAP office0.test 127.0.0.1, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"),
+		chromedp.Flag("host-resolver-rules", "MAP office0.localhost* 127.0.0.1, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"),
 		chromedp.Flag("enable-features", "BackForwardCache,NetworkServiceInProcess"),
 		chromedp.Flag("ignore-certificate-errors-spki-list", base64.StdEncoding.EncodeToString(key[:])),
 	}, more...)...)

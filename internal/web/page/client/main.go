@@ -7,6 +7,7 @@ package main
 import (
 	"context"
 	"errors"
+	"net/netip"
 	"slices"
 	"strings"
 	"syscall/js"
@@ -109,11 +110,20 @@ func (c *client) unlock(file []byte, code string) ([]byte, error) {
 // servedBy reports whether the page came from a host of the office, which could
 // then have changed it to read the choices. A trial on one machine is let through.
 func (c *client) servedBy(office int) bool {
-	host := js.Global().Get("location").Get("hostname").String()
-	if host == "127.0.0.1" || host == "localhost" || host == "[::1]" {
+	host := plainHost(js.Global().Get("location").Get("hostname").String())
+	if host == "127.0.0.1" || host == "localhost" || host == "::1" {
 		return false
 	}
 	return slices.ContainsFunc(c.manifest.Offices[office].Servers(), func(r federation.Replica) bool {
-		return strings.HasPrefix(strings.ToLower(r.Address), host+":")
+		return plainHost(r.Address[:max(strings.LastIndex(r.Address, ":"), 0)]) == host
 	})
+}
+
+// plainHost gives all spellings of a name or an address the same one.
+func plainHost(host string) string {
+	host = strings.TrimSuffix(strings.ToLower(strings.Trim(host, "[]")), ".")
+	if address, err := netip.ParseAddr(host); err == nil {
+		return address.Unmap().String()
+	}
+	return host
 }

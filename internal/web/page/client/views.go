@@ -162,7 +162,7 @@ func visitViewOf(v *visit, results []voter.Result, enquiry voter.Enquiry, unhear
 	}
 	for _, i := range office.Referenda {
 		if answer, refusal := answers[i], v.refusals[i]; refusal != nil && (answer == nil || answer.State == "notSaved" && answer.Problem == nil) &&
-			(hours(i) == "late" || hours(i) == "closed") {
+			!slices.Contains(enquiry.Voted, i) && (hours(i) == "late" || hours(i) == "closed") {
 			answers[i] = &resultView{skipped, "notSaved", refusal}
 		}
 		opens, closes := m.Referenda[i].Opens, enquiry.Closes[i]
