@@ -27,6 +27,7 @@ The forecast now answers one question, whether a run may leave nobody before las
 - We deleted the rule that keeps a line whole just before last call. It strands nobody, but a line of 85 was then halved five seconds before its final batch. It is back, without its flag.
 - A later lane's short batch ran alone a moment before the earlier lane's final batch, so that its voters had to make their ballots twice. It now waits.
 - After an outage the first 35 who were back took the whole line, as the forecast took them for a rush. The oracle showed that in 3 of 1,200 seeds. Our first fix held all day, and added seconds to every failover. The six minutes are a compromise: they cover the closings that the oracle draws, and an earlier failover can still leave a few behind for good if nobody else comes.
+- That fix also took the start of an office for an outage, and held its first batch.
 
 ## What it costs
 

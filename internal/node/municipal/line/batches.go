@@ -10,6 +10,7 @@ import (
 
 // startBatches starts every batch that is due, for as long as there are keys and room.
 func (l *Line) startBatches(now time.Time) {
+	l.policy.opening = l.Box.Keys() == nil || l.policy.opening && !l.calm()
 	l.callSlow(now)
 	if l.queue.len() < l.manifest.Mixing.Floor {
 		return
@@ -90,7 +91,7 @@ func (l *Line) party(lane int, now time.Time) party {
 	p := l.queue.party(lane)
 	p.scattered, p.absent = !l.calm() || l.hours.called.Has(lane), l.absent(lane)
 	p.lastCall, p.closes, p.final = l.lastCall(lane), l.Box.Closes(lane), l.hours.final.Has(lane)
-	p.returning = !l.calm() && p.oldest.Before(l.policy.regather) && p.lastCall.Sub(now) < lastStretch
+	p.returning = !l.calm() && !l.policy.opening && p.oldest.Before(l.policy.regather) && p.lastCall.Sub(now) < lastStretch
 	if p.absent == 0 {
 		p.absent = l.absentExactly(lane)
 	}

@@ -17,6 +17,7 @@ type policy struct {
 	mixing   federation.Mixing
 	forecast forecast
 	losses   losses
+	opening  bool      // the office has only just got its keys, so it has had no line that could be on its way back
 	regather time.Time // many voters are on their way back, so no short batch starts before it
 }
 
