@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -218,4 +219,35 @@ func TestStormReplaysExactly(t *testing.T) {
 			t.Errorf("seed %d ran as %08x and then as %08x", seed, first.Digest(), again.Digest())
 		}
 	}
+}
+
+// TestStormWithRestores adds twins, broken uplinks, and the restore of a majority or of a whole office.
+// One that goes on from old disks may have to stop, and there is then no total.
+func TestStormWithRestores(t *testing.T) {
+	seeds.Each(t, func(t *testing.T, seed uint64) {
+		const closes = 16 * time.Second
+		others := [][]int{nil, {3}, {3, 3}}[seed%3]
+		s := newSimulation(t, simulation.Config{Seed: seed, Federation: newFederation(seed, []int{3, 3, 3, 5}[seed%4], 30, others, 1, hours{0, closes})})
+		addCrowd(s, leaf, s.Between(time.Second, 8*time.Second))
+		s.Pass(s.Between(0, 4*time.Second))
+		storm := s.StartStorm(world.Pick(s.World, []time.Duration{time.Second / 10, time.Second / 3, time.Second}))
+		storm.Worsen()
+		storm.Widen()
+		s.Pass(closes + s.Between(-8*time.Second, 4*time.Second))
+		storm.End()
+		storm.Revive()
+		s.Pass(5 * time.Second)
+		err := s.Err()
+		if !slices.ContainsFunc(storm.Restored(), hasStoppedForOldDisks) {
+			err = s.Finish(patience)
+		}
+		if err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	})
+}
+
+func hasStoppedForOldDisks(m *world.Machine) bool {
+	node := simulation.NodeOn(m)
+	return node != nil && strings.Contains(node.Replica().Waiting, "These disks are old")
 }

@@ -1,0 +1,253 @@
+package replica_test
+
+import (
+	"flag"
+	"fmt"
+	"math/bits"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// This file searches every state of a small model of the rules in consent.go and recovery.go. It runs none
+// of their code. An office of three has two sound witnesses: either holds a note, and a reading takes both.
+// That is all that quorum.go promises. Votes and acknowledgements outlive the process that gave them.
+// There are no lists and no twins.
+
+var model = flag.Bool("model", false, "search the model of the rules, which takes minutes")
+
+const (
+	modelTerms    = 4
+	modelRestarts = 2
+	bothWitnesses = 3
+)
+
+// A modelLog has each entry's term.
+type modelLog struct {
+	n     int8
+	terms [3]int8
+}
+
+func (l modelLog) term() int8 { return l.terms[l.n-1] }
+func (l modelLog) end() int8  { return 8*l.term() + l.n }
+
+func (l modelLog) cut(n int8) modelLog {
+	clear(l.terms[n:])
+	l.n = n
+	return l
+}
+
+func (l modelLog) holds(other modelLog) bool { return l.n >= other.n && l.cut(other.n) == other }
+
+func (l modelLog) add(term int8) modelLog {
+	l.terms[l.n] = term
+	l.n++
+	return l
+}
+
+type modelReplica struct {
+	log            modelLog
+	term, sureFrom int8
+	up, short      bool
+	modelRole
+}
+
+type modelRole struct {
+	votes, sure, held  uint8
+	leads, fence, wary bool // wary: it has seen a fence beyond its log
+	acked              int8 // by any follower
+}
+
+type modelWitness struct{ claim, reached, fence int8 }
+
+type modelState struct {
+	r        [3]modelReplica
+	w        [2]modelWitness
+	counted  modelLog
+	restarts int8
+	lost     bool // a replica leads, or is ready, without an entry that has counted
+}
+
+// A search says which faults there are, and which rule is taken out.
+type search struct {
+	restores bool
+	without  string
+	visit    func(modelState)
+}
+
+func TestModel(t *testing.T) {
+	if !*model {
+		t.Skip("-model asks for it")
+	}
+	for _, s := range []search{
+		{}, {restores: true},
+		{without: "fences"}, {without: "wariness"}, {without: "the new term"}, {without: "the reading"},
+		{restores: true, without: "doubt of unsure peers"},
+	} {
+		states, way := s.run()
+		t.Logf("restores %v, without %q: %d states, and a loss in %d steps", s.restores, s.without, states, len(way))
+		if (way == nil) != (s.without == "") {
+			t.Errorf("the way to a loss is:\n%s", strings.Join(way, "\n"))
+		}
+	}
+}
+
+// run returns the shortest way to a loss, if there is one.
+func (s *search) run() (states int, way []string) {
+	log := modelLog{}.add(1)
+	follower, witness := modelReplica{log: log, term: 1, up: true}, modelWitness{claim: 1, reached: log.end()}
+	first := modelState{r: [3]modelReplica{follower, follower, follower}, w: [2]modelWitness{witness, witness}, counted: log}
+	first.r[0].leads = true
+	from, queue := map[modelState]modelState{first: first}, []modelState{first}
+	s.visit = func(m modelState) {
+		if _, seen := from[m]; !seen {
+			from[m], queue = queue[0], append(queue, m)
+		}
+	}
+	for ; len(queue) > 0 && !queue[0].lost; queue = queue[1:] {
+		for i, r := range queue[0].r {
+			s.restart(queue[0], i)
+			switch {
+			case !r.up:
+				s.recoverAt(queue[0], i)
+			case r.leads:
+				s.lead(queue[0], i)
+			case r.votes != 0:
+				s.stand(queue[0], i)
+			}
+			s.follow(queue[0], i)
+		}
+	}
+	if len(queue) > 0 {
+		for m := queue[0]; m != first; m = from[m] {
+			way = slices.Insert(way, 0, fmt.Sprint(m))
+		}
+	}
+	return len(from), way
+}
+
+func (s *search) restart(m modelState, i int) {
+	if m.restarts++; m.restarts > modelRestarts {
+		return
+	}
+	r := m.r[i]
+	m.r[i] = modelReplica{log: r.log, term: r.term, short: r.short}
+	s.visit(m)
+	for n := int8(1); n <= r.log.n && (s.restores || !m.r[(i+1)%3].short && !m.r[(i+2)%3].short); n++ {
+		m.r[i] = modelReplica{log: r.log.cut(n), term: r.log.cut(n).term(), short: true}
+		s.visit(m)
+	}
+}
+
+func (s *search) recoverAt(m modelState, i int) {
+	for missing := range 3 { // itself stands for nobody
+		next, unsure := modelReplica{log: m.r[i].log, up: true}, 0
+		for j, p := range m.r {
+			if j == missing && j != i {
+				continue
+			}
+			if next.term = max(next.term, p.term); p.log.end() > next.log.end() {
+				next.log = p.log
+			}
+			if !p.up || p.sureFrom > 0 && s.without != "doubt of unsure peers" {
+				unsure++
+			}
+		}
+		if (missing != i || unsure >= 2) && s.without != "the reading" {
+			if next.log.end() < max(m.w[0].reached, m.w[1].reached) {
+				continue
+			}
+			next.term = max(next.term, m.w[0].claim, m.w[1].claim)
+		}
+		if missing != i {
+			if s.without != "the new term" {
+				next.term++
+			}
+			next.sureFrom, next.short = next.term, m.r[i].short
+		}
+		after := m
+		after.r[i], after.lost = next, missing == i && !next.log.holds(m.counted)
+		s.visit(after)
+	}
+}
+
+// follow has a replica become sure, campaign, vote, or take a leader's log.
+func (s *search) follow(m modelState, i int) {
+	r := m.r[i]
+	if !r.up {
+		return
+	}
+	if after := m; r.sureFrom > 0 && m.counted.term() >= r.sureFrom && r.log.holds(m.counted) {
+		after.r[i].sureFrom, after.r[i].short = 0, false
+		s.visit(after)
+	}
+	var own, sure uint8 = 1 << i, 0
+	if r.sureFrom == 0 {
+		sure = own
+	}
+	for after := m; after.r[i].term < modelTerms && int(r.log.n) < len(r.log.terms); {
+		after.r[i].term++
+		after.r[i].modelRole = modelRole{votes: own, sure: sure}
+		s.visit(after)
+	}
+	for j, p := range m.r {
+		after := m
+		after.r[i].term, after.r[i].modelRole = p.term, modelRole{}
+		switch {
+		case j == i:
+			continue
+		case p.votes != 0 && p.term > r.term && p.log.end() >= r.log.end():
+			after.r[j].votes, after.r[j].sure = p.votes|own, p.sure|sure
+		case p.leads && p.term >= r.term:
+			after.r[i].log, after.r[j].acked = p.log, p.log.n
+		default:
+			continue
+		}
+		s.visit(after)
+	}
+}
+
+func (s *search) stand(m modelState, i int) {
+	r := m.r[i]
+	if bits.OnesCount8(r.votes) < 2 {
+		return
+	}
+	for j, w := range m.w {
+		if w.claim >= r.term || w.reached > r.log.end() {
+			continue
+		}
+		after := m
+		c := &after.r[i]
+		if r.held == 0 {
+			c.fence = bits.OnesCount8(r.sure) < 2 && s.without != "fences"
+		}
+		c.held, c.wary, after.w[j].claim = r.held|1<<j, r.wary || w.fence > r.log.term() && s.without != "wariness", r.term
+		if c.fence {
+			after.w[j].fence = r.term
+		}
+		s.visit(after)
+	}
+	if r.held == bothWitnesses || r.held != 0 && (r.votes == 7 || !r.fence && !r.wary) {
+		m.r[i].log, m.r[i].modelRole, m.lost = r.log.add(r.term), modelRole{leads: true}, !r.log.holds(m.counted)
+		s.visit(m)
+	}
+}
+
+func (s *search) lead(m modelState, i int) {
+	r := m.r[i]
+	if after := m; int(r.log.n) < len(r.log.terms) {
+		after.r[i].log = r.log.add(r.term)
+		s.visit(after)
+	}
+	for j, w := range m.w {
+		if r.acked == 0 || w.claim > r.term {
+			continue
+		}
+		after, noted := m, r.log.cut(r.acked)
+		after.w[j].claim, after.w[j].reached = r.term, max(w.reached, noted.end())
+		if after.lost = !m.counted.holds(noted) && !noted.holds(m.counted); noted.n > m.counted.n {
+			after.counted = noted
+		}
+		s.visit(after)
+	}
+}
