@@ -16,7 +16,7 @@ import (
 //
 // Two notes may be written to different witnesses, so it is the replicas' logs that carry
 // one leader's entries to the next. But a voter that missed a peer at its start is unsure:
-// it may have lost an entry that only that peer has. An election that depends on one is a fence.
+// it may have lost an entry that only that peer has. So is one that is left out. An election that depends on one is a fence.
 // It counts once enough witnesses hold its claim to read them, so that no earlier leader can write
 // again, and none of them knows of a log that went further. A later candidate that has no
 // entry from beyond the fence may have its votes from processes that are gone, and must read them too.
@@ -24,6 +24,8 @@ type consent struct {
 	term      uint64
 	votes     []*pb.Message // for this replica, by voter
 	sure      set           // the voters that were
+	plain     bool          // a majority of sure voters that are not left out came before the claim
+	overrules bool          // it was won as a fence, so earlier lists leave out nobody
 	claimedAt time.Duration
 	fence     bool         // the claim is one
 	words     []*heardWord // by replica: the furthest
@@ -102,34 +104,40 @@ func (r *Replica) settleTally() {
 // the witnesses so that neither leads.
 func (r *Replica) settleVotes() {
 	t := &r.consent
-	votes := slices.DeleteFunc(slices.Clone(t.votes), func(m *pb.Message) bool { return m == nil || r.isOut(replicaOf(m.GetFrom())) })
+	votes := slices.DeleteFunc(slices.Clone(t.votes), func(m *pb.Message) bool { return m == nil })
 	if len(votes) < r.majority() || t.votes[r.id.Replica] == nil || r.lacksWitnessed() {
 		return
 	}
 	if r.panel.told.term != t.term {
-		t.fence = (t.sure &^ r.log.lists.either().replicas).len() < r.majority()
+		// A fence that cannot be finished would keep out every later candidate too.
+		t.plain = (t.sure &^ r.log.lists.either().replicas).len() >= r.majority()
+		if t.fence = !t.plain && (r.canRead() || len(r.log.lists) == 0); !t.plain && !t.fence && len(votes) < len(r.peers) {
+			return
+		}
 		t.claimedAt = r.host.Now()
 		r.noteMajority(0)
 	}
 	if r.isElected() {
+		t.overrules = t.fence && r.panel.read(r.holdsClaim, r.log.lists.roster())
 		for _, m := range votes {
 			must(r.node.Step(m))
 		}
 	}
 }
 
+func (r *Replica) holdsClaim(s panelist) bool { return s.holds.term == r.consent.term }
+
 // isElected reports whether a majority's votes count.
 func (r *Replica) isElected() bool {
 	t, p, end := &r.consent, &r.panel, r.log.history.last()
-	holds := func(s panelist) bool { return s.holds.term == t.term }
 	unanimous := !slices.Contains(t.votes, nil)
 	switch {
-	case !r.written(holds):
+	case !r.written(r.holdsClaim):
 		return unanimous && r.excused()
-	case unanimous, !t.fence && p.fence <= end.term:
+	case unanimous, t.plain && p.fence <= end.term:
 		return true
 	}
-	return p.read(holds, r.log.lists.roster())
+	return p.read(r.holdsClaim, r.log.lists.roster())
 }
 
 // isClaiming reports whether this replica has a majority's votes, and waits only for witnesses.

@@ -83,10 +83,12 @@ func (r *Replica) wake() {
 		r.keepClaiming()
 	default:
 		// One with a backlog or a stuck disk would keep the office waiting.
-		if r.applied >= r.readyAt && !r.aside() && !r.isOut(r.id.Replica) && r.host.Now() >= r.handover.holdUntil {
+		if r.applied >= r.readyAt && !r.aside() && (!r.isOut(r.id.Replica) || r.canRead()) && r.host.Now() >= r.handover.holdUntil {
 			must(r.node.Campaign())
 		}
-		r.askWitnesses()
+		if r.askWitnesses(); e.tries > 0 { // the election may have to be a fence
+			r.callWitnesses(timing.PeerDoubt)
+		}
 		r.setAlarm(r.jitter(backOff(timing.CampaignRetry, e.tries, 5)), r.wake)
 		e.tries++
 	}

@@ -43,6 +43,9 @@ func (r *Replica) waitsFor() string {
 	case r.isClaiming() && !r.panel.read(r.inReach, r.log.lists.roster()) && r.consent.fence:
 		return "stalled: a replica is missing, and " + r.describeWitnesses() +
 			". Bring back either; the replica may start on an empty data folder"
+	case r.role().leader == NoLeader && r.election.tries > politeTries && r.log.lists.either().replicas != 0 && !r.canRead():
+		return "stalled: the office went on without a replica and has lost another, and " + r.describeWitnesses() +
+			". Bring back either; the replica may start on an empty data folder"
 	case r.status.Ready:
 	case r.isOut(r.id.Replica):
 		return "waiting for a leader to take it back, since the office went on without it"

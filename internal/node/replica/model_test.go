@@ -228,7 +228,7 @@ func (s *search) stand(m modelState, i int) {
 		s.visit(after)
 	}
 	if r.held == bothWitnesses || r.held != 0 && (r.votes == 7 || !r.fence && !r.wary) {
-		m.r[i].log, m.r[i].modelRole, m.lost = r.log.add(r.term), modelRole{leads: true}, !r.log.holds(m.counted)
+		m.r[i].log, m.r[i].modelRole, m.lost = r.log.add(r.term), modelRole{leads: true}, r.term >= m.counted.term() && !r.log.holds(m.counted)
 		s.visit(m)
 	}
 }

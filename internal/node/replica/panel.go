@@ -82,10 +82,10 @@ func (r *Replica) tell(s *panelist) {
 	r.sendWitness(s, told.append(outsideHeader(kind, r.life)))
 }
 
-// askWitnesses asks those that have not answered this process yet.
+// askWitnesses asks those that owe an answer, or have never given this process one.
 func (r *Replica) askWitnesses() {
 	for i, s := range r.panel.panelists {
-		if !s.answered {
+		if !s.answered || s.owes {
 			r.ask(&r.panel.panelists[i])
 		}
 	}

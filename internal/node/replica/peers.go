@@ -139,7 +139,7 @@ func (r *Replica) receive(from int, in *wire.Reader) error {
 	stamps := r.readStamps(in)
 	says, its, running := readCondition(in), tenure{number: in.U64(), life: sender}, set(in.U8())
 	known := readTenures(in, len(r.peers))
-	if slices.MaxFunc(known, tenure.compare).number > r.lastTerm() {
+	if slices.MaxFunc(known, tenure.compare).number > lastTenure+r.lastTerm() {
 		in.Fail("a tenure is beyond belief")
 	}
 	if in.Err() != nil {

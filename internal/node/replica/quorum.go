@@ -54,6 +54,12 @@ func (p *panel) read(in func(panelist) bool, of roster) bool {
 	return s.reads(of.offices) || !of.listed && s.founds()
 }
 
+// canRead reports whether enough witnesses for a reading have answered lately.
+func (r *Replica) canRead() bool {
+	now := r.host.Now()
+	return r.panel.read(func(s panelist) bool { return s.answered && !s.broken && now-s.heardAt < overdue }, r.log.lists.roster())
+}
+
 // held returns the furthest of this process's notes that is written.
 func (r *Replica) held() (furthest position) {
 	for _, s := range r.panel.panelists {

@@ -140,12 +140,12 @@ func (r *Replica) ownAnswer() *answer {
 func (a *answer) append(b []byte) []byte {
 	b = wire.AppendU64(wire.AppendU64(b, a.term), a.commit)
 	b = wire.AppendBool(wire.AppendBool(wire.AppendBool(b, a.whole), a.sure), a.vouched)
-	return wire.AppendList(wire.AppendBool(append(b, byte(a.roster.replicas), byte(a.roster.offices)), a.roster.listed), a.history, appendPosition)
+	return wire.AppendList(a.roster.append(b), a.history, appendPosition)
 }
 
 func readAnswer(in *wire.Reader) *answer {
 	a := &answer{term: in.U64(), commit: in.U64(), whole: in.Bool(), sure: in.Bool(), vouched: in.Bool()}
-	a.roster, a.history = roster{absence{set(in.U8()), set(in.U8())}, in.Bool()}, readHistory(in)
+	a.roster, a.history = readRoster(in), readHistory(in)
 	if last := a.history.last(); last.term > a.term || last.index < a.commit {
 		in.Fail("an answer contradicts its own log")
 	}
@@ -219,9 +219,20 @@ func (r *Replica) best() int {
 	return best
 }
 
+// leftOut returns the replicas that the best log leaves out, once the witnesses have shown that it was not overruled.
+// As many as can hold a note will do for that, since a fence is held by a reading.
+func (r *Replica) leftOut() set {
+	p, of := &r.panel, r.recovery.answers[r.best()].roster
+	heard := p.spread(func(s panelist) bool { return s.answered }).writes(of.doubted)
+	if p.fence > of.term || !heard && !r.isVouchedFor() {
+		return 0
+	}
+	return of.replicas
+}
+
 // missingMembers returns the peers that have not answered, and that the best log does not leave out.
 func (r *Replica) missingMembers() []int {
-	return slices.DeleteFunc(r.unanswered(), r.recovery.answers[r.best()].roster.replicas.has)
+	return slices.DeleteFunc(r.unanswered(), r.leftOut().has)
 }
 
 // roundIsOver reports whether all members have answered, or else a majority and the
@@ -278,7 +289,7 @@ func (r *Replica) describeRewrite(best history) string {
 
 // needsWitnesses reports whether a majority of the members could lack an entry that has counted.
 func (r *Replica) needsWitnesses() bool {
-	unsure, out := 0, r.recovery.answers[r.best()].roster.replicas
+	unsure, out := 0, r.leftOut()
 	for i, a := range r.recovery.answers {
 		if !out.has(i) && (a == nil || !a.sure) {
 			unsure++

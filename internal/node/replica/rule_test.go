@@ -347,3 +347,49 @@ func TestDeadProcessWithAFastClockTakesNoPlace(t *testing.T) {
 		t.Errorf("it has lost its place; errors: %v", g.errs)
 	}
 }
+
+// withOneLeftOut returns a group that has gone on without replica 2, while every witness office lacked a replica.
+func withOneLeftOut(t *testing.T, size int) *group {
+	g := newGroup(t, 1, size)
+	g.commit("a")
+	cutPower(append(g.minorities(), g.machines[2])...)
+	g.keepBusy(5 * time.Second)
+	return g
+}
+
+func TestLeftOutReplicaMakesAMajorityWithAReading(t *testing.T) {
+	for _, size := range []int{3, 5} {
+		for _, victims := range [][]int{{0, 3}, {1, 3}} {
+			g := withOneLeftOut(t, size)
+			for _, i := range victims[:size/2] {
+				g.machines[i].CutPower()
+			}
+			start(append(g.minorities(), g.machines[2])...)
+			g.Run(5 * time.Second)
+			g.expectService(time.Second)
+			g.await("replica 2", time.Second, func() bool { return g.node(2).Status().Ready })
+		}
+	}
+}
+
+// Replica 1 sleeps while the others overrule the list. It and a rewound replica 0 then know only that list.
+func TestOverruledListExcusesNobody(t *testing.T) {
+	g := withOneLeftOut(t, 3)
+	rewind, back := backUp(g.machines[0]), g.machines[1].Isolate()
+	start(append(g.minorities(), g.machines[2])...)
+	g.Run(5 * time.Second)
+	g.commit("saved")
+	cutPower(append(g.minorities(), g.machines[2])...)
+	rewind()
+	back()
+	g.expectStall("waiting for an answer from replicas [2]", 0)
+}
+
+func TestReplicaWhoseClockHasFallenTo1970Joins(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.commit("a")
+	g.machines[2].Kill()
+	g.machines[2].Skew = time.Unix(0, 0).Sub(g.Wall())
+	g.machines[2].Start()
+	g.settle()
+}

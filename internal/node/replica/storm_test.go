@@ -64,7 +64,7 @@ func storm(t *testing.T, seed uint64) *group {
 	storm.End()
 	outside.End()
 	g.Run(5 * time.Second)
-	if !storm.Damaged() && !outside.Damaged() && g.hasWholeWitnessOffice() && g.leader() == replica.NoLeader && !g.hasLeftOutTheLiving() {
+	if !storm.Damaged() && !outside.Damaged() && g.hasWholeWitnessOffice() && g.leader() == replica.NoLeader {
 		g.await("a leader, with a minority of all offices but one dead", 0, func() bool { return false })
 	}
 	storm.Revive()
@@ -95,18 +95,6 @@ func (g *group) hasWholeWitnessOffice() bool {
 	return slices.ContainsFunc(slices.Collect(slices.Chunk(g.witnesses, len(g.machines))), func(office []*world.Machine) bool {
 		return !slices.ContainsFunc(office, func(m *world.Machine) bool { return m.Program() == nil })
 	})
-}
-
-// hasLeftOutTheLiving reports whether the office went on without a replica, and lost another before it took that one back.
-func (g *group) hasLeftOutTheLiving() bool {
-	for i := range g.machines {
-		for j := range g.machines {
-			if g.node(i) != nil && g.node(j) != nil && g.node(i).LeavesOut(j) {
-				return true
-			}
-		}
-	}
-	return false
 }
 
 // expectRestoreToBeNoticed gives each replica one of its backups, all at once.

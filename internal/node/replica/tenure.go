@@ -46,6 +46,9 @@ func readTenures(in *wire.Reader, replicas int) tenures {
 // ErrOutdated ends a process whose place was taken by another, which is gone again.
 var ErrOutdated = errors.New("another process has run as this replica since this one started; start it again")
 
+// lastTenure is above every date in milliseconds. The limit of a tenure's number begins there, and grows like that of a term.
+const lastTenure = 1 << 48
+
 // outdatedFor is how long a process waits to hear that the one after it still runs.
 const outdatedFor = 10 * time.Second
 
