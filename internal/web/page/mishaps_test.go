@@ -48,6 +48,7 @@ func (s *polling) mishaps() []mishap {
 		{"the screen says only what it knows", s.claimNothing},
 		{"Stop with one ballot saved", s.stopTheRest},
 		{"a hidden tab joins without timers", s.joinWithoutTimers},
+		{"a closed tab's code is erased", s.closeWithCode},
 		{"a household declares its work", s.declareHousehold},
 	}
 }
@@ -369,6 +370,29 @@ func (s *polling) joinWithoutTimers(t *testing.T) {
 			send(frame) { window.joined ||= frame[0] == %d; super.send(frame); }
 		}`, protocol.KindJoin))
 	p.until("window.joined")
+}
+
+func (s *polling) closeWithCode(t *testing.T) {
+	b := s.newBrowser(t)
+	first := s.openFallible(t, b, `window.WebSocket = class extends WebSocket { constructor(url) { super(url, "none"); } }`)
+	first.signIn(s.Resident().Code())
+	first.voteNo()
+	first.at("wait")
+	const countPads = `caches.open("pads").then((cache) => cache.keys()).then((pads) => window.pads = pads.length)`
+	first.run(countPads)
+	first.until("window.pads > 0")
+	first.close()
+	p := s.openFallible(t, b, shiftClock(time.Minute))
+	p.await("free of the closed tab", func() bool {
+		p.run(`navigator.locks.query().then(({held}) => window.locks = held.length)`)
+		return evaluate[bool](p, "window.locks === 0")
+	})
+	p.reload()
+	p.says("Vote 1 is waiting for its code")
+	p.await("rid of the pad", func() bool {
+		p.run(countPads)
+		return evaluate[bool](p, "window.pads === 0")
+	})
 }
 
 func (s *polling) declareHousehold(t *testing.T) {

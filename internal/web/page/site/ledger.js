@@ -5,6 +5,7 @@
 import { cover, erase, sweep, uncover } from "./pads.js";
 import settings from "./settings.js";
 import { recall, remember, remembered } from "./shelf.js";
+import { busy } from "./turns.js";
 
 /** @typedef {"saved" | "notSaved" | "notKnown" | "stopped"} Outcome */
 
@@ -138,10 +139,10 @@ export function strike(wallet) {
   for (const prefix of [entryPrefix, forgottenPrefix]) remember("local", prefix + wallet, undefined);
 }
 
-/** Is called when the page loads. */
+/** Is called when the page loads. A code that was kept for one tab is of no more use once that is closed. */
 export function openLedger() {
   tidy();
-  void sweep((wallet) => waiting(wallet) !== undefined && !forgotten(wallet));
+  void sweep(async (wallet) => await busy(wallet) || coded().includes(wallet));
 }
 
 /** Deletes the codes that are no longer to be kept, and the entries that have been shown long enough. */

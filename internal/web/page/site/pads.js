@@ -7,7 +7,7 @@ import settings from "./settings.js";
 const cacheName = "pads";
 const marker = "padded ";
 /** A pad is written before the note that needs it. */
-const graceMs = 60_000;
+const graceMs = 5000;
 
 const root = new URL(`pad/${settings.vote}/`, location.origin).href;
 
@@ -47,13 +47,13 @@ export async function uncover(wallet, note) {
   return pad ? new TextDecoder().decode(mask(Uint8Array.from(bytes), new Uint8Array(await pad.arrayBuffer()))) : "";
 }
 
-/** @param {(wallet: string, made: number) => boolean} spent */
+/** @param {(wallet: string, made: number) => boolean | Promise<boolean>} spent */
 async function eraseWhere(spent) {
   try {
     const cache = await caches.open(cacheName);
     for (const request of await cache.keys()) {
       const [wallet, name] = request.url.slice(root.length).split("/");
-      if (request.url.startsWith(root) && spent(wallet, parseInt(name))) await cache.delete(request);
+      if (request.url.startsWith(root) && await spent(wallet, parseInt(name))) await cache.delete(request);
     }
   } catch { // the next load sweeps them up
   }
@@ -69,9 +69,9 @@ export async function erase(wallet) {
 }
 
 /**
- * Erases the pads that a page left because it ended too soon.
- * @param {(wallet: string) => boolean} needed
+ * Erases the pads that a page left because it ended before its vote.
+ * @param {(wallet: string) => Promise<boolean>} needed
  */
 export async function sweep(needed) {
-  await eraseWhere((wallet, made) => !needed(wallet) && Math.abs(Date.now() - made) > graceMs);
+  await eraseWhere(async (wallet, made) => Math.abs(Date.now() - made) > graceMs && !await needed(wallet));
 }
