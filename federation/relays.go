@@ -12,6 +12,7 @@ const votersPerRelay = 40_000
 type candidate struct {
 	id       ReplicaID
 	province int
+	host     int    // the same for all on one host
 	voters   uint64 // of its own office
 	offices  int    // that it relays for so far
 }
@@ -21,12 +22,20 @@ type candidate struct {
 func assignRelays(offices []Office) {
 	municipal := largestFirst(offices)
 	var candidates []candidate
+	hosts := map[string]int{}
+	hostOf := func(r Replica) int {
+		host := r.Host()
+		if hosts[host] == 0 {
+			hosts[host] = len(hosts) + 1
+		}
+		return hosts[host]
+	}
 	for i := range offices {
 		// Relays must lie in two offices to outlast the failure of one. Where there are not
 		// two other municipal ones, those above help out.
 		if office := &offices[i]; office.Municipal() || len(municipal) <= 2 {
-			for replica := range office.Replicas {
-				candidates = append(candidates, candidate{id: ReplicaID{i, replica}, province: office.Parent, voters: office.Electorate})
+			for replica, r := range office.Replicas {
+				candidates = append(candidates, candidate{id: ReplicaID{i, replica}, province: office.Parent, host: hostOf(r), voters: office.Electorate})
 			}
 		}
 	}
@@ -42,11 +51,18 @@ func assignRelays(offices []Office) {
 // from each other office.
 func chooseRelays(office *Office, self int, candidates []candidate, fromOffice []int) {
 	var withNumber [MaxReplicas]int
+	var own []int
+	for _, c := range candidates {
+		if c.id.Office == self {
+			own = append(own, c.host)
+		}
+	}
 	// Relays are of use to each other only if they fail apart, and an office is
-	// least likely to share its records with a distant one.
+	// least likely to share its records with a distant one, on a host of its own.
 	better := func(a, b *candidate) bool {
 		return cmp.Or(
 			fromOffice[a.id.Office]-fromOffice[b.id.Office],
+			oneIf(slices.Contains(own, a.host))-oneIf(slices.Contains(own, b.host)),
 			withNumber[a.id.Replica]-withNumber[b.id.Replica],
 			oneIf(a.province == office.Parent)-oneIf(b.province == office.Parent),
 			a.offices-b.offices,

@@ -39,8 +39,8 @@ const TooLate = "\x01"
 const (
 	// MaxVoterFrame fits an answer of 32 lanes in a batch of 200, with ballots of 32 options.
 	MaxVoterFrame = 200 << 10
-	// MaxServerFrame fits the receipts of such a batch.
-	MaxServerFrame = 256 << 10
+	// MaxServerFrame fits the receipts of such a batch, if cheats have moved all its ballots.
+	MaxServerFrame = 512 << 10
 )
 
 // LargeOffice is the electorate from which an office's replicas share its

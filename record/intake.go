@@ -76,7 +76,7 @@ func (b *Box) Admit(issued func(token sig.PublicKey) bool, parts ...Checked) Int
 	return Intake{slices.Concat(ballots...), must.Get(elgamal.Add(sums...)), repeats} // every point has been decoded before
 }
 
-// Ballots returns what a run's bundle covers: up to MaxRepeats ballots as they stand
+// Ballots returns what a run's bundle covers: the repeated ballots as they stand
 // under earlier batches, and the intake's own as they stand under the run's.
 func (in *Intake) Ballots(run shuffle.RunID, referendum int) []Ballot {
 	ballots := slices.Clone(in.repeats)

@@ -18,11 +18,8 @@ import (
 // run, so that its voter has a receipt all the same. The bundle names such runs, and every
 // member looks all of them up, or asking for one would show whose the ballot is.
 
-// MaxRepeats is how many such ballots a bundle covers in one referendum. Each takes a cheat.
-const MaxRepeats = 8
-
-// MaxEarlier is the most earlier batches that a bundle names.
-const MaxEarlier = federation.MaxLanes * MaxRepeats
+// MaxEarlier is the most earlier batches that a bundle names: one for each ballot. Each takes a cheat.
+const MaxEarlier = federation.MaxLanes * federation.MaxBatch
 
 // An Earlier is a batch that had saved one of a later run's ballots already.
 type Earlier struct {
@@ -74,10 +71,10 @@ func (r *Receipt) Runs() []shuffle.RunID {
 	return []shuffle.RunID{r.Cast.Run} // the oldest bodies name none
 }
 
-// repeats returns the box's own copies of the first of some ballots that it has saved before.
+// repeats returns the box's own copies of those of some ballots that it has saved before.
 func (b *Box) repeats(ballots []elgamal.Ballot) (saved []Ballot) {
 	for _, ballot := range ballots {
-		if len(saved) < MaxRepeats && b.tokens.Has(ballot.Token()) {
+		if b.tokens.Has(ballot.Token()) {
 			saved = append(saved, b.ballotOf(ballot.Token()))
 		}
 	}

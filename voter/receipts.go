@@ -22,7 +22,7 @@ const (
 	purposeReceiptsKey sig.Purpose = "receipts key"
 
 	// MaxReceiptsSize bounds a file of receipts.
-	MaxReceiptsSize = 1 << 20
+	MaxReceiptsSize = 16 << 20
 )
 
 var (

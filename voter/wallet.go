@@ -16,8 +16,8 @@ const (
 	walletVersion = 6
 	// The earlier versions that brought a deposit's key, its fingerprint, the token beside its seed, and the seat.
 	walletWithDeposit, walletWithFingerprint, walletWithToken, walletWithSeat = 2, 3, 4, 5
-	// MaxWalletSize is far more than a wallet with every lane in use takes.
-	MaxWalletSize = 4 << 20
+	// MaxWalletSize fits the longest receipts in every lane.
+	MaxWalletSize = 16 << 20
 	// maxOthers is how many other tokens a wallet keeps for each referendum.
 	maxOthers = maxAnswers + 2
 	// maxStubs is how many more it keeps without their ballots and secrets.

@@ -45,6 +45,7 @@ func (c *checkCmd) Run(ctx context.Context) error {
 	}
 	fmt.Fprintf(stdout, "%s, manifest %s\n", m.Name, m.Fingerprint())
 	printProblems(problems, forBrowsers)
+	warn(preflight.SharedHosts(m, offices))
 	if len(problems) > 0 {
 		return errors.New("not ready to open")
 	}

@@ -124,6 +124,7 @@ func Warnings(m *federation.Manifest, now time.Time) []string {
 			if risk := RollRisk(office.ID, int(office.Electorate), m.Mixing.Floor); risk != "" {
 				warnings = append(warnings, risk)
 			}
+			warnings = append(warnings, preflight.SharedHosts(m, []int{i})...)
 		}
 	}
 	for _, ref := range m.Referenda {

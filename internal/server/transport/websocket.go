@@ -26,7 +26,7 @@ const (
 	// maxFragments is the most pieces in one message, so that empty ones cannot go on for ever.
 	maxFragments = 512
 	// maxVoterBacklog is the most bytes that wait to be sent to a voter.
-	maxVoterBacklog = 2 * protocol.MaxServerFrame
+	maxVoterBacklog = protocol.MaxServerFrame
 )
 
 // ErrFrame means that the other end sent something other than a binary message

@@ -327,15 +327,15 @@ func TestOneTokenInTwoBatchesIsSavedOnce(t *testing.T) {
 	}
 }
 
-func TestABundleCoversOnlySoManyRepeats(t *testing.T) {
+func TestABundleCoversEveryRepeat(t *testing.T) {
 	first, b := newRun(0, 20), newBatch(20, 20)
-	for i := range record.MaxRepeats + 1 {
+	for i := range b.Seats {
 		restake(b.Seats[i], copying(first.Seats[i]))
 	}
 	l, second := newLog(t), mixed(b)
 	l.add(first.issue())
-	if l.add(second.issue()); len(l.Run(second.id).Bundle.Leaves) != 38 {
-		t.Errorf("it covers %d ballots, want all but one in each lane", len(l.Run(second.id).Bundle.Leaves))
+	if l.add(second.issue()); len(l.Run(second.id).Bundle.Leaves) != 40 {
+		t.Errorf("it covers %d ballots, want all 20 in each lane", len(l.Run(second.id).Bundle.Leaves))
 	}
 }
 

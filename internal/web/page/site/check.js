@@ -6,7 +6,7 @@ import { actions, button, element, form, paragraph } from "./dom.js";
 import { check } from "./flow.js";
 import { questionCard, text } from "./texts.js";
 
-const maxReceiptsSize = 1 << 20;
+const maxReceiptsSize = 16 << 20;
 
 /** @returns {import("./dom.js").Drawing} */
 export function drawFile() {

@@ -1,0 +1,21 @@
+package federation
+
+import (
+	"net/netip"
+	"slices"
+	"strings"
+)
+
+// Host returns the host of the replica's address, in one spelling.
+func (r Replica) Host() string {
+	host := strings.Trim(r.Address[:max(strings.LastIndexByte(r.Address, ':'), 0)], "[]")
+	if address, err := netip.ParseAddr(host); err == nil {
+		return address.Unmap().String()
+	}
+	return strings.TrimSuffix(strings.ToLower(host), ".")
+}
+
+// RunsOn reports whether a replica of the office is on a host, as [Replica.Host] spells it.
+func (o *Office) RunsOn(host string) bool {
+	return slices.ContainsFunc(o.Replicas, func(r Replica) bool { return r.Host() == host })
+}
