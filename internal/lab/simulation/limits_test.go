@@ -1,0 +1,70 @@
+package simulation_test
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"referendum/elgamal"
+	"referendum/federation"
+	"referendum/internal/lab/known"
+	"referendum/internal/node/municipal/ballotbox"
+	"referendum/protocol"
+)
+
+// These lies still work. journal/limits.md says what stands in the way of stopping each.
+
+func TestALeaderCannotHaveAShortForkCounted(t *testing.T) {
+	known.Bug(t, "short-fork", "140 voters have receipts, and the total has")
+	t.Parallel()
+	const parent = 1
+	s := newTown(t, 1, 400, townCloses)
+	lyingLeader(s).forkAndSeal(false)
+	addHonest(s, 100, time.Second, 2*time.Second)
+	addFinalBatch(s)
+	s.Run(townCloses + time.Minute)
+	if seal := s.Seal(parent, 0); seal != nil && seal.Saved() < uint64(len(s.Voters)) {
+		t.Errorf("%d voters have receipts, and the total has %d ballots", len(s.Voters), seal.Saved())
+	}
+}
+
+// To its followers this leader looks like one whose relays lose every run.
+func TestALeaderCannotWithholdService(t *testing.T) {
+	known.Bug(t, "leader-withholds-service", "40 of 40 voters have no receipt")
+	t.Parallel()
+	s := newTown(t, 1, 200, townCloses)
+	lyingLeader(s).on(protocol.TopicMix, func(federation.ReplicaID, *protocol.Dispatch) bool { return false })
+	voters := addFinalBatch(s)
+	s.Run(townCloses + time.Minute)
+	if left := slices.DeleteFunc(slices.Clone(voters), hasVoted); len(left) > 0 {
+		t.Errorf("%d of %d voters have no receipt", len(left), len(voters))
+	}
+}
+
+func TestALeaderCannotLeaveVotersOutOfThoseNotServed(t *testing.T) {
+	known.Bug(t, "leader-hides-unserved", "0 voters not served, want 0 and 10")
+	t.Parallel()
+	s := newTown(t, 1, 200, townCloses)
+	addHonest(s, 10, time.Second, 2*time.Second)
+	closes := s.Manifest.Referenda[0].Closes
+	empty := (&ballotbox.Close{Closes: closes, At: closes}).Entry()
+	lyingLeader(s).onEntry(func(_ int, entry []byte) []byte {
+		if bytes.HasPrefix(entry, empty[:2]) {
+			return empty
+		}
+		return entry
+	})
+	s.Run(townCloses + time.Minute)
+	expectSeal(t, s, 0, 0, len(s.Voters))
+}
+
+func TestAnOfficeAndAHolderReadNoChoice(t *testing.T) {
+	known.Bug(t, "two-offices-collude", "they know the victim's choice")
+	t.Parallel()
+	p := newPlot(t)
+	lyingLeader(p.Simulation).on(protocol.TopicMixed, func(_ federation.ReplicaID, d *protocol.Dispatch) bool { return d.Run != p.mixed[0].Run })
+	if p.Run(townCloses + time.Minute); p.learns(p.victim, elgamal.Office, elgamal.Holders) {
+		t.Error("they know the victim's choice")
+	}
+}
