@@ -1,0 +1,51 @@
+# Promises whose words changed in 0.8.0
+
+Each row compares [guarantees.md](../docs/guarantees.md), or the page named, with that of 0.7.0.
+
+## Stronger
+
+| Promise | Change | Reason |
+| --- | --- | --- |
+| 1, a saved ballot | Adds that no entry counts before witnesses hold its note | Restores went unnoticed, and one old disk in each office forked a log |
+| A restored office stops | Covers a majority of its replicas too. The limits for a backup of the last 50 ms, and for small federations, are gone | The same |
+| 4, a total waits | A declaration waits for the closing time in force | An office was recorded as failed during an extension |
+| No count before the close | Holds during an extension | Holders went by the manifest's time |
+| What an office may pool, and among whom a leader cannot hide a voter | Add the unissued reserve | [It could make up a batch](bugs/reserve-as-company.md) |
+| A follower holds the proof of a fork | No longer "until it restarts" | [It is on disk](bugs/proof-of-a-fork.md) |
+| A leader cannot close over 2 s early | New, and was a limit | [Followers check the time](bugs/early-close.md) |
+| A moved ballot has its receipt | For any number of cheats, and was for eight | [The bound is gone](bugs/nine-moved-ballots.md) |
+| A relay costs nobody a vote | Adds "even with a cheat" | The two could strand a final batch |
+| The seal counts who was not served | Also those who left, and was "and stayed" | They were in no count |
+| An office that sees a blackout waits, or says so | New | It closed, and said nothing |
+| A client may be killed at any step | Its disk may fail too. A device that dies as it answers is no longer told "not saved" | The wallet is written before the answer leaves |
+| All that a manifest allows fits its limits | New | Large batches never mixed |
+| Limits that are gone | One slow clock closes a vote late. An added door holds its office open. A short restart counts as an outage since the opening | Each is mended |
+
+## The same promise, with its exception now beside it
+
+In 0.7.0 each exception stood in another table or page, against the promise.
+
+| Promise | Now says | Reason |
+| --- | --- | --- |
+| A restored office stops | "unless an official vouches for it", and names an open bug | storage.md and backup.md said so |
+| A leader cannot leave out a ballot, or have one called "not saved" | Names *short-fork* | The table of limits had the fork |
+| Relays may pool what they saw with seven voters | Names *failed-ballot-recast* | The table of limits had it |
+| No token is replaced | "an honest voter's" | A colluder can put another's failed ballot in its own place |
+| Whoever asked by last call is served | "It takes a floor of voters and a relay", and names two open bugs | The refusals *stranded* and *no relay* said so |
+| An outage lets in no latecomer | Names an open bug, which is narrower than it was | A liar could come after any outage |
+| No count before the close | "with any extension that its holders have noted" | `extend` says whether they have |
+| network.md: nobody can watch single voters arrive | "in it", of `/metrics` | The status has always had the line's length, and never who is in it. Every waiting voter is told that number too |
+| api.md: seals and declarations wait for no core | They still count toward the share of connections | network.md said so |
+| officials.md: no command writes over an entry | `doors` adds to one | network.md said so |
+
+## Less available, for safety
+
+| Was | Is | Reason |
+| --- | --- | --- |
+| Only an office with a dead replica stalled without its witnesses | Any office saves nothing without one witness office in full, or a majority of each | What it saved meanwhile could be lost unnoticed |
+| A whole office restarted with four of nine witnesses | It needs one witness office in full, and a majority of each | Fewer can all have missed the last note |
+
+## Limits that were true before, and are now listed
+
+A leader can hide unserved voters. A peer's well-formed lie can stop a replica. Voters who desert the reserve strand the rest. A voter can use random numbers that a buyer knows.
+Two officials can issue the reserve in secret. A waiting browser has the code.
