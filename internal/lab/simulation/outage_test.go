@@ -54,17 +54,23 @@ func TestOutageLetsNoLatecomerIn(t *testing.T) {
 				for _, v := range honest {
 					expectRefusal(t, v, 0, protocol.Closed)
 				}
-				// A liar is listed if the office was still open, since it sends what a voter whose own network was down does.
-				for _, v := range lying {
-					if code := refusalOf(v); code != protocol.Unheard && code != protocol.Stranded {
-						t.Errorf("a liar ended with %+v", v.Results)
-					}
-				}
-				if seal := s.Seal(leaf, 0); seal.Saved() != uint64(len(voters)) || seal.NotServed > uint64(len(lying)) || seal.Uncounted != 0 {
-					t.Errorf("the seal is %+v", seal.Seal)
-				}
+				expectUnheard(t, s, lying, len(voters))
 			}
 		})
+	}
+}
+
+// expectUnheard checks that liars were refused. One is listed if the office was still open, since it
+// sends what a voter whose own network was down does.
+func expectUnheard(t *testing.T, s *simulation.Simulation, liars []*simulation.Voter, served int) {
+	t.Helper()
+	for _, v := range liars {
+		if code := refusalOf(v); code != protocol.Unheard && code != protocol.Stranded {
+			t.Errorf("a liar ended with %+v", v.Results)
+		}
+	}
+	if seal := s.Seal(leaf, 0); seal.Saved() != uint64(served) || seal.NotServed > uint64(len(liars)) || seal.Uncounted != 0 {
+		t.Errorf("the seal is %+v", seal.Seal)
 	}
 }
 

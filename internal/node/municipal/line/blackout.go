@@ -98,6 +98,9 @@ func (l *Line) lose(v *voter) {
 	for i := range l.ledger.claims[v.index] {
 		l.ledger.claims[v.index][i].lost = now + timing.WayBack(timing.Unnoticed, l.breadth())
 	}
+	if v.state == waiting && l.stayed(v) != 0 {
+		l.await(v, timing.WayBack(timing.Unnoticed, l.breadth())+timing.Detour(v.pace.RoundTrip))
+	}
 	if !b.severed && (b.lost == 0 || now-b.last > together) {
 		b.lost, b.first = 0, now
 	}

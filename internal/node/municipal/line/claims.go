@@ -32,8 +32,9 @@ type claim struct {
 const maxClaims = 4
 
 type ledger struct {
-	claims map[int][]claim    // by place on the roll
-	met    []federation.Lanes // the same: the lanes in which the voter came while its word was taken
+	claims map[int][]claim          // by place on the roll
+	met    []federation.Lanes       // the same: the lanes in which the voter came while its word was taken
+	missed map[int]federation.Lanes // the same: the closed lanes from whose last call the voter had stayed away
 
 	heardTo  time.Time          // the last call by which everyone who began has been heard
 	rolled   federation.Lanes   // in which all claims are logged, and not only those of voters who have gone
@@ -45,14 +46,14 @@ type ledger struct {
 // inheritLedger begins with the claims that the log has.
 func (l *Line) inheritLedger() {
 	c := l.Box.RollCall()
-	l.ledger = ledger{claims: map[int][]claim{}, met: make([]federation.Lanes, l.Roll.Len()), heardTo: c.HeardTo}
+	l.ledger = ledger{claims: map[int][]claim{}, missed: map[int]federation.Lanes{}, met: make([]federation.Lanes, l.Roll.Len()), heardTo: c.HeardTo}
 	l.ledger.logged = ballotbox.RollCall{HeardTo: c.HeardTo, Reach: c.Reach, Farthest: c.Farthest}
 	l.troubles.farthest = c.Farthest
 	for _, logged := range c.Claims {
 		if index, onRoll := l.Roll.Index(logged.Request.Credential); onRoll {
 			lanes := logged.Lanes & l.office.Lanes()
 			l.ledger.met[index] |= lanes
-			l.ledger.claims[index] = append(l.ledger.claims[index], claim{request: logged.Request, lanes: lanes, logged: lanes})
+			l.ledger.claims[index] = append(l.ledger.claims[index], claim{request: logged.Request, lanes: lanes, logged: lanes, left: max(l.Host.Now(), 1)})
 		}
 	}
 }
@@ -132,12 +133,15 @@ func (l *Line) joinedTwice(v *voter) bool {
 }
 
 // unserved returns a request of each voter who asked for a lane in time and has no token in it.
-// Their order is one that a simulation can replay.
+// Their order is one that a simulation can replay. It notes who had gone before last call.
 func (l *Line) unserved(lane int) (requests []federation.Request) {
 	for _, index := range slices.Sorted(maps.Keys(l.ledger.claims)) {
 		for _, c := range l.ledger.claims[index] { // all of them, since a door may have forged one
 			if l.due(index, c).Has(lane) {
 				requests = append(requests, c.request)
+				if c.left != 0 && l.timeOf(c.left).Before(l.lastCall(lane)) {
+					l.ledger.missed[index] |= federation.Lane(lane)
+				}
 			}
 		}
 	}

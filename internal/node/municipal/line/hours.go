@@ -222,7 +222,7 @@ func (l *Line) whyLost(v *voter, lane int) protocol.Code {
 	switch end := l.Box.End(lane); {
 	case !end.Uncounted && !l.Box.Listed(v.index).Has(lane):
 		return protocol.Unheard
-	case v.began.After(end.At) && l.Box.Tokens(lane) > 0: // it was away while others were served
+	case l.ledger.missed[v.index].Has(lane) && l.Box.Tokens(lane) > 0: // it was away while others were served
 		return protocol.Closed
 	case end.NoRelay:
 		return protocol.NoRelay
