@@ -83,7 +83,10 @@ func TestAHolderIsSentTheKeySetWithOneWarrantOnly(t *testing.T) {
 				}
 			}
 		})
-		if passUntil(s, townCloses+3*time.Second); restart { // and so forget it
+		s.Drop = func(e world.Event) bool { // so that every replica is sent it
+			return restart && s.Now() < townCloses+2*time.Second && e.Message == host.KindFromHolder && topicOf(e).Topic == holding.Share
+		}
+		if passUntil(s, townCloses+5*time.Second); restart { // and forgets it
 			for _, office := range s.Manifest.Holders(leaf) {
 				each(s.Offices[office], func(m *world.Machine) { m.Kill(); m.Start() })
 			}
