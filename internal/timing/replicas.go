@@ -61,11 +61,11 @@ const (
 	HandoverHold  = 3 * time.Second
 	// LeaveOutOffice is how long most witnesses of an office may owe an answer before it is left out.
 	LeaveOutOffice = 3 * time.Second
+	// LeaveOutWitness is the same for a single one. It outlasts a restart.
+	LeaveOutWitness = 2 * time.Second
 	// IdleWitnesses is how often an idle leader calls its witnesses, to leave out an office that has gone.
 	IdleWitnesses = 30 * time.Second
-	// BrokenFor is how long a follower whose link has broken may be silent before it counts as missing.
-	BrokenFor = 300 * time.Millisecond
-	// Once a follower has been silent for PeerDoubt, the leader calls its witnesses, and does not rely on those that take as long.
+	// Once a follower has been silent for PeerDoubt, the leader calls its witnesses. It writes no list while too many take as long.
 	PeerDoubt = time.Second
 )
 

@@ -123,7 +123,7 @@ func (l *liar) on(topic protocol.Topic, alter func(peer federation.ReplicaID, d 
 // onRaft lets alter change each Raft message to a follower.
 func (l *liar) onRaft(alter func(follower int, m *pb.Message)) {
 	const kindRaft = 1 // as in package replica
-	headerSize := 85 + 16*len(l.s.Offices[l.id.Office])
+	headerSize := 93 + 16*len(l.s.Offices[l.id.Office])
 	l.sends = append(l.sends, func(to federation.ReplicaID, kind host.Kind, body []byte) []byte {
 		if kind != host.KindReplica && kind != host.KindLog || body[1] != kindRaft {
 			return body

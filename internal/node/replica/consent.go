@@ -16,7 +16,7 @@ import (
 //
 // Two notes may be written to different witnesses, so it is the replicas' logs that carry
 // one leader's entries to the next. But a voter that missed a peer at its start is unsure:
-// it may have lost an entry that only that peer has. So is one that is left out. An election that depends on one is a fence.
+// it may have lost an entry that only that peer has. An election that depends on one is a fence.
 // It counts once enough witnesses hold its claim to read them, so that no earlier leader can write
 // again, and none of them knows of a log that went further. A later candidate that has no
 // entry from beyond the fence may have its votes from processes that are gone, and must read them too.
@@ -24,8 +24,7 @@ type consent struct {
 	term      uint64
 	votes     []*pb.Message // for this replica, by voter
 	sure      set           // the voters that were
-	plain     bool          // a majority of sure voters that are not left out came before the claim
-	overrules bool          // it was won as a fence, so earlier lists leave out nobody
+	plain     bool          // a majority of sure voters came before the claim
 	claimedAt time.Duration
 	fence     bool         // the claim is one
 	words     []*heardWord // by replica: the furthest
@@ -110,7 +109,7 @@ func (r *Replica) settleVotes() {
 	}
 	if r.panel.told.term != t.term {
 		// A fence that cannot be finished would keep out every later candidate too.
-		t.plain = (t.sure &^ r.log.lists.either().replicas).len() >= r.majority()
+		t.plain = t.sure.len() >= r.majority()
 		if t.fence = !t.plain && (r.canRead() || len(r.log.lists) == 0); !t.plain && !t.fence && len(votes) < len(r.peers) {
 			return
 		}
@@ -118,7 +117,6 @@ func (r *Replica) settleVotes() {
 		r.noteMajority(0)
 	}
 	if r.isElected() {
-		t.overrules = t.fence && r.panel.read(r.holdsClaim, r.log.lists.roster())
 		for _, m := range votes {
 			must(r.node.Step(m))
 		}

@@ -48,7 +48,7 @@ func (r *Replica) considerHandover() bool {
 		p := &r.peers[i]
 		// One that lacks entries would not get this replica's vote.
 		caughtUp := r.role().state != raft.StateLeader || r.consent.synced[i] >= r.panel.told.index
-		if h.lacks == 0 || !r.isPeer(i) || r.isMissing(i) || r.isOut(i) || p.aside || !caughtUp || p.reaches&needs != needs {
+		if h.lacks == 0 || !r.isPeer(i) || r.isMissing(i) || p.aside || !caughtUp || p.reaches&needs != needs {
 			p.betterFor = 0
 		} else if p.betterFor++; p.betterFor >= timing.HandoverBeats && successor == NoLeader {
 			successor = i

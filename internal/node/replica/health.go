@@ -11,12 +11,20 @@ import (
 const (
 	// overdue is how long a witness may owe an answer before it counts as out of reach.
 	overdue = 3 * time.Second
+	// farBehind is how long a follower may take to apply what its leader has.
+	farBehind = 5 * time.Second
 	// twinAlarm is how long a replica reports that a peer had two processes.
 	twinAlarm = time.Hour
 
 	seeVouch = ". If they are gone for good and no disk was restored, see \"referendum vouch\""
 	oldDisks = "These disks are old, as after a restore from a backup. "
 )
+
+// A chase is an entry that the leader had applied at some time, and that a follower is on its way to.
+type chase struct {
+	index uint64
+	since time.Duration
+}
 
 // waitsFor says why the replica or its office cannot work, and what to do about
 // it. It is empty if nothing is known to be in the way.
@@ -40,21 +48,26 @@ func (r *Replica) waitsFor() string {
 	case r.status.Ready && (r.isFinished() || r.isBeingSetUp()):
 	case r.lacksWitnesses() && r.heldUp():
 		return "stalled: " + r.describeWitnesses() + ". Have those offices start their replicas, or mend the network to them" + seeVouch
-	case r.isClaiming() && !r.panel.read(r.inReach, r.log.lists.roster()) && r.consent.fence:
+	case r.role().leader == NoLeader && r.needsReading() && !r.canRead():
 		return "stalled: a replica is missing, and " + r.describeWitnesses() +
 			". Bring back either; the replica may start on an empty data folder"
-	case r.role().leader == NoLeader && r.election.tries > politeTries && r.log.lists.either().replicas != 0 && !r.canRead():
-		return "stalled: the office went on without a replica and has lost another, and " + r.describeWitnesses() +
-			". Bring back either; the replica may start on an empty data folder"
+	case r.status.Ready && r.status.Leader != NoLeader && !r.status.Leading && r.applied < r.chase.index && r.host.Now()-r.chase.since > farBehind:
+		return fmt.Sprintf("catching up with its leader: at entry %d of %d", r.applied, r.peers[r.status.Leader].applied)
 	case r.status.Ready:
-	case r.isOut(r.id.Replica):
-		return "waiting for a leader to take it back, since the office went on without it"
 	case !r.isSure(r.id.Replica):
 		return "waiting for the office to elect a leader, since a replica was missing when this one started"
 	default:
 		return fmt.Sprintf("applying its log: at entry %d of %d, as far as a leader confirms it", r.applied, max(r.applied, r.readyGoal.index))
 	}
 	return ""
+}
+
+// needsReading reports whether this replica has waited in vain for an election that only a reading could decide.
+func (r *Replica) needsReading() bool {
+	if r.isClaiming() {
+		return r.host.Now()-r.consent.claimedAt >= overdue
+	}
+	return r.election.tries > politeTries && !r.isSure(r.id.Replica)
 }
 
 func (r *Replica) isBeingSetUp() bool {
@@ -139,7 +152,7 @@ func (r *Replica) describeLoss(best position) string {
 }
 
 func (r *Replica) recoveryWaitsFor() string {
-	rec, missing := r.recovery, r.missingMembers()
+	rec, missing := r.recovery, r.unanswered()
 	switch {
 	case rec.copying:
 		return fmt.Sprintf("copying the log of replica %d: at entry %d of %d", rec.source, len(r.log.places), rec.goal.index)
@@ -149,7 +162,7 @@ func (r *Replica) recoveryWaitsFor() string {
 		return rec.stopped
 	case len(missing) == 0 && (!r.needsWitnesses() || r.hasReadWitnesses()):
 		return "waiting for its peers to answer again"
-	case len(r.peers)-len(r.unanswered()) < r.majority() || r.hasReadWitnesses():
+	case len(r.peers)-len(missing) < r.majority() || r.hasReadWitnesses():
 		return fmt.Sprintf("waiting for an answer from replicas %v", missing)
 	case len(missing) > 0:
 		return fmt.Sprintf("waiting for an answer from replicas %v, or from more witnesses: %s", missing, r.describeWitnesses())

@@ -165,7 +165,7 @@ func (l *diskLog) loadRecord(payload []byte, at place) error {
 }
 
 func (l *diskLog) index(p position, at place, data []byte) {
-	l.history, l.lists = l.history.put(p), l.lists.put(p, data)
+	l.history, l.lists = l.history.put(p), l.lists.put(p.index, data)
 	l.places = append(l.places[:p.index-1], at)
 }
 

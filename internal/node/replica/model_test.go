@@ -12,7 +12,7 @@ import (
 // This file searches every state of a small model of the rules in consent.go and recovery.go. It runs none
 // of their code. An office of three has two sound witnesses: either holds a note, and a reading takes both.
 // That is all that quorum.go promises. Votes and acknowledgements outlive the process that gave them.
-// There are no lists and no twins.
+// There are no twins.
 
 var model = flag.Bool("model", false, "search the model of the rules, which takes minutes")
 

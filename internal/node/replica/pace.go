@@ -40,7 +40,7 @@ func (r *Replica) beat() {
 	switch {
 	case now+timing.BriskBeat/2 < p.tickAt:
 		r.sendAll(kindBeat)
-	case r.considerHandover(), r.overruleIfStuck():
+	case r.considerHandover():
 		return
 	default:
 		r.heartbeat()

@@ -26,6 +26,7 @@ type panel struct {
 type panelist struct {
 	id       federation.ReplicaID
 	office   int // its place among the panel's
+	place    int // and its own
 	answered bool
 	known    bool     // it has answered from a memory that it trusts
 	counted  position // the last entry that it knew to count, before this process told it anything
@@ -44,8 +45,8 @@ func newPanel(m *federation.Manifest, office int) panel {
 	if i := slices.Index(p.offices, m.Offices[office].Parent); i >= 0 {
 		p.offices = append(slices.Delete(p.offices, i, i+1), m.Offices[office].Parent)
 	}
-	for _, id := range m.Witnesses(office) {
-		p.panelists = append(p.panelists, panelist{id: id, office: slices.Index(p.offices, id.Office)})
+	for place, id := range m.Witnesses(office) {
+		p.panelists = append(p.panelists, panelist{id: id, place: place, office: slices.Index(p.offices, id.Office)})
 	}
 	return p
 }

@@ -70,6 +70,7 @@ type peer struct {
 // A condition is what each message says of its sender.
 type condition struct {
 	lag            int // of its disk
+	applied        uint64
 	brisk, aside   bool
 	sure, vouched  bool
 	lacks, reaches set
@@ -81,11 +82,14 @@ func (r *Replica) appendCondition(b []byte) []byte {
 		b = wire.AppendBool(b, flag)
 	}
 	lacks, reaches := r.needs()
-	return append(b, byte(lacks), byte(reaches))
+	return wire.AppendU64(append(b, byte(lacks), byte(reaches)), r.applied)
 }
 
 func readCondition(in *wire.Reader) condition {
-	return condition{lag: in.U16(), brisk: in.Bool(), aside: in.Bool(), sure: in.Bool(), vouched: in.Bool(), lacks: set(in.U8()), reaches: set(in.U8())}
+	return condition{
+		lag: in.U16(), brisk: in.Bool(), aside: in.Bool(), sure: in.Bool(), vouched: in.Bool(),
+		lacks: set(in.U8()), reaches: set(in.U8()), applied: in.U64(),
+	}
 }
 
 // header starts a message to a peer.
@@ -179,6 +183,9 @@ func (r *Replica) receive(from int, in *wire.Reader) error {
 	p.claims = kind == kindBeat && r.node != nil && r.role().leader == NoLeader
 	p.clock.take(stamps)
 	r.tryFor(says.lacks)
+	if from == r.status.Leader && (r.applied >= r.chase.index || says.applied < r.chase.index) {
+		r.chase = chase{index: says.applied, since: r.host.Now()}
+	}
 	if agreed := stamps.agreed; from == r.status.Leader && !agreed.IsZero() && r.believes(agreed, r.host.Wall().Round(0).Add(-r.host.Now())) {
 		r.agree(agreed) // for when this replica leads, and that one is gone
 	}
@@ -234,6 +241,22 @@ func (s silenced) Send(to federation.ReplicaID, kind host.Kind, body []byte) {
 	if !s.silent() {
 		s.Host.Send(to, kind, body)
 	}
+}
+
+// isMissing reports whether a peer's link is broken, or it has been silent for long.
+func (r *Replica) isMissing(peer int) bool {
+	p := &r.peers[peer]
+	return !p.heard || r.host.Now()-p.heardAt > lately
+}
+
+// missesPeer reports whether a leader's follower is missing, or may soon be.
+func (r *Replica) missesPeer() bool {
+	for i, p := range r.peers {
+		if r.isPeer(i) && (!p.heard || r.host.Now()-p.heardAt > timing.PeerDoubt) {
+			return true
+		}
+	}
+	return false
 }
 
 func (r *Replica) heardLately() []peer {

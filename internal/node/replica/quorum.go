@@ -7,12 +7,12 @@ package replica
 //   - A note is written once one office holds it in full, or a majority of every office does.
 //   - The notes are read once one office has answered in full, and a majority of every office.
 //
-// An office that is left out (see lists.go) cannot hold a note by itself, so a reading needs
-// nothing of it.
+// An office that is left out (see lists.go) cannot hold a note by itself, so a reading needs nothing
+// of it. A witness that is left out is in no majority that holds a note, so its office is read in full without it.
 
-// A spread says where some of the witnesses are.
+// A spread says where some of the witnesses are. Its sets hold offices, by their place in the panel.
 type spread struct {
-	all  set // the witnesses' offices, by their place in the panel
+	all  set
 	full set // those of which they are every replica
 	most set // and a majority
 }
@@ -27,31 +27,30 @@ func (p *panel) spread(in func(panelist) bool) (s spread) {
 	return s
 }
 
-func (s spread) writes(out set) bool { return s.full&^out != 0 || s.most == s.all }
-func (s spread) reads(out set) bool  { return s.full != 0 && s.most|out == s.all }
-
 // founds reports whether the witnesses are enough to write a log until its first list has counted, or to read that
 // one without a list lacks nothing. Such a log is new, or of an earlier release. It has left out no office
 // yet, and one that is gone must not keep it from starting. So most offices in full will also do. The last breaks a tie.
 func (s spread) founds() bool {
 	full, all := s.full.len(), s.all.len()
-	return s.reads(0) || 2*full > all || 2*full == all && s.full.has(all-1)
+	return full > 0 && s.most == s.all || 2*full > all || 2*full == all && s.full.has(all-1)
 }
 
 // written reports whether some witnesses are enough to hold a note of this replica.
 func (r *Replica) written(in func(panelist) bool) bool {
-	s, l := r.panel.spread(in), r.log.lists
-	return s.writes(l.either().offices) && (len(l) > 1 || r.vouchedFor() || s.founds())
+	s, out := r.panel.spread(in), r.log.lists.either()
+	if len(r.log.lists) < 2 && !r.vouchedFor() && !s.founds() {
+		return false
+	}
+	return s.full&^out.offices != 0 || r.panel.spread(func(w panelist) bool { return in(w) && !out.witnesses.has(w.place) }).most == s.all
 }
 
-// read reports whether some witnesses know of every entry that has counted, for all that
-// a log with this roster says.
+// read reports whether some witnesses know of every entry that has counted, for all that a log with this roster says.
 func (p *panel) read(in func(panelist) bool, of roster) bool {
-	s := p.spread(in)
 	// An office that has lost most of its disks knows nothing until it is told again.
 	lost := p.spread(func(w panelist) bool { return w.answered && !w.known }).most
-	s.full, s.most = s.full&^lost, s.most&^lost
-	return s.reads(of.offices) || !of.listed && s.founds()
+	s := p.spread(func(w panelist) bool { return in(w) && !lost.has(w.office) })
+	full := s.most & p.spread(func(w panelist) bool { return in(w) || of.witnesses.has(w.place) }).full
+	return full != 0 && s.most|of.offices == s.all || !of.listed && s.founds()
 }
 
 // canRead reports whether enough witnesses for a reading have answered lately.

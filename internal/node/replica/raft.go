@@ -164,10 +164,9 @@ func (r *Replica) isFinished() bool { return r.finished != nil && r.finished() }
 
 // hasCaughtUp reports whether the replica has applied all that could have counted before it
 // recovered. No commit index is stored, so that is its whole log, unless a later leader has
-// cut that short. It must also be of use: a replica that is left out cannot yet stand in for another.
+// cut that short.
 func (r *Replica) hasCaughtUp() bool {
-	last, _ := r.log.lists.lastTwo()
-	return r.node != nil && r.applied >= max(r.readyAt, last.index) && r.appliedTerm >= r.sureFrom && !r.isOut(r.id.Replica) &&
+	return r.node != nil && r.applied >= r.readyAt && r.appliedTerm >= r.sureFrom &&
 		(r.applied >= r.readyGoal.index || r.appliedTerm > r.readyGoal.term) && !r.witness.copied && !r.witness.writingCopy
 }
 

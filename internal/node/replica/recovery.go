@@ -18,10 +18,10 @@ import (
 // An earlier process may have promised something to just one peer: a vote to a
 // candidate, or an acknowledgement to a leader. If that peer answers, its term and
 // log cover the promise, the uncommitted tail included, and it refuses the earlier
-// process's messages from then on. So it hears every member: each replica that the log does not leave out.
-// If the members that are starting could be a majority, all may be on old disks, and it also reads the witnesses.
+// process's messages from then on. So it hears every peer.
+// If the replicas that are starting could be a majority, all may be on old disks, and it also reads the witnesses.
 //
-// If a member is missing, it makes do with a majority and a reading of the witnesses, and is unsure. It moves
+// If a peer is missing, it makes do with a majority and a reading of the witnesses, and is unsure. It moves
 // to a term above all that they have heard of, so that no leader can go on counting an old promise, and
 // is ready only once it has applied an entry of a new leader. See consent.go for how that one is elected.
 //
@@ -140,12 +140,12 @@ func (r *Replica) ownAnswer() *answer {
 func (a *answer) append(b []byte) []byte {
 	b = wire.AppendU64(wire.AppendU64(b, a.term), a.commit)
 	b = wire.AppendBool(wire.AppendBool(wire.AppendBool(b, a.whole), a.sure), a.vouched)
-	return wire.AppendList(a.roster.append(b), a.history, appendPosition)
+	return wire.AppendList(wire.AppendBool(a.roster.append(b), a.roster.listed), a.history, appendPosition)
 }
 
 func readAnswer(in *wire.Reader) *answer {
 	a := &answer{term: in.U64(), commit: in.U64(), whole: in.Bool(), sure: in.Bool(), vouched: in.Bool()}
-	a.roster, a.history = readRoster(in), readHistory(in)
+	a.roster, a.history = roster{readAbsence(in), in.Bool()}, readHistory(in)
 	if last := a.history.last(); last.term > a.term || last.index < a.commit {
 		in.Fail("an answer contradicts its own log")
 	}
@@ -219,33 +219,18 @@ func (r *Replica) best() int {
 	return best
 }
 
-// leftOut returns the replicas that the best log leaves out, once the witnesses have shown that it was not overruled.
-// As many as can hold a note will do for that, since a fence is held by a reading.
-func (r *Replica) leftOut() set {
-	p, of := &r.panel, r.recovery.answers[r.best()].roster
-	heard := p.spread(func(s panelist) bool { return s.answered }).writes(of.doubted)
-	if p.fence > of.term || !heard && !r.isVouchedFor() {
-		return 0
-	}
-	return of.replicas
-}
-
-// missingMembers returns the peers that have not answered, and that the best log does not leave out.
-func (r *Replica) missingMembers() []int {
-	return slices.DeleteFunc(r.unanswered(), r.leftOut().has)
-}
-
-// roundIsOver reports whether all members have answered, or else a majority and the
+// roundIsOver reports whether all peers have answered, or else a majority and the
 // witnesses, with no more to be expected.
 func (r *Replica) roundIsOver() bool {
-	rec, missing := r.recovery, r.missingMembers()
-	if len(missing) > 0 && (len(r.peers)-len(r.unanswered()) < r.majority() || !r.hasReadWitnesses()) {
+	rec, missing := r.recovery, r.unanswered()
+	switch {
+	case len(missing) == 0:
+		return true
+	case len(r.peers)-len(missing) < r.majority() || !r.hasReadWitnesses():
 		return false
 	}
-	expected := func(peer int) bool {
-		return rec.earlier == nil && slices.Contains(missing, peer) || rec.earlier != nil && rec.earlier[peer] != nil
-	}
-	return !slices.ContainsFunc(r.unanswered(), expected) || r.waited(rec.began)
+	expected := func(peer int) bool { return rec.earlier == nil || rec.earlier[peer] != nil }
+	return !slices.ContainsFunc(missing, expected) || r.waited(rec.began)
 }
 
 func (r *Replica) waited(since time.Duration) bool {
@@ -287,21 +272,24 @@ func (r *Replica) describeRewrite(best history) string {
 		"or a majority of the office's disks has lost data. Keep every disk", r.recovery.source, applied.index)
 }
 
-// needsWitnesses reports whether a majority of the members could lack an entry that has counted.
+// needsWitnesses reports whether the replicas that have answered could all lack an entry that has counted.
 func (r *Replica) needsWitnesses() bool {
-	unsure, out := 0, r.leftOut()
-	for i, a := range r.recovery.answers {
-		if !out.has(i) && (a == nil || !a.sure) {
+	unsure := 0
+	for _, a := range r.recovery.answers {
+		if a == nil {
+			return true
+		}
+		if !a.sure {
 			unsure++
 		}
 	}
-	return unsure >= r.majority() || len(r.missingMembers()) > 0
+	return unsure >= r.majority()
 }
 
 func (r *Replica) hasReadWitnesses() bool {
 	best, p := r.recovery.answers[r.best()], &r.panel
 	answered := func(s panelist) bool { return s.answered }
-	nobodyLeft := p.count(answered) == len(p.panelists) && len(r.missingMembers()) == 0
+	nobodyLeft := p.count(answered) == len(p.panelists) && len(r.unanswered()) == 0
 	return nobodyLeft || p.read(answered, best.roster)
 }
 
@@ -334,7 +322,7 @@ func (r *Replica) adopt() {
 	if r.needsWitnesses() && !r.hasReadWitnesses() && !r.early {
 		state.term += r.random() % termLeap
 	}
-	if len(r.missingMembers()) > 0 {
+	if len(r.unanswered()) > 0 {
 		state.term++
 		r.sureFrom = state.term
 	}

@@ -142,6 +142,7 @@ type Replica struct {
 	node       *raft.RawNode // nil until the saved effects are replayed
 	election   election
 	pace       pace
+	chase      chase
 	handover   handover
 	lateness   lateness
 	alarm      alarm

@@ -318,8 +318,8 @@ func TestLateMessagesDoNotSetTheClockBack(t *testing.T) {
 func TestListIsNoEntryOfTheMachine(t *testing.T) {
 	g := newGroup(t, 1, 3)
 	g.settle()
-	if g.propose(0, "\xff\x02\x00"); len(g.proposed) > 0 || g.leader() == replica.NoLeader {
-		t.Error("the machine can leave out a replica")
+	if g.propose(0, "\xff\x02\x00\x00\x00\x00"); len(g.proposed) > 0 || g.leader() == replica.NoLeader {
+		t.Error("the machine can leave out an office")
 	}
 }
 
@@ -348,41 +348,45 @@ func TestDeadProcessWithAFastClockTakesNoPlace(t *testing.T) {
 	}
 }
 
-// withOneLeftOut returns a group that has gone on without replica 2, while every witness office lacked a replica.
-func withOneLeftOut(t *testing.T, size int) *group {
-	g := newGroup(t, 1, size)
-	g.commit("a")
-	cutPower(append(g.minorities(), g.machines[2])...)
-	g.keepBusy(5 * time.Second)
-	return g
-}
-
-func TestLeftOutReplicaMakesAMajorityWithAReading(t *testing.T) {
-	for _, size := range []int{3, 5} {
-		for _, victims := range [][]int{{0, 3}, {1, 3}} {
-			g := withOneLeftOut(t, size)
-			for _, i := range victims[:size/2] {
-				g.machines[i].CutPower()
-			}
-			start(append(g.minorities(), g.machines[2])...)
-			g.Run(5 * time.Second)
-			g.expectService(time.Second)
-			g.await("replica 2", time.Second, func() bool { return g.node(2).Status().Ready })
-		}
+// The leader loses its uplink and one follower, and then dies.
+func TestLeaderThatFailsStepByStepLeavesASoundMajority(t *testing.T) {
+	for gap := time.Duration(0); gap < 6*time.Second; gap += 400 * time.Millisecond {
+		g := newGroup(t, 1, 3)
+		g.commit("a")
+		g.sever(g.machines[:1], append(g.witnesses[:9:9], g.machines[2]))
+		g.keepBusy(gap)
+		g.machines[0].CutPower()
+		g.expectService(5 * time.Second)
 	}
 }
 
-// Replica 1 sleeps while the others overrule the list. It and a rewound replica 0 then know only that list.
-func TestOverruledListExcusesNobody(t *testing.T) {
-	g := withOneLeftOut(t, 3)
-	rewind, back := backUp(g.machines[0]), g.machines[1].Isolate()
-	start(append(g.minorities(), g.machines[2])...)
-	g.Run(5 * time.Second)
-	g.commit("saved")
-	cutPower(append(g.minorities(), g.machines[2])...)
-	rewind()
-	back()
-	g.expectStall("waiting for an answer from replicas [2]", 0)
+// Every witness office lacks a replica, so one of those is left out. It comes back, and another goes.
+func TestWitnessThatIsLeftOutHoldsNoNote(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.commit("a")
+	cutPower(g.minorities()...)
+	g.keepBusy(5 * time.Second)
+	cutPower(g.witnesses[1])
+	start(g.witnesses[0])
+	g.propose(0, "b")
+	g.expectStall("stalled", 0)
+	start(g.witnesses[1])
+	g.keepBusy(2 * time.Second)
+	cutPower(g.witnesses[1])
+	g.expectService(time.Second)
+}
+
+func TestFollowerThatIsFarBehindSaysSo(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.settle()
+	g.Drop = func(e world.Event) bool { return e.Message == host.KindLog && e.Peer == g.machines[2].ID }
+	if g.keepBusy(7 * time.Second); !strings.Contains(g.node(2).Status().Waiting, "catching up") || g.node(1).Status().Waiting != "" {
+		t.Errorf("the followers say %+v and %+v", g.node(1).Status(), g.node(2).Status())
+	}
+	g.Drop = nil
+	if g.keepBusy(time.Second); g.node(2).Status().Waiting != "" {
+		t.Errorf("it still says %+v", g.node(2).Status())
+	}
 }
 
 func TestReplicaWhoseClockHasFallenTo1970Joins(t *testing.T) {

@@ -41,8 +41,7 @@ func (w *witness) load(whole bool) error {
 		return w.file.wrap(err)
 	}
 	// A power cut tears only the last write, and nobody was answered from that.
-	longest := note{signers: maxWords}
-	if w.file.size-w.end > int64(len(w.offices))*memoryRecord(0, memory{claim: longest, reached: longest}).size() {
+	if w.file.size-w.end > w.longestWrite() {
 		clear(w.memories)
 	}
 	if whole {
@@ -51,6 +50,11 @@ func (w *witness) load(whole bool) error {
 	// A replaced disk must still say so once its log is repaired.
 	start := w.end
 	return w.file.writeAndSync(start, w.queue(w.memories))
+}
+
+func (w *witness) longestWrite() int64 {
+	longest := note{signers: maxWords}
+	return w.file.label.size() + int64(len(w.offices))*memoryRecord(0, memory{claim: longest, reached: longest}).size()
 }
 
 // queue returns the records of the memories that this process has yet to write.
@@ -156,7 +160,7 @@ func (w *witness) copyMemories(m *federation.Manifest, theirs []memory) error {
 }
 
 // answerAskers syncs what has changed, and then answers. All that comes in during
-// one sync shares the next. A process first writes the whole file again, since an
+// one sync shares the next. A process first syncs the file's last write again, since an
 // earlier one may have left bytes that can be read and are not on the disk.
 func (r *Replica) answerAskers() {
 	w := r.witness
@@ -180,7 +184,10 @@ func (r *Replica) answerAskers() {
 	w.writing = true
 	r.work(func() error {
 		if first {
-			if err := w.file.rewrite(0, start); err != nil {
+			if err := w.file.rewrite(max(0, start-w.longestWrite()), start); err != nil {
+				return err
+			}
+			if err := w.file.writeAndSync(start, nil); err != nil {
 				return err
 			}
 		}

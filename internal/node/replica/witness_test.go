@@ -82,8 +82,7 @@ func (g *group) minorities() (machines []*world.Machine) {
 	return machines
 }
 
-// Every office has lost as many replicas as it may. If all the rest restart, they could be on old disks, and
-// then the witnesses of one office must all be there.
+// Every office has lost as many replicas as it may, among them its witnesses'.
 func TestMinorityDeadAndTheRestRestart(t *testing.T) {
 	for seed := range uint64(60) {
 		g := newGroup(t, seed, 3+2*int(seed%2))
@@ -94,15 +93,12 @@ func TestMinorityDeadAndTheRestRestart(t *testing.T) {
 		dead, rest := order[:len(order)/2], order[len(order)/2:]
 		spoil := world.Pick(g.World, []func(){func() {}, backUp(rest[0]), func() { wipe(rest[0]) }})
 		cutPower(slices.Concat(dead, g.minorities())...)
-		g.Run(3 * time.Second)
+		g.Run(4 * time.Second)
 		g.commit("b")
 		restarted := rest[:1+g.Rand.IntN(len(rest))]
 		cutPower(restarted...)
 		spoil()
-		if start(restarted...); len(restarted) == len(rest) {
-			g.expectStall("waiting to hear that its disk is not old", rest[0].ID.Replica)
-			start(g.witnesses[:len(g.machines)]...)
-		}
+		start(restarted...)
 		g.await("the restarted replica", 5*time.Second, func() bool { return g.node(rest[0].ID.Replica).Status().Ready })
 		g.expectService(time.Second)
 	}

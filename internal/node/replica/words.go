@@ -59,7 +59,7 @@ type heardWord struct {
 func (r *Replica) noteMajority(own uint64) {
 	t, self := &r.consent, r.id.Replica
 	t.words[self] = &heardWord{word: word{replica: self, index: own}, checked: true}
-	words := slices.DeleteFunc(slices.Clone(t.words), func(w *heardWord) bool { return w == nil || w.index > 0 && r.uncounted().has(w.replica) })
+	words := slices.DeleteFunc(slices.Clone(t.words), func(w *heardWord) bool { return w == nil })
 	if len(words) < r.majority() {
 		return
 	}
