@@ -59,7 +59,7 @@ type Node struct {
 // Open reads the replica's disk and starts it. It counts as a turn.
 func Open(c Config) (*Node, error) {
 	var n *Node
-	c.Host = replica.Silenced(c.Host, func() bool { return n.replica != nil && n.replica.Superseded() })
+	c.Host = replica.Silenced(c.Host, func(kind host.Kind) bool { return n.replica == nil || n.replica.MaySend(kind) })
 	n = &Node{
 		host: c.Host, manifest: c.Manifest, id: c.ID,
 		signer:   federation.NewSigner(c.Manifest, c.ID, c.Secrets.Key),

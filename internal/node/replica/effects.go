@@ -69,7 +69,7 @@ func (f *effectFile) last() (last position, err error) {
 // replayIfSound has a replica that cannot recover apply its saved effects, to see whether its office has finished.
 // They are all of entries that have counted.
 func (r *Replica) replayIfSound() {
-	if r.finished == nil || r.effects.replay != unread {
+	if r.finished == nil || r.effects.replay != unread || r.describeRestore(r.log.history) != "" {
 		return
 	}
 	last, err := r.effects.last()

@@ -225,20 +225,26 @@ func (r *Replica) admit(from int, life uint64) {
 	r.lostTouch(from)
 }
 
-// Superseded reports whether another machine has taken this replica's place. The
-// rest of the process must then send nothing either, or it takes the other's links.
+// Superseded reports whether another machine has taken this replica's place.
 func (r *Replica) Superseded() bool { return r.superseded }
 
-// Silenced returns a host that sends no message while silent reports true.
-func Silenced(h host.Host, silent func() bool) host.Host { return silenced{h, silent} }
+// MaySend reports whether the rest of the process may send a kind of message. One that is superseded
+// would take the other machine's links. One that has gone on from old disks must not speak for its office.
+func (r *Replica) MaySend(kind host.Kind) bool {
+	speaks := kind == host.KindCosign || kind == host.KindToParent || kind == host.KindToChild || kind == host.KindToHolder || kind == host.KindFromHolder
+	return !r.superseded && (r.panel.restored == "" || !speaks)
+}
+
+// Silenced returns a host that sends only what is allowed.
+func Silenced(h host.Host, allowed func(host.Kind) bool) host.Host { return silenced{h, allowed} }
 
 type silenced struct {
 	host.Host
-	silent func() bool
+	allowed func(host.Kind) bool
 }
 
 func (s silenced) Send(to federation.ReplicaID, kind host.Kind, body []byte) {
-	if !s.silent() {
+	if s.allowed(kind) {
 		s.Host.Send(to, kind, body)
 	}
 }

@@ -195,7 +195,9 @@ func TestFalselyVouchedOfficeStopsWhenItsWitnessesAnswer(t *testing.T) {
 		if g.keepBusy(15 * time.Second); len(g.committed) == founding+1 {
 			t.Fatal("the office has not gone on")
 		}
-		g.expectStall(oldDisks, 0, 1, 2)
+		if g.expectStall(oldDisks, 0, 1, 2); g.node(0).MaySend(host.KindToParent) || !g.node(0).MaySend(host.KindToOffice) {
+			t.Error("it would push a seal, or fail those whose relay it is")
+		}
 
 		for _, m := range g.witnesses {
 			m.Lag = 0

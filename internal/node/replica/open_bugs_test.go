@@ -1,0 +1,57 @@
+package replica_test
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"referendum/internal/lab/known"
+	"referendum/internal/lab/simulation/world"
+	"referendum/internal/node/host"
+)
+
+// Replicas 0 and 1, and one witness office, know of an entry. Then 0 is away, and the rest are put back to before it.
+func TestEntryOutlivesTheRestoreOfItsOnlyWitnessOffice(t *testing.T) {
+	known.Bug(t, "witness-office-restored-too", `which was "saved"`)
+	g := newGroup(t, 1, 3)
+	g.commit("a")
+	g.Run(time.Second)
+	restore := backUp(slices.Concat(g.machines[1:2], g.witnesses[:3])...)
+	mend := g.sever(g.machines[:2], slices.Concat(g.machines[2:], g.witnesses[3:]))
+	g.commit("saved")
+	g.machines[0].Isolate()
+	restore()
+	mend()
+	g.keepBusy(10 * time.Second)
+}
+
+func TestOfficeComesBackFromABlackoutWithoutOneWitnessOffice(t *testing.T) {
+	known.Bug(t, "restart-waits-for-witness-office", "waiting to hear that its disk is not old")
+	g := newGroup(t, 1, 3)
+	g.commit("a")
+	cutPower(slices.Concat(g.machines, g.witnesses)...)
+	start(slices.Concat(g.machines, g.witnesses[3:])...)
+	g.expectService(time.Minute)
+}
+
+// Replica 1 tells its leader that a later process runs in the leader's place.
+func TestOneLyingPeerSilencesNobody(t *testing.T) {
+	known.Bug(t, "peer-can-stop-a-replica", "another machine has started")
+	g := newGroup(t, 1, 3)
+	g.settle()
+	var lie []byte
+	g.Tap(func(e world.Event) {
+		if e.Kind == world.Sent && e.Message == host.KindReplica && e.Machine == g.machines[1].ID && e.Peer == g.machines[0].ID {
+			lie = bytes.Clone(e.Body)
+		}
+	})
+	g.Run(time.Second)
+	const running, tenureOfFirst = 90, 92 // in the header
+	lie[running] |= 1
+	lie[tenureOfFirst+2]++
+	g.machines[0].Turn(func() { g.node(0).Replica.Peer(1, lie) })
+	if g.Run(time.Second); g.node(0).Superseded() {
+		t.Errorf("replica 0 says %+v", g.node(0).Status())
+	}
+}
