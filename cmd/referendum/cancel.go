@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -37,8 +38,9 @@ type cancelCmd struct {
 type cancellation struct {
 	clerk.Row
 	clerk.Standing
-	order *record.Order
-	err   error
+	order   *record.Order
+	err     error
+	earlier bool // an earlier run's copy of the order took effect
 }
 
 func (c *cancelCmd) Run(ctx context.Context) error {
@@ -88,7 +90,11 @@ func (c *cancelCmd) Run(ctx context.Context) error {
 	if err := c.send(ctx, d, all, sent); err != nil {
 		return err
 	}
-	return c.report(d, all, sent)
+	var closed []int
+	if c.Cause == record.Paper && slices.ContainsFunc(all, func(one cancellation) bool { return one.earlier }) {
+		closed = d.closed(context.WithoutCancel(ctx))
+	}
+	return c.report(d, all, sent, closed)
 }
 
 // openRows finds the residents. An id that is not in the poll book stops all of them.
@@ -138,7 +144,7 @@ func (c *cancelCmd) prepare(ctx context.Context, d *desk, rows []clerk.Row, sent
 				return fmt.Errorf("resident %v: %w", row, err)
 			}
 			order, refusal := standing.Cancellation(d.client.Manifest(), d.office, c.Cause, spare, paper, sent)
-			all[i] = cancellation{row, standing, order, refusal}
+			all[i] = cancellation{Row: row, Standing: standing, order: order, err: refusal}
 			return nil
 		})
 	}
@@ -186,7 +192,7 @@ func (c *cancelCmd) send(ctx context.Context, d *desk, all []cancellation, sent 
 				}
 				ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), c.Timeout)
 				defer cancel()
-				one.err = clerk.Cancel(ctx, d.client, one.order, sent)
+				one.earlier, one.err = clerk.Cancel(ctx, d.client, one.order, sent)
 				return nil
 			})
 		}
@@ -194,14 +200,14 @@ func (c *cancelCmd) send(ctx context.Context, d *desk, all []cancellation, sent 
 	return senders.Wait() // each error is kept with its resident
 }
 
-func (c *cancelCmd) report(d *desk, all []cancellation, sent *clerk.Sent) error {
+func (c *cancelCmd) report(d *desk, all []cancellation, sent *clerk.Sent, closed []int) error {
 	signal.Ignore(syscall.SIGPIPE) // a closed pipe is an error of the write, after which the record can be put right
 	failed := 0
 	for _, one := range all {
 		var err error
 		switch {
 		case one.err == nil:
-			err = sent.Tell(one.order, os.Stdout, c.done(d, one))
+			err = sent.Tell(one.order, os.Stdout, c.done(d, one, closed))
 		case c.List == "":
 			return fmt.Errorf("resident %v: %w", one.Row, one.err)
 		default:
@@ -219,16 +225,19 @@ func (c *cancelCmd) report(d *desk, all []cancellation, sent *clerk.Sent) error 
 }
 
 // done returns what the clerk is told of an order that took effect.
-func (c *cancelCmd) done(d *desk, one cancellation) []byte {
+func (c *cancelCmd) done(d *desk, one cancellation, closed []int) []byte {
 	text := fmt.Appendf(nil, "%s has cancelled the credential of resident %v, with the cause %q.\n", c.Office, one.Row, c.Cause)
 	if len(one.Voted) > 0 {
 		text = fmt.Appendf(text, "  The resident's vote in %s stands.\n", strings.Join(one.Voted, ", "))
 	}
 	m := d.client.Manifest()
 	for _, referendum := range m.Offices[d.office].ReferendaOf(one.order.Dispatch.Open) {
-		if r := &m.Referenda[referendum]; time.Now().Before(r.Opens) {
+		switch r := &m.Referenda[referendum]; {
+		case one.earlier && slices.Contains(closed, referendum):
+			text = fmt.Appendf(text, "  Voting on %s has closed since, so there is no paper ballot for it.\n", r.ID)
+		case time.Now().Before(r.Opens):
 			text = fmt.Appendf(text, "  The paper ballot for %s is due when it opens, at %s, and not before.\n", r.ID, r.Opens.Local().Format(time.RFC3339))
-		} else {
+		default:
 			text = fmt.Appendf(text, "  Hand out the paper ballot for %s.\n", r.ID)
 		}
 	}

@@ -154,7 +154,11 @@ func TestAClerkWhoRunsCancelAgainLearnsWhatTheFirstRunDid(t *testing.T) {
 	if printed, ok := cancel(second+" --sent "+c.dir+"/another", ""); ok {
 		t.Errorf("another desk is told: %s", printed)
 	}
-	if printed, ok := cancel(second, ""); !ok || !strings.Contains(printed, "Hand out the paper ballot for rail") {
+	c.closeAllBut("--referendum park")
+	client := remote.NewClient(c.Manifest, remote.ClientConfig{})
+	defer client.Close()
+	awaitSeal(t, client, livetest.Home)
+	if printed, ok := cancel(second, ""); !ok || !strings.Contains(printed, "Hand out the paper ballot for park") || !strings.Contains(printed, "rail has closed since") {
 		t.Errorf("the second run says: %s", printed)
 	}
 	if printed, ok := cancel(second, ""); ok {

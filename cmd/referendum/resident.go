@@ -8,6 +8,7 @@ import (
 
 	"referendum/api/remote"
 	"referendum/internal/officials/clerk"
+	"referendum/internal/officials/monitor"
 	"referendum/internal/officials/setup"
 )
 
@@ -47,6 +48,16 @@ func (d *desk) look(ctx context.Context, row clerk.Row) (clerk.Standing, error) 
 	ctx, cancel := context.WithTimeout(ctx, d.timeout)
 	defer cancel()
 	return clerk.Look(ctx, d.client, d.office, row.Key)
+}
+
+// closed returns the office's referenda whose closing time, with any extension, has come.
+func (d *desk) closed(ctx context.Context) (referenda []int) {
+	for referendum, hours := range monitor.Glance(ctx, remote.AtOnce{Client: d.client}, d.office, nil).Hours {
+		if hours.Closed || !time.Now().Before(hours.Closes) {
+			referenda = append(referenda, referendum)
+		}
+	}
+	return referenda
 }
 
 type votedCmd struct {

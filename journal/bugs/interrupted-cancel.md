@@ -6,8 +6,10 @@
 
 **Cause.** The office confirms an order only to the sender whose copy took effect. The sender was drawn afresh and kept nowhere.
 
-**Fix.** A desk keeps a record, from whose secret, machine and path the sender is derived, so a copy of the folder is another desk. Each order is noted before it is sent, and before and after the clerk is told. A second run asks the office with the same sender. An interrupt lets orders in flight finish. Output that cannot be written is an error, and so is a paper order with one signature. It costs two synced writes for each resident.
+**Fix.** A desk keeps a record. Each run draws a secret, from which, with the machine and the path, the sender is derived. Each order is noted before it is sent, and before and after the clerk is told. A second run that is refused asks the office about the earlier runs' copies. An interrupt lets orders in flight finish. Output that cannot be written is an error, and so is a paper order with one signature. It costs two synced writes for each resident.
 
 **Test.** `referendum.TestAClerkWhoRunsCancelAgainLearnsWhatTheFirstRunDid`, `clerk.FuzzOpenSent`.
 
 Printing and noting cannot be one step. Noting first can leave a resident with nothing, and printing first can hand out two ballots. So there is a state between them, in which the command says that only the desk can know. It is at most one resident.
+
+A check of the first fix, which a model ran, found two new bugs. One secret for the whole record made two desks from one disk image one sender, and both handed out paper (`clerk.TestAMachinesCloneIsAnotherSender`). And a second run said "hand out" for a question that had closed in between; it now says that it has.

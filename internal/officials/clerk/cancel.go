@@ -20,7 +20,7 @@ func (s *Standing) Cancellation(m *federation.Manifest, office int, cause record
 		if last := s.Cancellations[n-1]; last.Cancel.Cause == cause && last.Cancel.Replacement == spare.Key {
 			switch sent.Step(last) {
 			case Sending:
-				last.Dispatch = sent.dispatch(last, sent.lanes[nameOf(last)][0])
+				last.Dispatch = sent.dispatch(sentCopy{paper, sent.run})
 				return last, nil
 			case Telling:
 				return nil, errors.New("an earlier run at this desk cancelled the credential, and was cut off as it said so: " +
@@ -38,32 +38,30 @@ func (s *Standing) Cancellation(m *federation.Manifest, office int, cause record
 	if err != nil {
 		return nil, err
 	}
-	order.Dispatch = sent.dispatch(order, paper)
+	order.Dispatch = sent.dispatch(sentCopy{paper, sent.run})
 	return order, nil
 }
 
 // Cancel sends a signed cancellation that is noted as [Sending]. It succeeds for one desk at most, however many send
-// the same. The order then has the dispatch of the copy that took effect, which may be an earlier run's.
-func Cancel(ctx context.Context, client *remote.Client, order *record.Order, sent *Sent) error {
+// the same. The order then has the dispatch of the copy that took effect, and earlier says that it is an earlier run's.
+func Cancel(ctx context.Context, client *remote.Client, order *record.Order, sent *Sent) (earlier bool, _ error) {
 	refusal := client.Order(ctx, order.Office, order)
-	err, first := refusal, order.Dispatch.Open
-	for _, paper := range sent.lanes[nameOf(order)] {
-		if paper == first || !errors.Is(err, api.ErrRefused) {
-			continue
-		}
-		// A copy with other lanes is sent again only to ask about it, when it can have no effect.
+	err, copies := refusal, sent.copies[nameOf(order)]
+	if errors.Is(err, api.ErrRefused) && copies != nil {
+		// An earlier copy is sent again only to ask about it, when it can have no effect.
 		if taken, lookErr := client.Cancellation(ctx, order.Office, order.Cancel.Credential); taken == nil {
-			err = cmp.Or(lookErr, err)
-			break
+			err, copies = cmp.Or(lookErr, err), nil
 		}
-		order.Dispatch = sent.dispatch(order, paper)
+	}
+	for i := 0; i < len(copies) && errors.Is(err, api.ErrRefused); i++ {
+		order.Dispatch, earlier = sent.dispatch(copies[i]), true
 		err = client.Order(ctx, order.Office, order)
 	}
 	switch {
 	case errors.Is(err, api.ErrRefused):
-		return fmt.Errorf("the office did not cancel the credential, and nothing has changed: %w", refusal)
+		return false, fmt.Errorf("the office did not cancel the credential, and nothing has changed: %w", refusal)
 	case err != nil:
-		return fmt.Errorf("it is not known whether the office has cancelled the credential; run this again at this desk, and it will tell: %w", err)
+		return false, fmt.Errorf("it is not known whether the office has cancelled the credential; run this again at this desk, and it will tell: %w", err)
 	}
-	return nil
+	return earlier, nil
 }

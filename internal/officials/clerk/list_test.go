@@ -7,7 +7,10 @@ import (
 	"strings"
 	"testing"
 
+	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
+	"referendum/merkle"
+	"referendum/record"
 )
 
 func TestAListNamesOnlyThoseWhoAreMeant(t *testing.T) {
@@ -35,7 +38,7 @@ func TestAListNamesOnlyThoseWhoAreMeant(t *testing.T) {
 }
 
 func FuzzOpenSent(f *testing.F) {
-	f.Add(fmt.Sprintf(sentHeader+sentLine+"tel", "secret", Sending, "00", 3))
+	f.Add(fmt.Sprintf(sentHeader+sentLine+"tel", Sending, "00", 3, "secret"))
 	f.Add("referendum sent ord")
 	f.Add("id,name,key\n")
 	f.Fuzz(func(t *testing.T, text string) {
@@ -48,4 +51,18 @@ func FuzzOpenSent(f *testing.F) {
 			t.Errorf("whole lines of %q are gone", text)
 		}
 	})
+}
+
+func TestAMachinesCloneIsAnotherSender(t *testing.T) {
+	f, path := federationtest.New(federationtest.Flat(30, 30)), filepath.Join(t.TempDir(), "sent")
+	senders := map[merkle.Hash]bool{}
+	for range 2 { // each finds the same record, at the same place
+		sent := must.Get(OpenSent(t.Context(), path, func() {}))
+		standing := Standing{Credential: f.Rolls[0].Key(0)}
+		senders[must.Get(standing.Cancellation(f.Manifest, 0, record.Paper, Row{}, 1, sent)).Dispatch.Sender] = true
+		must.Do(sent.Close())
+	}
+	if len(senders) != 2 {
+		t.Error("the office would confirm the order to both")
+	}
 }

@@ -21,10 +21,10 @@ import (
 	"referendum/record"
 )
 
-// A desk's record of what it sent is a header with a random secret, and then a line for each step of an order.
+// A desk's record of what it sent has a line for each step of an order.
 const (
-	sentHeader = "referendum sent orders v1 %s\n"
-	sentLine   = "%s %s %d\n" // the step, the order's hash, and the lanes of its dispatch
+	sentHeader = "referendum sent orders v1\n"
+	sentLine   = "%s %s %d %s\n" // the step, the order's hash, and the lanes and the secret of its copy
 
 	maxSentBytes = 1 << 30
 	lockRetry    = 20 * time.Millisecond
@@ -47,14 +47,21 @@ const (
 type Sent struct {
 	file   *os.File
 	lock   *flock.Flock
-	sender string // a copy of the file, elsewhere, is another desk
+	desk   string // a copy of the file, elsewhere, is another desk
+	run    string // a secret that each run draws, so that a machine's clone is another desk too
 	steps  map[string]Step
-	lanes  map[string][]federation.Lanes // of the copies that were sent, by the order's hash
+	copies map[string][]sentCopy // of earlier runs, by the order's hash
+}
+
+// A sentCopy is one run's copy of an order.
+type sentCopy struct {
+	lanes federation.Lanes
+	run   string
 }
 
 // OpenSent opens or makes a desk's record, once no other command has it. If one has, it calls waiting.
 func OpenSent(ctx context.Context, path string, waiting func()) (*Sent, error) {
-	s := &Sent{lock: flock.New(path), steps: map[string]Step{}, lanes: map[string][]federation.Lanes{}}
+	s := &Sent{lock: flock.New(path), run: rand.Text(), steps: map[string]Step{}, copies: map[string][]sentCopy{}}
 	if free, err := s.lock.TryLock(); err == nil && !free {
 		waiting()
 	}
@@ -82,22 +89,21 @@ func (s *Sent) open(path string) (err error) {
 		return err
 	}
 	whole := text[:bytes.LastIndexByte(text, '\n')+1] // nothing has relied on a line that was cut off
-	if start := []byte(strings.TrimSuffix(sentHeader, "%s\n")); len(text) > maxSentBytes || !bytes.HasPrefix(text, start) && !bytes.HasPrefix(start, text) {
+	if start := []byte(sentHeader); len(text) > maxSentBytes || !bytes.HasPrefix(text, start) && !bytes.HasPrefix(start, text) {
 		return errors.New("this is not a record of sent orders")
 	}
 	if err := s.file.Truncate(int64(len(whole))); err != nil {
 		return err
 	}
 	if len(whole) == 0 {
-		whole = fmt.Appendf(nil, sentHeader, rand.Text())
+		whole = []byte(sentHeader)
 		if err := errors.Join(s.write(whole), durable.SyncDir(filepath.Dir(path))); err != nil {
 			return err
 		}
 	}
-	header, lines, _ := strings.Cut(string(whole), "\n")
 	machine, _ := os.Hostname() // without one, the path must do
-	s.sender = strings.Join([]string{header, machine, path}, "\n")
-	return s.parse(lines)
+	s.desk = machine + "\n" + path
+	return s.parse(string(whole[len(sentHeader):]))
 }
 
 func (s *Sent) parse(lines string) error {
@@ -106,21 +112,17 @@ func (s *Sent) parse(lines string) error {
 		var (
 			step  Step
 			order string
-			lanes federation.Lanes
+			sent  sentCopy
 		)
 		number++
-		if _, err := fmt.Sscanf(line, sentLine, &step, &order, &lanes); err != nil || step != Sending && step != Telling && step != Told {
+		if _, err := fmt.Sscanf(line, sentLine, &step, &order, &sent.lanes, &sent.run); err != nil || step != Sending && step != Telling && step != Told {
 			return fmt.Errorf("line %d is damaged", number)
 		}
-		s.take(step, order, lanes)
+		if s.steps[order] = step; step == Sending && !slices.Contains(s.copies[order], sent) {
+			s.copies[order] = append(s.copies[order], sent)
+		}
 	}
 	return nil
-}
-
-func (s *Sent) take(step Step, order string, lanes federation.Lanes) {
-	if s.steps[order] = step; !slices.Contains(s.lanes[order], lanes) {
-		s.lanes[order] = append(s.lanes[order], lanes)
-	}
 }
 
 func (s *Sent) write(text []byte) error {
@@ -139,8 +141,8 @@ func (s *Sent) Step(order *record.Order) Step { return s.steps[nameOf(order)] }
 func (s *Sent) Note(step Step, orders ...*record.Order) error {
 	var text []byte
 	for _, order := range orders {
-		text = fmt.Appendf(text, sentLine, step, nameOf(order), order.Dispatch.Open)
-		s.take(step, nameOf(order), order.Dispatch.Open)
+		text = fmt.Appendf(text, sentLine, step, nameOf(order), order.Dispatch.Open, s.run)
+		s.steps[nameOf(order)] = step
 	}
 	return s.write(text)
 }
@@ -159,9 +161,8 @@ func (s *Sent) Tell(order *record.Order, to io.Writer, text []byte) error {
 	return s.Note(Told, order)
 }
 
-// dispatch is the same in every run, so that the office knows the copy again.
-func (s *Sent) dispatch(order *record.Order, paper federation.Lanes) record.Dispatch {
-	return record.Dispatch{Sender: sha256.Sum256(fmt.Appendf(nil, "%s\n%s %d", s.sender, nameOf(order), paper)), Open: paper}
+func (s *Sent) dispatch(c sentCopy) record.Dispatch {
+	return record.Dispatch{Sender: sha256.Sum256([]byte(s.desk + "\n" + c.run)), Open: c.lanes}
 }
 
 // Close lets the next command have the record.

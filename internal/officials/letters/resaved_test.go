@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"referendum/federation"
 	"referendum/internal/base/must"
 	"referendum/internal/officials/residents"
 )
@@ -30,5 +31,15 @@ func TestFilesThatWereSavedAgainMeanTheSameOrAreRefused(t *testing.T) {
 		if _, _, err := Read(dir, roll, address); !strings.Contains(fmt.Sprint(err), c.want) {
 			t.Errorf("%s with %q: got %v, want %q", c.file, c.changes, err, c.want)
 		}
+	}
+}
+
+func TestWhatImportWroteIsAlwaysRead(t *testing.T) {
+	const list = "id,name,office,street\n2000, \ufeffLuca Neri,M0,\"Via Roma, 12\nScala B, int. 3, 86170, Isernia\"\n"
+	dir := filepath.Join(t.TempDir(), "voters")
+	must.Get(residents.Import(t.Context(), residents.List{Reader: strings.NewReader(list), Office: "M0"}, 1, dir))
+	roll := must.Get(federation.ParseRoll(must.Get(os.ReadFile(filepath.Join(dir, residents.RollName)))))
+	if _, _, err := Read(dir, roll, []string{"street"}); err != nil {
+		t.Error(err)
 	}
 }

@@ -100,8 +100,8 @@ type scan struct {
 	offices map[string]string // what officeOf made of each cell so far
 	spelt   map[string]string // the first spelling of each office, by federation.FoldID
 
-	firstID    string
-	shortestID int // in bytes, of the rows so far
+	firstID, lastID string
+	shortestID      int // in bytes, of the rows so far
 
 	byID, faults sorter
 	faulty       bool

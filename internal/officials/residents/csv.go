@@ -8,8 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
-	"strings"
 )
 
 const (
@@ -26,7 +24,7 @@ func (t *table) openCSV(text io.Reader) error {
 	if err != nil && !errors.Is(err, io.EOF) {
 		return err
 	}
-	rows := &csvRows{table: t, quota: &io.LimitedReader{R: buffered}}
+	rows := &csvRows{table: t, offices: map[string]bool{}, quota: &io.LimitedReader{R: buffered}}
 	var header row
 	for _, separator := range separators {
 		if r, width := t.firstHeader(start, separator); width > 0 && (rows.csv == nil || r.line < header.line) {
@@ -107,6 +105,8 @@ type csvRows struct {
 	headerWidth    int
 	width, widthOn int // of the narrowest full row so far, and its line
 	held           row // is returned next, if it has cells
+
+	offices map[string]bool // the cells under that heading so far
 }
 
 func (c *csvRows) next() (row, error) {
@@ -135,6 +135,7 @@ func (c *csvRows) next() (row, error) {
 		}
 		problem := c.swallowed(cells)
 		if r := (row{line: line, cells: trimRow(cells), problem: problem}); len(r.cells) > 0 {
+			c.noteOffice(r)
 			return c.measure(r, len(cells))
 		}
 	}
@@ -156,42 +157,6 @@ func (c *csvRows) measure(r row, width int) (row, error) {
 		return row{}, Fault{on, tooWide(earlier, c.headerWidth)}
 	}
 	return r, nil
-}
-
-// swallowed finds two stray quotation marks, such as ditto marks, which make one cell of all the rows
-// between them. It takes the cells with their spaces. An address of several lines does not read as two rows.
-func (c *csvRows) swallowed(cells []string) (problem string) {
-	quoted := slices.IndexFunc(cells, func(cell string) bool { return strings.Contains(cell, "\n") })
-	if quoted < 0 {
-		return ""
-	}
-	separator, flat := string(c.csv.Comma), slices.Clone(cells)
-	for i, cell := range flat {
-		if !strings.Contains(cell, "\n") {
-			flat[i] = strings.ReplaceAll(cell, separator, " ")
-		}
-	}
-	inner := strings.TrimLeft(cells[quoted], " ")
-	alone := strings.HasPrefix(inner, "\n") || strings.HasPrefix(inner, separator) // the first mark was a whole cell
-	needed := max(1, slices.Max(slices.Concat(c.table.columns[:]...))) + 1
-	if !alone {
-		needed = max(needed, quoted+1)
-	}
-	var ids []string
-	for line := range strings.Lines(strings.Join(flat, separator)) {
-		parts := strings.Split(line, separator)
-		if len(parts) < needed {
-			continue
-		}
-		if id := c.table.cell(row{cells: trimRow(parts)}, columnID); id != "" && (alone || ids == nil || isText(id) == isText(ids[0])) {
-			ids = append(ids, id)
-		}
-	}
-	if len(ids) < 2 {
-		return ""
-	}
-	return fmt.Sprintf("a quotation mark makes one cell of several lines, which read as rows, such as that of %.64q: "+
-		"take out the stray marks, or the line breaks", ids[1])
 }
 
 func tooLong(line int) error {

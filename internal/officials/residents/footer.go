@@ -37,7 +37,7 @@ func (s *scan) looksLikeFooter(person resident, r row) bool {
 	case slices.ContainsFunc(sums, isSum):
 		return true
 	case !isText(id):
-		return len(id) < s.shortestID && s.isCount(id, person[columnOffice])
+		return len(id) < s.shortestID && !follows(id, s.lastID) && s.isCount(id, person[columnOffice])
 	case isText(s.firstID): // such as "AB 101", beside which only other words stand out
 		alike := func(a, b string) bool { return hasDigit(a) == hasDigit(b) }
 		return hasDigit(s.firstID) && !slices.EqualFunc(strings.Fields(id), strings.Fields(s.firstID), alike)
@@ -45,6 +45,13 @@ func (s *scan) looksLikeFooter(person resident, r row) bool {
 	// An id that was drawn from letters and digits may lack a digit by chance, but then it is as long as the first, in an ordinary row.
 	return len(id) != len(s.firstID) || len(r.cells) < len(s.table.header) || strings.ContainsFunc(id, unicode.IsSpace) ||
 		name == "" || hasDigit(name)
+}
+
+// follows reports whether two ids are numbers that could stand next to each other in a falling list.
+func follows(id, last string) bool {
+	this, err := strconv.Atoi(id)
+	before, lastErr := strconv.Atoi(last)
+	return err == nil && lastErr == nil && this < before && this > before/2
 }
 
 // isCount reports whether an id is the number of residents above it, in all or in its office.

@@ -43,7 +43,7 @@ func (s *scan) resident(r row) (person resident) {
 		s.report(Fault{r.line, fmt.Sprintf("the id %q with the name %q is unlike the rows above, whose first id is %q: this looks like a footer. "+
 			"Delete the line, or if it is a resident, give --any-id", person[columnID], person[columnName], s.firstID)})
 	} else if length := len(person[columnID]); length > 0 {
-		s.shortestID = min(cmp.Or(s.shortestID, length), length)
+		s.lastID, s.shortestID = person[columnID], min(cmp.Or(s.shortestID, length), length)
 	}
 	return person
 }
@@ -102,5 +102,7 @@ func roundedID(id string) string {
 
 // garbled also finds bytes that are not UTF-8, which read as this rune.
 func garbled(cell string) bool { return strings.ContainsRune(cell, utf8.RuneError) }
+
+func isBlank(c rune) bool { return c == '\ufeff' || unicode.IsSpace(c) }
 
 func invisible(c rune) bool { return c >= utf8.RuneSelf && unicode.Is(unicode.Cf, c) }

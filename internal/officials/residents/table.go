@@ -174,9 +174,11 @@ func (t *table) kindOf(r row) (_ rowKind, problem string) {
 // readsAsData tells a title from a row that stands above the header because a sheet was sorted with it.
 func (t *table) readsAsData(r row) bool {
 	id := t.cell(r, columnID)
-	reaches := len(r.cells) > max(1, slices.Max(slices.Concat(t.columns[:]...)))
-	return id != "" && (!isText(id) || reaches) || len(r.cells) == 0 // as a row of formulas without values does
+	return id != "" && (!isText(id) || len(r.cells) >= t.needed()) || len(r.cells) == 0 // as a row of formulas without values does
 }
+
+// needed is the number of cells up to the last column that is read, and at least two.
+func (t *table) needed() int { return max(1, slices.Max(slices.Concat(t.columns[:]...))) + 1 }
 
 func (t *table) aboveHeader() string {
 	return fmt.Sprintf("this looks like a row of the table, but the header comes later, on line %d", t.headerLine)
@@ -200,7 +202,7 @@ func (t *table) noHeader(first string) error {
 func trimRow(cells []string) []string {
 	used := 0
 	for i, cell := range cells {
-		if cells[i] = strings.TrimSpace(strings.TrimPrefix(cell, "\ufeff")); cells[i] != "" {
+		if cells[i] = strings.TrimFunc(cell, isBlank); cells[i] != "" {
 			used = i + 1
 		}
 	}

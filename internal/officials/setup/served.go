@@ -1,9 +1,11 @@
 package setup
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -24,13 +26,14 @@ import (
 //
 // A corrected manifest starts with an empty log too. So an office's record also decides, under
 // a lock, between a correction and a cancellation before the opening: only the first goes ahead.
+// Only one file can decide that, so each line names the roll's home, and a copy allows neither.
 const (
 	servedSuffix   = ".served"
 	servedHeader   = "referendum served rolls v2\n"
-	servedLine     = "%s %s %d %d %t\n"
+	servedLine     = "%s %s %d %d %t %s\n"
 	maxServedBytes = 256 << 20
 
-	servedHeaderV1 = "referendum served rolls v1\n" // its lines lack the last word
+	servedHeaderV1 = "referendum served rolls v1\n" // its lines lack the last two words
 )
 
 // A service is one roll in one manifest.
@@ -38,6 +41,18 @@ type service struct {
 	root, manifest string // in hex
 	opens, closes  int64  // the first and last of the manifest's times, in seconds
 	ordered        bool   // a credential of it may have been cancelled
+	home           string // stands for the machine and the path of the roll that init was given
+}
+
+const noHome = "-"
+
+func homeOf(rollFile string) string {
+	machine, _ := os.Hostname() // without one, the path must do
+	path, _ := filepath.Abs(servedPath(rollFile))
+	if dir, err := filepath.EvalSymlinks(filepath.Dir(path)); err == nil {
+		path = filepath.Join(dir, filepath.Base(path))
+	}
+	return fmt.Sprintf("%.8x", sha256.Sum256([]byte(machine+"\n"+path)))
 }
 
 func serviceIn(m *federation.Manifest) service {
@@ -64,14 +79,16 @@ func (a *Assembly) CheckUnserved(organiserKeyFile string, now time.Time) error {
 }
 
 func (a *Assembly) frozenAt(now time.Time) func([]service) ([]service, error) {
-	return serve(a.Manifest, a.rolls, func(s service) bool { return now.Unix() >= s.closes })
+	return serve(a.Manifest, a.rolls, noHome, func(s service) bool { return now.Unix() >= s.closes })
 }
 
 // NoteServing is the same for an office that starts replicas, with a record beside some file.
 // The time for a correction ends at the opening, or at the first cancellation.
 func NoteServing(beside, rollFile string, roll *federation.Roll, m *federation.Manifest, now time.Time) error {
-	return changeServed(beside, serve(m, map[merkle.Hash]string{roll.Root(): rollFile}, func(s service) bool { return now.Unix() >= s.opens }))
+	return changeServed(beside, serve(m, map[merkle.Hash]string{roll.Root(): rollFile}, homeOf(rollFile), func(s service) bool { return now.Unix() >= s.opens }))
 }
+
+var errNotServedHere = errors.New("this is not the roll and the manifest that `referendum init` was last given")
 
 // NoteCancelling comes before a cancellation is sent, and rules out a correction that would undo it.
 // From the opening on the time does that, so a clerk then needs no record.
@@ -79,15 +96,17 @@ func NoteCancelling(rollFile string, m *federation.Manifest, now time.Time) erro
 	this := serviceIn(m)
 	opened := now.Unix() >= this.opens
 	all, err := readServed(servedPath(rollFile))
-	mine := func(s service) bool { return s.manifest == this.manifest }
-	if err == nil && !slices.ContainsFunc(all, func(s service) bool { return mine(s) && s.ordered }) {
-		err = errors.New("`referendum init` has left no record there")
+	mine := func(s service) bool {
+		return s.manifest == this.manifest && (s.home == homeOf(rollFile) || s.home == noHome)
 	}
-	if err != nil && len(all) > 0 { // also just after the opening, since another clock may be behind
+	switch i := slices.IndexFunc(all, mine); {
+	case err != nil:
+	case i < 0:
+		err = errNotServedHere
+	case !all[i].ordered: // also just after the opening, since another clock may be behind
 		err = changeServed(rollFile, func(all []service) ([]service, error) {
-			i := slices.IndexFunc(all, mine)
-			if i < 0 {
-				return nil, errors.New("`referendum init` has since been given another manifest")
+			if i = slices.IndexFunc(all, mine); i < 0 {
+				return nil, errNotServedHere
 			}
 			all[i].ordered = true
 			return all, nil
@@ -102,7 +121,7 @@ func NoteCancelling(rollFile string, m *federation.Manifest, now time.Time) erro
 
 // serve adds rolls, given with their names by their roots, to a record. A manifest corrects an earlier one if
 // their times overlap, and it is not too late.
-func serve(m *federation.Manifest, rolls map[merkle.Hash]string, tooLate func(service) bool) func([]service) ([]service, error) {
+func serve(m *federation.Manifest, rolls map[merkle.Hash]string, home string, tooLate func(service) bool) func([]service) ([]service, error) {
 	return func(all []service) ([]service, error) {
 		this, places := serviceIn(m), map[string]int{}
 		for i, s := range all {
@@ -110,16 +129,19 @@ func serve(m *federation.Manifest, rolls map[merkle.Hash]string, tooLate func(se
 		}
 		var faults []string
 		for root, name := range rolls {
-			this.root = fmt.Sprintf("%x", root[:])
+			this.root, this.home = fmt.Sprintf("%x", root[:]), home
 			switch i, used := places[this.root]; {
 			case !used:
 				all = append(all, this)
-			case all[i].manifest == this.manifest:
+			case all[i].manifest == this.manifest: // with a second home, no one record knows of every cancellation
+				all[i].ordered = all[i].ordered || all[i].home != home && all[i].home != noHome
 			case all[i].ordered:
-				faults = append(faults, fmt.Sprintf("%s: credentials of this roll were cancelled under another manifest. "+
-					"Go on with that one, or cancel them again on a new roll", name))
+				faults = append(faults, fmt.Sprintf("%s: credentials of this roll may have been cancelled under another manifest. "+
+					"Go on with that one, or make any cancellations again on a new roll", name))
 			case tooLate(all[i]) || all[i].closes <= this.opens || this.closes <= all[i].opens:
 				faults = append(faults, fmt.Sprintf("%s: this roll belongs to the vote that opens at %s", name, time.Unix(all[i].opens, 0).Format(time.RFC3339)))
+			case all[i].home != home && all[i].home != noHome:
+				faults = append(faults, fmt.Sprintf("%s: only the very file that `init` was given before can show that no credential was cancelled: give that one, where it was", name))
 			default:
 				all[i] = this
 			}
@@ -163,7 +185,7 @@ func changeServed(beside string, change func([]service) ([]service, error)) erro
 	}
 	text := []byte(servedHeader)
 	for _, s := range all {
-		text = fmt.Appendf(text, servedLine, s.root, s.manifest, s.opens, s.closes, s.ordered)
+		text = fmt.Appendf(text, servedLine, s.root, s.manifest, s.opens, s.closes, s.ordered, s.home)
 	}
 	if err := renameio.WriteFile(path, text, durable.Public); err != nil {
 		return err
@@ -187,13 +209,13 @@ func readServed(path string) ([]service, error) {
 func parseServed(file []byte) (all []service, _ error) {
 	lines, found := strings.CutPrefix(string(file), servedHeader)
 	if old, isOld := strings.CutPrefix(lines, servedHeaderV1); !found && isOld {
-		lines = strings.ReplaceAll(old, "\n", " false\n")
+		lines = strings.ReplaceAll(old, "\n", " false "+noHome+"\n")
 	} else if !found {
 		return nil, errors.New("this is not a record of served rolls")
 	}
 	for line := range strings.Lines(lines) {
 		var s service
-		if _, err := fmt.Sscanf(line, servedLine, &s.root, &s.manifest, &s.opens, &s.closes, &s.ordered); err != nil {
+		if _, err := fmt.Sscanf(line, servedLine, &s.root, &s.manifest, &s.opens, &s.closes, &s.ordered, &s.home); err != nil {
 			return nil, fmt.Errorf("line %d is damaged: %w", len(all)+2, err)
 		}
 		all = append(all, s)

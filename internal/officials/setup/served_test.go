@@ -24,6 +24,12 @@ func TestOfACorrectionAndAnEarlyCancellationOnlyTheFirstGoesAhead(t *testing.T) 
 		t.Error("with no record at hand, a cancellation must wait for the opening, and no longer")
 	}
 	must.Do(serving(first))
+	keys, copied := filepath.Join(t.TempDir(), "rolls"), filepath.Join(t.TempDir(), "roll")
+	must.Do(NoteServing(keys, roll, f.Rolls[0], first, early))
+	must.Do(os.WriteFile(copied+servedSuffix, must.Get(os.ReadFile(roll+servedSuffix)), 0o600))
+	if NoteServing(keys, copied, f.Rolls[0], corrected, early) == nil || NoteServing(copied, copied, f.Rolls[0], corrected, early) == nil || NoteCancelling(copied, first, early) == nil {
+		t.Error("a copy of the roll, or of its record, decides too")
+	}
 	must.Do(serving(corrected))
 	if NoteCancelling(roll, first, early) == nil {
 		t.Error("a credential may be cancelled under a manifest that was corrected")
@@ -37,11 +43,11 @@ func TestOfACorrectionAndAnEarlyCancellationOnlyTheFirstGoesAhead(t *testing.T) 
 
 func FuzzParseServed(f *testing.F) {
 	f.Add(servedHeaderV1 + "0a 0b 1 2\n")
-	f.Add(servedHeader + "0a 0b 1 2 true\n")
+	f.Add(servedHeader + "0a 0b 1 2 true 0c\n")
 	f.Fuzz(func(t *testing.T, text string) {
 		all, err := parseServed([]byte(text))
 		for _, s := range all {
-			again, _ := parseServed(fmt.Appendf([]byte(servedHeader), servedLine, s.root, s.manifest, s.opens, s.closes, s.ordered))
+			again, _ := parseServed(fmt.Appendf([]byte(servedHeader), servedLine, s.root, s.manifest, s.opens, s.closes, s.ordered, s.home))
 			if err != nil || len(again) != 1 || again[0] != s {
 				t.Errorf("%+v is written as %+v, %v", s, again, err)
 			}
