@@ -2,6 +2,8 @@
 
 Each entry has one design decision: the problem, the options with their numbers, and what failed. An entry's figures are of the commit that it names. [performance.md](../docs/performance.md) has today's.
 
+[bugs/](bugs/README.md) has an entry for each bug. [limits](limits.md) argues those that cannot be mended, and [promises](promises.md) lists the promises whose words have changed.
+
 ## The protocol
 
 | Entry | Subject | Status |
@@ -24,10 +26,12 @@ Each entry has one design decision: the problem, the options with their numbers,
 
 | Entry | Subject | Status |
 | --- | --- | --- |
-| [lost-time](lost-time.md) | The close makes up lost time | Current |
-| [second-chance](second-chance.md) | The final batch may run again | Current |
+| [roll-call](roll-call.md) | Who is owed at the close | Current |
+| [reserve](reserve.md) | A run leaves a reserve, or nobody | Current |
+| [lost-time](lost-time.md) | The close makes up lost time | Current, but whom it admits and counts is superseded by [roll-call](roll-call.md) |
+| [second-chance](second-chance.md) | The final batch may run again | Superseded in part by [reserve](reserve.md) |
 | [gatherings](gatherings.md) | Named times at quiet offices | Current |
-| [queue](queue.md) | How many voters are held back | Current |
+| [queue](queue.md) | How many voters are held back | Superseded in part by [reserve](reserve.md) |
 | [timeouts](timeouts.md) | Deadlines fitted to each voter | Current, but its figures are of runs with several steps |
 | [silence](silence.md) | Noticing a silent door | Current, but the leader's silence is superseded by [brisk](brisk.md) |
 | [close](close.md) | Closing like a polling station | Superseded by [lost-time](lost-time.md), but for the idea |
@@ -38,9 +42,10 @@ Each entry has one design decision: the problem, the options with their numbers,
 
 | Entry | Subject | Status |
 | --- | --- | --- |
-| [recovery](recovery.md) | Recovery after every start | Current, with [witnesses](witnesses.md) |
-| [witnesses](witnesses.md) | Telling a restore from a restart | Current, with [liars](liars.md) |
-| [liars](liars.md) | An unnoticed restore, and one lying replica | Current |
+| [witness-rule](witness-rule.md) | Nothing counts before witnesses hold it | Current |
+| [recovery](recovery.md) | Recovery after every start | Current, with [witness-rule](witness-rule.md) |
+| [witnesses](witnesses.md) | Telling a restore from a restart | The idea is current. Its rules are superseded by [witness-rule](witness-rule.md) |
+| [liars](liars.md) | An unnoticed restore, and one lying replica | Current, but restores are superseded by [witness-rule](witness-rule.md) |
 | [entries](entries.md) | From a proposal to a majority's signature | Current |
 | [brisk](brisk.md) | Replacing a silent leader | Current |
 | [failover](failover.md) | Heartbeats, idle cost and hung disks | Current, but a busy office's times are superseded by [brisk](brisk.md) |
@@ -83,6 +88,7 @@ Each entry has one design decision: the problem, the options with their numbers,
 | Entry | Subject | Status |
 | --- | --- | --- |
 | [simulator](simulator.md) | The simulator | Current |
+| [oracle](oracle.md) | Judging a close from the outside | Current |
 | [generator](generator.md) | The simulated voters' CPU | Current |
 | [measurement](measurement.md) | Measuring a vote | Current, with [honest-rehearsal](honest-rehearsal.md) |
 | [honest-rehearsal](honest-rehearsal.md) | A rehearsal that can fail | Current |

@@ -1,0 +1,71 @@
+# Bugs
+
+Each entry says who found the bug, how it showed, its cause, its fix and its test.
+
+- [An added door that kept failing held its office open](added-door-holds-the-close.md)
+- [Another question's gathering held a final batch, or sent it home](another-questions-gathering.md)
+- [The wallet learnt of an answer after it had left](answer-before-wallet.md)
+- [`archive` called damage whole, and the verifiers exited differently](archive-statuses.md)
+- [A renewal that browsers refuse replaced a good certificate](bad-renewal-replaces-certificate.md)
+- [A batch was chosen for one question, and spent all](batch-chosen-for-one-question.md)
+- [`check` passed what it had not checked](check-passes-what-it-did-not-check.md)
+- [Clerks' commands did not pass an overloaded office's gate](clerks-held-at-the-gate.md)
+- [The code outlived the visit, in the history and in the profile](code-outlived-the-visit.md)
+- [A corrected manifest undid every order](correction-undoes-orders.md)
+- [A lying door can keep its voters waiting](door-keeps-voters-waiting.md)
+- [One leader could close a vote at any time](early-close.md)
+- [One fast clock kept an early declaration until the close](early-declaration-kept-by-fast-clock.md)
+- [An extension in overtime did not reach those in line](extension-in-overtime.md)
+- [An extension was known only to the town](extension-known-only-to-the-town.md)
+- [An honest office was told that a replica had lied](false-alarm-of-a-lie.md)
+- [A seal called non-voters uncounted although all who came had voted](false-uncounted.md)
+- [Receipts and proofs were replaced unseen](files-replaced-unseen.md)
+- [A final run was given up with too little overtime left](final-run-staked-on-short-overtime.md)
+- [At the close, followers flooded their leader with openings](followers-flood-their-leader.md)
+- [A footer got a code, and ids were rounded](footers-and-rounded-ids.md)
+- [The log forked with one old disk in each office](fork-with-one-old-disk-in-each-office.md)
+- [A holder that was not ready hid its record](holder-hides-its-record.md)
+- [Honest voters were cut from run after run](honest-voters-cut.md)
+- [A silent name server, or a name's second address, stopped an office](host-names.md)
+- [After a full disk, `init` refused its own half-made directory](init-cannot-be-repeated.md)
+- [An interrupted `cancel` left residents with no ballot](interrupted-cancel.md)
+- [Latecomers voted after an outage](latecomers-after-outage.md)
+- [A leader without its uplink kept leading](leader-without-uplink.md)
+- [Limits that a valid manifest could pass](limits-at-the-largest-manifest.md)
+- [Two limits before a join were not the documented ones](limits-before-the-join.md)
+- [The monitor was green while a total waited](monitor-green-while-a-total-waits.md)
+- [The ninth moved ballot had no receipt](nine-moved-ballots.md)
+- [One stale replica hid a cancellation or a recorded failure](one-replica-says-nothing-there.md)
+- [One wrong clock, or late messages, set the office's time](one-wrong-clock-rules.md)
+- [Commands succeeded though their output was lost](output-lost-with-status-0.md)
+- [Without CAP_NET_ADMIN, an overloaded office served little](overload-without-the-capability.md)
+- [The page said what it did not know, and kept a choice on the screen](page-said-what-it-did-not-know.md)
+- [A hidden tab joined late, and a household was cut from its batch](page-too-slow-for-its-batch.md)
+- [Paper was handed out, and listed, for a closed question](paper-for-a-closed-question.md)
+- [An audit of a part passed without its parent](part-audit-passes.md)
+- [The proof of a fork was lost at a restart, and `signed` told too much](proof-of-a-fork.md)
+- [Punctual voters were dated late, or given a false reason](punctual-voters-dated-late.md)
+- [A message could leave before its flush](raft-overtakes-a-backlog.md)
+- [Readers of a seal shut voters out](readers-hold-the-close.md)
+- [Replicas answered before they had caught up](ready-before-catching-up.md)
+- [A city with many paper voters never got its record](record-never-finishes.md)
+- [`recover` failed when the holders were off](recover-times-out.md)
+- [A poll book or `letters.csv` that was saved again meant something else](resaved-files.md)
+- [An office could make up a batch from its own reserve](reserve-as-company.md)
+- [A restored office went on without saved ballots](restored-office-goes-on.md)
+- [Rows of a list vanished or shifted, with status 0](rows-vanish.md)
+- [The backup that the guide advises could not be served](sealed-backup-cannot-serve.md)
+- [An office could share a host with its relay or holder, and nothing said so](shared-hosts.md)
+- [Voters on slow lines never got a join through](slow-lines-never-joined.md)
+- [A replica fetched the same piece of a log again and again](slow-link-copy-floods.md)
+- [A slow uplink was filled with repeats](slow-uplink.md)
+- [Tabs kept their own copies of a vote](tabs-kept-their-own-votes.md)
+- [The wrong one of two twins gave way, or both did](the-wrong-twin-gives-way.md)
+- [In a federation of two towns, one's failure took the other's vote](two-towns-one-down-no-relay.md)
+- [The second verifier could not hold a large roll](verifier-and-large-rolls.md)
+- [`verify` passed half a file, missed a failure, and gave up on a narrow line](verify-gave-up-or-passed.md)
+- [One voter could void the final batch until its members left](voids-drive-off-the-final-batch.md)
+- [Small faults of `vote`, `page` and `letters`](vote-command-faults.md)
+- [An office closed while its voters' network was down](voters-network-down.md)
+- [`vouch` cut a damaged log, and outlasted its start](vouch.md)
+- [A stalled log, disk or client held a replica up without end](waits-without-end.md)
