@@ -50,6 +50,6 @@ Three voters can feign such an outage at an office whose line is otherwise empty
 
 - One to three more log entries at each close, and one every 10 s at most while voters leave unserved.
 - A ping to another office twice a second, from a minute before last call. A write of 13 bytes as often, with no sync.
-- After trouble near last call the close comes up to 4.8 s later.
+- After short trouble near last call the close comes up to 4.8 s later.
 - `not-served` now includes voters who joined and went away for good, so more results say that they could have changed.
 - An office that loses all its voters' packets, and that nobody reaches afterwards, waits until its hard stop.

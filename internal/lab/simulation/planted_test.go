@@ -83,7 +83,7 @@ var plantedBugs = []struct {
 		lineDir + "admission.go", "a.Term < l.Runs.Term && l.seen.Bit(v.index) == 0", "a.Term < l.Runs.Term && (l.seen.Bit(v.index) == 0 || BUG)",
 	}}},
 	{"a new leader that waits for no ticket", "TestTicketsAre", "have no receipt", []patch{{
-		lineDir + "trouble.go", "l.Host.Now()-timing.Detour(l.troubles.farthest) >= l.troubles.calmAt", "@ || BUG",
+		lineDir + "trouble.go", "l.passed(l.troubles.calmAt)", "@ || BUG",
 	}}},
 
 	{"a device that takes any deal", "TestADeviceTakesNoFalseKeys/dealt", lieWorks, []patch{{

@@ -43,11 +43,11 @@ func (l *Line) passed(end time.Duration) bool {
 	return l.Host.Now()-timing.Detour(l.troubles.farthest) >= end
 }
 
-// slowLinesAreBack allows for one that the office has never seen. The longest ways back have that
-// time to spare, unless doors are dead as well.
+// slowLinesAreBack allows for one that the office has never seen. The longest way back is not made
+// longer: it has most of that time to spare, unless doors are dead as well.
 func (l *Line) slowLinesAreBack() bool {
 	t, now := &l.troubles, l.Host.Now()
-	return now-timing.Detour(timing.SlowLine) >= t.calmAt || now-t.ended >= timing.MostBackOff
+	return now-timing.Detour(timing.SlowLine) >= t.calmAt || now-t.ended >= timing.WayBack(timing.MostBackOff, l.breadth())
 }
 
 // addedDoorsTurnAway reports whether one may be keeping out a voter who began by a last call. Each
