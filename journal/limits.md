@@ -8,7 +8,7 @@ A name in italics has a test that is expected to fail. Models wrote these argume
 **A failed run's ballot, cast by a colluder** (*failed-ballot-recast*). A relay has each member's envelope, and needs the tag to cast it. One could try to keep the tag from it, by holding back the evidence of jams and the sums of short lanes.
 The test shows why that fails: the relay calls one deposit spoilt, and subtracts the office's two sums. With no second sum it could still guess among the batch's tags, and be right once in 30 to 100.
 Barring the tags of failed runs was tried earlier, and let a leader drop ballots ([protocol-review.md](protocol-review.md)). What should work is a signature of the run by each envelope's own key, checked by the relay and by the leader.
-It changes every voter's answer, and needs a signature under an X25519 key, so it was not built in a round with no outside review. A replica and a voter could still copy a mixed ballot, without knowing whose it is.
+All voters of a vote would have to give it: one whose program did not would stand out, by the size of its deposit and by its envelope, and its office would know its ballot. So it takes a new version of the manifest and of every voter's program, and was not built. A replica and a voter could still copy a mixed ballot, without knowing whose it is.
 
 **A short fork** (*short-fork*). Two majorities of three share one replica, and if that is the liar, each follower sees a sound log. No rule among three replicas both outlasts one crash and stops one liar; that takes four.
 The witnesses could be the fourth, if their notes held a hash of the log and followers waited for their signatures. Today a note has only a position, and the leader alone hears the answers. That is another replication protocol, and was not built.

@@ -4,7 +4,7 @@
 
 **Cause.** The ballot box is a function of the log and has no clock, so a close was true on its leader's word.
 
-**Fix.** A close names its closing time, and changes nothing unless that is the one in force. A follower drops an append with a close whose time is over 2 s away, so no majority stores it,
+**Fix.** A close names its closing time, and changes nothing unless that is the one in force. A follower drops an append, or a piece of a log that it copies at a restart, with a close whose time is over 2 s away, so no majority stores it,
 and raises an alarm. The vote is still open when officials switch the liar off.
 
 The follower cannot use the agreed time, which it has from its leader. It goes by its own clock, and if that says no, asks its witnesses. So a follower with a slow clock delays a close by one resend.
@@ -12,8 +12,10 @@ The follower cannot use the agreed time, which it has from its leader. It goes b
 **Not chosen.** A close could carry a majority's signed "my clock has passed it". But a wiped replica must judge the closes of 0.7.0, which have none, and a liar would then write that older form.
 Followers could also just refuse to sign the closing, but the box would be shut all the same.
 
-**Cost.** If most of an office's clocks are fast, the replica with the right one stays behind until the true closing time.
+**Cost.** If most of an office's clocks are fast, the replica with the right one stays behind until the true closing time. So does one with a slow clock that reaches no witness.
 
 **What remains.** A leader can close 2 s early, or at the closing time while voters are still in line. That is withholding service: see [limits.md](../limits.md).
 
-**Tests.** `TestLeaderCannotCloseEarly`, and `TestAFollowerWithASlowClockHoldsUpNoClose`, which fails if the witnesses are not asked.
+**A wrong guess.** The first fix looked only at appends. A follower that restarted copied the close all the same.
+
+**Tests.** `TestLeaderCannotCloseEarly`, `TestLeaderCannotCloseEarlyThroughAFollowersRestart`, and `TestAFollowerWithASlowClockHoldsUpNoClose`, which fails if the witnesses are not asked.

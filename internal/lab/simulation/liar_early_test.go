@@ -7,8 +7,11 @@ import (
 	"time"
 
 	"referendum/api"
+	"referendum/federation"
 	"referendum/internal/lab/simulation"
+	"referendum/internal/node/host"
 	"referendum/internal/node/municipal/ballotbox"
+	"referendum/wire"
 )
 
 // The leader puts a close in place of the first run's entry, and is then switched off.
@@ -51,4 +54,48 @@ func TestAFollowerWithASlowClockHoldsUpNoClose(t *testing.T) {
 		t.Errorf("3 s after the close the seal is %v, and the alarm %q", s.Seal(leaf, 0), alarm)
 	}
 	expectSaved(t, s, voters)
+}
+
+// A follower that restarts copies what it lacks, and the leader puts the close into that.
+func TestLeaderCannotCloseEarlyThroughAFollowersRestart(t *testing.T) {
+	t.Parallel()
+	const closes, kindEntries = 5 * time.Minute, 7 // as in package replica
+	s := newTown(t, 1, 400, closes)
+	voters, follower, lied := addHonest(s, 100, 2*time.Second, 3*time.Second), s.Offices[leaf][1], false
+	early := ballotbox.Close{Closes: s.Manifest.Referenda[0].Closes, At: s.Manifest.Referenda[0].Closes}
+	l := lyingLeader(s)
+	l.sends = append(l.sends, func(_ federation.ReplicaID, kind host.Kind, body []byte) []byte {
+		if kind != host.KindLog || body[1] != kindEntries || s.Now() < 10*time.Second {
+			return body
+		}
+		start := l.headerSize() + 16
+		entries := wire.ReadList(wire.NewReader(body[start:]), 1000, func(r *wire.Reader) []byte { return r.Bytes(r.Len()) })
+		entries[len(entries)-1], lied = early.Entry(), true
+		return wire.AppendList(slices.Clone(body[:start]), entries, wire.AppendBytes)
+	})
+	s.After(time.Second, follower.Kill)
+	s.After(10*time.Second, follower.Start)
+	s.Run(20 * time.Second)
+	if phase := simulation.NodeOn(follower).Status().Referenda[0].Phase; !lied || phase != api.Open {
+		t.Fatalf("%s: it was told (%t), and the vote is %v", lieWorks, lied, phase)
+	}
+	s.Offices[leaf][0].Kill()
+	voters = slices.Concat(voters, addHonest(s, 100, time.Minute, time.Minute+time.Second))
+	s.Run(closes + time.Minute)
+	expectSaved(t, s, voters)
+}
+
+// The close is in the log before this follower has heard any witness.
+func TestAFollowerWithASlowClockCopiesTheClose(t *testing.T) {
+	t.Parallel()
+	s := newTown(t, 1, 200, townCloses)
+	addFinalBatch(s)
+	s.Run(townCloses + 10*time.Second)
+	follower := s.Offices[leaf][1]
+	follower.Disk.Restore(nil)
+	follower.Skew = -time.Hour
+	follower.Start()
+	if s.Run(5 * time.Second); simulation.NodeOn(follower).Status().Referenda[0].Phase != api.Sealed {
+		t.Errorf("it says %+v", simulation.NodeOn(follower).Status())
+	}
 }

@@ -120,10 +120,13 @@ func (l *liar) on(topic protocol.Topic, alter func(peer federation.ReplicaID, d 
 	l.sends, l.hears = append(l.sends, filter), append(l.hears, filter)
 }
 
+// headerSize is that of a message to a peer.
+func (l *liar) headerSize() int { return 92 + 16*len(l.s.Offices[l.id.Office]) }
+
 // onRaft lets alter change each Raft message to a follower.
 func (l *liar) onRaft(alter func(follower int, m *pb.Message)) {
 	const kindRaft = 1 // as in package replica
-	headerSize := 93 + 16*len(l.s.Offices[l.id.Office])
+	headerSize := l.headerSize() + 1
 	l.sends = append(l.sends, func(to federation.ReplicaID, kind host.Kind, body []byte) []byte {
 		if kind != host.KindReplica && kind != host.KindLog || body[1] != kindRaft {
 			return body

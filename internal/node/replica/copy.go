@@ -96,11 +96,18 @@ func (r *Replica) receiveEntries(from int, in *wire.Reader) error {
 		r.beginRound()
 		return nil
 	}
+	entries := make([]*pb.Entry, len(data))
+	for i, d := range data {
+		entries[i] = newEntry(position{term: rec.answers[from].history.term(next), index: next}, d)
+		next++
+	}
+	if r.tooEarly(from, entries) { // the next poll takes them for lost
+		return nil
+	}
 	// The first entry may replace a tail of this log. No entry of that tail was
 	// committed, or the most advanced log would hold it.
-	for _, d := range data {
-		r.log.put(newEntry(position{term: rec.answers[from].history.term(next), index: next}, d))
-		next++
+	for _, e := range entries {
+		r.log.put(e)
 	}
 	rec.next = 0
 	r.alarm.cancel()

@@ -19,8 +19,8 @@ type earliness struct {
 	until time.Duration // the end of the alarm
 }
 
-// tooEarly reports whether an append has an entry whose time has not come. A follower drops
-// such an append, so the entry cannot be committed on its leader's word alone.
+// tooEarly reports whether an append or a copy has an entry whose time has not come. A follower drops
+// such a message, so the entry cannot be committed on its leader's word alone.
 //
 // The agreed time is of no use here, since a follower has it from its leader. It goes by its
 // own clock, and if that may be slow, by the witnesses'. They have answered when the leader sends the entry again.
