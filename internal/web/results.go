@@ -1,6 +1,7 @@
 package web
 
 import (
+	"context"
 	"encoding/json"
 	"io"
 	"mime"
@@ -15,22 +16,20 @@ import (
 const (
 	// unsealedRefresh is how often, in seconds, a page without a count is updated.
 	unsealedRefresh = 10
-	// wholeAtOnce bounds the memory for answers with every office, which have megabytes each.
-	wholeAtOnce = 64
-	maxFound    = 50
+	maxFound        = 50
 )
 
 type resultsSite struct {
 	site
 	reader *results.Reader
 	places results.Gazetteer
-	whole  chan struct{} // has one item for each answer with every office that is being held in memory
+	whole  *wholeFiles
 }
 
 // Results returns the results pages of the source's federation, in the languages
 // that results.ReadTexts has found. docs/results.md lists their paths.
 func Results(source results.Source, languages map[string]texts.Texts) http.Handler {
-	s := resultsSite{newSite(source.Manifest(), true, languages), results.NewReader(source), results.NewGazetteer(source.Manifest()), make(chan struct{}, wholeAtOnce)}
+	s := resultsSite{newSite(source.Manifest(), true, languages), results.NewReader(source), results.NewGazetteer(source.Manifest()), &wholeFiles{made: map[string]wholeFile{}}}
 	return s.newMux(map[string]func(reply){"/{$}": s.index, "/search": s.search, "/{file}": s.everything, "/{referendum}/{file}": s.result})
 }
 
@@ -96,8 +95,12 @@ var downloads = map[string]download{
 }
 
 func (d download) send(a reply, name string, all ...*results.Result) {
-	a.w.Header().Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": name}))
+	a.attach(name)
 	a.send(http.StatusOK, d.contentType, func(body io.Writer) error { return d.write(body, all...) })
+}
+
+func (a reply) attach(name string) {
+	a.w.Header().Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": name}))
 }
 
 // everything serves every referendum at every office as one file.
@@ -108,20 +111,26 @@ func (s resultsSite) everything(a reply) {
 		a.notFound()
 		return
 	}
-	select {
-	case s.whole <- struct{}{}:
-		defer func() { <-s.whole }()
-	case <-a.r.Context().Done():
+	if !isFile {
+		file = download{"application/json", func(body io.Writer, all ...*results.Result) error { return json.NewEncoder(body).Encode(all) }}
+	}
+	body, err := s.whole.get(format, func(body io.Writer) error {
+		all, err := s.reader.ReadEach(context.WithoutCancel(a.r.Context()), nil, results.District, results.Descendants)
+		if err != nil {
+			return err
+		}
+		return file.write(body, all...)
+	})
+	if err != nil {
+		http.Error(a.w, err.Error(), http.StatusInternalServerError)
 		return
 	}
-	all, err := s.reader.ReadEach(a.r.Context(), nil, results.District, results.Descendants)
-	switch {
-	case err != nil: // the reader has gone
-	case isFile:
-		file.send(a, "results."+format, all...)
-	default:
-		a.sendJSON(func(body io.Writer) error { return json.NewEncoder(body).Encode(all) })
+	if isFile {
+		a.attach("results." + format)
+	} else {
+		a.allowPrograms()
 	}
+	a.sendBytes(http.StatusOK, file.contentType, body)
 }
 
 func (s resultsSite) result(a reply) {

@@ -143,20 +143,28 @@ func (a reply) renderAs(status int, name string, p page) {
 }
 
 func (a reply) sendJSON(write func(io.Writer) error) {
+	a.allowPrograms()
+	a.send(http.StatusOK, "application/json", write)
+}
+
+func (a reply) allowPrograms() {
 	if a.searchable { // results are for anyone's programs, and the monitor is not
 		a.w.Header().Set("Access-Control-Allow-Origin", "*")
 	}
-	a.send(http.StatusOK, "application/json", write)
 }
 
 // send answers with all that write makes or, if that fails, with none of it.
 func (a reply) send(status int, contentType string, write func(io.Writer) error) {
-	w := a.w
 	var body bytes.Buffer
 	if err := write(&body); err != nil {
-		http.Error(w, err.Error(), http.StatusInternalServerError)
+		http.Error(a.w, err.Error(), http.StatusInternalServerError)
 		return
 	}
+	a.sendBytes(status, contentType, body.Bytes())
+}
+
+func (a reply) sendBytes(status int, contentType string, body []byte) {
+	w := a.w
 	h := w.Header()
 	h.Set("Content-Type", contentType)
 	h.Set("Content-Security-Policy", a.policy)
@@ -164,5 +172,5 @@ func (a reply) send(status int, contentType string, write func(io.Writer) error)
 	h.Set("Referrer-Policy", "no-referrer")
 	h.Set("Cache-Control", "max-age=1")
 	w.WriteHeader(status)
-	_, _ = body.WriteTo(w) // the reader has gone
+	_, _ = w.Write(body) // the reader has gone
 }

@@ -11,7 +11,7 @@ import (
 	"testing"
 )
 
-// ShowVariable, if set in the environment, lets marked tests run and fail like any other.
+// ShowVariable is the one that, if set in the environment, lets marked tests run and fail like any other.
 const ShowVariable = "SHOW_KNOWN_BUGS"
 
 // Bug is the first call in a test of the right behaviour that fails today. The name is the bug's in the

@@ -58,6 +58,8 @@ func Cancel(ctx context.Context, client *remote.Client, order *record.Order, sen
 		err = client.Order(ctx, order.Office, order)
 	}
 	switch {
+	case errors.Is(err, api.ErrRefused) && earlier:
+		return false, errors.New("the credential is cancelled by another desk's order, unless this desk's machine or folder has had another name since it was sent")
 	case errors.Is(err, api.ErrRefused):
 		return false, fmt.Errorf("the office did not cancel the credential, and nothing has changed: %w", refusal)
 	case err != nil:
