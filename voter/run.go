@@ -69,7 +69,7 @@ func (s *Session) joinFrame() []byte {
 		// Officials may have extended a referendum that the office has refused but not closed.
 		maps.DeleteFunc(s.denied, func(_ int, why error) bool {
 			refusal, _ := errors.AsType[protocol.Refusal](why)
-			return refusal.Code == protocol.Closed && !refusal.Seconded
+			return (refusal.Code == protocol.Closed || refusal.Code == protocol.Unheard) && !refusal.Seconded
 		})
 		salt := sig.Random(c.Rand)
 		last, _ := s.wallet.Unsettled()

@@ -15,7 +15,7 @@ import (
 )
 
 // An outage keeps the first question open. Twenty voters miss its last call and wait for the second,
-// and twenty more come after the extension. Only together are they a batch.
+// and twenty more come for the first after the extension. Only together are they a batch.
 func TestAnExtensionInOvertimeGivesTheQuestionBackToThoseInLine(t *testing.T) {
 	t.Parallel()
 	const extended = townCloses + 20*time.Second
@@ -24,7 +24,9 @@ func TestAnExtensionInOvertimeGivesTheQuestionBackToThoseInLine(t *testing.T) {
 		Referenda: []federation.DraftReferendum{hours{0, townCloses}.referendum(0), hours{0, extended + 30*time.Second}.referendum(1)},
 	})})
 	addHonest(s, 20, townLastCall+2*time.Second, townLastCall+3*time.Second)
-	addHonest(s, 20, townCloses+3*time.Second, townCloses+4*time.Second)
+	for _, v := range addHonest(s, 20, townCloses+3*time.Second, townCloses+4*time.Second) {
+		delete(v.Choices, 1)
+	}
 	s.Pass(townLastCall - time.Second)
 	for _, m := range s.Offices[leaf] {
 		s.After(4*time.Second, outages["kill"](m))
