@@ -110,3 +110,20 @@ func TestABackupMadeAfterTheLastSealServesIt(t *testing.T) {
 		}
 	}
 }
+
+// It stores the close only on its witnesses' clocks, and its first question to them was lost.
+func TestAFollowerWithASlowClockAsksItsWitnessesAgain(t *testing.T) {
+	t.Parallel()
+	s := newTown(t, 1, 200, townCloses)
+	voters, slow := addFinalBatch(s), s.Offices[leaf][2]
+	s.Pass(time.Second)
+	slow.Kill()
+	slow.Skew = -time.Hour
+	s.Drop = func(e world.Event) bool {
+		return e.Machine == slow.ID && e.Peer.Office != leaf && s.Now() < 5*time.Second
+	}
+	slow.Start()
+	s.Pass(6 * time.Second)
+	s.Offices[leaf][1].Kill()
+	expectSaved(t, s, voters)
+}

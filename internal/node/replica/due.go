@@ -34,7 +34,7 @@ func (r *Replica) tooEarly(from int, entries []*pb.Entry) bool {
 	r.callWitnesses(timing.Heartbeat)
 	origin := r.witnessedOrigin()
 	if origin.IsZero() {
-		return true
+		return !r.excused() // then every replica must agree, and the others' clocks speak
 	}
 	if !after(origin.Add(r.host.Now())) {
 		return false

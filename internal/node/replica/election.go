@@ -100,6 +100,16 @@ func (r *Replica) keepClaiming() {
 		return
 	}
 	r.sendAll(kindBeat)
+	// With every replica's vote it may need fewer witnesses.
+	end := r.log.history.last()
+	for i, vote := range r.consent.votes {
+		if vote == nil {
+			r.deliver(&pb.Message{
+				Type: pb.MsgVote.Enum(), From: new(raftID(r.id.Replica)), To: new(raftID(i)),
+				Term: new(r.consent.term), LogTerm: &end.term, Index: &end.index,
+			})
+		}
+	}
 	r.remindWitnesses()
 	r.setAlarm(timing.Heartbeat, r.wake)
 }

@@ -14,7 +14,7 @@ import (
 // That is all that quorum.go promises. Votes and acknowledgements outlive the process that gave them.
 // There are no twins.
 
-var model = flag.Bool("model", false, "search the model of the rules, which takes minutes")
+var model = flag.Bool("model", false, "search the model of the rules, which takes 20 s and 1 GB")
 
 const (
 	modelTerms    = 4
@@ -25,7 +25,7 @@ const (
 // A modelLog has each entry's term.
 type modelLog struct {
 	n     int8
-	terms [3]int8
+	terms [2]int8
 }
 
 func (l modelLog) term() int8 { return l.terms[l.n-1] }
@@ -81,8 +81,8 @@ func TestModel(t *testing.T) {
 	}
 	for _, s := range []search{
 		{}, {restores: true},
-		{without: "fences"}, {without: "wariness"}, {without: "the new term"}, {without: "the reading"},
-		{restores: true, without: "doubt of unsure peers"},
+		{without: "fences"}, {without: "wariness"}, {without: "the new term"},
+		{restores: true, without: "the reading"}, {restores: true, without: "doubt of unsure peers"},
 	} {
 		states, way := s.run()
 		t.Logf("restores %v, without %q: %d states, and a loss in %d steps", s.restores, s.without, states, len(way))

@@ -62,7 +62,7 @@ func (r *Replica) heartbeat() {
 	r.node.Tick()
 	r.remindWitnesses()
 	if r.missesPeer() { // it then matters at once who is there
-		r.callWitnesses(0)
+		r.callWitnesses(timing.BriskBeat)
 	} else {
 		r.callWitnesses(timing.IdleWitnesses)
 	}

@@ -36,6 +36,7 @@ type panelist struct {
 	origin  time.Time     // of its clock, by the answer heard then
 	owes    bool          // an answer
 	since   time.Duration // when it began to
+	askedAt time.Duration // when it was last sent anything
 	broken  bool          // its link, since it was last heard
 }
 
@@ -70,6 +71,7 @@ func (r *Replica) sendWitness(s *panelist, message []byte) {
 	if !s.owes {
 		s.owes, s.since = true, r.host.Now()
 	}
+	s.askedAt = r.host.Now()
 	r.host.Send(s.id, host.KindWitness, message)
 }
 
@@ -120,10 +122,10 @@ func (r *Replica) remindWitnesses() {
 	}
 }
 
-// callWitnesses asks those that have had nothing to answer for a while.
+// callWitnesses asks those that have not been sent anything for a while.
 func (r *Replica) callWitnesses(after time.Duration) {
 	for i, s := range r.panel.panelists {
-		if !s.owes && r.host.Now()-s.heardAt >= after {
+		if r.host.Now()-s.askedAt >= after {
 			r.ask(&r.panel.panelists[i])
 		}
 	}

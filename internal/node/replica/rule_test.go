@@ -397,3 +397,27 @@ func TestReplicaWhoseClockHasFallenTo1970Joins(t *testing.T) {
 	g.machines[2].Start()
 	g.settle()
 }
+
+// Replica 2 is behind, so it cannot stand, and it starts only after the others have voted.
+func TestVouchedOfficeElectsWhenItsLastReplicaComes(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.settle()
+	g.machines[2].Kill()
+	g.commit("a")
+	cutPower(g.witnesses...)
+	g.machines[2].Start()
+	g.await("replica 2", time.Second, func() bool { return g.node(2).Status().Ready })
+	g.machines[2].Kill()
+	g.propose(0, "b")
+	g.Run(time.Second)
+	deaf := true
+	g.Drop = func(e world.Event) bool {
+		m := raftMessage(e)
+		return m != nil && deaf && (e.Peer.Replica == 2 || e.Machine.Replica == 2) || m.GetType() == pb.MsgPreVote && e.Machine.Replica == 2
+	}
+	g.machines[2].Start()
+	g.vouch(0)
+	g.Run(10 * time.Second)
+	deaf = false
+	g.expectService(2 * time.Second)
+}
