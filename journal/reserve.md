@@ -28,6 +28,7 @@ The forecast now answers one question, whether a run may leave nobody before las
 - A later lane's short batch ran alone a moment before the earlier lane's final batch, so that its voters had to make their ballots twice. It now waits.
 - After an outage the first 35 who were back took the whole line, as the forecast took them for a rush. The oracle showed that in 3 of 1,200 seeds. Our first fix held all day, and added seconds to every failover. The six minutes are a compromise: they cover the closings that the oracle draws, and an earlier failover can still leave a few behind for good if nobody else comes.
 - That fix also took the start of an office for an outage, and held its first batch.
+- Only the latest run of a lane had its entry held. An earlier one of 30 then lost a member after the later one was issued. Every entry now waits for a run that is smaller than a reserve.
 
 ## What it costs
 

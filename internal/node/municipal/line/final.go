@@ -93,7 +93,11 @@ func (l *Line) finishRuns(now time.Time) {
 		if b == nil {
 			continue
 		}
-		switch l.describe(b, lane, now).fate() {
+		r := l.describe(b, lane, now)
+		if !r.enough {
+			held = append(held, l.backingUp(lane)...)
+		}
+		switch r.fate() {
 		case holdBack:
 			held = append(held, b)
 		case recall:
@@ -110,12 +114,22 @@ func (l *Line) finishRuns(now time.Time) {
 	}
 }
 
+// backingUp returns the batches of a lane if one of them is still to be mixed, and has less than a
+// reserve. Should that lose too many, its voters will need one of the others to be run again.
+func (l *Line) backingUp(lane int) []*batch {
+	batches := slices.DeleteFunc(slices.Clone(l.batches), func(b *batch) bool { return b.ended || !b.spends().Has(lane) })
+	if slices.ContainsFunc(batches, func(b *batch) bool { return b.outcome == nil && b.wanting[lane] < l.policy.reserve() }) {
+		return batches
+	}
+	return nil
+}
+
 // lastBatch returns the latest batch of a lane that can still be run again. There is none
 // if one has been given up already, since its voters are coming back.
 func (l *Line) lastBatch(lane int) (last *batch) {
 	for _, b := range l.batches {
 		switch {
-		case !b.lanes.Has(lane):
+		case !b.lanes.Has(lane) || b.short.Has(lane):
 		case b.abandoned:
 			return nil
 		case !b.ended:

@@ -144,6 +144,7 @@ func (l *Line) giveUpEarlier(v *voter) {
 	}
 	l.dismiss(earlier, protocol.Refusal{Code: protocol.Superseded, RetryAfter: timing.RetryAfter})
 	if !earlier.bound {
+		earlier.batch.wanting.add(earlier.lanes, -1)
 		l.strike(earlier, false) // or one voter could leave run after run in this way, and always be waited for
 		l.become(earlier, gone)
 	}

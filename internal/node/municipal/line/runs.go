@@ -22,6 +22,8 @@ type batch struct {
 	seated    int              // how many have not
 	collected bool             // the run needs nothing more from them
 	omits     federation.Lanes // those that some of its voters want besides
+	wanting   census           // its voters who are still in it
+	short     federation.Lanes // those of its lanes that too few of them have answered
 	began     time.Duration
 	patient   bool       // it is worth a wait not to lose a member
 	abandoned bool       // it is to end void
@@ -45,7 +47,7 @@ func (b *batch) spends() federation.Lanes {
 	if b.abandoned {
 		return 0
 	}
-	return b.lanes
+	return b.lanes &^ b.short
 }
 
 // returning returns its voters, if any of them may need another run in some lanes.
@@ -67,6 +69,7 @@ func (l *Line) start(voters []*voter, lanes federation.Lanes, now time.Time) {
 		l.become(v, seated)
 		v.batch, v.position, v.rerun = b, position, false
 		b.omits |= v.lanes &^ lanes
+		b.wanting.add(v.lanes, 1)
 		seats[position] = run.Seat{Credential: v.request.Credential, Lanes: v.lanes, Offer: *v.offer, Pace: l.pace(v, lossy)}
 		if p := l.pasts[v.index]; p != nil {
 			seats[position].Doubts, seats[position].Accuser = p.doubts, p.accuser
@@ -91,6 +94,7 @@ func (l *Line) obeyRuns() {
 			case run.Collected:
 				b := l.byID[e.Run]
 				b.collected = true
+				b.short = b.lanes &^ b.wanting.atLeast(l.manifest.Mixing.Floor, b.lanes)
 				l.policy.losses.observe(len(b.voters), len(b.voters)-e.Members)
 			case run.Ended:
 				b := l.byID[e.Run]
@@ -106,6 +110,7 @@ func (l *Line) obeyRuns() {
 // drop lets go of voters whose run goes on without them. They are free to join again at once.
 func (l *Line) drop(voters []*voter, cut bool) {
 	for _, v := range voters {
+		v.batch.wanting.add(v.lanes, -1)
 		l.strike(v, cut)
 		l.lose(v)
 		l.awaitDropped(v, cut)
