@@ -3,15 +3,19 @@ package voter_test
 import (
 	"context"
 	"errors"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"referendum/api"
 	"referendum/federation"
+	"referendum/internal/lab/known"
+	"referendum/internal/server/public/publictest"
 	"referendum/record"
 	"referendum/record/recordtest"
 	"referendum/voter"
+	"referendum/voter/native"
 )
 
 type webFunc func(ctx context.Context, from federation.ReplicaID, path string) (int, []byte, error)
@@ -34,6 +38,32 @@ func TestAFailureIsKnownBeforeTheParentSeals(t *testing.T) {
 			t.Errorf("on the word of %d replicas: %+v", declared, found)
 		}
 	}
+}
+
+// verifyAfterLateSeal has the office at some level of the chain seal, and those beneath, after its parent has recorded it as failed.
+func verifyAfterLateSeal(t *testing.T, level int) {
+	c := newCount()
+	n := publictest.Start(t, c.Federation)
+	failed, transport := []int{c.town, c.province}[level], native.Transport{Manifest: c.Manifest, DialTCP: n.Dial}
+	if (liveCount{c, n}).sealTown(); failed == c.province {
+		n.SealParent(c.province, 0)
+	}
+	web := webFunc(func(ctx context.Context, from federation.ReplicaID, path string) (int, []byte, error) {
+		if from.Office == c.Manifest.Offices[failed].Parent && strings.Contains(path, api.SlotsName) {
+			return 200, api.EncodeFillings([]record.Filling{recordtest.Failed(c.Federation, 0, failed, "flooded")}), nil
+		}
+		return transport.Fetch(ctx, from, path)
+	})
+	if found, err := voter.Verify(t.Context(), c.Manifest, c.receipts[0][0], web, nil); found.Standing != voter.Uncounted || found.Office != failed {
+		t.Errorf("the failure goes unseen: standing %d, %v", found.Standing, err)
+	}
+}
+
+func TestAFailedTownThatSealedLateIsNotCounted(t *testing.T) { verifyAfterLateSeal(t, 0) }
+
+func TestAFailedProvinceThatSealedLateIsNotCounted(t *testing.T) {
+	known.Bug(t, "verify-misses-late-province", "the failure goes unseen")
+	verifyAfterLateSeal(t, 1)
 }
 
 func TestOnlySilenceEndsAFetch(t *testing.T) {

@@ -2,12 +2,14 @@ package native
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/gofrs/flock"
 	"github.com/google/renameio/v2"
@@ -107,6 +109,9 @@ func checkRegular(path string) error {
 	return nil
 }
 
+// turnLimit is how long an update waits for others.
+const turnLimit = time.Minute
+
 // UpdateFile replaces a file of at most limit bytes with what change makes of its content, which is
 // empty if there is no file. Updates in one directory take turns, so none writes over what it has not seen.
 func UpdateFile(path string, limit int, change func(old []byte) ([]byte, error)) error {
@@ -115,8 +120,13 @@ func UpdateFile(path string, limit int, change func(old []byte) ([]byte, error))
 		return err
 	}
 	turn := flock.New(filepath.Dir(path), flock.SetFlag(os.O_RDONLY))
-	_ = turn.Lock() // a network file system may lock no directory, and the file is needed all the same
 	defer turn.Close()
+	ctx, cancel := context.WithTimeout(context.Background(), turnLimit)
+	defer cancel()
+	// After any other error it goes on: a network file system may lock no directory.
+	if _, err := turn.TryLockContext(ctx, 10*time.Millisecond); errors.Is(err, context.DeadlineExceeded) {
+		return fmt.Errorf("another program keeps %s locked", filepath.Dir(path))
+	}
 	old, err := ReadRegular(path, limit)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err

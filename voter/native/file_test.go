@@ -8,6 +8,9 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"testing/synctest"
+
+	"github.com/gofrs/flock"
 
 	"referendum/internal/base/must"
 	"referendum/voter/native"
@@ -73,6 +76,18 @@ func TestUpdatesOfAFileTakeTurns(t *testing.T) {
 	if file := must.Get(os.ReadFile(path)); len(file) != writers {
 		t.Errorf("%d updates of %d are left", len(file), writers)
 	}
+}
+
+func TestAnUpdateDoesNotWaitForGood(t *testing.T) {
+	dir := t.TempDir()
+	other := flock.New(dir, flock.SetFlag(os.O_RDONLY))
+	must.Do(other.Lock())
+	defer other.Close()
+	synctest.Test(t, func(t *testing.T) {
+		if native.UpdateFile(filepath.Join(dir, "receipts"), 1, func([]byte) ([]byte, error) { return []byte("x"), nil }) == nil {
+			t.Error("it wrote out of turn")
+		}
+	})
 }
 
 func TestAPipeIsNotReplaced(t *testing.T) {

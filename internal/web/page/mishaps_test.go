@@ -378,7 +378,6 @@ func (s *polling) closeWithCode(t *testing.T) {
 	first.signIn(s.Resident().Code())
 	first.voteNo()
 	first.at("wait")
-	const countPads = `caches.open("pads").then((cache) => cache.keys()).then((pads) => window.pads = pads.length)`
 	first.run(countPads)
 	first.until("window.pads > 0")
 	first.close()

@@ -212,10 +212,17 @@ func (p *tab) onEachLoad(script string) {
 	must.Get(chromedp.Call(p.ctx, cdppage.AddScriptToEvaluateOnNewDocument, cdppage.AddScriptToEvaluateOnNewDocumentParams{Source: script}))
 }
 
+const countPads = `caches.open("pads").then((cache) => cache.keys()).then((pads) => window.pads = pads.length)`
+
 // keepsNothing waits until the browser holds no code, and no note of a vote but that it has just ended.
 func (p *tab) keepsNothing() {
 	p.t.Helper()
 	p.until(`[...Object.entries(sessionStorage), ...Object.entries(localStorage)].every(([name, note]) => name == "language" || name.startsWith("cast ") && JSON.parse(note).outcome)`)
+	p.run("window.pads = undefined")
+	p.await("rid of every pad", func() bool {
+		p.run(countPads)
+		return evaluate[bool](p, "window.pads === 0")
+	})
 }
 
 // shiftClock returns a script that sets the device's clock wrong.
