@@ -21,7 +21,7 @@ It [cannot close early](bugs/early-close.md), so the vote is still open when off
 **A leader that hides unserved voters** (*leader-hides-unserved*), **and a door that hides them from the leader** (*door-keeps-voters-waiting*). A voter talks to one machine, and a request that this machine drops leaves no trace anywhere else.
 A mend has each voter join at two doors, or hold a majority's word that it is in line. Neither was built. A voter whom a leader refuses does hold a signed refusal, which contradicts the sealed log. False times at a door, and its power over places in the line, have the same root: what it tells a waiting voter is one machine's word.
 
-**A peer's well-formed lie.** Raft assumes that peers tell the truth. The messages that we know to stop a replica are refused (`TestLeaderCannotStopAFollowerWithAFalseMessage`), but a peer's account of its own log, term or disk cannot be checked without a signed log, which is the protocol that the short fork lacks.
+**A peer's well-formed lie** (*peer-can-stop-a-replica*). Raft assumes that peers tell the truth. The messages that we know to stop a replica are refused (`TestLeaderCannotStopAFollowerWithAFalseMessage`), but a peer's account of its own log, term or disk cannot be checked without a signed log, which is the protocol that the short fork lacks.
 
 **A dealer whose majority lies.** It can lock false seeds for the other holders, and later refuse its share. Only another holder can tell, so to rule it out the office must wait for a second holder before it opens.
 That would take back the promise that any one holder will do, for a lie by a whole office. `check` asks the other holders, and fails.
@@ -31,7 +31,7 @@ That would take back the promise that any one holder will do, for a lie by a who
 ## Ruled out by the design
 
 **An office that never comes back.** A parent gets commitments and never ballots, so only the office has them. The total must either wait for good or leave them out, and the brief lets officials choose the second.
-The same holds for a majority of disks that are destroyed. A seal that comes after the declaration stays out, since a total never changes. Paper ballots never enter the system, so a seal can only count their voters.
+The same holds for a majority of disks that are destroyed. If that is the top office, nobody stands above it to record the failure. A seal that comes after the declaration stays out, since a total never changes. Paper ballots never enter the system, so a seal can only count their voters.
 
 **A false `vouch`, or a new start after a loss.** With its witnesses gone, a restored office and one that only lost power have the same bytes. `vouch` is the official's word on which it is, and without it the second would stall for good.
 A holder that is vouched for on old disks has forgotten its closings in the same way. An office that is set up anew cannot know who had voted.
@@ -39,7 +39,7 @@ A holder that is vouched for on old disks has forgotten its closings in the same
 **Witnesses that lose the note too** (*witness-office-restored-too*). Every copy of a fact can be lost by enough faults. With one replica away, one on an old disk and the witnesses restored, the machines that answer look just as they do after a power cut that leaves one down.
 To wait in the first case is to stall in the second.
 
-**Waiting for witnesses and holders.** An office that wrote without witnesses could be restored unnoticed, and one that counted without holders could read its ballots alone. So it waits, which the promises allow. For the same reason nobody can count if every holder's secrets are lost.
+**Waiting for witnesses** (*restart-waits-for-witness-office*) **and holders.** An office that wrote or restarted without witnesses could be restored unnoticed, and one that counted without holders could read its ballots alone. So it waits, which the promises allow. For the same reason nobody can count if every holder's secrets are lost.
 
 **Too few voters** (*last-few-stranded*, *reserve-deserts*). A ballot is hidden only among those of its run, and those who have voted hide nobody again. Fewer than the floor can be served only by giving up their secrecy.
 The office holds a [reserve](reserve.md) back for them, but it cannot know who will come, or make those in the reserve stay. With no relay, or at the hard stop, the choice is the same: refuse and count them, or never close.
