@@ -19,6 +19,10 @@ Each row compares [guarantees.md](../docs/guarantees.md), or the page named, wit
 | An office that sees a blackout waits, or says so | New | It closed, and said nothing |
 | A client may be killed at any step | Its disk may fail too. A device that dies as it answers is no longer told "not saved" | The wallet is written before the answer leaves |
 | All that a manifest allows fits its limits | New | Large batches never mixed |
+| auditors.md: an audit of a part | Passes only with its parent's seal or slot | It passed beside an altered one |
+| election-day.md: `cancel` and `extend` | A `cancel` that was cut off says what it did when run again. An extension reaches holders and parents | Residents were left with no way to vote, and extended towns were written off |
+| voters.md: Stop, receipts and the code | Stop holds in every tab. No file is replaced by less. The code is in no address, and unreadable once the vote has ended | Each was broken |
+| officials.md, results.md: lists, `check` and the monitor | Every line of a list is accounted for. Added doors, alarms and held-up totals are reported | Rows vanished, and offices that could not count were called ready |
 | Limits that are gone | One slow clock closes a vote late. An added door holds its office open. A short restart counts as an outage since the opening | Each is mended |
 
 ## The same promise, with its exception now beside it
@@ -45,7 +49,17 @@ In 0.7.0 each exception stood in another table or page, against the promise.
 | Only an office with a dead replica stalled without its witnesses | Any office saves nothing without one witness office in full, or a majority of each | What it saved meanwhile could be lost unnoticed |
 | A whole office restarted with four of nine witnesses | It needs one witness office in full, and a majority of each | Fewer can all have missed the last note |
 
+## Narrower, since the wider one did harm
+
+| Was | Is | Reason |
+| --- | --- | --- |
+| officials.md: a corrected manifest is allowed until the opening | Only until the office's first cancellation | It undid every order |
+| protocol.md: after the closing time a voter's word on when it began is taken | Only until everyone has been heard. Others are refused and counted | Latecomers lied, and voted |
+| api.md: `signed` has each run's receipts | Only at a replica without a closing, and sorted | [It gave away the order of batches](bugs/proof-of-a-fork.md) |
+| backup.md: one replica's directory can be served | All of them, or one after `vouch` | One alone never could be |
+| officials.md: a letter's QR code opens the page with the code | It has only the page's address | Browsers kept the code |
+
 ## Limits that were true before, and are now listed
 
 A leader can hide unserved voters. A peer's well-formed lie can stop a replica. Voters who desert the reserve strand the rest. A voter can use random numbers that a buyer knows.
-Two officials can issue the reserve in secret. A waiting browser has the code.
+Two officials can issue the reserve in secret. A waiting browser has the code. Three voters can feign an outage at an empty office. Nobody can record the top office as failed.
