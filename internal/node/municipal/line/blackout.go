@@ -88,11 +88,11 @@ func (l *Line) hearVoter() {
 	b.spoke, b.silent, b.severed, b.emptied = now, 0, false, now
 }
 
-// lose notes a voter who is gone unbidden, unless it has left unanswered a run that others have answered.
+// lose notes a voter who is gone unbidden, unless it has left unanswered a run that most have answered.
 func (l *Line) lose(v *voter) {
 	b, now := &l.blackout, l.Host.Now()
 	owed, sentHome := l.inTime(v)&^(l.Box.Closed()|l.Box.Spent(v.index)) != 0, l.calendar.timeFor(v.since, l.firstLastCall(v.lanes), l.now()).After(l.now())
-	if !owed || v.quit || sentHome || v.state == seated && !v.bound && b.spoke > v.seatedAt {
+	if !owed || v.quit || sentHome || v.state == seated && !v.bound && v.batch.mostlyAnswered() {
 		return
 	}
 	for i := range l.ledger.claims[v.index] {
@@ -110,22 +110,32 @@ func (l *Line) lose(v *voter) {
 	}
 }
 
+func (b *batch) mostlyAnswered() bool {
+	answered := 0
+	for _, v := range b.voters {
+		if v.batch == b && v.bound {
+			answered++
+		}
+	}
+	return 2*answered > len(b.voters)
+}
+
 // watchTheWay notes a blackout at the end of each turn in which it lasts.
 func (l *Line) watchTheWay() {
 	b, now := &l.blackout, l.Host.Now()
-	unheard := l.office.Lanes() &^ (l.Box.Closed() | l.heard())
+	open := l.office.Lanes() &^ l.Box.Closed()
 	if !b.severed && b.lost >= witnesses && len(l.stays) == 0 && b.last > b.spoke && now-b.last < timing.Unacked {
 		// Where everyone has been heard, only a whole batch is worth waiting for.
-		b.severed = l.office.Lanes()&^(l.Box.Closed()|l.heard()) != 0 || b.lost >= l.manifest.Mixing.Floor
+		b.severed = open&^l.heard() != 0 || len(l.ledger.claims) >= l.manifest.Mixing.Floor
 	}
 	// Connections that were closed may have been a failing proxy's, or those of voters who are gone for good.
 	if b.severed = b.severed && (b.silent >= witnesses || now-b.last < timing.DialLimit); b.severed {
 		l.makeUp(b.fell())
 	}
 	// An outage that ends over a way back before last call keeps nobody out.
-	from := l.firstLastCall(unheard).Add(-timing.LongWait)
-	if l.Outside == nil || unheard == 0 || l.now().Before(from) {
-		if b.watched = never; unheard != 0 {
+	from := l.firstLastCall(open).Add(-timing.LongWait)
+	if l.Outside == nil || open == 0 || l.now().Before(from) {
+		if b.watched = never; l.now().Before(from) {
 			l.wakeBy(from, l.now())
 		}
 		return

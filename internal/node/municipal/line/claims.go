@@ -136,13 +136,14 @@ func (l *Line) joinedTwice(v *voter) bool {
 // Their order is one that a simulation can replay. It notes who had gone before last call.
 func (l *Line) unserved(lane int) (requests []federation.Request) {
 	for _, index := range slices.Sorted(maps.Keys(l.ledger.claims)) {
+		listed, stayed := len(requests), l.present[index] != nil
 		for _, c := range l.ledger.claims[index] { // all of them, since a door may have forged one
 			if l.due(index, c).Has(lane) {
-				requests = append(requests, c.request)
-				if c.left != 0 && l.timeOf(c.left).Before(l.lastCall(lane)) {
-					l.ledger.missed[index] |= federation.Lane(lane)
-				}
+				requests, stayed = append(requests, c.request), stayed || c.left == 0 || !l.timeOf(c.left).Before(l.lastCall(lane))
 			}
+		}
+		if len(requests) > listed && !stayed {
+			l.ledger.missed[index] |= federation.Lane(lane)
 		}
 	}
 	return requests

@@ -47,9 +47,6 @@ func (l *Line) become(v *voter, next state) {
 		l.queue.add(v)
 		delete(l.awaited, v.index)
 	}
-	if next == seated {
-		v.seatedAt = l.Host.Now()
-	}
 }
 
 // insist stops a leader whose books are wrong. Another replica then takes over from the log.

@@ -39,8 +39,7 @@ type voter struct {
 
 	batch    *batch // while it is seated
 	position int    // in that batch
-	seatedAt time.Duration
-	bound    bool // it has answered that batch's run, and so may get a token from it
+	bound    bool   // it has answered that batch's run, and so may get a token from it
 
 	member   shuffle.RunID    // the last run whose entry has it as a member
 	quit     bool             // it has said goodbye
