@@ -114,7 +114,8 @@ func (s *Simulation) addMachine(id federation.ReplicaID) *world.Machine {
 		return node, nil
 	})
 	m.Stopped = func(err error) {
-		if err != nil && !errors.Is(err, world.ErrDisk) && !errors.Is(err, replica.ErrDamaged) && !errors.Is(err, replica.ErrOutdated) {
+		outdated := errors.Is(err, replica.ErrOutdated) && m.HadTwin()
+		if err != nil && !errors.Is(err, world.ErrDisk) && !errors.Is(err, replica.ErrDamaged) && !outdated {
 			s.violate(ErrStopped, "%s: %v", s.Manifest.ReplicaName(id), err)
 		}
 	}

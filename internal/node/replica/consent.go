@@ -151,9 +151,10 @@ func (r *Replica) isSure(replica int) bool {
 	return r.recovery == nil && r.appliedTerm >= r.sureFrom && (!r.early || r.applied > 0)
 }
 
-// vouchedFor reports whether a running replica of the office has an official's word.
+// vouchedFor reports whether a running replica of the office has an official's word. That was for
+// witnesses that are gone, so it lapses when they can be read again.
 func (r *Replica) vouchedFor() bool {
-	return r.vouched || slices.ContainsFunc(r.peers, func(p peer) bool { return p.vouched })
+	return !r.wordLapsed && (r.vouched || slices.ContainsFunc(r.peers, func(p peer) bool { return p.vouched }))
 }
 
 // excused reports whether what all replicas have agreed to counts without witnesses.

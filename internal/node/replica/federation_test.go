@@ -64,7 +64,7 @@ func stormInEveryOffice(t *testing.T, seed uint64) {
 	storm.Revive()
 	w.Run(5 * time.Second)
 	for _, g := range groups {
-		if restored := storm.Restored(); restored == nil || restored[0] != g.machines[0] || !g.saysItHasStopped() {
+		if restored := storm.Restored(); restored == nil || restored[0] != g.machines[0] || !g.says(oldDisks) {
 			g.expectToGoOn()
 		}
 		for _, err := range g.errs {
@@ -75,8 +75,8 @@ func stormInEveryOffice(t *testing.T, seed uint64) {
 	}
 }
 
-func (g *group) saysItHasStopped() bool {
+func (g *group) says(reason string) bool {
 	return slices.ContainsFunc(g.machines, func(m *world.Machine) bool {
-		return m.Program() != nil && strings.Contains(statusOf(m.Program()).Waiting, oldDisks)
+		return m.Program() != nil && strings.Contains(statusOf(m.Program()).Waiting, reason)
 	})
 }

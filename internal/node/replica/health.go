@@ -37,7 +37,7 @@ func (r *Replica) waitsFor() string {
 		return r.panel.restored
 	case r.status.Retired && r.recovery != nil:
 		return "serving only its seals, which are final. It is otherwise " + r.recoveryWaitsFor()
-	case r.status.Aside, !r.status.Ready && r.watch.looks >= stuckLooks:
+	case r.status.Aside && !r.status.Retired, !r.status.Ready && r.watch.looks >= stuckLooks:
 		return r.stuckFor()
 	case r.recovery != nil:
 		return r.recoveryWaitsFor()
@@ -45,7 +45,7 @@ func (r *Replica) waitsFor() string {
 		return fmt.Sprintf("applying its log: at entry %d of %d", r.applied, max(r.applied, r.readyAt))
 	case r.role().leader == NoLeader && r.lacksWitnessed():
 		return r.describeLoss(r.log.history.last())
-	case r.status.Ready && (r.isFinished() || r.isBeingSetUp()):
+	case r.status.Ready && !r.status.Retired && (r.isFinished() || r.isBeingSetUp()):
 	case r.lacksWitnesses() && r.heldUp():
 		return "stalled: " + r.describeWitnesses() + ". Have those offices start their replicas, or mend the network to them" + seeVouch
 	case r.role().leader == NoLeader && r.needsReading() && !r.canRead():
@@ -53,7 +53,7 @@ func (r *Replica) waitsFor() string {
 			". Bring back either; the replica may start on an empty data folder"
 	case r.status.Ready && r.status.Leader != NoLeader && !r.status.Leading && r.applied < r.chase.index && r.host.Now()-r.chase.since > farBehind:
 		return fmt.Sprintf("catching up with its leader: at entry %d of %d", r.applied, r.peers[r.status.Leader].applied)
-	case r.status.Ready:
+	case r.status.Ready && !r.status.Retired:
 	case !r.isSure(r.id.Replica):
 		return "waiting for the office to elect a leader, since a replica was missing when this one started"
 	default:

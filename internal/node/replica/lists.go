@@ -101,8 +101,9 @@ func (r *Replica) settleLists() {
 		if s := r.panel.spread(func(s panelist) bool { return s.answered }); next == last.absence && s.most != s.all {
 			return
 		}
-		// With too few of the rest there, the fault may be here.
-		if !r.written(func(s panelist) bool { return !s.broken && r.answersWithin(timing.PeerDoubt)(s) }) {
+		// The rest must have shown that they are there, or the list could leave out one that the office needs.
+		if now := r.host.Now(); !r.written(func(s panelist) bool { return s.answered && !s.broken && now-s.heardAt < timing.PeerDoubt }) {
+			r.callWitnesses(timing.Heartbeat)
 			return
 		}
 	}

@@ -38,6 +38,8 @@ var plantedBugs = []struct{ name, file, old, new, test string }{
 	{"a restarted witness is not told again", "pace.go", "r.remindWitnesses()", "", "TestReplacedWitnessesLearn"},
 	{"an official's word lasts", "log.go", "l.vouched = kind", "l.vouched = l.vouched || kind", "TestOfficeOutlivesItsWitnesses"},
 	{"a replica waits for a source that has died", "copy.go", "silence > backOff(", "false && silence > backOff(", "TestSourceDiesDuringTheCopy"},
+	{"a leader counts a twin's acknowledgements", "raft.go", "&& inherits &&", "&& inherits && false &&", "TestLeaderDoesNotCount"},
+	{"a witness is left out without need", "lists.go", "s.full == 0 && s.most != 0", "s.most != 0", "TestNoWitnessIsLeftOut"},
 	{"a twin does not give way", "tenure.go", "r.superseded = true", "", "TestTwinDoesNoHarm"},
 	{"a leader never hands over", "handover.go", "if successor == NoLeader {\n\t\treturn", "if successor < len(r.peers) {\n\t\treturn", "TestLeaderThatReachesNoWitness"},
 	{"a leader hands over to anyone", "handover.go", " || p.reaches&needs != needs", " || needs == 0", "TestOfficeThatIsCutOffWhole"},

@@ -421,3 +421,64 @@ func TestVouchedOfficeElectsWhenItsLastReplicaComes(t *testing.T) {
 	deaf = false
 	g.expectService(2 * time.Second)
 }
+
+// A twin of replica 2 recovers unseen by the others, who then elect a leader and go on with the first process.
+func TestLeaderDoesNotCountForOneProcessWhatAnotherAcknowledged(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.settle()
+	leader, old := g.machines[0], g.machines[2]
+	g.sever(g.machines[1:2], []*world.Machine{leader, old})
+	deposing := false
+	g.Drop = func(e world.Event) bool {
+		m := raftMessage(e)
+		return m.GetType() == pb.MsgPreVote && e.Machine != leader.ID || deposing && m.GetType() == pb.MsgHeartbeatResp
+	}
+	back := leader.Isolate() // for the twin's first messages
+	twin := old.Twin(nil)
+	mend := g.sever([]*world.Machine{twin}, g.machines[:1])
+	back()
+	g.Run(time.Second)
+	deposing = true
+	g.await("a later term", time.Minute, func() bool { return g.node(0).Status().Leading && g.node(0).Status().Term > 2 })
+	deposing = false
+	g.commit("a")
+	old.Kill()
+	mend()
+	g.Drop = nil
+	g.await("the twin", 2*time.Second, func() bool { return statusOf(twin.Program()).Ready }) // before the leader misses its majority
+}
+
+// The office is idle, and has not noticed that the first witness has lost power when the second restarts.
+func TestNoWitnessIsLeftOutThatTheOfficeNeeds(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.settle()
+	g.witnesses[1].Kill() // while other offices are there in full
+	g.Run(5 * time.Second)
+	cutPower(g.witnesses[0], g.witnesses[3], g.witnesses[6])
+	start(g.witnesses[1])
+	g.expectService(time.Second)
+
+	g = newGroup(t, 1, 3)
+	g.settle()
+	g.witnesses[0].CutPower()
+	for _, m := range []*world.Machine{g.witnesses[1], g.witnesses[3], g.witnesses[6]} {
+		m.Kill()
+	}
+	g.Run(10 * time.Second)
+	start(g.witnesses[1])
+	g.expectService(time.Second)
+}
+
+func TestVouchLapsesWhenTheWitnessesAreBack(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.settle()
+	cutPower(g.witnesses...)
+	g.vouch(1)
+	g.expectService(5 * time.Second)
+	start(g.witnesses...)
+	g.keepBusy(2 * time.Second)
+	g.Run(time.Second)
+	cutPower(g.witnesses...)
+	g.propose(g.leader(), "unwitnessed")
+	g.expectStall("stalled", g.leader())
+}

@@ -64,8 +64,8 @@ func storm(t *testing.T, seed uint64) *group {
 	storm.End()
 	outside.End()
 	g.Run(5 * time.Second)
-	if !storm.Damaged() && !outside.Damaged() && g.hasWholeWitnessOffice() && g.leader() == replica.NoLeader {
-		g.await("a leader, with a minority of all offices but one dead", 0, func() bool { return false })
+	if !storm.Damaged() && !outside.Damaged() && g.leader() == replica.NoLeader && (g.hasWholeWitnessOffice() || !g.says("witnesses answer")) {
+		g.await("a leader, with a minority of every office dead", 0, func() bool { return false })
 	}
 	storm.Revive()
 	outside.Revive()

@@ -39,6 +39,7 @@ type Machine struct {
 	boot     func(host.Host, replica.Disk) (Program, error)
 	process  *process // nil while it is down
 	isolated int
+	hadTwin  bool
 	dark     bool // without power, so that it does not even refuse connections
 }
 

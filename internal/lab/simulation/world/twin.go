@@ -5,12 +5,16 @@ package world
 // the first one's, but whoever it calls answers on that link until the first calls.
 func (m *Machine) Twin(image Image) *Machine {
 	m.Note("gets a twin")
+	m.hadTwin = true
 	twin := &Machine{ID: m.ID, world: m.world, boot: m.boot}
 	twin.Disk = &Disk{machine: twin, twinOf: m.Disk}
 	twin.Disk.Restore(image)
 	twin.Start()
 	return twin
 }
+
+// HadTwin reports whether Twin was ever called.
+func (m *Machine) HadTwin() bool { return m.hadTwin }
 
 // noteCaller makes a process's link to a replica lead to the machine that has just
 // sent something. If that takes the link from its twin, both ends hear that it broke.
