@@ -238,8 +238,8 @@ func TestReturnAfterTheClose(t *testing.T) {
 	}
 	w.Run(closes + time.Minute)
 	w.wantSaved(mixed, issued)
-	wantRefusal(t, resultOf(missing, rail), protocol.Closed) // it asked in time, and was away while others were served
-	if wantRefusal(t, resultOf(queued, rail), protocol.Closed); hasToken(queued) {
+	wantRefusal(t, resultOf(missing, rail), protocol.Stranded) // its ticket says that it asked in time
+	if wantRefusal(t, resultOf(queued, rail), protocol.Stranded); hasToken(queued) {
 		t.Error("a voter who sent no answer has a token")
 	}
 }

@@ -104,3 +104,17 @@ func TestRefusedLatecomersAreNoSignOfAnOutage(t *testing.T) {
 		t.Errorf("the office closed %v late", closedAfter(s, townCloses))
 	}
 }
+
+func TestAVoterWhoMissesAFullGatheringIsNotToldThatTooFewCame(t *testing.T) {
+	t.Parallel()
+	const closes = 10 * time.Minute
+	s := newTown(t, 1, 200, closes)
+	absent := arriving(s, time.Second, 20*time.Millisecond)
+	absent.Silent, absent.Returns = false, closes
+	s.After(10*time.Second, absent.Vanish)
+	voters := addHonest(s, 40, closes-time.Minute, closes-50*time.Second)
+	s.Pass(closes + 15*time.Second)
+	expectSaved(t, s, voters)
+	expectSeal(t, s, 0, len(voters), 1)
+	expectRefusal(t, absent, 0, protocol.Closed)
+}

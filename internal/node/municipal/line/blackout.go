@@ -91,8 +91,8 @@ func (l *Line) hearVoter() {
 // lose notes a voter who is gone unbidden, unless it has left unanswered a run that most have answered.
 func (l *Line) lose(v *voter) {
 	b, now := &l.blackout, l.Host.Now()
-	owed, sentHome := l.inTime(v)&^(l.Box.Closed()|l.Box.Spent(v.index)) != 0, l.calendar.timeFor(v.since, l.firstLastCall(v.lanes), l.now()).After(l.now())
-	if !owed || v.quit || sentHome || v.state == seated && !v.bound && v.batch.mostlyAnswered() {
+	owed := l.inTime(v)&^(l.Box.Closed()|l.Box.Spent(v.index)) != 0
+	if !owed || v.quit || l.sentHome(v) || v.state == seated && !v.bound && v.batch.mostlyAnswered() {
 		return
 	}
 	for i := range l.ledger.claims[v.index] {

@@ -25,6 +25,7 @@ type claim struct {
 	lanes   federation.Lanes
 	logged  federation.Lanes
 	left    time.Duration // when its voter went, or zero
+	home    bool          // it had been given a time to come back
 	lost    time.Duration // until when its voter may be on the way back from a broken connection
 }
 
@@ -34,7 +35,7 @@ const maxClaims = 4
 type ledger struct {
 	claims map[int][]claim          // by place on the roll
 	met    []federation.Lanes       // the same: the lanes in which the voter came while its word was taken
-	missed map[int]federation.Lanes // the same: the closed lanes from whose last call the voter had stayed away
+	missed map[int]federation.Lanes // the same: the closed lanes whose gathering the voter missed
 
 	heardTo  time.Time          // the last call by which everyone who began has been heard
 	rolled   federation.Lanes   // in which all claims are logged, and not only those of voters who have gone
@@ -53,7 +54,7 @@ func (l *Line) inheritLedger() {
 		if index, onRoll := l.Roll.Index(logged.Request.Credential); onRoll {
 			lanes := logged.Lanes & l.office.Lanes()
 			l.ledger.met[index] |= lanes
-			l.ledger.claims[index] = append(l.ledger.claims[index], claim{request: logged.Request, lanes: lanes, logged: lanes, left: max(l.Host.Now(), 1)})
+			l.ledger.claims[index] = append(l.ledger.claims[index], claim{request: logged.Request, lanes: lanes, logged: lanes})
 		}
 	}
 }
@@ -113,7 +114,7 @@ func (l *Line) miss(v *voter) {
 	claims := l.ledger.claims[v.index]
 	for i := range claims {
 		if claims[i].request == v.request && !l.joinedTwice(v) {
-			claims[i].lanes &= l.hours.opened
+			claims[i].lanes, claims[i].home = claims[i].lanes&l.hours.opened, l.sentHome(v)
 			claims[i].left, l.ledger.unlogged = l.Host.Now(), l.ledger.unlogged || l.due(v.index, claims[i])&^claims[i].logged != 0
 		}
 	}
@@ -126,6 +127,11 @@ func (l *Line) miss(v *voter) {
 	}
 }
 
+// sentHome reports whether a voter has a time to come back at.
+func (l *Line) sentHome(v *voter) bool {
+	return l.calendar.timeFor(v.since, l.firstLastCall(v.lanes), l.now()).After(l.now())
+}
+
 // joinedTwice reports whether a voter's join is in the line by another door.
 func (l *Line) joinedTwice(v *voter) bool {
 	other := l.present[v.index]
@@ -133,13 +139,13 @@ func (l *Line) joinedTwice(v *voter) bool {
 }
 
 // unserved returns a request of each voter who asked for a lane in time and has no token in it.
-// Their order is one that a simulation can replay. It notes who had gone before last call.
+// Their order is one that a simulation can replay. It notes who missed a gathering.
 func (l *Line) unserved(lane int) (requests []federation.Request) {
 	for _, index := range slices.Sorted(maps.Keys(l.ledger.claims)) {
 		listed, stayed := len(requests), l.present[index] != nil
 		for _, c := range l.ledger.claims[index] { // all of them, since a door may have forged one
 			if l.due(index, c).Has(lane) {
-				requests, stayed = append(requests, c.request), stayed || c.left == 0 || !l.timeOf(c.left).Before(l.lastCall(lane))
+				requests, stayed = append(requests, c.request), stayed || !c.home || !l.timeOf(c.left).Before(l.lastCall(lane))
 			}
 		}
 		if len(requests) > listed && !stayed {
