@@ -26,6 +26,8 @@ Whatever it did not see, such as a failure of the voters' network, did neither.
 - **Any three voters who left together held the office open to the hard stop.** A test whose crowd is stopped at once showed it. A goodbye now counts for nothing, a closed connection for 15 s, and only packets that stop for as long as it takes.
 - **A slow voter's join, in flight when the network failed, ended the blackout.** A join no longer wipes the count of those lost.
 - **Voters who were waiting for their receipts were not counted as lost,** so an office that went dark in its last run closed on 81 of them.
+- **One voter could feign a blackout,** since we counted connections and not voters, and each loss put off the final batch even past `LastRun`. A model that tested the fix on real processes found it: 35 voters were unserved with no fault.
+  It also found three blackouts that went unseen: among voters who had a gathering, in a run that most had answered, and beside one voter on the office's own network. Packets that stop now count whatever their voter was doing, and a few who stay veto nothing.
 - **Three liars could feign an outage** by pointing at any earlier moment when the line was empty. That span must now have just ended.
 
 ## What no protocol can tell apart
@@ -43,8 +45,8 @@ If only the office is down, a punctual voter could fetch a signed time from anot
 - A city that is down or overloaded would turn its whole crowd on a province, at the moment when that must take seals.
 - The stamp is only of use if voters without one are refused. Any fault that took both offices would then cost honest voters their vote, which today it does not.
 
-So lying latecomers still get in after an outage that covers last call or the 5 s after it. `TestAnOutageOverLastCallLetsNoLyingLatecomerIn` shows that, as a known bug.
-Three voters can feign such an outage at an office whose line is otherwise empty.
+So lying latecomers still get in after an outage that begins before everyone is heard, and ends less than a way back before the closing time. That includes one that ends before last call, since honest voters are still backing off. `TestAnOutageOverLastCallLetsNoLyingLatecomerIn` shows that, as a known bug.
+Three voters can feign such an outage at an office whose line is otherwise empty, and a lying door can report one.
 
 ## What it costs
 

@@ -6,6 +6,6 @@
 
 **Cause.** The office took a voter's word for as long as it stayed open. And a door that had just started dated joins by its own machine's clock, as did a new leader and every briefing.
 
-**Fix.** The [roll call](../roll-call.md). A door now holds a join undated until it knows the office's time, and a leader admits nobody until then. An outage over last call itself still lets liars in.
+**Fix.** The [roll call](../roll-call.md). A door now holds a join undated until it knows the office's time, and a leader admits nobody until then. An outage over last call, or shortly before it, still lets liars in.
 
 **Tests.** `TestOutageLetsNoLatecomerIn` has its 40 liars back. `TestVotersCannotTalkAnOfficeIntoServingLatecomers`, `TestADoorDatesNobodyUntilItKnowsTheOfficesTime`, `TestALeaderAdmitsNobodyByItsOwnClock`.

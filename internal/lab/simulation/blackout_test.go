@@ -77,15 +77,72 @@ func TestAnOfficeWaitsAWhileForVotersWhoseConnectionsWereClosed(t *testing.T) {
 	}
 }
 
-// Nobody is in line, so the silence of the other offices is the only sign.
+// Its program is ended and run again, over and over, from before the others come until the hard stop.
+func TestOneVoterCannotFeignABlackout(t *testing.T) {
+	t.Parallel()
+	s := newTown(t, 1, 200, townCloses)
+	flapper := arriving(s, time.Second, 20*time.Millisecond)
+	flapper.Silent, flapper.Returns, flapper.Watch = false, 50*time.Millisecond, func(v *simulation.Voter, p voter.Progress) {
+		if p.Stage == voter.Joined && s.Seal(leaf, 0) == nil {
+			v.Vanish()
+		}
+	}
+	voters := addHonest(s, 35, townLastCall-3*time.Second, townLastCall-2*time.Second)
+	if expectSaved(t, s, voters); closedAfter(s, townCloses) > 2*time.Second {
+		t.Errorf("the office closed %v late", closedAfter(s, townCloses))
+	}
+}
+
+// expectServedAfterACut takes the voters' network down from now until after the closing time, while more begin.
+func expectServedAfterACut(t *testing.T, s *simulation.Simulation, closes time.Duration) {
+	t.Helper()
+	cutVoters(s, 0, closes+3*time.Second-s.Now())
+	addHonest(s, 40, time.Second, 20*time.Second)
+	s.Pass(closes + 3*time.Second - s.Now())
+	expectSaved(t, s, s.Voters)
+}
+
+func TestPacketsThatStopShowABlackoutThoughTheirVotersHaveAGathering(t *testing.T) {
+	t.Parallel()
+	const closes = 5 * time.Minute
+	s := newTown(t, 1, 200, closes)
+	addHonest(s, 10, closes-70*time.Second, closes-68*time.Second)
+	s.Pass(closes - 63*time.Second)
+	expectServedAfterACut(t, s, closes)
+}
+
+func TestPacketsThatStopShowABlackoutInARunThatMostHaveAnswered(t *testing.T) {
+	t.Parallel()
+	const closes = time.Minute
+	s := newTown(t, 1, 2000, closes)
+	for _, v := range addHonest(s, 15, time.Second, 2*time.Second) {
+		v.RoundTrip = 700 * time.Millisecond
+	}
+	near := addHonest(s, 85, 5*time.Second, 6*time.Second)[0]
+	if !s.RunUntil(10*time.Second, func() bool { return len(near.Cast) > 0 }) {
+		t.Fatal("no run has begun")
+	}
+	s.Pass(250 * time.Millisecond)
+	expectServedAfterACut(t, s, closes)
+}
+
+// The silence of the other offices is the only sign. One voter is on the office's own network, and stays in line.
 func TestAnOfficeWithoutOutsideLinksKnowsThatItWasNotServing(t *testing.T) {
 	t.Parallel()
 	const fails = townLastCall - 6*time.Second
 	for _, mended := range []time.Duration{townCloses - time.Second, townCloses + 40*time.Second} {
 		s := newTown(t, 1, 200, townCloses)
+		local, cuts := arriving(s, time.Second, time.Millisecond), 0
 		addHonest(s, 40, fails, townLastCall)
-		cutVoters(s, fails, mended)
+		s.WrapSession = func(v *simulation.Voter, session simulation.Session) simulation.Session {
+			if v == local {
+				return session
+			}
+			return newDeaf(session, &cuts)
+		}
+		s.After(mended, func() { cuts-- })
 		s.After(fails, func() {
+			cuts++
 			for _, m := range s.Offices[leaf] {
 				for _, other := range s.Offices[parent] {
 					s.After(mended-fails, s.Cut(m, other))
@@ -194,16 +251,27 @@ func TestVotersCannotTalkAnOfficeIntoServingLatecomers(t *testing.T) {
 	expectNoneSaved(t, liars)
 }
 
-// An office that was down at last call has only their word for when voters began. A latecomer who
+// An office that was down at last call, or whose voters may still be backing off from that, has only their word for when voters began. A latecomer who
 // lies sends the very bytes of one of those whom TestVotersWhoBeganInAnOutageAreServed wants served.
 func TestAnOutageOverLastCallLetsNoLyingLatecomerIn(t *testing.T) {
 	known.Bug(t, "liars-after-outage-over-last-call", "a latecomer has voted")
-	s := newTown(t, 1, 200, townCloses)
-	liars := lateLiars(s)
-	s.Pass(townLastCall - time.Second)
-	for _, m := range s.Offices[leaf] {
-		s.After(townMixing.LastCall+2*time.Second, outages["kill"](m))
+	for _, ends := range []time.Duration{townLastCall - 4*time.Second, townCloses + time.Second} {
+		s := newTown(t, 1, 200, townCloses)
+		liars := lateLiars(s)
+		s.Pass(ends - 10*time.Second)
+		for _, m := range s.Offices[leaf] {
+			s.After(10*time.Second, outages["kill"](m))
+		}
+		finishVote(t, s)
+		expectNoneSaved(t, liars)
 	}
-	finishVote(t, s)
-	expectNoneSaved(t, liars)
+}
+
+// No door sees this voter until 2 s after last call, and the final batch has its receipts by then.
+func TestAVoterOnASlowLineWhoBeginsJustBeforeLastCallIsServed(t *testing.T) {
+	known.Bug(t, "slow-voter-at-last-call", "too few voters were waiting")
+	s := newTown(t, 1, 200, townCloses)
+	addFinalBatch(s)
+	arriving(s, townLastCall-100*time.Millisecond, slowLine)
+	expectSaved(t, s, s.Voters)
 }

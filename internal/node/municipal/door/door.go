@@ -15,6 +15,7 @@ import (
 	"referendum/internal/timing"
 	"referendum/protocol"
 	"referendum/sig"
+	"referendum/wire"
 )
 
 // Config is what a Door needs of its replica.
@@ -214,8 +215,8 @@ func (d *Door) Disconnected(conn host.Conn, how host.Ending) {
 	if g == nil {
 		return
 	}
-	if how == host.Unreachable && g.ticket != nil {
-		d.tell(letter{Note: Note{Kind: Lost}})
+	if how == host.Unreachable && g.ticket != nil && !g.undated {
+		d.tell(letter{Note: Note{Kind: Lost, Body: wire.AppendU32(nil, g.voter)}})
 	}
 	if stay := d.forget(g); how == host.Goodbye && stay != 0 {
 		d.tell(letter{Note: Note{Left, []Stay{stay}, []byte(Goodbye)}})

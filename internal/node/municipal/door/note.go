@@ -23,7 +23,7 @@ const (
 	Left     Kind = 3 // the voter's connection closed; nothing, or Goodbye
 	Drained  Kind = 4 // all who had connected before a Drain have joined or gone; its body, and no stay
 	Troubled Kind = 5 // the door's last Trouble; no stay
-	Lost     Kind = 6 // a voter's packets have stopped; no stay, since it may be between two
+	Lost     Kind = 6 // a voter's packets have stopped; its place on the roll, and no stay, since it may be between two
 
 	// To a door.
 	Tell    Kind = 16 // a frame for each of the voters

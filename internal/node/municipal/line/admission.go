@@ -22,7 +22,7 @@ func (l *Line) arrive(at stay, a *door.Arrival) {
 		return
 	}
 	l.hearRoundTrip(a.RoundTrip)
-	l.hearVoter()
+	l.hearVoter(v)
 	l.keepHours(l.now())
 	l.register(v)
 	if l.calm() {

@@ -7,6 +7,7 @@ import (
 	"referendum/internal/node/municipal/ballotbox"
 	"referendum/internal/node/municipal/door"
 	"referendum/internal/timing"
+	"referendum/wire"
 )
 
 // This file finds the outages that no replica suffers: those of the way from the voters to the
@@ -29,10 +30,13 @@ const together = 2*timing.Unacked + timing.MostBeat
 type blackout struct {
 	spoke time.Duration // when a voter last did
 
-	lost        int           // voters whose connections have died since one answered a run or was sent away, each soon after the last
+	// lost has the voters, by place, who are gone unbidden since one answered a run, each soon after
+	// the last. It is true for those whose packets have stopped.
+	lost        map[int]bool
 	first, last time.Duration // of those
-	silent      int           // connections whose packets have stopped since a voter spoke
-	severed     bool          // they were all that there were, and nobody has come since
+	fresh       bool          // one has gone in this turn
+	severed     time.Duration // until when nobody is taken to get through, unless one does; or zero
+	excused     map[int]int   // how often a close has waited for each voter whose connection broke
 	watched     time.Duration // since when the outside has been called, or never
 	over        time.Duration // when everyone whom the last one kept out has joined
 
@@ -45,10 +49,10 @@ type blackout struct {
 // inheritBlackout goes on from what the log says, with the longest way back.
 func (l *Line) inheritBlackout() {
 	now, long := l.Host.Now(), timing.MostBackOff
-	l.blackout = blackout{spoke: now - long, watched: never, emptied: now, rumour: door.Trouble{Began: now - 4*long, Ended: now - 4*long}}
+	l.blackout = blackout{lost: map[int]bool{}, excused: map[int]int{}, spoke: now - long, watched: never, emptied: now, rumour: door.Trouble{Began: now - 4*long, Ended: now - 4*long}}
 	if reach := l.Box.RollCall().Reach; reach != ballotbox.Reached {
 		if reach == ballotbox.Severed {
-			l.blackout.severed, l.blackout.silent, l.blackout.first = true, witnesses, now-long
+			l.blackout.severed, l.blackout.first = never, now-long
 		}
 		l.makeUp(now - long)
 	}
@@ -56,7 +60,7 @@ func (l *Line) inheritBlackout() {
 
 // makeUp notes that no voter may have got through since some time.
 func (l *Line) makeUp(since time.Duration) {
-	l.disturb(since)
+	l.loseTime(since)
 	l.blackout.over = door.Trouble{Began: since, Ended: l.Host.Now()}.Over(l.breadth())
 }
 
@@ -67,7 +71,7 @@ func (b *blackout) fell() time.Duration { return max(b.first-timing.Unacked-timi
 
 func (l *Line) reach() ballotbox.Reach {
 	switch b := &l.blackout; {
-	case b.severed && b.silent >= witnesses:
+	case b.severed == never:
 		return ballotbox.Severed
 	case l.Host.Now() < b.over:
 		l.wakeIn(b.over - l.Host.Now())
@@ -77,37 +81,96 @@ func (l *Line) reach() ballotbox.Reach {
 }
 
 // hearVoter notes a frame from a voter, which ends a blackout.
-func (l *Line) hearVoter() {
+func (l *Line) hearVoter(v *voter) {
 	b, now := &l.blackout, l.Host.Now()
-	if b.severed {
+	if now < b.severed {
 		l.makeUp(b.fell())
+	}
+	if now < b.over && now-b.spoke >= timing.DialWait {
+		l.expect(timing.Regather)
 	}
 	if len(l.stays) == 0 && now-b.emptied >= timing.DialWait {
 		b.lull = door.Trouble{Began: b.emptied, Ended: now}
 	}
-	b.spoke, b.silent, b.severed, b.emptied = now, 0, false, now
+	if delete(b.lost, v.index); v.bound {
+		clear(b.lost)
+	}
+	b.spoke, b.severed, b.emptied = now, 0, now
 }
+
+// mostExcuses is how often a close waits for one voter whose connection has broken.
+const mostExcuses = 2
 
 // lose notes a voter who is gone unbidden, unless it has left unanswered a run that most have answered.
 func (l *Line) lose(v *voter) {
-	b, now := &l.blackout, l.Host.Now()
-	owed := l.inTime(v)&^(l.Box.Closed()|l.Box.Spent(v.index)) != 0
-	if !owed || v.quit || l.sentHome(v) || v.state == seated && !v.bound && v.batch.mostlyAnswered() {
+	b, owed := &l.blackout, l.inTime(v)&^(l.Box.Closed()|l.Box.Spent(v.index))
+	if owed == 0 || v.quit || l.sentHome(v) || v.state == seated && !v.bound && v.batch.mostlyAnswered() {
 		return
 	}
+	l.countLoss(v.index, false)
+	wayBack := timing.WayBack(timing.Unnoticed, l.breadth()) + timing.Detour(v.pace.RoundTrip)
+	if b.excused[v.index] == mostExcuses || l.firstLastCall(owed).Sub(l.now()) > wayBack {
+		return
+	}
+	b.excused[v.index]++
 	for i := range l.ledger.claims[v.index] {
-		l.ledger.claims[v.index][i].lost = now + timing.WayBack(timing.Unnoticed, l.breadth())
+		l.ledger.claims[v.index][i].lost = l.Host.Now() + wayBack
 	}
 	if v.state == waiting && l.stayed(v) != 0 {
-		l.await(v, timing.WayBack(timing.Unnoticed, l.breadth())+timing.Detour(v.pace.RoundTrip))
+		l.await(v, wayBack)
 	}
-	if !b.severed && (b.lost == 0 || now-b.last > together) {
-		b.lost, b.first = 0, now
+}
+
+// hearLost takes a door's word that a voter's packets have stopped. No voter leaves in that way by choice.
+func (l *Line) hearLost(body []byte) {
+	index := wire.NewReader(body).U32()
+	if slices.ContainsFunc(l.ledger.claims[index], func(c claim) bool { return l.due(index, c) != 0 }) {
+		l.countLoss(index, true)
 	}
-	if b.lost, b.last, l.stale = b.lost+1, now, true; b.lost >= witnesses && b.lost >= len(l.stays) {
-		l.doubtHearing(l.timeOf(b.fell()))
-		l.makeUp(b.fell())
+}
+
+func (l *Line) countLoss(index int, silent bool) {
+	b, now := &l.blackout, l.Host.Now()
+	if now >= b.severed && (len(b.lost) == 0 || now-b.last > together) {
+		clear(b.lost)
+		b.first = now
 	}
+	b.lost[index], b.last, b.fresh, l.stale = b.lost[index] || silent, now, true, true
+}
+
+// weighLosses takes it for trouble if half of the line has been lost together, and for a blackout if nearly all has.
+func (l *Line) weighLosses() {
+	b, now := &l.blackout, l.Host.Now()
+	lost, left := len(b.lost), len(l.stays)
+	if lost < max(witnesses, left) || lost+left < l.manifest.Mixing.Floor && !l.awaitsNewcomers() {
+		return
+	}
+	l.doubtHearing(l.timeOf(b.fell()))
+	if l.makeUp(b.fell()); lost < 4*left || b.last <= b.spoke {
+		return
+	}
+	// Connections that were closed may have been a failing proxy's, or those of voters who are gone for good.
+	b.severed = max(b.severed, now+timing.DialLimit)
+	silent := 0
+	for _, stopped := range b.lost {
+		if stopped {
+			silent++
+		}
+	}
+	if silent >= witnesses {
+		b.severed = never
+	}
+}
+
+// awaitsNewcomers reports whether no voter has been heard since the last call of a lane that is next to close.
+// After that, losses matter only if they make a batch.
+func (l *Line) awaitsNewcomers() bool {
+	for lane := range (l.office.Lanes() &^ l.Box.Closed()).All() {
+		if at := l.lastCall(lane); !l.timeOf(l.blackout.spoke).After(at) && (l.hours.called == 0 || at.Sub(l.now()) < timing.LongWait) {
+			return true
+		}
+	}
+	return false
 }
 
 func (b *batch) mostlyAnswered() bool {
@@ -124,12 +187,11 @@ func (b *batch) mostlyAnswered() bool {
 func (l *Line) watchTheWay() {
 	b, now := &l.blackout, l.Host.Now()
 	open := l.office.Lanes() &^ l.Box.Closed()
-	if !b.severed && b.lost >= witnesses && len(l.stays) == 0 && b.last > b.spoke && now-b.last < timing.Unacked {
-		// Where everyone has been heard, only a whole batch is worth waiting for.
-		b.severed = open&^l.heard() != 0 || len(l.ledger.claims) >= l.manifest.Mixing.Floor
+	if b.fresh {
+		b.fresh = false
+		l.weighLosses()
 	}
-	// Connections that were closed may have been a failing proxy's, or those of voters who are gone for good.
-	if b.severed = b.severed && (b.silent >= witnesses || now-b.last < timing.DialLimit); b.severed {
+	if now < b.severed {
 		l.makeUp(b.fell())
 	}
 	// An outage that ends over a way back before last call keeps nobody out.
@@ -142,7 +204,7 @@ func (l *Line) watchTheWay() {
 	}
 	b.watched = min(b.watched, now)
 	l.wakeIn(timing.Heartbeat)
-	if since := max(l.Outside.Call(), b.spoke, b.watched); now-since >= timing.Unheard && len(l.stays) == 0 {
+	if since := max(l.Outside.Call(), b.watched); now-since >= timing.Unheard {
 		l.makeUp(since)
 	}
 }

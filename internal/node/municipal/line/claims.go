@@ -114,7 +114,7 @@ func (l *Line) miss(v *voter) {
 	claims := l.ledger.claims[v.index]
 	for i := range claims {
 		if claims[i].request == v.request && !l.joinedTwice(v) {
-			claims[i].lanes, claims[i].home = claims[i].lanes&l.hours.opened, l.sentHome(v)
+			claims[i].lanes, claims[i].home = claims[i].lanes&l.hours.opened, v.state == waiting && l.sentHome(v)
 			claims[i].left, l.ledger.unlogged = l.Host.Now(), l.ledger.unlogged || l.due(v.index, claims[i])&^claims[i].logged != 0
 		}
 	}

@@ -67,9 +67,14 @@ func (l *Line) hearRoundTrip(d time.Duration) {
 
 // disturb notes that since some time voters may have been unable to join, by this leader's fault.
 func (l *Line) disturb(since time.Duration) {
+	l.loseTime(since)
+	l.expect(timing.Regather)
+}
+
+// loseTime is disturb for trouble that may go on, and so must hold no batch.
+func (l *Line) loseTime(since time.Duration) {
 	l.troubles.own.Add(door.Trouble{Began: since, Ended: l.Host.Now()}, l.breadth())
 	l.troubles.reckon(l.breadth())
-	l.expect(timing.Regather)
 }
 
 // expect keeps short batches waiting for voters who will be back within d.

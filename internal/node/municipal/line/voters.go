@@ -56,7 +56,7 @@ func (l *Line) Note(from int, note door.Note) {
 	case door.Troubled:
 		l.hearTrouble(from, note.Body)
 	case door.Lost:
-		l.blackout.silent, l.stale = l.blackout.silent+1, true
+		l.hearLost(note.Body)
 	}
 	for _, id := range note.Stays {
 		at := stay{from, id}
@@ -73,8 +73,7 @@ func (l *Line) Note(from int, note door.Note) {
 			l.leave(v)
 		case note.Kind == door.Answered && v.state == seated:
 			v.bound = true
-			l.hearVoter()
-			l.blackout.lost = 0
+			l.hearVoter(v)
 			l.Runs.Answer(v.batch.id, v.position, note.Body)
 		}
 	}
@@ -132,9 +131,6 @@ func (l *Line) endStay(kind door.Kind, frame []byte, voters ...*voter) {
 		if l.connected(v) {
 			l.leave(v)
 		}
-	}
-	if kind == door.Dismiss && len(voters) > 0 {
-		l.blackout.lost = 0
 	}
 }
 
