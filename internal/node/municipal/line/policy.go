@@ -77,6 +77,9 @@ func (p *policy) take(v party, now time.Time) (int, time.Time) {
 	}
 	need := p.needed()
 	full, due := max(p.mixing.Batch, need), p.regather
+	if v.final {
+		due = time.Time{} // it has waited for those who were expected, or can wait no more
+	}
 	if v.reruns == 0 {
 		due = latest(due, latest(p.due(v.oldest, v.lastCall), v.gathering))
 	}
