@@ -12,7 +12,14 @@ Skipped questions, staggered closings, gatherings, extensions, latecomers who ar
 
 It has no overload, since the simulator has no processor to run short of, and its voters are handed the keys. The rehearsals cover both.
 
-## What it excuses
+## The rehearsal's checker
+
+It took any fault as an excuse for a stranded floor, and a seal's `uncounted` as one for every unlisted voter. It now asks the faults that were dealt whether time ran out, and has the rule on voters left behind.
+At once it found three scenarios whose seals said `uncounted` though their last fault was over half a minute before.
+
+It still lets any recent fault excuse a voter without an answer, or one told *closed*. And a voter who was turned away near the hard stop counts as a sign of overload, which the history cannot tell from an office that turns voters away for no reason.
+
+## What the oracle excuses
 
 - An outage that reaches the hard stop, if the seal lists its voters or calls them uncounted.
 - An outage of the voters' network that nobody was connected to see, and that lasts until the closing time. It looks like an empty town.

@@ -17,9 +17,11 @@ import (
 )
 
 var (
-	first  = ballot(0, 1)
-	killed = []history.Fault{{Do: scenario.Kill, Office: town, Replicas: []int{0}, From: 20, To: 25}}
-	skewed = []history.Fault{{Do: scenario.Skew, Office: town, Replicas: []int{0}, From: 20, To: 35}}
+	first   = ballot(0, 1)
+	killed  = []history.Fault{{Do: scenario.Kill, Office: town, Replicas: []int{0}, From: 20, To: 25}}
+	down    = []history.Fault{{Do: scenario.Kill, Office: town, Replicas: []int{0, 1}, From: 20, To: 45}}
+	oneGone = []history.Fault{{Do: scenario.Kill, Office: town, Replicas: []int{0}, From: 20, To: history.Never}}
+	skewed  = []history.Fault{{Do: scenario.Skew, Office: town, Replicas: []int{0}, From: 20, To: 35}}
 )
 
 func (v *vote) status(at float64, fields string) {
@@ -62,7 +64,8 @@ func TestWhatBreaksNoPromiseIsNoViolation(t *testing.T) {
 		"a join that a fault held up":        {0, func(v *vote) { v.refuseLast(protocol.Closed, 29); v.Faults = killed }},
 		"a lost ballot of a failed town":     {1, func(v *vote) { v.loseBallot(); v.failed = true }},
 		"a lost ballot that is owned up":     {1, func(v *vote) { v.loseBallot(); v.notServed = append(v.notServed, credential(0)) }},
-		"a floor that a fault stranded":      {0, func(v *vote) { v.strandFloor(); v.Faults = killed }},
+		"a floor that an outage stranded":    {0, func(v *vote) { v.strandFloor(); v.Faults = down }},
+		"no count after an outage, owned up": {0, func(v *vote) { v.notServed, v.uncounted, v.Faults = nil, 79, down }},
 		"no count of a latecomer":            {0, func(v *vote) { v.notServed, v.voters[members].Began = nil, lastCall+0.001 }},
 		"no count of one who came back late": {0, func(v *vote) { v.leaveLast(lastCall + 1) }},
 		"no count in a failed town":          {0, func(v *vote) { v.notServed, v.failed = nil, true }},
@@ -147,6 +150,13 @@ var refusalBreaches = []breach{
 	{punctual, "in no count", func(v *vote) { v.leaveLast(lastCall - 1) }},
 	{punctual, "20 voters who stayed were stranded", (*vote).strandFloor},
 	{punctual, "20 voters who stayed were stranded", func(v *vote) { v.strandFloor(); v.Faults = skewed }},
+	{punctual, "20 voters who stayed were stranded", func(v *vote) { v.strandFloor(); v.Faults = killed }},
+	{punctual, "20 voters who stayed were stranded", func(v *vote) { v.strandFloor(); v.Faults = oneGone }},
+	{punctual, "left them behind", (*vote).joinFirst},
+	{punctual, "in no count", func(v *vote) { v.notServed, v.Faults = nil, down }},
+	{punctual, "in no count", func(v *vote) { v.notServed, v.uncounted, v.Faults = nil, 79, killed }},
+	{punctual, "calls 78 voters uncounted", func(v *vote) { v.uncounted, v.Faults = 78, killed }},
+	{told, "refused as no_relay", func(v *vote) { v.refuseLast(protocol.NoRelay, hardStop) }},
 	{told, "refused as closed", func(v *vote) { v.refuseLast(protocol.Closed, 29) }},
 	{told, "refused as hard_stop", func(v *vote) { v.refuseLast(protocol.HardStop, hardStop-1) }},
 	{counted, "no ballot of theirs", func(v *vote) { v.refuseLast(protocol.Served, 9); v.notServed = nil }},

@@ -105,7 +105,9 @@ func (t *trial) truthful(w *Witness, r refusal) bool {
 	case r.code == protocol.Closed || r.code == protocol.Stranded:
 		return r.at >= t.scenario.LastCall(r.referendum)-slack
 	case r.code == protocol.HardStop:
-		return r.at >= t.scenario.Referenda[r.referendum].Closes+t.scenario.Mixing.Overtime-slack
+		return r.at >= hardStopOf(t.scenario, r.referendum)-slack
+	case r.code == protocol.NoRelay:
+		return t.metRelay(w.Office, r.at-recovery, r.at) || t.met(w.Office, r.at-recovery, r.at)
 	}
 	return true
 }

@@ -6,6 +6,7 @@ import (
 	"referendum/internal/lab/rehearsal/history"
 	"referendum/internal/lab/rehearsal/scenario"
 	"referendum/protocol"
+	"referendum/shuffle"
 	"referendum/sig"
 )
 
@@ -19,8 +20,12 @@ type Claim struct {
 	Began      float64
 	// Excused says that the office was recorded as failed, or is not bound by time.
 	Excused bool
-	// StrandedInCalm says that they were told "stranded", with no fault since last call.
-	StrandedInCalm bool
+	// OutOfTime says that an outage came too near the hard stop, or that the voter was still being turned away then.
+	OutOfTime bool
+	// SentAway says that they were told "stranded" or "closed".
+	SentAway bool
+	// LeftBehind says that they stood in line undisturbed when the last run that was issued there began.
+	LeftBehind bool
 }
 
 // settled returns when a voter began for the last time, or never if they left for good.
@@ -37,6 +42,21 @@ func settled(v *history.Voter) float64 {
 	return at
 }
 
+// passedOn is how many seconds a join may take from its door to the line, on a busy machine.
+const passedOn = 3
+
+// lastRuns returns when the last run began that gave anyone a token at each place.
+func lastRuns(witnesses []*Witness, starts map[shuffle.RunID]float64) map[Place]float64 {
+	last := map[Place]float64{}
+	for _, w := range witnesses {
+		for _, token := range w.tokens {
+			at := Place{w.Office, token.referendum}
+			last[at] = max(last[at], starts[token.run])
+		}
+	}
+	return last
+}
+
 func (t *trial) claimsOf(w *Witness) (claims []Claim) {
 	if w.kind != scenario.Honest {
 		return nil
@@ -49,10 +69,11 @@ func (t *trial) claimsOf(w *Witness) (claims []Claim) {
 		}
 		claims = append(claims, Claim{
 			Place: at, Resident: w.resident, Credential: w.credential, Began: w.settled, Excused: t.Failed(at) || t.untimely[w.Office],
-			StrandedInCalm: slices.ContainsFunc(w.refusals, func(r refusal) bool {
-				return r.referendum == referendum && r.code == protocol.Stranded &&
-					!t.delayed(w.Office, lastCall, r.at) && !t.metRelay(w.Office, lastCall, r.at)
+			OutOfTime: t.ranOutOfTime(at) || w.setBack > hardStopOf(t.scenario, referendum)-recovery,
+			SentAway: slices.ContainsFunc(w.refusals, func(r refusal) bool {
+				return r.referendum == referendum && (r.code == protocol.Stranded || r.code == protocol.Closed)
 			}),
+			LeftBehind: w.setBack == 0 && w.joined > 0 && w.joined+passedOn < t.lastRuns[at] && !t.delayed(w.Office, w.began, t.lastRuns[at]),
 		})
 	}
 	return claims
@@ -63,26 +84,38 @@ func (l *Logs) NotServed(at Place) map[sig.PublicKey]bool { return l.at(at).notS
 
 // Claims holds the claims of all machines against the audited totals. It returns
 // how many voters are in no seal's count, and the violations.
-func Claims(s *scenario.Scenario, claims []Claim, totals map[Place]Total) (uncounted int64, violations []string) {
-	f, voters, stranded := findings{scenario: s}, map[sig.PublicKey]bool{}, map[Place]int{}
+func Claims(s *scenario.Scenario, claims []Claim, totals map[Place]Total, faults []history.Fault) (uncounted int64, violations []string) {
+	f, voters := findings{scenario: s}, map[sig.PublicKey]bool{}
+	sentAway, short := map[Place]int{}, map[Place]bool{}
+	for _, c := range claims {
+		short[c.Place] = short[c.Place] || c.OutOfTime || c.Excused
+	}
 	for _, c := range claims {
 		total, audited := totals[c.Place]
-		if c.StrandedInCalm && !c.Excused {
-			stranded[c.Place]++
+		listed := total.Listed[c.Credential]
+		if !listed {
+			voters[c.Credential] = true
 		}
-		if total.Listed[c.Credential] {
-			continue
+		if c.SentAway && !c.Excused && !c.OutOfTime {
+			sentAway[c.Place]++
 		}
-		// An office that is neither audited nor recorded as failed is a problem of the whole run.
-		if voters[c.Credential] = true; audited && !c.Excused && total.Uncounted == 0 {
+		switch {
+		case c.Excused || !audited: // an office that is neither audited nor recorded as failed is a problem of the whole run
+		case !listed && (total.Uncounted == 0 || !short[c.Place]):
 			f.add(punctual, c.Place, "voter %d began at %.3f s and stayed, and is in no count", c.Resident, c.Began)
+		case c.LeftBehind && c.SentAway:
+			f.add(punctual, c.Place, "voter %d stood in line from %.3f s, and the last run left them behind", c.Resident, c.Began)
 		}
 	}
-	crowds := findings{scenario: s} // go first, since a long list is cut
-	for at, n := range stranded {
-		if n >= s.Mixing.Floor {
-			crowds.add(punctual, at, "%d voters who stayed were stranded with no fault, and %d make a batch", n, s.Mixing.Floor)
+	offices, unbound := findings{scenario: s}, untimely(s) // they go first, since a long list is cut
+	for at, total := range totals {
+		if n := sentAway[at]; n >= s.Mixing.Floor {
+			offices.add(punctual, at, "%d voters who stayed were stranded with time to spare, and %d make a batch", n, s.Mixing.Floor)
+		}
+		if total.Uncounted > 0 && s.Offices[at.Office].Municipal && !short[at] && !unbound[at.Office] &&
+			!outBefore(s, faults, at.Office, hardStopOf(s, at.Referendum)) {
+			offices.add(punctual, at, "the seal calls %d voters uncounted, and nothing kept anyone out near the hard stop", total.Uncounted)
 		}
 	}
-	return int64(len(voters)), append(crowds.lines, f.lines...)
+	return int64(len(voters)), append(offices.lines, f.lines...)
 }

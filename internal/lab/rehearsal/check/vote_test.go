@@ -41,6 +41,7 @@ type vote struct {
 	verdicts   []record.Outcome
 	notServed  []sig.PublicKey
 	failed     bool // the total leaves the town out
+	uncounted  uint64
 	answers    []history.Answer
 	serverLog  string
 	moreFields string // of the scenario
@@ -124,6 +125,14 @@ func (v *vote) strandFloor() {
 	}
 }
 
+// joinFirst has the voter without a token stand in line long before the run.
+func (v *vote) joinFirst() {
+	v.voters[members].Began, v.voters[members].Events[joined].At = opens, opens
+	for _, other := range v.voters[:members] {
+		other.Events[invited].At = 9
+	}
+}
+
 // leaveLast has the voter without a token vanish and come back, and takes them off the log's list.
 func (v *vote) leaveLast(back float64) {
 	last := v.voters[members]
@@ -161,7 +170,7 @@ func (v *vote) judge(t *testing.T) (violations []string, lost int64) {
 	})
 	v.Recount = j.Recount
 	sealed := map[Place]*record.SignedSeal{{town, 0}: sealOf(19, 1).Seal}
-	_, unkept := Claims(s, j.Claims, map[Place]Total{{town, 0}: {Listed: logs.NotServed(Place{town, 0})}})
+	_, unkept := Claims(s, j.Claims, map[Place]Total{{town, 0}: {Tally: record.Tally{Uncounted: v.uncounted}, Listed: logs.NotServed(Place{town, 0})}}, v.Faults)
 	return slices.Concat(
 		j.Violations, unkept, c.Batches(logs, Place{town, 0}), Totals(s, v.Published),
 		c.Answers(v.answers, sealed), c.ServerLogs(map[int][]string{town: {v.serverLog}}, witnesses),

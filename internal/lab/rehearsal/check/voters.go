@@ -40,6 +40,7 @@ type trial struct {
 	owners   map[sig.PublicKey]*Witness // by token
 	roots    map[shuffle.RunID][32]byte
 	starts   map[shuffle.RunID]float64
+	lastRuns map[Place]float64
 }
 
 // Voters checks each witness, and holds them against each other and the evidence.
@@ -49,6 +50,7 @@ func (c *Checker) Voters(witnesses []*Witness, e Evidence) Judgement {
 		recount: Recount{}, owners: map[sig.PublicKey]*Witness{}, roots: map[shuffle.RunID][32]byte{},
 		starts: runStarts(witnesses),
 	}
+	t.lastRuns = lastRuns(witnesses, t.starts)
 	var lost int64
 	var claims []Claim
 	for _, w := range witnesses {
@@ -164,7 +166,7 @@ func (t *trial) checkRuns(w *Witness, at Place) {
 	}
 	t.tally(at).Tokens++
 	a, closes := w.find(run), t.scenario.Referenda[at.Referendum].Closes
-	hardStop := closes + t.scenario.Mixing.Overtime
+	hardStop := hardStopOf(t.scenario, at.Referendum)
 	switch {
 	case !a.mixed:
 		t.add(once, at, "%s is a member of run %v, and sent it no vector", w, run)
@@ -173,7 +175,7 @@ func (t *trial) checkRuns(w *Witness, at Place) {
 	case t.untimely[w.Office]:
 	case w.began > closes+slack:
 		t.add(hours, at, "%s came after the close, and got a token", w)
-	case t.starts[run] > hardStop+slack && !t.met(w.Office, hardStop, t.starts[run]):
+	case t.starts[run] > hardStop+slack && !t.delayed(w.Office, hardStop, t.starts[run]):
 		t.add(hours, at, "%s got a token in a run that began after the hard stop", w)
 	}
 }

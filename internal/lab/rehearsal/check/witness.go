@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"hash/maphash"
@@ -46,6 +47,8 @@ type Witness struct {
 	chosen       []int // the referenda that they came for
 	began, ended float64
 	settled      float64 // when they began or last came back, if they then stayed
+	joined       float64 // when a door first took their join, or 0
+	setBack      float64 // when they last lost a connection or a run, or were turned away, or 0
 
 	runs       []attempt
 	tokens     []token
@@ -122,7 +125,12 @@ func (h *hearing) breach(broken promise, referendum int, format string, args ...
 }
 
 func (h *hearing) hear(e *history.Event) {
+	if slices.Contains([]history.What{history.Retrying, history.Vanished, history.LeftOut, history.Voided}, e.What) {
+		h.setBack = max(h.setBack, e.At)
+	}
 	switch e.What {
+	case history.Joined:
+		h.joined = cmp.Or(h.joined, e.At)
 	case history.Invited, history.Mixing, history.LeftOut, history.Voided:
 		h.hearRun(e)
 	case history.Issued:

@@ -30,7 +30,7 @@ func Merge(partials []*Partial) (*Report, error) {
 	broken := check.Totals(s, check.Published{
 		Totals: all.Totals, Seen: all.Seen, Faults: all.Faults, Recount: all.Recount, Complete: all.Whole,
 	})
-	uncounted, unkept := check.Claims(s, all.Claims, all.Totals)
+	uncounted, unkept := check.Claims(s, all.Claims, all.Totals, all.Faults)
 	r := &Report{
 		Version: Version, Seed: s.Seed, Machines: all.Machines, Ended: len(all.Problems) == 0,
 		Problems: distinct(all.Problems), Notes: distinct(all.Notes), Violations: distinct(slices.Concat(all.Violations, Shorten(broken), Shorten(unkept))),

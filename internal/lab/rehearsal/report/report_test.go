@@ -71,7 +71,7 @@ func TestWhatOneMachineFoundFailsTheWhole(t *testing.T) {
 func TestAClaimIsHeldAgainstTheListThatAnotherMachineRead(t *testing.T) {
 	both, at := partials(t), check.Place{Office: 11}
 	both[0].Totals = map[check.Place]check.Total{at: {Listed: map[sig.PublicKey]bool{{1}: true}}}
-	both[1].Claims = []check.Claim{{Place: at, Credential: sig.PublicKey{1}}, {Place: at, Credential: sig.PublicKey{2}}}
+	both[1].Claims = []check.Claim{{Place: at, Credential: sig.PublicKey{1}, OutOfTime: true}, {Place: at, Credential: sig.PublicKey{2}, OutOfTime: true}}
 	if r, err := Merge(both); err != nil || r.Voters.Uncounted != 1 || len(r.Violations) != 1 {
 		t.Errorf("%+v, %v", r, err)
 	}

@@ -1,0 +1,62 @@
+package check
+
+import (
+	"slices"
+
+	"referendum/federation"
+	"referendum/internal/lab/rehearsal/history"
+	"referendum/internal/lab/rehearsal/scenario"
+)
+
+// This file says which faults excuse an office. It goes by those that were dealt, and not by what the office says.
+
+const (
+	// failover is how many seconds a fault of a minority of its replicas may keep an office from serving.
+	failover = 3
+	// recovery is how many an office needs after any outage, for its voters to come back and be served.
+	recovery = 30
+)
+
+// hinders reports whether a fault can keep a server from its voters or its peers.
+func hinders(f history.Fault) bool {
+	return !slices.Contains([]scenario.Action{scenario.Skew, scenario.DeclareFailed, scenario.Recover}, f.Do)
+}
+
+// outBefore reports whether an office had an outage within the time for recovery before some moment.
+// The faults may be those of all offices.
+func outBefore(s *scenario.Scenario, faults []history.Fault, office int, moment float64) bool {
+	own := slices.DeleteFunc(slices.Clone(faults), func(f history.Fault) bool {
+		return f.Office != office || !hinders(f) || len(f.Replicas) == 0 || slices.Min(f.Replicas) >= s.Replicas // added doors
+	})
+	from, hit := moment-recovery, map[int]bool{}
+	for _, f := range own {
+		if f.From <= moment && f.From+failover >= from {
+			return true
+		}
+		for _, replica := range f.Replicas {
+			if f.During(from, moment) {
+				hit[replica] = true
+			}
+		}
+	}
+	return len(hit) > s.Replicas/2
+}
+
+// relaysOutBefore reports whether every relay of an office had a fault in that time.
+func (t *trial) relaysOutBefore(office int, moment float64) bool {
+	return !slices.ContainsFunc(t.manifest.Offices[office].Relays, func(relay federation.ReplicaID) bool {
+		return !slices.ContainsFunc(t.Faults[relay.Office], func(f history.Fault) bool {
+			return hinders(f) && f.During(moment-recovery, moment) && slices.Contains(f.Replicas, relay.Replica)
+		})
+	})
+}
+
+func hardStopOf(s *scenario.Scenario, referendum int) float64 {
+	return s.Referenda[referendum].Closes + s.Mixing.Overtime
+}
+
+// ranOutOfTime reports whether faults left an office no time to serve its line before a hard stop.
+func (t *trial) ranOutOfTime(at Place) bool {
+	stop := hardStopOf(t.scenario, at.Referendum)
+	return outBefore(t.scenario, t.Faults[at.Office], at.Office, stop) || t.relaysOutBefore(at.Office, stop)
+}
