@@ -28,6 +28,8 @@ Whatever it did not see, such as a failure of the voters' network, did neither.
 - **Voters who were waiting for their receipts were not counted as lost,** so an office that went dark in its last run closed on 81 of them.
 - **One voter could feign a blackout,** since we counted connections and not voters, and each loss put off the final batch even past `LastRun`. A model that tested the fix on real processes found it: 35 voters were unserved with no fault.
   It also found three blackouts that went unseen: among voters who had a gathering, in a run that most had answered, and beside one voter on the office's own network. Packets that stop now count whatever their voter was doing, and a few who stay veto nothing.
+- **A voter who hears nothing says goodbye,** which gets through if only the way to it has failed. We had looked for a retransmission, which comes later. A goodbye that leaves a beat unacknowledged now counts as packets that stop.
+- **A leader that died in a blackout's first seconds took the line with it.** In the last minute the log now says whether there is one.
 - **Three liars could feign an outage** by pointing at any earlier moment when the line was empty. That span must now have just ended.
 
 ## What no protocol can tell apart
@@ -50,7 +52,7 @@ Three voters can feign such an outage at an office whose line is otherwise empty
 
 ## What it costs
 
-- One to three more log entries at each close, and one every 10 s at most while voters leave unserved.
+- Two to five more log entries at each close, and one every 10 s at most while voters leave unserved.
 - A ping to another office twice a second, from a minute before last call. A write of 13 bytes as often, with no sync.
 - After short trouble near last call the close comes up to 4.8 s later.
 - `not-served` now includes voters who joined and went away for good, so more results say that they could have changed.

@@ -4,7 +4,7 @@
 
 | How it showed | Cause | Fix |
 | --- | --- | --- |
-| With a slow uplink, a voter who began just before last call was told *closed* | The door took half the round trip to have been spent on the way to the voter | It gives the voter all of it. So one who began up to half a round trip late is counted as in time |
+| With a slow uplink, a voter who began just before last call was told *closed* | The door took half the round trip to have been spent on the way to the voter | It gives the voter all of it. So one who began up to half a round trip late is counted as in time. On a starved machine that let in honest latecomers whose devices stalled for seconds, so the benefit is less than `last_call` |
 | A voter with a later question as well was in no count | The door asked again only if a join seemed late for all its questions | It asks if it seems late for any |
 | At an office without keys, voters were told *closed*, unsigned | The client made that up from a briefing | It sends a join with no ballots, and gets the signed reason |
 | A voter who missed a full gathering, or got through only after the close, was told *stranded* | Each closed lane had one reason | They are told *closed*, and *unheard*. Only the leader that closed knows who missed a gathering. We first told *closed* to all who were away, and so to dropouts whose tickets were good |

@@ -33,7 +33,7 @@ func closedAfter(s *simulation.Simulation, closes time.Duration) time.Duration {
 func TestAnOfficeWhoseVotersAllLoseTheirConnectionsWaitsForTheirNetwork(t *testing.T) {
 	t.Parallel()
 	const fails, mended = townLastCall - 4*time.Second, townCloses + 25*time.Second
-	for name, failover := range map[string]time.Duration{"one leader": 0, "a failover in it": townCloses, "a failover just after": mended + 3*time.Second} {
+	for name, failover := range map[string]time.Duration{"one leader": 0, "a failover before it shows": fails + time.Second, "a failover in it": townCloses, "a failover just after": mended + 3*time.Second} {
 		t.Run(name, func(t *testing.T) {
 			s := newTown(t, 1, 200, townCloses)
 			addHonest(s, 5, fails-3*time.Second, fails-time.Second)

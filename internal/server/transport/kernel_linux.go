@@ -7,6 +7,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"referendum/internal/timing"
 )
 
 // AwaitHellos has the kernel keep each connection to a port until its first bytes
@@ -33,6 +35,16 @@ func unreachable(conn net.Conn, d time.Duration) (lost bool) {
 		lost = err == nil && info.Retransmits > 0 && time.Duration(min(info.Last_ack_recv, info.Last_data_recv))*time.Millisecond >= d
 	})
 	return lost
+}
+
+// overdue reports whether something that was sent to conn should have been acknowledged by now.
+func overdue(conn net.Conn) (late bool) {
+	WithSocket(conn, func(fd int) {
+		info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+		late = err == nil && info.Unacked > 0 && (info.Retrans > 0 || info.Retransmits > 0 ||
+			time.Duration(info.Last_data_sent)*time.Millisecond >= time.Duration(info.Rtt)*time.Microsecond+timing.Leeway)
+	})
+	return late
 }
 
 // DelayAcks has the acknowledgements of a port's connections wait for the answer that

@@ -20,6 +20,8 @@ func DelayAcks(*net.TCPListener) {}
 
 func unreachable(net.Conn, time.Duration) bool { return false }
 
+func overdue(net.Conn) bool { return false }
+
 func ackNow(net.Conn) {}
 
 // transfer reads or writes a socket that does not block.

@@ -32,10 +32,7 @@ func TestAVoterWhosePacketsStopIsHungUpOnAndASilentOneIsNot(t *testing.T) {
 		socket := must.Get(Dial(t.Context(), nil, server, []byte(name)))
 		defer socket.wire.Close()
 		if must.Get(socket.Receive()); name == "cut off" {
-			dropAll := unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}
-			WithSocket(socket.wire, func(fd int) {
-				must.Do(unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: 1, Filter: &dropAll}))
-			})
+			dropIncoming(socket)
 		}
 	}
 	select {
@@ -51,4 +48,41 @@ func TestAVoterWhosePacketsStopIsHungUpOnAndASilentOneIsNot(t *testing.T) {
 		t.Errorf("the %s voter's connection ended too", name)
 	case <-time.After(2 * timing.LeastBeat):
 	}
+}
+
+func TestAGoodbyeThatAcknowledgesNoBeatIsOfAVoterWhoHearsNothing(t *testing.T) {
+	t.Parallel()
+	for deaf, want := range map[bool]host.Ending{false: host.Goodbye, true: host.Unreachable} {
+		beat, ended := make(chan *WebSocket, 1), make(chan host.Ending, 1)
+		server := serveSockets(t, func(socket *WebSocket) {
+			_ = socket.Send(must.Get(socket.Receive()))
+			must.Get(socket.Receive()) // which acknowledges that
+			beat <- socket
+			_, _ = socket.Receive()
+			ended <- socket.Ending()
+		})
+		socket := must.Get(Dial(t.Context(), nil, server, []byte("join")))
+		must.Do(socket.Send(must.Get(socket.Receive())))
+		door := await(t, beat)
+		if deaf {
+			dropIncoming(socket)
+		}
+		if must.Do(door.Send([]byte("beat"))); !deaf {
+			must.Get(socket.Receive())
+		}
+		time.Sleep(timing.Silence(0) - timing.Beat(0) - timing.DoorLook)
+		socket.QueueClose()
+		must.Do(socket.Flush())
+		if got := await(t, ended); got != want {
+			t.Errorf("deaf %v: the ending is %v", deaf, got)
+		}
+		_ = socket.wire.Close()
+	}
+}
+
+func dropIncoming(socket *WebSocket) {
+	dropAll := unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}
+	WithSocket(socket.wire, func(fd int) {
+		must.Do(unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: 1, Filter: &dropAll}))
+	})
 }

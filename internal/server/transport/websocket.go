@@ -44,11 +44,11 @@ type WebSocket struct {
 	maxFrame atomic.Int64
 
 	// For the reader only.
-	goodbye bool // the other end has said it
-	source  io.Reader
-	unread  []byte // a frame that came with the request
-	pings   int
-	head    [ws.MaxHeaderSize]byte
+	ending host.Ending // as the other end's goodbye showed it, if there was one
+	source io.Reader
+	unread []byte // a frame that came with the request
+	pings  int
+	head   [ws.MaxHeaderSize]byte
 
 	mu     sync.Mutex
 	queued []message
@@ -135,7 +135,9 @@ func (w *WebSocket) control(header ws.Header) error {
 		return err
 	}
 	if header.OpCode == ws.OpClose {
-		w.goodbye = true
+		if w.ending = host.Goodbye; !w.side.ClientSide() && w.wire != nil && overdue(w.wire) { // before the answer is sent
+			w.ending = host.Unreachable
+		}
 		w.QueueClose()
 		_ = w.Flush() // the other end need not wait for it
 		return io.EOF
@@ -224,13 +226,10 @@ func (w *WebSocket) checkReach() {
 func (w *WebSocket) Ending() host.Ending {
 	w.flushing.Lock()
 	defer w.flushing.Unlock()
-	switch {
-	case w.cutOff || unreachable(w.wire, 0):
+	if w.cutOff || w.ending == host.Broken && overdue(w.wire) {
 		return host.Unreachable
-	case w.goodbye:
-		return host.Goodbye
 	}
-	return host.Broken
+	return w.ending
 }
 
 func (d *draft) add(m message, masked bool) {

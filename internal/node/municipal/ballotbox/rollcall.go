@@ -28,6 +28,7 @@ const (
 	Reached  Reach = iota
 	Mended         // it has been down, and they may not all be back
 	Severed        // it is down, until a voter shows otherwise
+	Occupied       // it is up, and near a last call enough are in line to be missed if none comes back
 	reachEnd       // is none
 )
 

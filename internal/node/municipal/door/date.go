@@ -26,6 +26,10 @@ func (d *Door) date(g *guest, a *Arrival) {
 		// If the door has had trouble since, that round trip is unknown.
 		way += a.RoundTrip * 3 / 2
 	}
+	if d.trouble.Ended <= g.asked {
+		// A device that stalls seems to have a long way. That must not take it back from the closing time to last call.
+		way = min(way, max(d.Signer.Manifest().Mixing.LastCall*3/4, timing.SlowLine))
+	}
 	a.Waited += way
 	a.Began = now.Add(-a.Waited - a.Work - timing.Linger).UnixMilli()
 

@@ -204,3 +204,13 @@ func TestATicketThatIsDatedEarlierKeepsItsLanes(t *testing.T) {
 		t.Errorf("%+v became %+v, and an hour later %+v", join.Ticket, renewed, got)
 	}
 }
+
+func TestADeviceThatStallsIsNotDatedBackFromTheClosingTimeToLastCall(t *testing.T) {
+	p, join := newPorch(t), joinOf(0, both)
+	conn, began := p.connect(), p.Wall()
+	p.serve(5 * time.Second)
+	p.Frame(conn, join.Frame())
+	if early := began.Sub(time.UnixMilli(p.expectTicket(conn).Asked)); early >= town.Manifest.Mixing.LastCall/2 {
+		t.Errorf("it is dated %v early", early)
+	}
+}

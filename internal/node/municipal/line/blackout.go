@@ -36,6 +36,7 @@ type blackout struct {
 	first, last time.Duration // of those
 	fresh       bool          // one has gone in this turn
 	severed     time.Duration // until when nobody is taken to get through, unless one does; or zero
+	missing     time.Duration // when the last leader's line should be back, or zero once anyone is
 	excused     map[int]int   // how often a close has waited for each voter whose connection broke
 	watched     time.Duration // since when the outside has been called, or never
 	over        time.Duration // when everyone whom the last one kept out has joined
@@ -50,7 +51,9 @@ type blackout struct {
 func (l *Line) inheritBlackout() {
 	now, long := l.Host.Now(), timing.MostBackOff
 	l.blackout = blackout{lost: map[int]bool{}, excused: map[int]int{}, spoke: now - long, watched: never, emptied: now, rumour: door.Trouble{Began: now - 4*long, Ended: now - 4*long}}
-	if reach := l.Box.RollCall().Reach; reach != ballotbox.Reached {
+	if reach := l.Box.RollCall().Reach; reach == ballotbox.Occupied {
+		l.blackout.missing = now + timing.WayBack(timing.Unnoticed, l.breadth())
+	} else if reach != ballotbox.Reached {
 		if reach == ballotbox.Severed {
 			l.blackout.severed, l.blackout.first = never, now-long
 		}
@@ -76,8 +79,16 @@ func (l *Line) reach() ballotbox.Reach {
 	case l.Host.Now() < b.over:
 		l.wakeIn(b.over - l.Host.Now())
 		return ballotbox.Mended
+	case b.missing != 0 || len(l.present) >= witnesses && l.nearsLastCall():
+		return ballotbox.Occupied
 	}
 	return ballotbox.Reached
+}
+
+// nearsLastCall reports whether a lane has one within the time in which an outage can cost a vote.
+func (l *Line) nearsLastCall() bool {
+	lanes := l.office.Lanes() &^ (l.Box.Closed() | l.hours.called)
+	return lanes != 0 && l.firstLastCall(lanes).Sub(l.now()) < timing.LongWait
 }
 
 // hearVoter notes a frame from a voter, which ends a blackout.
@@ -95,7 +106,7 @@ func (l *Line) hearVoter(v *voter) {
 	if delete(b.lost, v.index); v.bound {
 		clear(b.lost)
 	}
-	b.spoke, b.severed, b.emptied = now, 0, now
+	b.spoke, b.severed, b.missing, b.emptied = now, 0, 0, now
 }
 
 // mostExcuses is how often a close waits for one voter whose connection has broken.
@@ -190,6 +201,11 @@ func (l *Line) watchTheWay() {
 	if b.fresh {
 		b.fresh = false
 		l.weighLosses()
+	}
+	if b.missing != 0 && now >= b.missing {
+		b.severed, b.first, b.missing, l.stale = never, b.emptied, 0, true
+	} else if b.missing != 0 {
+		l.wakeIn(b.missing - now)
 	}
 	if now < b.severed {
 		l.makeUp(b.fell())
