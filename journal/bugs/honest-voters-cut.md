@@ -11,6 +11,7 @@
 
 **Cost.** A silent dropout holds a quiet office's batch for 2 s. A voter on a thin line loses its first run. A device that comes back with a new ticket may wait a second.
 
-**What is left.** Two devices that want different questions still take the place from each other, and the one that is away at the last run loses the questions that only it wanted. It is listed.
+**What is left.** Two devices that want different questions still take the place from each other, and the one that is away at the last run loses the questions that only it wanted. It is listed (`TestASecondDeviceWithFewerQuestionsCostsNoVote`).
+We did not let the device with more questions keep the place: its connection may be dead, and then the live one would miss the batch.
 
-**Tests.** `line/testdata/cut.txt`, and `TestAVoterWhoseAnswerWasLostIsToldTheGathering`.
+**Tests.** `line/testdata/cut.txt`, `TestOneOfTwoDevicesInTheFinalBatchVotes` and `TestAVoterWhoseAnswerWasLostIsToldTheGathering`.

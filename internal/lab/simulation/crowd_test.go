@@ -13,16 +13,24 @@ import (
 	"referendum/voter"
 )
 
-var drainSeeds = world.Seeds{From: 1, To: 2}
+var drainSeeds = world.Seeds{From: 2, To: 2}
 
 func init() { flag.Var(&drainSeeds, "drains", "the queues to drain, as FIRST-LAST or one number") }
 
 func TestQueueDrainsWithJammersAndDropouts(t *testing.T) {
 	t.Parallel()
-	drainSeeds.Each(t, drainQueue)
+	if left := drainQueue(t, 1); len(left) > 0 {
+		t.Errorf("%d voters have no receipt", len(left))
+	}
 }
 
-func drainQueue(t *testing.T, seed uint64) {
+func TestQueueDrainsWithOtherSeeds(t *testing.T) {
+	t.Parallel()
+	drainSeeds.Each(t, func(t *testing.T, seed uint64) { drainQueue(t, seed) })
+}
+
+// drainQueue returns the honest voters who have no receipt. It allows one, who came back after last call.
+func drainQueue(t *testing.T, seed uint64) []*simulation.Voter {
 	const crowd, rush, closes = 600, 20 * time.Second, 70 * time.Second
 	offences := []shuffle.Offence{shuffle.WrongVector, shuffle.WrongCommitment, cheat.SpoiltDeposit}
 	s := newTown(t, seed, 2*crowd, closes)
@@ -36,12 +44,23 @@ func drainQueue(t *testing.T, seed uint64) {
 	// The last few to drop out can only share a batch with later voters.
 	addHonest(s, crowd/2, rush, closes-townMixing.LastCall)
 	waits := timeWaits(s, voters)
-	expectSaved(t, s, voters[crowd/100:])
+	// One who is still dropping out at last call may come back after the final batch.
+	backLate := map[*simulation.Voter]bool{}
+	s.WrapSession = func(v *simulation.Voter, session simulation.Session) simulation.Session {
+		backLate[v] = s.Now() > closes-townMixing.LastCall
+		return session
+	}
+	finishVote(t, s)
+	left := slices.DeleteFunc(slices.Clone(voters[crowd/100:]), hasVoted)
+	if len(left) > 1 || len(left) == 1 && !backLate[left[0]] {
+		t.Errorf("%d voters have no receipt; the first was told: %+v", len(left), left[0].Results)
+	}
 	slices.Sort(*waits)
 	median, longest := (*waits)[len(*waits)/2], slices.Max(*waits)
 	if t.Logf("the median wait is %v, and the longest %v", median, longest); median > townMixing.Patience {
 		t.Errorf("half the voters waited over %v", townMixing.Patience)
 	}
+	return left
 }
 
 func TestSlowVotersVoteWithoutSlowingEveryBatch(t *testing.T) {

@@ -16,10 +16,7 @@ import (
 	"referendum/record"
 )
 
-// Fewer storms than this may have no pair to subtract.
-const enoughStorms = 40
-
-var storms = world.Seeds{From: 1, To: enoughStorms}
+var storms = world.Seeds{From: 1, To: 40}
 
 func init() {
 	flag.Var(&storms, "storms", "the storms in which to subtract batches, as FIRST-LAST or one number")
@@ -94,6 +91,24 @@ func (v *vote) strikeHandovers(until time.Duration) {
 	})
 }
 
+// rerunWithoutOne holds a vote whose first batch is mixed, cannot be logged, and is run again without one voter.
+func rerunWithoutOne() *vote {
+	v, struck := newVote(setting{voters: 40, calm: true, steady: true}), false
+	v.Tap(func(e world.Event) {
+		if d, _ := protocol.ParseDispatch(e.Body); struck || e.Kind != world.Sent || e.Message != host.KindToOffice || d.Topic != protocol.TopicMixed {
+			return
+		}
+		struck = true
+		v.After(0, v.Voters[0].Quit)
+		for _, other := range v.Offices[office] {
+			if leader := v.machine(e.Peer); other != leader {
+				v.After(2*downTime, v.Cut(leader, other))
+			}
+		}
+	})
+	return v.finish()
+}
+
 // An office that could read a batch, and then its rerun without one voter, would have that
 // voter's choice. Failures give it such pairs. In the control it has a holder's secrets too.
 func TestNoBatchCanBeSubtractedFromItsRerun(t *testing.T) {
@@ -119,7 +134,11 @@ func TestNoBatchCanBeSubtractedFromItsRerun(t *testing.T) {
 			all.add(found)
 		})
 	})
-	if t.Logf("%+v", all); storms.To-storms.From+1 >= enoughStorms && all.control == 0 {
+	t.Logf("%+v", all)
+	planned := rerunWithoutOne() // few storms have such a pair
+	if found := planned.subtract(planned.officeView().batches); found.exposed > 0 {
+		t.Errorf("of the planned pair the office can read %+v", found)
+	} else if found.control == 0 {
 		t.Error("there was nothing to subtract, even without the defence")
 	}
 	if found := defended().subtract(defended().officeView().batches); found.exposed > 0 {

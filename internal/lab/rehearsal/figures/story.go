@@ -55,6 +55,7 @@ type claim struct {
 // The causes for which a voter is unserved, besides the name of a refusal.
 const (
 	droppedOut  = "dropped_out"
+	beganLate   = "began_late" // they were due by last call, and their generator got to them after it
 	noAnswer    = "no_answer"
 	notOffered  = "not_in_batch" // their batch had no lane for the referendum
 	noReceipt   = "no_receipt"
@@ -189,6 +190,9 @@ func (story *Story) failure() string {
 	for _, referendum := range slices.Sorted(maps.Keys(story.owed)) {
 		owed := story.owed[referendum]
 		if tooLate := story.vanished && story.returned > owed.lastCall; !tooLate || !turnedAway(owed.cause) {
+			if story.began > owed.lastCall && owed.cause == history.RefusalName(protocol.Closed) {
+				return beganLate
+			}
 			return owed.cause
 		}
 	}

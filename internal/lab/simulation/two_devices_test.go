@@ -1,0 +1,39 @@
+package simulation_test
+
+import (
+	"testing"
+	"time"
+
+	"referendum/internal/lab/known"
+	"referendum/voter"
+)
+
+// twoDevices has a voter of the final batch wait on a second device too, from each of some moments.
+// The two take the place from each other about once a second.
+func twoDevices(t *testing.T, second voter.Choices) {
+	for step := range time.Duration(8) {
+		s := townWith(t, 1, 200, hours{0, townCloses}, hours{0, townCloses})
+		voters := addFinalBatch(s)
+		voters[0].Choices = voter.Choices{0: 0, 1: 0}
+		other := voters[0].Plan
+		other.Arrives, other.Choices, other.RoundTrip = townLastCall-4*time.Second+step*300*time.Millisecond, second, 400*time.Millisecond
+		s.AddVoter(other)
+		finishVote(t, s)
+		for q := range 2 {
+			if saved := s.Seal(leaf, q).Saved(); saved != uint64(len(voters)) {
+				t.Fatalf("step %d: question %d has %d ballots of %d", step, q, saved, len(voters))
+			}
+		}
+	}
+}
+
+func TestOneOfTwoDevicesInTheFinalBatchVotes(t *testing.T) {
+	t.Parallel()
+	twoDevices(t, voter.Choices{0: 0, 1: 0})
+}
+
+func TestASecondDeviceWithFewerQuestionsCostsNoVote(t *testing.T) {
+	known.Bug(t, "two-devices-different-questions", "question 0 has 39 ballots of 40")
+	t.Parallel()
+	twoDevices(t, voter.Choices{1: 0})
+}
