@@ -42,7 +42,7 @@ func (r *run) conclude(logs *check.Logs) *report.Partial {
 		Failed:  func(at check.Place) bool { return r.failed(at.Office, at.Referendum) },
 	})
 	p.Tally.Counts[figures.Lost] = judgement.Lost
-	p.Claims = judgement.Claims
+	p.Claims, p.TurnedAway = judgement.Claims, judgement.TurnedAway
 	serverLogs, err := r.Fleet.Logs()
 	if err != nil {
 		r.problem(fmt.Errorf("reading the replicas' logs: %w", err))

@@ -66,6 +66,10 @@ func TestWhatBreaksNoPromiseIsNoViolation(t *testing.T) {
 		"a lost ballot that is owned up":     {1, func(v *vote) { v.loseBallot(); v.notServed = append(v.notServed, credential(0)) }},
 		"a floor that an outage stranded":    {0, func(v *vote) { v.strandFloor(); v.Faults = down }},
 		"no count after an outage, owned up": {0, func(v *vote) { v.notServed, v.uncounted, v.Faults = nil, 79, down }},
+		"a seal that could not count, after overload": {0, func(v *vote) {
+			v.add(history.Event{At: 40, What: history.Retrying})
+			v.uncounted = 78
+		}},
 		"no count of a latecomer":            {0, func(v *vote) { v.notServed, v.voters[members].Began = nil, lastCall+0.001 }},
 		"no count of one who came back late": {0, func(v *vote) { v.leaveLast(lastCall + 1) }},
 		"no count in a failed town":          {0, func(v *vote) { v.notServed, v.failed = nil, true }},

@@ -6,6 +6,7 @@ import (
 	"referendum/federation"
 	"referendum/internal/lab/rehearsal/history"
 	"referendum/internal/lab/rehearsal/scenario"
+	"referendum/protocol"
 )
 
 // This file says which faults excuse an office. It goes by those that were dealt, and not by what the office says.
@@ -15,6 +16,8 @@ const (
 	failover = 3
 	// recovery is how many an office needs after any outage, for its voters to come back and be served.
 	recovery = 30
+	// largeRecovery is that of a large office, whose voters pause for longer.
+	largeRecovery = 45
 )
 
 // hinders reports whether a fault can keep a server from its voters or its peers.
@@ -49,6 +52,20 @@ func (t *trial) relaysOutBefore(office int, moment float64) bool {
 			return hinders(f) && f.During(moment-recovery, moment) && slices.Contains(f.Replicas, relay.Replica)
 		})
 	})
+}
+
+// noteTurnedAway adds the places at which a voter who began by last call failed to get in so near the
+// hard stop that others may still have been pausing then. That is the history's sign of overload.
+func (t *trial) noteTurnedAway(w *Witness, places map[Place]bool) {
+	window := float64(recovery)
+	if protocol.Breadth(&t.manifest.Offices[w.Office]).Large {
+		window = largeRecovery
+	}
+	for _, referendum := range w.chosen {
+		if w.retried > 0 && w.began <= t.scenario.LastCall(referendum) && w.retried > hardStopOf(t.scenario, referendum)-window {
+			places[Place{w.Office, referendum}] = true
+		}
+	}
 }
 
 func hardStopOf(s *scenario.Scenario, referendum int) float64 {

@@ -84,9 +84,12 @@ func (l *Logs) NotServed(at Place) map[sig.PublicKey]bool { return l.at(at).notS
 
 // Claims holds the claims of all machines against the audited totals. It returns
 // how many voters are in no seal's count, and the violations.
-func Claims(s *scenario.Scenario, claims []Claim, totals map[Place]Total, faults []history.Fault) (uncounted int64, violations []string) {
+func Claims(s *scenario.Scenario, claims []Claim, turnedAway []Place, totals map[Place]Total, faults []history.Fault) (uncounted int64, violations []string) {
 	f, voters := findings{scenario: s}, map[sig.PublicKey]bool{}
 	sentAway, short := map[Place]int{}, map[Place]bool{}
+	for _, at := range turnedAway {
+		short[at] = true
+	}
 	for _, c := range claims {
 		short[c.Place] = short[c.Place] || c.OutOfTime || c.Excused
 	}

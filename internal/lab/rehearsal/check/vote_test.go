@@ -170,7 +170,7 @@ func (v *vote) judge(t *testing.T) (violations []string, lost int64) {
 	})
 	v.Recount = j.Recount
 	sealed := map[Place]*record.SignedSeal{{town, 0}: sealOf(19, 1).Seal}
-	_, unkept := Claims(s, j.Claims, map[Place]Total{{town, 0}: {Tally: record.Tally{Uncounted: v.uncounted}, Listed: logs.NotServed(Place{town, 0})}}, v.Faults)
+	_, unkept := Claims(s, j.Claims, j.TurnedAway, map[Place]Total{{town, 0}: {Tally: record.Tally{Uncounted: v.uncounted}, Listed: logs.NotServed(Place{town, 0})}}, v.Faults)
 	return slices.Concat(
 		j.Violations, unkept, c.Batches(logs, Place{town, 0}), Totals(s, v.Published),
 		c.Answers(v.answers, sealed), c.ServerLogs(map[int][]string{town: {v.serverLog}}, witnesses),

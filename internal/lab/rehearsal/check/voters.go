@@ -1,6 +1,7 @@
 package check
 
 import (
+	"maps"
 	"slices"
 
 	"referendum/internal/lab/rehearsal/history"
@@ -28,6 +29,8 @@ type Judgement struct {
 	// Lost counts the honest voters with an entitlement spent, and that ballot in no sealed log.
 	Lost   int64
 	Claims []Claim
+	// TurnedAway has the places where a punctual voter could not get in shortly before the hard stop.
+	TurnedAway []Place
 }
 
 // A trial holds witnesses against the evidence.
@@ -53,6 +56,7 @@ func (c *Checker) Voters(witnesses []*Witness, e Evidence) Judgement {
 	t.lastRuns = lastRuns(witnesses, t.starts)
 	var lost int64
 	var claims []Claim
+	turnedAway := map[Place]bool{}
 	for _, w := range witnesses {
 		t.lines = append(t.lines, w.broken...)
 		t.checkTokens(w)
@@ -64,6 +68,7 @@ func (c *Checker) Voters(witnesses []*Witness, e Evidence) Judgement {
 			t.checkRefusal(w, r)
 		}
 		t.checkAnswered(w)
+		t.noteTurnedAway(w, turnedAway)
 		claims = append(claims, t.claimsOf(w)...)
 		if t.checkLost(w) && w.kind == scenario.Honest {
 			lost++
@@ -72,7 +77,7 @@ func (c *Checker) Voters(witnesses []*Witness, e Evidence) Judgement {
 			t.add(fair, Place{w.Office, anyReferendum}, "%s is named by a verdict", w)
 		}
 	}
-	return Judgement{t.lines, t.recount, lost, claims}
+	return Judgement{t.lines, t.recount, lost, claims, slices.Collect(maps.Keys(turnedAway))}
 }
 
 // runStarts dates each run by the first invitation that anyone saw. On a busy machine

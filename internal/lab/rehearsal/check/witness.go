@@ -48,6 +48,7 @@ type Witness struct {
 	began, ended float64
 	settled      float64 // when they began or last came back, if they then stayed
 	joined       float64 // when a door first took their join, or 0
+	retried      float64 // when they last gave up on a connection, or 0
 	setBack      float64 // when they last lost a connection or a run, or were turned away, or 0
 
 	runs       []attempt
@@ -129,6 +130,8 @@ func (h *hearing) hear(e *history.Event) {
 		h.setBack = max(h.setBack, e.At)
 	}
 	switch e.What {
+	case history.Retrying:
+		h.retried = max(h.retried, e.At)
 	case history.Joined:
 		h.joined = cmp.Or(h.joined, e.At)
 	case history.Invited, history.Mixing, history.LeftOut, history.Voided:

@@ -30,7 +30,7 @@ func Merge(partials []*Partial) (*Report, error) {
 	broken := check.Totals(s, check.Published{
 		Totals: all.Totals, Seen: all.Seen, Faults: all.Faults, Recount: all.Recount, Complete: all.Whole,
 	})
-	uncounted, unkept := check.Claims(s, all.Claims, all.Totals, all.Faults)
+	uncounted, unkept := check.Claims(s, all.Claims, all.TurnedAway, all.Totals, all.Faults)
 	r := &Report{
 		Version: Version, Seed: s.Seed, Machines: all.Machines, Ended: len(all.Problems) == 0,
 		Problems: distinct(all.Problems), Notes: distinct(all.Notes), Violations: distinct(slices.Concat(all.Violations, Shorten(broken), Shorten(unkept))),
@@ -83,7 +83,7 @@ func (p *Partial) add(other *Partial) {
 	p.Violations, p.Problems = append(p.Violations, other.Violations...), append(p.Problems, other.Problems...)
 	p.Notes, p.Replicas = append(p.Notes, other.Notes...), append(p.Replicas, other.Replicas...)
 	p.Faults, p.Seen = append(p.Faults, other.Faults...), append(p.Seen, other.Seen...)
-	p.Claims = append(p.Claims, other.Claims...)
+	p.Claims, p.TurnedAway = append(p.Claims, other.Claims...), append(p.TurnedAway, other.TurnedAway...)
 	p.Whole = p.Whole && other.Whole
 	p.Tally.Merge(other.Tally)
 	p.Recount.Merge(other.Recount)

@@ -38,11 +38,12 @@ type Partial struct {
 	// Queues are those of the offices whose voters ran on several machines.
 	Queues map[int]*figures.Queue
 
-	Totals  map[check.Place]check.Total // of the offices that this machine audits
-	Faults  []history.Fault             // likewise
-	Recount check.Recount
-	Claims  []check.Claim
-	Seen    []history.Seal
+	Totals     map[check.Place]check.Total // of the offices that this machine audits
+	Faults     []history.Fault             // likewise
+	Recount    check.Recount
+	Claims     []check.Claim
+	TurnedAway []check.Place
+	Seen       []history.Seal
 	// Whole says that every voter of this machine was recorded and checked.
 	Whole bool
 
