@@ -11,12 +11,12 @@ import (
 // twoDevices has a voter of the final batch wait on a second device too, from each of some moments.
 // The two take the place from each other about once a second.
 func twoDevices(t *testing.T, second voter.Choices) {
-	for step := range time.Duration(8) {
+	for step := range 8 {
 		s := townWith(t, 1, 200, hours{0, townCloses}, hours{0, townCloses})
 		voters := addFinalBatch(s)
 		voters[0].Choices = voter.Choices{0: 0, 1: 0}
 		other := voters[0].Plan
-		other.Arrives, other.Choices, other.RoundTrip = townLastCall-4*time.Second+step*300*time.Millisecond, second, 400*time.Millisecond
+		other.Arrives, other.Choices, other.RoundTrip = townLastCall-4*time.Second+time.Duration(step)*300*time.Millisecond, second, 400*time.Millisecond
 		s.AddVoter(other)
 		finishVote(t, s)
 		for q := range 2 {
