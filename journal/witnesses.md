@@ -1,5 +1,7 @@
 # Witnesses
 
+[witness-rule.md](witness-rule.md) has since reversed this page's main choice.
+
 ## The problem
 
 In 0.5.0 two ordinary events lost saved ballots. A restarted replica had to hear all its peers, because its disk might be old.

@@ -9,14 +9,14 @@ import (
 
 // vouchCmd lets an office start without its witnesses. No timeout does that, since a restored
 // office would then go on without its saved ballots. Use it only when the witnesses are gone
-// for good and no disk was restored. See journal/witnesses.md.
+// for good and no disk was restored. See journal/witness-rule.md.
 type vouchCmd struct {
 	Dir string `arg:"" help:"The directory of one of the office's replicas, which must be stopped." type:"existingdir"`
 }
 
 func (c *vouchCmd) Help() string {
-	return "An office whose replicas all restarted asks its witnesses in other offices whether its disks are old. " +
-		"If those are gone for good, this lets it go on without them, once. " +
+	return "An office needs its witnesses in other offices to save anything, and to know after a restart that its disks are not old. " +
+		"If those are gone for good, this lets it go on without them, for as long as that replica then runs. " +
 		"Never use it after a restore from a backup: the office would then go on without saved ballots."
 }
 

@@ -9,5 +9,6 @@ A peer's clock was read without the time that its message had taken.
 
 **Fix.** The marks are gone. Witnesses answer with their time of day, and what most of their offices have reached decides, within the range of the office's own clocks. Every leader has just heard them.
 Messages between replicas echo the receiver's steady clock, which bounds how late each can be. A reading goes back only if lateness cannot explain it. That adds 16 bytes to a message.
+The phases in a replica's status went by its own clock too, and now go by the office's.
 
-**Tests.** `replica.TestWitnessesSayWhichOfTwoClocksIsRight` and `replica.TestLateMessagesDoNotSetTheClockBack`.
+**Tests.** `TestOneFastClockDoesNotCallAParentClosed`, `replica.TestWitnessesSayWhichOfTwoClocksIsRight` and `replica.TestLateMessagesDoNotSetTheClockBack`.

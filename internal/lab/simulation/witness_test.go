@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"referendum/api"
 	"referendum/federation/federationtest"
 	"referendum/internal/lab/simulation"
 	"referendum/internal/lab/simulation/world"
@@ -126,4 +127,15 @@ func TestAFollowerWithASlowClockAsksItsWitnessesAgain(t *testing.T) {
 	s.Pass(6 * time.Second)
 	s.Offices[leaf][1].Kill()
 	expectSaved(t, s, voters)
+}
+
+func TestOneFastClockDoesNotCallAParentClosed(t *testing.T) {
+	t.Parallel()
+	s := newTown(t, 1, 200, time.Minute)
+	parent := s.Offices[1][1]
+	parent.Skew = time.Hour
+	s.Pass(2 * time.Second)
+	if phase := simulation.NodeOn(parent).Status().Referenda[0].Phase; phase != api.Open {
+		t.Errorf("the parent says %v", phase)
+	}
 }

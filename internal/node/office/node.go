@@ -130,6 +130,14 @@ func (n *Node) clock() time.Time {
 	return n.replica.LastAgreed()
 }
 
+// timeOrOwn goes by this machine's clock only if the replica has never known its office's time.
+func (n *Node) timeOrOwn() time.Time {
+	if n.replica.HasAgreed() {
+		return n.clock()
+	}
+	return n.host.Wall()
+}
+
 // Time returns the office's time as it was last agreed, which is long past if it never was.
 func (n *Node) Time() time.Time { return n.replica.LastAgreed() }
 

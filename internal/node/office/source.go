@@ -36,7 +36,7 @@ func (n *Node) Status() api.Status {
 }
 
 func (n *Node) referendumStatus(lane, referendum int) api.ReferendumStatus {
-	r, now := &n.manifest.Referenda[referendum], n.host.Wall()
+	r, now := &n.manifest.Referenda[referendum], n.timeOrOwn()
 	status, closed := api.ReferendumStatus{ID: r.ID}, !now.Before(n.closes(referendum))
 	if n.municipal != nil {
 		status.TokensIssued, closed = n.municipal.box.Tokens(lane), n.municipal.box.Closed().Has(lane)

@@ -120,6 +120,9 @@ func (r *Replica) agree(origin time.Time) {
 // a follower is its leader's word. Before that it is long past.
 func (r *Replica) LastAgreed() time.Time { return r.origin.Add(r.host.Now()) }
 
+// HasAgreed reports whether the majority's time has ever been known here.
+func (r *Replica) HasAgreed() bool { return !r.origin.IsZero() }
+
 // believes reports whether the time may go back to an origin. A message that lay
 // unread during a pause looks like a slow clock, so the time goes far behind this
 // replica's own only once fresh messages have had time to come.

@@ -68,8 +68,8 @@ func (g *group) add(f *federationtest.Federation, id federation.ReplicaID) *worl
 		return n, err
 	})
 	m.Stopped = func(err error) {
-		if errors.Is(err, replica.ErrOutdated) && !m.HadTwin() {
-			g.t.Fatalf("%v never had a twin, and ends: %v", id, err)
+		if errors.Is(err, replica.ErrOutdated) && !m.MayBeOutdated() {
+			g.t.Fatalf("%v never had a twin or a wrong clock, and ends: %v", id, err)
 		}
 		if err != nil {
 			g.errs = append(g.errs, err)

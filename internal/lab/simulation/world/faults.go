@@ -54,7 +54,7 @@ func (s *Storm) slow(m *Machine, _ []*Machine) {
 func (s *Storm) skew(_ *Machine, office []*Machine) {
 	m, by := Pick(s.world, office[:len(office)/2]), s.world.Between(-time.Minute, time.Minute)
 	m.Note("has its clock moved by %v", by)
-	m.Skew += by
+	m.Skew, m.outdatable = m.Skew+by, true
 	s.awhile(func() { m.Skew -= by })
 }
 

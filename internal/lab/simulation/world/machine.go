@@ -35,12 +35,12 @@ type Machine struct {
 	// error, or with nil if it was killed.
 	Stopped func(error)
 
-	world    *World
-	boot     func(host.Host, replica.Disk) (Program, error)
-	process  *process // nil while it is down
-	isolated int
-	hadTwin  bool
-	dark     bool // without power, so that it does not even refuse connections
+	world      *World
+	boot       func(host.Host, replica.Disk) (Program, error)
+	process    *process // nil while it is down
+	isolated   int
+	outdatable bool
+	dark       bool // without power, so that it does not even refuse connections
 }
 
 // Add adds a machine with an empty disk. It calls boot at each Start.

@@ -5,7 +5,7 @@ package world
 // the first one's, but whoever it calls answers on that link until the first calls.
 func (m *Machine) Twin(image Image) *Machine {
 	m.Note("gets a twin")
-	m.hadTwin = true
+	m.outdatable = true
 	twin := &Machine{ID: m.ID, world: m.world, boot: m.boot}
 	twin.Disk = &Disk{machine: twin, twinOf: m.Disk}
 	twin.Disk.Restore(image)
@@ -13,8 +13,9 @@ func (m *Machine) Twin(image Image) *Machine {
 	return twin
 }
 
-// HadTwin reports whether Twin was ever called.
-func (m *Machine) HadTwin() bool { return m.hadTwin }
+// MayBeOutdated reports whether a process here may have to end with [replica.ErrOutdated]: the machine has had a twin,
+// or a storm has moved its clock, so that a dead process may have a higher number than its successor.
+func (m *Machine) MayBeOutdated() bool { return m.outdatable }
 
 // noteCaller makes a process's link to a replica lead to the machine that has just
 // sent something. If that takes the link from its twin, both ends hear that it broke.
