@@ -7,6 +7,7 @@ This round took the option that it had turned down: **nothing counts before witn
 
 - **One office in full, or a majority of each.** Two quorums of two thirds can share only old disks. A whole office and a majority of it cannot. Writing with one office lets a town close when its holders are dead, which is why the parent is now a witness.
 - **The price is the reading.** If any one office can hold a note alone, a restart must hear from every one. After a blackout of the whole federation, an office that stays dark holds up those that it is a witness of, until an official vouches. 0.7.0 went on there, and could not tell it from a restore.
+- **An orderly stop pays less.** If every disk ends with the same stop, the office can have gone on only by an election after a whole restart. That claim goes to most witness offices, so most of them can rule it out. A power cut leaves no such record.
 - **A recovery may miss a peer.** The first design had it hear every member, which stalls the likeliest fault of all: a power cut after which one machine stays down. Reading the witnesses in its place is not enough by itself.
   A candidate that is cut off can still hold a vote of the dead process for a higher term, and claim that at other witnesses. So such an election leaves a *fence*, and whoever has no entry beyond the fence must read too.
   We weighed a leap of terms, which a half-written leap defeats, and a second round of votes, which slows every failover and does not stop twins.

@@ -148,6 +148,9 @@ func (n *Node) vouch(purpose sig.Purpose, body []byte) bool {
 // Peer takes a message from a replica whose identity its link has proven.
 func (n *Node) Peer(from federation.ReplicaID, kind host.Kind, body []byte) {
 	colleague := from.Office == n.id.Office
+	if kind == host.KindSlow {
+		n.replica.LineIsBusy()
+	}
 	if !colleague && n.municipal != nil {
 		n.municipal.outside.hear(from)
 	}

@@ -132,7 +132,9 @@ func (r *Replica) isElected() bool {
 	switch {
 	case !r.written(r.holdsClaim):
 		return unanimous && r.excused()
-	case unanimous, t.plain && p.fence <= end.term:
+	case unanimous && t.sure != 0, t.plain && p.fence <= end.term:
+		return true
+	case unanimous && (r.vouchedFor() || p.wide(r.holdsClaim, r.log.lists.roster())):
 		return true
 	}
 	return p.read(r.holdsClaim, r.log.lists.roster())
@@ -148,7 +150,7 @@ func (r *Replica) isSure(replica int) bool {
 	if replica != r.id.Replica {
 		return r.peers[replica].sure
 	}
-	return r.recovery == nil && r.appliedTerm >= r.sureFrom && (!r.early || r.applied > 0)
+	return r.recovery == nil && r.appliedTerm >= r.sureFrom && !r.doubtful && (!r.early || r.applied > 0)
 }
 
 // vouchedFor reports whether a running replica of the office has an official's word. That was for

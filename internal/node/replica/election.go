@@ -51,7 +51,7 @@ func (r *Replica) noteRole() {
 	case now == was:
 	case now.leader != NoLeader:
 		r.host.Log().Info("the office has a leader", "leader", now.leader, "term", now.term)
-		e.tries = 0
+		e.tries, r.doubtful = 0, false
 		if now.state == raft.StateLeader {
 			r.startPace()
 		} else {

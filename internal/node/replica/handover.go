@@ -33,8 +33,12 @@ type handover struct {
 	lacks     set // as a leader or candidate
 	reaches   set
 	triedAt   time.Duration // for a peer that lacks something
+	busyUntil time.Duration // its own line to other offices is full, so their answers are late
 	holdUntil time.Duration // it has handed over, and does not campaign before
 }
+
+// LineIsBusy says that a long message to or from another office is slowly getting through.
+func (r *Replica) LineIsBusy() { r.handover.busyUntil = r.host.Now() + timing.BusyLine }
 
 // considerHandover is called at each of a leader's or a waiting candidate's heartbeats.
 // It reports whether the replica has handed over.
@@ -43,6 +47,9 @@ func (r *Replica) considerHandover() bool {
 	h.lacks = set(0).
 		with(needWitnesses, !r.written(r.answersWithin(timing.WitnessSilence))).
 		with(needRelays, r.relays != nil && r.role().state == raft.StateLeader && r.relays.Silent())
+	if now < h.busyUntil { // a successor would fill it alike, and begin every run anew
+		h.lacks = 0
+	}
 	needs, successor := h.lacks.with(needWitnesses, true), NoLeader
 	for i := range r.peers {
 		p := &r.peers[i]

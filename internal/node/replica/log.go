@@ -21,6 +21,7 @@ const (
 	recordMark    = 3 // all before it had been synced when it was written
 	recordVouch   = 4 // an official says that the log up to here is not from a backup
 	recordTenures = 5
+	recordRest    = 6 // the process was stopped in good order
 )
 
 var mark = record{head: []byte{recordMark}}
@@ -42,6 +43,7 @@ type diskLog struct {
 	file    *recordFile
 	state   logState
 	vouched bool // when the file was opened, its last record said so
+	rested  bool // or this
 	history history
 	lists   lists
 	tenures tenures // as last written
@@ -139,9 +141,9 @@ func (l *diskLog) scan() (err error) {
 func (l *diskLog) loadRecord(payload []byte, at place) error {
 	r := wire.NewReader(payload)
 	kind := r.U8()
-	l.vouched = kind == recordVouch
+	l.vouched, l.rested = kind == recordVouch, kind == recordRest
 	switch kind {
-	case recordVouch:
+	case recordVouch, recordRest:
 		return r.Done()
 	case recordState:
 		l.state = logState{term: r.U64(), vote: r.U64(), whole: r.Bool()}

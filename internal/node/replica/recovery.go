@@ -55,6 +55,7 @@ type answer struct {
 	life, term, commit uint64
 	whole, sure        bool
 	vouched            bool // the official's word covers the process that asked
+	rest               rest
 	roster             roster
 	history            history
 }
@@ -128,7 +129,7 @@ func (r *Replica) receiveProbe(from int, in *wire.Reader) error {
 // ownAnswer includes what is not yet synced: a leader sends entries while it
 // syncs them, so a follower may have acknowledged those too.
 func (r *Replica) ownAnswer() *answer {
-	a := &answer{life: r.life, commit: r.applied, sure: r.isSure(r.id.Replica), vouched: r.vouched}
+	a := &answer{life: r.life, commit: r.applied, sure: r.isSure(r.id.Replica), vouched: r.vouched, rest: r.rest}
 	if r.node != nil {
 		r.handleReady()
 		a.commit = r.node.BasicStatus().GetCommit()
@@ -138,13 +139,15 @@ func (r *Replica) ownAnswer() *answer {
 }
 
 func (a *answer) append(b []byte) []byte {
-	b = wire.AppendU64(wire.AppendU64(b, a.term), a.commit)
+	for _, n := range []uint64{a.term, a.commit, a.rest.tenures, a.rest.term} {
+		b = wire.AppendU64(b, n)
+	}
 	b = wire.AppendBool(wire.AppendBool(wire.AppendBool(b, a.whole), a.sure), a.vouched)
 	return wire.AppendList(wire.AppendBool(a.roster.append(b), a.roster.listed), a.history, appendPosition)
 }
 
 func readAnswer(in *wire.Reader) *answer {
-	a := &answer{term: in.U64(), commit: in.U64(), whole: in.Bool(), sure: in.Bool(), vouched: in.Bool()}
+	a := &answer{term: in.U64(), commit: in.U64(), rest: rest{in.U64(), in.U64()}, whole: in.Bool(), sure: in.Bool(), vouched: in.Bool()}
 	a.roster, a.history = roster{readAbsence(in), in.Bool()}, readHistory(in)
 	if last := a.history.last(); last.term > a.term || last.index < a.commit {
 		in.Fail("an answer contradicts its own log")
@@ -197,7 +200,7 @@ func (r *Replica) weighAnswers() {
 		r.host.Log().Error(loss)
 	}
 	switch rec.stopped = loss; {
-	case loss == "" && (!r.needsWitnesses() || r.hasReadWitnesses() || r.isVouchedFor()):
+	case loss == "" && (!r.needsWitnesses() || r.hasReadWitnesses() || r.hasRested() || r.isVouchedFor()):
 		r.adopt()
 	case loss == "" && r.isEarly():
 		r.early = true
@@ -319,7 +322,7 @@ func (r *Replica) adopt() {
 			state.term = max(state.term, a.term)
 		}
 	}
-	if r.needsWitnesses() && !r.hasReadWitnesses() && !r.early {
+	if r.needsWitnesses() && !r.hasReadWitnesses() && !r.hasRested() && !r.early {
 		state.term += r.random() % termLeap
 	}
 	if len(r.unanswered()) > 0 {
@@ -327,6 +330,7 @@ func (r *Replica) adopt() {
 		r.sureFrom = state.term
 	}
 	r.readyGoal = rec.goal
+	r.doubtful = r.isWholeRestart()
 	// A vote for itself keeps the replica from giving another in this term, and
 	// is never counted, since a campaign starts a new term.
 	state.vote = raftID(r.id.Replica)

@@ -162,6 +162,8 @@ type Replica struct {
 	readyAt      uint64        // the last index that was known to be committed at the start
 	readyGoal    position      // the end of the log as it was recovered
 	sureFrom     uint64        // it has missed a peer at the start, and is unsure until it applies an entry of this term; or 0
+	rest         rest          // as its disk had it at the start
+	doubtful     bool          // no replica was sure at its start, so it is not until it knows of a leader
 	early        bool          // it has started on an empty log, without witnesses
 	wordAt       time.Duration // when a process last came that may have brought one
 	wordLapsed   bool
@@ -214,7 +216,8 @@ func Open(c Config) (*Replica, error) {
 		return nil, err
 	}
 	r := &Replica{
-		host: c.Host, id: id, signer: c.Signer, machine: c.Machine, examiner: c.Examine, relays: c.Relays, finished: c.Finished, timed: c.Timed,
+		recovery: &recovery{since: c.Host.Now()},
+		host:     c.Host, id: id, signer: c.Signer, machine: c.Machine, examiner: c.Examine, relays: c.Relays, finished: c.Finished, timed: c.Timed,
 		due: c.Due, log: log, effects: effects, panel: newPanel(m, id.Office),
 		peers:   make([]peer, len(m.Offices[id.Office].Replicas)),
 		witness: &witness{offices: m.Witnessed(id)},
@@ -238,12 +241,12 @@ func Open(c Config) (*Replica, error) {
 	if r.vouched = log.vouched; r.vouched {
 		log.queue(mark) // the word is for one start
 	}
+	r.rest = log.rest()
 	r.life, r.tenures = r.random(), slices.Clone(log.tenures)
 	r.takeTenure(r.tenures[id.Replica])
 	for i := range r.peers {
 		r.peers[i].issued = r.random()
 	}
-	r.recovery = &recovery{since: c.Host.Now()}
 	r.beginRound()
 	return r, nil
 }
@@ -319,7 +322,7 @@ func (r *Replica) Err() error { return r.err }
 func (r *Replica) Close() error {
 	var err error
 	if r.err == nil {
-		err = r.effects.finish()
+		err = errors.Join(r.effects.finish(), r.writeRest())
 	}
 	r.fail(errors.New("the replica is closed"))
 	return errors.Join(err, r.log.file.close(), r.effects.file.close(), r.witness.file.close(), r.proofs.file.close())

@@ -482,3 +482,17 @@ func TestVouchLapsesWhenTheWitnessesAreBack(t *testing.T) {
 	g.propose(g.leader(), "unwitnessed")
 	g.expectStall("stalled", g.leader())
 }
+
+func TestLeaderWhoseOwnTransfersFillItsLineDoesNotHandOver(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.settle()
+	g.sever(g.machines[:1], g.witnesses)
+	for range 20 {
+		g.machines[0].Turn(g.node(0).LineIsBusy)
+		g.keepBusy(time.Second)
+	}
+	if len(g.leaders) != 1 {
+		t.Fatalf("the leaders by term were %v", g.leaders)
+	}
+	g.await("a successor, once nothing gets through", 12*time.Second, func() bool { return g.leader() > 0 })
+}

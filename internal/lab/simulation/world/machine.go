@@ -90,6 +90,14 @@ func (m *Machine) Kill() {
 	}
 }
 
+// Stop ends the process in good order, if its program has a way to.
+func (m *Machine) Stop() {
+	if program, ok := m.Program().(io.Closer); ok {
+		m.Note("is stopped, with the error %v", program.Close())
+	}
+	m.Kill()
+}
+
 // CutPower ends the process without a word to anyone, and tears whatever is not
 // synced.
 func (m *Machine) CutPower() {

@@ -11,7 +11,7 @@ import (
 // Widen adds to the mix the faults that try the witnesses: broken uplinks, shifting
 // majorities in every office at once, twins, and the restore of one office.
 func (s *Storm) Widen() {
-	wide := []fault{(*Storm).cutUplink, (*Storm).narrowUplink, (*Storm).ambushAll, (*Storm).restore, (*Storm).twin}
+	wide := []fault{(*Storm).cutUplink, (*Storm).narrowUplink, (*Storm).ambushAll, (*Storm).restore, (*Storm).twin, (*Storm).backUpCold}
 	for range 2 + s.world.Rand.IntN(6) {
 		s.faults = append(s.faults, Pick(s.world, wide))
 	}
@@ -65,6 +65,18 @@ func (s *Storm) ambushAll(*Machine, []*Machine) {
 	}
 }
 
+// backUpCold stops an office's machines in good order, at once or one after another, and copies their disks.
+func (s *Storm) backUpCold(_ *Machine, office []*Machine) {
+	spread := Pick(s.world, []time.Duration{0, 0, s.span})
+	for _, m := range office {
+		s.within(spread, func() {
+			m.Stop()
+			s.backUp(m, office)
+			s.cold[m] = m.Disk.Image()
+		})
+	}
+}
+
 // restore puts a majority of an office, or all of it, back on old disks. That happens once
 // in a storm, and not while another office is short of data, which may need this one's notes.
 // An official later finds the newer disks, unless the office has gone on.
@@ -76,8 +88,11 @@ func (s *Storm) restore(_ *Machine, office []*Machine) {
 	s.restored = office
 	order := w.Rand.Perm(len(office))[:Pick(w, []int{len(office)/2 + 1, len(office)})]
 	kept, old := map[int]Image{}, map[int]Image{}
+	cold := w.Chance(0.7)
 	for _, i := range order {
-		old[i] = Pick(w, s.images[office[i]])
+		if old[i] = Pick(w, s.images[office[i]]); cold && s.cold[office[i]] != nil {
+			old[i] = s.cold[office[i]]
+		}
 		s.backUp(office[i], office)
 		kept[i] = office[i].Disk.Image()
 		office[i].Disk.Restore(old[i])

@@ -21,6 +21,7 @@ type Storm struct {
 	over    bool
 	endings []func()
 	images  map[*Machine][]Image
+	cold    map[*Machine]Image   // the last that was made after an orderly stop
 	damaged map[*Machine]Program // has lost data, and what ran then, which cannot repair it
 	twinned map[*Machine]bool
 	dead    map[*Machine]bool // until the storm has ended and Revive is called
@@ -46,7 +47,7 @@ func (w *World) NewStorm(offices [][]*Machine, gap time.Duration, status func(Pr
 	s := &Storm{
 		world: w, offices: offices, status: status,
 		span:   Pick(w, []time.Duration{30 * time.Millisecond, 500 * time.Millisecond, 4 * time.Second}),
-		images: map[*Machine][]Image{}, damaged: map[*Machine]Program{},
+		images: map[*Machine][]Image{}, cold: map[*Machine]Image{}, damaged: map[*Machine]Program{},
 		twinned: map[*Machine]bool{}, dead: map[*Machine]bool{},
 	}
 	for range 2 + w.Rand.IntN(10) {

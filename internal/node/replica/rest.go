@@ -1,0 +1,60 @@
+package replica
+
+import (
+	"hash/fnv"
+	"slices"
+)
+
+// An office that was stopped whole, in good order, can start without one of its witnesses' offices.
+//
+// Each process ends its log with the tenures that it knew. If all disks name the same, no process ran beside
+// those. So the office can have gone on only by an election in which no voter was sure, and the claim of
+// such an election is held widely (see isElected). If the witnesses know of none, the disks are the latest.
+
+// A rest is what a disk says of the stop that it ends with. It is zero for any other end.
+type rest struct {
+	tenures uint64 // their digest
+	term    uint64
+}
+
+func (l *diskLog) rest() rest {
+	if !l.rested {
+		return rest{}
+	}
+	digest := fnv.New64a()
+	_, _ = digest.Write(l.tenures.append(nil)) // it never fails
+	return rest{tenures: digest.Sum64(), term: l.state.term}
+}
+
+// writeRest needs no sync: a start that finds no such record only asks for more witnesses.
+func (r *Replica) writeRest() error {
+	if r.recovery != nil || r.superseded || r.log.writing {
+		return nil
+	}
+	return r.log.file.write(r.log.synced, []record{{head: r.tenures.append([]byte{recordTenures})}, {head: []byte{recordRest}}})
+}
+
+// wide reports whether some witnesses share a sound one with any others that are wide, and with any reading.
+func (p *panel) wide(in func(panelist) bool, of roster) bool {
+	s := p.spread(in)
+	return s.founds() && s.full&^of.offices != 0
+}
+
+// hasRested reports whether all disks are of one orderly stop, and the office has not gone on since.
+func (r *Replica) hasRested() bool {
+	answers := r.recovery.answers
+	var term uint64
+	for _, a := range answers {
+		if a == nil || a.rest == (rest{}) || a.rest.tenures != r.rest.tenures {
+			return false
+		}
+		term = max(term, a.rest.term)
+	}
+	remembers := func(s panelist) bool { return s.answered && s.known }
+	return r.panel.term <= term && r.panel.wide(remembers, answers[r.best()].roster)
+}
+
+// isWholeRestart reports whether no replica that has answered is sure.
+func (r *Replica) isWholeRestart() bool {
+	return !slices.ContainsFunc(r.recovery.answers, func(a *answer) bool { return a != nil && a.sure })
+}

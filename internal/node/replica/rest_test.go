@@ -1,0 +1,85 @@
+package replica_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"referendum/internal/lab/simulation/world"
+	"referendum/internal/node/host"
+)
+
+// stopInTurn leaves time for an election between one stop and the next.
+func (g *group) stopInTurn() {
+	for _, m := range g.machines {
+		m.Stop()
+		g.Run(100 * time.Millisecond)
+	}
+}
+
+func TestOfficeThatWasStoppedInGoodOrderStartsWithoutOneWitnessOffice(t *testing.T) {
+	for _, size := range []int{3, 5} {
+		g := newGroup(t, 1, size)
+		g.commit("a")
+		g.Run(time.Second)
+		g.stopInTurn()
+		cutPower(g.witnesses[:size]...)
+		start(g.machines...)
+		g.expectService(2 * time.Second)
+	}
+}
+
+// The office goes on after its backup, and tells only one witness office as far as it may. That one is then away.
+func TestRestoreOfAColdBackupIsNoticed(t *testing.T) {
+	for _, hearClaims := range []bool{true, false} {
+		g := newGroup(t, 1, 3)
+		g.commit("a")
+		g.Run(time.Second)
+		g.stopInTurn()
+		restore := backUp(g.machines...)
+		g.Drop = func(e world.Event) bool {
+			const kindAsk, indexOfNote = 1, 18
+			if e.Message != host.KindWitness || e.Machine.Office != 0 || e.Body[1] == kindAsk || e.Peer.Office == g.witnesses[0].ID.Office {
+				return false
+			}
+			return !hearClaims || slices.Max(e.Body[indexOfNote:indexOfNote+8]) > 0
+		}
+		start(g.machines...)
+		if !hearClaims {
+			g.expectStall("")
+			continue
+		}
+		g.commit("saved")
+		cutPower(g.witnesses[:3]...)
+		g.Drop = nil
+		restore()
+		g.expectStall("waiting to hear that its disk is not old", 0, 1, 2)
+	}
+}
+
+// No witness knows of a term beyond that of the last copy.
+func TestBackupsOfOneReplicaAtATimeAreNoRest(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.commit("a")
+	var restores []func()
+	for i := range g.machines {
+		if i == 2 && g.leader() == 2 {
+			t.Fatal("the last to stop leads")
+		}
+		m := g.machines[i]
+		m.Stop()
+		restores = append(restores, backUp(m))
+		g.awaitLeader()
+		m.Start()
+		g.settle()
+		g.Run(time.Second)
+	}
+	mend := g.sever(g.machines, g.witnesses[3:])
+	g.commit("saved")
+	mend()
+	cutPower(slices.Concat(g.machines, g.witnesses[:3])...)
+	for _, restore := range restores {
+		restore()
+	}
+	g.expectStall("waiting to hear that its disk is not old", 0, 1, 2)
+}
