@@ -67,10 +67,17 @@ func (c *declareFailedCmd) submit(ctx context.Context, m *federation.Manifest, d
 // checkNotExtended asks the office itself, in case its parent has not heard of an extension.
 // Most likely it does not answer. Only an order with its signatures is believed.
 func checkNotExtended(ctx context.Context, client *remote.Client, d *record.Declaration, wait time.Duration) error {
-	ctx, cancel := context.WithTimeout(ctx, wait)
+	asking, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
-	if order, _ := client.Extension(ctx, d.Office, d.Referendum); order != nil && time.Now().Before(order.Extend.Closes) {
-		return d.TooEarly(client.Manifest(), order.Extend.Closes)
+	order, _ := client.Extension(asking, d.Office, d.Referendum)
+	if order == nil || !time.Now().Before(order.Extend.Closes) {
+		return nil
 	}
-	return nil
+	m := client.Manifest()
+	parent := m.Offices[d.Office].Parent
+	slot, _ := m.Offices[parent].Slot(d.Office)
+	if fillings, err := client.Fillings(ctx, parent, d.Referendum); err == nil && !fillings[slot].Empty() {
+		return nil // it is too late to object, and the official must learn what is on record
+	}
+	return d.TooEarly(m, order.Extend.Closes)
 }

@@ -28,4 +28,10 @@ func TestOnlyAnOfficesOwnSignedExtensionHoldsUpItsDeclaration(t *testing.T) {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
+	top := n.Offices[f.Manifest.Top]
+	top.Change(func() { top.Referenda[0].Fillings[0] = record.Filling{Declaration: d} })
+	n.Offices[0].Change(func() { n.Offices[0].Extended = recordtest.Signed(f, extension(0)) })
+	if err := checkNotExtended(t.Context(), n.Client(), d, time.Minute); err != nil {
+		t.Errorf("a failure that is on record was denied: %v", err)
+	}
 }

@@ -4,13 +4,14 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
-	"crypto/x509"
 	"fmt"
 	"log/slog"
 	"os"
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"referendum/internal/server/transport"
 )
 
 // certificatePoll is how often the certificate's files are read again.
@@ -49,8 +50,8 @@ func (c *certificate) flaws(cert *tls.Certificate) (flaws []string) {
 	if leaf.VerifyHostname(c.host) != nil {
 		flaws = append(flaws, "is not for "+c.host)
 	}
-	if leaf.PublicKeyAlgorithm == x509.Ed25519 {
-		flaws = append(flaws, "has an Ed25519 key")
+	if !transport.BrowsersTake(leaf.PublicKey) {
+		flaws = append(flaws, "has a kind of key that browsers refuse")
 	}
 	if len(cert.Certificate) == 1 && !bytes.Equal(leaf.RawIssuer, leaf.RawSubject) {
 		flaws = append(flaws, "comes without its issuer's")

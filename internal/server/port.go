@@ -2,9 +2,13 @@ package server
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"net/netip"
+	"slices"
+	"syscall"
 
 	"referendum/internal/node/municipal/line"
 	"referendum/internal/server/gate"
@@ -13,24 +17,24 @@ import (
 
 // listen opens the replica's port.
 func (s *server) listen(ctx context.Context, own string, options Options) (listener net.Listener, err error) {
-	if listener = options.Listener; listener == nil {
-		address := options.Listen
-		if address == "" {
-			address = listenAddress(ctx, own, transport.LookUp)
+	var sockets []*net.TCPListener
+	if tcp, ok := options.Listener.(*net.TCPListener); ok {
+		sockets = append(sockets, tcp)
+	} else if listener = options.Listener; listener == nil {
+		addresses := []string{options.Listen}
+		if options.Listen == "" {
+			addresses = listenAddresses(ctx, own, transport.LookUp)
 		}
-		// Every protocol here notices silence by itself, and none has a use for
-		// several paths, so neither is worth its system calls.
-		config := net.ListenConfig{KeepAlive: -1}
-		config.SetMultipathTCP(false)
-		if listener, err = config.Listen(ctx, "tcp", address); err != nil {
+		if sockets, err = openSockets(ctx, addresses, s.turns.log); err != nil {
 			return nil, fmt.Errorf("opening the port (--listen chooses another address): %w", err)
 		}
 	}
-	if tcp, ok := listener.(*net.TCPListener); ok {
-		transport.AwaitHellos(tcp)
-		transport.DelayAcks(tcp)
-		t := s.turns
-		s.gate = gate.New(tcp, gate.Config{
+	for _, socket := range sockets {
+		transport.AwaitHellos(socket)
+		transport.DelayAcks(socket)
+	}
+	if t := s.turns; sockets != nil {
+		s.gate = gate.New(sockets, gate.Config{
 			State: s.lobby.state, Links: func() []net.Conn { return t.peers.Inside() },
 			Dropping: func() { t.trouble.note(t.Now()) }, Log: t.log,
 		})
@@ -40,6 +44,34 @@ func (s *server) listen(ctx context.Context, own string, options Options) (liste
 		listener = options.WrapListener(listener)
 	}
 	return listener, nil
+}
+
+// openSockets listens on those of some addresses that this machine has, which must be one at least.
+func openSockets(ctx context.Context, addresses []string, log *slog.Logger) (sockets []*net.TCPListener, lacking error) {
+	// Every protocol here notices silence by itself, and none has a use for
+	// several paths, so neither is worth its system calls.
+	config := net.ListenConfig{KeepAlive: -1}
+	config.SetMultipathTCP(false)
+	for _, address := range addresses {
+		switch socket, err := config.Listen(ctx, "tcp", address); {
+		case err == nil:
+			sockets = append(sockets, socket.(*net.TCPListener))
+		case errors.Is(err, syscall.EADDRNOTAVAIL), errors.Is(err, syscall.EAFNOSUPPORT):
+			lacking = errors.Join(lacking, err)
+		default:
+			for _, open := range sockets {
+				_ = open.Close() // the first error says more
+			}
+			return nil, err
+		}
+	}
+	if sockets == nil {
+		return nil, lacking
+	}
+	if lacking != nil {
+		log.Warn("this machine lacks some of its name's addresses", "cause", lacking)
+	}
+	return sockets, nil
 }
 
 // gateWindow is what the network carries, and no more than this server's part of the leader's
@@ -53,20 +85,25 @@ func (s *server) gateWindow() int {
 	return min(s.gate.Window(), part)
 }
 
-// listenAddress returns where a replica listens, given its address in the manifest.
+// listenAddresses returns where a replica listens, given its address in the manifest.
 // Many machines resolve their own name to loopback, where nobody else could reach
-// them. Such a replica listens on every interface, and so does one whose name has several addresses.
-func listenAddress(ctx context.Context, own string, lookUp func(ctx context.Context, host string) ([]netip.Addr, error)) string {
+// them. Such a replica listens on every interface.
+func listenAddresses(ctx context.Context, own string, lookUp func(ctx context.Context, host string) ([]netip.Addr, error)) (addresses []string) {
 	host, port, _ := net.SplitHostPort(own) // the manifest has checked it
 	if net.ParseIP(host) != nil || host == "localhost" {
-		return own
+		return []string{own}
 	}
-	switch found, _ := lookUp(ctx, host); {
-	case len(found) == 0:
-		return own // listening reports the failure
-	case len(found) > 1 || found[0].IsLoopback():
-		return net.JoinHostPort("", port)
-	default:
-		return net.JoinHostPort(found[0].String(), port)
+	found, _ := lookUp(ctx, host)
+	if len(found) == 0 {
+		return []string{own} // listening reports the failure
 	}
+	if slices.ContainsFunc(found, netip.Addr.IsLoopback) {
+		return []string{net.JoinHostPort("", port)}
+	}
+	for _, address := range found {
+		if address := net.JoinHostPort(address.String(), port); !slices.Contains(addresses, address) {
+			addresses = append(addresses, address)
+		}
+	}
+	return addresses
 }

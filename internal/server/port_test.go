@@ -2,11 +2,18 @@ package server
 
 import (
 	"context"
+	"errors"
+	"log/slog"
+	"net"
 	"net/netip"
+	"strings"
 	"testing"
+
+	"referendum/internal/base/must"
+	"referendum/internal/server/gate"
 )
 
-func TestAReplicaWhoseNameResolvesToLoopbackOrToSeveralAddressesListensEverywhere(t *testing.T) {
+func TestAReplicaWhoseNameResolvesToLoopbackListensEverywhere(t *testing.T) {
 	hosts := map[string]string{"own.example": "127.0.1.1", "own6.example": "::1", "public.example": "192.0.2.7", "localhost": "127.0.0.1"}
 	lookUp := func(_ context.Context, host string) ([]netip.Addr, error) {
 		if host == "both.example" {
@@ -18,12 +25,37 @@ func TestAReplicaWhoseNameResolvesToLoopbackOrToSeveralAddressesListensEverywher
 		"own.example:443":    ":443",
 		"own6.example:443":   ":443",
 		"public.example:443": "192.0.2.7:443",
-		"both.example:443":   ":443",
+		"both.example:443":   "192.0.2.7:443 [2001:db8::7]:443",
 		"localhost:443":      "localhost:443",
 		"127.0.0.1:443":      "127.0.0.1:443",
 	} {
-		if got := listenAddress(t.Context(), own, lookUp); got != want {
+		if got := strings.Join(listenAddresses(t.Context(), own, lookUp), " "); got != want {
 			t.Errorf("%s listens on %s, want %s", own, got, want)
 		}
+	}
+}
+
+func TestAReplicaListensOnEachAddressThatItsMachineHas(t *testing.T) {
+	const foreign = "192.0.2.7:0"
+	log := slog.New(slog.DiscardHandler)
+	if _, err := openSockets(t.Context(), []string{foreign}, log); err == nil {
+		t.Error("it started with no address")
+	}
+	sockets := must.Get(openSockets(t.Context(), []string{foreign, "127.0.0.1:0", "127.0.0.1:0"}, log))
+	if _, err := openSockets(t.Context(), []string{"127.0.0.1:0", sockets[1].Addr().String()}, log); err == nil {
+		t.Error("a second copy started")
+	}
+	port := gate.New(sockets, gate.Config{})
+	for _, socket := range sockets {
+		caller := must.Get(net.Dial("tcp", socket.Addr().String()))
+		conn := must.Get(port.Accept())
+		if conn.LocalAddr().String() != socket.Addr().String() {
+			t.Errorf("a call to %v came in at %v", socket.Addr(), conn.LocalAddr())
+		}
+		must.Do(errors.Join(caller.Close(), conn.Close()))
+	}
+	must.Do(port.Close())
+	if _, err := port.Accept(); !errors.Is(err, net.ErrClosed) {
+		t.Errorf("a closed port gave %v", err)
 	}
 }

@@ -48,6 +48,7 @@ func TestARenewalThatBrowsersWouldRefuseLeavesTheOldCertificate(t *testing.T) {
 		"not valid yet":    func(r *renewal) { r.leaf.NotBefore = time.Now().Add(time.Minute) },
 		"for another host": func(r *renewal) { r.leaf.DNSNames = []string{"south.example"} },
 		"Ed25519":          func(r *renewal) { r.key = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)) },
+		"P-521":            func(r *renewal) { r.key = must.Get(ecdsa.GenerateKey(elliptic.P521(), rand.Reader)) },
 		"cut short":        func(r *renewal) { r.alone = true },
 	} {
 		if sound.write(file); !must.Get(c.load()) {

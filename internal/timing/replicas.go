@@ -90,6 +90,9 @@ const (
 	// slow line. For SlowFor after the last such sign, a late answer is put down to the line.
 	SlowMessage = 100 * time.Millisecond
 	SlowFor     = 1500 * time.Millisecond
+	// A slow line that is full loses packets, and TCP waits longer after each. So while a long message
+	// is slow on any link, all links to other offices have this many pulses in place of LinkPatience.
+	SlowLinkPatience = 20
 	// LinkDialLimit ends a dial, with its handshake.
 	LinkDialLimit = 5 * time.Second
 	// The pause between two dials doubles from the first of these to the second.

@@ -20,6 +20,7 @@ The other readers of the manifest's time were the list `<r>/signed`, which gave 
 And if the town then turned out to be closed, its count would wait for up to seven days. For the same reason a notice names one town, and is sent only once that town has the order.
 
 **What remains.** If the officials reach the town but not its parent, `extend` fails and says so. Should the town then be cut off from the parent and the officials too, a declaration is taken, as for any office that is cut off.
+Run again after that, `declare-failed` at first denied the record, as a model found that tested the fix. It now reports a full slot whatever the office says.
 
 **Cost.** A new kind of log entry and of message. An extended town that fails cannot be recorded so before its new time. `declare-failed` waits up to 2 s for a silent office.
 

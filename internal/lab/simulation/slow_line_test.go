@@ -96,3 +96,38 @@ func TestAHolderIsSentTheKeySetWithOneWarrantOnly(t *testing.T) {
 		}
 	}
 }
+
+func TestOnASlowLineRunsStartOneAtATime(t *testing.T) {
+	t.Parallel()
+	s := newTown(t, 1, 1000, 2*time.Minute)
+	voters, most := addHonest(s, 5*townMixing.Batch, time.Second, 6*time.Second), 0
+	slowRequests(s, 6*time.Second)
+	for passUntil(s, 14*time.Second); s.Now() < time.Minute; s.Pass(100 * time.Millisecond) {
+		if s.Now() == 14*time.Second {
+			voters = append(voters[:len(voters):len(voters)], addHonest(s, 3*townMixing.Batch, 15*time.Second, 16*time.Second)...)
+		}
+		if s.Now() > 15*time.Second {
+			most = max(most, simulation.NodeOn(s.Leader(leaf)).Status().Runs.InFlight)
+		}
+	}
+	if most != 1 || saved(s) <= len(voters)-townMixing.Floor {
+		t.Errorf("%d runs were under way at once, and %d of %d were served", most, saved(s), len(voters))
+	}
+}
+
+// Its notes to the witnesses wait behind its own request, and its peers' pings do not.
+func TestALeaderWhoseRequestFillsTheLineDoesNotHandOver(t *testing.T) {
+	t.Parallel()
+	s := newTown(t, 1, 200, townCloses)
+	voters := addFinalBatch(s)
+	counts := countStages(voters)
+	slowRequests(s, 6*time.Second)
+	awaitDispatch(t, s, protocol.TopicMix)
+	leader, until, slow := s.Leader(leaf), s.Now()+5*time.Second, s.Drop
+	s.Drop = func(e world.Event) bool {
+		return slow(e) || e.Message == host.KindWitness && e.Machine == leader.ID && s.Now() < until
+	}
+	if expectSaved(t, s, voters); counts.most(voter.Invited) != 1 {
+		t.Errorf("a voter was in %d runs", counts.most(voter.Invited))
+	}
+}

@@ -3,11 +3,7 @@ package preflight
 import (
 	"cmp"
 	"context"
-	"crypto"
-	"crypto/ecdsa"
 	"crypto/ed25519"
-	"crypto/elliptic"
-	"crypto/rsa"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -114,18 +110,6 @@ func isPinned(certificate *x509.Certificate, replica federation.Replica) bool {
 	return ed25519.PublicKey(replica.Key[:]).Equal(certificate.PublicKey)
 }
 
-// browsersTake knows the keys that every browser can use, which are fewer than Go can.
-func browsersTake(key crypto.PublicKey) bool {
-	const leastRSABits = 2048
-	switch key := key.(type) {
-	case *ecdsa.PublicKey:
-		return key.Curve == elliptic.P256() || key.Curve == elliptic.P384()
-	case *rsa.PublicKey:
-		return key.N.BitLen() >= leastRSABits
-	}
-	return false
-}
-
 func (b BrowserCheck) judge(s shown, replica federation.Replica, until time.Time) (problem string) {
 	if s.err != nil {
 		return fmt.Sprintf("cannot be reached: %v", s.err)
@@ -134,7 +118,7 @@ func (b BrowserCheck) judge(s shown, replica federation.Replica, until time.Time
 	switch {
 	case isPinned(leaf, replica):
 		return "has no certificate for browsers: serve it with --cert and --key"
-	case !browsersTake(leaf.PublicKey):
+	case !transport.BrowsersTake(leaf.PublicKey):
 		return fmt.Sprintf("has an %v certificate of a kind that browsers refuse: get one with an ECDSA key on P-256", leaf.PublicKeyAlgorithm)
 	}
 	options := x509.VerifyOptions{Roots: b.Roots, Intermediates: x509.NewCertPool()}

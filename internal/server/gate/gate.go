@@ -47,7 +47,7 @@ type Config struct {
 
 // A Gate is a listener.
 type Gate struct {
-	*net.TCPListener
+	*port
 	config Config
 	room   atomic.Int64 // the window's size
 
@@ -66,11 +66,13 @@ type Gate struct {
 	watch
 }
 
-// New puts an open gate before a port.
-func New(port *net.TCPListener, config Config) *Gate {
-	g := &Gate{TCPListener: port, config: config, share: 1, window: window{size: unlimited}}
+// New puts an open gate before a server's sockets.
+func New(sockets []*net.TCPListener, config Config) *Gate {
+	g := &Gate{port: newPort(sockets), config: config, share: 1, window: window{size: unlimited}}
 	g.room.Store(math.MaxInt32)
-	keepFirstPackets(port)
+	for _, socket := range sockets {
+		keepFirstPackets(socket)
+	}
 	return g
 }
 
@@ -87,7 +89,7 @@ func (g *Gate) Dropped() (share float64, total int64) {
 // Accept implements net.Listener.
 func (g *Gate) Accept() (net.Conn, error) {
 	for {
-		conn, err := g.AcceptTCP()
+		conn, err := g.accept()
 		if err != nil {
 			return nil, err
 		}
@@ -129,7 +131,7 @@ func (g *Gate) stir(now time.Time) {
 	}
 	if g.voters++; g.voters >= wakeAfter && g.ticker == nil {
 		g.watch, g.pace, g.window = watch{}, pace{}, window{size: unlimited, usual: g.window.usual}
-		g.observe(g.TCPListener, g.config, now, g.share) // for the counts from which to start
+		g.observe(g.port, g.config, now, g.share) // for the counts from which to start
 		g.ticker = time.AfterFunc(tick, g.review)
 	}
 	if g.voters >= wakeAfter {
@@ -141,14 +143,14 @@ func (g *Gate) stir(now time.Time) {
 func (g *Gate) review() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if !transport.WithSocket(g.TCPListener, func(int) {}) { // the port is closed
+	if !transport.WithSocket(g.sockets[0], func(int) {}) { // the port is closed
 		return
 	}
 	now := time.Now()
-	seen := g.observe(g.TCPListener, g.config, now, g.share)
+	seen := g.observe(g.port, g.config, now, g.share)
 	g.window.take(seen)
 	g.room.Store(int64(min(g.window.size, math.MaxInt32)))
-	if g.dropped += int64(seen.dropped); g.share < 1 {
+	if g.dropped += int64(seen.dropped); seen.dropped > 0 {
 		g.config.Dropping()
 	}
 	g.set(g.pace.next(seen))
@@ -161,7 +163,7 @@ func (g *Gate) review() {
 
 func (g *Gate) set(share float64) {
 	if share != g.share && !g.unable {
-		err := filter(g.TCPListener, share)
+		err := g.filter(share)
 		if g.filtered, g.unable = err == nil, err != nil; g.unable {
 			g.config.Log.Warn("overloaded, and not allowed to filter dials, so it serves fewer voters than it could; "+
 				"give the process CAP_NET_ADMIN, as the sample unit does", "cause", err)

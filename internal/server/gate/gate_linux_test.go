@@ -24,7 +24,7 @@ func newGate(t *testing.T, address string) *Gate {
 	}
 	t.Cleanup(func() { _ = port.Close() })
 	transport.AwaitHellos(port.(*net.TCPListener))
-	return New(port.(*net.TCPListener), Config{
+	return New([]*net.TCPListener{port.(*net.TCPListener)}, Config{
 		State: func() State { return State{} }, Links: func() []net.Conn { return nil }, Dropping: func() {}, Log: slog.New(slog.DiscardHandler),
 	})
 }
@@ -50,7 +50,7 @@ func TestAShutGateDropsOnlyTheDialsOfStrangers(t *testing.T) {
 	for _, address := range []string{"127.0.0.1:0", "[::1]:0"} {
 		t.Run(address, func(t *testing.T) {
 			g, stranger := newGate(t, address), new(net.Dialer)
-			if err := filter(g.TCPListener, 0.999999); errors.Is(err, os.ErrPermission) {
+			if err := filter(g.sockets[0], 0.999999); errors.Is(err, os.ErrPermission) {
 				t.Skip("this kernel allows a filter only with CAP_NET_ADMIN")
 			}
 			voter := must.Get(say(t.Context(), t, stranger, g, "before"))
@@ -59,12 +59,12 @@ func TestAShutGateDropsOnlyTheDialsOfStrangers(t *testing.T) {
 			hear(t, admitted, "before")
 
 			if g.set(0); !g.filtered {
-				t.Fatal(filter(g.TCPListener, 0))
+				t.Fatal(filter(g.sockets[0], 0))
 			}
-			before := drops(g.TCPListener)
+			before := drops(g.sockets[0])
 			ctx, giveUp := context.WithCancel(t.Context())
 			go func() {
-				for drops(g.TCPListener) == before && ctx.Err() == nil {
+				for drops(g.sockets[0]) == before && ctx.Err() == nil {
 					time.Sleep(time.Millisecond)
 				}
 				giveUp()

@@ -30,7 +30,7 @@ func (g *Gate) Linked(conn net.Conn) {
 // startBlinking reports whether the shutter can keep to the gate's share.
 func (g *Gate) startBlinking() bool {
 	s := &g.shutter
-	if s.timer == nil && !s.proxied && ignoreStrangers(g.TCPListener, false) == nil {
+	if s.timer == nil && !s.proxied && g.ignoreStrangers(false) == nil {
 		s.timer, s.used = time.AfterFunc(0, g.moveShutter), true
 	}
 	return s.timer != nil && !s.proxied
@@ -43,7 +43,7 @@ func (g *Gate) moveShutter() {
 	needed := g.share < 1 && !s.proxied
 	s.isShut = needed && (!s.isShut || open == 0)
 	switch {
-	case ignoreStrangers(g.TCPListener, s.isShut) != nil || !needed:
+	case g.ignoreStrangers(s.isShut) != nil || !needed:
 		s.timer, g.filtered = nil, false
 	case s.isShut:
 		s.timer.Reset(blink - open)

@@ -51,10 +51,10 @@ func (w *watch) arrived(conn *net.TCPConn, now time.Time) {
 	}
 }
 
-func (w *watch) observe(port *net.TCPListener, config Config, now time.Time, share float64) observation {
+func (w *watch) observe(port *port, config Config, now time.Time, share float64) observation {
 	seen := observation{span: now.Sub(w.since), accepted: w.accepted, State: config.State()}
 	seen.Passed, w.passed = seen.Passed-w.passed, seen.Passed
-	seen.dropped = w.countDropped(drops(port), share)
+	seen.dropped = w.countDropped(port.drops(), share)
 	seen.queue, seen.packets = w.busiestLink(config.Links())
 	for ; len(w.probes) > 0 && now.Sub(w.probes[0].at) >= probeAge; w.probes = w.probes[1:] {
 		seen.dials.all++

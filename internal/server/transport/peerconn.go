@@ -28,6 +28,7 @@ var errSilent = errors.New("the peer does not answer")
 // A peerConn is one connection of a link.
 type peerConn struct {
 	*stream
+	peers   *Peers
 	process *x509.Certificate // at the other end; each process makes its own
 	ended   chan struct{}
 	long    *underWay // nil within an office
@@ -42,11 +43,14 @@ type peerConn struct {
 
 func (l *link) newConn(conn *tls.Conn) *peerConn {
 	c := &peerConn{
-		stream: newStream(conn, l.limits.backlog), process: conn.ConnectionState().PeerCertificates[0], ended: make(chan struct{}),
+		peers: l.peers, stream: newStream(conn, l.limits.backlog), process: conn.ConnectionState().PeerCertificates[0], ended: make(chan struct{}),
 		timed: !l.bulk && l.peer.Office == l.peers.identity.self.Office,
 	}
 	if l.peer.Office != l.peers.identity.self.Office {
-		c.long = &underWay{sign: c.sign, slow: func() { l.peers.receiver.Slow(l.peer) }, opened: time.Now()}
+		c.long = &underWay{sign: c.sign, crowded: l.peers.noteSlow, opened: time.Now(), slow: func() {
+			l.peers.noteSlow()
+			l.peers.receiver.Slow(l.peer)
+		}}
 	}
 	return c
 }
@@ -74,7 +78,11 @@ func (c *peerConn) send(m Message) {
 }
 
 func (c *peerConn) pulse() {
-	if n := c.expected.Load(); n > 0 && c.expected.CompareAndSwap(n, n+1) && n >= timing.LinkPatience {
+	patience := int32(timing.LinkPatience)
+	if c.long != nil && c.peers.slowFor.Load() > 0 {
+		patience = timing.SlowLinkPatience
+	}
+	if n := c.expected.Load(); n > 0 && c.expected.CompareAndSwap(n, n+1) && n >= patience {
 		c.fail(errSilent)
 	} else if !c.wrote.Swap(false) && c.owes.Swap(false) {
 		c.sign()

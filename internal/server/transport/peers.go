@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"referendum/federation"
@@ -52,6 +53,7 @@ type Peers struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	running sync.WaitGroup
+	slowFor atomic.Int32 // pulses, for which the line counts as slow
 
 	mu    sync.Mutex
 	links map[route]*link
@@ -136,6 +138,8 @@ func (p *Peers) conns() (conns []*peerConn) {
 // Connections counts the open connections.
 func (p *Peers) Connections() int { return len(p.conns()) }
 
+func (p *Peers) noteSlow() { p.slowFor.Store(timing.LinkPatience) }
+
 // watch counts pulses and not time, so that a process which was itself paused
 // does not wake to find all its peers overdue.
 func (p *Peers) watch(pulse time.Duration) {
@@ -146,6 +150,9 @@ func (p *Peers) watch(pulse time.Duration) {
 		case <-p.ctx.Done():
 			return
 		case <-ticker.C:
+			if p.slowFor.Load() > 0 {
+				p.slowFor.Add(-1)
+			}
 			for _, c := range p.conns() {
 				c.pulse()
 			}

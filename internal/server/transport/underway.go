@@ -25,8 +25,9 @@ const (
 
 // underWay follows the long messages of one connection, in both directions.
 type underWay struct {
-	sign func(body ...byte) // sends one to the other end
-	slow func()             // tells this end's receiver
+	sign    func(body ...byte) // sends one to the other end
+	crowded func()             // says that the line is slow, without showing that the other end is there
+	slow    func()             // tells this end's receiver
 
 	mu   sync.Mutex
 	sent []Message // that have not arrived, the oldest first
@@ -71,8 +72,9 @@ func (u *underWay) arrive(kind host.Kind) (whole func()) {
 	var done atomic.Bool
 	var tick func()
 	tick = func() {
-		if !done.Load() && time.Since(u.opened)-time.Duration(u.heard.Load()) < timing.LinkPatience*timing.LinkPulse {
+		if !done.Load() && time.Since(u.opened)-time.Duration(u.heard.Load()) < timing.SlowLinkPatience*timing.LinkPulse {
 			u.sign(signArriving)
+			u.crowded()
 			time.AfterFunc(timing.SlowMessage, tick)
 		}
 	}

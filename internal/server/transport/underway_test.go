@@ -10,6 +10,7 @@ import (
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/node/host"
+	"referendum/internal/timing"
 )
 
 // A trickle lets only so many bytes through, until it is given more.
@@ -111,5 +112,21 @@ func TestALinkToARelayCarriesAsMuchAsTheLog(t *testing.T) {
 		case cause := <-way.from.downs:
 			t.Fatal(cause)
 		}
+	}
+}
+
+func TestALinkHasLongerToAnswerWhileTheLineIsSlow(t *testing.T) {
+	a, _, to, _ := slowLine(t)
+	a.send(to, nil)
+	conn := a.conns()[0]
+	conn.long.takeSign([]byte{signArriving})
+	for range timing.SlowLinkPatience - 1 {
+		conn.pulse()
+	}
+	if conn.cause.Load() != nil {
+		t.Fatal("it was given up early")
+	}
+	if conn.pulse(); conn.cause.Load() == nil {
+		t.Error("it is never given up")
 	}
 }

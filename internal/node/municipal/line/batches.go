@@ -21,7 +21,7 @@ func (l *Line) startBatches(now time.Time) {
 		l.wakeIn(timing.Tick)
 		return
 	}
-	for l.hasRoom() && l.Runs.Ready() {
+	for l.hasRoom() && !l.Runs.Full() && l.Runs.Ready() {
 		next := l.nextBatch(open, now)
 		if next.voters == nil {
 			return

@@ -23,6 +23,7 @@ func (r *run) summed(request []byte, err error) {
 		return
 	}
 	r.n.toRelay(r.relay, protocol.TopicMix, r.id, request)
+	r.n.relays[r.relay].request = len(request)
 	r.awaitMix(request, timing.MixLimit, r.n.Host.Now(), r.n.Host.Now())
 }
 
@@ -36,7 +37,8 @@ func (r *run) awaitMix(request []byte, limit, first, sent time.Duration) {
 	r.setTimer(n.Host.Now()+timing.RelayWait, func() {
 		now := n.Host.Now()
 		if now < n.relays[r.relay].slowUntil {
-			most := timing.MixLimit + time.Duration(2*len(n.runs)*len(request))*time.Second/timing.SlowestLine
+			largest := slices.MaxFunc(n.relays, func(a, b relay) int { return a.request - b.request }).request
+			most := timing.MixLimit + time.Duration(2*len(n.runs)*max(largest, len(request)))*time.Second/timing.SlowestLine
 			sent, limit = now, max(limit, min(now-first+timing.MixLimit, most, timing.SlowMixLimit))
 		}
 		if now-first >= limit {

@@ -26,7 +26,13 @@ type relay struct {
 	roundTrip time.Duration
 	lied      bool
 	slowUntil time.Duration // a long message to or from it is taken to be on its way
+	request   int           // bytes, of the last one to mix
+	slowSigns int           // since its last reply to a run
+	crawls    bool          // its last run, or the present one, has spent crawlSigns on the line
 }
+
+// crawlSigns stand for about a second.
+const crawlSigns = int(time.Second / timing.SlowMessage)
 
 func (n *Runner) toRelay(i int, topic protocol.Topic, run shuffle.RunID, body []byte) {
 	n.Host.Send(n.office.Relays[i], host.KindToRelay, protocol.Dispatch{Topic: topic, Run: run, Body: body}.Encode())
@@ -90,8 +96,22 @@ func (n *Runner) askKey(i int) {
 // Slow says that a long message to or from a replica is still on its way.
 func (n *Runner) Slow(peer federation.ReplicaID) {
 	if i := slices.Index(n.office.Relays, peer); i >= 0 {
-		n.relays[i].slowUntil = n.Host.Now() + timing.SlowFor
+		c := &n.relays[i]
+		c.slowUntil, c.slowSigns = n.Host.Now()+timing.SlowFor, c.slowSigns+1
+		c.crawls = c.crawls || c.slowSigns >= crawlSigns
 	}
+}
+
+// Full reports whether another run would only share a slow line with one that is under way, so that
+// both might come too late. It takes half of the relays to show that the line is this office's own.
+func (n *Runner) Full() bool {
+	crawling := 0
+	for i := range n.relays {
+		if n.relays[i].crawls {
+			crawling++
+		}
+	}
+	return len(n.runs) > 0 && 2*crawling >= len(n.relays)
 }
 
 // lineIsSlow reports whether any relay's answer may be waiting behind a long message. They
@@ -118,6 +138,8 @@ func (n *Runner) Relayed(from federation.ReplicaID, d protocol.Dispatch) {
 	if d.Topic == protocol.TopicKey {
 		n.stock(i, d.Body)
 	} else if r := n.byID[d.Run]; r != nil && r.relay == i && r.stage == mixing && !r.busy {
+		c := &n.relays[i]
+		c.crawls, c.slowSigns = c.slowSigns >= crawlSigns, 0
 		r.relayed(d)
 	}
 }
