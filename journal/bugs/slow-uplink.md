@@ -15,8 +15,17 @@ At the close, each question's warrant carried the whole key set of 138 kB, from 
 
 A relay that is silent gives no such sign, so it is still given up within a second.
 
+**The first fix held for one run only.** A model that tested it sent 300 voters over 320 kbit/s, and none was served. Several requests shared the line and lost packets, so links fell silent for 5 s.
+The leader's notes to its witnesses waited behind them, so it handed over, to a follower on the same line. Now:
+
+- Once half of the relays have taken over a second, runs start one at a time. One relay's word is not enough, or it could throttle a city.
+- While a long message is slow, links to other offices have 20 s to answer, and a write to one has a minute.
+- A leader whose request is on its way does not hand over.
+
+All 300 are then served, in about 70 s, where their ballots alone need 55. Runs that start before the line is known to be slow still share it, and a few of them are void.
+
 **Not taken.** The kernel's count of unacknowledged bytes: a proxy or a paused process acknowledges too. A longer fixed wait: it slows every failover, and some line is always slower.
 
-**Cost.** One small packet for each long message between offices. A relay that dies in the middle of a slow transfer is noticed up to 1.5 s later.
+**Cost.** One small packet for each long message between offices. A relay that dies in the middle of a slow transfer is noticed up to 1.5 s later. On a slow line, a dead link is noticed after 20 s, and the line idles while a batch answers.
 
-**Tests.** `TestNothingIsSentAgainWhileItsLastCopyIsOnItsWay`, `TestBothEndsHearOfAMessageThatIsSlowToArrive`, `TestARelayThatIsStillTakingInARequestIsNotLost`, `TestARelayThatPretendsToBeSlowLosesItsRun`, `TestAHolderIsSentTheKeySetWithOneWarrantOnly`.
+**Tests.** `TestNothingIsSentAgainWhileItsLastCopyIsOnItsWay`, `TestBothEndsHearOfAMessageThatIsSlowToArrive`, `TestARelayThatIsStillTakingInARequestIsNotLost`, `TestARelayThatPretendsToBeSlowLosesItsRun`, `TestOnASlowLineRunsStartOneAtATime`, `TestALeaderWhoseRequestFillsTheLineDoesNotHandOver`, `TestALinkHasLongerToAnswerWhileTheLineIsSlow`, `TestAHolderIsSentTheKeySetWithOneWarrantOnly`.

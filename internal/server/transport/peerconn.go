@@ -47,6 +47,8 @@ func (l *link) newConn(conn *tls.Conn) *peerConn {
 		timed: !l.bulk && l.peer.Office == l.peers.identity.self.Office,
 	}
 	if l.peer.Office != l.peers.identity.self.Office {
+		// The kernel takes more only once a third of its buffer has left. A dead peer is found by its silence.
+		c.stall = timing.SlowMixLimit
 		c.long = &underWay{sign: c.sign, crowded: l.peers.noteSlow, opened: time.Now(), slow: func() {
 			l.peers.noteSlow()
 			l.peers.receiver.Slow(l.peer)

@@ -38,6 +38,7 @@ func (p parcel) size() int { return len(p.head) + len(p.body) }
 type stream struct {
 	tls   *tls.Conn
 	limit int                   // of the bytes that wait
+	stall time.Duration         // the time in which it must take a record
 	cause atomic.Pointer[error] // of the first failure
 
 	mu             sync.Mutex
@@ -49,7 +50,7 @@ type stream struct {
 }
 
 func newStream(conn *tls.Conn, limit int) *stream {
-	return &stream{tls: conn, limit: limit}
+	return &stream{tls: conn, limit: limit, stall: stallTimeout}
 }
 
 func (s *stream) queue(p parcel) {
@@ -140,7 +141,7 @@ type records struct{ *stream }
 
 func (r records) Write(p []byte) (sent int, err error) {
 	for sent < len(p) && err == nil {
-		_ = r.tls.SetWriteDeadline(time.Now().Add(stallTimeout)) // the write meets the same error
+		_ = r.tls.SetWriteDeadline(time.Now().Add(r.stall)) // the write meets the same error
 		var n int
 		n, err = r.tls.Write(p[sent:min(len(p), sent+recordSize)])
 		sent += n
