@@ -11,6 +11,7 @@ import (
 	"referendum/internal/base/self"
 	"referendum/internal/server/gate"
 	"referendum/internal/server/transport"
+	"referendum/internal/timing"
 )
 
 const (
@@ -120,7 +121,7 @@ func (l *lobby) turnAway(c *client) {
 func (l *lobby) usher(closed <-chan struct{}) {
 	mayWait := func(c *client) bool {
 		waited := l.now() - c.accepted
-		if waited > heldUp {
+		if waited > timing.Grace { // a close waits out a shorter stay, and a crowd that lasts has the gate drop dials
 			l.trouble.note(l.now())
 		}
 		select {

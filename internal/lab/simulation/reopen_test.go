@@ -1,6 +1,7 @@
 package simulation_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -117,4 +118,28 @@ func TestAVoterWhoMissesAFullGatheringIsNotToldThatTooFewCame(t *testing.T) {
 	expectSaved(t, s, voters)
 	expectSeal(t, s, 0, len(voters), 1)
 	expectRefusal(t, absent, 0, protocol.Closed)
+}
+
+// They come for the second question, and say that they were kept out.
+func TestVotersOfALaterQuestionCannotHoldAnEarlierOneOpen(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, simulation.Config{Seed: 1, Federation: federationtest.New(federationtest.Spec{
+		Seed: 1, Mixing: townMixing, Offices: []federationtest.Office{{ID: "M", Parent: "P", Voters: 200}, {ID: "P"}},
+		Referenda: []federation.DraftReferendum{hours{0, townCloses}.referendum(0), hours{0, 2 * townCloses}.referendum(1)},
+	})})
+	addFinalBatch(s)
+	s.After(townCloses+3*time.Second, stopRelays(s))
+	talkers := slices.Clone(addHonest(s, 3, townCloses+time.Second, townCloses+2*time.Second))
+	for _, v := range talkers {
+		delete(v.Choices, 0)
+	}
+	s.WrapSession = func(v *simulation.Voter, session simulation.Session) simulation.Session {
+		if slices.Contains(talkers, v) {
+			return boaster(session, 20*time.Second)
+		}
+		return session
+	}
+	if s.Pass(townCloses + 8*time.Second); s.Seal(leaf, 0) == nil {
+		t.Error("the first question is still open")
+	}
 }

@@ -54,15 +54,16 @@ func (t *trial) relaysOutBefore(office int, moment float64) bool {
 	})
 }
 
-// noteTurnedAway adds the places at which a voter who began by last call failed to get in so near the
-// hard stop that others may still have been pausing then. That is the history's sign of overload.
+// noteTurnedAway adds the places at which a voter failed to get in so near the
+// hard stop that others may still have been pausing then. That is the history's sign of overload. A latecomer
+// counts too, since an office cannot know whose dial it drops.
 func (t *trial) noteTurnedAway(w *Witness, places map[Place]bool) {
 	window := float64(recovery)
 	if protocol.Breadth(&t.manifest.Offices[w.Office]).Large {
 		window = largeRecovery
 	}
 	for _, referendum := range w.chosen {
-		if w.retried > 0 && w.began <= t.scenario.LastCall(referendum) && w.retried > hardStopOf(t.scenario, referendum)-window {
+		if w.retried > 0 && w.retried > hardStopOf(t.scenario, referendum)-window {
 			places[Place{w.Office, referendum}] = true
 		}
 	}

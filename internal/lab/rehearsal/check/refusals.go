@@ -76,7 +76,7 @@ func (h *hearing) misplaced(code protocol.Code, referendum int) bool {
 	switch joined := first(history.Joined); {
 	case h.kind != scenario.Honest || joined < 0:
 		return false
-	case code == protocol.Closed:
+	case code == protocol.Closed || code == protocol.Unheard:
 		return first(history.Vanished) < 0 && events[joined].At < lastCall-slack
 	}
 	// No door can tell how a round trip divides between the two ways, so it may date a voter half of one early.
@@ -104,6 +104,8 @@ func (t *trial) truthful(w *Witness, r refusal) bool {
 		return true
 	case r.code == protocol.Closed || r.code == protocol.Stranded:
 		return r.at >= t.scenario.LastCall(r.referendum)-slack
+	case r.code == protocol.Unheard:
+		return r.at >= t.scenario.Referenda[r.referendum].Closes-slack
 	case r.code == protocol.HardStop:
 		return r.at >= hardStopOf(t.scenario, r.referendum)-slack
 	case r.code == protocol.NoRelay:

@@ -29,7 +29,7 @@ type Judgement struct {
 	// Lost counts the honest voters with an entitlement spent, and that ballot in no sealed log.
 	Lost   int64
 	Claims []Claim
-	// TurnedAway has the places where a punctual voter could not get in shortly before the hard stop.
+	// TurnedAway has the places where a voter could not get in shortly before the hard stop.
 	TurnedAway []Place
 }
 

@@ -215,13 +215,13 @@ func (d *Door) Disconnected(conn host.Conn, how host.Ending) {
 	if g == nil {
 		return
 	}
-	if how == host.Unreachable && g.ticket != nil && !g.undated {
-		d.tell(letter{Note: Note{Kind: Lost, Body: wire.AppendU32(nil, g.voter)}})
-	}
 	if stay := d.forget(g); how == host.Goodbye && stay != 0 {
 		d.tell(letter{Note: Note{Left, []Stay{stay}, []byte(Goodbye)}})
 	} else {
 		d.tellLeft(stay)
+	}
+	if how == host.Unreachable && g.ticket != nil && !g.undated {
+		d.tell(letter{Note: Note{Kind: Lost, Body: wire.AppendU32(nil, g.voter)}})
 	}
 }
 

@@ -135,6 +135,9 @@ func (l *Line) lose(v *voter) {
 // hearLost takes a door's word that a voter's packets have stopped. No voter leaves in that way by choice.
 func (l *Line) hearLost(body []byte) {
 	index := wire.NewReader(body).U32()
+	if v := l.present[index]; v != nil && l.connected(v) {
+		return // it is back by another door
+	}
 	if slices.ContainsFunc(l.ledger.claims[index], func(c claim) bool { return l.due(index, c) != 0 }) {
 		l.countLoss(index, true)
 	}

@@ -83,13 +83,13 @@ func (l *Line) keepHours(now time.Time) {
 		l.wakeIn(timing.Tick) // which also shows at once if this process is held up
 		awaited := l.awaits()
 		start, wait := l.dialTimes()
-		if l.settle(l.lastCall(lane), start, reached) && l.calm() && !awaited.Has(lane) {
+		if l.settle(l.lastCall(lane), start, reached) && l.madeUp() && !l.rumourHolds(lane) && !awaited.Has(lane) {
 			h.final |= bit
 		}
 		if l.settle(l.lastCall(lane), wait, reached) && l.madeUp() {
 			h.complete |= bit
 		}
-		if h.complete.Has(lane) && l.calm() && !awaited.Has(lane) {
+		if h.complete.Has(lane) && !l.rumourHolds(lane) && !awaited.Has(lane) {
 			h.settled |= bit
 		}
 		if h.settled.Has(lane) || reached(latest(l.hardStop(lane).Add(-timing.LastRun), l.lastCall(lane).Add(timing.Grace))) {

@@ -38,6 +38,11 @@ func (l *Line) madeUp() bool { return l.passed(l.troubles.calmAt) }
 
 func (l *Line) rumoured() bool { return !l.passed(l.blackout.rumour.Over(l.breadth())) }
 
+// rumourHolds reports whether the voters' word keeps a lane open. What they say after its closing time does not.
+func (l *Line) rumourHolds(lane int) bool {
+	return l.rumoured() && l.timeOf(l.blackout.rumour.Ended).Before(l.Box.Closes(lane))
+}
+
 // passed reports whether the end of a way back has come, also for voters on slow lines.
 func (l *Line) passed(end time.Duration) bool {
 	return l.Host.Now()-timing.Detour(l.troubles.farthest) >= end
