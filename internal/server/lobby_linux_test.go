@@ -72,11 +72,15 @@ func TestTheLobbyIsFairAndKeepsNobodyForEver(t *testing.T) {
 	passes("referendum-official")
 
 	_ = seated[0].Close()
+	now.Store(int64(time.Second))
 	for range cap(turns) {
 		turns <- true
 	}
 	passes("pinned.invalid 1")
 	passes("pinned.invalid 2")
+	if l.trouble.at.Load() != 0 {
+		t.Error("a short wait was noted as trouble")
+	}
 	now.Store(int64(longestWait))
 	refused(seated[3])
 	if time.Duration(l.trouble.at.Load()) != longestWait {

@@ -139,3 +139,11 @@ func TestWithoutAFilterTheKernelStillDropsTheDialsOfStrangers(t *testing.T) {
 		})
 	}
 }
+
+func TestAShutGateThatNobodyDialsReportsNoDropping(t *testing.T) {
+	g := newGate(t, "127.0.0.1:0")
+	g.config.Dropping = func() { t.Error("it says that it drops dials") }
+	g.ticker = time.AfterFunc(time.Hour, func() {})
+	g.set(0)
+	g.review()
+}
