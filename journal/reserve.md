@@ -38,6 +38,12 @@ The forecast now answers one question, whether a run may leave nobody before las
 - Where slow voters sit out, a full batch starts only when 45 more wait, or with patience.
 - Every final batch is patient. One with a silent member takes about 2 s longer where dropouts are common, and every last entry waits until 1.2 s after last call.
 
+In `rush.json` the 99th percentile of service went from 1.6 to 5.5 s, with the same median, and the stranded from 79 to 64. Final batches hold 3% of its voters, and nearly each has a silent dropout.
+We did not measure how much of the rise is that wait, and how much is lines that are held whole.
+
+`TestSilenceDoesNotHoldUpTheFinalBatch` asked that a final batch go to its relay within 1 s where voters are known to vanish, and within 2.5 s elsewhere. It now allows 2.5 s in both, which is looser.
+A silent dropout cannot be told from a voter whose network is changing, and the hurry stranded the latter. We chose the vote over the seconds.
+
 ## What is left
 
 - Fewer than a floor who come after the last batch are stranded and listed, if the forecast expected more. So are villagers who miss the last gathering (`TestTheLastFewToComeAreServed`).

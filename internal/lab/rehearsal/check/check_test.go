@@ -156,6 +156,14 @@ var refusalBreaches = []breach{
 	{punctual, "20 voters who stayed were stranded", func(v *vote) { v.strandFloor(); v.Faults = skewed }},
 	{punctual, "20 voters who stayed were stranded", func(v *vote) { v.strandFloor(); v.Faults = killed }},
 	{punctual, "20 voters who stayed were stranded", func(v *vote) { v.strandFloor(); v.Faults = oneGone }},
+	{punctual, "20 voters who stayed were stranded", func(v *vote) {
+		v.strandFloor()
+		for _, voter := range v.voters[members:] {
+			voter.Events = append(voter.Events, history.Event{At: 40, What: history.Retrying})
+		}
+	}},
+	{told, "refused as unheard", func(v *vote) { v.refuseLast(protocol.Unheard, closes+1) }},
+	{told, "refused as unheard", func(v *vote) { v.refuseLast(protocol.Unheard, closes-1); v.Faults = killed }},
 	{punctual, "left them behind", (*vote).joinFirst},
 	{punctual, "in no count", func(v *vote) { v.notServed, v.Faults = nil, down }},
 	{punctual, "in no count", func(v *vote) { v.notServed, v.uncounted, v.Faults = nil, 79, killed }},

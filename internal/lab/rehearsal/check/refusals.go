@@ -66,7 +66,7 @@ func (h *hearing) checkSigned(e *history.Event) {
 	}
 }
 
-// misplaced reports whether "closed" has gone to an honest voter who asked by last
+// misplaced reports whether "closed" or "unheard" has gone to an honest voter who asked by last
 // call, or "stranded" to one who began later. A dropout may ask anew.
 func (h *hearing) misplaced(code protocol.Code, referendum int) bool {
 	events, lastCall := h.voter.Events, h.scenario.LastCall(referendum)

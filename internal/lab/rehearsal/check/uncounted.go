@@ -22,8 +22,10 @@ type Claim struct {
 	Excused bool
 	// OutOfTime says that an outage came too near the hard stop, or that the voter was still being turned away then.
 	OutOfTime bool
-	// SentAway says that they were told "stranded" or "closed".
+	// SentAway says that they were told "stranded", "closed" or "unheard".
 	SentAway bool
+	// StrandedInCalm says that they were told "stranded" with no fault since last call, which nothing excuses.
+	StrandedInCalm bool
 	// LeftBehind says that they stood in line undisturbed when the last run that was issued there began.
 	LeftBehind bool
 }
@@ -71,7 +73,11 @@ func (t *trial) claimsOf(w *Witness) (claims []Claim) {
 			Place: at, Resident: w.resident, Credential: w.credential, Began: w.settled, Excused: t.Failed(at) || t.untimely[w.Office],
 			OutOfTime: t.ranOutOfTime(at) || w.setBack > hardStopOf(t.scenario, referendum)-recovery,
 			SentAway: slices.ContainsFunc(w.refusals, func(r refusal) bool {
-				return r.referendum == referendum && (r.code == protocol.Stranded || r.code == protocol.Closed)
+				return r.referendum == referendum && slices.Contains([]protocol.Code{protocol.Stranded, protocol.Closed, protocol.Unheard}, r.code)
+			}),
+			StrandedInCalm: slices.ContainsFunc(w.refusals, func(r refusal) bool {
+				return r.referendum == referendum && r.code == protocol.Stranded &&
+					!t.delayed(w.Office, lastCall, r.at) && !t.metRelay(w.Office, lastCall, r.at)
 			}),
 			LeftBehind: w.setBack == 0 && w.joined > 0 && w.joined+passedOn < t.lastRuns[at] && !t.delayed(w.Office, w.began, t.lastRuns[at]),
 		})
@@ -99,7 +105,7 @@ func Claims(s *scenario.Scenario, claims []Claim, turnedAway []Place, totals map
 		if !listed {
 			voters[c.Credential] = true
 		}
-		if c.SentAway && !c.Excused && !c.OutOfTime {
+		if !c.Excused && (c.StrandedInCalm || c.SentAway && !c.OutOfTime) {
 			sentAway[c.Place]++
 		}
 		switch {
