@@ -19,7 +19,7 @@ Followers could depose any leader under which their voters wait too long. Then w
 It [cannot close early](bugs/early-close.md), so the vote is still open when officials switch it off.
 
 **A leader that hides unserved voters** (*leader-hides-unserved*), **and a door that hides them from the leader** (*door-keeps-voters-waiting*). A voter talks to one machine, and a request that this machine drops leaves no trace anywhere else.
-A mend has each voter join at two doors, or hold a majority's word that it is in line. Neither was built. A voter whom a leader refuses does hold a signed refusal, which contradicts the sealed log. False times at a door, and its power over places in the line, have the same root: what it tells a waiting voter is one machine's word.
+A mend has each voter join at two doors, or hold a majority's word that it is in line. Neither was built. A voter whom a leader refuses does hold a signed refusal, which contradicts the sealed log. False times or a false blackout at a door, and its power over places in the line, have the same root: what it tells a waiting voter is one machine's word.
 
 **A peer's well-formed lie** (*peer-can-stop-a-replica*). Raft assumes that peers tell the truth. The messages that we know to stop a replica are refused (`TestLeaderCannotStopAFollowerWithAFalseMessage`), but a peer's account of its own log, term or disk cannot be checked without a signed log, which is the protocol that the short fork lacks.
 
@@ -27,6 +27,10 @@ A mend has each voter join at two doors, or hold a majority's word that it is in
 That would take back the promise that any one holder will do, for a lie by a whole office. `check` asks the other holders, and fails.
 
 **A run that is called void, and counted.** The receipt needs the ballot, so the wallet must keep every ballot that it was told is void. It keeps eight for each question, since a liar can ask for any number. A voter changes doors after six, so only a leader can go further.
+
+**Voters whom the final batch just misses** (*slow-voter-at-last-call*, *two-devices-different-questions*). The final batch waits only so long for dials that the office has not seen, and a credential has one place in the line. Both voters are counted as not served. Neither is ruled out by the design.
+
+**Readers that say less than is known** (*two-states-of-one-office*, *verify-misses-late-province*). A list of results, and `verify`, do not ask every office that could know more. No total is wrong by it. They are merely open.
 
 ## Ruled out by the design
 

@@ -23,7 +23,7 @@ Each row compares [guarantees.md](../docs/guarantees.md), or the page named, wit
 | election-day.md: `cancel` and `extend` | A `cancel` that was cut off says what it did when run again. An extension reaches holders and parents | Residents were left with no way to vote, and extended towns were written off |
 | voters.md: Stop, receipts and the code | Stop holds in every tab. No file is replaced by less. The code is in no address, and unreadable once the vote has ended | Each was broken |
 | officials.md, results.md: lists, `check` and the monitor | Every line of a list is accounted for. Added doors, alarms and held-up totals are reported | Rows vanished, and offices that could not count were called ready |
-| Limits that are gone | One slow clock closes a vote late. An added door holds its office open. A short restart counts as an outage since the opening | Each is mended |
+| Limits that are gone | One slow clock closes a vote late. An added door holds its office open by restarting. A short restart counts as an outage since the opening | Each is mended |
 
 ## The same promise, with its exception now beside it
 
@@ -35,7 +35,8 @@ In 0.7.0 each exception stood in another table or page, against the promise.
 | A leader cannot leave out a ballot, or have one called "not saved" | Names *short-fork* | The table of limits had the fork |
 | Relays may pool what they saw with seven voters | Names *failed-ballot-recast* | The table of limits had it |
 | No token is replaced | "an honest voter's" | A colluder can put another's failed ballot in its own place |
-| Whoever asked by last call is served | "It takes a floor of voters and a relay", and names two open bugs | The refusals *stranded* and *no relay* said so |
+| Whoever asked by last call is served | "It takes a floor of voters and a relay", and names three open bugs | The refusals *stranded* and *no relay* said so |
+| A voter with a 1.5 s round trip is served | Names an open bug | One who begins just before last call can miss the final batch, as in 0.7.0 |
 | An outage lets in no latecomer | Names an open bug, which is narrower than it was | A liar could come after any outage |
 | No count before the close | "with any extension that its holders have noted" | `extend` says whether they have |
 | network.md: nobody can watch single voters arrive | "in it", of `/metrics` | The status has always had the line's length, and never who is in it. Every waiting voter is told that number too |
@@ -47,7 +48,7 @@ In 0.7.0 each exception stood in another table or page, against the promise.
 | Was | Is | Reason |
 | --- | --- | --- |
 | Only an office with a dead replica stalled without its witnesses | Any office saves nothing without one witness office in full, or a majority of each | What it saved meanwhile could be lost unnoticed |
-| A whole office restarted with four of nine witnesses | It needs one witness office in full, and a majority of each | Fewer can all have missed the last note |
+| A whole office restarted with four of nine witnesses | It needs one witness office in full, and a majority of each; after an orderly stop, most in full will also do | Fewer can all have missed the last note |
 
 ## Narrower, since the wider one did harm
 
