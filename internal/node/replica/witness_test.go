@@ -151,8 +151,8 @@ func onlyOneOfficeHears(t *testing.T, election bool, lag time.Duration) (g *grou
 		return e.Message == host.KindWitness && e.Body[1] == kindTell && e.Peer.Office != g.witnesses[0].ID.Office
 	}
 	if election {
-		cutPower(g.machines...)
-		start(g.machines...)
+		g.machines[0].Kill()
+		g.machines[0].Start()
 	}
 	g.commit("saved", "and known to count")
 	cutPower(g.machines...)
