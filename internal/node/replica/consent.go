@@ -6,6 +6,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"referendum/internal/timing"
 )
 
 // A consent stands between Raft and the votes and acknowledgements of one term.
@@ -87,6 +89,7 @@ func (r *Replica) settleTally() {
 	if r.node == nil || r.noticeRestore() {
 		return
 	}
+	r.checkWord()
 	switch now := r.role(); {
 	case r.panel.term > now.term:
 		r.moveToTerm(r.panel.term)
@@ -134,7 +137,7 @@ func (r *Replica) isElected() bool {
 		return unanimous && r.excused()
 	case unanimous && t.sure != 0, t.plain && p.fence <= end.term:
 		return true
-	case unanimous && (r.vouchedFor() || p.wide(r.holdsClaim, r.log.lists.roster())):
+	case unanimous && (r.vouchedFor() || p.wide(r.holdsClaim, r.log.lists.roster().offices)):
 		return true
 	}
 	return p.read(r.holdsClaim, r.log.lists.roster())
@@ -153,10 +156,18 @@ func (r *Replica) isSure(replica int) bool {
 	return r.recovery == nil && r.appliedTerm >= r.sureFrom && !r.doubtful && (!r.early || r.applied > 0)
 }
 
-// vouchedFor reports whether a running replica of the office has an official's word. That was for
-// witnesses that are gone, so it lapses when they can be read again.
+// vouchedFor reports whether a running replica of the office has an official's word.
 func (r *Replica) vouchedFor() bool {
-	return !r.wordLapsed && (r.vouched || slices.ContainsFunc(r.peers, func(p peer) bool { return p.vouched }))
+	return r.vouched || slices.ContainsFunc(r.peers, func(p peer) bool { return p.vouched })
+}
+
+// checkWord ends an official's word, which was for witnesses that are gone, once they can be read again.
+// Until there is a leader, peers may still need it to start.
+func (r *Replica) checkWord() {
+	if r.vouched && r.election.role.leader != NoLeader {
+		r.callWitnesses(timing.PeerDoubt)
+		r.vouched = !r.canRead()
+	}
 }
 
 // excused reports whether what all replicas have agreed to counts without witnesses.

@@ -55,3 +55,15 @@ func TestOneLyingPeerSilencesNobody(t *testing.T) {
 		t.Errorf("replica 0 says %+v", g.node(0).Status())
 	}
 }
+
+// Every witness office lacks a replica, so one of those is left out. Another of its office fails before it is back.
+func TestWitnessThatComesBackMakesAMajority(t *testing.T) {
+	known.Bug(t, "returned-witness-is-not-counted", "stalled: only 6 of the office's 9 witnesses")
+	g := newGroup(t, 1, 3)
+	g.commit("a")
+	cutPower(g.minorities()...)
+	g.keepBusy(5 * time.Second)
+	cutPower(g.witnesses[1])
+	start(g.witnesses[0])
+	g.expectService(time.Minute)
+}

@@ -61,9 +61,6 @@ func (r *Replica) heartbeat() {
 	r.Clock() // so that the heartbeat passes on a fresh one
 	r.node.Tick()
 	r.remindWitnesses()
-	if r.vouchedFor() {
-		r.wordLapsed = r.panel.read(func(s panelist) bool { return s.answered && s.heardAt > r.wordAt }, r.log.lists.roster())
-	}
 	if r.missesPeer() { // it then matters at once who is there
 		r.callWitnesses(timing.BriskBeat)
 	} else {

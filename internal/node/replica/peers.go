@@ -220,7 +220,7 @@ func (r *Replica) admit(from int, life uint64) {
 		p.takenIn = r.role().term
 	}
 	p.life, p.met, p.echoed, p.consulted, p.copied, p.vouched = life, false, false, false, false, false
-	p.clock.timed, r.wordAt, r.wordLapsed = false, r.host.Now(), false
+	p.clock.timed = false
 	p.issued++
 	r.lostTouch(from)
 }

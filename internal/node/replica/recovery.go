@@ -139,7 +139,7 @@ func (r *Replica) ownAnswer() *answer {
 }
 
 func (a *answer) append(b []byte) []byte {
-	for _, n := range []uint64{a.term, a.commit, a.rest.tenures, a.rest.term} {
+	for _, n := range []uint64{a.term, a.commit, a.rest.tenures, a.rest.term, uint64(a.rest.out)} {
 		b = wire.AppendU64(b, n)
 	}
 	b = wire.AppendBool(wire.AppendBool(wire.AppendBool(b, a.whole), a.sure), a.vouched)
@@ -147,7 +147,7 @@ func (a *answer) append(b []byte) []byte {
 }
 
 func readAnswer(in *wire.Reader) *answer {
-	a := &answer{term: in.U64(), commit: in.U64(), rest: rest{in.U64(), in.U64()}, whole: in.Bool(), sure: in.Bool(), vouched: in.Bool()}
+	a := &answer{term: in.U64(), commit: in.U64(), rest: rest{in.U64(), in.U64(), set(in.U64())}, whole: in.Bool(), sure: in.Bool(), vouched: in.Bool()}
 	a.roster, a.history = roster{readAbsence(in), in.Bool()}, readHistory(in)
 	if last := a.history.last(); last.term > a.term || last.index < a.commit {
 		in.Fail("an answer contradicts its own log")

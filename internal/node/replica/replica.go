@@ -159,17 +159,15 @@ type Replica struct {
 	examinations examinations
 	applied      uint64
 	appliedTerm  uint64
-	readyAt      uint64        // the last index that was known to be committed at the start
-	readyGoal    position      // the end of the log as it was recovered
-	sureFrom     uint64        // it has missed a peer at the start, and is unsure until it applies an entry of this term; or 0
-	rest         rest          // as its disk had it at the start
-	doubtful     bool          // no replica was sure at its start, so it is not until it knows of a leader
-	early        bool          // it has started on an empty log, without witnesses
-	wordAt       time.Duration // when a process last came that may have brought one
-	wordLapsed   bool
-	vouched      bool   // an official's word was on its disk at the start
-	superseded   bool   // by another machine
-	status       Status // as last told to the machine
+	readyAt      uint64   // the last index that was known to be committed at the start
+	readyGoal    position // the end of the log as it was recovered
+	sureFrom     uint64   // it has missed a peer at the start, and is unsure until it applies an entry of this term; or 0
+	rest         rest     // as its disk had it at the start
+	doubtful     bool     // no replica was sure at its start, so it is not until it knows of a leader
+	early        bool     // it has started on an empty log, without witnesses
+	vouched      bool     // an official's word was on its disk at the start
+	superseded   bool     // by another machine
+	status       Status   // as last told to the machine
 
 	err     error
 	readErr atomic.Pointer[error] // a failure outside any turn

@@ -15,6 +15,7 @@ import (
 type rest struct {
 	tenures uint64 // their digest
 	term    uint64
+	out     set // the witness offices that a leader could have done without, had it gone on from this log or from what has counted of it
 }
 
 func (l *diskLog) rest() rest {
@@ -23,7 +24,11 @@ func (l *diskLog) rest() rest {
 	}
 	digest := fnv.New64a()
 	_, _ = digest.Write(l.tenures.append(nil)) // it never fails
-	return rest{tenures: digest.Sum64(), term: l.state.term}
+	var out set
+	for _, list := range l.lists[max(0, len(l.lists)-3):] { // only the last may not have counted
+		out |= list.offices
+	}
+	return rest{tenures: digest.Sum64(), term: l.state.term, out: out}
 }
 
 // writeRest needs no sync: a start that finds no such record only asks for more witnesses.
@@ -34,24 +39,25 @@ func (r *Replica) writeRest() error {
 	return r.log.file.write(r.log.synced, []record{{head: r.tenures.append([]byte{recordTenures})}, {head: []byte{recordRest}}})
 }
 
-// wide reports whether some witnesses share a sound one with any others that are wide, and with any reading.
-func (p *panel) wide(in func(panelist) bool, of roster) bool {
+// wide reports whether some witnesses share a sound one with any others that are wide, and with any reading
+// that does without no more than the given offices.
+func (p *panel) wide(in func(panelist) bool, out set) bool {
 	s := p.spread(in)
-	return s.founds() && s.full&^of.offices != 0
+	return s.founds() && s.full&^out != 0
 }
 
 // hasRested reports whether all disks are of one orderly stop, and the office has not gone on since.
 func (r *Replica) hasRested() bool {
-	answers := r.recovery.answers
 	var term uint64
-	for _, a := range answers {
+	var out set
+	for _, a := range r.recovery.answers {
 		if a == nil || a.rest == (rest{}) || a.rest.tenures != r.rest.tenures {
 			return false
 		}
-		term = max(term, a.rest.term)
+		term, out = max(term, a.rest.term), out|a.rest.out
 	}
 	remembers := func(s panelist) bool { return s.answered && s.known }
-	return r.panel.term <= term && r.panel.wide(remembers, answers[r.best()].roster)
+	return r.panel.term <= term && r.panel.wide(remembers, out)
 }
 
 // isWholeRestart reports whether no replica that has answered is sure.

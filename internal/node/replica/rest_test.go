@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"referendum/federation"
+	"referendum/federation/federationtest"
 	"referendum/internal/lab/simulation/world"
 	"referendum/internal/node/host"
 )
@@ -81,5 +83,35 @@ func TestBackupsOfOneReplicaAtATimeAreNoRest(t *testing.T) {
 	for _, restore := range restores {
 		restore()
 	}
+	g.expectStall("waiting to hear that its disk is not old", 0, 1, 2)
+}
+
+// Only the leader's disk has a list that takes the parent back. The others go on without that list, and without the parent.
+func TestRestTrustsNoOfficeThatAnyDiskLeavesOut(t *testing.T) {
+	f, w := federationtest.New(federationtest.Flat(40, 40)), world.New(1, federationtest.Opens)
+	g := &group{World: w, t: t, leaders: map[uint64]int{}, proposed: map[string]uint64{}}
+	for i := range 3 {
+		g.machines = append(g.machines, g.add(f, federation.ReplicaID{Replica: i}))
+	}
+	for _, id := range f.Manifest.Witnesses(0) {
+		g.witnesses = append(g.witnesses, g.add(f, id))
+	}
+	neighbour, parent := g.witnesses[:3], g.witnesses[3:]
+	start(slices.Concat(g.witnesses, g.machines)...)
+	g.settle()
+	cutPower(parent...)
+	g.keepBusy(5 * time.Second)
+	g.machines[1].Stop()
+	g.machines[2].Stop()
+	start(parent...)
+	g.Run(time.Second)
+	g.machines[0].Stop()
+	cutPower(parent...)
+	restore := backUp(g.machines...)
+	start(g.machines[1:]...)
+	g.commit("saved")
+	cutPower(neighbour...)
+	start(parent...)
+	restore()
 	g.expectStall("waiting to hear that its disk is not old", 0, 1, 2)
 }

@@ -469,18 +469,24 @@ func TestNoWitnessIsLeftOutThatTheOfficeNeeds(t *testing.T) {
 	g.expectService(time.Second)
 }
 
-func TestVouchLapsesWhenTheWitnessesAreBack(t *testing.T) {
-	g := newGroup(t, 1, 3)
-	g.settle()
-	cutPower(g.witnesses...)
-	g.vouch(1)
-	g.expectService(5 * time.Second)
-	start(g.witnesses...)
-	g.keepBusy(2 * time.Second)
-	g.Run(time.Second)
-	cutPower(g.witnesses...)
-	g.propose(g.leader(), "unwitnessed")
-	g.expectStall("stalled", g.leader())
+func TestVouchLapsesForGoodWhenTheWitnessesAreBack(t *testing.T) {
+	for _, restarted := range []int{0, 2} {
+		g := newGroup(t, 1, 3)
+		g.settle()
+		cutPower(g.witnesses...)
+		g.vouch(1)
+		g.expectService(5 * time.Second)
+		start(g.witnesses...)
+		g.keepBusy(3 * time.Second)
+		cutPower(g.witnesses...)
+		g.machines[restarted].Kill()
+		g.machines[restarted].Start()
+		g.Run(time.Second)
+		before := len(g.committed)
+		if g.keepBusy(20 * time.Second); len(g.committed) > before {
+			t.Errorf("after a restart of replica %d, the office goes on without witnesses", restarted)
+		}
+	}
 }
 
 func TestLeaderWhoseOwnTransfersFillItsLineDoesNotHandOver(t *testing.T) {
