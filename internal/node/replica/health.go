@@ -43,6 +43,9 @@ func (r *Replica) waitsFor() string {
 		return r.recoveryWaitsFor()
 	case r.node == nil || r.applied < r.readyAt:
 		return fmt.Sprintf("applying its log: at entry %d of %d", r.applied, max(r.applied, r.readyAt))
+	case r.role().leader == NoLeader && r.lacksWitnessed() && r.isSure(r.id.Replica):
+		return fmt.Sprintf("behind: the office's witnesses know of entry %d, and this replica hears no leader that has it. "+
+			"Start the other replicas, or mend the network to them", r.panel.floor.index)
 	case r.role().leader == NoLeader && r.lacksWitnessed():
 		return r.describeLoss(r.log.history.last())
 	case r.status.Ready && !r.status.Retired && (r.isFinished() || r.isBeingSetUp()):

@@ -63,6 +63,7 @@ type peer struct {
 	heardAt   time.Duration
 	clock     reading
 	condition      // by the message heard then
+	hears     set  // the replicas that it had heard lately
 	claims    bool // that message was a waiting candidate's sign of life
 	betterFor int  // heartbeats in a row at which it has reached what this replica lacks
 }
@@ -179,7 +180,7 @@ func (r *Replica) receive(from int, in *wire.Reader) error {
 		}
 	}
 	r.notePace(p)
-	p.heard, p.heardAt, p.condition = true, r.host.Now(), says
+	p.heard, p.heardAt, p.condition, p.hears = true, r.host.Now(), says, running
 	p.claims = kind == kindBeat && r.node != nil && r.role().leader == NoLeader
 	p.clock.take(stamps)
 	r.tryFor(says.lacks)

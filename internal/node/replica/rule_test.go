@@ -502,3 +502,22 @@ func TestLeaderWhoseOwnTransfersFillItsLineDoesNotHandOver(t *testing.T) {
 	}
 	g.await("a successor, once nothing gets through", 12*time.Second, func() bool { return g.leader() > 0 })
 }
+
+func TestHungLeaderThatHearsOneFollowerStepsAside(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.settle()
+	g.cutOff(0, 2)
+	g.Run(5 * time.Second)
+	g.machines[0].Disk.Hang()
+	g.propose(0, "a")
+	g.await("a successor", 4*time.Second, func() bool { return g.leader() > 0 })
+}
+
+func TestFollowerThatMissesItsLeaderDoesNotCallItsDiskOld(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.settle()
+	g.cutOff(0, 2)
+	if g.keepBusy(10 * time.Second); !strings.HasPrefix(g.node(2).Status().Waiting, "behind: ") {
+		t.Errorf("it says %+v", g.node(2).Status())
+	}
+}

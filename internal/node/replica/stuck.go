@@ -80,13 +80,16 @@ func (r *Replica) othersDoBetter() bool {
 	case NoLeader:
 		return r.watch.aside
 	case r.id.Replica:
-		successors := 0
-		for _, p := range r.heardLately() {
-			if faster(p) {
-				successors++
+		var successors, missing set
+		for i := range r.peers {
+			missing = missing.with(i, r.isPeer(i) && r.isMissing(i))
+		}
+		for i, p := range r.peers {
+			if r.isPeer(i) && !missing.has(i) && faster(p) {
+				successors |= p.hears&missing | 1<<i // one that only this replica misses can still help another to lead
 			}
 		}
-		return successors >= r.majority()
+		return successors.len() >= r.majority()
 	default:
 		return faster(r.peers[leader])
 	}

@@ -366,7 +366,8 @@ func TestNoteThatComesBeforeAnElectionStopsIt(t *testing.T) {
 	}
 	deliver()
 	g.await("the commit", time.Second, func() bool { return g.isCommitted("late") })
-	g.expectStall(oldDisks, 1, 2)
+	g.expectStall(oldDisks, 2)
+	g.expectStall("behind: ", 1)
 	mend()
 	g.settle()
 }
