@@ -28,6 +28,8 @@ That would take back the promise that any one holder will do, for a lie by a who
 
 **A run that is called void, and counted.** The receipt needs the ballot, so the wallet must keep every ballot that it was told is void. It keeps eight for each question, since a liar can ask for any number. A voter changes doors after six, so only a leader can go further.
 
+**A burst on a slow line** (*burst-on-a-slow-line*). [slow-uplink.md](bugs/slow-uplink.md) says what was tried.
+
 **Voters whom the final batch just misses** (*slow-voter-at-last-call*, *two-devices-different-questions*). The final batch waits only so long for dials that the office has not seen, and a credential has one place in the line. Both voters are counted as not served. Neither is ruled out by the design.
 
 **Readers that say less than is known** (*two-states-of-one-office*, *verify-misses-late-province*). A list of results, and `verify`, do not ask every office that could know more. No total is wrong by it. They are merely open.

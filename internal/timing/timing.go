@@ -108,7 +108,7 @@ const (
 	MixLimit = 10 * time.Second
 	// On a slow line it is longer, by what the runs need at SlowestLine bytes a second, up to SlowMixLimit.
 	SlowestLine  = 32_000
-	SlowMixLimit = time.Minute
+	SlowMixLimit = KeyLife - KeyUse
 	// KeyLife is how long a relay keeps a run's keys. A leader starts no run with
 	// keys of more than KeyUse.
 	KeyLife = 2 * time.Minute

@@ -19,10 +19,11 @@ A relay that is silent gives no such sign, so it is still given up within a seco
 The leader's notes to its witnesses waited behind them, so it handed over, to a follower on the same line. Now:
 
 - Once half of the relays have taken over a second, runs start one at a time. One relay's word is not enough, or it could throttle a city.
-- While a long message is slow, links to other offices have 20 s to answer, and a write to one has a minute.
+- While a long message is slow, links to other offices have 20 s to answer, and a write to one has 90 s.
 - A leader whose request is on its way does not hand over.
 
-All 300 are then served, in about 70 s, where their ballots alone need 55. Runs that start before the line is known to be slow still share it, and a few of them are void.
+All 300 were then served in 14 of 15 runs, after 60 to 110 s, where their ballots alone need 55. In the other, runs that had started before the line was known to be slow shared it until their limit of a minute, and 54 voters met the hard stop.
+The limit is now the 90 s that a run's key allows. A larger burst can still pass that (*burst-on-a-slow-line*). To hold runs back on one relay's word, or until the line has proved fast, would let one liar slow a city, or slow every office's first runs.
 
 **Not taken.** The kernel's count of unacknowledged bytes: a proxy or a paused process acknowledges too. A longer fixed wait: it slows every failover, and some line is always slower.
 

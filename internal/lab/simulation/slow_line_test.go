@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"referendum/federation"
+	"referendum/internal/lab/known"
 	"referendum/internal/lab/simulation"
 	"referendum/internal/lab/simulation/world"
 	holding "referendum/internal/node/holder"
@@ -129,5 +130,16 @@ func TestALeaderWhoseRequestFillsTheLineDoesNotHandOver(t *testing.T) {
 	}
 	if expectSaved(t, s, voters); counts.most(voter.Invited) != 1 {
 		t.Errorf("a voter was in %d runs", counts.most(voter.Invited))
+	}
+}
+
+func TestABurstOfRunsFitsASlowLine(t *testing.T) {
+	known.Bug(t, "burst-on-a-slow-line", "requests share the line")
+	const alone = 40 * time.Second
+	s := newTown(t, 1, 2000, 10*time.Minute)
+	addHonest(s, 5*townMixing.Batch, 3*time.Second, 3*time.Second+100*time.Millisecond)
+	requests := slowRequests(s, alone)
+	if s.Pass(8 * time.Second); time.Duration(*requests)*alone > timing.SlowMixLimit {
+		t.Errorf("%d requests share the line, and none would be through within its limit", *requests)
 	}
 }

@@ -36,7 +36,7 @@ func (r *run) awaitMix(request []byte, limit, first, sent time.Duration) {
 	n := r.n
 	r.setTimer(n.Host.Now()+timing.RelayWait, func() {
 		now := n.Host.Now()
-		if now < n.relays[r.relay].slowUntil {
+		if n.relays[r.relay].isSlow(now) {
 			largest := slices.MaxFunc(n.relays, func(a, b relay) int { return a.request - b.request }).request
 			most := timing.MixLimit + time.Duration(2*len(n.runs)*max(largest, len(request)))*time.Second/timing.SlowestLine
 			sent, limit = now, max(limit, min(now-first+timing.MixLimit, most, timing.SlowMixLimit))

@@ -117,7 +117,12 @@ func (n *Runner) Full() bool {
 // lineIsSlow reports whether any relay's answer may be waiting behind a long message. They
 // all share the office's line. A relay that is gone is then found out by its link.
 func (n *Runner) lineIsSlow() bool {
-	return slices.ContainsFunc(n.relays, func(c relay) bool { return n.Host.Now() < c.slowUntil })
+	return slices.ContainsFunc(n.relays, func(c relay) bool { return c.isSlow(n.Host.Now()) })
+}
+
+// isSlow allows for gaps between the signs of a long transfer, which share a line that is losing packets.
+func (c *relay) isSlow(now time.Duration) bool {
+	return now < c.slowUntil || c.slowSigns >= crawlSigns && now < c.slowUntil+timing.SlowLinkPatience*timing.LinkPulse
 }
 
 // doubt asks the other relays when one is late and runs depend on it. If they are as
