@@ -83,7 +83,7 @@ func (c *cancelCmd) Run(ctx context.Context) error {
 			return err
 		}
 		roll := cmp.Or(c.Roll, filepath.Join(filepath.Dir(c.PollBook), residents.RollName))
-		if err := setup.NoteCancelling(roll, d.client.Manifest(), time.Now()); err != nil {
+		if err := setup.NoteCancelling(roll, d.client.Manifest(), d.office, time.Now()); err != nil {
 			return err
 		}
 	}

@@ -63,7 +63,7 @@ func (c *initCmd) Run() (err error) {
 			return err
 		}
 	}
-	if err := c.noteServing(contents.Manifest, rolls); err != nil {
+	if err := c.noteServing(contents.Manifest, rolls, secrets); err != nil {
 		return err
 	}
 	var made []*setup.Directory
@@ -105,12 +105,18 @@ func (c *initCmd) secrets(m *federation.Manifest, rolls []*federation.Roll) ([]f
 
 // noteServing keeps a record beside each roll, and one beside the keys. They serve every vote, so that
 // one also knows a roll that was copied without its own.
-func (c *initCmd) noteServing(m *federation.Manifest, rolls []*federation.Roll) error {
+func (c *initCmd) noteServing(m *federation.Manifest, rolls []*federation.Roll, secrets []federation.Secrets) error {
+	var replicas []int
+	for i := range secrets {
+		if id, _ := m.FindReplica(secrets[i].Key.Public()); !m.IsDoor(id) {
+			replicas = append(replicas, id.Replica)
+		}
+	}
 	withKeys := filepath.Join(cmp.Or(c.Keys, filepath.Dir(c.Secrets)), "rolls")
 	for i := 0; i < len(rolls) && !c.Replace; i++ {
 		noted := false
 		for _, beside := range []string{c.Roll[i], withKeys} {
-			err := setup.NoteServing(beside, c.Roll[i], rolls[i], m, time.Now())
+			err := setup.NoteServing(beside, c.Roll[i], rolls[i], m, replicas, time.Now())
 			if noted = noted || err == nil; err != nil && !setup.Unwritable(err) {
 				return err
 			}

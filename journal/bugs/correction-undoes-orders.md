@@ -12,6 +12,6 @@
 
 **What we dropped.** Carrying the orders over needs two officials to sign each again. Refusing every order before the opening is one line, and leaves a dead resident's letter good at the opening. Having `init` ask the old replicas fails when they are stopped, and an order can come after it has asked.
 
-**The first fix was broken** by a check of the fix, which a model ran: `init` took the correction with the copy of the roll that the guide has an office make. Each line now names the machine and the path of its roll, and a copy allows neither a correction nor an early cancellation.
+**The first fix was broken** by a check of the fix, which a model ran: `init` took the correction with the copy of the roll that the guide has an office make. Each line now names the machine and the path of its roll, and a copy allows neither a correction nor an early cancellation. A second such check ran `init --secrets` on three machines, of which two took the correction. So an early cancellation needs the record that made a majority of the replicas.
 
 **What is left.** A program that posts orders to the API by itself passes the record by. So does an `init` with copies of both the roll and the secrets, and no record at all.

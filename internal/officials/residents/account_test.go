@@ -34,29 +34,30 @@ func TestEveryLineIsAResidentOrIsNamed(t *testing.T) {
 		residents int
 		faulty    []int
 	}{
-		"ditto marks":           {text: head + "1,Ann,A,Quay\n2,Bo,A,\"\n3,Cy,A,Hill\n4,Di,A,\"\n", faulty: []int{3}},
-		"adjacent ditto marks":  {text: "street,id,name,office\n\",1,Ann,A\n\",2,Bo,A\n", faulty: []int{2}},
-		"two stray marks":       {text: head + "1,Ann,A,\"Rose Cottage\n2,Bo,A,The Mill\"\n", faulty: []int{2}},
-		"an address of lines":   {text: head + "1,Ann,A,\"c/o Lind\n12, Mill Lane, Port\"\n2,Bo,A,\"\nQuay\"\n", residents: 2},
-		"short rows swallowed":  {text: "id,name,office,street,note\n1,Ann,A,Quay,\"moved\n22,Bo,A,Casa Rosa\"\n", faulty: []int{2}},
-		"a number comes first":  {text: head + "2000,Luc,A,\"Flat 4\n12, rue de la Paix, 69001, Lyon\"\n", residents: 1},
-		"an empty first line":   {text: head + "2000,Luc,A,\"\nVia Roma 1, 00100 Roma, RM\"\n", residents: 1},
-		"falling ids":           {text: head + "18,A,A\n17,B,A\n16,C,A\n15,D,A\n14,E,A\n13,F,A\n12,G,A\n11,H,A\n10,I,A\n9,J,A\n", residents: 10},
-		"three kinds of ends":   {text: "id,name,office,street\r1,Ann,A,\"4\nQuay\"\r2,Bo,A,x\n3,Cy,A,x\r\n4,Di,A,x\r", residents: 4},
-		"a heading of lines":    {text: "id;name;office;\"Date of\r\nbirth\"\r\n1;Ann;A;x\r\n", residents: 1},
-		"a shifted last row":    {text: "id,office,name,street,flat\n1,A,Bo,Quay,2\n2,A,Lind, Ann,Hill,\n", faulty: []int{3}},
-		"a shifted first row":   {text: "id,office,name,street,flat\n2,A,Lind, Ann,Hill,\n1,A,Bo,Quay,2\n", faulty: []int{2}},
-		"a separator ends rows": {text: head + "1,Ann,A,Quay,\n2,Bo,A,,\n", residents: 2},
-		"half a row above":      {text: "17,Ann\n" + head + "1,Bo,A\n", faulty: []int{1}},
-		"a count below":         {text: head + "0101,Ann,A\n0102,Bo,A\n2,residents in all,A\n", faulty: []int{4}},
-		"an office's count":     {text: head + "0101,Ann,B\n0102,Bo,A\n0103,Cy,A\n2,in this office,A\n", faulty: []int{5}},
-		"a total below":         {text: head + "1,Ann,A\n7,Total,A\n", faulty: []int{3}},
-		"ids from zero":         {text: head + "0,Ann,A\n1,Bo,A\n2,Cy,A\n3,Di,A\n", residents: 4},
-		"a page's foot":         {text: head + "AB 101,Ann,A\nABC 102,Bo,A\nPage 1 of 1,The registry,A\n", faulty: []int{4}},
-		"a small exponent":      {text: head + "1e+05,Ann,A\n", faulty: []int{2}},
-		"an id of the reserve":  {text: head + "reserve-1,Ann,A\n", faulty: []int{2}},
-		"offices that fold":     {text: head + "1,Ann,1-12\n2,Bo,11-2\n", faulty: []int{3}},
-		"a penthouse":           {text: head + "1,Ann,A,#PH\n", residents: 1},
+		"ditto marks":             {text: head + "1,Ann,A,Quay\n2,Bo,A,\"\n3,Cy,A,Hill\n4,Di,A,\"\n", faulty: []int{3}},
+		"adjacent ditto marks":    {text: "street,id,name,office\n\",1,Ann,A\n\",2,Bo,A\n", faulty: []int{2}},
+		"two stray marks":         {text: head + "1,Ann,A,\"Rose Cottage\n2,Bo,A,The Mill\"\n", faulty: []int{2}},
+		"an address of lines":     {text: head + "1,Ann,A,\"c/o Lind\n12, Mill Lane, Port\"\n2,Bo,A,\"\nQuay\"\n", residents: 2},
+		"short rows swallowed":    {text: "id,name,office,street,note\n1,Ann,A,Quay,\"moved\n22,Bo,A,Casa Rosa\"\n", faulty: []int{2}},
+		"a number comes first":    {text: head + "2000,Luc,A,\"Flat 4\n12, rue de la Paix, 69001, Lyon\"\n", residents: 1},
+		"an empty first line":     {text: head + "2000,Luc,A,\"\nVia Roma 1, 00100 Roma, RM\"\n", residents: 1},
+		"a place of four letters": {text: head + "2000,Luc,A,\"Via Verdi 3\nBern, BE, CH\"\n", residents: 1},
+		"falling ids":             {text: head + "18,A,A\n17,B,A\n16,C,A\n15,D,A\n14,E,A\n13,F,A\n12,G,A\n11,H,A\n10,I,A\n9,J,A\n", residents: 10},
+		"three kinds of ends":     {text: "id,name,office,street\r1,Ann,A,\"4\nQuay\"\r2,Bo,A,x\n3,Cy,A,x\r\n4,Di,A,x\r", residents: 4},
+		"a heading of lines":      {text: "id;name;office;\"Date of\r\nbirth\"\r\n1;Ann;A;x\r\n", residents: 1},
+		"a shifted last row":      {text: "id,office,name,street,flat\n1,A,Bo,Quay,2\n2,A,Lind, Ann,Hill,\n", faulty: []int{3}},
+		"a shifted first row":     {text: "id,office,name,street,flat\n2,A,Lind, Ann,Hill,\n1,A,Bo,Quay,2\n", faulty: []int{2}},
+		"a separator ends rows":   {text: head + "1,Ann,A,Quay,\n2,Bo,A,,\n", residents: 2},
+		"half a row above":        {text: "17,Ann\n" + head + "1,Bo,A\n", faulty: []int{1}},
+		"a count below":           {text: head + "0101,Ann,A\n0102,Bo,A\n2,residents in all,A\n", faulty: []int{4}},
+		"an office's count":       {text: head + "0101,Ann,B\n0102,Bo,A\n0103,Cy,A\n2,in this office,A\n", faulty: []int{5}},
+		"a total below":           {text: head + "1,Ann,A\n7,Total,A\n", faulty: []int{3}},
+		"ids from zero":           {text: head + "0,Ann,A\n1,Bo,A\n2,Cy,A\n3,Di,A\n", residents: 4},
+		"a page's foot":           {text: head + "AB 101,Ann,A\nABC 102,Bo,A\nPage 1 of 1,The registry,A\n", faulty: []int{4}},
+		"a small exponent":        {text: head + "1e+05,Ann,A\n", faulty: []int{2}},
+		"an id of the reserve":    {text: head + "reserve-1,Ann,A\n", faulty: []int{2}},
+		"offices that fold":       {text: head + "1,Ann,1-12\n2,Bo,11-2\n", faulty: []int{3}},
+		"a penthouse":             {text: head + "1,Ann,A,#PH\n", residents: 1},
 	} {
 		if residents, faulty := faultyLines(t, c.text); residents != c.residents || !slices.Equal(faulty, c.faulty) {
 			t.Errorf("%s: %d residents, and faults on the lines %v", name, residents, faulty)
@@ -66,11 +67,14 @@ func TestEveryLineIsAResidentOrIsNamed(t *testing.T) {
 
 func TestNoRowOfAnyTableIsPassedOver(t *testing.T) {
 	for text, want := range map[string]string{
-		"BNC-1\nid\nRSS-3\n":                  "line 1: this looks like a row",
-		"BNC-1,\nid,note\nRSS-3,x\n":          "line 1: this looks like a row",
-		"id,note\nA1,\"\nA2,x\nA3,\"\n":       "line 2: a quotation mark",
-		"id,note\nA1,x\nnote,id\nx,A2\n":      "line 3: this is a second header",
-		"On paper\nid,note\nA1,\"x\ny, z\"\n": "<nil>",
+		"BNC-1\nid\nRSS-3\n":                              "line 1: this looks like a row",
+		"BNC-1,\nid,note\nRSS-3,x\n":                      "line 1: this looks like a row",
+		"id,note\nA1,\"\nA2,x\nA3,\"\n":                   "line 2: a quotation mark",
+		"id,note\n110 456 789,\"\n111 456 789,\"\n":       "line 2: a quotation mark",
+		"id,note\n7,\"\n1234,\"\n":                        "line 2: a quotation mark",
+		"id,note\n100010,\"Via Verdi 3\n6900, Lugano\"\n": "<nil>",
+		"id,note\nA1,x\nnote,id\nx,A2\n":                  "line 3: this is a second header",
+		"On paper\nid,note\nA1,\"x\ny, z\"\n":             "<nil>",
 	} {
 		if _, err := ReadColumns(strings.NewReader(text), "", "id"); !strings.Contains(fmt.Sprint(err), want) {
 			t.Errorf("%q: got %v, want %q", text, err, want)

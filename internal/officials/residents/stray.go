@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"unicode"
 
 	"referendum/federation"
 )
@@ -30,6 +31,8 @@ func (c *csvRows) swallowed(cells []string) (problem string) {
 			flat[i] = strings.ReplaceAll(cell, separator, " ")
 		}
 	}
+	inner := strings.TrimLeft(cells[quoted], " ")
+	ditto := strings.HasPrefix(inner, "\n") || strings.HasPrefix(inner, separator) // the first mark was a whole cell
 	var first row
 	for line := range strings.Lines(strings.Join(flat, separator)) {
 		parts := strings.Split(line, separator)
@@ -38,7 +41,7 @@ func (c *csvRows) swallowed(cells []string) (problem string) {
 		case len(parts) < t.needed() || id == "":
 		case first.cells == nil:
 			first = r
-		case c.alike(first, r):
+		case c.alike(first, r, ditto):
 			return fmt.Sprintf("a quotation mark makes one cell of several lines, which read as rows, such as that of %.64q: "+
 				"take out the stray marks, or the line breaks", id)
 		}
@@ -46,17 +49,25 @@ func (c *csvRows) swallowed(cells []string) (problem string) {
 	return ""
 }
 
-func (c *csvRows) alike(a, b row) bool {
+func (c *csvRows) alike(a, b row, ditto bool) bool {
 	t := c.table
-	x, y, slack := t.cell(a, columnID), t.cell(b, columnID), 2
+	x, y, slack := t.cell(a, columnID), t.cell(b, columnID), 1
 	if len(t.columns[columnOffice]) > 0 && t.columns[columnOffice][0] != t.columns[columnID][0] {
 		if office := t.cell(b, columnOffice); office != "" && (c.offices[office] || office == t.cell(a, columnOffice)) {
 			return true
 		}
 		slack = 0 // it would be the first row of its office
 	}
-	if strings.Contains(x, " ") || strings.Contains(y, " ") {
-		return strings.Fields(x)[0] == strings.Fields(y)[0]
+	wordsX, wordsY := strings.Fields(x), strings.Fields(y)
+	sameKind := slices.EqualFunc(wordsX, wordsY, func(v, w string) bool { return hasDigit(v) == hasDigit(w) })
+	switch {
+	case sameKind && ditto:
+		return true
+	case sameKind && isText(x) && len(wordsX) > 1: // as "AB 101" is, and "Flat 2" too
+		return len(wordsX[0]) == len(wordsY[0])
+	case sameKind:
+		return max(len(x)-len(y), len(y)-len(x)) <= slack
 	}
-	return len(x) == len(y) || isText(x) == isText(y) && max(len(x)-len(y), len(y)-len(x)) <= slack
+	// An id that is drawn from letters and digits may lack a digit by chance.
+	return len(x) == len(y) && len(wordsX) == len(wordsY) && strings.ContainsFunc(x, unicode.IsLetter)
 }

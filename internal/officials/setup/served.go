@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math/bits"
 	"os"
 	"path/filepath"
 	"slices"
@@ -27,13 +28,14 @@ import (
 // A corrected manifest starts with an empty log too. So an office's record also decides, under
 // a lock, between a correction and a cancellation before the opening: only the first goes ahead.
 // Only one file can decide that, so each line names the roll's home, and a copy allows neither.
+// And if replicas were made on several machines, it is the record of a majority, without which no correction can serve.
 const (
 	servedSuffix   = ".served"
 	servedHeader   = "referendum served rolls v2\n"
-	servedLine     = "%s %s %d %d %t %s\n"
+	servedLine     = "%s %s %d %d %t %s %d\n"
 	maxServedBytes = 256 << 20
 
-	servedHeaderV1 = "referendum served rolls v1\n" // its lines lack the last two words
+	servedHeaderV1 = "referendum served rolls v1\n" // its lines lack the last three words
 )
 
 // A service is one roll in one manifest.
@@ -42,6 +44,7 @@ type service struct {
 	opens, closes  int64  // the first and last of the manifest's times, in seconds
 	ordered        bool   // a credential of it may have been cancelled
 	home           string // stands for the machine and the path of the roll that init was given
+	made           uint8  // a bit for each replica that init has made with this record
 }
 
 const noHome = "-"
@@ -79,20 +82,24 @@ func (a *Assembly) CheckUnserved(organiserKeyFile string, now time.Time) error {
 }
 
 func (a *Assembly) frozenAt(now time.Time) func([]service) ([]service, error) {
-	return serve(a.Manifest, a.rolls, noHome, func(s service) bool { return now.Unix() >= s.closes })
+	return serve(a.Manifest, a.rolls, noHome, 0, func(s service) bool { return now.Unix() >= s.closes })
 }
 
-// NoteServing is the same for an office that starts replicas, with a record beside some file.
+// NoteServing is the same for an office that makes some replicas, with a record beside some file.
 // The time for a correction ends at the opening, or at the first cancellation.
-func NoteServing(beside, rollFile string, roll *federation.Roll, m *federation.Manifest, now time.Time) error {
-	return changeServed(beside, serve(m, map[merkle.Hash]string{roll.Root(): rollFile}, homeOf(rollFile), func(s service) bool { return now.Unix() >= s.opens }))
+func NoteServing(beside, rollFile string, roll *federation.Roll, m *federation.Manifest, replicas []int, now time.Time) error {
+	var made uint8
+	for _, replica := range replicas {
+		made |= 1 << replica
+	}
+	return changeServed(beside, serve(m, map[merkle.Hash]string{roll.Root(): rollFile}, homeOf(rollFile), made, func(s service) bool { return now.Unix() >= s.opens }))
 }
 
 var errNotServedHere = errors.New("this is not the roll and the manifest that `referendum init` was last given")
 
 // NoteCancelling comes before a cancellation is sent, and rules out a correction that would undo it.
 // From the opening on the time does that, so a clerk then needs no record.
-func NoteCancelling(rollFile string, m *federation.Manifest, now time.Time) error {
+func NoteCancelling(rollFile string, m *federation.Manifest, office int, now time.Time) error {
 	this := serviceIn(m)
 	opened := now.Unix() >= this.opens
 	all, err := readServed(servedPath(rollFile))
@@ -103,6 +110,8 @@ func NoteCancelling(rollFile string, m *federation.Manifest, now time.Time) erro
 	case err != nil:
 	case i < 0:
 		err = errNotServedHere
+	case bits.OnesCount8(all[i].made) < m.Offices[office].Majority():
+		err = errors.New("most of the replicas were made elsewhere, where a correction would not know of this record")
 	case !all[i].ordered: // also just after the opening, since another clock may be behind
 		err = changeServed(rollFile, func(all []service) ([]service, error) {
 			if i = slices.IndexFunc(all, mine); i < 0 {
@@ -121,7 +130,7 @@ func NoteCancelling(rollFile string, m *federation.Manifest, now time.Time) erro
 
 // serve adds rolls, given with their names by their roots, to a record. A manifest corrects an earlier one if
 // their times overlap, and it is not too late.
-func serve(m *federation.Manifest, rolls map[merkle.Hash]string, home string, tooLate func(service) bool) func([]service) ([]service, error) {
+func serve(m *federation.Manifest, rolls map[merkle.Hash]string, home string, made uint8, tooLate func(service) bool) func([]service) ([]service, error) {
 	return func(all []service) ([]service, error) {
 		this, places := serviceIn(m), map[string]int{}
 		for i, s := range all {
@@ -129,12 +138,13 @@ func serve(m *federation.Manifest, rolls map[merkle.Hash]string, home string, to
 		}
 		var faults []string
 		for root, name := range rolls {
-			this.root, this.home = fmt.Sprintf("%x", root[:]), home
+			this.root, this.home, this.made = fmt.Sprintf("%x", root[:]), home, made
 			switch i, used := places[this.root]; {
 			case !used:
 				all = append(all, this)
 			case all[i].manifest == this.manifest: // with a second home, no one record knows of every cancellation
 				all[i].ordered = all[i].ordered || all[i].home != home && all[i].home != noHome
+				all[i].made |= made
 			case all[i].ordered:
 				faults = append(faults, fmt.Sprintf("%s: credentials of this roll may have been cancelled under another manifest. "+
 					"Go on with that one, or make any cancellations again on a new roll", name))
@@ -185,7 +195,7 @@ func changeServed(beside string, change func([]service) ([]service, error)) erro
 	}
 	text := []byte(servedHeader)
 	for _, s := range all {
-		text = fmt.Appendf(text, servedLine, s.root, s.manifest, s.opens, s.closes, s.ordered, s.home)
+		text = fmt.Appendf(text, servedLine, s.root, s.manifest, s.opens, s.closes, s.ordered, s.home, s.made)
 	}
 	if err := renameio.WriteFile(path, text, durable.Public); err != nil {
 		return err
@@ -209,13 +219,13 @@ func readServed(path string) ([]service, error) {
 func parseServed(file []byte) (all []service, _ error) {
 	lines, found := strings.CutPrefix(string(file), servedHeader)
 	if old, isOld := strings.CutPrefix(lines, servedHeaderV1); !found && isOld {
-		lines = strings.ReplaceAll(old, "\n", " false "+noHome+"\n")
+		lines = strings.ReplaceAll(old, "\n", " false "+noHome+" 0\n")
 	} else if !found {
 		return nil, errors.New("this is not a record of served rolls")
 	}
 	for line := range strings.Lines(lines) {
 		var s service
-		if _, err := fmt.Sscanf(line, servedLine, &s.root, &s.manifest, &s.opens, &s.closes, &s.ordered, &s.home); err != nil {
+		if _, err := fmt.Sscanf(line, servedLine, &s.root, &s.manifest, &s.opens, &s.closes, &s.ordered, &s.home, &s.made); err != nil {
 			return nil, fmt.Errorf("line %d is damaged: %w", len(all)+2, err)
 		}
 		all = append(all, s)

@@ -92,8 +92,8 @@ func TestARollServesOneVote(t *testing.T) {
 		rolls := map[merkle.Hash]string{f.Rolls[0].Root(): "M0"}
 		must.Do((&Assembly{f.Manifest, rolls}).NoteFrozen(key, c.now))
 		must.Do((&Assembly{next, map[merkle.Hash]string{{1}: "another"}}).NoteFrozen(key, c.now))
-		must.Do(NoteServing(roll, roll, f.Rolls[0], f.Manifest, c.now))
-		organiser, office := (&Assembly{next, rolls}).NoteFrozen(key, c.now), NoteServing(roll, roll, f.Rolls[0], next, c.now)
+		must.Do(NoteServing(roll, roll, f.Rolls[0], f.Manifest, []int{0, 1, 2}, c.now))
+		organiser, office := (&Assembly{next, rolls}).NoteFrozen(key, c.now), NoteServing(roll, roll, f.Rolls[0], next, []int{0, 1, 2}, c.now)
 		if (organiser == nil) != c.byOrganiser || (office == nil) != c.byItsOffice {
 			t.Errorf("%s: the organiser says %v, and the office %v", name, organiser, office)
 		}
