@@ -30,6 +30,8 @@ Whatever it did not see, such as a failure of the voters' network, did neither.
   It also found three blackouts that went unseen: among voters who had a gathering, in a run that most had answered, and beside one voter on the office's own network. Packets that stop now count whatever their voter was doing, and a few who stay veto nothing.
 - **A voter who hears nothing says goodbye,** which gets through if only the way to it has failed. We had looked for a retransmission, which comes later. A goodbye that leaves a beat unacknowledged now counts as packets that stop.
 - **A leader that died in a blackout's first seconds took the line with it.** In the last minute the log now says whether there is one.
+- **Counting the other offices' silence whoever was in line** made a seal say *uncounted* when only they had paused. A line that stays whole now vouches for the way.
+- **A failover in a blackout is still missed if one voter on another network comes back.** The new leader knows that there was a line, and not how long. `TestOneVoterWhoComesBackHidesNoBlackoutFromANewLeader` shows that, as a known bug.
 - **Three liars could feign an outage** by pointing at any earlier moment when the line was empty. That span must now have just ended.
 
 ## What no protocol can tell apart

@@ -275,3 +275,46 @@ func TestAVoterOnASlowLineWhoBeginsJustBeforeLastCallIsServed(t *testing.T) {
 	arriving(s, townLastCall-100*time.Millisecond, slowLine)
 	expectSaved(t, s, s.Voters)
 }
+
+func TestAFailoverJustAfterLastCallForgetsNoBlackout(t *testing.T) {
+	t.Parallel()
+	s := newTown(t, 1, 200, townCloses)
+	addHonest(s, 10, townLastCall-6*time.Second, townLastCall-5*time.Second)
+	addHonest(s, 40, townLastCall-time.Second, townLastCall)
+	cutVoters(s, townLastCall-time.Second, townCloses+15*time.Second)
+	s.After(townLastCall+400*time.Millisecond, func() { s.Leader(leaf).Kill() })
+	s.Pass(townCloses + 15*time.Second)
+	expectSaved(t, s, s.Voters)
+}
+
+func TestAWholeLineShowsThatOnlyTheOtherOfficesHaveFailed(t *testing.T) {
+	t.Parallel()
+	s := newTown(t, 1, 200, townCloses)
+	addHonest(s, 10, time.Second, 2*time.Second)
+	s.After(townLastCall-4*time.Second, func() {
+		for _, m := range s.Offices[parent] {
+			s.After(8*time.Second, m.Pause())
+		}
+	})
+	if finishVote(t, s); closedAfter(s, townCloses) > 2*time.Second {
+		t.Errorf("the office closed %v late", closedAfter(s, townCloses))
+	}
+}
+
+func TestOneVoterWhoComesBackHidesNoBlackoutFromANewLeader(t *testing.T) {
+	known.Bug(t, "failover-in-partial-blackout", "has no record that the voter asked")
+	const fails = townLastCall - 8*time.Second
+	s := newTown(t, 1, 200, townCloses)
+	elsewhere, cuts := arriving(s, time.Second, 20*time.Millisecond), 0
+	addHonest(s, 10, time.Second, 2*time.Second)
+	addHonest(s, 40, fails, townLastCall)
+	s.WrapSession = func(v *simulation.Voter, session simulation.Session) simulation.Session {
+		if v == elsewhere {
+			return session
+		}
+		return newDeaf(session, &cuts)
+	}
+	s.After(fails, func() { cuts++; s.Leader(leaf).Kill() })
+	s.After(townCloses+5*time.Second, func() { cuts-- })
+	expectSaved(t, s, s.Voters[1:])
+}

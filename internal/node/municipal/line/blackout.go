@@ -85,9 +85,9 @@ func (l *Line) reach() ballotbox.Reach {
 	return ballotbox.Reached
 }
 
-// nearsLastCall reports whether a lane has one within the time in which an outage can cost a vote.
+// nearsLastCall reports whether an outage now could keep out a punctual voter whom the office has not heard.
 func (l *Line) nearsLastCall() bool {
-	lanes := l.office.Lanes() &^ (l.Box.Closed() | l.hours.called)
+	lanes := l.office.Lanes() &^ (l.Box.Closed() | l.heard())
 	return lanes != 0 && l.firstLastCall(lanes).Sub(l.now()) < timing.LongWait
 }
 
@@ -223,7 +223,9 @@ func (l *Line) watchTheWay() {
 	}
 	b.watched = min(b.watched, now)
 	l.wakeIn(timing.Heartbeat)
-	if since := max(l.Outside.Call(), b.watched); now-since >= timing.Unheard {
+	// A line that is whole shows that it is the other offices which have failed.
+	whole := len(l.stays) >= witnesses && len(b.lost) < witnesses
+	if since := max(l.Outside.Call(), b.watched); now-since >= timing.Unheard && !whole {
 		l.makeUp(since)
 	}
 }
