@@ -6,6 +6,8 @@ Three releases rebuilt the close, and their tests missed that it lost whole batc
 
 `TestRandomClose` judges by the harness's record alone. `close_oracle_test.go` has its six rules. A model wrote its first form while reviewing 0.7.0, which failed 190 of 500 seeds, 40 of them with no fault.
 
+Of 2,200 new seeds, three fail on this release, and a fourth was found beside them (`TestTheRareClosesThatStillFail`). Their causes have not been found.
+
 ## What it draws
 
 Skipped questions, staggered closings, gatherings, extensions, latecomers who are honest or who lie, cheats, quitters, slow lines, added doors, lines of several batches, and up to two of twelve faults around last call.

@@ -190,14 +190,16 @@ var plantedBugs = []struct {
 	}}},
 	// The final batch's second chance would mend what these two let through, so it goes too.
 	{"a relay's word is taken in the final batch", "TestALyingRelay/it_bars_all", lieWorks, []patch{{
-		runDir + "mix.go", "if r.watch.final &&", "@ !BUG &&",
+		runDir + "mix.go", "if r.recheck &&", "@ !BUG &&",
 	}, {
 		lineDir + "final.go", "case r.leftOut", "@ && !BUG",
 	}}},
 	{"a rerun goes to the relay in turn", "TestVotersWhomARelayBars", lieWorks, []patch{{
 		runDir + "relays.go", "n.nextRelay = i + 1", "if !BUG { @ }",
 	}, {
-		lineDir + "final.go", "r.recalled >= maxRecalls", "@ || BUG",
+		runDir + "mix.go", "*v.Accuser == *relay", "@ && !BUG",
+	}, {
+		lineDir + "final.go", "r.enough || !r.possible", "@ || BUG",
 	}}},
 	{"a leader that checks no checksum", "TestALyingRelay/it_swaps", lieWorks, []patch{{
 		"shuffle/transcript.go", "return holds(m, checksum, lane)", "@ || BUG",
