@@ -16,7 +16,7 @@ Each row compares [guarantees.md](../docs/guarantees.md), or the page named, wit
 | A moved ballot has its receipt | For any number of cheats, and was for eight | [The bound is gone](bugs/nine-moved-ballots.md) |
 | A relay costs nobody a vote | Adds "even with a cheat" | The two could strand a final batch |
 | The seal counts who was not served | Also those who left, and was "and stayed" | They were in no count |
-| An office that sees a blackout waits, or says so | New | It closed, and said nothing |
+| An office that sees a blackout waits, or says so | New, with one open bug | It closed, and said nothing |
 | A client may be killed at any step | Its disk may fail too. A device that dies as it answers is no longer told "not saved" | The wallet is written before the answer leaves |
 | All that a manifest allows fits its limits | New | Large batches never mixed |
 | auditors.md: an audit of a part | Passes only with its parent's seal or slot | It passed beside an altered one |
@@ -35,7 +35,7 @@ In 0.7.0 each exception stood in another table or page, against the promise.
 | A leader cannot leave out a ballot, or have one called "not saved" | Names *short-fork* | The table of limits had the fork |
 | Relays may pool what they saw with seven voters | Names *failed-ballot-recast* | The table of limits had it |
 | No token is replaced | "an honest voter's" | A colluder can put another's failed ballot in its own place |
-| Whoever asked by last call is served | "It takes a floor of voters and a relay", and names three open bugs | The refusals *stranded* and *no relay* said so |
+| Whoever asked by last call is served | "It takes a floor of voters and a relay", and names four open bugs | The refusals *stranded* and *no relay* said so |
 | A voter with a 1.5 s round trip is served | Names an open bug | One who begins just before last call can miss the final batch, as in 0.7.0 |
 | An outage lets in no latecomer | Names an open bug, which is narrower than it was | A liar could come after any outage |
 | No count before the close | "with any extension that its holders have noted" | `extend` says whether they have |
