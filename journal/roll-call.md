@@ -32,6 +32,7 @@ Whatever it did not see, such as a failure of the voters' network, did neither.
 - **A leader that died in a blackout's first seconds took the line with it.** In the last minute the log now says whether there is one.
 - **Counting the other offices' silence whoever was in line** made a seal say *uncounted* when only they had paused. A line that stays whole now vouches for the way.
 - **A failover in a blackout is still missed if one voter on another network comes back.** The new leader knows that there was a line, and not how long. `TestOneVoterWhoComesBackHidesNoBlackoutFromANewLeader` shows that, as a known bug.
+- **A latecomer on another network, or an earlier question's last call, hid a blackout.** Losses now count if they may have begun before any open question's last call. That can hold the earlier question until a voter gets through.
 - **Three liars could feign an outage** by pointing at any earlier moment when the line was empty. That span must now have just ended.
 
 ## What no protocol can tell apart

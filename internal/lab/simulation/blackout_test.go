@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/lab/known"
 	"referendum/internal/lab/simulation"
@@ -317,4 +318,21 @@ func TestOneVoterWhoComesBackHidesNoBlackoutFromANewLeader(t *testing.T) {
 	s.After(fails, func() { cuts++; s.Leader(leaf).Kill() })
 	s.After(townCloses+5*time.Second, func() { cuts-- })
 	expectSaved(t, s, s.Voters[1:])
+}
+
+func TestAnEarlierQuestionsLastCallHidesNoBlackout(t *testing.T) {
+	t.Parallel()
+	const closes = townCloses + 75*time.Second
+	s := newSimulation(t, simulation.Config{Seed: 1, Federation: federationtest.New(federationtest.Spec{
+		Seed: 1, Mixing: townMixing, Offices: []federationtest.Office{{ID: "M", Parent: "P", Voters: 200}, {ID: "P"}},
+		Referenda: []federation.DraftReferendum{hours{0, townCloses}.referendum(0), hours{0, closes}.referendum(1)},
+	})})
+	addHonest(s, 10, townLastCall+500*time.Millisecond, townLastCall+time.Second)
+	addHonest(s, 40, townCloses+10*time.Second, townCloses+30*time.Second)
+	for _, v := range s.Voters {
+		delete(v.Choices, 0)
+	}
+	cutVoters(s, townLastCall+2*time.Second, closes+3*time.Second)
+	s.Pass(closes + 3*time.Second)
+	expectSaved(t, s, s.Voters)
 }

@@ -28,7 +28,8 @@ const together = 2*timing.Unacked + timing.MostBeat
 
 // A blackout is what a leader knows of the way to its office. All times are on the host's clock.
 type blackout struct {
-	spoke time.Duration // when a voter last did
+	spoke    time.Duration // when a voter last did
+	answered time.Duration // and when one last answered a run
 
 	// lost has the voters, by place, who are gone unbidden since one answered a run, each soon after
 	// the last. It is true for those whose packets have stopped.
@@ -105,6 +106,7 @@ func (l *Line) hearVoter(v *voter) {
 	}
 	if delete(b.lost, v.index); v.bound {
 		clear(b.lost)
+		b.answered = now
 	}
 	b.spoke, b.severed, b.missing, b.emptied = now, 0, 0, now
 }
@@ -176,15 +178,11 @@ func (l *Line) weighLosses() {
 	}
 }
 
-// awaitsNewcomers reports whether no voter has been heard since the last call of a lane that is next to close.
-// After that, losses matter only if they make a batch.
+// awaitsNewcomers reports whether the losses may have begun before an open lane's last call, and no run
+// has been answered since that. Later ones matter only if they make a batch.
 func (l *Line) awaitsNewcomers() bool {
-	for lane := range (l.office.Lanes() &^ l.Box.Closed()).All() {
-		if at := l.lastCall(lane); !l.timeOf(l.blackout.spoke).After(at) && (l.hours.called == 0 || at.Sub(l.now()) < timing.LongWait) {
-			return true
-		}
-	}
-	return false
+	b := &l.blackout
+	return l.calledBy(l.timeOf(max(b.first-timing.Unacked-timing.MostBeat, b.answered)), l.office.Lanes()&^l.Box.Closed()) != 0
 }
 
 func (b *batch) mostlyAnswered() bool {
