@@ -33,6 +33,7 @@ Whatever it did not see, such as a failure of the voters' network, did neither.
 - **Counting the other offices' silence whoever was in line** made a seal say *uncounted* when only they had paused. A line that stays whole now vouches for the way.
 - **A failover in a blackout is still missed if one voter on another network comes back.** The new leader knows that there was a line, and not how long. `TestOneVoterWhoComesBackHidesNoBlackoutFromANewLeader` shows that, as a known bug.
 - **A latecomer on another network, or an earlier question's last call, hid a blackout.** Losses now count if they may have begun before any open question's last call. That can hold the earlier question until a voter gets through.
+- **Any voter who gets through ends a blackout,** also one on another network, with no failover. That is the same known bug. Waiting for one of the lost voters would mend it, and we had no time to try that.
 - **Three liars could feign an outage** by pointing at any earlier moment when the line was empty. That span must now have just ended.
 
 ## What no protocol can tell apart

@@ -320,6 +320,25 @@ func TestOneVoterWhoComesBackHidesNoBlackoutFromANewLeader(t *testing.T) {
 	expectSaved(t, s, s.Voters[1:])
 }
 
+func TestOneVoterOnAnotherNetworkEndsNoBlackout(t *testing.T) {
+	known.Bug(t, "failover-in-partial-blackout", "have no receipt")
+	const fails = townLastCall - 4*time.Second
+	s := newTown(t, 1, 200, townCloses)
+	elsewhere, cuts := arriving(s, townLastCall, 20*time.Millisecond), 0
+	addHonest(s, 10, fails-5*time.Second, fails-4*time.Second)
+	addHonest(s, 40, fails, townLastCall)
+	s.WrapSession = func(v *simulation.Voter, session simulation.Session) simulation.Session {
+		if v == elsewhere {
+			return session
+		}
+		return newDeaf(session, &cuts)
+	}
+	s.After(fails, func() { cuts++ })
+	s.Pass(townCloses + 25*time.Second)
+	cuts--
+	expectSaved(t, s, s.Voters[1:])
+}
+
 func TestAnEarlierQuestionsLastCallHidesNoBlackout(t *testing.T) {
 	t.Parallel()
 	const closes = townCloses + 75*time.Second
