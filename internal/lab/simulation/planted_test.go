@@ -43,6 +43,8 @@ var plantedBugs = []struct {
 	}, {
 		"internal/node/replica/consent.go", "t, p, end := &r.consent", "if BUG { return true }; @", // or the witnesses would stop it
 	}, {
+		"internal/node/replica/consent.go", "t.sure.len() >= r.majority()", "@ || BUG",
+	}, {
 		"internal/node/replica/consent.go", "compare(r.panel.floor) < 0", "@ && !BUG",
 	}, {
 		"internal/node/replica/restore.go", "counted.index > 0", "@ && !BUG",

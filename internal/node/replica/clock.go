@@ -73,7 +73,7 @@ func (r *Replica) Clock() (time.Time, bool) {
 	return origin.Add(now), true
 }
 
-// witnessedOrigin returns a time that has been reached in most of the witnesses' offices that
+// witnessedOrigin returns a time that has been reached in half of the witnesses' offices that
 // have answered lately, in each by a majority of its clocks. It is the zero time if there is none.
 func (r *Replica) witnessedOrigin() time.Time {
 	var reached []time.Time
@@ -93,7 +93,7 @@ func (r *Replica) witnessedOrigin() time.Time {
 		return time.Time{}
 	}
 	slices.SortFunc(reached, time.Time.Compare)
-	return reached[(len(reached)-1)/2]
+	return reached[len(reached)/2]
 }
 
 // A peak is the latest origin that has been agreed. A late message sets the time back. While a

@@ -161,12 +161,12 @@ func (r *Replica) vouchedFor() bool {
 	return r.vouched || slices.ContainsFunc(r.peers, func(p peer) bool { return p.vouched })
 }
 
-// checkWord ends an official's word, which was for witnesses that are gone, once they can be read again.
+// checkWord ends an official's word, which was for witnesses that are gone, once they can be read and written again.
 // Until there is a leader, peers may still need it to start.
 func (r *Replica) checkWord() {
 	if r.vouched && r.election.role.leader != NoLeader {
 		r.callWitnesses(timing.PeerDoubt)
-		r.vouched = !r.canRead()
+		r.vouched = !r.canRead() || !r.written(r.hasAnsweredLately)
 	}
 }
 

@@ -54,9 +54,10 @@ func (p *panel) read(in func(panelist) bool, of roster) bool {
 }
 
 // canRead reports whether enough witnesses for a reading have answered lately.
-func (r *Replica) canRead() bool {
-	now := r.host.Now()
-	return r.panel.read(func(s panelist) bool { return s.answered && !s.broken && now-s.heardAt < overdue }, r.log.lists.roster())
+func (r *Replica) canRead() bool { return r.panel.read(r.hasAnsweredLately, r.log.lists.roster()) }
+
+func (r *Replica) hasAnsweredLately(s panelist) bool {
+	return s.answered && !s.broken && r.host.Now()-s.heardAt < overdue
 }
 
 // held returns the furthest of this process's notes that is written.

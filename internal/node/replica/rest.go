@@ -15,7 +15,7 @@ import (
 type rest struct {
 	tenures uint64 // their digest
 	term    uint64
-	out     set // the witness offices that a leader could have done without, had it gone on from this log or from what has counted of it
+	out     set    // the witness offices that a leader could have done without, had it gone on from this log or from what has counted of it
 }
 
 func (l *diskLog) rest() rest {
@@ -48,14 +48,19 @@ func (p *panel) wide(in func(panelist) bool, out set) bool {
 
 // hasRested reports whether all disks are of one orderly stop, and the office has not gone on since.
 func (r *Replica) hasRested() bool {
-	var term uint64
+	var terms []uint64
 	var out set
 	for _, a := range r.recovery.answers {
 		if a == nil || a.rest == (rest{}) || a.rest.tenures != r.rest.tenures {
 			return false
 		}
-		term, out = max(term, a.rest.term), out|a.rest.out
+		terms, out = append(terms, a.rest.term), out|a.rest.out
 	}
+	// The stop may have cut short an election, whose term a majority had reached. One replica alone may have heard
+	// of a later term from a witness. An election that did without that replica is two terms beyond the log.
+	slices.Sort(terms)
+	last := r.recovery.goal.term
+	term := max(last, min(last+1, terms[len(terms)-r.majority()]))
 	remembers := func(s panelist) bool { return s.answered && s.known }
 	return r.panel.term <= term && r.panel.wide(remembers, out)
 }

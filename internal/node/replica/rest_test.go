@@ -115,3 +115,28 @@ func TestRestTrustsNoOfficeThatAnyDiskLeavesOut(t *testing.T) {
 	restore()
 	g.expectStall("waiting to hear that its disk is not old", 0, 1, 2)
 }
+
+// Replica 2 is cut off while the others are copied and go on. It hears of their term from a witness, and is copied then.
+func TestTermThatARestingReplicaHadOnlyHeardOfIsNoExcuse(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.commit("a")
+	g.Run(time.Second)
+	mend := g.cutOff(2, 0, 1)
+	g.machines[0].Stop()
+	g.machines[1].Stop()
+	restore := backUp(g.machines[:2]...)
+	g.Drop = func(e world.Event) bool {
+		const kindTell = 2
+		return e.Message == host.KindWitness && e.Body[1] == kindTell && e.Peer.Office != g.witnesses[0].ID.Office
+	}
+	start(g.machines[:2]...)
+	g.commit("saved")
+	g.Run(5 * time.Second)
+	g.machines[2].Stop()
+	cutPower(g.witnesses[:3]...)
+	g.Drop = nil
+	mend()
+	restore()
+	g.machines[2].Start()
+	g.expectStall("waiting to hear that its disk is not old", 0, 1, 2)
+}
