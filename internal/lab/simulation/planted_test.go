@@ -32,7 +32,7 @@ var plantedBugs = []struct {
 		"internal/node/replica/raft.go", "r.log.whenDurable(func() { r.deliver(m.GetResponses()...) })",
 		"if BUG { r.deliver(m.GetResponses()...); return }; @",
 	}}},
-	{"a vote before catching up", "TestAWipedReplica", "that had receipts", []patch{{
+	{"a vote before catching up", "TestAWipedReplica", "two replicas applied different entries", []patch{{
 		"internal/node/replica/raft.go", "	if r.node == nil {\n		return nil\n",
 		`if m := new(pb.Message); BUG && r.node == nil && proto.Unmarshal(body[1:], m) == nil &&
 			(m.GetType() == pb.MsgVote || m.GetType() == pb.MsgPreVote) &&
