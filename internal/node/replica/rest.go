@@ -15,7 +15,7 @@ import (
 type rest struct {
 	tenures uint64 // their digest
 	term    uint64
-	out     set    // the witness offices that a leader could have done without, had it gone on from this log or from what has counted of it
+	out     set // the witness offices that a leader could have done without, had it gone on from this log or from what has counted of it
 }
 
 func (l *diskLog) rest() rest {
