@@ -19,8 +19,8 @@ This round took the option that it had turned down: **nothing counts before witn
 ## What failed on the way
 
 - **The first lists left out silent followers,** so that a restart need not hear them. A model that tested real processes stalled an office for good with one failing machine: the leader lost its uplink and a follower, listed that follower, and died.
-  We let a fence overrule such lists, which worked and took four more rules. Then the same tester showed that a power cut stalled an office whenever each witness office lacked a replica. Listing those witnesses cures both, and the followers' lists went.
-  Our storm had excused the very state that the tester found.
+  We let a fence overrule such lists, which worked and took four more rules. Then the same check showed that a power cut stalled an office whenever each witness office lacked a replica. Listing those witnesses cures both, and the followers' lists went.
+  Our storm had excused the very state that the check found.
 - **Stored offices of earlier releases did not start** with one witness office gone, since their logs have no list. A log without a list is now read, and written, by most witness offices.
 - **A replica that was left out answered every other round** of a recovery, so the rounds never agreed, and came so fast that the witnesses were never asked again.
 - **Numbers of processes went by the clock,** and a replica whose clock had fallen to 1970 refused its peers'.

@@ -6,11 +6,14 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Another question's gathering held a final batch, or sent it home](another-questions-gathering.md)
 - [The wallet learnt of an answer after it had left](answer-before-wallet.md)
 - [`archive` called damage whole, and the verifiers exited differently](archive-statuses.md)
+- [A candidate and a follower each asked only once](asked-only-once.md)
 - [A renewal that browsers refuse replaced a good certificate](bad-renewal-replaces-certificate.md)
 - [A batch was chosen for one question, and spent all](batch-chosen-for-one-question.md)
 - [`check` passed what it had not checked](check-passes-what-it-did-not-check.md)
 - [Clerks' commands did not pass an overloaded office's gate](clerks-held-at-the-gate.md)
+- [A replica whose clock had fallen to 1970 never joined](clock-at-1970.md)
 - [The code outlived the visit, in the history and in the profile](code-outlived-the-visit.md)
+- [A cold backup was restored unnoticed](cold-backup-restored-unnoticed.md)
 - [A corrected manifest undid every order](correction-undoes-orders.md)
 - [A lying door can keep its voters waiting](door-keeps-voters-waiting.md)
 - [One leader could close a vote at any time](early-close.md)
@@ -33,8 +36,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A leader without its uplink kept leading](leader-without-uplink.md)
 - [Limits that a valid manifest could pass](limits-at-the-largest-manifest.md)
 - [Two limits before a join were not the documented ones](limits-before-the-join.md)
+- [A list of absentees stalled a sound majority](lists-stall-a-sound-majority.md)
 - [The monitor was green while a total waited](monitor-green-while-a-total-waits.md)
 - [The ninth moved ballot had no receipt](nine-moved-ballots.md)
+- [One broken link to the leader](one-broken-link-to-the-leader.md)
 - [One stale replica hid a cancellation or a recorded failure](one-replica-says-nothing-there.md)
 - [One wrong clock, or late messages, set the office's time](one-wrong-clock-rules.md)
 - [Commands succeeded though their output was lost](output-lost-with-status-0.md)
@@ -59,6 +64,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Voters on slow lines never got a join through](slow-lines-never-joined.md)
 - [A replica fetched the same piece of a log again and again](slow-link-copy-floods.md)
 - [A slow uplink was filled with repeats](slow-uplink.md)
+- [A voter on a slow line who begins just before last call is stranded](slow-voter-at-last-call.md)
 - [Tabs kept their own copies of a vote](tabs-kept-their-own-votes.md)
 - [The wrong one of two twins gave way, or both did](the-wrong-twin-gives-way.md)
 - [In a federation of two towns, one's failure took the other's vote](two-towns-one-down-no-relay.md)
@@ -69,3 +75,4 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [An office closed while its voters' network was down](voters-network-down.md)
 - [`vouch` cut a damaged log, and outlasted its start](vouch.md)
 - [A stalled log, disk or client held a replica up without end](waits-without-end.md)
+- [Each reader of `/all.*` had megabytes of its own](whole-files-fill-memory.md)

@@ -15,7 +15,7 @@ When the whole batch then hung up, the office waited for none of it, since it wa
 - A client makes no next offer with its sixth answer, and changes doors when told to join again. So no run is seated with voters who are about to leave it.
 - No run is repeated for a voter whose deposit two relays could not open.
 - A run is not given up if the closing time would then leave its members under the floor.
-- A final batch no longer waits for voters to regather. A later tester, a model too, had one voter renew that wait until the hard stop (`TestAFinalBatchWaitsForNoRegathering`).
+- A final batch no longer waits for voters to regather. A later check, which a model ran, had one voter renew that wait until the hard stop (`TestAFinalBatchWaitsForNoRegathering`).
 - A few slow members cannot use up the time until the hard stop.
 
 **What failed.** Our first fix kept "another relay is heard once" by credential. A cheat could then spend that on purpose, and have a lying relay bar honest voters from every rerun.
