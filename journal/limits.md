@@ -32,7 +32,7 @@ That would take back the promise that any one holder will do, for a lie by a who
 
 **Voters whom the final batch just misses** (*slow-voter-at-last-call*, *two-devices-different-questions*). The final batch waits only so long for dials that the office has not seen, and a credential has one place in the line. Both voters are counted as not served. Neither is ruled out by the design.
 
-**Found late, and merely open.** A new leader has not seen the old one's voters lose their connections, so one voter who gets through hides a blackout from it (*failover-in-partial-blackout*).
+**Found late, and merely open.** One voter who gets through on another network ends a blackout, also for those who are still kept out, and hides it from a new leader (*failover-in-partial-blackout*).
 An office that has left out one witness waits if a second of that office fails (*returned-witness-is-not-counted*). A few seeds of the random close still strand voters (*rare-closes-strand*).
 
 **Readers that say less than is known** (*two-states-of-one-office*, *verify-misses-late-province*). A list of results, and `verify`, do not ask every office that could know more. No total is wrong by it. They are merely open.
