@@ -11,6 +11,7 @@ import (
 	"referendum/federation/federationtest"
 	"referendum/internal/lab/known"
 	"referendum/internal/lab/simulation"
+	"referendum/internal/timing"
 	"referendum/protocol"
 	"referendum/voter"
 )
@@ -131,12 +132,15 @@ func TestPacketsThatStopShowABlackoutInARunThatMostHaveAnswered(t *testing.T) {
 func TestAnOfficeWithoutOutsideLinksKnowsThatItWasNotServing(t *testing.T) {
 	t.Parallel()
 	const fails = townLastCall - 6*time.Second
-	for _, mended := range []time.Duration{townCloses - time.Second, townCloses + 40*time.Second} {
+	for mended, inTheHall := range map[time.Duration]int{townCloses - time.Second: 1, townCloses + 40*time.Second: 1, townCloses + 5*time.Second: 3} {
 		s := newTown(t, 1, 200, townCloses)
-		local, cuts := arriving(s, time.Second, time.Millisecond), 0
+		local, cuts := map[*simulation.Voter]bool{}, 0
+		for range inTheHall {
+			local[arriving(s, time.Second, time.Millisecond)] = true
+		}
 		addHonest(s, 40, fails, townLastCall)
 		s.WrapSession = func(v *simulation.Voter, session simulation.Session) simulation.Session {
-			if v == local {
+			if local[v] {
 				return session
 			}
 			return newDeaf(session, &cuts)
@@ -297,7 +301,9 @@ func TestAWholeLineShowsThatOnlyTheOtherOfficesHaveFailed(t *testing.T) {
 			s.After(8*time.Second, m.Pause())
 		}
 	})
-	if finishVote(t, s); closedAfter(s, townCloses) > 2*time.Second {
+	// It waits for one dial after their return, and for no way back.
+	back := townLastCall + 4*time.Second - townCloses
+	if finishVote(t, s); closedAfter(s, townCloses) > max(back+timing.DialWait+timing.Reach, 0)+2*time.Second+timing.Detour(timing.SlowLine) {
 		t.Errorf("the office closed %v late", closedAfter(s, townCloses))
 	}
 }

@@ -28,6 +28,7 @@ const together = 2*timing.Unacked + timing.MostBeat
 
 // A blackout is what a leader knows of the way to its office. All times are on the host's clock.
 type blackout struct {
+	elected  time.Duration
 	spoke    time.Duration // when a voter last did
 	answered time.Duration // and when one last answered a run
 
@@ -51,7 +52,7 @@ type blackout struct {
 // inheritBlackout goes on from what the log says, with the longest way back.
 func (l *Line) inheritBlackout() {
 	now, long := l.Host.Now(), timing.MostBackOff
-	l.blackout = blackout{lost: map[int]bool{}, excused: map[int]int{}, spoke: now - long, watched: never, emptied: now, rumour: door.Trouble{Began: now - 4*long, Ended: now - 4*long}}
+	l.blackout = blackout{elected: now, lost: map[int]bool{}, excused: map[int]int{}, spoke: now - long, watched: never, emptied: now, rumour: door.Trouble{Began: now - 4*long, Ended: now - 4*long}}
 	if reach := l.Box.RollCall().Reach; reach == ballotbox.Occupied {
 		l.blackout.missing = now + timing.WayBack(timing.Unnoticed, l.breadth())
 	} else if reach != ballotbox.Reached {
@@ -221,10 +222,17 @@ func (l *Line) watchTheWay() {
 	}
 	b.watched = min(b.watched, now)
 	l.wakeIn(timing.Heartbeat)
-	// A line that is whole shows that it is the other offices which have failed.
-	whole := len(l.stays) >= witnesses && len(b.lost) < witnesses
-	if since := max(l.Outside.Call(), b.watched); now-since >= timing.Unheard && !whole {
+	since := max(l.Outside.Call(), b.watched)
+	switch {
+	case now-since < timing.Unheard:
+	case len(l.stays) < witnesses || len(b.lost) >= witnesses:
 		l.makeUp(since)
+	case now-b.elected < timing.DialLimit: // its witnesses have just answered, and on a slow line its links take this long to open
+	default:
+		// The line is whole. Either the other offices have failed, or the uplink has and these voters are on the office's
+		// own network. The first voter who was kept out will tell, so the office waits for a dial.
+		l.troubles.hush = door.Trouble{Began: since, Ended: now}
+		l.troubles.reckon(l.breadth())
 	}
 }
 
@@ -233,6 +241,9 @@ func (l *Line) watchTheWay() {
 // does it go on taking their word after the closing time.
 func (l *Line) hearNewcomer(v *voter) {
 	b, now, lanes := &l.blackout, l.Host.Now(), l.inTime(v)&^l.hours.overdue
+	if hush := l.troubles.hush; now < l.troubles.hushOver() && l.inTime(v) != 0 && v.waited >= timing.DialWait && now-v.waited >= hush.Began-timing.Unheard {
+		l.makeUp(hush.Began)
+	}
 	if lanes == 0 {
 		return
 	}
