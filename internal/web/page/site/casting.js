@@ -219,7 +219,9 @@ async function vote(wallet, casting, shelf, signal) {
     clearTimeout(drawing);
     drawing = setTimeout(async () => {
       if (signal.aborted) return;
-      if (progress.stage !== "joining" && waiting(wallet)?.gathering !== gathering) await enter(wallet, casting.code, gathering, () => !signal.aborted);
+      // Only a voter lists a vote. Another tab may have ended this one, and this tab may be closed before it has too.
+      const listed = () => !signal.aborted && waiting(wallet) !== undefined;
+      if (progress.stage !== "joining" && listed() && waiting(wallet)?.gathering !== gathering) await enter(wallet, casting.code, gathering, listed);
       changed();
     });
   }, signal, (casting.household = household()));
