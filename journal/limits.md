@@ -35,7 +35,7 @@ That would take back the promise that any one holder will do, for a lie by a who
 **Found late, and merely open.** One voter who gets through on another network ends a blackout, also for those who are still kept out, and hides it from a new leader (*failover-in-partial-blackout*).
 An office that has left out one witness waits if a second of that office fails (*returned-witness-is-not-counted*). A few seeds of the random close still strand voters (*rare-closes-strand*).
 
-**Readers that say less than is known** (*two-states-of-one-office*, *verify-misses-late-province*). A list of results, and `verify`, do not ask every office that could know more. No total is wrong by it. They are merely open.
+**A reader that says less than is known** (*verify-misses-late-province*). `verify` does not ask every office that could know more. No total is wrong by it. It is merely open.
 
 ## Ruled out by the design
 

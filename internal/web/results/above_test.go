@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -15,7 +17,6 @@ import (
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
 	"referendum/internal/base/pause"
-	"referendum/internal/lab/known"
 	"referendum/internal/server/public/publictest"
 	"referendum/internal/web/results"
 	"referendum/record"
@@ -136,7 +137,6 @@ func TestAPatientReaderGetsACountOverASlowLine(t *testing.T) {
 }
 
 func TestAnOfficeHasOneStateInItsOwnResultAndInItsParents(t *testing.T) {
-	known.Bug(t, "two-states-of-one-office", "O-0-0 is excluded in its own result, and failed in its parent's")
 	n, _ := sealedLate(t)
 	silent := closingIn(t, -time.Minute)
 	silent.StopOffice(silent.Office("O-0-1"))
@@ -146,5 +146,18 @@ func TestAnOfficeHasOneStateInItsOwnResultAndInItsParents(t *testing.T) {
 				t.Errorf("%s is %s in its own result, and %s in its parent's", id, own.State, listed.State)
 			}
 		}
+	}
+}
+
+func TestALateSealIsInNoFigureOfTheOfficeAbove(t *testing.T) {
+	n, _ := sealedLate(t)
+	r := read(t, n, "O-0", results.Full)
+	if lists := r.Record(); len(lists.Failed) != 1 || lists.Failed[0].Reason == "" || lists.Children[0].Count != nil || lists.Unread != nil {
+		t.Errorf("the record has %+v", lists)
+	}
+	var report strings.Builder
+	must.Do(results.WriteNIST(&report, r))
+	if counts := regexp.MustCompile(`"GpUnitId": ?"[^"]*O-0-[01]"`).FindAllString(report.String(), -1); len(counts) == 0 || strings.Contains(strings.Join(counts, ""), "O-0-0") {
+		t.Errorf("the report counts %q", counts)
 	}
 }

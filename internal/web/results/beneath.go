@@ -35,7 +35,7 @@ func (r *Reader) beneath(ctx context.Context, b branch) []Area {
 			a, seal := r.child(ctx, b, slot, fillings[slot], err)
 			a.lost = b.lost
 			if areas[slot] = []Area{a}; b.depth >= Descendants {
-				below := branch{key{b.referendum, child}, seal, seal, b.excluded || a.State == Failed, b.lost || a.State == Failed, b.depth}
+				below := branch{key{b.referendum, child}, seal, seal, b.excluded || a.declared, b.lost || a.declared, b.depth}
 				if seal == nil {
 					below.nearest = b.nearest
 				}
@@ -54,7 +54,7 @@ func (r *Reader) child(ctx context.Context, b branch, slot int, f record.Filling
 	office := r.m.Offices[b.office].Children[slot]
 	here, municipal := key{b.referendum, office}, r.m.Offices[office].Municipal()
 	if f.Declaration != nil || b.nearest != nil && slices.ContainsFunc(b.nearest.Gaps, func(gap record.Gap) bool { return gap.Office == office }) {
-		return r.failed(office, f), nil
+		return r.failedChild(ctx, here, f, b.depth)
 	}
 	seal, err := f.Seal, parentErr
 	switch closed := !time.Now().Before(r.m.Referenda[b.referendum].Closes); {
@@ -63,9 +63,7 @@ func (r *Reader) child(ctx context.Context, b branch, slot int, f record.Filling
 		if b.depth >= Descendants && !municipal {
 			r.fillings.start(here) // so that a silent child costs one wait
 		}
-		if seal, err = r.seals.get(ctx, here); err != nil && parentErr == nil {
-			err = nil // the parent has said that there is no count yet
-		}
+		seal, err = r.seals.get(ctx, here)
 	case err != nil && causeOf(err) == NoReply:
 		err = nil // and nobody need say so before the close
 	}
@@ -86,6 +84,23 @@ func (r *Reader) child(ctx context.Context, b branch, slot int, f record.Filling
 		r.findExtensions(ctx, here, seal, &a, b.depth)
 	}
 	return a, seal
+}
+
+// failedChild returns the row of an office that is recorded as failed, and any seal that it has made since.
+// Most such offices are silent and no total needs their word, so not even a patient reader waits long.
+func (r *Reader) failedChild(ctx context.Context, here key, f record.Filling, depth Depth) (Area, *record.SignedSeal) {
+	if depth >= Descendants && !r.m.Offices[here.office].Municipal() {
+		r.fillings.start(here) // so that a silent child costs one wait
+	}
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
+	a := r.failed(here.office, f)
+	late, err := r.seals.get(ctx, here)
+	if err != nil {
+		return a, nil
+	}
+	a.State, a.Count = Excluded, newCount(r.m, late.Tally, late.Missing(), late.Hash)
+	return a, late
 }
 
 // slots returns a filling for each child, which is empty where the office has

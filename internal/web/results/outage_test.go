@@ -128,7 +128,7 @@ func TestALateSealIsNotCountedBecauseItsProvinceIsDown(t *testing.T) {
 	n.StopOffice(n.Office("O-0"))
 	wantStates(t, read(t, n, "O-0-0", results.Alone), "O-0-0 excluded[30 20 0]")
 	top := read(t, n, "TOP", results.Descendants)
-	if i := slices.IndexFunc(top.Beneath, func(a results.Area) bool { return strings.HasSuffix(a.ID, "0-0") }); top.Beneath[i].State != results.Failed {
+	if i := slices.IndexFunc(top.Beneath, func(a results.Area) bool { return strings.HasSuffix(a.ID, "0-0") }); top.Beneath[i].State != results.Excluded {
 		t.Errorf("%+v", top.Beneath[i])
 	}
 }

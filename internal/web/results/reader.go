@@ -213,7 +213,7 @@ func (r *Reader) counted(office int, count *Count, excluded bool) Area {
 
 func (r *Reader) failed(office int, f record.Filling) Area {
 	a := newArea(r.m, office, Failed)
-	if f.Declaration != nil {
+	if a.declared = true; f.Declaration != nil {
 		a.Reason = f.Declaration.Reason
 	}
 	return a

@@ -120,6 +120,7 @@ type Area struct {
 
 	municipal  bool
 	hoursKnown bool // it has closed, or has just said when it will
+	declared   bool // it is itself recorded as failed, whether or not it has sealed since
 	lost       bool // a failure keeps it out of the total that it is listed under
 }
 

@@ -89,8 +89,8 @@ func either(first bool, a, b string) string {
 // Note returns what a row about an area must say beside its figures, if anything.
 func (r *Result) Note(a Area) string {
 	switch {
-	case a.State == Failed && a.Reason != "":
-		return r.l.Say("state.failed") + ": " + a.Reason
+	case a.declared && a.Reason != "":
+		return r.l.Say("state."+string(a.State)) + ": " + a.Reason
 	case a.State == Unknown:
 		return r.l.Say("cause." + string(a.Cause))
 	case a.Holders != nil:
