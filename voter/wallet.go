@@ -190,3 +190,30 @@ func (c *Config) OpenWallet(saved []byte) (*Wallet, error) {
 	}
 	return w, nil
 }
+
+// KeepReceipts puts receipts into a store's wallet that a visit of this voter got and could not keep;
+// see [ErrNotKept]. It needs no office.
+func (c *Config) KeepReceipts(store Store, receipts []*record.Receipt) error {
+	saved, err := store.Load()
+	if err != nil {
+		return fmt.Errorf("loading the wallet: %w", err)
+	}
+	w, err := c.OpenWallet(saved)
+	if err != nil {
+		return err
+	}
+	for _, receipt := range receipts {
+		t := Token{Ballot: receipt.Cast.Ballot, Secret: receipt.Secret, Issued: true, Receipt: receipt}
+		if t.Choice, err = receipt.Choice(c.Manifest); err != nil {
+			return fmt.Errorf("%w: %w", ErrReceipt, err)
+		}
+		if t.Choice == record.NoAnswer(c.Manifest, t.Referendum) {
+			t.Choice = NoAnswer
+		}
+		w.settle(t)
+	}
+	if err := store.Save(w.Encode()); err != nil {
+		return fmt.Errorf("%w: %w", ErrNotKept, err)
+	}
+	return nil
+}

@@ -13,5 +13,3 @@
 **Wrong guess.** A tab at first took the lock for being in view only at its next tick, so a second window stole the vote back in between.
 
 **Tests.** `page.TestAStumbleAtEachStep`, and the mishaps of `page.TestBrowser`.
-
-A run of the browser test, which a model made, once found a card that waited for its code though no vote did. By reading, a second tab's progress listed a vote again that the first had ended, and that tab was closed before it ended the vote too. Progress now only updates a vote that is listed. We did not get the failure to repeat on purpose, so it has no test of its own.

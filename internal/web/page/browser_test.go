@@ -81,35 +81,35 @@ func TestBrowser(t *testing.T) {
 	s := startPolling(t)
 	f := s.Federation
 	first, downloads := f.Resident(), t.TempDir()
-	t.Run("a wrong clock", s.keepWrongTime)
-	t.Run("a gathering passes at the review", s.missGathering)
-	t.Run("a gathering", s.comeToGathering)
+	s.step(t, "a wrong clock", s.keepWrongTime)
+	s.step(t, "a gathering passes at the review", s.missGathering)
+	s.step(t, "a gathering", s.comeToGathering)
 	stopNeighbours := f.KeepNeighbours()
-	if !t.Run("by keyboard", func(t *testing.T) { s.voteByKeyboard(t, first, downloads) }) {
+	if !s.step(t, "by keyboard", func(t *testing.T) { s.voteByKeyboard(t, first, downloads) }) {
 		return // every other subtest would wait as long to fail
 	}
 	for _, i := range sample(interruptions) {
-		t.Run(i.String(), func(t *testing.T) { s.interrupt(t, i) })
+		s.step(t, i.String(), func(t *testing.T) { s.interrupt(t, i) })
 	}
-	t.Run("a shared browser", func(t *testing.T) { s.shareBrowser(t, first.Code()) })
-	t.Run("language, Back and double taps", s.fumble)
-	t.Run("a used code on another device", func(t *testing.T) { s.useAgain(t, first.Code()) })
-	t.Run("the profile after a vote", s.searchProfile)
-	t.Run("a closed database", s.closeDatabase)
-	t.Run("a failed download, then the bridge in Italian", s.voteThroughBridge)
-	t.Run("Stop comes too late", s.stopTooLate)
-	t.Run("other choices in a second tab", s.castTwice)
-	t.Run("unsaved ticks", s.loseTicks)
+	s.step(t, "a shared browser", func(t *testing.T) { s.shareBrowser(t, first.Code()) })
+	s.step(t, "language, Back and double taps", s.fumble)
+	s.step(t, "a used code on another device", func(t *testing.T) { s.useAgain(t, first.Code()) })
+	s.step(t, "the profile after a vote", s.searchProfile)
+	s.step(t, "a closed database", s.closeDatabase)
+	s.step(t, "a failed download, then the bridge in Italian", s.voteThroughBridge)
+	s.step(t, "Stop comes too late", s.stopTooLate)
+	s.step(t, "other choices in a second tab", s.castTwice)
+	s.step(t, "unsaved ticks", s.loseTicks)
 	for _, o := range sample(obstacles) {
-		t.Run(o.name, func(t *testing.T) { s.pass(t, o) })
+		s.step(t, o.name, func(t *testing.T) { s.pass(t, o) })
 	}
 	stopNeighbours()
-	t.Run("Stop in a second tab", s.stopElsewhere)
-	t.Run("waiting", s.waitForCompany)
+	s.step(t, "Stop in a second tab", s.stopElsewhere)
+	s.step(t, "waiting", s.waitForCompany)
 	for _, m := range sample(s.mishaps()) {
-		t.Run(m.name, m.test)
+		s.step(t, m.name, m.test)
 	}
-	t.Run("a question that needs another batch", s.voteInTwoBatches)
+	s.step(t, "a question that needs another batch", s.voteInTwoBatches)
 	tooLate := f.Resident().Code()
 	t.Run("leaving before a batch", func(t *testing.T) { s.leaveWaiting(t, tooLate) })
 
@@ -135,6 +135,21 @@ func TestBrowser(t *testing.T) {
 	t.Run("a file of receipts", func(t *testing.T) { s.checkFile(t, first.Code(), downloads) })
 	t.Run("traffic", s.checkTraffic)
 	t.Run("from the voter's own office", s.refuseOwnOffice)
+}
+
+// step runs a subtest, which must see each of its votes in the shared browser to its end. Otherwise what
+// it left would depend on when its tab was closed, and fail some later subtest.
+func (s *polling) step(t *testing.T, name string, test func(*testing.T)) bool {
+	return t.Run(name, func(t *testing.T) {
+		t.Cleanup(func() { // after those that close its tabs
+			p := s.newTab(t)
+			defer p.close()
+			p.do(chromedp.Navigate(s.url + "/icon.svg"))
+			defer p.run("localStorage.clear()")
+			p.until(`Object.entries(localStorage).every(([name, note]) => !name.startsWith("cast ") || JSON.parse(note).outcome)`)
+		})
+		test(t)
+	})
 }
 
 func buildClient(t testing.TB) fs.FS {

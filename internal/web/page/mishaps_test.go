@@ -374,7 +374,7 @@ func (s *polling) joinWithoutTimers(t *testing.T) {
 
 func (s *polling) closeWithCode(t *testing.T) {
 	b := s.newBrowser(t)
-	first := s.openFallible(t, b, `window.WebSocket = class extends WebSocket { constructor(url) { super(url, "none"); } }`)
+	first := s.openFallible(t, b, outOfReach)
 	first.signIn(s.Resident().Code())
 	first.voteNo()
 	first.at("wait")

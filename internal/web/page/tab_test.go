@@ -124,7 +124,9 @@ func evaluate[T any](p *tab, expression string) T {
 	return value
 }
 
-func (p *tab) text() string { return evaluate[string](p, "document.body.innerText") }
+func (p *tab) text() string {
+	return evaluate[string](p, "document.body?.innerText ?? JSON.stringify(localStorage)")
+}
 
 func (p *tab) until(condition string) {
 	p.t.Helper()

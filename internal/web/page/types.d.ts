@@ -12,12 +12,14 @@ interface Client {
   leave(): void;
   /** Asks again for the next gathering, after signIn. */
   gathering(): Promise<number>;
-  /** Stores the choices until they have their answer. This and the next two need a shelf that only this tab can write on. */
+  /** Stores the choices until they have their answer. This and the next three need a shelf that only this tab can write on. */
   keep(code: string, shelf: Shelf, choices: Choice[]): Promise<void>;
   /** Deletes the stored choices, unless their ballots have left. Reports whether any was still waiting. */
   withdraw(code: string, shelf: Shelf): Promise<boolean>;
   /** Carries the stored vote on, allowing for a household of votes that answer at once. */
   vote(code: string, shelf: Shelf, report: (progress: Progress) => void, signal: AbortSignal, household: number): Promise<Visit>;
+  /** Puts the receipts of a Visit that is unkept into the wallet. */
+  restore(code: string, shelf: Shelf, receipts: string): Promise<void>;
   verify(receipts: string, code: string): Promise<Check[]>;
   wording(referendum: number, languages: string[]): Wording;
   /** Returns the text of an iCalendar file. */

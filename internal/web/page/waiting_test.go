@@ -63,31 +63,51 @@ func (s *polling) interrupt(t *testing.T, i interruption) {
 	p.says("Your choice: no")
 }
 
-// closeDatabase does what iOS does to a page in the background, and then fills the disk for a while.
+// outOfReach is a script after which no office takes the page's connections.
+const outOfReach = `window.WebSocket = class extends WebSocket { constructor(url) { super(url, "none"); } }`
+
+// closeDatabase does what iOS does to a page in the background, and fills the disk just as the receipts come.
 func (s *polling) closeDatabase(t *testing.T) {
 	p := s.newTab(t)
 	p.onEachLoad(`{
-		const {transaction} = IDBDatabase.prototype, {send} = WebSocket.prototype;
+		const {transaction} = IDBDatabase.prototype;
 		IDBDatabase.prototype.transaction = function (...args) {
 			if (window.full) throw new DOMException("full", "QuotaExceededError");
 			const started = transaction.apply(this, args);
 			this.close();
 			return started;
 		};
-		WebSocket.prototype.send = function (frame) {
-			window.full ??= frame[0] == ` + fmt.Sprint(protocol.KindJoin) + ` ? undefined : true;
-			send.call(this, frame);
-		};
 		navigator.storage.persist = async () => window.askedToPersist = true;
 	}`)
 	p.visit(s.url)
-	p.signIn(s.Resident().Code())
+	p.until(`about.textContent.includes("Fingerprint")`)
+	p.run(`const {vote} = referendumClient;
+		referendumClient.vote = (code, shelf, report, ...rest) => vote(code, shelf, (progress) => {
+			if (progress.stage == "issued") window.full ??= true;
+			report(progress);
+		}, ...rest)`)
+	code := s.Resident().Code()
+	p.signIn(code)
 	p.voteNo()
-	p.says("could not store data")
+	s.saved(p, "Your vote is saved")
+	p.says("does not keep your receipts")
+	p.until("window.askedToPersist")
+
+	// From here on the screen has the only receipts within reach.
+	p.run(outOfReach)
+	p.click("#again")
+	p.says("could not store data for this page")
+	p.says("Download receipts")
 	p.run("window.full = false")
 	p.click("#again")
-	s.saved(p, "Your vote is saved")
-	p.until("window.askedToPersist")
+	p.until(`!document.querySelector("#again")`)
+	p.says("Your vote is saved")
+	p.keepsNothing()
+	p.onEachLoad(outOfReach)
+	p.reload()
+	p.signIn(code)
+	p.says("Your choice: no")
+	p.says("No answer")
 }
 
 // waitForCompany has two voters of one household wait on one device, and a third give up.

@@ -42,6 +42,7 @@ func main() {
 		"keep":      promised(c.keep),
 		"withdraw":  promised(c.withdraw),
 		"vote":      promised(c.vote),
+		"restore":   promised(c.restore),
 		"verify":    promised(c.verify),
 		"wording":   immediate(c.wording),
 		"reminder":  immediate(reminder),

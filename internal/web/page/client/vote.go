@@ -101,6 +101,23 @@ func (c *client) vote(args []js.Value) (any, error) {
 	return view, nil
 }
 
+// restore also takes the locked receipts of a vote that could not keep them, and puts them in the wallet.
+func (c *client) restore(args []js.Value) (any, error) {
+	v, err := c.visitOf(args[0].String())
+	if err != nil {
+		return nil, err
+	}
+	file, err := v.config.UnlockReceipts([]byte(args[2].String()))
+	if err != nil {
+		return nil, err
+	}
+	receipts, err := voter.OpenReceipts(c.manifest, file)
+	if err != nil {
+		return nil, err
+	}
+	return nil, v.config.KeepReceipts(v.wallet.on(args[1]), receipts)
+}
+
 // conclude drops the choices, and keeps the refusals for a voter who is no longer at the screen.
 func (v *visit) conclude(results []voter.Result) error {
 	if err := v.choices.Save(nil); err != nil {

@@ -76,6 +76,15 @@ export async function withdraw(wallet, code) {
 }
 
 /**
+ * Stores the receipts that a vote ended with and could not keep.
+ * @param {string} code
+ * @param {Visit} visit
+ */
+export async function restore(code, { wallet, receipts }) {
+  await change(wallet, (referendum, shelf) => referendum.restore(code, shelf, receipts));
+}
+
+/**
  * Changes a stored vote, once no try in any tab can send its ballots. Each then starts anew.
  * @template T
  * @param {string} wallet

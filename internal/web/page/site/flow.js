@@ -1,7 +1,7 @@
 // What a voter's actions lead to. The screens call these, and never each other.
 
 import { admit, booth, go, visitInBooth } from "./booth.js";
-import { carryOn, cast, dismiss, withdraw } from "./casting.js";
+import { carryOn, cast, dismiss, restore, withdraw } from "./casting.js";
 import { client } from "./client.js";
 import { redraw, shown } from "./dom.js";
 
@@ -23,6 +23,9 @@ export function answerable(visit) {
  */
 export async function signIn(wish = "look") {
   const [voter, { code }] = [booth, booth];
+  // The wallet is about to replace what the screen knows, so it must first have the screen's receipts.
+  if (shown() === "done" && voter.visit?.unkept && voter.visit.receipts) await restore(code, voter.visit);
+  if (voter !== booth) return;
   const visit = await (await client()).signIn(code);
   if (voter !== booth || code !== booth.code) return;
   admit(visit);
