@@ -5,11 +5,6 @@ A name in italics has a test that is expected to fail. Models wrote these argume
 
 ## Open, though a mend may exist
 
-**A failed run's ballot, cast by a colluder** (*failed-ballot-recast*). A relay has each member's envelope, and needs the tag to cast it. One could try to keep the tag from it, by holding back the evidence of jams and the sums of short lanes.
-The test shows why that fails: the relay calls one deposit spoilt, and subtracts the office's two sums. With no second sum it could still guess among the batch's tags, and be right once in 30 to 100.
-Barring the tags of failed runs was tried earlier, and let a leader drop ballots ([protocol-review.md](protocol-review.md)). What should work is a signature of the run by each envelope's own key, checked by the relay and by the leader.
-All voters of a vote would have to give it: one whose program did not would stand out, by the size of its deposit and by its envelope, and its office would know its ballot. So it takes a new version of the manifest and of every voter's program, and was not built. A replica and a voter could still copy a mixed ballot, without knowing whose it is.
-
 **A short fork** (*short-fork*). Two majorities of three share one replica, and if that is the liar, each follower sees a sound log. No rule among three replicas both outlasts one crash and stops one liar; that takes four.
 The witnesses could be the fourth, if their notes held a hash of the log and followers waited for their signatures. Today a note has only a position, and the leader alone hears the answers. That is another replication protocol, and was not built.
 The fork is [proved](bugs/proof-of-a-fork.md), and the audit fails. A voter who is told "not saved" from one of the two logs has the same cause.
@@ -80,7 +75,8 @@ Two officials who sign such orders leave their signatures with a relay, and alre
 
 **A unanimous total.** The total must be exact and public, and who has a token must be public for the recount. Together they give the choice.
 
-**Tags in the evidence of a jam.** To name a cheat in public, each vector must be opened. Honest members never use those tags again, and their ballots stay sealed. The harm that is left is the recast ballot above.
+**A copy of a mixed ballot.** A replica has the ballots of a run that was mixed and then failed, and a colluder can cast one as its own. That spends the colluder's vote on a choice that neither knows, of a voter whom neither knows, so no promise is broken.
+A ballot is made before its run exists. To bind it to one would take a second round with every voter.
 
 **A voter who wants to show its choice** (*voter-can-prove-choice*). The device draws the ballot's random number, and whoever knows that reads the choice in the sealed log. We looked at refusing zero, which anyone can read.
 The test shows that 1, or a number that the buyer names, does as well. A refusal would also make a wiped replica judge an old log differently from its peers. Only a server that encrypts each ballot anew could stop it, and a voter could then not check its own. Receipts and wallets show the choice for that same check.

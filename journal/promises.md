@@ -14,6 +14,7 @@ Each row compares [guarantees.md](../docs/guarantees.md), or the page named, wit
 | A follower holds the proof of a fork | No longer "until it restarts" | [It is on disk](bugs/proof-of-a-fork.md) |
 | A leader cannot close over 2 s early | New, and was a limit | [Followers check the time](bugs/early-close.md) |
 | A moved ballot has its receipt | For any number of cheats, and was for eight | [The bound is gone](bugs/nine-moved-ballots.md) |
+| Relays may pool what they saw with seven voters | The exception for a failed run's ballot is gone, and evidence shows no honest voter's tag | [A relay no longer learns those tags](bugs/failed-ballot-recast.md) |
 | A relay costs nobody a vote | Adds "even with a cheat" | The two could strand a final batch |
 | The seal counts who was not served | Also those who left, and was "and stayed" | They were in no count |
 | An office that sees a blackout waits, or says so | New, with one open bug | It closed, and said nothing |
@@ -33,7 +34,6 @@ In 0.7.0 each exception stood in another table or page, against the promise.
 | --- | --- | --- |
 | A restored office stops | "unless an official vouches for it", and names an open bug | storage.md and backup.md said so |
 | A leader cannot leave out a ballot, or have one called "not saved" | Names *short-fork* | The table of limits had the fork |
-| Relays may pool what they saw with seven voters | Names *failed-ballot-recast* | The table of limits had it |
 | No token is replaced | "an honest voter's" | A colluder can put another's failed ballot in its own place |
 | Whoever asked by last call is served | "It takes a floor of voters and a relay", and names four open bugs | The refusals *stranded* and *no relay* said so |
 | A voter with a 1.5 s round trip is served | Names an open bug | One who begins just before last call can miss the final batch, as in 0.7.0 |

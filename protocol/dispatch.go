@@ -18,12 +18,19 @@ const (
 	// TopicMix holds the request of package shuffle.
 	TopicMix    Topic = 3
 	TopicSpoilt Topic = 4 // shuffle.Positions
-	TopicMixed  Topic = 5
-	TopicJammed Topic = 6
-	TopicLost   Topic = 7 // no body: the relay does not have the run's key, or refuses the request
+	TopicPads   Topic = 8
+
+	// After the pads an office asks one of two questions. TopicAskEnvelopes holds
+	// the run's mix key and the hash of its sums, and TopicAskOpenings the key alone.
+	TopicAskEnvelopes Topic = 9
+	TopicMixed        Topic = 5
+	TopicAskOpenings  Topic = 10
+	TopicJammed       Topic = 6
+
+	TopicLost Topic = 7 // no body: the relay does not have the run's key, or refuses the question
 )
 
-const dispatchVersion = 3
+const dispatchVersion = 4
 
 // A Dispatch is a message between a relay and an office, on a link that proves who sent it.
 type Dispatch struct {

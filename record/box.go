@@ -16,12 +16,13 @@ import (
 // office. It sorts, hashes and adds them up as they come, so that sealing has little
 // left to do. A ballot takes about 75 bytes beside its own, with no pointer among them.
 type Box struct {
-	seal    Seal // but for the size and root, and the counts of encrypted ballots
-	runs    map[shuffle.RunID]*lane
-	choices int
-	saved   uint64
-	sum     elgamal.Sum // of the encrypted ballots
-	tokens  Tokens      // the same
+	manifest *federation.Manifest
+	seal     Seal // but for the size and root, and the counts of encrypted ballots
+	runs     map[shuffle.RunID]*lane
+	choices  int
+	saved    uint64
+	sum      elgamal.Sum // of the encrypted ballots
+	tokens   Tokens      // the same
 
 	orders    [][]byte                 // entries, as they were carried out
 	notServed map[sig.PublicKey][]byte // entries, by credential
@@ -59,6 +60,7 @@ func (l *lane) appendBallot(to []byte, referendum, at int) []byte {
 // NewBox returns an empty box for a referendum that the office holds.
 func NewBox(m *federation.Manifest, office, referendum int) *Box {
 	return &Box{
+		manifest: m,
 		seal: Seal{
 			Referendum: referendum, Office: office, Electorate: m.Offices[office].Electorate,
 			Tally: NewTally(m, referendum),

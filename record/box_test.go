@@ -32,11 +32,11 @@ func TestATokenCountsOnce(t *testing.T) {
 	recordtest.Save(fed, town, box, first...) // the run has been issued
 
 	second := append(trueBallots(2, 2), otherChoice, first[1], first[2])
-	intake := recordtest.Intake(key, box, second...)
-	if covered := intake.Ballots(shuffle.RunID{2}, 0); len(covered) != 5 || !slices.Contains(covered, first[0]) || !slices.Contains(covered, first[1]) {
+	batch, intake := recordtest.Batch(fed, town, shuffle.RunID{2}, second...), recordtest.Intake(key, box, second...)
+	if covered := append(box.Repeats(batch.Polynomial, &intake), intake.Ballots(batch.Run, 0)...); len(covered) != 5 || !slices.Contains(covered, first[0]) || !slices.Contains(covered, first[1]) {
 		t.Errorf("a second batch covers %d ballots, or not the two that the first has saved", len(covered))
 	}
-	box.Save(recordtest.Batch(fed, town, shuffle.RunID{2}, second...), intake)
+	box.Save(batch, intake)
 	wantCounts(t, box, record.Tally{Tokens: 8, Counts: []uint64{2, 2, 1}})
 }
 

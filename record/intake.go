@@ -47,7 +47,6 @@ func (c Checked) Ballots(run shuffle.RunID, referendum int) []Ballot {
 type Intake struct {
 	ballots []byte      // end to end, by ascending token
 	sum     elgamal.Sum // of the whole box, with them
-	repeats []Ballot    // that the box had already; they are not encoded
 }
 
 // Admit returns what the box would save of one batch's ballots: the first of each
@@ -62,24 +61,18 @@ func (b *Box) Admit(issued func(token sig.PublicKey) bool, parts ...Checked) Int
 	all := len(ballots)
 	slices.SortStableFunc(ballots, func(x, y elgamal.Ballot) int { return bytes.Compare(x[:tokenSize], y[:tokenSize]) })
 	ballots = slices.CompactFunc(ballots, func(x, y elgamal.Ballot) bool { return markOf(x.Token()) == markOf(y.Token()) })
-	ballots = slices.DeleteFunc(ballots, func(x elgamal.Ballot) bool { return !issued(x.Token()) })
-	repeats := b.repeats(ballots)
-	if repeats != nil {
-		ballots = slices.DeleteFunc(ballots, func(x elgamal.Ballot) bool { return b.tokens.Has(x.Token()) })
-	}
+	ballots = slices.DeleteFunc(ballots, func(x elgamal.Ballot) bool { return !issued(x.Token()) || b.tokens.Has(x.Token()) })
 	if len(ballots) < all {
 		sums = sums[:1]
 		for _, ballot := range ballots {
 			sums = append(sums, ballot.Sum())
 		}
 	}
-	return Intake{slices.Concat(ballots...), must.Get(elgamal.Add(sums...)), repeats} // every point has been decoded before
+	return Intake{slices.Concat(ballots...), must.Get(elgamal.Add(sums...))} // every point has been decoded before
 }
 
-// Ballots returns what a run's bundle covers: the repeated ballots as they stand
-// under earlier batches, and the intake's own as they stand under the run's.
-func (in *Intake) Ballots(run shuffle.RunID, referendum int) []Ballot {
-	ballots := slices.Clone(in.repeats)
+// Ballots returns its ballots, as they stand under a run's batch.
+func (in *Intake) Ballots(run shuffle.RunID, referendum int) (ballots []Ballot) {
 	for encrypted := range slices.Chunk(in.ballots, in.ballotSize()) {
 		ballots = append(ballots, ballotOf(run, referendum, encrypted))
 	}

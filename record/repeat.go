@@ -1,12 +1,10 @@
 package record
 
 import (
-	"bytes"
 	"cmp"
+	"maps"
 	"slices"
-	"sort"
 
-	"referendum/elgamal"
 	"referendum/federation"
 	"referendum/shuffle"
 	"referendum/sig"
@@ -71,24 +69,36 @@ func (r *Receipt) Runs() []shuffle.RunID {
 	return []shuffle.RunID{r.Cast.Run} // the oldest bodies name none
 }
 
-// repeats returns the box's own copies of those of some ballots that it has saved before.
-func (b *Box) repeats(ballots []elgamal.Ballot) (saved []Ballot) {
-	for _, ballot := range ballots {
-		if b.tokens.Has(ballot.Token()) {
-			saved = append(saved, b.ballotOf(ballot.Token()))
+// Repeats returns the box's ballots whose tokens a batch issues again, besides those of its intake.
+//
+// It goes by tags alone. A relay knows whose envelope is whose, and a transcript shows every tag. If it
+// took the envelope too, a colluder could try a tag with a voter's envelope, and see whether they match.
+func (b *Box) Repeats(batch shuffle.Polynomial, in *Intake) (saved []Ballot) {
+	if in.Len() == batch.Degree() {
+		return nil
+	}
+	var own []shuffle.Tag
+	for ballot := range slices.Chunk(in.ballots, in.ballotSize()) {
+		own = append(own, b.tagOf(sig.PublicKey(ballot)))
+	}
+	// It searches every batch, which spares each ballot an index that only cheats would use.
+	rest, first := batch.Without(own), map[shuffle.Tag]Ballot{}
+	for run, l := range b.runs {
+		if !l.Polynomial.Meets(rest) {
+			continue
+		}
+		for at := range l.len() {
+			ballot := ballotOf(run, b.seal.Referendum, l.slip(at))
+			tag := b.tagOf(ballot.Token)
+			// A cheat may have two tokens with one tag, and all replicas must take the same.
+			if other, taken := first[tag]; rest.IsRoot(tag) && (!taken || ballot.Encrypted < other.Encrypted) {
+				first[tag] = ballot
+			}
 		}
 	}
-	return saved
+	return slices.Collect(maps.Values(first))
 }
 
-// ballotOf returns the ballot of a token that the box has. It searches every batch, which
-// spares each ballot an index that only cheats would use.
-func (b *Box) ballotOf(token sig.PublicKey) Ballot {
-	sought := markOf(token)
-	for run, l := range b.runs {
-		if at, found := sort.Find(l.len(), func(i int) int { return bytes.Compare(sought[:], l.slip(i)[:len(sought)]) }); found {
-			return ballotOf(run, b.seal.Referendum, l.slip(at))
-		}
-	}
-	panic("record: a saved token is in no batch")
+func (b *Box) tagOf(token sig.PublicKey) shuffle.Tag {
+	return shuffle.TagIn(b.manifest, b.seal.Office, b.seal.Referendum, token)
 }

@@ -110,10 +110,26 @@ func TestARunKeyGivesOneFinalReply(t *testing.T) {
 	b := newBatch(30, 0)
 	check(t, b.Answer())
 	kept, smaller := b.Secret.Clone(), must.Get(shuffle.NewMix(town().Manifest, 0, b.Run.ForgeRequest(3)))
-	must.Get(b.Mix())
-	_, err := smaller.Reply(b.Relay, b.Secret)
-	want(t, err, shuffle.ErrInvalid)
-	if must.Get(smaller.Reply(b.Relay, kept)).Mixed == nil {
+	envelopes := func(s *shuffle.RunSecret) ([]byte, error) { return s.Envelopes(b.Relay, sig.Digest{}) }
+	finals := []func(*shuffle.RunSecret) ([]byte, error){envelopes, (*shuffle.RunSecret).Openings}
+	refusesAll := func(s *shuffle.RunSecret) {
+		for _, final := range finals {
+			_, err := final(s)
+			want(t, err, shuffle.ErrOutOfTurn)
+		}
+	}
+	refusesAll(b.Secret)
+	must.Get(b.Unpad())
+	for _, final := range finals {
+		secret := b.Secret.Clone()
+		_, err := smaller.Reply(secret)
+		want(t, err, shuffle.ErrInvalid)
+		must.Get(final(secret))
+		_, err = smaller.Reply(secret)
+		want(t, err, shuffle.ErrInvalid)
+		refusesAll(secret)
+	}
+	if must.Get(smaller.Reply(kept)).Pads == nil {
 		t.Fatal("control: the secret should open the smaller batch")
 	}
 }
@@ -123,14 +139,14 @@ func TestASecondRequestOnlyRemovesMembers(t *testing.T) {
 	b.Seats[0].Cheat(cheat.SpoiltDeposit)
 	check(t, b.Answer())
 	reply := func(missing ...int) (shuffle.Reply, error) {
-		return must.Get(shuffle.NewMix(town().Manifest, 0, b.Run.ForgeRequest(missing...))).Reply(b.Relay, b.Secret)
+		return must.Get(shuffle.NewMix(town().Manifest, 0, b.Run.ForgeRequest(missing...))).Reply(b.Secret)
 	}
 	if must.Get(reply(5)).Spoilt.Len() != 1 {
 		t.Fatal("the deposit is not spoilt")
 	}
 	_, err := reply(0)
 	want(t, err, shuffle.ErrInvalid)
-	if must.Get(reply(0, 5)).Mixed == nil {
+	if must.Get(reply(0, 5)).Pads == nil {
 		t.Fatal("the smaller batch is not mixed")
 	}
 }
@@ -175,7 +191,11 @@ func TestALaneBelowTheFloorShowsNothing(t *testing.T) {
 		s.Wants = 1
 	}
 	check(t, b.Answer())
-	reply := must.Get(b.Mix()).Mixed
+	pads := must.Get(b.Unpad())
+	if len(pads) >= 2*shuffle.VectorSize(town().Manifest, 1) {
+		t.Fatal("the office gets the pads of both lanes")
+	}
+	reply := must.Get(b.Secret.Envelopes(b.Relay, must.Get(b.Run.Unpad(pads))))
 	lone, tag := b.Seats[0].Stakes[1].Envelope(), b.Seats[0].Ballots[1].Tag(town().Manifest, 0)
 	if bytes.Contains(reply, lone) || bytes.Contains(reply, tag[:]) || bytes.Contains(b.Request, lone) {
 		t.Fatal("the office sees the lone voter's envelope or tag")

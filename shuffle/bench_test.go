@@ -52,19 +52,20 @@ func BenchmarkMember(b *testing.B) {
 func BenchmarkServers(b *testing.B) {
 	batch, jammed, m, absent := cityBatch(), cityBatch(), city().Manifest, []int{10, 20, 30, 40}
 	check(b, batch.Answer(absent...))
-	mix := func() []byte {
-		return must.Get(must.Get(shuffle.NewMix(m, 0, batch.Request)).Reply(batch.Relay, batch.Secret.Clone())).Mixed
-	}
-	reply := mix()
+	secret, asking := batch.Secret.Clone(), batch.Run.Clone()
+	pads := must.Get(batch.Unpad())
+	reply := must.Get(batch.Secret.Envelopes(batch.Relay, must.Get(batch.Run.Unpad(pads))))
 	transcript := must.Get(batch.Run.Clone().Mixed(reply)).Transcript
 	jammed.Seats[0].Cheat(shuffle.WrongVector)
-	evidence := jam(b, jammed, absent...)
+	jam(b, jammed, absent...)
+	evidence := jammed.Run.Evidence() // which only the leader judges
 	for _, step := range []struct {
 		name  string
 		input []byte
 		do    func()
 	}{
-		{"mix", batch.Request, func() { mix() }},
+		{"mix", batch.Request, func() { must.Get(must.Get(shuffle.NewMix(m, 0, batch.Request)).Reply(secret.Clone())) }},
+		{"unpad", pads, func() { must.Get(asking.Clone().Unpad(pads)) }},
 		{"mixed", reply, func() { must.Get(batch.Run.Clone().Mixed(reply)) }},
 		{"transcript", transcript, func() { must.Get(shuffle.CheckTranscript(m, 0, city().Rolls[0], transcript)) }},
 		{"blame", evidence, func() { must.Get(shuffle.Blame(m, evidence)) }},

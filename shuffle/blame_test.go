@@ -121,15 +121,17 @@ func TestOddPadKeysJamNothingAndGetNoNeighbourNamed(t *testing.T) {
 	checkVerdict(t, b, jam(t, b, absent...), map[int]shuffle.Offence{20: shuffle.WrongVector})
 }
 
-func TestFalseSumGetsNoEnvelopeAndNamesNobody(t *testing.T) {
+func TestFalsePadsNameNobody(t *testing.T) {
 	b := newBatch(30)
 	check(t, b.Answer(1))
-	b.Request[len(b.Request)-1] ^= 1
-	reply := must.Get(b.Mix())
-	if reply.Mixed != nil {
-		t.Fatal("it is mixed")
+	pads := must.Get(b.Unpad())
+	pads[0] ^= 1
+	_, err := b.Run.Unpad(pads)
+	want(t, err, shuffle.ErrJammed)
+	verdict, evidence, err := b.Run.Jammed(must.Get(b.Secret.Openings()))
+	if checkVerdict(t, b, evidence, nil); err != nil || verdict.Cheats != nil {
+		t.Fatal(verdict, err)
 	}
-	checkVerdict(t, b, must.Get(b.Run.Jammed(reply.Jammed)), nil)
 }
 
 func TestRelayCannotFrameAVoterWithAFalseOpening(t *testing.T) {
@@ -140,7 +142,7 @@ func TestRelayCannotFrameAVoterWithAFalseOpening(t *testing.T) {
 	for _, fromEnd := range []int{1, 40} { // in the last member's envelope hash, and in its pad secret
 		reply := slices.Clone(honest)
 		reply[len(reply)-fromEnd] ^= 1
-		if _, err := shuffle.Blame(town().Manifest, must.Get(b.Run.Clone().Jammed(reply))); err == nil {
+		if _, _, err := b.Run.Clone().Jammed(reply); err == nil {
 			t.Fatal("the evidence stands")
 		}
 	}

@@ -12,11 +12,11 @@
 //     the other subtracts.
 //  3. Answer. The voter sends its commitments, the padded vector of what they hold,
 //     and a deposit for the relay: its envelopes and its pad secret.
-//  4. Mix. The relay gets the deposits and the sum of the vectors, and never one
-//     vector. It removes the pads toward those who did not answer. If the sum then
-//     opens the sum of the commitments, and gives a [Polynomial] whose roots are the
-//     tags, it returns the envelopes in an order that tells nothing.
-//  5. Blame. Otherwise it gives the pad secrets, and [Blame] names the cheats.
+//  4. Mix. The relay gets the deposits, and no vector. It returns the pads toward those
+//     who did not answer. If the sum of the vectors then opens the sum of the commitments,
+//     and gives a [Polynomial] whose roots are the tags, the office asks for the
+//     envelopes, which come in an order that tells nothing.
+//  5. Blame. Otherwise it asks for the pad secrets, and [Blame] names the cheats.
 //
 // A [Member] is the voter's side, a [Run] the office's, and [Mix] the relay's.
 // They take messages and return messages: no clock, no I/O. None is safe for

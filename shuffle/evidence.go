@@ -7,18 +7,20 @@ import (
 	"referendum/wire"
 )
 
-// The evidence of a jammed run is all that its members said but their deposits, with
-// their pad secrets and their envelopes' hashes. It shows who drew which tag, which
-// no honest voter uses again. It shows no ballot.
+// The evidence of a jammed run is all that some of its members said but their deposits, with
+// their pad secrets and their envelopes' hashes. It shows those members' tags, and no ballot.
+// A member's own secret gives all its pads, so each is judged without the others.
 type evidence struct {
 	table
 	pads keyring // with every member's key opened
 }
 
-func (r *Run) evidence() []byte {
-	b := make([]byte, 0, r.Size*(VectorSize(r.manifest, r.Lanes)+64*r.Lanes.Len()+256))
+func (r *Run) evidence(members Positions) []byte {
+	shown := r.table
+	shown.members = members
+	b := make([]byte, 0, 64*r.Size+members.Len()*(VectorSize(r.manifest, r.Lanes)+64*r.Lanes.Len()+256))
 	b = wire.AppendBytes(wire.AppendU8(b, version), r.roster.Encode())
-	return r.appendParts(b, func(b []byte, p *part) []byte {
+	return shown.appendParts(b, func(b []byte, p *part) []byte {
 		return p.opening.append(append(append(b, p.vector...), p.depositHash[:]...))
 	})
 }

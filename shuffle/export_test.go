@@ -135,7 +135,7 @@ func (r *Run) ForgeTranscript(signer *federation.Signer, stakes []Stakes, missin
 		}
 		o.sums = total.append(o.sums)
 	}
-	o.signature = SignAsRelay(signer, r.office, purposeMixed, forged.mixedBody(o.sums)).Signature
+	o.signature = SignAsRelay(signer, r.office, purposeMixed, mixedBody(r.run, forged.members, r.hashSums(o.sums))).Signature
 	return forged.transcript(o)
 }
 
@@ -179,3 +179,9 @@ func (r *Run) strip(pads []sig.Exchange, honest Positions, start int) (Positions
 	}
 	return group, total
 }
+
+// Evidence returns that of all members of a run that has their openings.
+func (r *Run) Evidence() []byte { return r.evidence(r.members) }
+
+// Vector returns what a member has sent.
+func (r *Run) Vector(position int) []byte { return r.parts[position].vector }

@@ -133,26 +133,28 @@ func FuzzMessages(f *testing.F) {
 func FuzzMixing(f *testing.F) {
 	sample, m := newBatch(22, 0), town().Manifest
 	check(f, sample.Answer(1))
-	reply := func(request []byte) (reply shuffle.Reply) {
-		if mix, err := shuffle.NewMix(m, 0, request); err == nil {
-			reply, _ = mix.Reply(sample.Relay, sample.Secret.Clone())
-		}
-		return reply
-	}
-	f.Add(slices.Clone(sample.Request))
-	f.Add(reply(sample.Request).Mixed)
-	sample.Request[len(sample.Request)-1] ^= 1
-	f.Add(reply(sample.Request).Jammed)
+	secret, unpadding, jammed := sample.Secret.Clone(), sample.Run.Clone(), sample.Run.Clone()
+	pads := must.Get(sample.Unpad())
+	_, err := jammed.Unpad(make([]byte, len(pads)))
+	want(f, err, shuffle.ErrJammed)
+	sums := must.Get(sample.Run.Unpad(pads))
+	f.Add(sample.Request)
+	f.Add(pads)
+	f.Add(must.Get(sample.Secret.Clone().Openings()))
+	f.Add(must.Get(sample.Secret.Envelopes(sample.Relay, sums)))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		_, _ = shuffle.RequestedKey(data)
-		reply(data)
+		if mix, err := shuffle.NewMix(m, 0, data); err == nil {
+			_, _ = mix.Reply(secret.Clone())
+		}
+		if other, err := unpadding.Clone().Unpad(data); err == nil && other != sums {
+			t.Fatal("other sums stand")
+		}
 		if issue, err := sample.Run.Clone().Mixed(data); err == nil {
 			must.Get(checkTranscript(issue.Transcript))
 		}
-		if evidence, err := sample.Run.Clone().Jammed(data); err == nil {
-			if verdict, _ := shuffle.Blame(m, evidence); verdict.Cheats != nil {
-				t.Fatal("an honest voter is named")
-			}
+		if verdict, _, _ := jammed.Clone().Jammed(data); verdict.Cheats != nil {
+			t.Fatal("an honest voter is named")
 		}
 	})
 }

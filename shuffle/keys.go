@@ -56,9 +56,12 @@ type RunKey struct {
 // A RunSecret is the relay's side of a [RunKey]. It belongs in memory only.
 type RunSecret struct {
 	mix sig.Exchange
-	// These are set once the relay has named spoilt deposits.
+	// These are set once the relay has replied.
 	run     RunID
 	members Positions
+	// These take the key's place once it has given the pads.
+	office              int
+	envelopes, openings []byte
 }
 
 // NewRunKey makes the key of one run of an office, as its relay.

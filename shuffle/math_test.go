@@ -144,3 +144,23 @@ func TestWorkedExample(t *testing.T) {
 		}
 	}
 }
+
+func TestPolynomialsMeetExactlyIfTheyShareATag(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	some := func(most int) (tags []Tag) { // of few, so that they repeat, and zero is among them
+		for range random.IntN(most + 1) {
+			tags = append(tags, Tag{3: byte(random.IntN(40))})
+		}
+		return tags
+	}
+	for range 2000 {
+		a, b, known := some(12), some(5), some(30)
+		rest := NewPolynomial(slices.Concat(b, known)).Without(known)
+		if !slices.Equal(rest.coefficients, NewPolynomial(b).coefficients) {
+			t.Fatalf("%v and %v, without the latter, give %v", b, known, rest)
+		}
+		if share := slices.ContainsFunc(a, func(x Tag) bool { return slices.Contains(b, x) }); NewPolynomial(a).Meets(rest) != share {
+			t.Fatalf("%v and %v share a tag: %t", a, b, share)
+		}
+	}
+}

@@ -15,7 +15,6 @@ import (
 type Mix struct {
 	table
 	padKeys []sig.ExchangeKey
-	sum     []byte
 }
 
 // Run returns the id of the run that is to be mixed.
@@ -56,7 +55,6 @@ func NewMix(m *federation.Manifest, office int, request []byte) (*Mix, error) {
 		p.hash(x.run)
 	})
 	rollRoot := merkle.ReadMultiproof(r, int(o.RollSize()), voters) // which refuses a voter twice
-	x.sum = r.Take(VectorSize(m, x.Lanes))
 	switch err := r.Done(); {
 	case err != nil:
 		return nil, fmt.Errorf("reading a request to mix: %w", err)
@@ -82,45 +80,66 @@ func (x *Mix) replaces(reserve map[sig.PublicKey]federation.Replacement) bool {
 	return len(lost) == len(reserve) && !slices.ContainsFunc(slices.Collect(x.members.All()), func(i int) bool { return lost[x.parts[i].credential] })
 }
 
-// A Reply is what a relay makes of a run. One of its fields is set.
+// A Reply is what a relay makes of a request. One of its fields is set.
 type Reply struct {
 	// Spoilt holds the members whose deposit is not what they signed for. It is for
 	// [Run.Shed], and the secret then serves only requests that add no member.
 	Spoilt Positions
-	// Mixed is for [Run.Mixed], and Jammed for [Run.Jammed]. Either erases the secret:
-	// with both, an office could tie each ballot to its voter.
-	Mixed, Jammed []byte
+	// Pads is for [Run.Unpad]. The secret then serves no request, and
+	// gives [RunSecret.Envelopes] or [RunSecret.Openings].
+	Pads []byte
 }
 
-// Reply mixes the run, if its sum holds the members' tags and their envelopes' checksums.
-func (x *Mix) Reply(signer *federation.Signer, secret *RunSecret) (Reply, error) {
+// Reply opens the deposits, and gives the office what it lacks to check the run's sum.
+func (x *Mix) Reply(secret *RunSecret) (Reply, error) {
 	if x.Key.Mix != secret.mix.Public {
 		return Reply{}, invalid("the roster has another key")
 	}
 	if secret.members.size > 0 && (x.run != secret.run || !x.members.within(secret.members)) {
 		return Reply{}, invalid("a second request has other members than the first")
 	}
-	pads, envelopes, spoilt := x.openDeposits(&secret.mix)
+	keys, envelopes, spoilt := x.openDeposits(&secret.mix)
 	if spoilt.Len() > 0 {
 		secret.run, secret.members = x.run, x.members
 		return Reply{Spoilt: spoilt}, nil
 	}
-	*secret = RunSecret{}
-	total, issued := x.unpad(pads), x.issued()
-	var sums, mixed []byte
+	*secret = RunSecret{run: x.run, office: x.office, members: x.members, openings: x.openings()}
+	unpadding, issued := x.unpadding(keys), x.issued()
+	var pads []byte
 	for i, lane := range slices.Collect(x.Lanes.All()) {
-		if !issued.Has(lane) {
-			continue
+		if issued.Has(lane) {
+			pads = sumChecksums(x.manifest, envelopes[lane]).append(wholes(unpadding.slip(i)).append(pads))
+			// Each starts with a fresh key, so their sorted order says nothing of their senders.
+			slices.SortFunc(envelopes[lane], bytes.Compare)
+			secret.envelopes = append(secret.envelopes, slices.Concat(envelopes[lane]...)...)
 		}
-		if _, err := x.solve(lane, total.slip(i)); err != nil || !holds(x.manifest, total.slip(i).checksum(), envelopes[lane]) {
-			return Reply{Jammed: x.openings()}, nil
-		}
-		// Each starts with a fresh key, so their sorted order says nothing of their senders.
-		slices.SortFunc(envelopes[lane], bytes.Compare)
-		sums, mixed = wholes(total.slip(i)).append(sums), append(mixed, slices.Concat(envelopes[lane]...)...)
 	}
-	signature := SignAsRelay(signer, x.office, purposeMixed, x.mixedBody(sums)).Signature
-	return Reply{Mixed: slices.Concat(sums, signature[:], mixed)}, nil
+	return Reply{Pads: pads}, nil
+}
+
+// Envelopes returns the answer for [Run.Mixed], to an office whose sums have that hash.
+// It erases the secret: with the openings too, an office could tie each ballot to its voter.
+func (s *RunSecret) Envelopes(signer *federation.Signer, sums sig.Digest) ([]byte, error) {
+	held, err := s.spend()
+	if err != nil {
+		return nil, err
+	}
+	signature := SignAsRelay(signer, held.office, purposeMixed, mixedBody(held.run, held.members, sums)).Signature
+	return slices.Concat(signature[:], held.envelopes), nil
+}
+
+// Openings returns the answer for [Run.Jammed], and erases the secret.
+func (s *RunSecret) Openings() ([]byte, error) {
+	held, err := s.spend()
+	return held.openings, err
+}
+
+func (s *RunSecret) spend() (held RunSecret, err error) {
+	if s.openings == nil {
+		return held, ErrOutOfTurn
+	}
+	held, *s = *s, RunSecret{}
+	return held, nil
 }
 
 // openDeposits returns the members' pad keys, and their envelopes by lane.
@@ -153,10 +172,9 @@ func (x *Mix) openDeposits(key *sig.Exchange) (pads keyring, envelopes [federati
 	return pads, envelopes, spoilt
 }
 
-// unpad returns the sum without the pads that members share with other positions.
-func (x *Mix) unpad(keys keyring) *vector {
+// unpadding returns what cancels the pads that members share with other positions.
+func (x *Mix) unpadding(keys keyring) *vector {
 	total := newVector(x.manifest, x.Lanes)
-	total.addBytes(x.sum)
 	for gone := range x.members.others().All() {
 		keys.agreeWithUnopened(gone)
 		for _, member := range x.members.near(gone) {
@@ -174,11 +192,11 @@ func (x *Mix) openings() (b []byte) {
 	return b
 }
 
-// holds reports whether a sum of checksums is that of some envelopes.
-func holds(m *federation.Manifest, checksum wholes, envelopes []Envelope) bool {
+// sumChecksums returns the sum of the checksums of some envelopes.
+func sumChecksums(m *federation.Manifest, envelopes []Envelope) wholes {
 	hashes := make([]sig.Digest, len(envelopes))
 	for i, envelope := range envelopes {
 		hashes[i] = envelopeHash(m, envelope)
 	}
-	return slices.Equal(checksum, exactChecksum(hashes...))
+	return exactChecksum(hashes...)
 }

@@ -3,6 +3,7 @@ package shuffle
 import (
 	"encoding/binary"
 	"encoding/hex"
+	"slices"
 	"sync"
 
 	"referendum/federation"
@@ -71,6 +72,50 @@ func (p Polynomial) IsRoot(tag Tag) bool {
 		y = y.mul(x).add(c)
 	}
 	return y == element{} && canonical(tag[:])
+}
+
+// Without returns the polynomial of the other members' tags, given some that are roots.
+func (p Polynomial) Without(roots []Tag) Polynomial {
+	c := slices.Clone(p.coefficients)
+	for _, tag := range roots[:min(len(roots), len(c))] {
+		x, above := elementOf(tag[:]), one
+		c = c[:len(c)-1]
+		for i := range c {
+			c[i] = c[i].add(above.mul(x))
+			above = c[i]
+		}
+	}
+	return Polynomial{c}
+}
+
+// Meets reports whether two polynomials have a common factor, as they do if they share a root.
+// It is Euclid's algorithm, and quickest if q is short.
+func (p Polynomial) Meets(q Polynomial) bool {
+	var room [2][federation.MaxBatch + 1]element
+	a, b := append(append(room[0][:0], one), p.coefficients...), append(append(room[1][:0], one), q.coefficients...)
+	for len(b) > 1 {
+		a, b = b, remainder(a, b)
+	}
+	return len(b) == 0
+}
+
+// remainder overwrites a, and returns a multiple of a modulo b. All three start with their highest term that is not zero.
+func remainder(a, b []element) []element {
+	for len(a) >= len(b) {
+		lead := a[0]
+		if a = a[1:]; b[0] != one { // which spares a division
+			for i := range a {
+				a[i] = a[i].mul(b[0])
+			}
+		}
+		for i, c := range b[1:] {
+			a[i] = a[i].sub(lead.mul(c))
+		}
+	}
+	for len(a) > 0 && a[0] == (element{}) {
+		a = a[1:]
+	}
+	return a
 }
 
 // Append appends the degree in 16 bits and the coefficients after the leading 1.

@@ -115,7 +115,7 @@ func TestOnlyACrowdOfVotersOnTheRollIsMixed(t *testing.T) {
 	must.Get(checkTranscript(b.Run.ForgeTranscript(b.Relay, stakesOf(b), span(0, 8)...)))
 	_, err := shuffle.NewMix(town().Manifest, 1, b.Request)
 	want(t, err, shuffle.ErrInvalid)
-	_, err = must.Get(shuffle.NewMix(town().Manifest, 0, b.Request)).Reply(b.Relay, newBatch(31).Secret)
+	_, err = must.Get(shuffle.NewMix(town().Manifest, 0, b.Request)).Reply(newBatch(31).Secret)
 	want(t, err, shuffle.ErrInvalid)
 }
 

@@ -1,7 +1,9 @@
 package shuffle
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 
 	"referendum/federation"
 	"referendum/sig"
@@ -13,7 +15,9 @@ type step int
 
 const (
 	takingAnswers step = iota
-	mixing
+	unpadding          // the reply to its request
+	mixed              // the envelopes
+	jammed             // the openings
 	over
 )
 
@@ -26,7 +30,9 @@ type Run struct {
 	replacements map[sig.PublicKey]federation.Replacement
 	roster       *Roster
 	step         step
-	shed         bool // the relay has named spoilt deposits
+	shed         bool   // the relay has named spoilt deposits
+	sums         []byte // of the issued lanes, once they have decoded
+	solved       Result
 }
 
 // NewRun signs a roster, and starts its run.
@@ -74,7 +80,7 @@ func (r *Run) Close() ([]byte, error) {
 	if r.step != takingAnswers {
 		return nil, ErrOutOfTurn
 	}
-	r.step = mixing
+	r.step = unpadding
 	for position := range r.members.All() {
 		r.parts[position].hash(r.run)
 	}
@@ -84,7 +90,7 @@ func (r *Run) Close() ([]byte, error) {
 // Shed leaves out the members whose deposits the relay could not open, and returns
 // a new request. It works once, and only if a crowd remains.
 func (r *Run) Shed(spoilt Positions) ([]byte, error) {
-	if r.step != mixing || r.shed || !spoilt.within(r.members) {
+	if r.step != unpadding || r.shed || !spoilt.within(r.members) {
 		return nil, ErrOutOfTurn
 	}
 	r.shed = true
@@ -100,24 +106,56 @@ func (r *Run) leaveOut(positions Positions) ([]byte, error) {
 	return r.mixRequest(), nil
 }
 
-// mixRequest gives the relay the deposits, and only the sum of the vectors. With one
-// vector and the pad secret in its deposit, the relay would have that member's tags.
-//
-// A false sum harms nobody: it earns the pad secrets, and no envelope.
+// mixRequest gives the relay the deposits, and no vector nor any sum of them. The relay
+// knows whose envelope is whose. With the tags of a run that then failed, it could have
+// a voter cast one of those envelopes in a later run, and would know whose that ballot is.
 func (r *Run) mixRequest() []byte {
-	total := newVector(r.manifest, r.Lanes)
 	indexes := make([]int, 0, r.Size)
-	b := make([]byte, 0, r.Size*(depositSize(r.manifest, r.office, r.Lanes)+32*r.Lanes.Len()+768)+len(total.stream))
+	b := make([]byte, 0, r.Size*(depositSize(r.manifest, r.office, r.Lanes)+32*r.Lanes.Len()+768))
 	b = r.appendParts(wire.AppendBytes(b, r.roster.Encode()), func(b []byte, p *part) []byte {
 		index, _ := r.roll.Index(p.credential)
 		indexes = append(indexes, index)
-		total.addBytes(p.vector)
 		if b = wire.AppendU32(appendBlocks(b, []sig.Digest{p.vectorHash, p.contents}), index); index >= r.roll.Electorate() {
 			b = new(r.replacements[p.credential]).Append(b)
 		}
 		return append(b, p.deposit...)
 	})
-	return total.append(r.roll.Tree().AppendMultiproof(b, indexes))
+	return r.roll.Tree().AppendMultiproof(b, indexes)
+}
+
+// Unpad takes the relay's [Reply.Pads], and checks the run's sums. It returns their hash,
+// for [RunSecret.Envelopes]. If the error is ErrJammed, the run needs [RunSecret.Openings].
+func (r *Run) Unpad(pads []byte) (sig.Digest, error) {
+	if r.step != unpadding {
+		return sig.Digest{}, ErrOutOfTurn
+	}
+	r.step = over
+	total, issued, in := newVector(r.manifest, r.Lanes), r.issued(), wire.NewReader(pads)
+	if len(pads) != issued.Len()*(total.length+checksumWidth)*wholeSize {
+		return sig.Digest{}, invalid("the pads have the wrong size")
+	}
+	for position := range r.members.All() {
+		total.addBytes(r.parts[position].vector)
+	}
+	var sums []byte
+	for lane := range issued.All() {
+		sum := total.slip(rank(r.Lanes, lane))
+		wholes(sum).addBytes(in.Take(total.length * wholeSize))
+		if !slices.Equal(sum.checksum(), readWholes(in.Take(checksumWidth*wholeSize))) {
+			r.step = jammed
+			return sig.Digest{}, fmt.Errorf("%w: lane %d has the checksums of other envelopes", ErrJammed, lane)
+		}
+		sums = wholes(sum).append(sums)
+	}
+	result, err := r.result(r.roll, sums)
+	switch {
+	case errors.Is(err, ErrJammed):
+		r.step = jammed
+	case err == nil:
+		r.step, r.sums, r.solved = mixed, sums, result
+		return r.hashSums(sums), nil
+	}
+	return sig.Digest{}, err
 }
 
 // An Issue is what comes of a run that the relay has mixed.
@@ -129,30 +167,27 @@ type Issue struct {
 
 // Mixed takes the relay's answer to a run that decodes, and checks it as every replica will.
 func (r *Run) Mixed(answer []byte) (*Issue, error) {
-	if r.step != mixing {
+	if r.step != mixed {
 		return nil, ErrOutOfTurn
 	}
 	r.step = over
-	in := wire.NewReader(answer)
-	opened := r.readOpened(in)
-	if err := in.Err(); err != nil {
-		return nil, fmt.Errorf("reading the sums of a mixed run: %w", err)
-	}
-	result, err := r.result(r.roll, opened)
-	if err != nil {
-		return nil, err
-	}
-	envelopes := result.ReadEnvelopes(r.manifest, in)
-	if in.Done() != nil || !result.Holds(r.manifest, envelopes) {
+	in, opened := wire.NewReader(answer), opened{sums: r.sums}
+	in.Fill(opened.signature[:])
+	envelopes := r.solved.ReadEnvelopes(r.manifest, in)
+	if in.Done() != nil || !r.solved.Holds(r.manifest, envelopes) {
 		return nil, invalid("the envelopes are not the members'")
 	}
-	return &Issue{r.transcript(opened), result, envelopes}, nil
+	if err := r.checkSigned(opened); err != nil {
+		return nil, err
+	}
+	return &Issue{r.transcript(opened), r.solved, envelopes}, nil
 }
 
-// Jammed takes the relay's answer to a run that does not decode, and returns the input of [Blame].
-func (r *Run) Jammed(answer []byte) (evidence []byte, err error) {
-	if r.step != mixing {
-		return nil, ErrOutOfTurn
+// Jammed takes the relay's answer to a run that does not decode, and finds the cheats. [Blame] gives
+// the same verdict on the evidence, which has nothing of any other member, and so none of their tags.
+func (r *Run) Jammed(answer []byte) (v Verdict, evidence []byte, err error) {
+	if r.step != jammed {
+		return v, nil, ErrOutOfTurn
 	}
 	r.step = over
 	in := wire.NewReader(answer)
@@ -160,7 +195,16 @@ func (r *Run) Jammed(answer []byte) (evidence []byte, err error) {
 		r.parts[position].opening = readOpening(in, r.parts[position].lanes)
 	}
 	if err := in.Done(); err != nil {
-		return nil, fmt.Errorf("reading the openings of a jammed run: %w", err)
+		return v, nil, fmt.Errorf("reading the openings of a jammed run: %w", err)
 	}
-	return r.evidence(), nil
+	if v, err = Blame(r.manifest, r.evidence(r.members)); err != nil {
+		return v, nil, err
+	}
+	cheats := Positions{size: r.Size}
+	for position := range r.members.All() {
+		if slices.ContainsFunc(v.Cheats, func(c Cheat) bool { return c.Credential == r.parts[position].credential }) {
+			cheats.add(position)
+		}
+	}
+	return v, r.evidence(cheats), nil
 }

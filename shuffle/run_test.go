@@ -12,6 +12,7 @@ import (
 	"referendum/internal/lab/cheat"
 	"referendum/shuffle"
 	"referendum/shuffle/shuffletest"
+	"referendum/sig"
 )
 
 func TestRunIssuesTheTokensOfThoseWhoStay(t *testing.T) {
@@ -115,7 +116,7 @@ func TestThinRunIsVoid(t *testing.T) {
 			}
 			_, err := b.Play(c.absent...)
 			want(t, err, shuffle.ErrVoid)
-			_, err = b.Run.Mixed(nil)
+			_, err = b.Run.Unpad(nil)
 			want(t, err, shuffle.ErrOutOfTurn)
 		})
 	}
@@ -144,7 +145,7 @@ func TestRunRefusesAnswersOutOfPlace(t *testing.T) {
 		shorten(a)
 		want(t, b.Run.Add(0, both, a.Sign(town().Manifest, 0, &b.Seats[0].Credential)), shuffle.ErrInvalid)
 	}
-	_, err := b.Run.Jammed(nil)
+	_, _, err := b.Run.Jammed(nil)
 	want(t, err, shuffle.ErrOutOfTurn)
 	check(t, b.Run.Add(0, both, answer))
 	want(t, b.Run.Add(0, both, answer), shuffle.ErrOutOfTurn)
@@ -163,8 +164,10 @@ func TestOfficeShedsOnlyMembersAndOnlyOnce(t *testing.T) {
 func TestOfficeRefusesTheReplyToAnEarlierRequest(t *testing.T) {
 	b := newBatch(30, 0)
 	check(t, b.Answer())
-	earlier := must.Get(b.Mix())
+	earlier := must.Get(b.Unpad())
 	must.Get(b.Run.Shed(shuffle.Without(b.Run.Members(), span(1, 29)...)))
-	_, err := b.Run.Mixed(earlier.Mixed)
-	want(t, err, shuffle.ErrInvalid)
+	_, err := b.Run.Unpad(earlier)
+	want(t, err, shuffle.ErrJammed)
+	_, err = b.Run.Mixed(must.Get(b.Secret.Envelopes(b.Relay, sig.Digest{})))
+	want(t, err, shuffle.ErrOutOfTurn)
 }

@@ -55,19 +55,24 @@ func TestNoByteOfEvidenceCanChange(t *testing.T) {
 	})
 }
 
-// Nobody signs the sum of a request. A change to it is noticed as a jam.
+// Nobody signs the pads. A change to them is noticed as a jam.
 func TestNoByteOfARequestOrItsReplyCanChange(t *testing.T) {
 	t.Parallel()
 	b := newBatch(22, 0)
 	check(t, b.Answer(0))
 	noByteCanChange(t, b.Request, 1500, func(request []byte) error {
 		mix, err := shuffle.NewMix(town().Manifest, 0, request)
-		if err == nil && must.Get(mix.Reply(b.Relay, b.Secret.Clone())).Mixed == nil {
+		if err == nil && must.Get(mix.Reply(b.Secret.Clone())).Pads == nil {
 			return errors.New("not mixed")
 		}
 		return err
 	})
-	noByteCanChange(t, must.Get(b.Mix()).Mixed, 100, func(reply []byte) error {
+	pads := must.Get(b.Unpad())
+	noByteCanChange(t, pads, 100, func(pads []byte) error {
+		_, err := b.Run.Clone().Unpad(pads)
+		return err
+	})
+	noByteCanChange(t, must.Get(b.Secret.Envelopes(b.Relay, must.Get(b.Run.Unpad(pads)))), 100, func(reply []byte) error {
 		_, err := b.Run.Clone().Mixed(reply)
 		return err
 	})

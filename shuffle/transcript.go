@@ -13,17 +13,18 @@ import (
 // whom signed. It takes one signature a member and no key agreement to check. It
 // holds no vector and no deposit.
 
-// purposeMixed labels a relay's word on whose deposits it opened, and to which sums.
+// purposeMixed labels a relay's word on whose deposits it opened, for which sums.
 // An office that calls a voter missing can work out that voter's tag. Without this
 // word it could then make the voter a member after all, and so know whose a token is.
 const purposeMixed sig.Purpose = "mixed"
 
-func (t *table) mixedBody(sums []byte) []byte {
-	hash := sig.Hash(t.run, "sums", sums)
-	return append(t.members.Append(slices.Clone(t.run[:])), hash[:]...)
+func mixedBody(run RunID, members Positions, sums sig.Digest) []byte {
+	return append(members.Append(run[:]), sums[:]...)
 }
 
-// opened is the sum of the slips in each issued lane, as the relay signed it.
+func (t *table) hashSums(sums []byte) sig.Digest { return sig.Hash(t.run, "sums", sums) }
+
+// opened is the sum of the slips in each issued lane, and the relay's signature of its hash.
 type opened struct {
 	sums      []byte
 	signature sig.Signature
@@ -69,7 +70,9 @@ func (r *Result) ReadEnvelopes(m *federation.Manifest, in *wire.Reader) [][]Enve
 // Holds reports whether the envelopes that ReadEnvelopes read are just those that the
 // members committed to. A relay that swapped all but one could else single out a ballot.
 func (r *Result) Holds(m *federation.Manifest, envelopes [][]Envelope) bool {
-	return slices.EqualFunc(r.checksums, envelopes, func(checksum wholes, lane []Envelope) bool { return holds(m, checksum, lane) })
+	return slices.EqualFunc(r.checksums, envelopes, func(checksum wholes, lane []Envelope) bool {
+		return slices.Equal(checksum, sumChecksums(m, lane))
+	})
 }
 
 func (t *table) transcript(o opened) []byte {
@@ -121,21 +124,27 @@ func CheckTranscriptWith(batch *sig.Batch, m *federation.Manifest, office int, r
 	if err := t.checkCrowd(); err != nil {
 		return Result{}, err
 	}
-	result, err := t.result(roll, opened)
+	if err := t.checkSigned(opened); err != nil {
+		return Result{}, err
+	}
+	result, err := t.result(roll, opened.sums)
 	if err == nil {
 		addRequests(batch, m, office, result.Requests)
 	}
 	return result, err
 }
 
-// result checks the relay's sums, solves them, and finds the members on the roll.
-func (t *table) result(roll *federation.Roll, o opened) (Result, error) {
+// checkSigned returns an error unless the run's relay has signed for these members and sums.
+func (t *table) checkSigned(o opened) error {
+	body := mixedBody(t.run, t.members, t.hashSums(o.sums))
+	return RelaySignature{t.Key.By.Relay, o.signature}.Check(t.manifest, t.office, purposeMixed, body, nil)
+}
+
+// result solves the sums of the issued lanes, and finds the members on the roll.
+func (t *table) result(roll *federation.Roll, encoded []byte) (Result, error) {
 	m, issued := t.manifest, t.issued()
-	if err := (RelaySignature{t.Key.By.Relay, o.signature}).Check(m, t.office, purposeMixed, t.mixedBody(o.sums), nil); err != nil {
-		return Result{}, err
-	}
 	result := Result{Run: t.run, Members: t.members, KeySet: t.KeySet, Requests: t.requests()}
-	sums := slices.Collect(slices.Chunk(readWholes(o.sums), slipLength(m)))
+	sums := slices.Collect(slices.Chunk(readWholes(encoded), slipLength(m)))
 	for i, lane := range slices.Collect(issued.All()) {
 		p, err := t.solve(lane, slip(sums[i]))
 		if err != nil {

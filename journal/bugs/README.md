@@ -20,6 +20,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [One fast clock kept an early declaration until the close](early-declaration-kept-by-fast-clock.md)
 - [An extension in overtime did not reach those in line](extension-in-overtime.md)
 - [An extension was known only to the town](extension-known-only-to-the-town.md)
+- [A relay and one voter could find out whose a token is](failed-ballot-recast.md)
 - [An honest office was told that a replica had lied](false-alarm-of-a-lie.md)
 - [A seal called non-voters uncounted although all who came had voted](false-uncounted.md)
 - [Receipts and proofs were replaced unseen](files-replaced-unseen.md)

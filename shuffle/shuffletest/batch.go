@@ -1,6 +1,7 @@
 package shuffletest
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -197,21 +198,39 @@ func (b *Batch) answer(s *Seat, position int, invitation []byte) error {
 	return b.Run.Add(position, s.Wants, sent.Body)
 }
 
-// Mix returns the relay's last reply. If it names spoilt deposits, the office
-// sheds them and asks again.
-func (b *Batch) Mix() (shuffle.Reply, error) {
+// Unpad has the relay reply to the request, and returns its pads. If it names spoilt
+// deposits, the office sheds them and asks again.
+func (b *Batch) Unpad() ([]byte, error) {
 	mix, err := shuffle.NewMix(b.Federation.Manifest, b.Office, b.Request)
 	if err != nil {
-		return shuffle.Reply{}, err
+		return nil, err
 	}
-	reply, err := mix.Reply(b.Relay, b.Secret)
+	reply, err := mix.Reply(b.Secret)
 	if err != nil || reply.Spoilt.Len() == 0 {
-		return reply, err
+		return reply.Pads, err
 	}
 	if b.Request, err = b.Run.Shed(reply.Spoilt); err != nil {
-		return shuffle.Reply{}, err
+		return nil, err
 	}
-	return b.Mix()
+	return b.Unpad()
+}
+
+// A Final is a relay's final reply. One of its fields is set.
+type Final struct{ Mixed, Jammed []byte }
+
+// Mix returns the final reply that the office asks for.
+func (b *Batch) Mix() (final Final, err error) {
+	pads, err := b.Unpad()
+	if err != nil {
+		return final, err
+	}
+	sums, err := b.Run.Unpad(pads)
+	if errors.Is(err, shuffle.ErrJammed) {
+		final.Jammed, err = b.Secret.Openings()
+	} else if err == nil {
+		final.Mixed, err = b.Secret.Envelopes(b.Relay, sums)
+	}
+	return final, err
 }
 
 // An End is how a run ended: with an issue, or with evidence.
@@ -230,7 +249,7 @@ func (b *Batch) Play(absent ...int) (end End, err error) {
 		return end, err
 	}
 	if reply.Jammed != nil {
-		if end.Evidence, err = b.Run.Jammed(reply.Jammed); err != nil {
+		if _, end.Evidence, err = b.Run.Jammed(reply.Jammed); err != nil {
 			return end, err
 		}
 		return end, shuffle.ErrJammed

@@ -113,7 +113,7 @@ func TestAllThatAManifestAllowsFitsItsLimit(t *testing.T) {
 		_ = order.Sign(m, &official) // it may take no more than it needs
 	}
 	order.Dispatch = record.Dispatch{Sender: [32]byte{1}, Open: lanes}
-	vector := shuffle.VectorSize(m, lanes) // the members' are added up
+	vector := shuffle.VectorSize(m, lanes) // a request has none, and a transcript their sum
 	request := federation.MaxBatch*(shuffle.ExchangeSize(m, town, federation.MaxBatch, lanes)-vector+len(new(federation.Replacement).Append(nil))) + 2*vector
 
 	seal := fullSeal(wide, parent, children)

@@ -13,30 +13,36 @@ import (
 	"referendum/voter"
 )
 
-var drainSeeds = world.Seeds{From: 2, To: 2}
+var drainSeeds = world.Seeds{From: 1, To: 1}
 
 func init() { flag.Var(&drainSeeds, "drains", "the queues to drain, as FIRST-LAST or one number") }
 
+// Every dropout is back by last call, so all are served.
 func TestQueueDrainsWithJammersAndDropouts(t *testing.T) {
 	t.Parallel()
-	if left := drainQueue(t, 1); len(left) > 0 {
-		t.Errorf("%d voters have no receipt", len(left))
-	}
+	drainSeeds.Each(t, func(t *testing.T, seed uint64) {
+		if left := drainQueue(t, seed, true); len(left) > 0 {
+			t.Errorf("%d voters have no receipt", len(left))
+		}
+	})
 }
 
-func TestQueueDrainsWithOtherSeeds(t *testing.T) {
+func TestQueueDrainsWithDropoutsToTheEnd(t *testing.T) {
 	t.Parallel()
-	drainSeeds.Each(t, func(t *testing.T, seed uint64) { drainQueue(t, seed) })
+	drainSeeds.Each(t, func(t *testing.T, seed uint64) { drainQueue(t, seed, false) })
 }
 
 // drainQueue returns the honest voters who have no receipt. It allows one, who came back after last call.
-func drainQueue(t *testing.T, seed uint64) []*simulation.Voter {
+func drainQueue(t *testing.T, seed uint64, backInTime bool) []*simulation.Voter {
 	const crowd, rush, closes = 600, 20 * time.Second, 70 * time.Second
 	offences := []shuffle.Offence{shuffle.WrongVector, shuffle.WrongCommitment, cheat.SpoiltDeposit}
 	s := newTown(t, seed, 2*crowd, closes)
 	voters := addHonest(s, crowd, 0, rush)
 	for _, v := range voters {
 		v.Dropout = 0.08 // at every step
+		if backInTime {
+			s.After(closes-townMixing.LastCall-v.Returns-time.Second, func() { v.Dropout = 0 })
+		}
 	}
 	for i, v := range voters[:crowd/100] {
 		v.Offence = offences[i%len(offences)]

@@ -107,7 +107,7 @@ func newForgery(t *testing.T, forge func(f *forgery, d *draft) (entry []byte)) *
 		if f.run = r.mixed[0].Run; forged == nil {
 			transcript := must.Get(ballotbox.Proof(entry))
 			issue := &shuffle.Issue{Transcript: transcript, Result: must.Get(shuffle.CheckTranscript(s.Manifest, leaf, s.Federation.Rolls[leaf], transcript))}
-			issue.Envelopes = issue.ReadEnvelopes(s.Manifest, wire.NewReader(r.mixed[0].Body[shuffle.VectorSize(s.Manifest, 1)+len(sig.Signature{}):]))
+			issue.Envelopes = issue.ReadEnvelopes(s.Manifest, wire.NewReader(r.mixed[0].Body[len(sig.Signature{}):]))
 			forged = forge(f, readDraft(s, issue))
 		}
 		return forged
@@ -165,7 +165,7 @@ func TestLeaderCannotLeaveOutABallot(t *testing.T) {
 func (f *forgery) jamWith(key shuffle.RunKey, term uint64, tags []shuffle.Tag) (run shuffle.RunID, evidence []byte) {
 	b := shuffletest.NewBatch(shuffletest.Config{Federation: f.s.Federation, Voters: shuffletest.First(len(tags)), Term: term, Key: &key, Memo: f.s.Memo})
 	envelope := make(shuffle.Envelope, shuffle.EnvelopeSize(f.s.Manifest, 0))
-	var openings []byte
+	table := placesOf(len(tags), b.Voters...).Append(nil)
 	for i, seat := range b.Seats {
 		seat.Credential, seat.Ballots = sig.NewKey([32]byte{byte(i)}), []record.Ballot{}
 		seat.Stakes[0] = shuffle.NewStake(f.s.Manifest, tags[i], f.s.NewRand(), f.s.Memo)
@@ -174,7 +174,14 @@ func (f *forgery) jamWith(key shuffle.RunKey, term uint64, tags []shuffle.Tag) (
 		seat.Member = shuffle.NewMember(shuffle.MemberConfig{
 			Manifest: f.s.Manifest, Credential: seat.Credential, KeySet: b.KeySet, Rand: bytes.NewReader(slices.Repeat(pad[:], 2)),
 		}, seat.Stakes)
-		openings = slices.Concat(openings, pad[:], new(sig.Hash(f.s.Manifest.Hash, "envelope", envelope))[:])
+		seat.Rewrite = func(frame []byte) []byte {
+			const commitmentsAt, lanesEnd = 32 + 2, 32 + 2 + 4 + 32 + 4
+			body := must.Get(protocol.ParseAnswer(frame[1:])).Body
+			a := must.Get(shuffle.ParseAnswer(body))
+			table = slices.Concat(table, new(seat.Credential.Public())[:], body[commitmentsAt:lanesEnd], a.Signature[:], a.Vector,
+				new(sig.Hash(a.Run, "deposit hash", a.Deposit))[:], pad[:], new(sig.Hash(f.s.Manifest.Hash, "envelope", envelope))[:])
+			return frame
+		}
 	}
 	// The run makes a request to mix, which takes a roll.
 	roll := make([]sig.PublicKey, len(tags))
@@ -183,7 +190,7 @@ func (f *forgery) jamWith(key shuffle.RunKey, term uint64, tags []shuffle.Tag) (
 	}
 	b.Run = shuffle.NewRun(f.signer, must.Get(federation.NewRoll(roll)), b.Join())
 	must.Do(b.Answer())
-	return b.Run.Roster().Run, must.Get(b.Run.Jammed(openings))
+	return b.Run.Roster().Run, append(wire.AppendBytes([]byte{3}, b.Run.Roster().Encode()), table...)
 }
 
 // A leader has a run's tags before its followers do, and can write evidence that shows

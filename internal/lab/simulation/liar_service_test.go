@@ -70,11 +70,20 @@ func spoilLastByte(d *protocol.Dispatch) bool {
 }
 
 var relayLies = map[string]func(l *liar, lies *int){
-	"it cries jam":           answerWith(protocol.TopicMix, spoilLastByte), // of the sum
+	"it cries jam":           answerWith(protocol.TopicPads, spoilLastByte), // of the checksums
+	"it gives no pads":       answerWith(protocol.TopicPads, withhold),
 	"it never mixes":         answerWith(protocol.TopicMixed, withhold),
 	"it signs a false key":   answerWith(protocol.TopicKey, spoilLastByte),
 	"it damages an envelope": answerWith(protocol.TopicMixed, spoilLastByte),
-	"it damages the sum": answerWith(protocol.TopicMixed, func(d *protocol.Dispatch) bool {
+	"it damages its signature": answerWith(protocol.TopicMixed, func(d *protocol.Dispatch) bool {
+		d.Body[8] ^= 1
+		return true
+	}),
+	"it cries jam, and gives no openings": func(l *liar, lies *int) {
+		answerWith(protocol.TopicPads, spoilLastByte)(l, lies)
+		answerWith(protocol.TopicJammed, withhold)(l, lies)
+	},
+	"it damages the sum": answerWith(protocol.TopicPads, func(d *protocol.Dispatch) bool {
 		d.Body[8] ^= 1
 		return true
 	}),

@@ -130,8 +130,8 @@ var plantedBugs = []struct {
 		"shuffle/table.go", "hashPromises(t.manifest, promises) != t.promises", "@ && !BUG",
 	}}},
 	{"a member needs no word of the relay, and no envelope", "TestLeaderCannotIssueTheToken", lieWorks, []patch{
-		{"shuffle/transcript.go", "t.mixedBody(o.sums), nil); err != nil", "@ && !BUG"},
-		{"shuffle/mix.go", "hashes := make([]sig.Digest, len(envelopes))", "if BUG { return true }; @"},
+		{"shuffle/transcript.go", "t.checkSigned(opened); err != nil", "@ && !BUG"},
+		{"shuffle/transcript.go", "slices.Equal(checksum, sumChecksums(m, lane))", "@ || BUG"},
 	}},
 	{"followers check no checksum", "TestLeaderAndRelayCannotSwap", lieWorks, []patch{{
 		ballotboxDir + "issue.go", "result.Holds(b.manifest, x.envelopes)", "(@ || BUG)",
@@ -155,7 +155,7 @@ var plantedBugs = []struct {
 		"voter/run.go", "s.answers == maxAnswers", "@ && !BUG",
 	}}},
 	{"a bundle lacks what an earlier run saved", "TestABallotMovedToAnEarlierRun", lieWorks, []patch{{
-		"record/intake.go", "	ballots := slices.Clone(in.repeats)\n", "@; if BUG { ballots = nil }\n",
+		"record/repeat.go", "in.Len() == batch.Degree()", "@ || BUG",
 	}}},
 	{"a door that seconds any refusal", "TestALeaderCannotCallABallotThatCounts", lieWorks, []patch{{
 		"internal/node/municipal/door/second.go", "return d.bearsOut(g, r)", "@ || BUG",
@@ -204,7 +204,7 @@ var plantedBugs = []struct {
 		lineDir + "final.go", "r.enough || !r.possible", "@ || BUG",
 	}}},
 	{"a leader that checks no checksum", "TestALyingRelay/it_swaps", lieWorks, []patch{{
-		"shuffle/transcript.go", "return holds(m, checksum, lane)", "@ || BUG",
+		"shuffle/transcript.go", "slices.Equal(checksum, sumChecksums(m, lane))", "@ || BUG",
 	}}},
 	{"one refusal ends a ballot", "TestOneDoorThatAnswersClosed", lieWorks, []patch{{
 		"voter/denial.go", "len(s.denied) > 0 && s.doubted == nil", "@ && !BUG",

@@ -174,12 +174,14 @@ type step struct {
 func (p step) await(t *testing.T, s *simulation.Simulation) { awaitEvent(t, s, p.is) }
 
 // mixedStep is the first of the steps at which the relay has mixed.
-const mixedStep = 3
+const mixedStep = 5
 
 var steps = []step{
 	{"the invitation", framed(world.FrameOut, protocol.KindInvitation)},
 	{"the first answer", framed(world.FrameIn, protocol.KindAnswer)},
 	{"the request to mix", sent(protocol.TopicMix)},
+	{"the pads", sent(protocol.TopicPads)},
+	{"the question for the envelopes", sent(protocol.TopicAskEnvelopes)},
 	{"the envelopes", sent(protocol.TopicMixed)},
 	{"the entry", func(e world.Event) bool {
 		return e.Kind == world.Sent && e.Message != host.KindToOffice && bytes.Contains(e.Body, ballotbox.IssueHead(shuffle.RunID{})[:2+7]) && len(e.Body) > 10_000

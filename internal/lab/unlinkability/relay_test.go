@@ -75,12 +75,18 @@ func TestLeak7RelayMatchesThePublishedLog(t *testing.T) {
 // A relay has every pad secret. With a member's vector it could strip the pads, and read its tag.
 func TestARelayNeverGetsAMembersVector(t *testing.T) {
 	v := defended()
-	vectors, members := finder[bool]{}, 0 // whether each is of a run that was mixed
+	vectors, members := finder[bool]{}, 0 // whether each is of a voter whom a verdict names
 	var seen [][]byte
+	blamed := map[sig.PublicKey]bool{}
+	for _, verdict := range must.Get(v.source().Verdicts()) {
+		for _, cheat := range verdict.Cheats {
+			blamed[cheat.Credential] = true
+		}
+	}
 	for _, r := range v.officeView().runs {
 		for _, m := range r.places {
 			if m.Vector[0]|m.Vector[1] != 0 { // a jammer's zeros are everywhere
-				vectors[mark(m.Vector)], members = r.mixed != nil, members+int(truth(r.mixed != nil))
+				vectors[mark(m.Vector)], members = blamed[m.credential], members+1
 			}
 		}
 		for _, published := range []func(shuffle.RunID) (func() ([]byte, error), error){v.source().Transcript, v.source().Blame} {
@@ -94,12 +100,12 @@ func TestARelayNeverGetsAMembersVector(t *testing.T) {
 	}
 	found := map[bool]int{}
 	for _, b := range seen {
-		for _, mixed := range vectors.in(b) {
-			found[mixed]++
+		for _, cheat := range vectors.in(b) {
+			found[cheat]++
 		}
 	}
-	// The control is the vectors of jammed runs, which the evidence shows.
-	if t.Logf("it finds %d vectors of %d members, and %d of jammed runs", found[true], members, found[false]); found[true] > 0 || found[false] == 0 {
+	// The control is the vectors of cheats, which the evidence shows.
+	if t.Logf("it finds %d vectors of %d members, and %d of cheats", found[false], members, found[true]); found[false] > 0 || found[true] == 0 {
 		t.Fail()
 	}
 }

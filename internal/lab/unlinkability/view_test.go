@@ -159,18 +159,18 @@ func (o *officeView) withRelay(e world.Event, d protocol.Dispatch) {
 }
 
 // split takes the relay's reply apart. A lane that is not issued has no envelopes.
-func (r *run) split(m *federation.Manifest) (signedSums []byte, envelopes [2][]shuffle.Envelope) {
-	signedSums = r.mixed
+func (r *run) split(m *federation.Manifest) (signature []byte, envelopes [2][]shuffle.Envelope) {
+	signature = r.mixed
 	for _, lane := range []int{name, rail} {
 		if n, size := len(r.in(lane)), shuffle.EnvelopeSize(m, lane); n >= m.Mixing.Floor {
-			at := len(signedSums) - n*size
-			signedSums, envelopes[lane] = signedSums[:at], slices.Collect(slices.Chunk(signedSums[at:], size))
+			at := len(signature) - n*size
+			signature, envelopes[lane] = signature[:at], slices.Collect(slices.Chunk(signature[at:], size))
 		}
 	}
-	if issued := int(truth(envelopes[rail] != nil) + truth(envelopes[name] != nil)); len(signedSums) != issued*shuffle.VectorSize(m, 1)+len(sig.Signature{}) {
+	if len(signature) != len(sig.Signature{}) {
 		panic("the relay has given more than the lanes that have a floor of members")
 	}
-	return signedSums, envelopes
+	return signature, envelopes
 }
 
 // open opens a run's envelopes.

@@ -9,6 +9,7 @@ import (
 	"referendum/protocol"
 	"referendum/shuffle"
 	"referendum/sig"
+	"referendum/wire"
 )
 
 // maxKeys bounds the run keys that are kept for one replica. The oldest go first.
@@ -29,7 +30,7 @@ type key struct {
 	expires time.Duration
 	secret  *shuffle.RunSecret // nil once there is a final reply
 	busy    bool
-	reply   protocol.Dispatch // for as long as the office may ask again
+	reply   protocol.Dispatch // the pads, and then the final one, for as long as the office may ask again
 }
 
 func (r *Relay) makeKey(s *stock) {
@@ -65,13 +66,20 @@ func (r *Relay) mix(s *stock, d protocol.Dispatch) {
 	requested, _ := shuffle.RequestedKey(d.Body)
 	switch k := s.keys[requested.Mix]; {
 	case k != nil && k.busy:
-	case k != nil && k.secret != nil:
+	case k != nil && k.reply.Body == nil:
 		r.work(s, k, d)
-	case k != nil && k.reply.Run == d.Run:
-		r.send(s.owner, k.reply.Topic, d.Run, k.reply.Body)
 	default:
-		r.send(s.owner, protocol.TopicLost, d.Run, nil)
+		r.repeat(s, k, d.Run)
 	}
+}
+
+// repeat sends the last reply of a key, if there is one for that run.
+func (r *Relay) repeat(s *stock, k *key, run shuffle.RunID) {
+	if k == nil || k.reply.Body == nil || k.reply.Run != run {
+		r.send(s.owner, protocol.TopicLost, run, nil)
+		return
+	}
+	r.send(s.owner, k.reply.Topic, run, k.reply.Body)
 }
 
 func (r *Relay) work(s *stock, k *key, d protocol.Dispatch) {
@@ -87,28 +95,46 @@ func (r *Relay) work(s *stock, k *key, d protocol.Dispatch) {
 			err = errors.New("the request is that of another run")
 			return
 		}
-		reply, err = mix.Reply(r.signer, k.secret)
+		reply, err = mix.Reply(k.secret)
 	}, func() {
 		switch k.busy = false; {
 		case err != nil:
 			r.warn(s.owner, err)
 			r.send(s.owner, protocol.TopicLost, d.Run, nil)
-		case reply.Mixed != nil:
-			r.conclude(s, k, protocol.Dispatch{Topic: protocol.TopicMixed, Run: d.Run, Body: reply.Mixed})
-		case reply.Jammed != nil:
-			r.conclude(s, k, protocol.Dispatch{Topic: protocol.TopicJammed, Run: d.Run, Body: reply.Jammed})
+		case reply.Pads != nil:
+			k.reply = protocol.Dispatch{Topic: protocol.TopicPads, Run: d.Run, Body: reply.Pads}
+			r.repeat(s, k, d.Run)
 		default:
 			r.send(s.owner, protocol.TopicSpoilt, d.Run, reply.Spoilt.Append(nil))
 		}
 	})
 }
 
-// conclude gives a key's final reply. Making that has erased its secret.
-func (r *Relay) conclude(s *stock, k *key, d protocol.Dispatch) {
-	k.secret, k.reply = nil, d
-	r.send(s.owner, d.Topic, d.Run, d.Body)
-	r.host.After(timing.MixLimit, func() {
-		k.reply = protocol.Dispatch{}
-		delete(s.keys, k.public)
-	})
+// conclude gives a key's final reply, to whichever of the two questions comes first. Making that erases its secret.
+func (r *Relay) conclude(s *stock, d protocol.Dispatch) (err error) {
+	var sums sig.Digest
+	in := wire.NewReader(d.Body)
+	k := s.keys[shuffle.ReadKey(in)]
+	if d.Topic == protocol.TopicAskEnvelopes {
+		in.Fill(sums[:])
+	}
+	if err := in.Done(); err != nil {
+		return err
+	}
+	if k != nil && k.reply.Topic == protocol.TopicPads && k.reply.Run == d.Run {
+		if d.Topic == protocol.TopicAskEnvelopes {
+			k.reply.Topic = protocol.TopicMixed
+			k.reply.Body, err = k.secret.Envelopes(r.signer, sums)
+		} else {
+			k.reply.Topic = protocol.TopicJammed
+			k.reply.Body, err = k.secret.Openings()
+		}
+		k.secret = nil
+		r.host.After(timing.MixLimit, func() {
+			k.reply = protocol.Dispatch{}
+			delete(s.keys, k.public)
+		})
+	}
+	r.repeat(s, k, d.Run)
+	return err
 }

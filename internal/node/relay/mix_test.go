@@ -11,6 +11,7 @@ import (
 	"referendum/internal/timing"
 	"referendum/protocol"
 	"referendum/shuffle"
+	"referendum/sig"
 	"referendum/wire"
 )
 
@@ -30,21 +31,28 @@ func TestRunKeysAreFreshSignedAndOnlyForItsOffices(t *testing.T) {
 // With the envelopes and the pad secrets of one run, or two replies that differ by one
 // voter, an office could link.
 func TestAKeyGivesOneAnswerAndRepeatsIt(t *testing.T) {
-	for name, first := range map[string]protocol.Topic{"mixed": protocol.TopicMixed, "jammed": protocol.TopicJammed} {
+	answers := map[protocol.Topic]protocol.Topic{protocol.TopicAskEnvelopes: protocol.TopicMixed, protocol.TopicAskOpenings: protocol.TopicJammed}
+	for name, first := range map[string]protocol.Topic{"mixed": protocol.TopicAskEnvelopes, "jammed": protocol.TopicAskOpenings} {
 		t.Run(name, func(t *testing.T) {
 			s := newScript(t, 0)
 			keys := s.keys()
 			b, other := summed(batch(keys, 22)), summed(batch(keys, 21))
-			falseSum := slices.Clone(b.Request)
-			falseSum[len(falseSum)-1] ^= 1
-			requests := [][]byte{b.Request, falseSum, must.Get(b.Run.Shed(onlyFirst(22)))}
-			if first == protocol.TopicJammed {
-				b.Request = falseSum
+			requests := [][]byte{b.Request, must.Get(b.Run.Shed(onlyFirst(22)))}
+			repeats := func(topic protocol.Topic, answer []byte) {
+				for _, b.Request = range requests {
+					if !bytes.Equal(s.mix(b, topic), answer) {
+						t.Fatal("a second request got another answer")
+					}
+				}
 			}
-			answer := s.mix(b, first)
-			for _, b.Request = range requests {
-				if !bytes.Equal(s.mix(b, first), answer) {
-					t.Fatal("a second request got another answer")
+			s.finish(0, b, first, protocol.TopicLost, sig.Digest{})
+			repeats(protocol.TopicPads, s.mix(b, protocol.TopicPads))
+			s.finish(0, other, first, protocol.TopicLost, sig.Digest{})
+			answer := s.finish(0, b, first, answers[first], sig.Digest{})
+			repeats(answers[first], answer)
+			for question := range answers {
+				if !bytes.Equal(s.finish(0, b, question, answers[first], sig.Digest{1}), answer) {
+					t.Fatal("a second question got another answer")
 				}
 			}
 			s.mix(other, protocol.TopicLost)
@@ -70,10 +78,11 @@ func TestRequestsThatRaceGetOneAnswer(t *testing.T) {
 	b, other := summed(batch(keys, 20)), summed(batch(keys, 21))
 	s.begin(0, protocol.TopicMix, b.Invite().Run, b.Request)
 	s.say(0, protocol.TopicMix, other.Invite().Run, other.Request)
-	if _, err := b.Run.Mixed(s.expect(0, protocol.TopicMixed)); err != nil {
+	sums := must.Get(b.Run.Unpad(s.expect(0, protocol.TopicPads)))
+	s.expectNothing()
+	if _, err := b.Run.Mixed(s.finish(0, b, protocol.TopicAskEnvelopes, protocol.TopicMixed, sums)); err != nil {
 		t.Fatal(err)
 	}
-	s.expectNothing()
 }
 
 func TestSpoiltDepositsAndFalseRequestsLeaveTheKeyUnused(t *testing.T) {
@@ -93,17 +102,18 @@ func TestSpoiltDepositsAndFalseRequestsLeaveTheKeyUnused(t *testing.T) {
 		}
 	}
 	b.Request = must.Get(b.Run.Shed(onlyFirst(21)))
-	s.mix(b, protocol.TopicMixed)
+	s.mix(b, protocol.TopicPads)
 }
 
 func TestUnusedKeysExpire(t *testing.T) {
 	s := newScript(t, 0)
 	used, unused := summed(batch(s.keys(), 20)), summed(batch(s.keys(), 20))
 	s.wait(timing.KeyLife - 1)
-	s.mix(used, protocol.TopicMixed)
+	s.mix(used, protocol.TopicPads)
 	later := summed(batch(s.keys(), 20))
 	s.wait(1)
 	s.mix(unused, protocol.TopicLost)
+	s.finish(0, used, protocol.TopicAskOpenings, protocol.TopicLost, sig.Digest{})
 	s.wait(timing.KeyLife + timing.KeyUse)
 	s.mix(later, protocol.TopicLost)
 	if stock := s.relay.stocks[replicaOf(0)]; len(stock.keys)+len(stock.order)+len(s.timers) > 0 {
@@ -128,5 +138,7 @@ func TestAFollowerCannotSpendOrCrowdOutTheLeadersKeys(t *testing.T) {
 	if kept := len(s.relay.stocks[replicaOf(1)].keys); kept != maxKeys {
 		t.Fatalf("the relay keeps %d keys for one replica", kept)
 	}
-	s.mix(b, protocol.TopicMixed)
+	s.mix(b, protocol.TopicPads)
+	s.finish(1, b, protocol.TopicAskOpenings, protocol.TopicLost, sig.Digest{})
+	s.finish(0, b, protocol.TopicAskEnvelopes, protocol.TopicMixed, sig.Digest{})
 }

@@ -45,6 +45,8 @@ func (r *Relay) Peer(from federation.ReplicaID, body []byte) {
 		r.makeKey(s)
 	case d.Topic == protocol.TopicMix:
 		r.mix(s, d)
+	case d.Topic == protocol.TopicAskEnvelopes, d.Topic == protocol.TopicAskOpenings:
+		err = r.conclude(s, d)
 	default:
 		err = fmt.Errorf("unknown topic %d", d.Topic)
 	}

@@ -16,6 +16,7 @@ import (
 	"referendum/protocol"
 	"referendum/shuffle"
 	"referendum/shuffle/shuffletest"
+	"referendum/sig"
 	"referendum/wire"
 )
 
@@ -143,4 +144,15 @@ func (s *script) mix(b *shuffletest.Batch, answer protocol.Topic) []byte {
 	s.t.Helper()
 	s.say(0, protocol.TopicMix, b.Invite().Run, b.Request)
 	return s.expect(0, answer)
+}
+
+// finish asks for a batch's envelopes or openings as some replica, and returns the answer.
+func (s *script) finish(from int, b *shuffletest.Batch, question, answer protocol.Topic, sums sig.Digest) []byte {
+	s.t.Helper()
+	body := b.Invite().Key.Mix[:]
+	if question == protocol.TopicAskEnvelopes {
+		body = slices.Concat(body, sums[:])
+	}
+	s.say(from, question, b.Invite().Run, body)
+	return s.expect(from, answer)
 }

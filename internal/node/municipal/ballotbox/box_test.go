@@ -122,8 +122,9 @@ func (l *log) expectSaved(r *run, lanes federation.Lanes, except ...int) {
 	for place, s := range r.Seats {
 		for _, cast := range s.Ballots {
 			want := lanes.Has(cast.Referendum) && !slices.Contains(except, place)
+			own := shuffle.NewPolynomial([]shuffle.Tag{cast.Tag(town().Manifest, 0)})
 			again := recordtest.Intake(keys().Key(cast.Referendum), l.lanes[cast.Referendum], cast)
-			if saved := again.Ballots(shuffle.RunID{}, 0)[0].Run == r.id; saved != want {
+			if saved := slices.Contains(l.lanes[cast.Referendum].Repeats(own, &again), cast); saved != want {
 				l.t.Fatalf("the ballot of place %d in referendum %d is saved: %v", place, cast.Referendum, saved)
 			}
 			if want {
@@ -152,11 +153,14 @@ func TestOneEntrySpendsIssuesAndSaves(t *testing.T) {
 
 func TestARunEndsOnceAndIsIssuedOnlyInItsOwnTerm(t *testing.T) {
 	l, issued, voided, late := newLog(t), newRun(0, 20), newRun(20, 20), newRun(40, 20)
-	// The same roster, jammed by a false sum: a relay that gave both replies.
+	// The same roster, in which a voter has given another answer.
 	twin := newBatch(0, 20)
-	must.Do(twin.Answer())
-	twin.Request[len(twin.Request)-1] ^= 1
-	evidence := must.Get(twin.Run.Jammed(must.Get(twin.Mix()).Jammed))
+	twin.Seats[0].Cheat(shuffle.WrongVector)
+	end, _ := twin.Play()
+	evidence := end.Evidence
+	if must.Get(shuffle.Blame(town().Manifest, evidence)).Run != issued.id {
+		t.Fatal("the evidence is of another run")
+	}
 
 	l.add(issued.issue())
 	for _, entry := range [][]byte{VoidEntry(issued.id), VerdictEntry(issued.id, evidence), issued.issue()} {
@@ -336,6 +340,30 @@ func TestABundleCoversEveryRepeat(t *testing.T) {
 	l.add(first.issue())
 	if l.add(second.issue()); len(l.Run(second.id).Bundle.Leaves) != 40 {
 		t.Errorf("it covers %d ballots, want all 20 in each lane", len(l.Run(second.id).Bundle.Leaves))
+	}
+}
+
+// A relay has the envelope of a voter whose run has counted, and the transcript has that run's tags. Its
+// colluder casts one tag with the envelope. If its receipts showed whether they match, the relay would know whose the token is.
+func TestReceiptsDoNotShowWhetherATagFitsAnEnvelope(t *testing.T) {
+	first := newRun(0, 20)
+	guessed := first.Seats[0].Ballots
+	for owner := range 2 {
+		b := newBatch(20, 20)
+		restake(b.Seats[0], func(c record.Ballot) (sig.PublicKey, shuffle.Envelope) {
+			return guessed[c.Referendum].Token, seal(first.Seats[owner].Ballots[c.Referendum])
+		})
+		l, second := newLog(t), mixed(b)
+		l.add(first.issue())
+		l.add(second.issue())
+		covered := slices.Clone(guessed)
+		for _, s := range b.Seats[1:] {
+			covered = append(covered, s.Ballots...)
+		}
+		want := record.NewBundle(second.id, both, second.Members, covered...)
+		if got := l.Run(second.id).Bundle; !bytes.Equal(got.Append(nil), want.Append(nil)) {
+			t.Errorf("with the envelope of voter %d, the bundle has %d leaves and %d earlier runs", owner, len(got.Leaves), len(got.Earlier))
+		}
 	}
 }
 

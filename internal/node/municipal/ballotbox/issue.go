@@ -162,14 +162,15 @@ func (b *Box) judgeIssue(term uint64, run shuffle.RunID, x *issue) []byte {
 		return head(kindVoid, run, 0)
 	}
 	intakes, saved, size := make([]record.Intake, len(x.referenda)), 0, 0
+	var ballots []record.Ballot // at first only those that earlier runs have saved
 	for i, referendum := range x.referenda {
 		lane, _ := b.lane(referendum)
 		intakes[i] = b.lanes[lane].Admit(func(token sig.PublicKey) bool { return b.issuedIn(x, i, token) }, x.ballots[i])
+		ballots = append(ballots, b.lanes[lane].Repeats(x.result.Polynomials[i], &intakes[i])...)
 		saved, size = saved+intakes[i].Len(), size+1024+len(x.envelopes[i])*(len(x.envelopes[i][0])+8)
 	}
 	bundle := x.bundle
-	if bundle == nil || len(bundle.Leaves) != saved {
-		var ballots []record.Ballot
+	if bundle == nil || len(bundle.Leaves) != saved || ballots != nil {
 		for i, referendum := range x.referenda {
 			ballots = append(ballots, intakes[i].Ballots(run, referendum)...)
 		}

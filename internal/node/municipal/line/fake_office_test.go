@@ -183,12 +183,14 @@ func (o *office) askRelay(id federation.ReplicaID, d protocol.Dispatch) (answer 
 		o.secrets[keys.Mix], answer = secrets, protocol.Dispatch{Topic: protocol.TopicKey, Body: keys.Append(nil)}
 	case state == forgetful:
 		answer = protocol.Dispatch{Topic: protocol.TopicLost, Run: d.Run}
-	case state == up:
+	case state != up:
+	case d.Topic == protocol.TopicMix:
 		secrets := o.secrets[must.Get(shuffle.RequestedKey(d.Body)).Mix]
-		mixed := must.Get(must.Get(shuffle.NewMix(o.Manifest, 0, d.Body)).Reply(signer, new(*secrets)))
-		if answer = (protocol.Dispatch{Topic: protocol.TopicMixed, Run: d.Run, Body: mixed.Mixed}); mixed.Jammed != nil {
-			answer.Topic, answer.Body = protocol.TopicJammed, mixed.Jammed
-		}
+		answer = protocol.Dispatch{Topic: protocol.TopicPads, Run: d.Run, Body: must.Get(must.Get(shuffle.NewMix(o.Manifest, 0, d.Body)).Reply(secrets)).Pads}
+	case d.Topic == protocol.TopicAskEnvelopes:
+		answer = protocol.Dispatch{Topic: protocol.TopicMixed, Run: d.Run, Body: must.Get(new(*o.secrets[sig.ExchangeKey(d.Body)]).Envelopes(signer, sig.Digest(d.Body[32:])))}
+	default:
+		answer = protocol.Dispatch{Topic: protocol.TopicJammed, Run: d.Run, Body: must.Get(new(*o.secrets[sig.ExchangeKey(d.Body)]).Openings())}
 	}
 	return answer
 }

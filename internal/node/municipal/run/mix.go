@@ -10,6 +10,7 @@ import (
 	"referendum/protocol"
 	"referendum/record"
 	"referendum/shuffle"
+	"referendum/sig"
 	"referendum/wire"
 )
 
@@ -22,48 +23,61 @@ func (r *run) summed(request []byte, err error) {
 		r.void()
 		return
 	}
-	r.n.toRelay(r.relay, protocol.TopicMix, r.id, request)
 	r.n.relays[r.relay].request = len(request)
-	r.awaitMix(request, timing.MixLimit, r.n.Host.Now(), r.n.Host.Now())
+	r.wait = wait{size: len(request), began: r.n.Host.Now(), limit: timing.MixLimit}
+	r.ask(protocol.TopicMix, request)
 }
 
-// awaitMix checks on a relay that has not answered yet. The request is large, so it
+// A wait is the time that a relay has for a request to mix and the question that follows it.
+type wait struct {
+	size         int // of the request
+	began, limit time.Duration
+}
+
+func (r *run) ask(topic protocol.Topic, body []byte) {
+	r.n.toRelay(r.relay, topic, r.id, body)
+	r.await(topic, body, r.n.Host.Now())
+}
+
+// await checks on a relay that has not answered yet. The question or its answer is large, so it
 // is sent again only if the wait is long enough for it to have been lost.
 //
-// The time that the request and its reply spend on a slow line is added to the limit. A relay
+// The time that the two spend on a slow line is added to the limit. A relay
 // may only pretend to be slow, so that ends with what the runs would need on the slowest line.
-func (r *run) awaitMix(request []byte, limit, first, sent time.Duration) {
-	n := r.n
+func (r *run) await(topic protocol.Topic, body []byte, sent time.Duration) {
+	n, w := r.n, &r.wait
 	r.setTimer(n.Host.Now()+timing.RelayWait, func() {
 		now := n.Host.Now()
 		if n.relays[r.relay].isSlow(now) {
 			largest := slices.MaxFunc(n.relays, func(a, b relay) int { return a.request - b.request }).request
-			most := timing.MixLimit + time.Duration(2*len(n.runs)*max(largest, len(request)))*time.Second/timing.SlowestLine
-			sent, limit = now, max(limit, min(now-first+timing.MixLimit, most, timing.SlowMixLimit))
+			most := timing.MixLimit + time.Duration(2*len(n.runs)*max(largest, w.size))*time.Second/timing.SlowestLine
+			sent, w.limit = now, max(w.limit, min(now-w.began+timing.MixLimit, most, timing.SlowMixLimit))
 		}
-		if now-first >= limit {
+		if now-w.began >= w.limit {
 			r.void()
 			return
 		}
 		if now-sent >= timing.Stall {
 			sent = now
-			n.toRelay(r.relay, protocol.TopicMix, r.id, request)
+			n.toRelay(r.relay, topic, r.id, body)
 		}
 		n.askKey(r.relay)
-		r.awaitMix(request, limit, first, sent)
+		r.await(topic, body, sent)
 	})
 }
 
-// relayed takes the relay's reply to the request to mix.
+// relayed takes the relay's reply. One that answers an earlier question is passed over.
 func (r *run) relayed(d protocol.Dispatch) {
-	switch d.Topic {
-	case protocol.TopicSpoilt:
+	switch {
+	case d.Topic == protocol.TopicSpoilt && r.stage == mixing:
 		r.spoilt(d.Body)
-	case protocol.TopicMixed:
+	case d.Topic == protocol.TopicPads && r.stage == mixing:
+		r.unpad(d.Body)
+	case d.Topic == protocol.TopicMixed && r.stage == fetching:
 		r.mixed(d.Body)
-	case protocol.TopicJammed:
+	case d.Topic == protocol.TopicJammed && r.stage == blaming:
 		r.jammed(d.Body)
-	case protocol.TopicLost:
+	case d.Topic == protocol.TopicLost:
 		r.void()
 	}
 }
@@ -94,6 +108,26 @@ func (r *run) spoilt(body []byte) {
 	r.work(func() { request, err = r.shuffle.Shed(positions) }, func() { r.summed(request, err) })
 }
 
+// unpad checks the run's sums, and so finds out which of the relay's two final replies it needs.
+func (r *run) unpad(pads []byte) {
+	var sums sig.Digest
+	var err error
+	r.work(func() { sums, err = r.shuffle.Unpad(pads) }, func() {
+		switch key := r.shuffle.Roster().Key.Mix; {
+		case r.abandoned:
+			r.void()
+		case errors.Is(err, shuffle.ErrJammed):
+			r.stage = blaming
+			r.ask(protocol.TopicAskOpenings, key[:])
+		case err != nil:
+			r.distrust(err)
+		default:
+			r.stage = fetching
+			r.ask(protocol.TopicAskEnvelopes, slices.Concat(key[:], sums[:]))
+		}
+	})
+}
+
 func (r *run) mixed(reply []byte) {
 	var issue *shuffle.Issue
 	var entry []byte
@@ -112,7 +146,7 @@ func (r *run) mixed(reply []byte) {
 	})
 }
 
-var errNobodyJammed = errors.New("it called a run jammed that nobody had jammed")
+var errNobodyJammed = errors.New("its pads jammed a run that no voter had jammed")
 
 // jammed finds the cheats. The evidence alone names them, so the cleared run again
 // at once and do not wait for the log.
@@ -123,10 +157,7 @@ func (r *run) jammed(reply []byte) {
 	var entry []byte
 	var err error
 	r.work(func() {
-		if evidence, err = r.shuffle.Jammed(reply); err == nil {
-			verdict, err = shuffle.Blame(r.n.manifest, evidence)
-		}
-		if err == nil && len(verdict.Cheats) == 0 {
+		if verdict, evidence, err = r.shuffle.Jammed(reply); err == nil && len(verdict.Cheats) == 0 {
 			err = errNobodyJammed
 		}
 		judged, entry = ballotbox.VerdictOf(verdict, evidence), ballotbox.VerdictEntry(r.id, evidence)

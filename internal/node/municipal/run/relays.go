@@ -142,9 +142,10 @@ func (n *Runner) Relayed(from federation.ReplicaID, d protocol.Dispatch) {
 	i := slices.Index(n.office.Relays, from)
 	if d.Topic == protocol.TopicKey {
 		n.stock(i, d.Body)
-	} else if r := n.byID[d.Run]; r != nil && r.relay == i && r.stage == mixing && !r.busy {
-		c := &n.relays[i]
-		c.crawls, c.slowSigns = c.slowSigns >= crawlSigns, 0
+	} else if r := n.byID[d.Run]; r != nil && r.relay == i && r.stage != answering && !r.busy {
+		if c := &n.relays[i]; d.Topic != protocol.TopicPads { // after which the run is still on the line
+			c.crawls, c.slowSigns = c.slowSigns >= crawlSigns, 0
+		}
 		r.relayed(d)
 	}
 }

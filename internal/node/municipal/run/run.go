@@ -13,7 +13,9 @@ type stage uint8
 
 const (
 	answering stage = iota // its voters' answers
-	mixing                 // the relay's reply
+	mixing                 // the relay's reply to the request to mix
+	fetching               // the envelopes
+	blaming                // the openings
 )
 
 // A run takes one batch through the shuffle. This file has the step in which its
@@ -35,6 +37,7 @@ type run struct {
 	watch     stopwatch
 	deadline  time.Duration
 	stopTimer func()
+	wait      wait
 }
 
 // A seat is a Seat in a run.
