@@ -5,19 +5,6 @@ A name in italics has a test that is expected to fail. Models wrote these argume
 
 ## Open, though a mend may exist
 
-**A short fork** (*short-fork*). Two majorities of three share one replica, and if that is the liar, each follower sees a sound log. No rule among three replicas both outlasts one crash and stops one liar; that takes four.
-The witnesses could be the fourth, if their notes held a hash of the log and followers waited for their signatures. Today a note has only a position, and the leader alone hears the answers. That is another replication protocol, and was not built.
-The fork is [proved](bugs/proof-of-a-fork.md), and the audit fails. A voter who is told "not saved" from one of the two logs has the same cause.
-
-**A leader that withholds service** (*leader-withholds-service*). Only the leader talks to relays and has the line. To its followers, one that drops every run looks like one whose relays are dead or whose voters jam.
-Followers could depose any leader under which their voters wait too long. Then whoever can make voters wait, as a flood or a dead relay does, would change the leader again and again, and each change empties the line. We have no rule that tells the two apart.
-It [cannot close early](bugs/early-close.md), so the vote is still open when officials switch it off.
-
-**A leader that hides unserved voters** (*leader-hides-unserved*), **and a door that hides them from the leader** (*door-keeps-voters-waiting*). A voter talks to one machine, and a request that this machine drops leaves no trace anywhere else.
-A mend has each voter join at two doors, or hold a majority's word that it is in line. Neither was built. A voter whom a leader refuses does hold a signed refusal, which contradicts the sealed log. False times or a false blackout at a door, and its power over places in the line, have the same root: what it tells a waiting voter is one machine's word.
-
-**A peer's well-formed lie** (*peer-can-stop-a-replica*). Raft assumes that peers tell the truth. The messages that we know to stop a replica are refused (`TestLeaderCannotStopAFollowerWithAFalseMessage`), but a peer's account of its own log, term or disk cannot be checked without a signed log, which is the protocol that the short fork lacks.
-
 **A dealer whose majority lies.** It can lock false seeds for the other holders, and later refuse its share. Only another holder can tell, so to rule it out the office must wait for a second holder before it opens.
 That would take back the promise that any one holder will do, for a lie by a whole office. `check` asks the other holders, and fails.
 
@@ -31,6 +18,29 @@ That would take back the promise that any one holder will do, for a lie by a who
 An office that has left out one witness waits if a second of that office fails (*returned-witness-is-not-counted*). A few seeds of the random close still strand voters (*rare-closes-strand*).
 
 **A reader that says less than is known** (*verify-misses-late-province*). `verify` does not ask every office that could know more. No total is wrong by it. It is merely open.
+
+## One liar among three replicas
+
+No change to the servers mends these while an office has three replicas, goes on with any two, and a waiting voter talks to one of them. Each paragraph says which other design would. None of those was built.
+
+**A short fork** (*short-fork*). Take a leader L and followers A and B. With B down, L and A must give receipts. With A down from some moment, L and B must close and seal the log that they have.
+A lying L plays the first to A and the second to B, while messages between A and B are late. Each follower then gets just what it gets in an honest case in which it must sign, so it signs.
+The witnesses do not help, since a note has a position and no content, and L gives both logs the same positions. Holders could ask all three replicas, but must go on without A, who may be dead.
+So it takes a fourth party that knows the log's content: a fourth replica with quorums of three, or witnesses that sign a hash of the log for the followers. Both are another replication protocol.
+The fork is [proved](bugs/proof-of-a-fork.md), and the audit fails. A voter who is told "not saved" from one of the two logs has the same cause.
+
+**A peer's well-formed lie** (*peer-can-stop-a-replica*). A follower can claim a log as long as any, be elected, and do the same. The replica that elects it cannot tell that from an election after a crash, in which it must go on.
+No signature helps, since the liar signs both of its accounts. That part is impossible to mend. Two other lies are not, and are merely open: a peer can depose each leader by naming a higher term, and silence a replica until its restart by inventing a twin.
+Signed tenures would stop the second, which is the one that the test shows. The first would still stop the office, unless terms rose only on a majority's signed word, which Raft lacks. The messages that we know to crash a replica are refused (`TestLeaderCannotStopAFollowerWithAFalseMessage`).
+
+**A leader that hides unserved voters** (*leader-hides-unserved*), **and a door that hides them from the leader** (*door-keeps-voters-waiting*). A waiting voter's request is at one machine. If that one drops it and goes on saying "queued", every other machine
+gets the same messages as if the voter had never come. So no rule of theirs can count it. Followers could add their own doors' voters to a close, but a small office's voters all try one door first, and that may be the liar's.
+A mend must change every voter's program, to join at two doors or to hold a majority's fresh word that it is in line. A voter whom a leader refuses does hold a signed refusal, which contradicts the sealed log.
+False times or a false blackout at a door, and its power over places in the line, have the same root: what it tells a waiting voter is one machine's word.
+
+**A leader that withholds service** (*leader-withholds-service*). To its followers, a leader that serves none of its own door's voters looks like that of an empty town. One that voids the runs of theirs looks like one whose relays are dead, since only it talks to them.
+Followers could change leaders whenever voters wait long, or in turn. That would serve some of their own doors' voters, and empty the line of every honest office that is overloaded. It is no mend, since the liar keeps its door and the voters at it, as above.
+It [cannot close early](bugs/early-close.md), so the vote is still open when officials switch it off.
 
 ## Ruled out by the design
 
@@ -72,6 +82,9 @@ A second takes officials of a holder as well, which is two offices.
 Two officials who sign such orders leave their signatures with a relay, and already have the power to take any absent resident's vote.
 
 **The printer, and a false roll.** Whoever knows a whole code is that voter to any protocol, and a key does not show whose it is. Only another way to enrol residents would help: codes in two halves, or keys that voters register. Nobody compares two offices' lists, since none leaves its office.
+
+**The length of the line.** Anyone can watch it grow in the status. A delay there would hide nothing from whoever holds one credential, since each waiting voter is told the number, and it says only that somebody came.
+Who voted in which batch is in the transcripts, and no promise hides it.
 
 **A unanimous total.** The total must be exact and public, and who has a token must be public for the recount. Together they give the choice.
 

@@ -25,7 +25,7 @@
 An earlier argument said that keeping the tag from the relay must fail, since it could still guess among the batch's tags. That assumed that the relay has the sum.
 
 **Cost.** One more round trip to the relay in each run. The relay no longer solves the sum, and the evidence of one cheat in 100 is about a thirtieth of its size.
-A run with a false ballot makes each replica divide every earlier batch's polynomial, about 10 ms for a million ballots.
+A run with a false ballot makes each replica divide every earlier batch's polynomial, about 15 ms for a million ballots.
 
 **What is left.** Evidence that 0.7.0 has published shows its tags, so a relay that kept those runs' envelopes can still do this in a vote that is upgraded while open.
 A replica can still [copy a mixed ballot](../limits.md), without knowing whose it is.
