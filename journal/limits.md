@@ -14,8 +14,7 @@ That would take back the promise that any one holder will do, for a lie by a who
 
 **Voters whom the final batch just misses** (*slow-voter-at-last-call*, *two-devices-different-questions*). The final batch waits only so long for dials that the office has not seen, and a credential has one place in the line. Both voters are counted as not served. Neither is ruled out by the design.
 
-**Found late, and merely open.** One voter who gets through on another network ends a blackout, also for those who are still kept out, and hides it from a new leader (*failover-in-partial-blackout*).
-An office that has left out one witness waits if a second of that office fails (*returned-witness-is-not-counted*). A few seeds of the random close still strand voters (*rare-closes-strand*).
+**Found late, and merely open.** An office that has left out one witness waits if a second of that office fails (*returned-witness-is-not-counted*). A few seeds of the random close still strand voters (*rare-closes-strand*).
 
 **A reader that says less than is known** (*verify-misses-late-province*). `verify` does not ask every office that could know more. No total is wrong by it. It is merely open.
 
@@ -58,7 +57,9 @@ To wait in the first case is to stall in the second.
 **Too few voters** (*last-few-stranded*, *reserve-deserts*). A ballot is hidden only among those of its run, and those who have voted hide nobody again. Fewer than the floor can be served only by giving up their secrecy.
 The office holds a [reserve](reserve.md) back for them, but it cannot know who will come, or make those in the reserve stay. With no relay, or at the hard stop, the choice is the same: refuse and count them, or never close.
 
-**Voters whom the office never hears.** If their network fails while hardly anyone is connected, the office sees what it sees in an empty town. If the overtime is shorter than the way back, it closes before it can know, and says so.
+**Voters whom the office never hears** (*outage-without-a-trace*). If their network fails while nobody on it is connected, the office gets the very input of an empty town. With one or two, or a small share of a long line, it gets that of phones which lose their signal.
+Connections that a proxy closes look like programs that were ended. To wait in these cases is to wait until the hard stop after ordinary dropouts, and then to say falsely that voters could not be counted; one voter could bring that about. Three voters and a fifth are a choice between the two errors.
+If the overtime is shorter than the way back, the office closes before it can know, and says so.
 
 **Lying latecomers after an outage** (*liars-after-outage-over-last-call*). While the office is away, nobody can date a voter. One who began in time and one who says so then send the same bytes, and we serve both rather than neither.
 

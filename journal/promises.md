@@ -17,7 +17,7 @@ Each row compares [guarantees.md](../docs/guarantees.md), or the page named, wit
 | Relays may pool what they saw with seven voters | The exception for a failed run's ballot is gone, and evidence shows no honest voter's tag | [A relay no longer learns those tags](bugs/failed-ballot-recast.md) |
 | A relay costs nobody a vote | Adds "even with a cheat" | The two could strand a final batch |
 | The seal counts who was not served | Also those who left, and was "and stayed" | They were in no count |
-| An office that sees a blackout waits, or says so | New, with one open bug | It closed, and said nothing |
+| An office that sees a blackout waits, or says so | New | It closed, and said nothing |
 | A client may be killed at any step | Its disk may fail too. A device that dies as it answers is no longer told "not saved" | The wallet is written before the answer leaves |
 | All that a manifest allows fits its limits | New | Large batches never mixed |
 | auditors.md: an audit of a part | Passes only with its parent's seal or slot | It passed beside an altered one |

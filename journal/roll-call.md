@@ -29,11 +29,9 @@ Whatever it did not see, such as a failure of the voters' network, did neither.
 - **One voter could feign a blackout,** since we counted connections and not voters, and each loss put off the final batch even past `LastRun`. A model that tested the fix on real processes found it: 35 voters were unserved with no fault.
   It also found three blackouts that went unseen: among voters who had a gathering, in a run that most had answered, and beside one voter on the office's own network. Packets that stop now count whatever their voter was doing, and a few who stay veto nothing.
 - **A voter who hears nothing says goodbye,** which gets through if only the way to it has failed. We had looked for a retransmission, which comes later. A goodbye that leaves a beat unacknowledged now counts as packets that stop.
-- **A leader that died in a blackout's first seconds took the line with it.** In the last minute the log now says whether there is one.
-- **Counting the other offices' silence whoever was in line** made a seal say *uncounted* when only they had paused. We let a line of three that stayed whole vouch for the way. A check of that fix, which a model ran, put three voters in the town hall and cut its uplink: 50 were in no count, and the outcome flipped. Taking the rule out again cost 30 punctual voters their vote when only the others had paused and the overtime was short. So the office now waits through such a silence and 4.2 s more, and makes up all of it once a voter comes who was kept out. A few voters who all take longer than that are still missed. So is such a silence in a leader's first 15 s: on a slow line its links take that long to open, and counting it made a seal say *uncounted* again. The test of the whole line had allowed the close 2 s, and now allows it that wait. No independent check has tried this last rule.
-- **A failover in a blackout is still missed if one voter on another network comes back.** The new leader knows that there was a line, and not how long. `TestOneVoterWhoComesBackHidesNoBlackoutFromANewLeader` shows that, as a known bug.
-- **A latecomer on another network, or an earlier question's last call, hid a blackout.** Losses now count if they may have begun before any open question's last call. That can hold the earlier question until a voter gets through.
-- **Any voter who gets through ends a blackout,** also one on another network, with no failover. That is the same known bug. Waiting for one of the lost voters would mend it, and we had no time to try that.
+- **A leader that died in a blackout's first seconds took the line with it.** In the last minute the log now says how many to expect back.
+- **Any voter who got through ended a blackout, and a line of three vouched for the uplink.** Both could be on another network. [partial-blackout.md](bugs/partial-blackout.md) has the rule that replaced them.
+- **A latecomer on another network, or an earlier question's last call, hid a blackout.** Losses now count if they may have begun before any open question's last call. That can hold the earlier question until its voters are back.
 - **Three liars could feign an outage** by pointing at any earlier moment when the line was empty. That span must now have just ended.
 
 ## What no protocol can tell apart
@@ -56,8 +54,8 @@ Three voters can feign such an outage at an office whose line is otherwise empty
 
 ## What it costs
 
-- Two to five more log entries at each close, and one every 10 s at most while voters leave unserved.
+- Two to five more log entries at each close, up to eight more while a line grows in the last minute, and one every 10 s at most while voters leave unserved.
 - A ping to another office twice a second, from a minute before last call. A write of 13 bytes as often, with no sync.
 - After short trouble near last call the close comes up to 4.8 s later.
 - `not-served` now includes voters who joined and went away for good, so more results say that they could have changed.
-- An office that loses all its voters' packets, and that nobody reaches afterwards, waits until its hard stop.
+- An office that loses the packets of a fifth of its line, and gets back neither half of those voters nor four times as many others, waits until its hard stop.

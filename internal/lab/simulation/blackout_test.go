@@ -11,14 +11,29 @@ import (
 	"referendum/federation/federationtest"
 	"referendum/internal/lab/known"
 	"referendum/internal/lab/simulation"
-	"referendum/internal/timing"
 	"referendum/protocol"
 	"referendum/voter"
 )
 
-// cutVoters takes the voters' network down for a span of time.
-func cutVoters(s *simulation.Simulation, from, to time.Duration) {
-	s.After(from, func() { s.After(to-from, s.CutVoters()) })
+// cutVoters takes the voters' network down for a span of time. Some are on another.
+func cutVoters(s *simulation.Simulation, from, to time.Duration, elsewhere ...*simulation.Voter) {
+	var spared []int
+	for _, v := range elsewhere {
+		spared = append(spared, v.Number)
+	}
+	s.After(from, func() { s.After(to-from, s.CutVoters(spared...)) })
+}
+
+// cutUplink parts the town from the other office for a span of time.
+func cutUplink(s *simulation.Simulation, from, to time.Duration) {
+	s.After(from, func() {
+		for _, m := range s.Offices[leaf] {
+			for _, other := range s.Offices[parent] {
+				s.After(to-from, s.Cut(m, other))
+				s.After(to-from, s.Cut(other, m))
+			}
+		}
+	})
 }
 
 func refusalOf(v *simulation.Voter) protocol.Code {
@@ -146,15 +161,8 @@ func TestAnOfficeWithoutOutsideLinksKnowsThatItWasNotServing(t *testing.T) {
 			return newDeaf(session, &cuts)
 		}
 		s.After(mended, func() { cuts-- })
-		s.After(fails, func() {
-			cuts++
-			for _, m := range s.Offices[leaf] {
-				for _, other := range s.Offices[parent] {
-					s.After(mended-fails, s.Cut(m, other))
-					s.After(mended-fails, s.Cut(other, m))
-				}
-			}
-		})
+		s.After(fails, func() { cuts++ })
+		cutUplink(s, fails, mended)
 		s.Pass(mended)
 		expectSaved(t, s, s.Voters)
 	}
@@ -292,24 +300,48 @@ func TestAFailoverJustAfterLastCallForgetsNoBlackout(t *testing.T) {
 	expectSaved(t, s, s.Voters)
 }
 
-func TestAWholeLineShowsThatOnlyTheOtherOfficesHaveFailed(t *testing.T) {
+// Nobody is kept out meanwhile, so only the other offices can say whose silence it was.
+func TestAnOfficeMakesUpNoTimeThatOnlyTheOtherOfficesLost(t *testing.T) {
 	t.Parallel()
-	s := newTown(t, 1, 200, townCloses)
-	addHonest(s, 10, time.Second, 2*time.Second)
-	s.After(townLastCall-4*time.Second, func() {
-		for _, m := range s.Offices[parent] {
-			s.After(8*time.Second, m.Pause())
+	for _, fault := range []string{"pause", "kill"} {
+		for _, inLine := range []int{0, 10} {
+			s := newTown(t, 1, 200, townCloses)
+			addHonest(s, inLine, time.Second, 2*time.Second)
+			s.After(townLastCall-4*time.Second, func() {
+				for _, m := range s.Offices[parent] {
+					s.After(8*time.Second, outages[fault](m))
+				}
+			})
+			if finishVote(t, s); closedAfter(s, townCloses) > 2*time.Second {
+				t.Errorf("after a %s, with %d in line, the office closed %v late", fault, inLine, closedAfter(s, townCloses))
+			}
 		}
-	})
-	// It waits for one dial after their return, and for no way back.
-	back := townLastCall + 4*time.Second - townCloses
-	if finishVote(t, s); closedAfter(s, townCloses) > max(back+timing.DialWait+timing.Reach, 0)+2*time.Second+timing.Detour(timing.SlowLine) {
-		t.Errorf("the office closed %v late", closedAfter(s, townCloses))
+	}
+}
+
+// Those who are kept out are too few to be back at once, and have a batch only with those in the hall.
+func TestALineInTheTownHallHidesNoOutageOfTheUplink(t *testing.T) {
+	t.Parallel()
+	const fails = townLastCall - 6*time.Second
+	for name, failover := range map[string]time.Duration{"an old leader": 0, "a new leader": fails - 3*time.Second} {
+		for mended := townCloses; mended < townCloses+50*time.Second; mended += 14 * time.Second {
+			t.Run(fmt.Sprint(name, " until ", mended), func(t *testing.T) {
+				s := newTown(t, 1, 200, townCloses)
+				hall := addHonest(s, townMixing.Floor-2, time.Second, 2*time.Second)
+				addHonest(s, 2, fails, townLastCall)
+				if cutVoters(s, fails, mended, hall...); failover != 0 {
+					s.After(failover, func() { s.Leader(leaf).Kill() })
+				}
+				cutUplink(s, fails, mended)
+				s.Pass(mended)
+				expectSaved(t, s, s.Voters)
+			})
+		}
 	}
 }
 
 func TestOneVoterWhoComesBackHidesNoBlackoutFromANewLeader(t *testing.T) {
-	known.Bug(t, "failover-in-partial-blackout", "has no record that the voter asked")
+	t.Parallel()
 	const fails = townLastCall - 8*time.Second
 	s := newTown(t, 1, 200, townCloses)
 	elsewhere, cuts := arriving(s, time.Second, 20*time.Millisecond), 0
@@ -326,8 +358,35 @@ func TestOneVoterWhoComesBackHidesNoBlackoutFromANewLeader(t *testing.T) {
 	expectSaved(t, s, s.Voters[1:])
 }
 
-func TestOneVoterOnAnotherNetworkEndsNoBlackout(t *testing.T) {
-	known.Bug(t, "failover-in-partial-blackout", "have no receipt")
+func TestVotersOnAnotherNetworkEndNoBlackout(t *testing.T) {
+	t.Parallel()
+	const fails, mended = townLastCall - 4*time.Second, townCloses + 45*time.Second
+	for _, c := range []struct {
+		stay, come int // on the other network
+		failover   time.Duration
+	}{
+		{0, 1, 0}, {0, 20, 0}, {25, 5, 0},
+		{3, 10, fails + time.Second}, {0, 1, townCloses}, {20, 5, townCloses},
+	} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			s := newTown(t, 1, 200, townCloses)
+			addHonest(s, c.stay, fails-5*time.Second, fails-4*time.Second)
+			addHonest(s, c.come, townLastCall-time.Second, townLastCall)
+			if cutVoters(s, fails, mended, s.Voters...); c.failover != 0 {
+				s.After(c.failover, func() { s.Leader(leaf).Kill() })
+			}
+			addHonest(s, 10, fails-5*time.Second, fails-4*time.Second)
+			addHonest(s, 40, fails, townLastCall)
+			s.Pass(mended)
+			expectSaved(t, s, s.Voters)
+			expectSeal(t, s, 0, len(s.Voters), 0)
+		})
+	}
+}
+
+// The office sees connections close, as when a proxy fails.
+func TestOneVoterOnAnotherNetworkEndsNoWaitForThoseBehindAProxy(t *testing.T) {
+	t.Parallel()
 	const fails = townLastCall - 4*time.Second
 	s := newTown(t, 1, 200, townCloses)
 	elsewhere, cuts := arriving(s, townLastCall, 20*time.Millisecond), 0
@@ -340,9 +399,48 @@ func TestOneVoterOnAnotherNetworkEndsNoBlackout(t *testing.T) {
 		return newDeaf(session, &cuts)
 	}
 	s.After(fails, func() { cuts++ })
-	s.Pass(townCloses + 25*time.Second)
+	s.Pass(townCloses + 10*time.Second)
 	cuts--
 	expectSaved(t, s, s.Voters[1:])
+}
+
+// Three go into a tunnel and never come back. The office need not wait for them once a crowd has got through.
+func TestVotersWhoAreLostForGoodHoldNoOfficeThatOthersReach(t *testing.T) {
+	t.Parallel()
+	const closes = 2 * time.Minute
+	s := newTown(t, 1, 200, closes)
+	voters := addHonest(s, 40, 30*time.Second, closes-time.Minute)
+	cutVoters(s, 5*time.Second, time.Hour, voters...)
+	for _, v := range addHonest(s, 3, time.Second, 2*time.Second) {
+		s.After(20*time.Second, v.Quit)
+	}
+	expectSaved(t, s, voters)
+	if expectSeal(t, s, 0, len(voters), 3); closedAfter(s, closes) > time.Second {
+		t.Errorf("the office closed %v late", closedAfter(s, closes))
+	}
+}
+
+// The office gets what it gets if one voter loses its signal, or if a line's programs are ended.
+func TestAnOutageThatLeavesHardlyATraceLeavesNobodyInNoCount(t *testing.T) {
+	known.Bug(t, "outage-without-a-trace", "have no receipt")
+	t.Parallel()
+	const fails, mended = townLastCall - 4*time.Second, townCloses + 45*time.Second
+	for inLine, proxy := range map[int]bool{2: false, 10: true} {
+		s, cuts := newTown(t, 1, 200, townCloses), 0
+		addHonest(s, inLine, fails-5*time.Second, fails-4*time.Second)
+		addHonest(s, 40, fails, townLastCall)
+		if proxy {
+			s.WrapSession = func(_ *simulation.Voter, session simulation.Session) simulation.Session {
+				return newDeaf(session, &cuts)
+			}
+			s.After(fails, func() { cuts++ })
+			s.After(mended, func() { cuts-- })
+		} else {
+			cutVoters(s, fails, mended)
+		}
+		s.Pass(mended)
+		expectSaved(t, s, s.Voters)
+	}
 }
 
 func TestAnEarlierQuestionsLastCallHidesNoBlackout(t *testing.T) {

@@ -152,7 +152,7 @@ func (n *Node) Peer(from federation.ReplicaID, kind host.Kind, body []byte) {
 		n.replica.LineIsBusy()
 	}
 	if !colleague && n.municipal != nil {
-		n.municipal.outside.hear(from)
+		n.municipal.outside.hear(from, kind, body)
 	}
 	switch {
 	case n.manifest.IsDoor(from) && kind == host.KindAnnex:
@@ -241,6 +241,7 @@ func (n *Node) Disconnected(conn host.Conn, how host.Ending) {
 
 // Flush ends a turn.
 func (n *Node) Flush() {
+	n.presence.look()
 	if n.municipal == nil {
 		n.replica.Flush()
 		return

@@ -6,15 +6,22 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/node/host"
+	"referendum/internal/node/municipal/door"
 	"referendum/internal/timing"
 )
 
-// outside implements line.Outside. Any message from another office is a sign of life.
+// outside implements line.Outside. Any message from another office is a sign of life. When a silence
+// ends, the others say for how long they have been running. It was this office that was cut off if
+// one of them ran and could not be heard.
 type outside struct {
 	host         host.Host
 	contacts     []federation.ReplicaID
 	last         federation.ReplicaID // to be heard
 	heard, asked time.Duration
+
+	silence   door.Trouble // the last that has ended
+	unexcused bool         // and nobody has yet said where it was meanwhile
+	cut       door.Trouble
 }
 
 func newOutside(h host.Host, m *federation.Manifest, office int) *outside {
@@ -27,29 +34,55 @@ func newOutside(h host.Host, m *federation.Manifest, office int) *outside {
 	}
 	for _, id := range ids {
 		if id.Office != office && !slices.Contains(o.contacts, id) {
-			o.contacts = append(o.contacts, id)
+			o.contacts, o.last = append(o.contacts, id), id
 		}
 	}
 	return o
 }
 
-func (o *outside) hear(from federation.ReplicaID) { o.last, o.heard = from, o.host.Now() }
+// calling reports whether an answer is owed.
+func (o *outside) calling() bool { return o.host.Now()-o.asked < timing.Unheard }
 
-// Call pings whoever spoke last, and everyone if that one has left a ping unanswered.
-func (o *outside) Call() time.Duration {
+func (o *outside) hear(from federation.ReplicaID, kind host.Kind, body []byte) {
+	now := o.host.Now()
+	if o.calling() && now-o.heard >= timing.Unheard {
+		o.silence, o.unexcused = door.Trouble{Began: o.heard, Ended: now}, true
+		o.ping(o.contacts...)
+	}
+	o.last, o.heard = from, now
+	if ran, ok := parsePong(body); ok && kind == host.KindPresence {
+		if o.unexcused = false; now-ran <= o.silence.Ended-timing.Unheard {
+			o.cut = o.silence
+		}
+	}
+}
+
+// Call pings whoever spoke last, and everyone while none has for two heartbeats. It does not wait for
+// an answer before the next, so a long round trip makes no silence.
+func (o *outside) Call() (cut door.Trouble, silent bool) {
 	now := o.host.Now()
 	if len(o.contacts) == 0 {
-		return now
+		return door.Trouble{}, false
 	}
-	if now-max(o.heard, o.asked) >= timing.Heartbeat {
-		to := o.contacts
-		if o.heard > o.asked {
-			to = []federation.ReplicaID{o.last}
+	switch {
+	case now-o.asked < timing.Heartbeat:
+	case now-o.heard < 2*timing.Heartbeat:
+		o.ping(o.last)
+	default:
+		if !o.calling() {
+			o.heard = now // nobody had been asked to speak
 		}
-		for _, id := range to {
-			o.host.Send(id, host.KindPresence, []byte{ping})
-		}
-		o.asked = now
+		o.ping(o.contacts...)
 	}
-	return o.heard
+	if o.unexcused && now-o.silence.Ended >= timing.Unheard {
+		o.cut, o.unexcused = o.silence, false
+	}
+	return o.cut, o.unexcused || now-o.heard >= timing.Unheard
+}
+
+func (o *outside) ping(to ...federation.ReplicaID) {
+	for _, id := range to {
+		o.host.Send(id, host.KindPresence, []byte{ping})
+	}
+	o.asked = o.host.Now()
 }

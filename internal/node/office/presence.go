@@ -8,12 +8,13 @@ import (
 	"referendum/federation"
 	"referendum/internal/node/host"
 	"referendum/internal/timing"
+	"referendum/wire"
 )
 
 // The bodies of host.KindPresence.
 const (
 	ping = 1
-	pong = 2
+	pong = 2 // with how long its sender has been running without a break
 )
 
 // askEvery limits how often monitoring makes a replica call its peers and relays.
@@ -33,6 +34,8 @@ type presence struct {
 	awaited      bool // something was sent to a relay, and none has been heard since
 	awaitedSince time.Duration
 	reachedUntil time.Duration // a relay has been heard lately, until then
+
+	running, looked time.Duration // since when this process has had its turns, and its last
 }
 
 type contact struct {
@@ -42,7 +45,7 @@ type contact struct {
 }
 
 func newPresence(h host.Host, m *federation.Manifest, self federation.ReplicaID) presence {
-	p, office := presence{host: h}, &m.Offices[self.Office]
+	p, office := presence{host: h, running: h.Now(), looked: h.Now()}, &m.Offices[self.Office]
 	for i := range office.Replicas {
 		if i != self.Replica {
 			p.contacts = append(p.contacts, contact{id: federation.ReplicaID{Office: self.Office, Replica: i}})
@@ -90,9 +93,25 @@ func (p *presence) ping(next *time.Duration, groups ...[]contact) {
 
 func (p *presence) peer(from federation.ReplicaID, body []byte) {
 	if slices.Equal(body, []byte{ping}) {
-		p.host.Send(from, host.KindPresence, []byte{pong})
+		p.look()
+		p.host.Send(from, host.KindPresence, wire.AppendDuration([]byte{pong}, p.looked-p.running))
 	}
 	p.heard(from, true)
+}
+
+func parsePong(body []byte) (running time.Duration, ok bool) {
+	r := wire.NewReader(body)
+	kind, running := r.U8(), r.Duration()
+	return running, kind == pong && r.Done() == nil
+}
+
+// look notes a break in the process's turns, of which heartbeats make enough.
+func (p *presence) look() {
+	now := p.host.Now()
+	if now-p.looked >= timing.Stall {
+		p.running = now
+	}
+	p.looked = now
 }
 
 func (p *presence) linkDown(id federation.ReplicaID) { p.heard(id, false) }

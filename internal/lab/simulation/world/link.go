@@ -20,7 +20,7 @@ type Server interface {
 
 // A Client is the voter's end of a connection. After Closed it hears no more.
 type Client struct {
-	Address   int // only for the tap
+	Address   int // for the tap, and for CutVoters
 	RoundTrip time.Duration
 	Connected func()
 	Frame     func([]byte)
@@ -62,9 +62,10 @@ func (w *World) Dial(to federation.ReplicaID, first []byte, client Client) *Link
 	return l
 }
 
-// CutVoters loses every packet between voters and servers, until mend is called.
-func (w *World) CutVoters() (mend func()) {
-	w.votersCut++
+// CutVoters loses every packet between voters and servers, until mend is called. It spares
+// some addresses, which are on another network.
+func (w *World) CutVoters(spared ...int) (mend func()) {
+	w.votersCut, w.spared = w.votersCut+1, spared
 	return func() { w.votersCut-- }
 }
 
@@ -114,7 +115,7 @@ func (l *Link) Abandon() {
 // carry has something arrive at one end, behind all that is on its way there.
 func (l *Link) carry(last *time.Duration, arrive func()) {
 	m, w := l.machine, l.machine.world
-	if !l.dead && w.votersCut > 0 {
+	if !l.dead && w.votersCut > 0 && !slices.Contains(w.spared, l.client.Address) {
 		l.dead, l.ending = true, host.Unreachable
 		w.After(timing.Unacked, l.closeServer)
 	}

@@ -18,7 +18,8 @@ import (
 
 // A World holds the machines and the queue of what is yet to happen to them.
 type World struct {
-	votersCut int // how many cuts of the voters' network are in force
+	votersCut int   // how many cuts of the voters' network are in force
+	spared    []int // by that
 
 	// Rand is the source of every choice that the world makes.
 	Rand *rand.Rand

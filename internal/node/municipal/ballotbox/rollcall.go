@@ -13,24 +13,15 @@ import (
 type RollCall struct {
 	// HeardTo is the last call by which the office has heard everyone who began, or zero.
 	HeardTo time.Time
-	Reach   Reach
+	// Blackout says that the way from the voters has been down, and that they may not all be back.
+	Blackout bool
+	// Awaited is how many voters must come back to a new leader to show that the way is up.
+	Awaited int
 	// Farthest is the longest round trip that a voter has had.
 	Farthest time.Duration
 	// Claims add to those of earlier entries.
 	Claims []Claim
 }
-
-// A Reach says whether voters can get to the office.
-type Reach uint8
-
-// The states of the way from the voters to the office.
-const (
-	Reached  Reach = iota
-	Mended         // it has been down, and they may not all be back
-	Severed        // it is down, until a voter shows otherwise
-	Occupied       // it is up, and near a last call enough are in line to be missed if none comes back
-	reachEnd       // is none
-)
 
 // A Claim is the request of a voter who asked in time for some lanes, and had no token in them.
 type Claim struct {
@@ -41,7 +32,7 @@ type Claim struct {
 // Entry returns the entry that notes c. It holds at most MaxRequests claims.
 func (c *RollCall) Entry() []byte {
 	b := head(kindRollCall, shuffle.RunID{}, len(c.Claims)*(4+federation.RequestSize))
-	b = wire.AppendU8(wire.AppendU64(b, uint64(max(c.HeardTo.UnixMilli(), 0))), int(c.Reach))
+	b = wire.AppendU32(wire.AppendBool(wire.AppendU64(b, uint64(max(c.HeardTo.UnixMilli(), 0))), c.Blackout), c.Awaited)
 	return wire.AppendList(wire.AppendDuration(b, c.Farthest), c.Claims, func(b []byte, c Claim) []byte { return c.Request.Append(wire.AppendU32(b, int(c.Lanes))) })
 }
 
@@ -49,10 +40,7 @@ func readRollCall(r *wire.Reader) (c RollCall) {
 	if at := int64(r.U64()); at > 0 {
 		c.HeardTo = time.UnixMilli(at)
 	}
-	if c.Reach = Reach(r.U8()); c.Reach >= reachEnd {
-		r.Fail("an unknown reach")
-	}
-	c.Farthest = r.Duration()
+	c.Blackout, c.Awaited, c.Farthest = r.Bool(), r.U32(), r.Duration()
 	c.Claims = wire.ReadList(r, MaxRequests, func(r *wire.Reader) Claim { return Claim{federation.Lanes(r.U32()), federation.ReadRequest(r)} })
 	return c
 }

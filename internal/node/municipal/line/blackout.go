@@ -4,27 +4,24 @@ import (
 	"slices"
 	"time"
 
-	"referendum/internal/node/municipal/ballotbox"
 	"referendum/internal/node/municipal/door"
 	"referendum/internal/timing"
 	"referendum/wire"
 )
 
 // This file finds the outages that no replica suffers: those of the way from the voters to the
-// office. There are three signs of one. Most of the line's connections die together, nothing
-// outside the office answers, or voters who get through say that they were kept out.
+// office. There are three signs of one. Voters of the line go missing together, other offices
+// cannot be heard, or voters who get through say that they were kept out.
+//
+// A voter who gets through shows only that its own network works. So no sign is taken back for
+// that: a blackout lasts until those whom it took are back, under any leader.
 
 // Outside is the rest of the federation.
 type Outside interface {
-	// Call asks for a sign of life if one is due, and returns when the last came.
-	Call() time.Duration
+	// Call asks for a sign of life if one is due. It returns the last span in which the office was
+	// cut off, or zero, and whether a silence is going on that may turn out to be the next.
+	Call() (cut door.Trouble, silent bool)
 }
-
-// witnesses is how many voters it takes to show an outage.
-const witnesses = 3
-
-// together is the longest gap between the deaths of two connections that have one cause.
-const together = 2*timing.Unacked + timing.MostBeat
 
 // A blackout is what a leader knows of the way to its office. All times are on the host's clock.
 type blackout struct {
@@ -32,16 +29,13 @@ type blackout struct {
 	spoke    time.Duration // when a voter last did
 	answered time.Duration // and when one last answered a run
 
-	// lost has the voters, by place, who are gone unbidden since one answered a run, each soon after
-	// the last. It is true for those whose packets have stopped.
-	lost        map[int]bool
-	first, last time.Duration // of those
-	fresh       bool          // one has gone in this turn
-	severed     time.Duration // until when nobody is taken to get through, unless one does; or zero
-	missing     time.Duration // when the last leader's line should be back, or zero once anyone is
-	excused     map[int]int   // how often a close has waited for each voter whose connection broke
-	watched     time.Duration // since when the outside has been called, or never
-	over        time.Duration // when everyone whom the last one kept out has joined
+	missing missing
+	fresh   bool          // a voter has been lost in this turn
+	severed time.Duration // until when the missing are taken to be kept out, unless they come back; or zero
+	excused map[int]int   // how often a close has waited for each voter whose connection broke
+	cut     door.Trouble  // the last span without the outside that has been made up
+	silent  bool          // the outside is
+	over    time.Duration // when everyone whom the last blackout kept out has joined
 
 	emptied time.Duration   // when the line last lost a voter
 	lull    door.Trouble    // the last long span in which it had none
@@ -51,14 +45,12 @@ type blackout struct {
 
 // inheritBlackout goes on from what the log says, with the longest way back.
 func (l *Line) inheritBlackout() {
-	now, long := l.Host.Now(), timing.MostBackOff
-	l.blackout = blackout{elected: now, lost: map[int]bool{}, excused: map[int]int{}, spoke: now - long, watched: never, emptied: now, rumour: door.Trouble{Began: now - 4*long, Ended: now - 4*long}}
-	if reach := l.Box.RollCall().Reach; reach == ballotbox.Occupied {
-		l.blackout.missing = now + timing.WayBack(timing.Unnoticed, l.breadth())
-	} else if reach != ballotbox.Reached {
-		if reach == ballotbox.Severed {
-			l.blackout.severed, l.blackout.first = never, now-long
-		}
+	now, long, c := l.Host.Now(), timing.MostBackOff, l.Box.RollCall()
+	l.blackout = blackout{
+		elected: now, missing: missingLine(c.Awaited, now), excused: map[int]int{}, spoke: now - long, emptied: now,
+		rumour: door.Trouble{Began: now - 4*long, Ended: now - 4*long},
+	}
+	if c.Blackout {
 		l.makeUp(now - long)
 	}
 }
@@ -72,19 +64,35 @@ func (l *Line) makeUp(since time.Duration) {
 func (l *Line) timeOf(d time.Duration) time.Time { return l.now().Add(d - l.Host.Now()) }
 
 // fell returns when the way to the office may have failed, by the connections that died.
-func (b *blackout) fell() time.Duration { return max(b.first-timing.Unacked-timing.MostBeat, b.spoke) }
+func (b *blackout) fell() time.Duration { return b.missing.first - timing.Unacked - timing.MostBeat }
 
-func (l *Line) reach() ballotbox.Reach {
-	switch b := &l.blackout; {
-	case b.severed == never:
-		return ballotbox.Severed
-	case l.Host.Now() < b.over:
-		l.wakeIn(b.over - l.Host.Now())
-		return ballotbox.Mended
-	case b.missing != 0 || len(l.present) >= witnesses && l.nearsLastCall():
-		return ballotbox.Occupied
+// inDoubt reports whether a blackout may be going on that is too young to tell.
+func (b *blackout) inDoubt() bool { return b.silent || b.missing.inherited() }
+
+// inBlackout reports whether the next leader must make up a blackout.
+func (l *Line) inBlackout() bool {
+	b, now := &l.blackout, l.Host.Now()
+	if now < b.over {
+		l.wakeIn(b.over - now)
 	}
-	return ballotbox.Reached
+	return now < b.over || b.silent
+}
+
+// awaitedByNext returns how many voters the next leader must get back before it takes the way to be open:
+// all who are known to get through, and a half to three quarters of the rest. The log's number stands while it is such.
+func (l *Line) awaitedByNext(logged int) int {
+	b, sure, half := &l.blackout, 0, 0
+	if b.severed == never || b.missing.inherited() {
+		sure, half = len(l.present), b.missing.awaited()
+	} else if len(l.present) >= witnesses && l.nearsLastCall() {
+		half = len(l.present) / 2
+	}
+	rest := logged - sure
+	lately := rest >= l.manifest.Mixing.Floor/2 && l.Host.Now()-l.ledger.loggedAt < timing.QueuedEvery // a long line grows after each batch
+	if rest <= half+half/2 && (rest >= half || lately) {
+		return logged
+	}
+	return sure + half + half/3
 }
 
 // nearsLastCall reports whether an outage now could keep out a punctual voter whom the office has not heard.
@@ -93,7 +101,7 @@ func (l *Line) nearsLastCall() bool {
 	return lanes != 0 && l.firstLastCall(lanes).Sub(l.now()) < timing.LongWait
 }
 
-// hearVoter notes a frame from a voter, which ends a blackout.
+// hearVoter notes a frame from a voter.
 func (l *Line) hearVoter(v *voter) {
 	b, now := &l.blackout, l.Host.Now()
 	if now < b.severed {
@@ -105,11 +113,13 @@ func (l *Line) hearVoter(v *voter) {
 	if len(l.stays) == 0 && now-b.emptied >= timing.DialWait {
 		b.lull = door.Trouble{Began: b.emptied, Ended: now}
 	}
-	if delete(b.lost, v.index); v.bound {
-		clear(b.lost)
+	if b.missing.hear(v.index, v.asked.Before(l.timeOf(b.elected))); !b.missing.any() {
+		b.severed = 0
+	}
+	if v.bound {
 		b.answered = now
 	}
-	b.spoke, b.severed, b.missing, b.emptied = now, 0, 0, now
+	b.spoke, b.emptied = now, now
 }
 
 // mostExcuses is how often a close waits for one voter whose connection has broken.
@@ -144,46 +154,36 @@ func (l *Line) hearLost(body []byte) {
 	if slices.ContainsFunc(l.ledger.claims[index], func(c claim) bool { return l.due(index, c) != 0 }) {
 		l.countLoss(index, true)
 	}
+	l.blackout.fresh = l.blackout.missing.any() // even a voter who was owed nothing was one of the rest
 }
 
 func (l *Line) countLoss(index int, silent bool) {
 	b, now := &l.blackout, l.Host.Now()
-	if now >= b.severed && (len(b.lost) == 0 || now-b.last > together) {
-		clear(b.lost)
-		b.first = now
+	if now >= b.severed && !b.missing.inherited() && now-b.missing.last > together {
+		b.missing = missing{}
 	}
-	b.lost[index], b.last, b.fresh, l.stale = b.lost[index] || silent, now, true, true
+	b.missing.lose(index, silent, now)
+	b.fresh, l.stale = true, true
 }
 
-// weighLosses takes it for trouble if half of the line has been lost together, and for a blackout if nearly all has.
+// weighLosses takes it for a blackout if half of the line is missing. If that may keep out voters
+// whom the office has yet to hear, a fifth is enough whose packets have stopped: one network of several.
 func (l *Line) weighLosses() {
-	b, now := &l.blackout, l.Host.Now()
-	lost, left := len(b.lost), len(l.stays)
-	if lost < max(witnesses, left) || lost+left < l.manifest.Mixing.Floor && !l.awaitsNewcomers() {
+	b, m := &l.blackout, &l.blackout.missing
+	lost, rest := len(m.lost), max(len(l.stays), len(m.heard))
+	awaitsNewcomers := func(since time.Duration) bool {
+		return l.calledBy(l.timeOf(since), l.office.Lanes()&^l.Box.Closed()) != 0
+	}
+	half := lost >= max(witnesses, rest) && (lost+rest >= l.manifest.Mixing.Floor || awaitsNewcomers(max(b.fell(), b.answered)))
+	switch {
+	case m.silent >= witnesses && (half || outweighs*m.silent >= rest && awaitsNewcomers(b.fell())):
+		b.severed = never
+	case half: // Connections that were closed may have been a failing proxy's, or those of voters who are gone for good.
+		b.severed = max(b.severed, m.last+timing.DialLimit)
+	default:
 		return
 	}
 	l.doubtHearing(l.timeOf(b.fell()))
-	if l.makeUp(b.fell()); lost < 4*left || b.last <= b.spoke {
-		return
-	}
-	// Connections that were closed may have been a failing proxy's, or those of voters who are gone for good.
-	b.severed = max(b.severed, now+timing.DialLimit)
-	silent := 0
-	for _, stopped := range b.lost {
-		if stopped {
-			silent++
-		}
-	}
-	if silent >= witnesses {
-		b.severed = never
-	}
-}
-
-// awaitsNewcomers reports whether the losses may have begun before an open lane's last call, and no run
-// has been answered since that. Later ones matter only if they make a batch.
-func (l *Line) awaitsNewcomers() bool {
-	b := &l.blackout
-	return l.calledBy(l.timeOf(max(b.first-timing.Unacked-timing.MostBeat, b.answered)), l.office.Lanes()&^l.Box.Closed()) != 0
 }
 
 func (b *batch) mostlyAnswered() bool {
@@ -199,40 +199,39 @@ func (b *batch) mostlyAnswered() bool {
 // watchTheWay notes a blackout at the end of each turn in which it lasts.
 func (l *Line) watchTheWay() {
 	b, now := &l.blackout, l.Host.Now()
-	open := l.office.Lanes() &^ l.Box.Closed()
 	if b.fresh {
 		b.fresh = false
 		l.weighLosses()
 	}
-	if b.missing != 0 && now >= b.missing {
-		b.severed, b.first, b.missing, l.stale = never, b.emptied, 0, true
-	} else if b.missing != 0 {
-		l.wakeIn(b.missing - now)
+	if due := b.elected + timing.WayBack(timing.Unnoticed, l.breadth()); b.missing.inherited() && b.severed != never {
+		if l.wakeIn(due - now); now >= due {
+			b.severed, l.stale = never, true
+		}
 	}
 	if now < b.severed {
 		l.makeUp(b.fell())
 	}
+	l.watchOutside()
+}
+
+// watchOutside takes it for a blackout if the office is cut off from the others. A line that stays
+// whole shows nothing against that, since its voters may be on the office's own network.
+func (l *Line) watchOutside() {
+	b, open := &l.blackout, l.office.Lanes()&^l.Box.Closed()
 	// An outage that ends over a way back before last call keeps nobody out.
 	from := l.firstLastCall(open).Add(-timing.LongWait)
-	if l.Outside == nil || open == 0 || l.now().Before(from) {
-		if b.watched = never; l.now().Before(from) {
-			l.wakeBy(from, l.now())
-		}
+	if b.silent = false; l.Outside == nil || open == 0 {
 		return
 	}
-	b.watched = min(b.watched, now)
+	if l.now().Before(from) {
+		l.wakeBy(from, l.now())
+		return
+	}
 	l.wakeIn(timing.Heartbeat)
-	since := max(l.Outside.Call(), b.watched)
-	switch {
-	case now-since < timing.Unheard:
-	case len(l.stays) < witnesses || len(b.lost) >= witnesses:
-		l.makeUp(since)
-	case now-b.elected < timing.DialLimit: // its witnesses have just answered, and on a slow line its links take this long to open
-	default:
-		// The line is whole. Either the other offices have failed, or the uplink has and these voters are on the office's
-		// own network. The first voter who was kept out will tell, so the office waits for a dial.
-		l.troubles.hush = door.Trouble{Began: since, Ended: now}
-		l.troubles.reckon(l.breadth())
+	var cut door.Trouble
+	if cut, b.silent = l.Outside.Call(); cut != b.cut && l.Host.Now() < cut.Over(l.breadth()) {
+		b.cut = cut
+		l.makeUp(cut.Began)
 	}
 }
 
@@ -241,9 +240,6 @@ func (l *Line) watchTheWay() {
 // does it go on taking their word after the closing time.
 func (l *Line) hearNewcomer(v *voter) {
 	b, now, lanes := &l.blackout, l.Host.Now(), l.inTime(v)&^l.hours.overdue
-	if hush := l.troubles.hush; now < l.troubles.hushOver() && l.inTime(v) != 0 && v.waited >= timing.DialWait && now-v.waited >= hush.Began-timing.Unheard {
-		l.makeUp(hush.Began)
-	}
 	if lanes == 0 {
 		return
 	}

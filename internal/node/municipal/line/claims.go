@@ -48,7 +48,7 @@ type ledger struct {
 func (l *Line) inheritLedger() {
 	c := l.Box.RollCall()
 	l.ledger = ledger{claims: map[int][]claim{}, missed: map[int]federation.Lanes{}, met: make([]federation.Lanes, l.Roll.Len()), heardTo: c.HeardTo}
-	l.ledger.logged = ballotbox.RollCall{HeardTo: c.HeardTo, Reach: c.Reach, Farthest: c.Farthest}
+	l.ledger.logged = ballotbox.RollCall{HeardTo: c.HeardTo, Blackout: c.Blackout, Awaited: c.Awaited, Farthest: c.Farthest}
 	l.troubles.farthest = c.Farthest
 	for _, logged := range c.Claims {
 		if index, onRoll := l.Roll.Index(logged.Request.Credential); onRoll {
@@ -165,8 +165,9 @@ func (l *Line) callRoll(now time.Time) {
 	}
 	rolled := l.heard() | l.hours.called&^l.calledBy(now.Add(-timing.Reach), l.hours.called) // most final batches are over by then
 	g.rolled, g.unlogged = rolled, g.unlogged || rolled&^g.rolled != 0
-	c := ballotbox.RollCall{HeardTo: g.heardTo, Reach: l.reach(), Farthest: min(l.troubles.farthest, timing.MostPause)}
-	changed := !c.HeardTo.Equal(g.logged.HeardTo) || c.Reach != g.logged.Reach || timing.Detour(c.Farthest) > timing.Detour(g.logged.Farthest)+timing.Slow
+	c := ballotbox.RollCall{HeardTo: g.heardTo, Blackout: l.inBlackout(), Awaited: l.awaitedByNext(g.logged.Awaited), Farthest: min(l.troubles.farthest, timing.MostPause)}
+	changed := !c.HeardTo.Equal(g.logged.HeardTo) || c.Blackout != g.logged.Blackout || c.Awaited != g.logged.Awaited ||
+		timing.Detour(c.Farthest) > timing.Detour(g.logged.Farthest)+timing.Slow
 	pause := timing.Forgotten
 	if l.hours.called != 0 {
 		pause = timing.Tick
@@ -190,7 +191,7 @@ func (l *Line) callRoll(now time.Time) {
 		if l.Log.Propose(c.Entry()) != nil {
 			return
 		}
-		g.logged = ballotbox.RollCall{HeardTo: c.HeardTo, Reach: c.Reach, Farthest: c.Farthest}
+		g.logged = ballotbox.RollCall{HeardTo: c.HeardTo, Blackout: c.Blackout, Awaited: c.Awaited, Farthest: c.Farthest}
 	}
 	for _, r := range ripe {
 		r.claim.logged |= r.lanes

@@ -18,7 +18,6 @@ const never = time.Duration(math.MaxInt64)
 // for the whole of a voter's way back. All times are on the host's clock.
 type troubles struct {
 	own      door.Trouble
-	hush     door.Trouble                         // the other offices' last silence beside a whole line
 	doors    [federation.MaxServers]*door.Trouble // nil until it has reported in this term
 	calmAt   time.Duration                        // for ordinary lines
 	ended    time.Duration                        // the trouble that it goes by
@@ -35,7 +34,7 @@ func (l *Line) breadth() timing.Office { return protocol.Breadth(l.office) }
 func (l *Line) calm() bool { return l.madeUp() && !l.rumoured() }
 
 // madeUp is calm, but for the voters' word.
-func (l *Line) madeUp() bool { return l.passed(l.troubles.calmAt) }
+func (l *Line) madeUp() bool { return l.passed(l.troubles.calmAt) && !l.blackout.inDoubt() }
 
 func (l *Line) rumoured() bool { return !l.passed(l.blackout.rumour.Over(l.breadth())) }
 
@@ -118,17 +117,6 @@ func (t *troubles) reckon(breadth timing.Office) {
 		}
 	}
 	t.calmAt, t.ended = max(doors.Over(breadth), t.own.Over(breadth)), max(doors.Ended, t.own.Ended)
-	if t.hush != (door.Trouble{}) {
-		t.calmAt, t.ended = max(t.calmAt, t.hushOver()), max(t.ended, t.hush.Ended)
-	}
-}
-
-// hushOver returns when the first of a crowd that the last hush kept out has joined, or zero if there was none.
-func (t *troubles) hushOver() time.Duration {
-	if t.hush == (door.Trouble{}) {
-		return 0
-	}
-	return t.hush.Ended + timing.DialWait + timing.Reach
 }
 
 // watch notes this leader's own trouble at the end of a turn, and asks for reports that are missing.
