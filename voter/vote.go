@@ -85,6 +85,10 @@ func vote(ctx context.Context, cast time.Time, config Config, transport Transpor
 		}
 		session.disk = diskAllowance(time.Since(began))
 	}
+	// A ticket has the date already, and the office would take the time since for time that it kept the voter out.
+	if !config.Cast.IsZero() && config.Cast.Before(cast) && session.wanted()&^session.wallet.Ticket.Lanes != 0 {
+		cast = config.Cast
+	}
 	session.started = time.Since(cast) // a slow device must not make the voter late
 	d := &driver{
 		session: session, transport: transport, store: store, report: report,

@@ -234,13 +234,15 @@ func (c *voteCmd) keepChoices(config *voter.Config) error {
 		return err
 	}
 	earlier := *config
+	earlier.Choices = nil
 	if err := earlier.RecallChoices(saved); err != nil {
 		return fmt.Errorf("%s: %w", c.choicesFile(), err)
 	}
 	if len(config.Choices) == 0 {
-		config.Choices = earlier.Choices
+		config.Choices, config.Cast = earlier.Choices, earlier.Cast
 		return nil
 	}
+	config.CastOver(&earlier, time.Now())
 	return native.ReplaceFile(c.choicesFile(), config.EncodeChoices())
 }
 

@@ -35,8 +35,13 @@ func (c *client) keep(args []js.Value) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	config := v.config
+	config, earlier := v.config, v.config
 	config.Choices, v.prepared = choicesFrom(args[2]), v == c.booth
+	earlier.Choices = nil
+	if saved, err := v.choices.on(args[1]).Load(); err == nil {
+		_ = earlier.RecallChoices(saved) // they are replaced, so damage costs only their date
+	}
+	config.CastOver(&earlier, time.Now())
 	return nil, v.choices.on(args[1]).Save(config.EncodeChoices())
 }
 
