@@ -16,8 +16,6 @@ That would take back the promise that any one holder will do, for a lie by a who
 
 **Found late, and merely open.** An office that has left out one witness waits if a second of that office fails (*returned-witness-is-not-counted*). A few seeds of the random close still strand voters (*rare-closes-strand*).
 
-**A reader that says less than is known** (*verify-misses-late-province*). `verify` does not ask every office that could know more. No total is wrong by it. It is merely open.
-
 ## One liar among three replicas
 
 No change to the servers mends these while an office has three replicas, goes on with any two, and a waiting voter talks to one of them. Each paragraph says which other design would. None of those was built.

@@ -10,7 +10,6 @@ import (
 
 	"referendum/api"
 	"referendum/federation"
-	"referendum/internal/lab/known"
 	"referendum/internal/server/public/publictest"
 	"referendum/record"
 	"referendum/record/recordtest"
@@ -62,7 +61,6 @@ func verifyAfterLateSeal(t *testing.T, level int) {
 func TestAFailedTownThatSealedLateIsNotCounted(t *testing.T) { verifyAfterLateSeal(t, 0) }
 
 func TestAFailedProvinceThatSealedLateIsNotCounted(t *testing.T) {
-	known.Bug(t, "verify-misses-late-province", "the failure goes unseen")
 	verifyAfterLateSeal(t, 1)
 }
 

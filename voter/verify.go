@@ -89,10 +89,9 @@ func VerifyAll(ctx context.Context, m *federation.Manifest, receipts []*record.R
 			}
 			c = fetchCount(ctx, offices, id)
 		}
-		if wait > 0 || c.trouble() != nil {
-			c.askSlots(ctx, offices, len(c.Chain.Offices))
-		} else if c.Range != nil { // every voter may ask now, which is too many for the offices further up
-			c.askSlots(ctx, offices, min(2, len(c.Chain.Offices)))
+		// No office is recorded as failed while the vote is open, and then too many voters ask.
+		if wait > 0 || c.trouble() != nil || c.Range != nil || !time.Now().Before(m.Referenda[id.referendum].Closes) {
+			c.askSlots(ctx, offices)
 		}
 		c.askUncounted(ctx, offices, id)
 		return c

@@ -6,6 +6,10 @@
 
 **Cause.** Only the first PEM block was decoded, only seals were read, and a whole request had 10 s.
 
-**Fix.** A locked file with more in it is refused. After trouble or a wait it reads the slots above, and believes a declaration that a majority shows. Another model found that this missed a town which seals late, so a sealed town's parent is always asked. The offices further up are not, since every voter would then ask the federal office at once. That leaves `verify-misses-late-province` open. A request ends after 10 s of silence, or ten minutes in all.
+**Fix.** A locked file with more in it is refused. From the closing time until there is a total, it reads the slots of every office above that has no seal, and believes a declaration that a majority shows. A request ends after 10 s of silence, or ten minutes in all.
 
-**Tests.** `TestVoteAndVerify`, `voter.TestAFailureIsKnownBeforeTheParentSeals` and `voter.TestOnlySilenceEndsAFetch`.
+**Failed attempts.** Asking only after trouble or a wait missed a town that seals late. Asking a sealed town's parent too missed a province that does.
+
+**Cost.** While a total is missing, each check sends two small requests to each unsealed office above, also to the federal one. They queue with other readers', so they cannot delay a total.
+
+**Tests.** `TestVoteAndVerify`, `voter.TestAFailureIsKnownBeforeTheParentSeals`, `voter.TestAFailedProvinceThatSealedLateIsNotCounted` and `voter.TestOnlySilenceEndsAFetch`.
