@@ -65,11 +65,14 @@ func Resolve(path string) (string, error) {
 // Path returns the wallet's name, as [Resolve] gives it.
 func (f *File) Path() string { return f.path }
 
-// Load implements [voter.Store].
+// Load implements [voter.Store]. No save leaves an empty file, so that is a wallet which has lost its content.
 func (f *File) Load() ([]byte, error) {
 	wallet, err := ReadRegular(f.path, voter.MaxWalletSize)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
+	}
+	if err == nil && len(wallet) == 0 {
+		return nil, fmt.Errorf("%w: the file is empty; put back a copy, or delete it if you have not voted with it", voter.ErrWallet)
 	}
 	return wallet, err
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/gofrs/flock"
 
 	"referendum/internal/base/must"
+	"referendum/voter"
 	"referendum/voter/native"
 )
 
@@ -44,6 +45,17 @@ func TestFile(t *testing.T) {
 	}
 	if _, err := native.ReadFile(path, 2); err == nil {
 		t.Error("a file over the limit was read")
+	}
+}
+
+// Its voter would be told "not saved" of a ballot that may count.
+func TestAnEmptyFileIsADamagedWallet(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "wallet")
+	must.Do(os.WriteFile(path, nil, 0o600))
+	file := must.Get(native.OpenFile(path))
+	defer file.Close()
+	if _, err := file.Load(); !errors.Is(err, voter.ErrWallet) {
+		t.Errorf("got %v", err)
 	}
 }
 
