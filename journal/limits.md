@@ -93,6 +93,6 @@ A ballot is made before its run exists. To bind it to one would take a second ro
 **A voter who wants to show its choice** (*voter-can-prove-choice*). The device draws the ballot's random number, and whoever knows that reads the choice in the sealed log. We looked at refusing zero, which anyone can read.
 The test shows that 1, or a number that the buyer names, does as well. A refusal would also make a wiped replica judge an old log differently from its peers. Only a server that encrypts each ballot anew could stop it, and a voter could then not check its own. Receipts and wallets show the choice for that same check.
 
-**A hacked device, a false page, and a code in a waiting browser.** The device must know the choice to encrypt it, and must have the code to vote with nobody at it. A ballot whose wallet is lost counts without a receipt, since only that wallet knew which it is.
+**A hacked device, a false page, and a code in a waiting browser** (*code-in-waiting-browser*). The device must know the choice to encrypt it, and must have the code to vote with nobody at it. Whatever lets the page sign and read the stored choices without its voter lets the next user do so too. A ballot whose wallet is lost counts without a receipt, since only that wallet knew which it is.
 
 **Unaudited cryptography, and quantum computers.** No work of ours is an outside audit. The ballots are public for the recount, and safe only as long as discrete logarithms are hard.

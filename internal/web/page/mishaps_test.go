@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -18,6 +19,7 @@ import (
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
+	"referendum/internal/lab/known"
 	"referendum/internal/web/browsertest"
 	"referendum/protocol"
 	"referendum/shuffle"
@@ -49,6 +51,8 @@ func (s *polling) mishaps() []mishap {
 		{"Stop with one ballot saved", s.stopTheRest},
 		{"a hidden tab joins without timers", s.joinWithoutTimers},
 		{"a closed tab's code is erased", s.closeWithCode},
+		{"a discarded tab's code is not", s.discardWithCode},
+		{"a browser that is ended keeps its gathering", s.endBrowser},
 		{"a household declares its work", s.declareHousehold},
 	}
 }
@@ -105,13 +109,18 @@ func (s *polling) failToCast(t *testing.T) {
 	fresh.says("Your choice: no")
 }
 
-// waitForGathering casts a vote, and waits until its code is kept for every tab. The office has had
-// too many voters to name a gathering, so the page is told of one.
-func (s *polling) waitForGathering(p *tab, who federation.Credential) {
+// tellOfGathering stands in for the office, which has had too many voters to name one.
+func (p *tab) tellOfGathering() {
 	p.t.Helper()
 	p.until(`about.textContent.includes("Fingerprint")`)
 	p.run(`const {vote} = referendumClient, gathering = Date.now() + 60_000;
 		referendumClient.vote = (code, shelf, report, ...rest) => vote(code, shelf, (progress) => report({...progress, gathering}), ...rest)`)
+}
+
+// waitForGathering casts a vote, and waits until its code is kept for every tab.
+func (s *polling) waitForGathering(p *tab, who federation.Credential) {
+	p.t.Helper()
+	p.tellOfGathering()
 	p.signIn(who.Code())
 	p.voteNo()
 	p.says("You may close this page")
@@ -122,6 +131,7 @@ func (s *polling) forgetInOneTab(t *testing.T) {
 	first := s.openFallible(t, b)
 	s.waitForGathering(first, who)
 	second := s.openFallible(t, b)
+	second.tellOfGathering()
 	second.signIn(who.Code())
 	second.queued()
 	second.click("#forget")
@@ -372,6 +382,14 @@ func (s *polling) joinWithoutTimers(t *testing.T) {
 	p.until("window.joined")
 }
 
+func (p *tab) freeOfLocks() {
+	p.t.Helper()
+	p.await("free of the other tab", func() bool {
+		p.run(`navigator.locks.query().then(({held}) => window.locks = held.length)`)
+		return evaluate[bool](p, "window.locks === 0")
+	})
+}
+
 func (s *polling) closeWithCode(t *testing.T) {
 	b := s.newBrowser(t)
 	first := s.openFallible(t, b, outOfReach)
@@ -382,16 +400,54 @@ func (s *polling) closeWithCode(t *testing.T) {
 	first.until("window.pads > 0")
 	first.close()
 	p := s.openFallible(t, b, shiftClock(time.Minute))
-	p.await("free of the closed tab", func() bool {
-		p.run(`navigator.locks.query().then(({held}) => window.locks = held.length)`)
-		return evaluate[bool](p, "window.locks === 0")
-	})
+	p.freeOfLocks()
 	p.reload()
 	p.says("Vote 1 is waiting for its code")
 	p.await("rid of the pad", func() bool {
 		p.run(countPads)
 		return evaluate[bool](p, "window.pads === 0")
 	})
+}
+
+func (s *polling) discardWithCode(t *testing.T) {
+	b := s.newBrowser(t)
+	first := s.openFallible(t, b, `addEventListener("pagehide", (event) => event.stopImmediatePropagation(), true);
+		document.addEventListener("visibilitychange", (event) => event.isTrusted && event.stopImmediatePropagation(), true);
+		addEventListener("unload", () => {})`) // it hears nothing of its end, and is not kept for Back
+	first.run(outOfReach) // so that it hears of no gathering
+	first.signIn(s.Resident().Code())
+	first.voteNo()
+	first.at("wait")
+	first.run("hide(true)")
+	first.do(chromedp.Navigate(s.url + "/icon.svg"))
+	p := s.openFallible(t, b, shiftClock(time.Minute))
+	p.freeOfLocks()
+	p.run(`import("./ledger.js").then((ledger) => ledger.openLedger()).then(() => window.swept = true)`)
+	p.until("window.swept")
+	p.close()
+	first.visit(s.url)
+	defer s.KeepNeighbours()()
+	s.saved(first, "Vote 1 is saved")
+	first.keepsNothing()
+}
+
+// endBrowser loses the notes, as a browser does that is killed in the seconds before it writes them.
+func (s *polling) endBrowser(t *testing.T) {
+	b := s.newBrowser(t)
+	first := s.openFallible(t, b, `{
+		const notes = Object.create({
+			getItem(name) { return this[name] ?? null; },
+			setItem(name, note) { this[name] = note; },
+			removeItem(name) { delete this[name]; },
+		});
+		Object.defineProperty(window, "localStorage", {value: notes});
+	}`)
+	s.waitForGathering(first, s.Resident())
+	first.close()
+	p := s.openFallible(t, b)
+	defer s.KeepNeighbours()()
+	s.saved(p, "Vote 1 is saved")
+	p.keepsNothing()
 }
 
 func (s *polling) declareHousehold(t *testing.T) {
@@ -444,22 +500,41 @@ func (s *polling) searchProfile(t *testing.T) {
 	p.await("rid of the pad", func() bool { return !holds(pad) })
 }
 
-// TestASilentOfficesLaterQuestionIsNotOffered has an office that nothing serves.
-func TestASilentOfficesLaterQuestionIsNotOffered(t *testing.T) {
+// openSilentVote opens the page of a vote whose office nothing serves.
+func openSilentVote(t *testing.T, spec federationtest.Spec) (p *tab, code string) {
 	browsertest.Find(t)
+	f := federationtest.New(spec)
+	site := httptest.NewTLSServer(must.Get(newHandler(Config{Manifest: f.Manifest}, buildClient(t))))
+	t.Cleanup(site.Close)
+	return startBrowser(t, site.TLS.Certificates[0]).open(t, site.URL), f.Credentials[0][0].Code()
+}
+
+func TestASilentOfficesLaterQuestionIsNotOffered(t *testing.T) {
 	spec, now := federationtest.Flat(1, 1), time.Now().Truncate(time.Second)
 	spec.Referenda = []federation.DraftReferendum{
 		{ID: "rail", Question: "Rail?", Opens: now.Add(-time.Hour), Closes: now.Add(48 * time.Hour)},
 		{ID: "park", Question: "Park?", Opens: now.Add(24 * time.Hour), Closes: now.Add(48 * time.Hour)},
 	}
-	f := federationtest.New(spec)
-	site := httptest.NewTLSServer(must.Get(newHandler(Config{Manifest: f.Manifest}, buildClient(t))))
-	defer site.Close()
-	p := startBrowser(t, site.TLS.Certificates[0]).open(t, site.URL)
-	p.signIn(f.Credentials[0][0].Code())
+	p, code := openSilentVote(t, spec)
+	p.signIn(code)
 	p.says("Your office has not said yet")
 	p.click(option(rail, 1))
 	p.click("#review")
 	p.at("review")
 	p.hides("Park?")
+}
+
+func TestTheNextUserCannotReadAWaitingCode(t *testing.T) {
+	browsertest.Find(t)
+	known.Bug(t, "code-in-waiting-browser", "the browser's storage gives the code")
+	p, code := openSilentVote(t, federationtest.Flat(1, 1))
+	p.signIn(code)
+	p.voteNo()
+	p.at("wait")
+	p.click("#leave")
+	p.run(`import("./ledger.js").then(({coded, codeOf}) => Promise.all(coded().map(codeOf))).then((codes) => window.codes = codes)`)
+	p.until("window.codes")
+	if slices.Contains(evaluate[[]string](p, "codes"), code) {
+		t.Error("the browser's storage gives the code")
+	}
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/chromedp/cdproto/network"
 	cdppage "github.com/chromedp/cdproto/page"
 	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
 
 	"referendum/internal/base/must"
 	"referendum/internal/web/browsertest"
@@ -87,6 +88,11 @@ func (p *tab) visit(url string) {
 	p.t.Helper()
 	p.do(chromedp.Navigate(url))
 	p.at("code")
+	p.run(`addEventListener("keydown", () => window.takesInput = true, {once: true})`)
+	p.await("taking input", func() bool { // a browser drops it until a new page is painted
+		p.press(kb.Shift)
+		return evaluate[bool](p, "window.takesInput === true")
+	})
 }
 
 func (b *browser) newTab(t testing.TB) *tab {

@@ -54,7 +54,7 @@ offerLanguages(() => {
 });
 drawFrame();
 if (isSecureContext) {
-  openLedger();
+  void openLedger();
   openBooth(screens, drawCards);
   setInterval(watchGathering, 1000);
   watchCastings(updateWait);

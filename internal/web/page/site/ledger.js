@@ -2,7 +2,7 @@
 // none is overlooked once its tab is closed, and those that have just had one. It holds no choice.
 // It holds a vote's code only while that is to go on by itself.
 
-import { cover, erase, sweep, uncover } from "./pads.js";
+import { copies, cover, erase, keepCopy, sweep, uncover } from "./pads.js";
 import settings from "./settings.js";
 import { recall, remember, remembered } from "./shelf.js";
 import { busy } from "./turns.js";
@@ -20,12 +20,16 @@ import { busy } from "./turns.js";
 
 /** How long a vote stays in the ledger after its end. */
 const shownAfterMs = 10 * 60_000;
+/** How long a hidden tab that has vanished is expected back. */
+const hiddenForMs = 60 * 60_000;
 
 // Another vote may later be served from the same address.
 const entryPrefix = `cast ${settings.vote} `;
 const codePrefix = `code ${settings.vote} `;
 // A note of its own, so that no tab's copy of an entry can undo it.
 const forgottenPrefix = `forgotten ${settings.vote} `;
+// Since when the tab that has a code is hidden. The browser may discard it, and load it again when it is viewed.
+const hiddenPrefix = `hidden ${settings.vote} `;
 
 /** @type {Map<string, Entry>} what the storage would not take, by wallet */
 const unstored = new Map();
@@ -56,6 +60,14 @@ export function coded() {
   return [...remembered("local", codePrefix), ...remembered("session", codePrefix)].map(([wallet]) => wallet);
 }
 
+/**
+ * Reports whether a wallet's code is stored for all tabs, and so outlasts the browser.
+ * @param {string} wallet
+ */
+export function codedForAll(wallet) {
+  return recall("local", codePrefix + wallet) !== "";
+}
+
 /** @param {string} wallet */
 function noteOf(wallet) {
   return recall("local", codePrefix + wallet) || recall("session", codePrefix + wallet);
@@ -82,14 +94,38 @@ export async function codeOf(wallet) {
  */
 export async function enter(wallet, code, gathering, wanted = () => true) {
   const note = forgotten(wallet) ? "" : waiting(wallet) && await codeOf(wallet) ? noteOf(wallet) : await cover(wallet, code);
-  if (!wanted()) return;
+  const forAll = note === recall("local", codePrefix + wallet) || (note !== "" && gathering > 0 && await keepCopy(wallet, { note, gathering }));
+  if (wanted()) list(wallet, gathering, note, forAll);
+}
+
+/**
+ * @param {string} wallet
+ * @param {number} gathering
+ * @param {string} note
+ * @param {boolean} forAll
+ */
+function list(wallet, gathering, note, forAll) {
   const all = entries();
   const number = all.get(wallet)?.number ?? Math.max(0, ...[...all.values()].map((other) => other.number)) + 1;
   write(wallet, { number, time: waiting(wallet)?.time ?? Date.now(), gathering });
   if (!note || forgotten(wallet)) return;
-  const forAll = gathering > 0 || recall("local", codePrefix + wallet) !== "";
   remember("session", codePrefix + wallet, forAll ? undefined : note);
   if (forAll) remember("local", codePrefix + wallet, note);
+  noteHiding();
+}
+
+let leaving = false;
+
+/** Tells other tabs which of this tab's codes are still needed if it vanishes, as it does without a word when it is discarded. */
+function noteHiding() {
+  for (const [wallet] of remembered("session", codePrefix)) {
+    remember("local", hiddenPrefix + wallet, document.hidden && !leaving ? String(Date.now()) : undefined);
+  }
+}
+
+/** @param {string} wallet */
+function expectedBack(wallet) {
+  return Math.abs(Date.now() - Number(recall("local", hiddenPrefix + wallet))) < hiddenForMs;
 }
 
 /**
@@ -119,7 +155,7 @@ function dropCode(wallet) {
 /** @param {string} wallet */
 function dropNotes(wallet) {
   remember("session", codePrefix + wallet, undefined);
-  remember("local", codePrefix + wallet, undefined);
+  for (const prefix of [codePrefix, hiddenPrefix]) remember("local", prefix + wallet, undefined);
 }
 
 /**
@@ -139,10 +175,18 @@ export function strike(wallet) {
   for (const prefix of [entryPrefix, forgottenPrefix]) remember("local", prefix + wallet, undefined);
 }
 
-/** Is called when the page loads. A code that was kept for one tab is of no more use once that is closed. */
-export function openLedger() {
+/**
+ * Is called when the page loads. It lists again what a browser that was ended had not yet written.
+ * A code that was kept for one tab is of no more use once that is closed.
+ */
+export async function openLedger() {
   tidy();
-  void sweep(async (wallet) => await busy(wallet) || coded().includes(wallet));
+  noteHiding();
+  for (const [wallet, { note, gathering }] of await copies()) {
+    const lost = () => !codedForAll(wallet) && !forgotten(wallet) && !entries().get(wallet)?.outcome;
+    if (lost() && await uncover(wallet, note).catch(() => "") && lost()) list(wallet, gathering, note, true);
+  }
+  await sweep(async (wallet) => await busy(wallet) || coded().includes(wallet) || expectedBack(wallet));
 }
 
 /** Deletes the codes that are no longer to be kept, and the entries that have been shown long enough. */
@@ -154,3 +198,6 @@ export function tidy() {
     if (ended && Math.abs(Date.now() - ended) > shownAfterMs) strike(wallet);
   }
 }
+
+document.addEventListener("visibilitychange", noteHiding);
+for (const event of ["pagehide", "pageshow"]) addEventListener(event, () => ((leaving = event === "pagehide"), noteHiding()));

@@ -1,11 +1,15 @@
 // A browser's notes cannot be erased: it leaves what was deleted in its logs, and keeps a closed
 // tab's. So a note holds a code only under a one-time pad. The pad is an entry of the cache,
 // which is a file of its own and is gone once deleted.
+//
+// Nor are notes safe until seconds after they are written. So one that a vote depends on has a
+// copy beside its pad, which is written at once and erased with it.
 
 import settings from "./settings.js";
 
 const cacheName = "pads";
 const marker = "padded ";
+const copySuffix = "-copy";
 /** A pad is written before the note that needs it. */
 const graceMs = 5000;
 
@@ -45,6 +49,35 @@ export async function uncover(wallet, note) {
   const { name, bytes } = JSON.parse(note.slice(marker.length));
   const pad = await caches.match(`${root}${wallet}/${name}`, { cacheName });
   return pad ? new TextDecoder().decode(mask(Uint8Array.from(bytes), new Uint8Array(await pad.arrayBuffer()))) : "";
+}
+
+/** @typedef {{ note: string, gathering: number }} Copy */
+
+/**
+ * Keeps a copy of a note until the wallet's pads are erased, and reports whether that worked.
+ * @param {string} wallet
+ * @param {Copy} copy
+ */
+export async function keepCopy(wallet, copy) {
+  try {
+    await (await caches.open(cacheName)).put(`${root}${wallet}/${Date.now()}${copySuffix}`, new Response(JSON.stringify(copy)));
+    return true;
+  } catch {
+    return false;
+  }
+}
+
+/** @returns {Promise<[wallet: string, Copy][]>} the oldest first */
+export async function copies() {
+  try {
+    const cache = await caches.open(cacheName);
+    const urls = (await cache.keys()).map(({ url }) => url).filter((url) => url.startsWith(root) && url.endsWith(copySuffix));
+    /** @type {[string, Copy | undefined][]} */
+    const all = await Promise.all(urls.map(async (url) => [url.slice(root.length).split("/")[0], await (await cache.match(url))?.json().catch(() => {})]));
+    return all.flatMap(([wallet, copy]) => copy ? [[wallet, copy]] : []);
+  } catch {
+    return [];
+  }
 }
 
 /** @param {(wallet: string, made: number) => boolean | Promise<boolean>} spent */

@@ -4,7 +4,7 @@ import { booth, leaveButton, visitInBooth } from "./booth.js";
 import { castings, forgetCode, run } from "./casting.js";
 import { button, element, paragraph, redraw, saveFile, shown } from "./dom.js";
 import { stop } from "./flow.js";
-import { coded } from "./ledger.js";
+import { coded, codedForAll } from "./ledger.js";
 import settings from "./settings.js";
 import { clockWarning, gatheringTime, progressOf, text } from "./texts.js";
 
@@ -25,7 +25,7 @@ export function drawWait() {
   const { error, number, progress: { gathering } } = casting;
   const keepsCode = () => coded().includes(wallet);
   const shared = !keepsCode();
-  const layout = () => String([Boolean(casting.error), casting.number, keepsCode(), casting.progress.gathering]);
+  const layout = () => String([Boolean(casting.error), casting.number, keepsCode(), codedForAll(wallet), casting.progress.gathering]);
   const [drawn, status] = [layout(), element("p", { id: "status", role: "status" })];
   const bar = element("progress", { "aria-label": text("wait.title") });
   const [stopButton, tooLate] = [button("stop", text("wait.stop"), stop), paragraph(text("wait.binding"), "quiet")];
@@ -43,7 +43,7 @@ export function drawWait() {
   return [text("wait.title"),
     element("div", { class: "card" }, ...gatheringTime(gathering), !gathering && !error && bar, status),
     gathering > 0 && clockWarning(skew),
-    paragraph(text(shared ? "wait.keptShared" : gathering ? "wait.keptGathering" : "wait.kept")),
+    paragraph(text(shared ? "wait.keptShared" : gathering && codedForAll(wallet) ? "wait.keptGathering" : "wait.kept")),
     paragraph(text("wait.number", { number }), "quiet"),
     element("div", { class: error || gathering ? "actions" : "actions minor" },
       Boolean(error) && button("again", text("again"), () => void run(wallet)),
