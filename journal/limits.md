@@ -5,7 +5,7 @@ A name in italics has a test that is expected to fail. Models wrote these argume
 
 ## Open, though a mend may exist
 
-**A dealer whose majority lies.** It can lock false seeds for the other holders, and later refuse its share. Only another holder can tell, so to rule it out the office must wait for a second holder before it opens.
+**A dealer whose majority lies** (*lying-dealer*). It can lock false seeds for the other holders, and later refuse its share. Only another holder can tell, so to rule it out the office must wait for a second holder before it opens.
 That would take back the promise that any one holder will do, for a lie by a whole office. `check` asks the other holders, and fails.
 
 **A run that is called void, and counted.** The receipt needs the ballot, so the wallet must keep every ballot that it was told is void. It keeps eight for each question, since a liar can ask for any number. A voter changes doors after six, so only a leader can go further.
@@ -72,7 +72,7 @@ If the overtime is shorter than the way back, the office closes before it can kn
 **Two offices that collude** (*two-offices-collude*). Each secret is split in two: the link between an office and its relay, and the key between an office and its holders. Whoever has both halves has the secret, by theft or on a [shared host](bugs/shared-hosts.md).
 The fifth promise is about one office.
 
-**A false closing, or a second one.** A holder never sees ballots, so it cannot tell a true sum from a false one. It opens one for each office and question, after the close, and the audit then shows a false one.
+**A false closing** (*false-closing*), **or a second one.** A holder never sees ballots, so it cannot tell a true sum from a false one. It opens one for each office and question, after the close, and the audit then shows a false one.
 A second takes officials of a holder as well, which is two offices.
 
 **Many colluders** (*many-colluders*). A ballot hides only among honest members, and nothing shows that a member is honest. More neighbours would raise the eight, and no number removes it: a floor less one always suffices.
