@@ -69,6 +69,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Tabs kept their own copies of a vote](tabs-kept-their-own-votes.md)
 - ["Try again" dropped the receipts on the screen](try-again-dropped-receipts.md)
 - [A browser that was ended, or discarded a tab, lost its waiting vote](browser-lost-waiting-vote.md)
+- [Another tab's vote could be taken off the list](notice-of-a-live-vote.md)
 - [An empty wallet was taken for none](empty-wallet-taken-for-none.md)
 - [A reload in an outage made a punctual voter late](reload-in-outage-made-voter-late.md)
 - [The wrong one of two twins gave way, or both did](the-wrong-twin-gives-way.md)

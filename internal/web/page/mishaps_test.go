@@ -53,6 +53,7 @@ func (s *polling) mishaps() []mishap {
 		{"a closed tab's code is erased", s.closeWithCode},
 		{"a discarded tab's code is not", s.discardWithCode},
 		{"a browser that is ended keeps its gathering", s.endBrowser},
+		{"another tab's vote has no notice to remove", s.removeLiveNotice},
 		{"a household declares its work", s.declareHousehold},
 	}
 }
@@ -114,6 +115,15 @@ func (p *tab) tellOfGathering() {
 	p.t.Helper()
 	p.until(`about.textContent.includes("Fingerprint")`)
 	p.run(`const {vote} = referendumClient, gathering = Date.now() + 60_000;
+		referendumClient.vote = (code, shelf, report, ...rest) => vote(code, shelf, (progress) => report({...progress, gathering}), ...rest)`)
+}
+
+// tellOfNoGathering keeps a code to its tab, however quiet the office has lately been.
+func (p *tab) tellOfNoGathering() {
+	p.t.Helper()
+	p.until(`about.textContent.includes("Fingerprint")`)
+	p.run(`const {signIn, vote} = referendumClient, gathering = 0;
+		referendumClient.signIn = async (code) => ({...await signIn(code), gathering});
 		referendumClient.vote = (code, shelf, report, ...rest) => vote(code, shelf, (progress) => report({...progress, gathering}), ...rest)`)
 }
 
@@ -399,7 +409,7 @@ func (s *polling) closeWithCode(t *testing.T) {
 	first.run(countPads)
 	first.until("window.pads > 0")
 	first.close()
-	p := s.openFallible(t, b, shiftClock(time.Minute))
+	p := s.openFallible(t, b, shiftClock(time.Hour+time.Minute))
 	p.freeOfLocks()
 	p.reload()
 	p.says("Vote 1 is waiting for its code")
@@ -411,14 +421,11 @@ func (s *polling) closeWithCode(t *testing.T) {
 
 func (s *polling) discardWithCode(t *testing.T) {
 	b := s.newBrowser(t)
-	first := s.openFallible(t, b, `addEventListener("pagehide", (event) => event.stopImmediatePropagation(), true);
-		document.addEventListener("visibilitychange", (event) => event.isTrusted && event.stopImmediatePropagation(), true);
-		addEventListener("unload", () => {})`) // it hears nothing of its end, and is not kept for Back
+	first := s.openFallible(t, b, `addEventListener("unload", () => {})`) // it is not kept for Back
 	first.run(outOfReach) // so that it hears of no gathering
 	first.signIn(s.Resident().Code())
 	first.voteNo()
 	first.at("wait")
-	first.run("hide(true)")
 	first.do(chromedp.Navigate(s.url + "/icon.svg"))
 	p := s.openFallible(t, b, shiftClock(time.Minute))
 	p.freeOfLocks()
@@ -448,6 +455,20 @@ func (s *polling) endBrowser(t *testing.T) {
 	defer s.KeepNeighbours()()
 	s.saved(p, "Vote 1 is saved")
 	p.keepsNothing()
+}
+
+func (s *polling) removeLiveNotice(t *testing.T) {
+	b := s.newBrowser(t)
+	ann := s.openFallible(t, b, outOfReach)
+	ann.signIn(s.Resident().Code())
+	ann.voteNo()
+	ann.until(`document.querySelector("[data-stage=retrying], [data-stage=blocked]")`)
+	bob := s.openFallible(t, b)
+	bob.says("going on in another tab")
+	bob.hides("Remove this notice")
+	ann.close()
+	bob.click("#dismiss-1")
+	bob.keepsNothing()
 }
 
 func (s *polling) declareHousehold(t *testing.T) {

@@ -28,6 +28,7 @@ func (i interruption) String() string {
 func (s *polling) interrupt(t *testing.T, i interruption) {
 	code := s.Resident().Code()
 	p := s.open(t, s.url)
+	p.tellOfNoGathering()
 	// The page stops dead at that moment, however long reloading it takes.
 	p.run(fmt.Sprintf(`
 		const passes = (kind) => {

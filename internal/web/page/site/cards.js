@@ -1,7 +1,7 @@
 // Shows the votes of this device whose voters are not at the screen. No card names a choice.
 
 import { booth } from "./booth.js";
-import { castings, dismiss, run } from "./casting.js";
+import { castings, removeNotice, run, underWay } from "./casting.js";
 import { button, element, paragraph, part } from "./dom.js";
 import { coded, entries } from "./ledger.js";
 import { clockWarning, gatheringTime, progressOf, text } from "./texts.js";
@@ -19,7 +19,7 @@ export function drawCards() {
 
 /** @param {string} wallet */
 function stateOf(wallet) {
-  return castings.has(wallet) || coded().includes(wallet) ? "waiting" : "needsCode";
+  return castings.has(wallet) || underWay.has(wallet) || coded().includes(wallet) ? "waiting" : "needsCode";
 }
 
 /** @param {{ wallet: string, entry: import("./ledger.js").Entry, state: string }} vote */
@@ -31,8 +31,8 @@ function cardOf({ wallet, entry: { number, time, gathering, outcome }, state }) 
     state === "needsCode" && paragraph(text("casting.needsCodeHelp")),
     ...(outcome ? [paragraph(text("casting.details"))] : gatheringTime(gathering)),
     casting && gathering > 0 && clockWarning(casting.progress.skew),
-    casting && paragraph(progressOf(casting)),
+    casting ? paragraph(progressOf(casting)) : !outcome && underWay.has(wallet) && paragraph(text("wait.otherTab")),
     element("div", { class: "actions minor" },
       Boolean(casting?.error) && button(`again-${number}`, text("again"), () => void run(wallet)),
-      state !== "waiting" && button(`dismiss-${number}`, text("casting.dismiss"), () => dismiss(wallet))));
+      state !== "waiting" && button(`dismiss-${number}`, text("casting.dismiss"), () => removeNotice(wallet))));
 }

@@ -6,7 +6,7 @@
 
 import { client, loadedClient } from "./client.js";
 import { coded, codeOf, end, enter, forget, strike, tidy, waiting } from "./ledger.js";
-import { busy, inTurn, neglected, overtaken } from "./turns.js";
+import { busy, inTurn, neglected, overtaken, turns } from "./turns.js";
 
 /**
  * @typedef {object} Casting
@@ -32,6 +32,8 @@ const retryMs = 10_000;
 export const castings = new Map();
 /** @type {Set<string>} the wallets whose choices this tab is changing */
 const changing = new Set();
+/** @type {Set<string | undefined>} the wallets at which some tab had its turn, as last seen */
+export let underWay = new Set();
 /** @type {Set<() => void>} */
 const watchers = new Set();
 
@@ -158,6 +160,14 @@ export function dismiss(wallet) {
   changed();
 }
 
+/**
+ * Takes a card off the ledger, unless some tab is carrying its vote on.
+ * @param {string} wallet
+ */
+export async function removeNotice(wallet) {
+  if (!waiting(wallet) || !await busy(wallet)) dismiss(wallet);
+}
+
 /** A page's votes are invited together, and answer one after another. This grows in steps, since each step costs them a new join. */
 function household() {
   return castings.size <= 1 ? 1 : 4 * Math.ceil(castings.size / 4);
@@ -249,6 +259,7 @@ export async function tend() {
   for (const [wallet, casting] of castings) {
     if (casting.progress.stage === "queued" && !casting.error && casting.household < household()) void run(wallet);
   }
+  underWay = await turns();
   changed();
   for (const wallet of await neglected([...castings.keys(), ...changing])) void run(wallet);
 }

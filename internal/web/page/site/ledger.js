@@ -20,16 +20,14 @@ import { busy } from "./turns.js";
 
 /** How long a vote stays in the ledger after its end. */
 const shownAfterMs = 10 * 60_000;
-/** How long a hidden tab that has vanished is expected back. */
-const hiddenForMs = 60 * 60_000;
+/** For this long after Cast a tab that has vanished may be back. No page can tell one that was discarded from one that was closed. */
+const expectedBackMs = 60 * 60_000;
 
 // Another vote may later be served from the same address.
 const entryPrefix = `cast ${settings.vote} `;
 const codePrefix = `code ${settings.vote} `;
 // A note of its own, so that no tab's copy of an entry can undo it.
 const forgottenPrefix = `forgotten ${settings.vote} `;
-// Since when the tab that has a code is hidden. The browser may discard it, and load it again when it is viewed.
-const hiddenPrefix = `hidden ${settings.vote} `;
 
 /** @type {Map<string, Entry>} what the storage would not take, by wallet */
 const unstored = new Map();
@@ -111,21 +109,6 @@ function list(wallet, gathering, note, forAll) {
   if (!note || forgotten(wallet)) return;
   remember("session", codePrefix + wallet, forAll ? undefined : note);
   if (forAll) remember("local", codePrefix + wallet, note);
-  noteHiding();
-}
-
-let leaving = false;
-
-/** Tells other tabs which of this tab's codes are still needed if it vanishes, as it does without a word when it is discarded. */
-function noteHiding() {
-  for (const [wallet] of remembered("session", codePrefix)) {
-    remember("local", hiddenPrefix + wallet, document.hidden && !leaving ? String(Date.now()) : undefined);
-  }
-}
-
-/** @param {string} wallet */
-function expectedBack(wallet) {
-  return Math.abs(Date.now() - Number(recall("local", hiddenPrefix + wallet))) < hiddenForMs;
 }
 
 /**
@@ -155,7 +138,7 @@ function dropCode(wallet) {
 /** @param {string} wallet */
 function dropNotes(wallet) {
   remember("session", codePrefix + wallet, undefined);
-  for (const prefix of [codePrefix, hiddenPrefix]) remember("local", prefix + wallet, undefined);
+  remember("local", codePrefix + wallet, undefined);
 }
 
 /**
@@ -177,16 +160,15 @@ export function strike(wallet) {
 
 /**
  * Is called when the page loads. It lists again what a browser that was ended had not yet written.
- * A code that was kept for one tab is of no more use once that is closed.
+ * A code that was kept for one tab is of no more use once that is gone for good.
  */
 export async function openLedger() {
   tidy();
-  noteHiding();
   for (const [wallet, { note, gathering }] of await copies()) {
     const lost = () => !codedForAll(wallet) && !forgotten(wallet) && !entries().get(wallet)?.outcome;
     if (lost() && await uncover(wallet, note).catch(() => "") && lost()) list(wallet, gathering, note, true);
   }
-  await sweep(async (wallet) => await busy(wallet) || coded().includes(wallet) || expectedBack(wallet));
+  await sweep(async (wallet) => await busy(wallet) || coded().includes(wallet) || Math.abs(Date.now() - (waiting(wallet)?.time ?? 0)) < expectedBackMs);
 }
 
 /** Deletes the codes that are no longer to be kept, and the entries that have been shown long enough. */
@@ -198,6 +180,3 @@ export function tidy() {
     if (ended && Math.abs(Date.now() - ended) > shownAfterMs) strike(wallet);
   }
 }
-
-document.addEventListener("visibilitychange", noteHiding);
-for (const event of ["pagehide", "pageshow"]) addEventListener(event, () => ((leaving = event === "pagehide"), noteHiding()));

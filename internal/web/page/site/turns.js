@@ -35,12 +35,14 @@ export async function inTurn(wallet, when, work) {
   }
 }
 
-/**
- * Reports whether some tab has its turn at a wallet.
- * @param {string} wallet
- */
+/** Returns a set that has the wallets at which some tab has its turn. */
+export async function turns() {
+  return new Set((await navigator.locks.query()).held?.map(({ name }) => name));
+}
+
+/** @param {string} wallet */
 export async function busy(wallet) {
-  return ((await navigator.locks.query()).held ?? []).some(({ name }) => name === wallet);
+  return (await turns()).has(wallet);
 }
 
 /** Every tab that is in view and has a vote to change or carry on shares this lock. */
