@@ -422,7 +422,7 @@ func (s *polling) closeWithCode(t *testing.T) {
 func (s *polling) discardWithCode(t *testing.T) {
 	b := s.newBrowser(t)
 	first := s.openFallible(t, b, `addEventListener("unload", () => {})`) // it is not kept for Back
-	first.run(outOfReach) // so that it hears of no gathering
+	first.run(outOfReach)                                                 // so that it hears of no gathering
 	first.signIn(s.Resident().Code())
 	first.voteNo()
 	first.at("wait")
