@@ -9,7 +9,7 @@ Whatever it did not see, such as a failure of the voters' network, did neither.
 
 ## What we built
 
-- **Count.** A join leaves a claim, which does not expire. Claims go into the log once their voter has been gone for 10 s, and all of them from 1.2 s after last call.
+- **Count.** A join leaves a claim, which does not expire. It goes into the log within 0.2 s if its voter leaves the line, 2 s if it drops out of a run, 10 s if it stays, and from 1.2 s after last call.
 - **Admit.** The first time that the office is calm, 5 s or more after last call, it logs that it has heard everyone. After that and the closing time, it serves only voters whom it has met.
 - **Uncounted** now means that this moment never came. An outage after it costs time, and leaves the count whole.
 - **Wait.** A leader also counts as trouble that its voters' connections die together, or that no other office answers.
@@ -54,7 +54,7 @@ Three voters can feign such an outage at an office whose line is otherwise empty
 
 ## What it costs
 
-- Two to five more log entries at each close, up to eight more while a line grows in the last minute, and one every 10 s at most while voters leave unserved.
+- Two to five more log entries at each close, up to eight more while a line grows in the last minute, one for each voter who leaves the line, at most five a second, and one every 2 s while voters wait long.
 - A ping to another office twice a second, from a minute before last call. A write of 13 bytes as often, with no sync.
 - After short trouble near last call the close comes up to 4.8 s later.
 - `not-served` now includes voters who joined and went away for good, so more results say that they could have changed.

@@ -184,6 +184,27 @@ func TestWhoeverAskedInTimeIsListedHoweverLongAgoItLeft(t *testing.T) {
 	}
 }
 
+// Twelve leave just before the leader is killed, or give up while the whole office is down.
+func TestAFailoverForgetsNobodyWhoLeftTheLine(t *testing.T) {
+	t.Parallel()
+	const closes, fails = 5 * time.Minute, 20 * time.Second
+	for _, c := range []struct{ join, leave time.Duration }{
+		{fails - 3*time.Second, fails - 400*time.Millisecond}, {time.Second, fails - 3*time.Second}, {time.Second, fails + time.Second},
+	} {
+		s := newTown(t, 1, 200, closes)
+		for _, v := range addHonest(s, 12, c.join, c.join+time.Second) {
+			s.After(c.leave, v.Quit)
+		}
+		s.Pass(fails)
+		for _, m := range s.Offices[leaf] {
+			s.After(5*time.Second, outages["kill"](m))
+		}
+		s.Pass(closes - fails)
+		finishVote(t, s)
+		expectSeal(t, s, 0, 0, 12)
+	}
+}
+
 // The office had heard everyone before it went down, so it has nobody to guess at.
 func TestAnOutageAfterTheRollCallLeavesNobodyUncounted(t *testing.T) {
 	t.Parallel()

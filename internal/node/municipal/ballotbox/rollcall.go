@@ -1,6 +1,7 @@
 package ballotbox
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 
@@ -56,15 +57,21 @@ func judgeRollCall(entry []byte) []byte {
 
 func (b *Box) applyRollCall(r *wire.Reader) Event {
 	c := readRollCall(r)
+	before := len(b.rollCall.Claims)
 	c.Claims = append(b.rollCall.Claims, c.Claims...)
-	b.rollCall = c
+	if b.rollCall = c; bits.Len(uint(len(c.Claims))) > bits.Len(uint(before)) { // each time that they have doubled
+		b.settleClaims()
+	}
 	return Event{}
 }
 
-// settleClaims forgets those that the lanes' closes have dealt with.
+// settleClaims forgets those that tokens and closes have dealt with.
 func (b *Box) settleClaims() {
-	b.rollCall.Claims = slices.DeleteFunc(b.rollCall.Claims, func(c Claim) bool { return c.Lanes&^b.closed == 0 })
+	b.rollCall.Claims = slices.DeleteFunc(b.rollCall.Claims, func(c Claim) bool {
+		voter, onRoll := b.roll.Index(c.Request.Credential)
+		return !onRoll || c.Lanes&^(b.closed|b.spent[voter]) == 0
+	})
 }
 
-// RollCall returns the last that the log has, with all claims to open lanes. They hold until the next entry.
+// RollCall returns the last that the log has, with all claims that are still due, and some that are not. They hold until the next entry.
 func (b *Box) RollCall() RollCall { return b.rollCall }

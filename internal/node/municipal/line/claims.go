@@ -13,7 +13,7 @@ import (
 // This file keeps two invariants.
 //
 //   - Whoever has asked in time is served or listed. Its claim does not expire, and goes into the
-//     log if the voter leaves.
+//     log as soon as the voter leaves the line, or has long been in it.
 //   - A voter's word for when it began gets it in only until the closing time, or until the office
 //     has heard everyone who began by last call, if that is later. Then the office knows who
 //     they are, and a roll call in the log tells the next leader.
@@ -24,6 +24,7 @@ type claim struct {
 	asked   time.Time
 	lanes   federation.Lanes
 	logged  federation.Lanes
+	logBy   time.Duration // when the log is to have it, if it is still due
 	left    time.Duration // when its voter went, or zero
 	home    bool          // it had been given a time to come back
 	lost    time.Duration // until when its voter may be on the way back from a broken connection
@@ -41,7 +42,7 @@ type ledger struct {
 	rolled   federation.Lanes   // in which all claims are logged, and not only those of voters who have gone
 	logged   ballotbox.RollCall // as last proposed, without the claims
 	loggedAt time.Duration
-	unlogged bool // some claim that the log should have, now or soon
+	logBy    time.Duration // no claim is to be logged before it
 }
 
 // inheritLedger begins with the claims that the log has.
@@ -96,8 +97,11 @@ func (l *Line) due(index int, c claim) federation.Lanes {
 // register notes a new join's claim. It takes the place of those that it covers.
 func (l *Line) register(v *voter) {
 	l.ledger.met[v.index] |= l.office.Lanes() &^ l.barred()
-	c := claim{request: v.request, asked: v.asked, lanes: v.lanes}
+	c := claim{request: v.request, asked: v.asked, lanes: v.lanes, logBy: l.Host.Now() + timing.Forgotten}
 	due := l.due(v.index, c)
+	if due&l.ledger.rolled != 0 {
+		c.logBy = l.Host.Now()
+	}
 	claims := slices.DeleteFunc(l.ledger.claims[v.index], func(earlier claim) bool {
 		covered := l.due(v.index, earlier)&^due == 0
 		if covered {
@@ -106,17 +110,27 @@ func (l *Line) register(v *voter) {
 		return covered
 	})
 	l.ledger.claims[v.index] = append(claims[:min(len(claims), maxClaims-1)], c)
-	l.ledger.unlogged = l.ledger.unlogged || due&l.ledger.rolled&^c.logged != 0
+	l.ledger.logBy = min(l.ledger.logBy, c.logBy)
 }
 
 // miss notes that a voter has gone. It has no claim to a lane that has yet to open.
 func (l *Line) miss(v *voter) {
-	claims := l.ledger.claims[v.index]
+	claims, now := l.ledger.claims[v.index], l.Host.Now()
 	for i := range claims {
-		if claims[i].request == v.request && !l.joinedTwice(v) {
-			claims[i].lanes, claims[i].home = claims[i].lanes&l.hours.opened, v.state == waiting && l.sentHome(v)
-			claims[i].left, l.ledger.unlogged = l.Host.Now(), l.ledger.unlogged || l.due(v.index, claims[i])&^claims[i].logged != 0
+		c := &claims[i]
+		if c.request != v.request || l.joinedTwice(v) {
+			continue
 		}
+		c.lanes, c.home, c.left = c.lanes&l.hours.opened, v.state == waiting && l.sentHome(v), now
+		switch unlogged := l.due(v.index, *c) &^ c.logged; {
+		case unlogged == 0:
+		case v.state == waiting || unlogged&l.hours.called != 0:
+			c.logBy, l.stale = now, true
+		case v.state != joining:
+			c.logBy = min(c.logBy, now+timing.QueuedEvery) // most who drop out of a run are back by then
+			l.wakeIn(timing.QueuedEvery)
+		}
+		l.ledger.logBy = min(l.ledger.logBy, c.logBy)
 	}
 	if claims = slices.DeleteFunc(claims, func(c claim) bool { return l.due(v.index, c) == 0 }); len(claims) > 0 {
 		l.ledger.claims[v.index] = claims
@@ -164,23 +178,22 @@ func (l *Line) callRoll(now time.Time) {
 		}
 	}
 	rolled := l.heard() | l.hours.called&^l.calledBy(now.Add(-timing.Reach), l.hours.called) // most final batches are over by then
-	g.rolled, g.unlogged = rolled, g.unlogged || rolled&^g.rolled != 0
+	if rolled&^g.rolled != 0 {
+		g.logBy = 0
+	}
+	g.rolled = rolled
 	c := ballotbox.RollCall{HeardTo: g.heardTo, Blackout: l.inBlackout(), Awaited: l.awaitedByNext(g.logged.Awaited), Farthest: min(l.troubles.farthest, timing.MostPause)}
 	changed := !c.HeardTo.Equal(g.logged.HeardTo) || c.Blackout != g.logged.Blackout || c.Awaited != g.logged.Awaited ||
 		timing.Detour(c.Farthest) > timing.Detour(g.logged.Farthest)+timing.Slow
-	pause := timing.Forgotten
-	if l.hours.called != 0 {
-		pause = timing.Tick
-	}
-	if wait := g.loggedAt + pause - l.Host.Now(); !changed && (!g.unlogged || wait > 0) {
-		if g.unlogged {
+	if wait := max(g.logBy, g.loggedAt+timing.Tick) - l.Host.Now(); !changed && wait > 0 {
+		if g.logBy != never {
 			l.wakeIn(wait)
 		}
 		return
 	}
-	ripe, more := l.unloggedClaims()
+	ripe, next := l.unloggedClaims()
 	if len(ripe) > ballotbox.MaxRequests {
-		if ripe, more = ripe[:ballotbox.MaxRequests], true; c.HeardTo.After(g.logged.HeardTo) {
+		if ripe, next = ripe[:ballotbox.MaxRequests], 0; c.HeardTo.After(g.logged.HeardTo) {
 			c.HeardTo = g.logged.HeardTo
 		}
 	}
@@ -196,7 +209,9 @@ func (l *Line) callRoll(now time.Time) {
 	for _, r := range ripe {
 		r.claim.logged |= r.lanes
 	}
-	g.loggedAt, g.unlogged = l.Host.Now(), more
+	if g.loggedAt, g.logBy = l.Host.Now(), next; next != never {
+		l.wakeIn(max(next-g.loggedAt, timing.Tick))
+	}
 }
 
 // A ripeClaim is one that the log should have in some lanes.
@@ -206,29 +221,21 @@ type ripeClaim struct {
 	lanes federation.Lanes
 }
 
-// unloggedClaims returns those that a new leader might not learn from their voters. Most voters who go
-// are soon back, so before last call their claims ripen for a while. It reports whether any have yet to.
-func (l *Line) unloggedClaims() (ripe []ripeClaim, more bool) {
-	now := l.Host.Now()
+// unloggedClaims returns those whose time has come or nearly so, which share an entry. It also returns when the next one's will.
+func (l *Line) unloggedClaims() (ripe []ripeClaim, next time.Duration) {
+	now, next := l.Host.Now(), never
 	for index, claims := range l.ledger.claims {
 		for i := range claims {
-			c, lanes := &claims[i], l.ledger.rolled
-			if c.left != 0 && now-c.left >= timing.Forgotten {
-				lanes = l.hours.opened
-			} else if c.left != 0 {
-				lanes |= l.hours.called
-			}
-			if lanes == 0 && c.left == 0 {
-				continue
-			}
-			due := l.due(index, *c) & l.ledger.met[index] &^ (c.logged | l.hours.closing)
-			if due&lanes != 0 {
+			c := &claims[i]
+			switch due := l.due(index, *c) & l.ledger.met[index] & l.hours.opened &^ (c.logged | l.hours.closing); {
+			case due == 0:
+			case due&l.ledger.rolled != 0 || c.logBy <= now+timing.QueuedEvery:
 				ripe = append(ripe, ripeClaim{index, c, due})
-			} else if due != 0 && c.left != 0 {
-				more = true
+			default:
+				next = min(next, c.logBy)
 			}
 		}
 	}
 	slices.SortStableFunc(ripe, func(a, b ripeClaim) int { return a.index - b.index })
-	return ripe, more
+	return ripe, next
 }
