@@ -87,6 +87,7 @@ const (
 	// who began by then, on slow lines too.
 	RollCall = 5 * time.Second
 	// LastRun is how long before the hard stop the final batch starts, whoever is still expected.
+	// An office whose relays are far adds their [Detour].
 	LastRun = 5 * time.Second
 )
 

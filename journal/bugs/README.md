@@ -82,6 +82,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [An office closed while its voters' network was down](voters-network-down.md)
 - [Voters on another network hid a blackout](partial-blackout.md)
 - [A failover forgot voters who had left the line](failover-forgets-leavers.md)
+- [A last run with far relays began too late](last-run-too-late-for-far-relays.md)
 - [`vouch` cut a damaged log, and outlasted its start](vouch.md)
 - [A stalled log, disk or client held a replica up without end](waits-without-end.md)
 - [Each reader of `/all.*` had megabytes of its own](whole-files-fill-memory.md)

@@ -14,10 +14,11 @@ import (
 // ends, the others say for how long they have been running. It was this office that was cut off if
 // one of them ran and could not be heard.
 type outside struct {
-	host         host.Host
-	contacts     []federation.ReplicaID
-	last         federation.ReplicaID // to be heard
-	heard, asked time.Duration
+	host             host.Host
+	contacts         []federation.ReplicaID
+	last             federation.ReplicaID // to be heard
+	heard, asked     time.Duration
+	roundTrip, timed time.Duration // and when that was measured
 
 	silence   door.Trouble // the last that has ended
 	unexcused bool         // and nobody has yet said where it was meanwhile
@@ -50,12 +51,23 @@ func (o *outside) hear(from federation.ReplicaID, kind host.Kind, body []byte) {
 		o.ping(o.contacts...)
 	}
 	o.last, o.heard = from, now
-	if ran, ok := parsePong(body); ok && kind == host.KindPresence {
-		if o.unexcused = false; now-ran <= o.silence.Ended-timing.Unheard {
-			o.cut = o.silence
+	stamp, ran, ok := parsePong(body)
+	if !ok || kind != host.KindPresence {
+		return
+	}
+	if o.unexcused = false; now-ran <= o.silence.Ended-timing.Unheard {
+		o.cut = o.silence
+	}
+	if took := now - stamp; stamp != 0 && took > 0 && took < 2*timing.Unheard {
+		if o.roundTrip != 0 { // it rises slowly, since answers that a silence has held up come all at once
+			took = min(took, o.roundTrip+min(now-o.timed, timing.Heartbeat))
 		}
+		o.roundTrip, o.timed = took, now
 	}
 }
+
+// RoundTrip implements line.Outside.
+func (o *outside) RoundTrip() time.Duration { return o.roundTrip }
 
 // Call pings whoever spoke last, and everyone while none has for two heartbeats. It does not wait for
 // an answer before the next, so a long round trip makes no silence.
@@ -82,7 +94,7 @@ func (o *outside) Call() (cut door.Trouble, silent bool) {
 
 func (o *outside) ping(to ...federation.ReplicaID) {
 	for _, id := range to {
-		o.host.Send(id, host.KindPresence, []byte{ping})
+		o.host.Send(id, host.KindPresence, pingBody(o.host.Now()))
 	}
 	o.asked = o.host.Now()
 }

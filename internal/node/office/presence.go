@@ -13,8 +13,8 @@ import (
 
 // The bodies of host.KindPresence.
 const (
-	ping = 1
-	pong = 2 // with how long its sender has been running without a break
+	ping = 1 // with a stamp of its sender's, or zero
+	pong = 2 // with that stamp, and how long its own sender has been running without a break
 )
 
 // askEvery limits how often monitoring makes a replica call its peers and relays.
@@ -86,23 +86,26 @@ func (p *presence) ping(next *time.Duration, groups ...[]contact) {
 		for i := range contacts {
 			c := &contacts[i]
 			c.reachable, c.owes = c.reachable && !c.owes, true
-			p.host.Send(c.id, host.KindPresence, []byte{ping})
+			p.host.Send(c.id, host.KindPresence, pingBody(0))
 		}
 	}
 }
 
 func (p *presence) peer(from federation.ReplicaID, body []byte) {
-	if slices.Equal(body, []byte{ping}) {
+	r := wire.NewReader(body)
+	if kind, stamp := r.U8(), r.U64(); kind == ping && r.Done() == nil {
 		p.look()
-		p.host.Send(from, host.KindPresence, wire.AppendDuration([]byte{pong}, p.looked-p.running))
+		p.host.Send(from, host.KindPresence, wire.AppendDuration(wire.AppendU64([]byte{pong}, stamp), p.looked-p.running))
 	}
 	p.heard(from, true)
 }
 
-func parsePong(body []byte) (running time.Duration, ok bool) {
+func pingBody(stamp time.Duration) []byte { return wire.AppendU64([]byte{ping}, uint64(stamp)) }
+
+func parsePong(body []byte) (stamp, running time.Duration, ok bool) {
 	r := wire.NewReader(body)
-	kind, running := r.U8(), r.Duration()
-	return running, kind == pong && r.Done() == nil
+	kind, stamp, running := r.U8(), time.Duration(r.U64()), r.Duration()
+	return stamp, running, kind == pong && r.Done() == nil
 }
 
 // look notes a break in the process's turns, of which heartbeats make enough.

@@ -75,7 +75,7 @@ func (l *Line) nextBatch(open federation.Lanes, now time.Time) plan {
 		if p.returning {
 			l.wakeIn(timing.Tick)
 		}
-		if punctual[lane] >= floor && l.hardStop(lane).Sub(now) > timing.LastRun {
+		if punctual[lane] >= floor && l.hardStop(lane).Sub(now) > l.runTime() {
 			break // its voters are coming out of other runs, and no new one is to take the rest away
 		}
 	}
@@ -123,7 +123,7 @@ func (l *Line) choose(lead, n int, open federation.Lanes, now time.Time) plan {
 	}
 	p.least = mixing.Floor
 	next := p.best(n)
-	if next.voters == nil && (l.queue.wanting[lead] > mixing.Largest || l.hardStop(lead).Sub(now) <= timing.LastRun) {
+	if next.voters == nil && (l.queue.wanting[lead] > mixing.Largest || l.hardStop(lead).Sub(now) <= l.runTime()) {
 		p.margins[lead].reserve = 0 // the line is too short for two good batches and too long for one, or time is up
 		next = p.best(n)
 	}

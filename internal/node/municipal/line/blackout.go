@@ -21,6 +21,8 @@ type Outside interface {
 	// Call asks for a sign of life if one is due. It returns the last span in which the office was
 	// cut off, or zero, and whether a silence is going on that may turn out to be the next.
 	Call() (cut door.Trouble, silent bool)
+	// RoundTrip returns how long those signs have lately taken.
+	RoundTrip() time.Duration
 }
 
 // A blackout is what a leader knows of the way to its office. All times are on the host's clock.

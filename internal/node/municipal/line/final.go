@@ -157,7 +157,7 @@ func (l *Line) describe(b *batch, lane int, now time.Time) lastRun {
 // mayRerun reports whether a run can be given up with no loss to its members: there is time for
 // another even after a failover, they will all answer it, and each lane keeps its floor without those whom the closing time sends away.
 func (l *Line) mayRerun(b *batch, now time.Time) bool {
-	if l.voids(b) >= maxVoids || l.timeLeft(b.lanes, now) < timing.LastRun+timing.WayBack(timing.Unnoticed, l.breadth()) {
+	if l.voids(b) >= maxVoids || l.timeLeft(b.lanes, now) < l.runTime()+timing.WayBack(timing.Unnoticed, l.breadth()) {
 		return false
 	}
 	var early federation.Lanes

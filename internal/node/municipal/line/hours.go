@@ -46,6 +46,14 @@ func (l *Line) hardStop(lane int) time.Time {
 	return l.Box.Closes(lane).Add(l.manifest.Mixing.Overtime)
 }
 
+// runTime returns how long before a hard stop the last run must start. It takes several round trips to a relay.
+func (l *Line) runTime() time.Duration {
+	if l.Outside == nil {
+		return timing.LastRun
+	}
+	return timing.LastRun + timing.Detour(l.Outside.RoundTrip())
+}
+
 func (l *Line) firstLastCall(lanes federation.Lanes) (first time.Time) {
 	for lane := range lanes.All() {
 		first = earliest(first, l.lastCall(lane))
@@ -92,7 +100,7 @@ func (l *Line) keepHours(now time.Time) {
 		if h.complete.Has(lane) && !l.rumourHolds(lane) && !awaited.Has(lane) {
 			h.settled |= bit
 		}
-		if h.settled.Has(lane) || reached(latest(l.hardStop(lane).Add(-timing.LastRun), l.lastCall(lane).Add(timing.Grace))) {
+		if h.settled.Has(lane) || reached(latest(l.hardStop(lane).Add(-l.runTime()), l.lastCall(lane).Add(timing.Grace))) {
 			h.sure, h.final = h.sure|bit, h.final|bit
 		}
 		if reached(l.Box.Closes(lane)) {

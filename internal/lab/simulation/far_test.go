@@ -1,0 +1,44 @@
+package simulation_test
+
+import (
+	"testing"
+	"time"
+
+	"referendum/internal/lab/simulation"
+	"referendum/internal/lab/simulation/world"
+	"referendum/protocol"
+)
+
+// farOffices puts a round trip between the offices. A request to mix takes one more, as it does while TCP's window is small.
+func farOffices(s *simulation.Simulation, roundTrip time.Duration) {
+	s.Drop = func(e world.Event) bool {
+		if e.Machine.Office == e.Peer.Office {
+			return false
+		}
+		to, takes := s.Offices[e.Peer.Office][e.Peer.Replica], roundTrip/2
+		if sent(protocol.TopicMix)(e) {
+			takes += roundTrip
+		}
+		s.After(takes, func() { to.Turn(func() { to.Program().Peer(e.Machine, e.Message, e.Body) }) })
+		return true
+	}
+}
+
+// The election waits for witnesses, so the way back from it ends only just before the hard stop.
+func TestAnOfficeWithFarRelaysStartsItsLastRunInTime(t *testing.T) {
+	t.Parallel()
+	const closes = time.Minute
+	mixing := townMixing
+	mixing.LastCall, mixing.Overtime = 3*time.Second, 20*time.Second
+	for _, failover := range []time.Duration{closes - time.Second, closes + 300*time.Millisecond} {
+		s := townMixedBy(t, 1, 200, mixing, hours{0, closes})
+		s.Pass(5 * time.Second)
+		farOffices(s, 2*time.Second)
+		voters := addHonest(s, 40, closes-11*time.Second, closes-10*time.Second)
+		s.Pass(failover - s.Now())
+		s.Leader(leaf).Kill()
+		s.Pass(mixing.Overtime)
+		expectSaved(t, s, voters)
+		expectSeal(t, s, 0, len(voters), 0)
+	}
+}
