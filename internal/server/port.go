@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"slices"
 	"syscall"
+	"time"
 
 	"referendum/internal/node/municipal/line"
 	"referendum/internal/server/gate"
@@ -23,20 +24,22 @@ func (s *server) listen(ctx context.Context, own string, options Options) (liste
 	} else if listener = options.Listener; listener == nil {
 		addresses := []string{options.Listen}
 		if options.Listen == "" {
-			addresses = listenAddresses(ctx, own, transport.LookUp)
+			current := func(ctx context.Context) []string { return listenAddresses(ctx, own, transport.LookUp) }
+			if addresses = current(ctx); isName(own) {
+				s.moves = current
+			}
 		}
 		if sockets, err = openSockets(ctx, addresses, s.turns.log); err != nil {
 			return nil, fmt.Errorf("opening the port (--listen chooses another address): %w", err)
 		}
 	}
 	for _, socket := range sockets {
-		transport.AwaitHellos(socket)
-		transport.DelayAcks(socket)
+		tune(socket)
 	}
 	if t := s.turns; sockets != nil {
 		s.gate = gate.New(sockets, gate.Config{
 			State: s.lobby.state, Links: func() []net.Conn { return t.peers.Inside() },
-			Dropping: func() { t.trouble.note(t.Now()) }, Log: t.log,
+			Dropping: func() { t.trouble.note(t.Now()) }, Log: t.log, Grows: s.moves != nil,
 		})
 		listener = s.gate
 	}
@@ -44,6 +47,38 @@ func (s *server) listen(ctx context.Context, own string, options Options) (liste
 		listener = options.WrapListener(listener)
 	}
 	return listener, nil
+}
+
+func tune(socket *net.TCPListener) {
+	transport.AwaitHellos(socket)
+	transport.DelayAcks(socket)
+}
+
+// namePoll is how often a replica looks its own name up.
+const namePoll = 5 * time.Second
+
+// followName opens the port on each further address that the replica's name and its machine come to have.
+func (s *server) followName(ctx context.Context, ticks <-chan time.Time) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
+		for _, address := range s.moves(ctx) {
+			// It fails for an address that is open already, or is not this machine's.
+			if sockets, err := openSockets(ctx, []string{address}, s.turns.log); err == nil {
+				tune(sockets[0])
+				s.gate.Add(sockets[0])
+				s.turns.log.Info("serving on a new address", "address", sockets[0].Addr().String())
+			}
+		}
+	}
+}
+
+func isName(address string) bool {
+	host, _, _ := net.SplitHostPort(address) // the manifest has checked it
+	return net.ParseIP(host) == nil && host != "localhost"
 }
 
 // openSockets listens on those of some addresses that this machine has, which must be one at least.
@@ -89,10 +124,10 @@ func (s *server) gateWindow() int {
 // Many machines resolve their own name to loopback, where nobody else could reach
 // them. Such a replica listens on every interface.
 func listenAddresses(ctx context.Context, own string, lookUp func(ctx context.Context, host string) ([]netip.Addr, error)) (addresses []string) {
-	host, port, _ := net.SplitHostPort(own) // the manifest has checked it
-	if net.ParseIP(host) != nil || host == "localhost" {
+	if !isName(own) {
 		return []string{own}
 	}
+	host, port, _ := net.SplitHostPort(own)
 	found, _ := lookUp(ctx, host)
 	if len(found) == 0 {
 		return []string{own} // listening reports the failure

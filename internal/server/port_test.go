@@ -2,12 +2,14 @@ package server
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"log/slog"
 	"net"
 	"net/netip"
 	"strings"
 	"testing"
+	"time"
 
 	"referendum/internal/base/must"
 	"referendum/internal/server/gate"
@@ -58,4 +60,23 @@ func TestAReplicaListensOnEachAddressThatItsMachineHas(t *testing.T) {
 	if _, err := port.Accept(); !errors.Is(err, net.ErrClosed) {
 		t.Errorf("a closed port gave %v", err)
 	}
+}
+
+func TestAReplicaListensOnAnAddressThatItsNameComesToHave(t *testing.T) {
+	var logged lockedBuffer
+	s := &server{turns: &turns{log: slog.New(slog.NewJSONHandler(&logged, nil))}}
+	s.gate = gate.New(must.Get(openSockets(t.Context(), []string{"127.0.0.1:0"}, s.turns.log)), gate.Config{Grows: true})
+	defer s.gate.Close()
+	s.moves = func(context.Context) []string { return []string{s.gate.Addr().String(), "192.0.2.7:0", "127.0.0.1:0"} }
+	ticks := make(chan time.Time)
+	go s.followName(t.Context(), ticks)
+	ticks <- time.Time{}
+	eventually(t, "it says so", func() bool { return logged.String() != "" })
+	var line struct{ Address string }
+	must.Do(json.Unmarshal([]byte(logged.String()), &line))
+	caller, conn := must.Get(net.Dial("tcp", line.Address)), must.Get(s.gate.Accept())
+	if line.Address == s.gate.Addr().String() || conn.LocalAddr().String() != line.Address {
+		t.Errorf("a call to %v came in at %v", line.Address, conn.LocalAddr())
+	}
+	must.Do(errors.Join(caller.Close(), conn.Close()))
 }

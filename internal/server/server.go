@@ -18,6 +18,7 @@ import (
 	"referendum/api"
 	"referendum/federation"
 	"referendum/internal/node/host"
+	"referendum/internal/node/replica"
 	"referendum/internal/officials/setup"
 	"referendum/internal/server/gate"
 	"referendum/internal/server/public"
@@ -59,8 +60,9 @@ type server struct {
 	certificate  *certificate // for browsers, or nil
 	turns        *turns
 	limits       *limits
-	gate         *gate.Gate // nil if the port is not the kernel's own
-	window       func() int // the most voters that the network carries at once
+	gate         *gate.Gate                     // nil if the port is not the kernel's own
+	moves        func(context.Context) []string // where it would listen now; nil if that cannot change
+	window       func() int                     // the most voters that the network carries at once
 	lobby        *lobby
 	firstForSeat chan struct{} // holds the join that is next for the window
 	overloaded   []byte        // a refusal, signed once so that saying no is cheap
@@ -94,11 +96,37 @@ func run(ctx context.Context, options Options, open opener) (err error) {
 	}
 	defer func() { err = errors.Join(err, stopProfile()) }()
 
-	s, err := newServer(dir, options, cores)
-	if err != nil {
+	return unlessHung(ctx, func() error {
+		for {
+			s, err := newServer(dir, options, cores)
+			if err != nil {
+				return err
+			}
+			err = s.run(ctx, dir, options, open, processors)
+			if !errors.Is(err, replica.ErrOutdated) || errors.Is(err, errWorkHangs) || options.Listener != nil {
+				return err
+			}
+			s.turns.log.Warn("starting anew", "cause", err)
+		}
+	})
+}
+
+// unlessHung returns what serve does, or gives it up if it outlasts ctx for long.
+// A read that hangs does so in a turn, or at the start, and then nothing can be closed.
+func unlessHung(ctx context.Context, serve func() error) error {
+	ended := make(chan error, 1)
+	go func() { ended <- serve() }()
+	select {
+	case err := <-ended:
 		return err
+	case <-ctx.Done():
 	}
-	return s.run(ctx, dir, options, open, processors)
+	select {
+	case err := <-ended:
+		return err
+	case <-time.After(stopLimit + 2*drainTimeout):
+		return errWorkHangs
+	}
 }
 
 func newServer(dir *setup.Directory, options Options, cores int) (_ *server, err error) {
@@ -139,7 +167,7 @@ func newServer(dir *setup.Directory, options Options, cores int) (_ *server, err
 	return s, nil
 }
 
-var errWorkHangs = errors.New("stopped with work unfinished, which is most likely a write to a disk that hangs")
+var errWorkHangs = errors.New("stopped with work unfinished, most likely because the disk hangs")
 
 func signerOf(dir *setup.Directory) *federation.Signer {
 	return federation.NewSigner(dir.Manifest, dir.ID, dir.Secrets.Key)
@@ -189,6 +217,9 @@ func (s *server) run(ctx context.Context, dir *setup.Directory, options Options,
 	loops.Go(func() { fail(web.Serve(greeters)) })
 	if s.certificate != nil {
 		loops.Go(func() { s.certificate.follow(failed, time.Tick(certificatePoll), options.Reload, t.log) })
+	}
+	if s.moves != nil {
+		loops.Go(func() { s.followName(failed, time.Tick(namePoll)) })
 	}
 	t.log.Info("serving", "address", listener.Addr().String(), "manifest", dir.Manifest.Fingerprint())
 

@@ -4,12 +4,14 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"referendum/federation"
 	"referendum/internal/base/must"
+	"referendum/internal/node/replica"
 	"referendum/internal/officials/setup"
 	"referendum/internal/server/transport"
 )
@@ -21,6 +23,33 @@ func TestAReplicaStopsThoughAWriteHangs(t *testing.T) {
 	r.turn(func() { r.host.Work(func() { <-hung }, func() {}) })
 	r.stop()
 	if err := await(t, r.ended); !errors.Is(err, errWorkHangs) {
+		t.Errorf("it ended with %v", err)
+	}
+}
+
+func TestAReplicaStopsThoughAReadHangsInATurn(t *testing.T) {
+	t.Parallel()
+	r, hung, began := newCluster(t).start(0, 0), make(chan struct{}), make(chan bool)
+	defer close(hung)
+	go r.turn(func() {
+		began <- true
+		<-hung
+	})
+	await(t, began)
+	r.stop()
+	if err := await(t, r.ended); !errors.Is(err, errWorkHangs) {
+		t.Errorf("it ended with %v", err)
+	}
+}
+
+func TestAnOutdatedReplicaStartsAnewByItself(t *testing.T) {
+	t.Parallel()
+	r := newCluster(t).start(0, 0, func(o *Options) { o.Listener, o.Listen = nil, "127.0.0.1:0" })
+	r.turn(func() { r.err = replica.ErrOutdated })
+	r.expect("closed")
+	eventually(t, "it serves again", func() bool { return strings.Count(r.log.String(), `"serving"`) == 2 })
+	r.stop()
+	if err := await(t, r.ended); err != nil {
 		t.Errorf("it ended with %v", err)
 	}
 }

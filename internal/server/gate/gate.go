@@ -43,6 +43,8 @@ type Config struct {
 	// Dropping is called again and again while dials are being dropped.
 	Dropping func()
 	Log      *slog.Logger
+	// Grows allows [Gate.Add].
+	Grows bool
 }
 
 // A Gate is a listener.
@@ -68,12 +70,19 @@ type Gate struct {
 
 // New puts an open gate before a server's sockets.
 func New(sockets []*net.TCPListener, config Config) *Gate {
-	g := &Gate{port: newPort(sockets), config: config, share: 1, window: window{size: unlimited}}
+	g := &Gate{port: newPort(sockets, config.Grows), config: config, share: 1, window: window{size: unlimited}}
 	g.room.Store(math.MaxInt32)
 	for _, socket := range sockets {
 		keepFirstPackets(socket)
 	}
 	return g
+}
+
+// Add puts the gate before a further socket, which it closes with the others. The socket's
+// dials are dropped like theirs from the next time that the gate is set.
+func (g *Gate) Add(socket *net.TCPListener) {
+	keepFirstPackets(socket)
+	g.add(socket)
 }
 
 // Window returns the most voters that the server should have in hand.
@@ -143,7 +152,7 @@ func (g *Gate) stir(now time.Time) {
 func (g *Gate) review() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if !transport.WithSocket(g.sockets[0], func(int) {}) { // the port is closed
+	if !transport.WithSocket(g.first, func(int) {}) { // the port is closed
 		return
 	}
 	now := time.Now()

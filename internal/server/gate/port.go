@@ -8,10 +8,13 @@ import (
 
 // A port is a server's listening sockets, one for each of its addresses.
 type port struct {
-	sockets  []*net.TCPListener
-	accepted chan acceptance // nil if there is only one
+	first    *net.TCPListener
+	accepted chan acceptance // nil if there will only ever be one
 	closed   chan struct{}
 	closing  sync.Once
+
+	socketsMu sync.Mutex
+	sockets   []*net.TCPListener
 }
 
 type acceptance struct {
@@ -19,15 +22,33 @@ type acceptance struct {
 	err  error
 }
 
-func newPort(sockets []*net.TCPListener) *port {
-	p := &port{sockets: sockets, closed: make(chan struct{})}
-	if len(sockets) > 1 {
+func newPort(sockets []*net.TCPListener, grows bool) *port {
+	p := &port{first: sockets[0], sockets: sockets, closed: make(chan struct{})}
+	if len(sockets) > 1 || grows {
 		p.accepted = make(chan acceptance)
 		for _, socket := range sockets {
 			go p.feed(socket)
 		}
 	}
 	return p
+}
+
+func (p *port) add(socket *net.TCPListener) {
+	p.socketsMu.Lock()
+	defer p.socketsMu.Unlock()
+	select {
+	case <-p.closed:
+		_ = socket.Close() // there is nobody left to tell
+	default:
+		p.sockets = append(p.sockets, socket)
+		go p.feed(socket)
+	}
+}
+
+func (p *port) all() []*net.TCPListener {
+	p.socketsMu.Lock()
+	defer p.socketsMu.Unlock()
+	return p.sockets
 }
 
 func (p *port) feed(socket *net.TCPListener) {
@@ -46,7 +67,7 @@ func (p *port) feed(socket *net.TCPListener) {
 
 func (p *port) accept() (*net.TCPConn, error) {
 	if p.accepted == nil {
-		return p.sockets[0].AcceptTCP()
+		return p.first.AcceptTCP()
 	}
 	select {
 	case a := <-p.accepted:
@@ -58,14 +79,14 @@ func (p *port) accept() (*net.TCPConn, error) {
 
 // each does something to every socket.
 func (p *port) each(do func(*net.TCPListener) error) (err error) {
-	for _, socket := range p.sockets {
+	for _, socket := range p.all() {
 		err = errors.Join(err, do(socket))
 	}
 	return err
 }
 
 // Addr implements net.Listener. It returns the first address.
-func (p *port) Addr() net.Addr { return p.sockets[0].Addr() }
+func (p *port) Addr() net.Addr { return p.first.Addr() }
 
 // Close implements net.Listener.
 func (p *port) Close() error {
@@ -82,7 +103,7 @@ func (p *port) ignoreStrangers(on bool) error {
 }
 
 func (p *port) drops() (all uint32) {
-	for _, socket := range p.sockets {
+	for _, socket := range p.all() {
 		all += drops(socket)
 	}
 	return all

@@ -129,6 +129,7 @@ func (l *link) serve(c *peerConn, slot *atomic.Pointer[peerConn]) {
 	defer close(c.ended)
 	defer context.AfterFunc(l.peers.ctx, c.abort)()
 	replaced, overflow := l.adopt(c, slot)
+	l.endSibling(c)
 	for _, old := range replaced {
 		// The receiver hears of the loss before anything that the new connection brings.
 		old.fail(errReplaced)
@@ -160,12 +161,28 @@ func (l *link) adopt(c *peerConn, slot *atomic.Pointer[peerConn]) (replaced []*p
 	if old := slot.Swap(c); old != nil {
 		replaced = append(replaced, old)
 	}
+	return append(replaced, l.strangersTo(c)...), overflow
+}
+
+// strangersTo returns the link's connections that lead to another process than c does.
+func (l *link) strangersTo(c *peerConn) (others []*peerConn) {
 	for _, other := range []*peerConn{l.accepted.Load(), l.dialled.Load()} {
 		if other != nil && !other.process.Equal(c.process) {
-			replaced = append(replaced, other)
+			others = append(others, other)
 		}
 	}
-	return replaced, overflow
+	return others
+}
+
+// endSibling ends the connections that the peer's other link has to another process. A machine that
+// lost power has closed none, and its successor would wait for answers that are written there.
+// It does not wait for their end, as the other link may be doing the same.
+func (l *link) endSibling(c *peerConn) {
+	if sibling := l.peers.link(route{l.peer, !l.bulk}); sibling != l {
+		for _, other := range sibling.strangersTo(c) {
+			other.fail(errReplaced)
+		}
+	}
 }
 
 func (l *link) forget(c *peerConn, slot *atomic.Pointer[peerConn]) {

@@ -150,6 +150,18 @@ func TestACallFromATwinEndsTheConnectionThatWasDialled(t *testing.T) {
 	}
 }
 
+func TestACallFromASuccessorEndsTheBulkConnectionToo(t *testing.T) {
+	n := newNetwork(t, federationtest.Flat(40))
+	a, b := n.peer(first), n.peer(second)
+	_ = a.Queue(second, Message{Kind: host.KindLog}).Flush()
+	await(t, b.arrivals)
+
+	n.dialler(n.identity(second, nil), time.Hour).send(first, nil)
+	if err := await(t, a.downs); !errors.Is(err, errReplaced) {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestASilentPeerIsTakenForDead(t *testing.T) {
 	n := newNetwork(t, federationtest.Flat(40))
 	n.serve(second, n.identity(second, nil), func(c *tls.Conn) { _, _ = io.Copy(io.Discard, c) })
