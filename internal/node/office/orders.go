@@ -2,7 +2,6 @@ package office
 
 import (
 	"referendum/api"
-	"referendum/internal/node/municipal/ballotbox"
 	"referendum/record"
 	"referendum/sig"
 )
@@ -20,10 +19,11 @@ func (n *Node) Order(order *record.Order) (done bool, _ error) {
 	if err := box.CheckOrder(order); err != nil {
 		return false, err
 	}
-	if err := box.CheckPaper(order, n.clock()); err != nil {
+	entry, err := box.EntryFor(order, n.clock())
+	if err != nil {
 		return false, err
 	}
-	if n.municipal.leading != nil && n.replica.Propose(ballotbox.OrderEntry(order)) != nil {
+	if entry != nil && n.municipal.leading != nil && n.replica.Propose(entry) != nil {
 		return false, api.ErrNotReady
 	}
 	return false, nil

@@ -52,6 +52,7 @@ type Box struct {
 	rollCall   RollCall
 	amendments *record.Amendments
 	orders     map[merkle.Hash]bool // those carried out
+	lapsed     time.Time            // the last closing time that the log knows to have come
 
 	trusted map[shuffle.RunID]*finding // what this replica worked out as leader
 }
@@ -125,6 +126,8 @@ func (b *Box) Judge(e replica.Entry) []byte {
 		return judgeRollCall(e.Data)
 	case kindOrder:
 		return b.judgeOrder(f)
+	case kindLapse:
+		return b.judgeLapse(e.Data)
 	case kindGathering:
 		return judgeGathering(e.Data)
 	}
@@ -165,6 +168,8 @@ func (b *Box) Apply(e replica.Entry, effect []byte) Event {
 		event = b.applyGathering(r)
 	case kindOrder:
 		event = b.applyOrder(r)
+	case kindLapse:
+		b.lapsed, event = readLapse(r), Event{}
 	default:
 		return Event{}
 	}

@@ -25,6 +25,7 @@ const (
 	kindGathering = 9
 	kindClock     = 10
 	kindRollCall  = 11
+	kindLapse     = 12
 	kindIssue     = 16
 )
 

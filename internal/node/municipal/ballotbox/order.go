@@ -46,26 +46,11 @@ func (b *Box) CheckOrder(order *record.Order) error {
 		why = "every referendum has closed"
 	} else if b.spent[voter]&open != 0 {
 		why = "the credential has voted"
-	} else if meant := order.Dispatch.Open; meant&^open != 0 {
-		return b.otherLanes(meant, open)
+	} else if meant := order.Dispatch.Open; meant&^b.openAt(b.lapsed) != 0 {
+		return b.otherLanes(meant, b.openAt(b.lapsed))
 	}
 	if why != "" {
 		return fmt.Errorf("%w: %s", record.ErrCannotAmend, why)
-	}
-	return nil
-}
-
-// CheckPaper refuses a paper ballot unless it is for just the lanes whose closing time has not come.
-// The log has no clock, so this is asked before an order is proposed.
-func (b *Box) CheckPaper(order *record.Order, now time.Time) error {
-	open := b.own().Lanes() &^ b.closed
-	for lane := range open.All() {
-		if !now.Before(b.Closes(lane)) {
-			open &^= b.own().LanesOf(b.own().Referenda[lane])
-		}
-	}
-	if meant := order.Dispatch.Open; order.Cancel != nil && meant != 0 && meant != open {
-		return b.otherLanes(meant, open)
 	}
 	return nil
 }

@@ -1,6 +1,8 @@
 package ballotbox_test
 
 import (
+	"bytes"
+	"errors"
 	"testing"
 	"time"
 
@@ -26,12 +28,22 @@ func TestPaperIsForTheQuestionsWhoseClosingTimeHasNotCome(t *testing.T) {
 		taken bool
 	}{{both, closes.Add(-time.Second), true}, {road, closes.Add(-time.Second), false}, {both, closes, false}, {road, closes, true}} {
 		order.Dispatch.Open = c.lanes
-		if err := box.CheckPaper(order, c.now); (err == nil) != c.taken {
+		if entry, err := box.EntryFor(order, c.now); bytes.Equal(entry, ballotbox.OrderEntry(order)) != c.taken || err != nil {
 			t.Errorf("lanes %b at %v: %v", c.lanes, c.now, err)
 		}
 	}
+	if _, err := box.EntryFor(order, closes.Add(-time.Minute)); !errors.Is(err, record.ErrCannotAmend) {
+		t.Errorf("paper for one of two open questions: %v", err)
+	}
+	order.Dispatch.Open = both
+	lapse := replica.Entry{Index: 1, Term: 1, Data: must.Get(box.EntryFor(order, closes.Add(time.Second)))}
+	box.Apply(lapse, box.Judge(lapse))
+	if box.CheckOrder(order) == nil || box.Judge(replica.Entry{Index: 2, Term: 1, Data: ballotbox.OrderEntry(order)}) != nil || !ballotbox.Due(lapse.Data).Equal(closes) {
+		t.Error("a late order is taken behind a lapse, or that can be stored early")
+	}
+	order.Dispatch.Open = road
 	// Rail is in overtime, so its box is not closed yet.
-	entry := replica.Entry{Index: 1, Term: 1, Data: ballotbox.OrderEntry(order)}
+	entry := replica.Entry{Index: 2, Term: 1, Data: ballotbox.OrderEntry(order)}
 	if box.Apply(entry, box.Judge(entry)); box.Cancellation(0) == nil || box.Cancellation(0).Dispatch.Open != road {
 		t.Errorf("the cancellation is %+v", box.Cancellation(0))
 	}
