@@ -64,12 +64,12 @@ func (c *declareFailedCmd) submit(ctx context.Context, m *federation.Manifest, d
 	return nil
 }
 
-// checkNotExtended asks the office itself, in case its parent has not heard of an extension.
-// Most likely it does not answer. Only an order with its signatures is believed.
+// checkNotExtended asks the office itself and its holders, in case its parent has not heard of an extension.
+// Most likely the office does not answer. Only an order with its signatures is believed.
 func checkNotExtended(ctx context.Context, client *remote.Client, d *record.Declaration, wait time.Duration) error {
 	asking, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
-	order, _ := client.Extension(asking, d.Office, d.Referendum)
+	order := client.Extension(asking, d.Office, d.Referendum)
 	if order == nil || !time.Now().Before(order.Extend.Closes) {
 		return nil
 	}

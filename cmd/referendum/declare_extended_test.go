@@ -28,6 +28,11 @@ func TestOnlyAnOfficesOwnSignedExtensionHoldsUpItsDeclaration(t *testing.T) {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
+	n.Offices[0].Change(func() { n.Offices[0].Extended = nil })
+	n.Offices[1].Change(func() { n.Offices[1].Extended = recordtest.Signed(f, extension(0)) })
+	if checkNotExtended(t.Context(), n.Client(), d, time.Minute) == nil {
+		t.Error("an extension that a holder shows holds up nothing")
+	}
 	top := n.Offices[f.Manifest.Top]
 	top.Change(func() { top.Referenda[0].Fillings[0] = record.Filling{Declaration: d} })
 	n.Offices[0].Change(func() { n.Offices[0].Extended = recordtest.Signed(f, extension(0)) })

@@ -11,7 +11,7 @@ In the same hours, whoever had a town's secrets could get its holders to open it
 
 - `extend` tells the holders and all offices above, since a town that wants its own count would not. It fails unless those holders who are left could not warrant a count.
 - The town and each parent pass the notice on, for when the officials cannot reach everybody.
-- `declare-failed` also asks the office itself, and believes only a signed order. `extend` looks first whether the failure is recorded already.
+- `declare-failed` also asks the office itself and a town's holders, and believes only a signed order. `extend` looks first whether the failure is recorded already.
 - A leader counts a notice from the moment that it is offered, so of a notice and a closing or declaration that cross, the second is refused.
 
 The other readers of the manifest's time were the list `<r>/signed`, which gave away the runs during an extension, and a parent's `phase`. Both use the ledger now, and `recover` asks the holders and the parent for theirs. The early handshake before a seal does not, which costs only a handshake.
@@ -19,7 +19,7 @@ The other readers of the manifest's time were the list `<r>/signed`, which gave 
 **Not taken.** To have the holders log the order before the town may apply it. An extension is mostly ordered because something is down, so it must need nothing but the town.
 And if the town then turned out to be closed, its count would wait for up to seven days. For the same reason a notice names one town, and is sent only once that town has the order.
 
-**What remains.** If the officials reach the town but not its parent, `extend` fails and says so. Should the town then be cut off from the parent and the officials too, a declaration is taken, as for any office that is cut off.
+**What remains.** If the officials reach the town but not its parent, `extend` fails and says so. Should the town then be cut off from the parent, and the officials reach neither it nor its holders, a declaration is taken, as for any office that is cut off (*extended-town-cut-off*).
 Run again after that, `declare-failed` at first denied the record, as a model found that tested the fix. It now reports a full slot whatever the office says.
 
 **Cost.** A new kind of log entry and of message. An extended town that fails cannot be recorded so before its new time. `declare-failed` waits up to 2 s for a silent office.

@@ -6,8 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
+	"referendum/internal/lab/known"
 	"referendum/internal/lab/simulation"
 	"referendum/internal/lab/simulation/world"
 	holding "referendum/internal/node/holder"
@@ -214,5 +216,48 @@ func TestAnOfficeItsHoldersAndItsParentShowAnExtension(t *testing.T) {
 	}
 	if order, _ := s.Running(heldParent)[0].Extension(heldHolders[0], 0); order != nil {
 		t.Error("a neighbour is shown as extended")
+	}
+}
+
+// The declaration goes straight to the parent, as it does if the officials reach neither M nor its holders.
+func TestATownThatIsCutOffFromItsParentIsNotRecordedAsFailedWhileItIsOpen(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "extended-town-cut-off", "was open, and is recorded as failed")
+	s := newHeldVote(t)
+	s.Pass(5 * time.Second)
+	s.Drop = func(e world.Event) bool { return e.Machine.Office == leaf && e.Peer.Office == heldParent }
+	orderM(t, s)
+	passUntil(s, heldCloses+overtime)
+	declare(s, leaf)
+	if s.Pass(time.Second); recordedAsFailed(s, heldParent) {
+		t.Error("M was open, and is recorded as failed")
+	}
+}
+
+// The order is proposed before the closing time, and counts after it. Another comes too late.
+func TestAnOrderForPaperIsNeverRefusedAndThenCarriedOut(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, simulation.Config{Seed: 1, Federation: heldFederation, Memo: heldMemo})
+	addHonest(s, 10, time.Second, 2*time.Second) // too few for a batch, so they keep the box open for a while
+	paper := func(place int) func(simulation.Node) (bool, error) {
+		c := record.Cancellation{Credential: federation.PublicKeys(s.Federation.Credentials[leaf])[place], Cause: record.Paper}
+		order := recordtest.Signed(s.Federation, must.Get(record.NewCancellation(s.Manifest, leaf, c)))
+		order.Dispatch.Open = s.Manifest.Offices[leaf].Lanes()
+		return func(n simulation.Node) (bool, error) { return n.Order(order) }
+	}
+	last := len(s.Voters) + 1
+	passUntil(s, heldCloses-time.Second/2)
+	s.Drop = func(e world.Event) bool {
+		return e.Message == host.KindWitness && e.Machine.Office == leaf && s.Now() < heldCloses+time.Second
+	}
+	for _, m := range s.Offices[leaf] {
+		m.Turn(func() { _, _ = paper(last)(simulation.NodeOn(m)) })
+	}
+	passUntil(s, heldCloses+time.Second/10)
+	if err := insist(t, s, leaf, paper(last)); err != nil {
+		t.Errorf("an order that is in the log is refused: %v", err)
+	}
+	if insist(t, s, leaf, paper(last-1)) == nil {
+		t.Error("a late order is carried out")
 	}
 }
