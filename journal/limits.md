@@ -14,7 +14,7 @@ That would take back the promise that any one holder will do, for a lie by a who
 
 **Voters whom the final batch just misses** (*slow-voter-at-last-call*, *two-devices-different-questions*). The final batch waits only so long for dials that the office has not seen, and a credential has one place in the line. Both voters are counted as not served. Neither is ruled out by the design.
 
-**Found late, and merely open.** An office that has left out one witness waits if a second of that office fails (*returned-witness-is-not-counted*). A few seeds of the random close still strand voters (*rare-closes-strand*).
+**Found late, and merely open.** A few seeds of the random close still strand voters (*rare-closes-strand*).
 
 ## One liar among three replicas
 
@@ -47,8 +47,15 @@ The same holds for a majority of disks that are destroyed. If that is the top of
 **A false `vouch`, or a new start after a loss.** With its witnesses gone, a restored office and one that only lost power have the same bytes. `vouch` is the official's word on which it is, and without it the second would stall for good.
 A holder that is vouched for on old disks has forgotten its closings in the same way. An office that is set up anew cannot know who had voted.
 
-**Witnesses that lose the note too** (*witness-office-restored-too*). Every copy of a fact can be lost by enough faults. With one replica away, one on an old disk and the witnesses restored, the machines that answer look just as they do after a power cut that leaves one down.
-To wait in the first case is to stall in the second.
+**Witnesses that lose the note too** (*witness-office-restored-too*). With four offices or more this is [mended](bugs/witness-office-restored-too.md). With fewer, an office that lacks a replica may have one witness office left.
+If that is restored while a replica is away and another is on an old disk, the machines that answer look just as they do after a power cut that leaves one down. To wait in the first case is to stall in the second.
+With three offices the loss could be confined to times when one of them is gone, at the price of a stall if a leader dies just then. That was not built.
+
+**Witnesses that change places** (*returned-witness-is-not-counted*). If an office may restart on the word of replicas 1 and 2 of a witness office, a note that only 0 and 2 hold can be missed, since 2 may be on an old disk.
+So either the restart waits while 0 is dead, or the note waits when 0 comes back as 1 fails. We chose the second, which takes two faults at once in [each witness office](bugs/returned-witness.md).
+
+**An extension that the parent has missed** (*extended-town-cut-off*). The parent must be able to record a failure without the town. So to rule this out, the town must not serve an extension until every office above has it.
+It cannot tell a parent that is down from one that is cut off. One outage at the top would then take the extension, and with it the vote, from every town. We judged that worse than this, which takes a cut from the parent, officials who reach neither the town nor its holders, and a declaration after `extend` has failed.
 
 **Waiting for witnesses** (*restart-waits-for-witness-office*) **and holders.** An office that wrote or restarted without witnesses could be restored unnoticed, and one that counted without holders could read its ballots alone. So it waits, which the promises allow. For the same reason nobody can count if every holder's secrets are lost.
 

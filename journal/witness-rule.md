@@ -13,7 +13,7 @@ This round took the option that it had turned down: **nothing counts before witn
   We weighed a leap of terms, which a half-written leap defeats, and a second round of votes, which slows every failover and does not stop twins.
 - **Lists leave out witnesses, not followers.** See below.
 - **No witness is "partial".** The design marked a witness that had recovered without one of its peers, and did not count its office as read in full. After a blackout in which machines boot a second apart, every office would be marked, and none could start.
-  So one gap is left: two disks of one witness office lost with no moment between at which all its replicas were in touch. Or that office is restored. Either loses an entry only if the office that relies on it has one replica away and another on an old disk, or is restored too.
+  So one gap is left: two disks of one witness office lost with no moment between at which all its replicas were in touch. Or that office is restored. An office that lacks a replica [outlasts one such office](bugs/witness-office-restored-too.md), if it has three. One that is restored too does not.
 - **A new office is ready before the opening,** without witnesses, because offices are set up one by one. It confirms nothing until they are there.
 
 ## What failed on the way

@@ -15,6 +15,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The code outlived the visit, in the history and in the profile](code-outlived-the-visit.md)
 - [A cold backup was restored unnoticed](cold-backup-restored-unnoticed.md)
 - [A corrected manifest undid every order](correction-undoes-orders.md)
+- [One flipped bit cost all later proofs, with no alarm](damaged-proofs.md)
 - [A lying door can keep its voters waiting](door-keeps-voters-waiting.md)
 - [One leader could close a vote at any time](early-close.md)
 - [One fast clock kept an early declaration until the close](early-declaration-kept-by-fast-clock.md)
@@ -43,11 +44,13 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [One broken link to the leader](one-broken-link-to-the-leader.md)
 - [One stale replica hid a cancellation or a recorded failure](one-replica-says-nothing-there.md)
 - [One wrong clock, or late messages, set the office's time](one-wrong-clock-rules.md)
+- [An office that was stopped while it wrote counted as crashed](orderly-stop-not-noted.md)
 - [Commands succeeded though their output was lost](output-lost-with-status-0.md)
 - [Without CAP_NET_ADMIN, an overloaded office served little](overload-without-the-capability.md)
 - [The page said what it did not know, and kept a choice on the screen](page-said-what-it-did-not-know.md)
 - [A hidden tab joined late, and a household was cut from its batch](page-too-slow-for-its-batch.md)
 - [Paper was handed out, and listed, for a closed question](paper-for-a-closed-question.md)
+- [A cancellation was refused, and then carried out](paper-refused-then-done.md)
 - [An audit of a part passed without its parent](part-audit-passes.md)
 - [The proof of a fork was lost at a restart, and `signed` told too much](proof-of-a-fork.md)
 - [Punctual voters were dated late, or given a false reason](punctual-voters-dated-late.md)
@@ -56,9 +59,11 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Replicas answered before they had caught up](ready-before-catching-up.md)
 - [A city with many paper voters never got its record](record-never-finishes.md)
 - [`recover` failed when the holders were off](recover-times-out.md)
+- [A replica had to be restarted by hand, or could not be stopped](replica-needs-an-operator.md)
 - [A poll book or `letters.csv` that was saved again meant something else](resaved-files.md)
 - [An office could make up a batch from its own reserve](reserve-as-company.md)
 - [A restored office went on without saved ballots](restored-office-goes-on.md)
+- [A witness that came back was not counted](returned-witness.md)
 - [Rows of a list vanished or shifted, with status 0](rows-vanish.md)
 - [The backup that the guide advises could not be served](sealed-backup-cannot-serve.md)
 - [An office could share a host with its relay or holder, and nothing said so](shared-hosts.md)
@@ -66,7 +71,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A replica fetched the same piece of a log again and again](slow-link-copy-floods.md)
 - [A slow uplink was filled with repeats](slow-uplink.md)
 - [A voter on a slow line who begins just before last call is stranded](slow-voter-at-last-call.md)
+- [A replica called its sound disk old, or did not name the witnesses that it lacked](status-blames-the-wrong-thing.md)
 - [Tabs kept their own copies of a vote](tabs-kept-their-own-votes.md)
+- [Two replicas exchanged tickets without end](tickets-without-end.md)
 - ["Try again" dropped the receipts on the screen](try-again-dropped-receipts.md)
 - [A browser that was ended, or discarded a tab, lost its waiting vote](browser-lost-waiting-vote.md)
 - [Another tab's vote could be taken off the list](notice-of-a-live-vote.md)
@@ -86,3 +93,4 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`vouch` cut a damaged log, and outlasted its start](vouch.md)
 - [A stalled log, disk or client held a replica up without end](waits-without-end.md)
 - [Each reader of `/all.*` had megabytes of its own](whole-files-fill-memory.md)
+- [An entry was lost with the one witness office that knew of it](witness-office-restored-too.md)

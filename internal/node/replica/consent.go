@@ -113,7 +113,7 @@ func (r *Replica) settleVotes() {
 	if r.panel.told.term != t.term {
 		// A fence that cannot be finished would keep out every later candidate too.
 		t.plain = t.sure.len() >= r.majority()
-		if t.fence = !t.plain && (r.canRead() || len(r.log.lists) == 0); !t.plain && !t.fence && len(votes) < len(r.peers) {
+		if t.fence = !t.plain && (r.canRead(r.panel.depthFor(len(votes) == len(r.peers))) || len(r.log.lists) == 0); !t.plain && !t.fence && len(votes) < len(r.peers) {
 			return
 		}
 		t.claimedAt = r.host.Now()
@@ -132,15 +132,16 @@ func (r *Replica) holdsClaim(s panelist) bool { return s.holds.term == r.consent
 func (r *Replica) isElected() bool {
 	t, p, end := &r.consent, &r.panel, r.log.history.last()
 	unanimous := !slices.Contains(t.votes, nil)
+	d, roster := p.depthFor(unanimous), r.log.lists.roster()
 	switch {
-	case !r.written(r.holdsClaim):
+	case !r.written(r.holdsClaim, d):
 		return unanimous && r.excused()
 	case unanimous && t.sure != 0, t.plain && p.fence <= end.term:
 		return true
-	case unanimous && (r.vouchedFor() || p.wide(r.holdsClaim, r.log.lists.roster().offices)):
+	case unanimous && (r.vouchedFor() || p.wide(r.holdsClaim, roster.both.offices)):
 		return true
 	}
-	return p.read(r.holdsClaim, r.log.lists.roster())
+	return p.read(r.holdsClaim, roster, d)
 }
 
 // isClaiming reports whether this replica has a majority's votes, and waits only for witnesses.
@@ -166,12 +167,12 @@ func (r *Replica) vouchedFor() bool {
 func (r *Replica) checkWord() {
 	if r.vouched && r.election.role.leader != NoLeader {
 		r.callWitnesses(timing.PeerDoubt)
-		r.vouched = !r.canRead() || !r.written(r.hasAnsweredLately)
+		r.vouched = !r.canRead(shallow) || !r.written(r.hasAnsweredLately, shallow)
 	}
 }
 
 // excused reports whether what all replicas have agreed to counts without witnesses.
-func (r *Replica) excused() bool { return r.vouchedFor() && r.lacksWitnesses() }
+func (r *Replica) excused() bool { return r.vouchedFor() && !r.written(r.inReach, shallow) }
 
 // lacksWitnessed reports whether a witness knows of a log that went further than
 // this one. It need not hold that very entry: one of a later term rules it out.
@@ -180,14 +181,12 @@ func (r *Replica) lacksWitnessed() bool { return r.log.history.last().compare(r.
 func (r *Replica) settleEntries() {
 	t := &r.consent
 	r.noteMajority(r.inTerm(t.synced[r.id.Replica]))
-	firm := t.firm
-	if r.excused() {
-		firm = max(firm, slices.Min(t.synced))
+	if all := slices.Min(t.synced); r.excused() {
+		t.firm = max(t.firm, all)
+	} else if all > t.firm {
+		t.firm = max(t.firm, min(all, r.held(shallow)))
 	}
-	if held := r.held(); held.term == t.term {
-		firm = max(firm, held.index)
-	}
-	t.firm = firm
+	t.firm = max(t.firm, r.held(r.panel.depthFor(false)))
 	for from, index := range t.synced {
 		if index = min(index, t.firm); index > t.shown[from] {
 			must(r.acknowledge(from, index))

@@ -17,9 +17,7 @@ import (
 // stormFederations have two to six offices, and so from one witness office to four.
 var stormFederations = func() (all []*federationtest.Federation) {
 	for _, shape := range [][2]int{{1, 3}, {1, 3}, {2, 3}, {2, 3}, {3, 3}, {5, 3}, {1, 5}, {2, 5}} {
-		spec := federationtest.Flat(slices.Repeat([]int{40}, shape[0])...)
-		spec.Replicas = shape[1]
-		all = append(all, federationtest.New(spec))
+		all = append(all, newFederation(shape[0], shape[1]))
 	}
 	return all
 }()
@@ -53,6 +51,7 @@ func stormInEveryOffice(t *testing.T, seed uint64) {
 	storm := w.NewStorm(offices, gap*time.Duration(1+w.Rand.IntN(4)), statusOf)
 	storm.Worsen()
 	storm.Widen()
+	storm.Overlap = len(f.Manifest.WitnessOffices(0)) >= 3
 	for n := range 80 {
 		w.Run(w.Between(0, 2*gap))
 		g := world.Pick(w, groups)

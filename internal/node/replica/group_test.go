@@ -18,12 +18,13 @@ import (
 
 // federations has one with offices of three replicas, and one with five.
 var (
-	federations = map[int]*federationtest.Federation{3: newFederation(3), 5: newFederation(5)}
+	federations = map[int]*federationtest.Federation{3: newFederation(3, 3), 5: newFederation(3, 5)}
 	manifests   = map[int]*federation.Manifest{3: federations[3].Manifest, 5: federations[5].Manifest}
 )
 
-func newFederation(replicas int) *federationtest.Federation {
-	spec := federationtest.Flat(40, 40, 40)
+// newFederation has a parent and some towns. With up to three, each has as many witness offices as there are towns.
+func newFederation(towns, replicas int) *federationtest.Federation {
+	spec := federationtest.Flat(slices.Repeat([]int{40}, towns)...)
 	spec.Replicas = replicas
 	return federationtest.New(spec)
 }
@@ -44,12 +45,19 @@ type group struct {
 }
 
 func newGroup(t testing.TB, seed uint64, size int) *group {
+	return newGroupIn(t, seed, federations[size])
+}
+
+// newSmallGroup has only two witness offices, so that either holds a note even while a replica is missing.
+func newSmallGroup(t testing.TB) *group { return newGroupIn(t, 1, newFederation(2, 3)) }
+
+func newGroupIn(t testing.TB, seed uint64, f *federationtest.Federation) *group {
 	g := &group{World: world.New(seed, federationtest.Opens), t: t, leaders: map[uint64]int{}, proposed: map[string]uint64{}}
-	for i := range size {
-		g.machines = append(g.machines, g.add(federations[size], federation.ReplicaID{Replica: i}))
+	for i := range f.Manifest.Offices[0].Replicas {
+		g.machines = append(g.machines, g.add(f, federation.ReplicaID{Replica: i}))
 	}
-	for _, id := range manifests[size].Witnesses(0) {
-		g.witnesses = append(g.witnesses, g.add(federations[size], id))
+	for _, id := range f.Manifest.Witnesses(0) {
+		g.witnesses = append(g.witnesses, g.add(f, id))
 	}
 	for _, m := range slices.Concat(g.witnesses, g.machines) {
 		m.Start()

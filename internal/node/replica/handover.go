@@ -26,6 +26,7 @@ type Relays interface {
 const (
 	needWitnesses = iota
 	needRelays
+	needDepth // as many witnesses as an office needs that lacks a replica
 )
 
 // A handover is what a replica last found out about its way to other offices.
@@ -43,14 +44,14 @@ func (r *Replica) LineIsBusy() { r.handover.busyUntil = r.host.Now() + timing.Bu
 // considerHandover is called at each of a leader's or a waiting candidate's heartbeats.
 // It reports whether the replica has handed over.
 func (r *Replica) considerHandover() bool {
-	h, now := &r.handover, r.host.Now()
-	h.lacks = set(0).
-		with(needWitnesses, !r.written(r.answersWithin(timing.WitnessSilence))).
+	h, now, d := &r.handover, r.host.Now(), r.depthNow()
+	short := !r.written(r.answersWithin(timing.WitnessSilence), d)
+	h.lacks = set(0).with(needWitnesses, short).with(needDepth, short && d == deep).
 		with(needRelays, r.relays != nil && r.role().state == raft.StateLeader && r.relays.Silent())
 	if now < h.busyUntil { // a successor would fill it alike, and begin every run anew
 		h.lacks = 0
 	}
-	needs, successor := h.lacks.with(needWitnesses, true), NoLeader
+	needs, successor := h.lacks.with(needWitnesses, true).with(needDepth, d == deep), NoLeader
 	for i := range r.peers {
 		p := &r.peers[i]
 		// One that lacks entries would not get this replica's vote.
@@ -96,8 +97,8 @@ func (r *Replica) tryFor(lacks set) {
 		return
 	}
 	h.triedAt = now
-	h.reaches = set(0).
-		with(needWitnesses, r.written(func(s panelist) bool { return s.answered && now-s.heardAt < timing.WitnessSilence })).
+	heard := func(s panelist) bool { return s.answered && now-s.heardAt < timing.WitnessSilence }
+	h.reaches = set(0).with(needWitnesses, r.written(heard, shallow)).with(needDepth, r.written(heard, deep)).
 		with(needRelays, lacks.has(needRelays) && r.relays != nil && r.relays.Reached())
 	for i := range r.panel.panelists {
 		r.ask(&r.panel.panelists[i])

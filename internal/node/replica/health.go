@@ -43,15 +43,15 @@ func (r *Replica) waitsFor() string {
 		return r.recoveryWaitsFor()
 	case r.node == nil || r.applied < r.readyAt:
 		return fmt.Sprintf("applying its log: at entry %d of %d", r.applied, max(r.applied, r.readyAt))
-	case r.role().leader == NoLeader && r.lacksWitnessed() && r.isSure(r.id.Replica):
+	case r.role().leader == NoLeader && r.lacksWitnessed() && r.mayHaveGoneOn():
 		return fmt.Sprintf("behind: the office's witnesses know of entry %d, and this replica hears no leader that has it. "+
 			"Start the other replicas, or mend the network to them", r.panel.floor.index)
 	case r.role().leader == NoLeader && r.lacksWitnessed():
 		return r.describeLoss(r.log.history.last())
 	case r.status.Ready && !r.status.Retired && (r.isFinished() || r.isBeingSetUp()):
-	case r.lacksWitnesses() && r.heldUp():
+	case r.lacksWitnesses() && r.heldUp() && !r.written(r.inReach, shallow):
 		return "stalled: " + r.describeWitnesses() + ". Have those offices start their replicas, or mend the network to them" + seeVouch
-	case r.role().leader == NoLeader && r.needsReading() && !r.canRead():
+	case r.lacksWitnesses() && r.heldUp(), r.role().leader == NoLeader && r.needsReading() && !r.canRead(r.depthNow()):
 		return "stalled: a replica is missing, and " + r.describeWitnesses() +
 			". Bring back either; the replica may start on an empty data folder"
 	case r.status.Ready && r.status.Leader != NoLeader && !r.status.Leading && r.applied < r.chase.index && r.host.Now()-r.chase.since > farBehind:
@@ -63,6 +63,16 @@ func (r *Replica) waitsFor() string {
 		return fmt.Sprintf("applying its log: at entry %d of %d, as far as a leader confirms it", r.applied, max(r.applied, r.readyGoal.index))
 	}
 	return ""
+}
+
+// mayHaveGoneOn reports whether some replica, for all that this one knows, has the entries that the witnesses know of.
+func (r *Replica) mayHaveGoneOn() bool {
+	for i, p := range r.peers {
+		if r.isSure(i) || r.isPeer(i) && !p.heard {
+			return true
+		}
+	}
+	return !r.early && !r.vouchedFor() // its log had all that they knew of at its start
 }
 
 // needsReading reports whether this replica has waited in vain for an election that only a reading could decide.
@@ -123,6 +133,10 @@ func (r *Replica) alarmText() string {
 		return r.describeWitnesses() + ". Have those offices start their replicas, or mend the network to them. " +
 			"Until then this office can save nothing, unless an official has vouched for it"
 	}
+	if r.proofs.damaged {
+		return "the file data/" + ProofFile + " is damaged, so this replica may lack a proof against a leader that lies. " +
+			"Check the disk. To end this alarm, stop the replica and move that file to a safe place"
+	}
 	return ""
 }
 
@@ -135,7 +149,7 @@ func (r *Replica) inReach(s panelist) bool {
 	return r.answersWithin(overdue)(s)
 }
 
-func (r *Replica) lacksWitnesses() bool { return !r.written(r.inReach) }
+func (r *Replica) lacksWitnesses() bool { return !r.written(r.inReach, r.depthNow()) }
 
 func (r *Replica) describeWitnesses() string {
 	var offices []string

@@ -70,21 +70,22 @@ func (l lists) lastTwo() (last, before list) {
 	return last, before
 }
 
-func (l lists) either() absence {
-	a, b := l.lastTwo()
-	return absence{a.offices | b.offices, a.witnesses | b.witnesses}
-}
-
-// A roster says who need not be heard.
+// A roster says who is out in either of a log's last two lists, and who in both.
 type roster struct {
-	absence
-	listed bool // the log has a list
+	either, both absence
+	listed       bool // the log has a list
 }
 
 func (l lists) roster() roster {
 	a, b := l.lastTwo()
-	return roster{absence{a.offices & b.offices, a.witnesses & b.witnesses}, len(l) > 0}
+	return roster{absence{a.offices | b.offices, a.witnesses | b.witnesses}, absence{a.offices & b.offices, a.witnesses & b.witnesses}, len(l) > 0}
 }
+
+func (of roster) append(b []byte) []byte {
+	return wire.AppendBool(of.both.append(of.either.append(b)), of.listed)
+}
+
+func readRoster(in *wire.Reader) roster { return roster{readAbsence(in), readAbsence(in), in.Bool()} }
 
 // settleLists has a leader propose the next list, if one is due.
 func (r *Replica) settleLists() {
@@ -94,7 +95,8 @@ func (r *Replica) settleLists() {
 	}
 	next := last.absence
 	if next == before.absence && len(r.log.lists) != 1 {
-		if next = (absence{r.absentOffices(last.offices), r.absentWitnesses(last.witnesses)}); next == last.absence && last.index > 0 {
+		next.offices = r.absentOffices(last.offices)
+		if next.witnesses = r.absentWitnesses(last.witnesses, next.offices); next == last.absence && last.index > 0 {
 			return
 		}
 		// The first list is written in any case, once it is known which offices are there.
@@ -102,7 +104,7 @@ func (r *Replica) settleLists() {
 			return
 		}
 		// The rest must have shown that they are there, or the list could leave out one that the office needs.
-		if now := r.host.Now(); !r.written(func(s panelist) bool { return s.answered && !s.broken && now-s.heardAt < timing.PeerDoubt }) {
+		if now := r.host.Now(); !r.written(func(s panelist) bool { return s.answered && !s.broken && now-s.heardAt < timing.PeerDoubt }, r.depthNow()) {
 			r.callWitnesses(timing.Heartbeat)
 			return
 		}
@@ -115,7 +117,7 @@ func (r *Replica) settleLists() {
 
 func (r *Replica) isBack(s panelist) bool { return !s.owes && s.holds.term == r.consent.term }
 
-// absentOffices leaves out at most half of the witnesses' offices, since a note needs one of the rest.
+// absentOffices leaves out at most half of the witnesses' offices, so that the rest can hold any note.
 func (r *Replica) absentOffices(was set) set {
 	p := &r.panel
 	out, there := was&^p.spread(r.isBack).most, p.spread(r.answersWithin(timing.LeaveOutOffice)).most
@@ -127,23 +129,16 @@ func (r *Replica) absentOffices(was set) set {
 	return out
 }
 
-// absentWitnesses leaves out the silent minority of one office, and only while none is there in full.
-// That has a price: until they are taken back, they make no majority in place of the others.
-func (r *Replica) absentWitnesses(was set) (out set) {
-	p, there := &r.panel, r.answersWithin(timing.LeaveOutWitness)
-	if was != 0 {
-		back := p.count(func(s panelist) bool { return was.has(s.place) && r.isBack(s) })
-		rest := p.spread(func(s panelist) bool { return was.has(s.place) || there(s) })
-		if back > 0 || rest.full == 0 || p.spread(r.isBack).full != 0 {
-			return 0
-		}
-		return was
+// absentWitnesses leaves out each office's silent minority, while too few offices are there in full for every reading.
+func (r *Replica) absentWitnesses(was, offices set) (out set) {
+	p, answers := &r.panel, r.answersWithin(timing.LeaveOutWitness)
+	there := func(w panelist) bool { return answers(w) && (!was.has(w.place) || r.isBack(w)) }
+	s := p.spread(there)
+	if (s.full &^ offices).len() >= int(p.depthFor(false)) {
+		return 0
 	}
-	if s := p.spread(there); s.full == 0 && s.most != 0 {
-		office := bits.TrailingZeros32(uint32(s.most))
-		for _, w := range p.panelists {
-			out = out.with(w.place, w.office == office && !there(w))
-		}
+	for _, w := range p.panelists {
+		out = out.with(w.place, s.most.has(w.office) && !there(w))
 	}
 	return out
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync/atomic"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -59,6 +60,7 @@ type diskLog struct {
 	queued  []record
 	waiting []func() // to call once all that is queued is durable
 	writing bool
+	landed  atomic.Int64 // the end of the last write that is over, which no turn may have heard of yet
 }
 
 func openFiles(disk Disk, m *federation.Manifest, id federation.ReplicaID) (*diskLog, *effectFile, error) {
@@ -233,7 +235,11 @@ func (r *Replica) writeLog() {
 				return err
 			}
 		}
-		return l.file.writeAndSync(start, records)
+		err := l.file.writeAndSync(start, records)
+		if err == nil {
+			l.landed.Store(end)
+		}
+		return err
 	}, func() {
 		r.took(Sync, began)
 		r.wrote()

@@ -11,10 +11,10 @@ import (
 	"referendum/internal/node/host"
 )
 
-// Replicas 0 and 1, and one witness office, know of an entry. Then 0 is away, and the rest are put back to before it.
+// In a federation of three offices, replicas 0 and 1 and one witness office know of an entry. Then 0 is away, and the rest are put back to before it.
 func TestEntryOutlivesTheRestoreOfItsOnlyWitnessOffice(t *testing.T) {
 	known.Bug(t, "witness-office-restored-too", `which was "saved"`)
-	g := newGroup(t, 1, 3)
+	g := newSmallGroup(t)
 	g.commit("a")
 	g.Run(time.Second)
 	restore := backUp(slices.Concat(g.machines[1:2], g.witnesses[:3])...)
@@ -56,10 +56,10 @@ func TestOneLyingPeerSilencesNobody(t *testing.T) {
 	}
 }
 
-// Every witness office lacks a replica, so one of those is left out. Another of its office fails before it is back.
-func TestWitnessThatComesBackMakesAMajority(t *testing.T) {
-	known.Bug(t, "returned-witness-is-not-counted", "stalled: only 6 of the office's 9 witnesses")
-	g := newGroup(t, 1, 3)
+// The only witness office lacks a replica, which is left out. Another of that office fails before it is back.
+func TestWitnessThatComesBackMakesAMajorityOfTheOnlyOffice(t *testing.T) {
+	known.Bug(t, "returned-witness-is-not-counted", "stalled: only 2 of the office's 3 witnesses")
+	g := newGroupIn(t, 1, newFederation(1, 3))
 	g.commit("a")
 	cutPower(g.minorities()...)
 	g.keepBusy(5 * time.Second)

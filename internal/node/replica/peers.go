@@ -166,8 +166,8 @@ func (r *Replica) receive(from int, in *wire.Reader) error {
 		}
 	}
 	switch {
-	case its.compare(r.tenures[from]) < 0 && kind == kindTicket && receiver == r.life && known[from] == r.tenures[from]:
-		return nil // it knows that it is outdated
+	case its.compare(r.tenures[from]) < 0 && kind == kindTicket:
+		return nil // an outdated process is never admitted, so the two would exchange tickets without end
 	case sender != p.life || receiver != r.life || its != r.tenures[from]:
 		r.send(from, r.header(from, kindTicket))
 		return nil

@@ -1,5 +1,7 @@
 package replica
 
+import "slices"
+
 // Which witnesses are enough. A minority of each of their offices may be on old disks
 // without knowing it, so two majorities of one office may share no sound witness. A whole
 // office and a majority of it always do. Hence:
@@ -7,8 +9,34 @@ package replica
 //   - A note is written once one office holds it in full, or a majority of every office does.
 //   - The notes are read once one office has answered in full, and a majority of every office.
 //
-// An office that is left out (see lists.go) cannot hold a note by itself, so a reading needs nothing
-// of it. A witness that is left out is in no majority that holds a note, so its office is read in full without it.
+// That is enough to notice a restore. But an office that goes on without a replica also relies on its
+// witnesses against one old disk of its own, and then it may be one of their offices that is restored.
+// So what not every replica has agreed to takes two offices in place of one, and so does a recovery that misses a peer.
+//
+// An office that is left out (see lists.go) is never one of those, so a reading needs nothing of it. Where witnesses
+// are left out, the majorities of that many offices must do without them, and a reading may consist of all the others.
+
+// A depth is in how many offices a note and a reading share a sound witness.
+type depth int
+
+const (
+	shallow depth = 1
+	deep    depth = 2
+)
+
+// depthFor returns the depth for what all of the office's replicas take part in, or only a majority.
+// With fewer than three witness offices, an office could not go deep and outlast one of them.
+func (p *panel) depthFor(all bool) depth {
+	if all || len(p.offices) < 3 {
+		return shallow
+	}
+	return deep
+}
+
+// metBy reports whether some offices are enough, without those that are left out.
+func (d depth) metBy(offices set, of roster) bool {
+	return (offices &^ of.either.offices).len() >= int(d)
+}
 
 // A spread says where some of the witnesses are. Its sets hold offices, by their place in the panel.
 type spread struct {
@@ -36,36 +64,62 @@ func (s spread) founds() bool {
 }
 
 // written reports whether some witnesses are enough to hold a note of this replica.
-func (r *Replica) written(in func(panelist) bool) bool {
-	s, out := r.panel.spread(in), r.log.lists.either()
-	if len(r.log.lists) < 2 && !r.vouchedFor() && !s.founds() {
+func (r *Replica) written(in func(panelist) bool, d depth) bool {
+	if len(r.log.lists) < 2 && !r.vouchedFor() && !r.panel.spread(in).founds() {
 		return false
 	}
-	return s.full&^out.offices != 0 || r.panel.spread(func(w panelist) bool { return in(w) && !out.witnesses.has(w.place) }).most == s.all
+	return r.panel.written(in, r.log.lists.roster(), d)
+}
+
+func (p *panel) written(in func(panelist) bool, of roster, d depth) bool {
+	s, counted := p.spread(in), p.spread(func(w panelist) bool { return in(w) && !of.either.witnesses.has(w.place) })
+	return d.metBy(s.full, of) || s.most|of.both.offices == s.all && d.metBy(counted.most, of)
 }
 
 // read reports whether some witnesses know of every entry that has counted, for all that a log with this roster says.
-func (p *panel) read(in func(panelist) bool, of roster) bool {
+func (p *panel) read(in func(panelist) bool, of roster, d depth) bool {
 	// An office that has lost most of its disks knows nothing until it is told again.
 	lost := p.spread(func(w panelist) bool { return w.answered && !w.known }).most
 	s := p.spread(func(w panelist) bool { return in(w) && !lost.has(w.office) })
-	full := s.most & p.spread(func(w panelist) bool { return in(w) || of.witnesses.has(w.place) }).full
-	return full != 0 && s.most|of.offices == s.all || !of.listed && s.founds()
+	rest := s.most & p.spread(func(w panelist) bool { return in(w) || of.both.witnesses.has(w.place) }).full
+	return s.most|of.both.offices == s.all && d.metBy(s.full, of) || rest|of.both.offices == s.all || !of.listed && d == shallow && s.founds()
 }
 
 // canRead reports whether enough witnesses for a reading have answered lately.
-func (r *Replica) canRead() bool { return r.panel.read(r.hasAnsweredLately, r.log.lists.roster()) }
+func (r *Replica) canRead(d depth) bool {
+	return r.panel.read(r.hasAnsweredLately, r.log.lists.roster(), d)
+}
 
 func (r *Replica) hasAnsweredLately(s panelist) bool {
 	return s.answered && !s.broken && r.host.Now()-s.heardAt < overdue
 }
 
-// held returns the furthest of this process's notes that is written.
-func (r *Replica) held() (furthest position) {
+// held returns the last entry of this leader's term that a written note covers, or 0.
+func (r *Replica) held(d depth) uint64 {
+	furthest := position{term: r.consent.term}
 	for _, s := range r.panel.panelists {
-		if s.holds.compare(furthest) > 0 && r.written(func(o panelist) bool { return o.holds.compare(s.holds) >= 0 }) {
+		if s.holds.compare(furthest) > 0 && r.written(func(o panelist) bool { return o.holds.compare(s.holds) >= 0 }, d) {
 			furthest = s.holds
 		}
 	}
-	return furthest
+	return furthest.index
+}
+
+// depthNow returns the depth that the office's work needs at present, as far as this replica knows.
+func (r *Replica) depthNow() depth {
+	if r.node == nil {
+		return shallow
+	}
+	switch leader := r.role().leader; {
+	case r.isClaiming():
+		return r.panel.depthFor(!slices.Contains(r.consent.votes, nil))
+	case r.isPeer(leader):
+		return r.panel.depthFor(!r.peers[leader].lacks.has(needDepth))
+	}
+	for i, p := range r.peers {
+		if r.isPeer(i) && (r.isMissing(i) || p.aside || !p.sure && r.status.Leading) {
+			return r.panel.depthFor(false)
+		}
+	}
+	return shallow
 }

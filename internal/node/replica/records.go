@@ -187,7 +187,12 @@ func (f *recordFile) scan() *scanner {
 	if !f.labelled {
 		return &scanner{offset: f.label.size()}
 	}
-	s := f.scanFrom(f.label.size())
+	return f.scanAt(f.label.size())
+}
+
+// scanAt is scanFrom for many records.
+func (f *recordFile) scanAt(offset int64) *scanner {
+	s := f.scanFrom(offset)
 	s.in = bufio.NewReaderSize(s.in, int(min(f.size, bufferSize)))
 	return s
 }

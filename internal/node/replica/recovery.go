@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"referendum/federation"
+	"referendum/internal/timing"
 	"referendum/wire"
 )
 
@@ -87,6 +88,9 @@ func (r *Replica) probeAll() {
 	if rec.earlier == nil || rec.tries > 0 {
 		r.askWitnesses()
 	}
+	if rec.tries > 0 { // so that it can say at once who is in the way of an election
+		r.callWitnesses(timing.PeerDoubt)
+	}
 	r.setAlarm(backOff(probeRetry, rec.tries, 2), func() {
 		r.probeAll()
 		r.weighAnswers()
@@ -143,12 +147,12 @@ func (a *answer) append(b []byte) []byte {
 		b = wire.AppendU64(b, n)
 	}
 	b = wire.AppendBool(wire.AppendBool(wire.AppendBool(b, a.whole), a.sure), a.vouched)
-	return wire.AppendList(wire.AppendBool(a.roster.append(b), a.roster.listed), a.history, appendPosition)
+	return wire.AppendList(a.roster.append(b), a.history, appendPosition)
 }
 
 func readAnswer(in *wire.Reader) *answer {
 	a := &answer{term: in.U64(), commit: in.U64(), rest: rest{in.U64(), in.U64(), set(in.U64())}, whole: in.Bool(), sure: in.Bool(), vouched: in.Bool()}
-	a.roster, a.history = roster{readAbsence(in), in.Bool()}, readHistory(in)
+	a.roster, a.history = readRoster(in), readHistory(in)
 	if last := a.history.last(); last.term > a.term || last.index < a.commit {
 		in.Fail("an answer contradicts its own log")
 	}
@@ -196,10 +200,11 @@ func (r *Replica) weighAnswers() {
 	rec.source = r.best()
 	rec.goal = rec.answers[rec.source].history.last()
 	loss := r.findLoss()
-	if loss != "" && loss != rec.stopped {
-		r.host.Log().Error(loss)
+	news := loss != "" && loss != rec.stopped
+	if rec.stopped = loss; news {
+		r.host.Log().Error(r.recoveryWaitsFor())
 	}
-	switch rec.stopped = loss; {
+	switch {
 	case loss == "" && (!r.needsWitnesses() || r.hasReadWitnesses() || r.hasRested() || r.isVouchedFor()):
 		r.adopt()
 	case loss == "" && r.isEarly():
@@ -291,9 +296,8 @@ func (r *Replica) needsWitnesses() bool {
 
 func (r *Replica) hasReadWitnesses() bool {
 	best, p := r.recovery.answers[r.best()], &r.panel
-	answered := func(s panelist) bool { return s.answered }
-	nobodyLeft := p.count(answered) == len(p.panelists) && len(r.unanswered()) == 0
-	return nobodyLeft || p.read(answered, best.roster)
+	answered, all := func(s panelist) bool { return s.answered }, len(r.unanswered()) == 0
+	return all && p.count(answered) == len(p.panelists) || p.read(answered, best.roster, p.depthFor(all))
 }
 
 // isVouchedFor reports whether an official has said that the office was not restored, and the

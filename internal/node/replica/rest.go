@@ -33,10 +33,11 @@ func (l *diskLog) rest() rest {
 
 // writeRest needs no sync: a start that finds no such record only asks for more witnesses.
 func (r *Replica) writeRest() error {
-	if r.recovery != nil || r.superseded || r.log.writing {
+	end := max(r.log.synced, r.log.landed.Load())
+	if r.recovery != nil || r.superseded || r.log.writing && end == r.log.synced {
 		return nil
 	}
-	return r.log.file.write(r.log.synced, []record{{head: r.tenures.append([]byte{recordTenures})}, {head: []byte{recordRest}}})
+	return r.log.file.write(end, []record{{head: r.tenures.append([]byte{recordTenures})}, {head: []byte{recordRest}}})
 }
 
 // wide reports whether some witnesses share a sound one with any others that are wide, and with any reading

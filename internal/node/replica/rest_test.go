@@ -9,6 +9,7 @@ import (
 	"referendum/federation/federationtest"
 	"referendum/internal/lab/simulation/world"
 	"referendum/internal/node/host"
+	"referendum/internal/node/replica"
 )
 
 // stopInTurn leaves time for an election between one stop and the next.
@@ -29,6 +30,26 @@ func TestOfficeThatWasStoppedInGoodOrderStartsWithoutOneWitnessOffice(t *testing
 		start(g.machines...)
 		g.expectService(2 * time.Second)
 	}
+}
+
+// A server lets its work end before it closes the replica, but gives that no turn in which to hear of it.
+func TestOfficeThatWasStoppedWhileItWroteHasRestedToo(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.commit("a")
+	g.Run(time.Second)
+	g.machines[0].Disk.Mishap = func(name string, op world.Op) world.Mishap {
+		if name == replica.LogFile && op == world.Sync {
+			g.machines[0].Disk.Mishap = nil
+			g.After(0, g.machines[0].Stop)
+		}
+		return world.None
+	}
+	g.propose(0, "b")
+	g.Run(100 * time.Millisecond)
+	g.stopInTurn()
+	cutPower(g.witnesses[:3]...)
+	start(g.machines...)
+	g.expectService(2 * time.Second)
 }
 
 // The office goes on after its backup, and tells only one witness office as far as it may. That one is then away.
@@ -118,7 +139,7 @@ func TestRestTrustsNoOfficeThatAnyDiskLeavesOut(t *testing.T) {
 
 // Replica 2 is cut off while the others are copied and go on. It hears of their term from a witness, and is copied then.
 func TestTermThatARestingReplicaHadOnlyHeardOfIsNoExcuse(t *testing.T) {
-	g := newGroup(t, 1, 3)
+	g := newSmallGroup(t)
 	g.commit("a")
 	g.Run(time.Second)
 	mend := g.cutOff(2, 0, 1)

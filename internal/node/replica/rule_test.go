@@ -127,7 +127,7 @@ func TestOfficeRestartsWithoutAWitnessOfficeThatItHasLeftOut(t *testing.T) {
 // Replica 0 has a vote of replica 1 for a high term, which no witness has heard of. Replica 1 then loses its
 // disk, and goes on with replica 2 in a lower term. Replica 0 reaches only witnesses that hear of no entry.
 func TestVoteOfADeadProcessElectsNobodyBehindAFence(t *testing.T) {
-	g := newGroup(t, 1, 3)
+	g := newSmallGroup(t)
 	g.commit("a")
 	g.Run(time.Second)
 	rewind, apart := backUp(g.machines[1]), g.cutOff(2, 0, 1)
@@ -171,7 +171,7 @@ func TestVoteOfADeadProcessElectsNobodyBehindAFence(t *testing.T) {
 // Replica 2's old process sleeps, and a twin takes its place. Replica 1 restarts, and meets only the old one.
 func TestTwinsMakeNoSecondMajority(t *testing.T) {
 	for _, meetsLeader := range []bool{true, false} {
-		g := newGroup(t, 1, 3)
+		g := newSmallGroup(t)
 		g.commit("a")
 		g.settle()
 		leader, follower, old := g.machines[:1], g.machines[1:2], g.machines[2:]
@@ -360,20 +360,145 @@ func TestLeaderThatFailsStepByStepLeavesASoundMajority(t *testing.T) {
 	}
 }
 
-// Every witness office lacks a replica, so one of those is left out. It comes back, and another goes.
+// Every witness office lacks a replica, so those are left out. They come back, and others go.
 func TestWitnessThatIsLeftOutHoldsNoNote(t *testing.T) {
 	g := newGroup(t, 1, 3)
 	g.commit("a")
 	cutPower(g.minorities()...)
 	g.keepBusy(5 * time.Second)
-	cutPower(g.witnesses[1])
-	start(g.witnesses[0])
+	cutPower(g.witnesses[1], g.witnesses[5], g.witnesses[6])
+	start(g.minorities()...)
 	g.propose(0, "b")
 	g.expectStall("stalled", 0)
 	start(g.witnesses[1])
 	g.keepBusy(2 * time.Second)
 	cutPower(g.witnesses[1])
 	g.expectService(time.Second)
+}
+
+// Every office lacks a replica. In one witness office after another, that one comes back just as a second fails.
+func TestWitnessThatComesBackMakesAMajority(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.commit("a")
+	cutPower(append(g.minorities(), g.machines[2])...)
+	g.keepBusy(5 * time.Second)
+	for i, second := range []int{1, 5, 6} {
+		cutPower(g.witnesses[second])
+		start(g.minorities()[i])
+		g.expectService(time.Second)
+		g.keepBusy(4 * time.Second)
+	}
+	cutPower(g.machines...)
+	start(g.machines[1:]...)
+	g.expectService(3 * time.Second)
+}
+
+// One witness office is gone, another lacks a replica, and a machine stays down after a power cut.
+func TestOfficeThatLacksAReplicaNeedsNothingOfAnOfficeThatItHasLeftOut(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.commit("a")
+	cutPower(g.witnesses[:4]...)
+	g.keepBusy(5 * time.Second)
+	cutPower(g.machines...)
+	start(g.machines[1:]...)
+	g.expectService(3 * time.Second)
+}
+
+// Only replicas 0 and 1, and some witnesses, hear of an entry. Then each 0 is away, each 1 is put back
+// to before it, and so is the whole of the first witness office.
+func TestEntryOutlivesTheRestoreOfAWitnessOffice(t *testing.T) {
+	for name, c := range map[string]struct {
+		deaf, away, old []int
+		counts          bool
+	}{
+		"that office hears":        {deaf: []int{3, 4, 5, 6, 7, 8}},
+		"two offices hear":         {deaf: []int{6, 7, 8}, away: []int{3}, old: []int{4}, counts: true},
+		"a majority of each hears": {deaf: []int{2, 5, 8}, away: []int{3, 6}, old: []int{4, 7}, counts: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := newGroup(t, 1, 3)
+			g.commit("a")
+			g.Run(time.Second)
+			witnesses := func(places []int) (machines []*world.Machine) {
+				for _, i := range places {
+					machines = append(machines, g.witnesses[i])
+				}
+				return machines
+			}
+			restore := backUp(slices.Concat(g.machines[1:2], g.witnesses[:3], witnesses(c.old))...)
+			mend := g.sever(g.machines[:2], append(witnesses(c.deaf), g.machines[2]))
+			g.propose(0, "saved")
+			g.Run(100 * time.Millisecond)
+			back := g.machines[0].Isolate()
+			cutPower(witnesses(c.away)...)
+			restore()
+			mend()
+			if g.keepBusy(10 * time.Second); g.isCommitted("saved") != c.counts {
+				t.Errorf("that the entry has counted is %v", !c.counts)
+			}
+			back()
+			start(g.witnesses...)
+			g.expectService(10 * time.Second)
+		})
+	}
+}
+
+// One witness office is all that is left, and the leader's uplink fails.
+func TestWholeOfficeNeedsOneWitnessOfficeAndAMajorityTwo(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.commit("a")
+	cutPower(g.witnesses[:6]...)
+	g.sever(g.machines[:1], g.witnesses)
+	g.keepBusy(5 * time.Second)
+	g.commit("b")
+	g.machines[g.leader()].Kill()
+	g.expectStall("stalled: a replica is missing", 3-g.leaders[g.committed[len(g.committed)-1].Term])
+	start(g.machines...)
+	g.expectService(5 * time.Second)
+}
+
+func TestLeaderThatLacksAFollowerHandsOverToOneThatReachesTwoOffices(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.commit("a")
+	g.machines[2].Kill()
+	g.sever(g.machines[:1], g.witnesses[3:])
+	g.propose(0, "b")
+	g.await("a commit", 5*time.Second, func() bool { return g.isCommitted("b") })
+}
+
+func TestOfficeSaysAtOnceThatWitnessesHaveGoneDuringItsStart(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.machines[2].Kill()
+	g.Run(500 * time.Millisecond)
+	cutPower(g.minorities()...)
+	if g.Run(4500 * time.Millisecond); !g.says("witnesses answer") {
+		t.Errorf("replica 0 says %+v", g.node(0).Status())
+	}
+}
+
+// Replica 2 hears of one twin that has come and gone, and then of a second. Replica 1 has never met it.
+func TestOutdatedProcessSetsOffNoEndlessExchange(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.settle()
+	for range 2 {
+		back, twin := g.machines[2].Isolate(), g.machines[2].Twin(nil)
+		g.Run(time.Second)
+		twin.Kill()
+		g.machines[1].Kill()
+		g.machines[1].Start()
+		g.Run(2 * time.Second)
+		back()
+		sent := 0
+		g.Drop = func(e world.Event) bool {
+			if e.Machine == g.machines[2].ID && e.Message == host.KindReplica {
+				sent++
+			}
+			return false
+		}
+		if g.Run(time.Second); sent > 50 {
+			t.Fatalf("it has sent %d messages in a second", sent)
+		}
+	}
 }
 
 func TestFollowerThatIsFarBehindSaysSo(t *testing.T) {
@@ -514,10 +639,21 @@ func TestHungLeaderThatHearsOneFollowerStepsAside(t *testing.T) {
 }
 
 func TestFollowerThatMissesItsLeaderDoesNotCallItsDiskOld(t *testing.T) {
-	g := newGroup(t, 1, 3)
-	g.settle()
-	g.cutOff(0, 2)
-	if g.keepBusy(10 * time.Second); !strings.HasPrefix(g.node(2).Status().Waiting, "behind: ") {
-		t.Errorf("it says %+v", g.node(2).Status())
+	for _, restarts := range []bool{false, true} {
+		g := newGroup(t, 1, 3)
+		g.settle()
+		g.cutOff(0, 2)
+		if g.keepBusy(time.Second); restarts {
+			g.machines[2].Kill()
+			g.machines[2].Start()
+		}
+		for range 100 {
+			if g.keepBusy(100 * time.Millisecond); g.says(oldDisks) {
+				t.Fatalf("it says %+v", g.node(2).Status())
+			}
+		}
+		if !strings.HasPrefix(g.node(2).Status().Waiting, "behind: ") {
+			t.Errorf("it says %+v", g.node(2).Status())
+		}
 	}
 }

@@ -64,7 +64,7 @@ func storm(t *testing.T, seed uint64) *group {
 	storm.End()
 	outside.End()
 	g.Run(5 * time.Second)
-	if !storm.Damaged() && !outside.Damaged() && g.leader() == replica.NoLeader && (g.hasWholeWitnessOffice() || !g.says("witnesses answer")) {
+	if !storm.Damaged() && !outside.Damaged() && g.leader() == replica.NoLeader && (g.hasWholeWitnessOffices() || !g.says("witnesses answer")) {
 		g.await("a leader, with a minority of every office dead", 0, func() bool { return false })
 	}
 	storm.Revive()
@@ -91,10 +91,13 @@ func (g *group) expectToGoOn() {
 	g.settle()
 }
 
-func (g *group) hasWholeWitnessOffice() bool {
-	return slices.ContainsFunc(slices.Collect(slices.Chunk(g.witnesses, len(g.machines))), func(office []*world.Machine) bool {
-		return !slices.ContainsFunc(office, func(m *world.Machine) bool { return m.Program() == nil })
-	})
+// hasWholeWitnessOffices reports whether enough of them run in full for a reading that no list has prepared.
+func (g *group) hasWholeWitnessOffices() bool {
+	lacksOne := func(office []*world.Machine) bool {
+		return slices.ContainsFunc(office, func(m *world.Machine) bool { return m.Program() == nil })
+	}
+	whole := len(slices.DeleteFunc(slices.Collect(slices.Chunk(g.witnesses, len(g.machines))), lacksOne))
+	return whole >= 2 || whole == 1 && !lacksOne(g.machines)
 }
 
 // expectRestoreToBeNoticed gives each replica one of its backups, all at once.

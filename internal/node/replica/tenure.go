@@ -43,8 +43,8 @@ func readTenures(in *wire.Reader, replicas int) tenures {
 	return ts
 }
 
-// ErrOutdated ends a process whose place was taken by another, which is gone again.
-var ErrOutdated = errors.New("another process has run as this replica since this one started; start it again")
+// ErrOutdated ends a process whose place was taken by another, which is gone again. It should be opened anew.
+var ErrOutdated = errors.New("another process has run as this replica since this one started")
 
 // lastTenure is above every date in milliseconds. The limit of a tenure's number begins there, and grows like that of a term.
 const lastTenure = 1 << 48

@@ -366,8 +366,7 @@ func TestNoteThatComesBeforeAnElectionStopsIt(t *testing.T) {
 	}
 	deliver()
 	g.await("the commit", time.Second, func() bool { return g.isCommitted("late") })
-	g.expectStall(oldDisks, 2)
-	g.expectStall("behind: ", 1)
+	g.expectStall("behind: ", 1, 2)
 	mend()
 	g.settle()
 }
@@ -387,25 +386,28 @@ func TestMissingLeaderIsDeposed(t *testing.T) {
 // replica 2 loses the entry, and so do some of the six, while the others are away.
 func TestWitnessesThatForget(t *testing.T) {
 	for name, c := range map[string]struct {
-		forget func(g *group, rewindTwo func())
+		forget func(g *group, rewind func(witnesses ...int))
 		away   int
 		reason string
 	}{
-		"two are rewound": {func(_ *group, rewindTwo func()) { rewindTwo() }, 1, oldDisks},
-		"and more away":   {func(_ *group, rewindTwo func()) { rewindTwo() }, 3, "from more witnesses"},
-		"all are wiped": {func(g *group, _ func()) {
+		"two are rewound":               {func(_ *group, rewind func(...int)) { rewind(0, 3) }, 1, oldDisks},
+		"and more away":                 {func(_ *group, rewind func(...int)) { rewind(0, 3) }, 3, "from more witnesses"},
+		"two of one office are rewound": {func(_ *group, rewind func(...int)) { rewind(0, 1) }, 1, oldDisks},
+		"and the other office is away":  {func(_ *group, rewind func(...int)) { rewind(0, 1) }, 3, "from more witnesses"},
+		"and so is their third":         {func(_ *group, rewind func(...int)) { rewind(0, 1) }, 4, "from more witnesses"},
+		"all are wiped": {func(g *group, _ func(...int)) {
 			wipe(g.witnesses[:6]...)
 			cutPower(g.witnesses[:6]...)
 			start(g.witnesses[:6]...)
 		}, 0, "from more witnesses"},
-		"all are damaged": {func(g *group, _ func()) {
+		"all are damaged": {func(g *group, _ func(...int)) {
 			for _, m := range g.witnesses[:6] {
 				m.Kill()
 				m.Disk.Flip(replica.WitnessFile, 8*700)
 				m.Start()
 			}
 		}, 0, "from more witnesses"},
-		"all lose power": {func(g *group, _ func()) {
+		"all lose power": {func(g *group, _ func(...int)) {
 			cutPower(g.witnesses[:6]...)
 			start(g.witnesses[:6]...)
 		}, 0, oldDisks},
@@ -414,13 +416,21 @@ func TestWitnessesThatForget(t *testing.T) {
 			g := newGroup(t, 1, 3)
 			g.commit("a", "b", "c")
 			g.Run(time.Second)
-			rewindTwo, rewind := backUp(g.witnesses[0], g.witnesses[3]), backUp(g.machines[2])
+			var rewinds []func()
+			for _, m := range g.witnesses {
+				rewinds = append(rewinds, backUp(m))
+			}
+			rewind := backUp(g.machines[2])
 			cutPower(g.witnesses[6:]...)
 			g.cutOff(0, 1)
 			g.commit("saved")
 			g.machines[0].CutPower()
 			g.machines[2].Kill()
-			c.forget(g, rewindTwo)
+			c.forget(g, func(witnesses ...int) {
+				for _, i := range witnesses {
+					rewinds[i]()
+				}
+			})
 			cutPower(g.witnesses[6-c.away : 6]...)
 			start(g.witnesses[6:]...)
 			rewind()

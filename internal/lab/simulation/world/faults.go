@@ -189,7 +189,7 @@ func (s *Storm) mayDamage(m *Machine, office []*Machine) bool {
 			others++
 		}
 	}
-	if others >= len(office)/2 || s.restored != nil {
+	if others >= len(office)/2 || s.restored != nil && (!s.Overlap || s.restored[0] == office[0]) {
 		return false
 	}
 	s.damaged[m] = m.Program()

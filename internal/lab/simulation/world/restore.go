@@ -78,11 +78,12 @@ func (s *Storm) backUpCold(_ *Machine, office []*Machine) {
 }
 
 // restore puts a majority of an office, or all of it, back on old disks. That happens once
-// in a storm, and not while another office is short of data, which may need this one's notes.
+// in a storm, and without Overlap not while another office is short of data, which may need this one's notes.
 // An official later finds the newer disks, unless the office has gone on.
 func (s *Storm) restore(_ *Machine, office []*Machine) {
 	w := s.world
-	if s.restored != nil || s.Damaged() {
+	short := func(m *Machine) bool { _, damaged := s.damaged[m]; return damaged }
+	if s.restored != nil || s.Damaged() && (!s.Overlap || slices.ContainsFunc(office, short)) {
 		return
 	}
 	s.restored = office

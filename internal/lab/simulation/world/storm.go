@@ -12,6 +12,9 @@ import (
 // one rule of the trust model: at any time, only a minority of an office's
 // replicas has lost data or has a wrong clock. Whatever stops is started again.
 type Storm struct {
+	// Overlap lets one office be restored while others are short of data.
+	Overlap bool
+
 	world   *World
 	offices [][]*Machine
 	status  func(Program) replica.Status
