@@ -198,9 +198,9 @@ func TestAPeerThatDoesNotReadFillsOnlyItsBacklog(t *testing.T) {
 	parent := federation.ReplicaID{Office: 1}
 	n.serve(parent, n.identity(parent, nil), func(*tls.Conn) { <-t.Context().Done() })
 	a := n.peer(first)
-	body := make([]byte, 1<<20)
-	for len(a.downs) == 0 {
-		a.send(parent, body)
+	body := make([]byte, 2<<20)
+	for size := len(body); len(a.downs) == 0; size = max(size-1, 1<<20) { // a copy of one that is on its way would be left out
+		a.send(parent, body[:size])
 	}
 	if err := <-a.downs; !errors.Is(err, ErrBacklog) {
 		t.Errorf("got %v", err)
