@@ -6,6 +6,6 @@
 
 **Cause.** Any replica that was unsure and behind its witnesses took that for a restore. And witnesses that had answered a starting replica once were not called again before the election.
 
-**Fix.** A replica that has read its witnesses at the start is only "behind". A start that waits calls them every second.
+**Fix.** A replica that has read its witnesses at the start is only "behind". A start that waits calls them every second, and a candidate names those that its fence lacks without a further wait.
 
 **Tests.** `replica.TestFollowerThatMissesItsLeaderDoesNotCallItsDiskOld`, `replica.TestOfficeSaysAtOnceThatWitnessesHaveGoneDuringItsStart`.

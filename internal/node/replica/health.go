@@ -78,7 +78,7 @@ func (r *Replica) mayHaveGoneOn() bool {
 // needsReading reports whether this replica has waited in vain for an election that only a reading could decide.
 func (r *Replica) needsReading() bool {
 	if r.isClaiming() {
-		return r.host.Now()-r.consent.claimedAt >= overdue
+		return r.host.Now()-r.consent.claimedAt >= overdue || r.consent.fence && !r.panel.read(r.inReach, r.log.lists.roster(), r.depthNow())
 	}
 	return r.election.tries > politeTries && !r.isSure(r.id.Replica)
 }

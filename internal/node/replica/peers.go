@@ -49,7 +49,7 @@ type peer struct {
 	issued uint64 // the ticket that another must show to take it
 	held   uint64 // the ticket to show it
 	met    bool   // each of the two has had its place at the other
-	echoed bool   // it has known this process's tenure for the latest
+	echoed bool   // it has admitted this process, and known its tenure for the latest
 
 	// A leader goes on counting what the process before had acknowledged. That is
 	// right only for a successor that has copied that leader's log.
@@ -161,7 +161,7 @@ func (r *Replica) receive(from int, in *wire.Reader) error {
 		r.admit(from, sender)
 	}
 	if sender == p.life {
-		if r.learnTenures(from, known, running); r.superseded {
+		if r.learnTenures(from, known, running, receiver == r.life); r.superseded {
 			return nil
 		}
 	}

@@ -33,7 +33,6 @@ import (
 // witnesses. One round would not do: with five replicas, a loss can move from one
 // peer to the next just ahead of the probes.
 type recovery struct {
-	since   time.Duration // when the process started
 	began   time.Duration // this round
 	round   uint64        // random, so that an old answer never fits
 	answers []*answer     // to this round, by replica
@@ -73,7 +72,7 @@ const (
 func (r *Replica) beginRound() {
 	rec := r.recovery
 	*rec = recovery{
-		since: rec.since, began: r.host.Now(), round: r.random(), floor: r.panel.floor, stopped: rec.stopped, abandoned: rec.abandoned,
+		began: r.host.Now(), round: r.random(), floor: r.panel.floor, stopped: rec.stopped, abandoned: rec.abandoned,
 		answers: make([]*answer, len(r.peers)), earlier: rec.answers,
 	}
 	rec.answers[r.id.Replica] = r.ownAnswer()
@@ -243,7 +242,7 @@ func (r *Replica) roundIsOver() bool {
 
 func (r *Replica) waited(since time.Duration) bool {
 	now := r.host.Now()
-	return now-since >= patience && (!r.Unused() || now-r.recovery.since >= firstPatience)
+	return now-since >= patience && (!r.Unused() || now-r.openedAt >= firstPatience)
 }
 
 // findLoss says in words what the answers show to be lost, if anything.
@@ -303,14 +302,14 @@ func (r *Replica) hasReadWitnesses() bool {
 // isVouchedFor reports whether an official has said that the office was not restored, and the
 // witnesses have had time to say otherwise. A witness is never given up for its silence alone.
 func (r *Replica) isVouchedFor() bool {
-	return r.waited(r.recovery.since) && slices.ContainsFunc(r.recovery.answers, func(a *answer) bool { return a != nil && a.vouched })
+	return r.waited(r.openedAt) && slices.ContainsFunc(r.recovery.answers, func(a *answer) bool { return a != nil && a.vouched })
 }
 
 // isEarly reports whether the office is new, and no referendum has opened. Offices are set up one
 // by one, so it goes on without its witnesses. It has nothing to serve, and is unsure: its first election reads them.
 func (r *Replica) isEarly() bool {
 	now, agreed := r.Clock()
-	return r.recovery.goal.index == 0 && r.waited(r.recovery.since) && agreed && !r.hasOpened(now)
+	return r.recovery.goal.index == 0 && r.waited(r.openedAt) && agreed && !r.hasOpened(now)
 }
 
 func (r *Replica) hasOpened(now time.Time) bool {

@@ -128,15 +128,16 @@ type Replica struct {
 	relays   Relays
 	timed    func(Step, time.Duration)
 
-	log     *diskLog
-	effects *effectFile
-	life    uint64 // random: tells this process from the replica's earlier ones
-	tenure  tenure // this process's
-	tenures tenures
-	peers   []peer    // by replica number; this replica's own is unused
-	origin  time.Time // of the majority's clock
-	peak    peak
-	doubted time.Duration // since when the clocks have been far behind it, or 0
+	log      *diskLog
+	effects  *effectFile
+	life     uint64 // random: tells this process from the replica's earlier ones
+	tenure   tenure // this process's
+	openedAt time.Duration
+	tenures  tenures
+	peers    []peer    // by replica number; this replica's own is unused
+	origin   time.Time // of the majority's clock
+	peak     peak
+	doubted  time.Duration // since when the clocks have been far behind it, or 0
 
 	recovery   *recovery     // nil once the log is known to be current
 	node       *raft.RawNode // nil until the saved effects are replayed
@@ -214,8 +215,8 @@ func Open(c Config) (*Replica, error) {
 		return nil, err
 	}
 	r := &Replica{
-		recovery: &recovery{since: c.Host.Now()},
-		host:     c.Host, id: id, signer: c.Signer, machine: c.Machine, examiner: c.Examine, relays: c.Relays, finished: c.Finished, timed: c.Timed,
+		recovery: &recovery{}, openedAt: c.Host.Now(),
+		host: c.Host, id: id, signer: c.Signer, machine: c.Machine, examiner: c.Examine, relays: c.Relays, finished: c.Finished, timed: c.Timed,
 		due: c.Due, log: log, effects: effects, panel: newPanel(m, id.Office),
 		peers:   make([]peer, len(m.Offices[id.Office].Replicas)),
 		witness: &witness{offices: m.Witnessed(id)},

@@ -467,12 +467,36 @@ func TestLeaderThatLacksAFollowerHandsOverToOneThatReachesTwoOffices(t *testing.
 }
 
 func TestOfficeSaysAtOnceThatWitnessesHaveGoneDuringItsStart(t *testing.T) {
+	for gone := 2; gone <= 3; gone++ {
+		g := newGroup(t, 1, 3)
+		g.machines[2].Kill()
+		g.Run(500 * time.Millisecond)
+		cutPower(g.minorities()[:gone]...)
+		if g.Run(4500 * time.Millisecond); !g.says("witnesses answer") {
+			t.Errorf("without %d, replica 0 says %+v", gone, g.node(0).Status())
+		}
+	}
+}
+
+// Only replica 0 has heard a process whose clock was fast, and it is away while the next recovers.
+func TestPredecessorWithAFastClockDoesNotPassForATwin(t *testing.T) {
 	g := newGroup(t, 1, 3)
-	g.machines[2].Kill()
-	g.Run(500 * time.Millisecond)
-	cutPower(g.minorities()...)
-	if g.Run(4500 * time.Millisecond); !g.says("witnesses answer") {
-		t.Errorf("replica 0 says %+v", g.node(0).Status())
+	g.settle()
+	m := g.machines[2]
+	apart := g.cutOff(1, 0, 2)
+	m.Kill()
+	m.Skew = time.Minute
+	m.Start()
+	g.Run(20 * time.Millisecond)
+	m.Kill()
+	back := g.machines[0].Isolate()
+	apart()
+	m.Skew = 0
+	m.Start()
+	g.Run(1500 * time.Millisecond)
+	back()
+	if g.keepBusy(5 * time.Second); g.node(2).Superseded() {
+		t.Errorf("it says %+v", g.node(2).Status())
 	}
 }
 

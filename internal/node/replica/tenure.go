@@ -76,7 +76,10 @@ func (r *Replica) running() (s set) {
 }
 
 // learnTenures takes what a peer knows, and which of those processes it has heard lately.
-func (r *Replica) learnTenures(from int, known tenures, running set) {
+//
+// A dead predecessor has the later tenure if the clock was set back, and must not pass for a twin. Its late message
+// cannot take a place at which this process was admitted, and it has not been heard lately once this one has run for that long.
+func (r *Replica) learnTenures(from int, known tenures, running set, admitted bool) {
 	self := r.id.Replica
 	for i, t := range known {
 		if i == self || t.compare(r.tenures[i]) <= 0 {
@@ -91,8 +94,8 @@ func (r *Replica) learnTenures(from int, known tenures, running set) {
 	starting := rec != nil && !rec.copying
 	switch {
 	case own.compare(r.tenure) <= 0:
-		p.echoed = p.echoed || own == r.tenure
-	case running.has(self) && (p.echoed || !starting):
+		p.echoed = p.echoed || own == r.tenure && admitted
+	case running.has(self) && (p.echoed || !starting && r.host.Now()-r.openedAt > lately):
 		r.giveWay()
 	case starting:
 		r.takeTenure(own)
