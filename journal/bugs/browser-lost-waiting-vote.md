@@ -6,7 +6,7 @@
 
 **Cause.** The ledger's entry and the code's note were only in `localStorage`, which browsers write some 5 s later. A new tab erased the pad of every tab that held no lock, since it took that for closed.
 
-**Fix.** A note for all tabs has a copy beside its pad, which is stored before the page says that it may be closed. Each load lists what has such a copy and no note. The copy is erased with the pad, so it needs no rules of its own. The pad of a waiting vote is kept for an hour after Cast, whether or not its tab is there.
+**Fix.** A note for all tabs has a copy beside its pad, which is stored before the page says that it may be closed. Each load lists what has such a copy and no note. The copy is erased with the pad, before the page shows the end of its vote. The pad of a waiting vote is kept for an hour after Cast, whether or not its tab is there.
 
 **Failed attempt.** A hidden tab left a note, and took it back at `pagehide`. Firefox sends that event when it discards a tab too.
 

@@ -451,10 +451,18 @@ func (s *polling) endBrowser(t *testing.T) {
 	}`)
 	s.waitForGathering(first, s.Resident())
 	first.close()
-	p := s.openFallible(t, b)
+	p := s.openFallible(t, b, `const erase = Cache.prototype.delete;
+		Cache.prototype.delete = async function (pad) {
+			await new Promise((resolve) => setTimeout(resolve, 300));
+			window.late ||= document.body.innerText.includes("Vote 1 is saved") && pad.url.endsWith("copy");
+			return erase.call(this, pad);
+		}`)
 	defer s.KeepNeighbours()()
 	s.saved(p, "Vote 1 is saved")
 	p.keepsNothing()
+	if evaluate[bool](p, "window.late") {
+		t.Error("the vote's end was shown while it could still be listed again")
+	}
 }
 
 func (s *polling) removeLiveNotice(t *testing.T) {

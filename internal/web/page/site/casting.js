@@ -6,6 +6,7 @@
 
 import { client, loadedClient } from "./client.js";
 import { coded, codeOf, end, enter, forget, strike, tidy, waiting } from "./ledger.js";
+import { erase } from "./pads.js";
 import { busy, inTurn, neglected, overtaken, turns } from "./turns.js";
 
 /**
@@ -72,8 +73,10 @@ export async function cast(wallet, code, choices, gathering) {
 export async function withdraw(wallet, code) {
   return await change(wallet, async (referendum, shelf) => {
     const withdrawn = await referendum.withdraw(code, shelf);
-    if (withdrawn) dismiss(wallet);
-    return withdrawn;
+    if (!withdrawn) return false;
+    await erase(wallet); // as in vote
+    dismiss(wallet);
+    return true;
   });
 }
 
@@ -229,7 +232,7 @@ function outcomeOf({ questions, receipts, chosen }) {
  */
 async function vote(wallet, casting, shelf, signal) {
   let drawing = 0;
-  return await (await client()).vote(casting.code, shelf, (progress) => {
+  const visit = await (await client()).vote(casting.code, shelf, (progress) => {
     if (signal.aborted) return;
     // Only the queue says when the gathering is, and it stands while the connection is made again.
     const gathering = ["joining", "joined", "retrying", "blocked"].includes(progress.stage) ? casting.progress.gathering : progress.gathering;
@@ -244,6 +247,9 @@ async function vote(wallet, casting, shelf, signal) {
       changed();
     });
   }, signal, (casting.household = household()));
+  // The page may be closed as soon as it shows the end. It must leave nothing then from which the next would list the vote again.
+  if (!signal.aborted) await erase(wallet);
+  return visit;
 }
 
 /** Carries on every vote whose code is stored, and takes over those that are left to a tab out of view. */
