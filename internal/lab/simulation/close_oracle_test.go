@@ -4,7 +4,7 @@ package simulation_test
 // A voter is owed a question if it began by last call and stayed, or left only as it was told to.
 //
 //  1. Fewer than a floor of those who are owed it go unserved.
-//  2. None of them was there when its last issued run began.
+//  2. None of them was there, and owed it already, when its last issued run began.
 //  3. The log lists each of them as not served, and no honest latecomer.
 //  4. The seal calls voters uncounted only if an outage reached the hard stop. Only that excuses 1 to 3.
 //  5. None of them was told that voting had closed, or was given a time after last call.
@@ -64,7 +64,7 @@ func (e *evening) breachesOf(q int) map[string][]int {
 			breach("overcounted", isListed)
 		case standing == owed:
 			unserved = append(unserved, p.Number)
-			breach("left-behind", p.visit+sec+5*p.RoundTrip < e.lastRun[q] && !stopped)
+			breach("left-behind", e.wasThereForLastRun(p, q) && !stopped)
 			breach("in-no-count", !isListed && (!stopped || !uncounted))
 			breach("told-closed", refusal.Code == protocol.Closed)
 			breach("sent-past-last-call", p.sentPast[q])
@@ -77,6 +77,13 @@ func (e *evening) breachesOf(q int) map[string][]int {
 		found["false-uncounted"] = []int{0}
 	}
 	return found
+}
+
+// wasThereForLastRun reports whether a voter was there, and was owed a question, when its last issued run
+// began. One whom only a later extension made punctual was a latecomer then.
+func (e *evening) wasThereForLastRun(p *resident, q int) bool {
+	wasLate := q == 0 && e.lastRun[q] < e.extended && p.began > e.Day
+	return p.visit+sec+5*p.RoundTrip < e.lastRun[q] && !wasLate
 }
 
 func (p *resident) resultOf(q int) voter.Result {

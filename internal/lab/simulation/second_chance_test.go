@@ -55,6 +55,23 @@ func TestAVoterWhoChangesNetworkInTheFinalBatchIsServed(t *testing.T) {
 	}
 }
 
+// The final batch has left nobody behind, and nobody else comes.
+func TestAnExtensionInTheFinalBatchCostsNobodyTheSecondChance(t *testing.T) {
+	t.Parallel()
+	for _, noticed := range []bool{true, false} {
+		s := newTown(t, 1, 200, townCloses)
+		voters, invited := addFinalBatch(s), false
+		roam(s, voters[:1], 1, noticed)
+		voters[0].RoundTrip = 600 * time.Millisecond // so that the order is there before this voter is back
+		voters[1].Watch = func(_ *simulation.Voter, p voter.Progress) { invited = invited || p.Stage == voter.Invited }
+		for !invited && s.Now() < townCloses {
+			s.Run(10 * time.Millisecond)
+		}
+		orderM(t, s)
+		expectSaved(t, s, voters)
+	}
+}
+
 func TestVotersWhoKeepLeavingCannotHoldTheFinalBatchForLong(t *testing.T) {
 	t.Parallel()
 	s := newTown(t, 1, 200, townCloses)

@@ -55,6 +55,7 @@ func (l *Line) thinAnswer(v *voter) time.Duration {
 }
 
 // A lastRun is what decides the fate of the last run that a lane has under way, after its last call.
+// An extension changes nothing for a run that is under way, since that has left no reserve behind.
 type lastRun struct {
 	enough   bool // others who asked in time make a batch of their own, or the whole roll has come
 	settled  bool // nobody else is expected
@@ -88,7 +89,12 @@ func (r lastRun) fate() fate {
 // or recalls. At a lane's hard stop it gives up the runs that have not ended.
 func (l *Line) finishRuns(now time.Time) {
 	var held []*batch
-	for lane := range (l.hours.called &^ (l.hours.stopped | l.hours.closing | l.Box.Closed())).All() {
+	called := l.hours.called
+	for _, b := range l.batches {
+		b.called |= b.lanes & l.hours.called
+		called |= b.called
+	}
+	for lane := range (called &^ (l.hours.stopped | l.hours.closing | l.Box.Closed())).All() {
 		b := l.lastBatch(lane)
 		if b == nil {
 			continue
@@ -141,6 +147,9 @@ func (l *Line) lastBatch(lane int) (last *batch) {
 
 func (l *Line) describe(b *batch, lane int, now time.Time) lastRun {
 	r, left := lastRun{answered: b.collected, settled: l.hours.sure.Has(lane)}, 0
+	if !l.hours.called.Has(lane) {
+		r.settled = !l.awaits().Has(lane)
+	}
 	for v, wanted := range l.unplaced(federation.Lane(lane)) {
 		if wanted&l.inTime(v) != 0 {
 			left++

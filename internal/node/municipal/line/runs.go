@@ -24,6 +24,7 @@ type batch struct {
 	omits     federation.Lanes // those that some of its voters want besides
 	wanting   census           // its voters who are still in it
 	short     federation.Lanes // those of its lanes that too few of them have answered
+	called    federation.Lanes // those of its lanes that have been past last call since it began
 	began     time.Duration
 	patient   bool       // it is worth a wait not to lose a member
 	abandoned bool       // it is to end void
