@@ -30,9 +30,15 @@ The fork is [proved](bugs/proof-of-a-fork.md), and the audit fails. A voter who 
 No signature helps, since the liar signs both of its accounts. That part is impossible to mend. Two other lies are not, and are merely open: a peer can depose each leader by naming a higher term, and silence a replica until its restart by inventing a twin.
 Signed tenures would stop the second, which is the one that the test shows. The first would still stop the office, unless terms rose only on a majority's signed word, which Raft lacks. The messages that we know to crash a replica are refused (`TestLeaderCannotStopAFollowerWithAFalseMessage`).
 
-**A leader that hides unserved voters** (*leader-hides-unserved*), **and a door that hides them from the leader** (*door-keeps-voters-waiting*). A waiting voter's request is at one machine. If that one drops it and goes on saying "queued", every other machine
+**A leader that hides unserved voters** (*leader-hides-unserved*). A waiting voter's request is at one machine. If that one drops it and goes on saying "queued", every other machine
 gets the same messages as if the voter had never come. So no rule of theirs can count it. Followers could add their own doors' voters to a close, but a small office's voters all try one door first, and that may be the liar's.
-A mend must change every voter's program, to join at two doors or to hold a majority's fresh word that it is in line. A voter whom a leader refuses does hold a signed refusal, which contradicts the sealed log.
+A follower now signs the leader's word that a voter is in line, but sees only a mark, and so cannot hold the leader to it. A voter whom a leader refuses does hold a signed refusal, which contradicts the sealed log.
+
+**A door that delays its voters** (*door-delays-its-voters*). A voter [leaves a door](bugs/door-keeps-voters-waiting.md) that cannot show that the leader has it. That takes 20 s, since an honest door under load may hold a join for 7 s, and a confirmation may be lost or wait behind an invitation.
+By then the office may have closed. A door can also pass a join on and drop its invitation; the voter is then listed. Only a voter who stays connected to two doors would be safe, which doubles every office's connections and shows each voter to a second possible liar. It was not built.
+
+**A door that feigns a blackout** (*door-feigns-blackout*). All of a small office's voters may be at one door. If their network fails, that door alone can say so, and a liar sends the same notes. Checking the joins' signatures would not help, since it can cut real voters off.
+To believe it costs time, up to the hard stop. Not to believe it costs a town its vote, so we believe it.
 False times or a false blackout at a door, and its power over places in the line, have the same root: what it tells a waiting voter is one machine's word.
 
 **A leader that withholds service** (*leader-withholds-service*). To its followers, a leader that serves none of its own door's voters looks like that of an empty town. One that voids the runs of theirs looks like one whose relays are dead, since only it talks to them.

@@ -28,6 +28,8 @@ const (
 	KindVoid       Kind = 22 // Void
 	KindAgain      Kind = 23 // empty or TooLate: join again, with a fresh key
 	KindRefusal    Kind = 24 // a signed Refusal
+	// KindConfirmation goes only to a voter whose join is wary.
+	KindConfirmation Kind = 25 // a signed Confirmation
 	// KindBriefing answers KindEnquiry.
 	KindBriefing Kind = 31 // Briefing
 )

@@ -27,6 +27,8 @@ type Join struct {
 	// Unsure is set if the voter may have answered a run that counted. The office first
 	// sends the receipts of any that did, and then queues the voter for what it has left.
 	Unsure bool
+	// Wary is set if the voter wants a [Confirmation] while it waits.
+	Wary bool
 	// Term is that of the last run that it answered, if it has not heard how that ended.
 	// The leader of an earlier term cannot know either.
 	Term uint64
@@ -49,8 +51,17 @@ func (j *Join) Append(b []byte) []byte {
 	b = j.Offer.Append(wire.AppendU32(append(b, j.Credential[:]...), int(j.Lanes)))
 	b = append(append(b, j.Salt[:]...), j.Signature[:]...)
 	b = j.Ticket.Append(wire.AppendDuration(wire.AppendDuration(b, j.Work), j.Waited))
-	return wire.AppendU64(wire.AppendBool(b, j.Unsure), j.Term)
+	flags := 0
+	if j.Unsure {
+		flags |= flagUnsure
+	}
+	if j.Wary {
+		flags |= flagWary
+	}
+	return wire.AppendU64(wire.AppendU8(b, flags), j.Term)
 }
+
+const flagUnsure, flagWary = 1, 2
 
 // Frame encodes j.
 func (j *Join) Frame() []byte { return j.Append(append(make([]byte, 0, 320), byte(KindJoin))) }
@@ -63,7 +74,11 @@ func ParseJoin(body []byte) (j Join, err error) {
 	r.Fill(j.Salt[:])
 	r.Fill(j.Signature[:])
 	j.Work, j.Waited, j.Ticket = r.Duration(), r.Duration(), ReadTicket(r)
-	j.Unsure, j.Term = r.Bool(), r.U64()
+	flags := r.U8()
+	if flags > flagUnsure|flagWary {
+		r.Fail("a join has the unknown flags %d", flags)
+	}
+	j.Unsure, j.Wary, j.Term = flags&flagUnsure != 0, flags&flagWary != 0, r.U64()
 	return j, r.Done()
 }
 
@@ -88,7 +103,7 @@ func ReadTicket(r *wire.Reader) Ticket {
 	return Ticket{Lanes: federation.Lanes(r.U32()), Asked: int64(r.U64())}
 }
 
-// Queued tells voters that the leader still has them. It is for display only.
+// Queued tells voters that the leader still has them. It proves nothing; a [Confirmation] does.
 type Queued struct {
 	Waiting int // voters in the queue
 	Needed  int // the fewest with which a batch starts before last call
@@ -98,19 +113,26 @@ type Queued struct {
 
 // Frame encodes q.
 func (q Queued) Frame() []byte {
-	var gathering int64
-	if !q.Gathering.IsZero() {
-		gathering = q.Gathering.UnixMilli()
-	}
-	return wire.AppendU64(wire.AppendU32(wire.AppendU32([]byte{byte(KindQueued)}, q.Waiting), q.Needed), uint64(gathering))
+	return appendGathering(wire.AppendU32(wire.AppendU32([]byte{byte(KindQueued)}, q.Waiting), q.Needed), q.Gathering)
 }
 
 // ParseQueued decodes the body of a frame.
 func ParseQueued(body []byte) (q Queued, err error) {
 	r := wire.NewReader(body)
-	q.Waiting, q.Needed = r.U32(), r.U32()
-	if gathering := int64(r.U64()); gathering != 0 {
-		q.Gathering = time.UnixMilli(gathering).UTC()
-	}
+	q.Waiting, q.Needed, q.Gathering = r.U32(), r.U32(), readGathering(r)
 	return q, r.Done()
+}
+
+func appendGathering(b []byte, at time.Time) []byte {
+	if at.IsZero() {
+		return wire.AppendU64(b, 0)
+	}
+	return wire.AppendU64(b, uint64(at.UnixMilli()))
+}
+
+func readGathering(r *wire.Reader) time.Time {
+	if at := int64(r.U64()); at != 0 {
+		return time.UnixMilli(at).UTC()
+	}
+	return time.Time{}
 }

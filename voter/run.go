@@ -21,6 +21,8 @@ func (s *Session) take(kind protocol.Kind, body []byte) error {
 		return s.takeTicket(body)
 	case kind == protocol.KindQueued:
 		return s.queued(body)
+	case kind == protocol.KindConfirmation:
+		return s.takeConfirmation(body)
 	case kind == protocol.KindRefusal:
 		return s.refused(body)
 	case kind == protocol.KindAgain:
@@ -73,12 +75,12 @@ func (s *Session) joinFrame() []byte {
 		})
 		salt := sig.Random(c.Rand)
 		last, _ := s.wallet.Unsettled()
-		s.join = &protocol.Join{Lanes: s.wanted(), Salt: [16]byte(salt[:]), Work: c.Work + s.disk, Unsure: s.unsure, Term: last.Term()}
+		s.join = &protocol.Join{Lanes: s.wanted(), Salt: [16]byte(salt[:]), Work: c.Work + s.disk, Unsure: s.unsure, Wary: true, Term: last.Term()}
 		if c.Keys != nil { // or else it asks only for a refusal
 			s.join.Offer = s.offer(s.wanted())
 		}
 		s.join.Sign(c.Manifest, c.Office, &c.Key)
-		s.told = false
+		s.told, s.trust.mark = false, protocol.MarkOf(c.Manifest, new(s.join.Request(c.Manifest)))
 	}
 	s.join.Waited, s.join.Ticket = s.now-s.started, s.wallet.Ticket
 	return s.join.Frame()
@@ -104,6 +106,7 @@ func (s *Session) weary() bool {
 }
 
 func (s *Session) reportJoined() {
+	s.trust.joined, s.trust.withheld = s.now, nil
 	s.out.report(Progress{Stage: Joined, Replica: s.dialer.replicas[s.dialer.chosen.replica]})
 }
 
@@ -132,7 +135,7 @@ func (s *Session) queued(body []byte) error {
 		s.dialer.found()
 		s.dialer.dialAt = s.now
 	default:
-		s.out.report(Progress{Stage: Queued, Count: queued.Waiting, Needed: queued.Needed, Gathering: queued.Gathering})
+		s.reportQueued(queued)
 	}
 	return nil
 }

@@ -45,6 +45,7 @@ type Session struct {
 
 	out          outbox
 	dialer       dialer
+	trust        trust
 	started, now time.Duration // before Start, started is how long the voter has waited already
 	timer        time.Duration // as last set
 	reach        time.Duration // how long the chosen connection took to speak
@@ -159,6 +160,7 @@ func (s *Session) hear(c *call, kind protocol.Kind) {
 	if s.dialer.chosen == nil {
 		s.dialer.choose(c)
 		s.reach, s.newsBy, s.join = s.now-c.dialled, s.now+timing.Forgotten, nil
+		s.trust.until = s.now + timing.Unconfirmed + s.reach
 		if kind != protocol.KindRefusal { // a door that takes a join answers with a ticket
 			s.reportJoined()
 		}
@@ -193,6 +195,9 @@ func (s *Session) Timer(now time.Duration) []Effect {
 	if s.dialer.chosen != nil && s.newsBy <= now {
 		s.fail(s.dialer.chosen, errForgotten)
 	}
+	if s.dialer.chosen != nil && s.trust.until <= now {
+		s.fail(s.dialer.chosen, errUnconfirmed)
+	}
 	return s.flush()
 }
 
@@ -209,7 +214,7 @@ func (s *Session) flush() []Effect {
 	s.prepareRerun()
 	at := min(s.dialer.deadline(), s.prepareAt)
 	if s.dialer.chosen != nil {
-		at = min(at, s.newsBy)
+		at = min(at, s.newsBy, s.trust.until)
 	}
 	if at < s.timer {
 		s.timer = at
@@ -268,8 +273,9 @@ func (s *Session) fail(c *call, cause error) {
 			wait = min(wait, timing.MostPause) // it was worked out on a clock that may be slow
 		}
 		d.found()
+		d.next, wait = s.putOff(c, wait)
 		// Up to a quarter more, so that those who were refused together return apart.
-		d.next, d.dialAt = c.replica, s.now+wait+time.Duration(s.random()%uint64(wait/4+1))
+		d.dialAt = s.now + wait + time.Duration(s.random()%uint64(wait/4+1))
 	case spoke && !errors.Is(cause, errSilent), !slices.ContainsFunc(crowded, func(sign error) bool { return errors.Is(cause, sign) }):
 		d.round.plain++
 	}

@@ -29,6 +29,10 @@ const (
 	// Forgotten is how long a voter goes without any word from the leader before it
 	// takes its join for lost.
 	Forgotten = 5 * QueuedEvery
+	// ConfirmEvery is how often two replicas sign that word for a voter, and Unconfirmed is how
+	// long the voter stays at a door without that.
+	ConfirmEvery = 3 * QueuedEvery
+	Unconfirmed  = 2 * Forgotten
 	// LeaderWait is how long a door keeps voters once it has lost its leader.
 	LeaderWait = 2 * time.Second
 	// Unheard is how long a door keeps a voter while its leader sends it nothing. The

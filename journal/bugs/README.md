@@ -16,9 +16,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A cold backup was restored unnoticed](cold-backup-restored-unnoticed.md)
 - [A corrected manifest undid every order](correction-undoes-orders.md)
 - [One flipped bit cost all later proofs, with no alarm](damaged-proofs.md)
-- [A lying door can keep its voters waiting](door-keeps-voters-waiting.md)
+- [A lying door could keep its voters waiting for good](door-keeps-voters-waiting.md)
 - [One leader could close a vote at any time](early-close.md)
 - [One fast clock kept an early declaration until the close](early-declaration-kept-by-fast-clock.md)
+- [An extension took the second chance from a final batch](extension-in-the-final-batch.md)
 - [An extension in overtime did not reach those in line](extension-in-overtime.md)
 - [An extension was known only to the town](extension-known-only-to-the-town.md)
 - [A relay and one voter could find out whose a token is](failed-ballot-recast.md)

@@ -241,6 +241,8 @@ func (d *Door) Note(note Note) {
 		d.glance(d.term, d.Host.Now()+timing.JoinTime, note.Body)
 	case Report:
 		d.report()
+	case Confirm:
+		d.Outbox.Add(d.leader, Note{Kind: Confirmed, Body: d.Signer.Statement(protocol.PurposeConfirmation, note.Body).Append(nil)})
 	}
 	for _, stay := range note.Stays {
 		switch g := d.byStay[stay]; {

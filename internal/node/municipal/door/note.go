@@ -18,12 +18,13 @@ type Kind uint8
 // The kinds of note.
 const (
 	// To the leader, each of one stay.
-	Joined   Kind = 1 // an encoded Arrival
-	Answered Kind = 2 // the voter's answer
-	Left     Kind = 3 // the voter's connection closed; nothing, or Goodbye
-	Drained  Kind = 4 // all who had connected before a Drain have joined or gone; its body, and no stay
-	Troubled Kind = 5 // the door's last Trouble; no stay
-	Lost     Kind = 6 // a voter's packets have stopped; its place on the roll, and no stay, since it may be between two
+	Joined    Kind = 1 // an encoded Arrival
+	Answered  Kind = 2 // the voter's answer
+	Left      Kind = 3 // the voter's connection closed; nothing, or Goodbye
+	Drained   Kind = 4 // all who had connected before a Drain have joined or gone; its body, and no stay
+	Troubled  Kind = 5 // the door's last Trouble; no stay
+	Lost      Kind = 6 // a voter's packets have stopped; its place on the roll, and no stay, since it may be between two
+	Confirmed Kind = 7 // the body of a Confirm, as this replica's statement; no stay
 
 	// To a door.
 	Tell    Kind = 16 // a frame for each of the voters
@@ -32,6 +33,7 @@ const (
 	Drain   Kind = 19 // last call has passed; no stay
 	Report  Kind = 20 // send Troubled; no stay
 	Glance  Kind = 21 // a Drain at last call itself, which waits for a join only if one can be on its way
+	Confirm Kind = 22 // the body of a protocol.Confirmation, for a follower to sign; no stay
 )
 
 // Goodbye is the body of Left for a voter who has chosen to go.

@@ -12,7 +12,7 @@ import (
 // arrive takes a join from a door.
 func (l *Line) arrive(at stay, a *door.Arrival) {
 	v := &voter{
-		stay: at, index: a.Voter, request: a.Request(l.manifest), lanes: a.Lanes & l.office.Lanes(), offer: &a.Offer, unsure: a.Unsure,
+		stay: at, index: a.Voter, request: a.Request(l.manifest), lanes: a.Lanes & l.office.Lanes(), offer: &a.Offer, unsure: a.Unsure, wary: a.Wary,
 		asked: time.UnixMilli(a.Ticket.Asked), began: time.UnixMilli(a.Began), waited: a.Waited, joined: l.Host.Now(), since: l.now().Add(-a.Waited),
 		pace: run.Pace{RoundTrip: min(max(a.RoundTrip, 0), timing.Slowest), Work: min(a.Work, timing.Slowest)},
 	}

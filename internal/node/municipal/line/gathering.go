@@ -151,4 +151,6 @@ func (l *Line) tellWait(voters ...*voter) {
 	l.note(door.Tell, queued.Frame(), others...)
 	queued.Gathering = l.calendar.at
 	l.note(door.Tell, queued.Frame(), timed...)
+	l.confirm(others, time.Time{})
+	l.confirm(timed, l.calendar.at)
 }

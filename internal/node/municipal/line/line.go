@@ -70,22 +70,23 @@ type Line struct {
 	manifest *federation.Manifest
 	office   *federation.Office
 
-	stays     map[stay]*voter // those who are connected
-	present   map[int]*voter  // those who are waiting or seated, by place on the roll
-	awaited   map[int]absence // those who have gone, and for whom a close waits
-	ledger    ledger
-	pasts     map[int]*past
-	seen      big.Int // a bit for each place on the roll that has joined in this term
-	queue     queue
-	policy    policy
-	batches   []*batch // oldest first
-	byID      map[shuffle.RunID]*batch
-	audiences map[shuffle.RunID]*audience
-	hours     hours
-	troubles  troubles
-	blackout  blackout
-	lateness  lateness
-	calendar  calendar
+	stays      map[stay]*voter // those who are connected
+	present    map[int]*voter  // those who are waiting or seated, by place on the roll
+	awaited    map[int]absence // those who have gone, and for whom a close waits
+	ledger     ledger
+	pasts      map[int]*past
+	seen       big.Int // a bit for each place on the roll that has joined in this term
+	queue      queue
+	policy     policy
+	batches    []*batch // oldest first
+	byID       map[shuffle.RunID]*batch
+	audiences  map[shuffle.RunID]*audience
+	confirming map[string]confirmation // by its body
+	hours      hours
+	troubles   troubles
+	blackout   blackout
+	lateness   lateness
+	calendar   calendar
 
 	offset   time.Time     // turns the host's steady clock into the office's time
 	timed    bool          // it has been agreed in this term
@@ -104,8 +105,8 @@ func New(config Config) *Line {
 	l := &Line{
 		Config: config, manifest: m, office: office,
 		stays: map[stay]*voter{}, present: map[int]*voter{}, pasts: map[int]*past{},
-		awaited: map[int]absence{},
-		byID:    map[shuffle.RunID]*batch{}, audiences: map[shuffle.RunID]*audience{},
+		awaited: map[int]absence{}, confirming: map[string]confirmation{},
+		byID: map[shuffle.RunID]*batch{}, audiences: map[shuffle.RunID]*audience{},
 		policy: newPolicy(m.Mixing), queue: newQueue(),
 		offset: config.Host.Wall().Add(-config.Host.Now()), offsetAt: config.Host.Now() - time.Hour, stale: true,
 	}

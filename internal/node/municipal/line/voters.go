@@ -46,6 +46,9 @@ type voter struct {
 	unsure   bool             // it may have answered a run before this stay
 	reopened federation.Lanes // extended after it may have been refused them
 	told     federation.Lanes // those whose receipts it has been sent
+
+	wary      bool         // it wants confirmations
+	confirmed confirmation // the last that it was sent, without the voters
 }
 
 // Note takes a note that a door sent in this term.
@@ -55,6 +58,8 @@ func (l *Line) Note(from int, note door.Note) {
 		l.drained(from, note.Body)
 	case door.Troubled:
 		l.hearTrouble(from, note.Body)
+	case door.Confirmed:
+		l.hearConfirmed(from, note.Body)
 	case door.Lost:
 		l.hearLost(note.Body)
 	}
@@ -161,6 +166,7 @@ func (l *Line) tellQueued() {
 		// At a busy office nearly everyone has only just come, and is about to hear more.
 		l.tellWait(slices.DeleteFunc(l.connectedVoters(), func(v *voter) bool { return now-v.joined < timing.Stagger })...)
 		l.forgetAbsent()
+		l.forgetUnconfirmed()
 	}
 	l.wakeIn(l.queuedAt + timing.QueuedEvery - now)
 }

@@ -1,0 +1,154 @@
+package simulation_test
+
+// This file has a door's lies about the line.
+
+import (
+	"testing"
+	"time"
+
+	"referendum/federation"
+	"referendum/internal/lab/known"
+	"referendum/internal/lab/simulation"
+	"referendum/internal/node/host"
+	"referendum/internal/node/municipal/door"
+	"referendum/internal/timing"
+	"referendum/protocol"
+	"referendum/shuffle"
+	"referendum/sig"
+	"referendum/voter"
+	"referendum/wire"
+)
+
+// lure has one voter try the liar's door first.
+func (l *liar) lure(victim *simulation.Voter) {
+	l.s.WrapSession = func(v *simulation.Voter, session simulation.Session) simulation.Session {
+		if v == victim {
+			return sideDoor(session, l.id.Replica)
+		}
+		return session
+	}
+}
+
+// soothe takes a connection from the real code, and sends it the same frames every so often.
+func (l *liar) soothe(conn host.Conn, frames ...[]byte) {
+	if l.kept == nil {
+		l.kept = map[host.Conn]bool{}
+	}
+	if l.kept[conn] {
+		return
+	}
+	l.kept[conn] = true
+	var repeat func()
+	repeat = func() {
+		for _, frame := range frames {
+			l.host.Reply(conn, frame)
+		}
+		l.host.After(300*time.Millisecond, repeat)
+	}
+	repeat()
+	l.host.After(0, func() { l.Disconnected(conn, host.Goodbye) })
+}
+
+// answerJoinsWith has a door pass on no join, and keep repeating a frame instead.
+func (l *liar) answerJoinsWith(frame []byte) {
+	l.takes = append(l.takes, func(conn host.Conn, _ []byte) []byte {
+		l.soothe(conn, frame)
+		return nil
+	})
+}
+
+func TestADoorCannotKeepItsVotersOutOfTheLine(t *testing.T) {
+	t.Parallel()
+	queued := protocol.Queued{Waiting: 1}.Frame()
+	putOff := func(wait time.Duration) func(*liar) {
+		return func(l *liar) {
+			l.answerJoinsWith(protocol.Refusal{Code: protocol.Backoff, RetryAfter: wait}.Frame(l.signer))
+		}
+	}
+	for name, lie := range map[string]func(*liar){
+		"it says queued":       func(l *liar) { l.answerJoinsWith(queued) },
+		"it asks for joins":    func(l *liar) { l.answerJoinsWith(protocol.Frame(protocol.KindAgain, nil)) },
+		"it puts off often":    putOff(time.Second),
+		"it puts off for long": putOff(time.Hour),
+		"it repeats a confirmation": func(l *liar) {
+			l.replies = append(l.replies, func(conn host.Conn, frame []byte) []byte {
+				if kind, _ := protocol.Split(frame); kind == protocol.KindConfirmation {
+					l.soothe(conn, queued, frame)
+				}
+				return frame
+			})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newTown(t, 1, 200, 45*time.Second)
+			l, victim := lyingDoor(s), arriving(s, 3*time.Second, 50*time.Millisecond)
+			addFinalBatch(s)
+			l.lure(victim)
+			lie(l)
+			if s.Run(time.Minute); len(l.kept) == 0 || !hasVoted(victim) {
+				t.Errorf("%s: after lies on %d connections the voter has: %+v", lieWorks, len(l.kept), victim.Results)
+			}
+		})
+	}
+}
+
+func TestNobodyLeavesAnHonestDoor(t *testing.T) {
+	t.Parallel()
+	const closes = 5 * time.Minute
+	s := newTown(t, 1, 200, closes)
+	voters := addHonest(s, protocol.MaxPlaces+1, 3*time.Second, 20*time.Second)
+	s.WrapSession = func(v *simulation.Voter, session simulation.Session) simulation.Session {
+		return sideDoor(session, v.Number%2)
+	}
+	voters[0].RoundTrip, voters[1].RoundTrip = timing.SlowLine, timing.SlowLine
+	for _, v := range voters {
+		joined := false
+		v.Watch = func(v *simulation.Voter, p voter.Progress) {
+			if joined = joined || p.Stage == voter.Queued; joined && p.Stage == voter.Retrying {
+				t.Errorf("at %v voter %d leaves its door: %v", s.Now(), v.Number, p.Err)
+			}
+		}
+	}
+	s.After(time.Minute, s.Offices[leaf][2].CutPower)
+	if s.Run(closes / 2); saved(s) > 0 {
+		t.Fatal("the voters did not have to wait")
+	}
+	expectSaved(t, s, voters)
+}
+
+// The voter leaves the door after timing.Unconfirmed, and by then the office has closed.
+func TestADoorCannotMakeAVoterMissTheClose(t *testing.T) {
+	known.Bug(t, "door-delays-its-voters", "is in no count")
+	s := newTown(t, 1, 200, townCloses)
+	l, voters := lyingDoor(s), addFinalBatch(s)
+	l.lure(voters[0])
+	l.answerJoinsWith(protocol.Queued{Waiting: 1}.Frame())
+	if s.Run(2 * townCloses); !voters[0].Done {
+		t.Fatal("the door's voter is still waiting")
+	}
+	if seal := s.Seal(leaf, 0); seal.Saved()+seal.NotServed < uint64(len(voters)) {
+		t.Error("the door's voter is in no count")
+	}
+}
+
+// The door sends just what it would if its voters' network had failed before last call.
+func TestADoorCannotFeignABlackout(t *testing.T) {
+	known.Bug(t, "door-feigns-blackout", "has not closed")
+	s := newTown(t, 1, 200, townCloses)
+	l, lost := lyingDoor(s), []door.Note{}
+	offer := shuffle.Offer{Pad: sig.NewExchange([32]byte{1: 1}).Public}
+	s.Run(townLastCall - 5*time.Second)
+	for i := range 5 {
+		key := s.Federation.Credentials[leaf][i].Key()
+		place, _ := s.Federation.Rolls[leaf].Index(key.Public())
+		join := protocol.Join{Credential: key.Public(), Lanes: federation.Lane(0), Offer: offer, Ticket: protocol.Ticket{Asked: s.Wall().UnixMilli()}}
+		l.passOn(door.Stay(1+i), door.Arrival{Join: join, Voter: place, Began: s.Wall().UnixMilli()})
+		lost = append(lost, door.Note{Kind: door.Left, Stays: []door.Stay{door.Stay(1 + i)}}, door.Note{Kind: door.Lost, Body: wire.AppendU32(nil, place)})
+	}
+	s.Run(4 * time.Second)
+	l.host.Send(s.Leader(leaf).ID, host.KindDoor, door.EncodeNotes(l.Replica().Term, lost))
+	if s.Run(2 * time.Minute); s.Seal(leaf, 0) == nil {
+		t.Error("after two minutes the office has not closed")
+	}
+}

@@ -1,0 +1,68 @@
+package voter
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"referendum/federation"
+	"referendum/internal/timing"
+	"referendum/protocol"
+)
+
+// This file limits how long one door can keep a voter on its own word. A door could pass on no
+// join, and make up all that the leader would say, but for a confirmation.
+
+var errUnconfirmed = errors.New("the office has not confirmed that it has the voter in line")
+
+// trust is what a voter knows of its place in the line.
+type trust struct {
+	mark   protocol.Mark // of its last join
+	joined time.Duration // when a door took that
+	until  time.Duration // when the chosen connection is given up, unless the join is confirmed
+
+	gathering time.Time        // the last time that was confirmed
+	withheld  *protocol.Queued // names another, and is shown once that is confirmed too
+
+	putOffBy    federation.ReplicaID // the door that has had the voter ask again
+	putOffUntil time.Duration        // for how long it may go on with that, or zero if none has
+}
+
+func (s *Session) takeConfirmation(body []byte) error {
+	c, t := &s.config, &s.trust
+	confirmation, err := protocol.CheckConfirmation(c.Manifest, c.Office, body, c.Memo)
+	i := slices.IndexFunc(confirmation.Places, func(p protocol.Place) bool { return p.Mark == t.mark })
+	if i < 0 {
+		return err
+	}
+	made := min(t.joined+confirmation.Places[i].Held, s.now)
+	t.until, t.gathering, t.putOffUntil = max(t.until, made+timing.Unconfirmed+s.reach), confirmation.Gathering, 0
+	if t.withheld != nil && t.withheld.Gathering.Equal(t.gathering) && !s.unsettled() {
+		s.reportQueued(*t.withheld)
+	}
+	return nil
+}
+
+// reportQueued shows how the line stands. A voter goes home for a gathering, so none is shown on a door's word.
+func (s *Session) reportQueued(q protocol.Queued) {
+	if s.trust.withheld = nil; !q.Gathering.IsZero() && !q.Gathering.Equal(s.trust.gathering) {
+		s.trust.withheld = &q
+		return
+	}
+	s.out.report(Progress{Stage: Queued, Count: q.Waiting, Needed: q.Needed, Gathering: q.Gathering})
+}
+
+// putOff returns where and when to ask again after a temporary refusal. That is at the same door
+// and as late as it says, until it has put the voter off for timing.Forgotten.
+func (s *Session) putOff(c *call, wait time.Duration) (replica int, _ time.Duration) {
+	t, door := &s.trust, s.dialer.replicas[c.replica]
+	if t.putOffUntil == 0 || t.putOffBy != door {
+		t.putOffBy, t.putOffUntil = door, c.dialled+timing.Forgotten
+	}
+	left := t.putOffUntil - s.now
+	if wait < left {
+		return c.replica, wait
+	}
+	t.putOffUntil = 0
+	return s.dialer.after(c.replica), min(wait, max(left, timing.RetryAfter))
+}
