@@ -5,16 +5,17 @@ import (
 	"time"
 
 	"referendum/internal/lab/known"
+	"referendum/internal/lab/simulation"
 	"referendum/voter"
 )
 
 // twoDevices has a voter of the final batch wait on a second device too, from each of some moments.
 // The two take the place from each other about once a second.
-func twoDevices(t *testing.T, second voter.Choices) {
+func twoDevices(t *testing.T, first, second voter.Choices) {
 	for step := range 8 {
 		s := townWith(t, 1, 200, hours{0, townCloses}, hours{0, townCloses})
 		voters := addFinalBatch(s)
-		voters[0].Choices = voter.Choices{0: 0, 1: 0}
+		voters[0].Choices = first
 		other := voters[0].Plan
 		other.Arrives, other.Choices, other.RoundTrip = townLastCall-4*time.Second+time.Duration(step)*300*time.Millisecond, second, 400*time.Millisecond
 		s.AddVoter(other)
@@ -29,11 +30,27 @@ func twoDevices(t *testing.T, second voter.Choices) {
 
 func TestOneOfTwoDevicesInTheFinalBatchVotes(t *testing.T) {
 	t.Parallel()
-	twoDevices(t, voter.Choices{0: 0, 1: 0})
+	twoDevices(t, voter.Choices{0: 0, 1: 0}, voter.Choices{0: 0, 1: 0})
 }
 
 func TestASecondDeviceWithFewerQuestionsCostsNoVote(t *testing.T) {
-	known.Bug(t, "two-devices-different-questions", "question 0 has 39 ballots of 40")
 	t.Parallel()
-	twoDevices(t, voter.Choices{1: 0})
+	twoDevices(t, voter.Choices{0: 0, 1: 0}, voter.Choices{1: 0})
+}
+
+func TestADeadDeviceWithMoreQuestionsKeepsNoOtherOut(t *testing.T) {
+	t.Parallel()
+	s := townWith(t, 1, 200, hours{0, townCloses}, hours{0, townCloses})
+	voters := addFinalBatch(s)
+	other := voters[0].Plan
+	other.Arrives, other.Choices = townLastCall-500*time.Millisecond, voter.Choices{1: 0}
+	voters[0].Choices, voters[0].Silent, voters[0].Returns = voter.Choices{0: 0, 1: 0}, true, townCloses
+	s.After(other.Arrives, voters[0].Vanish)
+	expectSaved(t, s, []*simulation.Voter{s.AddVoter(other)})
+}
+
+func TestTwoDevicesWithAQuestionEachBothVote(t *testing.T) {
+	known.Bug(t, "two-devices-different-questions", "has 39 ballots of 40")
+	t.Parallel()
+	twoDevices(t, voter.Choices{0: 0}, voter.Choices{1: 0})
 }

@@ -63,6 +63,9 @@ func (l *Line) admit(v *voter) {
 	now, earlier := l.now(), l.present[v.index]
 	l.keepHours(now)
 	if refusal := l.screen(v, earlier); refusal.Code != 0 {
+		if earlier != nil && refusal.RetryAfter == timing.RetryAfter {
+			earlier.rivalBy = l.Host.Now() + 2*timing.RetryAfter + timing.Detour(v.pace.RoundTrip)
+		}
 		l.dismiss(v, refusal)
 		return
 	}
@@ -97,6 +100,8 @@ func (l *Line) screen(v, earlier *voter) protocol.Refusal {
 		return protocol.Refusal{Code: protocol.Reserved}
 	case earlier != nil && earlier.state == seated:
 		return protocol.Refusal{Code: protocol.Reserved, RetryAfter: timing.RetryAfter}
+	case earlier != nil && l.outranks(earlier, v):
+		return protocol.Refusal{Code: protocol.Superseded, RetryAfter: timing.RetryAfter}
 	case delay > 0:
 		return protocol.Refusal{Code: protocol.Backoff, RetryAfter: delay}
 	case earlier == nil && !v.rerun && l.queue.len() >= MaxWaiting:
@@ -104,4 +109,11 @@ func (l *Line) screen(v, earlier *voter) protocol.Refusal {
 		return protocol.Refusal{Code: protocol.Overloaded, RetryAfter: timing.RetryAfter}
 	}
 	return protocol.Refusal{}
+}
+
+// outranks reports whether a device keeps its place against another with the same credential. It does if it wants
+// all that the other does, and more that will soon have no batch. Earlier the newer wins, since this one may be dead.
+func (l *Line) outranks(earlier, v *voter) bool {
+	more := l.inTime(earlier) &^ v.lanes
+	return more != 0 && v.lanes&^earlier.lanes == 0 && !v.asked.Equal(earlier.asked) && l.firstLastCall(more).Sub(l.now()) < timing.Forgotten
 }

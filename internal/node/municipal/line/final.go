@@ -44,7 +44,7 @@ func (l *Line) awaitDropped(v *voter, cut bool) {
 		now := l.Host.Now()
 		wait = v.batch.began + max(timing.Silence(now-v.joined)+timing.Reach, l.thinAnswer(v)) - now
 	}
-	l.await(v, max(wait, timing.Resent+v.pace.RoundTrip)+timing.Detour(v.pace.RoundTrip))
+	l.await(v, max(wait, timing.Resent+v.pace.RoundTrip, v.rivalBy-l.Host.Now())+timing.Detour(v.pace.RoundTrip))
 }
 
 // thinAnswer returns how long a member's invitation and answer take on the thinnest line that is served.

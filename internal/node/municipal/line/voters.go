@@ -36,6 +36,7 @@ type voter struct {
 	since   time.Time     // from when it counts as waiting
 	turn    uint64        // orders those in the queue who have waited equally long
 	rerun   bool          // its last run came to nothing through no fault of its own
+	rivalBy time.Duration // when another device that was refused its place will have asked again
 
 	batch    *batch // while it is seated
 	position int    // in that batch
