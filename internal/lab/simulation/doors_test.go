@@ -81,6 +81,26 @@ func TestNoOutageOfAddedDoorsCostsAPunctualVoterTheVote(t *testing.T) {
 	}
 }
 
+// A voter's word for when it began holds until the office has heard everyone.
+func TestAFailingAddedDoorLetsNoLyingLatecomerIn(t *testing.T) {
+	t.Parallel()
+	for name, fail := range map[string]func(*evening){
+		"it stays down": func(e *evening) { e.Doors[leaf][0].Kill() },
+		"it flaps":      (*evening).flap,
+	} {
+		for step := range 4 {
+			e := newEvening(t, 1, setting{Questions: 2, Gap: 3 * sec, Day: 10 * sec, Overtime: time.Minute, Crowd: 45, Spread: 3 * sec, AddedDoors: 2})
+			e.After(e.Day-time.Duration(step)*sec-sec/2, func() { fail(e) })
+			for _, p := range e.add(40, e.closes(0)+sec+sec/10, e.closes(0)+2*sec) {
+				p.lies = true
+			}
+			if breaches := e.play(); len(breaches) > 0 {
+				t.Errorf("%s, step %d: %v", name, step, breaches)
+			}
+		}
+	}
+}
+
 // enquire asks an added door where a credential stands.
 func enquire(s *simulation.Simulation, credential sig.PublicKey) (voted []int, err error) {
 	m, err := s.Doors[leaf][0], errors.New("there was no reply")

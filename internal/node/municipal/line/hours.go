@@ -31,8 +31,9 @@ type hours struct {
 	logged ballotbox.Clock // as last proposed
 
 	drainedFor time.Time // the moment about which the doors were last asked
-	drainedTo  time.Time // the latest about which all have answered
+	drainedTo  time.Time // the latest about which all have answered, and whoever a failing door had turned away has joined
 	unheard    int       // a bit for each door that has yet to answer
+	down       int       // and for each whose link has broken since its last note
 }
 
 func (l *Line) opens(lane int) time.Time {
@@ -131,6 +132,11 @@ func (l *Line) settle(lastCall time.Time, after time.Duration, reached func(time
 	if reached(lastCall.Add(time.Duration(1+min(len(l.office.Doors), timing.DoorsTried))*timing.Unheard + timing.Reach)) {
 		return true // a door that is silent or cut off has lost its voters to the others
 	}
+	// One that is known to be down will not answer, and holds a voter up no longer than a silent one.
+	answered := h.unheard == 0 || h.unheard&^h.down == 0 && reached(h.drainedFor.Add(timing.Unheard))
+	if answered && l.Host.Now() >= l.troubles.detoured {
+		h.drainedTo = h.drainedFor // a door that fails later has none of those voters
+	}
 	by := lastCall.Add(after)
 	if reached(by) && by.After(h.drainedFor) {
 		h.drainedFor, h.unheard = by, 1<<(len(l.office.Replicas)+len(l.office.Doors))-1
@@ -140,16 +146,17 @@ func (l *Line) settle(lastCall time.Time, after time.Duration, reached func(time
 		}
 		l.tellDoors(call)
 	}
-	return !by.After(h.drainedTo) && l.Host.Now() >= l.troubles.detoured
+	if h.down>>len(l.office.Replicas) != 0 && !reached(by.Add(timing.WayBack(0, l.breadth()))) {
+		return false // some are still dialling an added door that is down
+	}
+	return !by.After(h.drainedTo)
 }
 
 func (h *hours) call() []byte { return wire.AppendU64(nil, uint64(h.drainedFor.UnixMilli())) }
 
 func (l *Line) drained(replica int, call []byte) {
 	if bytes.Equal(call, l.hours.call()) {
-		if l.hours.unheard &^= 1 << replica; l.hours.unheard == 0 {
-			l.hours.drainedTo = l.hours.drainedFor
-		}
+		l.hours.unheard &^= 1 << replica
 		l.stale = true
 	}
 }

@@ -159,9 +159,10 @@ func (l *Line) LinkDown(peer federation.ReplicaID) {
 	}
 	now := l.Host.Now()
 	l.drained(peer.Replica, l.hours.call())
-	if l.manifest.IsDoor(peer) { // those who are dialling it have further to go
+	if l.manifest.IsDoor(peer) && l.hours.down&(1<<peer.Replica) == 0 { // those who are dialling it have further to go
 		l.troubles.detoured = now + timing.WayBack(0, l.breadth())
 	}
+	l.hours.down |= 1 << peer.Replica
 	for _, v := range l.connectedVoters() {
 		if v.door == peer.Replica {
 			l.expect(timing.Regather)
