@@ -10,9 +10,11 @@ That would take back the promise that any one holder will do, for a lie by a who
 
 **A run that is called void, and counted.** The receipt needs the ballot, so the wallet must keep every ballot that it was told is void. It keeps eight for each question, since a liar can ask for any number. A voter changes doors after six, so only a leader can go further.
 
-**A burst on a slow line** (*burst-on-a-slow-line*). [slow-uplink.md](bugs/slow-uplink.md) says what was tried.
+**A line that turns slow.** Runs that are already on it share it, and may all be void. Only a limit on every fast line would prevent that, and a city needs hundreds of runs at once. See [slow-uplink.md](bugs/slow-uplink.md).
 
-**Voters whom the final batch just misses** (*slow-voter-at-last-call*, *two-devices-different-questions*). The final batch waits only so long for dials that the office has not seen, and a credential has one place in the line. Both voters are counted as not served. Neither is ruled out by the design.
+**A slow voter whom the final batch just misses** (*slow-voter-at-last-call*). The final batch waits only so long for dials that the office has not seen. The voter is counted as not served.
+
+**Two devices with a question each** (*two-devices-different-questions*). A credential has one seat in a run. To serve both, the final batch would have to run once for each question. Each further run risks a dropout that voids it for everyone, and one voter could ask for 32, so it was not built.
 
 **Found late, and merely open.** A few seeds of the random close still strand voters (*rare-closes-strand*).
 

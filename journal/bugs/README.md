@@ -27,6 +27,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A seal called non-voters uncounted although all who came had voted](false-uncounted.md)
 - [Receipts and proofs were replaced unseen](files-replaced-unseen.md)
 - [A final run was given up with too little overtime left](final-run-staked-on-short-overtime.md)
+- [An added door that kept failing let lying latecomers in](flapping-door-lets-liars-in.md)
 - [At the close, followers flooded their leader with openings](followers-flood-their-leader.md)
 - [A footer got a code, and ids were rounded](footers-and-rounded-ids.md)
 - [The log forked with one old disk in each office](fork-with-one-old-disk-in-each-office.md)
@@ -67,6 +68,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A witness that came back was not counted](returned-witness.md)
 - [Rows of a list vanished or shifted, with status 0](rows-vanish.md)
 - [The backup that the guide advises could not be served](sealed-backup-cannot-serve.md)
+- [A second device with fewer questions cost a vote](second-device-with-fewer-questions.md)
 - [An office could share a host with its relay or holder, and nothing said so](shared-hosts.md)
 - [Voters on slow lines never got a join through](slow-lines-never-joined.md)
 - [A replica fetched the same piece of a log again and again](slow-link-copy-floods.md)

@@ -23,10 +23,11 @@ The leader's notes to its witnesses waited behind them, so it handed over, to a 
 - A leader whose request is on its way does not hand over.
 
 All 300 were then served in 14 of 15 runs, after 60 to 110 s, where their ballots alone need 55. In the other, runs that had started before the line was known to be slow shared it until their limit of a minute, and 54 voters met the hard stop.
-The limit is now the 90 s that a run's key allows. A larger burst can still pass that (*burst-on-a-slow-line*). To hold runs back on one relay's word, or until the line has proved fast, would let one liar slow a city, or slow every office's first runs.
+The limit is now the 90 s that a run's key allows. And until one request has got through quickly in a leader's term, only two are sent. Other runs take their voters' answers meanwhile, and are given up if both crawl.
+That costs a burst of first runs one round to a relay, and no single relay can prolong it. A line that turns slow later is still shared by the runs that are on it.
 
 **Not taken.** The kernel's count of unacknowledged bytes: a proxy or a paused process acknowledges too. A longer fixed wait: it slows every failover, and some line is always slower.
 
 **Cost.** One small packet for each long message between offices. A relay that dies in the middle of a slow transfer is noticed up to 1.5 s later. On a slow line, a dead link is noticed after 20 s, and the line idles while a batch answers.
 
-**Tests.** `TestNothingIsSentAgainWhileItsLastCopyIsOnItsWay`, `TestBothEndsHearOfAMessageThatIsSlowToArrive`, `TestARelayThatIsStillTakingInARequestIsNotLost`, `TestARelayThatPretendsToBeSlowLosesItsRun`, `TestOnASlowLineRunsStartOneAtATime`, `TestALeaderWhoseRequestFillsTheLineDoesNotHandOver`, `TestALinkHasLongerToAnswerWhileTheLineIsSlow`, `TestAHolderIsSentTheKeySetWithOneWarrantOnly`.
+**Tests.** `TestNothingIsSentAgainWhileItsLastCopyIsOnItsWay`, `TestBothEndsHearOfAMessageThatIsSlowToArrive`, `TestARelayThatIsStillTakingInARequestIsNotLost`, `TestARelayThatPretendsToBeSlowLosesItsRun`, `TestOnASlowLineRunsStartOneAtATime`, `TestABurstOfRunsFitsASlowLine`, `TestALeaderWhoseRequestFillsTheLineDoesNotHandOver`, `TestALinkHasLongerToAnswerWhileTheLineIsSlow`, `TestAHolderIsSentTheKeySetWithOneWarrantOnly`.

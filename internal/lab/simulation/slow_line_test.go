@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"referendum/federation"
-	"referendum/internal/lab/known"
 	"referendum/internal/lab/simulation"
 	"referendum/internal/lab/simulation/world"
 	holding "referendum/internal/node/holder"
@@ -103,12 +102,14 @@ func TestOnASlowLineRunsStartOneAtATime(t *testing.T) {
 	s := newTown(t, 1, 1000, 2*time.Minute)
 	voters, most := addHonest(s, 5*townMixing.Batch, time.Second, 6*time.Second), 0
 	slowRequests(s, 6*time.Second)
-	for passUntil(s, 14*time.Second); s.Now() < time.Minute; s.Pass(100 * time.Millisecond) {
+	before := 0 // a run that has been mixed counts for a few more milliseconds, until the log has its entry
+	for passUntil(s, 14*time.Second); s.Now() < time.Minute; s.Pass(20 * time.Millisecond) {
 		if s.Now() == 14*time.Second {
 			voters = append(voters[:len(voters):len(voters)], addHonest(s, 3*townMixing.Batch, 15*time.Second, 16*time.Second)...)
 		}
 		if s.Now() > 15*time.Second {
-			most = max(most, simulation.NodeOn(s.Leader(leaf)).Status().Runs.InFlight)
+			now := simulation.NodeOn(s.Leader(leaf)).Status().Runs.InFlight
+			most, before = max(most, min(now, before)), now
 		}
 	}
 	if most != 1 || saved(s) <= len(voters)-townMixing.Floor {
@@ -134,7 +135,7 @@ func TestALeaderWhoseRequestFillsTheLineDoesNotHandOver(t *testing.T) {
 }
 
 func TestABurstOfRunsFitsASlowLine(t *testing.T) {
-	known.Bug(t, "burst-on-a-slow-line", "requests share the line")
+	t.Parallel()
 	const alone = 40 * time.Second
 	s := newTown(t, 1, 2000, 10*time.Minute)
 	addHonest(s, 5*townMixing.Batch, 3*time.Second, 3*time.Second+100*time.Millisecond)

@@ -23,6 +23,21 @@ func (r *run) summed(request []byte, err error) {
 		r.void()
 		return
 	}
+	r.awaitTurn(request, r.n.Host.Now())
+}
+
+// awaitTurn sends the request once the line has room for it. If that takes long the run is given
+// up, since its key would not last, and its voters wait in the queue instead.
+func (r *run) awaitTurn(request []byte, since time.Duration) {
+	if now := r.n.Host.Now(); !r.sent && !r.n.hasRoomToSend() {
+		if r.n.ownLineCrawls() || now-since >= timing.MixLimit {
+			r.void()
+		} else {
+			r.setTimer(now+timing.Soon, func() { r.awaitTurn(request, since) })
+		}
+		return
+	}
+	r.sent = true
 	r.n.relays[r.relay].request = len(request)
 	r.wait = wait{size: len(request), began: r.n.Host.Now(), limit: timing.MixLimit}
 	r.ask(protocol.TopicMix, request)

@@ -103,15 +103,41 @@ func (n *Runner) Slow(peer federation.ReplicaID) {
 }
 
 // Full reports whether another run would only share a slow line with one that is under way, so that
-// both might come too late. It takes half of the relays to show that the line is this office's own.
+// both might come too late.
 func (n *Runner) Full() bool {
-	crawling := 0
+	return len(n.runs) > 0 && n.ownLineCrawls() || !n.fast && n.crawling() > 0 && len(n.runs) >= trials
+}
+
+// ownLineCrawls takes half of the relays to show that, or all the trials of a line that has not been fast yet.
+func (n *Runner) ownLineCrawls() bool {
+	return 2*n.crawling() >= len(n.relays) || !n.fast && n.crawling() >= trials
+}
+
+func (n *Runner) crawling() (relays int) {
 	for i := range n.relays {
 		if n.relays[i].crawls {
-			crawling++
+			relays++
 		}
 	}
-	return len(n.runs) > 0 && 2*crawling >= len(n.relays)
+	return relays
+}
+
+// trials is how many requests to mix may be under way until one has shown the line to be fast.
+// With two, no single relay can keep that from being shown.
+const trials = 2
+
+// hasRoomToSend reports whether another request can go without the risk that all come too late.
+func (n *Runner) hasRoomToSend() bool {
+	if n.fast {
+		return true
+	}
+	sent := 0
+	for _, r := range n.runs {
+		if r.sent {
+			sent++
+		}
+	}
+	return sent == 0 || sent < trials && !n.ownLineCrawls()
 }
 
 // lineIsSlow reports whether any relay's answer may be waiting behind a long message. They
@@ -142,9 +168,10 @@ func (n *Runner) Relayed(from federation.ReplicaID, d protocol.Dispatch) {
 	i := slices.Index(n.office.Relays, from)
 	if d.Topic == protocol.TopicKey {
 		n.stock(i, d.Body)
-	} else if r := n.byID[d.Run]; r != nil && r.relay == i && r.stage != answering && !r.busy {
+	} else if r := n.byID[d.Run]; r != nil && r.relay == i && r.sent && !r.busy {
 		if c := &n.relays[i]; d.Topic != protocol.TopicPads { // after which the run is still on the line
 			c.crawls, c.slowSigns = c.slowSigns >= crawlSigns, 0
+			n.fast = !c.crawls && d.Topic != protocol.TopicLost || n.fast && !n.ownLineCrawls()
 		}
 		r.relayed(d)
 	}

@@ -30,6 +30,7 @@ type run struct {
 
 	stage     stage
 	busy      bool // with work outside the turn, so it takes no input
+	sent      bool // its request to mix has gone
 	abandoned bool
 	recheck   bool // as in its Batch
 

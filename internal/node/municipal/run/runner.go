@@ -39,6 +39,7 @@ type Runner struct {
 	byID      map[shuffle.RunID]*run
 	relays    []relay
 	nextRelay int
+	fast      bool // a request to mix has got through quickly in this term, and most have not crawled since
 	effects   []Effect
 }
 
