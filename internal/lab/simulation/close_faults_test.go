@@ -145,7 +145,8 @@ func (e *evening) extend() {
 
 // A deaf session hears nothing while its network is cut, and what it dials or sends then goes nowhere.
 // The office sees a connection end when the voter hangs up, as behind a proxy that fails, or when
-// its frames have gone unacknowledged for as long as a server allows.
+// its frames have gone unacknowledged for as long as a server allows. A connection that has lost a
+// frame is dead for good, since no stream goes on with a hole in it.
 type deaf struct {
 	simulation.Session
 	cuts   *int
@@ -156,24 +157,27 @@ func newDeaf(session simulation.Session, cuts *int) deaf {
 	return deaf{session, cuts, map[voter.Link]time.Duration{}}
 }
 
-func (d deaf) drop(effects []voter.Effect) []voter.Effect {
-	if *d.cuts == 0 {
-		return effects
-	}
+func (d deaf) drop(now time.Duration, effects []voter.Effect) []voter.Effect {
 	for i, e := range effects {
-		if e.Action == voter.Dial {
+		if e.Action == voter.Send && *d.cuts > 0 && !d.isDead(e.Link) {
+			d.missed[e.Link] = now
+		} else if e.Action == voter.Dial && *d.cuts > 0 {
 			effects[i].Data = protocol.Enquiry{}.Frame() // the door gets no join
 		}
 	}
-	return slices.DeleteFunc(effects, func(e voter.Effect) bool { return e.Action == voter.Send })
+	return slices.DeleteFunc(effects, func(e voter.Effect) bool { return e.Action == voter.Send && d.isDead(e.Link) })
 }
 
-func (d deaf) Start(now time.Duration) []voter.Effect { return d.drop(d.Session.Start(now)) }
-func (d deaf) Timer(now time.Duration) []voter.Effect { return d.drop(d.Session.Timer(now)) }
+func (d deaf) isDead(link voter.Link) bool {
+	_, dead := d.missed[link]
+	return dead
+}
+
+func (d deaf) Start(now time.Duration) []voter.Effect { return d.drop(now, d.Session.Start(now)) }
+func (d deaf) Timer(now time.Duration) []voter.Effect { return d.drop(now, d.Session.Timer(now)) }
 
 func (d deaf) Frame(now time.Duration, link voter.Link, frame []byte) []voter.Effect {
-	if *d.cuts == 0 {
-		delete(d.missed, link)
+	if *d.cuts == 0 && !d.isDead(link) {
 		return d.Session.Frame(now, link, frame)
 	}
 	if first, found := d.missed[link]; !found {
