@@ -17,6 +17,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A corrected manifest undid every order](correction-undoes-orders.md)
 - [One flipped bit cost all later proofs, with no alarm](damaged-proofs.md)
 - [A lying door could keep its voters waiting for good](door-keeps-voters-waiting.md)
+- [A door with a bad link kept its voters until the close](door-with-a-bad-link.md)
 - [One leader could close a vote at any time](early-close.md)
 - [One fast clock kept an early declaration until the close](early-declaration-kept-by-fast-clock.md)
 - [An extension took the second chance from a final batch](extension-in-the-final-batch.md)

@@ -16,6 +16,7 @@ import (
 	"referendum/internal/lab/simulation/world"
 	"referendum/internal/node/annex"
 	"referendum/internal/node/host"
+	"referendum/internal/node/municipal/door"
 	"referendum/protocol"
 	"referendum/sig"
 )
@@ -98,6 +99,37 @@ func TestAFailingAddedDoorLetsNoLyingLatecomerIn(t *testing.T) {
 				t.Errorf("%s, step %d: %v", name, step, breaches)
 			}
 		}
+	}
+}
+
+// Replica 2 is every voter's first door. Its link to the leader passes what Raft needs, and little else.
+func TestADoorWithABadLinkKeepsNoVoter(t *testing.T) {
+	t.Parallel()
+	const breaksEvery = 2500 * time.Millisecond
+	has := func(e world.Event, kind door.Kind) bool {
+		_, notes, _ := door.ParseNotes(e.Body)
+		return e.Message == host.KindDoor && slices.ContainsFunc(notes, func(n door.Note) bool { return n.Kind == kind })
+	}
+	for name, lost := range map[string]func(time.Duration, world.Event) bool{
+		"only the first joins pass": func(now time.Duration, e world.Event) bool {
+			return e.Machine.Replica == 2 && e.Message == host.KindDoor && now%breaksEvery > 100*time.Millisecond
+		},
+		"no answer passes": func(_ time.Duration, e world.Event) bool { return e.Machine.Replica == 2 && has(e, door.Answered) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newTown(t, 1, 200, townCloses)
+			useDoor(s, 2)
+			voters := addHonest(s, 60, townLastCall-8*time.Second, townLastCall)
+			s.Drop = func(e world.Event) bool { return e.Machine.Office == leaf && lost(s.Now(), e) }
+			ends := [2]*world.Machine{s.Offices[leaf][0], s.Offices[leaf][2]}
+			for at := 2 * breaksEvery; at < 2*townCloses; at += breaksEvery {
+				for i, m := range ends {
+					s.After(at, func() { m.Turn(func() { m.Program().LinkDown(ends[1-i].ID) }) })
+				}
+			}
+			expectSaved(t, s, voters)
+		})
 	}
 }
 

@@ -173,7 +173,8 @@ func TestAVoterWhoseLeaderFallsWhileItsJoinIsHeldStillGetsItsTicket(t *testing.T
 
 func TestBeatsRepeatTheTicketAndSlowDown(t *testing.T) {
 	p := newPorch(t)
-	conn, _ := p.stay(0)
+	conn, stays := p.stay(0)
+	p.Note(Note{Kind: Echo, Body: wire.AppendU64(nil, uint64(stays[0]))})
 	ticket, last, beats := p.expectTicket(conn), p.Now(), 0
 	for p.Now() < time.Minute {
 		p.Note(Note{Kind: Tell}) // the leader is there, with nothing for this voter

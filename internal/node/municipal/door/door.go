@@ -49,6 +49,7 @@ type Door struct {
 
 	post
 	watch
+	probe
 }
 
 // A guest is a connected voter.
@@ -67,6 +68,9 @@ type guest struct {
 	ticket   []byte        // the frame, once a join of it has been checked
 	expect   protocol.Kind // the one frame that it may send now, or 0
 	stale    bool          // a frame may still come that it sent before it was told to join again
+
+	unanswered time.Duration // since when it has joined with no sign that the leader has it, or never
+	cutIn      uint64        // the last term in which a broken link made it join again
 
 	voter  int              // on the roll
 	unsure bool             // it may have answered a run
@@ -101,16 +105,12 @@ func (d *Door) Follow(leader int, term uint64) {
 		return
 	}
 	d.gainLeader()
-	for _, g := range d.guests {
-		if d.byStay[g.stay] == g {
-			d.restart(g, nil)
-		}
-	}
+	d.rejoinAll()
 }
 
 // Connected takes a new connection.
 func (d *Door) Connected(conn host.Conn, opening host.Opening) {
-	g := &guest{conn: conn, accepted: opening.Accepted, held: opening.Held, briefed: opening.Briefed, asked: opening.Accepted, expect: protocol.KindJoin}
+	g := &guest{conn: conn, accepted: opening.Accepted, held: opening.Held, briefed: opening.Briefed, asked: opening.Accepted, expect: protocol.KindJoin, unanswered: never}
 	d.guests, d.byConn[conn] = append(d.guests, g), g
 	if !d.ticking {
 		d.ticking = true
@@ -131,7 +131,8 @@ func (d *Door) tick() {
 			d.refuse(g, protocol.Unavailable, sig.PublicKey{})
 		case g.undated && d.knowsTime():
 			d.restart(g, nil)
-		case g.undated && now-g.joined >= timing.Unheard, g.stay != 0 && now-max(d.heard, g.joined) >= timing.Unheard:
+		case g.undated && now-g.joined >= timing.Unheard, g.stay != 0 && now-max(d.heard, g.joined) >= timing.Unheard,
+			now-g.unanswered >= timing.Unheard:
 			d.cutOff()
 			d.refuse(g, protocol.Unavailable, sig.PublicKey{})
 		case now >= g.beatDue():
@@ -140,6 +141,7 @@ func (d *Door) tick() {
 			next = min(next, g.beatDue()-now)
 		}
 	}
+	d.sendProbe()
 	if d.ticking = len(d.guests) > 0; d.ticking {
 		d.Host.After(max(next, timing.DoorLook), d.tick)
 	}
@@ -204,6 +206,7 @@ func (d *Door) join(g *guest, body []byte) {
 		return
 	}
 	d.lastStay++
+	g.unanswered = min(g.unanswered, d.Host.Now())
 	g.joined, g.voter, g.unsure, g.told = d.Host.Now(), voter, join.Unsure, 0
 	g.stay, g.expect, g.stale, d.byStay[d.lastStay] = d.lastStay, 0, false, g
 	d.tell(letter{Note{Kind: Joined, Stays: []Stay{g.stay}}, a})
@@ -241,6 +244,8 @@ func (d *Door) Note(note Note) {
 		d.glance(d.term, d.Host.Now()+timing.JoinTime, note.Body)
 	case Report:
 		d.report()
+	case Echo:
+		d.hearEcho(note.Body)
 	case Confirm:
 		d.Outbox.Add(d.leader, Note{Kind: Confirmed, Body: d.Signer.Statement(protocol.PurposeConfirmation, note.Body).Append(nil)})
 	}
@@ -252,8 +257,10 @@ func (d *Door) Note(note Note) {
 				d.tellLeft(stay)
 			}
 		case note.Kind == Restart:
+			g.unanswered = never
 			d.restart(g, note.Body)
 		case note.Kind == Tell:
+			g.unanswered = never
 			d.reply(g, d.seconded(g, note.Body))
 		case note.Kind == Dismiss:
 			d.hangUp(g, note.Body)

@@ -129,6 +129,21 @@ func TestVotersWaitOutAnElectionAndJoinAgain(t *testing.T) {
 	p.expectFrames(conn, protocol.KindAgain)
 }
 
+func TestADoorKeepsNoJoinThatItsLeaderMayLack(t *testing.T) {
+	p := newPorch(t)
+	arrived, _ := p.stay(0)
+	p.world.Run(timing.Stagger)
+	probe := p.Outbox.Take(leader)[0]
+	lost, _ := p.stay(1)
+	for range timing.Unheard/timing.Tick + 1 {
+		p.Note(Note{Kind: Echo, Body: probe.Body})
+		p.world.Run(timing.Tick)
+	}
+	if p.expectRefusal(lost, protocol.Unavailable); p.hungUp[arrived] {
+		t.Error("the voter whom the leader has is turned away too")
+	}
+}
+
 func TestADoorThatHearsNothingFromItsLeaderTurnsVotersAway(t *testing.T) {
 	p := newPorch(t)
 	conn, _ := p.stay(0)

@@ -25,6 +25,7 @@ const (
 	Troubled  Kind = 5 // the door's last Trouble; no stay
 	Lost      Kind = 6 // a voter's packets have stopped; its place on the roll, and no stay, since it may be between two
 	Confirmed Kind = 7 // the body of a Confirm, as this replica's statement; no stay
+	Probe     Kind = 8 // comes behind some joins, to learn that they have arrived; no stay
 
 	// To a door.
 	Tell    Kind = 16 // a frame for each of the voters
@@ -34,6 +35,7 @@ const (
 	Report  Kind = 20 // send Troubled; no stay
 	Glance  Kind = 21 // a Drain at last call itself, which waits for a join only if one can be on its way
 	Confirm Kind = 22 // the body of a protocol.Confirmation, for a follower to sign; no stay
+	Echo    Kind = 23 // the body of a Probe; no stay
 )
 
 // Goodbye is the body of Left for a voter who has chosen to go.

@@ -22,7 +22,7 @@ type troubles struct {
 	calmAt   time.Duration                        // for ordinary lines
 	ended    time.Duration                        // the trouble that it goes by
 	farthest time.Duration                        // the longest round trip of a join in this term
-	detoured time.Duration                        // when those who were dialling an added door that failed have joined
+	detoured time.Duration                        // when those who were at a door that failed, or dialling it, have joined
 	asked    time.Duration                        // when the doors were last asked to report
 	flushed  time.Duration                        // when the last turn ended
 	broken   [federation.MaxServers]time.Duration // until when each link counts as just broken
@@ -159,8 +159,12 @@ func (l *Line) LinkDown(peer federation.ReplicaID) {
 	}
 	now := l.Host.Now()
 	l.drained(peer.Replica, l.hours.call())
-	if l.manifest.IsDoor(peer) && l.hours.down&(1<<peer.Replica) == 0 { // those who are dialling it have further to go
-		l.troubles.detoured = now + timing.WayBack(0, l.breadth())
+	if l.hours.down&(1<<peer.Replica) == 0 {
+		detour := timing.Unheard + timing.Reach // a replica that is only cut off may be holding joins
+		if l.manifest.IsDoor(peer) {
+			detour = timing.WayBack(0, l.breadth()) // those who are dialling it have further to go
+		}
+		l.troubles.detoured = max(l.troubles.detoured, now+detour)
 	}
 	l.hours.down |= 1 << peer.Replica
 	for _, v := range l.connectedVoters() {

@@ -60,6 +60,8 @@ func (l *Line) Note(from int, note door.Note) {
 		l.drained(from, note.Body)
 	case door.Troubled:
 		l.hearTrouble(from, note.Body)
+	case door.Probe:
+		l.Outbox.Add(from, door.Note{Kind: door.Echo, Body: note.Body})
 	case door.Confirmed:
 		l.hearConfirmed(from, note.Body)
 	case door.Lost:
