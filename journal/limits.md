@@ -12,8 +12,6 @@ That would take back the promise that any one holder will do, for a lie by a who
 
 **A line that turns slow.** Runs that are already on it share it, and may all be void. Only a limit on every fast line would prevent that, and a city needs hundreds of runs at once. See [slow-uplink.md](bugs/slow-uplink.md).
 
-**A slow voter whom the final batch just misses** (*slow-voter-at-last-call*). The final batch waits only so long for dials that the office has not seen. The voter is counted as not served.
-
 **Two devices with a question each** (*two-devices-different-questions*). A credential has one seat in a run. To serve both, the final batch would have to run once for each question. Each further run risks a dropout that voids it for everyone, and one voter could ask for 32, so it was not built.
 
 **Found late, and merely open.** A few seeds of the random close still strand voters (*rare-closes-strand*).
@@ -75,6 +73,7 @@ Connections that a proxy closes look like programs that were ended. To wait in t
 If the overtime is shorter than the way back, the office closes before it can know, and says so.
 
 **Lying latecomers after an outage** (*liars-after-outage-over-last-call*). While the office is away, nobody can date a voter. One who began in time and one who says so then send the same bytes, and we serve both rather than neither.
+A time signed by another office [does not help](roll-call.md#why-a-time-signed-by-another-office-does-not-help): honest voters whose network failed lack it too, and a liar who plans ahead has it.
 
 **Floods.** A dial shows no credential before its handshake, and many honest voters share an address. An office that cannot tell whom it turned away must wait for them, until the hard stop.
 

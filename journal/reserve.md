@@ -36,7 +36,7 @@ The forecast now answers one question, whether a run may leave nobody before las
 - Closings that are seconds apart take a run each.
 - After a failover in the last six minutes, a reserve of those who come back waits until the office is calm.
 - Where slow voters sit out, a full batch starts only when 45 more wait, or with patience.
-- Every final batch is patient. One with a silent member takes about 2 s longer where dropouts are common, and every last entry waits until 1.2 s after last call.
+- Every final batch is patient. One with a silent member takes about 2 s longer where dropouts are common, and every last entry waits until 2.3 s after last call.
 
 In `rush.json` the 99th percentile of service went from 1.6 to 5.5 s, with the same median, and the stranded from 79 to 64. Final batches hold 3% of its voters, and nearly each has a silent dropout.
 We did not measure how much of the rise is that wait, and how much is lines that are held whole.

@@ -41,13 +41,21 @@ Every server gets the same bytes at the same times. So an office serves both or 
 
 An outage of the voters' network while fewer than three are connected, which lasts past the closing time, gives the office the very input of an empty town.
 
-## What could be told apart, and is not
+## Why a time signed by another office does not help
 
-If only the office is down, a punctual voter could fetch a signed time from another office, and a liar could not. We worked that through and did not build it:
+If only the office is down, a punctual voter could fetch a signed time from another office, and a latecomer could not. A stamp keeps a liar out only if voters without one are refused. So the question is when the office may refuse them.
 
-- A voter would no longer talk only to its own office. The page would need every such office's certificate to be one that browsers accept.
-- A city that is down or overloaded would turn its whole crowd on a province, at the moment when that must take seals.
-- The stamp is only of use if voters without one are refused. Any fault that took both offices would then cost honest voters their vote, which today it does not.
+| it refuses those without a stamp | what follows |
+| --- | --- |
+| After every outage | Whoever's own network was down has none, and loses the vote that it gets today |
+| After an outage of its own machines | A power cut takes the town hall and the town's network together. An office that was dark cannot know which it was, so these are Ann's two evenings again |
+| If some of its voters did get stamps | They may have been on another network, which is [a bug that we had](bugs/partial-blackout.md). And a few voters could then shut out everyone whose network was down |
+
+Each gives up the promise that whoever asked by last call is served through an outage, and takes honest votes in a plain fault to stop liars who have such a fault to hand.
+
+Nor would a stamp stop the harm, which is a vote cast in knowledge of another town's count. It shows that a voter asked, and cannot show what it had chosen: a ballot that is tied to a credential is not secret.
+Whoever means to wait for the count can fetch a stamp before last call, as it can join and leave today, and choose later. Only liars who had not thought of it beforehand would be stopped.
+What would end the harm is to publish no count until every office has closed, and then one failed town holds every total. This is an argument by a model; no stamp was built.
 
 So lying latecomers still get in after an outage that begins before everyone is heard, and ends less than a way back before the closing time. That includes one that ends before last call, since honest voters are still backing off. `TestAnOutageOverLastCallLetsNoLyingLatecomerIn` shows that, as a known bug.
 Three voters can feign such an outage at an office whose line is otherwise empty, and a lying door can report one.

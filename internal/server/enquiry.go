@@ -46,6 +46,7 @@ func (s *server) awaitJoin(socket *transport.WebSocket, c *client) ([]byte, host
 			return nil, opening
 		}
 		if enquiries == 0 {
+			c.joinBy.Store(int64(t.Now() + 2*roundTrip))
 			// Closing the oldest to make room would take each voter's connection just before its use.
 			defer s.limits.enquirers.open.Add(-1)
 			if s.limits.enquirers.open.Add(1) > s.limits.enquirers.limit {

@@ -64,6 +64,22 @@ func TestTheNodeMeetsAnEnquirerOnlyAtItsJoin(t *testing.T) {
 	})
 }
 
+// A program that has its voter's choices joins a round trip after its briefing. A page may take minutes.
+func TestAnEnquirerIsArrivingUntilItsJoinIsDue(t *testing.T) {
+	r := newCluster(t).start(0, 0)
+	r.enquire(onRoll)
+	turns := r.host.(*turns)
+	eventually(t, "it is counted", func() bool { return turns.limits.enquirers.open.Load() == 1 })
+	briefed := turns.limits.idleClients(func(c *client) bool { return c.joinBy.Load() > int64(c.accepted) })
+	if len(briefed) != 1 {
+		t.Fatalf("%d connections have a join due", len(briefed))
+	}
+	eventually(t, "it is taken to be choosing", func() bool { return !turns.Arriving(turns.Now()) })
+	if briefed[0].joinBy.Add(int64(time.Hour)); !turns.Arriving(turns.Now()) || turns.Arriving(briefed[0].accepted-1) {
+		t.Error("on a slow line it should be arriving, from when it was accepted")
+	}
+}
+
 func TestEnquirersAreLimitedAndGiveWayToVoters(t *testing.T) {
 	const connections, kept, voters = 32, 24, 22
 	r := newCluster(t).start(0, connections)

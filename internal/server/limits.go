@@ -86,6 +86,7 @@ type client struct {
 	accepted time.Duration // or let out of the lobby
 	held     time.Duration // in the lobby
 	own      bool          // it says that it is a replica's or an official's
+	joinBy   atomic.Int64  // when its join is due, if it has been briefed and its voter has already chosen
 
 	// Under the limits' lock. One of the first two is set until it is closed.
 	idle   *list.Element
@@ -182,5 +183,6 @@ func (t *turns) Choosing() bool { return t.limits.enquirers.open.Load() > 0 }
 
 // Arriving implements host.Host.
 func (t *turns) Arriving(by time.Duration) bool {
-	return len(t.limits.idleClients(func(c *client) bool { return !c.served && c.accepted <= by })) > 0
+	now := t.Now()
+	return len(t.limits.idleClients(func(c *client) bool { return c.accepted <= by && (!c.served || now < time.Duration(c.joinBy.Load())) })) > 0
 }

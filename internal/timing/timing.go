@@ -82,7 +82,11 @@ const (
 	JoinTime = 130 * time.Millisecond
 	// DialTime is how long after a voter starts to connect its door first sees it.
 	DialTime = 320 * time.Millisecond
-	// Grace is the longest wait for voters who were connecting at last call.
+	// SlowDialTime is the same on the slowest line that is promised service.
+	SlowDialTime = 3*SlowLine/2 + Slack
+	// SlowJoin is how long after that its door has its join, if it enquires first and tries the leader too.
+	SlowJoin = 2*SlowLine + time.Second + Resent
+	// Grace is the wait for voters on ordinary lines who were connecting at last call.
 	Grace = 2 * time.Second
 	// Regather is how long after a fault no short batch starts, so that those who
 	// come back go together.

@@ -74,7 +74,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Voters on slow lines never got a join through](slow-lines-never-joined.md)
 - [A replica fetched the same piece of a log again and again](slow-link-copy-floods.md)
 - [A slow uplink was filled with repeats](slow-uplink.md)
-- [A voter on a slow line who begins just before last call is stranded](slow-voter-at-last-call.md)
+- [A voter on a slow line who begins just before last call was stranded](slow-voter-at-last-call.md)
 - [A replica called its sound disk old, or did not name the witnesses that it lacked](status-blames-the-wrong-thing.md)
 - [Tabs kept their own copies of a vote](tabs-kept-their-own-votes.md)
 - [Two replicas exchanged tickets without end](tickets-without-end.md)

@@ -301,9 +301,9 @@ func TestAnOutageOverLastCallLetsNoLyingLatecomerIn(t *testing.T) {
 	}
 }
 
-// No door sees this voter until 2 s after last call, and the final batch has its receipts by then.
+// No door sees this voter until 2 s after last call, when the final batch has long been mixed.
 func TestAVoterOnASlowLineWhoBeginsJustBeforeLastCallIsServed(t *testing.T) {
-	known.Bug(t, "slow-voter-at-last-call", "too few voters were waiting")
+	t.Parallel()
 	s := newTown(t, 1, 200, townCloses)
 	addFinalBatch(s)
 	arriving(s, townLastCall-100*time.Millisecond, slowLine)

@@ -34,7 +34,7 @@ type Host interface {
 	// Nothing more is heard of conn, not even that it closed.
 	Hangup(conn Conn)
 	// Arriving reports whether a connection that was accepted by the given time
-	// is still in its handshakes.
+	// is still in its handshakes, or has just been briefed and may have a join on its way.
 	Arriving(by time.Duration) bool
 	// Choosing reports whether a connection is open whose voter has been briefed and has yet to join.
 	Choosing() bool

@@ -240,6 +240,7 @@ func (d *Door) Note(note Note) {
 	switch note.Kind {
 	case Drain:
 		d.drain(d.term, d.Host.Now(), note.Body)
+		d.awaitSlow(d.term, d.Host.Now(), timing.Slow)
 	case Glance:
 		d.glance(d.term, d.Host.Now()+timing.JoinTime, note.Body)
 	case Report:
@@ -286,17 +287,31 @@ func (d *Door) glance(term uint64, until time.Duration, body []byte) {
 }
 
 // drain tells the leader once everyone who had connected by some time has joined.
-// It waits no longer than an honest voter takes.
+// It waits no longer than an honest voter on an ordinary line takes.
 func (d *Door) drain(term uint64, by time.Duration, body []byte) {
 	if term != d.term {
 		return
 	}
-	askedAgain := func(g *guest) bool { return !g.gone && g.accepted <= by && g.ticket == nil && g.stay == 0 }
-	if d.Host.Now() < by+timing.Grace && (d.Host.Arriving(by) || slices.ContainsFunc(d.guests, askedAgain)) {
+	if d.Host.Now() < by+timing.Grace && d.connecting(by) {
 		d.Host.After(timing.Soon, func() { d.drain(term, by, body) })
 	} else {
 		d.tell(letter{Note: Note{Kind: Drained, Body: body}})
 	}
+}
+
+// awaitSlow looks after a while for those who take longer, and keeps the leader told of them.
+func (d *Door) awaitSlow(term uint64, by, after time.Duration) {
+	d.Host.After(after, func() {
+		if term == d.term && d.Host.Now() < by+timing.SlowJoin && d.connecting(by) {
+			d.tell(letter{Note: Note{Kind: Dialling}})
+			d.awaitSlow(term, by, timing.Tick)
+		}
+	})
+}
+
+// connecting reports whether anyone who had connected by some time has yet to join.
+func (d *Door) connecting(by time.Duration) bool {
+	return d.Host.Arriving(by) || slices.ContainsFunc(d.guests, func(g *guest) bool { return !g.gone && g.accepted <= by && g.ticket == nil && g.stay == 0 })
 }
 
 func (d *Door) refuse(g *guest, code protocol.Code, subject sig.PublicKey) {

@@ -215,6 +215,20 @@ func TestLastCallIsAnsweredOnceNobodyIsStillConnecting(t *testing.T) {
 	}
 }
 
+func TestTheLeaderIsToldOfASlowVoterForAsLongAsOneCanTake(t *testing.T) {
+	p := newPorch(t)
+	p.arriving = true
+	p.Note(Note{Kind: Drain})
+	p.world.Run(timing.SlowJoin - 2*timing.Tick)
+	for _, want := range []bool{true, false} {
+		p.Outbox.Take(leader)
+		p.world.Run(3 * timing.Tick)
+		if told := slices.ContainsFunc(p.Outbox.Take(leader), func(n Note) bool { return n.Kind == Dialling }); told != want {
+			t.Errorf("at %v the leader is told: %v", p.world.Now(), told)
+		}
+	}
+}
+
 func TestAnAddedDoorHangsUpOnAStrangerAndSignsNothing(t *testing.T) {
 	p, join := newPorch(t), joinOf(0, both)
 	p.added, join.Credential[0] = true, ^join.Credential[0]

@@ -26,6 +26,7 @@ const (
 	Lost      Kind = 6 // a voter's packets have stopped; its place on the roll, and no stay, since it may be between two
 	Confirmed Kind = 7 // the body of a Confirm, as this replica's statement; no stay
 	Probe     Kind = 8 // comes behind some joins, to learn that they have arrived; no stay
+	Dialling  Kind = 9 // a voter who had connected before a Drain is slow, and still on its way; no stay
 
 	// To a door.
 	Tell    Kind = 16 // a frame for each of the voters

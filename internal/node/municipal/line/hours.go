@@ -30,6 +30,8 @@ type hours struct {
 
 	logged ballotbox.Clock // as last proposed
 
+	dialling time.Duration // when a door last said that a slow voter is on its way, or zero
+
 	drainedFor time.Time // the moment about which the doors were last asked
 	drainedTo  time.Time // the latest about which all have answered, and whoever a failing door had turned away has joined
 	unheard    int       // a bit for each door that has yet to answer
@@ -95,7 +97,7 @@ func (l *Line) keepHours(now time.Time) {
 		if l.settle(l.lastCall(lane), start, reached) && l.madeUp() && !l.rumourHolds(lane) && !awaited.Has(lane) {
 			h.final |= bit
 		}
-		if l.settle(l.lastCall(lane), wait, reached) && l.madeUp() {
+		if l.settle(l.lastCall(lane), wait, reached) && l.madeUp() && !l.awaitsSlow(lane, now) {
 			h.complete |= bit
 		}
 		if h.complete.Has(lane) && !l.rumourHolds(lane) && !awaited.Has(lane) {
@@ -119,7 +121,12 @@ func (l *Line) keepHours(now time.Time) {
 // dialTimes returns how long after last call the doors are asked who is still connecting: for the
 // final batch to start, and for its entry. Whoever comes between the two has it run again.
 func (l *Line) dialTimes() (start, entry time.Duration) {
-	return timing.DialTime, max(min(timing.Reach, l.manifest.Mixing.LastCall), timing.DialTime)
+	return timing.DialTime, max(min(timing.SlowDialTime, l.manifest.Mixing.LastCall), timing.DialTime)
+}
+
+// awaitsSlow reports whether a voter whom a door had seen by the second of those times is still connecting.
+func (l *Line) awaitsSlow(lane int, now time.Time) bool {
+	return l.hours.dialling != 0 && l.Host.Now()-l.hours.dialling < 2*timing.Tick && now.Sub(l.lastCall(lane)) < timing.SlowDialTime+timing.SlowJoin
 }
 
 // settle reports whether all whom a door had seen some time after a last call have joined. It asks

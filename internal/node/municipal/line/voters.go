@@ -58,6 +58,8 @@ func (l *Line) Note(from int, note door.Note) {
 	switch note.Kind {
 	case door.Drained:
 		l.drained(from, note.Body)
+	case door.Dialling:
+		l.hours.dialling = l.Host.Now()
 	case door.Troubled:
 		l.hearTrouble(from, note.Body)
 	case door.Probe:
