@@ -81,6 +81,9 @@ func TestAVoterGivesUpOnAnOfficeThatClosedWithoutKeys(t *testing.T) {
 		if join < 0 || s.Done() {
 			t.Fatalf("an unsigned briefing was taken for a refusal: %+v", s.Results())
 		}
+		if _, err := protocol.ParseJoin(effects[join].Data[1:]); err != nil {
+			t.Fatalf("no door would read the join: %v", err)
+		}
 		s.Frame(time.Millisecond, effects[join].Link, protocol.Ticket{}.Frame())
 		effects = s.Frame(time.Millisecond, effects[join].Link, protocol.Refusal{Code: protocol.HardStop}.Frame(lanvale.Signer(home, replica)))
 	}

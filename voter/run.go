@@ -76,8 +76,10 @@ func (s *Session) joinFrame() []byte {
 		salt := sig.Random(c.Rand)
 		last, _ := s.wallet.Unsettled()
 		s.join = &protocol.Join{Lanes: s.wanted(), Salt: [16]byte(salt[:]), Work: c.Work + s.disk, Unsure: s.unsure, Wary: true, Term: last.Term()}
-		if c.Keys != nil { // or else it asks only for a refusal
+		if c.Keys != nil {
 			s.join.Offer = s.offer(s.wanted())
+		} else { // it asks only for a refusal, but a door reads no join without a pad key
+			s.join.Offer.Pad = sig.NewExchange(sig.Random(c.Rand)).Public
 		}
 		s.join.Sign(c.Manifest, c.Office, &c.Key)
 		s.told, s.trust.mark = false, protocol.MarkOf(c.Manifest, new(s.join.Request(c.Manifest)))

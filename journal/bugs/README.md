@@ -83,6 +83,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Another tab's vote could be taken off the list](notice-of-a-live-vote.md)
 - [An empty wallet was taken for none](empty-wallet-taken-for-none.md)
 - [A reload in an outage made a punctual voter late](reload-in-outage-made-voter-late.md)
+- [A join without keys was refused as malformed](keyless-join-was-malformed.md)
 - [The wrong one of two twins gave way, or both did](the-wrong-twin-gives-way.md)
 - [An office had one state in a list, and another on its own page](two-states-of-one-office.md)
 - [In a federation of two towns, one's failure took the other's vote](two-towns-one-down-no-relay.md)
