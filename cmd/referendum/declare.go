@@ -64,7 +64,7 @@ func (c *declareFailedCmd) submit(ctx context.Context, m *federation.Manifest, d
 	return nil
 }
 
-// checkNotExtended asks the office itself and its holders, in case its parent has not heard of an extension.
+// checkNotExtended asks the office, its holders and those beneath it, in case its parent has not heard of an extension.
 // Most likely the office does not answer. Only an order with its signatures is believed.
 func checkNotExtended(ctx context.Context, client *remote.Client, d *record.Declaration, wait time.Duration) error {
 	asking, cancel := context.WithTimeout(ctx, wait)

@@ -40,3 +40,16 @@ func TestOnlyAnOfficesOwnSignedExtensionHoldsUpItsDeclaration(t *testing.T) {
 		t.Errorf("a failure that is on record was denied: %v", err)
 	}
 }
+
+func TestATownsExtensionHoldsUpTheDeclarationOfItsProvince(t *testing.T) {
+	f := federationtest.New(federationtest.Spec{
+		Replicas: 3, Offices: []federationtest.Office{{ID: "A", Parent: "P", Voters: 30}, {ID: "P", Parent: "TOP"}, {ID: "TOP"}},
+		Referenda: []federation.DraftReferendum{{ID: "rail", Opens: time.Now().Add(-time.Hour), Closes: time.Now()}},
+	})
+	n := publictest.Start(t, f)
+	order := must.Get(record.NewExtension(f.Manifest, 0, record.Extension{Closes: time.Now().Add(time.Hour), Reason: "Snow"}))
+	n.Offices[0].Change(func() { n.Offices[0].Extended = recordtest.Signed(f, order) })
+	if checkNotExtended(t.Context(), n.Client(), recordtest.Failed(f, 0, 1, "No word").Declaration, time.Minute) == nil {
+		t.Error("a province can be recorded as failed while its town is open")
+	}
+}

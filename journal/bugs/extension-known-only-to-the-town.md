@@ -11,7 +11,7 @@ In the same hours, whoever had a town's secrets could get its holders to open it
 
 - `extend` tells the holders and all offices above, since a town that wants its own count would not. It fails unless those holders who are left could not warrant a count.
 - The town and each parent pass the notice on, for when the officials cannot reach everybody.
-- `declare-failed` also asks the office itself and a town's holders, and believes only a signed order. `extend` looks first whether the failure is recorded already.
+- `declare-failed` also asks the office itself, a town's holders and all beneath a parent, and believes only a signed order. `extend` looks first whether the failure is recorded already.
 - A leader counts a notice from the moment that it is offered, so of a notice and a closing or declaration that cross, the second is refused.
 
 The other readers of the manifest's time were the list `<r>/signed`, which gave away the runs during an extension, and a parent's `phase`. Both use the ledger now, and `recover` asks the holders and the parent for theirs. The early handshake before a seal does not, which costs only a handshake.
@@ -24,4 +24,4 @@ Run again after that, `declare-failed` at first denied the record, as a model fo
 
 **Cost.** A new kind of log entry and of message. An extended town that fails cannot be recorded so before its new time. `declare-failed` waits up to 2 s for a silent office.
 
-**Tests.** `TestNoOfficeIsRecordedAsFailedDuringAnExtensionAtOrBeneathIt`, `TestAllOfAnOfficesSecretsGetNoCountDuringAnExtension`, `TestANoticeThatCrossesADeclarationOrAClosingHasOneWinner`, `TestHoldersAndThoseAboveAreToldOfTheOfficesThatTookAnExtension`.
+**Tests.** `referendum.TestATownsExtensionHoldsUpTheDeclarationOfItsProvince`, `TestNoOfficeIsRecordedAsFailedDuringAnExtensionAtOrBeneathIt`, `TestAllOfAnOfficesSecretsGetNoCountDuringAnExtension`, `TestANoticeThatCrossesADeclarationOrAClosingHasOneWinner`, `TestHoldersAndThoseAboveAreToldOfTheOfficesThatTookAnExtension`.
