@@ -38,12 +38,14 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [After a full disk, `init` refused its own half-made directory](init-cannot-be-repeated.md)
 - [An interrupted `cancel` left residents with no ballot](interrupted-cancel.md)
 - [Latecomers voted after an outage](latecomers-after-outage.md)
+- [A leader that lost only long packets kept leading](leader-loses-long-packets.md)
 - [A leader without its uplink kept leading](leader-without-uplink.md)
 - [Limits that a valid manifest could pass](limits-at-the-largest-manifest.md)
 - [Two limits before a join were not the documented ones](limits-before-the-join.md)
 - [A list of absentees stalled a sound majority](lists-stall-a-sound-majority.md)
 - [The monitor was green while a total waited](monitor-green-while-a-total-waits.md)
 - [The ninth moved ballot had no receipt](nine-moved-ballots.md)
+- [One sealed backup, or a prompt one, served nothing](one-backup-cannot-serve.md)
 - [One broken link to the leader](one-broken-link-to-the-leader.md)
 - [One stale replica hid a cancellation or a recorded failure](one-replica-says-nothing-there.md)
 - [One wrong clock, or late messages, set the office's time](one-wrong-clock-rules.md)
@@ -71,6 +73,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The backup that the guide advises could not be served](sealed-backup-cannot-serve.md)
 - [A second device with fewer questions cost a vote](second-device-with-fewer-questions.md)
 - [An office could share a host with its relay or holder, and nothing said so](shared-hosts.md)
+- [Witnesses that could not tell the time held up a close](slow-clocks-call-close-a-lie.md)
 - [Voters on slow lines never got a join through](slow-lines-never-joined.md)
 - [A replica fetched the same piece of a log again and again](slow-link-copy-floods.md)
 - [A slow uplink was filled with repeats](slow-uplink.md)

@@ -112,6 +112,43 @@ func TestABackupMadeAfterTheLastSealServesIt(t *testing.T) {
 	}
 }
 
+// The copy is made as soon as the seal is out. The other replicas' disks are lost.
+func TestOneBackupMadeJustAfterTheLastSealServesIt(t *testing.T) {
+	t.Parallel()
+	for _, office := range []int{leaf, 1} {
+		s := newTown(t, 1, 200, townCloses)
+		addFinalBatch(s)
+		if err := s.Await("the seal", time.Minute, func() bool { return s.Seal(office, 0) != nil }); err != nil {
+			t.Fatal(err)
+		}
+		s.Pass(50 * time.Millisecond)
+		kept := s.Offices[office][0]
+		backup := kept.Disk.Image()
+		s.Pass(time.Second)
+		restartOffices(s, office)
+		s.Pass(2 * time.Second)
+		each(s.Offices[office], func(m *world.Machine) { m.Disk.Restore(nil) })
+		kept.Disk.Restore(backup)
+		each(s.Offices[office], (*world.Machine).Start)
+		s.Pass(3 * time.Second)
+		if _, err := simulation.NodeOn(kept).Seal(0); err != nil || s.Err() != nil {
+			t.Errorf("it says %q, and of its seal %v; the simulator: %v", simulation.NodeOn(kept).Replica().Waiting, err, s.Err())
+		}
+	}
+}
+
+// The office and two of its three witness offices each have a replica off and a slow clock.
+func TestWitnessOfficesThatCannotTellTheTimeHoldUpNoClose(t *testing.T) {
+	t.Parallel()
+	s := newHeldVote(t)
+	s.Pass(5 * time.Second)
+	for _, office := range []int{leaf, heldHolders[0], heldHolders[1]} {
+		s.Offices[office][1].Skew = -time.Hour
+		s.Offices[office][2].Kill()
+	}
+	expectSealWithin(t, s, heldCloses+overtime)
+}
+
 // It stores the close only on its witnesses' clocks, and its first question to them was lost.
 func TestAFollowerWithASlowClockAsksItsWitnessesAgain(t *testing.T) {
 	t.Parallel()

@@ -127,6 +127,7 @@ func (c *Collector) Insist(purpose sig.Purpose, body []byte, done func(federatio
 	p := c.sign(purpose, body)
 	if !p.kept {
 		p.kept, c.insisted = true, append(c.insisted, p)
+		c.recallSignatures(p)
 	}
 	c.collect(p, done)
 	c.ask(p) // even with a majority, so that a peer which signs something else finds out

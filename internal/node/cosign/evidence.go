@@ -1,6 +1,7 @@
 package cosign
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"fmt"
 	"slices"
@@ -51,16 +52,19 @@ func (c *Collector) release(p *paper) {
 	}
 }
 
-// A Proof is a receipt, closing or seal that this replica has signed with a majority.
+// A Proof is a receipt, closing, seal or checkpoint that this replica has signed with a majority.
 type Proof struct {
 	Purpose   sig.Purpose
 	Statement federation.Statement
 	Filed     time.Duration // when this process got it
 }
 
+// endings are the purposes of the bodies that end a referendum.
+var endings = []sig.Purpose{record.PurposeClosing, record.PurposeSeal, record.PurposeCheckpoint}
+
 // file keeps a proof once it has a majority.
 func (c *Collector) file(p *paper) {
-	if _, filed := c.filed[p.digest]; filed || !p.isReceipt() && p.purpose != record.PurposeClosing && p.purpose != record.PurposeSeal {
+	if _, filed := c.filed[p.digest]; filed || !p.isReceipt() && !slices.Contains(endings, p.purpose) {
 		return
 	}
 	signatures := c.majority(p)
@@ -84,6 +88,19 @@ func (c *Collector) Recall(proofs [][]byte) {
 		if purpose, s := sig.Purpose(r.Bytes(maxPurposeBytes)), federation.ReadStatement(r); r.Done() == nil {
 			c.proofs = append(c.proofs, Proof{purpose, s, c.Host.Now()})
 			c.filed[c.Signer.Manifest().StatementDigest(purpose, s.Office, s.Body)] = true
+		}
+	}
+}
+
+// recallSignatures lets a replica that has outlived its peers' disks serve what they once signed.
+func (c *Collector) recallSignatures(p *paper) {
+	i := slices.IndexFunc(c.proofs, func(kept Proof) bool { return kept.Purpose == p.purpose && bytes.Equal(kept.Statement.Body, p.body) })
+	if i < 0 {
+		return
+	}
+	for _, s := range c.proofs[i].Statement.Signatures {
+		if s.Replica < len(c.office.Replicas) && !p.has[s.Replica] {
+			p.signatures[s.Replica], p.has[s.Replica] = s.Signature, true
 		}
 	}
 }

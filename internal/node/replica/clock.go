@@ -62,7 +62,8 @@ func (r *Replica) Clock() (time.Time, bool) {
 	slices.SortFunc(origins, time.Time.Compare)
 	origin := slices.MaxFunc([]time.Time{r.origin, r.peak.origin, origins[len(origins)-r.majority()]}, time.Time.Compare)
 	if origin.Before(origins[r.majority()-1]) {
-		origin = slices.MaxFunc([]time.Time{origin, r.witnessedOrigin()}, time.Time.Compare)
+		witnessed, _ := r.witnessedOrigins()
+		origin = slices.MaxFunc([]time.Time{origin, witnessed}, time.Time.Compare)
 	}
 	if latest := origins[r.majority()-1]; !r.believes(latest, own) {
 		origin = r.origin
@@ -73,10 +74,13 @@ func (r *Replica) Clock() (time.Time, bool) {
 	return origin.Add(now), true
 }
 
-// witnessedOrigin returns a time that has been reached in half of the witnesses' offices that
-// have answered lately, in each by a majority of its clocks. It is the zero time if there is none.
-func (r *Replica) witnessedOrigin() time.Time {
-	var reached []time.Time
+// witnessedOrigins goes by the witnesses' offices that have answered lately. An office has reached a time if a majority
+// of its clocks has, and is short of it if a majority is. With a replica away and a wrong clock, it may say neither.
+//
+// It returns the latest time that no fewer offices have reached than are short of, and the earliest that
+// any is short of. Both are the zero time if no office has answered.
+func (r *Replica) witnessedOrigins() (reached, short time.Time) {
+	var lower, upper []time.Time
 	for _, office := range r.panel.offices {
 		var origins []time.Time
 		for _, s := range r.panel.panelists {
@@ -85,15 +89,18 @@ func (r *Replica) witnessedOrigin() time.Time {
 			}
 		}
 		slices.SortFunc(origins, time.Time.Compare)
-		if spare := len(origins) - r.signer.Manifest().Offices[office].Majority(); spare >= 0 {
-			reached = append(reached, origins[spare])
+		if majority := r.signer.Manifest().Offices[office].Majority(); len(origins) >= majority {
+			lower, upper = append(lower, origins[len(origins)-majority]), append(upper, origins[majority-1])
 		}
 	}
-	if len(reached) == 0 {
-		return time.Time{}
+	slices.SortFunc(lower, time.Time.Compare)
+	slices.SortFunc(upper, time.Time.Compare)
+	for i, t := range lower {
+		if behind, _ := slices.BinarySearchFunc(upper, t, time.Time.Compare); len(lower)-i >= behind {
+			reached, short = t, upper[0]
+		}
 	}
-	slices.SortFunc(reached, time.Time.Compare)
-	return reached[len(reached)/2]
+	return reached, short
 }
 
 // A peak is the latest origin that has been agreed. A late message sets the time back. While a

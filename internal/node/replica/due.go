@@ -32,13 +32,15 @@ func (r *Replica) tooEarly(from int, entries []*pb.Entry) bool {
 		return false
 	}
 	r.callWitnesses(timing.Heartbeat)
-	origin := r.witnessedOrigin()
+	origin, short := r.witnessedOrigins()
 	if origin.IsZero() {
 		return !r.excused() // then every replica must agree, and the others' clocks speak
 	}
 	if !after(origin.Add(r.host.Now())) {
 		return false
 	}
-	r.earlyEntry = earliness{from, r.host.Now() + earlyAlarm}
+	if after(short.Add(r.host.Now())) {
+		r.earlyEntry = earliness{from, r.host.Now() + earlyAlarm}
+	}
 	return true
 }

@@ -130,16 +130,29 @@ func (r *Replica) writeEffectsSoon() {
 		return
 	}
 	f.due = true
-	r.host.After(effectsDelay, func() { r.guard(r.writeEffects) })
+	r.host.After(effectsDelay, func() {
+		f.due = false
+		r.guard(r.writeEffects)
+	})
+}
+
+// writeLastEffects does not wait once the office has finished, since a backup may be made at once.
+func (r *Replica) writeLastEffects() {
+	if len(r.effects.queued) > 0 && r.isFinished() {
+		r.writeEffects()
+	}
 }
 
 func (r *Replica) writeEffects() {
 	f := r.effects
+	if f.writing || len(f.queued) == 0 {
+		return
+	}
 	records, start := f.queued, f.end
 	for _, rec := range records {
 		f.end += rec.size()
 	}
-	f.queued, f.due, f.writing = nil, false, true
+	f.queued, f.writing = nil, true
 	r.work(func() error { return f.file.write(start, records) }, func() {
 		f.writing = false
 		r.writeEffectsSoon()

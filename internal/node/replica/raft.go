@@ -82,6 +82,7 @@ func (r *Replica) flush() {
 		}
 	}
 	r.log.release(r.applied)
+	r.writeLastEffects()
 	r.answerAskers()
 }
 

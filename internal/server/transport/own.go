@@ -3,6 +3,7 @@ package transport
 import (
 	"net"
 	"net/http"
+	"net/netip"
 	"syscall"
 	"time"
 
@@ -22,11 +23,20 @@ const (
 	ownClass = 0x90
 )
 
+// safeSegment makes packets of at most 1,280 bytes, which every path must carry. A dial sets it for both directions.
+// A tunnel that drops longer ones without a word would let pings and heartbeats through, and no batch.
+const safeSegment = 1220
+
 // OwnDialer returns the dialer of replicas and officials, which no gate keeps out.
 // TCP's keep-alive holds an unused link open through a firewall.
 func OwnDialer() *net.Dialer {
-	return &net.Dialer{KeepAlive: time.Minute, Control: func(_, _ string, raw syscall.RawConn) error {
-		return raw.Control(func(fd uintptr) { markOwn(int(fd)) })
+	return &net.Dialer{KeepAlive: time.Minute, Control: func(_, address string, raw syscall.RawConn) error {
+		return raw.Control(func(fd uintptr) {
+			markOwn(int(fd))
+			if to, err := netip.ParseAddrPort(address); err == nil && !to.Addr().IsLoopback() {
+				_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_MAXSEG, safeSegment) // a failure leaves the usual size
+			}
+		})
 	}}
 }
 

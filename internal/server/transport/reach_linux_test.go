@@ -1,6 +1,8 @@
 package transport
 
 import (
+	"net"
+	"syscall"
 	"testing"
 	"time"
 
@@ -77,6 +79,22 @@ func TestAGoodbyeThatAcknowledgesNoBeatIsOfAVoterWhoHearsNothing(t *testing.T) {
 			t.Errorf("deaf %v: the ending is %v", deaf, got)
 		}
 		_ = socket.wire.Close()
+	}
+}
+
+func TestBothEndsOfALinkSendPacketsThatEveryPathCarries(t *testing.T) {
+	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	asIfFar := net.Dialer{Control: func(network, _ string, raw syscall.RawConn) error {
+		return OwnDialer().Control(network, "192.0.2.7:443", raw)
+	}}
+	for _, conn := range []net.Conn{must.Get(asIfFar.Dial("tcp", listener.Addr().String())), must.Get(listener.Accept())} {
+		defer conn.Close()
+		WithSocket(conn, func(fd int) {
+			if size := must.Get(unix.GetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_MAXSEG)); size > safeSegment {
+				t.Errorf("its segments have %d bytes", size)
+			}
+		})
 	}
 }
 
