@@ -96,6 +96,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Small faults of `vote`, `page` and `letters`](vote-command-faults.md)
 - [An office closed while its voters' network was down](voters-network-down.md)
 - [Voters on another network hid a blackout](partial-blackout.md)
+- [A blackout went unseen if a door failed with it](blackout-with-a-dead-door.md)
+- [A blackout of one direction was taken for goodbyes](one-way-blackout.md)
 - [A failover forgot voters who had left the line](failover-forgets-leavers.md)
 - [A last run with far relays began too late](last-run-too-late-for-far-relays.md)
 - [`vouch` cut a damaged log, and outlasted its start](vouch.md)

@@ -405,6 +405,27 @@ func TestVotersOnAnotherNetworkEndNoBlackout(t *testing.T) {
 	}
 }
 
+// The leader lives, and all its line is at doors that can report nothing.
+func TestDoorsThatFailWithTheVotersNetworkHideNoBlackout(t *testing.T) {
+	t.Parallel()
+	const closes = cityLastCall + 8*time.Second
+	const fails, mended = cityLastCall - 2*time.Second, closes + 45*time.Second
+	for name, fault := range outages {
+		t.Run(name, func(t *testing.T) {
+			s := newCity(t, 1, 2)
+			addHonest(s, 15, time.Second, 2*time.Second)
+			addHonest(s, 45, fails, cityLastCall)
+			cutVoters(s, fails, mended)
+			s.Pass(fails)
+			for _, door := range s.Doors[leaf] {
+				s.After(mended-fails, fault(door))
+			}
+			s.Pass(mended - fails)
+			expectSaved(t, s, s.Voters)
+		})
+	}
+}
+
 // The office sees connections close, as when a proxy fails.
 func TestOneVoterOnAnotherNetworkEndsNoWaitForThoseBehindAProxy(t *testing.T) {
 	t.Parallel()

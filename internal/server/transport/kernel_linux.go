@@ -37,12 +37,13 @@ func unreachable(conn net.Conn, d time.Duration) (lost bool) {
 	return lost
 }
 
-// overdue reports whether something that was sent to conn should have been acknowledged by now.
-func overdue(conn net.Conn) (late bool) {
+// overdue reports whether something that was sent to conn should have been acknowledged by now, given when its
+// last two packets were written. The kernel's own time of sending moves on with a probe for a lost packet.
+func overdue(conn net.Conn, wrote [2]time.Time) (late bool) {
 	WithSocket(conn, func(fd int) {
 		info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
 		late = err == nil && info.Unacked > 0 && (info.Retrans > 0 || info.Retransmits > 0 ||
-			time.Duration(info.Last_data_sent)*time.Millisecond >= time.Duration(info.Rtt)*time.Microsecond+timing.Leeway)
+			time.Since(wrote[min(info.Unacked, 2)-1]) >= time.Duration(info.Rtt)*time.Microsecond+timing.Leeway)
 	})
 	return late
 }

@@ -20,7 +20,7 @@ func DelayAcks(*net.TCPListener) {}
 
 func unreachable(net.Conn, time.Duration) bool { return false }
 
-func overdue(net.Conn) bool { return false }
+func overdue(net.Conn, [2]time.Time) bool { return false }
 
 func ackNow(net.Conn) {}
 

@@ -55,10 +55,11 @@ type WebSocket struct {
 	room   [2]message // which is mostly enough for queued
 	ended  bool       // it takes no more
 
-	flushing sync.Mutex // which keeps messages in order
-	checked  time.Time  // when the other end was last looked for
-	cutOff   bool       // it was not found
-	answer   []byte     // to the request, until it has been sent
+	flushing sync.Mutex   // which keeps messages in order
+	checked  time.Time    // when the other end was last looked for
+	wrote    [2]time.Time // when the last packet was first sent, and the one before it
+	cutOff   bool         // it was not found
+	answer   []byte       // to the request, until it has been sent
 }
 
 type message struct {
@@ -135,7 +136,7 @@ func (w *WebSocket) control(header ws.Header) error {
 		return err
 	}
 	if header.OpCode == ws.OpClose {
-		if w.ending = host.Goodbye; !w.side.ClientSide() && w.wire != nil && overdue(w.wire) { // before the answer is sent
+		if w.ending = host.Goodbye; !w.side.ClientSide() && w.wire != nil && w.isOverdue() { // before the answer is sent
 			w.ending = host.Unreachable
 		}
 		w.QueueClose()
@@ -205,8 +206,21 @@ func (w *WebSocket) Flush() error {
 	if clear(d.messages); d.Len() == 0 {
 		return nil
 	}
+	if w.wrote = [2]time.Time{time.Now(), w.wrote[0]}; d.Len() > onePacket {
+		w.wrote[1] = w.wrote[0]
+	}
 	_, err := w.tls.Write(d.Bytes())
 	return err
+}
+
+// onePacket is the most bytes that are sure to need no second.
+const onePacket = 500
+
+// isOverdue reports whether something that was sent should have been acknowledged by now.
+func (w *WebSocket) isOverdue() bool {
+	w.flushing.Lock()
+	defer w.flushing.Unlock()
+	return overdue(w.wire, w.wrote)
 }
 
 // checkReach ends a voter's connection if its packets have stopped. A voter who waits sends nothing
@@ -226,7 +240,7 @@ func (w *WebSocket) checkReach() {
 func (w *WebSocket) Ending() host.Ending {
 	w.flushing.Lock()
 	defer w.flushing.Unlock()
-	if w.cutOff || w.ending == host.Broken && overdue(w.wire) {
+	if w.cutOff || w.ending == host.Broken && overdue(w.wire, w.wrote) {
 		return host.Unreachable
 	}
 	return w.ending

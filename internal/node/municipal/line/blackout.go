@@ -32,6 +32,7 @@ type blackout struct {
 	answered time.Duration // and when one last answered a run
 
 	missing missing
+	orphans missing       // may yet come back by another door
 	fresh   bool          // a voter has been lost in this turn
 	severed time.Duration // until when the missing are taken to be kept out, unless they come back; or zero
 	excused map[int]int   // how often a close has waited for each voter whose connection broke
@@ -86,8 +87,8 @@ func (l *Line) awaitedByNext(logged int) int {
 	b, sure, half := &l.blackout, 0, 0
 	if b.severed == never || b.missing.inherited() {
 		sure, half = len(l.present), b.missing.awaited()
-	} else if len(l.present) >= witnesses && l.nearsLastCall() {
-		half = len(l.present) / 2
+	} else if line := len(l.present) + len(b.orphans.lost); line >= witnesses && l.nearsLastCall() {
+		half = line / 2
 	}
 	rest := logged - sure
 	lately := rest >= l.manifest.Mixing.Floor/2 && l.Host.Now()-l.ledger.loggedAt < timing.QueuedEvery // a long line grows after each batch
@@ -118,7 +119,7 @@ func (l *Line) hearVoter(v *voter) {
 	if b.missing.hear(v.index, v.asked.Before(l.timeOf(b.elected))); !b.missing.any() {
 		b.severed = 0
 	}
-	if v.bound {
+	if b.orphans.hear(v.index, false); v.bound {
 		b.answered = now
 	}
 	b.spoke, b.emptied = now, now
@@ -153,7 +154,7 @@ func (l *Line) hearLost(body []byte) {
 	if v := l.present[index]; v != nil && l.connected(v) {
 		return // it is back by another door
 	}
-	if slices.ContainsFunc(l.ledger.claims[index], func(c claim) bool { return l.due(index, c) != 0 }) {
+	if l.isOwed(index) {
 		l.countLoss(index, true)
 	}
 	l.blackout.fresh = l.blackout.missing.any() // even a voter who was owed nothing was one of the rest
@@ -201,7 +202,7 @@ func (b *batch) mostlyAnswered() bool {
 // watchTheWay notes a blackout at the end of each turn in which it lasts.
 func (l *Line) watchTheWay() {
 	b, now := &l.blackout, l.Host.Now()
-	if b.fresh {
+	if l.missOrphans(); b.fresh {
 		b.fresh = false
 		l.weighLosses()
 	}

@@ -94,6 +94,11 @@ func (l *Line) due(index int, c claim) federation.Lanes {
 	return l.calledBy(c.asked, c.lanes) &^ (l.Box.Spent(index) | l.Box.Closed())
 }
 
+// isOwed reports whether a voter has such a claim.
+func (l *Line) isOwed(index int) bool {
+	return slices.ContainsFunc(l.ledger.claims[index], func(c claim) bool { return l.due(index, c) != 0 })
+}
+
 // register notes a new join's claim. It takes the place of those that it covers.
 func (l *Line) register(v *voter) {
 	l.ledger.met[v.index] |= l.office.Lanes() &^ l.barred()

@@ -2,6 +2,7 @@ package line
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -30,7 +31,8 @@ type hours struct {
 
 	logged ballotbox.Clock // as last proposed
 
-	dialling time.Duration // when a door last said that a slow voter is on its way, or zero
+	silent   [federation.MaxServers]time.Duration // since when each door has owed an answer and sent no note, or zero
+	dialling time.Duration                        // when a door last said that a slow voter is on its way, or zero
 
 	drainedFor time.Time // the moment about which the doors were last asked
 	drainedTo  time.Time // the latest about which all have answered, and whoever a failing door had turned away has joined
@@ -152,6 +154,9 @@ func (l *Line) settle(lastCall time.Time, after time.Duration, reached func(time
 			call.Kind = door.Glance
 		}
 		l.tellDoors(call)
+		for at := range len(l.office.Replicas) + len(l.office.Doors) {
+			h.silent[at] = cmp.Or(h.silent[at], l.Host.Now())
+		}
 	}
 	if h.down>>len(l.office.Replicas) != 0 && !reached(by.Add(timing.WayBack(0, l.breadth()))) {
 		return false // some are still dialling an added door that is down

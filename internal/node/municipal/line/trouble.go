@@ -127,6 +127,7 @@ func (l *Line) watch() {
 		l.disturb(t.flushed) // nobody can join without them
 	}
 	t.flushed = now
+	l.orphanSilent()
 	l.watchTheWay()
 	if t.calmAt != never {
 		return
@@ -167,14 +168,7 @@ func (l *Line) LinkDown(peer federation.ReplicaID) {
 		l.troubles.detoured = max(l.troubles.detoured, now+detour)
 	}
 	l.hours.down |= 1 << peer.Replica
-	for _, v := range l.connectedVoters() {
-		if v.door == peer.Replica {
-			l.expect(timing.Regather)
-			l.await(v, timing.WayBack(timing.Unnoticed, l.breadth()))
-			l.note(door.Restart, nil, v) // in case the door is alive after all
-			l.leave(v)
-		}
-	}
+	l.orphan(peer.Replica)
 	l.troubles.broken[peer.Replica] = now + timing.RetryAfter
 	linked := 0
 	for _, until := range l.troubles.broken[:len(l.office.Replicas)] {

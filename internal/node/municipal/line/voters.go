@@ -54,7 +54,7 @@ type voter struct {
 
 // Note takes a note that a door sent in this term.
 func (l *Line) Note(from int, note door.Note) {
-	l.hours.down &^= 1 << from
+	l.hours.down, l.hours.silent[from] = l.hours.down&^(1<<from), 0
 	switch note.Kind {
 	case door.Drained:
 		l.drained(from, note.Body)
