@@ -164,6 +164,10 @@ var refusalBreaches = []breach{
 	}},
 	{told, "refused as unheard", func(v *vote) { v.refuseLast(protocol.Unheard, closes+1) }},
 	{told, "refused as unheard", func(v *vote) { v.refuseLast(protocol.Unheard, closes-1); v.Faults = killed }},
+	{punctual, "nothing kept anyone out", func(v *vote) {
+		v.add(history.Event{At: 40, What: history.Retrying, Server: &history.Server{town, 0}})
+		v.uncounted, v.Faults = 78, []history.Fault{{Do: scenario.Kill, Office: town, Replicas: []int{0}, From: -20, To: history.Never}}
+	}},
 	{punctual, "left them behind", (*vote).joinFirst},
 	{punctual, "in no count", func(v *vote) { v.notServed, v.Faults = nil, down }},
 	{punctual, "in no count", func(v *vote) { v.notServed, v.uncounted, v.Faults = nil, 79, killed }},

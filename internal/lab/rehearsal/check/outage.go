@@ -54,7 +54,7 @@ func (t *trial) relaysOutBefore(office int, moment float64) bool {
 	})
 }
 
-// noteTurnedAway adds the places at which a voter failed to get in so near the
+// noteTurnedAway adds the places at which a voter failed to get in at a sound server, so near the
 // hard stop that others may still have been pausing then. That is the history's sign of overload. A latecomer
 // counts too, since an office cannot know whose dial it drops.
 func (t *trial) noteTurnedAway(w *Witness, places map[Place]bool) {
@@ -63,10 +63,17 @@ func (t *trial) noteTurnedAway(w *Witness, places map[Place]bool) {
 		window = largeRecovery
 	}
 	for _, referendum := range w.chosen {
-		if w.retried > 0 && w.retried > hardStopOf(t.scenario, referendum)-window {
+		if slices.ContainsFunc(w.retries, func(r retry) bool { return r.at > hardStopOf(t.scenario, referendum)-window && !t.wasFaulty(r) }) {
 			places[Place{w.Office, referendum}] = true
 		}
 	}
+}
+
+// wasFaulty reports whether a retry's server had a fault. Voters go past that one, and outBefore judges the fault.
+func (t *trial) wasFaulty(r retry) bool {
+	return slices.ContainsFunc(t.Faults[r.server[0]], func(f history.Fault) bool {
+		return hinders(f) && f.During(r.at, r.at) && slices.Contains(f.Replicas, r.server[1])
+	})
 }
 
 func hardStopOf(s *scenario.Scenario, referendum int) float64 {

@@ -48,7 +48,7 @@ type Witness struct {
 	began, ended float64
 	settled      float64 // when they began or last came back, if they then stayed
 	joined       float64 // when a door first took their join, or 0
-	retried      float64 // when they last gave up on a connection, or 0
+	retries      []retry
 	setBack      float64 // when they last lost a connection or a run, or were turned away, or 0
 
 	runs       []attempt
@@ -66,6 +66,12 @@ type attempt struct {
 	run                    shuffle.RunID
 	invited                float64
 	mixed, leftOut, voided bool
+}
+
+// A retry is when a voter last gave up on a connection to one server.
+type retry struct {
+	server history.Server
+	at     float64
 }
 
 type token struct {
@@ -131,7 +137,8 @@ func (h *hearing) hear(e *history.Event) {
 	}
 	switch e.What {
 	case history.Retrying:
-		h.retried = max(h.retried, e.At)
+		this := retry{*cmp.Or(e.Server, &history.Server{h.Office, -1}), e.At}
+		h.retries = append(slices.DeleteFunc(h.retries, func(r retry) bool { return r.server == this.server }), this)
 	case history.Joined:
 		h.joined = cmp.Or(h.joined, e.At)
 	case history.Invited, history.Mixing, history.LeftOut, history.Voided:
