@@ -21,6 +21,8 @@ const (
 	KeysVersion = 4
 	// Version is that of a new manifest.
 	Version = 4
+	// correctionVersion is written in place of 4 if the manifest [Manifest.Corrects] another. Nothing else differs.
+	correctionVersion = 5
 
 	// The first versions with Mixing.Overtime, with an office's Reserve and Places,
 	// and with paragraphs and translations.
@@ -62,8 +64,9 @@ func parseManifest(data []byte) (*Manifest, error) {
 	if len(data) > MaxManifestBytes {
 		return nil, fmt.Errorf("it is larger than %d bytes", MaxManifestBytes)
 	}
-	r, version := readHeader(data, manifestHeader, Version)
-	m := readManifest(r, version)
+	r, version := readHeader(data, manifestHeader, correctionVersion)
+	m := readManifest(r, min(version, Version))
+	m.Corrects = version == correctionVersion
 	if err := r.Done(); err != nil {
 		return nil, err
 	}
@@ -89,8 +92,20 @@ func manifestDigest(unsignedHash [32]byte) sig.Digest { return sig.Hash(unsigned
 // Encode returns the bytes that the manifest was parsed from.
 func (m *Manifest) Encode() []byte { return append(m.encodeUnsigned(), m.signature[:]...) }
 
+// AsCorrection returns a newly frozen manifest, marked as one that [Manifest.Corrects] another and signed again.
+func (m *Manifest) AsCorrection(organiser sig.PrivateKey) (*Manifest, error) {
+	marked := *m
+	marked.Corrects = true
+	marked.signature = organiser.Sign(manifestDigest(sha256.Sum256(marked.encodeUnsigned())))
+	return ParseManifest(marked.Encode())
+}
+
 func (m *Manifest) encodeUnsigned() []byte {
-	b := appendKey(appendText(header(manifestHeader, m.Version), m.Name), m.Organiser)
+	version := m.Version
+	if m.Corrects {
+		version = correctionVersion
+	}
+	b := appendKey(appendText(header(manifestHeader, version), m.Name), m.Organiser)
 	b = wire.AppendU16(wire.AppendU16(b, m.Mixing.Batch), m.Mixing.Floor)
 	b = wire.AppendDuration(b, m.Mixing.Patience)
 	b = wire.AppendDuration(b, m.Mixing.LastCall)

@@ -133,6 +133,7 @@ func DefaultMixing() Mixing {
 type Manifest struct {
 	Hash      [32]byte // SHA-256 of the whole file; every signature covers it
 	Version   int
+	Corrects  bool // its organiser has frozen one of its rolls before, in another manifest
 	Name      string
 	Organiser sig.PublicKey
 	Mixing    Mixing
@@ -148,6 +149,11 @@ type Manifest struct {
 // TakesVoters reports whether this release takes new voters under the manifest.
 // An older vote still closes, seals and serves what it has.
 func (m *Manifest) TakesVoters() bool { return m.Version >= KeysVersion }
+
+// Opens returns the first opening of any referendum.
+func (m *Manifest) Opens() time.Time {
+	return slices.MinFunc(m.Referenda, func(a, b Referendum) int { return a.Opens.Compare(b.Opens) }).Opens
+}
 
 // OfficeIndex finds an office by its exact id.
 func (m *Manifest) OfficeIndex(id string) (int, bool) {

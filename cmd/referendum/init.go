@@ -9,6 +9,7 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/officials/setup"
+	"referendum/merkle"
 )
 
 // announced holds the flags of a command that must not act on a false manifest.
@@ -63,7 +64,7 @@ func (c *initCmd) Run() (err error) {
 			return err
 		}
 	}
-	if err := c.noteServing(contents.Manifest, rolls, secrets); err != nil {
+	if err := c.noteServing(contents.Manifest, rolls); err != nil {
 		return err
 	}
 	var made []*setup.Directory
@@ -103,27 +104,13 @@ func (c *initCmd) secrets(m *federation.Manifest, rolls []*federation.Roll) ([]f
 	return secrets, acceptEntry(m, sent, rolls)
 }
 
-// noteServing keeps a record beside each roll, and one beside the keys. They serve every vote, so that
-// one also knows a roll that was copied without its own.
-func (c *initCmd) noteServing(m *federation.Manifest, rolls []*federation.Roll, secrets []federation.Secrets) error {
-	var replicas []int
-	for i := range secrets {
-		if id, _ := m.FindReplica(secrets[i].Key.Public()); !m.IsDoor(id) {
-			replicas = append(replicas, id.Replica)
-		}
+func (c *initCmd) noteServing(m *federation.Manifest, rolls []*federation.Roll) error {
+	if c.Replace {
+		return nil
 	}
-	withKeys := filepath.Join(cmp.Or(c.Keys, filepath.Dir(c.Secrets)), "rolls")
-	for i := 0; i < len(rolls) && !c.Replace; i++ {
-		noted := false
-		for _, beside := range []string{c.Roll[i], withKeys} {
-			err := setup.NoteServing(beside, c.Roll[i], rolls[i], m, replicas, time.Now())
-			if noted = noted || err == nil; err != nil && !setup.Unwritable(err) {
-				return err
-			}
-		}
-		if !noted {
-			return fmt.Errorf("%s and the secrets both lie where nothing can be written, so it cannot be recorded that the roll has served: copy the roll to a folder that you keep", c.Roll[i])
-		}
+	files := map[merkle.Hash]string{}
+	for i, roll := range rolls {
+		files[roll.Root()] = c.Roll[i]
 	}
-	return nil
+	return setup.NoteServing(m, files, cmp.Or(c.Keys, filepath.Dir(c.Secrets)), time.Now())
 }

@@ -31,4 +31,15 @@ referendum manifest freeze plan.toml --entries entries --key chair.key` + rolls)
 		line := fmt.Sprintf("referendum init isle/%d --secrets isle/keys/replica-%[1]d.secrets --fingerprint '%s'%s", i, v.fingerprint, rolls)
 		v.expect(v.run(line), fmt.Sprint("is replica ISLE/", i))
 	}
+
+	// A correction, at a machine with bare copies of the secrets and the rolls.
+	v.fingerprint = exampleFingerprint.FindString(v.run(`sed -i.old 's/^question = "/&Now: /' plan.toml && mv manifest first
+mkdir far && cp isle/keys/replica-0.secrets far/ && cp isle/roll far/isle && cp hamlet/roll far/hamlet
+referendum manifest freeze plan.toml --entries entries --key chair.key` + rolls))
+	far := fmt.Sprintf("referendum init far/0 --secrets far/replica-0.secrets --roll far/isle --roll far/hamlet --fingerprint '%s'", v.fingerprint)
+	for _, place := range []string{"isle", "hamlet"} {
+		v.expectFailure(far, "roll confirm")
+		v.run(fmt.Sprintf("referendum roll confirm %s/roll --fingerprint '%s' && cp %[1]s/roll.served far/%[1]s.served", place, v.fingerprint))
+	}
+	v.expect(v.run(far), "is replica ISLE/0")
 }

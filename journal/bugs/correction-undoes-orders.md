@@ -6,12 +6,14 @@
 
 **Cause.** `init` allowed a correction until the opening, because orders were thought to begin there. Replicas take them from their first start, and a corrected manifest has an empty log.
 
-**Fix.** `roll.served` decides between the two under a lock. `cancel` marks the roll there before it sends, and `init` refuses a marked roll for another manifest. If the correction came first, `cancel` refuses the old manifest. Before the opening a clerk without that file is refused; that is the cost. The record is of version 2. `init` keeps a second one beside the keys, which knows a roll that was copied alone, and `freeze --preview` reads the organiser's.
+**Fix.** A roll has one record that decides between the two, under a lock: the `roll.served` that `roll import` makes, in the place where it made it. A correction says that it is one, by its version, and `init` needs that record's word for it. An office takes no cancellation before the opening unless its sender has pinned the roll there. A copy of the record shows what was decided, and a missing one allows nothing. A line of 0.7.0 counts as pinned.
 
-**Test.** `setup.TestOfACorrectionAndAnEarlyCancellationOnlyTheFirstGoesAhead`.
+It costs a manifest version, a step (`roll confirm`) for a correction wherever `init` has only a copy, and early cancellations anywhere but in that folder. A roll that 0.7.0 drew cannot be corrected.
 
-**What we dropped.** Carrying the orders over needs two officials to sign each again. Refusing every order before the opening is one line, and leaves a dead resident's letter good at the opening. Having `init` ask the old replicas fails when they are stopped, and an order can come after it has asked.
+**Test.** `setup.TestNoCorrectionFollowsACancellationWhateverIsCopied`, `TestARollsHomeDecides`, `TestARecordOfVersion1MayHideACancellation`, `simulation.TestACancellationWaitsForTheOpeningUnlessItsRollIsPinned`, `referendum.TestASmallFederationNeedsNoTree`.
 
-**The first fix was broken** by a check of the fix, which a model ran: `init` took the correction with the copy of the roll that the guide has an office make. Each line now names the machine and the path of its roll, and a copy allows neither a correction nor an early cancellation. A second such check ran `init --secrets` on three machines, of which two took the correction. So an early cancellation needs the record that made a majority of the replicas.
+**Three fixes were broken** by checks of them, which a model ran. All kept the record where `init` had run, and took a missing one for a roll that had never served. So a correction passed with a copy of the roll, on a second machine, with the files in a replica's directory, and for a village that moved to another box. Each patch added a case. `init` could not be strict while a correction looked like a first manifest. The checks also found a cancellation noted on the wrong roll of a shared box, one under a manifest that was known to be replaced, and 0.7.0's lines read as "nothing cancelled".
 
-**What is left.** A program that posts orders to the API by itself passes the record by. So does an `init` with copies of both the roll and the secrets, and no record at all.
+**What we dropped.** Carrying the orders over needs two officials to sign each again. Refusing every order before the opening leaves a dead resident's letter good at the opening. Having `init` ask the old replicas fails when they are stopped, and an order can come after it has asked.
+
+**What is left.** Nothing stops a federation from running an older manifest again, or two at once. The record can be put back from a backup in its own place, and an organiser with no record freezes a correction as a first manifest; the offices' records then refuse it only where they are at hand.

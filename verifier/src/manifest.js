@@ -62,7 +62,7 @@ export const runVersionOf = (m) => Math.max(1, m.version - 1);
 export function parseManifest(file) {
   must(file.length <= 32 << 20, "the file is too large");
   return decode(file, (r) => {
-    const version = r.version("referendum manifest\n", 4);
+    const version = Math.min(r.version("referendum manifest\n", 5), 4); // 5 marks a correction, and is read as 4.
     plainText(r.bytes(), 200);
     const organiser = r.take(32);
     const mixing = readMixing(r, version);

@@ -50,8 +50,8 @@ function bothTake(t, offset, put, removed = 1) {
 }
 
 test("both programs take a manifest only under the version whose layout it has", (t) => {
-  const taken = [0, 1, 2, 3, 4, 5, 255].filter((n) => bothTake(t, "referendum manifest\n".length, u8(n)));
-  assert.deepEqual(taken, [version]);
+  const taken = [0, 1, 2, 3, 4, 5, 6, 255].filter((n) => bothTake(t, "referendum manifest\n".length, u8(n)));
+  assert.deepEqual(taken, [version, 5]); // a correction has the same layout
 });
 
 test("both programs take the same addresses and options", (t) => {

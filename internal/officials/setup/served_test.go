@@ -2,6 +2,8 @@ package setup
 
 import (
 	"fmt"
+	"maps"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"testing"
@@ -10,62 +12,128 @@ import (
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
+	"referendum/merkle"
+	"referendum/sig"
 )
 
-func TestOfACorrectionAndAnEarlyCancellationOnlyTheFirstGoesAhead(t *testing.T) {
-	f := federationtest.New(federationtest.Flat(3))
-	first, opens := f.Manifest, f.Manifest.Referenda[0].Opens
-	corrected := federationtest.New(federationtest.Spec{Offices: federationtest.Flat(3).Offices, Referenda: []federation.DraftReferendum{{ID: "park"}}}).Manifest
-	early := opens.Add(-time.Hour)
-	roll := filepath.Join(t.TempDir(), "roll")
-	serving := func(m *federation.Manifest) error {
-		return NoteServing(roll, roll, f.Rolls[0], m, []int{0, 1, 2}, early)
-	}
+func copyOf(t *testing.T, roll *federation.Roll) (file string) {
+	file = filepath.Join(t.TempDir(), "roll")
+	must.Do(os.WriteFile(file, roll.Encode(), 0o600))
+	return file
+}
 
-	if NoteCancelling(roll, first, 0, early) == nil || NoteCancelling(roll, first, 0, opens) != nil {
-		t.Error("with no record at hand, a cancellation must wait for the opening, and no longer")
+func drawn(t *testing.T, roll *federation.Roll) (file string) {
+	file = copyOf(t, roll)
+	must.Do(NoteDrawn(file))
+	return file
+}
+
+// serving is an init whose secrets have no record beside them.
+func serving(t *testing.T, m *federation.Manifest, file string, now time.Time) error {
+	return NoteServing(m, map[merkle.Hash]string{must.Get(ReadRoll(file)).Root(): file}, t.TempDir(), now)
+}
+
+func copyRecord(from, to string) {
+	if text, err := os.ReadFile(from + servedSuffix); err == nil {
+		must.Do(os.WriteFile(to+servedSuffix, text, 0o600))
 	}
-	must.Do(NoteServing(roll, roll, f.Rolls[0], first, []int{0}, early))
-	if NoteCancelling(roll, first, 0, early) == nil {
-		t.Error("a credential may be cancelled where one replica was made, while the two others could take a correction")
+}
+
+// A correctedVote has a first manifest, and two corrections as the organiser freezes them.
+type correctedVote struct {
+	roll      *federation.Roll
+	voter     []sig.PublicKey
+	manifests []*federation.Manifest
+	early     time.Time
+}
+
+func newCorrectedVote(t *testing.T) (v correctedVote) {
+	key := filepath.Join(t.TempDir(), "key")
+	for i, id := range []string{"rial", "rail", "railway"} {
+		f := federationtest.New(federationtest.Spec{Offices: federationtest.Flat(3).Offices, Referenda: []federation.DraftReferendum{{ID: id}}})
+		v.roll, v.voter, v.early = f.Rolls[0], []sig.PublicKey{f.Rolls[0].Key(0)}, f.Manifest.Opens().Add(-time.Hour)
+		freeze := func() *federation.Manifest {
+			a := &Assembly{f.Manifest, map[merkle.Hash]string{v.roll.Root(): "M0"}, f.Organiser}
+			must.Do(a.NoteFrozen(key, v.early))
+			return must.Get(federation.ParseManifest(a.Encode()))
+		}
+		m := freeze()
+		if m.Corrects != (i > 0) || freeze().Hash != m.Hash {
+			t.Fatalf("manifest %d is a correction: %v; or it differs when it is frozen again", i, m.Corrects)
+		}
+		v.manifests = append(v.manifests, m)
 	}
-	must.Do(serving(first))
-	keys, copied := filepath.Join(t.TempDir(), "rolls"), filepath.Join(t.TempDir(), "roll")
-	must.Do(NoteServing(keys, roll, f.Rolls[0], first, []int{0, 1, 2}, early))
-	must.Do(os.WriteFile(copied+servedSuffix, must.Get(os.ReadFile(roll+servedSuffix)), 0o600))
-	if NoteServing(keys, copied, f.Rolls[0], corrected, []int{0, 1, 2}, early) == nil || NoteServing(copied, copied, f.Rolls[0], corrected, []int{0, 1, 2}, early) == nil || NoteCancelling(copied, first, 0, early) == nil {
-		t.Error("a copy of the roll, or of its record, decides too")
+	return v
+}
+
+func TestNoCorrectionFollowsACancellationWhateverIsCopied(t *testing.T) {
+	v := newCorrectedVote(t)
+	for seed := range uint64(60) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		places := []string{drawn(t, v.roll), copyOf(t, v.roll), copyOf(t, v.roll)}
+		served, cancelled := 0, len(v.manifests) // the newest manifest with replicas, and the oldest with a cancellation
+		for step := range 12 {
+			place, n := places[random.IntN(3)], served+random.IntN(len(v.manifests)-served)
+			switch random.IntN(3) {
+			case 0:
+				copyRecord(place, places[1+random.IntN(2)])
+			case 1:
+				if serving(t, v.manifests[n], place, v.early) == nil {
+					served = n
+				}
+			case 2:
+				n = random.IntN(served + 1)
+				if _, err := Pin(place, v.manifests[n], v.voter, v.early); err == nil {
+					cancelled = min(cancelled, n)
+				}
+			}
+			if cancelled < served {
+				t.Fatalf("seed %d, step %d: manifest %d has replicas, and %d a cancellation", seed, step, served, cancelled)
+			}
+		}
 	}
-	must.Do(serving(corrected))
-	if NoteCancelling(roll, first, 0, early) == nil {
-		t.Error("a credential may be cancelled under a manifest that was corrected")
+}
+
+func TestARollsHomeDecides(t *testing.T) {
+	v := newCorrectedVote(t)
+	first, corrected, opens := v.manifests[0], v.manifests[1], v.manifests[0].Opens()
+	home, away := drawn(t, v.roll), copyOf(t, v.roll)
+	if pinned, err := Pin(away, first, v.voter, opens); pinned || err != nil {
+		t.Errorf("from the opening on a clerk needs no record: %v, %v", pinned, err)
 	}
-	must.Do(NoteCancelling(roll, corrected, 0, early))
-	must.Do(serving(corrected))
-	if serving(first) == nil {
-		t.Error("another manifest may undo a cancellation")
+	_, err := Pin(home, first, []sig.PublicKey{{1}}, v.early)
+	wantError(t, err, "not on this roll")
+	must.Do(serving(t, first, away, v.early))
+	wantError(t, serving(t, corrected, away, v.early), "roll confirm")
+	must.Do(serving(t, corrected, home, v.early))
+	copyRecord(home, away)
+	must.Do(serving(t, corrected, away, v.early))
+	_, err = Pin(home, first, v.voter, opens)
+	wantError(t, err, "serves another manifest")
+	if !must.Get(Pin(home, corrected, v.voter, v.early)) {
+		t.Error("the roll is not pinned")
 	}
+	must.Do(serving(t, corrected, home, v.early))
+	wantError(t, serving(t, first, home, v.early), "may have been cancelled")
+}
+
+func TestARecordOfVersion1MayHideACancellation(t *testing.T) {
+	v := newCorrectedVote(t)
+	file := copyOf(t, v.roll)
+	s := serviceIn(v.manifests[0], v.roll.Root())
+	must.Do(os.WriteFile(file+servedSuffix, fmt.Appendf([]byte(servedHeaderV1), "%s %s %d %d\n", s.root, s.manifest, s.opens, s.closes), 0o600))
+	wantError(t, serving(t, v.manifests[1], file, v.early), "may have been cancelled")
+	must.Do(serving(t, v.manifests[0], file, v.early))
+	must.Get(Pin(file, v.manifests[0], v.voter, v.early))
 }
 
 func FuzzParseServed(f *testing.F) {
 	f.Add(servedHeaderV1 + "0a 0b 1 2\n")
-	f.Add(servedHeader + "0a 0b 1 2 true 0c 7\n")
+	f.Add(servedHeader + "0a 0b 1 2 true 0c\n")
 	f.Fuzz(func(t *testing.T, text string) {
-		all, err := parseServed([]byte(text))
-		for _, s := range all {
-			again, _ := parseServed(fmt.Appendf([]byte(servedHeader), servedLine, s.root, s.manifest, s.opens, s.closes, s.ordered, s.home, s.made))
-			if err != nil || len(again) != 1 || again[0] != s {
-				t.Errorf("%+v is written as %+v, %v", s, again, err)
-			}
+		l, _ := parseServed([]byte(text))
+		if again, err := parseServed(l.encode()); err != nil || !maps.Equal(l, again) {
+			t.Errorf("%+v is written as %+v, %v", l, again, err)
 		}
 	})
-}
-
-func TestARecordOfVersion1StillRefusesItsRoll(t *testing.T) {
-	f, roll := federationtest.New(federationtest.Flat(3)), filepath.Join(t.TempDir(), "roll")
-	root := f.Rolls[0].Root()
-	must.Do(os.WriteFile(roll+servedSuffix, fmt.Appendf(nil, "referendum served rolls v1\n%x 0b 1 2\n", root[:]), 0o600))
-	if all := must.Get(readServed(roll + servedSuffix)); len(all) != 1 || NoteServing(roll, roll, f.Rolls[0], f.Manifest, []int{0, 1, 2}, time.Unix(3, 0)) == nil {
-		t.Errorf("the record reads %+v", all)
-	}
 }

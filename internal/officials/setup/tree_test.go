@@ -88,12 +88,12 @@ func TestARollServesOneVote(t *testing.T) {
 				{ID: "park", Opens: opens.Add(c.later), Closes: closes.Add(c.later)},
 			}}).Manifest
 		}
-		key, roll := filepath.Join(t.TempDir(), "key"), filepath.Join(t.TempDir(), "roll")
+		key, roll := filepath.Join(t.TempDir(), "key"), drawn(t, f.Rolls[0])
 		rolls := map[merkle.Hash]string{f.Rolls[0].Root(): "M0"}
-		must.Do((&Assembly{f.Manifest, rolls}).NoteFrozen(key, c.now))
-		must.Do((&Assembly{next, map[merkle.Hash]string{{1}: "another"}}).NoteFrozen(key, c.now))
-		must.Do(NoteServing(roll, roll, f.Rolls[0], f.Manifest, []int{0, 1, 2}, c.now))
-		organiser, office := (&Assembly{next, rolls}).NoteFrozen(key, c.now), NoteServing(roll, roll, f.Rolls[0], next, []int{0, 1, 2}, c.now)
+		must.Do((&Assembly{f.Manifest, rolls, f.Organiser}).NoteFrozen(key, c.now))
+		must.Do((&Assembly{next, map[merkle.Hash]string{{1}: "another"}, f.Organiser}).NoteFrozen(key, c.now))
+		must.Do(serving(t, f.Manifest, roll, c.now))
+		organiser, office := (&Assembly{next, rolls, f.Organiser}).NoteFrozen(key, c.now), serving(t, next, roll, c.now)
 		if (organiser == nil) != c.byOrganiser || (office == nil) != c.byItsOffice {
 			t.Errorf("%s: the organiser says %v, and the office %v", name, organiser, office)
 		}
