@@ -99,6 +99,10 @@ func (f *residentsFile) read(office string, job func(residents.List) (*residents
 	if summary.Headers.Count > 0 {
 		fmt.Fprintf(stdout, "Passed over: the header, which is repeated on %s\n", describeLines(&summary.Headers))
 	}
+	if summary.Joined.Count > 0 {
+		fmt.Fprintf(stdout, "One resident each: %s of several lines, from %s. Look there for a stray quotation mark.\n",
+			english.Plural(summary.Joined.Count, "row", ""), describeLines(&summary.Joined))
+	}
 	if summary.OneOffice {
 		fmt.Fprintf(stdout, "The list has no column called office, so ALL of its residents were taken for those of %s.\n"+
 			"If one of its columns gives each resident's place, name it with --office-column.\n", office)

@@ -10,6 +10,6 @@
 
 **Test.** `residents.TestEveryLineIsAResidentOrIsNamed`, `TestNoRowOfAnyTableIsPassedOver`, `TestCellsThatReadAsSomethingElseAreNamed`, `TestAQueryInAWorkbookIsNotRead`, `clerk.TestAListNamesOnlyThoseWhoAreMeant`.
 
-Our first rule for ditto marks was "a further line reads as a row". It refuses every address of two lines in the first column, whose last line has all the other cells after it. Two lines must read as rows. Our second rule counted commas, and a check of the fix, which a model ran, broke it both ways: it refused an address with a house number first, also in the product's own `letters.csv`, and missed rows shorter than the marked column. A line now reads as a row if it has a known office, or an id like its neighbour's. That rule missed ids written in groups, as a third check showed; ids are now compared word by word. The second check also showed ids that fall from 198 being taken for a count at 99.
+Our first rule for ditto marks was "a further line reads as a row". It refuses every address of two lines in the first column, whose last line has all the other cells after it. Two lines must read as rows. Our second rule counted commas, and a check of the fix, which a model ran, broke it both ways: it refused an address with a house number first, also in the product's own `letters.csv`, and missed rows shorter than the marked column. A line now reads as a row if it has a known office, or an id like its neighbour's. That rule missed ids written in groups, as a third check showed; the third rule compared them word by word, and a fourth check broke it with ids of other lengths. The rule now ignores what ids look like. Swallowed rows have separators as the file writes them, and prose has a space after each. What is still in doubt, a spaced row in a file without spaces or offices, is named by `roll check`, and `cancel --list` looks it up in the poll book (`residents.TestStrayMarksAreFoundWhateverTheIDs`). The second check also showed ids that fall from 198 being taken for a count at 99.
 
 A later check found that `cancel --list` passed over a second header with other columns, and cancelled the wrong residents. `kindOf` had mended that already. In a plan, `Floor` silently replaced `floor`; two keys that differ in case are now refused (`setup.TestFaultyPlansAreRefused`).

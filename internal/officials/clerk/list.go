@@ -22,10 +22,10 @@ func ReadList(path string) (*List, error) {
 	return l, residents.VisitFile(path, "", []string{"id"}, func(line residents.Line) { l.lines = append(l.lines, line) })
 }
 
-// IDs returns every cell that may be an id, so also those above the header.
+// IDs returns every cell that may be an id, so also those above the header and within a cell of several lines.
 func (l *List) IDs() (ids []string) {
 	for _, line := range l.lines {
-		ids = append(ids, line.Cells[0])
+		ids = append(append(ids, line.Cells[0]), line.Inner...)
 	}
 	return ids
 }
@@ -41,7 +41,13 @@ func (l *List) Rows(book *PollBook) (rows []Row, titles []int, _ error) {
 	for _, line := range l.lines {
 		row, err := book.Find(line.Cells[0])
 		name, _ := line.Under("name")
+		inner := slices.IndexFunc(line.Inner, func(id string) bool {
+			_, err := book.Find(id)
+			return err == nil
+		})
 		switch {
+		case inner >= 0:
+			err = fmt.Errorf("a quotation mark joins the line of resident %q to this one: take out the stray marks, or the line breaks", line.Inner[inner])
 		case line.Title && err != nil:
 			titles = append(titles, line.Number)
 			continue

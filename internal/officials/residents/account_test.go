@@ -65,6 +65,30 @@ func TestEveryLineIsAResidentOrIsNamed(t *testing.T) {
 	}
 }
 
+func TestStrayMarksAreFoundWhateverTheIDs(t *testing.T) {
+	ids := []string{"7", "82", "1532", "98 A", "AB 101", "xkq"}
+	for _, separator := range []string{",", ", ", ";", "; ", "\t"} {
+		for _, rows := range []string{
+			`A|Bo|"Rose Cottage|x/Z|Cy|Old Mill"|x`, `A|Bo|"|x/Z|Cy|"|x`, `A|Bo|"Flat 2/Mill Lane"|"/Z|Cy|y|"`, `A|Bo|x|"moved/Z|Cy"`,
+		} {
+			for n := range len(ids) * len(ids) {
+				text := strings.NewReplacer("|", separator, "/", "\n", "A", ids[n%len(ids)], "Z", ids[n/len(ids)]).Replace("id|name|street|note/" + rows)
+				if _, err := Check(t.Context(), List{Reader: strings.NewReader(text), Office: "N", AnyID: true}); err == nil {
+					t.Fatalf("%q has no fault", text)
+				}
+			}
+		}
+	}
+}
+
+func TestAnAddressIsNoFaultAndIsNamedIfItCouldBeRows(t *testing.T) {
+	const text = "id,name,street,note\n17,Ann,\"c/o X\n12, High St\",x\n18,Bo,\"Flat 2\n19\",x\n"
+	summary, err := Check(t.Context(), List{Reader: strings.NewReader(text), Office: "N"})
+	if err != nil || summary.Residents != 2 || !slices.Equal(summary.Joined.Lines, []int{2}) {
+		t.Errorf("got %+v, %v", summary, err)
+	}
+}
+
 func TestNoRowOfAnyTableIsPassedOver(t *testing.T) {
 	for text, want := range map[string]string{
 		"BNC-1\nid\nRSS-3\n":                              "line 1: this looks like a row",

@@ -55,6 +55,7 @@ type Summary struct {
 	Offices   map[string]*Rows // by federation.FoldID of their id
 	Titles    Rows             // what stands above the header, and was passed over
 	Headers   Rows             // repeats of the header, which were passed over
+	Joined    Rows             // rows of several lines, each of which has the cells of a row
 	OneOffice bool             // the list has no column of offices, so all were taken for List.Office's
 	Reserve   int              // the spare credentials that Import drew
 	// Hash is SHA-256 of a line "id TAB office TAB name LF" for each resident, in
@@ -173,6 +174,9 @@ func (s *scan) take(r row, visit func(resident, row) error) error {
 	}
 	if s.passOver(r) {
 		return nil
+	}
+	if r.inner != nil {
+		s.summary.Joined.add(r.line)
 	}
 	person := s.resident(r)
 	if person[columnID] != "" {

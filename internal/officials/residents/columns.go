@@ -12,7 +12,8 @@ import (
 type Line struct {
 	Number int
 	Cells  []string
-	Title  bool // it stands above the header, and only [VisitFile] shows it
+	Title  bool     // it stands above the header, and only [VisitFile] shows it
+	Inner  []string // what its further lines have in the first column asked for, if those could be rows too
 
 	all    []string
 	places map[string]int // of the table's headings, by matchKey
@@ -99,7 +100,7 @@ func visitColumns(file io.Reader, encoding string, headings []string, visit func
 		if kind != dataRow && kind != titleRow {
 			continue
 		}
-		line := Line{r.line, make([]string, len(headings)), kind == titleRow, make([]string, max(len(t.header), len(r.cells))), places}
+		line := Line{r.line, make([]string, len(headings)), kind == titleRow, r.inner, make([]string, max(len(t.header), len(r.cells))), places}
 		for place, cell := range r.cells {
 			line.all[place] = plainText(cell)
 		}

@@ -133,8 +133,8 @@ func (c *csvRows) next() (row, error) {
 		case err != nil:
 			return row{}, err
 		}
-		problem := c.swallowed(cells)
-		if r := (row{line: line, cells: trimRow(cells), problem: problem}); len(r.cells) > 0 {
+		problem, inner := c.swallowed(cells)
+		if r := (row{line: line, cells: trimRow(cells), problem: problem, inner: inner}); len(r.cells) > 0 {
 			c.noteOffice(r)
 			return c.measure(r, len(cells))
 		}

@@ -4,13 +4,13 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"unicode"
 
 	"referendum/federation"
 )
 
 // Two stray quotation marks, such as ditto marks, make one cell of all the rows between them. That is sound
-// CSV, and only its lines tell it from an address of several: they have the offices or the ids of other rows.
+// CSV, and only its separators tell it from an address of several lines: they are written as the file's own are.
+// What the ids look like says nothing. A cell that could still be either is named to whoever reads the list.
 
 func (c *csvRows) noteOffice(r row) {
 	if office := c.table.cell(r, columnOffice); !c.offices[office] && len(c.offices) < federation.MaxOffices && len(office) <= federation.MaxNameBytes {
@@ -18,56 +18,59 @@ func (c *csvRows) noteOffice(r row) {
 	}
 }
 
-// swallowed says if a record's lines read as several rows. It takes the cells with their spaces.
-func (c *csvRows) swallowed(cells []string) (problem string) {
+// swallowed takes a record's cells with their spaces. If several of its lines have the cells of a row, that is a
+// problem, unless the separators between the marks are those of prose. Then it returns what would be the further lines' ids.
+func (c *csvRows) swallowed(cells []string) (problem string, inner []string) {
 	t := c.table
-	quoted := slices.IndexFunc(cells, func(cell string) bool { return strings.Contains(cell, "\n") })
-	if quoted < 0 || t.wanted[columnID][0] == CredentialColumn { // whose codes are counted, and never printed
-		return ""
+	broken := func(cell string) bool { return strings.Contains(cell, "\n") }
+	if !slices.ContainsFunc(cells, broken) || t.wanted[columnID][0] == CredentialColumn { // whose codes are counted, and never printed
+		return "", nil
 	}
 	separator, flat := string(c.csv.Comma), slices.Clone(cells)
-	for i, cell := range flat {
-		if !strings.Contains(cell, "\n") {
+	separated, asInRows := false, c.spaced(cells)
+	for i, cell := range cells {
+		if !broken(cell) {
 			flat[i] = strings.ReplaceAll(cell, separator, " ")
+		} else if strings.Contains(cell, separator) {
+			separated, asInRows = true, asInRows || !isProse(cell, separator)
 		}
 	}
-	inner := strings.TrimLeft(cells[quoted], " ")
-	ditto := strings.HasPrefix(inner, "\n") || strings.HasPrefix(inner, separator) // the first mark was a whole cell
-	var first row
+	var rows []row
 	for line := range strings.Lines(strings.Join(flat, separator)) {
 		parts := strings.Split(line, separator)
-		r := row{cells: trimRow(parts)}
-		switch id := t.cell(r, columnID); {
-		case len(parts) < t.needed() || id == "":
-		case first.cells == nil:
-			first = r
-		case c.alike(first, r, ditto):
-			return fmt.Sprintf("a quotation mark makes one cell of several lines, which read as rows, such as that of %.64q: "+
-				"take out the stray marks, or the line breaks", id)
+		if r := (row{cells: trimRow(parts)}); len(parts) >= t.needed() && t.cell(r, columnID) != "" {
+			rows = append(rows, r)
 		}
 	}
-	return ""
+	if !separated || len(rows) < 2 {
+		return "", nil
+	}
+	for _, r := range rows[1:] {
+		id, office := t.cell(r, columnID), t.cell(r, columnOffice)
+		if asInRows || office != "" && (c.offices[office] || office == t.cell(rows[0], columnOffice)) {
+			return fmt.Sprintf("a quotation mark makes one cell of several lines, which read as rows, such as that of %.64q: "+
+				"take out the stray marks, or the line breaks", id), nil
+		}
+		inner = append(inner, id)
+	}
+	return "", inner
 }
 
-func (c *csvRows) alike(a, b row, ditto bool) bool {
-	t := c.table
-	x, y, slack := t.cell(a, columnID), t.cell(b, columnID), 1
-	if len(t.columns[columnOffice]) > 0 && t.columns[columnOffice][0] != t.columns[columnID][0] {
-		if office := t.cell(b, columnOffice); office != "" && (c.offices[office] || office == t.cell(a, columnOffice)) {
-			return true
+// isProse reports whether each separator in a cell is followed by a space or a line break, and then by more text.
+func isProse(cell, separator string) bool {
+	return !slices.ContainsFunc(strings.Split(cell, separator)[1:], func(after string) bool {
+		return strings.TrimSpace(after) == "" || after[0] != ' ' && after[0] != '\n'
+	})
+}
+
+// spaced reports whether the record that was just read has a space after its own separators, as prose has.
+func (c *csvRows) spaced(cells []string) bool {
+	var gaps []int // in bytes, with any quotation marks
+	for i := 1; i < len(cells); i++ {
+		lineBefore, before := c.csv.FieldPos(i - 1)
+		if line, column := c.csv.FieldPos(i); line == lineBefore {
+			gaps = append(gaps, column-before-len(cells[i-1]))
 		}
-		slack = 0 // it would be the first row of its office
 	}
-	wordsX, wordsY := strings.Fields(x), strings.Fields(y)
-	sameKind := slices.EqualFunc(wordsX, wordsY, func(v, w string) bool { return hasDigit(v) == hasDigit(w) })
-	switch {
-	case sameKind && ditto:
-		return true
-	case sameKind && isText(x) && len(wordsX) > 1: // as "AB 101" is, and "Flat 2" too
-		return len(wordsX[0]) == len(wordsY[0])
-	case sameKind:
-		return max(len(x)-len(y), len(y)-len(x)) <= slack
-	}
-	// An id that is drawn from letters and digits may lack a digit by chance.
-	return len(x) == len(y) && len(wordsX) == len(wordsY) && strings.ContainsFunc(x, unicode.IsLetter)
+	return len(gaps) > 0 && slices.Min(gaps) == len(", ")
 }

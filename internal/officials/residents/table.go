@@ -52,6 +52,7 @@ type row struct {
 	line    int
 	cells   []string // valid until the next row is read
 	problem string   // what only the file's format shows to be wrong with it
+	inner   []string // the ids of its further lines, if those could be rows too
 }
 
 var errNoHeader = errors.New("no line names the columns")
