@@ -11,3 +11,5 @@
 **Wrong guess.** From reading, we first blamed a second tab that listed an ended vote again. The page shows no card for the voter at the screen, which should have told us that it was another's.
 
 **Test.** `page.TestBrowser/a_closed_database`.
+
+**Other chances in that test,** which loops beside load then showed. A key could be pressed before the page was painted. A second tab waited 56 s of its 60 for a gathering that only the first had been told of. And neighbours who were stopped in the middle of a run made the office ask for more voters than there were neighbours, so that no later subtest got a batch (`livetest.TestNeighboursMakeABatchAfterARunHasLostItsVoters`).

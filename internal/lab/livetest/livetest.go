@@ -4,7 +4,6 @@
 package livetest
 
 import (
-	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
@@ -16,8 +15,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -26,14 +23,12 @@ import (
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
 	"referendum/internal/officials/setup"
-	"referendum/voter"
-	"referendum/voter/native"
 )
 
 const (
 	// Home is the office at which everybody votes. It has one sibling, and a parent.
 	Home = 0
-	// Batch is how many voters start a batch. Five can drop out of it.
+	// Batch is how many voters start a batch, unless runs have lately lost many. Five can drop out of it.
 	Batch = 25
 
 	electorate = 5000
@@ -117,35 +112,5 @@ func (f *Federation) CloseVote() {
 
 // Resident returns a credential of Home that nobody has used yet.
 func (f *Federation) Resident() federation.Credential { return f.Credentials[Home][f.used.Add(1)] }
-
-// KeepNeighbours keeps one voter too few for a full batch waiting at Home, until
-// stop is called. Each votes for the first option of every referendum that it does not leave out.
-func (f *Federation) KeepNeighbours(leaveOut ...int) (stop func()) {
-	ctx, cancel := context.WithCancel(context.Background())
-	var neighbours sync.WaitGroup
-	for range Batch - 1 {
-		neighbours.Go(func() {
-			for ctx.Err() == nil {
-				config := must.Get(voter.NewConfig(f.Manifest, f.Resident()))
-				for referendum := range f.Manifest.Referenda {
-					if !slices.Contains(leaveOut, referendum) {
-						config.Choices[referendum] = 0
-					}
-				}
-				results, err := voter.Vote(ctx, config, native.Transport{Manifest: f.Manifest}, new(voter.Memory), nil)
-				if ctx.Err() == nil && (err != nil || results[0].State != voter.Saved) {
-					f.t.Errorf("a neighbour could not vote: %v, %v", results, err)
-					return
-				}
-			}
-		})
-	}
-	stop = func() {
-		cancel()
-		neighbours.Wait()
-	}
-	f.t.Cleanup(stop)
-	return stop
-}
 
 func write(path string, content []byte) { must.Do(os.WriteFile(path, content, 0o600)) }
