@@ -77,10 +77,11 @@ func (r *Replica) mayHaveGoneOn() bool {
 
 // needsReading reports whether this replica has waited in vain for an election that only a reading could decide.
 func (r *Replica) needsReading() bool {
+	unreadable := !r.panel.read(r.inReach, r.log.lists.roster(), r.depthNow())
 	if r.isClaiming() {
-		return r.host.Now()-r.consent.claimedAt >= overdue || r.consent.fence && !r.panel.read(r.inReach, r.log.lists.roster(), r.depthNow())
+		return r.host.Now()-r.consent.claimedAt >= overdue || r.consent.fence && unreadable
 	}
-	return r.election.tries > politeTries && !r.isSure(r.id.Replica)
+	return r.election.tries > politeTries && !r.isSure(r.id.Replica) || r.appliedTerm < r.sureFrom && unreadable
 }
 
 func (r *Replica) isBeingSetUp() bool {

@@ -478,6 +478,21 @@ func TestOfficeSaysAtOnceThatWitnessesHaveGoneDuringItsStart(t *testing.T) {
 	}
 }
 
+// It has read them, and one fails before the election.
+func TestOfficeSaysAtOnceThatItCannotReadItsWitnessesAgain(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.commit("a")
+	g.witnesses[0].Kill()
+	g.keepBusy(5 * time.Second)
+	cutPower(g.machines...)
+	start(g.machines[:2]...)
+	g.Run(100 * time.Millisecond)
+	g.witnesses[3].Kill()
+	if g.Run(4800 * time.Millisecond); !g.says("witnesses answer") {
+		t.Errorf("replica 0 says %+v", g.node(0).Status())
+	}
+}
+
 // Only replica 0 has heard a process whose clock was fast, and it is away while the next recovers.
 func TestPredecessorWithAFastClockDoesNotPassForATwin(t *testing.T) {
 	g := newGroup(t, 1, 3)
