@@ -91,6 +91,28 @@ func TestTheCloseWaitsForSlowRelays(t *testing.T) {
 	}
 }
 
+// The relays' machines stay dead until the seal, so this office needs other witnesses.
+func TestWithAllRelaysDeadForGoodEveryVoterIsToldWhyAndCounted(t *testing.T) {
+	t.Parallel()
+	spec := federationtest.Spec{Seed: 1, Replicas: 3, Mixing: townMixing, Referenda: []federation.DraftReferendum{hours{0, townCloses}.referendum(0)}}
+	for _, id := range []string{"M", "N1", "N2", "N3", "N4"} {
+		spec.Offices = append(spec.Offices, federationtest.Office{ID: id, Parent: "P", Voters: 200})
+	}
+	spec.Offices = append(spec.Offices, federationtest.Office{ID: "P"})
+	s := newSimulation(t, simulation.Config{Seed: 1, Federation: federationtest.New(spec)})
+	voters := addFinalBatch(s)
+	s.Pass(time.Second)
+	each(relaysOf(s), (*world.Machine).Kill)
+	if s.Pass(townCloses + townMixing.Overtime - time.Second - s.Now()); s.Seal(leaf, 0) != nil {
+		t.Error("the office gave up before the hard stop")
+	}
+	if err := s.Await("the seal", patience, func() bool { return s.Seal(leaf, 0) != nil }); err != nil {
+		t.Fatal(err)
+	}
+	each(relaysOf(s), (*world.Machine).Start) // for their own offices' seals
+	expectUnserved(t, s, voters, protocol.NoRelay)
+}
+
 func TestWithAllRelaysDeadEveryVoterIsToldWhyAndCounted(t *testing.T) {
 	t.Parallel()
 	start := step{"the start", func(world.Event) bool { return true }}
