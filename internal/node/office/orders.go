@@ -42,7 +42,7 @@ func (n *Node) Cancellation(credential sig.PublicKey) (*record.Order, error) {
 		return nil, err
 	}
 	if voter, onRoll := n.municipal.roll.Index(credential); onRoll && box.Cancellation(voter) != nil {
-		return box.Cancellation(voter), nil
+		return new(*box.Cancellation(voter)), nil // a copy, since an extension can add to its lanes
 	}
 	return nil, api.ErrNotFound
 }

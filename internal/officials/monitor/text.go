@@ -24,7 +24,11 @@ func (v *View) WriteText(out io.Writer) error {
 		n(v.Queue), v.OldestWait, n(v.InFlight), n(v.Issued), n(v.Void))
 	v.writeTrouble(w)
 	if len(v.Children) > 0 {
-		fmt.Fprintln(w, "\noffice\tname\tready\twarnings\tdown\tqueue\twait\tvoid runs\tturnout\tphase")
+		of := ""
+		if len(v.Referenda) > 1 {
+			of = " in " + v.Referenda[0].ID
+		}
+		fmt.Fprintln(w, "\noffice\tname\tready\twarnings\tdown\tqueue\twait\tvoid runs\tturnout\tphase"+of)
 	}
 	for _, c := range v.Children {
 		turnout, phase := "–", "–"

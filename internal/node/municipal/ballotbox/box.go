@@ -53,6 +53,7 @@ type Box struct {
 	amendments *record.Amendments
 	orders     map[merkle.Hash]bool // those carried out
 	lapsed     time.Time            // the last closing time that the log knows to have come
+	leftOut    []*record.Order      // orders for paper that left out a lane in its overtime
 
 	trusted map[shuffle.RunID]*finding // what this replica worked out as leader
 }

@@ -88,6 +88,7 @@ func (b *Box) applyOrder(r *wire.Reader) Event {
 	for lane := range order.Dispatch.Open.All() {
 		b.lanes[lane].Order(order)
 	}
+	b.catchUpPaper(order)
 	return Event{Order: order}
 }
 

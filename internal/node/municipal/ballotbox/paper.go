@@ -31,6 +31,24 @@ func (b *Box) EntryFor(order *record.Order, now time.Time) ([]byte, error) {
 	return nil, nil
 }
 
+// catchUpPaper takes each order that has been applied. A lane in overtime can still be extended, and whoever
+// has given up their code for the other lanes' paper ballots since its closing time is then owed its own too.
+func (b *Box) catchUpPaper(order *record.Order) {
+	if order.Extend == nil {
+		if order.Dispatch.Open != b.own().Lanes()&^b.closed {
+			b.leftOut = append(b.leftOut, order)
+		}
+		return
+	}
+	extended := b.own().LanesOf(order.Extend.Referendum)
+	for _, paper := range b.leftOut {
+		for lane := range (extended &^ paper.Dispatch.Open).All() {
+			b.lanes[lane].Order(paper)
+		}
+		paper.Dispatch.Open |= extended
+	}
+}
+
 // openAt returns the lanes that are not closed, and whose closing time is after a given one.
 func (b *Box) openAt(now time.Time) federation.Lanes {
 	open := b.own().Lanes() &^ b.closed

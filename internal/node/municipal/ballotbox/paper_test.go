@@ -47,4 +47,11 @@ func TestPaperIsForTheQuestionsWhoseClosingTimeHasNotCome(t *testing.T) {
 	if box.Apply(entry, box.Judge(entry)); box.Cancellation(0) == nil || box.Cancellation(0).Dispatch.Open != road {
 		t.Errorf("the cancellation is %+v", box.Cancellation(0))
 	}
+	for i := range 2 { // the resident has no code for rail any more
+		e := record.Extension{Closes: closes.Add(time.Duration(i+1) * time.Hour), Reason: "Snow"}
+		entry := replica.Entry{Index: uint64(3 + i), Term: 1, Data: ballotbox.OrderEntry(recordtest.Signed(f, must.Get(record.NewExtension(f.Manifest, 0, e))))}
+		if box.Apply(entry, box.Judge(entry)); box.Cancellation(0).Dispatch.Open != both {
+			t.Error("rail is extended, and the resident has neither a code nor paper for it")
+		}
+	}
 }
