@@ -55,7 +55,9 @@ const (
 	// A leader lacks its witnesses, or its relays, once they have owed an answer for this long.
 	WitnessSilence = 1500 * time.Millisecond
 	RelaySilence   = 3 * time.Second
-	// Neither counts for BusyLine after a sign that a long message is getting through.
+	// It lacks its followers once no majority has taken an entry for EntrySilence, and their links have broken.
+	EntrySilence = 5 * time.Second
+	// Neither of the first two counts for BusyLine after a sign that a long message is getting through.
 	BusyLine = 2 * LinkPatience * LinkPulse
 	// It hands over to a peer that has reached them at HandoverBeats of its heartbeats
 	// in a row, and then does not campaign for HandoverHold.

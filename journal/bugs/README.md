@@ -15,6 +15,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The code outlived the visit, in the history and in the profile](code-outlived-the-visit.md)
 - [A cold backup was restored unnoticed](cold-backup-restored-unnoticed.md)
 - [A corrected manifest undid every order](correction-undoes-orders.md)
+- [A leader whose entries could not leave kept leading](leader-cannot-send-entries.md)
 - [The upgrade notes let an old vote be ended for good](no-way-back.md)
 - [One flipped bit cost all later proofs, with no alarm](damaged-proofs.md)
 - [A lying door could keep its voters waiting for good](door-keeps-voters-waiting.md)

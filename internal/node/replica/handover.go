@@ -27,6 +27,7 @@ const (
 	needWitnesses = iota
 	needRelays
 	needDepth // as many witnesses as an office needs that lacks a replica
+	needLinks // for its entries, which only a successor can try
 )
 
 // A handover is what a replica last found out about its way to other offices.
@@ -36,6 +37,10 @@ type handover struct {
 	triedAt   time.Duration // for a peer that lacks something
 	busyUntil time.Duration // its own line to other offices is full, so their answers are late
 	holdUntil time.Duration // it has handed over, and does not campaign before
+
+	agreed   position      // the last note, as of the last heartbeat
+	agreedAt time.Duration // when that last moved, or no entry was waiting
+	broken   set           // the followers whose links have broken since
 }
 
 // LineIsBusy says that a long message to or from another office is slowly getting through.
@@ -51,7 +56,8 @@ func (r *Replica) considerHandover() bool {
 	if now < h.busyUntil { // a successor would fill it alike, and begin every run anew
 		h.lacks = 0
 	}
-	needs, successor := h.lacks.with(needWitnesses, true).with(needDepth, d == deep), NoLeader
+	h.lacks = h.lacks.with(needLinks, r.entriesCannotLeave())
+	needs, successor := h.lacks.with(needLinks, false).with(needWitnesses, true).with(needDepth, d == deep), NoLeader
 	for i := range r.peers {
 		p := &r.peers[i]
 		// One that lacks entries would not get this replica's vote.
@@ -65,7 +71,7 @@ func (r *Replica) considerHandover() bool {
 	if successor == NoLeader {
 		return false
 	}
-	r.host.Log().Warn("this replica does not reach the other offices, and hands over to one that does", "successor", successor)
+	r.host.Log().Warn("this replica does not reach the other offices or its followers' logs, and hands over", "successor", successor)
 	h.lacks, h.holdUntil = 0, now+timing.HandoverHold
 	for to := range r.peers {
 		if r.peers[to].betterFor = 0; r.isPeer(to) {
@@ -74,6 +80,16 @@ func (r *Replica) considerHandover() bool {
 	}
 	r.moveToTerm(r.role().term + 1)
 	return true
+}
+
+// entriesCannotLeave reports whether a leader's entries have long reached no majority, over links that break.
+// Heartbeats have a connection of their own. A link that is only slow does not break, and would be as slow for a successor.
+func (r *Replica) entriesCannotLeave() bool {
+	h, now := &r.handover, r.host.Now()
+	if r.role().state != raft.StateLeader || h.agreed != r.panel.told.position || h.agreed == r.log.history.last() {
+		h.agreed, h.agreedAt, h.broken = r.panel.told.position, now, 0
+	}
+	return now-h.agreedAt >= timing.EntrySilence && len(r.peers)-h.broken.len() < r.majority()
 }
 
 func (r *Replica) receiveHandover(from int, in *wire.Reader) error {

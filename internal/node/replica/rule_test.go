@@ -225,6 +225,26 @@ func TestLeaderThatReachesNoWitnessHandsOver(t *testing.T) {
 	}
 }
 
+// It can open no new connection, and those for entries have broken. One whose entries are only slow stays.
+func TestLeaderWhoseEntriesCannotLeaveHandsOver(t *testing.T) {
+	for _, broken := range []bool{true, false} {
+		g := newGroup(t, 1, 3)
+		g.settle()
+		leader := g.machines[0]
+		g.Drop = func(e world.Event) bool {
+			lost := e.Message == host.KindLog && e.Machine == leader.ID
+			if lost && broken {
+				g.After(time.Second, func() { leader.Turn(func() { g.node(0).LinkDown(e.Peer) }) })
+			}
+			return lost
+		}
+		before := len(g.committed)
+		if g.keepBusy(10 * time.Second); len(g.committed) > before != broken || len(g.leaders) > 2 {
+			t.Errorf("with broken links %v, there are %d entries, and the leaders %v", broken, len(g.committed)-before, g.leaders)
+		}
+	}
+}
+
 func TestCandidateThatReachesNoWitnessHandsOver(t *testing.T) {
 	g := newGroup(t, 1, 3)
 	g.commit("a")
