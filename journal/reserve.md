@@ -36,13 +36,13 @@ The forecast now answers one question, whether a run may leave nobody before las
 - Closings that are seconds apart take a run each.
 - After a failover in the last six minutes, a reserve of those who come back waits until the office is calm.
 - Where slow voters sit out, a full batch starts only when 45 more wait, or with patience.
-- Every final batch is patient. One with a silent member takes about 2 s longer where dropouts are common, and every last entry waits until 2.3 s after last call.
+- Every final batch's entry is patient. One with a silent member takes about 2 s longer where dropouts are common, and every last entry waits until 2.3 s after last call.
 
 In `rush.json` the 99th percentile of service went from 1.6 to 5.5 s, with the same median, and the stranded from 79 to 64. Final batches hold 3% of its voters, and nearly each has a silent dropout.
 We did not measure how much of the rise is that wait, and how much is lines that are held whole.
 
-`TestSilenceDoesNotHoldUpTheFinalBatch` asked that a final batch go to its relay within 1 s where voters are known to vanish, and within 2.5 s elsewhere. It now allows 2.5 s in both, which is looser.
-A silent dropout cannot be told from a voter whose network is changing, and the hurry stranded the latter. We chose the vote over the seconds.
+Where voters are known to vanish, a final run that can be run again does not itself wait for a silent member. Its entry does, since that member may only be changing network. So the receipts come hardly sooner.
+For a while every final run waited, and `TestSilenceDoesNotHoldUpTheFinalBatch` had been loosened from 1 to 2.5 s. It has its bound again.
 
 ## What is left
 

@@ -274,11 +274,11 @@ func BenchmarkLastCall(b *testing.B) {
 	b.ReportMetric(e.service[len(e.service)*3/4].Seconds(), "final-p75-s")
 }
 
-// A final batch waits a few seconds for a silent member, who may be on its way, and no longer.
+// Where voters are known to vanish, a final batch waits for a silent member only as long as for
+// a lost packet. Elsewhere it waits a few seconds, since that member is more likely on its way.
 func TestSilenceDoesNotHoldUpTheFinalBatch(t *testing.T) {
 	t.Parallel()
-	const most = 2500 * time.Millisecond
-	for _, earlier := range []int{100, 0} {
+	for earlier, most := range map[int]time.Duration{100: time.Second, 0: 2500 * time.Millisecond} {
 		for _, oneLeaves := range []bool{false, true} {
 			s := newTown(t, 1, 1000, 14*time.Second)
 			voters := slices.Clone(addHonest(s, 40, 4*time.Second, 5*time.Second))

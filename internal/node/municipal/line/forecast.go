@@ -49,7 +49,10 @@ func (f *forecast) atLeast(now time.Time, span time.Duration, absent int) int {
 }
 
 // losses estimates the share of a run's voters who do not finish it.
-type losses struct{ started, lost float64 }
+type losses struct {
+	started, lost float64
+	seen          bool // some run has lost one
+}
 
 // newLosses starts from a guess of 4%.
 func newLosses() losses { return losses{started: 100, lost: 4} }
@@ -58,6 +61,7 @@ func (l *losses) observe(started, lost int) {
 	const memory = 0.9
 	l.started = l.started*memory + float64(started)
 	l.lost = l.lost*memory + float64(lost)
+	l.seen = l.seen || lost > 0
 }
 
 // cover returns how many voters must start for floor of them very likely to

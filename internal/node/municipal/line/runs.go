@@ -76,7 +76,13 @@ func (l *Line) start(voters []*voter, lanes federation.Lanes, now time.Time) {
 			seats[position].Doubts, seats[position].Accuser = p.doubts, p.accuser
 		}
 	}
-	b.id = l.Runs.Start(run.Batch{Lanes: lanes, Seats: seats, Recheck: lanes&l.hours.called != 0 && l.mayRerun(b, now), Left: l.timeLeft(lanes, now)})
+	again := lanes&l.hours.called != 0 && l.mayRerun(b, now)
+	if again && lanes&^l.hours.called == 0 && l.policy.losses.seen {
+		for i := range seats {
+			seats[i].Pace.Alone = 0 // a silent member has more likely gone, and the entry waits in case it has not
+		}
+	}
+	b.id = l.Runs.Start(run.Batch{Lanes: lanes, Seats: seats, Recheck: again, Left: l.timeLeft(lanes, now)})
 	l.batches, l.byID[b.id] = append(l.batches, b), b
 }
 
