@@ -8,6 +8,7 @@
 We had blamed the entries' wait for witnesses, but a run that is mixed by the hard stop counts however late its entry commits.
 
 **Fix.** The leader measures its round trip to the other offices with the pings that it sends near last call. The last run begins earlier by four times what that takes beyond 0.3 s, at most 6.8 s.
+A new leader also asked far relays for a key twice, took the first answer for the second, and then gave up sound relays as late. The measured round trip is now the least that it allows them.
 
 **Cost.** A voter who is back later than that misses the batch, and is listed. If the way back itself passes the hard stop, the seal says *uncounted*, as before.
 

@@ -340,6 +340,50 @@ func TestAnOfficeMakesUpNoTimeThatOnlyTheOtherOfficesLost(t *testing.T) {
 	}
 }
 
+// The leader dies as a silence ends, before it has heard whose that was.
+func TestANewLeaderJudgesASilenceThatTheLastCouldNot(t *testing.T) {
+	t.Parallel()
+	const fails, mended = townLastCall - 4*time.Second, townCloses + 30*time.Second
+	for _, uplink := range []bool{false, true} {
+		s := newTown(t, 1, 200, townCloses)
+		hall := addHonest(s, townMixing.Floor-2, time.Second, 2*time.Second)
+		if addHonest(s, 2, fails, townLastCall); uplink {
+			cutVoters(s, fails, mended, hall...)
+			cutUplink(s, fails, mended)
+		}
+		s.Pass(fails)
+		for _, m := range s.Offices[parent] {
+			if !uplink {
+				s.After(mended-fails, m.Pause())
+			}
+		}
+		s.Pass(mended - fails)
+		s.Leader(leaf).Kill()
+		if expectSaved(t, s, s.Voters); !uplink && closedAfter(s, mended) > 8*time.Second {
+			t.Errorf("the office closed %v after the others were back", closedAfter(s, mended))
+		}
+	}
+}
+
+// They pause over the roll call. The office then fails, too late to make that up.
+func TestAPauseOfTheOtherOfficesSpoilsNoRollCall(t *testing.T) {
+	t.Parallel()
+	mixing := townMixing
+	mixing.Overtime = 20 * time.Second
+	s := townMixedBy(t, 1, 200, mixing, hours{0, townCloses})
+	addHonest(s, 10, time.Second, 2*time.Second)
+	s.Pass(townLastCall - time.Second)
+	for _, m := range s.Offices[parent] {
+		s.After(12*time.Second, m.Pause())
+	}
+	s.Pass(11 * time.Second)
+	for _, m := range s.Offices[leaf] {
+		s.After(10*time.Second, outages["kill"](m))
+	}
+	finishVote(t, s)
+	expectSeal(t, s, 0, 0, 10)
+}
+
 // Those who are kept out are too few to be back at once, and have a batch only with those in the hall.
 func TestALineInTheTownHallHidesNoOutageOfTheUplink(t *testing.T) {
 	t.Parallel()

@@ -7,6 +7,7 @@ import (
 	"referendum/internal/lab/simulation"
 	"referendum/internal/lab/simulation/world"
 	"referendum/protocol"
+	"referendum/voter"
 )
 
 // farOffices puts a round trip between the offices. A request to mix takes one more, as it does while TCP's window is small.
@@ -37,7 +38,10 @@ func TestAnOfficeWithFarRelaysStartsItsLastRunInTime(t *testing.T) {
 		voters := addHonest(s, 40, closes-11*time.Second, closes-10*time.Second)
 		s.Pass(failover - s.Now())
 		s.Leader(leaf).Kill()
-		s.Pass(mixing.Overtime)
+		counts := countStages(voters)
+		if s.Pass(mixing.Overtime); counts.most(voter.Invited) != 1 {
+			t.Errorf("the new leader took %d runs", counts.most(voter.Invited))
+		}
 		expectSaved(t, s, voters)
 		expectSeal(t, s, 0, len(voters), 0)
 	}

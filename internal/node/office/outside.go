@@ -20,8 +20,9 @@ type outside struct {
 	heard, asked     time.Duration
 	roundTrip, timed time.Duration // and when that was measured
 
-	silence   door.Trouble // the last that has ended
-	unexcused bool         // and nobody has yet said where it was meanwhile
+	silence   door.Trouble  // the last that has ended
+	ranBy     time.Duration // a process that has run since then ran through it
+	unexcused bool          // and nobody has yet said where it was meanwhile
 	cut       door.Trouble
 }
 
@@ -47,15 +48,14 @@ func (o *outside) calling() bool { return o.host.Now()-o.asked < timing.Unheard 
 func (o *outside) hear(from federation.ReplicaID, kind host.Kind, body []byte) {
 	now := o.host.Now()
 	if o.calling() && now-o.heard >= timing.Unheard {
-		o.silence, o.unexcused = door.Trouble{Began: o.heard, Ended: now}, true
-		o.ping(o.contacts...)
+		o.judge(o.heard, now-timing.Unheard)
 	}
 	o.last, o.heard = from, now
 	stamp, ran, ok := parsePong(body)
 	if !ok || kind != host.KindPresence {
 		return
 	}
-	if o.unexcused = false; now-ran <= o.silence.Ended-timing.Unheard {
+	if o.unexcused = false; now-ran <= o.ranBy {
 		o.cut = o.silence
 	}
 	if took := now - stamp; stamp != 0 && took > 0 && took < 2*timing.Unheard {
@@ -66,15 +66,27 @@ func (o *outside) hear(from federation.ReplicaID, kind host.Kind, body []byte) {
 	}
 }
 
+// judge asks everyone about a silence that has ended.
+func (o *outside) judge(began, ranBy time.Duration) {
+	o.silence, o.ranBy, o.unexcused = door.Trouble{Began: began, Ended: o.host.Now()}, ranBy, true
+	o.ping(o.contacts...)
+}
+
+// Inherit implements line.Outside. It is not known when the silence ended, so its beginning decides.
+func (o *outside) Inherit(since time.Duration) {
+	o.heard = o.host.Now()
+	o.judge(since, since)
+}
+
 // RoundTrip implements line.Outside.
 func (o *outside) RoundTrip() time.Duration { return o.roundTrip }
 
 // Call pings whoever spoke last, and everyone while none has for two heartbeats. It does not wait for
 // an answer before the next, so a long round trip makes no silence.
-func (o *outside) Call() (cut door.Trouble, silent bool) {
+func (o *outside) Call() (cut door.Trouble, silent time.Duration) {
 	now := o.host.Now()
 	if len(o.contacts) == 0 {
-		return door.Trouble{}, false
+		return door.Trouble{}, 0
 	}
 	switch {
 	case now-o.asked < timing.Heartbeat:
@@ -86,10 +98,15 @@ func (o *outside) Call() (cut door.Trouble, silent bool) {
 		}
 		o.ping(o.contacts...)
 	}
-	if o.unexcused && now-o.silence.Ended >= timing.Unheard {
+	if o.unexcused && now-o.silence.Ended >= 2*timing.Unheard {
 		o.cut, o.unexcused = o.silence, false
 	}
-	return o.cut, o.unexcused || now-o.heard >= timing.Unheard
+	if o.unexcused {
+		silent = o.silence.Began
+	} else if now-o.heard >= timing.Unheard {
+		silent = o.heard
+	}
+	return o.cut, silent
 }
 
 func (o *outside) ping(to ...federation.ReplicaID) {

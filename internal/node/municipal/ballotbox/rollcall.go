@@ -14,6 +14,8 @@ import (
 type RollCall struct {
 	// HeardTo is the last call by which the office has heard everyone who began, or zero.
 	HeardTo time.Time
+	// Silent is since when no other office has been heard, or zero. HeardTo stands only if that was their fault.
+	Silent time.Time
 	// Blackout says that the way from the voters has been down, and that they may not all be back.
 	Blackout bool
 	// Awaited is how many voters must come back to a new leader to show that the way is up.
@@ -33,15 +35,23 @@ type Claim struct {
 // Entry returns the entry that notes c. It holds at most MaxRequests claims.
 func (c *RollCall) Entry() []byte {
 	b := head(kindRollCall, shuffle.RunID{}, len(c.Claims)*(4+federation.RequestSize))
-	b = wire.AppendU32(wire.AppendBool(wire.AppendU64(b, uint64(max(c.HeardTo.UnixMilli(), 0))), c.Blackout), c.Awaited)
+	b = wire.AppendU32(wire.AppendBool(appendMoment(appendMoment(b, c.HeardTo), c.Silent), c.Blackout), c.Awaited)
 	return wire.AppendList(wire.AppendDuration(b, c.Farthest), c.Claims, func(b []byte, c Claim) []byte { return c.Request.Append(wire.AppendU32(b, int(c.Lanes))) })
 }
 
-func readRollCall(r *wire.Reader) (c RollCall) {
+func appendMoment(b []byte, t time.Time) []byte {
+	return wire.AppendU64(b, uint64(max(t.UnixMilli(), 0)))
+}
+
+func readMoment(r *wire.Reader) (t time.Time) {
 	if at := int64(r.U64()); at > 0 {
-		c.HeardTo = time.UnixMilli(at)
+		t = time.UnixMilli(at)
 	}
-	c.Blackout, c.Awaited, c.Farthest = r.Bool(), r.U32(), r.Duration()
+	return t
+}
+
+func readRollCall(r *wire.Reader) (c RollCall) {
+	c.HeardTo, c.Silent, c.Blackout, c.Awaited, c.Farthest = readMoment(r), readMoment(r), r.Bool(), r.U32(), r.Duration()
 	c.Claims = wire.ReadList(r, MaxRequests, func(r *wire.Reader) Claim { return Claim{federation.Lanes(r.U32()), federation.ReadRequest(r)} })
 	return c
 }

@@ -19,8 +19,10 @@ import (
 // Outside is the rest of the federation.
 type Outside interface {
 	// Call asks for a sign of life if one is due. It returns the last span in which the office was
-	// cut off, or zero, and whether a silence is going on that may turn out to be the next.
-	Call() (cut door.Trouble, silent bool)
+	// cut off, or zero, and since when a silence is going on that may turn out to be the next, or zero.
+	Call() (cut door.Trouble, silent time.Duration)
+	// Inherit takes over a silence since some time, which an earlier leader could not judge.
+	Inherit(since time.Duration)
 	// RoundTrip returns how long those signs have lately taken.
 	RoundTrip() time.Duration
 }
@@ -31,14 +33,15 @@ type blackout struct {
 	spoke    time.Duration // when a voter last did
 	answered time.Duration // and when one last answered a run
 
-	missing missing
-	orphans missing       // may yet come back by another door
-	fresh   bool          // a voter has been lost in this turn
-	severed time.Duration // until when the missing are taken to be kept out, unless they come back; or zero
-	excused map[int]int   // how often a close has waited for each voter whose connection broke
-	cut     door.Trouble  // the last span without the outside that has been made up
-	silent  bool          // the outside is
-	over    time.Duration // when everyone whom the last blackout kept out has joined
+	missing  missing
+	orphans  missing       // may yet come back by another door
+	fresh    bool          // a voter has been lost in this turn
+	severed  time.Duration // until when the missing are taken to be kept out, unless they come back; or zero
+	excused  map[int]int   // how often a close has waited for each voter whose connection broke
+	cut      door.Trouble  // the last span without the outside that has been made up
+	silent   time.Time     // since when the outside has been, while it is not known whose fault that is; or zero
+	unjudged bool          // that is from an earlier leader, and nobody has been asked yet
+	over     time.Duration // when everyone whom the last blackout kept out has joined
 
 	emptied time.Duration   // when the line last lost a voter
 	lull    door.Trouble    // the last long span in which it had none
@@ -56,6 +59,9 @@ func (l *Line) inheritBlackout() {
 	if c.Blackout {
 		l.makeUp(now - long)
 	}
+	if l.Outside != nil {
+		l.blackout.silent, l.blackout.unjudged = c.Silent, !c.Silent.IsZero()
+	}
 }
 
 // makeUp notes that no voter may have got through since some time.
@@ -69,16 +75,20 @@ func (l *Line) timeOf(d time.Duration) time.Time { return l.now().Add(d - l.Host
 // fell returns when the way to the office may have failed, by the connections that died.
 func (b *blackout) fell() time.Duration { return b.missing.first - timing.Unacked - timing.MostBeat }
 
-// inDoubt reports whether a blackout may be going on that is too young to tell.
-func (b *blackout) inDoubt() bool { return b.silent || b.missing.inherited() }
+func (b *blackout) isSilent() bool { return !b.silent.IsZero() }
+
+// silentSince reports whether such a silence began before some time.
+func (l *Line) silentSince(t time.Time) bool {
+	return l.blackout.isSilent() && l.blackout.silent.Before(t)
+}
 
 // inBlackout reports whether the next leader must make up a blackout.
 func (l *Line) inBlackout() bool {
-	b, now := &l.blackout, l.Host.Now()
-	if now < b.over {
-		l.wakeIn(b.over - now)
+	left := l.blackout.over - l.Host.Now()
+	if left > 0 {
+		l.wakeIn(left)
 	}
-	return now < b.over || b.silent
+	return left > 0
 }
 
 // awaitedByNext returns how many voters the next leader must get back before it takes the way to be open:
@@ -223,16 +233,27 @@ func (l *Line) watchOutside() {
 	b, open := &l.blackout, l.office.Lanes()&^l.Box.Closed()
 	// An outage that ends over a way back before last call keeps nobody out.
 	from := l.firstLastCall(open).Add(-timing.LongWait)
-	if b.silent = false; l.Outside == nil || open == 0 {
+	if l.Outside == nil || open == 0 || !l.timed {
 		return
 	}
 	if l.now().Before(from) {
+		b.silent, b.unjudged = time.Time{}, false
 		l.wakeBy(from, l.now())
 		return
 	}
 	l.wakeIn(timing.Heartbeat)
-	var cut door.Trouble
-	if cut, b.silent = l.Outside.Call(); cut != b.cut && l.Host.Now() < cut.Over(l.breadth()) {
+	if b.unjudged {
+		b.unjudged = false
+		l.Outside.Inherit(l.Host.Now() - l.now().Sub(b.silent))
+	}
+	cut, since := l.Outside.Call()
+	if since == 0 {
+		b.silent = time.Time{}
+	} else if !b.isSilent() {
+		b.silent = l.timeOf(since)
+	}
+	if cut != b.cut && l.Host.Now() < cut.Over(l.breadth()) {
+		l.doubtHearing(l.timeOf(cut.Began))
 		b.cut = cut
 		l.makeUp(cut.Began)
 	}

@@ -49,7 +49,7 @@ type ledger struct {
 func (l *Line) inheritLedger() {
 	c := l.Box.RollCall()
 	l.ledger = ledger{claims: map[int][]claim{}, missed: map[int]federation.Lanes{}, met: make([]federation.Lanes, l.Roll.Len()), heardTo: c.HeardTo}
-	l.ledger.logged = ballotbox.RollCall{HeardTo: c.HeardTo, Blackout: c.Blackout, Awaited: c.Awaited, Farthest: c.Farthest}
+	l.ledger.logged = ballotbox.RollCall{HeardTo: c.HeardTo, Silent: c.Silent, Blackout: c.Blackout, Awaited: c.Awaited, Farthest: c.Farthest}
 	l.troubles.farthest = c.Farthest
 	for _, logged := range c.Claims {
 		if index, onRoll := l.Roll.Index(logged.Request.Credential); onRoll {
@@ -83,6 +83,11 @@ func (l *Line) doubtHearing(since time.Time) {
 // deposed may think that it has heard everyone, so the log must say so too.
 func (l *Line) barred() federation.Lanes {
 	lanes := l.hours.overdue & l.heard()
+	for lane := range lanes.All() {
+		if l.silentSince(l.heardBy(lane)) {
+			lanes &^= federation.Lane(lane)
+		}
+	}
 	return lanes &^ l.calledBy(l.Box.RollCall().HeardTo.Add(time.Millisecond), lanes)
 }
 
@@ -187,8 +192,11 @@ func (l *Line) callRoll(now time.Time) {
 		g.logBy = 0
 	}
 	g.rolled = rolled
-	c := ballotbox.RollCall{HeardTo: g.heardTo, Blackout: l.inBlackout(), Awaited: l.awaitedByNext(g.logged.Awaited), Farthest: min(l.troubles.farthest, timing.MostPause)}
-	changed := !c.HeardTo.Equal(g.logged.HeardTo) || c.Blackout != g.logged.Blackout || c.Awaited != g.logged.Awaited ||
+	c := ballotbox.RollCall{
+		HeardTo: g.heardTo, Silent: l.blackout.silent, Blackout: l.inBlackout(),
+		Awaited: l.awaitedByNext(g.logged.Awaited), Farthest: min(l.troubles.farthest, timing.MostPause),
+	}
+	changed := !c.HeardTo.Equal(g.logged.HeardTo) || !c.Silent.Equal(g.logged.Silent) || c.Blackout != g.logged.Blackout || c.Awaited != g.logged.Awaited ||
 		timing.Detour(c.Farthest) > timing.Detour(g.logged.Farthest)+timing.Slow
 	if wait := max(g.logBy, g.loggedAt+timing.Tick) - l.Host.Now(); !changed && wait > 0 {
 		if g.logBy != never {
@@ -209,7 +217,7 @@ func (l *Line) callRoll(now time.Time) {
 		if l.Log.Propose(c.Entry()) != nil {
 			return
 		}
-		g.logged = ballotbox.RollCall{HeardTo: c.HeardTo, Blackout: c.Blackout, Awaited: c.Awaited, Farthest: c.Farthest}
+		g.logged = ballotbox.RollCall{HeardTo: c.HeardTo, Silent: c.Silent, Blackout: c.Blackout, Awaited: c.Awaited, Farthest: c.Farthest}
 	}
 	for _, r := range ripe {
 		r.claim.logged |= r.lanes

@@ -109,7 +109,7 @@ func (l *Line) standing(lane int) standing {
 
 // counted reports whether the office knows of everyone who asked for a lane in time.
 func (l *Line) counted(lane int) bool {
-	return !l.rumourHolds(lane) && (l.heard().Has(lane) || l.madeUp() && !l.addedDoorsTurnAway(l.lastCall(lane)))
+	return !l.rumourHolds(lane) && (l.heard().Has(lane) && !l.silentSince(l.heardBy(lane)) || l.madeUp() && !l.addedDoorsTurnAway(l.lastCall(lane)))
 }
 
 // batchIsComing reports whether those whose connections have just broken would make a batch with those who are here.

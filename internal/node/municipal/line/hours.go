@@ -99,10 +99,10 @@ func (l *Line) keepHours(now time.Time) {
 		if l.settle(l.lastCall(lane), start, reached) && l.madeUp() && !l.rumourHolds(lane) && !awaited.Has(lane) {
 			h.final |= bit
 		}
-		if l.settle(l.lastCall(lane), wait, reached) && l.madeUp() && !l.awaitsSlow(lane, now) {
+		if l.settle(l.lastCall(lane), wait, reached) && l.served() && !l.awaitsSlow(lane, now) {
 			h.complete |= bit
 		}
-		if h.complete.Has(lane) && !l.rumourHolds(lane) && !awaited.Has(lane) {
+		if h.complete.Has(lane) && l.madeUp() && !l.rumourHolds(lane) && !awaited.Has(lane) {
 			h.settled |= bit
 		}
 		if h.settled.Has(lane) || reached(latest(l.hardStop(lane).Add(-l.runTime()), l.lastCall(lane).Add(timing.Grace))) {

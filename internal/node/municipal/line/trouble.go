@@ -34,7 +34,10 @@ func (l *Line) breadth() timing.Office { return protocol.Breadth(l.office) }
 func (l *Line) calm() bool { return l.madeUp() && !l.rumoured() }
 
 // madeUp is calm, but for the voters' word.
-func (l *Line) madeUp() bool { return l.passed(l.troubles.calmAt) && !l.blackout.inDoubt() }
+func (l *Line) madeUp() bool { return l.served() && !l.blackout.isSilent() }
+
+// served is madeUp, if a silence that is going on turns out to be the other offices' fault.
+func (l *Line) served() bool { return l.passed(l.troubles.calmAt) && !l.blackout.missing.inherited() }
 
 func (l *Line) rumoured() bool { return !l.passed(l.blackout.rumour.Over(l.breadth())) }
 

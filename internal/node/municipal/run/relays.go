@@ -81,6 +81,9 @@ func (n *Runner) StockUp() {
 // askKey asks a relay for a key, unless it was asked a moment ago and may still answer.
 func (n *Runner) askKey(i int) {
 	c, now := &n.relays[i], n.Host.Now()
+	if n.Far != nil && timing.Detour(n.Far()) > 0 {
+		c.roundTrip = max(c.roundTrip, n.Far()) // its last answer may have been to the question before the last
+	}
 	if c.owes && now-c.asked < timing.RetryAfter+2*c.roundTrip || c.lied {
 		return
 	}

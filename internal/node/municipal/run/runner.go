@@ -27,6 +27,8 @@ type Config struct {
 	Roll   *federation.Roll
 	Box    *ballotbox.Box
 	Term   uint64
+	// Far, if set, returns the round trip to other offices, or zero.
+	Far func() time.Duration
 }
 
 // A Runner has one replica's runs in one term.
