@@ -219,8 +219,8 @@ func expectRefusal(t *testing.T, v *simulation.Voter, referendum int, want proto
 
 func expectSeal(t *testing.T, s *simulation.Simulation, referendum, ballots, notServed int) {
 	t.Helper()
-	if seal := s.Seal(leaf, referendum); seal.Saved() != uint64(ballots) || seal.NotServed != uint64(notServed) {
-		t.Errorf("the seal has %d ballots and %d voters not served, want %d and %d", seal.Saved(), seal.NotServed, ballots, notServed)
+	if seal := s.Seal(leaf, referendum); seal.Saved() != uint64(ballots) || seal.NotServed != uint64(notServed) || seal.Uncounted != 0 {
+		t.Errorf("the seal has %d ballots and %d voters not served, want %d and %d; %d are uncounted", seal.Saved(), seal.NotServed, ballots, notServed, seal.Uncounted)
 	}
 }
 
