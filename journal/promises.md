@@ -64,4 +64,4 @@ In 0.7.0 each exception stood in another table or page, against the promise.
 ## Limits that were true before, and are now listed
 
 A leader can hide unserved voters. A peer's well-formed lie can stop a replica. Voters who desert the reserve strand the rest. A voter can use random numbers that a buyer knows.
-Two officials can issue the reserve in secret. A waiting browser has the code. Three voters can feign an outage at an empty office. Nobody can record the top office as failed.
+Two officials can issue the reserve in secret. A waiting browser has the code. Three voters who are a fifth of the line can feign an outage. Nobody can record the top office as failed.

@@ -58,7 +58,7 @@ Whoever means to wait for the count can fetch a stamp before last call, as it ca
 What would end the harm is to publish no count until every office has closed, and then one failed town holds every total. This is an argument by a model; no stamp was built.
 
 So lying latecomers still get in after an outage that begins before everyone is heard, and ends less than a way back before the closing time. That includes one that ends before last call, since honest voters are still backing off. `TestAnOutageOverLastCallLetsNoLyingLatecomerIn` shows that, as a known bug.
-Three voters can feign such an outage at an office whose line is otherwise empty, and a lying door can report one.
+Three voters can feign such an outage if they are a fifth of the line, and a lying door can report one.
 
 ## What it costs
 
