@@ -18,6 +18,7 @@ No line vouches for the uplink. When a silence of the other offices ends, they s
 - An earlier rule waited 4.2 s after the other offices' silence, for the first voter who had been kept out. A few voters can all take longer.
 - That rule also excused a leader's first 15 s, since we thought that its links were slow to open. In truth it waited for each answer before its next ping, so a round trip of 2 s made a silence of 3 s.
 - A new leader first took a silence that the last had not yet judged for a blackout. A seal then said *uncounted* after the other offices had only paused. So it did if the silence had put off the roll call. The log now has when a silence began, a new leader asks the others itself, and the roll call stands unless the silence was the office's own.
+- The number was first lowered once a run's entry had been applied. A storm killed the leader in between, and the next waited until the hard stop for voters who had their receipts. It is now lowered in the turn that proposes the entry.
 
 **Cost.** The way back now begins when half are back, not one. A cut between the offices that spares the voters costs a whole way back, since the office cannot tell that it did. What is left is [*outage-without-a-trace*](../limits.md).
 

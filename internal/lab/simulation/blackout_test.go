@@ -1,6 +1,7 @@
 package simulation_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -11,7 +12,10 @@ import (
 	"referendum/federation/federationtest"
 	"referendum/internal/lab/known"
 	"referendum/internal/lab/simulation"
+	"referendum/internal/lab/simulation/world"
+	"referendum/internal/node/municipal/ballotbox"
 	"referendum/protocol"
+	"referendum/shuffle"
 	"referendum/voter"
 )
 
@@ -362,6 +366,27 @@ func TestANewLeaderJudgesASilenceThatTheLastCouldNot(t *testing.T) {
 		if expectSaved(t, s, s.Voters); !uplink && closedAfter(s, mended) > 8*time.Second {
 			t.Errorf("the office closed %v after the others were back", closedAfter(s, mended))
 		}
+	}
+}
+
+// The leader gives a batch its receipts, and dies before any later roll call has reached a follower.
+func TestANewLeaderMissesNobodyWhomTheLastHasServed(t *testing.T) {
+	t.Parallel()
+	s := newTown(t, 1, 40, townCloses)
+	voters := addHonest(s, 40, time.Second, 3*time.Second)
+	rollCall := (&ballotbox.RollCall{}).Entry()[:2+len(shuffle.RunID{})]
+	awaitDispatch(t, s, protocol.TopicMixed)
+	leader := s.Leader(leaf)
+	s.Drop = func(e world.Event) bool {
+		return e.Machine == leader.ID && bytes.Contains(e.Body, rollCall) && simulation.NodeOn(leader).Status().Runs.Issued > 0
+	}
+	if err := s.Await("the receipts", 2*time.Second, func() bool { return saved(s) == len(voters) }); err != nil {
+		t.Fatal(err)
+	}
+	s.Drop = nil
+	leader.Kill()
+	if expectSaved(t, s, voters); closedAfter(s, townCloses) > time.Second {
+		t.Errorf("the office closed %v late", closedAfter(s, townCloses))
 	}
 }
 

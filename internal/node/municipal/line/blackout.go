@@ -94,10 +94,15 @@ func (l *Line) inBlackout() bool {
 // awaitedByNext returns how many voters the next leader must get back before it takes the way to be open:
 // all who are known to get through, and a half to three quarters of the rest. The log's number stands while it is such.
 func (l *Line) awaitedByNext(logged int) int {
-	b, sure, half := &l.blackout, 0, 0
+	b, sure, half, present := &l.blackout, 0, 0, len(l.present)
+	for _, batch := range l.batches {
+		if batch.ended { // the log must not have a run's entry, and still expect those whom it serves
+			present -= batch.seated
+		}
+	}
 	if b.severed == never || b.missing.inherited() {
-		sure, half = len(l.present), b.missing.awaited()
-	} else if line := len(l.present) + len(b.orphans.lost); line >= witnesses && l.nearsLastCall() {
+		sure, half = present, b.missing.awaited()
+	} else if line := present + len(b.orphans.lost); line >= witnesses && l.nearsLastCall() {
 		half = line / 2
 	}
 	rest := logged - sure
