@@ -172,3 +172,16 @@ gives 20 violations, and the report's note names the cause.
 
 Lanvale on 49 machines of eight cores collapsed twice. At half the arrivals it kept them 49% busy, tunnels included, so the full rate could never have fitted. Once the simulated voters lag
 they time out and come back, and their machines stay full. A first run at half had a p99 of 24 s, with one machine 95% busy where the others were 50%, mostly in the kernel. Without that machine it was 3.8 s.
+
+## Old failures, run again with 0.8.0
+
+Five rehearsals of earlier releases had failed without an explanation. A model ran their shapes again, cut down until two cores were 90 to 99% busy, on 7 or 12 offices. None of the 16 runs broke a promise.
+They were far smaller than the first ones, so they explain nothing, and only fail to show those faults again.
+
+| what had failed | run again | runs | result |
+| --- | --- | --- | --- |
+| [Tokens after the hard stop](overload.md) | 900 voters a second across the close, of whom a third were served | 3 | Each reached the hard stop, and none had such a token. [Late messages](bugs/one-wrong-clock-rules.md) could cause one, and that is mended |
+| [Violations whose text was lost](encryption.md) | A rush of 170 a second | 3 | None |
+| [A punctual voter told *closed*](open-connection.md) | A rush of 25 s, at 120 a second | 6 | None |
+| [No audit of the city](city.md) | Eight added doors and a killed leader, at 100 a second | 1 | The audit passed. `city.json` itself still has no verdict |
+| [Voters who timed out](brisk.md) | Silent leaders and followers, at 120 a second | 3 | None timed out |
