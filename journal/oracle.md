@@ -6,7 +6,7 @@ Three releases rebuilt the close, and their tests missed that it lost whole batc
 
 `TestRandomClose` judges by the harness's record alone. `close_oracle_test.go` has its six rules. A model wrote its first form while reviewing 0.7.0, which failed 190 of 500 seeds, 40 of them with no fault.
 
-Of 2,200 new seeds, three fail on this release, and a fourth was found beside them (`TestTheRareClosesThatStillFail`). Their causes have not been found.
+Sweeps of new seeds then found [seven more causes](bugs/rare-closes.md).
 
 ## What it draws
 
@@ -24,5 +24,5 @@ It still lets any recent fault excuse a voter without an answer, or one told *cl
 ## What the oracle excuses
 
 - An outage that reaches the hard stop, if the seal lists its voters or calls them uncounted.
-- An outage of the voters' network that nobody was connected to see, and that lasts until the closing time. It looks like an empty town.
+- An outage of the voters' network that nobody was connected to see, if nobody whom it kept out gets in before the closing time. It looks like an empty town.
 - A liar's vote, if an outage covered last call. It sends the same bytes as a punctual voter who was kept out.

@@ -116,15 +116,13 @@ func (e *evening) blind(q int) bool {
 	})
 }
 
-// unseen reports whether a voter was kept out until the closing time by an outage of which the
-// office could know nothing. No office can tell that from an empty town.
+// unseen reports whether a voter was kept out until the closing time by an outage of which the office could
+// know nothing. No office can tell that from an empty town. Only a voter who was kept out can tell it of one.
 func (e *evening) unseen(p *resident, q int) bool {
-	joinedIn := func(from time.Duration) func(*resident) bool {
-		return func(p *resident) bool {
-			return slices.ContainsFunc(p.joins, func(at time.Duration) bool { return at > from+p.RoundTrip && at < e.closes(q) })
-		}
-	}
 	return slices.ContainsFunc(e.outages, func(o outage) bool {
-		return o.traceless && p.visit+3*p.RoundTrip > o.from && !slices.ContainsFunc(e.people, joinedIn(o.from))
+		tells := func(w *resident) bool {
+			return w.visit < o.to && slices.ContainsFunc(w.joins, func(at time.Duration) bool { return at > o.to && at < e.closes(q) })
+		}
+		return o.traceless && p.visit+3*p.RoundTrip > o.from && !slices.ContainsFunc(e.people, tells)
 	})
 }

@@ -5,17 +5,24 @@ import (
 	"time"
 
 	"referendum/federation"
+	"referendum/internal/timing"
 )
 
 // An absence is a voter who is not in the line, and may be on the way back to it until some time.
 type absence struct {
 	*voter
-	until time.Duration
+	until     time.Duration
+	restarted bool // it was told to join again, through no fault of its own
 }
 
 // await keeps the final batch and the close waiting for a voter, for no longer than d.
 func (l *Line) await(v *voter, d time.Duration) {
 	l.awaited[v.index] = absence{voter: v, until: l.Host.Now() + d}
+}
+
+// awaitRejoin is await for one who has been told to join again. It may have every ballot to make anew.
+func (l *Line) awaitRejoin(v *voter) {
+	l.awaited[v.index] = absence{v, l.Host.Now() + v.pace.Allowed() + timing.Slowest, true}
 }
 
 // awaits returns the lanes for which somebody is awaited. It makes sure of a Flush when that changes.

@@ -91,7 +91,8 @@ func (l *Line) party(lane int, now time.Time) party {
 	p := l.queue.party(lane)
 	p.scattered, p.absent = !l.calm() || l.hours.called.Has(lane), l.absent(lane)
 	p.lastCall, p.closes, p.final = l.lastCall(lane), l.Box.Closes(lane), l.hours.final.Has(lane)
-	p.returning = !l.calm() && !l.policy.opening && p.oldest.Before(l.policy.regather) && p.lastCall.Sub(now) < lastStretch
+	keptOut := p.oldest.Before(l.policy.regather) || l.Host.Now() < l.blackout.over
+	p.returning = !l.calm() && !l.policy.opening && keptOut && p.lastCall.Sub(now) < lastStretch
 	if p.absent == 0 {
 		p.absent = l.absentExactly(lane)
 	}

@@ -1,7 +1,6 @@
 package line
 
 import (
-	"slices"
 	"time"
 
 	"referendum/internal/node/municipal/door"
@@ -43,8 +42,8 @@ type blackout struct {
 	unjudged bool          // that is from an earlier leader, and nobody has been asked yet
 	over     time.Duration // when everyone whom the last blackout kept out has joined
 
-	emptied time.Duration   // when the line last lost a voter
-	lull    door.Trouble    // the last long span in which it had none
+	lull    lull
+	manned  time.Duration   // when the line last had enough voters to show a blackout
 	keptOut []time.Duration // when the last few newcomers began, if each says that it was kept out
 	rumour  door.Trouble    // trouble for which there is only their word
 }
@@ -53,7 +52,7 @@ type blackout struct {
 func (l *Line) inheritBlackout() {
 	now, long, c := l.Host.Now(), timing.MostBackOff, l.Box.RollCall()
 	l.blackout = blackout{
-		elected: now, missing: missingLine(c.Awaited, now), excused: map[int]int{}, spoke: now - long, emptied: now,
+		elected: now, missing: missingLine(c.Awaited, now), excused: map[int]int{}, spoke: now - long, manned: now,
 		rumour: door.Trouble{Began: now - 4*long, Ended: now - 4*long},
 	}
 	if c.Blackout {
@@ -128,16 +127,14 @@ func (l *Line) hearVoter(v *voter) {
 	if now < b.over && now-b.spoke >= timing.DialWait {
 		l.expect(timing.Regather)
 	}
-	if len(l.stays) == 0 && now-b.emptied >= timing.DialWait {
-		b.lull = door.Trouble{Began: b.emptied, Ended: now}
-	}
+	l.noteLull()
 	if b.missing.hear(v.index, v.asked.Before(l.timeOf(b.elected))); !b.missing.any() {
 		b.severed = 0
 	}
 	if b.orphans.hear(v.index, false); v.bound {
 		b.answered = now
 	}
-	b.spoke, b.emptied = now, now
+	b.spoke = now
 }
 
 // mostExcuses is how often a close waits for one voter whose connection has broken.
@@ -160,6 +157,21 @@ func (l *Line) lose(v *voter) {
 	}
 	if v.state == waiting && l.stayed(v) != 0 {
 		l.await(v, wayBack)
+	}
+}
+
+// loseRestarted counts as lost those who were told to join again after a last call, and have not. No door
+// reports that their connections have died, since they have no stay.
+func (l *Line) loseRestarted() {
+	if l.hours.called == 0 {
+		return
+	}
+	for index, a := range l.awaited {
+		if a.restarted && l.Host.Now() >= a.until {
+			if delete(l.awaited, index); l.inTime(a.voter)&^(l.Box.Closed()|l.Box.Spent(index)) != 0 {
+				l.countLoss(index, false)
+			}
+		}
 	}
 }
 
@@ -192,7 +204,7 @@ func (l *Line) weighLosses() {
 	awaitsNewcomers := func(since time.Duration) bool {
 		return l.calledBy(l.timeOf(since), l.office.Lanes()&^l.Box.Closed()) != 0
 	}
-	half := lost >= max(witnesses, rest) && (lost+rest >= l.manifest.Mixing.Floor || awaitsNewcomers(max(b.fell(), b.answered)))
+	half := lost >= max(witnesses, rest) && (lost+rest+l.alsoAway() >= l.manifest.Mixing.Floor || awaitsNewcomers(max(b.fell(), b.answered)))
 	switch {
 	case m.silent >= witnesses && (half || outweighs*m.silent >= rest && awaitsNewcomers(b.fell())):
 		b.severed = never
@@ -202,6 +214,16 @@ func (l *Line) weighLosses() {
 		return
 	}
 	l.doubtHearing(l.timeOf(b.fell()))
+}
+
+// alsoAway counts those who are awaited and not among the missing, such as the few whom a run has dropped.
+func (l *Line) alsoAway() (voters int) {
+	for index, a := range l.awaited {
+		if _, lost := l.blackout.missing.lost[index]; !lost && l.Host.Now() < a.until {
+			voters++
+		}
+	}
+	return voters
 }
 
 func (b *batch) mostlyAnswered() bool {
@@ -217,6 +239,7 @@ func (b *batch) mostlyAnswered() bool {
 // watchTheWay notes a blackout at the end of each turn in which it lasts.
 func (l *Line) watchTheWay() {
 	b, now := &l.blackout, l.Host.Now()
+	l.loseRestarted()
 	if l.missOrphans(); b.fresh {
 		b.fresh = false
 		l.weighLosses()
@@ -261,30 +284,5 @@ func (l *Line) watchOutside() {
 		l.doubtHearing(l.timeOf(cut.Began))
 		b.cut = cut
 		l.makeUp(cut.Began)
-	}
-}
-
-// hearNewcomer takes the word of a voter who was admitted in time for how long it tried to get in.
-// That has the office wait for others. Only if it had no voter then, and so cannot know better,
-// does it go on taking their word after the closing time.
-func (l *Line) hearNewcomer(v *voter) {
-	b, now, lanes := &l.blackout, l.Host.Now(), l.inTime(v)&^l.hours.overdue
-	if lanes == 0 {
-		return
-	}
-	early := slices.ContainsFunc(slices.Collect(v.lanes.All()), func(lane int) bool { return v.began.Before(l.opens(lane)) })
-	if v.waited < timing.DialWait+3*v.pace.RoundTrip || early || !l.calm() {
-		b.keptOut = b.keptOut[:0]
-		return
-	}
-	if b.keptOut = append(b.keptOut, now-v.waited); len(b.keptOut) < witnesses {
-		return
-	}
-	since := slices.Min(b.keptOut)
-	b.keptOut, b.rumour = b.keptOut[:0], door.Trouble{Began: since, Ended: now}
-	l.expect(timing.Regather)
-	if since = max(since, b.lull.Began); now-b.lull.Ended < timing.DialWait+timing.Reach && since < b.lull.Ended && !l.timeOf(since).After(l.firstLastCall(lanes)) {
-		l.doubtHearing(l.timeOf(since))
-		l.makeUp(since)
 	}
 }

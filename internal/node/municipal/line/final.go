@@ -62,7 +62,8 @@ type lastRun struct {
 	leftOut  bool // a voter is waiting who has stayed since last call
 	answered bool // its members have, so that they can be seated again at once
 	again    bool // some of them have had a run given up before
-	possible bool // it can be run again
+	possible bool // there is time to run it again, and its members would answer
+	costly   bool // but too few of those who are here would be left after the closing time
 }
 
 type fate uint8
@@ -77,7 +78,7 @@ func (r lastRun) fate() fate {
 	switch {
 	case r.enough || !r.possible:
 		return goOn
-	case r.leftOut && r.answered && (r.settled || !r.again):
+	case r.leftOut && r.answered && !r.costly && (r.settled || !r.again):
 		return recall
 	case !r.settled:
 		return holdBack
@@ -150,25 +151,36 @@ func (l *Line) describe(b *batch, lane int, now time.Time) lastRun {
 	if !l.hours.called.Has(lane) {
 		r.settled = !l.awaits().Has(lane)
 	}
+	// A bare floor will do only if it starts at once, so that this run can still back it up.
+	batch := l.policy.reserve()
+	if l.hours.final.Has(lane) {
+		batch = l.manifest.Mixing.Floor
+	}
 	for v, wanted := range l.unplaced(federation.Lane(lane)) {
 		if wanted&l.inTime(v) != 0 {
 			left++
 		}
-		if r.leftOut = r.leftOut || l.stayed(v).Has(lane); left == l.manifest.Mixing.Floor {
+		if r.leftOut = r.leftOut || l.stayed(v).Has(lane); left == batch {
 			return lastRun{enough: true}
 		}
 	}
 	r.enough = !r.leftOut && l.absent(lane) == 0 && l.absentExactly(lane) == 0
-	r.again, r.possible = l.voids(b) > 0, l.mayRerun(b, now)
+	r.again, r.possible, r.costly = l.voids(b) > 0, l.canRerun(b, now), !l.keepsFloor(b, now)
 	return r
 }
 
-// mayRerun reports whether a run can be given up with no loss to its members: there is time for
-// another even after a failover, they will all answer it, and each lane keeps its floor without those whom the closing time sends away.
+// mayRerun reports whether a run can be given up with no loss to its members.
 func (l *Line) mayRerun(b *batch, now time.Time) bool {
-	if l.voids(b) >= maxVoids || l.timeLeft(b.lanes, now) < l.runTime()+timing.WayBack(timing.Unnoticed, l.breadth()) {
-		return false
-	}
+	return l.canRerun(b, now) && l.keepsFloor(b, now)
+}
+
+// canRerun reports whether there is time for another run even after a failover, and its members will all answer it.
+func (l *Line) canRerun(b *batch, now time.Time) bool {
+	return l.voids(b) < maxVoids && l.timeLeft(b.lanes, now) >= l.runTime()+timing.WayBack(timing.Unnoticed, l.breadth())
+}
+
+// keepsFloor reports whether each lane of a run would do so without those whom the closing time sends away.
+func (l *Line) keepsFloor(b *batch, now time.Time) bool {
 	var early federation.Lanes
 	for lane := range b.lanes.All() {
 		if l.Box.Closes(lane).Sub(now) > timing.Grace {

@@ -159,7 +159,7 @@ func (l *Line) restart(voters []*voter) {
 	for _, v := range voters {
 		l.pastOf(v).rerun = l.connected(v)
 		if l.connected(v) {
-			l.await(v, v.pace.Allowed()+timing.Slowest) // it may have every ballot to make anew
+			l.awaitRejoin(v)
 		}
 		l.expect(min(v.pace.Allowed(), timing.Stall))
 		l.become(v, gone)

@@ -104,8 +104,10 @@ func (l *Line) genuine(from int, a *door.Arrival) bool {
 
 // leave deals with a voter whose connection is gone.
 func (l *Line) leave(v *voter) {
+	if len(l.stays) >= witnesses {
+		l.blackout.manned = l.Host.Now()
+	}
 	delete(l.stays, v.stay)
-	l.blackout.emptied = l.Host.Now()
 	if v.state == seated {
 		l.Runs.Leave(v.batch.id, v.position)
 	} else {

@@ -1,0 +1,138 @@
+package simulation_test
+
+// This file has outages of the voters' network in which dials die, as behind a proxy that fails.
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"referendum/internal/base/must"
+	"referendum/internal/lab/known"
+	"referendum/internal/lab/simulation"
+	"referendum/protocol"
+	"referendum/shuffle"
+	"referendum/voter"
+)
+
+// deafen has voters hear nothing for a while, from now on.
+func (e *evening) deafen(lasts time.Duration) {
+	e.cut++
+	e.After(lasts, func() { e.cut-- })
+}
+
+func (e *evening) expectNoBreach() {
+	e.t.Helper()
+	if breaches := e.play(); len(breaches) > 0 {
+		e.t.Error(breaches)
+	}
+}
+
+// Those who begin late in the outage get in at once. The others wait until their dials have run out.
+func TestAShortOutageAtLastCallStrandsNobodyWhoseDialsDiedInIt(t *testing.T) {
+	t.Parallel()
+	for _, doors := range []int{0, 2} {
+		for _, inLine := range []int{0, 2} {
+			t.Run(fmt.Sprint(doors, " added doors, ", inLine, " in line"), func(t *testing.T) {
+				t.Parallel()
+				e := newEvening(t, 1, setting{Questions: 1, Day: 20 * sec, Overtime: 2 * time.Minute, Crowd: 70, Spread: 3 * sec, AddedDoors: doors})
+				e.add(inLine, 10*sec, 11*sec)
+				e.After(e.Day-3*sec, func() { e.deafen(2500*time.Millisecond + time.Duration(doors)*sec/4) })
+				e.expectNoBreach()
+			})
+		}
+	}
+}
+
+// No punctual voter has a dial left when it ends.
+func TestLatecomersShowAnOutageOverLastCall(t *testing.T) {
+	t.Parallel()
+	e := newEvening(t, 1, setting{Questions: 1, Day: 20 * sec, Overtime: 2 * time.Minute, Crowd: 45, Spread: sec, Ends: 2 * sec, Late: 60, AddedDoors: 2})
+	e.After(e.Day-4*sec, func() { e.deafen(10 * sec) })
+	e.expectNoBreach()
+}
+
+// They have been told to join again, so the leader has no connection of theirs to lose.
+func TestAnOutageJustAfterAJamStrandsNobody(t *testing.T) {
+	t.Parallel()
+	e := newEvening(t, 1, setting{Questions: 1, Day: 20 * sec, Overtime: 2 * time.Minute, AddedDoors: 2})
+	people := e.add(45, e.Day-3*sec, e.Day-sec)
+	people[0].Offence = shuffle.WrongVector
+	e.WrapSession = func(v *simulation.Voter, session simulation.Session) simulation.Session {
+		return e.wrap(v, withoutNextOffers(session))
+	}
+	jammed := false
+	for _, p := range people {
+		watch := p.Watch
+		p.Watch = func(v *simulation.Voter, progress voter.Progress) {
+			if watch(v, progress); progress.Stage == voter.Voided && !jammed {
+				jammed = true
+				e.deafen(12 * sec)
+			}
+		}
+	}
+	e.expectNoBreach()
+}
+
+// The outage takes the punctual few out of a batch of latecomers. That cannot be run again after the closing time.
+func TestABatchOfLatecomersLeavesNoPunctualVoterBehind(t *testing.T) {
+	known.Bug(t, "rare-closes-strand", "q0:left-behind")
+	t.Parallel()
+	e := newEvening(t, 1, setting{Questions: 1, Day: 20 * sec, Overtime: 2 * time.Minute})
+	for _, p := range e.add(5, e.Day-9*sec, e.Day-8*sec) {
+		p.RoundTrip = sec
+	}
+	late, cut := e.add(35, e.Day+2*sec, e.Day+2*sec+sec/100), false
+	for _, p := range late {
+		p.RoundTrip = sec / 50
+	}
+	watch := late[0].Watch
+	late[0].Watch = func(v *simulation.Voter, progress voter.Progress) {
+		if watch(v, progress); progress.Stage == voter.Mixing && !cut {
+			cut = true
+			e.After(sec/10, func() { e.deafen(4 * sec) })
+		}
+	}
+	e.expectNoBreach()
+}
+
+// Those who have answered keep the floor only with their latecomers, but with those who were cut off they need none.
+func TestTheLastRunWaitsPastTheClosingTimeForThoseWhoWereCutOff(t *testing.T) {
+	t.Parallel()
+	e := newEvening(t, 1, setting{Questions: 1, Day: 20 * sec, Overtime: 2 * time.Minute})
+	for i, p := range e.add(38, e.Day-9*sec, e.Day-8*sec) {
+		if p.RoundTrip = sec / 50; i < 10 {
+			p.RoundTrip = sec / 2
+		}
+	}
+	for _, p := range e.add(5, e.Day+sec/10, e.Day+sec/9) {
+		p.RoundTrip = sec / 50
+	}
+	e.After(e.Day+sec/2, func() { e.deafen(10 * sec) })
+	e.expectNoBreach()
+}
+
+// They come back like a rush, but nobody is behind them. The slow few are last.
+func TestNoRunEmptiesTheLineWhileVotersAreOnTheirWayBack(t *testing.T) {
+	t.Parallel()
+	e := newEvening(t, 1, setting{Questions: 1, Day: 100 * sec, Overtime: 2 * time.Minute})
+	for _, p := range e.add(6, 17*sec, 18*sec) {
+		p.RoundTrip = 3 * sec / 2
+	}
+	for _, p := range e.add(30, 18*sec, 22*sec) {
+		p.RoundTrip = sec / 50
+	}
+	for _, p := range e.add(15, 23*sec, 29*sec) {
+		p.RoundTrip = sec / 50
+	}
+	e.After(22*sec, func() { e.deafen(5 * sec / 2) })
+	e.expectNoBreach()
+}
+
+func withoutNextOffers(session simulation.Session) simulation.Session {
+	return edited{session, func(e *voter.Effect) {
+		if kind, body := protocol.Split(e.Data); e.Action == voter.Send && kind == protocol.KindAnswer {
+			e.Data = protocol.Answer{Body: must.Get(protocol.ParseAnswer(body)).Body}.Frame()
+		}
+	}}
+}
