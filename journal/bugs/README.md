@@ -22,6 +22,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A door with a bad link kept its voters until the close](door-with-a-bad-link.md)
 - [One leader could close a vote at any time](early-close.md)
 - [One fast clock kept an early declaration until the close](early-declaration-kept-by-fast-clock.md)
+- [Voters who came back early used up a gathering](early-return-splits-the-gathering.md)
 - [An extension took the second chance from a final batch](extension-in-the-final-batch.md)
 - [An extension in overtime did not reach those in line](extension-in-overtime.md)
 - [An extension was known only to the town](extension-known-only-to-the-town.md)

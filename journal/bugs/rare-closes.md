@@ -16,7 +16,7 @@ Two causes have entries of their own: [an extension](extension-in-the-final-batc
 
 **The harness was wrong twice.** Its outage dropped frames from a connection that then went on, which no stream does; such a connection is now dead. And it took any join before the closing time for a trace of an outage, even that of a voter who got in at once.
 
-**What did not work.** Counting latecomers' lost connections saved nobody, since their batch cannot be run again. Letting the longest recent lull stand hid the one that mattered behind a quiet afternoon.
+**What did not work.** Counting latecomers' lost connections saved nobody, since their batch cannot be run again. A lull that counted for its whole way back let three liars point at a quiet afternoon, which two existing tests caught. It now counts for 4.2 s.
 
 **Cost.** Three voters who each took 1.5 s to get in after a pause in arrivals put off the final batch by a way back.
 

@@ -96,6 +96,7 @@ func (l *Line) party(lane int, now time.Time) party {
 	if p.absent == 0 {
 		p.absent = l.absentExactly(lane)
 	}
+	p.expected = l.calendar.expects(l.firstLastCall(l.hours.opened&^(l.hours.called|l.Box.Closed())), now)
 	l.calendar.gather(&p, l.manifest.Mixing.Patience, now)
 	return p
 }

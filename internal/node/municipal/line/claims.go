@@ -132,6 +132,7 @@ func (l *Line) miss(v *voter) {
 			continue
 		}
 		c.lanes, c.home, c.left = c.lanes&l.hours.opened, v.state == waiting && l.sentHome(v), now
+		l.calendar.sent = l.calendar.sent || c.home
 		switch unlogged := l.due(v.index, *c) &^ c.logged; {
 		case unlogged == 0:
 		case v.state == waiting || unlogged&l.hours.called != 0:

@@ -28,6 +28,7 @@ const (
 type calendar struct {
 	at    time.Time // zero if it is too late in the day
 	quiet bool
+	sent  bool // somebody has gone home with that time
 }
 
 // A day is what a calendar is fitted to.
@@ -71,7 +72,7 @@ func (c *calendar) plan(p *policy, d day, now time.Time) bool {
 	default:
 		c.at = d.lastCall.Add(-timing.Gather)
 	}
-	c.quiet = needed > rate*timing.LongWait.Seconds()
+	c.quiet, c.sent = needed > rate*timing.LongWait.Seconds(), false
 	return c.quiet
 }
 
@@ -107,6 +108,16 @@ func (c *calendar) gather(p *party, patience time.Duration, now time.Time) {
 	}
 }
 
+// expects reports whether voters who were sent home need a reserve to be kept for them. They are told to be
+// back a minute early. If theirs is the last time of the day, they can be given no other.
+func (c *calendar) expects(nextLastCall, now time.Time) bool {
+	early := 2 * timing.Gather
+	if c.ends().Equal(nextLastCall) {
+		early = lastStretch
+	}
+	return c.sent && now.Before(c.ends()) && !now.Before(c.at.Add(-early))
+}
+
 // keepCalendar fits the calendar to the open lane whose last call is next. The log
 // has each gathering, so that a new leader keeps the time that voters were given.
 func (l *Line) keepCalendar(now time.Time) {
@@ -130,7 +141,7 @@ func (l *Line) keepCalendar(now time.Time) {
 
 // inheritCalendar returns the last gathering in the log, unless it is over.
 func inheritCalendar(box *ballotbox.Box, now time.Time) calendar {
-	if c := (calendar{box.Gathering(), true}); now.Before(c.ends()) {
+	if c := (calendar{at: box.Gathering(), quiet: true, sent: len(box.RollCall().Claims) > 0}); now.Before(c.ends()) {
 		return c
 	}
 	return calendar{}

@@ -35,6 +35,8 @@ type party struct {
 	returning bool
 	// gathering is the end of the one for which voters are coming now, or zero.
 	gathering time.Time
+	// expected says that voters have been sent home for one, which may be too few by themselves.
+	expected bool
 
 	absent   int // voters on the roll who have neither a token nor a join
 	lastCall time.Time
@@ -58,7 +60,7 @@ func (p *policy) mayEmpty(v party, share float64, now time.Time) bool {
 		return true
 	}
 	// The forecast knows nothing of those who are late for a gathering, or on their way back.
-	return v.gathering.IsZero() && !v.returning && share*float64(p.forecast.atLeast(now, v.lastCall.Sub(now), v.absent)) >= float64(p.needed())
+	return v.gathering.IsZero() && !v.expected && !v.returning && share*float64(p.forecast.atLeast(now, v.lastCall.Sub(now), v.absent)) >= float64(p.needed())
 }
 
 // due returns when a voter has waited long enough to start a short batch.
