@@ -21,7 +21,7 @@ And the word of one or two who get back before the closing time is not taken, no
 
 ## One liar among three replicas
 
-No change to the servers mends these while an office has three replicas, goes on with any two, and a waiting voter talks to one of them. Each paragraph says which other design would. None of those was built.
+An office has three replicas and goes on with any two, and a waiting voter talks to one of them. Each paragraph says what that rules out, and what is only not built.
 
 **A short fork** (*short-fork*). Take a leader L and followers A and B. With B down, L and A must give receipts. With A down from some moment, L and B must close and seal the log that they have.
 A lying L plays the first to A and the second to B, while messages between A and B are late. Each follower then gets just what it gets in an honest case in which it must sign, so it signs.
@@ -35,7 +35,7 @@ Signed tenures would stop the second, which is the one that the test shows. The 
 
 **A leader that hides unserved voters** (*leader-hides-unserved*). A waiting voter's request is at one machine. If that one drops it and goes on saying "queued", every other machine
 gets the same messages as if the voter had never come. So no rule of theirs can count it. Followers could add their own doors' voters to a close, but a small office's voters all try one door first, and that may be the liar's.
-A follower now signs the leader's word that a voter is in line, but sees only a mark, and so cannot hold the leader to it. A voter whom a leader refuses does hold a signed refusal, which contradicts the sealed log.
+A follower now signs the leader's word that a voter is in line, but sees only a mark, and so cannot hold the leader to it. Followers that kept the requests which they confirm could, for voters who have waited that long. That is possible, and was not built. A voter whom a leader refuses does hold a signed refusal, which contradicts the sealed log.
 
 **A door that delays its voters** (*door-delays-its-voters*). A voter [leaves a door](bugs/door-keeps-voters-waiting.md) that cannot show that the leader has it. That takes 20 s, since an honest door under load may hold a join for 7 s, and a confirmation may be lost or wait behind an invitation.
 By then the office may have closed. A door can also pass a join on and drop its invitation; the voter is then listed. Only a voter who stays connected to two doors would be safe, which doubles every office's connections and shows each voter to a second possible liar. It was not built.

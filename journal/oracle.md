@@ -6,7 +6,8 @@ Three releases rebuilt the close, and their tests missed that it lost whole batc
 
 `TestRandomClose` judges by the harness's record alone. `close_oracle_test.go` has its six rules. A model wrote its first form while reviewing 0.7.0, which failed 190 of 500 seeds, 40 of them with no fault.
 
-Sweeps of new seeds then found [seven more causes](bugs/rare-closes.md).
+Of 4,336 new seeds, 8 still failed. Those, and sweeps in which every close had an outage of the voters' network, showed [seven more causes](bugs/rare-closes.md).
+With most of them mended, 13 of 3,637 closes with such an outage failed, where 27 of 1,808 had. One random close in 14 has one.
 
 ## What it draws
 

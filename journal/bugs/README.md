@@ -63,7 +63,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The proof of a fork was lost at a restart, and `signed` told too much](proof-of-a-fork.md)
 - [Punctual voters were dated late, or given a false reason](punctual-voters-dated-late.md)
 - [A message could leave before its flush](raft-overtakes-a-backlog.md)
-- [About one random close in 300 stranded voters](rare-closes.md)
+- [About one random close in 500 stranded voters](rare-closes.md)
 - [Readers of a seal shut voters out](readers-hold-the-close.md)
 - [Replicas answered before they had caught up](ready-before-catching-up.md)
 - [A city with many paper voters never got its record](record-never-finishes.md)

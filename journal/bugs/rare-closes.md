@@ -1,4 +1,4 @@
-# About one random close in 300 stranded voters
+# About one random close in 500 stranded voters
 
 **Found by** `TestRandomClose`, in sweeps of new seeds that a model ran. Nearly all had the voters' network fail near last call, so further sweeps gave every close that fault.
 
