@@ -8,6 +8,7 @@ Three releases rebuilt the close, and their tests missed that it lost whole batc
 
 Of 4,336 new seeds, 8 still failed. Those, and sweeps in which every close had an outage of the voters' network, showed [seven more causes](bugs/rare-closes.md).
 With most of them mended, 13 of 3,637 closes with such an outage failed, where 27 of 1,808 had. One random close in 14 has one.
+Of 3,040 further seeds on the final code, six fail, and none was traced: 500350, 501917, 501984 and 502571 strand voters, and in 501419 and 502406 lying latecomers vote with no outage. 400 with `-dark` pass.
 
 ## What it draws
 
