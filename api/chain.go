@@ -31,9 +31,11 @@ type Chain struct {
 	Referendum int
 	Offices    []int                // from the lowest upward
 	Seals      []*record.SignedSeal // of those offices; nil where none is known
-	// Current says that the offices above have just been asked, so that asking
-	// them for the missing seals is of no use. It is one replica's word.
+	// Current says that the offices above have just been asked, so that asking them for
+	// the missing seals, or for a failure on the way, is of no use. It is one replica's word.
 	Current bool
+	// Climbed is how many of the offices, from the lowest, [Chain.Climb] has reached. It is not sent.
+	Climbed int
 }
 
 // NewChain returns the empty chain of an office.
@@ -85,6 +87,7 @@ func (c *Chain) Climb(ctx context.Context, source Source, offices []int) (failur
 		if c.Settled(source.Manifest()) {
 			break
 		}
+		c.Climbed = max(c.Climbed, slices.Index(c.Offices, office)+1)
 		var upper *Chain
 		err := source.Read(ctx, office, func(r Reader) (err error) {
 			upper, err = r.Chain(c.Referendum)

@@ -95,11 +95,11 @@ func (c *count) askEachAbove(ctx context.Context, offices api.Source) {
 	}
 }
 
-// askSlots looks along the chain for a failure that no seal shows yet. A replica may hold a
-// declaration that lost to its office's seal, so it takes the word of a majority.
+// askSlots looks for a failure that no seal shows yet, as far up as the voter had to ask for seals. A replica
+// may hold a declaration that lost to its office's seal, so it takes the word of a majority.
 func (c *count) askSlots(ctx context.Context, offices onWeb) {
 	m := offices.manifest
-	for i := 1; i < len(c.Chain.Offices) && !c.Chain.Settled(m); i++ {
+	for i := 1; i < c.Chain.Climbed && !c.Chain.Settled(m); i++ {
 		if c.Chain.Seals[i] != nil {
 			continue
 		}

@@ -3,7 +3,6 @@ package voter_test
 import (
 	"context"
 	"errors"
-	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -39,29 +38,22 @@ func TestAFailureIsKnownBeforeTheParentSeals(t *testing.T) {
 	}
 }
 
-// verifyAfterLateSeal has the office at some level of the chain seal, and those beneath, after its parent has recorded it as failed.
-func verifyAfterLateSeal(t *testing.T, level int) {
-	c := newCount()
-	n := publictest.Start(t, c.Federation)
-	failed, transport := []int{c.town, c.province}[level], native.Transport{Manifest: c.Manifest, DialTCP: n.Dial}
-	if (liveCount{c, n}).sealTown(); failed == c.province {
-		n.SealParent(c.province, 0)
-	}
-	web := webFunc(func(ctx context.Context, from federation.ReplicaID, path string) (int, []byte, error) {
-		if from.Office == c.Manifest.Offices[failed].Parent && strings.Contains(path, api.SlotsName) {
-			return 200, api.EncodeFillings([]record.Filling{recordtest.Failed(c.Federation, 0, failed, "flooded")}), nil
+// An office on the way seals, with those beneath it, after its parent has recorded it as failed.
+func TestAFailedOfficeThatSealedLateIsNotCounted(t *testing.T) {
+	for level := range 2 {
+		c := newCount()
+		n := publictest.Start(t, c.Federation)
+		failed := []int{c.town, c.province}[level]
+		parent := n.Offices[c.Manifest.Offices[failed].Parent]
+		parent.Change(func() { parent.Referenda[0].Fillings[0] = recordtest.Failed(c.Federation, 0, failed, "flooded") })
+		if (liveCount{c, n}).sealTown(); failed == c.province {
+			n.SealParent(c.province, 0)
 		}
-		return transport.Fetch(ctx, from, path)
-	})
-	if found, err := voter.Verify(t.Context(), c.Manifest, c.receipts[0][0], web, nil); found.Standing != voter.Uncounted || found.Office != failed {
-		t.Errorf("the failure goes unseen: standing %d, %v", found.Standing, err)
+		web := native.Transport{Manifest: c.Manifest, DialTCP: n.Dial}
+		if found, err := voter.Verify(t.Context(), c.Manifest, c.receipts[0][0], web, nil); found.Standing != voter.Uncounted || found.Office != failed {
+			t.Errorf("the failure at level %d goes unseen: standing %d, %v", level, found.Standing, err)
+		}
 	}
-}
-
-func TestAFailedTownThatSealedLateIsNotCounted(t *testing.T) { verifyAfterLateSeal(t, 0) }
-
-func TestAFailedProvinceThatSealedLateIsNotCounted(t *testing.T) {
-	verifyAfterLateSeal(t, 1)
 }
 
 func TestOnlySilenceEndsAFetch(t *testing.T) {

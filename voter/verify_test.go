@@ -133,7 +133,7 @@ func TestVerify(t *testing.T) {
 			c.Stop(federation.ReplicaID{Office: c.town, Replica: 2})
 		}, voter.Counted, "TOP", 3, 1, nil},
 		{"still open", func(liveCount) {}, voter.Pending, "O-0-0", 0, 2, nil},
-		{"top not sealed", func(c liveCount) { c.sealTown(); c.SealParent(c.province, 0) }, voter.Pending, "TOP", 2, 2, nil},
+		{"top not sealed", func(c liveCount) { c.sealTown(); c.SealParent(c.province, 0) }, voter.Pending, "TOP", 2, 1, nil},
 		{"office down", func(c liveCount) { c.sealAll(); c.StopOffice(c.town) }, voter.Pending, "O-0-0", 0, 2, voter.ErrUnreachable},
 		{"province down", func(c liveCount) { c.sealAll(); c.StopOffice(c.province) }, voter.Pending, "O-0", 1, 3, voter.ErrUnreachable},
 		{"office cut off from those above", func(c liveCount) { c.sealAll(); c.CutOff(c.town) }, voter.Counted, "TOP", 3, 2, nil},

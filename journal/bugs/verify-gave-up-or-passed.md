@@ -6,10 +6,10 @@
 
 **Cause.** Only the first PEM block was decoded, only seals were read, and a whole request had 10 s.
 
-**Fix.** A locked file with more in it is refused. From the closing time until there is a total, it reads the slots of every office above that has no seal, and believes a declaration that a majority shows. A request ends after 10 s of silence, or ten minutes in all.
+**Fix.** A locked file with more in it is refused. A replica that asks above for seals also reads the slots there, and calls its chain not current if an office on the way has failed. Its voters then ask above, and believe a declaration that a majority shows. A request ends after 10 s of silence, or ten minutes in all.
 
-**Failed attempts.** Asking only after trouble or a wait missed a town that seals late. Asking a sealed town's parent too missed a province that does.
+**Failed attempts.** Asking only after trouble or a wait missed a town that seals late. Asking a sealed town's parent too missed a province that does. Having every voter ask every unsealed office sent the whole country to the federal one, which `benchmark.TestVotersCheckTheirBallotsAtTheirOwnOfficeAlone` showed.
 
-**Cost.** While a total is missing, each check sends two small requests to each unsealed office above, also to the federal one. They queue with other readers', so they cannot delay a total.
+**Cost.** While it is asked and its parent has no seal, a replica reads that office's slots twice a second at most. Only voters beneath a failed office ask above themselves. A lying replica can keep a failure from a check without `--wait`, as it can a total.
 
-**Tests.** `TestVoteAndVerify`, `voter.TestAFailureIsKnownBeforeTheParentSeals`, `voter.TestAFailedProvinceThatSealedLateIsNotCounted` and `voter.TestOnlySilenceEndsAFetch`.
+**Tests.** `TestVoteAndVerify`, `voter.TestAFailureIsKnownBeforeTheParentSeals`, `voter.TestAFailedOfficeThatSealedLateIsNotCounted` and `voter.TestOnlySilenceEndsAFetch`.

@@ -61,7 +61,7 @@ func (h *Handler) askAbove(a *above) {
 	stale := *a.known
 	stale.Current = false
 	next := stale
-	next.Seals = slices.Clone(stale.Seals)
+	next.Seals, next.Climbed = slices.Clone(stale.Seals), 0
 
 	var done context.CancelFunc
 	a.known = &stale
@@ -69,10 +69,28 @@ func (h *Handler) askAbove(a *above) {
 	go func() {
 		defer done()
 		_ = next.Climb(h.open, h.upward, next.Offices) // a failure leaves it not current
+		next.Current = next.Current && !h.seesFailure(&next)
 		a.mu.Lock()
 		defer a.mu.Unlock()
 		a.known, a.fresh, a.asking = &next, time.Now().Add(chainFreshFor), nil
 	}()
+}
+
+// seesFailure reports whether an office that was just asked has recorded a failure on the way, which no seal
+// shows yet. Nobody signs what a slot holds, so the chain cannot pass that on: it sends its readers up to look.
+func (h *Handler) seesFailure(c *api.Chain) (seen bool) {
+	child := h.config.Signer.ID().Office
+	for i, parent := range c.Offices[:c.Climbed] {
+		if slot, _ := h.manifest.Offices[parent].Slot(child); c.Seals[i] == nil && !c.Settled(h.manifest) {
+			_ = h.upward.Read(h.open, parent, func(r api.Reader) error { // a busy office must not be sent every voter
+				fillings, err := r.Fillings(c.Referendum)
+				seen = seen || err == nil && fillings[slot].Declaration != nil
+				return err
+			})
+		}
+		child = parent
+	}
+	return seen
 }
 
 func serveChain(q query) ([]byte, error) { return q.chain.Append(nil), nil }

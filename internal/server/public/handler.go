@@ -20,6 +20,7 @@ import (
 	"referendum/api/remote"
 	"referendum/federation"
 	"referendum/record"
+	"referendum/sig"
 )
 
 // A Config ties a Handler to its replica.
@@ -69,7 +70,7 @@ func NewHandler(config Config) *Handler {
 	h := &Handler{
 		config: config, manifest: m, vote: hex.EncodeToString(m.Hash[:]), office: &m.Offices[config.Signer.ID().Office],
 		mux: http.NewServeMux(), referenda: map[int]*holding{},
-		upward: remote.NewClient(m, remote.ClientConfig{Dial: config.Dial, Official: true}),
+		upward: remote.NewClient(m, remote.ClientConfig{Dial: config.Dial, Official: true, Memo: sig.NewMemo(sealsRemembered)}),
 		polls:  newQuota(room / 2), bulk: newQuota(min(room/4, maxBulk)), downloads: newQuota(min(room/8, maxDownloads)),
 		gate:   newGate(),
 		unsent: semaphore.NewWeighted(maxUnsent),

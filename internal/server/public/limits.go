@@ -24,6 +24,8 @@ const (
 	chainFreshFor = 500 * time.Millisecond
 	// chainWait is the longest that a request waits for their next word.
 	chainWait = 2 * time.Second
+	// sealsRemembered spares a replica checking the signatures in their slots each time.
+	sealsRemembered = 1 << 12
 	// transferTime is what a client gets to send a request, or to take an
 	// answer of up to leastRate bytes. Larger answers get it again for each
 	// leastRate bytes.
