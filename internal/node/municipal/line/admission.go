@@ -23,7 +23,7 @@ func (l *Line) arrive(at stay, a *door.Arrival) {
 	}
 	l.hearRoundTrip(a.RoundTrip)
 	l.hearVoter(v)
-	l.keepHours(l.now())
+	l.keepTime(l.now())
 	l.register(v)
 	if l.calm() {
 		v.since = latest(v.since, l.now().Add(-timing.Grace)) // or any voter could make every batch a short one
@@ -61,7 +61,7 @@ func (l *Line) admit(v *voter) {
 		return
 	}
 	now, earlier := l.now(), l.present[v.index]
-	l.keepHours(now)
+	l.keepTime(now)
 	if refusal := l.screen(v, earlier); refusal.Code != 0 {
 		if earlier != nil && refusal.RetryAfter == timing.RetryAfter {
 			earlier.rivalBy = l.Host.Now() + 2*timing.RetryAfter + timing.Detour(v.pace.RoundTrip)

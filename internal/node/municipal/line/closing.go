@@ -131,6 +131,7 @@ func (l *Line) owed(v *voter, lane int) bool {
 func (l *Line) Amended(order *record.Order) {
 	if order.Extend != nil {
 		lanes := l.office.LanesOf(order.Extend.Referendum)
+		l.hours.calls = l.sharedCalls()
 		l.hours.closing &^= lanes // a close that was proposed for the old time will change nothing
 		for _, v := range l.stays {
 			v.reopened |= lanes & l.hours.overdue &^ (v.lanes | l.Box.Spent(v.index))

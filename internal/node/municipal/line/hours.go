@@ -29,6 +29,7 @@ type hours struct {
 	amended  bool             // the line has yet to be swept after an order
 	closing  federation.Lanes // their close has been proposed
 
+	calls  []sharedCall    // as the log has them
 	logged ballotbox.Clock // as last proposed
 
 	silent   [federation.MaxServers]time.Duration // since when each door has owed an answer and sent no note, or zero
@@ -38,6 +39,24 @@ type hours struct {
 	drainedTo  time.Time // the latest about which all have answered, and whoever a failing door had turned away has joined
 	unheard    int       // a bit for each door that has yet to answer
 	down       int       // and for each whose link has broken since its last note
+}
+
+// A sharedCall is the last call of some lanes. Most have the same, and a long line is often asked who made it.
+type sharedCall struct {
+	at    time.Time
+	lanes federation.Lanes
+}
+
+func (l *Line) sharedCalls() (calls []sharedCall) {
+	for lane := range l.office.Lanes().All() {
+		at := l.lastCall(lane)
+		if i := slices.IndexFunc(calls, func(c sharedCall) bool { return c.at.Equal(at) }); i >= 0 {
+			calls[i].lanes |= federation.Lane(lane)
+		} else {
+			calls = append(calls, sharedCall{at, federation.Lane(lane)})
+		}
+	}
+	return calls
 }
 
 func (l *Line) opens(lane int) time.Time {
@@ -74,28 +93,53 @@ func (l *Line) logClock() {
 	}
 }
 
-// keepHours moves the lanes on as the time says.
-func (l *Line) keepHours(now time.Time) {
-	h, overdue := &l.hours, l.hours.overdue
-	reached := func(t time.Time) bool {
-		if now.Before(t) {
-			l.wakeBy(t, now)
-		}
-		return !now.Before(t)
+// reached reports whether a time has come, and makes sure of a Flush when it does.
+func (l *Line) reached(t, now time.Time) bool {
+	if now.Before(t) {
+		l.wakeBy(t, now)
 	}
-	h.called, h.complete, h.settled, h.sure, h.final, h.overdue, h.stopped = 0, 0, 0, 0, 0, 0, 0
+	return !now.Before(t)
+}
+
+// keepTime moves the lanes on as the time says. That is all that a join needs.
+func (l *Line) keepTime(now time.Time) {
+	h, overdue := &l.hours, l.hours.overdue
+	h.called, h.overdue, h.stopped = 0, 0, 0
 	for lane := range (l.office.Lanes() &^ l.Box.Closed()).All() {
 		bit := federation.Lane(lane)
-		if reached(l.opens(lane)) {
+		if l.reached(l.opens(lane), now) {
 			h.opened |= bit
 		}
-		if !reached(l.lastCall(lane)) {
+		if !l.reached(l.lastCall(lane), now) {
 			continue
 		}
 		h.called |= bit
-		l.wakeIn(timing.Tick) // which also shows at once if this process is held up
-		awaited := l.awaits()
-		start, wait := l.dialTimes()
+		if l.reached(l.Box.Closes(lane), now) {
+			h.overdue |= bit
+		}
+		if l.reached(l.hardStop(lane), now) {
+			h.stopped |= bit
+		}
+	}
+	if h.overdue&^overdue != 0 {
+		l.sweep(now)
+	}
+}
+
+// keepHours also finds out for whom the lanes still wait. A whole line may be awaited, so that is
+// done once for all lanes, and not for each join.
+func (l *Line) keepHours(now time.Time) {
+	l.keepTime(now)
+	h := &l.hours
+	if h.complete, h.settled, h.sure, h.final = 0, 0, 0, 0; h.called == 0 {
+		return
+	}
+	l.wakeIn(timing.Tick) // which also shows at once if this process is held up
+	reached := func(t time.Time) bool { return l.reached(t, now) }
+	awaited := l.awaits()
+	start, wait := l.dialTimes()
+	for lane := range h.called.All() {
+		bit := federation.Lane(lane)
 		if l.settle(l.lastCall(lane), start, reached) && l.madeUp() && !l.rumourHolds(lane) && !awaited.Has(lane) {
 			h.final |= bit
 		}
@@ -108,15 +152,6 @@ func (l *Line) keepHours(now time.Time) {
 		if h.settled.Has(lane) || reached(latest(l.hardStop(lane).Add(-l.runTime()), l.lastCall(lane).Add(timing.Grace))) {
 			h.sure, h.final = h.sure|bit, h.final|bit
 		}
-		if reached(l.Box.Closes(lane)) {
-			h.overdue |= bit
-		}
-		if reached(l.hardStop(lane)) {
-			h.stopped |= bit
-		}
-	}
-	if h.overdue&^overdue != 0 {
-		l.sweep(now)
 	}
 }
 
@@ -180,9 +215,9 @@ func (l *Line) inTime(v *voter) federation.Lanes {
 
 // calledBy returns those of some lanes whose last call had not passed at a time.
 func (l *Line) calledBy(at time.Time, lanes federation.Lanes) federation.Lanes {
-	for lane := range lanes.All() {
-		if at.After(l.lastCall(lane)) {
-			lanes &^= federation.Lane(lane)
+	for _, call := range l.hours.calls {
+		if lanes&call.lanes != 0 && at.After(call.at) {
+			lanes &^= call.lanes
 		}
 	}
 	return lanes
