@@ -13,11 +13,11 @@ import (
 // A branch is an office whose children are to be listed.
 type branch struct {
 	key
-	seal     *record.SignedSeal // its own, or nil
-	nearest  *record.SignedSeal // its own, or else the nearest above it, or nil
-	excluded bool               // it or any office above it has failed
-	lost     bool               // one has failed on the way from the result's office
-	depth    Depth
+	seal    *record.SignedSeal // its own, or nil
+	nearest *record.SignedSeal // its own, or else the nearest above it, or nil
+	failure *Area              // the nearest recorded failure at or above it, or nil
+	lost    bool               // one has failed on the way from the result's office
+	depth   Depth
 }
 
 // beneath lists an office's children, and theirs if the depth asks for it.
@@ -35,7 +35,10 @@ func (r *Reader) beneath(ctx context.Context, b branch) []Area {
 			a, seal := r.child(ctx, b, slot, fillings[slot], err)
 			a.lost = b.lost
 			if areas[slot] = []Area{a}; b.depth >= Descendants {
-				below := branch{key{b.referendum, child}, seal, seal, b.excluded || a.declared, b.lost || a.declared, b.depth}
+				below := branch{key{b.referendum, child}, seal, seal, b.failure, b.lost || a.declared, b.depth}
+				if a.declared {
+					below.failure = new(r.failed(child, fillings[slot]))
+				}
 				if seal == nil {
 					below.nearest = b.nearest
 				}
@@ -67,26 +70,23 @@ func (r *Reader) child(ctx context.Context, b branch, slot int, f record.Filling
 	case err != nil && causeOf(err) == NoReply:
 		err = nil // and nobody need say so before the close
 	}
-	var a Area
-	switch {
-	case b.seal != nil:
+	count := r.countOf(seal)
+	if b.seal != nil {
 		sealed := b.seal.Slots[slot]
-		a = r.counted(office, newCount(r.m, sealed.Tally, b.seal.MissingUnder(r.m, office), sealed.Hash), b.excluded)
+		count = newCount(r.m, sealed.Tally, b.seal.MissingUnder(r.m, office), sealed.Hash)
 		if seal != nil && seal.Hash != sealed.Hash {
 			seal = nil
 		}
-	case seal != nil:
-		a = r.counted(office, newCount(r.m, seal.Tally, seal.Missing(), seal.Hash), b.excluded)
-	default:
-		return r.absent(office, err), nil
 	}
-	if b.depth == Full && municipal {
+	a := r.area(office, count, err, b.failure)
+	if b.depth == Full && municipal && count != nil {
 		r.findExtensions(ctx, here, seal, &a, b.depth)
 	}
 	return a, seal
 }
 
 // failedChild returns the row of an office that is recorded as failed, and any seal that it has made since.
+// The row has no figures, since the parent's never include them, and the rows of a list must add up to those.
 // Most such offices are silent and no total needs their word, so not even a patient reader waits long.
 func (r *Reader) failedChild(ctx context.Context, here key, f record.Filling, depth Depth) (Area, *record.SignedSeal) {
 	if depth >= Descendants && !r.m.Offices[here.office].Municipal() {
@@ -94,12 +94,9 @@ func (r *Reader) failedChild(ctx context.Context, here key, f record.Filling, de
 	}
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
-	a := r.failed(here.office, f)
 	late, err := r.seals.get(ctx, here)
-	if err != nil {
-		return a, nil
-	}
-	a.State, a.Count = Excluded, newCount(r.m, late.Tally, late.Missing(), late.Hash)
+	a := r.area(here.office, r.countOf(late), err, new(r.failed(here.office, f)))
+	a.Count, a.declared = nil, true
 	return a, late
 }
 

@@ -77,7 +77,7 @@ func units(m *federation.Manifest) (all []object) {
 
 func (r *Result) contest() object {
 	q, id := r.question(), "referendum."+r.Referendum.ID
-	counted := slices.DeleteFunc(slices.Concat([]Area{r.Office}, r.Beneath), func(a Area) bool { return a.Count == nil || a.lost || a.declared })
+	counted := slices.DeleteFunc(slices.Concat([]Area{r.Office}, r.Beneath), func(a Area) bool { return a.Count == nil || a.lost })
 	var selections, skipped []object
 	for option := range q.Options {
 		counts := []object{}

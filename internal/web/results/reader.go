@@ -1,6 +1,7 @@
 package results
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -82,39 +83,32 @@ func (r *Reader) Read(ctx context.Context, referendum, office int, depth Depth) 
 		return nil, fmt.Errorf("%s %w %s", r.m.Offices[office].ID, ErrNoPart, r.m.Referenda[referendum].ID)
 	}
 	result, here := newResult(r.m, referendum), key{referendum, office}
-	seal, err := r.above(ctx, here, result).Seal, error(nil)
+	own, nearest := r.above(ctx, here, result)
+	seal, err := own.Seal, error(nil)
 	if seal == nil {
 		if r.m.Offices[office].Municipal() {
 			r.glances.start(key{office: office}) // so that a silent office costs one wait
 		}
 		seal, err = r.seals.get(ctx, here)
 	}
-	switch {
-	case err == nil:
+	result.Office = r.area(office, r.countOf(seal), err, result.Failure)
+	if seal != nil {
 		result.Seal = seal
-		result.Office = r.counted(office, newCount(r.m, seal.Tally, seal.Missing(), seal.Hash), result.Failure != nil)
-		if result.Failure != nil {
-			result.Office.Reason = result.Failure.Reason
-		}
 		for _, gap := range seal.Gaps {
-			result.Gaps = append(result.Gaps, newArea(r.m, gap.Office, Failed))
+			result.Gaps = append(result.Gaps, r.failed(gap.Office, record.Filling{}))
 		}
 		if result.Office.municipal {
 			r.findExtensions(ctx, here, seal, &result.Office, depth)
 		}
-	case result.Failure != nil && result.Failure.ID == r.m.Offices[office].ID:
-		result.Office = *result.Failure
-	default:
-		result.Office = r.absent(office, err)
 	}
 	if result.Office.Count == nil {
 		result.UnreadAbove = nil // there is no count that a total could leave out
 		r.explain(ctx, here, result)
 	}
 	if depth != Alone {
-		result.Beneath = r.beneath(ctx, branch{key: here, seal: seal, nearest: seal, excluded: result.Failure != nil, depth: depth})
+		result.Beneath = r.beneath(ctx, branch{key: here, seal: seal, nearest: cmp.Or(seal, nearest), failure: result.Failure, depth: depth})
 	}
-	if result.Beneath != nil && !slices.ContainsFunc(result.Beneath, func(a Area) bool { return a.Count == nil && a.State != Failed }) {
+	if result.Beneath != nil && !slices.ContainsFunc(result.Beneath, func(a Area) bool { return a.Count == nil && !a.declared }) {
 		result.Office.hoursKnown = true // even if it is silent, since all beneath it have ended
 	}
 	result.word(english(), result.question().Wording())
@@ -129,7 +123,7 @@ func (r *Reader) explain(ctx context.Context, here key, result *Result) {
 		return
 	}
 	if result.Voting == Closed && o.State == NotSealed {
-		result.WaitsFor = r.waitsFor(ctx, here)
+		result.WaitsFor = r.waitsFor(ctx, here, result.Failure)
 	}
 	r.findDelays(ctx, here.referendum, result)
 	if result.at.Before(o.ExtendedUntil) {
@@ -166,9 +160,9 @@ func (r *Reader) ReadEach(ctx context.Context, referenda []int, office int, dept
 	return all, group.Wait()
 }
 
-// above returns what fills the office's own slot, and notes the nearest failure on the way from there
-// to the district. An ancestor that cannot be read may have recorded one, unless a seal further up shows otherwise.
-func (r *Reader) above(ctx context.Context, here key, result *Result) (own record.Filling) {
+// above returns what fills the office's own slot, and the nearest seal on the way from there to the district. It notes the
+// nearest failure on that way. An ancestor that cannot be read may have recorded one, unless a seal further up shows otherwise.
+func (r *Reader) above(ctx context.Context, here key, result *Result) (own record.Filling, nearest *record.SignedSeal) {
 	var cells []promise[[]record.Filling]
 	for at := here.office; at != r.m.Referenda[here.referendum].District; at = r.m.Offices[at].Parent {
 		cells = append(cells, r.fillings.start(key{here.referendum, r.m.Offices[at].Parent}))
@@ -187,28 +181,44 @@ func (r *Reader) above(ctx context.Context, here key, result *Result) (own recor
 		}
 		switch {
 		case err != nil:
-			result.UnreadAbove = append(result.UnreadAbove, r.absent(parent, err))
+			result.UnreadAbove = append(result.UnreadAbove, r.area(parent, nil, err, nil))
 		case filling.Declaration != nil:
 			result.Failure, result.UnreadAbove = new(r.failed(child, filling)), nil
-			return own
+			return own, nearest
 		case filling.Seal != nil:
-			result.UnreadAbove = nil
+			nearest, result.UnreadAbove = cmp.Or(nearest, filling.Seal), nil
 			if gap, found := filling.Seal.GapOver(r.m, here.office); found {
-				result.Failure = new(newArea(r.m, gap.Office, Failed))
-				return own
+				result.Failure = new(r.failed(gap.Office, record.Filling{}))
+				return own, nearest
 			}
 		}
 		child = parent
 	}
-	return own
+	return own, nearest
 }
 
-func (r *Reader) counted(office int, count *Count, excluded bool) Area {
-	a := newArea(r.m, office, Sealed)
-	if a.Count = count; excluded {
-		a.State = Excluded
+// area gives an office its state, in its own result and in every list. It takes the office's count, or else the
+// error of asking for one, and the nearest recorded failure at or above the office, if any.
+func (r *Reader) area(office int, count *Count, err error, failure *Area) Area {
+	a := newArea(r.m, office, NotSealed)
+	switch {
+	case count != nil && failure != nil:
+		a.State, a.Count, a.Reason = Excluded, count, failure.Reason
+	case count != nil:
+		a.State, a.Count = Sealed, count
+	case failure != nil && failure.ID == a.ID:
+		return *failure
+	case err != nil && !errors.Is(err, api.ErrNotSealed): // "nobody said" is not "there is no seal"
+		a.State, a.Cause, a.Reason = Unknown, causeOf(err), err.Error()
 	}
 	return a
+}
+
+func (r *Reader) countOf(seal *record.SignedSeal) *Count {
+	if seal == nil {
+		return nil
+	}
+	return newCount(r.m, seal.Tally, seal.Missing(), seal.Hash)
 }
 
 func (r *Reader) failed(office int, f record.Filling) Area {
@@ -216,15 +226,5 @@ func (r *Reader) failed(office int, f record.Filling) Area {
 	if a.declared = true; f.Declaration != nil {
 		a.Reason = f.Declaration.Reason
 	}
-	return a
-}
-
-// absent tells "there is no seal" from "nobody said".
-func (r *Reader) absent(office int, err error) Area {
-	if err == nil || errors.Is(err, api.ErrNotSealed) {
-		return newArea(r.m, office, NotSealed)
-	}
-	a := newArea(r.m, office, Unknown)
-	a.Cause, a.Reason = causeOf(err), err.Error()
 	return a
 }

@@ -55,7 +55,7 @@ func (r *Result) Record() (lists Record) {
 	}
 	for _, a := range slices.Concat([]Area{r.Office}, r.Beneath) {
 		if a.declared {
-			a.State, a.Count = Failed, nil // a late seal is no part of what is certified
+			a.State = Failed // a late seal is no part of what is certified
 		}
 		if a.Parent == r.Office.ID {
 			lists.Children = append(lists.Children, a)

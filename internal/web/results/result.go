@@ -22,12 +22,12 @@ const Version = 1
 // A State says what is known of an office's total.
 type State string
 
-// The states. Only the first two come with a Count.
+// The states. Only the first two come with a Count, and in a list not for an office that is itself recorded as failed.
 const (
 	Sealed    State = "sealed"
 	Excluded  State = "excluded"   // sealed, but no total above a failed office counts it
 	Failed    State = "failed"     // recorded as failed
-	NotSealed State = "not_sealed" // it has no seal, or its parent has none of it
+	NotSealed State = "not_sealed" // it has no seal
 	Unknown   State = "unknown"    // nobody who could say gave a valid answer
 )
 
@@ -121,6 +121,7 @@ type Area struct {
 	municipal  bool
 	hoursKnown bool // it has closed, or has just said when it will
 	declared   bool // it is itself recorded as failed, whether or not it has sealed since
+	awaited    bool // it is listed because its parent lacks its seal
 	lost       bool // a failure keeps it out of the total that it is listed under
 }
 

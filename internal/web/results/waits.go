@@ -12,22 +12,52 @@ import (
 	"referendum/internal/officials/monitor"
 )
 
-// waitsFor follows the empty slots of an office down to the offices that are
-// the cause, and lists the largest first.
-func (r *Reader) waitsFor(ctx context.Context, here key) []Area {
-	waits, _ := r.holdups(ctx, here)
-	slices.SortStableFunc(waits, func(a, b Area) int { return cmp.Compare(b.Electorate, a.Electorate) })
+// askAtOnce bounds the awaited offices that are asked side by side. They come from all levels, so it is more than readAtOnce.
+const askAtOnce = 256
+
+// A holdup is an office whose own slot is empty, and that waits for nobody or does not say.
+type holdup struct {
+	office int
+	ended  bool // it has children, and says that all have sealed or failed
+}
+
+// waitsFor follows the empty slots of an office down to the offices that are the cause, and lists the largest first.
+// An empty slot does not say whether its office has sealed, so each is asked.
+func (r *Reader) waitsFor(ctx context.Context, here key, failure *Area) []Area {
+	found, _ := r.holdups(ctx, here)
+	slices.SortStableFunc(found, func(a, b holdup) int {
+		return cmp.Compare(r.m.Offices[b.office].Electorate, r.m.Offices[a.office].Electorate)
+	})
+	for _, h := range figure.FirstOf(found).Items {
+		if r.m.Offices[h.office].Municipal() {
+			r.glances.start(key{office: h.office}) // so that a silent office costs one wait
+		}
+	}
+	waits := make([]Area, len(found))
+	var group errgroup.Group
+	group.SetLimit(askAtOnce)
+	for i, h := range found {
+		group.Go(func() error {
+			seal, err := r.seals.get(ctx, key{here.referendum, h.office})
+			waits[i] = r.area(h.office, r.countOf(seal), err, failure)
+			waits[i].hoursKnown = h.ended || seal != nil
+			waits[i].awaited = true
+			return nil
+		})
+	}
+	_ = group.Wait() // each error is in its area
 	return waits
 }
 
 // holdups is empty for an office that waits for nobody, or does not say.
-func (r *Reader) holdups(ctx context.Context, here key) ([]Area, error) {
+func (r *Reader) holdups(ctx context.Context, here key) ([]holdup, error) {
 	office := &r.m.Offices[here.office]
 	if office.Municipal() {
 		return nil, nil
 	}
+	r.seals.start(here) // so that a silent office costs one wait
 	fillings, err := r.fillings.get(ctx, here)
-	found := make([][]Area, len(fillings))
+	found := make([][]holdup, len(fillings))
 	var group errgroup.Group
 	group.SetLimit(readAtOnce)
 	for slot, f := range fillings {
@@ -38,14 +68,12 @@ func (r *Reader) holdups(ctx context.Context, here key) ([]Area, error) {
 			child := office.Children[slot]
 			below, err := r.holdups(ctx, key{here.referendum, child})
 			if found[slot] = below; len(below) == 0 {
-				a := r.absent(child, err)
-				a.hoursKnown = !a.municipal && err == nil // all beneath it have ended
-				found[slot] = []Area{a}
+				found[slot] = []holdup{{child, !r.m.Offices[child].Municipal() && err == nil}}
 			}
 			return nil
 		})
 	}
-	_ = group.Wait() // each error is in its area
+	_ = group.Wait() // an office that does not say is a holdup itself
 	return slices.Concat(found...), err
 }
 
@@ -80,7 +108,7 @@ func (r *Reader) noteStanding(a *Area, o *monitor.Office, referendum int, result
 	if hours.Closes.After(result.Referendum.Closes) {
 		a.ExtendedUntil = hours.Closes
 	}
-	a.hoursKnown = hours.Heard || hours.Closed
+	a.hoursKnown = a.hoursKnown || hours.Heard || hours.Closed
 	a.Stopped = o.Health == monitor.Down && a.State == NotSealed && result.at.Before(hours.Closes)
 	if said := o.Says(result.Referendum.ID); said != nil {
 		for _, holder := range r.m.Holders(o.Index) {

@@ -93,6 +93,8 @@ func (r *Result) Note(a Area) string {
 		return r.l.Say("state."+string(a.State)) + ": " + a.Reason
 	case a.State == Unknown:
 		return r.l.Say("cause." + string(a.Cause))
+	case a.awaited && a.Count != nil:
+		return r.l.Say("note.undelivered")
 	case a.Holders != nil:
 		return r.l.Say("note.holders", "names", a.holderNames())
 	case a.Stopped:
