@@ -24,14 +24,15 @@ import (
 //
 // A copy of the record can show what the home has decided, and decides nothing. So a missing record allows neither.
 
-// homeOf stands for this machine and a roll's path.
-func homeOf(rollFile string) string {
-	machine, _ := os.Hostname() // without one, the path must do
-	path, _ := filepath.Abs(servedPath(rollFile))
+// homeOf stands for one file: the machine, a record's path, and the time at which the open file was made. Each change
+// makes a new file, so what is put back from a backup is a copy too, even if it is written into the present one.
+func homeOf(path string, file *os.File) string {
+	machine, _ := os.Hostname() // without one, the rest must do
+	path, _ = filepath.Abs(path)
 	if dir, err := filepath.EvalSymlinks(filepath.Dir(path)); err == nil {
 		path = filepath.Join(dir, filepath.Base(path))
 	}
-	return fmt.Sprintf("%.8x", sha256.Sum256([]byte(machine+"\n"+path)))
+	return fmt.Sprintf("%.8x", sha256.Sum256([]byte(machine+"\n"+path+birthOf(file))))
 }
 
 // NoteDrawn makes its present place the home of a roll that has just been drawn.
@@ -42,7 +43,7 @@ func NoteDrawn(rollFile string) error {
 	}
 	root := hexOf(roll.Root())
 	return changeServed(rollFile, func(l ledger) error {
-		l[root] = service{root: root, manifest: none, home: homeOf(rollFile)}
+		l[root] = service{root: root, manifest: none, home: here}
 		return nil
 	})
 }
@@ -60,9 +61,10 @@ func decide(now time.Time, m *federation.Manifest, root merkle.Hash, rollFile st
 			return err
 		}
 		correction := m.Corrects || used && earlier.manifest != none
-		if correction && earlier.manifest != hexOf(m.Hash) && earlier.home != homeOf(rollFile) {
+		if correction && earlier.manifest != hexOf(m.Hash) && earlier.home != here {
 			return fmt.Errorf("%s: this manifest corrects an earlier one, and only the folder in which `referendum roll import` drew the roll "+
-				"can show that no credential was cancelled. Run `referendum roll confirm` there, and copy its %s beside this file; or hand in a new roll",
+				"can show that no credential was cancelled. Run `referendum roll confirm` there, and copy its %s beside this file. "+
+				"If that was moved, or put back from a backup, hand in a new roll",
 				rollFile, filepath.Base(servedPath(rollFile)))
 		}
 		return nil
@@ -144,12 +146,12 @@ func pin(rollFile string, m *federation.Manifest, credentials []sig.PublicKey) e
 		}
 	}
 	this := serviceIn(m, roll.Root())
-	this.pinned, this.home = true, homeOf(rollFile)
+	this.pinned, this.home = true, here
 	return changeServed(rollFile, func(l ledger) error {
 		switch earlier := l[this.root]; {
 		case earlier.pinned && earlier.manifest == this.manifest:
 		case earlier.home != this.home:
-			return errors.New("the roll was not drawn here")
+			return errors.New("the roll was not drawn here, or its record was put back from a backup")
 		case earlier.manifest != none && earlier.manifest != this.manifest:
 			return errReplaced
 		default:

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -32,6 +33,7 @@ const (
 	servedHeaderV1 = "referendum served rolls v1\n" // its lines lack the last two words
 
 	none = "-"
+	here = "this file" // in memory, the home that is the record itself; no word of a file has a space
 )
 
 // A service is one roll in one manifest.
@@ -144,11 +146,35 @@ func changeServed(beside string, change func(ledger) error) error {
 		if err := change(l); err != nil {
 			return err
 		}
-		if err := renameio.WriteFile(path, l.encode(), durable.Public); err != nil {
-			return err
-		}
-		return durable.SyncDir(filepath.Dir(path))
+		return l.write(path)
 	})
+}
+
+// write replaces a record with a new file, which becomes the home of the rolls whose home the old one was.
+func (l ledger) write(path string) error {
+	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithPermissions(durable.Public), renameio.WithExistingPermissions())
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Cleanup() }() // which does nothing once the file is in place
+	l.rename(here, homeOf(path, file.File))
+	if _, err := file.Write(l.encode()); err != nil {
+		return err
+	}
+	if err := file.CloseAtomicallyReplace(); err != nil {
+		return err
+	}
+	return durable.SyncDir(filepath.Dir(path))
+}
+
+// rename gives a home another name.
+func (l ledger) rename(from, to string) {
+	for root, s := range l {
+		if s.home == from {
+			s.home = to
+			l[root] = s
+		}
+	}
 }
 
 func (l ledger) encode() []byte {
@@ -161,7 +187,12 @@ func (l ledger) encode() []byte {
 }
 
 func readServed(beside string) (ledger, error) {
-	l, err := parseFile(servedPath(beside), maxServedBytes, parseServed)
+	path := servedPath(beside)
+	l, err := parseOpenFile(path, maxServedBytes, func(file *os.File, text []byte) (ledger, error) {
+		l, err := parseServed(text)
+		l.rename(homeOf(path, file), here)
+		return l, err
+	})
 	if errors.Is(err, fs.ErrNotExist) {
 		return ledger{}, nil
 	}

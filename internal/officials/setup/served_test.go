@@ -12,6 +12,7 @@ import (
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
+	"referendum/internal/lab/known"
 	"referendum/merkle"
 	"referendum/sig"
 )
@@ -115,6 +116,53 @@ func TestARollsHomeDecides(t *testing.T) {
 	}
 	must.Do(serving(t, corrected, home, v.early))
 	wantError(t, serving(t, first, home, v.early), "may have been cancelled")
+}
+
+// tick outlasts a step of the clock by which files are dated, as any two commands do.
+func tick() { time.Sleep(25 * time.Millisecond) }
+
+func TestARecordThatIsPutBackAllowsNoCorrection(t *testing.T) {
+	v := newCorrectedVote(t)
+	for how, putBack := range map[string]func(path string, backup []byte){
+		"into the file": func(path string, backup []byte) { must.Do(os.WriteFile(path, backup, 0o600)) },
+		"as a new file": func(path string, backup []byte) {
+			must.Do(os.Remove(path))
+			must.Do(os.WriteFile(path, backup, 0o600))
+		},
+	} {
+		t.Run(how, func(t *testing.T) {
+			home := drawn(t, v.roll)
+			file := must.Get(os.Open(home))
+			defer file.Close()
+			if birthOf(file) == "" {
+				t.Skip("this file system does not know when a file was made")
+			}
+			must.Do(serving(t, v.manifests[0], home, v.early))
+			backup := must.Get(os.ReadFile(home + servedSuffix))
+			tick()
+			must.Do(os.Chmod(home+servedSuffix, 0o400)) // which leaves it the home
+			must.Get(Pin(home, v.manifests[0], v.voter, v.early))
+			must.Do(os.Chmod(home+servedSuffix, 0o600))
+			putBack(home+servedSuffix, backup)
+			wantError(t, serving(t, v.manifests[1], home, v.early), "put back from a backup")
+			_, err := ConfirmRoll(home, v.manifests[1], v.early)
+			wantError(t, err, "put back from a backup")
+			must.Do(serving(t, v.manifests[0], home, v.early))
+		})
+	}
+}
+
+// A second link keeps the old file itself, as a snapshot of the disk does.
+func TestADiskThatIsRolledBackAllowsNoCorrection(t *testing.T) {
+	known.Bug(t, "snapshot-forgets-cancellations", "a correction follows a cancellation")
+	v := newCorrectedVote(t)
+	home := drawn(t, v.roll)
+	must.Do(os.Link(home+servedSuffix, home+".snapshot"))
+	must.Get(Pin(home, v.manifests[0], v.voter, v.early))
+	must.Do(os.Rename(home+".snapshot", home+servedSuffix))
+	if serving(t, v.manifests[1], home, v.early) == nil {
+		t.Error("a correction follows a cancellation")
+	}
 }
 
 func TestARecordOfVersion1MayHideACancellation(t *testing.T) {
