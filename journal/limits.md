@@ -56,7 +56,7 @@ The same holds for a majority of disks that are destroyed. If that is the top of
 **A disk that is rolled back** (*snapshot-forgets-cancellations*). A `roll.served` that is [put back from a backup](bugs/restored-record-of-a-roll.md) is known by its file's time of birth. A snapshot brings that back too, and the machine then has the very bytes of one that never cancelled.
 Only the old replicas know better. A correction is what officials make when the old ones may be stopped, broken or never made, so it cannot wait for them. To ask those that happen to run would catch some cases, and was not built.
 
-**A false `vouch`, or a new start after a loss.** With its witnesses gone, a restored office and one that only lost power have the same bytes. `vouch` is the official's word on which it is, and without it the second would stall for good.
+**A false `vouch`** (*false-vouch*), **or a new start after a loss.** With its witnesses gone, a restored office and one that only lost power have the same bytes. `vouch` is the official's word on which it is, and without it the second would stall for good.
 A holder that is vouched for on old disks has forgotten its closings in the same way. An office that is set up anew cannot know who had voted.
 
 **Witnesses that lose the note too** (*witness-office-restored-too*). With four offices or more this is [mended](bugs/witness-office-restored-too.md). With fewer, an office that lacks a replica may have one witness office left.

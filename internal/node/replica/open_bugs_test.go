@@ -26,6 +26,20 @@ func TestEntryOutlivesTheRestoreOfItsOnlyWitnessOffice(t *testing.T) {
 	g.keepBusy(10 * time.Second)
 }
 
+// An official vouches for an office that was in fact restored, while its witnesses are away.
+func TestEntryOutlivesAFalseVouch(t *testing.T) {
+	known.Bug(t, "false-vouch", `which was "saved"`)
+	g := newGroup(t, 1, 3)
+	g.commit("a")
+	g.Run(time.Second)
+	restore := backUp(g.machines...)
+	g.commit("saved")
+	cutPower(g.witnesses...)
+	restore()
+	g.vouch(0)
+	g.keepBusy(15 * time.Second)
+}
+
 func TestOfficeComesBackFromABlackoutWithoutOneWitnessOffice(t *testing.T) {
 	known.Bug(t, "restart-waits-for-witness-office", "waiting to hear that its disk is not old")
 	g := newGroup(t, 1, 3)
