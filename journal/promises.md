@@ -7,7 +7,7 @@ Each row compares [guarantees.md](../docs/guarantees.md), or the page named, wit
 | Promise | Change | Reason |
 | --- | --- | --- |
 | 1, a saved ballot | Adds that no entry counts before witnesses hold its note | Restores went unnoticed, and one old disk in each office forked a log |
-| A restored office stops | Covers a majority of its replicas too. The limits for a backup of the last 50 ms, and for small federations, are gone | The same |
+| A restored office stops | Covers a majority of its replicas too. The limit for a backup of the last 50 ms is gone, and that for small federations is narrower | The same |
 | 4, a total waits | A declaration waits for the closing time in force | An office was recorded as failed during an extension |
 | No count before the close | Holds during an extension | Holders went by the manifest's time |
 | What an office may pool, and among whom a leader cannot hide a voter | Add the unissued reserve | [It could make up a batch](bugs/reserve-as-company.md) |
@@ -16,6 +16,7 @@ Each row compares [guarantees.md](../docs/guarantees.md), or the page named, wit
 | A moved ballot has its receipt | For any number of cheats, and was for eight | [The bound is gone](bugs/nine-moved-ballots.md) |
 | Relays may pool what they saw with seven voters | The exception for a failed run's ballot is gone, and evidence shows no honest voter's tag | [A relay no longer learns those tags](bugs/failed-ballot-recast.md) |
 | A relay costs nobody a vote | Adds "even with a cheat" | The two could strand a final batch |
+| A door cannot keep a voter out of the line for good, or give one who has joined a false gathering | New, and was a limit | [The leader confirms joins](bugs/door-keeps-voters-waiting.md) |
 | The seal counts who was not served | Also those who left, and was "and stayed" | They were in no count |
 | An office that sees a blackout waits, or says so | New | It closed, and said nothing |
 | A client may be killed at any step | Its disk may fail too. A device that dies as it answers is no longer told "not saved" | The wallet is written before the answer leaves |
@@ -36,7 +37,6 @@ In 0.7.0 each exception stood in another table or page, against the promise.
 | A leader cannot leave out a ballot, or have one called "not saved" | Names *short-fork* | The table of limits had the fork |
 | No token is replaced | "an honest voter's" | A colluder can put another's failed ballot in its own place |
 | Whoever asked by last call is served | "It takes a floor of voters and a relay", and names four open bugs | The refusals *stranded* and *no relay* said so |
-| A voter with a 1.5 s round trip is served | Names an open bug | One who begins just before last call can miss the final batch, as in 0.7.0 |
 | An outage lets in no latecomer | Names an open bug, which is narrower than it was | A liar could come after any outage |
 | No count before the close | "with any extension that its holders have noted" | `extend` says whether they have |
 | network.md: nobody can watch single voters arrive | "in it", of `/metrics` | The status has always had the line's length, and never who is in it. Every waiting voter is told that number too |
@@ -48,6 +48,7 @@ In 0.7.0 each exception stood in another table or page, against the promise.
 | Was | Is | Reason |
 | --- | --- | --- |
 | Only an office with a dead replica stalled without its witnesses | Any office saves nothing without one witness office in full, or a majority of each | What it saved meanwhile could be lost unnoticed |
+| An office that lacked a replica needed two thirds of its witnesses | It needs two witness offices in full, or a majority of each, and can have to wait when witnesses that it left out come back | [One witness office could be restored too](bugs/witness-office-restored-too.md) |
 | A whole office restarted with four of nine witnesses | It needs one witness office in full, and a majority of each; after an orderly stop, most in full will also do | Fewer can all have missed the last note |
 
 ## Narrower, since the wider one did harm
@@ -58,10 +59,13 @@ In 0.7.0 each exception stood in another table or page, against the promise.
 | protocol.md: after the closing time a voter's word on when it began is taken | Only until everyone has been heard. Others are refused and counted | Latecomers lied, and voted |
 | api.md: `signed` has each run's receipts | Only at a replica without a closing, and sorted | [It gave away the order of batches](bugs/proof-of-a-fork.md) |
 | api.md: seals, chains, checkpoints, the status and declarations never queue, so auditors cannot delay a total | They never queue for an official's command or a replica. Anyone else's waits up to 1 s, and only while the cores are behind | The two halves contradicted each other: [readers of a seal or the status who never queued](bugs/readers-hold-the-close.md) delayed a total by 44 s. `declare-failed`, the monitor and a seal's way to its parent wait for nothing |
+| No relay gets a member's vector | No honest member's | The evidence of a jam has the cheats' vectors, [in place of everyone's tags](bugs/failed-ballot-recast.md) |
 | backup.md: one replica's directory can be served | All of them, or one after `vouch` | One alone never could be |
 | officials.md: a letter's QR code opens the page with the code | It has only the page's address | Browsers kept the code |
 
 ## Limits that were true before, and are now listed
 
 A leader can hide unserved voters. A peer's well-formed lie can stop a replica. Voters who desert the reserve strand the rest. A voter can use random numbers that a buyer knows.
-Two officials can issue the reserve in secret. A waiting browser has the code. Three voters who are a fifth of the line can feign an outage. Nobody can record the top office as failed.
+Two officials can issue the reserve in secret, so only an order that the office carries out is in its log. A waiting browser has the code. Three voters who are a fifth of the line can feign an outage. Nobody can record the top office as failed.
+An extended town that is cut off can be recorded as failed. A line that turns slow can void the runs on it. Two devices with one code can lose a question. Dials can fill a small link. A disk that is rolled back forgets cancellations.
+Any door, and not only an added one, can hold its office open until the hard stop, since each may now report a blackout. That one is new.
