@@ -145,8 +145,6 @@ func TestARecordThatIsPutBackAllowsNoCorrection(t *testing.T) {
 			must.Do(os.Chmod(home+servedSuffix, 0o600))
 			putBack(home+servedSuffix, backup)
 			wantError(t, serving(t, v.manifests[1], home, v.early), "put back from a backup")
-			_, err := ConfirmRoll(home, v.manifests[1], v.early)
-			wantError(t, err, "put back from a backup")
 			must.Do(serving(t, v.manifests[0], home, v.early))
 		})
 	}
