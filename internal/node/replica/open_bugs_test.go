@@ -28,7 +28,7 @@ func TestEntryOutlivesTheRestoreOfItsOnlyWitnessOffice(t *testing.T) {
 
 // An official vouches for an office that was in fact restored, while its witnesses are away.
 func TestEntryOutlivesAFalseVouch(t *testing.T) {
-	known.Bug(t, "false-vouch", `which was "saved"`)
+	known.Bug(t, "false-vouch", "had counted before it started")
 	g := newGroup(t, 1, 3)
 	g.commit("a")
 	g.Run(time.Second)
