@@ -36,6 +36,7 @@ In 0.7.0 each exception stood in another table or page, against the promise.
 | A restored office stops | "unless an official vouches for it", and names an open bug | storage.md and backup.md said so |
 | A leader cannot leave out a ballot, or have one called "not saved" | Names *short-fork* | The table of limits had the fork |
 | No token is replaced | "an honest voter's" | A colluder can put another's failed ballot in its own place |
+| No relay gets a member's vector | "an honest member's" | The public evidence of a jam had every member's, and [now has only the cheats'](bugs/failed-ballot-recast.md) |
 | Whoever asked by last call is served | "It takes a floor of voters and a relay", and names four open bugs | The refusals *stranded* and *no relay* said so |
 | An outage lets in no latecomer | Names an open bug, which is narrower than it was | A liar could come after any outage |
 | No count before the close | "with any extension that its holders have noted" | `extend` says whether they have |
@@ -59,7 +60,6 @@ In 0.7.0 each exception stood in another table or page, against the promise.
 | protocol.md: after the closing time a voter's word on when it began is taken | Only until everyone has been heard. Others are refused and counted | Latecomers lied, and voted |
 | api.md: `signed` has each run's receipts | Only at a replica without a closing, and sorted | [It gave away the order of batches](bugs/proof-of-a-fork.md) |
 | api.md: seals, chains, checkpoints, the status and declarations never queue, so auditors cannot delay a total | They never queue for an official's command or a replica. Anyone else's waits up to 1 s, and only while the cores are behind | The two halves contradicted each other: [readers of a seal or the status who never queued](bugs/readers-hold-the-close.md) delayed a total by 44 s. `declare-failed`, the monitor and a seal's way to its parent wait for nothing |
-| No relay gets a member's vector | No honest member's | The evidence of a jam has the cheats' vectors, [in place of everyone's tags](bugs/failed-ballot-recast.md) |
 | backup.md: one replica's directory can be served | All of them, or one after `vouch` | One alone never could be |
 | officials.md: a letter's QR code opens the page with the code | It has only the page's address | Browsers kept the code |
 
