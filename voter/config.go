@@ -36,9 +36,12 @@ type Config struct {
 	// No other choice is ever cast. The visit also fetches the receipts of the wallet's
 	// earlier ballots, and for that alone Choices may be empty.
 	Choices Choices
-	// Cast, if set, is when the voter first cast these choices, by this device's clock. So a visit that
-	// carries on one which reached no door is dated as that one was. See [Config.CastOver].
-	Cast time.Time
+	// Cast and Tried, if set, are when the voter first cast these choices and when this device last tried to
+	// send them, by its clock. So a visit that carries on one which reached no door is dated as that one was,
+	// unless the voter had given up. See [Config.CastOver].
+	Cast, Tried time.Time
+	// Keep, if set, stores [Config.EncodeChoices] anew while no door has dated the voter. A failure costs only the date.
+	Keep func(choices []byte) error
 	// Work is how long this device computes for its answer to an invitation. A
 	// slow device declares it so that the office waits long enough.
 	Work time.Duration

@@ -61,3 +61,58 @@ func TestALaterVisitIsDatedFromCast(t *testing.T) {
 		})
 	}
 }
+
+// The office is down. A device tries for some time, and is started again after a break.
+func TestAVoterWhoGaveUpIsNotDatedFromCast(t *testing.T) {
+	m := configOf(0).Manifest
+	lastCall := m.Referenda[rail].Closes.Add(-m.Mixing.LastCall)
+	for name, c := range map[string]struct {
+		early, tries, rests time.Duration
+		dated               bool
+	}{
+		"one try, long before":           {time.Hour, time.Second, time.Hour, false},
+		"gave up some minutes before":    {time.Hour, 55 * time.Minute, 5 * time.Minute, false},
+		"a reload in a long outage":      {time.Hour, 30 * time.Minute, time.Minute, true},
+		"tried until last call":          {time.Hour, time.Hour, m.Mixing.Overtime, true},
+		"back only in an extension":      {time.Minute, time.Minute, m.Mixing.Overtime + time.Hour, false},
+		"one try, just before last call": {time.Minute, time.Second, m.Mixing.Overtime, true},
+	} {
+		for _, anew := range []bool{false, true} {
+			first, later, again := configOf(0), configOf(0), configOf(0)
+			synctest.Test(t, func(t *testing.T) {
+				time.Sleep(time.Until(lastCall) - c.early)
+				first.Choices[rail] = yes
+				first.CastOver(&later, time.Now())
+				kept := first.EncodeChoices()
+				first.Keep = func(choices []byte) error { kept = choices; return nil }
+				try(t, first, c.tries)
+				time.Sleep(c.rests)
+				must.Do(later.RecallChoices(kept))
+				if again.Choices[rail] = no; anew {
+					again.CastOver(&later, time.Now())
+					later = again
+				}
+				if waited := try(t, later, time.Second); c.dated && waited != c.tries+c.rests || !c.dated && waited != 0 {
+					t.Errorf("%s, cast anew %v: the join says that it has waited %v", name, anew, waited)
+				}
+			})
+		}
+	}
+}
+
+// try votes at a dark office for some time, and returns how long the first join says that it has waited.
+func try(t *testing.T, config voter.Config, d time.Duration) time.Duration {
+	ctx, cancel := context.WithTimeout(t.Context(), d)
+	defer cancel()
+	first := make(chan time.Duration, 1)
+	office := darkOffice(func(join protocol.Join) {
+		select {
+		case first <- join.Waited:
+		default:
+		}
+	})
+	if _, err := voter.Vote(ctx, config, office, new(voter.Memory), nil); !errors.Is(err, context.DeadlineExceeded) {
+		t.Fatal(err)
+	}
+	return <-first
+}

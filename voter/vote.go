@@ -86,12 +86,13 @@ func vote(ctx context.Context, cast time.Time, config Config, transport Transpor
 		session.disk = diskAllowance(time.Since(began))
 	}
 	// A ticket has the date already, and the office would take the time since for time that it kept the voter out.
-	if !config.Cast.IsZero() && config.Cast.Before(cast) && session.wanted()&^session.wallet.Ticket.Lanes != 0 {
+	if config.Cast = config.askingSince(cast); session.undated() {
 		cast = config.Cast
+		config.keepTrying(time.Now())
 	}
 	session.started = time.Since(cast) // a slow device must not make the voter late
 	d := &driver{
-		session: session, transport: transport, store: store, report: report,
+		config: config, session: session, transport: transport, store: store, report: report,
 		started: time.Now(), timer: time.NewTimer(never),
 		links: map[Link]*connection{}, events: make(chan event), done: make(chan struct{}),
 	}
@@ -99,6 +100,9 @@ func vote(ctx context.Context, cast time.Time, config Config, transport Transpor
 	err = d.run(ctx)
 	return session.Results(), err
 }
+
+// undated reports whether the voter wants a question for which it has no ticket.
+func (s *Session) undated() bool { return s.wanted()&^s.wallet.Ticket.Lanes != 0 }
 
 // diskAllowance returns what the voter's run is asked to allow for a save, given how long one took. A disk's
 // times spread widely, and the run waits that long only for a voter who is silent. Memory needs nothing.
@@ -111,6 +115,7 @@ func diskAllowance(took time.Duration) time.Duration {
 
 // A driver carries out a Session's effects with real connections and time.
 type driver struct {
+	config    Config
 	session   *Session
 	transport Transport
 	store     Store
@@ -138,6 +143,10 @@ type event struct {
 func (d *driver) now() time.Duration { return time.Since(d.started) }
 
 func (d *driver) run(ctx context.Context) error {
+	var trying <-chan time.Time
+	if d.config.Keep != nil {
+		trying = time.Tick(keepEvery)
+	}
 	effects := d.session.Start(d.now())
 	for {
 		if err := d.perform(ctx, effects); err != nil {
@@ -153,6 +162,10 @@ func (d *driver) run(ctx context.Context) error {
 			effects = d.wake()
 		case e := <-d.events:
 			effects = d.deliver(e)
+		case <-trying:
+			if effects = nil; d.session.undated() {
+				d.config.keepTrying(time.Now())
+			}
 		}
 	}
 }

@@ -238,12 +238,13 @@ func (c *voteCmd) keepChoices(config *voter.Config) error {
 	if err := earlier.RecallChoices(saved); err != nil {
 		return fmt.Errorf("%s: %w", c.choicesFile(), err)
 	}
+	config.Keep = func(choices []byte) error { return native.ReplaceFile(c.choicesFile(), choices) }
 	if len(config.Choices) == 0 {
-		config.Choices, config.Cast = earlier.Choices, earlier.Cast
+		config.Choices, config.Cast, config.Tried = earlier.Choices, earlier.Cast, earlier.Tried
 		return nil
 	}
 	config.CastOver(&earlier, time.Now())
-	return native.ReplaceFile(c.choicesFile(), config.EncodeChoices())
+	return config.Keep(config.EncodeChoices())
 }
 
 // conclude tells the voter the results, which the wallet may not have kept, and writes the receipts.

@@ -38,8 +38,8 @@ func (c *client) keep(args []js.Value) (any, error) {
 	config, earlier := v.config, v.config
 	config.Choices, v.prepared = choicesFrom(args[2]), v == c.booth
 	earlier.Choices = nil
-	if saved, err := v.choices.on(args[1]).Load(); err == nil {
-		_ = earlier.RecallChoices(saved) // they are replaced, so damage costs only their date
+	if saved, err := v.choices.on(args[1]).Load(); err == nil && earlier.RecallChoices(saved) != nil {
+		earlier.Choices = nil // they are replaced, so damage costs only their date
 	}
 	config.CastOver(&earlier, time.Now())
 	return nil, v.choices.on(args[1]).Save(config.EncodeChoices())
@@ -72,7 +72,7 @@ func (c *client) vote(args []js.Value) (any, error) {
 	}
 	defer v.foyer.Close()
 	v.wallet, v.choices, v.refused = v.wallet.on(shelf), v.choices.on(shelf), v.refused.on(shelf)
-	v.config.Work = cmp.Or(c.work, unknownWork) * time.Duration(household)
+	v.config.Work, v.config.Keep = cmp.Or(c.work, unknownWork)*time.Duration(household), v.choices.Save
 	ctx, stop := contextOf(signal)
 	defer stop()
 	results, err := v.recall()
