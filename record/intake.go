@@ -59,9 +59,7 @@ func (b *Box) Admit(issued func(token sig.PublicKey) bool, parts ...Checked) Int
 		ballots, sums = append(ballots, part.ballots...), append(sums, part.sum)
 	}
 	all := len(ballots)
-	slices.SortStableFunc(ballots, func(x, y elgamal.Ballot) int { return bytes.Compare(x[:tokenSize], y[:tokenSize]) })
-	ballots = slices.CompactFunc(ballots, func(x, y elgamal.Ballot) bool { return markOf(x.Token()) == markOf(y.Token()) })
-	ballots = slices.DeleteFunc(ballots, func(x elgamal.Ballot) bool { return !issued(x.Token()) || b.tokens.Has(x.Token()) })
+	ballots = slices.DeleteFunc(firstOfEachToken(ballots), func(x elgamal.Ballot) bool { return !issued(x.Token()) || b.tokens.Has(x.Token()) })
 	if len(ballots) < all {
 		sums = sums[:1]
 		for _, ballot := range ballots {
@@ -69,6 +67,12 @@ func (b *Box) Admit(issued func(token sig.PublicKey) bool, parts ...Checked) Int
 		}
 	}
 	return Intake{slices.Concat(ballots...), must.Get(elgamal.Add(sums...))} // every point has been decoded before
+}
+
+// firstOfEachToken sorts ballots by token, in place, and drops the later ones of each.
+func firstOfEachToken(ballots []elgamal.Ballot) []elgamal.Ballot {
+	slices.SortStableFunc(ballots, func(x, y elgamal.Ballot) int { return bytes.Compare(x[:tokenSize], y[:tokenSize]) })
+	return slices.CompactFunc(ballots, func(x, y elgamal.Ballot) bool { return markOf(x.Token()) == markOf(y.Token()) })
 }
 
 // Ballots returns its ballots, as they stand under a run's batch.

@@ -1,9 +1,11 @@
 package record
 
 import (
+	"bytes"
 	"cmp"
 	"maps"
 	"slices"
+	"sort"
 
 	"referendum/federation"
 	"referendum/shuffle"
@@ -97,6 +99,24 @@ func (b *Box) Repeats(batch shuffle.Polynomial, in *Intake) (saved []Ballot) {
 		}
 	}
 	return slices.Collect(maps.Values(first))
+}
+
+// StoredRepeats is [Box.Repeats] for a run that release 0.7.0 issued, whose bundle is signed already.
+// That release went by the ballots in the envelopes, and took the first eight.
+func (b *Box) StoredRepeats(issued func(token sig.PublicKey) bool, cast Checked) (saved []Ballot) {
+	const most = 8
+	for _, ballot := range firstOfEachToken(slices.Clone(cast.ballots)) {
+		if len(saved) == most || !b.tokens.Has(ballot.Token()) || !issued(ballot.Token()) {
+			continue
+		}
+		sought := markOf(ballot.Token())
+		for run, l := range b.runs {
+			if at, found := sort.Find(l.len(), func(i int) int { return bytes.Compare(sought[:], l.slip(i)[:len(sought)]) }); found {
+				saved = append(saved, ballotOf(run, b.seal.Referendum, l.slip(at)))
+			}
+		}
+	}
+	return saved
 }
 
 func (b *Box) tagOf(token sig.PublicKey) shuffle.Tag {

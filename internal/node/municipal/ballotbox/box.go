@@ -45,6 +45,7 @@ type Box struct {
 	issues   []*Run // in the order of the log
 	holds    []*holdV2
 	issued   uint64
+	upgraded bool // a run has been issued since release 0.7.0
 	verdicts []record.Outcome
 
 	gathering  time.Time
@@ -113,8 +114,11 @@ func (b *Box) Judge(e replica.Entry) []byte {
 		return b.judgeV1(e)
 	}
 	switch kind, run, _ := split(e.Data); kind {
-	case kindIssue:
-		return b.judgeIssue(e.Term, run, f.issue)
+	case kindIssue, kindIssueV3:
+		if b.upgraded { // a lying leader cannot go back
+			kind = kindIssue
+		}
+		return b.judgeIssue(kind, e.Term, run, f.issue)
 	case kindVoid, kindVerdict:
 		return b.judgeVoid(run, f)
 	case kindHoldV2, kindIssueV2, kindUnopenedV2:
@@ -147,7 +151,8 @@ func (b *Box) Apply(e replica.Entry, effect []byte) Event {
 	kind, run, r := split(effect)
 	event := Event{Runs: []shuffle.RunID{run}}
 	switch kind {
-	case kindIssue:
+	case kindIssue, kindIssueV3:
+		b.upgraded = kind == kindIssue
 		b.applyIssue(e.Index, r)
 	case kindVoid:
 		b.void(run)

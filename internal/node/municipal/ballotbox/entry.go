@@ -26,7 +26,8 @@ const (
 	kindClock     = 10
 	kindRollCall  = 11
 	kindLapse     = 12
-	kindIssue     = 16
+	kindIssueV3   = 16 // as release 0.7.0 wrote it; only its bundle differs
+	kindIssue     = 17
 )
 
 // maxField bounds any part of an entry or effect.
@@ -77,7 +78,7 @@ func Proof(entry []byte) ([]byte, error) {
 	}
 	kind, _, r := split(entry)
 	switch kind {
-	case kindIssue:
+	case kindIssue, kindIssueV3:
 		return r.Bytes(maxField), r.Err()
 	case kindHoldV2:
 		r.Bytes(maxField)

@@ -51,7 +51,7 @@ func (b *Box) question(e replica.Entry) (f *finding, checks []func()) {
 		return trusted, nil
 	case kind == kindVerdict:
 		return f, []func(){func() { f.verdict = b.checkVerdict(run, r.Rest()) }}
-	case kind != kindIssue:
+	case kind != kindIssue && kind != kindIssueV3:
 	case b.keys == nil:
 		return nil, nil
 	case trusted != nil && trusted.issue != nil:

@@ -154,7 +154,7 @@ func (b *Box) maySpend(result *shuffle.Result) bool {
 }
 
 // judgeIssue voids a run whose entry is false or comes too late.
-func (b *Box) judgeIssue(term uint64, run shuffle.RunID, x *issue) []byte {
+func (b *Box) judgeIssue(kind int, term uint64, run shuffle.RunID, x *issue) []byte {
 	if b.runs[run] != nil || run.Term() != term {
 		return nil
 	}
@@ -165,8 +165,13 @@ func (b *Box) judgeIssue(term uint64, run shuffle.RunID, x *issue) []byte {
 	var ballots []record.Ballot // at first only those that earlier runs have saved
 	for i, referendum := range x.referenda {
 		lane, _ := b.lane(referendum)
-		intakes[i] = b.lanes[lane].Admit(func(token sig.PublicKey) bool { return b.issuedIn(x, i, token) }, x.ballots[i])
-		ballots = append(ballots, b.lanes[lane].Repeats(x.result.Polynomials[i], &intakes[i])...)
+		issued := func(token sig.PublicKey) bool { return b.issuedIn(x, i, token) }
+		intakes[i] = b.lanes[lane].Admit(issued, x.ballots[i])
+		if kind == kindIssueV3 {
+			ballots = append(ballots, b.lanes[lane].StoredRepeats(issued, x.ballots[i])...)
+		} else {
+			ballots = append(ballots, b.lanes[lane].Repeats(x.result.Polynomials[i], &intakes[i])...)
+		}
 		saved, size = saved+intakes[i].Len(), size+1024+len(x.envelopes[i])*(len(x.envelopes[i][0])+8)
 	}
 	bundle := x.bundle
@@ -176,7 +181,7 @@ func (b *Box) judgeIssue(term uint64, run shuffle.RunID, x *issue) []byte {
 		}
 		bundle = new(b.bundleOf(x, ballots))
 	}
-	effect := append(bundle.Append(head(kindIssue, run, size)), x.hash[:]...)
+	effect := append(bundle.Append(head(kind, run, size)), x.hash[:]...)
 	for i := range intakes {
 		effect = intakes[i].Append(wire.AppendList(x.result.Polynomials[i].Append(effect), x.result.Voters[i], wire.AppendU32))
 	}
