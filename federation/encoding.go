@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"referendum/merkle"
 	"referendum/sig"
 	"referendum/wire"
 )
@@ -21,7 +22,7 @@ const (
 	KeysVersion = 4
 	// Version is that of a new manifest.
 	Version = 4
-	// correctionVersion is written in place of 4 if the manifest [Manifest.Corrects] another. Nothing else differs.
+	// correctionVersion is written in place of 4 if the manifest [Manifest.Corrects] another. It adds FirstOpenings.
 	correctionVersion = 5
 
 	// The first versions with Mixing.Overtime, with an office's Reserve and Places,
@@ -66,7 +67,10 @@ func parseManifest(data []byte) (*Manifest, error) {
 	}
 	r, version := readHeader(data, manifestHeader, correctionVersion)
 	m := readManifest(r, min(version, Version))
-	m.Corrects = version == correctionVersion
+	if m.Corrects = version == correctionVersion; m.Corrects {
+		m.FirstOpenings = wire.ReadList(r, r.Len()/firstOpeningSize, readFirstOpening)
+	}
+	r.Fill(m.signature[:])
 	if err := r.Done(); err != nil {
 		return nil, err
 	}
@@ -93,9 +97,9 @@ func manifestDigest(unsignedHash [32]byte) sig.Digest { return sig.Hash(unsigned
 func (m *Manifest) Encode() []byte { return append(m.encodeUnsigned(), m.signature[:]...) }
 
 // AsCorrection returns a newly frozen manifest, marked as one that [Manifest.Corrects] another and signed again.
-func (m *Manifest) AsCorrection(organiser sig.PrivateKey) (*Manifest, error) {
+func (m *Manifest) AsCorrection(firstOpenings []FirstOpening, organiser sig.PrivateKey) (*Manifest, error) {
 	marked := *m
-	marked.Corrects = true
+	marked.Corrects, marked.FirstOpenings = true, firstOpenings
 	marked.signature = organiser.Sign(manifestDigest(sha256.Sum256(marked.encodeUnsigned())))
 	return ParseManifest(marked.Encode())
 }
@@ -116,7 +120,10 @@ func (m *Manifest) encodeUnsigned() []byte {
 		b = wire.AppendU16(b, m.Mixing.Largest)
 	}
 	b = wire.AppendList(b, m.Offices, m.appendOffice)
-	return wire.AppendList(b, m.Referenda, m.appendReferendum)
+	if b = wire.AppendList(b, m.Referenda, m.appendReferendum); !m.Corrects {
+		return b
+	}
+	return wire.AppendList(b, m.FirstOpenings, appendFirstOpening)
 }
 
 func readManifest(r *wire.Reader, version int) *Manifest {
@@ -140,8 +147,19 @@ func readManifest(r *wire.Reader, version int) *Manifest {
 	}
 	m.Offices = wire.ReadList(r, MaxOffices, m.readOffice)
 	m.Referenda = wire.ReadList(r, MaxReferenda, m.readReferendum)
-	r.Fill(m.signature[:])
 	return m
+}
+
+const firstOpeningSize = len(merkle.Hash{}) + 8
+
+func appendFirstOpening(b []byte, first FirstOpening) []byte {
+	return wire.AppendU64(append(b, first.RollRoot[:]...), uint64(first.Opens.UnixMilli()))
+}
+
+func readFirstOpening(r *wire.Reader) (first FirstOpening) {
+	r.Fill(first.RollRoot[:])
+	first.Opens = time.UnixMilli(int64(r.U64())).UTC()
+	return first
 }
 
 func (m *Manifest) appendOffice(b []byte, o Office) []byte {

@@ -128,6 +128,13 @@ func DefaultMixing() Mixing {
 	return Mixing{Batch: 100, Floor: 30, Patience: 10 * time.Second, LastCall: 8 * time.Second, Overtime: 10 * time.Minute}
 }
 
+// A FirstOpening says when the first manifest with a roll opens. From then on
+// a credential may have been cancelled where the roll's owner does not see it.
+type FirstOpening struct {
+	RollRoot merkle.Hash
+	Opens    time.Time
+}
+
 // A Manifest is all that the offices of a federation share. It comes from
 // [ParseManifest], is checked, and must not be changed.
 type Manifest struct {
@@ -140,6 +147,9 @@ type Manifest struct {
 	Offices   []Office
 	Referenda []Referendum
 	Top       int // the one office without a parent
+
+	// FirstOpenings are those of a correction's rolls that were first frozen in a manifest which was no correction.
+	FirstOpenings []FirstOpening
 
 	signature sig.Signature
 	offices   map[string]int // by folded id, its own or that of a place which it counts

@@ -51,7 +51,15 @@ function bothTake(t, offset, put, removed = 1) {
 
 test("both programs take a manifest only under the version whose layout it has", (t) => {
   const taken = [0, 1, 2, 3, 4, 5, 6, 255].filter((n) => bothTake(t, "referendum manifest\n".length, u8(n)));
-  assert.deepEqual(taken, [version, 5]); // a correction has the same layout
+  assert.deepEqual(taken, [version]);
+});
+
+test("both programs take a correction only with its whole list of first openings", (t) => {
+  const at = "referendum manifest\n".length;
+  /** @type {(count: number, size: number) => boolean} */
+  const takes = (count, size) =>
+    bothTake(t, at, cat(u8(5), unsignedManifest.subarray(at + 1), Buffer.of(0, 0, 0, count), Buffer.alloc(size, 0xff)), unsignedManifest.length);
+  assert.deepEqual([takes(0, 0), takes(2, 80), takes(2, 79), takes(1, 41)], [true, true, false, false]);
 });
 
 test("both programs take the same addresses and options", (t) => {

@@ -22,6 +22,9 @@ import (
 //   - A correction says that it is one, and gets no replicas unless the record has taken it for the roll's manifest.
 //   - An office takes no cancellation unless its sender has pinned the roll there, to the manifest that it serves.
 //
+// From the opening on an office takes any cancellation, and the home no correction. A first manifest needs no word of
+// the home, which then does not know that opening, so a correction names it.
+//
 // A copy of the record can show what the home has decided, and decides nothing. So a missing record allows neither.
 
 // homeOf stands for one file: the machine, a record's path, and the time at which the open file was made. Each change
@@ -57,6 +60,12 @@ func servingAt(now time.Time, m *federation.Manifest, rolls map[merkle.Hash]stri
 func decide(now time.Time, m *federation.Manifest, root merkle.Hash, rollFile string) func(ledger) error {
 	return func(l ledger) error {
 		earlier, used := l[hexOf(root)]
+		for _, first := range m.FirstOpenings {
+			if earlier.manifest == none && first.RollRoot == root && !now.Before(first.Opens) {
+				return fmt.Errorf("%s: this roll belongs to the vote that opened at %s, and credentials may have been cancelled since. "+
+					"Make a new one with `referendum roll import`, and hand it in", rollFile, first.Opens.Local().Format(time.RFC3339))
+			}
+		}
 		if err := servingAt(now, m, map[merkle.Hash]string{root: rollFile})(l); err != nil {
 			return err
 		}

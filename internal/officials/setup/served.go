@@ -1,6 +1,7 @@
 package setup
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/hex"
 	"errors"
@@ -27,10 +28,10 @@ import (
 const (
 	servedSuffix   = ".served"
 	servedHeader   = "referendum served rolls v2\n"
-	servedLine     = "%s %s %d %d %t %s\n"
+	servedLine     = "%s %s %d %d %t %s %d\n"
 	maxServedBytes = 256 << 20
 
-	servedHeaderV1 = "referendum served rolls v1\n" // its lines lack the last two words
+	servedHeaderV1 = "referendum served rolls v1\n" // its lines lack the last three words
 
 	none = "-"
 	here = "this file" // in memory, the home that is the record itself; no word of a file has a space
@@ -42,6 +43,7 @@ type service struct {
 	opens, closes  int64  // the first and last of the manifest's times, in seconds
 	pinned         bool   // a credential may have been cancelled, so the roll serves no other manifest
 	home           string // see homeOf; none unless the line was begun where the roll was drawn
+	firstOpens     int64  // the organiser's, for a [federation.FirstOpening]; or 0
 }
 
 // A ledger is a record's lines, by root.
@@ -70,14 +72,27 @@ func (a *Assembly) CheckUnserved(organiserKeyFile string, now time.Time) error {
 
 func (a *Assembly) frozenAt(now time.Time) func(ledger) error {
 	return func(l ledger) (err error) {
-		for root := range a.rolls {
-			if earlier, used := l[hexOf(root)]; used && earlier.manifest != hexOf(a.Hash) && !a.Corrects {
-				if a.Manifest, err = a.AsCorrection(a.organiser); err != nil {
-					return err
-				}
+		corrects, firsts := false, []federation.FirstOpening{}
+		for _, root := range slices.SortedFunc(maps.Keys(a.rolls), func(x, y merkle.Hash) int { return bytes.Compare(x[:], y[:]) }) {
+			earlier, used := l[hexOf(root)]
+			if corrects = corrects || used && earlier.manifest != hexOf(a.Hash); earlier.firstOpens != 0 {
+				firsts = append(firsts, federation.FirstOpening{RollRoot: root, Opens: time.Unix(earlier.firstOpens, 0)})
 			}
 		}
-		return l.serve(a.Manifest, a.rolls, func(s service) bool { return now.Unix() >= s.closes })
+		if corrects {
+			if a.Manifest, err = a.AsCorrection(firsts, a.organiser); err != nil {
+				return err
+			}
+		}
+		if err := l.serve(a.Manifest, a.rolls, func(s service) bool { return now.Unix() >= s.closes }); err != nil || a.Corrects {
+			return err
+		}
+		for root := range a.rolls {
+			s := l[hexOf(root)]
+			s.firstOpens = s.opens
+			l[s.root] = s
+		}
+		return nil
 	}
 }
 
@@ -95,7 +110,7 @@ func (l ledger) serve(m *federation.Manifest, rolls map[merkle.Hash]string, tooL
 		case used && earlier.manifest != none && (tooLate(earlier) || earlier.closes <= this.opens || this.closes <= earlier.opens):
 			faults = append(faults, fmt.Sprintf("%s: this roll belongs to the vote that opens at %s", name, time.Unix(earlier.opens, 0).Format(time.RFC3339)))
 		default:
-			this.home = cmp.Or(earlier.home, none)
+			this.home, this.firstOpens = cmp.Or(earlier.home, none), earlier.firstOpens
 			l[this.root] = this
 		}
 	}
@@ -181,7 +196,7 @@ func (l ledger) encode() []byte {
 	text := []byte(servedHeader)
 	for _, root := range slices.Sorted(maps.Keys(l)) {
 		s := l[root]
-		text = fmt.Appendf(text, servedLine, s.root, s.manifest, s.opens, s.closes, s.pinned, s.home)
+		text = fmt.Appendf(text, servedLine, s.root, s.manifest, s.opens, s.closes, s.pinned, s.home, s.firstOpens)
 	}
 	return text
 }
@@ -202,7 +217,7 @@ func readServed(beside string) (ledger, error) {
 func parseServed(file []byte) (ledger, error) {
 	lines, found := strings.CutPrefix(string(file), servedHeader)
 	if old, isOld := strings.CutPrefix(lines, servedHeaderV1); !found && isOld {
-		lines = strings.ReplaceAll(old, "\n", " true "+none+"\n") // its release noted no cancellation, so there may be one
+		lines = strings.ReplaceAll(old, "\n", " true "+none+" 0\n") // its release noted no cancellation, so there may be one
 	} else if !found {
 		return nil, errors.New("this is not a record of served rolls")
 	}
@@ -210,7 +225,7 @@ func parseServed(file []byte) (ledger, error) {
 	for line := range strings.Lines(lines) {
 		var s service
 		number++
-		if _, err := fmt.Sscanf(line, servedLine, &s.root, &s.manifest, &s.opens, &s.closes, &s.pinned, &s.home); err != nil {
+		if _, err := fmt.Sscanf(line, servedLine, &s.root, &s.manifest, &s.opens, &s.closes, &s.pinned, &s.home, &s.firstOpens); err != nil {
 			return nil, fmt.Errorf("line %d is damaged: %w", number, err)
 		}
 		l[s.root] = s

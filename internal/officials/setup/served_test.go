@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -118,6 +119,34 @@ func TestARollsHomeDecides(t *testing.T) {
 	wantError(t, serving(t, first, home, v.early), "may have been cancelled")
 }
 
+func TestAHomeThatNeverSawTheFirstManifestKnowsItsOpening(t *testing.T) {
+	key, opens := filepath.Join(t.TempDir(), "key"), time.Unix(2e9, 0)
+	var rolls []*federation.Roll
+	freeze := func(putOff time.Duration, with ...int) *federation.Manifest {
+		question := federation.DraftReferendum{ID: "rail", Opens: opens.Add(putOff), Closes: opens.Add(9 * time.Hour)}
+		f := federationtest.New(federationtest.Spec{Offices: federationtest.Flat(3, 3).Offices, Referenda: []federation.DraftReferendum{question}})
+		a := &Assembly{f.Manifest, map[merkle.Hash]string{}, f.Organiser}
+		rolls = slices.DeleteFunc(slices.Clone(f.Rolls), func(roll *federation.Roll) bool { return roll == nil })
+		for _, i := range with {
+			a.rolls[rolls[i].Root()] = "a town"
+		}
+		must.Do(a.NoteFrozen(key, opens.Add(-time.Hour)))
+		return must.Get(federation.ParseManifest(a.Encode()))
+	}
+	freeze(0, 0)
+	for _, putOff := range []time.Duration{time.Hour, 2 * time.Hour} {
+		corrected := freeze(putOff, 0, 1)
+		if freeze(putOff, 0, 1).Hash != corrected.Hash {
+			t.Error("the correction differs when it is frozen again")
+		}
+		wantError(t, serving(t, corrected, drawn(t, rolls[0]), opens), "may have been cancelled since")
+		must.Do(serving(t, corrected, drawn(t, rolls[1]), opens)) // which is new
+		home := drawn(t, rolls[0])
+		must.Do(serving(t, corrected, home, opens.Add(-time.Second)))
+		must.Do(serving(t, corrected, home, opens))
+	}
+}
+
 // tick outlasts a step of the clock by which files are dated, as any two commands do.
 func tick() { time.Sleep(25 * time.Millisecond) }
 
@@ -175,7 +204,7 @@ func TestARecordOfVersion1MayHideACancellation(t *testing.T) {
 
 func FuzzParseServed(f *testing.F) {
 	f.Add(servedHeaderV1 + "0a 0b 1 2\n")
-	f.Add(servedHeader + "0a 0b 1 2 true 0c\n")
+	f.Add(servedHeader + "0a 0b 1 2 true 0c 1\n")
 	f.Fuzz(func(t *testing.T, text string) {
 		l, _ := parseServed([]byte(text))
 		if again, err := parseServed(l.encode()); err != nil || !maps.Equal(l, again) {
