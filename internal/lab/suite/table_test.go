@@ -52,6 +52,34 @@ func TestAReportMustBeWhatTheTableSays(t *testing.T) {
 	}
 }
 
+func TestAnOverloadedOfficeIsHeldToWhatItsProcessorCanDo(t *testing.T) {
+	row := must.Get(named(must.Get(readTable(scenarios+"/expected.csv")), []string{"faults/overload-32"}))[0]
+	for name, test := range map[string]struct {
+		voted        int64
+		audit, total float64
+		faults       int
+	}{
+		"all, on a fast processor":        {11_000, 15_500, 31, 0},
+		"half, on a fast one":             {5_500, 15_500, 31, 1},
+		"under half, on a slow one":       {4_900, 4_400, 34, 0},
+		"a slow one that wastes its time": {4_200, 4_400, 34, 1},
+		"a total that is late":            {6_800, 4_400, 51, 1},
+		"checks that have become slow":    {3_000, 2_000, 34, 1},
+		"no audit":                        {4_900, 0, 34, 1},
+		"nobody":                          {0, 4_400, 34, 1},
+	} {
+		r := &report.Report{
+			Voters:  report.Voters{Arrived: 11_000, Voted: test.voted},
+			Ballots: report.Ballots{Saved: 32 * test.voted},
+			Audit:   report.Audit{BallotsPerCPUSecond: test.audit},
+			Total:   test.total,
+		}
+		if faults := row.judge(r); len(faults) != test.faults {
+			t.Errorf("%s: %q", name, faults)
+		}
+	}
+}
+
 func TestABadShareIsRefused(t *testing.T) {
 	for _, text := range []string{"", "1", "0/3", "4/3", "1/3x"} {
 		if new(share).UnmarshalText([]byte(text)) == nil {
