@@ -55,14 +55,17 @@ func TestAnOverloadedOfficeTurnsVotersAwayAndThenServesThem(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	var crowd sync.WaitGroup
 	var saved, turnedAway atomic.Uint64
+	var needed atomic.Int64
 	memo := sig.NewMemo(1 << 14)
-	for _, credential := range c.Credentials[0][:voters] {
+	come := func(credential federation.Credential) {
 		config := must.Get(voter.NewConfig(c.Manifest, credential))
 		config.Choices[0], config.Memo = 0, memo
 		crowd.Go(func() {
 			results, _ := voter.Vote(ctx, config, native.Transport{Manifest: c.Manifest}, new(wallet), func(p voter.Progress) {
 				if refusal, ok := errors.AsType[protocol.Refusal](p.Err); ok && refusal.Code == protocol.Overloaded && refusal.RetryAfter > 0 {
 					turnedAway.Add(1)
+				} else if p.Stage == voter.Queued {
+					needed.Store(int64(p.Needed))
 				}
 			})
 			if results[0].State == voter.Saved {
@@ -73,7 +76,14 @@ func TestAnOverloadedOfficeTurnsVotersAwayAndThenServesThem(t *testing.T) {
 		})
 	}
 	// Fewer than a batch may be left waiting for company. No token may be wasted.
-	eventually(t, "every token has a receipt", func() bool { return saved.Load() > voters-batch && saved.Load() == tokens() })
+	came := 0
+	eventually(t, "every token has a receipt", func() bool {
+		// Once runs have lost voters who were too slow, the office needs more than a batch. So many more come.
+		for ; came < voters+max(int(needed.Load())-batch, 0); came++ {
+			come(c.Credentials[0][came])
+		}
+		return saved.Load() > voters-batch && saved.Load() == tokens()
+	})
 	cancel()
 	crowd.Wait()
 	if turnedAway.Load() == 0 {

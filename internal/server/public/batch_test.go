@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"referendum/api"
 	"referendum/federation/federationtest"
@@ -52,7 +53,11 @@ func TestEveryBatchIsServedAndFoundInTheTiles(t *testing.T) {
 	}
 }
 
-func TestSealsComeDownOnceForAllVoters(t *testing.T) {
+// A replica waits only so long for the offices above. The bubble's clock stands still while its ports
+// listen, so a slow machine cannot make them late.
+func TestSealsComeDownOnceForAllVoters(t *testing.T) { synctest.Test(t, askAllAtOnce) }
+
+func askAllAtOnce(t *testing.T) {
 	n := publictest.Start(t, federationtest.New(federationtest.Tree(300, 1, 1)))
 	town, province, top := n.Office("O-0-0"), n.Office("O-0"), n.Manifest.Top
 	var asked atomic.Int32

@@ -16,6 +16,7 @@ func TestALaterPacketHidesNoBeatThatWentUnacknowledged(t *testing.T) {
 	server := serveSockets(t, func(socket *WebSocket) {
 		_ = socket.Send(must.Get(socket.Receive()))
 		must.Get(socket.Receive()) // which acknowledges that
+		ackNow(socket.wire)
 		beat <- socket
 		_, _ = socket.Receive()
 		ended <- socket.Ending()

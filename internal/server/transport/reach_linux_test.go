@@ -59,6 +59,7 @@ func TestAGoodbyeThatAcknowledgesNoBeatIsOfAVoterWhoHearsNothing(t *testing.T) {
 		server := serveSockets(t, func(socket *WebSocket) {
 			_ = socket.Send(must.Get(socket.Receive()))
 			must.Get(socket.Receive()) // which acknowledges that
+			ackNow(socket.wire)
 			beat <- socket
 			_, _ = socket.Receive()
 			ended <- socket.Ending()
@@ -98,9 +99,14 @@ func TestBothEndsOfALinkSendPacketsThatEveryPathCarries(t *testing.T) {
 	}
 }
 
+// dropIncoming first lets all that the socket has sent be acknowledged. Otherwise its kernel would
+// soon time out, and then send nothing new, not even a goodbye.
 func dropIncoming(socket *WebSocket) {
 	dropAll := unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}
 	WithSocket(socket.wire, func(fd int) {
+		for must.Get(unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)).Unacked > 0 {
+			time.Sleep(time.Millisecond)
+		}
 		must.Do(unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: 1, Filter: &dropAll}))
 	})
 }

@@ -1,0 +1,17 @@
+# Five tests failed now and then on a busy machine
+
+**Found by** runs of all tests that a model made with three times more work than cores. Each failed once, and those logs were not kept. Another model then looked for a way to make each fail. No cause that it found is in the product.
+
+| test | how it was made to fail | cause | fix |
+| --- | --- | --- | --- |
+| `transport.TestAGoodbyeThatAcknowledgesNoBeatIsOfAVoterWhoHearsNothing` | 0.4 s more before the goodbye | The voter went deaf with a packet unacknowledged. After a timeout its kernel sends nothing new | That packet is acknowledged first |
+| `public.TestSealsComeDownOnceForAllVoters` | The process was stopped for 2.1 s | A replica waits 2 s for the offices above, and then rightly answers without them | The test's clock stands still |
+| `server.TestAnOverloadedOfficeTurnsVotersAwayAndThenServesThem` | Some voters answered 3 s late | After dropouts the office needed 28 for a batch, and the test let only 23 be left | As many more voters come as the office needs beyond a batch |
+| `TestElectionDay`, and `TestGuides` too | One core, beside three busy loops | All up to the votes had to fit in 22 s, and killing an office in the 8 s after last call | The manifest allows 55 s and 20 s |
+| `TestRecovery` | Only by a wait of 15 s before its first `check`. Eight runs under load passed | Probably the same: fifteen replicas had to start, confirm their keys and take the votes in 14 s | The same 55 s |
+
+No assertion changed, and each step still has its minute. The last three tests sleep until the close, so they take 40 to 75 s longer.
+
+**Wrong guesses.** Load alone did not make the first three fail: 600, 66 and 32 runs passed beside it. Stopping all of the overloaded office's voters at once did nothing either, since a run then waits for them.
+
+**What is left.** With many slow voters the overloaded office takes nearly its whole minute, as those who are turned away pause up to 14 s each time.
