@@ -2,6 +2,28 @@
 
 Each review was a reading by a model that had not written the code. None is an outside audit, and nothing here is a proof.
 
+## The tests that were replaced (release 0.8.0)
+
+A model that had written none of them read each change to a test, harness or checker since `978919c`. Where a row names a planted fault, it saw the new test fail with it.
+
+| test | was the old one wrong? | now |
+| --- | --- | --- |
+| `replica.TestStorm`'s excuse for one whole witness office | No. The stall is the price of [a fix](bugs/witness-office-restored-too.md), in 11 of 3,000 storms | The 300 default storms have the old rule again, and pass. The stall has a marked test |
+| Three of `replica`'s tests, moved to three offices | Two rested on one witness office being enough. The third passed as it was | They had lost the rule for larger federations, and now run with two witness offices and with four. Each fails both ways with its rule taken out |
+| The planted bug "a witness is left out without need" | Yes, by reading: with two whole offices that does no harm any more | It stays out. No test would catch it |
+| The oracle: a latecomer whom an extension made punctual | Yes. No run owed that voter a place | Only rule 2 is waived, and only for runs before the extension |
+| The oracle: who can tell of an outage | Yes. A voter who gets in at once tells of none | The new rule also excused stranding that very voter. It no longer does, and seeds 1 to 500 pass |
+| `TestQueueDrainsWithJammersAndDropouts` | Yes, it passed by its seed. One who is back after last call is stranded with 3 seeds of 50, before and after | Stricter: every seed must serve all who are back in time, and the old workload still runs |
+| `TestOneVoterOnAnotherNetworkEndsNoBlackout` | In part. It closed connections, as a proxy does | Its outage had been cut from 37 s to 22 s. The old case is a marked test again. Voters are lost from 26 s on, where the README had said half a minute |
+| `TestOnASlowLineRunsStartOneAtATime` | It counted a mixed run that only waits for its entry, if a sample fell just then | It looks five times as often, and fails if a second run may start |
+| `setup`'s tests of `.served` | No, but the rule changed | Stricter on corrections: four planted faults fail them. They had lost the record beside the keys, and version 1 in a later vote. Both are back |
+| `results.TestALateSealIsNotCountedBecauseItsProvinceIsDown` | Yes, it wanted two states for one office | As strict. It fails if the seal is counted |
+| "a closed tab's code is erased", from a minute to an hour | No. That is the price of [a fix](bugs/browser-lost-waiting-vote.md) | The minute is a marked test |
+| The simulator's deaf voter (`70cda62`) | Yes, no stream goes on with a hole | Harder on the office. Neither form has a connection that outlives the outage and delivers late |
+| A backlog of messages that differ (`cd6466f`) | Yes, it could spin for good | The same assertion, which a planted fault fails |
+| Neighbours (`7fb0caf`), dead relays (`b2000a7`), the rehearsal's checker | The first could lack a batch; the others only add | As strict or stricter, by reading |
+| The shuffle's, the relay's and the box's tests, for the new exchange | The protocol changed | As strict, by reading |
+
 ## A second reading (release 0.7.0)
 
 It mended the two faults that the first left open, and read what that had not: `internal/base/bulk` with its assembly, the page's preparation and added doors. It also read the ballot's proof again.

@@ -498,6 +498,16 @@ func TestDoorsThatFailWithTheVotersNetworkHideNoBlackout(t *testing.T) {
 // The office sees connections close, as when a proxy fails.
 func TestOneVoterOnAnotherNetworkEndsNoWaitForThoseBehindAProxy(t *testing.T) {
 	t.Parallel()
+	failProxy(t, townCloses+10*time.Second)
+}
+
+func TestThoseBehindAProxyThatStaysDownLongerAreServed(t *testing.T) {
+	known.Bug(t, "outage-without-a-trace", "have no receipt")
+	t.Parallel()
+	failProxy(t, townCloses+25*time.Second)
+}
+
+func failProxy(t *testing.T, mended time.Duration) {
 	const fails = townLastCall - 4*time.Second
 	s := newTown(t, 1, 200, townCloses)
 	elsewhere, cuts := arriving(s, townLastCall, 20*time.Millisecond), 0
@@ -510,7 +520,7 @@ func TestOneVoterOnAnotherNetworkEndsNoWaitForThoseBehindAProxy(t *testing.T) {
 		return newDeaf(session, &cuts)
 	}
 	s.After(fails, func() { cuts++ })
-	s.Pass(townCloses + 10*time.Second)
+	s.Pass(mended)
 	cuts--
 	expectSaved(t, s, s.Voters[1:])
 }

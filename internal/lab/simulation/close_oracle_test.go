@@ -120,9 +120,10 @@ func (e *evening) blind(q int) bool {
 // know nothing. No office can tell that from an empty town. Only a voter who was kept out can tell it of one.
 func (e *evening) unseen(p *resident, q int) bool {
 	return slices.ContainsFunc(e.outages, func(o outage) bool {
-		tells := func(w *resident) bool {
-			return w.visit < o.to && slices.ContainsFunc(w.joins, func(at time.Duration) bool { return at > o.to && at < e.closes(q) })
+		gotIn := func(w *resident) bool {
+			return slices.ContainsFunc(w.joins, func(at time.Duration) bool { return at > o.to && at < e.closes(q) })
 		}
-		return o.traceless && p.visit+3*p.RoundTrip > o.from && !slices.ContainsFunc(e.people, tells)
+		tells := func(w *resident) bool { return w.visit < o.to && gotIn(w) }
+		return o.traceless && p.visit+3*p.RoundTrip > o.from && !gotIn(p) && !slices.ContainsFunc(e.people, tells)
 	})
 }

@@ -14,7 +14,7 @@ import (
 // In a federation of three offices, replicas 0 and 1 and one witness office know of an entry. Then 0 is away, and the rest are put back to before it.
 func TestEntryOutlivesTheRestoreOfItsOnlyWitnessOffice(t *testing.T) {
 	known.Bug(t, "witness-office-restored-too", `which was "saved"`)
-	g := newSmallGroup(t)
+	g := newGroupIn(t, 1, newFederation(2, 3))
 	g.commit("a")
 	g.Run(time.Second)
 	restore := backUp(slices.Concat(g.machines[1:2], g.witnesses[:3])...)
@@ -46,6 +46,16 @@ func TestOfficeComesBackFromABlackoutWithoutOneWitnessOffice(t *testing.T) {
 	g.commit("a")
 	cutPower(slices.Concat(g.machines, g.witnesses)...)
 	start(slices.Concat(g.machines, g.witnesses[3:])...)
+	g.expectService(time.Minute)
+}
+
+// The office lacks a replica, and only one witness office is whole.
+func TestOfficeComesBackFromABlackoutWithAMinorityOfThreeOfficesDead(t *testing.T) {
+	known.Bug(t, "restart-waits-for-witness-office", "witnesses answer")
+	g := newGroup(t, 1, 3)
+	g.commit("a")
+	cutPower(slices.Concat(g.machines, g.minorities()[1:])...)
+	start(g.machines[1:]...)
 	g.expectService(time.Minute)
 }
 

@@ -139,7 +139,10 @@ func TestRestTrustsNoOfficeThatAnyDiskLeavesOut(t *testing.T) {
 
 // Replica 2 is cut off while the others are copied and go on. It hears of their term from a witness, and is copied then.
 func TestTermThatARestingReplicaHadOnlyHeardOfIsNoExcuse(t *testing.T) {
-	g := newSmallGroup(t)
+	eachDepth(t, restInAHeardOfTerm)
+}
+
+func restInAHeardOfTerm(_ *testing.T, g *group, near, far []*world.Machine) {
 	g.commit("a")
 	g.Run(time.Second)
 	mend := g.cutOff(2, 0, 1)
@@ -148,13 +151,13 @@ func TestTermThatARestingReplicaHadOnlyHeardOfIsNoExcuse(t *testing.T) {
 	restore := backUp(g.machines[:2]...)
 	g.Drop = func(e world.Event) bool {
 		const kindTell = 2
-		return e.Message == host.KindWitness && e.Body[1] == kindTell && e.Peer.Office != g.witnesses[0].ID.Office
+		return e.Message == host.KindWitness && e.Body[1] == kindTell && isFor(e, far)
 	}
 	start(g.machines[:2]...)
 	g.commit("saved")
 	g.Run(5 * time.Second)
 	g.machines[2].Stop()
-	cutPower(g.witnesses[:3]...)
+	cutPower(near...)
 	g.Drop = nil
 	mend()
 	restore()

@@ -126,8 +126,9 @@ func TestOfficeRestartsWithoutAWitnessOfficeThatItHasLeftOut(t *testing.T) {
 
 // Replica 0 has a vote of replica 1 for a high term, which no witness has heard of. Replica 1 then loses its
 // disk, and goes on with replica 2 in a lower term. Replica 0 reaches only witnesses that hear of no entry.
-func TestVoteOfADeadProcessElectsNobodyBehindAFence(t *testing.T) {
-	g := newSmallGroup(t)
+func TestVoteOfADeadProcessElectsNobodyBehindAFence(t *testing.T) { eachDepth(t, standBehindAFence) }
+
+func standBehindAFence(t *testing.T, g *group, near, far []*world.Machine) {
 	g.commit("a")
 	g.Run(time.Second)
 	rewind, apart := backUp(g.machines[1]), g.cutOff(2, 0, 1)
@@ -151,14 +152,14 @@ func TestVoteOfADeadProcessElectsNobodyBehindAFence(t *testing.T) {
 	mend := g.cutOff(0, 2)
 	g.Drop = func(e world.Event) bool {
 		const kindTell = 2
-		return e.Message == host.KindWitness && e.Body[1] == kindTell && e.Machine.Replica != 0 && e.Peer.Office == g.witnesses[0].ID.Office
+		return e.Message == host.KindWitness && e.Body[1] == kindTell && e.Machine.Replica != 0 && isFor(e, near)
 	}
 	rewind()
 	g.commit("saved")
 	if now := g.node(g.leader()).Status().Term; now >= term {
 		t.Fatalf("the office is in term %d, and replica 0 stands in %d", now, term)
 	}
-	g.sever(g.machines[:1], g.witnesses[3:])
+	g.sever(g.machines[:1], far)
 	back()
 	g.Run(2 * time.Second)
 	mend()
@@ -171,28 +172,29 @@ func TestVoteOfADeadProcessElectsNobodyBehindAFence(t *testing.T) {
 // Replica 2's old process sleeps, and a twin takes its place. Replica 1 restarts, and meets only the old one.
 func TestTwinsMakeNoSecondMajority(t *testing.T) {
 	for _, meetsLeader := range []bool{true, false} {
-		g := newSmallGroup(t)
-		g.commit("a")
-		g.settle()
-		leader, follower, old := g.machines[:1], g.machines[1:2], g.machines[2:]
-		back := old[0].Isolate()
-		twin := []*world.Machine{old[0].Twin(nil)}
-		if !meetsLeader {
-			g.sever(follower, slices.Concat(leader, twin))
-		}
-		g.keepBusy(5 * time.Second)
-		g.sever(twin, follower)
-		g.sever(old, leader)
-		follower[0].Kill()
-		back()
-		follower[0].Start()
-		g.Run(900 * time.Millisecond)
-		g.sever(leader, slices.Concat(follower, g.witnesses[3:]))
-		g.sever(slices.Concat(follower, old), g.witnesses[:3])
-		before := len(g.committed)
-		if g.keepBusy(10 * time.Second); len(g.committed) < before+90 {
-			t.Errorf("only %d entries", len(g.committed)-before)
-		}
+		eachDepth(t, func(t *testing.T, g *group, near, far []*world.Machine) {
+			g.commit("a")
+			g.settle()
+			leader, follower, old := g.machines[:1], g.machines[1:2], g.machines[2:]
+			back := old[0].Isolate()
+			twin := []*world.Machine{old[0].Twin(nil)}
+			if !meetsLeader {
+				g.sever(follower, slices.Concat(leader, twin))
+			}
+			g.keepBusy(5 * time.Second)
+			g.sever(twin, follower)
+			g.sever(old, leader)
+			follower[0].Kill()
+			back()
+			follower[0].Start()
+			g.Run(900 * time.Millisecond)
+			g.sever(leader, slices.Concat(follower, far))
+			g.sever(slices.Concat(follower, old), near)
+			before := len(g.committed)
+			if g.keepBusy(10 * time.Second); len(g.committed) < before+90 {
+				t.Errorf("only %d entries", len(g.committed)-before)
+			}
+		})
 	}
 }
 

@@ -64,7 +64,11 @@ func storm(t *testing.T, seed uint64) *group {
 	storm.End()
 	outside.End()
 	g.Run(5 * time.Second)
-	if !storm.Damaged() && !outside.Damaged() && g.leader() == replica.NoLeader && (g.hasWholeWitnessOffices() || !g.says("witnesses answer")) {
+	// An office that lacks a replica can need two whole witness offices (restart-waits-for-witness-office).
+	// About one storm in 270 ends so. None of the default ones may.
+	whole := g.wholeWitnessOffices()
+	short := whole == 0 || whole == 1 && lacksOne(g.machines) && seed > defaultSeeds.To
+	if !storm.Damaged() && !outside.Damaged() && g.leader() == replica.NoLeader && (!short || !g.says("witnesses answer")) {
 		g.await("a leader, with a minority of every office dead", 0, func() bool { return false })
 	}
 	storm.Revive()
@@ -91,13 +95,12 @@ func (g *group) expectToGoOn() {
 	g.settle()
 }
 
-// hasWholeWitnessOffices reports whether enough of them run in full for a reading that no list has prepared.
-func (g *group) hasWholeWitnessOffices() bool {
-	lacksOne := func(office []*world.Machine) bool {
-		return slices.ContainsFunc(office, func(m *world.Machine) bool { return m.Program() == nil })
-	}
-	whole := len(slices.DeleteFunc(slices.Collect(slices.Chunk(g.witnesses, len(g.machines))), lacksOne))
-	return whole >= 2 || whole == 1 && !lacksOne(g.machines)
+func lacksOne(office []*world.Machine) bool {
+	return slices.ContainsFunc(office, func(m *world.Machine) bool { return m.Program() == nil })
+}
+
+func (g *group) wholeWitnessOffices() int {
+	return len(slices.DeleteFunc(slices.Collect(slices.Chunk(g.witnesses, len(g.machines))), lacksOne))
 }
 
 // expectRestoreToBeNoticed gives each replica one of its backups, all at once.

@@ -202,6 +202,22 @@ func TestARecordOfVersion1MayHideACancellation(t *testing.T) {
 	must.Get(Pin(file, v.manifests[0], v.voter, v.early))
 }
 
+func TestTheRecordBesideTheKeysKnowsARollThatWasCopiedWithoutItsOwn(t *testing.T) {
+	v, keys := newCorrectedVote(t), t.TempDir()
+	first := v.manifests[0]
+	later := federation.DraftReferendum{ID: "park", Opens: first.Opens().Add(1000 * time.Hour), Closes: first.Opens().Add(1001 * time.Hour)}
+	next := federationtest.New(federationtest.Spec{Offices: federationtest.Flat(3).Offices, Referenda: []federation.DraftReferendum{later}}).Manifest
+	must.Do(NoteServing(first, map[merkle.Hash]string{v.roll.Root(): drawn(t, v.roll)}, keys, v.early))
+	wantError(t, NoteServing(next, map[merkle.Hash]string{v.roll.Root(): copyOf(t, v.roll)}, keys, v.early), "A roll serves one vote")
+}
+
+func TestARecordOfVersion1StillRefusesItsRoll(t *testing.T) {
+	v := newCorrectedVote(t)
+	file := copyOf(t, v.roll)
+	must.Do(os.WriteFile(file+servedSuffix, fmt.Appendf([]byte(servedHeaderV1), "%s 0b 1 2\n", hexOf(v.roll.Root())), 0o600))
+	wantError(t, serving(t, v.manifests[0], file, time.Unix(3, 0)), "A roll serves one vote")
+}
+
 func FuzzParseServed(f *testing.F) {
 	f.Add(servedHeaderV1 + "0a 0b 1 2\n")
 	f.Add(servedHeader + "0a 0b 1 2 true 0c 1\n")

@@ -529,13 +529,13 @@ func (s *polling) searchProfile(t *testing.T) {
 	p.await("rid of the pad", func() bool { return !holds(pad) })
 }
 
-// openSilentVote opens the page of a vote whose office nothing serves.
-func openSilentVote(t *testing.T, spec federationtest.Spec) (p *tab, code string) {
+// serveSilentVote serves the page of a vote whose office nothing serves.
+func serveSilentVote(t *testing.T, spec federationtest.Spec) (b *browser, url, code string) {
 	browsertest.Find(t)
 	f := federationtest.New(spec)
 	site := httptest.NewTLSServer(must.Get(newHandler(Config{Manifest: f.Manifest}, buildClient(t))))
 	t.Cleanup(site.Close)
-	return startBrowser(t, site.TLS.Certificates[0]).open(t, site.URL), f.Credentials[0][0].Code()
+	return startBrowser(t, site.TLS.Certificates[0]), site.URL, f.Credentials[0][0].Code()
 }
 
 func TestASilentOfficesLaterQuestionIsNotOffered(t *testing.T) {
@@ -544,7 +544,8 @@ func TestASilentOfficesLaterQuestionIsNotOffered(t *testing.T) {
 		{ID: "rail", Question: "Rail?", Opens: now.Add(-time.Hour), Closes: now.Add(48 * time.Hour)},
 		{ID: "park", Question: "Park?", Opens: now.Add(24 * time.Hour), Closes: now.Add(48 * time.Hour)},
 	}
-	p, code := openSilentVote(t, spec)
+	b, url, code := serveSilentVote(t, spec)
+	p := b.open(t, url)
 	p.signIn(code)
 	p.says("Your office has not said yet")
 	p.click(option(rail, 1))
@@ -556,7 +557,8 @@ func TestASilentOfficesLaterQuestionIsNotOffered(t *testing.T) {
 func TestTheNextUserCannotReadAWaitingCode(t *testing.T) {
 	browsertest.Find(t)
 	known.Bug(t, "code-in-waiting-browser", "the browser's storage gives the code")
-	p, code := openSilentVote(t, federationtest.Flat(1, 1))
+	b, url, code := serveSilentVote(t, federationtest.Flat(1, 1))
+	p := b.open(t, url)
 	p.signIn(code)
 	p.voteNo()
 	p.at("wait")
@@ -565,5 +567,27 @@ func TestTheNextUserCannotReadAWaitingCode(t *testing.T) {
 	p.until("window.codes")
 	if slices.Contains(evaluate[[]string](p, "codes"), code) {
 		t.Error("the browser's storage gives the code")
+	}
+}
+
+// The page cannot tell a closed tab from a discarded one, and waits an hour for either.
+func TestAClosedTabsPadIsErasedWithinAMinute(t *testing.T) {
+	browsertest.Find(t)
+	known.Bug(t, "code-in-waiting-browser", "the pad is still there")
+	b, url, code := serveSilentVote(t, federationtest.Flat(1, 1))
+	first := b.open(t, url)
+	first.signIn(code)
+	first.voteNo()
+	first.at("wait")
+	first.run(countPads)
+	first.until("window.pads > 0")
+	first.close()
+	p := b.newTab(t)
+	p.onEachLoad(shiftClock(time.Minute))
+	p.visit(url)
+	p.freeOfLocks()
+	p.run(`import("./ledger.js").then((ledger) => ledger.openLedger()).then(() => ` + countPads + `)`)
+	if p.until("window.pads >= 0"); evaluate[int](p, "window.pads") > 0 {
+		t.Error("the pad is still there")
 	}
 }
