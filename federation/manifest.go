@@ -165,6 +165,16 @@ func (m *Manifest) Opens() time.Time {
 	return slices.MinFunc(m.Referenda, func(a, b Referendum) int { return a.Opens.Compare(b.Opens) }).Opens
 }
 
+// FirstOpening returns the time that a correction names for a roll, if it names one.
+func (m *Manifest) FirstOpening(rollRoot merkle.Hash) (_ time.Time, named bool) {
+	for _, first := range m.FirstOpenings {
+		if first.RollRoot == rollRoot {
+			return first.Opens, true
+		}
+	}
+	return time.Time{}, false
+}
+
 // OfficeIndex finds an office by its exact id.
 func (m *Manifest) OfficeIndex(id string) (int, bool) {
 	i, found := m.offices[FoldID(id)]

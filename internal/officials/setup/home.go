@@ -60,11 +60,9 @@ func servingAt(now time.Time, m *federation.Manifest, rolls map[merkle.Hash]stri
 func decide(now time.Time, m *federation.Manifest, root merkle.Hash, rollFile string) func(ledger) error {
 	return func(l ledger) error {
 		earlier, used := l[hexOf(root)]
-		for _, first := range m.FirstOpenings {
-			if earlier.manifest == none && first.RollRoot == root && !now.Before(first.Opens) {
-				return fmt.Errorf("%s: this roll belongs to the vote that opened at %s, and credentials may have been cancelled since. "+
-					"Make a new one with `referendum roll import`, and hand it in", rollFile, first.Opens.Local().Format(time.RFC3339))
-			}
+		if first, named := m.FirstOpening(root); named && earlier.manifest == none && !now.Before(first) {
+			return fmt.Errorf("%s: this roll belongs to the vote that opened at %s, and credentials may have been cancelled since. "+
+				"Make a new one with `referendum roll import`, and hand it in", rollFile, first.Local().Format(time.RFC3339))
 		}
 		if err := servingAt(now, m, map[merkle.Hash]string{root: rollFile})(l); err != nil {
 			return err

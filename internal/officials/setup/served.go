@@ -40,7 +40,7 @@ const (
 // A service is one roll in one manifest.
 type service struct {
 	root, manifest string // in hex; the manifest is none for a roll that has just been drawn
-	opens, closes  int64  // the first and last of the manifest's times, in seconds
+	opens, closes  int64  // the earliest opening that the roll has had, and the manifest's last close, in seconds
 	pinned         bool   // a credential may have been cancelled, so the roll serves no other manifest
 	home           string // see homeOf; none unless the line was begun where the roll was drawn
 	firstOpens     int64  // the organiser's, for a [federation.FirstOpening]; or 0
@@ -110,6 +110,13 @@ func (l ledger) serve(m *federation.Manifest, rolls map[merkle.Hash]string, tooL
 		case used && earlier.manifest != none && (tooLate(earlier) || earlier.closes <= this.opens || this.closes <= earlier.opens):
 			faults = append(faults, fmt.Sprintf("%s: this roll belongs to the vote that opens at %s", name, time.Unix(earlier.opens, 0).Format(time.RFC3339)))
 		default:
+			// Any manifest that the roll has served may be the one that runs, so no correction puts the opening off.
+			if first, named := m.FirstOpening(root); named {
+				this.opens = min(this.opens, first.Unix())
+			}
+			if used && earlier.manifest != none {
+				this.opens = min(this.opens, earlier.opens)
+			}
 			this.home, this.firstOpens = cmp.Or(earlier.home, none), earlier.firstOpens
 			l[this.root] = this
 		}

@@ -119,31 +119,59 @@ func TestARollsHomeDecides(t *testing.T) {
 	wantError(t, serving(t, first, home, v.early), "may have been cancelled")
 }
 
-func TestAHomeThatNeverSawTheFirstManifestKnowsItsOpening(t *testing.T) {
-	key, opens := filepath.Join(t.TempDir(), "key"), time.Unix(2e9, 0)
-	var rolls []*federation.Roll
-	freeze := func(putOff time.Duration, with ...int) *federation.Manifest {
-		question := federation.DraftReferendum{ID: "rail", Opens: opens.Add(putOff), Closes: opens.Add(9 * time.Hour)}
-		f := federationtest.New(federationtest.Spec{Offices: federationtest.Flat(3, 3).Offices, Referenda: []federation.DraftReferendum{question}})
-		a := &Assembly{f.Manifest, map[merkle.Hash]string{}, f.Organiser}
-		rolls = slices.DeleteFunc(slices.Clone(f.Rolls), func(roll *federation.Roll) bool { return roll == nil })
-		for _, i := range with {
-			a.rolls[rolls[i].Root()] = "a town"
-		}
-		must.Do(a.NoteFrozen(key, opens.Add(-time.Hour)))
-		return must.Get(federation.ParseManifest(a.Encode()))
+// A postponedVote freezes manifests that differ in their opening, and in which of two rolls they have.
+type postponedVote struct {
+	key   string
+	opens time.Time
+	rolls []*federation.Roll
+}
+
+func newPostponedVote(t *testing.T) *postponedVote {
+	return &postponedVote{key: filepath.Join(t.TempDir(), "key"), opens: time.Unix(2e9, 0)}
+}
+
+func (v *postponedVote) freeze(putOff time.Duration, rolls ...int) *federation.Manifest {
+	question := federation.DraftReferendum{ID: "rail", Opens: v.opens.Add(putOff), Closes: v.opens.Add(9 * time.Hour)}
+	f := federationtest.New(federationtest.Spec{Offices: federationtest.Flat(3, 3).Offices, Referenda: []federation.DraftReferendum{question}})
+	a := &Assembly{f.Manifest, map[merkle.Hash]string{}, f.Organiser}
+	v.rolls = slices.DeleteFunc(slices.Clone(f.Rolls), func(roll *federation.Roll) bool { return roll == nil })
+	for _, i := range rolls {
+		a.rolls[v.rolls[i].Root()] = "a town"
 	}
-	freeze(0, 0)
+	must.Do(a.NoteFrozen(v.key, v.opens.Add(-time.Hour)))
+	return must.Get(federation.ParseManifest(a.Encode()))
+}
+
+func TestAHomeThatNeverSawTheFirstManifestKnowsItsOpening(t *testing.T) {
+	v := newPostponedVote(t)
+	v.freeze(0, 0)
 	for _, putOff := range []time.Duration{time.Hour, 2 * time.Hour} {
-		corrected := freeze(putOff, 0, 1)
-		if freeze(putOff, 0, 1).Hash != corrected.Hash {
+		corrected := v.freeze(putOff, 0, 1)
+		if v.freeze(putOff, 0, 1).Hash != corrected.Hash {
 			t.Error("the correction differs when it is frozen again")
 		}
-		wantError(t, serving(t, corrected, drawn(t, rolls[0]), opens), "may have been cancelled since")
-		must.Do(serving(t, corrected, drawn(t, rolls[1]), opens)) // which is new
-		home := drawn(t, rolls[0])
-		must.Do(serving(t, corrected, home, opens.Add(-time.Second)))
-		must.Do(serving(t, corrected, home, opens))
+		wantError(t, serving(t, corrected, drawn(t, v.rolls[0]), v.opens), "may have been cancelled since")
+		must.Do(serving(t, corrected, drawn(t, v.rolls[1]), v.opens)) // which is new
+		home := drawn(t, v.rolls[0])
+		must.Do(serving(t, corrected, home, v.opens.Add(-time.Second)))
+		must.Do(serving(t, corrected, home, v.opens))
+	}
+}
+
+func TestNoCorrectionPutsOffTheDeadlineForTheNext(t *testing.T) {
+	v := newPostponedVote(t)
+	first, withNewRoll := v.freeze(0, 0), v.freeze(time.Minute, 0, 1)
+	givenUp, next := v.freeze(time.Hour, 0, 1), v.freeze(2*time.Hour, 0, 1)
+	for _, c := range []struct {
+		roll   int
+		served []*federation.Manifest
+	}{{0, []*federation.Manifest{first, givenUp}}, {0, []*federation.Manifest{givenUp}}, {1, []*federation.Manifest{withNewRoll, givenUp}}} {
+		home := drawn(t, v.rolls[c.roll])
+		for _, m := range c.served {
+			must.Do(serving(t, m, home, v.opens.Add(-time.Second)))
+		}
+		wantError(t, serving(t, next, home, v.opens.Add(time.Minute)), "belongs to the vote that opens at")
+		must.Do(serving(t, next, home, v.opens.Add(-time.Second)))
 	}
 }
 
