@@ -8,7 +8,7 @@ A model that had written none of them read each change to a test, harness or che
 
 | test | was the old one wrong? | now |
 | --- | --- | --- |
-| `replica.TestStorm`'s excuse for one whole witness office | No. The stall is the price of [a fix](bugs/witness-office-restored-too.md), in 11 of 3,000 storms | The 300 default storms have the old rule again, and pass. The stall has a marked test |
+| `replica.TestStorm`'s excuse for one whole witness office | No. The stall is the price of [a fix](bugs/witness-office-restored-too.md), in 12 of 3,000 storms | The 300 default storms have the old rule again, and pass. The stall has a marked test |
 | Three of `replica`'s tests, moved to three offices | Two rested on one witness office being enough. The third passed as it was | They had lost the rule for larger federations, and now run with two witness offices and with four. Each fails both ways with its rule taken out |
 | The planted bug "a witness is left out without need" | Yes, by reading: with two whole offices that does no harm any more | It stays out. No test would catch it |
 | The oracle: a latecomer whom an extension made punctual | Yes. No run owed that voter a place | Only rule 2 is waived, and only for runs before the extension |
@@ -17,11 +17,12 @@ A model that had written none of them read each change to a test, harness or che
 | `TestOneVoterOnAnotherNetworkEndsNoBlackout` | In part. It closed connections, as a proxy does | Its outage had been cut from 37 s to 22 s. The old case is a marked test again. Voters are lost from 26 s on, where the README had said half a minute |
 | `TestOnASlowLineRunsStartOneAtATime` | It counted a mixed run that only waits for its entry, if a sample fell just then | It looks five times as often, and fails if a second run may start |
 | `setup`'s tests of `.served` | No, but the rule changed | Stricter on corrections: four planted faults fail them. They had lost the record beside the keys, and version 1 in a later vote. Both are back |
-| `results.TestALateSealIsNotCountedBecauseItsProvinceIsDown` | Yes, it wanted two states for one office | As strict. It fails if the seal is counted |
+| `results.TestALateSealIsNotCountedBecauseItsProvinceIsDown` | Yes, it wanted two states for one office | As strict. It fails if the list calls that town sealed |
 | "a closed tab's code is erased", from a minute to an hour | No. That is the price of [a fix](bugs/browser-lost-waiting-vote.md) | The minute is a marked test |
-| The simulator's deaf voter (`70cda62`) | Yes, no stream goes on with a hole | Harder on the office. Neither form has a connection that outlives the outage and delivers late |
+| The simulator's deaf voter (`70cda62`) | Yes, no stream goes on with a hole | As strict, by reading. Neither form has a connection that outlives the outage and delivers late |
 | A backlog of messages that differ (`cd6466f`) | Yes, it could spin for good | The same assertion, which a planted fault fails |
 | Neighbours (`7fb0caf`), dead relays (`b2000a7`), the rehearsal's checker | The first could lack a batch; the others only add | As strict or stricter, by reading |
+| [The floor of `overload-32`](bugs/overload-floor.md) | Yes. 0.7.0 fell on either side of it without IFMA | Stricter with IFMA, and on the total's time. **Looser without**: 39 to 46% in place of 50. Worked out from eight stored reports, it fails the broken leader and passes the rest. On a busy machine without IFMA it passes 44 to 46%, where one run of 0.7.0 served 52% |
 | The shuffle's, the relay's and the box's tests, for the new exchange | The protocol changed | As strict, by reading |
 
 ## A second reading (release 0.7.0)

@@ -1,6 +1,6 @@
 # Five tests failed now and then on a busy machine
 
-**Found by** runs of all tests that a model made with three times more work than cores. Each failed once, and those logs were not kept. Another model then looked for a way to make each fail. No cause that it found is in the product.
+**Found by** runs of all tests that a model made with three times more work than cores. Each failed once, and another model, which did not have those logs, then looked for a way to make each fail. No cause that it found is in the product.
 
 | test | how it was made to fail | cause | fix |
 | --- | --- | --- | --- |

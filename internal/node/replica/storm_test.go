@@ -65,7 +65,7 @@ func storm(t *testing.T, seed uint64) *group {
 	outside.End()
 	g.Run(5 * time.Second)
 	// An office that lacks a replica can need two whole witness offices (restart-waits-for-witness-office).
-	// About one storm in 270 ends so. None of the default ones may.
+	// About one storm in 250 ends so. None of the default ones may.
 	whole := g.wholeWitnessOffices()
 	short := whole == 0 || whole == 1 && lacksOne(g.machines) && seed > defaultSeeds.To
 	if !storm.Damaged() && !outside.Damaged() && g.leader() == replica.NoLeader && (!short || !g.says("witnesses answer")) {
