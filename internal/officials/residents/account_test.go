@@ -89,6 +89,21 @@ func TestAnAddressIsNoFaultAndIsNamedIfItCouldBeRows(t *testing.T) {
 	}
 }
 
+func TestProseIsTakenForRowsOnlyByAnOfficeBetweenTheMarks(t *testing.T) {
+	const head = "id,name,street,office\n1,Al,Mill Rd,NORTH\n2,Di,Mill Rd,SOUTH\n"
+	for street, sound := range map[string]bool{
+		"12, High St\nOldtown, Shire, AB1 2CD": true,
+		"x, NORTH\n4, Bo, y":                   false,
+		"x, SOUTH\n4, Bo, y":                   false,
+		"x, EAST\n4, Bo, y, SOUTH\n5, Cy, z":   false,
+	} {
+		summary, err := Check(t.Context(), List{Reader: strings.NewReader(head + "3,Ann,\"" + street + "\",NORTH\n")})
+		if (err == nil) != sound || sound && !slices.Equal(summary.Joined.Lines, []int{4}) {
+			t.Errorf("%q: got %+v, %v", street, summary, err)
+		}
+	}
+}
+
 func TestNoRowOfAnyTableIsPassedOver(t *testing.T) {
 	for text, want := range map[string]string{
 		"BNC-1\nid\nRSS-3\n":                              "line 1: this looks like a row",

@@ -27,11 +27,12 @@ func (c *csvRows) swallowed(cells []string) (problem string, inner []string) {
 		return "", nil
 	}
 	separator, flat := string(c.csv.Comma), slices.Clone(cells)
+	quoted := make([]string, len(cells)) // only the cells of several lines
 	separated, asInRows := false, c.spaced(cells)
 	for i, cell := range cells {
 		if !broken(cell) {
 			flat[i] = strings.ReplaceAll(cell, separator, " ")
-		} else if strings.Contains(cell, separator) {
+		} else if quoted[i] = cell; strings.Contains(cell, separator) {
 			separated, asInRows = true, asInRows || !isProse(cell, separator)
 		}
 	}
@@ -45,9 +46,14 @@ func (c *csvRows) swallowed(cells []string) (problem string, inner []string) {
 	if !separated || len(rows) < 2 {
 		return "", nil
 	}
+	// The last line ends with the record's own cells, so a known office there shows nothing unless another is between the marks.
+	officeQuoted := slices.ContainsFunc(strings.Split(strings.Join(quoted, separator), "\n"), func(line string) bool {
+		office := t.cell(row{cells: trimRow(strings.Split(line, separator))}, columnOffice)
+		return office != "" && c.offices[office]
+	})
 	for _, r := range rows[1:] {
 		id, office := t.cell(r, columnID), t.cell(r, columnOffice)
-		if asInRows || office != "" && (c.offices[office] || office == t.cell(rows[0], columnOffice)) {
+		if asInRows || office != "" && (officeQuoted && c.offices[office] || office == t.cell(rows[0], columnOffice)) {
 			return fmt.Sprintf("a quotation mark makes one cell of several lines, which read as rows, such as that of %.64q: "+
 				"take out the stray marks, or the line breaks", id), nil
 		}
