@@ -20,15 +20,19 @@ These are single runs on 32 cores of one AMD EPYC with IFMA, which `GODEBUG=cpu.
 | before | yes | quiet | 29.5 | 12.5 | 87 | fails twice |
 | before | yes | busy | 44.7 | 13.3 | 84 | fails twice |
 | before | no | busy | 36.1 | 29.9 | 38 | fails |
-| after | yes | quiet, busy | 100, 99.8 | 23.7, 23.1 | 31, 31 | passes |
-| after | no | busy | 43.5, 44.0 | 38.2, 36.0 | 33, 34 | passes |
-| after | no | quiet | 61.9 | 45.7 | 31 | passes |
+| after | yes | less busy, busy | 100, 99.8 | 23.7, 23.1 | 31, 31 | passes |
+| after | no | busy | 43.5, 44.0, 46.4, 49.2 | 38.2, 36.0, 38.2, 42.0 | 33 to 34 | passes |
+| after | no | less busy | 61.9, 58.1 | 45.7, 43.0 | 31, 32 | passes |
+| 0.7.0 | no | busy, less busy | 52.4, 58.7 | 44.8, 51.0 | 38, 31 | passes |
 
+The runs of 58.1 and 58.7% followed each other. In their profiles the leader's turns took 6.2 s, and 4.7 s in 0.7.0. On a busy machine the new code may serve a tenth fewer; one run of 0.7.0 cannot settle that.
 On quiet machines that have no IFMA, 0.7.0's ballots were worth 38 to 45 s, with a total after 33 s. The code before the fix served 34 to 38% there, with a total after 51 to 97 s.
 
 **What it no longer catches.** Without IFMA, the old floor would have failed any loss of a tenth, as it now and then failed none. The new one takes about a fifth.
 Checks of ballots that become slower slow the audit too, so only the 30% catches those.
 
 **Not taken.** A bound on void runs: right products had 1 to 33, mostly from simulated voters who lag, and the wrong one 2 to 20. The same 34 s on every processor: with IFMA, all the ballots are worth only 23.
+
+The other overloads pass without IFMA as they are. The nearest to its floor of 75% is `surge-across-close`: 92.0% beside 0.7.0's 88.7%, and 80.4% on a busy machine.
 
 **Test.** `TestAnOverloadedOfficeIsHeldToWhatItsProcessorCanDo`.
