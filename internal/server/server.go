@@ -159,7 +159,7 @@ func newServer(dir *setup.Directory, options Options, cores int) (_ *server, err
 		options.Wall = time.Now
 	}
 	s.turns = &turns{
-		manifest: dir.Manifest, self: dir.ID, limits: s.limits, maxFrame: maxFrame(office), started: time.Now(), wall: options.Wall, stopped: make(chan struct{}),
+		manifest: dir.Manifest, self: dir.ID, limits: s.limits, maxFrame: maxFrame(office), steady: newSteady(uptime), wall: options.Wall, stopped: make(chan struct{}),
 		log:    options.Log.With("replica", dir.Manifest.ReplicaName(dir.ID)),
 		voters: map[host.Conn]*transport.WebSocket{}, down: map[federation.ReplicaID]bool{},
 	}

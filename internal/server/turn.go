@@ -48,7 +48,7 @@ type turns struct {
 	peers    *transport.Peers
 	limits   *limits
 	maxFrame int // from a voter who has joined
-	started  time.Time
+	steady   *steady
 	wall     func() time.Time
 	log      *slog.Logger
 	fail     func(error) // stops the server
@@ -85,6 +85,7 @@ func (t *turns) Lock() {
 	asked := t.Now()
 	t.mu.Lock()
 	t.waiting.Add(-1)
+	t.steady.look()
 	t.began = t.Now()
 	t.turnWaits.observe(t.began - asked)
 }
@@ -189,7 +190,7 @@ func (t *turns) replyLater(socket *transport.WebSocket) {
 	}
 }
 
-func (t *turns) Now() time.Duration { return time.Since(t.started) }
+func (t *turns) Now() time.Duration { return t.steady.now() }
 func (t *turns) Wall() time.Time    { return t.wall() }
 func (t *turns) Rand() io.Reader    { return rand.Reader }
 func (t *turns) Log() *slog.Logger  { return t.log }

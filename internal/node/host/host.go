@@ -17,7 +17,7 @@ import (
 // A Host is called only during a turn. No call blocks, and none calls back
 // before it has returned.
 type Host interface {
-	// Now returns the time since some moment, on a clock that never steps.
+	// Now returns the time since some moment, on a clock that never steps and never stands still.
 	Now() time.Duration
 	// Wall returns this machine's time of day, which may be wrong.
 	Wall() time.Time
