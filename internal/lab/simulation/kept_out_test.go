@@ -10,6 +10,8 @@ import (
 	"referendum/internal/base/must"
 	"referendum/internal/lab/known"
 	"referendum/internal/lab/simulation"
+	"referendum/internal/lab/simulation/world"
+	"referendum/internal/node/host"
 	"referendum/protocol"
 	"referendum/shuffle"
 	"referendum/voter"
@@ -135,4 +137,35 @@ func withoutNextOffers(session simulation.Session) simulation.Session {
 			e.Data = protocol.Answer{Body: must.Get(protocol.ParseAnswer(body)).Body}.Frame()
 		}
 	}}
+}
+
+// Nobody is in line, so the silence of the other offices is the only sign.
+func TestNoOtherFaultHidesAnOutageOfTheUplink(t *testing.T) {
+	t.Parallel()
+	const fails, mended = townLastCall - 6*sec, townCloses + 35*sec
+	strike := func(s *simulation.Simulation, fault string, from, lasts time.Duration, machines ...*world.Machine) {
+		for _, m := range machines {
+			s.After(from, func() { s.After(lasts, outages[fault](m)) })
+		}
+	}
+	for name, fault := range map[string]func(*simulation.Simulation){
+		"the first to answer has just restarted": func(s *simulation.Simulation) {
+			strike(s, "kill", mended-3*sec, 3*sec, s.Offices[parent][0])
+			s.Drop = func(e world.Event) bool {
+				return e.Machine.Office == parent && e.Machine.Replica > 0 && e.Message == host.KindPresence && s.Now() > mended && s.Now() < mended+2*sec
+			}
+		},
+		"the office pauses in it":     func(s *simulation.Simulation) { strike(s, "pause", mended-20*sec, 4*sec, s.Offices[leaf]...) },
+		"it is paused as that begins": func(s *simulation.Simulation) { strike(s, "pause", fails, 13*sec, s.Offices[leaf]...) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newTown(t, 1, 200, townCloses)
+			addHonest(s, 40, fails, townLastCall)
+			cutVoters(s, fails, mended)
+			cutUplink(s, fails, mended)
+			fault(s)
+			s.Pass(mended)
+			expectSaved(t, s, s.Voters)
+		})
+	}
 }

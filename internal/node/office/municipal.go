@@ -154,6 +154,7 @@ func (m *municipal) Changed(status replica.Status) {
 func (m *municipal) lead() {
 	n := m.node
 	m.leading = &term{Host: n.host}
+	m.outside.forget()
 	m.runs = run.New(run.Config{Host: m.leading, Signer: n.signer, Roll: m.roll, Box: m.box, Term: m.term, Far: m.outside.RoundTrip})
 	m.line = line.New(line.Config{
 		Host: m.leading, Signer: n.signer, Roll: m.roll, Box: m.box, Log: n.replica, Outbox: &m.outbox, Runs: m.runs,

@@ -1,6 +1,7 @@
 package office
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -11,8 +12,8 @@ import (
 )
 
 // outside implements line.Outside. Any message from another office is a sign of life. When a silence
-// ends, the others say for how long they have been running. It was this office that was cut off if
-// one of them ran and could not be heard.
+// ends, the others say for how long they have been running. It was this office that was cut off, unless
+// every one of them says that it was not running.
 type outside struct {
 	host             host.Host
 	contacts         []federation.ReplicaID
@@ -20,9 +21,11 @@ type outside struct {
 	heard, asked     time.Duration
 	roundTrip, timed time.Duration // and when that was measured
 
-	silence   door.Trouble  // the last that has ended
-	ranBy     time.Duration // a process that has run since then ran through it
-	unexcused bool          // and nobody has yet said where it was meanwhile
+	since     time.Duration          // when the first silence began that has not been judged, or zero
+	lasts     bool                   // one is going on
+	silence   door.Trouble           // the last that has ended
+	ranBy     time.Duration          // a process that has run since then ran through it
+	unexcused []federation.ReplicaID // those who have yet to say where they were meanwhile
 	cut       door.Trouble
 }
 
@@ -45,18 +48,31 @@ func newOutside(h host.Host, m *federation.Manifest, office int) *outside {
 // calling reports whether an answer is owed.
 func (o *outside) calling() bool { return o.host.Now()-o.asked < timing.Unheard }
 
+// notice notes a silence that is going on. Nothing but its judgement takes that back, not even a pause of this process.
+func (o *outside) notice() {
+	if o.calling() && o.host.Now()-o.heard >= timing.Unheard {
+		o.since, o.lasts = cmp.Or(o.since, o.heard), true
+	}
+}
+
+// forget drops a silence that an earlier term has left unjudged. The log says whether it still is.
+func (o *outside) forget() { o.since, o.lasts = 0, false }
+
 func (o *outside) hear(from federation.ReplicaID, kind host.Kind, body []byte) {
 	now := o.host.Now()
-	if o.calling() && now-o.heard >= timing.Unheard {
-		o.judge(o.heard, now-timing.Unheard)
+	if o.notice(); o.lasts {
+		o.judge(now - timing.Unheard)
 	}
 	o.last, o.heard = from, now
 	stamp, ran, ok := parsePong(body)
 	if !ok || kind != host.KindPresence {
 		return
 	}
-	if o.unexcused = false; now-ran <= o.ranBy {
-		o.cut = o.silence
+	o.unexcused = slices.DeleteFunc(o.unexcused, func(id federation.ReplicaID) bool { return id == from })
+	if now-ran <= o.ranBy {
+		o.cut, o.since = o.silence, 0
+	} else if len(o.unexcused) == 0 {
+		o.since = 0
 	}
 	if took := now - stamp; stamp != 0 && took > 0 && took < 2*timing.Unheard {
 		if o.roundTrip != 0 { // it rises slowly, since answers that a silence has held up come all at once
@@ -67,21 +83,22 @@ func (o *outside) hear(from federation.ReplicaID, kind host.Kind, body []byte) {
 }
 
 // judge asks everyone about a silence that has ended.
-func (o *outside) judge(began, ranBy time.Duration) {
-	o.silence, o.ranBy, o.unexcused = door.Trouble{Began: began, Ended: o.host.Now()}, ranBy, true
+func (o *outside) judge(ranBy time.Duration) {
+	o.silence, o.lasts = door.Trouble{Began: o.since, Ended: o.host.Now()}, false
+	o.ranBy, o.unexcused = ranBy, slices.Clone(o.contacts)
 	o.ping(o.contacts...)
 }
 
 // Inherit implements line.Outside. It is not known when the silence ended, so its beginning decides.
 func (o *outside) Inherit(since time.Duration) {
-	o.heard = o.host.Now()
-	o.judge(since, since)
+	o.heard, o.since = o.host.Now(), since
+	o.judge(since)
 }
 
 // RoundTrip implements line.Outside.
 func (o *outside) RoundTrip() time.Duration { return o.roundTrip }
 
-// Call pings whoever spoke last, and everyone while none has for two heartbeats. It does not wait for
+// Call pings whoever spoke last, and everyone while none has for two heartbeats or a silence is unjudged. It does not wait for
 // an answer before the next, so a long round trip makes no silence.
 func (o *outside) Call() (cut door.Trouble, silent time.Duration) {
 	now := o.host.Now()
@@ -90,7 +107,7 @@ func (o *outside) Call() (cut door.Trouble, silent time.Duration) {
 	}
 	switch {
 	case now-o.asked < timing.Heartbeat:
-	case now-o.heard < 2*timing.Heartbeat:
+	case now-o.heard < 2*timing.Heartbeat && o.since == 0:
 		o.ping(o.last)
 	default:
 		if !o.calling() {
@@ -98,15 +115,10 @@ func (o *outside) Call() (cut door.Trouble, silent time.Duration) {
 		}
 		o.ping(o.contacts...)
 	}
-	if o.unexcused && now-o.silence.Ended >= 2*timing.Unheard {
-		o.cut, o.unexcused = o.silence, false
+	if o.notice(); o.since != 0 && !o.lasts && now-o.silence.Ended >= 2*timing.Unheard {
+		o.cut, o.since = o.silence, 0
 	}
-	if o.unexcused {
-		silent = o.silence.Began
-	} else if now-o.heard >= timing.Unheard {
-		silent = o.heard
-	}
-	return o.cut, silent
+	return o.cut, o.since
 }
 
 func (o *outside) ping(to ...federation.ReplicaID) {

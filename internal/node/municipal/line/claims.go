@@ -184,7 +184,9 @@ func (l *Line) unserved(lane int) (requests []federation.Request) {
 func (l *Line) callRoll(now time.Time) {
 	g := &l.ledger
 	for lane := range (l.hours.complete &^ l.heard()).All() {
-		if l.wakeBy(l.heardBy(lane), now); !now.Before(l.heardBy(lane)) && l.slowLinesAreBack() {
+		// A silence that began after that time takes no hearing back, so it must be judged first.
+		unsure := l.blackout.isSilent() && !l.silentSince(l.heardBy(lane))
+		if l.wakeBy(l.heardBy(lane), now); !now.Before(l.heardBy(lane)) && l.slowLinesAreBack() && !unsure {
 			g.heardTo = latest(g.heardTo, l.lastCall(lane))
 		}
 	}
