@@ -14,10 +14,12 @@ That would take back the promise that any one holder will do, for a lie by a who
 
 **Two devices with a question each** (*two-devices-different-questions*). A credential has one seat in a run. To serve both, the final batch would have to run once for each question. Each further run risks a dropout that voids it for everyone, and one voter could ask for 32, so it was not built.
 
-**What the random close still finds** (*rare-closes-strand*). [oracle.md](oracle.md) has the seeds whose causes are not found. Those that are known need the voters' network to fail near last call.
+**What the random close still finds** (*rare-closes-strand*). The known causes need the voters' network to fail near last call.
 Punctual voters who are cut from a batch that needs its latecomers are stranded, since that batch cannot be run again after the closing time. To keep the latecomers for it would let voters in whom the closing time has refused.
 An outage that begins just as a batch is sent its receipts goes unseen, since a door does not watch a connection that it has closed. That could be mended.
-And the word of one or two who get back before the closing time is not taken, nor does any word hold past it if most of the line stayed whole, or a few liars could let every latecomer in.
+And no word holds past the closing time unless those who give it outnumber the line, or a few liars could let every latecomer in.
+
+**The last joins before a failover** (*failover-forgets-last-joins*). To forget nobody, every join would have to be in the log before its voter is told that it waits. That is a signed request for each voter, where most are served within seconds and need none. It was not built.
 
 ## One liar among three replicas
 

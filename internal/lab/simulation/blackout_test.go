@@ -209,6 +209,24 @@ func TestAFailoverForgetsNobodyWhoLeftTheLine(t *testing.T) {
 	}
 }
 
+// They give up while the office is down, and its log has yet to hear of them.
+func TestAFailoverForgetsNobodyWhoHadJustJoined(t *testing.T) {
+	known.Bug(t, "failover-forgets-last-joins", "0 voters not served, want 0 and 12")
+	t.Parallel()
+	const closes, fails = 5 * time.Minute, 20 * time.Second
+	s := newTown(t, 1, 200, closes)
+	for _, v := range addHonest(s, 12, fails-3*time.Second, fails-2*time.Second) {
+		s.After(fails+time.Second, v.Quit)
+	}
+	s.Pass(fails)
+	for _, m := range s.Offices[leaf] {
+		s.After(5*time.Second, outages["kill"](m))
+	}
+	s.Pass(closes - fails)
+	finishVote(t, s)
+	expectSeal(t, s, 0, 0, 12)
+}
+
 // The office had heard everyone before it went down, so it has nobody to guess at.
 func TestAnOutageAfterTheRollCallLeavesNobodyUncounted(t *testing.T) {
 	t.Parallel()
@@ -303,6 +321,16 @@ func TestAnOutageOverLastCallLetsNoLyingLatecomerIn(t *testing.T) {
 		finishVote(t, s)
 		expectNoneSaved(t, liars)
 	}
+}
+
+// Nobody is in line, so the office gets just what it gets if the voters' network fails from before last call until the first of them.
+func TestLiarsCannotFeignAnOutageAtAnEmptyOffice(t *testing.T) {
+	known.Bug(t, "liars-after-outage-over-last-call", "a latecomer has voted")
+	t.Parallel()
+	s := newTown(t, 1, 200, townCloses)
+	liars := lateLiars(s, arriving(s, townCloses-2*time.Second, 20*time.Millisecond))
+	finishVote(t, s)
+	expectNoneSaved(t, liars)
 }
 
 // No door sees this voter until 2 s after last call, when the final batch has long been mixed.

@@ -43,6 +43,7 @@ type blackout struct {
 	over     time.Duration // when everyone whom the last blackout kept out has joined
 
 	lull    lull
+	line    int             // the most who have been connected since a voter last spoke, if one has gone
 	manned  time.Duration   // when the line last had enough voters to show a blackout
 	keptOut []time.Duration // when the last few newcomers began, if each says that it was kept out
 	rumour  door.Trouble    // trouble for which there is only their word

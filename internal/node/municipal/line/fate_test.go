@@ -44,6 +44,7 @@ func TestTheFateOfALanesLastRun(t *testing.T) {
 		"but was run again once":             {lastRun{leftOut: true, answered: true, again: true, possible: true}, holdBack},
 		"until nobody else is expected":      {lastRun{settled: true, leftOut: true, answered: true, again: true, possible: true}, recall},
 		"a voter who stayed is left out":     {lastRun{settled: true, leftOut: true, answered: true, possible: true}, recall},
+		"another run has been called back":   {lastRun{settled: true, leftOut: true, answered: true, recalled: true, possible: true}, holdBack},
 		"with enough others for a batch":     {lastRun{settled: true, leftOut: true, answered: true, enough: true, possible: true}, goOn},
 		"unless that would lose its members": {lastRun{settled: true, leftOut: true, answered: true}, goOn},
 	} {

@@ -62,6 +62,7 @@ type lastRun struct {
 	leftOut  bool // a voter is waiting who has stayed since last call
 	answered bool // its members have, so that they can be seated again at once
 	again    bool // some of them have had a run given up before
+	recalled bool // another of the lane just has, and its voters are coming back
 	possible bool // there is time to run it again, and its members would answer
 	costly   bool // but too few of those who are here would be left after the closing time
 }
@@ -78,6 +79,8 @@ func (r lastRun) fate() fate {
 	switch {
 	case r.enough || !r.possible:
 		return goOn
+	case r.recalled:
+		return holdBack
 	case r.leftOut && r.answered && !r.costly && (r.settled || !r.again):
 		return recall
 	case !r.settled:
@@ -102,7 +105,7 @@ func (l *Line) finishRuns(now time.Time) {
 		}
 		r := l.describe(b, lane, now)
 		if !r.enough {
-			held = append(held, l.backingUp(lane)...)
+			held = append(held, l.backingUp(lane, r.fate() != goOn)...)
 		}
 		switch r.fate() {
 		case holdBack:
@@ -113,7 +116,7 @@ func (l *Line) finishRuns(now time.Time) {
 	}
 	for _, b := range l.batches {
 		switch {
-		case b.outcome != nil && !slices.Contains(held, b):
+		case b.outcome != nil && (b.abandoned || !slices.Contains(held, b)):
 			l.end(b, *b.outcome)
 		case b.outcome == nil && !b.ended && b.lanes&l.hours.stopped != 0:
 			l.abandon(b)
@@ -121,29 +124,24 @@ func (l *Line) finishRuns(now time.Time) {
 	}
 }
 
-// backingUp returns the batches of a lane if one of them is still to be mixed, and has less than a
-// reserve. Should that lose too many, its voters will need one of the others to be run again.
-func (l *Line) backingUp(lane int) []*batch {
+// backingUp returns the batches of a lane if one of them has less than a reserve, and is still to be mixed
+// or may be run again. Should that lose too many, its voters will need one of the others.
+func (l *Line) backingUp(lane int, again bool) []*batch {
 	batches := slices.DeleteFunc(slices.Clone(l.batches), func(b *batch) bool { return b.ended || !b.spends().Has(lane) })
-	if slices.ContainsFunc(batches, func(b *batch) bool { return b.outcome == nil && b.wanting[lane] < l.policy.reserve() }) {
+	if slices.ContainsFunc(batches, func(b *batch) bool { return (again || b.outcome == nil) && b.wanting[lane] < l.policy.reserve() }) {
 		return batches
 	}
 	return nil
 }
 
-// lastBatch returns the latest batch of a lane that can still be run again. There is none
-// if one has been given up already, since its voters are coming back.
-func (l *Line) lastBatch(lane int) (last *batch) {
-	for _, b := range l.batches {
-		switch {
-		case !b.lanes.Has(lane) || b.short.Has(lane):
-		case b.abandoned:
-			return nil
-		case !b.ended:
-			last = b
+// lastBatch returns the latest batch of a lane that can still be run again, if any.
+func (l *Line) lastBatch(lane int) *batch {
+	for _, b := range slices.Backward(l.batches) {
+		if !b.ended && b.spends().Has(lane) {
+			return b
 		}
 	}
-	return last
+	return nil
 }
 
 func (l *Line) describe(b *batch, lane int, now time.Time) lastRun {
@@ -151,20 +149,18 @@ func (l *Line) describe(b *batch, lane int, now time.Time) lastRun {
 	if !l.hours.called.Has(lane) {
 		r.settled = !l.awaits().Has(lane)
 	}
-	// A bare floor will do only if it starts at once, so that this run can still back it up.
-	batch := l.policy.reserve()
-	if l.hours.final.Has(lane) {
-		batch = l.manifest.Mixing.Floor
-	}
+	// A bare floor will not do until it has started, since only then does this run wait to back it up.
+	reserve := l.policy.reserve()
 	for v, wanted := range l.unplaced(federation.Lane(lane)) {
 		if wanted&l.inTime(v) != 0 {
 			left++
 		}
-		if r.leftOut = r.leftOut || l.stayed(v).Has(lane); left == batch {
+		if r.leftOut = r.leftOut || l.stayed(v).Has(lane); left == reserve {
 			return lastRun{enough: true}
 		}
 	}
 	r.enough = !r.leftOut && l.absent(lane) == 0 && l.absentExactly(lane) == 0
+	r.recalled = slices.ContainsFunc(l.batches, func(other *batch) bool { return other.abandoned && (other.lanes &^ other.short).Has(lane) })
 	r.again, r.possible, r.costly = l.voids(b) > 0, l.canRerun(b, now), !l.keepsFloor(b, now)
 	return r
 }

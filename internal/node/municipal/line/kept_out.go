@@ -21,8 +21,8 @@ const shutOut = 2*timing.Stagger - timing.Slack
 // A lull is a span in which no voter spoke. It may have been a blackout.
 type lull struct {
 	door.Trouble
-	empty   bool // the line had too few voters for their connections to show one
-	keptOut int  // how many say that it was
+	line    int // how many were connected in it
+	keptOut int // how many say that they could not be
 }
 
 // over returns when the first whom it kept out have joined. Later, liars could point at any quiet moment.
@@ -31,13 +31,14 @@ func (u lull) over() time.Duration { return u.Ended + timing.DialWait + timing.R
 // noteLull notes the one that a voter's frame has just ended, if any.
 func (l *Line) noteLull() {
 	b, now := &l.blackout, l.Host.Now()
-	next := lull{Trouble: door.Trouble{Began: max(b.spoke, b.elected), Ended: now}}
-	if now-next.Began < shutOut {
+	next := lull{Trouble: door.Trouble{Began: max(b.spoke, b.elected), Ended: now}, line: max(b.line, len(l.stays))}
+	if b.line = 0; now-next.Began < shutOut {
 		return
 	}
-	if next.empty = len(l.stays) < witnesses && now-b.manned >= shutOut; next.empty {
-		next.Began = max(next.Began, b.manned)
-	} else {
+	if len(l.stays) < witnesses && now-b.manned >= shutOut {
+		next.Began, next.line = max(next.Began, b.manned), len(l.stays)
+	}
+	if next.line > 0 {
 		next.Began = max(next.Began, now-timing.Unacked-timing.MostBeat) // a longer one would have cost the line its connections
 	}
 	// A gap between latecomers must not hide the one that kept punctual voters out.
@@ -54,6 +55,9 @@ func (l *Line) hearNewcomer(v *voter) {
 		return
 	}
 	waited := v.waited - v.pace.RoundTrip*5/2
+	if l.inTime(v) != v.lanes {
+		waited -= v.pace.RoundTrip * 3 / 2 // its door has had it join a second time
+	}
 	if slices.ContainsFunc(slices.Collect(v.lanes.All()), func(lane int) bool { return v.began.Before(l.opens(lane)) }) {
 		waited = 0 // it came before the opening
 	}
@@ -62,23 +66,23 @@ func (l *Line) hearNewcomer(v *voter) {
 	}
 }
 
-// explainLull has the office wait for the others once a few say that they were kept out in the last lull. Only
-// if it had no line then, and so cannot know better, does it go on taking their word after the closing time.
+// explainLull has the office wait for the others once a few say that they were kept out in the last lull. It
+// goes on taking a voter's word after the closing time only if they outnumber its line, and so it cannot know better.
 func (l *Line) explainLull(waited time.Duration, lanes federation.Lanes) {
 	u, now := &l.blackout.lull, l.Host.Now()
 	if waited < shutOut || now-waited > u.Ended-timing.Stagger || now >= u.over() || !l.madeUp() {
 		return
 	}
-	if u.keptOut++; u.keptOut != witnesses {
-		return
-	}
-	since := u.Began - timing.Stagger                // for dials that were made just before it, and died in it
-	punctual := l.calledBy(l.timeOf(u.Began), lanes) // the lanes whose voters it may have kept out
-	if punctual != 0 {
+	u.keptOut++
+	// After a last call there is no time to wait for more of them.
+	believed := u.keptOut > u.line && (u.keptOut >= witnesses || l.hours.called != 0)
+	began, open := l.timeOf(u.Began), l.office.Lanes()&^l.Box.Closed()
+	since := u.Began - timing.Stagger // for dials that were made just before it, and died in it
+	if (believed || u.keptOut == witnesses) && l.calledBy(began, lanes) != 0 {
 		l.spreadRumour(since)
 	}
-	if u.empty && punctual == lanes {
-		l.doubtHearing(l.timeOf(u.Began))
+	if believed && l.calledBy(began, open) == open { // time is made up in every lane, whichever they want
+		l.doubtHearing(began)
 		l.makeUp(since)
 	}
 }

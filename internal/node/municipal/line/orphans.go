@@ -17,6 +17,7 @@ func (l *Line) orphan(at int) {
 		if v.door != at {
 			continue
 		}
+		v.orphaned = true
 		l.expect(timing.Regather)
 		l.await(v, timing.WayBack(timing.Unnoticed, l.breadth()))
 		if l.isOwed(v.index) {

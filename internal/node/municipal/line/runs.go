@@ -118,7 +118,9 @@ func (l *Line) obeyRuns() {
 func (l *Line) drop(voters []*voter, cut bool) {
 	for _, v := range voters {
 		v.batch.wanting.add(v.lanes, -1)
-		l.strike(v, cut)
+		if !v.orphaned {
+			l.strike(v, cut)
+		}
 		l.lose(v)
 		l.awaitDropped(v, cut)
 		l.become(v, gone)

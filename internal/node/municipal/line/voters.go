@@ -44,6 +44,7 @@ type voter struct {
 
 	member   shuffle.RunID    // the last run whose entry has it as a member
 	quit     bool             // it has said goodbye
+	orphaned bool             // its door has failed
 	unsure   bool             // it may have answered a run before this stay
 	reopened federation.Lanes // extended after it may have been refused them
 	told     federation.Lanes // those whose receipts it has been sent
@@ -104,7 +105,7 @@ func (l *Line) genuine(from int, a *door.Arrival) bool {
 
 // leave deals with a voter whose connection is gone.
 func (l *Line) leave(v *voter) {
-	if len(l.stays) >= witnesses {
+	if l.blackout.line = max(l.blackout.line, len(l.stays)); len(l.stays) >= witnesses {
 		l.blackout.manned = l.Host.Now()
 	}
 	delete(l.stays, v.stay)
