@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -20,7 +21,7 @@ func (s *Session) deny(lanes federation.Lanes, why error) {
 
 // conclude ends a visit that wants nothing more. One replica's word must not end a
 // ballot, so a voter who was refused first asks another. The leader speaks through every
-// door, so one who has answered a run goes round the replicas until a refusal is seconded.
+// door, so one who may have answered a run goes round the replicas until a refusal is seconded.
 func (s *Session) conclude() {
 	d := &s.dialer
 	if d.close(); len(s.denied) > 0 && s.doubted == nil {
@@ -33,12 +34,12 @@ func (s *Session) conclude() {
 	s.wallet.retire(func(*Token) bool { return true })
 	s.changed = s.changed || s.unsure
 	s.done = true
-	for referendum := range s.denied {
+	for referendum, why := range s.denied {
 		code, seconded := s.seconded[referendum]
-		switch answers := s.wallet.answers(referendum); {
+		switch {
 		case !seconded:
-			s.done = s.done && answers == 0
-		case code != protocol.Served || answers < maxStubs: // or the token that counts may have had no room
+			s.done = s.done && !s.needsSecond(referendum, why)
+		case code != protocol.Served || s.wallet.answers(referendum) < maxStubs: // or the token that counts may have had no room
 			s.wallet.forget(referendum)
 		}
 	}
@@ -50,15 +51,22 @@ func (s *Session) conclude() {
 	}
 }
 
+// needsSecond reports whether a refusal leaves a ballot that may count. A token of 0.7.0 may have been drawn
+// for a question that opens much later, and nobody seconds that refusal.
+func (s *Session) needsSecond(referendum int, why error) bool {
+	refusal, _ := errors.AsType[protocol.Refusal](why)
+	return s.wallet.answers(referendum) > 0 || s.wallet.othersMayCount(referendum) && refusal.Code != protocol.NotOpen
+}
+
 func (s *Session) askAgain(pause time.Duration) {
 	s.doubted, s.denied, s.dialer.dialAt = s.denied, map[int]error{}, s.now+pause
 	s.dialer.found()
 }
 
-// mayCount reports whether a token has answered a run in a referendum whose refusal is in doubt.
+// mayCount reports whether a token may have answered a run in a referendum whose refusal is in doubt.
 func (s *Session) mayCount() bool {
-	for referendum := range s.doubted {
-		if s.wallet.answers(referendum) > 0 {
+	for referendum, why := range s.doubted {
+		if s.needsSecond(referendum, why) {
 			return true
 		}
 	}

@@ -143,3 +143,35 @@ func TestAfterAnAnswerOnlyASecondedRefusalMeansNotSaved(t *testing.T) {
 		}
 	}
 }
+
+func TestAVisitAsksUntilItKnowsWhetherABallotCounts(t *testing.T) {
+	for name, lose := range lostAnswers {
+		d := newDesk()
+		d.offerRun()
+		lose(d)
+		d.visit()
+		for range 3 { // added doors second nothing
+			if d.refuse(protocol.Closed); d.Done() {
+				t.Fatalf("%s: the visit ends with %+v", name, d.Results())
+			}
+			d.now += 2 * time.Second
+			d.note(d.Timer(d.now))
+		}
+		if d.second(protocol.Closed); !d.Done() || d.Results()[rail].State != voter.NotSaved {
+			t.Errorf("%s: %+v", name, d.Results())
+		}
+	}
+}
+
+func TestAnOldTokenForALaterQuestionHoldsNoVisit(t *testing.T) {
+	d := newDesk()
+	d.offerRun()
+	d.wallet = unnoted(d.wallet)
+	d.visit()
+	for range 2 {
+		d.say(protocol.Refusal{Code: protocol.NotOpen, RetryAfter: 24 * time.Hour}.Frame(lanvale.Signer(home, 0)))
+	}
+	if !d.Done() {
+		t.Errorf("the visit goes on with %+v", d.Results())
+	}
+}

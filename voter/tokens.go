@@ -79,6 +79,10 @@ func (w *Wallet) MayCount(referendum int) bool {
 	if t := w.token(referendum); t != nil {
 		return t.Receipt == nil && t.Refused == 0 && t.Choice != NoChoice
 	}
+	return w.othersMayCount(referendum)
+}
+
+func (w *Wallet) othersMayCount(referendum int) bool {
 	return slices.ContainsFunc(w.Others, func(t Token) bool { return t.Referendum == referendum && t.Choice != NoChoice })
 }
 
