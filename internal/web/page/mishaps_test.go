@@ -55,6 +55,7 @@ func (s *polling) mishaps() []mishap {
 		{"a browser that is ended keeps its gathering", s.endBrowser},
 		{"another tab's vote has no notice to remove", s.removeLiveNotice},
 		{"a household declares its work", s.declareHousehold},
+		{"a hidden tab keeps dialling", s.dialWithoutChainedTimers},
 	}
 }
 
@@ -390,6 +391,27 @@ func (s *polling) joinWithoutTimers(t *testing.T) {
 			send(frame) { window.joined ||= frame[0] == %d; super.send(frame); }
 		}`, protocol.KindJoin))
 	p.until("window.joined")
+}
+
+// dialWithoutChainedTimers looks for a timer that one of the client's has set. Chromium holds up such chains in a hidden tab.
+func (s *polling) dialWithoutChainedTimers(t *testing.T) {
+	p := s.openFallible(t, s.newBrowser(t), outOfReach, `{
+		const plain = setTimeout;
+		let waking = false;
+		window.setTimeout = (work, ms) => {
+			window.chained ||= waking;
+			if (!new Error().stack.includes("scheduleTimeoutEvent")) return plain(work, ms);
+			return plain(() => { waking = true; window.woken++; try { work(); } finally { waking = false; } }, ms);
+		};
+	}`)
+	p.signIn(s.Resident().Code())
+	p.voteNo()
+	p.at("wait")
+	p.run("window.woken = 0")
+	p.until("window.woken >= 3")
+	if evaluate[bool](p, "window.chained") {
+		t.Error("the page has a chain of timers")
+	}
 }
 
 func (p *tab) freeOfLocks() {

@@ -39,6 +39,7 @@ async function load() {
   const bar = element("progress", { id: "loaded", max: `${settings.download}`, value: "0" });
   part("loading").replaceChildren(element("label", { for: "loaded", class: "quiet" }, text("loading")), bar);
   const go = new Go();
+  unchainTimers(go);
   const [manifest, { instance }] = await Promise.all([
     download("manifest", bar).then((body) => new Response(body).arrayBuffer()),
     download("client.wasm.gz", bar).then((body) => WebAssembly.instantiateStreaming(
@@ -50,6 +51,31 @@ async function load() {
   const fingerprint = await referendumClient.open(manifest, settings.bridge ? new URL("bridge/", location.href).href : "https://", shelf, engine, scratchShelf);
   loaded = referendumClient;
   onLoad(fingerprint);
+}
+
+/**
+ * Go sets each timer in the callback of the one before, and in a hidden tab Chromium runs such a chain once
+ * a minute. So the client is woken by a message, which ends the chain. Go's loader has no hook for that.
+ * @param {Go} go
+ */
+function unchainTimers(go) {
+  /** @type {(() => void)[]} */
+  const due = [];
+  const { port1, port2 } = new MessageChannel();
+  port1.onmessage = () => due.shift()?.();
+  const imports = go.importObject.gojs, name = "runtime.scheduleTimeoutEvent";
+  const schedule = /** @type {(stack: number) => void} */ (imports[name]);
+  imports[name] = (/** @type {number} */ stack) => {
+    const plain = setTimeout;
+    /** @type {(wake: () => void, ms: number) => number} */
+    const unchained = (wake, ms) => plain(() => port2.postMessage(due.push(wake)), ms);
+    Object.assign(window, { setTimeout: unchained });
+    try {
+      schedule(stack);
+    } finally {
+      window.setTimeout = plain;
+    }
+  };
 }
 
 /**
