@@ -56,6 +56,8 @@ func (s *polling) mishaps() []mishap {
 		{"another tab's vote has no notice to remove", s.removeLiveNotice},
 		{"a household declares its work", s.declareHousehold},
 		{"a hidden tab keeps dialling", s.dialWithoutChainedTimers},
+		{"a browser that is ended keeps its numbers", s.keepNumbers},
+		{"a housemate ends no join near last call", s.keepJoinAtLastCall},
 	}
 }
 
@@ -461,16 +463,19 @@ func (s *polling) discardWithCode(t *testing.T) {
 }
 
 // endBrowser loses the notes, as a browser does that is killed in the seconds before it writes them.
+// unwritten is a script for a browser that is ended before it has written its notes.
+const unwritten = `{
+	const notes = Object.create({
+		getItem(name) { return this[name] ?? null; },
+		setItem(name, note) { this[name] = note; },
+		removeItem(name) { delete this[name]; },
+	});
+	Object.defineProperty(window, "localStorage", {value: notes});
+}`
+
 func (s *polling) endBrowser(t *testing.T) {
 	b := s.newBrowser(t)
-	first := s.openFallible(t, b, `{
-		const notes = Object.create({
-			getItem(name) { return this[name] ?? null; },
-			setItem(name, note) { this[name] = note; },
-			removeItem(name) { delete this[name]; },
-		});
-		Object.defineProperty(window, "localStorage", {value: notes});
-	}`)
+	first := s.openFallible(t, b, unwritten)
 	s.waitForGathering(first, s.Resident())
 	first.close()
 	p := s.openFallible(t, b, `const erase = Cache.prototype.delete;
@@ -484,6 +489,42 @@ func (s *polling) endBrowser(t *testing.T) {
 	p.keepsNothing()
 	if evaluate[bool](p, "window.late") {
 		t.Error("the vote's end was shown while it could still be listed again")
+	}
+}
+
+func (s *polling) keepNumbers(t *testing.T) {
+	b := s.newBrowser(t)
+	first := s.openFallible(t, b, unwritten)
+	s.waitForGathering(first, s.Resident())
+	first.click("#forget")
+	first.click("#leave")
+	first.at("code")
+	first.signIn(s.Resident().Code())
+	first.voteNo()
+	first.says("yours is vote 2")
+	first.close()
+	p := s.openFallible(t, b, outOfReach)
+	p.says("Vote 1 is waiting for its code")
+	p.says("Vote 2 is")
+}
+
+func (s *polling) keepJoinAtLastCall(t *testing.T) {
+	p := s.openFallible(t, s.newBrowser(t))
+	p.until(`about.textContent.includes("Fingerprint")`)
+	p.run(`const {vote} = referendumClient;
+		window.tries = 0;
+		referendumClient.vote = (code, shelf, report, ...rest) => (tries++, vote(code, shelf, (progress) => {
+			if (progress.stage == "queued") window.named = progress.lastCall;
+			report({...progress, lastCall: Date.now() + progress.skew + 5000});
+		}, ...rest))`)
+	for range 2 {
+		p.castAndHide(s.Resident().Code())
+	}
+	p.until("window.named > 0")
+	p.run(`import("./casting.js").then(async ({tend}) => { await tend(); setTimeout(() => window.tended = true, 1000); })`)
+	p.until("window.tended")
+	if tries := evaluate[int](p, "tries"); tries != 2 {
+		t.Errorf("two votes took %d tries", tries)
 	}
 }
 

@@ -84,6 +84,8 @@ interface Progress {
   skew: number;
   /** Ballots have left the device and may count, so it is too late to withdraw them. */
   binding: boolean;
+  /** The first of the chosen questions, without any extension. */
+  lastCall?: number;
 }
 
 interface Problem { key: string; detail: string }

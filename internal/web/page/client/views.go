@@ -65,7 +65,8 @@ type progressView struct {
 	Saved     int    `json:"saved"` // ballots of this visit that have their receipts
 	Gathering int64  `json:"gathering"`
 	Skew      int64  `json:"skew"`
-	Binding   bool   `json:"binding"` // ballots have left the device, and may count
+	Binding   bool   `json:"binding"`  // ballots have left the device, and may count
+	LastCall  int64  `json:"lastCall"` // the first of the chosen questions, without any extension
 }
 
 type checkView struct {

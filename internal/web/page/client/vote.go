@@ -152,6 +152,16 @@ func choicesFrom(pairs js.Value) voter.Choices {
 	return choices
 }
 
+func (v *visit) lastCall() (first int64) {
+	m := v.config.Manifest
+	for referendum := range v.config.Choices {
+		if at := milliseconds(m.Referenda[referendum].Closes.Add(-m.Mixing.LastCall)); first == 0 || at < first {
+			first = at
+		}
+	}
+	return first
+}
+
 func (v *visit) reportTo(report js.Value) func(voter.Progress) {
 	saved, binding := 0, v.binding
 	return func(p voter.Progress) {
@@ -170,7 +180,7 @@ func (v *visit) reportTo(report js.Value) func(voter.Progress) {
 			stage = "early"
 		}
 		if shown {
-			report.Invoke(plain(progressView{stage, p.Count, p.Needed, saved, milliseconds(p.Gathering), v.skew, binding}))
+			report.Invoke(plain(progressView{stage, p.Count, p.Needed, saved, milliseconds(p.Gathering), v.skew, binding, v.lastCall()}))
 		}
 	}
 }

@@ -28,6 +28,8 @@ const awakeBeforeMs = 10 * 60_000;
 const freshMs = 2000;
 /** How often a casting that has come to a halt is tried again. */
 const retryMs = 10_000;
+/** From this long before last call a vote in line is left alone. A new try might begin too late to be waited for. */
+const settledMs = 60_000;
 
 /** @type {Map<string, Casting>} those that have not ended, by wallet */
 export const castings = new Map();
@@ -59,8 +61,8 @@ function changed() {
 export async function cast(wallet, code, choices, gathering) {
   const listed = waiting(wallet);
   await enter(wallet, code, gathering); // first, so that no stored vote is missing from the ledger
-  await change(wallet, (referendum, shelf) => referendum.keep(code, shelf, choices)).catch((error) => {
-    if (!listed) strike(wallet);
+  await change(wallet, (referendum, shelf) => referendum.keep(code, shelf, choices)).catch(async (error) => {
+    if (!listed) await strike(wallet);
     throw error;
   });
 }
@@ -159,7 +161,7 @@ export function forgetCode(wallet) {
 export function dismiss(wallet) {
   castings.get(wallet)?.attempt.abort();
   castings.delete(wallet);
-  strike(wallet);
+  void strike(wallet);
   changed();
 }
 
@@ -263,7 +265,8 @@ export async function tend() {
     void run(wallet, false);
   }
   for (const [wallet, casting] of castings) {
-    if (casting.progress.stage === "queued" && !casting.error && casting.household < household()) void run(wallet);
+    const { stage, lastCall = 0, skew } = casting.progress;
+    if (stage === "queued" && !casting.error && casting.household < household() && lastCall - skew - Date.now() > settledMs) void run(wallet);
   }
   underWay = await turns();
   changed();

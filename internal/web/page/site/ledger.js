@@ -92,8 +92,11 @@ export async function codeOf(wallet) {
  */
 export async function enter(wallet, code, gathering, wanted = () => true) {
   const note = forgotten(wallet) ? "" : waiting(wallet) && await codeOf(wallet) ? noteOf(wallet) : await cover(wallet, code);
-  const forAll = note === recall("local", codePrefix + wallet) || (note !== "" && gathering > 0 && await keepCopy(wallet, { note, gathering }));
-  if (wanted()) list(wallet, gathering, note, forAll);
+  const forAll = note === recall("local", codePrefix + wallet) || (note !== "" && gathering > 0 && await keepCopy(wallet, "copy", { note, gathering }));
+  if (!wanted()) return;
+  const listed = waiting(wallet);
+  const entry = list(wallet, gathering, note, forAll);
+  if (!listed) void keepCopy(wallet, "entry", entry); // to wait would let a tab take up a vote that has no choices yet
 }
 
 /**
@@ -105,10 +108,12 @@ export async function enter(wallet, code, gathering, wanted = () => true) {
 function list(wallet, gathering, note, forAll) {
   const all = entries();
   const number = all.get(wallet)?.number ?? Math.max(0, ...[...all.values()].map((other) => other.number)) + 1;
-  write(wallet, { number, time: waiting(wallet)?.time ?? Date.now(), gathering });
-  if (!note || forgotten(wallet)) return;
+  const entry = { number, time: waiting(wallet)?.time ?? Date.now(), gathering };
+  write(wallet, entry);
+  if (!note || forgotten(wallet)) return entry;
   remember("session", codePrefix + wallet, forAll ? undefined : note);
   if (forAll) remember("local", codePrefix + wallet, note);
+  return entry;
 }
 
 /**
@@ -125,14 +130,9 @@ function write(wallet, entry) {
  * @param {string} wallet
  */
 export function forget(wallet) {
-  dropCode(wallet);
-  remember("local", forgottenPrefix + wallet, "yes");
-}
-
-/** @param {string} wallet */
-function dropCode(wallet) {
   dropNotes(wallet);
-  void erase(wallet);
+  void erase(wallet, true);
+  remember("local", forgottenPrefix + wallet, "yes");
 }
 
 /** @param {string} wallet */
@@ -147,15 +147,17 @@ function dropNotes(wallet) {
  */
 export function end(wallet, outcome) {
   const entry = waiting(wallet);
-  dropCode(wallet);
+  dropNotes(wallet);
+  void erase(wallet);
   if (entry) write(wallet, { ...entry, outcome, ended: Date.now() });
 }
 
 /** @param {string} wallet */
-export function strike(wallet) {
-  dropCode(wallet);
+export async function strike(wallet) {
+  dropNotes(wallet);
   unstored.delete(wallet);
   for (const prefix of [entryPrefix, forgottenPrefix]) remember("local", prefix + wallet, undefined);
+  await erase(wallet);
 }
 
 /**
@@ -164,11 +166,25 @@ export function strike(wallet) {
  */
 export async function openLedger() {
   tidy();
-  for (const [wallet, { note, gathering }] of await copies()) {
+  for (const [wallet, entry] of await copies("entry")) restore(wallet, entry);
+  for (const [wallet, { note, gathering }] of await copies("copy")) {
     const lost = () => !codedForAll(wallet) && !forgotten(wallet) && !entries().get(wallet)?.outcome;
     if (lost() && await uncover(wallet, note).catch(() => "") && lost()) list(wallet, gathering, note, true);
   }
   await sweep(async (wallet) => await busy(wallet) || coded().includes(wallet) || Math.abs(Date.now() - (waiting(wallet)?.time ?? 0)) < expectedBackMs);
+}
+
+/**
+ * Lists a vote under the number that its voter was told, in place of any earlier one that had it.
+ * @param {string} wallet
+ * @param {Entry} entry
+ */
+function restore(wallet, entry) {
+  if ((entries().get(wallet)?.time ?? -Infinity) >= entry.time) return;
+  for (const [other, { number, time }] of entries()) {
+    if (other !== wallet && number === entry.number && time < entry.time) void strike(other);
+  }
+  write(wallet, entry);
 }
 
 /** Deletes the codes that are no longer to be kept, and the entries that have been shown long enough. */
@@ -177,6 +193,6 @@ export function tidy() {
     if (!waiting(wallet) || forgotten(wallet)) dropNotes(wallet);
   }
   for (const [wallet, { ended }] of entries()) {
-    if (ended && Math.abs(Date.now() - ended) > shownAfterMs) strike(wallet);
+    if (ended && Math.abs(Date.now() - ended) > shownAfterMs) void strike(wallet);
   }
 }

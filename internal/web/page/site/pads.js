@@ -3,13 +3,12 @@
 // which is a file of its own and is gone once deleted.
 //
 // Nor are notes safe until seconds after they are written. So one that a vote depends on has a
-// copy beside its pad, which is written at once and erased with it.
+// copy beside its pad, which is written at once and erased with it. So has the vote's entry in the ledger.
 
 import settings from "./settings.js";
 
 const cacheName = "pads";
 const marker = "padded ";
-const copySuffix = "-copy";
 /** A pad is written before the note that needs it. */
 const graceMs = 5000;
 
@@ -51,28 +50,34 @@ export async function uncover(wallet, note) {
   return pad ? new TextDecoder().decode(mask(Uint8Array.from(bytes), new Uint8Array(await pad.arrayBuffer()))) : "";
 }
 
-/** @typedef {{ note: string, gathering: number }} Copy */
+/** @typedef {{ copy: { note: string, gathering: number }, entry: import("./ledger.js").Entry }} Copies by the end of their names */
 
 /**
  * Keeps a copy of a note until the wallet's pads are erased, and reports whether that worked.
+ * @template {keyof Copies} Kind
  * @param {string} wallet
- * @param {Copy} copy
+ * @param {Kind} kind
+ * @param {Copies[Kind]} copy
  */
-export async function keepCopy(wallet, copy) {
+export async function keepCopy(wallet, kind, copy) {
   try {
-    await (await caches.open(cacheName)).put(`${root}${wallet}/${Date.now()}${copySuffix}`, new Response(JSON.stringify(copy)));
+    await (await caches.open(cacheName)).put(`${root}${wallet}/${Date.now()}-${kind}`, new Response(JSON.stringify(copy)));
     return true;
   } catch {
     return false;
   }
 }
 
-/** @returns {Promise<[wallet: string, Copy][]>} the oldest first */
-export async function copies() {
+/**
+ * @template {keyof Copies} Kind
+ * @param {Kind} kind
+ * @returns {Promise<[wallet: string, Copies[Kind]][]>} the oldest first
+ */
+export async function copies(kind) {
   try {
     const cache = await caches.open(cacheName);
-    const urls = (await cache.keys()).map(({ url }) => url).filter((url) => url.startsWith(root) && url.endsWith(copySuffix));
-    /** @type {[string, Copy | undefined][]} */
+    const urls = (await cache.keys()).map(({ url }) => url).filter((url) => url.startsWith(root) && url.endsWith(`-${kind}`));
+    /** @type {[string, Copies[Kind] | undefined][]} */
     const all = await Promise.all(urls.map(async (url) => [url.slice(root.length).split("/")[0], await (await cache.match(url))?.json().catch(() => {})]));
     return all.flatMap(([wallet, copy]) => copy ? [[wallet, copy]] : []);
   } catch {
@@ -80,13 +85,13 @@ export async function copies() {
   }
 }
 
-/** @param {(wallet: string, made: number) => boolean | Promise<boolean>} spent */
+/** @param {(wallet: string, made: number, name: string) => boolean | Promise<boolean>} spent */
 async function eraseWhere(spent) {
   try {
     const cache = await caches.open(cacheName);
     for (const request of await cache.keys()) {
       const [wallet, name] = request.url.slice(root.length).split("/");
-      if (request.url.startsWith(root) && await spent(wallet, parseInt(name))) await cache.delete(request);
+      if (request.url.startsWith(root) && await spent(wallet, parseInt(name), name)) await cache.delete(request);
     }
   } catch { // the next load sweeps them up
   }
@@ -95,10 +100,11 @@ async function eraseWhere(spent) {
 /**
  * Makes every note of a wallet's code useless, wherever a copy of it is.
  * @param {string} wallet
+ * @param {boolean} listed its vote stays in the ledger
  */
-export async function erase(wallet) {
+export async function erase(wallet, listed = false) {
   const now = Date.now();
-  await eraseWhere((other, made) => other === wallet && (made <= now || made > Date.now()));
+  await eraseWhere((other, made, name) => other === wallet && (made <= now || made > Date.now()) && !(listed && name.endsWith("-entry")));
 }
 
 /**
