@@ -4,9 +4,12 @@ package simulation_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"referendum/federation"
+	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
 	"referendum/internal/lab/known"
 	"referendum/internal/lab/simulation"
@@ -167,5 +170,36 @@ func TestNoOtherFaultHidesAnOutageOfTheUplink(t *testing.T) {
 			s.Pass(mended)
 			expectSaved(t, s, s.Voters)
 		})
+	}
+}
+
+// A town and its parent share the line that fails. Or the two other towns are down, and nobody is kept out.
+func TestANeighbourBehindTheSameLineHidesNoOutage(t *testing.T) {
+	t.Parallel()
+	const fails, mended = townLastCall - 6*sec, townCloses + 5*sec
+	for _, cut := range []bool{true, false} {
+		s := newSimulation(t, simulation.Config{Seed: 1, Federation: federationtest.New(federationtest.Spec{
+			Seed: 1, Mixing: townMixing, Referenda: []federation.DraftReferendum{hours{0, townCloses}.referendum(0)},
+			Offices: []federationtest.Office{{ID: "M", Parent: "P", Voters: 200}, {ID: "P"}, {ID: "N", Parent: "P", Voters: 40}, {ID: "O", Parent: "P", Voters: 40}},
+		})})
+		if cut {
+			addHonest(s, 40, fails, townLastCall)
+			cutVoters(s, fails, mended)
+		}
+		s.Pass(fails)
+		for _, far := range slices.Concat(s.Offices[2:]...) {
+			if !cut {
+				s.After(mended-fails, far.Pause())
+				continue
+			}
+			for _, near := range slices.Concat(s.Offices[:2]...) {
+				s.After(mended-fails, s.Cut(near, far))
+				s.After(mended-fails, s.Cut(far, near))
+			}
+		}
+		s.Pass(mended - fails)
+		if expectSaved(t, s, s.Voters); !cut && closedAfter(s, mended) > 2*sec {
+			t.Errorf("the office closed %v after the others were back", closedAfter(s, mended))
+		}
 	}
 }

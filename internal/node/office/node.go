@@ -204,6 +204,8 @@ func (n *Node) LinkDown(peer federation.ReplicaID) {
 	n.replica.WitnessDown(peer)
 	if peer.Office == n.id.Office && n.municipal != nil {
 		n.municipal.door.LinkDown(peer.Replica)
+	} else if n.municipal != nil {
+		n.municipal.outside.linkDown(peer)
 	}
 	if peer.Office == n.id.Office {
 		n.replica.LinkDown(peer.Replica)

@@ -11,22 +11,38 @@ import (
 	"referendum/internal/timing"
 )
 
-// outside implements line.Outside. Any message from another office is a sign of life. When a silence
-// ends, the others say for how long they have been running. It was this office that was cut off, unless
-// every one of them says that it was not running.
+// outside implements line.Outside. Any message from another office is a sign of life, but only of the way
+// to that one, which may be in the same building. So it is a silence too if most fall silent together.
+// When a silence ends, those say for how long they have been running. It was this office that was cut off,
+// unless every one of them says that it was not running.
 type outside struct {
 	host             host.Host
 	contacts         []federation.ReplicaID
-	last             federation.ReplicaID // to be heard
+	neighbours       []*neighbour // their offices
 	heard, asked     time.Duration
 	roundTrip, timed time.Duration // and when that was measured
 
 	since     time.Duration          // when the first silence began that has not been judged, or zero
-	lasts     bool                   // one is going on
+	silent    []federation.ReplicaID // those who fell silent in the last
+	lasts     bool                   // none of them has been heard since
 	silence   door.Trouble           // the last that has ended
 	ranBy     time.Duration          // a process that has run since then ran through it
 	unexcused []federation.ReplicaID // those who have yet to say where they were meanwhile
 	cut       door.Trouble
+}
+
+// A neighbour is an office that has contacts.
+type neighbour struct {
+	contacts []federation.ReplicaID
+	last     federation.ReplicaID // to be heard
+	heard    time.Duration        // or zero, if not since the calls began
+}
+
+func (o *outside) neighbourAt(office int) *neighbour {
+	if i := slices.IndexFunc(o.neighbours, func(n *neighbour) bool { return n.last.Office == office }); i >= 0 {
+		return o.neighbours[i]
+	}
+	return nil
 }
 
 func newOutside(h host.Host, m *federation.Manifest, office int) *outside {
@@ -38,9 +54,15 @@ func newOutside(h host.Host, m *federation.Manifest, office int) *outside {
 		}
 	}
 	for _, id := range ids {
-		if id.Office != office && !slices.Contains(o.contacts, id) {
-			o.contacts, o.last = append(o.contacts, id), id
+		if id.Office == office || slices.Contains(o.contacts, id) {
+			continue
 		}
+		n := o.neighbourAt(id.Office)
+		if n == nil {
+			n = &neighbour{last: id}
+			o.neighbours = append(o.neighbours, n)
+		}
+		o.contacts, n.contacts = append(o.contacts, id), append(n.contacts, id)
 	}
 	return o
 }
@@ -50,8 +72,39 @@ func (o *outside) calling() bool { return o.host.Now()-o.asked < timing.Unheard 
 
 // notice notes a silence that is going on. Nothing but its judgement takes that back, not even a pause of this process.
 func (o *outside) notice() {
-	if o.calling() && o.host.Now()-o.heard >= timing.Unheard {
-		o.since, o.lasts = cmp.Or(o.since, o.heard), true
+	switch {
+	case !o.calling():
+	case o.host.Now()-o.heard >= timing.Unheard:
+		o.since, o.silent, o.lasts = cmp.Or(o.since, o.heard), o.contacts, true
+	case !o.lasts:
+		if silent, since := o.fallenSilent(); silent != nil {
+			o.since, o.silent, o.lasts = cmp.Or(o.since, since), silent, true
+		}
+	}
+}
+
+// fallenSilent returns the contacts in the offices that have, if they are most of those that answered just before.
+func (o *outside) fallenSilent() (silent []federation.ReplicaID, since time.Duration) {
+	majority := 0
+	for _, n := range o.neighbours {
+		switch quiet := o.host.Now() - n.heard; {
+		case n.heard == 0 || quiet >= 2*timing.Unheard:
+		case quiet < timing.Unheard:
+			majority--
+		default:
+			majority, silent, since = majority+1, append(silent, n.contacts...), max(since, n.heard)
+		}
+	}
+	if majority <= 0 {
+		return nil, 0
+	}
+	return silent, since
+}
+
+// linkDown takes an office that has hung up out of that count. A line that is cut only falls silent.
+func (o *outside) linkDown(id federation.ReplicaID) {
+	if n := o.neighbourAt(id.Office); n != nil && n.last == id && o.host.Now()-n.heard < timing.Stall {
+		n.heard = 0
 	}
 }
 
@@ -60,18 +113,23 @@ func (o *outside) forget() { o.since, o.lasts = 0, false }
 
 func (o *outside) hear(from federation.ReplicaID, kind host.Kind, body []byte) {
 	now := o.host.Now()
-	if o.notice(); o.lasts {
+	if o.notice(); o.lasts && (slices.Contains(o.silent, from) || len(o.silent) == len(o.contacts)) {
 		o.judge(now - timing.Unheard)
 	}
-	o.last, o.heard = from, now
+	if o.heard = now; slices.Contains(o.contacts, from) {
+		n := o.neighbourAt(from.Office)
+		n.last, n.heard = from, now
+	}
 	stamp, ran, ok := parsePong(body)
 	if !ok || kind != host.KindPresence {
 		return
 	}
 	o.unexcused = slices.DeleteFunc(o.unexcused, func(id federation.ReplicaID) bool { return id == from })
-	if now-ran <= o.ranBy {
+	switch {
+	case o.lasts || !slices.Contains(o.silent, from):
+	case now-ran <= o.ranBy:
 		o.cut, o.since = o.silence, 0
-	} else if len(o.unexcused) == 0 {
+	case len(o.unexcused) == 0:
 		o.since = 0
 	}
 	if took := now - stamp; stamp != 0 && took > 0 && took < 2*timing.Unheard {
@@ -82,43 +140,56 @@ func (o *outside) hear(from federation.ReplicaID, kind host.Kind, body []byte) {
 	}
 }
 
-// judge asks everyone about a silence that has ended.
+// judge asks about a silence that has ended.
 func (o *outside) judge(ranBy time.Duration) {
 	o.silence, o.lasts = door.Trouble{Began: o.since, Ended: o.host.Now()}, false
-	o.ranBy, o.unexcused = ranBy, slices.Clone(o.contacts)
-	o.ping(o.contacts...)
+	o.ranBy, o.unexcused = ranBy, slices.Clone(o.silent)
+	for _, n := range o.neighbours {
+		n.heard = 0 // or those who are back a moment later would make another
+	}
+	o.ping(o.silent...)
 }
 
 // Inherit implements line.Outside. It is not known when the silence ended, so its beginning decides.
 func (o *outside) Inherit(since time.Duration) {
-	o.heard, o.since = o.host.Now(), since
+	o.heard, o.since, o.silent = o.host.Now(), since, o.contacts
 	o.judge(since)
 }
 
 // RoundTrip implements line.Outside.
 func (o *outside) RoundTrip() time.Duration { return o.roundTrip }
 
-// Call pings whoever spoke last, and everyone while none has for two heartbeats or a silence is unjudged. It does not wait for
+// Call pings whoever spoke last in each office, and everyone there while none has for two heartbeats or a silence is unjudged. It does not wait for
 // an answer before the next, so a long round trip makes no silence.
 func (o *outside) Call() (cut door.Trouble, silent time.Duration) {
 	now := o.host.Now()
 	if len(o.contacts) == 0 {
 		return door.Trouble{}, 0
 	}
-	switch {
-	case now-o.asked < timing.Heartbeat:
-	case now-o.heard < 2*timing.Heartbeat && o.since == 0:
-		o.ping(o.last)
-	default:
-		if !o.calling() {
-			o.heard = now // nobody had been asked to speak
-		}
-		o.ping(o.contacts...)
+	if now-o.asked >= timing.Heartbeat {
+		o.callAll()
 	}
 	if o.notice(); o.since != 0 && !o.lasts && now-o.silence.Ended >= 2*timing.Unheard {
 		o.cut, o.since = o.silence, 0
 	}
 	return o.cut, o.since
+}
+
+func (o *outside) callAll() {
+	now, anew := o.host.Now(), !o.calling()
+	if anew {
+		o.heard = now // nobody had been asked to speak
+	}
+	for _, n := range o.neighbours {
+		if anew {
+			n.heard = 0
+		}
+		if now-n.heard < 2*timing.Heartbeat && o.since == 0 {
+			o.ping(n.last)
+		} else {
+			o.ping(n.contacts...)
+		}
+	}
 }
 
 func (o *outside) ping(to ...federation.ReplicaID) {
