@@ -8,7 +8,8 @@ Three releases rebuilt the close, and their tests missed that it lost whole batc
 
 Of 4,336 new seeds, 8 still failed. Those, and sweeps in which every close had an outage of the voters' network, showed [seven more causes](bugs/rare-closes.md).
 With most of them mended, 13 of 3,637 closes with such an outage failed, where 27 of 1,808 had. One random close in 14 has one.
-Of 3,040 further seeds on the final code, six fail, and none was traced: 500350, 501917, 501984 and 502571 strand voters, and in 501419 and 502406 lying latecomers vote with no outage. 400 with `-dark` pass.
+Of 3,040 further seeds six failed, for [the word of a lull](bugs/word-of-a-lull.md), [a bare floor](bugs/bare-floor-left-alone.md) and [a failing door](bugs/strikes-for-a-failing-door.md). 400 with `-dark` passed.
+With those mended, 803 new closes with an outage of the voters' network pass, and over 500 others. The goal of 20,000 was not run.
 
 ## What it draws
 
