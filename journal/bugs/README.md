@@ -7,26 +7,30 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The wallet learnt of an answer after it had left](answer-before-wallet.md)
 - [`archive` called damage whole, and the verifiers exited differently](archive-statuses.md)
 - [A candidate and a follower each asked only once](asked-only-once.md)
+- [An overloaded leader spent its core on asking whom it awaits](awaited-line-takes-the-leader.md)
 - [A renewal that browsers refuse replaced a good certificate](bad-renewal-replaces-certificate.md)
+- [A run was let go while a bare floor still needed it](bare-floor-left-alone.md)
 - [A batch was chosen for one question, and spent all](batch-chosen-for-one-question.md)
+- [A blackout went unseen if a door failed with it](blackout-with-a-dead-door.md)
+- [A browser that was ended, or discarded a tab, lost its waiting vote](browser-lost-waiting-vote.md)
 - [`check` passed what it had not checked](check-passes-what-it-did-not-check.md)
 - [Clerks' commands did not pass an overloaded office's gate](clerks-held-at-the-gate.md)
 - [A replica whose clock had fallen to 1970 never joined](clock-at-1970.md)
 - [The code outlived the visit, in the history and in the profile](code-outlived-the-visit.md)
 - [A cold backup was restored unnoticed](cold-backup-restored-unnoticed.md)
 - [A corrected manifest undid every order](correction-undoes-orders.md)
-- [A leader whose entries could not leave kept leading](leader-cannot-send-entries.md)
-- [The upgrade notes let an old vote be ended for good](no-way-back.md)
 - [One flipped bit cost all later proofs, with no alarm](damaged-proofs.md)
 - [A lying door could keep its voters waiting for good](door-keeps-voters-waiting.md)
 - [A door with a bad link kept its voters until the close](door-with-a-bad-link.md)
 - [One leader could close a vote at any time](early-close.md)
 - [One fast clock kept an early declaration until the close](early-declaration-kept-by-fast-clock.md)
 - [Voters who came back early used up a gathering](early-return-splits-the-gathering.md)
-- [An extension took the second chance from a final batch](extension-in-the-final-batch.md)
+- [An empty wallet was taken for none](empty-wallet-taken-for-none.md)
 - [An extension in overtime did not reach those in line](extension-in-overtime.md)
+- [An extension took the second chance from a final batch](extension-in-the-final-batch.md)
 - [An extension was known only to the town](extension-known-only-to-the-town.md)
 - [A relay and one voter could find out whose a token is](failed-ballot-recast.md)
+- [A failover forgot voters who had left the line](failover-forgets-leavers.md)
 - [An honest office was told that a replica had lied](false-alarm-of-a-lie.md)
 - [A seal called non-voters uncounted although all who came had voted](false-uncounted.md)
 - [Receipts and proofs were replaced unseen](files-replaced-unseen.md)
@@ -35,31 +39,49 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [At the close, followers flooded their leader with openings](followers-flood-their-leader.md)
 - [A footer got a code, and ids were rounded](footers-and-rounded-ids.md)
 - [The log forked with one old disk in each office](fork-with-one-old-disk-in-each-office.md)
+- [A correction that was given up moved the deadline for the next](given-up-correction.md)
+- [A hidden tab dialled once a minute, and missed the close](hidden-tab-misses-the-close.md)
 - [A holder that was not ready hid its record](holder-hides-its-record.md)
 - [Honest voters were cut from run after run](honest-voters-cut.md)
 - [A silent name server, or a name's second address, stopped an office](host-names.md)
+- [A household on a slow line loses votes when a replica dies at last call](household-slow-failover.md)
+- [A housemate's Cast at last call cost those in line their votes](housemate-ends-my-join.md)
 - [After a full disk, `init` refused its own half-made directory](init-cannot-be-repeated.md)
 - [An interrupted `cancel` left residents with no ballot](interrupted-cancel.md)
+- [A join without keys was refused as malformed](keyless-join-was-malformed.md)
+- [After a killed browser, a voter who had not voted read "Vote 2 is saved"](killed-browser-renumbers-votes.md)
+- [A last run with far relays began too late](last-run-too-late-for-far-relays.md)
+- [`roll confirm` took a correction after the opening](late-correction.md)
 - [Latecomers voted after an outage](latecomers-after-outage.md)
+- [A leader whose entries could not leave kept leading](leader-cannot-send-entries.md)
 - [A leader that lost only long packets kept leading](leader-loses-long-packets.md)
 - [A leader without its uplink kept leading](leader-without-uplink.md)
 - [Limits that a valid manifest could pass](limits-at-the-largest-manifest.md)
 - [Two limits before a join were not the documented ones](limits-before-the-join.md)
+- [Lists of results still disagreed with an office's own](lists-disagree-with-own-results.md)
 - [A list of absentees stalled a sound majority](lists-stall-a-sound-majority.md)
 - [The monitor was green while a total waited](monitor-green-while-a-total-waits.md)
+- [An office in the same building hid an outage of the uplink](neighbour-behind-the-same-line.md)
 - [The ninth moved ballot had no receipt](nine-moved-ballots.md)
+- [The upgrade notes let an old vote be ended for good](no-way-back.md)
+- [Another tab's vote could be taken off the list](notice-of-a-live-vote.md)
+- [One try long ago made a late voter punctual](old-cast-made-voter-punctual.md)
+- [A wallet of 0.7.0 was told "not known yet" after the seal](old-wallet-never-known.md)
 - [One sealed backup, or a prompt one, served nothing](one-backup-cannot-serve.md)
 - [One broken link to the leader](one-broken-link-to-the-leader.md)
 - [One stale replica hid a cancellation or a recorded failure](one-replica-says-nothing-there.md)
+- [A blackout of one direction was taken for goodbyes](one-way-blackout.md)
 - [One wrong clock, or late messages, set the office's time](one-wrong-clock-rules.md)
 - [An office that was stopped while it wrote counted as crashed](orderly-stop-not-noted.md)
 - [Commands succeeded though their output was lost](output-lost-with-status-0.md)
+- [The floor of `overload-32` measured the processor](overload-floor.md)
 - [Without CAP_NET_ADMIN, an overloaded office served little](overload-without-the-capability.md)
 - [The page said what it did not know, and kept a choice on the screen](page-said-what-it-did-not-know.md)
 - [A hidden tab joined late, and a household was cut from its batch](page-too-slow-for-its-batch.md)
 - [Paper was handed out, and listed, for a closed question](paper-for-a-closed-question.md)
 - [A cancellation was refused, and then carried out](paper-refused-then-done.md)
 - [An audit of a part passed without its parent](part-audit-passes.md)
+- [Voters on another network hid a blackout](partial-blackout.md)
 - [The proof of a fork was lost at a restart, and `signed` told too much](proof-of-a-fork.md)
 - [Punctual voters were dated late, or given a false reason](punctual-voters-dated-late.md)
 - [A message could leave before its flush](raft-overtakes-a-backlog.md)
@@ -68,30 +90,34 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Replicas answered before they had caught up](ready-before-catching-up.md)
 - [A city with many paper voters never got its record](record-never-finishes.md)
 - [`recover` failed when the holders were off](recover-times-out.md)
+- [A reload just before last call costs the final batch](reload-at-last-call.md)
+- [A reload in an outage made a punctual voter late](reload-in-outage-made-voter-late.md)
 - [A replica had to be restarted by hand, or could not be stopped](replica-needs-an-operator.md)
 - [A poll book or `letters.csv` that was saved again meant something else](resaved-files.md)
 - [An office could make up a batch from its own reserve](reserve-as-company.md)
 - [A restored office went on without saved ballots](restored-office-goes-on.md)
+- [A `roll.served` from a backup allowed a correction that undid cancellations](restored-record-of-a-roll.md)
 - [A witness that came back was not counted](returned-witness.md)
 - [Rows of a list vanished or shifted, with status 0](rows-vanish.md)
 - [The backup that the guide advises could not be served](sealed-backup-cannot-serve.md)
 - [A second device with fewer questions cost a vote](second-device-with-fewer-questions.md)
 - [An office could share a host with its relay or holder, and nothing said so](shared-hosts.md)
+- [A second fault made an office forget that its uplink had been down](silence-dropped-unjudged.md)
 - [Witnesses that could not tell the time held up a close](slow-clocks-call-close-a-lie.md)
 - [Voters on slow lines never got a join through](slow-lines-never-joined.md)
 - [A replica fetched the same piece of a log again and again](slow-link-copy-floods.md)
 - [A slow uplink was filled with repeats](slow-uplink.md)
-- [A voter on a slow line who begins just before last call was stranded](slow-voter-at-last-call.md)
+- [A voter on a slow line who began just before last call was stranded](slow-voter-at-last-call.md)
 - [A replica called its sound disk old, or did not name the witnesses that it lacked](status-blames-the-wrong-thing.md)
+- [A run of 0.7.0 got another bundle after the upgrade](stored-bundle-judged-anew.md)
+- [A voter was blamed for a door that kept failing](strikes-for-a-failing-door.md)
+- [An office that woke from a suspend closed at once](suspended-office.md)
 - [Tabs kept their own copies of a vote](tabs-kept-their-own-votes.md)
+- [Five tests failed now and then on a busy machine](tests-that-failed-under-load.md)
+- [The wrong one of two twins gave way, or both did](the-wrong-twin-gives-way.md)
 - [Two replicas exchanged tickets without end](tickets-without-end.md)
 - ["Try again" dropped the receipts on the screen](try-again-dropped-receipts.md)
-- [A browser that was ended, or discarded a tab, lost its waiting vote](browser-lost-waiting-vote.md)
-- [Another tab's vote could be taken off the list](notice-of-a-live-vote.md)
-- [An empty wallet was taken for none](empty-wallet-taken-for-none.md)
-- [A reload in an outage made a punctual voter late](reload-in-outage-made-voter-late.md)
-- [A join without keys was refused as malformed](keyless-join-was-malformed.md)
-- [The wrong one of two twins gave way, or both did](the-wrong-twin-gives-way.md)
+- [A sound address of two lines was refused as stray quotation marks](two-line-address-refused.md)
 - [An office had one state in a list, and another on its own page](two-states-of-one-office.md)
 - [In a federation of two towns, one's failure took the other's vote](two-towns-one-down-no-relay.md)
 - [The second verifier could not hold a large roll](verifier-and-large-rolls.md)
@@ -99,12 +125,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [One voter could void the final batch until its members left](voids-drive-off-the-final-batch.md)
 - [Small faults of `vote`, `page` and `letters`](vote-command-faults.md)
 - [An office closed while its voters' network was down](voters-network-down.md)
-- [Voters on another network hid a blackout](partial-blackout.md)
-- [A blackout went unseen if a door failed with it](blackout-with-a-dead-door.md)
-- [A blackout of one direction was taken for goodbyes](one-way-blackout.md)
-- [A failover forgot voters who had left the line](failover-forgets-leavers.md)
-- [A last run with far relays began too late](last-run-too-late-for-far-relays.md)
 - [`vouch` cut a damaged log, and outlasted its start](vouch.md)
 - [A stalled log, disk or client held a replica up without end](waits-without-end.md)
 - [Each reader of `/all.*` had megabytes of its own](whole-files-fill-memory.md)
 - [An entry was lost with the one witness office that knew of it](witness-office-restored-too.md)
+- [The office believed the wrong voters about an outage](word-of-a-lull.md)
