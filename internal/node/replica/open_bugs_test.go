@@ -91,3 +91,16 @@ func TestWitnessThatComesBackMakesAMajorityOfTheOnlyOffice(t *testing.T) {
 	start(g.witnesses[0])
 	g.expectService(time.Minute)
 }
+
+// The office lacks a replica and leaves out one witness office, which comes back just as another goes.
+func TestWitnessOfficeThatComesBackStandsInForAnother(t *testing.T) {
+	known.Bug(t, "returned-witness-office-is-not-counted", "stalled: a replica is missing")
+	g := newGroup(t, 1, 3)
+	g.commit("a")
+	cutPower(g.machines[2])
+	cutPower(g.witnesses[:3]...)
+	g.keepBusy(10 * time.Second)
+	cutPower(g.witnesses[3:6]...)
+	start(g.witnesses[:3]...)
+	g.expectService(time.Minute)
+}
