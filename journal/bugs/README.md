@@ -97,6 +97,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [An office could make up a batch from its own reserve](reserve-as-company.md)
 - [A restored office went on without saved ballots](restored-office-goes-on.md)
 - [A `roll.served` from a backup allowed a correction that undid cancellations](restored-record-of-a-roll.md)
+- [A witness office that came back is not counted](returned-witness-office.md)
 - [A witness that came back was not counted](returned-witness.md)
 - [Rows of a list vanished or shifted, with status 0](rows-vanish.md)
 - [The backup that the guide advises could not be served](sealed-backup-cannot-serve.md)
@@ -128,5 +129,6 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`vouch` cut a damaged log, and outlasted its start](vouch.md)
 - [A stalled log, disk or client held a replica up without end](waits-without-end.md)
 - [Each reader of `/all.*` had megabytes of its own](whole-files-fill-memory.md)
+- [A voter who stumbled in the run of a whole roll was stranded](whole-roll-has-no-second-chance.md)
 - [An entry was lost with the one witness office that knew of it](witness-office-restored-too.md)
 - [The office believed the wrong voters about an outage](word-of-a-lull.md)

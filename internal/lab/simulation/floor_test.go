@@ -1,10 +1,13 @@
 package simulation_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"referendum/internal/lab/known"
+	"referendum/internal/lab/simulation"
+	"referendum/voter"
 )
 
 // This file has the voters whom the floor strands. Fewer than a floor cannot be hidden, and those
@@ -31,4 +34,37 @@ func TestManyWhoLeaveCannotStrandThoseHeldBack(t *testing.T) {
 		s.After(8*time.Second, func() { s.After(20*time.Second, p.dial().Close) })
 	}
 	expectSaved(t, s, voters)
+}
+
+// Nobody else can come, so the run leaves no reserve. It is the last, long before last call.
+func TestAMemberWhoStumblesInTheRunOfAWholeRollIsServed(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		silent  bool
+		returns time.Duration
+	}{"hangs up": {false, 300 * time.Millisecond}, "goes silent": {true, 2 * time.Second}} {
+		t.Run(name, func(t *testing.T) {
+			s := newTown(t, 1, 40, 10*time.Minute)
+			v := addHonest(s, 40, time.Second, 2*time.Second)[0]
+			v.Silent, v.Returns = c.silent, c.returns
+			v.Watch = func(v *simulation.Voter, p voter.Progress) {
+				if p.Stage == voter.Invited {
+					v.Watch = nil
+					v.Vanish()
+				}
+			}
+			expectSaved(t, s, s.Voters)
+		})
+	}
+}
+
+func TestAMemberWhoIsGoneHoldsAWholeRollForSeconds(t *testing.T) {
+	t.Parallel()
+	s := newTown(t, 1, 40, 10*time.Minute)
+	voters := addHonest(s, 40, time.Second, 2*time.Second)
+	voters[0].Dropout, voters[0].Silent, voters[0].Returns = 1, true, 5*time.Minute
+	s.Pass(45 * time.Second)
+	if i := slices.IndexFunc(voters[1:], func(v *simulation.Voter) bool { return !hasVoted(v) }); i >= 0 {
+		t.Errorf("voter %d has no receipt yet", i+1)
+	}
 }

@@ -147,3 +147,6 @@ func (l *Line) absentExactly(lane int) int {
 	}
 	return max(absent, 0)
 }
+
+// allHaveCome reports whether everyone on the roll has a token in a lane or a join.
+func (l *Line) allHaveCome(lane int) bool { return l.absent(lane) == 0 && l.absentExactly(lane) == 0 }

@@ -54,7 +54,7 @@ func (l *Line) thinAnswer(v *voter) time.Duration {
 	return min(v.pace.Allowed()+time.Duration(size)*time.Second/bytesASecond, timing.Slowest)
 }
 
-// A lastRun is what decides the fate of the last run that a lane has under way, after its last call.
+// A lastRun is what decides the fate of the last run that a lane has under way, after its last call or with its whole roll.
 // An extension changes nothing for a run that is under way, since that has left no reserve behind.
 type lastRun struct {
 	enough   bool // others who asked in time make a batch of their own, or the whole roll has come
@@ -159,7 +159,7 @@ func (l *Line) describe(b *batch, lane int, now time.Time) lastRun {
 			return lastRun{enough: true}
 		}
 	}
-	r.enough = !r.leftOut && l.absent(lane) == 0 && l.absentExactly(lane) == 0
+	r.enough = !r.leftOut && l.allHaveCome(lane)
 	r.recalled = slices.ContainsFunc(l.batches, func(other *batch) bool { return other.abandoned && (other.lanes &^ other.short).Has(lane) })
 	r.again, r.possible, r.costly = l.voids(b) > 0, l.canRerun(b, now), !l.keepsFloor(b, now)
 	return r

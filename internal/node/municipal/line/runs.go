@@ -24,7 +24,7 @@ type batch struct {
 	omits     federation.Lanes // those that some of its voters want besides
 	wanting   census           // its voters who are still in it
 	short     federation.Lanes // those of its lanes that too few of them have answered
-	called    federation.Lanes // those of its lanes that have been past last call since it began
+	called    federation.Lanes // those of its lanes that have been past last call since it began, or whose whole roll had come
 	began     time.Duration
 	patient   bool       // it is worth a wait not to lose a member
 	abandoned bool       // it is to end void
@@ -64,7 +64,12 @@ func (l *Line) start(voters []*voter, lanes federation.Lanes, now time.Time) {
 	// Voters must not choose their neighbours, and those who fail together are best apart.
 	rand.New(rand.NewChaCha8(sig.Random(l.Host.Rand()))).Shuffle(len(voters), func(i, j int) { voters[i], voters[j] = voters[j], voters[i] })
 	b, seats := &batch{began: l.Host.Now(), lanes: lanes, voters: voters, seated: len(voters)}, make([]run.Seat, len(voters))
-	b.patient = lanes&l.hours.called != 0 || l.calendar.quiet
+	for lane := range lanes.All() {
+		if l.allHaveCome(lane) {
+			b.called |= federation.Lane(lane)
+		}
+	}
+	b.patient = lanes&(l.hours.called|b.called) != 0 || l.calendar.quiet
 	lossy := l.lateness.allows(len(voters)) && l.policy.forecast.rate(now)*timing.Resent.Seconds() < float64(l.manifest.Mixing.Batch)/2
 	for position, v := range voters {
 		l.become(v, seated)
