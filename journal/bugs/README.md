@@ -19,6 +19,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The code outlived the visit, in the history and in the profile](code-outlived-the-visit.md)
 - [A cold backup was restored unnoticed](cold-backup-restored-unnoticed.md)
 - [A corrected manifest undid every order](correction-undoes-orders.md)
+- [Three ways for a correction to pass a roll's record](corrections-past-the-record.md)
 - [One flipped bit cost all later proofs, with no alarm](damaged-proofs.md)
 - [A lying door could keep its voters waiting for good](door-keeps-voters-waiting.md)
 - [A door with a bad link kept its voters until the close](door-with-a-bad-link.md)
@@ -62,6 +63,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A list of absentees stalled a sound majority](lists-stall-a-sound-majority.md)
 - [The monitor was green while a total waited](monitor-green-while-a-total-waits.md)
 - [An office in the same building hid an outage of the uplink](neighbour-behind-the-same-line.md)
+- [A neighbour behind the same line still ends a silence](neighbour-ends-the-silence.md)
 - [The ninth moved ballot had no receipt](nine-moved-ballots.md)
 - [The upgrade notes let an old vote be ended for good](no-way-back.md)
 - [Another tab's vote could be taken off the list](notice-of-a-live-vote.md)
@@ -103,6 +105,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The backup that the guide advises could not be served](sealed-backup-cannot-serve.md)
 - [A second device with fewer questions cost a vote](second-device-with-fewer-questions.md)
 - [An office could share a host with its relay or holder, and nothing said so](shared-hosts.md)
+- [With a short last call, the close comes before a cut uplink is noticed](short-last-call.md)
 - [A second fault made an office forget that its uplink had been down](silence-dropped-unjudged.md)
 - [Witnesses that could not tell the time held up a close](slow-clocks-call-close-a-lie.md)
 - [Voters on slow lines never got a join through](slow-lines-never-joined.md)

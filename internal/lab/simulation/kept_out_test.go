@@ -173,28 +173,39 @@ func TestNoOtherFaultHidesAnOutageOfTheUplink(t *testing.T) {
 	}
 }
 
+func newTownAmongTwo(t *testing.T) *simulation.Simulation {
+	return newSimulation(t, simulation.Config{Seed: 1, Federation: federationtest.New(federationtest.Spec{
+		Seed: 1, Mixing: townMixing, Referenda: []federation.DraftReferendum{hours{0, townCloses}.referendum(0)},
+		Offices: []federationtest.Office{{ID: "M", Parent: "P", Voters: 200}, {ID: "P"}, {ID: "N", Parent: "P", Voters: 40}, {ID: "O", Parent: "P", Voters: 40}},
+	})})
+}
+
+// cutApart cuts the links between two sets of machines for a while.
+func cutApart(s *simulation.Simulation, these, those []*world.Machine, d time.Duration) {
+	for _, near := range these {
+		for _, far := range those {
+			s.After(d, s.Cut(near, far))
+			s.After(d, s.Cut(far, near))
+		}
+	}
+}
+
 // A town and its parent share the line that fails. Or the two other towns are down, and nobody is kept out.
 func TestANeighbourBehindTheSameLineHidesNoOutage(t *testing.T) {
 	t.Parallel()
 	const fails, mended = townLastCall - 6*sec, townCloses + 5*sec
 	for _, cut := range []bool{true, false} {
-		s := newSimulation(t, simulation.Config{Seed: 1, Federation: federationtest.New(federationtest.Spec{
-			Seed: 1, Mixing: townMixing, Referenda: []federation.DraftReferendum{hours{0, townCloses}.referendum(0)},
-			Offices: []federationtest.Office{{ID: "M", Parent: "P", Voters: 200}, {ID: "P"}, {ID: "N", Parent: "P", Voters: 40}, {ID: "O", Parent: "P", Voters: 40}},
-		})})
+		s := newTownAmongTwo(t)
 		if cut {
 			addHonest(s, 40, fails, townLastCall)
 			cutVoters(s, fails, mended)
 		}
 		s.Pass(fails)
-		for _, far := range slices.Concat(s.Offices[2:]...) {
-			if !cut {
+		if others := slices.Concat(s.Offices[2:]...); cut {
+			cutApart(s, slices.Concat(s.Offices[:2]...), others, mended-fails)
+		} else {
+			for _, far := range others {
 				s.After(mended-fails, far.Pause())
-				continue
-			}
-			for _, near := range slices.Concat(s.Offices[:2]...) {
-				s.After(mended-fails, s.Cut(near, far))
-				s.After(mended-fails, s.Cut(far, near))
 			}
 		}
 		s.Pass(mended - fails)
@@ -202,4 +213,34 @@ func TestANeighbourBehindTheSameLineHidesNoOutage(t *testing.T) {
 			t.Errorf("the office closed %v after the others were back", closedAfter(s, mended))
 		}
 	}
+}
+
+// The line comes back in two steps, and the parent's is the first.
+func TestANeighbourThatIsBackFirstEndsNoOutage(t *testing.T) {
+	known.Bug(t, "neighbour-ends-the-silence", "40 of 40 voters have no receipt")
+	t.Parallel()
+	const fails, mended = townLastCall - 6*sec, townCloses + 40*sec
+	s := newTownAmongTwo(t)
+	addHonest(s, 40, fails, townLastCall)
+	cutVoters(s, fails, mended)
+	s.Pass(fails)
+	cutApart(s, slices.Concat(s.Offices[:2]...), slices.Concat(s.Offices[2:]...), mended-fails)
+	cutApart(s, s.Offices[0], s.Offices[1], 5*sec)
+	s.Pass(mended - fails)
+	expectSaved(t, s, s.Voters)
+}
+
+func TestAShortLastCallHidesNoOutageOfTheUplink(t *testing.T) {
+	known.Bug(t, "short-last-call", "40 of 40 voters have no receipt")
+	t.Parallel()
+	const fails, mended = townCloses - 2700*time.Millisecond, townCloses + 5*sec
+	mixing := townMixing
+	mixing.LastCall = sec
+	s := townMixedBy(t, 1, 200, mixing, hours{0, townCloses})
+	addHonest(s, 40, fails, townCloses-sec)
+	cutVoters(s, fails, mended)
+	s.Pass(fails)
+	cutApart(s, s.Offices[0], s.Offices[1], mended-fails)
+	s.Pass(mended - fails)
+	expectSaved(t, s, s.Voters)
 }

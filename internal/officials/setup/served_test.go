@@ -220,6 +220,29 @@ func TestADiskThatIsRolledBackAllowsNoCorrection(t *testing.T) {
 	}
 }
 
+func TestAnOrganiserWhoseRecordIsLostUndoesNoCancellation(t *testing.T) {
+	known.Bug(t, "organiser-forgets-manifest", "a correction follows a cancellation")
+	v := newPostponedVote(t)
+	first, early := v.freeze(0, 0), v.opens.Add(-time.Hour)
+	must.Get(Pin(drawn(t, v.rolls[0]), first, []sig.PublicKey{v.rolls[0].Key(0)}, early))
+	must.Do(os.Remove(v.key + servedSuffix))
+	if serving(t, v.freeze(time.Minute, 0), copyOf(t, v.rolls[0]), early) == nil {
+		t.Error("a correction follows a cancellation")
+	}
+}
+
+// The first manifest goes on running after the home has confirmed the second.
+func TestACorrectionThatWasConfirmedInTimeUndoesNoLaterCancellation(t *testing.T) {
+	known.Bug(t, "confirmed-correction-starts-late", "a correction follows a cancellation")
+	v := newCorrectedVote(t)
+	home, opens := drawn(t, v.roll), v.manifests[0].Opens()
+	must.Do(serving(t, v.manifests[1], home, v.early))
+	must.Get(Pin(copyOf(t, v.roll), v.manifests[0], v.voter, opens))
+	if serving(t, v.manifests[1], home, opens) == nil {
+		t.Error("a correction follows a cancellation")
+	}
+}
+
 func TestARecordOfVersion1MayHideACancellation(t *testing.T) {
 	v := newCorrectedVote(t)
 	file := copyOf(t, v.roll)
