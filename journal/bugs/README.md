@@ -63,7 +63,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A list of absentees stalled a sound majority](lists-stall-a-sound-majority.md)
 - [The monitor was green while a total waited](monitor-green-while-a-total-waits.md)
 - [An office in the same building hid an outage of the uplink](neighbour-behind-the-same-line.md)
-- [A neighbour behind the same line still ends a silence](neighbour-ends-the-silence.md)
+- [A neighbour behind the same line ended a silence](neighbour-ends-the-silence.md)
 - [The ninth moved ballot had no receipt](nine-moved-ballots.md)
 - [The upgrade notes let an old vote be ended for good](no-way-back.md)
 - [Another tab's vote could be taken off the list](notice-of-a-live-vote.md)

@@ -215,19 +215,30 @@ func TestANeighbourBehindTheSameLineHidesNoOutage(t *testing.T) {
 	}
 }
 
-// The line comes back in two steps, and the parent's is the first.
 func TestANeighbourThatIsBackFirstEndsNoOutage(t *testing.T) {
-	known.Bug(t, "neighbour-ends-the-silence", "40 of 40 voters have no receipt")
 	t.Parallel()
 	const fails, mended = townLastCall - 6*sec, townCloses + 40*sec
-	s := newTownAmongTwo(t)
-	addHonest(s, 40, fails, townLastCall)
-	cutVoters(s, fails, mended)
-	s.Pass(fails)
-	cutApart(s, slices.Concat(s.Offices[:2]...), slices.Concat(s.Offices[2:]...), mended-fails)
-	cutApart(s, s.Offices[0], s.Offices[1], 5*sec)
-	s.Pass(mended - fails)
-	expectSaved(t, s, s.Voters)
+	pause := func(s *simulation.Simulation, office int, after, d time.Duration) {
+		for _, m := range s.Offices[office] {
+			s.After(after, func() { s.After(d, m.Pause()) })
+		}
+	}
+	for name, fault := range map[string]func(*simulation.Simulation){
+		"the line comes back in two steps": func(s *simulation.Simulation) { cutApart(s, s.Offices[0], s.Offices[1], 5*sec) },
+		"the parent stops":                 func(s *simulation.Simulation) { pause(s, 1, 8*sec, 4*sec) },
+		"the town pauses":                  func(s *simulation.Simulation) { pause(s, 0, sec, 3500*time.Millisecond) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newTownAmongTwo(t)
+			addHonest(s, 40, fails, townLastCall)
+			cutVoters(s, fails, mended)
+			s.Pass(fails)
+			cutApart(s, slices.Concat(s.Offices[:2]...), slices.Concat(s.Offices[2:]...), mended-fails)
+			fault(s)
+			s.Pass(mended - fails)
+			expectSaved(t, s, s.Voters)
+		})
+	}
 }
 
 func TestAShortLastCallHidesNoOutageOfTheUplink(t *testing.T) {

@@ -24,7 +24,8 @@ type outside struct {
 
 	since     time.Duration          // when the first silence began that has not been judged, or zero
 	silent    []federation.ReplicaID // those who fell silent in the last
-	lasts     bool                   // none of them has been heard since
+	lasts     bool                   // most of the offices that answered before it are still silent
+	noticed   time.Duration          // when this process first saw that
 	silence   door.Trouble           // the last that has ended
 	ranBy     time.Duration          // a process that has run since then ran through it
 	unexcused []federation.ReplicaID // those who have yet to say where they were meanwhile
@@ -36,6 +37,7 @@ type neighbour struct {
 	contacts []federation.ReplicaID
 	last     federation.ReplicaID // to be heard
 	heard    time.Duration        // or zero, if not since the calls began
+	counts   bool                 // it was answering when the last silence began
 }
 
 func (o *outside) neighbourAt(office int) *neighbour {
@@ -75,12 +77,38 @@ func (o *outside) notice() {
 	switch {
 	case !o.calling():
 	case o.host.Now()-o.heard >= timing.Unheard:
-		o.since, o.silent, o.lasts = cmp.Or(o.since, o.heard), o.contacts, true
+		o.fall(o.contacts, o.heard)
 	case !o.lasts:
 		if silent, since := o.fallenSilent(); silent != nil {
-			o.since, o.silent, o.lasts = cmp.Or(o.since, since), silent, true
+			o.fall(silent, since)
 		}
 	}
+}
+
+// fall begins a silence, or widens the one that lasts.
+func (o *outside) fall(silent []federation.ReplicaID, since time.Duration) {
+	if !o.lasts {
+		o.noticed = o.host.Now()
+		for _, n := range o.neighbours {
+			n.counts = n.heard != 0 && since-n.heard < timing.Unheard
+		}
+	}
+	o.since, o.silent, o.lasts = cmp.Or(o.since, since), silent, true
+}
+
+// mostAreSilent reports whether most of the offices that were answering when the silence began have not been heard since.
+func (o *outside) mostAreSilent() bool {
+	majority := 0
+	for _, n := range o.neighbours {
+		switch {
+		case !n.counts || n.heard == 0:
+		case o.noticed-n.heard < timing.Unheard:
+			majority--
+		default:
+			majority++
+		}
+	}
+	return majority > 0
 }
 
 // fallenSilent returns the contacts in the offices that have, if they are most of those that answered just before.
@@ -113,12 +141,13 @@ func (o *outside) forget() { o.since, o.lasts = 0, false }
 
 func (o *outside) hear(from federation.ReplicaID, kind host.Kind, body []byte) {
 	now := o.host.Now()
-	if o.notice(); o.lasts && (slices.Contains(o.silent, from) || len(o.silent) == len(o.contacts)) {
-		o.judge(now - timing.Unheard)
-	}
+	o.notice()
 	if o.heard = now; slices.Contains(o.contacts, from) {
 		n := o.neighbourAt(from.Office)
 		n.last, n.heard = from, now
+	}
+	if o.lasts && !o.mostAreSilent() {
+		o.judge(now - timing.Unheard)
 	}
 	stamp, ran, ok := parsePong(body)
 	if !ok || kind != host.KindPresence {
@@ -180,8 +209,13 @@ func (o *outside) callAll() {
 	if anew {
 		o.heard = now // nobody had been asked to speak
 	}
+	asked := o.asked
 	for _, n := range o.neighbours {
-		if anew {
+		switch {
+		case !anew || o.lasts:
+		case n.heard != 0 && asked-n.heard < timing.Unheard && now-asked < timing.LongWait:
+			n.heard = now // it was answering before a pause
+		default:
 			n.heard = 0
 		}
 		if now-n.heard < 2*timing.Heartbeat && o.since == 0 {
