@@ -26,13 +26,13 @@ func TestRecovery(t *testing.T) {
 	}
 	t.Parallel()
 	t.Cleanup(cores.Take())
-	const voters = 24
+	const voters, votingTime = 24, 15 * time.Second
 	v, backup, now := &vote{shell: newShell(t)}, readGuide(t, "backup.md"), time.Now()
 	f := federationtest.New(federationtest.Spec{
 		Offices: []federationtest.Office{
 			{ID: "NORTH", Parent: "LV", Voters: voters}, {ID: "SOUTH", Parent: "LV"}, {ID: "ISLE", Parent: "LV"}, {ID: "WEST", Parent: "LV"}, {ID: "LV"},
 		},
-		Referenda: []federation.DraftReferendum{{ID: "rail", Opens: now, Closes: now.Add(untilLastCall)}},
+		Referenda: []federation.DraftReferendum{{ID: "rail", Opens: now, Closes: now.Add(votingTime)}},
 		Mixing:    federation.Mixing{Batch: voters, Floor: federation.MinFloor, Patience: time.Second, LastCall: time.Second, Overtime: time.Second},
 		Address:   func(id federation.ReplicaID) string { return v.address(fmt.Sprint(id)) },
 	})

@@ -78,8 +78,8 @@ func TestAnOverloadedOfficeTurnsVotersAwayAndThenServesThem(t *testing.T) {
 	// Fewer than a batch may be left waiting for company. No token may be wasted.
 	came := 0
 	eventually(t, "every token has a receipt", func() bool {
-		// Once runs have lost voters who were too slow, the office needs more than a batch. So many more come.
-		for ; came < voters+max(int(needed.Load())-batch, 0); came++ {
+		// Once runs have lost voters who were too slow, the office needs more than a batch. So many more come, up to half a batch.
+		for ; came < voters+min(max(int(needed.Load())-batch, 0), batch/2); came++ {
 			come(c.Credentials[0][came])
 		}
 		return saved.Load() > voters-batch && saved.Load() == tokens()

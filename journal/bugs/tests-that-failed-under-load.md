@@ -8,9 +8,11 @@
 | `public.TestSealsComeDownOnceForAllVoters` | The process was stopped for 2.1 s | A replica waits 2 s for the offices above, and then rightly answers without them | The test's clock stands still |
 | `server.TestAnOverloadedOfficeTurnsVotersAwayAndThenServesThem` | Some voters answered 3 s late | After dropouts the office needed 28 for a batch, and the test let only 23 be left | As many more voters come as the office needs beyond a batch |
 | `TestElectionDay`, and `TestGuides` too | One core, beside three busy loops | All up to the votes had to fit in 22 s, and killing an office in the 8 s after last call | The manifest allows 55 s and 20 s |
-| `TestRecovery` | One of ten copies that ran at once on five cores | A run took the whole roll of 24 and finished with 23. The last voter was stranded | [In the product](whole-roll-has-no-second-chance.md). Its 15 s also became 55, which was a wrong guess at the cause |
+| `TestRecovery` | One of ten copies that ran at once on five cores | A run took the whole roll of 24 and finished with 23. The last voter was stranded | [In the product](whole-roll-has-no-second-chance.md). Its 15 s first became 55, which was a wrong guess and is undone |
 
-No assertion changed, and each step still has its minute. The last three tests sleep until the close, so they take 40 to 75 s longer.
+No assertion changed, and each step still has its minute. The two tests of the guides sleep until the close, so they take 45 to 75 s longer.
+
+A third model checked these changes, and found three weaker. The standing clock hid a replica that does not wait at all, so `TestAReplicaWaitsForASlowOfficeAbove` is new. The extra voters would have hidden an inflated need, so they are capped. And the total of `TestElectionDay` had gained 15 s, which it has lost again.
 
 **Wrong guesses.** Load alone did not make the first three fail: 600, 66 and 32 runs passed beside it. Stopping all of the overloaded office's voters at once did nothing either, since a run then waits for them.
 

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"referendum/api"
 	"referendum/federation/federationtest"
@@ -50,6 +51,27 @@ func TestEveryBatchIsServedAndFoundInTheTiles(t *testing.T) {
 			}
 			checkRange(t, log, archived, batch)
 		}
+	}
+}
+
+func TestAReplicaWaitsForASlowOfficeAbove(t *testing.T) {
+	n := publictest.Start(t, federationtest.New(federationtest.Tree(300, 1, 1)))
+	town, province := n.Office("O-0-0"), n.Office("O-0")
+	answered := make(chan struct{})
+	defer close(answered)
+	for i := range 3 {
+		n.Wrap(replica(province, i), func(next http.Handler) http.Handler {
+			return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				<-answered
+				next.ServeHTTP(w, r)
+			})
+		})
+	}
+	log, ballots := fill(n.Federation, town, 300)
+	n.SealLog(log)
+	began := time.Now()
+	if _, err := n.Client().Batch(t.Context(), town, federal, ballots[0].Run); err != nil || time.Since(began) < time.Second {
+		t.Errorf("the answer came after %v, with %v", time.Since(began), err)
 	}
 }
 
