@@ -37,6 +37,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Receipts and proofs were replaced unseen](files-replaced-unseen.md)
 - [A final run was given up with too little overtime left](final-run-staked-on-short-overtime.md)
 - [An added door that kept failing let lying latecomers in](flapping-door-lets-liars-in.md)
+- [A line that is back for a moment hides the rest of its outage](flapping-line.md)
 - [At the close, followers flooded their leader with openings](followers-flood-their-leader.md)
 - [A footer got a code, and ids were rounded](footers-and-rounded-ids.md)
 - [The log forked with one old disk in each office](fork-with-one-old-disk-in-each-office.md)

@@ -241,6 +241,24 @@ func TestANeighbourThatIsBackFirstEndsNoOutage(t *testing.T) {
 	}
 }
 
+// The line is back for a moment, in which only one of the far offices answers.
+func TestALineThatFlapsEndsNoOutage(t *testing.T) {
+	known.Bug(t, "flapping-line-hides-the-outage", "40 of 40 voters have no receipt")
+	t.Parallel()
+	const fails, flap, mended = townLastCall - 6*sec, 800 * time.Millisecond, townCloses + 40*sec
+	s := newTownAmongTwo(t)
+	addHonest(s, 40, fails, townLastCall)
+	cutVoters(s, fails, mended)
+	s.Pass(fails)
+	building := slices.Concat(s.Offices[:2]...)
+	cutApart(s, building, s.Offices[2], 4*sec)
+	cutApart(s, building, s.Offices[3], mended-fails)
+	s.Pass(4*sec + flap)
+	cutApart(s, building, s.Offices[2], mended-s.Now())
+	s.Pass(mended - s.Now())
+	expectSaved(t, s, s.Voters)
+}
+
 func TestAShortLastCallHidesNoOutageOfTheUplink(t *testing.T) {
 	known.Bug(t, "short-last-call", "40 of 40 voters have no receipt")
 	t.Parallel()
