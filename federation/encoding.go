@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"referendum/merkle"
 	"referendum/sig"
 	"referendum/wire"
 )
@@ -22,8 +21,6 @@ const (
 	KeysVersion = 4
 	// Version is that of a new manifest.
 	Version = 4
-	// correctionVersion is written in place of 4 if the manifest [Manifest.Corrects] another. It adds FirstOpenings.
-	correctionVersion = 5
 
 	// The first versions with Mixing.Overtime, with an office's Reserve and Places,
 	// and with paragraphs and translations.
@@ -65,12 +62,8 @@ func parseManifest(data []byte) (*Manifest, error) {
 	if len(data) > MaxManifestBytes {
 		return nil, fmt.Errorf("it is larger than %d bytes", MaxManifestBytes)
 	}
-	r, version := readHeader(data, manifestHeader, correctionVersion)
-	m := readManifest(r, min(version, Version))
-	if m.Corrects = version == correctionVersion; m.Corrects {
-		m.FirstOpenings = wire.ReadList(r, r.Len()/firstOpeningSize, readFirstOpening)
-	}
-	r.Fill(m.signature[:])
+	r, version := readHeader(data, manifestHeader, Version)
+	m := readManifest(r, version)
 	if err := r.Done(); err != nil {
 		return nil, err
 	}
@@ -96,20 +89,8 @@ func manifestDigest(unsignedHash [32]byte) sig.Digest { return sig.Hash(unsigned
 // Encode returns the bytes that the manifest was parsed from.
 func (m *Manifest) Encode() []byte { return append(m.encodeUnsigned(), m.signature[:]...) }
 
-// AsCorrection returns a newly frozen manifest, marked as one that [Manifest.Corrects] another and signed again.
-func (m *Manifest) AsCorrection(firstOpenings []FirstOpening, organiser sig.PrivateKey) (*Manifest, error) {
-	marked := *m
-	marked.Corrects, marked.FirstOpenings = true, firstOpenings
-	marked.signature = organiser.Sign(manifestDigest(sha256.Sum256(marked.encodeUnsigned())))
-	return ParseManifest(marked.Encode())
-}
-
 func (m *Manifest) encodeUnsigned() []byte {
-	version := m.Version
-	if m.Corrects {
-		version = correctionVersion
-	}
-	b := appendKey(appendText(header(manifestHeader, version), m.Name), m.Organiser)
+	b := appendKey(appendText(header(manifestHeader, m.Version), m.Name), m.Organiser)
 	b = wire.AppendU16(wire.AppendU16(b, m.Mixing.Batch), m.Mixing.Floor)
 	b = wire.AppendDuration(b, m.Mixing.Patience)
 	b = wire.AppendDuration(b, m.Mixing.LastCall)
@@ -120,10 +101,7 @@ func (m *Manifest) encodeUnsigned() []byte {
 		b = wire.AppendU16(b, m.Mixing.Largest)
 	}
 	b = wire.AppendList(b, m.Offices, m.appendOffice)
-	if b = wire.AppendList(b, m.Referenda, m.appendReferendum); !m.Corrects {
-		return b
-	}
-	return wire.AppendList(b, m.FirstOpenings, appendFirstOpening)
+	return wire.AppendList(b, m.Referenda, m.appendReferendum)
 }
 
 func readManifest(r *wire.Reader, version int) *Manifest {
@@ -147,19 +125,8 @@ func readManifest(r *wire.Reader, version int) *Manifest {
 	}
 	m.Offices = wire.ReadList(r, MaxOffices, m.readOffice)
 	m.Referenda = wire.ReadList(r, MaxReferenda, m.readReferendum)
+	r.Fill(m.signature[:])
 	return m
-}
-
-const firstOpeningSize = len(merkle.Hash{}) + 8
-
-func appendFirstOpening(b []byte, first FirstOpening) []byte {
-	return wire.AppendU64(append(b, first.RollRoot[:]...), uint64(first.Opens.UnixMilli()))
-}
-
-func readFirstOpening(r *wire.Reader) (first FirstOpening) {
-	r.Fill(first.RollRoot[:])
-	first.Opens = time.UnixMilli(int64(r.U64())).UTC()
-	return first
 }
 
 func (m *Manifest) appendOffice(b []byte, o Office) []byte {

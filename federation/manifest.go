@@ -128,28 +128,17 @@ func DefaultMixing() Mixing {
 	return Mixing{Batch: 100, Floor: 30, Patience: 10 * time.Second, LastCall: 8 * time.Second, Overtime: 10 * time.Minute}
 }
 
-// A FirstOpening says when the first manifest with a roll opens. From then on
-// a credential may have been cancelled where the roll's owner does not see it.
-type FirstOpening struct {
-	RollRoot merkle.Hash
-	Opens    time.Time
-}
-
 // A Manifest is all that the offices of a federation share. It comes from
 // [ParseManifest], is checked, and must not be changed.
 type Manifest struct {
 	Hash      [32]byte // SHA-256 of the whole file; every signature covers it
 	Version   int
-	Corrects  bool // its organiser has frozen one of its rolls before, in another manifest
 	Name      string
 	Organiser sig.PublicKey
 	Mixing    Mixing
 	Offices   []Office
 	Referenda []Referendum
 	Top       int // the one office without a parent
-
-	// FirstOpenings are those of a correction's rolls that were first frozen in a manifest which was no correction.
-	FirstOpenings []FirstOpening
 
 	signature sig.Signature
 	offices   map[string]int // by folded id, its own or that of a place which it counts
@@ -159,21 +148,6 @@ type Manifest struct {
 // TakesVoters reports whether this release takes new voters under the manifest.
 // An older vote still closes, seals and serves what it has.
 func (m *Manifest) TakesVoters() bool { return m.Version >= KeysVersion }
-
-// Opens returns the first opening of any referendum.
-func (m *Manifest) Opens() time.Time {
-	return slices.MinFunc(m.Referenda, func(a, b Referendum) int { return a.Opens.Compare(b.Opens) }).Opens
-}
-
-// FirstOpening returns the time that a correction names for a roll, if it names one.
-func (m *Manifest) FirstOpening(rollRoot merkle.Hash) (_ time.Time, named bool) {
-	for _, first := range m.FirstOpenings {
-		if first.RollRoot == rollRoot {
-			return first.Opens, true
-		}
-	}
-	return time.Time{}, false
-}
 
 // OfficeIndex finds an office by its exact id.
 func (m *Manifest) OfficeIndex(id string) (int, bool) {

@@ -254,7 +254,6 @@ func freeze(t testing.TB, f *federationtest.Federation) *federation.Manifest {
 func FuzzParseManifest(f *testing.F) {
 	seed := uneven()
 	f.Add(seed.Frozen)
-	f.Add(must.Get(seed.Manifest.AsCorrection([]federation.FirstOpening{{Opens: seed.Manifest.Opens()}}, seed.Organiser)).Encode())
 	f.Add([]byte("referendum manifest\n\x02"))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		data = federationtest.SignAnew(seed.Organiser, data)

@@ -58,8 +58,8 @@ It [cannot close early](bugs/early-close.md), so the vote is still open when off
 **An office that never comes back.** A parent gets commitments and never ballots, so only the office has them. The total must either wait for good or leave them out, and the brief lets officials choose the second.
 The same holds for a majority of disks that are destroyed. If that is the top office, nobody stands above it to record the failure. A seal that comes after the declaration stays out, since a total never changes. Paper ballots never enter the system, so a seal can only count their voters.
 
-**A disk that is rolled back** (*snapshot-forgets-cancellations*). A `roll.served` that is [put back from a backup](bugs/restored-record-of-a-roll.md) is known by its file's time of birth. A snapshot brings that back too, and the machine then has the very bytes of one that never cancelled.
-Only the old replicas know better. A correction is what officials make when the old ones may be stopped, broken or never made, so it cannot wait for them. To ask those that happen to run would catch some cases, and was not built.
+**Every record of a roll is lost.** [Any one of them](bugs/corrections-past-the-record.md) refuses a second manifest. Without them all, the offices have the very bytes of a federation that never froze the first.
+The manifest does not show the parts of a shared box, so a village that moves to another has only the organiser's record (*moved-village-keeps-its-roll*). That one could be mended, by a manifest that lists the parts. No program of 0.7.0 could then read any vote with a shared box, so we did not.
 
 **A false `vouch`** (*false-vouch*), **or a new start after a loss.** With its witnesses gone, a restored office and one that only lost power have the same bytes. `vouch` is the official's word on which it is, and without it the second would stall for good.
 A holder that is vouched for on old disks has forgotten its closings in the same way. An office that is set up anew cannot know who had voted.

@@ -56,7 +56,7 @@ In 0.7.0 each exception stood in another table or page, against the promise.
 
 | Was | Is | Reason |
 | --- | --- | --- |
-| officials.md: a corrected manifest is allowed until the opening | Only until the office's first cancellation, and the earliest opening that the roll has had | It undid every order |
+| officials.md: a corrected manifest is allowed until the opening | Only with new rolls | It undid every order |
 | protocol.md: after the closing time a voter's word on when it began is taken | Only until everyone has been heard. Others are refused and counted | Latecomers lied, and voted |
 | api.md: `signed` has each run's receipts | Only at a replica without a closing, and sorted | [It gave away the order of batches](bugs/proof-of-a-fork.md) |
 | api.md: seals, chains, checkpoints, the status and declarations never queue, so auditors cannot delay a total | They never queue for an official's command or a replica. Anyone else's waits up to 1 s, and only while the cores are behind | The two halves contradicted each other: [readers of a seal or the status who never queued](bugs/readers-hold-the-close.md) delayed a total by 44 s. `declare-failed`, the monitor and a seal's way to its parent wait for nothing |

@@ -25,7 +25,7 @@ A roll cannot show that it has served. These ways to enforce one vote were weigh
 | The roll holds a hash of the plan's times | No state at all, but each correction has 1,800 offices draw again, and the old guide stops working |
 | A record beside the organiser's key, and one beside each office's roll | It fails only if the organiser has a new key and the roll was also copied without its record |
 
-The organiser may correct a manifest until its close, since practice plans open at once. An office, which knows that it started replicas, allows that only until the opening. [One record decides](bugs/correction-undoes-orders.md) between a correction and a cancellation.
+A corrected manifest could once keep its rolls. That [undid cancellations](bugs/corrections-past-the-record.md) in one way after another, so each correction now has every office draw again after all.
 
 ## All 1,953 offices
 

@@ -3,13 +3,12 @@ package record
 import (
 	"bytes"
 	"fmt"
-	"strings"
 
 	"referendum/federation"
 	"referendum/merkle"
 )
 
-const dispatchKey, pinnedLine = "dispatch", "pinned\n"
+const dispatchKey = "dispatch"
 
 // A Dispatch is what the sender of an order adds to it, unsigned. It goes into the
 // office's replicated log, and into no sealed one.
@@ -20,21 +19,14 @@ type Dispatch struct {
 	// Open, unless empty, has the order refused if these are not exactly the lanes
 	// whose closing time has not come.
 	Open federation.Lanes
-	// Pinned says that the sender has bound the roll to this manifest, so that no correction can
-	// undo the order. Without it, a cancellation waits for the opening.
-	Pinned bool
 }
 
-// Dispatched returns the order as it is sent: its text, after the lines for its Dispatch if it has one.
+// Dispatched returns the order as it is sent: its text, after a line for its Dispatch if it has one.
 func (o *Order) Dispatched() []byte {
 	if o.Dispatch == (Dispatch{}) {
 		return o.Encode()
 	}
-	text := fmt.Appendf(nil, "%s %x %d\n", dispatchKey, o.Dispatch.Sender[:], o.Dispatch.Open)
-	if o.Dispatch.Pinned {
-		text = append(text, pinnedLine...)
-	}
-	return append(text, o.Encode()...)
+	return append(fmt.Appendf(nil, "%s %x %d\n", dispatchKey, o.Dispatch.Sender[:], o.Dispatch.Open), o.Encode()...)
 }
 
 // OpenDispatched is [OpenOrder] for what [Order.Dispatched] wrote.
@@ -43,11 +35,10 @@ func OpenDispatched(m *federation.Manifest, text []byte) (*Order, error) {
 		return OpenOrder(m, text)
 	}
 	p := newDocumentParser(m, "order", text)
-	dispatch := Dispatch{Sender: p.key(dispatchKey).hash(), Open: federation.Lanes(p.number())}
+	dispatch := Dispatch{p.key(dispatchKey).hash(), federation.Lanes(p.number())}
 	if p.err != nil {
 		return nil, p.err
 	}
-	p.rest, dispatch.Pinned = strings.CutPrefix(p.rest, pinnedLine)
 	o, err := OpenOrder(m, []byte(p.rest))
 	if err != nil {
 		return nil, err

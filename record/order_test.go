@@ -46,8 +46,6 @@ func FuzzOpenDispatched(f *testing.F) {
 	f.Add(order.Dispatched())
 	order.Dispatch = record.Dispatch{Sender: [32]byte{7}, Open: 5}
 	f.Add(order.Dispatched())
-	order.Dispatch.Pinned = true
-	f.Add(order.Dispatched())
 	f.Add(bytes.Replace(order.Dispatched(), []byte(" 5\n"), []byte(" 4294967301\n"), 1))
 	f.Fuzz(func(t *testing.T, text []byte) {
 		if opened, err := record.OpenDispatched(amended.Manifest, text); err == nil && !bytes.Equal(opened.Dispatched(), text) {

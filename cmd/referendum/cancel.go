@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
-	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -17,10 +16,7 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/officials/clerk"
-	"referendum/internal/officials/residents"
-	"referendum/internal/officials/setup"
 	"referendum/record"
-	"referendum/sig"
 )
 
 type cancelCmd struct {
@@ -30,7 +26,6 @@ type cancelCmd struct {
 	Cause       record.Cause `required:"" enum:"lost,paper,died,other" placeholder:"CAUSE" help:"One of ${enum}. It is published."`
 	Replacement string       `placeholder:"ID" help:"For a lost letter: the id on the letter of the reserve that the resident gets."`
 	Referendum  []string     `placeholder:"ID" help:"For paper, once a referendum has closed: each that is still open (default: all of the office's)."`
-	Roll        string       `placeholder:"FILE" help:"Before the opening: the roll, where it was drawn (default: roll, beside the poll book)."`
 	Sent        string       `placeholder:"FILE" help:"This desk's record of what it has sent (default: the poll book's name with .sent)."`
 	signing
 }
@@ -83,9 +78,6 @@ func (c *cancelCmd) Run(ctx context.Context) error {
 		} else if !complete {
 			return err
 		}
-		if err := c.pin(d.client.Manifest(), all); err != nil {
-			return err
-		}
 	}
 	if err := c.send(ctx, d, all, sent); err != nil {
 		return err
@@ -95,21 +87,6 @@ func (c *cancelCmd) Run(ctx context.Context) error {
 		closed = d.closed(context.WithoutCancel(ctx))
 	}
 	return c.report(d, all, sent, closed)
-}
-
-// pin rules out a corrected manifest, and has the orders say so.
-func (c *cancelCmd) pin(m *federation.Manifest, all []cancellation) error {
-	credentials := make([]sig.PublicKey, len(all))
-	for i, one := range all {
-		credentials[i] = one.Key
-	}
-	pinned, err := setup.Pin(cmp.Or(c.Roll, filepath.Join(filepath.Dir(c.PollBook), residents.RollName)), m, credentials, time.Now())
-	for _, one := range all {
-		if one.err == nil {
-			one.order.Dispatch.Pinned = pinned
-		}
-	}
-	return err
 }
 
 // openRows finds the residents. An id that is not in the poll book stops all of them.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
-	"time"
 
 	"referendum/federation"
 	"referendum/internal/officials/setup"
@@ -112,5 +111,5 @@ func (c *initCmd) noteServing(m *federation.Manifest, rolls []*federation.Roll) 
 	for i, roll := range rolls {
 		files[roll.Root()] = c.Roll[i]
 	}
-	return setup.NoteServing(m, files, cmp.Or(c.Keys, filepath.Dir(c.Secrets)), time.Now())
+	return setup.NoteServing(m, files, cmp.Or(c.Keys, filepath.Dir(c.Secrets)))
 }

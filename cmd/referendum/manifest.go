@@ -13,7 +13,7 @@ import (
 )
 
 type manifestCmd struct {
-	Freeze manifestFreezeCmd `cmd:"" help:"Assemble and sign the manifest, as the organiser."`
+	Freeze manifestFreezeCmd `cmd:"" help:"Assemble and sign the manifest, as the organiser. Its rolls then serve no other, so --preview first."`
 	Show   manifestShowCmd   `cmd:"" help:"Print a manifest's fingerprint and what it puts to the vote."`
 	Keys   manifestKeysCmd   `cmd:"" help:"Print the C2SP verifier keys of an office's checkpoints."`
 }
@@ -47,11 +47,11 @@ func (c *manifestFreezeCmd) Run() error {
 		return err
 	}
 	if c.Preview {
-		err = frozen.CheckUnserved(c.Key, time.Now())
+		err = frozen.CheckUnserved(c.Key)
 	} else {
 		// The file is claimed first, so that no roll is noted for a manifest that could not be written.
 		err = durable.Create(c.Out, durable.Public, func(w io.Writer) error {
-			if err := frozen.NoteFrozen(c.Key, time.Now()); err != nil {
+			if err := frozen.NoteFrozen(c.Key); err != nil {
 				return err
 			}
 			_, err := w.Write(frozen.Encode())
@@ -166,9 +166,6 @@ func (c *manifestKeysCmd) Run() error {
 func printManifest(m *federation.Manifest) {
 	organiser, _ := m.Organiser.MarshalText() // never fails
 	fmt.Fprintf(stdout, "%s\nFingerprint: %s\nOrganiser:   %s\nVersion:     %d\n", m.Name, m.Fingerprint(), organiser, m.Version)
-	if m.Corrects {
-		fmt.Fprintln(stdout, "Corrects:    an earlier manifest with some of the same rolls")
-	}
 	fmt.Fprintf(stdout, "Offices:     %d\nVoters:      %d\n", len(m.Offices), m.Offices[m.Top].Electorate)
 	fmt.Fprintf(stdout, "Mixing:      batch %d, floor %d, largest %d, patience %v, last call %v, overtime %v\n",
 		m.Mixing.Batch, m.Mixing.Floor, m.Mixing.Largest, m.Mixing.Patience, m.Mixing.LastCall, m.Mixing.Overtime)

@@ -12,7 +12,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/dustin/go-humanize/english"
 
@@ -22,9 +21,8 @@ import (
 )
 
 type rollCmd struct {
-	Check   rollCheckCmd   `cmd:"" help:"Check a list of residents, and print its count and fingerprint."`
-	Import  rollImportCmd  `cmd:"" help:"Draw one office's credentials from a list of residents."`
-	Confirm rollConfirmCmd `cmd:"" help:"Let a roll serve a corrected manifest, if init does not run where it was drawn."`
+	Check  rollCheckCmd  `cmd:"" help:"Check a list of residents, and print its count and fingerprint."`
+	Import rollImportCmd `cmd:"" help:"Draw one office's credentials from a list of residents."`
 }
 
 // residentsFile is the list that both commands read.
@@ -183,9 +181,6 @@ func (c *rollImportCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("%w; nothing was imported", err)
 	}
-	if err := setup.NoteDrawn(filepath.Join(c.Out, residents.RollName)); err != nil {
-		return fmt.Errorf("%w; delete %s, and import again", err, c.Out)
-	}
 	voters := summary.Offices[federation.FoldID(c.Office)].Count
 	delete(summary.Offices, federation.FoldID(c.Office))
 	if len(summary.Offices) > 0 {
@@ -202,23 +197,6 @@ func (c *rollImportCmd) Run(ctx context.Context) error {
 		warn([]string{risk + ". Ask the organiser to count it with a neighbour; these letters stay good"})
 	}
 	return nil
-}
-
-type rollConfirmCmd struct {
-	Roll string `arg:"" help:"The roll, in the folder that roll import made."`
-	announced
-}
-
-func (c *rollConfirmCmd) Run() error {
-	m, err := c.read()
-	if err != nil {
-		return err
-	}
-	record, err := setup.ConfirmRoll(c.Roll, m, time.Now())
-	if err == nil {
-		fmt.Fprintf(stdout, "The roll serves this manifest. Put %s beside each copy of it that init is given, under the copy's name with .served.\n", record)
-	}
-	return err
 }
 
 func warn(warnings []string) {

@@ -32,14 +32,12 @@ referendum manifest freeze plan.toml --entries entries --key chair.key` + rolls)
 		v.expect(v.run(line), fmt.Sprint("is replica ISLE/", i))
 	}
 
-	// A correction, at a machine with bare copies of the secrets and the rolls.
-	v.fingerprint = exampleFingerprint.FindString(v.run(`sed -i.old 's/^question = "/&Now: /' plan.toml && mv manifest first
-mkdir far && cp isle/keys/replica-0.secrets far/ && cp isle/roll far/isle && cp hamlet/roll far/hamlet
-referendum manifest freeze plan.toml --entries entries --key chair.key` + rolls))
-	far := fmt.Sprintf("referendum init far/0 --secrets far/replica-0.secrets --roll far/isle --roll far/hamlet --fingerprint '%s'", v.fingerprint)
-	for _, place := range []string{"isle", "hamlet"} {
-		v.expectFailure(far, "roll confirm")
-		v.run(fmt.Sprintf("referendum roll confirm %s/roll --fingerprint '%s' && cp %[1]s/roll.served far/%[1]s.served", place, v.fingerprint))
+	// A correction, by an organiser who has lost the record, and at a machine with bare copies of the rolls.
+	correct := "referendum manifest freeze plan.toml --entries entries --key chair.key" + rolls
+	v.run(`sed -i.old 's/^question = "/&Now: /' plan.toml && mv manifest first && mkdir far && cp isle/roll far/isle && cp hamlet/roll far/hamlet`)
+	v.expectFailure(correct, "a corrected manifest is a new vote")
+	v.fingerprint = exampleFingerprint.FindString(v.run("referendum init lv/run --keys lv/keys --manifest first --fingerprint '" + v.fingerprint + "' >/dev/null\nrm chair.key.served\n" + correct))
+	for _, with := range []string{"--keys lv/keys", "--secrets lv/run/replica-0/secrets", "--keys isle/keys --roll far/isle --roll far/hamlet"} {
+		v.expectFailure(fmt.Sprintf("referendum init far/run %s --fingerprint '%s'", with, v.fingerprint), "a corrected manifest is a new vote")
 	}
-	v.expect(v.run(far), "is replica ISLE/0")
 }

@@ -16,4 +16,4 @@ It costs a manifest version, a step (`roll confirm`) for a correction wherever `
 
 **What we dropped.** Carrying the orders over needs two officials to sign each again. Refusing every order before the opening leaves a dead resident's letter good at the opening. Having `init` ask the old replicas fails when they are stopped, and an order can come after it has asked.
 
-**What is left.** Nothing stops a federation from running an older manifest again, or two at once. The record can be [rolled back with its disk](restored-record-of-a-roll.md), and an organiser with no record freezes a correction as a first manifest; the offices' records then refuse it only where they are at hand.
+**Since then** this fix and its tests have given way to [one rule](corrections-past-the-record.md): a roll serves one manifest.

@@ -11,3 +11,5 @@
 **Test.** `setup.TestNoCorrectionPutsOffTheDeadlineForTheNext`.
 
 **A wrong guess.** The fix for a late correction took a record that knows any manifest to be safe, since the older replicas must be stopped. But `cancel` itself tells clerks what to do when a correction is given up.
+
+**Since then** this fix and its tests have given way to [one rule](corrections-past-the-record.md): a roll serves one manifest.

@@ -14,3 +14,5 @@ It costs a correction 40 bytes for each roll. Version 5 of the manifest and vers
 **Test.** `setup.TestAHomeThatNeverSawTheFirstManifestKnowsItsOpening`, and one of the layout in `verifier/test/formats.test.js`.
 
 **What we dropped.** The correction's own opening will not do, since it may have been put off, and to forbid that would cost every town its letters. One time for all rolls would refuse the new roll that a late town is told to hand in. `roll confirm` for every first manifest would add a step to each vote, for the sake of the few that are corrected.
+
+**Since then** this fix and its tests have given way to [one rule](corrections-past-the-record.md): a roll serves one manifest.

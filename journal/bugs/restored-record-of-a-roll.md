@@ -14,4 +14,4 @@ The cost is that a folder which was put back serves no correction, and no first 
 
 **What we dropped.** The poll book's `.sent` lies in the same folder, and comes back with it. The old replicas may be stopped, as the manual asks. A file's time of change cannot be set either, but `chmod` moves it, and would have cost a town its roll. A second file that a cancellation removes needed an order of two writes, and did not notice a forgotten correction.
 
-**What is left** is *snapshot-forgets-cancellations*, in [limits.md](../limits.md).
+**Since then** this fix and its tests have given way to [one rule](corrections-past-the-record.md): a roll serves one manifest.

@@ -26,7 +26,6 @@ import { decode, plainText } from "./wire.js";
 /** @typedef {{version: number, hash: Buffer, floor: number, largest: number, top: Office, offices: Office[], byId: Map<string, Office>, referenda: Referendum[]}} Manifest */
 
 const largestBatch = 200;
-const correction = 5; // the version of a manifest that corrects another
 const noParent = 0xffff;
 const day = 24 * 3600 * 1000;
 
@@ -63,8 +62,7 @@ export const runVersionOf = (m) => Math.max(1, m.version - 1);
 export function parseManifest(file) {
   must(file.length <= 32 << 20, "the file is too large");
   return decode(file, (r) => {
-    const written = r.version("referendum manifest\n", correction);
-    const version = Math.min(written, 4);
+    const version = r.version("referendum manifest\n", 4);
     plainText(r.bytes(), 200);
     const organiser = r.take(32);
     const mixing = readMixing(r, version);
@@ -72,7 +70,6 @@ export function parseManifest(file) {
     const top = linkTree(offices);
     const referenda = r.list(() => readReferendum(r, offices, version)).map((referendum, index) => ({ ...referendum, index }));
     checkReferenda(referenda, offices);
-    if (written === correction) r.list(() => r.take(32 + 8)); // The first openings tell only officials something.
     const message = digest(sha256(r.since(0)), "manifest");
     must(signed(organiser, message, r.take(64)), "the organiser's signature is false");
     return { version, hash: sha256(file), ...mixing, top, offices, byId: new Map(offices.map((o) => [o.id, o])), referenda };

@@ -54,15 +54,6 @@ test("both programs take a manifest only under the version whose layout it has",
   assert.deepEqual(taken, [version]);
 });
 
-test("both programs take a correction only with its whole list of first openings", (t) => {
-  const at = "referendum manifest\n".length;
-  /** @type {(count: number, size: number, version?: number) => boolean} */
-  const takes = (count, size, version = 5) =>
-    bothTake(t, at, cat(u8(version), unsignedManifest.subarray(at + 1), Buffer.of(0, 0, 0, count), Buffer.alloc(size, 0xff)), unsignedManifest.length);
-  assert.deepEqual([takes(0, 0), takes(2, 80), takes(2, 79), takes(1, 41)], [true, true, false, false]);
-  assert.deepEqual([4, 6, 255].filter((version) => takes(0, 0, version)), []);
-});
-
 test("both programs take the same addresses and options", (t) => {
   /** @type {(from: string[], to: string[]) => boolean} */
   const takes = (from, to) => {

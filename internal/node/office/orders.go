@@ -1,8 +1,6 @@
 package office
 
 import (
-	"fmt"
-
 	"referendum/api"
 	"referendum/record"
 	"referendum/sig"
@@ -20,10 +18,6 @@ func (n *Node) Order(order *record.Order) (done bool, _ error) {
 	}
 	if err := box.CheckOrder(order); err != nil {
 		return false, err
-	}
-	// A corrected manifest starts with an empty log. This is no refusal, since the leader's clock may differ.
-	if order.Cancel != nil && !order.Dispatch.Pinned && n.clock().Before(n.manifest.Opens()) {
-		return false, fmt.Errorf("%w: until the opening a corrected manifest could undo a cancellation, unless `referendum cancel` has ruled that out", api.ErrNotReady)
 	}
 	entry, err := box.EntryFor(order, n.clock())
 	if err != nil {

@@ -1,7 +1,6 @@
 package setup
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -39,12 +38,7 @@ func ReadSecrets(path string) (federation.Secrets, error) {
 	return parseFile(path, maxSmallFile, federation.ParseSecrets)
 }
 
-func parseFile[T any](path string, limit int, parse func([]byte) (T, error)) (T, error) {
-	return parseOpenFile(path, limit, func(_ *os.File, data []byte) (T, error) { return parse(data) })
-}
-
-// parseOpenFile also gives parse the very file that was read, which another process may have replaced since.
-func parseOpenFile[T any](path string, limit int, parse func(*os.File, []byte) (T, error)) (value T, err error) {
+func parseFile[T any](path string, limit int, parse func([]byte) (T, error)) (value T, err error) {
 	info, err := os.Stat(path)
 	if err != nil {
 		return value, err
@@ -52,16 +46,11 @@ func parseOpenFile[T any](path string, limit int, parse func(*os.File, []byte) (
 	if !info.Mode().IsRegular() || info.Size() > int64(limit) {
 		return value, fmt.Errorf("%s is not a plain file of at most %d bytes", path, limit)
 	}
-	file, err := os.Open(path)
+	data, err := os.ReadFile(path)
 	if err != nil {
 		return value, err
 	}
-	defer file.Close()
-	data := bytes.NewBuffer(make([]byte, 0, info.Size()+bytes.MinRead))
-	if _, err := data.ReadFrom(file); err != nil {
-		return value, err
-	}
-	if value, err = parse(file, data.Bytes()); err != nil {
+	if value, err = parse(data); err != nil {
 		return value, fmt.Errorf("%s: %w", path, err)
 	}
 	return value, nil

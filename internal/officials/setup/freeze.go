@@ -23,8 +23,7 @@ type Papers struct {
 // An Assembly is a signed manifest that is not published yet.
 type Assembly struct {
 	*federation.Manifest
-	rolls     map[merkle.Hash]string // whose each is, before any were joined
-	organiser sig.PrivateKey
+	rolls map[merkle.Hash]string // whose each is, before any were joined
 }
 
 // Freeze checks the papers against each other, and signs the manifest that they give.
@@ -51,7 +50,7 @@ func Freeze(papers Papers, organiser sig.PrivateKey) (*Assembly, error) {
 	if err != nil {
 		return nil, err
 	}
-	a := &Assembly{rolls: map[merkle.Hash]string{}, organiser: organiser}
+	a := &Assembly{rolls: map[merkle.Hash]string{}}
 	for _, o := range offices {
 		if hasRoll(o) {
 			a.rolls[o.RollRoot] = o.ID

@@ -1,9 +1,6 @@
 package setup
 
 import (
-	"bytes"
-	"cmp"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -12,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -22,109 +20,116 @@ import (
 	"referendum/merkle"
 )
 
-// A roll serves one vote. Orders are no part of it, so in a second vote the lost letters and those
-// of the dead would be good again. Nothing in a roll can show that it has served, so the organiser and
-// each office keep a record of that, in a file beside their keys and their roll. home.go has the rule for corrections.
+// A roll serves one manifest. Orders are no part of it, so under a second one the lost letters, and those of the dead and
+// of whoever has a paper ballot, would be good again. No file can show that there was no order, since it may be an old one.
+//
+// Nothing in a roll can show that it has served, so records do: beside the organiser's key, beside the roll, and beside the
+// keys of every office, for all rolls that the manifest names. Each line is written before there is a replica to take an
+// order, and never changes. Any one record refuses, and a town saves no ballot without its holders.
 const (
 	servedSuffix   = ".served"
-	servedHeader   = "referendum served rolls v2\n"
-	servedLine     = "%s %s %d %d %t %s %d\n"
+	servedHeader   = "referendum served rolls v1\n"
+	servedLine     = "%s %s %d %d\n"
 	maxServedBytes = 256 << 20
-
-	servedHeaderV1 = "referendum served rolls v1\n" // its lines lack the last three words
-
-	none = "-"
-	here = "this file" // in memory, the home that is the record itself; no word of a file has a space
 )
 
 // A service is one roll in one manifest.
 type service struct {
-	root, manifest string // in hex; the manifest is none for a roll that has just been drawn
-	opens, closes  int64  // the earliest opening that the roll has had, and the manifest's last close, in seconds
-	pinned         bool   // a credential may have been cancelled, so the roll serves no other manifest
-	home           string // see homeOf; none unless the line was begun where the roll was drawn
-	firstOpens     int64  // the organiser's, for a [federation.FirstOpening]; or 0
+	root, manifest string // in hex
+	opens, closes  int64  // the first and last of the manifest's times, in seconds
 }
 
 // A ledger is a record's lines, by root.
 type ledger map[string]service
 
-func hexOf(hash merkle.Hash) string { return hex.EncodeToString(hash[:]) }
+// namedRolls are the roots of rolls, with what a refusal calls each.
+type namedRolls = map[merkle.Hash]string
 
-func serviceIn(m *federation.Manifest, root merkle.Hash) service {
-	s := service{root: hexOf(root), manifest: hexOf(m.Hash), opens: m.Opens().Unix(), home: none}
-	for _, ref := range m.Referenda {
-		s.closes = max(s.closes, ref.Closes.Unix())
-	}
-	return s
-}
-
-// NoteFrozen refuses a manifest with a roll that this organiser has frozen for another vote, and otherwise
-// records its rolls. A manifest may be corrected until its vote is over, and is then marked as a correction.
-func (a *Assembly) NoteFrozen(organiserKeyFile string, now time.Time) error {
-	return changeServed(organiserKeyFile, a.frozenAt(now))
+// NoteFrozen refuses a manifest with a roll that this organiser has frozen in another, and otherwise records its rolls.
+func (a *Assembly) NoteFrozen(organiserKeyFile string) error {
+	return noteServed(organiserKeyFile, a.Manifest, a.rolls)
 }
 
 // CheckUnserved is NoteFrozen that records nothing.
-func (a *Assembly) CheckUnserved(organiserKeyFile string, now time.Time) error {
-	return tryServed(organiserKeyFile, a.frozenAt(now))
+func (a *Assembly) CheckUnserved(organiserKeyFile string) error {
+	_, _, err := tryServed(organiserKeyFile, a.Manifest, a.rolls)
+	return err
 }
 
-func (a *Assembly) frozenAt(now time.Time) func(ledger) error {
-	return func(l ledger) (err error) {
-		corrects, firsts := false, []federation.FirstOpening{}
-		for _, root := range slices.SortedFunc(maps.Keys(a.rolls), func(x, y merkle.Hash) int { return bytes.Compare(x[:], y[:]) }) {
-			earlier, used := l[hexOf(root)]
-			if corrects = corrects || used && earlier.manifest != hexOf(a.Hash); earlier.firstOpens != 0 {
-				firsts = append(firsts, federation.FirstOpening{RollRoot: root, Opens: time.Unix(earlier.firstOpens, 0)})
-			}
-		}
-		if corrects {
-			if a.Manifest, err = a.AsCorrection(firsts, a.organiser); err != nil {
-				return err
-			}
-		}
-		if err := l.serve(a.Manifest, a.rolls, func(s service) bool { return now.Unix() >= s.closes }); err != nil || a.Corrects {
+// NoteServing comes before an office's replicas are made. It refuses a manifest with a roll that has served
+// another, and otherwise records its rolls. The office's own are given with their files by their roots.
+func NoteServing(m *federation.Manifest, files map[merkle.Hash]string, secretsDir string) error {
+	all := rollsOf(m)
+	maps.Copy(all, files) // a shared box's root does not show its parts
+	if err := checkOldReplica(secretsDir, m, all); err != nil {
+		return err
+	}
+	for root, file := range files { // so that one roll's refusal leaves every record as it was
+		if _, _, err := tryServed(file, m, namedRolls{root: file}); err != nil {
 			return err
 		}
-		for root := range a.rolls {
-			s := l[hexOf(root)]
-			s.firstOpens = s.opens
-			l[s.root] = s
-		}
-		return nil
 	}
+	keysErr := noteServed(filepath.Join(secretsDir, "rolls"), m, all)
+	if keysErr != nil && !unwritable(keysErr) {
+		return keysErr
+	}
+	for root, file := range files {
+		switch err := noteServed(file, m, namedRolls{root: file}); {
+		case unwritable(err) && keysErr != nil:
+			return fmt.Errorf("it cannot be recorded that %s has served: keep the roll in a folder that can be written: %w", file, err)
+		case err != nil && !unwritable(err):
+			return err
+		}
+	}
+	return nil
 }
 
-// serve adds rolls, given with their names by their roots. A manifest corrects an earlier one if
-// their times overlap, and it is not too late.
-func (l ledger) serve(m *federation.Manifest, rolls map[merkle.Hash]string, tooLate func(service) bool) error {
-	var faults []string
-	for root, name := range rolls {
-		this := serviceIn(m, root)
-		switch earlier, used := l[this.root]; {
-		case earlier.manifest == this.manifest:
-		case earlier.pinned:
-			faults = append(faults, fmt.Sprintf("%s: credentials of this roll may have been cancelled under another manifest. "+
-				"Go on with that one, or make any cancellations again on a new roll", name))
-		case used && earlier.manifest != none && (tooLate(earlier) || earlier.closes <= this.opens || this.closes <= earlier.opens):
-			faults = append(faults, fmt.Sprintf("%s: this roll belongs to the vote that opens at %s", name, time.Unix(earlier.opens, 0).Format(time.RFC3339)))
-		default:
-			// Any manifest that the roll has served may be the one that runs, so no correction puts the opening off.
-			if first, named := m.FirstOpening(root); named {
-				this.opens = min(this.opens, first.Unix())
-			}
-			if used && earlier.manifest != none {
-				this.opens = min(this.opens, earlier.opens)
-			}
-			this.home, this.firstOpens = cmp.Or(earlier.home, none), earlier.firstOpens
-			l[this.root] = this
+func unwritable(err error) bool {
+	return errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS)
+}
+
+func rollsOf(m *federation.Manifest) namedRolls {
+	rolls := namedRolls{}
+	for i := range m.Offices {
+		if o := &m.Offices[i]; o.Municipal() {
+			rolls[o.RollRoot] = o.ID
 		}
 	}
-	slices.Sort(faults)
+	return rolls
+}
+
+// checkOldReplica lets the manifest of a replica's directory stand for a record, if the secrets are taken from there.
+func checkOldReplica(secretsDir string, m *federation.Manifest, rolls namedRolls) error {
+	d := Directory{Path: secretsDir}
+	if _, err := os.Stat(d.DataDir()); err != nil {
+		return nil //nolint:nilerr // it is no replica's directory
+	}
+	old, err := ReadManifest(d.ManifestFile())
+	if err != nil {
+		return nil //nolint:nilerr // nor is this
+	}
+	l := ledger{}
+	return errors.Join(l.serve(old, rollsOf(old)), l.serve(m, rolls))
+}
+
+// serve adds the rolls that are new, and refuses those of another manifest.
+func (l ledger) serve(m *federation.Manifest, rolls namedRolls) error {
+	this := service{manifest: fmt.Sprintf("%x", m.Hash), opens: m.Referenda[0].Opens.Unix()}
+	for _, ref := range m.Referenda {
+		this.opens, this.closes = min(this.opens, ref.Opens.Unix()), max(this.closes, ref.Closes.Unix())
+	}
+	var faults []string
+	for root, name := range rolls {
+		this.root = fmt.Sprintf("%x", root[:])
+		if earlier, used := l[this.root]; !used {
+			l[this.root] = this
+		} else if earlier.manifest != this.manifest {
+			faults = append(faults, fmt.Sprintf("%s: this roll belongs to the vote that opens at %s, under another manifest", name, time.Unix(earlier.opens, 0).Format(time.RFC3339)))
+		}
+	}
 	if err := listFaults(faults); err != nil {
-		return fmt.Errorf("%w\nA roll serves one vote, or its lost and cancelled letters would be good again. "+
-			"Make a new one with `referendum roll import`, and hand it in; the office's keys stay", err)
+		return fmt.Errorf("%w\nA roll serves one vote, or its lost and cancelled letters would be good again, and a corrected manifest is a new vote. "+
+			"Every town and village makes a new roll with `referendum roll import`, and hands it in; the offices' keys stay", err)
 	}
 	return nil
 }
@@ -137,102 +142,60 @@ func servedPath(beside string) string {
 	return beside + servedSuffix
 }
 
-// tryServed says whether a record allows a change.
-func tryServed(beside string, change func(ledger) error) error {
-	l, err := readServed(beside)
-	if err != nil {
-		return err
+// tryServed returns a record as it would be with these rolls, and whether it lacks any.
+func tryServed(beside string, m *federation.Manifest, rolls namedRolls) (_ ledger, lacks bool, _ error) {
+	l, err := parseFile(servedPath(beside), maxServedBytes, parseServed)
+	if errors.Is(err, fs.ErrNotExist) {
+		l = ledger{}
+	} else if err != nil {
+		return nil, false, err
 	}
-	return change(l)
+	before := len(l)
+	err = l.serve(m, rolls)
+	return l, len(l) > before, err
 }
 
-// changeServed changes a record under its lock. It writes only if it must, so one on a read-only medium still answers.
-func changeServed(beside string, change func(ledger) error) error {
-	changed := false
-	err := tryServed(beside, func(l ledger) error {
-		before := maps.Clone(l)
-		err := change(l)
-		changed = !maps.Equal(l, before)
-		return err
-	})
-	if err != nil || !changed {
+// noteServed adds to a record under its lock. It writes only if it must, so one on a read-only medium still answers.
+func noteServed(beside string, m *federation.Manifest, rolls namedRolls) error {
+	if _, lacks, err := tryServed(beside, m, rolls); err != nil || !lacks {
 		return err
 	}
 	path := servedPath(beside)
-	lock := flock.New(filepath.Join(filepath.Dir(path), "."+filepath.Base(path)+".lock"))
+	dir := filepath.Dir(path)
+	lock := flock.New(filepath.Join(dir, "."+filepath.Base(path)+".lock"))
 	if err := lock.Lock(); err != nil {
 		return err
 	}
 	defer lock.Close()
-	return tryServed(beside, func(l ledger) error {
-		if err := change(l); err != nil {
-			return err
-		}
-		return l.write(path)
-	})
-}
-
-// write replaces a record with a new file, which becomes the home of the rolls whose home the old one was.
-func (l ledger) write(path string) error {
-	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithPermissions(durable.Public), renameio.WithExistingPermissions())
+	l, _, err := tryServed(beside, m, rolls)
 	if err != nil {
 		return err
 	}
-	defer func() { _ = file.Cleanup() }() // which does nothing once the file is in place
-	l.rename(here, homeOf(path, file.File))
-	if _, err := file.Write(l.encode()); err != nil {
+	if err := renameio.WriteFile(path, l.encode(), durable.Public, renameio.WithTempDir(dir)); err != nil {
 		return err
 	}
-	if err := file.CloseAtomicallyReplace(); err != nil {
-		return err
-	}
-	return durable.SyncDir(filepath.Dir(path))
-}
-
-// rename gives a home another name.
-func (l ledger) rename(from, to string) {
-	for root, s := range l {
-		if s.home == from {
-			s.home = to
-			l[root] = s
-		}
-	}
+	return durable.SyncDir(dir)
 }
 
 func (l ledger) encode() []byte {
 	text := []byte(servedHeader)
 	for _, root := range slices.Sorted(maps.Keys(l)) {
 		s := l[root]
-		text = fmt.Appendf(text, servedLine, s.root, s.manifest, s.opens, s.closes, s.pinned, s.home, s.firstOpens)
+		text = fmt.Appendf(text, servedLine, s.root, s.manifest, s.opens, s.closes)
 	}
 	return text
 }
 
-func readServed(beside string) (ledger, error) {
-	path := servedPath(beside)
-	l, err := parseOpenFile(path, maxServedBytes, func(file *os.File, text []byte) (ledger, error) {
-		l, err := parseServed(text)
-		l.rename(homeOf(path, file), here)
-		return l, err
-	})
-	if errors.Is(err, fs.ErrNotExist) {
-		return ledger{}, nil
-	}
-	return l, err
-}
-
 func parseServed(file []byte) (ledger, error) {
 	lines, found := strings.CutPrefix(string(file), servedHeader)
-	if old, isOld := strings.CutPrefix(lines, servedHeaderV1); !found && isOld {
-		lines = strings.ReplaceAll(old, "\n", " true "+none+" 0\n") // its release noted no cancellation, so there may be one
-	} else if !found {
+	if !found {
 		return nil, errors.New("this is not a record of served rolls")
 	}
 	l, number := ledger{}, 1
 	for line := range strings.Lines(lines) {
 		var s service
 		number++
-		if _, err := fmt.Sscanf(line, servedLine, &s.root, &s.manifest, &s.opens, &s.closes, &s.pinned, &s.home, &s.firstOpens); err != nil {
+		if _, err := fmt.Sscanf(line, servedLine, &s.root, &s.manifest, &s.opens, &s.closes); err != nil {
 			return nil, fmt.Errorf("line %d is damaged: %w", number, err)
 		}
 		l[s.root] = s

@@ -6,13 +6,10 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"referendum/federation"
-	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
 	"referendum/internal/officials/residents"
-	"referendum/merkle"
 	"referendum/sig"
 )
 
@@ -65,38 +62,6 @@ func TestARollBelongsToOneOffice(t *testing.T) {
 		c.rolls = []*federation.Roll{first, must.Get(federation.ParseRoll(other))}
 		_, err := c.freeze(t, samplePlan)
 		wantError(t, err, want)
-	}
-}
-
-func TestARollServesOneVote(t *testing.T) {
-	f := federationtest.New(federationtest.Flat(3))
-	opens, closes := f.Manifest.Referenda[0].Opens, f.Manifest.Referenda[0].Closes
-	for name, c := range map[string]struct {
-		later                    time.Duration // than the first manifest's times
-		now                      time.Time
-		byOrganiser, byItsOffice bool
-	}{
-		"a correction":                   {time.Minute, opens.Add(-time.Hour), true, true},
-		"a correction after opening":     {time.Minute, opens, true, false},
-		"a correction after the close":   {time.Minute, closes, false, false},
-		"the next vote, planned early":   {1000 * time.Hour, opens.Add(-time.Hour), false, false},
-		"the same manifest, at any time": {0, closes, true, true},
-	} {
-		next := f.Manifest
-		if c.later > 0 {
-			next = federationtest.New(federationtest.Spec{Offices: federationtest.Flat(3).Offices, Referenda: []federation.DraftReferendum{
-				{ID: "park", Opens: opens.Add(c.later), Closes: closes.Add(c.later)},
-			}}).Manifest
-		}
-		key, roll := filepath.Join(t.TempDir(), "key"), drawn(t, f.Rolls[0])
-		rolls := map[merkle.Hash]string{f.Rolls[0].Root(): "M0"}
-		must.Do((&Assembly{f.Manifest, rolls, f.Organiser}).NoteFrozen(key, c.now))
-		must.Do((&Assembly{next, map[merkle.Hash]string{{1}: "another"}, f.Organiser}).NoteFrozen(key, c.now))
-		must.Do(serving(t, f.Manifest, roll, c.now))
-		organiser, office := (&Assembly{next, rolls, f.Organiser}).NoteFrozen(key, c.now), serving(t, next, roll, c.now)
-		if (organiser == nil) != c.byOrganiser || (office == nil) != c.byItsOffice {
-			t.Errorf("%s: the organiser says %v, and the office %v", name, organiser, office)
-		}
 	}
 }
 
