@@ -12,6 +12,6 @@ Our first form counted every office that stopped. Relays that are killed for goo
 
 **Cost.** Two pings a second to each of those offices, from a minute before last call. If most of them go dark for good just then, and do not hang up, the town waits until its hard stop and calls its non-voters uncounted.
 
-**What is left.** The outage goes unseen if half of those offices share the line, or if it began before the leader's calls did. That is part of *outage-without-a-trace*.
+**What is left.** The outage goes unseen if half of those offices share the line, or if it began before the leader's calls did and no earlier leader had noted it. That is part of *outage-without-a-trace*.
 
 **Test.** `TestANeighbourBehindTheSameLineHidesNoOutage`, and the scenario `faults/all-relays-dead` for those that hang up.

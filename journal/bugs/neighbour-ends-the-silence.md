@@ -10,4 +10,4 @@
 
 **Cost.** If most of those offices go for good during an outage of the town's own line, the town waits until its hard stop and calls its non-voters uncounted.
 
-**Test.** `simulation.TestANeighbourThatIsBackFirstEndsNoOutage`, with all three cases. A second model saw all three pass on real processes, and found that [a line that flaps](flapping-line.md) still hides the outage.
+**Test.** `simulation.TestANeighbourThatIsBackFirstEndsNoOutage`, with all three cases. A second model saw all three pass on real processes, and found that [a line that flaps](flapping-line.md) still hid the outage.

@@ -226,6 +226,7 @@ func TestANeighbourThatIsBackFirstEndsNoOutage(t *testing.T) {
 	for name, fault := range map[string]func(*simulation.Simulation){
 		"the line comes back in two steps": func(s *simulation.Simulation) { cutApart(s, s.Offices[0], s.Offices[1], 5*sec) },
 		"the parent stops":                 func(s *simulation.Simulation) { pause(s, 1, 8*sec, 4*sec) },
+		"its leader changes":               func(s *simulation.Simulation) { s.After(6*sec, func() { s.After(4*sec, s.Leader(leaf).Pause()) }) },
 		"the town pauses":                  func(s *simulation.Simulation) { pause(s, 0, sec, 3500*time.Millisecond) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -243,7 +244,6 @@ func TestANeighbourThatIsBackFirstEndsNoOutage(t *testing.T) {
 
 // The line is back for a moment, in which only one of the far offices answers.
 func TestALineThatFlapsEndsNoOutage(t *testing.T) {
-	known.Bug(t, "flapping-line-hides-the-outage", "40 of 40 voters have no receipt")
 	t.Parallel()
 	const fails, flap, mended = townLastCall - 6*sec, 800 * time.Millisecond, townCloses + 40*sec
 	s := newTownAmongTwo(t)
@@ -259,8 +259,45 @@ func TestALineThatFlapsEndsNoOutage(t *testing.T) {
 	expectSaved(t, s, s.Voters)
 }
 
+// The ways to the far offices fail one by one, and that of the voters with the last.
+func TestALineThatFailsInStepsHidesNoOutage(t *testing.T) {
+	t.Parallel()
+	const fails, mended = townLastCall - 2*sec, townCloses + 40*sec
+	s := newTownAmongTwo(t)
+	addHonest(s, 40, fails, townLastCall)
+	cutVoters(s, fails, mended)
+	for i, far := range s.Offices[2:] {
+		s.Pass(fails - time.Duration(1-i)*7*sec - s.Now())
+		cutApart(s, slices.Concat(s.Offices[:2]...), far, mended-s.Now())
+	}
+	s.Pass(mended - s.Now())
+	expectSaved(t, s, s.Voters)
+}
+
+// The two other towns are killed until long after the close, and then the parent pauses. Their calls are refused, which no cut line does.
+func TestOfficesThatHaveHungUpHoldNoTown(t *testing.T) {
+	t.Parallel()
+	for _, failover := range []bool{false, true} {
+		s := newTownAmongTwo(t)
+		s.Pass(townLastCall - 9*sec)
+		for _, far := range slices.Concat(s.Offices[2:]...) {
+			s.After(townCloses+40*sec-s.Now(), outages["kill"](far))
+		}
+		s.Pass(4 * sec)
+		for _, m := range s.Offices[parent] {
+			s.After(5*sec, m.Pause())
+		}
+		if s.Pass(5 * sec); failover {
+			s.After(4*sec, s.Leader(leaf).Pause())
+		}
+		s.Pass(90 * sec)
+		if finishVote(t, s); closedAfter(s, townCloses) >= 40*sec {
+			t.Errorf("the office closed %v late", closedAfter(s, townCloses))
+		}
+	}
+}
+
 func TestAShortLastCallHidesNoOutageOfTheUplink(t *testing.T) {
-	known.Bug(t, "short-last-call", "40 of 40 voters have no receipt")
 	t.Parallel()
 	const fails, mended = townCloses - 2700*time.Millisecond, townCloses + 5*sec
 	mixing := townMixing

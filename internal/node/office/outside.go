@@ -12,20 +12,22 @@ import (
 )
 
 // outside implements line.Outside. Any message from another office is a sign of life, but only of the way
-// to that one, which may be in the same building. So it is a silence too if most fall silent together.
-// When a silence ends, those say for how long they have been running. It was this office that was cut off,
-// unless every one of them says that it was not running.
+// to that one, which may be in the same building. So it is a silence too while most neighbours are silent.
+// One that has answered counts until it hangs up, whatever silences begin and end meanwhile.
+//
+// When a silence ends, those who were silent say for how long they have been running. It was this office
+// that was cut off, unless every one of them says that it was not running.
 type outside struct {
 	host             host.Host
 	contacts         []federation.ReplicaID
 	neighbours       []*neighbour // their offices
 	heard, asked     time.Duration
+	resumed          time.Duration // when the calls began, or went on after a pause. Nobody owed an answer before
 	roundTrip, timed time.Duration // and when that was measured
 
 	since     time.Duration          // when the first silence began that has not been judged, or zero
-	silent    []federation.ReplicaID // those who fell silent in the last
-	lasts     bool                   // most of the offices that answered before it are still silent
-	noticed   time.Duration          // when this process first saw that
+	silent    []federation.ReplicaID // those who have been silent in it
+	lasts     bool                   // it has not ended
 	silence   door.Trouble           // the last that has ended
 	ranBy     time.Duration          // a process that has run since then ran through it
 	unexcused []federation.ReplicaID // those who have yet to say where they were meanwhile
@@ -36,9 +38,13 @@ type outside struct {
 type neighbour struct {
 	contacts []federation.ReplicaID
 	last     federation.ReplicaID // to be heard
-	heard    time.Duration        // or zero, if not since the calls began
-	counts   bool                 // it was answering when the last silence began
+	heard    time.Duration
+	broke    time.Duration // when the link to that contact first did since, or zero
+	counts   bool          // it has answered the calls, and not hung up
+	silent   bool          // it has left them unanswered for timing.Unheard
 }
+
+func (n *neighbour) isSilent() bool { return n.silent }
 
 func (o *outside) neighbourAt(office int) *neighbour {
 	if i := slices.IndexFunc(o.neighbours, func(n *neighbour) bool { return n.last.Office == office }); i >= 0 {
@@ -61,7 +67,7 @@ func newOutside(h host.Host, m *federation.Manifest, office int) *outside {
 		}
 		n := o.neighbourAt(id.Office)
 		if n == nil {
-			n = &neighbour{last: id}
+			n = &neighbour{last: id, heard: o.heard}
 			o.neighbours = append(o.neighbours, n)
 		}
 		o.contacts, n.contacts = append(o.contacts, id), append(n.contacts, id)
@@ -72,81 +78,74 @@ func newOutside(h host.Host, m *federation.Manifest, office int) *outside {
 // calling reports whether an answer is owed.
 func (o *outside) calling() bool { return o.host.Now()-o.asked < timing.Unheard }
 
-// notice notes a silence that is going on. Nothing but its judgement takes that back, not even a pause of this process.
-func (o *outside) notice() {
-	switch {
-	case !o.calling():
-	case o.host.Now()-o.heard >= timing.Unheard:
-		o.fall(o.contacts, o.heard)
-	case !o.lasts:
-		if silent, since := o.fallenSilent(); silent != nil {
-			o.fall(silent, since)
-		}
-	}
-}
-
-// fall begins a silence, or widens the one that lasts.
-func (o *outside) fall(silent []federation.ReplicaID, since time.Duration) {
-	if !o.lasts {
-		o.noticed = o.host.Now()
-		for _, n := range o.neighbours {
-			n.counts = n.heard != 0 && since-n.heard < timing.Unheard
-		}
-	}
-	o.since, o.silent, o.lasts = cmp.Or(o.since, since), silent, true
-}
-
-// mostAreSilent reports whether most of the offices that were answering when the silence began have not been heard since.
-func (o *outside) mostAreSilent() bool {
+// most reports whether the neighbours that count and are missing outnumber those that are not missing.
+func (o *outside) most(missing func(*neighbour) bool) bool {
 	majority := 0
 	for _, n := range o.neighbours {
-		switch {
-		case !n.counts || n.heard == 0:
-		case o.noticed-n.heard < timing.Unheard:
+		if !missing(n) {
 			majority--
-		default:
+		} else if n.counts {
 			majority++
 		}
 	}
 	return majority > 0
 }
 
-// fallenSilent returns the contacts in the offices that have, if they are most of those that answered just before.
-func (o *outside) fallenSilent() (silent []federation.ReplicaID, since time.Duration) {
-	majority := 0
+// notice notes a silence that is going on. Nothing but its judgement takes that back, not even a pause of this process.
+func (o *outside) notice() {
+	overdue := o.host.Now() - timing.Unheard
+	if !o.calling() || o.resumed > overdue {
+		return
+	}
+	since := o.resumed
 	for _, n := range o.neighbours {
-		switch quiet := o.host.Now() - n.heard; {
-		case n.heard == 0 || quiet >= 2*timing.Unheard:
-		case quiet < timing.Unheard:
-			majority--
-		default:
-			majority, silent, since = majority+1, append(silent, n.contacts...), max(since, n.heard)
+		if n.silent = n.silent || n.heard <= overdue; n.silent {
+			since = max(since, n.heard)
 		}
 	}
-	if majority <= 0 {
-		return nil, 0
+	nobody := o.heard <= overdue
+	if !nobody && !o.most((*neighbour).isSilent) {
+		return
 	}
-	return silent, since
+	if o.since == 0 {
+		o.since, o.silent = since, nil
+	}
+	o.lasts = true
+	for _, n := range o.neighbours {
+		if (nobody || n.silent && n.counts) && !slices.Contains(o.silent, n.last) {
+			o.silent = append(o.silent, n.contacts...)
+		}
+	}
 }
 
-// linkDown takes an office that has hung up out of that count. A line that is cut only falls silent.
+// linkDown takes an office that has hung up out of the count. It has if it refuses the next call too.
+// A line that is cut only falls silent, though a link may break as it comes back.
 func (o *outside) linkDown(id federation.ReplicaID) {
-	if n := o.neighbourAt(id.Office); n != nil && n.last == id && o.host.Now()-n.heard < timing.Stall {
-		n.heard = 0
+	n, now := o.neighbourAt(id.Office), o.host.Now()
+	if n == nil || n.last != id || n.silent {
+		return
+	}
+	if n.broke = cmp.Or(n.broke, now); now-n.broke >= timing.Tick {
+		n.counts = false
 	}
 }
 
 // forget drops a silence that an earlier term has left unjudged. The log says whether it still is.
-func (o *outside) forget() { o.since, o.lasts = 0, false }
+func (o *outside) forget() {
+	o.since, o.lasts = 0, false
+	for _, n := range o.neighbours {
+		n.silent, n.broke = false, 0
+	}
+}
 
 func (o *outside) hear(from federation.ReplicaID, kind host.Kind, body []byte) {
 	now := o.host.Now()
 	o.notice()
 	if o.heard = now; slices.Contains(o.contacts, from) {
 		n := o.neighbourAt(from.Office)
-		n.last, n.heard = from, now
+		*n = neighbour{contacts: n.contacts, last: from, heard: now, counts: true}
 	}
-	if o.lasts && !o.mostAreSilent() {
+	if o.lasts && !o.most((*neighbour).isSilent) {
 		o.judge(now - timing.Unheard)
 	}
 	stamp, ran, ok := parsePong(body)
@@ -173,23 +172,35 @@ func (o *outside) hear(from federation.ReplicaID, kind host.Kind, body []byte) {
 func (o *outside) judge(ranBy time.Duration) {
 	o.silence, o.lasts = door.Trouble{Began: o.since, Ended: o.host.Now()}, false
 	o.ranBy, o.unexcused = ranBy, slices.Clone(o.silent)
-	for _, n := range o.neighbours {
-		n.heard = 0 // or those who are back a moment later would make another
-	}
 	o.ping(o.silent...)
 }
 
 // Inherit implements line.Outside. It is not known when the silence ended, so its beginning decides.
+// Nor is it known who answered the earlier leader, so all count.
 func (o *outside) Inherit(since time.Duration) {
-	o.heard, o.since, o.silent = o.host.Now(), since, o.contacts
+	o.resumed, o.since, o.silent = o.host.Now(), since, slices.Clone(o.contacts)
+	for _, n := range o.neighbours {
+		n.counts = true
+	}
 	o.judge(since)
+}
+
+// HeardSince implements line.Outside.
+func (o *outside) HeardSince(t time.Duration) bool {
+	if len(o.contacts) == 0 || o.heard >= t && !o.most(func(n *neighbour) bool { return n.heard < t }) {
+		return true
+	}
+	if o.asked < t {
+		o.callAll()
+	}
+	return false
 }
 
 // RoundTrip implements line.Outside.
 func (o *outside) RoundTrip() time.Duration { return o.roundTrip }
 
-// Call pings whoever spoke last in each office, and everyone there while none has for two heartbeats or a silence is unjudged. It does not wait for
-// an answer before the next, so a long round trip makes no silence.
+// Call pings whoever spoke last in each office, and everyone there while none has for two heartbeats, its link has broken
+// or a silence is unjudged. It does not wait for an answer before the next, so a long round trip makes no silence.
 func (o *outside) Call() (cut door.Trouble, silent time.Duration) {
 	now := o.host.Now()
 	if len(o.contacts) == 0 {
@@ -205,20 +216,16 @@ func (o *outside) Call() (cut door.Trouble, silent time.Duration) {
 }
 
 func (o *outside) callAll() {
-	now, anew := o.host.Now(), !o.calling()
-	if anew {
-		o.heard = now // nobody had been asked to speak
+	now := o.host.Now()
+	if !o.calling() {
+		o.resumed = now
 	}
-	asked := o.asked
+	stale := now-o.asked >= timing.LongWait && !o.lasts // those calls were for another close
 	for _, n := range o.neighbours {
-		switch {
-		case !anew || o.lasts:
-		case n.heard != 0 && asked-n.heard < timing.Unheard && now-asked < timing.LongWait:
-			n.heard = now // it was answering before a pause
-		default:
-			n.heard = 0
+		if stale {
+			n.counts, n.silent = false, false
 		}
-		if now-n.heard < 2*timing.Heartbeat && o.since == 0 {
+		if now-n.heard < 2*timing.Heartbeat && n.broke == 0 && o.since == 0 {
 			o.ping(n.last)
 		} else {
 			o.ping(n.contacts...)

@@ -22,6 +22,9 @@ type Outside interface {
 	Call() (cut door.Trouble, silent time.Duration)
 	// Inherit takes over a silence since some time, which an earlier leader could not judge.
 	Inherit(since time.Duration)
+	// HeardSince reports whether enough has been heard since some time to show that no silence had begun by then.
+	// If not it asks, unless it has since.
+	HeardSince(t time.Duration) bool
 	// RoundTrip returns how long those signs have lately taken.
 	RoundTrip() time.Duration
 }
@@ -80,6 +83,15 @@ func (b *blackout) isSilent() bool { return !b.silent.IsZero() }
 // silentSince reports whether such a silence began before some time.
 func (l *Line) silentSince(t time.Time) bool {
 	return l.blackout.isSilent() && l.blackout.silent.Before(t)
+}
+
+// outsideHeardSince reports whether it is known that no such silence had. One takes seconds to notice.
+func (l *Line) outsideHeardSince(t time.Time) bool {
+	if l.Outside == nil || l.Outside.HeardSince(l.Host.Now()-l.now().Sub(t)) {
+		return true
+	}
+	l.wakeIn(timing.Soon)
+	return false
 }
 
 // inBlackout reports whether the next leader must make up a blackout.

@@ -90,7 +90,7 @@ func (l *Line) standing(lane int) standing {
 		return s // without the cost of counting
 	}
 	if s.settled { // another lane's run may have sent voters back since the hours were kept
-		s.settled = !l.awaits().Has(lane)
+		s.settled = !l.awaits().Has(lane) && l.outsideHeardSince(l.heardBy(lane))
 	}
 	here := map[int]bool{}
 	for _, v := range l.stays {
