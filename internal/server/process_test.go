@@ -51,6 +51,7 @@ func TestMain(m *testing.M) {
 		var usage syscall.Rusage
 		_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
 		fmt.Println(usage.Utime.Nano() + usage.Stime.Nano())
+		strikeOnSignal(h.(*turns))
 		if o.Parrot {
 			return &parrot{host: h}, nil
 		}
@@ -63,6 +64,7 @@ func TestMain(m *testing.M) {
 type process struct {
 	t       testing.TB
 	command *exec.Cmd
+	out     *bufio.Scanner
 	startUp time.Duration // CPU time
 }
 
@@ -80,7 +82,7 @@ func (c *cluster) spawn(id federation.ReplicaID, o orders) *process {
 		c.t.Fatal("the replica did not start: ", err)
 	}
 	c.t.Cleanup(func() { _ = command.Wait() })
-	return &process{c.t, command, time.Duration(must.Get(strconv.Atoi(out.Text())))}
+	return &process{c.t, command, out, time.Duration(must.Get(strconv.Atoi(out.Text())))}
 }
 
 // terminate expects a clean stop, and returns the CPU time spent on serving.
